@@ -9,6 +9,8 @@ The prefix is now `CLUSTERDOWN:`. phpredis compares 11 bytes (`cluster_set_err`)
 So if those send no name, they return the error, as they do for `UNAVAILABLE`. Without the colon, ioredis would read the map and resend the command to a random node, which can reorder writes and drop a `WATCH`.
 libvalkey compares 11 bytes too, and resends the command. That is safe for a refusal, so a script's own `UNAVAILABLE` gets no prefix.
 
+A blocking command beyond the memory for watches lacked the prefix at first. It now has it, and like any refusal makes a watched `EXEC` return null.
+
 Cost: plain clients, such as `valkey-cli`, see the prefix for all writes. `rawCommand` throws for no error reply (`cluster_send_slot`), so a refused `ONCE` still returns false.
 
-**Tests.** `TestPHPRedisThrowsForRefusedCommands` in `test/clients`. `TestOnlySingleCommandsOfUnnamedClientsGetClusterDown` and `TestErrorOfAScriptGetsNoRefusalPrefix` in `internal/server`.
+**Tests.** `TestPHPRedisThrowsForRefusedCommands` in `test/clients`. `TestOnlySingleCommandsOfUnnamedClientsGetClusterDown`, `TestBlockingPopBeyondTheWatchMemoryIsARefusal` and `TestErrorOfAScriptGetsNoRefusalPrefix` in `internal/server`.

@@ -122,7 +122,8 @@ func (w *keyWaiter) Notify(key []byte) {
 func (c *client) blockOnKeys(op *operation, blockedError *command.BlockedError) {
 	w := &keyWaiter{client: c, operation: *op, memory: membudget.Reservation{Budget: &c.server.watchBudget}}
 	if !w.memory.TryGrow(3 * measureArguments(op.args)) {
-		c.batch.output.WriteError(errWatchMemory.Error())
+		c.watches.markConflict()
+		c.batch.output.WriteError(op.route.formatRefusal(errWatchMemory.Error()))
 		return
 	}
 	w.copiedCommand, w.registrations = acquireCommandQueue(), c.server.newKeyRegistrations(shard.WatchReadiness)

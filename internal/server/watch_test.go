@@ -363,3 +363,12 @@ func TestEveryRefusalOfAWatchedExecIsNull(t *testing.T) {
 		require.Equal(t, "*-1\r\n", string(output.Bytes()), "status %v", status)
 	}
 }
+
+func TestBlockingPopBeyondTheWatchMemoryIsARefusal(t *testing.T) {
+	s := startTestShard(t, Config{ClientMemoryBytes: 64 << 10})
+	unnamed, pop := s.connect(), "BLPOP {b}"+strings.Repeat("k", 9<<10)+" 1"
+	unnamed.requireExchange("WATCH {b}k", "+OK")
+	unnamed.requireExchange(pop, "-CLUSTERDOWN: "+errWatchMemory.Error())
+	unnamed.requireExchange("MULTI", "+OK", "SET {b}k 1", queued, "EXEC", "*-1")
+	s.connect().switchToRESP3().requireExchange(pop, "-"+errWatchMemory.Error())
+}
