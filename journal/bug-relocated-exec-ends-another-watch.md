@@ -5,9 +5,13 @@
 **Cause.** After a leader notice, node-redis moves the former leader's queued commands to its connection to the announcer, where another purchase may be watching.
 A relocated `EXEC` or `UNWATCH` ended that watch. And under it, a relocated transaction skipped the guard of imported slots.
 
-**Fix.** For 30 s after a notice, the slots of a watch that ends are guarded like imported ones, unless a transaction on its only slot ends it.
+**Fix.** For 30 s after a notice, the slots of a watch that ends are guarded like imported ones, except that of the transaction that ends it.
 A watched transaction on an imported slot returns null for 7 s, or for 30 s if its own slot is not watched. That is also the cost.
 
-**Remainder.** A purchase still loses its first `WATCH` if it sends a second one after the relocated command, or its `EXEC` over 30 s after the notice. A node cannot tell those from a new transaction.
+**Second fix.** A purchase still overwrote a deposit if it sent a second `WATCH` after the relocated command, or its `EXEC` over 30 s after the notice.
+Now those slots stay guarded without a timeout, and the next watched transaction on one returns null. Cost: after an ordinary `UNWATCH` in those 30 s, the next transaction on its slot also returns null or gets `MOVED`.
 
-**Tests.** `TestTransactionIsRedirectedIfARelocatedCommandHasEndedItsWatch` and `TestAnotherWatchLetsNoRelocatedTransactionRun` in `internal/server`.
+**Remainder** (not run). The guard covers only the slot of the transaction's own keys. It misses an ended watch of another slot.
+
+**Tests.** `TestTransactionIsRedirectedIfARelocatedCommandHasEndedItsWatch`, `TestAnotherWatchLetsNoRelocatedTransactionRun`, `TestSecondWatchHidesNoWatchThatARelocatedCommandHasEnded`
+and `TestOnlyTheGuardOfAnEndedWatchOutlastsTheRelocationTimeout` in `internal/server`.

@@ -155,6 +155,7 @@ type relocationGuard struct {
 	// slots have moved here, so this node would execute a transaction that was watched on the former leader.
 	slots slot.Set
 	// unwatchedSlots were watched on this connection until a command that may have been relocated.
+	// They outlast relocationTimeout, because the application can send its EXEC at any time.
 	unwatchedSlots slot.Set
 	noticedAt      time.Time
 	// redirectedHashes are those of the transactions that have been redirected since the notice.
@@ -165,7 +166,7 @@ func (c *client) guardRelocation(gainedSlots *slot.Set) {
 	if gainedSlots != nil && c.isLibrary("node-redis") {
 		previous := c.relocationGuard
 		c.relocationGuard = &relocationGuard{slots: *gainedSlots, noticedAt: time.Now(), redirectedHashes: map[uint64]bool{}}
-		if previous.isActive() {
+		if previous != nil {
 			c.relocationGuard.unwatchedSlots = previous.unwatchedSlots
 		}
 	}
@@ -176,12 +177,24 @@ func (g *relocationGuard) isActive() bool {
 	return g != nil && time.Since(g.noticedAt) <= relocationTimeout
 }
 
-// guardWatchedSlots precedes the end of a watch. It exempts one that a transaction on its only slot ends.
+// guardWatchedSlots precedes the end of a watch. It exempts the slot of a transaction that was not relocated.
 func (c *client) guardWatchedSlots() {
 	guard, target := c.relocationGuard, c.transaction.route
-	if c.watches != nil && guard.isActive() && (!target.hasSlot || !slices.Equal(c.watches.slots, []slot.ID{target.slot})) {
+	if c.watches == nil || guard == nil {
+		return
+	}
+	if guard.isActive() {
 		guard.unwatchedSlots = guard.unwatchedSlots.Union(slot.NewSet(c.watches.slots...))
 	}
+	if target.hasSlot && !guard.mayBeRelocated(c.watches.slots, target) {
+		guard.unwatchedSlots = guard.unwatchedSlots.Subtract(slot.NewSet(target.slot))
+	}
+}
+
+// mayHaveLostWatch reports whether a relocated command may have ended an earlier WATCH of the transaction on target.
+// It accepts a nil guard.
+func (g *relocationGuard) mayHaveLostWatch(target route) bool {
+	return g != nil && target.hasSlot && g.unwatchedSlots.Contains(target.slot)
 }
 
 // mayBeRelocated reports whether a transaction on target may have been watched on a former leader, and so is not
@@ -220,9 +233,9 @@ func (g *relocationGuard) recordRedirect(commandHash uint64) {
 // slot, or one that cannot be recorded.
 func (c *client) takeGuardedSlot(id slot.ID) bool {
 	switch guard := c.relocationGuard; {
-	case !guard.isActive():
+	case guard == nil || !guard.isActive() && guard.unwatchedSlots.IsEmpty():
 		c.relocationGuard = nil
-	case (guard.slots.Contains(id) || guard.unwatchedSlots.Contains(id)) && !guard.redirectedHashes[c.transaction.commandHash]:
+	case (guard.isActive() && guard.slots.Contains(id) || guard.unwatchedSlots.Contains(id)) && !guard.redirectedHashes[c.transaction.commandHash]:
 		if time.Since(guard.noticedAt) > readRelocationTimeout || len(guard.redirectedHashes) == maxRedirectedHashCount {
 			guard.slots = guard.slots.Subtract(slot.NewSet(id))
 			guard.unwatchedSlots = guard.unwatchedSlots.Subtract(slot.NewSet(id))

@@ -101,8 +101,37 @@ func TestTransactionIsRedirectedIfARelocatedCommandHasEndedItsWatch(t *testing.T
 		nodeRedis.requireExchange(relocated...)
 		nodeRedis.requireExchange("MULTI", "+OK", "INCR {c}k", formatMoved(slotOfC, leader.address), "EXEC", execAbort)
 		waitUntil(t, "the redirect has ended", func() bool { return nodeRedis.call("EXISTS {c}k") == ":0" })
-		nodeRedis.requireExchange("WATCH {c}k", "+OK", "MULTI", "+OK", "INCRBY {c}k 2", queued, "EXEC", "*1 :2")
+		for _, expected := range []string{"_", "*1 :2"} {
+			nodeRedis.requireExchange("WATCH {c}k", "+OK", "MULTI", "+OK", "INCRBY {c}k 2", queued, "EXEC", expected)
+		}
 	}
+}
+
+func expireRelocationGuard(c *client) { c.relocationGuard.noticedAt = time.Now().Add(-time.Hour) }
+
+func TestSecondWatchHidesNoWatchThatARelocatedCommandHasEnded(t *testing.T) {
+	for _, modifyGuard := range []func(*client){
+		func(*client) {},
+		expireRelocationGuard,
+		func(c *client) { expireRelocationGuard(c); c.guardRelocation(&slot.Set{}) },
+	} {
+		nodeRedis, leader := startAnnouncer(t)
+		nodeRedis.requireExchange("WATCH {c}k", "+OK", "UNWATCH", "+OK")
+		modifyIdleClients(t, leader, modifyGuard)
+		for _, expected := range []string{"_", "*1 :1"} {
+			nodeRedis.requireExchange("WATCH {c}other", "+OK", "WATCH {b}k", "+OK", "MULTI", "+OK", "INCR {c}k", queued, "EXEC", expected)
+		}
+	}
+}
+
+func TestOnlyTheGuardOfAnEndedWatchOutlastsTheRelocationTimeout(t *testing.T) {
+	nodeRedis, leader := startAnnouncer(t)
+	nodeRedis.requireExchange("WATCH {c}k", "+OK", "UNWATCH", "+OK")
+	modifyIdleClients(t, leader, expireRelocationGuard)
+	nodeRedis.requireExchange("WATCH {b}k", "+OK", "UNWATCH", "+OK", "MULTI", "+OK", "INCR {b}k", queued, "EXEC", "*1 :1")
+	nodeRedis.requireExchange("MULTI", "+OK", "INCR {c}k", formatMoved(slotOfC, leader.address), "EXEC", execAbort)
+	waitUntil(t, "the redirect has ended", func() bool { return nodeRedis.call("EXISTS {c}k") == ":0" })
+	nodeRedis.requireExchange("MULTI", "+OK", "INCRBY {c}k 2", queued, "EXEC", "*1 :2")
 }
 
 func TestAnotherWatchLetsNoRelocatedTransactionRun(t *testing.T) {

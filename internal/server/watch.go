@@ -252,7 +252,7 @@ func expireKeys(context *command.Context, keys []string) (hasExpired bool) {
 // submitWatched is submit for the operation of EXEC under WATCH.
 func (c *client) submitWatched(op *operation) (pendingReply, shard.Result) {
 	w := c.watches
-	if c.relocationGuard.mayBeRelocated(w.slots, op.route) {
+	if c.relocationGuard.mayBeRelocated(w.slots, op.route) || c.relocationGuard.mayHaveLostWatch(op.route) {
 		w.markConflict()
 	}
 	if !op.route.hasSlot {
