@@ -436,6 +436,7 @@ One entry for each bug that was found in 0.3.0 or in its fixes. [status-of-bugs]
 - [A recovery that was forced during an upgrade served an old copy, and then deleted its writes](bug-recovery-during-upgrade-deletes-writes.md)
 - [A redirect under WATCH made clients run EXEC unwatched](bug-redirect-drops-watch.md)
 - [Other shards redirected to the leader on a failed machine for seconds](bug-redirect-to-failed-machine.md)
+- [The manual's WATCH recipe for redis-py committed without its WATCH](bug-redis-py-closes-watching-pipeline.md)
 - [redis-py's `flushall()` kept failing after a migration](bug-redis-py-flushall-keeps-failing.md)
 - [Threads that share a RedisCluster reorder a pipeline at a cutover (open)](bug-redis-py-threads-reorder-pipeline.md)
 - [The transactions of redis-py stay on a paused leader (open)](bug-redis-py-transactions-stay-on-paused-leader.md)

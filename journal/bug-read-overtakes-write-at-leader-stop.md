@@ -11,6 +11,9 @@
 - Refusing the reads would fail pipelines that now work without `scaleReads`.
 
 **Tried, and not kept.** With every plain command of ioredis forwarded, the script and a variant passed five of five runs; without that, 3 of 3 showed the bug. But the client then never learns of a cutover or handover,
-and a kill of the forwarding node would make it resend writes that have run. Forwarding only on a stopping node might avoid that, and is untested.
+and a kill of the forwarding node would make it resend writes that have run.
+
+Forwarding only on a stopping node passed one run of the script, but 10 stops under nine concurrent pipelines still reordered 13, against 63 without it.
+The probable cause is the close, after which ioredis resends each unanswered command on its own. So every user of ioredis would stay on the node until a disconnect, and the order would still not hold.
 
 **Test.** The known-bug script `read_overtakes_write_at_leader_stop`. It also checks that a transaction keeps the order.

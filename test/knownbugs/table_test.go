@@ -13,6 +13,8 @@ var knownBugs = []struct {
 	{script: "importer_counts_after_config_set"},
 	{script: "watch_lost_after_leader_stop", dependsOnTiming: true},
 	{script: "watch_lost_after_follower_redirect", dependsOnTiming: true},
+	{script: "phpredis_loses_watch_between_handovers", dependsOnTiming: true},
+	{script: "redis_py_closes_watching_pipeline", dependsOnTiming: true},
 	{script: "refusals_end_old_watch", dependsOnTiming: true},
 	{script: "go_redis_watch_skips_callback"},
 	{script: "abandoned_pop_takes_element"},
@@ -58,6 +60,7 @@ var knownBugs = []struct {
 	{script: "two_redirects_crash_phpredis", dependsOnTiming: true},
 	{script: "request_waits_for_stalled_disk", dependsOnTiming: true},
 	{script: "leader_notice_fails_node_client_transaction", dependsOnTiming: true},
+	{script: "slow_command_under_watch_times_out", dependsOnTiming: true},
 	{script: "abandoned_watch_refuses_commands", dependsOnTiming: true},
 
 	// Exceeded limits.
