@@ -358,6 +358,7 @@ One entry for each bug that was found in 0.3.0 or in its fixes. [status-of-bugs]
 - [No example alert fired for a cluster whose backups had never succeeded](bug-no-alert-before-first-backup.md)
 - [Without hard links, all nodes exited at their first checkpoint](bug-no-hard-links.md)
 - [After a forced recovery, spares replaced no dead replica](bug-no-repair-after-forced-recovery.md)
+- [A node that gained leadership during its stop never handed it over](bug-node-leads-during-its-stop.md)
 - [node-redis fails commands with `Disconnects client` at a handover (open)](bug-node-redis-fails-commands-at-handover.md)
 - [With useReplicas, commands of node-redis stayed pending forever after a leader's planned stop (partly open)](bug-node-redis-hangs-after-leader-stop.md)
 - [One library call escaped a script's time limit](bug-number-conversion-escapes-time-limit.md)

@@ -27,6 +27,9 @@ const (
 	minMemoryBytes     = 64 << 20
 
 	transferTimeout = 2 * time.Second
+	// minLeadershipDuration lets clients follow one change of leader before a stop causes the next. ioredis drops
+	// a WATCH if a refresh of its slot map spans the second change.
+	minLeadershipDuration = time.Second
 	// drainDuration keeps a node that no longer leads redirecting clients to its successor.
 	drainDuration = 300 * time.Millisecond
 	// watchDrainTimeout bounds a stopping node's wait for redirected clients, and for the transactions of watching ones.
@@ -173,15 +176,25 @@ func Run(ctx context.Context, config Config) error {
 		if hosted := host.getShard(); hosted != nil {
 			hosted.GetReplica().SetStopping()
 		}
-		host.yieldLeadership()
-		draining, cancel := context.WithTimeout(running, watchDrainTimeout)
-		clients.DrainRedirectedClients(draining)
-		clients.DrainWatches(draining)
-		cancel()
+		wasLeader, hasYielded := host.yieldLeadership()
+		drainClients(running, clients)
+		if !wasLeader || hasYielded {
+			// The replica may have won an election during the drain.
+			if _, hasYielded = host.yieldLeadership(); hasYielded {
+				drainClients(running, clients)
+			}
+		}
 		stop()
 	case <-running.Done():
 	}
 	return group.Wait()
+}
+
+func drainClients(ctx context.Context, clients *server.Server) {
+	ctx, cancel := context.WithTimeout(ctx, watchDrainTimeout)
+	defer cancel()
+	clients.DrainRedirectedClients(ctx)
+	clients.DrainWatches(ctx)
 }
 
 // adminRouter implements server.Admin.

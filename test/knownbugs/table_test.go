@@ -15,6 +15,7 @@ var knownBugs = []struct {
 	{script: "watch_lost_after_follower_redirect", dependsOnTiming: true},
 	{script: "phpredis_loses_watch_between_handovers", dependsOnTiming: true},
 	{script: "redis_py_closes_watching_pipeline", dependsOnTiming: true},
+	{script: "watch_lost_after_two_leader_changes", dependsOnTiming: true},
 	{script: "refusals_end_old_watch", dependsOnTiming: true},
 	{script: "go_redis_watch_skips_callback"},
 	{script: "abandoned_pop_takes_element"},

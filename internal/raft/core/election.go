@@ -153,6 +153,11 @@ func (n *Node) acceptTransfer(message *raftpb.Message) {
 	}
 }
 
+// PollCandidacy is done once the replica is no candidate. A pre-vote does not count, because it lasts as long as a quorum is missing.
+func (n *Node) PollCandidacy() (isDone, isLeader bool) {
+	return n.softState.RaftState != raft.StateCandidate, n.isLeader()
+}
+
 // admitElectionMessage reports whether the node may see a message of an election.
 func (n *Node) admitElectionMessage(message *raftpb.Message) bool {
 	if message.GetType() == raftpb.MsgPreVoteResp {

@@ -28,3 +28,25 @@ func TestStoppingFollowerRefusesATransferThatHasBegun(t *testing.T) {
 		s.first.process.node.isStopping = false
 	})
 }
+
+func TestStoppingCandidateWinsAndTransfersLeadership(t *testing.T) {
+	runScenario(t, func(t *testing.T, s scenario) {
+		for _, v := range s.servers {
+			v.minDiskDelay = 30 * time.Millisecond
+		}
+		n := s.first.process.node
+		s.leader.process.requestTransfer(TransferRequest{Address: s.first.address, Cause: CauseTransfer}, func(error) {})
+		s.waitUntil(time.Second, "the follower campaigns", func() bool { return n.getRole() == RoleCandidate })
+		n.SetStopping()
+		var isLeader, isTransferred bool
+		s.waitUntil(time.Second, "the election ends", func() (isDone bool) {
+			isDone, isLeader = n.PollCandidacy()
+			return isDone
+		})
+		require.True(t, isLeader)
+		require.False(t, s.first.isServing())
+		s.first.process.requestTransfer(TransferRequest{Cause: CauseTransfer}, func(err error) { isTransferred = err == nil })
+		s.waitUntil(time.Second, "the second transfer succeeds", func() bool { return isTransferred })
+		n.isStopping = false
+	})
+}

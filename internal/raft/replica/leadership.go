@@ -21,6 +21,16 @@ func (r *Replica) SetIncomplete(isIncomplete bool) {
 // SetStopping excludes this replica from later transfers of leadership.
 func (r *Replica) SetStopping() { r.runStep(r.node.SetStopping) }
 
+// WaitForElectionResult waits while this replica is a candidate. It reports whether the replica is then the Raft leader,
+// even if its leader term has not begun.
+func (r *Replica) WaitForElectionResult(ctx context.Context) (isLeader bool) {
+	err := r.waitUntil(ctx, func() (isDone bool, _ error) {
+		isDone, isLeader = r.node.PollCandidacy()
+		return isDone, nil
+	})
+	return err == nil && isLeader
+}
+
 func (r *Replica) transferLeadership(ctx context.Context, request core.TransferRequest) error {
 	return r.waitUntil(ctx, func() (bool, error) { return r.node.PollTransfer(&request) })
 }
