@@ -110,6 +110,8 @@ type keyWaiter struct {
 	isOverdue bool
 	// isReadyOnlyToTimeOut is set from resumeTimeoutsLocked until the waiter has run or has another cause to be ready.
 	isReadyOnlyToTimeOut bool
+	// nextDeferralIndex is the index in keys at which deferTimeout starts, so that it tries a key that was empty last.
+	nextDeferralIndex int
 }
 
 // Notify implements shard.Watcher.

@@ -19,7 +19,9 @@ func (q *waiterQueues) deferTimeout(waiter *keyWaiter) (isDeferred bool) {
 	if waiter.isReady.Load() && !waiter.isReadyOnlyToTimeOut {
 		return false
 	}
-	for _, key := range waiter.keys {
+	for range waiter.keys {
+		key := waiter.keys[waiter.nextDeferralIndex]
+		waiter.nextDeferralIndex = (waiter.nextDeferralIndex + 1) % len(waiter.keys)
 		if head := q.byKey[key][0]; head == waiter || !head.isReady.Load() {
 			continue
 		}

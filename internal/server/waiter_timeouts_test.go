@@ -100,3 +100,23 @@ func TestWaitersWithDeferredTimeoutsAreRedirected(t *testing.T) {
 	}
 	requireNoWaiterState(s)
 }
+
+func TestResumedTimeoutIsNotDeferredOnTheSameKeyWhileAnotherIsServed(t *testing.T) {
+	s := startTestShard(t, Config{})
+	empty, served := queueKey{key: "{b}a", valueType: keyspace.TypeList}, queueKey{key: "{b}c", valueType: keyspace.TypeList}
+	removeEmptyHead, removeServedHead := joinStalledHead(s, empty), joinStalledHead(s, served)
+	waiter := s.blockClients("BLPOP {b}a {b}c 3600")[0]
+	s.connect().requireExchange("RPUSH {b}c job", ":1")
+	expireBlockedClients(t, s)
+	waitForDeferredTimeouts(s, empty, 1)
+	// A head of the empty key has timed out, and the next one is ready.
+	queues := &s.findLeader().server.waiters
+	queues.mutex.Lock()
+	queues.resumeTimeoutsLocked(empty)
+	queues.mutex.Unlock()
+	waitForDeferredTimeouts(s, served, 1)
+	removeEmptyHead()
+	removeServedHead()
+	waiter.requireReplies("*2 $4 {b}c $3 job")
+	requireNoWaiterState(s)
+}
