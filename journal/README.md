@@ -608,6 +608,7 @@ One entry for each bug that was found in 0.3.0 or in its fixes. [status-of-bugs]
 - [The default throttle stalled the writes to a hot slot for 10 s](bug-throttle-stalls-writes.md)
 - [A batch that was pushed just before the timeouts of thousands of workers stalled its key](bug-timeouts-during-a-batch-stall-key.md)
 - [Thousands of idle workers on one key got their timeouts seconds late](bug-timeouts-of-many-workers-are-late.md)
+- [Deferred timeouts of clients with two keys stalled an empty key too](bug-timeouts-on-two-keys-stall-both.md)
 - [With TLS, a follower redirected 64 KiB of reads after one had timed out](bug-tls-follower-keeps-redirecting.md)
 - [Unauthenticated TLS handshakes took four times --memory](bug-tls-handshake-memory.md)
 - [The TLS handshakes of redirected clients stalled the destination](bug-tls-handshakes-stall-destination.md)
@@ -632,7 +633,7 @@ One entry for each bug that was found in 0.3.0 or in its fixes. [status-of-bugs]
 - [Replies of server commands were not charged to client memory](bug-unmetered-server-commands.md)
 - [Two calls of `ok-to-stop` passed for two replicas of one shard](bug-unreserved-stop-checks-both-pass.md)
 - [A script missed members that it had stored as numbers before an upgrade](bug-upgrade-changes-numeric-members.md)
-- [An upgrade deleted writes of a shard that release 0.3.0 had forced (partly fixed)](bug-upgrade-deletes-writes-of-forced-shard.md)
+- [An upgrade deleted writes of a shard that release 0.3.0 had forced](bug-upgrade-deletes-writes-of-forced-shard.md)
 - [The first start after an upgrade failed without free inodes](bug-upgrade-fails-without-inodes.md)
 - [`verify` kept failing on a healthy shard after a forced recovery](bug-verify-after-forced-recovery.md)
 - [`verify` failed after a machine had returned to an earlier release](bug-verify-after-return-to-old-release.md)

@@ -1,4 +1,4 @@
-# An upgrade deleted writes of a shard that release 0.3.0 had forced (partly fixed)
+# An upgrade deleted writes of a shard that release 0.3.0 had forced
 
 **Found by** an independent test of recoveries. The repair of ownership had caused it.
 
@@ -7,10 +7,8 @@ since the recovery.
 
 **Cause.** The repair assumes that an older copy has not been served since the recovery, which only release 0.4.0 ensures.
 
-**Fix.** It runs only in generations from 4 on. Earlier releases count from 1, and 0.4.0 never chooses a lower one. A shard that an earlier
-release has forced four times is therefore still repaired. Otherwise both copies stay as they are, and `verify` keeps reporting them: no
+**Fix.** It runs only in generations from 65,536 on. Earlier releases count from 1, and 0.4.0 never chooses a lower one. The first bound was 4,
+which still deleted the writes of a shard that 0.3.0 had forced four times. Both copies stay as they are, and `verify` keeps reporting them: no
 rule can merge two histories.
 
-**Test.** `TestUpgradeDeletesNoWriteOfAShardThatRelease030HasForced`.
-
-**Still open.** The known bug `upgrade_deletes_writes_after_four_recoveries` shows the deletion after four forced recoveries under 0.3.0. No fix was tried.
+**Test.** `TestUpgradeDeletesNoWriteOfAShardThatRelease030HasForced` and `TestOnlyATimedGenerationRepairsOwnership`.

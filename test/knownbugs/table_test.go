@@ -25,7 +25,6 @@ var knownBugs = []struct {
 	{script: "stalled_node_redis_flushes_another_shard", dependsOnTiming: true},
 	{script: "equal_transaction_passes_relocation_guard", dependsOnTiming: true},
 	{script: "release_omits_slot_moved_after_last_poll", dependsOnTiming: true},
-	{script: "upgrade_deletes_writes_after_four_recoveries", dependsOnTiming: true},
 
 	// Wrong answers.
 	{script: "once_token_expires_during_long_commit", dependsOnTiming: true},

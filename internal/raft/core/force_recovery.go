@@ -24,6 +24,8 @@ const termsPerGeneration = 1_000_000
 const (
 	generationEpochSeconds = 1_767_225_600 // The Unix time of 2026-01-01.
 	generationsPerSecond   = 4
+	// minTimedGeneration exceeds the generations of releases before 0.4.0, which count forced recoveries from 1.
+	minTimedGeneration = 1 << 16
 )
 
 // ForcedRecovery is what a survivor has learned from its peers.
@@ -121,9 +123,12 @@ func (p *Report) isBehind(other Report) bool {
 
 // chooseGeneration returns a generation above knownGeneration for the survivor at replicaIndex.
 func chooseGeneration(knownGeneration uint64, replicaIndex int, unixMilliseconds int64) uint64 {
-	seconds := uint64(max(unixMilliseconds/1000-generationEpochSeconds, 0))
+	seconds := uint64(max(unixMilliseconds/1000-generationEpochSeconds, 0)) + minTimedGeneration/generationsPerSecond
 	return max(seconds, knownGeneration/generationsPerSecond+1)*generationsPerSecond + uint64(replicaIndex%generationsPerSecond)
 }
+
+// isTimedGeneration reports whether generation is a result of chooseGeneration.
+func isTimedGeneration(generation uint64) bool { return generation >= minTimedGeneration }
 
 // MakeForcedTransition makes this node the only voter of a generation above those of plan and records.
 func (n *Node) MakeForcedTransition(plan ForcedRecovery, records []GenerationRecord) *Transition {

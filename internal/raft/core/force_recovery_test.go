@@ -98,3 +98,10 @@ func TestLaterForcedRecoveryHasAHigherGeneration(t *testing.T) {
 	require.NotEqual(t, first, chooseGeneration(0, 1, now))
 	require.Greater(t, chooseGeneration(first, 0, 0), first, "the clock is behind")
 }
+
+func TestOnlyATimedGenerationRepairsOwnership(t *testing.T) {
+	for _, recoveryCount := range []uint64{0, 1, 4, 1000} {
+		require.False(t, isTimedGeneration(recoveryCount), "%d recoveries by release 0.3.0", recoveryCount)
+		require.True(t, isTimedGeneration(chooseGeneration(recoveryCount, 0, 0)), "the next recovery, with an unset clock")
+	}
+}

@@ -136,7 +136,7 @@ func (n *Node) GetStatus() Status {
 		status.AppliedIndex = 0
 	}
 	status.IsRecovered = n.metadata.Membership.Generation > 0
-	status.RepairsOwnership = n.metadata.Membership.Generation >= generationsPerSecond // Earlier releases count from 1.
+	status.RepairsOwnership = isTimedGeneration(n.metadata.Membership.Generation)
 	if status.Leader == "" {
 		status.Detail, status.LacksProof = n.recovery.detail, n.LacksProof()
 	}
