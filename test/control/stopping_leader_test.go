@@ -3,6 +3,7 @@ package control
 import (
 	"errors"
 	"os"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -16,6 +17,16 @@ import (
 
 func TestNodeThatIsElectedDuringItsStopRedirectsBeforeItExits(t *testing.T) {
 	t.Parallel()
+	const maxAttemptCount = 8
+	hasBeenElected := false
+	for attempt := 0; attempt < maxAttemptCount && !hasBeenElected && !t.Failed(); attempt++ {
+		t.Run(strconv.Itoa(attempt), func(t *testing.T) { hasBeenElected = checkElectionDuringStop(t) })
+	}
+	require.True(t, hasBeenElected, "no stopping node was elected and then handed over")
+}
+
+// checkElectionDuringStop returns false if the set-up did not elect the stopping node in time.
+func checkElectionDuringStop(t *testing.T) bool {
 	ctx, cluster := t.Context(), clustertest.Start(t, clustertest.Options{ShardCount: 1, UsesProxies: true})
 	var stopping, leader, lagging *clustertest.Process
 	clustertest.WaitUntil(t, "a follower has a watching client", func() error {
@@ -38,7 +49,8 @@ func TestNodeThatIsElectedDuringItsStopRedirectsBeforeItExits(t *testing.T) {
 	// Only stopping gets this entry, so only it can win the next election.
 	cluster.Network.Partition([]string{leader.PeerAddress}, []string{lagging.PeerAddress})
 	if err := cluster.NewNodeClient(leader).Set(ctx, "key", "value", 0).Err(); err != nil {
-		t.Skip("the leader changed before the stop: ", err)
+		t.Log("the leader changed before the stop:", err)
+		return false
 	}
 	reader := cluster.NewNodeClient(stopping).Conn()
 	var stop sync.WaitGroup
@@ -61,7 +73,9 @@ func TestNodeThatIsElectedDuringItsStopRedirectsBeforeItExits(t *testing.T) {
 		isRedirected = isRedirected || hasServed && redis.HasErrorPrefix(err, "MOVED")
 	}
 	if !hasServed || hasLogged("stopping without a transfer") {
-		t.Skip("the election or the transfer exceeded its timeout")
+		t.Log("the election or the transfer exceeded its timeout")
+		return false
 	}
 	require.True(t, isRedirected, "the node closed a watching connection as the leader")
+	return true
 }
