@@ -358,7 +358,7 @@ One entry for each bug that was found in 0.3.0 or in its fixes. [status-of-bugs]
 - [No example alert fired for a cluster whose backups had never succeeded](bug-no-alert-before-first-backup.md)
 - [Without hard links, all nodes exited at their first checkpoint](bug-no-hard-links.md)
 - [After a forced recovery, spares replaced no dead replica](bug-no-repair-after-forced-recovery.md)
-- [A node that gained leadership during its stop never handed it over](bug-node-leads-during-its-stop.md)
+- [A node that gained leadership during its stop never handed it over (partly fixed)](bug-node-leads-during-its-stop.md)
 - [node-redis fails commands with `Disconnects client` at a handover (open)](bug-node-redis-fails-commands-at-handover.md)
 - [With useReplicas, commands of node-redis stayed pending forever after a leader's planned stop (partly open)](bug-node-redis-hangs-after-leader-stop.md)
 - [One library call escaped a script's time limit](bug-number-conversion-escapes-time-limit.md)
@@ -397,7 +397,7 @@ One entry for each bug that was found in 0.3.0 or in its fixes. [status-of-bugs]
 - [phpredis read UNAVAILABLE as a missing key](bug-phpredis-reads-refusal-as-missing-key.md)
 - [phpredis read a refused pop as an empty list, and a refused SETNX as an existing key (partly fixed)](bug-phpredis-reads-refused-write-as-result.md)
 - [phpredis returned false for a refused plain write](bug-phpredis-returns-false-for-refused-write.md)
-- [With reads from followers, phpredis committed without its WATCH after an earlier handover](bug-phpredis-watches-on-new-leader.md)
+- [With reads from followers, phpredis committed without its WATCH after an earlier handover (partly fixed)](bug-phpredis-watches-on-new-leader.md)
 - [With ioredis's scaleReads, a pipeline's read overtook its write](bug-pipeline-read-overtakes-write.md)
 - [The commands of one pipeline could be redirected to two nodes](bug-pipeline-redirected-to-two-nodes.md)
 - [Plans by bytes missed their tolerance, and moved data to the largest shard](bug-plan-by-bytes-diverges.md)
@@ -453,7 +453,7 @@ One entry for each bug that was found in 0.3.0 or in its fixes. [status-of-bugs]
 - [`import release` omitted the last writes that the importer had received](bug-release-drops-received-writes.md)
 - [`import release` opened a moved slot empty without naming it (partly fixed)](bug-release-omits-moved-slot.md)
 - [A reload accepted a certificate with which the node could not rejoin](bug-reload-accepts-server-only-certificate.md)
-- [A relocated transaction of node-redis ended or used another transaction's WATCH](bug-relocated-exec-ends-another-watch.md)
+- [A relocated transaction of node-redis ended or used another transaction's WATCH (partly fixed)](bug-relocated-exec-ends-another-watch.md)
 - [Another transaction used up the guard against a relocated one of node-redis (partly fixed)](bug-relocated-transaction-passes-guard.md)
 - [A removed destination discarded an import that had been handed off](bug-removed-destination-discards-handoff.md)
 - [Rebuilt controllers reused the ID of a removed shard](bug-removed-shard-id-reused.md)
@@ -530,7 +530,7 @@ One entry for each bug that was found in 0.3.0 or in its fixes. [status-of-bugs]
 - [The simulation of the Raft core reached a required case only by chance](bug-simulation-covers-rejoin-by-chance.md)
 - [The simulation passed histories that it had not checked](bug-simulation-passes-unchecked-histories.md)
 - [A slow follower held each read of a pipeline in turn](bug-slow-follower-holds-each-read.md)
-- [A forwarded request of over 1.8 s got `UNKNOWNOUTCOME` without a fault](bug-slow-forwarded-command-times-out.md)
+- [A forwarded request of over 1.8 s gets `UNKNOWNOUTCOME` without a fault (open)](bug-slow-forwarded-command-times-out.md)
 - [A forwarded pipeline of slow commands timed out and locked its hash tag](bug-slow-forwarded-group.md)
 - [A slowly read reply made the compaction of garbage fill the disk](bug-slow-reader-makes-compaction-fill-disk.md)
 - [One slow request suspended the forwarding of all clients](bug-slow-request-suspends-forwarding.md)

@@ -1,4 +1,4 @@
-# A relocated transaction of node-redis ended or used another transaction's WATCH
+# A relocated transaction of node-redis ended or used another transaction's WATCH (partly fixed)
 
 **Found by** an independent test of applications. After `SIGSTOP` for one leader, a purchase on a healthy shard overwrote a deposit.
 

@@ -51,8 +51,7 @@ func (c *client) forwardPipeline(refused pendingReply) bool {
 	}
 	for id, group := range groups {
 		calls.Go(func() {
-			request := forwardedTransaction{Commands: group.commands, Protocol: c.replies.protocol, IsPipeline: true, extensionSlot: getExtensionSlot(id, c.watches)}
-			group.replies = c.server.forwardCommands(id, request, hasClientDisconnected)
+			group.replies = c.server.forwardCommands(id, group.commands, c.replies.protocol, hasClientDisconnected)
 		})
 	}
 	calls.Wait()
@@ -126,9 +125,9 @@ func (c *client) mayForwardSlot(id slot.ID) bool {
 	return !isResent(c.replies.resentSlots, id) && (local == nil || !local.OwnsSlot(id) || !local.IsLeader())
 }
 
-// forwardCommands returns one reply for each of request.Commands, or nil if none has taken effect.
-func (s *Server) forwardCommands(id slot.ID, request forwardedTransaction, isCancelled func() bool) [][]byte {
-	commands := request.Commands
+// forwardCommands returns one reply for each of commands, or nil if none has taken effect.
+func (s *Server) forwardCommands(id slot.ID, commands [][][]byte, protocol int, isCancelled func() bool) [][]byte {
+	request := forwardedTransaction{Commands: commands, Protocol: protocol, IsPipeline: true}
 	reply, err := s.callLeader(s.config.View.LocatePeer(id), maxForwardingHops, request, isCancelled)
 	if err == nil && !bytes.HasPrefix(reply, []byte("-UNKNOWNOUTCOME")) {
 		if len(reply) == 0 || resp.Kind(reply[0]) == resp.KindError {

@@ -11,7 +11,6 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
-	"github.com/slotkv/slotkv/internal/base/clock"
 	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/command"
@@ -34,8 +33,6 @@ const (
 	maxForwardingCount = 64
 	// defaultForwardingTimeout is below the shortest default reply timeout of a stock client.
 	defaultForwardingTimeout = 1800 * time.Millisecond
-	// maxForwardingDuration bounds the extensions of that timeout.
-	maxForwardingDuration = time.Minute
 	// forwardingSuspension redirects clients after a failed call, because they may reach what this node cannot.
 	forwardingSuspension = 10 * time.Second
 	maxForwardingHops    = 3
@@ -54,9 +51,6 @@ type forwardedTransaction struct {
 	IsPipeline bool `json:"is_pipeline,omitempty"`
 	// NeedsWatch lets only a node on which this or another unowned slot is watched name another leader. Releases before 0.4.0 ignore it.
 	NeedsWatch bool `json:"needs_watch,omitempty"`
-
-	// extensionSlot, if set, extends Config.ForwardingTimeout while the called node leads that slot and answers pings.
-	extensionSlot *slot.ID
 }
 
 type forwardingResult struct {
@@ -70,7 +64,6 @@ const forwardTransactionMethod = transport.Method[forwardedTransaction, forwardi
 
 var (
 	errReplyNotForwardable = errors.New("the reply is too large to be forwarded")
-	errSlowLeader          = errors.New("the forwarded request has timed out on a node that answers pings")
 	errNotGroupable        = errors.New("the commands of the forwarded pipeline must run one at a time")
 )
 
@@ -159,7 +152,6 @@ func (w *replyWriter) forwardOrRefuse(output *resp.Writer, refused pendingReply,
 			return true
 		}
 		request := forwardedTransaction{Commands: kept.queue.listArguments(), Protocol: w.protocol, IsPlainCommand: kept.isPlainCommand}
-		request.extensionSlot = getExtensionSlot(target.slot, target.watches)
 		if reply, err := w.server.callLeader(w.server.config.View.LocatePeer(target.slot), maxForwardingHops, request, w.hasClientDisconnected); err != nil {
 			w.server.counters.unknownOutcomeCount.Add(1)
 			if target.watches.markConflict(); target.watches != nil {
@@ -194,20 +186,21 @@ func (w *replyWriter) writeForwardedReply(output *resp.Writer, watches *watchSet
 // callLeader fails only if the outcome is unknown. Close waits for it, because a cancelled call would fail.
 // isCancelled precedes each call, because the wait for its turn and each earlier call can take 400 ms.
 func (s *Server) callLeader(firstAddress string, maxHops int, request forwardedTransaction, isCancelled func() bool) (reply []byte, _ error) {
-	deadline := time.Now().Add(s.config.ForwardingTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), s.config.ForwardingTimeout)
+	defer cancel()
 	if !s.relays.transactions.acquireWithin(scheduler.MaxWait) {
 		return nil, nil
 	}
 	defer s.relays.transactions.release()
 	result := forwardingResult{Leader: firstAddress}
-	for hop := 0; hop < maxHops && result.Leader != "" && time.Now().Before(deadline); hop++ {
+	for hop := 0; hop < maxHops && result.Leader != "" && ctx.Err() == nil; hop++ {
 		address := result.Leader
 		if s.forwarding.isSuspended(address) || isCancelled() {
 			break
 		}
 		var err error
-		if result, err = s.callPeer(address, deadline, request); err != nil {
-			if !errors.Is(err, errSlowLeader) {
+		if result, err = forwardTransactionMethod.Call(ctx, s.config.Endpoint, address, request); err != nil {
+			if ctx.Err() == nil || s.pingLeader(address) != pingAnswered {
 				s.forwarding.failedAt.Store(address, time.Now())
 			}
 			if networkError, ok := errors.AsType[*net.OpError](err); ok && networkError.Op == "dial" || transport.HasCode(err, transport.CodeUnavailable) {
@@ -217,35 +210,6 @@ func (s *Server) callLeader(firstAddress string, maxHops int, request forwardedT
 		}
 	}
 	return result.Reply, nil
-}
-
-// getExtensionSlot returns nil under WATCH, because a longer backlog could make the watch count as abandoned.
-func getExtensionSlot(id slot.ID, watches *watchSet) *slot.ID {
-	if watches != nil {
-		return nil
-	}
-	return &id
-}
-
-// callPeer ends at deadline, unless request.extensionSlot extends it.
-func (s *Server) callPeer(address string, deadline time.Time, request forwardedTransaction) (forwardingResult, error) {
-	ctx, cancel := context.WithCancelCause(context.Background())
-	defer cancel(nil)
-	defer time.AfterFunc(time.Until(deadline), func() {
-		for s.pingLeader(address) == pingAnswered {
-			if id := request.extensionSlot; id == nil || s.config.View.LocatePeer(*id) != address || s.lifetime.Err() != nil ||
-				time.Since(deadline) > maxForwardingDuration || clock.Sleep(ctx, shard.MaxHold) != nil {
-				cancel(errSlowLeader)
-				return
-			}
-		}
-		cancel(context.DeadlineExceeded)
-	}).Stop()
-	result, err := forwardTransactionMethod.Call(ctx, s.config.Endpoint, address, request)
-	if err != nil {
-		err = errors.Join(err, context.Cause(ctx))
-	}
-	return result, err
 }
 
 // serveForwardedTransaction runs EXEC for a client without a socket. The caller has checked the permissions.

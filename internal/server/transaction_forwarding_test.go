@@ -276,21 +276,6 @@ func TestForwardedTransactionBypassesNoWatchOfPHPRedisOnTheLeader(t *testing.T) 
 	leader.requireExchange("GET {b}k", "$1 1")
 }
 
-func TestForwardingOutlastsItsTimeoutWhileTheLeaderAnswersPings(t *testing.T) {
-	const timeout = 50 * time.Millisecond
-	s := startTestShard(t, Config{Endpoint: &transport.Endpoint{}, ForwardingTimeout: timeout})
-	follower := s.findFollowers()[0]
-	forwardTransactionMethod.Handle(s.findLeader().server.config.Endpoint, func(context.Context, forwardedTransaction) (forwardingResult, error) {
-		time.Sleep(5 * timeout)
-		return forwardingResult{Reply: []byte("*1\r\n:1\r\n")}, nil
-	})
-	// A stall of the test can fail a ping.
-	waitUntil(t, "the reply arrives", func() bool {
-		follower.server.forwarding.failedAt.Clear()
-		return dialTestClient(t, follower.address).runInLockstep("INCR {b}k") == "*1 :1"
-	})
-}
-
 func TestTimeoutOfAResponsiveLeaderSuspendsNoForwarding(t *testing.T) {
 	s := startTestShard(t, Config{Endpoint: &transport.Endpoint{}, ForwardingTimeout: 50 * time.Millisecond})
 	leader, follower := s.findLeader(), s.findFollowers()[0].server
