@@ -83,10 +83,10 @@ Further links of a row are its other causes. Some fixes have [limits](#limits-of
 
 | State | Bugs |
 | --- | --- |
-| Partly fixed: lost writes | [node-redis relocates a watched transaction](bug-relocated-transaction-passes-guard.md) or [a `FLUSHALL`](bug-leader-notice-relocates-shard-commands.md); [go-redis skips the callback of `Watch`](bug-go-redis-watch-skips-callback.md); [a prune deletes the backup of a read-only restore](bug-prune-deletes-backup-of-read-only-restore.md); [an upgrade after four forced recoveries](bug-upgrade-deletes-writes-of-forced-shard.md) |
-| Partly fixed: wrong answers | [a tag's `SCAN` on its former owner](bug-tag-scan-on-former-owner.md); [ioredis reorders after a kill](bug-ioredis-reorders-pipeline-after-kill.md); [a blocked client is overtaken during an upgrade](bug-forwarded-pipeline-overtakes-blocked-client.md); [phpredis and an unknown outcome](bug-phpredis-reads-refused-write-as-result.md); [scores of -0](bug-negative-zero-score.md); [digits of a script's numbers](bug-upgrade-changes-numeric-members.md) |
-| Partly fixed: outages | [a rebuild that repeats](bug-rebuild-outlasts-retained-log.md); [a request on a stalled disk](bug-stalled-former-leader-is-silent.md); [node-redis hangs after a stop](bug-node-redis-hangs-after-leader-stop.md); [a transaction in a mixed pipeline](bug-transaction-after-forwarded-write-fails.md) |
-| Tried without success | [phpredis drops `WATCH` between two handovers](bug-phpredis-watches-on-new-leader.md); [a slow forwarded command under `WATCH`](bug-slow-forwarded-command-times-out.md); [`ONCE` of phpredis after a cutover](bug-phpredis-once-fails-after-cutover.md); [long key names](bug-long-key-names-exceed-memory.md); [short scripts that overload a slot](bug-short-scripts-wait-for-seconds.md); [the order of woken clients on a starved leader](bug-starved-leader-ignores-push-order.md); [node-redis fails commands at a handover](bug-node-redis-fails-commands-at-handover.md); [phpredis crashes after two redirects](bug-two-redirects-crash-phpredis.md) |
+| Partly fixed: lost writes | [node-redis relocates a watched transaction](bug-relocated-transaction-passes-guard.md) or [a `FLUSHALL`](bug-leader-notice-relocates-shard-commands.md); [go-redis skips the callback of `Watch`](bug-go-redis-watch-skips-callback.md); [a prune deletes the backup of a read-only restore](bug-prune-deletes-backup-of-read-only-restore.md); [ioredis drops `WATCH` after two quick leader changes](bug-node-leads-during-its-stop.md) |
+| Partly fixed: wrong answers | [a tag's `SCAN` on its former owner](bug-tag-scan-on-former-owner.md); [ioredis reorders after a kill](bug-ioredis-reorders-pipeline-after-kill.md); [a blocked client is overtaken during an upgrade](bug-forwarded-pipeline-overtakes-blocked-client.md); [phpredis and an unknown outcome](bug-phpredis-reads-refused-write-as-result.md); [the order of woken clients that wait for memory](bug-starved-leader-ignores-push-order.md); [scores of -0](bug-negative-zero-score.md); [digits of a script's numbers](bug-upgrade-changes-numeric-members.md) |
+| Partly fixed: outages | [a rebuild that repeats](bug-rebuild-outlasts-retained-log.md); [redirects to a leader that failed with a controller](bug-redirect-to-failed-machine.md); [a request on a stalled disk](bug-stalled-former-leader-is-silent.md); [node-redis hangs after a stop](bug-node-redis-hangs-after-leader-stop.md); [a transaction in a mixed pipeline](bug-transaction-after-forwarded-write-fails.md) |
+| Tried without success | [phpredis drops `WATCH` between two handovers, or at a later cutover](bug-phpredis-watches-on-new-leader.md); [a slow forwarded command](bug-slow-forwarded-command-times-out.md); [`ONCE` of phpredis after a cutover](bug-phpredis-once-fails-after-cutover.md); [long key names](bug-long-key-names-exceed-memory.md); [short scripts that overload a slot](bug-short-scripts-wait-for-seconds.md); [node-redis fails commands at a handover](bug-node-redis-fails-commands-at-handover.md); [phpredis crashes after two redirects](bug-two-redirects-crash-phpredis.md) |
 | Shown to be impossible | [clients drop `WATCH` by themselves](bug-clients-drop-watch-by-themselves.md), also [in a finalizer of redis-py](bug-redis-py-closes-watching-pipeline.md); [threads of redis-py](bug-redis-py-threads-reorder-pipeline.md) and [reads from followers](bug-replica-reads-reorder-pipeline.md) reorder pipelines; [redis-py stays on a paused leader](bug-redis-py-transactions-stay-on-paused-leader.md) |
 | Not attempted; the cost of another fix | a pipeline that pauses passes [a throttled](bug-paused-pipeline-overtakes-throttled-write.md) or [a redirected write](bug-old-redirect-stops-forwarding.md); an abandoned watch [reorders pipelines](bug-abandoned-watch-reorders-pipeline.md) and [delays or refuses commands](bug-backlog-drops-watch.md) |
 
@@ -98,7 +98,7 @@ These entries state a case that their fix does not cover. None has a script, and
 | --- | --- |
 | A lost `WATCH` | [node-redis after a relocated command, on another slot than its transaction's](bug-relocated-exec-ends-another-watch.md) |
 | Earlier releases | a restore on a leader of 0.3.0 accepts [a delayed request](bug-delayed-restore-request.md) and [misses another restore](bug-restore-blames-another-after-upgrade.md); [a return to 0.1.0 through 0.3.0](bug-return-after-inferred-version.md); [`shard remove` of an old command](bug-shard-remove-during-upgrade.md); [a shard that an old release retired](bug-removed-shard-replica-is-not-released.md); [a first start without inodes](bug-upgrade-fails-without-inodes.md) |
-| Unknown outcomes, which the manual permits | [a slow forwarded command at a stop](bug-slow-forwarded-command-times-out.md); [a timeout without a close](bug-closed-connection-is-forwarded.md); a client that is [busy](bug-stop-resets-busy-ioredis.md) or [reads slowly](bug-stop-truncates-reply.md) for over 3 s at a stop |
+| Unknown outcomes, which the manual permits | [a timeout without a close](bug-closed-connection-is-forwarded.md); a client that is [busy](bug-stop-resets-busy-ioredis.md) or [reads slowly](bug-stop-truncates-reply.md) for over 3 s at a stop |
 | Disks | [an imported table whose copies cannot be combined](bug-damaged-import-is-not-salvaged.md); [a log that loses its last segment and the record of it](bug-deleted-last-segment-is-trusted.md); [a script exceeds its time on a slow disk](bug-pause-counts-against-script-time-limit.md); [a stalled export without a successor](bug-stalled-read-keeps-migration-connecting.md); [a program that takes all freed space](bug-foreign-writer-takes-ballast.md); [a prune that can create no file](bug-prune-fails-on-full-disk.md); garbage on [small disks](bug-overwrites-outlast-postponed-compaction.md) and of [transactions near 64 MB](bug-queue-garbage-grows.md) |
 | Memory and crashes | [`OOM` for millions of computed elements](bug-largest-transaction-exceeds-default-memory.md); [`CLIENT LIST` and `SLOWLOG GET` are not charged](bug-unmetered-server-commands.md); [a panic below the store is fatal](bug-command-panic-ends-node.md) |
 | Delays and refusals | [a silent change stream](bug-import-delay-hides-failover.md); [a silent leader during a repair](bug-silent-leader-during-repair.md); [a shard that reaches no controller](bug-silent-leader-blocks-migration.md); [a transaction of over 60 s at a cutover](bug-migrations-starve-long-transaction.md); [the tags beside a throttled large write](bug-large-write-throttles-all-slots.md); [scripts behind woken commands](bug-woken-commands-stall-other-keys.md); [commands behind thousands of served waiters](bug-timeouts-during-a-batch-stall-key.md); [slow TLS handshakes](bug-stalled-large-tls-handshakes.md); [go-redis subscribers beyond 16 streams](bug-go-redis-subscriber-silent-after-cutover.md); [one needless rebuild of the controllers](bug-forced-recovery-rebuilds-controllers.md) |

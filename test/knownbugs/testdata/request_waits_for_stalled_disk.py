@@ -22,16 +22,12 @@ KEY_COUNT, VALUE_BYTES, READER_COUNT = 400, 200_000, 4
 
 
 def intercept_table_reads(directory, is_readable):
-    """Blocks the reads of tables on the mount at directory while the event is_readable is clear.
-
-    Returns False if the kernel has no permission events.
-    """
+    """Blocks the reads of tables on the mount at directory while the event is_readable is clear."""
     libc = ctypes.CDLL(None, use_errno=True)
     group = libc.fanotify_init(FAN_CLOEXEC | FAN_CLASS_CONTENT, os.O_RDONLY)
     mask = ctypes.c_uint64(FAN_ACCESS_PERM)
     if group < 0 or libc.fanotify_mark(group, FAN_MARK_ADD | FAN_MARK_MOUNT, mask, -1, bytes(directory)) < 0:
-        print("not run: fanotify with FAN_ACCESS_PERM failed:", os.strerror(ctypes.get_errno()))
-        return False
+        raise OSError(ctypes.get_errno(), "fanotify with FAN_ACCESS_PERM failed")
 
     def answer_event(descriptor):
         if os.readlink(f"/proc/self/fd/{descriptor}").endswith(".sst"):
@@ -45,7 +41,6 @@ def intercept_table_reads(directory, is_readable):
                 threading.Thread(target=answer_event, args=[descriptor], daemon=True).start()
 
     threading.Thread(target=read_events, daemon=True).start()
-    return True
 
 
 def reproduce(cluster):
@@ -54,8 +49,7 @@ def reproduce(cluster):
         is_readable.set()
         node.directory.mkdir()
         subprocess.run(["mount", "--bind", node.directory, node.directory], check=True)
-        if not intercept_table_reads(node.directory, is_readable):
-            return []
+        intercept_table_reads(node.directory, is_readable)
     cluster.start_cluster()
     # The values exceed the record cache, so the first ones are only in tables.
     writer = Connection(cluster.require_leader().port)
