@@ -361,6 +361,7 @@ One entry for each bug that was found in 0.3.0 or in its fixes. [status-of-bugs]
 - [A node that gained leadership during its stop never handed it over (partly fixed)](bug-node-leads-during-its-stop.md)
 - [node-redis fails commands with `Disconnects client` at a handover (open)](bug-node-redis-fails-commands-at-handover.md)
 - [With useReplicas, commands of node-redis stayed pending forever after a leader's planned stop (partly open)](bug-node-redis-hangs-after-leader-stop.md)
+- [node-redis resends a redirected transaction after the write that followed it (open)](bug-node-redis-resends-transaction-last.md)
 - [One library call escaped a script's time limit](bug-number-conversion-escapes-time-limit.md)
 - [`ok-to-stop` waited for an hour beside controllers before release 0.3.0](bug-ok-to-stop-waits-for-old-controllers.md)
 - [The `backup` command of 0.2.0 labelled later records as format 2](bug-old-command-mislabels-backup.md)

@@ -11,7 +11,7 @@ A watched transaction on an imported slot returns null for 7 s, or for 30 s if i
 **Second fix.** A purchase still overwrote a deposit if it sent a second `WATCH` after the relocated command, or its `EXEC` over 30 s after the notice.
 Now those slots stay guarded without a timeout, and the next watched transaction on one returns null. Cost: after an ordinary `UNWATCH` in those 30 s, the next transaction on its slot also returns null or gets `MOVED`.
 
-**Remainder** (not run). The guard covers only the slot of the transaction's own keys. It misses an ended watch of another slot.
+**Remainder** (shown in two runs of two; no script). The guard covers only the slot of the transaction's own keys. It misses an ended watch of another slot.
 
 **Tests.** `TestTransactionIsRedirectedIfARelocatedCommandHasEndedItsWatch`, `TestAnotherWatchLetsNoRelocatedTransactionRun`, `TestSecondWatchHidesNoWatchThatARelocatedCommandHasEnded`
 and `TestOnlyTheGuardOfAnEndedWatchOutlastsTheRelocationTimeout` in `internal/server`.

@@ -88,6 +88,7 @@ Further links of a row are its other causes. Some fixes have [limits](#limits-of
 | Partly fixed: outages | [a rebuild that repeats](bug-rebuild-outlasts-retained-log.md); [redirects to a leader that failed with a controller](bug-redirect-to-failed-machine.md); [a request on a stalled disk](bug-stalled-former-leader-is-silent.md); [node-redis hangs after a stop](bug-node-redis-hangs-after-leader-stop.md); [a transaction in a mixed pipeline](bug-transaction-after-forwarded-write-fails.md) |
 | Tried without success | [phpredis drops `WATCH` between two handovers, or at a later cutover](bug-phpredis-watches-on-new-leader.md); [a slow forwarded command](bug-slow-forwarded-command-times-out.md); [`ONCE` of phpredis after a cutover](bug-phpredis-once-fails-after-cutover.md); [long key names](bug-long-key-names-exceed-memory.md); [short scripts that overload a slot](bug-short-scripts-wait-for-seconds.md); [node-redis fails commands at a handover](bug-node-redis-fails-commands-at-handover.md); [phpredis crashes after two redirects](bug-two-redirects-crash-phpredis.md) |
 | Shown to be impossible | [clients drop `WATCH` by themselves](bug-clients-drop-watch-by-themselves.md), also [in a finalizer of redis-py](bug-redis-py-closes-watching-pipeline.md); [threads of redis-py](bug-redis-py-threads-reorder-pipeline.md) and [reads from followers](bug-replica-reads-reorder-pipeline.md) reorder pipelines; [redis-py stays on a paused leader](bug-redis-py-transactions-stay-on-paused-leader.md) |
+| Not attempted | [node-redis resends a transaction last](bug-node-redis-resends-transaction-last.md) |
 | Not attempted; the cost of another fix | a pipeline that pauses passes [a throttled](bug-paused-pipeline-overtakes-throttled-write.md) or [a redirected write](bug-old-redirect-stops-forwarding.md); an abandoned watch [reorders pipelines](bug-abandoned-watch-reorders-pipeline.md) and [delays or refuses commands](bug-backlog-drops-watch.md) |
 
 ## Limits of fixes without a script

@@ -38,6 +38,8 @@ var knownBugs = []struct {
 	{script: "replica_reads_reorder_pipeline", dependsOnTiming: true},
 	{script: "abandoned_watch_reorders_pipeline", dependsOnTiming: true},
 	{script: "redis_py_threads_reorder_pipeline", dependsOnTiming: true},
+	{script: "node_redis_resends_transaction_last", dependsOnTiming: true},
+	{script: "unwatch_after_notice_reorders_transaction", dependsOnTiming: true},
 	{script: "paused_pipeline_overtakes_throttled_write", dependsOnTiming: true},
 	{script: "phpredis_reads_unknown_outcome_as_result", dependsOnTiming: true},
 	{script: "flush_misses_moved_slot_during_upgrade"},
