@@ -10,3 +10,5 @@
 that changes nothing is now answered.
 
 **Test.** `TestFullDiskAnswersTheRetryOfAnAppliedOnce`.
+
+The finder's script waits for a reply that starts with `OOM`, so its set-up fails since [refused writes have a prefix](bug-phpredis-returns-false-for-refused-write.md). It passes with a parser that removes that prefix.

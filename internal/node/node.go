@@ -27,6 +27,9 @@ const (
 	minMemoryBytes     = 64 << 20
 
 	transferTimeout = 2 * time.Second
+	// minLeadershipDuration lets clients follow one change of leader before a stop causes the next. ioredis drops
+	// a WATCH if a refresh of its slot map spans the second change.
+	minLeadershipDuration = time.Second
 	// drainDuration keeps a node that no longer leads redirecting clients to its successor.
 	drainDuration = 300 * time.Millisecond
 	// watchDrainTimeout bounds a stopping node's wait for redirected clients, and for the transactions of watching ones.

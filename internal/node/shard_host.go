@@ -40,6 +40,8 @@ type shardHost struct {
 	regulator        transfer.Regulator
 	// current is nil on a spare.
 	current atomic.Pointer[hostedShard]
+	// leaderChangedAt is nil until the replica has reported a leader or a term.
+	leaderChangedAt atomic.Pointer[time.Time]
 }
 
 func (h *shardHost) getShard() *shard.Shard {
@@ -66,7 +68,7 @@ func (h *shardHost) OpenShard(group string, assignment api.Assignment) (controll
 		Store:          store,
 		Endpoint:       h.endpoint,
 		Logger:         logger,
-		OnLeaderChange: func(address string, term uint64) { h.view.ObserveLeader(assignment.Shard, address, term) },
+		OnLeaderChange: func(address string, term uint64) { h.observeLeader(assignment.Shard, address, term) },
 		OnMarker:       hosted.inspection.ApplyMarker,
 		IsDiskFull:     func() bool { return hosted.GetReplica().IsDiskFull() },
 		NewRateSource:  h.regulator.NewRateSource,
@@ -122,6 +124,11 @@ func (h *shardHost) OpenShard(group string, assignment api.Assignment) (controll
 	return hosted, nil
 }
 
+func (h *shardHost) observeLeader(id api.ShardID, address string, term uint64) {
+	h.leaderChangedAt.Store(new(time.Now()))
+	h.view.ObserveLeader(id, address, term)
+}
+
 func (h *shardHost) DestroyShard() error {
 	if err := h.closeShard(); err != nil {
 		return err
@@ -161,10 +168,13 @@ func (h *shardHost) yieldLeadership() (wasLeader, hasYielded bool) {
 	if s == nil {
 		return false, false
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), transferTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), minLeadershipDuration+transferTimeout)
 	defer cancel()
 	if !s.GetReplica().WaitForElectionResult(ctx) {
 		return false, false
+	}
+	if changedAt := h.leaderChangedAt.Load(); changedAt != nil {
+		time.Sleep(minLeadershipDuration - time.Since(*changedAt))
 	}
 	// ErrNotLeader follows a concurrent transfer.
 	if err := s.GetReplica().TransferLeadership(ctx, ""); err != nil && !errors.Is(err, replica.ErrNotLeader) {
