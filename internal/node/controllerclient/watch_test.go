@@ -48,5 +48,6 @@ func TestOneHeartbeatReplyWithANewerVersionClosesASilentMapStream(t *testing.T) 
 	mapVersion.Store(2)
 	_, err = a.sendHeartbeat(t.Context())
 	require.NoError(t, err)
-	replicatest.WaitUntil(t, "the stream is closed", isClosed.Load)
+	// closeWhenSilent closes this stream after 2 * watchTimeout.
+	require.Eventually(t, isClosed.Load, watchTimeout, 10*time.Millisecond)
 }
