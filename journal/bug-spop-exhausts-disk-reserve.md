@@ -10,3 +10,5 @@
 of 64 MB.
 
 **Test.** `TestLargePopOnAFullDiskCopiesNoMembers`.
+
+The finder's two scripts fill the disk until a reply starts with `OOM`, so their set-up never ends since [refused writes have a prefix](bug-phpredis-returns-false-for-refused-write.md). They pass with a parser that removes that prefix.
