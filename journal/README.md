@@ -114,6 +114,7 @@ the [design pages](../docs/design/README.md) describe today's.
 - [promise-check-of-scheduler](promise-check-of-scheduler.md): The check under overload, follower reads and power losses on separate machines.
 - [directed-fault-check](directed-fault-check.md): An independent check of the fixes for the faults of 94888bb.
 - [check-of-directed-faults](check-of-directed-faults.md): The same for the faults of e6dd6b0.
+- [final-check](final-check.md): The check of recorded requests after the fixes of 0.4.0.
 
 ## Measurements
 

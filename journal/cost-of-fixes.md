@@ -42,3 +42,14 @@ The ranges overlap. The longest write was worse in two of the three pairs.
 | Hot slot: longest write | 10.1 s in each run; 802,000 to 809,000 operations failed | 17.0; 18.8; 16.6 ms; 1.62 million refused unexecuted, each within 10 ms |
 
 The longest write of a move was 8 to 22 ms worse in all three pairs, each time in the third move. The cause was not examined. The other ranges overlap.
+
+88248183 has the last fix. Here the migration rate is the mean of the three moves.
+
+| Figure | 6f8b9cf | 88248183 |
+| --- | --- | --- |
+| Operations a second in the steady phase | 56,353; 58,688; 58,386 | 57,900; 50,119; 54,901 |
+| Migration rate | 214; 265; 233 MB/s | 235; 215; 239 MB/s |
+| Longest write during three moves | 59; 80; 81 ms | 70; 92; 101 ms |
+| Hot slot: longest write | 10.1 s in each run; 841,000 to 850,000 operations failed | 14.6; 17.3; 30.7 ms; 1.66 million refused unexecuted, each within 15 ms |
+
+The longest write was again worse in all three pairs, by 11 to 20 ms. The throughput was lower in two; the host was busy during the slowest run.
