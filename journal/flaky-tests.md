@@ -134,3 +134,15 @@ That check also found that the test passes without `reclaimSpace`: it flushes it
 Two other tests fail without `reclaimSpace`, but none in the package did without its checkpoint on a full disk. `TestFullStoreWritesACheckpointForAFewDeletes` now does.
 
 A case of `TestLuaEdgeCasesMatchValkey` fills an array of a million elements and reached the script time limit, which that test does not examine.
+
+## Four timeouts on a starved machine
+
+A full run of 11d80e44 failed at a load average of 150 to 200, with 41% steal time in one sample:
+
+| Test | Output |
+| --- | --- |
+| `TestRollingUpgradeFromRelease030UnderMigrations` | The last script, which writes 10 MB, got `i/o timeout` from a leader that logged nothing. |
+| `TestLaggingFollowerCatchesUpBySnapshot` and `TestSnapshotSurvivesABrokenTransferAndACrashAfterRestore`, under `-race` | `timed out waiting until the leader has truncated its log`, in the same minute |
+| `TestFollowerRedirectsReadsAndForwardsKeylessCommands`, under `-race` | A forwarded `DBSIZE` got `UNKNOWNOUTCOME` at its deadline. |
+
+Starvation is the likely cause, but is not proven: a stall in the product is not ruled out for the first. No test has changed. `.ci/run` now runs two stages at once on 32 cores, instead of six.
