@@ -12,3 +12,8 @@ func (s *Shard) HasClusterVersion(version clusterversion.Version) bool {
 func (x *execution) HasClusterVersion(version clusterversion.Version) bool {
 	return x.leader.shard.HasClusterVersion(version)
 }
+
+// Supports reports whether the shard's group has committed a cluster version that has feature.
+func (s *Shard) Supports(feature clusterversion.Feature) bool {
+	return s.HasClusterVersion(clusterversion.Version(feature))
+}

@@ -1,0 +1,23 @@
+package clusterversion
+
+// Feature names a record, an entry, a message or a replicated decision. Its value is the first version that has it.
+type Feature Version
+
+// Features that a peer of version MinPeer lacks. Everything older needs no check before it is written.
+const (
+	// ShardStreams is the multiplexed request stream of package shardclient.
+	ShardStreams = Feature(Release050)
+	// RequestDeduplication commits the ID and the reply of a routed write in the entry of its effects.
+	RequestDeduplication = Feature(Release050)
+	// Catalog is the versioned document that the controllers order and each shard commits.
+	Catalog = Feature(Release050)
+	// OnceDeadlines covers the ONCE tokens with an absolute deadline, and those of a whole transaction.
+	OnceDeadlines = Feature(Release050)
+	// FailureDomains makes the controllers place every replica by its machine and zone.
+	FailureDomains = Feature(Release050)
+	// HeartbeatDeltas lets a node report only what has changed since its last heartbeat.
+	HeartbeatDeltas = Feature(Release050)
+)
+
+// Supports reports whether a group or a peer of version v understands feature.
+func (v Version) Supports(feature Feature) bool { return v >= Version(feature) }
