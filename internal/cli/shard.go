@@ -52,39 +52,11 @@ func newShardMethodCommand(use, short, outcome string, method transport.Method[a
 	cmd := &cobra.Command{Use: use + " SHARD --seed HOST:PORT", Short: short, Args: cobra.ExactArgs(1)}
 	return bindShardAction(cmd, func(client *admin.Client, ids []api.ShardID) error {
 		request := api.ShardRequest{Shard: ids[0]}
-		if method == api.RemoveShard {
-			if err := checkShardCanRetire(cmd.Context(), client, request.Shard); err != nil {
-				return err
-			}
-		}
 		if _, err := admin.CallController(cmd.Context(), client, method, request); err != nil {
 			return err
 		}
 		return printReport(cmd, request, func(w io.Writer) { fmt.Fprintln(w, "shard", request.Shard, outcome) })
 	})
-}
-
-// checkShardCanRetire refuses a shard with a node of release 0.1.0, which deletes a removed replica at once, whereas later
-// releases need a quorum for that. The controllers cannot check it, because their leader may run 0.1.0.
-func checkShardCanRetire(ctx context.Context, client *admin.Client, id api.ShardID) error {
-	status, err := client.GetStatus(ctx)
-	if err != nil {
-		return err
-	}
-	shard, _ := status.FindShard(id) // The controller reports an unknown shard.
-	var oldNodes []string
-	for _, node := range shard.Replicas {
-		if node.Version != "" || node.IsDown {
-			continue
-		}
-		if _, err := admin.CallNode(ctx, client, node.ClientAddress, api.GetMemberHealth, api.HealthRequest{}); admin.IsRefusal(err) {
-			oldNodes = append(oldNodes, node.ClientAddress)
-		}
-	}
-	if len(oldNodes) > 0 {
-		return fmt.Errorf("replicas %v of shard %d run release 0.1.0 or are still starting; finish the upgrade first", oldNodes, id)
-	}
-	return nil
 }
 
 func newShardTransferCommand() *cobra.Command {

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/controller/clusterstate"
 	"github.com/slotkv/slotkv/internal/controller/rebalance"
 	"github.com/slotkv/slotkv/internal/rpc/api"
@@ -44,7 +43,7 @@ func (l *leader) startMoves(ctx context.Context) error {
 	if len(command.Indexes) == 0 {
 		return nil
 	}
-	command.RequiresDestination = l.replica.GetClusterVersion() >= clusterversion.Release040
+	command.RequiresDestination = true
 	return l.commitIdempotent(ctx, command)
 }
 

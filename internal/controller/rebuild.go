@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/clock"
-	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/base/concurrent"
 	"github.com/slotkv/slotkv/internal/controller/clusterstate"
 	"github.com/slotkv/slotkv/internal/rpc/api"
@@ -84,9 +83,6 @@ func (l *leader) markStale(reason, reporter string) bool {
 func (l *leader) checkCommand(ctx context.Context, command clusterstate.Command) error {
 	switch command.(type) {
 	case clusterstate.Rebuild, clusterstate.AdoptCluster:
-		if l.replica.GetClusterVersion() < clusterversion.Release020 {
-			return transport.Errorf(transport.CodeUnavailable, "the controllers cannot rebuild their state while one may run release 0.1.0; upgrade it")
-		}
 		return nil
 	case clusterstate.Admit, clusterstate.AddShard, clusterstate.RemoveShard, clusterstate.ReplaceReplica, clusterstate.StartPlan:
 		l.waitForReports(ctx)
@@ -175,9 +171,6 @@ func (l *leader) collectNodeReports(ctx context.Context, evidence *staleness) cl
 	command.AssignUnownedSlots()
 	l.machine.read(command.TrimHistory)
 	l.machine.read(command.CompleteRecoveredShards)
-	if command.Map != nil && l.replica.GetClusterVersion() < clusterversion.Release040 {
-		command.Map.RemovedShards = nil // A controller of an earlier release would ignore them, and diverge.
-	}
 	return command
 }
 

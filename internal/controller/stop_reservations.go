@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/clock"
-	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/controller/clusterstate"
 	"github.com/slotkv/slotkv/internal/controller/health"
 	"github.com/slotkv/slotkv/internal/rpc/api"
@@ -23,9 +22,6 @@ func (l *leader) reserveStop(ctx context.Context, request api.ReserveStopRequest
 	if request.Duration <= 0 || request.Duration > api.MaxStopReservation {
 		return api.StopVerdict{}, clusterstate.Refusef("the duration of the reservation is %v, expected above 0 and at most %v", request.Duration, api.MaxStopReservation)
 	}
-	if l.replica.GetClusterVersion() < clusterversion.Release030 {
-		return api.StopVerdict{}, clusterstate.Refusef("a stop cannot be reserved until every controller runs release 0.3.0; --reserve 0 only checks")
-	}
 	l.reservationMutex.Lock()
 	defer l.reservationMutex.Unlock()
 	verdict, err := l.findStopObstacles(ctx, request)
@@ -39,9 +35,6 @@ func (l *leader) reserveStop(ctx context.Context, request api.ReserveStopRequest
 		return verdict, err
 	}
 	addresses := slices.Sorted(maps.Keys(selected))
-	if l.replica.GetClusterVersion() < clusterversion.Release040 {
-		return verdict, l.commitIdempotent(ctx, clusterstate.Observe{ReservedStops: addresses, ReservedUntil: time.Now().Add(request.Duration)})
-	}
 	answers := health.AskMembers(ctx, l.config.Endpoint, addresses, api.HealthRequest{})
 	if len(answers) < len(addresses) && clock.Sleep(ctx, processStartDelay) == nil {
 		answers = health.AskMembers(ctx, l.config.Endpoint, addresses, api.HealthRequest{})

@@ -58,7 +58,6 @@ func (h *shardHost) getPath(subdirectory string) string {
 func (h *shardHost) OpenShard(group string, assignment api.Assignment) (controllerclient.Shard, error) {
 	logger := h.config.Logger.With("shard", assignment.Shard)
 	hosted := &hostedShard{damage: make(chan error, 1)}
-	hasRunRelease020 := h.hasRunRelease020()
 	store, err := h.openStore(logger, func(err error) { hosted.damage <- err })
 	if err != nil {
 		return nil, err
@@ -110,7 +109,6 @@ func (h *shardHost) OpenShard(group string, assignment api.Assignment) (controll
 		IsStateMachineFull: store.IsDiskFull,
 		PollSlowRead:       store.PollSlowRead,
 		MeasureLoad:        new(loadMeter).measureLoad,
-		HasRunRelease020:   hasRunRelease020,
 		NeedsSnapshot:      h.needsSnapshot(),
 	})
 	if err != nil {

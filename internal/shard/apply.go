@@ -5,7 +5,6 @@ import (
 	"io"
 	"time"
 
-	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/raft/replica"
 	"github.com/slotkv/slotkv/internal/shard/rebuild"
@@ -77,7 +76,7 @@ func (m stateMachine) RequestCheckpoint() { m.store.RequestCheckpoint() }
 func (m stateMachine) TakeSnapshot() (replica.Snapshot, error) {
 	return rebuild.Snapshot{
 		Snapshot: m.store.TakeSnapshot(slot.NewFullSet()), Endpoint: m.config.Endpoint, NewRateSource: m.config.NewRateSource,
-		AvoidsTables: !m.HasClusterVersion(clusterversion.Release020), MeasureRetainedLog: m.GetReplica().MeasureRetainedLog,
+		MeasureRetainedLog: m.GetReplica().MeasureRetainedLog,
 	}, nil
 }
 

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/clock"
-	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/keyspace"
@@ -176,7 +175,7 @@ func (x *execution) runLocked(c *command.Context) Result {
 		result = Result{Status: statusHeld}
 	case !c.HasEffects():
 		result.CommitFuture = x.leader.committer.addRead()
-	case x.locks.isExclusive && x.multiEntryWrite == nil && !r.isMaintenance() && c.ShouldSpill() && x.HasClusterVersion(clusterversion.Release020):
+	case x.locks.isExclusive && x.multiEntryWrite == nil && !r.isMaintenance() && c.ShouldSpill():
 		result.CommitFuture, result.Status = x.commitSpilled(c)
 	default:
 		result.CommitFuture, result.Status = x.commit(c)

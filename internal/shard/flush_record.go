@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
@@ -71,7 +70,7 @@ func (s *Shard) reportLastFlush(context.Context, api.Empty) (flushReport, error)
 // RecordFlush implements command.Host.
 func (x *execution) RecordFlush(flushed slot.Set) (missed slot.Set, err error) {
 	s := x.leader.shard
-	if s.config.LocateOwner == nil || !s.HasClusterVersion(clusterversion.Release040) {
+	if s.config.LocateOwner == nil {
 		return missed, nil
 	}
 	x.prepareNetworkWait()

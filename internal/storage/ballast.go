@@ -82,9 +82,3 @@ func (d *disk) adjustBallast(freeBytes, reserveBytes, dirtyBytes int64) {
 	d.startupBallast.growTo(maxStartupBytes, freeBytes-reserveBytes/2)
 	d.checkpointBallast.growTo(min(dirtyBytes/ballastStepBytes*ballastStepBytes+ballastStepBytes, maxCheckpointBytes), freeBytes-reserveBytes/2)
 }
-
-// HasBallast reports whether a release from 0.2.0 on has opened the store in directory.
-func HasBallast(directory string) bool {
-	_, err := vfs.Default.Stat(vfs.Default.PathJoin(directory, startupBallastName))
-	return err == nil
-}

@@ -67,7 +67,7 @@ func (u *upgradeTest) readReplies(commands [][]any) (replies []any) {
 
 func TestClustersAndBackupsOfEveryReleaseOpenWhole(t *testing.T) {
 	t.Parallel()
-	for _, commit := range []string{release010Commit, release020Commit, release030Commit} {
+	for _, commit := range []string{release010Commit, release020Commit, release030Commit, release040Commit} {
 		t.Run(commit, func(t *testing.T) {
 			t.Parallel()
 			u, directory := startOldCluster(t, commit), t.TempDir()
@@ -93,9 +93,9 @@ func TestClustersAndBackupsOfEveryReleaseOpenWhole(t *testing.T) {
 	}
 }
 
-func TestShardsWithReplicasOfRelease030KeepBackupsAndRestores(t *testing.T) {
+func TestShardsWithReplicasOfRelease040KeepBackupsAndRestores(t *testing.T) {
 	t.Parallel()
-	u, directory := startOldCluster(t, release030Commit), t.TempDir()
+	u, directory := startOldCluster(t, release040Commit), t.TempDir()
 	reads := u.writeEveryType(true)
 	expected := u.readReplies(reads)
 	u.upgrade(u.ListShardNodes(0)[0])
@@ -113,40 +113,17 @@ func TestShardsWithReplicasOfRelease030KeepBackupsAndRestores(t *testing.T) {
 	}
 }
 
-func TestRelease020NeitherLoadsNorLabelsLaterRecords(t *testing.T) {
-	t.Parallel()
-	u, directory := startOldCluster(t, release020Commit), t.TempDir()
-	source := &upgradeTest{Cluster: clustertest.Start(t, clustertest.Options{}), t: t, oldBinary: u.oldBinary}
-	require.NoError(t, source.NewClient().SetBit(t.Context(), upgradeKey, 80_000, 1).Err())
-	output, err := source.runOldCommand("backup", "--dir", t.TempDir())
-	require.Error(t, err, output)
-	require.Contains(t, output, "the command is of an earlier release")
-
-	source.RunCLI("backup", "--dir", directory)
-	restore := []string{"restore", "--seed", u.GetSeed(), "--dir", directory}
-	clustertest.RequireFailure(t, "runs a release before 0.3.0", restore...)
-	clustertest.RequireFailure(t, "runs a release before 0.3.0", append(restore, "--tag", upgradeKey)...)
-	keyCount, err := u.client.Exists(t.Context(), upgradeKey).Result()
-	require.NoError(t, err)
-	require.Zero(t, keyCount)
-}
-
 func TestVerifyPassesAfterAMigrationDuringAnUpgrade(t *testing.T) {
 	t.Parallel()
-	for _, commit := range []string{release010Commit, release020Commit} {
-		t.Run(commit, func(t *testing.T) {
-			t.Parallel()
-			u := startOldCluster(t, commit)
-			require.NoError(t, u.client.Set(t.Context(), upgradeKey, makeRandomValue(), 0).Err())
-			u.upgrade(u.ListShardNodes(0)[0], u.ListShardNodes(1)[0])
-			u.makeLeader(u.ListShardNodes(0)[0])
-			u.Migrate("0-99", 1)
-			u.RunCLI("verify")
-			u.upgrade(u.Processes...)
-			u.waitUntilUpgraded()
-			u.RunCLI("verify")
-		})
-	}
+	u := startOldCluster(t, release040Commit)
+	require.NoError(t, u.client.Set(t.Context(), upgradeKey, makeRandomValue(), 0).Err())
+	u.upgrade(u.ListShardNodes(0)[0], u.ListShardNodes(1)[0])
+	u.makeLeader(u.ListShardNodes(0)[0])
+	u.Migrate("0-99", 1)
+	u.RunCLI("verify")
+	u.upgrade(u.Processes...)
+	u.waitUntilUpgraded()
+	u.RunCLI("verify")
 }
 
 func TestUpgradeFromRelease020KeepsStreamsBesideADeadReplica(t *testing.T) {
@@ -155,14 +132,15 @@ func TestUpgradeFromRelease020KeepsStreamsBesideADeadReplica(t *testing.T) {
 	nodes := u.ListShardNodes(0)
 	u.Kill(nodes[2])
 	for round := range 2 {
-		u.Restart(nodes[:2]...)
+		u.Stop(nodes[:2]...)
+		u.Start(nodes[:2]...)
 		clustertest.WaitUntil(t, "the shard accepts a new stream", func() error { return u.addStreamEntry(fmt.Sprint("events", round)) })
 	}
 }
 
 func TestStatusWarnsOfAWholeShardOfAnEarlierRelease(t *testing.T) {
 	t.Parallel()
-	u := startOldCluster(t, release030Commit)
+	u := startOldCluster(t, release040Commit)
 	u.upgrade(slices.Concat(u.ListControllers(), u.ListShardNodes(0))...)
 	old := u.ListShardNodes(1)
 	expected := fmt.Sprintf("on %s, %s, %s, an earlier release is running", old[0].ClientAddress, old[1].ClientAddress, old[2].ClientAddress)

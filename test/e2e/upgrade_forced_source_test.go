@@ -12,13 +12,13 @@ import (
 	"github.com/slotkv/slotkv/internal/testutil/clustertest"
 )
 
-func TestForcedSourceEndsItsMigrationToRelease030(t *testing.T) {
+func TestForcedSourceEndsItsMigrationToRelease040(t *testing.T) {
 	t.Parallel()
 	const keyCount = 300
 	for _, test := range []struct{ hasMissedBegin, hasSucceeded bool }{{hasMissedBegin: true}, {hasSucceeded: true}} {
 		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
 			t.Parallel()
-			u := startOldCluster(t, release030Commit)
+			u := startOldCluster(t, release040Commit)
 			retryCommand := func(arguments ...string) {
 				clustertest.WaitUntil(t, arguments[0]+" succeeds", func() error {
 					if result := clustertest.RunCommand(t, append(arguments, "--seed", u.GetSeed())...); result.ExitCode != 0 {

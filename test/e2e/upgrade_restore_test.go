@@ -15,7 +15,7 @@ import (
 
 func TestRestoreContinuesOnAnUpgradedLeader(t *testing.T) {
 	t.Parallel()
-	u, ctx := startOldCluster(t, release030Commit), t.Context()
+	u, ctx := startOldCluster(t, release040Commit), t.Context()
 	options := backup.Options{Directory: t.TempDir(), Slots: slot.NewSet(slot.HashKey([]byte(upgradeKey))), ReplacesKeys: true, Reloads: true}
 	require.NoError(t, u.client.Set(ctx, upgradeKey, "saved", 0).Err())
 	u.RunCLI("backup", "--dir", options.Directory)

@@ -15,6 +15,7 @@ import (
 	"github.com/redis/go-redis/v9"
 	"github.com/stretchr/testify/require"
 
+	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/operator/process"
 	"github.com/slotkv/slotkv/internal/rpc/api"
@@ -25,6 +26,7 @@ const (
 	release010Commit = "94888bb"
 	release020Commit = "e6dd6b0"
 	release030Commit = "6f8b9cf"
+	release040Commit = "e1a1a4f6"
 
 	// largeWriteScript writes 10 MB to the tag of its key, and largeReadScript lists the generations in them.
 	largeWriteScript = `for i = 1, 100 do redis.call('SET', KEYS[1] .. i, ARGV[1] .. string.rep('x', 100000)) end return 1`
@@ -83,14 +85,21 @@ func (u *upgradeTest) addStreamEntry(name string) error {
 	return u.client.XAdd(u.t.Context(), &redis.XAddArgs{Stream: upgradeKey + name, Values: []string{"f", "v"}}).Err()
 }
 
-// waitUntilUpgraded waits for the warning of an incomplete upgrade to end.
-func (u *upgradeTest) waitUntilUpgraded() {
+func (u *upgradeTest) waitForLatestVersion(processes ...*clustertest.Process) {
 	clustertest.WaitUntil(u.t, "every process has committed the new version", func() error {
-		for _, p := range u.Processes {
-			if !strings.Contains(process.ReadLogTail(u.GetLogPath(p), 1000), "cluster_version=4") {
+		for _, p := range processes {
+			if !strings.Contains(process.ReadLogTail(u.GetLogPath(p), 1000), fmt.Sprint("cluster_version=", clusterversion.Latest)) {
 				return fmt.Errorf("%s has not", p.Name)
 			}
 		}
+		return nil
+	})
+}
+
+// waitUntilUpgraded waits for the warning of an incomplete upgrade to end.
+func (u *upgradeTest) waitUntilUpgraded() {
+	u.waitForLatestVersion(u.Processes...)
+	clustertest.WaitUntil(u.t, "the status has no warning about the upgrade", func() error {
 		if status := u.RunCLI("status"); strings.Contains(status, "upgrade is incomplete") {
 			return fmt.Errorf("the status is %s", status)
 		}
@@ -102,55 +111,14 @@ func (u *upgradeTest) requireOldBinaryRefuses(p *clustertest.Process) {
 	u.Stop(p)
 	output, err := exec.CommandContext(u.t.Context(), u.oldBinary, u.GetArgs(p)...).CombinedOutput()
 	require.Error(u.t, err)
-	require.Regexp(u.t, "unsupported membership version 4|the group has cluster version 4", string(output))
+	require.Regexp(u.t, "unsupported membership version [45]|the group has cluster version [45]", string(output))
 	u.Start(p)
 	u.WaitUntilReady()
 }
 
 func TestRollingUpgrade(t *testing.T) {
 	t.Parallel()
-	for commit, hasStreams := range map[string]bool{release010Commit: false, release020Commit: true} {
-		t.Run(commit, func(t *testing.T) {
-			t.Parallel()
-			u, streamLength := startOldCluster(t, commit), int64(0)
-			runPlayersDuring(t, u.Cluster, func(waitForWrites func()) {
-				u.writeLargeTransaction()
-				nodes := u.ListShardNodes(0)
-				for index, node := range nodes[:2] {
-					u.upgrade(node, u.ListShardNodes(1)[index], u.ListControllers()[index])
-					for _, leader := range []*clustertest.Process{node, nodes[2]} {
-						u.makeLeader(leader)
-						waitForWrites()
-						u.writeLargeTransaction()
-						if hasStreams {
-							require.NoError(t, u.addStreamEntry("events"))
-							require.NoError(t, u.addStreamEntry(fmt.Sprint("events", u.generation)))
-							streamLength++
-						} else if leader == node {
-							require.ErrorContains(t, u.addStreamEntry("events"), "finish the upgrade")
-						}
-					}
-				}
-				require.Contains(t, u.RunCLI("status"), "upgrade is incomplete")
-				u.upgrade(nodes[2], u.ListShardNodes(1)[2], u.ListControllers()[2])
-				u.waitUntilUpgraded()
-				require.NoError(t, u.addStreamEntry("events"))
-				u.writeLargeTransaction()
-				u.Migrate("0-99", 1)
-				u.requireOldBinaryRefuses(nodes[0])
-				u.requireOldBinaryRefuses(u.ListControllers()[0])
-				waitForWrites()
-			})
-			u.writeLargeTransaction()
-			require.Equal(t, streamLength+1, u.client.XLen(t.Context(), upgradeKey+"events").Val())
-			u.RunCLI("verify")
-		})
-	}
-}
-
-func TestRollingUpgradeFromRelease030UnderMigrations(t *testing.T) {
-	t.Parallel()
-	u := startOldCluster(t, release030Commit)
+	u := startOldCluster(t, release040Commit)
 	var migrationCount int64
 	runPlayersDuring(t, u.Cluster, func(waitForWrites func()) {
 		moveSlots := func() {
@@ -182,10 +150,9 @@ func TestRollingUpgradeFromRelease030UnderMigrations(t *testing.T) {
 	u.RunCLI("verify")
 }
 
-// A replica of 0.1.0 can apply neither the tables of a migration nor those of a rebuild.
 func TestShardWithAnOldReplicaImportsAndRebuildsIt(t *testing.T) {
 	t.Parallel()
-	u := startOldCluster(t, release010Commit)
+	u := startOldCluster(t, release040Commit)
 	u.writeLargeTransaction()
 	for range 100 {
 		require.NoError(t, u.client.Set(t.Context(), upgradeKey+rand.Text(), makeRandomValue(), 0).Err())
@@ -212,9 +179,10 @@ func makeRandomValue() []byte {
 
 func TestMigrationWaitsForTheUpgradeOfItsDestination(t *testing.T) {
 	t.Parallel()
-	u := startOldCluster(t, release010Commit)
+	u := startOldCluster(t, release040Commit)
 	u.upgrade(slices.Concat(u.ListControllers(), u.ListShardNodes(0))...)
-	clustertest.WaitUntil(t, "the source accepts streams", func() error { return u.addStreamEntry("events") })
+	u.waitForLatestVersion(u.ListShardNodes(0)...)
+	clustertest.WaitUntil(t, "the source accepts a write", func() error { return u.addStreamEntry("events") })
 	migration := u.StartMigration("0-99", 1)
 	clustertest.WaitUntil(t, "the migration names the cause of its delay", func() error {
 		if listing := u.RunCLI("migrations"); !strings.Contains(listing, "upgrade all replicas of the destination") {
@@ -226,4 +194,20 @@ func TestMigrationWaitsForTheUpgradeOfItsDestination(t *testing.T) {
 	final := u.WaitForMigration(migration)
 	require.Equal(t, api.MigrationSucceeded, final.State, final.Message)
 	require.EqualValues(t, 1, u.client.XLen(t.Context(), upgradeKey+"events").Val())
+}
+
+func TestNodeRefusesPeersBeforeRelease040AndKeepsTheirFormat(t *testing.T) {
+	t.Parallel()
+	u := startOldCluster(t, release030Commit)
+	u.writeLargeTransaction()
+	node := u.ListShardNodes(0)[1]
+	u.Stop(node)
+	output, err := exec.CommandContext(t.Context(), u.Binary, u.GetArgs(node)...).CombinedOutput()
+	require.Error(t, err)
+	require.Contains(t, string(output), "runs a release before 0.4.0")
+
+	u.Binary = u.oldBinary
+	u.Start(node)
+	u.makeLeader(node)
+	u.writeLargeTransaction()
 }

@@ -15,17 +15,12 @@ type versionGuard struct {
 	destinationVersion atomic.Uint32
 }
 
-// observeAck infers the version of a leader that reports none: release 0.1.0 never lists its replicas.
 func (g *versionGuard) observeAck(ack *routedAck) {
-	version := ack.ClusterVersion
-	if version == 0 && ack.Leader != "" {
-		version = clusterversion.Release020
-	}
-	g.destinationVersion.Store(uint32(max(version, g.getDestinationVersion())))
+	g.destinationVersion.Store(uint32(max(ack.ClusterVersion, g.getDestinationVersion())))
 }
 
 func (g *versionGuard) getDestinationVersion() clusterversion.Version {
-	return max(clusterversion.Version(g.destinationVersion.Load()), clusterversion.Release010)
+	return clusterversion.Version(g.destinationVersion.Load())
 }
 
 // checkVersions covers the data that the source has applied before the call.

@@ -7,7 +7,6 @@ import (
 	"io"
 	"net"
 
-	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/migration/protocol"
 	"github.com/slotkv/slotkv/internal/raft/replica"
 	"github.com/slotkv/slotkv/internal/rpc/api"
@@ -167,7 +166,7 @@ func (s *importSession) sendAcks(ctx context.Context) {
 			ack := routedAck{Ack: result.ack, ClusterVersion: s.driver.shard.GetReplica().GetClusterVersion()}
 			ack.IsWarming = s.warming.isLastRoundRunning.Load()
 			// Without the list of replicas, the source stages no tables.
-			if ack.ClusterVersion >= clusterversion.Release020 && (result.kind == protocol.KindBeginImport || result.isStaged) {
+			if result.kind == protocol.KindBeginImport || result.isStaged {
 				ack.Leader, ack.Followers, ack.StagedBytes = s.driver.config.Endpoint.GetAddress(), s.driver.listFollowers(), s.driver.getStagedBytes(result.epoch)
 			}
 			if s.stream.writeJSON(ack) != nil {

@@ -3,11 +3,9 @@ package driver
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"slices"
 	"time"
 
-	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/migration/protocol"
 	"github.com/slotkv/slotkv/internal/raft/replica"
@@ -59,9 +57,6 @@ func (d *Driver) RepairOwnership(ctx context.Context, in protocol.RepairInput) (
 	if plan.Entry == nil {
 		return plan, nil
 	}
-	if !d.shard.HasClusterVersion(clusterversion.Release040) {
-		return plan, fmt.Errorf("a replica of shard %d may run a release before 0.4.0; upgrade it", d.shard.ID())
-	}
 	// As before a handoff, no write to these slots may follow the entry.
 	err = leader.HoldWrites(ctx, stopped)
 	if leader.HoldReads(stopped); err != nil {
@@ -111,7 +106,7 @@ func (d *Driver) prepareRecoveredLeader(status replica.Status) {
 		return
 	}
 	suspension := d.state.NewSuspension(d.config.View.Export().Slots, d.shard.ID(), d.migratingSlots)
-	if d.migratingSlots = (slot.Set{}); !suspension.Slots.IsEmpty() && d.shard.HasClusterVersion(clusterversion.Release040) {
+	if d.migratingSlots = (slot.Set{}); !suspension.Slots.IsEmpty() {
 		d.leader.HoldReads(*suspension.Slots)
 		d.leader.Propose(d.encodeProposal(*suspension), func(replica.Outcome, any) {})
 	}

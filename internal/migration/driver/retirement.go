@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/migration/protocol"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
@@ -20,9 +19,6 @@ func (d *Driver) IsRetired() bool {
 
 // RetireShard commits that the shard will never hold a slot again. It is refused while it holds one.
 func (d *Driver) RetireShard(ctx context.Context) error {
-	if !d.shard.HasClusterVersion(clusterversion.Release020) {
-		return transport.Errorf(api.CodeRefused, "a replica of shard %d may run release 0.1.0; upgrade it", d.shard.ID())
-	}
 	ack, err := d.commitEntry(ctx, &protocol.Entry{Kind: protocol.KindRetire})
 	if err == nil && ack.Rejection != "" {
 		return transport.Errorf(api.CodeRefused, "%s", ack.Rejection)

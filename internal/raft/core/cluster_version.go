@@ -1,9 +1,10 @@
 package core
 
 import (
-	"encoding/json"
 	"fmt"
 	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/slotkv/slotkv/internal/base/clusterversion"
 )
@@ -11,30 +12,11 @@ import (
 // The cluster version is Membership.Version. So it is ordered in the log before every entry that relies on it,
 // travels with snapshots and joins, and makes an earlier binary refuse each of those.
 
-// versionState holds what the peers have reported while the committed version is not the latest.
+// versionState holds the result of the last probe while the committed version is not the latest.
 type versionState struct {
-	// supported holds the last report of each address, which may be that of a stopped process.
-	supported map[string]clusterversion.Version
-	// hasRunRelease020 is set by AssumeRelease020, and hasSeenRelease020 once a peer has reported that release.
-	hasRunRelease020, hasSeenRelease020 bool
-	// upgradedIndex is the index of a membership whose members all reported upgradedVersion or a later one to one probe.
+	// The membership at upgradedIndex may be raised to upgradedVersion.
 	upgradedIndex   uint64
 	upgradedVersion clusterversion.Version
-}
-
-// UnmarshalJSON infers SupportedVersion for the releases that omit it. Release 0.1.0 omits SupersededBy too.
-func (p *Report) UnmarshalJSON(encoded []byte) error {
-	type plainReport Report
-	var optional struct {
-		SupersededBy *uint64 `json:"superseded_by"`
-	}
-	if err := json.Unmarshal(encoded, &optional); err != nil {
-		return err
-	}
-	if p.SupportedVersion = clusterversion.Release010; optional.SupersededBy != nil {
-		p.SupportedVersion = clusterversion.Release020
-	}
-	return json.Unmarshal(encoded, (*plainReport)(p))
 }
 
 // FindCommonVersion returns the latest version that this binary and all of peers support.
@@ -50,53 +32,40 @@ func FindCommonVersion(peers map[string]Report) clusterversion.Version {
 func (n *Node) NeedsVersionProbe() bool { return n.metadata.Membership.Version < clusterversion.Latest }
 
 // ObserveVersions takes the result of one probe. If every member has answered, a leader raises the version to the
-// latest that they all support.
-func (n *Node) ObserveVersions(peers map[string]Report) {
+// latest that they all support. A quorum suffices for Config.MinVersion. The host must stop the replica after an error,
+// which leaves its data to the earlier release.
+func (n *Node) ObserveVersions(peers map[string]Report) error {
 	s, current := &n.versions, &n.metadata.Membership
-	if s.supported == nil {
-		s.supported = map[string]clusterversion.Version{n.config.Address: clusterversion.Latest}
-	}
-	for address, peer := range peers {
-		s.supported[address] = peer.SupportedVersion
-		s.hasSeenRelease020 = s.hasSeenRelease020 || peer.SupportedVersion == clusterversion.Release020
-	}
-	isSilent := func(m Member) bool { return m.ID != n.metadata.MemberID && peers[m.Address].MemberID != m.ID }
-	if s.upgradedIndex = 0; current.isSettled() && !slices.ContainsFunc(current.Members, isSilent) {
-		s.upgradedIndex, s.upgradedVersion = current.Index, clusterversion.Latest
-		for _, member := range current.Members {
-			s.upgradedVersion = min(s.upgradedVersion, s.supported[member.Address])
+	answers := map[string]Report{}
+	for _, member := range current.Members {
+		if peer := peers[member.Address]; peer.MemberID == member.ID {
+			answers[member.Address] = peer
+			if n.isBelowMinVersion() && peer.SupportedVersion < n.config.MinVersion {
+				return fmt.Errorf("peer %s runs a release before 0.4.0; upgrade every process to 0.4.0 first, or stop them all", member.Address)
+			}
 		}
 	}
-	n.publishView()
+	hasAnswered := func(id uint64) bool {
+		return id == n.metadata.MemberID || answers[current.findMember(id).Address].MemberID == id
+	}
+	s.upgradedIndex, s.upgradedVersion = current.Index, 0
+	if current.isSettled() && !slices.ContainsFunc(current.Members, func(m Member) bool { return !hasAnswered(m.ID) }) {
+		s.upgradedVersion = FindCommonVersion(answers)
+	} else if current.hasQuorum(hasAnswered) {
+		s.upgradedVersion = n.config.MinVersion
+	}
 	n.reconcileMembership()
+	return nil
 }
 
-func (n *Node) isVersionRaiseDue() bool {
-	s, current := &n.versions, &n.metadata.Membership
-	return s.upgradedIndex == current.Index && s.upgradedVersion > current.Version && isCommittable(s.upgradedVersion)
-}
+// isBelowMinVersion defers every leader term, so that an earlier binary refuses the data before it holds a new record.
+func (n *Node) isBelowMinVersion() bool { return n.metadata.Membership.Version < n.config.MinVersion }
 
-// isCommittable reports whether the release of version accepts it in a membership.
-func isCommittable(version clusterversion.Version) bool { return version >= clusterversion.Release030 }
-
-// AssumeRelease020 states that this replica has run that release, which used its formats beside any silent member.
-func (n *Node) AssumeRelease020() {
-	n.versions.hasRunRelease020 = true
-	n.publishView()
-}
-
-// getClusterVersion returns the committed version, or Release020 if a member has run that release and none is known or
-// assumed to be older. A report of a later release is no evidence, because that member may still return to 0.1.0.
-func (n *Node) getClusterVersion() clusterversion.Version {
-	s, current := &n.versions, &n.metadata.Membership
-	mayBeFirstRelease := func(m Member) bool {
-		supported, hasAnswered := s.supported[m.Address]
-		return supported < clusterversion.Release020 && (hasAnswered || !s.hasRunRelease020)
+func (n *Node) raiseVersionIfDue() {
+	if s, next := &n.versions, n.metadata.Membership; s.upgradedIndex == next.Index && s.upgradedVersion > next.Version {
+		next.Version = s.upgradedVersion
+		n.proposeMembership(membershipChange{raftpb.ConfChangeUpdateNode, 0, next})
 	}
-	if current.Version == clusterversion.Release010 && (s.hasRunRelease020 || s.hasSeenRelease020) && !slices.ContainsFunc(current.Members, mayBeFirstRelease) {
-		return clusterversion.Release020
-	}
-	return current.Version
 }
 
 func validateVersion(version clusterversion.Version) error {

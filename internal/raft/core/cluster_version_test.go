@@ -1,7 +1,6 @@
 package core
 
 import (
-	"encoding/json"
 	"testing"
 	"time"
 
@@ -10,11 +9,7 @@ import (
 	"github.com/slotkv/slotkv/internal/base/clusterversion"
 )
 
-// startVersionOneGroup returns a group whose members have created it with an earlier release.
-func startVersionOneGroup(t *testing.T) scenario {
-	return startGroupWithVersion(t, clusterversion.Release010)
-}
-
+// startGroupWithVersion returns a group whose members have created it with an earlier release.
 func startGroupWithVersion(t *testing.T, supportedVersion clusterversion.Version) scenario {
 	s := newSimulation(t, 1, 3, 1)
 	for _, v := range s.servers {
@@ -25,30 +20,39 @@ func startGroupWithVersion(t *testing.T, supportedVersion clusterversion.Version
 	return scenario{s, leader, s.listOthers(leader)[0], s.listOthers(leader)[1]}
 }
 
-// requireVersionAfterProbe lets the leader probe its peers once.
-func (s scenario) requireVersionAfterProbe(committed, usable clusterversion.Version) {
-	s.t.Helper()
-	p := s.leader.process
-	own := p.node.MakeReport(0)
-	p.probePeers(own.MakeProbe(), p.node.ObserveVersions)
+// probeVersions lets v probe its peers once.
+func (s scenario) probeVersions(v *server) (err error) {
+	own := v.process.node.MakeReport(0)
+	v.process.probePeers(own.MakeProbe(), func(peers map[string]Report) { err = v.process.node.ObserveVersions(peers) })
 	s.runFor(2 * time.Second)
-	require.Equal(s.t, committed, p.node.metadata.Membership.Version)
-	require.Equal(s.t, usable, p.view.ClusterVersion)
+	return err
+}
+
+func (s scenario) requireVersionAfterProbe(expected clusterversion.Version) {
+	s.t.Helper()
+	require.NoError(s.t, s.probeVersions(s.leader))
+	require.Equal(s.t, expected, s.leader.process.view.ClusterVersion)
+}
+
+func upgradeServers(servers ...*server) {
+	for _, v := range servers {
+		v.kill(0)
+		v.supportedVersion = clusterversion.Latest
+		v.start()
+	}
 }
 
 func TestVersionIsRaisedOnlyWhenEveryMemberReportsIt(t *testing.T) {
-	s := startVersionOneGroup(t)
+	s := startGroupWithVersion(t, clusterversion.MinPeer)
 	s.first.supportedVersion = clusterversion.Latest
-	s.requireVersionAfterProbe(clusterversion.Release010, clusterversion.Release010)
-	s.second.supportedVersion = clusterversion.Release020
-	s.requireVersionAfterProbe(clusterversion.Release010, clusterversion.Release020)
+	s.requireVersionAfterProbe(clusterversion.MinPeer)
 
 	// A stopped member may come back with an earlier binary.
 	s.second.supportedVersion = clusterversion.Latest
 	s.first.kill(0)
-	s.requireVersionAfterProbe(clusterversion.Release010, clusterversion.Release020)
+	s.requireVersionAfterProbe(clusterversion.MinPeer)
 	s.first.start()
-	s.requireVersionAfterProbe(clusterversion.Latest, clusterversion.Latest)
+	s.requireVersionAfterProbe(clusterversion.Latest)
 
 	for _, v := range s.listOthers() {
 		v.losePower()
@@ -60,20 +64,31 @@ func TestVersionIsRaisedOnlyWhenEveryMemberReportsIt(t *testing.T) {
 	}
 }
 
-func TestVersionIsRaisedToTheLatestThatAllMembersSupport(t *testing.T) {
-	s := startVersionOneGroup(t)
-	s.first.supportedVersion, s.second.supportedVersion = clusterversion.Latest, clusterversion.Release030
-	s.requireVersionAfterProbe(clusterversion.Release030, clusterversion.Release030)
-	s.second.supportedVersion = clusterversion.Latest
-	s.requireVersionAfterProbe(clusterversion.Latest, clusterversion.Latest)
+func TestOldGroupServesOnlyAfterAQuorumHasRaisedItsVersion(t *testing.T) {
+	s := startGroupWithVersion(t, clusterversion.Release010)
+	s.leader.kill(0)
+	upgradeServers(s.first, s.second)
+	s.runFor(10 * time.Second)
+	first, second := s.first.process.node, s.second.process.node
+	isServing := func() bool { return first.leadership.leaderTerm != nil || second.leadership.leaderTerm != nil }
+	require.True(t, first.isLeader() || second.isLeader())
+	require.False(t, isServing())
+
+	require.NoError(t, s.probeVersions(s.first))
+	require.NoError(t, s.probeVersions(s.second))
+	require.True(t, isServing())
+	require.Equal(t, clusterversion.MinPeer, first.metadata.Membership.Version)
+	require.Equal(t, clusterversion.MinPeer, second.metadata.Membership.Version)
 }
 
-func TestNewGroupWithMembersOfRelease030HasTheirVersion(t *testing.T) {
+func TestMemberOfAnOldGroupRefusesAPeerBelowTheMinimumVersion(t *testing.T) {
 	s := startGroupWithVersion(t, clusterversion.Release030)
-	require.Equal(t, clusterversion.Release030, s.leader.process.node.metadata.Membership.Version)
+	upgradeServers(s.first, s.second)
+	s.runFor(time.Second)
+	require.ErrorContains(t, s.probeVersions(s.first), "peer "+s.leader.address+" runs a release before 0.4.0")
+	require.Equal(t, clusterversion.Release030, s.first.process.node.metadata.Membership.Version)
 }
 
-// Below Release040, the first leader term could not suspend the slots that were migrating.
 func TestForcedRecoveryStartsAtTheLatestVersion(t *testing.T) {
 	s := startGroupWithVersion(t, clusterversion.Release030)
 	s.leader.kill(0)
@@ -88,40 +103,21 @@ func TestForcedRecoveryStartsAtTheLatestVersion(t *testing.T) {
 }
 
 func TestVersionWaitsForAReplacementThatHasNotJoined(t *testing.T) {
-	s := startVersionOneGroup(t)
+	s := startGroupWithVersion(t, clusterversion.MinPeer)
 	spare := s.servers[3]
 	spare.kill(0)
 	s.first.supportedVersion, s.second.supportedVersion = clusterversion.Latest, clusterversion.Latest
 	s.addresses = sortAddresses([]string{s.leader.address, s.first.address, spare.address})
 	s.leader.process.requestMembers()
 	s.runFor(time.Second)
-	s.requireVersionAfterProbe(clusterversion.Release010, clusterversion.Release010)
-}
-
-func TestStoppedMemberMayReturnToTheFirstRelease(t *testing.T) {
-	s := startVersionOneGroup(t)
-	s.first.supportedVersion = clusterversion.Latest
-	s.requireVersionAfterProbe(clusterversion.Release010, clusterversion.Release010)
-	s.first.kill(0)
-	s.second.supportedVersion = clusterversion.Latest
-	s.requireVersionAfterProbe(clusterversion.Release010, clusterversion.Release010)
-}
-
-func TestMemberThatHasRunRelease020KeepsItsVersionBesideASilentOne(t *testing.T) {
-	s := startVersionOneGroup(t)
-	s.first.kill(0)
-	s.second.supportedVersion = clusterversion.Latest
-	s.leader.process.node.AssumeRelease020()
-	s.requireVersionAfterProbe(clusterversion.Release010, clusterversion.Release020)
-	s.first.start()
-	s.requireVersionAfterProbe(clusterversion.Release010, clusterversion.Release010)
+	s.requireVersionAfterProbe(clusterversion.MinPeer)
 }
 
 func TestNewGroupHasTheLatestVersionAndAdmitsNoEarlierBinary(t *testing.T) {
 	runScenario(t, func(t *testing.T, s scenario) {
 		require.Equal(t, clusterversion.Latest, s.first.process.view.ClusterVersion)
-		_, _, err := s.leader.process.node.PollJoin(&JoinRequest{MemberID: 77, Address: s.first.address})
-		require.ErrorContains(t, err, "does not support cluster version 4")
+		_, _, err := s.leader.process.node.PollJoin(&JoinRequest{MemberID: 77, Address: s.first.address, SupportedVersion: clusterversion.MinPeer})
+		require.ErrorContains(t, err, "does not support cluster version 5")
 	})
 }
 
@@ -130,16 +126,4 @@ func TestLaterVersionIsRefused(t *testing.T) {
 	stored.Membership.Version = clusterversion.Latest + 1
 	_, err := decodeMetadata(stored.encode(), "g")
 	require.ErrorContains(t, err, "run a later release")
-}
-
-func TestReportsShowTheirRelease(t *testing.T) {
-	for encoded, expected := range map[string]clusterversion.Version{
-		`{"member_id":1}`:                           clusterversion.Release010,
-		`{"member_id":1,"superseded_by":0}`:         clusterversion.Release020,
-		`{"superseded_by":0,"supported_version":4}`: 4,
-	} {
-		var report Report
-		require.NoError(t, json.Unmarshal([]byte(encoded), &report))
-		require.Equal(t, expected, report.SupportedVersion, encoded)
-	}
 }

@@ -15,6 +15,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/raft/raftlog"
 )
 
@@ -92,6 +93,8 @@ type Host interface {
 
 // Config configures a Node. See replica.Config for the fields that both have.
 type Config struct {
+	// MinVersion is the cluster version that the group must commit before it serves.
+	MinVersion       clusterversion.Version
 	Group, Address   string
 	Peers            []string
 	MayBootstrap     bool

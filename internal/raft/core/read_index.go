@@ -5,8 +5,6 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
-
-	"github.com/slotkv/slotkv/internal/base/clusterversion"
 )
 
 // A follower may read once it has applied the commit index that its leader had after the read arrived. The
@@ -102,7 +100,7 @@ func (n *Node) advanceReads() {
 		round.finish(ReadRefused)
 	case l == nil || l.connection == nil:
 		round.finish(ReadInterrupted)
-	case !n.isQuorumWith(l.Peer.ID) || n.metadata.Membership.Version < clusterversion.Release030:
+	case !n.isQuorumWith(l.Peer.ID):
 		round.finish(ReadRefused)
 	default:
 		if s.lastID == 0 {

@@ -17,18 +17,14 @@ const maxVoterLagTicks = 5
 func (n *Node) reconcileMembership() {
 	l, current := &n.leadership, &n.metadata.Membership
 	// The only replica with a state machine may be a learner, or may need to rejoin.
-	mayPropose := l.leaderTerm != nil || n.applier.isLogOnly && n.isLeaderReady()
+	mayPropose := l.leaderTerm != nil || (n.applier.isLogOnly || n.isBelowMinVersion()) && n.isLeaderReady()
 	if !mayPropose || l.pendingChangeIndex > n.applier.appliedIndex {
 		return
 	}
 	l.pendingChangeIndex = 0
 	l.requests.dropSatisfied(current)
-	if current.GroupID != 0 && current.isSettled() && l.requests.isEmpty() {
-		if n.isVersionRaiseDue() {
-			next := *current
-			next.Version = n.versions.upgradedVersion
-			n.proposeMembership(membershipChange{raftpb.ConfChangeUpdateNode, 0, next})
-		}
+	if n.isBelowMinVersion() || current.GroupID != 0 && current.isSettled() && l.requests.isEmpty() {
+		n.raiseVersionIfDue()
 		return
 	}
 	matchIndexes := n.listCaughtUpMembers(maxVoterLagTicks)
@@ -125,7 +121,7 @@ func (n *Node) PollJoin(request *JoinRequest) (admitted Membership, isDone bool,
 		err = ErrNotLeader
 	case !slices.Contains(admitted.Addresses, request.Address) || request.Address == n.config.Address:
 		err = fmt.Errorf("%s may not join; the replicas of the group are %v", request.Address, admitted.Addresses)
-	case max(request.SupportedVersion, clusterversion.Release010) < admitted.Version:
+	case request.SupportedVersion < admitted.Version:
 		err = fmt.Errorf("%s may not join, because its binary does not support cluster version %d; upgrade it", request.Address, admitted.Version)
 	case admitted.findMember(request.MemberID) != nil:
 		isDone = true

@@ -178,7 +178,7 @@ func (in *recoveryInput) findRelay() (relay Report, hasRelay bool) {
 	newest := in.findNewestMembership()
 	for _, voter := range newest.listVoters() {
 		peer := in.peers[voter.Address]
-		if peer.MemberID == voter.ID && peer.SupportedVersion >= clusterversion.Release040 && !isOtherGroup(newest, peer.Membership) {
+		if peer.MemberID == voter.ID && peer.SupportedVersion >= clusterversion.MinPeer && !isOtherGroup(newest, peer.Membership) {
 			return peer, true
 		}
 	}
@@ -296,7 +296,7 @@ func (n *Node) makeRecoveryTransition(attempt *RecoveryAttempt, write func(*disk
 func (n *Node) makeBootstrapTransition(attempt *RecoveryAttempt, peers map[string]Report) *Transition {
 	first := makeFirstMembership(n.config.Peers)
 	// The peers may choose differently. The first leader's choice is in the first membership change.
-	if common := FindCommonVersion(peers); isCommittable(common) {
+	if common := FindCommonVersion(peers); common >= n.config.MinVersion {
 		first.Version = common
 	}
 	updated := n.makeMetadata(first.findAddress(n.config.Address).ID, first)

@@ -96,6 +96,8 @@ func (v *server) start() {
 	var transition *Transition
 	peers, mayBootstrap := s.getAssignment(v)
 	p.node, transition = NewNode(Config{
+		MinVersion: min(clusterversion.MinPeer, cmp.Or(v.supportedVersion, clusterversion.Latest)),
+
 		Group: "group", Address: v.address, Peers: peers, MayBootstrap: mayBootstrap,
 		AnnouncesCommits: s.announcesCommits, Log: p.log, Host: p, Random: s.random, Incarnation: s.startCount, ReadClock: v.readClock,
 		GetResumptionCount: v.getResumptionCount,

@@ -114,7 +114,7 @@ func (n *Node) findMemberAddress(id uint64) string {
 }
 
 func (n *Node) publishView() {
-	view := View{n.findMemberAddress(n.softState.Lead), n.state.Term, n.election.fallbackAddresses, n.leadership.isQuorumDiskFull, n.getClusterVersion()}
+	view := View{n.findMemberAddress(n.softState.Lead), n.state.Term, n.election.fallbackAddresses, n.leadership.isQuorumDiskFull, n.metadata.Membership.Version}
 	if view.LeaderAddress != n.view.LeaderAddress || view.Term != n.view.Term || view.IsQuorumDiskFull != n.view.IsQuorumDiskFull ||
 		view.ClusterVersion != n.view.ClusterVersion || !slices.Equal(view.FallbackAddresses, n.view.FallbackAddresses) {
 		n.view = view

@@ -11,15 +11,12 @@ import (
 const versionProbeInterval = 250 * time.Millisecond
 
 // GetClusterVersion returns the version whose records, entries and messages every member understands, or zero
-// before the replica has joined. It takes no lock. From clusterversion.Release030 on it is committed and never
-// falls. Only a proposer may branch on it: during Apply it may be that of a later entry.
+// before the replica has joined. It takes no lock. It is committed, never falls, and is at least clusterversion.MinPeer in
+// a leader term. Only a proposer may branch on it: during Apply it may be that of a later entry.
 func (r *Replica) GetClusterVersion() clusterversion.Version { return r.view.Load().ClusterVersion }
 
-// runVersionProbe also runs on followers, so that a new leader knows the version of a member that has stopped.
+// runVersionProbe also runs on followers, which must not follow a leader of an unsupported release.
 func (r *Replica) runVersionProbe() {
-	if r.config.HasRunRelease020 {
-		r.runStep(r.node.AssumeRelease020)
-	}
 	for queryNode(r, r.node.NeedsVersionProbe) {
 		if own, err := r.makeReport(0); err == nil && own.MemberID != 0 {
 			probe := own.MakeProbe()
@@ -28,7 +25,10 @@ func (r *Replica) runVersionProbe() {
 			if repair := queryNode(r, func() *core.Transition { return r.node.MakeMembershipRepair(peers) }); repair != nil {
 				_ = r.runTransition(r.lifetime, repair) // An error stops the replica.
 			}
-			r.runStep(func() { r.node.ObserveVersions(peers) })
+			r.runStep(func() { err = r.node.ObserveVersions(peers) })
+			if err != nil {
+				r.stopFatally(err)
+			}
 		}
 		if clock.Sleep(r.lifetime, versionProbeInterval) != nil {
 			return

@@ -80,8 +80,6 @@ type Config struct {
 	MayBootstrap bool
 	// NeedsSnapshot keeps an empty state machine from replaying a complete log.
 	NeedsSnapshot bool
-	// HasRunRelease020 is true if this replica has run a release from 0.2.0 on before the present one.
-	HasRunRelease020 bool
 	// Registries are the peer addresses of processes that run ServeGenerationRegistry. A replica
 	// that cannot reach the survivor of a forced recovery learns of the recovery from them.
 	Registries   []string

@@ -14,6 +14,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/raft/core"
 	"github.com/slotkv/slotkv/internal/raft/raftlog"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
@@ -119,8 +120,8 @@ func Open(config Config) (*Replica, error) {
 	r.node, start = core.NewNode(core.Config{
 		Group: config.Group, Address: config.Endpoint.GetAddress(), Peers: config.Peers, MayBootstrap: config.MayBootstrap,
 		AnnouncesCommits: config.AnnouncesCommits, Log: r.log, Host: host{r}, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
-		Incarnation: rand.Uint64() | 1,
-		ReadClock:   func() int64 { return time.Now().UnixMilli() },
+		Incarnation: rand.Uint64() | 1, MinVersion: clusterversion.MinPeer,
+		ReadClock: func() int64 { return time.Now().UnixMilli() },
 
 		GetResumptionCount: r.resumptionCounts.getCount,
 	}, stored)

@@ -63,8 +63,6 @@ type Snapshot struct {
 	NewRateSource func(recipients ...string) transfer.RateSource
 	// MeasureRetainedLog is replica.Replica.MeasureRetainedLog. NewRateSource requires it.
 	MeasureRetainedLog func(index uint64) (usedBytes, maxBytes int64)
-	// AvoidsTables selects the chunk stream, which release 0.1.0 can read, for any size.
-	AvoidsTables bool
 }
 
 // SendTo writes the stream that Restore reads on recipient, and returns the bytes of the stream and the tables.
@@ -72,7 +70,7 @@ func (s Snapshot) SendTo(ctx context.Context, recipient string, stream io.Writer
 	if err := s.WaitUntilReadable(ctx); err != nil {
 		return 0, err
 	}
-	if s.AvoidsTables || s.EstimateBytes() < minTableBytes {
+	if s.EstimateBytes() < minTableBytes {
 		return s.WriteTo(stream)
 	}
 	name := "rebuild/" + rand.Text()
