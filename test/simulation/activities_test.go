@@ -45,8 +45,8 @@ func (w *workload) sendPipeline(c *client, g *group) {
 // sendSplitPipeline sends a command and a transaction in two segments to a node that never serves their slot.
 // The node may take the second for a transaction to forward.
 func (w *workload) sendSplitPipeline(c *client, g *group) {
-	if owner, isFixed := fixedSlotOwners[g.slot]; isFixed {
-		if conn := c.connectToNode(simulator.Choose(w.listReplicas(1 - owner)...)); conn != nil {
+	if owner, isFixed := w.getFixedOwner(g.slot); isFixed {
+		if conn := c.connectToNode(simulator.Choose(w.listReplicas(w.chooseOtherShard(owner))...)); conn != nil {
 			conn.splitsWrite = true
 			c.sendPipeline(conn, w.makeOperation(g, plainForm), w.makeOperation(g, transactionForm))
 		}
@@ -97,7 +97,7 @@ func (w *workload) watchOtherTag(c *client, g *group) {
 
 // sendToBothShards ignores redirects, and so reaches the next owner of a slot before the previous one names it.
 func (w *workload) sendToBothShards(c *client, g *group) {
-	if leader := simulator.Choose(w.leaders[:]...); leader != nil && simulator.WithProbability(0.7) {
+	if leader := simulator.Choose(w.leaders...); leader != nil && simulator.WithProbability(0.7) {
 		c.routes[g.slot] = leader
 	}
 	if conn := c.connectToSlot(g.slot); conn != nil {
@@ -179,7 +179,7 @@ func (w *workload) flushShard(c *client, g *group) {
 	}
 	w.Logf("reply from %s: %v: %s", conn.node.Name, &flush, flush.reply)
 	for _, g := range w.groups {
-		owner, isFixed := fixedSlotOwners[g.slot]
+		owner, isFixed := w.getFixedOwner(g.slot)
 		if o := flush; (result == executed || result == unknown) && (!isFixed || owner == conn.node.shard) {
 			o.group, o.isUnknown = g, result == unknown || !isFixed
 			g.history = append(g.history, &o)
@@ -209,7 +209,7 @@ func (w *workload) scanKeys(c *client, g *group) {
 	}
 	c.recordEvent("a scan completes")
 	anchor := g.getStoredKey(anchorKey)
-	owner, isFixed := fixedSlotOwners[g.slot]
+	owner, isFixed := w.getFixedOwner(g.slot)
 	if isFixed && !w.flushes && owner == conn.node.shard && strings.HasPrefix(anchor, strings.TrimSuffix(pattern, "*")) && !slices.Contains(keys, anchor) {
 		c.fail("a scan of %s on %s has missed %s: %v", pattern, conn.node.Name, anchor, keys)
 	}

@@ -188,9 +188,10 @@ func (c *client) recordReply(conn *connection, o *operation, replies []timedRepl
 	if index := slices.IndexFunc(replies, func(reply timedReply) bool { return reply.Kind == resp.KindError }); index >= 0 {
 		return c.recordError(o, string(replies[index].Bytes))
 	}
-	if c.usesReplicas && conn.node != c.leaders[conn.node.shard] && o.isRead() {
+	isReplica := conn.node.shard != noShard
+	if isReplica && c.usesReplicas && conn.node != c.leaders[conn.node.shard] && o.isRead() {
 		c.recordEvent("a follower answers")
-	} else if o.form == plainForm && last.Kind != resp.KindNull && !o.isFlush() {
+	} else if isReplica && o.form == plainForm && last.Kind != resp.KindNull && !o.isFlush() {
 		c.leaders[conn.node.shard], c.lastLeader, c.lastSlot = conn.node, conn.node, o.group.slot
 	}
 	// A watched transaction may abort, and a blocking command may time out, without a cause in the history.

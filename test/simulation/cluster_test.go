@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"math/rand/v2"
 	"os"
 	"runtime"
 	"slices"
@@ -19,27 +20,30 @@ import (
 )
 
 const (
-	shardCount    = 2
+	// noShard is the shard of each member that is no replica.
+	noShard       = ^api.ShardID(0)
 	snapshotEvent = "installed a snapshot"
 	// progressTimeout bounds each wait once no fault is active.
 	progressTimeout = 60 * time.Second
 )
 
-// cluster is two shards and their controllers. Like all state of a schedule, it needs no lock.
+// cluster is the shards and their controllers. Like all state of a schedule, it needs no lock.
 type cluster struct {
 	*simulator.World
 	*settings
-	nodes, controllers []*member
-	admin              *admin.Client
+	nodes, spares, controllers []*member
+	// auxiliaries holds the processes that features have added.
+	auxiliaries []*member
+	admin       *admin.Client
 	// leaders holds the node of each shard that has last answered a request.
-	leaders [shardCount]*member
+	leaders []*member
 	// lastLeader has given the last answer, for lastSlot.
 	lastLeader *member
 	lastSlot   slot.ID
 	events     map[string]bool
 }
 
-// member is a node or a controller, which is restarted whenever it ends.
+// member is a node, a controller or an auxiliary process, which is restarted whenever it ends.
 type member struct {
 	*simulator.Machine
 	shard                      api.ShardID
@@ -55,36 +59,26 @@ type member struct {
 }
 
 func startCluster(world *simulator.World, chosen *settings) *cluster {
-	c := &cluster{World: world, settings: chosen, events: map[string]bool{}}
+	c := &cluster{World: world, settings: chosen, leaders: make([]*member, chosen.shardCount), events: map[string]bool{}}
 	c.Latency = c.networkLatency
-	var controllerAddresses, clientAddresses []string
-	configureProcess := func(m *member) node.ProcessConfig {
-		return node.ProcessConfig{
-			Directory: m.Name, ClusterName: "simulation", PeerListen: m.peerAddress, Controllers: controllerAddresses,
-			Logger: slog.New(traceHandler{c, m}),
-		}
-	}
 	for index := range api.ReplicaCount {
-		m := &member{Machine: world.NewMachine(fmt.Sprint("c", index)), peerAddress: fmt.Sprint("127.0.0.1:", 9000+index)}
+		m := &member{Machine: world.NewMachine(fmt.Sprint("c", index)), shard: noShard, peerAddress: formatAddress(9000 + index)}
 		m.run = func(ctx context.Context) error {
-			return node.RunController(ctx, node.ControllerConfig{ProcessConfig: configureProcess(m), ShardCount: shardCount})
+			return node.RunController(ctx, node.ControllerConfig{ProcessConfig: c.configureProcess(m), ShardCount: c.shardCount})
 		}
-		c.controllers, controllerAddresses = append(c.controllers, m), append(controllerAddresses, m.peerAddress)
+		c.controllers = append(c.controllers, m)
 	}
-	for index := range shardCount * api.ReplicaCount {
-		m := &member{
-			Machine: world.NewMachine(fmt.Sprint("n", index)), shard: api.ShardID(index / api.ReplicaCount),
-			clientAddress: fmt.Sprint("127.0.0.1:", 7000+index), peerAddress: fmt.Sprint("127.0.0.1:", 8000+index),
-		}
-		m.run = func(ctx context.Context) error {
-			return node.Run(ctx, node.Config{
-				ProcessConfig: configureProcess(m), Listen: m.clientAddress, Shard: &m.shard, Machine: m.Name, MemoryBytes: c.storeKiB << 20, SlowThreshold: -1,
-			})
-		}
-		c.nodes, clientAddresses, c.leaders[m.shard] = append(c.nodes, m), append(clientAddresses, m.clientAddress), m
+	for index := range c.shardCount * api.ReplicaCount {
+		m := c.newNode(index, api.ShardID(index/api.ReplicaCount))
+		c.nodes, c.leaders[m.shard] = append(c.nodes, m), m
 	}
+	for index := range c.spareCount {
+		c.spares = append(c.spares, c.newNode(len(c.nodes)+index, noShard))
+	}
+	runHooks(c.features, c, func(f feature) func(*cluster) { return f.addProcesses })
 	c.lastLeader = c.nodes[0]
-	c.admin = admin.NewClient(clientAddresses[0], clientAddresses[1:]...)
+	seeds := c.listSeeds()
+	c.admin = admin.NewClient(seeds[0], seeds[1:]...)
 	for _, m := range c.listMembers() {
 		m.SyncLatency, m.ReadLatency = simulator.ChooseDuration(50*time.Microsecond, 3*time.Millisecond), c.readLatency
 		go c.supervise(m)
@@ -92,10 +86,62 @@ func startCluster(world *simulator.World, chosen *settings) *cluster {
 	return c
 }
 
-func (c *cluster) listMembers() []*member { return slices.Concat(c.nodes, c.controllers) }
+func formatAddress(port int) string { return fmt.Sprint("127.0.0.1:", port) }
+
+// newNode returns a spare if initialShard is noShard.
+func (c *cluster) newNode(index int, initialShard api.ShardID) *member {
+	m := &member{
+		Machine: c.NewMachine(fmt.Sprint("n", index)), shard: initialShard,
+		clientAddress: formatAddress(7000 + index), peerAddress: formatAddress(8000 + index),
+	}
+	m.run = func(ctx context.Context) error {
+		config := node.Config{
+			ProcessConfig: c.configureProcess(m), Listen: m.clientAddress, Machine: m.Name, MemoryBytes: c.storeKiB << 20, SlowThreshold: -1,
+		}
+		if initialShard != noShard {
+			config.Shard = &initialShard
+		}
+		return node.Run(ctx, config)
+	}
+	return m
+}
+
+// addProcess adds a member on a machine of its own, with two unused addresses. It is killed, terminated, paused and cut off
+// like the others, and restarted whenever run returns. The end of ctx is SIGTERM.
+func (c *cluster) addProcess(name string, run func(ctx context.Context, m *member) error) *member {
+	index := len(c.auxiliaries)
+	m := &member{Machine: c.NewMachine(name), shard: noShard}
+	m.clientAddress, m.peerAddress = formatAddress(5000+index), formatAddress(6000+index)
+	m.run = func(ctx context.Context) error { return run(ctx, m) }
+	c.auxiliaries = append(c.auxiliaries, m)
+	return m
+}
+
+func (c *cluster) configureProcess(m *member) node.ProcessConfig {
+	config := node.ProcessConfig{Directory: m.Name, ClusterName: "simulation", PeerListen: m.peerAddress, Logger: slog.New(traceHandler{c, m})}
+	for _, controller := range c.controllers {
+		config.Controllers = append(config.Controllers, controller.peerAddress)
+	}
+	return config
+}
+
+func (c *cluster) listSeeds() (clientAddresses []string) {
+	for _, m := range c.nodes {
+		clientAddresses = append(clientAddresses, m.clientAddress)
+	}
+	return clientAddresses
+}
+
+func (c *cluster) listMembers() []*member {
+	return slices.Concat(c.nodes, c.spares, c.controllers, c.auxiliaries)
+}
 
 func (c *cluster) listReplicas(shard api.ShardID) []*member {
-	return c.nodes[int(shard)*api.ReplicaCount:][:api.ReplicaCount]
+	return slices.DeleteFunc(slices.Clone(c.nodes), func(m *member) bool { return m.shard != shard })
+}
+
+func (c *cluster) chooseOtherShard(shard api.ShardID) api.ShardID {
+	return api.ShardID((int(shard) + 1 + rand.IntN(c.shardCount-1)) % c.shardCount)
 }
 
 func (c *cluster) findNode(clientAddress string) *member {

@@ -49,7 +49,7 @@ var (
 type injector struct {
 	*cluster
 	// victims holds the only replica of each shard that may lose data or power, or nil if all may lose power.
-	victims              [shardCount]*member
+	victims              []*member
 	isStopped, isPausing bool
 	breakpoint           breakpoint
 	migrator             *migrator
@@ -58,6 +58,7 @@ type injector struct {
 
 func newInjector(c *cluster) *injector {
 	i := &injector{cluster: c, migrator: &migrator{cluster: c, results: map[api.Epoch]api.MigrationState{}}}
+	i.victims = make([]*member, c.shardCount)
 	for shard := range i.victims {
 		if slices.ContainsFunc(damageFaults, i.isEnabled) || simulator.WithProbability(0.5) {
 			i.victims[shard] = simulator.Choose(c.listReplicas(api.ShardID(shard))...)
@@ -109,10 +110,18 @@ func chooseFaultDuration() time.Duration {
 	return simulator.Choose(simulator.ChooseDuration(10*time.Millisecond, time.Second), simulator.ChooseDuration(time.Second, 5*time.Second))
 }
 
-// chooseTarget sometimes replaces a node by a controller.
+// chooseTarget sometimes replaces a node by a controller or an auxiliary process.
 func (i *injector) chooseTarget(node *member) *member {
 	if simulator.WithProbability(0.1) {
 		return simulator.Choose(i.controllers...)
+	}
+	return i.chooseNetworkTarget(node)
+}
+
+// chooseNetworkTarget sometimes replaces a node by an auxiliary process.
+func (i *injector) chooseNetworkTarget(node *member) *member {
+	if len(i.auxiliaries) > 0 && simulator.WithProbability(0.3) {
+		return simulator.Choose(i.auxiliaries...)
 	}
 	return node
 }
@@ -167,10 +176,13 @@ func (i *injector) pause(m *member) {
 }
 
 // isolate cuts m off from the other members, in one or both directions. Clients still reach it.
-func (i *injector) isolate(m *member) { i.cutOff(m, i.listMembers(), chooseFaultDuration()) }
+func (i *injector) isolate(m *member) {
+	i.cutOff(i.chooseNetworkTarget(m), i.listMembers(), chooseFaultDuration())
+}
 
 func (i *injector) cutLink(m *member) {
-	i.cutOff(m, []*member{simulator.Choose(simulator.Choose(i.listPeers(m)...), simulator.Choose(i.nodes...))}, 2*chooseFaultDuration())
+	other := simulator.Choose(simulator.Choose(i.listPeers(m)...), simulator.Choose(i.nodes...))
+	i.cutOff(i.chooseNetworkTarget(m), []*member{other}, 2*chooseFaultDuration())
 }
 
 func (i *injector) cutOff(m *member, others []*member, duration time.Duration) {
@@ -187,7 +199,8 @@ func (i *injector) cutOff(m *member, others []*member, duration time.Duration) {
 }
 
 func (i *injector) resetConnections(m *member) {
-	i.ResetConnections(m.Machine, simulator.Choose(simulator.Choose(i.listMembers()...), simulator.Choose(i.listPeers(m)...)).Machine)
+	other := simulator.Choose(simulator.Choose(i.listMembers()...), simulator.Choose(i.listPeers(m)...))
+	i.ResetConnections(i.chooseNetworkTarget(m).Machine, other.Machine)
 }
 
 // transferLeadership asks m itself, so that it needs no controller.
@@ -218,7 +231,9 @@ func (i *injector) suspendLeader(m *member) {
 }
 
 // startCutover moves slots away from the shard of m now, which a breakpoint needs.
-func (i *injector) startCutover(m *member) { i.migrator.runMigration(i.lastSlot, 1-m.shard, false) }
+func (i *injector) startCutover(m *member) {
+	i.migrator.runMigration(i.lastSlot, i.chooseOtherShard(m.shard), false)
+}
 
 // loseEntriesInFlight lets the followers of m confirm reads, and then lose the entries that they have not written.
 func (i *injector) loseEntriesInFlight(m *member) {
@@ -239,7 +254,7 @@ func (i *injector) loseEntriesInFlight(m *member) {
 // startRelayedCutover makes the destination learn of the Handoff from a follower, while m may pause before it applies that.
 func (i *injector) startRelayedCutover(m *member) {
 	if i.activeCount == 1 {
-		defer i.Cut(i.leaders[1-m.shard].Machine, m.Machine)()
+		defer i.Cut(i.leaders[i.chooseOtherShard(m.shard)].Machine, m.Machine)()
 		i.breakpoint = breakpoint{m, rand.IntN(8)}
 		i.startCutover(m)
 	}
@@ -251,7 +266,7 @@ func (i *injector) cancelCutover(m *member) {
 		return
 	}
 	i.breakpoint = breakpoint{m, rand.IntN(6)}
-	i.migrator.runMigration(i.lastSlot, 1-m.shard, true)
+	i.migrator.runMigration(i.lastSlot, i.chooseOtherShard(m.shard), true)
 	for _, replica := range i.listReplicas(m.shard) {
 		defer func(latency time.Duration) { replica.SyncLatency = latency }(replica.SyncLatency)
 		replica.SyncLatency = 30 * time.Millisecond

@@ -3,6 +3,7 @@ package simulation
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
@@ -10,12 +11,19 @@ import (
 	"github.com/slotkv/slotkv/internal/testutil/simulator"
 )
 
-// The slots that hold data. Each shard starts with one half of the slots.
+// The slots that hold data. Each shard starts with one range of slots.
 var (
-	fixedSlotOwners = map[slot.ID]api.ShardID{1: 0, slot.Count - 1: 1}
-	movingSlots     = []slot.ID{slot.Count/2 - 1, slot.Count / 2}
-	dataSlots       = []slot.ID{movingSlots[0], movingSlots[1], 1, slot.Count - 1}
+	movingSlots = []slot.ID{slot.Count/2 - 1, slot.Count / 2}
+	dataSlots   = []slot.ID{movingSlots[0], movingSlots[1], 1, slot.Count - 1}
 )
+
+// getFixedOwner returns the shard of a data slot that never moves.
+func (s *settings) getFixedOwner(id slot.ID) (owner api.ShardID, isFixed bool) {
+	if id == slot.Count-1 {
+		return api.ShardID(s.shardCount - 1), true
+	}
+	return 0, id == 1
+}
 
 // migrator moves slots back and forth, and cancels some of the moves.
 type migrator struct {
@@ -27,7 +35,7 @@ type migrator struct {
 
 func (m *migrator) runMigrations() {
 	for m.isRunning = true; !m.isStopped; time.Sleep(simulator.ChooseDuration(10*time.Millisecond, 2*time.Second)) {
-		m.runMigration(simulator.Choose(movingSlots...), simulator.Choose[api.ShardID](0, 1), simulator.WithProbability(m.cancelShare))
+		m.runMigration(simulator.Choose(movingSlots...), api.ShardID(rand.IntN(m.shardCount)), simulator.WithProbability(m.cancelShare))
 	}
 	m.isRunning = false
 }
@@ -42,7 +50,7 @@ func (m *migrator) runMigration(slotID slot.ID, destination api.ShardID, isCance
 	}
 	migrations, err := m.admin.StartMigrations(ctx, slots, destination, api.PolicyThrottle)
 	if err != nil || len(migrations) == 0 {
-		migrations, err = m.admin.StartMigrations(ctx, slots, 1-destination, api.PolicyThrottle)
+		migrations, err = m.admin.StartMigrations(ctx, slots, m.chooseOtherShard(destination), api.PolicyThrottle)
 	}
 	if err != nil || len(migrations) == 0 {
 		return

@@ -124,6 +124,9 @@ func (s *groupState) applyCommand(command []string) (reply string) {
 		}
 		return okReply
 	}
+	if added, exists := modelCommands[name]; exists {
+		return added.apply(s, command)
+	}
 	value := s.getValue(key)
 	switch name {
 	case "GET":
@@ -205,5 +208,6 @@ func (s *groupState) applyCommand(command []string) (reply string) {
 }
 
 func isReadCommand(command []string) bool {
-	return slices.Contains([]string{"GET", "MGET", "EXISTS", "LRANGE", "HGETALL", "HGET", "ZRANGE", "ZSCORE"}, command[0])
+	return modelCommands[command[0]].isRead ||
+		slices.Contains([]string{"GET", "MGET", "EXISTS", "LRANGE", "HGETALL", "HGET", "ZRANGE", "ZSCORE"}, command[0])
 }

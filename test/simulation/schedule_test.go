@@ -38,6 +38,7 @@ type schedule struct {
 
 func runSchedule(seed uint64, profileName string) {
 	s := startSchedule(seed, profileName)
+	runHooks(s.features, s, func(f feature) func(*schedule) { return f.start })
 	s.workload.startClients()
 	go s.injector.injectRandomFaults()
 	if s.migrates {
@@ -53,6 +54,7 @@ func runSchedule(seed uint64, profileName string) {
 		s.checkMajorityServes()
 	}
 	s.checkFinalState()
+	runHooks(s.features, s, func(f feature) func(*schedule) { return f.checkFinalState })
 	s.printEvents()
 }
 
@@ -62,6 +64,10 @@ func startSchedule(seed uint64, profileName string) *schedule {
 	chosen, profileName := chooseSettings(profileName)
 	world.Logf("seed %d, profile %q: store %d KiB, latency %v, slots %v", seed, profileName, chosen.storeKiB, chosen.networkLatency, chosen.groupSlots)
 	c := startCluster(world, chosen)
+	for _, f := range chosen.features {
+		c.Logf("feature: %s", f.name)
+		c.recordEvent("feature: " + f.name)
+	}
 	s := &schedule{
 		cluster: c, injector: newInjector(c), checker: newClient(c, maxClientCount-1),
 	}
@@ -186,6 +192,7 @@ func (s *schedule) checkFinalState() {
 		}
 		return s.workload.runningCount == 0
 	})
+	runHooks(s.features, s, func(f feature) func(*schedule) { return f.stop })
 	if s.events[lostReplyEvent] || s.flushes {
 		time.Sleep(3 * time.Second) // A forwarded request outlives its reply by a pause and a hold.
 	}
@@ -239,7 +246,7 @@ func (s *schedule) checkShardKeys(shard api.ShardStatus, expectedKeys []string) 
 		if err != nil || len(replies) == 0 || replies[0].Kind != resp.KindInteger {
 			return fmt.Errorf("DBSIZE returned %v: %w", replies, err)
 		}
-		if !slices.Equal(keys, expectedKeys) || int(replies[0].Integer) != len(keys) {
+		if !slices.Equal(slices.DeleteFunc(slices.Clone(keys), s.isFeatureKey), expectedKeys) || int(replies[0].Integer) != len(keys) {
 			s.fail("shard %d has DBSIZE %d and the keys %v, expected %v", shard.ID, replies[0].Integer, keys, expectedKeys)
 		}
 		return nil

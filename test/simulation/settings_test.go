@@ -11,6 +11,10 @@ import (
 
 // settings shape one schedule. Each omits many features, because one feature often hides the bugs of another.
 type settings struct {
+	// shardCount is at least 2.
+	shardCount, spareCount int
+	features               []feature
+
 	storeKiB                    int64
 	networkLatency, readLatency time.Duration
 	// groupSlots has the slot of each group, and coldCounts the possible numbers of cold values in such a slot.
@@ -198,8 +202,8 @@ func selectGenerators(names ...string) (generators []commandGenerator) {
 
 // chooseSettings applies the profile called profileName, or perhaps a random one if that is empty.
 func chooseSettings(profileName string) (s *settings, chosenName string) {
-	commandNames := slices.Sorted(maps.Keys(commandGenerators))
 	s = &settings{
+		shardCount:     2,
 		storeKiB:       simulator.Choose[int64](64, 128, 1024),
 		networkLatency: simulator.ChooseDuration(20*time.Microsecond, 3*time.Millisecond),
 		readLatency:    simulator.ChooseDuration(time.Microsecond, time.Millisecond),
@@ -208,7 +212,7 @@ func chooseSettings(profileName string) (s *settings, chosenName string) {
 		clientCount:      simulator.Choose(4, 6, 8),
 		thinkTime:        simulator.Choose(30*time.Millisecond, 60*time.Millisecond, 150*time.Millisecond),
 		burstDuration:    simulator.ChooseDuration(100*time.Microsecond, 100*time.Millisecond),
-		generators:       selectGenerators(append(chooseSubset(commandNames, 0.5), simulator.Choose(commandNames...))...),
+		generators:       selectGenerators(append(chooseSubset(basicCommandNames, 0.5), simulator.Choose(basicCommandNames...))...),
 		activities:       []activity{(*workload).sendOperation},
 		largeShare:       simulator.Choose(0, 0.1, 0.5),
 		readShare:        simulator.Choose(0.2, 0.5),
@@ -235,12 +239,11 @@ func chooseSettings(profileName string) (s *settings, chosenName string) {
 	for id := simulator.Choose(dataSlots...); len(s.groupSlots) < groupCount; id = simulator.Choose(id, simulator.Choose(dataSlots...)) {
 		s.groupSlots = append(s.groupSlots, id)
 	}
-	for _, weighted := range activities {
-		s.activities = append(s.activities, slices.Repeat([]activity{weighted.activity}, weighted.weight*simulator.Choose(0, 1, 1, 4))...)
-	}
+	s.addActivities(activities, 0, 1, 1, 4)
 	if profileName == "" && simulator.WithProbability(0.5) {
 		profileName = simulator.Choose(slices.Sorted(maps.Keys(profiles))...)
 	}
+	s.chooseFeatures(profileName)
 	if profileName != "" {
 		profiles[profileName](s)
 	}
@@ -248,6 +251,13 @@ func chooseSettings(profileName string) (s *settings, chosenName string) {
 		s.activities = append(s.activities, (*workload).flushShard)
 	}
 	return s, profileName
+}
+
+// addActivities multiplies the weight of each activity by a random one of factors.
+func (s *settings) addActivities(added []weightedActivity, factors ...int) {
+	for _, weighted := range added {
+		s.activities = append(s.activities, slices.Repeat([]activity{weighted.activity}, weighted.weight*simulator.Choose(factors...))...)
+	}
 }
 
 func chooseSubset[T any](all []T, share float64) []T {

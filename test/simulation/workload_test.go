@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -45,14 +46,19 @@ var commandGenerators = map[string]commandGenerator{
 	},
 }
 
+// basicCommandNames omits the generators that features add.
+var basicCommandNames = slices.Sorted(maps.Keys(commandGenerators))
+
 // activity is what a client does between two waits.
 type activity func(*workload, *client, *group)
 
-// activities holds each activity with its mean weight.
-var activities = []struct {
+// weightedActivity is an activity with its mean weight.
+type weightedActivity struct {
 	weight int
 	activity
-}{
+}
+
+var activities = []weightedActivity{
 	{8, (*workload).sendOperation},
 	{4, (*workload).sendPipeline},
 	{3, (*workload).sendWatchedTransaction},
