@@ -214,8 +214,7 @@ func (x *execution) checkAdmission() Result {
 func (x *execution) runRequest(c *command.Context) error {
 	r, state := x.request, x.locks.state
 	if !state.isLoadedFor(&x.txn) {
-		// A restore may have written the spill record before the rest of the slot.
-		if c.HasSpilledEffects() && !c.IsRestoring() {
+		if keyspace.ReadSlotState(c.Txn).HasUnappliedSpill {
 			return x.finishSpilledCommit(c)
 		}
 		state.load(c)

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/clock"
-	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/raft/replica"
 	"github.com/slotkv/slotkv/internal/redis/command"
@@ -129,7 +128,7 @@ func (f *followerRead) runOnce(c *command.Context) Result {
 	mark := c.Reply.GetMark()
 	err := f.txn.Run(func() error {
 		// A spilled transaction is committed before its parts apply.
-		if c.HasSpilledEffects() || c.CheckFence(false) != nil {
+		if state := keyspace.ReadSlotState(c.Txn); state.HasUnappliedSpill || state.IsFenced {
 			return f.requireLeader()
 		}
 		return r.Run(c)
@@ -220,11 +219,6 @@ func (*followerRead) ResolveOwnership(slot.Set) slot.Set { return slot.Set{} }
 // VisitSlots implements command.Host.
 func (*followerRead) VisitSlots(*command.Context, slot.ID, func(slot.ID) error, func(slot.ID) bool) error {
 	return errNestedShardCommand
-}
-
-// HasClusterVersion implements command.Host.
-func (f *followerRead) HasClusterVersion(version clusterversion.Version) bool {
-	return f.shard.HasClusterVersion(version)
 }
 
 // IsAborted implements command.Host.

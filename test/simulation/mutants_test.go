@@ -48,7 +48,7 @@ var mutants = []mutant{
 	}},
 	{"a follower reuses a barrier for later input", "follower reads", wrongAnswer, []edit{{"server/connection.go", "c.client.followerReads.clearBarrier()", ""}}},
 	{"a follower reads during an apply", "follower reads", wrongAnswer, []edit{{"storage/isolated_read.go", "lastIndex > t.isolation.index", "lastIndex > math.MaxInt"}}},
-	{"a follower reads a spilled transaction", "follower reads", wrongAnswer, []edit{{"shard/follower_read.go", "c.HasSpilledEffects() ||", ""}}},
+	{"a follower reads a spilled transaction", "follower reads", wrongAnswer, []edit{{"shard/follower_read.go", "state.HasUnappliedSpill ||", ""}}},
 	{"a follower reads a lost slot", "follower reads", wrongAnswer, []edit{
 		{"shard/follower_read.go", " || !s.OwnsSlot(r.Slot)", ""}, {"shard/follower_read.go", "!roles.owned.Contains(r.Slot) &&", "false &&"},
 	}},
@@ -65,7 +65,7 @@ var mutants = []mutant{
 	{"two transactions of a slot spill at once", "large writes", wrongAnswer, []edit{{"shard/spilled_commit.go", "\tx.waitForOlderSpilledCommit()\n", ""}}},
 	{"a scan sees the inside of a spilled transaction", "scan", wrongScan, []edit{
 		{"redis/keyspace/spilled_effects.go", "IterateFinalOperations()", "GetEffects().IterateOperations()"},
-		{"redis/keyspace/spilled_effects.go", "t.Locks != nil && t.HasSpilledEffects()", "false"},
+		{"redis/keyspace/spilled_effects.go", "t.Locks != nil && state.HasUnappliedSpill", "false"},
 	}},
 	{"a range delete hides no record on the disk", "", wrongAnswer, []edit{{"storage/cache.go", "findCovering(key); isCovered {", "findCovering(key); isCovered && false {"}}},
 	{"a write overwrites a record of a checkpoint", "", "verification failed", []edit{{"storage/cache.go", "w.mutableSequence = w.sequence", "w.mutableSequence = w.sequence - 1"}}},

@@ -36,7 +36,7 @@ func TestSpilledTransactionIsAppliedBeforeTheExport(t *testing.T) {
 
 	require.NoError(t, applySpilledEffects(store, overlay, 0))
 	overlay.Begin(source.Txn, 0)
-	require.False(t, source.HasSpilledEffects())
+	require.False(t, keyspace.ReadSlotState(source.Txn).HasUnappliedSpill)
 	for index := range keyCount {
 		require.EqualValues(t, 10_000, source.Lookup(fmt.Append(nil, index)).Count)
 	}

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"time"
 
-	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/keyspace"
@@ -39,9 +38,6 @@ type Host interface {
 	RecordFlush(flushed slot.Set) (missed slot.Set, err error)
 
 	script.Scheduler
-
-	// HasClusterVersion reports whether every replica understands the records of version.
-	HasClusterVersion(version clusterversion.Version) bool
 
 	// RequireLeader does not return on a follower, which passes the request to the leader instead.
 	RequireLeader()

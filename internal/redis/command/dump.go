@@ -214,9 +214,6 @@ func (c *Context) restoreValue(record keyspace.Record, decoder *rdb.Decoder) err
 	case rdb.Stream:
 		s := c.NewStream(record)
 		defer s.Close()
-		if err := c.checkStreamCreation(s); err != nil {
-			return err
-		}
 		collection, add = s, func(element rdb.Element) bool { return s.RestoreItem(element.Item) }
 	case rdb.List:
 		list := c.NewList(record)

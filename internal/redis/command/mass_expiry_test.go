@@ -11,7 +11,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/command/commandtest"
 )
@@ -123,10 +122,7 @@ func TestDeletionOfFieldsWithOneExpiryResumesAtAName(t *testing.T) {
 		}))
 		return hasName
 	}
-	executor.ClusterVersion = clusterversion.Release020
-	executor.Sweep("{t}", 100)
-	require.False(t, hasResumeName())
-	executor.ClusterVersion = clusterversion.Latest
+	require.False(t, hasResumeName(), "the record has the form that release 0.2.0 wrote")
 	executor.Sweep("{t}", 100)
 	require.True(t, hasResumeName())
 

@@ -1,11 +1,8 @@
 package command
 
 import (
-	"cmp"
 	"math"
 
-	"github.com/slotkv/slotkv/internal/base/clusterversion"
-	"github.com/slotkv/slotkv/internal/redis/keyspace"
 	"github.com/slotkv/slotkv/internal/redis/keyspace/ranktree"
 	"github.com/slotkv/slotkv/internal/redis/stream"
 )
@@ -57,7 +54,7 @@ func runXAdd(c *Context) error {
 		return nil
 	}
 	id, err := requested.resolve(s.LastID, c.NowMillis)
-	if err := cmp.Or(err, c.checkStreamCreation(s)); err != nil {
+	if err != nil {
 		return err
 	}
 	const maxLengthBytes = 5
@@ -197,12 +194,4 @@ func runXSetID(c *Context) error {
 	s.Commit()
 	c.Reply.WriteOK()
 	return nil
-}
-
-// checkStreamCreation refuses a new stream while a replica could not read it as the leader.
-func (c *Context) checkStreamCreation(s *keyspace.Stream) error {
-	if s.Exists() || c.Host.HasClusterVersion(clusterversion.Release020) {
-		return nil
-	}
-	return Error("ERR streams need slotkv 0.2.0 or later on every replica of the shard; finish the upgrade")
 }

@@ -125,9 +125,6 @@ func runXGroupCreate(c *Context) error {
 		case s.FindGroup(c.Args[3]) != nil:
 			return Error("BUSYGROUP Consumer Group name already exists")
 		}
-		if err := c.checkStreamCreation(s); err != nil {
-			return err
-		}
 		s.CreateGroup(c.Args[3], position)
 		c.Reply.WriteOK()
 		return nil

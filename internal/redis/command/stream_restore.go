@@ -19,9 +19,6 @@ func (c *Context) countStreamNodes(record *keyspace.Record) int64 {
 // runImportStream handles IMPORTSLOT STREAM key item..., which appends items to the listing of a stream.
 func runImportStream(c *Context) error {
 	return c.runOnStream(c.Args[2], func(s *keyspace.Stream) error {
-		if err := c.checkStreamCreation(s); err != nil {
-			return err
-		}
 		for index, encoded := range c.Args[3:] {
 			if item, isValid := stream.DecodeItem(encoded); !isValid || !s.RestoreItem(&item) {
 				return Errorf("ERR stream item %d is malformed, or does not continue the stream", index)

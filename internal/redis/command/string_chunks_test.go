@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/redis/command/commandtest"
 )
 
@@ -39,12 +38,17 @@ func TestSmallChangeOfAStringReplicatesOneSmallChunk(t *testing.T) {
 	}
 }
 
-// An earlier release would read small chunks as large ones.
+// repackScript gives its keys the form that release 0.2.0 wrote, which has no small chunks.
+const repackScript = `for _, key in ipairs(KEYS) do
+	local value = redis.call('get', key)
+	if value then redis.call('set', key, value, 'keepttl') end
+end`
+
 func TestStringsBehaveAlikeWithAndWithoutSmallChunks(t *testing.T) {
 	chunked, packed := commandtest.NewExecutor(t), commandtest.NewExecutor(t)
-	packed.ClusterVersion = clusterversion.Release020
 	run := func(words ...string) {
 		require.Equal(t, packed.Do(words...), chunked.Do(words...), words[0])
+		packed.Do("eval", repackScript, "4", "{t}a", "{t}b", "{t}sketch", "{t}other")
 	}
 	random := rand.New(rand.NewPCG(1, 1))
 	pick := func(limit int) string { return strconv.Itoa(random.IntN(limit)) }

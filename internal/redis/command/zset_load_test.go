@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/redis/command/commandtest"
 )
 
@@ -51,11 +50,11 @@ func TestFastScatteredLoadWritesFewPages(t *testing.T) {
 	require.Zero(t, executor.CountStorageKeys(boardKey)["g"])
 }
 
-// An earlier release would ignore the runs, so the reference has none.
+// The reference is loaded too slowly for runs, so it has the form that release 0.2.0 wrote.
 func TestSortedSetBehavesAlikeWithAndWithoutRuns(t *testing.T) {
 	withRuns, reference, random := commandtest.NewExecutor(t), commandtest.NewExecutor(t), rand.New(rand.NewPCG(2, 2))
-	reference.ClusterVersion = clusterversion.Release020
 	run := func(words ...string) {
+		reference.Context.NowMillis += 1000
 		require.Equal(t, reference.DoRaw(words...), withRuns.DoRaw(words...), words[:min(len(words), 5)])
 	}
 	pick := func(limit int) string { return strconv.Itoa(random.IntN(limit)) }

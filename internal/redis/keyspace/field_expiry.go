@@ -108,7 +108,7 @@ func (t *MemberMap) isRewriteCheaper(expiredCount int64) bool {
 // CountUnexpiredFields returns Count as it is after DeleteExpiredFields, and has the same precondition. It
 // leaves many expired fields to the Sweeper, and stores their number so that it reads each only once.
 func (t *MemberMap) CountUnexpiredFields(commitPart PartialCommitFunc) (int64, error) {
-	if t.HasExpiredFields() && t.Count > maxEagerExpiryCount && t.transaction.hasRelease030() {
+	if t.HasExpiredFields() && t.Count > maxEagerExpiryCount {
 		switch expiredCount, err := t.countExpiredFields(commitPart); {
 		case err != nil:
 			return 0, err
@@ -169,7 +169,7 @@ func (t *MemberMap) deleteExpiredFields(maxFields int) (deletedCount int) {
 		if deletedCount == maxFields || deletedCount > 0 && t.transaction.isCleanupLimitReached() || !t.isFieldExpired(expireAtMillis) {
 			t.metadata = uint64(expireAtMillis)
 			// Without the name, each batch would pass the tombstones of all earlier ones with the same expiry.
-			if name := scanner.Key()[fieldExpiryKeyHeaderLength:]; t.HasExpiredFields() && t.transaction.hasRelease030() {
+			if name := scanner.Key()[fieldExpiryKeyHeaderLength:]; t.HasExpiredFields() {
 				t.backlog.firstName = bytes.Clone(name[:min(len(name), maxResumeNameBytes)])
 			}
 			break

@@ -1,17 +1,6 @@
 // Package keyspace maps Redis keys and values to the storage keys of one slot.
 //
-// Storage keys, all relative to the slot (integers are big-endian):
-//
-//	'c'                     number of user keys
-//	'e' sweepAt(8) key      expiry index; empty value
-//	'g' version(8)          cleanup record; the value says what to clean up
-//	'h'                     lower bound on the times in the expiry index
-//	'k' position(5) key     key record: type, expiry, and packed value or version
-//	'm' version(8) suffix   member of a large value; the suffix depends on the type
-//	'r'                     progress of the last restore from a backup
-//	'r' tag(8)              ID of the last restore of one hash tag
-//	't'                     spill record of a transaction that is being applied in parts
-//	'v'                     last allocated version
+// slotRecordKinds lists those storage keys, which are all relative to the slot.
 //
 // A version is unique within its slot and does not mention the user key, so
 // renaming, deleting or overwriting a large value changes only its key record.

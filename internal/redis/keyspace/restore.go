@@ -75,7 +75,7 @@ func (t *Transaction) ClearForRestore(restoreID uint64) error {
 		return t.newInterferenceError()
 	}
 	if state == restoreFenced || state == restoreFencedAgain {
-		t.Txn.DeleteRange(nil, nil)
+		t.deleteSlotRecords(operationRestore)
 		t.putRestoreState(restoreID, 0)
 	}
 	return nil
@@ -93,7 +93,13 @@ func (t *Transaction) RestoreBatch(batch RestoreBatch) error {
 		if put.Kind != storage.OperationPut || put.Slot != t.Txn.GetSlot() {
 			return fmt.Errorf("a restore batch of slot %d has an operation of kind %d on slot %d", t.Txn.GetSlot(), put.Kind, put.Slot)
 		}
-		t.Txn.Put(put.Key, put.Value)
+		kind, isKnown := findRecordKind(put.Key)
+		if !isKnown {
+			return fmt.Errorf("a restore batch of slot %d has storage key %.100q, which is of an unknown kind", put.Slot, put.Key)
+		}
+		if kind.survives&operationExport != 0 {
+			t.Txn.Put(put.Key, put.Value)
+		}
 	}
 	next := batch.Sequence + 1
 	if batch.IsLast {
@@ -144,8 +150,10 @@ func (t *Transaction) HasLoadedBackup(restoreID uint64) bool {
 // IsRestoring reports whether a restore has fenced the slot. Its indexes may then refer to missing keys.
 func (t *Transaction) IsRestoring() bool {
 	_, state := t.getRestoreState()
-	return isFencedState(state) && state != restoreImporting
+	return isRestoringState(state)
 }
+
+func isRestoringState(state uint64) bool { return isFencedState(state) && state != restoreImporting }
 
 // IsRestoreFence reports whether a stored record marks its slot as fenced by a restore or a live import.
 func IsRestoreFence(storageKey, value []byte) bool {
@@ -164,12 +172,7 @@ func (t *Transaction) newInterferenceError() error {
 	return fmt.Errorf("slot %d was flushed or fenced by another restore meanwhile", t.Txn.GetSlot())
 }
 
-func (t *Transaction) getRestoreState() (restoreID, state uint64) {
-	if record, exists := t.Txn.Get(restoreKey); exists {
-		return binary.BigEndian.Uint64(record), binary.BigEndian.Uint64(record[8:])
-	}
-	return 0, restoreReleased
-}
+func (t *Transaction) getRestoreState() (restoreID, state uint64) { return readRestoreState(t.Txn) }
 
 func (t *Transaction) putRestoreState(restoreID, state uint64) {
 	t.Txn.Put(restoreKey, binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, restoreID), state))

@@ -21,10 +21,9 @@ func GetTagPositions(key []byte) (first, limit uint64) {
 // The key passed to visit is valid only during the call. It needs no lock: Commit changes
 // each key record once, so a key appears as it was before or after any concurrent transaction.
 func (t *Transaction) ScanKeys(first, limit uint64, maxKeys int64, visit func(key []byte, valueType Type)) (nextPosition uint64, keyCount int64) {
-	if t.CountKeys() == 0 || t.IsRestoring() {
+	if !t.prepareUnlockedRead() {
 		return 0, 0
 	}
-	t.requireAppliedSpill()
 	scanner := NewScanner(appendRecordKey(nil, first, nil), appendRecordKey(nil, limit, nil))
 	scanner.ExpectEntries(min(maxKeys, maxScanBatchEntries) + 1)
 	var unlockedKeys [][]byte
@@ -52,10 +51,9 @@ func (t *Transaction) ScanKeys(first, limit uint64, maxKeys int64, visit func(ke
 // FindUnexpiredKey returns the first key from position first on that has not expired. It deletes
 // none, so its failure does not show that the slot has no key. Like ScanKeys, it needs no lock.
 func (t *Transaction) FindUnexpiredKey(first uint64) (key []byte, isFound bool) {
-	if t.CountKeys() == 0 || t.IsRestoring() {
+	if !t.prepareUnlockedRead() {
 		return nil, false
 	}
-	t.requireAppliedSpill()
 	scanner := NewScanner(appendRecordKey(nil, first, nil), appendRecordKey(nil, PositionLimit, nil))
 	for scanner.ExpectEntries(1); scanner.Next(t.Txn); {
 		var record Record

@@ -70,25 +70,24 @@ func (t *Transaction) SpillEffects(source *Transaction, commitPart PartialCommit
 	return nil
 }
 
-// HasSpilledEffects reports whether a committed transaction has parts that are not applied.
-func (t *Transaction) HasSpilledEffects() bool {
-	_, exists := t.Txn.Get(spillKey)
-	return exists
-}
-
-// requireAppliedSpill precedes a read that locks no tag. An earlier read may have observed the spilled
-// transaction, so this one must not miss its remaining parts.
-func (t *Transaction) requireAppliedSpill() {
-	if t.Locks != nil && t.HasSpilledEffects() {
+// prepareUnlockedRead precedes a read that locks no tag, and reports whether the slot has readable keys. An earlier
+// read may have observed a spilled transaction, so this one must not miss its remaining parts.
+func (t *Transaction) prepareUnlockedRead() (hasKeys bool) {
+	if t.CountKeys() == 0 {
+		return false
+	}
+	state := ReadSlotState(t.Txn)
+	if t.Locks != nil && state.HasUnappliedSpill {
 		t.Locks.AwaitsSpill = true
 		t.Txn.Abort()
 	}
+	return !state.IsRestoring
 }
 
 // ResetSweepHorizon precedes the parts that an earlier leader has left, while the slot's counters are not loaded.
 // A Sweep of that leader may have raised the horizon above the expiry index entries in those parts.
 func (t *Transaction) ResetSweepHorizon() {
-	if t.HasSpilledEffects() && getCounter(t.Txn, horizonKey) > 1 {
+	if ReadSlotState(t.Txn).HasUnappliedSpill && getCounter(t.Txn, horizonKey) > 1 {
 		t.putCounter(horizonKey, 1)
 	}
 }

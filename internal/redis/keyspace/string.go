@@ -54,7 +54,7 @@ func (t *Transaction) WriteStringRange(record *Record, offset int64, data []byte
 			t.moveToChunks(record, nil)
 		}
 	case !record.IsPacked():
-	case t.hasRelease030() && !t.mayRewrite(len(record.Payload)):
+	case !t.mayRewrite(len(record.Payload)):
 		t.moveToChunks(record, binary.BigEndian.AppendUint64(nil, smallChunkBytes))
 	default:
 		t.payloadBuffer = overwrite(append(t.payloadBuffer[:0], record.Payload...), int(offset), data)
@@ -79,7 +79,7 @@ func (t *Transaction) UpdateString(record *Record, oldValue, value []byte) {
 			changedOffsets = append(changedOffsets, offset)
 		}
 	}
-	isPackedAfterwards := record.IsPacked() && (!t.hasRelease030() || len(value) <= maxPackedBytes)
+	isPackedAfterwards := record.IsPacked() && len(value) <= maxPackedBytes
 	if len(value) != len(oldValue) || isPackedAfterwards {
 		t.SaveString(record, value)
 		return

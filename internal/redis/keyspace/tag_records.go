@@ -66,8 +66,7 @@ func CollectTag(tagKey []byte, maxBytes int, read RangeReader) (_ storage.Effect
 
 func (c *tagCollector) readSpilledEffects() error {
 	var record spillRecord
-	lower, upper := getPrefixBounds(spillPrefix)
-	err := c.read([]KeyRange{{lower, upper}}, func(put storage.Operation) (err error) {
+	err := c.read([]KeyRange{getPrefixRange(spillPrefix)}, func(put storage.Operation) (err error) {
 		if bytes.Equal(put.Key, spillKey) {
 			_, err = binary.Decode(put.Value, binary.BigEndian, &record)
 		}

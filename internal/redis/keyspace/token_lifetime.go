@@ -1,7 +1,5 @@
 package keyspace
 
-import "github.com/slotkv/slotkv/internal/base/clusterversion"
-
 const (
 	// maxTokenCommitMillis is the longest commit that a leader assumes for a ONCE token of an earlier leader.
 	maxTokenCommitMillis = 60_000
@@ -28,7 +26,7 @@ const explicitLifetime tokenLifetime = 1
 // SetExplicitExpiry sets the expiry that a client has requested for record, which may have any type.
 func (t *Transaction) SetExplicitExpiry(record *Record, expireAtMillis int64) {
 	record.ExpireAtMillis = expireAtMillis
-	if record.Type == TypeOnceToken && t.ClusterVersion >= clusterversion.Release040 {
+	if record.Type == TypeOnceToken {
 		record.lifetime = explicitLifetime
 	}
 }
@@ -36,7 +34,7 @@ func (t *Transaction) SetExplicitExpiry(record *Record, expireAtMillis int64) {
 // SetTokenExpiry makes token expire at expireAtMillis, which is a whole number of seconds after startMillis.
 func (t *Transaction) SetTokenExpiry(token *Record, startMillis, expireAtMillis int64) {
 	token.ExpireAtMillis, token.lifetime = expireAtMillis, 0
-	if ttlMillis := expireAtMillis - startMillis; ttlMillis < negligibleCommitTTLMillis && t.ClusterVersion >= clusterversion.Release040 {
+	if ttlMillis := expireAtMillis - startMillis; ttlMillis < negligibleCommitTTLMillis {
 		token.lifetime = tokenLifetime(startMillis<<tokenTTLBits | ttlMillis/1000)
 	}
 }

@@ -272,7 +272,7 @@ func (t *Transaction) commitUnmodified(key []byte, commit func()) {
 func (t *Transaction) FlushSlot() {
 	if t.CountKeys() > 0 || t.CheckFence(false) != nil {
 		t.requireWholeSlot()
-		t.Txn.DeleteRange(nil, nil)
+		t.deleteSlotRecords(operationFlush)
 		t.IsSlotFlushed = true
 	}
 }
@@ -295,9 +295,6 @@ func (t *Transaction) CheckEntrySize() error {
 }
 
 func (t *Transaction) isCleanupLimitReached() bool { return len(t.Txn.GetEffects()) >= maxCleanupBytes }
-
-// hasRelease030 reports whether every replica understands small chunks, runs, and an expiryBacklog.
-func (t *Transaction) hasRelease030() bool { return t.ClusterVersion >= clusterversion.Release030 }
 
 func (t *Transaction) isExpired(expireAtMillis int64) bool {
 	return expireAtMillis != 0 && expireAtMillis < t.NowMillis

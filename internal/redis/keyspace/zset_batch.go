@@ -25,7 +25,7 @@ func (s *SortedSet) StartBatch(count int, getEntry func(index int) ranktree.Entr
 	if count < minLoadedNames || s.Count < minPreloadedSetCount || s.isVersionNew() || s.openTree().ShareLeaf(getEntry(0), getEntry(count-1)) {
 		return
 	}
-	s.batch.isMeasured = s.transaction.hasRelease030() && count >= minRunEntries
+	s.batch.isMeasured = count >= minRunEntries
 	if s.batch.isDeferring = s.batch.isMeasured && s.tree.IsLoading(s.transaction.NowMillis); s.batch.isDeferring {
 		s.batch.deferred = make([]ranktree.Entry, 0, count)
 		return

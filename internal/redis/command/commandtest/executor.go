@@ -296,8 +296,3 @@ func (e *Executor) CommitPart(c *command.Context, _ func() [][]byte) error {
 	}
 	return nil
 }
-
-// HasClusterVersion implements command.Host.
-func (e *Executor) HasClusterVersion(version clusterversion.Version) bool {
-	return cmp.Or(e.ClusterVersion, clusterversion.Latest) >= version
-}
