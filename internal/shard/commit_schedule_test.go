@@ -63,7 +63,7 @@ func (g *modelGroup) execute(effectBytes int) CommitFuture {
 	index := len(g.futures)
 	g.futures = append(g.futures, g.committer.addRead())
 	if effectBytes > 0 {
-		g.futures[index] = g.committer.addEffects(append(make(storage.Effects, effectBytes-1), 'w'), 0)
+		g.futures[index] = g.committer.addEffects(append(make(storage.Effects, effectBytes-1), 'w'), nil, 0)
 	}
 	return g.futures[index]
 }

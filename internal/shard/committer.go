@@ -89,7 +89,7 @@ type committer struct {
 	dueAt atomic.Int64
 	_     cpu.CacheLinePad
 
-	stripes [stripeCount]stripe
+	stripes [stripeCount + 1]stripe
 
 	// mutex is taken before those of the stripes.
 	mutex sync.Mutex
@@ -127,13 +127,13 @@ func (c *committer) openBatch(sequence uint64) {
 func (c *committer) addRead() CommitFuture { return CommitFuture{batch: c.open.Load()} }
 
 // addEffects copies the effects of one transaction into the open batch, after the earlier effects
-// in the stripe at index.
-func (c *committer) addEffects(effects storage.Effects, index stripeIndex) CommitFuture {
+// in the stripe at index. It appends record to the recordStripe of the same batch.
+func (c *committer) addEffects(effects, record storage.Effects, index stripeIndex) CommitFuture {
 	s := &c.stripes[index]
 	s.mutex.Lock()
-	if s.getUncountedBytes()+len(effects) > maxUncountedBytes {
+	if s.getUncountedBytes()+len(effects) > maxUncountedBytes || len(record) > 0 && !c.stripes[recordStripe].tryAppend(record) {
 		s.mutex.Unlock()
-		return c.addAndCountEffects(effects, s)
+		return c.addAndCountEffects(effects, record, s)
 	}
 	s.effects = append(s.effects, effects...)
 	future := CommitFuture{batch: c.open.Load(), hasEffects: true}
@@ -141,12 +141,15 @@ func (c *committer) addEffects(effects storage.Effects, index stripeIndex) Commi
 	return future
 }
 
-func (c *committer) addAndCountEffects(effects storage.Effects, s *stripe) CommitFuture {
+func (c *committer) addAndCountEffects(effects, record storage.Effects, s *stripe) CommitFuture {
 	c.mutex.Lock()
 	b := c.open.Load()
 	if c.isEnded {
 		c.mutex.Unlock()
 		return CommitFuture{batch: b, hasEffects: true}
+	}
+	if len(record) > 0 {
+		b.effectBytes += c.stripes[recordStripe].appendAndCount(record)
 	}
 	s.mutex.Lock()
 	b.effectBytes += s.getUncountedBytes() + len(effects)

@@ -41,6 +41,10 @@ type Request struct {
 	BeforeKeyWait func()
 	// ExemptWatcher, which Run may set, stays registered and is not notified of the request's changes.
 	ExemptWatcher Watcher
+	// Attempt, if set, makes the request commit its result with its effects, unless the attempt is fenced.
+	Attempt *Attempt
+	// SlotRange, if set, restricts ExecuteOnShard to consecutive slots from Slot on. Its Last is lowered to the last one that is covered.
+	SlotRange *slot.Range
 	// Waits grows with each execution of the request.
 	Waits Waits
 
@@ -86,6 +90,10 @@ const (
 	Overloaded
 	// Throttled means that Shard.IsThrottled held for the request or a predecessor. Only the caller decides that.
 	Throttled
+	// Fenced means that the router has given up Request.Attempt.
+	Fenced
+	// Evicted means that the deduplication table may have lost a fence of Request.Attempt.
+	Evicted
 
 	// The remaining values never leave the package.
 	statusHeld
@@ -153,6 +161,15 @@ func (s *Shard) tryExecuteOnShard(c *command.Context, r *Request) Result {
 	if leader == nil {
 		return Result{Status: s.getStatusWithoutLeaderTerm()}
 	}
+	if r.Attempt != nil && leader.loadAttemptTable(r) == nil {
+		return Result{Status: statusHeld}
+	}
+	if r.SlotRange != nil {
+		status := s.narrowSlotRange(r.SlotRange)
+		if status != Executed {
+			return Result{Status: status}
+		}
+	}
 	x := beginExecution(c, leader)
 	defer x.end()
 	x.shardRequest = r
@@ -165,6 +182,8 @@ func (s *Shard) tryExecuteOnShard(c *command.Context, r *Request) Result {
 	switch {
 	case x.isScriptLoadHeld:
 		return Result{Status: statusHeld}
+	case errors.Is(err, errRangeInterrupted):
+		return Result{Status: x.rangeStatus}
 	case x.hasVisitedWithEffects:
 		future.hasEffects, future.hasEarlierEffects = true, true
 	case errors.Is(err, errHeld):
@@ -195,6 +214,9 @@ func (s *Shard) tryExecute(c *command.Context, r *Request) Result {
 			return Result{Status: NotOwner}
 		}
 		return Result{Status: s.getStatusWithoutLeaderTerm()}
+	}
+	if r.Attempt != nil && leader.loadAttemptTable(r) == nil {
+		return Result{Status: statusHeld}
 	}
 	x := beginExecution(c, leader)
 	defer x.end()

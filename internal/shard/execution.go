@@ -45,6 +45,8 @@ type execution struct {
 	// waiter represents the request in the writeQueue, from its first wait for a blocker on.
 	waiter                *multiEntryWrite
 	hasVisitedWithEffects bool
+	// rangeStatus is valid after errRangeInterrupted.
+	rangeStatus Status
 	// isScriptLoadHeld holds the request even if a transaction has replaced errHeld by its own error.
 	isScriptLoadHeld bool
 	// isLongTransaction is set while Leader.longTransactions lists the request.
@@ -164,7 +166,7 @@ func (x *execution) runLocked(c *command.Context) Result {
 		c.Reply.Truncate(mark)
 		_ = x.txn.Run(func() error { c.ReplayExpirations(); return nil }) // Only an abort fails it.
 	}
-	result := Result{Err: err}
+	result, attempt := Result{Err: err}, x.prepareAttempt(c, err)
 	switch {
 	case x.txn.HasRefusedWrite():
 		c.Reply.Truncate(mark)
@@ -173,12 +175,14 @@ func (x *execution) runLocked(c *command.Context) Result {
 		result = Result{Status: statusRestart}
 	case x.isHeld(err):
 		result = Result{Status: statusHeld}
+	case !c.HasEffects() && attempt != nil:
+		result.CommitFuture, result.Status = x.leader.commitRecord(attempt)
 	case !c.HasEffects():
 		result.CommitFuture = x.leader.committer.addRead()
 	case x.locks.isExclusive && x.multiEntryWrite == nil && !r.isMaintenance() && c.ShouldSpill():
-		result.CommitFuture, result.Status = x.commitSpilled(c)
+		result.CommitFuture, result.Status = x.commitSpilled(c, attempt)
 	default:
-		result.CommitFuture, result.Status = x.commit(c)
+		result.CommitFuture, result.Status = x.commit(c, attempt)
 	}
 	if result.Status != Executed {
 		c.Reply.Truncate(mark)
@@ -272,8 +276,8 @@ func (x *execution) isRestartCheap(reportLimit int) bool {
 }
 
 // commit adds the effects to the open batch, or says why the transaction must run again. The gate is
-// checked here, so a hold need not wait for running transactions.
-func (x *execution) commit(c *command.Context) (CommitFuture, Status) {
+// checked here, so a hold need not wait for running transactions. attempt is the result of prepareAttempt.
+func (x *execution) commit(c *command.Context, attempt *Attempt) (CommitFuture, Status) {
 	if !x.locks.isExclusive {
 		x.needsExclusiveLocks = true
 		return CommitFuture{}, statusRestart
@@ -284,15 +288,15 @@ func (x *execution) commit(c *command.Context) (CommitFuture, Status) {
 		x.request.announceWait()
 		share = x.leader.largeEntries.acquire(byteCount)
 	}
-	future, status := x.submitEffects(c)
+	future, status := x.submitEffects(c, attempt)
 	x.leader.largeEntries.releaseAfter(future, share)
 	if status == Executed {
-		x.locks.state.watches.Load().notifyModified(c, x.request.ExemptWatcher)
+		x.notifyWatches(c)
 	}
 	return future, status
 }
 
-func (x *execution) submitEffects(c *command.Context) (future CommitFuture, status Status) {
+func (x *execution) submitEffects(c *command.Context, attempt *Attempt) (future CommitFuture, status Status) {
 	state := x.locks.state
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
@@ -303,7 +307,11 @@ func (x *execution) submitEffects(c *command.Context) (future CommitFuture, stat
 	if x.blocker = x.findConflictingMultiEntryWrite(c); x.blocker != nil || x.txn.IsAborted() {
 		return CommitFuture{}, statusRestart
 	}
-	c.Commit(func() { future = x.leader.submitTransaction(state, &x.txn) })
+	record, status := x.leader.beginRecord(attempt)
+	if status != Executed {
+		return CommitFuture{}, status
+	}
+	c.Commit(func() { future = x.leader.submitTransaction(state, &x.txn, record) })
 	if c.IsSlotFlushed {
 		state.counters.Load(keyspace.StoredCounters{})
 	}
@@ -319,12 +327,12 @@ func (x *execution) submitEffects(c *command.Context) (future CommitFuture, stat
 }
 
 // submitTransaction makes the effects of txn part of the open batch and visible to later commands.
-// The caller holds state.mutex.
-func (l *Leader) submitTransaction(state *slotState, txn *storage.Txn) CommitFuture {
+// The caller holds state.mutex. record is the result of beginRecord.
+func (l *Leader) submitTransaction(state *slotState, txn *storage.Txn, record storage.Effects) CommitFuture {
 	if state.lastWrite != l.committer.open.Load() {
 		state.stripe = getLocalStripe()
 	}
-	future := l.committer.addEffects(txn.GetEffects(), state.stripe)
+	future := l.submitRecord(txn.GetEffects(), record, state.stripe)
 	l.overlay.Add(txn, future.batch.sequence)
 	state.lastWrite = future.batch
 	return future

@@ -70,7 +70,7 @@ func (s *Shard) reportLastFlush(context.Context, api.Empty) (flushReport, error)
 // RecordFlush implements command.Host.
 func (x *execution) RecordFlush(flushed slot.Set) (missed slot.Set, err error) {
 	s := x.leader.shard
-	if s.config.LocateOwner == nil {
+	if s.config.LocateOwner == nil || x.getSlotRange() != nil {
 		return missed, nil
 	}
 	x.prepareNetworkWait()

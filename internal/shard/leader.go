@@ -2,6 +2,7 @@ package shard
 
 import (
 	"context"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/raft/replica"
+	"github.com/slotkv/slotkv/internal/shard/watchtoken"
 	"github.com/slotkv/slotkv/internal/storage"
 )
 
@@ -32,6 +34,8 @@ type Leader struct {
 	writeQueue       writeQueue
 	scripts          scriptCache
 	tokenCommits     tokenCommits
+	attempts         attemptTable
+	watchTokens      *watchtoken.Table
 	// longTransactions maps an *execution, or during the commit a *longTransaction, to its longTransaction.
 	longTransactions sync.Map
 	// heldSlotCount counts the slots whose gate holds writes.
@@ -50,6 +54,8 @@ func newLeader(s *Shard, leaderTerm *replica.LeaderTerm) *Leader {
 		onApplied:    l.overlay.Release,
 		onConfirmed:  s.config.OnCommit,
 	})
+	// A random ID also tells apart the leaders that a forced recovery gives the same term.
+	l.watchTokens = watchtoken.NewTable(rand.Uint64(), watchtoken.DefaultCapacity)
 	l.largeEntries = largeEntryLimiter{l.committer, semaphore.NewWeighted(maxLargeEntryBytes)}
 	return l
 }

@@ -75,7 +75,7 @@ func (l *Leader) accessScripts(transactions ...func(*storage.Txn) error) error {
 			return err
 		}
 		if len(txn.GetEffects()) > 0 {
-			l.submitTransaction(state, &txn)
+			l.submitTransaction(state, &txn, nil)
 		}
 	}
 	return nil

@@ -2,7 +2,7 @@
 // its hash tags, and replicates the resulting effects; every replica applies them without reading.
 //
 // Lock order: a slot's slotLock, its tags in ascending order, a tag's turn, the cpuScheduler, the
-// mutex of a slot or of storage.ScriptSlot, then the committer or a watch table.
+// mutex of a slot or of storage.ScriptSlot, that of the attemptTable, then the committer or a watch table.
 package shard
 
 import (

@@ -75,7 +75,7 @@ func (state *slotState) findOldestSpilledCommit() (oldest *multiEntryWrite) {
 
 // commitSpilled is commit for effects that should be spilled. The returned future is that of the entry
 // that commits them. If the leader term ends after it, the next leader applies the remaining parts.
-func (x *execution) commitSpilled(c *command.Context) (CommitFuture, Status) {
+func (x *execution) commitSpilled(c *command.Context, attempt *Attempt) (CommitFuture, Status) {
 	s := x.startSpilledCommit(c)
 	if s == nil && x.blocker != nil {
 		return CommitFuture{}, statusRestart
@@ -86,9 +86,13 @@ func (x *execution) commitSpilled(c *command.Context) (CommitFuture, Status) {
 	if s.SpillEffects(&c.Transaction, s.commitPart) != nil {
 		return CommitFuture{}, statusHeld
 	}
-	err := s.commitPart()
+	status, err := s.commitRecordedPart(attempt)
+	if status != Executed {
+		return CommitFuture{}, status
+	}
 	future := s.lastPart
-	if x.locks.state.watches.Load().notifyModified(c, x.request.ExemptWatcher); err == nil {
+	x.notifyWatches(c)
+	if err == nil {
 		s.applyParts()
 		s.extendTokens(c)
 	}
@@ -158,12 +162,24 @@ func (s *spilledCommit) applyParts() {
 // commitPart submits the effects of s, waits for the previous entry, and begins the next part. No hold succeeds
 // meanwhile, so only the end of the leader term aborts it, and the committer then drops the effects.
 func (s *spilledCommit) commitPart() error {
+	_, err := s.commitRecordedPart(nil)
+	return err
+}
+
+// commitRecordedPart is commitPart with the row of attempt, which may be nil. It submits nothing unless the status is Executed.
+func (s *spilledCommit) commitRecordedPart(attempt *Attempt) (Status, error) {
 	x, previousPart := s.execution, s.lastPart
 	state, share := x.locks.state, x.leader.largeEntries.acquire(len(s.txn.GetEffects()))
 	state.mutex.Lock()
-	s.Commit(func() { s.lastPart = x.leader.submitTransaction(state, &s.txn) })
+	record, status := x.leader.beginRecord(attempt)
+	if status == Executed {
+		s.Commit(func() { s.lastPart = x.leader.submitTransaction(state, &s.txn, record) })
+	}
 	state.mutex.Unlock()
 	x.leader.largeEntries.releaseAfter(s.lastPart, share)
+	if status != Executed {
+		return status, nil
+	}
 	x.chargeEffects(len(s.txn.GetEffects()))
 	s.lastPart.Submit()
 	x.waitForPart(previousPart)
@@ -171,5 +187,5 @@ func (s *spilledCommit) commitPart() error {
 	sweepAtMillis := s.SweepAtMillis
 	s.Reset()
 	s.SweepAtMillis = sweepAtMillis
-	return s.beginPart()
+	return Executed, s.beginPart()
 }

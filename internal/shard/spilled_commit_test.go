@@ -119,7 +119,7 @@ func TestLargeTransactionIsAtomicAfterEachOfItsSmallEntries(t *testing.T) {
 		leader.slots[id].slotLock.Lock()
 		successor.SetSlots(slot.NewFullSet(), slot.Set{})
 		for _, entry := range append(initialEntries, entries[:count]...) {
-			isApplied, err := leader.committer.addEffects(entry, 0).waitUntilApplied(t.Context())
+			isApplied, err := leader.committer.addEffects(entry, nil, 0).waitUntilApplied(t.Context())
 			require.True(t, isApplied, err)
 		}
 		leader.slots[id].slotLock.Unlock()
@@ -169,7 +169,7 @@ func TestSuccessorSweepsTheKeysOfPartsThatAnEarlierSweepHasPassed(t *testing.T) 
 	leader.slots[id].slotLock.Lock()
 	successor.SetSlots(slot.NewFullSet(), slot.Set{})
 	for _, entry := range entries {
-		isApplied, err := leader.committer.addEffects(entry, 0).waitUntilApplied(t.Context())
+		isApplied, err := leader.committer.addEffects(entry, nil, 0).waitUntilApplied(t.Context())
 		require.True(t, isApplied, err)
 	}
 	leader.slots[id].slotLock.Unlock()

@@ -11,6 +11,8 @@ import (
 
 const (
 	stripeCount = 16
+	// recordStripe follows the others, and keeps the effects of the deduplication table in order.
+	recordStripe = stripeCount
 	// maxUncountedBytes is what a stripe accepts between two updates of its batch's size.
 	maxUncountedBytes = 8 << 10
 )
@@ -41,3 +43,23 @@ func getLocalStripe() stripeIndex {
 }
 
 func (s *stripe) getUncountedBytes() int { return len(s.effects) - s.countedBytes }
+
+// tryAppend appends effects unless the batch's size must be updated first.
+func (s *stripe) tryAppend(effects storage.Effects) (isAppended bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.getUncountedBytes()+len(effects) > maxUncountedBytes {
+		return false
+	}
+	s.effects = append(s.effects, effects...)
+	return true
+}
+
+// appendAndCount appends effects, and returns the bytes that the caller must add to the batch's size.
+func (s *stripe) appendAndCount(effects storage.Effects) (byteCount int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.effects = append(s.effects, effects...)
+	byteCount, s.countedBytes = s.getUncountedBytes(), len(s.effects)
+	return byteCount
+}

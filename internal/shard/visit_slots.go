@@ -14,13 +14,21 @@ const minScheduledVisitDuration = 20 * time.Microsecond
 
 var errNestedShardCommand = errors.New("ERR a command that covers all slots cannot run in a transaction or script that uses keys")
 
-// GetOwnedSlots implements command.Host.
-func (x *execution) GetOwnedSlots() slot.Set { return x.leader.shard.GetOwnedSlots() }
+// GetOwnedSlots implements command.Host. A command on a slot range has no moved slot to report, so it gets none.
+func (x *execution) GetOwnedSlots() slot.Set {
+	if x.getSlotRange() != nil {
+		return slot.Set{}
+	}
+	return x.leader.shard.GetOwnedSlots()
+}
 
 // ResolveOwnership implements command.Host.
 func (x *execution) ResolveOwnership(slots slot.Set) (unresolved slot.Set) {
 	if x.request != nil {
 		return unresolved // VisitSlots fails.
+	}
+	if x.getSlotRange() != nil {
+		return unresolved // VisitSlots omits no slot of a range.
 	}
 	s := x.leader.shard
 	if slots.Overlaps(s.GetImportingSlots()) {
@@ -44,6 +52,10 @@ func (x *execution) VisitSlots(c *command.Context, first slot.ID, visit func(slo
 	}
 	s := x.leader.shard
 	r := &Request{Slot: first, runsDuringRestore: true}
+	slots := x.getSlotRange()
+	if slots != nil {
+		r.Slot, r.Attempt = max(first, slots.First), x.shardRequest.Attempt
+	}
 	var lastDuration time.Duration
 	r.Run = func(*command.Context) error {
 		// Each visit counts its steps from 0, so many short ones would never reach the cpuScheduler.
@@ -62,11 +74,19 @@ func (x *execution) VisitSlots(c *command.Context, first slot.ID, visit func(slo
 	}
 	for ; ; r.Slot++ {
 		var isFound bool
-		if r.Slot, isFound = s.slots.Load().owned.FindNext(r.Slot); !isFound {
+		if slots != nil {
+			isFound = r.Slot <= slots.Last
+		} else {
+			r.Slot, isFound = s.slots.Load().owned.FindNext(r.Slot)
+		}
+		if !isFound {
 			return nil
 		}
 		if !tryVisit() {
 			s.stateChanged.waitUntil(time.Now().Add(MaxHold), tryVisit)
+		}
+		if slots != nil && result.Status != Executed {
+			return x.endSlotRange(r.Slot, result.Status)
 		}
 		if result.Status == statusHeld {
 			return fmt.Errorf("UNKNOWNOUTCOME the command was interrupted at slot %d: %w", r.Slot, errHeld)

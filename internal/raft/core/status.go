@@ -70,6 +70,8 @@ type Status struct {
 	IsLogOnly bool `json:"is_log_only,omitzero"`
 	// IsRecovered is true if the group has had a forced recovery.
 	IsRecovered bool `json:"is_recovered,omitzero"`
+	// Generation identifies the last forced recovery, or is 0.
+	Generation uint64 `json:"-"`
 	// RepairsOwnership is true if release 0.4.0 or later has forced it. After a recovery by an earlier release, two shards
 	// may have acknowledged writes to a slot, so neither copy may be deleted.
 	RepairsOwnership bool `json:"-"`
@@ -135,6 +137,7 @@ func (n *Node) GetStatus() Status {
 	if status.IsLogOnly = n.applier.isLogOnly; status.IsLogOnly {
 		status.AppliedIndex = 0
 	}
+	status.Generation = n.metadata.Membership.Generation
 	status.IsRecovered = n.metadata.Membership.Generation > 0
 	status.RepairsOwnership = isTimedGeneration(n.metadata.Membership.Generation)
 	if status.Leader == "" {

@@ -188,6 +188,9 @@ func (w *Writer) Bytes() []byte {
 	return w.buffer
 }
 
+// GetBufferedBytes returns the output without its streams. It is valid until the next write.
+func (w *Writer) GetBufferedBytes() []byte { return w.buffer }
+
 // GetMark returns the current end of the output.
 func (w *Writer) GetMark() Mark { return Mark{byteCount: len(w.buffer), streamCount: len(w.streams)} }
 
