@@ -22,35 +22,38 @@ linters:
         redis:
           files: ["**/internal/{base,rpc,storage,raft}/**", "!$test", "!**/*test/*"]
           deny: [{pkg: github.com/slotkv/slotkv/internal/redis}]
-        shard:
+        shardclient:
           files: ["**/internal/{base,rpc,storage,raft,redis}/**", "!$test", "!**/*test/*"]
-          deny: [{pkg: github.com/slotkv/slotkv/internal/shard}]
+          deny: [{pkg: github.com/slotkv/slotkv/internal/shardclient}]
+        shard:
+          files: ["**/internal/{base,rpc,storage,raft,redis,shardclient}/**", "!$test", "!**/*test/*"]
+          deny: [{pkg: github.com/slotkv/slotkv/internal/shard$}, {pkg: github.com/slotkv/slotkv/internal/shard/}]
         server:
-          files: ["**/internal/{base,rpc,storage,raft,redis,shard}/**", "!$test", "!**/*test/*"]
+          files: ["**/internal/{base,rpc,storage,raft,redis,shardclient,shard}/**", "!$test", "!**/*test/*"]
           deny: [{pkg: github.com/slotkv/slotkv/internal/server}]
         migration:
-          files: ["**/internal/{base,rpc,storage,raft,redis,shard,server}/**", "!$test", "!**/*test/*"]
+          files: ["**/internal/{base,rpc,storage,raft,redis,shardclient,shard,server}/**", "!$test", "!**/*test/*"]
           deny: [{pkg: github.com/slotkv/slotkv/internal/migration}]
         controller:
-          files: ["**/internal/{base,rpc,storage,raft,redis,shard,server,migration}/**", "!$test", "!**/*test/*"]
+          files: ["**/internal/{base,rpc,storage,raft,redis,shardclient,shard,server,migration}/**", "!$test", "!**/*test/*"]
           deny: [{pkg: github.com/slotkv/slotkv/internal/controller}]
         node:
-          files: ["**/internal/{base,rpc,storage,raft,redis,shard,server,migration,controller}/**", "!$test", "!**/*test/*"]
+          files: ["**/internal/{base,rpc,storage,raft,redis,shardclient,shard,server,migration,controller}/**", "!$test", "!**/*test/*"]
           deny: [{pkg: github.com/slotkv/slotkv/internal/node}]
         operator:
-          files: ["**/internal/{base,rpc,storage,raft,redis,shard,server,migration,controller,node}/**", "!$test", "!**/*test/*"]
+          files: ["**/internal/{base,rpc,storage,raft,redis,shardclient,shard,server,migration,controller,node}/**", "!$test", "!**/*test/*"]
           deny: [{pkg: github.com/slotkv/slotkv/internal/operator}]
         tools:
-          files: ["**/internal/{base,rpc,storage,raft,redis,shard,server,migration,controller,node,operator}/**", "!$test", "!**/*test/*"]
+          files: ["**/internal/{base,rpc,storage,raft,redis,shardclient,shard,server,migration,controller,node,operator}/**", "!$test", "!**/*test/*"]
           deny: [{pkg: github.com/slotkv/slotkv/internal/tools}]
         cli:
-          files: ["**/internal/{base,rpc,storage,raft,redis,shard,server,migration,controller,node,operator,tools}/**", "!$test", "!**/*test/*"]
+          files: ["**/internal/{base,rpc,storage,raft,redis,shardclient,shard,server,migration,controller,node,operator,tools}/**", "!$test", "!**/*test/*"]
           deny: [{pkg: github.com/slotkv/slotkv/internal/cli}]
         stock-clients:
           files: ["**/{cmd,internal}/**", "!$test", "!**/*test/*"]
           deny: [{pkg: github.com/redis/go-redis}, {pkg: github.com/valkey-io/valkey-go}]
         testutil:
-          files: ["**/internal/{base,rpc,storage,raft,redis,shard,server,migration,controller,node,operator,tools,cli}/**", "!$test", "!**/*test/*"]
+          files: ["**/internal/{base,rpc,storage,raft,redis,shardclient,shard,server,migration,controller,node,operator,tools,cli}/**", "!$test", "!**/*test/*"]
           deny: [{pkg: github.com/slotkv/slotkv/internal/testutil}]
 formatters:
   enable: [gofmt]

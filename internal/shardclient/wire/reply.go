@@ -1,0 +1,145 @@
+package wire
+
+import (
+	"fmt"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/redis/outcome"
+)
+
+// Status says why a reply has no further result. Except where a status says otherwise, the first command without a
+// result was not executed, and this attempt never will execute it.
+type Status uint8
+
+const (
+	// StatusOK means that the node has ended the request regularly.
+	StatusOK Status = iota
+	// StatusNotLeader means that this node cannot serve the request now. It first sends any ShardState that is due.
+	StatusNotLeader
+	// StatusMoved means that the shard does not own the slot. Reply.Moved names the owner if the node knows it.
+	StatusMoved
+	// StatusError carries Reply.Err, such as a refusal of overload. With the kind outcome.Unknown, any of the commands without a
+	// result may have been executed, or may still be.
+	StatusError
+	// StatusBlocked means that the command would block. Reply.Detail, if set, is the command that replaces it in ModeWait and in
+	// later attempts, such as an XREAD whose "$" is resolved.
+	StatusBlocked
+	// StatusDenied means that the credentials of the principal are invalid, or that the node requires some. Reply.Err has the error.
+	StatusDenied
+	// StatusFenced answers ModeFence once the fence has committed, with the stored results of the attempt. If Reply.Err is set, it is
+	// the outcome of the next command, whose result the shard did not store. An attempt that finds itself fenced also gets this
+	// status; it may have executed commands, which only the reply of the fence reports.
+	StatusFenced
+	// StatusEvicted means that SinceIndex is below the eviction horizon. In reply to ModeFence, the outcome of the attempt is
+	// unknown, but it takes no further effect.
+	StatusEvicted
+	// StatusRunning is the only status that is not final. A leader with a quorum sends it every RunningInterval for a request whose
+	// command has started and is still working, which extends the client's deadline.
+	StatusRunning
+)
+
+// Reply answers a Request.
+type Reply struct {
+	CallID uint64
+	Status Status
+	// CommitIndex is as in ShardState, or 0.
+	CommitIndex uint64
+	// ResultCount is the number of results in the payload.
+	ResultCount int
+	// ResultLengths holds the size of each result but the last.
+	ResultLengths []int
+	// Payload holds the results in RESP. An error of a command that has run is a result like any other.
+	Payload []byte
+	// HasMore means that the payload continues in Data frames.
+	HasMore bool
+	// Detail depends on the mode and the status.
+	Detail []byte
+	// LastSlot is set in ModeSlotRange.
+	LastSlot slot.ID
+	Moved    *SlotsMoved
+	Err      outcome.Error
+}
+
+// AppendFrame appends the reply as a frame.
+func (r *Reply) AppendFrame(buffer []byte) []byte {
+	buffer, start := beginFrame(buffer)
+	buffer = appendUint(buffer, 1, r.CallID)
+	buffer = appendUint(buffer, 2, uint64(r.Status))
+	buffer = appendUint(buffer, 3, r.CommitIndex)
+	buffer = appendUint(buffer, 4, uint64(r.ResultCount))
+	for _, length := range r.ResultLengths {
+		buffer = protowire.AppendVarint(protowire.AppendTag(buffer, 5, protowire.VarintType), uint64(length))
+	}
+	buffer = appendBytes(buffer, 6, r.Payload)
+	buffer = appendBool(buffer, 7, r.HasMore)
+	buffer = appendBytes(buffer, 8, r.Detail)
+	buffer = appendUint(buffer, 16, uint64(r.LastSlot))
+	if r.Moved != nil {
+		buffer = appendNested(buffer, 17, r.Moved.appendFields(nil))
+	}
+	if r.Err.Kind != 0 {
+		buffer = appendNested(buffer, 18, r.Err.AppendEncoded(nil))
+	}
+	return endFrame(buffer, start, FrameReply)
+}
+
+// Decode replaces r by the reply in body, which its byte slices alias. It reuses the capacity of r.ResultLengths.
+func (r *Reply) Decode(body []byte) error {
+	*r = Reply{ResultLengths: r.ResultLengths[:0]}
+	fields := fieldReader{rest: body}
+	for fields.readField() {
+		switch fields.number {
+		case 1:
+			r.CallID = fields.getUint64()
+		case 2:
+			r.Status = Status(fields.getUint8())
+		case 3:
+			r.CommitIndex = fields.getUint64()
+		case 4:
+			r.ResultCount = int(fields.getBounded(MaxPipelineCommands))
+		case 5:
+			r.ResultLengths = append(r.ResultLengths, int(fields.getBounded(InitialReplyCredit)))
+		case 6:
+			r.Payload = fields.getBytes()
+		case 7:
+			r.HasMore = fields.getBool()
+		case 8:
+			r.Detail = fields.getBytes()
+		case 16:
+			r.LastSlot = fields.getSlot()
+		case 17:
+			r.Moved = new(SlotsMoved)
+			fields.recordError(r.Moved.Decode(fields.getBytes()))
+		case 18:
+			var err error
+			r.Err, _, err = outcome.Decode(fields.getBytes())
+			fields.recordError(err)
+		}
+	}
+	if fields.err == nil {
+		fields.err = r.checkConsistency()
+	}
+	return fields.getError("reply")
+}
+
+func (r *Reply) checkConsistency() error {
+	if len(r.ResultLengths) != max(r.ResultCount-1, 0) {
+		return fmt.Errorf("%d results have %d lengths", r.ResultCount, len(r.ResultLengths))
+	}
+	if r.Err.Kind == 0 && (r.Status == StatusError || r.Status == StatusDenied) {
+		return fmt.Errorf("status %d has no error", r.Status)
+	}
+	totalBytes, limit := 0, len(r.Payload)
+	if r.HasMore {
+		limit = InitialReplyCredit
+	}
+	for _, length := range r.ResultLengths {
+		totalBytes += length
+	}
+	if totalBytes > limit {
+		return fmt.Errorf("the last result starts at offset %d, beyond the limit of %d", totalBytes, limit)
+	}
+	return nil
+}

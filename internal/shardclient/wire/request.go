@@ -1,0 +1,173 @@
+package wire
+
+import (
+	"time"
+
+	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/rpc/api"
+)
+
+// Mode says how a node executes a request. A node answers an unknown mode with StatusError.
+type Mode uint8
+
+const (
+	// ModePipeline runs commands on Slot in order, each as its own transaction and with its own result.
+	ModePipeline Mode = iota
+	// ModeTransaction runs the commands between MULTI and EXEC atomically. Its one result is the reply of EXEC, which is null
+	// unless all Watches are still valid.
+	ModeTransaction
+	// ModeWatch runs one WATCH command. Its result is that of the command, and Reply.Detail is the token for its keys.
+	ModeWatch
+	// ModeWait waits until one blocking command would no longer block, and has no effect. It ends with StatusOK and no result,
+	// or with StatusBlocked after Timeout or a Cancel.
+	ModeWait
+	// ModeSlotRange runs one command without keys, such as SCAN or DBSIZE, on the slots from Slot to at most LastSlot. The shard
+	// must own Slot. Reply.LastSlot ends the consecutive slots that it owned while the command ran, and that the result covers.
+	ModeSlotRange
+	// ModeShard runs one command without keys, such as SCRIPT LOAD, on the leader of Shard.
+	ModeShard
+	// ModeFence resolves the attempt with the same ID. It has no commands.
+	ModeFence
+	// ModeMap asks any node for its routing map. The one result is an api.MapUpdate in JSON. There is no result if
+	// the node's version is not above MapVersion.
+	ModeMap
+	// ModePing is answered by any node at once, with StatusOK or StatusDenied and no result. Reply.Detail is the principal's role.
+	ModePing
+)
+
+// RequestID identifies one attempt among those that the stream's router has sent to one shard.
+type RequestID struct {
+	// Sequence starts at 1. It is 0 in a request that needs no deduplication.
+	Sequence uint64
+	// LowestUnresolved is at most Sequence. The router will never ask for the outcome of a lower sequence.
+	LowestUnresolved uint64
+	// SinceIndex is a CommitIndex that the shard reported before the attempt was sent. A fence repeats that of its attempt.
+	SinceIndex uint64
+}
+
+// Watch is a watched key with the token that ModeWatch returned for it. Only nodes interpret a token.
+type Watch struct{ Key, Token []byte }
+
+// Request starts a call.
+type Request struct {
+	// CallID is unique in its stream.
+	CallID uint64
+	Mode   Mode
+	// Shard is the shard that the client addresses. A node of another shard answers StatusNotLeader, except in ModeMap and ModePing.
+	Shard          api.ShardID
+	Slot, LastSlot slot.ID
+	// AllowsFollower lets a follower answer, after a read barrier. It answers StatusNotLeader if only the leader can.
+	AllowsFollower bool
+	// Protocol is the RESP version of the results: 2 or 3.
+	Protocol int
+	// Principal is the Index of an earlier Login, or 0 for a client that has not authenticated.
+	Principal uint32
+	// Timeout is the time after the request's arrival from which the node starts none of its commands. It is
+	// rounded up to milliseconds, and 0 means no limit.
+	Timeout time.Duration
+	ID      RequestID
+	Watches []Watch
+	// CommandCount is the number of commands in the payload.
+	CommandCount int
+	// Payload holds the commands, each a RESP array of bulk strings.
+	Payload []byte
+	// PayloadBytes, if not 0, announces a payload that follows in Data frames.
+	PayloadBytes int
+	// MapVersion is the version of the client's map, in ModeMap.
+	MapVersion uint64
+	// WaitRank orders the waiters of a key in ModeWait, lowest first: the Unix time in microseconds at which the client blocked.
+	WaitRank uint64
+}
+
+// AppendFrame appends the request as a frame.
+func (r *Request) AppendFrame(buffer []byte) []byte {
+	buffer, start := beginFrame(buffer)
+	buffer = appendUint(buffer, 1, r.CallID)
+	buffer = appendUint(buffer, 2, uint64(r.Mode))
+	buffer = appendUint(buffer, 3, uint64(r.Shard))
+	buffer = appendUint(buffer, 4, uint64(r.Slot))
+	buffer = appendBool(buffer, 5, r.AllowsFollower)
+	buffer = appendUint(buffer, 6, uint64(r.Protocol))
+	buffer = appendUint(buffer, 7, uint64(r.Principal))
+	buffer = appendUint(buffer, 8, uint64((min(max(r.Timeout, 0), MaxTimeout)+time.Millisecond-1)/time.Millisecond))
+	buffer = appendUint(buffer, 9, r.ID.Sequence)
+	buffer = appendUint(buffer, 10, r.ID.LowestUnresolved)
+	buffer = appendUint(buffer, 11, r.ID.SinceIndex)
+	buffer = appendUint(buffer, 12, uint64(r.CommandCount))
+	buffer = appendBytes(buffer, 13, r.Payload)
+	// The numbers 14 and 15, which have one-byte tags, are left for fields that most requests will have.
+	buffer = appendUint(buffer, 16, uint64(r.PayloadBytes))
+	buffer = appendUint(buffer, 17, uint64(r.LastSlot))
+	buffer = appendUint(buffer, 18, r.MapVersion)
+	buffer = appendUint(buffer, 19, r.WaitRank)
+	for _, watch := range r.Watches {
+		var scratch [128]byte
+		buffer = appendNested(buffer, 20, appendBytes(appendBytes(scratch[:0], 1, watch.Key), 2, watch.Token))
+	}
+	return endFrame(buffer, start, FrameRequest)
+}
+
+// MaxTimeout is the longest Request.Timeout. A longer one is encoded as this one.
+const MaxTimeout = 24 * 24 * time.Hour
+
+// Decode replaces r by the request in body, which its byte slices alias. It reuses the capacity of r.Watches.
+func (r *Request) Decode(body []byte) error {
+	*r = Request{Watches: r.Watches[:0]}
+	fields := fieldReader{rest: body}
+	for fields.readField() {
+		switch fields.number {
+		case 1:
+			r.CallID = fields.getUint64()
+		case 2:
+			r.Mode = Mode(fields.getUint8())
+		case 3:
+			r.Shard = fields.getShard()
+		case 4:
+			r.Slot = fields.getSlot()
+		case 5:
+			r.AllowsFollower = fields.getBool()
+		case 6:
+			r.Protocol = fields.getInt()
+		case 7:
+			r.Principal = fields.getUint32()
+		case 8:
+			r.Timeout = time.Duration(fields.getBounded(uint64(MaxTimeout/time.Millisecond))) * time.Millisecond
+		case 9:
+			r.ID.Sequence = fields.getUint64()
+		case 10:
+			r.ID.LowestUnresolved = fields.getUint64()
+		case 11:
+			r.ID.SinceIndex = fields.getUint64()
+		case 12:
+			r.CommandCount = fields.getInt()
+		case 13:
+			r.Payload = fields.getBytes()
+		case 16:
+			r.PayloadBytes = fields.getInt()
+		case 17:
+			r.LastSlot = fields.getSlot()
+		case 18:
+			r.MapVersion = fields.getUint64()
+		case 19:
+			r.WaitRank = fields.getUint64()
+		case 20:
+			var watch Watch
+			fields.recordError(watch.decodeFields(fields.getBytes()))
+			r.Watches = append(r.Watches, watch)
+		}
+	}
+	return fields.getError("request")
+}
+
+func (w *Watch) decodeFields(message []byte) error {
+	fields := fieldReader{rest: message}
+	for fields.readField() {
+		switch fields.number {
+		case 1:
+			w.Key = fields.getBytes()
+		case 2:
+			w.Token = fields.getBytes()
+		}
+	}
+	return fields.err
+}
