@@ -1,0 +1,472 @@
+package shardclient
+
+import (
+	"context"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/redis/outcome"
+	"github.com/slotkv/slotkv/internal/shardclient/wire"
+)
+
+const electionDuration = 700 * time.Millisecond
+
+var errOverloaded = outcome.NewRefusal(outcome.Overloaded)
+
+// fixture is a client of a fakeCluster on virtual time. Its shard owns slot 0.
+type fixture struct {
+	*testing.T
+	*fakeCluster
+	client *Client
+	shard  *fakeShard
+}
+
+func runFixture(t *testing.T, config Config, test func(f *fixture)) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := newFakeCluster()
+		f := &fixture{T: t, fakeCluster: cluster, client: cluster.startClient(t, config), shard: cluster.shards[0]}
+		require.NoError(t, f.client.RefreshMap(t.Context()))
+		test(f)
+	})
+}
+
+func newRequest(commands ...string) Request {
+	request := Request{CommandCount: len(commands), ConnectionID: 1}
+	for _, command := range commands {
+		request.Payload = wire.AppendCommand(request.Payload, strings.Fields(command)...)
+		request.IsWrite = request.IsWrite || strings.HasPrefix(command, "INCR")
+	}
+	request.AllowsFollower = !request.IsWrite
+	return request
+}
+
+type timedResult struct {
+	Result
+	duration time.Duration
+}
+
+// startRequest returns once the request has gone as far as it can without time passing.
+func (f *fixture) startRequest(request Request) <-chan timedResult {
+	results, start := make(chan timedResult, 1), time.Now()
+	go func() {
+		result, _ := f.client.Execute(context.Background(), request)
+		results <- timedResult{result, time.Since(start)}
+	}()
+	synctest.Wait()
+	return results
+}
+
+func (f *fixture) requirePayload(expected string, maxDuration time.Duration, results <-chan timedResult) {
+	f.Helper()
+	result := <-results
+	require.Zero(f, result.Err)
+	require.Equal(f, expected, string(result.Payload))
+	require.LessOrEqual(f, result.duration, maxDuration)
+}
+
+func (f *fixture) requireError(expected outcome.Kind, results <-chan timedResult) {
+	f.Helper()
+	result := <-results
+	require.Equal(f, expected, result.Err.Kind)
+	require.LessOrEqual(f, result.duration, DefaultTimeout+tickInterval)
+}
+
+// dropReplies makes the leader leave each attempt unanswered, and serve only fences.
+func (f *fixture) dropReplies(isExecuted bool) {
+	f.applyChange(func() {
+		f.shard.leader.intercept = func(stream *fakeStream, request wire.Request) bool {
+			if request.Mode != wire.ModeFence && isExecuted {
+				stream.executeRequest(request)
+			}
+			return request.Mode != wire.ModeFence
+		}
+	})
+}
+
+func TestRedirectLeadsToAShardThatTheMapLacks(t *testing.T) {
+	runFixture(t, Config{}, func(f *fixture) {
+		f.requirePayload(":1\r\n", 0, f.startRequest(newRequest("INCR a")))
+		f.applyChange(func() { f.moveSlot(0, f.addShard()) })
+		f.requirePayload(":2\r\n:2\r\n", 0, f.startRequest(newRequest("INCR a", "GET a")))
+		f.requirePayload(":3\r\n", 0, f.startRequest(newRequest("INCR a")))
+		require.EqualValues(f, 1, f.client.GetStats().RedirectCount)
+		require.Zero(f, f.client.GetStats().FenceCount)
+	})
+}
+
+func TestWriteWhoseReplyIsLostAppliesOnce(t *testing.T) {
+	faults := map[string]func(*fixture){
+		"paused leader": func(f *fixture) { f.shard.leader.pauseNode() },
+		"killed leader": func(f *fixture) { f.shard.leader.killNode() },
+		"slot has moved": func(f *fixture) {
+			f.shard.leader.killNode()
+			f.moveSlot(0, f.shards[1])
+		},
+	}
+	for name, injectFault := range faults {
+		for _, isExecuted := range []bool{false, true} {
+			t.Run(name, func(t *testing.T) {
+				runFixture(t, Config{}, func(f *fixture) {
+					f.dropReplies(isExecuted)
+					result := f.startRequest(newRequest("INCR a"))
+					f.applyChange(func() { injectFault(f) })
+					go f.client.RefreshMap(f.Context()) //nolint:errcheck // The write must succeed with either map.
+					time.Sleep(electionDuration)
+					f.applyChange(func() { f.shard.electLeader(1) })
+					f.requirePayload(":1\r\n", electionDuration, result)
+					require.Equal(f, 1, f.getCounter("a"))
+				})
+			})
+		}
+	}
+}
+
+func TestFirstRequestToAShardLeavesItsPausedLeader(t *testing.T) {
+	runFixture(t, Config{}, func(f *fixture) {
+		f.applyChange(f.shard.leader.pauseNode)
+		result := f.startRequest(newRequest("INCR a"))
+		time.Sleep(electionDuration)
+		f.applyChange(func() { f.shard.electLeader(2) })
+		f.requirePayload(":1\r\n", electionDuration, result)
+	})
+}
+
+func TestNewLeaderIsDialedDespiteItsBackoff(t *testing.T) {
+	runFixture(t, Config{}, func(f *fixture) {
+		f.applyChange(f.shard.nodes[1].killNode)
+		for range 600 {
+			<-f.startRequest(newRequest("GET a"))
+			time.Sleep(100 * time.Millisecond)
+		}
+		f.applyChange(func() {
+			assert.Less(f, f.shard.nodes[1].dialCount, 40)
+			f.shard.nodes[1].isDown = false
+			f.shard.electLeader(1)
+		})
+		f.requirePayload(":1\r\n", 0, f.startRequest(newRequest("INCR a")))
+	})
+}
+
+func TestPipelineContinuesAfterItsStoredPrefix(t *testing.T) {
+	runFixture(t, Config{}, func(f *fixture) {
+		f.applyChange(func() {
+			f.shard.leader.intercept = func(stream *fakeStream, request wire.Request) bool {
+				request.CommandCount, stream.node.intercept = 2, nil
+				stream.executeRequest(request)
+				stream.node.closeStreams()
+				return true
+			}
+		})
+		result := <-f.startRequest(newRequest("GET a", "INCR a", "STRLEN 0123456789", "INCR a"))
+		require.Equal(f, Result{Count: 4, Payload: []byte(":0\r\n:1\r\n:10\r\n:2\r\n"), Lengths: []int{4, 4, 5}}, result.Result)
+	})
+}
+
+func TestRefusedFenceSaysNothingAboutTheAttempt(t *testing.T) {
+	for _, refusal := range []wire.Reply{{Status: wire.StatusNotLeader}, {Status: wire.StatusMoved}, {Status: wire.StatusError, Err: errOverloaded}} {
+		runFixture(t, Config{}, func(f *fixture) {
+			f.dropReplies(true)
+			result := f.startRequest(newRequest("INCR a"))
+			f.applyChange(func() {
+				f.shard.nodes[1].intercept = func(stream *fakeStream, request wire.Request) bool {
+					stream.node.intercept = nil
+					stream.sendReply(request, refusal)
+					return true
+				}
+				f.shard.electLeader(1)
+			})
+			f.requirePayload(":1\r\n", tickInterval, result)
+			require.Equal(f, 1, f.getCounter("a"))
+		})
+	}
+}
+
+func TestDeadlineReportsWhatTheFenceFinds(t *testing.T) {
+	runFixture(t, Config{}, func(f *fixture) {
+		f.dropReplies(false)
+		f.requireError(outcome.NotExecuted, f.startRequest(newRequest("INCR a")))
+		f.applyChange(func() { assert.True(f, f.shard.isFenced[1]) })
+		f.dropReplies(true)
+		f.requirePayload(":1\r\n", DefaultTimeout, f.startRequest(newRequest("INCR a")))
+	})
+}
+
+func TestAbandonedWriteHoldsOnlyItsConnectionAndSlot(t *testing.T) {
+	runFixture(t, Config{}, func(f *fixture) {
+		<-f.startRequest(newRequest("INCR other"))
+		f.applyChange(f.shard.leader.pauseNode)
+		f.requireError(outcome.Unknown, f.startRequest(newRequest("INCR a")))
+		f.applyChange(func() { f.moveSlot(0, f.shards[1]) })
+		require.NoError(f, f.client.RefreshMap(f.Context()))
+
+		otherConnection, otherSlot := newRequest("INCR b"), newRequest("INCR c")
+		otherConnection.ConnectionID, otherSlot.Slot = 2, slot.Count-1
+		f.requirePayload(":1\r\n", 0, f.startRequest(otherConnection))
+		f.requirePayload(":1\r\n", 0, f.startRequest(otherSlot))
+		f.requireError(outcome.NotExecuted, f.startRequest(newRequest("INCR a")))
+
+		held := f.startRequest(newRequest("INCR a"))
+		f.applyChange(func() { f.shard.electLeader(1) })
+		f.requirePayload(":1\r\n", tickInterval, held)
+		f.applyChange(func() {
+			f.moveSlot(0, f.shard)
+			f.shard.electLeader(0)
+			f.shard.leader.resumeNode()
+		})
+		synctest.Wait()
+		require.Equal(f, 1, f.getCounter("a"))
+	})
+}
+
+func TestAbandonedWriteKeepsItsSequenceUnresolved(t *testing.T) {
+	runFixture(t, Config{}, func(f *fixture) {
+		var lastID wire.RequestID
+		f.applyChange(func() {
+			f.shard.leader.intercept = func(_ *fakeStream, request wire.Request) bool {
+				lastID = request.ID
+				return request.ID.Sequence == 1
+			}
+		})
+		f.requireError(outcome.Unknown, f.startRequest(newRequest("INCR a")))
+		request := newRequest("INCR b")
+		request.Slot = 1
+		f.requirePayload(":1\r\n", 0, f.startRequest(request))
+		f.applyChange(func() { assert.Equal(f, wire.RequestID{Sequence: 2, LowestUnresolved: 1, SinceIndex: 1}, lastID) })
+	})
+}
+
+func TestRemovedShardReleasesItsAbandonedWrites(t *testing.T) {
+	runFixture(t, Config{}, func(f *fixture) {
+		f.dropReplies(true)
+		result := f.startRequest(newRequest("INCR a"))
+		f.applyChange(func() {
+			for _, node := range f.shard.nodes {
+				node.killNode()
+			}
+		})
+		f.requireError(outcome.Unknown, result)
+		f.applyChange(func() {
+			f.moveSlot(0, f.shards[1])
+			f.removed = append(f.removed, f.shard.id)
+		})
+		f.requirePayload(":2\r\n", 2*minMapInterval, f.startRequest(newRequest("INCR a")))
+	})
+}
+
+func TestEvictionIsUnknownOnlyForAnAttemptInDoubt(t *testing.T) {
+	runFixture(t, Config{}, func(f *fixture) {
+		<-f.startRequest(newRequest("INCR a"))
+		f.applyChange(func() { f.shard.index, f.shard.horizon = 10, 10 })
+		f.requirePayload(":2\r\n", tickInterval, f.startRequest(newRequest("INCR a")))
+		f.dropReplies(true)
+		result := f.startRequest(newRequest("INCR a"))
+		f.applyChange(func() {
+			f.shard.horizon = f.shard.index
+			f.shard.electLeader(1)
+		})
+		f.requireError(outcome.Unknown, result)
+		require.Equal(f, 3, f.getCounter("a"))
+	})
+}
+
+func TestOverloadIsPassedOnWithoutARetry(t *testing.T) {
+	runFixture(t, Config{Zone: "a"}, func(f *fixture) {
+		<-f.startRequest(newRequest("INCR a"))
+		f.applyChange(func() {
+			f.shard.leader.intercept = func(stream *fakeStream, request wire.Request) bool {
+				time.AfterFunc(450*time.Millisecond, func() {
+					f.applyChange(func() { stream.sendReply(request, wire.Reply{Status: wire.StatusError, Err: errOverloaded}) })
+				})
+				return true
+			}
+		})
+		require.Equal(f, errOverloaded, (<-f.startRequest(newRequest("GET a"))).Err)
+		require.Equal(f, errOverloaded, (<-f.startRequest(newRequest("INCR a"))).Err)
+		require.Equal(f, []int{3, 0, 0}, f.takeRequestCounts())
+		f.applyChange(func() { assert.Equal(f, 1, f.shard.leader.dialCount) })
+	})
+}
+
+func (f *fixture) takeRequestCounts() (counts []int) {
+	f.applyChange(func() {
+		for _, node := range f.shard.nodes {
+			counts, node.requestCount = append(counts, node.requestCount), 0
+		}
+	})
+	return counts
+}
+
+func TestRedirectsWithoutNewsBackOff(t *testing.T) {
+	runFixture(t, Config{}, func(f *fixture) {
+		f.applyChange(func() { f.shard.leader.intercept = answerWith(wire.Reply{Status: wire.StatusNotLeader}) })
+		f.requireError(outcome.NotExecuted, f.startRequest(newRequest("INCR a")))
+		require.Less(f, f.takeRequestCounts()[0], 20)
+	})
+}
+
+func answerWith(reply wire.Reply) func(*fakeStream, wire.Request) bool {
+	return func(stream *fakeStream, request wire.Request) bool {
+		stream.sendReply(request, reply)
+		return true
+	}
+}
+
+func TestRunningCommandOutlastsItsDeadline(t *testing.T) {
+	runFixture(t, Config{}, func(f *fixture) {
+		f.applyChange(func() {
+			f.shard.leader.intercept = func(stream *fakeStream, request wire.Request) bool {
+				go func() {
+					for range 20 {
+						time.Sleep(wire.RunningInterval)
+						f.applyChange(func() { stream.sendReply(request, wire.Reply{Status: wire.StatusRunning}) })
+					}
+					f.applyChange(func() { stream.sendReply(request, stream.executeRequest(request)) })
+				}()
+				return true
+			}
+		})
+		f.requirePayload(":1\r\n", 20*wire.RunningInterval, f.startRequest(newRequest("INCR a")))
+		require.Zero(f, f.client.GetStats().FenceCount)
+	})
+}
+
+func TestReadsPreferTheZoneAndLeaveAFailedReplica(t *testing.T) {
+	for name, test := range map[string]struct {
+		injectFault func(*fakeNode)
+		maxDuration time.Duration
+	}{
+		"paused":   {(*fakeNode).pauseNode, pingDelay + pingTimeout + 2*tickInterval},
+		"killed":   {(*fakeNode).killNode, tickInterval},
+		"refusing": {func(n *fakeNode) { n.intercept = answerWith(wire.Reply{Status: wire.StatusNotLeader}) }, 0},
+		"stalled":  {func(n *fakeNode) { n.intercept = func(*fakeStream, wire.Request) bool { return true } }, followerReadTimeout + tickInterval},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runFixture(t, Config{Zone: "b"}, func(f *fixture) {
+				<-f.startRequest(newRequest("INCR a"))
+				readRepeatedly := func() []int {
+					f.takeRequestCounts()
+					for range 10 {
+						f.requirePayload(":1\r\n", 0, f.startRequest(newRequest("GET a")))
+					}
+					return f.takeRequestCounts()
+				}
+				require.Equal(f, []int{0, 10, 0}, readRepeatedly())
+				local := f.shard.nodes[1]
+				f.applyChange(func() { test.injectFault(local) })
+				f.requirePayload(":1\r\n", test.maxDuration, f.startRequest(newRequest("GET a")))
+				require.Zero(f, readRepeatedly()[1])
+
+				f.applyChange(func() {
+					local.isDown, local.intercept = false, nil
+					local.resumeNode()
+				})
+				for range 2 {
+					readRepeatedly()
+					time.Sleep(2 * time.Second)
+				}
+				require.Equal(f, []int{0, 10, 0}, readRepeatedly())
+			})
+		})
+	}
+}
+
+func TestPausedShardDelaysNoOtherAndBoundsItsOutput(t *testing.T) {
+	runFixture(t, Config{}, func(f *fixture) {
+		<-f.startRequest(newRequest("INCR a"))
+		f.applyChange(f.shard.leader.pauseNode)
+		var results []<-chan timedResult
+		key := strings.Repeat("k", 32<<10)
+		for range 100 {
+			results = append(results, f.startRequest(newRequest("INCR "+key)))
+		}
+		shard := f.client.routes.owners[0].Load()
+		shard.mutex.Lock()
+		assert.Less(f, len(shard.leader.stream.output), maxOutputBytes+wire.MaxChunkBytes)
+		shard.mutex.Unlock()
+		other := newRequest("INCR b")
+		other.Slot = slot.Count - 1
+		f.requirePayload(":1\r\n", 0, f.startRequest(other))
+
+		f.applyChange(f.shard.leader.resumeNode)
+		for _, result := range results {
+			require.Zero(f, (<-result).duration)
+		}
+		require.Equal(f, 100, f.getCounter(key))
+	})
+}
+
+func TestWaitFollowsTheLeaderUntilItIsCancelled(t *testing.T) {
+	runFixture(t, Config{}, func(f *fixture) {
+		f.applyChange(func() {
+			for _, node := range f.shard.nodes {
+				node.intercept = func(*fakeStream, wire.Request) bool { return true }
+			}
+		})
+		results := make(chan Result, 1)
+		call := &Call{Request: Request{Mode: wire.ModeWait}, Handler: HandlerFunc(func(call *Call) { results <- call.Result })}
+		f.client.Submit(call)
+		time.Sleep(time.Minute)
+		f.applyChange(func() { f.shard.electLeader(2) })
+		synctest.Wait()
+		require.Equal(f, []int{1, 0, 1}, f.takeRequestCounts())
+		f.client.Cancel(call)
+		require.Equal(f, Result{IsBlocked: true}, <-results)
+	})
+}
+
+func TestNodeOfAnotherClusterGetsNoRequest(t *testing.T) {
+	runFixture(t, Config{}, func(f *fixture) {
+		f.applyChange(func() { f.shard.leader.clusterID = "other" })
+		f.requireError(outcome.NotExecuted, f.startRequest(newRequest("INCR a")))
+		require.Zero(f, f.getCounter("a"))
+	})
+}
+
+func TestCloseAnswersEveryCall(t *testing.T) {
+	runFixture(t, Config{Zone: "a"}, func(f *fixture) {
+		f.dropReplies(true)
+		write, read, wait := f.startRequest(newRequest("INCR a")), f.startRequest(newRequest("GET a")), f.startRequest(Request{Mode: wire.ModeWait})
+		f.client.Close()
+		f.requireError(outcome.Unknown, write)
+		f.requireError(outcome.NotExecuted, read)
+		f.requireError(outcome.NotExecuted, wait)
+		f.requireError(outcome.NotExecuted, f.startRequest(newRequest("INCR a")))
+	})
+}
+
+func TestConcurrentWritesApplyOnceUnderRepeatedFaults(t *testing.T) {
+	runFixture(t, Config{}, func(f *fixture) {
+		const writeCount = 300
+		var writers sync.WaitGroup
+		for index, key := range strings.Split("abcdefgh", "") {
+			writers.Go(func() {
+				for range writeCount {
+					request := newRequest("GET "+key, "INCR "+key)
+					request.Slot, request.ConnectionID = slot.ID(index%2), uint64(index+1)
+					_, err := f.client.Execute(f.Context(), request)
+					assert.NoError(f, err)
+					time.Sleep(10 * time.Millisecond)
+				}
+				assert.Equal(f, writeCount, f.getCounter(key))
+			})
+		}
+		for round := range 30 {
+			shard := f.shards[round%2]
+			leader := shard.leader
+			f.applyChange([]func(){leader.pauseNode, leader.closeStreams, func() { f.moveSlot(slot.ID(round/6%2), shard) }}[round%3])
+			time.Sleep(100 * time.Millisecond)
+			f.applyChange(func() { shard.electLeader(int(shard.term) % 3) })
+			time.Sleep(50 * time.Millisecond)
+			f.applyChange(leader.resumeNode)
+		}
+		writers.Wait()
+		require.NotZero(f, f.client.GetStats().FenceCount)
+	})
+}

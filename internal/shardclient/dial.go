@@ -1,0 +1,259 @@
+package shardclient
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/slotkv/slotkv/internal/redis/outcome"
+	"github.com/slotkv/slotkv/internal/redis/resp"
+	"github.com/slotkv/slotkv/internal/shardclient/retry"
+	"github.com/slotkv/slotkv/internal/shardclient/wire"
+)
+
+const (
+	connectTimeout = 2 * time.Second
+	// handshakeTimeout is long, because a busy node would only get another handshake.
+	handshakeTimeout = 15 * time.Second
+	// acknowledgementTimeout closes a connection whose data the peer's kernel does not acknowledge. Its retransmissions would
+	// otherwise back off, and leave it silent for many seconds after a partition has healed.
+	acknowledgementTimeout = 5 * time.Second
+
+	minRedialInterval = 20 * time.Millisecond
+	maxRedialInterval = 5 * time.Second
+	// maxUrgentRedialInterval applies to the replica that queued calls are waiting for.
+	maxUrgentRedialInterval = 500 * time.Millisecond
+	// stableStreamAge is the age from which the end of a stream restarts the backoff.
+	stableStreamAge = time.Second
+
+	maxHandshakeReplyBytes = 1 << 10
+)
+
+// dialState is guarded by the shard's mutex.
+type dialState struct {
+	// dial is set while one is in progress.
+	dial     *dial
+	dialedAt time.Time
+	// failedAt and lastError describe the last failed dial or closed stream. backoffFactor is its jitter.
+	failedAt      time.Time
+	lastError     error
+	failureCount  int
+	backoffFactor float64
+	// sessions is the node's own, because crypto/tls keys a session by host name, which the nodes of a machine share.
+	sessions tls.ClientSessionCache
+}
+
+type dial struct {
+	principal   *Principal
+	cancel      context.CancelFunc
+	isConnected atomic.Bool
+}
+
+// deniedError is a node's reply to the credentials that were to open a stream.
+type deniedError string
+
+func (e deniedError) Error() string { return string(e) }
+
+func (d *dialState) isDialing() bool { return d.dial != nil }
+
+func (d *dialState) stopDialing() {
+	if d.dial != nil {
+		d.dial.cancel()
+		d.dial = nil
+	}
+}
+
+// resetBackoff follows the news that the node is alive. It also restarts a dial that is waiting to retransmit its SYN.
+func (d *dialState) resetBackoff(now time.Time) {
+	d.failureCount = 0
+	if d.dial != nil && !d.dial.isConnected.Load() && now.Sub(d.dialedAt) > pingTimeout {
+		d.stopDialing()
+	}
+}
+
+func (d *dialState) recordFailure(err error, now time.Time) {
+	d.failedAt, d.lastError, d.backoffFactor = now, err, addJitter(time.Second).Seconds()
+	d.failureCount++
+}
+
+func (d *dialState) isBackingOff(maxInterval time.Duration, now time.Time) bool {
+	if d.failureCount == 0 {
+		return false
+	}
+	interval := min(minRedialInterval<<min(d.failureCount-1, 16), maxInterval)
+	return now.Sub(d.failedAt).Seconds() < d.backoffFactor*interval.Seconds()
+}
+
+// dialReplicas connects to all replicas, because the followers announce the successor of a silent leader.
+func (s *shardClient) dialReplicas(now time.Time) {
+	for _, r := range s.replicas {
+		if r.stream != nil || r.isDialing() || s.isClosed() || s.isRemoved.Load() {
+			continue
+		}
+		maxInterval := maxRedialInterval
+		if s.queuedCalls.length > 0 && (s.leader == nil || s.leader.stream == nil) {
+			maxInterval = maxUrgentRedialInterval
+		}
+		if !r.isBackingOff(maxInterval, now) {
+			s.startDial(r, now)
+		}
+	}
+}
+
+func (s *shardClient) startDial(r *replica, now time.Time) {
+	c := s.client
+	var caller *Principal
+	for call := s.queuedCalls.first; call != nil && caller == nil; call = call.next {
+		caller = call.Request.Principal
+	}
+	ctx, cancel := context.WithTimeout(c.lifetime, handshakeTimeout)
+	attempt := &dial{principal: c.selectDialPrincipal(caller), cancel: cancel}
+	r.dial, r.dialedAt = attempt, now
+	if c.config.TLS != nil && r.sessions == nil {
+		r.sessions = tls.NewLRUClientSessionCache(1)
+	}
+	c.counters.dials.Add(1)
+	c.running.Go(func() {
+		connection, input, err := c.openConnection(ctx, r, attempt)
+		cancel()
+		if opened := s.finishDial(r, attempt, connection, err); opened != nil {
+			c.running.Go(opened.writeFrames)
+			opened.readFrames(input)
+		} else if err == nil {
+			closeConnection(connection)
+		}
+	})
+}
+
+func (s *shardClient) finishDial(r *replica, attempt *dial, connection net.Conn, err error) *stream {
+	s.mutex.Lock()
+	defer s.unlockAndNotify()
+	if r.dial != attempt {
+		return nil
+	}
+	now := time.Now()
+	r.dial = nil
+	if err == nil {
+		r.stream, r.lastError = newStream(s, r, connection, now), nil
+		return r.stream
+	}
+	s.client.counters.failedDials.Add(1)
+	s.client.config.Logger.Debug("cannot open a shard stream", "address", r.Address, "error", err)
+	denial, isDenied := errors.AsType[deniedError](err)
+	if isDenied && s.client.config.Principal == nil {
+		// The next caller may have valid credentials.
+		r.failureCount = 0
+		s.client.principals.recordDenial(attempt.principal)
+		for call := range s.queuedCalls.iterateCalls {
+			if call.Request.Principal == attempt.principal && call.retry.Phase == retry.Unsent {
+				call.Result.Err, call.Result.IsDenied = outcome.NewFailure(string(denial)), true
+				s.handleEvent(call, retry.ResultReceived, now)
+			}
+		}
+	}
+	r.recordFailure(err, now)
+	return nil
+}
+
+func dialTCP(ctx context.Context, address string) (net.Conn, error) {
+	dialer := net.Dialer{Control: func(_, _ string, socket syscall.RawConn) (err error) {
+		controlErr := socket.Control(func(descriptor uintptr) {
+			err = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(acknowledgementTimeout.Milliseconds()))
+		})
+		return errors.Join(controlErr, err)
+	}}
+	return dialer.DialContext(ctx, "tcp", address)
+}
+
+// closeConnection omits the TLS alert, whose write could block.
+func closeConnection(connection net.Conn) {
+	if secured, isTLS := connection.(*tls.Conn); isTLS {
+		connection = secured.NetConn()
+	}
+	connection.Close()
+}
+
+// openConnection returns an upgraded connection, and the input that has followed the handshake.
+func (c *Client) openConnection(ctx context.Context, r *replica, attempt *dial) (_ net.Conn, input []byte, _ error) {
+	connectContext, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	socket, err := c.config.Dial(connectContext, r.Address)
+	if err != nil {
+		return nil, nil, err
+	}
+	attempt.isConnected.Store(true)
+	stopClosing := context.AfterFunc(ctx, func() { socket.Close() })
+	connection := socket
+	if c.config.TLS != nil {
+		config := c.config.TLS.Clone()
+		config.ClientSessionCache = r.sessions
+		if config.ServerName == "" {
+			config.ServerName, _, _ = net.SplitHostPort(r.Address) // The dial has validated the address.
+		}
+		connection = tls.Client(socket, config)
+	}
+	input, err = upgradeConnection(connection, attempt.principal, c.routerID)
+	if !stopClosing() {
+		err = fmt.Errorf("handshake: %w", ctx.Err())
+	}
+	if err != nil {
+		socket.Close()
+		return nil, nil, err
+	}
+	return connection, input, nil
+}
+
+func upgradeConnection(connection net.Conn, principal *Principal, id wire.RouterID) (input []byte, _ error) {
+	reader := bufio.NewReaderSize(connection, maxHandshakeReplyBytes)
+	if principal != nil {
+		args := []string{"AUTH", principal.Username, principal.Password}
+		if principal.Username == "" {
+			args = []string{"AUTH", principal.Password}
+		}
+		refusal, err := exchangeCommand(connection, reader, wire.AppendCommand(nil, args...))
+		if err != nil {
+			return nil, err
+		} else if resp.ParseErrorCode(refusal) == "WRONGPASS" {
+			return nil, deniedError(refusal)
+		}
+	}
+	refusal, err := exchangeCommand(connection, reader, wire.AppendUpgrade(nil, id))
+	switch {
+	case err != nil:
+		return nil, err
+	case resp.ParseErrorCode(refusal) == "NOAUTH":
+		return nil, deniedError(refusal)
+	case strings.HasPrefix(refusal, "ERR unknown command"):
+		return nil, ErrUnsupportedNode
+	case refusal != "":
+		return nil, fmt.Errorf("the node has refused the shard stream: %s", refusal)
+	}
+	return reader.Peek(reader.Buffered())
+}
+
+// exchangeCommand sends a command whose reply is OK or an error.
+func exchangeCommand(connection net.Conn, reader *bufio.Reader, command []byte) (refusal string, _ error) {
+	_, err := connection.Write(command)
+	if err != nil {
+		return "", fmt.Errorf("handshake: %w", err)
+	}
+	line, err := reader.ReadSlice('\n')
+	switch {
+	case err != nil:
+		return "", fmt.Errorf("handshake: %w", err)
+	case resp.Kind(line[0]) == resp.KindError:
+		return strings.TrimSpace(string(line[1:])), nil
+	case string(line) != "+OK\r\n":
+		return "", fmt.Errorf("the address is not the client port of a node: it has answered %.40q", line)
+	}
+	return "", nil
+}

@@ -1,0 +1,85 @@
+package shardclient
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/redis/outcome"
+	"github.com/slotkv/slotkv/internal/shardclient/wire"
+)
+
+// ErrUnsupportedNode is the reason for which a node of release 0.4.0 or earlier is unreachable.
+var ErrUnsupportedNode = errors.New("the node does not support shard streams; upgrade every node to slotkv 0.5.0 or later")
+
+var (
+	errCancelled  = newRefusal(outcome.Disconnected, "the request was cancelled")
+	errClosed     = newRefusal(outcome.Disconnected, "the router is stopping")
+	errBarrier    = newRefusal(outcome.EarlierRefusal, "an earlier write of the connection to the slot may still take effect")
+	errAbandoned  = outcome.NewUnknown(outcome.NoAnswer)
+	errRecordLost = outcome.NewUnknown(outcome.Fenced).WithDetailf(
+		"the shard no longer has the record of the request; the command may or may not have been executed")
+
+	errResultInterrupted = errors.New("the node has stopped sending the result")
+)
+
+func newRefusal(cause outcome.Cause, format string, arguments ...any) outcome.Error {
+	return outcome.NewRefusal(cause).WithDetailf("%s; the command was not executed", fmt.Sprintf(format, arguments...))
+}
+
+// checkLimits refuses a request that does not fit the frames.
+func (r *Request) checkLimits() outcome.Error {
+	watchBytes := 0
+	for _, watch := range r.Watches {
+		watchBytes += len(watch.Key) + len(watch.Token) + watchOverheadBytes
+	}
+	switch {
+	case watchBytes > MaxWatchBytes:
+		return outcome.NewFailure(fmt.Sprintf("ERR the watched keys need %d bytes, which exceeds the limit of %d", watchBytes, MaxWatchBytes))
+	case r.Principal != nil && len(r.Principal.Username)+len(r.Principal.Password) > maxCredentialBytes:
+		return outcome.NewFailure(fmt.Sprintf("WRONGPASS the username and the password exceed the limit of %d bytes", maxCredentialBytes))
+	case r.Mode == wire.ModeFence, r.Slot >= slot.Count, r.LastSlot >= slot.Count,
+		r.Mode == wire.ModePipeline && (r.CommandCount < 1 || r.CommandCount > wire.MaxPipelineCommands):
+		return outcome.NewFailure(fmt.Sprintf("ERR invalid request: mode %d, slots %d to %d, %d commands", r.Mode, r.Slot, r.LastSlot, r.CommandCount))
+	default:
+		return outcome.Error{}
+	}
+}
+
+// setNotExecuted gives the reason for which a call ends without a reply.
+func (s *shardClient) setNotExecuted(call *Call) {
+	request, result := &call.Request, &call.Result
+	switch {
+	case s.isClosed():
+		result.Err = errClosed
+	case request.Mode == wire.ModeWait:
+		result.IsBlocked = true
+	case call.isCancelled.Load():
+		result.Err = errCancelled
+	case s.client.barriers.hasBarrier(request):
+		result.Err = errBarrier
+	default:
+		result.Err = s.describeTimeout()
+	}
+}
+
+func (s *shardClient) describeTimeout() outcome.Error {
+	var failed *replica
+	hasContact := false
+	for _, r := range s.replicas {
+		hasContact = hasContact || r.isReachable()
+		if r.lastError != nil && (failed == nil || r == s.leader) {
+			failed = r
+		}
+	}
+	switch {
+	case failed != nil && (!hasContact || failed == s.leader):
+		return newRefusal(outcome.Timeout, "cannot connect to %s: %v", failed.Address, failed.lastError)
+	case !s.isAnyNode():
+		return newRefusal(outcome.Timeout, "shard %d did not serve the request before its deadline", s.id)
+	case hasContact:
+		return outcome.NewRefusal(outcome.NoOwner)
+	default:
+		return newRefusal(outcome.Timeout, "no node answered before the deadline")
+	}
+}

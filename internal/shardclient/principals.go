@@ -1,0 +1,50 @@
+package shardclient
+
+import (
+	"cmp"
+	"context"
+	"sync"
+	"sync/atomic"
+
+	"github.com/slotkv/slotkv/internal/shardclient/wire"
+)
+
+// maxCredentialBytes bounds a username and its password together.
+const maxCredentialBytes = 16 << 10
+
+// principalTable holds the credentials that a node has accepted.
+type principalTable struct {
+	// interned maps a Principal to its pointer, so that each user needs one Login on a stream.
+	interned sync.Map
+	// latest opens streams, so that one caller's wrong password cannot fail a dial for the others.
+	latest atomic.Pointer[Principal]
+}
+
+// Authenticate has any node check the credentials, and returns their principal and the name of its role. The error
+// is an outcome.Error, and a rejection has the kind outcome.Failed.
+func (c *Client) Authenticate(ctx context.Context, username, password string) (_ *Principal, role string, _ error) {
+	principal := &Principal{Username: username, Password: password}
+	if interned, isInterned := c.principals.interned.Load(*principal); isInterned {
+		principal = interned.(*Principal)
+	}
+	result, err := c.Execute(ctx, Request{Mode: wire.ModePing, Principal: principal})
+	if err != nil {
+		return nil, "", err
+	}
+	interned, _ := c.principals.interned.LoadOrStore(*principal, principal)
+	principal = interned.(*Principal)
+	c.principals.latest.Store(principal)
+	return principal, string(result.Detail), nil
+}
+
+// selectDialPrincipal returns the credentials that open a stream for a call of caller.
+func (c *Client) selectDialPrincipal(caller *Principal) *Principal {
+	return cmp.Or(c.config.Principal, c.principals.latest.Load(), caller)
+}
+
+func (t *principalTable) recordDenial(principal *Principal) {
+	if principal != nil {
+		t.interned.CompareAndDelete(*principal, principal)
+		t.latest.CompareAndSwap(principal, nil)
+	}
+}

@@ -1,0 +1,142 @@
+package shardclient
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/slotkv/slotkv/internal/redis/outcome"
+	"github.com/slotkv/slotkv/internal/shardclient/retry"
+	"github.com/slotkv/slotkv/internal/shardclient/wire"
+)
+
+const (
+	// progressTimeout is the least time that a call has after each sign of progress.
+	progressTimeout = 4 * wire.RunningInterval
+	// maxStaleRedirects is the number of redirects without a newer owner after which a call asks for the map.
+	maxStaleRedirects = 3
+)
+
+func (x *exchange) recordProgress(now time.Time) {
+	x.hasProgress = true
+	if x.call != nil {
+		x.call.extendDeadline(now.Add(progressTimeout))
+	}
+}
+
+func (st *stream) handleReplyFrame(body []byte, now time.Time) error {
+	reply := &st.reply
+	err := reply.Decode(body)
+	if err != nil {
+		return err
+	}
+	if reply.CommitIndex != 0 {
+		st.state.CommitIndex = reply.CommitIndex
+	}
+	x := st.exchanges[reply.CallID]
+	switch {
+	case x == nil:
+	case x.transfer != nil && x.transfer.hasReply:
+		if reply.Status != wire.StatusRunning {
+			return fmt.Errorf("call %d has two replies", reply.CallID)
+		}
+	case reply.Status == wire.StatusRunning:
+		x.recordProgress(now)
+	case reply.ResultCount > max(x.call.Request.CommandCount, 1) && !x.call.retry.IsAbandoned:
+		return fmt.Errorf("call %d has %d commands and %d results", reply.CallID, x.call.Request.CommandCount, reply.ResultCount)
+	case reply.HasMore:
+		x.beginDownload(reply)
+		x.recordProgress(now)
+	default:
+		st.shard.handleReply(x, reply, now)
+	}
+	return nil
+}
+
+// classifyReply returns the event of a final reply to an attempt or a fence.
+func classifyReply(reply *wire.Reply, isFence bool) retry.Event {
+	if isFence {
+		switch {
+		case reply.Status == wire.StatusEvicted:
+			return retry.RecordLost
+		case reply.Status != wire.StatusFenced:
+			// A refused fence says nothing about the attempt.
+			return retry.ReplyLost
+		case reply.ResultCount > 0 || reply.Err.Kind != 0:
+			return retry.ResultReceived
+		default:
+			return retry.AttemptRejected
+		}
+	}
+	switch reply.Status {
+	case wire.StatusOK, wire.StatusBlocked, wire.StatusDenied:
+		return retry.ResultReceived
+	case wire.StatusError:
+		if reply.Err.Kind == outcome.Unknown {
+			return retry.ReplyLost
+		}
+		return retry.ResultReceived
+	case wire.StatusNotLeader, wire.StatusMoved, wire.StatusEvicted:
+		if reply.ResultCount > 0 {
+			return retry.ResultReceived
+		}
+		return retry.AttemptRejected
+	default:
+		return retry.ReplyLost
+	}
+}
+
+// handleReply closes the exchange of a final reply.
+func (s *shardClient) handleReply(x *exchange, reply *wire.Reply, now time.Time) {
+	call, sender, sentAt := x.call, x.stream.replica, x.sentAt
+	event := classifyReply(reply, x == &call.fence)
+	x.closeExchange()
+	if reply.Moved != nil {
+		s.client.observeMove(reply.Moved)
+	}
+	switch {
+	case call.needsLeader:
+	case reply.Status == wire.StatusNotLeader:
+		sender.recordLatency(now.Sub(sentAt) + refusalPenalty)
+		call.needsLeader = !s.isAnyNode()
+	default:
+		sender.recordLatency(now.Sub(sentAt))
+	}
+	if event == retry.ResultReceived {
+		call.setResult(reply)
+	} else if reply.Status != wire.StatusFenced && (!call.needsLeader || sender == s.leader) {
+		call.delayRetry(sentAt)
+	}
+	switch reply.Status {
+	case wire.StatusDenied:
+		s.client.principals.recordDenial(call.Request.Principal)
+	case wire.StatusNotLeader, wire.StatusMoved:
+		s.client.counters.redirects.Add(1)
+		if reply.Status == wire.StatusMoved && call.retryCount > maxStaleRedirects {
+			sendSignal(s.client.routes.refreshRequested)
+		}
+	}
+	s.handleEvent(call, event, now)
+}
+
+func (c *Call) setResult(reply *wire.Reply) {
+	result := &c.Result
+	result.Count, result.Payload, result.Lengths = reply.ResultCount, reply.Payload, append(result.Lengths[:0], reply.ResultLengths...)
+	result.Detail, result.LastSlot = reply.Detail, reply.LastSlot
+	result.IsBlocked, result.IsDenied = reply.Status == wire.StatusBlocked, reply.Status == wire.StatusDenied
+	if reply.Status == wire.StatusError || reply.Status == wire.StatusDenied || reply.Status == wire.StatusFenced {
+		result.Err = reply.Err
+	}
+}
+
+// handleLostReply closes an exchange whose reply will not arrive, or will not be completed.
+func (s *shardClient) handleLostReply(x *exchange, now time.Time) {
+	call, sentAt := x.call, x.sentAt
+	if call == nil {
+		x.transfer.result.endStream(errResultInterrupted)
+	}
+	x.closeExchange()
+	if call != nil {
+		call.delayRetry(sentAt)
+		s.handleEvent(call, retry.ReplyLost, now)
+	}
+}

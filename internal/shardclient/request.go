@@ -1,0 +1,102 @@
+package shardclient
+
+import (
+	"io"
+	"time"
+
+	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/redis/outcome"
+	"github.com/slotkv/slotkv/internal/redis/resp"
+	"github.com/slotkv/slotkv/internal/rpc/api"
+	"github.com/slotkv/slotkv/internal/shardclient/wire"
+)
+
+const (
+	// DefaultTimeout is above the duration of a failover, and below the shortest default timeout of a stock client.
+	DefaultTimeout = 1800 * time.Millisecond
+	// MaxWatchBytes bounds the keys and tokens of Request.Watches, with watchOverheadBytes for each.
+	MaxWatchBytes      = 896 << 10
+	watchOverheadBytes = 16
+)
+
+// Principal holds the credentials of a user. Client.Authenticate returns one pointer for equal credentials.
+type Principal struct{ Username, Password string }
+
+// Request is what a caller asks of one slot or shard.
+type Request struct {
+	// Mode is any but wire.ModeFence.
+	Mode wire.Mode
+	// Slot selects the shard. LastSlot is only for wire.ModeSlotRange.
+	Slot, LastSlot slot.ID
+	// Shard selects the shard in wire.ModeShard.
+	Shard api.ShardID
+	// Payload holds CommandCount commands, each a RESP array of bulk strings, without MULTI and EXEC.
+	// A pipeline has at most wire.MaxPipelineCommands.
+	Payload      []byte
+	CommandCount int
+	// IsWrite must be set if executing any of the commands twice could differ from executing it once.
+	IsWrite bool
+	// AllowsFollower lets any replica answer a request that is no write.
+	AllowsFollower bool
+	// Protocol is the RESP version of the results. The default is 2.
+	Protocol int
+	// Principal is nil for a client that has not authenticated.
+	Principal *Principal
+	// Watches is only for wire.ModeTransaction.
+	Watches []wire.Watch
+	// WaitRank is only for wire.ModeWait.
+	WaitRank uint64
+	// ConnectionID identifies a sequence of calls. A call is not sent while an earlier one with the same ID and slot,
+	// whose outcome was unknown, can still take effect. Calls with the ID 0 are independent.
+	ConnectionID uint64
+	// Deadline is the time of the answer at the latest, unless a command is running or a large payload is in transit.
+	// The default is DefaultTimeout after Submit, and none in wire.ModeWait.
+	Deadline time.Time
+}
+
+// SkipCommands removes the first count commands.
+func (r *Request) SkipCommands(count int) {
+	for range count {
+		_, r.Payload = resp.PeekArguments(nil, r.Payload)
+	}
+	r.CommandCount -= count
+}
+
+// Result holds the results of a prefix of a request's commands. If a pipeline has commands without a result, and neither
+// Err nor IsBlocked is set, then Count is at least 1, the rest was not executed, and the caller submits it again.
+type Result struct {
+	// Count is the number of results.
+	Count int
+	// Payload holds the results in RESP.
+	Payload []byte
+	// Lengths holds the size of each result but the last.
+	Lengths []int
+	// Stream, if set, continues the last result, which the node sends as fast as it is read. The caller must close it, and
+	// may keep it beyond the handler. Its Read blocks; an error other than io.EOF leaves the result incomplete.
+	Stream io.ReadCloser
+	// Detail is the token of wire.ModeWatch, the role of wire.ModePing, or the command that replaces a blocked one.
+	Detail []byte
+	// LastSlot ends the slots that the result of wire.ModeSlotRange covers.
+	LastSlot slot.ID
+	// IsBlocked means that the first command without a result would block. A wait has then reached its deadline, or was cancelled.
+	IsBlocked bool
+	// Err, unless it is the zero value, concerns the commands without a result: with the kind outcome.Unknown all of them,
+	// and otherwise the first, after which none was executed.
+	Err outcome.Error
+	// IsDenied means that Err rejects the credentials of the principal.
+	IsDenied bool
+}
+
+// Handler receives the result of a call.
+type Handler interface {
+	// HandleResult is called once for each Submit, never from within Submit or Cancel, and without a lock of the client. It may
+	// call both, also on the same call. It must not block, because it delays the other replies of a node. The byte slices of
+	// call.Result are valid until it returns or submits the call again.
+	HandleResult(call *Call)
+}
+
+// HandlerFunc adapts a function to Handler.
+type HandlerFunc func(call *Call)
+
+// HandleResult implements Handler.
+func (f HandlerFunc) HandleResult(call *Call) { f(call) }

@@ -1,0 +1,251 @@
+package shardclient
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/slotkv/slotkv/internal/rpc/api"
+	"github.com/slotkv/slotkv/internal/shardclient/retry"
+	"github.com/slotkv/slotkv/internal/shardclient/wire"
+)
+
+const (
+	// The retry intervals apply only while nothing changes. A new leader or owner gets a call at once.
+	minRetryInterval = 5 * time.Millisecond
+	maxRetryInterval = 160 * time.Millisecond
+	// waitCheckInterval replaces tickInterval for the sent waits, which may be many, and which their node ends on time.
+	waitCheckInterval = 250 * time.Millisecond
+)
+
+// shardClient holds the streams and the calls of one shard.
+type shardClient struct {
+	client *Client
+	id     api.ShardID
+	// route and isRemoved are set by the routing table, which cannot take the mutex.
+	route     atomic.Pointer[wire.Route]
+	isRemoved atomic.Bool
+	// isActive is true while the shard gets ticks.
+	isActive atomic.Bool
+
+	// mutex guards the remaining fields, the replicas with their streams, and the calls in the lists.
+	mutex        sync.Mutex
+	adoptedRoute *wire.Route
+	replicas     []*replica
+	// leader is the one that a connected replica has named for the highest term.
+	leader    *replica
+	sequences retry.Sequences
+	// queuedCalls have an attempt or a fence to send. The other two lists expect a reply.
+	queuedCalls, sentCalls, sentWaits callList
+	waitsCheckedAt                    time.Time
+	// departingCalls have finished or belong to another shard. They are passed on when the mutex is released.
+	departingCalls callList
+}
+
+func (s *shardClient) isAnyNode() bool { return s == s.client.anyNode }
+
+func (s *shardClient) isClosed() bool { return s.client.lifetime.Err() != nil }
+
+func (s *shardClient) requestTicks() {
+	if !s.isActive.Load() && !s.isActive.Swap(true) {
+		s.client.addActiveShard(s)
+	}
+}
+
+// unlockAndNotify releases the mutex, and then calls the handlers of the finished calls.
+func (s *shardClient) unlockAndNotify() { s.client.deliverCalls(s.unlockAndTakeCalls()) }
+
+// unlockAndNotifyLater is unlockAndNotify for a caller that may hold a lock of a handler.
+func (s *shardClient) unlockAndNotifyLater() {
+	if first := s.unlockAndTakeCalls(); first != nil {
+		go s.client.deliverCalls(first)
+	}
+}
+
+func (s *shardClient) unlockAndTakeCalls() (first *Call) {
+	first, s.departingCalls = s.departingCalls.first, callList{}
+	s.mutex.Unlock()
+	return first
+}
+
+func (c *Client) deliverCalls(first *Call) {
+	for first != nil {
+		call := first
+		first, call.list, call.previous, call.next = call.next, nil, nil, nil
+		if call.retry.Phase == retry.Finished {
+			call.Handler.HandleResult(call)
+		} else {
+			c.routeCall(call, time.Now())
+		}
+	}
+}
+
+func (s *shardClient) removeCall(call *Call) {
+	call.shard.Store(nil)
+	s.departingCalls.pushCall(call)
+}
+
+// handleEvent performs what the retry protocol decides. For retry.ResultReceived, the caller has set call.Result.
+func (s *shardClient) handleEvent(call *Call, event retry.Event, now time.Time) (hasActed bool) {
+	action := call.retry.HandleEvent(event)
+	if phase := call.retry.Phase; phase == retry.Unsent || phase == retry.Finished {
+		s.resolveAttempt(call)
+	}
+	switch action {
+	case retry.NoAction:
+		return false
+	case retry.SendAttempt, retry.SendFence:
+		s.dispatchCall(call, now)
+	case retry.AnswerResult:
+		s.removeCall(call)
+	case retry.AnswerNotExecuted:
+		s.setNotExecuted(call)
+		s.removeCall(call)
+	case retry.AnswerUnknown:
+		call.Result.Err = errRecordLost
+		s.removeCall(call)
+	case retry.Abandon:
+		s.abandonCall(call, now)
+	case retry.ReleaseSuccessors:
+		call.leaveList()
+		s.client.barriers.removeBarrier(&call.Request)
+	}
+	return true
+}
+
+func (s *shardClient) resolveAttempt(call *Call) {
+	call.attempt.cancelExchange()
+	call.fence.cancelExchange()
+	if call.id.Sequence != 0 {
+		s.sequences.ResolveSequence(call.id.Sequence)
+		call.id = wire.RequestID{}
+	}
+}
+
+// abandonCall returns call to its caller, and leaves the fence to a copy.
+func (s *shardClient) abandonCall(call *Call, now time.Time) {
+	request := &call.Request
+	abandoned := &Call{
+		Request:   Request{Mode: request.Mode, Slot: request.Slot, LastSlot: request.LastSlot, ConnectionID: request.ConnectionID},
+		callState: callState{retry: call.retry, id: call.id, needsLeader: true},
+	}
+	call.attempt.cancelExchange()
+	call.fence.cancelExchange()
+	call.retry.Phase, call.Result.Err = retry.Finished, errAbandoned
+	s.removeCall(call)
+	s.client.counters.abandonedWrites.Add(1)
+	s.client.barriers.addBarrier(request)
+	s.dispatchCall(abandoned, now)
+}
+
+// checkDeadline handles a cancellation, the deadline, and the end of the client. After an action, call may have left the shard.
+func (s *shardClient) checkDeadline(call *Call, now time.Time) (hasActed bool) {
+	switch {
+	case s.isClosed():
+		return s.handleEvent(call, retry.DeadlineReached, now)
+	case call.isCancelled.Load() && !call.retry.IsStopping:
+		return s.handleEvent(call, retry.Cancelled, now)
+	case call.deadline.IsZero() || call.deadline.Sub(now) > call.fenceMargin:
+		return false
+	case call.retry.IsWrite && !call.retry.IsStopping:
+		// After a pause of this process, the fence still gets some time.
+		call.extendDeadline(now.Add(call.fenceMargin / 2))
+		return s.handleEvent(call, retry.DeadlineApproached, now)
+	default:
+		return !now.Before(call.deadline) && s.handleEvent(call, retry.DeadlineReached, now)
+	}
+}
+
+func (c *Call) extendDeadline(deadline time.Time) {
+	if !c.deadline.IsZero() && deadline.After(c.deadline) {
+		c.deadline = deadline
+	}
+}
+
+// dispatchCall sends the attempt or the fence that call needs, or queues the call.
+func (s *shardClient) dispatchCall(call *Call, now time.Time) {
+	if s.checkDeadline(call, now) || call.fence.stream != nil {
+		return
+	}
+	isUnsent := call.retry.Phase == retry.Unsent
+	if isUnsent && s.client.findShard(&call.Request) != s {
+		call.retryAt, call.retryCount = time.Time{}, 0
+		s.removeCall(call)
+		return
+	}
+	if s.isRemoved.Load() && !isUnsent {
+		s.handleEvent(call, retry.RecordLost, now)
+		return
+	}
+	var target *replica
+	if mode := call.Request.Mode; s.isAnyNode() && mode != wire.ModeMap && mode != wire.ModePing {
+		sendSignal(s.client.routes.refreshRequested)
+	} else if !now.Before(call.retryAt) && (!isUnsent || !s.client.barriers.hasBarrier(&call.Request)) {
+		target = s.selectReplica(call, now)
+	}
+	switch {
+	case target == nil:
+		s.queueCall(call, now)
+	case isUnsent:
+		s.sendAttempt(call, target.stream, now)
+	default:
+		s.sendFence(call, target.stream, now)
+	}
+}
+
+func (s *shardClient) queueCall(call *Call, now time.Time) {
+	if call.list == &s.queuedCalls {
+		return
+	}
+	s.queuedCalls.pushCall(call)
+	if s.queuedCalls.length == 1 {
+		s.addMissingReplicas()
+		s.dialReplicas(now)
+	}
+}
+
+func (s *shardClient) dispatchQueuedCalls(now time.Time) {
+	for call := range s.queuedCalls.iterateCalls {
+		s.dispatchCall(call, now)
+	}
+}
+
+// delayRetry spaces the messages of a call whose previous one, sent at sentAt, has changed nothing.
+func (c *Call) delayRetry(sentAt time.Time) {
+	c.retryAt = sentAt.Add(min(minRetryInterval<<min(c.retryCount, 16), maxRetryInterval))
+	c.retryCount++
+}
+
+// handleTick reports whether the shard needs no further ticks.
+func (s *shardClient) handleTick() (isIdle bool) {
+	s.mutex.Lock()
+	defer s.unlockAndNotify()
+	now := time.Now()
+	s.maintainReplicas(now)
+	s.checkSentCalls(&s.sentCalls, now)
+	if now.Sub(s.waitsCheckedAt) >= waitCheckInterval {
+		s.waitsCheckedAt = now
+		s.checkSentCalls(&s.sentWaits, now)
+	}
+	s.dispatchQueuedCalls(now)
+	if s.queuedCalls.length+s.sentCalls.length+s.sentWaits.length > 0 || s.hasOpenExchanges() {
+		return false
+	}
+	s.isActive.Store(false)
+	return true
+}
+
+func (s *shardClient) checkSentCalls(calls *callList, now time.Time) {
+	for call := range calls.iterateCalls {
+		if s.checkDeadline(call, now) {
+			continue
+		}
+		// The attempt of a write stays open, because a deposed leader often still answers it.
+		if call.retry.Phase == retry.Sent && s.isReplyUnlikely(&call.attempt, now) {
+			s.handleEvent(call, retry.ReplyLost, now)
+		} else if call.retry.Phase == retry.InDoubt && s.isReplyUnlikely(&call.fence, now) {
+			call.fence.cancelExchange()
+			s.handleEvent(call, retry.ReplyLost, now)
+		}
+	}
+}

@@ -1,0 +1,326 @@
+package shardclient
+
+import (
+	"cmp"
+	"errors"
+	"maps"
+	"net"
+	"runtime"
+	"slices"
+	"time"
+
+	"github.com/slotkv/slotkv/internal/base/bytepool"
+	"github.com/slotkv/slotkv/internal/shardclient/retry"
+	"github.com/slotkv/slotkv/internal/shardclient/wire"
+)
+
+const (
+	// maxOutputBytes bounds the copies of requests that wait for the socket. Further calls stay queued.
+	maxOutputBytes = 256 << 10
+	// idleBufferBytes is the size of the buffers that a stream keeps. Larger ones return to the pool.
+	idleBufferBytes = 4 << 10
+	// busyInputBytes is the size of the input buffer while reads fill it.
+	busyInputBytes = 128 << 10
+)
+
+// stream is an open connection to a replica. One goroutine reads it and one writes it. The shard's mutex guards its fields.
+type stream struct {
+	shard      *shardClient
+	replica    *replica
+	connection net.Conn
+	openedAt   time.Time
+	isClosed   bool
+
+	state wire.ShardState
+	// isMember is true while state names the expected cluster and shard.
+	isMember bool
+
+	output    []byte
+	hasOutput chan struct{}
+	// uploads are the exchanges that have credit for a further chunk.
+	uploads []*exchange
+
+	lastCallID uint64
+	exchanges  map[uint64]*exchange
+	// busyCount counts the exchanges that are no waits.
+	busyCount  int
+	principals map[*Principal]uint32
+
+	// silentSince is the time of the last input, or of the request that has raised busyCount from 0.
+	silentSince time.Time
+	// pingedAt is zero unless a ping was sent after silentSince.
+	pingedAt       time.Time
+	isUnresponsive bool
+	// reply is reused for decoding.
+	reply wire.Reply
+}
+
+func newStream(shard *shardClient, r *replica, connection net.Conn, now time.Time) *stream {
+	shard.client.counters.openStreams.Add(1)
+	return &stream{
+		shard: shard, replica: r, connection: connection, openedAt: now, hasOutput: make(chan struct{}, 1),
+		exchanges: map[uint64]*exchange{}, principals: map[*Principal]uint32{},
+	}
+}
+
+func (s *shardClient) sendAttempt(call *Call, st *stream, now time.Time) {
+	r := &call.Request
+	if call.retry.IsWrite {
+		call.id = wire.RequestID{Sequence: s.sequences.AllocateSequence(), SinceIndex: st.state.CommitIndex}
+		call.id.LowestUnresolved = s.sequences.GetLowestUnresolved()
+	}
+	request := wire.Request{
+		CallID: st.openExchange(&call.attempt, call, now), Mode: r.Mode, Shard: s.id, Slot: r.Slot, LastSlot: r.LastSlot,
+		AllowsFollower: !call.needsLeader, Protocol: cmp.Or(r.Protocol, 2), Principal: st.bindPrincipal(r.Principal),
+		ID: call.id, Watches: r.Watches, CommandCount: r.CommandCount, Payload: r.Payload, WaitRank: r.WaitRank,
+	}
+	if !call.deadline.IsZero() {
+		request.Timeout = call.deadline.Sub(now) - call.fenceMargin
+	}
+	if r.Mode == wire.ModeMap {
+		request.MapVersion = s.client.routes.getVersion()
+	}
+	if len(r.Payload) > wire.MaxChunkBytes {
+		request.Payload, request.PayloadBytes = nil, len(r.Payload)
+		call.attempt.transfer = &transfer{unsent: r.Payload}
+	}
+	st.setOutput(request.AppendFrame(st.output))
+	call.retry.HandleEvent(retry.AttemptSent)
+	if r.Mode == wire.ModeWait {
+		s.sentWaits.pushCall(call)
+	} else {
+		s.sentCalls.pushCall(call)
+	}
+}
+
+func (s *shardClient) sendFence(call *Call, st *stream, now time.Time) {
+	s.client.counters.fences.Add(1)
+	if t := call.attempt.transfer; t != nil && len(t.unsent) > 0 {
+		call.attempt.cancelExchange()
+	}
+	call.id.LowestUnresolved = s.sequences.GetLowestUnresolved()
+	request := wire.Request{
+		CallID: st.openExchange(&call.fence, call, now), Mode: wire.ModeFence, Shard: s.id, Slot: call.Request.Slot, ID: call.id,
+	}
+	st.setOutput(request.AppendFrame(st.output))
+	s.sentCalls.pushCall(call)
+}
+
+// setOutput takes the output after a frame was appended, and wakes the writer for the first one.
+func (st *stream) setOutput(output []byte) {
+	if len(st.output) == 0 {
+		sendSignal(st.hasOutput)
+	}
+	st.output = output
+}
+
+func (st *stream) bindPrincipal(principal *Principal) (index uint32) {
+	if principal == nil {
+		return 0
+	}
+	if index, isBound := st.principals[principal]; isBound {
+		return index
+	}
+	if len(st.principals) == wire.MaxPrincipals {
+		clear(st.principals)
+	}
+	login := wire.Login{Index: uint32(len(st.principals) + 1), Username: principal.Username, Password: principal.Password}
+	st.principals[principal] = login.Index
+	st.setOutput(login.AppendFrame(st.output))
+	return login.Index
+}
+
+func (st *stream) openExchange(x *exchange, call *Call, now time.Time) (callID uint64) {
+	st.lastCallID++
+	*x = exchange{call: call, stream: st, callID: st.lastCallID, sentAt: now, isWait: call.Request.Mode == wire.ModeWait}
+	st.exchanges[x.callID] = x
+	if !x.isWait {
+		if st.busyCount == 0 && st.pingedAt.IsZero() {
+			st.silentSince = now
+		}
+		st.busyCount++
+	}
+	return x.callID
+}
+
+// closeExchange makes the stream ignore further frames of the exchange.
+func (x *exchange) closeExchange() {
+	st := x.stream
+	delete(st.exchanges, x.callID)
+	if !x.isWait {
+		st.busyCount--
+	}
+	if x.transfer != nil {
+		st.uploads = slices.DeleteFunc(st.uploads, func(upload *exchange) bool { return upload == x })
+	}
+	*x = exchange{}
+}
+
+// cancelExchange closes the exchange, if it is open, before its final frame.
+func (x *exchange) cancelExchange() {
+	if st := x.stream; st != nil {
+		st.setOutput((&wire.Cancel{CallID: x.callID}).AppendFrame(st.output))
+		x.closeExchange()
+	}
+}
+
+func (st *stream) checkResponsiveness(now time.Time) {
+	switch {
+	case st.pingedAt.IsZero():
+		if st.busyCount > 0 && now.Sub(st.silentSince) >= pingDelay {
+			// Any input answers the ping, so it needs no exchange.
+			st.lastCallID++
+			st.pingedAt = now
+			st.setOutput((&wire.Request{CallID: st.lastCallID, Mode: wire.ModePing}).AppendFrame(st.output))
+		}
+	case now.Sub(st.pingedAt) >= resultStreamTimeout && st.isUnresponsive:
+		for _, x := range st.exchanges {
+			if x.call == nil {
+				x.transfer.result.endStream(errResultInterrupted)
+				x.cancelExchange()
+			}
+		}
+	case now.Sub(st.pingedAt) >= pingTimeout:
+		st.isUnresponsive = true
+	}
+}
+
+func (st *stream) closeStream(cause error, now time.Time) {
+	if st.isClosed {
+		return
+	}
+	s, r := st.shard, st.replica
+	st.isClosed, r.stream = true, nil
+	closeConnection(st.connection)
+	sendSignal(st.hasOutput)
+	s.client.counters.openStreams.Add(-1)
+	s.client.config.Logger.Debug("a shard stream has closed", "address", r.Address, "error", cause)
+	if now.Sub(st.openedAt) >= stableStreamAge {
+		r.failureCount = 0
+	}
+	r.recordFailure(cause, now)
+	for _, callID := range slices.Sorted(maps.Keys(st.exchanges)) {
+		if x := st.exchanges[callID]; x != nil {
+			s.handleLostReply(x, now)
+		}
+	}
+}
+
+// writeFrames writes all frames that have accumulated during its previous write with one system call.
+func (st *stream) writeFrames() {
+	s := st.shard
+	var spare []byte
+	for range st.hasOutput {
+		// Runnable goroutines may have further requests for this write.
+		runtime.Gosched()
+		s.mutex.Lock()
+		if st.isClosed {
+			s.mutex.Unlock()
+			return
+		}
+		wasFull := len(st.output) >= maxOutputBytes
+		output := st.appendChunks(st.output)
+		st.output = spare
+		if wasFull {
+			s.dispatchQueuedCalls(time.Now())
+		}
+		s.unlockAndNotify()
+		if len(output) > 0 {
+			_, err := st.connection.Write(output)
+			if err != nil {
+				// The reader closes the stream, after the replies that have already arrived.
+				_ = st.connection.SetReadDeadline(time.Now().Add(pingTimeout))
+				return
+			}
+		}
+		if spare = output[:0]; cap(output) > max(idleBufferBytes, 8*len(output)) {
+			spare = nil
+		}
+	}
+}
+
+func (st *stream) readFrames(initialInput []byte) {
+	s := st.shard
+	input := append(bytepool.Get(idleBufferBytes), initialInput...)
+	for readErr := error(nil); ; {
+		s.mutex.Lock()
+		now := time.Now()
+		rest, neededBytes, err := st.handleInput(input, now)
+		if err = cmp.Or(err, readErr); err != nil {
+			st.closeStream(err, now)
+			s.updateLeader(now)
+		}
+		s.unlockAndNotify()
+		if err != nil {
+			return
+		}
+		input = prepareInput(input, rest, neededBytes)
+		var byteCount int
+		byteCount, readErr = st.connection.Read(input[len(input):cap(input)])
+		input = input[:len(input)+byteCount]
+	}
+}
+
+// prepareInput returns a buffer that starts with rest, the end of input, and whose size follows the traffic.
+func prepareInput(input, rest []byte, neededBytes int) []byte {
+	capacity := bytepool.RoundCapacity(max(neededBytes, idleBufferBytes, min(2*len(input), busyInputBytes)))
+	if capacity <= cap(input) && cap(input) <= 2*capacity {
+		return append(input[:0], rest...)
+	}
+	resized := append(bytepool.Get(capacity), rest...)
+	bytepool.Put(input)
+	return resized
+}
+
+// handleInput handles the complete frames of input. neededBytes is the least size of the frame that rest begins.
+func (st *stream) handleInput(input []byte, now time.Time) (rest []byte, neededBytes int, _ error) {
+	if st.isClosed {
+		return nil, 0, net.ErrClosed
+	}
+	wasUnresponsive := st.isUnresponsive
+	st.silentSince, st.pingedAt, st.isUnresponsive = now, time.Time{}, false
+	for {
+		frame, frameBytes, err := wire.ParseFrame(input)
+		if errors.Is(err, wire.ErrIncomplete) {
+			if wasUnresponsive {
+				st.shard.dispatchQueuedCalls(now)
+			}
+			return input, frameBytes, nil
+		}
+		if err == nil {
+			err = st.handleFrame(frame, now)
+		}
+		if err != nil {
+			st.shard.client.config.Logger.Warn("a node has violated the protocol of shard streams", "address", st.replica.Address, "error", err)
+			return nil, 0, err
+		}
+		input = input[frameBytes:]
+	}
+}
+
+func (st *stream) handleFrame(frame wire.Frame, now time.Time) error {
+	switch frame.Type {
+	case wire.FrameReply:
+		return st.handleReplyFrame(frame.Body, now)
+	case wire.FrameData:
+		return st.handleDataFrame(frame.Body, now)
+	case wire.FrameCredit:
+		return st.handleCreditFrame(frame.Body, now)
+	case wire.FrameShardState:
+		var state wire.ShardState
+		err := state.Decode(frame.Body)
+		if err == nil {
+			st.shard.handleShardState(st, state, now)
+		}
+		return err
+	case wire.FrameSlotsMoved:
+		var moved wire.SlotsMoved
+		err := moved.Decode(frame.Body)
+		if err == nil && st.isMember {
+			st.shard.client.observeMove(&moved)
+		}
+		return err
+	default:
+		return nil
+	}
+}

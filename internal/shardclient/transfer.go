@@ -1,0 +1,186 @@
+package shardclient
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"io/fs"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/slotkv/slotkv/internal/shardclient/retry"
+	"github.com/slotkv/slotkv/internal/shardclient/wire"
+)
+
+// creditBatchBytes are read from a result stream before the node gets credit for them.
+const creditBatchBytes = wire.InitialReplyCredit / 4
+
+// transfer is the state of an exchange whose request or reply takes several frames.
+type transfer struct {
+	// unsent is the rest of the request's payload, of which the node has allowed uploadCredit bytes.
+	unsent       []byte
+	uploadCredit int
+
+	hasReply bool
+	// reply collects the payload up to wire.InitialReplyCredit. Until then, its loss is hidden from the caller.
+	reply wire.Reply
+	// result takes the payload beyond that. The exchange then has no call.
+	result *resultStream
+}
+
+func (st *stream) handleCreditFrame(body []byte, now time.Time) error {
+	var credit wire.Credit
+	err := credit.Decode(body)
+	x := st.exchanges[credit.CallID]
+	if err != nil || x == nil || x.transfer == nil || len(x.transfer.unsent) == 0 || credit.ByteCount == 0 {
+		return err
+	}
+	if x.transfer.uploadCredit == 0 {
+		st.uploads = append(st.uploads, x)
+		sendSignal(st.hasOutput)
+	}
+	x.transfer.uploadCredit += credit.ByteCount
+	x.recordProgress(now)
+	return nil
+}
+
+// appendChunks appends one chunk of the next upload in turn, so that a small request waits behind no more than that.
+func (st *stream) appendChunks(output []byte) []byte {
+	if len(st.uploads) == 0 {
+		return output
+	}
+	x := st.uploads[0]
+	t := x.transfer
+	byteCount := min(len(t.unsent), t.uploadCredit, wire.MaxChunkBytes)
+	data := wire.Data{CallID: x.callID, Chunk: t.unsent[:byteCount], IsLast: byteCount == len(t.unsent)}
+	t.unsent, t.uploadCredit = t.unsent[byteCount:], t.uploadCredit-byteCount
+	x.recordProgress(time.Now())
+	st.uploads = slices.Delete(st.uploads, 0, 1)
+	if !data.IsLast && t.uploadCredit > 0 {
+		st.uploads = append(st.uploads, x)
+	}
+	if len(st.uploads) > 0 {
+		sendSignal(st.hasOutput)
+	}
+	return data.AppendFrame(output)
+}
+
+func (x *exchange) beginDownload(reply *wire.Reply) {
+	x.stream.uploads = slices.DeleteFunc(x.stream.uploads, func(upload *exchange) bool { return upload == x })
+	x.transfer = &transfer{hasReply: true, reply: *reply}
+	kept := &x.transfer.reply
+	kept.Payload, kept.Detail, kept.ResultLengths = bytes.Clone(reply.Payload), bytes.Clone(reply.Detail), slices.Clone(reply.ResultLengths)
+}
+
+func (st *stream) handleDataFrame(body []byte, now time.Time) error {
+	var data wire.Data
+	err := data.Decode(body)
+	x := st.exchanges[data.CallID]
+	if err != nil || x == nil {
+		return err
+	}
+	t := x.transfer
+	switch {
+	case t == nil || !t.hasReply:
+		return fmt.Errorf("call %d has data before its reply", data.CallID)
+	case data.IsAborted:
+		st.shard.handleLostReply(x, now)
+		return nil
+	case t.result != nil:
+		return t.result.addChunk(data)
+	case len(t.reply.Payload)+len(data.Chunk) > wire.InitialReplyCredit:
+		return fmt.Errorf("the reply of call %d exceeds its credit", data.CallID)
+	}
+	t.reply.Payload = append(t.reply.Payload, data.Chunk...)
+	x.recordProgress(now)
+	if data.IsLast {
+		st.shard.handleReply(x, &t.reply, now)
+	} else if len(t.reply.Payload) > wire.InitialReplyCredit-wire.MaxChunkBytes && len(t.reply.Payload) >= sumLengths(t.reply.ResultLengths) {
+		st.beginResultStream(x, now)
+	}
+	return nil
+}
+
+func sumLengths(lengths []int) (byteCount int) {
+	for _, length := range lengths {
+		byteCount += length
+	}
+	return byteCount
+}
+
+// beginResultStream finishes the call of x, and leaves the rest of its reply to an exchange without a call.
+func (st *stream) beginResultStream(x *exchange, now time.Time) {
+	call, callID, reply := x.call, x.callID, &x.transfer.reply
+	if classifyReply(reply, x == &call.fence) != retry.ResultReceived || call.retry.IsAbandoned {
+		st.setOutput((&wire.Cancel{CallID: callID}).AppendFrame(st.output))
+		st.shard.handleReply(x, reply, now)
+		return
+	}
+	result := &resultStream{uncreditedBytes: len(reply.Payload)}
+	result.hasInput.L = &st.shard.mutex
+	result.exchange = exchange{stream: st, callID: callID, transfer: &transfer{hasReply: true, result: result}}
+	call.Result.Stream = result
+	st.shard.handleReply(x, reply, now)
+	st.exchanges[callID] = &result.exchange
+	st.busyCount++
+}
+
+// resultStream implements Result.Stream. It buffers at most wire.InitialReplyCredit bytes.
+type resultStream struct {
+	// hasInput uses the shard's mutex, which guards all fields.
+	hasInput sync.Cond
+	exchange exchange
+	buffer   bytes.Buffer
+	// uncreditedBytes have been read by the caller.
+	uncreditedBytes int
+	// err follows the buffer.
+	err error
+}
+
+func (r *resultStream) addChunk(data wire.Data) error {
+	if r.uncreditedBytes+r.buffer.Len()+len(data.Chunk) > wire.InitialReplyCredit {
+		return fmt.Errorf("the reply of call %d exceeds its credit", data.CallID)
+	}
+	r.buffer.Write(data.Chunk)
+	r.hasInput.Broadcast()
+	if data.IsLast {
+		r.endStream(io.EOF)
+		r.exchange.closeExchange()
+	}
+	return nil
+}
+
+func (r *resultStream) endStream(err error) {
+	r.err = err
+	r.hasInput.Broadcast()
+}
+
+// Read implements io.Reader.
+func (r *resultStream) Read(destination []byte) (int, error) {
+	r.hasInput.L.Lock()
+	defer r.hasInput.L.Unlock()
+	if st := r.exchange.stream; st != nil && r.uncreditedBytes >= creditBatchBytes {
+		st.setOutput((&wire.Credit{CallID: r.exchange.callID, ByteCount: r.uncreditedBytes}).AppendFrame(st.output))
+		r.uncreditedBytes = 0
+	}
+	for r.buffer.Len() == 0 {
+		if r.err != nil {
+			return 0, r.err
+		}
+		r.hasInput.Wait()
+	}
+	byteCount, err := r.buffer.Read(destination)
+	r.uncreditedBytes += byteCount
+	return byteCount, err
+}
+
+// Close implements io.Closer. It also ends a concurrent Read.
+func (r *resultStream) Close() error {
+	r.hasInput.L.Lock()
+	defer r.hasInput.L.Unlock()
+	r.exchange.cancelExchange()
+	r.buffer = bytes.Buffer{}
+	r.endStream(fs.ErrClosed)
+	return nil
+}

@@ -1,0 +1,96 @@
+package shardclient
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/shardclient/wire"
+)
+
+func TestPayloadsAroundEachLimitArriveWhole(t *testing.T) {
+	runFixture(t, Config{}, func(f *fixture) {
+		for _, limit := range []int{wire.MaxChunkBytes, wire.InitialReplyCredit - wire.MaxChunkBytes, wire.InitialReplyCredit, 5 << 20} {
+			for byteCount := limit - 1; byteCount <= limit+1; byteCount++ {
+				f.requirePayload(fmt.Sprintf(":%d\r\n", byteCount), 0, f.startRequest(newRequest("STRLEN "+strings.Repeat("v", byteCount))))
+				result := <-f.startRequest(newRequest(fmt.Sprint("REPEAT ", byteCount)))
+				if result.Stream != nil {
+					rest, err := io.ReadAll(result.Stream)
+					require.NoError(f, err)
+					result.Payload = append(result.Payload, rest...)
+				}
+				require.True(f, bytes.Equal(repeatDigits(byteCount), result.Payload), "result of %d bytes", byteCount)
+			}
+		}
+	})
+}
+
+func TestSmallRequestPassesAnUpload(t *testing.T) {
+	runFixture(t, Config{}, func(f *fixture) {
+		<-f.startRequest(newRequest("INCR a"))
+		var payloadSizes []int
+		f.applyChange(func() {
+			f.shard.leader.pauseNode()
+			f.shard.leader.intercept = func(stream *fakeStream, request wire.Request) bool {
+				// The second pause stops the upload after its credit was granted.
+				if payloadSizes = append(payloadSizes, len(request.Payload)); len(payloadSizes) == 1 {
+					stream.node.pauseNode()
+				}
+				return false
+			}
+		})
+		large := f.startRequest(newRequest("INCR " + strings.Repeat("k", 4<<20)))
+		first := f.startRequest(newRequest("INCR a"))
+		f.applyChange(f.shard.leader.resumeNode)
+		<-first
+		synctest.Wait()
+		second := f.startRequest(newRequest("INCR a"))
+		f.applyChange(f.shard.leader.resumeNode)
+		f.requirePayload(":3\r\n", 0, second)
+		f.requirePayload(":1\r\n", 0, large)
+		f.applyChange(func() { assert.IsNonDecreasing(f, payloadSizes) })
+	})
+}
+
+func TestUnreadResultStreamDelaysNothingAndReportsItsLoss(t *testing.T) {
+	for name, injectFault := range map[string]func(*fakeNode){"killed": (*fakeNode).killNode, "paused": (*fakeNode).pauseNode} {
+		t.Run(name, func(t *testing.T) {
+			runFixture(t, Config{Zone: "a"}, func(f *fixture) {
+				<-f.startRequest(newRequest("INCR a"))
+				result := <-f.startRequest(newRequest("REPEAT 8000000"))
+				time.Sleep(2 * resultStreamTimeout)
+				f.requirePayload(":2\r\n", 0, f.startRequest(newRequest("INCR a")))
+				_, err := io.CopyN(io.Discard, result.Stream, 2*wire.InitialReplyCredit)
+				require.NoError(f, err)
+
+				synctest.Wait()
+				f.applyChange(func() { injectFault(f.shard.leader) })
+				bufferedBytes, err := io.Copy(io.Discard, result.Stream)
+				require.ErrorIs(f, err, errResultInterrupted)
+				require.LessOrEqual(f, bufferedBytes, int64(wire.InitialReplyCredit))
+			})
+		})
+	}
+}
+
+func TestIncompleteReplyIsRetriedUnseen(t *testing.T) {
+	runFixture(t, Config{}, func(f *fixture) {
+		f.applyChange(func() {
+			f.shard.leader.intercept = func(stream *fakeStream, request wire.Request) bool {
+				stream.node.intercept = nil
+				stream.executeRequest(request)
+				stream.sendReply(request, wire.Reply{ResultCount: 1, Payload: []byte(":"), HasMore: true})
+				stream.output <- (&wire.Data{CallID: request.CallID, IsAborted: true}).AppendFrame(nil)
+				return true
+			}
+		})
+		f.requirePayload(":1\r\n", tickInterval, f.startRequest(newRequest("INCR a")))
+	})
+}
