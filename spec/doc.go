@@ -1,3 +1,3 @@
-// Package spec holds the formal model of the migration protocol. Its test, behind the build tag
-// "extended", runs the Spin model checker on it.
+// Package spec holds the formal models of the protocols. Its test, behind the build tag
+// "extended", runs the Spin model checker on them.
 package spec

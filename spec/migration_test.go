@@ -25,6 +25,9 @@ var rebuildModel []byte
 //go:embed follower_read.pml
 var followerReadModel []byte
 
+//go:embed retry.pml
+var retryModel []byte
+
 // variantPattern matches the names in the list of variants in the model's header.
 var variantPattern = regexp.MustCompile(`(?m)^ \*   ([A-Z]+(?:_[A-Z]+)+) `)
 
@@ -49,7 +52,7 @@ func checkModel(t *testing.T, model []byte, options ...string) string {
 
 func TestModelsSatisfyTheirProperties(t *testing.T) {
 	t.Parallel()
-	for _, model := range [][]byte{followerReadModel, rebuildModel, stagingModel, migrationModel} {
+	for _, model := range [][]byte{followerReadModel, retryModel, rebuildModel, stagingModel, migrationModel} {
 		report := checkModel(t, model, "-DMAX_WRITES=3")
 		require.Contains(t, report, "errors: 0")
 		require.NotRegexp(t, "Search not completed|max search depth too small", report)
@@ -62,6 +65,7 @@ func TestEveryVariantViolatesAProperty(t *testing.T) {
 	checkVariants(t, followerReadModel, 8)
 	checkVariants(t, stagingModel, 5)
 	checkVariants(t, rebuildModel, 5)
+	checkVariants(t, retryModel, 12)
 }
 
 func checkVariants(t *testing.T, model []byte, expectedCount int) {
