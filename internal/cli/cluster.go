@@ -190,6 +190,9 @@ func prepareMachine(options clusterUpOptions) (*localcluster.Cluster, error) {
 		return nil, fmt.Errorf("%s: %w", options.topologyPath, err)
 	}
 	if !localcluster.Exists(options.directory) {
+		if err := topology.CheckPlacement(); err != nil {
+			return nil, fmt.Errorf("%s: %w", options.topologyPath, err)
+		}
 		return localcluster.Create(options.directory, manifest)
 	}
 	cluster, err := localcluster.Open(options.directory)

@@ -34,8 +34,6 @@ func newNodeCommand() *cobra.Command {
 	flags.StringVar(&config.PeerAdvertise, "peer-advertise", "", "peer address to publish; it identifies the node (default --peer-listen)")
 	flags.Uint32Var((*uint32)(&shardID), "shard", 0, "shard that a new node joins; without it, the node is a spare")
 	flags.BoolVar(&config.IsSpareIfFormed, "spare-if-formed", false, "ignore --shard if the cluster has already formed, so that a new node becomes a spare")
-	flags.StringVar(&config.Machine, "machine", "", "machine label; a shard's replicas avoid sharing one")
-	flags.StringVar(&config.Zone, "zone", "", "zone label; a shard's replicas avoid sharing one")
 	flags.Var((*byteSize)(&config.MemoryBytes), "memory", "memory budget of the process")
 	flags.Var((*byteSize)(&config.DiskReserveBytes), "disk-reserve", "free space below which writes are refused, if that exceeds the store's own reserve; 0 means a tenth of the disk, at most 2GiB")
 	flags.DurationVar(&config.ScriptTimeLimit, "script-time-limit", script.DefaultLimits.Timeout, "run time after which a script is rolled back")

@@ -23,8 +23,9 @@ func newReplicaReplaceCommand() *cobra.Command {
 		Args:  cobra.ExactArgs(1),
 	}
 	spare := cmd.Flags().String("with", "", "address of the spare (default: chosen by machine and zone)")
+	allowsUnsafe := addUnsafePlacementFlag(cmd)
 	return bindClusterAction(cmd, func(cmd *cobra.Command, client *admin.Client, args []string) error {
-		request := api.ReplaceReplicaRequest{RequestID: rand.Text(), Node: args[0], Spare: *spare}
+		request := api.ReplaceReplicaRequest{RequestID: rand.Text(), Node: args[0], Spare: *spare, AllowsUnsafePlacement: *allowsUnsafe}
 		shard, err := admin.CallController(cmd.Context(), client, api.ReplaceReplica, request)
 		if err != nil {
 			return err

@@ -30,13 +30,19 @@ func newShardAddCommand() *cobra.Command {
 		Short: "Build a shard from three spares; 'slotkv rebalance' then gives it slots",
 	}
 	nodes := cmd.Flags().StringSlice("nodes", nil, "addresses of the spares (default: chosen by machine and zone)")
+	allowsUnsafe := addUnsafePlacementFlag(cmd)
 	return bindClusterAction(cmd, func(cmd *cobra.Command, client *admin.Client, _ []string) error {
-		shard, err := admin.CallController(cmd.Context(), client, api.AddShard, api.AddShardRequest{RequestID: rand.Text(), Nodes: *nodes})
+		request := api.AddShardRequest{RequestID: rand.Text(), Nodes: *nodes, AllowsUnsafePlacement: *allowsUnsafe}
+		shard, err := admin.CallController(cmd.Context(), client, api.AddShard, request)
 		if err != nil {
 			return err
 		}
 		return printSettledShard(cmd, client.WaitForShard, shard.ID)
 	})
+}
+
+func addUnsafePlacementFlag(cmd *cobra.Command) *bool {
+	return cmd.Flags().Bool("unsafe-placement", false, "accept a majority of the shard's replicas on one machine or in one zone")
 }
 
 func newShardDrainCommand() *cobra.Command {

@@ -54,6 +54,7 @@ func (l *leader) listControllers() (controllers []api.ControllerStatus) {
 		}
 		if answer := answers[address]; answer != nil {
 			status.Version, status.StatusPageURL = answer.Process.Version, answer.Process.StatusPageURL
+			status.Machine, status.Zone = answer.Process.Machine, answer.Process.Zone
 		}
 		controllers = append(controllers, status)
 	}

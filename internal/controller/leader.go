@@ -74,7 +74,7 @@ func newLeader(c *controller, leaderTerm *replica.LeaderTerm) *leader {
 		{name: "drive migrations", interval: time.Second, committed: make(chan struct{}, 1), run: l.startDrivers},
 		{name: "start moves", interval: reactionInterval, committed: make(chan struct{}, 1), run: l.startMoves},
 		{name: "rebalance automatically", interval: reactionInterval, run: (&autoRebalancer{leader: l}).runOnce},
-		{name: "repair replicas", interval: time.Second, run: l.repairReplicas},
+		{name: "repair replicas", interval: time.Second, run: (&repairer{leader: l}).runOnce},
 		{name: "expire stop reservations", interval: time.Second, run: l.expireStopReservations},
 		{name: "spread leaders", interval: spreadInterval, run: l.spreadLeaders},
 		{name: "replace silent leaders", interval: time.Second, run: l.replaceSilentLeaders},

@@ -134,13 +134,13 @@ func (l *leader) listLeaderships(state *clusterstate.State, now time.Time) (lead
 		if report == nil {
 			continue
 		}
-		leadership := rebalance.Leadership{Shard: shard.ID, Leader: state.Nodes[shard.Leader].NodeIdentity}
+		leadership := rebalance.Leadership{Shard: shard.ID, Leader: state.Nodes[shard.Leader].ResolveLabels()}
 		transferredAt, wasTransferred := l.transferredAt.Load(shard.ID)
 		isCoolingDown := wasTransferred && now.Sub(transferredAt.(time.Time)) < transferCooldown
 		if !isCoolingDown && !migratingShards[shard.ID] && len(shard.Retiring) == 0 {
 			for _, address := range shard.Replicas {
 				if node := state.Nodes[address]; slices.Contains(report.Candidates, address) && l.canLead(node) {
-					leadership.Candidates = append(leadership.Candidates, node.NodeIdentity)
+					leadership.Candidates = append(leadership.Candidates, node.ResolveLabels())
 				}
 			}
 		}

@@ -13,8 +13,8 @@ import (
 	"github.com/slotkv/slotkv/internal/rpc/api"
 )
 
-// maxConcurrentRepairs bounds the rebuild traffic after the loss of a machine or a zone.
-const maxConcurrentRepairs = 16
+// leaderReportTimeout covers an election and the new leader's first heartbeat.
+const leaderReportTimeout = 3 * time.Second
 
 func (l *leader) addShard(ctx context.Context, request api.AddShardRequest) (api.ShardRecord, error) {
 	if err := l.awaitSpareLiveness(ctx); err != nil {
@@ -22,24 +22,53 @@ func (l *leader) addShard(ctx context.Context, request api.AddShardRequest) (api
 	}
 	faults := l.confirmSpareFaults(ctx, "")
 	defer l.lockReservations(faults)()
-	command := clusterstate.AddShard{Nodes: request.Nodes}
-	if l.replica.GetClusterVersion() >= clusterversion.Release040 {
-		command.UnusableSpares = faults.listUnusable()
+	command := clusterstate.AddShard{Nodes: request.Nodes, UnusableSpares: faults.listUnusable(), IsPlaced: l.supportsFailureDomains()}
+	return l.commitShardChange(ctx, request.RequestID, faults, func(state *clusterstate.State) (clusterstate.Command, error) {
+		return command.Place(state, request.AllowsUnsafePlacement)
+	})
+}
+
+func (l *leader) supportsFailureDomains() bool {
+	return l.replica.GetClusterVersion().Supports(clusterversion.FailureDomains)
+}
+
+// checkShardLeader refuses if the node at address is a replica of a shard that has no leader to change its membership.
+func (l *leader) checkShardLeader(state *clusterstate.State, address string) error {
+	node, _ := state.FindNode(address) // The command reports an unknown node.
+	if node == nil || node.Shard == nil || l.heartbeats.getLeaderReport(state.Shards[*node.Shard], time.Now()) != nil {
+		return nil
 	}
-	return l.commitShardChange(ctx, request.RequestID, command, faults)
+	return clusterstate.Refusef("shard %d has no serving leader, and a membership change needs a quorum; see 'slotkv status'", *node.Shard)
+}
+
+func (l *leader) waitForShardLeader(ctx context.Context, address string) {
+	ctx, cancel := context.WithTimeout(ctx, leaderReportTimeout)
+	defer cancel()
+	for {
+		var err error
+		l.machine.read(func(state *clusterstate.State) { err = l.checkShardLeader(state, address) })
+		if err == nil || clock.Sleep(ctx, failureCheckInterval) != nil {
+			return
+		}
+	}
 }
 
 func (l *leader) replaceReplica(ctx context.Context, request api.ReplaceReplicaRequest) (api.ShardRecord, error) {
 	if err := l.awaitSpareLiveness(ctx); err != nil {
 		return api.ShardRecord{}, err
 	}
+	l.waitForShardLeader(ctx, request.Node)
 	shardLeader, storedBytes := l.findShardLeader(request.Node)
 	faults := l.confirmSpareFaults(ctx, shardLeader)
 	if request.Spare == "" { // storedBytes includes overwritten data, so a named spare may suffice.
 		l.addDiskFaults(faults, storedBytes)
 	}
 	defer l.lockReservations(faults)()
-	return l.commitShardChange(ctx, request.RequestID, l.newReplacement(request.Node, request.Spare, faults), faults)
+	command := l.newReplacement(request.Node, request.Spare, faults)
+	return l.commitShardChange(ctx, request.RequestID, faults, func(state *clusterstate.State) (clusterstate.Command, error) {
+		placed, err := command.Place(state, request.AllowsUnsafePlacement)
+		return placed, cmp.Or(err, l.checkShardLeader(state, request.Node))
+	})
 }
 
 // awaitSpareLiveness returns once each spare has shown that it runs, or is marked down. One that has just
@@ -67,8 +96,25 @@ func (l *leader) awaitSpareLiveness(ctx context.Context) error {
 	return nil
 }
 
-func (l *leader) commitShardChange(ctx context.Context, requestID string, command clusterstate.Command, faults spareFaults) (api.ShardRecord, error) {
-	ids, err := l.commit(ctx, requestID, command)
+// commitShardChange commits the result of placeCommand, unless an earlier attempt of requestID has applied.
+func (l *leader) commitShardChange(
+	ctx context.Context, requestID string, faults spareFaults, placeCommand func(*clusterstate.State) (clusterstate.Command, error),
+) (api.ShardRecord, error) {
+	// A state that is behind the cluster must not decide a refusal either.
+	if err := l.checkCommand(ctx, clusterstate.AddShard{}); err != nil {
+		return api.ShardRecord{}, err
+	}
+	var command clusterstate.Command
+	ids, err := queryState(ctx, l, func(state *clusterstate.State) (_ []uint64, err error) {
+		if ids, isApplied := state.FindReceipt(requestID); isApplied {
+			return ids, nil
+		}
+		command, err = placeCommand(state)
+		return nil, err
+	})
+	if err == nil && command != nil {
+		ids, err = l.commit(ctx, requestID, command)
+	}
 	if err != nil {
 		return api.ShardRecord{}, l.explainRefusal(err, faults)
 	}
@@ -105,46 +151,8 @@ func (l *leader) forgetNode(ctx context.Context, request api.ForgetNodeRequest) 
 	return api.Empty{}, err
 }
 
-// repairReplicas replaces a replica that has been silent or in a crash loop for the repair delay. It repairs only
-// shards that are serving, so a controller that is itself cut off changes nothing.
-func (l *leader) repairReplicas(ctx context.Context) (failure error) {
-	isTried := map[string]bool{}
-	for {
-		var deadNode string
-		l.machine.read(func(state *clusterstate.State) { deadNode = l.findRepair(state, isTried, time.Now()) })
-		if deadNode == "" {
-			return failure
-		}
-		isTried[deadNode] = true
-		shardLeader, storedBytes := l.findShardLeader(deadNode)
-		spare, faults := "", l.probeSpares(ctx, l.listRunningSpares(), shardLeader)
-		for address := range faults {
-			if l.heartbeats.get(address).MapVersion == 0 {
-				faults[address] = "has not reported its disk space yet"
-			} else if l.heartbeats.measureCrashLoop(address) > 0 {
-				faults[address] = "is in a crash loop"
-			}
-		}
-		l.addDiskFaults(faults, storedBytes)
-		unlock := l.lockReservations(faults)
-		l.machine.read(func(state *clusterstate.State) {
-			if l.needsRepair(state, deadNode, time.Now()) { // The node may have returned during the probes.
-				spare = chooseRepairSpare(state, deadNode, faults)
-			}
-		})
-		if spare != "" {
-			failure = cmp.Or(failure, l.commitIdempotent(ctx, l.newReplacement(deadNode, spare, faults)))
-		}
-		unlock()
-	}
-}
-
 func (l *leader) newReplacement(address, spare string, faults spareFaults) clusterstate.ReplaceReplica {
-	command := clusterstate.ReplaceReplica{Node: address, Spare: spare}
-	if l.replica.GetClusterVersion() < clusterversion.Release040 {
-		return command
-	}
-	command.UnusableSpares = faults.listUnusable()
+	command := clusterstate.ReplaceReplica{Node: address, Spare: spare, UnusableSpares: faults.listUnusable(), IsPlaced: l.supportsFailureDomains()}
 	l.machine.read(func(state *clusterstate.State) {
 		if node, err := state.FindNode(address); err == nil && node.Shard != nil {
 			report := l.heartbeats.getLeaderReport(state.Shards[*node.Shard], time.Now())
@@ -153,47 +161,4 @@ func (l *leader) newReplacement(address, spare string, faults spareFaults) clust
 		}
 	})
 	return command
-}
-
-// findRepair returns the peer address of the next replica to replace, or "".
-func (l *leader) findRepair(state *clusterstate.State, isTried map[string]bool, now time.Time) string {
-	hasSpare, repairCount := false, 0
-	for _, node := range state.Nodes {
-		hasSpare = hasSpare || node.IsSpare() && !node.IsDown
-	}
-	for _, shard := range state.Shards {
-		repairCount += min(len(shard.Retiring), 1)
-	}
-	if state.Settings.RepairDelay == 0 || !hasSpare {
-		return ""
-	}
-	for _, shard := range state.ListShards() {
-		if repairCount >= maxConcurrentRepairs && len(shard.Retiring) == 0 || l.heartbeats.getLeaderReport(shard, now) == nil {
-			continue
-		}
-		for _, address := range shard.Replicas {
-			if !isTried[address] && l.needsRepair(state, address, now) {
-				return address
-			}
-		}
-	}
-	return ""
-}
-
-func (l *leader) needsRepair(state *clusterstate.State, address string, now time.Time) bool {
-	node, delay := state.Nodes[address], state.Settings.RepairDelay
-	if node == nil || node.Shard == nil {
-		return false
-	}
-	return node.IsDown && l.heartbeats.measureSilence(address, now) > delay || l.heartbeats.measureCrashLoop(address) > delay ||
-		l.isBlockingRepair(state, state.Shards[*node.Shard], address, now)
-}
-
-// isBlockingRepair reports whether the node at address should take over from a replica that is down, has no vote yet,
-// and has a full disk or an unreleased replica.
-func (l *leader) isBlockingRepair(state *clusterstate.State, shard *clusterstate.Shard, address string, now time.Time) bool {
-	report, leadership := l.heartbeats.get(address).Replica, l.heartbeats.getLeaderReport(shard, now)
-	return l.replica.GetClusterVersion() >= clusterversion.Release040 &&
-		(report != nil && report.IsDiskFull || l.isReleaseOverdue(address)) && leadership != nil && !slices.Contains(leadership.Voters, address) &&
-		slices.ContainsFunc(shard.Retiring, func(retiring string) bool { return state.Nodes[retiring].IsDown })
 }

@@ -1,7 +1,6 @@
 package controller
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -95,8 +94,13 @@ func (l *leader) describeForPlanner(state *clusterstate.State, load api.LoadRepo
 		cluster.OscillatingSlots = rebalance.FindOscillatingSlots(state.Plans, state.FinishedMigrations, time.Now())
 		cluster.PinnedSlots = cluster.PinnedSlots.Union(cluster.OscillatingSlots)
 	}
+	risks := state.AssessShards()
+	lowestRisk := risks[state.Slots[0].Shard]
 	for id, owner := range state.Slots {
 		cluster.Slots[id].Shard = owner.Shard
+		if risk := risks[owner.Shard]; risk.Compare(lowestRisk) < 0 {
+			lowestRisk = risk
+		}
 	}
 	for _, measured := range load.Slots {
 		if s := &cluster.Slots[measured.Slot]; s.Shard == measured.Shard {
@@ -109,9 +113,10 @@ func (l *leader) describeForPlanner(state *clusterstate.State, load api.LoadRepo
 			continue
 		}
 		described := rebalance.Shard{ID: shard.ID, IsDraining: shard.IsDraining || slices.Contains(drain, shard.ID)}
+		described.HasWorsePlacement = risks[shard.ID].Exceeds(lowestRisk)
 		for _, address := range shard.Replicas {
 			// The nodes of a machine are assumed to share its fullest disk.
-			disk := cmp.Or(state.Nodes[address].Machine, address)
+			disk := state.Nodes[address].GetMachine()
 			described.Disks = append(described.Disks, disk)
 			freeBytes := l.heartbeats.get(address).DiskFreeBytes
 			spare, isSpareKnown := spareBytes[address]

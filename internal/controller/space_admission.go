@@ -62,14 +62,14 @@ func collectImportDemands(state *clusterstate.State, specs []api.MigrationSpec) 
 	for _, spec := range specs {
 		isRequested[spec.Destination] = true
 		for _, address := range state.Shards[spec.Destination].Replicas {
-			isReceivingMachine[state.Nodes[address].Machine] = true
+			isReceivingMachine[state.Nodes[address].GetMachine()] = true
 		}
 	}
 	for _, active := range state.ActiveMigrations {
 		// The import of another shard may share a disk with a requested one.
 		destination := state.Shards[active.Destination]
 		if destination != nil && state.Shards[active.Source] != nil &&
-			slices.ContainsFunc(destination.Replicas, func(address string) bool { return isReceivingMachine[state.Nodes[address].Machine] }) {
+			slices.ContainsFunc(destination.Replicas, func(address string) bool { return isReceivingMachine[state.Nodes[address].GetMachine()] }) {
 			specs = append(specs, active.MigrationSpec)
 		}
 	}

@@ -10,10 +10,8 @@ import (
 
 	"github.com/dustin/go-humanize"
 
-	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/controller/clusterstate"
 	"github.com/slotkv/slotkv/internal/controller/health"
-	"github.com/slotkv/slotkv/internal/controller/rebalance"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 )
@@ -26,6 +24,10 @@ type spareFaults map[string]string
 
 func (f spareFaults) listUnusable() []string {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(f)), func(address string) bool { return f[address] == "" })
+}
+
+func (f spareFaults) listUsable() []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(f)), func(address string) bool { return f[address] != "" })
 }
 
 func (l *leader) listRunningSpares() (addresses []string) {
@@ -96,7 +98,7 @@ func (l *leader) probeSpares(ctx context.Context, spares []string, shardLeader s
 			faults[address] = "does not answer"
 		case len(spare.UnreachablePeers) > 0:
 			faults[address] = "cannot reach the shard's leader"
-		case max(spare.Process.SupportedVersion, clusterversion.Release030) < shard.ClusterVersion:
+		case spare.Process.SupportedVersion < shard.ClusterVersion:
 			faults[address] = "runs an earlier release than the shard"
 		default:
 			faults[address] = ""
@@ -151,32 +153,4 @@ func (l *leader) explainRefusal(err error, faults spareFaults) error {
 		return err
 	}
 	return clusterstate.Refusef("%v: %s", err, strings.Join(reasons, ", "))
-}
-
-// chooseRepairSpare returns the peer address of the best usable spare to replace deadNode, or "". It never
-// puts more replicas on one machine, because nothing would separate them when deadNode returns.
-// needsRepair must hold for deadNode.
-func chooseRepairSpare(state *clusterstate.State, deadNode string, faults spareFaults) string {
-	dead := state.Nodes[deadNode]
-	var kept, spares []api.NodeIdentity
-	for _, address := range state.Shards[*dead.Shard].Replicas {
-		if address != deadNode {
-			kept = append(kept, state.Nodes[address].NodeIdentity)
-		}
-	}
-	countMachinePairs := func(node *clusterstate.Node) int {
-		return rebalance.CountSharing(append(kept, node.NodeIdentity)).MachinePairs
-	}
-	replicaCounts := map[string]int{}
-	for _, node := range state.ListNodes() {
-		if node.Shard != nil {
-			replicaCounts[node.Machine]++
-		} else if fault, isChecked := faults[node.PeerAddress]; isChecked && fault == "" && countMachinePairs(node) <= countMachinePairs(dead) {
-			spares = append(spares, node.NodeIdentity)
-		}
-	}
-	if len(spares) == 0 {
-		return ""
-	}
-	return rebalance.PlaceReplicas(kept, spares, replicaCounts, 1)[0].PeerAddress
 }

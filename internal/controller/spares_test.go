@@ -23,10 +23,15 @@ func TestRepairAndReplacementSkipUnusableSpares(t *testing.T) {
 		l.heartbeats = newHeartbeatTable(time.Now().Add(-time.Hour))
 		// These heartbeats stay recent for the whole test.
 		receivedAt := time.Now().Add(time.Hour)
+		spareMachine := "new"
 		registerNode := func(zone string, shard *api.ShardID, health api.MemberHealth, freeBytes int64) string {
 			endpoint := transporttest.StartEndpoint(t)
 			api.GetMemberHealth.Handle(endpoint, func(context.Context, api.HealthRequest) (api.MemberHealth, error) { return health, nil })
 			identity := api.NodeIdentity{PeerAddress: endpoint.GetAddress(), ClientAddress: endpoint.GetAddress(), Zone: zone}
+			identity.Machine = zone
+			if shard == nil {
+				identity.Machine = spareMachine
+			}
 			require.NoError(t, l.commitIdempotent(t.Context(), clusterstate.Register{NodeIdentity: identity, Shard: shard}))
 			if shard == nil {
 				l.heartbeats.record(api.Heartbeat{PeerAddress: identity.PeerAddress, MapVersion: 1, DiskFreeBytes: &freeBytes}, receivedAt)
@@ -52,11 +57,12 @@ func TestRepairAndReplacementSkipUnusableSpares(t *testing.T) {
 		_, err := l.receiveHeartbeat(t.Context(), unreleased)
 		require.NoError(t, err)
 		l.heartbeats.record(unreleased, receivedAt)
-		usable := registerNode("a", nil, api.MemberHealth{Process: current}, 2*storedBytes)
+		spareMachine = "c"
+		usable := registerNode("c", nil, api.MemberHealth{Process: current}, 2*storedBytes)
 		var shard api.ShardRecord
 		replicatest.WaitUntil(t, "a spare is chosen", func() bool {
 			if isAutomatic {
-				_ = l.repairReplicas(t.Context())
+				_ = (&repairer{leader: l}).runOnce(t.Context())
 			} else {
 				_, _ = l.replaceReplica(t.Context(), api.ReplaceReplicaRequest{Node: replicas[2]})
 			}
@@ -93,7 +99,7 @@ func TestSpareJoinsNoShardBetweenTheCheckAndTheGrantOfItsStop(t *testing.T) {
 		"replacement": func(ctx context.Context, l *leader, deadNode string) {
 			_, _ = l.replaceReplica(ctx, api.ReplaceReplicaRequest{Node: deadNode})
 		},
-		"repair": func(ctx context.Context, l *leader, _ string) { _ = l.repairReplicas(ctx) },
+		"repair": func(ctx context.Context, l *leader, _ string) { _ = (&repairer{leader: l}).runOnce(ctx) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			l, _ := startControllers(t)

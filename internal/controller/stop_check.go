@@ -26,7 +26,7 @@ func (l *leader) findStopObstacles(ctx context.Context, request api.ReserveStopR
 		return verdict, err
 	}
 	groups, err := queryState(ctx, l, func(state *clusterstate.State) ([]health.Group, error) {
-		selected, err := selectProcesses(state, l.config.Controllers, request.StopRequest)
+		selected, err := l.selectProcesses(state, request.StopRequest)
 		verdict.Processes = slices.Sorted(maps.Values(selected))
 		return listAffectedGroups(state, l.config.Controllers, selected, request, time.Now()), err
 	})
@@ -52,8 +52,8 @@ func (l *leader) findStopObstacles(ctx context.Context, request api.ReserveStopR
 }
 
 // selectProcesses maps the peer address of each process in request to the address that the status shows.
-func selectProcesses(state *clusterstate.State, controllers []string, request api.StopRequest) (map[string]string, error) {
-	selected := map[string]string{}
+func (l *leader) selectProcesses(state *clusterstate.State, request api.StopRequest) (map[string]string, error) {
+	selected, controllers := map[string]string{}, l.config.Controllers
 	for _, address := range request.Addresses {
 		if node, err := state.FindNode(address); err == nil {
 			selected[node.PeerAddress] = node.ClientAddress
@@ -65,6 +65,11 @@ func selectProcesses(state *clusterstate.State, controllers []string, request ap
 	}
 	for _, machine := range request.Machines {
 		processes := listMachineProcesses(state, controllers, machine)
+		for address, answer := range *l.controllerHealth.Load() {
+			if answer != nil && answer.Process.Machine != "" && api.NormalizeLabel(answer.Process.Machine) == api.NormalizeLabel(machine) {
+				processes[address] = address
+			}
+		}
 		if len(processes) == 0 {
 			return nil, clusterstate.Refusef("no node or controller has the machine label or host %q", machine)
 		}
@@ -84,7 +89,7 @@ func listMachineProcesses(state *clusterstate.State, controllers []string, machi
 	ownHosts, otherHosts, otherLabelHosts := map[string]bool{}, map[string]bool{}, map[string]bool{}
 	for _, node := range state.Nodes {
 		hosts, nodeHosts := otherHosts, []string{getHost(node.PeerAddress), getHost(node.ClientAddress)}
-		if node.Machine != "" && strings.EqualFold(node.Machine, machine) || slices.Contains(nodeHosts, strings.ToLower(machine)) {
+		if node.Machine != "" && node.GetMachine() == api.NormalizeLabel(machine) || slices.Contains(nodeHosts, strings.ToLower(machine)) {
 			hosts, processes[node.PeerAddress] = ownHosts, node.ClientAddress
 		} else if node.Machine != "" {
 			otherLabelHosts[nodeHosts[0]] = true

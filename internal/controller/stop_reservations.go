@@ -29,7 +29,7 @@ func (l *leader) reserveStop(ctx context.Context, request api.ReserveStopRequest
 		return verdict, err
 	}
 	selected, err := readState(l, func(state *clusterstate.State) (map[string]string, error) {
-		return selectProcesses(state, l.config.Controllers, request.StopRequest)
+		return l.selectProcesses(state, request.StopRequest)
 	})
 	if err != nil {
 		return verdict, err

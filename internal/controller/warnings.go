@@ -12,7 +12,6 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/controller/clusterstate"
-	"github.com/slotkv/slotkv/internal/controller/rebalance"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 )
 
@@ -54,7 +53,7 @@ func (l *leader) listWarnings(state *clusterstate.State, status *api.ClusterStat
 	l.addStuckMigrations(&warnings, state, now)
 	warnings.addSpares(status, l.heartbeats)
 	l.addProcessWarnings(&warnings, state)
-	warnings.addPlacement(state)
+	l.addPlacementWarnings(&warnings, state, status.Controllers, now)
 	if explanation := l.imbalanceExplanation.Load(); explanation != nil && *explanation != "" {
 		warnings.addVarying("imbalance", "%s", *explanation)
 	}
@@ -208,23 +207,4 @@ func summarizeAddresses(addresses []string) string {
 		summary += fmt.Sprintf(" and %d more", len(addresses)-maxNamedProcessCount)
 	}
 	return summary
-}
-
-func (w *warningList) addPlacement(state *clusterstate.State) {
-	machines, zones := map[string]bool{}, map[string]bool{}
-	for _, node := range state.Nodes {
-		machines[node.Machine], zones[node.Zone] = true, true
-	}
-	for _, shard := range state.ListShards() {
-		var identities []api.NodeIdentity
-		for _, address := range shard.Replicas {
-			identities = append(identities, state.Nodes[address].NodeIdentity)
-		}
-		sharing := rebalance.CountSharing(identities)
-		if sharing.MachinePairs > 0 && len(machines) >= api.ReplicaCount {
-			w.add("replicas of shard %d share a machine", shard.ID)
-		} else if sharing.ZonePairs > 0 && len(zones) >= api.ReplicaCount {
-			w.add("replicas of shard %d share a zone", shard.ID)
-		}
-	}
 }

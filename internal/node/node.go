@@ -45,7 +45,6 @@ type Config struct {
 	Shard *api.ShardID
 	// IsSpareIfFormed is that of api.RegisterRequest.
 	IsSpareIfFormed bool
-	Machine, Zone   string
 	MemoryBytes     int64
 	// MemoryLimitBytes is the limit of the process's cgroup, or 0 for none.
 	MemoryLimitBytes uint64

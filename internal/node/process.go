@@ -28,6 +28,8 @@ import (
 type ProcessConfig struct {
 	Directory   string
 	ClusterName string
+	// Machine and Zone name the failure domains. Either may be empty.
+	Machine, Zone string
 	// PeerAdvertise defaults to PeerListen.
 	PeerListen, PeerAdvertise string
 	// HTTPListen is the address of the monitoring endpoints, or empty for none.

@@ -96,8 +96,9 @@ func (c *cluster) newNode(index int, initialShard api.ShardID) *member {
 	}
 	m.run = func(ctx context.Context) error {
 		config := node.Config{
-			ProcessConfig: c.configureProcess(m), Listen: m.clientAddress, Machine: m.Name, MemoryBytes: c.storeKiB << 20, SlowThreshold: -1,
+			ProcessConfig: c.configureProcess(m), Listen: m.clientAddress, MemoryBytes: c.storeKiB << 20, SlowThreshold: -1,
 		}
+		config.Machine = m.Name
 		if initialShard != noShard {
 			config.Shard = &initialShard
 		}

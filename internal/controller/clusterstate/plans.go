@@ -254,12 +254,12 @@ func (s *State) SelectMoves(now time.Time, conditions LiveConditions) (command S
 	return command
 }
 
-// ListMachines returns the distinct machine labels of the replicas of the shards.
+// ListMachines returns the distinct machines of the replicas of the shards.
 func (s *State) ListMachines(ids ...api.ShardID) (machines []string) {
 	for _, id := range ids {
 		if shard := s.Shards[id]; shard != nil {
 			for _, address := range shard.Replicas {
-				if machine := s.Nodes[address].Machine; machine != "" && !slices.Contains(machines, machine) {
+				if machine := s.Nodes[address].GetMachine(); !slices.Contains(machines, machine) {
 					machines = append(machines, machine)
 				}
 			}

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/slotkv/slotkv/internal/controller/rebalance"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 )
 
@@ -13,16 +12,25 @@ type AddShard struct {
 	Nodes []string `json:"nodes,omitempty"`
 	// UnusableSpares are peer addresses that count as down. They need cluster version 4.
 	UnusableSpares []string `json:"unusable_spares,omitempty"`
+	// IsPlaced means that Place has checked the machines and zones. It needs clusterversion.FailureDomains.
+	IsPlaced bool `json:"is_placed,omitempty"`
+}
+
+func (c AddShard) validate(s *State) error {
+	if !s.IsFormed() {
+		return errNotFormed
+	}
+	if len(c.Nodes) != 0 && len(c.Nodes) != api.ReplicaCount {
+		return Refusef("a shard needs %d nodes, got %d", api.ReplicaCount, len(c.Nodes))
+	}
+	return nil
 }
 
 func (c AddShard) apply(s *State, _ time.Time) ([]uint64, error) {
-	if !s.IsFormed() {
-		return nil, errNotFormed
+	if err := c.validate(s); err != nil {
+		return nil, err
 	}
-	if len(c.Nodes) != 0 && len(c.Nodes) != api.ReplicaCount {
-		return nil, Refusef("a shard needs %d nodes, got %d", api.ReplicaCount, len(c.Nodes))
-	}
-	replicas, err := s.placeReplicas(nil, c.Nodes, c.UnusableSpares, api.ReplicaCount)
+	replicas, err := s.takeSpares(nil, c.Nodes, c.UnusableSpares, api.ReplicaCount, c.IsPlaced)
 	if err != nil {
 		return nil, err
 	}
@@ -32,50 +40,6 @@ func (c AddShard) apply(s *State, _ time.Time) ([]uint64, error) {
 	}
 	s.createShard(id, replicas)
 	return []uint64{uint64(id)}, nil
-}
-
-// placeReplicas returns the peer addresses of count spares that join the replicas in kept. It
-// accepts requested spares only if no others would share fewer machines or zones.
-func (s *State) placeReplicas(kept, requested, unusable []string, count int) (addresses []string, err error) {
-	var keptNodes, spares, chosen []api.NodeIdentity
-	replicaCounts := map[string]int{}
-	for _, node := range s.ListNodes() {
-		if node.Shard != nil {
-			replicaCounts[node.Machine]++
-		}
-		if slices.Contains(kept, node.PeerAddress) {
-			keptNodes = append(keptNodes, node.NodeIdentity)
-		} else if node.IsSpare() && !node.IsDown && !slices.Contains(unusable, node.PeerAddress) {
-			spares = append(spares, node.NodeIdentity)
-		}
-	}
-	for _, address := range requested {
-		node, err := s.FindNode(address)
-		switch {
-		case err != nil:
-			return nil, err
-		case slices.Contains(unusable, node.PeerAddress):
-			return nil, Refusef("node %s is not a usable spare", address)
-		case !slices.Contains(spares, node.NodeIdentity):
-			return nil, Refusef("node %s is not a running spare", address)
-		case slices.Contains(chosen, node.NodeIdentity):
-			return nil, Refusef("node %s is named twice", address)
-		}
-		chosen = append(chosen, node.NodeIdentity)
-	}
-	if len(spares) < count {
-		return nil, Refusef("the request needs %d running spares, and the cluster has %d", count, len(spares))
-	}
-	best := rebalance.PlaceReplicas(keptNodes, spares, replicaCounts, count)
-	if chosen == nil {
-		chosen = best
-	} else if rebalance.CountSharing(slices.Concat(keptNodes, chosen)).Compare(rebalance.CountSharing(slices.Concat(keptNodes, best))) > 0 {
-		return nil, Refusef("nodes %v would put replicas of one shard on the same machine or zone, and other spares would not", requested)
-	}
-	for _, node := range chosen {
-		addresses = append(addresses, node.PeerAddress)
-	}
-	return addresses, nil
 }
 
 // RemoveShard turns the replicas of a shard without slots into spares.
@@ -134,17 +98,19 @@ type ReplaceReplica struct {
 	HasOneVoter bool `json:"has_one_voter,omitempty"`
 	// IsNonVoter lets a spare that cannot complete a replacement be replaced like a node that is down. It needs cluster version 4.
 	IsNonVoter bool `json:"is_non_voter,omitempty"`
-	// UnusableSpares is that of AddShard.
+	// UnusableSpares and IsPlaced are those of AddShard.
 	UnusableSpares []string `json:"unusable_spares,omitempty"`
+	IsPlaced       bool     `json:"is_placed,omitempty"`
 }
 
-func (c ReplaceReplica) apply(s *State, _ time.Time) ([]uint64, error) {
+// validate returns the node to replace, and the peer addresses of the other replicas.
+func (c ReplaceReplica) validate(s *State) (*Node, []string, error) {
 	node, err := s.FindNode(c.Node)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if node.Shard == nil {
-		return nil, Refusef("node %s holds no replica", c.Node)
+		return nil, nil, Refusef("node %s holds no replica", c.Node)
 	}
 	shard := s.Shards[*node.Shard]
 	kept := slices.DeleteFunc(slices.Clone(shard.Replicas), func(address string) bool { return address == node.PeerAddress })
@@ -152,24 +118,36 @@ func (c ReplaceReplica) apply(s *State, _ time.Time) ([]uint64, error) {
 	isExpendable := node.IsDown || c.IsNonVoter && len(shard.Retiring) > 0
 	switch {
 	case len(kept) == len(shard.Replicas):
-		return nil, Refusef("node %s is already being replaced", c.Node)
+		return nil, nil, Refusef("node %s is already being replaced", c.Node)
 	case shard.Leader == "":
-		return nil, Refusef("shard %d has not elected its first leader", shard.ID)
+		return nil, nil, Refusef("shard %d has not elected its first leader", shard.ID)
 	case len(runningPeers) <= api.ReplicaCount/2 && !c.HasOneVoter:
-		return nil, Refusef("shard %d has %d running replicas, and a membership change needs a majority", shard.ID, len(runningPeers))
+		return nil, nil, Refusef("shard %d has %d running replicas, and a membership change needs a majority", shard.ID, len(runningPeers))
 	case len(shard.Retiring) > 0 && !isExpendable:
-		return nil, Refusef("shard %d is still replacing %v", shard.ID, shard.Retiring)
+		return nil, nil, Refusef("shard %d is still replacing %v", shard.ID, shard.Retiring)
 	}
 	for _, address := range kept {
 		if s.Nodes[address].IsDown && !isExpendable {
-			return nil, Refusef("replica %s of shard %d is down; replace it before a running one", s.Nodes[address].ClientAddress, shard.ID)
+			return nil, nil, Refusef("replica %s of shard %d is down; replace it before a running one", s.Nodes[address].ClientAddress, shard.ID)
 		}
 	}
-	var requested []string
-	if c.Spare != "" {
-		requested = []string{c.Spare}
+	return node, kept, nil
+}
+
+func (c ReplaceReplica) listRequestedSpares() []string {
+	if c.Spare == "" {
+		return nil
 	}
-	added, err := s.placeReplicas(kept, requested, c.UnusableSpares, 1)
+	return []string{c.Spare}
+}
+
+func (c ReplaceReplica) apply(s *State, _ time.Time) ([]uint64, error) {
+	node, kept, err := c.validate(s)
+	if err != nil {
+		return nil, err
+	}
+	shard := s.Shards[*node.Shard]
+	added, err := s.takeSpares(kept, c.listRequestedSpares(), c.UnusableSpares, 1, c.IsPlaced)
 	if err != nil {
 		return nil, err
 	}

@@ -36,11 +36,3 @@ func TestLeadersSpreadEvenlyOverARingOfMachines(t *testing.T) {
 	}
 	require.Empty(t, SpreadLeaders(leaderships))
 }
-
-func TestPlacementAvoidsMachinesThenZonesThenBusyMachines(t *testing.T) {
-	kept := []api.NodeIdentity{newNode(0, "a"), newNode(1, "b")}
-	spares := []api.NodeIdentity{newNode(0, "a"), newNode(2, "a"), newNode(3, "c"), newNode(4, "c")}
-	for count, expected := range map[int]api.NodeIdentity{1: spares[0], 2: spares[1], 3: spares[2], 4: spares[3]} {
-		require.Equal(t, []api.NodeIdentity{expected}, PlaceReplicas(kept, spares[:count], map[string]int{"3": 5}, 1))
-	}
-}

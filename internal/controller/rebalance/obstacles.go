@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/rpc/api"
 )
 
 // describeObstacles says why the plan leaves its worst shard draining or overloaded, or returns "".
@@ -60,4 +61,17 @@ func (p *planner) listObstacles(shard *plannedShard) (obstacles []string) {
 		return []string{"moving any of its large slots would overload another shard"}
 	}
 	return obstacles
+}
+
+func (c *Cluster) describeWorsePlacements() string {
+	var ids []api.ShardID
+	for _, shard := range c.Shards {
+		if shard.HasWorsePlacement && !shard.IsDraining {
+			ids = append(ids, shard.ID)
+		}
+	}
+	if len(ids) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("shards %v get no slots, because one machine or zone has a majority of their replicas", ids)
 }

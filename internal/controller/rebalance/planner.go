@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/rpc/api"
@@ -37,6 +38,8 @@ type Shard struct {
 	ID api.ShardID
 	// IsDraining makes the shard give up all slots and receive none.
 	IsDraining bool
+	// HasWorsePlacement means that the shard would survive fewer failures than another owner of slots. It receives none.
+	HasWorsePlacement bool
 	// Disks has an entry for each replica. Replicas that share a disk have equal entries.
 	Disks []string
 }
@@ -101,9 +104,9 @@ type planner struct {
 	idleWeight float64
 	owners     []*plannedShard
 	shards     []*plannedShard
-	// receivers are the shards that are not draining.
-	receivers      []*plannedShard
-	availableBytes map[string]int64
+	// balancedShards are the shards that are not draining, and receivers those of them that may get slots.
+	balancedShards, receivers []*plannedShard
+	availableBytes            map[string]int64
 	// mean is the weight of a balanced shard, and margin the accepted deviation from it.
 	mean, margin float64
 }
@@ -123,7 +126,7 @@ func CreatePlan(cluster *Cluster, options Options) api.Plan {
 	for index := range plan.Moves {
 		plan.TotalBytes += plan.Moves[index].Bytes
 	}
-	plan.Message = p.describeObstacles()
+	plan.Message = strings.Trim(cluster.describeWorsePlacements()+"; "+p.describeObstacles(), "; ")
 	return plan
 }
 
@@ -152,12 +155,9 @@ func newPlanner(cluster *Cluster, options Options) *planner {
 	p.rangePenalty = options.RangeCost * max(sum(p.costs)/slot.Count, minRangeBytes)
 
 	shardsByID := map[api.ShardID]*plannedShard{}
-	for index, shard := range cluster.Shards {
-		planned := &plannedShard{Shard: shard, index: index}
+	for _, shard := range cluster.Shards {
+		planned := &plannedShard{Shard: shard}
 		shardsByID[shard.ID], p.shards = planned, append(p.shards, planned)
-		if !shard.IsDraining {
-			p.receivers = append(p.receivers, planned)
-		}
 	}
 	for id, s := range cluster.Slots {
 		if owner := shardsByID[s.Shard]; owner != nil {
@@ -166,7 +166,38 @@ func newPlanner(cluster *Cluster, options Options) *planner {
 			owner.weight += p.weights[id]
 		}
 	}
+	p.selectShards()
 	return p
+}
+
+// selectShards leaves out each shard that is below the mean and may not be filled, because the others must share its part.
+func (p *planner) selectShards() {
+	totalWeight, shardCount := 0.0, 0
+	for _, shard := range p.shards {
+		totalWeight += shard.weight
+		if !shard.IsDraining {
+			shardCount++
+		}
+	}
+	byWeight := slices.SortedStableFunc(slices.Values(p.shards), func(a, b *plannedShard) int { return cmp.Compare(a.weight, b.weight) })
+	for _, shard := range byWeight {
+		if shard.HasWorsePlacement && !shard.IsDraining && shard.weight*float64(shardCount) <= totalWeight {
+			totalWeight, shardCount = totalWeight-shard.weight, shardCount-1
+			p.shards = slices.DeleteFunc(p.shards, func(other *plannedShard) bool { return other == shard })
+			for id := range shard.slots.All() {
+				p.owners[id] = nil
+			}
+		}
+	}
+	for index, shard := range p.shards {
+		shard.index = index
+		if !shard.IsDraining {
+			p.balancedShards = append(p.balancedShards, shard)
+		}
+		if !shard.IsDraining && !shard.HasWorsePlacement {
+			p.receivers = append(p.receivers, shard)
+		}
+	}
 }
 
 func addBase(values []float64) (base float64) {
@@ -186,7 +217,7 @@ func (p *planner) computeMean() {
 			weights = append(weights, p.weights[id])
 		}
 	}
-	total, shardCount := sum(weights), len(p.receivers)
+	total, shardCount := sum(weights), len(p.balancedShards)
 	slices.Sort(weights)
 	for _, weight := range slices.Backward(weights) {
 		if shardCount == 1 || weight <= total/float64(shardCount) {
@@ -199,7 +230,7 @@ func (p *planner) computeMean() {
 	}
 	// No balance is finer than one average slot.
 	p.margin = max(p.mean*cmp.Or(p.options.Tolerance, defaultTolerances[p.options.Metric]), total/slot.Count)
-	for _, shard := range p.receivers {
+	for _, shard := range p.balancedShards {
 		shard.limit = p.mean + p.margin
 	}
 }
@@ -240,7 +271,7 @@ func (p *planner) separateLargeSlots() {
 	if p.options.Scope != ScopeDraining {
 		p.displaceSmallSlots(largeWeights)
 	}
-	for _, shard := range p.receivers {
+	for _, shard := range p.balancedShards {
 		if largeWeights[shard.index] > p.mean {
 			shard.limit = max(shard.limit, largeWeights[shard.index]+p.margin/4)
 		}

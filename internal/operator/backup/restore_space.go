@@ -1,10 +1,8 @@
 package backup
 
 import (
-	"cmp"
 	"context"
 	"fmt"
-	"net"
 	"slices"
 	"sync"
 	"time"
@@ -68,7 +66,7 @@ func (r *restorer) sumDiskUsers(shards []api.ShardStatus, node api.NodeStatus) (
 			disk := r.disksByAddress[replica.ClientAddress]
 			isShared := disk.FileSystemID == fileSystemID
 			if disk.FileSystemID == "" || fileSystemID == "" {
-				isShared = getMachine(replica) == getMachine(node)
+				isShared = replica.GetMachine() == node.GetMachine()
 			}
 			if isShared {
 				slotSets, growthBytes = append(slotSets, shards[i].Slots), growthBytes+disk.GrowthBytes
@@ -76,11 +74,6 @@ func (r *restorer) sumDiskUsers(shards []api.ShardStatus, node api.NodeStatus) (
 		}
 	}
 	return slotSets, growthBytes
-}
-
-func getMachine(node api.NodeStatus) string {
-	host, _, _ := net.SplitHostPort(node.PeerAddress)
-	return cmp.Or(node.Machine, host)
 }
 
 // measureDisks sets disksByAddress. It requires a majority of each shard, which suffices to complete the restore.

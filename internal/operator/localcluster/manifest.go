@@ -152,6 +152,12 @@ func (m *Manifest) buildArgs(p *Process, dataDirectory string) []string {
 		string(p.Kind), "--dir", dataDirectory, "--cluster-name", m.ClusterName,
 		"--controllers", strings.Join(m.ControllerAddresses, ","), "--http-listen", p.GetListenAddress(p.HTTPAddress),
 	}
+	if p.Machine != "" {
+		args = append(args, "--machine", p.Machine)
+	}
+	if p.Zone != "" {
+		args = append(args, "--zone", p.Zone)
+	}
 	if p.Kind == KindController {
 		args = append(args, "--listen", p.GetListenAddress(p.PeerAddress), "--advertise", p.PeerAddress,
 			"--shards", strconv.Itoa(m.ShardCount))
@@ -164,12 +170,6 @@ func (m *Manifest) buildArgs(p *Process, dataDirectory string) []string {
 	}
 	if p.IsSpareIfFormed {
 		args = append(args, "--spare-if-formed")
-	}
-	if p.Machine != "" {
-		args = append(args, "--machine", p.Machine)
-	}
-	if p.Zone != "" {
-		args = append(args, "--zone", p.Zone)
 	}
 	if m.MemoryBytes != 0 {
 		args = append(args, "--memory", strconv.FormatInt(m.MemoryBytes, 10))

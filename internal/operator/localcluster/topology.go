@@ -16,6 +16,8 @@ import (
 	"github.com/pelletier/go-toml/v2/unstable"
 
 	"github.com/slotkv/slotkv/internal/base/fsutil"
+	"github.com/slotkv/slotkv/internal/controller/placement"
+	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/server/auth"
 )
 
@@ -41,6 +43,8 @@ type Topology struct {
 	NodeArgs             []string       `toml:"node_args"`
 	ControllerArgs       []string       `toml:"controller_args"`
 	Machines             []MachineGroup `toml:"machines"`
+	// AllowsUnsafePlacement turns CheckPlacement off.
+	AllowsUnsafePlacement bool `toml:"unsafe_placement"`
 }
 
 // MachineGroup is a set of like machines. A host such as "db{0..9}" stands for ten.
@@ -198,6 +202,45 @@ func placeReplicas(machines []*machine, shardCount int, policy zonePolicy) bool 
 	return true
 }
 
+func (t *Topology) placeShards() ([]*machine, error) {
+	machines, err := t.listMachines()
+	if err != nil {
+		return nil, err
+	}
+	tryPolicy := func(policy zonePolicy) bool { return placeReplicas(machines, t.ShardCount, policy) }
+	if !tryPolicy(largestZoneFirst) && !tryPolicy(anyUnusedZone) && !tryPolicy(ignoreZones) {
+		return nil, fmt.Errorf("the machines have too few nodes to give each of %d shards three different machines", t.ShardCount)
+	}
+	return machines, nil
+}
+
+// CheckPlacement refuses to form a cluster whose shards would break the rule of package placement.
+func (t *Topology) CheckPlacement() error {
+	machines, err := t.placeShards()
+	if err != nil || t.AllowsUnsafePlacement {
+		return err
+	}
+	var nodes []api.NodeIdentity
+	replicas := make([][]api.NodeIdentity, t.ShardCount)
+	for _, m := range machines {
+		node := api.NodeIdentity{Machine: m.host, Zone: m.Zone}
+		if m.NodeCount > 0 {
+			nodes = append(nodes, node)
+		}
+		for _, shard := range m.shards {
+			replicas[shard] = append(replicas[shard], node)
+		}
+	}
+	domains := placement.NewDomains(nodes)
+	for shard := range replicas {
+		if risk := domains.AssessRisk(domains.LocateAll(replicas[shard])); !risk.IsSafe() {
+			return fmt.Errorf("shard %d would have %s; add nodes elsewhere, lower shards, or set unsafe_placement = true",
+				shard, risk.Describe("replicas"))
+		}
+	}
+	return nil
+}
+
 // BuildManifest returns the share of the machine called host.
 func (t *Topology) BuildManifest(host string) (*Manifest, error) {
 	if t.ShardCount < 1 {
@@ -210,13 +253,9 @@ func (t *Topology) BuildManifest(host string) (*Manifest, error) {
 	if err != nil {
 		return nil, fmt.Errorf("memory is invalid: %w", err)
 	}
-	machines, err := t.listMachines()
+	machines, err := t.placeShards()
 	if err != nil {
 		return nil, err
-	}
-	tryPolicy := func(policy zonePolicy) bool { return placeReplicas(machines, t.ShardCount, policy) }
-	if !tryPolicy(largestZoneFirst) && !tryPolicy(anyUnusedZone) && !tryPolicy(ignoreZones) {
-		return nil, fmt.Errorf("the machines have too few nodes to give each of %d shards three different machines", t.ShardCount)
 	}
 	host = strings.ToLower(host)
 	manifest := &Manifest{
@@ -264,8 +303,10 @@ func (m *machine) listProcesses(ports machinePorts) (processes []*Process) {
 		if index < len(m.shards) {
 			node.Shard, node.IsSpareIfFormed = m.shards[index], true
 		}
-		node.Machine, node.Zone = m.host, m.Zone
 		processes = append(processes, node)
+	}
+	for _, process := range processes {
+		process.Machine, process.Zone = m.host, m.Zone
 	}
 	return processes
 }

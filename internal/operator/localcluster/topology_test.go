@@ -135,3 +135,16 @@ func TestTopologyOfFourZonesGivesEachShardThree(t *testing.T) {
 		zonesByShard[node.Shard] = append(zonesByShard[node.Shard], node.Zone)
 	}
 }
+
+func TestTopologyWithAMajorityInOneZoneNeedsAnOverride(t *testing.T) {
+	topology := Topology{ShardCount: 1, Machines: []MachineGroup{
+		{Hosts: []string{"db{1..4}"}, Zone: "a", NodeCount: 1},
+		{Hosts: []string{"db5"}, Zone: "b", NodeCount: 1},
+		{Hosts: []string{"db6"}, Zone: "c", NodeCount: 1},
+	}}
+	require.NoError(t, topology.CheckPlacement())
+	topology.ShardCount = 2
+	require.ErrorContains(t, topology.CheckPlacement(), "shard 1 would have 3 of 3 replicas in zone a")
+	topology.AllowsUnsafePlacement = true
+	require.NoError(t, topology.CheckPlacement())
+}

@@ -1,10 +1,10 @@
 package topology
 
 import (
-	"cmp"
 	"maps"
-	"net"
 	"slices"
+
+	"github.com/slotkv/slotkv/internal/rpc/api"
 )
 
 // maxLeadersPerMachine bounds the calls of each transfer. The leaders of a machine share its processors, disk and
@@ -37,6 +37,5 @@ func (v *View) ListLeadersOnMachines(peerAddresses []string, exempt string) (lea
 
 // getMachine identifies a node without a machine label by its host.
 func (v *View) getMachine(peerAddress string) string {
-	host, _, _ := net.SplitHostPort(peerAddress) // A node validates its address when it starts.
-	return cmp.Or(v.nodes[peerAddress].Machine, host)
+	return api.NodeIdentity{PeerAddress: peerAddress, Machine: v.nodes[peerAddress].Machine}.GetMachine()
 }

@@ -24,6 +24,9 @@ type ProcessReport struct {
 	Warnings []string `json:"warnings,omitempty"`
 	// UsersDigest is equal for processes that have loaded the same users, and empty without a users file.
 	UsersDigest string `json:"users_digest,omitempty"`
+	// Machine and Zone are the labels of a controller.
+	Machine string `json:"machine,omitempty"`
+	Zone    string `json:"zone,omitempty"`
 	// StatusPageURL is set only by a controller that serves HTTP.
 	StatusPageURL string `json:"status_page_url,omitempty"`
 }

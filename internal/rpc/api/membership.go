@@ -113,6 +113,8 @@ type AddShardRequest struct {
 	RequestID string `json:"request_id"`
 	// Nodes are the addresses of the spares. If it is empty, the controller chooses them.
 	Nodes []string `json:"nodes,omitempty"`
+	// AllowsUnsafePlacement accepts a majority of the replicas on one machine or in one zone.
+	AllowsUnsafePlacement bool `json:"allows_unsafe_placement,omitempty"`
 }
 
 // ShardRequest names a shard.
@@ -126,6 +128,8 @@ type ReplaceReplicaRequest struct {
 	Node      string `json:"node"`
 	// Spare is chosen by the controller if it is empty.
 	Spare string `json:"spare,omitempty"`
+	// AllowsUnsafePlacement accepts a majority of the replicas on one machine or in one zone.
+	AllowsUnsafePlacement bool `json:"allows_unsafe_placement,omitempty"`
 }
 
 // ForgetNodeRequest names a node by its client or peer address.

@@ -58,6 +58,8 @@ type ControllerStatus struct {
 	// IsDown is true while the controller does not answer the leader.
 	IsDown  bool   `json:"is_down"`
 	Version string `json:"version,omitempty"`
+	Machine string `json:"machine,omitempty"`
+	Zone    string `json:"zone,omitempty"`
 	// StatusPageURL is empty for a controller without --http-listen.
 	StatusPageURL string `json:"status_page_url,omitempty"`
 }

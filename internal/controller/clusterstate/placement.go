@@ -1,0 +1,128 @@
+package clusterstate
+
+import (
+	"slices"
+
+	"github.com/slotkv/slotkv/internal/controller/placement"
+	"github.com/slotkv/slotkv/internal/rpc/api"
+)
+
+// The leader chooses spares before it proposes a command, so the planner can change without a new cluster version.
+
+// NewPlanner returns a planner for the current nodes.
+func (s *State) NewPlanner() *placement.Planner {
+	records := make([]api.NodeRecord, 0, len(s.Nodes))
+	for _, node := range s.Nodes {
+		records = append(records, node.NodeRecord)
+	}
+	return placement.NewPlanner(records)
+}
+
+// ListIdentities returns the identities of registered nodes.
+func (s *State) ListIdentities(peerAddresses []string) []api.NodeIdentity {
+	identities := make([]api.NodeIdentity, len(peerAddresses))
+	for index, address := range peerAddresses {
+		identities[index] = s.Nodes[address].NodeIdentity
+	}
+	return identities
+}
+
+func listPeerAddresses(nodes []api.NodeIdentity) (addresses []string) {
+	for _, node := range nodes {
+		addresses = append(addresses, node.PeerAddress)
+	}
+	return addresses
+}
+
+// AssessShards returns the risk of each shard's placement.
+func (s *State) AssessShards() map[api.ShardID]placement.Risk {
+	planner, risks := s.NewPlanner(), map[api.ShardID]placement.Risk{}
+	for id, shard := range s.Shards {
+		risks[id] = planner.AssessRisk(planner.LocateAll(s.ListIdentities(shard.Replicas)))
+	}
+	return risks
+}
+
+// listSpares returns at least count usable spares, and those of them that have requestedAddresses.
+func (s *State) listSpares(requestedAddresses, unusable []string, count int) (spares, requested []api.NodeIdentity, err error) {
+	for _, node := range s.ListNodes() {
+		if node.IsSpare() && !node.IsDown && !slices.Contains(unusable, node.PeerAddress) {
+			spares = append(spares, node.NodeIdentity)
+		}
+	}
+	for _, address := range requestedAddresses {
+		node, err := s.FindNode(address)
+		switch {
+		case err != nil:
+			return nil, nil, err
+		case slices.Contains(unusable, node.PeerAddress):
+			return nil, nil, Refusef("node %s is not a usable spare", address)
+		case !slices.Contains(spares, node.NodeIdentity):
+			return nil, nil, Refusef("node %s is not a running spare", address)
+		case slices.Contains(requested, node.NodeIdentity):
+			return nil, nil, Refusef("node %s is named twice", address)
+		}
+		requested = append(requested, node.NodeIdentity)
+	}
+	if len(spares) < count {
+		return nil, nil, Refusef("the request needs %d running spares, and the cluster has %d", count, len(spares))
+	}
+	return spares, requested, nil
+}
+
+// listCandidates returns the requested spares, or else all that are usable.
+func (s *State) listCandidates(requestedAddresses, unusable []string, count int) ([]api.NodeIdentity, error) {
+	spares, requested, err := s.listSpares(requestedAddresses, unusable, count)
+	if requested != nil {
+		return requested, nil
+	}
+	return spares, err
+}
+
+// takeSpares returns the peer addresses of the count spares that the apply of a command adds to the replicas in kept.
+func (s *State) takeSpares(kept, requestedAddresses, unusable []string, count int, isPlaced bool) ([]string, error) {
+	spares, chosen, err := s.listSpares(requestedAddresses, unusable, count)
+	if err == nil && (!isPlaced || chosen == nil) {
+		chosen, err = s.chooseSparesOfVersion4(s.ListIdentities(kept), spares, chosen, count)
+	}
+	return listPeerAddresses(chosen), err
+}
+
+func checkChoice(choice placement.Choice, allowsUnsafe bool) error {
+	if choice.IsAcceptable || allowsUnsafe {
+		return nil
+	}
+	return Refusef("the shard would have %s, so one failure could stop it or lose writes; use spares elsewhere, or add --unsafe-placement",
+		choice.Risk.Describe("replicas"))
+}
+
+// Place returns the command with its spares named.
+func (c AddShard) Place(s *State, allowsUnsafe bool) (Command, error) {
+	if err := c.validate(s); err != nil {
+		return nil, err
+	}
+	candidates, err := s.listCandidates(c.Nodes, c.UnusableSpares, api.ReplicaCount)
+	if err != nil {
+		return nil, err
+	}
+	choice := s.NewPlanner().ChooseShard(candidates)
+	if len(c.Nodes) == 0 {
+		c.Nodes = listPeerAddresses(choice.Spares)
+	}
+	return c, checkChoice(choice, allowsUnsafe)
+}
+
+// Place returns the command with its spare named.
+func (c ReplaceReplica) Place(s *State, allowsUnsafe bool) (Command, error) {
+	node, kept, err := c.validate(s)
+	if err != nil {
+		return nil, err
+	}
+	candidates, err := s.listCandidates(c.listRequestedSpares(), c.UnusableSpares, 1)
+	if err != nil {
+		return nil, err
+	}
+	choice := s.NewPlanner().ChooseReplacement(s.ListIdentities(kept), node.NodeIdentity, candidates)
+	c.Spare = choice.Spares[0].PeerAddress
+	return c, checkChoice(choice, allowsUnsafe)
+}

@@ -1,0 +1,67 @@
+// Package placement chooses the nodes of a Raft group by their machines and zones. It has no I/O and no clock.
+//
+// There is one rule: no machine and no zone holds a majority of a group. A cluster with too few machines or zones for
+// that must spread the group as evenly as they allow.
+package placement
+
+import (
+	"cmp"
+
+	"github.com/slotkv/slotkv/internal/rpc/api"
+)
+
+// Location names the failure domains of a process. An empty name is unknown.
+type Location struct{ Machine, Zone string }
+
+// Domains holds the machines and zones of a cluster.
+type Domains struct {
+	machines, zones map[string]bool
+	// A value of machineByHost or zoneByMachine is empty if the labels disagree.
+	machineByHost, zoneByMachine map[string]string
+}
+
+// NewDomains takes all nodes. Those that are down count too, because an outage must not relax the rule.
+func NewDomains(nodes []api.NodeIdentity) *Domains {
+	d := &Domains{map[string]bool{}, map[string]bool{}, map[string]string{}, map[string]string{}}
+	for _, node := range nodes {
+		if machine := api.NormalizeLabel(node.Machine); machine != "" {
+			mergeLabel(d.machineByHost, node.GetHost(), machine)
+		}
+	}
+	for _, node := range nodes {
+		machine := d.Locate(node).Machine
+		if machine != "" {
+			d.machines[machine] = true
+		}
+		if zone := api.NormalizeLabel(node.Zone); zone != "" {
+			d.zones[zone] = true
+			mergeLabel(d.zoneByMachine, cmp.Or(machine, node.PeerAddress), zone)
+		}
+	}
+	return d
+}
+
+func mergeLabel(labels map[string]string, key, label string) {
+	if previous, exists := labels[key]; exists && previous != label {
+		label = ""
+	}
+	labels[key] = label
+}
+
+// Locate takes a label that process lacks from the nodes on its host or machine.
+func (d *Domains) Locate(process api.NodeIdentity) Location {
+	machine := process.GetMachine()
+	if label, isLabeled := d.machineByHost[process.GetHost()]; isLabeled && api.NormalizeLabel(process.Machine) == "" {
+		machine = label
+	}
+	return Location{machine, cmp.Or(api.NormalizeLabel(process.Zone), d.zoneByMachine[machine])}
+}
+
+// LocateAll is Locate for each of processes.
+func (d *Domains) LocateAll(processes []api.NodeIdentity) []Location {
+	locations := make([]Location, len(processes))
+	for index, process := range processes {
+		locations[index] = d.Locate(process)
+	}
+	return locations
+}
