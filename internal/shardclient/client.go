@@ -73,7 +73,7 @@ func New(config Config) *Client {
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
 	c.routes.initialize()
 	c.anyNode = &shardClient{client: c}
-	c.selectAnyNodes()
+	c.selectAnyNodes(false)
 	c.running.Go(c.runTicks)
 	c.running.Go(c.runMapRefreshes)
 	return c

@@ -256,7 +256,7 @@ func TestRemovedShardReleasesItsAbandonedWrites(t *testing.T) {
 			f.moveSlot(0, f.shards[1])
 			f.removed = append(f.removed, f.shard.id)
 		})
-		f.requirePayload(":2\r\n", 2*minMapInterval, f.startRequest(newRequest("INCR a")))
+		f.requirePayload(":2\r\n", 3*maxMapBackoff/2+2*tickInterval, f.startRequest(newRequest("INCR a")))
 	})
 }
 
@@ -424,7 +424,7 @@ func TestWaitFollowsTheLeaderUntilItIsCancelled(t *testing.T) {
 func TestNodeOfAnotherClusterGetsNoRequest(t *testing.T) {
 	runFixture(t, Config{}, func(f *fixture) {
 		f.applyChange(func() { f.shard.leader.clusterID = "other" })
-		f.requireError(outcome.NotExecuted, f.startRequest(newRequest("INCR a")))
+		require.ErrorContains(f, (<-f.startRequest(newRequest("INCR a"))).Err, "a:0: the node belongs to cluster other, expected")
 		require.Zero(f, f.getCounter("a"))
 	})
 }

@@ -150,11 +150,11 @@ func (s *shardClient) finishDial(r *replica, attempt *dial, connection net.Conn,
 	s.client.config.Logger.Debug("cannot open a shard stream", "address", r.Address, "error", err)
 	denial, isDenied := errors.AsType[deniedError](err)
 	if isDenied && s.client.config.Principal == nil {
-		// The next caller may have valid credentials.
-		r.failureCount = 0
 		s.client.principals.recordDenial(attempt.principal)
 		for call := range s.queuedCalls.iterateCalls {
 			if call.Request.Principal == attempt.principal && call.retry.Phase == retry.Unsent {
+				// The next caller may have valid credentials.
+				r.failureCount = 0
 				call.Result.Err, call.Result.IsDenied = outcome.NewFailure(string(denial)), true
 				s.handleEvent(call, retry.ResultReceived, now)
 			}

@@ -59,6 +59,7 @@ func (s *shardClient) setNotExecuted(call *Call) {
 	case s.client.barriers.hasBarrier(request):
 		result.Err = errBarrier
 	default:
+		sendSignal(s.client.routes.refreshRequested)
 		result.Err = s.describeTimeout()
 	}
 }

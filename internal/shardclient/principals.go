@@ -42,9 +42,14 @@ func (c *Client) selectDialPrincipal(caller *Principal) *Principal {
 	return cmp.Or(c.config.Principal, c.principals.latest.Load(), caller)
 }
 
+// recordDenial leaves the opening of streams to another user.
 func (t *principalTable) recordDenial(principal *Principal) {
-	if principal != nil {
-		t.interned.CompareAndDelete(*principal, principal)
-		t.latest.CompareAndSwap(principal, nil)
+	if principal == nil || !t.interned.CompareAndDelete(*principal, principal) {
+		return
 	}
+	var other *Principal
+	for _, interned := range t.interned.Range {
+		other = interned.(*Principal)
+	}
+	t.latest.CompareAndSwap(principal, other)
 }

@@ -23,8 +23,10 @@ import (
 
 const (
 	// Redirects and pushed states keep the routes of used shards current, so the whole map is needed only for the rest.
-	minMapInterval = 250 * time.Millisecond
-	maxMapInterval = time.Minute
+	periodicMapInterval = time.Minute
+	// Calls without a route ask for the map sooner. The interval doubles while they keep asking.
+	minMapInterval = 100 * time.Millisecond
+	maxMapBackoff  = time.Second
 	// anyNodeCount nodes serve the map and the checks of credentials.
 	anyNodeCount = 3
 )
@@ -198,31 +200,41 @@ func (t *routingTable) getVersion() uint64 {
 }
 
 func (c *Client) runMapRefreshes() {
-	for {
+	for backoff := minMapInterval; ; {
 		err := c.RefreshMap(c.lifetime)
 		if err != nil {
 			c.config.Logger.Debug("the map is not available", "error", err)
 		}
-		if clock.Sleep(c.lifetime, addJitter(minMapInterval)) != nil {
+		if clock.Sleep(c.lifetime, addJitter(backoff)) != nil {
 			return
 		}
-		interval := maxMapInterval
+		idleSince, interval, isPeriodic := time.Now(), periodicMapInterval, false
 		if !c.HasMap() {
-			interval = minMapInterval
+			interval = maxMapBackoff / 2
 		}
 		select {
 		case <-c.routes.refreshRequested:
 		case <-time.After(addJitter(interval)):
+			isPeriodic = true
 		case <-c.lifetime.Done():
 			return
 		}
-		c.selectAnyNodes()
+		if c.HasMap() && time.Since(idleSince) < maxMapBackoff {
+			backoff = min(2*backoff, maxMapBackoff)
+		} else {
+			backoff = minMapInterval
+		}
+		c.selectAnyNodes(isPeriodic && c.HasMap())
 	}
 }
 
-// selectAnyNodes replaces the unusable nodes of Client.anyNode by random ones. Without a usable one, it adds the seeds.
-func (c *Client) selectAnyNodes() {
+// selectAnyNodes replaces the unreachable nodes of Client.anyNode by random ones, and adds the seeds if none is left.
+// replacesOldest spreads the clients, which all start on the seeds.
+func (c *Client) selectAnyNodes(replacesOldest bool) {
 	selected := c.anyNode.listReachableReplicas()
+	if replacesOldest && len(selected) >= anyNodeCount {
+		selected = selected[len(selected)-anyNodeCount+1:]
+	}
 	targetCount := anyNodeCount
 	if len(selected) == 0 {
 		for _, address := range c.config.Seeds {
