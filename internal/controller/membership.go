@@ -23,7 +23,7 @@ func (l *leader) addShard(ctx context.Context, request api.AddShardRequest) (api
 	faults := l.confirmSpareFaults(ctx, "")
 	defer l.lockReservations(faults)()
 	command := clusterstate.AddShard{Nodes: request.Nodes, UnusableSpares: faults.listUnusable(), IsPlaced: l.supportsFailureDomains()}
-	return l.commitShardChange(ctx, request.RequestID, faults, func(state *clusterstate.State) (clusterstate.Command, error) {
+	return l.commitShardChange(ctx, request.RequestID, command, faults, func(state *clusterstate.State) (clusterstate.Command, error) {
 		return command.Place(state, request.AllowsUnsafePlacement)
 	})
 }
@@ -65,7 +65,7 @@ func (l *leader) replaceReplica(ctx context.Context, request api.ReplaceReplicaR
 	}
 	defer l.lockReservations(faults)()
 	command := l.newReplacement(request.Node, request.Spare, faults)
-	return l.commitShardChange(ctx, request.RequestID, faults, func(state *clusterstate.State) (clusterstate.Command, error) {
+	return l.commitShardChange(ctx, request.RequestID, command, faults, func(state *clusterstate.State) (clusterstate.Command, error) {
 		placed, err := command.Place(state, request.AllowsUnsafePlacement)
 		return placed, cmp.Or(err, l.checkShardLeader(state, request.Node))
 	})
@@ -96,15 +96,15 @@ func (l *leader) awaitSpareLiveness(ctx context.Context) error {
 	return nil
 }
 
-// commitShardChange commits the result of placeCommand, unless an earlier attempt of requestID has applied.
+// commitShardChange commits command as placeCommand completes it, unless an earlier attempt of requestID has applied.
 func (l *leader) commitShardChange(
-	ctx context.Context, requestID string, faults spareFaults, placeCommand func(*clusterstate.State) (clusterstate.Command, error),
+	ctx context.Context, requestID string, command clusterstate.Command, faults spareFaults,
+	placeCommand func(*clusterstate.State) (clusterstate.Command, error),
 ) (api.ShardRecord, error) {
 	// A state that is behind the cluster must not decide a refusal either.
-	if err := l.checkCommand(ctx, clusterstate.AddShard{}); err != nil {
+	if err := l.checkCommand(ctx, command); err != nil {
 		return api.ShardRecord{}, err
 	}
-	var command clusterstate.Command
 	ids, err := queryState(ctx, l, func(state *clusterstate.State) (_ []uint64, err error) {
 		if ids, isApplied := state.FindReceipt(requestID); isApplied {
 			return ids, nil
