@@ -3,7 +3,7 @@
 Each node had its own network namespace on a bridge, `--memory 512MiB`, TLS between peers and plaintext clients with a password. **All nodes together were pinned to four cores**,
 and `bench` and the controllers to four others. There were two shards unless noted. Other work shared those cores: the machine has 32, and its load average is in the table.
 So the times say little by themselves, and `SLOWLOG` or a separate connection located the waits. Each row is one run. "Before" and "after" refer to the
-[fixes of the scheduler](bug-overload-delays-replies.md); rows without either had at least those of the queue. 240 shards, steal time and separate machines were not tried.
+[fixes of the scheduler](bugs/requests/overload-delays-replies.md); rows without either had at least those of the queue. 240 shards, steal time and separate machines were not tried.
 
 `OVERLOAD` is `--workload full-size --shape hash --players 1000 --slots 0-3 --overload-slots 0 --rate 500 --overload-rate 60000 --overload-connections 8000 --overload-duration 20s`.
 

@@ -26,7 +26,7 @@ latest version is committed, and never afterwards.
 Treating it as 0.1.0 would refuse new streams during an upgrade from 0.2.0, where they had worked. Its probe answer has the
 field `superseded_by`, which 0.1.0 lacks. So a group at version 1 infers version 2 while no member is known or assumed to be
 0.1.0. A member that has not answered since this process started is assumed to be. Existing streams are never refused.
-That inference had two bugs, which 0.4.0 fixes: it was [too strict](bug-streams-refused-after-upgrade.md) and [too lax](bug-return-after-inferred-version.md).
+That inference had two bugs, which 0.4.0 fixes: it was [too strict](bugs/upgrades/streams-refused-after-upgrade.md) and [too lax](bugs/upgrades/return-after-inferred-version.md).
 
 ## What is gated
 

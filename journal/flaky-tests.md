@@ -87,7 +87,7 @@ free, which failed two runs after the build cache had filled the disk.
 | 3a72e80 | 500 schedules of overlapping batches, not 1,000 | as before |
 | 79a25fb | the slowest request had to exceed 0, not 50 ms | as before; the test had found that `os.clock` was constant |
 | 5517dbb | the error of `Prefetch` was discarded | it must be nil, or errno 0 from Pebble's own file on tmpfs |
-| 4702ec9 | the simulation ran `trust-disks` for a replica that had stopped cleanly | [as before](bug-majority-waits-after-clean-stop.md) |
+| 4702ec9 | the simulation ran `trust-disks` for a replica that had stopped cleanly | [as before](bugs/replication/majority-waits-after-clean-stop.md) |
 | 726bec4 | the upgrade test was skipped without the released commits | it fails |
 | f9c3692 | CI ran 2,000 schedules of the cluster, not 3,000; twelve tests and four fifths of the Raft schedules need the tag `extended` | 3,000; the tag stays, and CI sets it |
 | 02c3cc9 | the test that batches do not overlap on a slow disk was removed with that rule | not restored: the rule concerned only speed. The bound on batches in flight and their linearizability are tested |
@@ -105,14 +105,14 @@ The server's test harness now waits for that entry on every replica. The asserti
 ## A forced recovery during a slow election
 
 `TestForceRecoveryIsRefusedDuringAnElection` failed once under `-race` on an overloaded machine. Its output was not kept. It did not fail in 185 runs of 24 processes on eight cores.
-The likely cause was in the product: `ForceRecovery` gave an intact quorum 3 s to elect a leader, and then proceeded. [It now refuses](bug-forced-recovery-overrides-majority.md).
+The likely cause was in the product: `ForceRecovery` gave an intact quorum 3 s to elect a leader, and then proceeded. [It now refuses](bugs/recovery/forced-recovery-overrides-majority.md).
 
 ## A third rejection: a stream of cluster-wide messages
 
 CI refused work after 0.3.0 because `TestAnnouncementReplacesTheStreamToAnEarlierProcess` timed out. On that code, each of four series of 3,000 to 6,000 runs under load had the failure.
 In three traces the publisher replaced its stream correctly, but its queue was already empty: the messages had gone to the earlier process. By the code, a publisher starts sending once
 one controller knows it, so a new subscriber can hear from a majority that does not, and report its subscription before it has announced itself.
-That registry is not in the product, so the cause does not apply. [The half-open link of a follower](bug-half-open-link-stops-follower-reads.md) had another.
+That registry is not in the product, so the cause does not apply. [The half-open link of a follower](bugs/requests/half-open-link-stops-follower-reads.md) had another.
 
 ## A fourth rejection: a full disk
 

@@ -26,7 +26,7 @@ Read in Valkey's `replication.c`, and in Redis's for the first four rows:
 | --- | --- | --- | --- |
 | `WAIT` | replicas with an offset at or above the write's | satisfied alone; the importer then deleted the write after a failover | offset 0 |
 | `FAILOVER` | the first replica whose offset equals the primary's | the primary became a replica of port 0 | offset 0, or 1 while the primary's is 0 |
-| `min-replicas-to-write` | the time of the last `ACK`, whatever its offset | the importer counted | it [follows a replica](bug-importer-counts-as-replica.md) |
+| `min-replicas-to-write` | the time of the last `ACK`, whatever its offset | the importer counted | it [follows a replica](bugs/import/importer-counts-as-replica.md) |
 | `SHUTDOWN` | all replicas' offsets | offset 0 would pause writes for `shutdown-timeout` | it disconnects when `INFO` shows the shutdown |
 | `CLUSTER SETSLOT` (Valkey) | acknowledgments of all replicas of version 8 or later | the command failed, at e6dd6b0 too | it declares 7.2 after the snapshot |
 | A failed snapshot | | a fork every 200 ms | pauses of 0, 2, 6, 14 s, up to 5 minutes |

@@ -25,7 +25,7 @@ The first version left angles above 2^45 to package `math`; `cos(4.2e14)` was th
 `math/big`. The stock library also differed in `deg`, `rad`, `mod` (floored, not `fmod`) and `modf` of infinity.
 
 Valkey has no single answer to match. One binary on one machine, with glibc's use of FMA and AVX turned off by `GLIBC_TUNABLES`, changed 60 to 69 of 100,000
-results each of `exp`, `^`, `sin`, `sinh` and `cosh`, and 2 of `log10`. Imitating one build of glibc would also change results that scripts on 0.3.0 have stored, [as other digits did](bug-upgrade-changes-numeric-members.md).
+results each of `exp`, `^`, `sin`, `sinh` and `cosh`, and 2 of `log10`. Imitating one build of glibc would also change results that scripts on 0.3.0 have stored, [as other digits did](bugs/upgrades/upgrade-changes-numeric-members.md).
 
 ## Length
 
@@ -39,5 +39,5 @@ returns the last used one. That is a legal border, but Lua 5.1 keeps sparse keys
 | record Lua's array size and free nodes from the first store beyond a gap | dense tables pay one comparison. Chosen. |
 
 A first version counted free nodes only, and differed from Valkey in 65 of 5,000 programs with deletions. It now
-[follows Lua's hash function and collision chains](bug-lua-length-with-gaps.md).
+[follows Lua's hash function and collision chains](bugs/scripts/lua-length-with-gaps.md).
 `#` and `^` are now calls, as `%` is.

@@ -1,6 +1,6 @@
 # A throttle that converges: charge after the write, wait before the read
 
-The waits described here were [replaced by refusals](bug-throttle-stalls-writes.md).
+The waits described here were [replaced by refusals](bugs/migration/throttle-stalls-writes.md).
 
 ## Problem
 

@@ -1,6 +1,6 @@
 """After a reboot beside a dead machine, two replicas with intact disks serve nothing until `trust-disks`.
 
-Cause: see journal/bug-reboot-beside-dead-machine.md.
+Cause: see journal/bugs/replication/reboot-beside-dead-machine.md.
 
 --control restarts the process without a reboot.
 """

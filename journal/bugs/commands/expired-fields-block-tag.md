@@ -1,0 +1,16 @@
+# A read after a mass expiry of hash fields blocked its hash tag (partly fixed)
+
+**Found by** a measurement of [mass expiry](../../event-cliffs.md).
+
+**Symptom.** An `INCR` of another key took 1.4 s during `HGETALL` of a hash whose many fields had just expired.
+
+**Cause.** The command counted the expired fields, and passed them again to copy the others. Neither loop writes, so neither released the tag's lock.
+
+**Fix.** Both release it every 2,048 fields, as set operations do. The command then counts as a multi-entry write, for which a cutover waits. Inside `MULTI` or a script it keeps the lock.
+The longest `INCR` then took 0.4 and 1.0 s, and 0.5 and 0.9 s without `HGETALL`. The first ordered read sorted the hash's unflushed records under the lock.
+A command that has done little work now releases its tag's lock for a sort of 65,536 records or more, and runs again. The longest `INCR` then took 0.2 s on a busy machine.
+Ordered reads of the slot's other large values [waited for that sort too](../migration/sort-blocks-ordered-reads-of-slot.md).
+
+**Still open.** With two million expired fields and `HGETALL` in a transaction, the `INCR` took 1.7 to 3.4 s on a busy machine, and under 0.1 s without `MULTI`. No fix was tried.
+
+**Test.** `TestPassingManyExpiredFieldsReleasesTheLocks`, `TestFirstOrderedReadSortsWithoutTheLockOfItsTag`. The known bug `expired_fields_block_tag_in_transaction` shows the remainder.
