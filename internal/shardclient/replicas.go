@@ -119,6 +119,7 @@ func (s *shardClient) handleShardState(from *stream, state wire.ShardState, now 
 	clusterID := s.client.routes.clusterID.Load()
 	isSameCluster := clusterID == nil || *clusterID == state.ClusterID
 	from.state, from.isMember = state, isSameCluster && (s.isAnyNode() || state.HasShard && state.Shard == s.id)
+	from.recordCommitIndex(state.CommitIndex)
 	from.replica.lastError = nil
 	if !isSameCluster && state.ClusterID != "" {
 		from.replica.lastError = fmt.Errorf("the node belongs to cluster %s, expected cluster %s", state.ClusterID, *clusterID)

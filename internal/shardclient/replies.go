@@ -29,9 +29,7 @@ func (st *stream) handleReplyFrame(body []byte, now time.Time) error {
 	if err != nil {
 		return err
 	}
-	if reply.CommitIndex != 0 {
-		st.state.CommitIndex = reply.CommitIndex
-	}
+	st.recordCommitIndex(reply.CommitIndex)
 	x := st.exchanges[reply.CallID]
 	switch {
 	case x == nil:
@@ -50,6 +48,13 @@ func (st *stream) handleReplyFrame(body []byte, now time.Time) error {
 		st.shard.handleReply(x, reply, now)
 	}
 	return nil
+}
+
+// recordCommitIndex also adopts a lower index, because a forced recovery may have shortened the log.
+func (st *stream) recordCommitIndex(index uint64) {
+	if index != 0 && st.isMember {
+		st.shard.commitIndex = index
+	}
 }
 
 // classifyReply returns the event of a final reply to an attempt or a fence.

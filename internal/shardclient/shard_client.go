@@ -35,6 +35,8 @@ type shardClient struct {
 	// leader is the one that a connected replica has named for the highest term.
 	leader    *replica
 	sequences retry.Sequences
+	// commitIndex is the last one that a replica has reported.
+	commitIndex uint64
 	// queuedCalls have an attempt or a fence to send. The other two lists expect a reply.
 	queuedCalls, sentCalls, sentWaits callList
 	waitsCheckedAt                    time.Time

@@ -66,7 +66,7 @@ func newStream(shard *shardClient, r *replica, connection net.Conn, now time.Tim
 func (s *shardClient) sendAttempt(call *Call, st *stream, now time.Time) {
 	r := &call.Request
 	if call.retry.IsWrite {
-		call.id = wire.RequestID{Sequence: s.sequences.AllocateSequence(), SinceIndex: st.state.CommitIndex}
+		call.id = wire.RequestID{Sequence: s.sequences.AllocateSequence(), SinceIndex: s.commitIndex}
 		call.id.LowestUnresolved = s.sequences.GetLowestUnresolved()
 	}
 	request := wire.Request{
