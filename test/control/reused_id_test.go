@@ -15,6 +15,7 @@ import (
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 	"github.com/slotkv/slotkv/internal/testutil/clustertest"
+	"github.com/slotkv/slotkv/internal/testutil/simulator"
 )
 
 // raiseMapVersion takes the map version above that of the stopped nodes, so that it shows no staleness.
@@ -33,8 +34,7 @@ func TestRestoredControllersReuseAMigrationIDWithoutHarm(t *testing.T) {
 		secondSlot    slot.ID
 		hasFirstEnded bool
 	}{"other source": {0, false}, "same source": {firstSlot + 1, false}, "after the end": {0, true}} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		simulator.RunSubtest(t, name, func(t *testing.T) {
 			cluster := clustertest.Start(t, clustertest.Options{ShardCount: 3})
 			restoreControllers := saveControllers(t, cluster)
 			require.NoError(t, cluster.NewClient().Set(t.Context(), slot.MakeKey(test.secondSlot, "key"), "value", 0).Err())

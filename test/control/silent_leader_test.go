@@ -9,13 +9,13 @@ import (
 	"github.com/slotkv/slotkv/internal/operator/localcluster"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/testutil/clustertest"
+	"github.com/slotkv/slotkv/internal/testutil/simulator"
 )
 
 func TestLeaderThatCannotReachTheControllersYields(t *testing.T) {
 	t.Parallel()
 	for name, shard := range map[string]int{"source": 0, "destination": 1} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		simulator.RunSubtest(t, name, func(t *testing.T) {
 			cluster := clustertest.Start(t, clustertest.Options{ShardCount: 2, UsesProxies: true})
 			waitForNoWarning(t, cluster)
 			cluster.Admin.Close()

@@ -16,14 +16,14 @@ import (
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/testutil/clustertest"
 	"github.com/slotkv/slotkv/internal/testutil/extended"
+	"github.com/slotkv/slotkv/internal/testutil/simulator"
 )
 
 // One follower has deleted the tables of an import, and the other still fetches them from the leader.
 func TestShardSurvivesItsLeaderWhileAFollowerFetchesTables(t *testing.T) {
 	t.Parallel()
 	for name, hasLongestLog := range map[string]bool{"equal logs": false, "the fetching follower has the longest log": true} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		simulator.RunSubtest(t, name, func(t *testing.T) {
 			const id = 5
 			cluster := clustertest.Start(t, clustertest.Options{ShardCount: 2})
 			hash := largeHash{key: slot.MakeKey(id, "large"), fieldCount: 2500, valueBytes: 4096}

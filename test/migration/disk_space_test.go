@@ -22,6 +22,7 @@ import (
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/testutil/clustertest"
 	"github.com/slotkv/slotkv/internal/testutil/extended"
+	"github.com/slotkv/slotkv/internal/testutil/simulator"
 	"github.com/slotkv/slotkv/internal/tools/chaos/faulthook"
 )
 
@@ -126,8 +127,7 @@ func TestPlanLeavesTheReserveFree(t *testing.T) {
 func TestImportRollsBackAtTheReserve(t *testing.T) {
 	t.Parallel()
 	for name, isInline := range map[string]bool{"staged tables on all replicas": false, "log entries on one follower": true} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		simulator.RunSubtest(t, name, func(t *testing.T) {
 			cluster := startVolumeCluster(t)
 			hash := cluster.loadHash(5)
 			limited := cluster.ListShardNodes(1)

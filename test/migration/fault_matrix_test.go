@@ -7,12 +7,12 @@ import (
 
 	"github.com/slotkv/slotkv/internal/migration/driver"
 	"github.com/slotkv/slotkv/internal/migration/protocol"
+	"github.com/slotkv/slotkv/internal/testutil/simulator"
 )
 
 func TestEveryFaultAtEveryStep(t *testing.T) {
 	for name, inject := range faults {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		simulator.RunSubtest(t, name, func(t *testing.T) {
 			runFaultCases(t, inject, steps, inlineKeyCount)
 		})
 	}
@@ -20,8 +20,7 @@ func TestEveryFaultAtEveryStep(t *testing.T) {
 
 func TestEveryFaultWhileTablesAreStaged(t *testing.T) {
 	for name, inject := range faults {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		simulator.RunSubtest(t, name, func(t *testing.T) {
 			selected := []step{{destinationShard, driver.StepAcknowledge, protocol.KindImportChunk, false}}
 			// The sender gives up a blocked chain and completes inline, which a cancel would race with.
 			if name != "cancel" {

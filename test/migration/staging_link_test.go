@@ -13,6 +13,7 @@ import (
 	"github.com/slotkv/slotkv/internal/migration/protocol"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/testutil/clustertest"
+	"github.com/slotkv/slotkv/internal/testutil/simulator"
 )
 
 // A large snapshot uses links that a small one does not: those of the sending follower, and those
@@ -36,8 +37,7 @@ func TestStagedSnapshotSurvivesFailedLink(t *testing.T) {
 			return c.FindFollowers(destinationShard)[1:], c.FindLeader(destinationShard)
 		},
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		simulator.RunSubtest(t, name, func(t *testing.T) {
 			cluster := clustertest.Start(t, clustertest.Options{ShardCount: 2, UsesProxies: true})
 			hash := largeHash{key: slot.MakeKey(id, "large"), fieldCount: 10_000, valueBytes: 4096}
 			hash.loadFields(t, cluster.NewClient())

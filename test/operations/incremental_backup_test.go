@@ -14,6 +14,7 @@ import (
 	"github.com/slotkv/slotkv/internal/operator/backup"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/testutil/clustertest"
+	"github.com/slotkv/slotkv/internal/testutil/simulator"
 )
 
 // runIncrementalScenario takes two backups under parent, and restores the second in each way.
@@ -65,6 +66,9 @@ func TestIncrementalBackupInADirectory(t *testing.T) {
 	clustertest.RequireFailure(t, "the backup is incomplete", "restore", "--seed", c.GetSeed(), "--dir", parent+"/tuesday", "--replace")
 	requirePlayers(t, c.NewClient(), make([]int64, playerCount))
 }
+
+// Simulated processes share one working directory.
+func init() { simulator.UseRealTime(TestDirectoryThatNodesCannotSeeIsRelayed) }
 
 func TestDirectoryThatNodesCannotSeeIsRelayed(t *testing.T) {
 	c := clustertest.Start(t, clustertest.Options{})

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/slotkv/slotkv/internal/testutil/clustertest"
+	"github.com/slotkv/slotkv/internal/testutil/simulator"
 )
 
 func runProgram(t *testing.T, directory string, commandLine ...string) string {
@@ -22,6 +23,11 @@ func runProgram(t *testing.T, directory string, commandLine ...string) string {
 	output, err := cmd.CombinedOutput()
 	require.NoError(t, err, "%q: %s", commandLine, output)
 	return string(output)
+}
+
+// The tests run make, and the programs of the archive.
+func init() {
+	simulator.UseRealTime(TestInstalledBinaryRunsTheDemoOutsideTheCheckout, TestReleaseArchiveRunsTheDemoOutsideTheCheckout)
 }
 
 func TestInstalledBinaryRunsTheDemoOutsideTheCheckout(t *testing.T) {

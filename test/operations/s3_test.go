@@ -16,6 +16,7 @@ import (
 	"github.com/slotkv/slotkv/internal/operator/localcluster"
 	"github.com/slotkv/slotkv/internal/operator/process"
 	"github.com/slotkv/slotkv/internal/testutil/clustertest"
+	"github.com/slotkv/slotkv/internal/testutil/simulator"
 )
 
 // startMinIO returns the URL of a server on loopback that has the bucket "backups".
@@ -42,6 +43,9 @@ func startMinIO(t *testing.T, accessKeyID, secretAccessKey string) string {
 	})
 	return "http://" + address
 }
+
+// The test starts MinIO.
+func init() { simulator.UseRealTime(TestIncrementalBackupInABucket) }
 
 func TestIncrementalBackupInABucket(t *testing.T) {
 	secretAccessKey := rand.Text()

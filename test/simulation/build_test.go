@@ -3,12 +3,10 @@ package simulation
 import (
 	"cmp"
 	"errors"
-	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/slotkv/slotkv/internal/testutil/clustertest"
 	"github.com/slotkv/slotkv/internal/testutil/extended"
 	"github.com/slotkv/slotkv/internal/testutil/mutationtest"
 	"github.com/slotkv/slotkv/internal/testutil/simulator"
@@ -40,23 +38,15 @@ var thresholds = map[string]map[string]string{
 	"storage/pointread": {"minRangeDeletePageBytes": "32", "minSequentialBlockCount": "0"},
 }
 
-func getSourcePath(path string) string {
-	return filepath.Join(clustertest.GetModuleDirectory(), "internal", path)
-}
-
 // lowerThresholds applies all changes that fit the source, and returns an error for the others.
 func lowerThresholds(overlay mutationtest.Overlay) error {
 	// The store gets a KiB for each MiB of node.Config.MemoryBytes.
-	err := overlay.Prepend(getSourcePath("node/memory.go"), "return budgetBytes >> 10", "computeStoreBytes")
-	// All simulated processes share the real one.
-	err = errors.Join(err, overlay.Prepend(getSourcePath("node/process.go"), "os.Exit(1)", "restartProcess"))
+	err := overlay.Prepend(simulator.GetSourcePath("node/memory.go"), "return budgetBytes >> 10", "computeStoreBytes")
 	// The real CPU time would make two runs differ.
-	err = errors.Join(err, overlay.Prepend(getSourcePath("node/own_load.go"), "return replica.OwnLoad{}", "measureLoad"))
-	// The real free space would make two runs differ.
-	err = errors.Join(err, overlay.Replace(getSourcePath("node/controllerclient/heartbeat.go"), "unix.Statfs(a.config.Directory,", `unix.Statfs("",`))
+	err = errors.Join(err, overlay.Prepend(simulator.GetSourcePath("node/own_load.go"), "return replica.OwnLoad{}", "measureLoad"))
 	for directory, constants := range thresholds {
 		for name, value := range constants {
-			err = errors.Join(err, overlay.SetConstant(getSourcePath(directory), name, value))
+			err = errors.Join(err, overlay.SetConstant(simulator.GetSourcePath(directory), name, value))
 		}
 	}
 	return err
@@ -70,7 +60,7 @@ func TestThresholdsExist(t *testing.T) {
 func buildSimulation(t *testing.T, overlay mutationtest.Overlay) string {
 	t.Helper()
 	_ = lowerThresholds(overlay) // TestThresholdsExist reports it.
-	binaryPath, err := simulator.Build(overlay, clustertest.GetModuleDirectory(), cmp.Or(*buildDirectory, t.TempDir()))
+	binaryPath, err := simulator.Build(overlay, cmp.Or(*buildDirectory, t.TempDir()))
 	if errors.Is(err, simulator.ErrUnsupportedToolchain) && !extended.IsEnabled {
 		t.Skip(err)
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/slotkv/slotkv/internal/testutil/extended"
 	"github.com/slotkv/slotkv/internal/testutil/mutationtest"
+	"github.com/slotkv/slotkv/internal/testutil/simulator"
 )
 
 var measuresMutants = flag.Bool("measure-mutants", false, "run all of -schedules on each mutant, and count the failures")
@@ -83,7 +84,7 @@ var mutants = []mutant{
 func (m mutant) apply(t *testing.T) mutationtest.Overlay {
 	overlay := mutationtest.Overlay{}
 	for _, e := range m.edits {
-		require.NoError(t, overlay.Replace(getSourcePath(e.file), e.original, e.replacement), m.name)
+		require.NoError(t, overlay.Replace(simulator.GetSourcePath(e.file), e.original, e.replacement), m.name)
 	}
 	return overlay
 }

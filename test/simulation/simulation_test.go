@@ -14,7 +14,6 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"testing"
 	"time"
 
@@ -39,9 +38,8 @@ var (
 
 const (
 	// maxCPUSeconds ends a schedule that loops. The others take about one.
-	maxCPUSeconds = 60
-	// scheduleNiceness leaves the processors to tests that run in real time.
-	scheduleNiceness = 19
+	maxCPUSeconds  = 60
+	maxMemoryBytes = 3 << 30
 	// The lines of a trace that start with these are for the parent process.
 	violationPrefix, eventsPrefix = "VIOLATION: ", "EVENTS: "
 )
@@ -49,8 +47,7 @@ const (
 // TestMain runs one schedule if this is the binary of buildSimulation.
 func TestMain(m *testing.M) {
 	if simulator.IsActive() {
-		_ = syscall.Setrlimit(syscall.RLIMIT_CPU, &syscall.Rlimit{Cur: maxCPUSeconds, Max: maxCPUSeconds}) // It fails only above a lower limit.
-		_ = syscall.Setpriority(syscall.PRIO_PROCESS, 0, scheduleNiceness)                                 // Lowering a priority needs no privilege.
+		simulator.LimitResources(maxCPUSeconds, maxMemoryBytes)
 		seed, _ := strconv.ParseUint(os.Args[1], 10, 64)
 		runSchedule(seed, os.Args[2])
 		os.Exit(0)

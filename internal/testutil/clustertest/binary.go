@@ -16,8 +16,7 @@ import (
 	"github.com/gofrs/flock"
 	"github.com/stretchr/testify/require"
 
-	// The import makes `go test` discard cached results when the binary's code changes.
-	_ "github.com/slotkv/slotkv/internal/cli"
+	"github.com/slotkv/slotkv/internal/testutil/simulator"
 )
 
 // binaryVariable names an executable that tests use instead of building one.
@@ -32,6 +31,9 @@ func GetModuleDirectory() string {
 // buildBinary builds into a path that all test packages of a source tree share,
 // so that only the first one links.
 var buildBinary = sync.OnceValues(func() (string, error) {
+	if simulator.IsActive() {
+		return os.Executable()
+	}
 	if path := os.Getenv(binaryVariable); path != "" {
 		return path, nil
 	}
@@ -86,6 +88,11 @@ func RunCommand(t testing.TB, args ...string) CommandResult {
 	binary := GetBinary(t)
 	ctx, cancel := context.WithTimeout(context.Background(), commandTimeout)
 	defer cancel()
+	if simulator.IsActive() {
+		result := runSimulatedCommand(ctx, args)
+		require.NoError(t, ctx.Err(), "slotkv %v did not exit\n%s%s", args, result.Stdout, result.Stderr)
+		return result
+	}
 	var stdout, stderr bytes.Buffer
 	command := exec.CommandContext(ctx, binary, args...)
 	command.Stdout, command.Stderr = &stdout, &stderr

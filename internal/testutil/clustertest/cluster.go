@@ -1,5 +1,5 @@
-// Package clustertest runs clusters of real slotkv processes for end-to-end
-// tests. Its methods fail the test on an error, so call them from the test's goroutine.
+// Package clustertest runs clusters for end-to-end tests, as real processes or, with SimulateTests, on virtual
+// time. Its methods fail the test on an error, so call them from the test's goroutine.
 package clustertest
 
 import (

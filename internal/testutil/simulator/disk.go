@@ -14,7 +14,11 @@ import (
 	"github.com/slotkv/slotkv/internal/tools/chaos/faulthook"
 )
 
-const diskBytes = 64 << 30
+const (
+	diskBytes = 64 << 30
+	// The latency of a sync includes the time to write less than minTimedWriteBytes.
+	minTimedWriteBytes = 64 << 10
+)
 
 // Disk is the state of a machine's disk. Its files are real, and its faults apply to all access through vfs.Default.
 type Disk struct {
@@ -29,6 +33,10 @@ type Disk struct {
 	// CanLosePower records how to undo each unsynced write. It must not change after the first.
 	CanLosePower bool
 
+	// bytesPerSecond, unless it is 0, lengthens a sync by the time to write the unsynced bytes.
+	bytesPerSecond    int
+	preallocates      bool
+	files             vfs.FS
 	poweredOffProcess *Process
 }
 
@@ -53,9 +61,6 @@ func (m *Machine) isPoweredOff() bool { return m.poweredOffProcess == m.Process 
 
 func (m *Machine) getUndoDirectory() string { return m.Name + ".faults" }
 
-// releaseLocks deletes the lock file, because an ended process keeps its descriptors.
-func (m *Machine) releaseLocks() { _ = os.Remove(m.Name + "/LOCK") }
-
 // fileSystem gives each caller the disk of its machine.
 type fileSystem struct {
 	vfs.FS
@@ -63,7 +68,8 @@ type fileSystem struct {
 }
 
 func (f fileSystem) openFile(name string, open func(vfs.FS) (vfs.File, error)) (vfs.File, error) {
-	machine, inner := f.world.GetProcess().Machine, f.FS
+	machine := f.world.GetProcess().Machine
+	inner := machine.files
 	if machine.CanLosePower {
 		inner = faulthook.NewUndoFS(inner, machine.getUndoDirectory())
 	}
@@ -95,21 +101,34 @@ func (f fileSystem) Lock(name string) (io.Closer, error) {
 	return f.FS.Create(name, vfs.WriteCategoryUnspecified)
 }
 
-func (f fileSystem) GetDiskUsage(string) (vfs.DiskUsage, error) {
+func (f fileSystem) Stat(name string) (vfs.FileInfo, error) {
+	return f.world.GetProcess().Machine.files.Stat(name)
+}
+
+func (f fileSystem) GetDiskUsage(path string) (vfs.DiskUsage, error) {
+	if program := f.world.getProgram(); program != nil {
+		return program.machine.files.GetDiskUsage(path)
+	}
 	freeBytes := f.world.GetProcess().Machine.FreeBytes
 	return vfs.DiskUsage{TotalBytes: diskBytes, UsedBytes: diskBytes - freeBytes, AvailBytes: freeBytes}, nil
 }
 
 type file struct {
 	vfs.File
-	disk    *Disk
-	isTable bool
+	disk          *Disk
+	isTable       bool
+	unsyncedBytes int
 }
 
 // Fd keeps callers from bypassing the faults.
 func (f *file) Fd() uintptr { return vfs.InvalidFd }
 
-func (f *file) Preallocate(_, _ int64) error { return nil }
+func (f *file) Preallocate(offset, length int64) error {
+	if !f.disk.preallocates {
+		return nil
+	}
+	return f.File.Preallocate(offset, length)
+}
 
 func (f *file) ReadAt(data []byte, offset int64) (int, error) {
 	if f.isTable {
@@ -129,6 +148,7 @@ func (f *file) Write(data []byte) (int, error) {
 	if f.disk.FreeBytes == 0 {
 		return 0, syscall.ENOSPC
 	}
+	f.unsyncedBytes += len(data)
 	return f.File.Write(data)
 }
 
@@ -139,10 +159,15 @@ func (f *file) WriteAt(data []byte, offset int64) (int, error) {
 			return 0, syscall.ENOSPC
 		}
 	}
+	f.unsyncedBytes += len(data)
 	return f.File.WriteAt(data, offset)
 }
 
 func (f *file) Sync() error {
+	if unsyncedBytes := f.unsyncedBytes; f.disk.bytesPerSecond != 0 && unsyncedBytes >= minTimedWriteBytes {
+		time.Sleep(time.Duration(unsyncedBytes) * time.Second / time.Duration(f.disk.bytesPerSecond))
+	}
+	f.unsyncedBytes = 0
 	f.disk.waitForDevice(f.disk.SyncLatency)
 	return f.File.Sync()
 }

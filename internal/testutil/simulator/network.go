@@ -8,12 +8,16 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/netip"
+	"os"
 	"slices"
 	"syscall"
 	"time"
 )
 
-const retransmissionInterval = 20 * time.Millisecond
+const (
+	retransmissionInterval = 20 * time.Millisecond
+	firstEphemeralPort     = 32768
+)
 
 // Network carries all connections. Each is two socket pairs with a relay between them, so its ends are
 // real descriptors, and no address reaches the operating system.
@@ -28,6 +32,8 @@ type Network struct {
 	cutCounts    map[[2]*Machine]int
 	blockedTexts map[*Machine][]string
 	relayBuffer  [64 << 10]byte
+
+	ephemeralPortCount uint16
 }
 
 type listener struct {
@@ -97,14 +103,31 @@ func (n *Network) closeConnection(c *connection) {
 }
 
 func (n *Network) listen(address string) (net.Listener, error) {
-	parsed, err := netip.ParseAddrPort(address)
+	parsed, err := netip.ParseAddrPort(resolveAddress(address))
 	if err != nil {
 		return nil, err
 	}
+	if parsed.Port() == 0 {
+		n.ephemeralPortCount++
+		parsed = netip.AddrPortFrom(parsed.Addr(), firstEphemeralPort+n.ephemeralPortCount)
+	}
+	if n.listeners[parsed.String()].isOpen() {
+		return nil, &net.OpError{Op: "listen", Net: "tcp", Addr: net.TCPAddrFromAddrPort(parsed), Err: os.NewSyscallError("bind", syscall.EADDRINUSE)}
+	}
 	l := &listener{process: n.world.GetProcess(), address: net.TCPAddrFromAddrPort(parsed), accepted: make(chan net.Conn, 1024), closed: make(chan struct{})}
-	n.listeners[address] = l
+	n.listeners[parsed.String()] = l
 	return l, nil
 }
+
+// resolveAddress replaces a name of the local host, or a wildcard, by its address.
+func resolveAddress(address string) string {
+	if host, port, err := net.SplitHostPort(address); err == nil && slices.Contains([]string{"", "0.0.0.0", "localhost"}, host) {
+		return net.JoinHostPort("127.0.0.1", port)
+	}
+	return address
+}
+
+func (l *listener) isOpen() bool { return l != nil && !l.isClosed && !l.process.HasEnded() }
 
 func (l *listener) Addr() net.Addr { return l.address }
 
@@ -122,27 +145,38 @@ func (l *listener) Close() error {
 		l.isClosed = true
 		close(l.closed)
 	}
+	for len(l.accepted) > 0 {
+		(<-l.accepted).Close()
+	}
 	return nil
 }
 
 func (n *Network) dial(ctx context.Context, address string) (net.Conn, error) {
 	dialer := n.world.GetProcess()
-	time.Sleep(n.chooseLatency())
+	address = resolveAddress(address)
+	target, _ := netip.ParseAddrPort(address) // No listener has a malformed address.
+	wrapError := func(err error) error {
+		return &net.OpError{Op: "dial", Net: "tcp", Addr: net.TCPAddrFromAddrPort(target), Err: err}
+	}
+	if time.Sleep(n.chooseLatency()); ctx.Err() != nil {
+		return nil, wrapError(ctx.Err())
+	}
 	l := n.listeners[address]
 	for ; l != nil && (n.isCut(dialer.Machine, l.process.Machine) || n.isCut(l.process.Machine, dialer.Machine)); l = n.listeners[address] {
 		if time.Sleep(retransmissionInterval); ctx.Err() != nil {
-			return nil, &net.OpError{Op: "dial", Net: "tcp", Err: ctx.Err()}
+			return nil, wrapError(ctx.Err())
 		}
 	}
-	if l == nil || l.isClosed || l.process.HasEnded() || len(l.accepted) == cap(l.accepted) {
-		return nil, &net.OpError{Op: "dial", Net: "tcp", Err: syscall.ECONNREFUSED}
+	if !l.isOpen() || len(l.accepted) == cap(l.accepted) {
+		return nil, wrapError(os.NewSyscallError("connect", syscall.ECONNREFUSED))
 	}
-	source := &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1), Port: 32768 + rand.IntN(32768)}
-	dialed, dialedErr := hooks.newPair(source, l.address)
-	accepted, acceptedErr := hooks.newPair(l.address, source)
+	source := &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1), Port: firstEphemeralPort + rand.IntN(32768)}
+	dialed, dialedDescriptors, dialedErr := hooks.newPair(source, l.address)
+	accepted, acceptedDescriptors, acceptedErr := hooks.newPair(l.address, source)
 	if err := errors.Join(dialedErr, acceptedErr); err != nil {
 		panic(err)
 	}
+	n.world.descriptorOwners[dialedDescriptors[0]], n.world.descriptorOwners[acceptedDescriptors[0]] = dialer, l.process
 	c := &connection{processes: [2]*Process{dialer, l.process}, sockets: [2]*net.TCPConn{dialed[1], accepted[1]}, openCount: 2}
 	n.connections = append(n.connections, c)
 	n.world.RunExternally(func() { n.relay(c, 0, 1) })

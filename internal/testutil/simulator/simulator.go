@@ -14,6 +14,8 @@ import (
 	"math"
 	"math/rand/v2"
 	"net"
+	"os"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -25,12 +27,20 @@ type runtimeHooks struct {
 	getProcess func() uint32
 	setProcess func(uint32)
 	setStopped func(process uint32, isStopped bool)
-	newPair    func(local, remote *net.TCPAddr) ([2]*net.TCPConn, error)
+	newPair    func(local, remote *net.TCPAddr) (ends [2]*net.TCPConn, descriptors [2]int, err error)
+	markEnded  func(process uint32)
 
 	pause  *func(pc uintptr)
 	exit   *func(code int)
 	dial   *func(ctx context.Context, address string) (net.Conn, error)
 	listen *func(address string) (net.Listener, error)
+	getenv *func(name string) (value string, isSet bool)
+	kill   *func(pid int, signal syscall.Signal) error
+	exec   *func()
+	notify *func(handler chan<- os.Signal, signals []os.Signal)
+
+	trackDescriptor *func(descriptor int, isOpen bool)
+	maxBytes        *uintptr
 }
 
 // hooks is nil except in a binary of Build.
@@ -39,6 +49,19 @@ var hooks *runtimeHooks
 // IsActive reports whether this is a binary of Build.
 func IsActive() bool { return hooks != nil }
 
+// LimitResources ends a simulation that loops, and leaves the processors to tests that run in real time.
+func LimitResources(maxCPUSeconds uint64, maxBytes uintptr) {
+	const niceness = 19
+	_ = syscall.Setrlimit(syscall.RLIMIT_CPU, &syscall.Rlimit{Cur: maxCPUSeconds, Max: maxCPUSeconds}) // It fails only above a lower limit.
+	_ = syscall.Setpriority(syscall.PRIO_PROCESS, 0, niceness)                                         // It needs no privilege.
+	*hooks.maxBytes = maxBytes
+}
+
+var world *World
+
+// GetWorld returns the result of NewWorld, which RunTests calls for each test.
+func GetWorld() *World { return world }
+
 // World holds the machines of a simulation. A binary has one.
 type World struct {
 	Network
@@ -46,8 +69,11 @@ type World struct {
 	// External is the machine of all goroutines outside the simulated processes, such as clients.
 	External *Machine
 
-	startedAt time.Time
-	processes []*Process
+	startedAt        time.Time
+	processes        []*Process
+	programs         []*Program
+	descriptorOwners map[int]*Process
+	realFiles        vfs.FS
 }
 
 // Machine runs one process at a time.
@@ -59,6 +85,8 @@ type Machine struct {
 	Process *Process
 
 	world *World
+	// program is nil unless StartProgram has created the machine.
+	program *Program
 }
 
 // Process is a set of goroutines: the first, and all that they start.
@@ -85,7 +113,7 @@ func NewWorld(seed uint64) *World {
 	binary.LittleEndian.PutUint64(key[:], seed)
 	cryptorand.Reader = rand.NewChaCha8(key)
 
-	w := &World{startedAt: time.Now()}
+	w := &World{startedAt: time.Now(), descriptorOwners: map[int]*Process{}, realFiles: vfs.Default}
 	w.Network = Network{world: w, listeners: map[string]*listener{}, blockedTexts: map[*Machine][]string{}, cutCounts: map[[2]*Machine]int{}}
 	w.Pauses = Pauses{points: map[uintptr]*PausePoint{}}
 	w.External = w.NewMachine("external")
@@ -93,11 +121,15 @@ func NewWorld(seed uint64) *World {
 	w.processes = []*Process{w.External.Process}
 	*hooks.pause, *hooks.dial, *hooks.listen = w.visitPoint, w.dial, w.listen
 	*hooks.exit = func(code int) {
-		if process := w.GetProcess(); process.id != 0 {
+		if program := w.getProgram(); program != nil {
+			program.exit(code)
+		} else if process := w.GetProcess(); process.id != 0 {
 			process.end(ExitError(code))
 		}
 	}
-	vfs.Default = fileSystem{vfs.Default, w}
+	*hooks.getenv, *hooks.kill, *hooks.exec, *hooks.notify = w.lookUpVariable, w.sendSignal, w.restartProgram, w.registerHandler
+	*hooks.trackDescriptor = w.trackDescriptor
+	world, vfs.Default = w, fileSystem{vfs.Default, w}
 	return w
 }
 
@@ -119,13 +151,14 @@ func (w *World) RunExternally(run func()) {
 
 // NewMachine returns a machine without a process.
 func (w *World) NewMachine(name string) *Machine {
-	return &Machine{Name: name, world: w, Disk: Disk{FreeBytes: diskBytes}}
+	return &Machine{Name: name, world: w, Disk: Disk{FreeBytes: diskBytes, files: w.realFiles}}
 }
 
 // Start runs main as the machine's new process. The previous one must have ended.
 func (m *Machine) Start(main func() error) *Process {
-	m.releaseLocks()
-	m.world.resetEndedConnections(m)
+	if m.Process != nil {
+		m.Process.releaseResources()
+	}
 	p := &Process{Machine: m, Ended: make(chan struct{}), id: uint32(len(m.world.processes))}
 	m.Process, m.world.processes = p, append(m.world.processes, p)
 	go func() {
@@ -157,14 +190,23 @@ func (p *Process) end(err error) {
 	if !p.HasEnded() {
 		p.Err = err
 		p.halt()
-		p.Machine.world.resetEndedConnections(p.Machine)
+		p.releaseResources()
 	}
 	hooks.setProcess(own)
 }
 
 func (p *Process) halt() {
 	hooks.setStopped(p.id, true)
+	hooks.markEnded(p.id)
 	close(p.Ended)
+}
+
+// releaseResources closes the descriptors of p. What a program has sent still arrives, and what another process has sent is lost.
+func (p *Process) releaseResources() {
+	if p.Machine.program == nil {
+		p.Machine.world.resetEndedConnections(p.Machine)
+	}
+	p.Machine.world.closeDescriptors(p)
 }
 
 // ChooseDuration returns a duration whose logarithm is uniformly distributed.

@@ -14,12 +14,12 @@ var (
 )
 
 // SimulationNewPair returns the ends of a Unix socket pair, which delivers data before a write returns.
-func SimulationNewPair(local, remote *TCPAddr) (ends [2]*TCPConn, err error) {
-	descriptors, err := syscall.Socketpair(syscall.AF_UNIX, syscall.SOCK_STREAM|syscall.SOCK_NONBLOCK|syscall.SOCK_CLOEXEC, 0)
+func SimulationNewPair(local, remote *TCPAddr) (ends [2]*TCPConn, descriptors [2]int, err error) {
+	descriptors, err = syscall.Socketpair(syscall.AF_UNIX, syscall.SOCK_STREAM|syscall.SOCK_NONBLOCK|syscall.SOCK_CLOEXEC, 0)
 	for index := 0; index < len(ends) && err == nil; index++ {
 		fd, _ := newFD(descriptors[index], syscall.AF_UNIX, syscall.SOCK_STREAM, "tcp")
 		fd.laddr, fd.raddr = local, remote
 		ends[index], err = &TCPConn{conn{fd}}, fd.init()
 	}
-	return ends, err
+	return ends, descriptors, err
 }

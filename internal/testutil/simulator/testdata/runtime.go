@@ -5,8 +5,9 @@ import "unsafe"
 // This file is added to package runtime. One thread runs all goroutines, so nothing here needs a lock.
 
 // simulationProcesses is indexed by g.process. Process 0 is the test itself.
-var simulationProcesses [4096]struct {
-	isStopped bool
+var simulationProcesses [1 << 16]struct {
+	// The collector does not scan the stacks of a process that has ended, and so frees its memory.
+	isStopped, hasEnded bool
 	// stopped holds the goroutines that became runnable while isStopped.
 	stopped gQueue
 }
@@ -14,6 +15,9 @@ var simulationProcesses [4096]struct {
 var (
 	// SimulationPauseHook is called at each synchronizing operation of a simulated process.
 	SimulationPauseHook func(pc uintptr)
+
+	// SimulationMaxBytes limits the mapped memory.
+	SimulationMaxBytes uintptr = 1 << 30
 
 	simulationStartupSeed = [16]byte{1, 8: 1}
 	simulationRandomState uint64
@@ -52,6 +56,8 @@ func SimulationSetStopped(process uint32, isStopped bool) {
 	}
 }
 
+func SimulationMarkEnded(process uint32) { simulationProcesses[process].hasEnded = true }
+
 func SimulationPause(pc uintptr) {
 	if gp := getg(); gp.process != 0 && gp.m.locks == 0 && SimulationPauseHook != nil {
 		SimulationPauseHook(pc)
@@ -75,8 +81,8 @@ func simulationAdmit(gp *g) bool {
 func simulationMapMemory(address unsafe.Pointer, byteCount uintptr) {
 	// Without a collector, page faults would otherwise take a third of the time.
 	sysHugePageOS(address, byteCount)
-	if simulationMappedBytes += byteCount; simulationMappedBytes > 3<<30 {
-		throw("no progress: the simulation has allocated 3 GiB")
+	if simulationMappedBytes += byteCount; simulationMappedBytes > SimulationMaxBytes {
+		throw("no progress: the simulation has reached its memory limit")
 	}
 }
 

@@ -5,19 +5,28 @@ package simulator
 import (
 	"net"
 	"os"
+	"os/signal"
 	"runtime"
+	"syscall"
 )
 
 func init() {
 	hooks = &runtimeHooks{
-		setSeed:    runtime.SimulationSetSeed,
-		getProcess: runtime.SimulationGetProcess,
-		setProcess: runtime.SimulationSetProcess,
-		setStopped: runtime.SimulationSetStopped,
-		newPair:    net.SimulationNewPair,
-		pause:      &runtime.SimulationPauseHook,
-		exit:       &os.SimulationExit,
-		dial:       &net.SimulationDial,
-		listen:     &net.SimulationListen,
+		setSeed:         runtime.SimulationSetSeed,
+		getProcess:      runtime.SimulationGetProcess,
+		setProcess:      runtime.SimulationSetProcess,
+		setStopped:      runtime.SimulationSetStopped,
+		markEnded:       runtime.SimulationMarkEnded,
+		maxBytes:        &runtime.SimulationMaxBytes,
+		trackDescriptor: &syscall.SimulationTrackDescriptor,
+		getenv:          &syscall.SimulationGetenv,
+		kill:            &syscall.SimulationKill,
+		exec:            &syscall.SimulationExec,
+		notify:          &signal.SimulationNotify,
+		newPair:         net.SimulationNewPair,
+		pause:           &runtime.SimulationPauseHook,
+		exit:            &os.SimulationExit,
+		dial:            &net.SimulationDial,
+		listen:          &net.SimulationListen,
 	}
 }

@@ -18,15 +18,23 @@ const IsEnabled = true
 
 const clockPollInterval = 50 * time.Millisecond
 
-func init() {
+// WrapFileSystem adds the faults that the environment selects to files.
+func WrapFileSystem(files vfs.FS) vfs.FS {
 	if directory := os.Getenv(VolumeVariable); directory != "" {
-		vfs.Default = newVolumeFS(vfs.Default, directory)
+		files = newVolumeFS(files, directory)
 	}
+	if directory := os.Getenv(DirectoryVariable); directory != "" {
+		files = NewUndoFS(files, directory)
+	}
+	return files
+}
+
+func init() {
+	vfs.Default = WrapFileSystem(vfs.Default)
 	directory := os.Getenv(DirectoryVariable)
 	if directory == "" {
 		return
 	}
-	vfs.Default = NewUndoFS(vfs.Default, directory)
 	go func() {
 		for range time.Tick(clockPollInterval) {
 			// A missing file means no offset.

@@ -1,0 +1,52 @@
+package simulator
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime"
+	"time"
+
+	"github.com/gofrs/flock"
+)
+
+const directoryPollInterval = 50 * time.Millisecond
+
+// GetSourcePath returns the absolute form of a path below the module's directory internal.
+func GetSourcePath(path string) string {
+	_, file, _, _ := runtime.Caller(0)
+	return filepath.Join(filepath.Dir(file), "..", "..", path)
+}
+
+// createSharedDirectory returns a directory that all test processes of the user share.
+func createSharedDirectory() (string, error) {
+	directory := filepath.Join(os.TempDir(), fmt.Sprint("slotkv-simulated-", os.Getuid()))
+	return directory, os.MkdirAll(directory, 0o700)
+}
+
+// acquireDirectory waits for one of as many empty directories as there are processors. That bounds the memory and the disk
+// space of the simulated tests, however many packages the go command runs at once.
+func acquireDirectory() (directory string, release func() error, err error) {
+	parent, err := createSharedDirectory()
+	for ; err == nil; time.Sleep(directoryPollInterval) {
+		for index := range runtime.NumCPU() {
+			// The name has a fixed length, because the addresses of allocations must not vary.
+			directory = filepath.Join(parent, fmt.Sprintf("%04d", index))
+			lock := flock.New(directory + ".lock")
+			isLocked, err := lock.TryLock()
+			if err != nil {
+				return "", nil, err
+			} else if !isLocked {
+				continue
+			}
+			release = func() error { return errors.Join(os.RemoveAll(directory), lock.Close()) }
+			err = errors.Join(os.RemoveAll(directory), os.Mkdir(directory, 0o700))
+			if err != nil {
+				return "", nil, errors.Join(err, lock.Close())
+			}
+			return directory, release, nil
+		}
+	}
+	return "", nil, err
+}

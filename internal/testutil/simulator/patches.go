@@ -1,0 +1,102 @@
+package simulator
+
+import (
+	"errors"
+	"fmt"
+	"path/filepath"
+	"runtime"
+
+	"github.com/slotkv/slotkv/internal/testutil/mutationtest"
+)
+
+// patchScheduler makes every choice of the runtime a function of the seed, and assigns goroutines to processes.
+// The build tag faketime supplies the virtual clock.
+func patchScheduler(o mutationtest.Overlay, library string) error {
+	return errors.Join(
+		o.SetConstant(library+"/runtime", "haveSysmon", "false"),
+		o.Prepend(library+"/runtime/rand.go", "startupRand = simulationStartupSeed[:]", "randinit"),
+		o.Prepend(library+"/runtime/rand.go", "return simulationRandom()", "rand"),
+		o.Replace(library+"/runtime/select.go", "cheaprandn(", "randn("),
+		o.Prepend(library+"/runtime/lock_futex.go", "return nil, simulationAdvanceClock(nextTimer)", "beforeIdle"),
+		o.Replace(library+"/runtime/lock_futex.go", "beforeIdle(int64, int64)", "beforeIdle(_, nextTimer int64)"),
+		o.Prepend(library+"/runtime/time_fake.go", "return write1(fd, p, n)", "write"),
+		o.Prepend(library+"/runtime/proc.go", "simulationShuffle(pp)", "runqget"),
+		o.Prepend(library+"/runtime/proc.go", "return", "LockOSThread", "UnlockOSThread", "lockOSThread", "unlockOSThread"),
+		o.Prepend(library+"/runtime/proc.go", "gp.process = 0", "gdestroy"),
+		o.Prepend(library+"/runtime/debug.go", "return 4", "GOMAXPROCS"),
+		o.Replace(library+"/runtime/runtime2.go", "\tbubble  *synctestBubble", "\tbubble  *synctestBubble; process uint32"),
+		o.Replace(library+"/runtime/proc.go",
+			"newg.labels = mp.curg.labels", "newg.labels, newg.process = mp.curg.labels, mp.curg.process",
+			"\texecute(gp, inheritTime)\n", "\tif !simulationAdmit(gp) { goto top }; execute(gp, inheritTime)\n"),
+		importRuntime(o, library+"/time/sleep.go", "time"),
+		o.Prepend(library+"/time/sleep.go",
+			"process, run := simulation.SimulationGetProcess(), f; f = func() { simulation.SimulationSetProcess(process); run() }", "AfterFunc"),
+		o.Prepend(library+"/runtime/mgcmark.go", "if simulationProcesses[gp.process].hasEnded { return 0 }", "scanstack"),
+		// A finalizer would close a descriptor of an ended process again.
+		o.Prepend(library+"/runtime/mfinal.go", "return", "SetFinalizer"),
+		o.Prepend(library+"/runtime/mcleanup.go", "return Cleanup{}", "AddCleanup"),
+		o.Prepend(library+"/runtime/mem_linux.go", "defer simulationMapMemory(v, n)", "sysMapOS"),
+		o.Prepend(library+"/runtime/debug/garbage.go", "return 0", "SetGCPercent", "SetMemoryLimit"),
+		o.Prepend(library+"/runtime/debug/garbage.go", "return", "FreeOSMemory"),
+	)
+}
+
+// patchSystemAccess replaces the network, gives each process its signals, environment and descriptors, and hides the machine's statistics.
+func patchSystemAccess(o mutationtest.Overlay, library string) error {
+	o[library+"/os/signal/simulation_overlay.go"] = "package signal\n\nimport \"os\"\n\nvar SimulationNotify func(chan<- os.Signal, []os.Signal)\n"
+	const afterCall = ")\n\truntime_exitsyscall()"
+	const recordCall = afterCall + "; simulationRecordCall(trap, a1, a2, r1, err)"
+	return errors.Join(
+		o.Prepend(library+"/syscall/syscall_linux.go", "if simulationAnswerCall(trap, a2, a3) { return }", "Syscall", "Syscall6"),
+		o.Replace(library+"/syscall/syscall_linux.go", "0"+afterCall, "0"+recordCall, "a6"+afterCall, "a6"+recordCall),
+		o.Prepend(library+"/syscall/env_unix.go",
+			"if SimulationGetenv != nil { if value, found = SimulationGetenv(key); found { return } }", "Getenv"),
+		o.Prepend(library+"/syscall/exec_unix.go", "SimulationExec()", "Exec"),
+		o.Prepend(library+"/syscall/exec_unix.go", "return 0, ENOSYS", "forkExec"),
+		o.Prepend(library+"/syscall/zsyscall_linux_"+runtime.GOARCH+".go", "return SimulationKill(pid, sig)", "Kill"),
+		// A shared http.Transport must not give a process the connections of another.
+		importRuntime(o, library+"/net/http/transport.go", "http"),
+		o.Replace(library+"/net/http/transport.go", `proxyStr := ""`, "proxyStr := string(rune(simulation.SimulationGetProcess()))"),
+		o.Prepend(library+"/net/dial.go", "return SimulationDial(ctx, address)", "DialContext"),
+		o.Prepend(library+"/net/dial.go", "return SimulationListen(address)", "Listen"),
+		o.Prepend(library+"/os/proc.go", "if SimulationExit != nil { SimulationExit(code) }", "Exit"),
+		o.Prepend(library+"/os/exec.go", "return 1", "Getpid"),
+		o.Prepend(library+"/syscall/zsyscall_linux_"+runtime.GOARCH+".go", "return nil", "Getrusage"),
+		o.Prepend(library+"/os/signal/signal.go", "SimulationNotify(c, sig); return", "Notify"),
+		o.Prepend(library+"/os/signal/signal.go", "SimulationNotify(c, nil); return", "Stop"),
+		o.Prepend(library+"/os/file.go", `if simulationIsHidden(name) { return nil, &PathError{Op: "open", Path: name, Err: ErrNotExist} }`, "OpenFile"),
+	)
+}
+
+// addPausePoints calls the hook before an operation that acquires or waits, and after one that releases or publishes.
+func addPausePoints(o mutationtest.Overlay, library string) error {
+	const (
+		inRuntime = "SimulationPause(sys.GetCallerPC())"
+		before    = "simulation." + inRuntime
+		after     = "defer " + before
+	)
+	err := errors.Join(
+		o.Prepend(library+"/runtime/chan.go", inRuntime, "chansend1", "chanrecv1", "chanrecv2", "selectnbsend", "selectnbrecv"),
+		o.Prepend(library+"/runtime/chan.go", "defer "+inRuntime, "closechan"),
+		o.Prepend(library+"/runtime/select.go", inRuntime, "selectgo"),
+		o.Prepend(library+"/sync/mutex.go", before, "Lock"),
+		o.Prepend(library+"/sync/mutex.go", after, "Unlock"),
+		o.Prepend(library+"/sync/rwmutex.go", before, "Lock", "RLock", "TryLock", "TryRLock"),
+		o.Prepend(library+"/sync/rwmutex.go", after, "Unlock", "RUnlock"),
+		o.Prepend(library+"/sync/atomic/type.go", before, "Load"),
+		o.Prepend(library+"/sync/atomic/type.go", after, "Store", "Swap", "CompareAndSwap"),
+	)
+	for _, file := range []string{"sync/mutex.go", "sync/rwmutex.go", "sync/atomic/type.go"} {
+		err = errors.Join(err, importRuntime(o, library+"/"+file, filepath.Base(filepath.Dir(file)), "internal/runtime/sys"))
+	}
+	return err
+}
+
+// importRuntime imports package runtime as "simulation", and otherPaths, into the file at path.
+func importRuntime(o mutationtest.Overlay, path, packageName string, otherPaths ...string) error {
+	imports := `; import simulation "runtime"`
+	for _, other := range otherPaths {
+		imports += fmt.Sprintf("; import %q", other)
+	}
+	return o.Replace(path, "\npackage "+packageName+"\n", "\npackage "+packageName+imports+"\n")
+}

@@ -1,0 +1,16 @@
+package os
+
+// This file is added to package os.
+
+import "internal/stringslite"
+
+// SimulationExit is called by Exit.
+var SimulationExit func(code int)
+
+// simulationIsHidden reports whether the file at path holds statistics, which would make two runs differ.
+func simulationIsHidden(path string) bool {
+	if path == "/proc/sys/kernel/random/boot_id" {
+		return false
+	}
+	return stringslite.HasPrefix(path, "/proc/") || stringslite.HasPrefix(path, "/sys/")
+}

@@ -1,0 +1,41 @@
+package syscall
+
+// This file is added to package syscall.
+
+import "unsafe"
+
+var (
+	// SimulationTrackDescriptor is called after a descriptor has been opened or closed.
+	SimulationTrackDescriptor func(descriptor int, isOpen bool)
+	// SimulationGetenv takes precedence over the real environment.
+	SimulationGetenv func(name string) (value string, isSet bool)
+	// These replace Kill and Exec.
+	SimulationKill func(pid int, signal Signal) error
+	SimulationExec func()
+)
+
+// simulationAnswerCall reports whether it has replaced a system call that waits for the real disk or reports its state.
+// An argument may point into the stack, which must therefore not move.
+//
+//go:nosplit
+func simulationAnswerCall(number, second, third uintptr) bool {
+	switch number {
+	case SYS_STATFS:
+		const blockBytes, blockCount = 4096, 64 << 30 / 4096
+		*(*Statfs_t)(unsafe.Pointer(second)) = Statfs_t{Bsize: blockBytes, Frsize: blockBytes, Blocks: blockCount, Bfree: blockCount, Bavail: blockCount}
+		return true
+	case SYS_FCNTL:
+		return second == F_SETFL && third == O_DIRECT
+	}
+	return number == SYS_FSYNC || number == SYS_FDATASYNC || number == SYS_SYNC_FILE_RANGE
+}
+
+func simulationRecordCall(number, first, second, result uintptr, err Errno) {
+	switch {
+	case err != 0 || SimulationTrackDescriptor == nil:
+	case number == SYS_OPENAT || number == SYS_FCNTL && second == F_DUPFD_CLOEXEC:
+		SimulationTrackDescriptor(int(result), true)
+	case number == SYS_CLOSE:
+		SimulationTrackDescriptor(int(first), false)
+	}
+}
