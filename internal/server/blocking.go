@@ -30,7 +30,7 @@ type blockedCommand struct {
 func (c *client) block(timeout time.Duration, blocked *blockedCommand) {
 	if timeout > 0 {
 		blocked.deadline = time.Now().Add(timeout)
-		blocked.wakeTimer = time.AfterFunc(timeout, c.socket.wake)
+		blocked.wakeTimer = time.AfterFunc(timeout, c.socket.Wake)
 	}
 	c.blocked = blocked
 	c.server.counters.blockedClientCount.Add(1)
@@ -64,7 +64,7 @@ func (c *client) isWaiterReady() bool {
 
 func (c *client) resumeBlocked() {
 	// An element popped for a client that has gone would be lost.
-	if err := c.replies.stream.checkDisconnect(); err != nil {
+	if err := c.socket.Stream.CheckDisconnect(); err != nil {
 		c.replies.closeOnError(err)
 		return
 	}
@@ -118,7 +118,7 @@ type keyWaiter struct {
 func (w *keyWaiter) Notify(key []byte) {
 	w.client.server.waiters.recordWakeup(key, w.condition.Type)
 	w.client.server.waiters.markReady(w)
-	w.client.socket.wake()
+	w.client.socket.Wake()
 }
 
 func (c *client) blockOnKeys(op *operation, blockedError *command.BlockedError) {
@@ -160,7 +160,7 @@ func (c *client) blockOnKeys(op *operation, blockedError *command.BlockedError) 
 	c.replies.flush()
 	c.server.waiters.join(w)
 	c.block(blockedError.Timeout, &blockedCommand{retry: w.retry, release: w.release, waiter: w})
-	c.socket.wake()
+	c.socket.Wake()
 }
 
 func findBlockedError(err error) *command.BlockedError {

@@ -11,6 +11,7 @@ import (
 	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/keyspace"
+	"github.com/slotkv/slotkv/internal/server/clientconn"
 )
 
 func (s *testShard) waitForBlockedClients(count int) {
@@ -200,7 +201,7 @@ func TestInputOfBlockedClientsStopsNoOtherClient(t *testing.T) {
 	}
 	s.waitForBlockedClients(clientCount)
 	for _, client := range clients {
-		client.send("ECHO " + strings.Repeat("v", inputBufferBytes+1000))
+		client.send("ECHO " + strings.Repeat("v", clientconn.InputBufferBytes+1000))
 	}
 	waitUntil(t, "input is read ahead", server.bufferBudget.IsUnderPressure)
 	pusher.requireExchange("PING", "+PONG")

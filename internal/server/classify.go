@@ -21,7 +21,7 @@ func (c *connection) classifyInput() scheduler.Class {
 		return scheduler.Keyless
 	}
 	key := c.client.transaction.firstKey
-	input := c.input.getUnparsed()
+	input := c.input.GetUnparsed()
 	for range maxClassifiedCommands {
 		if key != nil || len(input) == 0 {
 			break

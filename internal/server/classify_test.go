@@ -22,7 +22,8 @@ func TestOnlyCommandsOfTheConnectionShareTheClassOfPing(t *testing.T) {
 	} {
 		var encoded resp.Writer
 		encoded.WriteCommand(strings.Fields(text)...)
-		c := &connection{input: inputBuffer{data: encoded.Bytes()}}
+		c := &connection{}
+		c.input.Extend(copy(c.input.GetFreeSpace(0), encoded.Bytes()))
 		require.Equal(t, scheduler.Keyless, c.classifyInput(), "%s before authentication", text)
 		c.client.role = auth.RoleApplication
 		require.Equal(t, expected, c.classifyInput(), text)
@@ -49,7 +50,7 @@ func TestWaitersOfALockedTagDelayNoPush(t *testing.T) {
 	s.connect().requireExchange("XLEN {c}stream", ":0")
 	holdLocks(t, node, shard.Request{Slot: slotOfC, Key: []byte("{c}"), IsWrite: true})
 	for _, c := range node.server.listClients() {
-		c.socket.wake()
+		c.socket.Wake()
 	}
 	waitUntil(t, "all wakeups have started", func() bool { return node.server.scheduler.GetQueuedCount() == 0 })
 	s.connect().requireExchange("SPUBLISH {b}news 1", ":1")

@@ -8,6 +8,7 @@ import (
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/resp"
 	"github.com/slotkv/slotkv/internal/server/auth"
+	"github.com/slotkv/slotkv/internal/server/clientconn"
 	"github.com/slotkv/slotkv/internal/server/scheduler"
 )
 
@@ -16,9 +17,9 @@ import (
 type client struct {
 	server      *Server
 	id          int64
-	socket      *socket
+	socket      *clientconn.Conn
 	replies     *replyWriter
-	input       *inputBuffer
+	input       *clientconn.InputBuffer
 	inputLimits *resp.Limits
 	// batch is nil unless commands are executing.
 	batch *batch

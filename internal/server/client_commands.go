@@ -74,7 +74,7 @@ func describeClient(c *client, now time.Time) string {
 		commandName = cmd.FullName
 	}
 	return fmt.Sprintf("id=%d addr=%s laddr=%s fd=%d name=%s age=%d idle=%d db=0 cmd=%s user=%s resp=%d lib-name=%s lib-ver=%s\n",
-		c.id, c.socket.RemoteAddr(), c.socket.LocalAddr(), c.socket.descriptor, p.name.get(), now.Sub(p.createdAt)/time.Second,
+		c.id, c.socket.RemoteAddr(), c.socket.LocalAddr(), c.socket.Descriptor, p.name.get(), now.Sub(p.createdAt)/time.Second,
 		now.Unix()-p.lastActiveUnix.Load(), commandName, p.user.get(), p.protocol.Load(), p.libraryName.get(), p.libraryVersion.get())
 }
 
@@ -144,7 +144,7 @@ func handleClientKill(c *client, args [][]byte) error {
 	var killedCount int64
 	for _, other := range c.server.listClients() {
 		if other != c && getProperty(other) == string(args[3]) {
-			other.socket.kill()
+			other.socket.Kill()
 			killedCount++
 		}
 	}

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/server/clientconn"
 )
 
 // startUnreadPop returns a client whose committed pop has a reply of valueBytes that it has not read.
@@ -23,12 +25,12 @@ func startUnreadPop(s *testShard, valueBytes int) (popper *testClient, expectedR
 
 func TestCloseDeliversTheReplyOfACommittedCommand(t *testing.T) {
 	// The smaller reply exceeds the client's receive buffer, but its write does not block.
-	for _, valueBytes := range []int{maxUnsentBytes, 8 << 20} {
+	for _, valueBytes := range []int{clientconn.MaxUnsentBytes, 8 << 20} {
 		s := startTestShard(t, Config{ReplyDrainTimeout: testTimeout})
 		popper, expected := startUnreadPop(s, valueBytes)
 		var closing sync.WaitGroup
 		closing.Go(s.findLeader().server.Close)
-		time.Sleep(2 * lingerTimeout)
+		time.Sleep(2 * clientconn.LingerTimeout)
 		popper.sendRaw("*1\r\n$4\r\nPING\r\n")
 		reply, err := popper.reader.ReadRaw()
 		require.NoError(t, err, "valueBytes %d", valueBytes)
@@ -38,7 +40,7 @@ func TestCloseDeliversTheReplyOfACommittedCommand(t *testing.T) {
 }
 
 func TestCloseDisconnectsAClientThatDoesNotRead(t *testing.T) {
-	for _, valueBytes := range []int{maxUnsentBytes, 8 << 20} {
+	for _, valueBytes := range []int{clientconn.MaxUnsentBytes, 8 << 20} {
 		s := startTestShard(t, Config{ReplyDrainTimeout: time.Millisecond})
 		startUnreadPop(s, valueBytes)
 		server := s.findLeader().server
@@ -76,7 +78,7 @@ func TestCloseAcceptsInputUntilIoredisCloses(t *testing.T) {
 	require.Error(t, err)
 	// The second write to a closed socket fails.
 	for range 3 {
-		time.Sleep(lingerTimeout)
+		time.Sleep(clientconn.LingerTimeout)
 		busy.sendRaw("*1\r\n$4\r\nPING\r\n")
 	}
 	require.NoError(t, busy.conn.Close())

@@ -8,11 +8,9 @@ import (
 	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/resp"
+	"github.com/slotkv/slotkv/internal/server/clientconn"
 	"github.com/slotkv/slotkv/internal/server/scheduler"
 )
-
-// maxCommandBytes bounds one command, and all commands of one transaction.
-const maxCommandBytes = command.MaxEffectBytes + 16<<20
 
 const (
 	// maxSuspendedInputBytes bounds the input that a connection reads before it waits in a long queue.
@@ -24,25 +22,18 @@ const (
 	diskWaitDivisor = 16
 )
 
-var (
-	authenticatedLimits   = resp.Limits{MaxArgumentCount: 1 << 20, MaxArgumentBytes: command.MaxArgumentBytes, MaxCommandBytes: maxCommandBytes}
-	unauthenticatedLimits = resp.Limits{MaxArgumentCount: 10, MaxArgumentBytes: 1 << 10, MaxCommandBytes: 4 << 10}
-)
-
 // connection serves one client. It has no goroutine: its socket's owner reads, executes or writes, and
 // then passes it on with advance. So these steps never overlap, which fixes the order of replies and pushes.
 type connection struct {
 	server  *Server
-	socket  socket
+	socket  clientconn.Conn
 	parser  resp.Parser
-	input   inputBuffer
+	input   clientconn.InputBuffer
 	client  client
 	replies replyWriter
 	ticket  scheduler.Ticket
 	// isInputIncomplete is set while the unparsed input holds no whole command.
 	isInputIncomplete bool
-	// tls is nil for a plaintext connection.
-	tls *tlsStream
 	// isTurnOver leaves the rest of the input to a later turn.
 	isTurnOver bool
 	// isKillDeferred closes the connection after the replies of the commands that were forwarded before their turn.
@@ -51,27 +42,33 @@ type connection struct {
 
 func newConnection(server *Server, conn *net.TCPConn) (*connection, error) {
 	c := &connection{server: server}
-	c.input.memory.Budget = &server.bufferBudget
+	c.input.Memory.Budget = &server.bufferBudget
 	c.client = client{server: server, socket: &c.socket, replies: &c.replies, input: &c.input, inputLimits: &c.parser.Limits}
-	c.client.transaction.memory.Budget, c.client.claim.Wake = &server.bufferBudget, c.socket.wake
+	c.client.transaction.memory.Budget, c.client.claim.Wake = &server.bufferBudget, c.socket.Wake
 	c.client.profile.initialize()
-	c.replies = replyWriter{server: server, socket: &c.socket, stream: &c.socket, profile: &c.client.profile, protocol: resp.Protocol2}
+	c.replies = replyWriter{server: server, socket: &c.socket, profile: &c.client.profile, protocol: resp.Protocol2}
 	c.replies.measureArrivedInput = c.measureArrivedInput
-	c.ticket.Task, c.socket.onWake = c, func() { server.scheduler.Add(&c.ticket, scheduler.Wakeup) }
-	return c, c.socket.open(conn, &server.bufferBudget)
+	c.ticket.Task, c.socket.Handler = c, c
+	return c, c.socket.Open(conn, &server.bufferBudget)
 }
 
 func (c *connection) start() {
 	c.client.resetAuthentication()
-	if c.replies.closeOnError(c.server.poller.add(c)); c.server.config.TLS == nil {
+	if c.replies.closeOnError(c.server.poller.Add(&c.socket)); c.server.config.TLS == nil {
 		c.advance()
 		return
 	}
 	go func() {
-		c.replies.closeOnError(c.performHandshake())
+		c.replies.closeOnError(c.socket.PerformHandshake(c.server.config.TLS, c.server.handshakes, c.server.config.AuthTimeout))
 		c.advance()
 	}()
 }
+
+// HandleWake implements clientconn.Handler.
+func (c *connection) HandleWake() { c.server.scheduler.Add(&c.ticket, scheduler.Wakeup) }
+
+// HandleReady implements clientconn.Handler.
+func (c *connection) HandleReady() { c.advance() }
 
 // advance passes the connection to whatever it needs next, or leaves it idle. It does not block, and the
 // caller must not use the connection afterwards.
@@ -81,11 +78,11 @@ func (c *connection) advance() {
 		if replies.isClosing {
 			c.client.unblock()
 		} else if replies.batch == nil && c.client.isWaiterReady() {
-			c.socket.signal(socketWoken)
-			c.socket.onWake()
+			c.socket.Signal(clientconn.EventWoken)
+			c.HandleWake()
 			return
 		}
-		if replies.batch != nil || replies.deferredReply != nil || len(c.socket.unsent) > 0 {
+		if replies.batch != nil || replies.deferredReply != nil || c.socket.HasUnsent() {
 			go func() {
 				c.sendRepliesAndWait()
 				c.advance()
@@ -99,36 +96,36 @@ func (c *connection) advance() {
 		if watches := c.client.watches; watches != nil {
 			c.lowerInputOffset(&watches.forwarding.backlogEnd)
 		}
-		c.socket.collectReadiness()
+		c.socket.CollectReadiness()
 		if c.client.blocked != nil && c.mayHaveInput() {
-			replies.closeOnError(replies.stream.checkDisconnect())
+			replies.closeOnError(c.socket.Stream.CheckDisconnect())
 		}
 		switch {
 		case replies.isClosing:
 			go c.close()
 		case c.prepareInput():
 			c.queueTurn(c.classifyInput())
-		case c.socket.hasEvent(socketWoken):
-			c.socket.onWake()
-		case replies.isClosing || len(c.socket.unsent) > 0 || !c.socket.tryRelease():
+		case c.socket.HasEvent(clientconn.EventWoken):
+			c.HandleWake()
+		case replies.isClosing || c.socket.HasUnsent() || !c.socket.TryRelease():
 			continue
 		}
 		return
 	}
 }
 
-func (c *connection) mayHaveInput() bool { return c.replies.stream.hasUnreadInput() }
+func (c *connection) mayHaveInput() bool { return c.socket.Stream.HasUnreadInput() }
 
 // prepareInput reports whether a turn would have input. It reads only enough to classify that.
 func (c *connection) prepareInput() (hasInput bool) {
-	maxBytes := inputBufferBytes
+	maxBytes := clientconn.InputBufferBytes
 	if c.server.scheduler.GetQueuedCount() > maxBufferedQueueLength {
 		maxBytes = maxSuspendedInputBytes
 	}
-	hasCommand := len(c.input.getUnparsed()) > 0 && !c.isInputIncomplete
+	hasCommand := len(c.input.GetUnparsed()) > 0 && !c.isInputIncomplete
 	hasInput = c.client.blocked == nil && (hasCommand || c.receiveInput(maxBytes))
-	if !hasInput || maxBytes < inputBufferBytes {
-		c.input.shrink()
+	if !hasInput || maxBytes < clientconn.InputBufferBytes {
+		c.input.Shrink()
 	}
 	if !hasInput {
 		c.client.markClaimIdle()
@@ -139,21 +136,21 @@ func (c *connection) prepareInput() (hasInput bool) {
 // receiveInput does not block.
 func (c *connection) receiveInput(maxBytes int) (hasReceived bool) {
 	announcedBytes := c.parser.GetAnnouncedBytes()
-	if !c.mayHaveInput() || c.socket.readError == nil && !c.client.claimInput(c.client.transaction.memory.GetBytes()+max(announcedBytes, len(c.input.getUnparsed()))) {
+	if !c.mayHaveInput() || c.socket.ReadError == nil && !c.client.claimInput(c.client.transaction.memory.GetBytes()+max(announcedBytes, len(c.input.GetUnparsed()))) {
 		return false
 	}
-	space := c.input.getFreeSpace(announcedBytes)
+	space := c.input.GetFreeSpace(announcedBytes)
 	if space == nil {
 		c.replies.acquireBatch()
 		c.closeWithError(membudget.ErrExhausted)
 		return false
 	}
-	count, err := c.replies.stream.Read(space[:min(len(space), maxBytes)])
+	count, err := c.socket.Stream.Read(space[:min(len(space), maxBytes)])
 	if count == 0 {
-		c.replies.isClosing = !errors.Is(err, errWouldBlock)
+		c.replies.isClosing = !errors.Is(err, clientconn.ErrWouldBlock)
 		return false
 	}
-	c.input.extend(count)
+	c.input.Extend(count)
 	c.client.followerReads.clearBarrier()
 	c.server.counters.inputBytes.Add(int64(count))
 	c.isInputIncomplete = false
@@ -177,17 +174,17 @@ func (c *connection) RunTurn(turn *scheduler.Turn) {
 		}
 	}
 	b.client, b.turn, c.client.batch, b.operation, b.request.Key = nil, nil, nil, operation{}, nil
-	if c.input.memory.GetBytes() > 0 {
+	if c.input.Memory.GetBytes() > 0 {
 		// Stale arguments would keep a large input buffer alive.
 		b.args, b.keys, b.lookaheadArgs = nil, nil, nil
 		b.resetContext()
 	}
-	c.input.releaseIfEmpty()
+	c.input.ReleaseIfEmpty()
 
 	switch {
 	case c.client.getWaiter() != nil && b.commandCount == 0:
 		c.sendReadyReplies()
-	case b.output.HasStreams() || b.output.Len() >= maxBatchOutputBytes || c.client.hasClaim && (b.commandCount > 0 || c.input.isEmpty()):
+	case b.output.HasStreams() || b.output.Len() >= maxBatchOutputBytes || c.client.hasClaim && (b.commandCount > 0 || c.input.IsEmpty()):
 		turn.End()
 		c.sendRepliesAndWait()
 		c.advance()
@@ -217,17 +214,17 @@ func (c *connection) isExecuting() bool {
 // sendReadyReplies follows the last outcome of the batch. It waits neither for the client nor for a leader.
 func (c *connection) sendReadyReplies() {
 	w := &c.replies
-	c.socket.isNonBlocking = true
+	c.socket.IsNonBlocking = true
 	if w.batch == nil {
 		w.sendDeferredReply()
 	} else if w.batch.waitForConfirmation() {
-		if w.finishBatch(); w.deferredReply != nil && len(c.socket.unsent) == 0 {
-			c.input.shrink()
+		if w.finishBatch(); w.deferredReply != nil && !c.socket.HasUnsent() {
+			c.input.Shrink()
 			c.server.sharedWrites <- c
 			return
 		}
 	}
-	c.socket.isNonBlocking = false
+	c.socket.IsNonBlocking = false
 	c.advance()
 }
 
@@ -235,16 +232,16 @@ func (c *connection) sendReadyReplies() {
 func (c *connection) sendRepliesAndWait() {
 	w := &c.replies
 	if w.deferredReply == nil {
-		c.socket.stallBytes = stalledBatchBytes
+		c.socket.StallBytes = stalledBatchBytes
 	}
-	if len(c.socket.unsent) > 0 || w.batch == nil {
+	if c.socket.HasUnsent() || w.batch == nil {
 		c.client.markClaimIdle()
 	}
-	w.closeOnError(c.socket.sendUnsent(c.client.isWaiterReady))
-	if c.socket.stallBytes = 0; w.batch != nil {
+	w.closeOnError(c.socket.SendUnsent(c.client.isWaiterReady))
+	if c.socket.StallBytes = 0; w.batch != nil {
 		w.batch.reserveOutputMemory()
 		if w.resolvePendingReplies(); !c.client.transaction.isOpen {
-			c.input.shrink()
+			c.input.Shrink()
 			c.client.releaseClaim()
 		}
 		c.client.markClaimIdle()
@@ -257,10 +254,10 @@ func (c *connection) sendRepliesAndWait() {
 
 func (c *connection) executeInput() {
 	b := c.replies.batch
-	for c.isExecuting() && len(c.input.getUnparsed()) > 0 {
-		args, consumed, err := c.parser.Parse(b.args[:0], c.input.getUnparsed())
+	for c.isExecuting() && len(c.input.GetUnparsed()) > 0 {
+		args, consumed, err := c.parser.Parse(b.args[:0], c.input.GetUnparsed())
 		b.args = args
-		c.input.consume(consumed)
+		c.input.Consume(consumed)
 		if err != nil {
 			if c.isInputIncomplete = errors.Is(err, resp.ErrIncomplete); c.isInputIncomplete {
 				return
@@ -281,7 +278,7 @@ func (c *connection) executeParsed(args [][]byte) {
 	switch cmd, err := command.Lookup(args); {
 	case err != nil:
 		c.client.rejectInvalidCommand(args, err)
-	case len(c.input.getUnparsed()) == 0:
+	case len(c.input.GetUnparsed()) == 0:
 		c.client.dispatchCommand(cmd, args)
 	default:
 		// phpredis checks a pooled connection with AUTH and ECHO in one write.
@@ -297,10 +294,10 @@ func (c *connection) closeWithError(err error) {
 
 func (c *connection) handleWakeup() {
 	switch {
-	case !c.socket.takeEvent(socketWoken):
-	case c.socket.isKilled.Load() && c.client.hasStoredReplies():
+	case !c.socket.TakeEvent(clientconn.EventWoken):
+	case c.socket.IsKilled() && c.client.hasStoredReplies():
 		c.isKillDeferred = true
-	case c.socket.isKilled.Load():
+	case c.socket.IsKilled():
 		c.replies.isClosing = true
 	default:
 		if c.client.deliverMail(); c.client.blocked != nil {
@@ -312,22 +309,12 @@ func (c *connection) handleWakeup() {
 // close keeps the socket owned, so no event reaches the connection afterwards.
 func (c *connection) close() {
 	c.client.close()
-	if c.input.release(); c.socket.isKilled.Load() {
-		c.socket.waitForDelivery()
-	}
-	if c.tls != nil {
-		if c.tls.backlog.release(); c.socket.readError == nil {
-			c.socket.isWriteAborted.Store(true)
-			_ = c.tls.CloseWrite() // The alert is a courtesy.
-		}
-	}
-	timeout := lingerTimeout
+	c.input.Release()
+	timeout := clientconn.LingerTimeout
 	if c.server.lifetime.Err() != nil && c.client.isLibrary("ioredis") {
 		// A write that fails makes ioredis drop its unread replies and resend their commands. It closes after an end of file.
 		timeout = c.server.config.ReplyDrainTimeout
 	}
-	c.socket.discardInput(timeout)
-	c.server.poller.remove(c)
-	_ = c.socket.Close() // The descriptor is released in any case.
+	c.socket.CloseAfterLinger(c.server.poller, timeout)
 	c.server.removeConnection(c)
 }

@@ -46,7 +46,7 @@ type pendingTurn struct {
 func (c *connection) queueTurn(class scheduler.Class) {
 	state, server := &c.client.followerReads, c.server
 	if state.isEnabled && class != scheduler.Keyless && class != scheduler.ShardWide && state.barrier == (shard.ReadBarrier{}) &&
-		c.input.consumedBytes >= state.timedOutInputEnd {
+		c.input.ConsumedBytes >= state.timedOutInputEnd {
 		if local := server.config.Shard(); local != nil && !local.IsLeader() && local.OwnsSlot(class.Slot) {
 			var done <-chan struct{}
 			state.barrier, done = local.RequestReadBarrier()
@@ -115,7 +115,7 @@ func (c *client) isFollowerOperation(op *operation) bool {
 func (c *client) executeOnSlot(op *operation) shard.Result {
 	b := c.batch
 	var retryDeadline time.Time
-	for attempt := 1; c.mayRunOnFollower(op) && c.input.consumedBytes > c.followerReads.timedOutInputEnd; attempt++ {
+	for attempt := 1; c.mayRunOnFollower(op) && c.input.ConsumedBytes > c.followerReads.timedOutInputEnd; attempt++ {
 		c.followerReads.isRunning = true
 		result, needsLeader := op.shard.ExecuteOnFollower(&b.context, &b.request, &c.followerReads.barrier)
 		c.followerReads.isRunning = false
@@ -155,7 +155,7 @@ func (c *client) executeOnSlot(op *operation) shard.Result {
 // mayWatchOnFormerLeader reports whether a redirect of the read op could drop a WATCH that the client has sent to this
 // shard's leader before the slot moved. A connection with further input is excluded, because forwarding would delay that.
 func (c *client) mayWatchOnFormerLeader(op *operation) bool {
-	return c.isFollowerOperation(op) && (c.mayBePHPRedis() || c.isLibrary("ioredis")) && c.input.isEmpty() &&
+	return c.isFollowerOperation(op) && (c.mayBePHPRedis() || c.isLibrary("ioredis")) && c.input.IsEmpty() &&
 		op.shard.HasLostSlot(op.route.slot, time.Now().Add(-maxActiveWatchAge))
 }
 

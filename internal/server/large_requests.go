@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/slotkv/slotkv/internal/server/clientconn"
 	"github.com/slotkv/slotkv/internal/server/scheduler"
 	"github.com/slotkv/slotkv/internal/shard"
 )
@@ -24,7 +25,7 @@ const (
 // its request waits in the socket until a wakeup.
 func (c *client) claimInput(byteCount int) bool {
 	budget := &c.server.bufferBudget
-	if byteCount <= inputBufferBytes || byteCount <= maxUnclaimedBytes && budget.GetUsedBytes() < budget.LimitBytes/sharedInputDivisor {
+	if byteCount <= clientconn.InputBufferBytes || byteCount <= maxUnclaimedBytes && budget.GetUsedBytes() < budget.LimitBytes/sharedInputDivisor {
 		return true
 	}
 	c.hasClaim = true
@@ -85,7 +86,7 @@ func (c *client) needsCacheMemory() bool {
 	b := c.batch
 	heldBytes := b.meter.GetRefusedBytes() + c.transaction.memory.GetBytes()
 	return b.meter.GetRefusedBytes() > 0 && b.request.IsWrite && b.operation.shard != nil && c.socket != nil &&
-		int64(heldBytes+c.input.memory.GetBytes()) >= c.server.bufferBudget.LimitBytes*3/4
+		int64(heldBytes+c.input.Memory.GetBytes()) >= c.server.bufferBudget.LimitBytes*3/4
 }
 
 // runWithCacheMemory lets the largest transactions of small values fit the default memory budget.
@@ -108,11 +109,11 @@ func (c *client) awaitLease(earlier shard.CommitFuture) (isGranted bool) {
 		timeout = lease // The other commands of its hash tag wait for a woken blocking command.
 		c.markWaiterStalled()
 	}
-	isGranted = c.socket.waitUntil(start.Add(timeout), func() bool { return c.server.memory.Request(&c.claim, math.MaxInt) })
+	isGranted = c.socket.WaitUntil(start.Add(timeout), func() bool { return c.server.memory.Request(&c.claim, math.MaxInt) })
 	if isGranted {
 		earlier.Wait()
 		// A client that has timed out may have sent the request again.
-		isGranted = time.Since(start) < lease || c.replies.stream.checkDisconnect() == nil
+		isGranted = time.Since(start) < lease || c.socket.Stream.CheckDisconnect() == nil
 	}
 	// The wait does not count against the deadline of holds.
 	b.arrival = time.Now()

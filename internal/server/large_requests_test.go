@@ -13,6 +13,7 @@ import (
 	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/resp"
+	"github.com/slotkv/slotkv/internal/server/clientconn"
 	"github.com/slotkv/slotkv/internal/server/scheduler"
 	"github.com/slotkv/slotkv/internal/shard"
 )
@@ -103,7 +104,7 @@ func TestResetBehindAnIncompleteRequestClosesTheConnection(t *testing.T) {
 	s := startTestShard(t, Config{ClientMemoryBytes: limitBytes})
 	client, server, claim := s.connect(), s.findLeader().server, &scheduler.Claim{}
 	require.True(t, server.memory.Request(claim, limitBytes))
-	client.sendRaw("*3\r\n$3\r\nSET\r\n$4\r\n{b}k\r\n$2000000\r\n" + strings.Repeat("v", inputBufferBytes+1000))
+	client.sendRaw("*3\r\n$3\r\nSET\r\n$4\r\n{b}k\r\n$2000000\r\n" + strings.Repeat("v", clientconn.InputBufferBytes+1000))
 	waitUntil(t, "the rest of the request waits in the socket", func() bool { return server.memory.CountWaiters() == 1 })
 	require.NoError(t, client.conn.(*net.TCPConn).SetLinger(0))
 	require.NoError(t, client.conn.Close())

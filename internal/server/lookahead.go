@@ -31,7 +31,7 @@ func (c *connection) executePipeline(first parsedCommand) {
 		prefetchCommands(hosted, group)
 	}
 	for index := 0; index < len(group) && c.isExecuting(); index++ {
-		c.input.consume(group[index].byteCount)
+		c.input.Consume(group[index].byteCount)
 		c.client.dispatchCommand(group[index].command, group[index].args)
 		c.checkTurn()
 	}
@@ -39,7 +39,7 @@ func (c *connection) executePipeline(first parsedCommand) {
 
 // parseAhead fills group from the input. It stops at any error, which the connection's own parser reports.
 func (c *connection) parseAhead(group []parsedCommand) []parsedCommand {
-	b, input := c.replies.batch, c.input.getUnparsed()
+	b, input := c.replies.batch, c.input.GetUnparsed()
 	input = input[:min(len(input), maxLookaheadBytes)]
 	parser := resp.Parser{Limits: c.parser.Limits}
 	parser.Limits.MaxArgumentCount = min(parser.Limits.MaxArgumentCount, maxLookaheadArguments)

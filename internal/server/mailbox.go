@@ -58,9 +58,9 @@ type mailbox struct {
 // enqueueMail does not block, so it may be called under the lock of a tag.
 func (c *client) enqueueMail(item mail) {
 	if isOverflowing := c.mailbox.push(item); isOverflowing {
-		c.socket.kill()
+		c.socket.Kill()
 	} else {
-		c.socket.wake()
+		c.socket.Wake()
 	}
 }
 
@@ -117,9 +117,9 @@ func (c *client) deliverMail() {
 	items := c.mailbox.takeItems()
 	for index, item := range items {
 		// A waiter must stay able to run, so its connection makes no write that blocks.
-		if c.getWaiter() != nil && (c.batch.isFull() || len(c.socket.unsent) > 0) {
+		if c.getWaiter() != nil && (c.batch.isFull() || c.socket.HasUnsent()) {
 			c.mailbox.restoreItems(items[index:])
-			c.socket.wake()
+			c.socket.Wake()
 			return
 		}
 		items[index] = mail{}

@@ -70,7 +70,7 @@ func (c *client) forwardPipeline(refused pendingReply) bool {
 
 // groupBufferedCommands returns nil if no other command can be forwarded with the current one.
 func (c *client) groupBufferedCommands(refused pendingReply) map[slot.ID]*slotGroup {
-	state, queue, start := &c.forwardedPipeline, refused.forwardable.queue, c.input.consumedBytes
+	state, queue, start := &c.forwardedPipeline, refused.forwardable.queue, c.input.ConsumedBytes
 	if !refused.forwardable.isPlainCommand || start <= state.groupedInputEnd || c.tracking != nil || !c.isGroupable(queue.commands[0], queue.args) {
 		return nil
 	}
@@ -155,17 +155,17 @@ func splitArrayReply(reply []byte) (elements [][]byte) {
 
 // hasStoredReplies reports whether a command in the unparsed input has already been executed.
 func (c *client) hasStoredReplies() bool {
-	return c.forwardedPipeline.replies != nil && c.input.consumedBytes < c.forwardedPipeline.groupedInputEnd
+	return c.forwardedPipeline.replies != nil && c.input.ConsumedBytes < c.forwardedPipeline.groupedInputEnd
 }
 
 // writeStoredReply reports whether forwardPipeline has obtained the reply of the current command.
 func (c *client) writeStoredReply() bool {
 	state := &c.forwardedPipeline
-	if state.replies == nil || state.replies[c.input.consumedBytes] == nil {
+	if state.replies == nil || state.replies[c.input.ConsumedBytes] == nil {
 		return false
 	}
-	c.replies.writeForwardedReply(&c.batch.output, c.watches, state.replies[c.input.consumedBytes])
-	if delete(state.replies, c.input.consumedBytes); len(state.replies) == 0 {
+	c.replies.writeForwardedReply(&c.batch.output, c.watches, state.replies[c.input.ConsumedBytes])
+	if delete(state.replies, c.input.ConsumedBytes); len(state.replies) == 0 {
 		state.replies = nil
 		state.memory.Release()
 	}
@@ -174,5 +174,5 @@ func (c *client) writeStoredReply() bool {
 
 // followsForwardedWrite reports whether the current command had arrived when a route.isWriteOnReplica was forwarded.
 func (c *client) followsForwardedWrite() bool {
-	return c.forwardedPipeline.arrivedInputEnd > 0 && c.input.consumedBytes <= c.forwardedPipeline.arrivedInputEnd
+	return c.forwardedPipeline.arrivedInputEnd > 0 && c.input.ConsumedBytes <= c.forwardedPipeline.arrivedInputEnd
 }

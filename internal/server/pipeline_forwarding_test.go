@@ -96,7 +96,7 @@ func TestWriteBehindARedirectedTransactionOvertakesNoRead(t *testing.T) {
 func TestShortBacklogsAddUpUnderAnOldWatch(t *testing.T) {
 	w, set := newUnservedWatch(time.Hour), command.FindByFullName([]byte("set"))
 	for range 10 {
-		w.client.input.consumedBytes = w.forwarding.backlogEnd + 1
+		w.client.input.ConsumedBytes = w.forwarding.backlogEnd + 1
 		w.admitForwarding(set, slotOfB, nil)
 		w.forwarding.backlogSampledAt = time.Now().Add(-maxBacklogDelay / 10)
 		w.admitForwarding(set, slotOfB, nil)
@@ -138,7 +138,7 @@ func TestKilledConnectionGetsTheRepliesOfItsForwardedPipeline(t *testing.T) {
 	// The first reply fills the batch, which ends the turn.
 	killed, value := s.findFollowers()[0].server.listClients()[0], strings.Repeat("v", maxBatchOutputBytes)
 	forwardTransactionMethod.Handle(s.findLeader().server.config.Endpoint, func(context.Context, forwardedTransaction) (forwardingResult, error) {
-		killed.socket.kill()
+		killed.socket.Kill()
 		return forwardingResult{Reply: fmt.Appendf(nil, "*3\r\n$%d\r\n%s\r\n:1\r\n:2\r\n", len(value), value)}, nil
 	})
 	follower.send("GETDEL {b}large", "INCR {b}k", "INCR {b}k", "PING")

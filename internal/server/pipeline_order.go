@@ -53,7 +53,7 @@ func (k *accessedKeys) conflictsWith(cmd *command.Command, args [][]byte) bool {
 // iterateBufferedCommands yields the valid commands behind the current one, each with the number of unparsed bytes up to its end.
 func (c *client) iterateBufferedCommands() iter.Seq2[parsedCommand, int] {
 	return func(yield func(parsedCommand, int) bool) {
-		parser, input := resp.Parser{Limits: *c.inputLimits}, c.input.getUnparsed()
+		parser, input := resp.Parser{Limits: *c.inputLimits}, c.input.GetUnparsed()
 		input = input[:min(len(input), maxLookaheadBytes)]
 		for offset := 0; offset < len(input) && input[offset] == '*'; {
 			args, consumed, err := parser.Parse(nil, input[offset:])
@@ -82,9 +82,9 @@ func (c *client) shouldForwardWrite(cmd *command.Command, args [][]byte) bool {
 		}
 		keys.addKeys(next.command, next.args)
 	}
-	remainingBytes := len(c.input.getUnparsed())
+	remainingBytes := len(c.input.GetUnparsed())
 	if !c.followsForwardedWrite() {
-		remainingBytes += c.socket.countUnreadBytes()
+		remainingBytes += c.socket.CountUnreadBytes()
 	}
 	return remainingBytes <= maxInputBehindForwardedWrite
 }

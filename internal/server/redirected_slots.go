@@ -117,7 +117,7 @@ func (c *connection) expireRedirects() {
 		if redirect.inputEnd == unknownInputOffset || redirect.inputEnd > arrivedEnd || isExtended {
 			redirect.inputEnd = arrivedEnd
 		}
-		if redirect.inputEnd <= c.input.consumedBytes {
+		if redirect.inputEnd <= c.input.ConsumedBytes {
 			delete(w.redirectedSlots, id)
 		} else if redirect.refusesReads {
 			refusesReads = true
@@ -133,17 +133,12 @@ func (c *connection) expireRedirects() {
 
 // lowerInputOffset corrects an earlier result of measureArrivedInput, which is an upper bound with TLS.
 func (c *connection) lowerInputOffset(offset *int64) {
-	if *offset > c.input.consumedBytes {
+	if *offset > c.input.ConsumedBytes {
 		*offset = min(*offset, c.measureArrivedInput())
 	}
 }
 
 // measureArrivedInput returns the offset in the connection's input up to which it has arrived.
 func (c *connection) measureArrivedInput() int64 {
-	arrivedEnd := c.input.consumedBytes + int64(len(c.input.getUnparsed())+c.socket.countUnreadBytes())
-	if c.tls != nil {
-		// Encrypted input is longer than its text, so this is an upper bound.
-		arrivedEnd += int64(c.tls.estimateBufferedBytes())
-	}
-	return arrivedEnd
+	return c.input.ConsumedBytes + int64(len(c.input.GetUnparsed())+c.socket.EstimateArrivedBytes())
 }

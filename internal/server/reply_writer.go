@@ -1,26 +1,15 @@
 package server
 
 import (
-	"io"
-
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/resp"
+	"github.com/slotkv/slotkv/internal/server/clientconn"
 )
-
-// clientStream is a socket or a tlsStream.
-type clientStream interface {
-	io.ReadWriter
-	hasUnreadInput() bool
-	readAhead()
-	checkDisconnect() error
-}
 
 // replyWriter sends the replies of one connection in order, each once its outcome is known.
 type replyWriter struct {
-	server *Server
-	socket *socket
-	// stream is socket, or TLS on top of it.
-	stream   clientStream
+	server   *Server
+	socket   *clientconn.Conn
 	profile  *clientProfile
 	protocol int
 	// batch is nil while the connection is idle.
@@ -75,32 +64,32 @@ func (w *replyWriter) sendOutput() {
 	if b.hasNewRedirect {
 		// Whatever has arrived by now was sent before the client saw the redirect.
 		b.hasNewRedirect = false
-		w.stream.readAhead()
+		w.socket.Stream.ReadAhead()
 	}
 	w.boundThrottleRefusals()
 	if keptBytes := b.output.Cap() + b.streamBytes; b.memory.GetBytes() > keptBytes {
 		b.memory.Grow(keptBytes - b.memory.GetBytes()) // The effects have committed.
 	}
-	w.socket.stallBytes = stalledBatchBytes - b.memory.GetBytes()
+	w.socket.StallBytes = stalledBatchBytes - b.memory.GetBytes()
 	w.closeOnError(b.output.Drain(w.sendBytes))
 	if w.isStreaming {
 		w.isStreaming = false
 		w.server.streams.remove(w.socket)
 	}
-	w.socket.stallBytes, b.streamBytes = 0, 0
+	w.socket.StallBytes, b.streamBytes = 0, 0
 	b.output.Shrink(maxPooledOutputBytes)
 	b.memory.Release()
 	b.queuedEnd = resp.Mark{}
 }
 
 func (w *replyWriter) sendBytes(data []byte) error {
-	byteCount, err := w.stream.Write(data)
+	byteCount, err := w.socket.Stream.Write(data)
 	w.server.counters.outputBytes.Add(int64(byteCount))
 	return err
 }
 
 func (w *replyWriter) closeOnError(err error) {
 	if err != nil {
-		w.isClosing, w.socket.readError = true, err
+		w.isClosing, w.socket.ReadError = true, err
 	}
 }

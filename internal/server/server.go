@@ -8,8 +8,6 @@ import (
 	"context"
 	"crypto/rand"
 	"crypto/tls"
-	"errors"
-	"fmt"
 	"log/slog"
 	"maps"
 	"net"
@@ -26,6 +24,7 @@ import (
 	"github.com/slotkv/slotkv/internal/rpc/transfer/pacing"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 	"github.com/slotkv/slotkv/internal/server/auth"
+	"github.com/slotkv/slotkv/internal/server/clientconn"
 	"github.com/slotkv/slotkv/internal/server/scheduler"
 	"github.com/slotkv/slotkv/internal/shard"
 )
@@ -44,7 +43,6 @@ const (
 	waitingReplyBytes   = 32 << 10
 	minStartedCount     = 128
 	defaultClientCount  = 10_000
-	acceptRetryDelay    = 20 * time.Millisecond
 
 	defaultReplyDrainTimeout = 3 * time.Second
 )
@@ -113,7 +111,7 @@ type Server struct {
 	// sharedWrites has room for every connection, each of which is in it at most once.
 	sharedWrites chan *connection
 	stopWorkers  func()
-	poller       *poller
+	poller       *clientconn.Poller
 	scheduler    *scheduler.Scheduler
 	memory       *scheduler.Memory
 	waiters      waiterQueues
@@ -121,7 +119,7 @@ type Server struct {
 	publications publicationQueue
 	// messageRelays maps an api.ShardID to its *messageRelay.
 	messageRelays sync.Map
-	handshakes    *handshakeLimiter
+	handshakes    *clientconn.HandshakeLimiter
 	relays        relayLimits
 	streams       streamRegistry
 	// channelMatching admits one search of the channels by a pattern.
@@ -144,7 +142,7 @@ type Server struct {
 
 // New returns a server that accepts clients after Serve.
 func New(config Config) (*Server, error) {
-	poller, err := newPoller()
+	poller, err := clientconn.NewPoller()
 	if err != nil {
 		return nil, err
 	}
@@ -168,24 +166,24 @@ func New(config Config) (*Server, error) {
 		replyGroups:     replyGroups{byCommit: map[<-chan struct{}]*replyGroup{}},
 		readGroups:      readGroups{byBarrier: map[<-chan struct{}][]pendingTurn{}},
 		waiters:         waiterQueues{byKey: map[queueKey][]*keyWaiter{}, readyBySlot: map[slot.ID]map[*keyWaiter]chan struct{}{}},
-		handshakes:      newHandshakeLimiter(config.ClientMemoryBytes),
+		handshakes:      clientconn.NewHandshakeLimiter(config.ClientMemoryBytes),
 		relays:          newRelayLimits(),
-		streams:         streamRegistry{sent: map[*socket]chan struct{}{}},
+		streams:         streamRegistry{sent: map[*clientconn.Conn]chan struct{}{}},
 		channelMatching: make(limiter, 1),
 		channels:        channelRegistry{byChannel: map[string]map[*client]struct{}{}},
 	}
 	s.bufferBudget.LimitBytes, s.watchBudget.LimitBytes = config.ClientMemoryBytes, config.ClientMemoryBytes/4
 	s.scheduler = scheduler.New(scheduler.Config{
-		MaxStartedCount: max(int(config.ClientMemoryBytes/startedRequestBytes), minStartedCount), Poll: poller.poll, IsPaused: s.isCongested,
+		MaxStartedCount: max(int(config.ClientMemoryBytes/startedRequestBytes), minStartedCount), Poll: poller.Poll, IsPaused: s.isCongested,
 	})
 	s.replyGroups.onResolved = s.scheduler.Resume
 	s.slowLog.threshold.Store(int64(config.SlowThreshold))
 	s.stopWorkers = sync.OnceFunc(func() {
 		close(s.sharedWrites)
 		s.scheduler.Close()
-		_ = poller.file.Close() // The descriptor is released in any case.
+		poller.Close()
 	})
-	go poller.run()
+	go poller.Run()
 	go sendSharedReplies(s.sharedWrites)
 	s.lifetime, s.cancel = context.WithCancel(context.Background())
 	go s.announceLeaderChanges()
@@ -200,7 +198,7 @@ func New(config Config) (*Server, error) {
 // isCongested reports whether further requests would only hold memory while they wait for earlier ones.
 func (s *Server) isCongested() bool {
 	leader := s.getLeader()
-	return leader != nil && leader.IsBacklogged() || s.bufferBudget.IsExceededBy(2*maxStalledExcessPercent) ||
+	return leader != nil && leader.IsBacklogged() || s.bufferBudget.IsExceededBy(2*clientconn.MaxStalledExcessPercent) ||
 		int64(s.replyGroups.waitingCount.Load()) >= max(s.bufferBudget.LimitBytes/waitingReplyBytes, minStartedCount)
 }
 
@@ -224,32 +222,7 @@ func getDefaultMaxClients(memoryBudgetBytes int64) int {
 
 // Serve accepts TCP connections from listener until Close, and then returns nil.
 func (s *Server) Serve(listener net.Listener) error {
-	defer listener.Close()
-	defer context.AfterFunc(s.lifetime, func() { _ = listener.Close() })()
-	for isFailing := false; ; {
-		conn, err := listener.Accept()
-		switch {
-		case err == nil:
-			isFailing = false
-			tcpConn, isTCP := conn.(*net.TCPConn)
-			if !isTCP {
-				_ = conn.Close()
-				return fmt.Errorf("client listener returned a %T, expected a *net.TCPConn", conn)
-			}
-			s.admitConnection(tcpConn)
-		case s.lifetime.Err() != nil:
-			return nil
-		case errors.Is(err, net.ErrClosed):
-			return err
-		default:
-			// Running out of descriptors must not stop the node.
-			if !isFailing {
-				s.config.Logger.Warn("cannot accept client connections", "error", err)
-			}
-			isFailing = true
-			time.Sleep(acceptRetryDelay)
-		}
-	}
+	return clientconn.AcceptConnections(s.lifetime, listener, s.config.Logger, s.admitConnection)
 }
 
 func (s *Server) admitConnection(conn *net.TCPConn) {
@@ -265,7 +238,7 @@ func (s *Server) admitConnection(conn *net.TCPConn) {
 	if s.lifetime.Err() == nil {
 		s.counters.rejectedConnectionCount.Add(1)
 		if s.config.TLS == nil {
-			_, _ = sendAvailable(c.socket.descriptor, []byte("-ERR max number of clients reached\r\n")) // The connection closes either way.
+			_, _ = c.socket.SendAvailable([]byte("-ERR max number of clients reached\r\n")) // The connection closes either way.
 		}
 	}
 	_ = c.socket.Close()
@@ -312,11 +285,11 @@ func (s *Server) listClients() []*client {
 func (s *Server) Close() {
 	s.cancel()
 	for _, c := range s.listClients() {
-		c.socket.killAfterReplies()
+		c.socket.KillAfterReplies()
 	}
 	defer time.AfterFunc(s.config.ReplyDrainTimeout, func() {
 		for _, c := range s.listClients() {
-			c.socket.kill()
+			c.socket.Kill()
 		}
 	}).Stop()
 	s.running.Wait()

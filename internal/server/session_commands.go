@@ -8,6 +8,7 @@ import (
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/resp"
 	"github.com/slotkv/slotkv/internal/server/auth"
+	"github.com/slotkv/slotkv/internal/server/clientconn"
 )
 
 // compatibleVersion is the Redis version that HELLO and INFO report. Clients
@@ -44,9 +45,9 @@ func (c *client) resetAuthentication() {
 	}
 	// RESET does not extend the time of a connection that has not authenticated.
 	if c.authTimer == nil {
-		c.authTimer = time.AfterFunc(c.server.config.AuthTimeout, c.socket.kill)
+		c.authTimer = time.AfterFunc(c.server.config.AuthTimeout, c.socket.Kill)
 	}
-	c.role, *c.inputLimits, c.socket.mayReadAhead = auth.RoleNone, unauthenticatedLimits, false
+	c.role, *c.inputLimits, c.socket.MayReadAhead = auth.RoleNone, clientconn.UnauthenticatedLimits, false
 	c.profile.user.set("")
 }
 
@@ -55,7 +56,7 @@ func (c *client) grantRole(user string, role auth.Role) {
 		c.authTimer.Stop()
 		c.authTimer = nil
 	}
-	c.role, *c.inputLimits, c.socket.mayReadAhead = role, authenticatedLimits, true
+	c.role, *c.inputLimits, c.socket.MayReadAhead = role, clientconn.AuthenticatedLimits, true
 	c.profile.user.set(user)
 }
 
@@ -70,7 +71,7 @@ func authenticate(c *client, user string, password []byte) error {
 	}
 	c.grantRole(user, role)
 	c.endSession()
-	c.stopSessionWatch = context.AfterFunc(session, c.socket.kill)
+	c.stopSessionWatch = context.AfterFunc(session, c.socket.Kill)
 	return nil
 }
 

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/slotkv/slotkv/internal/server/clientconn"
 )
 
 const (
@@ -14,7 +16,6 @@ const (
 	// reads. A copy for each client of a storm can exhaust the machine's TCP memory.
 	maxUnsentSharedBytes = 64 << 10
 	sharedWriterNiceness = 10
-	tlsRecordBytes       = 16 << 10
 	// sharedWriteSlice is how long a process with one processor sends shared replies before it pauses.
 	sharedWriteSlice = time.Millisecond
 )
@@ -47,7 +48,7 @@ func (w *replyWriter) sendDeferredReply() {
 	if reply.rest == nil {
 		reply.rest = reply.getBody()
 		if reply.limitsUnsent = len(reply.rest) > maxUnsentSharedBytes; reply.limitsUnsent {
-			limitUnsentBytes(w.socket.descriptor, maxUnsentSharedBytes)
+			w.socket.LimitUnsentBytes(maxUnsentSharedBytes)
 		}
 	}
 	for len(reply.rest) > 0 && !w.isClosing {
@@ -60,7 +61,7 @@ func (w *replyWriter) sendDeferredReply() {
 		}
 	}
 	if reply.limitsUnsent {
-		limitUnsentBytes(w.socket.descriptor, maxUnsentBytes)
+		w.socket.LimitUnsentBytes(clientconn.MaxUnsentBytes)
 	}
 	w.deferredReply = nil
 }
@@ -69,13 +70,13 @@ func (w *replyWriter) sendDeferredReply() {
 // socket it copies nothing, or one TLS record.
 func (w *replyWriter) sendSharedBytes(data []byte) int {
 	switch {
-	case len(w.socket.unsent) > 0:
+	case w.socket.HasUnsent():
 		return 0
-	case w.socket.isNonBlocking && w.server.config.TLS == nil:
-		count, _ := sendAvailable(w.socket.descriptor, data) // The blocking write meets the error again.
+	case w.socket.IsNonBlocking && w.server.config.TLS == nil:
+		count, _ := w.socket.SendAvailable(data) // The blocking write meets the error again.
 		return count
-	case w.socket.isNonBlocking:
-		data = data[:min(len(data), tlsRecordBytes)]
+	case w.socket.IsNonBlocking:
+		data = data[:min(len(data), clientconn.TLSRecordBytes)]
 	}
 	w.closeOnError(w.sendBytes(data))
 	return len(data)

@@ -4,18 +4,20 @@ import (
 	"maps"
 	"sync"
 	"time"
+
+	"github.com/slotkv/slotkv/internal/server/clientconn"
 )
 
 // streamRegistry lists the connections whose output has a streamed reply, which reads the store while it is sent.
 type streamRegistry struct {
 	mutex sync.Mutex
 	// sent holds a channel that is closed when the connection's streams are.
-	sent map[*socket]chan struct{}
+	sent map[*clientconn.Conn]chan struct{}
 	// startTimes maps each key of sent to the time.Time of its addition.
 	startTimes sync.Map
 }
 
-func (r *streamRegistry) add(s *socket) {
+func (r *streamRegistry) add(s *clientconn.Conn) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.sent[s] == nil {
@@ -24,7 +26,7 @@ func (r *streamRegistry) add(s *socket) {
 	}
 }
 
-func (r *streamRegistry) remove(s *socket) {
+func (r *streamRegistry) remove(s *clientconn.Conn) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	close(r.sent[s])
@@ -39,7 +41,7 @@ func (s *Server) CloseStreams() {
 	open := maps.Clone(s.streams.sent)
 	s.streams.mutex.Unlock()
 	for streaming := range open {
-		streaming.kill()
+		streaming.Kill()
 	}
 	for _, sent := range open {
 		<-sent
@@ -50,7 +52,7 @@ func (s *Server) CloseStreams() {
 func (s *Server) CloseStreamsOlderThan(maxAge time.Duration) (clientCount int) {
 	for streaming, startTime := range s.streams.startTimes.Range {
 		if time.Since(startTime.(time.Time)) > maxAge {
-			streaming.(*socket).kill()
+			streaming.(*clientconn.Conn).Kill()
 			clientCount++
 		}
 	}

@@ -64,7 +64,7 @@ func (c *connection) expireThrottleRefusals() {
 	}
 	arrivedEnd, now := c.measureArrivedInput(), time.Now()
 	for id, refusal := range refusals {
-		if refusal.inputEnd = min(refusal.inputEnd, arrivedEnd); refusal.inputEnd <= c.input.consumedBytes {
+		if refusal.inputEnd = min(refusal.inputEnd, arrivedEnd); refusal.inputEnd <= c.input.ConsumedBytes {
 			refusal.inputEnd = 0
 		}
 		if refusals[id] = refusal; refusal.inputEnd == 0 && !now.Before(refusal.writesRefusedUntil) {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/redis/command"
+	"github.com/slotkv/slotkv/internal/server/clientconn"
 	"github.com/slotkv/slotkv/internal/shard"
 )
 
@@ -150,8 +151,8 @@ func (t *transaction) admitCommand(cmd *command.Command, args [][]byte) error {
 		return command.Errorf("ERR Command '%s' not allowed inside a transaction", cmd.FullName)
 	}
 	size := t.queue.parsedBytes + measureArguments(args)
-	if size > maxCommandBytes {
-		return command.Errorf("ERR transaction size in bytes is %d, which exceeds the limit of %d", size, maxCommandBytes)
+	if size > clientconn.MaxCommandBytes {
+		return command.Errorf("ERR transaction size in bytes is %d, which exceeds the limit of %d", size, clientconn.MaxCommandBytes)
 	}
 	if size > unaccountedQueueBytes && !t.memory.TryGrow(t.queue.measureMemory(args)-t.memory.GetBytes()) {
 		return membudget.ErrExhausted

@@ -139,7 +139,7 @@ func (f *forwardingState) isSuspended(peerAddress string) bool {
 
 // hasClientDisconnected precedes the forwarding of a write. A client that has timed out, for example while this
 // node was paused, may since have sent later writes to the leader, which the request would overwrite.
-func (w *replyWriter) hasClientDisconnected() bool { return w.stream.checkDisconnect() != nil }
+func (w *replyWriter) hasClientDisconnected() bool { return w.socket.Stream.CheckDisconnect() != nil }
 
 // forwardOrRefuse answers a request that has certainly not been executed here. current is nil unless the request is
 // the one that this client has consumed last.

@@ -16,6 +16,7 @@ import (
 	"github.com/slotkv/slotkv/internal/redis/keyspace"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 	"github.com/slotkv/slotkv/internal/server/auth"
+	"github.com/slotkv/slotkv/internal/server/clientconn"
 )
 
 // startForwardingShard returns clients of the leader and of a follower, and the follower's redirect for {b}.
@@ -188,7 +189,7 @@ func sendAndDisconnect(t *testing.T, node *testNode, commands ...string) *testCl
 	raw, err := accepted.SyscallConn()
 	require.NoError(t, err)
 	require.NoError(t, raw.Control(func(descriptor uintptr) {
-		waitUntil(t, "the end of file has arrived", func() bool { return hasPeerClosed(int(descriptor)) })
+		waitUntil(t, "the end of file has arrived", func() bool { return clientconn.HasPeerClosed(int(descriptor)) })
 	}))
 	node.server.admitConnection(accepted)
 	return client
@@ -212,7 +213,7 @@ func TestDisconnectEndsTheForwardingBeforeTheNextCall(t *testing.T) {
 		s, leader, client, _ := startForwardingShard(t)
 		client.requireExchange("PING", "+PONG")
 		follower, other := s.findFollowers()[0].server, s.findFollowers()[1]
-		descriptor, leaderAddress := follower.listClients()[0].socket.descriptor, s.findLeader().peerAddress
+		descriptor, leaderAddress := follower.listClients()[0].socket.Descriptor, s.findLeader().peerAddress
 		// The first call goes to a node that names the leader once the client has closed the connection.
 		isCalled, isClosed := make(chan struct{}, len(commands)), make(chan struct{})
 		forwardTransactionMethod.Handle(other.server.config.Endpoint, func(context.Context, forwardedTransaction) (forwardingResult, error) {
@@ -227,7 +228,7 @@ func TestDisconnectEndsTheForwardingBeforeTheNextCall(t *testing.T) {
 		client.send(commands...)
 		waitUntil(t, "the first call has arrived", func() bool { return len(isCalled) > 0 })
 		require.NoError(t, client.conn.(*net.TCPConn).CloseWrite())
-		waitUntil(t, "the end of file has arrived", func() bool { return hasPeerClosed(descriptor) })
+		waitUntil(t, "the end of file has arrived", func() bool { return clientconn.HasPeerClosed(descriptor) })
 		close(isClosed)
 		for range commands {
 			client.receive()

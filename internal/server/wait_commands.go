@@ -77,7 +77,7 @@ func handleWait(c *client, args [][]byte) error {
 	// The applied index covers every acknowledged write; Status may publish it late.
 	targetIndex := max(status.CommitIndex, local.Store().GetAppliedIndex())
 	followerCount, interval := int64(0), minReplicationPollInterval
-	pollTimer := time.AfterFunc(interval, c.socket.wake)
+	pollTimer := time.AfterFunc(interval, c.socket.Wake)
 	retry := func(hasTimedOut bool) bool {
 		// After a failover the count stays at what this leadership knew.
 		status := local.GetReplica().GetStatus()

@@ -111,11 +111,11 @@ func (q *waiterQueues) leave(waiter *keyWaiter) {
 			continue
 		}
 		q.markReadyLocked(queue[0])
-		queue[0].client.socket.wake()
+		queue[0].client.socket.Wake()
 		if waiter.isRefused && !waiter.followsRefusal {
 			for _, other := range queue {
 				other.followsRefusal = true
-				other.client.socket.wake()
+				other.client.socket.Wake()
 			}
 		}
 	}

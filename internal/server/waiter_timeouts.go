@@ -52,7 +52,7 @@ func (q *waiterQueues) resumeTimeoutsLocked(key queueKey) {
 		if !waiter.isReady.Load() {
 			q.markReadyLocked(waiter)
 			waiter.isReadyOnlyToTimeOut = true
-			waiter.client.socket.wake()
+			waiter.client.socket.Wake()
 		}
 	}
 	delete(q.deferredTimeouts, key)

@@ -11,6 +11,7 @@ import (
 	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/keyspace"
+	"github.com/slotkv/slotkv/internal/server/clientconn"
 	"github.com/slotkv/slotkv/internal/server/scheduler"
 )
 
@@ -51,7 +52,7 @@ func TestWaiterOnManyKeysPassesOnTheRankOfEach(t *testing.T) {
 	for index := range 1000 {
 		key := queueKey{key: fmt.Sprint("{b}", index), valueType: keyspace.TypeList}
 		head.keys = append(head.keys, key)
-		successors = append(successors, &keyWaiter{client: &client{socket: &socket{onWake: func() {}}}, operation: op, keys: []queueKey{key}})
+		successors = append(successors, &keyWaiter{client: &client{socket: newOwnedSocket()}, operation: op, keys: []queueKey{key}})
 	}
 	queues.join(head)
 	for _, successor := range successors {
@@ -70,7 +71,7 @@ func TestWaiterOnManyKeysPassesOnTheRankOfEach(t *testing.T) {
 func joinIdleWaiter(server *Server, keys ...string) *keyWaiter {
 	op := operation{route: route{slot: slotOfB, hasSlot: true}, key: []byte(keys[0])}
 	waiter := &keyWaiter{operation: op, tags: []keyspace.Tag{keyspace.ComputeTag(op.key)}}
-	waiter.client = &client{server: server, batch: &batch{}, socket: &socket{onWake: func() {}}, blocked: &blockedCommand{waiter: waiter}}
+	waiter.client = &client{server: server, batch: &batch{}, socket: newOwnedSocket(), blocked: &blockedCommand{waiter: waiter}}
 	for _, key := range keys {
 		waiter.keys = append(waiter.keys, queueKey{key: key, valueType: keyspace.TypeList})
 	}
@@ -143,4 +144,11 @@ func TestWaiterBehindAMultiEntryWriteDoesNotStopThoseOfLaterPushes(t *testing.T)
 	s.connect().send("MULTI", "RPUSH {b}a job", "RPUSH {b}c job", "EXEC")
 	s.waitForBlockedClients(1)
 	require.EqualValues(t, 1, s.findLeader().server.waiters.slotStalledCounts[slotOfB].Load())
+}
+
+// newOwnedSocket returns a connection whose Wake calls no Handler.
+func newOwnedSocket() *clientconn.Conn {
+	conn := &clientconn.Conn{}
+	conn.Signal(0)
+	return conn
 }

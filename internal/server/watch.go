@@ -120,7 +120,7 @@ func measureSinceFirstCall(startedAt *time.Time) time.Duration {
 // measureBacklogDelay returns a lower bound of the total time with a backlog, or 0 if the current command starts a new sample.
 func (w *watchSet) measureBacklogDelay() time.Duration {
 	state := &w.forwarding
-	if w.client.input.consumedBytes > state.backlogEnd {
+	if w.client.input.ConsumedBytes > state.backlogEnd {
 		state.backlogEnd, state.backlogSampledAt = w.client.replies.measureArrivedInput(), time.Now()
 		state.backlogDelay, state.earlierBacklogDelay = 0, state.earlierBacklogDelay+state.backlogDelay
 		return 0

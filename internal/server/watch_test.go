@@ -18,6 +18,7 @@ import (
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 	"github.com/slotkv/slotkv/internal/rpc/transport/transporttest"
+	"github.com/slotkv/slotkv/internal/server/clientconn"
 	"github.com/slotkv/slotkv/internal/shard"
 )
 
@@ -199,8 +200,8 @@ func TestIoredisGetsNoAsk(t *testing.T) {
 
 // newUnservedWatch returns a watch whose slot is not served by a nil shard, on a connection that gets no ASK.
 func newUnservedWatch(age time.Duration) *watchSet {
-	c := &client{server: &Server{}, hasSentInfo: true, input: &inputBuffer{consumedBytes: 1}, replies: &replyWriter{}}
-	c.replies.measureArrivedInput = func() int64 { return c.input.consumedBytes + 100 }
+	c := &client{server: &Server{}, hasSentInfo: true, input: &clientconn.InputBuffer{ConsumedBytes: 1}, replies: &replyWriter{}}
+	c.replies.measureArrivedInput = func() int64 { return c.input.ConsumedBytes + 100 }
 	return &watchSet{client: c, slots: []slot.ID{slotOfB}, watchedAt: time.Now().Add(-age)}
 }
 
@@ -219,9 +220,9 @@ func TestOnlyADelayedBacklogEndsTheForwardingUnderAnOldWatch(t *testing.T) {
 	for range maxWatchForwardingCost {
 		require.True(t, w.admitForwarding(set, slotOfB, nil))
 		w.forwarding.backlogSampledAt = time.Now().Add(-maxBacklogDelay)
-		w.client.input.consumedBytes = w.forwarding.backlogEnd + 1
+		w.client.input.ConsumedBytes = w.forwarding.backlogEnd + 1
 	}
-	w.client.input.consumedBytes = w.forwarding.backlogEnd
+	w.client.input.ConsumedBytes = w.forwarding.backlogEnd
 	require.False(t, w.admitForwarding(set, slotOfB, nil))
 	require.False(t, w.suppressRedirect(slotOfB, nil))
 }
@@ -229,9 +230,9 @@ func TestOnlyADelayedBacklogEndsTheForwardingUnderAnOldWatch(t *testing.T) {
 // modifyIdleClients calls modify for each connection of node, as the owner of its socket.
 func modifyIdleClients(t *testing.T, node *testNode, modify func(*client)) {
 	for _, c := range node.server.listClients() {
-		waitUntil(t, "the connection is idle", func() bool { return c.socket.state.CompareAndSwap(0, socketOwned) })
+		waitUntil(t, "the connection is idle", func() bool { return c.socket.Signal(0) })
 		modify(c)
-		c.socket.onWake()
+		c.socket.Handler.HandleWake()
 	}
 }
 

@@ -1,4 +1,4 @@
-package server
+package clientconn
 
 import (
 	"errors"
@@ -10,18 +10,19 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// poller announces the readiness of the clients' sockets. They are not in the runtime's poller, where
+// Poller announces the readiness of the clients' sockets. They are not in the runtime's poller, where
 // thousands of ready ones would delay the messages of replication, and each would need a goroutine.
-type poller struct {
+type Poller struct {
 	file       *os.File
 	descriptor int
 
 	mutex sync.RWMutex
 	// connections is indexed by descriptor. An event that outlives its socket only makes the next one read in vain.
-	connections []*connection
+	connections []*Conn
 }
 
-func newPoller() (*poller, error) {
+// NewPoller returns a poller that announces events during Run and Poll.
+func NewPoller() (*Poller, error) {
 	descriptor, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	if err != nil {
 		return nil, os.NewSyscallError("epoll_create1", err)
@@ -30,24 +31,28 @@ func newPoller() (*poller, error) {
 	if err := unix.SetNonblock(descriptor, true); err != nil {
 		return nil, errors.Join(err, unix.Close(descriptor))
 	}
-	return &poller{file: os.NewFile(uintptr(descriptor), "epoll"), descriptor: descriptor}, nil
+	return &Poller{file: os.NewFile(uintptr(descriptor), "epoll"), descriptor: descriptor}, nil
 }
 
-// run polls whenever the runtime reports an event, until p.file is closed.
-func (p *poller) run() {
+// Close ends Run.
+func (p *Poller) Close() { _ = p.file.Close() } // The descriptor is released in any case.
+
+// Run polls whenever the runtime reports an event, until Close.
+func (p *Poller) Run() {
 	if raw, err := p.file.SyscallConn(); err == nil {
 		_ = raw.Read(func(uintptr) (isDone bool) { // Only the closing of the file fails it.
-			p.poll()
+			p.Poll()
 			return false
 		})
 	}
 }
 
-func (p *poller) add(c *connection) error {
-	descriptor := c.socket.descriptor
+// Add registers c until CloseAfterLinger.
+func (p *Poller) Add(c *Conn) error {
+	descriptor := c.Descriptor
 	p.mutex.Lock()
 	if missingCount := descriptor + 1 - len(p.connections); missingCount > 0 {
-		p.connections = append(p.connections, make([]*connection, missingCount)...)
+		p.connections = append(p.connections, make([]*Conn, missingCount)...)
 	}
 	p.connections[descriptor] = c
 	p.mutex.Unlock()
@@ -56,17 +61,17 @@ func (p *poller) add(c *connection) error {
 }
 
 // remove precedes the closing of the descriptor, which ends its events.
-func (p *poller) remove(c *connection) {
+func (p *Poller) remove(c *Conn) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.connections[c.socket.descriptor] = nil
+	p.connections[c.Descriptor] = nil
 }
 
-// poll reads the request of every idle connection that has one. It does not block.
-func (p *poller) poll() {
+// Poll calls HandleReady for every idle connection that has an event. It does not block.
+func (p *Poller) Poll() {
 	const maxEventCount = 32
 	var events [maxEventCount]unix.EpollEvent
-	var ready [maxEventCount]*connection
+	var ready [maxEventCount]*Conn
 	for count := maxEventCount; count == maxEventCount; {
 		result, _, errno := syscall.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.descriptor), uintptr(unsafe.Pointer(&events)), maxEventCount, 0, 0, 0)
 		if count = int(result); errno != 0 || count == 0 {
@@ -82,10 +87,10 @@ func (p *poller) poll() {
 				continue
 			}
 			if events[index].Events&(unix.EPOLLERR|unix.EPOLLHUP) != 0 {
-				c.socket.mayBeReset.Store(true)
+				c.mayBeReset.Store(true)
 			}
-			if c.socket.signal(socketReady) {
-				c.advance()
+			if c.Signal(eventReady) {
+				c.Handler.HandleReady()
 			}
 		}
 	}

@@ -1,4 +1,4 @@
-package server
+package clientconn
 
 import (
 	"bytes"
@@ -6,9 +6,9 @@ import (
 	"github.com/slotkv/slotkv/internal/base/membudget"
 )
 
-// probeBytes are read ahead under pressure. A blocked client keeps them for good, so those of all
+// ProbeBytes are read ahead under pressure. A blocked client keeps them for good, so those of all
 // connections must not pause the scheduler.
-const probeBytes = 256
+const ProbeBytes = 256
 
 // inputBacklog is input that was read ahead.
 type inputBacklog struct {
@@ -21,12 +21,12 @@ func (b *inputBacklog) isEmpty() bool { return len(b.chunks) == 0 }
 // fillFrom calls read while the result fits the budget, and returns its error. It always calls it for an
 // empty backlog, which reveals whether there is input.
 func (b *inputBacklog) fillFrom(read func([]byte) (int, error)) (err error) {
-	chunk := inputPool.Get().(*[inputBufferBytes]byte)
+	chunk := inputPool.Get().(*[InputBufferBytes]byte)
 	defer inputPool.Put(chunk)
 	for count := 0; err == nil; {
 		space := chunk[:]
 		if b.memory.Budget.IsUnderPressure() {
-			if space = space[:probeBytes]; b.memory.GetBytes() >= probeBytes {
+			if space = space[:ProbeBytes]; b.memory.GetBytes() >= ProbeBytes {
 				break
 			}
 		}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
+	"github.com/slotkv/slotkv/internal/server/clientconn"
 )
 
 func (s *testShard) connectWithTLS(config *tls.Config) *testClient {
@@ -86,57 +87,6 @@ func TestHandshakesOfDistantClientsOverlap(t *testing.T) {
 	}
 }
 
-func TestLargeHandshakesAreCountedSeparately(t *testing.T) {
-	serverTLS, clientTLS := createCertificates(t)
-	s := startTestShard(t, Config{TLS: serverTLS, AuthTimeout: time.Hour})
-	limiter := s.findLeader().server.handshakes
-	clientTLS.NextProtos = slices.Repeat([]string{strings.Repeat("x", 250)}, 40)
-	clientTLS.VerifyConnection = func(tls.ConnectionState) error {
-		require.Len(t, limiter.large, 1)
-		return nil
-	}
-	s.connectWithTLS(clientTLS).requireExchange("PING", "+PONG")
-	require.Empty(t, limiter.large)
-}
-
-func TestStalledLargeHandshakeExcludesNoLargeHandshake(t *testing.T) {
-	serverTLS, clientTLS := createCertificates(t)
-	s := startTestShard(t, Config{TLS: serverTLS, AuthTimeout: time.Hour, ClientMemoryBytes: 1 << 20})
-	limiter := s.findLeader().server.handshakes
-	require.Equal(t, 1, cap(limiter.large))
-	require.Greater(t, cap(limiter.started), 1)
-	// The record holds 12 KiB of a ClientHello of 16 KiB.
-	stalled := s.connect()
-	stalled.sendRaw("\x16\x03\x01\x30\x00\x01\x00\x40\x00" + strings.Repeat("x", 12<<10-4))
-	stalled.requireClosed()
-	clientTLS.NextProtos = slices.Repeat([]string{strings.Repeat("x", 250)}, 40)
-	waitUntil(t, "a large handshake completes", func() bool {
-		conn, err := tls.Dial("tcp", s.findLeader().address, clientTLS)
-		return err == nil && conn.Close() == nil
-	})
-}
-
-func TestHandshakeWaitsForAProcessor(t *testing.T) {
-	serverTLS, clientTLS := createCertificates(t)
-	s := startTestShard(t, Config{TLS: serverTLS, AuthTimeout: time.Hour})
-	established, limiter := s.connectWithTLS(clientTLS), s.findLeader().server.handshakes
-	established.requireExchange("PING", "+PONG")
-	for range cap(limiter.computing) {
-		limiter.acquireProcessor()
-	}
-	// A record that is incomplete starts no handshake.
-	s.connect().sendRaw("\x16")
-	clientTLS.ServerName = "127.0.0.1"
-	conn, result := tls.Client(s.connect().conn, clientTLS), make(chan error, 1)
-	go func() { result <- conn.Handshake() }()
-	waitUntil(t, "the handshake has started", func() bool { return len(limiter.started) > 0 })
-	established.requireExchange("SET {b}k 1", "+OK")
-	require.Empty(t, result)
-	require.Len(t, limiter.started, 1)
-	limiter.releaseProcessor()
-	require.NoError(t, <-result)
-}
-
 func TestFollowerServesReadsWithTLSAfterOneHasTimedOut(t *testing.T) {
 	serverTLS, clientTLS := createCertificates(t)
 	s := startTestShard(t, Config{TLS: serverTLS})
@@ -197,10 +147,10 @@ func TestFollowerRedirectsALongPipelineWithTLSAfterAForwardedWrite(t *testing.T)
 		follower.sendRaw(strings.Repeat("*1\r\n$4\r\nPING\r\n", pingCount))
 		follower.requireReplies(append([]string{expected}, slices.Repeat([]string{"+PONG"}, pingCount)...)...)
 	}
-	// Under pressure the server reads only probeBytes ahead, so it must estimate the input behind the forwarded write.
+	// Under pressure the server reads only clientconn.ProbeBytes ahead, so it must estimate the input behind the forwarded write.
 	pressure := membudget.Reservation{Budget: node.server.GetClientMemory()}
 	pressure.Grow(int(pressure.Budget.LimitBytes * 5 / 8))
-	requireWriteReply(":1", probeBytes/8)
+	requireWriteReply(":1", clientconn.ProbeBytes/8)
 	pressure.Release()
 	for range 3 {
 		follower.requireExchange("PING", "+PONG")

@@ -1,4 +1,4 @@
-package server
+package clientconn
 
 import (
 	"cmp"
@@ -6,8 +6,11 @@ import (
 	"errors"
 )
 
+// TLSRecordBytes is the largest plaintext of a TLS record.
+const TLSRecordBytes = 16 << 10
+
 // maxTLSBufferBytes bounds the input buffer of a tls.Conn, which doubles until it holds a record.
-const maxTLSBufferBytes = 4 * tlsRecordBytes
+const maxTLSBufferBytes = 4 * TLSRecordBytes
 
 // tlsStream is TLS on top of a socket.
 type tlsStream struct {
@@ -17,11 +20,11 @@ type tlsStream struct {
 	mayBufferInput bool
 	// backlog is decrypted input that was read ahead; Read returns it first.
 	backlog inputBacklog
-	// readError follows the backlog.
-	readError error
+	// ReadError follows the backlog.
+	ReadError error
 }
 
-// Read returns errWouldBlock if no input is available.
+// Read returns ErrWouldBlock if no input is available.
 func (t *tlsStream) Read(buffer []byte) (int, error) {
 	if !t.backlog.isEmpty() {
 		return t.backlog.moveTo(buffer), nil
@@ -31,34 +34,34 @@ func (t *tlsStream) Read(buffer []byte) (int, error) {
 
 func (t *tlsStream) decryptInput(buffer []byte) (count int, err error) {
 	// TLS may answer a record.
-	wasNonBlocking := t.socket.isNonBlocking
-	t.socket.isNonBlocking = true
+	wasNonBlocking := t.socket.IsNonBlocking
+	t.socket.IsNonBlocking = true
 	if count, err = t.Conn.Read(buffer); count > 0 {
 		t.socket.undecryptedBytes = 0
 	}
-	t.socket.isNonBlocking, t.mayBufferInput = wasNonBlocking, !errors.Is(err, errWouldBlock)
+	t.socket.IsNonBlocking, t.mayBufferInput = wasNonBlocking, !errors.Is(err, ErrWouldBlock)
 	if !t.mayBufferInput {
 		shrinkTLSBuffers(t.Conn)
 	}
 	return count, err
 }
 
-func (t *tlsStream) hasUnreadInput() bool {
-	return t.mayBufferInput || !t.backlog.isEmpty() || t.socket.hasUnreadInput()
+func (t *tlsStream) HasUnreadInput() bool {
+	return t.mayBufferInput || !t.backlog.isEmpty() || t.socket.HasUnreadInput()
 }
 
-// readAhead decrypts the socket's input while it fits the budget.
-func (t *tlsStream) readAhead() {
+// ReadAhead decrypts the socket's input while it fits the budget.
+func (t *tlsStream) ReadAhead() {
 	t.socket.isDrained = false
-	if err := t.backlog.fillFrom(t.decryptInput); err != nil && !errors.Is(err, errWouldBlock) {
-		t.readError = err
+	if err := t.backlog.fillFrom(t.decryptInput); err != nil && !errors.Is(err, ErrWouldBlock) {
+		t.ReadError = err
 	}
 }
 
-// checkDisconnect also detects close_notify, after which a client may keep TCP open until that is answered.
-func (t *tlsStream) checkDisconnect() error {
-	t.readAhead()
-	return cmp.Or(t.readError, t.socket.checkClosed())
+// CheckDisconnect also detects close_notify, after which a client may keep TCP open until that is answered.
+func (t *tlsStream) CheckDisconnect() error {
+	t.ReadAhead()
+	return cmp.Or(t.ReadError, t.socket.checkClosed())
 }
 
 // estimateBufferedBytes returns at least the bytes that the socket has delivered, and Read has not.

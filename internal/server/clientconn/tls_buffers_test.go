@@ -1,10 +1,9 @@
-package server
+package clientconn
 
 import (
 	"crypto/tls"
 	"net"
 	"reflect"
-	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -27,21 +26,18 @@ func (c fragmentingConn) Write(data []byte) (count int, err error) {
 
 func TestIdleTLSConnectionReleasesItsBuffers(t *testing.T) {
 	require.Len(t, tlsBufferIndexes, 2, "the fields of tls.Conn have changed")
-	serverTLS, clientTLS := createCertificates(t)
-	s := startTestShard(t, Config{TLS: serverTLS})
-	clientTLS.ServerName = "127.0.0.1"
-	clients := []*testClient{s.connectWithTLS(clientTLS), newTestClient(t, tls.Client(fragmentingConn{s.connect().conn}, clientTLS))}
-	message := strings.Repeat("0123456789", 6000)
+	server := startEchoServer(t, defaultMemoryBytes)
+	clients := []net.Conn{tls.Client(server.dialTCP(), server.clientTLS), tls.Client(fragmentingConn{server.dialTCP()}, server.clientTLS)}
 	for _, client := range append(clients, clients...) {
-		client.requireExchange("ECHO "+message, "$"+strconv.Itoa(len(message))+" "+message)
+		requireEcho(t, client, strings.Repeat("0123456789", 6000))
 	}
-	connections := s.findLeader().server.listClients()
-	require.Len(t, connections, len(clients))
-	for _, idle := range connections {
-		waitUntil(t, "the connection is idle", func() bool { return !idle.socket.hasEvent(socketOwned) })
-		conn := reflect.ValueOf(idle.replies.stream.(*tlsStream).Conn).Elem()
+	for range clients {
+		idle := <-server.established
+		require.Eventually(t, func() bool { return idle.Signal(0) }, testTimeout, time.Millisecond)
+		conn := reflect.ValueOf(idle.Stream.(*tlsStream).Conn).Elem()
 		for _, index := range tlsBufferIndexes {
 			require.LessOrEqual(t, conn.Field(index).FieldByName("buf").Cap(), maxIdleTLSBufferBytes)
 		}
+		idle.Handler.HandleWake()
 	}
 }

@@ -1,4 +1,4 @@
-package server
+package clientconn
 
 import (
 	"crypto/tls"
@@ -35,47 +35,47 @@ const (
 
 var errTLSMessageSize = fmt.Errorf("a TLS handshake or message exceeds the limit of %d bytes", maxUndecryptedBytes)
 
-// handshakeLimiter bounds the memory and the CPU time of TLS handshakes, which run outside the scheduler.
-type handshakeLimiter struct {
+// HandshakeLimiter bounds the memory and the CPU time of TLS handshakes, which run outside the scheduler.
+type HandshakeLimiter struct {
 	// started, large and computing are semaphores.
 	started, large, computing chan struct{}
 	completedCount            atomic.Int64
 	isStalled                 atomic.Bool
 }
 
-func newHandshakeLimiter(memoryBytes int64) *handshakeLimiter {
+func NewHandshakeLimiter(memoryBytes int64) *HandshakeLimiter {
 	count := memoryBytes / (handshakeBytes + largeHandshakeBytes/handshakesPerLargeHandshake)
-	return &handshakeLimiter{
+	return &HandshakeLimiter{
 		started:   make(chan struct{}, max(count, 1)),
 		large:     make(chan struct{}, max(count/handshakesPerLargeHandshake, 1)),
 		computing: make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1)),
 	}
 }
 
-func (l *handshakeLimiter) acquireProcessor() {
+func (l *HandshakeLimiter) acquireProcessor() {
 	l.computing <- struct{}{}
 	// A goroutine that a channel has woken would run before all others.
 	runtime.Gosched()
 }
 
-func (l *handshakeLimiter) releaseProcessor() { <-l.computing }
+func (l *HandshakeLimiter) releaseProcessor() { <-l.computing }
 
 // tlsSocket is the net.Conn of a tls.Conn.
 type tlsSocket struct {
-	*socket
+	*Conn
 	// undecryptedBytes have been read since TLS last returned text.
 	undecryptedBytes int
 	// limiter is set during the handshake. It makes Read wait until deadline, because a handshake cannot be resumed.
-	limiter  *handshakeLimiter
+	limiter  *HandshakeLimiter
 	deadline time.Time
 	// isLarge is set once the handshake holds limiter.large.
 	isLarge bool
 }
 
-func (c *connection) performHandshake() error {
-	limiter := c.server.handshakes
-	s := &tlsSocket{socket: &c.socket, limiter: limiter, deadline: time.Now().Add(c.server.config.AuthTimeout)}
-	if !s.waitUntil(s.deadline, s.hasRecordOrClosed) {
+// PerformHandshake makes Stream a TLS connection. It blocks for up to timeout.
+func (c *Conn) PerformHandshake(config *tls.Config, limiter *HandshakeLimiter, timeout time.Duration) error {
+	s := &tlsSocket{Conn: c, limiter: limiter, deadline: time.Now().Add(timeout)}
+	if !s.WaitUntil(s.deadline, s.hasRecordOrClosed) {
 		return os.ErrDeadlineExceeded
 	}
 	limiter.started <- struct{}{}
@@ -87,12 +87,12 @@ func (c *connection) performHandshake() error {
 			<-limiter.large
 		}
 	}()
-	if s.isKilled.Load() || time.Now().After(s.deadline) || hasPeerClosed(s.descriptor) {
+	if s.isKilled.Load() || time.Now().After(s.deadline) || HasPeerClosed(s.Descriptor) {
 		return os.ErrDeadlineExceeded
 	}
-	c.tls = &tlsStream{Conn: tls.Server(s, c.server.config.TLS), socket: s, mayBufferInput: true}
-	c.tls.backlog.memory.Budget, c.replies.stream = &c.server.bufferBudget, c.tls
-	err := c.tls.Handshake()
+	stream := &tlsStream{Conn: tls.Server(s, config), socket: s, mayBufferInput: true}
+	stream.backlog.memory.Budget, c.Stream = c.memory.Budget, stream
+	err := stream.Handshake()
 	if header, isNotTLS := errors.AsType[tls.RecordHeaderError](err); isNotTLS && header.Conn != nil {
 		_, _ = fmt.Fprintf(header.Conn, tlsRequiredReply, header.Conn.LocalAddr()) // The connection closes either way.
 	} else if err == nil {
@@ -105,12 +105,12 @@ func (c *connection) performHandshake() error {
 // hasRecordOrClosed also accepts input that cannot be a handshake, whose error follows at once.
 func (s *tlsSocket) hasRecordOrClosed() bool {
 	var header [tlsHeaderBytes]byte
-	count, _, err := unix.Recvfrom(s.descriptor, header[:], unix.MSG_PEEK)
+	count, _, err := unix.Recvfrom(s.Descriptor, header[:], unix.MSG_PEEK)
 	if err != nil || count < len(header) {
-		return hasPeerClosed(s.descriptor)
+		return HasPeerClosed(s.Descriptor)
 	}
 	length := int(binary.BigEndian.Uint16(header[3:]))
-	return header[0] != tlsHandshakeRecordType || length > tlsRecordBytes || s.countUnreadBytes() >= len(header)+length || hasPeerClosed(s.descriptor)
+	return header[0] != tlsHandshakeRecordType || length > TLSRecordBytes || s.CountUnreadBytes() >= len(header)+length || HasPeerClosed(s.Descriptor)
 }
 
 // Read implements net.Conn.
@@ -122,8 +122,8 @@ func (s *tlsSocket) Read(buffer []byte) (int, error) {
 		return 0, os.ErrDeadlineExceeded
 	}
 	for {
-		count, err := s.socket.Read(buffer)
-		if s.undecryptedBytes += count; s.limiter == nil || !errors.Is(err, errWouldBlock) {
+		count, err := s.Conn.Read(buffer)
+		if s.undecryptedBytes += count; s.limiter == nil || !errors.Is(err, ErrWouldBlock) {
 			return count, err
 		}
 		if !s.waitForHandshakeInput() {
@@ -146,10 +146,10 @@ func (s *tlsSocket) acquireLargeHandshake() (isAcquired bool) {
 // Write implements net.Conn. A handshake holds a processor, so it must not wait for the client here.
 func (s *tlsSocket) Write(data []byte) (int, error) {
 	if s.limiter != nil {
-		s.isNonBlocking = true
-		defer func() { s.isNonBlocking = false }()
+		s.IsNonBlocking = true
+		defer func() { s.IsNonBlocking = false }()
 	}
-	return s.socket.Write(data)
+	return s.Conn.Write(data)
 }
 
 func (s *tlsSocket) waitForHandshakeInput() (shouldContinue bool) {
@@ -162,10 +162,10 @@ func (s *tlsSocket) waitForHandshakeInput() (shouldContinue bool) {
 		timeout = repeatedStallTimeout
 	}
 	stallDeadline := time.Now().Add(min(timeout, time.Until(s.deadline)))
-	if s.sendUnsent(func() bool { return time.Now().After(stallDeadline) }) != nil {
+	if s.SendUnsent(func() bool { return time.Now().After(stallDeadline) }) != nil {
 		return false
 	}
-	if s.waitUntil(stallDeadline, s.hasUnreadInput) {
+	if s.WaitUntil(stallDeadline, s.HasUnreadInput) {
 		return time.Now().Before(s.deadline)
 	}
 	excludesOthers := len(l.started) == cap(l.started) && l.completedCount.Load() == completedCount

@@ -1,4 +1,4 @@
-package server
+package clientconn
 
 import (
 	"syscall"
@@ -60,8 +60,8 @@ func sendAvailable(descriptor int, data []byte) (total int, err error) {
 	return total, nil
 }
 
-// hasPeerClosed reports an end of file or a reset, whatever input precedes it.
-func hasPeerClosed(descriptor int) bool {
+// HasPeerClosed reports an end of file or a reset, whatever input precedes it.
+func HasPeerClosed(descriptor int) bool {
 	request, timeout := unix.PollFd{Fd: int32(descriptor), Events: unix.POLLRDHUP}, unix.Timespec{}
 	for {
 		count, _, errno := syscall.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&request)), 1, uintptr(unsafe.Pointer(&timeout)), 0, 0, 0)
