@@ -14,20 +14,24 @@ import (
 	"github.com/redis/go-redis/v9"
 	"github.com/stretchr/testify/require"
 
+	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/operator/localcluster"
 	"github.com/slotkv/slotkv/internal/raft/replica"
 	"github.com/slotkv/slotkv/internal/testutil/clustertest"
 )
 
-// The fixture holds the data directories of a killed cluster of two shards, and a backup of it. Every
-// later version must open it, so it is never regenerated; a new format version adds another.
+// Each release has a fixture: the data directories of a killed cluster of two shards, and a backup of it.
+// Every later release must open it, so it is never regenerated.
 const (
 	fixturePath = "testdata/format-v1.zip"
+	// fixturePathFormat takes a cluster version.
+	fixturePathFormat = "testdata/format-v%d.zip"
 	// fixtureBasePort is recorded in the members' addresses.
 	fixtureBasePort     = 28950
 	fixtureShardCount   = 2
 	fixtureElementCount = 600
 	fixtureScript       = "return redis.call('INCR', KEYS[1])"
+	fixtureBitOffset    = 800_000
 	fixtureExpiry       = 4102444800 // 2100-01-01
 )
 
@@ -39,21 +43,32 @@ var fixtureTags = []string{"{b}", "{a}", "{c}"}
 
 var fixtureSeed = fmt.Sprint("127.0.0.1:", fixtureBasePort)
 
-func TestFormatVersion1Opens(t *testing.T) {
+func TestFormatVersion1Opens(t *testing.T) { requireFixtureOpens(t, clusterversion.Release010) }
+func TestFormatVersion2Opens(t *testing.T) { requireFixtureOpens(t, clusterversion.Release020) }
+func TestFormatVersion3Opens(t *testing.T) { requireFixtureOpens(t, clusterversion.Release030) }
+func TestFormatVersion4Opens(t *testing.T) { requireFixtureOpens(t, clusterversion.Release040) }
+
+func requireFixtureOpens(t *testing.T, version clusterversion.Version) {
 	directory := prepareFixtureDirectory(t)
-	archive, err := zip.OpenReader(fixturePath)
+	archive, err := zip.OpenReader(fmt.Sprintf(fixturePathFormat, version))
 	require.NoError(t, err)
 	defer archive.Close()
 	require.NoError(t, os.CopyFS(directory, archive))
 
 	client := startFixtureCluster(t, directory)
-	requireFixtureKeys(t, client)
+	requireAllKeys := func() {
+		requireFixtureKeys(t, client)
+		if version > clusterversion.Release010 {
+			requireLaterKeys(t, client)
+		}
+	}
+	requireAllKeys()
 	require.Contains(t, clustertest.RequireSuccess(t, "migrations", "--seed", fixtureSeed), "0-3999")
 	clustertest.RequireSuccess(t, "migrate", "--seed", fixtureSeed, "--slots", "0-3999", "--to", "0")
 	clustertest.RequireSuccess(t, "verify", "--seed", fixtureSeed)
 
 	clustertest.RequireSuccess(t, "restore", "--seed", fixtureSeed, "--dir", filepath.Join(directory, "backup"), "--replace")
-	requireFixtureKeys(t, client)
+	requireAllKeys()
 	clustertest.RequireSuccess(t, "restore", "--seed", fixtureSeed, "--dir", filepath.Join(directory, "backup"), "--replace", "--tag", fixtureTags[0])
 	requireTagKeys(t, client, fixtureTags[0])
 }
@@ -114,8 +129,12 @@ func writeFixtureKeys(t *testing.T, client *redis.ClusterClient, tag string) {
 				p.RPush(ctx, fmt.Sprint(tag, "list", count), member)
 				p.SAdd(ctx, fmt.Sprint(tag, "set", count), member)
 				p.ZAdd(ctx, fmt.Sprint(tag, "zset", count), redis.Z{Score: float64(i), Member: member})
+				p.Do(ctx, "xadd", fmt.Sprint(tag, "stream", count), i+1, "field", member)
 			}
 		}
+		p.XGroupCreate(ctx, tag+"stream3", "workers", "0")
+		p.XReadGroup(ctx, &redis.XReadGroupArgs{Group: "workers", Consumer: "first", Streams: []string{tag + "stream3", ">"}, Count: 2, Block: -1})
+		p.SetBit(ctx, tag+"bitmap", fixtureBitOffset, 1)
 		return nil
 	})
 	require.NoError(t, err)
@@ -124,6 +143,18 @@ func writeFixtureKeys(t *testing.T, client *redis.ClusterClient, tag string) {
 func requireFixtureKeys(t *testing.T, client *redis.ClusterClient) {
 	for _, tag := range fixtureTags {
 		requireTagKeys(t, client, tag)
+	}
+}
+
+// requireLaterKeys checks the keys that the fixture of release 0.1.0 lacks.
+func requireLaterKeys(t *testing.T, client *redis.ClusterClient) {
+	ctx := t.Context()
+	for _, tag := range fixtureTags {
+		require.Len(t, client.XRange(ctx, fmt.Sprint(tag, "stream", fixtureElementCount), "-", "+").Val(), fixtureElementCount)
+		pending, err := client.XPending(ctx, tag+"stream3", "workers").Result()
+		require.NoError(t, err)
+		require.Equal(t, map[string]int64{"first": 2}, pending.Consumers)
+		require.EqualValues(t, fixtureBitOffset, client.BitPos(ctx, tag+"bitmap", 1).Val())
 	}
 }
 
