@@ -71,7 +71,9 @@ dist:
 	mkdir -p $(DIST)/$(RELEASE)/completions
 	$(GO_BUILD_STATIC) -o $(DIST)/$(RELEASE)/slotkv ./cmd/slotkv
 	for shell in bash zsh fish; do go run ./cmd/slotkv completion $$shell > $(DIST)/$(RELEASE)/completions/slotkv.$$shell; done
-	cp -r README.md CHANGELOG.md LICENSE docs examples journal packaging spec $(DIST)/$(RELEASE)
+	cp -r README.md CHANGELOG.md LICENSE docs examples packaging spec $(DIST)/$(RELEASE)
+	rm $(DIST)/$(RELEASE)/examples/*/*_test.go
+	cp go.mod go.sum $(DIST)/$(RELEASE)/examples
 	tar -C $(DIST) -czf $(DIST)/$(RELEASE).tar.gz $(RELEASE)
 	rm -r $(DIST)/$(RELEASE)
 

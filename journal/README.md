@@ -131,5 +131,22 @@ the [design pages](../docs/design/README.md) describe today's.
 
 ## Bugs
 
-One entry for each bug that was found in 0.3.0 or in its fixes. [status-of-bugs](status-of-bugs.md) says which are fixed. [promises-of-0.3.0](promises-of-0.3.0.md) lists what was promised, and [contradictions-of-0.3.0](contradictions-of-0.3.0.md) how its contradictions were settled.
+One entry for each bug since 0.3.0, and for each area a page of common causes. [status-of-bugs](status-of-bugs.md) says which are fixed. [promises-of-0.3.0](promises-of-0.3.0.md) lists what was promised, and [contradictions-of-0.3.0](contradictions-of-0.3.0.md) how its contradictions were settled.
 
+<!-- Generated by `go test ./test/reference -update`. Do not edit below. -->
+
+- [Bugs of backup, restore and verification](bugs/backup/README.md)
+- [Bugs of client libraries](bugs/clients/README.md)
+- [Bugs of commands and data types](bugs/commands/README.md)
+- [Bugs of the controllers](bugs/controllers/README.md)
+- [Bugs of import and export](bugs/import/README.md)
+- [Bugs of migrations](bugs/migration/README.md)
+- [Bugs of the command line and processes](bugs/operation/README.md)
+- [Bugs of forced recovery](bugs/recovery/README.md)
+- [Bugs of replication](bugs/replication/README.md)
+- [Bugs of connections and the request path](bugs/requests/README.md)
+- [Bugs of scripts](bugs/scripts/README.md)
+- [Bugs of storage](bugs/storage/README.md)
+- [Bugs of tests](bugs/tests/README.md)
+- [Bugs of `WATCH`, `ONCE` and blocking commands](bugs/transactions/README.md)
+- [Bugs of upgrades](bugs/upgrades/README.md)

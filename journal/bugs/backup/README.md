@@ -1,0 +1,62 @@
+# Bugs of backup, restore and verification
+
+Common causes:
+
+- A timeout or a retry covered the whole operation, so one silent replica or request used it up.
+- A backup, a restore or a file system was identified by a path, a clock or a device number, none of which is unique.
+- Two commands on one directory left no record that the other reads.
+
+<!-- Generated by `go test ./test/reference -update`. Do not edit below. -->
+
+- [Overwritten data stayed during a backup until writes got `OOM`](backup-garbage-refuses-writes.md)
+- [An incremental backup broke when the link that named its base moved](base-through-foreign-link.md)
+- [A delayed request of a failed restore reverted later writes, or fenced slots again](delayed-restore-request.md)
+- [A restore from a full bucket fenced its slots for a minute before it loaded them](full-bucket-prolongs-restore-fence.md)
+- [An import that resumed after a failed `--finish` lost keys that the source had extended](import-follows-with-restored-expiry.md)
+- [A link to an incremental backup in another directory stopped pruning](link-to-incremental-backup.md)
+- [No example alert fired for a cluster whose backups had never succeeded](no-alert-before-first-backup.md)
+- [The `backup` command of 0.2.0 labelled later records as format 2](old-command-mislabels-backup.md)
+- [A proxy's own 404 made `backup prune` delete the base of the only backup](proxy-404-taken-for-missing-object.md)
+- [`backup prune` kept a link and deleted the only backup, which the link named](prune-counts-link.md)
+- [`backup prune` deleted the backup of a restore without write access (partly fixed)](prune-deletes-backup-of-read-only-restore.md)
+- [`backup prune` deleted the backup that a restore was loading](prune-deletes-backup-under-restore.md)
+- [`backup prune --delete-incomplete` deleted a backup that had just succeeded](prune-deletes-completed-backup.md)
+- [On a full backup disk, `backup prune` deleted the backup that a restore was loading](prune-deletes-restore-source-on-full-disk.md)
+- [`backup prune` could not free a full backup disk](prune-fails-on-full-disk.md)
+- [After one backup under a fast clock, `backup prune` deleted every newer backup](prune-trusts-backup-time.md)
+- [A restore without its marker deleted the keys that an interrupted restore had only fenced](read-only-restore-deletes-fenced-keys.md)
+- [`backup prune` deleted the backup of a restore that had no write access to it (partly fixed)](read-only-restore-is-not-protected.md)
+- [`backup`, `restore` and `verify` retried a missing permission](refused-backup-retries.md)
+- [Repeating a restore, as its error advised, deleted acknowledged writes](repeated-restore-deletes-writes.md)
+- [A repeated restore reported success without the scripts of `SCRIPT LOAD`](repeated-restore-omits-scripts.md)
+- [An interrupted repetition of a restore removed the marker of the first attempt](repeated-restore-removes-marker.md)
+- [A backup held half of each `RENAME` after its follower had restarted](replayed-backup-marker.md)
+- [During a rolling upgrade, a restore blamed another restore that did not exist](restore-blames-another-after-upgrade.md)
+- [An interrupted restore left slots fenced although it reported their release](restore-cancel-overtakes-fence.md)
+- [A restore through a link deleted the keys and then failed if the link was repointed](restore-follows-repointed-link.md)
+- [A restore deleted all keys and then filled a disk that several nodes shared](restore-ignores-shared-disk.md)
+- [The space check of a restore did not add up the subvolumes of one pool](restore-ignores-shared-pool.md)
+- [A backup of format 3 was loaded into nodes of 0.2.0, which then returned wrong values](restore-into-old-release.md)
+- [`RESTORE` refused slotkv's own `DUMP` of a stream with 2^63 added entries](restore-refuses-wrapped-stream-counter.md)
+- [A restore passed its space check, deleted all keys, and stopped at a full disk](restore-space-estimate.md)
+- [A restore passed its space check on a shared disk, deleted all keys and stopped](restore-space-omits-ballast.md)
+- [A silent leader kept a restore's slots fenced for minutes](restore-waits-for-silent-leader.md)
+- [A restore deleted all keys, and its nodes could not read the base of the backup](restore-with-unreadable-base.md)
+- [A running `backup prune` expired the backup of a restore that began meanwhile](running-prune-misses-restore.md)
+- [A backup failed at once if the S3 server was restarting at its start](s3-outage-at-start.md)
+- [A silent follower delayed each part of a restore](silent-follower-delays-restore.md)
+- [One unanswered S3 request blocked a backup far beyond `--stall-timeout`](silent-s3-request.md)
+- [A backup through a slow, buffering S3 gateway always failed](slow-s3-gateway.md)
+- [SLOWLOG kept S3 credentials](slowlog-keeps-s3-credentials.md)
+- [An S3 response that stalled in its body was not retried](stalled-s3-response.md)
+- [`restore --tag` deleted any number of keys in one transaction](tag-restore-deletes-unbounded-keys.md)
+- [`restore --tag` took a node beyond its `--memory`](tag-restore-exceeds-memory.md)
+- [`restore --tag` of many small keys exceeded `--memory`](tag-restore-of-small-keys-exceeds-memory.md)
+- [A truncated MANIFEST brought back old values in a store that release 0.2.0 had restored](truncated-manifest-undoes-unmarked-restore.md)
+- [A connection that broke inside the first S3 response was not retried](truncated-region-lookup-is-not-retried.md)
+- [`verify` failed after a machine had returned to an earlier release](verify-after-return-to-old-release.md)
+- [One migration during a rolling upgrade made `verify` fail for good](verify-after-upgrade.md)
+- [Concurrent `verify` runs reported unreadable replicas on a healthy shard](verify-evicts-snapshots-in-use.md)
+- [Many concurrent runs of `verify` failed each other](verify-evicts-unread-snapshots.md)
+- [`verify` failed a healthy cluster during `shard remove`](verify-fails-on-removed-shard.md)
+- [`verify` failed on a replica that had just been removed](verify-waits-for-removed-replica.md)

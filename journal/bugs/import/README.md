@@ -1,0 +1,52 @@
+# Bugs of import and export
+
+Common causes:
+
+- The importer's phase was implicit in flags and files, which outlived the state that they described.
+- The source's slots or primaries changed between two of the importer's observations.
+- A large element was copied once for each stage.
+
+<!-- Generated by `go test ./test/reference -update`. Do not edit below. -->
+
+- [The application role could write through the fence of an import](application-role-passes-import-fence.md)
+- [A delayed request of `import files` made the next import load nothing](delayed-requests-of-file-import.md)
+- [Redis refused the `DUMP` of a hash that once had a field expiry](dump-of-hash-without-remaining-expiry.md)
+- [A dumped or exported stream with a string of 16,378 bytes crashed Redis 7](dumped-stream-crashes-other-servers.md)
+- [`export` hung on a full disk](export-hangs-on-full-disk.md)
+- [An export during `import files` wrote a corrupt file](export-includes-staged-stream.md)
+- [An export dropped live keys by the clock of the operator's machine](export-uses-local-clock.md)
+- [A failed fork at the source ended the importer](failed-fork-ends-importer.md)
+- [`import files` held several copies of a stream entry with many fields](file-import-holds-stream-entry.md)
+- [`import files` held many copies of a large element](file-import-memory-with-large-elements.md)
+- [`import files` omitted the scripts of a shard whose lowest slot had moved](file-import-omits-scripts.md)
+- [A repeated `import files` skipped a file whose keys had been flushed](file-import-skips-flushed-file.md)
+- [A repeated `import live --finish` failed while values above 64 KiB expired](finish-fails-on-large-expired-key.md)
+- [`--finish` succeeded against a source whose clients kept deleting keys](finish-ignores-deletions.md)
+- [`--finish` ignored writes that the source accepted while expiry times were restored](finish-misses-writes-after-comparison.md)
+- [A repeated `--finish` succeeded without the source's later writes](finish-trusts-saved-comparison.md)
+- [`--finish` succeeded against a standalone primary that had been replaced](finish-with-superseded-primary.md)
+- [A consumer group's lag was wrong after an import from Redis 7.2](group-lag-after-import.md)
+- [A repeated `--finish` reported hashes whose fields had all expired as differences](import-compares-expired-hash.md)
+- [One large change under an import limit hid a failover of the destination](import-delay-hides-failover.md)
+- [`--finish` failed in its last step if its only `--seed` had died](import-finish-needs-its-seed.md)
+- [`--finish` failed if a stream with a consumer group expired during it](import-finish-with-expiring-stream.md)
+- [`--restart` failed if the importer's clock had gone back](import-generation-depends-on-clock.md)
+- [An import failed if one status request failed](import-step-needs-first-status.md)
+- [A live import could not resume after its directory was full](import-with-full-directory.md)
+- [A source counted the importer toward `min-replicas-to-write` (partly fixed)](importer-counts-as-replica.md)
+- [A paused destination leader could end the importer](importer-retries-paused-leader.md)
+- [An importer that started during a failover of its source exited](importer-starts-during-source-failover.md)
+- [Delayed requests of a live import overwrote or expired clients' writes](importer-writes-after-its-end.md)
+- [One hash with large values made `--finish` fail every time](large-elements-block-finish.md)
+- [A replicated `MSETEX ... EXAT` stopped a live import](msetex-exat-stops-import.md)
+- [A negative field expiry in Redis's compact hash encoding was accepted](negative-field-expiry-in-listpack.md)
+- [A paused `--finish` of an abandoned import opened the slots of the next import](old-importer-releases-next-import.md)
+- [A paused follower failed an import of scripts](paused-follower-fails-file-import.md)
+- [Redis 6 exited while it loaded a portable export with a `#!lua` script](portable-export-with-shebang-script.md)
+- [Redis 6 exited while it loaded a portable export with a script that uses `...`](portable-export-with-vararg-script.md)
+- [`import release` omitted the last writes that the importer had received](release-drops-received-writes.md)
+- [`import release` opened a moved slot empty without naming it (partly fixed)](release-omits-moved-slot.md)
+- [`--finish --repair` stopped at a write to a key that had expired at the destination](repair-stops-at-write-to-expired-key.md)
+- [The source's `SHUTDOWN` waited for an importer whose snapshot had not started](source-shutdown-waits-before-snapshot.md)
+- [The source's `SHUTDOWN` waited for the importer's snapshot](source-shutdown-waits-for-snapshot.md)
+- [A live import could not reach a source with null endpoints](source-with-null-endpoints.md)

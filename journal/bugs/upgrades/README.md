@@ -1,0 +1,18 @@
+# Bugs of upgrades
+
+Common causes:
+
+- A version was inferred from reports instead of being committed, so nothing kept an old binary out.
+- A new command took the unknown method of an old process for an outage.
+
+<!-- Generated by `go test ./test/reference -update`. Do not edit below. -->
+
+- [A membership that release 0.1.0 had forgotten was never repaired](damage-from-older-releases.md)
+- [`ok-to-stop` waited for an hour beside controllers before release 0.3.0](ok-to-stop-waits-for-old-controllers.md)
+- [A slot had no owner after old controllers and a forced destination had both missed its migration](old-controllers-leave-slot-unowned.md)
+- [A replica panicked on its return to 0.1.0, although its shard had not switched](return-after-inferred-version.md)
+- [`shard remove` during an upgrade from 0.1.0 left an unusable spare](shard-remove-during-upgrade.md)
+- [`status` did not warn of a whole shard on the old release](status-omits-old-shard.md)
+- [After an upgrade from 0.2.0 beside a dead replica, the shard refused new streams](streams-refused-after-upgrade.md)
+- [A script missed members that it had stored as numbers before an upgrade](upgrade-changes-numeric-members.md)
+- [The first start after an upgrade failed without free inodes](upgrade-fails-without-inodes.md)
