@@ -2,7 +2,6 @@ package server
 
 import (
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/redis/command"
@@ -13,7 +12,7 @@ import (
 )
 
 // client is the state that commands read and change. It belongs to the owner of its socket.
-// Other goroutines use only id, profile, receivesLeaderNotices, enqueueMail, and the socket's wake and kill.
+// Other goroutines use only id, profile, enqueueMail, and the socket's wake and kill.
 type client struct {
 	server      *Server
 	id          int64
@@ -42,8 +41,6 @@ type client struct {
 	claim    scheduler.Claim
 	hasClaim bool
 
-	relocationGuard                         *relocationGuard
-	receivesLeaderNotices                   atomic.Bool
 	hasSentHello, hasSentInfo, hasPipelined bool
 	// unloadedScripts is nil while there are none.
 	unloadedScripts *unloadedScripts
@@ -74,7 +71,6 @@ func (c *client) resetSession() {
 	c.stopTracking()
 	c.releaseUnloadedScripts()
 	c.followerReads = followerReadState{}
-	c.receivesLeaderNotices.Store(false)
 	for channel := range c.subscriptions {
 		c.removeSubscription(channel)
 	}
@@ -145,8 +141,6 @@ func (c *client) checkPermitted(cmd *command.Command) error {
 	switch {
 	case c.role < entry.requiredRole:
 		return c.newPermissionError(cmd.FullName)
-	case c.relocationGuard.refusesCommand(cmd):
-		return errRelocated
 	case c.isInSubscriberMode() && !entry.isAllowedWhileSubscribed:
 		return command.Errorf("ERR Can't execute '%s': only (P|S)SUBSCRIBE / (P|S)UNSUBSCRIBE / PING / QUIT / RESET are allowed in this context", cmd.FullName)
 	default:

@@ -27,8 +27,6 @@ func init() {
 		newCommand("tracking", -3, stateful, handleClientTracking,
 			"Requires RESP3. BCAST, PREFIX, REDIRECT and NOLOOP are not supported."),
 		newCommand("caching", 3, stateful, handleClientCaching, ""),
-		newCommand("maint_notifications", -3, stateful, handleClientMaintNotifications,
-			"Requires RESP3. Only SMIGRATED is sent, when another shard has a new leader."),
 		newCommand("no-evict", 3, 0, replyOK, "Has no effect."),
 		newCommand("no-touch", 3, 0, replyOK, "Has no effect."),
 		newCommand("capa", -3, 0, replyOK, "Has no effect."),

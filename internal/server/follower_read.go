@@ -5,7 +5,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/server/scheduler"
 	"github.com/slotkv/slotkv/internal/shard"
@@ -170,7 +169,7 @@ func (c *client) forwardRead(op *operation, followsWatchedSlot bool) bool {
 	} else {
 		request.Commands, byteCount = c.transaction.queue.listArguments(), c.transaction.queue.parsedBytes
 	}
-	if c.batch.turn.Suspend(); c.server.config.Endpoint == nil || byteCount > maxForwardedBytes || !op.shard.HasClusterVersion(clusterversion.Release030) {
+	if c.batch.turn.Suspend(); c.server.config.Endpoint == nil || byteCount > maxForwardedBytes {
 		return false
 	}
 	// One hop leaves a slot that has moved to a redirect, from which the client learns the map.

@@ -67,7 +67,6 @@ func (fixedOwnership) GetRetainedIndex() uint64               { return math.MaxU
 func (fixedOwnership) AwaitImport(slot.ID, time.Time)         {}
 func (fixedOwnership) ResolveOwnership(slot.Set) slot.Set     { return slot.Set{} }
 func (fixedOwnership) FindExportedSlots(time.Time) slot.Set   { return slot.Set{} }
-func (fixedOwnership) FindImportedSlots(time.Time) slot.Set   { return slot.Set{} }
 
 // startTestShard keeps the leadership in place while the race detector stalls a log write for seconds.
 func startTestShard(t testing.TB, config Config) *testShard {

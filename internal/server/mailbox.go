@@ -5,8 +5,6 @@ import (
 	"sync/atomic"
 
 	"github.com/slotkv/slotkv/internal/base/membudget"
-	"github.com/slotkv/slotkv/internal/base/slot"
-	"github.com/slotkv/slotkv/internal/redis/resp"
 )
 
 // maxMailboxBytes bounds the messages that wait for one subscriber, which is
@@ -22,12 +20,6 @@ type mail struct {
 	ended *subscription
 	// repeated is an ended subscription whose push is sent again.
 	repeated *subscription
-	// leaderNotice is shared by all mailboxes, and read-only.
-	leaderNotice push
-	// isForReplica qualifies leaderNotice, which is for the connections with or without READONLY.
-	isForReplica bool
-	// gainedSlots, if set, accompanies leaderNotice; see relocationGuard.
-	gainedSlots *slot.Set
 }
 
 // channelMessage is shared by the mailboxes of all its subscribers.
@@ -132,11 +124,6 @@ func (c *client) deliverMail() {
 			item.message.release()
 		case item.invalidation != nil:
 			c.writeInvalidation(item.invalidation)
-		case item.leaderNotice != nil:
-			if c.replies.protocol == resp.Protocol3 && c.followerReads.isEnabled == item.isForReplica {
-				writeValue(&c.batch.output, item.leaderNotice)
-				c.guardRelocation(item.gainedSlots)
-			}
 		case item.repeated != nil:
 			c.repeatUnsubscribe(item.repeated)
 		default:

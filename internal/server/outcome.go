@@ -115,7 +115,7 @@ func (w *replyWriter) writeRefusal(output *resp.Writer, target route, status sha
 	// phpredis reports a refusal like a missing key, on which no transaction may build. A redirected command still runs.
 	defer func() {
 		if redirect == "" {
-			target.watches.abort()
+			target.watches.abortAfterRefusal(target.kind)
 		}
 	}()
 	if status == shard.Overloaded {

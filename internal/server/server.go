@@ -186,7 +186,6 @@ func New(config Config) (*Server, error) {
 	go poller.Run()
 	go sendSharedReplies(s.sharedWrites)
 	s.lifetime, s.cancel = context.WithCancel(context.Background())
-	go s.announceLeaderChanges()
 	go s.pauses.runSampling(s.lifetime)
 	if config.Endpoint != nil {
 		forwardTransactionMethod.Handle(config.Endpoint, s.serveForwardedTransaction)

@@ -51,10 +51,8 @@ type transaction struct {
 	mayForward bool
 	// hasWriteOnReplica makes a redirect keep the order of the later reads and writes of a key.
 	hasWriteOnReplica bool
-	// commandHash covers the commands that arrived while the connection had a relocationGuard.
-	commandHash uint64
-	queue       *commandQueue
-	memory      membudget.Reservation
+	queue             *commandQueue
+	memory            membudget.Reservation
 }
 
 func handleMulti(c *client, _ [][]byte) error {
@@ -72,7 +70,6 @@ func handleDiscard(c *client, _ [][]byte) error {
 }
 
 func (c *client) discardTransaction() {
-	c.guardWatchedSlots()
 	t := &c.transaction
 	if t.queue != nil {
 		t.queue.release()
@@ -92,9 +89,6 @@ func (c *client) queueCommand(cmd *command.Command, args [][]byte) {
 	if err != nil {
 		c.rejectCommand(err)
 		return
-	}
-	if c.relocationGuard != nil {
-		t.addCommandToHash(args)
 	}
 	if t.redirect != "" {
 		c.batch.output.WriteError(t.redirect)
@@ -186,15 +180,11 @@ func handleExec(c *client, _ [][]byte) error {
 	op.route.isWriteOnReplica = t.hasWriteOnReplica
 	switch {
 	case t.isFailed:
-		c.relocationGuard.recordRedirect(t.commandHash)
 		return errExecAbort
 	case t.isCrossSlot:
 		return command.ErrCrossSlot
 	case c.watches != nil:
 		c.recordResult(c.submitWatched(&op))
-		return nil
-	case op.route.hasSlot && c.takeGuardedSlot(op.route.slot):
-		c.answerUnexecuted(pendingReply{route: op.route}, shard.NotOwner)
 		return nil
 	}
 	reply, result := c.submit(&op)

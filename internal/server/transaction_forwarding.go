@@ -11,7 +11,6 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
-	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/resp"
@@ -45,11 +44,11 @@ const (
 type forwardedTransaction struct {
 	Commands [][][]byte `json:"commands"`
 	Protocol int        `json:"protocol"`
-	// IsPlainCommand runs the one command without MULTI. It needs clusterversion.Release030.
+	// IsPlainCommand runs the one command without MULTI.
 	IsPlainCommand bool `json:"is_plain_command,omitempty"`
-	// IsPipeline means that blocked clients must be served between the commands. Releases before 0.4.0 ignore it.
+	// IsPipeline means that blocked clients must be served between the commands.
 	IsPipeline bool `json:"is_pipeline,omitempty"`
-	// NeedsWatch lets only a node on which this or another unowned slot is watched name another leader. Releases before 0.4.0 ignore it.
+	// NeedsWatch lets only a node on which this or another unowned slot is watched name another leader.
 	NeedsWatch bool `json:"needs_watch,omitempty"`
 }
 
@@ -85,7 +84,7 @@ type forwardingState struct {
 // same, so the clients are excluded whose transaction may have lost its WATCH and must be redirected.
 func (c *client) mishandlesRedirect() bool {
 	return c.server.config.Endpoint != nil && c.watches == nil && c.tracking == nil &&
-		(c.isRedisPy() || c.batch.commandCount == 0 && !c.receivesLeaderNotices.Load() && !c.isLibrary("node-redis"))
+		(c.isRedisPy() || c.batch.commandCount == 0 && !c.isLibrary("node-redis"))
 }
 
 // isForwardable reports whether cmd needs no state of its connection.
@@ -93,13 +92,9 @@ func (s *Server) isForwardable(cmd *command.Command) bool {
 	return s.commands[cmd.ID].handler == nil && !cmd.Has(command.NoMulti) && cmd.Scope != command.ScopeShard
 }
 
-// isForwardableInTransaction also accepts SPUBLISH, which a leader of an earlier release would refuse.
+// isForwardableInTransaction also accepts SPUBLISH.
 func (s *Server) isForwardableInTransaction(cmd *command.Command) bool {
-	if cmd.FullName != "spublish" {
-		return s.isForwardable(cmd)
-	}
-	local := s.config.Shard()
-	return local != nil && local.HasClusterVersion(clusterversion.Release040)
+	return cmd.FullName == "spublish" || s.isForwardable(cmd)
 }
 
 // forwardableRequest keeps the commands of a request until its outcome is known. The zero value keeps none.
@@ -125,9 +120,7 @@ func (c *client) shouldForwardCommand(cmd *command.Command, args [][]byte, targe
 	if c.watches == nil && (!target.isWriteOnReplica || c.replies.isRedirected(target) || !c.shouldForwardWrite(cmd, args)) {
 		return false
 	}
-	local := c.server.config.Shard()
-	isSupported := c.watches != nil && c.watches.allowsPlainForwarding || local != nil && local.HasClusterVersion(clusterversion.Release030)
-	return isSupported && c.server.config.Endpoint != nil && c.server.isForwardable(cmd) && !c.isTrackingCommand() &&
+	return c.server.config.Endpoint != nil && c.server.isForwardable(cmd) && !c.isTrackingCommand() &&
 		measureArguments(args) <= maxForwardedBytes
 }
 
@@ -282,7 +275,7 @@ func (c *client) queueForwardedCommands(request forwardedTransaction) (op operat
 			return op, err
 		}
 		id, hasKeys, err := cmd.FindSlot(args)
-		if err != nil || !c.server.isForwardable(cmd) && cmd.FullName != "spublish" || hasKeys && t.route.hasSlot && t.route.slot != id {
+		if err != nil || !c.server.isForwardableInTransaction(cmd) || hasKeys && t.route.hasSlot && t.route.slot != id {
 			return op, command.Errorf("command '%s' cannot be part of a forwarded transaction", cmd.FullName)
 		} else if hasKeys {
 			t.route = route{slot: id, hasSlot: true}

@@ -149,13 +149,11 @@ func TestStoppingNodeFinishesItsForwardedTransactions(t *testing.T) {
 }
 
 // Such a transaction may have lost its WATCH, and a large command divides its pipeline like that of phpredis.
-func TestTransactionOfAClientWithLeaderNoticesIsNotForwarded(t *testing.T) {
+func TestTransactionOfNodeRedisIsNotForwarded(t *testing.T) {
 	s, _, _, moved := startForwardingShard(t)
-	for _, text := range []string{"CLIENT MAINT_NOTIFICATIONS ON", "CLIENT SETINFO LIB-NAME node-redis"} {
-		follower := dialTestClient(t, s.findFollowers()[0].address).switchToRESP3()
-		follower.requireExchange(text, "+OK", "MULTI", "+OK")
-		follower.requireExchange("SET {b}k 1", moved, "EXEC", execAbort)
-	}
+	follower := dialTestClient(t, s.findFollowers()[0].address).switchToRESP3()
+	follower.requireExchange("CLIENT SETINFO LIB-NAME node-redis", "+OK", "MULTI", "+OK")
+	follower.requireExchange("SET {b}k 1", moved, "EXEC", execAbort)
 }
 
 func TestForwardedTransactionPublishes(t *testing.T) {

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/clock"
-	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/shard"
@@ -50,10 +49,8 @@ type watchSet struct {
 	// blocksForwarding is set if the slots count in forwardingState.readOnlyWatchCounts.
 	blocksForwarding bool
 	// watchedAt is the time of the last WATCH.
-	watchedAt time.Time
-	// allowsPlainForwarding records clusterversion.Release030 for the time after this node has left its shard.
-	allowsPlainForwarding bool
-	forwarding            watchForwardingState
+	watchedAt  time.Time
+	forwarding watchForwardingState
 }
 
 // watchForwardingState describes the commands on slots that are not served here, since the first WATCH.
@@ -89,6 +86,15 @@ func (w *watchSet) abort() {
 	if w != nil {
 		w.markConflict()
 		w.keys.removeAll()
+	}
+}
+
+// abortAfterRefusal follows an error for a command of the given kind. It accepts a nil set.
+// redis-py sends no UNWATCH after its first WATCH has failed, so that watch must not suppress redirects.
+func (w *watchSet) abortAfterRefusal(kind routeKind) {
+	w.abort()
+	if kind == routeFirstWatch && w.client.isRedisPy() {
+		w.forwarding.hasExpired = true
 	}
 }
 
@@ -143,6 +149,8 @@ func (w *watchSet) admitForwarding(cmd *command.Command, id slot.ID, local *shar
 	state := &w.forwarding
 	measureSinceFirstCall(&state.unservedAt)
 	switch isRedirectSafe := w.client.acceptsAsk() || w.client.isRedisPy() || w.isServedHere(local); {
+	case state.hasExpired:
+		return false
 	case w.isDroppedByRedirect(id):
 		return true
 	case !isRedirectSafe:
@@ -173,7 +181,7 @@ func (w *watchSet) isServedHere(local *shard.Shard) bool {
 // suppressRedirect reports whether an error must replace the redirect of slot id. It accepts a nil set.
 func (w *watchSet) suppressRedirect(id slot.ID, local *shard.Shard) bool {
 	switch {
-	case !w.isActive():
+	case !w.isActive(), w.forwarding.hasExpired:
 		return false
 	case w.client.isRedisPy():
 		return w.isDroppedByRedirect(id)
@@ -225,9 +233,6 @@ func (w *watchSet) recordWatch(local *shard.Shard) routeKind {
 		w.releaseSlots()
 		w.forwarding = watchForwardingState{}
 	}
-	if local != nil {
-		w.allowsPlainForwarding = local.HasClusterVersion(clusterversion.Release030)
-	}
 	if w.watchedAt = time.Now(); len(w.slots) > 0 {
 		return routeLaterWatch
 	}
@@ -252,9 +257,6 @@ func expireKeys(context *command.Context, keys []string) (hasExpired bool) {
 // submitWatched is submit for the operation of EXEC under WATCH.
 func (c *client) submitWatched(op *operation) (pendingReply, shard.Result) {
 	w := c.watches
-	if c.relocationGuard.mayBeRelocated(w.slots, op.route) || c.relocationGuard.mayHaveLostWatch(op.route) {
-		w.markConflict()
-	}
 	if !op.route.hasSlot {
 		op.route.slot, op.route.hasSlot = w.slots[0], true
 	}
@@ -325,7 +327,7 @@ func handleWatch(c *client, args [][]byte) error {
 	reply, result := registerWatches(c, target, args[1:])
 	if result.Err != nil {
 		// phpredis ignores the reply to WATCH, so EXEC must report the failure.
-		c.watches.abort()
+		c.watches.abortAfterRefusal(target.kind)
 	}
 	c.recordResult(reply, result)
 	return nil
@@ -368,7 +370,6 @@ func registerWatches(c *client, target route, keys [][]byte) (pendingReply, shar
 func handleUnwatch(c *client, _ [][]byte) error {
 	// Inside a transaction the watches have been checked, and EXEC clears them.
 	if !c.transaction.isOpen {
-		c.guardWatchedSlots()
 		c.clearWatches()
 	}
 	return replyOK(c, nil)

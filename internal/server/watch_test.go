@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/resp"
@@ -372,4 +373,16 @@ func TestBlockingPopBeyondTheWatchMemoryIsARefusal(t *testing.T) {
 	unnamed.requireExchange(pop, "-CLUSTERDOWN: "+errWatchMemory.Error())
 	unnamed.requireExchange("MULTI", "+OK", "SET {b}k 1", queued, "EXEC", "*-1")
 	s.connect().switchToRESP3().requireExchange(pop, "-"+errWatchMemory.Error())
+}
+
+func TestRefusedWatchOfRedisPySuppressesNoRedirect(t *testing.T) {
+	s := startTestShard(t, Config{})
+	client, budget := s.connect(), &s.findLeader().server.watchBudget
+	exhausting := membudget.Reservation{Budget: budget}
+	exhausting.Grow(int(budget.LimitBytes))
+	client.requireExchange("CLIENT SETINFO LIB-NAME redis-py", "+OK", "WATCH {b}k", "-"+errWatchMemory.Error())
+	exhausting.Release()
+	s.handOff(slotOfB)
+	client.requireExchange("BLPOP {b}list 1", formatMoved(slotOfB, foreignAddress))
+	client.requireExchange("MULTI", "+OK", "SET {b}k 1", queued, "EXEC", "*-1")
 }

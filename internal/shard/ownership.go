@@ -33,31 +33,10 @@ type OwnershipMachine interface {
 	ResolveOwnership(slots slot.Set) (unresolved slot.Set)
 	// FindExportedSlots returns at least the slots of the stored handoffs that were decided after since.
 	FindExportedSlots(since time.Time) slot.Set
-	// FindImportedSlots returns at least the owned slots of the stored imports that were decided after since.
-	FindImportedSlots(since time.Time) slot.Set
 }
-
-// gainedSlotRetention bounds the age of a WATCH that a client may still hold on the former owner of a slot.
-const gainedSlotRetention = 10 * time.Minute
 
 type slotRoles struct {
 	owned, importing slot.Set
-	// gained holds imported slots, the last of which became owned at gainedAt.
-	gained   slot.Set
-	gainedAt time.Time
-}
-
-// GetGainedSlots returns at least the slots whose import this replica has completed within gainedSlotRetention, also before
-// its restart or rebuild.
-func (s *Shard) GetGainedSlots() slot.Set {
-	return s.slots.Load().getRecentGains().Union(s.ownership.FindImportedSlots(time.Now().Add(-gainedSlotRetention)))
-}
-
-func (r *slotRoles) getRecentGains() slot.Set {
-	if time.Since(r.gainedAt) < gainedSlotRetention {
-		return r.gained
-	}
-	return slot.Set{}
 }
 
 // ConfirmForeignSlot reports whether the shard certainly did not own r.Slot at some moment since the arrival of r.
@@ -81,11 +60,7 @@ func (s *Shard) SetSlots(owned, importing slot.Set) {
 		leader.tokenCommits.recordTakeover(owned.Subtract(s.GetOwnedSlots()))
 	}
 	s.history.recordLoss(s.GetOwnedSlots().Subtract(owned))
-	roles := &slotRoles{owned, importing, s.slots.Load().getRecentGains(), s.slots.Load().gainedAt}
-	if gained := owned.Intersect(s.GetImportingSlots()); !gained.IsEmpty() {
-		roles.gained, roles.gainedAt = roles.gained.Union(gained), time.Now()
-	}
-	previous := s.slots.Swap(roles)
+	previous := s.slots.Swap(&slotRoles{owned, importing})
 	if leader, lost := s.leader.Load(), previous.owned.Subtract(owned); leader != nil && !lost.IsEmpty() {
 		for id := range lost.All() {
 			leader.resetSlot(id)

@@ -37,7 +37,6 @@ func (fixedOwnership) GetRetainedIndex() uint64               { return math.MaxU
 func (fixedOwnership) AwaitImport(slot.ID, time.Time)         {}
 func (fixedOwnership) ResolveOwnership(slot.Set) slot.Set     { return slot.Set{} }
 func (fixedOwnership) FindExportedSlots(time.Time) slot.Set   { return slot.Set{} }
-func (fixedOwnership) FindImportedSlots(time.Time) slot.Set   { return slot.Set{} }
 
 func startSingleReplica(t *testing.T) *Shard {
 	return startSingleReplicaWith(t, func(fixed OwnershipMachine) OwnershipMachine { return fixed })

@@ -3,14 +3,10 @@
 package clients
 
 import (
-	"cmp"
-	"fmt"
 	"os/exec"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/slotkv/slotkv/internal/testutil/clustertest"
 )
 
 func installNodePackages(t *testing.T) {
@@ -30,33 +26,4 @@ func TestNodeClients(t *testing.T) {
 			runScenario(t, func(seed string) driver { return startNodeDriver(t, args, seed) })
 		})
 	}
-	for _, library := range []string{"node-redis", "node-redis-replicas"} {
-		t.Run(library+" leaves a paused leader", func(t *testing.T) { testNodeRedisLeavesAPausedLeader(t, library) })
-	}
-}
-
-// node-redis has no timeout for a reply, so only the other shard's notice ends its wait.
-func testNodeRedisLeavesAPausedLeader(t *testing.T, library string) {
-	cluster := clustertest.Start(t, clustertest.Options{ShardCount: 2})
-	d := startNodeDriver(t, []string{"node/counters.js", library}, cluster.GetSeed())
-	defer func() { require.NoError(t, d.stop()) }()
-	d.tolerateFaults()
-	waitForProgress(t, cluster.NewClient())
-	paused := cluster.FindLeader(0)
-	cluster.Pause(paused)
-	defer cluster.Resume(paused)
-	var firstValue int64
-	clustertest.WaitUntil(t, "a counter advances on the new leader", func() error {
-		for _, node := range cluster.ListShardNodes(0) {
-			if node == paused {
-				continue
-			}
-			if value, err := cluster.ConnectNode(node.ClientAddress).Get(t.Context(), counterKeys[0]).Int64(); err == nil {
-				if firstValue = cmp.Or(firstValue, value); value >= firstValue+progressCount {
-					return nil
-				}
-			}
-		}
-		return fmt.Errorf("the counter has not reached %d", firstValue+progressCount)
-	})
 }

@@ -3,16 +3,12 @@
 package clients
 
 import (
-	"bufio"
 	"fmt"
-	"io"
 	"net"
 	"os/exec"
 	"slices"
 	"strconv"
-	"strings"
 	"testing"
-	"time"
 
 	"github.com/redis/go-redis/v9"
 	"github.com/stretchr/testify/require"
@@ -83,7 +79,7 @@ func TestNoReplyMakesAClientDropItsWatch(t *testing.T) {
 	requireConflict("a migration", cluster.WaitUntilReady, func() { cluster.Migrate(movingSlots, 1) })
 }
 
-func TestLeaderNoticeKeepsTheWatchOfNodeRedis(t *testing.T) {
+func TestNodeRedisKeepsItsWatchOnAPausedLeader(t *testing.T) {
 	installNodePackages(t)
 	cluster, key := clustertest.Start(t, clustertest.Options{ShardCount: 2}), slot.MakeKey(0, "wallet")
 	observer := cluster.NewClient()
@@ -92,40 +88,10 @@ func TestLeaderNoticeKeepsTheWatchOfNodeRedis(t *testing.T) {
 	d := startWatching(t, []string{"node", "node/watch.js", "node-redis"}, leader.ClientAddress, key)
 	setBalance(t, observer, key, changedBalance)
 	cluster.Pause(leader)
-	defer cluster.Resume(leader)
-	require.Equal(t, "failed", d.exchangeLine("commit"))
-	requireBalance(t, cluster.NewNodeClient(cluster.FindLeader(0, leader)), key, changedBalance)
-}
-
-// node-redis would relocate a transaction to the announcer, without the WATCH that it holds on the slot's former leader.
-func TestRestartedAnnouncerRedirectsATransactionOnAnImportedSlot(t *testing.T) {
-	cluster := clustertest.Start(t, clustertest.Options{ShardCount: 2})
-	cluster.Migrate("0", 1)
-	// The later writes and the clean stop keep the start from replaying the import.
-	setBalance(t, cluster.NewClient(), slot.MakeKey(0, "wallet"), initialBalance)
-	nodes := append(cluster.FindFollowers(1), cluster.FindLeader(1))
-	cluster.Stop(nodes...)
-	cluster.Start(nodes...)
-	cluster.WaitUntilReady()
-	connection, err := net.Dial("tcp", cluster.FindLeader(1).ClientAddress)
-	require.NoError(t, err)
-	defer connection.Close()
-	require.NoError(t, connection.SetDeadline(time.Now().Add(2*time.Minute)))
-	lines := bufio.NewScanner(connection)
-	sendAndSkipTo := func(commands, lastLine string) (skipped []string) {
-		_, err := io.WriteString(connection, commands)
-		require.NoError(t, err)
-		for lines.Scan() && lines.Text() != lastLine {
-			skipped = append(skipped, lines.Text())
-		}
-		require.Equal(t, lastLine, lines.Text(), "%q: %v", skipped, lines.Err())
-		return skipped
-	}
-	sendAndSkipTo("HELLO 3\r\nCLIENT SETINFO LIB-NAME node-redis\r\nCLIENT MAINT_NOTIFICATIONS ON\r\nPING\r\n", "+PONG")
-	cluster.Kill(cluster.FindLeader(0))
-	sendAndSkipTo("", "SMIGRATED")
-	replies := sendAndSkipTo("MULTI\r\nINCR "+slot.MakeKey(0, "wallet")+"\r\nEXEC\r\nPING\r\n", "+PONG")
-	require.Contains(t, strings.Join(replies, " "), "-MOVED 0 ")
+	successor := cluster.FindLeader(0, leader)
+	cluster.Resume(leader)
+	require.Equal(t, "conflict", d.exchangeLine("commit"))
+	requireBalance(t, cluster.NewNodeClient(successor), key, changedBalance)
 }
 
 // startValkeyCluster returns a client of one Valkey node that owns all slots.

@@ -20,8 +20,6 @@ import (
 const (
 	maxAttemptCount = 3
 	scriptTimeout   = 5 * time.Minute
-
-	release030Commit = "6f8b9cf"
 )
 
 var isControl = flag.Bool("control", false, "run each script without its trigger, and expect it to pass")
@@ -90,7 +88,6 @@ func TestKnownBugsFailAsExpected(t *testing.T) {
 	binaryDirectory := t.TempDir()
 	output, err := exec.Command("go", "build", "-o", binaryDirectory, "../../cmd/slotkv", "./testdata/watchcall", "./testdata/replicapipeline").CombinedOutput()
 	require.NoError(t, err, "%s", output)
-	require.NoError(t, os.Rename(clustertest.BuildRelease(t, release030Commit), filepath.Join(binaryDirectory, "slotkv-0.3.0")))
 	for _, bug := range knownBugs {
 		t.Run(bug.script, func(t *testing.T) {
 			t.Parallel()

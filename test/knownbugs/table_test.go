@@ -23,8 +23,6 @@ var knownBugs = []struct {
 	{script: "former_directory_counts_after_trust_disks"},
 	{script: "old_majority_serves_after_force_recovery", dependsOnTiming: true},
 	{script: "isolated_survivor_serves_moved_slot", dependsOnTiming: true},
-	{script: "stalled_node_redis_flushes_another_shard", dependsOnTiming: true},
-	{script: "equal_transaction_passes_relocation_guard", dependsOnTiming: true},
 	{script: "release_omits_slot_moved_after_last_poll", dependsOnTiming: true},
 
 	// Wrong answers.
@@ -39,11 +37,8 @@ var knownBugs = []struct {
 	{script: "abandoned_watch_reorders_pipeline", dependsOnTiming: true},
 	{script: "redis_py_threads_reorder_pipeline", dependsOnTiming: true},
 	{script: "node_redis_resends_transaction_last", dependsOnTiming: true},
-	{script: "unwatch_after_notice_reorders_transaction", dependsOnTiming: true},
 	{script: "paused_pipeline_overtakes_throttled_write", dependsOnTiming: true},
 	{script: "phpredis_reads_unknown_outcome_as_result", dependsOnTiming: true},
-	{script: "flush_misses_moved_slot_during_upgrade"},
-	{script: "pipeline_overtakes_blocked_client_during_upgrade", dependsOnTiming: true},
 	{script: "transaction_overtakes_redirected_write"},
 
 	// Outages.
@@ -62,7 +57,6 @@ var knownBugs = []struct {
 	{script: "transaction_in_mixed_pipeline_fails", dependsOnTiming: true},
 	{script: "two_redirects_crash_phpredis", dependsOnTiming: true},
 	{script: "request_waits_for_stalled_disk", dependsOnTiming: true},
-	{script: "leader_notice_fails_node_client_transaction", dependsOnTiming: true},
 	{script: "slow_command_under_watch_times_out", dependsOnTiming: true},
 	{script: "abandoned_watch_refuses_commands", dependsOnTiming: true},
 

@@ -28,14 +28,6 @@ func (d *Driver) FindExportedSlots(since time.Time) slot.Set {
 	return exported
 }
 
-// FindImportedSlots implements shard.OwnershipMachine.
-func (d *Driver) FindImportedSlots(since time.Time) slot.Set {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	_, imported := d.findMovedSlotsLocked(since)
-	return imported
-}
-
 func (d *Driver) findMovedSlotsLocked(since time.Time) (exported, imported slot.Set) {
 	if forgotten := d.state.GetForgottenMoves(); forgotten.LastDecidedAt.After(since) {
 		owned := d.state.GetOwnedSlots()

@@ -84,9 +84,6 @@ func (v *View) newListing() *listing {
 	for index, id := range slices.Sorted(maps.Keys(v.shards)) {
 		shardIndexes[id] = index
 		l.shards = append(l.shards, listedShard{Shard: v.resolveShard(v.shards[id].record)})
-		for followerIndex, follower := range l.shards[index].Followers {
-			l.shards[index].Followers[followerIndex].IsDown = follower.IsDown || v.hiddenCounts[follower.PeerAddress] > 0
-		}
 	}
 	ownerships := v.slots.ListRanges(nil)
 	v.mutex.RUnlock()

@@ -67,8 +67,6 @@ type View struct {
 	removedShards []api.ShardID
 	// fallbackAddresses is the argument of ObserveIsolation.
 	fallbackAddresses []string
-	// hiddenCounts counts the calls of HideFollower that are in effect, by peer address.
-	hiddenCounts map[string]int
 	// changed is closed and replaced at every change, and membersChanged unless only slots have moved.
 	changed, membersChanged chan struct{}
 
@@ -80,11 +78,10 @@ type View struct {
 // NewView returns the empty map of the node self.
 func NewView(self api.NodeIdentity) *View {
 	v := &View{
-		self:         newNode(api.NodeRecord{NodeIdentity: self}),
-		nodes:        map[string]Node{},
-		shards:       map[api.ShardID]*shardEntry{},
-		hiddenCounts: map[string]int{},
-		changed:      make(chan struct{}), membersChanged: make(chan struct{}),
+		self:    newNode(api.NodeRecord{NodeIdentity: self}),
+		nodes:   map[string]Node{},
+		shards:  map[api.ShardID]*shardEntry{},
+		changed: make(chan struct{}), membersChanged: make(chan struct{}),
 	}
 	v.replies.Store(newReplyCache(v))
 	return v
