@@ -6,10 +6,11 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/command"
+	"github.com/slotkv/slotkv/internal/redis/outcome"
 )
 
 var (
-	errDiskFull = errors.New("OOM command not allowed while the shard's disk is full")
+	errDiskFull = outcome.NewRefusal(outcome.DiskFull)
 	// errHeld aborts a command that must run again after a hold.
 	errHeld = errors.New("the slot is held")
 )

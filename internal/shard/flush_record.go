@@ -3,10 +3,10 @@ package shard
 import (
 	"context"
 	"encoding/json"
-	"fmt"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/redis/outcome"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 	"github.com/slotkv/slotkv/internal/storage"
@@ -77,7 +77,7 @@ func (x *execution) RecordFlush(flushed slot.Set) (missed slot.Set, err error) {
 	now := time.Now()
 	hasFlushedOwnedSlots := flushed.ContainsAll(s.GetOwnedSlots())
 	if err := x.leader.commitFlushRecord(flushRecord{now, flushed}); err != nil {
-		return missed, fmt.Errorf("UNKNOWNOUTCOME the flush was not recorded: %w", err)
+		return missed, outcome.NewUnknown(outcome.Interrupted).WithDetailf("the flush was not recorded: %v", err)
 	}
 	since := now.Add(-maxFlushInterval)
 	if previous := s.history.completeFlushAt.Load(); previous != nil && previous.After(since) {

@@ -3,11 +3,11 @@ package shard
 import (
 	"context"
 	"errors"
-	"fmt"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/command"
+	"github.com/slotkv/slotkv/internal/redis/outcome"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 )
 
@@ -16,7 +16,7 @@ const forwardTimeout = 1800 * time.Millisecond
 
 const forwardRetryDelay = 5 * time.Millisecond
 
-var errNoLeader = errors.New("UNAVAILABLE the shard has no leader; the command was not executed")
+var errNoLeader = outcome.NewRefusal(outcome.NoLeader)
 
 type forwardRequest struct {
 	Arguments [][]byte `json:"arguments"`
@@ -46,7 +46,7 @@ func (s *Shard) Forward(arguments [][]byte, protocol int, movedSlot *slot.ID) ([
 		case err == nil, transport.HasCode(err, transport.CodeFailed):
 			return reply, err
 		case !transport.HasCode(err, transport.CodeNotLeader):
-			return nil, fmt.Errorf("UNKNOWNOUTCOME the shard's leader did not answer: %w", err)
+			return nil, outcome.NewUnknown(outcome.NoAnswer).WithDetailf("the shard's leader did not answer: %v", err)
 		}
 	}
 	return nil, errNoLeader
@@ -85,11 +85,11 @@ func (s *Shard) serveForwarded(_ context.Context, request forwardRequest) ([]byt
 		Arrival: time.Now(),
 		Run:     func(c *command.Context) error { return runMetered(c, definition, request.Arguments) },
 	})
-	switch outcome := result.CommitFuture.Wait(); {
-	case result.Status != Executed, outcome == NotExecuted, request.Slot != nil && !s.OwnsSlot(*request.Slot):
+	switch commitOutcome := result.CommitFuture.Wait(); {
+	case result.Status != Executed, commitOutcome == NotExecuted, request.Slot != nil && !s.OwnsSlot(*request.Slot):
 		return nil, transport.NewNotLeaderError("")
-	case outcome == Unknown:
-		return nil, errors.New("UNKNOWNOUTCOME the shard's leader changed while the command ran")
+	case commitOutcome == Unknown:
+		return nil, outcome.NewUnknown(outcome.LeadershipLost).WithDetailf("the shard's leader changed while the command ran")
 	}
 	// The follower that forwarded a scan may not have applied the handoff of its slot.
 	if movedSlot := s.FindMovedScanSlot(definition, request.Arguments); movedSlot != nil && request.Slot == nil {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/command"
+	"github.com/slotkv/slotkv/internal/redis/outcome"
 )
 
 // minScheduledVisitDuration exempts commands that only read a counter of each slot.
@@ -89,7 +90,8 @@ func (x *execution) VisitSlots(c *command.Context, first slot.ID, visit func(slo
 			return x.endSlotRange(r.Slot, result.Status)
 		}
 		if result.Status == statusHeld {
-			return fmt.Errorf("UNKNOWNOUTCOME the command was interrupted at slot %d: %w", r.Slot, errHeld)
+			interruption := outcome.NewUnknown(outcome.Interrupted).WithDetailf("the command was interrupted at slot %d", r.Slot)
+			return fmt.Errorf("%w: %w", interruption, errHeld)
 		}
 		x.hasVisitedWithEffects = x.hasVisitedWithEffects || result.CommitFuture.hasEffects
 		if result.Err != nil || result.Status == Executed && !accept(r.Slot) {

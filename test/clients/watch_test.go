@@ -90,7 +90,7 @@ func TestNodeRedisKeepsItsWatchOnAPausedLeader(t *testing.T) {
 	cluster.Pause(leader)
 	successor := cluster.FindLeader(0, leader)
 	cluster.Resume(leader)
-	require.Equal(t, "conflict", d.exchangeLine("commit"))
+	require.Contains(t, []string{"aborted", "failed"}, d.exchangeLine("commit"))
 	requireBalance(t, cluster.NewNodeClient(successor), key, changedBalance)
 }
 

@@ -21,26 +21,17 @@ func (d *Driver) GetSlotRoles() api.SlotRoles {
 }
 
 // FindExportedSlots implements shard.OwnershipMachine.
-func (d *Driver) FindExportedSlots(since time.Time) slot.Set {
+func (d *Driver) FindExportedSlots(since time.Time) (exported slot.Set) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	exported, _ := d.findMovedSlotsLocked(since)
-	return exported
-}
-
-func (d *Driver) findMovedSlotsLocked(since time.Time) (exported, imported slot.Set) {
 	if forgotten := d.state.GetForgottenMoves(); forgotten.LastDecidedAt.After(since) {
-		owned := d.state.GetOwnedSlots()
-		exported, imported = forgotten.Slots.Subtract(owned), forgotten.Slots.Intersect(owned)
+		exported = forgotten.Slots.Subtract(d.state.GetOwnedSlots())
 	}
 	for _, status := range d.state.ListMigrations() {
-		switch isHandedOff := status.State == api.MigrationHandedOff || status.State == api.MigrationSucceeded; {
-		case !isHandedOff || !status.UpdatedAt.After(since):
-		case status.Source == d.shard.ID():
+		isHandedOff := status.State == api.MigrationHandedOff || status.State == api.MigrationSucceeded
+		if isHandedOff && status.UpdatedAt.After(since) && status.Source == d.shard.ID() {
 			exported = exported.Union(status.Slots)
-		default:
-			imported = imported.Union(status.Slots)
 		}
 	}
-	return exported, imported
+	return exported
 }

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/slotkv/slotkv/internal/redis/keyspace"
+	"github.com/slotkv/slotkv/internal/redis/outcome"
 	"github.com/slotkv/slotkv/internal/redis/resp"
 )
 
@@ -192,7 +193,7 @@ func runImportApply(c *Context) error {
 	case marker.generation != generation || generation < 1:
 		return Errorf("ERR the slot has import generation %d, expected %d: it was flushed, or another import has started", marker.generation, generation)
 	case marker.position < previousPosition:
-		return Errorf("TRYAGAIN the slot has applied position %d, expected %d", marker.position, previousPosition)
+		return outcome.NewRefusal(outcome.OutOfSequence).WithDetailf("the slot has applied position %d, expected %d", marker.position, previousPosition)
 	}
 	defer func(wasNested bool) { c.IsNested = wasNested }(c.IsNested)
 	appliedPosition, reply := marker.position, resp.Writer{Protocol: resp.Protocol2}

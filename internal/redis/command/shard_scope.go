@@ -6,6 +6,7 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/keyspace"
+	"github.com/slotkv/slotkv/internal/redis/outcome"
 )
 
 func init() {
@@ -49,7 +50,8 @@ func (c *Context) RequireKnownOwnership(slots slot.Set) error {
 			return nil
 		}
 	}
-	return Errorf("UNAVAILABLE the owner of slots %.128s is unknown until another shard answers; the command was not executed", slots)
+	return outcome.NewRefusal(outcome.NoOwner).WithDetailf(
+		"the owner of slots %.128s is unknown until another shard answers; the command was not executed", slots)
 }
 
 // scanKeys visits about options.Count keys from cursor on, those that options
@@ -149,7 +151,8 @@ func runKeys(c *Context) (err error) {
 	for cursor := uint64(0); ; {
 		cursor, err = c.scanKeys(cursor, &options, page.Add)
 		if isOwnedTag && !c.Host.GetOwnedSlots().ContainsAll(slot.NewSet(id)) {
-			return Errorf("UNAVAILABLE slot %d moved to another shard during KEYS", id)
+			return outcome.NewRefusal(outcome.NoOwner).WithDetailf(
+				"slot %d moved to another shard during KEYS", id)
 		}
 		if page.elements.Len() > maxBufferedReplyBytes {
 			return ErrReplyTooLarge
@@ -232,7 +235,8 @@ func runFlushAll(c *Context) error {
 	missedSlots = missedSlots.Union(c.Host.ResolveOwnership(slot.NewFullSet()))
 	missedSlots = missedSlots.Union(initialSlots.Union(c.Host.GetOwnedSlots()).Subtract(flushedSlots))
 	if !missedSlots.IsEmpty() {
-		return Errorf("UNKNOWNOUTCOME slots %.128s moved during the flush and may have kept their keys; repeat it on every shard, starting with their owners", missedSlots)
+		return outcome.NewUnknown(outcome.Interrupted).WithDetailf(
+			"slots %.128s moved during the flush and may have kept their keys; repeat it on every shard, starting with their owners", missedSlots)
 	}
 	return nil
 }

@@ -2,11 +2,11 @@ package keyspace
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"math"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/redis/outcome"
 )
 
 // ImportMarkerName is the name of a live import's marker key in each slot, after its hash tag.
@@ -29,7 +29,7 @@ func (id ImportID) IsSameImport(other ImportID) bool { return id>>32 == other>>3
 func (id ImportID) GetLastEpoch() ImportID { return id | math.MaxUint32 }
 
 // ErrImporting is the RESP error reply for a slot that a live import has fenced.
-var ErrImporting = errors.New("UNAVAILABLE the slot belongs to an unfinished 'slotkv import live'; the command was not executed")
+var ErrImporting = outcome.NewRefusal(outcome.Importing)
 
 // IsImporting reports whether a live import has fenced the slot. Its contents are consistent, but
 // may be incomplete, and have the importer's markers and deferred expiry times.
@@ -61,7 +61,8 @@ func (t *Transaction) RequireImportFence(importID ImportID) error {
 	case state != restoreImporting || !importID.IsSameImport(ImportID(currentID)):
 		return fmt.Errorf("ERR slot %d is not fenced by this import: it was flushed, abandoned or released", t.Txn.GetSlot())
 	case uint64(importID) < currentID:
-		return fmt.Errorf("TRYAGAIN slot %d has import epoch %d, which is later than %d", t.Txn.GetSlot(), uint32(currentID), uint32(importID))
+		return outcome.NewRefusal(outcome.OutOfSequence).WithDetailf(
+			"slot %d has import epoch %d, which is later than %d", t.Txn.GetSlot(), uint32(currentID), uint32(importID))
 	case uint64(importID) > currentID:
 		t.requireWholeSlot()
 		t.putRestoreState(uint64(importID), state)

@@ -3,16 +3,16 @@ package keyspace
 import (
 	"bytes"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"math"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/redis/outcome"
 	"github.com/slotkv/slotkv/internal/storage"
 )
 
 // ErrRestoring is the RESP error reply for a slot that a restore has fenced.
-var ErrRestoring = errors.New("UNAVAILABLE the slot is being restored from a backup; the command was not executed")
+var ErrRestoring = outcome.NewRefusal(outcome.Restoring)
 
 // The restore record holds the ID of the last restore or live import of the slot and its state. It makes a repeated
 // step or batch a no-op.
