@@ -8,7 +8,7 @@ import (
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/raft/replica"
 	"github.com/slotkv/slotkv/internal/shard/rebuild"
-	"github.com/slotkv/slotkv/internal/storage"
+	"github.com/slotkv/slotkv/internal/storage/effects"
 )
 
 // stateMachine implements replica.StateMachine without adding its methods to Shard.
@@ -47,7 +47,7 @@ func (m stateMachine) endPreviousLeader() {
 
 // applyEffects applies all of effects, or none if the shard does not own one of their slots. The
 // leader's hold prevents that case; this check keeps it from ever becoming an acknowledged write.
-func (m stateMachine) applyEffects(index uint64, effects storage.Effects) error {
+func (m stateMachine) applyEffects(index uint64, effects effects.Effects) error {
 	if err := m.checkOwnership(effects); err != nil {
 		return fmt.Errorf("entry at index %d: %w", index, err)
 	}
@@ -57,7 +57,7 @@ func (m stateMachine) applyEffects(index uint64, effects storage.Effects) error 
 	return nil
 }
 
-func (s *Shard) checkOwnership(effects storage.Effects) error {
+func (s *Shard) checkOwnership(effects effects.Effects) error {
 	owned := &s.slots.Load().owned
 	for group := range effects.IterateGroups() {
 		if group.Slot < slot.Count && !owned.Contains(group.Slot) {

@@ -11,6 +11,7 @@ import (
 	"github.com/slotkv/slotkv/internal/redis/resp"
 	"github.com/slotkv/slotkv/internal/shard/deduplication"
 	"github.com/slotkv/slotkv/internal/storage"
+	"github.com/slotkv/slotkv/internal/storage/effects"
 )
 
 // maxStoredResultBytes bounds the results of one row. A larger result is only sent.
@@ -113,7 +114,7 @@ func (s *Shard) GetAttemptPosition() uint64 {
 
 // beginRecord returns the effects of the row of a, which may be nil. If there are any, the caller holds the table's mutex and must
 // pass them to submitRecord.
-func (l *Leader) beginRecord(a *Attempt) (record storage.Effects, _ Status) {
+func (l *Leader) beginRecord(a *Attempt) (record effects.Effects, _ Status) {
 	if a == nil {
 		return nil, Executed
 	}
@@ -131,7 +132,7 @@ func (l *Leader) beginRecord(a *Attempt) (record storage.Effects, _ Status) {
 }
 
 // submitRecord adds effects and the result of beginRecord to one batch.
-func (l *Leader) submitRecord(effects, record storage.Effects, index stripeIndex) CommitFuture {
+func (l *Leader) submitRecord(effects, record effects.Effects, index stripeIndex) CommitFuture {
 	if record != nil {
 		defer l.attempts.mutex.Unlock()
 	}
@@ -168,7 +169,7 @@ func (s *Shard) StartFence(id deduplication.AttemptID, beforeWait func()) (*Fenc
 	f := &Fence{shard: s, sequence: id.Sequence}
 	l.attempts.mutex.Lock()
 	defer l.attempts.mutex.Unlock()
-	var record storage.Effects
+	var record effects.Effects
 	record, f.rowKeys, f.err = l.attempts.table.Load().Fence(id, s.store.GetAppliedIndex())
 	f.future = l.committer.addEffects(nil, record, 0)
 	return f, nil

@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/slotkv/slotkv/internal/raft/replica"
-	"github.com/slotkv/slotkv/internal/storage"
+	"github.com/slotkv/slotkv/internal/storage/effects"
 )
 
 // quorumRequest is an entry of writeCount writes or, if that is 0, a quorum round.
@@ -63,7 +63,7 @@ func (g *modelGroup) execute(effectBytes int) CommitFuture {
 	index := len(g.futures)
 	g.futures = append(g.futures, g.committer.addRead())
 	if effectBytes > 0 {
-		g.futures[index] = g.committer.addEffects(append(make(storage.Effects, effectBytes-1), 'w'), nil, 0)
+		g.futures[index] = g.committer.addEffects(append(make(effects.Effects, effectBytes-1), 'w'), nil, 0)
 	}
 	return g.futures[index]
 }

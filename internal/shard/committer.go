@@ -10,7 +10,7 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/clock"
 	"github.com/slotkv/slotkv/internal/raft/replica"
-	"github.com/slotkv/slotkv/internal/storage"
+	"github.com/slotkv/slotkv/internal/storage/effects"
 )
 
 const (
@@ -128,7 +128,7 @@ func (c *committer) addRead() CommitFuture { return CommitFuture{batch: c.open.L
 
 // addEffects copies the effects of one transaction into the open batch, after the earlier effects
 // in the stripe at index. It appends record to the recordStripe of the same batch.
-func (c *committer) addEffects(effects, record storage.Effects, index stripeIndex) CommitFuture {
+func (c *committer) addEffects(effects, record effects.Effects, index stripeIndex) CommitFuture {
 	s := &c.stripes[index]
 	s.mutex.Lock()
 	if s.getUncountedBytes()+len(effects) > maxUncountedBytes || len(record) > 0 && !c.stripes[recordStripe].tryAppend(record) {
@@ -141,7 +141,7 @@ func (c *committer) addEffects(effects, record storage.Effects, index stripeInde
 	return future
 }
 
-func (c *committer) addAndCountEffects(effects, record storage.Effects, s *stripe) CommitFuture {
+func (c *committer) addAndCountEffects(effects, record effects.Effects, s *stripe) CommitFuture {
 	c.mutex.Lock()
 	b := c.open.Load()
 	if c.isEnded {
@@ -169,7 +169,7 @@ func (c *committer) addAndCountEffects(effects, record storage.Effects, s *strip
 func (c *committer) isBacklogged() bool { return c.backlogBytes.Load() >= maxBacklogBytes }
 
 // closeOpenBatch builds the entry of the open batch from the stripes and lastEffects.
-func (c *committer) closeOpenBatch(lastEffects storage.Effects) {
+func (c *committer) closeOpenBatch(lastEffects effects.Effects) {
 	b := c.open.Load()
 	b.effectBytes = len(lastEffects)
 	for i := range c.stripes {

@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/slotkv/slotkv/internal/raft/replica"
-	"github.com/slotkv/slotkv/internal/storage"
+	"github.com/slotkv/slotkv/internal/storage/effects"
 )
 
 // recordingProposer lets a test decide the result of each entry and quorum round.
@@ -38,7 +38,7 @@ func newTestCommitter() (*committer, *recordingProposer) {
 }
 
 func submitWrite(c *committer, payload string) CommitFuture {
-	future := c.addEffects(storage.Effects(payload), nil, 0)
+	future := c.addEffects(effects.Effects(payload), nil, 0)
 	future.Submit()
 	return future
 }
@@ -94,10 +94,10 @@ func TestBatchThatApplyWillRejectIsNotConfirmedAtItsCommit(t *testing.T) {
 func TestEntryHoldsEveryStripeAndEndsWithTheEffectsThatFillIt(t *testing.T) {
 	c, p := newTestCommitter()
 	counted, last := strings.Repeat("c", maxUncountedBytes), strings.Repeat("l", maxBatchBytes)
-	first := c.addEffects(storage.Effects("a"), nil, 3)
-	c.addEffects(storage.Effects("b"), nil, 1)
-	c.addEffects(storage.Effects(counted), nil, 3)
-	require.Equal(t, first, c.addEffects(storage.Effects(last), nil, 1))
+	first := c.addEffects(effects.Effects("a"), nil, 3)
+	c.addEffects(effects.Effects("b"), nil, 1)
+	c.addEffects(effects.Effects(counted), nil, 3)
+	require.Equal(t, first, c.addEffects(effects.Effects(last), nil, 1))
 	require.NotEqual(t, first, submitWrite(c, "next"))
 	p.proposals[0](replica.Committed, nil)
 	require.Equal(t, []string{"ba" + counted + last, "next"}, p.payloads)
@@ -129,7 +129,7 @@ func TestReadSharesTheOutcomeOfTheWritesItMayHaveObserved(t *testing.T) {
 func TestUnconfirmedReadIsNotRedirectedPastALaterWrite(t *testing.T) {
 	for outcome, expected := range map[replica.Outcome]Outcome{replica.Committed: Confirmed, replica.Dropped: NotExecuted} {
 		c, p := newTestCommitter()
-		read, write := submitRead(c), c.addEffects(make(storage.Effects, maxBatchBytes), nil, 0)
+		read, write := submitRead(c), c.addEffects(make(effects.Effects, maxBatchBytes), nil, 0)
 		p.rounds[0](false)
 		require.False(t, read.IsResolved())
 		p.proposals[0](outcome, nil)
@@ -139,7 +139,7 @@ func TestUnconfirmedReadIsNotRedirectedPastALaterWrite(t *testing.T) {
 
 func TestEndedLeaderTermNeverProposesTheOpenBatch(t *testing.T) {
 	c, p := newTestCommitter()
-	before := c.addEffects(storage.Effects("a"), nil, 0)
+	before := c.addEffects(effects.Effects("a"), nil, 0)
 	c.end()
 	require.Equal(t, NotExecuted, before.Wait())
 	require.Equal(t, NotExecuted, submitWrite(c, "b").Wait())
@@ -149,7 +149,7 @@ func TestEndedLeaderTermNeverProposesTheOpenBatch(t *testing.T) {
 
 func TestBacklogIsReportedUntilItCommits(t *testing.T) {
 	c, p := newTestCommitter()
-	c.addEffects(make(storage.Effects, maxBacklogBytes), nil, 0)
+	c.addEffects(make(effects.Effects, maxBacklogBytes), nil, 0)
 	require.True(t, c.isBacklogged())
 	p.proposals[0](replica.Committed, nil)
 	require.False(t, c.isBacklogged())

@@ -3,7 +3,7 @@ package shard
 import (
 	"fmt"
 
-	"github.com/slotkv/slotkv/internal/storage"
+	"github.com/slotkv/slotkv/internal/storage/effects"
 )
 
 // A log entry is a format version, a kind and a payload.
@@ -41,7 +41,7 @@ func decodeEntry(entry []byte) (entryKind, []byte, error) {
 func AppendOwnershipHeader(buffer []byte) []byte { return appendEntryHeader(buffer, kindOwnership) }
 
 // DecodeEffects returns the effects of the commands in a log entry; entries of other kinds have none.
-func DecodeEffects(entry []byte) storage.Effects {
+func DecodeEffects(entry []byte) effects.Effects {
 	if kind, payload, _ := decodeEntry(entry); kind == kindEffects {
 		return payload
 	}

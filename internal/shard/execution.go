@@ -10,6 +10,7 @@ import (
 	"github.com/slotkv/slotkv/internal/redis/keyspace"
 	"github.com/slotkv/slotkv/internal/redis/resp"
 	"github.com/slotkv/slotkv/internal/storage"
+	"github.com/slotkv/slotkv/internal/storage/effects"
 )
 
 const (
@@ -328,7 +329,7 @@ func (x *execution) submitEffects(c *command.Context, attempt *Attempt) (future 
 
 // submitTransaction makes the effects of txn part of the open batch and visible to later commands.
 // The caller holds state.mutex. record is the result of beginRecord.
-func (l *Leader) submitTransaction(state *slotState, txn *storage.Txn, record storage.Effects) CommitFuture {
+func (l *Leader) submitTransaction(state *slotState, txn *storage.Txn, record effects.Effects) CommitFuture {
 	if state.lastWrite != l.committer.open.Load() {
 		state.stripe = getLocalStripe()
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 	"github.com/slotkv/slotkv/internal/storage"
+	"github.com/slotkv/slotkv/internal/storage/effects"
 )
 
 // maxFlushInterval is the longest time between the flushes of two shards that count as one flush of the cluster.
@@ -53,7 +54,7 @@ func (l *Leader) commitFlushRecord(record flushRecord) error {
 	if err != nil {
 		return err
 	}
-	effects := storage.AppendPut(nil, storage.MetadataSlot, []byte(flushRecordKey), value)
+	effects := effects.AppendPut(nil, storage.MetadataSlot, []byte(flushRecordKey), value)
 	_, err = l.ProposeAndWait(l.Context(), append(appendEntryHeader(nil, kindEffects), effects...))
 	return err
 }

@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/slotkv/slotkv/internal/storage"
+	"github.com/slotkv/slotkv/internal/storage/effects"
 )
 
 func TestScriptCollectsTheGarbageOfItsQueue(t *testing.T) {
@@ -18,7 +18,7 @@ func TestScriptCollectsTheGarbageOfItsQueue(t *testing.T) {
 	deleteCount := 0
 	request.OnExecuted = func(CommitFuture) {
 		for operation := range c.Txn.GetEffects().IterateOperations() {
-			if operation.Kind == storage.OperationDelete {
+			if operation.Kind == effects.OperationDelete {
 				deleteCount++
 			}
 		}

@@ -9,7 +9,7 @@ import (
 	"github.com/slotkv/slotkv/internal/raft/replica/replicatest"
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/keyspace"
-	"github.com/slotkv/slotkv/internal/storage"
+	"github.com/slotkv/slotkv/internal/storage/effects"
 )
 
 // A scan takes no lock, and can read the store between any two operations of an entry.
@@ -25,7 +25,7 @@ func TestTransactionChangesEachKeyRecordOnce(t *testing.T) {
 	result := executeOnHeldSlot(s, Request{Run: func(c *command.Context) error { return runNestedCommands(c, lines) }})
 	require.NoError(t, result.Err)
 	require.Equal(t, Confirmed, result.CommitFuture.Wait())
-	kindsByKey := map[string][]storage.OperationKind{}
+	kindsByKey := map[string][]effects.OperationKind{}
 	for _, entry := range recorder.takeEntries(t, s) {
 		for operation := range entry.IterateOperations() {
 			if key, isKeyRecord := keyspace.ParseUserKey(operation.Key); isKeyRecord {
@@ -33,8 +33,8 @@ func TestTransactionChangesEachKeyRecordOnce(t *testing.T) {
 			}
 		}
 	}
-	require.Equal(t, map[string][]storage.OperationKind{
-		"{held}inventory": {storage.OperationPut}, "{held}scratch": {storage.OperationDelete},
+	require.Equal(t, map[string][]effects.OperationKind{
+		"{held}inventory": {effects.OperationPut}, "{held}scratch": {effects.OperationDelete},
 	}, kindsByKey)
 	requireReply(t, s, "HGETALL {held}inventory", "*2\r\n$3\r\nnew\r\n$1\r\n2\r\n")
 }

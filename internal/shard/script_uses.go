@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"github.com/slotkv/slotkv/internal/storage"
+	"github.com/slotkv/slotkv/internal/storage/effects"
 )
 
 // scriptReportsPerEviction is how often a follower reports a script in use while new scripts fill the cache once.
@@ -21,7 +22,7 @@ type scriptUseTracker struct {
 	reported atomic.Pointer[sync.Map]
 }
 
-func (t *scriptUseTracker) observeEffects(effects storage.Effects) {
+func (t *scriptUseTracker) observeEffects(effects effects.Effects) {
 	for group := range effects.IterateGroups() {
 		if group.Slot != storage.ScriptSlot {
 			continue

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 
 	"github.com/slotkv/slotkv/internal/storage"
+	"github.com/slotkv/slotkv/internal/storage/effects"
 )
 
 // These bound the scripts of a shard, which every migration carries. Scripts of SCRIPT LOAD are
@@ -249,7 +250,7 @@ func (x *execution) FlushScripts() error {
 
 // RestoreScripts stores the script records of a backup. Like those of a migration they are exempt from
 // the shard's limit, because another shard has accepted them.
-func (l *Leader) RestoreScripts(puts storage.Effects) (CommitFuture, error) {
+func (l *Leader) RestoreScripts(puts effects.Effects) (CommitFuture, error) {
 	err := l.accessScripts(func(txn *storage.Txn) error {
 		if l.heldSlotCount.Load() > 0 {
 			return errHeld

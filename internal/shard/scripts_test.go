@@ -11,6 +11,7 @@ import (
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/resp"
 	"github.com/slotkv/slotkv/internal/storage"
+	"github.com/slotkv/slotkv/internal/storage/effects"
 )
 
 // operationCounter counts the applied storage operations.
@@ -19,7 +20,7 @@ type operationCounter struct {
 	count *atomic.Int64
 }
 
-func (c operationCounter) ObserveEffects(_ uint64, effects storage.Effects) {
+func (c operationCounter) ObserveEffects(_ uint64, effects effects.Effects) {
 	for group := range effects.IterateGroups() {
 		c.count.Add(int64(group.OperationCount))
 	}
@@ -31,11 +32,11 @@ func TestEvictionAfterAnImportOfManyScriptsIsBounded(t *testing.T) {
 	s := startSingleReplicaWith(t, func(fixed OwnershipMachine) OwnershipMachine { return operationCounter{fixed, &operationCount} })
 	leader := s.GetLeader()
 	formatSHA := func(index int) string { return fmt.Sprintf("%040x", index) }
-	var imported storage.Effects
+	var imported effects.Effects
 	for index := range importedCount {
-		imported = storage.AppendPut(imported, storage.ScriptSlot, encodeEvictableKey(formatSHA(index)), []byte("return 1"))
+		imported = effects.AppendPut(imported, storage.ScriptSlot, encodeEvictableKey(formatSHA(index)), []byte("return 1"))
 	}
-	imported = storage.AppendPut(imported, storage.ScriptSlot, []byte(formatSHA(importedCount)), []byte("return 'permanent'"))
+	imported = effects.AppendPut(imported, storage.ScriptSlot, []byte(formatSHA(importedCount)), []byte("return 'permanent'"))
 	future, err := leader.RestoreScripts(imported)
 	require.NoError(t, err)
 	require.Equal(t, Confirmed, future.Wait())

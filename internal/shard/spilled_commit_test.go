@@ -18,6 +18,7 @@ import (
 	"github.com/slotkv/slotkv/internal/redis/keyspace"
 	"github.com/slotkv/slotkv/internal/redis/resp"
 	"github.com/slotkv/slotkv/internal/storage"
+	"github.com/slotkv/slotkv/internal/storage/effects"
 )
 
 const spilledKeyCount = 450
@@ -28,17 +29,17 @@ var spilledValue = strings.Repeat("v", 10_000)
 type recordingOwnership struct {
 	OwnershipMachine
 	mutex   sync.Mutex
-	entries []storage.Effects
+	entries []effects.Effects
 }
 
-func (o *recordingOwnership) ObserveEffects(_ uint64, effects storage.Effects) {
+func (o *recordingOwnership) ObserveEffects(_ uint64, effects effects.Effects) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	o.entries = append(o.entries, bytes.Clone(effects))
 }
 
 // takeEntries returns the entries since the last call, once all are applied.
-func (o *recordingOwnership) takeEntries(t *testing.T, s *Shard) []storage.Effects {
+func (o *recordingOwnership) takeEntries(t *testing.T, s *Shard) []effects.Effects {
 	_, err := s.GetLeader().ProposeMarker(t.Context(), nil)
 	require.NoError(t, err)
 	o.mutex.Lock()
@@ -145,7 +146,7 @@ func TestSuccessorSweepsTheKeysOfPartsThatAnEarlierSweepHasPassed(t *testing.T) 
 	require.NoError(t, result.Err)
 	require.Equal(t, Confirmed, result.CommitFuture.Wait())
 	entries := recorder.takeEntries(t, s)
-	commitIndex := slices.IndexFunc(entries, func(entry storage.Effects) bool {
+	commitIndex := slices.IndexFunc(entries, func(entry effects.Effects) bool {
 		for operation := range entry.IterateOperations() {
 			if string(operation.Key) == "t" {
 				return true
@@ -266,7 +267,7 @@ func TestLargeTransactionStoresNoIntermediateKeyRecord(t *testing.T) {
 	result := executeOnHeldSlot(s, Request{Run: func(c *command.Context) error { return runNestedCommands(c, lines) }})
 	require.NoError(t, result.Err)
 	require.Equal(t, Confirmed, result.CommitFuture.Wait())
-	kindsByKey := map[string][]storage.OperationKind{}
+	kindsByKey := map[string][]effects.OperationKind{}
 	for _, entry := range recorder.takeEntries(t, s) {
 		for operation := range entry.IterateOperations() {
 			if key, isKeyRecord := keyspace.ParseUserKey(operation.Key); isKeyRecord {
@@ -274,7 +275,7 @@ func TestLargeTransactionStoresNoIntermediateKeyRecord(t *testing.T) {
 			}
 		}
 	}
-	require.Equal(t, []storage.OperationKind{storage.OperationPut}, kindsByKey["{held}replaced"])
-	require.NotContains(t, kindsByKey["{held}temporary"], storage.OperationPut)
+	require.Equal(t, []effects.OperationKind{effects.OperationPut}, kindsByKey["{held}replaced"])
+	require.NotContains(t, kindsByKey["{held}temporary"], effects.OperationPut)
 	requireReply(t, s, "MGET {held}replaced {held}temporary", "*2\r\n$3\r\nnew\r\n$-1\r\n")
 }

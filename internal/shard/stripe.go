@@ -6,7 +6,7 @@ import (
 
 	"golang.org/x/sys/cpu"
 
-	"github.com/slotkv/slotkv/internal/storage"
+	"github.com/slotkv/slotkv/internal/storage/effects"
 )
 
 const (
@@ -22,7 +22,7 @@ const (
 // for a batch, and so in order. The order of slots is irrelevant, because an entry is atomic.
 type stripe struct {
 	mutex   sync.Mutex
-	effects storage.Effects
+	effects effects.Effects
 	// countedBytes is the prefix of effects that batch.effectBytes includes.
 	countedBytes int
 	_            cpu.CacheLinePad
@@ -45,7 +45,7 @@ func getLocalStripe() stripeIndex {
 func (s *stripe) getUncountedBytes() int { return len(s.effects) - s.countedBytes }
 
 // tryAppend appends effects unless the batch's size must be updated first.
-func (s *stripe) tryAppend(effects storage.Effects) (isAppended bool) {
+func (s *stripe) tryAppend(effects effects.Effects) (isAppended bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.getUncountedBytes()+len(effects) > maxUncountedBytes {
@@ -56,7 +56,7 @@ func (s *stripe) tryAppend(effects storage.Effects) (isAppended bool) {
 }
 
 // appendAndCount appends effects, and returns the bytes that the caller must add to the batch's size.
-func (s *stripe) appendAndCount(effects storage.Effects) (byteCount int) {
+func (s *stripe) appendAndCount(effects effects.Effects) (byteCount int) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.effects = append(s.effects, effects...)

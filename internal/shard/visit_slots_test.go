@@ -10,7 +10,7 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/keyspace"
-	"github.com/slotkv/slotkv/internal/storage"
+	"github.com/slotkv/slotkv/internal/storage/effects"
 )
 
 func TestFlushFailsIfASlotMovesMeanwhile(t *testing.T) {
@@ -56,7 +56,7 @@ type pausingOwnership struct {
 	pause func()
 }
 
-func (o pausingOwnership) ObserveEffects(_ uint64, effects storage.Effects) {
+func (o pausingOwnership) ObserveEffects(_ uint64, effects effects.Effects) {
 	for operation := range effects.IterateOperations() {
 		if _, isKeyRecord := keyspace.ParseUserKey(operation.Key); isKeyRecord {
 			o.pause()

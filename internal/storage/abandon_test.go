@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/storage/effects"
 )
 
 func TestAbandonEndsEveryWaitForAMissingTable(t *testing.T) {
@@ -15,17 +16,17 @@ func TestAbandonEndsEveryWaitForAMissingTable(t *testing.T) {
 	options := Options{Directory: testDirectory, FS: vfs.NewMem(), MemoryBudgetBytes: 4 << 20}
 	store, err := Open(options)
 	require.NoError(t, err)
-	applyEntry(store, AppendPut(nil, servedSlot, []byte("durable"), nil))
+	applyEntry(store, effects.AppendPut(nil, servedSlot, []byte("durable"), nil))
 	require.NoError(t, store.Flush(t.Context()))
 
 	store.IngestTable("missing", slot.NewSet(importedSlot), slot.Range{First: importedSlot, Last: importedSlot}, make(chan struct{}))
 	// The keys are too many for a snapshot to copy, and too few for backpressure.
 	keyCount := int(store.limits.snapshotCopyBytes/1000) + 1
-	var effects Effects
+	var encodedEffects effects.Effects
 	for number := range keyCount {
-		effects = AppendPut(effects, servedSlot, makeNumberedKey(number), make([]byte, 1000))
+		encodedEffects = effects.AppendPut(encodedEffects, servedSlot, makeNumberedKey(number), make([]byte, 1000))
 	}
-	applyEntry(store, effects)
+	applyEntry(store, encodedEffects)
 	incomplete, complete := store.TakeSnapshot(slot.NewFullSet()), store.TakeSnapshot(slot.NewSet(servedSlot))
 	results := make(chan error)
 	go func() { results <- store.WaitForTables(t.Context()) }()
@@ -37,7 +38,7 @@ func TestAbandonEndsEveryWaitForAMissingTable(t *testing.T) {
 	go store.Abandon()
 	store.Get(importedSlot, []byte("key"))
 	for number := range int(2 * store.limits.generationBytes / 1000) {
-		applyEntry(store, AppendPut(nil, servedSlot+1, makeNumberedKey(number), make([]byte, 1000))) // Backpressure would block it.
+		applyEntry(store, effects.AppendPut(nil, servedSlot+1, makeNumberedKey(number), make([]byte, 1000))) // Backpressure would block it.
 	}
 	for range 3 {
 		require.ErrorIs(t, <-results, ErrAbandoned)

@@ -5,6 +5,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/storage/effects"
 )
 
 func TestLoadKeysSparesLookupsAndKeepsNewerWrites(t *testing.T) {
@@ -15,7 +17,7 @@ func TestLoadKeysSparesLookupsAndKeepsNewerWrites(t *testing.T) {
 	keys, expected := make([][]byte, keyCount), map[int]string{}
 	for number := range keys {
 		if keys[number] = makeNumberedKey(number); number%2 == 0 {
-			store.Apply(AppendPut(nil, 1, keys[number], []byte("disk")))
+			store.Apply(effects.AppendPut(nil, 1, keys[number], []byte("disk")))
 			expected[number] = "disk"
 		}
 	}
@@ -25,8 +27,8 @@ func TestLoadKeysSparesLookupsAndKeepsNewerWrites(t *testing.T) {
 	store, err = Open(options)
 	require.NoError(t, err)
 	defer store.Close()
-	store.Apply(AppendPut(nil, 1, keys[1], []byte("applied")))
-	store.Apply(AppendDeleteRange(nil, 1, keys[2], keys[3]))
+	store.Apply(effects.AppendPut(nil, 1, keys[1], []byte("applied")))
+	store.Apply(effects.AppendDeleteRange(nil, 1, keys[2], keys[3]))
 	store.FinishEntry(2)
 
 	var txn Txn

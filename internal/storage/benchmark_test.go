@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/storage/effects"
 )
 
 var (
@@ -53,13 +54,13 @@ func (w *workload) makeValue() []byte {
 }
 
 func (w *workload) loadKeys(b *testing.B, store *Store, keyCount int) {
-	var effects Effects
+	var encodedEffects effects.Effects
 	for number := range keyCount {
 		id, key := w.makeKey(number)
-		if effects = AppendPut(effects, id, key, w.makeValue()); len(effects) > 1<<20 || number == keyCount-1 {
-			store.Apply(effects)
+		if encodedEffects = effects.AppendPut(encodedEffects, id, key, w.makeValue()); len(encodedEffects) > 1<<20 || number == keyCount-1 {
+			store.Apply(encodedEffects)
 			store.FinishEntry(store.GetAppliedIndex() + 1)
-			effects = effects[:0]
+			encodedEffects = encodedEffects[:0]
 		}
 	}
 	require.NoError(b, store.Flush(b.Context()))
@@ -138,7 +139,7 @@ func measureLogSyncs(b *testing.B) (report func()) {
 func runWrites(b *testing.B, store *Store, w *workload, isLeader bool, pickNumber func() int) {
 	overlay := store.NewOverlay()
 	var txn Txn
-	var entry Effects
+	var entry effects.Effects
 	var applyLatencies []time.Duration
 	if *benchmarkRate > 0 {
 		defer measureLogSyncs(b)()
@@ -156,7 +157,7 @@ func runWrites(b *testing.B, store *Store, w *workload, isLeader bool, pickNumbe
 			entry = append(entry, txn.GetEffects()...)
 			txn.End()
 		} else {
-			entry = AppendPut(entry, id, key, w.makeValue())
+			entry = effects.AppendPut(entry, id, key, w.makeValue())
 		}
 		if count%operationsPerEntry == 0 {
 			applyStart := time.Now()
@@ -197,16 +198,16 @@ func BenchmarkInsertIntoOneSlot(b *testing.B) {
 
 func BenchmarkImportSortedKeys(b *testing.B) {
 	store, w := openBenchmarkStore(b), newWorkload(1)
-	var builder EffectsBuilder
+	var builder effects.Builder
 	defer measureProcess(b)()
 	b.SetBytes(int64(len(w.key) + len(w.value)))
 	for number := uint64(0); b.Loop(); number++ {
 		binary.BigEndian.PutUint64(w.key[1:], number)
-		builder.Append(Operation{Slot: slot.ID(number >> 20), Kind: OperationPut, Key: w.key[:], Value: w.makeValue()})
+		builder.Append(effects.Operation{Slot: slot.ID(number >> 20), Kind: effects.OperationPut, Key: w.key[:], Value: w.makeValue()})
 		if len(builder.Effects) >= 1<<20 {
 			store.Apply(builder.Effects)
 			store.FinishEntry(store.GetAppliedIndex() + 1)
-			builder = EffectsBuilder{Effects: builder.Effects[:0]}
+			builder = effects.Builder{Effects: builder.Effects[:0]}
 		}
 	}
 }
@@ -253,7 +254,7 @@ func BenchmarkReadChunk(b *testing.B) {
 	slots := slot.NewFullSet()
 	snapshot := store.TakeSnapshot(slots)
 	defer snapshot.Close()
-	var chunk Effects
+	var chunk effects.Effects
 	var position Cursor
 	b.SetBytes(1 << 20)
 	for b.Loop() {

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/storage/effects"
 	"github.com/slotkv/slotkv/internal/storage/pointread"
 )
 
@@ -42,7 +43,7 @@ func TestDamagedLargeBlockFailsEveryReader(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			files := createReplica(t, []Effects{AppendPut(AppendPut(nil, 0, key, key), 1, key, value)})
+			files := createReplica(t, []effects.Effects{effects.AppendPut(effects.AppendPut(nil, 0, key, key), 1, key, value)})
 			path, size := findLargestFile(t, files, ".sst")
 			flipBit(t, files, path, size/2)
 			results := make(chan error, 1)

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/storage/effects"
 )
 
 // maxDurableTombstones bounds the range deletes that a slot remembers only to
@@ -40,7 +41,7 @@ type slotCache struct {
 
 	// A range delete does not visit the records that it covers. A record is
 	// deleted if one of tombstones hides it, and invalid before minSequence.
-	tombstones      tombstoneSet
+	tombstones      effects.TombstoneSet
 	minSequence     uint64
 	minReadSequence uint64 // minSequence for the records in read segments
 	readSequence    uint64 // the sequence number of a record that is read from disk now
@@ -71,7 +72,7 @@ func (c *cache) lookup(values *valueBuffer, id slot.ID, key []byte, hash uint64,
 		return values.CopyValue(value[:min(len(value), maxBytes)]), keyPresent, 0
 	}
 	for _, dirty := range state.layers {
-		if _, isCovered := dirty.tombstones.findCovering(key); isCovered {
+		if _, isCovered := dirty.tombstones.FindCovering(key); isCovered {
 			return nil, keyAbsent, 0
 		}
 	}
@@ -143,7 +144,7 @@ func (w *cacheWriter) protectRecords() {
 }
 
 // applyOperations applies up to PrefetchGroupLength operations.
-func (w *cacheWriter) applyOperations(operations []Operation) {
+func (w *cacheWriter) applyOperations(operations []effects.Operation) {
 	var hints [PrefetchGroupLength]LookupHint
 	for i, operation := range operations {
 		hints[i] = LookupHint{Slot: operation.Slot, hash: hashKey(operation.Key), recordBytes: computeRecordSize(len(operation.Key), len(operation.Value))}
@@ -156,11 +157,11 @@ func (w *cacheWriter) applyOperations(operations []Operation) {
 	}
 }
 
-func (w *cacheWriter) applyOperation(operation Operation, hash uint64) {
+func (w *cacheWriter) applyOperation(operation effects.Operation, hash uint64) {
 	state := &w.cache.slots[operation.Slot]
 	allocatedBytes := w.active.allocator.allocatedBytes
 	state.mutex.Lock()
-	if operation.Kind == OperationDeleteRange {
+	if operation.Kind == effects.OperationDeleteRange {
 		w.deleteRange(state, operation.Slot, bytes.Clone(operation.Key), bytes.Clone(operation.Value))
 	} else {
 		w.writeRecord(state, operation, hash)
@@ -171,9 +172,9 @@ func (w *cacheWriter) applyOperation(operation Operation, hash uint64) {
 	}
 }
 
-func (w *cacheWriter) writeRecord(state *slotCache, operation Operation, hash uint64) {
+func (w *cacheWriter) writeRecord(state *slotCache, operation effects.Operation, hash uint64) {
 	flags := uint8(0)
-	if operation.Kind == OperationDelete {
+	if operation.Kind == effects.OperationDelete {
 		flags = recordIsAbsent
 	}
 	a := w.cache.arena
@@ -198,7 +199,7 @@ func (w *cacheWriter) deleteRange(state *slotCache, id slot.ID, lower, upper []b
 	w.sequence++
 	state.readSequence = w.sequence
 	if len(lower) > 0 || len(upper) > 0 {
-		state.tombstones = state.tombstones.insert(lower, upper, w.sequence)
+		state.tombstones = state.tombstones.Insert(lower, upper, w.sequence)
 		state.revision++
 	} else {
 		state.dropRecords(w.cache.arena)
@@ -245,10 +246,10 @@ func (c *cache) detachLayer(durable *layer) {
 	state.revision++
 	if len(state.tombstones) > maxDurableTombstones {
 		for _, span := range durable.tombstones {
-			state.minSequence = max(state.minSequence, span.sequence)
+			state.minSequence = max(state.minSequence, span.Sequence)
 		}
-		state.tombstones = slices.Clone(slices.DeleteFunc(state.tombstones, func(span tombstone) bool {
-			return span.sequence <= state.minSequence
+		state.tombstones = slices.Clone(slices.DeleteFunc(state.tombstones, func(span effects.Tombstone) bool {
+			return span.Sequence <= state.minSequence
 		}))
 	}
 }

@@ -6,6 +6,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/storage/effects"
 )
 
 func TestShrinkCacheLimitsCleanAndDirtyRecordsUntilItIsUndone(t *testing.T) {
@@ -20,7 +22,7 @@ func TestShrinkCacheLimitsCleanAndDirtyRecordsUntilItIsUndone(t *testing.T) {
 	require.LessOrEqual(t, store.GetStats().CacheBytes, fullBytes-fullBytes/2)
 	putNumberedKeys(store, 1, keyCount/4, valueBytes)
 	for number := range keyCount {
-		applyEntry(store, AppendPut(nil, 0, makeNumberedKey(number), makeNumberedValue(number, valueBytes)))
+		applyEntry(store, effects.AppendPut(nil, 0, makeNumberedKey(number), makeNumberedValue(number, valueBytes)))
 		require.Less(t, store.cache.arena.usedBytes.Load(), fullBytes*6/10)
 	}
 

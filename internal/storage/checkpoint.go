@@ -167,7 +167,7 @@ func (s *Store) writeCheckpoint(layers []*layer, index uint64, pacer *checkpoint
 		if hasOlderKeys {
 			writer.addTombstones(dirty.slot, dirty.tombstones)
 		}
-		if hasOlderKeys = hasOlderKeys && !dirty.tombstones.coversSlot(); hasOlderKeys {
+		if hasOlderKeys = hasOlderKeys && !dirty.tombstones.CoversSlot(); hasOlderKeys {
 			nonEmpty.add(dirty.slot)
 		}
 		sorted = dirty.sortRecords(s.cache.arena, sorted, 0, anyKey)
@@ -179,7 +179,7 @@ func (s *Store) writeCheckpoint(layers []*layer, index uint64, pacer *checkpoint
 			if r.isLive(dirty.tombstones) {
 				nonEmpty.add(dirty.slot)
 				writer.addPoint(dirty.slot, r.getKey(), r.getValue(), true)
-			} else if _, isCovered := dirty.tombstones.findCovering(r.getKey()); hasOlderKeys && !isCovered {
+			} else if _, isCovered := dirty.tombstones.FindCovering(r.getKey()); hasOlderKeys && !isCovered {
 				writer.addPoint(dirty.slot, r.getKey(), nil, false)
 			}
 			if writer.err != nil {

@@ -7,6 +7,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/storage/effects"
 )
 
 func TestLastLevelHalvesHexadecimalValues(t *testing.T) {
@@ -20,7 +22,7 @@ func TestLastLevelHalvesHexadecimalValues(t *testing.T) {
 			digest := make([]byte, valueBytes/2)
 			_, _ = random.Read(digest) // It never fails.
 			values[number] = hex.AppendEncode(nil, digest)
-			applyEntry(store, AppendPut(nil, 0, makeNumberedKey(number), values[number]))
+			applyEntry(store, effects.AppendPut(nil, 0, makeNumberedKey(number), values[number]))
 		}
 		require.NoError(t, store.Flush(t.Context()))
 	}

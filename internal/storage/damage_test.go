@@ -19,6 +19,7 @@ import (
 	"github.com/slotkv/slotkv/internal/storage/pointread"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/storage/effects"
 )
 
 const footerBytes = 53
@@ -132,7 +133,7 @@ func TestScrubberIgnoresATableThatIsDeletedMeanwhile(t *testing.T) {
 }
 
 // createReplica returns a closed store that has applied entries.
-func createReplica(t *testing.T, entries []Effects) vfs.FS {
+func createReplica(t *testing.T, entries []effects.Effects) vfs.FS {
 	fs := vfs.NewMem()
 	store, err := Open(Options{Directory: testDirectory, FS: fs})
 	require.NoError(t, err)
@@ -153,16 +154,16 @@ func openDamagedStore(t *testing.T, fs vfs.FS) *DamagedStore {
 func TestSalvagedStateIsExactAfterTheReplay(t *testing.T) {
 	const keyCount, ownIndex, peerIndex = 2000, 2500, 3000
 	random, expected := rand.New(rand.NewPCG(1, 0)), newModel()
-	var entries []Effects
+	var entries []effects.Effects
 	for index := range peerIndex {
-		effects := AppendPut(nil, slot.ID(index%2), makeNumberedKey(index), makeNumberedValue(index, 1000))
+		encodedEffects := effects.AppendPut(nil, slot.ID(index%2), makeNumberedKey(index), makeNumberedValue(index, 1000))
 		if number := random.IntN(keyCount); index >= keyCount && index%2 == 0 {
-			effects = AppendDelete(nil, slot.ID(number%2), makeNumberedKey(number))
+			encodedEffects = effects.AppendDelete(nil, slot.ID(number%2), makeNumberedKey(number))
 		} else if index >= keyCount {
-			effects = AppendPut(nil, slot.ID(number%2), makeNumberedKey(number), makeNumberedValue(index, 1000))
+			encodedEffects = effects.AppendPut(nil, slot.ID(number%2), makeNumberedKey(number), makeNumberedValue(index, 1000))
 		}
-		entries = append(entries, effects)
-		expected.apply(effects)
+		entries = append(entries, encodedEffects)
+		expected.apply(encodedEffects)
 	}
 	flipBitAtFraction := func(divisor int64) func(vfs.FS) {
 		return func(fs vfs.FS) {
@@ -187,9 +188,9 @@ func TestSalvagedStateIsExactAfterTheReplay(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, errors.Join(store.Restore(ownIndex, &stream), store.Close()))
 	store = openTestStore(t, fs, 2<<20)
-	for _, effects := range entries[ownIndex:] {
+	for _, encodedEffects := range entries[ownIndex:] {
 		require.False(t, store.IsExact())
-		applyEntry(store, effects)
+		applyEntry(store, encodedEffects)
 	}
 	require.True(t, store.IsExact())
 	requireStore(t, store, expected)
@@ -204,14 +205,14 @@ func TestSalvagedStateIsExactAfterTheReplay(t *testing.T) {
 }
 
 func TestSalvageTakesDamagedMetadataFromALaterStore(t *testing.T) {
-	var entries []Effects
+	var entries []effects.Effects
 	for number := range 300 {
-		entries = append(entries, AppendPut(nil, MetadataSlot, makeNumberedKey(number), makeNumberedValue(number, 1000)))
+		entries = append(entries, effects.AppendPut(nil, MetadataSlot, makeNumberedKey(number), makeNumberedValue(number, 1000)))
 	}
 	ownFS, ownIndex := createReplica(t, entries), uint64(len(entries))
 	path, size := findLargestFile(t, ownFS, ".sst")
 	flipBit(t, ownFS, path, size/5)
-	own, peer := openDamagedStore(t, ownFS), openDamagedStore(t, createReplica(t, append(entries, AppendPut(nil, 0, []byte("key"), nil))))
+	own, peer := openDamagedStore(t, ownFS), openDamagedStore(t, createReplica(t, append(entries, effects.AppendPut(nil, 0, []byte("key"), nil))))
 	readPeer := func(start, end Cursor, _, maxIndex uint64) (Chunk, error) {
 		if peer.GetIndex() > maxIndex {
 			return Chunk{}, io.EOF

@@ -7,6 +7,8 @@ import (
 	"io"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/slotkv/slotkv/internal/storage/effects"
 )
 
 // DamagedStore reads what is intact in a store that was set aside. It changes no file, and damage is an
@@ -87,8 +89,8 @@ func (s *DamagedStore) Close() error { return s.database.Close() }
 
 // Chunk holds puts for all keys from some position up to Next.
 type Chunk struct {
-	Effects Effects `json:"effects"`
-	Next    Cursor  `json:"next"`
+	Effects effects.Effects `json:"effects"`
+	Next    Cursor          `json:"next"`
 	// Index is that of the store.
 	Index uint64 `json:"index"`
 }
@@ -100,7 +102,7 @@ func (s *DamagedStore) ReadChunk(start, end Cursor) (Chunk, error) {
 	if err != nil {
 		return Chunk{}, err
 	}
-	var builder EffectsBuilder
+	var builder effects.Builder
 	var lastKey []byte
 	for iterator.First(); iterator.Valid() && len(builder.Effects) < streamChunkBytes; iterator.Next() {
 		value, err := iterator.ValueAndErr()
@@ -108,7 +110,7 @@ func (s *DamagedStore) ReadChunk(start, end Cursor) (Chunk, error) {
 			break
 		}
 		id, key := splitDiskKey(iterator.Key())
-		builder.Append(Operation{Slot: id, Kind: OperationPut, Key: key, Value: value})
+		builder.Append(effects.Operation{Slot: id, Kind: effects.OperationPut, Key: key, Value: value})
 		lastKey = append(lastKey[:0], iterator.Key()...)
 	}
 	isAtEnd := !iterator.Valid()
@@ -128,7 +130,7 @@ type ChunkSource func(start, end Cursor, minIndex, maxIndex uint64) (Chunk, erro
 // index up to maxIndex. Effects are blind writes, so a replay of the log through that index makes the state exact.
 // The replay reads MetadataSlot, so maxMetadataIndex must precede the next change of ownership.
 func (s *DamagedStore) WriteSalvaged(writer io.Writer, source ChunkSource, maxIndex, maxMetadataIndex uint64) error {
-	stream := NewChunkWriter(writer)
+	stream := effects.NewChunkWriter(writer)
 	if s.index == 0 {
 		return stream.Finish() // Without a checkpoint, the replay writes every key and ingests every table.
 	}
@@ -156,7 +158,7 @@ func (s *DamagedStore) WriteSalvaged(writer io.Writer, source ChunkSource, maxIn
 		}
 	}
 	if exactIndex > s.index {
-		if err := stream.WriteChunk(AppendPut(nil, MetadataSlot, exactIndexKey, binary.AppendUvarint(nil, exactIndex))); err != nil {
+		if err := stream.WriteChunk(effects.AppendPut(nil, MetadataSlot, exactIndexKey, binary.AppendUvarint(nil, exactIndex))); err != nil {
 			return err
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/storage/effects"
 	"github.com/slotkv/slotkv/internal/storage/pointread"
 )
 
@@ -109,7 +110,7 @@ func (c *diskCursor) loadValue() ([]byte, bool) {
 	return value, true
 }
 
-func (c *diskCursor) getTombstones() tombstoneSet { return nil }
+func (c *diskCursor) getTombstones() effects.TombstoneSet { return nil }
 
 func (c *diskCursor) close() {
 	c.forward.Close()

@@ -11,7 +11,10 @@
 // no error. See docs/design/storage.md for the design and the stored formats.
 package storage
 
-import "github.com/slotkv/slotkv/internal/base/slot"
+import (
+	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/storage/effects"
+)
 
 const (
 	// ScriptSlot is the pseudo-slot that holds the shard's scripts.
@@ -22,9 +25,9 @@ const (
 	// MetadataSlot is the pseudo-slot that holds ownership and migration records.
 	MetadataSlot slot.ID = slot.Count + 1
 	// SlotLimit is the exclusive upper bound of slots and pseudo-slots.
-	SlotLimit = slot.Count + 2
+	SlotLimit = effects.SlotLimit
 
-	// FormatVersion is the version of the stored layout and of the chunk stream.
+	// FormatVersion is the version of the stored layout.
 	FormatVersion = 1
 )
 

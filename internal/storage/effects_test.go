@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/storage/effects"
 )
 
 func TestCoalescePreservesTheResult(t *testing.T) {
@@ -16,24 +18,24 @@ func TestCoalescePreservesTheResult(t *testing.T) {
 		expected := newModel()
 		expected.apply(g.pickEffects(100))
 		actual := expected.clone()
-		effects := g.pickEffects(g.IntN(300))
-		coalesced := Coalesce(nil, effects)
+		encodedEffects := g.pickEffects(g.IntN(300))
+		coalesced := effects.Coalesce(nil, encodedEffects)
 		require.NoError(t, coalesced.Validate())
-		expected.apply(effects)
+		expected.apply(encodedEffects)
 		actual.apply(coalesced)
 		require.Equal(t, expected, actual, "seed %d", seed)
 	}
 }
 
 func TestCoalesceDropsOverwrittenAndCoveredWrites(t *testing.T) {
-	effects := AppendPut(nil, 1, []byte("a"), []byte("old"))
-	effects = AppendPut(effects, 1, []byte("m"), []byte("covered"))
-	effects = AppendDeleteRange(effects, 1, []byte("m"), nil)
-	effects = AppendPut(effects, 1, []byte("a"), []byte("new"))
-	require.Equal(t, []Operation{
-		{Slot: 1, Kind: OperationDeleteRange, Key: []byte("m"), Value: []byte{}},
-		{Slot: 1, Kind: OperationPut, Key: []byte("a"), Value: []byte("new")},
-	}, slices.Collect(Coalesce(nil, effects).IterateOperations()))
+	encodedEffects := effects.AppendPut(nil, 1, []byte("a"), []byte("old"))
+	encodedEffects = effects.AppendPut(encodedEffects, 1, []byte("m"), []byte("covered"))
+	encodedEffects = effects.AppendDeleteRange(encodedEffects, 1, []byte("m"), nil)
+	encodedEffects = effects.AppendPut(encodedEffects, 1, []byte("a"), []byte("new"))
+	require.Equal(t, []effects.Operation{
+		{Slot: 1, Kind: effects.OperationDeleteRange, Key: []byte("m"), Value: []byte{}},
+		{Slot: 1, Kind: effects.OperationPut, Key: []byte("a"), Value: []byte("new")},
+	}, slices.Collect(effects.Coalesce(nil, encodedEffects).IterateOperations()))
 }
 
 func FuzzEffects(f *testing.F) {
@@ -41,22 +43,22 @@ func FuzzEffects(f *testing.F) {
 		f.Add([]byte(newGenerator(seed).pickEffects(int(seed))))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		effects := Effects(data)
-		if effects.Validate() != nil {
+		encodedEffects := effects.Effects(data)
+		if encodedEffects.Validate() != nil {
 			return
 		}
-		var builder EffectsBuilder
-		for operation := range effects.IterateOperations() {
+		var builder effects.Builder
+		for operation := range encodedEffects.IterateOperations() {
 			builder.Append(operation)
 		}
-		require.Equal(t, slices.Collect(effects.IterateOperations()), slices.Collect(builder.Effects.IterateOperations()))
-		require.NoError(t, Coalesce(nil, effects).Validate())
+		require.Equal(t, slices.Collect(encodedEffects.IterateOperations()), slices.Collect(builder.Effects.IterateOperations()))
+		require.NoError(t, effects.Coalesce(nil, encodedEffects).Validate())
 	})
 }
 
 func encodeStream(t testing.TB, chunks ...Effects) []byte {
 	var stream bytes.Buffer
-	writer := NewChunkWriter(&stream)
+	writer := effects.NewChunkWriter(&stream)
 	for _, chunk := range chunks {
 		require.NoError(t, writer.WriteChunk(chunk))
 	}
@@ -64,8 +66,8 @@ func encodeStream(t testing.TB, chunks ...Effects) []byte {
 	return stream.Bytes()
 }
 
-func decodeStream(stream []byte) (chunks []Effects, err error) {
-	for reader := NewChunkReader(bytes.NewReader(stream)); ; {
+func decodeStream(stream []byte) (chunks []effects.Effects, err error) {
+	for reader := effects.NewChunkReader(bytes.NewReader(stream)); ; {
 		chunk, err := reader.ReadChunk()
 		if errors.Is(err, io.EOF) {
 			return chunks, nil
@@ -77,7 +79,7 @@ func decodeStream(stream []byte) (chunks []Effects, err error) {
 }
 
 func TestChunkReaderDetectsEveryFlippedBitAndTruncation(t *testing.T) {
-	stream := encodeStream(t, AppendPut(nil, 1, []byte("a"), []byte("b")), AppendDelete(nil, 2, []byte("c")))
+	stream := encodeStream(t, effects.AppendPut(nil, 1, []byte("a"), []byte("b")), effects.AppendDelete(nil, 2, []byte("c")))
 	for offset := range stream {
 		_, err := decodeStream(stream[:offset])
 		require.ErrorIs(t, err, io.ErrUnexpectedEOF)

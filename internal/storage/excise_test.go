@@ -12,13 +12,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/storage/effects"
 )
 
 func TestExciseStopsAtABlockThatItCannotRead(t *testing.T) {
 	const keyCount = 1000
-	var entries []Effects
+	var entries []effects.Effects
 	for number := range 3 * keyCount {
-		entries = append(entries, AppendPut(nil, slot.ID(number/keyCount), makeNumberedKey(number), makeNumberedValue(number, 100)))
+		entries = append(entries, effects.AppendPut(nil, slot.ID(number/keyCount), makeNumberedKey(number), makeNumberedValue(number, 100)))
 	}
 	for name, readError := range map[string]error{"read error": &fs.PathError{Op: "read", Err: syscall.EIO}, "short read": io.EOF, "flipped bits": nil} {
 		t.Run(name, func(t *testing.T) {

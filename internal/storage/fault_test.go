@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/storage/effects"
 )
 
 // limitedFS is a disk of capacityBytes that holds only the store.
@@ -57,7 +58,7 @@ func TestFullStoreFreesTheSpaceOfDeletedKeys(t *testing.T) {
 			fs := newLimitedFS(24 << 20)
 			store := openTestStore(t, fs, 2<<20)
 			for number := range keyCount {
-				applyEntry(store, AppendPut(nil, slot.ID(number/keysPerSlot), makeNumberedKey(number), makeNumberedValue(number, valueBytes)))
+				applyEntry(store, effects.AppendPut(nil, slot.ID(number/keysPerSlot), makeNumberedKey(number), makeNumberedValue(number, valueBytes)))
 			}
 			require.NoError(t, store.Flush(t.Context()))
 			fillDisk := func() {
@@ -69,7 +70,7 @@ func TestFullStoreFreesTheSpaceOfDeletedKeys(t *testing.T) {
 				require.True(t, store.IsDiskFull())
 			}
 			for number := 0; number < keyCount; number += 2 {
-				applyEntry(store, AppendDelete(nil, slot.ID(number/keysPerSlot), makeNumberedKey(number)))
+				applyEntry(store, effects.AppendDelete(nil, slot.ID(number/keysPerSlot), makeNumberedKey(number)))
 			}
 			require.NoError(t, store.Flush(t.Context()))
 			fillDisk()

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/storage/effects"
 )
 
 const garbageSlotCount, garbageKeyCount, garbageValueBytes = 100, 2000, 4000
@@ -73,7 +74,7 @@ func TestSmallCheckpointsDoNotJoinLevel0IntoOneCompaction(t *testing.T) {
 		require.Eventually(t, func() bool { return store.disk.reserveBytes.Load() == capacityBytes/3 }, testTimeout, pollInterval)
 		for range garbageKeyCount / 20 {
 			number := random.IntN(garbageKeyCount)
-			applyEntry(store, AppendDelete(nil, slot.ID(number%garbageSlotCount), makeNumberedKey(number)))
+			applyEntry(store, effects.AppendDelete(nil, slot.ID(number%garbageSlotCount), makeNumberedKey(number)))
 		}
 		require.NoError(t, store.Flush(t.Context()))
 	}

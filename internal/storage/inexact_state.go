@@ -5,6 +5,8 @@ import (
 	"errors"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/slotkv/slotkv/internal/storage/effects"
 )
 
 // exactIndexKey, the last key of MetadataSlot, exists while a salvaged state holds values of later entries. Its value
@@ -31,7 +33,7 @@ func (s *Store) IsExact() bool { return s.exactIndex == 0 }
 // finishInexactEntry is part of FinishEntry.
 func (s *Store) finishInexactEntry(index uint64) {
 	if index >= s.exactIndex {
-		s.Apply(AppendDelete(nil, MetadataSlot, exactIndexKey))
+		s.Apply(effects.AppendDelete(nil, MetadataSlot, exactIndexKey))
 		s.exactIndex = 0
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/storage/effects"
 )
 
 // writeIndexBits sizes the table so that a read of a few milliseconds rarely meets an unrelated write.
@@ -31,10 +32,10 @@ func (w *writeIndexes) findPrefixIndex(id slot.ID, tag keyTag) *atomic.Uint64 {
 }
 
 // recordWrite precedes operation.
-func (s *Store) recordWrite(operation *Operation) {
+func (s *Store) recordWrite(operation *effects.Operation) {
 	w, index := &s.writeIndexes, s.GetAppliedIndex()+1
 	narrowest := &w.byWideDelete[operation.Slot]
-	if operation.Kind != OperationDeleteRange || chooseKeyFilter(operation.Key, operation.Value).isNarrow() {
+	if operation.Kind != effects.OperationDeleteRange || chooseKeyFilter(operation.Key, operation.Value).isNarrow() {
 		narrowest = w.findPrefixIndex(operation.Slot, computeKeyTag(operation.Key))
 	}
 	for _, lastIndex := range [...]*atomic.Uint64{narrowest, &w.bySlot[operation.Slot]} {

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/storage/effects"
 )
 
 func TestIsolatedReadAbortsOnlyIfItsKeysMayHaveChanged(t *testing.T) {
@@ -17,9 +18,9 @@ func TestIsolatedReadAbortsOnlyIfItsKeysMayHaveChanged(t *testing.T) {
 		"wide iterator":   func(txn *Txn) { txn.NewIterator(nil, nil).First() },
 		"view":            func(txn *Txn) { txn.Freeze([]byte(prefix), []byte(nextPrefix)).Close() },
 	}
-	apply := func(operation Operation) func(*Store) {
+	apply := func(operation effects.Operation) func(*Store) {
 		return func(s *Store) {
-			var builder EffectsBuilder
+			var builder effects.Builder
 			builder.Append(operation)
 			s.Apply(builder.Effects)
 		}
@@ -28,12 +29,12 @@ func TestIsolatedReadAbortsOnlyIfItsKeysMayHaveChanged(t *testing.T) {
 		run                       func(*Store)
 		abortsAll, abortsOnlyWide bool
 	}{
-		"other slot":          {run: apply(Operation{Slot: id + 1, Kind: OperationPut, Key: key})},
-		"other prefix":        {run: apply(Operation{Slot: id, Kind: OperationPut, Key: []byte(nextPrefix + "a")}), abortsOnlyWide: true},
-		"put":                 {run: apply(Operation{Slot: id, Kind: OperationPut, Key: key}), abortsAll: true},
-		"delete":              {run: apply(Operation{Slot: id, Kind: OperationDelete, Key: key}), abortsAll: true},
-		"narrow range delete": {run: apply(Operation{Slot: id, Kind: OperationDeleteRange, Key: []byte(prefix), Value: []byte(nextPrefix)}), abortsAll: true},
-		"wide range delete":   {run: apply(Operation{Slot: id, Kind: OperationDeleteRange, Key: []byte("a"), Value: []byte("z")}), abortsAll: true},
+		"other slot":          {run: apply(effects.Operation{Slot: id + 1, Kind: effects.OperationPut, Key: key})},
+		"other prefix":        {run: apply(effects.Operation{Slot: id, Kind: effects.OperationPut, Key: []byte(nextPrefix + "a")}), abortsOnlyWide: true},
+		"put":                 {run: apply(effects.Operation{Slot: id, Kind: effects.OperationPut, Key: key}), abortsAll: true},
+		"delete":              {run: apply(effects.Operation{Slot: id, Kind: effects.OperationDelete, Key: key}), abortsAll: true},
+		"narrow range delete": {run: apply(effects.Operation{Slot: id, Kind: effects.OperationDeleteRange, Key: []byte(prefix), Value: []byte(nextPrefix)}), abortsAll: true},
+		"wide range delete":   {run: apply(effects.Operation{Slot: id, Kind: effects.OperationDeleteRange, Key: []byte("a"), Value: []byte("z")}), abortsAll: true},
 		"cleared slot":        {run: func(s *Store) { s.ClearSlots(slot.NewSet(id)) }, abortsAll: true},
 		"restore":             {run: func(s *Store) { s.SuspendIsolatedReads()() }, abortsAll: true},
 	} {
@@ -41,7 +42,7 @@ func TestIsolatedReadAbortsOnlyIfItsKeysMayHaveChanged(t *testing.T) {
 			store, err := Open(Options{Directory: t.TempDir()})
 			require.NoError(t, err)
 			defer store.Close()
-			apply(Operation{Slot: id, Kind: OperationPut, Key: key})(store)
+			apply(effects.Operation{Slot: id, Kind: effects.OperationPut, Key: key})(store)
 			store.FinishEntry(1)
 			for readName, read := range reads {
 				var txn Txn

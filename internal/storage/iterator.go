@@ -3,6 +3,8 @@ package storage
 import (
 	"bytes"
 	"sync"
+
+	"github.com/slotkv/slotkv/internal/storage/effects"
 )
 
 // cursor reads one layer of a slot in key order, deleted keys included. A key
@@ -14,7 +16,7 @@ type cursor interface {
 	// loadValue returns the value at the position; isLive is false for a deleted key.
 	loadValue() (value []byte, isLive bool)
 	// getTombstones returns the range deletes that hide keys of older layers.
-	getTombstones() tombstoneSet
+	getTombstones() effects.TombstoneSet
 }
 
 // seekAdjacent moves c to the neighbor of key.
@@ -114,7 +116,7 @@ func (it *Iterator) SeekLT(key []byte) bool {
 		it.isValid = false
 		return false
 	}
-	if !isBelowUpper(key, it.upper) {
+	if !effects.IsBelowUpper(key, it.upper) {
 		return it.Last()
 	}
 	return it.seek(key, seekBefore)
@@ -143,7 +145,7 @@ func (it *Iterator) Close() {
 
 func (it *Iterator) seek(target []byte, mode seekMode) bool {
 	it.isForward = mode != seekBefore
-	if !isBelowUpper(it.lower, it.upper) {
+	if !effects.IsBelowUpper(it.lower, it.upper) {
 		it.isValid = false
 		return false
 	}
@@ -239,7 +241,7 @@ func (it *Iterator) findNearestInput() int {
 		return -1
 	}
 	key := it.inputs[nearest].key
-	if it.isForward && !isBelowUpper(key, it.upper) || !it.isForward && bytes.Compare(key, it.lower) < 0 {
+	if it.isForward && !effects.IsBelowUpper(key, it.upper) || !it.isForward && bytes.Compare(key, it.lower) < 0 {
 		return -1
 	}
 	return nearest
@@ -250,16 +252,16 @@ func (it *Iterator) findNearestInput() int {
 func (it *Iterator) skipDeletedRange(index int) bool {
 	input := &it.inputs[index]
 	for _, newer := range it.inputs[:index] {
-		covering, isCovered := newer.cursor.getTombstones().findCovering(input.key)
+		covering, isCovered := newer.cursor.getTombstones().FindCovering(input.key)
 		switch {
 		case !isCovered:
 			continue
 		case !it.isForward:
-			input.key, input.isValid = seekStrictlyBefore(input.cursor, covering.lower)
-		case len(covering.upper) == 0:
+			input.key, input.isValid = seekStrictlyBefore(input.cursor, covering.Lower)
+		case len(covering.Upper) == 0:
 			input.isValid = false
 		default:
-			input.key, input.isValid = input.cursor.seek(covering.upper, seekAtOrAfter)
+			input.key, input.isValid = input.cursor.seek(covering.Upper, seekAtOrAfter)
 		}
 		return true
 	}

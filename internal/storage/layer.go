@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/storage/effects"
 	"github.com/slotkv/slotkv/internal/storage/prefetch"
 )
 
@@ -48,7 +49,7 @@ type layerContents struct {
 	// The records in write order, superseded ones included.
 	fullBlocks  [][]listedRecord
 	lastBlock   []listedRecord
-	tombstones  tombstoneSet
+	tombstones  effects.TombstoneSet
 	recordBytes int64
 }
 
@@ -71,7 +72,7 @@ func (l *layer) addTombstone(lower, upper []byte, sequence uint64) {
 	if l.areTombstonesShared.Swap(false) {
 		l.tombstones = slices.Clone(l.tombstones)
 	}
-	l.tombstones = l.tombstones.insert(lower, upper, sequence)
+	l.tombstones = l.tombstones.Insert(lower, upper, sequence)
 	if len(lower)+len(upper) > 0 {
 		l.generation.overheadBytes += tombstoneOverheadBytes + int64(len(lower)+len(upper))
 	} else {

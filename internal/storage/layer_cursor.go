@@ -3,6 +3,8 @@ package storage
 import (
 	"slices"
 	"sync"
+
+	"github.com/slotkv/slotkv/internal/storage/effects"
 )
 
 // layerCursor is the cursor over a capturedLayer.
@@ -74,4 +76,4 @@ func (c *layerCursor) loadValue() ([]byte, bool) {
 	return c.value, true
 }
 
-func (c *layerCursor) getTombstones() tombstoneSet { return c.captured.tombstones }
+func (c *layerCursor) getTombstones() effects.TombstoneSet { return c.captured.tombstones }

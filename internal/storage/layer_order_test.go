@@ -9,6 +9,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/storage/effects"
 )
 
 func makeMemberPrefix(value uint64) []byte { return binary.BigEndian.AppendUint64([]byte{'m'}, value) }
@@ -21,7 +23,7 @@ func TestIteratorsOfOneValueSortOnlyItsRecords(t *testing.T) {
 	var memberCounts [valueCount]uint32
 	addMembers := func(value uint64, count int) {
 		for range count {
-			store.Apply(AppendPut(nil, 1, binary.BigEndian.AppendUint32(makeMemberPrefix(value), memberCounts[value]), nil))
+			store.Apply(effects.AppendPut(nil, 1, binary.BigEndian.AppendUint32(makeMemberPrefix(value), memberCounts[value]), nil))
 			memberCounts[value]++
 		}
 		store.FinishEntry(store.GetAppliedIndex() + 1)
@@ -64,10 +66,10 @@ func TestLongSortOfOneValueDelaysNoReaderOfAnother(t *testing.T) {
 	require.NoError(t, err)
 	defer store.Close()
 	for member := range uint32(largeCount) {
-		store.Apply(AppendPut(nil, 1, binary.BigEndian.AppendUint32(makeMemberPrefix(0), member), nil))
+		store.Apply(effects.AppendPut(nil, 1, binary.BigEndian.AppendUint32(makeMemberPrefix(0), member), nil))
 	}
 	for value := range uint64(smallValueCount) {
-		store.Apply(AppendPut(nil, 1, append(makeMemberPrefix(1+value), 'f'), nil))
+		store.Apply(effects.AppendPut(nil, 1, append(makeMemberPrefix(1+value), 'f'), nil))
 	}
 	store.FinishEntry(1)
 	overlay := store.NewOverlay()

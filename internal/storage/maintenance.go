@@ -9,6 +9,7 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/clock"
 	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/storage/effects"
 )
 
 const (
@@ -119,7 +120,7 @@ func (s *Store) reclaimEmptiedSlots(emptied slot.Set) {
 
 // estimateDeletedBytes returns the disk space that the range deletes in memory cover.
 func (s *Store) estimateDeletedBytes() (total int64) {
-	var deleted []tombstone
+	var deleted []effects.Tombstone
 	for id := range slot.ID(slot.Count) {
 		if !s.slotsOnDisk.contains(id) {
 			continue
@@ -132,7 +133,7 @@ func (s *Store) estimateDeletedBytes() (total int64) {
 		state.mutex.Unlock()
 	}
 	for _, span := range deleted {
-		total += s.disk.estimateBytes(span.lower, span.upper)
+		total += s.disk.estimateBytes(span.Lower, span.Upper)
 	}
 	return total
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/storage/effects"
 )
 
 // tableRetainingFS deletes no table of Pebble. Every earlier state of the MANIFEST then finds its files,
@@ -60,7 +61,7 @@ func TestLostManifestSuffixNeverUndoesARestore(t *testing.T) {
 	fs := tableRetainingFS{vfs.NewMem()}
 	store, err := Open(Options{Directory: testDirectory, FS: fs})
 	require.NoError(t, err)
-	applyEntry(store, AppendPut(nil, 255, []byte("key"), []byte("value")))
+	applyEntry(store, effects.AppendPut(nil, 255, []byte("key"), []byte("value")))
 	require.NoError(t, store.Flush(t.Context()))
 	for range 2 {
 		require.NoError(t, store.RestoreTables(snapshot.GetIndex(), receiveParts(t, snapshot, fs)))
@@ -90,7 +91,7 @@ func TestReplayRepairsALostManifestSuffixAfterAnImport(t *testing.T) {
 	fs, slots := tableRetainingFS{vfs.NewMem()}, slot.NewSet(1, 2)
 	expected[0] = slotModel{}
 	entries := []func(*Store){
-		func(store *Store) { store.Apply(AppendPut(nil, 1, []byte("previous owner"), []byte("value"))) },
+		func(store *Store) { store.Apply(effects.AppendPut(nil, 1, []byte("previous owner"), []byte("value"))) },
 		func(store *Store) { store.ClearSlots(slots) },
 	}
 	for part := range snapshot.IterateParts(slots, Cursor{}, 128<<10) {
@@ -177,7 +178,7 @@ func TestIntactStoreOfRelease020WithOneIngestionOpens(t *testing.T) {
 	fs := vfs.NewMem()
 	store, err := Open(Options{Directory: testDirectory, FS: fs})
 	require.NoError(t, err)
-	applyEntry(store, AppendPut(nil, 255, []byte("key"), []byte("value")))
+	applyEntry(store, effects.AppendPut(nil, 255, []byte("key"), []byte("value")))
 	require.NoError(t, store.Close())
 	convertToRelease020(t, fs)
 	store, err = Open(Options{Directory: testDirectory, FS: fs})
@@ -195,7 +196,7 @@ func TestStoreOfRelease020OpensAfterAnInterruptedIngestion(t *testing.T) {
 		if isRestored {
 			require.NoError(t, store.RestoreTables(snapshot.GetIndex(), receiveParts(t, snapshot, fs)))
 		} else {
-			applyEntry(store, AppendPut(nil, 255, []byte("key"), []byte("value")))
+			applyEntry(store, effects.AppendPut(nil, 255, []byte("key"), []byte("value")))
 		}
 		require.NoError(t, store.Close())
 		convertToRelease020(t, fs)

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/storage/effects"
 )
 
 func TestCancelledManualCompactionDoesNotPanic(t *testing.T) {
@@ -29,7 +30,7 @@ func TestCancelledManualCompactionDoesNotPanic(t *testing.T) {
 	const valueBytes = 100 << 10
 	slots := []slot.ID{0, 2, 4}
 	for _, id := range slices.Repeat(slots, 2) {
-		applyEntry(store, AppendPut(nil, id, makeNumberedKey(0), makeNumberedValue(0, valueBytes)))
+		applyEntry(store, effects.AppendPut(nil, id, makeNumberedKey(0), makeNumberedValue(0, valueBytes)))
 		require.NoError(t, store.Flush(t.Context()))
 	}
 

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/storage/effects"
 )
 
 // modelSlots are adjacent, so that a wrong bound shows in a neighbor.
@@ -37,19 +38,19 @@ func (m model) clone() model {
 	return cloned
 }
 
-func (m model) apply(effects Effects) {
+func (m model) apply(effects effects.Effects) {
 	for operation := range effects.IterateOperations() {
 		m[operation.Slot].apply(operation)
 	}
 }
 
-func (m slotModel) apply(operation Operation) {
+func (m slotModel) apply(operation effects.Operation) {
 	switch operation.Kind {
-	case OperationPut:
+	case effects.OperationPut:
 		m[string(operation.Key)] = string(operation.Value)
-	case OperationDelete:
+	case effects.OperationDelete:
 		delete(m, string(operation.Key))
-	case OperationDeleteRange:
+	case effects.OperationDeleteRange:
 		for _, key := range m.listKeys(operation.Key, operation.Value) {
 			delete(m, key)
 		}
@@ -116,33 +117,33 @@ func (g *generator) pickBounds() (lower, upper []byte) {
 	return g.pickKey(), g.pickKey()
 }
 
-func (g *generator) pickOperation(id slot.ID) Operation {
+func (g *generator) pickOperation(id slot.ID) effects.Operation {
 	switch choice := g.IntN(60); {
 	case choice == 0:
-		if lower, upper := g.pickBounds(); isBelowUpper(lower, upper) {
-			return Operation{Slot: id, Kind: OperationDeleteRange, Key: lower, Value: upper}
+		if lower, upper := g.pickBounds(); effects.IsBelowUpper(lower, upper) {
+			return effects.Operation{Slot: id, Kind: effects.OperationDeleteRange, Key: lower, Value: upper}
 		}
 	case choice < 12:
-		return Operation{Slot: id, Kind: OperationDelete, Key: g.pickKey()}
+		return effects.Operation{Slot: id, Kind: effects.OperationDelete, Key: g.pickKey()}
 	}
-	return Operation{Slot: id, Kind: OperationPut, Key: g.pickKey(), Value: g.pickValue()}
+	return effects.Operation{Slot: id, Kind: effects.OperationPut, Key: g.pickKey(), Value: g.pickValue()}
 }
 
-func (g *generator) pickEffects(operationCount int) Effects {
-	var builder EffectsBuilder
+func (g *generator) pickEffects(operationCount int) effects.Effects {
+	var builder effects.Builder
 	for range operationCount {
 		builder.Append(g.pickOperation(g.pickSlot()))
 	}
 	return builder.Effects
 }
 
-func writeOperation(txn *Txn, operation Operation) {
+func writeOperation(txn *Txn, operation effects.Operation) {
 	switch operation.Kind {
-	case OperationPut:
+	case effects.OperationPut:
 		txn.Put(operation.Key, operation.Value)
-	case OperationDelete:
+	case effects.OperationDelete:
 		txn.Delete(operation.Key)
-	case OperationDeleteRange:
+	case effects.OperationDeleteRange:
 		txn.DeleteRange(operation.Key, operation.Value)
 	}
 }

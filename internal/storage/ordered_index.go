@@ -5,6 +5,8 @@ import (
 	"math"
 
 	"github.com/tidwall/btree"
+
+	"github.com/slotkv/slotkv/internal/storage/effects"
 )
 
 // seekMode selects the key that a seek finds, relative to its target.
@@ -25,7 +27,7 @@ func (m seekMode) accepts(key, target []byte) bool {
 	case seekAfter:
 		return bytes.Compare(key, target) > 0
 	}
-	return isBelowUpper(key, target)
+	return effects.IsBelowUpper(key, target)
 }
 
 // pivotHandle stands for the seek target in comparisons.

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/storage/effects"
 )
 
 // randomTest drives a store as a leader does, and compares it with models.
@@ -27,7 +28,7 @@ type randomTest struct {
 
 	history        []model           // the applied state by log index
 	proposed       model             // the applied state plus pending
-	pending        []Effects         // in the overlay; pending[i] has index len(history)+i
+	pending        []effects.Effects // in the overlay; pending[i] has index len(history)+i
 	log            map[uint64]func() // the writes of each entry
 	lastTableIndex uint64
 	// deferredChecks verify and close the open Views and Snapshots.
@@ -244,12 +245,12 @@ func (r *randomTest) importTables() {
 	r.applyEntry(next, func() { r.store.ClearSlots(slots) })
 	for part := range source.IterateParts(slots, Cursor{}, int64(500+r.IntN(4000))) {
 		start, end := part.Start, part.End
-		var effects Effects
+		var encodedEffects effects.Effects
 		for id := range slots.All() {
 			for key, value := range sourceState[id] {
 				if diskKey := appendDiskKey(nil, id, []byte(key)); bytes.Compare(diskKey, appendDiskKey(nil, start.Slot, start.Key)) >= 0 &&
 					bytes.Compare(diskKey, appendDiskKey(nil, end.Slot, end.Key)) < 0 {
-					effects = AppendPut(effects, id, []byte(key), []byte(value))
+					encodedEffects = effects.AppendPut(encodedEffects, id, []byte(key), []byte(value))
 				}
 			}
 		}
@@ -259,12 +260,12 @@ func (r *randomTest) importTables() {
 		summary, err := part.WriteDelta(&delta)
 		require.NoError(r.t, err)
 		if base.Len() == 0 {
-			require.Len(r.t, slices.Collect(effects.IterateOperations()), int(summary.KeyCount))
+			require.Len(r.t, slices.Collect(encodedEffects.IterateOperations()), int(summary.KeyCount))
 		}
 		next = next.clone()
-		next.apply(effects)
+		next.apply(encodedEffects)
 		if base.Len()+delta.Len() == 0 || r.IntN(4) == 0 {
-			r.applyEntry(next, func() { r.store.Apply(effects) })
+			r.applyEntry(next, func() { r.store.Apply(encodedEffects) })
 		} else {
 			r.lastTableIndex = uint64(len(r.history))
 			var paths []string
@@ -322,7 +323,7 @@ func (r *randomTest) takeSnapshot() {
 		defer snapshot.Close()
 		requireSnapshot(r.t, snapshot, expected)
 		copied := newModel()
-		var chunk Effects
+		var chunk effects.Effects
 		for cursor, isDone := (Cursor{}), false; !isDone; {
 			chunk, cursor, isDone = snapshot.ReadChunk(chunk[:0], slots, cursor, r.IntN(2000))
 			require.NoError(r.t, chunk.Validate())

@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/storage/effects"
 )
 
 const groupValueBytes = 1000
@@ -27,7 +29,7 @@ func readGroupedKey(overlay *Overlay, number, groupLength int) (value string, is
 func TestReadsOfOneGroupLoadItWithoutHidingNewerWrites(t *testing.T) {
 	const groupLength = 300
 	store := openColdStore(t, 2*groupLength, makeNumberedKey, groupValueBytes)
-	applyEntry(store, AppendDeleteRange(AppendPut(nil, warmTestSlot, makeNumberedKey(0), []byte("new")), warmTestSlot, makeNumberedKey(1), makeNumberedKey(10)))
+	applyEntry(store, effects.AppendDeleteRange(effects.AppendPut(nil, warmTestSlot, makeNumberedKey(0), []byte("new")), warmTestSlot, makeNumberedKey(1), makeNumberedKey(10)))
 	overlay, values := store.NewOverlay(), make([]byte, groupLength*groupValueBytes)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(values)
 	for _, number := range rand.Perm(groupLength - 10) {

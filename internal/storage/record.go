@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/storage/effects"
 )
 
 // record is one cached key inside a segment:
@@ -56,6 +57,6 @@ func (r record) getValue() []byte {
 }
 
 // isLive reports whether r has a value that none of tombstones hides.
-func (r record) isLive(tombstones tombstoneSet) bool {
-	return r.getFlags()&recordIsAbsent == 0 && !tombstones.isDeletedAfter(r.getKey(), r.getSequence())
+func (r record) isLive(tombstones effects.TombstoneSet) bool {
+	return r.getFlags()&recordIsAbsent == 0 && !tombstones.IsDeletedAfter(r.getKey(), r.getSequence())
 }

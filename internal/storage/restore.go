@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/storage/effects"
 )
 
 // Restore replaces all contents, atomically and durably, by the stream that
@@ -100,26 +101,26 @@ func (d *disk) receiveSnapshot(receive func(string) (ReceivedTables, error), wri
 	for id := range received.Slots.All() {
 		record.slotsOnDisk.add(id)
 	}
-	paths, err := copyStreamToTables(NewChunkReader(received.Remainder), writer, record)
+	paths, err := copyStreamToTables(effects.NewChunkReader(received.Remainder), writer, record)
 	return append(received.BasePaths, paths...), err
 }
 
-func copyStreamToTables(stream *ChunkReader, writer *tableWriter, record *checkpointRecord) ([]string, error) {
+func copyStreamToTables(stream *effects.ChunkReader, writer *tableWriter, record *checkpointRecord) ([]string, error) {
 	var diskKey []byte
 	for writer.err == nil {
-		effects, err := stream.ReadChunk()
+		encodedEffects, err := stream.ReadChunk()
 		if errors.Is(err, io.EOF) {
 			break
 		} else if err != nil {
 			return nil, err
 		}
-		if err := checkSpareBytes(int64(len(effects)), writer.disk.measureSpareBytes(BulkRepair)); err != nil {
+		if err := checkSpareBytes(int64(len(encodedEffects)), writer.disk.measureSpareBytes(BulkRepair)); err != nil {
 			return nil, err
 		}
-		for operation := range effects.IterateOperations() {
+		for operation := range encodedEffects.IterateOperations() {
 			diskKey = appendDiskKey(diskKey[:0], operation.Slot, operation.Key)
-			if operation.Kind != OperationPut || bytes.Compare(diskKey, writer.diskKey) <= 0 {
-				return nil, fmt.Errorf("%w: operation in slot %d is not a put in key order", ErrCorruptStream, operation.Slot)
+			if operation.Kind != effects.OperationPut || bytes.Compare(diskKey, writer.diskKey) <= 0 {
+				return nil, fmt.Errorf("%w: operation in slot %d is not a put in key order", effects.ErrCorruptStream, operation.Slot)
 			}
 			record.slotsOnDisk.add(operation.Slot)
 			writer.addPoint(operation.Slot, operation.Key, operation.Value, true)

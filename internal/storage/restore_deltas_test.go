@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/storage/effects"
 )
 
 // receiveParts returns the argument of RestoreTables that stores the parts of snapshot on fs.
@@ -55,7 +56,7 @@ func TestCrashDuringARestoreLeavesTheOldOrTheNewState(t *testing.T) {
 		}
 		return nil
 	})), 256<<10)
-	old, effects := newModel(), AppendPut(nil, 255, []byte("key"), []byte("value"))
+	old, effects := newModel(), effects.AppendPut(nil, 255, []byte("key"), []byte("value"))
 	old.apply(effects)
 	store.Apply(effects)
 	store.FinishEntry(1)
@@ -88,7 +89,7 @@ func TestDamagedStreamIsRefused(t *testing.T) {
 	for _, offset := range []int{0, 8, 12, 16, stream.Len() / 2, stream.Len() - 1} {
 		damaged := bytes.Clone(stream.Bytes())
 		damaged[offset] ^= 1
-		require.ErrorIs(t, store.Restore(index, bytes.NewReader(damaged)), ErrCorruptStream, "offset %d", offset)
+		require.ErrorIs(t, store.Restore(index, bytes.NewReader(damaged)), effects.ErrCorruptStream, "offset %d", offset)
 	}
 	requireStore(t, store, newModel())
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/storage/effects"
 )
 
 // minBaseDivisor divides the target size of a part into the size of the smallest base table. A
@@ -177,14 +178,14 @@ func (p Part) mergeSegment(delta *deltaWriter, lower, upper []byte, cursors []*s
 		it.addInput(c)
 	}
 	if it.includesDeletions = p.base != nil; it.includesDeletions {
-		var merged tombstoneSet
+		var merged effects.TombstoneSet
 		for _, input := range it.inputs {
 			for _, span := range input.cursor.getTombstones() {
-				merged = merged.insert(span.lower, span.upper, 0)
+				merged = merged.Insert(span.Lower, span.Upper, 0)
 			}
 		}
 		for _, span := range clipTombstones(appendDiskTombstones(nil, id, merged), lower, upper) {
-			err = errors.Join(err, delta.openTable().DeleteRange(span.lower, span.upper))
+			err = errors.Join(err, delta.openTable().DeleteRange(span.Lower, span.Upper))
 		}
 	}
 	for isValid := it.First(); isValid && err == nil; isValid = it.Next() {

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/storage/effects"
 )
 
 // openLayeredStore returns a store whose slots 1 and 2 have tables in the last level, with random
@@ -21,25 +22,25 @@ func openLayeredStore(t *testing.T, random *rand.Rand) (*Store, model) {
 	store, expected := openTestStore(t, vfs.NewMem(), 256<<10), newModel()
 	formatKey := func(number int) []byte { return fmt.Appendf(nil, "%04d", number) }
 	for round := range 8 {
-		var effects Effects
+		var encodedEffects effects.Effects
 		for range 2000 / (1 + 10*round) {
 			id, number := slot.ID(random.IntN(3)), random.IntN(1000)
 			switch choice := random.IntN(40); {
 			case round == 0 || choice > 10:
-				effects = AppendPut(effects, id, formatKey(number), fmt.Appendf(nil, "%x", rand.New(random).Perm(150)))
+				encodedEffects = effects.AppendPut(encodedEffects, id, formatKey(number), fmt.Appendf(nil, "%x", rand.New(random).Perm(150)))
 			case choice > 0:
-				effects = AppendDelete(effects, id, formatKey(number))
+				encodedEffects = effects.AppendDelete(encodedEffects, id, formatKey(number))
 			default:
-				effects = AppendDeleteRange(effects, id, formatKey(number), formatKey(number+1+random.IntN(150)))
+				encodedEffects = effects.AppendDeleteRange(encodedEffects, id, formatKey(number), formatKey(number+1+random.IntN(150)))
 			}
 		}
 		require.NoError(t, store.Flush(t.Context()))
 		if round == 2 {
 			require.NoError(t, store.disk.database.Compact(t.Context(), appendDiskKey(nil, 0, nil), checkpointKey, false))
 		}
-		store.Apply(effects)
+		store.Apply(encodedEffects)
 		store.FinishEntry(uint64(round + 1))
-		expected.apply(effects)
+		expected.apply(encodedEffects)
 	}
 	return store, expected
 }
@@ -127,7 +128,7 @@ func TestSmallBaseDoesNotMakeAnOversizedPart(t *testing.T) {
 	for _, step := range []int{100, 1} {
 		for number := 0; number < keyCount; number += step {
 			_, _ = random.Read(value) // It never fails.
-			applyEntry(store, AppendPut(nil, 1, makeNumberedKey(number), value))
+			applyEntry(store, effects.AppendPut(nil, 1, makeNumberedKey(number), value))
 		}
 		require.NoError(t, store.Flush(t.Context()))
 	}
@@ -177,7 +178,7 @@ func TestDeltaOpensDisjointTablesOneAtATime(t *testing.T) {
 	fs := openCountingFS{vfs.NewMem(), new(atomic.Int64)}
 	store := openTestStore(t, fs, 64<<20)
 	for number := range uint64(tableCount) {
-		store.Apply(AppendPut(nil, 1, fmt.Appendf(nil, "%03d", number), make([]byte, 20_000)))
+		store.Apply(effects.AppendPut(nil, 1, fmt.Appendf(nil, "%03d", number), make([]byte, 20_000)))
 		store.FinishEntry(number + 1)
 		require.NoError(t, store.Flush(t.Context()))
 	}

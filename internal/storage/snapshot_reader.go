@@ -8,6 +8,7 @@ import (
 	"io"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/storage/effects"
 )
 
 const streamChunkBytes = 256 << 10
@@ -30,8 +31,8 @@ func (c Cursor) compare(other Cursor) int {
 // until it has appended at least maxBytes. It returns the position after them;
 // isDone means that no key remains, and next.Slot is then slot.Count. slots is
 // a subset of the snapshot's slots. Pseudo-slots are read with NewIterator.
-func (s *Snapshot) ReadChunk(dst Effects, slots slot.Set, start Cursor, maxBytes int) (chunk Effects, next Cursor, isDone bool) {
-	builder := EffectsBuilder{Effects: dst}
+func (s *Snapshot) ReadChunk(dst effects.Effects, slots slot.Set, start Cursor, maxBytes int) (chunk effects.Effects, next Cursor, isDone bool) {
+	builder := effects.Builder{Effects: dst}
 	limit := len(dst) + max(maxBytes, 1)
 	for id, isFound := slots.FindNext(start.Slot); isFound; id, isFound = slots.FindNext(id + 1) {
 		position := Cursor{Slot: id}
@@ -46,14 +47,14 @@ func (s *Snapshot) ReadChunk(dst Effects, slots slot.Set, start Cursor, maxBytes
 }
 
 // readSlot appends keys of start.Slot while the effects are shorter than limit.
-func (s *Snapshot) readSlot(builder *EffectsBuilder, start Cursor, limit int) (next Cursor, isDone bool) {
+func (s *Snapshot) readSlot(builder *effects.Builder, start Cursor, limit int) (next Cursor, isDone bool) {
 	it := s.NewIterator(start.Slot, start.Key, nil)
 	defer it.Close()
 	for isValid := it.First(); isValid; isValid = it.Next() {
 		if len(builder.Effects) >= limit {
 			return Cursor{Slot: start.Slot, Key: bytes.Clone(it.Key())}, false
 		}
-		builder.Append(Operation{Slot: start.Slot, Kind: OperationPut, Key: it.Key(), Value: it.Value()})
+		builder.Append(effects.Operation{Slot: start.Slot, Kind: effects.OperationPut, Key: it.Key(), Value: it.Value()})
 	}
 	return Cursor{}, true
 }
@@ -68,11 +69,11 @@ func (s *Snapshot) WriteSlots(writer io.Writer, slots slot.Set) (_ int64, err er
 	}
 	counted := &countingWriter{Writer: writer}
 	buffered := bufio.NewWriterSize(counted, streamChunkBytes)
-	stream, stored := NewChunkWriter(buffered), s.ListStoredSlots()
+	stream, stored := effects.NewChunkWriter(buffered), s.ListStoredSlots()
 	for id := range slot.ID(SlotLimit) {
 		isDone := id < slot.Count && (!slots.Contains(id) || !stored.Contains(id))
 		for position := (Cursor{Slot: id}); !isDone && err == nil; {
-			var builder EffectsBuilder
+			var builder effects.Builder
 			position, isDone = s.readSlot(&builder, position, streamChunkBytes)
 			err = stream.WriteChunk(builder.Effects)
 		}

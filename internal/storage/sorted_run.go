@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"math"
 	"sort"
+
+	"github.com/slotkv/slotkv/internal/storage/effects"
 )
 
 // sortedRun is an immutable copy of in-memory layers of one slot. Its points
@@ -11,16 +13,16 @@ import (
 type sortedRun struct {
 	buffer     []byte // encoded operations in key order
 	offsets    []int
-	tombstones tombstoneSet
+	tombstones effects.TombstoneSet
 }
 
 // appendPoint adds a key that follows all keys added before.
 func (r *sortedRun) appendPoint(key, value []byte, isLive bool) {
 	r.offsets = append(r.offsets, len(r.buffer))
 	if isLive {
-		r.buffer = appendOperation(r.buffer, OperationPut, key, value)
+		r.buffer = effects.AppendOperation(r.buffer, effects.OperationPut, key, value)
 	} else {
-		r.buffer = appendOperation(r.buffer, OperationDelete, key, nil)
+		r.buffer = effects.AppendOperation(r.buffer, effects.OperationDelete, key, nil)
 	}
 }
 
@@ -33,7 +35,7 @@ func copyInputsUpTo(it *Iterator, maxBytes int64) *sortedRun {
 	run := &sortedRun{}
 	for _, input := range it.inputs {
 		for _, span := range input.cursor.getTombstones() {
-			run.tombstones = run.tombstones.insert(bytes.Clone(span.lower), bytes.Clone(span.upper), 0)
+			run.tombstones = run.tombstones.Insert(bytes.Clone(span.Lower), bytes.Clone(span.Upper), 0)
 		}
 	}
 	it.includesDeletions = true
@@ -55,8 +57,8 @@ func copyInputsUpTo(it *Iterator, maxBytes int64) *sortedRun {
 	return run
 }
 
-func (r *sortedRun) getOperation(i int) Operation {
-	operation, _ := decodeOperation(r.buffer[r.offsets[i]:])
+func (r *sortedRun) getOperation(i int) effects.Operation {
+	operation, _ := effects.DecodeOperation(r.buffer[r.offsets[i]:])
 	return operation
 }
 
@@ -64,7 +66,7 @@ func (r *sortedRun) getOperation(i int) Operation {
 type sortedRunCursor struct {
 	run     *sortedRun
 	index   int
-	current Operation
+	current effects.Operation
 }
 
 func (c *sortedRunCursor) seek(target []byte, mode seekMode) ([]byte, bool) {
@@ -96,7 +98,7 @@ func (c *sortedRunCursor) getPosition() ([]byte, bool) {
 }
 
 func (c *sortedRunCursor) loadValue() ([]byte, bool) {
-	return c.current.Value, c.current.Kind == OperationPut
+	return c.current.Value, c.current.Kind == effects.OperationPut
 }
 
-func (c *sortedRunCursor) getTombstones() tombstoneSet { return c.run.tombstones }
+func (c *sortedRunCursor) getTombstones() effects.TombstoneSet { return c.run.tombstones }

@@ -85,7 +85,7 @@ func (c *cache) measureLayers(id slot.ID) (dirtyBytes int64, isCleared bool) {
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
 	for _, dirty := range state.layers {
-		if dirty.tombstones.coversSlot() {
+		if dirty.tombstones.CoversSlot() {
 			dirtyBytes, isCleared = 0, true
 		}
 		dirtyBytes += dirty.recordBytes

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/storage/effects"
 )
 
 // Store is the applied state of one replica: a write-back cache in front of
@@ -140,15 +141,15 @@ func (s *Store) Close() error {
 }
 
 // Apply adds well-formed effects to the current entry. They are visible at once.
-func (s *Store) Apply(effects Effects) {
+func (s *Store) Apply(encodedEffects effects.Effects) {
 	s.openEntry()
-	var group [PrefetchGroupLength]Operation
+	var group [PrefetchGroupLength]effects.Operation
 	count := 0
 	var writeCount, deleteCount int64
-	for operation := range effects.IterateOperations() {
-		if writeCount++; operation.Kind == OperationDeleteRange {
+	for operation := range encodedEffects.IterateOperations() {
+		if writeCount++; operation.Kind == effects.OperationDeleteRange {
 			s.hasRangeDeletes.Store(true)
-		} else if operation.Kind == OperationDelete {
+		} else if operation.Kind == effects.OperationDelete {
 			deleteCount++
 		}
 		s.recordWrite(&operation)
@@ -168,7 +169,7 @@ func (s *Store) ClearSlots(slots slot.Set) {
 	s.openEntry()
 	s.hasRangeDeletes.Store(true)
 	for id := range slots.All() {
-		operation := Operation{Slot: id, Kind: OperationDeleteRange}
+		operation := effects.Operation{Slot: id, Kind: effects.OperationDeleteRange}
 		s.recordWrite(&operation)
 		s.writer.applyOperation(operation, 0)
 	}

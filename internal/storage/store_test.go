@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/storage/effects"
 )
 
 const (
@@ -31,7 +32,7 @@ func openTestStore(t *testing.T, fs vfs.FS, budgetBytes int64) *Store {
 	return store
 }
 
-func applyEntry(store *Store, effects Effects) {
+func applyEntry(store *Store, effects effects.Effects) {
 	store.Apply(effects)
 	store.FinishEntry(store.GetAppliedIndex() + 1)
 }
@@ -50,7 +51,7 @@ func makeNumberedValue(number, size int) []byte {
 // putNumberedKeys deals keyCount keys to the first slotCount slots.
 func putNumberedKeys(store *Store, slotCount, keyCount, valueBytes int) {
 	for number := range keyCount {
-		applyEntry(store, AppendPut(nil, slot.ID(number%slotCount), makeNumberedKey(number), makeNumberedValue(number, valueBytes)))
+		applyEntry(store, effects.AppendPut(nil, slot.ID(number%slotCount), makeNumberedKey(number), makeNumberedValue(number, valueBytes)))
 	}
 }
 
@@ -62,7 +63,7 @@ func TestCacheStaysWithinItsBudget(t *testing.T) {
 		for number := range keyCount {
 			key, value := makeNumberedKey(number), makeNumberedValue(number, valueBytes)
 			if pass == 0 {
-				applyEntry(store, AppendPut(nil, 0, key, value))
+				applyEntry(store, effects.AppendPut(nil, 0, key, value))
 			} else if stored, _ := store.Get(0, key); !bytes.Equal(value, stored) {
 				t.Fatalf("key %d has value %x", number, stored)
 			}
@@ -75,7 +76,7 @@ func TestCacheStaysWithinItsBudget(t *testing.T) {
 func TestOverwritesCoalesceInMemory(t *testing.T) {
 	store := openTestStore(t, vfs.NewMem(), 1<<20)
 	for number := range 20_000 {
-		applyEntry(store, AppendPut(nil, 0, []byte("hot"), makeNumberedValue(number, 256)))
+		applyEntry(store, effects.AppendPut(nil, 0, []byte("hot"), makeNumberedValue(number, 256)))
 	}
 	require.Zero(t, store.GetStats().CheckpointCount)
 }
@@ -118,7 +119,7 @@ func TestForgottenRangeDeletesStillHideCachedKeys(t *testing.T) {
 	store := openTestStore(t, vfs.NewMem(), 64<<20)
 	putNumberedKeys(store, 1, keyCount, 8)
 	for number := 0; number < keyCount; number += 2 {
-		applyEntry(store, AppendDeleteRange(nil, 0, makeNumberedKey(number), makeNumberedKey(number+1)))
+		applyEntry(store, effects.AppendDeleteRange(nil, 0, makeNumberedKey(number), makeNumberedKey(number+1)))
 	}
 	require.NoError(t, store.Flush(t.Context()))
 	require.Empty(t, store.cache.slots[0].tombstones)
@@ -156,7 +157,7 @@ func TestSpaceOfDeletedKeysIsReclaimedWithoutFurtherWrites(t *testing.T) {
 	loadedBytes := store.GetStats().DiskBytes
 	for number := range keyCount {
 		if number%100 != 0 {
-			applyEntry(store, AppendDelete(nil, 0, makeNumberedKey(number)))
+			applyEntry(store, effects.AppendDelete(nil, 0, makeNumberedKey(number)))
 		}
 	}
 	// The second round finds the end of the deletes. Only the next few compact, so they must not precede the checkpoint.
@@ -178,7 +179,7 @@ func TestFullStoreWritesACheckpointForAFewDeletes(t *testing.T) {
 	require.NoError(t, store.Flush(t.Context()))
 	require.Eventually(t, store.IsDiskFull, testTimeout, pollInterval)
 	for number := range keyCount {
-		applyEntry(store, AppendDelete(nil, 0, makeNumberedKey(number)))
+		applyEntry(store, effects.AppendDelete(nil, 0, makeNumberedKey(number)))
 	}
 	require.Eventually(t, func() bool {
 		store.reclaimSpace()
@@ -227,7 +228,7 @@ func TestConcurrentTransfersConserveTheTotal(t *testing.T) {
 	}
 	var logMutex sync.Mutex
 	var sequence uint64
-	log := make(chan Effects, 32)
+	log := make(chan effects.Effects, 32)
 	var failure atomic.Value
 	var leaders sync.WaitGroup
 	for writer := range slotCount * writersPerSlot {
@@ -285,7 +286,7 @@ func TestConcurrentTransfersConserveTheTotal(t *testing.T) {
 func TestRestoreDoesNotDeadlockWithARequestedCheckpoint(t *testing.T) {
 	store := openTestStore(t, vfs.NewMem(), 256<<10)
 	for range 50 {
-		store.Apply(AppendPut(nil, 0, []byte("key"), make([]byte, store.limits.generationBytes)))
+		store.Apply(effects.AppendPut(nil, 0, []byte("key"), make([]byte, store.limits.generationBytes)))
 		store.RequestCheckpoint()
 		require.Eventually(t, func() bool { return !store.isCheckpointRequested.Load() }, testTimeout, time.Millisecond)
 		store.writer.active.hasEntries, store.isEntryOpen = true, false

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/sstable/block"
 
+	"github.com/slotkv/slotkv/internal/storage/effects"
 	"github.com/slotkv/slotkv/internal/storage/pointread"
 )
 
@@ -138,7 +139,7 @@ func (r tableReader) copyTo(writer io.Writer) error {
 }
 
 // readTombstones returns the range deletes of the file, in disk keys.
-func (r tableReader) readTombstones() (tombstones tombstoneSet) {
+func (r tableReader) readTombstones() (tombstones effects.TombstoneSet) {
 	spans, err := r.NewRawRangeDelIter(context.Background(), sstable.NoFragmentTransforms, sstable.NoReadEnv)
 	if r.check(err); spans == nil {
 		return nil
@@ -146,16 +147,16 @@ func (r tableReader) readTombstones() (tombstones tombstoneSet) {
 	defer spans.Close()
 	span, err := spans.First()
 	for ; span != nil; span, err = spans.Next() {
-		tombstones = append(tombstones, tombstone{lower: bytes.Clone(span.Start), upper: bytes.Clone(span.End)})
+		tombstones = append(tombstones, effects.Tombstone{Lower: bytes.Clone(span.Start), Upper: bytes.Clone(span.End)})
 	}
 	r.check(err)
 	return tombstones
 }
 
 // clipTombstones returns a copy of the parts of tombstones within [lower, upper). All keys are disk keys.
-func clipTombstones(tombstones tombstoneSet, lower, upper []byte) (clipped tombstoneSet) {
-	for _, span := range tombstones[tombstones.search(lower):] {
-		if span.lower, span.upper = maxKey(span.lower, lower), minKey(span.upper, upper); bytes.Compare(span.lower, span.upper) >= 0 {
+func clipTombstones(tombstones effects.TombstoneSet, lower, upper []byte) (clipped effects.TombstoneSet) {
+	for _, span := range tombstones[tombstones.Search(lower):] {
+		if span.Lower, span.Upper = maxKey(span.Lower, lower), minKey(span.Upper, upper); bytes.Compare(span.Lower, span.Upper) >= 0 {
 			break
 		}
 		clipped = append(clipped, span)

@@ -6,6 +6,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/storage/effects"
 )
 
 // storedTableCursor is the cursor over one stored table. It moves only forward.
@@ -20,12 +21,12 @@ type storedTableCursor struct {
 	// points is nil while the table is closed.
 	points         sstable.Iterator
 	reader         tableReader
-	diskTombstones tombstoneSet
+	diskTombstones effects.TombstoneSet
 
 	// The remaining fields describe the selected segment.
 	slot       slot.ID
 	upper      []byte
-	tombstones tombstoneSet
+	tombstones effects.TombstoneSet
 	value      []byte
 	isLive     bool
 }
@@ -48,7 +49,7 @@ func (c *storedTableCursor) selectSegment(d *disk, lower, upper []byte) {
 	c.slot, c.upper, c.tombstones = decodeDiskCursor(lower).Slot, upper, clipTombstones(c.diskTombstones, lower, upper)
 	for i, span := range c.tombstones {
 		// The start of the next slot becomes the empty key, which is the end of this one.
-		c.tombstones[i] = tombstone{lower: span.lower[slotPrefixBytes:], upper: span.upper[slotPrefixBytes:]}
+		c.tombstones[i] = effects.Tombstone{Lower: span.Lower[slotPrefixBytes:], Upper: span.Upper[slotPrefixBytes:]}
 	}
 }
 
@@ -83,4 +84,4 @@ func (c *storedTableCursor) setPosition(key *sstable.InternalKey, value []byte) 
 
 func (c *storedTableCursor) loadValue() ([]byte, bool) { return c.value, c.isLive }
 
-func (c *storedTableCursor) getTombstones() tombstoneSet { return c.tombstones }
+func (c *storedTableCursor) getTombstones() effects.TombstoneSet { return c.tombstones }

@@ -7,6 +7,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/storage/effects"
 )
 
 // requireAlignedTables fails if a table spans a boundary.
@@ -29,7 +31,7 @@ func TestCheckpointsAndCompactionsShareTableBoundaries(t *testing.T) {
 	writeCheckpoint := func(firstNumber, numberCount int) {
 		for range store.limits.generationBytes * 3 / 4 / 1000 {
 			number := firstNumber + random.IntN(numberCount)
-			applyEntry(store, AppendPut(nil, 0, makeNumberedKey(number), makeNumberedValue(number, 900)))
+			applyEntry(store, effects.AppendPut(nil, 0, makeNumberedKey(number), makeNumberedValue(number, 900)))
 		}
 		require.NoError(t, store.Flush(t.Context()))
 	}

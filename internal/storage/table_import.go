@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/storage/effects"
 )
 
 // tableImport is the ingestion of one table of another store. It does not wait
@@ -93,8 +94,8 @@ func (w *cacheWriter) beginImport(id slot.ID, pending *tableImport, isInSpan boo
 	if !wasCleared {
 		return false
 	}
-	active.tombstones = slices.DeleteFunc(slices.Clone(active.tombstones), func(span tombstone) bool {
-		return span.sequence == active.clearSequence
+	active.tombstones = slices.DeleteFunc(slices.Clone(active.tombstones), func(span effects.Tombstone) bool {
+		return span.Sequence == active.clearSequence
 	})
 	active.clearSequence = 0
 	return true
@@ -175,7 +176,7 @@ func (s *Store) importTable(next *tableImport) error {
 	defer writer.discard()
 	if !isExcised {
 		for id := range next.cleared.Subtract(empty).All() {
-			writer.addTombstones(id, tombstoneSet{{}})
+			writer.addTombstones(id, effects.TombstoneSet{{}})
 		}
 	}
 	if len(writer.tombstones) > 0 || !empty.IsEmpty() {

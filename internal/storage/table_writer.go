@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/storage/effects"
 )
 
 // tableWriter writes ascending keys to disjoint scratch tables for one
@@ -27,25 +28,25 @@ type tableWriter struct {
 	tableBytes int64           // uncompressed
 	// tombstones, in disk keys, are not written yet, because a table may end
 	// inside them.
-	tombstones []tombstone
+	tombstones []effects.Tombstone
 	diskKey    []byte
 	err        error
 }
 
 // addTombstones precedes the points of slot id. These are not hidden, because
 // all keys of an ingested table share one sequence number.
-func (w *tableWriter) addTombstones(id slot.ID, tombstones tombstoneSet) {
+func (w *tableWriter) addTombstones(id slot.ID, tombstones effects.TombstoneSet) {
 	w.tombstones = appendDiskTombstones(w.tombstones, id, tombstones)
 }
 
 // appendDiskTombstones converts tombstones to disk keys and merges adjacent ones.
-func appendDiskTombstones(dst []tombstone, id slot.ID, tombstones tombstoneSet) []tombstone {
+func appendDiskTombstones(dst []effects.Tombstone, id slot.ID, tombstones effects.TombstoneSet) []effects.Tombstone {
 	for _, span := range tombstones {
-		lower, upper := appendDiskKey(nil, id, span.lower), appendDiskUpperBound(nil, id, span.upper)
-		if last := len(dst) - 1; last >= 0 && bytes.Equal(dst[last].upper, lower) {
-			dst[last].upper = upper
+		lower, upper := appendDiskKey(nil, id, span.Lower), appendDiskUpperBound(nil, id, span.Upper)
+		if last := len(dst) - 1; last >= 0 && bytes.Equal(dst[last].Upper, lower) {
+			dst[last].Upper = upper
 		} else {
-			dst = append(dst, tombstone{lower: lower, upper: upper})
+			dst = append(dst, effects.Tombstone{Lower: lower, Upper: upper})
 		}
 	}
 	return dst
@@ -107,15 +108,15 @@ func (d *disk) makeWriterOptions() sstable.WriterOptions {
 // finishTable writes the tombstones below the disk key limit, and syncs and
 // closes the table.
 func (w *tableWriter) finishTable(limit []byte) {
-	for len(w.tombstones) > 0 && bytes.Compare(w.tombstones[0].lower, limit) < 0 && w.openTable() {
+	for len(w.tombstones) > 0 && bytes.Compare(w.tombstones[0].Lower, limit) < 0 && w.openTable() {
 		span := w.tombstones[0]
-		if bytes.Compare(span.upper, limit) > 0 {
-			span.upper = bytes.Clone(limit)
-			w.tombstones[0].lower = span.upper
+		if bytes.Compare(span.Upper, limit) > 0 {
+			span.Upper = bytes.Clone(limit)
+			w.tombstones[0].Lower = span.Upper
 		} else {
 			w.tombstones = w.tombstones[1:]
 		}
-		w.err = w.table.DeleteRange(span.lower, span.upper)
+		w.err = w.table.DeleteRange(span.Lower, span.Upper)
 	}
 	w.closeTable()
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/storage/effects"
 )
 
 // Txn collects the effects of one command, transaction or script on one slot.
@@ -120,22 +121,22 @@ func (t *Txn) unpinLocked() {
 }
 
 // Put sets key to value.
-func (t *Txn) Put(key, value []byte) { t.addWrite(OperationPut, key, value, nil) }
+func (t *Txn) Put(key, value []byte) { t.addWrite(effects.OperationPut, key, value, nil) }
 
 // PutParts sets key to the concatenation of head and tail.
-func (t *Txn) PutParts(key, head, tail []byte) { t.addWrite(OperationPut, key, head, tail) }
+func (t *Txn) PutParts(key, head, tail []byte) { t.addWrite(effects.OperationPut, key, head, tail) }
 
 // Delete removes key.
-func (t *Txn) Delete(key []byte) { t.addWrite(OperationDelete, key, nil, nil) }
+func (t *Txn) Delete(key []byte) { t.addWrite(effects.OperationDelete, key, nil, nil) }
 
 // DeleteRange removes the keys in [lower, upper). An empty bound is unbounded.
 func (t *Txn) DeleteRange(lower, upper []byte) {
-	if isBelowUpper(lower, upper) {
-		t.addWrite(OperationDeleteRange, lower, upper, nil)
+	if effects.IsBelowUpper(lower, upper) {
+		t.addWrite(effects.OperationDeleteRange, lower, upper, nil)
 	}
 }
 
-func (t *Txn) addWrite(kind OperationKind, key, head, tail []byte) {
+func (t *Txn) addWrite(kind effects.OperationKind, key, head, tail []byte) {
 	t.RequireWritable()
 	t.chargeWrite(len(key) + len(head) + len(tail))
 	t.revision++
@@ -176,11 +177,11 @@ func (t *Txn) newUnappliedIterator(lower, upper []byte) *Iterator {
 
 // GetEffects returns the writes so far as one group, or nothing if there are
 // none. It takes constant time. The result is valid until the next write or End.
-func (t *Txn) GetEffects() Effects {
+func (t *Txn) GetEffects() effects.Effects {
 	if len(t.writes.writes) == 0 {
 		return nil
 	}
-	encodeGroupHeader(t.writes.buffer, t.slot, len(t.writes.writes))
+	effects.EncodeGroupHeader(t.writes.buffer, t.slot, len(t.writes.writes))
 	return t.writes.buffer
 }
 
@@ -205,10 +206,10 @@ func (t *Txn) DropOverwrittenWrites() {
 }
 
 // IterateFinalOperations yields what DropOverwrittenWrites would leave, without a copy.
-func (t *Txn) IterateFinalOperations() iter.Seq[Operation] {
-	return func(yield func(Operation) bool) {
+func (t *Txn) IterateFinalOperations() iter.Seq[effects.Operation] {
+	return func(yield func(effects.Operation) bool) {
 		for i, w := range t.writes.writes {
-			if !t.writes.isOverwritten(i) && !yield(Operation{Slot: t.slot, Kind: w.kind, Key: t.writes.getKey(i), Value: t.writes.getValue(i)}) {
+			if !t.writes.isOverwritten(i) && !yield(effects.Operation{Slot: t.slot, Kind: w.kind, Key: t.writes.getKey(i), Value: t.writes.getValue(i)}) {
 				return
 			}
 		}

@@ -6,6 +6,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/storage/effects"
 )
 
 func TestInvalidatedTxnNeverReturnsALaterState(t *testing.T) {
@@ -16,7 +18,7 @@ func TestInvalidatedTxnNeverReturnsALaterState(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			store := openTestStore(t, vfs.NewMem(), 256<<10)
-			applyEntry(store, AppendPut(AppendPut(nil, 0, []byte("a"), []byte("1")), 0, []byte("b"), []byte("1")))
+			applyEntry(store, effects.AppendPut(effects.AppendPut(nil, 0, []byte("a"), []byte("1")), 0, []byte("b"), []byte("1")))
 			overlay := store.NewOverlay()
 			var txn Txn
 			defer txn.End()
@@ -25,7 +27,7 @@ func TestInvalidatedTxnNeverReturnsALaterState(t *testing.T) {
 				it := txn.NewIterator(nil, nil)
 				require.True(t, it.First())
 				overlay.Invalidate(0)
-				applyEntry(store, AppendPut(nil, 0, []byte("b"), []byte("2")))
+				applyEntry(store, effects.AppendPut(nil, 0, []byte("b"), []byte("2")))
 				read(&txn, it)
 				t.Error("the read returned")
 				return nil

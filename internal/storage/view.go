@@ -4,6 +4,7 @@ import (
 	"bytes"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/storage/effects"
 )
 
 // View is an immutable Reader of a key range of one slot. It outlives the Txn
@@ -76,7 +77,7 @@ func (v *View) NewIterator(lower, upper []byte) *Iterator {
 	if bytes.Compare(lower, v.lower) < 0 {
 		lower = v.lower
 	}
-	if len(upper) == 0 || !isBelowUpper(upper, v.upper) {
+	if len(upper) == 0 || !effects.IsBelowUpper(upper, v.upper) {
 		upper = v.upper
 	}
 	disk, runs := v.waitForDiskVersion(), []*sortedRun{v.memory, nil}

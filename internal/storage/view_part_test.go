@@ -7,12 +7,14 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/storage/effects"
 )
 
 func TestIteratorKeepsItsPositionWhileItWaitsForALargeEntry(t *testing.T) {
 	store, largeValue := openTestStore(t, vfs.NewMem(), 16<<20), bytes.Repeat([]byte("b"), minLargeEntryBytes)
 	for _, value := range [][]byte{[]byte("a"), largeValue, []byte("c")} {
-		applyEntry(store, AppendPut(nil, 1, value[:1], value))
+		applyEntry(store, effects.AppendPut(nil, 1, value[:1], value))
 	}
 	require.NoError(t, store.Flush(t.Context()))
 	var txn Txn

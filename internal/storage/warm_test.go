@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/storage/effects"
 )
 
 const warmTestSlot slot.ID = 1
@@ -22,7 +23,7 @@ func openColdStore(t *testing.T, keyCount int, makeKey func(int) []byte, valueBy
 	random, value := rand.NewChaCha8([32]byte{}), make([]byte, valueBytes)
 	for number := range keyCount {
 		_, _ = random.Read(value)
-		store.Apply(AppendPut(nil, warmTestSlot, makeKey(number), value))
+		store.Apply(effects.AppendPut(nil, warmTestSlot, makeKey(number), value))
 	}
 	store.FinishEntry(1)
 	require.NoError(t, store.Close())
@@ -91,8 +92,8 @@ func TestWarmScansDenseRangesAndCachesOnlyCurrentValues(t *testing.T) {
 		keys = append(keys, makeNumberedKey(index*sampleDistance))
 	}
 	requestKeys(leader, keys...)
-	follower.Apply(AppendPut(nil, warmTestSlot, makeNumberedKey(1), []byte("new")))
-	follower.Apply(AppendDeleteRange(nil, warmTestSlot, makeNumberedKey(2), makeNumberedKey(3)))
+	follower.Apply(effects.AppendPut(nil, warmTestSlot, makeNumberedKey(1), []byte("new")))
+	follower.Apply(effects.AppendDeleteRange(nil, warmTestSlot, makeNumberedKey(2), makeNumberedKey(3)))
 	follower.FinishEntry(2)
 
 	follower.Warm(t.Context(), readSummary(t, leader, slot.NewFullSet()), WarmInBackground)

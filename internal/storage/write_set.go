@@ -10,6 +10,7 @@ import (
 	"github.com/slotkv/slotkv/internal/base/bytepool"
 	"github.com/slotkv/slotkv/internal/base/invariants"
 	"github.com/slotkv/slotkv/internal/base/membudget"
+	"github.com/slotkv/slotkv/internal/storage/effects"
 )
 
 const (
@@ -35,7 +36,7 @@ type writeSet struct {
 	writes []write
 	// outgrown lists the earlier buffers, which readers may refer to until reset.
 	outgrown   [][]byte
-	tombstones tombstoneSet // the sequence number of an operation is its index in writes
+	tombstones effects.TombstoneSet // the sequence number of an operation is its index in writes
 
 	latestByHash map[uint64]int32 // covers writes[:hashedCount]
 	hashedCount  int
@@ -48,7 +49,7 @@ type write struct {
 	hash                        uint64
 	keyOffset, valueOffset, end uint32
 	previous                    int32 // the preceding write with the same hash
-	kind                        OperationKind
+	kind                        effects.OperationKind
 }
 
 // hashSeed is random, so that clients cannot construct colliding keys.
@@ -57,13 +58,13 @@ var hashSeed = maphash.MakeSeed()
 func hashKey(key []byte) uint64 { return maphash.Bytes(hashSeed, key) }
 
 // add appends an operation whose value is the concatenation of head and tail.
-func (s *writeSet) add(kind OperationKind, key, head, tail []byte) {
+func (s *writeSet) add(kind effects.OperationKind, key, head, tail []byte) {
 	if len(s.buffer) == 0 {
-		var header [groupHeaderBytes]byte
+		var header [effects.GroupHeaderBytes]byte
 		s.buffer = append(s.buffer, header[:]...)
 	}
 	s.reserveBytes(len(key) + len(head) + len(tail) + maxOperationHeaderBytes)
-	s.buffer = appendOperationKey(s.buffer, kind, key, len(head)+len(tail))
+	s.buffer = effects.AppendOperationKey(s.buffer, kind, key, len(head)+len(tail))
 	valueOffset := uint32(len(s.buffer))
 	s.buffer = append(append(s.buffer, head...), tail...)
 	end := uint32(len(s.buffer))
@@ -98,7 +99,7 @@ func (s *writeSet) addAll(other *writeSet) {
 	if len(other.tombstones) > 0 {
 		s.tombstones = slices.Clone(s.tombstones)
 	}
-	skipped := min(len(s.buffer), groupHeaderBytes)
+	skipped := min(len(s.buffer), effects.GroupHeaderBytes)
 	shift := uint32(len(s.buffer) - skipped)
 	s.reserveBytes(len(other.buffer))
 	s.buffer = append(s.buffer, other.buffer[skipped:]...)
@@ -112,8 +113,8 @@ func (s *writeSet) addAll(other *writeSet) {
 }
 
 func (s *writeSet) indexTombstone(i int) {
-	if s.writes[i].kind == OperationDeleteRange {
-		s.tombstones = s.tombstones.insert(s.getKey(i), s.getValue(i), uint64(i))
+	if s.writes[i].kind == effects.OperationDeleteRange {
+		s.tombstones = s.tombstones.Insert(s.getKey(i), s.getValue(i), uint64(i))
 	}
 }
 
@@ -129,12 +130,12 @@ func (s *writeSet) getValue(i int) []byte {
 
 // isLive reports whether write i is a put that no later range delete covers.
 func (s *writeSet) isLive(i int) bool {
-	return s.writes[i].kind == OperationPut && !s.tombstones.isDeletedAfter(s.getKey(i), uint64(i))
+	return s.writes[i].kind == effects.OperationPut && !s.tombstones.IsDeletedAfter(s.getKey(i), uint64(i))
 }
 
 // isOverwritten reports whether write i is a put or delete that a later put or delete replaces.
 func (s *writeSet) isOverwritten(i int) bool {
-	return s.writes[i].kind != OperationDeleteRange && s.findLatest(s.getKey(i), s.writes[i].hash) != i
+	return s.writes[i].kind != effects.OperationDeleteRange && s.findLatest(s.getKey(i), s.writes[i].hash) != i
 }
 
 // lookupResult is what one layer of the store knows about a key.
@@ -153,7 +154,7 @@ func (s *writeSet) lookup(key []byte, hash uint64) ([]byte, lookupResult) {
 		}
 		return nil, keyAbsent
 	}
-	if _, isCovered := s.tombstones.findCovering(key); isCovered {
+	if _, isCovered := s.tombstones.FindCovering(key); isCovered {
 		return nil, keyAbsent
 	}
 	return nil, keyUnknown
@@ -163,7 +164,7 @@ func (s *writeSet) lookup(key []byte, hash uint64) ([]byte, lookupResult) {
 func (s *writeSet) findLatest(key []byte, hash uint64) int {
 	if len(s.writes) <= maxUnindexedWrites {
 		for i := len(s.writes) - 1; i >= 0; i-- {
-			if w := &s.writes[i]; w.hash == hash && w.kind != OperationDeleteRange && bytes.Equal(s.getKey(i), key) {
+			if w := &s.writes[i]; w.hash == hash && w.kind != effects.OperationDeleteRange && bytes.Equal(s.getKey(i), key) {
 				return i
 			}
 		}
@@ -189,7 +190,7 @@ func (s *writeSet) updateHashIndex() {
 		s.latestByHash = make(map[uint64]int32, len(s.writes))
 	}
 	for ; s.hashedCount < len(s.writes); s.hashedCount++ {
-		if w := &s.writes[s.hashedCount]; w.kind != OperationDeleteRange {
+		if w := &s.writes[s.hashedCount]; w.kind != effects.OperationDeleteRange {
 			w.previous = s.findLatestWithHash(w.hash)
 			s.latestByHash[w.hash] = int32(s.hashedCount)
 		}
@@ -205,7 +206,7 @@ func (s *writeSet) seek(target []byte, mode seekMode) int {
 		s.order = newOrderedIndex(func(handle uint64) []byte { return s.getKey(int(handle)) })
 	}
 	for ; s.orderedCount < len(s.writes); s.orderedCount++ {
-		if s.writes[s.orderedCount].kind != OperationDeleteRange {
+		if s.writes[s.orderedCount].kind != effects.OperationDeleteRange {
 			s.order.insert(uint64(s.orderedCount))
 		}
 	}
@@ -219,7 +220,7 @@ func (s *writeSet) seekLinearly(target []byte, mode seekMode) int {
 	best := noWrite
 	for i := range s.writes {
 		key := s.getKey(i)
-		if s.writes[i].kind == OperationDeleteRange || !mode.accepts(key, target) {
+		if s.writes[i].kind == effects.OperationDeleteRange || !mode.accepts(key, target) {
 			continue
 		}
 		if best == noWrite || !precedes(s.getKey(best), key, mode != seekBefore) {
@@ -272,7 +273,7 @@ type writeSetCursor struct {
 	mutex      *sync.Mutex // guards set, unless it is nil
 	key, value []byte
 	isLive     bool
-	tombstones tombstoneSet
+	tombstones effects.TombstoneSet
 }
 
 func (c *writeSetCursor) loadTombstones() {
@@ -303,4 +304,4 @@ func (c *writeSetCursor) step(isForward bool) ([]byte, bool) {
 
 func (c *writeSetCursor) loadValue() ([]byte, bool) { return c.value, c.isLive }
 
-func (c *writeSetCursor) getTombstones() tombstoneSet { return c.tombstones }
+func (c *writeSetCursor) getTombstones() effects.TombstoneSet { return c.tombstones }

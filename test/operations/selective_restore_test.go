@@ -18,7 +18,7 @@ import (
 	"github.com/slotkv/slotkv/internal/operator/backup"
 	"github.com/slotkv/slotkv/internal/redis/keyspace"
 	"github.com/slotkv/slotkv/internal/rpc/api"
-	"github.com/slotkv/slotkv/internal/storage"
+	"github.com/slotkv/slotkv/internal/storage/effects"
 	"github.com/slotkv/slotkv/internal/testutil/clustertest"
 )
 
@@ -121,7 +121,7 @@ func TestBlockedClientIsServedByATagRestore(t *testing.T) {
 		})
 		require.Equal(t, expectedLength, client.LLen(ctx, "queue").Val())
 	}
-	request.RestoreID, request.Puts = 8, storage.AppendPut(nil, slot.HashKey(key), keyspace.AppendRecordKey(nil, key), []byte{0})
+	request.RestoreID, request.Puts = 8, effects.AppendPut(nil, slot.HashKey(key), keyspace.AppendRecordKey(nil, key), []byte{0})
 	request.Checksum = xxh3.Hash(request.Puts)
 	clustertest.WaitUntil(t, "a malformed record is refused", func() error {
 		request.LeaseID = acquireLease(t, c, slot.HashKey(key))

@@ -14,6 +14,7 @@ import (
 	"github.com/slotkv/slotkv/internal/operator/verify"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/storage"
+	"github.com/slotkv/slotkv/internal/storage/effects"
 	"github.com/slotkv/slotkv/internal/testutil/clustertest"
 )
 
@@ -54,8 +55,8 @@ func TestVerifyReportsDivergedAndStoppedReplicas(t *testing.T) {
 
 	store, err := storage.Open(storage.Options{Directory: filepath.Join(c.GetDataDirectory(follower), "store")})
 	require.NoError(t, err)
-	store.Apply(storage.AppendPut(nil, 7, []byte("k12345foreign"), []byte("in an owned slot")))
-	store.Apply(storage.AppendPut(nil, slot.Count-1, []byte("x"), []byte("in a slot of shard 1")))
+	store.Apply(effects.AppendPut(nil, 7, []byte("k12345foreign"), []byte("in an owned slot")))
+	store.Apply(effects.AppendPut(nil, slot.Count-1, []byte("x"), []byte("in a slot of shard 1")))
 	store.FinishEntry(store.GetAppliedIndex())
 	require.NoError(t, store.Close())
 	c.Start(follower)

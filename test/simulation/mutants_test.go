@@ -68,7 +68,7 @@ var mutants = []mutant{
 		{"redis/keyspace/spilled_effects.go", "IterateFinalOperations()", "GetEffects().IterateOperations()"},
 		{"redis/keyspace/spilled_effects.go", "t.Locks != nil && state.HasUnappliedSpill", "false"},
 	}},
-	{"a range delete hides no record on the disk", "", wrongAnswer, []edit{{"storage/cache.go", "findCovering(key); isCovered {", "findCovering(key); isCovered && false {"}}},
+	{"a range delete hides no record on the disk", "", wrongAnswer, []edit{{"storage/cache.go", "FindCovering(key); isCovered {", "FindCovering(key); isCovered && false {"}}},
 	{"a write overwrites a record of a checkpoint", "", "verification failed", []edit{{"storage/cache.go", "w.mutableSequence = w.sequence", "w.mutableSequence = w.sequence - 1"}}},
 	{"a read barrier serves later input", "", wrongAnswer, []edit{{"server/connection.go", "c.client.followerReads.clearBarrier()", ""}}},
 	{"a pipeline continues after a redirect", "", reordering, []edit{{"server/execute.go", " || c.replies.isRedirected(op.route)", ""}}},

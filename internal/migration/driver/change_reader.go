@@ -6,7 +6,7 @@ import (
 	"github.com/slotkv/slotkv/internal/raft/raftlog"
 	"github.com/slotkv/slotkv/internal/raft/replica"
 	"github.com/slotkv/slotkv/internal/shard"
-	"github.com/slotkv/slotkv/internal/storage"
+	"github.com/slotkv/slotkv/internal/storage/effects"
 )
 
 const (
@@ -23,7 +23,7 @@ type logReader interface {
 
 // changeReader turns the committed log into the change stream of a set of slots.
 type changeReader struct {
-	selected storage.Effects
+	selected effects.Effects
 	// buffer is reused, because catching up reads the whole log since the snapshot. As garbage, that
 	// started more than ten collections a second on the leader.
 	buffer raftlog.ReadBuffer
@@ -49,12 +49,12 @@ func (r *changeReader) readChanges(log logReader, slots *slot.Set, start protoco
 			r.selectEffects(shard.DecodeEffects(entries[0].Data), slots, &end)
 		}
 	}
-	coalesced := storage.Coalesce(make([]byte, 0, len(r.selected)), r.selected)
+	coalesced := effects.Coalesce(make([]byte, 0, len(r.selected)), r.selected)
 	return protocol.Changes{Payload: measureEffects(coalesced), End: end, IsTruncated: end.Index < lastIndex}, nil
 }
 
 // selectEffects counts transactions into position as Driver.ObserveEffects does at apply.
-func (r *changeReader) selectEffects(effects storage.Effects, slots *slot.Set, position *protocol.Position) {
+func (r *changeReader) selectEffects(effects effects.Effects, slots *slot.Set, position *protocol.Position) {
 	for group := range effects.IterateGroups() {
 		if slots.Contains(group.Slot) {
 			position.WriteCount++

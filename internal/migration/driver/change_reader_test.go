@@ -13,6 +13,7 @@ import (
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/shard"
 	"github.com/slotkv/slotkv/internal/storage"
+	"github.com/slotkv/slotkv/internal/storage/effects"
 )
 
 // memoryLog holds the entries from index 1 on, and returns two at a time.
@@ -25,13 +26,13 @@ func (l memoryLog) ReadEntries(_ *raftlog.ReadBuffer, first, last uint64, _ int)
 	return entries, nil
 }
 
-func encodeEffectsEntry(groups ...storage.Effects) []byte {
+func encodeEffectsEntry(groups ...effects.Effects) []byte {
 	const formatVersion, kindEffects = 1, 1
 	return append([]byte{formatVersion, kindEffects}, slices.Concat(groups...)...)
 }
 
-func encodePut(id slot.ID, key, value string) storage.Effects {
-	return storage.AppendPut(nil, id, []byte(key), []byte(value))
+func encodePut(id slot.ID, key, value string) effects.Effects {
+	return effects.AppendPut(nil, id, []byte(key), []byte(value))
 }
 
 func TestChangesHoldTheMovingSlotsAndLoadedScripts(t *testing.T) {
@@ -40,7 +41,7 @@ func TestChangesHoldTheMovingSlotsAndLoadedScripts(t *testing.T) {
 		encodeEffectsEntry(encodePut(1, "key", "old"), encodePut(2, "other", "slot")),
 		nil,
 		append(shard.AppendOwnershipHeader(nil), encodePut(1, "imported", "chunk")...),
-		encodeEffectsEntry(encodePut(storage.ScriptSlot, "sha", "body"), storage.AppendDeleteRange(nil, storage.ScriptSlot, nil, nil)),
+		encodeEffectsEntry(encodePut(storage.ScriptSlot, "sha", "body"), effects.AppendDeleteRange(nil, storage.ScriptSlot, nil, nil)),
 		encodeEffectsEntry(encodePut(1, "key", "new")),
 		encodeEffectsEntry(encodePut(1, "not", "applied")),
 	}
@@ -64,7 +65,7 @@ func TestPayloadsOutsideTheImportAreRejected(t *testing.T) {
 	spec := &api.MigrationSpec{ID: 2, Slots: slot.NewSet(1)}
 	for expected, entry := range map[string]*protocol.Entry{
 		"changes slot 2":     {Payload: encodePut(2, "key", "value")},
-		"changes slot 16384": {Payload: storage.AppendDeleteRange(nil, storage.ScriptSlot, nil, nil)},
+		"changes slot 16384": {Payload: effects.AppendDeleteRange(nil, storage.ScriptSlot, nil, nil)},
 		"changes slot 16385": {Payload: encodePut(storage.MetadataSlot, "key", "value")},
 		"truncated":          {Payload: []byte("short")},
 		"invalid table name": {IsStaged: true, Payload: []byte(`{"name":"../store/CURRENT"}`)},

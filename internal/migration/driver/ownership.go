@@ -10,6 +10,7 @@ import (
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/shard"
 	"github.com/slotkv/slotkv/internal/storage"
+	"github.com/slotkv/slotkv/internal/storage/effects"
 )
 
 // LoadOwnership implements shard.OwnershipMachine.
@@ -70,7 +71,7 @@ func (d *Driver) ApplyOwnershipEntry(index uint64, payload []byte) any {
 }
 
 // ObserveEffects implements shard.OwnershipMachine.
-func (d *Driver) ObserveEffects(index uint64, effects storage.Effects) {
+func (d *Driver) ObserveEffects(index uint64, effects effects.Effects) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.state.RecordEffects(index, func(spec *api.MigrationSpec) (writeCount, byteCount uint64) {

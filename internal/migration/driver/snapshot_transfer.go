@@ -12,6 +12,7 @@ import (
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/rpc/transfer"
 	"github.com/slotkv/slotkv/internal/storage"
+	"github.com/slotkv/slotkv/internal/storage/effects"
 )
 
 // snapshotTransfer sends one snapshot of the moving slots, from the destination's key cursor on.
@@ -22,7 +23,7 @@ type snapshotTransfer struct {
 	sent          protocol.Progress
 	inFlightCount int
 	route         protocol.SnapshotRoute
-	buffer        storage.Effects
+	buffer        effects.Effects
 }
 
 // transferSnapshot uses its own connection, so that no control message queues behind a chunk.
@@ -140,7 +141,7 @@ func (t *snapshotTransfer) readScripts(firstKey []byte, maxBytes int) (next stor
 		if len(t.buffer) >= maxBytes {
 			return storage.Cursor{Slot: storage.ScriptSlot, Key: bytes.Clone(scripts.Key())}
 		}
-		t.buffer = storage.AppendPut(t.buffer, storage.ScriptSlot, scripts.Key(), scripts.Value())
+		t.buffer = effects.AppendPut(t.buffer, storage.ScriptSlot, scripts.Key(), scripts.Value())
 	}
 	return storage.Cursor{}
 }

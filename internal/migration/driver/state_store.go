@@ -8,6 +8,7 @@ import (
 	"github.com/slotkv/slotkv/internal/migration/protocol"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/storage"
+	"github.com/slotkv/slotkv/internal/storage/effects"
 )
 
 // The ownership records are the keys of storage.MetadataSlot in [recordPrefix, recordPrefixEnd).
@@ -16,11 +17,11 @@ const (
 	recordPrefixEnd = "ownership0"
 )
 
-// stateStore implements protocol.Store on the apply goroutine. A payload is storage.Effects or a
+// stateStore implements protocol.Store on the apply goroutine. A payload is effects.Effects or a
 // stagedPart.
 type stateStore struct {
 	driver  *Driver
-	effects storage.Effects
+	effects effects.Effects
 }
 
 func formatRecordKey(key string) []byte { return []byte(recordPrefix + key) }
@@ -31,12 +32,12 @@ func MakeRecordComparable(storageKey, value []byte) []byte {
 }
 
 func (s *stateStore) PutRecord(key string, value []byte) {
-	s.effects = storage.AppendPut(s.effects[:0], storage.MetadataSlot, formatRecordKey(key), value)
+	s.effects = effects.AppendPut(s.effects[:0], storage.MetadataSlot, formatRecordKey(key), value)
 	s.driver.shard.Store().Apply(s.effects)
 }
 
 func (s *stateStore) DeleteRecord(key string) {
-	s.effects = storage.AppendDelete(s.effects[:0], storage.MetadataSlot, formatRecordKey(key))
+	s.effects = effects.AppendDelete(s.effects[:0], storage.MetadataSlot, formatRecordKey(key))
 	s.driver.shard.Store().Apply(s.effects)
 }
 
@@ -47,7 +48,7 @@ func (s *stateStore) InspectPayload(entry *protocol.Entry, spec *api.MigrationSp
 	if err != nil || entry.IsStaged {
 		return payload, err
 	}
-	for group := range storage.Effects(entry.Payload).IterateGroups() {
+	for group := range effects.Effects(entry.Payload).IterateGroups() {
 		if !spec.Slots.Contains(group.Slot) && !isScriptLoad(group) {
 			return protocol.Payload{}, fmt.Errorf("the payload changes slot %d, which the import does not cover", group.Slot)
 		}
@@ -69,12 +70,12 @@ func (s *stateStore) ApplyPayload(entry *protocol.Entry, spec *api.MigrationSpec
 
 // isScriptLoad reports whether group only adds scripts. A SCRIPT FLUSH does not travel with a
 // migration, because it would remove the scripts of the destination's other slots.
-func isScriptLoad(group storage.Group) bool {
+func isScriptLoad(group effects.Group) bool {
 	if group.Slot != storage.ScriptSlot {
 		return false
 	}
 	for operation := range group.Effects.IterateOperations() {
-		if operation.Kind != storage.OperationPut {
+		if operation.Kind != effects.OperationPut {
 			return false
 		}
 	}
@@ -87,13 +88,13 @@ func measurePayload(entry *protocol.Entry) (protocol.Payload, error) {
 		part, err := decodeStagedPart(entry)
 		return protocol.Payload{Data: entry.Payload, OperationCount: part.KeyCount, ByteCount: part.ByteCount}, err
 	}
-	if err := storage.Effects(entry.Payload).Validate(); err != nil {
+	if err := effects.Effects(entry.Payload).Validate(); err != nil {
 		return protocol.Payload{}, err
 	}
 	return measureEffects(entry.Payload), nil
 }
 
-func measureEffects(effects storage.Effects) protocol.Payload {
+func measureEffects(effects effects.Effects) protocol.Payload {
 	payload := protocol.Payload{Data: effects, ByteCount: uint64(len(effects))}
 	for group := range effects.IterateGroups() {
 		payload.OperationCount += uint64(group.OperationCount)

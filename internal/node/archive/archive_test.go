@@ -15,6 +15,7 @@ import (
 	"github.com/slotkv/slotkv/internal/redis/keyspace"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/storage"
+	"github.com/slotkv/slotkv/internal/storage/effects"
 	"github.com/slotkv/slotkv/internal/storage/storagetest"
 )
 
@@ -50,7 +51,7 @@ func (s *testShard) putRecord(number int) {
 	value := make([]byte, valueBytes)
 	_, _ = s.random.Read(value)
 	s.records[formatKey(number)] = string(value)
-	storagetest.Apply(s.store, storage.AppendPut(nil, getSlot(number), []byte(formatKey(number)), value))
+	storagetest.Apply(s.store, effects.AppendPut(nil, getSlot(number), []byte(formatKey(number)), value))
 }
 
 func (s *testShard) openBackup(name string) objectstore.Root {
@@ -77,7 +78,7 @@ func (s *testShard) writeBackupWithPrefix(name, namePrefix string, base api.Back
 
 func (s *testShard) readBackup(backup api.BackupBase, selection Selection) (map[string]string, error) {
 	records := map[string]string{}
-	return records, ReadPart(s.t.Context(), s.openBackup(backup.Name), backup.Parts[0], selection, func(group storage.Group) error {
+	return records, ReadPart(s.t.Context(), s.openBackup(backup.Name), backup.Parts[0], selection, func(group effects.Group) error {
 		for put := range group.Effects.IterateOperations() {
 			records[string(put.Key)] = string(put.Value)
 		}
@@ -110,7 +111,7 @@ func TestIncrementalBackupStoresOnlyChangedChunks(t *testing.T) {
 	s.putRecord(101)
 	s.putRecord(20_000)
 	delete(s.records, formatKey(600))
-	storagetest.Apply(s.store, storage.AppendDelete(nil, getSlot(600), []byte(formatKey(600))))
+	storagetest.Apply(s.store, effects.AppendDelete(nil, getSlot(600), []byte(formatKey(600))))
 	second := s.writeBackup("second", full)
 	s.requireContents(second)
 	require.Less(t, second.Parts[0].WrittenBytes, full.Parts[0].WrittenBytes/30)
@@ -159,7 +160,7 @@ func TestPackWithoutUniqueNameIsNotTrusted(t *testing.T) {
 	s.putRecord(100)
 	s.writeBackupWithPrefix("full", namePrefix, api.BackupBase{})
 	s.records[formatKey(100)], base.IsTrusted = original, true
-	storagetest.Apply(s.store, storage.AppendPut(nil, getSlot(100), []byte(formatKey(100)), []byte(original)))
+	storagetest.Apply(s.store, effects.AppendPut(nil, getSlot(100), []byte(formatKey(100)), []byte(original)))
 	s.requireContents(s.writeBackup("third", base))
 }
 
@@ -221,8 +222,8 @@ func TestCheckEstimatesTheSizeInAStore(t *testing.T) {
 	document := make([]byte, documentBytes)
 	_, _ = s.random.Read(document)
 	for number := range copyCount {
-		storagetest.Apply(s.store, storage.AppendPut(nil, 0, []byte(formatKey(number)), document))
-		storagetest.Apply(s.store, storage.AppendPut(nil, 1, []byte(formatKey(number)), make([]byte, documentBytes)))
+		storagetest.Apply(s.store, effects.AppendPut(nil, 0, []byte(formatKey(number)), document))
+		storagetest.Apply(s.store, effects.AppendPut(nil, 1, []byte(formatKey(number)), make([]byte, documentBytes)))
 	}
 	part := s.writeBackup("full", api.BackupBase{}).Parts[0]
 	require.Less(t, part.FileBytes, int64(copyCount*documentBytes*3/4))

@@ -9,7 +9,7 @@ import (
 	"github.com/slotkv/slotkv/internal/base/objectstore"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/rpc/api"
-	"github.com/slotkv/slotkv/internal/storage"
+	"github.com/slotkv/slotkv/internal/storage/effects"
 )
 
 // A pack is reused while at least 1/minLiveDivisor of it was in use in the base. That bounds the
@@ -93,5 +93,5 @@ func (b *baseChunks) isPackIntact(ctx context.Context, packIndex int) bool {
 		lastByte, err := b.store.Read(ctx, p.getPath(), p.FileBytes-1, 1)
 		return err == nil && len(lastByte) == 1
 	}
-	return b.index.visitChunks(ctx, b.store, b.packs[packIndex].chunks, func(chunk, storage.Effects) error { return nil }) == nil
+	return b.index.visitChunks(ctx, b.store, b.packs[packIndex].chunks, func(chunk, effects.Effects) error { return nil }) == nil
 }

@@ -50,7 +50,7 @@ type pack struct {
 // chunkHash is the start of the SHA-256 of a chunk's records. Clients choose those, so it must resist collisions.
 type chunkHash [20]byte
 
-// chunk locates an S2 block that holds one storage.Group of puts.
+// chunk locates an S2 block that holds one effects.Group of puts.
 type chunk struct {
 	_msgpack       struct{} `msgpack:",as_array"` //nolint:unused // The encoder reads its tag.
 	Slot           slot.ID

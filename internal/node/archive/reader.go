@@ -17,6 +17,7 @@ import (
 	"github.com/slotkv/slotkv/internal/redis/keyspace"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/storage"
+	"github.com/slotkv/slotkv/internal/storage/effects"
 )
 
 const (
@@ -36,12 +37,12 @@ func (s *Selection) hasSlot(id slot.ID) bool { return id == storage.ScriptSlot |
 
 // ReadPart calls visit with the selected puts of part in order. Each group has passed its checksum, and
 // is valid during the call. If the whole part is selected, its totals are checked after the last one.
-func ReadPart(ctx context.Context, store objectstore.Store, part api.BackupPart, selection Selection, visit func(storage.Group) error) error {
+func ReadPart(ctx context.Context, store objectstore.Store, part api.BackupPart, selection Selection, visit func(effects.Group) error) error {
 	var actual api.BackupPart
-	visitChecked := func(group storage.Group) error {
+	visitChecked := func(group effects.Group) error {
 		actual.RecordBytes += int64(len(group.Effects))
 		for put := range group.Effects.IterateOperations() {
-			if put.Kind != storage.OperationPut {
+			if put.Kind != effects.OperationPut {
 				return newDamageError(part.Name, fmt.Errorf("slot %d has an operation of kind %d, expected a put", group.Slot, put.Kind))
 			} else if err := countRecord(&actual, group.Slot, put.Key, put.Value); err != nil {
 				return err
@@ -70,7 +71,7 @@ func ReadPart(ctx context.Context, store objectstore.Store, part api.BackupPart,
 func CheckPart(ctx context.Context, store objectstore.Store, part api.BackupPart, slots slot.Set, onProgress func(recordBytes int)) (map[slot.ID]api.SlotTotals, error) {
 	totals := map[slot.ID]api.SlotTotals{}
 	estimator := storage.NewTableSizeEstimator()
-	err := ReadPart(ctx, store, part, Selection{Slots: slots}, func(group storage.Group) error {
+	err := ReadPart(ctx, store, part, Selection{Slots: slots}, func(group effects.Group) error {
 		total := totals[group.Slot]
 		total.RecordBytes += int64(len(group.Effects))
 		for put := range group.Effects.IterateOperations() {
@@ -94,12 +95,12 @@ func CheckPart(ctx context.Context, store objectstore.Store, part api.BackupPart
 }
 
 // readChunks reads a part of format version 2.
-func readChunks(ctx context.Context, store objectstore.Store, part api.BackupPart, selection Selection, visit func(storage.Group) error) error {
+func readChunks(ctx context.Context, store objectstore.Store, part api.BackupPart, selection Selection, visit func(effects.Group) error) error {
 	x, err := readIndex(ctx, store, "", part)
 	if err != nil {
 		return err
 	}
-	return x.visitChunks(ctx, store, x.selectChunks(selection), func(c chunk, records storage.Effects) error {
+	return x.visitChunks(ctx, store, x.selectChunks(selection), func(c chunk, records effects.Effects) error {
 		for group := range records.IterateGroups() {
 			if group.Slot != c.Slot {
 				return newDamageError(part.Name, fmt.Errorf("a chunk of slot %d holds slot %d", c.Slot, group.Slot))
@@ -112,7 +113,7 @@ func readChunks(ctx context.Context, store objectstore.Store, part api.BackupPar
 }
 
 // visitChunks calls visit with the records of each chunk, which have passed its hash and are valid during the call.
-func (x *index) visitChunks(ctx context.Context, store objectstore.Store, chunks []chunk, visit func(chunk, storage.Effects) error) error {
+func (x *index) visitChunks(ctx context.Context, store objectstore.Store, chunks []chunk, visit func(chunk, effects.Effects) error) error {
 	var records []byte
 	for len(chunks) > 0 {
 		blocks, err := x.fetchWindow(ctx, store, chunks)
@@ -186,5 +187,5 @@ func decodeChunk(buffer, block []byte, c chunk) (records []byte, err error) {
 	} else if hashChunk(records) != c.Hash {
 		return nil, errors.New("it fails its hash")
 	}
-	return records, storage.Effects(records).Validate()
+	return records, effects.Effects(records).Validate()
 }

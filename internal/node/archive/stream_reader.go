@@ -14,14 +14,14 @@ import (
 	"github.com/slotkv/slotkv/internal/base/objectstore"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/rpc/api"
-	"github.com/slotkv/slotkv/internal/storage"
+	"github.com/slotkv/slotkv/internal/storage/effects"
 )
 
 // readStream reads a part of format version 1, which is one S2-compressed chunk stream.
-func readStream(ctx context.Context, store objectstore.Store, part api.BackupPart, selection Selection, visit func(storage.Group) error) error {
+func readStream(ctx context.Context, store objectstore.Store, part api.BackupPart, selection Selection, visit func(effects.Group) error) error {
 	file, digest := &objectReader{ctx: ctx, store: store, name: part.Name}, sha256.New()
 	source := bufio.NewReaderSize(io.TeeReader(file, digest), windowBytes)
-	stream := storage.NewChunkReader(s2.NewReader(source))
+	stream := effects.NewChunkReader(s2.NewReader(source))
 	for lastSlot := slot.ID(0); ; {
 		effects, err := stream.ReadChunk()
 		if file.err != nil {

@@ -15,6 +15,7 @@ import (
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/storage"
+	"github.com/slotkv/slotkv/internal/storage/effects"
 )
 
 const (
@@ -49,7 +50,7 @@ type Writer struct {
 
 	openPack      []byte
 	openPackIndex int
-	records       storage.EffectsBuilder
+	records       effects.Builder
 	firstKey      []byte
 	compressed    []byte
 }
@@ -103,7 +104,7 @@ func (w *Writer) writeSlot(id slot.ID, records *storage.Iterator) error {
 		if len(w.records.Effects) == 0 {
 			w.firstKey = bytes.Clone(key[:min(len(key), firstKeyBytes)])
 		}
-		w.records.Append(storage.Operation{Slot: id, Kind: storage.OperationPut, Key: key, Value: value})
+		w.records.Append(effects.Operation{Slot: id, Kind: effects.OperationPut, Key: key, Value: value})
 		// Boundaries follow the keys, so they soon agree again after an insertion or a deletion.
 		isBoundary := xxh3.Hash(key)%minChunkBytes < uint64(len(key)+len(value))
 		if size := len(w.records.Effects); isBoundary && size >= minChunkBytes || size >= chunkLimitBytes {
@@ -138,7 +139,7 @@ func (w *Writer) finishChunk(id slot.ID) error {
 	}
 	w.index.Chunks = append(w.index.Chunks, c)
 	w.part.RecordBytes, w.part.FileBytes = w.part.RecordBytes+int64(len(records)), w.part.FileBytes+c.Length
-	w.records = storage.EffectsBuilder{Effects: records[:0]}
+	w.records = effects.Builder{Effects: records[:0]}
 	return w.onChunk(len(records))
 }
 

@@ -3,7 +3,7 @@ package snapshotservice
 import (
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/keyspace"
-	"github.com/slotkv/slotkv/internal/storage"
+	"github.com/slotkv/slotkv/internal/storage/effects"
 )
 
 // batchTargetBytes bounds a log entry of a restore, behind which the writes of other slots wait.
@@ -24,7 +24,7 @@ type batchBuilder struct {
 
 	// current is the open batch, without its puts. Its slot is slot.Count after the last one.
 	current     slotBatch
-	puts        storage.EffectsBuilder
+	puts        effects.Builder
 	closed      []slotBatch
 	closedBytes int
 }
@@ -44,7 +44,7 @@ func (b *batchBuilder) openSlot(first slot.ID) {
 }
 
 func (b *batchBuilder) closeBatch() {
-	b.current.Puts, b.puts = b.puts.Effects, storage.EffectsBuilder{}
+	b.current.Puts, b.puts = b.puts.Effects, effects.Builder{}
 	b.closed, b.closedBytes = append(b.closed, b.current), b.closedBytes+len(b.current.Puts)
 }
 
@@ -56,7 +56,7 @@ func (b *batchBuilder) closeSlotsBefore(id slot.ID) {
 	}
 }
 
-func (b *batchBuilder) addPut(put storage.Operation) error {
+func (b *batchBuilder) addPut(put effects.Operation) error {
 	b.closeSlotsBefore(put.Slot)
 	// A large record gets a batch of its own, which fits a log entry as its original write did.
 	isFull := len(b.puts.Effects) > 0 && len(b.puts.Effects)+len(put.Key)+len(put.Value) > batchTargetBytes

@@ -12,7 +12,7 @@ import (
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/rpc/transfer"
 	"github.com/slotkv/slotkv/internal/shard"
-	"github.com/slotkv/slotkv/internal/storage"
+	"github.com/slotkv/slotkv/internal/storage/effects"
 )
 
 const diskPollInterval = 100 * time.Millisecond
@@ -43,7 +43,7 @@ func (s *Service) loadBackup(ctx context.Context, j *job, store objectstore.Stor
 		return l.loadScripts(store)
 	}
 	builder := newBatchBuilder(request.Slots.Intersect(request.Part.Slots), l.commitBatches)
-	err := archive.ReadPart(ctx, store, request.Part, archive.Selection{Slots: request.Slots}, func(group storage.Group) (err error) {
+	err := archive.ReadPart(ctx, store, request.Part, archive.Selection{Slots: request.Slots}, func(group effects.Group) (err error) {
 		for put := range group.Effects.IterateOperations() {
 			if err == nil && request.Slots.Contains(put.Slot) {
 				err = builder.addPut(put)
@@ -120,7 +120,7 @@ func (l *loader) checkFence() error {
 // migration of those carries all the scripts.
 func (l *loader) loadScripts(store objectstore.Store) error {
 	owned := l.request.Slots
-	err := archive.ReadPart(l.ctx, store, l.request.Part, archive.Selection{}, func(group storage.Group) error {
+	err := archive.ReadPart(l.ctx, store, l.request.Part, archive.Selection{}, func(group effects.Group) error {
 		leader, err := l.waitToWrite(len(group.Effects))
 		if err != nil {
 			return err

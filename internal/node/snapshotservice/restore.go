@@ -19,6 +19,7 @@ import (
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/shard"
 	"github.com/slotkv/slotkv/internal/storage"
+	"github.com/slotkv/slotkv/internal/storage/effects"
 )
 
 const (
@@ -215,11 +216,11 @@ func (s *Service) serveRestoreTag(_ context.Context, request api.RestoreTagReque
 	if checksum := xxh3.Hash(request.Puts); checksum != request.Checksum {
 		err = fmt.Errorf("the checksum of the records is %x, expected %x", checksum, request.Checksum)
 	}
-	if err = cmp.Or(err, storage.Effects(request.Puts).Validate()); err != nil {
+	if err = cmp.Or(err, effects.Effects(request.Puts).Validate()); err != nil {
 		return api.RestoreResponse{Refusal: err.Error()}, nil
 	}
 	recordCount := 0
-	for range storage.Effects(request.Puts).IterateOperations() {
+	for range effects.Effects(request.Puts).IterateOperations() {
 		recordCount++
 	}
 	if err := s.checkTagSize(unquoted, len(request.Puts), recordCount); err != nil {

@@ -16,7 +16,7 @@ import (
 	"github.com/slotkv/slotkv/internal/operator/admin"
 	"github.com/slotkv/slotkv/internal/redis/keyspace"
 	"github.com/slotkv/slotkv/internal/rpc/api"
-	"github.com/slotkv/slotkv/internal/storage"
+	"github.com/slotkv/slotkv/internal/storage/effects"
 )
 
 // maxTagBytes keeps the restore of a tag within one command and one log entry.
@@ -79,10 +79,10 @@ func (r *restorer) writeTag(ctx context.Context, request api.RestoreTagRequest) 
 	return fmt.Errorf("no key was changed: %w", err)
 }
 
-func (s *session) readTag(ctx context.Context, tag string, slots slot.Set) (puts storage.Effects, keyCount int, err error) {
+func (s *session) readTag(ctx context.Context, tag string, slots slot.Set) (puts effects.Effects, keyCount int, err error) {
 	part := s.manifest.Parts[slices.IndexFunc(s.manifest.Parts, func(part Part) bool { return part.Slots.Overlaps(slots) })]
-	puts, keyCount, err = keyspace.CollectTag([]byte(tag), maxTagBytes, func(ranges []keyspace.KeyRange, visit func(storage.Operation) error) error {
-		return archive.ReadPart(ctx, s.store, part, archive.Selection{Slots: slots, Ranges: ranges}, func(group storage.Group) error {
+	puts, keyCount, err = keyspace.CollectTag([]byte(tag), maxTagBytes, func(ranges []keyspace.KeyRange, visit func(effects.Operation) error) error {
+		return archive.ReadPart(ctx, s.store, part, archive.Selection{Slots: slots, Ranges: ranges}, func(group effects.Group) error {
 			for put := range group.Effects.IterateOperations() {
 				if err := visit(put); err != nil {
 					return err

@@ -21,6 +21,7 @@ import (
 	"github.com/slotkv/slotkv/internal/redis/keyspace"
 	"github.com/slotkv/slotkv/internal/redis/rdb"
 	"github.com/slotkv/slotkv/internal/storage"
+	"github.com/slotkv/slotkv/internal/storage/effects"
 )
 
 const (
@@ -67,7 +68,7 @@ func Export(ctx context.Context, client *admin.Client, options Options) (Summary
 	}
 	defer file.Close()
 	e := &exporter{writer: rdb.NewFileWriter(file, options.Format), slots: options.Slots, storeDirectory: filepath.Join(workDirectory, "store")}
-	err = backup.ReadParts(ctx, options.Backup, func(part backup.Part, read func(func(storage.Group) error) error) error {
+	err = backup.ReadParts(ctx, options.Backup, func(part backup.Part, read func(func(effects.Group) error) error) error {
 		if !part.Slots.IsEmpty() && !part.Slots.Overlaps(options.Slots) {
 			return nil
 		}
@@ -97,7 +98,7 @@ type exporter struct {
 }
 
 // exportPart loads a part into a temporary store, because the members of a large value are stored apart from its key.
-func (e *exporter) exportPart(ctx context.Context, read func(func(storage.Group) error) error) (err error) {
+func (e *exporter) exportPart(ctx context.Context, read func(func(effects.Group) error) error) (err error) {
 	store, err := storage.Open(storage.Options{FS: e.fileSystem, Directory: e.storeDirectory, MemoryBudgetBytes: storeMemoryBytes, Logger: slog.New(slog.DiscardHandler)})
 	if err != nil {
 		return err
@@ -105,7 +106,7 @@ func (e *exporter) exportPart(ctx context.Context, read func(func(storage.Group)
 	defer func() { err = errors.Join(err, store.Close(), os.RemoveAll(e.storeDirectory)) }()
 	var loadedSlots slot.Set
 	var uncheckedBytes int
-	err = read(func(group storage.Group) error {
+	err = read(func(group effects.Group) error {
 		if group.Slot == storage.ScriptSlot {
 			for put := range group.Effects.IterateOperations() {
 				e.writer.AddScript(put.Value)

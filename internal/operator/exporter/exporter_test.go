@@ -14,6 +14,7 @@ import (
 	"github.com/slotkv/slotkv/internal/redis/keyspace"
 	"github.com/slotkv/slotkv/internal/redis/rdb"
 	"github.com/slotkv/slotkv/internal/storage"
+	"github.com/slotkv/slotkv/internal/storage/effects"
 	"github.com/slotkv/slotkv/internal/storage/storagetest"
 )
 
@@ -78,9 +79,9 @@ func (smallFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
 
 func TestExportFailsBeforeItsStoreWaitsForDiskSpace(t *testing.T) {
 	e := &exporter{slots: slot.NewFullSet(), storeDirectory: t.TempDir(), fileSystem: smallFS{vfs.NewMem()}}
-	require.ErrorIs(t, e.exportPart(t.Context(), func(visit func(storage.Group) error) error {
+	require.ErrorIs(t, e.exportPart(t.Context(), func(visit func(effects.Group) error) error {
 		for index := range 30 {
-			if err := visit(storage.Group{Effects: storage.AppendPut(nil, 0, fmt.Append(nil, index), make([]byte, 1<<20))}); err != nil {
+			if err := visit(effects.Group{Effects: effects.AppendPut(nil, 0, fmt.Append(nil, index), make([]byte, 1<<20))}); err != nil {
 				return err
 			}
 		}

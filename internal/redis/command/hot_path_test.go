@@ -10,6 +10,7 @@ import (
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/command/commandtest"
 	"github.com/slotkv/slotkv/internal/storage"
+	"github.com/slotkv/slotkv/internal/storage/effects"
 )
 
 var hotCommands = []struct {
@@ -33,7 +34,7 @@ var hotCommands = []struct {
 
 // newHotRunner returns a function that looks up and runs commandLine, and
 // discards its effects, so that storage's apply path is not measured.
-func newHotRunner(t testing.TB, commandLine string) (run func() storage.Effects) {
+func newHotRunner(t testing.TB, commandLine string) (run func() effects.Effects) {
 	executor := commandtest.NewExecutor(t)
 	for _, item := range strings.Fields("0 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15 16 17 18 19") {
 		executor.Do("hset", "{player}inventory", "item-"+item, item)
@@ -47,7 +48,7 @@ func newHotRunner(t testing.TB, commandLine string) (run func() storage.Effects)
 	c, overlay, args := executor.Context, executor.Store.NewOverlay(), commandtest.ToArguments(strings.Fields(commandLine)...)
 	c.Txn = &storage.Txn{}
 	t.Cleanup(c.Txn.End)
-	return func() storage.Effects {
+	return func() effects.Effects {
 		var id slot.ID
 		row, err := command.Lookup(args)
 		if err == nil {

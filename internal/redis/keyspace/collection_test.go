@@ -8,6 +8,7 @@ import (
 
 	"github.com/slotkv/slotkv/internal/redis/keyspace/ranktree"
 	"github.com/slotkv/slotkv/internal/storage"
+	"github.com/slotkv/slotkv/internal/storage/effects"
 	"github.com/slotkv/slotkv/internal/storage/storagetest"
 )
 
@@ -119,7 +120,7 @@ func TestRewritesOfPackedValueEndAtBudget(t *testing.T) {
 func TestFillingNewVersionReadsNoMembers(t *testing.T) {
 	for _, valueType := range []Type{TypeHash, TypeSortedSet} {
 		f := newLeaderFixture(t)
-		storagetest.Apply(f.store, storage.AppendPut(nil, 0, []byte("other"), nil))
+		storagetest.Apply(f.store, effects.AppendPut(nil, 0, []byte("other"), nil))
 		storagetest.Flush(t, f.store)
 		f.storeMembers(valueType, 1000, 20, 1)
 		require.EqualValues(t, 1, f.store.GetStats().CacheMisses, "lookups on disk, of which the key record needs one")

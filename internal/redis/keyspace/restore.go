@@ -9,6 +9,7 @@ import (
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/outcome"
 	"github.com/slotkv/slotkv/internal/storage"
+	"github.com/slotkv/slotkv/internal/storage/effects"
 )
 
 // ErrRestoring is the RESP error reply for a slot that a restore has fenced.
@@ -40,7 +41,7 @@ type RestoreBatch struct {
 	Sequence uint64
 	IsLast   bool
 	// Puts is well-formed.
-	Puts storage.Effects
+	Puts effects.Effects
 }
 
 // FenceForRestore makes the slot refuse commands, and keeps its contents.
@@ -90,7 +91,7 @@ func (t *Transaction) RestoreBatch(batch RestoreBatch) error {
 		return nil
 	}
 	for put := range batch.Puts.IterateOperations() {
-		if put.Kind != storage.OperationPut || put.Slot != t.Txn.GetSlot() {
+		if put.Kind != effects.OperationPut || put.Slot != t.Txn.GetSlot() {
 			return fmt.Errorf("a restore batch of slot %d has an operation of kind %d on slot %d", t.Txn.GetSlot(), put.Kind, put.Slot)
 		}
 		kind, isKnown := findRecordKind(put.Key)

@@ -6,13 +6,13 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/slotkv/slotkv/internal/storage"
+	"github.com/slotkv/slotkv/internal/storage/effects"
 )
 
 // RestoreTag replaces the keys that have the hash tag of tagKey by puts, which CollectTag has returned.
 // A repetition with the same restoreID changes nothing, so it cannot delete later writes.
 // It fails if the tag has more than maxDeletedKeys keys.
-func (t *Transaction) RestoreTag(tagKey []byte, restoreID uint64, puts storage.Effects, replacesKeys bool, maxDeletedKeys int) error {
+func (t *Transaction) RestoreTag(tagKey []byte, restoreID uint64, puts effects.Effects, replacesKeys bool, maxDeletedKeys int) error {
 	if t.GetTagRestoreID(tagKey) == restoreID {
 		return nil
 	}

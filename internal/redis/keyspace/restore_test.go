@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/slotkv/slotkv/internal/storage"
+	"github.com/slotkv/slotkv/internal/storage/effects"
 	"github.com/slotkv/slotkv/internal/storage/storagetest"
 )
 
@@ -24,11 +24,11 @@ func TestRestoreIgnoresRepeatedBatchesAndDefersTheSweep(t *testing.T) {
 		return true
 	})
 	member := append(AppendMemberPrefix(nil, 1), 'x')
-	versionCounter := storage.AppendPut(nil, 0, versionKey, []byte{7: 1})
+	versionCounter := effects.AppendPut(nil, 0, versionKey, []byte{7: 1})
 	batches := []RestoreBatch{
-		{RestoreID: 7, Puts: storage.AppendPut(nil, 0, appendCleanupKey(nil, 1), cleanupDropsVersion)},
-		{RestoreID: 7, Sequence: 1, Puts: storage.AppendPut(nil, 0, member, []byte("head"))},
-		{RestoreID: 7, Sequence: 2, IsLast: true, Puts: append(storage.AppendPut(nil, 0, member, []byte("tail")), versionCounter...)},
+		{RestoreID: 7, Puts: effects.AppendPut(nil, 0, appendCleanupKey(nil, 1), cleanupDropsVersion)},
+		{RestoreID: 7, Sequence: 1, Puts: effects.AppendPut(nil, 0, member, []byte("head"))},
+		{RestoreID: 7, Sequence: 2, IsLast: true, Puts: append(effects.AppendPut(nil, 0, member, []byte("tail")), versionCounter...)},
 	}
 	run(func(transaction *Transaction) { require.Error(t, transaction.RestoreBatch(batches[0])) })
 	run(func(transaction *Transaction) { require.NoError(t, transaction.FenceForRestore(7, false)) })

@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/slotkv/slotkv/internal/storage"
+	"github.com/slotkv/slotkv/internal/storage/effects"
 	"github.com/slotkv/slotkv/internal/storage/storagetest"
 )
 
@@ -42,10 +42,10 @@ func TestRestoreRefusesAnUnknownRecordAndDefersASpill(t *testing.T) {
 	transaction := beginTestTransaction(t)
 	require.NoError(t, transaction.FenceForRestore(7, false))
 	require.NoError(t, transaction.ClearForRestore(7))
-	batch := RestoreBatch{RestoreID: 7, IsLast: true, Puts: storage.AppendPut(nil, 0, []byte("a"), nil)}
+	batch := RestoreBatch{RestoreID: 7, IsLast: true, Puts: effects.AppendPut(nil, 0, []byte("a"), nil)}
 	require.ErrorContains(t, transaction.RestoreBatch(batch), "unknown kind")
 
-	batch.Puts = storage.AppendPut(nil, 0, spillKey, nil)
+	batch.Puts = effects.AppendPut(nil, 0, spillKey, nil)
 	require.NoError(t, transaction.RestoreBatch(batch))
 	require.Equal(t, SlotState{IsFenced: true, IsRestoring: true}, ReadSlotState(transaction.Txn))
 	require.NoError(t, transaction.ReleaseRestore(7))

@@ -7,6 +7,7 @@ import (
 	"math"
 
 	"github.com/slotkv/slotkv/internal/storage"
+	"github.com/slotkv/slotkv/internal/storage/effects"
 )
 
 // A transaction whose effects would be a very large log entry takes effect in small ones. It stores its
@@ -47,10 +48,10 @@ func (t *Transaction) ShouldSpill() bool {
 // spill record and the counter changes of source in t, so the next Commit of t commits source.
 func (t *Transaction) SpillEffects(source *Transaction, commitPart PartialCommitFunc) error {
 	multiEntryWrite := t.StartMultiEntryWrite(commitPart)
-	record, part := spillRecord{Version: multiEntryWrite.Version}, storage.EffectsBuilder{}
+	record, part := spillRecord{Version: multiEntryWrite.Version}, effects.Builder{}
 	storePart := func() {
 		t.Txn.Put(t.encodeIndexedMemberKey(record.Version, record.EndIndex), part.Effects)
-		record.EndIndex, part = record.EndIndex+1, storage.EffectsBuilder{Effects: part.Effects[:0]}
+		record.EndIndex, part = record.EndIndex+1, effects.Builder{Effects: part.Effects[:0]}
 	}
 	// ScanKeys locks no tag, so a key record must change only once: a scan would miss a key between its
 	// deletion and its recreation.
@@ -108,13 +109,13 @@ func (t *Transaction) ApplySpilledPart() (isApplied bool) {
 	if !exists {
 		t.Txn.Interrupt(fmt.Errorf("%w: index %d of %d in slot %d", ErrMissingPart, record.NextIndex, record.EndIndex, t.Txn.GetSlot()))
 	}
-	for operation := range storage.Effects(part).IterateOperations() {
+	for operation := range effects.Effects(part).IterateOperations() {
 		switch operation.Kind {
-		case storage.OperationPut:
+		case effects.OperationPut:
 			t.Txn.Put(operation.Key, operation.Value)
-		case storage.OperationDelete:
+		case effects.OperationDelete:
 			t.Txn.Delete(operation.Key)
-		case storage.OperationDeleteRange:
+		case effects.OperationDeleteRange:
 			t.Txn.DeleteRange(operation.Key, operation.Value)
 		}
 	}

@@ -9,7 +9,7 @@ import (
 	"slices"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
-	"github.com/slotkv/slotkv/internal/storage"
+	"github.com/slotkv/slotkv/internal/storage/effects"
 )
 
 // ErrTagTooLarge is the error of CollectTag above its limit.
@@ -19,7 +19,7 @@ var ErrTagTooLarge = errors.New("the hash tag exceeds the size limit")
 type KeyRange struct{ Lower, Upper []byte }
 
 // RangeReader visits the stored records of one slot in order. It may skip those outside ranges.
-type RangeReader func(ranges []KeyRange, visit func(put storage.Operation) error) error
+type RangeReader func(ranges []KeyRange, visit func(put effects.Operation) error) error
 
 // tagCollector holds the storage keys that it has selected so far.
 type tagCollector struct {
@@ -27,11 +27,11 @@ type tagCollector struct {
 	records        map[string][]byte
 	remainingBytes int
 	// spilled holds what a committed transaction had yet to apply to the slot.
-	spilled storage.Effects
+	spilled effects.Effects
 }
 
 // CollectTag returns the key records and then the members of the keys that have the hash tag of tagKey.
-func CollectTag(tagKey []byte, maxBytes int, read RangeReader) (_ storage.Effects, keyCount int, _ error) {
+func CollectTag(tagKey []byte, maxBytes int, read RangeReader) (_ effects.Effects, keyCount int, _ error) {
 	c := &tagCollector{read: read, records: map[string][]byte{}, remainingBytes: maxBytes}
 	if err := c.readSpilledEffects(); err != nil {
 		return nil, 0, err
@@ -56,17 +56,17 @@ func CollectTag(tagKey []byte, maxBytes int, read RangeReader) (_ storage.Effect
 	if err := c.addRecords(ranges, func(storageKey []byte) bool { return versions[parseMemberVersion(storageKey)] }); err != nil {
 		return nil, 0, err
 	}
-	var puts storage.EffectsBuilder
+	var puts effects.Builder
 	id := slot.HashKey(tagKey)
 	for _, storageKey := range slices.Sorted(maps.Keys(c.records)) {
-		puts.Append(storage.Operation{Slot: id, Kind: storage.OperationPut, Key: []byte(storageKey), Value: c.records[storageKey]})
+		puts.Append(effects.Operation{Slot: id, Kind: effects.OperationPut, Key: []byte(storageKey), Value: c.records[storageKey]})
 	}
 	return puts.Effects, keyCount, nil
 }
 
 func (c *tagCollector) readSpilledEffects() error {
 	var record spillRecord
-	err := c.read([]KeyRange{getPrefixRange(spillPrefix)}, func(put storage.Operation) (err error) {
+	err := c.read([]KeyRange{getPrefixRange(spillPrefix)}, func(put effects.Operation) (err error) {
 		if bytes.Equal(put.Key, spillKey) {
 			_, err = binary.Decode(put.Value, binary.BigEndian, &record)
 		}
@@ -76,20 +76,20 @@ func (c *tagCollector) readSpilledEffects() error {
 		return err
 	}
 	// The applied parts have been deleted.
-	return c.read([]KeyRange{getMemberRange(record.Version)}, func(put storage.Operation) error {
+	return c.read([]KeyRange{getMemberRange(record.Version)}, func(put effects.Operation) error {
 		if parseMemberVersion(put.Key) != record.Version {
 			return nil
 		}
 		c.spilled = append(c.spilled, put.Value...)
-		return storage.Effects(put.Value).Validate()
+		return effects.Effects(put.Value).Validate()
 	})
 }
 
 // addRecords adds the selected storage keys, all within ranges, as they are after the spilled effects.
 func (c *tagCollector) addRecords(ranges []KeyRange, isSelected func(storageKey []byte) bool) error {
-	apply := func(operation storage.Operation) error {
+	apply := func(operation effects.Operation) error {
 		switch {
-		case operation.Kind == storage.OperationDeleteRange:
+		case operation.Kind == effects.OperationDeleteRange:
 			lower, upper := string(operation.Key), string(operation.Value)
 			for key := range c.records {
 				if key >= lower && (upper == "" || key < upper) && isSelected([]byte(key)) {
@@ -97,7 +97,7 @@ func (c *tagCollector) addRecords(ranges []KeyRange, isSelected func(storageKey 
 				}
 			}
 		case !isSelected(operation.Key):
-		case operation.Kind == storage.OperationDelete:
+		case operation.Kind == effects.OperationDelete:
 			c.removeRecord(string(operation.Key))
 		default:
 			c.removeRecord(string(operation.Key))

@@ -9,6 +9,7 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/storage"
+	"github.com/slotkv/slotkv/internal/storage/effects"
 	"github.com/slotkv/slotkv/internal/storage/storagetest"
 )
 
@@ -23,7 +24,7 @@ func TestTagOfAPartlyAppliedTransactionIsCollectedWhole(t *testing.T) {
 			transaction.SaveString(&record, []byte(strings.Repeat(content, 600_000)))
 		}
 	}
-	collect := func(maxBytes int) (storage.Effects, int, error) {
+	collect := func(maxBytes int) (effects.Effects, int, error) {
 		return CollectTag([]byte(tag), maxBytes, newStoreReader(store, id))
 	}
 	applyPart := func() bool {
@@ -77,11 +78,11 @@ func TestRecordsThatASpilledTransactionReplacesCountOnce(t *testing.T) {
 }
 
 func newStoreReader(store *storage.Store, id slot.ID) RangeReader {
-	return func(_ []KeyRange, visit func(storage.Operation) error) (err error) {
+	return func(_ []KeyRange, visit func(effects.Operation) error) (err error) {
 		txn := storagetest.Begin(store, id)
 		defer txn.End()
 		for scanner := NewScanner(nil, []byte{0xff}); err == nil && scanner.Next(txn); {
-			err = visit(storage.Operation{Slot: id, Kind: storage.OperationPut, Key: scanner.Key(), Value: scanner.Value()})
+			err = visit(effects.Operation{Slot: id, Kind: effects.OperationPut, Key: scanner.Key(), Value: scanner.Value()})
 		}
 		return err
 	}

@@ -1,6 +1,6 @@
 package deduplication
 
-import "github.com/slotkv/slotkv/internal/storage"
+import "github.com/slotkv/slotkv/internal/storage/effects"
 
 // A resolved row stays stored until a later row of its router overwrites it. So a write costs one put and no delete, and the record
 // cache coalesces the puts of a checkpoint. See journal/request-deduplication.md.
@@ -65,5 +65,5 @@ func (t *Table) popFreeCell(r *router) cell {
 func (t *Table) deleteFreeCell(r *router) {
 	deleted := t.popFreeCell(r)
 	r.deletedIndexes = append(r.deletedIndexes, deleted.cellIndex)
-	t.appendOperation(storage.OperationDelete, r, deleted, nil)
+	t.appendOperation(effects.OperationDelete, r, deleted, nil)
 }

@@ -12,6 +12,7 @@ import (
 	"slices"
 
 	"github.com/slotkv/slotkv/internal/storage"
+	"github.com/slotkv/slotkv/internal/storage/effects"
 )
 
 // RouterID identifies one run of a router.
@@ -60,7 +61,7 @@ type Table struct {
 	// recency lists each *router, the least recently written first.
 	recency                list.List
 	cellCount, storedBytes int
-	effects                storage.EffectsBuilder
+	effects                effects.Builder
 	keyBuffer, valueBuffer []byte
 }
 
@@ -71,7 +72,7 @@ func (t *Table) ComputePosition(appliedIndex uint64) uint64 {
 
 // RecordResults returns the effects that store results, which are valid until the next call. After an error the attempt
 // must not commit.
-func (t *Table) RecordResults(id AttemptID, results *Results, appliedIndex uint64) (storage.Effects, error) {
+func (t *Table) RecordResults(id AttemptID, results *Results, appliedIndex uint64) (effects.Effects, error) {
 	r := t.routers[id.Router]
 	// A position that no leader has reported would raise the horizon above those of all other routers.
 	if t.mayBeEvicted(r, id) || id.SincePosition > t.ComputePosition(appliedIndex) {
@@ -85,7 +86,7 @@ func (t *Table) RecordResults(id AttemptID, results *Results, appliedIndex uint6
 
 // Fence keeps an attempt from committing anything further. Once the effects and all earlier ones are applied, rowKeys are the
 // arguments of MergeRows. With ErrEvicted the outcome is unknown, and the effects must commit too.
-func (t *Table) Fence(id AttemptID, appliedIndex uint64) (effects storage.Effects, rowKeys [][]byte, err error) {
+func (t *Table) Fence(id AttemptID, appliedIndex uint64) (effects effects.Effects, rowKeys [][]byte, err error) {
 	r := t.routers[id.Router]
 	if t.mayBeEvicted(r, id) || r != nil && id.Sequence < r.lowestUnresolved {
 		return t.rewriteHeader(), nil, ErrEvicted
@@ -107,7 +108,7 @@ func (t *Table) Fence(id AttemptID, appliedIndex uint64) (effects storage.Effect
 }
 
 // rewriteHeader returns effects that change nothing. Their apply shows that all earlier ones are in the store.
-func (t *Table) rewriteHeader() storage.Effects {
+func (t *Table) rewriteHeader() effects.Effects {
 	t.beginEffects()
 	t.storeHeader()
 	return t.effects.Effects
@@ -121,7 +122,7 @@ func (t *Table) mayBeEvicted(r *router, id AttemptID) bool {
 }
 
 // addRow stores results, or a fence if they are nil. r is nil for a new router.
-func (t *Table) addRow(r *router, id AttemptID, results *Results) storage.Effects {
+func (t *Table) addRow(r *router, id AttemptID, results *Results) effects.Effects {
 	t.beginEffects()
 	if r == nil {
 		r = t.addRouter(id.Router)
@@ -134,7 +135,7 @@ func (t *Table) addRow(r *router, id AttemptID, results *Results) storage.Effect
 
 	t.valueBuffer = appendRow(t.valueBuffer[:0], id.Sequence, r.routerHeader, results)
 	added := row{sequence: id.Sequence, cell: t.allocateCell(r, len(t.valueBuffer))}
-	t.appendOperation(storage.OperationPut, r, added.cell, t.valueBuffer)
+	t.appendOperation(effects.OperationPut, r, added.cell, t.valueBuffer)
 	if results == nil {
 		r.fences = insertRow(r.fences, added)
 	} else {
@@ -149,7 +150,7 @@ func (t *Table) beginEffects() {
 	if cap(t.effects.Effects) > maxRetainedBufferBytes {
 		t.effects.Effects, t.valueBuffer = nil, nil
 	}
-	t.effects = storage.EffectsBuilder{Effects: t.effects.Effects[:0]}
+	t.effects = effects.Builder{Effects: t.effects.Effects[:0]}
 	if t.isResetPending {
 		t.isResetPending = false
 		t.deleteRange([]byte(KeyPrefix), []byte(KeyPrefixEnd))
@@ -193,16 +194,16 @@ func (t *Table) evictRouters() {
 }
 
 func (t *Table) storeHeader() {
-	t.effects.Append(storage.Operation{Slot: storage.MetadataSlot, Kind: storage.OperationPut, Key: headerKey, Value: t.header.encode()})
+	t.effects.Append(effects.Operation{Slot: storage.MetadataSlot, Kind: effects.OperationPut, Key: headerKey, Value: t.header.encode()})
 }
 
 func (t *Table) deleteRange(lower, upper []byte) {
-	t.effects.Append(storage.Operation{Slot: storage.MetadataSlot, Kind: storage.OperationDeleteRange, Key: lower, Value: upper})
+	t.effects.Append(effects.Operation{Slot: storage.MetadataSlot, Kind: effects.OperationDeleteRange, Key: lower, Value: upper})
 }
 
-func (t *Table) appendOperation(kind storage.OperationKind, r *router, target cell, value []byte) {
+func (t *Table) appendOperation(kind effects.OperationKind, r *router, target cell, value []byte) {
 	t.keyBuffer = appendRowKey(t.keyBuffer[:0], r.id, target.cellIndex)
-	t.effects.Append(storage.Operation{Slot: storage.MetadataSlot, Kind: kind, Key: t.keyBuffer, Value: value})
+	t.effects.Append(effects.Operation{Slot: storage.MetadataSlot, Kind: kind, Key: t.keyBuffer, Value: value})
 }
 
 // Stats describes the size of a Table.

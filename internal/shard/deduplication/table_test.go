@@ -11,7 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/slotkv/slotkv/internal/storage"
+	"github.com/slotkv/slotkv/internal/storage/effects"
 )
 
 // testShard is a table with the store to which its effects apply at once.
@@ -41,16 +41,16 @@ func (s *testShard) changeLeader() {
 	s.table = table
 }
 
-func (s *testShard) applyEffects(effects storage.Effects) {
-	require.NoError(s.t, effects.Validate())
+func (s *testShard) applyEffects(encodedEffects effects.Effects) {
+	require.NoError(s.t, encodedEffects.Validate())
 	s.appliedIndex++
-	for operation := range effects.IterateOperations() {
+	for operation := range encodedEffects.IterateOperations() {
 		switch operation.Kind {
-		case storage.OperationPut:
+		case effects.OperationPut:
 			s.records[string(operation.Key)] = bytes.Clone(operation.Value)
-		case storage.OperationDelete:
+		case effects.OperationDelete:
 			delete(s.records, string(operation.Key))
-		case storage.OperationDeleteRange:
+		case effects.OperationDeleteRange:
 			maps.DeleteFunc(s.records, func(key string, _ []byte) bool { return key >= string(operation.Key) && key < string(operation.Value) })
 		}
 	}

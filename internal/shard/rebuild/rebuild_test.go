@@ -14,6 +14,7 @@ import (
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/rpc/transport/transporttest"
 	"github.com/slotkv/slotkv/internal/storage"
+	"github.com/slotkv/slotkv/internal/storage/effects"
 )
 
 const valueBytes = 4096
@@ -30,14 +31,14 @@ func takeSourceSnapshot(t *testing.T, keyCount int) *storage.Snapshot {
 	store, random, value := openStore(t, "source", vfs.NewMem()), rand.NewChaCha8([32]byte{}), make([]byte, valueBytes)
 	for number := range keyCount {
 		_, _ = random.Read(value) // It never fails.
-		store.Apply(storage.AppendPut(nil, slot.ID(3*number/keyCount), fmt.Appendf(nil, "%06d", number), value))
+		store.Apply(effects.AppendPut(nil, slot.ID(3*number/keyCount), fmt.Appendf(nil, "%06d", number), value))
 		store.FinishEntry(uint64(number + 1))
 	}
 	require.NoError(t, store.Flush(t.Context()))
 	for number := 0; number < keyCount; number += 10 {
-		store.Apply(storage.AppendDelete(nil, slot.ID(3*number/keyCount), fmt.Appendf(nil, "%06d", number)))
+		store.Apply(effects.AppendDelete(nil, slot.ID(3*number/keyCount), fmt.Appendf(nil, "%06d", number)))
 	}
-	store.Apply(storage.AppendPut(nil, storage.MetadataSlot, []byte("record"), []byte("value")))
+	store.Apply(effects.AppendPut(nil, storage.MetadataSlot, []byte("record"), []byte("value")))
 	store.FinishEntry(uint64(keyCount + 1))
 	snapshot := store.TakeSnapshot(slot.NewFullSet())
 	t.Cleanup(snapshot.Close)
@@ -80,7 +81,7 @@ func TestRebuildReplacesAllContents(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			source, directory := takeSourceSnapshot(t, keyCount), t.TempDir()
 			store := openStore(t, directory, vfs.Default)
-			store.Apply(storage.AppendPut(nil, 9, []byte("old"), nil))
+			store.Apply(effects.AppendPut(nil, 9, []byte("old"), nil))
 			store.FinishEntry(1)
 			var stream bytes.Buffer
 			require.NoError(t, runRebuild(t, source, store, func(reader io.Reader) io.Reader { return io.TeeReader(reader, &stream) }))
@@ -98,7 +99,7 @@ func TestRebuildReplacesAllContents(t *testing.T) {
 func TestBrokenStreamKeepsTheOldContents(t *testing.T) {
 	source, directory := takeSourceSnapshot(t, 2*minTableBytes/valueBytes), t.TempDir()
 	store := openStore(t, directory, vfs.Default)
-	store.Apply(storage.AppendPut(nil, 9, []byte("old"), nil))
+	store.Apply(effects.AppendPut(nil, 9, []byte("old"), nil))
 	store.FinishEntry(1)
 	// The stream ends in the name of the transfer, directly after it, and in the manifest.
 	for _, byteCount := range []int64{10, 40, 60} {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/storage"
+	"github.com/slotkv/slotkv/internal/storage/effects"
 )
 
 // NewStore returns an empty store on an in-memory file system, which is closed
@@ -37,7 +38,7 @@ func Commit(store *storage.Store, txn *storage.Txn) {
 }
 
 // Apply applies effects as the next entry.
-func Apply(store *storage.Store, effects storage.Effects) {
+func Apply(store *storage.Store, effects effects.Effects) {
 	store.Apply(effects)
 	store.FinishEntry(store.GetAppliedIndex() + 1)
 }

@@ -21,6 +21,7 @@ import (
 	"github.com/slotkv/slotkv/internal/redis/keyspace"
 	"github.com/slotkv/slotkv/internal/redis/resp"
 	"github.com/slotkv/slotkv/internal/storage"
+	"github.com/slotkv/slotkv/internal/storage/effects"
 	"github.com/slotkv/slotkv/internal/storage/storagetest"
 )
 
@@ -38,7 +39,7 @@ type Executor struct {
 	// OnPartialCommit, if set, runs after each partial commit; its error fails the command.
 	OnPartialCommit func() error
 	// LastEffects is what the last transaction committed, partial commits excluded.
-	LastEffects storage.Effects
+	LastEffects effects.Effects
 	// MaxEffectBytes is the size of the largest entry so far.
 	MaxEffectBytes int
 	// ProgressReportCount counts the points at which a command has offered to yield.

@@ -1,4 +1,4 @@
-package storage
+package effects
 
 import (
 	"bytes"
@@ -33,20 +33,20 @@ func Coalesce(dst, source Effects) Effects {
 		return cmp.Or(bytes.Compare(a.Key, b.Key), cmp.Compare(b.ordinal, a.ordinal))
 	})
 
-	builder := EffectsBuilder{Effects: dst}
+	builder := Builder{Effects: dst}
 	for len(operations) > 0 {
 		id := operations[0].Slot
-		var deleted tombstoneSet
+		var deleted TombstoneSet
 		for len(operations) > 0 && operations[0].Slot == id && operations[0].Kind == OperationDeleteRange {
-			deleted = deleted.insert(operations[0].Key, operations[0].Value, operations[0].ordinal)
+			deleted = deleted.Insert(operations[0].Key, operations[0].Value, operations[0].ordinal)
 			operations = operations[1:]
 		}
 		for _, span := range deleted {
-			builder.Append(Operation{Slot: id, Kind: OperationDeleteRange, Key: span.lower, Value: span.upper})
+			builder.Append(Operation{Slot: id, Kind: OperationDeleteRange, Key: span.Lower, Value: span.Upper})
 		}
 		for len(operations) > 0 && operations[0].Slot == id {
 			latest := operations[0]
-			if !deleted.isDeletedAfter(latest.Key, latest.ordinal) {
+			if !deleted.IsDeletedAfter(latest.Key, latest.ordinal) {
 				builder.Append(latest.Operation)
 			}
 			for len(operations) > 0 && operations[0].Slot == id && bytes.Equal(operations[0].Key, latest.Key) {

@@ -1,4 +1,4 @@
-package storage
+package effects
 
 import (
 	"bytes"
@@ -18,8 +18,9 @@ import (
 // The checksum is the CRC-32C of the effects of this and all preceding chunks,
 // so a missing or reordered chunk is detected too.
 const (
-	streamMagic      = "SKVC"
-	chunkHeaderBytes = 8
+	streamMagic         = "SKVC"
+	streamFormatVersion = 1
+	chunkHeaderBytes    = 8
 	// maxChunkBytes exceeds the largest log entry, and thus the largest record.
 	maxChunkBytes = 128 << 20
 )
@@ -53,7 +54,7 @@ func (w *ChunkWriter) Finish() error { return w.writeFrame(nil) }
 func (w *ChunkWriter) writeFrame(effects Effects) error {
 	var header []byte
 	if !w.isHeaderWritten {
-		header, w.isHeaderWritten = binary.LittleEndian.AppendUint32([]byte(streamMagic), FormatVersion), true
+		header, w.isHeaderWritten = binary.LittleEndian.AppendUint32([]byte(streamMagic), streamFormatVersion), true
 	}
 	w.checksum = crc32.Update(w.checksum, castagnoliTable, effects)
 	header = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(header, uint32(len(effects))), w.checksum)
@@ -115,8 +116,8 @@ func (r *ChunkReader) readStreamHeader() error {
 	if magic := header[:len(streamMagic)]; string(magic) != streamMagic {
 		return fmt.Errorf("%w: magic is %q, expected %q", ErrCorruptStream, magic, streamMagic)
 	}
-	if version := binary.LittleEndian.Uint32(header[len(streamMagic):]); version != FormatVersion {
-		return fmt.Errorf("chunk stream has format version %d; this binary supports %d", version, FormatVersion)
+	if version := binary.LittleEndian.Uint32(header[len(streamMagic):]); version != streamFormatVersion {
+		return fmt.Errorf("chunk stream has format version %d; this binary supports %d", version, streamFormatVersion)
 	}
 	r.isHeaderRead = true
 	return nil

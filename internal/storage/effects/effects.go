@@ -1,4 +1,5 @@
-package storage
+// Package effects encodes the blind writes that log entries, snapshots and backups carry. It does not depend on the storage engine.
+package effects
 
 import (
 	"bytes"
@@ -20,7 +21,12 @@ import (
 // Every method except Validate requires well-formed input.
 type Effects []byte
 
-const groupHeaderBytes = 10
+const (
+	// GroupHeaderBytes is the size of the header of a group.
+	GroupHeaderBytes = 10
+	// SlotLimit is the exclusive upper bound of the slots and the two pseudo-slots.
+	SlotLimit = slot.Count + 2
+)
 
 // OperationKind identifies the type of an Operation. The values are stored.
 type OperationKind uint8
@@ -55,7 +61,7 @@ func (e Effects) IterateGroups() iter.Seq[Group] {
 	return func(yield func(Group) bool) {
 		for remaining := e; len(remaining) > 0; {
 			id, length, count := decodeGroupHeader(remaining)
-			end := groupHeaderBytes + length
+			end := GroupHeaderBytes + length
 			if !yield(Group{Slot: id, OperationCount: count, Effects: remaining[:end:end]}) {
 				return
 			}
@@ -68,8 +74,8 @@ func (e Effects) IterateGroups() iter.Seq[Group] {
 func (e Effects) IterateOperations() iter.Seq[Operation] {
 	return func(yield func(Operation) bool) {
 		for group := range e.IterateGroups() {
-			for body := group.Effects[groupHeaderBytes:]; len(body) > 0; {
-				operation, size := decodeOperation(body)
+			for body := group.Effects[GroupHeaderBytes:]; len(body) > 0; {
+				operation, size := DecodeOperation(body)
 				if size == 0 {
 					panic(fmt.Sprintf("storage: malformed operation in effects of slot %d", group.Slot))
 				}
@@ -86,18 +92,18 @@ func (e Effects) IterateOperations() iter.Seq[Operation] {
 // Validate returns an error unless e is well-formed.
 func (e Effects) Validate() error {
 	for offset := 0; offset < len(e); {
-		if len(e)-offset < groupHeaderBytes {
+		if len(e)-offset < GroupHeaderBytes {
 			return fmt.Errorf("effects: truncated group header at offset %d", offset)
 		}
 		id, length, count := decodeGroupHeader(e[offset:])
-		body := e[offset+groupHeaderBytes:]
+		body := e[offset+GroupHeaderBytes:]
 		if id >= SlotLimit || length == 0 || length > len(body) {
 			return fmt.Errorf("effects: invalid group at offset %d: slot %d, length %d", offset, id, length)
 		}
 		if err := validateOperations(body[:length], count); err != nil {
 			return fmt.Errorf("effects: group at offset %d: %w", offset, err)
 		}
-		offset += groupHeaderBytes + length
+		offset += GroupHeaderBytes + length
 	}
 	return nil
 }
@@ -105,7 +111,7 @@ func (e Effects) Validate() error {
 func validateOperations(body []byte, expectedCount int) error {
 	count := 0
 	for ; len(body) > 0; count++ {
-		operation, size := decodeOperation(body)
+		operation, size := DecodeOperation(body)
 		if size == 0 || !operation.isValid() {
 			return fmt.Errorf("operation %d is malformed", count)
 		}
@@ -124,7 +130,7 @@ func (o Operation) isValid() bool {
 	case OperationDelete:
 		return len(o.Value) == 0
 	case OperationDeleteRange:
-		return isBelowUpper(o.Key, o.Value)
+		return IsBelowUpper(o.Key, o.Value)
 	}
 	return false
 }
@@ -142,21 +148,21 @@ func AppendDelete(dst Effects, id slot.ID, key []byte) Effects {
 // AppendDeleteRange appends a group that deletes [lower, upper), unless that
 // range is empty. An empty upper bound is the end of the slot.
 func AppendDeleteRange(dst Effects, id slot.ID, lower, upper []byte) Effects {
-	if !isBelowUpper(lower, upper) {
+	if !IsBelowUpper(lower, upper) {
 		return dst
 	}
 	return appendGroup(dst, Operation{Slot: id, Kind: OperationDeleteRange, Key: lower, Value: upper})
 }
 
 func appendGroup(dst Effects, operation Operation) Effects {
-	builder := EffectsBuilder{Effects: dst}
+	builder := Builder{Effects: dst}
 	builder.Append(operation)
 	return builder.Effects
 }
 
-// EffectsBuilder appends operations to Effects, and puts consecutive
+// Builder appends operations to Effects, and puts consecutive
 // operations on one slot in one group.
-type EffectsBuilder struct {
+type Builder struct {
 	Effects Effects
 
 	groupOffset    int
@@ -165,21 +171,21 @@ type EffectsBuilder struct {
 }
 
 // Append copies operation to the end of b.Effects.
-func (b *EffectsBuilder) Append(operation Operation) {
+func (b *Builder) Append(operation Operation) {
 	if b.operationCount == 0 || b.groupSlot != operation.Slot {
 		b.groupOffset, b.groupSlot, b.operationCount = len(b.Effects), operation.Slot, 0
-		var header [groupHeaderBytes]byte
+		var header [GroupHeaderBytes]byte
 		b.Effects = append(b.Effects, header[:]...)
 	}
 	b.operationCount++
-	b.Effects = appendOperation(b.Effects, operation.Kind, operation.Key, operation.Value)
-	encodeGroupHeader(b.Effects[b.groupOffset:], b.groupSlot, b.operationCount)
+	b.Effects = AppendOperation(b.Effects, operation.Kind, operation.Key, operation.Value)
+	EncodeGroupHeader(b.Effects[b.groupOffset:], b.groupSlot, b.operationCount)
 }
 
-// encodeGroupHeader fills in the header of group, which ends at len(group).
-func encodeGroupHeader(group []byte, id slot.ID, operationCount int) {
+// EncodeGroupHeader fills in the header of group, which ends at len(group).
+func EncodeGroupHeader(group []byte, id slot.ID, operationCount int) {
 	binary.LittleEndian.PutUint16(group, uint16(id))
-	binary.LittleEndian.PutUint32(group[2:], uint32(len(group)-groupHeaderBytes))
+	binary.LittleEndian.PutUint32(group[2:], uint32(len(group)-GroupHeaderBytes))
 	binary.LittleEndian.PutUint32(group[6:], uint32(operationCount))
 }
 
@@ -189,20 +195,21 @@ func decodeGroupHeader(group []byte) (id slot.ID, length, operationCount int) {
 		int(binary.LittleEndian.Uint32(group[6:]))
 }
 
-func appendOperation(dst []byte, kind OperationKind, key, value []byte) []byte {
-	return append(appendOperationKey(dst, kind, key, len(value)), value...)
+// AppendOperation appends one encoded operation, without a group header.
+func AppendOperation(dst []byte, kind OperationKind, key, value []byte) []byte {
+	return append(AppendOperationKey(dst, kind, key, len(value)), value...)
 }
 
-// appendOperationKey appends all of an operation but its value.
-func appendOperationKey(dst []byte, kind OperationKind, key []byte, valueLength int) []byte {
+// AppendOperationKey appends all of an operation but its value.
+func AppendOperationKey(dst []byte, kind OperationKind, key []byte, valueLength int) []byte {
 	dst = append(dst, byte(kind))
 	dst = binary.AppendUvarint(dst, uint64(len(key)))
 	return append(binary.AppendUvarint(dst, uint64(valueLength)), key...)
 }
 
-// decodeOperation decodes the first operation of the non-empty body. The size
+// DecodeOperation decodes the first operation of the non-empty body. The size
 // is 0 if the operation is truncated.
-func decodeOperation(body []byte) (operation Operation, size int) {
+func DecodeOperation(body []byte) (operation Operation, size int) {
 	keyLength, keyLengthBytes := binary.Uvarint(body[1:])
 	if keyLengthBytes <= 0 {
 		return Operation{}, 0
@@ -225,8 +232,8 @@ func decodeOperation(body []byte) (operation Operation, size int) {
 	}, size
 }
 
-// isBelowUpper reports whether key precedes the exclusive bound upper. An
+// IsBelowUpper reports whether key precedes the exclusive bound upper. An
 // empty bound is the end of the slot.
-func isBelowUpper(key, upper []byte) bool {
+func IsBelowUpper(key, upper []byte) bool {
 	return len(upper) == 0 || bytes.Compare(key, upper) < 0
 }
