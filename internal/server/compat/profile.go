@@ -1,0 +1,124 @@
+// Package compat holds what is known about the client libraries: each has a Profile, which is a set of named behaviors.
+// Other packages ask for a behavior and never for a library's name. docs/design/clients.md lists the replies that depend on them.
+package compat
+
+import (
+	"maps"
+	"slices"
+	"strings"
+)
+
+// Behavior is a property of a client library that a server must allow for.
+type Behavior uint32
+
+// The behaviors are grouped: errors, transactions, WATCH, redirects, subscriptions, and the end of a connection.
+const (
+	// ReadsErrorsAsFalse returns false, like for a missing key, after any error that does not start with CLUSTERDOWN.
+	ReadsErrorsAsFalse Behavior = 1 << iota
+	// NeverResendsAfterClusterDown makes that prefix safe for an unknown outcome too.
+	NeverResendsAfterClusterDown
+	// ExpectsExecArray reads one reply for each queued command after EXEC, even if the reply is a single error.
+	ExpectsExecArray
+
+	// MishandlesTransactionRedirect sleeps for seconds after MOVED inside a transaction.
+	MishandlesTransactionRedirect
+	// MayResendTransactionUnwatched can send a transaction whose WATCH is on another connection, so none may be forwarded.
+	MayResendTransactionUnwatched
+	// ResendsWholeTransaction does so if any of the queued commands is redirected.
+	ResendsWholeTransaction
+	// SendsScriptOnce uses EVALSHA after the first EVAL on a connection, and does not notice NOSCRIPT inside a transaction.
+	SendsScriptOnce
+
+	// KeepsWatchAfterAsk follows ASK without reading the slot map, which would drop its WATCH.
+	KeepsWatchAfterAsk
+	// UsesOnlyWatchedSlot sends no command of another slot under WATCH, and drops the watch after any redirect of that slot.
+	UsesOnlyWatchedSlot
+	// OmitsUnwatchAfterError reuses a connection without UNWATCH after its first WATCH has failed.
+	OmitsUnwatchAfterError
+	// DropsWatchAfterAnyRedirect reads the slot map after MOVED on any of its connections, and then sends EXEC to the new owner.
+	DropsWatchAfterAnyRedirect
+	// SendsWatchToFollowers treats WATCH as a read.
+	SendsWatchToFollowers
+	// SkipsWatchCallbackAfterRedirect reports success if the last attempt at WATCH gets MOVED.
+	SkipsWatchCallbackAfterRedirect
+
+	// SendsWritesToFollowers routes a pipeline by its first command, and resends the redirected commands in any order.
+	SendsWritesToFollowers
+	// RetriesOnRandomNodes sends each command of a pipeline to another node if a redirect names a dead one.
+	RetriesOnRandomNodes
+	// FollowsMovedWithoutLimit never leaves a loop of MOVED.
+	FollowsMovedWithoutLimit
+	// RetriesReadOnNextFollower ignores the node that the redirect of a read names.
+	RetriesReadOnNextFollower
+
+	// IgnoresSubscriptionRedirect keeps sending SSUBSCRIBE to the node in its slot map.
+	IgnoresSubscriptionRedirect
+	// ResubscribesOnlyOnNewConnection ignores a sunsubscribe push.
+	ResubscribesOnlyOnNewConnection
+	// ResubscribesOnlyAfterRedirect repeats a refused SSUBSCRIBE only after MOVED, at once and 16 times.
+	ResubscribesOnlyAfterRedirect
+	// ResubscribesAfterClusterDown repeats a refused SSUBSCRIBE after CLUSTERDOWN, but not after UNAVAILABLE.
+	ResubscribesAfterClusterDown
+	// ReadsMapOnceAfterUnsubscribe does so for each sunsubscribe push, perhaps from a node whose map lags.
+	ReadsMapOnceAfterUnsubscribe
+
+	// DropsRepliesAfterFailedWrite resends the commands whose replies it has not read if the server resets the connection.
+	DropsRepliesAfterFailedWrite
+	// HangsAfterSimultaneousClose never rejects the unanswered commands of a connection that both sides close at once.
+	HangsAfterSimultaneousClose
+)
+
+const (
+	// unnamedBehaviors are the behaviors of phpredis whose replies mislead no other library.
+	unnamedBehaviors  = ReadsErrorsAsFalse | ExpectsExecArray | KeepsWatchAfterAsk | DropsWatchAfterAnyRedirect | SendsWatchToFollowers
+	valkeyGoBehaviors = ResendsWholeTransaction | FollowsMovedWithoutLimit
+)
+
+// behaviorsByLibrary is indexed by LIB-NAME.
+var behaviorsByLibrary = map[string]Behavior{
+	"go-redis": SkipsWatchCallbackAfterRedirect | IgnoresSubscriptionRedirect | ResubscribesOnlyOnNewConnection,
+	"ioredis": SendsScriptOnce | DropsWatchAfterAnyRedirect | SendsWritesToFollowers | RetriesOnRandomNodes |
+		ResubscribesAfterClusterDown | ReadsMapOnceAfterUnsubscribe | DropsRepliesAfterFailedWrite,
+	"node-redis": MayResendTransactionUnwatched | RetriesReadOnNextFollower | ResubscribesOnlyAfterRedirect | HangsAfterSimultaneousClose,
+	"phpredis":   unnamedBehaviors | NeverResendsAfterClusterDown,
+	"redis-py":   MishandlesTransactionRedirect | UsesOnlyWatchedSlot | OmitsUnwatchAfterError,
+	"rueidis":    valkeyGoBehaviors,
+	"valkey":     valkeyGoBehaviors,
+}
+
+// Handshake is what a connection without a library name has sent so far.
+type Handshake struct {
+	HasSentHello bool
+	HasSentInfo  bool
+	// HasPipelined is set once input has followed an unanswered command other than AUTH, which phpredis sends together with ECHO.
+	HasPipelined bool
+}
+
+// Profile is the set of behaviors of one connection. The zero value has none.
+type Profile struct{ behaviors Behavior }
+
+// DetectProfile returns the profile of libraryName, which is LIB-NAME or the library of the connection's user.
+// A connection without one may be phpredis, which sends neither HELLO nor its name, and no pipeline to a cluster.
+func DetectProfile(libraryName string, handshake Handshake) Profile {
+	switch {
+	case strings.HasPrefix(libraryName, "redis-py"):
+		return Profile{behaviorsByLibrary["redis-py"]}
+	case libraryName != "":
+		// Frameworks add a suffix in parentheses.
+		name, _, _ := strings.Cut(libraryName, "(")
+		return Profile{behaviorsByLibrary[name]}
+	case handshake.HasSentHello || handshake.HasPipelined:
+		return Profile{}
+	case handshake.HasSentInfo:
+		// An unnamed ioredis starts with INFO. If the node that ASK names fails, the rejection of its ASKING ends its process.
+		return Profile{unnamedBehaviors &^ KeepsWatchAfterAsk}
+	default:
+		return Profile{unnamedBehaviors}
+	}
+}
+
+// Has reports whether the client may have behavior.
+func (p Profile) Has(behavior Behavior) bool { return p.behaviors&behavior != 0 }
+
+// ListLibraries returns the names that have a profile, sorted.
+func ListLibraries() []string { return slices.Sorted(maps.Keys(behaviorsByLibrary)) }
