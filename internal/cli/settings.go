@@ -14,7 +14,7 @@ import (
 func newSettingsCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "settings [flags] --seed HOST:PORT",
-		Short: "Show or change the limits of plans, replica repair and leader spreading",
+		Short: "Show or change required watches, the limits of plans, replica repair and leader spreading",
 	}
 	var given api.Settings
 	flags := cmd.Flags()
@@ -23,8 +23,10 @@ func newSettingsCommand() *cobra.Command {
 	flags.Var((*byteSize)(&given.MaxMoveBytes), "max-move-size", "size of one migration in a plan")
 	flags.DurationVar(&given.RepairDelay, "repair-delay", 0, "time until a spare replaces a dead replica; 0 disables repair")
 	flags.BoolVar(&given.IsSpreadingLeaders, "spread-leaders", false, "keep the number of leaders even over the machines")
+	var watchFlags requiredWatchFlags
+	watchFlags.addFlags(cmd)
 	return bindClusterAction(cmd, func(cmd *cobra.Command, client *admin.Client, _ []string) error {
-		return editSettings(cmd, client, func(settings *api.Settings) {
+		return editSettings(cmd, client, watchFlags, func(settings *api.Settings) {
 			copyIfGiven(cmd, "moves-per-shard", &settings.MovesPerShard, given.MovesPerShard)
 			copyIfGiven(cmd, "moves-per-machine", &settings.MovesPerMachine, given.MovesPerMachine)
 			copyIfGiven(cmd, "max-move-size", &settings.MaxMoveBytes, given.MaxMoveBytes)
@@ -48,7 +50,7 @@ func newAutoCommand() *cobra.Command {
 	flags.StringVar(&given.Window, "window", "", `daily period in UTC for a full rebalance, such as 02:00-05:00; "" for none`)
 	flags.StringVar((*string)(&given.WindowMetric), "window-by", "", "what the window balances: load, bytes or slots")
 	return bindClusterAction(cmd, func(cmd *cobra.Command, client *admin.Client, args []string) error {
-		return editSettings(cmd, client, func(settings *api.Settings) {
+		return editSettings(cmd, client, requiredWatchFlags{}, func(settings *api.Settings) {
 			settings.IsAutomatic = args[0] == "on"
 			copyIfGiven(cmd, "threshold", &settings.EventThreshold, given.EventThreshold)
 			copyIfGiven(cmd, "min-ops", &settings.EventMinOperations, given.EventMinOperations)
@@ -64,7 +66,12 @@ func copyIfGiven[T any](cmd *cobra.Command, flagName string, setting *T, value T
 	}
 }
 
-func editSettings(cmd *cobra.Command, client *admin.Client, edit func(*api.Settings)) error {
+type settingsReport struct {
+	api.Settings
+	RequiredWatches []string `json:"required_watches,omitempty"`
+}
+
+func editSettings(cmd *cobra.Command, client *admin.Client, watchFlags requiredWatchFlags, edit func(*api.Settings)) error {
 	current, err := admin.CallController(cmd.Context(), client, api.GetSettings, api.Empty{})
 	if err != nil {
 		return err
@@ -75,12 +82,17 @@ func editSettings(cmd *cobra.Command, client *admin.Client, edit func(*api.Setti
 			return err
 		}
 	}
-	return printReport(cmd, settings, func(w io.Writer) {
+	patterns, err := watchFlags.applyFlags(cmd, client)
+	if err != nil {
+		return err
+	}
+	return printReport(cmd, settingsReport{settings, patterns}, func(w io.Writer) {
 		fmt.Fprintf(w, "automatic rebalancing\t%t\n", settings.IsAutomatic)
 		fmt.Fprintf(w, "  threshold\t%g\n  min-ops\t%g\n", settings.EventThreshold, settings.EventMinOperations)
 		fmt.Fprintf(w, "  window\t%s\n  window-by\t%s\n", cmp.Or(settings.Window, "none"), settings.WindowMetric)
 		fmt.Fprintf(w, "moves-per-shard\t%d\nmoves-per-machine\t%d\n", settings.MovesPerShard, settings.MovesPerMachine)
 		fmt.Fprintf(w, "max-move-size\t%s\n", (*byteSize)(&settings.MaxMoveBytes))
 		fmt.Fprintf(w, "repair-delay\t%s\nspread-leaders\t%t\n", settings.RepairDelay, settings.IsSpreadingLeaders)
+		fmt.Fprintf(w, "require-watch\t%q\n", patterns)
 	})
 }

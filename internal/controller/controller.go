@@ -175,6 +175,8 @@ func (c *controller) registerMethods() {
 	handleOnLeader(c, api.CancelPlan, newPlanStateSetter(api.PlanCancelled))
 	handleOnLeader(c, api.GetSettings, (*leader).getSettings)
 	handleOnLeader(c, api.UpdateSettings, (*leader).updateSettings)
+	handleOnLeader(c, api.SyncCatalog, (*leader).syncCatalog)
+	handleOnLeader(c, api.ChangeCatalog, (*leader).changeCatalog)
 	handleOnLeader(c, api.AddShard, (*leader).addShard)
 	handleOnLeader(c, api.RemoveShard, (*leader).removeShard)
 	handleOnLeader(c, api.UndrainShard, (*leader).undrainShard)

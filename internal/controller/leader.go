@@ -29,6 +29,8 @@ type leader struct {
 	laggingReplicas sync.Map
 	// unreleasedSince maps a peer address to the first of its consecutive heartbeats for which keepsUnlistedReplica holds.
 	unreleasedSince sync.Map
+	// catalogExchanges shows which shards have committed the catalog.
+	catalogExchanges catalogExchanges
 
 	leaderTerm *replica.LeaderTerm
 	startedAt  time.Time
@@ -75,6 +77,7 @@ func newLeader(c *controller, leaderTerm *replica.LeaderTerm) *leader {
 		{name: "start moves", interval: reactionInterval, committed: make(chan struct{}, 1), run: l.startMoves},
 		{name: "rebalance automatically", interval: reactionInterval, run: (&autoRebalancer{leader: l}).runOnce},
 		{name: "repair replicas", interval: time.Second, run: (&repairer{leader: l}).runOnce},
+		{name: "distribute the catalog", interval: catalogRoundInterval, run: l.distributeCatalog},
 		{name: "expire stop reservations", interval: time.Second, run: l.expireStopReservations},
 		{name: "spread leaders", interval: spreadInterval, run: l.spreadLeaders},
 		{name: "replace silent leaders", interval: time.Second, run: l.replaceSilentLeaders},

@@ -237,6 +237,9 @@ func runPublish(c *command.Context) (err error) {
 	return err
 }
 
+// DiscardPublications implements command.Publisher.
+func (b *batch) DiscardPublications() { b.cancelCallbacks() }
+
 // PreparePublication implements command.Publisher. It delivers nothing yet: a client resends a
 // redirected SPUBLISH, and a transaction or script may still run again or roll back.
 func (b *batch) PreparePublication(channel, payload []byte) (subscriberCount int, _ error) {

@@ -129,8 +129,6 @@ type Server struct {
 	forwarding      forwardingState
 	// leaderPings holds a pingSeries for each peer address.
 	leaderPings sync.Map
-	// crossSlotWatchMutexes serialize, by slot, the transactions that watch a key outside their own.
-	crossSlotWatchMutexes [slot.Count]sync.Mutex
 	// watchingCount is the number of connections that have a watchSet.
 	watchingCount atomic.Int64
 

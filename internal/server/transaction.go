@@ -195,40 +195,39 @@ func handleExec(c *client, _ [][]byte) error {
 	return nil
 }
 
-func runTransaction(c *client) error {
-	b, queue := c.batch, c.transaction.queue
-	c.transaction.hasRun = true
-	b.output.WriteArrayHeader(len(queue.commands))
-	for index, args := range queue.iterateArguments() {
-		if deadline := c.transaction.groupDeadline; index > 0 && !deadline.IsZero() && time.Now().After(deadline) {
-			return errNotGroupable
-		}
-		var err error
-		cmd := queue.commands[index]
-		b.context.IsNested = true
-		if handle := c.server.commands[cmd.ID].handler; handle != nil {
-			err = handle(c, args)
-		} else {
-			err = b.context.Run(cmd, args)
-		}
-		if err == nil {
-			err = b.context.CheckReplySize()
-		}
-		if err != nil {
-			c.loadQueuedScripts(index + 1)
-			return command.Errorf("EXECABORT Transaction rolled back because command %d (%s) failed: %s", index+1, cmd.FullName, err)
+func runTransaction(c *client) error { return c.runQueue(command.Transaction{}) }
+
+// runQueue executes the queued commands as t, which describes their watches.
+func (c *client) runQueue(t command.Transaction) error {
+	queue := c.transaction.queue
+	t.CommandCount, t.Run, t.IsPipeline = len(queue.commands), c.runQueuedCommand, !c.transaction.groupDeadline.IsZero()
+	t.Commands = func(yield func(*command.Command, [][]byte) bool) {
+		for index, args := range queue.iterateArguments() {
+			if !yield(queue.commands[index], args) {
+				return
+			}
 		}
 	}
-	return nil
+	c.transaction.hasRun = false
+	err := c.batch.context.RunTransaction(&t)
+	if err != nil && c.transaction.isPastGroupDeadline() {
+		return errNotGroupable
+	}
+	return err
 }
 
-// loadQueuedScripts loads the scripts of the commands that a rollback skips. ioredis sends a script only once
-// on each connection, and does not notice NOSCRIPT inside a transaction.
-func (c *client) loadQueuedScripts(firstIndex int) {
-	queue, context := c.transaction.queue, &c.batch.context
-	for index, args := range queue.iterateArguments() {
-		if index >= firstIndex && !context.Host.IsAborted() {
-			context.LoadScriptOf(queue.commands[index], args)
-		}
+func (t *transaction) isPastGroupDeadline() bool {
+	return !t.groupDeadline.IsZero() && time.Now().After(t.groupDeadline)
+}
+
+func (c *client) runQueuedCommand(cmd *command.Command, args [][]byte) error {
+	t := &c.transaction
+	if t.hasRun && t.isPastGroupDeadline() {
+		return errNotGroupable
 	}
+	t.hasRun = true
+	if handle := c.server.commands[cmd.ID].handler; handle != nil {
+		return handle(c, args)
+	}
+	return c.batch.context.Run(cmd, args)
 }

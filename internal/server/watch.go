@@ -74,6 +74,11 @@ type watchForwardingState struct {
 // Notify implements shard.Watcher.
 func (w *watchSet) Notify([]byte) { w.markConflict() }
 
+func (w *watchSet) isWatched(key []byte) bool {
+	_, isRegistered := w.keys.byKey[string(key)]
+	return isRegistered
+}
+
 // markConflict accepts a nil set.
 func (w *watchSet) markConflict() {
 	if w != nil {
@@ -270,24 +275,20 @@ func (c *client) submitWatched(op *operation) (pendingReply, shard.Result) {
 		keysBySlot[id] = append(keysBySlot[id], key)
 	}
 	ownKeys := keysBySlot[op.route.slot]
+	var crossSlotWatch *shard.CrossSlotWatch
 	if delete(keysBySlot, op.route.slot); len(keysBySlot) > 0 && !w.isModified.Load() {
 		for id, keys := range keysBySlot {
 			c.verifyWatchedSlot(id, keys)
 		}
-		// A transaction locks the tags of one slot. Two that watch each other's keys would both miss the conflict.
-		c.batch.turn.Suspend()
 		keysBySlot[op.route.slot] = nil
-		for _, id := range slices.Sorted(maps.Keys(keysBySlot)) {
-			c.server.crossSlotWatchMutexes[id].Lock()
-			defer c.server.crossSlotWatchMutexes[id].Unlock()
-		}
+		crossSlotWatch = &shard.CrossSlotWatch{Slots: slices.Sorted(maps.Keys(keysBySlot)), HasConflict: &w.isModified}
 	}
 	op.run = func(c *client) error {
-		if expireKeys(&c.batch.context, ownKeys) || w.isModified.Load() {
-			c.batch.output.WriteNullArray()
-			return nil
+		hasConflict := expireKeys(&c.batch.context, ownKeys) || w.isModified.Load()
+		if !hasConflict {
+			c.batch.request.CrossSlotWatch = crossSlotWatch
 		}
-		return runTransaction(c)
+		return c.runQueue(command.Transaction{IsWatched: w.isWatched, HasConflict: hasConflict})
 	}
 	return c.submit(op)
 }

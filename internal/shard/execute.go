@@ -46,6 +46,8 @@ type Request struct {
 	Attempt *Attempt
 	// SlotRange, if set, restricts ExecuteOnShard to consecutive slots from Slot on. Its Last is lowered to the last one that is covered.
 	SlotRange *slot.Range
+	// CrossSlotWatch is set by a Run whose result depends on watches in other slots.
+	CrossSlotWatch *CrossSlotWatch
 	// Waits grows with each execution of the request.
 	Waits Waits
 

@@ -100,6 +100,7 @@ func (x *execution) runOnSlot(c *command.Context, r *Request) Result {
 	for {
 		c.Reset()
 		x.locks.lock(state, &x.lockSet, x.needsExclusiveLocks, r)
+		r.CrossSlotWatch = nil
 		result := x.runLocked(c)
 		if x.deferredSort != nil {
 			x.locks.unlockTags()
@@ -176,6 +177,8 @@ func (x *execution) runLocked(c *command.Context) Result {
 		result = Result{Status: statusRestart}
 	case x.isHeld(err):
 		result = Result{Status: statusHeld}
+	case !c.HasEffects() && x.hasCrossSlotConflict():
+		result = Result{Status: statusRestart}
 	case !c.HasEffects() && attempt != nil:
 		result.CommitFuture, result.Status = x.leader.commitRecord(attempt)
 	case !c.HasEffects():
@@ -232,6 +235,7 @@ func (x *execution) runRequest(c *command.Context) error {
 	if err := r.Run(c); err != nil {
 		return err
 	}
+	c.CompactWrites()
 	c.CollectGarbageForInserts()
 	c.RestartTokenExpiry(func() int64 { return clock.ToUnixMillis(time.Now()) })
 	return c.CheckEntrySize()
@@ -291,16 +295,16 @@ func (x *execution) commit(c *command.Context, attempt *Attempt) (CommitFuture, 
 	}
 	future, status := x.submitEffects(c, attempt)
 	x.leader.largeEntries.releaseAfter(future, share)
-	if status == Executed {
-		x.notifyWatches(c)
-	}
 	return future, status
 }
 
 func (x *execution) submitEffects(c *command.Context, attempt *Attempt) (future CommitFuture, status Status) {
 	state := x.locks.state
-	state.mutex.Lock()
-	defer state.mutex.Unlock()
+	hasConflict := x.lockCommitOrder()
+	defer func() { x.unlockCommitOrder(future) }()
+	if hasConflict {
+		return CommitFuture{}, statusRestart
+	}
 	// A lost slot is invalidated before its gate opens. No hold succeeds during a multi-entry write.
 	if state.gate.Load() >= gateHoldWrites && x.multiEntryWrite == nil {
 		return CommitFuture{}, statusHeld
@@ -313,6 +317,7 @@ func (x *execution) submitEffects(c *command.Context, attempt *Attempt) (future 
 		return CommitFuture{}, status
 	}
 	c.Commit(func() { future = x.leader.submitTransaction(state, &x.txn, record) })
+	x.notifyWatches(c)
 	if c.IsSlotFlushed {
 		state.counters.Load(keyspace.StoredCounters{})
 	}

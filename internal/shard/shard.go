@@ -2,7 +2,7 @@
 // its hash tags, and replicates the resulting effects; every replica applies them without reading.
 //
 // Lock order: a slot's slotLock, its tags in ascending order, a tag's turn, the cpuScheduler, the
-// mutex of a slot or of storage.ScriptSlot, that of the attemptTable, then the committer or a watch table.
+// mutexes of slots in ascending order or that of storage.ScriptSlot, that of the attemptTable, then the committer or a watch table.
 package shard
 
 import (
@@ -68,6 +68,8 @@ type Shard struct {
 
 	slots  atomic.Pointer[slotRoles]
 	leader atomic.Pointer[Leader]
+	// catalog is never nil.
+	catalog atomic.Pointer[appliedCatalog]
 	// election is the last leadership that this replica observed.
 	election atomic.Pointer[election]
 	// stateChanged wakes held requests after any change of leader, ownership or hold.
@@ -98,6 +100,7 @@ type election struct {
 func New(config Config) *Shard {
 	s := &Shard{config: config, store: config.Store, isOpen: make(chan struct{})}
 	s.slots.Store(&slotRoles{})
+	s.SetCatalog(nil)
 	s.history.lostAt = map[slot.ID]time.Time{}
 	s.load.keyCounts = map[string]uint64{}
 	s.election.Store(&election{since: time.Now()})

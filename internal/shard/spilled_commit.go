@@ -86,12 +86,11 @@ func (x *execution) commitSpilled(c *command.Context, attempt *Attempt) (CommitF
 	if s.SpillEffects(&c.Transaction, s.commitPart) != nil {
 		return CommitFuture{}, statusHeld
 	}
-	status, err := s.commitRecordedPart(attempt)
+	status, err := s.commitRecordedPart(c, attempt)
 	if status != Executed {
 		return CommitFuture{}, status
 	}
 	future := s.lastPart
-	x.notifyWatches(c)
 	if err == nil {
 		s.applyParts()
 		s.extendTokens(c)
@@ -162,20 +161,27 @@ func (s *spilledCommit) applyParts() {
 // commitPart submits the effects of s, waits for the previous entry, and begins the next part. No hold succeeds
 // meanwhile, so only the end of the leader term aborts it, and the committer then drops the effects.
 func (s *spilledCommit) commitPart() error {
-	_, err := s.commitRecordedPart(nil)
+	_, err := s.commitRecordedPart(nil, nil)
 	return err
 }
 
-// commitRecordedPart is commitPart with the row of attempt, which may be nil. It submits nothing unless the status is Executed.
-func (s *spilledCommit) commitRecordedPart(attempt *Attempt) (Status, error) {
+// commitRecordedPart is commitPart for the entry that commits the transaction of c, with the row of attempt. Both may
+// be nil. It submits nothing unless the status is Executed.
+func (s *spilledCommit) commitRecordedPart(c *command.Context, attempt *Attempt) (Status, error) {
 	x, previousPart := s.execution, s.lastPart
 	state, share := x.locks.state, x.leader.largeEntries.acquire(len(s.txn.GetEffects()))
-	state.mutex.Lock()
-	record, status := x.leader.beginRecord(attempt)
+	record, status := storage.Effects(nil), statusRestart
+	hasConflict := x.lockCommitOrder()
+	if !hasConflict || c == nil {
+		record, status = x.leader.beginRecord(attempt)
+	}
 	if status == Executed {
 		s.Commit(func() { s.lastPart = x.leader.submitTransaction(state, &s.txn, record) })
+		if c != nil {
+			x.notifyWatches(c)
+		}
 	}
-	state.mutex.Unlock()
+	x.unlockCommitOrder(s.lastPart)
 	x.leader.largeEntries.releaseAfter(s.lastPart, share)
 	if status != Executed {
 		return status, nil

@@ -54,9 +54,13 @@ func (t *Txn) ChargeBuffer(byteCount int) {
 	}
 }
 
+func (m *txnMemory) countWrite(byteCount int) {
+	m.writeCount, m.writtenBytes, m.largestWriteBytes = m.writeCount+1, m.writtenBytes+byteCount, max(m.largestWriteBytes, byteCount)
+}
+
 func (t *Txn) chargeWrite(byteCount int) {
 	m, chargedBytes := &t.memory, t.memory.effectBytes
-	m.writeCount, m.writtenBytes, m.largestWriteBytes = m.writeCount+1, m.writtenBytes+byteCount, max(m.largestWriteBytes, byteCount)
+	m.countWrite(byteCount)
 	if effectBytes := len(t.writes.buffer) + byteCount; effectBytes >= MinSpilledBytes && m.largestWriteBytes <= effectBytes/2 {
 		oldBufferBytes := m.writtenBytes
 		if max(m.writtenBytes, effectBytes+maxOperationHeaderBytes) <= lastBufferBytes {

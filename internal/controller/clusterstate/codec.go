@@ -41,6 +41,8 @@ var commandTypes = map[string]reflect.Type{
 	"set_plan_state":     reflect.TypeFor[SetPlanState](),
 	"adopt_cluster":      reflect.TypeFor[AdoptCluster](),
 	"rebuild":            reflect.TypeFor[Rebuild](),
+	"change_catalog":     reflect.TypeFor[ChangeCatalog](),
+	"merge_catalog":      reflect.TypeFor[MergeCatalog](),
 	"update_settings":    reflect.TypeFor[UpdateSettings](),
 }
 

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/slotkv/slotkv/internal/base/catalog"
 	"github.com/slotkv/slotkv/internal/redis/topology"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
@@ -50,6 +51,8 @@ type State struct {
 	Plans    []*api.Plan  `json:"plans"`
 	Settings api.Settings `json:"settings"`
 	Receipts []receipt    `json:"receipts"`
+	// Catalog is empty below clusterversion.Catalog.
+	Catalog catalog.Catalog `json:"catalog,omitempty"`
 	// LastRebuild is nil unless the state has been rebuilt from the nodes.
 	LastRebuild *RebuildRecord `json:"last_rebuild,omitempty"`
 	History

@@ -18,6 +18,7 @@ func (d *Driver) handleMethods() transport.Registrations {
 		api.AbortExport.Handle(endpoint, d.serveAbortExport),
 		api.ListShardMigrations.Handle(endpoint, d.serveListMigrations),
 		api.UpdateImportLimit.Handle(endpoint, d.serveImportLimit),
+		api.MergeShardCatalog.Handle(endpoint, d.serveMergeCatalog),
 		api.MeasureSpace.Handle(endpoint, d.serveMeasureSpace),
 		getSpaceRefusal.Handle(endpoint, d.serveSpaceRefusal),
 		sendSnapshot.Handle(endpoint, d.serveSendSnapshot),

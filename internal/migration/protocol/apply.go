@@ -75,6 +75,8 @@ func (s *State) applyEntry(index uint64, entry *Entry) error {
 		s.store.PutRecord(importLimitKey, encodeJSON(entry.Limit))
 	case KindRepairOwnership:
 		s.repairOwnership(entry)
+	case KindMergeCatalog:
+		s.mergeCatalog(entry)
 	case KindRetire:
 		return s.retireShard()
 	case KindBeginExport:
@@ -159,6 +161,7 @@ func (s *State) handOff(entry *Entry) error {
 	}
 	export.Outcome, export.FinalIndex = entry.Outcome, entry.Index
 	export.Outcome.State = api.MigrationHandedOff
+	export.Catalog = s.catalog
 	if entry.FinalChangesStart != 0 {
 		export.FinalChanges = FinalChanges{entry.FinalChangesStart, bytes.Clone(entry.Payload), entry.Digest}
 	}
@@ -280,6 +283,7 @@ func (s *State) activateImport(entry *Entry) error {
 			return err
 		}
 	}
+	s.mergeCatalog(entry)
 	s.closeImport(record, entry.Outcome)
 	s.setOwnedSlots(s.owned.Union(record.Spec.Slots))
 	s.resetActivatedEpochs(entry)

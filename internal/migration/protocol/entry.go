@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 
+	"github.com/slotkv/slotkv/internal/base/catalog"
 	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/rpc/api"
@@ -30,6 +31,8 @@ const (
 	KindRetire         Kind = "retire"
 	// KindRepairOwnership needs clusterversion.Release040.
 	KindRepairOwnership Kind = "repair_ownership"
+	// KindMergeCatalog needs clusterversion.Catalog.
+	KindMergeCatalog Kind = "merge_catalog"
 )
 
 // Entries of the source's log.
@@ -87,6 +90,8 @@ type Entry struct {
 	Owners []api.Ownership `json:"owners,omitzero"`
 	// RevokedHandoffs: RepairOwnership. They are the IDs of exports whose destination has lost the import.
 	RevokedHandoffs []api.Epoch `json:"revoked_handoffs,omitzero"`
+	// Catalog: MergeCatalog. For Activate it is that of the source at Handoff.
+	Catalog catalog.Catalog `json:"catalog,omitempty"`
 	// Limit: SetImportLimit.
 	Limit api.ImportLimit `json:"limit,omitzero"`
 	// Payload: ImportChunk, ImportChanges, Handoff, Activate. Only the Store interprets it.
@@ -132,7 +137,8 @@ func DecodeEntry(data []byte) (*Entry, error) {
 		if entry.Slots == nil {
 			return nil, fmt.Errorf("%s entry has no slots", entry.Kind)
 		}
-	case KindSetImportLimit, KindRetire, KindRepairOwnership, KindAdvanceLog, KindHandoff, KindPurge, KindImportChunk, KindImportChanges:
+	case KindSetImportLimit, KindRetire, KindRepairOwnership, KindMergeCatalog:
+	case KindAdvanceLog, KindHandoff, KindPurge, KindImportChunk, KindImportChanges:
 	default:
 		return nil, fmt.Errorf("unknown ownership entry kind %q", entry.Kind)
 	}

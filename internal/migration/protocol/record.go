@@ -28,6 +28,7 @@ const (
 	progressPrefix = keyPrefix + "import_progress"
 	historyPrefix  = keyPrefix + "history"
 	forgottenKey   = keyPrefix + "forgotten_moves"
+	catalogKey     = keyPrefix + "catalog"
 	epochSeparator = "#"
 )
 
@@ -73,6 +74,8 @@ func (s *State) loadRecord(key string, value []byte) error {
 		return json.Unmarshal(value, &s.imports[epoch].Spec)
 	case name == progressPrefix && s.imports[epoch] != nil:
 		return json.Unmarshal(value, &s.imports[epoch].Progress)
+	case name == catalogKey:
+		return json.Unmarshal(value, &s.catalog)
 	case name == forgottenKey:
 		return json.Unmarshal(value, &s.forgottenMoves)
 	case name == historyPrefix:

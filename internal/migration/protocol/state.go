@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/slotkv/slotkv/internal/base/catalog"
 	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/rpc/api"
@@ -49,6 +50,8 @@ type Export struct {
 	// FinalChanges is the end of the change stream, which the destination had not received at Handoff.
 	// It is replicated state, so any replica can complete the import without the log.
 	FinalChanges FinalChanges `json:"final_changes,omitzero"`
+	// Catalog is the shard's catalog at Handoff.
+	Catalog catalog.Catalog `json:"catalog,omitempty"`
 	// Changes is the position of the last entry that changed the moving slots.
 	Changes Position `json:"-"`
 }
@@ -72,7 +75,7 @@ func (e *Export) NewOutcomeEntry() *Entry {
 	if e.IsHandedOff() {
 		return &Entry{
 			Kind: KindActivate, Epoch: e.Spec.ID, Slots: &e.Spec.Slots, Index: e.FinalIndex, Outcome: e.Outcome,
-			FinalChangesStart: e.FinalChanges.Start, Payload: e.FinalChanges.Data, Digest: e.FinalChanges.Digest,
+			FinalChangesStart: e.FinalChanges.Start, Payload: e.FinalChanges.Data, Digest: e.FinalChanges.Digest, Catalog: e.Catalog,
 		}
 	}
 	return &Entry{Kind: KindDiscard, Epoch: e.Spec.ID, Spec: e.Spec, Outcome: e.Outcome}
@@ -100,6 +103,7 @@ type State struct {
 	history        map[api.Epoch]*api.Migration
 	importLimit    api.ImportLimit
 	forgottenMoves ForgottenMoves
+	catalog        catalog.Catalog
 }
 
 // NewState returns the state of a shard with an empty log.

@@ -138,8 +138,10 @@ func newBitFieldHandler(allowsWrites bool) func(*Context) error {
 			c.WriteStringRange(&record, requiredLength, nil)
 		}
 		c.Reply.WriteArrayHeader(len(operations))
+		start := c.CreateSavepoint()
 		for index := range operations {
 			c.applyBitFieldOperation(&record, &operations[index])
+			c.CompactWritesAfter(start)
 			if err := c.CheckEffectSize(); err != nil {
 				return err
 			}

@@ -39,6 +39,9 @@ type Host interface {
 
 	script.Scheduler
 
+	// RequiresWatch reports whether EXEC may write key only if its connection watches it.
+	RequiresWatch(key []byte) bool
+
 	// RequireLeader does not return on a follower, which passes the request to the leader instead.
 	RequireLeader()
 
@@ -65,6 +68,8 @@ type Host interface {
 type Publisher interface {
 	// PreparePublication copies a message, which is delivered if and when the running transaction commits.
 	PreparePublication(channel, payload []byte) (subscriberCount int, err error)
+	// DiscardPublications drops the messages that the running transaction has prepared.
+	DiscardPublications()
 }
 
 // Context is the state of one transaction: a command, an EXEC or a script. It
@@ -96,6 +101,8 @@ type Context struct {
 	onceArgs [][]byte
 	// storedTokens lists the tokens that ONCE has stored in this transaction.
 	storedTokens []storedToken
+	// watchGuard is the WriteGuard during EXEC.
+	watchGuard watchGuard
 	// hasSkippedWait is set by a blocking command that replies with null because of IsNested.
 	hasSkippedWait bool
 	// hasFatalPanic keeps the Run of a script from containing a panic that the Run of its command has not.

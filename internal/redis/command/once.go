@@ -16,18 +16,22 @@ import (
 	"github.com/slotkv/slotkv/internal/redis/resp"
 )
 
+var onceCommand *Command
+
 func init() {
-	RegisterGroup("generic", &Command{
-		Name: "once", Arity: -4, Flags: Write | NoScript, Handler: runOnce,
+	onceCommand = &Command{
+		Name: "once", Arity: -3, Flags: Write | NoScript, Handler: runOnce,
 		Keys:       KeySpec{First: 1, Last: 1, Step: 1, AppendExtra: appendWrappedKeys, HidesExtra: true},
 		Complexity: "That of the wrapped command",
-		Note:       "Only in slotkv: `ONCE token-key ttl-seconds command [argument ...]` runs the command at most once per token.",
-	})
+		Note: "Only in slotkv: `ONCE token-key lifetime [command [argument ...]]` runs the command at most once per token. " +
+			"The lifetime is `EXAT unix-seconds`, `PXAT unix-milliseconds` or a TTL in seconds. " +
+			"Without a command it follows MULTI, and covers the transaction.",
+	}
+	RegisterGroup("generic", onceCommand)
 }
 
 // The payload of a token is fingerprint(16) protocol(1) reply.
 const (
-	wrappedCommandIndex = 3
 	fingerprintLength   = 16
 	tokenHeaderLength   = fingerprintLength + 1
 	maxStoredReplyBytes = 8 << 20
@@ -59,12 +63,16 @@ func (c *Context) readTokenPayload(token *keyspace.Record) ([]byte, error) {
 	return payload, nil
 }
 
-func lookupWrappedCommand(args [][]byte) (*Command, error) {
-	wrapped, err := Lookup(args[wrappedCommandIndex:])
-	if err == nil && (wrapped.Scope != ScopeSlot || wrapped.Handler == nil || wrapped.Has(NoMulti) || wrapped.Name == "once") {
-		return nil, Errorf("ERR ONCE cannot wrap '%s': only commands on the keys of one slot are allowed", wrapped.FullName)
+func lookupWrappedCommand(onceArgs [][]byte) (_ *Command, args [][]byte, _ error) {
+	_, _, args = splitOnceArguments(onceArgs)
+	if len(args) == 0 {
+		return nil, nil, Error("ERR ONCE needs a command, unless it is the first command after MULTI")
 	}
-	return wrapped, err
+	wrapped, err := Lookup(args)
+	if err == nil && (wrapped.Scope != ScopeSlot || wrapped.Handler == nil || wrapped.Has(NoMulti) || wrapped == onceCommand) {
+		return nil, nil, Errorf("ERR ONCE cannot wrap '%s': only commands on the keys of one slot are allowed", wrapped.FullName)
+	}
+	return wrapped, args, err
 }
 
 // MayBlock reports whether the command, or the one that ONCE wraps in args, has the flag Blocking.
@@ -72,48 +80,41 @@ func (c *Command) MayBlock(args [][]byte) bool {
 	if c.Name != "once" {
 		return c.Has(Blocking)
 	}
-	wrapped, err := lookupWrappedCommand(args)
+	wrapped, _, err := lookupWrappedCommand(args)
 	return err == nil && wrapped.Has(Blocking)
 }
 
 func appendWrappedKeys(dst, args [][]byte) [][]byte {
-	if wrapped, err := lookupWrappedCommand(args); err == nil {
-		return wrapped.AppendKeys(dst, args[wrappedCommandIndex:])
+	if wrapped, wrappedArgs, err := lookupWrappedCommand(args); err == nil {
+		return wrapped.AppendKeys(dst, wrappedArgs)
 	}
 	return dst
 }
 
 func runOnce(c *Context) error {
-	tokenKey, args := c.Args[1], c.Args[wrappedCommandIndex:]
-	expireAtMillis, err := relativeSeconds.parseExpiry(c.Args[2], 1, c.NowMillis, "once")
+	request, err := c.parseOnceRequest(c.Args)
 	if err != nil {
 		return err
 	}
-	wrapped, err := lookupWrappedCommand(c.Args)
+	wrapped, args, err := lookupWrappedCommand(c.Args)
 	if err != nil {
 		return err
 	}
-	if slices.ContainsFunc(wrapped.AppendKeys(nil, args), func(key []byte) bool { return bytes.Equal(key, tokenKey) }) {
-		return Error("ERR ONCE token-key must differ from the keys of the wrapped command")
+	if wrapped.hasKey(args, request.tokenKey) {
+		return errTokenKeyInUse
 	}
-	token := c.lookupToken(tokenKey)
-	fingerprint := computeFingerprint(wrapped, args)
-	if token.Exists() {
-		payload, err := c.readTokenPayload(&token)
-		if err != nil {
-			return err
-		}
-		return c.replayToken(payload, fingerprint)
+	request.fingerprint = computeFingerprint(wrapped, args)
+	if isReplayed, err := c.replayOrAdmit(&request); isReplayed || err != nil {
+		return err
 	}
 
-	payload := c.newScratchWriter()
-	payload.WriteRaw(append(fingerprint[:], byte(c.Reply.Protocol)))
+	payload := c.newTokenPayload(&request)
 	writeCount := c.CountWrites()
 	c.hasSkippedWait = false
 	if err := c.runCaptured(wrapped, args, &payload); err != nil {
 		// A retry on another connection may store the token while this one waits.
 		if blocked, isBlocked := errors.AsType[*BlockedError](err); isBlocked {
-			blocked.Keys = append(slices.Clip(blocked.Keys), tokenKey)
+			blocked.Keys = append(slices.Clip(blocked.Keys), request.tokenKey)
 		}
 		return err
 	}
@@ -129,12 +130,7 @@ func runOnce(c *Context) error {
 	if c.hasSkippedWait && wrapped.Has(Blocking) {
 		return nil
 	}
-	token = c.Lookup(tokenKey) // a script may have written the key without declaring it
-	token.Reset(keyspace.TypeOnceToken)
-	token.Payload = payload.Bytes()
-	c.SetTokenExpiry(&token, c.NowMillis, expireAtMillis)
-	c.Save(&token)
-	c.storedTokens = append(c.storedTokens, storedToken{tokenKey, expireAtMillis, c.NowMillis})
+	c.storeToken(&request, payload.Bytes())
 	return nil
 }
 

@@ -164,6 +164,7 @@ func (h *scriptHost) CallCommand(args [][]byte, reply *resp.Writer) error {
 	if c.Txn == nil {
 		return c.Run(command, args)
 	}
+	c.CompactWrites()
 	savepoint := c.CreateSavepoint()
 	// An interruption must not unwind through the interpreter.
 	if err = c.Txn.Run(func() error { return c.Run(command, args) }); err == nil || errors.Is(err, script.ErrInternal) {

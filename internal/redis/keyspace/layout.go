@@ -15,15 +15,16 @@ import (
 )
 
 const (
-	countPrefix   = 'c'
-	expiryPrefix  = 'e'
-	cleanupPrefix = 'g'
-	horizonPrefix = 'h'
-	recordPrefix  = 'k'
-	memberPrefix  = 'm'
-	restorePrefix = 'r'
-	spillPrefix   = 't'
-	versionPrefix = 'v'
+	countPrefix    = 'c'
+	deadlinePrefix = 'd'
+	expiryPrefix   = 'e'
+	cleanupPrefix  = 'g'
+	horizonPrefix  = 'h'
+	recordPrefix   = 'k'
+	memberPrefix   = 'm'
+	restorePrefix  = 'r'
+	spillPrefix    = 't'
+	versionPrefix  = 'v'
 )
 
 const (
@@ -41,9 +42,10 @@ const (
 )
 
 var (
-	countKey   = []byte{countPrefix}
-	horizonKey = []byte{horizonPrefix}
-	versionKey = []byte{versionPrefix}
+	countKey    = []byte{countPrefix}
+	deadlineKey = []byte{deadlinePrefix}
+	horizonKey  = []byte{horizonPrefix}
+	versionKey  = []byte{versionPrefix}
 )
 
 func computePosition(key []byte) uint64 {

@@ -12,34 +12,38 @@ import (
 // The host serializes Load and Commit.
 type SlotCounters struct {
 	keyCount, horizonMillis atomic.Int64
-	// storedVersion trails lastVersion by the versions of running and failed transactions.
-	storedVersion atomic.Uint64
-	lastVersion   atomic.Uint64
+	// passedDeadlineMillis is the latest deadline of a ONCE token that has expired.
+	passedDeadlineMillis atomic.Int64
+	// lastVersion exceeds the stored one by the versions that were allocated since the last Commit that had one.
+	lastVersion atomic.Uint64
 	// sweepAtMillis is when the slot next needs a Sweeper; 0 means that it is unknown.
 	sweepAtMillis atomic.Int64
 }
 
 // StoredCounters is the stored state of SlotCounters.
-type StoredCounters struct{ keyCount, horizonMillis, version uint64 }
+type StoredCounters struct{ keyCount, horizonMillis, version, passedDeadlineMillis uint64 }
 
 // counterChanges is what a Transaction adds to SlotCounters.
 type counterChanges struct {
 	keyCountDelta int64
 	lastVersion   uint64
 	// horizonMillis, if not 0, raises the horizon as far as the entries of other transactions allow.
-	horizonMillis int64
+	horizonMillis        int64
+	passedDeadlineMillis int64
+	// guardedWriteCount is not stored. It is here because a rollback restores it.
+	guardedWriteCount int
 }
 
 // ReadCounters reads the counters of the slot of txn.
 func ReadCounters(txn *storage.Txn) StoredCounters {
-	return StoredCounters{getCounter(txn, countKey), getCounter(txn, horizonKey), getCounter(txn, versionKey)}
+	return StoredCounters{getCounter(txn, countKey), getCounter(txn, horizonKey), getCounter(txn, versionKey), getCounter(txn, deadlineKey)}
 }
 
 // Load sets c to counters that no transaction has changed since they were read.
 func (c *SlotCounters) Load(stored StoredCounters) {
 	c.keyCount.Store(int64(stored.keyCount))
 	c.horizonMillis.Store(int64(stored.horizonMillis))
-	c.storedVersion.Store(stored.version)
+	c.passedDeadlineMillis.Store(int64(stored.passedDeadlineMillis))
 	c.lastVersion.Store(stored.version)
 }
 
@@ -81,9 +85,8 @@ func (t *Transaction) Commit(submit func()) {
 	if changes.keyCountDelta != 0 {
 		t.putCounter(countKey, uint64(t.CountKeys()))
 	}
-	isVersionNew := changes.lastVersion > counters.storedVersion.Load()
-	if isVersionNew {
-		t.putCounter(versionKey, changes.lastVersion)
+	if changes.lastVersion != 0 {
+		t.putCounter(versionKey, counters.lastVersion.Load())
 	}
 	horizonMillis := counters.horizonMillis.Load()
 	if changes.horizonMillis != 0 {
@@ -96,15 +99,19 @@ func (t *Transaction) Commit(submit func()) {
 	if isHorizonNew || changes.horizonMillis != 0 {
 		t.putCounter(horizonKey, uint64(horizonMillis))
 	}
+	isDeadlineNew := changes.passedDeadlineMillis > counters.passedDeadlineMillis.Load()
+	if isDeadlineNew {
+		t.putCounter(deadlineKey, uint64(changes.passedDeadlineMillis))
+	}
 
 	t.Txn.DropOverwrittenWrites()
 	submit()
 
+	if isDeadlineNew {
+		counters.passedDeadlineMillis.Store(changes.passedDeadlineMillis)
+	}
 	if changes.keyCountDelta != 0 {
 		counters.keyCount.Add(changes.keyCountDelta)
-	}
-	if isVersionNew {
-		counters.storedVersion.Store(changes.lastVersion)
 	}
 	if isHorizonNew {
 		counters.horizonMillis.Store(horizonMillis)
@@ -112,7 +119,7 @@ func (t *Transaction) Commit(submit func()) {
 	if t.SweepAtMillis != 0 {
 		counters.RequestSweep(t.SweepAtMillis)
 	}
-	t.changes = counterChanges{}
+	t.changes, t.compactedBytes = counterChanges{}, 0
 }
 
 func getCounter(txn *storage.Txn, storageKey []byte) uint64 {

@@ -31,6 +31,8 @@ type recordKind struct {
 var slotRecordKinds = []recordKind{
 	// 'c': the number of user keys.
 	{getPrefixRange(countPrefix), operationExport},
+	// 'd': the latest deadline of a ONCE token that has expired.
+	{getPrefixRange(deadlinePrefix), operationExport},
 	// 'e' sweepAt(8) key: the expiry index, with empty values.
 	{getPrefixRange(expiryPrefix), operationExport},
 	// 'g' version(8): a cleanup record, whose value says what to clean up.

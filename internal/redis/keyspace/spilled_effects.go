@@ -68,6 +68,7 @@ func (t *Transaction) SpillEffects(source *Transaction, commitPart PartialCommit
 	multiEntryWrite.Finish()
 	t.putSpillRecord(record)
 	t.changes.keyCountDelta, t.SweepAtMillis = source.changes.keyCountDelta, source.SweepAtMillis
+	t.changes.passedDeadlineMillis = source.changes.passedDeadlineMillis
 	return nil
 }
 

@@ -100,7 +100,7 @@ func (s *Sweeper) findWork() {
 		return
 	}
 	// The common cases open no iterator.
-	if t.Counters.storedVersion.Load() != 0 {
+	if t.Counters.lastVersion.Load() != 0 {
 		s.cleanups = t.listCleanups(s.maxKeys)
 	}
 	// The horizon is set while the index may hold an entry that setSweepTime has left.

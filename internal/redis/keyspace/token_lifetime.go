@@ -1,11 +1,11 @@
 package keyspace
 
 const (
-	// maxTokenCommitMillis is the longest commit that a leader assumes for a ONCE token of an earlier leader.
-	maxTokenCommitMillis = 60_000
-	// From negligibleCommitTTLMillis on, that commit is within 1% of the TTL, and a token stores no lifetime.
-	negligibleCommitTTLMillis = 100 * maxTokenCommitMillis
-	tokenTTLBits              = 13
+	tokenTTLBits = 13
+	// maxStoredTTLSeconds bounds the time for which a takeover extends a token.
+	maxStoredTTLSeconds = 1<<tokenTTLBits - 1
+	// deadlineRetentionMillis lets a retry that arrives after its deadline still get the stored reply.
+	deadlineRetentionMillis = 60_000
 )
 
 // TokenExtender knows when the commits of ONCE tokens have ended.
@@ -17,11 +17,16 @@ type TokenExtender interface {
 }
 
 // tokenLifetime packs the Unix millisecond from which the TTL of a ONCE token counts, and in the low tokenTTLBits that
-// TTL in seconds. It is 0 if they are not stored.
+// TTL in seconds. It is 0 if no takeover extends the token.
 type tokenLifetime uint64
 
-// explicitLifetime marks a token whose expiry a client has set. It is never extended.
-const explicitLifetime tokenLifetime = 1
+const (
+	// explicitLifetime marks a token whose expiry a client has set. It is never extended.
+	explicitLifetime tokenLifetime = 1
+	// deadlineLifetime marks a token that expires deadlineRetentionMillis after the deadline of its request.
+	// It needs clusterversion.OnceDeadlines.
+	deadlineLifetime tokenLifetime = 2
+)
 
 // SetExplicitExpiry sets the expiry that a client has requested for record, which may have any type.
 func (t *Transaction) SetExplicitExpiry(record *Record, expireAtMillis int64) {
@@ -33,23 +38,45 @@ func (t *Transaction) SetExplicitExpiry(record *Record, expireAtMillis int64) {
 
 // SetTokenExpiry makes token expire at expireAtMillis, which is a whole number of seconds after startMillis.
 func (t *Transaction) SetTokenExpiry(token *Record, startMillis, expireAtMillis int64) {
-	token.ExpireAtMillis, token.lifetime = expireAtMillis, 0
-	if ttlMillis := expireAtMillis - startMillis; ttlMillis < negligibleCommitTTLMillis {
-		token.lifetime = tokenLifetime(startMillis<<tokenTTLBits | ttlMillis/1000)
-	}
+	ttlSeconds := min((expireAtMillis-startMillis)/1000, maxStoredTTLSeconds)
+	token.ExpireAtMillis, token.lifetime = expireAtMillis, tokenLifetime(startMillis<<tokenTTLBits|ttlSeconds)
 }
 
-// extendExpiry counts the TTL from the latest time at which an earlier leader may have committed the token.
-func (l tokenLifetime) extendExpiry(storedMillis, takeoverMillis int64) int64 {
-	startMillis, ttlMillis := int64(l>>tokenTTLBits), int64(l%(1<<tokenTTLBits))*1000
-	return max(storedMillis, min(takeoverMillis, startMillis+maxTokenCommitMillis)+ttlMillis)
+// SetTokenDeadline keeps token for as long as HasDeadlinePassed(deadlineMillis) can be false on any leader.
+func (t *Transaction) SetTokenDeadline(token *Record, deadlineMillis int64) {
+	token.ExpireAtMillis, token.lifetime = deadlineMillis+deadlineRetentionMillis, deadlineLifetime
+}
+
+// SaveToken is Save for a ONCE token, which no WriteGuard covers.
+func (t *Transaction) SaveToken(token *Record) {
+	t.Save(token)
+	t.exemptLastWrite()
+}
+
+// HasDeadlinePassed follows the lookup of a token that does not exist. The expiry of a token commits together with its
+// deadline, so the result stays true for that deadline under any clock, also on a later owner of the slot.
+func (t *Transaction) HasDeadlinePassed(deadlineMillis int64) bool {
+	return deadlineMillis < t.NowMillis || deadlineMillis <= max(t.Counters.passedDeadlineMillis.Load(), t.changes.passedDeadlineMillis)
+}
+
+// extendAfterTakeover restarts the TTL of an earlier leader's token at takeoverMillis, the latest time at which its
+// commit can have ended. That bound is final, so frequent takeovers do not keep a token forever.
+func (r *Record) extendAfterTakeover(takeoverMillis int64) {
+	ttlMillis := int64(r.lifetime&maxStoredTTLSeconds) * 1000
+	if r.lifetime != 0 && takeoverMillis+ttlMillis > r.ExpireAtMillis {
+		r.ExpireAtMillis, r.lifetime = takeoverMillis+ttlMillis, 0
+	}
 }
 
 // resolveExpiry reports whether record has expired. It first extends the expiry of a token whose commit may have been slow.
 func (t *Transaction) resolveExpiry(record *Record) (isExpired bool) {
-	if record.Type == TypeOnceToken && record.lifetime != explicitLifetime && t.TokenExtender != nil && t.isExpired(record.ExpireAtMillis) {
+	switch {
+	case record.Type != TypeOnceToken || record.lifetime == explicitLifetime || !t.isExpired(record.ExpireAtMillis):
+	case record.lifetime == deadlineLifetime:
+		t.changes.passedDeadlineMillis = max(t.changes.passedDeadlineMillis, record.ExpireAtMillis-deadlineRetentionMillis)
+	case t.TokenExtender != nil:
 		record.ExpireAtMillis = t.TokenExtender.ExtendExpiry(record.Key, record.ExpireAtMillis, t.NowMillis)
-		record.ExpireAtMillis = record.lifetime.extendExpiry(record.ExpireAtMillis, t.TokenExtender.GetTakeoverMillis(record.Key))
+		record.extendAfterTakeover(t.TokenExtender.GetTakeoverMillis(record.Key))
 	}
 	return t.isExpired(record.ExpireAtMillis)
 }

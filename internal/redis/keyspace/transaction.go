@@ -52,6 +52,8 @@ type Transaction struct {
 	Meter *membudget.Meter
 	// TokenExtender, if set, may keep a ONCE token beyond its stored expiry.
 	TokenExtender TokenExtender
+	// WriteGuard may be nil.
+	WriteGuard WriteGuard
 
 	// ModifiedKeys lists the user keys that were changed or expired, possibly
 	// more than once. It is valid until Reset.
@@ -68,6 +70,10 @@ type Transaction struct {
 	// Sweep, or 0.
 	SweepAtMillis int64
 	Lookups       LookupCounts
+
+	isLastWriteGuarded bool
+	// compactedBytes is the size of the effects after the last CompactWrites that has examined them.
+	compactedBytes int
 
 	changes       counterChanges
 	writeCount    int
@@ -87,6 +93,7 @@ func (t *Transaction) Reset() {
 	t.ModifiedKeys, t.ReadyKeys, t.expiredKeys = t.ModifiedKeys[:0], t.ReadyKeys[:0], t.expiredKeys[:0]
 	t.IsSlotFlushed, t.SweepAtMillis, t.changes, t.Lookups = false, 0, counterChanges{}, LookupCounts{}
 	t.keyArena, t.RewrittenKeys, t.IsCleanup, t.garbageQuotas = t.keyArena[:0], nil, false, nil
+	t.compactedBytes = 0
 	if cap(t.keyArena)+cap(t.keyBuffer) > maxRetainedBufferBytes {
 		t.keyArena, t.keyBuffer, t.ModifiedKeys, t.ReadyKeys, t.expiredKeys = nil, nil, nil, nil, nil
 	}
@@ -152,7 +159,7 @@ func (t *Transaction) CreateSavepoint() Savepoint {
 // RollbackTo discards the writes made after savepoint.
 func (t *Transaction) RollbackTo(savepoint Savepoint) {
 	t.Txn.RollbackTo(savepoint.writes)
-	t.changes = savepoint.changes
+	t.changes, t.compactedBytes = savepoint.changes, min(t.compactedBytes, len(t.Txn.GetEffects()))
 }
 
 // ReplayExpirations replaces the effects and outputs of a failed transaction by the deletion of the
@@ -243,6 +250,7 @@ func (t *Transaction) markReady() {
 
 func (t *Transaction) addModifiedKey(key []byte) {
 	t.writeCount++
+	t.countGuardedWrite(key)
 	if count := len(t.ModifiedKeys); count > 0 && bytes.Equal(t.ModifiedKeys[count-1], key) {
 		return
 	}
@@ -257,13 +265,16 @@ func (t *Transaction) CountWrites() int { return t.writeCount }
 // markExpired reclassifies the last change as an expiration.
 func (t *Transaction) markExpired() {
 	t.writeCount--
+	t.exemptLastWrite()
 	t.expiredKeys = append(t.expiredKeys, t.ModifiedKeys[len(t.ModifiedKeys)-1])
 }
 
 // commitUnmodified calls commit, which stores key without changing its value, so that no watcher is notified.
 func (t *Transaction) commitUnmodified(key []byte, commit func()) {
 	modifiedCount, readyCount, writeCount := len(t.ModifiedKeys), len(t.ReadyKeys), t.writeCount
+	guardedWriteCount := t.changes.guardedWriteCount
 	commit()
+	t.changes.guardedWriteCount = guardedWriteCount
 	t.ModifiedKeys, t.ReadyKeys, t.writeCount = t.ModifiedKeys[:modifiedCount], t.ReadyKeys[:readyCount], writeCount
 	t.RewrittenKeys = append(t.RewrittenKeys, bytes.Clone(key))
 }
@@ -279,7 +290,7 @@ func (t *Transaction) FlushSlot() {
 
 // CheckEffectSize fails with ErrEffectsTooLarge above MaxEffectBytes.
 func (t *Transaction) CheckEffectSize() error {
-	if len(t.Txn.GetEffects()) > MaxEffectBytes {
+	if t.exceedsAfterCompaction(MaxEffectBytes) {
 		return ErrEffectsTooLarge
 	}
 	return nil

@@ -169,6 +169,9 @@ func (w *Writer) HasStreams() bool { return len(w.streams) > 0 }
 // Len returns the number of buffered bytes, which excludes streams.
 func (w *Writer) Len() int { return len(w.buffer) }
 
+// GetBytesAfter returns the output after mark, which must hold no stream. It is valid until the next write.
+func (w *Writer) GetBytesAfter(mark Mark) []byte { return w.buffer[mark.byteCount:] }
+
 // Cap returns the capacity of the buffer in bytes.
 func (w *Writer) Cap() int { return cap(w.buffer) }
 

@@ -31,6 +31,8 @@ const StartMillis = 1_700_000_000_000
 // Executor is a command.Host that owns all slots and commits at once. Tests may
 // set Context.NowMillis, Context.IsNested and Context.Reply.Protocol.
 type Executor struct {
+	// RequiredWatchPattern matches the keys that require a watch, unless it is empty.
+	RequiredWatchPattern string
 	// ClusterVersion replaces clusterversion.Latest unless it is 0.
 	ClusterVersion clusterversion.Version
 
@@ -296,4 +298,9 @@ func (e *Executor) CommitPart(c *command.Context, _ func() [][]byte) error {
 		return e.OnPartialCommit()
 	}
 	return nil
+}
+
+// RequiresWatch implements command.Host.
+func (e *Executor) RequiresWatch(key []byte) bool {
+	return e.RequiredWatchPattern != "" && command.MatchGlob([]byte(e.RequiredWatchPattern), key)
 }

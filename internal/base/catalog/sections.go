@@ -1,0 +1,79 @@
+package catalog
+
+import (
+	"encoding/json"
+	"fmt"
+	"unicode/utf8"
+)
+
+// RequiredWatches names the keys that EXEC may write only if its connection watches them.
+var RequiredWatches = defineSection[KeyPatterns]("required_watches")
+
+// Value is the decoded form of a section. A later release may add fields to it, but may not change their types.
+type Value interface{ Validate() error }
+
+// Section gives typed access to one section.
+type Section[V Value] struct{ name string }
+
+var validatorsBySection = map[string]func(encoded []byte) error{}
+
+func defineSection[V Value](name string) Section[V] {
+	validatorsBySection[name] = func(encoded []byte) error {
+		var value V
+		if err := json.Unmarshal(encoded, &value); err != nil {
+			return fmt.Errorf("the value of catalog section %q is malformed: %w", name, err)
+		}
+		return value.Validate()
+	}
+	return Section[V]{name}
+}
+
+// Validate precedes the proposal of a change, so that its effect does not depend on the release that applies it.
+func (c Change) Validate() error {
+	validate := validatorsBySection[c.Section]
+	if validate == nil {
+		return fmt.Errorf("the catalog has no section %q", c.Section)
+	}
+	return validate(c.Value)
+}
+
+// DecodeValue returns the zero value if the section was never set.
+func (s Section[V]) DecodeValue(c Catalog) (value V) {
+	if revision, isSet := c[s.name]; isSet {
+		if err := json.Unmarshal(revision.Value, &value); err != nil {
+			panic(fmt.Sprintf("catalog: section %q of version %d has not passed Change.Validate: %v", s.name, revision.Version, err))
+		}
+	}
+	return value
+}
+
+// NewChange returns the change that replaces the section of current by value.
+func (s Section[V]) NewChange(current Catalog, value V) Change {
+	encoded, _ := json.Marshal(value) // The type of every section is encodable.
+	return Change{Section: s.name, Value: encoded, PreviousVersion: current[s.name].Version}
+}
+
+// Each write of a transaction is matched with every pattern.
+const (
+	maxPatternCount = 64
+	maxPatternBytes = 256
+)
+
+// KeyPatterns are glob patterns in the syntax of KEYS.
+type KeyPatterns []string
+
+// Validate implements Value.
+func (p KeyPatterns) Validate() error {
+	if len(p) > maxPatternCount {
+		return fmt.Errorf("there are %d key patterns, expected at most %d", len(p), maxPatternCount)
+	}
+	for _, pattern := range p {
+		if len(pattern) == 0 || len(pattern) > maxPatternBytes {
+			return fmt.Errorf("key pattern %.40q has %d bytes, expected 1 to %d", pattern, len(pattern), maxPatternBytes)
+		}
+		if !utf8.ValidString(pattern) {
+			return fmt.Errorf("key pattern %q is not valid UTF-8; match such bytes with ? or *", pattern)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,35 @@
+package shard
+
+import (
+	"slices"
+
+	"github.com/slotkv/slotkv/internal/base/catalog"
+	"github.com/slotkv/slotkv/internal/redis/command"
+)
+
+// appliedCatalog is the catalog as of the applied index, with its sections decoded for the request path.
+type appliedCatalog struct {
+	document        catalog.Catalog
+	requiredWatches [][]byte
+}
+
+// SetCatalog publishes the shard's catalog. It precedes the SetSlots of the same entry.
+func (s *Shard) SetCatalog(document catalog.Catalog) {
+	applied := &appliedCatalog{document: document}
+	for _, pattern := range catalog.RequiredWatches.DecodeValue(document) {
+		applied.requiredWatches = append(applied.requiredWatches, []byte(pattern))
+	}
+	s.catalog.Store(applied)
+}
+
+// GetCatalog returns the catalog as of this replica's applied index.
+func (s *Shard) GetCatalog() catalog.Catalog { return s.catalog.Load().document }
+
+// RequiresWatch implements command.Host.
+func (x *execution) RequiresWatch(key []byte) bool {
+	patterns := x.leader.shard.catalog.Load().requiredWatches
+	return slices.ContainsFunc(patterns, func(pattern []byte) bool { return command.MatchGlob(pattern, key) })
+}
+
+// RequiresWatch implements command.Host. A follower leaves every write to the leader.
+func (*followerRead) RequiresWatch([]byte) bool { return false }
