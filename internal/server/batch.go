@@ -34,6 +34,10 @@ const (
 // batch is the working memory of a connection between a read and the write of
 // its replies. Idle connections hold none.
 type batch struct {
+	server *Server
+	// routed is set if the batch belongs to no connection.
+	routed *routedBatch
+
 	// client is nil while the replies wait, and the rest of this group is then unused.
 	client        *client
 	turn          *scheduler.Turn
@@ -117,19 +121,28 @@ type outcomeCallback struct {
 	run          func(isConfirmed bool)
 }
 
-var batchPool = sync.Pool{New: func() any {
+var batchPool = sync.Pool{New: func() any { return newBatch() }}
+
+func newBatch() *batch {
 	b := new(batch)
 	b.resetContext()
-	b.request.Run = func(context *command.Context) error { return b.client.runOperation(context) }
+	b.request.Run = b.runRequest
 	b.request.BeforeWait = b.suspendTurn
 	b.request.BeforeKeyWait = func() {
 		b.turn.SuspendOutsideClass()
-		b.client.markWaiterStalled()
-		b.client.markClaimIdle()
+		if b.client != nil {
+			b.client.markWaiterStalled()
+			b.client.markClaimIdle()
+		}
 	}
 	b.request.OnExecuted = b.enqueuePublications
 	return b
-}}
+}
+
+// attachServer prepares an unused batch for replies in protocol.
+func (b *batch) attachServer(server *Server, protocol int) {
+	b.server, b.output.Protocol, b.memory.Budget, b.meter.Budget = server, protocol, &server.bufferBudget, &server.bufferBudget
+}
 
 // markQueued begins a batch whose input has waited in the scheduler.
 func (b *batch) markQueued(wait time.Duration) {

@@ -54,23 +54,23 @@ func (b *batch) finishCommand(cmd *command.Command, args [][]byte) {
 	t.runs[len(t.runs)-1].callCount++
 }
 
-// observeReplies runs when the outcomes of all commands of the batch are known.
-func (w *replyWriter) observeReplies() {
-	b, t := w.batch, &w.batch.timing
+// observeReplies runs when the outcomes of all commands of the batch are known. describeClient is called only for a slow batch.
+func (b *batch) observeReplies(describeClient func() (address, name string)) {
+	t := &b.timing
 	b.trackedSlots.recordLatency(b.firstArrival)
-	w.server.counters.observeLookups(t.hitCount, t.missCount)
+	b.server.counters.observeLookups(t.hitCount, t.missCount)
 	if b.commandCount > 0 {
 		latency := time.Since(b.firstArrival)
-		w.server.counters.observeBatch(b.commandCount, latency)
-		if meter := w.server.config.LatencyMeter; meter != nil {
+		b.server.counters.observeBatch(b.commandCount, latency)
+		if meter := b.server.config.LatencyMeter; meter != nil {
 			meter.ObserveLatency(b.commandCount, latency)
 		}
 		for _, run := range t.runs {
-			w.server.getCommandCounters(run.command).observeCalls(run.callCount, latency)
+			b.server.getCommandCounters(run.command).observeCalls(run.callCount, latency)
 		}
-		w.profile.observeCommand(t.runs[len(t.runs)-1].command, b.firstArrival)
-		if w.server.slowLog.isSlow(latency) && w.isSampled(latency) {
-			w.server.slowLog.record(w, latency, b.describeWaits(latency))
+		if b.server.slowLog.isSlow(latency) && b.isSampled(latency) {
+			address, name := describeClient()
+			b.server.slowLog.record(&t.longest, latency, b.describeWaits(latency), address, name)
 		}
 	}
 	*t = batchTiming{runs: t.runs[:0], longest: t.longest}
@@ -79,8 +79,8 @@ func (w *replyWriter) observeReplies() {
 
 // isSampled omits most requests that were slow only for their wait in a long queue. Logging them all would
 // take a twentieth of an overloaded node's CPU time, and leave no other entry in the log.
-func (w *replyWriter) isSampled(total time.Duration) bool {
-	return w.server.scheduler.GetQueuedCount() <= maxBufferedQueueLength || w.server.slowLog.isSlow(total-w.batch.timing.queueWait) ||
+func (b *batch) isSampled(total time.Duration) bool {
+	return b.server.scheduler.GetQueuedCount() <= maxBufferedQueueLength || b.server.slowLog.isSlow(total-b.timing.queueWait) ||
 		rand.Uint32()%queuedSamplePeriod == 0
 }
 

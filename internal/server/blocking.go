@@ -48,9 +48,9 @@ func (c *client) unblock() {
 	c.server.counters.blockedClientCount.Add(-1)
 }
 
-// getWaiter returns nil unless the connection's command waits for keys.
+// getWaiter returns nil unless the connection's command waits for keys. It accepts the nil client of a routed batch.
 func (c *client) getWaiter() *keyWaiter {
-	if c.blocked == nil {
+	if c == nil || c.blocked == nil {
 		return nil
 	}
 	return c.blocked.waiter

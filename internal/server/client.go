@@ -9,6 +9,7 @@ import (
 	"github.com/slotkv/slotkv/internal/server/auth"
 	"github.com/slotkv/slotkv/internal/server/clientconn"
 	"github.com/slotkv/slotkv/internal/server/scheduler"
+	"github.com/slotkv/slotkv/internal/shardclient/wire"
 )
 
 // client is the state that commands read and change. It belongs to the owner of its socket.
@@ -48,6 +49,8 @@ type client struct {
 	askingCount int
 
 	forwardedPipeline forwardedPipeline
+	// routerID is set by wire.UpgradeCommand, after whose reply the connection is a shard stream.
+	routerID *wire.RouterID
 
 	mailbox mailbox
 	profile clientProfile
@@ -152,7 +155,11 @@ func (c *client) newPermissionError(commandName string) error {
 	if c.role == auth.RoleNone {
 		return errNoAuth
 	}
-	return command.Errorf("NOPERM User %s has no permissions to run the '%s' command", c.profile.user.get(), commandName)
+	return newRoleError(c.profile.user.get(), commandName)
+}
+
+func newRoleError(user, commandName string) error {
+	return command.Errorf("NOPERM User %s has no permissions to run the '%s' command", user, commandName)
 }
 
 // rejectCommand answers a command that is neither executed nor queued.

@@ -82,7 +82,7 @@ func addMetering(row *command.Command, handle handler) handler {
 			return handle(c, args)
 		}
 		b := c.batch
-		return c.retryAfterMemoryRefusal(func() shard.Result {
+		return b.retryAfterMemoryRefusal(func() shard.Result {
 			start := b.output.GetMark()
 			b.meter.Start()
 			defer b.meter.Stop()

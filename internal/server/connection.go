@@ -103,6 +103,8 @@ func (c *connection) advance() {
 		switch {
 		case replies.isClosing:
 			go c.close()
+		case c.client.routerID != nil:
+			go c.serveShardStream()
 		case c.prepareInput():
 			c.queueTurn(c.classifyInput())
 		case c.socket.HasEvent(clientconn.EventWoken):
@@ -200,15 +202,14 @@ func (c *connection) RunTurn(turn *scheduler.Turn) {
 // redirect replaces its QUEUED replies.
 func (c *connection) checkTurn() {
 	b := c.replies.batch
-	duration := b.timing.commandStart - b.timing.queueWait - b.request.Waits.Disk*(diskWaitDivisor-1)/diskWaitDivisor
-	c.isTurnOver = b.isFull() || !c.client.transaction.isOpen && b.turn.ShouldEnd(duration)
+	c.isTurnOver = b.isFull() || !c.client.transaction.isOpen && b.hasUsedTurn()
 	if c.isKillDeferred && !c.client.hasStoredReplies() {
 		c.replies.isClosing = true
 	}
 }
 
 func (c *connection) isExecuting() bool {
-	return !c.replies.isClosing && !c.isTurnOver && c.client.blocked == nil && c.replies.deferredReply == nil
+	return !c.replies.isClosing && !c.isTurnOver && c.client.blocked == nil && c.replies.deferredReply == nil && c.client.routerID == nil
 }
 
 // sendReadyReplies follows the last outcome of the batch. It waits neither for the client nor for a leader.

@@ -10,9 +10,6 @@ import (
 	"github.com/slotkv/slotkv/internal/shard"
 )
 
-// errEarlierFailure stops an operation whose predecessor turned out not to be confirmed.
-var errEarlierFailure = errors.New("an earlier command of the connection failed")
-
 // operation is one call of the shard: a command, a transaction or a registration.
 type operation struct {
 	route route
@@ -109,20 +106,14 @@ func (c *client) submitOnce(op *operation) (pendingReply, shard.Result) {
 		if op.shard == nil || c.replies.isRedirected(op.route) {
 			return reply, shard.Result{Status: shard.NotOwner}
 		}
-		if op.route.hasSlot && !op.isSubscription && b.turn.ShouldRefuse(op.route.slot) && (op.shard.IsOpen(op.route.slot) || c.mayRunOnFollower(op)) {
-			op.shard.RecordRefusal(op.route.slot)
-			return reply, shard.Result{Status: shard.Overloaded}
-		}
-		if op.route.hasSlot && op.flags&command.Write != 0 && op.shard.IsThrottled(op.route.slot) {
-			op.shard.RecordRefusal(op.route.slot)
+		status := b.admitOperation(op, op.route.hasSlot && c.mayRunOnFollower(op))
+		if status == shard.Throttled {
 			c.replies.markThrottled(op.route.slot, time.Now().Add(throttleRefusalDuration))
-			return reply, shard.Result{Status: shard.Throttled}
 		}
-		c.yieldToWaiters(op)
-		b.operation = *op
-		b.request.Slot, b.request.Key, b.request.IsWrite = op.route.slot, op.key, op.flags&command.Write != 0
-		b.request.Arrival, b.request.FreesSpace = b.arrival, op.flags&command.FreesSpace != 0
-		b.request.IsImporter = op.flags&command.Importer != 0
+		if status != shard.Executed {
+			return reply, shard.Result{Status: status}
+		}
+		b.prepareRequest(op)
 		var result shard.Result
 		if op.route.hasSlot {
 			result = c.executeOnSlot(op)
@@ -148,34 +139,18 @@ func (c *client) submitOnce(op *operation) (pendingReply, shard.Result) {
 
 func (c *client) runOperation(context *command.Context) error {
 	b := c.batch
-	b.request.ExemptWatcher = nil
-	// An earlier run of the operation may have prepared publications.
-	b.cancelCallbacks()
-	// The commit futures of a leadership resolve before the next one executes anything,
-	// so this check keeps a command from overtaking a dropped predecessor.
-	if count := len(b.pending); count > 0 {
-		if future := b.pending[count-1].future; future.IsResolved() && future.Wait() != shard.Confirmed {
-			return errEarlierFailure
-		}
-	}
-	if predecessor, _ := c.server.waiters.findPredecessor(c, &b.operation); predecessor != nil {
-		return errWaiterReady
-	}
-	context.IsNested = false
-	b.meter.Start()
-	defer b.meter.Stop()
 	if err := b.operation.run(c); err != nil {
 		return err
 	}
 	if c.watches != nil && b.operation.command != nil && command.HasChangedOnlyStreamMetadata(context, b.operation.command) {
 		b.request.ExemptWatcher = c.watches
 	}
-	if b.output.HasStreams() {
-		b.meter.ChargeScratch(stalledStreamBytes)
-		c.replies.isStreaming = true
-		c.server.streams.add(c.socket)
-	}
-	return b.meter.GetError()
+	return nil
+}
+
+func (c *client) registerStreams() {
+	c.replies.isStreaming = true
+	c.server.streams.add(c.socket)
 }
 
 // recordResult completes the reply that submit began.
@@ -195,9 +170,8 @@ func (c *client) recordResult(reply pendingReply, result shard.Result) {
 			result.Err = command.Error(reply.route.formatRefusal(result.Err.Error()))
 		}
 		c.failCommand(result.Err)
-	} else if lookups := &b.context.Lookups; reply.route.hasSlot && !b.request.IsWrite {
-		b.timing.hitCount += int(lookups.Total - lookups.Missed)
-		b.timing.missCount += int(lookups.Missed)
+	} else if reply.route.hasSlot {
+		b.countLookups()
 	}
 	if result.CommitFuture != (shard.CommitFuture{}) {
 		reply.end, reply.future = b.output.GetMark(), result.CommitFuture

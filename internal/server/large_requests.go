@@ -48,7 +48,7 @@ func (c *client) releaseClaim() {
 
 // submit hands op to the shard. On success its reply is at the end of the output.
 func (c *client) submit(op *operation) (reply pendingReply, result shard.Result) {
-	c.retryAfterMemoryRefusal(func() shard.Result {
+	c.batch.retryAfterMemoryRefusal(func() shard.Result {
 		reply, result = c.submitOnce(op)
 		return result
 	})
@@ -56,15 +56,19 @@ func (c *client) submit(op *operation) (reply pendingReply, result shard.Result)
 }
 
 // retryAfterMemoryRefusal calls run, which uses the batch's meter, again with the lease if it was refused memory.
-func (c *client) retryAfterMemoryRefusal(run func() shard.Result) shard.Result {
-	b, result := c.batch, run()
-	for runCount := 0; result.Err != nil && runCount < maxExclusiveRunCount && (c.canRetryExclusively() || runCount == 0 && c.needsCacheMemory()); runCount++ {
-		needsCacheMemory := c.needsCacheMemory()
-		if b.releaseRefusedMemory(); !c.awaitLease(result.CommitFuture) {
+func (b *batch) retryAfterMemoryRefusal(run func() shard.Result) shard.Result {
+	result := run()
+	for runCount := 0; result.Err != nil && runCount < maxExclusiveRunCount; runCount++ {
+		needsCacheMemory := b.needsCacheMemory()
+		if !b.canRetryExclusively() && (runCount > 0 || !needsCacheMemory) {
+			break
+		}
+		b.releaseRefusedMemory()
+		if !b.awaitLease(result.CommitFuture) {
 			break
 		}
 		if needsCacheMemory {
-			result = c.runWithCacheMemory(run)
+			result = b.runWithCacheMemory(run)
 		} else {
 			result = run()
 		}
@@ -76,23 +80,22 @@ func (c *client) retryAfterMemoryRefusal(run func() shard.Result) shard.Result {
 }
 
 // canRetryExclusively reports whether the last request was refused memory that other requests hold.
-func (c *client) canRetryExclusively() bool {
-	refusedBytes := c.batch.meter.GetRefusedBytes()
-	return refusedBytes > 0 && int64(refusedBytes) < c.server.bufferBudget.LimitBytes*3/4 && c.socket != nil
+func (b *batch) canRetryExclusively() bool {
+	refusedBytes := b.meter.GetRefusedBytes()
+	_, hasInput := b.getRequester().measureInputBytes()
+	return refusedBytes > 0 && int64(refusedBytes) < b.server.bufferBudget.LimitBytes*3/4 && hasInput
 }
 
 // needsCacheMemory reports whether the last request is a write that was refused with most of client memory.
-func (c *client) needsCacheMemory() bool {
-	b := c.batch
-	heldBytes := b.meter.GetRefusedBytes() + c.transaction.memory.GetBytes()
-	return b.meter.GetRefusedBytes() > 0 && b.request.IsWrite && b.operation.shard != nil && c.socket != nil &&
-		int64(heldBytes+c.input.Memory.GetBytes()) >= c.server.bufferBudget.LimitBytes*3/4
+func (b *batch) needsCacheMemory() bool {
+	inputBytes, hasInput := b.getRequester().measureInputBytes()
+	return b.meter.GetRefusedBytes() > 0 && b.request.IsWrite && b.operation.shard != nil && hasInput &&
+		int64(b.meter.GetRefusedBytes()+inputBytes) >= b.server.bufferBudget.LimitBytes*3/4
 }
 
 // runWithCacheMemory lets the largest transactions of small values fit the default memory budget.
-func (c *client) runWithCacheMemory(run func() shard.Result) shard.Result {
-	b := c.batch
-	borrowedBytes, release := b.operation.shard.Store().BorrowCache(c.server.bufferBudget.LimitBytes * 3 / 4)
+func (b *batch) runWithCacheMemory(run func() shard.Result) shard.Result {
+	borrowedBytes, release := b.operation.shard.Store().BorrowCache(b.server.bufferBudget.LimitBytes * 3 / 4)
 	defer release()
 	b.meter.CreditBytes = int(borrowedBytes)
 	defer func() { b.meter.CreditBytes = 0 }()
@@ -100,9 +103,25 @@ func (c *client) runWithCacheMemory(run func() shard.Result) shard.Result {
 }
 
 // awaitLease waits until no other large request grows, and earlier ones have committed.
-func (c *client) awaitLease(earlier shard.CommitFuture) (isGranted bool) {
-	b, start, lease := c.batch, time.Now(), c.server.config.MemoryLease
+func (b *batch) awaitLease(earlier shard.CommitFuture) (isGranted bool) {
+	start := time.Now()
 	b.turn.Suspend()
+	isGranted = b.getRequester().waitForLease(earlier)
+	// The wait does not count against the deadline of holds.
+	b.arrival = time.Now()
+	b.timing.memoryWait += b.arrival.Sub(start)
+	return isGranted
+}
+
+func (c *client) measureInputBytes() (byteCount int, hasInput bool) {
+	if c.socket == nil {
+		return 0, false
+	}
+	return c.transaction.memory.GetBytes() + c.input.Memory.GetBytes(), true
+}
+
+func (c *client) waitForLease(earlier shard.CommitFuture) (isGranted bool) {
+	start, lease := time.Now(), c.server.config.MemoryLease
 	c.hasClaim = true
 	timeout := scheduler.MaxLeaseFactor * lease
 	if c.getWaiter() != nil {
@@ -115,9 +134,6 @@ func (c *client) awaitLease(earlier shard.CommitFuture) (isGranted bool) {
 		// A client that has timed out may have sent the request again.
 		isGranted = time.Since(start) < lease || c.socket.Stream.CheckDisconnect() == nil
 	}
-	// The wait does not count against the deadline of holds.
-	b.arrival = time.Now()
-	b.timing.memoryWait += b.arrival.Sub(start)
 	return isGranted
 }
 

@@ -49,16 +49,7 @@ func (w *replyWriter) resolvePendingReplies() {
 	if b.turn.Suspend(); !b.waitForConfirmation() {
 		w.replaceFailedReplies()
 	}
-	b.cancelCallbacks()
-	for _, callback := range b.callbacks {
-		callback.run(b.pending[callback.pendingIndex].future.Wait() == shard.Confirmed)
-	}
-	b.callbacks = nil
-	for index := range b.pending {
-		b.pending[index].forwardable.release()
-	}
-	clear(b.pending)
-	b.pending = b.pending[:0]
+	b.finishPendingReplies()
 }
 
 // waitForConfirmation reports whether all pending replies are confirmed.

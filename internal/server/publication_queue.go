@@ -25,7 +25,7 @@ func (b *batch) enqueuePublications(future shard.CommitFuture) {
 	if len(b.publications) == 0 {
 		return
 	}
-	q := &b.client.server.publications
+	q := &b.server.publications
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	for _, message := range b.publications {

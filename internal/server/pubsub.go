@@ -243,7 +243,7 @@ func (b *batch) DiscardPublications() { b.cancelCallbacks() }
 // PreparePublication implements command.Publisher. It delivers nothing yet: a client resends a
 // redirected SPUBLISH, and a transaction or script may still run again or roll back.
 func (b *batch) PreparePublication(channel, payload []byte) (subscriberCount int, _ error) {
-	server := b.client.server
+	server := b.server
 	subscriberCount = server.channels.countSubscribers(channel)
 	if subscriberCount > 0 || server.channels.countFeeds() > 0 {
 		message, err := server.newChannelMessage(channel, payload)

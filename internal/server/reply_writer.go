@@ -35,7 +35,7 @@ type replyWriter struct {
 func (w *replyWriter) acquireBatch() *batch {
 	if w.batch == nil {
 		w.batch = batchPool.Get().(*batch)
-		w.batch.output.Protocol, w.batch.memory.Budget, w.batch.meter.Budget = w.protocol, &w.server.bufferBudget, &w.server.bufferBudget
+		w.batch.attachServer(w.server, w.protocol)
 	}
 	return w.batch
 }
@@ -60,25 +60,25 @@ func (w *replyWriter) sendOutput() {
 	b := w.batch
 	b.reserveOutputMemory()
 	w.resolvePendingReplies()
-	w.observeReplies()
+	if runs := b.timing.runs; len(runs) > 0 {
+		w.profile.observeCommand(runs[len(runs)-1].command, b.firstArrival)
+	}
+	b.observeReplies(func() (address, name string) { return w.socket.RemoteAddr().String(), w.profile.name.get() })
 	if b.hasNewRedirect {
 		// Whatever has arrived by now was sent before the client saw the redirect.
 		b.hasNewRedirect = false
 		w.socket.Stream.ReadAhead()
 	}
 	w.boundThrottleRefusals()
-	if keptBytes := b.output.Cap() + b.streamBytes; b.memory.GetBytes() > keptBytes {
-		b.memory.Grow(keptBytes - b.memory.GetBytes()) // The effects have committed.
-	}
+	b.releaseEffectMemory()
 	w.socket.StallBytes = stalledBatchBytes - b.memory.GetBytes()
 	w.closeOnError(b.output.Drain(w.sendBytes))
 	if w.isStreaming {
 		w.isStreaming = false
 		w.server.streams.remove(w.socket)
 	}
-	w.socket.StallBytes, b.streamBytes = 0, 0
-	b.output.Shrink(maxPooledOutputBytes)
-	b.memory.Release()
+	w.socket.StallBytes = 0
+	b.releaseOutputMemory()
 	b.queuedEnd = resp.Mark{}
 }
 

@@ -26,6 +26,7 @@ import (
 	"github.com/slotkv/slotkv/internal/server/auth"
 	"github.com/slotkv/slotkv/internal/server/clientconn"
 	"github.com/slotkv/slotkv/internal/server/scheduler"
+	"github.com/slotkv/slotkv/internal/server/shardservice"
 	"github.com/slotkv/slotkv/internal/shard"
 )
 
@@ -114,6 +115,7 @@ type Server struct {
 	poller       *clientconn.Poller
 	scheduler    *scheduler.Scheduler
 	memory       *scheduler.Memory
+	shardService *shardservice.Service
 	waiters      waiterQueues
 	channels     channelRegistry
 	publications publicationQueue
@@ -166,7 +168,7 @@ func New(config Config) (*Server, error) {
 		waiters:         waiterQueues{byKey: map[queueKey][]*keyWaiter{}, readyBySlot: map[slot.ID]map[*keyWaiter]chan struct{}{}},
 		handshakes:      clientconn.NewHandshakeLimiter(config.ClientMemoryBytes),
 		relays:          newRelayLimits(),
-		streams:         streamRegistry{sent: map[*clientconn.Conn]chan struct{}{}},
+		streams:         streamRegistry{sent: map[streamOwner]chan struct{}{}},
 		channelMatching: make(limiter, 1),
 		channels:        channelRegistry{byChannel: map[string]map[*client]struct{}{}},
 	}
@@ -174,6 +176,7 @@ func New(config Config) (*Server, error) {
 	s.scheduler = scheduler.New(scheduler.Config{
 		MaxStartedCount: max(int(config.ClientMemoryBytes/startedRequestBytes), minStartedCount), Poll: poller.Poll, IsPaused: s.isCongested,
 	})
+	s.shardService = newShardService(s)
 	s.replyGroups.onResolved = s.scheduler.Resume
 	s.slowLog.threshold.Store(int64(config.SlowThreshold))
 	s.stopWorkers = sync.OnceFunc(func() {
@@ -194,9 +197,9 @@ func New(config Config) (*Server, error) {
 
 // isCongested reports whether further requests would only hold memory while they wait for earlier ones.
 func (s *Server) isCongested() bool {
-	leader := s.getLeader()
+	leader, waitingCount := s.getLeader(), s.replyGroups.waitingCount.Load()+s.shardService.CountWaitingReplies()
 	return leader != nil && leader.IsBacklogged() || s.bufferBudget.IsExceededBy(2*clientconn.MaxStalledExcessPercent) ||
-		int64(s.replyGroups.waitingCount.Load()) >= max(s.bufferBudget.LimitBytes/waitingReplyBytes, minStartedCount)
+		int64(waitingCount) >= max(s.bufferBudget.LimitBytes/waitingReplyBytes, minStartedCount)
 }
 
 // GetClientMemory returns the budget of Config.ClientMemoryBytes, which running commands share.

@@ -60,14 +60,22 @@ func (c *client) grantRole(user string, role auth.Role) {
 	c.profile.user.set(user)
 }
 
-func authenticate(c *client, user string, password []byte) error {
-	if c.server.config.Users == nil && user != auth.DefaultUserName {
-		return errWrongPassword
+func (s *Server) openSession(user, password string) (auth.Role, context.Context, error) {
+	if s.config.Users == nil && user != auth.DefaultUserName {
+		return auth.RoleNone, nil, errWrongPassword
 	}
-	role, session := c.server.config.Users.OpenSession(user, string(password))
+	role, session := s.config.Users.OpenSession(user, password)
 	if role == auth.RoleNone {
-		c.server.counters.failedAuthCount.Add(1)
-		return errWrongPassword
+		s.counters.failedAuthCount.Add(1)
+		return role, nil, errWrongPassword
+	}
+	return role, session, nil
+}
+
+func authenticate(c *client, user string, password []byte) error {
+	role, session, err := c.server.openSession(user, string(password))
+	if err != nil {
+		return err
 	}
 	c.grantRole(user, role)
 	c.endSession()

@@ -47,11 +47,11 @@ func (l *slowLog) isSlow(duration time.Duration) bool {
 }
 
 // record puts waits among the arguments, because clients fail on an entry with more than six fields.
-func (l *slowLog) record(w *replyWriter, duration time.Duration, waits string) {
-	args := append(w.batch.timing.longest.formatArguments(), waits)
+func (l *slowLog) record(longest *abbreviatedCommand, duration time.Duration, waits, address, clientName string) {
+	args := append(longest.formatArguments(), waits)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	var entry any = []any{l.nextID, time.Now().Unix(), duration.Microseconds(), args, w.socket.RemoteAddr().String(), w.profile.name.get()}
+	var entry any = []any{l.nextID, time.Now().Unix(), duration.Microseconds(), args, address, clientName}
 	l.nextID++
 	l.entries = slices.Insert(l.entries[:min(len(l.entries), slowLogCapacity-1)], 0, entry)
 }

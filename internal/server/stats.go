@@ -4,6 +4,8 @@ import (
 	"math/bits"
 	"sync/atomic"
 	"time"
+
+	"github.com/slotkv/slotkv/internal/server/shardservice"
 )
 
 // LatencyBucketCount is the length of Stats.LatencyCounts.
@@ -43,6 +45,8 @@ type Stats struct {
 	// that time, or in the last.
 	LatencyCounts [LatencyBucketCount]int64
 	LatencySum    time.Duration
+
+	Routed shardservice.Stats
 }
 
 // GetLatencyBound returns the upper bound of a bucket of Stats.LatencyCounts.
@@ -81,6 +85,7 @@ func (c *counters) observeLookups(hitCount, missCount int) {
 // GetStats returns the current statistics.
 func (s *Server) GetStats() Stats {
 	stats := Stats{
+		Routed:                s.shardService.GetStats(),
 		BlockedClients:        s.counters.blockedClientCount.Load(),
 		TrackingClients:       s.counters.trackingClientCount.Load(),
 		ClientMemoryBytes:     s.bufferBudget.GetUsedBytes() + s.watchBudget.GetUsedBytes(),

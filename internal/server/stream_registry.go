@@ -4,20 +4,21 @@ import (
 	"maps"
 	"sync"
 	"time"
-
-	"github.com/slotkv/slotkv/internal/server/clientconn"
 )
+
+// streamOwner is a connection or a routed request.
+type streamOwner interface{ Kill() }
 
 // streamRegistry lists the connections whose output has a streamed reply, which reads the store while it is sent.
 type streamRegistry struct {
 	mutex sync.Mutex
 	// sent holds a channel that is closed when the connection's streams are.
-	sent map[*clientconn.Conn]chan struct{}
+	sent map[streamOwner]chan struct{}
 	// startTimes maps each key of sent to the time.Time of its addition.
 	startTimes sync.Map
 }
 
-func (r *streamRegistry) add(s *clientconn.Conn) {
+func (r *streamRegistry) add(s streamOwner) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.sent[s] == nil {
@@ -26,7 +27,7 @@ func (r *streamRegistry) add(s *clientconn.Conn) {
 	}
 }
 
-func (r *streamRegistry) remove(s *clientconn.Conn) {
+func (r *streamRegistry) remove(s streamOwner) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	close(r.sent[s])
@@ -52,7 +53,7 @@ func (s *Server) CloseStreams() {
 func (s *Server) CloseStreamsOlderThan(maxAge time.Duration) (clientCount int) {
 	for streaming, startTime := range s.streams.startTimes.Range {
 		if time.Since(startTime.(time.Time)) > maxAge {
-			streaming.(*clientconn.Conn).Kill()
+			streaming.(streamOwner).Kill()
 			clientCount++
 		}
 	}

@@ -47,10 +47,11 @@ func (c *client) isTrackingCommand() bool {
 }
 
 func (b *batch) trackKeys(cmd *command.Command, args [][]byte) {
-	c, t := b.client, b.client.tracking
-	if !c.isTrackingCommand() {
+	c := b.client
+	if c == nil || !c.isTrackingCommand() {
 		return
 	}
+	t := c.tracking
 	b.keys = cmd.AppendKeys(b.keys[:0], args)
 	for _, key := range b.keys {
 		// A cache can do without a key, so it leaves half of the budget to WATCH, subscriptions and blocked commands.

@@ -43,8 +43,6 @@ type transaction struct {
 	route    route
 	firstKey []byte
 	flags    command.Flags
-	// keepsSpace is set by a write that may not run on a full disk.
-	keepsSpace bool
 	// isLastOfPipeline is set while all commands so far are those of a client that mishandles redirects.
 	isLastOfPipeline bool
 	// mayForward replaces a redirect by the forwarding of the transaction.
@@ -121,8 +119,7 @@ func (c *client) queueCommand(cmd *command.Command, args [][]byte) {
 
 func (c *client) pushCommand(cmd *command.Command, args [][]byte, hasKeys bool) {
 	t := &c.transaction
-	t.flags |= cmd.Flags
-	t.keepsSpace = t.keepsSpace || (cmd.Has(command.Write) && !cmd.Has(command.FreesSpace))
+	t.flags = t.flags.AddCommand(cmd)
 	if !t.isFailed {
 		copied := t.queue.push(cmd, args)
 		if hasKeys && t.firstKey == nil {
@@ -132,17 +129,12 @@ func (c *client) pushCommand(cmd *command.Command, args [][]byte, hasKeys bool) 
 }
 
 func (t *transaction) buildOperation() operation {
-	op := operation{route: t.route, flags: t.flags, key: t.firstKey, run: runTransaction}
-	if t.keepsSpace {
-		op.flags &^= command.FreesSpace
-	}
-	return op
+	return operation{route: t.route, flags: t.flags, key: t.firstKey, run: runTransaction}
 }
 
 func (t *transaction) admitCommand(cmd *command.Command, args [][]byte) error {
-	// A shard-wide command spans slots, so it cannot be atomic with the others.
-	if cmd.Has(command.NoMulti) || cmd.Scope == command.ScopeShard {
-		return command.Errorf("ERR Command '%s' not allowed inside a transaction", cmd.FullName)
+	if err := cmd.CheckQueueable(); err != nil {
+		return err
 	}
 	size := t.queue.parsedBytes + measureArguments(args)
 	if size > clientconn.MaxCommandBytes {

@@ -256,15 +256,15 @@ func (q *waiterQueues) updateYieldLimit(own *keyWaiter) time.Duration {
 }
 
 // yieldToWaiters waits until op has no predecessor.
-func (c *client) yieldToWaiters(op *operation) {
-	for q := &c.server.waiters; ; {
+func (b *batch) yieldToWaiters(op *operation) {
+	for c, q := b.client, &b.server.waiters; ; {
 		predecessor, hasRun := q.findPredecessor(c, op)
 		if predecessor == nil {
 			return
 		}
-		if c.batch.turn.Suspend(); c.getWaiter() != nil {
+		if b.turn.Suspend(); c.getWaiter() != nil {
 			// The predecessor needs a turn of the same class.
-			c.batch.turn.End()
+			b.turn.End()
 		}
 		if op.hasYieldTimedOut {
 			<-hasRun

@@ -83,7 +83,7 @@ func joinIdleWaiter(server *Server, keys ...string) *keyWaiter {
 func startYield(waiter *keyWaiter) (hasEnded func() bool) {
 	ended := make(chan struct{}, 1)
 	go func() {
-		waiter.client.yieldToWaiters(&waiter.operation)
+		(&batch{server: waiter.client.server, client: waiter.client}).yieldToWaiters(&waiter.operation)
 		ended <- struct{}{}
 	}()
 	return func() bool { return len(ended) > 0 }

@@ -81,6 +81,8 @@ func (x *execution) ReportProgress() { x.Yield() }
 
 // Yield implements command.Host.
 func (x *execution) Yield() {
+	x.request.reportProgress()
+	x.shardRequest.reportProgress()
 	share, scheduler := &x.cpuShare, &x.leader.shard.cpuScheduler
 	if share.reportCount++; share.reportCount == reportsPerSlice {
 		x.registerLongTransaction()

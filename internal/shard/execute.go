@@ -2,6 +2,7 @@ package shard
 
 import (
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
@@ -10,7 +11,8 @@ import (
 )
 
 var (
-	errDiskFull = outcome.NewRefusal(outcome.DiskFull)
+	errDiskFull     = outcome.NewRefusal(outcome.DiskFull)
+	errDryRunWrites = errors.New("the dry run would write")
 	// errHeld aborts a command that must run again after a hold.
 	errHeld = errors.New("the slot is held")
 )
@@ -48,6 +50,10 @@ type Request struct {
 	SlotRange *slot.Range
 	// CrossSlotWatch is set by a Run whose result depends on watches in other slots.
 	CrossSlotWatch *CrossSlotWatch
+	// IsDryRun ends the request with an error at its first write.
+	IsDryRun bool
+	// HasProgress, if set, is raised every millisecond or so while the request computes, and for each part that it commits.
+	HasProgress *atomic.Bool
 	// Waits grows with each execution of the request.
 	Waits Waits
 
@@ -57,6 +63,12 @@ type Request struct {
 }
 
 func (r *Request) isMaintenance() bool { return r.AccessesWholeSlot || r.isSweep }
+
+func (r *Request) reportProgress() {
+	if r != nil && r.HasProgress != nil {
+		r.HasProgress.Store(true)
+	}
+}
 
 func (r *Request) announceWait() {
 	if r != nil && r.BeforeWait != nil {

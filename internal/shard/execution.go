@@ -81,6 +81,7 @@ func (x *execution) waitForPart(part CommitFuture) Outcome {
 	x.request.announceWait()
 	start := time.Now()
 	outcome := part.Wait()
+	x.request.reportProgress()
 	x.request.Waits.Commit += time.Since(start)
 	return outcome
 }
@@ -160,7 +161,7 @@ func (x *execution) runLocked(c *command.Context) Result {
 	c.NowMillis, c.ClusterVersion = clock.ToUnixMillis(time.Now()), x.leader.shard.GetReplica().GetClusterVersion()
 	c.ArrivalMillis, c.IsDiskFull = clock.ToUnixMillis(r.Arrival), x.leader.shard.IsDiskFull()
 	// A write command that changes nothing, such as the retry of a ONCE, is answered on a full disk.
-	x.txn.IsReadOnly = r.IsWrite && !r.FreesSpace && c.IsDiskFull
+	x.txn.IsReadOnly = r.IsDryRun || r.IsWrite && !r.FreesSpace && c.IsDiskFull
 	mark := c.Reply.GetMark()
 	err := x.txn.Run(func() error { return x.runRequest(c) })
 	if err != nil && !x.isHeld(err) && !x.IsAborted() {
@@ -170,6 +171,9 @@ func (x *execution) runLocked(c *command.Context) Result {
 	}
 	result, attempt := Result{Err: err}, x.prepareAttempt(c, err)
 	switch {
+	case x.txn.HasRefusedWrite() && r.IsDryRun:
+		c.Reply.Truncate(mark)
+		result.Err = errDryRunWrites
 	case x.txn.HasRefusedWrite():
 		c.Reply.Truncate(mark)
 		result = Result{Err: errDiskFull, CommitFuture: x.leader.committer.addRead()}

@@ -231,6 +231,7 @@ func (f *followerRead) GetRunDuration() time.Duration {
 
 // Yield implements command.Host.
 func (f *followerRead) Yield() {
+	f.request.reportProgress()
 	share, scheduler := &f.cpuShare, &f.shard.cpuScheduler
 	if share.reportCount++; share.reportCount%reportsPerSlice != 0 {
 		return

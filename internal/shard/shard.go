@@ -178,6 +178,9 @@ func (s *Shard) GetOwnedSlots() slot.Set { return s.slots.Load().owned }
 // GetImportingSlots returns the slots that the shard imports as of this replica's applied index.
 func (s *Shard) GetImportingSlots() slot.Set { return s.slots.Load().importing }
 
+// GetChangeSignal returns a channel that is closed at the next change of leader, term, ownership or hold.
+func (s *Shard) GetChangeSignal() <-chan struct{} { return s.stateChanged.subscribe() }
+
 // AwaitLeader waits until a redirect can name a leader, and reports whether it can at deadline.
 func (s *Shard) AwaitLeader(deadline time.Time) bool {
 	return s.stateChanged.waitUntil(deadline, func() bool { return s.IsLeader() || s.canRedirect() })

@@ -36,7 +36,7 @@ func (s *Shard) narrowSlotRange(slots *slot.Range) Status {
 // endSlotRange follows a visit of slot id that was refused with status. A write succeeds for the slots before it. A read
 // fails, because it may have seen a part of the slot.
 func (x *execution) endSlotRange(id slot.ID, status Status) error {
-	if slots := x.getSlotRange(); x.shardRequest.IsWrite && id > slots.First {
+	if slots := x.getSlotRange(); x.shardRequest.IsWrite && id > slots.First && status != Fenced {
 		slots.Last = id - 1
 		return nil
 	}

@@ -42,7 +42,7 @@ var mutants = []mutant{
 		{"node/node.go", "context.AfterFunc(running, host.stopFetching)", ""}, {"raft/core/leader_term.go", " || n.applier.isIncomplete", ""},
 	}},
 	{"a partly committed command is redirected", "flush", wrongAnswer, []edit{{"shard/commit_future.go", "outcome != Confirmed && t.hasEarlierEffects", "false"}}},
-	{"a command overtakes a dropped predecessor", "pipeline", reordering, []edit{{"server/execute.go", "future.IsResolved() && future.Wait() != shard.Confirmed", "future.IsResolved() && false"}}},
+	{"a command overtakes a dropped predecessor", "pipeline", reordering, []edit{{"server/batch_execution.go", "future.IsResolved() && future.Wait() != shard.Confirmed", "future.IsResolved() && false"}}},
 	{"an overtaken command is redirected", "failover", reordering, []edit{{"server/outcome.go", "index < lastExecutedIndexes[reply.route.slot]", "index < 0"}}},
 	{"a replica with a missing table serves while it stops", "missing tables", wrongAnswer, []edit{
 		{"migration/driver/table_fetch.go", "d.shard.GetReplica().Stop()", ""}, {"raft/core/leader_term.go", " || n.applier.isIncomplete", ""},

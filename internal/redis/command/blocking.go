@@ -34,6 +34,18 @@ func (e *BlockedError) IsServable(c *Context) bool {
 	return e.Type == keyspace.TypeStream || slices.ContainsFunc(e.Keys, func(key []byte) bool { return c.LookupWithoutPayload(key).Type == e.Type })
 }
 
+// ResolveArguments returns a command that means at any later time what the blocked command args meant, or nil if args does.
+func (e *BlockedError) ResolveArguments(args [][]byte) [][]byte {
+	if e.previousIDs == nil {
+		return nil
+	}
+	resolved := slices.Clone(args[:len(args)-len(e.previousIDs)])
+	for _, id := range e.previousIDs {
+		resolved = append(resolved, id.AppendText(nil))
+	}
+	return resolved
+}
+
 // tryWait reports whether a blocking command that has found nothing may wait.
 func (c *Context) tryWait() bool {
 	c.hasSkippedWait = c.IsNested

@@ -161,3 +161,19 @@ func (c *Command) findSubcommand(name []byte) *Command {
 
 // BuildNote is the Note of commands that write their result in bounded log entries.
 const BuildNote = "Inside MULTI or a script, limited to 64 MB of writes."
+
+// CheckQueueable fails if the command cannot be part of a transaction. A shard-wide command cannot be atomic with the others.
+func (c *Command) CheckQueueable() error {
+	if c.Has(NoMulti) || c.Scope == ScopeShard {
+		return Errorf("ERR Command '%s' not allowed inside a transaction", c.FullName)
+	}
+	return nil
+}
+
+// AddCommand returns the flags of a transaction that has one more command. It frees space only if all its writes do.
+func (f Flags) AddCommand(command *Command) Flags {
+	if f&(Write|FreesSpace) == Write || command.Flags&(Write|FreesSpace) == Write {
+		return (f | command.Flags) &^ FreesSpace
+	}
+	return f | command.Flags
+}

@@ -221,6 +221,13 @@ func (v *View) GetVersion() uint64 {
 	return v.version
 }
 
+// GetClusterID returns the ID of the cluster whose map this is, or "".
+func (v *View) GetClusterID() string {
+	v.mutex.RLock()
+	defer v.mutex.RUnlock()
+	return v.clusterID
+}
+
 // HasSlots reports whether the map names the owner of any slot.
 func (v *View) HasSlots() bool {
 	v.mutex.RLock()

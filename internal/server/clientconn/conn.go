@@ -332,6 +332,12 @@ func (c *Conn) writeBlocking(data []byte, shouldStop func() bool) (total int, er
 // IsKilled reports whether Kill or KillAfterReplies was called.
 func (c *Conn) IsKilled() bool { return c.isKilled.Load() }
 
+// IsWriteAborted reports whether Kill was called.
+func (c *Conn) IsWriteAborted() bool { return c.isWriteAborted.Load() }
+
+// GetSignal returns the channel on which an owner that keeps the connection waits for its next event.
+func (c *Conn) GetSignal() <-chan struct{} { return c.signaled }
+
 // HasUnsent reports whether SendUnsent has bytes to send.
 func (c *Conn) HasUnsent() bool { return len(c.unsent) > 0 }
 

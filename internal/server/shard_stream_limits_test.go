@@ -1,0 +1,67 @@
+package server
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/redis/outcome"
+	"github.com/slotkv/slotkv/internal/server/auth"
+	"github.com/slotkv/slotkv/internal/shard"
+	"github.com/slotkv/slotkv/internal/shardclient/wire"
+)
+
+func TestEachRoutedRequestHasTheRoleOfItsPrincipal(t *testing.T) {
+	users, passwords := createUsers(t)
+	serverTLS, clientTLS := createCertificates(t)
+	s := startTestShard(t, Config{Users: users, TLS: serverTLS})
+	require.Contains(t, s.connectWithTLS(clientTLS).call("SHARDSTREAM 1 "+wire.RouterID{}.String()), "NOAUTH")
+	stream := upgradeTestClient(s.connectWithTLS(clientTLS), "AUTH operator "+passwords[auth.RoleOperator])
+	stream.sendFrame(&wire.Login{Index: 1, Username: "application", Password: "wrong"})
+	stream.sendFrame(&wire.Login{Index: 2, Username: "read-only", Password: passwords[auth.RoleReadOnly]})
+	stream.sendFrame(&wire.Login{Index: 3, Username: "application", Password: passwords[auth.RoleApplication]})
+	for principal, expected := range []string{"NOAUTH", "WRONGPASS", "NOPERM User read-only", "+OK"} {
+		for _, mode := range []wire.Mode{wire.ModePipeline, wire.ModeTransaction} {
+			request := newWrite(stream.lastCallID + 1)
+			request.Principal, request.Mode = uint32(principal), mode
+			reply := stream.receiveReply(stream.sendRequest(request, "SET {b}k v"))
+			require.Contains(t, string(reply.Payload)+reply.Err.Detail, expected)
+			require.Equal(t, principal < 2, reply.Status == wire.StatusDenied)
+		}
+	}
+	stream.requireReply(stream.sendFence(stream.lastCallID), wire.StatusFenced, "*1 +OK")
+}
+
+func TestOverloadRefusesRoutedRequestsOfOneTagAndNoFence(t *testing.T) {
+	const writeCount = 400
+	s := startTestShard(t, Config{ClientMemoryBytes: 8 << 20})
+	node := s.findLeader()
+	stream := openTestStream(t, node)
+	unlock := holdLocks(t, node, shard.Request{Slot: slotOfB, Key: []byte("{b}"), IsWrite: true})
+	var writes []uint64
+	for sequence := range uint64(writeCount) {
+		writes = append(writes, stream.sendRequest(newWrite(sequence+1), "INCR {b}count"))
+	}
+	waitUntil(t, "requests are refused", func() bool { return node.server.GetStats().OverloadRefusals > 0 })
+	stream.requireReply(stream.sendRequest(newWrite(writeCount+1), "INCR "+findOtherTag(slotOfB, "b")), wire.StatusOK, ":1")
+	stream.requireReply(stream.sendFence(1), wire.StatusFenced, "")
+	unlock()
+
+	stream.requireReply(writes[0], wire.StatusFenced, "")
+	executedCount := 0
+	for _, write := range writes[1:] {
+		reply := stream.receiveReply(write)
+		require.Equal(t, reply.ResultCount == 0, reply.Err == outcome.NewRefusal(outcome.Overloaded))
+		executedCount += reply.ResultCount
+	}
+	require.Less(t, executedCount, writeCount-1)
+	s.connect().requireExchange("INCRBY {b}count 0", fmt.Sprint(":", executedCount))
+}
+
+func TestThrottleEndsARoutedPipelineAtItsFirstWrite(t *testing.T) {
+	s, _ := startThrottledShard(t, 1)
+	stream := openTestStream(t, s.findLeader())
+	reply := stream.requireReply(stream.sendRequest(newWrite(1), "GET {b}k", "INCR {b}k", "INCR {b}k"), wire.StatusError, "$-1")
+	require.Equal(t, outcome.NewRefusal(outcome.Throttled), reply.Err)
+}

@@ -1,0 +1,74 @@
+package server
+
+import (
+	"bytes"
+	"context"
+	"strings"
+
+	"github.com/slotkv/slotkv/internal/redis/command"
+	"github.com/slotkv/slotkv/internal/server/auth"
+	"github.com/slotkv/slotkv/internal/server/clientconn"
+	"github.com/slotkv/slotkv/internal/server/scheduler"
+	"github.com/slotkv/slotkv/internal/server/shardservice"
+	"github.com/slotkv/slotkv/internal/shardclient/wire"
+)
+
+// routerClientName marks a shard stream in CLIENT LIST and SLOWLOG.
+const routerClientName = "slotkv-router"
+
+func init() {
+	command.RegisterGroup("connection", newCommand(strings.ToLower(wire.UpgradeCommand), -2, stateful, handleShardStream,
+		"Only in slotkv. A router uses it to switch its connection to a binary protocol."))
+}
+
+func newShardService(s *Server) *shardservice.Service {
+	return shardservice.New(shardservice.Config{
+		Host: streamHost{s}, View: s.config.View, Shard: s.config.Shard, Scheduler: s.scheduler, LargeRequests: s.memory,
+		ClientMemory: &s.bufferBudget, WatchMemory: &s.watchBudget, ClaimTimeout: scheduler.MaxLeaseFactor * s.config.MemoryLease,
+		CommandLimits: clientconn.AuthenticatedLimits, Logger: s.config.Logger,
+	})
+}
+
+func handleShardStream(c *client, args [][]byte) error {
+	id, err := wire.ParseUpgrade(args)
+	if err != nil {
+		return command.Errorf("ERR %v", err)
+	}
+	c.resetSession()
+	c.profile.name.set(routerClientName)
+	c.routerID = &id
+	return replyOK(c, nil)
+}
+
+// serveShardStream follows the reply to wire.UpgradeCommand, and ends with the connection.
+func (c *connection) serveShardStream() {
+	input, counters := bytes.Clone(c.input.GetUnparsed()), &c.server.counters
+	c.input.Release()
+	c.server.shardService.ServeStream(&c.socket, *c.client.routerID, input, func(inputBytes, outputBytes int) {
+		counters.inputBytes.Add(int64(inputBytes))
+		counters.outputBytes.Add(int64(outputBytes))
+	})
+	c.close()
+}
+
+// streamHost implements shardservice.Host.
+type streamHost struct{ server *Server }
+
+func (h streamHost) OpenSession(user, password string) (auth.Role, context.Context, error) {
+	switch {
+	case user != "":
+		return h.server.openSession(user, password)
+	case h.server.config.Users == nil:
+		return h.server.openSession(auth.DefaultUserName, "")
+	default:
+		return auth.RoleNone, nil, errNoAuth
+	}
+}
+
+func (h streamHost) CheckRole(user string, role auth.Role, cmd *command.Command) error {
+	if role >= h.server.commands[cmd.ID].requiredRole {
+		return nil
+	}
+	h.server.getCommandCounters(cmd).rejectedCount.Add(1)
+	return newRoleError(user, cmd.FullName)
+}

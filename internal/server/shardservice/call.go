@@ -1,0 +1,227 @@
+package shardservice
+
+import (
+	"bytes"
+	"fmt"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"github.com/slotkv/slotkv/internal/base/clusterversion"
+	"github.com/slotkv/slotkv/internal/base/membudget"
+	"github.com/slotkv/slotkv/internal/redis/command"
+	"github.com/slotkv/slotkv/internal/redis/keyspace"
+	"github.com/slotkv/slotkv/internal/redis/outcome"
+	"github.com/slotkv/slotkv/internal/redis/resp"
+	"github.com/slotkv/slotkv/internal/server/auth"
+	"github.com/slotkv/slotkv/internal/server/scheduler"
+	"github.com/slotkv/slotkv/internal/shard"
+	"github.com/slotkv/slotkv/internal/shard/deduplication"
+	"github.com/slotkv/slotkv/internal/shardclient/wire"
+)
+
+const (
+	// callOverheadBytes estimates the memory of a queued call besides its frame.
+	callOverheadBytes = 768
+	// maxClassifiedArguments reaches the first key of XREADGROUP with all options.
+	maxClassifiedArguments = 11
+)
+
+var errOldClusterVersion = outcome.NewRefusal(outcome.Unspecified).WithDetailf(
+	"the shard accepts writes from a router once all its replicas run release 0.5.0 or later; the command was not executed")
+
+// call is one request. One goroutine at a time advances it, and the last one calls finish. Other goroutines use only the request's
+// CallID, Mode and WaitRank, and the last two groups of fields.
+type call struct {
+	stream  *stream
+	request wire.Request
+	arrival time.Time
+	user    string
+	role    auth.Role
+	shard   *shard.Shard
+	// memory is part of Service.callMemory, or for a wait of Config.WatchMemory.
+	memory  membudget.Reservation
+	ticket  scheduler.Ticket
+	barrier shard.ReadBarrier
+	// execution is set from the start of the commands until their reply is in the output.
+	execution *execution
+	fence     *shard.Fence
+
+	isCancelled, isDrained, hasProgress atomic.Bool
+	// The stream's mutex guards these.
+	transfer *transfer
+	hasReply bool
+}
+
+// handleRequest fails only if the stream must be closed.
+func (st *stream) handleRequest(body []byte, arrival time.Time) error {
+	c := &call{stream: st, arrival: arrival}
+	c.ticket.Task, c.memory.Budget = c, &st.service.callMemory
+	err := c.request.Decode(bytes.Clone(body))
+	if err != nil {
+		return err
+	}
+	p := st.principals[c.request.Principal]
+	if p == nil {
+		return fmt.Errorf("call %d names the principal %d, which has no login", c.request.CallID, c.request.Principal)
+	}
+	err = st.addCall(c)
+	if err != nil {
+		return err
+	}
+	if c.request.Mode != wire.ModeFence {
+		err = p.renewSession(st.service.config.Host)
+	}
+	if err != nil {
+		c.finish(&wire.Reply{Status: wire.StatusDenied, Err: outcome.Classify(err)})
+		return nil
+	}
+	c.user, c.role = p.user, p.role
+	c.admit(len(body))
+	return nil
+}
+
+func (c *call) admit(frameBytes int) {
+	request, service := &c.request, c.stream.service
+	c.shard = service.config.Shard()
+	switch {
+	case request.Mode == wire.ModePing:
+		c.finish(&wire.Reply{Detail: []byte(c.role.String())})
+	case c.stream.isDraining, request.Mode != wire.ModeMap && (c.shard == nil || c.shard.ID() != request.Shard):
+		c.finish(&wire.Reply{Status: wire.StatusNotLeader})
+	case request.Mode == wire.ModeFence:
+		// A refusal would leave the router's write in doubt.
+		c.memory.Grow(frameBytes + callOverheadBytes)
+		c.queueTurn()
+	case !c.memory.TryGrow(frameBytes + callOverheadBytes):
+		c.finishWithError(outcome.NewRefusal(outcome.Overloaded))
+	case request.PayloadBytes > 0:
+		go c.receivePayload()
+	default:
+		c.schedule()
+	}
+}
+
+// schedule follows the arrival of the whole request. A read on a follower waits for its barrier without a worker.
+func (c *call) schedule() {
+	if !c.mayRunOnFollower() || !c.shard.OwnsSlot(c.request.Slot) {
+		c.queueTurn()
+		return
+	}
+	var done <-chan struct{}
+	c.barrier, done = c.shard.RequestReadBarrier()
+	c.stream.service.barrierGroups.addCall(c, done)
+}
+
+func (c *call) mayRunOnFollower() bool {
+	request := &c.request
+	return request.AllowsFollower && request.ID.Sequence == 0 && len(request.Watches) == 0 &&
+		(request.Mode == wire.ModePipeline || request.Mode == wire.ModeTransaction) && !c.shard.IsLeader()
+}
+
+func (c *call) queueTurn() { c.stream.service.config.Scheduler.Add(&c.ticket, c.getClass()) }
+
+func (c *call) getClass() scheduler.Class {
+	switch c.request.Mode {
+	case wire.ModeFence, wire.ModeMap:
+		return scheduler.Keyless
+	case wire.ModeShard, wire.ModeSlotRange:
+		return scheduler.ShardWide
+	}
+	var buffer [maxClassifiedArguments][]byte
+	args, _ := resp.PeekArguments(buffer[:0], c.request.Payload)
+	return scheduler.Class{Slot: c.request.Slot, Tag: uint64(keyspace.ComputeTag(command.GuessFirstKey(args)))}
+}
+
+// RunTurn implements scheduler.Task.
+func (c *call) RunTurn(turn *scheduler.Turn) {
+	st, request := c.stream, &c.request
+	switch {
+	case request.Mode == wire.ModeMap:
+		c.answerMapRequest(turn)
+	case c.isCancelled.Load():
+		c.finish(&wire.Reply{Status: c.getCancelledStatus()})
+	case request.ID.Sequence != 0 && !c.shard.Supports(clusterversion.RequestDeduplication):
+		if c.shard.IsLeader() {
+			c.finishWithError(errOldClusterVersion)
+		} else {
+			c.finish(&wire.Reply{Status: wire.StatusNotLeader})
+		}
+	case request.Mode == wire.ModeFence:
+		c.startFence(turn)
+	case request.Mode == wire.ModeWait:
+		c.startWait(turn)
+	default:
+		if c.runCommands(turn) {
+			return // The stream has nothing to send before the commit.
+		}
+	}
+	st.conn.Wake()
+}
+
+func (c *call) getCancelledStatus() wire.Status {
+	if c.request.Mode == wire.ModeWait && !c.isDrained.Load() {
+		return wire.StatusBlocked
+	}
+	return wire.StatusNotLeader
+}
+
+func (c *call) getAttemptID() deduplication.AttemptID {
+	id := c.request.ID
+	return deduplication.AttemptID{
+		Router: deduplication.RouterID(c.stream.routerID), Sequence: id.Sequence, LowestUnresolved: id.LowestUnresolved, SincePosition: id.SinceIndex,
+	}
+}
+
+// Kill implements Origin. It also keeps further commands from starting.
+func (c *call) Kill() {
+	c.isCancelled.Store(true)
+	c.signal()
+}
+
+// drain ends a wait on a node that stops. Other calls end by themselves.
+func (c *call) drain() {
+	if c.request.Mode == wire.ModeWait {
+		c.isDrained.Store(true)
+		c.Kill()
+	}
+}
+
+// GetRemoteAddress implements Origin.
+func (c *call) GetRemoteAddress() net.Addr { return c.stream.conn.RemoteAddr() }
+
+// reportProgress extends the router's deadline if the command has worked since the last call. One that only waits is better fenced.
+func (c *call) reportProgress() {
+	if !c.hasProgress.Swap(false) {
+		return
+	}
+	output := c.stream.lockOutput()
+	if !c.hasReply {
+		output = (&wire.Reply{CallID: c.request.CallID, Status: wire.StatusRunning}).AppendFrame(output)
+	}
+	c.stream.unlockOutput(output)
+}
+
+func (c *call) finishWithError(err outcome.Error) {
+	c.finish(&wire.Reply{Status: wire.StatusError, Err: err})
+}
+
+// finish ends the call with a reply that fits one frame. The caller wakes the stream.
+func (c *call) finish(reply *wire.Reply) {
+	c.prepareReply(reply)
+	c.releaseMemory()
+	output := c.stream.lockOutput()
+	c.hasReply = true
+	delete(c.stream.calls, c.request.CallID)
+	c.stream.unlockOutput(reply.AppendFrame(output))
+}
+
+func (c *call) prepareReply(reply *wire.Reply) {
+	reply.CallID = c.request.CallID
+	if c.request.ID.Sequence != 0 && c.shard != nil && c.shard.ID() == c.request.Shard {
+		reply.CommitIndex = c.shard.GetAttemptPosition()
+	}
+	if reply.Status == wire.StatusNotLeader {
+		c.stream.service.states.publishState()
+	}
+}

@@ -1,0 +1,89 @@
+package shardservice
+
+import (
+	"context"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/redis/command"
+	"github.com/slotkv/slotkv/internal/redis/resp"
+	"github.com/slotkv/slotkv/internal/server/auth"
+	"github.com/slotkv/slotkv/internal/server/scheduler"
+	"github.com/slotkv/slotkv/internal/shard"
+)
+
+// Host holds the rules that routed requests share with those of direct clients.
+type Host interface {
+	// OpenSession returns the role of a user, which lasts until session ends. An empty name stands for no credentials.
+	OpenSession(user, password string) (role auth.Role, session context.Context, err error)
+	// CheckRole fails if a user with role may not run cmd.
+	CheckRole(user string, role auth.Role, cmd *command.Command) error
+	// AcquireBatch begins the execution of one request.
+	AcquireBatch(config BatchConfig) Batch
+}
+
+// BatchConfig describes the request of a Batch.
+type BatchConfig struct {
+	Origin Origin
+	Shard  *shard.Shard
+	// Turn is nil outside the scheduler.
+	Turn     *scheduler.Turn
+	Protocol int
+	Arrival  time.Time
+	// HasProgress is as in shard.Request.
+	HasProgress *atomic.Bool
+}
+
+// Origin is what a Batch needs from its request.
+type Origin interface {
+	// GetInputBytes returns the client memory that the request's payload holds.
+	GetInputBytes() int
+	// AwaitLease waits for the lease of scheduler.Memory.
+	AwaitLease() (isGranted bool)
+	// Kill ends a streamed reply soon.
+	Kill()
+	GetRemoteAddress() net.Addr
+}
+
+// Batch executes the operations of one request in order. Its methods are called in the order of this list, the first four repeatedly.
+type Batch interface {
+	// GetOutput returns the writer of the replies.
+	GetOutput() *resp.Writer
+	// Execute runs op without waiting for its commit. The status is shard.NotLeader if an earlier operation has turned out not to
+	// be confirmed. The output has a further reply only after a success.
+	Execute(op *Operation) shard.Result
+	// RecordCommand adds a command to the statistics. err is the error with which it has failed or was refused, or nil.
+	RecordCommand(cmd *command.Command, args [][]byte, err error)
+	// IsTurnOver reports whether the batch is full, or has run long while other requests wait.
+	IsTurnOver() bool
+	// EndTurn follows the last Execute.
+	EndTurn()
+	// Resolve follows the outcome of the last operation. It delivers publications, and records the latency.
+	Resolve()
+	// Release follows the last use of the output.
+	Release()
+}
+
+// Operation is a command or a transaction.
+type Operation struct {
+	Slot    slot.ID
+	HasSlot bool
+	// Flags are those of all commands that the operation executes.
+	Flags command.Flags
+	// Command and Args are nil for a transaction.
+	Command *command.Command
+	Args    [][]byte
+	// Run, if set, replaces the run of Command.
+	Run func(*command.Context) error
+	// OnExecuted, if set, follows a success under the locks of the operation. It must not block.
+	OnExecuted func(*command.Context)
+	// Barrier, if set, runs the operation on a follower.
+	Barrier *shard.ReadBarrier
+	// The remaining fields are as in shard.Request.
+	Key       []byte
+	Attempt   *shard.Attempt
+	SlotRange *slot.Range
+	IsDryRun  bool
+}

@@ -1,0 +1,138 @@
+package shardservice
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/redis/command"
+	"github.com/slotkv/slotkv/internal/redis/outcome"
+	"github.com/slotkv/slotkv/internal/redis/resp"
+	"github.com/slotkv/slotkv/internal/shard"
+	"github.com/slotkv/slotkv/internal/shardclient/wire"
+)
+
+// maxUnstoredResultBytes of read results may precede a write of their pipeline, which commits them with its own.
+const maxUnstoredResultBytes = 4 << 10
+
+const errMalformedPayload = command.Error("ERR Protocol error: the request's payload does not hold the announced commands")
+
+func (x *execution) runRequest() {
+	if !x.mayStartCommand() {
+		return
+	}
+	var err error
+	switch mode := x.call.request.Mode; mode {
+	case wire.ModePipeline:
+		x.runPipeline()
+	case wire.ModeTransaction:
+		err = x.runTransaction()
+	case wire.ModeWatch:
+		err = x.runWatch()
+	case wire.ModeShard, wire.ModeSlotRange:
+		err = x.runShardCommand()
+	default:
+		x.setError(outcome.NewFailure(fmt.Sprintf("ERR this node does not support the request mode %d", mode)))
+	}
+	if err != nil {
+		x.addResult(shard.CommitFuture{}, err)
+	}
+}
+
+// parseArguments sets x.args to the first command of payload. rest is nil if the following commands cannot be found.
+func (x *execution) parseArguments(payload []byte) (rest []byte, err error) {
+	parser := resp.Parser{Limits: x.call.stream.service.config.CommandLimits}
+	args, consumed, err := parser.Parse(x.args[:0], payload)
+	x.args = args
+	if errors.Is(err, resp.ErrIncomplete) || err == nil && len(args) == 0 {
+		err = errMalformedPayload
+	}
+	if err != nil {
+		return nil, err
+	}
+	return payload[consumed:], nil
+}
+
+// prepareCommand is parseArguments that also checks the command, and makes it x.operation.
+func (x *execution) prepareCommand(payload []byte) (cmd *command.Command, rest []byte, err error) {
+	c := x.call
+	rest, err = x.parseArguments(payload)
+	if err == nil {
+		cmd, err = command.Lookup(x.args)
+	}
+	if err == nil {
+		err = c.stream.service.config.Host.CheckRole(c.user, c.role, cmd)
+	}
+	if err != nil {
+		return nil, rest, err
+	}
+	id, hasKeys, err := cmd.FindSlot(x.args)
+	switch {
+	case err != nil:
+		return nil, rest, err
+	case hasKeys && id != c.request.Slot:
+		return nil, rest, command.ErrCrossSlot
+	case cmd.Has(command.Write) && c.request.ID.Sequence == 0 && c.request.Mode != wire.ModeWait:
+		return nil, rest, command.Errorf("ERR command '%s' may write, so its request needs a sequence number", cmd.FullName)
+	}
+	command.Precompile(cmd, x.args)
+	x.operation = Operation{Slot: id, HasSlot: hasKeys, Flags: cmd.Flags, Command: cmd, Args: x.args}
+	if hasKeys && cmd.Keys.First != 0 {
+		x.operation.Key = x.args[cmd.Keys.First]
+	} else if hasKeys {
+		x.keys = cmd.AppendKeys(x.keys[:0], x.args)
+		x.operation.Key = x.keys[0]
+	}
+	return cmd, rest, nil
+}
+
+func newModeError(cmd *command.Command) error {
+	return command.Errorf("ERR command '%s' cannot run in this kind of routed request", cmd.FullName)
+}
+
+// runPipeline ends early where a connection would end its batch. The router sends the rest again.
+func (x *execution) runPipeline() {
+	payload := x.call.request.Payload
+	for index := range min(x.call.request.CommandCount, wire.MaxPipelineCommands) {
+		if index > 0 && (payload == nil || x.reply.Status != wire.StatusOK || x.batch.IsTurnOver() || !x.mayStartCommand()) {
+			return
+		}
+		cmd, rest, err := x.prepareCommand(payload)
+		payload = rest
+		switch {
+		case err != nil:
+			x.addResult(shard.CommitFuture{}, err)
+		case cmd.Handler == nil || cmd.Scope == command.ScopeShard:
+			x.addResult(shard.CommitFuture{}, newModeError(cmd))
+		case !cmd.Has(command.ReadOnly) && x.resultBytes-x.attempt.GetStoredBytes() > maxUnstoredResultBytes:
+			return
+		default:
+			x.executeOperation(cmd, x.args, cmd.Has(command.ReadOnly))
+		}
+	}
+}
+
+func (x *execution) runShardCommand() error {
+	request, op := &x.call.request, &x.operation
+	cmd, _, err := x.prepareCommand(request.Payload)
+	if err != nil {
+		return err
+	}
+	slots := slot.Range{First: request.Slot, Last: request.LastSlot}
+	switch {
+	case cmd.Handler == nil || op.HasSlot:
+		return newModeError(cmd)
+	case request.Mode == wire.ModeShard:
+		// Only a flush of a range can be fenced.
+		if cmd.Scope == command.ScopeShard && cmd.Has(command.Write) {
+			return newModeError(cmd)
+		}
+	case slots.First > slots.Last:
+		return command.Errorf("ERR first slot %d is above last slot %d", slots.First, slots.Last)
+	default:
+		op.Slot, op.SlotRange = slots.First, &slots
+	}
+	x.executeOperation(cmd, x.args, false)
+	x.reply.LastSlot = slots.Last
+	return nil
+}

@@ -1,0 +1,100 @@
+// Package shardservice is a node's end of the streams of package wire. It has one goroutine for each stream and none for an ordinary
+// request: each is a task of the scheduler, and one goroutine answers all that share a commit. The Host executes their operations
+// by the same rules as those of direct clients. docs/design/shard-streams.md describes it.
+package shardservice
+
+import (
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/slotkv/slotkv/internal/base/membudget"
+	"github.com/slotkv/slotkv/internal/redis/resp"
+	"github.com/slotkv/slotkv/internal/redis/topology"
+	"github.com/slotkv/slotkv/internal/server/scheduler"
+	"github.com/slotkv/slotkv/internal/shard"
+)
+
+// callMemoryDivisor gives small calls a budget beside client memory, so that one large request cannot refuse them.
+const callMemoryDivisor = 4
+
+// Config configures a Service.
+type Config struct {
+	Host Host
+	View *topology.View
+	// Shard returns the node's replica, or nil while the node is a spare.
+	Shard     func() *shard.Shard
+	Scheduler *scheduler.Scheduler
+	// LargeRequests admits the payloads of several frames, which ClientMemory holds like unsent replies.
+	LargeRequests *scheduler.Memory
+	ClientMemory  *membudget.Budget
+	// WatchMemory holds the blocked commands.
+	WatchMemory *membudget.Budget
+	// ClaimTimeout bounds a wait for LargeRequests, and then that for the payload.
+	ClaimTimeout  time.Duration
+	CommandLimits resp.Limits
+	Logger        *slog.Logger
+}
+
+// Service serves the streams of one node.
+type Service struct {
+	config     Config
+	callMemory membudget.Budget
+	states     statePublisher
+	encodedMap encodedMap
+	waits      waitQueues
+	// These hold the calls that wait for a read barrier, for the commit of commands, and for that of a fence.
+	barrierGroups, commitGroups, fenceGroups callGroups
+
+	requestCount, fenceCount, recoveredCount, evictedCount atomic.Int64
+}
+
+// New returns a service that has no goroutine while it has no stream.
+func New(config Config) *Service {
+	s := &Service{config: config}
+	s.callMemory.LimitBytes = config.ClientMemory.LimitBytes / callMemoryDivisor
+	s.states.service = s
+	s.barrierGroups.resumeCalls = func(calls []*call) {
+		for _, c := range calls {
+			c.queueTurn()
+		}
+	}
+	s.commitGroups.resumeCalls = func(calls []*call) {
+		config.Scheduler.Resume()
+		answerCalls(calls, (*call).answerCommands)
+	}
+	s.fenceGroups.resumeCalls = func(calls []*call) { answerCalls(calls, (*call).answerFence) }
+	return s
+}
+
+// answerCalls wakes the streams only after the last answer, so that each sends its replies in one write.
+func answerCalls(calls []*call, answerCall func(*call)) {
+	for _, c := range calls {
+		answerCall(c)
+	}
+	var previous *stream
+	for _, c := range calls {
+		if c.stream != previous {
+			previous = c.stream
+			previous.conn.Wake()
+		}
+	}
+}
+
+// CountWaitingReplies returns the number of executed calls that wait for their commit.
+func (s *Service) CountWaitingReplies() int32 { return s.commitGroups.waitingCount.Load() }
+
+// Stats is a reading of the service's counters, which are cumulative except for Streams and Waits.
+type Stats struct {
+	Streams, Waits, Requests, Fences int64
+	// RecoveredWrites counts the fences that found results, and EvictedFences those that left the outcome unknown.
+	RecoveredWrites, EvictedFences int64
+}
+
+// GetStats returns the current statistics.
+func (s *Service) GetStats() Stats {
+	return Stats{
+		Streams: int64(s.states.countStreams()), Waits: s.waits.waiterCount.Load(), Requests: s.requestCount.Load(),
+		Fences: s.fenceCount.Load(), RecoveredWrites: s.recoveredCount.Load(), EvictedFences: s.evictedCount.Load(),
+	}
+}

@@ -1,0 +1,255 @@
+package shardservice
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/slotkv/slotkv/internal/base/bytepool"
+	"github.com/slotkv/slotkv/internal/base/membudget"
+	"github.com/slotkv/slotkv/internal/server/clientconn"
+	"github.com/slotkv/slotkv/internal/shardclient/wire"
+)
+
+const (
+	inputBufferBytes  = 64 << 10
+	outputBufferBytes = 16 << 10
+)
+
+// stream is the connection of one router. Its goroutine owns conn, and is the only one that reads and writes.
+type stream struct {
+	service  *Service
+	conn     *clientconn.Conn
+	routerID wire.RouterID
+	// countBytes receives the size of each read and write.
+	countBytes func(inputBytes, outputBytes int)
+
+	// input is nil unless it holds an incomplete frame.
+	input      []byte
+	principals map[uint32]*principal
+	// isDraining refuses new requests, and ends the stream after the last reply.
+	isDraining bool
+
+	mutex sync.Mutex
+	// calls holds the requests whose last frame is not in the output yet.
+	calls map[uint64]*call
+	// output holds whole frames. It is nil while it is empty.
+	output       []byte
+	outputMemory membudget.Reservation
+	// blockedSenders wait for the output to be taken.
+	blockedSenders []*call
+}
+
+// ServeStream serves a connection after the reply to wire.UpgradeCommand. input holds the bytes that followed that command. It returns
+// once the connection has failed or was killed, and none of its requests uses the shard any more. The caller owns conn and closes it.
+func (s *Service) ServeStream(conn *clientconn.Conn, id wire.RouterID, input []byte, countBytes func(inputBytes, outputBytes int)) {
+	st := &stream{
+		service: s, conn: conn, routerID: id, countBytes: countBytes, principals: map[uint32]*principal{0: {}}, calls: map[uint64]*call{},
+		input: append(bytepool.Get(inputBufferBytes), input...),
+	}
+	st.outputMemory.Budget = s.config.ClientMemory
+	s.states.addStream(st)
+	err := st.exchangeFrames()
+	s.states.removeStream(st)
+	if err != nil {
+		conn.ReadError = err
+		s.config.Logger.Debug("a shard stream failed", "router", conn.RemoteAddr(), "error", err)
+	}
+	st.visitCalls((*call).Kill)
+	for st.hasCalls() {
+		<-conn.GetSignal()
+	}
+	st.outputMemory.Release()
+}
+
+func (st *stream) exchangeFrames() error {
+	var progressDue <-chan time.Time
+	err := st.handleInput()
+	for err == nil {
+		st.conn.CollectReadiness()
+		st.conn.TakeEvent(clientconn.EventWoken)
+		if st.conn.IsWriteAborted() {
+			return net.ErrClosed
+		}
+		if st.conn.IsKilled() && !st.isDraining {
+			st.isDraining = true
+			st.visitCalls((*call).drain)
+		}
+		err = st.receiveFrames()
+		hasCalls := st.hasCalls()
+		if err == nil {
+			err = st.sendOutput()
+		}
+		if err != nil || st.isDraining && !hasCalls {
+			break
+		}
+		if hasCalls && progressDue == nil {
+			progressDue = time.After(wire.RunningInterval)
+		}
+		signal := st.conn.GetSignal()
+		if st.conn.Stream.HasUnreadInput() || st.hasMissedSignal() {
+			signal = closedSignal
+		}
+		select {
+		case <-signal:
+		case <-progressDue:
+			progressDue = nil
+			st.visitCalls((*call).reportProgress)
+		}
+	}
+	return err
+}
+
+var closedSignal = func() <-chan struct{} {
+	signal := make(chan struct{})
+	close(signal)
+	return signal
+}()
+
+// hasMissedSignal reports an event whose signal a blocked write may have consumed.
+func (st *stream) hasMissedSignal() bool { return st.conn.HasEvent(clientconn.EventWoken) }
+
+func (st *stream) receiveFrames() error {
+	if !st.conn.Stream.HasUnreadInput() {
+		return nil
+	}
+	if st.input == nil {
+		st.input = bytepool.Get(inputBufferBytes)
+	}
+	byteCount, err := st.conn.Stream.Read(st.input[len(st.input):cap(st.input)])
+	if byteCount == 0 && !errors.Is(err, clientconn.ErrWouldBlock) {
+		return err
+	}
+	st.countBytes(byteCount, 0)
+	st.input = st.input[:len(st.input)+byteCount]
+	return st.handleInput()
+}
+
+// handleInput consumes the complete frames, and leaves room for the rest of an incomplete one.
+func (st *stream) handleInput() error {
+	rest, arrival := st.input, time.Now()
+	for len(rest) > 0 {
+		frame, frameBytes, err := wire.ParseFrame(rest)
+		if errors.Is(err, wire.ErrIncomplete) {
+			if frameBytes > cap(st.input) {
+				st.input = make([]byte, 0, frameBytes)
+			}
+			st.input = append(st.input[:0], rest...)
+			return nil
+		}
+		if err == nil {
+			err = st.handleFrame(frame, arrival)
+		}
+		if err != nil {
+			return err
+		}
+		rest = rest[frameBytes:]
+	}
+	bytepool.Put(st.input)
+	st.input = nil
+	return nil
+}
+
+func (st *stream) handleFrame(frame wire.Frame, arrival time.Time) (err error) {
+	switch frame.Type {
+	case wire.FrameRequest:
+		return st.handleRequest(frame.Body, arrival)
+	case wire.FrameLogin:
+		var login wire.Login
+		err = login.Decode(frame.Body)
+		if err == nil && login.Index != 0 {
+			st.principals[login.Index] = newPrincipal(login)
+		}
+	case wire.FrameCancel:
+		var cancel wire.Cancel
+		err = cancel.Decode(frame.Body)
+		if c := st.findCall(cancel.CallID); err == nil && c != nil {
+			c.Kill()
+		}
+	case wire.FrameCredit:
+		var credit wire.Credit
+		err = credit.Decode(frame.Body)
+		if c := st.findCall(credit.CallID); err == nil && c != nil {
+			c.addCredit(credit.ByteCount)
+		}
+	case wire.FrameData:
+		var data wire.Data
+		err = data.Decode(frame.Body)
+		if c := st.findCall(data.CallID); err == nil && c != nil {
+			return c.receiveChunk(data)
+		}
+	}
+	return err
+}
+
+func (st *stream) addCall(c *call) error {
+	st.mutex.Lock()
+	defer st.mutex.Unlock()
+	if st.calls[c.request.CallID] != nil {
+		return fmt.Errorf("call ID %d is in use", c.request.CallID)
+	}
+	st.calls[c.request.CallID] = c
+	return nil
+}
+
+func (st *stream) findCall(id uint64) *call {
+	st.mutex.Lock()
+	defer st.mutex.Unlock()
+	return st.calls[id]
+}
+
+func (st *stream) hasCalls() bool {
+	st.mutex.Lock()
+	defer st.mutex.Unlock()
+	return len(st.calls) > 0
+}
+
+// visitCalls runs visit without the mutex, so a call may have ended by then.
+func (st *stream) visitCalls(visit func(*call)) {
+	st.mutex.Lock()
+	calls := make([]*call, 0, len(st.calls))
+	for _, c := range st.calls {
+		calls = append(calls, c)
+	}
+	st.mutex.Unlock()
+	for _, c := range calls {
+		visit(c)
+	}
+}
+
+// lockOutput returns the output, to which the caller appends frames for unlockOutput. The caller then wakes the stream.
+func (st *stream) lockOutput() []byte {
+	st.mutex.Lock()
+	if st.output == nil {
+		st.output = bytepool.Get(outputBufferBytes)
+	}
+	return st.output
+}
+
+func (st *stream) unlockOutput(output []byte) {
+	st.outputMemory.Grow(len(output) - len(st.output))
+	st.output = output
+	st.mutex.Unlock()
+}
+
+// sendOutput blocks while the router does not read, and so starts no further request meanwhile.
+func (st *stream) sendOutput() (err error) {
+	st.mutex.Lock()
+	output := st.output
+	for _, c := range st.blockedSenders {
+		c.signalLocked()
+	}
+	st.output, st.blockedSenders = nil, nil
+	st.mutex.Unlock()
+	if len(output) > 0 {
+		_, err = st.conn.Stream.Write(output)
+		st.countBytes(0, len(output))
+		st.mutex.Lock()
+		st.outputMemory.Grow(-len(output))
+		st.mutex.Unlock()
+	}
+	bytepool.Put(output)
+	return err
+}

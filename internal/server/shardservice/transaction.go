@@ -1,0 +1,124 @@
+package shardservice
+
+import (
+	"bytes"
+	"slices"
+	"sync"
+
+	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/redis/command"
+	"github.com/slotkv/slotkv/internal/shard"
+	"github.com/slotkv/slotkv/internal/shard/watchtoken"
+	"github.com/slotkv/slotkv/internal/shardclient/wire"
+)
+
+// findExecCommand returns the row under which a transaction is counted. The host registers it.
+var findExecCommand = sync.OnceValue(func() *command.Command { return command.FindByFullName([]byte("exec")) })
+
+func (x *execution) runWatch() error {
+	cmd, _, err := x.prepareCommand(x.call.request.Payload)
+	if err != nil {
+		return err
+	}
+	if cmd.FullName != "watch" {
+		return newModeError(cmd)
+	}
+	keys := x.args[1:]
+	x.operation.Run = func(context *command.Context) error {
+		for _, key := range keys {
+			context.Expire(key)
+		}
+		context.Reply.WriteOK()
+		return nil
+	}
+	// The token follows the deletion of the keys that had expired before WATCH, which is no conflict.
+	x.operation.OnExecuted = func(context *command.Context) { x.reply.Detail = shard.IssueWatchToken(context, keys).AppendBytes(nil) }
+	x.executeOperation(cmd, x.args, false)
+	return nil
+}
+
+func (x *execution) runTransaction() error {
+	request := &x.call.request
+	op, commands, err := x.prepareTransaction()
+	if err != nil {
+		return err
+	}
+	transaction := command.Transaction{CommandCount: len(commands), Commands: func(yield func(*command.Command, [][]byte) bool) {
+		payload := request.Payload
+		for _, cmd := range commands {
+			payload, _ = x.parseArguments(payload) // prepareTransaction has checked the payload.
+			if !yield(cmd, x.args) {
+				return
+			}
+		}
+	}}
+	if len(request.Watches) > 0 {
+		slices.SortFunc(request.Watches, func(a, b wire.Watch) int { return bytes.Compare(a.Key, b.Key) })
+		transaction.IsWatched = x.isWatched
+	}
+	op.Run = func(context *command.Context) error {
+		transaction.HasConflict = hasConflict(context, request.Watches)
+		transaction.Run = func(cmd *command.Command, args [][]byte) error {
+			if isUnwatch(cmd) {
+				context.Reply.WriteOK()
+				return nil
+			}
+			return context.Run(cmd, args)
+		}
+		return context.RunTransaction(&transaction)
+	}
+	x.operation = op
+	isReadOnly := !slices.ContainsFunc(commands, func(cmd *command.Command) bool { return !cmd.Has(command.ReadOnly) })
+	x.executeOperation(findExecCommand(), [][]byte{[]byte("EXEC")}, isReadOnly)
+	return nil
+}
+
+func isUnwatch(cmd *command.Command) bool { return cmd.FullName == "unwatch" }
+
+// prepareTransaction checks the commands and watches of the request, and returns its operation without Run.
+func (x *execution) prepareTransaction() (op Operation, commands []*command.Command, _ error) {
+	request := &x.call.request
+	op.Slot = request.Slot
+	payload := request.Payload
+	for range request.CommandCount {
+		cmd, rest, err := x.prepareCommand(payload)
+		if err == nil {
+			err = cmd.CheckQueueable()
+		}
+		if err == nil && cmd.Handler == nil && !isUnwatch(cmd) {
+			err = newModeError(cmd)
+		}
+		if err != nil {
+			return op, nil, err
+		}
+		if !op.HasSlot {
+			op.HasSlot, op.Key = x.operation.HasSlot, x.operation.Key
+		}
+		op.Flags, commands, payload = op.Flags.AddCommand(cmd), append(commands, cmd), rest
+	}
+	for _, watch := range request.Watches {
+		if slot.HashKey(watch.Key) != request.Slot {
+			return op, nil, command.ErrCrossSlot
+		}
+		if !op.HasSlot {
+			op.HasSlot, op.Key = true, watch.Key
+		}
+	}
+	return op, commands, nil
+}
+
+// isWatched requires sorted watches.
+func (x *execution) isWatched(key []byte) bool {
+	_, isFound := slices.BinarySearchFunc(x.call.request.Watches, key, func(w wire.Watch, key []byte) int { return bytes.Compare(w.Key, key) })
+	return isFound
+}
+
+// hasConflict locks the tags of the watched keys, and reports whether one may have changed or has expired.
+func hasConflict(context *command.Context, watches []wire.Watch) bool {
+	for _, watch := range watches {
+		context.Expire(watch.Key)
+	}
+	return len(context.ModifiedKeys) > 0 || slices.ContainsFunc(watches, func(watch wire.Watch) bool {
+		return !shard.IsUnchangedSince(context, watch.Key, watchtoken.ParseToken(watch.Token))
+	})
+}

@@ -1,0 +1,212 @@
+package shardservice
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/slotkv/slotkv/internal/base/membudget"
+	"github.com/slotkv/slotkv/internal/redis/outcome"
+	"github.com/slotkv/slotkv/internal/server/scheduler"
+	"github.com/slotkv/slotkv/internal/shardclient/wire"
+)
+
+const (
+	// maxOutputBeforeChunk bounds the chunks that a small reply finds ahead of it.
+	maxOutputBeforeChunk = 2 * wire.MaxChunkBytes
+	// A reply is aborted after creditTimeout without credit, or after creditCheckInterval while client memory is under pressure.
+	creditTimeout       = time.Minute
+	creditCheckInterval = time.Second
+	// framingFactor allows for the RESP headers of a payload within resp.Limits.MaxCommandBytes.
+	framingFactor = 2
+)
+
+var errReplyAborted = errors.New("the reply was cancelled, or has had no credit for too long")
+
+// transfer is the state of a call that waits on a goroutine of its own: for memory, a payload, credit or a key.
+type transfer struct {
+	// signaled follows each event that such a wait depends on.
+	signaled chan struct{}
+	// The call's goroutine owns these.
+	claim         scheduler.Claim
+	hasClaim      bool
+	payloadMemory membudget.Reservation
+	// The stream's mutex guards these. upload is nil unless the call accepts chunks.
+	upload      []byte
+	replyCredit int
+}
+
+func (c *call) getTransfer() *transfer {
+	c.stream.mutex.Lock()
+	defer c.stream.mutex.Unlock()
+	if c.transfer == nil {
+		c.transfer = &transfer{signaled: make(chan struct{}, 1), replyCredit: wire.InitialReplyCredit}
+		c.transfer.claim.Wake, c.transfer.payloadMemory.Budget = c.signal, c.stream.service.config.ClientMemory
+	}
+	return c.transfer
+}
+
+func (c *call) signal() {
+	c.stream.mutex.Lock()
+	defer c.stream.mutex.Unlock()
+	c.signalLocked()
+}
+
+func (c *call) signalLocked() {
+	if c.transfer != nil {
+		select {
+		case c.transfer.signaled <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// waitUntil evaluates isMet after each signal, and reports whether it held within timeout and before a cancellation.
+func (c *call) waitUntil(timeout time.Duration, isMet func() bool) bool {
+	signaled, timedOut := c.getTransfer().signaled, time.After(timeout)
+	for !c.isCancelled.Load() {
+		if isMet() {
+			return true
+		}
+		select {
+		case <-signaled:
+		case <-timedOut:
+			return false
+		}
+	}
+	return false
+}
+
+func (c *call) claimMemory(byteCount int) (isGranted bool) {
+	config, t := &c.stream.service.config, c.getTransfer()
+	t.hasClaim = true
+	return c.waitUntil(config.ClaimTimeout, func() bool { return config.LargeRequests.Request(&t.claim, byteCount) })
+}
+
+// AwaitLease implements Origin.
+func (c *call) AwaitLease() bool { return c.claimMemory(math.MaxInt) }
+
+// GetInputBytes implements Origin.
+func (c *call) GetInputBytes() int { return c.request.PayloadBytes }
+
+func (c *call) releaseMemory() {
+	c.memory.Release()
+	if t := c.transfer; t != nil && t.hasClaim {
+		t.hasClaim, c.request.Payload = false, nil
+		t.payloadMemory.Release()
+		c.stream.service.config.LargeRequests.Release(&t.claim)
+	}
+}
+
+// receivePayload claims the memory of an announced payload, and schedules the call once that has arrived.
+func (c *call) receivePayload() {
+	st, t, byteCount := c.stream, c.getTransfer(), c.request.PayloadBytes
+	config := &st.service.config
+	defer st.conn.Wake()
+	if limit := config.CommandLimits.MaxCommandBytes; byteCount > framingFactor*limit {
+		c.finishWithError(outcome.NewFailure(fmt.Sprintf("ERR request size in bytes is %d, which exceeds the limit of %d", byteCount, limit)))
+		return
+	}
+	if !c.claimMemory(byteCount) || !t.payloadMemory.TryGrow(byteCount) {
+		c.finishWithError(outcome.NewRefusal(outcome.Memory))
+		return
+	}
+	buffer := membudget.GrowBuffer(nil, byteCount)
+	output := st.lockOutput()
+	t.upload = buffer
+	st.unlockOutput((&wire.Credit{CallID: c.request.CallID, ByteCount: byteCount}).AppendFrame(output))
+	st.conn.Wake()
+
+	isComplete := c.waitUntil(config.ClaimTimeout, func() bool {
+		st.mutex.Lock()
+		defer st.mutex.Unlock()
+		return len(t.upload) == byteCount
+	})
+	st.mutex.Lock()
+	c.request.Payload, t.upload = t.upload, nil
+	st.mutex.Unlock()
+	if !isComplete {
+		c.finishWithError(outcome.NewRefusal(outcome.Timeout))
+		return
+	}
+	c.arrival = time.Now()
+	c.schedule()
+}
+
+func (c *call) receiveChunk(data wire.Data) error {
+	c.stream.mutex.Lock()
+	defer c.stream.mutex.Unlock()
+	t := c.transfer
+	if t == nil || t.upload == nil {
+		return nil
+	}
+	if missingBytes := cap(t.upload) - len(t.upload); len(data.Chunk) > missingBytes {
+		return fmt.Errorf("call %d has a chunk of %d bytes, and credit for %d", data.CallID, len(data.Chunk), missingBytes)
+	}
+	t.upload = append(t.upload, data.Chunk...)
+	if len(t.upload) == cap(t.upload) {
+		c.signalLocked()
+	}
+	return nil
+}
+
+func (c *call) addCredit(byteCount int) {
+	c.stream.mutex.Lock()
+	defer c.stream.mutex.Unlock()
+	if c.transfer != nil {
+		c.transfer.replyCredit += byteCount
+		c.signalLocked()
+	}
+}
+
+// finishWithPayload is finish for a payload of any size, which the caller must not change afterwards.
+func (c *call) finishWithPayload(reply *wire.Reply, payload []byte) {
+	if len(payload) <= wire.MaxChunkBytes {
+		reply.Payload = payload
+		c.finish(reply)
+		return
+	}
+	go c.sendChunkedReply(reply, func(emit func([]byte) error) error { return emit(payload) })
+}
+
+// sendChunkedReply ends the call with a reply whose payload producePayload passes to emit.
+func (c *call) sendChunkedReply(reply *wire.Reply, producePayload func(emit func([]byte) error) error) {
+	st := c.stream
+	c.prepareReply(reply)
+	c.releaseMemory()
+	reply.HasMore = true
+	output := st.lockOutput()
+	c.hasReply = true
+	st.unlockOutput(reply.AppendFrame(output))
+	err := producePayload(c.sendChunks)
+	output = st.lockOutput()
+	delete(st.calls, c.request.CallID)
+	st.unlockOutput((&wire.Data{CallID: c.request.CallID, IsLast: err == nil, IsAborted: err != nil}).AppendFrame(output))
+	st.conn.Wake()
+}
+
+func (c *call) sendChunks(payload []byte) error {
+	st, t := c.stream, c.getTransfer()
+	trySendChunk := func() (isSent bool) {
+		output := st.lockOutput()
+		byteCount := min(len(payload), t.replyCredit, wire.MaxChunkBytes)
+		if len(output) >= maxOutputBeforeChunk {
+			byteCount, st.blockedSenders = 0, append(st.blockedSenders, c)
+		} else if byteCount > 0 {
+			output = (&wire.Data{CallID: c.request.CallID, Chunk: payload[:byteCount]}).AppendFrame(output)
+		}
+		payload, t.replyCredit = payload[byteCount:], t.replyCredit-byteCount
+		st.unlockOutput(output)
+		st.conn.Wake()
+		return byteCount > 0
+	}
+	for lastProgress := time.Now(); len(payload) > 0; {
+		if c.waitUntil(creditCheckInterval, trySendChunk) {
+			lastProgress = time.Now()
+		} else if c.isCancelled.Load() || time.Since(lastProgress) > creditTimeout || st.service.config.ClientMemory.IsUnderPressure() {
+			return errReplyAborted
+		}
+	}
+	return nil
+}

@@ -1,0 +1,220 @@
+package shardservice
+
+import (
+	"cmp"
+	"errors"
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/slotkv/slotkv/internal/base/membudget"
+	"github.com/slotkv/slotkv/internal/redis/command"
+	"github.com/slotkv/slotkv/internal/redis/keyspace"
+	"github.com/slotkv/slotkv/internal/redis/outcome"
+	"github.com/slotkv/slotkv/internal/server/scheduler"
+	"github.com/slotkv/slotkv/internal/shard"
+	"github.com/slotkv/slotkv/internal/shardclient/wire"
+)
+
+const (
+	// popTimeout is how long a woken waiter keeps its successors waiting, unless its key changes first.
+	popTimeout = 50 * time.Millisecond
+	// These estimate the goroutine of a waiter, and the queue entry and registration of each key.
+	waiterOverheadBytes = 8 << 10
+	waitKeyBytes        = 384
+)
+
+// waitKey names the waiters that take the elements of a key in turn.
+type waitKey struct {
+	key, group string
+	valueType  keyspace.Type
+	// owner is set for a command that consumes nothing, and so waits behind no other.
+	owner *waiter
+}
+
+// waitQueues orders the waiters of each key by their rank. Only the head of a queue watches the shard, so a push wakes one router.
+type waitQueues struct {
+	waiterCount atomic.Int64
+	mutex       sync.Mutex
+	byKey       map[waitKey][]*waiter
+}
+
+// waiter is a call of wire.ModeWait. It takes no element: the router sends the command again, as an ordinary write.
+type waiter struct {
+	call *call
+	// condition is the error of the first run, or nil.
+	condition     *command.BlockedError
+	keys          []waitKey
+	registrations []*shard.Registration
+	memory        membudget.Reservation
+	// isStale is set by each event after which the command may no longer block.
+	isStale atomic.Bool
+}
+
+// Notify implements shard.Watcher.
+func (w *waiter) Notify([]byte) {
+	w.isStale.Store(true)
+	w.call.signal()
+}
+
+func (c *call) startWait(turn *scheduler.Turn) {
+	w := &waiter{call: c, memory: membudget.Reservation{Budget: c.stream.service.config.WatchMemory}}
+	reply := w.checkCommand(turn)
+	if reply.Status != wire.StatusBlocked {
+		w.leaveQueues()
+		c.finish(&reply)
+		return
+	}
+	c.memory.Release()
+	if t := c.transfer; t != nil && t.hasClaim {
+		c.stream.service.config.LargeRequests.MarkIdle(&t.claim)
+	}
+	go w.waitForKeys()
+}
+
+func (w *waiter) waitForKeys() {
+	c, reply, timeout := w.call, wire.Reply{Status: wire.StatusBlocked}, time.Duration(math.MaxInt64)
+	defer w.leaveQueues()
+	if c.request.Timeout > 0 {
+		timeout = c.request.Timeout - time.Since(c.arrival)
+	}
+	waiterCount := &c.stream.service.waits.waiterCount
+	waiterCount.Add(1)
+	isDecided := c.waitUntil(timeout, func() bool {
+		if w.isStale.Load() {
+			reply = w.checkCommand(nil)
+		}
+		return reply.Status != wire.StatusBlocked
+	})
+	waiterCount.Add(-1)
+	if !isDecided {
+		reply.Status = c.getCancelledStatus()
+	}
+	c.finish(&reply)
+	c.stream.conn.Wake()
+	if reply.Status == wire.StatusOK {
+		c.waitUntil(popTimeout, w.isStale.Load)
+	}
+}
+
+// checkCommand returns a reply with wire.StatusBlocked while the waiter must go on waiting. Waking it in vain costs only a
+// round trip, so no reply waits for a quorum.
+func (w *waiter) checkCommand(turn *scheduler.Turn) wire.Reply {
+	x := w.call.beginExecution(turn, time.Now())
+	defer x.release()
+	defer x.batch.EndTurn()
+	cmd, _, err := x.prepareCommand(w.call.request.Payload)
+	if err == nil && !cmd.MayBlock(x.args) {
+		err = newModeError(cmd)
+	}
+	if err != nil {
+		return wire.Reply{Status: wire.StatusError, Err: outcome.Classify(err)}
+	}
+	x.operation.IsDryRun, x.operation.Flags = true, 0
+	x.operation.Run = func(context *command.Context) error { return w.runCommand(context, cmd, x.args) }
+	result := x.batch.Execute(&x.operation)
+	_, isBlocked := errors.AsType[*command.BlockedError](result.Err)
+	switch {
+	case result.Status != shard.Executed:
+		_ = x.setRefusal(result.Status) // A wait is no command of the statistics.
+	case isBlocked:
+		x.reply.Status = wire.StatusBlocked
+	case outcome.IsNotExecuted(result.Err):
+		x.setError(outcome.Classify(result.Err))
+	}
+	return x.reply
+}
+
+// runCommand registers under the locks with which it finds the keys empty, so no push is missed.
+func (w *waiter) runCommand(context *command.Context, cmd *command.Command, args [][]byte) error {
+	if w.condition == nil {
+		err := context.Run(cmd, args)
+		blocked, isBlocked := errors.AsType[*command.BlockedError](err)
+		if !isBlocked {
+			return err
+		}
+		if !w.memory.TryGrow(waiterOverheadBytes + 3*len(w.call.request.Payload) + waitKeyBytes*len(blocked.Keys)) {
+			return membudget.ErrExhausted
+		}
+		w.joinQueues(blocked)
+		w.watchHeadedKeys(context)
+		return err
+	}
+	w.watchHeadedKeys(context)
+	// A value of another type does not end the wait.
+	isServable := w.condition.IsServable(context)
+	context.Resumed = w.condition
+	defer func() { context.Resumed = nil }()
+	err := context.Run(cmd, args)
+	if !isServable && errors.Is(err, command.ErrWrongType) {
+		return w.condition
+	}
+	return err
+}
+
+func (w *waiter) joinQueues(condition *command.BlockedError) {
+	w.condition, condition.Keys = condition, slices.Clone(condition.Keys)
+	key := waitKey{valueType: condition.Type, group: condition.Group}
+	if condition.IsBroadcast {
+		key.owner = w
+	}
+	q := &w.call.stream.service.waits
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.byKey == nil {
+		q.byKey = map[waitKey][]*waiter{}
+	}
+	for _, name := range condition.Keys {
+		key.key = string(name)
+		queue := q.byKey[key]
+		// Equal ranks keep their order of arrival.
+		index, _ := slices.BinarySearchFunc(queue, w.call.request.WaitRank, func(other *waiter, rank uint64) int {
+			return cmp.Or(cmp.Compare(other.call.request.WaitRank, rank), -1)
+		})
+		if index == 0 || queue[index-1] != w {
+			q.byKey[key], w.keys = slices.Insert(queue, index, w), append(w.keys, key)
+		}
+	}
+}
+
+func (w *waiter) watchHeadedKeys(context *command.Context) {
+	w.cancelRegistrations()
+	w.isStale.Store(false)
+	q := &w.call.stream.service.waits
+	q.mutex.Lock()
+	headedKeys := slices.DeleteFunc(slices.Clone(w.keys), func(key waitKey) bool { return q.byKey[key][0] != w })
+	q.mutex.Unlock()
+	for _, key := range headedKeys {
+		w.registrations = append(w.registrations, w.call.shard.Watch(context, []byte(key.key), shard.WatchModifications, w))
+	}
+}
+
+func (w *waiter) cancelRegistrations() {
+	for _, registration := range w.registrations {
+		registration.Cancel()
+	}
+	w.registrations = nil
+}
+
+// leaveQueues makes the new heads check their commands.
+func (w *waiter) leaveQueues() {
+	w.cancelRegistrations()
+	w.memory.Release()
+	q := &w.call.stream.service.waits
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for _, key := range w.keys {
+		queue := q.byKey[key]
+		switch index := slices.Index(queue, w); {
+		case len(queue) == 1:
+			delete(q.byKey, key)
+		case index == 0:
+			queue[0], q.byKey[key] = nil, queue[1:]
+			queue[1].Notify(nil)
+		default:
+			q.byKey[key] = slices.Delete(queue, index, index+1)
+		}
+	}
+}
