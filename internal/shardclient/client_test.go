@@ -342,10 +342,11 @@ func TestReadsPreferTheZoneAndLeaveAFailedReplica(t *testing.T) {
 		injectFault func(*fakeNode)
 		maxDuration time.Duration
 	}{
-		"paused":   {(*fakeNode).pauseNode, pingDelay + pingTimeout + 2*tickInterval},
-		"killed":   {(*fakeNode).killNode, tickInterval},
-		"refusing": {func(n *fakeNode) { n.intercept = answerWith(wire.Reply{Status: wire.StatusNotLeader}) }, 0},
-		"stalled":  {func(n *fakeNode) { n.intercept = func(*fakeStream, wire.Request) bool { return true } }, followerReadTimeout + tickInterval},
+		"paused":     {(*fakeNode).pauseNode, pingDelay + pingTimeout + 2*tickInterval},
+		"killed":     {(*fakeNode).killNode, tickInterval},
+		"refusing":   {func(n *fakeNode) { n.intercept = answerWith(wire.Reply{Status: wire.StatusNotLeader}) }, 0},
+		"rebuilding": {func(n *fakeNode) { n.intercept = answerWith(wire.Reply{Status: wire.StatusMoved}) }, 0},
+		"stalled":    {func(n *fakeNode) { n.intercept = func(*fakeStream, wire.Request) bool { return true } }, followerReadTimeout + tickInterval},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runFixture(t, Config{Zone: "b"}, func(f *fixture) {

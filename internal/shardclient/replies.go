@@ -100,7 +100,8 @@ func (s *shardClient) handleReply(x *exchange, reply *wire.Reply, now time.Time)
 	}
 	switch {
 	case call.needsLeader:
-	case reply.Status == wire.StatusNotLeader:
+	case event != retry.ResultReceived && s.client.findShard(&call.Request) == s:
+		// A follower that lacks the slot refuses faster than the others answer.
 		sender.recordLatency(now.Sub(sentAt) + refusalPenalty)
 		call.needsLeader = !s.isAnyNode()
 	default:
