@@ -38,15 +38,15 @@ func (fixedOwnership) AwaitImport(slot.ID, time.Time)         {}
 func (fixedOwnership) ResolveOwnership(slot.Set) slot.Set     { return slot.Set{} }
 func (fixedOwnership) FindExportedSlots(time.Time) slot.Set   { return slot.Set{} }
 
-func startSingleReplica(t *testing.T) *Shard {
+func startSingleReplica(t testing.TB) *Shard {
 	return startSingleReplicaWith(t, func(fixed OwnershipMachine) OwnershipMachine { return fixed })
 }
 
-func startSingleReplicaWith(t *testing.T, wrapOwnership func(OwnershipMachine) OwnershipMachine) *Shard {
+func startSingleReplicaWith(t testing.TB, wrapOwnership func(OwnershipMachine) OwnershipMachine) *Shard {
 	return startConfiguredReplica(t, Config{}, wrapOwnership)
 }
 
-func startConfiguredReplica(t *testing.T, config Config, wrapOwnership func(OwnershipMachine) OwnershipMachine) *Shard {
+func startConfiguredReplica(t testing.TB, config Config, wrapOwnership func(OwnershipMachine) OwnershipMachine) *Shard {
 	endpoint, directory := transporttest.StartEndpoint(t), t.TempDir()
 	if config.Endpoint = endpoint; config.Store == nil {
 		config.Store = storagetest.NewStore(t)
