@@ -1,0 +1,26 @@
+# The node's end of a shard stream
+
+A routed request is a task of the scheduler that runs on the same `batch` type as a direct connection, so both follow one set of rules.
+
+## Options
+
+| Option | Why not |
+| --- | --- |
+| A `client` without a socket, as forwarded transactions use | It bypasses the scheduler, cannot wait for memory, and carries the state of redirects and libraries that a router must not have. |
+| One turn for a stream's whole input | One disk read would delay all clients of the router. That limits a pipelined connection to 8,000 operations a second. |
+| A goroutine for each request | Overload would queue in Go's scheduler, in front of Raft, where nothing can refuse it. |
+| A second executor in the new package | Admission, the order behind woken clients, the memory lease and statistics would exist twice. |
+
+A stream keeps its socket in the server's `epoll` set, and its goroutine waits for that poller's signal. Workers poll that set every 200 µs, whereas the runtime polls
+its own only when a processor is idle.
+
+## Progress
+
+A router extends a deadline while the node reports progress. The first draft reported every started request. One that waits for a lock or a stalled disk would then
+outlast its client's timeout, and the client would send it again. Now only computation and committed parts count, and a waiting request is fenced and reported as not executed.
+
+## Blocked commands
+
+A pop that waits on the node with its sequence number would keep all later rows of its router for as long as it blocks. So a wait has no number and no effect: it is a dry
+run that ends at the command's first write. Waking every waiter of a key would cost a round trip for each of them at each push, so only the first is woken.
+The price is that an element is not reserved between the wakeup and the pop.
