@@ -163,7 +163,9 @@ func requireTagKeys(t *testing.T, client *redis.ClusterClient, tag string) {
 	ctx := t.Context()
 	require.EqualValues(t, 42, redis.NewScript(fixtureScript).EvalSha(ctx, client, []string{tag + "counter"}).Val())
 	require.Equal(t, fixtureExpiry*time.Second, client.ExpireTime(ctx, tag+"session").Val())
-	require.True(t, strings.Repeat("long", 50_000) == client.Get(ctx, tag+"text").Val())
+	text, err := client.Get(ctx, tag+"text").Result()
+	require.NoError(t, err)
+	require.True(t, strings.Repeat("long", 50_000) == text)
 	for _, count := range []int{3, fixtureElementCount} {
 		last := fmt.Sprintf("member-%020d", count-1)
 		require.Equal(t, fmt.Sprint(count-1), client.HGet(ctx, fmt.Sprint(tag, "hash", count), last).Val())

@@ -50,6 +50,9 @@ func TestReleaseArchiveRunsTheDemoOutsideTheCheckout(t *testing.T) {
 		require.Positive(t, info.Size(), name)
 	}
 	requireLinkedFilesExist(t, directory)
+	require.NoDirExists(t, filepath.Join(directory, "journal"))
+	requireLinkedFilesExist(t, filepath.Join(clustertest.GetModuleDirectory(), "journal"))
+	runProgram(t, filepath.Join(directory, "examples"), "go", "vet", "./...")
 	require.Contains(t, runProgram(t, directory, "./slotkv", "version"), "slotkv 9.8.7")
 	require.Contains(t, runProgram(t, directory, "./slotkv", "demo"), "verified:")
 }
