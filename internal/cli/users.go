@@ -16,6 +16,7 @@ const reloadHelp = "Nodes and controllers read the users file when they start, a
 func newUsersCommand() *cobra.Command {
 	return newGroupCommand("users", "Edit the file of users that nodes and controllers load",
 		newUsersSetCommand(),
+		newUsersSetLibraryCommand(),
 		newPasswordCommand("rotate NAME", "Give a user a new password, and keep accepting its current one", auth.StartRotation),
 		newUsersFileCommand("finish-rotation NAME", "Stop accepting the older of a user's two passwords", auth.FinishRotation),
 		newUsersFileCommand("remove NAME", "Delete a user", auth.RemoveUser),
@@ -33,6 +34,15 @@ func newUsersSetCommand() *cobra.Command {
 	})
 	cmd.Flags().StringVar(&roleName, "role", "", "read-only, application or operator")
 	requireFlags(cmd, "role")
+	return cmd
+}
+
+func newUsersSetLibraryCommand() *cobra.Command {
+	var library string
+	cmd := newUsersFileCommand("set-library NAME --library LIBRARY", "Declare the client library of a user whose connections do not name it",
+		func(usersPath, name string) error { return auth.SetLibrary(usersPath, name, library) })
+	cmd.Flags().StringVar(&library, "library", "", `a library such as phpredis, or "" to remove the declaration`)
+	requireFlags(cmd, "library")
 	return cmd
 }
 

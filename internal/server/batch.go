@@ -9,6 +9,8 @@ import (
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/resp"
+	"github.com/slotkv/slotkv/internal/server/compat"
+	"github.com/slotkv/slotkv/internal/server/refusal"
 	"github.com/slotkv/slotkv/internal/server/scheduler"
 	"github.com/slotkv/slotkv/internal/shard"
 )
@@ -61,8 +63,8 @@ type batch struct {
 	// queuedEnd is the end of the last queuedCount consecutive QUEUED replies, or zero.
 	queuedEnd   resp.Mark
 	queuedCount int
-	// hasNewRedirect is set when a slot joins redirectedSlots.
-	hasNewRedirect bool
+	// hasRedirect is set while the output holds the redirect of a slot.
+	hasRedirect bool
 
 	// arrival starts the deadline of holds.
 	arrival time.Time
@@ -82,23 +84,11 @@ type pendingReply struct {
 	forwardable forwardableRequest
 }
 
-// routeKind marks the commands whose redirect concerns the state of WATCH.
-type routeKind uint8
-
-const (
-	routeFirstWatch routeKind = iota + 1
-	// routeLaterWatch is answered with OK instead of a redirect, and routeWatchedExec with null.
-	routeLaterWatch
-	routeWatchedExec
-	// routeCrossSlotExec is an EXEC that watches no key of its own slot. It gets an error instead of a redirect.
-	routeCrossSlotExec
-)
-
 // route says where a command executes, and so how its refusal is reported.
 type route struct {
 	slot    slot.ID
 	hasSlot bool
-	kind    routeKind
+	kind    refusal.RequestKind
 	// isWriteOnReplica is the result of client.isWriteOnReplica.
 	isWriteOnReplica bool
 	// prefersAsk makes a redirect ASK.
@@ -107,10 +97,10 @@ type route struct {
 	watches *watchSet
 	// queuedCount is the number of QUEUED replies directly before that of an EXEC, which its redirect replaces.
 	queuedCount int
-	// needsClusterDown marks a command that its client must repeat after a refusal.
-	needsClusterDown bool
-	// mayBePHPRedis is the result of client.mayBePHPRedis for a command outside a transaction.
-	mayBePHPRedis bool
+	// library selects the form of an error. It is zero for the commands whose errors are the same for all libraries.
+	library compat.Profile
+	// execLength is the number of queued commands if the request is an EXEC.
+	execLength int
 	// isLastOfPipeline marks a transaction of a client that sends nothing behind it, so none can overtake it.
 	isLastOfPipeline bool
 }
@@ -195,4 +185,13 @@ func (b *batch) cancelCallbacks() {
 		b.callbacks[last].run(false)
 		b.callbacks = slices.Delete(b.callbacks, last, last+1)
 	}
+}
+
+func (b *batch) hasPendingReplyOn(target route) bool {
+	for index := range b.pending {
+		if other := &b.pending[index].route; target.hasSlot && other.hasSlot && other.slot == target.slot {
+			return true
+		}
+	}
+	return false
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"github.com/slotkv/slotkv/internal/redis/command"
+	"github.com/slotkv/slotkv/internal/server/refusal"
 	"github.com/slotkv/slotkv/internal/shard"
 )
 
@@ -35,7 +36,7 @@ func (b *batch) admitOperation(op *operation, mayRunOnFollower bool) shard.Statu
 	switch {
 	case !op.route.hasSlot:
 		return status
-	case !op.isSubscription && b.turn.ShouldRefuse(id) && (op.shard.IsOpen(id) || mayRunOnFollower):
+	case op.route.kind != refusal.Subscription && b.turn.ShouldRefuse(id) && (op.shard.IsOpen(id) || mayRunOnFollower):
 		status = shard.Overloaded
 	case op.flags&command.Write != 0 && op.shard.IsThrottled(id):
 		status = shard.Throttled

@@ -125,7 +125,7 @@ func (c *client) blockOnKeys(op *operation, blockedError *command.BlockedError) 
 	w := &keyWaiter{client: c, operation: *op, memory: membudget.Reservation{Budget: &c.server.watchBudget}}
 	if !w.memory.TryGrow(3 * measureArguments(op.args)) {
 		c.watches.markConflict()
-		c.batch.output.WriteError(op.route.formatRefusal(errWatchMemory.Error()))
+		c.replies.writeError(&c.batch.output, op.route, errWatchMemory)
 		return
 	}
 	w.copiedCommand, w.registrations = acquireCommandQueue(), c.server.newKeyRegistrations(shard.WatchReadiness)

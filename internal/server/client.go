@@ -5,9 +5,11 @@ import (
 	"time"
 
 	"github.com/slotkv/slotkv/internal/redis/command"
+	"github.com/slotkv/slotkv/internal/redis/outcome"
 	"github.com/slotkv/slotkv/internal/redis/resp"
 	"github.com/slotkv/slotkv/internal/server/auth"
 	"github.com/slotkv/slotkv/internal/server/clientconn"
+	"github.com/slotkv/slotkv/internal/server/compat"
 	"github.com/slotkv/slotkv/internal/server/scheduler"
 	"github.com/slotkv/slotkv/internal/shardclient/wire"
 )
@@ -42,7 +44,7 @@ type client struct {
 	claim    scheduler.Claim
 	hasClaim bool
 
-	hasSentHello, hasSentInfo, hasPipelined bool
+	handshake compat.Handshake
 	// unloadedScripts is nil while there are none.
 	unloadedScripts *unloadedScripts
 	// askingCount counts down the commands that ASKING covers: itself and the next.
@@ -127,9 +129,11 @@ func (c *client) dispatchCommand(cmd *command.Command, args [][]byte) {
 	}
 }
 
-// failCommand answers the running command with err.
-func (c *client) failCommand(err error) {
-	c.server.writeCountedError(&c.batch.output, err.Error())
+// failCommand answers the running command, which has no slot, with err.
+func (c *client) failCommand(err error) { c.failRequest(route{}, outcome.Classify(err)) }
+
+func (c *client) failRequest(target route, err outcome.Error) {
+	c.replies.writeError(&c.batch.output, target, err)
 	if cmd := c.batch.timing.command; cmd != nil {
 		c.server.getCommandCounters(cmd).failedCount.Add(1)
 	}
@@ -164,6 +168,6 @@ func newRoleError(user, commandName string) error {
 
 // rejectCommand answers a command that is neither executed nor queued.
 func (c *client) rejectCommand(err error) {
-	c.server.writeCountedError(&c.batch.output, err.Error())
+	c.replies.writeError(&c.batch.output, route{}, outcome.Classify(err))
 	c.transaction.isFailed = c.transaction.isOpen
 }

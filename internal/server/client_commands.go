@@ -101,6 +101,7 @@ func handleClientSetName(c *client, args [][]byte) error {
 func handleClientSetInfo(c *client, args [][]byte) error {
 	switch {
 	case command.IsKeyword(args[2], "lib-name"):
+		defer c.updateLibrary()
 		return setClientText(c, &c.profile.libraryName, "lib-name", args[3])
 	case command.IsKeyword(args[2], "lib-ver"):
 		return setClientText(c, &c.profile.libraryVersion, "lib-ver", args[3])

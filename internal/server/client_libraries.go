@@ -1,14 +1,15 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/clock"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/command"
+	"github.com/slotkv/slotkv/internal/server/compat"
 )
 
 // Some replies depend on the client's library, because each mishandles others. See docs/design/clients.md.
@@ -16,41 +17,28 @@ import (
 // goRedisRetryDuration covers the last backoff of a call of go-redis that began while this node was down or paused.
 const goRedisRetryDuration = 2 * time.Second
 
-// isLibrary compares LIB-NAME without the suffix in parentheses that frameworks add.
-func (p *clientProfile) isLibrary(name string) bool {
-	actual, _, _ := strings.Cut(p.libraryName.get(), "(")
-	return actual == name
+// updateLibrary follows each change of the connection's library name, user or handshake.
+func (c *client) updateLibrary() {
+	name := cmp.Or(c.profile.libraryName.get(), c.server.config.Users.GetLibrary(c.profile.user.get()))
+	c.replies.library = compat.DetectProfile(name, c.handshake)
 }
 
-func (c *client) isLibrary(name string) bool { return c.profile.isLibrary(name) }
-
-func (c *client) isRedisPy() bool { return strings.HasPrefix(c.profile.libraryName.get(), "redis-py") }
-
-func (c *client) isValkeyGo() bool { return c.isLibrary("valkey") || c.isLibrary("rueidis") }
-
-// mayBePHPRedis relies on phpredis sending neither HELLO nor its name, and no pipeline to a cluster.
-func (c *client) mayBePHPRedis() bool {
-	return !c.hasSentHello && !c.hasPipelined && c.profile.libraryName.get() == ""
-}
-
-// acceptsAsk reports whether a redirect under WATCH is ASK. That excludes an unnamed ioredis, which starts with INFO:
-// it does not handle the rejection of its ASKING, so the failure of the named node would end its process.
-func (c *client) acceptsAsk() bool { return c.mayBePHPRedis() && !c.hasSentInfo }
+func (c *client) hasBehavior(behavior compat.Behavior) bool { return c.replies.library.Has(behavior) }
 
 // isWriteOnReplica reports whether cmd is a write in a pipeline that ioredis has sent to a follower, because it starts
 // with a read. After MOVED it would resend the write to the leader and a later read to a follower at the same time.
 func (c *client) isWriteOnReplica(cmd *command.Command, id slot.ID) bool {
-	if !c.followerReads.isEnabled || !cmd.Has(command.Write) || !c.isLibrary("ioredis") {
+	if !c.followerReads.isEnabled || !cmd.Has(command.Write) || !c.hasBehavior(compat.SendsWritesToFollowers) {
 		return false
 	}
 	local := c.server.config.Shard()
 	return local != nil && local.OwnsSlot(id)
 }
 
-// mayBeLastAttemptOfGoRedis reports whether the earlier attempts of this command may have failed to connect, or timed out.
+// mayBeLastAttemptAtWatch reports whether the earlier attempts of this command may have failed to connect, or timed out.
 // If the last one gets a redirect or READONLY, ClusterClient.Watch returns nil without running its callback.
-func (c *client) mayBeLastAttemptOfGoRedis() bool {
-	if !c.isLibrary("go-redis") || c.server.getLeader() != nil {
+func (c *client) mayBeLastAttemptAtWatch() bool {
+	if !c.hasBehavior(compat.SkipsWatchCallbackAfterRedirect) || c.server.getLeader() != nil {
 		return false
 	}
 	arrival := c.replies.batch.arrival
@@ -66,7 +54,8 @@ const redirectDrainAge = 10 * time.Second
 func (s *Server) DrainRedirectedClients(ctx context.Context) {
 	const pollInterval = 20 * time.Millisecond
 	isLeaving := func(c *client) bool {
-		return c.isLibrary("node-redis") && time.Since(time.Unix(c.profile.lastRedirectUnix.Load(), 0)) < redirectDrainAge
+		return compat.DetectProfile(c.profile.libraryName.get(), compat.Handshake{}).Has(compat.HangsAfterSimultaneousClose) &&
+			time.Since(time.Unix(c.profile.lastRedirectUnix.Load(), 0)) < redirectDrainAge
 	}
 	for slices.ContainsFunc(s.listClients(), isLeaving) {
 		if clock.Sleep(ctx, pollInterval) != nil {

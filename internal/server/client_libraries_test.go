@@ -13,6 +13,7 @@ import (
 	"github.com/slotkv/slotkv/internal/redis/resp"
 	"github.com/slotkv/slotkv/internal/redis/script"
 	"github.com/slotkv/slotkv/internal/rpc/api"
+	"github.com/slotkv/slotkv/internal/server/refusal"
 	"github.com/slotkv/slotkv/internal/shard"
 )
 
@@ -56,7 +57,7 @@ func TestReadInALongPipelineOfIoredisOvertakesNoWrite(t *testing.T) {
 	follower.sendRaw("NG\r\n*2\r\n$3\r\nGET")
 	follower.requireReplies("+PONG")
 	follower.sendRaw("\r\n$4\r\n{b}k\r\n")
-	follower.requireReplies("-" + overtakingText)
+	follower.requireReplies("-" + errKeyRedirected.Error())
 	waitUntil(t, "a later read executes", func() bool { return follower.call("GET {b}k") == "$1 1" })
 }
 
@@ -143,8 +144,9 @@ func TestSubscriptionOfNodeRedisIsRedirectedDuringALostQuorum(t *testing.T) {
 func TestWatchOfGoRedisIsNotRedirectedByANodeThatHasJustStarted(t *testing.T) {
 	s := startTestShard(t, Config{})
 	requireReply := func(server *Server, uptime time.Duration, expected string) {
-		c := &client{server: server, replies: &replyWriter{server: server}}
+		c := &client{server: server, replies: &replyWriter{server: server, profile: &clientProfile{}}}
 		c.profile.libraryName.set("go-redis(,go1.26)")
+		c.updateLibrary()
 		b := c.replies.acquireBatch()
 		c.batch, b.client, b.arrival = b, c, server.startTime.Add(uptime)
 		require.NoError(t, handleWatch(c, [][]byte{[]byte("watch"), []byte("{a}k")}))
@@ -152,7 +154,7 @@ func TestWatchOfGoRedisIsNotRedirectedByANodeThatHasJustStarted(t *testing.T) {
 		require.Nil(t, c.watches)
 	}
 	follower, moved := s.findFollowers()[0].server, formatMoved(15495, foreignAddress)
-	requireReply(follower, 0, "-"+restartedText)
+	requireReply(follower, 0, "-"+refusal.ErrJustStarted.Error())
 	requireReply(follower, goRedisRetryDuration, moved)
 	requireReply(s.findLeader().server, 0, moved)
 }

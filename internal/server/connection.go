@@ -7,8 +7,11 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/redis/command"
+	"github.com/slotkv/slotkv/internal/redis/outcome"
 	"github.com/slotkv/slotkv/internal/redis/resp"
 	"github.com/slotkv/slotkv/internal/server/clientconn"
+	"github.com/slotkv/slotkv/internal/server/compat"
+	"github.com/slotkv/slotkv/internal/server/refusal"
 	"github.com/slotkv/slotkv/internal/server/scheduler"
 )
 
@@ -47,7 +50,8 @@ func newConnection(server *Server, conn *net.TCPConn) (*connection, error) {
 	c.client.transaction.memory.Budget, c.client.claim.Wake = &server.bufferBudget, c.socket.Wake
 	c.client.profile.initialize()
 	c.replies = replyWriter{server: server, socket: &c.socket, profile: &c.client.profile, protocol: resp.Protocol2}
-	c.replies.measureArrivedInput = c.measureArrivedInput
+	c.replies.measureInput = c.measureInput
+	c.client.updateLibrary()
 	c.ticket.Task, c.socket.Handler = c, c
 	return c, c.socket.Open(conn, &server.bufferBudget)
 }
@@ -89,8 +93,6 @@ func (c *connection) advance() {
 			}()
 			return
 		}
-		c.expireRedirects()
-		c.expireThrottleRefusals()
 		c.lowerInputOffset(&c.client.followerReads.timedOutInputEnd)
 		c.lowerInputOffset(&c.client.forwardedPipeline.arrivedInputEnd)
 		if watches := c.client.watches; watches != nil {
@@ -282,14 +284,16 @@ func (c *connection) executeParsed(args [][]byte) {
 	case len(c.input.GetUnparsed()) == 0:
 		c.client.dispatchCommand(cmd, args)
 	default:
-		// phpredis checks a pooled connection with AUTH and ECHO in one write.
-		c.client.hasPipelined = c.client.hasPipelined || cmd.FullName != "auth"
+		if !c.client.handshake.HasPipelined && cmd.FullName != "auth" {
+			c.client.handshake.HasPipelined = true
+			c.client.updateLibrary()
+		}
 		c.executePipeline(parsedCommand{command: cmd, args: args})
 	}
 }
 
 func (c *connection) closeWithError(err error) {
-	c.replies.batch.output.WriteError(route{mayBePHPRedis: c.client.mayBePHPRedis()}.formatRefusal(err.Error()))
+	c.replies.batch.output.WriteError(c.replies.library.FormatError(outcome.Classify(err)))
 	c.replies.isClosing = true
 }
 
@@ -312,10 +316,22 @@ func (c *connection) close() {
 	c.client.close()
 	c.input.Release()
 	timeout := clientconn.LingerTimeout
-	if c.server.lifetime.Err() != nil && c.client.isLibrary("ioredis") {
+	if c.server.lifetime.Err() != nil && c.client.hasBehavior(compat.DropsRepliesAfterFailedWrite) {
 		// A write that fails makes ioredis drop its unread replies and resend their commands. It closes after an end of file.
 		timeout = c.server.config.ReplyDrainTimeout
 	}
 	c.socket.CloseAfterLinger(c.server.poller, timeout)
 	c.server.removeConnection(c)
+}
+
+// lowerInputOffset corrects an earlier ArrivedEnd of measureInput, which is an upper bound with TLS.
+func (c *connection) lowerInputOffset(offset *int64) {
+	if *offset > c.input.ConsumedBytes {
+		*offset = min(*offset, c.measureInput().ArrivedEnd)
+	}
+}
+
+func (c *connection) measureInput() refusal.InputPosition {
+	arrivedEnd := c.input.ConsumedBytes + int64(len(c.input.GetUnparsed())+c.socket.EstimateArrivedBytes())
+	return refusal.InputPosition{ConsumedEnd: c.input.ConsumedBytes, ArrivedEnd: arrivedEnd, IsIncomplete: c.isInputIncomplete}
 }

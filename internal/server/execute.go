@@ -2,11 +2,12 @@ package server
 
 import (
 	"errors"
-	"strings"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/command"
+	"github.com/slotkv/slotkv/internal/redis/outcome"
+	"github.com/slotkv/slotkv/internal/server/refusal"
 	"github.com/slotkv/slotkv/internal/shard"
 )
 
@@ -21,8 +22,6 @@ type operation struct {
 	args    [][]byte
 	// key, if set, names the first tag to lock, and is sampled to find hot keys.
 	key []byte
-	// isSubscription exempts the operation from overload and the throttle, after which node-redis would not repeat it.
-	isSubscription bool
 	// shard is set by submit.
 	shard *shard.Shard
 	// yieldDuration is the time that submit has waited for blocked clients.
@@ -40,7 +39,7 @@ func (c *client) executeCommand(cmd *command.Command, args [][]byte) {
 	if hasKeys {
 		op.key = c.batch.findFirstKey(cmd, args)
 		op.route.isWriteOnReplica = c.isWriteOnReplica(cmd, id)
-		op.route.mayBePHPRedis = c.mayBePHPRedis()
+		op.route.library = c.replies.library
 	}
 	reply, result := c.submit(&op)
 	if blockedError := findBlockedError(result.Err); blockedError != nil {
@@ -77,7 +76,7 @@ func (c *client) forwardToLeader(op *operation, movedSlot *slot.ID) {
 	if op.flags&command.ReadOnly == 0 && c.replies.hasClientDisconnected() {
 		c.failCommand(errClientDisconnected)
 	} else if reply, err := op.shard.Forward(op.args, c.replies.protocol, movedSlot); err != nil {
-		c.server.writeCountedError(&c.batch.output, err.Error())
+		c.replies.writeError(&c.batch.output, route{}, outcome.Classify(err))
 	} else {
 		c.batch.output.WriteRaw(reply)
 	}
@@ -100,16 +99,13 @@ func (c *client) submitOnce(op *operation) (pendingReply, shard.Result) {
 	for {
 		op.route.watches, op.route.prefersAsk = c.watches, op.route.prefersAsk || c.askingCount > 0
 		reply := pendingReply{start: b.output.GetMark(), route: op.route}
-		if !op.isSubscription && c.replies.followsThrottledCommand(op) {
-			return reply, shard.Result{Status: shard.Throttled}
+		if barred := c.replies.checkBarrier(&op.route, op.flags&command.Write != 0); barred.Status != shard.Executed {
+			return reply, barred
 		}
-		if op.shard == nil || c.replies.isRedirected(op.route) {
+		if op.shard == nil {
 			return reply, shard.Result{Status: shard.NotOwner}
 		}
 		status := b.admitOperation(op, op.route.hasSlot && c.mayRunOnFollower(op))
-		if status == shard.Throttled {
-			c.replies.markThrottled(op.route.slot, time.Now().Add(throttleRefusalDuration))
-		}
 		if status != shard.Executed {
 			return reply, shard.Result{Status: status}
 		}
@@ -161,15 +157,18 @@ func (c *client) recordResult(reply pendingReply, result shard.Result) {
 		b.cancelCallbacks()
 	}
 	if result.Status != shard.Executed {
-		c.answerUnexecuted(reply, result.Status)
+		c.answerUnexecuted(reply, describeRefusal(result))
 		return
 	}
-	if c.replies.markExecuted(reply.route); result.Err != nil {
-		if isRefusal(result.Err) {
+	if reply.route.hasSlot {
+		c.replies.barriers.MarkExecuted(reply.route.slot)
+	}
+	if result.Err != nil {
+		failure := outcome.Classify(result.Err)
+		if failure.Kind == outcome.NotExecuted {
 			c.watches.markConflict()
-			result.Err = command.Error(reply.route.formatRefusal(result.Err.Error()))
 		}
-		c.failCommand(result.Err)
+		c.failRequest(reply.route, failure)
 	} else if reply.route.hasSlot {
 		b.countLookups()
 	}
@@ -182,23 +181,18 @@ func (c *client) recordResult(reply pendingReply, result shard.Result) {
 	}
 }
 
-// isRefusal reports whether err is caused by the state of the node instead of the request or its keys.
-func isRefusal(err error) bool {
-	code, _, _ := strings.Cut(err.Error(), " ")
-	return code == "OOM" || code == "UNAVAILABLE"
-}
-
-// answerUnexecuted answers a request that the local shard has refused with status.
-func (c *client) answerUnexecuted(reply pendingReply, status shard.Status) {
+// answerUnexecuted answers a request that the local shard has refused.
+func (c *client) answerUnexecuted(reply pendingReply, cause outcome.Error) {
 	b := c.batch
 	defer reply.forwardable.release()
-	if reply.forwardable.queue != nil || c.watches != nil {
-		// A redirect of an earlier command keeps this one from overtaking it, and may end the WATCH.
+	if reply.forwardable.queue != nil || c.watches != nil || refusal.IsRedirectable(cause) && b.hasPendingReplyOn(reply.route) {
+		// The refusal of an earlier command raises a barrier for this one, and may end the WATCH.
 		c.replies.resolvePendingReplies()
 		reply.route.queuedCount = min(reply.route.queuedCount, b.countTrailingQueued())
 	}
-	if isForwarded := c.replies.forwardOrRefuse(&b.output, reply, status, c); isForwarded && reply.route.isWriteOnReplica {
-		c.forwardedPipeline.arrivedInputEnd = c.replies.measureArrivedInput()
+	isForwarded := c.replies.forwardOrRefuse(&b.output, reply, cause, c)
+	if isForwarded && reply.route.isWriteOnReplica {
+		c.forwardedPipeline.arrivedInputEnd = c.replies.measureInput().ArrivedEnd
 	} else if !isForwarded && b.timing.command != nil {
 		c.server.getCommandCounters(b.timing.command).rejectedCount.Add(1)
 	}

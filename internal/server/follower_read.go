@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/slotkv/slotkv/internal/redis/command"
+	"github.com/slotkv/slotkv/internal/server/compat"
 	"github.com/slotkv/slotkv/internal/server/scheduler"
 	"github.com/slotkv/slotkv/internal/shard"
 )
@@ -85,7 +86,7 @@ func newReadModeHandler(isEnabled bool) func(*client, [][]byte) error {
 // but node-redis would take a redirected tracked read to the next follower.
 func (c *client) isFollowerRead(cmd *command.Command) bool {
 	return c.followerReads.isEnabled && cmd.Has(command.ReadOnly) && c.server.isForwardable(cmd) &&
-		c.blocked == nil && c.watches == nil && (!c.isTrackingCommand() || c.isLibrary("node-redis"))
+		c.blocked == nil && c.watches == nil && (!c.isTrackingCommand() || c.hasBehavior(compat.RetriesReadOnNextFollower))
 }
 
 // mayQueueOnFollower reports whether a transaction may still run here after it has queued cmd.
@@ -122,7 +123,7 @@ func (c *client) executeOnSlot(op *operation) shard.Result {
 			c.server.counters.followerReadCount.Add(1)
 			return result
 		} else if !needsLeader && result.Status == shard.NotLeader && time.Since(b.arrival) >= shard.MaxHold {
-			c.followerReads.timedOutInputEnd = c.replies.measureArrivedInput()
+			c.followerReads.timedOutInputEnd = c.replies.measureInput().ArrivedEnd
 		}
 		if !needsLeader || c.isTrackingCommand() {
 			break
@@ -146,7 +147,7 @@ func (c *client) executeOnSlot(op *operation) shard.Result {
 	// This follower may be the only replica that has lost the leader. valkey-go would follow a loop of MOVED without end,
 	// so it gets ASK, and the next node without a leader refuses the read.
 	if result.Status == shard.Unavailable && c.mayRunOnFollower(op) && c.askingCount == 0 && c.server.config.View.HasRemotePrimary(op.shard.ID()) {
-		result.Status, op.route.prefersAsk = shard.NotOwner, c.isValkeyGo()
+		result.Status, op.route.prefersAsk = shard.NotOwner, c.hasBehavior(compat.FollowsMovedWithoutLimit)
 	}
 	return result
 }
@@ -154,7 +155,7 @@ func (c *client) executeOnSlot(op *operation) shard.Result {
 // mayWatchOnFormerLeader reports whether a redirect of the read op could drop a WATCH that the client has sent to this
 // shard's leader before the slot moved. A connection with further input is excluded, because forwarding would delay that.
 func (c *client) mayWatchOnFormerLeader(op *operation) bool {
-	return c.isFollowerOperation(op) && (c.mayBePHPRedis() || c.isLibrary("ioredis")) && c.input.IsEmpty() &&
+	return c.isFollowerOperation(op) && c.hasBehavior(compat.DropsWatchAfterAnyRedirect) && c.input.IsEmpty() &&
 		op.shard.HasLostSlot(op.route.slot, time.Now().Add(-maxActiveWatchAge))
 }
 
@@ -185,15 +186,15 @@ func (c *client) forwardRead(op *operation, followsWatchedSlot bool) bool {
 		// A watch stays on a former leader.
 		local, _ := c.server.config.View.GetShard(op.shard.ID())
 		for _, node := range append(local.Followers, local.Primary) {
-			if len(reply) == 0 && err == nil && node.PeerAddress != leader && !node.IsDown && c.server.pingLeader(node.PeerAddress) == pingAnswered {
+			if !reply.isAnswered() && err == nil && node.PeerAddress != leader && !node.IsDown && c.server.pingLeader(node.PeerAddress) == pingAnswered {
 				reply, err = c.server.callLeader(node.PeerAddress, maxHops, request, isCancelled)
 			}
 		}
 	}
-	if len(reply) > 0 {
+	if reply.isAnswered() {
 		c.server.counters.forwardedReadCount.Add(1)
 		c.batch.context.Reset()
-		c.batch.output.WriteRaw(op.route.formatForwardedReply(reply))
+		c.replies.writeLeaderReply(&c.batch.output, op.route, reply)
 	}
-	return len(reply) > 0
+	return reply.isAnswered()
 }

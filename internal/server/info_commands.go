@@ -47,7 +47,8 @@ var infoSections = []struct {
 var nonDefaultSections = []string{"Commandstats", "Latencystats"}
 
 func handleInfo(c *client, args [][]byte) error {
-	c.hasSentInfo = true
+	c.handshake.HasSentInfo = true
+	c.updateLibrary()
 	var sections []string
 	for _, section := range infoSections {
 		isDefault := !slices.Contains(nonDefaultSections, section.title)

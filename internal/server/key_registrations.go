@@ -2,14 +2,14 @@ package server
 
 import (
 	"github.com/slotkv/slotkv/internal/base/membudget"
-	"github.com/slotkv/slotkv/internal/redis/command"
+	"github.com/slotkv/slotkv/internal/redis/outcome"
 	"github.com/slotkv/slotkv/internal/shard"
 )
 
 // registrationOverheadBytes estimates the map entries of a key here and in the shard.
 const registrationOverheadBytes = 192
 
-const errWatchMemory = command.Error("OOM the memory for watched keys and subscriptions is exhausted")
+var errWatchMemory = outcome.NewRefusal(outcome.Memory).WithDetailf("the memory for watched keys and subscriptions is exhausted")
 
 // keyRegistrations is the set of keys for which one watcher is registered with the shard.
 type keyRegistrations struct {

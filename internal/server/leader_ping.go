@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/server/compat"
 	"github.com/slotkv/slotkv/internal/shard"
 )
 
@@ -73,7 +74,7 @@ func (s *Server) hasLeaderJustEnded(peerAddress string) bool {
 // A shard that stays down gets no hold, because that also delays the connection's commands for this node.
 func (w *replyWriter) waitForLiveLeader(id slot.ID) {
 	config := &w.server.config
-	if config.Endpoint == nil || w.batch.hasNewRedirect || w.redirectedSlots[id] != nil || !w.profile.isLibrary("ioredis") ||
+	if config.Endpoint == nil || w.batch.hasRedirect || w.barriers.Find(id) != nil || !w.library.Has(compat.RetriesOnRandomNodes) ||
 		time.Since(w.batch.arrival) > shard.MaxHold-leaderPingTimeout {
 		return
 	}

@@ -1,7 +1,6 @@
 package server
 
 import (
-	"bytes"
 	"slices"
 	"strings"
 	"sync"
@@ -9,7 +8,9 @@ import (
 	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/command"
+	"github.com/slotkv/slotkv/internal/redis/outcome"
 	"github.com/slotkv/slotkv/internal/redis/resp"
+	"github.com/slotkv/slotkv/internal/server/refusal"
 )
 
 // A forwarded command waits for its commit. So the buffered commands behind it are forwarded with it, as one
@@ -24,7 +25,7 @@ const (
 // forwardedPipeline identifies a command by the offset of its end in the connection's input.
 type forwardedPipeline struct {
 	// replies are those of the commands that were forwarded before their turn.
-	replies map[int64][]byte
+	replies map[int64]storedReply
 	memory  membudget.Reservation
 	// groupedInputEnd is the last command that has been in a slotGroup.
 	groupedInputEnd int64
@@ -32,11 +33,16 @@ type forwardedPipeline struct {
 	arrivedInputEnd int64
 }
 
+type storedReply struct {
+	slot slot.ID
+	leaderReply
+}
+
 // slotGroup holds consecutive commands of one slot, and the input offsets of their ends.
 type slotGroup struct {
 	commands  [][][]byte
 	inputEnds []int64
-	replies   [][]byte
+	replies   []leaderReply
 }
 
 // forwardPipeline reports whether it has answered the current command, which refused holds.
@@ -55,14 +61,14 @@ func (c *client) forwardPipeline(refused pendingReply) bool {
 		})
 	}
 	calls.Wait()
-	for _, group := range groups {
+	for id, group := range groups {
 		for index, reply := range group.replies {
 			if state.replies == nil {
-				state.replies = map[int64][]byte{}
+				state.replies = map[int64]storedReply{}
 			}
-			state.replies[group.inputEnds[index]] = reply
+			state.replies[group.inputEnds[index]] = storedReply{id, reply}
 			state.memory.Budget = &c.server.bufferBudget
-			state.memory.Grow(len(reply))
+			state.memory.Grow(len(reply.encoded) + len(reply.err.Detail))
 		}
 	}
 	return c.writeStoredReply()
@@ -116,29 +122,30 @@ func (c *client) isGroupable(cmd *command.Command, args [][]byte) bool {
 // mayForwardSlot reports whether the commands of slot id may accompany a forwarded command of another slot.
 func (c *client) mayForwardSlot(id slot.ID) bool {
 	local := c.server.config.Shard()
-	if c.replies.isRedirected(route{slot: id, hasSlot: true}) {
+	if c.replies.hasBarrier(route{slot: id, hasSlot: true}) {
 		return false
 	}
 	if c.watches == nil {
 		return local != nil && local.OwnsSlot(id) && !local.IsLeader()
 	}
-	return !isResent(c.replies.resentSlots, id) && (local == nil || !local.OwnsSlot(id) || !local.IsLeader())
+	return !c.replies.barriers.WasRedirected(id) && (local == nil || !local.OwnsSlot(id) || !local.IsLeader())
 }
 
 // forwardCommands returns one reply for each of commands, or nil if none has taken effect.
-func (s *Server) forwardCommands(id slot.ID, commands [][][]byte, protocol int, isCancelled func() bool) [][]byte {
+func (s *Server) forwardCommands(id slot.ID, commands [][][]byte, protocol int, isCancelled func() bool) (replies []leaderReply) {
 	request := forwardedTransaction{Commands: commands, Protocol: protocol, IsPipeline: true}
 	reply, err := s.callLeader(s.config.View.LocatePeer(id), maxForwardingHops, request, isCancelled)
-	if err == nil && !bytes.HasPrefix(reply, []byte("-UNKNOWNOUTCOME")) {
-		if len(reply) == 0 || resp.Kind(reply[0]) == resp.KindError {
-			return nil
-		}
-		if elements := splitArrayReply(reply); len(elements) == len(commands) {
-			return elements
-		}
+	if err == nil && reply.err.Kind != outcome.Unknown && len(reply.encoded) == 0 {
+		return nil
 	}
-	s.counters.unknownOutcomeCount.Add(int64(len(commands)))
-	return slices.Repeat([][]byte{[]byte("-" + forwardingFailedText + "\r\n")}, len(commands))
+	for _, element := range splitArrayReply(reply.encoded) {
+		// Any error inside the array is the result of a script.
+		replies = append(replies, forwardingResult{Reply: element, Kind: outcome.Failed}.decodeReply())
+	}
+	if len(replies) != len(commands) {
+		return slices.Repeat([]leaderReply{{err: errForwardingFailed}}, len(commands))
+	}
+	return replies
 }
 
 // splitArrayReply returns the encoded elements of reply, up to the first invalid one.
@@ -161,10 +168,12 @@ func (c *client) hasStoredReplies() bool {
 // writeStoredReply reports whether forwardPipeline has obtained the reply of the current command.
 func (c *client) writeStoredReply() bool {
 	state := &c.forwardedPipeline
-	if state.replies == nil || state.replies[c.input.ConsumedBytes] == nil {
+	stored, isStored := state.replies[c.input.ConsumedBytes]
+	if !isStored {
 		return false
 	}
-	c.replies.writeForwardedReply(&c.batch.output, c.watches, state.replies[c.input.ConsumedBytes])
+	target := route{slot: stored.slot, hasSlot: true, watches: c.watches, library: c.replies.library}
+	c.replies.writeForwardedReply(&c.batch.output, target, stored.leaderReply)
 	if delete(state.replies, c.input.ConsumedBytes); len(state.replies) == 0 {
 		state.replies = nil
 		state.memory.Release()
@@ -175,4 +184,25 @@ func (c *client) writeStoredReply() bool {
 // followsForwardedWrite reports whether the current command had arrived when a route.isWriteOnReplica was forwarded.
 func (c *client) followsForwardedWrite() bool {
 	return c.forwardedPipeline.arrivedInputEnd > 0 && c.input.ConsumedBytes <= c.forwardedPipeline.arrivedInputEnd
+}
+
+// shouldForwardWrite reports whether the rest of the input is short, or cmd and the buffered commands both read and write a key.
+// A write before MULTI is redirected, because ioredis resends a transaction only if no write of its pipeline has succeeded.
+// Forwarding the transaction instead would bypass a WATCH on the leader.
+func (c *client) shouldForwardWrite(cmd *command.Command, args [][]byte) bool {
+	keys := refusal.NewAccessedKeys()
+	keys.AddKeys(cmd, args)
+	for next := range c.iterateBufferedCommands() {
+		if next.command.FullName == "multi" {
+			return false
+		} else if keys.ConflictsWith(next.command, next.args) {
+			return true
+		}
+		keys.AddKeys(next.command, next.args)
+	}
+	remainingBytes := len(c.input.GetUnparsed())
+	if !c.followsForwardedWrite() {
+		remainingBytes += c.socket.CountUnreadBytes()
+	}
+	return remainingBytes <= maxInputBehindForwardedWrite
 }

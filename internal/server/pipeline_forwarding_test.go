@@ -13,6 +13,7 @@ import (
 
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/resp"
+	"github.com/slotkv/slotkv/internal/server/refusal"
 	"github.com/slotkv/slotkv/internal/shard"
 )
 
@@ -77,7 +78,7 @@ func TestWriteInALongPipelineOfIoredisOvertakesNoRead(t *testing.T) {
 	follower.sendRaw(string(output.Bytes()) + "*2\r\n$3\r\nGET")
 	follower.requireReplies(moved)
 	follower.sendRaw("\r\n$4\r\n{b}k\r\n*2\r\n$3\r\nDEL\r\n$4\r\n{b}k\r\n")
-	follower.requireReplies(moved, "-"+overtakingText)
+	follower.requireReplies(moved, "-"+errKeyRedirected.Error())
 }
 
 func TestWriteBeforeATransactionOfIoredisIsRedirected(t *testing.T) {
@@ -89,7 +90,7 @@ func TestWriteBehindARedirectedTransactionOvertakesNoRead(t *testing.T) {
 	for _, first := range []string{"INCR {b}other", "GET {b}other"} {
 		_, follower, moved := startIoredisFollower(t)
 		follower.requireExchange("MULTI", "+OK", first, moved, "INCR {b}other", moved, "EXEC", execAbort,
-			"GET {b}k", moved, "DEL {b}k", "-"+overtakingText)
+			"GET {b}k", moved, "DEL {b}k", "-"+errKeyRedirected.Error())
 	}
 }
 
@@ -106,15 +107,16 @@ func TestShortBacklogsAddUpUnderAnOldWatch(t *testing.T) {
 
 func TestErrorPrecedesTheRedirectOfARepeatedWatch(t *testing.T) {
 	server := startTestShard(t, Config{}).findLeader().server
-	c := &client{server: server, replies: &replyWriter{server: server}, hasSentInfo: true}
+	c := &client{server: server, replies: &replyWriter{server: server, profile: &clientProfile{}}}
 	b := c.replies.acquireBatch()
 	c.batch, b.client = b, c
 	b.markArrival()
 	w := newUnservedWatch(0)
 	w.client, w.keys, w.forwarding.unservedAt, c.watches = c, server.newKeyRegistrations(shard.WatchModifications), time.Now().Add(-maxActiveWatchAge), w
 	server.watchingCount.Add(1)
-	for _, expected := range []string{"-" + staleWatchText, formatMoved(15495, foreignAddress)} {
+	for _, expected := range []string{"-" + errStaleWatch.Error(), formatMoved(15495, foreignAddress)} {
 		b.output.Reset()
+		c.replies.barriers.Advance(refusal.InputPosition{}, time.Now())
 		require.NoError(t, handleWatch(c, [][]byte{[]byte("watch"), []byte("{a}k")}))
 		require.Equal(t, expected+"\r\n", string(b.output.Bytes()))
 		require.True(t, w.isModified.Load())
@@ -125,11 +127,12 @@ func TestWatchOfGoRedisIsNotRedirectedAfterAPause(t *testing.T) {
 	server := startTestShard(t, Config{}).findFollowers()[0].server
 	c := &client{server: &Server{config: server.config}, replies: &replyWriter{batch: &batch{arrival: time.Now()}}}
 	c.profile.libraryName.set("go-redis(,go1.26)")
-	require.False(t, c.mayBeLastAttemptOfGoRedis())
+	c.updateLibrary()
+	require.False(t, c.mayBeLastAttemptAtWatch())
 	c.server.pauses.sampledAt = time.Now().Add(-minPauseDuration)
-	require.True(t, c.mayBeLastAttemptOfGoRedis())
+	require.True(t, c.mayBeLastAttemptAtWatch())
 	c.replies.batch.arrival = time.Now().Add(time.Hour)
-	require.False(t, c.mayBeLastAttemptOfGoRedis())
+	require.False(t, c.mayBeLastAttemptAtWatch())
 }
 
 func TestKilledConnectionGetsTheRepliesOfItsForwardedPipeline(t *testing.T) {

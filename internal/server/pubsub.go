@@ -11,6 +11,8 @@ import (
 	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/command"
+	"github.com/slotkv/slotkv/internal/server/compat"
+	"github.com/slotkv/slotkv/internal/server/refusal"
 	"github.com/slotkv/slotkv/internal/shard"
 )
 
@@ -67,11 +69,13 @@ func handleSubscribe(c *client, args [][]byte) error {
 	}
 	added, status, err := watchChannels(c, id, args[1:])
 	// go-redis ignores MOVED here, and keeps its map for up to a minute.
-	isRelayed := status == shard.NotLeader && c.followerReads.isEnabled || (status == shard.NotLeader || status == shard.NotOwner) && c.isLibrary("go-redis")
+	isRelayed := status == shard.NotLeader && c.followerReads.isEnabled ||
+		(status == shard.NotLeader || status == shard.NotOwner) && c.hasBehavior(compat.IgnoresSubscriptionRedirect)
 	if isRelayed && c.server.config.Endpoint != nil {
 		added, status, err = relayChannels(c, id, status, args[1:])
 	}
-	if c.isLibrary("node-redis") && (status == shard.Unavailable || status == shard.NotLeader && !c.replies.waitForLeader()) {
+	if c.hasBehavior(compat.ResubscribesOnlyAfterRedirect) &&
+		(status == shard.Unavailable || status == shard.NotLeader && !c.replies.waitForLeader()) {
 		c.batch.turn.Suspend()
 		_ = clock.Sleep(c.server.lifetime, time.Until(c.batch.arrival.Add(resubscriptionDelay)))
 		c.replies.writeRedirect(&c.batch.output, route{slot: id, hasSlot: true})
@@ -79,8 +83,8 @@ func handleSubscribe(c *client, args [][]byte) error {
 	}
 	if status != shard.Executed {
 		c.disconnectIdleSubscriber()
-		// ioredis repeats a refused subscription after CLUSTERDOWN, but not after UNAVAILABLE.
-		c.replies.writeRefusal(&c.batch.output, route{slot: id, hasSlot: true, watches: c.watches, needsClusterDown: c.isLibrary("ioredis")}, status)
+		target := route{slot: id, hasSlot: true, kind: refusal.Subscription, watches: c.watches, library: c.replies.library}
+		c.replies.writeRefusal(&c.batch.output, target, describeRefusal(shard.Result{Status: status, Err: err}))
 		return nil
 	}
 	if err != nil {
@@ -108,7 +112,7 @@ func watchChannels(c *client, id slot.ID, channels [][]byte) (added map[string]*
 		}
 		clear(added)
 	}
-	status, err = c.submitAndWait(&operation{route: route{slot: id, hasSlot: true}, isSubscription: true, run: func(c *client) error {
+	status, err = c.submitAndWait(&operation{route: route{slot: id, hasSlot: true, kind: refusal.Subscription}, run: func(c *client) error {
 		// Those of an earlier run may have been notified.
 		removeAdded()
 		for _, channel := range channels {
@@ -155,7 +159,7 @@ func (c *client) newSubscription(channel []byte) *subscription {
 
 // disconnectIdleSubscriber follows the end or refusal of a subscription. go-redis subscribes again only on a new connection.
 func (c *client) disconnectIdleSubscriber() {
-	if len(c.subscriptions) == 0 && c.isLibrary("go-redis") {
+	if len(c.subscriptions) == 0 && c.hasBehavior(compat.ResubscribesOnlyOnNewConnection) {
 		c.replies.isClosing = true
 	}
 }
@@ -169,7 +173,7 @@ func (c *client) endSubscription(s *subscription) {
 	writeSubscriptionChange(c, "sunsubscribe", s.channel)
 	c.disconnectIdleSubscriber()
 	// ioredis reads the map once for each such push, from a node that may not know the new owner yet.
-	if c.isLibrary("ioredis") && time.Since(c.unsubscribeRepeatedAt) > unsubscribeRepeatDelays[0]/2 {
+	if c.hasBehavior(compat.ReadsMapOnceAfterUnsubscribe) && time.Since(c.unsubscribeRepeatedAt) > unsubscribeRepeatDelays[0]/2 {
 		c.unsubscribeRepeatedAt = time.Now()
 		for _, delay := range unsubscribeRepeatDelays {
 			time.AfterFunc(delay, func() { c.enqueueMail(mail{repeated: s}) })

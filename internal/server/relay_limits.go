@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/slotkv/slotkv/internal/redis/command"
+	"github.com/slotkv/slotkv/internal/redis/outcome"
 )
 
 const (
@@ -15,9 +15,10 @@ const (
 	abandonedDialDuration = 2 * time.Second
 	// relayQueueTimeout bounds the wait of a command without keys for its call.
 	relayQueueTimeout = 2 * time.Second
-
-	errRelayLimit = command.Error("UNAVAILABLE too many commands are being relayed by this node; the command was not executed")
 )
+
+var errRelayLimit = outcome.NewRefusal(outcome.Overloaded).WithDetailf(
+	"too many commands are being relayed by this node; the command was not executed")
 
 // limiter is a semaphore with the capacity of the channel.
 type limiter chan struct{}

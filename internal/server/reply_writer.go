@@ -2,8 +2,12 @@ package server
 
 import (
 	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/redis/outcome"
 	"github.com/slotkv/slotkv/internal/redis/resp"
 	"github.com/slotkv/slotkv/internal/server/clientconn"
+	"github.com/slotkv/slotkv/internal/server/compat"
+	"github.com/slotkv/slotkv/internal/server/refusal"
+	"github.com/slotkv/slotkv/internal/shard"
 )
 
 // replyWriter sends the replies of one connection in order, each once its outcome is known.
@@ -16,16 +20,9 @@ type replyWriter struct {
 	batch *batch
 	// deferredReply follows the batch, and suspends the execution of input while it is set.
 	deferredReply *sharedReply
-	// redirectedSlots are each refused up to an offset in the connection's input, so
-	// that no command overtakes an earlier one that the client must resend.
-	redirectedSlots     map[slot.ID]*slotRedirect
-	throttleRefusals    map[slot.ID]throttleRefusal
-	measureArrivedInput func() int64
-	// redirectedKeys are those of the redirected commands. It is nil unless a redirect refuses reads.
-	redirectedKeys *accessedKeys
-	// resentSlots have had a command redirected, and none executed since. The client may not have read
-	// the redirect, so for resendTimeout their transactions are not forwarded. The list is sorted.
-	resentSlots []resentSlot
+	library       compat.Profile
+	barriers      refusal.Barriers
+	measureInput  func() refusal.InputPosition
 	// isStreaming is set while the socket is in Server.streams.
 	isStreaming bool
 	// isClosing ends the connection after the replies written so far.
@@ -64,12 +61,8 @@ func (w *replyWriter) sendOutput() {
 		w.profile.observeCommand(runs[len(runs)-1].command, b.firstArrival)
 	}
 	b.observeReplies(func() (address, name string) { return w.socket.RemoteAddr().String(), w.profile.name.get() })
-	if b.hasNewRedirect {
-		// Whatever has arrived by now was sent before the client saw the redirect.
-		b.hasNewRedirect = false
-		w.socket.Stream.ReadAhead()
-	}
-	w.boundThrottleRefusals()
+	w.advanceBarriers()
+	b.hasRedirect = false
 	b.releaseEffectMemory()
 	w.socket.StallBytes = stalledBatchBytes - b.memory.GetBytes()
 	w.closeOnError(b.output.Drain(w.sendBytes))
@@ -92,4 +85,65 @@ func (w *replyWriter) closeOnError(err error) {
 	if err != nil {
 		w.isClosing, w.socket.ReadError = true, err
 	}
+}
+
+// resolvePendingReplies waits for the commit futures of all pending replies and replaces those
+// that are not confirmed. It invalidates marks of the output.
+func (w *replyWriter) resolvePendingReplies() {
+	b := w.batch
+	if len(b.pending) == 0 {
+		return
+	}
+	if b.turn.Suspend(); !b.waitForConfirmation() {
+		w.replaceFailedReplies()
+	}
+	b.finishPendingReplies()
+}
+
+// waitForConfirmation reports whether all pending replies are confirmed.
+func (b *batch) waitForConfirmation() bool {
+	// Futures resolve in order, so waiting for the last one first parks only once.
+	var confirmed shard.CommitFuture
+	for index := len(b.pending) - 1; index >= 0; index-- {
+		future := b.pending[index].future
+		if future != confirmed && future.Wait() != shard.Confirmed {
+			return false
+		}
+		confirmed = future
+	}
+	return true
+}
+
+func (w *replyWriter) replaceFailedReplies() {
+	b := w.batch
+	// A redirect makes the client resend. That keeps the order of a slot's
+	// commands only if none of the later ones can have taken effect.
+	lastExecutedIndexes := map[slot.ID]int{}
+	for index, reply := range b.pending {
+		if reply.future.Wait() != shard.NotExecuted && reply.route.hasSlot {
+			lastExecutedIndexes[reply.route.slot] = index
+		}
+	}
+	replaced := resp.Writer{Protocol: b.output.Protocol, Meter: b.output.Meter}
+	var copiedEnd resp.Mark
+	for index, reply := range b.pending {
+		commitOutcome := reply.future.Wait()
+		if commitOutcome == shard.Confirmed {
+			continue
+		}
+		replaced.MoveFrom(&b.output, copiedEnd, reply.start)
+		copiedEnd = reply.end
+		switch {
+		case commitOutcome == shard.Unknown:
+			w.writeError(&replaced, reply.route, errUnknownOutcome)
+		case reply.route.hasSlot && index < lastExecutedIndexes[reply.route.slot]:
+			reply.route.watches.markConflict()
+			w.writeError(&replaced, reply.route, errReordered)
+		default:
+			w.forwardOrRefuse(&replaced, reply, outcome.NewRefusal(outcome.NotLeader), nil)
+		}
+	}
+	replaced.MoveFrom(&b.output, copiedEnd, b.output.GetMark())
+	b.output.Reset()
+	b.output, b.queuedEnd = replaced, resp.Mark{}
 }

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"crypto/tls"
 	"path/filepath"
 	"strings"
@@ -10,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/slotkv/slotkv/internal/redis/command"
+	"github.com/slotkv/slotkv/internal/rpc/transport"
 	"github.com/slotkv/slotkv/internal/server/auth"
 )
 
@@ -117,4 +119,21 @@ func TestTLSCarriesPipelinesAndPushes(t *testing.T) {
 func TestSilentTLSClientIsDisconnected(t *testing.T) {
 	serverTLS, _ := createCertificates(t)
 	startTestShard(t, Config{TLS: serverTLS, AuthTimeout: time.Millisecond}).connect().requireClosed()
+}
+
+func TestUnknownOutcomeThrowsForAUserOfPHPRedis(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "users.toml")
+	password, err := auth.SetUser(path, "game", auth.RoleApplication)
+	require.NoError(t, err)
+	require.NoError(t, auth.SetLibrary(path, "game", "phpredis"))
+	users, err := auth.LoadUsers(path)
+	require.NoError(t, err)
+	s := startTestShard(t, Config{Users: users, Endpoint: &transport.Endpoint{}, ForwardingTimeout: testTimeout})
+	client := s.connect()
+	client.requireExchange("AUTH game "+password, "+OK", "WATCH {b}k", "+OK")
+	forwardTransactionMethod.Handle(s.failOver().server.config.Endpoint, func(context.Context, forwardedTransaction) (forwardingResult, error) {
+		// A leader of 0.4.0 sends no kind.
+		return forwardingResult{Reply: newErrorResult(errUnknownOutcome).Reply}, nil
+	})
+	client.requireExchange("LPOP {b}list", "-CLUSTERDOWN: "+errUnknownOutcome.Error())
 }

@@ -58,6 +58,7 @@ func (c *client) grantRole(user string, role auth.Role) {
 	}
 	c.role, *c.inputLimits, c.socket.MayReadAhead = role, clientconn.AuthenticatedLimits, true
 	c.profile.user.set(user)
+	c.updateLibrary()
 }
 
 func (s *Server) openSession(user, password string) (auth.Role, context.Context, error) {
@@ -153,7 +154,8 @@ func handleHello(c *client, args [][]byte) error {
 	if request.name != nil {
 		c.profile.name.set(string(request.name))
 	}
-	c.hasSentHello = true
+	c.handshake.HasSentHello = true
+	c.updateLibrary()
 	switchProtocol(c, request.protocol)
 	role := "replica"
 	if c.server.getLeader() != nil {

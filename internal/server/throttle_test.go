@@ -10,6 +10,7 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/resp"
+	"github.com/slotkv/slotkv/internal/server/refusal"
 )
 
 // scriptedThrottle is exhausted for its next refusalCount checks.
@@ -79,7 +80,7 @@ func TestLatePartOfAPipelineDoesNotOvertakeAThrottledWrite(t *testing.T) {
 	s, _ := startThrottledShard(t, 1)
 	client, start := s.connect(), time.Now()
 	waitUntil(t, "a retry executes", func() bool { return client.call("SET {b} 1") == "+OK" })
-	require.GreaterOrEqual(t, time.Since(start), throttleRefusalDuration)
+	require.GreaterOrEqual(t, time.Since(start), refusal.ThrottleWriteDelay)
 }
 
 func TestThrottledWatchedTransactionIsAborted(t *testing.T) {

@@ -5,8 +5,9 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/redis/command"
+	"github.com/slotkv/slotkv/internal/redis/outcome"
 	"github.com/slotkv/slotkv/internal/server/clientconn"
-	"github.com/slotkv/slotkv/internal/shard"
+	"github.com/slotkv/slotkv/internal/server/compat"
 )
 
 // ioredis compares this text exactly.
@@ -85,7 +86,12 @@ func (c *client) queueCommand(cmd *command.Command, args [][]byte) {
 		err = t.admitCommand(cmd, args)
 	}
 	if err != nil {
-		c.rejectCommand(err)
+		target := t.route
+		if hasKeys {
+			target = route{slot: id, hasSlot: true}
+		}
+		c.replies.writeError(&c.batch.output, target, outcome.Classify(err))
+		t.isFailed = true
 		return
 	}
 	if t.redirect != "" {
@@ -102,9 +108,10 @@ func (c *client) queueCommand(cmd *command.Command, args [][]byte) {
 		// Under WATCH, EXEC reports a slot that has moved as a conflict.
 		// EXEC also decides after a QUEUED, because go-redis before 9.22 resends only the redirected commands.
 		if c.watches == nil && !t.route.hasSlot && !t.isFailed && !t.mayForward && !c.mayQueueOnFollower(cmd, target) {
-			if status := c.checkServed(target); status != shard.Executed {
+			cause := c.checkServed(target)
+			if cause.Kind == outcome.NotExecuted {
 				target.isLastOfPipeline, target.isWriteOnReplica = t.isLastOfPipeline, t.hasWriteOnReplica
-				t.redirect, t.isFailed = c.replies.writeRefusal(&c.batch.output, target, status), true
+				t.redirect, t.isFailed = c.replies.writeRefusal(&c.batch.output, target, cause), true
 				return
 			}
 		}
@@ -146,14 +153,19 @@ func (t *transaction) admitCommand(cmd *command.Command, args [][]byte) error {
 	return nil
 }
 
-// checkServed returns Executed if the slot is served here. Otherwise it holds
+// checkServed returns no error if the slot is served here. Otherwise it holds
 // like any command. EXEC checks again, so the answer needs no commit future.
-func (c *client) checkServed(target route) shard.Status {
+func (c *client) checkServed(target route) outcome.Error {
 	if local := c.server.config.Shard(); local != nil && local.IsServing(target.slot) && !c.replies.isRedirected(target) {
-		return shard.Executed
+		return outcome.Error{}
 	}
 	_, result := c.submit(&operation{route: target, run: func(*client) error { return nil }})
-	return result.Status
+	return describeRefusal(result)
+}
+
+// closeAfterExecError follows a redirect or another error that Valkey gives to EXEC too. It ignores other requests.
+func (w *replyWriter) closeAfterExecError(target route) {
+	w.isClosing = w.isClosing || target.execLength > 0 && target.library.Has(compat.ReconnectsAfterExecError)
 }
 
 func handleExec(c *client, _ [][]byte) error {
@@ -165,11 +177,15 @@ func handleExec(c *client, _ [][]byte) error {
 	defer c.updateUnloadedScripts()
 	op := t.buildOperation()
 	// valkey-go resends the whole transaction, but only if a queued command is redirected.
-	if count := c.batch.countTrailingQueued(); count == len(t.queue.commands) || c.isValkeyGo() {
+	if count := c.batch.countTrailingQueued(); count == len(t.queue.commands) || c.hasBehavior(compat.ResendsWholeTransaction) {
 		op.route.queuedCount = count
 	}
 	op.route.isLastOfPipeline = t.isLastOfPipeline && c.mishandlesRedirect()
 	op.route.isWriteOnReplica = t.hasWriteOnReplica
+	op.route.library, op.route.execLength = c.replies.library, len(t.queue.commands)
+	if t.isFailed || t.isCrossSlot {
+		c.replies.closeAfterExecError(op.route)
+	}
 	switch {
 	case t.isFailed:
 		return errExecAbort

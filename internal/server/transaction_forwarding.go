@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,9 +14,12 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/command"
+	"github.com/slotkv/slotkv/internal/redis/outcome"
 	"github.com/slotkv/slotkv/internal/redis/resp"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 	"github.com/slotkv/slotkv/internal/server/auth"
+	"github.com/slotkv/slotkv/internal/server/compat"
+	"github.com/slotkv/slotkv/internal/server/refusal"
 	"github.com/slotkv/slotkv/internal/server/scheduler"
 	"github.com/slotkv/slotkv/internal/shard"
 )
@@ -35,10 +39,12 @@ const (
 	// forwardingSuspension redirects clients after a failed call, because they may reach what this node cannot.
 	forwardingSuspension = 10 * time.Second
 	maxForwardingHops    = 3
+)
 
-	forwardingFailedText = "UNKNOWNOUTCOME the slot's leader did not answer; the request may or may not have been executed"
-
-	errClientDisconnected = command.Error("UNAVAILABLE a node forwards no command of a closed connection; the command was not executed")
+var (
+	errForwardingFailed = outcome.NewUnknown(outcome.NoAnswer).WithDetailf(
+		"the slot's leader did not answer; the request may or may not have been executed")
+	errClientDisconnected = outcome.NewRefusal(outcome.Disconnected)
 )
 
 type forwardedTransaction struct {
@@ -57,6 +63,46 @@ type forwardingResult struct {
 	Reply []byte `json:"reply,omitempty"`
 	// Leader is the peer address to try then, if there is one.
 	Leader string `json:"leader,omitempty"`
+	// Kind and Cause are set if Reply is an error, except by a leader of 0.4.0.
+	Kind  outcome.Kind  `json:"kind,omitempty"`
+	Cause outcome.Cause `json:"cause,omitempty"`
+}
+
+// untypedLeaderErrors are all errors of a leader of 0.4.0 that are not of the kind Failed.
+var untypedLeaderErrors = []outcome.Error{
+	errUnknownOutcome, outcome.NewRefusal(outcome.Memory), outcome.NewRefusal(outcome.DiskFull),
+	outcome.NewRefusal(outcome.Restoring), outcome.NewRefusal(outcome.Importing),
+}
+
+func newErrorResult(err outcome.Error) forwardingResult {
+	var output resp.Writer
+	output.WriteError(err.FormatReply())
+	return forwardingResult{Reply: output.Bytes(), Kind: err.Kind, Cause: err.Cause}
+}
+
+// leaderReply is an encoded reply or an error. Its zero value means that the request has not been executed.
+type leaderReply struct {
+	encoded []byte
+	err     outcome.Error
+}
+
+func (r leaderReply) isAnswered() bool { return len(r.encoded) > 0 || r.err.Kind != 0 }
+
+func (r forwardingResult) decodeReply() leaderReply {
+	if len(r.Reply) == 0 || resp.Kind(r.Reply[0]) != resp.KindError {
+		return leaderReply{encoded: r.Reply}
+	}
+	text := strings.TrimSuffix(string(r.Reply[1:]), "\r\n")
+	if r.Kind == outcome.NotExecuted || r.Kind == outcome.Unknown {
+		_, detail, _ := strings.Cut(text, " ")
+		return leaderReply{err: outcome.Error{Kind: r.Kind, Cause: r.Cause, Detail: detail}}
+	}
+	for _, known := range untypedLeaderErrors {
+		if r.Kind == 0 && known.FormatReply() == text {
+			return leaderReply{err: known}
+		}
+	}
+	return leaderReply{err: outcome.Error{Kind: outcome.Failed, Cause: r.Cause, Detail: text}}
 }
 
 const forwardTransactionMethod = transport.Method[forwardedTransaction, forwardingResult]("server.forward_transaction")
@@ -84,7 +130,8 @@ type forwardingState struct {
 // same, so the clients are excluded whose transaction may have lost its WATCH and must be redirected.
 func (c *client) mishandlesRedirect() bool {
 	return c.server.config.Endpoint != nil && c.watches == nil && c.tracking == nil &&
-		(c.isRedisPy() || c.batch.commandCount == 0 && !c.isLibrary("node-redis"))
+		(c.hasBehavior(compat.MishandlesTransactionRedirect) ||
+			c.batch.commandCount == 0 && !c.hasBehavior(compat.MayResendTransactionUnwatched))
 }
 
 // isForwardable reports whether cmd needs no state of its connection.
@@ -136,53 +183,61 @@ func (w *replyWriter) hasClientDisconnected() bool { return w.socket.Stream.Chec
 
 // forwardOrRefuse answers a request that has certainly not been executed here. current is nil unless the request is
 // the one that this client has consumed last.
-func (w *replyWriter) forwardOrRefuse(output *resp.Writer, refused pendingReply, status shard.Status, current *client) (isForwarded bool) {
+func (w *replyWriter) forwardOrRefuse(output *resp.Writer, refused pendingReply, cause outcome.Error, current *client) (isForwarded bool) {
 	target, kept := refused.route, refused.forwardable
-	if kept.queue != nil && (status == shard.NotOwner || status == shard.NotLeader) && !w.isRedirected(target) &&
-		(target.isWriteOnReplica || !isResent(w.resentSlots, target.slot)) &&
+	if kept.queue != nil && refusal.IsRedirectable(cause) && w.keepsOrderIfForwarded(target) &&
 		(!target.watches.isActive() || target.watches.admitForwarding(kept.queue.commands[0], target.slot, w.server.config.Shard())) {
-		if w.batch.turn.Suspend(); current != nil && current.forwardPipeline(refused) {
+		w.batch.turn.Suspend()
+		if current != nil && current.forwardPipeline(refused) {
 			return true
 		}
 		request := forwardedTransaction{Commands: kept.queue.listArguments(), Protocol: w.protocol, IsPlainCommand: kept.isPlainCommand}
-		if reply, err := w.server.callLeader(w.server.config.View.LocatePeer(target.slot), maxForwardingHops, request, w.hasClientDisconnected); err != nil {
-			w.server.counters.unknownOutcomeCount.Add(1)
-			if target.watches.markConflict(); target.watches != nil {
+		reply, err := w.server.callLeader(w.server.config.View.LocatePeer(target.slot), maxForwardingHops, request, w.hasClientDisconnected)
+		if err != nil {
+			target.watches.markConflict()
+			if target.watches != nil {
 				target.watches.recordRefusal()
 			}
-			output.WriteError(forwardingFailedText)
+			w.writeError(output, target, errForwardingFailed)
 			return true
-		} else if len(reply) > 0 {
-			w.writeForwardedReply(output, target.watches, target.formatForwardedReply(reply))
+		} else if reply.isAnswered() {
+			w.writeForwardedReply(output, target, reply)
 			return true
 		}
 	}
-	w.writeRefusal(output, target, status)
+	w.writeRefusal(output, target, cause)
 	return false
 }
 
-// formatForwardedReply applies formatRefusal to the encoded reply of a leader, which does not know the client.
-func (r route) formatForwardedReply(reply []byte) []byte {
-	if resp.Kind(reply[0]) != resp.KindError || !isRefusal(command.Error(reply[1:])) {
-		return reply
-	}
-	return append([]byte{reply[0]}, r.formatRefusal(string(reply[1:]))...)
+// keepsOrderIfForwarded reports whether the request on target would pass no refused one, and none that the client has yet to resend.
+func (w *replyWriter) keepsOrderIfForwarded(target route) bool {
+	return !w.hasBarrier(target) && (target.isWriteOnReplica || !w.barriers.WasRedirected(target.slot))
 }
 
-func (w *replyWriter) writeForwardedReply(output *resp.Writer, watches *watchSet, reply []byte) {
-	if w.server.counters.forwardedCount.Add(1); resp.Kind(reply[0]) == resp.KindError {
-		watches.markConflict()
+func (w *replyWriter) writeForwardedReply(output *resp.Writer, target route, reply leaderReply) {
+	w.server.counters.forwardedCount.Add(1)
+	if reply.err.Kind != 0 {
+		target.watches.markConflict()
 	}
-	output.WriteRaw(reply)
+	w.writeLeaderReply(output, target, reply)
+}
+
+// writeLeaderReply formats an error for the client, which the leader does not know.
+func (w *replyWriter) writeLeaderReply(output *resp.Writer, target route, reply leaderReply) {
+	if reply.err.Kind != 0 {
+		w.writeError(output, target, reply.err)
+	} else {
+		output.WriteRaw(reply.encoded)
+	}
 }
 
 // callLeader fails only if the outcome is unknown. Close waits for it, because a cancelled call would fail.
 // isCancelled precedes each call, because the wait for its turn and each earlier call can take 400 ms.
-func (s *Server) callLeader(firstAddress string, maxHops int, request forwardedTransaction, isCancelled func() bool) (reply []byte, _ error) {
+func (s *Server) callLeader(firstAddress string, maxHops int, request forwardedTransaction, isCancelled func() bool) (leaderReply, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), s.config.ForwardingTimeout)
 	defer cancel()
 	if !s.relays.transactions.acquireWithin(scheduler.MaxWait) {
-		return nil, nil
+		return leaderReply{}, nil
 	}
 	defer s.relays.transactions.release()
 	result := forwardingResult{Leader: firstAddress}
@@ -199,10 +254,10 @@ func (s *Server) callLeader(firstAddress string, maxHops int, request forwardedT
 			if networkError, ok := errors.AsType[*net.OpError](err); ok && networkError.Op == "dial" || transport.HasCode(err, transport.CodeUnavailable) {
 				break
 			}
-			return nil, err
+			return leaderReply{}, err
 		}
 	}
-	return result.Reply, nil
+	return result.decodeReply(), nil
 }
 
 // serveForwardedTransaction runs EXEC for a client without a socket. The caller has checked the permissions.
@@ -229,16 +284,16 @@ func (s *Server) serveForwardedTransaction(_ context.Context, request forwardedT
 		return result, nil
 	}
 	_, executed := c.submit(&op)
-	outcome := executed.CommitFuture.Wait()
+	commitOutcome := executed.CommitFuture.Wait()
 	for _, callback := range b.callbacks {
-		callback.run(outcome == shard.Confirmed)
+		callback.run(commitOutcome == shard.Confirmed)
 	}
 	b.callbacks = nil
 	switch {
-	case outcome == shard.Unknown:
-		b.output.Reset()
-		s.writeCountedError(&b.output, unknownOutcomeText)
-	case executed.Status != shard.Executed, outcome == shard.NotExecuted:
+	case commitOutcome == shard.Unknown:
+		s.countError(errUnknownOutcome)
+		return newErrorResult(errUnknownOutcome), nil
+	case executed.Status != shard.Executed, commitOutcome == shard.NotExecuted:
 		if request.NeedsWatch && s.forwarding.watchCounts[op.route.slot].Load() == 0 && !s.hasWatchOnUnownedSlot() {
 			return result, nil
 		}
@@ -246,10 +301,15 @@ func (s *Server) serveForwardedTransaction(_ context.Context, request forwardedT
 	case errors.Is(executed.Err, errReplyNotForwardable), errors.Is(executed.Err, errNotGroupable), findBlockedError(executed.Err) != nil:
 		return result, nil
 	case executed.Err != nil:
-		b.output.Reset()
-		s.writeCountedError(&b.output, executed.Err.Error())
+		failure := outcome.Classify(executed.Err)
+		s.countError(failure)
+		return newErrorResult(failure), nil
 	}
-	return forwardingResult{Reply: slices.Clone(b.output.Bytes())}, nil
+	result.Reply = slices.Clone(b.output.Bytes())
+	if resp.Kind(result.Reply[0]) == resp.KindError {
+		result.Kind = outcome.Failed // A script has returned the error, and may have written.
+	}
+	return result, nil
 }
 
 // hasWatchOnUnownedSlot reports whether a client would lose a watch on this node by reading the map, as ioredis does after any MOVED.

@@ -83,10 +83,11 @@ func TestForwardedTransactionNeedsThePermissionsOfItsClient(t *testing.T) {
 
 func TestFailedForwardingIsUnknownAndThenRedirected(t *testing.T) {
 	s, _, follower, moved := startForwardingShard(t)
+	follower.switchToRESP3()
 	forwardTransactionMethod.Handle(s.findLeader().server.config.Endpoint, func(context.Context, forwardedTransaction) (forwardingResult, error) {
 		return forwardingResult{}, errors.New("injected failure")
 	})
-	require.Equal(t, "-"+forwardingFailedText, follower.runInLockstep("INCR {b}k"))
+	require.Equal(t, "-"+errForwardingFailed.Error(), follower.runInLockstep("INCR {b}k"))
 	for _, node := range s.findFollowers() {
 		// The suspension must outlast any stall of the test.
 		node.server.forwarding.failedAt.Range(func(address, _ any) bool {
@@ -161,17 +162,6 @@ func TestForwardedTransactionPublishes(t *testing.T) {
 	subscriber.requireExchange("SSUBSCRIBE {b}news", "*3 $10 ssubscribe $7 {b}news :1")
 	require.Equal(t, "*2 :1 :1", follower.runInLockstep("INCR {b}k", "SPUBLISH {b}news text"))
 	subscriber.requireReplies("*3 $8 smessage $7 {b}news $4 text")
-}
-
-func TestRedirectsOfAPipelineNameOneNodeAndExpire(t *testing.T) {
-	w, target := replyWriter{batch: &batch{}}, route{slot: 1, hasSlot: true}
-	for _, address := range []string{"first:1", "second:1"} {
-		w.markRedirected(target)
-		require.Equal(t, "MOVED 1 first:1", w.formatRedirect(target, target.slot, address))
-	}
-	require.True(t, isResent(w.resentSlots, target.slot))
-	w.resentSlots[0].expirySeconds -= uint32(resendTimeout.Seconds())
-	require.False(t, isResent(w.resentSlots, target.slot))
 }
 
 // sendAndDisconnect gives node a connection that already holds commands and the end of file, as after a pause.

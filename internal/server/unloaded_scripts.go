@@ -7,6 +7,7 @@ import (
 	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/script"
+	"github.com/slotkv/slotkv/internal/server/compat"
 )
 
 const maxUnloadedScriptCount = 64
@@ -21,7 +22,7 @@ type unloadedScripts struct {
 // updateUnloadedScripts follows EXEC.
 func (c *client) updateUnloadedScripts() {
 	t := &c.transaction
-	if t.queue == nil || t.hasRun && c.unloadedScripts == nil || !c.isLibrary("ioredis") {
+	if t.queue == nil || t.hasRun && c.unloadedScripts == nil || !c.hasBehavior(compat.SendsScriptOnce) {
 		return
 	}
 	if c.unloadedScripts == nil {

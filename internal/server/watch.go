@@ -10,6 +10,9 @@ import (
 	"github.com/slotkv/slotkv/internal/base/clock"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/command"
+	"github.com/slotkv/slotkv/internal/redis/outcome"
+	"github.com/slotkv/slotkv/internal/server/compat"
+	"github.com/slotkv/slotkv/internal/server/refusal"
 	"github.com/slotkv/slotkv/internal/shard"
 )
 
@@ -26,6 +29,9 @@ const (
 	maxWatchForwardingCost = 1024
 	unusualForwardingCost  = 32
 )
+
+var errStaleWatch = outcome.NewRefusal(outcome.WatchActive).WithDetailf(
+	"the slot is not served here; restart the transaction from its first WATCH")
 
 const watchDrainInterval = 5 * time.Millisecond
 
@@ -65,7 +71,7 @@ type watchForwardingState struct {
 	backlogDelay, earlierBacklogDelay time.Duration
 	// hasExceededBacklogDelay is set once their sum has reached maxBacklogDelay.
 	hasExceededBacklogDelay bool
-	// hasRefusedWatch is set if the last WATCH got staleWatchText.
+	// hasRefusedWatch is set if the last WATCH got errStaleWatch.
 	hasRefusedWatch bool
 	// hasExpired ends the effect of the watch on redirects.
 	hasExpired bool
@@ -96,9 +102,9 @@ func (w *watchSet) abort() {
 
 // abortAfterRefusal follows an error for a command of the given kind. It accepts a nil set.
 // redis-py sends no UNWATCH after its first WATCH has failed, so that watch must not suppress redirects.
-func (w *watchSet) abortAfterRefusal(kind routeKind) {
+func (w *watchSet) abortAfterRefusal(kind refusal.RequestKind) {
 	w.abort()
-	if kind == routeFirstWatch && w.client.isRedisPy() {
+	if kind == refusal.FirstWatch && w.client.hasBehavior(compat.OmitsUnwatchAfterError) {
 		w.forwarding.hasExpired = true
 	}
 }
@@ -132,7 +138,7 @@ func measureSinceFirstCall(startedAt *time.Time) time.Duration {
 func (w *watchSet) measureBacklogDelay() time.Duration {
 	state := &w.forwarding
 	if w.client.input.ConsumedBytes > state.backlogEnd {
-		state.backlogEnd, state.backlogSampledAt = w.client.replies.measureArrivedInput(), time.Now()
+		state.backlogEnd, state.backlogSampledAt = w.client.replies.measureInput().ArrivedEnd, time.Now()
 		state.backlogDelay, state.earlierBacklogDelay = 0, state.earlierBacklogDelay+state.backlogDelay
 		return 0
 	}
@@ -140,8 +146,14 @@ func (w *watchSet) measureBacklogDelay() time.Duration {
 	return state.earlierBacklogDelay + state.backlogDelay
 }
 
+func (w *watchSet) acceptsAsk() bool { return w.client.hasBehavior(compat.KeepsWatchAfterAsk) }
+
+func (w *watchSet) usesOnlyWatchedSlot() bool {
+	return w.client.hasBehavior(compat.UsesOnlyWatchedSlot)
+}
+
 // mayBeAbandoned excludes phpredis and redis-py, which get redirects that keep their watch.
-func (w *watchSet) mayBeAbandoned() bool { return !w.client.acceptsAsk() && !w.client.isRedisPy() }
+func (w *watchSet) mayBeAbandoned() bool { return !w.acceptsAsk() && !w.usesOnlyWatchedSlot() }
 
 func (w *watchSet) expireIfOld() {
 	if time.Since(w.watchedAt) >= maxActiveWatchAge && w.mayBeAbandoned() {
@@ -153,7 +165,7 @@ func (w *watchSet) expireIfOld() {
 func (w *watchSet) admitForwarding(cmd *command.Command, id slot.ID, local *shard.Shard) bool {
 	state := &w.forwarding
 	measureSinceFirstCall(&state.unservedAt)
-	switch isRedirectSafe := w.client.acceptsAsk() || w.client.isRedisPy() || w.isServedHere(local); {
+	switch isRedirectSafe := w.acceptsAsk() || w.usesOnlyWatchedSlot() || w.isServedHere(local); {
 	case state.hasExpired:
 		return false
 	case w.isDroppedByRedirect(id):
@@ -175,7 +187,7 @@ func (w *watchSet) admitForwarding(cmd *command.Command, id slot.ID, local *shar
 // isDroppedByRedirect reports whether the client would continue without its watch even after ASK for slot id.
 // redis-py does, and it sends no command of another slot while it watches.
 func (w *watchSet) isDroppedByRedirect(id slot.ID) bool {
-	return w.client.isRedisPy() && slices.Contains(w.slots, id)
+	return w.usesOnlyWatchedSlot() && slices.Contains(w.slots, id)
 }
 
 // isServedHere reports whether all watched slots are open on this node. It accepts a nil set.
@@ -188,12 +200,12 @@ func (w *watchSet) suppressRedirect(id slot.ID, local *shard.Shard) bool {
 	switch {
 	case !w.isActive(), w.forwarding.hasExpired:
 		return false
-	case w.client.isRedisPy():
+	case w.usesOnlyWatchedSlot():
 		return w.isDroppedByRedirect(id)
-	case w.forwarding.cost > maxWatchForwardingCost && w.client.acceptsAsk(), w.isServedHere(local) && !local.OwnsSlot(id):
+	case w.forwarding.cost > maxWatchForwardingCost && w.acceptsAsk(), w.isServedHere(local) && !local.OwnsSlot(id):
 		return false
 	}
-	if hasTimedOut := w.recordRefusal(); w.client.acceptsAsk() {
+	if hasTimedOut := w.recordRefusal(); w.acceptsAsk() {
 		return !hasTimedOut
 	}
 	return !w.forwarding.hasExpired
@@ -232,16 +244,16 @@ func (w *watchSet) refuseWatch(id slot.ID, local *shard.Shard) bool {
 
 // recordWatch precedes each WATCH, and returns the kind of its route. After refuseWatch it may get MOVED,
 // or a client that watches often and never commits would keep its slot map.
-func (w *watchSet) recordWatch(local *shard.Shard) routeKind {
+func (w *watchSet) recordWatch(local *shard.Shard) refusal.RequestKind {
 	if w.forwarding.hasRefusedWatch || w.forwarding.hasExpired {
 		w.abort()
 		w.releaseSlots()
 		w.forwarding = watchForwardingState{}
 	}
 	if w.watchedAt = time.Now(); len(w.slots) > 0 {
-		return routeLaterWatch
+		return refusal.LaterWatch
 	}
-	return routeFirstWatch
+	return refusal.FirstWatch
 }
 
 // markRedirected follows MOVED for the first WATCH, after which a client sends no UNWATCH.
@@ -266,8 +278,8 @@ func (c *client) submitWatched(op *operation) (pendingReply, shard.Result) {
 		op.route.slot, op.route.hasSlot = w.slots[0], true
 	}
 	op.route.queuedCount = 0
-	if op.route.kind = routeCrossSlotExec; slices.Contains(w.slots, op.route.slot) {
-		op.route.kind = routeWatchedExec
+	if op.route.kind = refusal.CrossSlotExec; slices.Contains(w.slots, op.route.slot) {
+		op.route.kind = refusal.WatchedExec
 	}
 	keysBySlot := map[slot.ID][]string{}
 	for key := range w.keys.byKey {
@@ -313,11 +325,11 @@ func handleWatch(c *client, args [][]byte) error {
 	c.awaitPendingWatch()
 	if c.watches == nil {
 		c.watches = &watchSet{client: c, keys: c.server.newKeyRegistrations(shard.WatchModifications)}
-		c.watches.blocksForwarding = c.followerReads.isEnabled && c.mayBePHPRedis()
+		c.watches.blocksForwarding = c.followerReads.isEnabled && c.hasBehavior(compat.SendsWatchToFollowers)
 		c.server.watchingCount.Add(1)
 	}
 	if c.watches.refuseWatch(id, c.server.config.Shard()) {
-		c.replies.writeUnavailable(&c.batch.output, staleWatchText)
+		c.replies.writeError(&c.batch.output, route{slot: id, hasSlot: true}, errStaleWatch)
 		return nil
 	}
 	target := route{slot: id, hasSlot: true, kind: c.watches.recordWatch(c.server.config.Shard())}
@@ -336,7 +348,7 @@ func handleWatch(c *client, args [][]byte) error {
 
 // awaitPendingWatch precedes the commands that depend on whether the first WATCH is redirected.
 func (c *client) awaitPendingWatch() {
-	if c.watches != nil && slices.ContainsFunc(c.batch.pending, func(reply pendingReply) bool { return reply.route.kind == routeFirstWatch }) {
+	if c.watches != nil && slices.ContainsFunc(c.batch.pending, func(reply pendingReply) bool { return reply.route.kind == refusal.FirstWatch }) {
 		c.replies.resolvePendingReplies()
 	}
 }

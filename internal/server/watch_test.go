@@ -20,6 +20,8 @@ import (
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 	"github.com/slotkv/slotkv/internal/rpc/transport/transporttest"
 	"github.com/slotkv/slotkv/internal/server/clientconn"
+	"github.com/slotkv/slotkv/internal/server/compat"
+	"github.com/slotkv/slotkv/internal/server/refusal"
 	"github.com/slotkv/slotkv/internal/shard"
 )
 
@@ -42,13 +44,14 @@ func TestRepeatedWatchAfterAnErrorIsNotRedirected(t *testing.T) {
 	client, moved := s.connect(), formatMoved(slotOfB, foreignAddress)
 	client.requireExchange("WATCH {b}k", "+OK")
 	s.handOff(slotOfB)
-	client.requireExchange("WATCH {b}k", "+OK", "GET {b}k", "-"+watchingText, "WATCH {b}other", "+OK")
+	client.requireExchange("WATCH {b}k", "+OK", "GET {b}k", "-"+watchingText)
+	client.requireExchange("WATCH {b}other", "+OK")
 	client.requireExchange("WATCH {b}k", "+OK", "MULTI", "+OK", "INCR {b}k", queued, "EXEC", "*-1")
 	client.requireExchange("WATCH {b}k", moved, "GET {b}k", moved, "MULTI", "+OK", "INCR {c}k", queued, "EXEC", "*1 :1")
 }
 
 func TestAbandonedWatchStopsSuppressingRedirects(t *testing.T) {
-	phpredis := &watchSet{client: &client{}}
+	phpredis := &watchSet{client: &client{replies: &replyWriter{library: compat.DetectProfile("", compat.Handshake{})}}}
 	for _, watches := range []*watchSet{phpredis, newUnservedWatch(maxActiveWatchAge)} {
 		watches.forwarding.unservedAt = time.Now().Add(-time.Hour)
 		require.True(t, watches.suppressRedirect(slotOfB, nil))
@@ -201,8 +204,8 @@ func TestIoredisGetsNoAsk(t *testing.T) {
 
 // newUnservedWatch returns a watch whose slot is not served by a nil shard, on a connection that gets no ASK.
 func newUnservedWatch(age time.Duration) *watchSet {
-	c := &client{server: &Server{}, hasSentInfo: true, input: &clientconn.InputBuffer{ConsumedBytes: 1}, replies: &replyWriter{}}
-	c.replies.measureArrivedInput = func() int64 { return c.input.ConsumedBytes + 100 }
+	c := &client{server: &Server{}, input: &clientconn.InputBuffer{ConsumedBytes: 1}, replies: &replyWriter{}}
+	c.replies.measureInput = func() refusal.InputPosition { return refusal.InputPosition{ArrivedEnd: c.input.ConsumedBytes + 100} }
 	return &watchSet{client: c, slots: []slot.ID{slotOfB}, watchedAt: time.Now().Add(-age)}
 }
 
@@ -256,7 +259,7 @@ func TestFailedCallsEndTheForwardingUnderAnOldWatch(t *testing.T) {
 	forwardTransactionMethod.Handle(s.failOver().server.config.Endpoint, func(context.Context, forwardedTransaction) (forwardingResult, error) {
 		return forwardingResult{}, errors.New("injected failure")
 	})
-	ioredis.requireExchange("GET {b}k", "-"+forwardingFailedText)
+	ioredis.requireExchange("GET {b}k", "-"+errForwardingFailed.Error())
 	hasRecordedRefusal := false
 	modifyIdleClients(t, former, func(c *client) {
 		c.watches.watchedAt = time.Now().Add(-maxActiveWatchAge)
@@ -350,10 +353,10 @@ func TestRepeatedWatchesWithoutExecGetARedirect(t *testing.T) {
 	w := newUnservedWatch(0)
 	w.forwarding.unservedAt = time.Now().Add(-abandonedWatchTimeout)
 	require.False(t, w.refuseWatch(slotOfB, nil))
-	require.Equal(t, routeLaterWatch, w.recordWatch(nil))
+	require.Equal(t, refusal.LaterWatch, w.recordWatch(nil))
 	require.True(t, w.suppressRedirect(slotOfB, nil))
 	require.True(t, w.refuseWatch(slotOfB, nil))
-	require.Equal(t, routeFirstWatch, w.recordWatch(nil))
+	require.Equal(t, refusal.FirstWatch, w.recordWatch(nil))
 	require.True(t, w.isModified.Load())
 }
 
@@ -361,7 +364,7 @@ func TestEveryRefusalOfAWatchedExecIsNull(t *testing.T) {
 	w := replyWriter{server: &Server{}}
 	for _, status := range []shard.Status{shard.Unavailable, shard.Overloaded, shard.Throttled, shard.NotLeader, shard.NotOwner} {
 		output := resp.Writer{Protocol: resp.Protocol2}
-		w.writeRefusal(&output, route{hasSlot: true, kind: routeWatchedExec}, status)
+		w.writeRefusal(&output, route{hasSlot: true, kind: refusal.WatchedExec}, describeRefusal(shard.Result{Status: status}))
 		require.Equal(t, "*-1\r\n", string(output.Bytes()), "status %v", status)
 	}
 }

@@ -103,8 +103,10 @@ const (
 	Unavailable
 	// Overloaded means that the request has waited too long for its turn. Only the caller decides that.
 	Overloaded
-	// Throttled means that Shard.IsThrottled held for the request or a predecessor. Only the caller decides that.
+	// Throttled means that Shard.IsThrottled held for the request. Only the caller decides that.
 	Throttled
+	// Refused means that the caller has refused the request for the cause in Result.Err.
+	Refused
 	// Fenced means that the router has given up Request.Attempt.
 	Fenced
 	// Evicted means that the deduplication table may have lost a fence of Request.Attempt.

@@ -64,3 +64,20 @@ func TestPHPRedisThrowsForRefusedCommands(t *testing.T) {
 	require.Equal(t, "failed failed failed failed", client.exchangeLine())
 	require.NoError(t, client.stop())
 }
+
+func TestPHPRedisReportsFailedTransactionsAndUnknownOutcomes(t *testing.T) {
+	cluster := clustertest.Start(t, clustertest.Options{ShardCount: 1})
+	leader, followers := cluster.FindLeader(0), cluster.FindFollowers(0)
+	client := startProcessDriver(t, "php", "php/failures.php", leader.ClientAddress, counterKeys[0])
+	require.Equal(t, "exception EXECABORT", client.exchangeLine("rollback"))
+	require.Equal(t, "[false,false]", client.exchangeLine("cluster rollback"))
+	require.Equal(t, "[1]", client.exchangeLine("transaction"))
+	require.Equal(t, "2", client.exchangeLine("cluster write"))
+	for _, follower := range followers {
+		cluster.Pause(follower)
+		defer cluster.Resume(follower)
+	}
+	require.Contains(t, client.exchangeLine("cluster write"), "exception")
+	require.Contains(t, client.exchangeLine("transaction"), "exception")
+	require.NoError(t, client.stop())
+}

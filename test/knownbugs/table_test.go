@@ -39,7 +39,6 @@ var knownBugs = []struct {
 	{script: "node_redis_resends_transaction_last", dependsOnTiming: true},
 	{script: "paused_pipeline_overtakes_throttled_write", dependsOnTiming: true},
 	{script: "phpredis_reads_unknown_outcome_as_result", dependsOnTiming: true},
-	{script: "transaction_overtakes_redirected_write"},
 
 	// Outages.
 	{script: "phpredis_once_fails_after_cutover", dependsOnTiming: true},

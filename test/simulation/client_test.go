@@ -154,6 +154,9 @@ func (c *client) sendPipeline(conn *connection, operations ...*operation) (isExe
 			start := append([]int{0}, endIndexes...)[index]
 			outcomes = append(outcomes, c.recordReply(conn, o, replies[start:end]))
 			c.checkPipelineOrder(operations[:index+1], outcomes)
+			if !conn.splitsWrite {
+				c.checkBarrier(operations[:index+1], outcomes)
+			}
 		}
 		c.Logf("reply from %s: %v: %s", conn.node.Name, o, o.reply)
 		if outcomes[index] == executed || outcomes[index] == unknown && !o.isRead() {

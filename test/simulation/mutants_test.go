@@ -43,7 +43,7 @@ var mutants = []mutant{
 	}},
 	{"a partly committed command is redirected", "flush", wrongAnswer, []edit{{"shard/commit_future.go", "outcome != Confirmed && t.hasEarlierEffects", "false"}}},
 	{"a command overtakes a dropped predecessor", "pipeline", reordering, []edit{{"server/batch_execution.go", "future.IsResolved() && future.Wait() != shard.Confirmed", "future.IsResolved() && false"}}},
-	{"an overtaken command is redirected", "failover", reordering, []edit{{"server/outcome.go", "index < lastExecutedIndexes[reply.route.slot]", "index < 0"}}},
+	{"an overtaken command is redirected", "failover", reordering, []edit{{"server/reply_writer.go", "index < lastExecutedIndexes[reply.route.slot]", "index < 0"}}},
 	{"a replica with a missing table serves while it stops", "missing tables", wrongAnswer, []edit{
 		{"migration/driver/table_fetch.go", "d.shard.GetReplica().Stop()", ""}, {"raft/core/leader_term.go", " || n.applier.isIncomplete", ""},
 	}},
@@ -62,7 +62,7 @@ var mutants = []mutant{
 		{"raft/core/stored_state.go", "d.isLogOnly && d.metadata.Membership.Version < clusterversion.Release030", "d.isLogOnly && clusterversion.Release030 > 0"},
 	}},
 	{"a leader that lacks data never hands over", "missing tables", outage, []edit{{"raft/core/log_only.go", "return n.applier.lacksData() &&", "return false &&"}}},
-	{"a forwarded transaction overtakes a redirected command", "split pipeline", reordering, []edit{{"server/transaction_forwarding.go", "w.resentSlots, target.slot", "w.resentSlots[:0], target.slot"}}},
+	{"a forwarded transaction overtakes a redirected command", "split pipeline", reordering, []edit{{"server/transaction_forwarding.go", "!w.barriers.WasRedirected(target.slot)", "true"}}},
 	{"two transactions of a slot spill at once", "large writes", wrongAnswer, []edit{{"shard/spilled_commit.go", "\tx.waitForOlderSpilledCommit()\n", ""}}},
 	{"a scan sees the inside of a spilled transaction", "scan", wrongScan, []edit{
 		{"redis/keyspace/spilled_effects.go", "IterateFinalOperations()", "GetEffects().IterateOperations()"},
@@ -71,7 +71,7 @@ var mutants = []mutant{
 	{"a range delete hides no record on the disk", "", wrongAnswer, []edit{{"storage/cache.go", "FindCovering(key); isCovered {", "FindCovering(key); isCovered && false {"}}},
 	{"a write overwrites a record of a checkpoint", "", "verification failed", []edit{{"storage/cache.go", "w.mutableSequence = w.sequence", "w.mutableSequence = w.sequence - 1"}}},
 	{"a read barrier serves later input", "", wrongAnswer, []edit{{"server/connection.go", "c.client.followerReads.clearBarrier()", ""}}},
-	{"a pipeline continues after a redirect", "", reordering, []edit{{"server/execute.go", " || c.replies.isRedirected(op.route)", ""}}},
+	{"a pipeline continues after a redirect", "", reordering, []edit{{"server/execute.go", "barred.Status != shard.Executed", "barred.Status == shard.Refused"}}},
 	{"a transaction locks no watched key", "write skew", wrongAnswer, []edit{{"server/watch.go", "context.Expire([]byte(key))", "_ = key"}}},
 	{"watches outlive a handoff", "watched cutover", wrongAnswer, []edit{{"shard/ownership.go", "leader.startWatchNotification(lost)", ""}}},
 	{"a read of a lost write is confirmed", "lost entries", wrongAnswer, []edit{{"shard/committer.go", "c.hasFailed && b.effectBytes == 0", "false"}}},

@@ -1,6 +1,10 @@
 package command
 
-import "iter"
+import (
+	"iter"
+
+	"github.com/slotkv/slotkv/internal/redis/outcome"
+)
 
 // Transaction is the input of EXEC.
 type Transaction struct {
@@ -98,7 +102,8 @@ func (c *Context) abortTransaction(t *Transaction, failedIndex int, failed *Comm
 		}
 		index++
 	}
-	return Errorf("EXECABORT Transaction rolled back because command %d (%s) failed: %s", failedIndex+1, failed.FullName, cause)
+	reply := Errorf("EXECABORT Transaction rolled back because command %d (%s) failed: %s", failedIndex+1, failed.FullName, cause)
+	return outcome.Error{Kind: outcome.Failed, Cause: outcome.Classify(cause).Cause, Detail: reply.Error()}
 }
 
 // watchGuard guards the keys that require a watch and have none.

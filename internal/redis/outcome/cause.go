@@ -4,7 +4,7 @@ package outcome
 type Cause uint8
 
 const (
-	// Unspecified is the cause of a Failed request. A cause that only a later release defines is formatted like it.
+	// Unspecified is the cause of most Failed requests. A cause that only a later release defines is formatted like it.
 	Unspecified Cause = 0
 	// NoLeader means that the shard is between leaders.
 	NoLeader Cause = 1

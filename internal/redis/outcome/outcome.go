@@ -76,6 +76,12 @@ func IsNotExecuted(err error) bool { return Classify(err).Kind == NotExecuted }
 // IsUnknown reports whether err leaves open whether its request took effect.
 func IsUnknown(err error) bool { return Classify(err).Kind == Unknown }
 
+// IsRefusal reports whether the state of the cluster, and not the request, kept it from taking effect. Besides NotExecuted,
+// that covers a Failed transaction that was rolled back because one of its commands was refused.
+func (e Error) IsRefusal() bool {
+	return e.Kind == NotExecuted || e.Kind == Failed && e.Cause != Unspecified
+}
+
 // IsRedirect reports whether e is the result of NewRedirect.
 func (e Error) IsRedirect() bool { return e.Kind == NotExecuted && e.Cause == Moved && e.Detail != "" }
 

@@ -10,7 +10,10 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"strings"
 	"sync/atomic"
+
+	"github.com/slotkv/slotkv/internal/server/compat"
 )
 
 // DefaultUserName is the user of an AUTH command that gives only a password.
@@ -22,6 +25,12 @@ type account struct {
 	role Role
 	// passwordHashes has the current and the old password's hash, which are equal outside a rotation.
 	passwordHashes [2][sha256.Size]byte
+	library        string
+}
+
+// String is the input of the digest. Without a library it equals that of 0.4.0, so an upgrade reports no difference between nodes.
+func (a account) String() string {
+	return fmt.Sprintf("{%d %v}%s", a.role, a.passwordHashes, a.library)
 }
 
 // credential is what a session is authenticated with.
@@ -86,12 +95,20 @@ func (u *Users) replaceAccounts(accounts map[string]account) {
 	}
 }
 
-// GetDigest returns a hash of the names, roles and passwords, or "" without authentication.
+// GetDigest returns a hash of the names, roles, passwords and libraries, or "" without authentication.
 func (u *Users) GetDigest() string {
 	if u == nil {
 		return ""
 	}
 	return u.table.Load().digest
+}
+
+// GetLibrary returns the client library that the named user has declared, or "".
+func (u *Users) GetLibrary(name string) string {
+	if u == nil {
+		return ""
+	}
+	return u.table.Load().accounts[name].library
 }
 
 // Authenticate returns the role of the named user, or RoleNone if the name or
@@ -145,7 +162,10 @@ func buildAccounts(records []userRecord) (map[string]account, error) {
 		if err != nil {
 			return nil, fmt.Errorf("user %q: %w", record.Name, err)
 		}
-		parsed := account{role: role}
+		if libraries := compat.ListLibraries(); record.Library != "" && !slices.Contains(libraries, record.Library) {
+			return nil, fmt.Errorf("user %q: library %q is unknown, expected one of %s", record.Name, record.Library, strings.Join(libraries, ", "))
+		}
+		parsed := account{role: role, library: record.Library}
 		for index, field := range []struct{ key, text string }{
 			{"password_sha256", record.PasswordSHA256}, {"old_password_sha256", cmp.Or(record.OldPasswordSHA256, record.PasswordSHA256)},
 		} {

@@ -34,6 +34,8 @@ type userRecord struct {
 	PasswordSHA256 string `toml:"password_sha256"`
 	// OldPasswordSHA256 is also accepted. It is set during a rotation.
 	OldPasswordSHA256 string `toml:"old_password_sha256,omitempty"`
+	// Library stands in for CLIENT SETINFO LIB-NAME, which phpredis does not send.
+	Library string `toml:"library,omitempty"`
 }
 
 // SetUser adds or replaces a user in the file at path, which it creates if
@@ -48,8 +50,12 @@ func SetUser(path, name string, role Role) (password string, err error) {
 		if err != nil {
 			return err
 		}
-		file.Users = slices.DeleteFunc(file.Users, func(record userRecord) bool { return record.Name == name })
-		file.Users = append(file.Users, userRecord{Name: name, Role: role.String(), PasswordSHA256: hash})
+		added := userRecord{Name: name, Role: role.String(), PasswordSHA256: hash}
+		isReplaced := func(record userRecord) bool { return record.Name == name }
+		if index := slices.IndexFunc(file.Users, isReplaced); index >= 0 {
+			added.Library = file.Users[index].Library
+		}
+		file.Users = append(slices.DeleteFunc(file.Users, isReplaced), added)
 		return writeUsersFile(path, file)
 	})
 }
@@ -71,6 +77,14 @@ func StartRotation(path, name string) (password string, err error) {
 func FinishRotation(path, name string) error {
 	return editUser(path, name, func(file *usersFile, index int) error {
 		file.Users[index].OldPasswordSHA256 = ""
+		return nil
+	})
+}
+
+// SetLibrary declares the client library of a user's connections. An empty library removes the declaration.
+func SetLibrary(path, name, library string) error {
+	return editUser(path, name, func(file *usersFile, index int) error {
+		file.Users[index].Library = library
 		return nil
 	})
 }

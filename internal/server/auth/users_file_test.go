@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"path/filepath"
 	"testing"
@@ -34,4 +35,27 @@ func TestConcurrentEditsOfTheUsersFileAreAllKept(t *testing.T) {
 		names = append(names, record.Name)
 	}
 	require.ElementsMatch(t, expected, names)
+}
+
+func TestLibraryOfAUserOutlastsANewPassword(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "users.toml")
+	_, err := SetUser(path, "game", RoleApplication)
+	require.NoError(t, err)
+	require.ErrorContains(t, SetLibrary(path, "game", "php"), `library "php" is unknown`)
+	require.NoError(t, SetLibrary(path, "game", "phpredis"))
+	_, err = SetUser(path, "game", RoleApplication)
+	require.NoError(t, err)
+	users, err := LoadUsers(path)
+	require.NoError(t, err)
+	require.Equal(t, "phpredis", users.GetLibrary("game"))
+}
+
+func TestDigestWithoutALibraryIsThatOfRelease040(t *testing.T) {
+	type oldAccount struct {
+		role           Role
+		passwordHashes [2][sha256.Size]byte
+	}
+	hashes := [2][sha256.Size]byte{{1}, {2}}
+	expected := fmt.Sprint(map[string]oldAccount{"game": {RoleOperator, hashes}})
+	require.Equal(t, expected, fmt.Sprint(map[string]account{"game": {role: RoleOperator, passwordHashes: hashes}}))
 }

@@ -19,6 +19,8 @@ const (
 	NeverResendsAfterClusterDown
 	// ExpectsExecArray reads one reply for each queued command after EXEC, even if the reply is a single error.
 	ExpectsExecArray
+	// ReconnectsAfterExecError lets a server end that wait by a disconnect even after the errors that Valkey gives to EXEC too.
+	ReconnectsAfterExecError
 
 	// MishandlesTransactionRedirect sleeps for seconds after MOVED inside a transaction.
 	MishandlesTransactionRedirect
@@ -70,7 +72,8 @@ const (
 
 const (
 	// unnamedBehaviors are the behaviors of phpredis whose replies mislead no other library.
-	unnamedBehaviors  = ReadsErrorsAsFalse | ExpectsExecArray | KeepsWatchAfterAsk | DropsWatchAfterAnyRedirect | SendsWatchToFollowers
+	unnamedBehaviors = ReadsErrorsAsFalse | ExpectsExecArray | KeepsWatchAfterAsk | DropsWatchAfterAnyRedirect |
+		SendsWatchToFollowers
 	valkeyGoBehaviors = ResendsWholeTransaction | FollowsMovedWithoutLimit
 )
 
@@ -80,7 +83,7 @@ var behaviorsByLibrary = map[string]Behavior{
 	"ioredis": SendsScriptOnce | DropsWatchAfterAnyRedirect | SendsWritesToFollowers | RetriesOnRandomNodes |
 		ResubscribesAfterClusterDown | ReadsMapOnceAfterUnsubscribe | DropsRepliesAfterFailedWrite,
 	"node-redis": MayResendTransactionUnwatched | RetriesReadOnNextFollower | ResubscribesOnlyAfterRedirect | HangsAfterSimultaneousClose,
-	"phpredis":   unnamedBehaviors | NeverResendsAfterClusterDown,
+	"phpredis":   unnamedBehaviors | NeverResendsAfterClusterDown | ReconnectsAfterExecError,
 	"redis-py":   MishandlesTransactionRedirect | UsesOnlyWatchedSlot | OmitsUnwatchAfterError,
 	"rueidis":    valkeyGoBehaviors,
 	"valkey":     valkeyGoBehaviors,

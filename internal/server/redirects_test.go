@@ -2,8 +2,13 @@ package server
 
 import (
 	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/server/refusal"
 )
 
 func TestRedirectEndsOnAConnectionThatIsNeverIdle(t *testing.T) {
@@ -23,4 +28,18 @@ func TestRedirectEndsOnAConnectionThatIsNeverIdle(t *testing.T) {
 		client.sendRaw("NG\r\nSET {b}k 1\r\nPI")
 		client.requireReplies("+PONG", "+OK")
 	}
+}
+
+func TestRedirectsOfAPipelineNameOneNodeAndStopItsForwardingForGood(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, target := replyWriter{batch: &batch{}}, route{slot: 1, hasSlot: true}
+		for _, address := range []string{"first:1", "second:1"} {
+			require.Equal(t, "MOVED 1 first:1", w.recordRedirect(target, target.slot, address))
+		}
+		w.barriers.Advance(refusal.InputPosition{}, time.Now())
+		time.Sleep(time.Hour)
+		require.False(t, w.keepsOrderIfForwarded(target))
+		w.barriers.MarkExecuted(target.slot)
+		require.True(t, w.keepsOrderIfForwarded(target))
+	})
 }

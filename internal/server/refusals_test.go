@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"fmt"
 	"strings"
 	"testing"
@@ -8,9 +9,20 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/redis/outcome"
+	"github.com/slotkv/slotkv/internal/redis/resp"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/shard"
+)
+
+const (
+	noQuorumText   = "UNAVAILABLE the shard has no quorum or cannot accept writes; the command was not executed"
+	overloadedText = "UNAVAILABLE the shard is overloaded; the command was not executed"
+	throttledText  = "UNAVAILABLE the shard is overloaded by writes to a moving slot; the command was not executed"
+	watchingText   = "UNAVAILABLE the slot is not served here, and a redirect would drop the connection's WATCH; the command was not executed"
+	barrierText    = "UNAVAILABLE an earlier command of the connection on the same slot was refused; the command was not executed"
 )
 
 func formatMoved(id slot.ID, address string) string { return fmt.Sprintf("-MOVED %d %s", id, address) }
@@ -107,4 +119,79 @@ func TestRedirectNamesAnIPv6HostWithoutBrackets(t *testing.T) {
 	for _, text := range []string{"CLUSTER SLOTS", "CLUSTER SHARDS", "CLUSTER NODES"} {
 		require.Contains(t, client.call(text), " ::1", text)
 	}
+}
+
+func TestNoCommandPassesOneThatWasRefusedMemory(t *testing.T) {
+	s := startTestShard(t, Config{})
+	client, budget := s.connect(), &s.findLeader().server.watchBudget
+	exhausting := membudget.Reservation{Budget: budget}
+	exhausting.Grow(int(budget.LimitBytes))
+	defer exhausting.Release()
+	client.sendRaw("BLPOP {b}list 0\r\nSET {b}k 1\r\nSET {c}k 1\r\nSET {b}")
+	client.requireReplies("-"+errWatchMemory.Error(), "-"+barrierText, "+OK")
+	client.sendRaw("k 2\r\n")
+	client.requireReplies("-" + barrierText)
+	client.requireExchange("EXISTS {b}k", ":0")
+}
+
+func TestNoForwardedCommandPassesOneThatTheLeaderHasRefused(t *testing.T) {
+	s, _, _, _ := startForwardingShard(t)
+	client, diskFull := s.connect().switchToRESP3(), outcome.NewRefusal(outcome.DiskFull)
+	client.requireExchange("WATCH {b}k", "+OK")
+	leader := s.failOver().server
+	forwardTransactionMethod.Handle(leader.config.Endpoint, func(ctx context.Context, request forwardedTransaction) (forwardingResult, error) {
+		if string(request.Commands[0][0]) == "SET" {
+			return newErrorResult(diskFull), nil
+		}
+		return leader.serveForwardedTransaction(ctx, request)
+	})
+	client.requireExchange("SET {b}k 1", "-"+diskFull.Error(), "DEL {b}k", "-"+barrierText)
+	client.requireExchange("DEL {b}k", ":0")
+}
+
+func TestErrorOfAScriptThatHasWrittenNeverLooksRefused(t *testing.T) {
+	s, _, _, _ := startForwardingShard(t)
+	client, callCount := s.connect(), 0
+	client.requireExchange("WATCH {b}watched", "+OK")
+	requireOwnErrors := func() {
+		for _, text := range []string{"OOM bag full", overloadedText, outcome.NewRefusal(outcome.Memory).Error()} {
+			var request resp.Writer
+			request.WriteCommand("EVAL", "redis.call('INCR', KEYS[1]) return redis.error_reply(ARGV[1])", "1", "{b}k", text)
+			client.sendRaw(string(request.Bytes()))
+			client.requireReplies("-" + text)
+			callCount++
+			client.requireExchange("GET {b}k", fmt.Sprint("$1 ", callCount))
+		}
+	}
+	requireOwnErrors()
+	s.failOver()
+	requireOwnErrors()
+}
+
+func TestPHPRedisWaitsForNothingAfterAnErrorOfExec(t *testing.T) {
+	const rollback = "-EXECABORT Transaction rolled back because command 2 (incr) failed: ERR value is not an integer or out of range"
+	s, leader, follower, _ := startForwardingShard(t)
+	for _, client := range []*testClient{leader, follower} {
+		require.Equal(t, "*2 "+rollback+" "+rollback, client.runInLockstep("SET {c}k text", "INCR {c}k"))
+		client.requireExchange("PING", "+PONG")
+	}
+	client, throttle := s.connect(), &scriptedThrottle{}
+	throttle.refusalCount.Store(1)
+	defer s.findLeader().shard.GetLeader().StartThrottle(slot.NewSet(slotOfB), throttle)()
+	require.Equal(t, "-"+throttledText, client.runInLockstep("INCR {b}k"))
+	client.requireClosed()
+
+	client = s.connect()
+	client.requireExchange("CLIENT SETINFO LIB-NAME phpredis", "+OK")
+	require.Contains(t, client.runInLockstep("GET {b}k", "GET {c}k"), "-CROSSSLOT")
+	client.requireClosed()
+}
+
+func TestNoCommandPassesATransactionThatWasRefusedMemory(t *testing.T) {
+	client := startTestShard(t, Config{ClientMemoryBytes: 1 << 20}).connect().switchToRESP3()
+	client.requireExchange("SET {b}large "+strings.Repeat("v", 50_000), "+OK")
+	client.send("MULTI", "MGET"+strings.Repeat(" {b}large", 100), "EXEC", "DEL {b}large")
+	client.requireReplies("+OK", queued)
+	require.Regexp(t, "^-EXECABORT .* OOM ", client.receive())
+	client.requireReplies("-" + barrierText)
 }

@@ -1,0 +1,176 @@
+// Package refusal decides how a connection's unexecuted commands are answered, and keeps its later commands from
+// passing them. It has no I/O and no clock.
+package refusal
+
+import (
+	"slices"
+	"time"
+
+	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/redis/outcome"
+)
+
+// extent says how long a barrier outlasts the input that preceded the reply to its first refusal.
+type extent struct {
+	// renewal is the time in which the barrier's own refusals extend it, because the client may still be sending
+	// their pipeline. It is bounded, because a multiplexed connection may always have unread input.
+	renewal time.Duration
+	// writeDelay is the time for which writes are refused whenever they arrive.
+	writeDelay time.Duration
+}
+
+// ThrottleWriteDelay is the time for which a connection's writes to a slot are refused after a throttled one.
+const ThrottleWriteDelay = 100 * time.Millisecond
+
+var (
+	// A redirect has no renewal: it may name this node, and clients follow only a few.
+	redirectExtent = extent{}
+	// A redirect from a follower never names that follower.
+	splitPipelineExtent = extent{renewal: time.Second}
+	throttleExtent      = extent{renewal: time.Second, writeDelay: ThrottleWriteDelay}
+	errorExtent         = extent{renewal: 100 * time.Millisecond}
+)
+
+// Barrier refuses a connection's commands on one slot, up to an offset in its input.
+type Barrier struct {
+	// Cause is outcome.Moved if the refused commands get redirects.
+	Cause outcome.Cause
+	// Address and IsAsk are those of the first redirect. Later ones repeat them, so that the client resends in order.
+	Address string
+	IsAsk   bool
+	// RedirectedKeys is set by TrackKeys.
+	RedirectedKeys *AccessedKeys
+
+	// inputEnd is the end of the input that preceded the reply to the refusal. It is unknown while isReplyPending is set.
+	inputEnd                         int64
+	isReplyPending, isInputConsumed  bool
+	renewedUntil, writesRefusedUntil time.Time
+}
+
+// Barriers enforces one rule for a connection: once a command has been refused, for whatever cause, so is each command on
+// its slot that had begun to arrive before the reply was sent. The zero value has no barrier.
+type Barriers struct {
+	bySlot map[slot.ID]*Barrier
+	// redirectedSlots is sorted; see WasRedirected.
+	redirectedSlots []slot.ID
+}
+
+// Raise records the refusal of a command on slot id, where outcome.Moved stands for any redirect. An error replaces a
+// redirect but not the reverse, because a client resends a redirected command, which would pass one that got an error.
+func (b *Barriers) Raise(id slot.ID, cause outcome.Cause, now time.Time) *Barrier {
+	barrier := b.bySlot[id]
+	if barrier == nil {
+		if b.bySlot == nil {
+			b.bySlot = map[slot.ID]*Barrier{}
+		}
+		barrier = &Barrier{}
+		b.bySlot[id] = barrier
+	} else if barrier.isInEffect(true, now) && (barrier.Cause != outcome.Moved || cause == outcome.Moved) && !barrier.yieldsTo(cause) {
+		if now.Before(barrier.renewedUntil) {
+			barrier.isReplyPending, barrier.isInputConsumed = true, false
+		}
+		return barrier
+	}
+	selected := errorExtent
+	switch cause {
+	case outcome.Moved:
+		selected = redirectExtent
+	case outcome.Throttled:
+		selected = throttleExtent
+	}
+	*barrier = Barrier{Cause: cause, isReplyPending: true, renewedUntil: now.Add(selected.renewal), writesRefusedUntil: now.Add(selected.writeDelay)}
+	return barrier
+}
+
+func (b *Barrier) isInEffect(isWrite bool, now time.Time) bool {
+	return !b.isInputConsumed || isWrite && now.Before(b.writesRefusedUntil)
+}
+
+// yieldsTo reports whether only the write delay of the barrier is left, and a read has been refused for another cause.
+func (b *Barrier) yieldsTo(cause outcome.Cause) bool { return b.isInputConsumed && cause != b.Cause }
+
+// TrackKeys follows the redirect of a write whose client resends the reads and the writes of a pipeline to different
+// nodes. The barrier then lasts until no input is left, within its renewal, and ends only with a whole command.
+func (b *Barrier) TrackKeys(now time.Time) {
+	if b.RedirectedKeys == nil && b.Cause == outcome.Moved {
+		b.RedirectedKeys, b.renewedUntil = NewAccessedKeys(), now.Add(splitPipelineExtent.renewal)
+	}
+}
+
+// IsEmpty reports whether no slot has a barrier.
+func (b *Barriers) IsEmpty() bool { return len(b.bySlot) == 0 }
+
+// Find returns the barrier of slot id, or nil.
+func (b *Barriers) Find(id slot.ID) *Barrier { return b.bySlot[id] }
+
+// Check returns the refusal of the connection's next command on slot id, if it would pass a refused one.
+func (b *Barriers) Check(id slot.ID, isWrite bool, now time.Time) (refusal outcome.Error, isRefused bool) {
+	barrier := b.bySlot[id]
+	if barrier == nil || !barrier.isInEffect(isWrite, now) {
+		return outcome.Error{}, false
+	}
+	switch barrier.Cause {
+	case outcome.Memory, outcome.DiskFull, outcome.OutOfSequence, outcome.NotLeader, outcome.LeadershipLost:
+		// These causes concern only the command that was refused first.
+		return outcome.NewRefusal(outcome.EarlierRefusal), true
+	default:
+		return outcome.NewRefusal(barrier.Cause), true
+	}
+}
+
+// HasPendingReply reports whether Advance will fix the end of a barrier. The caller should then first receive all input that it can.
+func (b *Barriers) HasPendingReply() bool {
+	for _, barrier := range b.bySlot {
+		if barrier.isReplyPending {
+			return true
+		}
+	}
+	return false
+}
+
+// InputPosition holds offsets in a connection's input.
+type InputPosition struct {
+	ConsumedEnd int64
+	// ArrivedEnd may be too high, and a later position then corrects it.
+	ArrivedEnd int64
+	// IsIncomplete is set if the unconsumed input is only a part of a command.
+	IsIncomplete bool
+}
+
+// Advance precedes each sending of replies, so that no barrier covers input that answers them.
+func (b *Barriers) Advance(input InputPosition, now time.Time) {
+	for id, barrier := range b.bySlot {
+		followsInput := barrier.RedirectedKeys != nil && (input.IsIncomplete || now.Before(barrier.renewedUntil))
+		if barrier.isReplyPending || followsInput || barrier.inputEnd > input.ArrivedEnd {
+			barrier.inputEnd, barrier.isReplyPending = input.ArrivedEnd, false
+		}
+		barrier.isInputConsumed = barrier.inputEnd <= input.ConsumedEnd
+		if !barrier.isInEffect(true, now) {
+			delete(b.bySlot, id)
+		}
+	}
+	if b.IsEmpty() {
+		b.bySlot = nil
+	}
+}
+
+// WasRedirected reports whether no command on slot id has been executed since MarkRedirected. However late a further one
+// arrives, the client may not have resent the redirected one yet, so it must be redirected too instead of being forwarded.
+func (b *Barriers) WasRedirected(id slot.ID) bool {
+	_, isListed := slices.BinarySearch(b.redirectedSlots, id)
+	return isListed
+}
+
+// MarkRedirected records the redirect of a command that further ones may follow in a pipeline.
+func (b *Barriers) MarkRedirected(id slot.ID) {
+	if index, isListed := slices.BinarySearch(b.redirectedSlots, id); !isListed {
+		b.redirectedSlots = slices.Insert(b.redirectedSlots, index, id)
+	}
+}
+
+// MarkExecuted undoes MarkRedirected.
+func (b *Barriers) MarkExecuted(id slot.ID) {
+	if index, isListed := slices.BinarySearch(b.redirectedSlots, id); isListed {
+		b.redirectedSlots = slices.Delete(b.redirectedSlots, index, index+1)
+	}
+}

@@ -1,0 +1,28 @@
+<?php
+
+// Usage: php failures.php HOST:PORT KEY
+//
+// Runs the request that each line on standard input names, and prints its result or the first word of its exception.
+// The objects have no read timeout, so a wait for a missing reply does not end.
+
+declare(strict_types=1);
+
+[, $seed, $key] = $argv;
+ini_set("default_socket_timeout", "-1");
+[$host, $port] = explode(":", $seed);
+$connection = new Redis();
+$connection->connect($host, (int) $port);
+$cluster = new RedisCluster(null, [$seed]);
+$cluster->rawCommand($key, "CLIENT", "SETINFO", "LIB-NAME", "phpredis");
+while (($line = fgets(STDIN)) !== false) {
+    try {
+        echo json_encode(match (trim($line)) {
+            "rollback" => $connection->multi()->set($key, "text")->incr($key)->exec(),
+            "cluster rollback" => $cluster->multi()->set($key, "text")->incr($key)->exec(),
+            "transaction" => $connection->multi()->incr($key)->exec(),
+            "cluster write" => $cluster->incr($key),
+        }), "\n";
+    } catch (RedisException | RedisClusterException $exception) {
+        echo "exception ", strtok($exception->getMessage(), " "), "\n";
+    }
+}
