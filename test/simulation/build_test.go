@@ -21,7 +21,7 @@ var thresholds = map[string]map[string]string{
 	"raft/replica":       {"defaultCheckpointBytes": "96 << 10", "minCheckpointBytes": "16 << 10", "logCacheBytes": "16 << 10"},
 	"redis/command":      {"minMultiEntryStringBytes": "600", "firstPartBytes": "512", "replyPartBytes": "256"},
 	"redis/keyspace": {
-		"partialCommitBytes": "256", "minSpilledBytes": "1200", "maxPackedStringBytes": "256", "ChunkBytes": "128",
+		"partialCommitBytes": "256", "minSpilledBytes": "min(1200, storage.MinSpilledBytes)", "maxPackedStringBytes": "256", "ChunkBytes": "128",
 		"maxAlwaysPackedBytes": "64", "maxPackedBytes": "128",
 	},
 	"rpc/transfer": {"blockBytes": "4 << 10"},
