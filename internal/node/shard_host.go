@@ -55,12 +55,12 @@ func (h *shardHost) getPath(subdirectory string) string {
 	return filepath.Join(h.config.Directory, subdirectory)
 }
 
-func (h *shardHost) OpenShard(group string, assignment api.Assignment) (controllerclient.Shard, error) {
+func (h *shardHost) OpenShard(group string, assignment api.Assignment) (controllerclient.Shard, controllerclient.Replica, error) {
 	logger := h.config.Logger.With("shard", assignment.Shard)
 	hosted := &hostedShard{damage: make(chan error, 1)}
 	store, err := h.openStore(logger, func(err error) { hosted.damage <- err })
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	hosted.Shard = shard.New(shard.Config{
 		ID:             assignment.Shard,
@@ -113,13 +113,13 @@ func (h *shardHost) OpenShard(group string, assignment api.Assignment) (controll
 	})
 	if err != nil {
 		hosted.driver.Close()
-		return nil, errors.Join(err, store.Close())
+		return nil, nil, errors.Join(err, store.Close())
 	}
 	hosted.inspection.Serve()
 	hosted.warmer = warmup.Start(hosted.Shard, h.endpoint, logger)
 	h.startRepair(hosted, group, logger)
 	h.current.Store(hosted)
-	return hosted, nil
+	return hosted, hosted.GetReplica(), nil
 }
 
 func (h *shardHost) observeLeader(id api.ShardID, address string, term uint64) {

@@ -55,14 +55,25 @@ type Config struct {
 // replica open when Run returns.
 type Host interface {
 	// OpenShard opens or creates the replica. group names its Raft group.
-	OpenShard(group string, assignment api.Assignment) (Shard, error)
+	OpenShard(group string, assignment api.Assignment) (Shard, Replica, error)
 	// DestroyShard closes the replica if it is open, and deletes its data if there is any.
 	DestroyShard() error
 }
 
+// Replica is the Raft member of an open Shard. See replica.Replica for its methods.
+type Replica interface {
+	GetStatus() replica.Status
+	GetLeader() (peerAddress string, term uint64)
+	FindGroupID() (uint64, error)
+	SetPeers(peerAddresses []string)
+	SetMembers(ctx context.Context, peerAddresses []string) error
+	WaitUntilMembershipApplied(ctx context.Context) error
+	TransferLeadership(ctx context.Context, peerAddress string) error
+	TrustDisk(acceptsTornLog bool) bool
+}
+
 // Shard is an open replica. Its methods are safe for concurrent use.
 type Shard interface {
-	GetReplica() *replica.Replica
 	// IsLeader reports whether the replica serves requests.
 	IsLeader() bool
 	GetOwnedSlots() slot.Set
@@ -129,8 +140,11 @@ type agent struct {
 
 type openShard struct {
 	Shard
+	replica    Replica
 	assignment api.Assignment
 }
+
+func (s *openShard) GetReplica() Replica { return s.replica }
 
 // Run manages the node until ctx ends. An error means that the node must not run.
 func Run(ctx context.Context, config Config) error {

@@ -171,12 +171,12 @@ func (a *agent) applyIdentity() error {
 	a.config.View.ObserveIsolation(slices.DeleteFunc(slices.Clone(assignment.Peers), func(address string) bool { return address == self }))
 	defer a.config.View.ObserveIsolation(nil)
 	startedAt := time.Now()
-	shard, err := a.config.Host.OpenShard(fmt.Sprintf("%s/shard-%d", a.identity.ClusterID, assignment.Shard), *assignment)
+	shard, member, err := a.config.Host.OpenShard(fmt.Sprintf("%s/shard-%d", a.identity.ClusterID, assignment.Shard), *assignment)
 	if err != nil {
 		return fmt.Errorf("open the replica of shard %d: %w", assignment.Shard, err)
 	}
 	a.config.Logger.Info("opened the replica", "shard", assignment.Shard, "duration", time.Since(startedAt))
-	a.setShard(&openShard{Shard: shard, assignment: *assignment})
+	a.setShard(&openShard{Shard: shard, replica: member, assignment: *assignment})
 	a.requestReport()
 	return nil
 }

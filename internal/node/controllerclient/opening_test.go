@@ -17,9 +17,9 @@ type openingHost struct {
 	onOpen func()
 }
 
-func (h openingHost) OpenShard(string, api.Assignment) (Shard, error) {
+func (h openingHost) OpenShard(string, api.Assignment) (Shard, Replica, error) {
 	h.onOpen()
-	return nil, nil
+	return nil, nil, nil
 }
 
 func TestFormerLeaderRedirectsToAPeerWhileItsReplicaOpens(t *testing.T) {

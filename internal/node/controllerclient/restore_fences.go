@@ -47,7 +47,7 @@ func (a *agent) watchRestoreFences(ctx context.Context) error {
 	}
 }
 
-func (s *fenceScan) findFencedSlots(ctx context.Context, shard Shard) (fenced slot.Set) {
+func (s *fenceScan) findFencedSlots(ctx context.Context, shard *openShard) (fenced slot.Set) {
 	_, term := shard.GetReplica().GetLeader()
 	stepCount, owned := shard.CountRestoreSteps(), shard.GetOwnedSlots()
 	isCurrent := term == s.term && stepCount == s.restoreStepCount
