@@ -16,7 +16,6 @@ import (
 	"github.com/slotkv/slotkv/internal/operator/respclient"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/testutil/clustertest"
-	"github.com/slotkv/slotkv/internal/testutil/simulator"
 )
 
 // writeKeysWithRetries creates the keys from first up to end in one pipeline, and repeats the writes that a
@@ -58,7 +57,8 @@ func TestThrottleConvergesThroughBackpressure(t *testing.T) {
 		{"many pipelines", "--keys-per-second", "1000", 100, 16, 8},
 		{"large values", "--bytes-per-second", "2MB", 20, 4, 40_000},
 	} {
-		simulator.RunSubtest(t, load.name, func(t *testing.T) {
+		t.Run(load.name, func(t *testing.T) {
+			t.Parallel()
 			id := slot.ID(1-destination) * (slot.Count - 1)
 			cluster.RunCLI("import-limit", "--shard", fmt.Sprint(destination), load.limitFlag, load.limit)
 			client := redis.NewClusterClient(&redis.ClusterOptions{

@@ -1,0 +1,11 @@
+//go:build extended
+
+package consistency
+
+import (
+	"testing"
+
+	"github.com/slotkv/slotkv/internal/testutil/clustertest"
+)
+
+func TestMain(m *testing.M) { clustertest.SimulateTests(m) }
