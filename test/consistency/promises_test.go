@@ -21,6 +21,7 @@ import (
 	"github.com/slotkv/slotkv/internal/operator/respclient"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/testutil/clustertest"
+	"github.com/slotkv/slotkv/internal/testutil/simulator"
 	"github.com/slotkv/slotkv/internal/tools/chaos/injector"
 )
 
@@ -257,7 +258,11 @@ func startExperiment(t *testing.T) *experiment {
 	return e
 }
 
+// These tests saturate several processors, to show races between threads. On virtual time, each takes five minutes on one.
+func init() { simulator.UseRealTime(TestPromisesHoldUnderFaults, TestManyTagsInFewSlots) }
+
 func TestPromisesHoldUnderFaults(t *testing.T) {
+	t.Parallel()
 	e, h := startExperiment(t), &history{}
 	defer e.saveEvidenceOnFailure(h)
 	*h = *e.recordHistory()

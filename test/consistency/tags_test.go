@@ -193,6 +193,7 @@ func (e *experiment) recordTagHistory(h *history) (expectedKeys []string) {
 
 // TestManyTagsInFewSlots aims at the locks of hash tags. With enough players it also covers reads from tables and the bulk transfer.
 func TestManyTagsInFewSlots(t *testing.T) {
+	t.Parallel()
 	require.True(t, *playerCountFlag >= hotPlayerCount && *playerCountFlag%guildSize == 0,
 		"-players is %d, expected a multiple of %d that is at least %d", *playerCountFlag, guildSize, hotPlayerCount)
 	e, h := startExperiment(t), &history{InitialOwners: map[slot.ID]int{}}

@@ -210,7 +210,8 @@ func (w *workload) scanKeys(c *client, g *group) {
 	c.recordEvent("a scan completes")
 	anchor := g.getStoredKey(anchorKey)
 	owner, isFixed := w.getFixedOwner(g.slot)
-	if isFixed && !w.flushes && owner == conn.node.shard && strings.HasPrefix(anchor, strings.TrimSuffix(pattern, "*")) && !slices.Contains(keys, anchor) {
+	isOwner := isFixed && owner == conn.node.shard && w.spareCount == 0
+	if isOwner && !w.flushes && strings.HasPrefix(anchor, strings.TrimSuffix(pattern, "*")) && !slices.Contains(keys, anchor) {
 		c.fail("a scan of %s on %s has missed %s: %v", pattern, conn.node.Name, anchor, keys)
 	}
 	if slices.Contains(keys, g.getStoredKey(phantomKey)) || len(slices.Compact(slices.Clone(keys))) != len(keys) {

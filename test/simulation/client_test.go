@@ -63,7 +63,7 @@ func (c *client) connectToSlot(id slot.ID) *connection {
 	if c.routes[id] == nil {
 		c.routes[id] = simulator.Choose(c.nodes...)
 	}
-	if shard := c.routes[id].shard; c.usesReplicas && simulator.WithProbability(0.7) {
+	if shard := c.routes[id].shard; c.usesReplicas && shard != noShard && simulator.WithProbability(0.7) {
 		c.routes[id] = simulator.Choose(slices.DeleteFunc(slices.Clone(c.nodes), func(node *member) bool { return node.shard != shard })...)
 	}
 	conn := c.connectToNode(c.routes[id])
@@ -223,7 +223,8 @@ func (c *client) recordError(o *operation, text string) outcome {
 			o.returnedAt = time.Time{}
 		}
 		return unknown
-	case strings.Contains(text, "not an integer"), strings.Contains(text, "no such key"):
+	case strings.Contains(text, "not an integer"), strings.Contains(text, "no such key"),
+		strings.Contains(text, "NOGROUP"), strings.Contains(text, "BUSYGROUP"), strings.Contains(text, "requires the key to exist"):
 		o.reply = errorReply
 		return executed
 	}

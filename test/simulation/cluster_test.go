@@ -41,6 +41,8 @@ type cluster struct {
 	lastLeader *member
 	lastSlot   slot.ID
 	events     map[string]bool
+	// phase, if set, is a part of each failure.
+	phase string
 }
 
 // member is a node, a controller or an auxiliary process, which is restarted whenever it ends.
@@ -146,11 +148,12 @@ func (c *cluster) chooseOtherShard(shard api.ShardID) api.ShardID {
 }
 
 func (c *cluster) findNode(clientAddress string) *member {
-	index := slices.IndexFunc(c.nodes, func(m *member) bool { return m.clientAddress == clientAddress })
+	nodes := slices.Concat(c.nodes, c.spares)
+	index := slices.IndexFunc(nodes, func(m *member) bool { return m.clientAddress == clientAddress })
 	if index < 0 {
 		c.fail("no node has the address %q", clientAddress)
 	}
-	return c.nodes[index]
+	return nodes[index]
 }
 
 func (c *cluster) supervise(m *member) {
@@ -204,6 +207,7 @@ func (c *cluster) waitUntilHealthy() (status api.ClusterStatus) {
 		}
 		return nil
 	})
+	c.applyAssignments(status)
 	return status
 }
 
@@ -213,6 +217,9 @@ func (c *cluster) fail(format string, arguments ...any) {
 		c.Logf("the schedule has failed")
 		if stacks := make([]byte, 4<<20); strings.HasPrefix(format, "no progress") {
 			fmt.Printf("%s\n", stacks[:runtime.Stack(stacks, true)])
+		}
+		if c.phase != "" {
+			format = c.phase + ": " + format
 		}
 		fmt.Printf(violationPrefix+format+"\n", arguments...)
 		os.Exit(1)

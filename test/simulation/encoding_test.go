@@ -70,6 +70,9 @@ func shortenValue(value string) string {
 }
 
 func (g *group) encodeCommand(command []string) (encoded []string) {
+	if sent := modelCommands[command[0]].sent; sent != nil {
+		command = sent
+	}
 	for _, argument := range command {
 		if slices.Contains(groupKeys, argument) {
 			argument = g.getStoredKey(argument)
@@ -101,7 +104,7 @@ func encodeOperation(o *operation) (commands [][]string) {
 	case o.form == transactionForm:
 		return slices.Concat([][]string{{"MULTI"}}, commands, [][]string{{"EXEC"}})
 	case o.form == scriptForm:
-		script := []string{"EVAL", runCommandsScript + o.scriptComment, "1", commands[0][1]}
+		script := []string{"EVAL", runCommandsScript + o.scriptComment, "1", o.group.getStoredKey(o.commands[0][1])}
 		if o.usesDigest {
 			script[0], script[1] = "EVALSHA", fmt.Sprintf("%x", sha1.Sum([]byte(script[1])))
 		}
@@ -132,6 +135,9 @@ func formatOperationReply(o *operation, reply resp.Value) string {
 
 // formatReply returns the text that the model gives for the same reply.
 func formatReply(commandName string, reply resp.Value) string {
+	if format := modelCommands[commandName].format; format != nil && reply.Kind != resp.KindNull && reply.Kind != resp.KindError {
+		return format(reply)
+	}
 	switch reply.Kind {
 	case resp.KindNull:
 		return nilReply

@@ -64,6 +64,10 @@ func newInjector(c *cluster) *injector {
 			i.victims[shard] = simulator.Choose(c.listReplicas(api.ShardID(shard))...)
 		}
 	}
+	// A node can change its shard, so two victims could meet in one.
+	if c.spareCount > 0 {
+		i.victims = slices.Repeat([]*member{simulator.Choose(c.nodes...)}, c.shardCount)
+	}
 	for _, m := range c.nodes {
 		m.CanLosePower = i.isEnabled(powerFault) && (i.victims[m.shard] == nil || i.victims[m.shard] == m)
 	}

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/slotkv/slotkv/internal/redis/resp"
 	"github.com/slotkv/slotkv/internal/testutil/simulator"
 )
 
@@ -29,8 +30,10 @@ type feature struct {
 	start func(*schedule)
 	// stop runs once the faults have healed and the clients have ended, before the histories are checked.
 	stop func(*schedule)
-	// checkFinalState runs last, on a healthy cluster. It may change the data.
+	// checkFinalState runs after the basic checks, on a healthy cluster.
 	checkFinalState func(*schedule)
+	// replaceData runs last, and is the only hook that may change the groups' keys outside their histories.
+	replaceData func(*schedule)
 	// ownsKey excludes keys outside the groups from the comparison of each shard's keys.
 	ownsKey func(storedKey string) bool
 
@@ -45,6 +48,9 @@ type feature struct {
 // modelCommand is the reference implementation of a command whose first argument is one of groupKeys.
 type modelCommand struct {
 	isRead bool
+	// sent, if set, replaces the command in a request, and format replaces formatReply unless the reply is null or an error.
+	sent   []string
+	format func(reply resp.Value) string
 	apply  func(state *groupState, command []string) (reply string)
 }
 

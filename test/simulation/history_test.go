@@ -37,6 +37,8 @@ type operation struct {
 	reply                string
 	// isUnknown means that it may have taken effect or not.
 	isUnknown bool
+	// isUnordered means that it has no position in the order of its client.
+	isUnordered bool
 }
 
 func (o *operation) String() string {
@@ -55,7 +57,7 @@ func (o *operation) isRead() bool {
 func (o *operation) hasEffects() bool {
 	hasWrite := false
 	for _, command := range o.commands {
-		if command[0] == "RENAME" || slices.Contains(command, "text") || o.watchedKey != "" {
+		if command[0] == "RENAME" || command[1] == streamKey && command[0] != "XADD" || slices.Contains(command, "text") || o.watchedKey != "" {
 			return false
 		}
 		hasWrite = hasWrite || command[1] != leaseKey && slices.Contains([]string{"SET", "MSET", "INCRBY", "RPUSH", "HSET", "ZADD"}, command[0])
@@ -105,7 +107,7 @@ type searchState struct {
 func checkHistory(history []*operation) error {
 	s := &search{queues: make([][]*operation, maxClientCount), visited: map[searchState]bool{}, maxDepth: -1}
 	for _, o := range history {
-		if o.returnedAt.IsZero() {
+		if o.returnedAt.IsZero() || o.isUnordered {
 			s.queues = append(s.queues, []*operation{o})
 		} else {
 			s.queues[o.client] = append(s.queues[o.client], o)

@@ -24,7 +24,8 @@ const (
 	// Outside a transaction, anchorKey always exists and phantomKey never does.
 	anchorKey, phantomKey = "a:anchor", "b:phantom"
 
-	groupKeyCount = 12
+	// groupKeyCount includes streamKey, which its feature adds.
+	groupKeyCount = 13
 
 	nilReply, okReply, errorReply = "nil", "OK", "error"
 )
@@ -34,6 +35,7 @@ type groupState struct {
 	// values holds "" for a missing key, and the elements of a collection separated by spaces.
 	values            [groupKeyCount]string
 	leaseExpiryMillis int64
+	consumers         consumerGroup
 	// watchedKeys has a bit for each key that a client watches and that nobody has modified since.
 	watchedKeys [maxClientCount]uint16
 }
@@ -122,6 +124,7 @@ func (s *groupState) applyCommand(command []string) (reply string) {
 		for _, key := range groupKeys {
 			s.setValue(key, "")
 		}
+		s.consumers = consumerGroup{}
 		return okReply
 	}
 	if added, exists := modelCommands[name]; exists {

@@ -40,11 +40,7 @@ func runSchedule(seed uint64, profileName string) {
 	s := startSchedule(seed, profileName)
 	runHooks(s.features, s, func(f feature) func(*schedule) { return f.start })
 	s.workload.startClients()
-	go s.injector.injectRandomFaults()
-	if s.migrates {
-		go s.migrator.runMigrations()
-	}
-	s.injector.isPausing = true
+	s.startFaults()
 	if s.scenario != nil {
 		s.scenario(s)
 		s.stopFaults()
@@ -55,6 +51,7 @@ func runSchedule(seed uint64, profileName string) {
 	}
 	s.checkFinalState()
 	runHooks(s.features, s, func(f feature) func(*schedule) { return f.checkFinalState })
+	runHooks(s.features, s, func(f feature) func(*schedule) { return f.replaceData })
 	s.printEvents()
 }
 
@@ -104,8 +101,11 @@ func (s *schedule) loadColdValues() {
 }
 
 // executeCommand repeats an idempotent command outside the histories until it succeeds.
-func (s *schedule) executeCommand(command ...string) (reply resp.Value) {
-	id := slot.HashKey([]byte(command[1]))
+func (s *schedule) executeCommand(command ...string) resp.Value {
+	return s.executeOnSlot(slot.HashKey([]byte(command[1])), command)
+}
+
+func (s *schedule) executeOnSlot(id slot.ID, command []string) (reply resp.Value) {
 	s.waitUntil(fmt.Sprintf("slot %d serves %s", id, command[0]), func(context.Context) error {
 		conn := s.checker.connectToSlot(id)
 		if conn == nil {
@@ -147,6 +147,14 @@ func (s *schedule) waitUntilTrue(description string, isMet func() bool) {
 	})
 }
 
+func (s *schedule) startFaults() {
+	s.injector.isStopped, s.injector.isPausing, s.migrator.isStopped = false, true, false
+	go s.injector.injectRandomFaults()
+	if s.migrates {
+		go s.migrator.runMigrations()
+	}
+}
+
 func (s *schedule) stopFaults() {
 	s.Logf("the faults end")
 	s.injector.isStopped, s.injector.isPausing, s.migrator.isStopped, s.workload.isStopping = true, false, true, true
@@ -162,7 +170,7 @@ func (s *schedule) checkMajorityServes() {
 		if !slices.ContainsFunc(append(damageFaults, powerFault), func(f fault) bool { return s.events["fault: "+f.name] }) {
 			victim = s.leaders[shard]
 		}
-		if victim != nil && simulator.WithProbability(0.5) {
+		if victim != nil && (killed == nil || s.spareCount == 0) && simulator.WithProbability(0.5) {
 			s.Logf("%s is killed and stays down", victim.Name)
 			victim.downCount++
 			victim.Process.Kill()
@@ -208,6 +216,11 @@ func (s *schedule) checkFinalState() {
 			s.fail("group %s in slot %d: %v", g.name, g.slot, err)
 		}
 	}
+	s.checkShards(status, expectedKeys)
+}
+
+// checkShards compares the keys of each shard with expectedKeys, and its replicas with each other.
+func (s *schedule) checkShards(status api.ClusterStatus, expectedKeys []string) {
 	slices.Sort(expectedKeys)
 	for _, shard := range status.Shards {
 		s.checkShardKeys(shard, slices.DeleteFunc(slices.Clone(expectedKeys), func(key string) bool { return !shard.Slots.Contains(slot.HashKey([]byte(key))) }))

@@ -143,6 +143,8 @@ func makeReadCommand(key string) []string {
 		return []string{"LRANGE", key, "0", "-1"}
 	case slices.Contains(hashKeys, key):
 		return []string{"HGETALL", key}
+	case key == streamKey:
+		return []string{"XRANGE", key, "-", "+"}
 	case key == sortedSetKey:
 		return []string{"ZRANGE", key, "0", "-1", "WITHSCORES"}
 	}

@@ -1,0 +1,161 @@
+package simulation
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/slotkv/slotkv/internal/redis/resp"
+	"github.com/slotkv/slotkv/internal/testutil/simulator"
+)
+
+const (
+	// channelKey names both a group's channel and the list of its committed messages.
+	channelKey = "a:channel"
+	// publishScript sends a value with its position in that list, from 1.
+	publishScript = `return redis.call('SPUBLISH', KEYS[1], redis.call('RPUSH', KEYS[1], ARGV[1]) .. ' ' .. ARGV[1])`
+
+	messageEvent, wrongMessage = "a subscriber receives a message", "a subscriber of"
+)
+
+// subscription is one SSUBSCRIBE, from its confirmation until a sunsubscribe push or a disconnect.
+type subscription struct {
+	group    *group
+	node     *member
+	messages []channelMessage
+	hasEnded bool
+}
+
+type channelMessage struct {
+	position int
+	value    string
+}
+
+var subscriptions []*subscription
+
+func init() {
+	registerFeature(feature{
+		name: "sharded pub/sub", share: 0.3,
+		activities: []weightedActivity{{4, (*workload).publishMessages}},
+		configure:  func(s *settings) { s.flushes = false },
+		profiles: map[string]func(*settings){"sharded pub/sub": func(s *settings) {
+			s.activities = []activity{(*workload).sendOperation, (*workload).publishMessages, (*workload).publishMessages}
+			s.faults = []fault{simulator.Choose(isolationFault, cutoverFault), simulator.Choose(faults...)}
+		}},
+		start: func(s *schedule) {
+			for _, g := range slices.Repeat(s.workload.groups, 2) {
+				go s.workload.runSubscriber(g)
+			}
+		},
+		stop:           (*schedule).checkSubscriptions,
+		ownsKey:        func(storedKey string) bool { return strings.HasSuffix(storedKey, "}"+channelKey[2:]) },
+		requiredEvents: []string{messageEvent},
+		mutants: []mutant{
+			{"an uncommitted message is delivered", "sharded pub/sub", wrongMessage, []edit{
+				{"server/publication_queue.go", "entry.future.Wait() == shard.Confirmed", "true"},
+				{"server/publication_queue.go", "q.entries[index].future.IsResolved()", "true"},
+			}},
+			{"a relayed subscription outlives a handoff", "sharded pub/sub", "every subscriber", []edit{
+				{"server/message_relay.go", "r.findEpoch(s.channel) != epoch", "epoch == 0"},
+			}},
+		},
+	})
+}
+
+func makePublication(g *group, value string) []string {
+	return []string{"EVAL", publishScript, "1", g.getStoredKey(channelKey), value}
+}
+
+func (w *workload) publishMessages(c *client, g *group) {
+	conn := c.connectToSlot(g.slot)
+	if conn == nil {
+		return
+	}
+	var commands [][]string
+	for range simulator.Choose(1, 1, 3) {
+		commands = append(commands, makePublication(g, "m"+w.makeNumber()))
+	}
+	for _, reply := range c.exchange(conn, commands...) {
+		if reply.Kind == resp.KindError {
+			c.recordError(&operation{client: c.index, group: g, commands: commands}, string(reply.Bytes))
+		}
+	}
+}
+
+// runSubscriber subscribes again whenever its subscription ends. A follower or a node of another shard relays the messages.
+func (w *workload) runSubscriber(g *group) {
+	c := newClient(w.cluster, 0)
+	handshake := simulator.Choose([]string{"PING"}, []string{"READONLY"}, []string{"CLIENT", "SETINFO", "LIB-NAME", "go-redis"})
+	for ; !w.isStopping; time.Sleep(simulator.ChooseDuration(time.Millisecond, 100*time.Millisecond)) {
+		conn := c.connectToSlot(g.slot)
+		if conn == nil {
+			continue
+		}
+		delete(c.routes, g.slot)
+		subscribe := []string{"SSUBSCRIBE", g.getStoredKey(channelKey)}
+		replies := c.exchange(conn, handshake, subscribe)
+		if len(replies) == 2 && replies[1].Kind == resp.KindError {
+			c.recordError(&operation{group: g, commands: [][]string{subscribe}}, string(replies[1].Bytes))
+		} else if len(replies) == 2 && !w.isStopping {
+			w.receiveMessages(conn, g)
+		}
+		c.disconnect(conn)
+	}
+}
+
+// receiveMessages requires consecutive positions: a subscription that may have missed a message must end.
+func (w *workload) receiveMessages(conn *connection, g *group) {
+	s := &subscription{group: g, node: conn.node}
+	subscriptions = append(subscriptions, s)
+	number := len(subscriptions)
+	w.Logf("subscription %d to %s on %s starts", number, g.name, conn.node.Name)
+	for {
+		push, err := conn.ReadValue()
+		w.Logf("subscription %d receives %s, %v", number, formatReply("", push), err)
+		if err != nil || string(push.Elements[0].Bytes) == "sunsubscribe" {
+			s.hasEnded = true
+			return
+		}
+		var message channelMessage
+		_, err = fmt.Sscan(string(push.Elements[2].Bytes), &message.position, &message.value)
+		w.requireNoError(err)
+		if s.messages != nil && message.position != s.getLastMessage().position+1 {
+			w.fail("%s %s on %s has received %v after %v", wrongMessage, g.name, s.node.Name, message, s.getLastMessage())
+		}
+		s.messages = append(s.messages, message)
+		w.recordEvent(messageEvent)
+	}
+}
+
+func (s *subscription) getLastMessage() channelMessage {
+	if s.messages == nil {
+		return channelMessage{}
+	}
+	return s.messages[len(s.messages)-1]
+}
+
+// checkSubscriptions requires that each open subscription still gets messages, and that all received ones have committed.
+func (s *schedule) checkSubscriptions() {
+	const lastValue = "last"
+	committed := map[*group][]resp.Value{}
+	for _, g := range s.workload.groups {
+		s.executeOnSlot(g.slot, makePublication(g, lastValue))
+	}
+	s.waitUntilTrue("every subscriber has the last message", func() bool {
+		return !slices.ContainsFunc(subscriptions, func(open *subscription) bool {
+			return !open.hasEnded && !slices.ContainsFunc(open.messages, func(m channelMessage) bool { return m.value == lastValue })
+		})
+	})
+	for _, g := range s.workload.groups {
+		committed[g] = s.executeCommand("LRANGE", g.getStoredKey(channelKey), "0", "-1").Elements
+	}
+	for _, checked := range subscriptions {
+		values := committed[checked.group]
+		for _, message := range checked.messages {
+			if message.position > len(values) || string(values[message.position-1].Bytes) != message.value {
+				s.fail("%s %s on %s has received the uncommitted %v", wrongMessage, checked.group.name, checked.node.Name, message)
+			}
+		}
+	}
+}
