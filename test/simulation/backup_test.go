@@ -59,8 +59,8 @@ func init() {
 		pausedPackages: []string{"node/snapshotservice"},
 		requiredEvents: []string{restoreEvent},
 		mutants: []mutant{
-			{"a backup takes the owned slots from the controller", "backup", wrongBackup, []edit{
-				{"operator/backup/create.go", "request := c.claimSlots(info)", "info.Roles.Owned = shard.Slots; request := c.claimSlots(info)"},
+			{"a backup copies a slot that is being imported", "backup", wrongBackup, []edit{
+				{"operator/backup/create.go", "Intersect(info.Roles.Owned)", "Intersect(info.Roles.Owned.Union(info.Roles.Importing))"},
 			}},
 			{"a restore keeps the previous keys", "backup", partialRestore, []edit{
 				{"redis/keyspace/restore.go", "t.deleteSlotRecords(operationRestore)", ""},

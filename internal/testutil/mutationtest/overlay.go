@@ -8,6 +8,7 @@ import (
 	"go/ast"
 	"go/parser"
 	"go/token"
+	"go/types"
 	"os"
 	"path/filepath"
 	"strings"
@@ -82,12 +83,17 @@ func (o Overlay) SetConstant(directory, name, expression string) error {
 		if text, err := o.readFile(path); err != nil || strings.HasSuffix(path, "_test.go") || !strings.Contains(text, name) {
 			continue
 		}
+		var original string
 		isFound, err := o.editDeclarations(path, func(declaration ast.Decl) (start, end token.Pos, text string) {
 			if value := findConstantValue(declaration, name); value != nil {
+				original = types.ExprString(value)
 				return value.Pos(), value.End(), expression
 			}
 			return 0, 0, ""
 		})
+		if isFound {
+			o[path] += "\nconst _ = " + original + "\n" // It may be the only use of an import.
+		}
 		if isFound || err != nil {
 			return err
 		}

@@ -33,6 +33,7 @@ func patchScheduler(o mutationtest.Overlay, library string) error {
 		importRuntime(o, library+"/time/sleep.go", "time"),
 		o.Prepend(library+"/time/sleep.go",
 			"process, run := simulation.SimulationGetProcess(), f; f = func() { simulation.SimulationSetProcess(process); run() }", "AfterFunc"),
+		o.Prepend(library+"/runtime/mgc.go", "if simulationStartCollection() { defer simulationEndCollection() }", "gcStart"),
 		o.Prepend(library+"/runtime/mgcmark.go", "if simulationProcesses[gp.process].hasEnded { return 0 }", "scanstack"),
 		// A finalizer would close a descriptor of an ended process again.
 		o.Prepend(library+"/runtime/mfinal.go", "return", "SetFinalizer"),

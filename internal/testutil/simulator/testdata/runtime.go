@@ -22,6 +22,11 @@ var (
 	simulationStartupSeed = [16]byte{1, 8: 1}
 	simulationRandomState uint64
 	simulationMappedBytes uintptr
+
+	// simulationCollector has started a collection in an allocation, where its code expects no switch.
+	// The other goroutines wait in simulationDeferred until it has resumed.
+	simulationCollector guintptr
+	simulationDeferred  gQueue
 )
 
 func SimulationSetSeed(seed uint64) { simulationRandomState = seed }
@@ -69,12 +74,32 @@ func SimulationPause(pc uintptr) {
 func simulationAdmit(gp *g) bool {
 	faketime += 1000
 	state := &simulationProcesses[gp.process]
-	if state.isStopped {
-		gp.waitreason = waitReasonSleep
-		casgstatus(gp, _Grunnable, _Gwaiting)
-		state.stopped.pushBack(gp)
+	queue := &state.stopped
+	if collector := simulationCollector.ptr(); collector != nil && gp != collector && !isSystemGoroutine(gp, true) {
+		queue = &simulationDeferred
+	} else if !state.isStopped {
+		return true
 	}
-	return !state.isStopped
+	gp.waitreason = waitReasonSleep
+	casgstatus(gp, _Grunnable, _Gwaiting)
+	queue.pushBack(gp)
+	return false
+}
+
+// simulationStartCollection reports whether the caller has become simulationCollector.
+func simulationStartCollection() bool {
+	gp := getg()
+	if simulationCollector != 0 || gp != gp.m.curg || gp.m.locks > 0 || gp.m.preemptoff != "" {
+		return false
+	}
+	simulationCollector.set(gp)
+	return true
+}
+
+func simulationEndCollection() {
+	for simulationCollector = 0; !simulationDeferred.empty(); {
+		goready(simulationDeferred.pop(), 0)
+	}
 }
 
 // simulationMapMemory ends a schedule that loops, before it exhausts the machine.
