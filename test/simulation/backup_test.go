@@ -61,6 +61,7 @@ func init() {
 		mutants: []mutant{
 			{"a backup copies a slot that is being imported", "backup", wrongBackup, []edit{
 				{"operator/backup/create.go", "Intersect(info.Roles.Owned)", "Intersect(info.Roles.Owned.Union(info.Roles.Importing))"},
+				{"node/snapshotservice/write_job.go", "!p.roles.Owned.ContainsAll(request.Slots)", "false"},
 			}},
 			{"a restore keeps the previous keys", "backup", partialRestore, []edit{
 				{"redis/keyspace/restore.go", "t.deleteSlotRecords(operationRestore)", ""},
