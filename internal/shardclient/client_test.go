@@ -138,6 +138,28 @@ func TestFirstRequestToAShardLeavesItsPausedLeader(t *testing.T) {
 	})
 }
 
+// A node's kernel drops a connection without a packet after wire.AcknowledgementTimeout.
+func TestHalfOpenStreamsAreReplaced(t *testing.T) {
+	runFixture(t, Config{}, func(f *fixture) {
+		<-f.startRequest(newRequest("INCR a"))
+		f.applyChange(func() { f.shard.leader.streams[0].isMuted = true })
+		result := f.startRequest(newRequest("INCR a"))
+		time.Sleep(time.Second)
+		f.applyChange(func() { f.shard.leader.streams[0].isHalfOpen = true })
+		f.requirePayload(":2\r\n", time.Second+pingInterval+tickInterval+4*minRedialInterval, result)
+
+		time.Sleep(wire.AcknowledgementTimeout)
+		f.applyChange(func() {
+			f.shard.leader.pauseNode()
+			f.shard.nodes[1].streams[0].isHalfOpen, f.shard.nodes[2].streams[0].isHalfOpen = true, true
+		})
+		result = f.startRequest(newRequest("INCR a"))
+		time.Sleep(electionDuration)
+		f.applyChange(func() { f.shard.electLeader(1) })
+		f.requirePayload(":3\r\n", electionDuration, result)
+	})
+}
+
 func TestNewLeaderIsDialedDespiteItsBackoff(t *testing.T) {
 	runFixture(t, Config{}, func(f *fixture) {
 		f.applyChange(f.shard.nodes[1].killNode)

@@ -23,10 +23,7 @@ import (
 const (
 	connectTimeout = 2 * time.Second
 	// handshakeTimeout is long, because a busy node would only get another handshake.
-	handshakeTimeout = 15 * time.Second
-	// acknowledgementTimeout closes a connection whose data the peer's kernel does not acknowledge. Its retransmissions would
-	// otherwise back off, and leave it silent for many seconds after a partition has healed.
-	acknowledgementTimeout = 5 * time.Second
+	handshakeTimeout = 10 * time.Second
 
 	minRedialInterval = 20 * time.Millisecond
 	maxRedialInterval = 5 * time.Second
@@ -72,10 +69,10 @@ func (d *dialState) stopDialing() {
 	}
 }
 
-// resetBackoff follows the news that the node is alive. It also restarts a dial that is waiting to retransmit its SYN.
+// resetBackoff follows the news that the node is alive. It also restarts a dial that may be waiting for a retransmission.
 func (d *dialState) resetBackoff(now time.Time) {
 	d.failureCount = 0
-	if d.dial != nil && !d.dial.isConnected.Load() && now.Sub(d.dialedAt) > pingTimeout {
+	if age := now.Sub(d.dialedAt); d.dial != nil && (age > wire.AcknowledgementTimeout || age > pingTimeout && !d.dial.isConnected.Load()) {
 		d.stopDialing()
 	}
 }
@@ -165,9 +162,10 @@ func (s *shardClient) finishDial(r *replica, attempt *dial, connection net.Conn,
 }
 
 func dialTCP(ctx context.Context, address string) (net.Conn, error) {
+	timeoutMillis := int(wire.AcknowledgementTimeout.Milliseconds())
 	dialer := net.Dialer{Control: func(_, _ string, socket syscall.RawConn) (err error) {
 		controlErr := socket.Control(func(descriptor uintptr) {
-			err = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(acknowledgementTimeout.Milliseconds()))
+			err = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, timeoutMillis)
 		})
 		return errors.Join(controlErr, err)
 	}}

@@ -72,7 +72,10 @@ type fakeStream struct {
 	logins     map[uint32]string
 	uploads    map[uint64]*wire.Request
 	downloads  map[uint64]*fakeDownload
-	cancelled  []uint64
+	// isHalfOpen makes the stream send nothing, and close at its next input.
+	isHalfOpen bool
+	// isMuted makes it discard its input.
+	isMuted bool
 }
 
 type fakeDownload struct {
@@ -172,7 +175,7 @@ func (s *fakeShard) electLeader(nodeIndex int) {
 	s.term++
 	for _, node := range s.nodes {
 		for _, stream := range node.streams {
-			if node.resumed == nil {
+			if node.resumed == nil && !stream.isHalfOpen {
 				stream.sendState()
 			}
 		}
@@ -303,14 +306,18 @@ func decodeFrame[T any, P interface {
 }
 
 func (s *fakeStream) handleFrame(frame wire.Frame) {
+	if s.isHalfOpen {
+		s.connection.Close()
+	}
+	if s.isHalfOpen || s.isMuted {
+		return
+	}
 	switch frame.Type {
 	case wire.FrameLogin:
 		login := decodeFrame[wire.Login](frame)
 		s.logins[login.Index] = login.Password
 	case wire.FrameCancel:
-		callID := decodeFrame[wire.Cancel](frame).CallID
-		s.cancelled = append(s.cancelled, callID)
-		delete(s.downloads, callID)
+		delete(s.downloads, decodeFrame[wire.Cancel](frame).CallID)
 	case wire.FrameCredit:
 		if credit := decodeFrame[wire.Credit](frame); s.downloads[credit.CallID] != nil {
 			s.downloads[credit.CallID].credit += credit.ByteCount

@@ -14,6 +14,10 @@ const (
 	// It then gets no further request until it has input again, and stays open.
 	pingDelay   = 50 * time.Millisecond
 	pingTimeout = 100 * time.Millisecond
+	// Pings are repeated, because only a packet reveals that the node's kernel has dropped the connection.
+	pingInterval = 250 * time.Millisecond
+	// idlePingDelay replaces pingDelay for a stream that has only waits, or may have to announce a new leader.
+	idlePingDelay = time.Second
 	// followerReadTimeout is above the times for which a node queues or holds a request, so overload does not reach it.
 	followerReadTimeout = 600 * time.Millisecond
 	// resultStreamTimeout ends the result streams of an unresponsive node.
@@ -194,7 +198,7 @@ func (s *shardClient) maintainReplicas(now time.Time) {
 	hasContact := false
 	for _, r := range s.replicas {
 		if r.stream != nil {
-			r.stream.checkResponsiveness(now)
+			r.stream.checkResponsiveness(now, s.leader == nil || !s.leader.isReachable() || s.queuedCalls.length > 0)
 		}
 		hasContact = hasContact || r.isReachable() || r.isDialing() && r.failureCount == 0 && now.Sub(r.dialedAt) < pingTimeout
 	}

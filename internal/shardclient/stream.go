@@ -48,9 +48,9 @@ type stream struct {
 
 	// silentSince is the time of the last input, or of the request that has raised busyCount from 0.
 	silentSince time.Time
-	// pingedAt is zero unless a ping was sent after silentSince.
-	pingedAt       time.Time
-	isUnresponsive bool
+	// firstPingAt is zero unless a ping was sent after silentSince.
+	firstPingAt, lastPingAt time.Time
+	isUnresponsive          bool
 	// reply is reused for decoding.
 	reply wire.Reply
 }
@@ -135,7 +135,7 @@ func (st *stream) openExchange(x *exchange, call *Call, now time.Time) (callID u
 	*x = exchange{call: call, stream: st, callID: st.lastCallID, sentAt: now, isWait: call.Request.Mode == wire.ModeWait}
 	st.exchanges[x.callID] = x
 	if !x.isWait {
-		if st.busyCount == 0 && st.pingedAt.IsZero() {
+		if st.busyCount == 0 && st.firstPingAt.IsZero() {
 			st.silentSince = now
 		}
 		st.busyCount++
@@ -164,25 +164,35 @@ func (x *exchange) cancelExchange() {
 	}
 }
 
-func (st *stream) checkResponsiveness(now time.Time) {
-	switch {
-	case st.pingedAt.IsZero():
-		if st.busyCount > 0 && now.Sub(st.silentSince) >= pingDelay {
-			// Any input answers the ping, so it needs no exchange.
-			st.lastCallID++
-			st.pingedAt = now
-			st.setOutput((&wire.Request{CallID: st.lastCallID, Mode: wire.ModePing}).AppendFrame(st.output))
+// checkResponsiveness pings a silent stream. expectsState means that the shard is waiting for news of a leader.
+func (st *stream) checkResponsiveness(now time.Time, expectsState bool) {
+	if st.firstPingAt.IsZero() {
+		silence := now.Sub(st.silentSince)
+		if st.busyCount > 0 && silence >= pingDelay || (expectsState || len(st.exchanges) > 0) && silence >= idlePingDelay {
+			st.firstPingAt = now
+			st.sendPing(now)
 		}
-	case now.Sub(st.pingedAt) >= resultStreamTimeout && st.isUnresponsive:
+		return
+	}
+	if now.Sub(st.lastPingAt) >= pingInterval && len(st.output) == 0 {
+		st.sendPing(now)
+	}
+	if st.isUnresponsive && now.Sub(st.firstPingAt) >= resultStreamTimeout {
 		for _, x := range st.exchanges {
 			if x.call == nil {
 				x.transfer.result.endStream(errResultInterrupted)
 				x.cancelExchange()
 			}
 		}
-	case now.Sub(st.pingedAt) >= pingTimeout:
-		st.isUnresponsive = true
 	}
+	st.isUnresponsive = now.Sub(st.firstPingAt) >= pingTimeout
+}
+
+// sendPing opens no exchange, because any input answers a ping.
+func (st *stream) sendPing(now time.Time) {
+	st.lastCallID++
+	st.lastPingAt = now
+	st.setOutput((&wire.Request{CallID: st.lastCallID, Mode: wire.ModePing}).AppendFrame(st.output))
 }
 
 func (st *stream) closeStream(cause error, now time.Time) {
@@ -278,7 +288,7 @@ func (st *stream) handleInput(input []byte, now time.Time) (rest []byte, neededB
 		return nil, 0, net.ErrClosed
 	}
 	wasUnresponsive := st.isUnresponsive
-	st.silentSince, st.pingedAt, st.isUnresponsive = now, time.Time{}, false
+	st.silentSince, st.firstPingAt, st.isUnresponsive = now, time.Time{}, false
 	for {
 		frame, frameBytes, err := wire.ParseFrame(input)
 		if errors.Is(err, wire.ErrIncomplete) {

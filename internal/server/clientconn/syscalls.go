@@ -2,6 +2,7 @@ package clientconn
 
 import (
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -75,4 +76,9 @@ func HasPeerClosed(descriptor int) bool {
 func limitUnsentBytes(descriptor, byteCount int) {
 	// Without the option the send buffer is the bound.
 	_ = unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, byteCount)
+}
+
+// SetAcknowledgementTimeout makes the connection fail once the peer's kernel has left data unacknowledged for timeout.
+func (c *Conn) SetAcknowledgementTimeout(timeout time.Duration) {
+	_ = unix.SetsockoptInt(c.Descriptor, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(timeout.Milliseconds()))
 }

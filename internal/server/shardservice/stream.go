@@ -50,6 +50,7 @@ func (s *Service) ServeStream(conn *clientconn.Conn, id wire.RouterID, input []b
 		input: append(bytepool.Get(inputBufferBytes), input...),
 	}
 	st.outputMemory.Budget = s.config.ClientMemory
+	conn.SetAcknowledgementTimeout(wire.AcknowledgementTimeout)
 	s.states.addStream(st)
 	err := st.exchangeFrames()
 	s.states.removeStream(st)

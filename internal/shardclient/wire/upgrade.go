@@ -4,6 +4,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"strconv"
+	"time"
 )
 
 const (
@@ -11,6 +12,9 @@ const (
 	UpgradeCommand = "SHARDSTREAM"
 	// Version is the version of the protocol.
 	Version = 1
+	// AcknowledgementTimeout is the TCP_USER_TIMEOUT of both ends. Their retransmissions would otherwise back off during a
+	// partition, and leave the stream silent afterwards for as long as the partition has lasted.
+	AcknowledgementTimeout = 2 * time.Second
 )
 
 // RouterID identifies one run of a client. It is random.
