@@ -56,13 +56,14 @@ func newIsolatedCommand(ctx context.Context, arguments ...string) *exec.Cmd {
 	}, arguments...)...)
 }
 
-func runScript(t *testing.T, binaryDirectory, name string) (result scriptResult, output string) {
+func runScript(t *testing.T, binaryDirectory, name string, flags ...string) (result scriptResult, output string) {
 	ctx, cancel := context.WithTimeout(t.Context(), scriptTimeout)
 	defer cancel()
 	workDirectory, err := os.MkdirTemp("", "slotkv-") // The path of t.TempDir is too long for a Unix socket.
 	require.NoError(t, err)
 	defer os.RemoveAll(workDirectory)
 	script := newIsolatedCommand(ctx, os.Getenv("PYTHON"), "-B", filepath.Join("testdata", name+".py"), binaryDirectory, workDirectory)
+	script.Args = append(script.Args, flags...)
 	if *isControl {
 		script.Args = append(script.Args, "--control")
 	}
@@ -80,7 +81,8 @@ func TestOnlyAReportedBugIsAnExpectedFailure(t *testing.T) {
 	require.Equal(t, resultSetupFailed, classifyResult(0, ""))
 }
 
-func TestKnownBugsFailAsExpected(t *testing.T) {
+// buildBinaries checks the prerequisites of the scripts, and builds the programs that they start.
+func buildBinaries(t *testing.T) string {
 	if output, err := newIsolatedCommand(t.Context(), "true").CombinedOutput(); err != nil {
 		t.Fatalf("the scripts need iproute2 and the privilege to create namespaces: %v: %s", err, output)
 	}
@@ -88,6 +90,11 @@ func TestKnownBugsFailAsExpected(t *testing.T) {
 	binaryDirectory := t.TempDir()
 	output, err := exec.Command("go", "build", "-o", binaryDirectory, "../../cmd/slotkv", "./testdata/watchcall", "./testdata/replicapipeline").CombinedOutput()
 	require.NoError(t, err, "%s", output)
+	return binaryDirectory
+}
+
+func TestKnownBugsFailAsExpected(t *testing.T) {
+	binaryDirectory := buildBinaries(t)
 	for _, bug := range knownBugs {
 		t.Run(bug.script, func(t *testing.T) {
 			t.Parallel()

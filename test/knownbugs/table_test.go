@@ -11,13 +11,6 @@ var knownBugs = []struct {
 	// Lost writes.
 	{script: "prune_deletes_backup_without_marker", dependsOnTiming: true},
 	{script: "importer_counts_after_config_set"},
-	{script: "watch_lost_after_leader_stop", dependsOnTiming: true},
-	{script: "watch_lost_after_follower_redirect", dependsOnTiming: true},
-	{script: "phpredis_loses_watch_between_handovers", dependsOnTiming: true},
-	{script: "phpredis_follower_watch_lost_at_cutover", dependsOnTiming: true},
-	{script: "redis_py_closes_watching_pipeline", dependsOnTiming: true},
-	{script: "watch_lost_after_two_leader_changes", dependsOnTiming: true},
-	{script: "refusals_end_old_watch", dependsOnTiming: true},
 	{script: "go_redis_watch_skips_callback"},
 	{script: "abandoned_pop_takes_element"},
 	{script: "former_directory_counts_after_trust_disks"},
@@ -26,7 +19,6 @@ var knownBugs = []struct {
 	{script: "release_omits_slot_moved_after_last_poll", dependsOnTiming: true},
 
 	// Wrong answers.
-	{script: "once_token_expires_during_long_commit", dependsOnTiming: true},
 	{script: "resent_flush_hides_moved_slot"},
 	{script: "ioredis_reorders_pipeline_after_kill", dependsOnTiming: true},
 	{script: "replies_differ_from_valkey"},

@@ -44,6 +44,9 @@ func lowerThresholds(overlay mutationtest.Overlay) error {
 	err := overlay.Prepend(simulator.GetSourcePath("node/memory.go"), "return budgetBytes >> 10", "computeStoreBytes")
 	// The real CPU time would make two runs differ.
 	err = errors.Join(err, overlay.Prepend(simulator.GetSourcePath("node/own_load.go"), "return replica.OwnLoad{}", "measureLoad"))
+	err = errors.Join(err,
+		overlay.Replace(simulator.GetSourcePath("base/clock/wall.go"), "t.UnixMilli() }", "t.Add(Offset).UnixMilli() }\nvar Offset time.Duration"),
+		overlay.Replace(simulator.GetSourcePath("../test/simulation/once_test.go"), "_ = offset", "clock.Offset = offset"))
 	for directory, constants := range thresholds {
 		for name, value := range constants {
 			err = errors.Join(err, overlay.SetConstant(simulator.GetSourcePath(directory), name, value))

@@ -127,6 +127,35 @@ func (c *client) exchange(conn *connection, commands ...[]string) (replies []tim
 	return replies
 }
 
+// exchangeOnSlot sends commands outside the histories, and returns the result of selectReply.
+func (c *client) exchangeOnSlot(id slot.ID, commands ...[]string) resp.Value {
+	var replies []timedReply
+	if conn := c.connectToSlot(id); conn != nil {
+		replies = c.exchange(conn, commands...)
+	}
+	return c.selectReply(id, replies, len(commands))
+}
+
+// selectReply returns the first error, after which it updates the route of slot id, or else the last reply.
+func (c *client) selectReply(id slot.ID, replies []timedReply, expectedCount int) resp.Value {
+	if len(replies) < expectedCount {
+		delete(c.routes, id)
+		c.recordEvent(lostReplyEvent)
+		return resp.Value{Token: resp.Token{Kind: resp.KindError}}
+	}
+	index := slices.IndexFunc(replies, func(reply timedReply) bool { return reply.Kind == resp.KindError })
+	if index < 0 {
+		return replies[expectedCount-1].Value
+	}
+	delete(c.routes, id)
+	if address, isMoved := resp.ParseMoved(string(replies[index].Bytes)); isMoved {
+		c.routes[id] = c.findNode(address)
+	} else if strings.Contains(string(replies[index].Bytes), "ERR ONCE") {
+		c.fail("slot %d returned the unexpected error %q", id, replies[index].Bytes)
+	}
+	return replies[index].Value
+}
+
 func (c *client) disconnect(conn *connection) {
 	conn.Close()
 	if c.connections[conn.node] == conn {

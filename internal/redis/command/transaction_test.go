@@ -1,0 +1,117 @@
+package command_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/base/clusterversion"
+	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/redis/command"
+	"github.com/slotkv/slotkv/internal/redis/command/commandtest"
+	"github.com/slotkv/slotkv/internal/redis/resp"
+)
+
+// runTransaction returns the formatted reply to an unwatched EXEC of lines, whose keys have the hash tag {t}.
+func runTransaction(t *testing.T, executor *commandtest.Executor, lines ...string) string {
+	c := executor.Context
+	c.Reset()
+	defer func() { c.Reply.Reset(); c.IsNested = false }()
+	transaction := &command.Transaction{CommandCount: len(lines), Commands: func(yield func(*command.Command, [][]byte) bool) {
+		for _, line := range lines {
+			args := commandtest.ToArguments(strings.Fields(line)...)
+			row, err := command.Lookup(args)
+			require.NoError(t, err)
+			if !yield(row, args) {
+				return
+			}
+		}
+	}}
+	if err := executor.RunOnSlot(slot.HashKey([]byte("t")), func() error { return c.RunTransaction(transaction) }); err != nil {
+		return err.Error()
+	}
+	reply, _, err := resp.ParseValue(c.Reply.Bytes())
+	require.NoError(t, err)
+	return commandtest.FormatReply(reply)
+}
+
+func TestExpirationsNeedNoWatch(t *testing.T) {
+	executor := commandtest.NewExecutor(t)
+	executor.RequiredWatchPattern = "*"
+	executor.Require("set {t}a 1 px 10", "OK")
+	executor.Require("set {t}b 1 px 10", "OK")
+	executor.Require("hset {t}h kept 1", "1")
+	executor.Require("hsetex {t}h px 10 fields 1 expiring 1", "1")
+	executor.Context.NowMillis += 11
+	require.Equal(t, "[nil [kept 1]]", runTransaction(t, executor, "get {t}a", "hgetall {t}h"))
+	require.Equal(t, "nil", runTransaction(t, executor, "incr {t}b"))
+	executor.Context.NowMillis -= 11
+	executor.Require("exists {t}a {t}b", "0")
+}
+
+func TestOverwrittenWritesDoNotCountTowardsTheSizeLimit(t *testing.T) {
+	const count = 40_000
+	executor := commandtest.NewExecutor(t)
+	executor.Context.ScriptTimeLimit = time.Hour
+	lines := slices.Repeat([]string{"append {t}a 0123456789", "append {t}b 0123456789"}, count)
+	require.True(t, strings.HasSuffix(runTransaction(t, executor, lines...), " 400000 400000]"))
+	require.Less(t, len(executor.Context.ModifiedKeys), count)
+
+	// The failed commands roll back across compactions.
+	const script = `for i = 1, ARGV[1] do
+		redis.call('append', KEYS[1], '0123456789')
+		if i % 100 == 0 then redis.pcall('lpush', KEYS[1], 'x') end
+	end`
+	require.Equal(t, "nil", executor.Do("eval", script, "1", "{t}c", fmt.Sprint(count)))
+	for _, key := range []string{"{t}a", "{t}b", "{t}c"} {
+		require.True(t, executor.Do("get", key) == strings.Repeat("0123456789", count), key)
+	}
+
+	executor.Do("bitfield", "{t}a", "set", "u32", "0", "0")
+	require.True(t, strings.HasSuffix(runTransaction(t, executor, "bitfield {t}a"+strings.Repeat(" incrby u32 0 1", count)), " 40000]]"))
+
+	const rewriteScript = `local value = string.rep('x', 1e6) for i = 1, 100 do redis.call('set', KEYS[1] .. i % ARGV[1], value) end`
+	require.Equal(t, "nil", executor.Do("eval", rewriteScript, "1", "{t}large", "2"))
+	require.Contains(t, executor.Do("eval", rewriteScript, "1", "{t}large", "100"), "more than 64 MB")
+}
+
+func TestOnceWithADeadlineNeverAppliesTwice(t *testing.T) {
+	const deadlineMillis = commandtest.StartMillis + 5000
+	request := strings.Fields(fmt.Sprint("once {t}token pxat ", deadlineMillis, " incr {t}count"))
+	for name, expireToken := range map[string]func(*commandtest.Executor){
+		"sweep": func(executor *commandtest.Executor) { executor.Sweep("{t}", 10) },
+		"scan":  func(executor *commandtest.Executor) { executor.Do("keys", "*") },
+		"retry": func(executor *commandtest.Executor) { require.Contains(t, executor.Do(request...), "EXPIRED") },
+	} {
+		executor := commandtest.NewExecutor(t)
+		require.Equal(t, "1", executor.Do(request...))
+		executor.Context.NowMillis = deadlineMillis + 60_000
+		require.Equal(t, "1", executor.Do(request...))
+		executor.Context.NowMillis++
+		expireToken(executor)
+
+		executor.Context.NowMillis = commandtest.StartMillis
+		require.Contains(t, executor.Do(request...), "EXPIRED", name)
+		executor.Require(fmt.Sprint("once {t}later pxat ", deadlineMillis+1, " incr {t}count"), "2")
+	}
+}
+
+func TestOnceRefusesAnInvalidDeadline(t *testing.T) {
+	executor := commandtest.NewExecutor(t)
+	for arguments, expected := range map[string]string{
+		"pxat":                         "not an integer",
+		"pxat incr {t}k":               "not an integer",
+		"exat -1 incr {t}k":            "invalid expire time",
+		"pxat 1700000005 incr {t}k":    "EXPIRED",
+		"exat 1700000005000 incr {t}k": "days ahead",
+	} {
+		require.Contains(t, executor.Do(strings.Fields("once {t}token "+arguments)...), expected)
+	}
+	executor.ClusterVersion = clusterversion.Release040
+	require.Contains(t, executor.Do("once", "{t}token", "exat", "1700000005", "incr", "{t}k"), "finish the upgrade")
+	executor.Require("exists {t}k {t}token", "0")
+}
