@@ -9,11 +9,7 @@ import (
 	"github.com/redis/go-redis/v9"
 )
 
-const (
-	// tokenSeconds must exceed the time for which anyone may retry an order.
-	tokenSeconds = 24 * 60 * 60
-	retryDelay   = 50 * time.Millisecond
-)
+const retryDelay = 50 * time.Millisecond
 
 // purchaseScript returns the new balance, or -1. A refusal is a result and not an
 // error, so ONCE remembers it: a retry after a deposit is refused too.
@@ -28,23 +24,33 @@ return redis.call('DECRBY', KEYS[1], price)`
 // ErrInsufficientFunds means that the order was refused and nothing changed.
 var ErrInsufficientFunds = errors.New("the wallet holds less than the price")
 
-// Order is one purchase. The caller chooses ID once and reuses it for every retry.
+// Order is one purchase or sale. The caller chooses ID and Deadline once, and reuses them for every retry.
 type Order struct {
 	ID, Player, Item string
 	Price            int64
+	// Deadline is the time after which the order is refused.
+	Deadline time.Time
 }
+
+// formatKey adds the hash tag that puts the token in the slot of the wallet, so they commit and migrate together.
+func (o Order) formatKey(name string) string { return "{" + o.Player + "}:" + name }
 
 // BuyItem executes order at most once and returns the balance right after it. If
 // ctx ends first, the outcome is unknown; call again with the same order to learn it.
 func BuyItem(ctx context.Context, client *redis.ClusterClient, order Order) (balance int64, err error) {
-	// The hash tag puts the token in the slot of the wallet, so they commit and migrate together.
-	prefix := "{" + order.Player + "}:"
+	balance, err = retryOrder(ctx, client, order, func() (int64, error) {
+		return client.Do(ctx, "ONCE", order.formatKey("order:"+order.ID), "PXAT", order.Deadline.UnixMilli(),
+			"EVAL", purchaseScript, 2, order.formatKey("wallet"), order.formatKey("inventory"), order.Item, order.Price).Int64()
+	})
+	if err == nil && balance < 0 {
+		return 0, ErrInsufficientFunds
+	}
+	return balance, err
+}
+
+func retryOrder(ctx context.Context, client *redis.ClusterClient, order Order, attempt func() (int64, error)) (int64, error) {
 	for {
-		balance, err = client.Do(ctx, "ONCE", prefix+"order:"+order.ID, tokenSeconds,
-			"EVAL", purchaseScript, 2, prefix+"wallet", prefix+"inventory", order.Item, order.Price).Int64()
-		if err == nil && balance < 0 {
-			return 0, ErrInsufficientFunds
-		}
+		balance, err := attempt()
 		if err == nil || !isRetryable(err) {
 			return balance, err
 		}
@@ -58,9 +64,9 @@ func BuyItem(ctx context.Context, client *redis.ClusterClient, order Order) (bal
 	}
 }
 
-// isRetryable accepts network errors and the replies of a shard without a leader.
+// isRetryable accepts network errors, conflicts, and the replies of a shard without a leader.
 func isRetryable(err error) bool {
-	if _, isReply := errors.AsType[redis.Error](err); !isReply {
+	if _, isReply := errors.AsType[redis.Error](err); !isReply || errors.Is(err, redis.TxFailedErr) {
 		return true
 	}
 	return redis.HasErrorPrefix(err, "UNKNOWNOUTCOME") || redis.HasErrorPrefix(err, "UNAVAILABLE") || redis.HasErrorPrefix(err, "MOVED")

@@ -2,10 +2,12 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strconv"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -13,6 +15,8 @@ import (
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/testutil/clustertest"
 )
+
+var deadline = time.Now().Add(time.Hour)
 
 func TestEveryOrderIsChargedOnceThroughMigrationAndFailover(t *testing.T) {
 	const initialBalance, price, buyerCount = 1_000_000_000, 7, 8
@@ -28,7 +32,7 @@ func TestEveryOrderIsChargedOnceThroughMigrationAndFailover(t *testing.T) {
 	for range buyerCount {
 		buyers.Go(func() error {
 			for !isStopped.Load() {
-				order := Order{ID: strconv.FormatInt(orderCount.Add(1), 10), Player: "b", Item: "sword", Price: price}
+				order := Order{ID: strconv.FormatInt(orderCount.Add(1), 10), Player: "b", Item: "sword", Price: price, Deadline: deadline}
 				balance, err := BuyItem(ctx, client, order)
 				if err != nil {
 					return err
@@ -59,6 +63,26 @@ func TestEveryOrderIsChargedOnceThroughMigrationAndFailover(t *testing.T) {
 
 	require.Equal(t, fmt.Sprint(initialBalance-price*orderCount.Load()), client.Get(ctx, "{b}:wallet").Val())
 	require.Equal(t, fmt.Sprint(orderCount.Load()), client.HGet(ctx, "{b}:inventory", "sword").Val())
-	_, err := BuyItem(ctx, client, Order{ID: "large", Player: "b", Item: "castle", Price: 2 * initialBalance})
+	_, err := BuyItem(ctx, client, Order{ID: "large", Player: "b", Item: "castle", Price: 2 * initialBalance, Deadline: deadline})
 	require.ErrorIs(t, err, ErrInsufficientFunds)
+}
+
+func TestConcurrentSalesSellOneItemOnce(t *testing.T) {
+	cluster := clustertest.Start(t, clustertest.Options{})
+	cluster.RunCLI("settings", "--require-watch", "{*}:inventory")
+	client, ctx := cluster.NewClient(), t.Context()
+	require.NoError(t, client.HSet(ctx, "{b}:inventory", "sword", 1).Err())
+	var sellers errgroup.Group
+	for index := range 8 {
+		sellers.Go(func() error {
+			order := Order{ID: strconv.Itoa(index), Player: "b", Item: "sword", Price: 30, Deadline: deadline}
+			if _, err := SellItem(ctx, client, order); errors.Is(err, ErrMissingItem) {
+				return nil
+			}
+			_, err := SellItem(ctx, client, order)
+			return err
+		})
+	}
+	require.NoError(t, sellers.Wait())
+	require.Equal(t, "30", client.Get(ctx, "{b}:wallet").Val())
 }
