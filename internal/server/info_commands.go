@@ -101,9 +101,9 @@ func (s *Server) describeMemory() []field {
 }
 
 func (s *Server) describeTraffic() []field {
-	stats, expiredKeyCount := s.GetStats(), int64(0)
+	stats, expiredKeyCount, unwatchedWriteCount := s.GetStats(), int64(0), int64(0)
 	if local := s.config.Shard(); local != nil {
-		expiredKeyCount = local.CountExpiredKeys()
+		expiredKeyCount, unwatchedWriteCount = local.CountExpiredKeys(), local.CountUnwatchedWrites()
 	}
 	return []field{
 		{"total_connections_received", stats.AcceptedConnections}, {"total_commands_processed", stats.Commands},
@@ -111,6 +111,7 @@ func (s *Server) describeTraffic() []field {
 		{"total_redirects", stats.Redirects}, {"total_unavailable_replies", stats.UnavailableReplies}, {"total_overload_refusals", stats.OverloadRefusals},
 		{"total_unknown_outcomes", stats.UnknownOutcomes},
 		{"keyspace_hits", stats.KeyHits}, {"keyspace_misses", stats.KeyMisses}, {"expired_keys", expiredKeyCount}, {"evicted_keys", 0},
+		{"rejected_unwatched_transactions", unwatchedWriteCount},
 		{"total_net_input_bytes", stats.InputBytes}, {"total_net_output_bytes", stats.OutputBytes},
 	}
 }

@@ -37,6 +37,7 @@ func TestExecIsNullIfItWritesAnUnwatchedKeyThatRequiresAWatch(t *testing.T) {
 		"WATCH {b}wallet", "+OK", "MULTI", "+OK", "INCR {b}wallet", queued, "SPUBLISH {b}news sent", queued, "EXEC", "*2 :2 :1",
 	)
 	require.Contains(t, subscriber.receive(), "sent")
+	require.Contains(t, client.call("INFO stats"), "rejected_unwatched_transactions:4")
 }
 
 func TestForwardedExecNeedsItsRequiredWatch(t *testing.T) {

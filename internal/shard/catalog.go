@@ -25,6 +25,9 @@ func (s *Shard) SetCatalog(document catalog.Catalog) {
 // GetCatalog returns the catalog as of this replica's applied index.
 func (s *Shard) GetCatalog() catalog.Catalog { return s.catalog.Load().document }
 
+// CountUnwatchedWrites returns the number of transactions that this replica has refused for lack of a required watch.
+func (s *Shard) CountUnwatchedWrites() int64 { return s.unwatchedWriteCount.Load() }
+
 // RequiresWatch implements command.Host.
 func (x *execution) RequiresWatch(key []byte) bool {
 	patterns := x.leader.shard.catalog.Load().requiredWatches

@@ -199,6 +199,9 @@ func (x *execution) runLocked(c *command.Context) Result {
 		c.VisitStoredTokens(func(key []byte, startMillis, expireAtMillis int64) {
 			x.leader.tokenCommits.addToken(key, tokenCommit{result.CommitFuture, startMillis, expireAtMillis - startMillis})
 		})
+		if c.LacksRequiredWatch {
+			x.leader.shard.unwatchedWriteCount.Add(1)
+		}
 		if r.OnExecuted != nil {
 			r.OnExecuted(result.CommitFuture)
 		}

@@ -82,6 +82,8 @@ type Shard struct {
 	followerReadLock sync.RWMutex
 	scriptUses       scriptUseTracker
 
+	unwatchedWriteCount atomic.Int64
+
 	requestLatencies RequestLatencies
 	stopForwarding   transport.Registration
 	stopFlushReports transport.Registration

@@ -83,3 +83,16 @@ func TestRecoveredControllersAdoptTheCatalogAndSupersedeASilentShard(t *testing.
 	clustertest.WaitUntil(t, "shard 1 has the last change", func() error { return checkWatchIsRequired(t, cluster, slot.Count-1, "bag") })
 	require.Contains(t, cluster.RunCLI("settings"), `["*bag" "*wallet"]`)
 }
+
+func TestRestoreSetsOnlyTheRequiredWatchesThatWereNeverSet(t *testing.T) {
+	t.Parallel()
+	source, target, directory := clustertest.Start(t, clustertest.Options{}), clustertest.Start(t, clustertest.Options{}), t.TempDir()
+	source.RunCLI("settings", "--require-watch", "*wallet", "--require-watch", "<*>")
+	source.RunCLI("backup", "--dir", directory)
+	target.RunCLI("restore", "--dir", directory)
+	require.NoError(t, checkWatchIsRequired(t, target, 0, "wallet"))
+
+	source.RunCLI("settings", "--no-require-watch", "*wallet", "--no-require-watch", "<*>")
+	source.RunCLI("restore", "--dir", directory)
+	require.Error(t, checkWatchIsRequired(t, source, 0, "wallet"))
+}

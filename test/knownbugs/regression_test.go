@@ -29,3 +29,8 @@ func TestRequiredWatchPreventsLostUpdates(t *testing.T) {
 		})
 	}
 }
+
+func TestStockClientsSendEveryFormOfOnce(t *testing.T) {
+	result, output := runScript(t, buildBinaries(t), "once_forms_from_stock_clients")
+	require.Equal(t, resultPassed, result, output)
+}

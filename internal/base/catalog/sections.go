@@ -3,11 +3,12 @@ package catalog
 import (
 	"encoding/json"
 	"fmt"
+	"maps"
 	"unicode/utf8"
 )
 
 // RequiredWatches names the keys that EXEC may write only if its connection watches them.
-var RequiredWatches = defineSection[KeyPatterns]("required_watches")
+var RequiredWatches = defineSection[KeyPatterns]("required_watches", backedUp)
 
 // Value is the decoded form of a section. A later release may add fields to it, but may not change their types.
 type Value interface{ Validate() error }
@@ -15,22 +16,39 @@ type Value interface{ Validate() error }
 // Section gives typed access to one section.
 type Section[V Value] struct{ name string }
 
-var validatorsBySection = map[string]func(encoded []byte) error{}
+// backupPolicy says whether a section describes the data, and so belongs in a backup, or only this cluster.
+type backupPolicy bool
 
-func defineSection[V Value](name string) Section[V] {
-	validatorsBySection[name] = func(encoded []byte) error {
+const backedUp backupPolicy = true
+
+type sectionDefinition struct {
+	validate func(encoded []byte) error
+	backup   backupPolicy
+}
+
+var definitionsByName = map[string]sectionDefinition{}
+
+func defineSection[V Value](name string, backup backupPolicy) Section[V] {
+	definitionsByName[name] = sectionDefinition{backup: backup, validate: func(encoded []byte) error {
 		var value V
 		if err := json.Unmarshal(encoded, &value); err != nil {
 			return fmt.Errorf("the value of catalog section %q is malformed: %w", name, err)
 		}
 		return value.Validate()
-	}
+	}}
 	return Section[V]{name}
+}
+
+// SelectBackedUpSections returns the part of c that a backup holds.
+func (c Catalog) SelectBackedUpSections() Catalog {
+	selected := maps.Clone(c)
+	maps.DeleteFunc(selected, func(name string, _ Revision) bool { return definitionsByName[name].backup != backedUp })
+	return selected
 }
 
 // Validate precedes the proposal of a change, so that its effect does not depend on the release that applies it.
 func (c Change) Validate() error {
-	validate := validatorsBySection[c.Section]
+	validate := definitionsByName[c.Section].validate
 	if validate == nil {
 		return fmt.Errorf("the catalog has no section %q", c.Section)
 	}

@@ -16,6 +16,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/slotkv/slotkv/internal/base/catalog"
 	"github.com/slotkv/slotkv/internal/base/objectstore"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/rpc/api"
@@ -60,6 +61,8 @@ type Manifest struct {
 	// PartCount detects a manifest that has lost a part without slots.
 	PartCount int              `json:"part_count"`
 	Parts     []api.BackupPart `json:"parts"`
+	// Catalog holds the settings that a restore gives to a cluster that has never set them.
+	Catalog catalog.Catalog `json:"catalog,omitempty"`
 }
 
 // Validate checks that the parts hold every slot exactly once.

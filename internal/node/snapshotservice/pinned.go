@@ -209,6 +209,7 @@ func (s *Service) serveOpen(ctx context.Context, request api.OpenSnapshotRequest
 func (s *Service) serveDescribe(ctx context.Context, id api.SnapshotID) (info api.SnapshotInfo, err error) {
 	err = s.readPinned(ctx, id, func(p *pinnedSnapshot) {
 		info = api.SnapshotInfo{SnapshotID: id, Roles: p.roles, EstimatedBytes: s.shard.Store().EstimateBytes(p.roles.Owned)}
+		info.Catalog = s.shard.GetCatalog().SelectBackedUpSections()
 	})
 	return info, err
 }

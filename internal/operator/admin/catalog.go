@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
@@ -20,8 +21,7 @@ func (c *Client) SyncCatalog(ctx context.Context) (api.CatalogStatus, error) {
 	return CallController(ctx, c, api.SyncCatalog, api.Empty{})
 }
 
-// EditCatalog replaces section by the result of edit, and waits until every shard has committed that. After
-// confirmationTimeout it fails, and names the other shards. The controllers keep sending the change to those.
+// EditCatalog is ChangeCatalog for the result of edit on the current value of section.
 func EditCatalog[V catalog.Value](
 	ctx context.Context, c *Client, section catalog.Section[V], confirmationTimeout time.Duration, edit func(V) (V, error),
 ) (api.CatalogStatus, error) {
@@ -36,8 +36,18 @@ func EditCatalog[V catalog.Value](
 	if err := value.Validate(); err != nil {
 		return status, err
 	}
-	change, deadline := section.NewChange(status.Catalog, value), time.Now().Add(confirmationTimeout)
-	status, err = CallController(ctx, c, api.ChangeCatalog, change)
+	return c.ChangeCatalog(ctx, section.NewChange(status.Catalog, value), confirmationTimeout)
+}
+
+// ChangeCatalog commits change, and waits until every shard has it. After confirmationTimeout it fails, and names the
+// other shards. The controllers keep sending the change to those.
+func (c *Client) ChangeCatalog(ctx context.Context, change catalog.Change, confirmationTimeout time.Duration) (api.CatalogStatus, error) {
+	storedValue, err := json.Marshal(change.Value)
+	if err != nil {
+		return api.CatalogStatus{}, err
+	}
+	deadline := time.Now().Add(confirmationTimeout)
+	status, err := CallController(ctx, c, api.ChangeCatalog, change)
 	for err == nil && len(status.UnconfirmedShards) > 0 && time.Now().Before(deadline) {
 		if err := clock.Sleep(ctx, catalogPollInterval); err != nil {
 			return status, err
@@ -46,7 +56,7 @@ func EditCatalog[V catalog.Value](
 	}
 	switch {
 	case err != nil:
-	case string(status.Catalog[change.Section].Value) != string(change.Value):
+	case string(status.Catalog[change.Section].Value) != string(storedValue):
 		err = fmt.Errorf("another change has replaced catalog section %q; repeat the command", change.Section)
 	case len(status.UnconfirmedShards) > 0:
 		err = fmt.Errorf("the change is saved, and reaches these shards once they answer:\n%w", CheckCatalogConfirmed(status))

@@ -205,6 +205,9 @@ func (r *restorer) loadSlots(ctx context.Context, inspection api.RestoreInspecti
 	if err := r.reserveBackup(ctx, inspection); err != nil {
 		return fmt.Errorf("no key was deleted: %w", err)
 	}
+	if err := r.restoreCatalog(ctx); err != nil {
+		return fmt.Errorf("no key was deleted: %w", err)
+	}
 	err := r.fenceSlots(ctx)
 	if err != nil {
 		ctx, cancel := r.startCleanup(ctx)

@@ -95,6 +95,8 @@ type Context struct {
 	IsNested bool
 	// Resumed is set while a blocked command runs again, to the error of its first run.
 	Resumed *BlockedError
+	// LacksRequiredWatch is the output of a RunTransaction that has replied with null for that reason.
+	LacksRequiredWatch bool
 
 	// onceArgs holds the arguments of ONCE while it runs the command that it wraps,
 	// whose whole reply it needs in Reply's buffer.
@@ -113,7 +115,7 @@ type Context struct {
 // Reset clears the outputs of the previous transaction.
 func (c *Context) Reset() {
 	c.Transaction.Reset()
-	c.storedTokens = nil
+	c.storedTokens, c.LacksRequiredWatch = nil, false
 }
 
 // Run executes a command that Lookup resolved from args. The text of a returned

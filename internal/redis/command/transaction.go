@@ -48,7 +48,7 @@ func (c *Context) RunTransaction(t *Transaction) error {
 	}
 	if c.HasGuardedWrites() {
 		c.ReplayExpirations()
-		c.storedTokens = nil
+		c.storedTokens, c.LacksRequiredWatch = nil, true
 		if c.Publisher != nil {
 			c.Publisher.DiscardPublications()
 		}

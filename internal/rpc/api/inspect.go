@@ -1,6 +1,7 @@
 package api
 
 import (
+	"github.com/slotkv/slotkv/internal/base/catalog"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 )
@@ -36,6 +37,8 @@ type SnapshotInfo struct {
 	SnapshotID
 	Roles          SlotRoles `json:"roles"`
 	EstimatedBytes int64     `json:"estimated_bytes"`
+	// Catalog holds the sections that belong in a backup. It may be newer than the pinned state.
+	Catalog catalog.Catalog `json:"catalog,omitempty"`
 }
 
 // SnapshotCursor is the next storage key to read. The zero value is the start.
