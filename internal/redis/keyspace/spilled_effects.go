@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math"
 
-	"github.com/slotkv/slotkv/internal/storage"
 	"github.com/slotkv/slotkv/internal/storage/effects"
 )
 
@@ -17,10 +16,6 @@ import (
 // The host keeps the transaction's locks throughout, and spills one transaction of a slot at a time, because
 // a slot has one spill record. If the host finds that record when it loads a slot, it applies the
 // remaining parts before anything else reads the slot. See journal/staged-transactions.md.
-
-// minSpilledBytes is the size from which an entry delays other writes for longer than it is worth to
-// replicate the effects twice.
-const minSpilledBytes = storage.MinSpilledBytes
 
 // ErrMissingPart interrupts ApplySpilledPart on a damaged store.
 var ErrMissingPart = errors.New("a part of a committed transaction is missing")

@@ -36,6 +36,10 @@ var (
 	ErrEffectsTooLarge = errors.New("ERR transaction writes more than 64 MB")
 )
 
+// minSpilledBytes is the size from which an entry delays other writes for longer than it is worth to
+// replicate the effects twice.
+const minSpilledBytes = storage.MinSpilledBytes
+
 // Transaction reads and writes the user keys of the slot to which Txn is
 // bound. It is reusable after Reset, and does not allocate in the steady state.
 type Transaction struct {
