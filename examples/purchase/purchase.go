@@ -67,7 +67,7 @@ func retryOrder(ctx context.Context, client *redis.ClusterClient, order Order, a
 // isRetryable accepts network errors, conflicts, and the replies of a shard without a leader.
 func isRetryable(err error) bool {
 	if _, isReply := errors.AsType[redis.Error](err); !isReply || errors.Is(err, redis.TxFailedErr) {
-		return true
+		return !errors.Is(err, ErrMissingItem)
 	}
 	return redis.HasErrorPrefix(err, "UNKNOWNOUTCOME") || redis.HasErrorPrefix(err, "UNAVAILABLE") || redis.HasErrorPrefix(err, "MOVED")
 }
