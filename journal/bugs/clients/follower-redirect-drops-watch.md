@@ -13,3 +13,5 @@ Cost: the reordering remains possible while a moved slot is watched. In that min
 
 **Still open.** A read still gets `MOVED` after that minute, if it is too large to be forwarded, or if another command waits behind it, because forwarding every read of a busy client would stall it.
 So does a request to any other node that no longer serves its slot. `watch_lost_after_follower_redirect` in `test/knownbugs` shows the large read.
+
+**Later.** A [required watch](../../catalog.md) prevents the remaining lost update, and `TestRequiredWatchPreventsLostUpdates` runs the script with one.

@@ -15,3 +15,5 @@ Cost: meanwhile, other clients' transactions on that slot are redirected too.
   60 of 60 purchases overwrote a deposit, against 43 of 60 [without the change](../transactions/clients-drop-watch-by-themselves.md).
 
 **Test.** `TestForwardedTransactionBypassesNoWatchOfPHPRedisOnTheLeader` in `internal/server`. `phpredis_loses_watch_between_handovers` in `test/knownbugs` shows the open case, and `phpredis_follower_watch_lost_at_cutover` the same with a cutover, which an independent check of the fix found.
+
+**Later.** A [required watch](../../catalog.md) prevents the remaining lost update, and `TestRequiredWatchPreventsLostUpdates` runs the script with one.

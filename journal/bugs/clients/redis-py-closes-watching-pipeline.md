@@ -8,3 +8,5 @@ The pipeline reconnected silently, and the former leader forwarded the unwatched
 **Fix.** The recipe keeps the object until `execute()` returns. A node cannot tell the new connection from one that never watched, so code that follows the earlier recipe must change.
 
 **Test.** `redis_py_closes_watching_pipeline` in `test/knownbugs` runs the earlier recipe, and its control runs the current one.
+
+**Later.** A [required watch](../../catalog.md) prevents the remaining lost update, and `TestRequiredWatchPreventsLostUpdates` runs the script with one.

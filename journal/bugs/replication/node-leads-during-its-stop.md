@@ -18,3 +18,5 @@ An independent check sent `SIGTERM` within 1 ms of a transfer to the node, on an
 
 **Test.** `TestNodeThatIsElectedDuringItsStopRedirectsBeforeItExits` in `test/control`, and `TestStoppingCandidateWinsAndTransfersLeadership` in `internal/raft/core`. No test covers the delay.
 `watch_lost_after_two_leader_changes` in `test/knownbugs` shows the remainder.
+
+**Later.** A [required watch](../../catalog.md) prevents the remaining lost update, and `TestRequiredWatchPreventsLostUpdates` runs the script with one.

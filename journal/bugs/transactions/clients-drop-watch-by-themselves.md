@@ -10,3 +10,5 @@ The scripts `watch_lost_after_leader_stop` and `watch_lost_after_follower_redire
 
 **Test.** `TestIoredisAndRedisPyDropWatchAfterADisconnectFromValkey` in `test/clients` shows the remainder. `TestNoReplyMakesAClientDropItsWatch` runs them and phpredis through an overload, a handover, the restart of a follower and a migration.
 `TestRecommendedFormsKeepWatchUnderContinuousFaults` runs the manual's forms through repeated migrations, handovers, overloads, stops and kills.
+
+**Later.** A [required watch](../../catalog.md) prevents the remaining lost update, and `TestRequiredWatchPreventsLostUpdates` runs the script with one.

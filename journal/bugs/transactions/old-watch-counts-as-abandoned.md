@@ -13,3 +13,5 @@ Cost: a connection with an abandoned watch pays a second hop until its next `EXE
 The node receives the same bytes from a client that has abandoned its watch, whose large reads and blocking pops would otherwise fail for good, as would all its commands on a node that is cut off.
 By the source of ioredis, `MOVED`, `CLUSTERDOWN` and a closed connection make it read the map, `TRYAGAIN` sends the command to a random leader, and `ASK` [can end its process](../clients/ask-ends-ioredis-process.md).
 The new leader cannot abort the transaction instead, because nothing identifies one client on two nodes.
+
+**Later.** A [required watch](../../catalog.md) prevents the remaining lost update, and `TestRequiredWatchPreventsLostUpdates` runs the script with one.
