@@ -71,7 +71,7 @@ func TestTagRestoreIsAtomicAndLeavesOtherTags(t *testing.T) {
 		return nil
 	})
 	err := client.Watch(ctx, func(transaction *redis.Tx) error {
-		require.Contains(t, clustertest.RequireSuccess(t, append(restore, "b", "--replace")...), "12 keys")
+		require.Contains(t, clustertest.RequireSuccess(t, append(restore, "b", "--replace")...), "15 keys")
 		_, err := transaction.TxPipelined(ctx, func(p redis.Pipeliner) error { return p.Del(ctx, tag+"counter").Err() })
 		return err
 	}, tag+"counter")
@@ -84,8 +84,8 @@ func TestTagRestoreIsAtomicAndLeavesOtherTags(t *testing.T) {
 	require.Equal(t, events, client.XRange(ctx, tag+"events", "-", "+").Val())
 	require.Positive(t, client.HTTL(ctx, tag+"hash3", fmt.Sprintf("member-%020d", 0)).Val()[0])
 	require.Zero(t, client.Exists(ctx, neighbor+"old").Val())
-	require.EqualValues(t, 23, client.DBSize(ctx).Val())
-	require.Contains(t, c.RunCLI("verify"), "OK: 23 keys")
+	require.EqualValues(t, 29, client.DBSize(ctx).Val())
+	require.Contains(t, c.RunCLI("verify"), "OK: 29 keys")
 }
 
 func TestBlockedClientIsServedByATagRestore(t *testing.T) {

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"io"
 	"os"
 	"syscall"
 	"testing"
@@ -59,26 +58,21 @@ func startSimulatedProcess(spec process.Spec) (process.Handle, error) {
 	if executable, _ := os.Executable(); spec.Args[0] != executable {
 		return process.Handle{}, errors.New("a simulated test cannot start " + spec.Args[0] + "; see simulator.UseRealTime")
 	}
-	log, err := os.OpenFile(spec.LogPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
-	if err != nil {
-		return process.Handle{}, err
-	}
-	program := startProgram(spec.Args[1:], spec.Environment, log, log)
-	go func() {
-		<-program.Exited
-		log.Close()
-	}()
+	program := simulator.GetWorld().StartProgram(spec.Environment, func() int {
+		// A descriptor of the parent would be closed when that exits.
+		log, err := os.OpenFile(spec.LogPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+		if err != nil {
+			panic(err)
+		}
+		return cli.ExecuteUntilSignal(spec.Args[1:], log, log)
+	})
 	return process.Handle{PID: program.PID}, nil
-}
-
-func startProgram(args, environment []string, stdout, stderr io.Writer) *simulator.Program {
-	return simulator.GetWorld().StartProgram(environment, func() int { return cli.ExecuteUntilSignal(args, stdout, stderr) })
 }
 
 // runSimulatedCommand sends SIGTERM at the end of ctx, and SIGKILL after a further WaitTimeout.
 func runSimulatedCommand(ctx context.Context, args []string) CommandResult {
 	var stdout, stderr bytes.Buffer
-	program := startProgram(args, nil, &stdout, &stderr)
+	program := simulator.GetWorld().StartProgram(nil, func() int { return cli.ExecuteUntilSignal(args, &stdout, &stderr) })
 	defer context.AfterFunc(ctx, func() {
 		program.SendSignal(syscall.SIGTERM)
 		time.Sleep(WaitTimeout)
