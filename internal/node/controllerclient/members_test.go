@@ -6,26 +6,21 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/slotkv/slotkv/internal/raft/replica"
 	"github.com/slotkv/slotkv/internal/raft/replica/replicatest"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 )
 
 // deposedShard passes IsLeader although its replica does not lead, as after a concurrent transfer.
-type deposedShard struct {
-	Shard
-	replica *replica.Replica
-}
+type deposedShard struct{ Shard }
 
 func (deposedShard) IsLeader() bool                           { return true }
 func (deposedShard) PrepareFollowers(context.Context, string) {}
-func (s deposedShard) GetReplica() *replica.Replica           { return s.replica }
 
 func TestTransferOnADeposedLeaderIsRetryable(t *testing.T) {
 	node := replicatest.Create(t, replicatest.Options{ReplicaCount: 3}).Nodes[0]
 	node.Open()
-	a := &agent{config: Config{Endpoint: node.Endpoint}, shard: &openShard{Shard: deposedShard{replica: node.Replica}}}
+	a := &agent{config: Config{Endpoint: node.Endpoint}, shard: &openShard{Shard: deposedShard{}, replica: node.Replica}}
 	_, err := a.yieldLeadership(t.Context(), api.TransferLeadershipRequest{})
 	require.True(t, transport.HasCode(err, transport.CodeNotLeader), "error: %v", err)
 }
