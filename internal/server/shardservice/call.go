@@ -1,12 +1,12 @@
 package shardservice
 
 import (
-	"bytes"
 	"fmt"
 	"net"
 	"sync/atomic"
 	"time"
 
+	"github.com/slotkv/slotkv/internal/base/bytepool"
 	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/redis/command"
@@ -22,7 +22,8 @@ import (
 
 const (
 	// callOverheadBytes estimates the memory of a queued call besides its frame.
-	callOverheadBytes = 768
+	callOverheadBytes   = 768
+	minPooledFrameBytes = 512
 	// maxClassifiedArguments reaches the first key of XREADGROUP with all options.
 	maxClassifiedArguments = 11
 )
@@ -33,8 +34,10 @@ var errOldClusterVersion = outcome.NewRefusal(outcome.Unspecified).WithDetailf(
 // call is one request. One goroutine at a time advances it, and the last one calls finish. Other goroutines use only the request's
 // CallID, Mode and WaitRank, and the last two groups of fields.
 type call struct {
-	stream  *stream
+	stream *stream
+	// request aliases frame, until releaseMemory.
 	request wire.Request
+	frame   []byte
 	arrival time.Time
 	user    string
 	role    auth.Role
@@ -57,7 +60,11 @@ type call struct {
 func (st *stream) handleRequest(body []byte, arrival time.Time) error {
 	c := &call{stream: st, arrival: arrival}
 	c.ticket.Task, c.memory.Budget = c, &st.service.callMemory
-	err := c.request.Decode(bytes.Clone(body))
+	if len(body) >= minPooledFrameBytes {
+		c.frame = bytepool.Get(len(body))
+	}
+	c.frame = append(c.frame, body...)
+	err := c.request.Decode(c.frame)
 	if err != nil {
 		return err
 	}
@@ -77,7 +84,7 @@ func (st *stream) handleRequest(body []byte, arrival time.Time) error {
 		return nil
 	}
 	c.user, c.role = p.user, p.role
-	c.admit(len(body))
+	c.admit(cap(c.frame))
 	return nil
 }
 
@@ -195,7 +202,7 @@ func (c *call) reportProgress() {
 	if !c.hasProgress.Swap(false) {
 		return
 	}
-	output := c.stream.lockOutput()
+	output := c.stream.lockOutput(0)
 	if !c.hasReply {
 		output = (&wire.Reply{CallID: c.request.CallID, Status: wire.StatusRunning}).AppendFrame(output)
 	}
@@ -210,7 +217,7 @@ func (c *call) finishWithError(err outcome.Error) {
 func (c *call) finish(reply *wire.Reply) {
 	c.prepareReply(reply)
 	c.releaseMemory()
-	output := c.stream.lockOutput()
+	output := c.stream.lockOutput(len(reply.Payload))
 	c.hasReply = true
 	delete(c.stream.calls, c.request.CallID)
 	c.stream.unlockOutput(reply.AppendFrame(output))

@@ -14,8 +14,9 @@ import (
 )
 
 const (
-	inputBufferBytes  = 64 << 10
-	outputBufferBytes = 16 << 10
+	inputBufferBytes = 64 << 10
+	// frameOverheadBytes covers the fields of a usual frame besides its payload.
+	frameOverheadBytes = 128
 )
 
 // stream is the connection of one router. Its goroutine owns conn, and is the only one that reads and writes.
@@ -38,6 +39,8 @@ type stream struct {
 	// output holds whole frames. It is nil while it is empty.
 	output       []byte
 	outputMemory membudget.Reservation
+	// lastOutputBytes sizes the next buffer.
+	lastOutputBytes int
 	// blockedSenders wait for the output to be taken.
 	blockedSenders []*call
 }
@@ -220,11 +223,12 @@ func (st *stream) visitCalls(visit func(*call)) {
 	}
 }
 
-// lockOutput returns the output, to which the caller appends frames for unlockOutput. The caller then wakes the stream.
-func (st *stream) lockOutput() []byte {
+// lockOutput returns the output, with room for a frame of payloadBytes. The caller appends that for unlockOutput, and wakes the stream.
+func (st *stream) lockOutput(payloadBytes int) []byte {
 	st.mutex.Lock()
-	if st.output == nil {
-		st.output = bytepool.Get(outputBufferBytes)
+	if previous, byteCount := st.output, len(st.output)+frameOverheadBytes+payloadBytes; byteCount > cap(previous) {
+		st.output = append(bytepool.Get(max(byteCount, 2*len(previous), st.lastOutputBytes)), previous...)
+		bytepool.Put(previous)
 	}
 	return st.output
 }
@@ -249,6 +253,7 @@ func (st *stream) sendOutput() (err error) {
 		st.countBytes(0, len(output))
 		st.mutex.Lock()
 		st.outputMemory.Grow(-len(output))
+		st.lastOutputBytes = min(len(output), bytepool.MaxBytes)
 		st.mutex.Unlock()
 	}
 	bytepool.Put(output)

@@ -38,7 +38,7 @@ func (p *statePublisher) addStream(st *stream) {
 	}
 	state := p.publishStateLocked()
 	p.streams[st] = struct{}{}
-	st.unlockOutput(state.AppendFrame(st.lockOutput()))
+	st.unlockOutput(state.AppendFrame(st.lockOutput(0)))
 }
 
 func (p *statePublisher) removeStream(st *stream) {
@@ -99,7 +99,7 @@ func (p *statePublisher) publishStateLocked() (state wire.ShardState) {
 	}
 	p.published, frame = frame, state.AppendFrame(nil)
 	for st := range p.streams {
-		st.unlockOutput(append(st.lockOutput(), frame...))
+		st.unlockOutput(append(st.lockOutput(0), frame...))
 		st.conn.Wake()
 	}
 	return state

@@ -6,6 +6,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/slotkv/slotkv/internal/base/bytepool"
 	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/redis/outcome"
 	"github.com/slotkv/slotkv/internal/server/scheduler"
@@ -91,6 +92,7 @@ func (c *call) AwaitLease() bool { return c.claimMemory(math.MaxInt) }
 func (c *call) GetInputBytes() int { return c.request.PayloadBytes }
 
 func (c *call) releaseMemory() {
+	bytepool.Put(c.frame)
 	c.memory.Release()
 	if t := c.transfer; t != nil && t.hasClaim {
 		t.hasClaim, c.request.Payload = false, nil
@@ -113,7 +115,7 @@ func (c *call) receivePayload() {
 		return
 	}
 	buffer := membudget.GrowBuffer(nil, byteCount)
-	output := st.lockOutput()
+	output := st.lockOutput(0)
 	t.upload = buffer
 	st.unlockOutput((&wire.Credit{CallID: c.request.CallID, ByteCount: byteCount}).AppendFrame(output))
 	st.conn.Wake()
@@ -176,11 +178,11 @@ func (c *call) sendChunkedReply(reply *wire.Reply, producePayload func(emit func
 	c.prepareReply(reply)
 	c.releaseMemory()
 	reply.HasMore = true
-	output := st.lockOutput()
+	output := st.lockOutput(0)
 	c.hasReply = true
 	st.unlockOutput(reply.AppendFrame(output))
 	err := producePayload(c.sendChunks)
-	output = st.lockOutput()
+	output = st.lockOutput(0)
 	delete(st.calls, c.request.CallID)
 	st.unlockOutput((&wire.Data{CallID: c.request.CallID, IsLast: err == nil, IsAborted: err != nil}).AppendFrame(output))
 	st.conn.Wake()
@@ -189,7 +191,7 @@ func (c *call) sendChunkedReply(reply *wire.Reply, producePayload func(emit func
 func (c *call) sendChunks(payload []byte) error {
 	st, t := c.stream, c.getTransfer()
 	trySendChunk := func() (isSent bool) {
-		output := st.lockOutput()
+		output := st.lockOutput(min(len(payload), wire.MaxChunkBytes))
 		byteCount := min(len(payload), t.replyCredit, wire.MaxChunkBytes)
 		if len(output) >= maxOutputBeforeChunk {
 			byteCount, st.blockedSenders = 0, append(st.blockedSenders, c)
