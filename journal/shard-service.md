@@ -24,3 +24,21 @@ outlast its client's timeout, and the client would send it again. Now only compu
 A pop that waits on the node with its sequence number would keep all later rows of its router for as long as it blocks. So a wait has no number and no effect: it is a dry
 run that ends at the command's first write. Waking every waiter of a key would cost a round trip for each of them at each push, so only the first is woken.
 The price is that an element is not reserved between the wakeup and the pop.
+
+## CPU time
+
+The target of 30 µs of the leader's CPU time for an operation is missed. The setting was 1,000 full-size players of the shape `hash` on tmpfs, `--memory 512MiB`, four threads for each node, and a
+minimal relay in front of `shardclient` with all reads on the leader. Other work kept the machine's load between 40 and 140, and the relay limited the rate.
+
+| Path | Leader µs for an operation |
+| --- | --- |
+| Direct, 512 connections | 54, 50 |
+| Direct, 64 connections with pipelines of 16 | 37, 37 |
+| Routed, first version | 58, 53, 55 |
+| Routed, with pooled frames and output buffers, alternating with the row above | 52, 48, 54 |
+| Cached `GET` and `SET` of 256 bytes, one run: routed; direct | 22; 29 |
+
+In the profile of the first version the commands themselves take 48%, or 27 µs, so no change of the stream alone reaches the target. Reading the stream and answering take 12%, and the rest of
+the service 10%. A direct pipeline is still cheaper, probably because it prefetches the records of 16 commands together and takes one turn for them.
+
+Passing a request's command buffers to the next one before its commit, to keep them in the CPU's cache, gained nothing: 50, 55 and 51 µs against 49, 55 and 53.
