@@ -121,7 +121,7 @@ func newBatch() *batch {
 	b.request.BeforeKeyWait = func() {
 		b.turn.SuspendOutsideClass()
 		if b.client != nil {
-			b.client.markWaiterStalled()
+			b.client.getWaiter().MarkStalled()
 			b.client.markClaimIdle()
 		}
 	}

@@ -68,7 +68,7 @@ func (b *batch) runRequest(context *command.Context) error {
 			return errEarlierFailure
 		}
 	}
-	if predecessor, _ := b.server.waiters.findPredecessor(b.client, &b.operation); predecessor != nil {
+	if b.mustYield(&b.operation) {
 		return errWaiterReady
 	}
 	context.IsNested = false

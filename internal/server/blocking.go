@@ -1,16 +1,12 @@
 package server
 
 import (
-	"bytes"
 	"errors"
-	"hash/crc32"
-	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/redis/command"
-	"github.com/slotkv/slotkv/internal/redis/keyspace"
+	"github.com/slotkv/slotkv/internal/server/blocking"
 	"github.com/slotkv/slotkv/internal/shard"
 )
 
@@ -49,17 +45,17 @@ func (c *client) unblock() {
 }
 
 // getWaiter returns nil unless the connection's command waits for keys. It accepts the nil client of a routed batch.
-func (c *client) getWaiter() *keyWaiter {
-	if c == nil || c.blocked == nil {
+func (c *client) getWaiter() *blocking.Waiter {
+	if c == nil || c.blocked == nil || c.blocked.waiter == nil {
 		return nil
 	}
-	return c.blocked.waiter
+	return c.blocked.waiter.Waiter
 }
 
 // isWaiterReady reports whether other commands yield to the connection's blocked command.
 func (c *client) isWaiterReady() bool {
 	waiter := c.getWaiter()
-	return waiter != nil && waiter.isReady.Load()
+	return waiter != nil && waiter.IsReady()
 }
 
 func (c *client) resumeBlocked() {
@@ -74,51 +70,53 @@ func (c *client) resumeBlocked() {
 	}
 }
 
-// keyWaiter is a blocking pop, move or stream read that has found its keys empty.
+var (
+	// errWaiterReady stops an operation that would overtake a ready waiter.
+	errWaiterReady = errors.New("a blocked client of the slot must be served first")
+	// errTimeoutDeferred discards the run of a waiter that stays blocked beyond its timeout.
+	errTimeoutDeferred = errors.New("the timeout is deferred until the earlier blocked clients have been served")
+)
+
+// keyWaiter runs the command of a blocking.Waiter on its connection.
 type keyWaiter struct {
+	*blocking.Waiter
 	client        *client
 	operation     operation
 	copiedCommand *commandQueue
 	memory        membudget.Reservation
-	// condition holds copies of the keys.
-	condition     command.BlockedError
-	keys          []queueKey
 	registrations keyRegistrations
 	isRefused     bool
-	// skipsYield lets a waiter that has timed out run at once, unless its command would not block.
-	skipsYield bool
-	// peakReadyCount is the most ready waiters that this one has seen in its slot since its last run.
-	peakReadyCount int32
-	// isStalled is set from markWaiterStalled to the end of the waiter's retry.
-	isStalled bool
-	// tags are those of the keys, sorted.
-	tags []keyspace.Tag
-	// keyChecksums are those of all keys of the command, such as the destination of BLMOVE, sorted.
-	keyChecksums []uint32
-	// The mutex of waiterQueues guards the rest, but not the loads of isReady.
-	isReady        atomic.Bool
-	followsRefusal bool
-	// wakeups are sorted by rank.
-	wakeups []wakeup
-	// wakeupKeys holds the keys of wakeups.
-	wakeupKeys map[string]bool
-	// indexedRank is the waiter's rank in waiterQueues.rankIndex, or 0.
-	indexedRank uint64
-	// predecessor is the waiter to which this one has last yielded, or nil.
-	predecessor *keyWaiter
-	// isOverdue is set once a command has yielded to the ready waiter for maxYield.
-	isOverdue bool
-	// isReadyOnlyToTimeOut is set from resumeTimeoutsLocked until the waiter has run or has another cause to be ready.
-	isReadyOnlyToTimeOut bool
-	// nextDeferralIndex is the index in keys at which deferTimeout starts, so that it tries a key that was empty last.
-	nextDeferralIndex int
 }
 
-// Notify implements shard.Watcher.
-func (w *keyWaiter) Notify(key []byte) {
-	w.client.server.waiters.recordWakeup(key, w.condition.Type)
-	w.client.server.waiters.markReady(w)
-	w.client.socket.Wake()
+// describeRequest requires an operation with a slot.
+func (b *batch) describeRequest(op *operation) blocking.Request {
+	return blocking.Request{
+		Slot: op.route.slot, Key: op.key, Command: op.command, Shard: op.shard, Waiter: b.client.getWaiter(), Yield: op.yield,
+	}
+}
+
+// mustYield reports whether a ready waiter must run before op.
+func (b *batch) mustYield(op *operation) bool {
+	if !op.route.hasSlot || !b.server.waiters.HasReadyWaiter(op.route.slot) {
+		return false
+	}
+	predecessor, _ := b.server.waiters.FindPredecessor(new(b.describeRequest(op)))
+	return predecessor != nil
+}
+
+// yieldToWaiters waits until op has no predecessor.
+func (b *batch) yieldToWaiters(op *operation) {
+	if !op.route.hasSlot || !b.server.waiters.HasReadyWaiter(op.route.slot) {
+		return
+	}
+	request, isWaiter := b.describeRequest(op), b.client.getWaiter() != nil
+	b.server.waiters.Yield(&request, func() {
+		b.turn.Suspend()
+		if isWaiter {
+			b.turn.End() // The predecessor needs a turn of the same class.
+		}
+	})
+	op.yield = request.Yield
 }
 
 func (c *client) blockOnKeys(op *operation, blockedError *command.BlockedError) {
@@ -132,24 +130,7 @@ func (c *client) blockOnKeys(op *operation, blockedError *command.BlockedError) 
 	w.copiedCommand.push(op.command, op.args)
 	w.operation.args, w.operation.run = w.copiedCommand.args, w.runCommand
 	w.operation.key = c.batch.findFirstKey(op.command, w.operation.args)
-	w.condition = *blockedError
-	w.condition.Keys, w.condition.Prepare = nil, nil
-	queue := queueKey{valueType: blockedError.Type, group: blockedError.Group}
-	if blockedError.IsBroadcast {
-		queue.owner = w
-	}
-	for _, key := range slices.CompactFunc(slices.SortedFunc(slices.Values(blockedError.Keys), bytes.Compare), bytes.Equal) {
-		w.tags = append(w.tags, keyspace.ComputeTag(key))
-		w.condition.Keys = append(w.condition.Keys, bytes.Clone(key))
-		queue.key = string(key)
-		w.keys = append(w.keys, queue)
-	}
-	slices.Sort(w.tags)
-	w.tags = slices.Compact(w.tags)
-	for _, key := range op.command.AppendKeys(nil, op.args) {
-		w.keyChecksums = append(w.keyChecksums, crc32.ChecksumIEEE(key))
-	}
-	slices.Sort(w.keyChecksums)
+	w.Waiter = c.server.waiters.NewWaiter(op.route.slot, blockedError, op.command.AppendKeys(nil, op.args), c.socket.Wake)
 	if prepare := blockedError.Prepare; prepare != nil {
 		op.run = func(c *client) error { return prepare(&c.batch.context) }
 		// The command's next run meets the same refusal and reports it.
@@ -158,7 +139,7 @@ func (c *client) blockOnKeys(op *operation, blockedError *command.BlockedError) 
 	// A client that is slow to read its earlier replies must not head a queue meanwhile.
 	c.markClaimIdle()
 	c.replies.flush()
-	c.server.waiters.join(w)
+	c.server.waiters.Join(w.Waiter)
 	c.block(blockedError.Timeout, &blockedCommand{retry: w.retry, release: w.release, waiter: w})
 	c.socket.Wake()
 }
@@ -171,12 +152,12 @@ func findBlockedError(err error) *command.BlockedError {
 func (w *keyWaiter) retry(hasTimedOut bool) (isDone bool) {
 	c := w.client
 	// A waiter behind others is woken when it reaches the head of a queue.
-	if !hasTimedOut && !c.server.waiters.mayRetry(w) {
+	if !hasTimedOut && !c.server.waiters.MayRetry(w.Waiter) {
 		return false
 	}
-	w.skipsYield = hasTimedOut
+	w.SkipsYield = hasTimedOut
 	reply, result := c.submit(&w.operation)
-	w.clearStall()
+	w.ClearStall()
 	if errors.Is(result.Err, errTimeoutDeferred) {
 		return false
 	}
@@ -196,27 +177,27 @@ func (w *keyWaiter) retry(hasTimedOut bool) (isDone bool) {
 // runCommand registers under the lock that found the keys empty, so no push is missed.
 func (w *keyWaiter) runCommand(c *client) error {
 	context := &c.batch.context
-	if c.server.waiters.dropStaleWakeup(w, &context.Transaction) {
+	if c.server.waiters.DropStaleWakeup(w.Waiter, &context.Transaction) {
 		return errWaiterReady
 	}
 	// A discarded run can be long, so only the first waiter that times out behind a ready head makes one.
-	if w.skipsYield && c.server.waiters.hasDeferredTimeout(w.keys) && c.server.waiters.deferTimeout(w) {
+	if w.SkipsYield && c.server.waiters.HasDeferredTimeout(w.Waiter) && c.server.waiters.DeferTimeout(w.Waiter) {
 		return errTimeoutDeferred
 	}
-	context.Resumed = &w.condition
+	context.Resumed = &w.Condition
 	defer func() { context.Resumed = nil }()
-	isServable := w.condition.IsServable(context)
+	isServable := w.Condition.IsServable(context)
 	replyStart := c.batch.output.GetMark()
 	err := c.runCommand()
 	if !isServable && errors.Is(err, command.ErrWrongType) {
 		// A value of another type does not end the wait.
-		err = &w.condition
+		err = &w.Condition
 	}
-	if w.skipsYield && findBlockedError(err) == nil {
+	if w.SkipsYield && findBlockedError(err) == nil {
 		// The error discards the effects, and the next run follows the earlier waiters.
-		w.skipsYield = false
+		w.SkipsYield = false
 		c.batch.output.Truncate(replyStart)
-		if c.server.waiters.deferTimeout(w) {
+		if c.server.waiters.DeferTimeout(w.Waiter) {
 			c.batch.meter.Release() // A refusal of memory must not start a wait for the lease.
 			return errTimeoutDeferred
 		}
@@ -225,15 +206,15 @@ func (w *keyWaiter) runCommand(c *client) error {
 	if err == nil {
 		// The head of the queue of a BLMOVE's destination may not have registered yet.
 		for _, key := range context.ReadyKeys {
-			c.server.waiters.recordWakeup(key, w.condition.Type)
+			c.server.waiters.RecordWakeup(key, w.Condition.Type)
 		}
 	}
 	if findBlockedError(err) == nil {
 		return err
 	}
 	w.registrations.removeAll()
-	for _, key := range c.server.waiters.finishRun(w) {
-		if err := w.registrations.add(c.batch, key, w); err != nil {
+	for _, key := range c.server.waiters.FinishRun(w.Waiter) {
+		if err := w.registrations.add(c.batch, key, w.Waiter); err != nil {
 			return err
 		}
 	}
@@ -243,10 +224,10 @@ func (w *keyWaiter) runCommand(c *client) error {
 func (w *keyWaiter) release() {
 	if len(w.registrations.byKey) > 0 {
 		// A head must be registered or ready, or the command after a push would overtake its successor.
-		w.client.server.waiters.markReady(w)
+		w.client.server.waiters.MarkReady(w.Waiter)
 	}
 	w.registrations.removeAll()
-	w.client.server.waiters.leave(w)
+	w.client.server.waiters.Leave(w.Waiter, w.isRefused)
 	w.copiedCommand.release()
 	w.memory.Release()
 }

@@ -75,14 +75,13 @@ func TestOnlyChangesThatMayEndAWaitWakeStreamReaders(t *testing.T) {
 	client := s.connect()
 	client.requireExchange("XGROUP CREATE {b}s idle 9 MKSTREAM", "+OK", "XGROUP CREATE {b}s g 0", "+OK", "XADD {b}s 1-0 f v", "$3 1-0", "XADD {b}s 2-0 f v", "$3 2-0")
 	readers := s.blockClients("XREADGROUP GROUP idle c BLOCK 0 STREAMS {b}s >", "XREAD BLOCK 0 STREAMS {b}s $")
-	waiters := &s.findLeader().server.waiters
+	waiters := listKeyWaiters(t, s)
+	require.Len(t, waiters, 2)
 	listRegistrations := func() (registrations []*shard.Registration) {
 		// A reader registers under the lock of the tag.
 		defer holdLocks(t, s.findLeader(), shard.Request{Slot: slotOfB, Key: []byte("{b}"), IsWrite: true})()
-		waiters.mutex.Lock()
-		defer waiters.mutex.Unlock()
-		for _, queue := range waiters.byKey {
-			registrations = append(registrations, queue[0].registrations.byKey["{b}s"])
+		for _, waiter := range waiters {
+			registrations = append(registrations, waiter.registrations.byKey["{b}s"])
 		}
 		return registrations
 	}

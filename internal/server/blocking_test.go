@@ -9,8 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/slotkv/slotkv/internal/base/membudget"
-	"github.com/slotkv/slotkv/internal/base/slot"
-	"github.com/slotkv/slotkv/internal/redis/keyspace"
+	"github.com/slotkv/slotkv/internal/server/blocking"
 	"github.com/slotkv/slotkv/internal/server/clientconn"
 )
 
@@ -118,7 +117,7 @@ func TestNoCommandOvertakesABlockedClient(t *testing.T) {
 		}
 		s.waitForBlockedClients(0)
 	}
-	require.Zero(t, s.findLeader().server.waiters.readyCount.Load())
+	require.Zero(t, s.findLeader().server.waiters.InspectSlot(slotOfB).ReadyCount)
 }
 
 // The expected replies are those of Valkey 9.1.
@@ -153,38 +152,15 @@ func TestBlockedClientsAreServedInTheOrderOfThePushedKeys(t *testing.T) {
 	}
 }
 
-func TestChangeOfARankRestartsTheYieldsOfWaiters(t *testing.T) {
-	queues := waiterQueues{byKey: map[queueKey][]*keyWaiter{}, readyBySlot: map[slot.ID]map[*keyWaiter]chan struct{}{}}
-	op := operation{route: route{slot: slotOfB, hasSlot: true}}
-	shared, other := queueKey{key: "{b}shared", valueType: keyspace.TypeList}, queueKey{key: "{b}other", valueType: keyspace.TypeList}
-	first, second := &keyWaiter{operation: op, keys: []queueKey{shared}}, &keyWaiter{operation: op, keys: []queueKey{other, shared}}
-	queues.join(first)
-	queues.join(second)
-	secondClient := &client{blocked: &blockedCommand{waiter: second}}
-	predecessor, hasRun := queues.findPredecessor(secondClient, &op)
-	require.Same(t, first, predecessor)
-
-	queues.recordWakeup([]byte(other.key), keyspace.TypeList)
-	select {
-	case <-hasRun:
-	default:
-		t.Fatal("the second waiter still yields to the first")
-	}
-	predecessor, _ = queues.findPredecessor(secondClient, &op)
-	require.Nil(t, predecessor)
-}
-
 func TestStalledWaiterDelaysItsSlotOnlyOnce(t *testing.T) {
 	s := startTestShard(t, Config{})
-	waiters, target := &s.findLeader().server.waiters, route{slot: slotOfB, hasSlot: true}
-	// No connection runs this waiter.
-	stalled := &keyWaiter{operation: operation{route: target}, keys: []queueKey{{key: "{b}list"}}, tags: []keyspace.Tag{keyspace.ComputeTag([]byte("{b}"))}}
-	waiters.join(stalled)
+	waiters, stalled := s.findLeader().server.waiters, joinIdleWaiter(s, newListCondition("{b}list"))
 	otherKey := findOtherTag(slotOfB, "b")
 	s.connect().requireExchange("SET "+otherKey+" 1", "+OK")
-	predecessor, _ := waiters.findPredecessor(&client{}, &operation{route: target, key: []byte(otherKey)})
+	predecessor, _ := waiters.FindPredecessor(&blocking.Request{Slot: slotOfB, Key: []byte(otherKey)})
 	require.Nil(t, predecessor)
-	predecessor, _ = waiters.findPredecessor(&client{}, &operation{route: target, key: []byte("{b}k"), hasYieldTimedOut: true})
+	timedOut := blocking.YieldProgress{HasTimedOut: true}
+	predecessor, _ = waiters.FindPredecessor(&blocking.Request{Slot: slotOfB, Key: []byte("{b}k"), Yield: timedOut})
 	require.Same(t, stalled, predecessor)
 }
 

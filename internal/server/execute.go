@@ -2,11 +2,11 @@ package server
 
 import (
 	"errors"
-	"time"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/outcome"
+	"github.com/slotkv/slotkv/internal/server/blocking"
 	"github.com/slotkv/slotkv/internal/server/refusal"
 	"github.com/slotkv/slotkv/internal/shard"
 )
@@ -24,9 +24,8 @@ type operation struct {
 	key []byte
 	// shard is set by submit.
 	shard *shard.Shard
-	// yieldDuration is the time that submit has waited for blocked clients.
-	yieldDuration    time.Duration
-	hasYieldTimedOut bool
+	// yield is how long submit has waited for blocked clients.
+	yield blocking.YieldProgress
 }
 
 func (c *client) executeCommand(cmd *command.Command, args [][]byte) {
@@ -94,7 +93,7 @@ func (c *client) executeOperation(op *operation) {
 // submitOnce is submit without a second run after a refusal of memory.
 func (c *client) submitOnce(op *operation) (pendingReply, shard.Result) {
 	b := c.batch
-	op.shard, op.yieldDuration, op.hasYieldTimedOut = c.server.config.Shard(), 0, false
+	op.shard, op.yield = c.server.config.Shard(), blocking.YieldProgress{}
 	b.trackedSlots.addOperation(op)
 	for {
 		op.route.watches, op.route.prefersAsk = c.watches, op.route.prefersAsk || c.askingCount > 0

@@ -126,7 +126,7 @@ func (c *client) waitForLease(earlier shard.CommitFuture) (isGranted bool) {
 	timeout := scheduler.MaxLeaseFactor * lease
 	if c.getWaiter() != nil {
 		timeout = lease // The other commands of its hash tag wait for a woken blocking command.
-		c.markWaiterStalled()
+		c.getWaiter().MarkStalled()
 	}
 	isGranted = c.socket.WaitUntil(start.Add(timeout), func() bool { return c.server.memory.Request(&c.claim, math.MaxInt) })
 	if isGranted {

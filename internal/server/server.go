@@ -18,12 +18,12 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/descriptors"
 	"github.com/slotkv/slotkv/internal/base/membudget"
-	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/topology"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/rpc/transfer/pacing"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 	"github.com/slotkv/slotkv/internal/server/auth"
+	"github.com/slotkv/slotkv/internal/server/blocking"
 	"github.com/slotkv/slotkv/internal/server/clientconn"
 	"github.com/slotkv/slotkv/internal/server/scheduler"
 	"github.com/slotkv/slotkv/internal/server/shardservice"
@@ -116,7 +116,7 @@ type Server struct {
 	scheduler    *scheduler.Scheduler
 	memory       *scheduler.Memory
 	shardService *shardservice.Service
-	waiters      waiterQueues
+	waiters      *blocking.Queues
 	channels     channelRegistry
 	publications publicationQueue
 	// messageRelays maps an api.ShardID to its *messageRelay.
@@ -165,7 +165,7 @@ func New(config Config) (*Server, error) {
 		connections:     map[int64]*client{},
 		replyGroups:     replyGroups{byCommit: map[<-chan struct{}]*replyGroup{}},
 		readGroups:      readGroups{byBarrier: map[<-chan struct{}][]pendingTurn{}},
-		waiters:         waiterQueues{byKey: map[queueKey][]*keyWaiter{}, readyBySlot: map[slot.ID]map[*keyWaiter]chan struct{}{}},
+		waiters:         blocking.NewQueues(),
 		handshakes:      clientconn.NewHandshakeLimiter(config.ClientMemoryBytes),
 		relays:          newRelayLimits(),
 		streams:         streamRegistry{sent: map[streamOwner]chan struct{}{}},

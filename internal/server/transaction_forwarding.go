@@ -359,7 +359,7 @@ func (c *client) queueForwardedCommands(request forwardedTransaction) (op operat
 		if output := &c.batch.output; err == nil && (output.HasStreams() || output.Len() > maxForwardedBytes) {
 			return errReplyNotForwardable
 		}
-		if err == nil && request.IsPipeline && c.server.waiters.hasWaiter(c.batch.context.ModifiedKeys) {
+		if err == nil && request.IsPipeline && c.server.waiters.HasWaiter(c.batch.context.ModifiedKeys) {
 			return errNotGroupable
 		}
 		return err

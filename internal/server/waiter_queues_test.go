@@ -13,6 +13,7 @@ import (
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/keyspace"
 	"github.com/slotkv/slotkv/internal/redis/resp"
+	"github.com/slotkv/slotkv/internal/server/blocking"
 	"github.com/slotkv/slotkv/internal/shard"
 )
 
@@ -41,21 +42,19 @@ func TestOnlyCommandsThatMayShareAKeyOutwaitAStalledWaiter(t *testing.T) {
 	s.connect().send("BLMOVE {b}jobs {b}active LEFT RIGHT 0")
 	s.waitForBlockedClients(1)
 	s.connect().requireExchange("LLEN {b}jobs", ":0")
-	waiters := &s.findLeader().server.waiters
-	waiters.mutex.Lock()
-	for _, queue := range waiters.byKey {
-		waiters.markReadyLocked(queue[0]) // Its connection is not woken.
-	}
-	waiters.mutex.Unlock()
+	// The woken waiter stays ready while it waits for the lock.
+	defer holdLocks(t, s.findLeader(), shard.Request{Slot: slotOfB, Key: []byte("{b}"), IsWrite: true})()
+	server := s.findLeader().server
+	server.waiters.MarkReady(listKeyWaiters(t, s)[0].Waiter)
 	for line, isExpectedToWait := range map[string]bool{
 		"INCR {b}wallet": false, "LLEN {b}jobs": true, "LLEN {b}active": true, "DEL {b}wallet {b}jobs": true,
 		"SORT_RO {b}ids GET {b}*": true, "EVAL return 1 {b}wallet": true, "ONCE {b}token 9 LPOP {b}jobs": true,
 	} {
 		args := bytes.Fields([]byte(line))
-		op := operation{route: route{slot: slotOfB, hasSlot: true}, command: command.FindByFullName(args[0]), hasYieldTimedOut: true}
+		op := operation{route: route{slot: slotOfB, hasSlot: true}, command: command.FindByFullName(args[0])}
+		op.yield.HasTimedOut = true
 		op.key = op.command.AppendKeys(nil, args)[0]
-		predecessor, _ := waiters.findPredecessor(&client{}, &op)
-		require.Equal(t, isExpectedToWait, predecessor != nil, line)
+		require.Equal(t, isExpectedToWait, (&batch{server: server}).mustYield(&op), line)
 	}
 }
 
@@ -83,40 +82,60 @@ func TestCommandDoesNotYieldToWaitersOfASlotThatTheNodeNoLongerServes(t *testing
 			s := startTestShard(t, Config{})
 			node := s.findLeader()
 			op := operation{route: route{slot: slotOfB, hasSlot: true}, key: []byte("{b}token"), shard: node.shard}
-			// No connection runs this waiter.
-			waiter := &keyWaiter{operation: op, keys: []queueKey{{key: "{b}list"}}, tags: []keyspace.Tag{keyspace.ComputeTag(op.key)}}
-			node.server.waiters.join(waiter)
-			predecessor, _ := node.server.waiters.findPredecessor(&client{}, &op)
-			require.Same(t, waiter, predecessor)
+			joinIdleWaiter(s, newListCondition("{b}list"))
+			b := &batch{server: node.server}
+			require.True(t, b.mustYield(&op))
 			stopServing(s)
-			predecessor, _ = node.server.waiters.findPredecessor(&client{}, &op)
-			require.True(t, predecessor == nil, "the command yields to a waiter that can only be redirected")
+			require.False(t, b.mustYield(&op), "the command yields to a waiter that can only be redirected")
 		})
 	}
 }
 
-// joinStalledHead adds a ready waiter that no connection runs. It has no tags, so only waiters outwait it.
-func joinStalledHead(s *testShard, key queueKey) (removeHead func()) {
-	queues := &s.findLeader().server.waiters
-	head := &keyWaiter{operation: operation{route: route{slot: slotOfB, hasSlot: true}}, keys: []queueKey{key}}
-	queues.join(head)
-	queues.markOverdue(head)
-	removeHead = sync.OnceFunc(func() { queues.leave(head) })
+func listKeyWaiters(t *testing.T, s *testShard) (waiters []*keyWaiter) {
+	modifyIdleClients(t, s.findLeader(), func(c *client) {
+		if c.blocked != nil {
+			waiters = append(waiters, c.blocked.waiter)
+		}
+	})
+	return waiters
+}
+
+func newListCondition(key string) *command.BlockedError {
+	return &command.BlockedError{Keys: [][]byte{[]byte(key)}, Type: keyspace.TypeList}
+}
+
+func newGroupCondition(key, group string) *command.BlockedError {
+	return &command.BlockedError{Keys: [][]byte{[]byte(key)}, Type: keyspace.TypeStream, Group: group}
+}
+
+// joinIdleWaiter adds a ready waiter that no connection runs.
+func joinIdleWaiter(s *testShard, condition *command.BlockedError) *blocking.Waiter {
+	queues := s.findLeader().server.waiters
+	waiter := queues.NewWaiter(slotOfB, condition, nil, func() {})
+	queues.Join(waiter)
+	return waiter
+}
+
+// joinStalledHead is joinIdleWaiter for a waiter that commands with one key may pass.
+func joinStalledHead(s *testShard, condition *command.BlockedError) (removeHead func()) {
+	queues, head := s.findLeader().server.waiters, joinIdleWaiter(s, condition)
+	queues.MarkOverdue(head)
+	removeHead = sync.OnceFunc(func() { queues.Leave(head, false) })
 	s.t.Cleanup(removeHead)
 	return removeHead
 }
 
 func TestTimeoutOnEmptyKeysDoesNotWaitForTheHeadOfTheQueue(t *testing.T) {
 	s := startTestShard(t, Config{})
-	joinStalledHead(s, queueKey{key: "{b}list", valueType: keyspace.TypeList})
-	joinStalledHead(s, queueKey{key: "{b}stream", valueType: keyspace.TypeStream, group: "g"})
-	s.connect().requireExchange("BLPOP {b}list 0.01", "*-1",
-		"XGROUP CREATE {b}stream g $ MKSTREAM", "+OK", "XREADGROUP GROUP g c BLOCK 10 STREAMS {b}stream >", "*-1")
+	s.connect().requireExchange("XGROUP CREATE {b}stream g $ MKSTREAM", "+OK")
+	joinStalledHead(s, newListCondition("{b}list"))
+	joinStalledHead(s, newGroupCondition("{b}stream", "g"))
+	s.connect().requireExchange("BLPOP {b}list 0.01", "*-1", "XREADGROUP GROUP g c BLOCK 10 STREAMS {b}stream >", "*-1")
 }
 
 func TestWaiterThatHasTimedOutTakesNoElementBeforeTheHeadOfTheQueue(t *testing.T) {
 	s := startTestShard(t, Config{})
-	key := queueKey{key: "{b}list", valueType: keyspace.TypeList}
+	key := newListCondition("{b}list")
 	removeHead := joinStalledHead(s, key)
 	waiter, other := s.blockClients("BLPOP {b}list 3600")[0], s.connect()
 	other.requireExchange("RPUSH {b}list job", ":1")
@@ -149,5 +168,5 @@ func TestHeadOfAQueueIsReadyWhileItCancelsItsRegistrations(t *testing.T) {
 	<-watcher
 	defer func() { <-watcher }()
 	require.NoError(t, head.conn.Close())
-	waitUntil(t, "commands yield to the head", func() bool { return node.server.waiters.readyCount.Load() == 1 })
+	waitUntil(t, "commands yield to the head", func() bool { return node.server.waiters.InspectSlot(slotOfB).ReadyCount == 1 })
 }

@@ -8,7 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/slotkv/slotkv/internal/redis/keyspace"
+	"github.com/slotkv/slotkv/internal/redis/command"
+	"github.com/slotkv/slotkv/internal/server/blocking"
+	"github.com/slotkv/slotkv/internal/shard"
 )
 
 func expireBlockedClients(t *testing.T, s *testShard) {
@@ -20,31 +22,24 @@ func expireBlockedClients(t *testing.T, s *testShard) {
 	})
 }
 
-// waitForDeferredTimeouts fails if a waiter yields to the head of key, whose departure would wake it.
-func waitForDeferredTimeouts(s *testShard, key queueKey, expectedCount int) {
-	queues := &s.findLeader().server.waiters
+// waitForDeferredTimeouts fails if a waiter yields to the head of the queue of condition, whose departure would wake it.
+func waitForDeferredTimeouts(s *testShard, condition *command.BlockedError, expectedCount int) {
+	queues := s.findLeader().server.waiters
 	waitUntil(s.t, "the timeouts are deferred", func() bool {
-		queues.mutex.Lock()
-		defer queues.mutex.Unlock()
-		for index, waiter := range queues.byKey[key] {
-			require.True(s.t, waiter.predecessor == nil, "waiter %d yields to the head", index)
-		}
-		return len(queues.deferredTimeouts[key]) == expectedCount
+		state := queues.InspectSlot(slotOfB).ByKey[string(condition.Keys[0])]
+		require.Zero(s.t, state.YieldingCount)
+		return state.DeferredTimeoutCount == expectedCount
 	})
 }
 
 func requireNoWaiterState(s *testShard) {
 	s.waitForBlockedClients(0)
-	queues := &s.findLeader().server.waiters
-	queues.mutex.Lock()
-	defer queues.mutex.Unlock()
-	require.Empty(s.t, queues.deferredTimeouts)
-	require.Zero(s.t, queues.readyCount.Load())
+	require.Equal(s.t, blocking.SlotState{ByKey: map[string]blocking.KeyState{}}, s.findLeader().server.waiters.InspectSlot(slotOfB))
 }
 
 func TestWaitersThatTimeOutBehindAReadyHeadAreServedInOrderWithoutYields(t *testing.T) {
 	s := startTestShard(t, Config{})
-	key := queueKey{key: "{b}list", valueType: keyspace.TypeList}
+	key := newListCondition("{b}list")
 	removeHead := joinStalledHead(s, key)
 	const timedPop = "BLPOP {b}list 3600"
 	clients, pusher := s.blockClients(timedPop, timedPop, timedPop, timedPop, "BLPOP {b}list 0", timedPop, timedPop), s.connect()
@@ -68,7 +63,7 @@ func TestWaitersThatTimeOutBehindAReadyHeadAreServedInOrderWithoutYields(t *test
 
 func TestTimeoutIsDeferredForEachKeyThatHasElements(t *testing.T) {
 	s := startTestShard(t, Config{})
-	first, second := queueKey{key: "{b}a", valueType: keyspace.TypeList}, queueKey{key: "{b}c", valueType: keyspace.TypeList}
+	first, second := newListCondition("{b}a"), newListCondition("{b}c")
 	removeFirstHead, removeSecondHead := joinStalledHead(s, first), joinStalledHead(s, second)
 	clients, pusher := s.blockClients("BLPOP {b}a 0", "BLPOP {b}a {b}c 3600", "BLPOP {b}a {b}c 3600"), s.connect()
 	pusher.requireExchange("RPUSH {b}c job", ":1")
@@ -85,7 +80,7 @@ func TestTimeoutIsDeferredForEachKeyThatHasElements(t *testing.T) {
 
 func TestWaitersWithDeferredTimeoutsAreRedirected(t *testing.T) {
 	s := startTestShard(t, Config{})
-	key := queueKey{key: "{b}s", valueType: keyspace.TypeStream, group: "g"}
+	key := newGroupCondition("{b}s", "g")
 	removeHead, pusher := joinStalledHead(s, key), s.connect()
 	pusher.requireExchange("XGROUP CREATE {b}s g $ MKSTREAM", "+OK")
 	const timedRead = "XREADGROUP GROUP g c BLOCK 3600000 STREAMS {b}s >"
@@ -103,19 +98,20 @@ func TestWaitersWithDeferredTimeoutsAreRedirected(t *testing.T) {
 
 func TestResumedTimeoutIsNotDeferredOnTheSameKeyWhileAnotherIsServed(t *testing.T) {
 	s := startTestShard(t, Config{})
-	empty, served := queueKey{key: "{b}a", valueType: keyspace.TypeList}, queueKey{key: "{b}c", valueType: keyspace.TypeList}
-	removeEmptyHead, removeServedHead := joinStalledHead(s, empty), joinStalledHead(s, served)
+	empty, served := newListCondition("{b}a"), newListCondition("{b}c")
+	queues, emptyHead, removeServedHead := s.findLeader().server.waiters, joinIdleWaiter(s, empty), joinStalledHead(s, served)
+	queues.MarkOverdue(emptyHead)
 	waiter := s.blockClients("BLPOP {b}a {b}c 3600")[0]
 	s.connect().requireExchange("RPUSH {b}c job", ":1")
 	expireBlockedClients(t, s)
 	waitForDeferredTimeouts(s, empty, 1)
 	// A head of the empty key has timed out, and the next one is ready.
-	queues := &s.findLeader().server.waiters
-	queues.mutex.Lock()
-	queues.resumeTimeoutsLocked(empty)
-	queues.mutex.Unlock()
+	unlock := holdLocks(t, s.findLeader(), shard.Request{Slot: slotOfB, Key: []byte("{b}"), IsWrite: true})
+	queues.FinishRun(emptyHead)
+	queues.MarkReady(emptyHead)
+	unlock()
 	waitForDeferredTimeouts(s, served, 1)
-	removeEmptyHead()
+	queues.Leave(emptyHead, false)
 	removeServedHead()
 	waiter.requireReplies("*2 $4 {b}c $3 job")
 	requireNoWaiterState(s)

@@ -1,19 +1,13 @@
-package server
+package blocking
 
-import (
-	"errors"
-	"slices"
-)
+import "slices"
 
 // A waiter that times out while the earlier waiters of its queue are being served may still be due an element.
 // It stays blocked until it heads the queue or the key is empty. If it yielded to the head instead, each
 // departure of a head would wake all such waiters.
 
-// errTimeoutDeferred discards the run of a waiter that stays blocked beyond its timeout.
-var errTimeoutDeferred = errors.New("the timeout is deferred until the earlier blocked clients have been served")
-
-// deferTimeout reports whether waiter, which has timed out, follows a ready head. If so, it is woken again later.
-func (q *waiterQueues) deferTimeout(waiter *keyWaiter) (isDeferred bool) {
+// DeferTimeout reports whether waiter, which has timed out, follows a ready head. If so, it is woken again later.
+func (q *Queues) DeferTimeout(waiter *Waiter) (isDeferred bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if waiter.isReady.Load() && !waiter.isReadyOnlyToTimeOut {
@@ -25,11 +19,8 @@ func (q *waiterQueues) deferTimeout(waiter *keyWaiter) (isDeferred bool) {
 		if head := q.byKey[key][0]; head == waiter || !head.isReady.Load() {
 			continue
 		}
-		if q.deferredTimeouts == nil {
-			q.deferredTimeouts = map[queueKey]map[*keyWaiter]struct{}{}
-		}
 		if q.deferredTimeouts[key] == nil {
-			q.deferredTimeouts[key] = map[*keyWaiter]struct{}{}
+			q.deferredTimeouts[key] = map[*Waiter]struct{}{}
 		}
 		q.deferredTimeouts[key][waiter] = struct{}{}
 		q.finishRunLocked(waiter)
@@ -38,21 +29,21 @@ func (q *waiterQueues) deferTimeout(waiter *keyWaiter) (isDeferred bool) {
 	return false
 }
 
-// hasDeferredTimeout reports whether deferTimeout has listed a waiter under one of keys.
-func (q *waiterQueues) hasDeferredTimeout(keys []queueKey) bool {
+// HasDeferredTimeout reports whether DeferTimeout has listed a waiter under one of the keys of waiter.
+func (q *Queues) HasDeferredTimeout(waiter *Waiter) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	return slices.ContainsFunc(keys, func(key queueKey) bool { return q.deferredTimeouts[key] != nil })
+	return slices.ContainsFunc(waiter.keys, func(key queueKey) bool { return q.deferredTimeouts[key] != nil })
 }
 
-// resumeTimeoutsLocked wakes the waiters that deferTimeout has listed under key. They become ready, because each
+// resumeTimeoutsLocked wakes the waiters that DeferTimeout has listed under key. They become ready, because each
 // push that overtook them would defer them all again.
-func (q *waiterQueues) resumeTimeoutsLocked(key queueKey) {
+func (q *Queues) resumeTimeoutsLocked(key queueKey) {
 	for waiter := range q.deferredTimeouts[key] {
 		if !waiter.isReady.Load() {
 			q.markReadyLocked(waiter)
 			waiter.isReadyOnlyToTimeOut = true
-			waiter.client.socket.Wake()
+			waiter.wake()
 		}
 	}
 	delete(q.deferredTimeouts, key)

@@ -1,7 +1,8 @@
-package server
+// Package blocking orders the clients that are blocked on keys, and the requests that must not pass them. It runs no command:
+// its caller does when a Waiter is woken.
+package blocking
 
 import (
-	"errors"
 	"hash/crc32"
 	"slices"
 	"sync"
@@ -21,33 +22,30 @@ const maxYield = shard.MaxHold / 2
 // yieldPerReadyWaiter extends the maxYield of a waiter, because the ready waiters of a tag run one at a time.
 const yieldPerReadyWaiter = 250 * time.Microsecond
 
-// errWaiterReady stops an operation that would overtake a ready waiter.
-var errWaiterReady = errors.New("a blocked client of the slot must be served first")
-
 // queueKey includes the type, so that BZPOPMIN does not keep a list from a later BLPOP.
 type queueKey struct {
 	key       string
 	valueType keyspace.Type
 	// Each consumer group of a stream has its own queue, and so has each XREAD, whose waiter is owner.
 	group string
-	owner *keyWaiter
+	owner *Waiter
 }
 
-// waiterQueues orders the clients that are blocked on each key. Only the head of
+// Queues orders the clients that are blocked on each key. Only the head of
 // a queue watches the shard, so a push wakes one client, the longest waiting.
 //
 // A head is ready from a change of its keys until it has run again. Meanwhile
 // the other commands of its slot yield, so it is served directly after the push.
 // See journal/blocked-client-order.md.
-type waiterQueues struct {
+type Queues struct {
 	mutex sync.Mutex
-	byKey map[queueKey][]*keyWaiter
+	byKey map[queueKey][]*Waiter
 	// queueCounts holds the number of queues in byKey for each queueKey.key.
 	queueCounts map[string]int
 	// readyBySlot holds, for each ready waiter, a channel that is closed when it has run or the order has changed.
-	readyBySlot map[slot.ID]map[*keyWaiter]chan struct{}
+	readyBySlot map[slot.ID]map[*Waiter]chan struct{}
 	// deferredTimeouts holds the waiters that have timed out behind the ready head of each queue.
-	deferredTimeouts map[queueKey]map[*keyWaiter]struct{}
+	deferredTimeouts map[queueKey]map[*Waiter]struct{}
 	// rankIndex is nil until a ready waiter has had a wakeup.
 	rankIndex *btree.BTreeG[rankedWaiter]
 	// lastRank is that of the newest wakeup.
@@ -59,37 +57,48 @@ type waiterQueues struct {
 	slotStalledCounts [slot.Count]atomic.Int32
 }
 
-func (q *waiterQueues) join(waiter *keyWaiter) {
+// NewQueues returns empty queues.
+func NewQueues() *Queues {
+	return &Queues{
+		byKey: map[queueKey][]*Waiter{}, queueCounts: map[string]int{}, readyBySlot: map[slot.ID]map[*Waiter]chan struct{}{},
+		deferredTimeouts: map[queueKey]map[*Waiter]struct{}{},
+	}
+}
+
+// HasReadyWaiter reports whether a request on slot id may have a predecessor. It takes no lock.
+func (q *Queues) HasReadyWaiter(id slot.ID) bool {
+	return q.readyCount.Load() != 0 && q.slotReadyCounts[id].Load() != 0
+}
+
+// Join appends waiter to the queue of each of its keys. It is ready if it heads one.
+func (q *Queues) Join(waiter *Waiter) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	for _, key := range waiter.keys {
 		if q.byKey[key] = append(q.byKey[key], waiter); len(q.byKey[key]) == 1 {
-			if q.queueCounts == nil {
-				q.queueCounts = map[string]int{}
-			}
 			q.queueCounts[key.key]++
 			q.markReadyLocked(waiter)
 		}
 	}
 }
 
-// hasWaiter reports whether a client is blocked on one of keys.
-func (q *waiterQueues) hasWaiter(keys [][]byte) bool {
+// HasWaiter reports whether a client is blocked on one of keys.
+func (q *Queues) HasWaiter(keys [][]byte) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	return slices.ContainsFunc(keys, func(key []byte) bool { return q.queueCounts[string(key)] > 0 })
 }
 
-// mayRetry reports whether waiter heads a queue, or follows a waiter that was redirected.
-func (q *waiterQueues) mayRetry(waiter *keyWaiter) bool {
+// MayRetry reports whether waiter heads a queue, or follows a waiter that was redirected.
+func (q *Queues) MayRetry(waiter *Waiter) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	return waiter.followsRefusal || slices.ContainsFunc(waiter.keys, func(key queueKey) bool { return q.byKey[key][0] == waiter })
 }
 
-// leave wakes the new heads. After a refusal it wakes all who wait on the same
+// Leave wakes the new heads. After a refusal it wakes all who wait on the same
 // keys, whose holds would otherwise run one after another.
-func (q *waiterQueues) leave(waiter *keyWaiter) {
+func (q *Queues) Leave(waiter *Waiter, isRefused bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	for _, key := range waiter.keys {
@@ -111,11 +120,11 @@ func (q *waiterQueues) leave(waiter *keyWaiter) {
 			continue
 		}
 		q.markReadyLocked(queue[0])
-		queue[0].client.socket.Wake()
-		if waiter.isRefused && !waiter.followsRefusal {
+		queue[0].wake()
+		if isRefused && !waiter.followsRefusal {
 			for _, other := range queue {
 				other.followsRefusal = true
-				other.client.socket.Wake()
+				other.wake()
 			}
 		}
 	}
@@ -125,17 +134,18 @@ func (q *waiterQueues) leave(waiter *keyWaiter) {
 	q.passWakeupsLocked(waiter)
 }
 
-func (q *waiterQueues) markReady(waiter *keyWaiter) {
+// MarkReady makes the other requests of its slot yield to waiter. It does not wake it.
+func (q *Queues) MarkReady(waiter *Waiter) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.markReadyLocked(waiter)
 }
 
-func (q *waiterQueues) markReadyLocked(waiter *keyWaiter) {
+func (q *Queues) markReadyLocked(waiter *Waiter) {
 	waiter.isReadyOnlyToTimeOut = false
-	id := waiter.operation.route.slot
+	id := waiter.slot
 	if q.readyBySlot[id] == nil {
-		q.readyBySlot[id] = map[*keyWaiter]chan struct{}{}
+		q.readyBySlot[id] = map[*Waiter]chan struct{}{}
 	}
 	if q.readyBySlot[id][waiter] == nil {
 		q.readyBySlot[id][waiter] = make(chan struct{})
@@ -146,32 +156,33 @@ func (q *waiterQueues) markReadyLocked(waiter *keyWaiter) {
 	}
 }
 
-// finishRun follows a run that has left waiter blocked. It returns the keys whose queues waiter heads.
-func (q *waiterQueues) finishRun(waiter *keyWaiter) (headedKeys [][]byte) {
+// FinishRun follows a run that has left waiter blocked. It returns the keys whose queues waiter heads.
+func (q *Queues) FinishRun(waiter *Waiter) (headedKeys [][]byte) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	return q.finishRunLocked(waiter)
 }
 
-func (q *waiterQueues) finishRunLocked(waiter *keyWaiter) (headedKeys [][]byte) {
+func (q *Queues) finishRunLocked(waiter *Waiter) (headedKeys [][]byte) {
 	q.clearReadyLocked(waiter)
 	for index, key := range waiter.keys {
 		if q.byKey[key][0] == waiter {
-			headedKeys = append(headedKeys, waiter.condition.Keys[index])
+			headedKeys = append(headedKeys, waiter.Condition.Keys[index])
 			q.resumeTimeoutsLocked(key)
 		}
 	}
 	return headedKeys
 }
 
-func (q *waiterQueues) markOverdue(waiter *keyWaiter) {
+// MarkOverdue lets the requests that share no key with a ready waiter pass it.
+func (q *Queues) MarkOverdue(waiter *Waiter) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	waiter.isOverdue = waiter.isReady.Load()
 }
 
-func (q *waiterQueues) clearReadyLocked(waiter *keyWaiter) {
-	id := waiter.operation.route.slot
+func (q *Queues) clearReadyLocked(waiter *Waiter) {
+	id := waiter.slot
 	if hasRun := q.readyBySlot[id][waiter]; hasRun != nil {
 		delete(q.readyBySlot[id], waiter)
 		waiter.isReady.Store(false)
@@ -185,39 +196,39 @@ func (q *waiterQueues) clearReadyLocked(waiter *keyWaiter) {
 	}
 }
 
-// findPredecessor returns a ready waiter that must run before op of c, or nil.
-func (q *waiterQueues) findPredecessor(c *client, op *operation) (predecessor *keyWaiter, hasRun <-chan struct{}) {
-	if own := c.getWaiter(); own != nil && own.skipsYield {
+// FindPredecessor returns a ready waiter that must run before request, or nil.
+func (q *Queues) FindPredecessor(request *Request) (predecessor *Waiter, hasRun <-chan struct{}) {
+	if own := request.Waiter; own != nil && own.SkipsYield {
 		return nil, nil
 	}
-	if q.readyCount.Load() == 0 || !op.route.hasSlot || q.slotReadyCounts[op.route.slot].Load() == 0 {
+	if !q.HasReadyWaiter(request.Slot) {
 		return nil, nil
 	}
 	// After the loss of the slot or of leadership, the waiters are only redirected, which needs no order.
-	if op.shard != nil && !op.shard.IsServing(op.route.slot) {
+	if request.Shard != nil && !request.Shard.IsServing(request.Slot) {
 		return nil, nil
 	}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	ready, own := q.readyBySlot[op.route.slot], c.getWaiter()
+	ready, own := q.readyBySlot[request.Slot], request.Waiter
 	if own == nil {
 		for waiter, hasRun := range ready {
-			if !waiter.isOverdue && !op.hasYieldTimedOut || waiter.hasTagOf(op.key) && !waiter.isIndependentOf(op) {
+			if !waiter.isOverdue && !request.Yield.HasTimedOut || waiter.hasTagOf(request.Key) && !waiter.isIndependentOf(request) {
 				return waiter, hasRun
 			}
 		}
 		return nil, nil
 	}
-	own.predecessor = q.findWaiterPredecessorLocked(own, op)
+	own.predecessor = q.findWaiterPredecessorLocked(own, request)
 	return own.predecessor, ready[own.predecessor]
 }
 
-// findWaiterPredecessorLocked is findPredecessor for the operation of the waiter own.
-func (q *waiterQueues) findWaiterPredecessorLocked(own *keyWaiter, op *operation) *keyWaiter {
+// findWaiterPredecessorLocked is FindPredecessor for the operation of the waiter own.
+func (q *Queues) findWaiterPredecessorLocked(own *Waiter, request *Request) *Waiter {
 	rank := own.getRank()
-	isRanked := rank != 0 && !op.hasYieldTimedOut
+	isRanked := rank != 0 && !request.Yield.HasTimedOut
 	if isRanked {
-		if earlier := q.findEarlierWakeupLocked(op, rank); earlier != nil {
+		if earlier := q.findEarlierWakeupLocked(request, rank); earlier != nil {
 			return earlier
 		}
 	}
@@ -230,63 +241,27 @@ func (q *waiterQueues) findWaiterPredecessorLocked(own *keyWaiter, op *operation
 	return nil
 }
 
-func (w *keyWaiter) hasTagOf(key []byte) bool {
+func (w *Waiter) hasTagOf(key []byte) bool {
 	_, isFound := slices.BinarySearch(w.tags, keyspace.ComputeTag(key))
 	return isFound && key != nil
 }
 
-// isIndependentOf reports whether op uses only one key, which the command of w does not name.
-func (w *keyWaiter) isIndependentOf(op *operation) bool {
+// isIndependentOf reports whether request uses only one key, which the command of w does not name.
+func (w *Waiter) isIndependentOf(request *Request) bool {
 	// The patterns of SORT_RO read keys that it does not declare.
-	if op.command == nil || op.command.Name == "sort_ro" {
+	if request.Command == nil || request.Command.Name == "sort_ro" {
 		return false
 	}
-	keys := op.command.Keys
-	_, isShared := slices.BinarySearch(w.keyChecksums, crc32.ChecksumIEEE(op.key))
+	keys := request.Command.Keys
+	_, isShared := slices.BinarySearch(w.keyChecksums, crc32.ChecksumIEEE(request.Key))
 	return !isShared && keys.First == 1 && keys.Last == 1 && keys.CountIndex == 0 && keys.AppendExtra == nil
 }
 
 // updateYieldLimit returns how long the operation of own may yield. own is nil for a client that is not blocked.
-func (q *waiterQueues) updateYieldLimit(own *keyWaiter) time.Duration {
+func (q *Queues) updateYieldLimit(own *Waiter) time.Duration {
 	if own == nil {
 		return maxYield
 	}
-	own.peakReadyCount = max(own.peakReadyCount, q.slotReadyCounts[own.operation.route.slot].Load())
+	own.peakReadyCount = max(own.peakReadyCount, q.slotReadyCounts[own.slot].Load())
 	return maxYield + time.Duration(own.peakReadyCount)*yieldPerReadyWaiter
-}
-
-// yieldToWaiters waits until op has no predecessor.
-func (b *batch) yieldToWaiters(op *operation) {
-	for c, q := b.client, &b.server.waiters; ; {
-		predecessor, hasRun := q.findPredecessor(c, op)
-		if predecessor == nil {
-			return
-		}
-		if b.turn.Suspend(); c.getWaiter() != nil {
-			// The predecessor needs a turn of the same class.
-			b.turn.End()
-		}
-		if op.hasYieldTimedOut {
-			<-hasRun
-			continue
-		}
-		start := time.Now()
-		select {
-		case <-hasRun:
-			op.yieldDuration += time.Since(start)
-		case <-time.After(q.updateYieldLimit(c.getWaiter()) - op.yieldDuration):
-			// Earlier waiters that lack only CPU time keep their rank.
-			if c.getWaiter() != nil && q.slotStalledCounts[op.route.slot].Load() == 0 {
-				op.yieldDuration = 0
-				continue
-			}
-			// The request that has woken the client may have woken more meanwhile.
-			if op.yieldDuration += time.Since(start); op.yieldDuration >= q.updateYieldLimit(c.getWaiter()) {
-				q.markOverdue(predecessor)
-				op.hasYieldTimedOut = true
-				// Its yields by arrival can form a cycle with yields by rank, which must therefore time out too.
-				c.markWaiterStalled()
-			}
-		}
-	}
 }

@@ -1,4 +1,4 @@
-package server
+package blocking
 
 import (
 	"cmp"
@@ -27,7 +27,7 @@ type rankedWaiter struct {
 	slot   slot.ID
 	tag    keyspace.Tag
 	rank   uint64
-	waiter *keyWaiter
+	waiter *Waiter
 }
 
 func isRankedBefore(first, second rankedWaiter) bool {
@@ -35,14 +35,14 @@ func isRankedBefore(first, second rankedWaiter) bool {
 }
 
 // getRank returns 0 for a waiter without a wakeup.
-func (w *keyWaiter) getRank() uint64 {
+func (w *Waiter) getRank() uint64 {
 	if len(w.wakeups) == 0 {
 		return 0
 	}
 	return w.wakeups[0].rank
 }
 
-func (q *waiterQueues) addWakeupLocked(w *keyWaiter, added wakeup) {
+func (q *Queues) addWakeupLocked(w *Waiter, added wakeup) {
 	if w.wakeupKeys[added.key.key] {
 		return
 	} else if w.wakeupKeys == nil {
@@ -57,10 +57,10 @@ func (q *waiterQueues) addWakeupLocked(w *keyWaiter, added wakeup) {
 
 // restartYieldsLocked follows a change of the rank of waiter. It ends the yields of waiter and to waiter,
 // because yields that began under different orders could form a cycle.
-func (q *waiterQueues) restartYieldsLocked(waiter *keyWaiter) {
+func (q *Queues) restartYieldsLocked(waiter *Waiter) {
 	q.updateRankIndexLocked(waiter)
-	ready := q.readyBySlot[waiter.operation.route.slot]
-	for _, awaited := range [...]*keyWaiter{waiter, waiter.predecessor} {
+	ready := q.readyBySlot[waiter.slot]
+	for _, awaited := range [...]*Waiter{waiter, waiter.predecessor} {
 		if hasRun := ready[awaited]; hasRun != nil {
 			close(hasRun)
 			ready[awaited] = make(chan struct{})
@@ -69,7 +69,7 @@ func (q *waiterQueues) restartYieldsLocked(waiter *keyWaiter) {
 }
 
 // updateRankIndexLocked follows a change of the rank or the readiness of waiter.
-func (q *waiterQueues) updateRankIndexLocked(waiter *keyWaiter) {
+func (q *Queues) updateRankIndexLocked(waiter *Waiter) {
 	var rank uint64
 	if waiter.isReady.Load() {
 		rank = waiter.getRank()
@@ -79,7 +79,7 @@ func (q *waiterQueues) updateRankIndexLocked(waiter *keyWaiter) {
 	} else if q.rankIndex == nil {
 		q.rankIndex = btree.NewBTreeGOptions(isRankedBefore, btree.Options{NoLocks: true})
 	}
-	id := waiter.operation.route.slot
+	id := waiter.slot
 	for _, tag := range waiter.tags {
 		if q.rankIndex.Delete(rankedWaiter{id, tag, waiter.indexedRank, waiter}); rank != 0 {
 			q.rankIndex.Set(rankedWaiter{id, tag, rank, waiter})
@@ -88,8 +88,8 @@ func (q *waiterQueues) updateRankIndexLocked(waiter *keyWaiter) {
 	waiter.indexedRank = rank
 }
 
-// recordWakeup follows a change of key. It does not wake the head of the queue.
-func (q *waiterQueues) recordWakeup(key []byte, valueType keyspace.Type) {
+// RecordWakeup follows a change of key. It does not wake the head of the queue.
+func (q *Queues) RecordWakeup(key []byte, valueType keyspace.Type) {
 	if valueType == keyspace.TypeStream {
 		return
 	}
@@ -103,7 +103,7 @@ func (q *waiterQueues) recordWakeup(key []byte, valueType keyspace.Type) {
 }
 
 // passWakeupsLocked gives the wakeups of a waiter that has left to the new heads.
-func (q *waiterQueues) passWakeupsLocked(waiter *keyWaiter) {
+func (q *Queues) passWakeupsLocked(waiter *Waiter) {
 	for _, passed := range waiter.wakeups {
 		if queue := q.byKey[passed.key]; queue != nil {
 			q.addWakeupLocked(queue[0], passed)
@@ -111,9 +111,9 @@ func (q *waiterQueues) passWakeupsLocked(waiter *keyWaiter) {
 	}
 }
 
-// dropStaleWakeup removes the first wakeup of waiter if its key has no element, and also the next ones while over
+// DropStaleWakeup removes the first wakeup of waiter if its key has no element, and also the next ones while over
 // maxStaleWakeupRestarts are left. The caller holds the lock of the waiter's first tag.
-func (q *waiterQueues) dropStaleWakeup(waiter *keyWaiter, transaction *keyspace.Transaction) (isDropped bool) {
+func (q *Queues) DropStaleWakeup(waiter *Waiter, transaction *keyspace.Transaction) (isDropped bool) {
 	for {
 		first, wakeupCount := q.getFirstWakeup(waiter)
 		if wakeupCount == 0 || isDropped && wakeupCount <= maxStaleWakeupRestarts ||
@@ -125,7 +125,7 @@ func (q *waiterQueues) dropStaleWakeup(waiter *keyWaiter, transaction *keyspace.
 	}
 }
 
-func (q *waiterQueues) getFirstWakeup(waiter *keyWaiter) (first wakeup, wakeupCount int) {
+func (q *Queues) getFirstWakeup(waiter *Waiter) (first wakeup, wakeupCount int) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if len(waiter.wakeups) > 0 {
@@ -135,7 +135,7 @@ func (q *waiterQueues) getFirstWakeup(waiter *keyWaiter) (first wakeup, wakeupCo
 }
 
 // removeFirstWakeup does nothing if an earlier wakeup has been passed to waiter since getFirstWakeup.
-func (q *waiterQueues) removeFirstWakeup(waiter *keyWaiter, first wakeup) {
+func (q *Queues) removeFirstWakeup(waiter *Waiter, first wakeup) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if waiter.wakeups[0] == first {
@@ -145,12 +145,12 @@ func (q *waiterQueues) removeFirstWakeup(waiter *keyWaiter, first wakeup) {
 	}
 }
 
-// findEarlierWakeupLocked returns the ready waiter on the tag of op with the highest rank below rank, or nil.
-func (q *waiterQueues) findEarlierWakeupLocked(op *operation, rank uint64) (earlier *keyWaiter) {
+// findEarlierWakeupLocked returns the ready waiter on the tag of request with the highest rank below rank, or nil.
+func (q *Queues) findEarlierWakeupLocked(request *Request, rank uint64) (earlier *Waiter) {
 	if q.rankIndex == nil {
 		return nil
 	}
-	limit := rankedWaiter{slot: op.route.slot, tag: keyspace.ComputeTag(op.key), rank: rank - 1}
+	limit := rankedWaiter{slot: request.Slot, tag: keyspace.ComputeTag(request.Key), rank: rank - 1}
 	q.rankIndex.Descend(limit, func(found rankedWaiter) bool {
 		if found.slot == limit.slot && found.tag == limit.tag {
 			earlier = found.waiter
@@ -158,20 +158,4 @@ func (q *waiterQueues) findEarlierWakeupLocked(op *operation, rank uint64) (earl
 		return false
 	})
 	return earlier
-}
-
-// markWaiterStalled limits the yields among the waiters of the slot of the connection's blocked command, if it has one.
-// It precedes a wait that need not delay the other keys of the tag, such as that for memory or for a multi-entry write.
-func (c *client) markWaiterStalled() {
-	if w := c.getWaiter(); w != nil && !w.isStalled {
-		w.isStalled = true
-		c.server.waiters.slotStalledCounts[w.operation.route.slot].Add(1)
-	}
-}
-
-func (w *keyWaiter) clearStall() {
-	if w.isStalled {
-		w.isStalled = false
-		w.client.server.waiters.slotStalledCounts[w.operation.route.slot].Add(-1)
-	}
 }
