@@ -10,6 +10,7 @@ import (
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/resp"
 	"github.com/slotkv/slotkv/internal/server/compat"
+	"github.com/slotkv/slotkv/internal/server/pubsub"
 	"github.com/slotkv/slotkv/internal/server/refusal"
 	"github.com/slotkv/slotkv/internal/server/scheduler"
 	"github.com/slotkv/slotkv/internal/shard"
@@ -59,7 +60,7 @@ type batch struct {
 	pending     []pendingReply
 	callbacks   []outcomeCallback
 	// publications are those of the running operation.
-	publications []*channelMessage
+	publications []*pubsub.Message
 	// queuedEnd is the end of the last queuedCount consecutive QUEUED replies, or zero.
 	queuedEnd   resp.Mark
 	queuedCount int

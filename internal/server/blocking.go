@@ -66,7 +66,7 @@ func (c *client) resumeBlocked() {
 	}
 	if c.blocked.retry(c.blocked.wakeTimer != nil && !time.Now().Before(c.blocked.deadline)) {
 		c.unblock()
-		c.deliverMail()
+		c.deliverPushes()
 	}
 }
 

@@ -10,12 +10,13 @@ import (
 	"github.com/slotkv/slotkv/internal/server/auth"
 	"github.com/slotkv/slotkv/internal/server/clientconn"
 	"github.com/slotkv/slotkv/internal/server/compat"
+	"github.com/slotkv/slotkv/internal/server/pubsub"
 	"github.com/slotkv/slotkv/internal/server/scheduler"
 	"github.com/slotkv/slotkv/internal/shardclient/wire"
 )
 
 // client is the state that commands read and change. It belongs to the owner of its socket.
-// Other goroutines use only id, profile, enqueueMail, and the socket's wake and kill.
+// Other goroutines use only id, profile, enqueueEvent, and the socket's wake and kill.
 type client struct {
 	server      *Server
 	id          int64
@@ -54,7 +55,7 @@ type client struct {
 	// routerID is set by wire.UpgradeCommand, after whose reply the connection is a shard stream.
 	routerID *wire.RouterID
 
-	mailbox mailbox
+	pushes  pubsub.PushQueue[pushEvent]
 	profile clientProfile
 }
 
@@ -67,7 +68,7 @@ func (c *client) close() {
 	c.releaseClaim()
 	c.forwardedPipeline.memory.Release()
 	c.resetSession()
-	c.mailbox.close()
+	c.pushes.Close()
 }
 
 // resetSession drops the state that RESET drops, except for authentication.
@@ -125,7 +126,7 @@ func (c *client) dispatchCommand(cmd *command.Command, args [][]byte) {
 	}
 	if c.tracking.finishCommand(c.transaction.isOpen); !c.transaction.isOpen && c.blocked == nil && c.replies.deferredReply == nil {
 		// The invalidation of a client's own write leaves with the reply, or its cache would answer the next read.
-		c.deliverMail()
+		c.deliverPushes()
 	}
 }
 

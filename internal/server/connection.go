@@ -305,7 +305,7 @@ func (c *connection) handleWakeup() {
 	case c.socket.IsKilled():
 		c.replies.isClosing = true
 	default:
-		if c.client.deliverMail(); c.client.blocked != nil {
+		if c.client.deliverPushes(); c.client.blocked != nil {
 			c.client.resumeBlocked()
 		}
 	}

@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/server/pubsub"
 )
 
 func TestFollowerRelaysMessagesUntilACutoverOrFailover(t *testing.T) {
@@ -36,19 +38,14 @@ func TestRelayEndsWithItsLastSubscription(t *testing.T) {
 		publisher.requireExchange("SPUBLISH {b}news text", ":0")
 		subscriber.requireReplies("*3 $8 smessage $7 {b}news $4 text")
 		subscriber.requireExchange("SUNSUBSCRIBE", "*3 $12 sunsubscribe $7 {b}news :0")
-		waitUntil(t, "the stream has ended", func() bool { return s.findLeader().server.channels.countFeeds() == 0 })
+		waitUntil(t, "the stream has ended", func() bool { return s.findLeader().server.broker.CountFeeds() == 0 })
 	}
 }
 
 func TestLeaderOpensNoRelayToItself(t *testing.T) {
 	s, _, _, _ := startForwardingShard(t)
 	leader := s.findLeader().server
-	added := (&client{server: leader}).newSubscription([]byte("{b}news"))
-	isAdded := leader.subscribeThroughLeader(slotOfB, map[string]*subscription{added.channel: added})
-	if isAdded {
-		added.relay.removeSubscription(added)
-	}
-	require.False(t, isAdded)
+	require.False(t, leader.broker.SubscribeThroughLeader(slotOfB, []*pubsub.Subscription{{Channel: "{b}news", OnEnd: func() {}}}))
 }
 
 func TestSubscriptionReceivesOnlyTheMessagesOfItsOwnSource(t *testing.T) {
@@ -61,17 +58,17 @@ func TestSubscriptionReceivesOnlyTheMessagesOfItsOwnSource(t *testing.T) {
 	// Each node reads a late message from the stream of the slot's former owner.
 	follower := s.findFollowers()[0].server
 	for _, server := range []*Server{follower, s.findLeader().server} {
-		isRead := false
-		server.broadcastRelayedMessages(&messageRelay{}, func() (relayFrame, bool) {
-			defer func() { isRead = true }()
-			return relayFrame{IsMessage: true, Channel: "{b}news", Payload: []byte("late")}, !isRead
-		})
+		late, err := server.broker.NewMessage([]byte("{b}news"), []byte("late"))
+		require.NoError(t, err)
+		late.Relay = &pubsub.Relay{}
+		server.broker.BroadcastMessage(late)
+		late.Release()
 	}
 	// The follower executes a message as the next owner or leader, before its stream has ended.
-	message, err := follower.newChannelMessage([]byte("{b}news"), []byte("early"))
+	message, err := follower.broker.NewMessage([]byte("{b}news"), []byte("early"))
 	require.NoError(t, err)
-	follower.channels.broadcast(message)
-	message.release()
+	follower.broker.BroadcastMessage(message)
+	message.Release()
 
 	publisher.requireExchange("SPUBLISH {b}news text", ":1")
 	for _, subscriber := range subscribers {

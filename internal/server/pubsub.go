@@ -1,23 +1,19 @@
 package server
 
 import (
-	"bytes"
 	"context"
 	"maps"
 	"slices"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/clock"
-	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/server/compat"
+	"github.com/slotkv/slotkv/internal/server/pubsub"
 	"github.com/slotkv/slotkv/internal/server/refusal"
 	"github.com/slotkv/slotkv/internal/shard"
 )
-
-// messageOverheadBytes estimates the memory of a queued message besides its text.
-const messageOverheadBytes = 128
 
 const (
 	channelMatchTimeout    = 2 * time.Second
@@ -48,15 +44,13 @@ func init() {
 
 // subscription lasts until the slot of its channel leaves this node.
 type subscription struct {
-	client  *client
-	channel string
-	watch   keyRegistrations
-	// relay is set if another node leads the slot.
-	relay *messageRelay
+	pubsub.Subscription
+	client *client
+	watch  keyRegistrations
 }
 
 // Notify implements shard.Watcher.
-func (s *subscription) Notify([]byte) { s.client.enqueueMail(mail{ended: s}) }
+func (s *subscription) Notify([]byte) { s.client.enqueueEvent(pushEvent{ended: s}) }
 
 func (c *client) isInSubscriberMode() bool {
 	return len(c.subscriptions) > 0 && !c.batch.output.IsRESP3()
@@ -95,8 +89,8 @@ func handleSubscribe(c *client, args [][]byte) error {
 	}
 	for _, channel := range args[1:] {
 		if s := added[string(channel)]; s != nil {
-			c.subscriptions[s.channel] = s
-			c.server.channels.add(s.channel, c)
+			c.subscriptions[s.Channel] = s
+			c.server.broker.AddSubscriber(s.Channel, c)
 		}
 		writeSubscriptionChange(c, "ssubscribe", string(channel))
 	}
@@ -120,7 +114,7 @@ func watchChannels(c *client, id slot.ID, channels [][]byte) (added map[string]*
 				continue
 			}
 			s := c.newSubscription(channel)
-			added[s.channel] = s
+			added[s.Channel] = s
 			if err := s.watch.add(c.batch, channel, s); err != nil {
 				return err
 			}
@@ -139,10 +133,15 @@ func relayChannels(c *client, id slot.ID, localStatus shard.Status, channels [][
 	for _, channel := range channels {
 		if err == nil && c.subscriptions[string(channel)] == nil && added[string(channel)] == nil {
 			s := c.newSubscription(channel)
-			added[s.channel], err = s, s.watch.reserveMemory(channel)
+			added[s.Channel], err = s, s.watch.reserveMemory(channel)
 		}
 	}
-	if err == nil && !c.server.subscribeThroughLeader(id, added) {
+	var relayed []*pubsub.Subscription
+	for _, s := range added {
+		s.OnEnd = func() { s.Notify(nil) }
+		relayed = append(relayed, &s.Subscription)
+	}
+	if err == nil && !c.server.broker.SubscribeThroughLeader(id, relayed) {
 		status = localStatus
 	}
 	if status != shard.Executed || err != nil {
@@ -154,7 +153,9 @@ func relayChannels(c *client, id slot.ID, localStatus shard.Status, channels [][
 }
 
 func (c *client) newSubscription(channel []byte) *subscription {
-	return &subscription{client: c, channel: string(channel), watch: c.server.newKeyRegistrations(shard.WatchOwnership)}
+	return &subscription{
+		Subscription: pubsub.Subscription{Channel: string(channel)}, client: c, watch: c.server.newKeyRegistrations(shard.WatchOwnership),
+	}
 }
 
 // disconnectIdleSubscriber follows the end or refusal of a subscription. go-redis subscribes again only on a new connection.
@@ -166,24 +167,24 @@ func (c *client) disconnectIdleSubscriber() {
 
 // endSubscription also runs if the slot has returned, because messages may have been published elsewhere.
 func (c *client) endSubscription(s *subscription) {
-	if c.subscriptions[s.channel] != s {
+	if c.subscriptions[s.Channel] != s {
 		return
 	}
-	c.removeSubscription(s.channel)
-	writeSubscriptionChange(c, "sunsubscribe", s.channel)
+	c.removeSubscription(s.Channel)
+	writeSubscriptionChange(c, "sunsubscribe", s.Channel)
 	c.disconnectIdleSubscriber()
 	// ioredis reads the map once for each such push, from a node that may not know the new owner yet.
 	if c.hasBehavior(compat.ReadsMapOnceAfterUnsubscribe) && time.Since(c.unsubscribeRepeatedAt) > unsubscribeRepeatDelays[0]/2 {
 		c.unsubscribeRepeatedAt = time.Now()
 		for _, delay := range unsubscribeRepeatDelays {
-			time.AfterFunc(delay, func() { c.enqueueMail(mail{repeated: s}) })
+			time.AfterFunc(delay, func() { c.enqueueEvent(pushEvent{repeated: s}) })
 		}
 	}
 }
 
 func (c *client) repeatUnsubscribe(s *subscription) {
-	if c.subscriptions[s.channel] == nil && (c.batch.output.IsRESP3() || c.isInSubscriberMode()) {
-		writeSubscriptionChange(c, "sunsubscribe", s.channel)
+	if c.subscriptions[s.Channel] == nil && (c.batch.output.IsRESP3() || c.isInSubscriberMode()) {
+		writeSubscriptionChange(c, "sunsubscribe", s.Channel)
 	}
 }
 
@@ -208,11 +209,11 @@ func handleUnsubscribe(c *client, args [][]byte) error {
 func (c *client) removeSubscription(channel string) {
 	if s := c.subscriptions[channel]; s != nil {
 		s.watch.removeAll()
-		if s.relay != nil {
-			s.relay.removeSubscription(s)
+		if s.Relay != nil {
+			s.Relay.RemoveSubscription(&s.Subscription)
 			s.watch.memory.Release()
 		}
-		c.server.channels.remove(channel, c)
+		c.server.broker.RemoveSubscriber(channel, c)
 		delete(c.subscriptions, channel)
 	}
 }
@@ -248,30 +249,27 @@ func (b *batch) DiscardPublications() { b.cancelCallbacks() }
 // redirected SPUBLISH, and a transaction or script may still run again or roll back.
 func (b *batch) PreparePublication(channel, payload []byte) (subscriberCount int, _ error) {
 	server := b.server
-	subscriberCount = server.channels.countSubscribers(channel)
-	if subscriberCount > 0 || server.channels.countFeeds() > 0 {
-		message, err := server.newChannelMessage(channel, payload)
+	subscriberCount = server.broker.CountSubscribers(channel)
+	if subscriberCount > 0 || server.broker.CountFeeds() > 0 {
+		message, err := server.broker.NewMessage(channel, payload)
 		if err != nil {
 			return 0, err
 		}
 		b.publications = append(b.publications, message)
 		b.addCallback(func(bool) {
-			server.publications.broadcastResolved(message, &server.channels)
-			message.release()
+			server.broker.BroadcastResolved(message)
+			message.Release()
 		})
 	}
 	return subscriberCount, nil
 }
 
-// newChannelMessage copies its arguments. The caller holds one reference.
-func (s *Server) newChannelMessage(channel, payload []byte) (*channelMessage, error) {
-	message := &channelMessage{memory: membudget.Reservation{Budget: &s.bufferBudget}}
-	if !message.memory.TryGrow(len(channel) + len(payload) + messageOverheadBytes) {
-		return nil, membudget.ErrExhausted
+// enqueuePublications runs under the locks of the operation that has prepared the messages.
+func (b *batch) enqueuePublications(future shard.CommitFuture) {
+	if len(b.publications) > 0 {
+		b.server.broker.EnqueuePublications(b.publications, future)
+		b.publications = nil
 	}
-	message.channel, message.payload = string(channel), bytes.Clone(payload)
-	message.referenceCount.Store(1)
-	return message, nil
 }
 
 func handleShardChannels(c *client, args [][]byte) error {
@@ -279,7 +277,7 @@ func handleShardChannels(c *client, args [][]byte) error {
 		return command.NewArityError("pubsub|shardchannels")
 	}
 	if len(args) == 2 {
-		return c.reply(c.server.channels.listChannels())
+		return c.reply(c.server.broker.ListChannels())
 	}
 	// Matching can take quadratic time, so it gets one processor and no worker.
 	c.batch.turn.SuspendOutsideClass()
@@ -289,7 +287,7 @@ func handleShardChannels(c *client, args [][]byte) error {
 		return errChannelMatchTimeout
 	}
 	defer c.server.channelMatching.release()
-	channels := slices.DeleteFunc(c.server.channels.listChannels(), func(channel string) bool {
+	channels := slices.DeleteFunc(c.server.broker.ListChannels(), func(channel string) bool {
 		return ctx.Err() != nil || !command.MatchGlobWhile(args[2], []byte(channel), func(int) bool { return ctx.Err() == nil })
 	})
 	if ctx.Err() != nil {
@@ -301,7 +299,7 @@ func handleShardChannels(c *client, args [][]byte) error {
 func handleShardNumSub(c *client, args [][]byte) error {
 	var counts []any
 	for _, channel := range args[2:] {
-		counts = append(counts, channel, c.server.channels.countSubscribers(channel))
+		counts = append(counts, channel, c.server.broker.CountSubscribers(channel))
 	}
 	return c.reply(counts)
 }

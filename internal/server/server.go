@@ -25,6 +25,7 @@ import (
 	"github.com/slotkv/slotkv/internal/server/auth"
 	"github.com/slotkv/slotkv/internal/server/blocking"
 	"github.com/slotkv/slotkv/internal/server/clientconn"
+	"github.com/slotkv/slotkv/internal/server/pubsub"
 	"github.com/slotkv/slotkv/internal/server/scheduler"
 	"github.com/slotkv/slotkv/internal/server/shardservice"
 	"github.com/slotkv/slotkv/internal/shard"
@@ -117,13 +118,10 @@ type Server struct {
 	memory       *scheduler.Memory
 	shardService *shardservice.Service
 	waiters      *blocking.Queues
-	channels     channelRegistry
-	publications publicationQueue
-	// messageRelays maps an api.ShardID to its *messageRelay.
-	messageRelays sync.Map
-	handshakes    *clientconn.HandshakeLimiter
-	relays        relayLimits
-	streams       streamRegistry
+	broker       *pubsub.Broker
+	handshakes   *clientconn.HandshakeLimiter
+	relays       relayLimits
+	streams      streamRegistry
 	// channelMatching admits one search of the channels by a pattern.
 	channelMatching limiter
 	slowLog         slowLog
@@ -170,7 +168,6 @@ func New(config Config) (*Server, error) {
 		relays:          newRelayLimits(),
 		streams:         streamRegistry{sent: map[streamOwner]chan struct{}{}},
 		channelMatching: make(limiter, 1),
-		channels:        channelRegistry{byChannel: map[string]map[*client]struct{}{}},
 	}
 	s.bufferBudget.LimitBytes, s.watchBudget.LimitBytes = config.ClientMemoryBytes, config.ClientMemoryBytes/4
 	s.scheduler = scheduler.New(scheduler.Config{
@@ -187,10 +184,13 @@ func New(config Config) (*Server, error) {
 	go poller.Run()
 	go sendSharedReplies(s.sharedWrites)
 	s.lifetime, s.cancel = context.WithCancel(context.Background())
+	s.broker = pubsub.NewBroker(s.lifetime, pubsub.Config{
+		View: config.View, Memory: &s.bufferBudget, Endpoint: config.Endpoint, DialTimeout: config.ForwardingTimeout,
+	})
 	go s.pauses.runSampling(s.lifetime)
 	if config.Endpoint != nil {
 		forwardTransactionMethod.Handle(config.Endpoint, s.serveForwardedTransaction)
-		config.Endpoint.HandleStream(messageRelayStream, s.serveMessageRelay)
+		s.broker.HandleRelayStreams(config.Shard)
 	}
 	return s, nil
 }

@@ -31,7 +31,7 @@ type invalidation struct {
 
 // Notify implements shard.Watcher.
 func (t *trackingState) Notify(key []byte) {
-	t.client.enqueueMail(mail{invalidation: &invalidation{tracking: t, key: string(key)}})
+	t.client.enqueueEvent(pushEvent{invalidation: &invalidation{tracking: t, key: string(key)}})
 }
 
 func (t *trackingState) finishCommand(isInTransaction bool) {
