@@ -3,12 +3,12 @@ package server
 import (
 	"context"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
+	"github.com/slotkv/slotkv/internal/server/admin"
 	"github.com/slotkv/slotkv/internal/server/auth"
 )
 
@@ -19,15 +19,12 @@ const (
 	statusCallTimeout = time.Second
 	// nodeCallTimeout allows for methods that read a whole shard.
 	nodeCallTimeout = time.Hour
-	// maxReportRequestBytes bounds the memory in which a controller decodes a request of reportMethods.
+	// maxReportRequestBytes bounds the memory in which a controller decodes the request of a report.
 	maxReportRequestBytes = 256 << 10
 )
 
-// reportMethods change nothing and reveal no keys, so every user may call them.
-var reportMethods = []string{api.GetClusterStatus.Name(), api.GetDirectStatus.Name(), api.ListMigrations.Name(), api.CheckStop.Name()}
-
-// methodErrorCodes are the codes of the RESP errors that a method passes on from the shard.
-var methodErrorCodes = []string{"ERR", "OOM", "UNAVAILABLE", "UNKNOWNOUTCOME", "NOSCRIPT", "WRONGTYPE", "CROSSSLOT"}
+// actionCommands change the cluster without a method of package api.
+var actionCommands = append([]string{"client|kill", "slowlog|reset"}, operatorCommands...)
 
 func init() {
 	command.RegisterGroup("server", newContainer("slotkv",
@@ -40,30 +37,12 @@ func init() {
 type adminCall func(ctx context.Context, method string, request []byte) ([]byte, error)
 
 func handleControllerCall(c *client, args [][]byte) error {
-	if c.role < auth.RoleOperator && !slices.Contains(reportMethods, string(args[2])) {
+	if c.role < auth.RoleOperator && !admin.IsReport(string(args[2])) {
 		return c.newPermissionError("slotkv|controller")
-	} else if len(args[3]) > maxReportRequestBytes && slices.Contains(reportMethods, string(args[2])) {
+	} else if len(args[3]) > maxReportRequestBytes && admin.IsReport(string(args[2])) {
 		return command.Errorf("ERR the request has %d bytes, expected at most %d", len(args[3]), maxReportRequestBytes)
 	}
-	return relayCall(c, c.server.callController, controllerCallTimeout, args)
-}
-
-// callController is Admin.CallController within the limits of relayed calls.
-func (s *Server) callController(ctx context.Context, method string, request []byte) ([]byte, error) {
-	calls := s.relays.controllerCalls
-	if slices.Contains(reportMethods, method) {
-		calls = s.relays.reports
-	}
-	if !calls.acquire(ctx) {
-		return nil, errRelayLimit
-	}
-	response, err := s.config.Admin.CallController(ctx, method, request)
-	if ctx.Err() == nil {
-		calls.release()
-	} else {
-		time.AfterFunc(abandonedDialDuration, calls.release)
-	}
-	return response, err
+	return relayCall(c, c.server.controllerRelay.CallController, controllerCallTimeout, args)
 }
 
 func handleNodeCall(c *client, args [][]byte) error {
@@ -75,7 +54,7 @@ func relayCall(c *client, call adminCall, timeout time.Duration, args [][]byte) 
 	// argument arrives in several.
 	response, err := callAdmin(c, call, timeout, string(args[2]), slices.Concat(args[3:]...))
 	if err != nil {
-		return convertMethodError(err)
+		return admin.ConvertMethodError(err)
 	}
 	c.batch.output.WriteBulk(response)
 	return nil
@@ -88,7 +67,9 @@ func callAdmin(c *client, call adminCall, timeout time.Duration, method string, 
 	ctx, cancel := context.WithTimeout(c.server.lifetime, timeout)
 	defer cancel()
 	response, err := call(ctx, method, request)
-	c.recordMethodAction(method, request, err)
+	if action, isAction := admin.DescribeCall(method, request, err); isAction {
+		c.recordAction(action)
+	}
 	return response, err
 }
 
@@ -99,15 +80,30 @@ func callMethod[Request, Response any](
 		return callAdmin(c, call, timeout, method.Name(), encoded)
 	})
 	if err != nil {
-		return response, convertMethodError(err)
+		return response, admin.ConvertMethodError(err)
 	}
 	return response, nil
 }
 
-// convertMethodError returns err as a RESP error with exactly one code.
-func convertMethodError(err error) error {
-	if code, _, _ := strings.Cut(err.Error(), " "); slices.Contains(methodErrorCodes, code) {
-		return err
+// addActionRecording makes one of actionCommands report itself before it runs, so without its outcome.
+// Those without a handler are shard-wide, and so never part of a transaction.
+func addActionRecording(row *command.Command, handle handler) handler {
+	if !slices.Contains(actionCommands, row.FullName) {
+		return handle
 	}
-	return command.Errorf("ERR %s", err)
+	return func(c *client, args [][]byte) error {
+		c.recordAction(admin.DescribeCommand(args))
+		if handle != nil {
+			return handle(c, args)
+		}
+		c.executeCommand(row, args)
+		return nil
+	}
+}
+
+func (c *client) recordAction(action api.OperatorAction) {
+	action.User, action.ClientAddress = c.profile.user.get(), c.socket.RemoteAddr().String()
+	if record := c.server.config.OnOperatorAction; record != nil {
+		record(action)
+	}
 }

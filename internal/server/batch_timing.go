@@ -5,7 +5,9 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/command"
+	"github.com/slotkv/slotkv/internal/server/statistics"
 	"github.com/slotkv/slotkv/internal/shard"
 )
 
@@ -31,7 +33,7 @@ type batchTiming struct {
 
 	// The input may be gone when the batch turns out to be slow, so the longest command is copied.
 	longestDuration time.Duration
-	longest         abbreviatedCommand
+	longest         statistics.AbbreviatedCommand
 }
 
 type commandRun struct {
@@ -46,7 +48,7 @@ func (b *batch) finishCommand(cmd *command.Command, args [][]byte) {
 	t.command, t.commandStart, t.dispatchTime = nil, end, t.dispatchTime+duration
 	if b.commandCount == 0 || duration > t.longestDuration {
 		t.longestDuration = duration
-		t.longest.copyFrom(cmd, args)
+		t.longest.CopyFrom(cmd, args)
 	}
 	if b.commandCount++; len(t.runs) == 0 || t.runs[len(t.runs)-1].command != cmd {
 		t.runs = append(t.runs, commandRun{command: cmd})
@@ -58,19 +60,19 @@ func (b *batch) finishCommand(cmd *command.Command, args [][]byte) {
 func (b *batch) observeReplies(describeClient func() (address, name string)) {
 	t := &b.timing
 	b.trackedSlots.recordLatency(b.firstArrival)
-	b.server.counters.observeLookups(t.hitCount, t.missCount)
+	b.server.counters.ObserveLookups(t.hitCount, t.missCount)
 	if b.commandCount > 0 {
 		latency := time.Since(b.firstArrival)
-		b.server.counters.observeBatch(b.commandCount, latency)
+		b.server.counters.ObserveBatch(b.commandCount, latency)
 		if meter := b.server.config.LatencyMeter; meter != nil {
 			meter.ObserveLatency(b.commandCount, latency)
 		}
 		for _, run := range t.runs {
-			b.server.getCommandCounters(run.command).observeCalls(run.callCount, latency)
+			b.server.commandStats.GetCounters(run.command).ObserveCalls(run.callCount, latency)
 		}
-		if b.server.slowLog.isSlow(latency) && b.isSampled(latency) {
+		if b.server.slowLog.IsSlow(latency) && b.isSampled(latency) {
 			address, name := describeClient()
-			b.server.slowLog.record(&t.longest, latency, b.describeWaits(latency), address, name)
+			b.server.slowLog.AddEntry(&t.longest, latency, b.describeWaits(latency), address, name)
 		}
 	}
 	*t = batchTiming{runs: t.runs[:0], longest: t.longest}
@@ -80,7 +82,7 @@ func (b *batch) observeReplies(describeClient func() (address, name string)) {
 // isSampled omits most requests that were slow only for their wait in a long queue. Logging them all would
 // take a twentieth of an overloaded node's CPU time, and leave no other entry in the log.
 func (b *batch) isSampled(total time.Duration) bool {
-	return b.server.scheduler.GetQueuedCount() <= maxBufferedQueueLength || b.server.slowLog.isSlow(total-b.timing.queueWait) ||
+	return b.server.scheduler.GetQueuedCount() <= maxBufferedQueueLength || b.server.slowLog.IsSlow(total-b.timing.queueWait) ||
 		rand.Uint32()%queuedSamplePeriod == 0
 }
 
@@ -91,4 +93,31 @@ func (b *batch) describeWaits(latency time.Duration) string {
 	return fmt.Sprintf("(commands=%d queue=%d hold=%d lock=%d device=%d execution=%d quorum=%d)", b.commandCount,
 		(t.queueWait + t.memoryWait).Microseconds(), waits.Hold.Microseconds(), waits.Lock.Microseconds(),
 		waits.Disk.Microseconds(), max(execution, 0).Microseconds(), (latency - t.queueWait - t.dispatchTime + waits.Commit).Microseconds())
+}
+
+// trackedSlots lists the slots of a batch whose latency the shard reports for a migration.
+type trackedSlots struct {
+	latencies *shard.RequestLatencies
+	ids       []slot.ID
+}
+
+func (t *trackedSlots) addOperation(op *operation) {
+	if op.shard == nil || !op.route.hasSlot {
+		return
+	}
+	if latencies := op.shard.GetRequestLatencies(); latencies.IsTracked(op.route.slot) {
+		t.latencies, t.ids = latencies, append(t.ids, op.route.slot)
+	}
+}
+
+// recordLatency counts the latency of the whole batch for each slot, because its replies leave together.
+func (t *trackedSlots) recordLatency(arrival time.Time) {
+	if t.latencies == nil {
+		return
+	}
+	latency := time.Since(arrival)
+	for _, id := range t.ids {
+		t.latencies.Record(id, latency)
+	}
+	t.latencies, t.ids = nil, t.ids[:0]
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/server/blocking"
+	"github.com/slotkv/slotkv/internal/server/commandqueue"
 	"github.com/slotkv/slotkv/internal/shard"
 )
 
@@ -29,7 +30,7 @@ func (c *client) block(timeout time.Duration, blocked *blockedCommand) {
 		blocked.wakeTimer = time.AfterFunc(timeout, c.socket.Wake)
 	}
 	c.blocked = blocked
-	c.server.counters.blockedClientCount.Add(1)
+	c.server.counters.BlockedClientCount.Add(1)
 }
 
 func (c *client) unblock() {
@@ -41,7 +42,7 @@ func (c *client) unblock() {
 	}
 	c.blocked.release()
 	c.blocked = nil
-	c.server.counters.blockedClientCount.Add(-1)
+	c.server.counters.BlockedClientCount.Add(-1)
 }
 
 // getWaiter returns nil unless the connection's command waits for keys. It accepts the nil client of a routed batch.
@@ -82,7 +83,7 @@ type keyWaiter struct {
 	*blocking.Waiter
 	client        *client
 	operation     operation
-	copiedCommand *commandQueue
+	copiedCommand *commandqueue.Queue
 	memory        membudget.Reservation
 	registrations keyRegistrations
 	isRefused     bool
@@ -121,16 +122,17 @@ func (b *batch) yieldToWaiters(op *operation) {
 
 func (c *client) blockOnKeys(op *operation, blockedError *command.BlockedError) {
 	w := &keyWaiter{client: c, operation: *op, memory: membudget.Reservation{Budget: &c.server.watchBudget}}
-	if !w.memory.TryGrow(3 * measureArguments(op.args)) {
+	if !w.memory.TryGrow(3 * commandqueue.MeasureArguments(op.args)) {
 		c.watches.markConflict()
 		c.replies.writeError(&c.batch.output, op.route, errWatchMemory)
 		return
 	}
-	w.copiedCommand, w.registrations = acquireCommandQueue(), c.server.newKeyRegistrations(shard.WatchReadiness)
-	w.copiedCommand.push(op.command, op.args)
-	w.operation.args, w.operation.run = w.copiedCommand.args, w.runCommand
+	w.copiedCommand, w.registrations = commandqueue.Acquire(), c.server.newKeyRegistrations(shard.WatchReadiness)
+	w.copiedCommand.Push(op.command, op.args)
+	w.operation.args, w.operation.run = w.copiedCommand.Args, w.runCommand
 	w.operation.key = c.batch.findFirstKey(op.command, w.operation.args)
-	w.Waiter = c.server.waiters.NewWaiter(op.route.slot, blockedError, op.command.AppendKeys(nil, op.args), c.socket.Wake)
+	w.Waiter = c.server.waiters.NewWaiter(op.route.slot, blockedError, c.socket.Wake)
+	w.DeclareKeys(op.command.AppendKeys(nil, op.args))
 	if prepare := blockedError.Prepare; prepare != nil {
 		op.run = func(c *client) error { return prepare(&c.batch.context) }
 		// The command's next run meets the same refusal and reports it.
@@ -228,6 +230,6 @@ func (w *keyWaiter) release() {
 	}
 	w.registrations.removeAll()
 	w.client.server.waiters.Leave(w.Waiter, w.isRefused)
-	w.copiedCommand.release()
+	w.copiedCommand.Release()
 	w.memory.Release()
 }

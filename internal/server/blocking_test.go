@@ -154,7 +154,11 @@ func TestBlockedClientsAreServedInTheOrderOfThePushedKeys(t *testing.T) {
 
 func TestStalledWaiterDelaysItsSlotOnlyOnce(t *testing.T) {
 	s := startTestShard(t, Config{})
-	waiters, stalled := s.findLeader().server.waiters, joinIdleWaiter(s, newListCondition("{b}list"))
+	waiters := s.findLeader().server.waiters
+	// No connection runs this waiter.
+	stalled := waiters.NewWaiter(slotOfB, newListCondition("{b}list"), func() {})
+	stalled.DeclareKeys(stalled.Condition.Keys)
+	waiters.Join(stalled)
 	otherKey := findOtherTag(slotOfB, "b")
 	s.connect().requireExchange("SET "+otherKey+" 1", "+OK")
 	predecessor, _ := waiters.FindPredecessor(&blocking.Request{Slot: slotOfB, Key: []byte(otherKey)})

@@ -45,9 +45,8 @@ type client struct {
 	claim    scheduler.Claim
 	hasClaim bool
 
-	handshake compat.Handshake
-	// unloadedScripts is nil while there are none.
-	unloadedScripts *unloadedScripts
+	handshake       compat.Handshake
+	unloadedScripts compat.UnloadedScripts
 	// askingCount counts down the commands that ASKING covers: itself and the next.
 	askingCount int
 
@@ -75,7 +74,7 @@ func (c *client) close() {
 func (c *client) resetSession() {
 	c.discardTransaction()
 	c.stopTracking()
-	c.releaseUnloadedScripts()
+	c.unloadedScripts.Release()
 	c.followerReads = followerReadState{}
 	for channel := range c.subscriptions {
 		c.removeSubscription(channel)
@@ -104,7 +103,7 @@ func (c *client) rejectInvalidCommand(args [][]byte, err error) {
 func (c *client) dispatchCommand(cmd *command.Command, args [][]byte) {
 	b := c.batch
 	if err := c.checkPermitted(cmd); err != nil {
-		c.server.getCommandCounters(cmd).rejectedCount.Add(1)
+		c.server.commandStats.GetCounters(cmd).RejectedCount.Add(1)
 		c.rejectInvalidCommand(args, err)
 		return
 	}
@@ -136,7 +135,7 @@ func (c *client) failCommand(err error) { c.failRequest(route{}, outcome.Classif
 func (c *client) failRequest(target route, err outcome.Error) {
 	c.replies.writeError(&c.batch.output, target, err)
 	if cmd := c.batch.timing.command; cmd != nil {
-		c.server.getCommandCounters(cmd).failedCount.Add(1)
+		c.server.commandStats.GetCounters(cmd).FailedCount.Add(1)
 	}
 }
 

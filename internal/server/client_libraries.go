@@ -42,7 +42,7 @@ func (c *client) mayBeLastAttemptAtWatch() bool {
 		return false
 	}
 	arrival := c.replies.batch.arrival
-	return min(arrival.Sub(c.server.startTime), arrival.Sub(c.server.pauses.recordSample(time.Now()))) < goRedisRetryDuration
+	return min(arrival.Sub(c.server.startTime), arrival.Sub(c.server.pauses.RecordSample(time.Now()))) < goRedisRetryDuration
 }
 
 // redirectDrainAge is the age of a redirect up to which its client may still be reading the map.
@@ -61,5 +61,12 @@ func (s *Server) DrainRedirectedClients(ctx context.Context) {
 		if clock.Sleep(ctx, pollInterval) != nil {
 			return
 		}
+	}
+}
+
+// updateUnloadedScripts follows EXEC.
+func (c *client) updateUnloadedScripts() {
+	if t := &c.transaction; t.queue != nil && c.hasBehavior(compat.SendsScriptOnce) {
+		c.unloadedScripts.RecordTransaction(t.queue, t.hasRun, &c.server.watchBudget)
 	}
 }

@@ -7,12 +7,12 @@ import (
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/topology"
 	"github.com/slotkv/slotkv/internal/rpc/api"
+	"github.com/slotkv/slotkv/internal/server/admin"
 	"github.com/slotkv/slotkv/internal/shard"
 )
 
 const (
-	errInvalidSlot = command.Error("ERR Invalid or out of range slot")
-	errSpareNode   = command.Error("ERR this node is a spare and belongs to no shard")
+	errSpareNode = command.Error("ERR this node is a spare and belongs to no shard")
 	// errNoSlotMap makes a client ask another node. It would accept an empty map, and drop its connections.
 	errNoSlotMap = command.Error("UNAVAILABLE this node has no slot map yet")
 
@@ -85,24 +85,6 @@ func writeKeySlot(c *command.Context) error {
 	return nil
 }
 
-func parseSlot(argument []byte) (slot.ID, error) {
-	value, err := command.ParseInt(argument)
-	if err != nil || value < 0 || value >= slot.Count {
-		return 0, errInvalidSlot
-	}
-	return slot.ID(value), nil
-}
-
-func parseSlotRange(firstArgument, lastArgument []byte) (slotRange slot.Range, err error) {
-	if slotRange.First, err = parseSlot(firstArgument); err != nil {
-		return slotRange, err
-	}
-	if slotRange.Last, err = parseSlot(lastArgument); err == nil && slotRange.First > slotRange.Last {
-		err = command.Errorf("ERR Start slot number %d is greater than end slot number %d", slotRange.First, slotRange.Last)
-	}
-	return slotRange, err
-}
-
 func handleCountKeysInSlot(c *client, args [][]byte) error {
 	return inspectSlot(c, args[2], ":0\r\n", func(c *client) error {
 		return c.reply(c.batch.context.CountKeys())
@@ -121,7 +103,7 @@ func handleGetKeysInSlot(c *client, args [][]byte) error {
 
 // inspectSlot sends emptyReply for a slot of another shard, as Valkey does.
 func inspectSlot(c *client, slotArgument []byte, emptyReply string, run func(*client) error) error {
-	id, err := parseSlot(slotArgument)
+	id, err := admin.ParseSlot(slotArgument)
 	if err != nil {
 		return err
 	}
@@ -145,4 +127,12 @@ func inspectSlot(c *client, slotArgument []byte, emptyReply string, run func(*cl
 	}
 	c.recordResult(reply, result)
 	return nil
+}
+
+func handleSlotStats(c *client, args [][]byte) error {
+	query, err := admin.ParseSlotStatsQuery(args)
+	if err == nil {
+		c.executeOperation(&operation{run: func(c *client) error { return query.WriteReply(&c.batch.context, c.batch.operation.shard) }})
+	}
+	return err
 }

@@ -3,7 +3,6 @@ package server
 import (
 	"cmp"
 	"slices"
-	"sync/atomic"
 
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/server/auth"
@@ -22,7 +21,6 @@ type commandEntry struct {
 	requiredRole             auth.Role
 	isNeverQueued            bool
 	isAllowedWhileSubscribed bool
-	counters                 atomic.Pointer[commandCounters]
 }
 
 // Commands with properties that the table's flags do not express, by full name.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/slotkv/slotkv/internal/redis/command"
+	"github.com/slotkv/slotkv/internal/server/statistics"
 )
 
 func init() {
@@ -25,7 +26,8 @@ func (s *Server) listParameters() []field {
 		{"databases", 1}, {"maxclients", s.config.MaxClients}, {"maxmemory", s.config.MemoryBudgetBytes},
 		{"maxmemory-clients", s.config.ClientMemoryBytes}, {"maxmemory-policy", "noeviction"}, {"notify-keyspace-events", ""},
 		{"proto-max-bulk-len", command.MaxArgumentBytes}, {"replica-read-only", "yes"}, {"save", ""}, {"slave-read-only", "yes"},
-		{"slowlog-log-slower-than", time.Duration(s.slowLog.threshold.Load()).Microseconds()}, {"slowlog-max-len", slowLogCapacity}, {"timeout", 0},
+		{"slowlog-log-slower-than", time.Duration(s.slowLog.Threshold.Load()).Microseconds()},
+		{"slowlog-max-len", statistics.SlowLogCapacity}, {"timeout", 0},
 	}
 }
 
@@ -51,6 +53,6 @@ func handleConfigSet(c *client, args [][]byte) error {
 	if maxMicros := int64(math.MaxInt64 / time.Microsecond); err != nil || micros < -1 || micros > maxMicros {
 		return command.Errorf("ERR slowlog-log-slower-than is '%.32s', expected microseconds from -1 to %d", args[3], maxMicros)
 	}
-	c.server.slowLog.threshold.Store(micros * int64(time.Microsecond))
+	c.server.slowLog.Threshold.Store(micros * int64(time.Microsecond))
 	return replyOK(c, nil)
 }

@@ -156,7 +156,7 @@ func (c *connection) receiveInput(maxBytes int) (hasReceived bool) {
 	}
 	c.input.Extend(count)
 	c.client.followerReads.clearBarrier()
-	c.server.counters.inputBytes.Add(int64(count))
+	c.server.counters.InputBytes.Add(int64(count))
 	c.isInputIncomplete = false
 	return true
 }

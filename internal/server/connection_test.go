@@ -159,7 +159,7 @@ func TestSlowReaderLeavesLittleInTheKernel(t *testing.T) {
 	client.requireExchange("SET {b}k "+strings.Repeat("v", 50_000), "+OK")
 	client.sendRaw(strings.Repeat("GET {b}k\n", 1000))
 	waitUntil(t, "the write blocks", func() bool { return server.GetStats().ClientMemoryBytes >= stalledBatchBytes })
-	require.Less(t, server.counters.outputBytes.Load(), int64(1<<20))
+	require.Less(t, server.counters.OutputBytes.Load(), int64(1<<20))
 }
 
 func TestCommandBeyondTheMemoryBudgetIsRefused(t *testing.T) {
@@ -210,5 +210,5 @@ func TestConnectionAcceptedDuringShutdownIsClosedWithoutAnError(t *testing.T) {
 	received, err := io.ReadAll(client.conn)
 	require.NoError(t, err)
 	require.Empty(t, string(received))
-	require.Zero(t, node.server.counters.rejectedConnectionCount.Load())
+	require.Zero(t, node.server.counters.RejectedConnectionCount.Load())
 }

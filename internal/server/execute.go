@@ -6,7 +6,9 @@ import (
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/outcome"
+	"github.com/slotkv/slotkv/internal/server/admin"
 	"github.com/slotkv/slotkv/internal/server/blocking"
+	"github.com/slotkv/slotkv/internal/server/commandqueue"
 	"github.com/slotkv/slotkv/internal/server/refusal"
 	"github.com/slotkv/slotkv/internal/shard"
 )
@@ -67,11 +69,11 @@ func (b *batch) findFirstKey(cmd *command.Command, args [][]byte) []byte {
 func (c *client) forwardToLeader(op *operation, movedSlot *slot.ID) {
 	c.batch.turn.Suspend()
 	c.replies.resolvePendingReplies()
-	if !c.server.relays.keylessCommands.acquireWithin(relayQueueTimeout) {
-		c.failCommand(errRelayLimit)
+	if !acquireWithin(c.server.keylessCalls, relayQueueTimeout) {
+		c.failCommand(admin.ErrRelayLimit)
 		return
 	}
-	defer c.server.relays.keylessCommands.release()
+	defer c.server.keylessCalls.Release(1)
 	if op.flags&command.ReadOnly == 0 && c.replies.hasClientDisconnected() {
 		c.failCommand(errClientDisconnected)
 	} else if reply, err := op.shard.Forward(op.args, c.replies.protocol, movedSlot); err != nil {
@@ -174,8 +176,8 @@ func (c *client) recordResult(reply pendingReply, result shard.Result) {
 	if result.CommitFuture != (shard.CommitFuture{}) {
 		reply.end, reply.future = b.output.GetMark(), result.CommitFuture
 		b.pending = append(b.pending, reply)
-		if queue := reply.forwardable.queue; queue != nil && (len(b.pending) > 1 || queue.parsedBytes > unaccountedQueueBytes) {
-			b.memory.Grow(queueChunkBytes + queue.storedBytes)
+		if queue := reply.forwardable.queue; queue != nil && (len(b.pending) > 1 || queue.ParsedBytes > unaccountedQueueBytes) {
+			b.memory.Grow(commandqueue.ChunkBytes + queue.StoredBytes)
 		}
 	}
 }
@@ -193,7 +195,7 @@ func (c *client) answerUnexecuted(reply pendingReply, cause outcome.Error) {
 	if isForwarded && reply.route.isWriteOnReplica {
 		c.forwardedPipeline.arrivedInputEnd = c.replies.measureInput().ArrivedEnd
 	} else if !isForwarded && b.timing.command != nil {
-		c.server.getCommandCounters(b.timing.command).rejectedCount.Add(1)
+		c.server.commandStats.GetCounters(b.timing.command).RejectedCount.Add(1)
 	}
 }
 
@@ -205,4 +207,13 @@ func (c *client) submitAndWait(op *operation) (shard.Status, error) {
 		return shard.NotLeader, nil
 	}
 	return result.Status, result.Err
+}
+
+// findMovedScanSlot returns the slot of a SCAN of one hash tag that began before the slot left this shard, or nil.
+// The slot's owner must answer it, because MOVED would fail a client that scans every shard.
+func findMovedScanSlot(op *operation) *slot.ID {
+	if op.shard == nil {
+		return nil
+	}
+	return op.shard.FindMovedScanSlot(op.command, op.args)
 }

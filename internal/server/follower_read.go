@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/slotkv/slotkv/internal/redis/command"
+	"github.com/slotkv/slotkv/internal/server/commandqueue"
 	"github.com/slotkv/slotkv/internal/server/compat"
 	"github.com/slotkv/slotkv/internal/server/scheduler"
 	"github.com/slotkv/slotkv/internal/shard"
@@ -108,7 +109,7 @@ func (c *client) isFollowerOperation(op *operation) bool {
 	if op.command != nil {
 		return c.isFollowerRead(op.command)
 	}
-	return !slices.ContainsFunc(c.transaction.queue.commands, func(cmd *command.Command) bool { return !c.isFollowerRead(cmd) })
+	return !slices.ContainsFunc(c.transaction.queue.Commands, func(cmd *command.Command) bool { return !c.isFollowerRead(cmd) })
 }
 
 // executeOnSlot passes the batch's request to the shard.
@@ -120,7 +121,7 @@ func (c *client) executeOnSlot(op *operation) shard.Result {
 		result, needsLeader := op.shard.ExecuteOnFollower(&b.context, &b.request, &c.followerReads.barrier)
 		c.followerReads.isRunning = false
 		if result.Status == shard.Executed && findBlockedError(result.Err) == nil {
-			c.server.counters.followerReadCount.Add(1)
+			c.server.counters.FollowerReadCount.Add(1)
 			return result
 		} else if !needsLeader && result.Status == shard.NotLeader && time.Since(b.arrival) >= shard.MaxHold {
 			c.followerReads.timedOutInputEnd = c.replies.measureInput().ArrivedEnd
@@ -164,11 +165,12 @@ func (c *client) mayWatchOnFormerLeader(op *operation) bool {
 // followsWatchedSlot allows a second hop if the slot has moved, and a replica of this shard has a watch on any moved slot.
 func (c *client) forwardRead(op *operation, followsWatchedSlot bool) bool {
 	c.followerReads.clearBarrier()
-	request, byteCount := forwardedTransaction{Protocol: c.replies.protocol, IsPlainCommand: op.command != nil}, measureArguments(op.args)
+	request := forwardedTransaction{Protocol: c.replies.protocol, IsPlainCommand: op.command != nil}
+	byteCount := commandqueue.MeasureArguments(op.args)
 	if request.IsPlainCommand {
 		request.Commands = [][][]byte{op.args}
 	} else {
-		request.Commands, byteCount = c.transaction.queue.listArguments(), c.transaction.queue.parsedBytes
+		request.Commands, byteCount = c.transaction.queue.ListArguments(), c.transaction.queue.ParsedBytes
 	}
 	if c.batch.turn.Suspend(); c.server.config.Endpoint == nil || byteCount > maxForwardedBytes {
 		return false
@@ -186,13 +188,14 @@ func (c *client) forwardRead(op *operation, followsWatchedSlot bool) bool {
 		// A watch stays on a former leader.
 		local, _ := c.server.config.View.GetShard(op.shard.ID())
 		for _, node := range append(local.Followers, local.Primary) {
-			if !reply.isAnswered() && err == nil && node.PeerAddress != leader && !node.IsDown && c.server.pingLeader(node.PeerAddress) == pingAnswered {
+			if !reply.isAnswered() && err == nil && node.PeerAddress != leader && !node.IsDown &&
+				c.server.pingLeader(node.PeerAddress) == pingAnswered {
 				reply, err = c.server.callLeader(node.PeerAddress, maxHops, request, isCancelled)
 			}
 		}
 	}
 	if reply.isAnswered() {
-		c.server.counters.forwardedReadCount.Add(1)
+		c.server.counters.ForwardedReadCount.Add(1)
 		c.batch.context.Reset()
 		c.replies.writeLeaderReply(&c.batch.output, op.route, reply)
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/rpc/api"
+	"github.com/slotkv/slotkv/internal/server/admin"
 )
 
 func handleMigrateSlots(c *client, args [][]byte, source api.ShardID) error {
@@ -33,7 +34,7 @@ func handleMigrateSlots(c *client, args [][]byte, source api.ShardID) error {
 			return command.Errorf("ERR I am already migrating slot %d.", ranges[0].First)
 		}
 	}
-	if _, err := callMethod(c, c.server.callController, controllerCallTimeout, api.AdmitMigrations, request); err != nil {
+	if _, err := callMethod(c, c.server.controllerRelay.CallController, controllerCallTimeout, api.AdmitMigrations, request); err != nil {
 		return err
 	}
 	return replyOK(c, nil)
@@ -47,7 +48,7 @@ func (s *Server) parseMove(args [][]byte, source api.ShardID, requested *slot.Se
 	}
 	owners := map[api.ShardID]bool{}
 	for index := 1; index < nodeIndex; index += 2 {
-		slotRange, err := parseSlotRange(args[index], args[index+1])
+		slotRange, err := admin.ParseSlotRange(args[index], args[index+1])
 		if err != nil {
 			return move, nil, err
 		}
@@ -80,7 +81,8 @@ func (s *Server) parseMove(args [][]byte, source api.ShardID, requested *slot.Se
 }
 
 func listActiveExports(c *client, source api.ShardID) ([]api.Migration, error) {
-	migrations, err := callMethod(c, c.server.callController, controllerCallTimeout, api.ListMigrations, api.ListMigrationsRequest{Shard: &source})
+	migrations, err := callMethod(c, c.server.controllerRelay.CallController, controllerCallTimeout,
+		api.ListMigrations, api.ListMigrationsRequest{Shard: &source})
 	return slices.DeleteFunc(migrations, func(migration api.Migration) bool {
 		return migration.Source != source || migration.State.IsTerminal()
 	}), err
@@ -96,7 +98,8 @@ func handleCancelSlotMigrations(c *client, _ [][]byte, source api.ShardID) error
 	}
 	var firstError error
 	for _, migration := range active {
-		_, err := callMethod(c, c.server.callController, controllerCallTimeout, api.CancelMigration, api.CancelRequest{ID: migration.ID})
+		_, err := callMethod(c, c.server.controllerRelay.CallController, controllerCallTimeout,
+			api.CancelMigration, api.CancelRequest{ID: migration.ID})
 		firstError = cmp.Or(firstError, err)
 	}
 	if firstError != nil {
@@ -108,7 +111,8 @@ func handleCancelSlotMigrations(c *client, _ [][]byte, source api.ShardID) error
 // handleGetSlotMigrations prefers the controller, which knows a migration from its
 // admission on. Without the controller the shard's own records serve.
 func handleGetSlotMigrations(c *client, _ [][]byte, id api.ShardID) error {
-	migrations, err := callMethod(c, c.server.callController, statusCallTimeout, api.ListMigrations, api.ListMigrationsRequest{Shard: &id})
+	migrations, err := callMethod(c, c.server.controllerRelay.CallController, statusCallTimeout,
+		api.ListMigrations, api.ListMigrationsRequest{Shard: &id})
 	if err != nil {
 		if migrations, err = callMethod(c, c.server.config.Admin.CallNode, statusCallTimeout, api.ListShardMigrations, api.Empty{}); err != nil {
 			return err

@@ -77,10 +77,11 @@ func (c *client) forwardPipeline(refused pendingReply) bool {
 // groupBufferedCommands returns nil if no other command can be forwarded with the current one.
 func (c *client) groupBufferedCommands(refused pendingReply) map[slot.ID]*slotGroup {
 	state, queue, start := &c.forwardedPipeline, refused.forwardable.queue, c.input.ConsumedBytes
-	if !refused.forwardable.isPlainCommand || start <= state.groupedInputEnd || c.tracking != nil || !c.isGroupable(queue.commands[0], queue.args) {
+	if !refused.forwardable.isPlainCommand || start <= state.groupedInputEnd || c.tracking != nil ||
+		!c.isGroupable(queue.Commands[0], queue.Args) {
 		return nil
 	}
-	groups := map[slot.ID]*slotGroup{refused.route.slot: {commands: queue.listArguments(), inputEnds: []int64{start}}}
+	groups := map[slot.ID]*slotGroup{refused.route.slot: {commands: queue.ListArguments(), inputEnds: []int64{start}}}
 	skippedSlots, commandCount := map[slot.ID]bool{}, 1
 	for next, byteCount := range c.iterateBufferedCommands() {
 		id, hasKeys, err := next.command.FindSlot(next.args)

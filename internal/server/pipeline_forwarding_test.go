@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/slotkv/slotkv/internal/base/clock"
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/resp"
 	"github.com/slotkv/slotkv/internal/server/refusal"
@@ -129,7 +130,8 @@ func TestWatchOfGoRedisIsNotRedirectedAfterAPause(t *testing.T) {
 	c.profile.libraryName.set("go-redis(,go1.26)")
 	c.updateLibrary()
 	require.False(t, c.mayBeLastAttemptAtWatch())
-	c.server.pauses.sampledAt = time.Now().Add(-minPauseDuration)
+	c.server.pauses = clock.PauseDetector{}
+	c.server.pauses.RecordSample(time.Now().Add(-clock.MinPauseDuration))
 	require.True(t, c.mayBeLastAttemptAtWatch())
 	c.replies.batch.arrival = time.Now().Add(time.Hour)
 	require.False(t, c.mayBeLastAttemptAtWatch())

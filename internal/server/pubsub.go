@@ -283,10 +283,10 @@ func handleShardChannels(c *client, args [][]byte) error {
 	c.batch.turn.SuspendOutsideClass()
 	ctx, cancel := context.WithTimeout(c.server.lifetime, channelMatchTimeout)
 	defer cancel()
-	if !c.server.channelMatching.acquire(ctx) {
+	if c.server.channelMatching.Acquire(ctx, 1) != nil {
 		return errChannelMatchTimeout
 	}
-	defer c.server.channelMatching.release()
+	defer c.server.channelMatching.Release(1)
 	channels := slices.DeleteFunc(c.server.broker.ListChannels(), func(channel string) bool {
 		return ctx.Err() != nil || !command.MatchGlobWhile(args[2], []byte(channel), func(int) bool { return ctx.Err() == nil })
 	})

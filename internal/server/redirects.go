@@ -20,7 +20,7 @@ func (w *replyWriter) writeRedirect(output *resp.Writer, target route) (redirect
 		w.writeError(output, target, outcome.NewRefusal(outcome.NoOwner))
 		return ""
 	}
-	w.server.counters.redirectCount.Add(1)
+	w.server.counters.RedirectCount.Add(1)
 	w.profile.lastRedirectUnix.Store(time.Now().Unix())
 	if target.kind == refusal.FirstWatch {
 		target.watches.markRedirected()

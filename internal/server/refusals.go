@@ -11,8 +11,9 @@ import (
 
 var (
 	errUnknownOutcome = outcome.NewUnknown(outcome.LeadershipLost)
-	errReordered      = outcome.NewRefusal(outcome.LeadershipLost).WithDetailf("the command was not executed, but a later one on its slot may have been")
-	errKeyRedirected  = outcome.NewRefusal(outcome.EarlierRefusal).WithDetailf(
+	errReordered      = outcome.NewRefusal(outcome.LeadershipLost).WithDetailf(
+		"the command was not executed, but a later one on its slot may have been")
+	errKeyRedirected = outcome.NewRefusal(outcome.EarlierRefusal).WithDetailf(
 		"the command could overtake a redirected one on its key; it was not executed")
 )
 
@@ -74,7 +75,7 @@ func (w *replyWriter) advanceBarriers() {
 // writeRefusal answers a request that was not executed because of cause. It returns the redirect, if that is the reply.
 func (w *replyWriter) writeRefusal(output *resp.Writer, target route, cause outcome.Error) (redirect string) {
 	if cause.Cause == outcome.Overloaded {
-		w.server.counters.overloadCount.Add(1)
+		w.server.counters.OverloadCount.Add(1)
 	}
 	switch form, err := refusal.ChooseReply(w.describeSituation(target, cause)); form {
 	case refusal.NullReply:
@@ -136,8 +137,8 @@ func (w *replyWriter) writeError(output *resp.Writer, target route, err outcome.
 func (s *Server) countError(err outcome.Error) {
 	switch {
 	case err.Kind == outcome.Unknown:
-		s.counters.unknownOutcomeCount.Add(1)
+		s.counters.UnknownOutcomeCount.Add(1)
 	case err.Kind == outcome.NotExecuted && err.GetCode() == outcome.CodeUnavailable:
-		s.counters.unavailableCount.Add(1)
+		s.counters.UnavailableCount.Add(1)
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/slotkv/slotkv/internal/rpc/api"
+	"github.com/slotkv/slotkv/internal/server/admin"
 )
 
 // silentAdmin answers no report.
@@ -27,26 +28,26 @@ func (a *silentAdmin) CallController(ctx context.Context, method string, request
 }
 
 func TestPolledReportsAreBoundedAndExcludeNoOperator(t *testing.T) {
-	admin := &silentAdmin{}
-	s := startTestShard(t, Config{Admin: admin})
-	for range 2 * maxRelayedCount {
+	caller := &silentAdmin{}
+	s := startTestShard(t, Config{Admin: caller})
+	for range 2 * admin.MaxRelayedCount {
 		client := s.connect()
 		client.send("PING", "SLOTKV CONTROLLER "+api.ListMigrations.Name()+" {}")
 		client.requireReplies("+PONG")
 	}
-	waitUntil(t, "the reports have started", func() bool { return admin.reportCount.Load() >= maxRelayedCount })
+	waitUntil(t, "the reports have started", func() bool { return caller.reportCount.Load() >= admin.MaxRelayedCount })
 	s.connect().requireExchange("SLOTKV CONTROLLER "+api.CancelMigration.Name()+" {}", "$2 {}")
-	require.LessOrEqual(t, int(admin.reportCount.Load()), maxRelayedCount)
+	require.LessOrEqual(t, int(caller.reportCount.Load()), admin.MaxRelayedCount)
 }
 
 func TestRelayedCommandsWithoutKeysAreBounded(t *testing.T) {
 	follower := startTestShard(t, Config{}).findFollowers()[0]
-	client, calls := dialTestClient(t, follower.address), follower.server.relays.keylessCommands
-	for range maxRelayedCount {
-		calls.acquire(t.Context())
+	client, calls := dialTestClient(t, follower.address), follower.server.keylessCalls
+	for range admin.MaxRelayedCount {
+		require.NoError(t, calls.Acquire(t.Context(), 1))
 	}
-	client.requireExchange("DBSIZE", "-"+errRelayLimit.Error())
-	calls.release()
+	client.requireExchange("DBSIZE", "-"+admin.ErrRelayLimit.Error())
+	calls.Release(1)
 	// DBSIZE reads every slot, which can exceed the timeout of the call under the race detector.
 	exists := "SCRIPT EXISTS " + strings.Repeat("0", 40)
 	client.requireExchange(exists, "*1 :0", exists, "*1 :0")

@@ -77,7 +77,7 @@ func (w *replyWriter) sendOutput() {
 
 func (w *replyWriter) sendBytes(data []byte) error {
 	byteCount, err := w.socket.Stream.Write(data)
-	w.server.counters.outputBytes.Add(int64(byteCount))
+	w.server.counters.OutputBytes.Add(int64(byteCount))
 	return err
 }
 

@@ -66,7 +66,7 @@ func (r *routedBatch) Execute(routed *shardservice.Operation) shard.Result {
 		b.countLookups()
 	}
 	if routed.Barrier != nil {
-		b.server.counters.followerReadCount.Add(1)
+		b.server.counters.FollowerReadCount.Add(1)
 	}
 	if result.CommitFuture != (shard.CommitFuture{}) && !routed.IsDryRun {
 		b.pending = append(b.pending, pendingReply{future: result.CommitFuture})
@@ -141,17 +141,17 @@ func (r *routedBatch) RecordCommand(cmd *command.Command, args [][]byte, err err
 	server, failure := r.batch.server, outcome.Classify(err)
 	switch {
 	case failure.Kind != outcome.NotExecuted:
-		server.getCommandCounters(cmd).failedCount.Add(1)
+		server.commandStats.GetCounters(cmd).FailedCount.Add(1)
 		return
 	case failure.Cause == outcome.Moved || failure.Cause == outcome.NotLeader:
-		server.counters.redirectCount.Add(1)
+		server.counters.RedirectCount.Add(1)
 	case failure.Cause != outcome.Fenced && failure.GetCode() == outcome.CodeUnavailable:
-		server.counters.unavailableCount.Add(1)
+		server.counters.UnavailableCount.Add(1)
 	}
 	if failure.Cause == outcome.Overloaded {
-		server.counters.overloadCount.Add(1)
+		server.counters.OverloadCount.Add(1)
 	}
-	server.getCommandCounters(cmd).rejectedCount.Add(1)
+	server.commandStats.GetCounters(cmd).RejectedCount.Add(1)
 }
 
 func (r *routedBatch) IsTurnOver() bool { return r.batch.isFull() || r.batch.hasUsedTurn() }

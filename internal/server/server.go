@@ -16,18 +16,23 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
+	"github.com/slotkv/slotkv/internal/base/clock"
 	"github.com/slotkv/slotkv/internal/base/descriptors"
 	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/redis/topology"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/rpc/transfer/pacing"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
+	"github.com/slotkv/slotkv/internal/server/admin"
 	"github.com/slotkv/slotkv/internal/server/auth"
 	"github.com/slotkv/slotkv/internal/server/blocking"
 	"github.com/slotkv/slotkv/internal/server/clientconn"
 	"github.com/slotkv/slotkv/internal/server/pubsub"
 	"github.com/slotkv/slotkv/internal/server/scheduler"
 	"github.com/slotkv/slotkv/internal/server/shardservice"
+	"github.com/slotkv/slotkv/internal/server/statistics"
 	"github.com/slotkv/slotkv/internal/shard"
 )
 
@@ -49,20 +54,12 @@ const (
 	defaultReplyDrainTimeout = 3 * time.Second
 )
 
-// Admin runs the methods of package api, with requests and responses in JSON.
-type Admin interface {
-	// CallController runs a method on the controller's leader.
-	CallController(ctx context.Context, method string, request []byte) ([]byte, error)
-	// CallNode runs a method on this node.
-	CallNode(ctx context.Context, method string, request []byte) ([]byte, error)
-}
-
 // Config configures a Server. Zero limits select the defaults.
 type Config struct {
 	View *topology.View
 	// Shard returns the node's replica, or nil while the node is a spare.
 	Shard func() *shard.Shard
-	Admin Admin
+	Admin admin.Caller
 	// Endpoint, if set, forwards some transactions to other nodes, and serves theirs.
 	Endpoint          *transport.Endpoint
 	ForwardingTimeout time.Duration
@@ -97,7 +94,7 @@ type Config struct {
 type Server struct {
 	config    Config
 	startTime time.Time
-	pauses    pauseDetector
+	pauses    clock.PauseDetector
 	// runID distinguishes this process from earlier ones at its address.
 	runID    string
 	commands []commandEntry // by command.Command.ID
@@ -111,21 +108,24 @@ type Server struct {
 	replyGroups  replyGroups
 	readGroups   readGroups
 	// sharedWrites has room for every connection, each of which is in it at most once.
-	sharedWrites chan *connection
-	stopWorkers  func()
-	poller       *clientconn.Poller
-	scheduler    *scheduler.Scheduler
-	memory       *scheduler.Memory
-	shardService *shardservice.Service
-	waiters      *blocking.Queues
-	broker       *pubsub.Broker
-	handshakes   *clientconn.HandshakeLimiter
-	relays       relayLimits
-	streams      streamRegistry
+	sharedWrites    chan *connection
+	stopWorkers     func()
+	poller          *clientconn.Poller
+	scheduler       *scheduler.Scheduler
+	memory          *scheduler.Memory
+	shardService    *shardservice.Service
+	waiters         *blocking.Queues
+	broker          *pubsub.Broker
+	handshakes      *clientconn.HandshakeLimiter
+	controllerRelay *admin.ControllerRelay
+	// These limit the concurrent calls to leaders.
+	keylessCalls, transactionCalls *semaphore.Weighted
+	streams                        streamRegistry
 	// channelMatching admits one search of the channels by a pattern.
-	channelMatching limiter
-	slowLog         slowLog
-	counters        counters
+	channelMatching *semaphore.Weighted
+	slowLog         statistics.SlowLog
+	counters        statistics.Counters
+	commandStats    statistics.CommandTable
 	forwarding      forwardingState
 	// leaderPings holds a pingSeries for each peer address.
 	leaderPings sync.Map
@@ -153,21 +153,24 @@ func New(config Config) (*Server, error) {
 	config.MemoryLease = cmp.Or(config.MemoryLease, defaultMemoryLease)
 	config.SlowThreshold = cmp.Or(config.SlowThreshold, DefaultSlowThreshold)
 	s := &Server{
-		config:          config,
-		startTime:       time.Now(),
-		runID:           topology.DeriveNodeID(rand.Text()),
-		commands:        buildCommandEntries(),
-		poller:          poller,
-		memory:          scheduler.NewMemory(int(config.ClientMemoryBytes/sharedInputDivisor), config.MemoryLease),
-		sharedWrites:    make(chan *connection, config.MaxClients),
-		connections:     map[int64]*client{},
-		replyGroups:     replyGroups{byCommit: map[<-chan struct{}]*replyGroup{}},
-		readGroups:      readGroups{byBarrier: map[<-chan struct{}][]pendingTurn{}},
-		waiters:         blocking.NewQueues(),
-		handshakes:      clientconn.NewHandshakeLimiter(config.ClientMemoryBytes),
-		relays:          newRelayLimits(),
-		streams:         streamRegistry{sent: map[streamOwner]chan struct{}{}},
-		channelMatching: make(limiter, 1),
+		config:           config,
+		startTime:        time.Now(),
+		runID:            topology.DeriveNodeID(rand.Text()),
+		commands:         buildCommandEntries(),
+		commandStats:     statistics.NewCommandTable(),
+		poller:           poller,
+		memory:           scheduler.NewMemory(int(config.ClientMemoryBytes/sharedInputDivisor), config.MemoryLease),
+		sharedWrites:     make(chan *connection, config.MaxClients),
+		connections:      map[int64]*client{},
+		replyGroups:      replyGroups{byCommit: map[<-chan struct{}]*replyGroup{}},
+		readGroups:       readGroups{byBarrier: map[<-chan struct{}][]pendingTurn{}},
+		waiters:          blocking.NewQueues(),
+		handshakes:       clientconn.NewHandshakeLimiter(config.ClientMemoryBytes),
+		controllerRelay:  admin.NewControllerRelay(config.Admin),
+		keylessCalls:     semaphore.NewWeighted(admin.MaxRelayedCount),
+		transactionCalls: semaphore.NewWeighted(maxForwardingCount),
+		streams:          streamRegistry{sent: map[streamOwner]chan struct{}{}},
+		channelMatching:  semaphore.NewWeighted(1),
 	}
 	s.bufferBudget.LimitBytes, s.watchBudget.LimitBytes = config.ClientMemoryBytes, config.ClientMemoryBytes/4
 	s.scheduler = scheduler.New(scheduler.Config{
@@ -175,7 +178,7 @@ func New(config Config) (*Server, error) {
 	})
 	s.shardService = newShardService(s)
 	s.replyGroups.onResolved = s.scheduler.Resume
-	s.slowLog.threshold.Store(int64(config.SlowThreshold))
+	s.slowLog.Threshold.Store(int64(config.SlowThreshold))
 	s.stopWorkers = sync.OnceFunc(func() {
 		close(s.sharedWrites)
 		s.scheduler.Close()
@@ -187,7 +190,7 @@ func New(config Config) (*Server, error) {
 	s.broker = pubsub.NewBroker(s.lifetime, pubsub.Config{
 		View: config.View, Memory: &s.bufferBudget, Endpoint: config.Endpoint, DialTimeout: config.ForwardingTimeout,
 	})
-	go s.pauses.runSampling(s.lifetime)
+	go s.pauses.RunSampling(s.lifetime)
 	if config.Endpoint != nil {
 		forwardTransactionMethod.Handle(config.Endpoint, s.serveForwardedTransaction)
 		s.broker.HandleRelayStreams(config.Shard)
@@ -236,7 +239,7 @@ func (s *Server) admitConnection(conn *net.TCPConn) {
 	}
 	// A node that is stopping only closes the connection, so that the client tries another node.
 	if s.lifetime.Err() == nil {
-		s.counters.rejectedConnectionCount.Add(1)
+		s.counters.RejectedConnectionCount.Add(1)
 		if s.config.TLS == nil {
 			_, _ = c.socket.SendAvailable([]byte("-ERR max number of clients reached\r\n")) // The connection closes either way.
 		}
@@ -295,3 +298,7 @@ func (s *Server) Close() {
 	s.running.Wait()
 	s.stopWorkers()
 }
+
+// SetStoreStalled says whether workers wait for a stalled store that no new request will read. Further workers then
+// send the redirects and the invalidations.
+func (s *Server) SetStoreStalled(isStalled bool) { s.scheduler.SetStalled(isStalled) }

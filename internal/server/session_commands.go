@@ -67,7 +67,7 @@ func (s *Server) openSession(user, password string) (auth.Role, context.Context,
 	}
 	role, session := s.config.Users.OpenSession(user, password)
 	if role == auth.RoleNone {
-		s.counters.failedAuthCount.Add(1)
+		s.counters.FailedAuthCount.Add(1)
 		return role, nil, errWrongPassword
 	}
 	return role, session, nil

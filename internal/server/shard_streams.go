@@ -45,8 +45,8 @@ func (c *connection) serveShardStream() {
 	input, counters := bytes.Clone(c.input.GetUnparsed()), &c.server.counters
 	c.input.Release()
 	c.server.shardService.ServeStream(&c.socket, *c.client.routerID, input, func(inputBytes, outputBytes int) {
-		counters.inputBytes.Add(int64(inputBytes))
-		counters.outputBytes.Add(int64(outputBytes))
+		counters.InputBytes.Add(int64(inputBytes))
+		counters.OutputBytes.Add(int64(outputBytes))
 	})
 	c.close()
 }
@@ -69,6 +69,6 @@ func (h streamHost) CheckRole(user string, role auth.Role, cmd *command.Command)
 	if role >= h.server.commands[cmd.ID].requiredRole {
 		return nil
 	}
-	h.server.getCommandCounters(cmd).rejectedCount.Add(1)
+	h.server.commandStats.GetCounters(cmd).RejectedCount.Add(1)
 	return newRoleError(user, cmd.FullName)
 }

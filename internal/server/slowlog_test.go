@@ -19,16 +19,15 @@ var waitPattern = regexp.MustCompile(`(\w+)=(\d+)`)
 // findWaits returns the duration of the newest entry whose command has key, and its parts by name.
 func (s *testShard) findWaits(key string) (total time.Duration, waits map[string]time.Duration) {
 	s.t.Helper()
-	for _, entry := range s.findLeader().server.slowLog.listEntries() {
-		fields := entry.([]any)
-		if args := fields[3].([]string); args[1] == key {
+	for _, entry := range s.findLeader().server.slowLog.ListEntries() {
+		if args := entry.Arguments; args[1] == key {
 			waits = map[string]time.Duration{}
 			for _, match := range waitPattern.FindAllStringSubmatch(args[len(args)-1], -1)[1:] {
 				micros, err := strconv.Atoi(match[2])
 				require.NoError(s.t, err)
 				waits[match[1]] = time.Duration(micros) * time.Microsecond
 			}
-			return time.Duration(fields[2].(int64)) * time.Microsecond, waits
+			return entry.Duration.Truncate(time.Microsecond), waits
 		}
 	}
 	require.Fail(s.t, "no entry has the key", key)

@@ -1,116 +1,127 @@
 package server
 
 import (
+	"fmt"
 	"math/bits"
-	"sync/atomic"
+	"slices"
+	"strings"
 	"time"
 
+	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/server/shardservice"
+	"github.com/slotkv/slotkv/internal/server/statistics"
 )
 
-// LatencyBucketCount is the length of Stats.LatencyCounts.
-const LatencyBucketCount = 18
+// DefaultSlowThreshold is well above the latency of a commit, so that ordinary requests do not displace an incident.
+const DefaultSlowThreshold = 100 * time.Millisecond
 
-// firstLatencyBound is the upper bound of the first bucket; each later one doubles it.
-const firstLatencyBound = 32 * time.Microsecond
+const defaultSlowLogCount = 10
+
+func init() {
+	command.RegisterGroup("server", newContainer("latency",
+		markLinear("the commands", newCommand("histogram", -2, stateful, handleLatencyHistogram,
+			"Latencies include the wait for a quorum.")),
+		newCommand("latest", 2, 0, newQuery(func(*client) any { return []any{} }), "Always empty; use SLOWLOG."),
+	))
+	const operator = command.Admin | stateful
+	command.RegisterGroup("server", newContainer("slowlog",
+		markLinear("the entries", newCommand("get", -2, operator, handleSlowLogGet,
+			"A duration is the time that the client waited. An additional last argument says where it went.")),
+		newCommand("len", 2, operator, newQuery(func(c *client) any { return len(c.server.slowLog.ListEntries()) }), ""),
+		newCommand("reset", 2, operator, handleSlowLogReset, ""),
+	))
+}
 
 // Stats is a reading of the server's gauges and cumulative counters.
 type Stats struct {
+	statistics.Totals
 	ConnectedClients int64
-	BlockedClients   int64
-	TrackingClients  int64
 	// QueuedClients wait for their turn, or for the memory of a large request.
 	QueuedClients int64
 	// ClientMemoryBytes is the accounted part of Config.ClientMemoryBytes.
-	ClientMemoryBytes int64
-
-	AcceptedConnections   int64
-	RejectedConnections   int64
-	FailedAuthentications int64
-	Commands              int64
-	Redirects             int64
-	ForwardedTransactions int64
-	FollowerReads         int64
-	ForwardedReads        int64
-	UnavailableReplies    int64
-	UnknownOutcomes       int64
-	// OverloadRefusals is a part of UnavailableReplies.
-	OverloadRefusals        int64
-	InputBytes, OutputBytes int64
-	// KeyHits and KeyMisses count the lookups of requests that only read.
-	KeyHits, KeyMisses int64
-
-	// LatencyCounts counts commands by the time from their arrival until their
-	// reply was ready. Each is in the first bucket whose GetLatencyBound exceeds
-	// that time, or in the last.
-	LatencyCounts [LatencyBucketCount]int64
-	LatencySum    time.Duration
-
-	Routed shardservice.Stats
-}
-
-// GetLatencyBound returns the upper bound of a bucket of Stats.LatencyCounts.
-func GetLatencyBound(bucketIndex int) time.Duration { return firstLatencyBound << bucketIndex }
-
-type counters struct {
-	blockedClientCount      atomic.Int64
-	trackingClientCount     atomic.Int64
-	rejectedConnectionCount atomic.Int64
-	failedAuthCount         atomic.Int64
-	redirectCount           atomic.Int64
-	followerReadCount       atomic.Int64
-	forwardedReadCount      atomic.Int64
-	forwardedCount          atomic.Int64
-	unavailableCount        atomic.Int64
-	unknownOutcomeCount     atomic.Int64
-	overloadCount           atomic.Int64
-
-	inputBytes, outputBytes atomic.Int64
-	hitCount, missCount     atomic.Int64
-	latencySumMicros        atomic.Int64
-	latencyCounts           [LatencyBucketCount]atomic.Int64
-}
-
-func (c *counters) observeBatch(commandCount int, latency time.Duration) {
-	bucketIndex := min(bits.Len64(uint64(latency/firstLatencyBound)), LatencyBucketCount-1)
-	c.latencyCounts[bucketIndex].Add(int64(commandCount))
-	c.latencySumMicros.Add(int64(commandCount) * latency.Microseconds())
-}
-
-func (c *counters) observeLookups(hitCount, missCount int) {
-	c.hitCount.Add(int64(hitCount))
-	c.missCount.Add(int64(missCount))
+	ClientMemoryBytes   int64
+	AcceptedConnections int64
+	Routed              shardservice.Stats
 }
 
 // GetStats returns the current statistics.
 func (s *Server) GetStats() Stats {
 	stats := Stats{
-		Routed:                s.shardService.GetStats(),
-		BlockedClients:        s.counters.blockedClientCount.Load(),
-		TrackingClients:       s.counters.trackingClientCount.Load(),
-		ClientMemoryBytes:     s.bufferBudget.GetUsedBytes() + s.watchBudget.GetUsedBytes(),
-		RejectedConnections:   s.counters.rejectedConnectionCount.Load(),
-		FailedAuthentications: s.counters.failedAuthCount.Load(),
-		FollowerReads:         s.counters.followerReadCount.Load(),
-		ForwardedReads:        s.counters.forwardedReadCount.Load(),
-		ForwardedTransactions: s.counters.forwardedCount.Load(),
-		Redirects:             s.counters.redirectCount.Load(),
-		UnavailableReplies:    s.counters.unavailableCount.Load(),
-		UnknownOutcomes:       s.counters.unknownOutcomeCount.Load(),
-		OverloadRefusals:      s.counters.overloadCount.Load(),
-		QueuedClients:         int64(s.scheduler.GetQueuedCount() + s.memory.CountWaiters()),
-		InputBytes:            s.counters.inputBytes.Load(),
-		OutputBytes:           s.counters.outputBytes.Load(),
-		KeyHits:               s.counters.hitCount.Load(),
-		KeyMisses:             s.counters.missCount.Load(),
-		LatencySum:            time.Duration(s.counters.latencySumMicros.Load()) * time.Microsecond,
-	}
-	for index := range stats.LatencyCounts {
-		stats.LatencyCounts[index] = s.counters.latencyCounts[index].Load()
-		stats.Commands += stats.LatencyCounts[index]
+		Totals:            s.counters.ReadTotals(),
+		Routed:            s.shardService.GetStats(),
+		ClientMemoryBytes: s.bufferBudget.GetUsedBytes() + s.watchBudget.GetUsedBytes(),
+		QueuedClients:     int64(s.scheduler.GetQueuedCount() + s.memory.CountWaiters()),
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	stats.ConnectedClients, stats.AcceptedConnections = int64(len(s.connections)), s.lastConnectionID
 	return stats
+}
+
+// ListCommandStats returns the statistics of the commands that have been called.
+func (s *Server) ListCommandStats() []statistics.CommandStats { return s.commandStats.ListStats() }
+
+func (s *Server) describeCommandCalls() (fields []field) {
+	for _, stats := range s.ListCommandStats() {
+		micros := stats.LatencySum.Microseconds()
+		fields = append(fields, field{"cmdstat_" + stats.Name, fmt.Sprintf("calls=%d,usec=%d,usec_per_call=%.2f,rejected_calls=%d,failed_calls=%d",
+			stats.Calls, micros, float64(micros)/float64(stats.Calls), stats.RejectedCalls, stats.FailedCalls)})
+	}
+	return fields
+}
+
+func (s *Server) describeCommandLatencies() (fields []field) {
+	for _, stats := range s.ListCommandStats() {
+		fields = append(fields, field{"latency_percentiles_usec_" + stats.Name,
+			fmt.Sprintf("p50=%d.000,p99=%d.000,p99.9=%d.000", stats.FindPercentile(50), stats.FindPercentile(99), stats.FindPercentile(99.9))})
+	}
+	return fields
+}
+
+func handleLatencyHistogram(c *client, args [][]byte) error {
+	var histograms []field
+	for _, stats := range c.server.ListCommandStats() {
+		container, _, _ := strings.Cut(stats.Name, "|")
+		if len(args) > 2 && !slices.ContainsFunc(args[2:], func(name []byte) bool { return isAnyKeyword(name, stats.Name, container) }) {
+			continue
+		}
+		var buckets cumulativeCounts
+		previousCount := int64(0)
+		for bound, callCount := range stats.IterateBuckets() {
+			if bits.OnesCount64(uint64(bound)) == 1 && callCount > previousCount {
+				buckets, previousCount = append(buckets, [2]int64{bound, callCount}), callCount
+			}
+		}
+		histograms = append(histograms, field{stats.Name, []field{{"calls", stats.Calls}, {"histogram_usec", buckets}}})
+	}
+	return c.reply(histograms)
+}
+
+// cumulativeCounts is a map reply whose keys and values are integers.
+type cumulativeCounts [][2]int64
+
+func handleSlowLogGet(c *client, args [][]byte) (err error) {
+	limit := int64(defaultSlowLogCount)
+	if len(args) > 3 {
+		return command.NewArityError("slowlog|get")
+	}
+	if len(args) == 3 {
+		if limit, err = command.ParseIntAtLeast(args[2], -1, command.Error("ERR count should be greater than or equal to -1")); err != nil {
+			return err
+		}
+	}
+	entries := c.server.slowLog.ListEntries()
+	if limit >= 0 && limit < int64(len(entries)) {
+		entries = entries[:limit]
+	}
+	var rows []any
+	for _, e := range entries {
+		rows = append(rows, []any{e.ID, e.Time.Unix(), e.Duration.Microseconds(), e.Arguments, e.ClientAddress, e.ClientName})
+	}
+	return c.reply(rows)
+}
+
+func handleSlowLogReset(c *client, _ [][]byte) error {
+	c.server.slowLog.ClearEntries()
+	return replyOK(c, nil)
 }

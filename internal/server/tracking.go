@@ -87,7 +87,7 @@ func handleClientTracking(c *client, args [][]byte) error {
 		return command.Error("ERR CLIENT TRACKING requires RESP3; send HELLO 3 first")
 	case c.tracking == nil:
 		c.tracking = &trackingState{client: c, mode: mode, keys: c.server.newKeyRegistrations(shard.WatchModifications)}
-		c.server.counters.trackingClientCount.Add(1)
+		c.server.counters.TrackingClientCount.Add(1)
 	case c.tracking.mode != mode:
 		return command.Error("ERR You can't switch OPTIN/OPTOUT mode before disabling tracking for this client, and then re-enabling it with a different mode.")
 	}
@@ -136,6 +136,6 @@ func (c *client) stopTracking() {
 	if c.tracking != nil {
 		c.tracking.keys.removeAll()
 		c.tracking = nil
-		c.server.counters.trackingClientCount.Add(-1)
+		c.server.counters.TrackingClientCount.Add(-1)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/outcome"
 	"github.com/slotkv/slotkv/internal/server/clientconn"
+	"github.com/slotkv/slotkv/internal/server/commandqueue"
 	"github.com/slotkv/slotkv/internal/server/compat"
 )
 
@@ -17,7 +18,7 @@ const (
 	queuedReply = "+QUEUED\r\n"
 
 	// unaccountedQueueBytes lets small transactions run when client memory is exhausted.
-	unaccountedQueueBytes = 16 << 10
+	unaccountedQueueBytes = commandqueue.MaxPooledBytes
 )
 
 func init() {
@@ -50,13 +51,13 @@ type transaction struct {
 	mayForward bool
 	// hasWriteOnReplica makes a redirect keep the order of the later reads and writes of a key.
 	hasWriteOnReplica bool
-	queue             *commandQueue
+	queue             *commandqueue.Queue
 	memory            membudget.Reservation
 }
 
 func handleMulti(c *client, _ [][]byte) error {
 	c.awaitPendingWatch()
-	c.transaction.isOpen, c.transaction.queue, c.transaction.isLastOfPipeline = true, acquireCommandQueue(), c.mishandlesRedirect()
+	c.transaction.isOpen, c.transaction.queue, c.transaction.isLastOfPipeline = true, commandqueue.Acquire(), c.mishandlesRedirect()
 	return replyOK(c, nil)
 }
 
@@ -71,7 +72,7 @@ func handleDiscard(c *client, _ [][]byte) error {
 func (c *client) discardTransaction() {
 	t := &c.transaction
 	if t.queue != nil {
-		t.queue.release()
+		t.queue.Release()
 	}
 	t.memory.Release()
 	*t = transaction{memory: t.memory}
@@ -80,7 +81,7 @@ func (c *client) discardTransaction() {
 
 func (c *client) queueCommand(cmd *command.Command, args [][]byte) {
 	t := &c.transaction
-	cmd, args = c.unloadedScripts.restoreBody(cmd, args)
+	cmd, args = c.unloadedScripts.RestoreBody(cmd, args)
 	id, hasKeys, err := cmd.FindSlot(args)
 	if err == nil {
 		err = t.admitCommand(cmd, args)
@@ -98,11 +99,12 @@ func (c *client) queueCommand(cmd *command.Command, args [][]byte) {
 		c.batch.output.WriteError(t.redirect)
 		return
 	}
-	if len(t.queue.commands) == 0 {
+	if len(t.queue.Commands) == 0 {
 		t.mayForward = c.mishandlesRedirect()
 	}
 	t.isLastOfPipeline = t.isLastOfPipeline && c.mishandlesRedirect()
-	t.mayForward = t.mayForward && c.server.isForwardableInTransaction(cmd) && t.queue.parsedBytes+measureArguments(args) <= maxForwardedBytes
+	t.mayForward = t.mayForward && c.server.isForwardableInTransaction(cmd) &&
+		t.queue.ParsedBytes+commandqueue.MeasureArguments(args) <= maxForwardedBytes
 	if target := (route{slot: id, hasSlot: true}); hasKeys {
 		t.hasWriteOnReplica = t.hasWriteOnReplica || !t.mayForward && c.isWriteOnReplica(cmd, id)
 		// Under WATCH, EXEC reports a slot that has moved as a conflict.
@@ -128,7 +130,7 @@ func (c *client) pushCommand(cmd *command.Command, args [][]byte, hasKeys bool) 
 	t := &c.transaction
 	t.flags = t.flags.AddCommand(cmd)
 	if !t.isFailed {
-		copied := t.queue.push(cmd, args)
+		copied := t.queue.Push(cmd, args)
 		if hasKeys && t.firstKey == nil {
 			t.firstKey = c.batch.findFirstKey(cmd, copied)
 		}
@@ -143,11 +145,11 @@ func (t *transaction) admitCommand(cmd *command.Command, args [][]byte) error {
 	if err := cmd.CheckQueueable(); err != nil {
 		return err
 	}
-	size := t.queue.parsedBytes + measureArguments(args)
+	size := t.queue.ParsedBytes + commandqueue.MeasureArguments(args)
 	if size > clientconn.MaxCommandBytes {
 		return command.Errorf("ERR transaction size in bytes is %d, which exceeds the limit of %d", size, clientconn.MaxCommandBytes)
 	}
-	if size > unaccountedQueueBytes && !t.memory.TryGrow(t.queue.measureMemory(args)-t.memory.GetBytes()) {
+	if size > unaccountedQueueBytes && !t.memory.TryGrow(t.queue.MeasureMemory(args)-t.memory.GetBytes()) {
 		return membudget.ErrExhausted
 	}
 	return nil
@@ -177,12 +179,12 @@ func handleExec(c *client, _ [][]byte) error {
 	defer c.updateUnloadedScripts()
 	op := t.buildOperation()
 	// valkey-go resends the whole transaction, but only if a queued command is redirected.
-	if count := c.batch.countTrailingQueued(); count == len(t.queue.commands) || c.hasBehavior(compat.ResendsWholeTransaction) {
+	if count := c.batch.countTrailingQueued(); count == len(t.queue.Commands) || c.hasBehavior(compat.ResendsWholeTransaction) {
 		op.route.queuedCount = count
 	}
 	op.route.isLastOfPipeline = t.isLastOfPipeline && c.mishandlesRedirect()
 	op.route.isWriteOnReplica = t.hasWriteOnReplica
-	op.route.library, op.route.execLength = c.replies.library, len(t.queue.commands)
+	op.route.library, op.route.execLength = c.replies.library, len(t.queue.Commands)
 	if t.isFailed || t.isCrossSlot {
 		c.replies.closeAfterExecError(op.route)
 	}
@@ -208,10 +210,10 @@ func runTransaction(c *client) error { return c.runQueue(command.Transaction{}) 
 // runQueue executes the queued commands as t, which describes their watches.
 func (c *client) runQueue(t command.Transaction) error {
 	queue := c.transaction.queue
-	t.CommandCount, t.Run, t.IsPipeline = len(queue.commands), c.runQueuedCommand, !c.transaction.groupDeadline.IsZero()
+	t.CommandCount, t.Run, t.IsPipeline = len(queue.Commands), c.runQueuedCommand, !c.transaction.groupDeadline.IsZero()
 	t.Commands = func(yield func(*command.Command, [][]byte) bool) {
-		for index, args := range queue.iterateArguments() {
-			if !yield(queue.commands[index], args) {
+		for index, args := range queue.IterateArguments() {
+			if !yield(queue.Commands[index], args) {
 				return
 			}
 		}

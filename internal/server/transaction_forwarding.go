@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
@@ -18,6 +19,7 @@ import (
 	"github.com/slotkv/slotkv/internal/redis/resp"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 	"github.com/slotkv/slotkv/internal/server/auth"
+	"github.com/slotkv/slotkv/internal/server/commandqueue"
 	"github.com/slotkv/slotkv/internal/server/compat"
 	"github.com/slotkv/slotkv/internal/server/refusal"
 	"github.com/slotkv/slotkv/internal/server/scheduler"
@@ -32,6 +34,8 @@ const (
 	maxForwardedBytes = 256 << 10
 	// maxInputBehindForwardedWrite leaves long pipelines to redirects, which are faster than forwarding.
 	maxInputBehindForwardedWrite = 2 << 10
+	// relayQueueTimeout bounds the wait of a command without keys for its call.
+	relayQueueTimeout = 2 * time.Second
 	// maxForwardingCount bounds the transactions that wait for a leader that does not answer.
 	maxForwardingCount = 64
 	// defaultForwardingTimeout is below the shortest default reply timeout of a stock client.
@@ -146,19 +150,19 @@ func (s *Server) isForwardableInTransaction(cmd *command.Command) bool {
 
 // forwardableRequest keeps the commands of a request until its outcome is known. The zero value keeps none.
 type forwardableRequest struct {
-	queue          *commandQueue
+	queue          *commandqueue.Queue
 	isPlainCommand bool
 }
 
 func copyForwardableCommand(cmd *command.Command, args [][]byte) forwardableRequest {
-	queue := acquireCommandQueue()
-	queue.push(cmd, args)
+	queue := commandqueue.Acquire()
+	queue.Push(cmd, args)
 	return forwardableRequest{queue: queue, isPlainCommand: true}
 }
 
 func (r forwardableRequest) release() {
 	if r.queue != nil {
-		r.queue.release()
+		r.queue.Release()
 	}
 }
 
@@ -168,7 +172,7 @@ func (c *client) shouldForwardCommand(cmd *command.Command, args [][]byte, targe
 		return false
 	}
 	return c.server.config.Endpoint != nil && c.server.isForwardable(cmd) && !c.isTrackingCommand() &&
-		measureArguments(args) <= maxForwardedBytes
+		commandqueue.MeasureArguments(args) <= maxForwardedBytes
 }
 
 // isSuspended reports whether a call to peerAddress has failed within forwardingSuspension.
@@ -186,12 +190,12 @@ func (w *replyWriter) hasClientDisconnected() bool { return w.socket.Stream.Chec
 func (w *replyWriter) forwardOrRefuse(output *resp.Writer, refused pendingReply, cause outcome.Error, current *client) (isForwarded bool) {
 	target, kept := refused.route, refused.forwardable
 	if kept.queue != nil && refusal.IsRedirectable(cause) && w.keepsOrderIfForwarded(target) &&
-		(!target.watches.isActive() || target.watches.admitForwarding(kept.queue.commands[0], target.slot, w.server.config.Shard())) {
+		(!target.watches.isActive() || target.watches.admitForwarding(kept.queue.Commands[0], target.slot, w.server.config.Shard())) {
 		w.batch.turn.Suspend()
 		if current != nil && current.forwardPipeline(refused) {
 			return true
 		}
-		request := forwardedTransaction{Commands: kept.queue.listArguments(), Protocol: w.protocol, IsPlainCommand: kept.isPlainCommand}
+		request := forwardedTransaction{Commands: kept.queue.ListArguments(), Protocol: w.protocol, IsPlainCommand: kept.isPlainCommand}
 		reply, err := w.server.callLeader(w.server.config.View.LocatePeer(target.slot), maxForwardingHops, request, w.hasClientDisconnected)
 		if err != nil {
 			target.watches.markConflict()
@@ -215,7 +219,7 @@ func (w *replyWriter) keepsOrderIfForwarded(target route) bool {
 }
 
 func (w *replyWriter) writeForwardedReply(output *resp.Writer, target route, reply leaderReply) {
-	w.server.counters.forwardedCount.Add(1)
+	w.server.counters.ForwardedCount.Add(1)
 	if reply.err.Kind != 0 {
 		target.watches.markConflict()
 	}
@@ -236,10 +240,10 @@ func (w *replyWriter) writeLeaderReply(output *resp.Writer, target route, reply 
 func (s *Server) callLeader(firstAddress string, maxHops int, request forwardedTransaction, isCancelled func() bool) (leaderReply, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), s.config.ForwardingTimeout)
 	defer cancel()
-	if !s.relays.transactions.acquireWithin(scheduler.MaxWait) {
+	if !acquireWithin(s.transactionCalls, scheduler.MaxWait) {
 		return leaderReply{}, nil
 	}
-	defer s.relays.transactions.release()
+	defer s.transactionCalls.Release(1)
 	result := forwardingResult{Leader: firstAddress}
 	for hop := 0; hop < maxHops && result.Leader != "" && ctx.Err() == nil; hop++ {
 		address := result.Leader
@@ -325,7 +329,7 @@ func (s *Server) hasWatchOnUnownedSlot() bool {
 
 func (c *client) queueForwardedCommands(request forwardedTransaction) (op operation, _ error) {
 	t := &c.transaction
-	t.isOpen, t.queue, t.memory.Budget = true, acquireCommandQueue(), &c.server.bufferBudget
+	t.isOpen, t.queue, t.memory.Budget = true, commandqueue.Acquire(), &c.server.bufferBudget
 	for _, args := range request.Commands {
 		if len(args) == 0 {
 			return op, errors.New("a forwarded command is empty")
@@ -349,7 +353,7 @@ func (c *client) queueForwardedCommands(request forwardedTransaction) (op operat
 	op = t.buildOperation()
 	run := runTransaction
 	if request.IsPlainCommand {
-		op.command, op.args, run = t.queue.commands[0], request.Commands[0], (*client).runCommand
+		op.command, op.args, run = t.queue.Commands[0], request.Commands[0], (*client).runCommand
 	}
 	op.run = func(c *client) error {
 		if request.IsPipeline {
@@ -365,4 +369,10 @@ func (c *client) queueForwardedCommands(request forwardedTransaction) (op operat
 		return err
 	}
 	return op, nil
+}
+
+func acquireWithin(calls *semaphore.Weighted, timeout time.Duration) (isAcquired bool) {
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	defer cancel()
+	return calls.Acquire(ctx, 1) == nil
 }

@@ -168,3 +168,23 @@ func TestRollbackLoadsTheScriptsOfSkippedCommands(t *testing.T) {
 	require.Contains(t, client.call("EXEC"), "rolled back because command 1")
 	client.requireExchange(fmt.Sprintf("EVALSHA %x 1 {b}k", sha1.Sum([]byte("return(7)"))), ":7")
 }
+
+func TestTransactionOfSmallValuesMayWriteAFifthOfClientMemory(t *testing.T) {
+	const limitBytes, keyBytes, valueBytes, commandsPerPipeline = 32 << 20, 10, 100, 1000
+	const commandCount = limitBytes / 5 / (keyBytes + valueBytes)
+	client := startTestShard(t, Config{ClientMemoryBytes: limitBytes}).connect()
+	client.requireExchange("MULTI", "+OK")
+	for first := 0; first < commandCount; first += commandsPerPipeline {
+		var commands []string
+		for index := first; index < min(first+commandsPerPipeline, commandCount); index++ {
+			commands = append(commands, fmt.Sprintf("SET {b}%07d %s", index, strings.Repeat("v", valueBytes)))
+		}
+		client.send(commands...)
+		for range commands {
+			client.requireReplies(queued)
+		}
+	}
+	reply := client.call("EXEC")
+	require.Equal(t, commandCount, strings.Count(reply, "+OK"), "%.200s", reply)
+	client.requireExchange("DBSIZE", fmt.Sprint(":", commandCount))
+}

@@ -108,15 +108,15 @@ func newGroupCondition(key, group string) *command.BlockedError {
 	return &command.BlockedError{Keys: [][]byte{[]byte(key)}, Type: keyspace.TypeStream, Group: group}
 }
 
-// joinIdleWaiter adds a ready waiter that no connection runs.
+// joinIdleWaiter adds a ready waiter that no connection runs. It declares no keys.
 func joinIdleWaiter(s *testShard, condition *command.BlockedError) *blocking.Waiter {
 	queues := s.findLeader().server.waiters
-	waiter := queues.NewWaiter(slotOfB, condition, nil, func() {})
+	waiter := queues.NewWaiter(slotOfB, condition, func() {})
 	queues.Join(waiter)
 	return waiter
 }
 
-// joinStalledHead is joinIdleWaiter for a waiter that commands with one key may pass.
+// joinStalledHead is joinIdleWaiter for an overdue waiter, so only other waiters yield to it.
 func joinStalledHead(s *testShard, condition *command.BlockedError) (removeHead func()) {
 	queues, head := s.findLeader().server.waiters, joinIdleWaiter(s, condition)
 	queues.MarkOverdue(head)

@@ -348,7 +348,8 @@ func handleWatch(c *client, args [][]byte) error {
 
 // awaitPendingWatch precedes the commands that depend on whether the first WATCH is redirected.
 func (c *client) awaitPendingWatch() {
-	if c.watches != nil && slices.ContainsFunc(c.batch.pending, func(reply pendingReply) bool { return reply.route.kind == refusal.FirstWatch }) {
+	isFirstWatch := func(reply pendingReply) bool { return reply.route.kind == refusal.FirstWatch }
+	if c.watches != nil && slices.ContainsFunc(c.batch.pending, isFirstWatch) {
 		c.replies.resolvePendingReplies()
 	}
 }

@@ -53,11 +53,11 @@ func init() {
 		requiredEvents: []string{messageEvent},
 		mutants: []mutant{
 			{"an uncommitted message is delivered", "sharded pub/sub", wrongMessage, []edit{
-				{"server/publication_queue.go", "entry.future.Wait() == shard.Confirmed", "true"},
-				{"server/publication_queue.go", "q.entries[index].future.IsResolved()", "true"},
+				{"server/pubsub/publications.go", "entry.future.Wait() == shard.Confirmed", "true"},
+				{"server/pubsub/publications.go", "b.publications[index].future.IsResolved()", "true"},
 			}},
 			{"a relayed subscription outlives a handoff", "sharded pub/sub", "every subscriber", []edit{
-				{"server/message_relay.go", "r.findEpoch(s.channel) != epoch", "epoch == 0"},
+				{"server/pubsub/relay.go", "r.findEpoch(s.Channel) != epoch", "epoch == 0"},
 			}},
 		},
 	})

@@ -8,6 +8,7 @@ import (
 	"github.com/slotkv/slotkv/internal/raft/core"
 	"github.com/slotkv/slotkv/internal/raft/replica"
 	"github.com/slotkv/slotkv/internal/server"
+	"github.com/slotkv/slotkv/internal/server/statistics"
 	"github.com/slotkv/slotkv/internal/shard"
 	"github.com/slotkv/slotkv/internal/storage"
 )
@@ -41,8 +42,8 @@ func (s *MetricSet) AddServer(stats server.Stats, memoryBudgetBytes int64) {
 	buckets, count := map[float64]uint64{}, uint64(0)
 	for index, bucketCount := range stats.LatencyCounts {
 		// The last bucket has no upper bound.
-		if count += uint64(bucketCount); index < server.LatencyBucketCount-1 {
-			buckets[server.GetLatencyBound(index).Seconds()] = count
+		if count += uint64(bucketCount); index < statistics.LatencyBucketCount-1 {
+			buckets[statistics.GetLatencyBound(index).Seconds()] = count
 		}
 	}
 	description := newDescription("command_duration_seconds", "Time from a command's arrival until its reply is ready.", nil)
@@ -50,7 +51,7 @@ func (s *MetricSet) AddServer(stats server.Stats, memoryBudgetBytes int64) {
 }
 
 // AddCommands adds the metrics of each command that has been called.
-func (s *MetricSet) AddCommands(list []server.CommandStats) {
+func (s *MetricSet) AddCommands(list []statistics.CommandStats) {
 	for _, stats := range list {
 		label := []string{"command", stats.Name}
 		s.addSummary("command_call_duration_seconds", "Time from the arrival of one command's calls until their replies are ready.", uint64(stats.Calls), stats.LatencySum.Seconds(), label...)

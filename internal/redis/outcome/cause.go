@@ -82,7 +82,9 @@ var causeDefinitions = [...]causeDefinition{
 	Importing:      {"importing", CodeUnavailable, "the slot belongs to an unfinished 'slotkv import live'", false},
 	Fenced:         {"fenced", CodeUnavailable, "the shard has fenced the request", false},
 	EarlierRefusal: {"earlier_refusal", CodeUnavailable, "an earlier command of the connection on the same slot was refused", false},
-	WatchActive:    {"watch_active", CodeUnavailable, "the slot is not served here, and a redirect would drop the connection's WATCH", false},
+	WatchActive: {
+		"watch_active", CodeUnavailable, "the slot is not served here, and a redirect would drop the connection's WATCH", false,
+	},
 	Disconnected:   {"disconnected", CodeUnavailable, "a node forwards no command of a closed connection", false},
 	LeadershipLost: {"leadership_lost", CodeUnavailable, "the leader lost its quorum", false},
 	NoAnswer:       {"no_answer", CodeUnavailable, "the slot's leader did not answer", false},

@@ -163,7 +163,8 @@ func buildAccounts(records []userRecord) (map[string]account, error) {
 			return nil, fmt.Errorf("user %q: %w", record.Name, err)
 		}
 		if libraries := compat.ListLibraries(); record.Library != "" && !slices.Contains(libraries, record.Library) {
-			return nil, fmt.Errorf("user %q: library %q is unknown, expected one of %s", record.Name, record.Library, strings.Join(libraries, ", "))
+			return nil, fmt.Errorf("user %q: library %q is unknown, expected one of %s",
+				record.Name, record.Library, strings.Join(libraries, ", "))
 		}
 		parsed := account{role: role, library: record.Library}
 		for index, field := range []struct{ key, text string }{

@@ -49,9 +49,8 @@ type Waiter struct {
 	nextDeferralIndex int
 }
 
-// NewWaiter returns a waiter for Join. commandKeys are all keys of its command. wake must make the caller run the command
-// again, and must not block.
-func (q *Queues) NewWaiter(id slot.ID, condition *command.BlockedError, commandKeys [][]byte, wake func()) *Waiter {
+// NewWaiter returns a waiter for Join. wake must make the caller run its command again, and must not block.
+func (q *Queues) NewWaiter(id slot.ID, condition *command.BlockedError, wake func()) *Waiter {
 	w := &Waiter{Condition: *condition, queues: q, slot: id, wake: wake}
 	w.Condition.Keys, w.Condition.Prepare = nil, nil
 	queue := queueKey{valueType: condition.Type, group: condition.Group}
@@ -59,10 +58,17 @@ func (q *Queues) NewWaiter(id slot.ID, condition *command.BlockedError, commandK
 		queue.owner = w
 	}
 	for _, key := range slices.CompactFunc(slices.SortedFunc(slices.Values(condition.Keys), bytes.Compare), bytes.Equal) {
-		w.tags = append(w.tags, keyspace.ComputeTag(key))
 		w.Condition.Keys = append(w.Condition.Keys, bytes.Clone(key))
 		queue.key = string(key)
 		w.keys = append(w.keys, queue)
+	}
+	return w
+}
+
+// DeclareKeys precedes Join, and takes all keys of the waiter's command. Requests that may use one of them yield without a time limit.
+func (w *Waiter) DeclareKeys(commandKeys [][]byte) {
+	for _, key := range w.Condition.Keys {
+		w.tags = append(w.tags, keyspace.ComputeTag(key))
 	}
 	slices.Sort(w.tags)
 	w.tags = slices.Compact(w.tags)
@@ -70,7 +76,6 @@ func (q *Queues) NewWaiter(id slot.ID, condition *command.BlockedError, commandK
 		w.keyChecksums = append(w.keyChecksums, crc32.ChecksumIEEE(key))
 	}
 	slices.Sort(w.keyChecksums)
-	return w
 }
 
 // Notify implements shard.Watcher.

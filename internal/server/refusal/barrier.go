@@ -78,7 +78,9 @@ func (b *Barriers) Raise(id slot.ID, cause outcome.Cause, now time.Time) *Barrie
 	case outcome.Throttled:
 		selected = throttleExtent
 	}
-	*barrier = Barrier{Cause: cause, isReplyPending: true, renewedUntil: now.Add(selected.renewal), writesRefusedUntil: now.Add(selected.writeDelay)}
+	*barrier = Barrier{
+		Cause: cause, isReplyPending: true, renewedUntil: now.Add(selected.renewal), writesRefusedUntil: now.Add(selected.writeDelay),
+	}
 	return barrier
 }
 

@@ -1,4 +1,4 @@
-package server
+package admin
 
 import (
 	"bytes"
@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 )
 
@@ -14,8 +13,6 @@ import (
 const maxActionBytes = 256
 
 var (
-	// actionCommands change the cluster without a method of package api.
-	actionCommands = append([]string{"client|kill", "slowlog|reset"}, operatorCommands...)
 	// actionMethods can change the cluster, and carry no keys or values.
 	actionMethods = []string{
 		api.AdmitMigrations.Name(), api.CancelMigration.Name(), api.UpdateImportLimit.Name(),
@@ -26,32 +23,21 @@ var (
 	}
 )
 
-// addActionRecording makes one of actionCommands report itself before it runs, so without its outcome.
-// Those without a handler are shard-wide, and so never part of a transaction.
-func addActionRecording(row *command.Command, handle handler) handler {
-	if !slices.Contains(actionCommands, row.FullName) {
-		return handle
-	}
-	return func(c *client, args [][]byte) error {
-		c.recordAction(fmt.Sprintf("%.*q", maxActionBytes, bytes.Join(args, []byte(" "))), "", nil)
-		if handle != nil {
-			return handle(c, args)
-		}
-		c.executeCommand(row, args)
-		return nil
-	}
+// DescribeCommand returns the action of a command that changes the cluster.
+func DescribeCommand(args [][]byte) api.OperatorAction {
+	return newAction(fmt.Sprintf("%.*q", maxActionBytes, bytes.Join(args, []byte(" "))), "", nil)
 }
 
-// recordMethodAction reports a call, unless it only reads.
-func (c *client) recordMethodAction(method string, request []byte, err error) {
+// DescribeCall returns the action of a call that has ended with err, unless it only reads.
+func DescribeCall(method string, request []byte, err error) (action api.OperatorAction, isAction bool) {
 	var fields map[string]json.RawMessage
 	if !slices.Contains(actionMethods, method) || json.Unmarshal(request, &fields) != nil {
-		return
+		return action, false
 	}
 	isQuery := string(fields["is_dry_run"]) == "true" || string(fields["step"]) == `"`+string(api.RestoreStepInspect)+`"` ||
 		method == api.UpdateImportLimit.Name() && len(fields) == 1
 	if isQuery {
-		return
+		return action, false
 	}
 	describeWithout := func(names ...string) string {
 		for _, name := range names {
@@ -65,18 +51,15 @@ func (c *client) recordMethodAction(method string, request []byte, err error) {
 	if method == api.RunRestoreStep.Name() || method == api.ReserveStop.Name() {
 		operation = describeWithout("shard", "slots", "lease_id")
 	}
-	c.recordAction(description, operation, err)
+	return newAction(description, operation, err), true
 }
 
-func (c *client) recordAction(request, operation string, err error) {
+func newAction(request, operation string, err error) api.OperatorAction {
 	action := api.OperatorAction{
-		User: c.profile.user.get(), ClientAddress: c.socket.RemoteAddr().String(),
 		Request: fmt.Sprintf("%.*s", maxActionBytes, request), Operation: fmt.Sprintf("%.*s", maxActionBytes, operation),
 	}
 	if err != nil {
 		action.Error = err.Error()
 	}
-	if record := c.server.config.OnOperatorAction; record != nil {
-		record(action)
-	}
+	return action
 }
