@@ -60,3 +60,5 @@ go-redis 553 to 640 ms and valkey-go 294, 308 and 1,072, and neither ioredis nor
 
 A follower was stopped for 400 of every 500 ms, for 15 s. No leader changed and no library saw a gap of 100 ms. The median p50 of the intervals rose from 19 to 25 ms and their p99 from 43 to 47,
 because a commit no longer takes the faster of two followers.
+
+The notices were [removed later](leader-notices-removed.md).

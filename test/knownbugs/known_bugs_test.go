@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -94,14 +95,20 @@ func buildBinaries(t *testing.T) string {
 }
 
 func TestKnownBugsFailAsExpected(t *testing.T) {
+	requireFailures(t, slices.Concat(knownBugs, libraryFaults))
+}
+
+func TestLibraryFaultsShowOnValkey(t *testing.T) { requireFailures(t, libraryFaults, "--valkey") }
+
+func requireFailures(t *testing.T, bugs []knownBug, flags ...string) {
 	binaryDirectory := buildBinaries(t)
-	for _, bug := range knownBugs {
+	for _, bug := range bugs {
 		t.Run(bug.script, func(t *testing.T) {
 			t.Parallel()
 			var result scriptResult
 			for attempt := range maxAttemptCount {
 				var output string
-				result, output = runScript(t, binaryDirectory, bug.script)
+				result, output = runScript(t, binaryDirectory, bug.script, flags...)
 				switch {
 				case result == resultBug:
 					require.False(t, *isControl, "the script fails without its trigger\n%s", output)

@@ -2,17 +2,17 @@
 
 package knownbugs
 
-var knownBugs = []struct {
+type knownBug struct {
 	// script is the name of a file in testdata, without ".py".
 	script string
 	// dependsOnTiming allows runs in which the bug does not show: it is a race, or its script measures time or memory.
 	dependsOnTiming bool
-}{
+}
+
+var knownBugs = []knownBug{
 	// Lost writes.
 	{script: "prune_deletes_backup_without_marker", dependsOnTiming: true},
 	{script: "importer_counts_after_config_set"},
-	{script: "go_redis_watch_skips_callback"},
-	{script: "abandoned_pop_takes_element"},
 	{script: "former_directory_counts_after_trust_disks"},
 	{script: "old_majority_serves_after_force_recovery", dependsOnTiming: true},
 	{script: "isolated_survivor_serves_moved_slot", dependsOnTiming: true},
@@ -22,31 +22,21 @@ var knownBugs = []struct {
 	{script: "resent_flush_hides_moved_slot"},
 	{script: "ioredis_reorders_pipeline_after_kill", dependsOnTiming: true},
 	{script: "replies_differ_from_valkey"},
-	{script: "tag_scan_on_former_owner_is_empty"},
 	{script: "read_overtakes_write_after_cutover", dependsOnTiming: true},
 	{script: "read_overtakes_write_at_leader_stop", dependsOnTiming: true},
-	{script: "replica_reads_reorder_pipeline", dependsOnTiming: true},
 	{script: "abandoned_watch_reorders_pipeline", dependsOnTiming: true},
-	{script: "redis_py_threads_reorder_pipeline", dependsOnTiming: true},
-	{script: "node_redis_resends_transaction_last", dependsOnTiming: true},
 	{script: "paused_pipeline_overtakes_throttled_write", dependsOnTiming: true},
 	{script: "phpredis_reads_unknown_outcome_as_result", dependsOnTiming: true},
 
 	// Outages.
 	{script: "phpredis_once_fails_after_cutover", dependsOnTiming: true},
 	{script: "once_waits_for_another_shard", dependsOnTiming: true},
-	{script: "redis_py_watch_stalls_after_cutover", dependsOnTiming: true},
 	{script: "rebuild_outlasts_retained_log", dependsOnTiming: true},
 	{script: "reboot_beside_dead_machine_stops_shard"},
 	{script: "damaged_manifest_is_not_salvaged", dependsOnTiming: true},
 	{script: "damaged_checkpoint_record_is_not_salvaged", dependsOnTiming: true},
-	{script: "node_redis_stays_on_failed_node", dependsOnTiming: true},
-	{script: "node_redis_fails_commands_at_handover", dependsOnTiming: true},
 	{script: "node_redis_hangs_after_long_stall", dependsOnTiming: true},
-	{script: "redis_py_asks_dead_node_for_keys"},
-	{script: "redis_py_transactions_stay_on_paused_leader"},
 	{script: "transaction_in_mixed_pipeline_fails", dependsOnTiming: true},
-	{script: "two_redirects_crash_phpredis", dependsOnTiming: true},
 	{script: "request_waits_for_stalled_disk", dependsOnTiming: true},
 	{script: "slow_command_under_watch_times_out", dependsOnTiming: true},
 	{script: "abandoned_watch_refuses_commands", dependsOnTiming: true},
@@ -58,4 +48,20 @@ var knownBugs = []struct {
 	{script: "overload_delays_replies", dependsOnTiming: true},
 	{script: "scattered_load_slows_sorted_set", dependsOnTiming: true},
 	{script: "move_without_spare_cpu_delays_writes", dependsOnTiming: true},
+}
+
+// libraryFaults show on a Valkey cluster too. docs/clients.md lists them with their remedies.
+var libraryFaults = []knownBug{
+	{script: "go_redis_watch_skips_callback"},
+	{script: "tag_scan_on_former_owner_is_empty"},
+	{script: "abandoned_pop_takes_element"},
+	{script: "replica_reads_reorder_pipeline", dependsOnTiming: true},
+	{script: "node_redis_resends_transaction_last", dependsOnTiming: true},
+	{script: "redis_py_threads_reorder_pipeline", dependsOnTiming: true},
+	{script: "redis_py_watch_stalls_after_cutover", dependsOnTiming: true},
+	{script: "two_redirects_crash_phpredis", dependsOnTiming: true},
+	{script: "redis_py_asks_dead_node_for_keys"},
+	{script: "node_redis_stays_on_failed_node", dependsOnTiming: true},
+	{script: "redis_py_transactions_stay_on_paused_leader"},
+	{script: "node_redis_fails_commands_at_handover", dependsOnTiming: true},
 }

@@ -22,7 +22,8 @@ func joinLists(q *Queues, keys ...string) *Request {
 	for _, key := range keys {
 		condition.Keys = append(condition.Keys, []byte(key))
 	}
-	waiter := q.NewWaiter(testSlot, condition, condition.Keys, func() {})
+	waiter := q.NewWaiter(testSlot, condition, func() {})
+	waiter.DeclareKeys(condition.Keys)
 	q.Join(waiter)
 	return &Request{Slot: testSlot, Key: condition.Keys[0], Waiter: waiter}
 }

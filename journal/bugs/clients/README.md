@@ -37,7 +37,7 @@ Common causes:
 - [Large writes got `MOVED` to the same node while a cutover waited for a long command](large-writes-redirected-to-self.md)
 - [The notice of a new leader broke node-redis with useReplicas](leader-notice-breaks-replica-reads.md)
 - [The notice of a new leader made node-redis commit without its WATCH](leader-notice-drops-watch.md)
-- [After a leader notice, node-redis ran KEYS and FLUSHALL on another shard (partly fixed)](leader-notice-relocates-shard-commands.md)
+- [After a leader notice, node-redis ran KEYS and FLUSHALL on another shard](leader-notice-relocates-shard-commands.md)
 - [A leader without a quorum answered MOVED to itself](leader-without-quorum-redirects-to-itself.md)
 - [After a lost quorum, a subscriber of node-redis received nothing more](lost-quorum-drops-node-redis-subscription.md)
 - [With ioredis's scaleReads, a long pipeline of reads and writes timed out](mixed-pipeline-times-out-on-follower.md)
@@ -48,6 +48,7 @@ Common causes:
 - [After one MOVED, a slot's owner redirected a busy connection to itself without end](owner-redirects-busy-connection.md)
 - [A pipeline that pauses can continue after a write that the throttle has refused (open)](paused-pipeline-overtakes-throttled-write.md)
 - [With persistent connections and a password, phpredis read a refusal as a missing key](persistent-phpredis-reads-refusal-as-missing.md)
+- [phpredis waited for its read timeout after an error reply to EXEC](phpredis-hangs-after-exec-error.md)
 - [Every `ONCE` of phpredis fails after a cutover (open)](phpredis-once-fails-after-cutover.md)
 - [phpredis read UNAVAILABLE as a missing key](phpredis-reads-refusal-as-missing-key.md)
 - [phpredis read a refused pop as an empty list, and a refused SETNX as an existing key (partly fixed)](phpredis-reads-refused-write-as-result.md)
@@ -65,8 +66,9 @@ Common causes:
 - [Threads that share a RedisCluster reorder a pipeline at a cutover (open)](redis-py-threads-reorder-pipeline.md)
 - [The transactions of redis-py stay on a paused leader (open)](redis-py-transactions-stay-on-paused-leader.md)
 - [After one refused transaction, ioredis got NOSCRIPT for good](refusal-breaks-ioredis-scripts.md)
-- [A relocated transaction of node-redis ended or used another transaction's WATCH (partly fixed)](relocated-exec-ends-another-watch.md)
-- [Another transaction used up the guard against a relocated one of node-redis (partly fixed)](relocated-transaction-passes-guard.md)
+- [After a refused WATCH, a pooled connection of redis-py got no MOVED for that slot](refused-watch-stops-redirects.md)
+- [A relocated transaction of node-redis ended or used another transaction's WATCH](relocated-exec-ends-another-watch.md)
+- [Another transaction used up the guard against a relocated one of node-redis](relocated-transaction-passes-guard.md)
 - [With reads from followers, redis-py and valkey-go reorder a pipeline without any fault (open)](replica-reads-reorder-pipeline.md)
 - [A restarted announcer let node-redis commit without its WATCH](restarted-announcer-forgets-imports.md)
 - [One rollback caused lasting NOSCRIPT errors with ioredis](rollback-breaks-ioredis-scripts.md)

@@ -1,4 +1,4 @@
-# After a leader notice, node-redis ran KEYS and FLUSHALL on another shard (partly fixed)
+# After a leader notice, node-redis ran KEYS and FLUSHALL on another shard
 
 **Found by** an independent check of [the fix for its WATCH](leader-notice-drops-watch.md), which caused it. After a leader's death, `keys()` returned 48 of 100 keys, and `flushAll()` on that node's client emptied the announcer's shard.
 
@@ -11,3 +11,5 @@ Cost: its other such commands fail for that time too, because a node cannot tell
 
 **Still open.** A client whose event loop blocked for 31 s after the notice, and which then called `flushAll()`, emptied the announcer's shard. No fix was tried.
 The known bug `stalled_node_redis_flushes_another_shard` shows it.
+
+**Later.** [The notices were removed](../../leader-notices-removed.md), with their guard and its tests.

@@ -9,3 +9,5 @@
 **Test.** `TestRedirectsOfAPipelineNameOneNodeAndExpire` in `internal/server`.
 
 The known bug `transaction_overtakes_redirected_write` shows the cost, on a plain connection that names itself redis-py.
+
+**Later.** [The expiry was removed](../../refusal-barrier.md), because the order matters more. The test is now `TestRedirectsOfAPipelineNameOneNodeAndStopItsForwardingForGood`.

@@ -12,3 +12,5 @@ Other writes keep their codes: false means only failure there, and a node cannot
 But by their source, libvalkey and hiredis-cluster compare the same 11 bytes and then resend the command, which would apply a write twice. Closing the connection was not built, because most unnamed clients resend after that.
 
 **Test.** `TestOnlySingleCommandsOfUnnamedClientsGetClusterDown` in `internal/server`. `phpredis_reads_unknown_outcome_as_result` in `test/knownbugs` shows the remainder.
+
+**Later.** A user can declare the library phpredis, and its `UNKNOWNOUTCOME` then gets the prefix (`TestUnknownOutcomeThrowsForAUserOfPHPRedis`).

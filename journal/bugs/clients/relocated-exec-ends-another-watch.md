@@ -1,4 +1,4 @@
-# A relocated transaction of node-redis ended or used another transaction's WATCH (partly fixed)
+# A relocated transaction of node-redis ended or used another transaction's WATCH
 
 **Found by** an independent test of applications. After `SIGSTOP` for one leader, a purchase on a healthy shard overwrote a deposit.
 
@@ -15,3 +15,5 @@ Now those slots stay guarded without a timeout, and the next watched transaction
 
 **Tests.** `TestTransactionIsRedirectedIfARelocatedCommandHasEndedItsWatch`, `TestAnotherWatchLetsNoRelocatedTransactionRun`, `TestSecondWatchHidesNoWatchThatARelocatedCommandHasEnded`
 and `TestOnlyTheGuardOfAnEndedWatchOutlastsTheRelocationTimeout` in `internal/server`.
+
+**Later.** [The notices were removed](../../leader-notices-removed.md), with their guard and its tests.

@@ -1,4 +1,4 @@
-# Another transaction used up the guard against a relocated one of node-redis (partly fixed)
+# Another transaction used up the guard against a relocated one of node-redis
 
 **Found by** the developer of [the guard](announcer-executes-relocated-transaction.md). A watched slot moved, its former leader was paused, the client sent another transaction on that slot, and the purchase overwrote a deposit.
 
@@ -17,3 +17,5 @@ The guard does not cover a watch that has lasted for 10 minutes since the import
 **Still open.** The known bugs `equal_transaction_passes_relocation_guard` and `leader_notice_fails_node_client_transaction` show the equal transaction and the cost.
 The older watch has no script, because it needs 10 minutes and a script may take 5. The control of the first script, with a wait of 610 s before the pause, shows it.
 The client of `test/clients/node/watch.js` overwrote the deposit in three of three runs with that wait, and not with one of 5 s.
+
+**Later.** [The notices were removed](../../leader-notices-removed.md), with their guard and its tests.

@@ -23,7 +23,7 @@ Common causes:
 - [`ONCE` built 64 MB of a reply that it could not store](once-builds-oversized-reply.md)
 - [`ONCE` of a blocking command inside `MULTI` stored a null reply](once-in-multi-stores-null.md)
 - [The retry of an applied `ONCE` got `OOM` on a full disk](once-retry-refused-on-full-disk.md)
-- [`ONCE` applied twice if a failover or cutover followed a commit that was slower than its TTL (partly fixed)](once-token-expires-at-takeover.md)
+- [`ONCE` applied twice if a failover or cutover followed a commit that was slower than its TTL](once-token-expires-at-takeover.md)
 - [`ONCE` applied a command twice if the command outlasted the token's TTL](once-token-expires-before-commit.md)
 - [A `ONCE` token expired while its large transaction committed](once-token-expires-during-spilled-commit.md)
 - [A `ONCE` token expired while its log entry committed](once-token-expires-in-large-entry.md)
@@ -36,6 +36,7 @@ Common causes:
 - [A refused WATCH left the next EXEC valid](refused-watch-leaves-exec-valid.md)
 - [The retry of a watched transaction that overload had refused ran unwatched](retried-exec-runs-unwatched.md)
 - [The second WATCH of a transaction got MOVED, and ioredis dropped the first](second-watch-drops-first.md)
+- [A transaction that appended 400 KB exceeded the limit of 64 MB](small-appends-exceed-write-limit.md)
 - [Woken clients lost the order of the pushes on a starved leader](starved-leader-ignores-push-order.md)
 - [A batch that was pushed just before the timeouts of thousands of workers stalled its key](timeouts-during-a-batch-stall-key.md)
 - [Thousands of idle workers on one key got their timeouts seconds late](timeouts-of-many-workers-are-late.md)
@@ -43,6 +44,7 @@ Common causes:
 - [Idle client-side caches made WATCH and blocking commands fail with OOM](tracked-keys-take-watch-memory.md)
 - [`EXEC` returned null when the former expiry of a watched hash's field passed](watch-aborts-at-former-field-expiry.md)
 - [A watch in another slot failed the transaction with CROSSSLOT](watch-in-another-slot.md)
+- [`EXEC` committed although a watched key of another slot had changed](watch-of-another-slot-misses-conflict.md)
 - [WATCH could run again without end after an error](watch-spins-after-an-error.md)
 - [The memory of former watches was never returned](watch-tables-keep-their-memory.md)
 - [A woken blocking command that waited for memory stalled its hash tag for 20 s](woken-command-waits-for-memory-lease.md)

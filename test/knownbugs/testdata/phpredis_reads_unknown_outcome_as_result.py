@@ -1,4 +1,4 @@
-"""phpredis reports a pop with an unknown outcome like a pop from an empty list.
+"""Unless its user declares the library, phpredis reports a pop with an unknown outcome like one from an empty list.
 
 Cause: it throws only for CLUSTERDOWN, after which other unnamed clients would resend a write that may have run.
 
