@@ -5,7 +5,12 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/testutil/simulator"
 )
+
+// The test measures the CPU time of a thread.
+func init() { simulator.UseRealTime(TestRunClockCountsWorkAndNotWaits) }
 
 func TestRunClockCountsWorkAndNotWaits(t *testing.T) {
 	var clock runClock

@@ -20,6 +20,7 @@ import (
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 	"github.com/slotkv/slotkv/internal/server/auth"
 	"github.com/slotkv/slotkv/internal/testutil/clustertest"
+	"github.com/slotkv/slotkv/internal/testutil/simulator"
 )
 
 func TestUsersFileRequiresPeerAuthentication(t *testing.T) {
@@ -88,6 +89,11 @@ func TestEvalEvictsOnlyScriptsThatEvalLoaded(t *testing.T) {
 	}
 	requireLoaded([]bool{true, false, true}, permanent, used, last)
 	require.NoError(t, client.ScriptLoad(ctx, "return 2 --"+strings.Repeat("x", 1_000_000)).Err())
+}
+
+// Simulated processes share their limit of descriptors and their umask.
+func init() {
+	simulator.UseRealTime(TestIdleConnectionsCannotExhaustDescriptors, TestDataIsPrivateInAnExistingDirectory)
 }
 
 func TestIdleConnectionsCannotExhaustDescriptors(t *testing.T) {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/slotkv/slotkv/internal/raft/replica"
 	"github.com/slotkv/slotkv/internal/raft/replica/replicatest"
+	"github.com/slotkv/slotkv/internal/testutil/simulator"
 )
 
 // Each file system stands for the mount namespace of a container that shares the host's /dev/shm.
@@ -72,7 +73,11 @@ func TestFormerDirectoryIsNotProvenAfterARunFromACopy(t *testing.T) {
 
 // hideDurabilityMarker removes the marker of the log in directory, as on another host, until restore is called.
 func hideDurabilityMarker(t *testing.T, directory string) (restore func()) {
-	paths, err := filepath.Glob(fmt.Sprintf("/dev/shm/slotkv-witness-%d/*", os.Getuid()))
+	tmpfsDirectory := "/dev/shm"
+	if simulator.IsActive() {
+		tmpfsDirectory = os.TempDir()
+	}
+	paths, err := filepath.Glob(fmt.Sprintf("%s/slotkv-witness-%d/*", tmpfsDirectory, os.Getuid()))
 	require.NoError(t, err)
 	directory, err = filepath.EvalSymlinks(directory)
 	require.NoError(t, err)

@@ -1,0 +1,9 @@
+package admin
+
+import (
+	"testing"
+
+	"github.com/slotkv/slotkv/internal/testutil/simulator"
+)
+
+func TestMain(m *testing.M) { simulator.RunTests(m) }

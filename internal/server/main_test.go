@@ -1,0 +1,25 @@
+package server
+
+import (
+	"testing"
+
+	"github.com/slotkv/slotkv/internal/testutil/simulator"
+)
+
+func TestMain(m *testing.M) { simulator.RunTests(m) }
+
+func init() {
+	// These need the buffers and resets of real TCP.
+	simulator.UseRealTime(
+		TestPipelineLargerThanSocketBuffersDoesNotDeadlock, TestDelegatedRepliesSurviveFullSockets, TestSlowReaderLeavesLittleInTheKernel,
+		TestSlowReaderIsDisconnectedUnderMemoryPressure, TestSlowReadersOfSmallRepliesCountAgainstTheBudget,
+		TestResetBehindAnIncompleteRequestClosesTheConnection, TestCloseDeliversTheReplyOfACommittedCommand,
+		TestCloseAcceptsInputUntilIoredisCloses, TestWriteOfAClosedConnectionIsNotForwarded,
+		TestConnectionAcceptedDuringShutdownIsClosedWithoutAnError,
+	)
+	// These need computation that takes time, or a child process.
+	simulator.UseRealTime(
+		TestCostlyPatternsAreRefused, TestSlowLogOmitsTheRequestOfAMethod, TestDelegatedRepliesAreExactThroughFailovers,
+		TestPanicInACommandEndsTheProcess,
+	)
+}

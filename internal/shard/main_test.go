@@ -1,0 +1,9 @@
+package shard
+
+import (
+	"testing"
+
+	"github.com/slotkv/slotkv/internal/testutil/simulator"
+)
+
+func TestMain(m *testing.M) { simulator.RunTests(m) }

@@ -1,0 +1,9 @@
+package sortedset
+
+import (
+	"testing"
+
+	"github.com/slotkv/slotkv/internal/testutil/clustertest"
+)
+
+func TestMain(m *testing.M) { clustertest.SimulateTests(m) }
