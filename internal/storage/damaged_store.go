@@ -18,8 +18,8 @@ type DamagedStore struct {
 	index    uint64
 }
 
-// openReadOnly returns a disk of which only the options and the database are set.
-func openReadOnly(options Options) (*disk, error) {
+// newReadOnlyDisk returns a disk of which only the options are set.
+func newReadOnlyDisk(options Options) *disk {
 	d := &disk{options: options}
 	d.pebbleOptions = d.makePebbleOptions(divideMemoryBudget(options.MemoryBudgetBytes))
 	d.pebbleOptions.FS = d.withFooterChecks(withCorrectedManifest(options))
@@ -27,6 +27,12 @@ func openReadOnly(options Options) (*disk, error) {
 	// A missing or short table is damage like any other.
 	d.pebbleOptions.DisableConsistencyCheck, d.pebbleOptions.Logger = true, tolerantLogger{pebbleLogger{d}}
 	d.pebbleOptions.EventListener = &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) {}}
+	return d
+}
+
+// openReadOnly returns a disk of which only the options and the database are set.
+func openReadOnly(options Options) (*disk, error) {
+	d := newReadOnlyDisk(options)
 	var err error
 	if d.database, err = pebble.Open(options.Directory, d.pebbleOptions); err != nil {
 		return nil, d.describeError("open", err)

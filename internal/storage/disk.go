@@ -7,10 +7,8 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"strings"
 	"sync"
 	"sync/atomic"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -88,7 +86,10 @@ type disk struct {
 }
 
 func openDisk(options Options, limits memoryLimits) (*disk, error) {
-	if err := checkManifest(options); err != nil {
+	err := recreateMarkers(options)
+	if err != nil {
+		return nil, (&disk{options: options}).describeError("open", err)
+	} else if err := checkManifest(options); err != nil {
 		return nil, err
 	} else if err := checkUnmarkedRestoreReadOnly(options); err != nil {
 		return nil, err
@@ -104,9 +105,8 @@ func openDisk(options Options, limits memoryLimits) (*disk, error) {
 	})
 	scheduler := &gatedScheduler{CompactionScheduler: d.pebbleOptions.Experimental.CompactionScheduler}
 	d.pebbleOptions.Experimental.CompactionScheduler = scheduler
-	var err error
 	if d.database, err = pebble.Open(options.Directory, d.pebbleOptions); err != nil {
-		if isMissingOrMalformed(err) {
+		if hasMissingOrResizedFile(options, err) {
 			err = fmt.Errorf("%w: %w", ErrCorruption, err)
 		}
 		return nil, d.describeError("open", err)
@@ -151,14 +151,6 @@ func (d *disk) describeError(operation string, err error) error {
 		err = fmt.Errorf("%w: %w", ErrCorruption, err)
 	}
 	return fmt.Errorf("storage directory %q: %s: %w", d.options.Directory, operation, err)
-}
-
-// isMissingOrMalformed reports whether an error of pebble.Open concerns the
-// contents of the directory. Pebble marks only some of these as corruption.
-func isMissingOrMalformed(err error) bool {
-	var errno syscall.Errno
-	return errors.Is(err, fs.ErrNotExist) || !errors.As(err, &errno) && !strings.Contains(err.Error(), "format major version") &&
-		!strings.Contains(err.Error(), "lock held")
 }
 
 // check does not return unless err is nil.

@@ -33,6 +33,7 @@ func (o Options) applyDefaults() Options {
 	if o.FS == nil {
 		o.FS = vfs.Default
 	}
+	o.FS = strayFilteringFS{o.FS, o.Directory}
 	if o.MemoryBudgetBytes <= 0 {
 		o.MemoryBudgetBytes = defaultMemoryBudgetBytes
 	}

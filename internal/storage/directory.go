@@ -1,0 +1,134 @@
+package storage
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2"
+	pebblerecord "github.com/cockroachdb/pebble/v2/record"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
+)
+
+// Pebble keeps the name of its MANIFEST and its format version in the names of two empty files.
+const (
+	manifestMarkerName = "manifest"
+	formatMarkerName   = "format-version"
+)
+
+var markerPattern = regexp.MustCompile(`^marker\.(manifest\.\d+\.MANIFEST-\d+|format-version\.\d+\.\d+|restore\.\d+\.[A-Z2-7]+)$`)
+
+// strayFilteringFS omits from the listing of directory the files that hold no data, but would fail pebble.Open.
+type strayFilteringFS struct {
+	vfs.FS
+	directory string
+}
+
+func (f strayFilteringFS) Unwrap() vfs.FS { return f.FS }
+
+func (f strayFilteringFS) List(directory string) ([]string, error) {
+	names, err := f.FS.List(directory)
+	if directory == f.directory {
+		names = slices.DeleteFunc(names, f.isStray)
+	}
+	return names, err
+}
+
+func (f strayFilteringFS) isStray(name string) bool {
+	if strings.HasPrefix(name, "OPTIONS-") {
+		options := pebble.Options{Comparer: pebble.DefaultComparer, Merger: pebble.DefaultMerger}
+		return options.CheckCompatibility(f.directory, string(readFileOrNil(f.FS, f.PathJoin(f.directory, name)))) != nil
+	}
+	return strings.HasPrefix(name, "marker.") && !markerPattern.MatchString(name)
+}
+
+// recreateMarkers precedes a pebble.Open that may write. Without the marker of the MANIFEST, that call would create
+// an empty database and delete every table.
+func recreateMarkers(options Options) error {
+	names, err := options.FS.List(options.Directory)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil || !slices.ContainsFunc(names, isTable) {
+		return err
+	}
+	err = ensureMarker(options, manifestMarkerName, func() (string, error) { return findLastManifest(options, names) })
+	if err != nil {
+		return err
+	}
+	return ensureMarker(options, formatMarkerName, func() (string, error) { return pebbleFormat.String(), nil })
+}
+
+func ensureMarker(options Options, name string, computeValue func() (string, error)) error {
+	value, err := atomicfs.ReadMarker(options.FS, options.Directory, name)
+	if err != nil || value != "" {
+		return err
+	}
+	value, err = computeValue()
+	if err != nil {
+		return err
+	}
+	options.Logger.Warn("creating a missing marker file of the store", "directory", options.Directory, "marker", name, "value", value)
+	marker, _, err := atomicfs.LocateMarker(options.FS, options.Directory, name)
+	if err != nil {
+		return err
+	}
+	return errors.Join(marker.Move(value), marker.Close())
+}
+
+// findLastManifest returns the MANIFEST with the highest number among names. Pebble switches to a MANIFEST only
+// after its second record, so a shorter one may list too few tables.
+func findLastManifest(options Options, names []string) (lastName string, _ error) {
+	var lastNumber uint64
+	for _, name := range names {
+		digits, isManifest := strings.CutPrefix(name, "MANIFEST-")
+		if number, err := strconv.ParseUint(digits, 10, 64); isManifest && err == nil && number > lastNumber {
+			lastName, lastNumber = name, number
+		}
+	}
+	if lastName == "" {
+		return "", fmt.Errorf("%w: %s has tables, but no MANIFEST", ErrCorruption, options.Directory)
+	}
+	records := pebblerecord.NewReader(bytes.NewReader(readFileOrNil(options.FS, options.FS.PathJoin(options.Directory, lastName))), 0)
+	for range 2 {
+		record, err := records.Next()
+		if err == nil {
+			_, err = io.Copy(io.Discard, record)
+		}
+		if err != nil {
+			return "", fmt.Errorf("%w: %s has no marker.manifest file, and %s is incomplete: %w", ErrCorruption, options.Directory, lastName, err)
+		}
+	}
+	return lastName, nil
+}
+
+// hasMissingOrResizedFile reports whether openErr, an error of pebble.Open, is damage that Pebble does not mark as
+// corruption. A table of the wrong size has an error without a type, but only the consistency check returns it.
+func hasMissingOrResizedFile(options Options, openErr error) bool {
+	if errors.Is(openErr, fs.ErrNotExist) || hasErrno(openErr) {
+		return errors.Is(openErr, fs.ErrNotExist)
+	}
+	tryOpen := func(checksConsistency bool) error {
+		pebbleOptions := newReadOnlyDisk(options).pebbleOptions
+		pebbleOptions.DisableConsistencyCheck = !checksConsistency
+		database, err := pebble.Open(options.Directory, pebbleOptions)
+		if err != nil {
+			return err
+		}
+		return database.Close()
+	}
+	checkErr := tryOpen(true)
+	return checkErr != nil && !hasErrno(checkErr) && tryOpen(false) == nil
+}
+
+func hasErrno(err error) bool {
+	_, isFound := errors.AsType[syscall.Errno](err)
+	return isFound
+}
