@@ -11,6 +11,8 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 )
 
 // The durability marker is a file on tmpfs that holds the end of the last synced batch. It survives a process
@@ -112,11 +114,14 @@ func (l *Log) StartDurabilityMarker() error {
 	if l.durabilityMarker != nil || l.writer.failure != nil {
 		return l.writer.failure
 	}
+	l.monitorOnce.Do(func() { go l.monitorMarker() })
+	return l.switchMarker(l.getMarkerPath(l.GetMetadata()), l.makeMarkerContent(resolvePath(l.options.Directory)))
+}
+
+func (l *Log) makeMarkerContent(logDirectory string) markerContent {
 	l.mutex.Lock()
-	content := markerContent{l.getEndMark(), resolvePath(l.options.Directory), l.state.Term, l.index.getLastIndex()}
-	metadata := l.metadata
-	l.mutex.Unlock()
-	return l.switchMarker(l.getMarkerPath(metadata), content)
+	defer l.mutex.Unlock()
+	return markerContent{l.getEndMark(), logDirectory, l.state.Term, l.index.getLastIndex()}
 }
 
 // switchMarker makes the file at path the only durability marker. One that is no longer updated would prove an old copy.
@@ -178,7 +183,7 @@ func getDurabilityMarkerDirectory() string {
 	return filepath.Join(tmpfsDirectory, fmt.Sprintf("slotkv-witness-%d", os.Getuid()))
 }
 
-// checkDurabilityMarkerDirectory refuses a directory that another user could write to.
+// checkDurabilityMarkerDirectory refuses a directory that another user could write to, or that is not on a tmpfs.
 func checkDurabilityMarkerDirectory() error {
 	info, err := os.Lstat(getDurabilityMarkerDirectory())
 	if err != nil {
@@ -187,7 +192,17 @@ func checkDurabilityMarkerDirectory() error {
 	if status, isUnix := info.Sys().(*syscall.Stat_t); !isUnix || !info.IsDir() || int(status.Uid) != os.Getuid() || info.Mode().Perm()&0o022 != 0 {
 		return fmt.Errorf("%s is not a private directory of this user", getDurabilityMarkerDirectory())
 	}
-	return nil
+	return checkTmpfs(getDurabilityMarkerDirectory())
+}
+
+// checkTmpfs refuses a directory on a disk, whose snapshot would include a marker that proves the old log.
+func checkTmpfs(directory string) error {
+	var fileSystem unix.Statfs_t
+	err := unix.Statfs(directory, &fileSystem)
+	if err == nil && fileSystem.Type != unix.TMPFS_MAGIC {
+		return fmt.Errorf("%s is on a file system of type %#x, expected a tmpfs", directory, fileSystem.Type)
+	}
+	return err
 }
 
 // resolvePath returns one spelling of path, which need not exist.
@@ -246,7 +261,7 @@ func createDurabilityMarker(path string, content markerContent) (*os.File, error
 		return nil, err
 	}
 	if _, err := file.WriteAt(content.encode(nil), 0); err != nil {
-		return nil, errors.Join(err, file.Close())
+		return nil, errors.Join(err, file.Close(), os.Remove(path))
 	}
 	return file, nil
 }
@@ -275,6 +290,9 @@ func (l *Log) writeMark(end mark, b *batch) error {
 		if path := l.getMarkerPath(b.metadata); path != file.Name() {
 			return l.switchMarker(path, content)
 		}
+	}
+	if l.isMarkerCheckDue.Swap(false) {
+		l.recreateUnlinkedMarker(content)
 	}
 	file.buffer = content.encode(file.buffer)
 	_, err := file.WriteAt(file.buffer, 0)

@@ -3,8 +3,11 @@ package raftlog
 import (
 	"os"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -126,4 +129,28 @@ func TestMarkerThatALogHasOutgrownProvesNoOlderCopy(t *testing.T) {
 	require.NoError(t, l.Close())
 	requireFreshness(t, FreshnessUnknown, options)
 	requireFreshness(t, FreshnessUnknown, older)
+}
+
+func TestUnlinkedDurabilityMarkerIsCreatedAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		options := makeOptions(t, vfs.NewMem())
+		path := getDurabilityMarkerPath(options.Directory, options.Owner)
+		l := openLog(t, options)
+		require.NoError(t, l.StartDurabilityMarker())
+		appendEntries(t, l, 1, 1)
+		require.NoError(t, os.Remove(path))
+		time.Sleep(3 * markerCheckInterval)
+		appendEntries(t, l, 1, 1)
+		marked, _ := readDurabilityMarker(path)
+		assert.Equal(t, l.getEndMark(), marked.end)
+
+		assert.NoError(t, os.Remove(path))
+		require.NoError(t, l.Close())
+		requireFreshness(t, FreshnessProven, options)
+	})
+}
+
+func TestOnlyATmpfsHoldsDurabilityMarkers(t *testing.T) {
+	require.NoError(t, checkTmpfs(tmpfsDirectory))
+	require.ErrorContains(t, checkTmpfs("/proc"), "expected a tmpfs")
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3"
@@ -48,6 +49,10 @@ type Log struct {
 	writeMutex       sync.Mutex
 	writer           segmentWriter
 	durabilityMarker *markerFile // nil until StartDurabilityMarker
+
+	monitorOnce sync.Once
+	// isMarkerCheckDue makes the next batch check that the durability marker exists.
+	isMarkerCheckDue atomic.Bool
 
 	// fileMutex is held shared while a segment is read, and exclusively to close one.
 	fileMutex sync.RWMutex
@@ -95,9 +100,11 @@ func (l *Log) Close() error {
 	defer l.writeMutex.Unlock()
 	l.fileMutex.Lock()
 	defer l.fileMutex.Unlock()
+	l.ensureMarkerExists()
 	err := l.writer.close()
 	if l.durabilityMarker != nil {
 		err = errors.Join(err, l.durabilityMarker.Close())
+		l.durabilityMarker = nil
 	}
 	l.mutex.Lock()
 	segments := l.segments

@@ -22,7 +22,7 @@ func simulationAnswerCall(number, second, third uintptr) bool {
 	switch number {
 	case SYS_STATFS:
 		const blockBytes, blockCount = 4096, 64 << 30 / 4096
-		*(*Statfs_t)(unsafe.Pointer(second)) = Statfs_t{Bsize: blockBytes, Frsize: blockBytes, Blocks: blockCount, Bfree: blockCount, Bavail: blockCount}
+		*(*Statfs_t)(unsafe.Pointer(second)) = Statfs_t{Type: 0x01021994 /* tmpfs */, Bsize: blockBytes, Frsize: blockBytes, Blocks: blockCount, Bfree: blockCount, Bavail: blockCount}
 		return true
 	case SYS_FCNTL:
 		return second == F_SETFL && third == O_DIRECT
