@@ -111,9 +111,10 @@ func (b bucket) Create(ctx context.Context) error {
 func (b bucket) List(ctx context.Context) ([]string, error) { return b.listNames(ctx, math.MaxInt) }
 
 func (b bucket) Delete(ctx context.Context, name string) error {
-	return b.runWithRetries(ctx, name, func(ctx context.Context) error {
+	// Google Cloud Storage answers 404 for a missing object, and Amazon S3 answers 204.
+	return ignoreAbsence(b.runWithRetries(ctx, name, func(ctx context.Context) error {
 		return b.client.RemoveObject(ctx, b.name, path.Join(b.prefix, name), minio.RemoveObjectOptions{})
-	})
+	}))
 }
 
 func (b bucket) Put(ctx context.Context, name string, data []byte) error {

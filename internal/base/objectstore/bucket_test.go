@@ -123,3 +123,16 @@ func TestRegionLookupIsRetriedAfterATruncatedResponse(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "content", string(content))
 }
+
+func TestDeleteIgnoresOnlyAMissingObject(t *testing.T) {
+	for code, isIgnored := range map[string]bool{minio.NoSuchKey: true, minio.NoSuchBucket: false} {
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			http.Error(w, "<Error><Code>"+code+"</Code></Error>", http.StatusNotFound)
+		}))
+		t.Cleanup(server.Close)
+		options := S3Options{Endpoint: server.URL, Region: "mock", AccessKeyID: "mock", SecretAccessKey: "mock"}
+		root, err := Open(Location{Path: "s3://bucket/backup", S3: options})
+		require.NoError(t, err)
+		require.Equal(t, isIgnored, root.Delete(t.Context(), "object") == nil, code)
+	}
+}
