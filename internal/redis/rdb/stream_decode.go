@@ -30,6 +30,9 @@ const (
 // OmittedProducers is the Omission for the state of Redis's XADD IDMP.
 const OmittedProducers = "stream imported without the state of its idempotent producers"
 
+// OmittedStoredLength is the Omission for a wrong length, which servers load and save unchanged.
+const OmittedStoredLength = "stream whose stored length is wrong, imported with the count of its entries"
+
 func (d *Decoder) emitItem(item stream.Item) { d.emit(Element{Item: &item}) }
 
 func (in *input) readID() stream.ID {
@@ -55,7 +58,10 @@ func (d *Decoder) readStream() {
 		in.visitListpack(func(node *input) { d.readStreamNode(&summary, rawID, node) })
 	})
 	length, lastID := in.readLength(), in.readID()
-	in.require(length == uint64(summary.Length) && !lastID.IsBelow(summary.LastID))
+	in.require(!lastID.IsBelow(summary.LastID))
+	if length != uint64(summary.Length) {
+		d.Omission = OmittedStoredLength
+	}
 	if summary.LastID, summary.AddedCount = lastID, summary.Length; d.typeByte >= typeStreamV2 {
 		in.readID() // the first ID
 		summary.MaxDeletedID, summary.AddedCount = in.readID(), int64(in.readLength())

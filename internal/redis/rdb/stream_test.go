@@ -2,6 +2,7 @@ package rdb
 
 import (
 	"io"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -84,5 +85,16 @@ func TestPortableFileRefusesAStringThatServersEncodeDifferently(t *testing.T) {
 			isAccepted := writer.AddElement(Element{Item: &stream.Item{Kind: stream.ItemEntry, ID: stream.MaxID, Fields: fields}})
 			require.Equal(t, isPortable || format == Valkey91 || format == Redis88, isAccepted, length)
 		}
+	}
+}
+
+func TestWrongStoredLengthDoesNotChangeAStream(t *testing.T) {
+	_, expected, err := decodeAll(addFooter([]byte("\x15" + streamNodes + streamCounters + "\x00")))
+	require.NoError(t, err)
+	for _, length := range []string{"\x01", "\x09"} {
+		nodes := strings.TrimSuffix(streamNodes, "\x02\x02\x00") + length + "\x02\x00"
+		_, elements, err := decodeAll(addFooter([]byte("\x15" + nodes + streamCounters + "\x00")))
+		require.NoError(t, err)
+		require.Equal(t, expected, elements)
 	}
 }
