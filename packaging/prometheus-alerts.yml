@@ -8,6 +8,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Shard {{ $labels.shard }} has no serving leader, so requests for its slots fail."
+      - alert: SlotkvSlotsFenced
+        expr: slotkv_shard_fenced_slots > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} slots of shard {{ $labels.shard }} refuse commands until a restore or live import completes."
       - alert: SlotkvUnknownOutcomes
         expr: increase(slotkv_unknown_outcomes_total[5m]) > 0
         labels: {severity: warning}
@@ -55,6 +61,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The disk of {{ $labels.instance }} does not keep up with writes."
+      - alert: SlotkvDiskFull
+        expr: slotkv_node_is_disk_full == 1 and slotkv_node_is_up == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "The disk of {{ $labels.node }} is below its reserve, so shard {{ $labels.shard }} may refuse writes with OOM."
       - alert: SlotkvDiskAlmostFull
         expr: (slotkv_node_disk_free_bytes and slotkv_node_is_up == 1) < on (instance, shard) group_left () 0.25 * slotkv_shard_stored_bytes
         for: 5m

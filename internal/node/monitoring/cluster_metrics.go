@@ -29,10 +29,12 @@ func (s *MetricSet) AddCluster(status api.ClusterStatus) {
 		id := fmt.Sprint(shard.ID)
 		s.addFlag("shard_is_serving", "1 if a leader serves the shard.", shard.IsServing, "shard", id)
 		s.addGauge("shard_slots", "Slots that the map assigns to the shard.", float64(shard.SlotCount), "shard", id)
+		s.addGauge("shard_fenced_slots", "Slots that an incomplete restore or import has fenced.", float64(shard.FencedSlots.Len()), "shard", id)
 		s.addGauge("shard_stored_bytes", "The shard's estimated size.", float64(shard.Load.StoredBytes), "shard", id)
 		s.addGauge("shard_operations_per_second", "The shard's recent operation rate.", shard.Load.OperationsPerSecond, "shard", id)
 		for _, node := range shard.Replicas {
 			s.addFlag("node_is_up", "1 if the node sends heartbeats.", !node.IsDown, "shard", id, "node", node.PeerAddress)
+			s.addFlag("node_is_disk_full", "1 if the node's disk is below its reserve.", node.IsDiskFull, "shard", id, "node", node.PeerAddress)
 			s.addGauge("node_disk_free_bytes", "Free space on the node's disk.", float64(node.DiskFreeBytes), "shard", id, "node", node.PeerAddress)
 		}
 	}
