@@ -118,7 +118,7 @@ func runClusterUp(cmd *cobra.Command, options clusterUpOptions) error {
 	err = printReport(cmd, report, func(w io.Writer) {
 		fmt.Fprintf(w, "ready: %d shards, %d local nodes, --seed %s\n", report.Shards, len(cluster.ListNodes()), cmp.Or(report.Seed, "any node"))
 		if controllers := cluster.ListControllers(); len(controllers) > 0 && controllers[0].HTTPAddress != "" {
-			fmt.Fprintln(w, "status page:", api.FormatStatusPageURL(controllers[0].HTTPAddress, credentials.TLS != nil))
+			fmt.Fprintln(w, "status page:", api.FormatStatusPageURL(controllers[0].HTTPAddress, cluster.UsesClientTLS()))
 		}
 	})
 	if err != nil || options.isDetached {

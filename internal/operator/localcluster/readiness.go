@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
@@ -164,5 +165,13 @@ func (c *Cluster) Launch(ctx context.Context) (*admin.Client, error) {
 func (c *Cluster) newClient(seeds []string) *admin.Client {
 	client := admin.NewClient(seeds[0], seeds[1:]...)
 	client.Credentials = c.Credentials
+	if !c.UsesClientTLS() {
+		client.Credentials.TLS = nil
+	}
 	return client
+}
+
+// UsesClientTLS reports whether connections to the client and HTTP ports need TLS.
+func (c *Cluster) UsesClientTLS() bool {
+	return c.Credentials.TLS != nil && !slices.Contains(c.NodeArgs, "--plaintext-clients")
 }
