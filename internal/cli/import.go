@@ -41,7 +41,7 @@ func newImportLiveCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "live --seed HOST:PORT --source HOST:PORT --dir DIR",
 		Short: "Replicate a running Redis or Valkey into an empty cluster",
-		Long: "Load a snapshot of each primary and follow its writes until interrupted. Repeating the command resumes it. " +
+		Long: "Load a snapshot of each shard from a replica, and follow its writes until interrupted. Repeating the command resumes it. " +
 			"To complete the import, pause the source's writes and repeat the command with --finish. Until that succeeds, every slot answers UNAVAILABLE.",
 	}
 	options := addImportFlags(cmd)
@@ -50,6 +50,7 @@ func newImportLiveCommand() *cobra.Command {
 	flags := cmd.Flags()
 	flags.StringSliceVar(&live.Sources, "source", nil, "HOST:PORT of any node of a cluster, or of a standalone primary and its replicas; separate several by commas")
 	flags.StringVar(&live.Directory, "dir", "", "directory for the import's state, the snapshots and the writes that are not applied yet")
+	flags.BoolVar(&live.FollowsPrimary, "follow-primary", false, "connect to the primaries instead of their replicas")
 	flags.BoolVar(&live.Finishes, "finish", false, "wait for zero lag, compare both sides, and make the cluster ready for clients")
 	flags.BoolVar(&live.Repairs, "repair", false, "with --finish, make each key that differs equal to the source's, which may delete it")
 	flags.BoolVar(&live.Restarts, "restart", false, "discard the progress so far and take new snapshots")

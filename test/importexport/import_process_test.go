@@ -28,7 +28,7 @@ type liveImport struct {
 func startImport(t *testing.T, cluster *clustertest.Cluster, addresses ...string) *liveImport {
 	seeds := cluster.GetSeed() + "," + cluster.FindFollowers(0)[1].ClientAddress
 	l := &liveImport{t: t, logPath: filepath.Join(t.TempDir(), "log"), destination: cluster.NewClient()}
-	l.args = []string{"import", "live", "--seed", seeds, "--source", strings.Join(addresses, ","), "--dir", t.TempDir()}
+	l.args = []string{"import", "live", "--follow-primary", "--seed", seeds, "--source", strings.Join(addresses, ","), "--dir", t.TempDir()}
 	l.start()
 	t.Cleanup(func() {
 		if l.kill(); t.Failed() {

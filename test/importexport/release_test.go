@@ -49,6 +49,26 @@ func TestReleaseNamesASlotThatTheSourceWasMoving(t *testing.T) {
 	require.Contains(t, cluster.RunCLI("import", "release", "--dir", live.getDirectory(), "--accept-data-loss"), "slots 3300 were moved")
 }
 
+func TestReleaseNamesASlotWithADeletionAfterTheLastPoll(t *testing.T) {
+	source, cluster := startScriptedSource(t), clustertest.Start(t, clustertest.Options{})
+	source.runLocked(func() { source.clusterNodes = "owner " + source.address + "@1 myself,master - 0 0 1 connected 0-16383" })
+	source.setKey("{b}order", "paid", 0)
+	live := startImport(t, cluster, source.address)
+	live.waitForKey("{b}order")
+	// Without the flag master, no later poll counts.
+	source.runLocked(func() { source.clusterNodes = strings.Replace(source.clusterNodes, ",master", "", 1) })
+	clustertest.WaitUntil(t, "the importer has recorded a deletion", func() error {
+		source.runLocked(func() { source.replicateCommand("DEL", "{b}order") })
+		state, err := os.ReadFile(filepath.Join(live.getDirectory(), "shards", "0.json"))
+		if !strings.Contains(string(state), "unverified_slots") {
+			return fmt.Errorf("the state is %s (error %w)", state, err)
+		}
+		return nil
+	})
+	live.kill()
+	require.Contains(t, cluster.RunCLI("import", "release", "--dir", live.getDirectory(), "--accept-data-loss"), "slots 3300 had deletions")
+}
+
 func TestKeyThatExpiresAfterAFailedFinishIsReloadedOrReported(t *testing.T) {
 	for name, followsAgain := range map[string]bool{"reloaded": true, "reported": false} {
 		t.Run(name, func(t *testing.T) {

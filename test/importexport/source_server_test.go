@@ -4,6 +4,7 @@ package importexport
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -47,6 +48,22 @@ func TestStandaloneSourceDoesNotRelyOnTheImporter(t *testing.T) {
 	})
 	live.waitForKey("last")
 	require.NotContains(t, live.readLog(), "new snapshot")
+}
+
+func TestImporterNeverConnectsToAServingPrimaryByDefault(t *testing.T) {
+	primary, cluster := startServer(t, t.TempDir()), clustertest.Start(t, clustertest.Options{})
+	live := startImport(t, cluster, primary.address)
+	live.kill()
+	live.args = slices.DeleteFunc(live.args, func(argument string) bool { return argument == "--follow-primary" })
+	primary.waitForText(t, "connected_slaves:0", "info", "replication")
+	clustertest.RequireFailure(t, "has no replica to follow", live.args...)
+
+	replica := startServer(t, t.TempDir(), "--replicaof", "127.0.0.1", fmt.Sprint(primary.port))
+	replica.waitForText(t, "master_link_status:up", "info", "replication")
+	live.start()
+	live.waitForWrites(primary.Client)
+	require.Contains(t, primary.run(t, "info", "replication"), "connected_slaves:1\r")
+	live.requireFinish()
 }
 
 func TestImporterFollowsAReplicaOfAPrimaryWithMinReplicas(t *testing.T) {

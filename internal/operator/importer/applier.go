@@ -89,7 +89,7 @@ func (a *applier) openSlots(ctx context.Context, slots slot.Set) (hasProgress bo
 	}
 	replies, err := a.router.doAll(ctx, requests)
 	if err != nil {
-		return false, explainUnknownSubcommand(err)
+		return false, err
 	}
 	a.generationsBySlot = make(map[slot.ID]int64, len(replies))
 	for index, reply := range replies {

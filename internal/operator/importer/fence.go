@@ -51,7 +51,7 @@ func (d *destination) inspectSlots(ctx context.Context) (inspection fenceInspect
 	}
 	replies, err := d.router.doAll(ctx, requests)
 	if err != nil {
-		return inspection, explainUnknownSubcommand(err)
+		return inspection, err
 	}
 	inspection.fencedByImport, inspection.releasedByImport = map[keyspace.ImportID]slot.Set{}, map[keyspace.ImportID]slot.Set{}
 	for index, reply := range replies {

@@ -32,6 +32,8 @@ type followerState struct {
 	// AppliedOffset is a lower bound for all slots, outside any transaction. Database is the one selected there.
 	AppliedOffset int64 `json:"applied_offset"`
 	Database      int64 `json:"database"`
+	// UnverifiedSlots have had a deletion, which may be a MIGRATE, since the primary last listed its open slots.
+	UnverifiedSlots slot.Set `json:"unverified_slots,omitzero"`
 }
 
 // follower replicates one source shard. Its receiver copies the snapshot and the stream to the disk at the
@@ -54,10 +56,14 @@ type follower struct {
 	link *link
 	// failedSnapshotCount belongs to the receiver. It counts the consecutive links that cost the primary a fork and then failed.
 	failedSnapshotCount int
+	// followsPrimary is LiveOptions.FollowsPrimary.
+	followsPrimary bool
 	// isSourcePaused is set for --finish.
 	isSourcePaused bool
 	// skipsRejectedWrites is set if a write's key may have expired only at the destination, and a comparison follows.
 	skipsRejectedWrites bool
+	// isSourceCluster and omitsReadCounts are those of the plan.
+	isSourceCluster, omitsReadCounts bool
 	// hasReceived wakes the goroutine that applies the spool.
 	hasReceived chan struct{}
 
@@ -75,6 +81,8 @@ type follower struct {
 	linkConflict error
 	// snapshotLink is the link while it awaits the reply to PSYNC or carries a snapshot.
 	snapshotLink *link
+	// deletedSincePoll has the slots with a deletion that was applied after the latest call of recordMovedSlots began.
+	deletedSincePoll slot.Set
 	// writeCount grows with each generation, and with each write that the expiry of a key cannot explain.
 	writeCount int64
 	// checksDeletions makes writeCount include deletions, at the cost of a read of the destination for each.

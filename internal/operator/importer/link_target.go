@@ -9,6 +9,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/slotkv/slotkv/internal/operator/admin"
 )
 
 // linkTarget is the node that sends a shard's snapshot and stream.
@@ -18,8 +20,9 @@ type linkTarget struct {
 	primaryReplicationID string
 }
 
-// selectLinkTarget returns the primary, unless it has min-replicas-to-write. A primary counts every link of its own as a
-// replica, whatever that acknowledges. Its replicas forward the same stream with the same offsets.
+// selectLinkTarget returns a replica, which forwards the same stream with the same offsets. A primary counts every link of
+// its own toward min-replicas-to-write, and does not announce that setting. So it is selected only while its writes are
+// paused, or if followsPrimary is set and the setting is off.
 func (f *follower) selectLinkTarget(ctx context.Context) (*linkTarget, error) {
 	primary := f.getPrimary()
 	info, err := f.source.readLinkInfo(ctx, primary)
@@ -28,7 +31,7 @@ func (f *follower) selectLinkTarget(ctx context.Context) (*linkTarget, error) {
 	} else if info["role"] != "master" {
 		// It may have discarded its backlog, which its successor still has.
 		return nil, errors.New("the node is no longer a primary")
-	} else if err := f.findLinkConflict(info); !errors.Is(err, errCountsAsReplica) {
+	} else if err := f.findLinkConflict(info); (f.followsPrimary || f.isSourcePaused) && !errors.Is(err, errCountsAsReplica) {
 		return &linkTarget{address: primary, primary: primary}, err
 	}
 	address, err := f.selectReplica(ctx, primary, info)
@@ -36,6 +39,19 @@ func (f *follower) selectLinkTarget(ctx context.Context) (*linkTarget, error) {
 		return nil, fmt.Errorf("%w, and the importer can follow none of its replicas: %w", errCountsAsReplica, err)
 	}
 	return &linkTarget{address: address, primary: primary, primaryReplicationID: info["master_replid"]}, nil
+}
+
+// requireReplicas fails for the first of shards whose primary has no replica.
+func (s *source) requireReplicas(ctx context.Context, shards []*admin.Shard) error {
+	for _, shard := range shards {
+		info, err := s.readLinkInfo(ctx, shard.Primary)
+		if err != nil {
+			return err
+		} else if info["connected_slaves"] == "0" {
+			return fmt.Errorf("source %s has no replica to follow; add one, or use --follow-primary and keep min-replicas-to-write off", shard.Primary)
+		}
+	}
+	return nil
 }
 
 // selectReplica prefers a replica that needs no new snapshot.

@@ -35,6 +35,8 @@ type LiveOptions struct {
 	Sources     []string
 	Credentials auth.ClientCredentials
 	Directory   string
+	// FollowsPrimary connects to each primary without min-replicas-to-write, instead of one of its replicas.
+	FollowsPrimary bool
 	// Finishes completes the import. The source's writes must be paused.
 	Finishes bool
 	// Repairs makes the comparison overwrite or delete the keys that differ.
@@ -123,6 +125,9 @@ func (l *liveImport) createFollowers(ctx context.Context) error {
 	if err == nil {
 		shards, err = l.source.listVerifiedShards(ctx)
 	}
+	if err == nil && !l.FollowsPrimary && !l.Finishes {
+		err = l.source.requireReplicas(ctx, shards)
+	}
 	if err != nil && l.plan.IsFenced {
 		return fmt.Errorf("%w; if the source is lost, 'slotkv import release' keeps the imported keys, and 'slotkv import abandon' deletes them", err)
 	} else if err != nil {
@@ -145,6 +150,7 @@ func (l *liveImport) createFollowers(ctx context.Context) error {
 		}
 		if err := l.plan.saveChange(func(p *plan) {
 			p.ShardSlots, p.MovedSlots, p.MayHaveExpiredKeys = listSlotSets(shards), slot.Set{}, false
+			p.IsSourceCluster, p.OmitsReadCounts = l.source.isCluster, l.source.omitsReadCounts
 		}); err != nil {
 			return err
 		}
@@ -160,6 +166,9 @@ func (l *liveImport) loadFollowers() error {
 		f := &follower{
 			source: l.source, router: l.router, reporter: l.reporter, slots: slots, phase: "connecting", isSourcePaused: l.Finishes,
 			plan: &l.plan, releasedSlots: slots.Intersect(l.releasedSlots), checksDeletions: !l.releasedSlots.IsEmpty() && l.source != nil,
+			omitsReadCounts:     l.plan.OmitsReadCounts,
+			isSourceCluster:     l.plan.IsSourceCluster,
+			followsPrimary:      l.FollowsPrimary,
 			skipsRejectedWrites: l.plan.MayHaveExpiredKeys && l.source != nil,
 			reservedBytes:       int64(1+len(l.plan.ShardSlots)) * reservedBytesPerShard,
 			pathPrefix:          filepath.Join(l.Directory, shardDirectoryName, strconv.Itoa(index)), hasReceived: make(chan struct{}, 1),

@@ -12,6 +12,10 @@ import (
 
 // plan is the durable state of a live import as a whole.
 type plan struct {
+	// IsSourceCluster and OmitsReadCounts describe the source for Release, which cannot ask it.
+	IsSourceCluster bool `json:"is_source_cluster,omitempty"`
+	OmitsReadCounts bool `json:"omits_read_counts,omitempty"`
+
 	DestinationID string     `json:"destination_id"`
 	ShardSlots    []slot.Set `json:"shard_slots"`
 	// MovedSlots are those that the source has started to move between its shards since the snapshots.

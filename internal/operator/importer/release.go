@@ -55,6 +55,10 @@ func (l *liveImport) releaseReceivedData(ctx context.Context) error {
 		var foreignSlots slot.Set
 		f.onForeignSlot = func(id slot.ID) { foreignSlots.Add(id) }
 		err := f.applyReceivedData(ctx)
+		if unverified := f.getState().UnverifiedSlots; !unverified.IsEmpty() {
+			l.reporter.reportFinding(Finding{Reason: fmt.Sprintf(
+				"slots %s had deletions after the last check for slot migrations, so keys that the source has moved may be missing", unverified)})
+		}
 		return errors.Join(err, l.plan.addMovedSlots(foreignSlots))
 	})
 	if err != nil {

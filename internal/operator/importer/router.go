@@ -92,14 +92,6 @@ func isRejectedWith(err error, replyPrefix string) bool {
 	return isRejected && strings.HasPrefix(rejection.reply, replyPrefix)
 }
 
-// explainUnknownSubcommand adds the remedy to the reply of a node of an earlier release.
-func explainUnknownSubcommand(err error) error {
-	if isRejectedWith(err, "ERR unknown subcommand") {
-		return fmt.Errorf("%w; an import requires that every node of the destination is upgraded", err)
-	}
-	return err
-}
-
 // bulkRouter pipelines many requests to the owners of their slots at once. It is safe for concurrent use.
 type bulkRouter struct {
 	pool         *respclient.Pool

@@ -161,6 +161,7 @@ func (f *follower) recordMovedSlots(ctx context.Context) error {
 	if !f.source.isCluster {
 		return nil
 	}
+	f.runLocked(func() { f.deletedSincePoll = slot.Set{} })
 	self, _, _ := f.source.readClusterNodes(ctx, f.getPrimary()) // self is empty if the primary does not answer.
 	if !self.hasAnyFlag("master") {
 		return nil
@@ -172,5 +173,9 @@ func (f *follower) recordMovedSlots(ctx context.Context) error {
 			moved.Add(id)
 		}
 	}
-	return f.plan.addMovedSlots(moved)
+	err := f.plan.addMovedSlots(moved)
+	if unverified := f.getState().UnverifiedSlots; err != nil || unverified.IsEmpty() {
+		return err
+	}
+	return f.saveState(func(state *followerState) { state.UnverifiedSlots = f.deletedSincePoll })
 }

@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -22,6 +23,8 @@ var errResharded = errors.New("the source has moved slots between shards; repeat
 type source struct {
 	*admin.Client
 	isCluster bool
+	// omitsReadCounts is set for versions 7.0 and 7.2, which replicate a group's position without its entries-read.
+	omitsReadCounts bool
 	// requiresAllSeeds is set for --finish. A standalone node that does not answer may have been promoted.
 	requiresAllSeeds bool
 }
@@ -51,6 +54,8 @@ func (s *source) inspect(ctx context.Context) (err error) {
 		if number, _ := strconv.Atoi(major); number < minMajorVersion {
 			return fmt.Errorf("source %s has version %q; a live import requires Redis %d or later, or Valkey", address, info["redis_version"], minMajorVersion)
 		}
+		version := cmp.Or(info["valkey_version"], info["redis_version"])
+		s.omitsReadCounts = strings.HasPrefix(version, "7.0.") || strings.HasPrefix(version, "7.2.")
 		s.isCluster = info["cluster_enabled"] == "1"
 		return nil
 	}

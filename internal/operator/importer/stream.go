@@ -28,6 +28,7 @@ const maxCheckpointBytes = 4 << 20
 func (f *follower) applySpool(ctx context.Context, applier *applier, spool *os.File) error {
 	state := f.getState()
 	t := &translator{slots: f.slots, reporter: f.reporter, database: state.Database, onForeignSlot: f.onForeignSlot}
+	t.omitsReadCounts = f.omitsReadCounts
 	t.addUnit = func(key []byte, commands ...[][]byte) error {
 		if f.releasedSlots.Contains(slot.HashKey(key)) {
 			return nil // countWrites fails unless the unit is an expiry, which the slot does by itself.
@@ -89,7 +90,14 @@ func (f *follower) applySpool(ctx context.Context, applier *applier, spool *os.F
 			return fmt.Errorf("%w; if repeating the command fails too, --skip-unsupported continues after a rejected command, and --restart takes a new snapshot", err)
 		}
 		// The receiver saves the checkpoint. An older one only repeats units that the slots then ignore.
-		f.runLocked(func() { f.state.AppliedOffset, f.state.Database = state.AppliedOffset, state.Database })
+		f.runLocked(func() {
+			f.state.AppliedOffset, f.state.Database = state.AppliedOffset, state.Database
+			if f.isSourceCluster {
+				f.state.UnverifiedSlots = f.state.UnverifiedSlots.Union(t.deletedSlots)
+				f.deletedSincePoll = f.deletedSincePoll.Union(t.deletedSlots)
+			}
+		})
+		t.deletedSlots = slot.Set{}
 	}
 }
 
@@ -99,7 +107,10 @@ type translator struct {
 	reporter *reporter
 	addUnit  func(key []byte, commands ...[][]byte) error
 	// onForeignSlot, if set, receives the slot of each write outside slots, which is then skipped.
-	onForeignSlot func(slot.ID)
+	onForeignSlot   func(slot.ID)
+	omitsReadCounts bool
+	// deletedSlots has the slot of each deleted key. The caller resets it.
+	deletedSlots slot.Set
 
 	database int64
 	// writeCount excludes deletions, which may be expirations. The caller resets both.
@@ -145,6 +156,9 @@ func (t *translator) translateCommand(args [][]byte) (err error) {
 
 func (t *translator) addPendingUnits() error {
 	for _, part := range t.pending {
+		if t.omitsReadCounts {
+			part.commands = invalidateReadCounts(part.commands)
+		}
 		if err := t.addUnit(part.key, part.commands...); err != nil {
 			return err
 		}
@@ -190,6 +204,7 @@ func (t *translator) translateWrite(name string, args [][]byte) error {
 	case name == "del" || name == "unlink":
 		for _, key := range args[1:] {
 			t.addDeletion(deletion{key: key})
+			t.deletedSlots.Add(slot.HashKey(key))
 		}
 	case name == "hdel" && len(args) > 2:
 		t.addDeletion(deletion{key: args[1], fields: args[2:]})

@@ -136,6 +136,18 @@ func appendMergingClaims(commands [][][]byte, args [][]byte) [][][]byte {
 	return commands
 }
 
+// invalidateReadCounts makes entries-read unknown after each claim that sets a group's position. The lag is then
+// computed from the stream, or is null, until a comparison copies the counter.
+func invalidateReadCounts(commands [][][]byte) (extended [][][]byte) {
+	for _, args := range commands {
+		extended = append(extended, args)
+		if last := len(args) - 1; last > 5 && command.IsKeyword(args[0], "xclaim") && command.IsKeyword(args[last-1], "lastid") {
+			extended = append(extended, makeCommand("XGROUP", []byte("SETID"), args[1], args[2], args[last], []byte("ENTRIESREAD"), []byte("-1")))
+		}
+	}
+	return extended
+}
+
 // compareStreams returns errDifferentValue if the entries, counters, group positions or owners of pending
 // entries differ. The source does not replicate every change of its consumers, delivery times and counts.
 func (c *comparer) compareStreams(ctx context.Context, key []byte) error {
