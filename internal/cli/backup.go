@@ -73,7 +73,7 @@ func newRestoreCommand() *cobra.Command {
 	cmd.Flags().Var((*slotSetValue)(&options.Slots), "slots", "restore only these slots, for example 0-99,200")
 	tag := cmd.Flags().String("tag", "", "restore only the keys with this hash tag, or with the tag of this key")
 	cmd.Flags().BoolVar(&options.Reloads, "reload", false, "load the backup even if its previous restore has loaded all data but not reported success; deletes the writes since")
-	cmd.Flags().BoolVar(&options.IsMarkerOptional, "without-marker", false, "delete keys even if --dir is read-only or full, so that 'backup prune' cannot see the restore")
+	cmd.Flags().BoolVar(&options.IsMarkerOptional, "without-marker", false, "restore even if --dir is read-only or full, so that 'backup prune' cannot see the restore")
 	cmd.MarkFlagsMutuallyExclusive("slots", "tag")
 	cmd.MarkFlagsMutuallyExclusive("reload", "tag")
 	return bindClusterAction(cmd, func(cmd *cobra.Command, client *admin.Client, _ []string) error {
@@ -142,6 +142,9 @@ func runBackupAction(cmd *cobra.Command, options *backup.Options, verb string, a
 func printBackupSummary(cmd *cobra.Command, verb string, summary backup.Summary) error {
 	return printReport(cmd, summary, func(w io.Writer) {
 		fmt.Fprintf(w, "%s:\t%d keys, %s\n", verb, summary.KeyCount, formatBytes(summary.RecordBytes))
+		if summary.Tag != "" {
+			fmt.Fprintf(w, "hash tag:\t%q\n", summary.Tag)
+		}
 		fmt.Fprintf(w, "backup:\t%s, %d parts, %s\n", summary.Directory, summary.PartCount, formatBytes(summary.FileBytes))
 		if len(summary.Dependencies) > 0 {
 			fmt.Fprintf(w, "needs:\t%s\n", strings.Join(summary.Dependencies, " "))

@@ -171,7 +171,7 @@ func TestRestoreRefusesBadInputBeforeAnyChange(t *testing.T) {
 		{"part-*-000001-0001.index", "is incomplete", nil},
 		{"manifest.json", "not a complete backup", nil},
 		{"manifest.json", "are in no part", func(s string) string { return strings.Replace(s, `"0-`, `"1-`, 1) }},
-		{"manifest.json", "format version 4", func(s string) string { return strings.Replace(s, `"format_version": 3`, `"format_version": 4`, 1) }},
+		{"manifest.json", "format version 5", func(s string) string { return strings.Replace(s, `"format_version": 4`, `"format_version": 5`, 1) }},
 	} {
 		paths, err := filepath.Glob(filepath.Join(directory, damage.name))
 		require.NoError(t, err)

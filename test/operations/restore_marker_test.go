@@ -157,7 +157,8 @@ func TestRestoreWithoutItsMarkerDeletesNoKey(t *testing.T) {
 	clustertest.RequireSuccess(t, append(arguments, "--without-marker")...)
 	require.EqualValues(t, 2, client.DBSize(t.Context()).Val())
 	require.NoError(t, client.FlushAll(t.Context()).Err())
-	clustertest.RequireSuccess(t, arguments...)
+	clustertest.RequireFailure(t, "--without-marker", arguments...)
+	clustertest.RequireSuccess(t, append(arguments, "--without-marker")...)
 	require.EqualValues(t, 2, client.DBSize(t.Context()).Val())
 }
 
@@ -172,8 +173,8 @@ func TestRestoreWithoutItsMarkerKeepsKeysFencedForAnotherBackup(t *testing.T) {
 	require.NoError(t, os.Remove(markers[0]))
 	require.NoError(t, os.MkdirAll(markers[0]+"/child", 0o700))
 	arguments := []string{"restore", "--seed", c.cluster.GetSeed(), "--dir", c.parent + "/good", "--replace"}
-	// The repetition of an interrupted restore needs no marker.
-	clustertest.RequireSuccess(t, arguments...)
+	clustertest.RequireFailure(t, "--without-marker", arguments...)
+	clustertest.RequireSuccess(t, append(arguments, "--without-marker")...)
 
 	c.setValue("later", 0)
 	const otherRestoreID = 1

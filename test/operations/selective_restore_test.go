@@ -55,6 +55,7 @@ func TestTagRestoreIsAtomicAndLeavesOtherTags(t *testing.T) {
 	restore := []string{"restore", "--seed", c.GetSeed(), "--dir", directory, "--tag"}
 	clustertest.RequireFailure(t, "--replace deletes them", append(restore, "b")...)
 	clustertest.RequireFailure(t, `no key with hash tag "absent"`, append(restore, "absent", "--replace")...)
+	clustertest.RequireFailure(t, "several hash tags", append(restore, "{b},{c}", "--replace")...)
 
 	var readers errgroup.Group
 	readContext, stopReads := context.WithCancel(ctx)

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/catalog"
+	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/base/objectstore"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/rpc/api"
@@ -25,6 +26,8 @@ import (
 const (
 	// FormatVersion covers the manifest, the parts and the stored layout of the keys in them.
 	FormatVersion = 3
+	// versionedFormat is FormatVersion with a Manifest.ClusterVersion. Release 0.4.0 would ignore that field, and refuses this number.
+	versionedFormat = 4
 	// IDName is the file that holds Manifest.ID. It is written first. A node that reads the expected ID
 	// there sees the same location as the command, and not a directory of its own with that path.
 	IDName       = "backup.id"
@@ -58,6 +61,8 @@ type Manifest struct {
 	ClusterID  string    `json:"cluster_id"`
 	StartedAt  time.Time `json:"started_at"`
 	FinishedAt time.Time `json:"finished_at"`
+	// ClusterVersion is the version that a shard needs to load the records. It is omitted up to version 4.
+	ClusterVersion clusterversion.Version `json:"cluster_version,omitempty"`
 	// PartCount detects a manifest that has lost a part without slots.
 	PartCount int              `json:"part_count"`
 	Parts     []api.BackupPart `json:"parts"`
@@ -65,10 +70,17 @@ type Manifest struct {
 	Catalog catalog.Catalog `json:"catalog,omitempty"`
 }
 
+// RequireClusterVersion records that the backup may hold records of version.
+func (m *Manifest) RequireClusterVersion(version clusterversion.Version) {
+	if version > clusterversion.Release040 {
+		m.FormatVersion, m.ClusterVersion = versionedFormat, max(m.ClusterVersion, version)
+	}
+}
+
 // Validate checks that the parts hold every slot exactly once.
 func (m *Manifest) Validate() error {
-	if m.FormatVersion < 1 || m.FormatVersion > FormatVersion {
-		return fmt.Errorf("it has format version %d; this binary supports 1 to %d", m.FormatVersion, FormatVersion)
+	if m.FormatVersion < 1 || m.FormatVersion > versionedFormat {
+		return fmt.Errorf("it has format version %d; this binary supports 1 to %d", m.FormatVersion, versionedFormat)
 	}
 	if m.PartCount != len(m.Parts) {
 		return fmt.Errorf("it lists %d parts, expected %d", len(m.Parts), m.PartCount)

@@ -210,6 +210,7 @@ func (s *Service) serveDescribe(ctx context.Context, id api.SnapshotID) (info ap
 	err = s.readPinned(ctx, id, func(p *pinnedSnapshot) {
 		info = api.SnapshotInfo{SnapshotID: id, Roles: p.roles, EstimatedBytes: s.shard.Store().EstimateBytes(p.roles.Owned)}
 		info.Catalog = s.shard.GetCatalog().SelectBackedUpSections()
+		info.ClusterVersion = s.shard.GetReplica().GetClusterVersion()
 	})
 	return info, err
 }

@@ -11,7 +11,6 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/keyspace"
@@ -33,8 +32,6 @@ const (
 var (
 	errNoRestoreID     = errors.New("restore_id is 0")
 	errOutdatedCommand = errors.New("the command is of an earlier release than the shard; use the slotkv binary of the nodes")
-	// A backup may hold the records of any version up to clusterversion.Release030.
-	errUpgradeIncomplete = errors.New("a replica of the shard may run an earlier release; finish the upgrade before a restore")
 )
 
 // executeOnSlots runs each request as a client's command is run, so migrations and failovers treat it alike.
@@ -64,10 +61,6 @@ func (s *Service) serveRestoreStep(_ context.Context, request api.RestoreStepReq
 		return api.RestoreResponse{}, err
 	} else if request.RestoreID == 0 {
 		return api.RestoreResponse{Refusal: errNoRestoreID.Error()}, nil
-	} else if request.Step == api.ImportStepFence && !s.shard.HasClusterVersion(clusterversion.Release040) {
-		return api.RestoreResponse{Refusal: "a live import requires that every replica of the shard is upgraded"}, nil
-	} else if request.Step == api.RestoreStepFence && !s.shard.HasClusterVersion(clusterversion.Release030) {
-		return api.RestoreResponse{Refusal: errUpgradeIncomplete.Error()}, nil
 	}
 	if request.Step == api.RestoreStepInspect {
 		return s.inspectSlots(request), nil
@@ -122,14 +115,11 @@ func (s *Service) makeLeaseKey(c *command.Context, leaseID uint64) leaseKey {
 	return leaseKey{leaseID, term, c.Txn.GetValidityID()}
 }
 
-// checkLease admits the command of release 0.3.0, which has no leases, until the shard has switched to a later version.
 func (s *Service) checkLease(c *command.Context, leaseID uint64) error {
-	if leaseID != 0 {
-		return s.leases.checkLease(c.Txn.GetSlot(), s.makeLeaseKey(c, leaseID), time.Now())
-	} else if s.shard.HasClusterVersion(clusterversion.Release040) {
+	if leaseID == 0 {
 		return errOutdatedCommand
 	}
-	return nil
+	return s.leases.checkLease(c.Txn.GetSlot(), s.makeLeaseKey(c, leaseID), time.Now())
 }
 
 func (s *Service) inspectSlots(request api.RestoreStepRequest) api.RestoreResponse {
@@ -209,8 +199,6 @@ func (s *Service) serveRestoreTag(_ context.Context, request api.RestoreTagReque
 		return api.RestoreResponse{}, err
 	} else if request.RestoreID == 0 {
 		return api.RestoreResponse{Refusal: errNoRestoreID.Error()}, nil
-	} else if !s.shard.HasClusterVersion(clusterversion.Release030) {
-		return api.RestoreResponse{Refusal: errUpgradeIncomplete.Error()}, nil
 	}
 	unquoted, err := strconv.Unquote(request.QuotedKey)
 	if checksum := xxh3.Hash(request.Puts); checksum != request.Checksum {

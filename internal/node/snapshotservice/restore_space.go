@@ -25,11 +25,6 @@ func (s *Service) useStore(id api.ShardID, use func(*storage.Store)) error {
 	return nil
 }
 
-func (s *Service) serveRestoreSpace(ctx context.Context, request api.RestoreSpaceRequest) (int64, error) {
-	disk, err := s.serveRestoreDisk(ctx, request)
-	return disk.SpareBytes, err
-}
-
 func (s *Service) serveRestoreDisk(_ context.Context, request api.RestoreSpaceRequest) (disk api.RestoreDisk, err error) {
 	err = s.useStore(request.Shard, func(store *storage.Store) {
 		storedBytes := request.RestoredBytes + store.EstimateBytes(request.KeptSlots)

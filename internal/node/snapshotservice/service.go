@@ -67,7 +67,6 @@ func (s *Service) Serve() {
 		api.DescribeSnapshot.Handle(s.endpoint, s.serveDescribe),
 		api.ChecksumSnapshot.Handle(s.endpoint, s.serveChecksum),
 		api.CloseSnapshot.Handle(s.endpoint, s.serveClose),
-		api.MeasureRestoreSpace.Handle(s.endpoint, s.serveRestoreSpace),
 		api.MeasureRestoreDisk.Handle(s.endpoint, s.serveRestoreDisk),
 		api.ReclaimRestoreSpace.Handle(s.endpoint, s.serveReclaimSpace),
 		api.RunRestoreStep.Handle(s.endpoint, s.serveRestoreStep),

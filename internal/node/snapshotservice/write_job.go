@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/base/objectstore"
 	"github.com/slotkv/slotkv/internal/node/archive"
 	"github.com/slotkv/slotkv/internal/rpc/api"
@@ -31,7 +30,7 @@ func (s *Service) writeBackup(ctx context.Context, j *job, store objectstore.Sto
 			return
 		}
 		// The command writes the manifest, and only that of release 0.2.0 has no unique names.
-		if !archive.HasUniqueName(request.NamePrefix) && s.shard.HasClusterVersion(clusterversion.Release030) {
+		if !archive.HasUniqueName(request.NamePrefix) {
 			err = errOutdatedCommand
 			return
 		}

@@ -182,6 +182,7 @@ func (c *creator) claimSlots(info api.SnapshotInfo) api.WriteBackupRequest {
 	defer c.mutex.Unlock()
 	c.jobCount++
 	c.manifest.Catalog = c.manifest.Catalog.Merge(info.Catalog)
+	c.manifest.RequireClusterVersion(info.ClusterVersion)
 	request := api.WriteBackupRequest{
 		SnapshotID: info.SnapshotID, Slots: c.unclaimed.Intersect(info.Roles.Owned), NamePrefix: archive.FormatNamePrefix(c.manifest.ID, c.jobCount),
 		Base: api.BackupBase{Name: c.base.Name, IsTrusted: c.TrustsBase},

@@ -43,7 +43,7 @@ type Options struct {
 	ReplacesKeys bool
 	// Reloads lets Restore load a backup whose previous restore has loaded all data, but has not reported its success.
 	Reloads bool
-	// IsMarkerOptional lets Restore delete keys even if it cannot write the marker that protects the backup from Prune.
+	// IsMarkerOptional lets Restore run even if it cannot write the marker that protects the backup from Prune.
 	IsMarkerOptional bool
 	// ReportSuccess, if set, is called by Restore before it records its success in the cluster. Until then a
 	// repetition deletes nothing.

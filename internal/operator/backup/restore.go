@@ -53,7 +53,7 @@ func Restore(ctx context.Context, client *admin.Client, options Options) (Summar
 			err = r.checkDiskSpace(ctx)
 		}
 		if err == nil {
-			err = r.loadSlots(ctx, inspection)
+			err = r.loadSlots(ctx)
 		}
 		if err != nil {
 			return Summary{}, err
@@ -162,26 +162,13 @@ func (r *restorer) getMarkerName() string {
 	return fmt.Sprintf("%s%s-%08x", archive.RestoreMarkerPrefix, r.status.Load().ClusterID, r.restoreID>>32)
 }
 
-// findInterruptedSlots returns the slots that are fenced by an earlier attempt with the same marker name. A slot that
-// is fenced for another backup may still have its previous keys.
-func (r *restorer) findInterruptedSlots(inspection api.RestoreInspection) (interrupted slot.Set) {
-	for id, slots := range inspection.SlotsByRestoreID {
-		if id>>32 == r.restoreID>>32 {
-			interrupted = interrupted.Union(slots)
-		}
-	}
-	return interrupted.Intersect(inspection.Fenced).Subtract(inspection.Importing)
-}
-
 // reserveBackup keeps Prune from deleting the backup. No failure removes the marker, because an earlier or a
 // concurrent attempt, which shares it, may have deleted keys.
-func (r *restorer) reserveBackup(ctx context.Context, inspection api.RestoreInspection) error {
+func (r *restorer) reserveBackup(ctx context.Context) error {
 	putContext, cancel := context.WithTimeout(ctx, markerTimeout)
 	defer cancel()
 	err := r.store.Put(putContext, r.getMarkerName(), nil) // Like the marker of Prune, it needs no block of a full disk.
-	// A location that is read-only or full remains restorable into empty slots, and such a restore can be repeated.
-	hasKeysToLose := !r.findInterruptedSlots(inspection).ContainsAll(inspection.WithKeys)
-	if err != nil && hasKeysToLose && !r.IsMarkerOptional {
+	if err != nil && !r.IsMarkerOptional {
 		return fmt.Errorf("cannot write the file that keeps 'slotkv backup prune' from deleting %s during the restore: %w; "+
 			"allow the write, or suspend pruning until the restore has succeeded and use --without-marker", r.Directory, err)
 	}
@@ -201,8 +188,8 @@ func (r *restorer) startCleanup(ctx context.Context) (context.Context, context.C
 }
 
 // loadSlots fences every slot, and only then deletes and writes data.
-func (r *restorer) loadSlots(ctx context.Context, inspection api.RestoreInspection) error {
-	if err := r.reserveBackup(ctx, inspection); err != nil {
+func (r *restorer) loadSlots(ctx context.Context) error {
+	if err := r.reserveBackup(ctx); err != nil {
 		return fmt.Errorf("no key was deleted: %w", err)
 	}
 	if err := r.restoreCatalog(ctx); err != nil {

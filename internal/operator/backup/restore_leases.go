@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/slotkv/slotkv/internal/operator/admin"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 )
 
@@ -14,7 +13,7 @@ func (r *restorer) acquireLease(ctx context.Context, shard api.ShardStatus, requ
 	request.Step, request.AcquiresLease = api.RestoreStepInspect, true
 	response, address, err := r.inspectSlots(ctx, shard, request)
 	for id, slots := range response.Inspection.SlotsByRestoreID {
-		changed := slots.Intersect(response.Committed).Subtract(r.inspectedIDs[id]).Subtract(r.slotsWithUnknownID)
+		changed := slots.Intersect(response.Committed).Subtract(r.inspectedIDs[id])
 		if r.inspectedIDs != nil && id != r.restoreID && !changed.IsEmpty() {
 			response.Refusal = fmt.Sprintf("another restore or import has written to slots %s since this one began", changed)
 		}
@@ -22,19 +21,12 @@ func (r *restorer) acquireLease(ctx context.Context, shard api.ShardStatus, requ
 	return response, api.ShardStatus{ID: shard.ID, Leader: address}, err
 }
 
-// inspectSlots refuses a leader of a release before 0.3.0, which would load records that it misreads. Later ones
-// check their shard's cluster version themselves.
+// inspectSlots precedes every write. It refuses a shard that could misread the records of the backup.
 func (r *restorer) inspectSlots(ctx context.Context, shard api.ShardStatus, request api.RestoreStepRequest) (api.RestoreResponse, string, error) {
 	response, address, err := callLeader(ctx, r, shard, api.RunRestoreStep, request)
-	if _, isChecked := r.checkedLeaders.Load(address); err != nil || response.ClusterVersion != 0 || isChecked {
-		return response, address, err
+	if err == nil && response.Refusal == "" && r.manifest != nil && response.ClusterVersion < r.manifest.ClusterVersion {
+		response = api.RestoreResponse{Refusal: fmt.Sprintf("the backup has cluster version %d, but shard %d has version %d; finish the upgrade first",
+			r.manifest.ClusterVersion, shard.ID, response.ClusterVersion)}
 	}
-	// Release 0.3.0 reports no version here, but is the first with this method.
-	if _, err := callNode(ctx, r.client, address, api.GetDirectStatus, api.Empty{}); admin.IsRefusal(err) {
-		return api.RestoreResponse{Refusal: fmt.Sprintf("node %s runs a release before 0.3.0 (%v); finish the upgrade first", address, err)}, address, nil
-	} else if err != nil {
-		return api.RestoreResponse{}, address, err
-	}
-	r.checkedLeaders.Store(address, true)
-	return response, address, nil
+	return response, address, err
 }

@@ -32,12 +32,8 @@ type restorer struct {
 	restoreID uint64
 	// inspectedIDs, unless nil, is api.RestoreInspection.SlotsByRestoreID from before the first write.
 	inspectedIDs map[uint64]slot.Set
-	// slotsWithUnknownID were inspected by a leader of release 0.3.0, so inspectedIDs lacks them.
-	slotsWithUnknownID slot.Set
 	// disksByAddress holds the answers to checkDiskSpace.
 	disksByAddress map[string]api.RestoreDisk
-	// checkedLeaders has the addresses that inspectSlots has found to run release 0.3.0.
-	checkedLeaders sync.Map
 	// failedReplicas has the addresses at which a check has failed.
 	failedReplicas sync.Map
 	// slotBytes holds the estimated stored size of each selected slot.
@@ -91,9 +87,6 @@ func (r *restorer) runStep(ctx context.Context, step api.RestoreStep) (inspectio
 			if slots = slots.Intersect(response.Committed); !slots.IsEmpty() {
 				inspection.SlotsByRestoreID[id] = slots.Union(inspection.SlotsByRestoreID[id])
 			}
-		}
-		if r.inspectedIDs == nil && step == api.RestoreStepInspect && response.ClusterVersion == 0 {
-			r.slotsWithUnknownID = r.slotsWithUnknownID.Union(response.Committed)
 		}
 		meter.addProgress(float64(response.Committed.Len())/float64(r.Slots.Len()), 0)
 		return response, err

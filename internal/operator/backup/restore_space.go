@@ -45,12 +45,8 @@ func (r *restorer) checkDiskSpace(ctx context.Context) error {
 			disk, hasAnswered := r.disksByAddress[replica.ClientAddress]
 			restoredSlots, growthBytes := r.sumDiskUsers(shards, replica)
 			if missingBytes := growthBytes - disk.GrowthBytes - disk.SpareBytes; hasAnswered && missingBytes > 0 {
-				err := fmt.Errorf("the backup needs about %d MiB on the disk of node %s of shard %d, counting all replicas on that disk, which lacks %d MiB above its reserve",
+				return fmt.Errorf("the backup needs about %d MiB on the disk of node %s of shard %d, counting all replicas on that disk, which lacks %d MiB above its reserve",
 					r.sumSlotBytes(restoredSlots...)>>20, replica.ClientAddress, shard.ID, missingBytes>>20+1)
-				if disk.FileSystemID == "" && disk.SpareBytes >= 0 {
-					err = fmt.Errorf("%w; this is an upper bound until the machine's nodes are upgraded", err)
-				}
-				return err
 			}
 		}
 	}
@@ -109,12 +105,7 @@ func (r *restorer) measureDisks(ctx context.Context, shards []api.ShardStatus) e
 func (r *restorer) measureDisk(ctx context.Context, address string, request api.RestoreSpaceRequest) (api.RestoreDisk, error) {
 	ctx, cancel := context.WithTimeout(ctx, measureTimeout)
 	defer cancel()
-	disk, err := admin.CallNode(ctx, r.client, address, api.MeasureRestoreDisk, request)
-	if admin.IsRefusal(err) { // Release 0.3.0 lacks that method.
-		disk.GrowthBytes = request.RestoredBytes
-		disk.SpareBytes, err = admin.CallNode(ctx, r.client, address, api.MeasureRestoreSpace, request)
-	}
-	return disk, err
+	return admin.CallNode(ctx, r.client, address, api.MeasureRestoreDisk, request)
 }
 
 // reclaimDiskSpace returns once every replica that answers has room for its share of the backup, or

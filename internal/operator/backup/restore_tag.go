@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"regexp"
 	"slices"
 	"strconv"
 
@@ -22,9 +23,14 @@ import (
 // maxTagBytes keeps the restore of a tag within one command and one log entry.
 const maxTagBytes = 32 << 20
 
+var tagListPattern = regexp.MustCompile(`(?s)^[^{]*\{[^}]+\}.*\{[^}]+\}`)
+
 // RestoreTag replaces the keys with one hash tag by those of the backup, in one transaction. tag is the
 // tag itself or any key that has it.
 func RestoreTag(ctx context.Context, client *admin.Client, tag string, options Options) (Summary, error) {
+	if tagListPattern.MatchString(tag) {
+		return Summary{}, fmt.Errorf("--tag %q has several hash tags, expected one; run one restore for each", tag)
+	}
 	r, err := newRestorer(ctx, client, options)
 	if err != nil {
 		return Summary{}, err
@@ -36,6 +42,7 @@ func RestoreTag(ctx context.Context, client *admin.Client, tag string, options O
 	}
 	r.restoreID, r.Slots = rand.Uint64()|1, slots
 	summary := r.summarize()
+	summary.Tag = string(slot.FindHashTag([]byte(tag)))
 	summary.KeyCount, summary.RecordBytes = int64(keyCount), int64(len(puts))
 	return summary, r.writeTag(ctx, api.RestoreTagRequest{
 		RestoreID: r.restoreID, QuotedKey: strconv.Quote(tag), ReplacesKeys: r.ReplacesKeys, Puts: puts, Checksum: xxh3.Hash(puts),
@@ -47,17 +54,17 @@ func (r *restorer) writeTag(ctx context.Context, request api.RestoreTagRequest) 
 	acquireLease := func(ctx context.Context, shard api.ShardStatus) (api.RestoreResponse, api.ShardStatus, error) {
 		return r.acquireLease(ctx, shard, api.RestoreStepRequest{Shard: shard.ID, RestoreID: r.restoreID, Slots: r.Slots, QuotedKey: request.QuotedKey, TagBytes: len(request.Puts)})
 	}
-	isOutcomeUnknown, isUnleased := false, false
+	isOutcomeUnknown := false
 	err := r.sendToOwners(ctx, r.Slots, func(shard api.ShardStatus, _ slot.Set) (api.RestoreResponse, error) {
 		lease, leader, err := acquireLease(ctx, shard)
 		if err != nil || lease.Refusal != "" || lease.Committed.IsEmpty() {
 			return api.RestoreResponse{Refusal: lease.Refusal}, err
-		} else if r.inspectedIDs == nil && lease.LeaseID != 0 {
+		} else if r.inspectedIDs == nil {
 			r.inspectedIDs = maps.Collect(maps.All(lease.Inspection.SlotsByRestoreID))
 		}
 		request.Shard, request.LeaseID = shard.ID, lease.LeaseID
 		response, _, err := callLeader(ctx, r, leader, api.RestoreTag, request)
-		isOutcomeUnknown, isUnleased = isOutcomeUnknown || response.Refusal == "", isUnleased || lease.LeaseID == 0
+		isOutcomeUnknown = isOutcomeUnknown || response.Refusal == ""
 		return response, err
 	})
 	if err == nil || !isOutcomeUnknown {
@@ -71,7 +78,7 @@ func (r *restorer) writeTag(ctx context.Context, request api.RestoreTagRequest) 
 		lease, _, err = acquireLease(ctx, shard)
 		return lease, err
 	})
-	if cleanupErr != nil || isUnleased || lease.LeaseID == 0 {
+	if cleanupErr != nil || lease.LeaseID == 0 {
 		return fmt.Errorf("the tag may have been restored; read its keys before you repeat the restore: %w", err)
 	} else if _, isRestored := lease.Inspection.SlotsByRestoreID[r.restoreID]; isRestored {
 		return nil

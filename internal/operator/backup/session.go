@@ -30,6 +30,8 @@ type Summary struct {
 	// FileBytes is the size of the backup's own files. Its other records are in the backups of Dependencies.
 	FileBytes    int64    `json:"file_bytes"`
 	Dependencies []string `json:"dependencies,omitempty"`
+	// Tag is the hash tag that RestoreTag has restored.
+	Tag string `json:"tag,omitempty"`
 	// RelayReason says why data has passed through this process, and is empty if none has.
 	RelayReason string `json:"relay_reason,omitempty"`
 }

@@ -89,7 +89,7 @@ type RestoreResponse struct {
 	Refusal    string            `json:"refusal,omitempty"`
 	IsDiskFull bool              `json:"is_disk_full,omitempty"`
 	Inspection RestoreInspection `json:"survey,omitzero"`
-	// LeaseID and ClusterVersion answer RestoreStepInspect. The releases before 0.4.0 omit them.
+	// LeaseID and ClusterVersion answer RestoreStepInspect.
 	LeaseID        uint64                 `json:"lease_id,omitempty"`
 	ClusterVersion clusterversion.Version `json:"cluster_version,omitempty"`
 }
@@ -104,7 +104,7 @@ type RestoreSpaceRequest struct {
 
 // RestoreDisk answers a RestoreSpaceRequest with the values that the replicas of one file system must combine.
 type RestoreDisk struct {
-	// SpareBytes is the answer of MeasureRestoreSpace, which assumes that no other replica grows.
+	// SpareBytes is the free space above the reserve after the restore, assuming that no other replica grows.
 	SpareBytes int64 `json:"spare_bytes"`
 	// GrowthBytes is the change of the replica's size on disk, and may be negative.
 	GrowthBytes int64 `json:"growth_bytes"`
@@ -121,7 +121,6 @@ type ReclaimSpaceRequest struct {
 
 // The methods of a node for restores. Those that write need the leader.
 const (
-	MeasureRestoreSpace = transport.Method[RestoreSpaceRequest, int64]("shard.restore_space")
 	MeasureRestoreDisk  = transport.Method[RestoreSpaceRequest, RestoreDisk]("shard.restore_disk")
 	ReclaimRestoreSpace = transport.Method[ReclaimSpaceRequest, bool]("shard.restore_reclaim")
 	RunRestoreStep      = transport.Method[RestoreStepRequest, RestoreResponse]("shard.restore_step")

@@ -2,6 +2,7 @@ package api
 
 import (
 	"github.com/slotkv/slotkv/internal/base/catalog"
+	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 )
@@ -39,6 +40,8 @@ type SnapshotInfo struct {
 	EstimatedBytes int64     `json:"estimated_bytes"`
 	// Catalog holds the sections that belong in a backup. It may be newer than the pinned state.
 	Catalog catalog.Catalog `json:"catalog,omitempty"`
+	// ClusterVersion is at least that of every record in the snapshot. Release 0.4.0 omits it.
+	ClusterVersion clusterversion.Version `json:"cluster_version,omitempty"`
 }
 
 // SnapshotCursor is the next storage key to read. The zero value is the start.

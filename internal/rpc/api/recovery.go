@@ -10,6 +10,8 @@ import (
 type ForceRecoveryRequest struct {
 	// Controller is the address of a controller, or empty for the node's own shard replica.
 	Controller string `json:"controller,omitempty"`
+	// AcceptsStaleMap recovers a shard although the survivor cannot confirm the owners of its slots.
+	AcceptsStaleMap bool `json:"accepts_stale_map,omitempty"`
 }
 
 // ForceRecoveryResponse describes the log from which the group continues.
