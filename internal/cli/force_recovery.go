@@ -23,6 +23,7 @@ func newForceRecoveryCommand() *cobra.Command {
 	}
 	controller := cmd.Flags().String("controller", "", "recover the controllers from the one at this address")
 	isAccepted := cmd.Flags().Bool("accept-data-loss", false, "confirm that acknowledged writes may be lost")
+	acceptsStaleMap := cmd.Flags().Bool("accept-stale-map", false, "recover a shard that cannot confirm its slots; it may serve moved ones")
 	return bindClusterAction(cmd, func(cmd *cobra.Command, client *admin.Client, _ []string) error {
 		if !*isAccepted {
 			return errors.New("a forced recovery can lose acknowledged writes; confirm it with --accept-data-loss")
@@ -30,7 +31,8 @@ func newForceRecoveryCommand() *cobra.Command {
 		if len(client.ListSeeds()) != 1 {
 			return fmt.Errorf("--seed must name exactly one node, not %v", client.ListSeeds())
 		}
-		response, err := admin.CallNode(cmd.Context(), client, client.ListSeeds()[0], api.ForceRecovery, api.ForceRecoveryRequest{Controller: *controller})
+		request := api.ForceRecoveryRequest{Controller: *controller, AcceptsStaleMap: *acceptsStaleMap}
+		response, err := admin.CallNode(cmd.Context(), client, client.ListSeeds()[0], api.ForceRecovery, request)
 		if err != nil {
 			return err
 		}

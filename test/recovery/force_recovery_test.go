@@ -153,6 +153,28 @@ func TestSurvivorWithoutControllersServesNoExportedSlot(t *testing.T) {
 	})
 }
 
+func TestSurvivorThatCannotConfirmItsMapIsRefused(t *testing.T) {
+	f := startShard(t, clustertest.Options{ShardCount: 2})
+	f.setKeys("original", keptKey, exportedKey)
+	f.retryCommand("verify", "--seed", f.GetSeed())
+	survivor := f.FindFollowers(0)[0]
+	f.Stop(survivor)
+	f.Migrate("0-999", 1)
+	f.Kill(f.ListControllers()...)
+	f.Kill(localcluster.ExcludeProcesses(f.ListNodes(), survivor)...)
+	f.Start(survivor)
+	arguments := []string{"force-recovery", "--seed", survivor.ClientAddress, "--accept-data-loss"}
+	clustertest.WaitUntil(t, "the survivor refuses", func() error {
+		result := clustertest.RunCommand(t, arguments...)
+		require.NotZero(t, result.ExitCode)
+		if !strings.Contains(result.Stderr, "--accept-stale-map") {
+			return errors.New(result.Stderr)
+		}
+		return nil
+	})
+	f.retryCommand(append(arguments, "--accept-stale-map")...)
+}
+
 func TestNewerOfTwoSurvivingCopiesOfASlotIsKept(t *testing.T) {
 	f := startShard(t, clustertest.Options{ShardCount: 3})
 	var survivors []*clustertest.Process

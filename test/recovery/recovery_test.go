@@ -278,7 +278,8 @@ func TestForceRecoveryAfterLosingAMajority(t *testing.T) {
 	for _, p := range lost {
 		f.eraseDisk(p)
 	}
-	for _, arguments := range [][]string{arguments, append(arguments, "--controller", controllers[0].PeerAddress)} {
+	for _, flags := range [][]string{{"--accept-stale-map"}, {"--controller", controllers[0].PeerAddress}} {
+		arguments := slices.Concat(arguments, flags)
 		clustertest.WaitUntil(t, "the recovery is accepted", func() error {
 			if result := clustertest.RunCommand(t, arguments...); result.ExitCode != 0 {
 				return errors.New(result.Stderr)
