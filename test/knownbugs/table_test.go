@@ -12,11 +12,8 @@ type knownBug struct {
 var knownBugs = []knownBug{
 	// Lost writes.
 	{script: "prune_deletes_backup_without_marker", dependsOnTiming: true},
-	{script: "importer_counts_after_config_set"},
 	{script: "former_directory_counts_after_trust_disks"},
 	{script: "old_majority_serves_after_force_recovery", dependsOnTiming: true},
-	{script: "isolated_survivor_serves_moved_slot", dependsOnTiming: true},
-	{script: "release_omits_slot_moved_after_last_poll", dependsOnTiming: true},
 
 	// Wrong answers.
 	{script: "resent_flush_hides_moved_slot"},

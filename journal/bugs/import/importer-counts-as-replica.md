@@ -22,3 +22,7 @@ without replicas offers no other stream, so only refusing every such source woul
 None both streams and never counts.
 
 **Test.** `TestImporterFollowsAReplicaOfAPrimaryWithMinReplicas` and `TestImporterChangesItsReplicaAtAFailoverOfAClusterWithMinReplicas`. The original script passes, adapted to await the link at either node. The known-bug script `importer_counts_after_config_set` shows the rest.
+
+**Later change.** The remaining second is closed by default: the importer always follows a replica, and a serving primary needs `--follow-primary`.
+The cost is that it waits while a shard has no replica. `TestImporterNeverConnectsToAServingPrimaryByDefault` replaces the script, whose set-up is now
+refused. Its adapted copy gives the source one replica and requires two.

@@ -13,4 +13,6 @@ that is not followed, cannot be seen.
 
 **Test:** `TestReleaseNamesASlotThatTheSourceWasMoving`.
 
-**Still open.** The known bug `release_omits_slot_moved_after_last_poll` kills the source 10 ms after such a move. The key is missing, and the release prints no warning.
+**A move after the last poll.** `MIGRATE` arrives as `DEL`, so the importer stores the slots with a deletion since the last successful poll, and the
+release names them. An ordinary deletion in that half second causes the same warning. `TestReleaseNamesASlotWithADeletionAfterTheLastPoll` replaces
+the script `release_omits_slot_moved_after_last_poll`, whose adapted copy adds `--follow-primary`.

@@ -14,3 +14,7 @@ node delays the command by up to 2 s.
 A survivor that reaches nobody who knows of the migration still serves the slot until it does, so the manual puts the controllers first.
 
 **Test.** `TestSurvivorWithoutControllersServesNoExportedSlot`. The known bug `isolated_survivor_serves_moved_slot` shows the remainder.
+
+**Later change.** The command now refuses unless the controllers or a majority of every other shard has answered; `--accept-stale-map` overrides that.
+Elections are unchanged. Without the controllers, a move to a shard that no answering node knows of is still missed.
+`TestSurvivorThatCannotConfirmItsMapIsRefused` replaces the script. Its adapted copy accepts the refusal, and still requires that no stale value is read.
