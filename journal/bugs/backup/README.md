@@ -22,6 +22,7 @@ Common causes:
 - [`backup prune` deleted the backup that a restore was loading](prune-deletes-backup-under-restore.md)
 - [`backup prune --delete-incomplete` deleted a backup that had just succeeded](prune-deletes-completed-backup.md)
 - [On a full backup disk, `backup prune` deleted the backup that a restore was loading](prune-deletes-restore-source-on-full-disk.md)
+- [An interrupted prune failed forever if a repeated DELETE got 404](prune-fails-after-404.md)
 - [`backup prune` could not free a full backup disk](prune-fails-on-full-disk.md)
 - [After one backup under a fast clock, `backup prune` deleted every newer backup](prune-trusts-backup-time.md)
 - [A restore without its marker deleted the keys that an interrupted restore had only fenced](read-only-restore-deletes-fenced-keys.md)
@@ -31,6 +32,7 @@ Common causes:
 - [A repeated restore reported success without the scripts of `SCRIPT LOAD`](repeated-restore-omits-scripts.md)
 - [An interrupted repetition of a restore removed the marker of the first attempt](repeated-restore-removes-marker.md)
 - [A backup held half of each `RENAME` after its follower had restarted](replayed-backup-marker.md)
+- [A restore accepted a newer backup, a list of tags, or a backup that a prune could delete](restore-accepts-unsafe-input.md)
 - [During a rolling upgrade, a restore blamed another restore that did not exist](restore-blames-another-after-upgrade.md)
 - [An interrupted restore left slots fenced although it reported their release](restore-cancel-overtakes-fence.md)
 - [A restore through a link deleted the keys and then failed if the link was repointed](restore-follows-repointed-link.md)

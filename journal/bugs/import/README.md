@@ -50,3 +50,4 @@ Common causes:
 - [The source's `SHUTDOWN` waited for an importer whose snapshot had not started](source-shutdown-waits-before-snapshot.md)
 - [The source's `SHUTDOWN` waited for the importer's snapshot](source-shutdown-waits-for-snapshot.md)
 - [A live import could not reach a source with null endpoints](source-with-null-endpoints.md)
+- [A stream with a wrong length failed a whole file, and a release left a wrong group lag](stream-counters.md)

@@ -21,6 +21,7 @@ Common causes:
 - [A replica that was down during a move with `trust-disks` accepted the former directory (fixed unless all controllers are out of reach)](former-directory-after-trust-disks.md)
 - [A node's former directory still counted as current after the node had run from a copy](former-directory-keeps-proof.md)
 - [A former directory voted after the node had run on another host or under another user](former-directory-on-another-host.md)
+- [A durability marker on a disk proved an old snapshot, and an unlinked one went unnoticed](marker-off-tmpfs-or-unlinked.md)
 - [After a forced recovery, spares replaced no dead replica](no-repair-after-forced-recovery.md)
 - [An old majority that is cut off serves after `force-recovery`, which no protocol can avoid (open)](old-majority-after-forced-recovery.md)
 - [`recover-controllers` used only its first seed](recover-controllers-needs-first-seed.md)

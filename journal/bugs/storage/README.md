@@ -19,6 +19,7 @@ Common causes:
 - [A file system without free inodes made a shard hang](inode-exhaustion.md)
 - [An intact store of 0.2.0 was declared damaged after a kill within an ingestion](intact-old-store-is-declared-damaged.md)
 - [One flipped bit in a manifest passed `backup check`, and prune then deleted needed data](manifest-without-checksum.md)
+- [A start without one empty file deleted every table](missing-marker-deletes-tables.md)
 - [A large `COPY` used up the disk reserve, so that reads and deletes hung](multi-entry-write-exhausts-disk-reserve.md)
 - [Without hard links, all nodes exited at their first checkpoint](no-hard-links.md)
 - [Overwrites filled a small disk while a slow reader or an import postponed compaction](overwrites-outlast-postponed-compaction.md)
