@@ -110,7 +110,7 @@ func (b *batch) yieldToWaiters(op *operation) {
 	if !op.route.hasSlot || !b.server.waiters.HasReadyWaiter(op.route.slot) {
 		return
 	}
-	request, isWaiter := b.describeRequest(op), b.client.getWaiter() != nil
+	request, isWaiter := b.describeRequest(op), b.client.getWaiter() != nil || b.request.IsDryRun
 	b.server.waiters.Yield(&request, func() {
 		b.turn.Suspend()
 		if isWaiter {

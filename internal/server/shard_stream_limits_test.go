@@ -2,6 +2,7 @@ package server
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -64,4 +65,18 @@ func TestThrottleEndsARoutedPipelineAtItsFirstWrite(t *testing.T) {
 	stream := openTestStream(t, s.findLeader())
 	reply := stream.requireReply(stream.sendRequest(newWrite(1), "GET {b}k", "INCR {b}k", "INCR {b}k"), wire.StatusError, "$-1")
 	require.Equal(t, outcome.NewRefusal(outcome.Throttled), reply.Err)
+}
+
+func TestRoutedRequestsOfOneSlotLeaveMemoryForOthers(t *testing.T) {
+	s := startTestShard(t, Config{ClientMemoryBytes: 8 << 20})
+	node := s.findLeader()
+	stream, value := openTestStream(t, node), strings.Repeat("v", 30_000)
+	defer holdLocks(t, node, shard.Request{Slot: slotOfB, Key: []byte("{b}"), IsWrite: true})()
+	for sequence := range uint64(100) {
+		stream.sendRequest(newWrite(sequence+1), "SET {b}k "+value)
+	}
+	require.Equal(t, outcome.NewRefusal(outcome.Overloaded), stream.receiveReply(stream.lastCallID).Err)
+	other := newWrite(101)
+	other.Slot = slotOfC
+	stream.requireReply(stream.sendRequest(other, "SET {c}k "+value), wire.StatusOK, "+OK")
 }

@@ -66,13 +66,13 @@ func (x *execution) prepareAttempt(c *command.Context, runError error) *Attempt 
 
 // attemptTable is the deduplication table of a leader term.
 type attemptTable struct {
-	// table is nil until the first attempt of the leader term.
+	// table is nil until it has been loaded.
 	table atomic.Pointer[deduplication.Table]
 	// mutex is held from each change of the table until its effects have joined the open batch.
 	mutex sync.Mutex
 }
 
-// loadAttemptTable returns nil if the leader term has ended. r is the request that waits for it.
+// loadAttemptTable returns nil if the leader term has ended. r is the request that waits for it, or nil.
 func (l *Leader) loadAttemptTable(r *Request) *deduplication.Table {
 	if table := l.attempts.table.Load(); table != nil {
 		return table
@@ -99,10 +99,11 @@ func (l *Leader) loadAttemptTable(r *Request) *deduplication.Table {
 		panic(fmt.Errorf("load the deduplication table: %w", err))
 	}
 	l.attempts.table.Store(table)
+	l.shard.stateChanged.broadcast()
 	return table
 }
 
-// GetAttemptPosition returns a value for deduplication.AttemptID.SincePosition. It is 0 unless this replica leads and has had an attempt.
+// GetAttemptPosition returns a value for deduplication.AttemptID.SincePosition. It is 0 unless this replica leads and has loaded its table.
 func (s *Shard) GetAttemptPosition() uint64 {
 	if leader := s.GetLeader(); leader != nil {
 		if table := leader.attempts.table.Load(); table != nil {

@@ -65,6 +65,7 @@ func (l *Leader) run(previousStopped <-chan struct{}) {
 	defer close(l.isStopped)
 	// The sweeper may be waiting for a lock, so the end of the leader term must not wait for it.
 	context.AfterFunc(l.Context(), l.end)
+	l.loadAttemptTable(nil)
 	l.runSweeper()
 	l.end()
 	for id := range l.slots {

@@ -8,7 +8,6 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/bytepool"
 	"github.com/slotkv/slotkv/internal/base/clusterversion"
-	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/keyspace"
 	"github.com/slotkv/slotkv/internal/redis/outcome"
@@ -23,6 +22,7 @@ import (
 const (
 	// callOverheadBytes estimates the memory of a queued call besides its frame.
 	callOverheadBytes   = 768
+	goroutineBytes      = 4 << 10
 	minPooledFrameBytes = 512
 	// maxClassifiedArguments reaches the first key of XREADGROUP with all options.
 	maxClassifiedArguments = 11
@@ -42,10 +42,10 @@ type call struct {
 	user    string
 	role    auth.Role
 	shard   *shard.Shard
-	// memory is part of Service.callMemory, or for a wait of Config.WatchMemory.
-	memory  membudget.Reservation
-	ticket  scheduler.Ticket
-	barrier shard.ReadBarrier
+	// budgetBytes is the call's part of the callBudget.
+	budgetBytes int
+	ticket      scheduler.Ticket
+	barrier     shard.ReadBarrier
 	// execution is set from the start of the commands until their reply is in the output.
 	execution *execution
 	fence     *shard.Fence
@@ -53,13 +53,14 @@ type call struct {
 	isCancelled, isDrained, hasProgress atomic.Bool
 	// The stream's mutex guards these.
 	transfer *transfer
+	waiter   *waiter
 	hasReply bool
 }
 
 // handleRequest fails only if the stream must be closed.
 func (st *stream) handleRequest(body []byte, arrival time.Time) error {
 	c := &call{stream: st, arrival: arrival}
-	c.ticket.Task, c.memory.Budget = c, &st.service.callMemory
+	c.ticket.Task = c
 	if len(body) >= minPooledFrameBytes {
 		c.frame = bytepool.Get(len(body))
 	}
@@ -84,12 +85,12 @@ func (st *stream) handleRequest(body []byte, arrival time.Time) error {
 		return nil
 	}
 	c.user, c.role = p.user, p.role
-	c.admit(cap(c.frame))
+	c.admit()
 	return nil
 }
 
-func (c *call) admit(frameBytes int) {
-	request, service := &c.request, c.stream.service
+func (c *call) admit() {
+	request, service, byteCount := &c.request, c.stream.service, cap(c.frame)+callOverheadBytes
 	c.shard = service.config.Shard()
 	switch {
 	case request.Mode == wire.ModePing:
@@ -98,15 +99,22 @@ func (c *call) admit(frameBytes int) {
 		c.finish(&wire.Reply{Status: wire.StatusNotLeader})
 	case request.Mode == wire.ModeFence:
 		// A refusal would leave the router's write in doubt.
-		c.memory.Grow(frameBytes + callOverheadBytes)
+		c.setBudgetBytes(byteCount)
 		c.queueTurn()
-	case !c.memory.TryGrow(frameBytes + callOverheadBytes):
+	case !service.callBudget.hasRoom(request.Slot, byteCount):
 		c.finishWithError(outcome.NewRefusal(outcome.Overloaded))
 	case request.PayloadBytes > 0:
+		c.setBudgetBytes(byteCount + goroutineBytes)
 		go c.receivePayload()
 	default:
+		c.setBudgetBytes(byteCount)
 		c.schedule()
 	}
+}
+
+func (c *call) setBudgetBytes(byteCount int) {
+	c.stream.service.callBudget.addBytes(c.request.Slot, byteCount-c.budgetBytes)
+	c.budgetBytes = byteCount
 }
 
 // schedule follows the arrival of the whole request. A read on a follower waits for its barrier without a worker.

@@ -15,8 +15,8 @@ import (
 	"github.com/slotkv/slotkv/internal/shard"
 )
 
-// callMemoryDivisor gives small calls a budget beside client memory, so that one large request cannot refuse them.
-const callMemoryDivisor = 4
+// callBudgetDivisor derives the size of the callBudget from that of client memory.
+const callBudgetDivisor = 4
 
 // Config configures a Service.
 type Config struct {
@@ -39,7 +39,7 @@ type Config struct {
 // Service serves the streams of one node.
 type Service struct {
 	config     Config
-	callMemory membudget.Budget
+	callBudget callBudget
 	states     statePublisher
 	encodedMap encodedMap
 	waits      waitQueues
@@ -52,7 +52,7 @@ type Service struct {
 // New returns a service that has no goroutine while it has no stream.
 func New(config Config) *Service {
 	s := &Service{config: config}
-	s.callMemory.LimitBytes = config.ClientMemory.LimitBytes / callMemoryDivisor
+	s.callBudget.freeBytes.Store(config.ClientMemory.LimitBytes / callBudgetDivisor)
 	s.states.service = s
 	s.barrierGroups.resumeCalls = func(calls []*call) {
 		for _, c := range calls {

@@ -23,7 +23,7 @@ type statePublisher struct {
 
 	mutex   sync.Mutex
 	streams map[*stream]struct{}
-	// published is the last state's frame, without its commit index.
+	// published is the last state's frame, with a commit index of 0 or 1.
 	published []byte
 	// stop ends the goroutine that runs while there are streams.
 	stop chan struct{}
@@ -92,6 +92,7 @@ func (p *statePublisher) publishStateLocked() (state wire.ShardState) {
 		peerAddress, term := local.GetReplica().GetLeader()
 		state.Leader, state.Term = findNode(view, peerAddress).ClientAddress, term
 	}
+	state.CommitIndex = min(position, 1)
 	frame := state.AppendFrame(nil)
 	state.CommitIndex = position
 	if bytes.Equal(frame, p.published) {

@@ -25,7 +25,7 @@ const (
 
 var errReplyAborted = errors.New("the reply was cancelled, or has had no credit for too long")
 
-// transfer is the state of a call that waits on a goroutine of its own: for memory, a payload, credit or a key.
+// transfer is the state of a call that waits on a goroutine of its own: for memory, a payload or credit.
 type transfer struct {
 	// signaled follows each event that such a wait depends on.
 	signaled chan struct{}
@@ -55,6 +55,9 @@ func (c *call) signal() {
 }
 
 func (c *call) signalLocked() {
+	if c.waiter != nil {
+		c.waiter.requestTurn()
+	}
 	if c.transfer != nil {
 		select {
 		case c.transfer.signaled <- struct{}{}:
@@ -93,7 +96,7 @@ func (c *call) GetInputBytes() int { return c.request.PayloadBytes }
 
 func (c *call) releaseMemory() {
 	bytepool.Put(c.frame)
-	c.memory.Release()
+	c.setBudgetBytes(0)
 	if t := c.transfer; t != nil && t.hasClaim {
 		t.hasClaim, c.request.Payload = false, nil
 		t.payloadMemory.Release()

@@ -3,7 +3,6 @@ package shardservice
 import (
 	"cmp"
 	"errors"
-	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -21,8 +20,8 @@ import (
 const (
 	// popTimeout is how long a woken waiter keeps its successors waiting, unless its key changes first.
 	popTimeout = 50 * time.Millisecond
-	// These estimate the goroutine of a waiter, and the queue entry and registration of each key.
-	waiterOverheadBytes = 8 << 10
+	// These estimate a waiter with its call, and the queue entry and registration of each key.
+	waiterOverheadBytes = 1 << 10
 	waitKeyBytes        = 384
 )
 
@@ -51,52 +50,105 @@ type waiter struct {
 	memory        membudget.Reservation
 	// isStale is set by each event after which the command may no longer block.
 	isStale atomic.Bool
+
+	ticket scheduler.Ticket
+	// eventCount is not 0 from an event until a turn has handled it, and never again after the waiter has left.
+	eventCount atomic.Int32
+	// deadline is that of the request, and after the reply the end of popTimeout. timer is nil without one.
+	deadline   time.Time
+	timer      *time.Timer
+	hasReplied bool
 }
 
 // Notify implements shard.Watcher.
 func (w *waiter) Notify([]byte) {
 	w.isStale.Store(true)
-	w.call.signal()
+	w.requestTurn()
 }
+
+func (w *waiter) requestTurn() {
+	if w.eventCount.Add(1) == 1 {
+		w.call.stream.service.config.Scheduler.Add(&w.ticket, scheduler.Wakeup)
+	}
+}
+
+// endTurn queues another turn if more than handledCount events have occurred.
+func (w *waiter) endTurn(handledCount int32) {
+	if w.eventCount.Add(-handledCount) > 0 {
+		w.call.stream.service.config.Scheduler.Add(&w.ticket, scheduler.Wakeup)
+	}
+}
+
+func (w *waiter) setDeadline(deadline time.Time) {
+	w.stopTimer()
+	w.deadline, w.timer = deadline, time.AfterFunc(time.Until(deadline), w.requestTurn)
+}
+
+func (w *waiter) stopTimer() {
+	if w.timer != nil {
+		w.timer.Stop()
+	}
+}
+
+func (w *waiter) hasTimedOut() bool { return w.timer != nil && !time.Now().Before(w.deadline) }
 
 func (c *call) startWait(turn *scheduler.Turn) {
-	w := &waiter{call: c, memory: membudget.Reservation{Budget: c.stream.service.config.WatchMemory}}
+	service := c.stream.service
+	w := &waiter{call: c, memory: membudget.Reservation{Budget: service.config.WatchMemory}}
+	w.ticket.Task = w
+	w.eventCount.Store(1)
+	c.stream.mutex.Lock()
+	c.waiter = w
+	c.stream.mutex.Unlock()
+	if c.request.Timeout > 0 {
+		w.setDeadline(c.arrival.Add(c.request.Timeout))
+	}
 	reply := w.checkCommand(turn)
-	if reply.Status != wire.StatusBlocked {
-		w.leaveQueues()
-		c.finish(&reply)
-		return
-	}
-	c.memory.Release()
+	service.waits.waiterCount.Add(1)
+	c.setBudgetBytes(0)
 	if t := c.transfer; t != nil && t.hasClaim {
-		c.stream.service.config.LargeRequests.MarkIdle(&t.claim)
+		service.config.LargeRequests.MarkIdle(&t.claim)
 	}
-	go w.waitForKeys()
+	w.advance(reply, 1)
 }
 
-func (w *waiter) waitForKeys() {
-	c, reply, timeout := w.call, wire.Reply{Status: wire.StatusBlocked}, time.Duration(math.MaxInt64)
-	defer w.leaveQueues()
-	if c.request.Timeout > 0 {
-		timeout = c.request.Timeout - time.Since(c.arrival)
+// RunTurn implements scheduler.Task.
+func (w *waiter) RunTurn(turn *scheduler.Turn) {
+	eventCount, reply := w.eventCount.Load(), wire.Reply{Status: wire.StatusBlocked}
+	if !w.hasReplied && w.isStale.Load() && !w.call.isCancelled.Load() {
+		reply = w.checkCommand(turn)
 	}
-	waiterCount := &c.stream.service.waits.waiterCount
-	waiterCount.Add(1)
-	isDecided := c.waitUntil(timeout, func() bool {
-		if w.isStale.Load() {
-			reply = w.checkCommand(nil)
+	w.advance(reply, eventCount)
+}
+
+// advance ends a turn that has handled eventCount events. reply is as for checkCommand.
+func (w *waiter) advance(reply wire.Reply, eventCount int32) {
+	c := w.call
+	if !w.hasReplied && (reply.Status != wire.StatusBlocked || c.isCancelled.Load() || w.hasTimedOut()) {
+		if reply.Status == wire.StatusBlocked {
+			reply.Status = c.getCancelledStatus()
 		}
-		return reply.Status != wire.StatusBlocked
-	})
-	waiterCount.Add(-1)
-	if !isDecided {
-		reply.Status = c.getCancelledStatus()
+		w.sendReply(&reply)
 	}
-	c.finish(&reply)
-	c.stream.conn.Wake()
-	if reply.Status == wire.StatusOK {
-		c.waitUntil(popTimeout, w.isStale.Load)
+	if w.hasReplied && (w.isStale.Load() || w.hasTimedOut()) {
+		w.leaveQueues()
+		return
 	}
+	w.endTurn(eventCount)
+}
+
+func (w *waiter) sendReply(reply *wire.Reply) {
+	w.hasReplied = true
+	if reply.Status == wire.StatusOK && w.condition != nil {
+		w.setDeadline(time.Now().Add(popTimeout))
+	} else {
+		w.isStale.Store(true)
+	}
+	st := w.call.stream
+	st.service.waits.waiterCount.Add(-1)
+	w.memory.Release()
+	w.call.finish(reply)
+	st.conn.Wake()
 }
 
 // checkCommand returns a reply with wire.StatusBlocked while the waiter must go on waiting. Waking it in vain costs only a
@@ -135,7 +187,7 @@ func (w *waiter) runCommand(context *command.Context, cmd *command.Command, args
 		if !isBlocked {
 			return err
 		}
-		if !w.memory.TryGrow(waiterOverheadBytes + 3*len(w.call.request.Payload) + waitKeyBytes*len(blocked.Keys)) {
+		if !w.memory.TryGrow(waiterOverheadBytes + cap(w.call.frame) + 2*len(w.call.request.Payload) + waitKeyBytes*len(blocked.Keys)) {
 			return membudget.ErrExhausted
 		}
 		w.joinQueues(blocked)
@@ -201,7 +253,7 @@ func (w *waiter) cancelRegistrations() {
 // leaveQueues makes the new heads check their commands.
 func (w *waiter) leaveQueues() {
 	w.cancelRegistrations()
-	w.memory.Release()
+	w.stopTimer()
 	q := &w.call.stream.service.waits
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
