@@ -3,10 +3,8 @@ package server
 import (
 	"errors"
 
-	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/outcome"
-	"github.com/slotkv/slotkv/internal/server/admin"
 	"github.com/slotkv/slotkv/internal/server/blocking"
 	"github.com/slotkv/slotkv/internal/server/commandqueue"
 	"github.com/slotkv/slotkv/internal/server/refusal"
@@ -62,25 +60,6 @@ func (b *batch) findFirstKey(cmd *command.Command, args [][]byte) []byte {
 	}
 	b.keys = cmd.AppendKeys(b.keys[:0], args)
 	return b.keys[0]
-}
-
-// forwardToLeader serves the commands without keys, such as SCRIPT LOAD, which
-// clients send to followers and never redirect.
-func (c *client) forwardToLeader(op *operation, movedSlot *slot.ID) {
-	c.batch.turn.Suspend()
-	c.replies.resolvePendingReplies()
-	if !acquireWithin(c.server.keylessCalls, relayQueueTimeout) {
-		c.failCommand(admin.ErrRelayLimit)
-		return
-	}
-	defer c.server.keylessCalls.Release(1)
-	if op.flags&command.ReadOnly == 0 && c.replies.hasClientDisconnected() {
-		c.failCommand(errClientDisconnected)
-	} else if reply, err := op.shard.Forward(op.args, c.replies.protocol, movedSlot); err != nil {
-		c.replies.writeError(&c.batch.output, route{}, outcome.Classify(err))
-	} else {
-		c.batch.output.WriteRaw(reply)
-	}
 }
 
 func (c *client) runCommand() error {
@@ -207,13 +186,4 @@ func (c *client) submitAndWait(op *operation) (shard.Status, error) {
 		return shard.NotLeader, nil
 	}
 	return result.Status, result.Err
-}
-
-// findMovedScanSlot returns the slot of a SCAN of one hash tag that began before the slot left this shard, or nil.
-// The slot's owner must answer it, because MOVED would fail a client that scans every shard.
-func findMovedScanSlot(op *operation) *slot.ID {
-	if op.shard == nil {
-		return nil
-	}
-	return op.shard.FindMovedScanSlot(op.command, op.args)
 }

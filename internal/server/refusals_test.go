@@ -34,7 +34,7 @@ func (s *testShard) waitForOperations(id slot.ID, count uint64) {
 }
 
 func TestFollowerRedirectsReadsAndForwardsKeylessCommands(t *testing.T) {
-	s := startTestShard(t, Config{})
+	s := startTestShard(t, keylessConfig)
 	s.connect().requireExchange("SET {b}k 1", "+OK")
 	dialTestClient(t, s.findFollowers()[0].address).requireExchange(
 		"GET {b}k", formatMoved(slotOfB, s.findLeader().address),

@@ -41,7 +41,7 @@ func TestPolledReportsAreBoundedAndExcludeNoOperator(t *testing.T) {
 }
 
 func TestRelayedCommandsWithoutKeysAreBounded(t *testing.T) {
-	follower := startTestShard(t, Config{}).findFollowers()[0]
+	follower := startTestShard(t, keylessConfig).findFollowers()[0]
 	client, calls := dialTestClient(t, follower.address), follower.server.keylessCalls
 	for range admin.MaxRelayedCount {
 		require.NoError(t, calls.Acquire(t.Context(), 1))

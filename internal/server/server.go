@@ -60,7 +60,7 @@ type Config struct {
 	// Shard returns the node's replica, or nil while the node is a spare.
 	Shard func() *shard.Shard
 	Admin admin.Caller
-	// Endpoint, if set, forwards some transactions to other nodes, and serves theirs.
+	// Endpoint, if set, forwards commands without keys and some transactions to other nodes, and serves theirs.
 	Endpoint          *transport.Endpoint
 	ForwardingTimeout time.Duration
 	// ReplyDrainTimeout bounds the wait of Close for clients that have not read their replies.
@@ -193,6 +193,7 @@ func New(config Config) (*Server, error) {
 	go s.pauses.RunSampling(s.lifetime)
 	if config.Endpoint != nil {
 		forwardTransactionMethod.Handle(config.Endpoint, s.serveForwardedTransaction)
+		forwardKeylessMethod.Handle(config.Endpoint, s.serveKeylessRequest)
 		s.broker.HandleRelayStreams(config.Shard)
 	}
 	return s, nil

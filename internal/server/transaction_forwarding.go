@@ -255,7 +255,7 @@ func (s *Server) callLeader(firstAddress string, maxHops int, request forwardedT
 			if ctx.Err() == nil || s.pingLeader(address) != pingAnswered {
 				s.forwarding.failedAt.Store(address, time.Now())
 			}
-			if networkError, ok := errors.AsType[*net.OpError](err); ok && networkError.Op == "dial" || transport.HasCode(err, transport.CodeUnavailable) {
+			if isUnexecutedCall(err) {
 				break
 			}
 			return leaderReply{}, err
@@ -264,30 +264,36 @@ func (s *Server) callLeader(firstAddress string, maxHops int, request forwardedT
 	return result.decodeReply(), nil
 }
 
-// serveForwardedTransaction runs EXEC for a client without a socket. The caller has checked the permissions.
-func (s *Server) serveForwardedTransaction(_ context.Context, request forwardedTransaction) (result forwardingResult, _ error) {
+// isUnexecutedCall reports whether the error of a call proves that the peer has executed nothing.
+func isUnexecutedCall(err error) bool {
+	networkError, isNetworkError := errors.AsType[*net.OpError](err)
+	return isNetworkError && networkError.Op == "dial" ||
+		transport.HasCode(err, transport.CodeUnavailable) || transport.HasCode(err, transport.CodeNotLeader)
+}
+
+// runPeerClient calls serve with a client without a socket, unless the server is closing. The peer has checked the permissions.
+func (s *Server) runPeerClient(protocol int, serve func(*client)) {
 	if !s.admitPeerRequest() {
-		return result, nil
+		return
 	}
 	defer s.running.Done()
-	c := &client{server: s, role: auth.RoleApplication, replies: &replyWriter{server: s, protocol: request.Protocol}}
+	c := &client{server: s, role: auth.RoleApplication, replies: &replyWriter{server: s, protocol: protocol}}
 	b := c.replies.acquireBatch()
 	c.batch, b.client = b, c
 	b.markArrival()
 	defer func() {
+		c.discardTransaction()
 		b.output.Reset()
 		b.memory.Release()
 		b.meter.Release()
 	}()
-	op, err := c.queueForwardedCommands(request)
-	defer c.discardTransaction()
-	if err != nil {
-		return result, err
-	}
-	if !request.IsPlainCommand && !request.IsPipeline && op.flags&command.Write != 0 && s.forwarding.readOnlyWatchCounts[op.route.slot].Load() > 0 {
-		return result, nil
-	}
-	_, executed := c.submit(&op)
+	serve(c)
+}
+
+// executeForPeer runs a forwarded operation and waits for its outcome. isRefused means that another node may be able to run it.
+func (c *client) executeForPeer(op *operation) (result forwardingResult, isRefused bool) {
+	b := c.batch
+	_, executed := c.submit(op)
 	commitOutcome := executed.CommitFuture.Wait()
 	for _, callback := range b.callbacks {
 		callback.run(commitOutcome == shard.Confirmed)
@@ -295,23 +301,41 @@ func (s *Server) serveForwardedTransaction(_ context.Context, request forwardedT
 	b.callbacks = nil
 	switch {
 	case commitOutcome == shard.Unknown:
-		s.countError(errUnknownOutcome)
-		return newErrorResult(errUnknownOutcome), nil
+		c.server.countError(errUnknownOutcome)
+		return newErrorResult(errUnknownOutcome), false
 	case executed.Status != shard.Executed, commitOutcome == shard.NotExecuted:
-		if request.NeedsWatch && s.forwarding.watchCounts[op.route.slot].Load() == 0 && !s.hasWatchOnUnownedSlot() {
-			return result, nil
-		}
-		return forwardingResult{Leader: s.config.View.LocatePeer(op.route.slot)}, nil
+		return result, true
 	case errors.Is(executed.Err, errReplyNotForwardable), errors.Is(executed.Err, errNotGroupable), findBlockedError(executed.Err) != nil:
-		return result, nil
+		return result, false
 	case executed.Err != nil:
 		failure := outcome.Classify(executed.Err)
-		s.countError(failure)
-		return newErrorResult(failure), nil
+		c.server.countError(failure)
+		return newErrorResult(failure), false
 	}
 	result.Reply = slices.Clone(b.output.Bytes())
 	if resp.Kind(result.Reply[0]) == resp.KindError {
 		result.Kind = outcome.Failed // A script has returned the error, and may have written.
+	}
+	return result, false
+}
+
+func (s *Server) serveForwardedTransaction(_ context.Context, request forwardedTransaction) (result forwardingResult, err error) {
+	s.runPeerClient(request.Protocol, func(c *client) { result, err = c.executeForwardedTransaction(request) })
+	return result, err
+}
+
+func (c *client) executeForwardedTransaction(request forwardedTransaction) (forwardingResult, error) {
+	op, err := c.queueForwardedCommands(request)
+	if err != nil {
+		return forwardingResult{}, err
+	}
+	s, id := c.server, op.route.slot
+	if !request.IsPlainCommand && !request.IsPipeline && op.flags&command.Write != 0 && s.forwarding.readOnlyWatchCounts[id].Load() > 0 {
+		return forwardingResult{}, nil
+	}
+	result, isRefused := c.executeForPeer(&op)
+	if isRefused && (!request.NeedsWatch || s.forwarding.watchCounts[id].Load() > 0 || s.hasWatchOnUnownedSlot()) {
+		result.Leader = s.config.View.LocatePeer(id)
 	}
 	return result, nil
 }

@@ -5,10 +5,8 @@ import (
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/clock"
-	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/keyspace"
-	"github.com/slotkv/slotkv/internal/redis/resp"
 	"github.com/slotkv/slotkv/internal/storage"
 	"github.com/slotkv/slotkv/internal/storage/effects"
 )
@@ -349,18 +347,4 @@ func (l *Leader) submitTransaction(state *slotState, txn *storage.Txn, record ef
 	l.overlay.Add(txn, future.batch.sequence)
 	state.lastWrite = future.batch
 	return future
-}
-
-// newMeteredContext returns the context of a request that has no connection. The caller releases its Meter.
-func (s *Shard) newMeteredContext(protocol int) *command.Context {
-	c := &command.Context{Reply: &resp.Writer{Protocol: protocol}}
-	c.Meter = &membudget.Meter{Reservation: membudget.Reservation{Budget: s.config.ClientMemory}}
-	c.Reply.Meter = c.Meter
-	return c
-}
-
-func runMetered(c *command.Context, definition *command.Command, args [][]byte) error {
-	c.Meter.Start()
-	defer c.Meter.Stop()
-	return c.Run(definition, args)
 }

@@ -85,7 +85,6 @@ type Shard struct {
 	unwatchedWriteCount atomic.Int64
 
 	requestLatencies RequestLatencies
-	stopForwarding   transport.Registration
 	stopFlushReports transport.Registration
 }
 
@@ -120,14 +119,12 @@ func (s *Shard) Open(ownership OwnershipMachine, replicaConfig replica.Config) (
 		return err
 	}
 	close(s.isOpen)
-	s.stopForwarding = forwardMethod.Handle(s.config.Endpoint, s.serveForwarded)
 	s.stopFlushReports = lastFlushMethod.Handle(s.config.Endpoint, s.reportLastFlush)
 	return nil
 }
 
 // Close stops the replica and waits for its leader's work to end. The caller closes the store.
 func (s *Shard) Close() error {
-	s.stopForwarding()
 	s.stopFlushReports()
 	err := s.replica.Close()
 	s.followerReadLock.Lock()
