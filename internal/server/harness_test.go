@@ -21,7 +21,7 @@ import (
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/rpc/transport/transporttest"
 	"github.com/slotkv/slotkv/internal/shard"
-	"github.com/slotkv/slotkv/internal/storage"
+	"github.com/slotkv/slotkv/internal/storage/effects"
 	"github.com/slotkv/slotkv/internal/storage/storagetest"
 )
 
@@ -61,7 +61,7 @@ func (o fixedOwnership) LoadOwnership() error {
 	return nil
 }
 func (fixedOwnership) ApplyOwnershipEntry(uint64, []byte) any { return nil }
-func (fixedOwnership) ObserveEffects(uint64, storage.Effects) {}
+func (fixedOwnership) ObserveEffects(uint64, effects.Effects) {}
 func (fixedOwnership) StartLeading(*shard.Leader)             {}
 func (fixedOwnership) GetRetainedIndex() uint64               { return math.MaxUint64 }
 func (fixedOwnership) AwaitImport(slot.ID, time.Time)         {}

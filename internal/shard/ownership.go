@@ -5,7 +5,7 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/raft/replica"
-	"github.com/slotkv/slotkv/internal/storage"
+	"github.com/slotkv/slotkv/internal/storage/effects"
 )
 
 // OwnershipMachine is the replicated state that decides which slots the shard serves. It keeps its
@@ -19,7 +19,7 @@ type OwnershipMachine interface {
 	ApplyOwnershipEntry(index uint64, payload []byte) any
 	// ObserveEffects sees the effects of each entry of commands, after the store has applied them
 	// and before the entry ends, so that what it writes to the store belongs to the same entry.
-	ObserveEffects(index uint64, effects storage.Effects)
+	ObserveEffects(index uint64, effects effects.Effects)
 	// StartLeading announces a leader term, which lasts until its context ends. It must not block.
 	StartLeading(leader *Leader)
 

@@ -16,7 +16,7 @@ import (
 	"github.com/slotkv/slotkv/internal/redis/keyspace"
 	"github.com/slotkv/slotkv/internal/redis/resp"
 	"github.com/slotkv/slotkv/internal/rpc/transport/transporttest"
-	"github.com/slotkv/slotkv/internal/storage"
+	"github.com/slotkv/slotkv/internal/storage/effects"
 	"github.com/slotkv/slotkv/internal/storage/storagetest"
 )
 
@@ -31,7 +31,7 @@ func (o fixedOwnership) LoadOwnership() error {
 	return nil
 }
 func (fixedOwnership) ApplyOwnershipEntry(uint64, []byte) any { return nil }
-func (fixedOwnership) ObserveEffects(uint64, storage.Effects) {}
+func (fixedOwnership) ObserveEffects(uint64, effects.Effects) {}
 func (fixedOwnership) StartLeading(*Leader)                   {}
 func (fixedOwnership) GetRetainedIndex() uint64               { return math.MaxUint64 }
 func (fixedOwnership) AwaitImport(slot.ID, time.Time)         {}
@@ -192,6 +192,6 @@ func TestLostSlotRedirectsAndNotifiesWatchersOnce(t *testing.T) {
 	require.Equal(t, []string{"held", "{held}2"}, watcher.keys)
 	requireRefused(t, s, "GET held", NotOwner)
 
-	effects := storage.AppendPut(nil, slot.HashKey([]byte("held")), []byte("key"), nil)
+	effects := effects.AppendPut(nil, slot.HashKey([]byte("held")), []byte("key"), nil)
 	require.ErrorContains(t, stateMachine{s}.applyEffects(1, effects), "does not own")
 }

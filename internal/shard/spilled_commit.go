@@ -8,6 +8,7 @@ import (
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/keyspace"
 	"github.com/slotkv/slotkv/internal/storage"
+	"github.com/slotkv/slotkv/internal/storage/effects"
 )
 
 // spilledCommit writes the entries of a transaction that keyspace spills, so that the writes of other tags
@@ -170,7 +171,7 @@ func (s *spilledCommit) commitPart() error {
 func (s *spilledCommit) commitRecordedPart(c *command.Context, attempt *Attempt) (Status, error) {
 	x, previousPart := s.execution, s.lastPart
 	state, share := x.locks.state, x.leader.largeEntries.acquire(len(s.txn.GetEffects()))
-	record, status := storage.Effects(nil), statusRestart
+	record, status := effects.Effects(nil), statusRestart
 	hasConflict := x.lockCommitOrder()
 	if !hasConflict || c == nil {
 		record, status = x.leader.beginRecord(attempt)

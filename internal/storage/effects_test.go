@@ -56,7 +56,7 @@ func FuzzEffects(f *testing.F) {
 	})
 }
 
-func encodeStream(t testing.TB, chunks ...Effects) []byte {
+func encodeStream(t testing.TB, chunks ...effects.Effects) []byte {
 	var stream bytes.Buffer
 	writer := effects.NewChunkWriter(&stream)
 	for _, chunk := range chunks {

@@ -4,7 +4,7 @@ import "github.com/slotkv/slotkv/internal/storage/effects"
 
 // isReplaced reports whether write i is a put or delete whose key a later operation writes or deletes.
 func (s *writeSet) isReplaced(i int) bool {
-	return s.isOverwritten(i) || s.writes[i].kind != OperationDeleteRange && s.tombstones.IsDeletedAfter(s.getKey(i), uint64(i))
+	return s.isOverwritten(i) || s.writes[i].kind != effects.OperationDeleteRange && s.tombstones.IsDeletedAfter(s.getKey(i), uint64(i))
 }
 
 // measureReplacedBytes returns the encoded size of the replaced writes from index first on.
