@@ -32,7 +32,7 @@ func TestEveryOrderIsChargedOnceThroughMigrationAndFailover(t *testing.T) {
 	for range buyerCount {
 		buyers.Go(func() error {
 			for !isStopped.Load() {
-				order := Order{ID: strconv.FormatInt(orderCount.Add(1), 10), Player: "b", Item: "sword", Price: price, Deadline: deadline}
+				order := Order{ID: fmt.Sprint(orderCount.Add(1)), Player: "b", Item: "sword", Price: price, Deadline: deadline}
 				balance, err := BuyItem(ctx, client, order)
 				if err != nil {
 					return err

@@ -9,6 +9,7 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/catalog"
 	"github.com/slotkv/slotkv/internal/base/clusterversion"
+	"github.com/slotkv/slotkv/internal/shardclient/wire"
 )
 
 func startShardWithRequiredWatches(t *testing.T, patterns ...string) (s *testShard, leader, follower *testClient) {
@@ -70,4 +71,17 @@ func TestOneTokenCoversATransaction(t *testing.T) {
 	require.Contains(t, client.call("EXEC"), "EXPIRED")
 	client.requireExchange("MULTI", "+OK", "ONCE {b}same 100", queued, "DEL {b}same", queued)
 	require.Contains(t, client.call("EXEC"), "must differ")
+}
+
+func TestRoutedExecHasRequiredWatchesAndTokens(t *testing.T) {
+	s, _, _ := startShardWithRequiredWatches(t, "*wallet")
+	stream, commands := openTestStream(t, s.findLeader()), []string{"ONCE {b}token 100", "INCR {b}wallet"}
+	sendUnwatched := func(sequence uint64) (callID uint64) {
+		request := newWrite(sequence)
+		request.Mode = wire.ModeTransaction
+		return stream.sendRequest(request, commands...)
+	}
+	stream.requireReply(sendUnwatched(1), wire.StatusOK, "*-1")
+	stream.requireReply(stream.sendRequest(stream.watchKey("{b}wallet", 2), commands...), wire.StatusOK, "*2 +OK :1")
+	stream.requireReply(sendUnwatched(3), wire.StatusOK, "*2 +OK :1")
 }

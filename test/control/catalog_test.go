@@ -65,7 +65,8 @@ func TestRecoveredControllersAdoptTheCatalogAndSupersedeASilentShard(t *testing.
 	t.Parallel()
 	cluster := clustertest.Start(t, clustertest.Options{ShardCount: 2})
 	changeWithoutShard := func(expectedMessage, pattern string) {
-		clustertest.RequireFailure(t, expectedMessage, "settings", "--require-watch", pattern, "--timeout", "0s", "--seed", cluster.GetSeed())
+		clustertest.RequireFailure(t, expectedMessage,
+			"settings", "--require-watch", pattern, "--timeout", "0s", "--seed", cluster.GetSeed())
 	}
 	cluster.RunCLI("settings", "--require-watch", "*wallet")
 	cluster.Kill(cluster.ListShardNodes(0)...)

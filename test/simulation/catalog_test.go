@@ -11,6 +11,7 @@ import (
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/operator/admin"
 	"github.com/slotkv/slotkv/internal/redis/resp"
+	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/testutil/simulator"
 )
 
@@ -40,18 +41,24 @@ func init() {
 			s.useOneSlot(simulator.Choose(movingSlots...))
 			s.faults, s.faultInterval = []fault{controllerLinkFault, cutoverFault, cutoverFault, terminateFault}, 500*time.Millisecond
 			s.activities, s.coldCounts = []activity{(*workload).sendUnwatchedTransaction}, []int{0}
+		}, "catalog with a silent shard": func(s *settings) {
+			s.scenario = (*schedule).changeCatalogWithoutShard
 		}},
 		start:           func(s *schedule) { go s.changeCatalogRepeatedly() },
 		checkFinalState: (*schedule).checkCatalogConverges,
 		ownsKey:         func(key string) bool { return strings.Contains(key, "guarded:") },
 		requiredEvents:  []string{requiredWatchEvent},
 		mutants: []mutant{
-			{"EXEC ignores required watches", "catalog", unwatchedWrite, []edit{{"redis/command/transaction.go", "c.HasGuardedWrites()", "false"}}},
-			{"a handoff omits the catalog", "catalog", unwatchedWrite, []edit{{"migration/protocol/apply.go", "export.Catalog = s.catalog", ""}}},
+			{"EXEC ignores required watches", "catalog", unwatchedWrite, []edit{
+				{"redis/command/transaction.go", "c.HasGuardedWrites()", "false"},
+			}},
+			{"a handoff omits the catalog", "catalog", unwatchedWrite, []edit{
+				{"migration/protocol/apply.go", "export.Catalog = s.catalog", ""},
+			}},
 			{"a restart loses the catalog", "catalog", unwatchedWrite, []edit{
 				{"migration/protocol/catalog.go", "s.store.PutRecord(catalogKey, encodeJSON(s.catalog))", ""},
 			}},
-			{"a silent shard confirms the catalog", "catalog", unwatchedWrite, []edit{
+			{"a silent shard confirms the catalog", "catalog with a silent shard", unwatchedWrite, []edit{
 				{"controller/catalog.go", "status.UnconfirmedShards[id] = err.Error()", "_ = err"},
 			}},
 		},
@@ -59,19 +66,33 @@ func init() {
 }
 
 func (i *injector) cutOffControllers(m *member) {
-	for _, node := range i.listReplicas(m.shard) {
-		for _, controller := range i.controllers {
-			defer i.Cut(controller.Machine, node.Machine)()
+	i.runWithoutControllers(m.shard, func() { time.Sleep(simulator.ChooseDuration(time.Second, 5*time.Second)) })
+}
+
+func (c *cluster) runWithoutControllers(shard api.ShardID, run func()) {
+	for _, node := range c.listReplicas(shard) {
+		for _, controller := range c.controllers {
+			defer c.Cut(controller.Machine, node.Machine)()
 		}
 	}
-	time.Sleep(simulator.ChooseDuration(time.Second, 5*time.Second))
+	run()
+}
+
+// changeCatalogWithoutShard keeps a shard silent for longer than the controllers wait for it, which few random faults do.
+func (s *schedule) changeCatalogWithoutShard() {
+	s.runWithoutControllers(api.ShardID(s.shardCount-1), func() {
+		time.Sleep(15 * time.Second)
+		for range 10 {
+			s.checker.probeRequiredWatch(slot.Count - 1)
+		}
+	})
 }
 
 func (s *schedule) changeCatalogRepeatedly() {
 	requiredWatches.isChanging = true
 	for !s.workload.isStopping && requiredWatches.requestedCount < maxPatternCount {
 		requiredWatches.requestedCount++
-		ctx, cancel := context.WithTimeout(context.Background(), simulator.Choose(300*time.Millisecond, 5*time.Second))
+		ctx, cancel := context.WithTimeout(context.Background(), simulator.Choose(300*time.Millisecond, 8*time.Second, 8*time.Second))
 		_ = s.requestRequiredWatches(ctx) // A fault explains any error.
 		cancel()
 		time.Sleep(simulator.ChooseDuration(50*time.Millisecond, time.Second))
@@ -84,7 +105,9 @@ func (s *schedule) requestRequiredWatches(ctx context.Context) error {
 	for index := range requiredWatches.requestedCount {
 		patterns = append(patterns, fmt.Sprint("*guarded:", index))
 	}
-	_, err := admin.EditCatalog(ctx, s.admin, catalog.RequiredWatches, 0, func(catalog.KeyPatterns) (catalog.KeyPatterns, error) {
+	client := admin.NewClient(simulator.Choose(s.listReplicas(0)...).clientAddress)
+	defer client.Close()
+	_, err := admin.EditCatalog(ctx, client, catalog.RequiredWatches, 0, func(catalog.KeyPatterns) (catalog.KeyPatterns, error) {
 		return patterns, nil
 	})
 	s.Logf("the request for %d required watches returned error %v", len(patterns), err)

@@ -18,7 +18,8 @@ func (d *Driver) serveMergeCatalog(ctx context.Context, request api.MergeCatalog
 	switch {
 	case err != nil, d.shard.GetCatalog().Covers(request.Catalog):
 	case !d.shard.Supports(clusterversion.Catalog):
-		err = transport.Errorf(api.CodeRefused, "the catalog needs cluster version %d; upgrade all replicas of the shard", clusterversion.Catalog)
+		err = transport.Errorf(api.CodeRefused, "the catalog needs cluster version %d; upgrade all replicas of the shard",
+			clusterversion.Catalog)
 	default:
 		_, err = d.commitEntry(ctx, &protocol.Entry{Kind: protocol.KindMergeCatalog, Catalog: request.Catalog})
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/slotkv/slotkv/internal/base/clusterversion"
+	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/command/commandtest"
@@ -114,4 +115,11 @@ func TestOnceRefusesAnInvalidDeadline(t *testing.T) {
 	executor.ClusterVersion = clusterversion.Release040
 	require.Contains(t, executor.Do("once", "{t}token", "exat", "1700000005", "incr", "{t}k"), "finish the upgrade")
 	executor.Require("exists {t}k {t}token", "0")
+}
+
+func TestOverwrittenWritesAreRefundedToTheMemoryBudget(t *testing.T) {
+	executor := commandtest.NewExecutor(t)
+	executor.Context.ScriptTimeLimit = time.Hour
+	executor.SetMemoryBudget(&membudget.Budget{LimitBytes: 16 << 20})
+	require.Equal(t, "nil", executor.Do("eval", "for i = 1, 20000 do redis.call('append', KEYS[1], '0123456789') end", "1", "k"))
 }
