@@ -20,6 +20,11 @@ These were decided by counterexample, not by measurement.
 | Backups | Omit it: a new cluster would serve the restored keys unprotected. Restore it always: undoing a bad release would undo settings too. | A restore sets only the sections that were never set. |
 | Enforcement | The declared keys: scripts write others, and declare keys that they only read. `ModifiedKeys`: it includes expirations, so a read-only transaction would get null. | A count of guarded changes that expirations skip and rollbacks restore. |
 
+## What failed
+
+The first handler waited 2 s for each silent shard, within the operator's request. The relaying node cancels an attempt after 1 s and doubles that, so with a partitioned
+shard one change took over 8 s. A mutant that no schedule caught revealed it. The calls now outlive the request, which is answered after 500 ms.
+
 ## Result
 
 All seven scripts pass with a required watch, and four mutants of the simulation fail.

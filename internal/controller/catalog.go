@@ -4,13 +4,16 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/singleflight"
+
 	"github.com/slotkv/slotkv/internal/base/catalog"
 	"github.com/slotkv/slotkv/internal/base/clusterversion"
-	"github.com/slotkv/slotkv/internal/base/concurrent"
 	"github.com/slotkv/slotkv/internal/controller/clusterstate"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 )
@@ -19,9 +22,10 @@ const (
 	// The leader calls at most catalogRoundShardCount shards in each catalogRoundInterval, however many have failed.
 	catalogRoundInterval   = time.Second
 	catalogRoundShardCount = 16
-	// An operator's request calls all unconfirmed shards, maxConcurrentCatalogCalls at a time, for catalogRequestTimeout.
+	// An operator's request calls all unconfirmed shards, maxConcurrentCatalogCalls at a time. It is answered after
+	// catalogRequestTimeout, before the node that relays it times out, and the calls continue.
 	maxConcurrentCatalogCalls = 64
-	catalogRequestTimeout     = 5 * time.Second
+	catalogRequestTimeout     = 500 * time.Millisecond
 	catalogCallTimeout        = 2 * time.Second
 	// A forced recovery can undo a shard's commit, so a confirmation ends with the shard's term or at this age.
 	maxCatalogConfirmationAge = 5 * time.Minute
@@ -36,11 +40,20 @@ type catalogExchange struct {
 	err       error
 }
 
-// catalogExchanges maps an api.ShardID to its catalogExchange.
-type catalogExchanges struct{ sync.Map }
+type catalogExchanges struct {
+	// lastByShard maps an api.ShardID to its catalogExchange.
+	lastByShard sync.Map
+	// running has at most one call for each shard.
+	running   singleflight.Group
+	callLimit *semaphore.Weighted
+}
+
+func newCatalogExchanges() *catalogExchanges {
+	return &catalogExchanges{callLimit: semaphore.NewWeighted(maxConcurrentCatalogCalls)}
+}
 
 func (e *catalogExchanges) getExchange(id api.ShardID) catalogExchange {
-	value, _ := e.Load(id)
+	value, _ := e.lastByShard.Load(id)
 	exchange, _ := value.(catalogExchange)
 	return exchange
 }
@@ -79,15 +92,26 @@ func (l *leader) checkCatalogSupport() error {
 	return nil
 }
 
+// exchangeCatalogs starts an exchange with each shard that has none running, and waits for them until ctx ends.
 func (l *leader) exchangeCatalogs(ctx context.Context, ids []api.ShardID) {
-	ctx, cancel := context.WithTimeout(ctx, catalogRequestTimeout)
-	defer cancel()
-	concurrent.Map(ids, maxConcurrentCatalogCalls, func(id api.ShardID) struct{} {
-		if ctx.Err() == nil {
-			l.catalogExchanges.Store(id, l.exchangeCatalog(ctx, id))
+	exchanges := l.catalogExchanges
+	var results []<-chan singleflight.Result
+	for _, id := range ids {
+		results = append(results, exchanges.running.DoChan(fmt.Sprint(id), func() (any, error) {
+			err := exchanges.callLimit.Acquire(l.leaderTerm.Context(), 1)
+			if err == nil {
+				defer exchanges.callLimit.Release(1)
+				exchanges.lastByShard.Store(id, l.exchangeCatalog(l.leaderTerm.Context(), id))
+			}
+			return nil, err
+		}))
+	}
+	for _, result := range results {
+		select {
+		case <-result:
+		case <-ctx.Done():
 		}
-		return struct{}{}
-	})
+	}
 }
 
 // exchangeCatalog makes the shard and the controllers each commit the revisions that only the other has.
@@ -114,7 +138,9 @@ func (l *leader) syncCatalog(ctx context.Context, _ api.Empty) (api.CatalogStatu
 	}
 	var ids []api.ShardID
 	l.machine.read(func(state *clusterstate.State) { ids = l.catalogExchanges.listUnconfirmedShards(state, time.Now()) })
-	l.exchangeCatalogs(ctx, ids)
+	waitContext, cancel := context.WithTimeout(ctx, catalogRequestTimeout)
+	defer cancel()
+	l.exchangeCatalogs(waitContext, ids)
 	// A state that is behind may lack shards.
 	if err := l.staleness.Load().newError(); err != nil {
 		return api.CatalogStatus{}, err
@@ -123,7 +149,7 @@ func (l *leader) syncCatalog(ctx context.Context, _ api.Empty) (api.CatalogStatu
 	return queryState(ctx, l, func(state *clusterstate.State) (api.CatalogStatus, error) {
 		status := api.CatalogStatus{Catalog: state.Catalog, UnconfirmedShards: map[api.ShardID]string{}}
 		for _, id := range l.catalogExchanges.listUnconfirmedShards(state, time.Now()) {
-			err := cmp.Or(l.catalogExchanges.getExchange(id).err, errors.New("its current leader has not confirmed this version"))
+			err := cmp.Or(l.catalogExchanges.getExchange(id).err, errors.New("its leader has not answered yet"))
 			status.UnconfirmedShards[id] = err.Error()
 		}
 		return status, nil

@@ -30,7 +30,7 @@ type leader struct {
 	// unreleasedSince maps a peer address to the first of its consecutive heartbeats for which keepsUnlistedReplica holds.
 	unreleasedSince sync.Map
 	// catalogExchanges shows which shards have committed the catalog.
-	catalogExchanges catalogExchanges
+	catalogExchanges *catalogExchanges
 
 	leaderTerm *replica.LeaderTerm
 	startedAt  time.Time
@@ -68,6 +68,7 @@ func newLeader(c *controller, leaderTerm *replica.LeaderTerm) *leader {
 	l := &leader{controller: c, leaderTerm: leaderTerm, startedAt: time.Now(), heartbeats: newHeartbeatTable(time.Now()), drivers: &driverTable{drivers: map[api.Epoch]*driver{}}}
 	l.stopGrantedAt = map[string]time.Time{}
 	l.controllerHealth.Store(&health.Answers{})
+	l.catalogExchanges = newCatalogExchanges()
 	l.periodicTasks = []periodicTask{
 		{name: "observe the controllers", interval: api.FollowerHeartbeatInterval, run: l.observeControllers},
 		{name: "observe the warnings", interval: warningCheckInterval, run: l.observeWarnings},

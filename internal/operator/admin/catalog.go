@@ -14,11 +14,28 @@ import (
 	"github.com/slotkv/slotkv/internal/rpc/api"
 )
 
-const catalogPollInterval = 100 * time.Millisecond
+const (
+	catalogPollInterval = 100 * time.Millisecond
+	// catalogSyncTimeout lets every reachable shard report a revision that the controllers have lost.
+	catalogSyncTimeout = 3 * time.Second
+)
 
 // SyncCatalog returns the catalog, and the shards that may lack it.
 func (c *Client) SyncCatalog(ctx context.Context) (api.CatalogStatus, error) {
-	return CallController(ctx, c, api.SyncCatalog, api.Empty{})
+	return c.waitForCatalog(ctx, catalogSyncTimeout)
+}
+
+// waitForCatalog returns the status once every shard has confirmed it, or after timeout.
+func (c *Client) waitForCatalog(ctx context.Context, timeout time.Duration) (api.CatalogStatus, error) {
+	for deadline := time.Now().Add(timeout); ; {
+		status, err := CallController(ctx, c, api.SyncCatalog, api.Empty{})
+		if err != nil || len(status.UnconfirmedShards) == 0 || time.Now().After(deadline) {
+			return status, err
+		}
+		if err := clock.Sleep(ctx, catalogPollInterval); err != nil {
+			return status, err
+		}
+	}
 }
 
 // EditCatalog is ChangeCatalog for the result of edit on the current value of section.
@@ -46,14 +63,11 @@ func (c *Client) ChangeCatalog(ctx context.Context, change catalog.Change, confi
 	if err != nil {
 		return api.CatalogStatus{}, err
 	}
-	deadline := time.Now().Add(confirmationTimeout)
-	status, err := CallController(ctx, c, api.ChangeCatalog, change)
-	for err == nil && len(status.UnconfirmedShards) > 0 && time.Now().Before(deadline) {
-		if err := clock.Sleep(ctx, catalogPollInterval); err != nil {
-			return status, err
-		}
-		status, err = c.SyncCatalog(ctx)
+	_, err = CallController(ctx, c, api.ChangeCatalog, change)
+	if err != nil {
+		return api.CatalogStatus{}, err
 	}
+	status, err := c.waitForCatalog(ctx, confirmationTimeout)
 	switch {
 	case err != nil:
 	case string(status.Catalog[change.Section].Value) != string(storedValue):

@@ -19,7 +19,7 @@ type MergeCatalogRequest struct {
 }
 
 const (
-	// SyncCatalog is served by the controller's leader, which first exchanges the catalog with the unconfirmed shards.
+	// SyncCatalog is served by the controller's leader, which starts an exchange with the unconfirmed shards and waits briefly.
 	SyncCatalog = transport.Method[Empty, CatalogStatus]("catalog.sync")
 	// ChangeCatalog is served by the controller's leader. It commits the change and then acts as SyncCatalog.
 	ChangeCatalog = transport.Method[catalog.Change, CatalogStatus]("catalog.change")
