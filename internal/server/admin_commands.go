@@ -10,6 +10,7 @@ import (
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 	"github.com/slotkv/slotkv/internal/server/admin"
 	"github.com/slotkv/slotkv/internal/server/auth"
+	"github.com/slotkv/slotkv/internal/server/session"
 )
 
 const (
@@ -24,7 +25,7 @@ const (
 )
 
 // actionCommands change the cluster without a method of package api.
-var actionCommands = append([]string{"client|kill", "slowlog|reset"}, operatorCommands...)
+var actionCommands = append([]string{"client|kill", "slowlog|reset"}, session.OperatorCommands...)
 
 func init() {
 	command.RegisterGroup("server", newContainer("slotkv",
@@ -102,7 +103,7 @@ func addActionRecording(row *command.Command, handle handler) handler {
 }
 
 func (c *client) recordAction(action api.OperatorAction) {
-	action.User, action.ClientAddress = c.profile.user.get(), c.socket.RemoteAddr().String()
+	action.User, action.ClientAddress = c.profile.User.Load(), c.socket.RemoteAddr().String()
 	if record := c.server.config.OnOperatorAction; record != nil {
 		record(action)
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/slotkv/slotkv/internal/server/compat"
 	"github.com/slotkv/slotkv/internal/server/pubsub"
 	"github.com/slotkv/slotkv/internal/server/scheduler"
+	"github.com/slotkv/slotkv/internal/server/session"
 	"github.com/slotkv/slotkv/internal/shardclient/wire"
 )
 
@@ -81,17 +82,15 @@ func (c *client) resetSession() {
 	}
 }
 
-const errNoAuth = command.Error("NOAUTH Authentication required.")
-
 // rejectInvalidCommand answers a command that is unknown, malformed or not permitted.
 func (c *client) rejectInvalidCommand(args [][]byte, err error) {
-	if isHTTPRequest(args[0]) {
+	if session.IsHTTPRequest(args[0]) {
 		// A web page can make a browser post commands to a loopback port.
 		c.replies.isClosing = true
 		return
 	}
 	if c.role == auth.RoleNone {
-		err = errNoAuth
+		err = session.ErrNoAuth
 	}
 	if c.transaction.isOpen && command.IsKeyword(args[0], "exec") {
 		c.discardTransaction()
@@ -139,10 +138,6 @@ func (c *client) failRequest(target route, err outcome.Error) {
 	}
 }
 
-func isHTTPRequest(name []byte) bool {
-	return command.IsKeyword(name, "post") || command.IsKeyword(name, "host:")
-}
-
 func (c *client) checkPermitted(cmd *command.Command) error {
 	entry := &c.server.commands[cmd.ID]
 	switch {
@@ -157,13 +152,9 @@ func (c *client) checkPermitted(cmd *command.Command) error {
 
 func (c *client) newPermissionError(commandName string) error {
 	if c.role == auth.RoleNone {
-		return errNoAuth
+		return session.ErrNoAuth
 	}
-	return newRoleError(c.profile.user.get(), commandName)
-}
-
-func newRoleError(user, commandName string) error {
-	return command.Errorf("NOPERM User %s has no permissions to run the '%s' command", user, commandName)
+	return session.NewRoleError(c.profile.User.Load(), commandName)
 }
 
 // rejectCommand answers a command that is neither executed nor queued.

@@ -19,7 +19,7 @@ const goRedisRetryDuration = 2 * time.Second
 
 // updateLibrary follows each change of the connection's library name, user or handshake.
 func (c *client) updateLibrary() {
-	name := cmp.Or(c.profile.libraryName.get(), c.server.config.Users.GetLibrary(c.profile.user.get()))
+	name := cmp.Or(c.profile.LibraryName.Load(), c.server.config.Users.GetLibrary(c.profile.User.Load()))
 	c.replies.library = compat.DetectProfile(name, c.handshake)
 }
 
@@ -54,7 +54,7 @@ const redirectDrainAge = 10 * time.Second
 func (s *Server) DrainRedirectedClients(ctx context.Context) {
 	const pollInterval = 20 * time.Millisecond
 	isLeaving := func(c *client) bool {
-		return compat.DetectProfile(c.profile.libraryName.get(), compat.Handshake{}).Has(compat.HangsAfterSimultaneousClose) &&
+		return compat.DetectProfile(c.profile.LibraryName.Load(), compat.Handshake{}).Has(compat.HangsAfterSimultaneousClose) &&
 			time.Since(time.Unix(c.profile.lastRedirectUnix.Load(), 0)) < redirectDrainAge
 	}
 	for slices.ContainsFunc(s.listClients(), isLeaving) {

@@ -145,7 +145,7 @@ func TestWatchOfGoRedisIsNotRedirectedByANodeThatHasJustStarted(t *testing.T) {
 	s := startTestShard(t, Config{})
 	requireReply := func(server *Server, uptime time.Duration, expected string) {
 		c := &client{server: server, replies: &replyWriter{server: server, profile: &clientProfile{}}}
-		c.profile.libraryName.set("go-redis(,go1.26)")
+		c.profile.LibraryName.Store("go-redis(,go1.26)")
 		c.updateLibrary()
 		b := c.replies.acquireBatch()
 		c.batch, b.client, b.arrival = b, c, server.startTime.Add(uptime)

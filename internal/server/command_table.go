@@ -6,6 +6,7 @@ import (
 
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/server/auth"
+	"github.com/slotkv/slotkv/internal/server/session"
 	"github.com/slotkv/slotkv/internal/shard"
 )
 
@@ -25,8 +26,6 @@ type commandEntry struct {
 
 // Commands with properties that the table's flags do not express, by full name.
 var (
-	operatorCommands    = []string{"flushall", "flushdb", "script|flush", "script|kill"}
-	applicationCommands = []string{"spublish", "script|load"}
 	neverQueuedCommands = []string{"exec", "discard", "quit", "reset"}
 	subscriberCommands  = []string{"ssubscribe", "sunsubscribe", "ping", "quit", "reset"}
 	// meteredCommands change nothing, and have replies that grow with their arguments or with the node's state.
@@ -99,24 +98,11 @@ func buildCommandEntries() []commandEntry {
 		for _, row := range append([]*command.Command{container}, container.Subcommands...) {
 			entries[row.ID] = commandEntry{
 				handler:                  addActionRecording(row, addMetering(row, findHandler(row))),
-				requiredRole:             getRequiredRole(row),
+				requiredRole:             session.GetRequiredRole(row),
 				isNeverQueued:            slices.Contains(neverQueuedCommands, row.FullName),
 				isAllowedWhileSubscribed: slices.Contains(subscriberCommands, row.FullName),
 			}
 		}
 	}
 	return entries
-}
-
-func getRequiredRole(row *command.Command) auth.Role {
-	switch {
-	case row.Has(command.NoAuth):
-		return auth.RoleNone
-	case row.Has(command.Admin) || slices.Contains(operatorCommands, row.FullName):
-		return auth.RoleOperator
-	case row.Has(command.Write) || slices.Contains(applicationCommands, row.FullName):
-		return auth.RoleApplication
-	default:
-		return auth.RoleReadOnly
-	}
 }

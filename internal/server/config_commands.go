@@ -1,13 +1,11 @@
 package server
 
 import (
-	"bytes"
-	"fmt"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/redis/command"
+	"github.com/slotkv/slotkv/internal/server/session"
 	"github.com/slotkv/slotkv/internal/server/statistics"
 )
 
@@ -32,15 +30,9 @@ func (s *Server) listParameters() []field {
 }
 
 func handleConfigGet(c *client, args [][]byte) error {
-	if err := command.CheckNamePatternSize(len(bytes.Join(args[2:], []byte(" ")))); err != nil {
+	matches, err := session.MatchParameters(c.server.listParameters(), args[2:])
+	if err != nil {
 		return err
-	}
-	var matches []field
-	for _, parameter := range c.server.listParameters() {
-		isMatch := func(pattern []byte) bool { return command.MatchGlob(bytes.ToLower(pattern), []byte(parameter.name)) }
-		if slices.ContainsFunc(args[2:], isMatch) {
-			matches = append(matches, field{parameter.name, fmt.Sprint(parameter.value)})
-		}
 	}
 	return c.reply(matches)
 }

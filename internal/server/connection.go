@@ -48,7 +48,7 @@ func newConnection(server *Server, conn *net.TCPConn) (*connection, error) {
 	c.input.Memory.Budget = &server.bufferBudget
 	c.client = client{server: server, socket: &c.socket, replies: &c.replies, input: &c.input, inputLimits: &c.parser.Limits}
 	c.client.transaction.memory.Budget, c.client.claim.Wake = &server.bufferBudget, c.socket.Wake
-	c.client.profile.initialize()
+	c.client.profile.Initialize(&c.socket)
 	c.replies = replyWriter{server: server, socket: &c.socket, profile: &c.client.profile, protocol: resp.Protocol2}
 	c.replies.measureInput = c.measureInput
 	c.client.updateLibrary()

@@ -14,6 +14,7 @@ import (
 	"github.com/slotkv/slotkv/internal/raft/replica"
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/topology"
+	"github.com/slotkv/slotkv/internal/server/session"
 )
 
 func init() {
@@ -51,18 +52,9 @@ func handleInfo(c *client, args [][]byte) error {
 	c.updateLibrary()
 	var sections []string
 	for _, section := range infoSections {
-		isDefault := !slices.Contains(nonDefaultSections, section.title)
-		isSelected := func(name []byte) bool {
-			return isAnyKeyword(name, strings.ToLower(section.title), "all", "everything") || isDefault && command.IsKeyword(name, "default")
+		if session.IsSectionSelected(section.title, !slices.Contains(nonDefaultSections, section.title), args[1:]) {
+			sections = append(sections, session.FormatSection(section.title, section.describe(c.server)))
 		}
-		if (len(args) > 1 || !isDefault) && !slices.ContainsFunc(args[1:], isSelected) {
-			continue
-		}
-		text := fmt.Appendf(nil, "# %s\r\n", section.title)
-		for _, item := range section.describe(c.server) {
-			text = fmt.Appendf(text, "%s:%v\r\n", item.name, item.value)
-		}
-		sections = append(sections, string(text))
 	}
 	return c.reply(verbatim(strings.Join(sections, "\r\n")))
 }
@@ -71,7 +63,7 @@ func (s *Server) describeProcess() []field {
 	self := s.config.View.GetSelf()
 	_, port := topology.SplitAddress(self.ClientAddress)
 	return []field{
-		{"redis_version", compatibleVersion}, {"server_name", "slotkv"}, {"redis_mode", "cluster"}, {"server_mode", "cluster"},
+		{"redis_version", session.CompatibleVersion}, {"server_name", "slotkv"}, {"redis_mode", "cluster"}, {"server_mode", "cluster"},
 		{"os", runtime.GOOS + " " + runtime.GOARCH}, {"arch_bits", strconv.IntSize}, {"process_id", os.Getpid()},
 		{"run_id", s.runID}, {"tcp_port", port}, {"server_time_usec", time.Now().UnixMicro()},
 		{"uptime_in_seconds", int64(time.Since(s.startTime).Seconds())},

@@ -127,7 +127,7 @@ func TestErrorPrecedesTheRedirectOfARepeatedWatch(t *testing.T) {
 func TestWatchOfGoRedisIsNotRedirectedAfterAPause(t *testing.T) {
 	server := startTestShard(t, Config{}).findFollowers()[0].server
 	c := &client{server: &Server{config: server.config}, replies: &replyWriter{batch: &batch{arrival: time.Now()}}}
-	c.profile.libraryName.set("go-redis(,go1.26)")
+	c.profile.LibraryName.Store("go-redis(,go1.26)")
 	c.updateLibrary()
 	require.False(t, c.mayBeLastAttemptAtWatch())
 	c.server.pauses = clock.PauseDetector{}

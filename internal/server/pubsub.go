@@ -12,6 +12,7 @@ import (
 	"github.com/slotkv/slotkv/internal/server/compat"
 	"github.com/slotkv/slotkv/internal/server/pubsub"
 	"github.com/slotkv/slotkv/internal/server/refusal"
+	"github.com/slotkv/slotkv/internal/server/session"
 	"github.com/slotkv/slotkv/internal/shard"
 )
 
@@ -219,7 +220,7 @@ func (c *client) removeSubscription(channel string) {
 }
 
 func writeSubscriptionChange(c *client, kind, channel string) {
-	writeValue(&c.batch.output, push{kind, channel, len(c.subscriptions)})
+	session.WriteValue(&c.batch.output, push{kind, channel, len(c.subscriptions)})
 }
 
 func handlePublish(c *client, args [][]byte) error {

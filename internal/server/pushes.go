@@ -1,6 +1,9 @@
 package server
 
-import "github.com/slotkv/slotkv/internal/server/pubsub"
+import (
+	"github.com/slotkv/slotkv/internal/server/pubsub"
+	"github.com/slotkv/slotkv/internal/server/session"
+)
 
 // pushEvent is a push other than a message. Exactly one field is set. The budget of watched keys bounds their number.
 type pushEvent struct {
@@ -43,7 +46,7 @@ func (c *client) deliverPushes() {
 		switch {
 		case item.Message != nil:
 			if s := c.subscriptions[item.Message.Channel]; s != nil && s.Relay == item.Message.Relay {
-				writeValue(&c.batch.output, push{"smessage", item.Message.Channel, item.Message.Payload})
+				session.WriteValue(&c.batch.output, push{"smessage", item.Message.Channel, item.Message.Payload})
 			}
 			item.Message.Release()
 		case item.Event.invalidation != nil:

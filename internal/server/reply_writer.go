@@ -58,9 +58,9 @@ func (w *replyWriter) sendOutput() {
 	b.reserveOutputMemory()
 	w.resolvePendingReplies()
 	if runs := b.timing.runs; len(runs) > 0 {
-		w.profile.observeCommand(runs[len(runs)-1].command, b.firstArrival)
+		w.profile.ObserveCommand(runs[len(runs)-1].command, b.firstArrival)
 	}
-	b.observeReplies(func() (address, name string) { return w.socket.RemoteAddr().String(), w.profile.name.get() })
+	b.observeReplies(func() (address, name string) { return w.socket.RemoteAddr().String(), w.profile.Name.Load() })
 	w.advanceBarriers()
 	b.hasRedirect = false
 	b.releaseEffectMemory()

@@ -255,7 +255,7 @@ func (s *Server) addConnection(c *connection) (isAdded bool) {
 		return false
 	}
 	s.lastConnectionID++
-	c.client.id = s.lastConnectionID
+	c.client.id, c.client.profile.ID = s.lastConnectionID, s.lastConnectionID
 	s.connections[c.client.id] = &c.client
 	s.running.Add(1)
 	return true

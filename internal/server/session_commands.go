@@ -9,11 +9,8 @@ import (
 	"github.com/slotkv/slotkv/internal/redis/resp"
 	"github.com/slotkv/slotkv/internal/server/auth"
 	"github.com/slotkv/slotkv/internal/server/clientconn"
+	"github.com/slotkv/slotkv/internal/server/session"
 )
-
-// compatibleVersion is the Redis version that HELLO and INFO report. Clients
-// parse it as three integers and choose their commands by it.
-const compatibleVersion = "7.2.4"
 
 const errWrongPassword = command.Error("WRONGPASS invalid username-password pair or user is disabled.")
 
@@ -48,7 +45,7 @@ func (c *client) resetAuthentication() {
 		c.authTimer = time.AfterFunc(c.server.config.AuthTimeout, c.socket.Kill)
 	}
 	c.role, *c.inputLimits, c.socket.MayReadAhead = auth.RoleNone, clientconn.UnauthenticatedLimits, false
-	c.profile.user.set("")
+	c.profile.User.Store("")
 }
 
 func (c *client) grantRole(user string, role auth.Role) {
@@ -57,7 +54,7 @@ func (c *client) grantRole(user string, role auth.Role) {
 		c.authTimer = nil
 	}
 	c.role, *c.inputLimits, c.socket.MayReadAhead = role, clientconn.AuthenticatedLimits, true
-	c.profile.user.set(user)
+	c.profile.User.Store(user)
 	c.updateLibrary()
 }
 
@@ -65,22 +62,22 @@ func (s *Server) openSession(user, password string) (auth.Role, context.Context,
 	if s.config.Users == nil && user != auth.DefaultUserName {
 		return auth.RoleNone, nil, errWrongPassword
 	}
-	role, session := s.config.Users.OpenSession(user, password)
+	role, lifetime := s.config.Users.OpenSession(user, password)
 	if role == auth.RoleNone {
 		s.counters.FailedAuthCount.Add(1)
 		return role, nil, errWrongPassword
 	}
-	return role, session, nil
+	return role, lifetime, nil
 }
 
 func authenticate(c *client, user string, password []byte) error {
-	role, session, err := c.server.openSession(user, string(password))
+	role, lifetime, err := c.server.openSession(user, string(password))
 	if err != nil {
 		return err
 	}
 	c.grantRole(user, role)
 	c.endSession()
-	c.stopSessionWatch = context.AfterFunc(session, c.socket.Kill)
+	c.stopSessionWatch = context.AfterFunc(lifetime, c.socket.Kill)
 	return nil
 }
 
@@ -93,14 +90,9 @@ func (c *client) endSession() {
 }
 
 func handleAuth(c *client, args [][]byte) error {
-	user := auth.DefaultUserName
-	switch {
-	case len(args) > 3:
-		return command.ErrSyntax
-	case len(args) == 3:
-		user = string(args[1])
-	case c.server.config.Users == nil:
-		return command.Error("ERR AUTH <password> called without any password configured for the default user. Are you sure your configuration is correct?")
+	user, err := session.ParseAuthUser(args, c.server.config.Users != nil)
+	if err != nil {
+		return err
 	}
 	if err := authenticate(c, user, args[len(args)-1]); err != nil {
 		return err
@@ -108,70 +100,35 @@ func handleAuth(c *client, args [][]byte) error {
 	return replyOK(c, nil)
 }
 
-type helloRequest struct {
-	protocol    int
-	credentials [][]byte
-	name        []byte
-}
-
-func parseHello(args [][]byte, currentProtocol int) (helloRequest, error) {
-	if len(args) == 1 {
-		return helloRequest{protocol: currentProtocol}, nil
-	}
-	version, err := command.ParseInt(args[1])
-	if err != nil {
-		return helloRequest{}, command.Error("ERR Protocol version is not an integer or out of range")
-	}
-	if version != resp.Protocol2 && version != resp.Protocol3 {
-		return helloRequest{}, command.Error("NOPROTO unsupported protocol version")
-	}
-	request := helloRequest{protocol: int(version)}
-	for options := args[2:]; len(options) > 0; {
-		switch {
-		case command.IsKeyword(options[0], "auth") && len(options) >= 3:
-			request.credentials, options = options[1:3], options[3:]
-		case command.IsKeyword(options[0], "setname") && len(options) >= 2:
-			request.name, options = options[1], options[2:]
-		default:
-			return helloRequest{}, command.Errorf("ERR Syntax error in HELLO option '%.128s'", options[0])
-		}
-	}
-	return request, validateClientText("Client names", request.name)
-}
-
 func handleHello(c *client, args [][]byte) error {
-	request, err := parseHello(args, c.replies.protocol)
-	if err == nil && request.credentials != nil {
-		err = authenticate(c, string(request.credentials[0]), request.credentials[1])
+	request, err := session.ParseHello(args, c.replies.protocol)
+	if err == nil && request.Credentials != nil {
+		err = authenticate(c, string(request.Credentials[0]), request.Credentials[1])
 	}
 	if err != nil {
 		return err
 	}
 	if c.role == auth.RoleNone {
-		return command.Error("NOAUTH HELLO must be called with the client already authenticated, otherwise the HELLO <proto> AUTH <user> <pass> " +
-			"option can be used to authenticate the client and select the RESP protocol version at the same time")
+		return session.ErrHelloNoAuth
 	}
-	if request.name != nil {
-		c.profile.name.set(string(request.name))
+	if request.Name != nil {
+		c.profile.Name.Store(string(request.Name))
 	}
 	c.handshake.HasSentHello = true
 	c.updateLibrary()
-	switchProtocol(c, request.protocol)
+	switchProtocol(c, request.Protocol)
 	role := "replica"
 	if c.server.getLeader() != nil {
 		role = "master"
 	}
-	return c.reply([]field{
-		{"server", "redis"}, {"version", compatibleVersion}, {"proto", c.replies.protocol}, {"id", c.id},
-		{"mode", "cluster"}, {"role", role}, {"modules", []string{}},
-	})
+	return c.reply(session.DescribeServer(c.replies.protocol, c.id, role))
 }
 
 func switchProtocol(c *client, protocol int) {
 	// A pending reply may still be replaced, which must happen in its own protocol.
 	c.replies.resolvePendingReplies()
 	c.replies.protocol, c.batch.output.Protocol = protocol, protocol
-	c.profile.protocol.Store(int32(protocol))
+	c.profile.Protocol.Store(int32(protocol))
 }
 
 func handleQuit(c *client, _ [][]byte) error {
@@ -183,7 +140,7 @@ func handleReset(c *client, _ [][]byte) error {
 	c.resetSession()
 	c.resetAuthentication()
 	switchProtocol(c, resp.Protocol2)
-	c.profile.name.set("")
+	c.profile.Name.Store("")
 	c.batch.output.WriteSimple("RESET")
 	return nil
 }

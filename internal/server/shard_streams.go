@@ -9,6 +9,7 @@ import (
 	"github.com/slotkv/slotkv/internal/server/auth"
 	"github.com/slotkv/slotkv/internal/server/clientconn"
 	"github.com/slotkv/slotkv/internal/server/scheduler"
+	"github.com/slotkv/slotkv/internal/server/session"
 	"github.com/slotkv/slotkv/internal/server/shardservice"
 	"github.com/slotkv/slotkv/internal/shardclient/wire"
 )
@@ -35,7 +36,7 @@ func handleShardStream(c *client, args [][]byte) error {
 		return command.Errorf("ERR %v", err)
 	}
 	c.resetSession()
-	c.profile.name.set(routerClientName)
+	c.profile.Name.Store(routerClientName)
 	c.routerID = &id
 	return replyOK(c, nil)
 }
@@ -61,7 +62,7 @@ func (h streamHost) OpenSession(user, password string) (auth.Role, context.Conte
 	case h.server.config.Users == nil:
 		return h.server.openSession(auth.DefaultUserName, "")
 	default:
-		return auth.RoleNone, nil, errNoAuth
+		return auth.RoleNone, nil, session.ErrNoAuth
 	}
 }
 
@@ -70,5 +71,5 @@ func (h streamHost) CheckRole(user string, role auth.Role, cmd *command.Command)
 		return nil
 	}
 	h.server.commandStats.GetCounters(cmd).RejectedCount.Add(1)
-	return newRoleError(user, cmd.FullName)
+	return session.NewRoleError(user, cmd.FullName)
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/slotkv/slotkv/internal/redis/command"
+	"github.com/slotkv/slotkv/internal/server/session"
 	"github.com/slotkv/slotkv/internal/server/shardservice"
 	"github.com/slotkv/slotkv/internal/server/statistics"
 )
@@ -82,7 +83,7 @@ func handleLatencyHistogram(c *client, args [][]byte) error {
 	var histograms []field
 	for _, stats := range c.server.ListCommandStats() {
 		container, _, _ := strings.Cut(stats.Name, "|")
-		if len(args) > 2 && !slices.ContainsFunc(args[2:], func(name []byte) bool { return isAnyKeyword(name, stats.Name, container) }) {
+		if len(args) > 2 && !slices.ContainsFunc(args[2:], func(name []byte) bool { return session.IsAnyKeyword(name, stats.Name, container) }) {
 			continue
 		}
 		var buckets cumulativeCounts
@@ -98,7 +99,7 @@ func handleLatencyHistogram(c *client, args [][]byte) error {
 }
 
 // cumulativeCounts is a map reply whose keys and values are integers.
-type cumulativeCounts [][2]int64
+type cumulativeCounts = session.IntegerMap
 
 func handleSlowLogGet(c *client, args [][]byte) (err error) {
 	limit := int64(defaultSlowLogCount)

@@ -3,22 +3,15 @@ package server
 import (
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/resp"
+	"github.com/slotkv/slotkv/internal/server/session"
 	"github.com/slotkv/slotkv/internal/shard"
-)
-
-type trackingMode uint8
-
-const (
-	trackAll trackingMode = iota
-	trackOptIn
-	trackOptOut
 )
 
 // trackingState implements CLIENT TRACKING. A key is invalidated when it is
 // modified, and when this node stops serving its slot.
 type trackingState struct {
 	client *client
-	mode   trackingMode
+	mode   session.TrackingMode
 	keys   keyRegistrations
 	// overrideCount counts down the commands that CLIENT CACHING covers: itself and the next.
 	overrideCount int
@@ -43,7 +36,7 @@ func (t *trackingState) finishCommand(isInTransaction bool) {
 // isTrackingCommand reports whether the keys that the current command reads are tracked.
 func (c *client) isTrackingCommand() bool {
 	t := c.tracking
-	return t != nil && (t.mode == trackOptIn) == (t.overrideCount > 0)
+	return t != nil && (t.mode == session.TrackOptIn) == (t.overrideCount > 0)
 }
 
 func (b *batch) trackKeys(cmd *command.Command, args [][]byte) {
@@ -70,12 +63,12 @@ func (c *client) writeInvalidation(item *invalidation) {
 	}
 	c.tracking.keys.remove(item.key)
 	if c.batch.output.IsRESP3() {
-		writeValue(&c.batch.output, push{"invalidate", []string{item.key}})
+		session.WriteValue(&c.batch.output, push{"invalidate", []string{item.key}})
 	}
 }
 
 func handleClientTracking(c *client, args [][]byte) error {
-	mode, err := parseTrackingMode(args[3:])
+	mode, err := session.ParseTrackingMode(args[3:])
 	switch {
 	case err != nil:
 		return err
@@ -94,39 +87,14 @@ func handleClientTracking(c *client, args [][]byte) error {
 	return replyOK(c, nil)
 }
 
-func parseTrackingMode(options [][]byte) (trackingMode, error) {
-	mode := trackAll
-	for _, option := range options {
-		previousMode := mode
-		switch {
-		case command.IsKeyword(option, "optin"):
-			mode = trackOptIn
-		case command.IsKeyword(option, "optout"):
-			mode = trackOptOut
-		case isAnyKeyword(option, "bcast", "prefix", "redirect", "noloop"):
-			return 0, command.Errorf("ERR CLIENT TRACKING option %s is not supported", option)
-		default:
-			return 0, command.ErrSyntax
-		}
-		if previousMode != trackAll && previousMode != mode {
-			return 0, command.Error("ERR You can't use both OPTIN and OPTOUT")
-		}
-	}
-	return mode, nil
-}
-
 func handleClientCaching(c *client, args [][]byte) error {
 	t := c.tracking
-	isYes := command.IsKeyword(args[2], "yes")
-	switch {
-	case t == nil || t.mode == trackAll:
-		return command.Error("ERR CLIENT CACHING can be called only when the client is in tracking mode with OPTIN or OPTOUT mode enabled")
-	case !isYes && !command.IsKeyword(args[2], "no"):
-		return command.ErrSyntax
-	case isYes && t.mode != trackOptIn:
-		return command.Error("ERR CLIENT CACHING YES is only valid when tracking is enabled in OPTIN mode.")
-	case !isYes && t.mode != trackOptOut:
-		return command.Error("ERR CLIENT CACHING NO is only valid when tracking is enabled in OPTOUT mode.")
+	mode := session.TrackAll
+	if t != nil {
+		mode = t.mode
+	}
+	if err := mode.CheckCaching(args); err != nil {
+		return err
 	}
 	t.overrideCount = 2
 	return replyOK(c, nil)
