@@ -40,20 +40,23 @@ linters:
         node:
           files: ["**/internal/{base,rpc,storage,raft,redis,shardclient,shard,server,migration,controller}/**", "!$test", "!**/*test/*"]
           deny: [{pkg: github.com/slotkv/slotkv/internal/node}]
-        operator:
+        router:
           files: ["**/internal/{base,rpc,storage,raft,redis,shardclient,shard,server,migration,controller,node}/**", "!$test", "!**/*test/*"]
+          deny: [{pkg: github.com/slotkv/slotkv/internal/router}]
+        operator:
+          files: ["**/internal/{base,rpc,storage,raft,redis,shardclient,shard,server,migration,controller,node,router}/**", "!$test", "!**/*test/*"]
           deny: [{pkg: github.com/slotkv/slotkv/internal/operator}]
         tools:
-          files: ["**/internal/{base,rpc,storage,raft,redis,shardclient,shard,server,migration,controller,node,operator}/**", "!$test", "!**/*test/*"]
+          files: ["**/internal/{base,rpc,storage,raft,redis,shardclient,shard,server,migration,controller,node,router,operator}/**", "!$test", "!**/*test/*"]
           deny: [{pkg: github.com/slotkv/slotkv/internal/tools}]
         cli:
-          files: ["**/internal/{base,rpc,storage,raft,redis,shardclient,shard,server,migration,controller,node,operator,tools}/**", "!$test", "!**/*test/*"]
+          files: ["**/internal/{base,rpc,storage,raft,redis,shardclient,shard,server,migration,controller,node,router,operator,tools}/**", "!$test", "!**/*test/*"]
           deny: [{pkg: github.com/slotkv/slotkv/internal/cli}]
         stock-clients:
           files: ["**/{cmd,internal}/**", "!$test", "!**/*test/*"]
           deny: [{pkg: github.com/redis/go-redis}, {pkg: github.com/valkey-io/valkey-go}]
         testutil:
-          files: ["**/internal/{base,rpc,storage,raft,redis,shardclient,shard,server,migration,controller,node,operator,tools,cli}/**", "!$test", "!**/*test/*"]
+          files: ["**/internal/{base,rpc,storage,raft,redis,shardclient,shard,server,migration,controller,node,router,operator,tools,cli}/**", "!$test", "!**/*test/*"]
           deny: [{pkg: github.com/slotkv/slotkv/internal/testutil}]
 formatters:
   enable: [gofmt]

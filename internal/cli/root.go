@@ -23,7 +23,7 @@ func Execute(ctx context.Context, args []string, stdout, stderr io.Writer) int {
 		newClusterCommand(), newControllerCommand(), newDemoCommand(), newEventsCommand(), newExportCommand(),
 		newForceRecoveryCommand(), newImportCommand(), newImportLimitCommand(), newMigrateCommand(), newMigrationsCommand(),
 		newNodeCommand(), newOKToStopCommand(), newRebalanceCommand(), newRecoverControllersCommand(), newReplicaCommand(),
-		newRestoreCommand(), newSettingsCommand(), newShardCommand(), newStatusCommand(), newTopCommand(),
+		newRestoreCommand(), newRouterCommand(), newSettingsCommand(), newShardCommand(), newStatusCommand(), newTopCommand(),
 		newTrustDisksCommand(), newUsersCommand(), newVerifyCommand(), newVersionCommand(),
 	)
 	correctFlagSyntax(root)

@@ -51,3 +51,12 @@ func (s *MetricSet) addCounter(name, help string, value float64, labels ...strin
 func (s *MetricSet) addSummary(name, help string, count uint64, sum float64, labels ...string) {
 	s.metrics = append(s.metrics, prometheus.MustNewConstSummary(newDescription(name, help, labels), count, sum, nil))
 }
+
+// AddValue adds a metric without labels, which is a counter if its name ends in _total.
+func (s *MetricSet) AddValue(name, help string, value float64) {
+	if strings.HasSuffix(name, "_total") {
+		s.addCounter(name, help, value)
+	} else {
+		s.addGauge(name, help, value)
+	}
+}

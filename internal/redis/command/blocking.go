@@ -60,3 +60,27 @@ func (c *Context) blockOnKeys(valueType keyspace.Type, keys [][]byte, timeout ti
 	}
 	return &BlockedError{Keys: keys, Type: valueType, Timeout: timeout}
 }
+
+// FindBlockTimeout returns the BlockedError.Timeout of a command for which MayBlock is true, without running it.
+// It returns 0 for invalid arguments, with which the command does not block.
+func (c *Command) FindBlockTimeout(args [][]byte) (timeout time.Duration) {
+	switch c.Name {
+	case "once":
+		if wrapped, wrappedArgs, err := lookupWrappedCommand(args); err == nil {
+			timeout = wrapped.FindBlockTimeout(wrappedArgs)
+		}
+	case "xread", "xreadgroup":
+		for options := args[1:]; len(options) > 2 && !IsKeyword(options[0], "streams"); options = options[1:] {
+			if IsKeyword(options[0], "group") {
+				options = options[2:]
+			} else if IsKeyword(options[0], "block") {
+				timeout, _ = parseTimeoutMillis(options[1], 0)
+			}
+		}
+	case "blmpop", "bzmpop":
+		timeout, _ = ParseTimeout(args[1])
+	default:
+		timeout, _ = ParseTimeout(args[len(args)-1])
+	}
+	return timeout
+}

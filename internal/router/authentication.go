@@ -1,0 +1,113 @@
+package router
+
+import (
+	"context"
+	"net"
+	"time"
+
+	"github.com/slotkv/slotkv/internal/redis/command"
+	"github.com/slotkv/slotkv/internal/server/auth"
+	"github.com/slotkv/slotkv/internal/server/clientconn"
+	"github.com/slotkv/slotkv/internal/shardclient"
+	"github.com/slotkv/slotkv/internal/shardclient/wire"
+)
+
+const errRemoteWithoutUsers = command.Error("DENIED the cluster has no users, so this router serves only clients on loopback")
+
+// fetchAnonymousRole asks a node what a client without credentials may do.
+func (r *Router) fetchAnonymousRole(ctx context.Context) error {
+	result, err := r.shards.Execute(ctx, shardclient.Request{Mode: wire.ModePing, Deadline: time.Now().Add(r.config.RequestTimeout)})
+	role := auth.RoleNone
+	if err == nil {
+		role, err = auth.ParseRole(string(result.Detail))
+	}
+	if err != nil && !result.IsDenied {
+		return err
+	}
+	r.anonymousRole.Store(&role)
+	return nil
+}
+
+// resetAuthentication gives the connection the rights of a new one, if the router knows them.
+func (c *connection) resetAuthentication() {
+	role := c.router.anonymousRole.Load()
+	c.principal, c.isRoleKnown = nil, role != nil && (*role == auth.RoleNone || c.isOnLoopback())
+	if c.isRoleKnown && *role != auth.RoleNone {
+		c.grantRole(auth.DefaultUserName, *role)
+		return
+	}
+	c.role, c.parser.Limits, c.socket.MayReadAhead = auth.RoleNone, clientconn.UnauthenticatedLimits, false
+	c.identity.User.Store("")
+	if role == nil && c.isOnLoopback() {
+		c.parser.Limits = clientconn.AuthenticatedLimits // The client may turn out to need no credentials.
+	} else if c.authTimer == nil {
+		c.authTimer = time.AfterFunc(c.router.config.AuthTimeout, c.socket.Kill)
+	}
+}
+
+func (c *connection) isOnLoopback() bool { return c.socket.RemoteAddr().(*net.TCPAddr).IP.IsLoopback() }
+
+// resolveAnonymousRole reports whether the connection's rights are known by now. Otherwise it takes over the command args.
+func (c *connection) resolveAnonymousRole(args [][]byte) (isKnown bool) {
+	hasRole := c.router.anonymousRole.Load() != nil
+	c.resetAuthentication()
+	switch {
+	case c.isRoleKnown:
+	case hasRole && !c.isOnLoopback():
+		// Nodes without users listen only on loopback, and a router must not expose them.
+		c.rejectCommand(errRemoteWithoutUsers)
+		c.isDraining = true
+	default:
+		_ = c.startTask(args, func(ctx context.Context, args [][]byte) taskResult { // It returns nil for the sake of handlers.
+			err := c.router.fetchAnonymousRole(ctx)
+			return func() error {
+				// Later commands could depend on this one, which may be MULTI.
+				c.isDraining = c.isDraining || err != nil
+				c.deferCommand(args)
+				return err
+			}
+		})
+	}
+	return c.isRoleKnown
+}
+
+func (c *connection) grantRole(user string, role auth.Role) {
+	c.stopAuthTimer()
+	c.role, c.parser.Limits, c.socket.MayReadAhead = role, clientconn.AuthenticatedLimits, true
+	c.identity.User.Store(user)
+}
+
+func (c *connection) stopAuthTimer() {
+	if c.authTimer != nil {
+		c.authTimer.Stop()
+		c.authTimer = nil
+	}
+}
+
+// authenticateUser is the body of a task that has a node check the credentials, and continues with onSuccess.
+func (c *connection) authenticateUser(ctx context.Context, user string, password []byte, onSuccess taskResult) taskResult {
+	if user == "" {
+		return failTask(command.Error("WRONGPASS the username is empty"))
+	}
+	principal, roleName, err := c.router.shards.Authenticate(ctx, user, string(password))
+	if err != nil {
+		return failTask(err)
+	}
+	role, err := auth.ParseRole(roleName)
+	if err != nil {
+		return failTask(command.Errorf("ERR %v; upgrade the router", err))
+	}
+	return func() error {
+		c.principal = principal
+		c.grantRole(user, role)
+		return onSuccess()
+	}
+}
+
+// handleDenial closes a connection whose rights the nodes have revoked, as they close their own.
+func (c *connection) handleDenial() {
+	c.isDraining = true
+	if c.principal == nil {
+		c.router.anonymousRole.Store(nil)
+	}
+}

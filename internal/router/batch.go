@@ -1,0 +1,251 @@
+package router
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/slotkv/slotkv/internal/base/membudget"
+	"github.com/slotkv/slotkv/internal/redis/outcome"
+	"github.com/slotkv/slotkv/internal/rpc/api"
+	"github.com/slotkv/slotkv/internal/shardclient"
+	"github.com/slotkv/slotkv/internal/shardclient/wire"
+)
+
+const (
+	// A node ends a long batch early, and the rest is then sent again. These limits bound that repetition.
+	maxBatchCommandCount = 256
+	maxBatchBytes        = 32 << 10
+	// maxMemoryExcessPercent above the limit of client memory, even the large result of a write is dropped.
+	maxMemoryExcessPercent = 25
+)
+
+var (
+	errEarlierRefusal = outcome.NewRefusal(outcome.EarlierRefusal)
+	errResultDropped  = outcome.NewUnknown(outcome.Memory).WithDetailf(
+		"the router has no memory for the reply; the command may or may not have been executed")
+)
+
+// batch is one call for consecutive requests of a connection on a slot.
+type batch struct {
+	call       shardclient.Call
+	connection *connection
+	work       *workspace
+	first      *entry
+	entryCount int
+	// isOldest is set if no earlier reply was left when the batch was sent.
+	isOldest bool
+	// index is the position in workspace.batches.
+	index        int
+	nextFinished *batch
+
+	// commands backs the payload of several requests. The others back the slices of call.Result.
+	commands, payload, detail []byte
+	lengths                   []int
+	memory                    membudget.Reservation
+	// isDeferred is set if the result of a read was dropped, because too many replies wait for an earlier one.
+	isDeferred bool
+}
+
+// submitBatches sends the next requests of each slot that has none in flight.
+func (c *connection) submitBatches() {
+	w := c.work
+	for {
+		first, wasDeferred := w.queue.StartBatch()
+		if first == nil {
+			return
+		}
+		if wasDeferred {
+			w.minDeadline = w.now.Add(c.router.config.RequestTimeout)
+		}
+		switch r := &first.Request; {
+		case r.mode == wire.ModeTransaction && r.watches != nil && r.watches.isFailed:
+			w.scratch.WriteNullArray()
+			c.moveScratchReply(first)
+			w.queue.FinishBatch(first.Slot, 1)
+			c.socket.Wake()
+		case !w.queue.IsOldest(first) && c.isReplyMemoryFull():
+			w.queue.DeferBatch(first.Slot)
+		default:
+			c.submitBatch(first)
+		}
+	}
+}
+
+func (c *connection) submitBatch(first *entry) {
+	w, r, b := c.work, &first.Request, batchPool.Get().(*batch)
+	b.connection, b.work, b.first, b.entryCount, b.isOldest, b.index = c, w, first, 1, w.queue.IsOldest(first), len(w.batches)
+	b.call.Handler, b.call.Request = b, c.newShardRequest(r.mode, r.payload)
+	request := &b.call.Request
+	request.Slot, request.CommandCount, request.IsWrite, request.AllowsFollower = first.Slot, r.commandCount, r.isWrite, r.allowsFollower
+	request.Deadline = r.deadline
+	if w.minDeadline.After(r.deadline) {
+		request.Deadline = w.minDeadline
+	}
+	if r.mode == wire.ModePipeline {
+		b.addSuccessors()
+	} else if r.mode == wire.ModeTransaction && r.watches != nil {
+		request.Watches = r.watches.listWatches()
+	}
+	w.batches = append(w.batches, b)
+	c.router.shards.Submit(&b.call)
+}
+
+// newShardRequest returns a request of the connection with one command.
+func (c *connection) newShardRequest(mode wire.Mode, payload []byte) shardclient.Request {
+	return shardclient.Request{
+		Mode: mode, Payload: payload, CommandCount: 1, Protocol: c.protocol, Principal: c.principal, ConnectionID: uint64(c.identity.ID),
+	}
+}
+
+// addSuccessors extends a pipeline by the following commands of its slot.
+func (b *batch) addSuccessors() {
+	request := &b.call.Request
+	for e := b.first.GetNextInSlot(); e != nil && b.entryCount < maxBatchCommandCount; e = e.GetNextInSlot() {
+		r := &e.Request
+		if r.mode != wire.ModePipeline || len(request.Payload)+len(r.payload) > maxBatchBytes {
+			break
+		}
+		if b.entryCount == 1 {
+			b.commands = append(b.commands, request.Payload...)
+		}
+		b.commands = append(b.commands, r.payload...)
+		b.entryCount++
+		request.Payload, request.CommandCount = b.commands, b.entryCount
+		request.IsWrite, request.AllowsFollower = request.IsWrite || r.isWrite, request.AllowsFollower && r.allowsFollower
+	}
+}
+
+// HandleResult implements shardclient.Handler. Another goroutine may own the connection.
+func (b *batch) HandleResult(call *shardclient.Call) {
+	c, w, result := b.connection, b.work, &call.Result
+	b.limitResultMemory()
+	b.payload, b.detail = append(b.payload, result.Payload...), append(b.detail, result.Detail...)
+	b.lengths = append(b.lengths, result.Lengths...)
+	b.memory.Budget = &c.router.memory
+	b.memory.Grow(measureResult(result.Payload, result.Stream))
+	w.unsentBytes.Add(int64(b.memory.GetBytes()))
+	for isPushed := false; !isPushed; {
+		b.nextFinished = w.finished.Load()
+		isPushed = w.finished.CompareAndSwap(b.nextFinished, b)
+	}
+	c.socket.Wake()
+}
+
+// limitResultMemory drops a large result that the connection cannot hold.
+func (b *batch) limitResultMemory() {
+	c, result, isWrite := b.connection, &b.call.Result, b.call.Request.IsWrite
+	var err outcome.Error
+	switch byteCount := len(result.Payload); {
+	case byteCount <= maxUnrefusedBytes, isWrite && !c.router.memory.IsExceededBy(maxMemoryExcessPercent):
+		return
+	case isWrite:
+		err = errResultDropped
+	case !b.isOldest && (b.work.unsentBytes.Load() >= maxUnsentReplyBytes || c.router.memory.IsUnderPressure()):
+		b.isDeferred = true
+	case !c.hasMemoryFor(byteCount):
+		err = outcome.NewRefusal(outcome.Memory)
+	default:
+		return
+	}
+	if result.Stream != nil {
+		_ = result.Stream.Close() // It only cancels the rest.
+	}
+	*result = shardclient.Result{Err: err}
+}
+
+func (c *connection) collectResults() {
+	w := c.work
+	for b := w.finished.Swap(nil); b != nil; {
+		next, lastIndex := b.nextFinished, len(w.batches)-1
+		w.batches[b.index] = w.batches[lastIndex]
+		w.batches[b.index].index = b.index
+		w.batches = slices.Delete(w.batches, lastIndex, lastIndex+1)
+		c.applyResult(b)
+		b.releaseBatch()
+		b = next
+	}
+}
+
+// applyResult gives the requests of b their replies. Those without one form the slot's next batch.
+func (c *connection) applyResult(b *batch) {
+	w, result, e, payload := c.work, &b.call.Result, b.first, b.payload
+	answeredCount := min(result.Count, b.entryCount)
+	for index := range answeredCount {
+		r, length := &e.Request, len(payload)
+		if index < len(b.lengths) {
+			length = b.lengths[index]
+		} else {
+			r.stream = result.Stream
+		}
+		if answeredCount == 1 {
+			r.reply, b.payload = payload[:length], r.reply
+		} else {
+			r.reply, payload = append(r.reply, payload[:length]...), payload[length:]
+		}
+		c.observeReply(e, b.detail)
+		w.chargeReply(r)
+		e = e.GetNextInSlot()
+	}
+	switch {
+	case b.isDeferred:
+		w.queue.DeferBatch(b.first.Slot)
+	case result.Err.Kind == 0 || answeredCount == b.entryCount:
+		w.queue.FinishBatch(b.first.Slot, answeredCount)
+	case result.Err.Kind == outcome.Failed && !result.IsDenied:
+		c.setError(e, result.Err)
+		w.queue.FinishBatch(b.first.Slot, answeredCount+1)
+	default:
+		c.refuseSlot(e, b.entryCount-answeredCount, result)
+	}
+}
+
+// observeReply follows the result of a request that a shard has run.
+func (c *connection) observeReply(e *entry, detail []byte) {
+	switch r := &e.Request; {
+	case r.mode == wire.ModeWatch:
+		r.watches.recordToken(r.payload, detail)
+	case r.mode == wire.ModeTransaction && isErrorReply(r.reply):
+		c.adaptExecError(r)
+	case r.script != nil:
+		shard, _ := c.router.shards.GetOwner(e.Slot)
+		c.router.scripts.recordDelivery(r.script, shard, c.work.now, !isErrorReply(r.reply))
+	}
+}
+
+func isErrorReply(reply []byte) bool { return len(reply) > 0 && reply[0] == '-' }
+
+// refuseSlot answers first and all later requests of its slot, of which sentCount were in the batch that has failed.
+func (c *connection) refuseSlot(first *entry, sentCount int, result *shardclient.Result) {
+	w := c.work
+	c.setError(first, result.Err)
+	for index, e := 1, first.GetNextInSlot(); e != nil; index, e = index+1, e.GetNextInSlot() {
+		if index < sentCount && result.Err.Kind == outcome.Unknown {
+			c.setError(e, result.Err)
+		} else {
+			c.setError(e, errEarlierRefusal)
+		}
+	}
+	w.queue.RefuseBatch(first)
+	if result.IsDenied {
+		c.handleDenial()
+	}
+	if cause := result.Err.Cause; cause == outcome.Timeout || cause == outcome.NoAnswer {
+		if w.stalledInputEnds == nil {
+			w.stalledInputEnds = map[api.ShardID]int64{}
+		}
+		shard, _ := c.router.shards.GetOwner(first.Slot)
+		w.stalledInputEnds[shard] = c.measureArrivedInput()
+	}
+}
+
+var batchPool = sync.Pool{New: func() any { return new(batch) }}
+
+func (b *batch) releaseBatch() {
+	b.work.unsentBytes.Add(-int64(b.memory.GetBytes()))
+	b.memory.Release()
+	b.connection, b.work, b.first, b.nextFinished, b.isDeferred = nil, nil, nil, nil, false
+	b.call.Request, b.call.Result = shardclient.Request{}, shardclient.Result{}
+	b.commands, b.payload = recycleBuffer(b.commands, maxPooledBufferBytes), recycleBuffer(b.payload, maxPooledRequestBytes)
+	b.detail, b.lengths = b.detail[:0], b.lengths[:0]
+	batchPool.Put(b)
+}

@@ -1,0 +1,166 @@
+package router
+
+import (
+	"net"
+	"time"
+
+	"github.com/slotkv/slotkv/internal/redis/resp"
+	"github.com/slotkv/slotkv/internal/server/auth"
+	"github.com/slotkv/slotkv/internal/server/clientconn"
+	"github.com/slotkv/slotkv/internal/server/compat"
+	"github.com/slotkv/slotkv/internal/server/refusal"
+	"github.com/slotkv/slotkv/internal/server/session"
+	"github.com/slotkv/slotkv/internal/shardclient"
+)
+
+// maxInlineRounds bounds the work for one connection on a goroutine that serves others too.
+const maxInlineRounds = 3
+
+// connection serves one client. It has no goroutine: whichever has made itself the owner of the socket runs serveEvents.
+// Other goroutines use only identity, and the socket's Wake and Kill.
+type connection struct {
+	router   *Router
+	socket   clientconn.Conn
+	identity session.Identity
+	// work is nil while the connection is idle.
+	work *workspace
+
+	parser resp.Parser
+	input  clientconn.InputBuffer
+	// isInputIncomplete is set while the unparsed input holds no whole command.
+	isInputIncomplete bool
+	barriers          refusal.Barriers
+
+	protocol int
+	role     auth.Role
+	// isRoleKnown is false until a node has said whether clients need credentials.
+	isRoleKnown bool
+	// principal is nil unless the client has authenticated.
+	principal *shardclient.Principal
+	authTimer *time.Timer
+	handshake compat.Handshake
+
+	// These are nil outside MULTI, without WATCH and without CLIENT TRACKING.
+	transaction *transaction
+	watches     *watchSet
+	tracking    *trackingState
+
+	// isDraining ends the connection after the replies to the commands parsed so far.
+	isDraining bool
+	// isAborted ends it without them, once its calls have been cancelled.
+	isAborted bool
+}
+
+func newConnection(router *Router, accepted *net.TCPConn) (*connection, error) {
+	c := &connection{router: router, protocol: resp.Protocol2}
+	c.socket.Handler, c.input.Memory.Budget = c, &router.memory
+	c.identity.Initialize(&c.socket)
+	return c, c.socket.Open(accepted, &router.memory)
+}
+
+func (c *connection) getPoller() *clientconn.Poller {
+	return c.router.pollers[int(c.identity.ID)%len(c.router.pollers)]
+}
+
+func (c *connection) startServing() {
+	config := &c.router.config
+	c.resetAuthentication()
+	c.abortOnError(c.getPoller().Add(&c.socket))
+	if config.TLS == nil {
+		c.serveEvents()
+		return
+	}
+	go func() {
+		c.abortOnError(c.socket.PerformHandshake(config.TLS, c.router.handshakes, config.AuthTimeout))
+		c.serveEvents()
+	}()
+}
+
+// HandleReady implements clientconn.Handler.
+func (c *connection) HandleReady() { c.serveEvents() }
+
+// HandleWake implements clientconn.Handler.
+func (c *connection) HandleWake() { c.serveEvents() }
+
+// serveEvents does what is due, and then releases the connection or passes it to a new goroutine. It does not block, and
+// the caller must not use the connection afterwards.
+func (c *connection) serveEvents() {
+	for range maxInlineRounds {
+		c.runRound()
+		w := c.work
+		switch {
+		case (c.isAborted || c.isDraining && w.queue.Len() == 0 && !c.socket.HasUnsent()) && len(w.batches) == 0 && w.task == nil:
+			go c.closeConnection()
+			return
+		case !c.isAborted && c.mustWaitForClient():
+			go func() {
+				c.sendBlocking()
+				c.serveEvents()
+			}()
+			return
+		case c.hasRunnableInput():
+			continue
+		}
+		c.input.Shrink()
+		if w.queue.Len() == 0 && w.task == nil && w.deferredArgs == nil {
+			c.releaseWorkspace()
+		}
+		if c.socket.TryRelease() {
+			return
+		}
+	}
+	go c.serveEvents()
+}
+
+func (c *connection) runRound() {
+	c.socket.TakeEvent(clientconn.EventWoken)
+	c.socket.CollectReadiness()
+	c.acquireWorkspace().now = time.Now()
+	c.isDraining = c.isDraining || c.socket.IsKilled()
+	c.collectResults()
+	c.collectTask()
+	c.processInput()
+	c.sendReplies()
+	// A client that has given up may have sent its requests again on another connection.
+	if (c.work.queue.Len() > 0 || c.work.task != nil) && !c.isAborted && c.socket.Stream.HasUnreadInput() {
+		c.abortOnError(c.checkDisconnect())
+	}
+	if !c.isAborted {
+		c.submitBatches()
+	}
+}
+
+// abortOnError drops the connection's requests if err is set.
+func (c *connection) abortOnError(err error) {
+	if err == nil || c.isAborted {
+		return
+	}
+	c.isAborted, c.socket.ReadError = true, err
+	if c.work == nil {
+		return
+	}
+	for _, b := range c.work.batches {
+		c.router.shards.Cancel(&b.call)
+	}
+	if c.work.task != nil {
+		c.work.task.cancel()
+	}
+}
+
+func (c *connection) closeConnection() {
+	c.work.queue.Clear(c.releaseRequest)
+	c.resetSession()
+	c.stopAuthTimer()
+	c.releaseWorkspace()
+	c.input.Release()
+	timeout := clientconn.LingerTimeout
+	if c.router.lifetime.Err() != nil && c.detectLibrary().Has(compat.DropsRepliesAfterFailedWrite) {
+		timeout = replyDrainTimeout
+	}
+	c.socket.CloseAfterLinger(c.getPoller(), timeout)
+	c.router.removeConnection(c)
+}
+
+func (c *connection) detectLibrary() compat.Profile {
+	return compat.DetectProfile(c.identity.LibraryName.Load(), c.handshake)
+}

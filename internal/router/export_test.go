@@ -1,0 +1,18 @@
+package router
+
+const (
+	MaxQueuedCount      = maxQueuedCount
+	MaxUnsentReplyBytes = maxUnsentReplyBytes
+	ErrExecAbort        = errExecAbort
+)
+
+var ErrEarlierRefusal = errEarlierRefusal
+
+func (r *Router) GetMetric(name string) int64 {
+	for _, metric := range metrics {
+		if metric.name == name {
+			return metric.getValue(r)
+		}
+	}
+	panic("the router has no metric " + name)
+}

@@ -1,0 +1,85 @@
+package router_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/router"
+	"github.com/slotkv/slotkv/internal/shardclient"
+)
+
+func TestWritesApplyOnceAndInOrderThroughAPauseOfTheLeader(t *testing.T) {
+	r := startTwoShards(t, longTimeout)
+	client, leader := r.connectClient(), r.cluster.FindLeader(0)
+	client.sendCommands(slices.Repeat([]string{"INCR {b}k"}, 600)...)
+	client.requireReplies(":1")
+	r.cluster.Pause(leader)
+	for count := 2; count <= 600; count++ {
+		client.requireReplies(fmt.Sprint(":", count))
+	}
+	client.requireExchange("INCR {b}k", ":601")
+	r.cluster.Resume(leader)
+	client.requireExchange("INCR {b}k", ":602")
+}
+
+// pauseShard returns once the router has refused a request to shard 0.
+func (r *testRouter) pauseShard() (resume func()) {
+	nodes, client := append(r.cluster.FindFollowers(0), r.cluster.FindLeader(0)), r.connectClient()
+	client.requireExchange("HELLO 2", "*14...", "SET {b}warm 1", "+OK", "SET {a}warm 1", "+OK")
+	r.cluster.Pause(nodes...)
+	client.requireExchange("GET {b}warm", "-UNAVAILABLE...")
+	return func() {
+		r.cluster.Resume(nodes...)
+		r.waitUntil("the shard serves", func() bool { return client.callCommand("SET {b}warm 1") == "+OK" })
+	}
+}
+
+func TestPipelineBeyondTheQueueWaitsForOneTimeout(t *testing.T) {
+	r := startTwoShards(t, router.Config{})
+	resume, client := r.pauseShard(), r.connectClient()
+	padding := slices.Repeat([]string{"PING", "+PONG"}, router.MaxQueuedCount)
+	start := time.Now()
+	client.requireExchange(slices.Concat(
+		[]string{"HELLO 2", "*14...", "SET {b}k 1", "-UNAVAILABLE...", "INCR {a}k", ":1"}, padding,
+		[]string{"SET {c}k 1", "-UNAVAILABLE..."}, padding, []string{"SET {b}k 2", "-" + router.ErrEarlierRefusal.Error(), "INCR {a}k", ":2"},
+	)...)
+	require.Less(t, time.Since(start), 2*shardclient.DefaultTimeout)
+	resume()
+	client.requireExchange("EXISTS {b}k", ":0", "EXISTS {c}k", ":0")
+}
+
+func TestNoKindOfCommandPassesARefusedOne(t *testing.T) {
+	r := startTwoShards(t, router.Config{})
+	resume, client, refused := r.pauseShard(), r.connectClient(), "-"+router.ErrEarlierRefusal.Error()
+	client.requireExchange("HELLO 2", "*14...", "GET {b}k", "-UNAVAILABLE...", "SET {b}k 1", refused, "BLPOP {b}list 0", refused)
+	client.requireExchange("GET {b}k", "-UNAVAILABLE...", "MULTI", "+OK", "SET {b}k 1", "+QUEUED", "EXEC", refused, "FLUSHALL", refused)
+	client.requireExchange("WATCH {b}k", "-UNAVAILABLE...")
+	resume()
+	client.requireExchange("MULTI", "+OK", "SET {b}k 1", "+QUEUED", "EXEC", "*-1", "EXISTS {b}k", ":0")
+}
+
+func TestClosedConnectionLosesItsWaitingRequests(t *testing.T) {
+	r := startTwoShards(t, router.Config{RequestTimeout: 5 * time.Second})
+	resume, client := r.pauseShard(), r.connectClient()
+	commandCount := r.GetMetric("commands_total")
+	client.sendCommands(slices.Repeat([]string{"INCR {b}k"}, router.MaxQueuedCount+1)...)
+	r.waitUntil("the queue is full", func() bool { return r.GetMetric("commands_total") == commandCount+router.MaxQueuedCount })
+	require.NoError(t, client.conn.Close())
+	time.Sleep(time.Second)
+	resume()
+	time.Sleep(time.Second)
+	r.connectClient().requireExchange("EXISTS {b}k", ":0")
+}
+
+func TestRouterStartsAndFailsOverWithoutControllers(t *testing.T) {
+	cluster := startTwoShards(t, longTimeout).cluster
+	cluster.Kill(cluster.ListControllers()...)
+	client := startTestRouter(t, cluster, longTimeout).connectClient()
+	client.requireExchange("INCR {b}k", ":1")
+	cluster.Kill(cluster.FindLeader(0), cluster.FindLeader(1))
+	client.requireExchange("INCR {b}k", ":2", "INCR {a}k", ":1")
+}

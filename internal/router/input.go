@@ -1,0 +1,122 @@
+package router
+
+import (
+	"errors"
+	"io"
+
+	"github.com/slotkv/slotkv/internal/base/membudget"
+	"github.com/slotkv/slotkv/internal/redis/resp"
+	"github.com/slotkv/slotkv/internal/server/clientconn"
+)
+
+// At any of these limits, a connection's further input waits in its socket.
+const (
+	maxQueuedCount      = 1024
+	maxQueuedInputBytes = 2 << 20
+	maxUnsentReplyBytes = 4 << 20
+)
+
+// hasQueueCapacity admits one request whatever the memory, so that every client makes progress.
+func (c *connection) hasQueueCapacity() bool {
+	w := c.work
+	return w.queue.Len() == 0 || w.queue.Len() < maxQueuedCount && w.inputMemory.GetBytes() < maxQueuedInputBytes && !c.isReplyMemoryFull()
+}
+
+func (c *connection) isReplyMemoryFull() bool {
+	return c.work.unsentBytes.Load() >= maxUnsentReplyBytes || c.router.memory.IsNearLimit(0)
+}
+
+func (c *connection) acceptsCommand() bool {
+	w := c.work
+	return !c.isAborted && !c.isDraining && w.task == nil && c.hasQueueCapacity() && (w.deferredArgs == nil || w.queue.Len() == 0)
+}
+
+func (c *connection) hasBufferedCommand() bool { return !c.input.IsEmpty() && !c.isInputIncomplete }
+
+// hasRunnableInput reports whether processInput has work that no event will announce.
+func (c *connection) hasRunnableInput() bool {
+	return c.acceptsCommand() && (c.work.deferredArgs != nil || c.hasBufferedCommand() || c.socket.Stream.HasUnreadInput())
+}
+
+// processInput reads at most once, and dispatches the commands that the queue has room for.
+func (c *connection) processInput() {
+	w := c.work
+	if args := w.deferredArgs; args != nil && c.acceptsCommand() {
+		w.deferredArgs = nil
+		w.inputMemory.Grow(-measureArguments(args))
+		c.dispatchCommand(args)
+	}
+	if c.acceptsCommand() && !c.hasBufferedCommand() && c.socket.Stream.HasUnreadInput() {
+		c.receiveInput()
+	}
+	for c.hasBufferedCommand() && c.acceptsCommand() {
+		args, consumed, err := c.parser.Parse(w.args[:0], c.input.GetUnparsed())
+		w.args = args
+		c.input.Consume(consumed)
+		switch {
+		case err == nil && len(args) > 0:
+			c.router.counters.commands.Add(1)
+			c.dispatchCommand(args)
+		case errors.Is(err, resp.ErrIncomplete):
+			c.isInputIncomplete = true
+		case err != nil:
+			c.rejectCommand(err)
+			_, isRecoverable := errors.AsType[*resp.LimitError](err)
+			c.isDraining = !isRecoverable
+		}
+	}
+	if c.input.Memory.GetBytes() > 0 {
+		w.args = nil // They would keep a large input buffer alive.
+	}
+	c.input.ReleaseIfEmpty()
+}
+
+func (c *connection) receiveInput() {
+	space := c.input.GetFreeSpace(c.parser.GetAnnouncedBytes())
+	if space == nil {
+		c.rejectCommand(membudget.ErrExhausted)
+		c.isDraining = true
+		return
+	}
+	count, err := c.socket.Stream.Read(space)
+	if count > 0 {
+		c.input.Extend(count)
+		c.isInputIncomplete = false
+	} else if !errors.Is(err, clientconn.ErrWouldBlock) {
+		c.abortOnError(err)
+	}
+}
+
+// checkDisconnect finds an end of file behind unread input. Only a task can wait long enough to justify reading ahead.
+func (c *connection) checkDisconnect() error {
+	if c.work.task != nil {
+		return c.socket.Stream.CheckDisconnect()
+	}
+	if clientconn.HasPeerClosed(c.socket.Descriptor) {
+		return io.EOF
+	}
+	return nil
+}
+
+// measureArrivedInput returns at least the offset in the connection's input up to which it has arrived.
+func (c *connection) measureArrivedInput() int64 {
+	c.socket.CollectReadiness()
+	return c.input.ConsumedBytes + int64(len(c.input.GetUnparsed())+c.socket.EstimateArrivedBytes())
+}
+
+// measureArguments estimates the memory of a parsed or encoded command, in the way that a node measures a transaction.
+func measureArguments(args [][]byte) (byteCount int) {
+	const sliceHeaderBytes = 24
+	for _, argument := range args {
+		byteCount += sliceHeaderBytes + len(argument)
+	}
+	return byteCount
+}
+
+func cloneArguments(args [][]byte) [][]byte {
+	cloned := make([][]byte, len(args))
+	for index, argument := range args {
+		cloned[index] = append([]byte{}, argument...)
+	}
+	return cloned
+}

@@ -1,0 +1,54 @@
+package router
+
+import (
+	"sync/atomic"
+
+	"github.com/slotkv/slotkv/internal/redis/outcome"
+)
+
+type counters struct {
+	commands, rejectedConnections, blockedClients, refusals, unknownOutcomes atomic.Int64
+}
+
+func (c *counters) countError(err outcome.Error) {
+	switch err.Kind {
+	case outcome.NotExecuted:
+		c.refusals.Add(1)
+	case outcome.Unknown:
+		c.unknownOutcomes.Add(1)
+	}
+}
+
+// metrics are reported by INFO and to Prometheus. A name that ends in _total is a counter.
+var metrics = []struct {
+	section, infoName, name, help string
+	getValue                      func(*Router) int64
+}{
+	{"Clients", "connected_clients", "connected_clients", "Open client connections.", (*Router).countConnections},
+	{"Clients", "blocked_clients", "blocked_clients", "Clients in a blocking command.",
+		func(r *Router) int64 { return r.counters.blockedClients.Load() }},
+	{"Memory", "mem_clients_normal", "client_memory_bytes", "Memory of requests, transactions, watched keys and replies.",
+		func(r *Router) int64 { return r.memory.GetUsedBytes() }},
+	{"Stats", "total_commands_processed", "commands_total", "Commands received.",
+		func(r *Router) int64 { return r.counters.commands.Load() }},
+	{"Stats", "rejected_connections", "rejected_connections_total", "Connections refused at the limit of clients.",
+		func(r *Router) int64 { return r.counters.rejectedConnections.Load() }},
+	{"Router", "total_refusals", "refusals_total", "Requests answered as not executed.",
+		func(r *Router) int64 { return r.counters.refusals.Load() }},
+	{"Router", "total_unknown_outcomes", "unknown_outcomes_total", "Requests answered with UNKNOWNOUTCOME.",
+		func(r *Router) int64 { return r.counters.unknownOutcomes.Load() }},
+	{"Router", "shard_streams", "shard_streams", "Open connections to nodes.",
+		func(r *Router) int64 { return r.shards.GetStats().OpenStreamCount }},
+	{"Router", "total_failed_dials", "failed_dials_total", "Failed attempts to connect to a node.",
+		func(r *Router) int64 { return r.shards.GetStats().FailedDialCount }},
+	{"Router", "total_hidden_redirects", "hidden_redirects_total", "Redirects that the router followed.",
+		func(r *Router) int64 { return r.shards.GetStats().RedirectCount }},
+	{"Router", "total_fences", "fences_total", "Requests to a shard for the outcome of an unanswered write.",
+		func(r *Router) int64 { return r.shards.GetStats().FenceCount }},
+}
+
+func (r *Router) countConnections() int64 {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return int64(len(r.connections))
+}

@@ -1,0 +1,176 @@
+// Package router gives applications one endpoint for a whole cluster. It keeps the order and the state of each client connection,
+// and leaves redirects and retries to package shardclient. docs/design/router.md describes it.
+package router
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"log/slog"
+	"maps"
+	"net"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/slotkv/slotkv/internal/base/descriptors"
+	"github.com/slotkv/slotkv/internal/base/membudget"
+	"github.com/slotkv/slotkv/internal/redis/topology"
+	"github.com/slotkv/slotkv/internal/server/auth"
+	"github.com/slotkv/slotkv/internal/server/clientconn"
+	"github.com/slotkv/slotkv/internal/shardclient"
+)
+
+const (
+	// DefaultClientMemoryBytes is the default of Config.ClientMemoryBytes.
+	DefaultClientMemoryBytes = 512 << 20
+	// DefaultMaxClients applies if the limit on open files allows it.
+	DefaultMaxClients  = 100_000
+	defaultAuthTimeout = 10 * time.Second
+	// replyDrainTimeout bounds the wait of Close for clients that do not read their replies.
+	replyDrainTimeout = 3 * time.Second
+	maxPollerCount    = 8
+)
+
+// Config configures a Router. Zero limits select the defaults.
+type Config struct {
+	Shards shardclient.Config
+	Logger *slog.Logger
+	// Advertise is the address in the map that cluster clients read. The default is the local address of their connection.
+	Advertise string
+	// TLS, if set, is required of every client.
+	TLS *tls.Config
+	// RequestTimeout is the time from a request's arrival to its answer at the latest.
+	RequestTimeout time.Duration
+	// AuthTimeout bounds the TLS handshake, and the authentication.
+	AuthTimeout time.Duration
+	MaxClients  int
+	// ClientMemoryBytes bounds the requests, transactions, watched keys and replies of all connections.
+	ClientMemoryBytes int64
+}
+
+// Router serves the client port of a router process.
+type Router struct {
+	config    Config
+	startTime time.Time
+	commands  []commandEntry // by command.Command.ID
+	shards    *shardclient.Client
+	lifetime  context.Context
+	cancel    context.CancelFunc
+
+	pollers    []*clientconn.Poller
+	handshakes *clientconn.HandshakeLimiter
+	memory     membudget.Budget
+	scripts    scriptCache
+	counters   counters
+	// anonymousRole is the role of a client without credentials. It is nil until a node has reported it.
+	anonymousRole atomic.Pointer[auth.Role]
+	// clusterView is the map for the address that was last asked for one.
+	clusterView atomic.Pointer[topology.View]
+
+	mutex            sync.Mutex
+	connections      map[int64]*connection
+	lastConnectionID int64
+	running          sync.WaitGroup
+}
+
+// New returns a router that accepts clients after Serve. It connects to the cluster in the background.
+func New(config Config) (*Router, error) {
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	config.Shards.Logger = cmp.Or(config.Shards.Logger, config.Logger)
+	config.RequestTimeout = cmp.Or(config.RequestTimeout, shardclient.DefaultTimeout)
+	config.AuthTimeout = cmp.Or(config.AuthTimeout, defaultAuthTimeout)
+	config.MaxClients = cmp.Or(config.MaxClients, min(DefaultMaxClients, descriptors.GetQuota().ClientConnections))
+	config.ClientMemoryBytes = cmp.Or(config.ClientMemoryBytes, DefaultClientMemoryBytes)
+	r := &Router{
+		config: config, startTime: time.Now(), commands: buildCommandEntries(), connections: map[int64]*connection{},
+		handshakes: clientconn.NewHandshakeLimiter(config.ClientMemoryBytes),
+	}
+	r.memory.LimitBytes = config.ClientMemoryBytes
+	for range min(max(runtime.GOMAXPROCS(0)/2, 1), maxPollerCount) {
+		poller, err := clientconn.NewPoller()
+		if err != nil {
+			r.closePollers()
+			return nil, err
+		}
+		r.pollers = append(r.pollers, poller)
+		go poller.Run()
+	}
+	r.lifetime, r.cancel = context.WithCancel(context.Background())
+	r.shards = shardclient.New(config.Shards)
+	return r, nil
+}
+
+func (r *Router) closePollers() {
+	for _, poller := range r.pollers {
+		poller.Close()
+	}
+}
+
+// Serve accepts TCP connections from listener until Close, and then returns nil.
+func (r *Router) Serve(listener net.Listener) error {
+	return clientconn.AcceptConnections(r.lifetime, listener, r.config.Logger, r.admitConnection)
+}
+
+func (r *Router) admitConnection(accepted *net.TCPConn) {
+	c, err := newConnection(r, accepted)
+	_ = accepted.Close() // The connection has its own descriptor.
+	if err != nil {
+		return
+	}
+	if r.addConnection(c) {
+		c.startServing()
+		return
+	}
+	if r.lifetime.Err() == nil {
+		r.counters.rejectedConnections.Add(1)
+		if r.config.TLS == nil {
+			_, _ = c.socket.SendAvailable([]byte("-ERR max number of clients reached\r\n")) // The connection closes either way.
+		}
+	}
+	_ = c.socket.Close()
+}
+
+func (r *Router) addConnection(c *connection) (isAdded bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if len(r.connections) >= r.config.MaxClients || r.lifetime.Err() != nil {
+		return false
+	}
+	r.lastConnectionID++
+	c.identity.ID = r.lastConnectionID
+	r.connections[c.identity.ID] = c
+	r.running.Add(1)
+	return true
+}
+
+func (r *Router) removeConnection(c *connection) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	delete(r.connections, c.identity.ID)
+	r.running.Done()
+}
+
+func (r *Router) listConnections() []*connection {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return slices.Collect(maps.Values(r.connections))
+}
+
+// Close stops accepting clients, answers the commands that it has parsed, and closes every connection.
+func (r *Router) Close() {
+	r.cancel()
+	for _, c := range r.listConnections() {
+		c.socket.KillAfterReplies()
+	}
+	defer time.AfterFunc(r.config.RequestTimeout+replyDrainTimeout, func() {
+		for _, c := range r.listConnections() {
+			c.socket.Kill()
+		}
+	}).Stop()
+	r.running.Wait()
+	r.shards.Close()
+	r.closePollers()
+}

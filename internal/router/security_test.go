@@ -1,0 +1,56 @@
+package router_test
+
+import (
+	"crypto/tls"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/router"
+	"github.com/slotkv/slotkv/internal/server/auth"
+	"github.com/slotkv/slotkv/internal/shardclient"
+	"github.com/slotkv/slotkv/internal/testutil/clustertest"
+)
+
+func TestNodesCheckTheUsersOfARouterWithoutCredentials(t *testing.T) {
+	const host = "127.0.0.1"
+	directory := t.TempDir()
+	usersFile, hostDirectory := filepath.Join(directory, "users"), auth.GetHostDirectory(directory, host)
+	require.NoError(t, auth.IssueCertificates(directory, []string{host}, 24*time.Hour))
+	passwords := map[string]string{}
+	for name, role := range map[string]auth.Role{"admin": auth.RoleOperator, "game": auth.RoleApplication, "reader": auth.RoleReadOnly} {
+		password, err := auth.SetUser(usersFile, name, role)
+		require.NoError(t, err)
+		passwords[name] = password
+	}
+	credentials, err := auth.ClientOptions{AuthorityFile: filepath.Join(directory, auth.AuthorityFileName)}.Load()
+	require.NoError(t, err)
+	credentials.User, credentials.Password = "admin", passwords["admin"]
+	ownCredentials, err := auth.ServerOptions{TLSDirectory: hostDirectory}.Load()
+	require.NoError(t, err)
+	args := []string{"--users-file", usersFile, "--tls-dir", hostDirectory}
+	cluster := clustertest.Start(t, clustertest.Options{NodeArgs: args, ControllerArgs: args, Credentials: credentials})
+	r := startTestRouter(t, cluster, router.Config{TLS: ownCredentials.ClientTLS, Shards: shardclient.Config{TLS: credentials.TLS}})
+	connectWithTLS := func() *testClient {
+		conn, err := tls.Dial("tcp", r.address, credentials.TLS)
+		require.NoError(t, err)
+		return newTestClient(t, conn)
+	}
+
+	game, reader, anonymous := connectWithTLS(), connectWithTLS(), connectWithTLS()
+	game.requireExchange("GET k", "-NOAUTH...", "HELLO 3", "-NOAUTH HELLO...", "AUTH game wrong", "-WRONGPASS...", "PING", "-NOAUTH...",
+		"AUTH game "+passwords["game"], "+OK", "SET k 1", "+OK", "FLUSHALL", "-NOPERM User game...")
+	reader.requireExchange("HELLO 3 AUTH reader "+passwords["reader"], "%7...", "GET k", "$1 1", "SET k 2", "-NOPERM User reader...",
+		"RESET", "+RESET", "GET k", "-NOAUTH...", "AUTH reader "+passwords["reader"], "+OK")
+	anonymous.requireExchange("GET k", "-NOAUTH...", "AUTH  ", "-WRONGPASS...")
+	anonymous.requireClosed()
+
+	require.NoError(t, auth.RemoveUser(usersFile, "game"))
+	cluster.Restart(cluster.ListNodes()...)
+	cluster.WaitUntilReady()
+	r.waitUntil("the router serves the remaining user", func() bool { return reader.callCommand("GET k") == "$1 1" })
+	game.requireExchange("SET k 3", "-WRONGPASS...")
+	game.requireClosed()
+}

@@ -1,0 +1,51 @@
+package router
+
+import (
+	"context"
+	"sync/atomic"
+)
+
+// task is a command that needs several calls, and so runs on a goroutine of its own. Its connection has nothing else in progress.
+type task struct {
+	cancel context.CancelFunc
+	// isBlocking lets a stopping router cancel the task.
+	isBlocking bool
+	inputBytes int
+	isDone     atomic.Bool
+	finish     taskResult
+}
+
+// taskResult runs on the owner of the connection, and has the duties of a handler.
+type taskResult func() error
+
+func failTask(err error) taskResult { return func() error { return err } }
+
+// startTask passes a copy of args to run, which may read the connection's protocol and principal, but must not change it.
+func (c *connection) startTask(args [][]byte, run func(ctx context.Context, args [][]byte) taskResult) error {
+	ctx, cancel := context.WithCancel(context.Background())
+	t := &task{cancel: cancel, inputBytes: 2 * measureArguments(args)}
+	c.work.task, args = t, cloneArguments(args)
+	c.work.inputMemory.Grow(t.inputBytes)
+	go func() {
+		defer cancel()
+		t.finish = run(ctx, args)
+		t.isDone.Store(true)
+		c.socket.Wake()
+	}()
+	return nil
+}
+
+func (c *connection) collectTask() {
+	switch t := c.work.task; {
+	case t == nil:
+	case t.isDone.Load():
+		c.work.task = nil
+		c.work.inputMemory.Grow(-t.inputBytes)
+		err := t.finish()
+		if err != nil {
+			c.rejectCommand(err)
+		}
+	case c.isDraining && t.isBlocking:
+		t.cancel()
+	}
+}

@@ -1,0 +1,132 @@
+package router
+
+import (
+	"bytes"
+
+	"github.com/slotkv/slotkv/internal/base/membudget"
+	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/redis/command"
+	"github.com/slotkv/slotkv/internal/redis/outcome"
+	"github.com/slotkv/slotkv/internal/server/clientconn"
+	"github.com/slotkv/slotkv/internal/shardclient/wire"
+)
+
+// ioredis compares this text exactly.
+const errExecAbort = command.Error("EXECABORT Transaction discarded because of previous errors.")
+
+func init() {
+	registerCommands(map[string]commandEntry{
+		"multi":   {handler: handleMulti},
+		"exec":    {handler: handleExec, isNeverQueued: true},
+		"discard": {handler: handleDiscard, isNeverQueued: true},
+	})
+}
+
+// slotBinding finds the one slot of several commands.
+type slotBinding struct {
+	slot                 slot.ID
+	hasSlot, isCrossSlot bool
+}
+
+func (b *slotBinding) bindSlot(id slot.ID) {
+	b.isCrossSlot = b.isCrossSlot || b.hasSlot && b.slot != id
+	b.slot, b.hasSlot = id, true
+}
+
+// transaction is the state between MULTI and EXEC.
+type transaction struct {
+	slotBinding
+	payload              []byte
+	commandCount         int
+	isWrite, needsLeader bool
+	// isFailed is set by a command that could not be queued.
+	isFailed    bool
+	trackedKeys []string
+	memory      membudget.Reservation
+}
+
+func handleMulti(c *connection, _ *command.Command, _ [][]byte) error {
+	c.transaction = &transaction{memory: membudget.Reservation{Budget: &c.router.memory}}
+	if c.watches != nil {
+		c.transaction.slotBinding, c.transaction.needsLeader = c.watches.slotBinding, true
+	}
+	return c.queueStatus("OK")
+}
+
+func handleDiscard(c *connection, _ *command.Command, _ [][]byte) error {
+	if c.transaction == nil {
+		return command.Error("ERR DISCARD without MULTI")
+	}
+	c.discardTransaction()
+	return c.queueStatus("OK")
+}
+
+func (c *connection) discardTransaction() {
+	if c.transaction != nil {
+		c.transaction.memory.Release()
+		c.transaction = nil
+	}
+	c.clearWatches()
+}
+
+func (c *connection) queueInTransaction(cmd *command.Command, args [][]byte) error {
+	t := c.transaction
+	id, hasKeys, err := cmd.FindSlot(args)
+	if err == nil {
+		err = cmd.CheckQueueable()
+	}
+	if err != nil {
+		return err
+	}
+	args = c.prepareQueuedScript(cmd, args)
+	byteCount := measureArguments(args)
+	switch totalBytes := t.memory.GetBytes() + byteCount; {
+	case cmd.Handler == nil && cmd.FullName != "unwatch":
+		return command.Errorf("ERR a router does not support '%s' inside a transaction", cmd.FullName)
+	case totalBytes > clientconn.MaxCommandBytes:
+		return command.Errorf("ERR transaction size in bytes is %d, which exceeds the limit of %d", totalBytes, clientconn.MaxCommandBytes)
+	case totalBytes <= maxUnrefusedBytes:
+		t.memory.Grow(byteCount)
+	case !t.memory.TryGrow(byteCount):
+		return membudget.ErrExhausted
+	}
+	if hasKeys {
+		t.bindSlot(id)
+	}
+	t.payload, t.trackedKeys = wire.AppendCommand(t.payload, args...), c.appendTrackedKeys(t.trackedKeys, cmd, args)
+	t.isWrite, t.needsLeader = t.isWrite || isWrite(cmd), t.needsLeader || !cmd.Has(command.ReadOnly)
+	t.commandCount++
+	return c.queueStatus("QUEUED")
+}
+
+func handleExec(c *connection, _ *command.Command, _ [][]byte) error {
+	t := c.transaction
+	if t == nil {
+		return command.Error("ERR EXEC without MULTI")
+	}
+	defer c.discardTransaction()
+	switch {
+	case t.isFailed:
+		return errExecAbort
+	case t.isCrossSlot:
+		return command.ErrCrossSlot
+	case !t.hasSlot:
+		t.slot = c.getKeylessSlot()
+	}
+	e := entryPool.Get().(*entry)
+	e.Slot = t.slot
+	r := &e.Request
+	r.mode, r.payload, r.commandCount, r.isWrite, r.allowsFollower = wire.ModeTransaction, t.payload, t.commandCount, t.isWrite, !t.needsLeader
+	r.invalidation = c.encodeInvalidation(t.trackedKeys)
+	c.queueRequest(e)
+	return nil
+}
+
+// adaptExecError rewrites the error of a transaction that has been rolled back, in the form that the client can read.
+func (c *connection) adaptExecError(r *request) {
+	failure := outcome.NewFailure(string(bytes.TrimSuffix(r.reply[1:], []byte("\r\n"))))
+	if r.stream == nil {
+		r.closesConnection = c.detectLibrary().WriteExecError(&c.work.scratch, failure, r.commandCount)
+		r.reply = c.work.takeScratch(r.reply)
+	}
+}

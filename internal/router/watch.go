@@ -1,0 +1,122 @@
+package router
+
+import (
+	"bytes"
+
+	"github.com/slotkv/slotkv/internal/base/membudget"
+	"github.com/slotkv/slotkv/internal/redis/command"
+	"github.com/slotkv/slotkv/internal/redis/resp"
+	"github.com/slotkv/slotkv/internal/server/clientconn"
+	"github.com/slotkv/slotkv/internal/shardclient"
+	"github.com/slotkv/slotkv/internal/shardclient/wire"
+)
+
+// watchOverheadBytes estimates the token and the map entry of a watched key.
+const watchOverheadBytes = 64
+
+func init() {
+	registerCommands(map[string]commandEntry{"watch": {handler: handleWatch}, "unwatch": {handler: handleUnwatch}})
+}
+
+// watchSet is the state of WATCH until the next EXEC, DISCARD or UNWATCH. It outlives them while requests refer to it. A pipelined
+// EXEC follows its WATCH commands in the queue of their slot, so it is sent with all their tokens.
+type watchSet struct {
+	slotBinding
+	// tokens holds the token of the first WATCH of each key.
+	tokens map[string][]byte
+	// isFailed makes EXEC return null.
+	isFailed       bool
+	referenceCount int
+	memory         membudget.Reservation
+}
+
+// addReference and dropReference accept nil.
+func (w *watchSet) addReference() *watchSet {
+	if w != nil {
+		w.referenceCount++
+	}
+	return w
+}
+
+func (w *watchSet) dropReference() {
+	if w == nil {
+		return
+	}
+	w.referenceCount--
+	if w.referenceCount == 0 {
+		w.memory.Release()
+	}
+}
+
+func handleWatch(c *connection, cmd *command.Command, args [][]byte) error {
+	id, _, err := cmd.FindSlot(args)
+	if err != nil {
+		return err
+	}
+	if c.watches == nil {
+		c.watches = &watchSet{tokens: map[string][]byte{}, referenceCount: 1, memory: membudget.Reservation{Budget: &c.router.memory}}
+	}
+	err = c.watches.reserveKeys(args[1:])
+	if err != nil {
+		c.watches.isFailed = true
+		return err
+	}
+	c.watches.bindSlot(id)
+	e := entryPool.Get().(*entry)
+	e.Slot, e.Request.mode, e.Request.commandCount = id, wire.ModeWatch, 1
+	e.Request.payload = wire.AppendCommand(e.Request.payload, args...)
+	c.queueRequest(e)
+	return nil
+}
+
+// reserveKeys adds keys to tokens, without a token yet.
+func (w *watchSet) reserveKeys(keys [][]byte) error {
+	for _, key := range keys {
+		byteCount := len(key) + watchOverheadBytes
+		switch _, isWatched := w.tokens[string(key)]; {
+		case isWatched:
+			continue
+		case w.memory.GetBytes()+byteCount > shardclient.MaxWatchBytes:
+			return command.Errorf("ERR the watched keys exceed the limit of %d bytes", shardclient.MaxWatchBytes)
+		case w.memory.GetBytes()+byteCount <= maxUnrefusedBytes:
+			w.memory.Grow(byteCount)
+		case !w.memory.TryGrow(byteCount):
+			return membudget.ErrExhausted
+		}
+		w.tokens[string(key)] = nil
+	}
+	return nil
+}
+
+// recordToken takes the result of the WATCH command in payload, which has no token if it has failed.
+func (w *watchSet) recordToken(payload, token []byte) {
+	parser := resp.Parser{Limits: clientconn.AuthenticatedLimits}
+	args, _, err := parser.Parse(nil, payload)
+	if err != nil || len(token) == 0 {
+		w.isFailed = true
+		return
+	}
+	token = bytes.Clone(token)
+	for _, key := range args[1:] {
+		if w.tokens[string(key)] == nil {
+			w.tokens[string(key)] = token
+		}
+	}
+}
+
+func (w *watchSet) listWatches() (watches []wire.Watch) {
+	for key, token := range w.tokens {
+		watches = append(watches, wire.Watch{Key: []byte(key), Token: token})
+	}
+	return watches
+}
+
+func handleUnwatch(c *connection, _ *command.Command, _ [][]byte) error {
+	c.clearWatches()
+	return c.queueStatus("OK")
+}
+
+func (c *connection) clearWatches() {
+	c.watches.dropReference()
+	c.watches = nil
+}

@@ -1,0 +1,148 @@
+package router
+
+import (
+	"io"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/slotkv/slotkv/internal/base/membudget"
+	"github.com/slotkv/slotkv/internal/redis/resp"
+	"github.com/slotkv/slotkv/internal/router/ordering"
+	"github.com/slotkv/slotkv/internal/rpc/api"
+	"github.com/slotkv/slotkv/internal/shardclient/wire"
+)
+
+const (
+	// requestOverheadBytes estimates a request with its share of a batch.
+	requestOverheadBytes = 512
+	// Buffers up to these sizes stay with a pooled request, and with a pooled batch or workspace.
+	maxPooledRequestBytes = 2 << 10
+	maxPooledBufferBytes  = 4 << 10
+	// maxPooledCount bounds the arguments and the requests that a pooled workspace has had.
+	maxPooledCount = 64
+)
+
+// request is a command, or a whole transaction, from its arrival to its reply.
+type request struct {
+	mode wire.Mode
+	// payload holds commandCount commands in RESP.
+	payload                 []byte
+	commandCount            int
+	isWrite, allowsFollower bool
+	deadline                time.Time
+	// watches is the connection's at the arrival, or nil.
+	watches *watchSet
+	// script is set if payload carries its body to the shard.
+	script *cachedScript
+
+	// The reply continues in stream, and is followed by the push invalidation. Both may be nil.
+	reply        []byte
+	stream       io.ReadCloser
+	invalidation []byte
+	// closesConnection makes this reply the last one.
+	closesConnection bool
+
+	// inputBytes are part of workspace.inputMemory, and replyBytes of workspace.replyMemory.
+	inputBytes, replyBytes int
+}
+
+type entry = ordering.Entry[request]
+
+var entryPool = sync.Pool{New: func() any { return new(entry) }}
+
+// workspace is the state of a connection that has work in progress.
+type workspace struct {
+	queue ordering.Queue[request]
+	// batches have been submitted and not collected.
+	batches []*batch
+	// finished is a stack of the batches that have their result.
+	finished atomic.Pointer[batch]
+	// task suspends the parsing of input, and so does deferredArgs, a command that waits for all earlier replies.
+	task         *task
+	deferredArgs [][]byte
+
+	inputMemory, replyMemory membudget.Reservation
+	// unsentBytes is the size of replyMemory and of the results of finished.
+	unsentBytes atomic.Int64
+
+	// now is the start of the current round.
+	now time.Time
+	// minDeadline keeps a wait for the client from counting against its requests.
+	minDeadline time.Time
+	// stalledInputEnds holds the end of the input that had arrived when a request to a shard timed out.
+	stalledInputEnds map[api.ShardID]int64
+
+	args [][]byte
+	// output holds the replies of one write, and scratch the reply that the router is composing.
+	output  []byte
+	scratch resp.Writer
+	// isOversized keeps the workspace out of the pool.
+	isOversized bool
+}
+
+var workspacePool = sync.Pool{New: func() any { return new(workspace) }}
+
+func (c *connection) acquireWorkspace() *workspace {
+	if c.work == nil {
+		c.work = workspacePool.Get().(*workspace)
+		c.work.inputMemory.Budget, c.work.replyMemory.Budget, c.work.scratch.Protocol = &c.router.memory, &c.router.memory, c.protocol
+	}
+	return c.work
+}
+
+func (c *connection) releaseWorkspace() {
+	w := c.work
+	c.work = nil
+	w.inputMemory.Release()
+	if w.isOversized || cap(w.args) > maxPooledCount {
+		return
+	}
+	clear(w.args[:cap(w.args)])
+	w.deferredArgs, w.minDeadline, w.stalledInputEnds = nil, time.Time{}, nil
+	w.output = recycleBuffer(w.output, maxPooledBufferBytes)
+	workspacePool.Put(w)
+}
+
+func recycleBuffer(buffer []byte, maxBytes int) []byte {
+	if cap(buffer) > maxBytes {
+		return nil
+	}
+	return buffer[:0]
+}
+
+// chargeInput accounts for a request that enters the queue.
+func (w *workspace) chargeInput(r *request) {
+	r.inputBytes = requestOverheadBytes + len(r.payload) + len(r.invalidation)
+	w.inputMemory.Grow(r.inputBytes)
+	w.isOversized = w.isOversized || w.queue.Len() > maxPooledCount
+}
+
+// chargeReply accounts for a reply that waits in the queue.
+func (w *workspace) chargeReply(r *request) {
+	r.replyBytes = measureResult(r.reply, r.stream)
+	w.replyMemory.Grow(r.replyBytes)
+	w.unsentBytes.Add(int64(r.replyBytes))
+}
+
+// measureResult includes what the node may send of a stream before it is read.
+func measureResult(payload []byte, stream io.ReadCloser) int {
+	if stream != nil {
+		return len(payload) + wire.MaxChunkBytes
+	}
+	return len(payload)
+}
+
+// releaseRequest takes an entry that has left the queue.
+func (c *connection) releaseRequest(e *entry) {
+	w, r := c.work, &e.Request
+	w.inputMemory.Grow(-r.inputBytes)
+	w.replyMemory.Grow(-r.replyBytes)
+	w.unsentBytes.Add(-int64(r.replyBytes))
+	r.watches.dropReference()
+	if r.stream != nil {
+		_ = r.stream.Close() // It only cancels the rest.
+	}
+	*e = entry{Request: request{payload: recycleBuffer(r.payload, maxPooledRequestBytes), reply: recycleBuffer(r.reply, maxPooledRequestBytes)}}
+	entryPool.Put(e)
+}
