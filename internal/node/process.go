@@ -80,7 +80,7 @@ func bindProcess(config ProcessConfig, maxPeerConnections int) (*process, error)
 	}
 	p.endpoint = transport.NewEndpoint(transport.Config{
 		Address: config.PeerAdvertise, ClusterName: config.ClusterName, TLS: credentials.PeerTLS, Logger: config.Logger,
-		MaxConnections: maxPeerConnections, IsAlias: config.isAlias,
+		MaxConnections: maxPeerConnections, IsAlias: config.isAlias, HasPriority: slices.Contains(config.Controllers, config.PeerAdvertise),
 	})
 	p.stopCredentialWatch = p.watchCredentials()
 	err = checkAdvertised("the advertised peer address", config.PeerAdvertise)

@@ -11,6 +11,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/slotkv/slotkv/internal/base/backoff"
 	"github.com/slotkv/slotkv/internal/raft/core"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 )
@@ -20,9 +21,10 @@ const (
 
 	readBufferBytes  = 64 << 10
 	handshakeTimeout = time.Second
-	minRedialDelay   = 5 * time.Millisecond
-	maxRedialDelay   = 250 * time.Millisecond
 )
+
+// redialDelays separate the starts of two dials. A peer that returns dials this member, which ends the delay.
+var redialDelays = backoff.Exponential{Min: 5 * time.Millisecond, Max: 2 * time.Second}
 
 // dialer implements core.Dialer.
 type dialer struct {
@@ -50,13 +52,15 @@ type handshake struct {
 const hasCountsFlag = 1 << 32
 
 func (r *Replica) runDialer(ctx context.Context, link *core.Link, redialSignal signal) {
-	for delay := minRedialDelay; ; delay = min(2*delay, maxRedialDelay) {
+	for delays := redialDelays; ; {
+		startedAt := time.Now()
 		if stream, err := r.config.Endpoint.DialMessageStream(ctx, link.Peer.Address, formatName(r.config.Group, messageStream)); err == nil {
 			stopClosing := context.AfterFunc(ctx, stream.Close)
 			counts := queryNode(r, func() core.ResumptionCounts { return r.node.GetResumptionCounts(link) })
 			if sendHandshake(stream, handshake{wireVersion, link.OwnID, link.Peer.ID}, counts) == nil {
-				delay = minRedialDelay
 				r.serveLink(link, counts, &connection{replica: r, stream: stream})
+				delays.Reset()
+				startedAt = time.Now()
 			}
 			stopClosing()
 			stream.Close()
@@ -65,7 +69,8 @@ func (r *Replica) runDialer(ctx context.Context, link *core.Link, redialSignal s
 		case <-ctx.Done():
 			return
 		case <-redialSignal:
-		case <-time.After(delay):
+			delays.Reset()
+		case <-time.After(delays.DrawDelay() - time.Since(startedAt)):
 		}
 	}
 }

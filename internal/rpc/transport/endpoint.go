@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/descriptors"
+	"github.com/slotkv/slotkv/internal/rpc/admission"
 )
 
 // WireVersion is the version of all peer traffic. A process refuses requests of another version.
@@ -29,7 +30,6 @@ const (
 	clusterNameHeader = "Slotkv-Cluster-Name"
 	clusterIDHeader   = "Slotkv-Cluster-Id"
 
-	dialTimeout       = 2 * time.Second
 	readHeaderTimeout = 5 * time.Second
 	// bodyTimeout bounds the transfer of a request, and of a response.
 	bodyTimeout       = 2 * time.Minute
@@ -51,7 +51,9 @@ type Config struct {
 	TLS *tls.Config
 	// MaxConnections limits the accepted connections. The default is the quota of a node.
 	MaxConnections int
-	Logger         *slog.Logger
+	// HasPriority exempts the connections that this process dials from waiting behind those of others.
+	HasPriority bool
+	Logger      *slog.Logger
 }
 
 // Endpoint is the server and the client of one process's peer traffic. Handlers may be registered
@@ -64,6 +66,12 @@ type Endpoint struct {
 	client    *http.Transport
 	methods   sync.Map // method name to rawHandler
 	streams   sync.Map // stream name to StreamHandler
+
+	relayCount                     atomic.Int64
+	dialBudgets                    dialBudgets
+	tlsSessions                    tls.ClientSessionCache
+	handshakes, priorityHandshakes *admission.Queue
+
 	// lifetime ends at Close, which closes the accepted streams.
 	lifetime context.Context
 	cancel   context.CancelFunc
@@ -74,7 +82,12 @@ func NewEndpoint(config Config) *Endpoint {
 	if config.Logger == nil {
 		config.Logger = slog.Default()
 	}
-	e := &Endpoint{config: config}
+	e := &Endpoint{
+		config:             config,
+		tlsSessions:        tls.NewLRUClientSessionCache(maxSessionCount),
+		handshakes:         admission.NewQueue(handshakesPerSecond, maxHandshakeWait),
+		priorityHandshakes: admission.NewQueue(handshakesPerSecond, maxHandshakeWait),
+	}
 	e.clusterID.Store("")
 	e.lifetime, e.cancel = context.WithCancel(context.Background())
 	e.limiter.MaxCount = cmp.Or(config.MaxConnections, descriptors.GetQuota().NodePeerConnections)
@@ -91,7 +104,7 @@ func NewEndpoint(config Config) *Endpoint {
 		ErrorLog:          slog.NewLogLogger(config.Logger.Handler(), slog.LevelDebug),
 	}
 	e.client = &http.Transport{
-		DialContext:         func(ctx context.Context, _, address string) (net.Conn, error) { return e.dial(ctx, address) },
+		DialContext:         e.dialForCall,
 		MaxIdleConnsPerHost: 16,
 		IdleConnTimeout:     clientIdleTimeout,
 		DisableCompression:  true,
@@ -112,7 +125,7 @@ func (e *Endpoint) SetClusterID(id string) { e.clusterID.Store(id) }
 // Serve accepts peer connections until Close.
 func (e *Endpoint) Serve(listener net.Listener) error {
 	if e.config.TLS != nil {
-		listener = tls.NewListener(carrierListener{listener}, e.config.TLS)
+		listener = tls.NewListener(carrierListener{listener}, &tls.Config{GetConfigForClient: e.admitHandshake})
 	}
 	if err := e.server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 		return err
@@ -125,32 +138,6 @@ func (e *Endpoint) Close() error {
 	e.cancel()
 	e.client.CloseIdleConnections()
 	return e.server.Close()
-}
-
-func (e *Endpoint) dial(ctx context.Context, address string) (net.Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
-	defer cancel()
-	connection, err := new(net.Dialer).DialContext(ctx, "tcp", address)
-	if err != nil || e.config.TLS == nil {
-		return connection, err
-	}
-	config := e.config.TLS
-	if config.GetConfigForClient != nil {
-		if config, err = config.GetConfigForClient(&tls.ClientHelloInfo{}); err != nil {
-			connection.Close()
-			return nil, err
-		}
-	}
-	if config.ServerName == "" {
-		config = config.Clone()
-		config.ServerName, _, _ = net.SplitHostPort(address) // The dial has accepted address.
-	}
-	secured := tls.Client(&tlsCarrier{Conn: connection}, config)
-	if err := secured.HandshakeContext(ctx); err != nil {
-		connection.Close()
-		return nil, err
-	}
-	return secured, nil
 }
 
 func (e *Endpoint) identifyPeers(header http.Header, recipient string) {
@@ -176,6 +163,7 @@ func (e *Endpoint) checkSender(next http.HandlerFunc) http.HandlerFunc {
 		case id != "" && localID != "" && id != localID:
 			writeError(w, Errorf(CodeWrongCluster, "%s belongs to another cluster: its ID is %q, not %q", e.GetAddress(), localID, id))
 		default:
+			e.dialBudgets.recordAnswer(r.Header.Get(SenderHeader))
 			next(w, r)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/slotkv/slotkv/internal/base/backoff"
 	"github.com/slotkv/slotkv/internal/base/clock"
 )
 
@@ -15,8 +16,8 @@ const (
 	// firstAttemptTimeout bounds one attempt. It doubles after each timeout, so a slow method still
 	// completes.
 	firstAttemptTimeout = time.Second
-	minRetryDelay       = 5 * time.Millisecond
-	maxRetryDelay       = 250 * time.Millisecond
+	minRetryDelay       = 8 * time.Millisecond
+	maxRetryDelay       = 320 * time.Millisecond
 
 	// A replica that has not answered after pingDelay is pinged, and is unreachable if the ping takes
 	// pingTimeout. Their sum is what a failed link adds to a call; a slow handler is not repeated.
@@ -24,6 +25,8 @@ const (
 	pingTimeout = 75 * time.Millisecond
 	// pingMethod has no handler, because an Error also proves that both directions work.
 	pingMethod = "ping"
+	// maxRelayCount bounds the connections that a follower opens to a leader which is slow for all callers.
+	maxRelayCount = 64
 )
 
 // Route is a path to the leader of a Group.
@@ -80,14 +83,14 @@ func (g *Group) CallRaw(ctx context.Context, name string, request []byte) ([]byt
 // next ones, and a follower that names it as the leader is asked to relay. So a call survives the
 // failure of any one link. Every attempt has returned when FindLeader does.
 func FindLeader[Result any](ctx context.Context, group *Group, attempt func(context.Context, Route) (Result, error)) (Result, error) {
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := context.WithCancelCause(ctx)
 	s := &leaderSearch[Result]{
 		group: group, attempt: attempt, timeout: firstAttemptTimeout, candidates: group.listCandidates(),
 		results: make(chan attemptResult[Result]), failedPings: make(chan string),
 		isTried: map[string]bool{}, isPending: map[string]bool{}, isUnreachable: map[string]bool{}, isForeign: map[string]bool{},
 	}
 	defer s.goroutines.Wait()
-	defer cancel()
+	defer cancel(errSuperseded)
 	return s.run(ctx)
 }
 
@@ -121,12 +124,13 @@ type leaderSearch[Result any] struct {
 func (s *leaderSearch[Result]) run(ctx context.Context) (none Result, _ error) {
 	lastErr := errors.New("no replica has replied")
 	var nextRound <-chan time.Time
-	for delay := minRetryDelay; ctx.Err() == nil; {
+	for delays := (backoff.Exponential{Min: minRetryDelay, Max: maxRetryDelay}); ctx.Err() == nil; {
 		if s.startNextCandidate(ctx); s.awaited == "" && nextRound == nil {
+			delay := delays.DrawDelay()
 			if s.isRelayPending {
 				delay = max(delay, pingTimeout) // Further rounds only look for a new leader.
 			}
-			nextRound, delay = time.After(delay), min(2*delay, maxRetryDelay)
+			nextRound = time.After(delay)
 		}
 		select {
 		case <-ctx.Done():
@@ -212,12 +216,14 @@ func (s *leaderSearch[Result]) handleFailure(ctx context.Context, result attempt
 
 func (s *leaderSearch[Result]) startAttempt(ctx context.Context, route Route) {
 	attemptContext, cancel := context.WithTimeout(ctx, s.timeout)
+	pingContext, stopPings := context.WithCancelCause(attemptContext)
 	if !route.IsRelayed {
-		s.goroutines.Go(func() { s.pingUntilFailure(attemptContext, route.Address) })
+		s.goroutines.Go(func() { s.pingUntilFailure(pingContext, route.Address) })
 	}
 	s.goroutines.Go(func() {
 		value, err := s.attempt(attemptContext, route)
 		result := attemptResult[Result]{route, value, err, attemptContext.Err() != nil}
+		stopPings(errSuperseded)
 		cancel()
 		select {
 		case s.results <- result:
@@ -249,12 +255,17 @@ func (s *leaderSearch[Result]) pingUntilFailure(ctx context.Context, address str
 	}
 }
 
-// relayCall forwards a request that a local handler has answered with refusal. The target is the
+// RelayCall forwards a request that a local handler has answered with refusal. The target is the
 // leader that this process knows, never an address from the caller, and it does not relay again.
-func (e *Endpoint) relayCall(ctx context.Context, refusal error, name string, request []byte) ([]byte, error) {
+func (e *Endpoint) RelayCall(ctx context.Context, refusal error, name string, request []byte) ([]byte, error) {
 	local, isTyped := errors.AsType[*Error](refusal)
 	if !isTyped || local.Code != CodeNotLeader || local.Leader == "" {
 		return nil, refusal
+	}
+	relayCount := e.relayCount.Add(1)
+	defer e.relayCount.Add(-1)
+	if relayCount > maxRelayCount {
+		return nil, Errorf(CodeUnavailable, "%s already relays %d calls", e.GetAddress(), maxRelayCount)
 	}
 	response, err := e.CallRaw(ctx, local.Leader, name, request)
 	if _, isRemote := errors.AsType[*Error](err); err != nil && !isRemote {

@@ -9,6 +9,7 @@ import (
 	"net"
 	"os"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -16,6 +17,9 @@ import (
 // maxEncryptedBytes bounds the plaintext that is encrypted ahead of the socket. It admits a block
 // of a bulk transfer with its header.
 const maxEncryptedBytes = 257 << 10
+
+// unacknowledgedTimeout ends a connection before its retransmission backoff could outlast a healed partition.
+const unacknowledgedTimeout = 3 * time.Second
 
 // MessageStream is a stream for latency-critical messages. It sends without blocking, also under
 // TLS, so its user needs no goroutine for writes. One goroutine may read while another sends.
@@ -49,7 +53,24 @@ func (e *Endpoint) HandleMessageStream(name string, handler func(stream *Message
 
 // DialMessageStream is DialStream for a MessageStream.
 func (e *Endpoint) DialMessageStream(ctx context.Context, address, name string) (*MessageStream, error) {
-	connection, err := e.DialStream(ctx, address, name)
+	return e.dialMessageStream(ctx, address, name, streamTimeout)
+}
+
+// DialPersistentStream is DialMessageStream for a stream that must outlast a slow peer. It waits longer for the
+// peer's process, and the stream fails when the peer's kernel has acknowledged nothing for unacknowledgedTimeout.
+func (e *Endpoint) DialPersistentStream(ctx context.Context, address, name string) (*MessageStream, error) {
+	stream, err := e.dialMessageStream(ctx, address, name, handshakeTimeout)
+	if err == nil {
+		// Only a closed or a simulated socket refuses the option.
+		_ = stream.raw.Control(func(descriptor uintptr) {
+			_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(unacknowledgedTimeout.Milliseconds()))
+		})
+	}
+	return stream, err
+}
+
+func (e *Endpoint) dialMessageStream(ctx context.Context, address, name string, timeout time.Duration) (*MessageStream, error) {
+	connection, err := e.dialStream(ctx, address, name, timeout)
 	if err != nil {
 		return nil, err
 	}

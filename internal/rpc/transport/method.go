@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -108,9 +109,20 @@ func (e *Endpoint) callRoute(ctx context.Context, route Route, name string, requ
 	if route.IsRelayed {
 		httpRequest.Header.Set(relayHeader, "1")
 	}
-	response, err := e.client.RoundTrip(httpRequest)
-	if err != nil {
+	setTimeoutHeader(ctx, httpRequest.Header)
+	response, err := e.callWithinDeadline(ctx, address, func(ctx context.Context) ([]byte, error) {
+		return e.sendRequest(address, httpRequest.WithContext(ctx))
+	})
+	if _, isRemote := errors.AsType[*Error](err); err != nil && !isRemote {
 		return nil, fmt.Errorf("call %s on %s: %w", name, address, err)
+	}
+	return response, err
+}
+
+func (e *Endpoint) sendRequest(address string, request *http.Request) ([]byte, error) {
+	response, err := e.client.RoundTrip(request)
+	if err != nil {
+		return nil, err
 	}
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
@@ -120,18 +132,24 @@ func (e *Endpoint) callRoute(ctx context.Context, route Route, name string, requ
 }
 
 func (e *Endpoint) serveMethod(w http.ResponseWriter, r *http.Request) {
+	ctx, cancel := newHandlerContext(r)
+	defer cancel()
 	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, MaxMessageBytes))
 	if err == nil {
 		name, request := r.PathValue("name"), body
-		if body, err = e.CallLocal(r.Context(), name, request); err != nil && r.Header.Get(relayHeader) != "" {
-			body, err = e.relayCall(r.Context(), err, name, request)
+		body, err = e.CallLocal(ctx, name, request)
+		if err != nil && r.Header.Get(relayHeader) != "" {
+			body, err = e.RelayCall(ctx, err, name, request)
 		}
 	}
 	// This fails only on a closed connection.
 	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(bodyTimeout))
-	if err != nil {
+	switch {
+	case err == nil:
+		_, _ = w.Write(body) // The caller detects a broken connection.
+	case ctx.Err() != nil:
+		w.WriteHeader(http.StatusGatewayTimeout) // An Error would tell a caller with a slower clock that the outcome is known.
+	default:
 		writeError(w, err)
-		return
 	}
-	_, _ = w.Write(body) // The caller detects a broken connection.
 }

@@ -9,6 +9,9 @@ import (
 	"time"
 )
 
+// streamTimeout bounds the opening of a stream whose caller has another peer to try.
+const streamTimeout = 2 * time.Second
+
 const upgradeResponse = "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: slotkv\r\n\r\n"
 
 // StreamHandler serves one accepted stream from the process at the peer address sender. The
@@ -24,7 +27,11 @@ func (e *Endpoint) HandleStream(name string, handler StreamHandler) Registration
 // DialStream opens the stream called name to the process at address. It returns the TCP or TLS
 // connection itself, with nothing buffered. ctx bounds only the handshake.
 func (e *Endpoint) DialStream(ctx context.Context, address, name string) (net.Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	return e.dialStream(ctx, address, name, streamTimeout)
+}
+
+func (e *Endpoint) dialStream(ctx context.Context, address, name string, timeout time.Duration) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	connection, err := e.dial(ctx, address)
 	if err != nil {

@@ -115,8 +115,6 @@ func loadHostTLS(directory string) (*hostTLS, error) {
 	client := &tls.Config{Certificates: []tls.Certificate{certificate}, MinVersion: tls.VersionTLS12, DynamicRecordSizingDisabled: true}
 	peer := client.Clone()
 	peer.RootCAs, peer.ClientCAs, peer.ClientAuth, peer.MinVersion = pool, pool, tls.RequireAndVerifyClientCert, tls.VersionTLS13
-	// A resumed session must not outlive the authority of its certificate.
-	peer.SessionTicketsDisabled = true
 	firstToExpire := slices.MinFunc(chain, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) })
 	return &hostTLS{client: client, peer: peer, firstToExpire: firstToExpire}, nil
 }
