@@ -52,9 +52,10 @@ type Config struct {
 }
 
 type controller struct {
-	config  Config
-	machine *machine
-	replica *replica.Replica
+	config   Config
+	machine  *machine
+	replica  *replica.Replica
+	sessions *sessionServer
 	// leader is nil unless this replica leads.
 	leader atomic.Pointer[leader]
 }
@@ -96,6 +97,9 @@ func Run(ctx context.Context, config Config) error {
 	}
 	defer c.replica.Close()
 	c.registerMethods()
+	c.sessions = &sessionServer{feed: machine.feed, answerHeartbeat: c.answerHeartbeat, termChanged: make(chan struct{})}
+	// A node takes a controller that serves only WatchStream for one of release 0.4.0, so the order matters.
+	config.Endpoint.HandleStream(api.SessionStream, func(connection net.Conn, _ string) { c.sessions.serveSession(ctx, connection) })
 	config.Endpoint.HandleStream(api.WatchStream, func(connection net.Conn, _ string) { machine.feed.serveWatcher(ctx, connection) })
 
 	var group errgroup.Group
@@ -141,7 +145,9 @@ func (c *controller) runLeaderTerms(ctx context.Context) error {
 				continue
 			}
 			c.leader.Store(l)
+			c.sessions.announceLeaderTerm(leaderTerm.GetTerm())
 			l.run(ctx)
+			c.sessions.announceLeaderTerm(0)
 			c.leader.Store(nil)
 		}
 	}
@@ -192,10 +198,17 @@ func handleOnLeader[Request, Response any](
 	c *controller, method transport.Method[Request, Response], handler func(*leader, context.Context, Request) (Response, error),
 ) {
 	method.Handle(c.config.Endpoint, func(ctx context.Context, request Request) (response Response, err error) {
-		l := c.leader.Load()
-		if l == nil || l.leaderTerm.Context().Err() != nil {
-			return response, transport.NewNotLeaderError(c.machine.getLeaderAddress())
+		l, err := c.getLeader()
+		if err != nil {
+			return response, err
 		}
 		return handler(l, ctx, request)
 	})
+}
+
+func (c *controller) getLeader() (*leader, error) {
+	if l := c.leader.Load(); l != nil && l.leaderTerm.Context().Err() == nil {
+		return l, nil
+	}
+	return nil, transport.NewNotLeaderError(c.machine.getLeaderAddress())
 }

@@ -17,9 +17,11 @@ const (
 	// maxFeedLength bounds the retained deltas. A watcher that is further behind gets the whole map.
 	maxFeedLength = 1024
 	// watchTimeout disconnects a watcher that sends no request or accepts no update.
-	watchTimeout = 5 * time.Second
+	watchTimeout = 30 * time.Second
 	// minPushInterval lets a burst of updates share one write and one wakeup of the watcher.
 	minPushInterval = 5 * time.Millisecond
+	// pushDelay for each watcher replaces it if that is longer, so a replica makes at most 10,000 writes a second.
+	pushDelay = 100 * time.Microsecond
 	// Moved slots wait slotPushDelay for each watcher of this replica, up to maxSlotPushInterval, after the previous push.
 	// That bounds the wakeups which a series of migrations causes. Its source and destination need no push.
 	slotPushDelay       = 500 * time.Microsecond
@@ -27,14 +29,26 @@ const (
 	maxRequestBytes     = 1 << 10
 )
 
-var keepaliveLine = encodeUpdate(api.MapUpdate{})
+var keepaliveLine = encodeLine(api.MapUpdate{})
 
-func encodeUpdate(update api.MapUpdate) []byte {
-	line, err := json.Marshal(update)
+func encodeLine[Message api.MapUpdate | api.ControllerMessage](message Message) []byte {
+	line, err := json.Marshal(message)
 	if err != nil {
-		panic(err) // A MapUpdate holds only strings and integers.
+		panic(err) // Both hold only strings and integers.
 	}
 	return append(line, '\n')
+}
+
+// writeOrClose may run concurrently, because a connection does not interleave its writes.
+func writeOrClose(connection net.Conn, lines []byte) (isWritten bool) {
+	err := connection.SetWriteDeadline(time.Now().Add(watchTimeout))
+	if err == nil {
+		_, err = connection.Write(lines)
+	}
+	if err != nil {
+		connection.Close()
+	}
+	return err == nil
 }
 
 // feed holds the recent map updates, each encoded once for all watchers.
@@ -68,7 +82,7 @@ func (f *feed) publish(update api.MapUpdate) {
 		f.lines = nil
 	} else {
 		// Readers hold subslices, so elements are never overwritten.
-		f.lines = append(f.lines[max(len(f.lines)+1-maxFeedLength, 0):], encodeUpdate(update))
+		f.lines = append(f.lines[max(len(f.lines)+1-maxFeedLength, 0):], encodeLine(update))
 	}
 	f.version = update.Version
 	close(f.changed)
@@ -108,50 +122,62 @@ func (f *feed) readAfter(version uint64) (lines [][]byte, newVersion uint64, cha
 	defer f.completeMutex.Unlock()
 	if f.completeVersion < newVersion {
 		update := f.exportMap()
-		f.completeVersion, f.completeLine = update.Version, encodeUpdate(update)
+		f.completeVersion, f.completeLine = update.Version, encodeLine(update)
 	}
 	return [][]byte{f.completeLine}, f.completeVersion, changed
 }
 
-// serveWatcher pushes updates until a write fails or ctx ends. This replica may be cut off from its
-// leader; the watcher finds that out from the versions in its heartbeat replies.
+// serveWatcher serves api.WatchStream.
 func (f *feed) serveWatcher(ctx context.Context, connection net.Conn) {
 	var request api.WatchRequest
-	if connection.SetReadDeadline(time.Now().Add(watchTimeout)) != nil ||
-		json.NewDecoder(io.LimitReader(connection, maxRequestBytes)).Decode(&request) != nil {
-		return
+	if connection.SetReadDeadline(time.Now().Add(watchTimeout)) == nil &&
+		json.NewDecoder(io.LimitReader(connection, maxRequestBytes)).Decode(&request) == nil {
+		f.pushUpdates(ctx, connection, request.Version)
 	}
-	writeLines := func(lines ...[]byte) bool {
-		buffers := net.Buffers(slices.Clone(lines)) // WriteTo modifies the slice.
-		if connection.SetWriteDeadline(time.Now().Add(watchTimeout)) != nil {
-			return false
-		}
-		_, err := buffers.WriteTo(connection)
-		return err == nil
-	}
+}
+
+// pushUpdates sends the updates after version until a write fails or ctx ends. This replica may be cut off from its
+// leader; the watcher finds that out from the versions in its heartbeat replies.
+func (f *feed) pushUpdates(ctx context.Context, connection net.Conn, version uint64) {
 	f.watcherCount.Add(1)
 	defer f.watcherCount.Add(-1)
-	for version := request.Version; ; {
+	for ctx.Err() == nil {
 		membersChanged := f.getMembersChanged()
 		lines, newVersion, changed := f.readAfter(version)
-		if version = newVersion; len(lines) > 0 {
-			if !writeLines(lines...) {
+		version = newVersion
+		if len(lines) > 0 {
+			if !writeOrClose(connection, joinLines(lines)) {
 				return
 			}
-			time.Sleep(minPushInterval)
-			select {
-			case <-membersChanged:
-			case <-time.After(min(time.Duration(f.watcherCount.Load())*slotPushDelay, maxSlotPushInterval) - minPushInterval):
-			}
+			f.waitForNextPush(membersChanged)
 		}
 		select {
 		case <-changed:
 		case <-ctx.Done():
-			return
 		case <-time.After(api.KeepaliveInterval):
-			if !writeLines(keepaliveLine) {
+			if !writeOrClose(connection, keepaliveLine) {
 				return
 			}
+		}
+	}
+}
+
+// joinLines does not copy a single line, which may be the whole map.
+func joinLines(lines [][]byte) []byte {
+	if len(lines) == 1 {
+		return lines[0]
+	}
+	return slices.Concat(lines...)
+}
+
+func (f *feed) waitForNextPush(membersChanged <-chan struct{}) {
+	watcherCount := time.Duration(f.watcherCount.Load())
+	interval := max(minPushInterval, watcherCount*pushDelay)
+	time.Sleep(interval)
+	if remainder := min(watcherCount*slotPushDelay, maxSlotPushInterval) - interval; remainder > 0 {
+		select {
+		case <-membersChanged:
+		case <-time.After(remainder):
 		}
 	}
 }

@@ -39,7 +39,7 @@ func TestFeedSendsDeltasOrTheWholeMap(t *testing.T) {
 		require.Len(t, lines, test.expectedCount)
 		require.Equal(t, test.expectedVersion, version)
 		if len(lines) > 0 {
-			require.Equal(t, encodeUpdate(test.expectedFirst), lines[0])
+			require.Equal(t, encodeLine(test.expectedFirst), lines[0])
 		}
 	}
 }
@@ -62,7 +62,7 @@ func TestWatcherReceivesTheMapAndThenDeltas(t *testing.T) {
 func TestMovedSlotsShareAPushAndALeaderChangeDoesNotWait(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newTestFeed(0)
-		f.watcherCount.Store(1000)
+		f.watcherCount.Store(239)
 		client, server := net.Pipe()
 		go f.serveWatcher(t.Context(), server)
 		_, err := client.Write([]byte(`{"version":0}`))
@@ -81,7 +81,7 @@ func TestMovedSlotsShareAPushAndALeaderChangeDoesNotWait(t *testing.T) {
 		}
 		require.NoError(t, decoder.Decode(new(api.MapUpdate)))
 		require.Equal(t, maxSlotPushInterval, measureDelay(api.MapUpdate{Version: 2}, api.MapUpdate{Version: 3}))
-		require.Equal(t, minPushInterval, measureDelay(api.MapUpdate{Version: 4, Shards: []api.ShardRecord{{}}}))
+		require.Equal(t, 240*pushDelay, measureDelay(api.MapUpdate{Version: 4, Shards: []api.ShardRecord{{}}}))
 		time.Sleep(maxSlotPushInterval)
 		require.Zero(t, measureDelay(api.MapUpdate{Version: 5}))
 		time.Sleep(maxSlotPushInterval)

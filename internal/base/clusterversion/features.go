@@ -15,8 +15,6 @@ const (
 	OnceDeadlines = Feature(Release050)
 	// FailureDomains makes the controllers place every replica by its machine and zone.
 	FailureDomains = Feature(Release050)
-	// HeartbeatDeltas lets a node report only what has changed since its last heartbeat.
-	HeartbeatDeltas = Feature(Release050)
 )
 
 // Supports reports whether a group or a peer of version v understands feature.

@@ -20,6 +20,7 @@ import (
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/controller/health"
 	"github.com/slotkv/slotkv/internal/migration/protocol"
+	"github.com/slotkv/slotkv/internal/node/controllerclient/session"
 	"github.com/slotkv/slotkv/internal/raft/replica"
 	"github.com/slotkv/slotkv/internal/redis/topology"
 	"github.com/slotkv/slotkv/internal/rpc/api"
@@ -118,11 +119,12 @@ type agent struct {
 	// newestVersion is the highest map version that the controller's leader has named. The agent
 	// acts on no older map.
 	newestVersion atomic.Uint64
-	// watch is the open map stream, or nil.
-	watch atomic.Pointer[mapWatch]
+	sessions      *session.Pool
+	isRegistered  atomic.Bool
 	// isLeaderReachable is true while heartbeats reach the controller's leader.
 	isLeaderReachable atomic.Bool
-	// outageBegun wakes probeShards when watch or isLeaderReachable is cleared.
+	// outage is nil before the first failure and after each success. outageBegun wakes probeShards.
+	outage      atomic.Pointer[outage]
 	outageBegun chan struct{}
 	// reportDue asks for a heartbeat ahead of its schedule.
 	reportDue chan struct{}
@@ -155,7 +157,12 @@ func Run(ctx context.Context, config Config) error {
 	a.repairDue = make(chan struct{}, 1)
 	a.fenceScanDue = make(chan struct{}, 1)
 	a.fences.Store(new(fenceReport))
+	a.sessions = session.NewPool(session.Config{
+		Endpoint: config.Endpoint, Controllers: config.Controllers, View: config.View, Logger: config.Logger,
+		OnAnswer: a.receiveAnswer, RequestHeartbeat: a.requestReport,
+	})
 	isRegistered, err := a.join(ctx)
+	a.isRegistered.Store(isRegistered)
 	if err == nil {
 		member := health.Member{Endpoint: config.Endpoint, GetStatus: a.getReplicaStatus, DescribeProcess: config.DescribeProcess}
 		api.GetMemberHealth.Handle(config.Endpoint, member.DescribeHealth)
@@ -171,8 +178,8 @@ func Run(ctx context.Context, config Config) error {
 		api.RecoverControllers.Handle(config.Endpoint, a.recoverControllers)
 		group, groupContext := errgroup.WithContext(ctx)
 		for _, task := range []func(context.Context) error{
-			a.watchMap, a.persistMap, a.probeShards, a.followAssignment, a.reconcileMembers, a.discardAbandonedImports, a.watchRestoreFences, a.repairOwnership, a.holdOutdatedSlots,
-			func(ctx context.Context) error { return a.sendHeartbeats(ctx, isRegistered) },
+			a.sessions.Run, a.persistMap, a.probeShards, a.followAssignment, a.reconcileMembers, a.discardAbandonedImports, a.watchRestoreFences, a.repairOwnership, a.holdOutdatedSlots,
+			a.sendHeartbeats,
 		} {
 			group.Go(func() error { return task(groupContext) })
 		}
@@ -263,8 +270,6 @@ func (a *agent) getReplicaStatus() (status replica.Status) {
 func (a *agent) isMapCurrent() bool { return a.config.View.GetVersion() >= a.newestVersion.Load() }
 
 func (a *agent) requestReport() { concurrent.Signal(a.reportDue) }
-
-func (a *agent) reportOutage() { concurrent.Signal(a.outageBegun) }
 
 // sleepWithJitter waits between half and one and a half times duration, which keeps the nodes of a
 // machine from waking together. It returns false if ctx ends first.

@@ -17,13 +17,15 @@ const (
 	startupReportInterval = 50 * time.Millisecond
 	// announceTimeout bounds the delay of a shutdown by silent controllers.
 	announceTimeout = time.Second
+	// outageLogDelay keeps an election of the controllers out of every node's log.
+	outageLogDelay = 2 * time.Second
 )
 
 // sendHeartbeats reports to the controller's leader until ctx ends. Only a refusal of the process's
 // first registration is fatal: a serving node outlives controllers that have lost their state.
-func (a *agent) sendHeartbeats(ctx context.Context, isRegistered bool) error {
-	hasEverRegistered, wasReachable := isRegistered, true
-	interval := api.HeartbeatInterval
+func (a *agent) sendHeartbeats(ctx context.Context) error {
+	hasEverRegistered := a.isRegistered.Load()
+	var loggedOutage *outage
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for {
@@ -31,59 +33,63 @@ func (a *agent) sendHeartbeats(ctx context.Context, isRegistered bool) error {
 		case <-ctx.Done():
 			return nil
 		case <-timer.C:
-			if !a.isMapCurrent() && interval >= api.HeartbeatInterval {
-				a.switchController() // The version of the previous reply has not been pushed.
-			}
 		case <-a.reportDue:
 		}
-		startedAt := time.Now()
-		// A short timeout keeps the report that finally arrives from being stale.
-		callContext, cancel := context.WithTimeout(ctx, 3*api.HeartbeatInterval)
-		var err error
-		if !isRegistered {
-			_, err = a.register(callContext)
+		if !a.isRegistered.Load() {
+			err := a.registerAgain(ctx)
 			if !hasEverRegistered && (transport.HasCode(err, api.CodeRefused) || transport.HasCode(err, transport.CodeWrongCluster)) {
-				cancel()
 				return err
 			}
-			isRegistered = err == nil
-			hasEverRegistered = hasEverRegistered || isRegistered
+			hasEverRegistered = hasEverRegistered || err == nil
 		}
-		if isRegistered {
-			interval, err = a.sendHeartbeat(callContext)
-			isRegistered = !transport.HasCode(err, api.CodeUnknownNode)
+		interval := api.HeartbeatInterval
+		if a.isRegistered.Load() {
+			heartbeat := a.buildHeartbeat()
+			interval = selectInterval(heartbeat)
+			a.sessions.SubmitHeartbeat(ctx, heartbeat)
 		}
-		cancel()
-		timer.Reset(min(interval-time.Since(startedAt), clock.AlignPeriod(interval)))
-		if err != nil && wasReachable && ctx.Err() == nil {
-			a.config.Logger.Warn("cannot report to the controller", "error", err)
+		timer.Reset(clock.AlignPeriod(interval))
+		if current := a.outage.Load(); current != nil && current != loggedOutage && time.Since(current.startedAt) > outageLogDelay {
+			loggedOutage = current
+			a.config.Logger.Warn("cannot report to the controller", "error", current.cause)
 		}
-		wasReachable = err == nil
 	}
 }
 
-// sendHeartbeat builds the report anew for each attempt, so that a retry carries the latest leader.
-func (a *agent) sendHeartbeat(ctx context.Context) (interval time.Duration, err error) {
-	interval, err = transport.FindLeader(ctx, a.controllers, func(ctx context.Context, route transport.Route) (time.Duration, error) {
-		heartbeat := a.buildHeartbeat()
-		reply, err := api.SendHeartbeat.CallRoute(ctx, a.config.Endpoint, route, heartbeat)
-		if err != nil {
-			a.isLeaderReachable.Store(false)
-			a.reportOutage()
-			return 0, err
-		}
-		a.newestVersion.Store(max(a.newestVersion.Load(), reply.MapVersion))
-		a.switchControllerUnlessPushed(reply.MapVersion)
-		return selectInterval(heartbeat), nil
-	})
-	if a.isLeaderReachable.Store(err == nil); err != nil {
-		return api.HeartbeatInterval, err
-	}
-	return interval, nil
+func (a *agent) registerAgain(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, 3*api.HeartbeatInterval)
+	defer cancel()
+	_, err := a.register(ctx)
+	a.isRegistered.Store(err == nil)
+	a.recordControllerAnswer(err)
+	return err
 }
 
-// announceStop spares the controller the wait for the node's timeout. A controller of release 0.1.0
-// takes it for an ordinary heartbeat.
+// outage is a time in which no heartbeat reaches the controllers' leader.
+type outage struct {
+	startedAt time.Time
+	cause     error
+}
+
+func (a *agent) recordControllerAnswer(err error) {
+	a.isLeaderReachable.Store(err == nil)
+	if err == nil {
+		a.outage.Store(nil)
+	} else if a.outage.CompareAndSwap(nil, &outage{time.Now(), err}) {
+		concurrent.Signal(a.outageBegun)
+	}
+}
+
+// receiveAnswer implements session.Config.OnAnswer.
+func (a *agent) receiveAnswer(heartbeat api.Heartbeat, reply api.HeartbeatReply, err error) {
+	a.newestVersion.Store(max(a.newestVersion.Load(), reply.MapVersion))
+	a.recordControllerAnswer(err)
+	if transport.HasCode(err, api.CodeUnknownNode) {
+		a.isRegistered.Store(false)
+	}
+}
+
+// announceStop spares the controller the wait for the node's timeout.
 func (a *agent) announceStop() {
 	ctx, cancel := context.WithTimeout(context.Background(), announceTimeout)
 	defer cancel()

@@ -22,7 +22,7 @@ const (
 func (a *agent) probeShards(ctx context.Context) error {
 	var listedShards []api.ShardID
 	for {
-		if a.watch.Load() != nil && a.isLeaderReachable.Load() {
+		if a.isLeaderReachable.Load() {
 			listedShards = nil
 			select {
 			case <-ctx.Done():

@@ -1,0 +1,118 @@
+package controller
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/slotkv/slotkv/internal/rpc/api"
+	"github.com/slotkv/slotkv/internal/rpc/transport"
+)
+
+const (
+	// relayTimeout lets a node try the other follower before its own timeout.
+	relayTimeout = 800 * time.Millisecond
+	// maxNodeMessageBytes closes a session. The largest heartbeat lists every second slot as fenced.
+	maxNodeMessageBytes = 1 << 20
+)
+
+// sessionServer serves api.SessionStream.
+type sessionServer struct {
+	feed            *feed
+	answerHeartbeat func(context.Context, api.Heartbeat) (api.HeartbeatReply, error)
+
+	mutex sync.Mutex
+	// leaderTerm is 0 unless this controller leads. termChanged is closed and replaced when it changes.
+	leaderTerm  uint64
+	termChanged chan struct{}
+}
+
+func (s *sessionServer) announceLeaderTerm(term uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	close(s.termChanged)
+	s.leaderTerm, s.termChanged = term, make(chan struct{})
+}
+
+func (s *sessionServer) getLeaderTerm() (term uint64, changed <-chan struct{}) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.leaderTerm, s.termChanged
+}
+
+func (s *sessionServer) serveSession(ctx context.Context, connection net.Conn) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go s.pushLeaderTerms(ctx, connection)
+	input := &io.LimitedReader{R: connection}
+	endWatch := func() {}
+	var heartbeat api.Heartbeat
+	for decoder := json.NewDecoder(input); ; {
+		var message api.NodeMessage
+		input.N = maxNodeMessageBytes
+		if decoder.Decode(&message) != nil {
+			return
+		}
+		switch {
+		case message.Heartbeat != nil:
+			heartbeat = *message.Heartbeat
+			s.sendAnswer(ctx, connection, heartbeat)
+		case message.Delta != nil:
+			heartbeat = message.Delta.ApplyTo(heartbeat)
+			s.sendAnswer(ctx, connection, heartbeat)
+		case message.Watch != nil:
+			endWatch()
+			endWatch = s.startWatch(ctx, connection, message.Watch.Version)
+		case message.EndsWatch:
+			endWatch()
+		}
+	}
+}
+
+func (s *sessionServer) startWatch(ctx context.Context, connection net.Conn, version uint64) context.CancelFunc {
+	ctx, cancel := context.WithCancel(ctx)
+	go s.feed.pushUpdates(ctx, connection, version)
+	return cancel
+}
+
+func (s *sessionServer) sendAnswer(ctx context.Context, connection net.Conn, heartbeat api.Heartbeat) {
+	reply, err := s.answerHeartbeat(ctx, heartbeat)
+	message := api.ControllerMessage{Reply: &reply}
+	if err != nil {
+		message = api.ControllerMessage{Error: &transport.Error{Code: transport.CodeFailed, Message: err.Error()}}
+		errors.As(err, &message.Error)
+	}
+	writeOrClose(connection, encodeLine(message))
+}
+
+func (s *sessionServer) pushLeaderTerms(ctx context.Context, connection net.Conn) {
+	for announced := uint64(0); ; {
+		term, changed := s.getLeaderTerm()
+		if term != announced {
+			announced = term
+			writeOrClose(connection, encodeLine(api.ControllerMessage{LeaderTerm: &term}))
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// answerHeartbeat relays heartbeat unless this controller leads. A node asks a follower only if the leader does not answer.
+func (c *controller) answerHeartbeat(ctx context.Context, heartbeat api.Heartbeat) (api.HeartbeatReply, error) {
+	l, refusal := c.getLeader()
+	if refusal == nil {
+		return l.receiveHeartbeat(ctx, heartbeat)
+	}
+	ctx, cancel := context.WithTimeout(ctx, relayTimeout)
+	defer cancel()
+	return api.SendHeartbeat.CallWith(heartbeat, func(request []byte) ([]byte, error) {
+		return c.config.Endpoint.RelayCall(ctx, refusal, api.SendHeartbeat.Name(), request)
+	})
+}

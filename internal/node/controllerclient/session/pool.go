@@ -1,0 +1,182 @@
+// Package session keeps a node's streams to all controllers. It sends heartbeats to their leader, and merges the map
+// that one of them pushes. A fault changes which stream is used, and opens none.
+package session
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/slotkv/slotkv/internal/redis/topology"
+	"github.com/slotkv/slotkv/internal/rpc/api"
+	"github.com/slotkv/slotkv/internal/rpc/transport"
+)
+
+const (
+	// pushTimeout exceeds the 100 ms for which a controller may delay an update. The first one holds the whole map.
+	pushTimeout      = 250 * time.Millisecond
+	firstPushTimeout = 2 * time.Second
+	legacyTimeout    = 3 * time.Second
+)
+
+var errNoAnswer = errors.New("no controller has answered the heartbeat")
+
+// Config configures a Pool. Its functions must neither block nor call the Pool.
+type Config struct {
+	Endpoint    *transport.Endpoint
+	Controllers []string
+	View        *topology.View
+	Logger      *slog.Logger
+	// OnAnswer receives the answer to a heartbeat, or an error if it is late. The answer may still follow.
+	OnAnswer func(api.Heartbeat, api.HeartbeatReply, error)
+	// RequestHeartbeat asks for SubmitHeartbeat ahead of its schedule.
+	RequestHeartbeat func()
+}
+
+// Pool is safe for concurrent use.
+type Pool struct {
+	config Config
+	group  *transport.Group
+
+	mutex sync.Mutex
+	routing
+	// sessions has nil for each controller without hasSession.
+	sessions []*session
+	// queued is nil unless a heartbeat waits for a recipient.
+	queued *api.Heartbeat
+	// mapSource is the last controller that was asked to push the map.
+	mapSource int
+	// overdueTimer is nil unless a heartbeat has been submitted since the last answer or timeout.
+	overdueTimer *time.Timer
+}
+
+// NewPool returns a pool that connects during Run.
+func NewPool(config Config) *Pool {
+	count := len(config.Controllers)
+	return &Pool{
+		config: config, group: config.Endpoint.NewGroup(config.Controllers), sessions: make([]*session, count), mapSource: rand.N(count),
+		routing: routing{controllers: make([]controllerState, count), relayIndex: rand.N(count)},
+	}
+}
+
+// Run keeps the streams open until ctx ends.
+func (p *Pool) Run(ctx context.Context) error {
+	var connections sync.WaitGroup
+	for index := range p.sessions {
+		connections.Go(func() { p.maintainStream(ctx, index) })
+	}
+	connections.Wait()
+	return nil
+}
+
+// SubmitHeartbeat sends heartbeat when a controller can take it, unless a newer one has replaced it by then.
+// It blocks only for a controller of release 0.4.0.
+func (p *Pool) SubmitHeartbeat(ctx context.Context, heartbeat api.Heartbeat) {
+	if p.enqueueHeartbeat(heartbeat) {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, legacyTimeout)
+	defer cancel()
+	reply, err := api.SendHeartbeat.CallLeader(ctx, p.group, heartbeat)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.finishHeartbeat(heartbeat, reply, err)
+}
+
+func (p *Pool) enqueueHeartbeat(heartbeat api.Heartbeat) (isQueued bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.mayHaveLegacyLeader(time.Now()) {
+		p.queued = nil
+		return false
+	}
+	p.queued = &heartbeat
+	p.sendQueuedHeartbeat()
+	if p.overdueTimer == nil {
+		p.restartOverdueTimer(heartbeat)
+	}
+	return true
+}
+
+// The methods below require the mutex.
+
+func (p *Pool) sendQueuedHeartbeat() {
+	if p.queued == nil {
+		return
+	}
+	index := p.chooseRecipient(time.Now())
+	if index == noController {
+		return
+	}
+	recipient := p.sessions[index]
+	recipient.sendMessage(api.NewHeartbeatMessage(recipient.heartbeat, *p.queued))
+	recipient.heartbeat, p.queued, p.controllers[index].sentAt = *p.queued, nil, time.Now()
+	p.restartOverdueTimer(recipient.heartbeat)
+}
+
+func (p *Pool) restartOverdueTimer(heartbeat api.Heartbeat) {
+	p.stopOverdueTimer()
+	var timer *time.Timer
+	timer = time.AfterFunc(answerTimeout, func() {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		if p.overdueTimer == timer {
+			p.finishHeartbeat(heartbeat, api.HeartbeatReply{}, errNoAnswer)
+			p.config.RequestHeartbeat()
+		}
+	})
+	p.overdueTimer = timer
+}
+
+func (p *Pool) stopOverdueTimer() {
+	if p.overdueTimer != nil {
+		p.overdueTimer.Stop()
+		p.overdueTimer = nil
+	}
+}
+
+func (p *Pool) finishHeartbeat(heartbeat api.Heartbeat, reply api.HeartbeatReply, err error) {
+	p.stopOverdueTimer()
+	p.switchMapSourceUnlessPushed(reply.MapVersion)
+	p.config.OnAnswer(heartbeat, reply, err)
+}
+
+// switchMapSourceUnlessPushed leaves a source that is silent or cut off from the leader, which has named version.
+func (p *Pool) switchMapSourceUnlessPushed(version uint64) {
+	view, source, timeout := p.config.View, p.mapSource, pushTimeout
+	switch {
+	case p.sessions[source] == nil:
+		p.switchMapSource()
+		return
+	case view.GetVersion() >= version:
+		return
+	case view.GetVersion() == 0:
+		timeout = firstPushTimeout
+	}
+	time.AfterFunc(timeout, func() {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		if view.GetVersion() < version && p.mapSource == source {
+			p.switchMapSource()
+		}
+	})
+}
+
+func (p *Pool) switchMapSource() {
+	next := p.chooseMapSource(p.mapSource)
+	if next == noController || next == p.mapSource {
+		return
+	}
+	if previous := p.sessions[p.mapSource]; previous != nil {
+		previous.sendMessage(api.NodeMessage{EndsWatch: true})
+	}
+	p.mapSource = next
+	p.requestMap()
+}
+
+func (p *Pool) requestMap() {
+	p.sessions[p.mapSource].sendMessage(api.NodeMessage{Watch: &api.WatchRequest{Version: p.config.View.GetVersion()}})
+}

@@ -1,0 +1,219 @@
+package session
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"syscall"
+	"time"
+
+	"github.com/slotkv/slotkv/internal/base/backoff"
+	"github.com/slotkv/slotkv/internal/base/clock"
+	"github.com/slotkv/slotkv/internal/rpc/api"
+	"github.com/slotkv/slotkv/internal/rpc/transport"
+)
+
+const (
+	// silenceTimeout closes a stream that a proxy holds open. The kernel detects other broken connections sooner.
+	silenceTimeout = 3 * api.KeepaliveInterval
+	// maxUnsentCount messages close the session of a controller that reads nothing.
+	maxUnsentCount = 16
+	// leaderlessRedialDivisor shortens the delay after a refused connection while no leader is known. A refusal costs no controller anything.
+	leaderlessRedialDivisor = 4
+)
+
+var redialDelays = backoff.Exponential{Min: 50 * time.Millisecond, Max: 2 * time.Second}
+
+// session is an open api.SessionStream.
+type session struct {
+	stream *transport.MessageStream
+	unsent chan api.NodeMessage
+	// heartbeat is the last one that was sent. Pool.mutex guards it.
+	heartbeat api.Heartbeat
+}
+
+func (s *session) sendMessage(message api.NodeMessage) {
+	select {
+	case s.unsent <- message:
+	default:
+		go s.stream.Close()
+	}
+}
+
+func writeLine(stream *transport.MessageStream, message any) error {
+	line, err := json.Marshal(message)
+	if err != nil {
+		return err
+	}
+	stream.Send([][]byte{append(line, '\n')})
+	return stream.Flush()
+}
+
+func (p *Pool) maintainStream(ctx context.Context, index int) {
+	for delays := redialDelays; ; {
+		isUsed, err := p.connectController(ctx, index)
+		p.config.Logger.Debug("the stream to a controller ended", "controller", p.config.Controllers[index], "error", err)
+		if isUsed {
+			delays.Reset()
+		}
+		delay := delays.DrawDelay()
+		hasLeader := p.forgetController(index)
+		if !hasLeader && errors.Is(err, syscall.ECONNREFUSED) {
+			delay /= leaderlessRedialDivisor
+		}
+		if clock.Sleep(ctx, delay) != nil {
+			return
+		}
+	}
+}
+
+// connectController returns when the stream ends. isUsed reports whether it lasted for a heartbeat interval.
+func (p *Pool) connectController(ctx context.Context, index int) (isUsed bool, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stream, isLegacy, err := p.dialController(ctx, p.config.Controllers[index])
+	if err != nil {
+		return false, err
+	}
+	context.AfterFunc(ctx, stream.Close)
+	openedAt := time.Now()
+	if isLegacy {
+		err = p.watchLegacyController(index, stream)
+	} else {
+		err = p.runSession(ctx, index, &session{stream: stream, unsent: make(chan api.NodeMessage, maxUnsentCount)})
+	}
+	return time.Since(openedAt) > api.HeartbeatInterval, err
+}
+
+func (p *Pool) dialController(ctx context.Context, address string) (_ *transport.MessageStream, isLegacy bool, _ error) {
+	endpoint := p.config.Endpoint
+	stream, err := endpoint.DialPersistentStream(ctx, address, api.SessionStream)
+	if !transport.HasCode(err, transport.CodeUnavailable) {
+		return stream, false, err
+	}
+	watch, err := endpoint.DialPersistentStream(ctx, address, api.WatchStream)
+	if err != nil {
+		return nil, false, err
+	}
+	// A starting controller has refused in the same way, and serves sessions by now.
+	stream, err = endpoint.DialPersistentStream(ctx, address, api.SessionStream)
+	if transport.HasCode(err, transport.CodeUnavailable) {
+		return watch, true, nil
+	}
+	watch.Close()
+	return stream, false, err
+}
+
+// watchLegacyController merges the map beside any other source, because leaving this one would cost a connection.
+func (p *Pool) watchLegacyController(index int, stream *transport.MessageStream) error {
+	p.mutex.Lock()
+	p.controllers[index].isLegacy = true
+	p.mutex.Unlock()
+	p.config.RequestHeartbeat()
+	if err := writeLine(stream, api.WatchRequest{Version: p.config.View.GetVersion()}); err != nil {
+		return err
+	}
+	silence := time.AfterFunc(silenceTimeout, stream.Close)
+	defer silence.Stop()
+	for decoder := json.NewDecoder(stream); ; silence.Reset(silenceTimeout) {
+		var update api.MapUpdate
+		if err := decoder.Decode(&update); err != nil {
+			return err
+		}
+		p.config.View.Merge(update)
+	}
+}
+
+func (p *Pool) runSession(ctx context.Context, index int, s *session) error {
+	p.addSession(index, s)
+	go p.writeMessages(ctx, index, s)
+	for decoder := json.NewDecoder(s.stream); ; {
+		var message api.ControllerMessage
+		if err := decoder.Decode(&message); err != nil {
+			return err
+		}
+		if message.MapUpdate != nil {
+			// Each source continues a version that the view has had, so a late update of a former one leaves no gap.
+			p.config.View.Merge(*message.MapUpdate)
+		} else {
+			p.receiveMessage(index, message)
+		}
+	}
+}
+
+func (p *Pool) writeMessages(ctx context.Context, index int, s *session) {
+	defer s.stream.Close()
+	silenceChecks := time.Tick(silenceTimeout)
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-silenceChecks:
+			if p.isSilent(index) {
+				return
+			}
+		case message := <-s.unsent:
+			if writeLine(s.stream, message) != nil {
+				return
+			}
+		}
+	}
+}
+
+func (p *Pool) isSilent(index int) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	sentAt := p.controllers[index].sentAt
+	return !sentAt.IsZero() && time.Since(sentAt) > silenceTimeout
+}
+
+func (p *Pool) addSession(index int, s *session) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.sessions[index], p.controllers[index].hasSession = s, true
+	if index == p.mapSource {
+		p.requestMap()
+	}
+	// The delay lets the chosen source and the leader connect too.
+	time.AfterFunc(pushTimeout, func() {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		p.switchMapSourceUnlessPushed(0)
+		p.sendQueuedHeartbeat()
+	})
+}
+
+func (p *Pool) forgetController(index int) (hasLeader bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if !p.controllers[index].sentAt.IsZero() {
+		p.config.RequestHeartbeat()
+	}
+	p.sessions[index], p.controllers[index] = nil, controllerState{}
+	if index == p.mapSource {
+		p.switchMapSource()
+	}
+	return p.findLeader() != noController
+}
+
+func (p *Pool) receiveMessage(index int, message api.ControllerMessage) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	controller, heartbeat := &p.controllers[index], p.sessions[index].heartbeat
+	switch {
+	case message.LeaderTerm != nil:
+		controller.leaderTerm = *message.LeaderTerm
+		if p.findLeader() == index {
+			p.config.RequestHeartbeat() // A new leader knows nothing about this node.
+		}
+		return
+	case message.Reply != nil:
+		p.finishHeartbeat(heartbeat, *message.Reply, nil)
+	case message.Error != nil:
+		p.finishHeartbeat(heartbeat, api.HeartbeatReply{}, message.Error)
+	default:
+		return
+	}
+	controller.sentAt = time.Time{}
+	p.sendQueuedHeartbeat()
+}
