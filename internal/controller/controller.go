@@ -212,3 +212,5 @@ func (c *controller) getLeader() (*leader, error) {
 	}
 	return nil, transport.NewNotLeaderError(c.machine.getLeaderAddress())
 }
+
+func (c *controller) yieldToRaft() { c.machine.feed.nodeTraffic.YieldProcessor() }

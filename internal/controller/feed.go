@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/slotkv/slotkv/internal/rpc/admission"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 )
 
@@ -54,6 +55,8 @@ func writeOrClose(connection net.Conn, lines []byte) (isWritten bool) {
 // feed holds the recent map updates, each encoded once for all watchers.
 type feed struct {
 	exportMap func() api.MapUpdate
+	// nodeTraffic precedes all work that is done once for each node, so that Raft's messages and timers never wait for it.
+	nodeTraffic admission.LowPriority
 
 	mutex   sync.Mutex
 	version uint64
@@ -142,6 +145,7 @@ func (f *feed) pushUpdates(ctx context.Context, connection net.Conn, version uin
 	f.watcherCount.Add(1)
 	defer f.watcherCount.Add(-1)
 	for ctx.Err() == nil {
+		f.nodeTraffic.YieldProcessor()
 		membersChanged := f.getMembersChanged()
 		lines, newVersion, changed := f.readAfter(version)
 		version = newVersion

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/slotkv/slotkv/internal/controller/clusterstate"
+	"github.com/slotkv/slotkv/internal/controller/liveness"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 )
 
@@ -18,14 +19,14 @@ func TestHeartbeatsRefusedBeforeARebuildDoNotCountAsSilence(t *testing.T) {
 	requireNoSilentNodes := func(duration time.Duration) {
 		for end := now.Add(duration); now.Before(end); {
 			now = now.Add(failureCheckInterval)
-			require.Empty(t, l.listSilentNodes(now))
+			require.Empty(t, l.listSilentNodes(now, false))
 		}
 	}
 	l.staleness.Store(&staleness{})
 	requireNoSilentNodes(2 * nodeTimeout)
-	l.clearStaleness(now)
+	l.staleness.Store(nil)
 	requireNoSilentNodes(nodeTimeout)
-	require.Equal(t, []string{"node:1"}, l.listSilentNodes(now.Add(failureCheckInterval)))
+	require.Equal(t, []string{"node:1"}, l.listSilentNodes(now.Add(failureCheckInterval), false))
 }
 
 func TestShardWithoutAMajorityStopsServingBeforeTheNodeTimeout(t *testing.T) {
@@ -33,13 +34,21 @@ func TestShardWithoutAMajorityStopsServingBeforeTheNodeTimeout(t *testing.T) {
 	state, shard := clusterstate.New(), &clusterstate.Shard{}
 	shard.Replicas, shard.Leader, shard.Term = []string{"a", "b", "c"}, "a", 2
 	l := &leader{heartbeats: newHeartbeatTable(start)}
+	checkedAt := start
+	advanceTo := func(elapsed time.Duration) time.Time {
+		for checkedAt.Before(start.Add(elapsed)) {
+			checkedAt = checkedAt.Add(failureCheckInterval)
+			l.heartbeats.recordCheck(checkedAt, false)
+		}
+		return checkedAt
+	}
 	recordReport := func(address string, report api.ReplicaReport, elapsed time.Duration) {
 		report.Term = shard.Term
-		l.heartbeats.record(api.Heartbeat{PeerAddress: address, Replica: &report}, start.Add(elapsed))
+		l.heartbeats.record(api.Heartbeat{PeerAddress: address, Replica: &report}, advanceTo(elapsed))
 	}
 	requireStatus := func(elapsed time.Duration, isServing bool, expectedUnresponsive ...string) {
 		t.Helper()
-		status := l.describeShard(state, shard, start.Add(elapsed))
+		status := l.describeShard(state, shard, advanceTo(elapsed))
 		require.Equal(t, isServing, status.IsServing)
 		var unresponsive []string
 		for _, node := range status.Replicas {
@@ -57,6 +66,7 @@ func TestShardWithoutAMajorityStopsServingBeforeTheNodeTimeout(t *testing.T) {
 	leaderReport := api.ReplicaReport{Leader: "a", Leadership: &api.LeaderReport{Voters: shard.Replicas}}
 	recordReport("a", leaderReport, 0)
 	requireStatus(3*time.Second, true) // A late heartbeat alone is no evidence.
+	checkedAt, l.heartbeats.clock = start, liveness.NewClock(start)
 
 	recordReport("c", api.ReplicaReport{}, time.Second)
 	requireStatus(time.Second, true) // Neither is one replica without a leader.
@@ -80,9 +90,9 @@ func TestReplicaThatItsLeaderHasLostIsMarkedDownEarly(t *testing.T) {
 	for range nodeTimeout / 2 / failureCheckInterval {
 		now = now.Add(failureCheckInterval)
 		l.heartbeats.record(api.Heartbeat{PeerAddress: "a", Replica: &report}, now)
-		require.Empty(t, l.listSilentNodes(now))
+		require.Empty(t, l.listSilentNodes(now, false))
 	}
-	require.Equal(t, []string{"lost"}, l.listSilentNodes(now.Add(failureCheckInterval)))
+	require.Equal(t, []string{"lost"}, l.listSilentNodes(now.Add(failureCheckInterval), false))
 }
 
 func TestSilentLeaderStaysUpWhileItIsFollowed(t *testing.T) {
@@ -97,9 +107,9 @@ func TestSilentLeaderStaysUpWhileItIsFollowed(t *testing.T) {
 	for range 2 * nodeTimeout / failureCheckInterval {
 		now = now.Add(failureCheckInterval)
 		l.heartbeats.record(api.Heartbeat{PeerAddress: "follower", Replica: &api.ReplicaReport{Leader: "leader"}}, now)
-		require.Empty(t, l.listSilentNodes(now))
+		require.Empty(t, l.listSilentNodes(now, false))
 	}
 	require.True(t, l.describeShard(state, shard, now).Replicas[0].IsUnresponsive)
 	l.heartbeats.record(api.Heartbeat{PeerAddress: "follower", Replica: &api.ReplicaReport{}}, now)
-	require.Equal(t, []string{"leader"}, l.listSilentNodes(now))
+	require.Equal(t, []string{"leader"}, l.listSilentNodes(now, false))
 }

@@ -32,11 +32,13 @@ type leader struct {
 	// catalogExchanges shows which shards have committed the catalog.
 	catalogExchanges *catalogExchanges
 
-	leaderTerm *replica.LeaderTerm
-	startedAt  time.Time
-	heartbeats *heartbeatTable
-	drivers    *driverTable
-	onsets     onsetTable
+	leaderTerm   *replica.LeaderTerm
+	startedAt    time.Time
+	heartbeats   *heartbeatTable
+	observations *observationQueue
+	outages      outageMonitor
+	drivers      *driverTable
+	onsets       onsetTable
 	// controllerHealth holds the latest answers of the controllers.
 	controllerHealth atomic.Pointer[health.Answers]
 	// imbalanceExplanation says why the automatic mode leaves an imbalance, if it does.
@@ -66,6 +68,8 @@ type periodicTask struct {
 
 func newLeader(c *controller, leaderTerm *replica.LeaderTerm) *leader {
 	l := &leader{controller: c, leaderTerm: leaderTerm, startedAt: time.Now(), heartbeats: newHeartbeatTable(time.Now()), drivers: &driverTable{drivers: map[api.Epoch]*driver{}}}
+	l.observations = newObservationQueue()
+	c.machine.read(func(state *clusterstate.State) { l.outages.inheritState(state, l.startedAt) })
 	l.stopGrantedAt = map[string]time.Time{}
 	l.controllerHealth.Store(&health.Answers{})
 	l.catalogExchanges = newCatalogExchanges()
@@ -102,6 +106,7 @@ func (l *leader) run(ctx context.Context) {
 	for _, d := range l.periodicTasks {
 		l.tasks.Go(func() { l.repeatPeriodicTask(ctx, d) })
 	}
+	l.tasks.Go(func() { l.observations.run(ctx, l.commitIdempotent) })
 	l.tasks.Wait()
 }
 

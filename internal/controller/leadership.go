@@ -83,7 +83,7 @@ func (l *leader) resolveTransfer(state *clusterstate.State, request api.Transfer
 func (l *leader) spreadLeaders(ctx context.Context) error {
 	var leaderships []rebalance.Leadership
 	l.machine.read(func(state *clusterstate.State) {
-		if state.Settings.IsSpreadingLeaders {
+		if state.Settings.IsSpreadingLeaders && !l.outages.getTracker().IsMassFailure {
 			leaderships = l.listLeaderships(state, time.Now())
 		}
 	})
@@ -98,6 +98,9 @@ func (l *leader) spreadLeaders(ctx context.Context) error {
 // replaceSilentLeaders moves the leadership away from nodes that reach their followers but no controller. The status,
 // migrations and repairs of a shard need the reports of its leader. A follower relays the request.
 func (l *leader) replaceSilentLeaders(ctx context.Context) error {
+	if l.heartbeats.measureTimeBehind(time.Now()) > 0 {
+		return nil
+	}
 	var requests []api.TransferLeadershipRequest
 	l.machine.read(func(state *clusterstate.State) {
 		now := time.Now()
@@ -114,7 +117,7 @@ func (l *leader) replaceSilentLeaders(ctx context.Context) error {
 			}
 		}
 	})
-	return errors.Join(concurrent.Map(requests, maxTransferCount, func(request api.TransferLeadershipRequest) error {
+	return errors.Join(concurrent.Map(requests[:min(len(requests), maxTransferCount)], maxTransferCount, func(request api.TransferLeadershipRequest) error {
 		l.config.Logger.Info("replacing a leader that sends no heartbeats", "shard", request.Shard, "new_leader", request.Node)
 		_, err := l.transferLeadership(ctx, request)
 		return err

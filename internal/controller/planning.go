@@ -47,6 +47,7 @@ func (l *leader) startPlan(ctx context.Context, request api.PlanRequest) (api.Pl
 		if startedIDs, err = l.commit(ctx, request.RequestID, clusterstate.StartPlan{Plan: plan, Drain: request.Drain}); err != nil {
 			return api.Plan{}, err
 		}
+		l.outages.overridePause(time.Now())
 	}
 	return l.getPlan(ctx, api.PlanSelector{ID: startedIDs[0]})
 }
@@ -157,6 +158,9 @@ func newPlanStateSetter(planState api.PlanState) func(*leader, context.Context, 
 		ids, err := l.commit(ctx, "", clusterstate.SetPlanState{ID: selector.ID, State: planState, Message: "cancelled by the operator"})
 		if err != nil {
 			return api.Plan{}, err
+		}
+		if planState == api.PlanRunning {
+			l.outages.overridePause(time.Now())
 		}
 		return l.getPlan(ctx, api.PlanSelector{ID: ids[0]})
 	}

@@ -39,7 +39,12 @@ func (l *leader) getLiveConditions(state *clusterstate.State, now time.Time) clu
 func (l *leader) startMoves(ctx context.Context) error {
 	now := time.Now()
 	var command clusterstate.StartMoves
-	l.machine.read(func(state *clusterstate.State) { command = state.SelectMoves(now, l.getLiveConditions(state, now)) })
+	l.machine.read(func(state *clusterstate.State) {
+		if limit := l.outages.getTracker().GetMigrationLimit(now) - len(state.ActiveMigrations); limit > 0 {
+			command = state.SelectMoves(now, l.getLiveConditions(state, now))
+			command.Indexes = command.Indexes[:min(len(command.Indexes), limit)]
+		}
+	})
 	if len(command.Indexes) == 0 {
 		return nil
 	}
@@ -54,6 +59,9 @@ type autoRebalancer struct {
 }
 
 func (r *autoRebalancer) runOnce(ctx context.Context) error {
+	if r.outages.getTracker().IsPaused() {
+		return nil
+	}
 	observation := r.observeCluster(time.Now())
 	defer func() { r.imbalanceExplanation.Store(new(r.trigger.ExplainImbalance(observation))) }()
 	var origin api.PlanOrigin

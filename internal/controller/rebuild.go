@@ -125,16 +125,9 @@ func (l *leader) rebuildState(ctx context.Context) error {
 	if err != nil {
 		return errors.Join(err, clock.Sleep(ctx, rebuildRetryDelay))
 	}
-	l.clearStaleness(time.Now())
+	l.staleness.Store(nil)
 	l.config.Logger.Warn("rebuilt the cluster state from the nodes", "node_count", len(command.Nodes), "reason", evidence.reason)
 	return nil
-}
-
-// clearStaleness accepts heartbeats again. Each node gets a full nodeTimeout for its next one,
-// because the leader has refused the previous ones.
-func (l *leader) clearStaleness(now time.Time) {
-	l.heartbeats.restartListening(now)
-	l.staleness.Store(nil)
 }
 
 // collectNodeReports asks the reporter, and then every node that the state or an answer names. The reporter

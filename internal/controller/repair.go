@@ -29,7 +29,7 @@ func (r *repairer) runOnce(ctx context.Context) (failure error) {
 	r.machine.read(func(state *clusterstate.State) { due = r.listDueReplicas(state, spares, time.Now()) })
 	for _, address := range due {
 		var mayStart bool
-		r.machine.read(func(state *clusterstate.State) { mayStart = mayStartRepair(state, address) })
+		r.machine.read(func(state *clusterstate.State) { mayStart = r.mayStartRepair(state, address) })
 		if mayStart {
 			failure = cmp.Or(failure, r.repairReplica(ctx, address))
 		}
@@ -99,12 +99,13 @@ func (l *leader) planRepair(
 	return misplaced.PeerAddress, better.PeerAddress
 }
 
-func mayStartRepair(state *clusterstate.State, address string) bool {
+func (r *repairer) mayStartRepair(state *clusterstate.State, address string) bool {
 	node, repairCount := state.Nodes[address], 0
 	for _, shard := range state.Shards {
 		repairCount += min(len(shard.Retiring), 1)
 	}
-	return node != nil && node.Shard != nil && (repairCount < maxConcurrentRepairs || len(state.Shards[*node.Shard].Retiring) > 0)
+	limit := min(maxConcurrentRepairs, r.outages.getTracker().GetRepairLimit(time.Now(), state.Settings.RepairDelay))
+	return limit > 0 && node != nil && node.Shard != nil && (repairCount < limit || len(state.Shards[*node.Shard].Retiring) > 0)
 }
 
 // repairReplica repeats the choice with the spares that pass their probes. The replica may have returned meanwhile.
@@ -122,7 +123,7 @@ func (r *repairer) repairReplica(ctx context.Context, address string) error {
 	defer r.lockReservations(faults)()
 	var replaced, spare string
 	r.machine.read(func(state *clusterstate.State) {
-		if mayStartRepair(state, address) {
+		if r.mayStartRepair(state, address) {
 			shard, spares := state.Shards[*state.Nodes[address].Shard], listSpareIdentities(state, faults.listUsable())
 			replaced, spare = r.planRepair(state, state.NewPlanner(), shard, spares, time.Now())
 		}

@@ -73,7 +73,7 @@ func (l *leader) requestRebuildOnce(reason, reporter string) {
 // checkRequestedShard makes a new node wait while the shard that it would form may exist.
 func (l *leader) checkRequestedShard(request api.RegisterRequest) error {
 	formsShard, _ := readState(l, func(state *clusterstate.State) (bool, error) {
-		return request.Shard != nil && state.Shards[*request.Shard] == nil && state.Nodes[request.PeerAddress] == nil, nil
+		return state.IsFormed() && request.Shard != nil && state.Shards[*request.Shard] == nil && state.Nodes[request.PeerAddress] == nil, nil
 	})
 	if !formsShard {
 		return nil

@@ -94,6 +94,7 @@ func (s *sessionServer) pushLeaderTerms(ctx context.Context, connection net.Conn
 		term, changed := s.getLeaderTerm()
 		if term != announced {
 			announced = term
+			s.feed.nodeTraffic.YieldProcessor()
 			writeOrClose(connection, encodeLine(api.ControllerMessage{LeaderTerm: &term}))
 		}
 		select {

@@ -44,14 +44,17 @@ func (l *leader) listWarnings(state *clusterstate.State, status *api.ClusterStat
 	warnings := warningList{}
 	warnings.addUnformedShards(state)
 	warnings.addUnavailableSlots(status.Shards)
+	isExplained := l.addOutageWarnings(&warnings, now)
 	for _, shard := range status.Shards {
 		for _, node := range shard.Replicas {
-			l.addReplicaWarning(&warnings, &shard, node)
+			if !isExplained(node) {
+				l.addReplicaWarning(&warnings, &shard, node)
+			}
 		}
 	}
 	l.addControllerWarnings(&warnings, status.Controllers)
 	l.addStuckMigrations(&warnings, state, now)
-	warnings.addSpares(status, l.heartbeats)
+	warnings.addSpares(status, l.heartbeats, isExplained)
 	l.addProcessWarnings(&warnings, state)
 	l.addPlacementWarnings(&warnings, state, status.Controllers, now)
 	if explanation := l.imbalanceExplanation.Load(); explanation != nil && *explanation != "" {
@@ -136,12 +139,12 @@ func (l *leader) addControllerWarnings(w *warningList, controllers []api.Control
 	}
 }
 
-func (w *warningList) addSpares(status *api.ClusterStatus, heartbeats *heartbeatTable) {
+func (w *warningList) addSpares(status *api.ClusterStatus, heartbeats *heartbeatTable, isExplained func(api.NodeStatus) bool) {
 	var largestBytes int64
 	for _, shard := range status.Shards {
 		largestBytes = max(largestBytes, shard.Load.StoredBytes)
 	}
-	for _, spare := range status.Spares {
+	for _, spare := range slices.DeleteFunc(slices.Clone(status.Spares), isExplained) {
 		if spare.IsDown {
 			w.add("spare %s is down; start it, or run 'slotkv replica forget'", spare.ClientAddress)
 		} else if heartbeats.get(spare.PeerAddress).DiskFreeBytes != nil && spare.MapVersion > 0 && spare.DiskFreeBytes < largestBytes {

@@ -117,6 +117,9 @@ func (s *State) GroupWaitingNodes() map[api.ShardID][]string {
 }
 
 func (s *State) formShards() {
+	if !s.IsFormed() && len(s.Nodes) < s.InitialShardCount*api.ReplicaCount {
+		return // Otherwise each registration would sort all nodes.
+	}
 	groups := s.GroupWaitingNodes()
 	if !s.IsFormed() {
 		for index := range s.InitialShardCount {
@@ -200,6 +203,8 @@ type Observe struct {
 	Controllers       []Controller        `json:"controllers,omitempty"`
 	Action            *api.OperatorAction `json:"action,omitempty"`
 	IsBackupCompleted bool                `json:"is_backup_completed,omitempty"`
+	// Notices become events of kind api.EventOutage.
+	Notices []string `json:"notices,omitempty"`
 	// ReservedStops are peer addresses.
 	ReservedStops []string  `json:"reserved_stops,omitempty"`
 	ReservedUntil time.Time `json:"reserved_until,omitzero"`
@@ -225,6 +230,9 @@ func (c Observe) apply(s *State, now time.Time) ([]uint64, error) {
 	s.setLiveness(c.UpNodes, false, "answers again")
 	for _, controller := range c.Controllers {
 		s.observeController(controller)
+	}
+	for _, notice := range c.Notices {
+		s.recordEvent(api.EventOutage, nil, "%s", notice)
 	}
 	if c.Action != nil {
 		s.recordAction(*c.Action)

@@ -143,7 +143,7 @@ func Refusef(format string, arguments ...any) error {
 	return transport.Errorf(api.CodeRefused, format, arguments...)
 }
 
-// keepLast drops the oldest elements beyond limit.
+// keepLast drops the oldest elements beyond limit. It moves none, and a later append releases their memory.
 func keepLast[T any](elements []T, limit int) []T {
-	return slices.Delete(elements, 0, max(len(elements)-limit, 0))
+	return elements[max(len(elements)-limit, 0):]
 }

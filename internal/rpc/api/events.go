@@ -17,10 +17,11 @@ const (
 	EventMembership EventKind = "membership"
 	EventProcess    EventKind = "process"
 	EventOperator   EventKind = "operator"
+	EventOutage     EventKind = "outage"
 )
 
 // EventKinds lists every EventKind.
-var EventKinds = []EventKind{EventElection, EventMigration, EventPlan, EventMembership, EventProcess, EventOperator}
+var EventKinds = []EventKind{EventElection, EventMigration, EventPlan, EventMembership, EventProcess, EventOperator, EventOutage}
 
 // Event is an entry of the cluster's history. Message names nodes by their client addresses.
 type Event struct {

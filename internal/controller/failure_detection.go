@@ -1,0 +1,73 @@
+package controller
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/slotkv/slotkv/internal/controller/clusterstate"
+	"github.com/slotkv/slotkv/internal/controller/liveness"
+	"github.com/slotkv/slotkv/internal/rpc/api"
+)
+
+const (
+	// nodeTimeout is the silence after which a node is marked down. The mark affects routing
+	// hints and repair, never elections.
+	nodeTimeout          = 3 * api.FollowerHeartbeatInterval
+	failureCheckInterval = liveness.CheckInterval
+	// heartbeatMargin is how late a heartbeat may be before it counts as overdue.
+	heartbeatMargin = api.HeartbeatInterval / 2
+)
+
+func (l *leader) detectFailures(ctx context.Context) error {
+	l.yieldToRaft() // The check is as late as a heartbeat that arrives now.
+	now := time.Now()
+	command := clusterstate.Observe{
+		DownNodes: l.listSilentNodes(now, l.config.Endpoint.HasHandshakeBacklog() || l.observations.hasBacklog(now)),
+	}
+	// The outage is known before its nodes are marked down, so that no repair starts in between.
+	l.machine.read(func(state *clusterstate.State) {
+		command.Notices = l.outages.assessState(state, command.DownNodes, now)
+	})
+	if len(command.DownNodes)+len(command.Notices) == 0 {
+		return nil
+	}
+	return l.commitIdempotent(ctx, command)
+}
+
+// listSilentNodes returns the nodes to mark down. A stale leader is behind too, because it refuses every heartbeat.
+func (l *leader) listSilentNodes(now time.Time, hasBacklog bool) (silentNodes []string) {
+	l.heartbeats.recordCheck(now, hasBacklog || l.staleness.Load() != nil)
+	if l.heartbeats.measureTimeBehind(now) > 0 {
+		return nil
+	}
+	l.machine.read(func(state *clusterstate.State) {
+		for address, node := range state.Nodes {
+			if !node.IsDown && l.heartbeats.measureSilence(address, now) > l.chooseNodeTimeout(state, node, now) && !l.isStillFollowed(state, node, now) {
+				silentNodes = append(silentNodes, address)
+			}
+		}
+	})
+	return silentNodes
+}
+
+// chooseNodeTimeout is short for a replica that its leader cannot reach either. Clients that read from replicas
+// use it for as long as it is listed, and node-redis waits for ever for one that its refresh after 5 s still finds.
+func (l *leader) chooseNodeTimeout(state *clusterstate.State, node *clusterstate.Node, now time.Time) time.Duration {
+	if node.Shard != nil && state.Shards[*node.Shard] != nil {
+		if report := l.heartbeats.getLeaderReport(state.Shards[*node.Shard], now); report != nil && slices.Contains(report.InactiveMembers, node.PeerAddress) {
+			return nodeTimeout / 2
+		}
+	}
+	return nodeTimeout
+}
+
+// isStillFollowed reports whether another replica currently names node as its leader. Clients would close their
+// connections to a leader that is marked down only because it cannot reach the controllers.
+func (l *leader) isStillFollowed(state *clusterstate.State, node *clusterstate.Node, now time.Time) bool {
+	if node.Shard == nil || state.Shards[*node.Shard] == nil {
+		return false
+	}
+	shard := state.Shards[*node.Shard]
+	return shard.Leader == node.PeerAddress && slices.ContainsFunc(shard.ListPeers(), func(address string) bool { return l.heartbeats.isFollowing(shard, address, now) })
+}

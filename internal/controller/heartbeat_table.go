@@ -1,0 +1,105 @@
+package controller
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/slotkv/slotkv/internal/controller/clusterstate"
+	"github.com/slotkv/slotkv/internal/controller/liveness"
+	"github.com/slotkv/slotkv/internal/rpc/api"
+)
+
+type receivedHeartbeat struct {
+	api.Heartbeat
+	receivedAt time.Time
+	// clockTime is the reading of heartbeatTable.clock at receivedAt.
+	clockTime time.Duration
+}
+
+// heartbeatTable holds the last heartbeat of each node. It is safe for concurrent use.
+type heartbeatTable struct {
+	mutex  sync.Mutex
+	latest map[string]receivedHeartbeat
+	runs   map[string]runHistory
+	clock  liveness.Clock
+}
+
+func newHeartbeatTable(now time.Time) *heartbeatTable {
+	return &heartbeatTable{latest: map[string]receivedHeartbeat{}, runs: map[string]runHistory{}, clock: liveness.NewClock(now)}
+}
+
+// record ignores a heartbeat that its process's final one has overtaken.
+func (t *heartbeatTable) record(heartbeat api.Heartbeat, now time.Time) (isCurrent bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if latest := t.latest[heartbeat.PeerAddress]; latest.IsFinal && !heartbeat.IsFinal && latest.Process.StartedAt.Equal(heartbeat.Process.StartedAt) {
+		return false
+	}
+	t.latest[heartbeat.PeerAddress] = receivedHeartbeat{heartbeat, now, t.clock.ReadTime(now)}
+	return true
+}
+
+func (t *heartbeatTable) get(peerAddress string) receivedHeartbeat {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.latest[peerAddress]
+}
+
+func (t *heartbeatTable) recordCheck(now time.Time, hasBacklog bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.clock.RecordCheck(now, hasBacklog)
+}
+
+// measureTimeBehind returns 0 unless this leader may have heartbeats that it has not read.
+func (t *heartbeatTable) measureTimeBehind(now time.Time) time.Duration {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.clock.MeasureTimeBehind(now)
+}
+
+// measureSilence returns how long this leader has listened without hearing from the node.
+func (t *heartbeatTable) measureSilence(peerAddress string, now time.Time) time.Duration {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.clock.ReadTime(now) - t.latest[peerAddress].clockTime
+}
+
+// getLeaderReport returns the latest report of the shard's current leader, or nil if the shard is
+// not known to be serving.
+func (t *heartbeatTable) getLeaderReport(shard *clusterstate.Shard, now time.Time) *api.LeaderReport {
+	heartbeat := t.get(shard.Leader)
+	report := heartbeat.Replica
+	if report == nil || report.Shard != shard.ID || report.Term != shard.Term || now.Sub(heartbeat.receivedAt) > nodeTimeout {
+		return nil
+	}
+	return report.Leadership
+}
+
+// isOverdue reports whether a replica of shard has missed a heartbeat.
+func (t *heartbeatTable) isOverdue(shard *clusterstate.Shard, peerAddress string, now time.Time) bool {
+	interval := api.FollowerHeartbeatInterval
+	if peerAddress == shard.Leader {
+		interval = api.HeartbeatInterval
+	}
+	return t.measureSilence(peerAddress, now) > interval+heartbeatMargin
+}
+
+// isLeaderLost reports whether the leader of shard is overdue, and another replica has since reported
+// that it has no leader. Without a majority, no election replaces that leader's report before nodeTimeout.
+func (t *heartbeatTable) isLeaderLost(shard *clusterstate.Shard, now time.Time) bool {
+	return t.isOverdue(shard, shard.Leader, now) && slices.ContainsFunc(shard.ListPeers(), func(address string) bool {
+		heartbeat := t.get(address)
+		report := heartbeat.Replica
+		return report != nil && report.Leader == "" && report.Term >= shard.Term && heartbeat.receivedAt.After(t.get(shard.Leader).receivedAt)
+	})
+}
+
+// isFollowing reports whether a current heartbeat of the node at peerAddress names the leader of shard.
+func (t *heartbeatTable) isFollowing(shard *clusterstate.Shard, peerAddress string, now time.Time) bool {
+	heartbeat := t.get(peerAddress)
+	report := heartbeat.Replica
+	return report != nil && report.Leader == shard.Leader && report.Term == shard.Term &&
+		now.Sub(heartbeat.receivedAt) <= api.FollowerHeartbeatInterval+heartbeatMargin
+}

@@ -1,0 +1,31 @@
+package liveness
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestClockStopsWhileTheLeaderIsBehind(t *testing.T) {
+	now := time.Unix(1000, 0)
+	clock := NewClock(now)
+	for index, step := range []struct {
+		gap                          time.Duration
+		hasBacklog                   bool
+		expectedTime, expectedBehind time.Duration
+	}{
+		{CheckInterval, false, CheckInterval, 0},
+		{time.Second, false, CheckInterval, time.Second},
+		{CheckInterval, true, CheckInterval, time.Second + CheckInterval},
+		{CheckInterval, false, 2 * CheckInterval, 0},
+	} {
+		now = now.Add(step.gap)
+		clock.RecordCheck(now, step.hasBacklog)
+		require.Equal(t, step.expectedTime, clock.ReadTime(now), "step %d", index)
+		require.Equal(t, step.expectedBehind, clock.MeasureTimeBehind(now), "step %d", index)
+	}
+	afterPause := now.Add(time.Minute)
+	require.Equal(t, 2*CheckInterval, clock.ReadTime(afterPause), "the check has not run yet")
+	require.Equal(t, time.Minute, clock.MeasureTimeBehind(afterPause))
+}

@@ -1,0 +1,81 @@
+package controller
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/slotkv/slotkv/internal/controller/clusterstate"
+	"github.com/slotkv/slotkv/internal/controller/outage"
+	"github.com/slotkv/slotkv/internal/rpc/api"
+)
+
+// outageMonitor applies an outage.Tracker to the replicated state. It is safe for concurrent use.
+type outageMonitor struct {
+	mutex   sync.Mutex
+	tracker outage.Tracker
+}
+
+func newOutageNode(identity api.NodeIdentity, isDown bool) outage.Node {
+	return outage.Node{Machine: identity.GetMachine(), Zone: api.NormalizeLabel(identity.Zone), IsDown: isDown}
+}
+
+// assessNodes counts silentNodes as down.
+func assessNodes(state *clusterstate.State, silentNodes []string) outage.Assessment {
+	silentNodes = slices.Sorted(slices.Values(silentNodes))
+	hasFailure := len(silentNodes) > 0
+	for _, node := range state.Nodes {
+		hasFailure = hasFailure || node.IsDown
+	}
+	if !hasFailure {
+		return outage.Assessment{}
+	}
+	nodes := make([]outage.Node, 0, len(state.Nodes))
+	for address, node := range state.Nodes {
+		_, isSilent := slices.BinarySearch(silentNodes, address)
+		described := newOutageNode(node.NodeIdentity, node.IsDown || isSilent)
+		described.HasReplica = node.Shard != nil
+		nodes = append(nodes, described)
+	}
+	return outage.AssessNodes(nodes)
+}
+
+func (m *outageMonitor) inheritState(state *clusterstate.State, now time.Time) {
+	m.tracker = outage.NewTracker(assessNodes(state, nil), now)
+}
+
+func (m *outageMonitor) assessState(state *clusterstate.State, silentNodes []string, now time.Time) (notices []string) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.tracker.RecordAssessment(assessNodes(state, silentNodes), now)
+}
+
+// getTracker returns a copy.
+func (m *outageMonitor) getTracker() *outage.Tracker {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return new(m.tracker)
+}
+
+func (m *outageMonitor) overridePause(now time.Time) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.tracker.OverridePause(now)
+}
+
+// addOutageWarnings returns a predicate for the nodes that need no warning of their own.
+func (l *leader) addOutageWarnings(w *warningList, now time.Time) (isExplained func(api.NodeStatus) bool) {
+	tracker := l.outages.getTracker()
+	for _, found := range tracker.Outages {
+		w.addVarying(found.String(), "%s", found.Describe())
+	}
+	if tracker.IsPaused() {
+		w.add("plans and automatic repairs wait while many nodes are down; 'slotkv rebalance resume' and 'slotkv replica replace' still work")
+	} else if tracker.IsMassFailure {
+		w.add("automatic repairs wait while many nodes are down; 'slotkv replica replace' still works")
+	}
+	if l.heartbeats.measureTimeBehind(now) > nodeTimeout && l.staleness.Load() == nil {
+		w.add("the controllers' leader is behind on heartbeats, so it marks no node as down; check its CPU time and disk")
+	}
+	return func(node api.NodeStatus) bool { return tracker.Explains(newOutageNode(node.NodeIdentity, node.IsDown)) }
+}
