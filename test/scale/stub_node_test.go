@@ -151,7 +151,7 @@ func (n *stubNode) waitForLeadersOutside(zone string) {
 
 func (n *stubNode) OpenShard(_ string, assignment api.Assignment) (controllerclient.Shard, controllerclient.Replica, error) {
 	n.ownedSlots = assignment.InitialSlots
-	n.view.ObserveLeader(n.shardID, assignment.Peers[0], 1)
+	n.view.ObserveLeader(n.shardID, assignment.Peers[0], 2)
 	return n, n, nil
 }
 

@@ -20,6 +20,7 @@ import (
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/controller/health"
 	"github.com/slotkv/slotkv/internal/migration/protocol"
+	"github.com/slotkv/slotkv/internal/node/controllerclient/broadcast"
 	"github.com/slotkv/slotkv/internal/node/controllerclient/session"
 	"github.com/slotkv/slotkv/internal/raft/replica"
 	"github.com/slotkv/slotkv/internal/redis/topology"
@@ -120,10 +121,11 @@ type agent struct {
 	// acts on no older map.
 	newestVersion atomic.Uint64
 	sessions      *session.Pool
+	elections     *broadcast.Service
 	isRegistered  atomic.Bool
 	// isLeaderReachable is true while heartbeats reach the controller's leader.
 	isLeaderReachable atomic.Bool
-	// outage is nil before the first failure and after each success. outageBegun wakes probeShards.
+	// outage is nil before the first failure and after each success. outageBegun wakes updateMapDuringOutages.
 	outage      atomic.Pointer[outage]
 	outageBegun chan struct{}
 	// reportDue asks for a heartbeat ahead of its schedule.
@@ -157,6 +159,7 @@ func Run(ctx context.Context, config Config) error {
 	a.repairDue = make(chan struct{}, 1)
 	a.fenceScanDue = make(chan struct{}, 1)
 	a.fences.Store(new(fenceReport))
+	a.elections = broadcast.NewService(config.Endpoint, config.View)
 	a.sessions = session.NewPool(session.Config{
 		Endpoint: config.Endpoint, Controllers: config.Controllers, View: config.View, Logger: config.Logger,
 		OnAnswer: a.receiveAnswer, RequestHeartbeat: a.requestReport,
@@ -178,8 +181,8 @@ func Run(ctx context.Context, config Config) error {
 		api.RecoverControllers.Handle(config.Endpoint, a.recoverControllers)
 		group, groupContext := errgroup.WithContext(ctx)
 		for _, task := range []func(context.Context) error{
-			a.sessions.Run, a.persistMap, a.probeShards, a.followAssignment, a.reconcileMembers, a.discardAbandonedImports, a.watchRestoreFences, a.repairOwnership, a.holdOutdatedSlots,
-			a.sendHeartbeats,
+			a.sessions.Run, a.persistMap, a.updateMapDuringOutages, a.followAssignment, a.reconcileMembers, a.discardAbandonedImports, a.watchRestoreFences, a.repairOwnership, a.holdOutdatedSlots,
+			a.sendHeartbeats, a.elections.Run,
 		} {
 			group.Go(func() error { return task(groupContext) })
 		}

@@ -17,6 +17,8 @@ import (
 const (
 	identityFileName = "node.json"
 	identityFormat   = 1
+	// firstLeaderTerm follows the term of the first entry, which a new Raft group writes without a leader.
+	firstLeaderTerm = 2
 )
 
 var (
@@ -89,6 +91,10 @@ func (a *agent) followAssignment(ctx context.Context) error {
 			if shard, _ := a.config.View.GetShard(*self.Shard); shard.Leader == self.PeerAddress && shard.Term != reportedTerm {
 				reportedTerm = shard.Term
 				a.requestReport()
+				// Without a known leader, every map names the first replica. So a formation needs no broadcast.
+				if shard.Term > firstLeaderTerm || shard.Replicas[0] != self.PeerAddress {
+					go a.elections.AnnounceElection(ctx, api.Election{Shard: shard.ID, Leader: shard.Leader, Term: shard.Term})
+				}
 			}
 		}
 		select {

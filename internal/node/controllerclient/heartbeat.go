@@ -84,6 +84,9 @@ func (a *agent) recordControllerAnswer(err error) {
 func (a *agent) receiveAnswer(heartbeat api.Heartbeat, reply api.HeartbeatReply, err error) {
 	a.newestVersion.Store(max(a.newestVersion.Load(), reply.MapVersion))
 	a.recordControllerAnswer(err)
+	if report := heartbeat.Replica; err == nil && report != nil && report.Leader == heartbeat.PeerAddress {
+		a.elections.RecordPublication(report.Term)
+	}
 	if transport.HasCode(err, api.CodeUnknownNode) {
 		a.isRegistered.Store(false)
 	}

@@ -17,20 +17,25 @@ const (
 	probeTimeout  = 250 * time.Millisecond
 )
 
-// probeShards stands in for the controller while none is reachable. It asks only about shards that
-// clients have been told of, so an idle node sends nothing.
-func (a *agent) probeShards(ctx context.Context) error {
-	var listedShards []api.ShardID
+// updateMapDuringOutages asks other nodes while no controller is reachable.
+func (a *agent) updateMapDuringOutages(ctx context.Context) error {
 	for {
-		if a.isLeaderReachable.Load() {
-			listedShards = nil
-			select {
-			case <-ctx.Done():
-				return nil
-			case <-a.outageBegun:
-				continue
-			}
+		outageContext, endOutage := context.WithCancel(ctx)
+		go a.elections.CompareWithPeers(outageContext)
+		a.probeShards(ctx)
+		endOutage()
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-a.outageBegun:
 		}
+	}
+}
+
+// probeShards finds the slots that have moved, until a controller answers. It asks only about shards that clients have been told of.
+func (a *agent) probeShards(ctx context.Context) {
+	var listedShards []api.ShardID
+	for !a.isLeaderReachable.Load() {
 		if len(listedShards) == 0 && a.config.View.TakeIsListed() {
 			listedShards = a.config.View.ListShardIDs()
 		}
@@ -45,7 +50,7 @@ func (a *agent) probeShards(ctx context.Context) error {
 		}
 		probes.Wait()
 		if !sleepWithJitter(ctx, probeInterval) {
-			return nil
+			return
 		}
 	}
 }
