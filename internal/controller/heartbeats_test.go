@@ -11,6 +11,33 @@ import (
 	"github.com/slotkv/slotkv/internal/rpc/api"
 )
 
+// newSilentHeartbeatTable returns the table of a leader that has listened for duration and heard nothing.
+func newSilentHeartbeatTable(duration time.Duration) *heartbeatTable {
+	now := time.Now()
+	table := newHeartbeatTable(now.Add(-duration))
+	for ; duration >= 0; duration -= failureCheckInterval {
+		table.recordCheck(now.Add(-duration), false)
+	}
+	return table
+}
+
+func TestLeaderThatIsBehindMarksNoNodeDown(t *testing.T) {
+	for _, test := range []struct {
+		checkInterval            time.Duration
+		hasBacklog, isMarkedDown bool
+	}{{failureCheckInterval, false, true}, {failureCheckInterval, true, false}, {2 * failureCheckInterval, false, false}} {
+		now, state := time.Unix(1000, 0), clusterstate.New()
+		state.Nodes["node:1"] = &clusterstate.Node{}
+		l := &leader{controller: &controller{machine: &machine{state: state}}, heartbeats: newHeartbeatTable(now)}
+		var silentNodes []string
+		for range 100 {
+			now = now.Add(test.checkInterval)
+			silentNodes = append(silentNodes, l.listSilentNodes(now, test.hasBacklog)...)
+		}
+		require.Equal(t, test.isMarkedDown, len(silentNodes) > 0, "%+v", test)
+	}
+}
+
 func TestHeartbeatsRefusedBeforeARebuildDoNotCountAsSilence(t *testing.T) {
 	now := time.Unix(1000, 0)
 	state := clusterstate.New()

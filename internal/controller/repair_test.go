@@ -61,7 +61,7 @@ func (r *repairTest) listPlacementWarnings(controllers ...api.ControllerStatus) 
 func TestRepairWaitsForAReachableSpareOnAnotherMachine(t *testing.T) {
 	r := startRepairTest(t, "a", "b", "c")
 	require.NoError(t, r.commitIdempotent(t.Context(), clusterstate.Observe{DownNodes: r.replicas[2:]}))
-	r.heartbeats = newHeartbeatTable(time.Now().Add(-time.Hour))
+	r.heartbeats = newSilentHeartbeatTable(time.Hour)
 	r.registerNode("a", "a", nil, true)
 	require.ElementsMatch(t, r.replicas, r.runRepair(), "the spare shares a machine")
 	r.registerNode("e", "A", nil, true)

@@ -20,7 +20,7 @@ func TestRepairAndReplacementSkipUnusableSpares(t *testing.T) {
 	for _, isAutomatic := range []bool{true, false} {
 		l, _ := startControllers(t)
 		replicatest.WaitUntil(t, "the cluster version is current", func() bool { return l.replica.GetClusterVersion() >= clusterversion.Release040 })
-		l.heartbeats = newHeartbeatTable(time.Now().Add(-time.Hour))
+		l.heartbeats = newSilentHeartbeatTable(time.Hour)
 		// These heartbeats stay recent for the whole test.
 		receivedAt := time.Now().Add(time.Hour)
 		spareMachine := "new"

@@ -14,8 +14,6 @@ import (
 const (
 	minPollInterval = 2 * time.Millisecond
 	maxPollInterval = 100 * time.Millisecond
-	// maxStatusOutage bounds how long a wait tolerates an unreachable controller.
-	maxStatusOutage = time.Minute
 )
 
 // StartMigrations moves slots to destination, as one migration for each source shard.
@@ -47,10 +45,10 @@ func (c *Client) WaitForMigrations(
 	if !slices.ContainsFunc(migrations, api.Migration.IsActive) {
 		return migrations, nil
 	}
-	read := func(ctx context.Context) ([]api.Migration, error) {
+	read := func(ctx context.Context, c *Client) ([]api.Migration, error) {
 		return c.RefreshMigrations(ctx, migrations, maxPollInterval)
 	}
-	return pollController(ctx, minPollInterval, migrations, read, observe, func(current []api.Migration) bool {
+	return pollController(ctx, c, minPollInterval, migrations, read, observe, func(current []api.Migration) bool {
 		return !slices.ContainsFunc(current, api.Migration.IsActive)
 	})
 }

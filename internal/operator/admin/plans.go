@@ -6,7 +6,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/slotkv/slotkv/internal/base/clock"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 )
 
@@ -21,7 +20,7 @@ var ErrUnknownPlan = errors.New("the controllers have no record of the plan")
 func (c *Client) WaitForPlan(ctx context.Context, started api.Plan, observe func(api.Plan)) (api.Plan, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	read := func(ctx context.Context) (api.Plan, error) {
+	read := func(ctx context.Context, c *Client) (api.Plan, error) {
 		plan, err := CallController(ctx, c, api.GetPlan, api.PlanSelector{ID: started.ID})
 		// Controllers that have lost their state assign the ID again.
 		isOtherPlan := err == nil && !plan.CreatedAt.Equal(started.CreatedAt)
@@ -31,7 +30,9 @@ func (c *Client) WaitForPlan(ctx context.Context, started api.Plan, observe func
 		}
 		return plan, err
 	}
-	plan, err := pollController(ctx, controllerPollInterval, api.Plan{}, read, observe, func(plan api.Plan) bool { return plan.State != api.PlanRunning })
+	plan, err := pollController(ctx, c, controllerPollInterval, api.Plan{}, read, observe, func(plan api.Plan) bool {
+		return plan.State != api.PlanRunning
+	})
 	if errors.Is(context.Cause(ctx), ErrUnknownPlan) {
 		return plan, ErrUnknownPlan
 	}
@@ -49,29 +50,6 @@ func (c *Client) WaitForShardLeader(ctx context.Context, id api.ShardID) (api.Sh
 }
 
 func (c *Client) pollShard(ctx context.Context, id api.ShardID, isDone func(api.ShardStatus) bool) (api.ShardStatus, error) {
-	read := func(ctx context.Context) (api.ShardStatus, error) { return c.GetShard(ctx, id) }
-	return pollController(ctx, controllerPollInterval, api.ShardStatus{}, read, nil, isDone)
-}
-
-// pollController tolerates failed reads for maxStatusOutage, which covers a controller failover.
-func pollController[T any](ctx context.Context, interval time.Duration, last T, read func(context.Context) (T, error), observe func(T), isDone func(T) bool) (T, error) {
-	for lastReadAt := time.Now(); ; {
-		// The deadline of ctx bounds the whole wait, which one paused seed must not use up.
-		readContext, cancel := context.WithTimeout(ctx, defaultCallTimeout)
-		current, err := read(readContext)
-		cancel()
-		if err == nil {
-			if last, lastReadAt = current, time.Now(); observe != nil {
-				observe(last)
-			}
-			if isDone(last) {
-				return last, nil
-			}
-		} else if time.Since(lastReadAt) > maxStatusOutage {
-			return last, err
-		}
-		if err := clock.Sleep(ctx, interval); err != nil {
-			return last, err
-		}
-	}
+	read := func(ctx context.Context, c *Client) (api.ShardStatus, error) { return c.GetShard(ctx, id) }
+	return pollController(ctx, c, controllerPollInterval, api.ShardStatus{}, read, nil, isDone)
 }
