@@ -17,6 +17,12 @@ import (
 	"github.com/slotkv/slotkv/internal/testutil/simulator"
 )
 
+func requireVirtualTime(t *testing.T) {
+	if !simulator.IsActive() {
+		t.Skip("the test asserts times, which hold only in the simulator")
+	}
+}
+
 // zonedCluster has a controller and a replica of each shard in each of three zones. Each zone has two machines.
 type zonedCluster struct {
 	*clustertest.Cluster
@@ -82,7 +88,7 @@ func (c *zonedCluster) listEvents(kind api.EventKind, text string) (messages []s
 }
 
 func TestLostZoneIsNamedOnceAndStartsNoRepair(t *testing.T) {
-	t.Parallel()
+	requireVirtualTime(t)
 	c := startZonedCluster(t, 4, 2)
 	c.RunCLI("settings", "--repair-delay", "10s")
 	electionCount := len(c.listEvents(api.EventElection, "leads the controllers"))
@@ -110,7 +116,7 @@ func TestLostZoneIsNamedOnceAndStartsNoRepair(t *testing.T) {
 }
 
 func TestPlanWaitsDuringAZoneOutage(t *testing.T) {
-	t.Parallel()
+	requireVirtualTime(t)
 	for name, resume := range map[string]func(*zonedCluster){
 		"zone returns": func(c *zonedCluster) { c.Resume(c.lost...) },
 		"operator resumes": func(c *zonedCluster) {
@@ -146,7 +152,7 @@ func TestPlanWaitsDuringAZoneOutage(t *testing.T) {
 }
 
 func TestMapsFollowElectionsWithoutControllers(t *testing.T) {
-	t.Parallel()
+	requireVirtualTime(t)
 	c := startZonedCluster(t, 7, 0) // With 21 nodes, the tree has a second level.
 	c.Pause(c.ListControllers()...)
 	require.Positive(t, c.countLostLeaders(c.lost[1]))
@@ -157,7 +163,7 @@ func TestMapsFollowElectionsWithoutControllers(t *testing.T) {
 }
 
 func TestNodeThatMissedABroadcastFetchesTheElections(t *testing.T) {
-	t.Parallel()
+	requireVirtualTime(t)
 	c := startZonedCluster(t, 3, 1)
 	spare := c.survivors[len(c.survivors)-1]
 	c.Pause(c.ListControllers()...)
@@ -171,7 +177,7 @@ func TestNodeThatMissedABroadcastFetchesTheElections(t *testing.T) {
 }
 
 func TestEveryShardWritesWithinASecondOfAZoneLoss(t *testing.T) {
-	t.Parallel()
+	requireVirtualTime(t)
 	for name, inject := range map[string]func(*clustertest.Cluster, ...*clustertest.Process){
 		"pause": (*clustertest.Cluster).Pause, "partition": (*clustertest.Cluster).Isolate,
 	} {

@@ -39,12 +39,12 @@ var (
 
 // SimulateTests is the TestMain of a package whose tests run on virtual time. Each node, controller and command
 // is then a simulator.Program, which runs the same code as the executable. See simulator.RunTests.
-func SimulateTests(m *testing.M) {
+func SimulateTests(m *testing.M, patchSource ...func(mutationtest.Overlay) error) {
 	if simulator.IsActive() {
 		*startHook = startSimulatedProcess
 		*isRunningHook = func(handle process.Handle) bool { return simulator.GetWorld().FindProgram(handle.PID) != nil }
 	}
-	simulator.RunTests(m, replaceChildProcesses)
+	simulator.RunTests(m, append(patchSource, replaceChildProcesses)...)
 }
 
 func replaceChildProcesses(o mutationtest.Overlay) error {

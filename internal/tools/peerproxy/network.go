@@ -13,6 +13,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/rpc/transport"
@@ -31,6 +32,8 @@ type block struct {
 
 // Network is the set of proxies of one cluster. Its methods take advertised peer addresses.
 type Network struct {
+	dialCounts sync.Map // direction to *atomic.Int64
+
 	ctx        context.Context
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
@@ -135,6 +138,16 @@ func (n *Network) Disconnect(address string) {
 	}
 }
 
+// CountDials returns the number of connections on which sender has sent a request to receiver.
+func (n *Network) CountDials(sender, receiver string) int {
+	return int(n.getDialCounter(direction{sender, receiver}).Load())
+}
+
+func (n *Network) getDialCounter(key direction) *atomic.Int64 {
+	counter, _ := n.dialCounts.LoadOrStore(key, new(atomic.Int64))
+	return counter.(*atomic.Int64)
+}
+
 func (n *Network) trackConnection(connection net.Conn, ends direction) (untrack func()) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
@@ -173,6 +186,7 @@ func (n *Network) forwardConnection(inbound net.Conn, receiver, target string) {
 		return
 	}
 	sender := request.Header.Get(transport.SenderHeader)
+	n.getDialCounter(direction{sender, receiver}).Add(1)
 	n.waitUntilOpen(direction{sender, receiver})
 	outbound, err := new(net.Dialer).DialContext(n.ctx, "tcp", target)
 	if err != nil {

@@ -1,0 +1,78 @@
+package control
+
+import (
+	"os"
+	"os/exec"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/testutil/extended"
+	"github.com/slotkv/slotkv/internal/testutil/mutationtest"
+	"github.com/slotkv/slotkv/internal/testutil/simulator"
+)
+
+// mutantVariable names the element of mutants with which the simulated tests are built.
+const mutantVariable = "SLOTKV_MUTANT"
+
+// mutants each remove one mechanism of the control plane, without which test must fail.
+var mutants = map[string]struct{ file, original, replacement, test string }{
+	"a timeout closes the connection": {
+		"rpc/transport/late_answer.go", "if isSent.Load() &&", "if false &&", "TestCallsThatTimeOutCauseFewConnections",
+	},
+	"dials have no budget": {
+		"rpc/transport/late_answer.go", "e.dialBudgets.recordTimeout(address)", "", "TestCallsThatTimeOutCauseFewConnections",
+	},
+	"a handler outlives its caller": {
+		"rpc/transport/method.go", "setTimeoutHeader(ctx, httpRequest.Header)", "", "TestHandlerEndsAtTheTimeoutOfItsCaller",
+	},
+	"a controller waits behind nodes": {
+		"rpc/transport/handshake.go", "queue = e.priorityHandshakes", "", "TestHandshakeOfAControllerPassesThoseOfNodes",
+	},
+	"a slow session is closed": {
+		"node/controllerclient/session/stream.go", "3 * api.KeepaliveInterval", "time.Second", "TestStalledControllersReceiveNoConnection",
+	},
+	"a silent map source is kept": {
+		"node/controllerclient/session/pool.go", "&& p.mapSource == source", "&& false", "TestWatchersLeaveAPartitionedController",
+	},
+	"no election is broadcast": {
+		"node/controllerclient/broadcast/service.go", "maxReportCount = 3", "maxReportCount = 0", "TestMapsFollowElections",
+	},
+	"no election is fetched": {
+		"node/controllerclient/broadcast/comparison.go", "s.view.ObserveElections(elections)", "_ = elections", "TestNodeThatMissed",
+	},
+	"a zone's outage starts repairs": {
+		"controller/outage/tracker.go", "if t.IsMassFailure {", "if false {", "TestLostZone",
+	},
+	"the last node of a zone is repaired at once": {
+		"controller/outage/tracker.go", "t.resumedAt.Add(repairDelay)", "t.resumedAt", "TestLostZone",
+	},
+	"a plan runs during an outage": {
+		"controller/outage/tracker.go", "if t.IsPaused() {\n\t\treturn 0", "if false {\n\t\treturn 0", "TestPlanWaits",
+	},
+	"a wait keeps its seed": {
+		"operator/admin/polling.go", "min(len(shards), 1)", "0", "TestPlanWaits",
+	},
+}
+
+func applyMutant(overlay mutationtest.Overlay) error {
+	if mutant, isSelected := mutants[os.Getenv(mutantVariable)]; isSelected {
+		return overlay.Replace(simulator.GetSourcePath(mutant.file), mutant.original, mutant.replacement)
+	}
+	return nil
+}
+
+func init() { simulator.UseRealTime(TestMutants) }
+
+func TestMutants(t *testing.T) {
+	extended.Require(t)
+	for name, mutant := range mutants {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			test := exec.Command("go", "test", "-vet=off", "-count=1", "-run", mutant.test, ".")
+			test.Env = append(os.Environ(), mutantVariable+"="+name)
+			output, _ := test.CombinedOutput()
+			require.Contains(t, string(output), "| --- FAIL: "+mutant.test, "expected a failure of the simulated process")
+		})
+	}
+}
