@@ -43,7 +43,12 @@ func (l *leader) listSilentNodes(now time.Time, hasBacklog bool) (silentNodes []
 	}
 	l.machine.read(func(state *clusterstate.State) {
 		for address, node := range state.Nodes {
-			if !node.IsDown && l.heartbeats.measureSilence(address, now) > l.chooseNodeTimeout(state, node, now) && !l.isStillFollowed(state, node, now) {
+			silence := l.heartbeats.measureSilence(address, now)
+			if node.IsDown || silence <= nodeTimeout/2 {
+				continue
+			}
+			flaps := l.heartbeats.get(address).flaps
+			if silence > flaps.ExtendTimeout(l.chooseNodeTimeout(state, node, now), now) && !l.isStillFollowed(state, node, now) {
 				silentNodes = append(silentNodes, address)
 			}
 		}

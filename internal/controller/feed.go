@@ -141,7 +141,8 @@ func (f *feed) serveWatcher(ctx context.Context, connection net.Conn) {
 
 // pushUpdates sends the updates after version until a write fails or ctx ends. This replica may be cut off from its
 // leader; the watcher finds that out from the versions in its heartbeat replies.
-func (f *feed) pushUpdates(ctx context.Context, connection net.Conn, version uint64) {
+// It returns the last version that it has sent.
+func (f *feed) pushUpdates(ctx context.Context, connection net.Conn, version uint64) uint64 {
 	f.watcherCount.Add(1)
 	defer f.watcherCount.Add(-1)
 	for ctx.Err() == nil {
@@ -151,7 +152,7 @@ func (f *feed) pushUpdates(ctx context.Context, connection net.Conn, version uin
 		version = newVersion
 		if len(lines) > 0 {
 			if !writeOrClose(connection, joinLines(lines)) {
-				return
+				return version
 			}
 			f.waitForNextPush(membersChanged)
 		}
@@ -160,10 +161,11 @@ func (f *feed) pushUpdates(ctx context.Context, connection net.Conn, version uin
 		case <-ctx.Done():
 		case <-time.After(api.KeepaliveInterval):
 			if !writeOrClose(connection, keepaliveLine) {
-				return
+				return version
 			}
 		}
 	}
+	return version
 }
 
 // joinLines does not copy a single line, which may be the whole map.

@@ -15,6 +15,7 @@ type receivedHeartbeat struct {
 	receivedAt time.Time
 	// clockTime is the reading of heartbeatTable.clock at receivedAt.
 	clockTime time.Duration
+	flaps     liveness.FlapHistory
 }
 
 // heartbeatTable holds the last heartbeat of each node. It is safe for concurrent use.
@@ -33,11 +34,25 @@ func newHeartbeatTable(now time.Time) *heartbeatTable {
 func (t *heartbeatTable) record(heartbeat api.Heartbeat, now time.Time) (isCurrent bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if latest := t.latest[heartbeat.PeerAddress]; latest.IsFinal && !heartbeat.IsFinal && latest.Process.StartedAt.Equal(heartbeat.Process.StartedAt) {
+	latest := t.latest[heartbeat.PeerAddress]
+	isSameProcess := latest.Process.StartedAt.Equal(heartbeat.Process.StartedAt)
+	if latest.IsFinal && !heartbeat.IsFinal && isSameProcess {
 		return false
 	}
-	t.latest[heartbeat.PeerAddress] = receivedHeartbeat{heartbeat, now, t.clock.ReadTime(now)}
+	received := receivedHeartbeat{Heartbeat: heartbeat, receivedAt: now, clockTime: t.clock.ReadTime(now)}
+	if isSameProcess {
+		received.flaps = latest.flaps
+	}
+	t.latest[heartbeat.PeerAddress] = received
 	return true
+}
+
+func (t *heartbeatTable) recordReturn(peerAddress string, now time.Time) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	latest := t.latest[peerAddress]
+	latest.flaps.RecordReturn(now)
+	t.latest[peerAddress] = latest
 }
 
 func (t *heartbeatTable) get(peerAddress string) receivedHeartbeat {

@@ -75,6 +75,9 @@ func (l *leader) receiveHeartbeat(ctx context.Context, heartbeat api.Heartbeat) 
 	if report := heartbeat.Replica; report != nil && report.Leadership != nil {
 		l.reportedShards.Store(report.Shard, nil)
 	}
+	if len(changes.observed.UpNodes) > 0 {
+		l.heartbeats.recordReturn(heartbeat.PeerAddress, time.Now())
+	}
 	if len(changes.observed.Leaderships)+len(changes.observed.UpNodes) > 0 {
 		err = l.observations.commitObservation(ctx, changes.observed)
 	}

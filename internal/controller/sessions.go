@@ -49,7 +49,8 @@ func (s *sessionServer) serveSession(ctx context.Context, connection net.Conn) {
 	defer cancel()
 	go s.pushLeaderTerms(ctx, connection)
 	input := &io.LimitedReader{R: connection}
-	endWatch := func() {}
+	endWatch, sentVersion := func() {}, make(chan uint64, 1)
+	sentVersion <- 0
 	var heartbeat api.Heartbeat
 	for decoder := json.NewDecoder(input); ; {
 		var message api.NodeMessage
@@ -66,16 +67,17 @@ func (s *sessionServer) serveSession(ctx context.Context, connection net.Conn) {
 			s.sendAnswer(ctx, connection, heartbeat)
 		case message.Watch != nil:
 			endWatch()
-			endWatch = s.startWatch(ctx, connection, message.Watch.Version)
+			endWatch = s.startWatch(ctx, connection, message.Watch.Version, sentVersion)
 		case message.EndsWatch:
 			endWatch()
 		}
 	}
 }
 
-func (s *sessionServer) startWatch(ctx context.Context, connection net.Conn, version uint64) context.CancelFunc {
+// startWatch takes the element of sentVersion until the watch has ended, so that a session carries no update twice.
+func (s *sessionServer) startWatch(ctx context.Context, connection net.Conn, version uint64, sentVersion chan uint64) context.CancelFunc {
 	ctx, cancel := context.WithCancel(ctx)
-	go s.feed.pushUpdates(ctx, connection, version)
+	go func() { sentVersion <- s.feed.pushUpdates(ctx, connection, max(version, <-sentVersion)) }()
 	return cancel
 }
 

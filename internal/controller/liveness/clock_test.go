@@ -29,3 +29,14 @@ func TestClockStopsWhileTheLeaderIsBehind(t *testing.T) {
 	require.Equal(t, 2*CheckInterval, clock.ReadTime(afterPause), "the check has not run yet")
 	require.Equal(t, time.Minute, clock.MeasureTimeBehind(afterPause))
 }
+
+func TestTimeoutGrowsWhileANodeFlaps(t *testing.T) {
+	var history FlapHistory
+	now := time.Unix(1000, 0)
+	for _, expectedFactor := range []time.Duration{1, 1, 2, 4, 8, 8} {
+		now = now.Add(time.Minute)
+		require.Equal(t, expectedFactor*time.Second, history.ExtendTimeout(time.Second, now))
+		history.RecordReturn(now)
+	}
+	require.Equal(t, time.Second, history.ExtendTimeout(time.Second, now.Add(stableDuration+1)))
+}

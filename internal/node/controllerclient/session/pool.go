@@ -17,9 +17,10 @@ import (
 
 const (
 	// pushTimeout exceeds the 100 ms for which a controller may delay an update. The first one holds the whole map.
-	pushTimeout      = 250 * time.Millisecond
-	firstPushTimeout = 2 * time.Second
-	legacyTimeout    = 3 * time.Second
+	pushTimeout          = 250 * time.Millisecond
+	firstPushTimeout     = 2 * time.Second
+	maxPushDoublingCount = 6
+	legacyTimeout        = 3 * time.Second
 )
 
 var errNoAnswer = errors.New("no controller has answered the heartbeat")
@@ -49,6 +50,9 @@ type Pool struct {
 	queued *api.Heartbeat
 	// mapSource is the last controller that was asked to push the map.
 	mapSource int
+	// switchCount counts the changes of mapSource since the map was last current.
+	switchCount    int
+	isAwaitingPush bool
 	// overdueTimer is nil unless a heartbeat has been submitted since the last answer or timeout.
 	overdueTimer *time.Timer
 }
@@ -145,21 +149,34 @@ func (p *Pool) finishHeartbeat(heartbeat api.Heartbeat, reply api.HeartbeatReply
 }
 
 // switchMapSourceUnlessPushed leaves a source that is silent or cut off from the leader, which has named version.
+// Each source repeats the updates, so the timeout doubles for a node that is merely slow to read them.
 func (p *Pool) switchMapSourceUnlessPushed(version uint64) {
-	view, source, timeout := p.config.View, p.mapSource, pushTimeout
+	view, source := p.config.View, p.mapSource
+	heldVersion := view.GetVersion()
 	switch {
 	case p.sessions[source] == nil:
 		p.switchMapSource()
 		return
-	case view.GetVersion() >= version:
+	case p.isAwaitingPush || version == 0:
 		return
-	case view.GetVersion() == 0:
-		timeout = firstPushTimeout
+	case heldVersion >= version:
+		p.switchCount = 0
+		return
 	}
+	timeout := pushTimeout << p.switchCount
+	if heldVersion == 0 {
+		timeout = max(timeout, firstPushTimeout)
+	}
+	p.isAwaitingPush = true
 	time.AfterFunc(timeout, func() {
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
-		if view.GetVersion() < version && p.mapSource == source {
+		p.isAwaitingPush = false
+		switch {
+		case view.GetVersion() >= version:
+			p.switchCount = 0
+		case p.mapSource == source:
+			p.switchCount = min(p.switchCount+1, maxPushDoublingCount)
 			p.switchMapSource()
 		}
 	})
