@@ -59,6 +59,7 @@ type Cluster struct {
 	t testing.TB
 	// nodeClients maps a client address to its *redis.Client.
 	nodeClients sync.Map
+	routerCount int
 }
 
 // Start starts a cluster and returns once every slot is served.

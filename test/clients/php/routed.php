@@ -1,0 +1,35 @@
+<?php
+
+// Usage: php routed.php standalone|cluster HOST:PORT OWN_TAG SHARED_TAG
+//
+// Runs the operations of router_test.go with phpredis, as node/routed.js does.
+
+declare(strict_types=1);
+
+[, $mode, $address, $ownTag, $sharedTag] = $argv;
+[$host, $port] = explode(":", $address);
+[$list, $balance] = ["{$ownTag}list", "{$sharedTag}balance"];
+if ($mode === "cluster") {
+    $client = new RedisCluster(null, [$address]);
+} else {
+    $client = new Redis();
+    $client->connect($host, (int) $port);
+}
+while (($line = fgets(STDIN)) !== false) {
+    try {
+        if (trim($line) === "increment") {
+            echo var_export($client->incr("{$ownTag}counter"), true), "\n";
+        } elseif (trim($line) === "purchase") {
+            $client->watch($balance);
+            $value = (int) $client->get($balance);
+            echo $client->multi()->set($balance, (string) ($value + 1))->exec() === [true] ? "committed\n" : "aborted\n";
+        } elseif ($client instanceof Redis) {
+            echo implode(" ", $client->pipeline()->lLen($list)->rPush($list, "a")->lLen($list)->rPush($list, "b")->exec()), "\n";
+        } else {
+            // RedisCluster has no pipelines.
+            echo implode(" ", [$client->lLen($list), $client->rPush($list, "a"), $client->lLen($list), $client->rPush($list, "b")]), "\n";
+        }
+    } catch (RedisClusterException | RedisException $exception) {
+        echo "failed: ", $exception->getMessage(), "\n";
+    }
+}
