@@ -57,16 +57,10 @@ func (c *connection) submitBatches() {
 		if wasDeferred {
 			w.minDeadline = w.now.Add(c.router.config.RequestTimeout)
 		}
-		switch r := &first.Request; {
-		case r.mode == wire.ModeTransaction && r.watches != nil && r.watches.isFailed:
-			w.scratch.WriteNullArray()
-			c.moveScratchReply(first)
-			w.queue.FinishBatch(first.Slot, 1)
-			c.socket.Wake()
-		case !w.queue.IsOldest(first) && c.isReplyMemoryFull():
-			w.queue.DeferBatch(first.Slot)
-		default:
+		if w.queue.IsOldest(first) || !c.isReplyMemoryFull() {
 			c.submitBatch(first)
+		} else {
+			w.queue.DeferBatch(first.Slot)
 		}
 	}
 }

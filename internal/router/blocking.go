@@ -2,69 +2,145 @@ package router
 
 import (
 	"context"
+	"slices"
 	"time"
 
-	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/outcome"
 	"github.com/slotkv/slotkv/internal/shardclient"
 	"github.com/slotkv/slotkv/internal/shardclient/wire"
 )
 
-func (c *connection) startBlockingCommand(cmd *command.Command, args [][]byte, id slot.ID) error {
-	refusal := c.checkBarrier(id, isWrite(cmd))
-	if refusal.Kind != 0 {
-		return refusal
+// maxCrossSlotPopArguments bounds the calls that one blocked client has.
+const maxCrossSlotPopArguments = 256
+
+func canBlock(cmd *command.Command, args [][]byte) bool {
+	_, canBlock := cmd.FindBlockTimeout(args)
+	return canBlock
+}
+
+// splitPop turns a pop whose keys span slots into one for each key, in their order. It returns any other command as it is.
+func splitPop(cmd *command.Command, args [][]byte) (alternatives [][][]byte) {
+	if _, _, err := cmd.FindSlot(args); err == nil || len(args) > maxCrossSlotPopArguments {
+		return [][][]byte{args}
 	}
-	invalidation := c.encodeInvalidation(c.appendTrackedKeys(nil, cmd, args))
-	err := c.startTask(args, func(ctx context.Context, args [][]byte) taskResult {
-		attempt := c.newShardRequest(wire.ModePipeline, wire.AppendCommand(nil, args...))
-		attempt.Slot, attempt.IsWrite = id, isWrite(cmd)
-		result, err := c.router.executeBlocking(ctx, attempt, cmd.FindBlockTimeout(args))
-		return func() error {
-			switch {
-			case result.IsDenied:
-				c.handleDenial()
-			case outcome.IsNotExecuted(err), outcome.IsUnknown(err):
-				c.barriers.Raise(id, outcome.EarlierRefusal, c.work.now)
-			case result.IsBlocked:
-				c.work.scratch.WriteNullArray()
-				return c.queueScratchReply()
-			case err == nil:
-				e := &entry{Request: request{reply: result.Payload, stream: result.Stream, invalidation: invalidation}}
-				c.work.chargeReply(&e.Request)
-				c.work.queue.PushAnswered(e)
-			}
-			return err
+	keys := cmd.AppendKeys(nil, args)
+	for _, key := range keys {
+		switch cmd.Name {
+		case "blpop", "brpop", "bzpopmin", "bzpopmax":
+			alternatives = append(alternatives, [][]byte{args[0], key, args[len(args)-1]})
+		case "blmpop", "bzmpop":
+			alternatives = append(alternatives, slices.Concat(args[:2], [][]byte{[]byte("1"), key}, args[3+len(keys):]))
+		default:
+			return [][][]byte{args}
 		}
+	}
+	return alternatives
+}
+
+// listAttempts returns the requests of a blocking command, of which at most one may take effect.
+func (c *connection) listAttempts(cmd *command.Command, args [][]byte) (attempts []shardclient.Request, _ error) {
+	byteCount := 0
+	for _, alternative := range splitPop(cmd, args) {
+		id, _, err := cmd.FindSlot(alternative)
+		if err != nil {
+			return nil, err
+		}
+		refusal := c.checkBarrier(id, isWrite(cmd))
+		if refusal.Kind != 0 {
+			return nil, refusal
+		}
+		byteCount += measureArguments(alternative)
+		if !c.hasMemoryFor(byteCount) {
+			c.barriers.Raise(id, outcome.Memory, c.work.now)
+			return nil, membudget.ErrExhausted
+		}
+		attempt := c.newShardRequest(wire.ModePipeline, wire.AppendCommand(nil, alternative...))
+		attempt.Slot, attempt.IsWrite = id, isWrite(cmd)
+		attempts = append(attempts, attempt)
+	}
+	return attempts, nil
+}
+
+func (c *connection) startBlockingCommand(cmd *command.Command, args [][]byte) error {
+	attempts, err := c.listAttempts(cmd, args)
+	if err != nil {
+		return err
+	}
+	timeout, _ := cmd.FindBlockTimeout(args)
+	invalidation := c.encodeInvalidation(c.appendTrackedKeys(nil, cmd, args))
+	err = c.startTask(args, func(ctx context.Context, _ [][]byte) taskResult {
+		result := c.router.executeBlocking(ctx, attempts, timeout)
+		return func() error { return c.finishBlockingCommand(attempts, result, invalidation) }
 	})
 	c.work.task.isBlocking = true
 	return err
 }
 
-// executeBlocking alternates between attempt and a wait that has no effect, so that no element is popped for a client that has left.
-// A timeout of 0 means no limit.
-func (r *Router) executeBlocking(ctx context.Context, attempt shardclient.Request, timeout time.Duration) (shardclient.Result, error) {
-	wait := attempt
-	wait.Mode, wait.WaitRank = wire.ModeWait, uint64(time.Now().UnixMicro())
+func (c *connection) finishBlockingCommand(attempts []shardclient.Request, result shardclient.Result, invalidation []byte) error {
+	switch {
+	case result.IsDenied:
+		c.handleDenial()
+	case result.Err.Kind == outcome.Failed:
+	case result.Err.Kind != 0:
+		for _, attempt := range attempts {
+			c.barriers.Raise(attempt.Slot, outcome.EarlierRefusal, c.work.now)
+		}
+	case result.IsBlocked:
+		c.work.scratch.WriteNullArray()
+		return c.queueScratchReply()
+	default:
+		e := &entry{Request: request{reply: result.Payload, stream: result.Stream, invalidation: invalidation}}
+		c.work.chargeReply(&e.Request)
+		c.work.queue.PushAnswered(e)
+		return nil
+	}
+	return result.Err
+}
+
+// executeBlocking alternates between the attempts and a wait that has no effect, so that no element is popped for a client
+// that has left. A timeout of 0 means no limit.
+func (r *Router) executeBlocking(ctx context.Context, attempts []shardclient.Request, timeout time.Duration) shardclient.Result {
+	start, deadline := time.Now(), time.Time{}
 	if timeout > 0 {
-		wait.Deadline = time.Now().Add(timeout)
+		deadline = start.Add(timeout)
 	}
 	for {
-		attempt.Deadline = time.Now().Add(r.config.RequestTimeout)
-		result, err := r.shards.Execute(ctx, attempt)
-		if err != nil || !result.IsBlocked {
-			return result, err
+		for index, attempt := range attempts {
+			attempt.Deadline = time.Now().Add(r.config.RequestTimeout)
+			result, err := r.shards.Execute(ctx, attempt)
+			if err != nil || !result.IsBlocked || ctx.Err() != nil {
+				return result
+			}
+			if len(result.Detail) > 0 {
+				attempts[index].Payload = result.Detail
+			}
 		}
-		if len(result.Detail) > 0 {
-			attempt.Payload, wait.Payload = result.Detail, result.Detail
-		}
-		r.counters.blockedClients.Add(1)
-		result, err = r.shards.Execute(ctx, wait)
-		r.counters.blockedClients.Add(-1)
+		result := r.waitForAny(ctx, attempts, start, deadline)
 		result.IsBlocked = result.IsBlocked || ctx.Err() != nil
-		if err != nil || result.IsBlocked {
-			return result, err
+		if result.Err.Kind != 0 || result.IsBlocked {
+			return result
 		}
 	}
+}
+
+// waitForAny waits for all attempts at once, and returns the result of the wait that ends first.
+func (r *Router) waitForAny(ctx context.Context, attempts []shardclient.Request, start, deadline time.Time) shardclient.Result {
+	r.counters.blockedClients.Add(1)
+	defer r.counters.blockedClients.Add(-1)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	results := make(chan shardclient.Result, len(attempts))
+	waitForKeys := func(wait shardclient.Request) {
+		wait.Mode, wait.WaitRank, wait.Deadline = wire.ModeWait, uint64(start.UnixMicro()), deadline
+		result, _ := r.shards.Execute(ctx, wait) // The result holds the error too.
+		results <- result
+		cancel()
+	}
+	for _, attempt := range attempts[1:] {
+		go waitForKeys(attempt)
+	}
+	waitForKeys(attempts[0])
+	return <-results
 }

@@ -60,6 +60,20 @@ func TestWatchDetectsEveryChangeSinceTheFirstWatch(t *testing.T) {
 	requireExec("*1 :3", func() {})
 }
 
+func TestRepeatedTransactionGetsItsStoredReplyDespiteAFailedWatch(t *testing.T) {
+	client := startTwoShards(t, longTimeout).connectClient()
+	requireExec := func(token, expected string) {
+		t.Helper()
+		client.requireExchange("MULTI", "+OK", "ONCE {b}"+token+" 60", "+QUEUED", "INCR {b}k", "+QUEUED", "EXEC", expected)
+	}
+	requireExec("used", "*2...")
+	for token, expected := range map[string]string{"used": "*2...", "unused": "*-1"} {
+		client.requireExchange("WATCH {b}k", "+OK", "WATCH {b}"+strings.Repeat("k", 1<<20), "-ERR the watched keys exceed...")
+		requireExec(token, expected)
+	}
+	client.requireExchange("GET {b}k", "$1 1")
+}
+
 func TestScriptRunsByDigestOnEveryShard(t *testing.T) {
 	const digestOfOne, digestOfTwo = "e0e1f9fabfc9d4800c877a703b823ac0578ff8db", "7f923f79fe76194c868d7e1d0820de36700eb649"
 	r := startTwoShards(t, longTimeout)
@@ -150,6 +164,18 @@ func TestBlockedClientOutlastsACutoverAndAFailover(t *testing.T) {
 	r.stop()
 	popping.requireReplies("*-1")
 	popping.requireClosed()
+}
+
+func TestBlockingPopTakesOneElementFromKeysOfSeveralSlots(t *testing.T) {
+	r := startTwoShards(t, longTimeout)
+	popping, producer := r.connectClient(), r.connectClient()
+	producer.requireExchange("BLPOP {a}l {b}l 0.01", "*-1", "RPUSH {a}l x", ":1", "RPUSH {b}l y z", ":2", "BLMOVE {a}l {b}l LEFT LEFT 0", "-CROSSSLOT...",
+		"BRPOP {c}l {b}l {a}l 0", "*2 $4 {b}l $1 z", "BLMPOP 0 3 {c}l {a}l {b}l LEFT COUNT 5", "*2 $4 {a}l *1 $1 x", "LPOP {b}l", "$1 y")
+	popping.sendCommands("BLPOP {a}l {b}l 0")
+	r.waitUntil("the client is blocked", func() bool { return r.GetMetric("blocked_clients") == 1 })
+	producer.requireExchange("RPUSH {b}l v", ":1", "RPUSH {a}l v", ":1")
+	popping.requireReplies("*2 $4...")
+	producer.requireExchange("DBSIZE", ":1")
 }
 
 func TestLargeValuesPassInBothDirections(t *testing.T) {

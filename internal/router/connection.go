@@ -121,13 +121,24 @@ func (c *connection) runRound() {
 	c.collectTask()
 	c.processInput()
 	c.sendReplies()
+	c.isDraining = c.isDraining || c.router.isStopping.Load() && c.isBetweenRequests()
 	// A client that has given up may have sent its requests again on another connection.
 	if (c.work.queue.Len() > 0 || c.work.task != nil) && !c.isAborted && c.socket.Stream.HasUnreadInput() {
 		c.abortOnError(c.checkDisconnect())
 	}
+	if t := c.work.task; c.isDraining && t != nil && t.isBlocking {
+		t.cancel()
+	}
 	if !c.isAborted {
 		c.submitBatches()
 	}
+}
+
+// isBetweenRequests reports whether a disconnect now would neither drop a WATCH nor make the client repeat an executed command.
+func (c *connection) isBetweenRequests() bool {
+	w := c.work
+	return w.queue.Len() == 0 && (w.task == nil || w.task.isBlocking) && w.deferredArgs == nil && c.transaction == nil && c.watches == nil &&
+		c.input.IsEmpty() && !c.socket.Stream.HasUnreadInput()
 }
 
 // abortOnError drops the connection's requests if err is set.

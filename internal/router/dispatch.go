@@ -104,7 +104,7 @@ func (c *connection) dispatchCommand(args [][]byte) {
 	switch entry := &c.router.commands[cmd.ID]; {
 	case c.transaction != nil && !entry.isNeverQueued:
 		err = c.queueInTransaction(cmd, args)
-	case c.work.queue.Len() > 0 && (entry.isExclusive || cmd.MayBlock(args)):
+	case c.work.queue.Len() > 0 && (entry.isExclusive || canBlock(cmd, args)):
 		c.deferCommand(args)
 		return
 	default:
@@ -150,6 +150,9 @@ func (c *connection) rejectCommand(err error) {
 
 // routeCommand passes a command to its slot.
 func routeCommand(c *connection, cmd *command.Command, args [][]byte) error {
+	if canBlock(cmd, args) {
+		return c.startBlockingCommand(cmd, args)
+	}
 	id, hasKeys, err := cmd.FindSlot(args)
 	if err != nil {
 		return err
@@ -160,9 +163,6 @@ func routeCommand(c *connection, cmd *command.Command, args [][]byte) error {
 	if !c.hasMemoryFor(measureArguments(args)) {
 		c.barriers.Raise(id, outcome.Memory, c.work.now)
 		return membudget.ErrExhausted
-	}
-	if cmd.MayBlock(args) {
-		return c.startBlockingCommand(cmd, args, id)
 	}
 	e := entryPool.Get().(*entry)
 	e.Slot = id

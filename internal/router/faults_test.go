@@ -83,3 +83,17 @@ func TestRouterStartsAndFailsOverWithoutControllers(t *testing.T) {
 	cluster.Kill(cluster.FindLeader(0), cluster.FindLeader(1))
 	client.requireExchange("INCR {b}k", ":2", "INCR {a}k", ":1")
 }
+
+func TestStoppingRouterLetsAWatchedTransactionFinish(t *testing.T) {
+	r := startTwoShards(t, longTimeout)
+	idle, watching, abandoning := r.connectClient(), r.connectClient(), r.connectClient()
+	idle.requireExchange("PING", "+PONG")
+	watching.requireExchange("WATCH {b}k", "+OK")
+	abandoning.requireExchange("WATCH {b}k", "+OK")
+	go r.stop()
+	idle.requireClosed()
+	watching.requireExchange("GET {b}k", "$-1")
+	watching.requireExchange("MULTI", "+OK", "INCR {b}k", "+QUEUED", "EXEC", "*1 :1")
+	watching.requireClosed()
+	abandoning.requireClosed()
+}

@@ -56,13 +56,10 @@ func (c *connection) setError(e *entry, err outcome.Error) {
 	if r.watches != nil && (err.Kind != outcome.Failed || r.mode == wire.ModeWatch) {
 		r.watches.isFailed = true
 	}
-	switch {
-	case r.mode != wire.ModeTransaction:
-		scratch.WriteError(c.detectLibrary().FormatError(err))
-	case r.watches != nil && err.Kind == outcome.NotExecuted && (err.Cause == outcome.Timeout || err.Cause == outcome.EarlierRefusal):
-		scratch.WriteNullArray()
-	default:
+	if r.mode == wire.ModeTransaction {
 		r.closesConnection = c.detectLibrary().WriteExecError(scratch, err, r.commandCount)
+	} else {
+		scratch.WriteError(c.detectLibrary().FormatError(err))
 	}
 	c.moveScratchReply(e)
 }

@@ -29,6 +29,8 @@ const (
 	// DefaultMaxClients applies if the limit on open files allows it.
 	DefaultMaxClients  = 100_000
 	defaultAuthTimeout = 10 * time.Second
+	// stopGracePeriod bounds the wait of Close for a connection to be between requests.
+	stopGracePeriod = 3 * time.Second
 	// replyDrainTimeout bounds the wait of Close for clients that do not read their replies.
 	replyDrainTimeout = 3 * time.Second
 	maxPollerCount    = 8
@@ -53,12 +55,13 @@ type Config struct {
 
 // Router serves the client port of a router process.
 type Router struct {
-	config    Config
-	startTime time.Time
-	commands  []commandEntry // by command.Command.ID
-	shards    *shardclient.Client
-	lifetime  context.Context
-	cancel    context.CancelFunc
+	config     Config
+	startTime  time.Time
+	commands   []commandEntry // by command.Command.ID
+	shards     *shardclient.Client
+	lifetime   context.Context
+	cancel     context.CancelFunc
+	isStopping atomic.Bool
 
 	pollers    []*clientconn.Poller
 	handshakes *clientconn.HandshakeLimiter
@@ -159,17 +162,21 @@ func (r *Router) listConnections() []*connection {
 	return slices.Collect(maps.Values(r.connections))
 }
 
-// Close stops accepting clients, answers the commands that it has parsed, and closes every connection.
+// Close stops accepting clients, and closes each connection once it is between requests. After stopGracePeriod, it closes
+// the others after the replies to the commands that it has parsed.
 func (r *Router) Close() {
 	r.cancel()
-	for _, c := range r.listConnections() {
-		c.socket.KillAfterReplies()
+	r.isStopping.Store(true)
+	signalAfter := func(delay time.Duration, signalSocket func(*clientconn.Conn)) *time.Timer {
+		return time.AfterFunc(delay, func() {
+			for _, c := range r.listConnections() {
+				signalSocket(&c.socket)
+			}
+		})
 	}
-	defer time.AfterFunc(r.config.RequestTimeout+replyDrainTimeout, func() {
-		for _, c := range r.listConnections() {
-			c.socket.Kill()
-		}
-	}).Stop()
+	signalAfter(0, (*clientconn.Conn).Wake)
+	defer signalAfter(stopGracePeriod, (*clientconn.Conn).KillAfterReplies).Stop()
+	defer signalAfter(stopGracePeriod+r.config.RequestTimeout+replyDrainTimeout, (*clientconn.Conn).Kill).Stop()
 	r.running.Wait()
 	r.shards.Close()
 	r.closePollers()

@@ -36,16 +36,14 @@ func (c *connection) startTask(args [][]byte, run func(ctx context.Context, args
 }
 
 func (c *connection) collectTask() {
-	switch t := c.work.task; {
-	case t == nil:
-	case t.isDone.Load():
-		c.work.task = nil
-		c.work.inputMemory.Grow(-t.inputBytes)
-		err := t.finish()
-		if err != nil {
-			c.rejectCommand(err)
-		}
-	case c.isDraining && t.isBlocking:
-		t.cancel()
+	t := c.work.task
+	if t == nil || !t.isDone.Load() {
+		return
+	}
+	c.work.task = nil
+	c.work.inputMemory.Grow(-t.inputBytes)
+	err := t.finish()
+	if err != nil {
+		c.rejectCommand(err)
 	}
 }

@@ -106,7 +106,7 @@ func handleExec(c *connection, _ *command.Command, _ [][]byte) error {
 	}
 	defer c.discardTransaction()
 	switch {
-	case t.isFailed:
+	case t.isFailed, c.watches != nil && len(c.watches.tokens) == 0:
 		return errExecAbort
 	case t.isCrossSlot:
 		return command.ErrCrossSlot

@@ -24,7 +24,7 @@ type watchSet struct {
 	slotBinding
 	// tokens holds the token of the first WATCH of each key.
 	tokens map[string][]byte
-	// isFailed makes EXEC return null.
+	// isFailed makes EXEC conflict.
 	isFailed       bool
 	referenceCount int
 	memory         membudget.Reservation
@@ -56,12 +56,12 @@ func handleWatch(c *connection, cmd *command.Command, args [][]byte) error {
 	if c.watches == nil {
 		c.watches = &watchSet{tokens: map[string][]byte{}, referenceCount: 1, memory: membudget.Reservation{Budget: &c.router.memory}}
 	}
+	c.watches.bindSlot(id)
 	err = c.watches.reserveKeys(args[1:])
 	if err != nil {
 		c.watches.isFailed = true
 		return err
 	}
-	c.watches.bindSlot(id)
 	e := entryPool.Get().(*entry)
 	e.Slot, e.Request.mode, e.Request.commandCount = id, wire.ModeWatch, 1
 	e.Request.payload = wire.AppendCommand(e.Request.payload, args...)
@@ -104,8 +104,12 @@ func (w *watchSet) recordToken(payload, token []byte) {
 	}
 }
 
+// listWatches omits the tokens after a failure. The shard must still decide, because it may hold the reply for a ONCE token.
 func (w *watchSet) listWatches() (watches []wire.Watch) {
 	for key, token := range w.tokens {
+		if w.isFailed {
+			token = nil
+		}
 		watches = append(watches, wire.Watch{Key: []byte(key), Token: token})
 	}
 	return watches

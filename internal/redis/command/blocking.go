@@ -61,26 +61,33 @@ func (c *Context) blockOnKeys(valueType keyspace.Type, keys [][]byte, timeout ti
 	return &BlockedError{Keys: keys, Type: valueType, Timeout: timeout}
 }
 
-// FindBlockTimeout returns the BlockedError.Timeout of a command for which MayBlock is true, without running it.
-// It returns 0 for invalid arguments, with which the command does not block.
-func (c *Command) FindBlockTimeout(args [][]byte) (timeout time.Duration) {
+// FindBlockTimeout reports whether the command can block with args, and returns the BlockedError.Timeout that it would have.
+// The timeout of invalid arguments is 0.
+func (c *Command) FindBlockTimeout(args [][]byte) (timeout time.Duration, canBlock bool) {
+	if !c.MayBlock(args) {
+		return 0, false
+	}
 	switch c.Name {
 	case "once":
-		if wrapped, wrappedArgs, err := lookupWrappedCommand(args); err == nil {
-			timeout = wrapped.FindBlockTimeout(wrappedArgs)
+		wrapped, wrappedArgs, err := lookupWrappedCommand(args)
+		if err != nil {
+			return 0, false
 		}
+		return wrapped.FindBlockTimeout(wrappedArgs)
 	case "xread", "xreadgroup":
 		for options := args[1:]; len(options) > 2 && !IsKeyword(options[0], "streams"); options = options[1:] {
 			if IsKeyword(options[0], "group") {
 				options = options[2:]
 			} else if IsKeyword(options[0], "block") {
 				timeout, _ = parseTimeoutMillis(options[1], 0)
+				canBlock = true
 			}
 		}
+		return timeout, canBlock
 	case "blmpop", "bzmpop":
 		timeout, _ = ParseTimeout(args[1])
 	default:
 		timeout, _ = ParseTimeout(args[len(args)-1])
 	}
-	return timeout
+	return timeout, true
 }
