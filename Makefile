@@ -9,14 +9,22 @@ GO_BUILD_STATIC = go build -trimpath -tags netgo,osusergo -ldflags '$(VERSION_FL
 GOLANGCI_LINT = go run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
 # An interpreter that has redis-py, ruff and mypy.
 export PYTHON ?= python3
-# Their tests only compute, so they yield the processors to the tests that run in real time.
-SIMULATED_PACKAGES = ./internal/migration/protocol ./internal/raft/core ./spec ./test/simulation
+SHELL = bash
+export TIMEFORMAT = $@: %0R s, with %0U s of user and %0S s of system CPU time
+divide_cores = $(shell echo $$(( ($$(nproc) + $(1) - 1) / $(1) )))
 EXTENDED_TEST = go test -tags extended -timeout 2h
-list_other_packages = $(filter-out $(shell go list -tags extended $(SIMULATED_PACKAGES)),$(shell go list -tags extended $(1)))
-# A package for every eight cores, because each starts several clusters or writes gigabytes.
-PACKAGE_JOBS = $(shell echo $$(( ($$(nproc) + 7) / 8 )))
+# Load cannot fail these commands, so they yield the processors to the tests that run in real time.
+LOW_PRIORITY = nice -n 19
+MODEL_PACKAGES = ./internal/migration/protocol ./internal/raft/core ./spec
+SIMULATED_CLUSTER_PACKAGES = ./test/control ./test/migration ./test/operations ./test/recovery
+list_other_packages = $(filter-out $(shell go list -tags extended $(MODEL_PACKAGES) $(SIMULATED_CLUSTER_PACKAGES) ./test/simulation), \
+	$(shell go list -tags extended $(1)))
+# The directories below internal whose goroutines share state.
+RACE_DIRECTORIES = server raft/replica storage shard shardclient router rpc raft/raftlog migration/driver controller node \
+	redis/topology tools/peerproxy
 
-.PHONY: build test check test-units test-clusters test-simulations test-race test-benchmarks test-known-bugs lint dist clean
+.PHONY: build test check check-real-time check-packages lint dist clean test-units test-race test-benchmarks test-clusters \
+	test-real-disks test-known-bugs test-simulated-clusters test-simulation test-mutants test-models
 
 build:
 	$(GO_BUILD) -o bin/slotkv ./cmd/slotkv
@@ -24,32 +32,50 @@ build:
 test:
 	go test ./...
 
-# All of CI. It needs the programs that .ci/run installs, and its targets may run in parallel.
-check: test-clusters test-simulations test-units test-race lint test-benchmarks
+# All of CI. It needs the programs that .ci/run installs. With --jobs, at most two stages run in real time at once.
+check: check-real-time test-mutants lint test-models test-simulation test-simulated-clusters
+
+check-real-time: test-clusters check-packages
 	$(MAKE) test-known-bugs
 
+check-packages:
+	$(MAKE) --jobs=1 test-units test-race test-real-disks test-benchmarks
+
 test-units:
-	$(EXTENDED_TEST) -p $(PACKAGE_JOBS) $(call list_other_packages,./cmd/... ./internal/...)
+	time $(EXTENDED_TEST) -p $(call divide_cores,6) -parallel 8 $(call list_other_packages,./cmd/... ./internal/...)
+
+test-race:
+	time go test -race -timeout 2h -p $(call divide_cores,8) -parallel 8 $(addsuffix /...,$(wildcard $(RACE_DIRECTORIES:%=./internal/%)))
 
 test-clusters: test/clients/node/node_modules
-	$(EXTENDED_TEST) -p $(PACKAGE_JOBS) $(call list_other_packages,./examples/... ./test/...)
+	time $(EXTENDED_TEST) -p $(call divide_cores,8) -parallel 4 $(call list_other_packages,./examples/... ./test/...)
+
+# The limits bound the disk space, because a test may write gigabytes.
+test-simulated-clusters:
+	time $(EXTENDED_TEST) -p 2 -parallel 6 $(SIMULATED_CLUSTER_PACKAGES)
+
+# Direct I/O and the restart of a process after damage exist only on real processes.
+test-real-disks:
+	time $(EXTENDED_TEST) -parallel 4 -run 'Damage|Corrupt' ./test/migration ./test/recovery -real-time
+
+test-simulation:
+	time $(LOW_PRIORITY) $(EXTENDED_TEST) -skip '^TestMutants$$' ./test/simulation
+
+test-mutants:
+	time $(LOW_PRIORITY) $(EXTENDED_TEST) -run '^TestMutants$$' -parallel $(call divide_cores,3) ./test/simulation
 
 # The default run has fewer schedules, which must cover the same events.
-test-simulations:
-	nice go test ./internal/migration/protocol ./internal/raft/core
-	nice $(EXTENDED_TEST) $(SIMULATED_PACKAGES)
-
-# The packages whose goroutines share state.
-test-race:
-	go test -race -timeout 2h -p $(PACKAGE_JOBS) $(addprefix ./internal/,$(addsuffix /...,rpc storage raft/raftlog raft/replica shard server migration/driver controller node redis/topology tools/peerproxy))
+test-models:
+	time $(LOW_PRIORITY) go test ./internal/migration/protocol ./internal/raft/core
+	time $(LOW_PRIORITY) $(EXTENDED_TEST) $(MODEL_PACKAGES)
 
 # One iteration of each benchmark shows that it still works. -short leaves out the largest clusters.
 test-benchmarks:
-	go test -p 1 -short -run '^$$' -bench . -benchtime 1x $(sort $(dir $(shell grep -rl --include='*_test.go' '^func Benchmark' .)))
+	time go test -p 1 -short -run '^$$' -bench . -benchtime 1x $(sort $(dir $(shell grep -rl --include='*_test.go' '^func Benchmark' .)))
 
-# Expected failures. They overload nodes, so check starts them after its other targets have ended.
+# Expected failures. They overload nodes, so they start after the other tests that run in real time.
 test-known-bugs: test/clients/node/node_modules
-	go test -tags knownbugs -timeout 1h -count 1 -v -parallel $$((($$(nproc) + 1) / 2)) ./test/knownbugs
+	time go test -tags knownbugs -timeout 1h -count 1 -v -parallel $$((($$(nproc) + 1) / 2)) ./test/knownbugs
 
 test/clients/node/node_modules: test/clients/node/package-lock.json
 	cd test/clients/node && npm ci --no-audit --no-fund
@@ -57,8 +83,8 @@ test/clients/node/node_modules: test/clients/node/package-lock.json
 lint: test/clients/node/node_modules
 	! git ls-files '*.go' | xargs gofmt -l | grep .
 	go mod tidy -diff
-	nice go vet ./...
-	nice $(GOLANGCI_LINT) run
+	$(LOW_PRIORITY) go vet ./...
+	time $(LOW_PRIORITY) $(GOLANGCI_LINT) run
 	shellcheck .ci/run
 	cd test/clients/python && $(PYTHON) -m ruff check --no-cache && $(PYTHON) -m ruff format --no-cache --check && $(PYTHON) -m mypy --cache-dir /dev/null .
 	cd test/knownbugs/testdata && $(PYTHON) -m ruff check --no-cache && $(PYTHON) -m ruff format --no-cache --check
