@@ -48,6 +48,8 @@ type listener struct {
 type connection struct {
 	processes [2]*Process
 	sockets   [2]*net.TCPConn
+	// processSockets are the other ends of sockets.
+	processSockets [2]*net.TCPConn
 	// openCount counts the directions that have not reached their end.
 	openCount int
 }
@@ -178,6 +180,7 @@ func (n *Network) dial(ctx context.Context, address string) (net.Conn, error) {
 	}
 	n.world.descriptorOwners[dialedDescriptors[0]], n.world.descriptorOwners[acceptedDescriptors[0]] = dialer, l.process
 	c := &connection{processes: [2]*Process{dialer, l.process}, sockets: [2]*net.TCPConn{dialed[1], accepted[1]}, openCount: 2}
+	c.processSockets = [2]*net.TCPConn{dialed[0], accepted[0]}
 	n.connections = append(n.connections, c)
 	n.world.RunExternally(func() { n.relay(c, 0, 1) })
 	n.world.RunExternally(func() { n.relay(c, 1, 0) })
@@ -204,12 +207,24 @@ func (n *Network) relay(c *connection, from, to int) {
 		if err == nil {
 			_, err = c.sockets[to].Write(data)
 		}
+		if errors.Is(err, syscall.ECONNRESET) {
+			c.prepareReset(to)
+		}
 		if err != nil {
 			if c.openCount--; !errors.Is(err, io.EOF) || c.openCount == 0 || c.sockets[to].CloseWrite() != nil {
 				n.closeConnection(c)
 			}
 			return
 		}
+	}
+}
+
+// prepareReset leaves an unread byte in the relay's socket, whose close the process then sees as ECONNRESET.
+func (c *connection) prepareReset(index int) {
+	raw, err := c.processSockets[index].SyscallConn()
+	if err == nil && !c.processes[index].HasEnded() {
+		// A closed or full socket needs no byte.
+		_ = raw.Control(func(descriptor uintptr) { _, _ = syscall.Write(int(descriptor), []byte{0}) })
 	}
 }
 

@@ -103,3 +103,29 @@ func importRuntime(o mutationtest.Overlay, path, packageName string, otherPaths 
 	}
 	return o.Replace(path, "\npackage "+packageName+"\n", "\npackage "+packageName+imports+"\n")
 }
+
+// separateProcessState gives each simulated process its own failpoints and clock offset, and each test its own durability markers.
+func separateProcessState(o mutationtest.Overlay) error {
+	failpoints := GetSourcePath("rpc/failpoint/enabled.go")
+	o[GetSourcePath("rpc/failpoint/simulation_overlay.go")] = "package failpoint\n\nimport \"sync\"\n\nvar processBarriers [1 << 16]sync.Map\n"
+	wallClock := GetSourcePath("base/clock/wall_failpoints.go")
+	return errors.Join(
+		importRuntime(o, wallClock, "clock"),
+		o.Replace(wallClock, "var OffsetMillis atomic.Int64", `var OffsetMillis processOffsets
+type processOffsets [1 << 16]atomic.Int64
+func (p *processOffsets) Load() int64 { return p[simulation.SimulationGetProcess()].Load() }
+func (p *processOffsets) Store(millis int64) { p[simulation.SimulationGetProcess()].Store(millis) }`),
+		importRuntime(o, failpoints, "failpoint"),
+		o.Prepend(failpoints, "barriers := &processBarriers[simulation.SimulationGetProcess()]", "RunHook", "HandleMethods"),
+		o.Replace(GetSourcePath("raft/raftlog/durability_marker.go"), "filepath.Join(tmpfsDirectory,", "filepath.Join(os.TempDir(),"),
+	)
+}
+
+// addScriptTime gives each step of a script 20 ns, and counts them as CPU time. All other computation takes no virtual time.
+func addScriptTime(o mutationtest.Overlay) error {
+	return errors.Join(
+		o.Replace(GetSourcePath("redis/script/limits.go"),
+			"\tl.remainingSteps = stepsPerCheck\n", "\tl.remainingSteps = stepsPerCheck; time.Sleep(20 * stepsPerCheck)\n"),
+		o.Replace(GetSourcePath("shard/run_clock.go"), "threadTime.Nano()", "time.Now().UnixNano()"),
+	)
+}

@@ -61,7 +61,7 @@ func (d *Disk) useProgramDisk() {
 
 func (p *Program) startProcess() {
 	p.machine.Start(func() error {
-		p.machine.files = faulthook.WrapFileSystem(p.machine.world.realFiles)
+		p.machine.files = faulthook.InstallHooks(p.machine.world.realFiles)
 		p.exit(p.main())
 		return nil
 	})

@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"errors"
 	"io"
 	"net"
 	"os"
@@ -15,6 +16,9 @@ import (
 	"github.com/gofrs/flock"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/base/clock"
+	"github.com/slotkv/slotkv/internal/tools/chaos/faulthook"
 )
 
 func TestMain(m *testing.M) { RunTests(m) }
@@ -109,4 +113,34 @@ func TestExecRestartsTheProgram(t *testing.T) {
 	})
 	<-program.Exited
 	require.Equal(t, 2, program.ExitCode)
+}
+
+func TestCloseWithUnreadDataResetsTheConnection(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	conn, err := net.Dial("tcp", listener.Addr().String())
+	require.NoError(t, err)
+	defer conn.Close()
+	accepted, err := listener.Accept()
+	require.NoError(t, err)
+	_, err = io.WriteString(conn, "ab")
+	require.NoError(t, err)
+	_, err = accepted.Read(make([]byte, 1))
+	require.NoError(t, errors.Join(err, accepted.Close()))
+	_, err = io.ReadAll(conn)
+	require.ErrorIs(t, err, syscall.ECONNRESET)
+}
+
+func TestClockJumpsInOneProgram(t *testing.T) {
+	directory := t.TempDir()
+	require.NoError(t, faulthook.ShiftClock(directory, 7*time.Millisecond))
+	measureOffset := func() int {
+		time.Sleep(time.Second)
+		return int(clock.ToUnixMillis(time.UnixMilli(0)))
+	}
+	program := requireWorld(t).StartProgram([]string{faulthook.DirectoryVariable + "=" + directory}, measureOffset)
+	require.Zero(t, measureOffset())
+	<-program.Exited
+	require.Equal(t, 7, program.ExitCode)
 }

@@ -127,26 +127,6 @@ func newTestRunner(patchSource []func(mutationtest.Overlay) error) *testRunner {
 	return r
 }
 
-// separateProcessState gives each simulated process its own failpoints, and each test its own durability markers.
-func separateProcessState(o mutationtest.Overlay) error {
-	failpoints := GetSourcePath("rpc/failpoint/enabled.go")
-	o[GetSourcePath("rpc/failpoint/simulation_overlay.go")] = "package failpoint\n\nimport \"sync\"\n\nvar processBarriers [1 << 16]sync.Map\n"
-	return errors.Join(
-		importRuntime(o, failpoints, "failpoint"),
-		o.Prepend(failpoints, "barriers := &processBarriers[simulation.SimulationGetProcess()]", "RunHook", "HandleMethods"),
-		o.Replace(GetSourcePath("raft/raftlog/durability_marker.go"), "filepath.Join(tmpfsDirectory,", "filepath.Join(os.TempDir(),"),
-	)
-}
-
-// addScriptTime gives each step of a script 20 ns, and counts them as CPU time. All other computation takes no virtual time.
-func addScriptTime(o mutationtest.Overlay) error {
-	return errors.Join(
-		o.Replace(GetSourcePath("redis/script/limits.go"),
-			"\tl.remainingSteps = stepsPerCheck\n", "\tl.remainingSteps = stepsPerCheck; time.Sleep(20 * stepsPerCheck)\n"),
-		o.Replace(GetSourcePath("shard/run_clock.go"), "threadTime.Nano()", "time.Now().UnixNano()"),
-	)
-}
-
 func (r *testRunner) removeBinary() { _ = os.RemoveAll(r.buildDirectory) }
 
 func (r *testRunner) wrapTest(test func(*testing.T)) func(*testing.T) {

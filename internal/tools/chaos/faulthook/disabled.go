@@ -7,5 +7,5 @@ import "github.com/cockroachdb/pebble/v2/vfs"
 // IsEnabled reports whether this binary contains the hooks.
 const IsEnabled = false
 
-// WrapFileSystem returns files in this build.
-func WrapFileSystem(files vfs.FS) vfs.FS { return files }
+// InstallHooks returns files in this build.
+func InstallHooks(files vfs.FS) vfs.FS { return files }

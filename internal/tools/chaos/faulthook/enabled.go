@@ -18,29 +18,25 @@ const IsEnabled = true
 
 const clockPollInterval = 50 * time.Millisecond
 
-// WrapFileSystem adds the faults that the environment selects to files.
-func WrapFileSystem(files vfs.FS) vfs.FS {
+func init() { vfs.Default = InstallHooks(vfs.Default) }
+
+// InstallHooks enables the faults that the environment selects, and returns files with those of the disk.
+func InstallHooks(files vfs.FS) vfs.FS {
 	if directory := os.Getenv(VolumeVariable); directory != "" {
 		files = newVolumeFS(files, directory)
 	}
 	if directory := os.Getenv(DirectoryVariable); directory != "" {
 		files = NewUndoFS(files, directory)
+		go pollClockOffset(directory)
 	}
 	return files
 }
 
-func init() {
-	vfs.Default = WrapFileSystem(vfs.Default)
-	directory := os.Getenv(DirectoryVariable)
-	if directory == "" {
-		return
+func pollClockOffset(directory string) {
+	for range time.Tick(clockPollInterval) {
+		// A missing file means no offset.
+		content, _ := os.ReadFile(filepath.Join(directory, clockOffsetFile))
+		offsetMillis, _ := strconv.ParseInt(string(content), 10, 64)
+		clock.OffsetMillis.Store(offsetMillis)
 	}
-	go func() {
-		for range time.Tick(clockPollInterval) {
-			// A missing file means no offset.
-			content, _ := os.ReadFile(filepath.Join(directory, clockOffsetFile))
-			offsetMillis, _ := strconv.ParseInt(string(content), 10, 64)
-			clock.OffsetMillis.Store(offsetMillis)
-		}
-	}()
 }
