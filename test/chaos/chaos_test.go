@@ -18,6 +18,7 @@ import (
 
 // Two injectors each go through all kinds of fault in turn, so twice their number includes every kind.
 func TestShortRunHasNoViolation(t *testing.T) {
+	t.Parallel()
 	directory, err := os.MkdirTemp("", "slotkv-chaos-")
 	require.NoError(t, err)
 	output := clustertest.RequireSuccess(t, "chaos", "--json", "--dir", directory, "--rate", "500",

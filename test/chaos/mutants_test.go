@@ -52,6 +52,7 @@ var mutants = map[string]struct {
 }
 
 func TestChaosCatchesMutants(t *testing.T) {
+	t.Parallel()
 	for name, mutant := range mutants {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -77,6 +78,7 @@ func TestChaosCatchesMutants(t *testing.T) {
 }
 
 func TestWorstCaseFaultsCauseNoViolationWithoutMutant(t *testing.T) {
+	t.Parallel()
 	clustertest.RequireSuccess(t, "chaos", "--worst-case", "--dir", t.TempDir(), "--shards", "2", "--rate", "500",
 		"--duration", "0", "--min-faults", "6", "--faults", "stale-leader,power-loss,old-disk")
 }

@@ -11,6 +11,7 @@ import (
 
 // The second run meets the keys and the fragmented slot map that the first has left.
 func TestRecordChecksAnExistingClusterTwice(t *testing.T) {
+	t.Parallel()
 	cluster := clustertest.Start(t, clustertest.Options{ShardCount: 2})
 	for range 2 {
 		output := cluster.RunCLI("chaos", "record", "--dir", t.TempDir(), "--duration", "0", "--min-migrations", "8", "--rate", "500")
@@ -19,5 +20,6 @@ func TestRecordChecksAnExistingClusterTwice(t *testing.T) {
 }
 
 func TestUnknownFaultIsRefused(t *testing.T) {
+	t.Parallel()
 	clustertest.RequireFailure(t, `unknown fault "flood"`, "chaos", "--faults", "kill,flood")
 }

@@ -13,6 +13,7 @@ import (
 )
 
 func TestRecommendedSettingsForBlockingCommandsLoseNoElement(t *testing.T) {
+	t.Parallel()
 	installNodePackages(t)
 	cluster := clustertest.Start(t, clustertest.Options{})
 	consumers := map[string]*processDriver{

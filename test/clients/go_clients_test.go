@@ -63,6 +63,7 @@ func startGoDriver(ctx context.Context, requests []incrementRequest, incrementOn
 }
 
 func TestGoRedis(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(seed string) driver {
 		client, script := redis.NewClusterClient(&redis.ClusterOptions{Addrs: []string{seed}}), redis.NewScript(incrementScript)
 		t.Cleanup(func() { _ = client.Close() })
@@ -101,6 +102,7 @@ func newValkeyClient(t *testing.T, seed string) valkey.Client {
 }
 
 func TestValkeyGo(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(seed string) driver {
 		client, script := newValkeyClient(t, seed), valkey.NewLuaScript(incrementScript)
 		increment := func(key string) valkey.Completed { return client.B().Incr().Key(key).Build() }
@@ -127,6 +129,7 @@ func TestValkeyGo(t *testing.T) {
 }
 
 func TestValkeyGoCacheFollowsWritesAcrossCutoverAndFailover(t *testing.T) {
+	t.Parallel()
 	cluster := clustertest.Start(t, clustertest.Options{ShardCount: 2})
 	reader, writer, key := newValkeyClient(t, cluster.GetSeed()), cluster.NewClient(), counterKeys[0]
 	for index, event := range []func(){

@@ -17,6 +17,7 @@ func installNodePackages(t *testing.T) {
 }
 
 func TestNodeClients(t *testing.T) {
+	t.Parallel()
 	installNodePackages(t)
 	for library, args := range map[string][]string{
 		"ioredis": {"node/counters.js", "ioredis"}, "node-redis": {"node/counters.js", "node-redis"}, "BullMQ": {"node/purchases.js"},

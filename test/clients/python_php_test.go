@@ -18,6 +18,7 @@ import (
 func getPython() string { return cmp.Or(os.Getenv("PYTHON"), "python3") }
 
 func TestRedisPy(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(seed string) driver {
 		return startProcessDriver(t, getPython(), append([]string{"python/counters.py", seed}, counterKeys...)...)
 	})
@@ -25,6 +26,7 @@ func TestRedisPy(t *testing.T) {
 
 // These clients send nothing but transactions, so no other command corrects their map.
 func TestTransactionsOfRedisPyAndPHPRedisGetNoRedirect(t *testing.T) {
+	t.Parallel()
 	cluster := clustertest.Start(t, clustertest.Options{ShardCount: 2})
 	drivers := map[string]*processDriver{
 		"redis-py": startProcessDriver(t, getPython(), "python/transactions.py", cluster.GetSeed(), counterKeys[0]),
@@ -49,6 +51,7 @@ func TestTransactionsOfRedisPyAndPHPRedisGetNoRedirect(t *testing.T) {
 }
 
 func TestPHPRedisThrowsForRefusedCommands(t *testing.T) {
+	t.Parallel()
 	cluster := clustertest.Start(t, clustertest.Options{ShardCount: 1})
 	leader, followers := cluster.FindLeader(0), cluster.FindFollowers(0)
 	client := startProcessDriver(t, "php", "php/refusals.php", leader.ClientAddress, counterKeys[0])
@@ -66,6 +69,7 @@ func TestPHPRedisThrowsForRefusedCommands(t *testing.T) {
 }
 
 func TestPHPRedisReportsFailedTransactionsAndUnknownOutcomes(t *testing.T) {
+	t.Parallel()
 	cluster := clustertest.Start(t, clustertest.Options{ShardCount: 1})
 	leader, followers := cluster.FindLeader(0), cluster.FindFollowers(0)
 	client := startProcessDriver(t, "php", "php/failures.php", leader.ClientAddress, counterKeys[0])

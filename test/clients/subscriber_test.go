@@ -11,6 +11,7 @@ import (
 )
 
 func TestGoRedisSubscribersFollowCutoversAndHandovers(t *testing.T) {
+	t.Parallel()
 	cluster := clustertest.Start(t, clustertest.Options{ShardCount: 2})
 	publisher, channel := cluster.NewClient(), counterKeys[0]
 	messagesByReadOnly := map[bool]<-chan *redis.Message{}

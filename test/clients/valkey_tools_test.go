@@ -23,6 +23,7 @@ func runValkeyTool(ctx context.Context, name, address string, args ...string) (s
 }
 
 func TestValkeyCLIFollowsRedirects(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(seed string) driver {
 		callForInteger := func(args ...string) (int64, error) {
 			output, err := runValkeyTool(t.Context(), "valkey-cli", seed, append([]string{"-c"}, args...)...)
@@ -41,6 +42,7 @@ func TestValkeyCLIFollowsRedirects(t *testing.T) {
 }
 
 func TestValkeyClusterCheck(t *testing.T) {
+	t.Parallel()
 	cluster := clustertest.Start(t, clustertest.Options{ShardCount: 2})
 	require.NoError(t, cluster.NewClient().Set(t.Context(), counterKeys[0], 1, 0).Err())
 	requireHealthy := func() {
@@ -67,6 +69,7 @@ func TestValkeyClusterCheck(t *testing.T) {
 
 // valkey-benchmark never reconnects, so the failover falls between two runs.
 func TestValkeyBenchmark(t *testing.T) {
+	t.Parallel()
 	cluster := clustertest.Start(t, clustertest.Options{ShardCount: 2})
 	// The default suite also needs streams and functions.
 	const supportedTests = "ping,set,get,incr,lpush,rpush,lpop,rpop,sadd,hset,spop,zadd,zpopmin,lrange,mset,mget"

@@ -109,6 +109,7 @@ func runWatchScenario(t *testing.T, programs map[string][]string, stopsLeaders b
 }
 
 func TestClusterClientsKeepWatchUnderContinuousFaults(t *testing.T) {
+	t.Parallel()
 	runWatchScenario(t, map[string][]string{
 		"ioredis": {"node", "node/conflicts.js", "ioredis"}, "redis-py": {getPython(), "python/conflicts.py", "cluster"},
 		"phpredis": {"php", "php/conflicts.php", "cluster"},
@@ -117,6 +118,7 @@ func TestClusterClientsKeepWatchUnderContinuousFaults(t *testing.T) {
 
 // These are the forms that docs/clients.md recommends.
 func TestRecommendedFormsKeepWatchUnderContinuousFaults(t *testing.T) {
+	t.Parallel()
 	runWatchScenario(t, map[string][]string{
 		"ioredis": {"node", "node/conflicts.js", "ioredis-connection"}, "redis-py": {getPython(), "python/conflicts.py", "connection"},
 		"phpredis": {"php", "php/conflicts.php", "connection"}, "node-redis": {"node", "node/conflicts.js", "node-redis"},

@@ -52,6 +52,7 @@ func startWatching(t *testing.T, program []string, seed, key string) *processDri
 }
 
 func TestNoReplyMakesAClientDropItsWatch(t *testing.T) {
+	t.Parallel()
 	installNodePackages(t)
 	cluster := clustertest.Start(t, clustertest.Options{ShardCount: 2})
 	observer := cluster.NewClient()
@@ -80,6 +81,7 @@ func TestNoReplyMakesAClientDropItsWatch(t *testing.T) {
 }
 
 func TestNodeRedisKeepsItsWatchOnAPausedLeader(t *testing.T) {
+	t.Parallel()
 	installNodePackages(t)
 	cluster, key := clustertest.Start(t, clustertest.Options{ShardCount: 2}), slot.MakeKey(0, "wallet")
 	observer := cluster.NewClient()
@@ -121,6 +123,7 @@ func listenOnLoopback(t *testing.T) net.Listener {
 
 // No server can prevent this, so docs/clients.md tells the users of these clients to use scripts.
 func TestIoredisAndRedisPyDropWatchAfterADisconnectFromValkey(t *testing.T) {
+	t.Parallel()
 	installNodePackages(t)
 	valkey := startValkeyCluster(t)
 	for _, library := range []string{"ioredis", "redis-py"} {

@@ -20,6 +20,7 @@ import (
 )
 
 func TestBadRequestsGetAnErrorAndChangeNothing(t *testing.T) {
+	t.Parallel()
 	cluster := clustertest.Start(t, clustertest.Options{ShardCount: 2})
 	ctx, owner, key := t.Context(), cluster.FindOwner(0), slot.MakeKey(0, "")
 	client := cluster.NewNodeClient(owner)
@@ -93,6 +94,7 @@ func replaceFlag(args []string, name, value string) []string {
 }
 
 func TestProcessesRefuseABusyPortOrAForeignDirectory(t *testing.T) {
+	t.Parallel()
 	cluster, other := clustertest.Start(t, clustertest.Options{}), clustertest.Start(t, clustertest.Options{})
 	require.NoError(t, cluster.NewClient().Set(t.Context(), "key", "value", 0).Err())
 	for _, processes := range [][2]*clustertest.Process{

@@ -40,6 +40,7 @@ func newClusterDirectory(t *testing.T) string {
 }
 
 func TestClusterUpRestartsAnExistingDirectory(t *testing.T) {
+	t.Parallel()
 	directory, basePort := newClusterDirectory(t), reserveBasePort(t)
 	up := []string{"cluster", "up", "--shards", "2", "--dir", directory, "--base-port", strconv.Itoa(basePort), "--detach"}
 	require.Contains(t, clustertest.RequireSuccess(t, up...), "ready")
@@ -68,6 +69,7 @@ func TestClusterUpRestartsAnExistingDirectory(t *testing.T) {
 }
 
 func TestClusterUpCreatesNothingOnBadInput(t *testing.T) {
+	t.Parallel()
 	directory, basePort := newClusterDirectory(t), reserveBasePort(t)
 	occupied, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", basePort+2))
 	require.NoError(t, err)
@@ -91,6 +93,7 @@ func TestClusterUpCreatesNothingOnBadInput(t *testing.T) {
 }
 
 func TestTopologyStartsEachMachinesShare(t *testing.T) {
+	t.Parallel()
 	basePort, path := reserveBasePort(t), filepath.Join(t.TempDir(), "topology.toml")
 	topology := fmt.Appendf(nil, "shards = 2\nbase_port = %d\n[[machines]]\nhosts = ['127.0.0.{1..3}']\nnodes = 2\ncontroller = true\n", basePort)
 	require.NoError(t, os.WriteFile(path, topology, 0o600))

@@ -71,6 +71,7 @@ func requireNothingLost(t *testing.T, session *bench.Session) {
 }
 
 func TestKillingLeadersLosesNoAcknowledgedWrite(t *testing.T) {
+	t.Parallel()
 	cluster := clustertest.Start(t, clustertest.Options{ShardCount: 3})
 	runPlayersDuring(t, cluster, func(waitForWrites func()) {
 		waitForWrites()
@@ -85,6 +86,7 @@ func TestKillingLeadersLosesNoAcknowledgedWrite(t *testing.T) {
 }
 
 func TestKillingEveryProcessLosesNoAcknowledgedWrite(t *testing.T) {
+	t.Parallel()
 	cluster := clustertest.Start(t, clustertest.Options{ShardCount: 3})
 	session := runPlayersDuring(t, cluster, func(waitForWrites func()) {
 		waitForWrites()

@@ -15,6 +15,7 @@ import (
 )
 
 func TestFullSizePlayersSurviveACancelAKilledLeaderAndAMigration(t *testing.T) {
+	t.Parallel()
 	cluster := clustertest.Start(t, clustertest.Options{ShardCount: 2})
 	config := bench.NewConfig()
 	config.Workload.Name, config.Workload.RecordCount, config.Workload.ZipfExponent = workload.FullSizeName, 36, 1

@@ -21,6 +21,7 @@ func TestHundredCutoversAtTenThousandOperationsPerSecond(t *testing.T) {
 }
 
 func TestMemoryStaysWithinBudgetWhileAFullSlotMoves(t *testing.T) {
+	t.Parallel()
 	const memoryBytes = 256 << 20
 	cluster := clustertest.Start(t, clustertest.Options{ShardCount: 2, MemoryBytes: memoryBytes})
 	runCutovers(t, cluster, 1, "--rate 2000 --load-rate 0 --players 2000 --slots 0-9,16000-16009 --moving-slots 0 --bulk 732MB --duration 0")

@@ -25,6 +25,7 @@ func replaceLogByPipe(t *testing.T, cluster *clustertest.Cluster, node *clustert
 }
 
 func TestNodesMigrateAndFailOverWithoutAReaderOfTheirLogs(t *testing.T) {
+	t.Parallel()
 	for name, breakPipe := range map[string]func(*testing.T, *os.File){
 		"closed": func(t *testing.T, pipe *os.File) { require.NoError(t, pipe.Close()) },
 		"full": func(t *testing.T, pipe *os.File) {

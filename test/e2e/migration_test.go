@@ -39,6 +39,7 @@ func runCutovers(t *testing.T, cluster *clustertest.Cluster, cutoverCount int, f
 }
 
 func TestPlayersSurviveCutoversAndCancels(t *testing.T) {
+	t.Parallel()
 	cluster := clustertest.Start(t, clustertest.Options{ShardCount: 3})
 	runCutovers(t, cluster, 10, "--cancel-every 3 --rate 1000 --load-rate 0 --players 2000 --zipf 1 --connections 16 "+
 		"--moving-slots 0-1999,3000-3999 --bulk 1MB --warmup 0 --duration 0 --cutover-interval 10ms")
@@ -49,6 +50,7 @@ redis.call('DECRBY', KEYS[1], 10)
 return redis.call('HINCRBY', KEYS[2], 'sword', 1)`)
 
 func TestGoRedisBuysItemsWhileItsSlotMoves(t *testing.T) {
+	t.Parallel()
 	const buyerCount, movingSlot = 4, 7
 	cluster := clustertest.Start(t, clustertest.Options{ShardCount: 3})
 	client, ctx := cluster.NewClient(), t.Context()
@@ -109,6 +111,7 @@ func TestGoRedisBuysItemsWhileItsSlotMoves(t *testing.T) {
 
 // The destination is paused, so the migration cannot reach its handoff before the cancel.
 func TestCancelRollsBackAMigration(t *testing.T) {
+	t.Parallel()
 	cluster := clustertest.Start(t, clustertest.Options{ShardCount: 2})
 	key := slot.MakeKey(5, "")
 	require.NoError(t, cluster.NewClient().Set(t.Context(), key, "kept", 0).Err())

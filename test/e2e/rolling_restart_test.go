@@ -9,6 +9,7 @@ import (
 )
 
 func TestRollingRestartLosesNoWrite(t *testing.T) {
+	t.Parallel()
 	cluster := clustertest.Start(t, clustertest.Options{ShardCount: 2})
 	session := runPlayersDuring(t, cluster, func(waitForWrites func()) {
 		for _, process := range cluster.Processes {

@@ -46,6 +46,7 @@ func (p *recordingProxy) requireReplayKeepsClientWrites() {
 }
 
 func TestReplayedWritesOfALiveImportChangeNothing(t *testing.T) {
+	t.Parallel()
 	source, proxy := startScriptedSource(t), startRecordingProxy(t)
 	args := append(proxy.makeFinishArguments(source), "--repair")
 	source.setKey(sessionKey, "first", time.Now().Add(time.Hour).UnixMilli())
@@ -70,6 +71,7 @@ func TestReplayedWritesOfALiveImportChangeNothing(t *testing.T) {
 }
 
 func TestReplayedWritesOfAnAbandonedImportChangeNothing(t *testing.T) {
+	t.Parallel()
 	source, proxy := startScriptedSource(t), startRecordingProxy(t)
 	source.setKey(sessionKey, "first", time.Now().Add(time.Hour).UnixMilli())
 	proxy.setFilter(func(args []string) bool { return isImportStep(args, "release") })
@@ -96,6 +98,7 @@ func writeSnapshotFile(t *testing.T) string {
 }
 
 func TestReplayedWritesOfAFileImportChangeNothing(t *testing.T) {
+	t.Parallel()
 	ctx, proxy := t.Context(), startRecordingProxy(t)
 	client, args := proxy.cluster.NewClient(), []string{"import", "files", "--replace", "--seed", proxy.seed, writeSnapshotFile(t)}
 	proxy.replayBeforeEachWrite()
@@ -112,6 +115,7 @@ func TestReplayedWritesOfAFileImportChangeNothing(t *testing.T) {
 }
 
 func TestResumedFileImportNoticesDeletedKeys(t *testing.T) {
+	t.Parallel()
 	ctx, proxy := t.Context(), startRecordingProxy(t)
 	client, args := proxy.cluster.NewClient(), []string{"import", "files", "--replace", "--seed", proxy.seed, writeSnapshotFile(t)}
 	failBeforeMarkerDeletion := func() {

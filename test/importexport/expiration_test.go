@@ -15,6 +15,7 @@ import (
 )
 
 func TestFinishIgnoresASourceHashWhoseFieldsHaveAllExpired(t *testing.T) {
+	t.Parallel()
 	source := startServer(t, t.TempDir())
 	source.run(t, "debug", "set-active-expire", 0)
 	source.run(t, "hset", "expired", "token", 1)
@@ -35,6 +36,7 @@ func TestFinishIgnoresASourceHashWhoseFieldsHaveAllExpired(t *testing.T) {
 }
 
 func TestRepairCopiesAKeyThatWasWrittenAfterItExpiredAtTheDestination(t *testing.T) {
+	t.Parallel()
 	source, proxy := startServer(t, t.TempDir()), startRecordingProxy(t)
 	source.run(t, "rpush", "cart", "sword")
 	source.run(t, "expire", "cart", 3600)
@@ -51,6 +53,7 @@ func TestRepairCopiesAKeyThatWasWrittenAfterItExpiredAtTheDestination(t *testing
 }
 
 func TestFinishIgnoresAStreamThatExpiresDuringIt(t *testing.T) {
+	t.Parallel()
 	for _, commandName := range []string{"XPENDING", "SETID"} {
 		t.Run(commandName, func(t *testing.T) {
 			ctx, source, proxy := t.Context(), startServer(t, t.TempDir()), startRecordingProxy(t)

@@ -45,6 +45,7 @@ func requireKeyCount(t *testing.T, client *redis.ClusterClient, expected int64) 
 }
 
 func TestUnfinishedImportIsFencedAndReported(t *testing.T) {
+	t.Parallel()
 	ctx, source, cluster := t.Context(), startScriptedSource(t), clustertest.Start(t, clustertest.Options{ShardCount: 2})
 	key, expireAtMillis := slot.MakeKey(0, "session"), time.Now().Add(time.Hour).UnixMilli()
 	source.setKey(key, "token", expireAtMillis)
@@ -87,6 +88,7 @@ func TestUnfinishedImportIsFencedAndReported(t *testing.T) {
 }
 
 func TestReleaseAppliesReceivedWritesWithoutTheSource(t *testing.T) {
+	t.Parallel()
 	ctx, source, cluster := t.Context(), startScriptedSource(t), clustertest.Start(t, clustertest.Options{})
 	expireAtMillis := time.Now().Add(time.Hour).UnixMilli()
 	source.setKey("session", "token", expireAtMillis)
@@ -112,6 +114,7 @@ func TestReleaseAppliesReceivedWritesWithoutTheSource(t *testing.T) {
 }
 
 func TestImportIsAbandonedOrReleasedWithoutItsDirectory(t *testing.T) {
+	t.Parallel()
 	ctx, source, cluster := t.Context(), startScriptedSource(t), clustertest.Start(t, clustertest.Options{})
 	expireAtMillis := time.Now().Add(time.Hour).UnixMilli()
 	source.setKey("session", "token", expireAtMillis)
@@ -139,6 +142,7 @@ func TestImportIsAbandonedOrReleasedWithoutItsDirectory(t *testing.T) {
 }
 
 func TestImportWithoutFencesResumes(t *testing.T) {
+	t.Parallel()
 	source, cluster := startScriptedSource(t), clustertest.Start(t, clustertest.Options{})
 	source.setKey("session", "token", 0)
 	live := startImport(t, cluster, source.address)

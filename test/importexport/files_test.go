@@ -17,6 +17,7 @@ import (
 )
 
 func TestFileSurvivesImportAndExport(t *testing.T) {
+	t.Parallel()
 	source := startServer(t, t.TempDir())
 	loadEveryType(t, source.Client)
 	source.run(t, "setrange", "above-32-MB", 33<<20, "end")
@@ -53,6 +54,7 @@ func TestFileSurvivesImportAndExport(t *testing.T) {
 }
 
 func TestUnsupportedDataIsReportedWithItsKeys(t *testing.T) {
+	t.Parallel()
 	source := startServer(t, t.TempDir())
 	for _, line := range []string{
 		"set kept value", "xadd events 1-1 a 1", "xadd events 2-1 b 2", "xgroup create events workers 0", "xreadgroup group workers first streams events >",
@@ -85,6 +87,7 @@ func toArguments(line string) (args []any) {
 }
 
 func TestTokensAndScriptsSurviveDumpAndExport(t *testing.T) {
+	t.Parallel()
 	ctx, cluster := t.Context(), clustertest.Start(t, clustertest.Options{})
 	client := cluster.NewNodeClient(cluster.FindLeader(0))
 	purchase := toArguments("once {a}token 1000 incr {a}coins")
@@ -112,6 +115,7 @@ func TestTokensAndScriptsSurviveDumpAndExport(t *testing.T) {
 }
 
 func TestMigrateFromAClusterNode(t *testing.T) {
+	t.Parallel()
 	primaries, _ := startSourceCluster(t, 1)
 	source, cluster := primaries[0], clustertest.Start(t, clustertest.Options{})
 	source.run(t, toArguments("hset player name ada level 3")...)
@@ -122,6 +126,7 @@ func TestMigrateFromAClusterNode(t *testing.T) {
 }
 
 func TestInterruptedLoadOfSeveralSectionsResumes(t *testing.T) {
+	t.Parallel()
 	source := startServer(t, t.TempDir(), "--rdbcompression", "no")
 	source.run(t, "eval", "for i = 1, 2000 do redis.call('set', 'key' .. i, i .. ('x'):rep(i % 50 == 0 and 2e6 or 1), 'pxat', ARGV[1] + i) end return 1", 0, farFutureMillis)
 	cluster := clustertest.Start(t, clustertest.Options{ShardCount: 2})

@@ -12,6 +12,7 @@ import (
 )
 
 func TestFinishNoticesWritesAfterTheComparison(t *testing.T) {
+	t.Parallel()
 	source, proxy := startScriptedSource(t), startRecordingProxy(t)
 	args := proxy.makeFinishArguments(source)
 	source.setKey("voucher", "valid", 0)
@@ -50,6 +51,7 @@ func TestFinishNoticesWritesAfterTheComparison(t *testing.T) {
 }
 
 func TestFinishChecksTheSourceAfterAPartialRelease(t *testing.T) {
+	t.Parallel()
 	for name, hasLaterWrite := range map[string]bool{"paused source": false, "later write": true} {
 		t.Run(name, func(t *testing.T) {
 			source, proxy := startScriptedSource(t), startRecordingProxy(t)
@@ -74,6 +76,7 @@ func TestFinishChecksTheSourceAfterAPartialRelease(t *testing.T) {
 }
 
 func TestFinishRefusesASourceThatDoesNotAnswer(t *testing.T) {
+	t.Parallel()
 	source, promoted, cluster := startScriptedSource(t), startScriptedSource(t), clustertest.Start(t, clustertest.Options{})
 	promoted.runLocked(func() {
 		promoted.onCommand = func([]string) { promoted.closeConnections() }
@@ -85,6 +88,7 @@ func TestFinishRefusesASourceThatDoesNotAnswer(t *testing.T) {
 }
 
 func TestFinishSurvivesTheLossOfItsSeed(t *testing.T) {
+	t.Parallel()
 	source, cluster := startScriptedSource(t), clustertest.Start(t, clustertest.Options{})
 	seed := cluster.FindLeader(0)
 	source.setKey("balance", "100", 0)

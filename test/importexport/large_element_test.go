@@ -20,6 +20,7 @@ import (
 )
 
 func TestCollectionsWithLargeElementsAreCompared(t *testing.T) {
+	t.Parallel()
 	source, cluster := startServer(t, t.TempDir()), clustertest.Start(t, clustertest.Options{MemoryBytes: 1 << 30})
 	for index := range 1000 {
 		element := fmt.Sprint(index, strings.Repeat("x", 75_000))
@@ -33,6 +34,7 @@ func TestCollectionsWithLargeElementsAreCompared(t *testing.T) {
 }
 
 func TestFileImportHoldsFewCopiesOfALargeElement(t *testing.T) {
+	t.Parallel()
 	const elementBytes, coreCount, maxBytesPerCore, executableBytes = 30 << 20, 2, 30 << 20, 45 << 20
 	source, cluster := startServer(t, t.TempDir()), clustertest.Start(t, clustertest.Options{MemoryBytes: 1 << 30})
 	randomBytes := make([]byte, elementBytes)

@@ -59,6 +59,7 @@ func (l *liveImport) waitForMembers(memberCount int) {
 }
 
 func TestLargeClusterImport(t *testing.T) {
+	t.Parallel()
 	primaries, source := startSourceCluster(t, 3)
 	loadEveryType(t, source)
 	loadLargeSet(t, source)

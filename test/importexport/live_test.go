@@ -83,6 +83,7 @@ func startTraffic(t *testing.T, client redis.UniversalClient, extraLines ...stri
 }
 
 func TestClusterImportSurvivesFailuresOfAllParties(t *testing.T) {
+	t.Parallel()
 	primaries, source := startSourceCluster(t, 3)
 	replica := startClusterNode(t)
 	for _, primary := range primaries {
@@ -140,6 +141,7 @@ func (l *liveImport) readBalances() (debit, credit int) {
 }
 
 func TestKeyOutlivesItsExpiryWhileTheImportLags(t *testing.T) {
+	t.Parallel()
 	source, cluster := startServer(t, t.TempDir(), "--repl-diskless-sync", "no"), clustertest.Start(t, clustertest.Options{})
 	live := startImport(t, cluster, source.address)
 	live.waitForWrites(source.Client)
@@ -165,6 +167,7 @@ func TestKeyOutlivesItsExpiryWhileTheImportLags(t *testing.T) {
 }
 
 func TestWritesThatTheSourceLostAreRemoved(t *testing.T) {
+	t.Parallel()
 	primary, cluster := startServer(t, t.TempDir()), clustertest.Start(t, clustertest.Options{})
 	replica := startServer(t, t.TempDir(), "--replicaof", "127.0.0.1", fmt.Sprint(primary.port))
 	primary.run(t, "set", "flushed", 1)
@@ -190,6 +193,7 @@ func TestWritesThatTheSourceLostAreRemoved(t *testing.T) {
 }
 
 func TestComparisonFindsEachDifference(t *testing.T) {
+	t.Parallel()
 	source, cluster := startServer(t, t.TempDir()), clustertest.Start(t, clustertest.Options{})
 	loadEveryType(t, source.Client)
 	live := startImport(t, cluster, source.address)
@@ -219,6 +223,7 @@ func TestComparisonFindsEachDifference(t *testing.T) {
 }
 
 func TestReshardingStopsTheImport(t *testing.T) {
+	t.Parallel()
 	primaries, source := startSourceCluster(t, 2)
 	live := startImport(t, clustertest.Start(t, clustertest.Options{}), primaries[0].address)
 	live.waitForWrites(source)
@@ -231,6 +236,7 @@ func TestReshardingStopsTheImport(t *testing.T) {
 }
 
 func TestSourceUserNeedsOnlyTheDocumentedPermissions(t *testing.T) {
+	t.Parallel()
 	source, cluster := startServer(t, t.TempDir()), clustertest.Start(t, clustertest.Options{})
 	source.run(t, "set", "key", "value", "pxat", farFutureMillis)
 	expected := readContents(t, source.Client)
@@ -245,6 +251,7 @@ func TestSourceUserNeedsOnlyTheDocumentedPermissions(t *testing.T) {
 }
 
 func TestScriptsInUseAreImported(t *testing.T) {
+	t.Parallel()
 	ctx, source, cluster := t.Context(), startServer(t, t.TempDir()), clustertest.Start(t, clustertest.Options{ShardCount: 2})
 	const reloadedBody = "return 'é\\n\"' -- \t\r\n"
 	called, reloaded := source.ScriptLoad(ctx, "return 'called'").Val(), source.ScriptLoad(ctx, reloadedBody).Val()
@@ -276,6 +283,7 @@ func TestScriptsInUseAreImported(t *testing.T) {
 }
 
 func TestRepairCopiesTheKeysThatDiffer(t *testing.T) {
+	t.Parallel()
 	source, cluster := startServer(t, t.TempDir()), clustertest.Start(t, clustertest.Options{ShardCount: 2})
 	loadEveryType(t, source.Client)
 	live := startImport(t, cluster, source.address)

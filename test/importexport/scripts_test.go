@@ -14,6 +14,7 @@ import (
 )
 
 func TestFileImportLoadsScriptsOnEveryShard(t *testing.T) {
+	t.Parallel()
 	for name, injectFault := range map[string]func(*testing.T, *clustertest.Cluster){
 		"migration": func(_ *testing.T, cluster *clustertest.Cluster) { cluster.Migrate("8192", 0) },
 		"silent follower": func(t *testing.T, cluster *clustertest.Cluster) {

@@ -14,6 +14,7 @@ func formatNodeLine(id string, node *scriptedSource, flags, slots string) string
 }
 
 func TestImportFailsWhileKeysMayBeOnAnUnfollowedPrimary(t *testing.T) {
+	t.Parallel()
 	cluster, owner, target, failed := clustertest.Start(t, clustertest.Options{}), startScriptedSource(t), startScriptedSource(t), startScriptedSource(t)
 	failed.stop()
 	formatOwnerNodes := func(slots string) string {
@@ -59,6 +60,7 @@ func TestImportFailsWhileKeysMayBeOnAnUnfollowedPrimary(t *testing.T) {
 }
 
 func TestImportWaitsForTheSourceNodesToAgree(t *testing.T) {
+	t.Parallel()
 	source, checkCount := startScriptedSource(t), 0
 	source.runLocked(func() {
 		source.clusterNodes = "owner " + source.address + "@1 myself,master - 0 0 1 connected"

@@ -29,6 +29,7 @@ func (s *scriptedSource) waitForState(t *testing.T, description string, isReache
 }
 
 func TestImporterAcknowledgesNoWrite(t *testing.T) {
+	t.Parallel()
 	source := startScriptedSource(t)
 	var heartbeatCount int
 	var violations []string
@@ -57,6 +58,7 @@ func TestImporterAcknowledgesNoWrite(t *testing.T) {
 }
 
 func TestImporterDisconnectsWhileTheSourceWouldCountOrAwaitIt(t *testing.T) {
+	t.Parallel()
 	source := startScriptedSource(t)
 	live := startImport(t, clustertest.Start(t, clustertest.Options{}), source.address)
 	unrelated := startScriptedSource(t)
@@ -78,6 +80,7 @@ func TestImporterDisconnectsWhileTheSourceWouldCountOrAwaitIt(t *testing.T) {
 }
 
 func TestFailedSnapshotsAreRetriedWithBackoff(t *testing.T) {
+	t.Parallel()
 	source := startScriptedSource(t)
 	var requestTimes []time.Time
 	source.runLocked(func() {
@@ -96,6 +99,7 @@ func TestFailedSnapshotsAreRetriedWithBackoff(t *testing.T) {
 }
 
 func TestFailedForkIsRetriedAndShutdownEndsASnapshot(t *testing.T) {
+	t.Parallel()
 	source := startScriptedSource(t)
 	source.setKey("balance", "100", 0)
 	source.runLocked(func() { source.psyncReply = "-ERR BGSAVE failed, replication can't continue\r\n" })
@@ -121,6 +125,7 @@ func TestFailedForkIsRetriedAndShutdownEndsASnapshot(t *testing.T) {
 }
 
 func TestShutdownEndsTheWaitForTheReplyToPsync(t *testing.T) {
+	t.Parallel()
 	source := startScriptedSource(t)
 	source.setKey("balance", "100", 0)
 	source.runLocked(func() { source.psyncReply = "\n" })

@@ -12,6 +12,7 @@ import (
 )
 
 func TestStreamFeaturesOfRedisAreTranslatedOrReported(t *testing.T) {
+	t.Parallel()
 	require.NotEmpty(t, os.Getenv("REDIS_SERVER"), "REDIS_SERVER must name the redis-server of Redis 8.8")
 	source := startServerExecutable(t, os.Getenv("REDIS_SERVER"), t.TempDir())
 	runLines := func(lines ...string) {
@@ -38,6 +39,7 @@ func TestStreamFeaturesOfRedisAreTranslatedOrReported(t *testing.T) {
 }
 
 func TestLargeDeliveryIsImported(t *testing.T) {
+	t.Parallel()
 	const entryCount = 70_000
 	source := startServer(t, t.TempDir())
 	source.run(t, "eval", "for i = 1, ARGV[1] do redis.call('xadd', KEYS[1], '*', 'n', i) end return 1", 1, "s", entryCount)
@@ -50,6 +52,7 @@ func TestLargeDeliveryIsImported(t *testing.T) {
 }
 
 func TestFinishCopiesTheReadCounterOfAGroup(t *testing.T) {
+	t.Parallel()
 	source := startServer(t, t.TempDir())
 	for _, line := range []string{"xadd orders 1-1 a 1", "xadd orders 2-1 a 2", "xgroup create orders billing 0", "xreadgroup group billing first count 1 streams orders >"} {
 		source.run(t, toArguments(line)...)

@@ -12,6 +12,7 @@ import (
 )
 
 func TestLaterRDBVersionsAreImported(t *testing.T) {
+	t.Parallel()
 	// Redis 8.10 and Valkey 9.2 have these versions.
 	for _, version := range []uint16{15, 81} {
 		t.Run(fmt.Sprint(version), func(t *testing.T) {
@@ -31,6 +32,7 @@ func TestLaterRDBVersionsAreImported(t *testing.T) {
 }
 
 func TestRejectedCommandsAreSkippedAndRepaired(t *testing.T) {
+	t.Parallel()
 	source := startScriptedSource(t)
 	source.setKey("{a}name", "old", 0)
 	live := startImport(t, clustertest.Start(t, clustertest.Options{}), source.address)
