@@ -82,7 +82,9 @@ func (b *backupOperator) takeBackups() {
 }
 
 func chooseBackupOptions(directory string) backup.Options {
-	return backup.Options{Directory: directory, IsRelayed: simulator.WithProbability(0.3), StallTimeout: 10 * time.Second, ReplacesKeys: true}
+	return backup.Options{
+		Directory: directory, IsRelayed: simulator.WithProbability(0.3), StallTimeout: 10 * time.Second, ReplacesKeys: true,
+	}
 }
 
 func (b *backupOperator) takeBackup(ctx context.Context) error {

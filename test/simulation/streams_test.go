@@ -29,7 +29,8 @@ func init() {
 		return []string{"XADD", streamKey, "MAXLEN", strconv.Itoa(maxStreamLength), "*", "field", w.makeValue()}
 	}
 	useGroup := func(*workload) []string {
-		return []string{simulator.Choose("XGROUP CREATE", "XREADGROUP", "XREADGROUP", "XREADGROUP", "XPENDING", "XGROUP DELCONSUMER"), streamKey}
+		name := simulator.Choose("XGROUP CREATE", "XREADGROUP", "XREADGROUP", "XREADGROUP", "XPENDING", "XGROUP DELCONSUMER")
+		return []string{name, streamKey}
 	}
 	registerFeature(feature{
 		name: "streams", share: 0.3,
@@ -43,7 +44,9 @@ func init() {
 		requiredEvents: []string{streamWakeupEvent},
 		mutants: []mutant{
 			{"a new entry wakes no reader", "streams", outage, []edit{{"redis/keyspace/stream.go", "t.markReady()", ""}}},
-			{"a delivery leaves the position of its group", "streams", wrongAnswer, []edit{{"redis/command/stream_read.go", "group.Save()", ""}}},
+			{"a delivery leaves the position of its group", "streams", wrongAnswer, []edit{
+				{"redis/command/stream_read.go", "group.Save()", ""},
+			}},
 		},
 	})
 }

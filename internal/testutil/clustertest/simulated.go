@@ -51,7 +51,10 @@ func replaceChildProcesses(o mutationtest.Overlay) error {
 	o[simulator.GetSourcePath("operator/process/simulation_overlay.go")] = processHooksSource
 	o[simulator.GetSourcePath("testutil/clustertest/simulation_overlay.go")] = installationSource
 	path := simulator.GetSourcePath("operator/process/process.go")
-	return errors.Join(o.Prepend(path, "return SimulationStart(spec)", "Start"), o.Prepend(path, "return SimulationIsRunning(h)", "IsRunning"))
+	return errors.Join(
+		o.Prepend(path, "return SimulationStart(spec)", "Start"),
+		o.Prepend(path, "return SimulationIsRunning(h)", "IsRunning"),
+	)
 }
 
 func startSimulatedProcess(spec process.Spec) (process.Handle, error) {

@@ -45,7 +45,8 @@ func Build(overlay mutationtest.Overlay, outputDirectory string, tags ...string)
 		}
 		overlay[directory+"/simulation_overlay.go"] = string(content)
 	}
-	if err := errors.Join(patchScheduler(overlay, library), patchSystemAccess(overlay, library), addPausePoints(overlay, library)); err != nil {
+	err = errors.Join(patchScheduler(overlay, library), patchSystemAccess(overlay, library), addPausePoints(overlay, library))
+	if err != nil {
 		return "", fmt.Errorf("the simulator does not fit the standard library in %s: %w", library, err)
 	}
 	overlayPath, err := overlay.Write(outputDirectory)
@@ -97,7 +98,8 @@ func findStandardLibrary() (string, error) {
 	values := strings.Split(string(output), "\n")
 	// The go command refuses to overlay a file in the module cache.
 	if version.Lang(values[0]) != supportedGoVersion || strings.HasPrefix(values[1], values[2]+"/") {
-		return "", fmt.Errorf("%w: %s in %s, expected %s outside the module cache", ErrUnsupportedToolchain, values[0], values[1], supportedGoVersion)
+		return "", fmt.Errorf("%w: %s in %s, expected %s outside the module cache",
+			ErrUnsupportedToolchain, values[0], values[1], supportedGoVersion)
 	}
 	return filepath.Join(values[1], "src"), nil
 }

@@ -114,9 +114,13 @@ func (n *Network) listen(address string) (net.Listener, error) {
 		parsed = netip.AddrPortFrom(parsed.Addr(), firstEphemeralPort+n.ephemeralPortCount)
 	}
 	if n.listeners[parsed.String()].isOpen() {
-		return nil, &net.OpError{Op: "listen", Net: "tcp", Addr: net.TCPAddrFromAddrPort(parsed), Err: os.NewSyscallError("bind", syscall.EADDRINUSE)}
+		err = os.NewSyscallError("bind", syscall.EADDRINUSE)
+		return nil, &net.OpError{Op: "listen", Net: "tcp", Addr: net.TCPAddrFromAddrPort(parsed), Err: err}
 	}
-	l := &listener{process: n.world.GetProcess(), address: net.TCPAddrFromAddrPort(parsed), accepted: make(chan net.Conn, 1024), closed: make(chan struct{})}
+	l := &listener{
+		process: n.world.GetProcess(), address: net.TCPAddrFromAddrPort(parsed),
+		accepted: make(chan net.Conn, 1024), closed: make(chan struct{}),
+	}
 	n.listeners[parsed.String()] = l
 	return l, nil
 }

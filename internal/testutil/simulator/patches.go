@@ -46,7 +46,8 @@ func patchScheduler(o mutationtest.Overlay, library string) error {
 
 // patchSystemAccess replaces the network, gives each process its signals, environment and descriptors, and hides the machine's statistics.
 func patchSystemAccess(o mutationtest.Overlay, library string) error {
-	o[library+"/os/signal/simulation_overlay.go"] = "package signal\n\nimport \"os\"\n\nvar SimulationNotify func(chan<- os.Signal, []os.Signal)\n"
+	o[library+"/os/signal/simulation_overlay.go"] = "package signal\n\nimport \"os\"\n\n" +
+		"var SimulationNotify func(chan<- os.Signal, []os.Signal)\n"
 	const afterCall = ")\n\truntime_exitsyscall()"
 	const recordCall = afterCall + "; simulationRecordCall(trap, a1, a2, r1, err)"
 	return errors.Join(
@@ -67,7 +68,8 @@ func patchSystemAccess(o mutationtest.Overlay, library string) error {
 		o.Prepend(library+"/syscall/zsyscall_linux_"+runtime.GOARCH+".go", "return nil", "Getrusage"),
 		o.Prepend(library+"/os/signal/signal.go", "SimulationNotify(c, sig); return", "Notify"),
 		o.Prepend(library+"/os/signal/signal.go", "SimulationNotify(c, nil); return", "Stop"),
-		o.Prepend(library+"/os/file.go", `if simulationIsHidden(name) { return nil, &PathError{Op: "open", Path: name, Err: ErrNotExist} }`, "OpenFile"),
+		o.Prepend(library+"/os/file.go",
+			`if simulationIsHidden(name) { return nil, &PathError{Op: "open", Path: name, Err: ErrNotExist} }`, "OpenFile"),
 	)
 }
 
@@ -107,7 +109,8 @@ func importRuntime(o mutationtest.Overlay, path, packageName string, otherPaths 
 // separateProcessState gives each simulated process its own failpoints and clock offset, and each test its own durability markers.
 func separateProcessState(o mutationtest.Overlay) error {
 	failpoints := GetSourcePath("rpc/failpoint/enabled.go")
-	o[GetSourcePath("rpc/failpoint/simulation_overlay.go")] = "package failpoint\n\nimport \"sync\"\n\nvar processBarriers [1 << 16]sync.Map\n"
+	o[GetSourcePath("rpc/failpoint/simulation_overlay.go")] = "package failpoint\n\nimport \"sync\"\n\n" +
+		"var processBarriers [1 << 16]sync.Map\n"
 	wallClock := GetSourcePath("base/clock/wall_failpoints.go")
 	return errors.Join(
 		importRuntime(o, wallClock, "clock"),

@@ -179,7 +179,7 @@ func executeTest(binaryPath, name string, seed uint64) (output, usage string, er
 			process.Args = append(process.Args, fmt.Sprintf("-%s=%s", f.Name, f.Value))
 		}
 	})
-	process.Env = append([]string{testVariable + "=" + name, fmt.Sprint(seedVariable, "=", seed), "TMPDIR=" + directory}, testEnvironment...)
+	process.Env = append(slices.Clone(testEnvironment), testVariable+"="+name, fmt.Sprint(seedVariable, "=", seed), "TMPDIR="+directory)
 	// The kernel sends Pdeathsig when the forking thread exits.
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
