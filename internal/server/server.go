@@ -176,7 +176,6 @@ func New(config Config) (*Server, error) {
 	s.scheduler = scheduler.New(scheduler.Config{
 		MaxStartedCount: max(int(config.ClientMemoryBytes/startedRequestBytes), minStartedCount), Poll: poller.Poll, IsPaused: s.isCongested,
 	})
-	s.shardService = newShardService(s)
 	s.replyGroups.onResolved = s.scheduler.Resume
 	s.slowLog.Threshold.Store(int64(config.SlowThreshold))
 	s.stopWorkers = sync.OnceFunc(func() {
@@ -190,6 +189,7 @@ func New(config Config) (*Server, error) {
 	s.broker = pubsub.NewBroker(s.lifetime, pubsub.Config{
 		View: config.View, Memory: &s.bufferBudget, Endpoint: config.Endpoint, DialTimeout: config.ForwardingTimeout,
 	})
+	s.shardService = newShardService(s)
 	go s.pauses.RunSampling(s.lifetime)
 	if config.Endpoint != nil {
 		forwardTransactionMethod.Handle(config.Endpoint, s.serveForwardedTransaction)

@@ -15,11 +15,11 @@ func FuzzShardStream(f *testing.F) {
 	for mode, args := range [][]string{
 		wire.ModePipeline: {"INCR", "{b}k"}, wire.ModeTransaction: {"GET", "{b}k"}, wire.ModeWatch: {"WATCH", "{b}k"},
 		wire.ModeWait: {"BLPOP", "{b}list", "0"}, wire.ModeSlotRange: {"SCAN", "0"}, wire.ModeShard: {"SCRIPT", "EXISTS", "x"},
-		wire.ModeFence: nil, wire.ModeMap: nil, wire.ModePing: nil,
+		wire.ModeFence: nil, wire.ModeMap: nil, wire.ModePing: nil, wire.ModeTrack: nil, wire.ModeSubscribe: nil,
 	} {
 		request := wire.Request{
 			CallID: 1, Mode: wire.Mode(mode), Slot: slotOfB, LastSlot: slotOfC, ID: wire.RequestID{Sequence: 1}, CommandCount: 1,
-			Payload: wire.AppendCommand(nil, args...), Watches: []wire.Watch{{Key: []byte("{b}k")}},
+			Payload: wire.AppendCommand(nil, args...), Watches: []wire.Watch{{Key: []byte("{b}k")}}, TrackedKeys: [][]byte{[]byte("{b}k")},
 		}
 		f.Add((&wire.Cancel{CallID: 1}).AppendFrame(request.AppendFrame(nil)))
 		f.Add((&wire.Request{CallID: 1, Mode: request.Mode, CommandCount: 1}).AppendFrame(nil))

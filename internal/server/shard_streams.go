@@ -26,7 +26,7 @@ func newShardService(s *Server) *shardservice.Service {
 	return shardservice.New(shardservice.Config{
 		Host: streamHost{s}, View: s.config.View, Shard: s.config.Shard, Scheduler: s.scheduler, LargeRequests: s.memory,
 		ClientMemory: &s.bufferBudget, WatchMemory: &s.watchBudget, ClaimTimeout: scheduler.MaxLeaseFactor * s.config.MemoryLease,
-		CommandLimits: clientconn.AuthenticatedLimits, Logger: s.config.Logger,
+		CommandLimits: clientconn.AuthenticatedLimits, Broker: s.broker, Logger: s.config.Logger,
 	})
 }
 

@@ -37,6 +37,8 @@ type callState struct {
 	retryCount int
 	// needsLeader is also set once a follower has refused a read.
 	needsLeader bool
+	// isListening is set by wire.StatusListening.
+	isListening bool
 
 	list           *callList
 	previous, next *Call
@@ -50,6 +52,8 @@ type exchange struct {
 	callID uint64
 	sentAt time.Time
 	isWait bool
+	// channel is set for a subscription.
+	channel string
 	// hasProgress is set once the node has reported that the command runs, or has exchanged a chunk.
 	hasProgress bool
 	// transfer is set for a payload of several frames.
@@ -69,7 +73,7 @@ func (r *Request) getSlots() (slots slot.Range, hasSlots bool) {
 }
 
 func (r *Request) needsLeader() bool {
-	return r.IsWrite || !r.AllowsFollower && r.Mode != wire.ModeMap && r.Mode != wire.ModePing
+	return r.IsWrite || len(r.TrackedKeys) > 0 || !r.AllowsFollower && r.Mode != wire.ModeMap && r.Mode != wire.ModePing
 }
 
 // callList is an intrusive list, so that a call needs no allocation. The zero value is empty.

@@ -177,7 +177,7 @@ func (r *Result) appendResult(next *Result) {
 	r.Count += earlier.Count
 	r.Payload = append(earlier.Payload, next.Payload...)
 	r.Lengths = append(earlier.Lengths, next.Lengths...)
-	r.Detail = bytes.Clone(next.Detail)
+	r.Detail, r.Token = bytes.Clone(next.Detail), bytes.Clone(next.Token)
 }
 
 func (c *Client) addActiveShard(shard *shardClient) {

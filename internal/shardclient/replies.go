@@ -39,6 +39,8 @@ func (st *stream) handleReplyFrame(body []byte, now time.Time) error {
 		}
 	case reply.Status == wire.StatusRunning:
 		x.recordProgress(now)
+	case reply.Status == wire.StatusListening:
+		return st.startListening(x)
 	case reply.ResultCount > max(x.call.Request.CommandCount, 1) && !x.call.retry.IsAbandoned:
 		return fmt.Errorf("call %d has %d commands and %d results", reply.CallID, x.call.Request.CommandCount, reply.ResultCount)
 	case reply.HasMore:
@@ -127,7 +129,7 @@ func (s *shardClient) handleReply(x *exchange, reply *wire.Reply, now time.Time)
 func (c *Call) setResult(reply *wire.Reply) {
 	result := &c.Result
 	result.Count, result.Payload, result.Lengths = reply.ResultCount, reply.Payload, append(result.Lengths[:0], reply.ResultLengths...)
-	result.Detail, result.LastSlot = reply.Detail, reply.LastSlot
+	result.Detail, result.Token, result.LastSlot = reply.Detail, reply.Token, reply.LastSlot
 	result.IsBlocked, result.IsDenied = reply.Status == wire.StatusBlocked, reply.Status == wire.StatusDenied
 	if reply.Status == wire.StatusError || reply.Status == wire.StatusDenied || reply.Status == wire.StatusFenced {
 		result.Err = reply.Err

@@ -42,8 +42,12 @@ type Request struct {
 	Protocol int
 	// Principal is nil for a client that has not authenticated.
 	Principal *Principal
-	// Watches is only for wire.ModeTransaction.
+	// Watches is for wire.ModeTransaction, and has one element in wire.ModeTrack and wire.ModeSubscribe.
 	Watches []wire.Watch
+	// TrackedKeys ask for Result.Token, which only the leader has. They count towards MaxWatchBytes.
+	TrackedKeys [][]byte
+	// Subscriber is only for wire.ModeSubscribe.
+	Subscriber Subscriber
 	// WaitRank is only for wire.ModeWait.
 	WaitRank uint64
 	// ConnectionID identifies a sequence of calls. A call is not sent while an earlier one with the same ID and slot,
@@ -76,6 +80,8 @@ type Result struct {
 	Stream io.ReadCloser
 	// Detail is the token of wire.ModeWatch, the role of wire.ModePing, or the command that replaces a blocked one.
 	Detail []byte
+	// Token is the watch token of Request.TrackedKeys. It is missing after a fence.
+	Token []byte
 	// LastSlot ends the slots that the result of wire.ModeSlotRange covers.
 	LastSlot slot.ID
 	// IsBlocked means that the first command without a result would block. A wait has then reached its deadline, or was cancelled.

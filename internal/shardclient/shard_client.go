@@ -89,6 +89,9 @@ func (s *shardClient) removeCall(call *Call) {
 
 // handleEvent performs what the retry protocol decides. For retry.ResultReceived, the caller has set call.Result.
 func (s *shardClient) handleEvent(call *Call, event retry.Event, now time.Time) (hasActed bool) {
+	if call.isListening {
+		event = retry.ResultReceived
+	}
 	action := call.retry.HandleEvent(event)
 	if phase := call.retry.Phase; phase == retry.Unsent || phase == retry.Finished {
 		s.resolveAttempt(call)

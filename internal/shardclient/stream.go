@@ -51,6 +51,9 @@ type stream struct {
 	// firstPingAt is zero unless a ping was sent after silentSince.
 	firstPingAt, lastPingAt time.Time
 	isUnresponsive          bool
+	// subscriptions is indexed by the channel. message holds the parts so far of the next message.
+	subscriptions map[string]map[*exchange]Subscriber
+	message       []byte
 	// reply is reused for decoding.
 	reply wire.Reply
 }
@@ -59,7 +62,7 @@ func newStream(shard *shardClient, r *replica, connection net.Conn, now time.Tim
 	shard.client.counters.openStreams.Add(1)
 	return &stream{
 		shard: shard, replica: r, connection: connection, openedAt: now, hasOutput: make(chan struct{}, 1),
-		exchanges: map[uint64]*exchange{}, principals: map[*Principal]uint32{},
+		exchanges: map[uint64]*exchange{}, principals: map[*Principal]uint32{}, subscriptions: map[string]map[*exchange]Subscriber{},
 	}
 }
 
@@ -72,7 +75,7 @@ func (s *shardClient) sendAttempt(call *Call, st *stream, now time.Time) {
 	request := wire.Request{
 		CallID: st.openExchange(&call.attempt, call, now), Mode: r.Mode, Shard: s.id, Slot: r.Slot, LastSlot: r.LastSlot,
 		AllowsFollower: !call.needsLeader, Protocol: cmp.Or(r.Protocol, 2), Principal: st.bindPrincipal(r.Principal),
-		ID: call.id, Watches: r.Watches, CommandCount: r.CommandCount, Payload: r.Payload, WaitRank: r.WaitRank,
+		ID: call.id, Watches: r.Watches, TrackedKeys: r.TrackedKeys, CommandCount: r.CommandCount, Payload: r.Payload, WaitRank: r.WaitRank,
 	}
 	if !call.deadline.IsZero() {
 		request.Timeout = call.deadline.Sub(now) - call.fenceMargin
@@ -147,7 +150,9 @@ func (st *stream) openExchange(x *exchange, call *Call, now time.Time) (callID u
 func (x *exchange) closeExchange() {
 	st := x.stream
 	delete(st.exchanges, x.callID)
-	if !x.isWait {
+	if x.isWait {
+		st.removeSubscription(x)
+	} else {
 		st.busyCount--
 	}
 	if x.transfer != nil {
@@ -316,6 +321,8 @@ func (st *stream) handleFrame(frame wire.Frame, now time.Time) error {
 		return st.handleDataFrame(frame.Body, now)
 	case wire.FrameCredit:
 		return st.handleCreditFrame(frame.Body, now)
+	case wire.FrameMessage:
+		return st.handleMessageFrame(frame.Body)
 	case wire.FrameShardState:
 		var state wire.ShardState
 		err := state.Decode(frame.Body)

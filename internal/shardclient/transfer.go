@@ -71,6 +71,7 @@ func (x *exchange) beginDownload(reply *wire.Reply) {
 	x.transfer = &transfer{hasReply: true, reply: *reply}
 	kept := &x.transfer.reply
 	kept.Payload, kept.Detail, kept.ResultLengths = bytes.Clone(reply.Payload), bytes.Clone(reply.Detail), slices.Clone(reply.ResultLengths)
+	kept.Token = bytes.Clone(reply.Token)
 }
 
 func (st *stream) handleDataFrame(body []byte, now time.Time) error {

@@ -21,6 +21,8 @@ const messageOverheadBytes = 128
 
 // Message is shared by the queues of all its subscribers.
 type Message struct {
+	// ID is unique among the messages of a Broker, and not 0.
+	ID      uint64
 	Channel string
 	Payload []byte
 	// Relay is the source of the message, or nil if this node has executed it.
@@ -57,8 +59,9 @@ type Config struct {
 
 // Broker holds the channels of one process.
 type Broker struct {
-	config   Config
-	lifetime context.Context
+	config        Config
+	lifetime      context.Context
+	lastMessageID atomic.Uint64
 
 	mutex     sync.RWMutex
 	byChannel map[string]map[Subscriber]struct{}
@@ -84,7 +87,7 @@ func (b *Broker) NewMessage(channel, payload []byte) (*Message, error) {
 	if !message.memory.TryGrow(len(channel) + len(payload) + messageOverheadBytes) {
 		return nil, membudget.ErrExhausted
 	}
-	message.Channel, message.Payload = string(channel), bytes.Clone(payload)
+	message.ID, message.Channel, message.Payload = b.lastMessageID.Add(1), string(channel), bytes.Clone(payload)
 	message.referenceCount.Store(1)
 	return message, nil
 }

@@ -1,6 +1,7 @@
 package shardservice
 
 import (
+	"context"
 	"fmt"
 	"net"
 	"sync/atomic"
@@ -41,6 +42,7 @@ type call struct {
 	arrival time.Time
 	user    string
 	role    auth.Role
+	session context.Context
 	shard   *shard.Shard
 	// budgetBytes is the call's part of the callBudget.
 	budgetBytes int
@@ -54,6 +56,7 @@ type call struct {
 	// The stream's mutex guards these.
 	transfer *transfer
 	waiter   *waiter
+	listener *listener
 	hasReply bool
 }
 
@@ -84,7 +87,7 @@ func (st *stream) handleRequest(body []byte, arrival time.Time) error {
 		c.finish(&wire.Reply{Status: wire.StatusDenied, Err: outcome.Classify(err)})
 		return nil
 	}
-	c.user, c.role = p.user, p.role
+	c.user, c.role, c.session = p.user, p.role, p.session
 	c.admit()
 	return nil
 }
@@ -130,7 +133,7 @@ func (c *call) schedule() {
 
 func (c *call) mayRunOnFollower() bool {
 	request := &c.request
-	return request.AllowsFollower && request.ID.Sequence == 0 && len(request.Watches) == 0 &&
+	return request.AllowsFollower && request.ID.Sequence == 0 && len(request.Watches)+len(request.TrackedKeys) == 0 &&
 		(request.Mode == wire.ModePipeline || request.Mode == wire.ModeTransaction) && !c.shard.IsLeader()
 }
 
@@ -145,7 +148,11 @@ func (c *call) getClass() scheduler.Class {
 	}
 	var buffer [maxClassifiedArguments][]byte
 	args, _ := resp.PeekArguments(buffer[:0], c.request.Payload)
-	return scheduler.Class{Slot: c.request.Slot, Tag: uint64(keyspace.ComputeTag(command.GuessFirstKey(args)))}
+	key := command.GuessFirstKey(args)
+	if key == nil && len(c.request.Watches) > 0 {
+		key = c.request.Watches[0].Key
+	}
+	return scheduler.Class{Slot: c.request.Slot, Tag: uint64(keyspace.ComputeTag(key))}
 }
 
 // RunTurn implements scheduler.Task.
@@ -194,9 +201,9 @@ func (c *call) Kill() {
 	c.signal()
 }
 
-// drain ends a wait on a node that stops. Other calls end by themselves.
+// drain ends a wait or a listener on a node that stops. Other calls end by themselves.
 func (c *call) drain() {
-	if c.request.Mode == wire.ModeWait {
+	if c.request.Mode == wire.ModeWait || c.request.Mode.Listens() {
 		c.isDrained.Store(true)
 		c.Kill()
 	}

@@ -30,6 +30,7 @@ type execution struct {
 	futures    []shard.CommitFuture
 	lastFuture shard.CommitFuture
 	reply      wire.Reply
+	listener   *listener
 	args, keys [][]byte
 }
 
@@ -123,6 +124,21 @@ func (x *execution) executeOperation(cmd *command.Command, args [][]byte, isRead
 	x.batch.RecordCommand(cmd, args, result.Err)
 }
 
+// executeInternalOperation runs op, which is no command and has no result. After a failure it sets the reply's status.
+func (x *execution) executeInternalOperation(op Operation) (isExecuted bool) {
+	x.operation = op
+	result := x.batch.Execute(&x.operation)
+	if result.Status != shard.Executed {
+		_ = x.setRefusal(result.Status) // Only the refusal of a command is counted.
+		return false
+	}
+	x.addFuture(result.CommitFuture)
+	if result.Err != nil {
+		x.setError(outcome.Classify(result.Err))
+	}
+	return result.Err == nil
+}
+
 func (x *execution) addFuture(future shard.CommitFuture) {
 	x.futures = append(x.futures, future)
 	if future != (shard.CommitFuture{}) {
@@ -186,6 +202,10 @@ func (c *call) answerCommands() {
 	c.execution = nil
 	x.dropUnconfirmedResults()
 	x.batch.Resolve()
+	if x.listener != nil && x.listener.tryStart(x.reply.Status) {
+		x.release()
+		return
+	}
 	lengths := x.attempt.ResultLengths
 	x.reply.ResultCount, x.reply.ResultLengths = len(lengths), lengths[:max(len(lengths)-1, 0)]
 	if x.output.HasStreams() || x.output.Len() > wire.MaxChunkBytes {

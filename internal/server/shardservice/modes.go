@@ -18,7 +18,7 @@ const maxUnstoredResultBytes = 4 << 10
 const errMalformedPayload = command.Error("ERR Protocol error: the request's payload does not hold the announced commands")
 
 func (x *execution) runRequest() {
-	if !x.mayStartCommand() {
+	if !x.mayStartCommand() || !x.issueTrackingToken() {
 		return
 	}
 	var err error
@@ -29,6 +29,8 @@ func (x *execution) runRequest() {
 		err = x.runTransaction()
 	case wire.ModeWatch:
 		err = x.runWatch()
+	case wire.ModeTrack, wire.ModeSubscribe:
+		x.runListener()
 	case wire.ModeShard, wire.ModeSlotRange:
 		err = x.runShardCommand()
 	default:

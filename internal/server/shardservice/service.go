@@ -11,6 +11,7 @@ import (
 	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/redis/resp"
 	"github.com/slotkv/slotkv/internal/redis/topology"
+	"github.com/slotkv/slotkv/internal/server/pubsub"
 	"github.com/slotkv/slotkv/internal/server/scheduler"
 	"github.com/slotkv/slotkv/internal/shard"
 )
@@ -25,10 +26,11 @@ type Config struct {
 	// Shard returns the node's replica, or nil while the node is a spare.
 	Shard     func() *shard.Shard
 	Scheduler *scheduler.Scheduler
+	Broker    *pubsub.Broker
 	// LargeRequests admits the payloads of several frames, which ClientMemory holds like unsent replies.
 	LargeRequests *scheduler.Memory
 	ClientMemory  *membudget.Budget
-	// WatchMemory holds the blocked commands.
+	// WatchMemory holds the blocked commands, tracked keys and subscriptions.
 	WatchMemory *membudget.Budget
 	// ClaimTimeout bounds a wait for LargeRequests, and then that for the payload.
 	ClaimTimeout  time.Duration

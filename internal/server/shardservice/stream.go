@@ -32,6 +32,7 @@ type stream struct {
 	principals map[uint32]*principal
 	// isDraining refuses new requests, and ends the stream after the last reply.
 	isDraining bool
+	pushes     streamPushes
 
 	mutex sync.Mutex
 	// calls holds the requests whose last frame is not in the output yet.
@@ -62,10 +63,18 @@ func (s *Service) ServeStream(conn *clientconn.Conn, id wire.RouterID, input []b
 		s.config.Logger.Debug("a shard stream failed", "router", conn.RemoteAddr(), "error", err)
 	}
 	st.visitCalls((*call).Kill)
-	for st.hasCalls() {
+	for st.discardPushes(); st.hasCalls(); st.discardPushes() {
 		<-conn.GetSignal()
 	}
+	st.pushes.queue.Close()
 	st.outputMemory.Release()
+}
+
+// discardPushes stops the cancelled listeners of a stream that has ended.
+func (st *stream) discardPushes() {
+	for st.appendPushes() {
+		st.unlockOutput(st.lockOutput(0)[:0])
+	}
 }
 
 func (st *stream) exchangeFrames() error {
@@ -82,6 +91,7 @@ func (st *stream) exchangeFrames() error {
 			st.visitCalls((*call).drain)
 		}
 		err = st.receiveFrames()
+		hasPushes := st.appendPushes()
 		hasCalls := st.hasCalls()
 		if err == nil {
 			err = st.sendOutput()
@@ -93,7 +103,7 @@ func (st *stream) exchangeFrames() error {
 			progressDue = time.After(wire.RunningInterval)
 		}
 		signal := st.conn.GetSignal()
-		if st.conn.Stream.HasUnreadInput() || st.hasMissedSignal() {
+		if hasPushes || st.conn.Stream.HasUnreadInput() || st.hasMissedSignal() {
 			signal = closedSignal
 		}
 		select {

@@ -35,9 +35,11 @@ const (
 	// StatusEvicted means that SinceIndex is below the eviction horizon. In reply to ModeFence, the outcome of the attempt is
 	// unknown, but it takes no further effect.
 	StatusEvicted
-	// StatusRunning is the only status that is not final. A leader with a quorum sends it every RunningInterval for a request whose
+	// StatusRunning is not final. A leader with a quorum sends it every RunningInterval for a request whose
 	// command has started and is still working, which extends the client's deadline.
 	StatusRunning
+	// StatusListening is not final either. It confirms a call of ModeTrack or ModeSubscribe, which then has no timeout.
+	StatusListening
 )
 
 // Reply answers a Request.
@@ -56,6 +58,8 @@ type Reply struct {
 	HasMore bool
 	// Detail depends on the mode and the status.
 	Detail []byte
+	// Token is a watch token for Request.TrackedKeys from before the first command.
+	Token []byte
 	// LastSlot is set in ModeSlotRange.
 	LastSlot slot.ID
 	Moved    *SlotsMoved
@@ -75,6 +79,7 @@ func (r *Reply) AppendFrame(buffer []byte) []byte {
 	buffer = appendBytes(buffer, 6, r.Payload)
 	buffer = appendBool(buffer, 7, r.HasMore)
 	buffer = appendBytes(buffer, 8, r.Detail)
+	buffer = appendBytes(buffer, 9, r.Token)
 	buffer = appendUint(buffer, 16, uint64(r.LastSlot))
 	if r.Moved != nil {
 		buffer = appendNested(buffer, 17, r.Moved.appendFields(nil))
@@ -107,6 +112,8 @@ func (r *Reply) Decode(body []byte) error {
 			r.HasMore = fields.getBool()
 		case 8:
 			r.Detail = fields.getBytes()
+		case 9:
+			r.Token = fields.getBytes()
 		case 16:
 			r.LastSlot = fields.getSlot()
 		case 17:

@@ -33,7 +33,14 @@ const (
 	ModeMap
 	// ModePing is answered by any node at once, with StatusOK or StatusDenied and no result. Reply.Detail is the principal's role.
 	ModePing
+	// ModeTrack ends with StatusOK once the key of the request's one Watch may have changed since its token.
+	ModeTrack
+	// ModeSubscribe receives the messages of the channel that the request's one Watch names. It ends with StatusOK once it may miss one.
+	ModeSubscribe
 )
+
+// Listens reports whether a call of the mode may get StatusListening. It has no commands.
+func (m Mode) Listens() bool { return m == ModeTrack || m == ModeSubscribe }
 
 // RequestID identifies one attempt among those that the stream's router has sent to one shard.
 type RequestID struct {
@@ -67,6 +74,8 @@ type Request struct {
 	Timeout time.Duration
 	ID      RequestID
 	Watches []Watch
+	// TrackedKeys, which are in Slot, ask the leader for Reply.Token.
+	TrackedKeys [][]byte
 	// CommandCount is the number of commands in the payload.
 	CommandCount int
 	// Payload holds the commands, each a RESP array of bulk strings.
@@ -103,6 +112,9 @@ func (r *Request) AppendFrame(buffer []byte) []byte {
 	for _, watch := range r.Watches {
 		var scratch [128]byte
 		buffer = appendNested(buffer, 20, appendBytes(appendBytes(scratch[:0], 1, watch.Key), 2, watch.Token))
+	}
+	for _, key := range r.TrackedKeys {
+		buffer = appendNested(buffer, 21, key)
 	}
 	return endFrame(buffer, start, FrameRequest)
 }
@@ -154,6 +166,8 @@ func (r *Request) Decode(body []byte) error {
 			var watch Watch
 			fields.recordError(watch.decodeFields(fields.getBytes()))
 			r.Watches = append(r.Watches, watch)
+		case 21:
+			r.TrackedKeys = append(r.TrackedKeys, fields.getBytes())
 		}
 	}
 	return fields.getError("request")

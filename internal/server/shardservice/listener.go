@@ -1,0 +1,148 @@
+package shardservice
+
+import (
+	"context"
+	"sync/atomic"
+
+	"github.com/slotkv/slotkv/internal/base/membudget"
+	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/redis/command"
+	"github.com/slotkv/slotkv/internal/redis/outcome"
+	"github.com/slotkv/slotkv/internal/server/pubsub"
+	"github.com/slotkv/slotkv/internal/shard"
+	"github.com/slotkv/slotkv/internal/shardclient/wire"
+)
+
+// listenerOverheadBytes estimates a listener with its call and its registration.
+const listenerOverheadBytes = 1 << 10
+
+var errListenerMemory = outcome.NewRefusal(outcome.Memory).WithDetailf("the memory for watched keys and subscriptions is exhausted")
+
+// listener is a call of wire.ModeTrack or wire.ModeSubscribe. Once it has started, the stream's goroutine ends it, in the order of
+// the stream's messages.
+type listener struct {
+	call             *call
+	registration     *shard.Registration
+	memory           membudget.Reservation
+	stopSessionWatch func() bool
+}
+
+// Notify implements shard.Watcher.
+func (l *listener) Notify([]byte) { l.call.Kill() }
+
+// EnqueueMessage implements pubsub.Subscriber. A broadcast reaches all subscribers of a stream before the next one starts.
+func (l *listener) EnqueueMessage(message *pubsub.Message) {
+	st := l.call.stream
+	if message.Relay == nil && st.pushes.lastMessageID.Swap(message.ID) != message.ID {
+		st.pushes.queue.Add(pubsub.Push[*listener]{Message: message}) // A full queue drops it.
+		st.conn.Wake()
+	}
+}
+
+// runListener sets x.listener unless the request has ended already.
+func (x *execution) runListener() {
+	c, request := x.call, &x.call.request
+	if len(request.Watches) != 1 || slot.HashKey(request.Watches[0].Key) != request.Slot {
+		x.setError(outcome.NewFailure("ERR a request of this mode needs exactly one key, in its slot"))
+		return
+	}
+	key, isTracking := request.Watches[0].Key, request.Mode == wire.ModeTrack
+	l := &listener{call: c, memory: membudget.Reservation{Budget: c.stream.service.config.WatchMemory}}
+	// A cache can do without a key, so it leaves half of the budget to subscriptions and blocked commands.
+	if isTracking && l.memory.Budget.IsUnderPressure() || !l.memory.TryGrow(listenerOverheadBytes+cap(c.frame)+2*len(key)) {
+		x.setError(errListenerMemory)
+		return
+	}
+	x.listener = l
+	x.executeInternalOperation(Operation{Slot: request.Slot, HasSlot: true, Key: key, Run: func(context *command.Context) error {
+		l.cancelRegistration()
+		if !isTracking {
+			l.registration = c.shard.Watch(context, key, shard.WatchOwnership, l)
+		} else if !hasConflict(context, request.Watches) {
+			l.registration = c.shard.Watch(context, key, shard.WatchModifications, l)
+		}
+		return nil
+	}})
+}
+
+// tryStart follows the outcome of the listener's operation, and otherwise releases the listener.
+func (l *listener) tryStart(status wire.Status) (isStarted bool) {
+	if status != wire.StatusOK || l.registration == nil {
+		l.release()
+		return false
+	}
+	c, st := l.call, l.call.stream
+	c.setBudgetBytes(0)
+	l.stopSessionWatch = context.AfterFunc(c.session, c.Kill)
+	if c.request.Mode == wire.ModeSubscribe {
+		st.service.config.Broker.AddSubscriber(string(c.request.Watches[0].Key), l)
+	}
+	output := st.lockOutput(0)
+	c.listener = l
+	if c.isCancelled.Load() {
+		c.signalLocked()
+	}
+	st.unlockOutput((&wire.Reply{CallID: c.request.CallID, Status: wire.StatusListening}).AppendFrame(output))
+	return true
+}
+
+func (l *listener) stopListening() {
+	c := l.call
+	if c.request.Mode == wire.ModeSubscribe {
+		c.stream.service.config.Broker.RemoveSubscriber(string(c.request.Watches[0].Key), l)
+	}
+	l.stopSessionWatch()
+	l.release()
+	c.finish(&wire.Reply{})
+}
+
+func (l *listener) cancelRegistration() {
+	if l.registration != nil {
+		l.registration.Cancel()
+		l.registration = nil
+	}
+}
+
+func (l *listener) release() {
+	l.cancelRegistration()
+	l.memory.Release()
+}
+
+// streamPushes holds the messages of a stream, and among them the listeners that must stop.
+type streamPushes struct {
+	queue         pubsub.PushQueue[*listener]
+	lastMessageID atomic.Uint64
+	// The stream's goroutine has taken these from the queue, and has sent sentBytes of the first.
+	taken     []pubsub.Push[*listener]
+	sentBytes int
+}
+
+// appendPushes moves about one chunk of pushes to the output, so that replies pass a large message. It reports whether any are left.
+func (st *stream) appendPushes() (hasMore bool) {
+	p := &st.pushes
+	for byteCount := 0; byteCount < wire.MaxChunkBytes; byteCount += frameOverheadBytes {
+		if len(p.taken) == 0 {
+			p.taken = p.queue.TakeAll()
+		}
+		if len(p.taken) == 0 {
+			return false
+		}
+		if message := p.taken[0].Message; message != nil {
+			rest := message.Payload[p.sentBytes:]
+			part := wire.Message{Channel: []byte(message.Channel), Chunk: rest[:min(len(rest), wire.MaxChunkBytes)]}
+			part.IsLast = len(part.Chunk) == len(rest)
+			st.unlockOutput(part.AppendFrame(st.lockOutput(len(part.Chunk))))
+			if !part.IsLast {
+				p.sentBytes += len(part.Chunk)
+				return true
+			}
+			byteCount += len(part.Channel) + len(part.Chunk)
+			message.Release()
+		} else {
+			p.taken[0].Event.stopListening()
+		}
+		p.taken[0] = pubsub.Push[*listener]{}
+		p.taken, p.sentBytes = p.taken[1:], 0
+	}
+	return true
+}
