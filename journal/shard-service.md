@@ -42,3 +42,11 @@ In the profile of the first version the commands themselves take 48%, or 27 µs,
 the service 10%. A direct pipeline is still cheaper, probably because it prefetches the records of 16 commands together and takes one turn for them.
 
 Passing a request's command buffers to the next one before its commit, to keep them in the CPU's cache, gained nothing: 50, 55 and 51 µs against 49, 55 and 53.
+
+## Tracked keys and subscriptions
+
+A dedicated connection to the leader for each such client would have needed no new frames, but a caching client reads from every shard, which is the number of connections that routers exist to avoid.
+
+Registering a key inside its read would tie the registration to a call that has ended, and to one of several attempts. Registering it before the read costs each miss a round trip.
+A watch token closes the gap instead: the read returns one, and the registration that follows is refused if the token is no longer valid. Another client of the router
+may share that registration only if it joins before its own read, because the token could otherwise be newer than its value.

@@ -39,9 +39,9 @@ type batch struct {
 	nextFinished *batch
 
 	// commands backs the payload of several requests. The others back the slices of call.Result.
-	commands, payload, detail []byte
-	lengths                   []int
-	memory                    membudget.Reservation
+	commands, payload, detail, token []byte
+	lengths                          []int
+	memory                           membudget.Reservation
 	// isDeferred is set if the result of a read was dropped, because too many replies wait for an earlier one.
 	isDeferred bool
 }
@@ -71,7 +71,7 @@ func (c *connection) submitBatch(first *entry) {
 	b.call.Handler, b.call.Request = b, c.newShardRequest(r.mode, r.payload)
 	request := &b.call.Request
 	request.Slot, request.CommandCount, request.IsWrite, request.AllowsFollower = first.Slot, r.commandCount, r.isWrite, r.allowsFollower
-	request.Deadline = r.deadline
+	request.Deadline, request.TrackedKeys = r.deadline, slices.Clip(r.trackedKeys)
 	if w.minDeadline.After(r.deadline) {
 		request.Deadline = w.minDeadline
 	}
@@ -104,6 +104,7 @@ func (b *batch) addSuccessors() {
 		}
 		b.commands = append(b.commands, r.payload...)
 		b.entryCount++
+		request.TrackedKeys = append(request.TrackedKeys, r.trackedKeys...)
 		request.Payload, request.CommandCount = b.commands, b.entryCount
 		request.IsWrite, request.AllowsFollower = request.IsWrite || r.isWrite, request.AllowsFollower && r.allowsFollower
 	}
@@ -114,7 +115,7 @@ func (b *batch) HandleResult(call *shardclient.Call) {
 	c, w, result := b.connection, b.work, &call.Result
 	b.limitResultMemory()
 	b.payload, b.detail = append(b.payload, result.Payload...), append(b.detail, result.Detail...)
-	b.lengths = append(b.lengths, result.Lengths...)
+	b.lengths, b.token = append(b.lengths, result.Lengths...), append(b.token[:0], result.Token...)
 	b.memory.Budget = &c.router.memory
 	b.memory.Grow(measureResult(result.Payload, result.Stream))
 	w.unsentBytes.Add(int64(b.memory.GetBytes()))
@@ -177,6 +178,7 @@ func (c *connection) applyResult(b *batch) {
 			r.reply, payload = append(r.reply, payload[:length]...), payload[length:]
 		}
 		c.observeReply(e, b.detail)
+		c.finishTracking(r, b.token)
 		w.chargeReply(r)
 		e = e.GetNextInSlot()
 	}

@@ -69,7 +69,7 @@ func (c *connection) startBlockingCommand(cmd *command.Command, args [][]byte) e
 		return err
 	}
 	timeout, _ := cmd.FindBlockTimeout(args)
-	invalidation := c.encodeInvalidation(c.appendTrackedKeys(nil, cmd, args))
+	invalidation := c.encodeBlockingInvalidation(cmd, args)
 	err = c.startTask(args, func(ctx context.Context, _ [][]byte) taskResult {
 		result := c.router.executeBlocking(ctx, attempts, timeout)
 		return func() error { return c.finishBlockingCommand(attempts, result, invalidation) }

@@ -88,12 +88,13 @@ func TestScriptRunsByDigestOnEveryShard(t *testing.T) {
 	client.requireExchange("SCRIPT FLUSH", "+OK", "SCRIPT EXISTS "+digestOfOne, "*1 :0", "EVALSHA "+digestOfTwo+" 1 {a}k", "-NOSCRIPT...")
 }
 
-func TestTrackedKeyIsInvalidatedAfterItsReply(t *testing.T) {
+func TestOptInTracksOnlyTheNextRequest(t *testing.T) {
 	client := startTwoShards(t, longTimeout).connectClient()
 	client.requireExchange("HELLO 3", "%7...", "CLIENT TRACKING ON OPTIN", "+OK", "GET {b}k", "_",
 		"CLIENT CACHING YES", "+OK", "MULTI", "+OK", "GET {b}k", "+QUEUED", "EXEC", "*1 _")
+	client.requireExchange("SET {b}k 1", "+OK")
 	client.requireReplies(">2 $10 invalidate *1 $4 {b}k")
-	client.requireExchange("GET {b}k", "_", "PING", "+PONG")
+	client.requireExchange("GET {b}k", "$1 1", "SET {b}k 2", "+OK", "PING", "+PONG")
 }
 
 func TestClusterClientSeesOneNode(t *testing.T) {

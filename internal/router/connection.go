@@ -44,6 +44,10 @@ type connection struct {
 	transaction *transaction
 	watches     *watchSet
 	tracking    *trackingState
+	// pushes is nil until the first tracked key or subscription. isSubscribing holds them back until SSUBSCRIBE has its reply.
+	pushes        *pushQueue
+	subscriptions map[string]*subscription
+	isSubscribing bool
 
 	// isDraining ends the connection after the replies to the commands parsed so far.
 	isDraining bool
@@ -98,7 +102,7 @@ func (c *connection) serveEvents() {
 				c.serveEvents()
 			}()
 			return
-		case c.hasRunnableInput():
+		case c.hasRunnableInput(), c.hasDeliverablePush():
 			continue
 		}
 		c.input.Shrink()
@@ -120,6 +124,7 @@ func (c *connection) runRound() {
 	c.collectResults()
 	c.collectTask()
 	c.processInput()
+	c.deliverPushes()
 	c.sendReplies()
 	c.isDraining = c.isDraining || c.router.isStopping.Load() && c.isBetweenRequests()
 	// A client that has given up may have sent its requests again on another connection.
@@ -161,6 +166,7 @@ func (c *connection) abortOnError(err error) {
 func (c *connection) closeConnection() {
 	c.work.queue.Clear(c.releaseRequest)
 	c.resetSession()
+	c.pushes.closeQueue()
 	c.stopAuthTimer()
 	c.releaseWorkspace()
 	c.input.Release()

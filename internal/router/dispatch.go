@@ -95,6 +95,9 @@ func (c *connection) dispatchCommand(args [][]byte) {
 	if err == nil && c.role < c.router.commands[cmd.ID].requiredRole {
 		err = session.NewRoleError(c.identity.User.Load(), cmd.FullName)
 	}
+	if err == nil && c.isInSubscriberMode() {
+		err = session.CheckSubscriberCommand(cmd)
+	}
 	if err != nil {
 		c.rejectInvalidCommand(args, err)
 		return
@@ -168,7 +171,9 @@ func routeCommand(c *connection, cmd *command.Command, args [][]byte) error {
 	e.Slot = id
 	r := &e.Request
 	r.mode, r.commandCount, r.isWrite, r.allowsFollower = wire.ModePipeline, 1, isWrite(cmd), cmd.Has(command.ReadOnly)
-	r.invalidation = c.encodeInvalidation(c.appendTrackedKeys(nil, cmd, args))
+	var keys accessedKeys
+	c.collectKeys(&keys, cmd, args)
+	c.prepareTracking(r, keys)
 	args, r.script = c.prepareScript(cmd, args, id)
 	r.payload = wire.AppendCommand(r.payload, args...)
 	c.queueRequest(e)

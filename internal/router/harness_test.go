@@ -44,6 +44,7 @@ func startTestRouter(t *testing.T, cluster *clustertest.Cluster, config router.C
 	stop := sync.OnceFunc(func() {
 		r.Close()
 		require.Zero(t, r.GetMetric("client_memory_bytes"), "client memory after Close")
+		require.Eventually(t, func() bool { return r.GetMetric("listener_memory_bytes") == 0 }, clustertest.WaitTimeout, time.Millisecond)
 	})
 	t.Cleanup(stop)
 	return &testRouter{Router: r, t: t, cluster: cluster, address: listener.Addr().String(), stop: stop}

@@ -203,7 +203,12 @@ func runFlushAll(ctx context.Context, c *connection, cmd *command.Command, args 
 	if err != nil && hasFlushed {
 		err = newInterruption(err)
 	}
-	return func() error { return c.queueOKUnless(err) }
+	return func() error {
+		if err == nil {
+			defer c.invalidateAllKeys()
+		}
+		return c.queueOKUnless(err)
+	}
 }
 
 // newInterruption describes a change that has failed on one shard, and may have succeeded on others.

@@ -29,6 +29,8 @@ var metrics = []struct {
 		func(r *Router) int64 { return r.counters.blockedClients.Load() }},
 	{"Memory", "mem_clients_normal", "client_memory_bytes", "Memory of requests, transactions, watched keys and replies.",
 		func(r *Router) int64 { return r.memory.GetUsedBytes() }},
+	{"Memory", "mem_listeners", "listener_memory_bytes", "Memory of tracked keys and subscriptions.",
+		func(r *Router) int64 { return r.listenerMemory.GetUsedBytes() }},
 	{"Stats", "total_commands_processed", "commands_total", "Commands received.",
 		func(r *Router) int64 { return r.counters.commands.Load() }},
 	{"Stats", "rejected_connections", "rejected_connections_total", "Connections refused at the limit of clients.",

@@ -66,8 +66,11 @@ type Router struct {
 	pollers    []*clientconn.Poller
 	handshakes *clientconn.HandshakeLimiter
 	memory     membudget.Budget
-	scripts    scriptCache
-	counters   counters
+	// listenerMemory bounds the tracked keys and the subscriptions.
+	listenerMemory membudget.Budget
+	tracker        keyTracker
+	scripts        scriptCache
+	counters       counters
 	// anonymousRole is the role of a client without credentials. It is nil until a node has reported it.
 	anonymousRole atomic.Pointer[auth.Role]
 	// clusterView is the map for the address that was last asked for one.
@@ -92,6 +95,7 @@ func New(config Config) (*Router, error) {
 		handshakes: clientconn.NewHandshakeLimiter(config.ClientMemoryBytes),
 	}
 	r.memory.LimitBytes = config.ClientMemoryBytes
+	r.listenerMemory.LimitBytes = r.memory.LimitBytes / 4
 	for range min(max(runtime.GOMAXPROCS(0)/2, 1), maxPollerCount) {
 		poller, err := clientconn.NewPoller()
 		if err != nil {

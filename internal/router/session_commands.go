@@ -98,7 +98,8 @@ func handleReset(c *connection, _ *command.Command, _ [][]byte) error {
 
 func (c *connection) resetSession() {
 	c.discardTransaction()
-	c.tracking = nil
+	c.stopTracking()
+	c.cancelSubscriptions()
 }
 
 func handleClientSetName(c *connection, _ *command.Command, args [][]byte) error {

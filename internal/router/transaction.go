@@ -40,9 +40,9 @@ type transaction struct {
 	commandCount         int
 	isWrite, needsLeader bool
 	// isFailed is set by a command that could not be queued.
-	isFailed    bool
-	trackedKeys []string
-	memory      membudget.Reservation
+	isFailed bool
+	keys     accessedKeys
+	memory   membudget.Reservation
 }
 
 func handleMulti(c *connection, _ *command.Command, _ [][]byte) error {
@@ -93,7 +93,8 @@ func (c *connection) queueInTransaction(cmd *command.Command, args [][]byte) err
 	if hasKeys {
 		t.bindSlot(id)
 	}
-	t.payload, t.trackedKeys = wire.AppendCommand(t.payload, args...), c.appendTrackedKeys(t.trackedKeys, cmd, args)
+	t.payload = wire.AppendCommand(t.payload, args...)
+	c.collectKeys(&t.keys, cmd, args)
 	t.isWrite, t.needsLeader = t.isWrite || isWrite(cmd), t.needsLeader || !cmd.Has(command.ReadOnly)
 	t.commandCount++
 	return c.queueStatus("QUEUED")
@@ -117,7 +118,7 @@ func handleExec(c *connection, _ *command.Command, _ [][]byte) error {
 	e.Slot = t.slot
 	r := &e.Request
 	r.mode, r.payload, r.commandCount, r.isWrite, r.allowsFollower = wire.ModeTransaction, t.payload, t.commandCount, t.isWrite, !t.needsLeader
-	r.invalidation = c.encodeInvalidation(t.trackedKeys)
+	c.prepareTracking(r, t.keys)
 	c.queueRequest(e)
 	return nil
 }

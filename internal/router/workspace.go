@@ -35,6 +35,9 @@ type request struct {
 	watches *watchSet
 	// script is set if payload carries its body to the shard.
 	script *cachedScript
+	// tracking is set if the client caches trackedKeys, which need a token.
+	tracking    *trackingState
+	trackedKeys [][]byte
 
 	// The reply continues in stream, and is followed by the push invalidation. Both may be nil.
 	reply        []byte
@@ -140,6 +143,9 @@ func (c *connection) releaseRequest(e *entry) {
 	w.replyMemory.Grow(-r.replyBytes)
 	w.unsentBytes.Add(-int64(r.replyBytes))
 	r.watches.dropReference()
+	if r.tracking != nil {
+		r.tracking.pendingReadCount--
+	}
 	if r.stream != nil {
 		_ = r.stream.Close() // It only cancels the rest.
 	}

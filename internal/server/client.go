@@ -143,8 +143,8 @@ func (c *client) checkPermitted(cmd *command.Command) error {
 	switch {
 	case c.role < entry.requiredRole:
 		return c.newPermissionError(cmd.FullName)
-	case c.isInSubscriberMode() && !entry.isAllowedWhileSubscribed:
-		return command.Errorf("ERR Can't execute '%s': only (P|S)SUBSCRIBE / (P|S)UNSUBSCRIBE / PING / QUIT / RESET are allowed in this context", cmd.FullName)
+	case c.isInSubscriberMode():
+		return session.CheckSubscriberCommand(cmd)
 	default:
 		return nil
 	}

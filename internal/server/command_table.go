@@ -18,16 +18,14 @@ type handler func(c *client, args [][]byte) error
 
 // commandEntry is the server's part of a row of the command table.
 type commandEntry struct {
-	handler                  handler
-	requiredRole             auth.Role
-	isNeverQueued            bool
-	isAllowedWhileSubscribed bool
+	handler       handler
+	requiredRole  auth.Role
+	isNeverQueued bool
 }
 
 // Commands with properties that the table's flags do not express, by full name.
 var (
 	neverQueuedCommands = []string{"exec", "discard", "quit", "reset"}
-	subscriberCommands  = []string{"ssubscribe", "sunsubscribe", "ping", "quit", "reset"}
 	// meteredCommands change nothing, and have replies that grow with their arguments or with the node's state.
 	meteredCommands = []string{
 		"command", "command|info", "command|docs", "command|getkeys", "echo", "latency|histogram", "pubsub|shardchannels", "pubsub|shardnumsub",
@@ -97,10 +95,9 @@ func buildCommandEntries() []commandEntry {
 	for _, container := range command.ListCommands() {
 		for _, row := range append([]*command.Command{container}, container.Subcommands...) {
 			entries[row.ID] = commandEntry{
-				handler:                  addActionRecording(row, addMetering(row, findHandler(row))),
-				requiredRole:             session.GetRequiredRole(row),
-				isNeverQueued:            slices.Contains(neverQueuedCommands, row.FullName),
-				isAllowedWhileSubscribed: slices.Contains(subscriberCommands, row.FullName),
+				handler:       addActionRecording(row, addMetering(row, findHandler(row))),
+				requiredRole:  session.GetRequiredRole(row),
+				isNeverQueued: slices.Contains(neverQueuedCommands, row.FullName),
 			}
 		}
 	}

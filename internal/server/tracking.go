@@ -82,7 +82,7 @@ func handleClientTracking(c *client, args [][]byte) error {
 		c.tracking = &trackingState{client: c, mode: mode, keys: c.server.newKeyRegistrations(shard.WatchModifications)}
 		c.server.counters.TrackingClientCount.Add(1)
 	case c.tracking.mode != mode:
-		return command.Error("ERR You can't switch OPTIN/OPTOUT mode before disabling tracking for this client, and then re-enabling it with a different mode.")
+		return session.ErrTrackingModeChange
 	}
 	return replyOK(c, nil)
 }

@@ -14,6 +14,10 @@ const (
 	TrackOptOut
 )
 
+// ErrTrackingModeChange answers CLIENT TRACKING ON with another mode than the current one.
+const ErrTrackingModeChange = command.Error(
+	"ERR You can't switch OPTIN/OPTOUT mode before disabling tracking for this client, and then re-enabling it with a different mode.")
+
 // ParseTrackingMode parses the options of CLIENT TRACKING.
 func ParseTrackingMode(options [][]byte) (TrackingMode, error) {
 	mode := TrackAll

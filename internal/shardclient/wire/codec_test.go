@@ -25,11 +25,13 @@ var (
 
 	examples = map[FrameType]message{
 		FrameRequest: &Request{
-			CallID: 1, Mode: ModeTransaction, Shard: 2, Slot: 3, LastSlot: 4, AllowsFollower: true, Protocol: 3, Principal: 5,
+			TrackedKeys: [][]byte{[]byte("tracked")},
+			CallID:      1, Mode: ModeTransaction, Shard: 2, Slot: 3, LastSlot: 4, AllowsFollower: true, Protocol: 3, Principal: 5,
 			Timeout: time.Second, ID: RequestID{8, 7, 6}, Watches: []Watch{{[]byte("key"), []byte("token")}, {}},
 			CommandCount: 9, Payload: []byte("commands"), PayloadBytes: 10, MapVersion: 11, WaitRank: 12,
 		},
 		FrameReply: &Reply{
+			Token:  []byte("token"),
 			CallID: 1, Status: StatusError, CommitIndex: 2, ResultCount: 3, ResultLengths: []int{0, 4}, Payload: []byte("results"),
 			HasMore: true, Detail: []byte("detail"), LastSlot: 5, Moved: &exampleMove, Err: outcome.NewUnknown(outcome.Timeout).WithDetailf("detail"),
 		},
@@ -39,6 +41,7 @@ var (
 		FrameLogin:      &Login{Index: 1, Username: "user", Password: "password"},
 		FrameShardState: &ShardState{ClusterID: "cluster", HasShard: true, Route: exampleRoute, CommitIndex: 1},
 		FrameSlotsMoved: &exampleMove,
+		FrameMessage:    &Message{Channel: []byte("channel"), Chunk: []byte("chunk"), IsLast: true},
 	}
 )
 

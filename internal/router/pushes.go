@@ -1,0 +1,112 @@
+package router
+
+import (
+	"sync"
+
+	"github.com/slotkv/slotkv/internal/base/membudget"
+	"github.com/slotkv/slotkv/internal/server/clientconn"
+)
+
+const (
+	// maxQueuedMessageBytes bounds the messages that wait for one client, which is disconnected beyond it.
+	maxQueuedMessageBytes = 32 << 20
+	pushOverheadBytes     = 64
+)
+
+// push is an event for a connection from the goroutine of a shard stream. Exactly one of its pointers is set.
+type push struct {
+	invalidated *trackedKey
+	// ended has a result, and receiver has the message payload.
+	ended, receiver *subscription
+	payload         []byte
+	// sharedBytes is the connection's part of the memory of payload, which all its receivers share.
+	sharedBytes int
+}
+
+// pushQueue holds the pushes of one connection. It is safe for concurrent use.
+type pushQueue struct {
+	connection *connection
+
+	mutex        sync.Mutex
+	pushes       []push
+	messageBytes int
+	memory       membudget.Reservation
+	isClosed     bool
+}
+
+func (c *connection) acquirePushQueue() *pushQueue {
+	if c.pushes == nil {
+		c.pushes = &pushQueue{connection: c, memory: membudget.Reservation{Budget: &c.router.memory}}
+	}
+	return c.pushes
+}
+
+// addPush may be called under a lock of the shard client, so it serves the connection on another goroutine.
+func (q *pushQueue) addPush(p push) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.isClosed {
+		return
+	}
+	if p.receiver != nil {
+		if q.messageBytes > maxQueuedMessageBytes || q.messageBytes > maxUnrefusedBytes && q.memory.Budget.IsExceeded() {
+			q.isClosed = true
+			go q.connection.socket.Kill()
+			return
+		}
+		q.messageBytes += len(p.payload) + pushOverheadBytes
+		q.memory.Grow(p.sharedBytes + pushOverheadBytes)
+	}
+	q.pushes = append(q.pushes, p)
+	if q.connection.socket.Signal(clientconn.EventWoken) {
+		go q.connection.serveEvents()
+	}
+}
+
+// takePush requires a push.
+func (q *pushQueue) takePush() push {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	p := q.pushes[0]
+	q.pushes[0], q.pushes = push{}, q.pushes[1:]
+	if p.receiver != nil {
+		q.messageBytes -= len(p.payload) + pushOverheadBytes
+		q.memory.Grow(-p.sharedBytes - pushOverheadBytes)
+	}
+	return p
+}
+
+func (q *pushQueue) hasPush() bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return len(q.pushes) > 0
+}
+
+// closeQueue accepts nil.
+func (q *pushQueue) closeQueue() {
+	if q != nil {
+		q.mutex.Lock()
+		defer q.mutex.Unlock()
+		q.isClosed, q.pushes = true, nil
+		q.memory.Release()
+	}
+}
+
+func (c *connection) hasDeliverablePush() bool {
+	return c.pushes != nil && !c.isSubscribing && !c.isAborted && !c.isDraining && !c.socket.HasUnsent() && c.hasQueueCapacity() &&
+		c.pushes.hasPush()
+}
+
+// deliverPushes queues the pushes behind all replies that are due, so an invalidation never passes the reply to its read.
+func (c *connection) deliverPushes() {
+	for c.hasDeliverablePush() {
+		switch p := c.pushes.takePush(); {
+		case p.invalidated != nil:
+			c.deliverInvalidation(p.invalidated)
+		case p.ended != nil:
+			c.renewSubscription(p.ended)
+		default:
+			c.deliverMessage(p.receiver, p.payload)
+		}
+	}
+}

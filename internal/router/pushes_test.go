@@ -1,0 +1,123 @@
+package router_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/router"
+)
+
+const invalidation = ">2 $10 invalidate *1 $4 {b}k"
+
+func (r *testRouter) connectCache() *testClient {
+	client := r.connectClient()
+	client.requireExchange("HELLO 3", "%7...", "CLIENT TRACKING ON", "+OK")
+	return client
+}
+
+func TestCachedKeyIsInvalidatedExactlyWhenItMayHaveChanged(t *testing.T) {
+	t.Parallel()
+	r := startTwoShards(t, router.Config{})
+	writer, caches := r.connectClient(), []*testClient{r.connectCache(), r.connectCache()}
+	for _, changeState := range []func(){
+		func() { writer.requireExchange("SET {b}k new", "+OK") },
+		func() { writer.requireExchange("FLUSHALL", "+OK") },
+		func() { r.cluster.Migrate(slotOfB, 1) },
+		func() { r.cluster.Migrate(slotOfB, 0) },
+		func() { r.cluster.Restart(r.cluster.FindLeader(0)) },
+		func() { time.Sleep(20 * time.Second) },
+	} {
+		r.cluster.WaitUntilReady()
+		writer.requireExchange("SET {b}k old EX 20", "+OK")
+		for _, cache := range caches {
+			cache.requireExchange("GET {b}k", "$3 old", "STRLEN {b}k", ":3")
+		}
+		writer.requireExchange("SET {b}other 1", "+OK")
+		time.Sleep(3 * time.Second) // A call has a shorter deadline until the node confirms it.
+		for _, cache := range caches {
+			cache.requireExchange("PING", "+PONG")
+		}
+		changeState()
+		for _, cache := range caches {
+			cache.requireReplies(invalidation)
+		}
+	}
+}
+
+func TestInvalidationFollowsItsReadAndLeavesWithTheClientsOwnWrite(t *testing.T) {
+	t.Parallel()
+	r := startTwoShards(t, router.Config{})
+	cache := r.connectCache()
+	cache.requireExchange("MULTI", "+OK", "GET {b}k", "+QUEUED", "EXEC", "*1 _")
+	cache.sendCommands("SET {b}k 0", "PING")
+	cache.requireReplies("+OK", invalidation, "+PONG")
+
+	// Whenever the read misses the write, an invalidation must follow it.
+	writer := r.connectClient()
+	for count := range 200 {
+		writer.sendCommands("INCR {b}k")
+		time.Sleep(time.Duration(count%20) * 10 * time.Microsecond)
+		for value := ""; !strings.HasSuffix(value, fmt.Sprint(" ", count+1)); {
+			if value != "" {
+				cache.requireReplies(invalidation)
+			}
+			cache.sendCommands("GET {b}k")
+			for value = invalidation; value == invalidation; {
+				value = cache.receiveReply()
+			}
+		}
+		writer.receiveReply()
+	}
+}
+
+func TestSubscriptionsFollowTheirSlot(t *testing.T) {
+	t.Parallel()
+	r := startTwoShards(t, router.Config{})
+	publisher, first, second := r.connectClient(), r.connectClient(), r.connectClient()
+	first.sendCommands("SSUBSCRIBE b a b")
+	first.requireReplies("*3 $10 ssubscribe $1 b :1", "*3 $10 ssubscribe $1 a :2", "*3 $10 ssubscribe $1 b :2")
+	first.requireExchange("GET b", "-ERR Can't execute 'get'...", "PING", "*2 $4 pong $0 ")
+	second.requireExchange("HELLO 3", "%7...", "SSUBSCRIBE b", ">3 $10 ssubscribe $1 b :1")
+	requireDelivery := func(payloads ...string) {
+		t.Helper()
+		for _, payload := range payloads {
+			publisher.sendCommands("SPUBLISH b " + payload)
+		}
+		for _, payload := range payloads {
+			expected := fmt.Sprintf("3 $8 smessage $1 b $%d %s", len(payload), payload)
+			publisher.requireReplies(":2")
+			first.requireReplies("*" + expected)
+			second.requireReplies(">" + expected)
+		}
+	}
+	requireDelivery("1", strings.Repeat("large", 100_000), "", "2")
+	for _, moveChannel := range []func(){func() { r.cluster.Migrate(slotOfB, 1) }, func() { r.cluster.Kill(r.cluster.FindLeader(1)) }} {
+		moveChannel()
+		leader := r.cluster.ConnectNode(r.cluster.FindLeader(1).ClientAddress)
+		r.waitUntil("the leader has both subscribers", func() bool { return leader.PubSubShardNumSub(t.Context(), "b").Val()["b"] == 2 })
+		requireDelivery("3")
+	}
+	first.sendCommands("SUNSUBSCRIBE", "GET b")
+	first.requireReplies("*3 $12 sunsubscribe $1 a :1", "*3 $12 sunsubscribe $1 b :0", "$-1")
+	require.NoError(t, second.conn.Close())
+	r.waitUntil("no subscriber is left", func() bool { return publisher.callCommand("SPUBLISH b 4") == ":0" })
+	first.requireExchange("PING", "+PONG")
+}
+
+func TestSubscriberThatDoesNotReadIsDisconnectedAlone(t *testing.T) {
+	t.Parallel()
+	r := startTwoShards(t, router.Config{})
+	publisher, reader, payload := r.connectClient(), r.connectClient(), strings.Repeat("x", 1<<20)
+	for _, subscriber := range []*testClient{reader, r.connectClient()} {
+		subscriber.requireExchange("SSUBSCRIBE b", "*3...")
+	}
+	for count, reply := 0, ":2"; reply == ":2"; count++ {
+		require.Less(t, count, 200)
+		reply = publisher.callCommand("SPUBLISH b " + payload)
+		reader.requireReplies("*3 $8 smessage $1 b $1048576 xxx...")
+	}
+}
