@@ -42,16 +42,23 @@ func (l *leader) listSilentNodes(now time.Time, hasBacklog bool) (silentNodes []
 		return nil
 	}
 	l.machine.read(func(state *clusterstate.State) {
+		var lateNodes []string
+		upCount := 0
 		for address, node := range state.Nodes {
-			silence := l.heartbeats.measureSilence(address, now)
-			if node.IsDown || silence <= nodeTimeout/2 {
+			if node.IsDown {
 				continue
 			}
-			flaps := l.heartbeats.get(address).flaps
-			if silence > flaps.ExtendTimeout(l.chooseNodeTimeout(state, node, now), now) && !l.isStillFollowed(state, node, now) {
-				silentNodes = append(silentNodes, address)
+			upCount++
+			if l.heartbeats.measureSilence(address, now) > nodeTimeout/2 {
+				lateNodes = append(lateNodes, address)
 			}
 		}
+		l.stalls.RecordCounts(len(lateNodes), upCount, now)
+		silentNodes = slices.DeleteFunc(lateNodes, func(address string) bool {
+			node, flaps := state.Nodes[address], l.heartbeats.get(address).flaps
+			timeout := l.stalls.ExtendTimeout(flaps.ExtendTimeout(l.chooseNodeTimeout(state, node, now), now), now)
+			return l.heartbeats.measureSilence(address, now) <= timeout || l.isStillFollowed(state, node, now)
+		})
 	})
 	return silentNodes
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/slotkv/slotkv/internal/base/concurrent"
 	"github.com/slotkv/slotkv/internal/controller/clusterstate"
 	"github.com/slotkv/slotkv/internal/controller/health"
+	"github.com/slotkv/slotkv/internal/controller/liveness"
 	"github.com/slotkv/slotkv/internal/raft/replica"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
@@ -35,6 +36,7 @@ type leader struct {
 	leaderTerm   *replica.LeaderTerm
 	startedAt    time.Time
 	heartbeats   *heartbeatTable
+	stalls       liveness.StallDetector
 	observations *observationQueue
 	outages      outageMonitor
 	drivers      *driverTable

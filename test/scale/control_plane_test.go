@@ -96,6 +96,7 @@ func (c *cluster) startWorkers() {
 		require.NoError(c.b, err)
 		command := exec.CommandContext(c.b.Context(), os.Args[0])
 		command.Env, command.Stderr = append(os.Environ(), workerVariable+"="+string(config)), os.Stderr
+		command.SysProcAttr = &syscall.SysProcAttr{Setsid: true} // Linux divides CPU time by session, and each controller has one.
 		input, inputErr := command.StdinPipe()
 		output, outputErr := command.StdoutPipe()
 		require.NoError(c.b, errors.Join(inputErr, outputErr, command.Start()))

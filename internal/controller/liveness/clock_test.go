@@ -40,3 +40,14 @@ func TestTimeoutGrowsWhileANodeFlaps(t *testing.T) {
 	}
 	require.Equal(t, time.Second, history.ExtendTimeout(time.Second, now.Add(stableDuration+1)))
 }
+
+func TestOnlyALateMajorityIsAStall(t *testing.T) {
+	var detector StallDetector
+	now := time.Unix(1000, 0)
+	detector.RecordCounts(2, 3, now)
+	detector.RecordCounts(240, 720, now)
+	require.Equal(t, time.Second, detector.ExtendTimeout(time.Second, now))
+	detector.RecordCounts(400, 720, now)
+	require.Equal(t, stallTimeout, detector.ExtendTimeout(time.Second, now))
+	require.Equal(t, time.Second, detector.ExtendTimeout(time.Second, now.Add(stallTimeout)))
+}

@@ -163,19 +163,19 @@ func (p *Pool) switchMapSourceUnlessPushed(version uint64) {
 		p.switchCount = 0
 		return
 	}
-	timeout := pushTimeout << p.switchCount
+	timeout := pushTimeout
 	if heldVersion == 0 {
-		timeout = max(timeout, firstPushTimeout)
+		timeout = firstPushTimeout
 	}
 	p.isAwaitingPush = true
-	time.AfterFunc(timeout, func() {
+	time.AfterFunc(timeout<<p.switchCount, func() {
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
 		p.isAwaitingPush = false
 		switch {
 		case view.GetVersion() >= version:
 			p.switchCount = 0
-		case p.mapSource == source:
+		case p.mapSource == source && (p.sessions[source] == nil || !p.sessions[source].hasUnmergedInput()):
 			p.switchCount = min(p.switchCount+1, maxPushDoublingCount)
 			p.switchMapSource()
 		}

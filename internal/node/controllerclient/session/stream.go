@@ -1,9 +1,11 @@
 package session
 
 import (
+	"bufio"
 	"context"
 	"encoding/json"
 	"errors"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -30,7 +32,12 @@ type session struct {
 	unsent chan api.NodeMessage
 	// heartbeat is the last one that was sent. Pool.mutex guards it.
 	heartbeat api.Heartbeat
+	// isReading is false while the node processes a message.
+	isReading atomic.Bool
 }
+
+// hasUnmergedInput reports whether the node is slower than the controller.
+func (s *session) hasUnmergedInput() bool { return !s.isReading.Load() || s.stream.HasUnreadBytes() }
 
 func (s *session) sendMessage(message api.NodeMessage) {
 	select {
@@ -127,9 +134,16 @@ func (p *Pool) watchLegacyController(index int, stream *transport.MessageStream)
 func (p *Pool) runSession(ctx context.Context, index int, s *session) error {
 	p.addSession(index, s)
 	go p.writeMessages(ctx, index, s)
-	for decoder := json.NewDecoder(s.stream); ; {
+	// A json.Decoder would keep a buffer of the size of the whole map.
+	for reader := bufio.NewReader(s.stream); ; {
+		s.isReading.Store(true)
+		line, err := reader.ReadBytes('\n')
+		s.isReading.Store(false)
+		if err != nil {
+			return err
+		}
 		var message api.ControllerMessage
-		if err := decoder.Decode(&message); err != nil {
+		if err := json.Unmarshal(line, &message); err != nil {
 			return err
 		}
 		if message.MapUpdate != nil {

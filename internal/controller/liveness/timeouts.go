@@ -31,3 +31,28 @@ func (h *FlapHistory) countReturns(now time.Time) int {
 	}
 	return h.returnCount
 }
+
+const (
+	// minStallNodeCount nodes are enough for their marks to load the others.
+	minStallNodeCount = 64
+	stallTimeout      = 30 * time.Second
+)
+
+// StallDetector finds a time in which most nodes are late, as when they all load a new map. The controllers
+// would hardly have a quorum if that many had failed.
+type StallDetector struct{ stalledAt time.Time }
+
+// RecordCounts takes the counts of the nodes that are not marked down.
+func (d *StallDetector) RecordCounts(lateCount, nodeCount int, now time.Time) {
+	if lateCount >= minStallNodeCount && 2*lateCount > nodeCount {
+		d.stalledAt = now
+	}
+}
+
+// ExtendTimeout returns at least stallTimeout during a stall, and for that long after it.
+func (d *StallDetector) ExtendTimeout(timeout time.Duration, now time.Time) time.Duration {
+	if now.Sub(d.stalledAt) < stallTimeout {
+		return max(timeout, stallTimeout)
+	}
+	return timeout
+}
