@@ -21,13 +21,7 @@ const (
 	watchTimeout = 30 * time.Second
 	// minPushInterval lets a burst of updates share one write and one wakeup of the watcher.
 	minPushInterval = 5 * time.Millisecond
-	// pushDelay for each watcher replaces it if that is longer, so a replica makes at most 10,000 writes a second.
-	pushDelay = 100 * time.Microsecond
-	// Moved slots wait slotPushDelay for each watcher of this replica, up to maxSlotPushInterval, after the previous push.
-	// That bounds the wakeups which a series of migrations causes. Its source and destination need no push.
-	slotPushDelay       = 500 * time.Microsecond
-	maxSlotPushInterval = 100 * time.Millisecond
-	maxRequestBytes     = 1 << 10
+	maxRequestBytes = 1 << 10
 )
 
 var keepaliveLine = encodeLine(api.MapUpdate{})
@@ -61,11 +55,9 @@ type feed struct {
 	mutex   sync.Mutex
 	version uint64
 	// lines are the deltas that produced the last len(lines) versions.
-	lines   [][]byte
-	changed chan struct{}
-	// membersChanged is changed, but skips the updates that only move slots.
-	membersChanged chan struct{}
-	watcherCount   atomic.Int64
+	lines        [][]byte
+	changed      chan struct{}
+	watcherCount atomic.Int64
 
 	// completeMutex makes the watchers that need the whole map share one encoding.
 	completeMutex   sync.Mutex
@@ -74,7 +66,7 @@ type feed struct {
 }
 
 func newFeed(exportMap func() api.MapUpdate) *feed {
-	return &feed{exportMap: exportMap, changed: make(chan struct{}), membersChanged: make(chan struct{})}
+	return &feed{exportMap: exportMap, changed: make(chan struct{})}
 }
 
 // publish takes the update that follows the previous one, or a complete update.
@@ -90,10 +82,6 @@ func (f *feed) publish(update api.MapUpdate) {
 	f.version = update.Version
 	close(f.changed)
 	f.changed = make(chan struct{})
-	if !update.MovesOnlySlots() {
-		close(f.membersChanged)
-		f.membersChanged = make(chan struct{})
-	}
 }
 
 // getChanged returns a channel that is closed at the next update.
@@ -101,12 +89,6 @@ func (f *feed) getChanged() <-chan struct{} {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	return f.changed
-}
-
-func (f *feed) getMembersChanged() <-chan struct{} {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	return f.membersChanged
 }
 
 // readAfter returns the lines that bring a watcher from version to newVersion, and a channel that
@@ -147,14 +129,13 @@ func (f *feed) pushUpdates(ctx context.Context, connection net.Conn, version uin
 	defer f.watcherCount.Add(-1)
 	for ctx.Err() == nil {
 		f.nodeTraffic.YieldProcessor()
-		membersChanged := f.getMembersChanged()
 		lines, newVersion, changed := f.readAfter(version)
 		version = newVersion
 		if len(lines) > 0 {
 			if !writeOrClose(connection, joinLines(lines)) {
 				return version
 			}
-			f.waitForNextPush(membersChanged)
+			time.Sleep(max(minPushInterval, time.Duration(f.watcherCount.Load())*api.PushDelayPerWatcher))
 		}
 		select {
 		case <-changed:
@@ -174,16 +155,4 @@ func joinLines(lines [][]byte) []byte {
 		return lines[0]
 	}
 	return slices.Concat(lines...)
-}
-
-func (f *feed) waitForNextPush(membersChanged <-chan struct{}) {
-	watcherCount := time.Duration(f.watcherCount.Load())
-	interval := max(minPushInterval, watcherCount*pushDelay)
-	time.Sleep(interval)
-	if remainder := min(watcherCount*slotPushDelay, maxSlotPushInterval) - interval; remainder > 0 {
-		select {
-		case <-membersChanged:
-		case <-time.After(remainder):
-		}
-	}
 }

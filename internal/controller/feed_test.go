@@ -59,7 +59,8 @@ func TestWatcherReceivesTheMapAndThenDeltas(t *testing.T) {
 	}
 }
 
-func TestMovedSlotsShareAPushAndALeaderChangeDoesNotWait(t *testing.T) {
+func TestUpdatesShareAPushAndTheFirstDoesNotWait(t *testing.T) {
+	const pushInterval = 240 * api.PushDelayPerWatcher
 	synctest.Test(t, func(t *testing.T) {
 		f := newTestFeed(0)
 		f.watcherCount.Store(239)
@@ -80,10 +81,10 @@ func TestMovedSlotsShareAPushAndALeaderChangeDoesNotWait(t *testing.T) {
 			return time.Since(startedAt)
 		}
 		require.NoError(t, decoder.Decode(new(api.MapUpdate)))
-		require.Equal(t, maxSlotPushInterval, measureDelay(api.MapUpdate{Version: 2}, api.MapUpdate{Version: 3}))
-		require.Equal(t, 240*pushDelay, measureDelay(api.MapUpdate{Version: 4, Shards: []api.ShardRecord{{}}}))
-		time.Sleep(maxSlotPushInterval)
+		require.Equal(t, pushInterval, measureDelay(api.MapUpdate{Version: 2}, api.MapUpdate{Version: 3}))
+		require.Equal(t, pushInterval, measureDelay(api.MapUpdate{Version: 4, Shards: []api.ShardRecord{{}}}))
+		time.Sleep(pushInterval)
 		require.Zero(t, measureDelay(api.MapUpdate{Version: 5}))
-		time.Sleep(maxSlotPushInterval)
+		time.Sleep(pushInterval)
 	})
 }

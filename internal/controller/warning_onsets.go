@@ -5,11 +5,14 @@ import (
 	"sync"
 	"time"
 
+	"github.com/slotkv/slotkv/internal/base/clock"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 )
 
 const (
 	warningCheckInterval = time.Second
+	// warningCheckDelayPerShard lengthens that interval beyond 250 shards, which bounds the CPU time of the checks.
+	warningCheckDelayPerShard = 4 * time.Millisecond
 	// inheritancePeriod is how long a new leader may take to detect a condition that began before its term.
 	inheritancePeriod = reportingPeriod + 2*warningCheckInterval
 )
@@ -39,6 +42,9 @@ func (t *onsetTable) update(warnings warningList, leaderStartedAt, now time.Time
 // observeWarnings dates the warnings that begin while nobody requests the status.
 func (l *leader) observeWarnings(ctx context.Context) error {
 	l.waitForReports(ctx)
-	_, err := readState(l, l.newStatusQuery())
-	return err
+	status, err := readState(l, l.newStatusQuery())
+	if err != nil {
+		return err
+	}
+	return clock.Sleep(ctx, time.Duration(len(status.Shards))*warningCheckDelayPerShard)
 }

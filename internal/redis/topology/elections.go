@@ -47,3 +47,10 @@ func (v *View) ListNodesBetween(firstID, lastID string) (nodes []Node) {
 	}
 	return nodes
 }
+
+// CountNodes returns the number of nodes, spares included.
+func (v *View) CountNodes() int {
+	v.mutex.RLock()
+	defer v.mutex.RUnlock()
+	return len(v.nodes)
+}

@@ -77,6 +77,9 @@ const WatchStream = "map.watch"
 // KeepaliveInterval is the longest silence on WatchStream.
 const KeepaliveInterval = 10 * time.Second
 
+// PushDelayPerWatcher times the watchers of a controller separates its pushes to each, which bounds its writes a second.
+const PushDelayPerWatcher = 400 * time.Microsecond
+
 // WatchRequest names the map version that the client has, or 0.
 type WatchRequest struct {
 	Version uint64 `json:"version"`

@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// pushTimeout exceeds the 100 ms for which a controller may delay an update. The first one holds the whole map.
+	// pushTimeout follows the time for which a controller may delay an update. The first one holds the whole map.
 	pushTimeout          = 250 * time.Millisecond
 	firstPushTimeout     = 2 * time.Second
 	maxPushDoublingCount = 6
@@ -163,7 +163,7 @@ func (p *Pool) switchMapSourceUnlessPushed(version uint64) {
 		p.switchCount = 0
 		return
 	}
-	timeout := pushTimeout
+	timeout := pushTimeout + time.Duration(view.CountNodes()/2)*api.PushDelayPerWatcher
 	if heldVersion == 0 {
 		timeout = firstPushTimeout
 	}
