@@ -27,9 +27,14 @@ func (l *leader) detectFailures(ctx context.Context) error {
 	}
 	// The outage is known before its nodes are marked down, so that no repair starts in between.
 	l.machine.read(func(state *clusterstate.State) {
-		command.Notices = l.outages.assessState(state, command.DownNodes, now)
+		for _, notice := range l.outages.assessState(state, command.DownNodes, now) {
+			command.Events = append(command.Events, api.Event{Kind: api.EventOutage, Message: notice})
+		}
+		if l.heartbeats.measureTimeBehind(now) == 0 {
+			command.Events = append(command.Events, l.availability.RecordShards(l.listUnavailableShards(state, now), now)...)
+		}
 	})
-	if len(command.DownNodes)+len(command.Notices) == 0 {
+	if len(command.DownNodes)+len(command.Events) == 0 {
 		return nil
 	}
 	return l.commitIdempotent(ctx, command)

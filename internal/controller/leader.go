@@ -11,6 +11,7 @@ import (
 	"github.com/slotkv/slotkv/internal/controller/clusterstate"
 	"github.com/slotkv/slotkv/internal/controller/health"
 	"github.com/slotkv/slotkv/internal/controller/liveness"
+	"github.com/slotkv/slotkv/internal/controller/outage"
 	"github.com/slotkv/slotkv/internal/raft/replica"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
@@ -37,6 +38,7 @@ type leader struct {
 	startedAt    time.Time
 	heartbeats   *heartbeatTable
 	stalls       liveness.StallDetector
+	availability outage.Availability
 	observations *observationQueue
 	outages      outageMonitor
 	drivers      *driverTable

@@ -79,3 +79,21 @@ func (l *leader) addOutageWarnings(w *warningList, now time.Time) (isExplained f
 	}
 	return func(node api.NodeStatus) bool { return tracker.Explains(newOutageNode(node.NodeIdentity, node.IsDown)) }
 }
+
+// listUnavailableShards returns the argument of outage.Availability.RecordShards. A leader that only
+// cannot reach the controllers still serves.
+func (l *leader) listUnavailableShards(state *clusterstate.State, now time.Time) map[api.ShardID]time.Time {
+	lastReportTimes := map[api.ShardID]time.Time{}
+	for id, shard := range state.Shards {
+		if shard.Leader == "" || l.heartbeats.getLeaderReport(shard, now) != nil && !l.heartbeats.isLeaderLost(shard, now) {
+			continue
+		}
+		receivedAt := l.heartbeats.get(shard.Leader).receivedAt
+		isAwaited := receivedAt.IsZero() && l.heartbeats.measureSilence(shard.Leader, now) <= nodeTimeout
+		isFollowed := slices.ContainsFunc(shard.Replicas, func(address string) bool { return l.heartbeats.isFollowing(shard, address, now) })
+		if !isAwaited && !isFollowed {
+			lastReportTimes[id] = now.Add(-l.heartbeats.measureSilence(shard.Leader, now))
+		}
+	}
+	return lastReportTimes
+}

@@ -10,8 +10,10 @@ import (
 )
 
 const (
-	// maxEventCount holds a rolling restart of 240 shards and a night's plan.
-	maxEventCount = 5000
+	// maxEventCount events of each kind hold a rolling restart of 240 shards, or a night's plan.
+	maxEventCount = 2000
+	// Up to evictionBatchSize new events share one pass over the history.
+	evictionBatchSize = 100
 	// maxEventBytes bounds a message that quotes a request or an error.
 	maxEventBytes = 500
 	// maxActionIDCount bounds the reports of operators' actions that a repeat can find again.
@@ -53,8 +55,24 @@ func (h *History) takeEvents(now time.Time) (events []api.Event) {
 	for index := range events {
 		events[index].Time = now
 	}
-	h.Events = keepLast(append(h.Events, events...), maxEventCount)
+	previousCount := len(h.Events)
+	h.Events = append(h.Events, events...)
+	if len(h.Events)/evictionBatchSize > previousCount/evictionBatchSize {
+		h.evictEvents()
+	}
 	return events
+}
+
+// evictEvents keeps the newest maxEventCount events of each kind, so that one kind cannot displace the others.
+func (h *History) evictEvents() {
+	counts := map[api.EventKind]int{}
+	for _, event := range h.Events {
+		counts[event.Kind]++
+	}
+	h.Events = slices.DeleteFunc(h.Events, func(event api.Event) bool {
+		counts[event.Kind]--
+		return counts[event.Kind] >= maxEventCount
+	})
 }
 
 func isNewProcess(known, observed api.ProcessIdentity) bool {

@@ -62,6 +62,9 @@ func (c Register) apply(s *State, _ time.Time) ([]uint64, error) {
 		s.publishNode(node)
 	}
 	if isNewProcess(node.Process, c.Process) {
+		if !node.Process.StartedAt.IsZero() && !wasDown {
+			s.recordNodeEvent(node, "has crashed, or could not announce its stop")
+		}
 		node.Process = c.Process
 		s.recordNodeEvent(node, "started with version "+c.Process.Version)
 	} else if wasDown {
@@ -203,8 +206,8 @@ type Observe struct {
 	Controllers       []Controller        `json:"controllers,omitempty"`
 	Action            *api.OperatorAction `json:"action,omitempty"`
 	IsBackupCompleted bool                `json:"is_backup_completed,omitempty"`
-	// Notices become events of kind api.EventOutage.
-	Notices []string `json:"notices,omitempty"`
+	// Events get the time of the command.
+	Events []api.Event `json:"events,omitempty"`
 	// ReservedStops are peer addresses.
 	ReservedStops []string  `json:"reserved_stops,omitempty"`
 	ReservedUntil time.Time `json:"reserved_until,omitzero"`
@@ -231,9 +234,7 @@ func (c Observe) apply(s *State, now time.Time) ([]uint64, error) {
 	for _, controller := range c.Controllers {
 		s.observeController(controller)
 	}
-	for _, notice := range c.Notices {
-		s.recordEvent(api.EventOutage, nil, "%s", notice)
-	}
+	s.pendingEvents = append(s.pendingEvents, c.Events...)
 	if c.Action != nil {
 		s.recordAction(*c.Action)
 	}

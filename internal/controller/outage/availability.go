@@ -1,0 +1,51 @@
+package outage
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/slotkv/slotkv/internal/rpc/api"
+)
+
+// minUnavailableTime separates a lost majority from an election.
+const minUnavailableTime = 3 * time.Second
+
+// Availability records the times in which shards had no serving leader. Its zero value is ready for use.
+type Availability struct {
+	periods map[api.ShardID]*unavailablePeriod
+}
+
+type unavailablePeriod struct {
+	startedAt   time.Time
+	isAnnounced bool
+}
+
+// RecordShards takes each shard that is not serving, with the time of its leader's last report.
+// It returns the events of the periods that have begun or ended.
+func (a *Availability) RecordShards(lastReportTimes map[api.ShardID]time.Time, now time.Time) (events []api.Event) {
+	addEvent := func(id api.ShardID, format string, period *unavailablePeriod) {
+		message := fmt.Sprintf(format, id, now.Sub(period.startedAt).Round(time.Second))
+		events = append(events, api.Event{Kind: api.EventOutage, Shards: []api.ShardID{id}, Message: message})
+	}
+	previous := a.periods
+	a.periods = map[api.ShardID]*unavailablePeriod{}
+	for _, id := range slices.Sorted(maps.Keys(lastReportTimes)) {
+		period := previous[id]
+		if period == nil {
+			period = &unavailablePeriod{startedAt: lastReportTimes[id]}
+		}
+		a.periods[id] = period
+		if !period.isAnnounced && now.Sub(period.startedAt) >= minUnavailableTime {
+			period.isAnnounced = true
+			addEvent(id, "the slots of shard %d are unavailable: it has had no serving leader for %v", period)
+		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(previous)) {
+		if a.periods[id] == nil && previous[id].isAnnounced {
+			addEvent(id, "the slots of shard %d are available again after about %v", previous[id])
+		}
+	}
+	return events
+}
