@@ -180,7 +180,11 @@ func (w *workload) flushShard(c *client, g *group) {
 	w.Logf("reply from %s: %v: %s", conn.node.Name, &flush, flush.reply)
 	for _, g := range w.groups {
 		owner, isFixed := w.getFixedOwner(g.slot)
-		if o := flush; (result == executed || result == unknown) && (!isFixed || owner == conn.node.shard) {
+		if o := flush; c.router != nil && (result == executed || result == unknown) {
+			o.group, o.isUnknown = g, result == unknown
+			c.recordRoutedOutcome(conn, &o, result)
+			g.history = append(g.history, &o)
+		} else if (result == executed || result == unknown) && (!isFixed || owner == conn.node.shard) {
 			o.group, o.isUnknown = g, result == unknown || !isFixed
 			g.history = append(g.history, &o)
 		}
@@ -210,7 +214,7 @@ func (w *workload) scanKeys(c *client, g *group) {
 	c.recordEvent("a scan completes")
 	anchor := g.getStoredKey(anchorKey)
 	owner, isFixed := w.getFixedOwner(g.slot)
-	isOwner := isFixed && owner == conn.node.shard && w.spareCount == 0
+	isOwner := c.router != nil || isFixed && owner == conn.node.shard && w.spareCount == 0
 	if isOwner && !w.flushes && strings.HasPrefix(anchor, strings.TrimSuffix(pattern, "*")) && !slices.Contains(keys, anchor) {
 		c.fail("a scan of %s on %s has missed %s: %v", pattern, conn.node.Name, anchor, keys)
 	}

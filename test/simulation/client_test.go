@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"net"
@@ -18,6 +19,7 @@ import (
 const (
 	maxClientCount = 10
 	lostReplyEvent = "a reply is lost"
+	lostReply      = "lost"
 )
 
 // client sends operations and records them. It never resends one, and has no timeout.
@@ -28,8 +30,10 @@ type client struct {
 	isForwarded bool
 	// usesReplicas makes it send READONLY, and send many requests to any replica of a shard.
 	usesReplicas bool
-	routes       map[slot.ID]*member
-	connections  map[*member]*connection
+	// router, if set, gets all its requests.
+	router      *member
+	routes      map[slot.ID]*member
+	connections map[*member]*connection
 }
 
 type connection struct {
@@ -40,6 +44,8 @@ type connection struct {
 	closesAfterWrite bool
 	// splitsWrite sends requests in two segments, after which the node may forward any transaction.
 	splitsWrite bool
+	// unknownOperations is only kept for a router.
+	unknownOperations []*operation
 }
 
 // outcome classifies the reply to an operation.
@@ -74,6 +80,7 @@ func (c *client) connectToSlot(id slot.ID) *connection {
 }
 
 func (c *client) connectToNode(node *member) *connection {
+	node = cmp.Or(c.router, node)
 	if conn := c.connections[node]; conn != nil && conn.process.HasEnded() {
 		c.disconnect(conn)
 	}
@@ -188,6 +195,9 @@ func (c *client) sendPipeline(conn *connection, operations ...*operation) (isExe
 			}
 		}
 		c.Logf("reply from %s: %v: %s", conn.node.Name, o, o.reply)
+		if c.router != nil {
+			c.recordRoutedOutcome(conn, o, outcomes[index])
+		}
 		if outcomes[index] == executed || outcomes[index] == unknown && !o.isRead() {
 			o.group.history = append(o.group.history, o)
 		}
@@ -203,7 +213,7 @@ func (c *client) sendPipeline(conn *connection, operations ...*operation) (isExe
 
 // recordLostReply relies on the node having closed the connection, after which only a forwarded transaction can still run.
 func (c *client) recordLostReply(conn *connection, o *operation) outcome {
-	o.reply, o.isUnknown = "lost", true
+	o.reply, o.isUnknown = lostReply, true
 	delete(c.routes, o.group.slot)
 	c.recordEvent(lostReplyEvent)
 	if !c.isForwarded && !conn.splitsWrite || o.form != transactionForm {

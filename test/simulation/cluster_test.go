@@ -256,6 +256,9 @@ func (h traceHandler) Handle(_ context.Context, record slog.Record) error {
 	if record.Message == snapshotEvent {
 		h.cluster.recordEvent(snapshotEvent)
 	}
+	if record.Message == electionMessage && len(routers) > 0 && h.member.shard != noShard {
+		h.cluster.leaders[h.member.shard] = h.member
+	}
 	h.member.lastLogLine = line
 	h.cluster.Logf("%s %s %s", h.member.Name, record.Level, line)
 	return nil

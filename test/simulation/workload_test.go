@@ -93,6 +93,7 @@ func (w *workload) startClients() {
 		c := newClient(w.cluster, index)
 		c.isForwarded = simulator.WithProbability(0.15)
 		c.usesReplicas = !c.isForwarded && (simulator.WithProbability(0.3) || w.allUseReplicas)
+		c.router = chooseRouter()
 		groups := []*group{w.groups[index%len(w.groups)], w.groups[(index+1)%len(w.groups)]}
 		w.runningCount++
 		go func() {
