@@ -11,6 +11,7 @@ import (
 
 	"github.com/slotkv/slotkv/internal/node"
 	"github.com/slotkv/slotkv/internal/router"
+	"github.com/slotkv/slotkv/internal/server"
 	"github.com/slotkv/slotkv/internal/server/auth"
 	"github.com/slotkv/slotkv/internal/shardclient"
 )
@@ -53,6 +54,8 @@ func newRouterCommand() *cobra.Command {
 	flags.StringVar(&config.Shards.Zone, "zone", "", "zone whose replicas are preferred for reads")
 	flags.DurationVar(&config.RequestTimeout, "request-timeout", shardclient.DefaultTimeout,
 		"time after which a request gets an error; keep it below the clients' timeouts")
+	flags.DurationVar(&config.SlowThreshold, "slowlog-threshold", server.DefaultSlowThreshold,
+		"latency from which a request enters SLOWLOG; negative disables it")
 	flags.IntVar(&config.MaxClients, "max-clients", 0, "limit on client connections (default 100000, if the limit on open files allows)")
 	flags.Var((*byteSize)(&config.ClientMemoryBytes), "client-memory", "memory budget for requests and replies")
 	flags.StringVar(&config.Credentials.TLSDirectory, "tls-dir", "", "directory written by 'slotkv certs'; enables TLS on the router's own ports")

@@ -80,7 +80,7 @@ func (c *connection) submitBatch(first *entry) {
 	} else if r.mode == wire.ModeTransaction && r.watches != nil {
 		request.Watches = r.watches.listWatches()
 	}
-	w.batches = append(w.batches, b)
+	b.memory.Budget, w.batches = &c.router.memory, append(w.batches, b)
 	c.router.shards.Submit(&b.call)
 }
 
@@ -113,12 +113,11 @@ func (b *batch) addSuccessors() {
 // HandleResult implements shardclient.Handler. Another goroutine may own the connection.
 func (b *batch) HandleResult(call *shardclient.Call) {
 	c, w, result := b.connection, b.work, &call.Result
-	b.limitResultMemory()
+	if !b.AdmitReply(measureResult(result.Payload, result.Stream)) {
+		b.dropResult()
+	}
 	b.payload, b.detail = append(b.payload, result.Payload...), append(b.detail, result.Detail...)
 	b.lengths, b.token = append(b.lengths, result.Lengths...), append(b.token[:0], result.Token...)
-	b.memory.Budget = &c.router.memory
-	b.memory.Grow(measureResult(result.Payload, result.Stream))
-	w.unsentBytes.Add(int64(b.memory.GetBytes()))
 	for isPushed := false; !isPushed; {
 		b.nextFinished = w.finished.Load()
 		isPushed = w.finished.CompareAndSwap(b.nextFinished, b)
@@ -126,26 +125,38 @@ func (b *batch) HandleResult(call *shardclient.Call) {
 	c.socket.Wake()
 }
 
-// limitResultMemory drops a large result that the connection cannot hold.
-func (b *batch) limitResultMemory() {
-	c, result, isWrite := b.connection, &b.call.Result, b.call.Request.IsWrite
-	var err outcome.Error
-	switch byteCount := len(result.Payload); {
-	case byteCount <= maxUnrefusedBytes, isWrite && !c.router.memory.IsExceededBy(maxMemoryExcessPercent):
-		return
-	case isWrite:
-		err = errResultDropped
-	case !b.isOldest && (b.work.unsentBytes.Load() >= maxUnsentReplyBytes || c.router.memory.IsUnderPressure()):
-		b.isDeferred = true
-	case !c.hasMemoryFor(byteCount):
-		err = outcome.NewRefusal(outcome.Memory)
+// AdmitReply implements shardclient.ReplyLimiter. It leaves half of client memory to the replies that can be sent at once.
+func (b *batch) AdmitReply(byteCount int) (isAdmitted bool) {
+	switch memory := b.memory.Budget; {
+	case byteCount <= maxUnrefusedBytes && (b.isOldest || b.call.Request.IsWrite), byteCount <= maxPooledRequestBytes:
+		isAdmitted = true
+	case b.call.Request.IsWrite:
+		isAdmitted = !memory.IsExceededBy(maxMemoryExcessPercent)
+	case b.isOldest:
+		isAdmitted = !memory.IsExceeded()
 	default:
-		return
+		isAdmitted = b.work.unsentBytes.Load() < maxUnsentReplyBytes && !memory.IsUnderPressure()
+		b.isDeferred = !isAdmitted
 	}
+	if !isAdmitted {
+		byteCount = 0
+	}
+	growth := byteCount - b.memory.GetBytes()
+	b.memory.Grow(growth)
+	b.work.unsentBytes.Add(int64(growth))
+	return isAdmitted
+}
+
+// dropResult follows a refusal by AdmitReply.
+func (b *batch) dropResult() {
+	result := &b.call.Result
 	if result.Stream != nil {
 		_ = result.Stream.Close() // It only cancels the rest.
 	}
-	*result = shardclient.Result{Err: err}
+	*result = shardclient.Result{Err: outcome.NewRefusal(outcome.Memory)}
+	if b.call.Request.IsWrite {
+		result.Err = errResultDropped
+	}
 }
 
 func (c *connection) collectResults() {

@@ -196,7 +196,7 @@ func (c *connection) hasMemoryFor(byteCount int) bool {
 // queueRequest appends a request for its slot, or refuses it if it would pass a refused one.
 func (c *connection) queueRequest(e *entry) {
 	w, r := c.work, &e.Request
-	r.deadline, r.watches = w.now.Add(c.selectTimeout(e.Slot)), c.watches.addReference()
+	r.arrival, r.deadline, r.watches = w.now, w.now.Add(c.selectTimeout(e.Slot)), c.watches.addReference()
 	w.chargeInput(r)
 	err := c.checkBarrier(e.Slot, r.isWrite)
 	if err.Kind != 0 {

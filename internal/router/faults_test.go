@@ -24,6 +24,7 @@ func TestWritesApplyOnceAndInOrderThroughAPauseOfTheLeader(t *testing.T) {
 	client.requireExchange("INCR {b}k", ":601")
 	r.cluster.Resume(leader)
 	client.requireExchange("INCR {b}k", ":602")
+	require.Contains(t, client.callCommand("SLOWLOG GET -1"), "$4 INCR $4 {b}k $20 (slot 3300, shard 0)")
 }
 
 // pauseShard returns once the router has refused a request to shard 0.

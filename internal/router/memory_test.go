@@ -2,6 +2,8 @@ package router_test
 
 import (
 	"fmt"
+	"io"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -49,4 +51,23 @@ func TestTransactionsShareTheMemoryBudget(t *testing.T) {
 	}
 	refused.requireExchange("MULTI", "+OK", write, "+QUEUED", write, "-OOM...", "EXEC", "-EXECABORT...", "EXISTS {b}k", ":0")
 	holder.requireExchange("EXEC", "*9...")
+}
+
+func TestRandomCommandsAndDisconnectsLeaveNoMemory(t *testing.T) {
+	r, random := startTwoShards(t, longTimeout), rand.New(rand.NewPCG(1, 2))
+	r.connectClient().requireExchange("SETRANGE {a}large 1500000 v", ":1500001")
+	inputs := []string{
+		"MULTI", "EXEC", "DISCARD", "WATCH {a}k", "WATCH {b}k", "UNWATCH", "INCR {a}k", "INCR {b}k", "GET {a}large", "PING", "HELLO 3", "RESET",
+		"BLPOP {a}l {b}l 0.001", "DBSIZE", "EVAL return 0", "AUTH default x", "CLIENT TRACKING ON", "GET {b}k", "GET", "*1\r\n$9",
+	}
+	for range 200 {
+		client := r.connectClient()
+		for range random.IntN(30) {
+			_, _ = io.WriteString(client.conn, inputs[random.IntN(len(inputs))]+"\r\n") // A protocol error closes the connection.
+			time.Sleep(time.Duration(random.IntN(3)) * 500 * time.Microsecond)
+		}
+		require.NoError(t, client.conn.Close())
+	}
+	r.waitUntil("only the idle connection is left", func() bool { return r.GetMetric("connected_clients") == 1 })
+	r.stop()
 }

@@ -91,6 +91,7 @@ func (c *connection) sendReplies() {
 
 // popRequest leaves the order after a refusal to a barrier, which covers the input that has not been parsed yet.
 func (c *connection) popRequest(e *entry) {
+	c.logIfSlow(e)
 	if c.work.queue.Pop() {
 		c.barriers.Raise(e.Slot, outcome.EarlierRefusal, c.work.now)
 	}

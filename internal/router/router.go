@@ -18,8 +18,10 @@ import (
 	"github.com/slotkv/slotkv/internal/base/descriptors"
 	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/redis/topology"
+	"github.com/slotkv/slotkv/internal/server"
 	"github.com/slotkv/slotkv/internal/server/auth"
 	"github.com/slotkv/slotkv/internal/server/clientconn"
+	"github.com/slotkv/slotkv/internal/server/statistics"
 	"github.com/slotkv/slotkv/internal/shardclient"
 )
 
@@ -48,7 +50,9 @@ type Config struct {
 	RequestTimeout time.Duration
 	// AuthTimeout bounds the TLS handshake, and the authentication.
 	AuthTimeout time.Duration
-	MaxClients  int
+	// SlowThreshold is the latency from which a request enters SLOWLOG. A negative one disables the log.
+	SlowThreshold time.Duration
+	MaxClients    int
 	// ClientMemoryBytes bounds the requests, transactions, watched keys and replies of all connections.
 	ClientMemoryBytes int64
 }
@@ -70,6 +74,7 @@ type Router struct {
 	listenerMemory membudget.Budget
 	tracker        keyTracker
 	scripts        scriptCache
+	slowLog        statistics.SlowLog
 	counters       counters
 	// anonymousRole is the role of a client without credentials. It is nil until a node has reported it.
 	anonymousRole atomic.Pointer[auth.Role]
@@ -94,6 +99,7 @@ func New(config Config) (*Router, error) {
 		config: config, startTime: time.Now(), commands: buildCommandEntries(), connections: map[int64]*connection{},
 		handshakes: clientconn.NewHandshakeLimiter(config.ClientMemoryBytes),
 	}
+	r.slowLog.Threshold.Store(int64(cmp.Or(config.SlowThreshold, server.DefaultSlowThreshold)))
 	r.memory.LimitBytes = config.ClientMemoryBytes
 	r.listenerMemory.LimitBytes = r.memory.LimitBytes / 4
 	for range min(max(runtime.GOMAXPROCS(0)/2, 1), maxPollerCount) {

@@ -5,8 +5,6 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/redis/command"
-	"github.com/slotkv/slotkv/internal/redis/resp"
-	"github.com/slotkv/slotkv/internal/server/clientconn"
 	"github.com/slotkv/slotkv/internal/shardclient"
 	"github.com/slotkv/slotkv/internal/shardclient/wire"
 )
@@ -90,14 +88,12 @@ func (w *watchSet) reserveKeys(keys [][]byte) error {
 
 // recordToken takes the result of the WATCH command in payload, which has no token if it has failed.
 func (w *watchSet) recordToken(payload, token []byte) {
-	parser := resp.Parser{Limits: clientconn.AuthenticatedLimits}
-	args, _, err := parser.Parse(nil, payload)
-	if err != nil || len(token) == 0 {
+	if len(token) == 0 {
 		w.isFailed = true
 		return
 	}
 	token = bytes.Clone(token)
-	for _, key := range args[1:] {
+	for _, key := range decodeCommand(payload)[1:] {
 		if w.tokens[string(key)] == nil {
 			w.tokens[string(key)] = token
 		}

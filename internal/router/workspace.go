@@ -30,7 +30,7 @@ type request struct {
 	payload                 []byte
 	commandCount            int
 	isWrite, allowsFollower bool
-	deadline                time.Time
+	arrival, deadline       time.Time
 	// watches is the connection's at the arrival, or nil.
 	watches *watchSet
 	// script is set if payload carries its body to the shard.
@@ -128,10 +128,10 @@ func (w *workspace) chargeReply(r *request) {
 	w.unsentBytes.Add(int64(r.replyBytes))
 }
 
-// measureResult includes what the node may send of a stream before it is read.
+// measureResult includes the buffer of a stream.
 func measureResult(payload []byte, stream io.ReadCloser) int {
 	if stream != nil {
-		return len(payload) + wire.MaxChunkBytes
+		return len(payload) + wire.InitialReplyCredit
 	}
 	return len(payload)
 }

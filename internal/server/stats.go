@@ -16,8 +16,6 @@ import (
 // DefaultSlowThreshold is well above the latency of a commit, so that ordinary requests do not displace an incident.
 const DefaultSlowThreshold = 100 * time.Millisecond
 
-const defaultSlowLogCount = 10
-
 func init() {
 	command.RegisterGroup("server", newContainer("latency",
 		markLinear("the commands", newCommand("histogram", -2, stateful, handleLatencyHistogram,
@@ -101,23 +99,10 @@ func handleLatencyHistogram(c *client, args [][]byte) error {
 // cumulativeCounts is a map reply whose keys and values are integers.
 type cumulativeCounts = session.IntegerMap
 
-func handleSlowLogGet(c *client, args [][]byte) (err error) {
-	limit := int64(defaultSlowLogCount)
-	if len(args) > 3 {
-		return command.NewArityError("slowlog|get")
-	}
-	if len(args) == 3 {
-		if limit, err = command.ParseIntAtLeast(args[2], -1, command.Error("ERR count should be greater than or equal to -1")); err != nil {
-			return err
-		}
-	}
-	entries := c.server.slowLog.ListEntries()
-	if limit >= 0 && limit < int64(len(entries)) {
-		entries = entries[:limit]
-	}
-	var rows []any
-	for _, e := range entries {
-		rows = append(rows, []any{e.ID, e.Time.Unix(), e.Duration.Microseconds(), e.Arguments, e.ClientAddress, e.ClientName})
+func handleSlowLogGet(c *client, args [][]byte) error {
+	rows, err := c.server.slowLog.SelectRows(args)
+	if err != nil {
+		return err
 	}
 	return c.reply(rows)
 }

@@ -44,8 +44,10 @@ func (st *stream) handleReplyFrame(body []byte, now time.Time) error {
 	case reply.ResultCount > max(x.call.Request.CommandCount, 1) && !x.call.retry.IsAbandoned:
 		return fmt.Errorf("call %d has %d commands and %d results", reply.CallID, x.call.Request.CommandCount, reply.ResultCount)
 	case reply.HasMore:
-		x.beginDownload(reply)
-		x.recordProgress(now)
+		if x.admitReply(len(reply.Payload), now) {
+			x.beginDownload(reply)
+			x.recordProgress(now)
+		}
 	default:
 		st.shard.handleReply(x, reply, now)
 	}

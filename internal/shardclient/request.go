@@ -101,6 +101,13 @@ type Handler interface {
 	HandleResult(call *Call)
 }
 
+// ReplyLimiter is an optional part of a Handler, which bounds the memory of the replies that take several frames.
+type ReplyLimiter interface {
+	// AdmitReply is called with the size of such a reply so far, under a lock of the client. After false, a read is refused
+	// with the cause outcome.Memory, and a write gets the outcome that its shard has stored.
+	AdmitReply(byteCount int) bool
+}
+
 // HandlerFunc adapts a function to Handler.
 type HandlerFunc func(call *Call)
 

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/slotkv/slotkv/internal/redis/outcome"
 	"github.com/slotkv/slotkv/internal/shardclient/retry"
 	"github.com/slotkv/slotkv/internal/shardclient/wire"
 )
@@ -74,6 +75,22 @@ func (x *exchange) beginDownload(reply *wire.Reply) {
 	kept.Token = bytes.Clone(reply.Token)
 }
 
+// admitReply closes x if the call's ReplyLimiter has no memory for byteCount bytes of its reply.
+func (x *exchange) admitReply(byteCount int, now time.Time) (isAdmitted bool) {
+	call, st := x.call, x.stream
+	limiter, isLimited := call.Handler.(ReplyLimiter)
+	if !isLimited || x == &call.fence || call.retry.IsAbandoned || limiter.AdmitReply(byteCount) {
+		return true
+	}
+	st.setOutput((&wire.Cancel{CallID: x.callID}).AppendFrame(st.output))
+	if call.retry.IsWrite {
+		st.shard.handleLostReply(x, now)
+	} else {
+		st.shard.handleReply(x, &wire.Reply{Status: wire.StatusError, Err: outcome.NewRefusal(outcome.Memory)}, now)
+	}
+	return false
+}
+
 func (st *stream) handleDataFrame(body []byte, now time.Time) error {
 	var data wire.Data
 	err := data.Decode(body)
@@ -92,6 +109,9 @@ func (st *stream) handleDataFrame(body []byte, now time.Time) error {
 		return t.result.addChunk(data)
 	case len(t.reply.Payload)+len(data.Chunk) > wire.InitialReplyCredit:
 		return fmt.Errorf("the reply of call %d exceeds its credit", data.CallID)
+	}
+	if !x.admitReply(len(t.reply.Payload)+len(data.Chunk), now) {
+		return nil
 	}
 	t.reply.Payload = append(t.reply.Payload, data.Chunk...)
 	x.recordProgress(now)

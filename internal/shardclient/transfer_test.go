@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/slotkv/slotkv/internal/redis/outcome"
 	"github.com/slotkv/slotkv/internal/shardclient/wire"
 )
 
@@ -92,5 +93,25 @@ func TestIncompleteReplyIsRetriedUnseen(t *testing.T) {
 			}
 		})
 		f.requirePayload(":1\r\n", tickInterval, f.startRequest(newRequest("INCR a")))
+	})
+}
+
+// limitedHandler admits replies up to maxBytes.
+type limitedHandler struct {
+	HandlerFunc
+	maxBytes int
+}
+
+func (h limitedHandler) AdmitReply(byteCount int) bool { return byteCount <= h.maxBytes }
+
+func TestReplyLimiterEndsTheDownloadOfARead(t *testing.T) {
+	runFixture(t, Config{}, func(f *fixture) {
+		for _, maxBytes := range []int{0, 3 * wire.MaxChunkBytes} {
+			errs := make(chan outcome.Error, 1)
+			handler := limitedHandler{func(call *Call) { errs <- call.Result.Err }, maxBytes}
+			f.client.Submit(&Call{Request: newRequest("REPEAT 8000000"), Handler: handler})
+			require.Equal(f, outcome.NewRefusal(outcome.Memory), <-errs)
+		}
+		f.requirePayload(":1\r\n", 0, f.startRequest(newRequest("INCR a")))
 	})
 }

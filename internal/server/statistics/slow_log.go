@@ -14,6 +14,7 @@ import (
 const (
 	// SlowLogCapacity is the number of entries that a SlowLog keeps.
 	SlowLogCapacity        = 128
+	defaultSlowLogCount    = 10
 	maxLoggedArgumentCount = 31
 	maxLoggedArgumentBytes = 128
 )
@@ -59,6 +60,27 @@ func (l *SlowLog) ListEntries() []SlowEntry {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	return slices.Clone(l.entries)
+}
+
+// SelectRows returns the reply to the SLOWLOG GET command args.
+func (l *SlowLog) SelectRows(args [][]byte) (rows []any, err error) {
+	limit := int64(defaultSlowLogCount)
+	if len(args) > 3 {
+		return nil, command.NewArityError("slowlog|get")
+	}
+	if len(args) == 3 {
+		if limit, err = command.ParseIntAtLeast(args[2], -1, command.Error("ERR count should be greater than or equal to -1")); err != nil {
+			return nil, err
+		}
+	}
+	entries := l.ListEntries()
+	if limit >= 0 && limit < int64(len(entries)) {
+		entries = entries[:limit]
+	}
+	for _, e := range entries {
+		rows = append(rows, []any{e.ID, e.Time.Unix(), e.Duration.Microseconds(), e.Arguments, e.ClientAddress, e.ClientName})
+	}
+	return rows, nil
 }
 
 // ClearEntries keeps the sequence of IDs.
