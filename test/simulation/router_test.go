@@ -77,6 +77,11 @@ func init() {
 				[]edit{{"shard/deduplication/table.go", "\t\treturn nil, ErrFenced\n", ""}}},
 			{"a router reports an abandoned write as not executed", "routed failover", wrongAnswer,
 				[]edit{{"shardclient/shard_client.go", "retry.Finished, errAbandoned", "retry.Finished, errCancelled"}}},
+			{"a router sends a pipeline's requests on one slot concurrently", "routed failover", wrongAnswer, []edit{
+				{"router/dispatch.go", "\terr := c.checkBarrier(e.Slot, r.isWrite)\n", "\terr := outcome.Error{}\n\te.Slot += slot.ID(w.queue.Len()%8) * slot.Count\n"},
+				{"shardclient/client.go", "\tcall.isCancelled.Store(false)\n", "\tcall.isCancelled.Store(false)\n\trequest.Slot %= 256\n"},
+				{"shardclient/routing_table.go", "c.routes.owners[id].Load()", "c.routes.owners[id%slot.Count].Load()"},
+			}},
 			{"a request passes an abandoned write", "abandoned write", wrongAnswer,
 				[]edit{{"shardclient/barriers.go", "t.count.Load() == 0", "true"}}},
 		},
