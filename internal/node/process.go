@@ -4,6 +4,7 @@ package node
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io/fs"
 	"log/slog"
@@ -19,6 +20,7 @@ import (
 	"github.com/gofrs/flock"
 
 	"github.com/slotkv/slotkv/internal/base/buildinfo"
+	"github.com/slotkv/slotkv/internal/raft/core"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 	"github.com/slotkv/slotkv/internal/server/auth"
@@ -137,7 +139,11 @@ func (p *process) servePeers() error { return p.endpoint.Serve(p.peerListener) }
 // exitOnFault ends the process at once, because state that failed to reach the disk must not be
 // served or acknowledged. The next start repairs the replica from its peers.
 func (p *process) exitOnFault(err error) {
-	p.logFatalError("stopping after a storage fault", err)
+	message := "stopping after a storage fault"
+	if errors.Is(err, core.ErrOldPeer) {
+		message = "stopping beside an unsupported release"
+	}
+	p.logFatalError(message, err)
 	os.Exit(1)
 }
 
