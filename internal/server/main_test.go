@@ -9,13 +9,13 @@ import (
 func TestMain(m *testing.M) { simulator.RunTests(m) }
 
 func init() {
-	// These need the buffers and resets of real TCP.
+	// These need the buffers, options and resets of real TCP.
 	simulator.UseRealTime(
 		TestPipelineLargerThanSocketBuffersDoesNotDeadlock, TestDelegatedRepliesSurviveFullSockets, TestSlowReaderLeavesLittleInTheKernel,
 		TestSlowReaderIsDisconnectedUnderMemoryPressure, TestSlowReadersOfSmallRepliesCountAgainstTheBudget,
 		TestResetBehindAnIncompleteRequestClosesTheConnection, TestCloseDeliversTheReplyOfACommittedCommand,
 		TestCloseAcceptsInputUntilIoredisCloses, TestWriteOfAClosedConnectionIsNotForwarded,
-		TestConnectionAcceptedDuringShutdownIsClosedWithoutAnError,
+		TestConnectionAcceptedDuringShutdownIsClosedWithoutAnError, TestHalfClosedClientGetsRepliesAndEndOfFile,
 	)
 	// These need computation that takes time, or a child process.
 	simulator.UseRealTime(

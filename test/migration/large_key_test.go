@@ -11,7 +11,11 @@ import (
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/testutil/clustertest"
+	"github.com/slotkv/slotkv/internal/testutil/simulator"
 )
+
+// Computation takes no virtual time, so it could not cause an election there.
+func init() { simulator.UseRealTime(TestLargeKeyMovesWhileItIsUpdated) }
 
 func listTerms(t *testing.T, cluster *clustertest.Cluster) (terms []uint64) {
 	status, err := cluster.Admin.GetStatus(t.Context())
