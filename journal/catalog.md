@@ -18,7 +18,7 @@ These were decided by counterexample, not by measurement.
 | Versions | One counter: recovered controllers reuse a number that a silent shard holds. A gap at each rebuild, as for epochs: a second recovery skips to the same number. With one version for the document, a change of one section also reverts the others. | A version for each section, at least the Unix time, with ties ordered by value. A wrong clock can only make an unconfirmed change lose. |
 | Distribution | A version in each heartbeat: every node would pay for a rare change. | The controllers' leader calls unconfirmed shards, at most 16 a second. After a forced recovery the shard serves with its older copy until that call. |
 | Backups | Omit it: a new cluster would serve the restored keys unprotected. Restore it always: undoing a bad release would undo settings too. | A restore sets only the sections that were never set. |
-| Enforcement | The declared keys: scripts write others, and declare keys that they only read. `ModifiedKeys`: it includes expirations, so a read-only transaction would get null. | A count of guarded changes that expirations skip and rollbacks restore. |
+| Enforcement | The declared keys: scripts write others, and declare keys that they only read. `ModifiedKeys`: it includes expirations, so a read-only transaction would get null. Changes alone: a write [has no effect](bugs/transactions/write-without-effect-needs-no-watch.md) if a concurrent client has made it. | A count of guarded writes that expirations skip and rollbacks restore. |
 
 ## What failed
 

@@ -34,11 +34,12 @@ func TestExecIsNullIfItWritesAnUnwatchedKeyThatRequiresAWatch(t *testing.T) {
 		"MULTI", "+OK", "EVAL return(redis.call('incr','{b}wallet')) 1 {b}k", queued, "EXEC", "*-1",
 		"MULTI", "+OK", "ONCE {b}token 100 INCR {b}wallet", queued, "EXEC", "*-1",
 		"EXISTS {b}k {b}token", ":0",
-		"MULTI", "+OK", "GET {b}wallet", queued, "SETNX {b}wallet 5", queued, "INCR {b}k", queued, "EXEC", "*3 $1 1 :0 :1",
+		"MULTI", "+OK", "SETNX {b}wallet 5", queued, "INCR {b}k", queued, "EXEC", "*-1",
+		"MULTI", "+OK", "GET {b}wallet", queued, "INCR {b}k", queued, "EXEC", "*2 $1 1 :1",
 		"WATCH {b}wallet", "+OK", "MULTI", "+OK", "INCR {b}wallet", queued, "SPUBLISH {b}news sent", queued, "EXEC", "*2 :2 :1",
 	)
 	require.Contains(t, subscriber.receive(), "sent")
-	require.Contains(t, client.call("INFO stats"), "rejected_unwatched_transactions:4")
+	require.Contains(t, client.call("INFO stats"), "rejected_unwatched_transactions:5")
 }
 
 func TestForwardedExecNeedsItsRequiredWatch(t *testing.T) {

@@ -138,11 +138,11 @@ func newBitFieldHandler(allowsWrites bool) func(*Context) error {
 			c.WriteStringRange(&record, requiredLength, nil)
 		}
 		c.Reply.WriteArrayHeader(len(operations))
-		start := c.CreateSavepoint()
+		compactor := c.NewCommandCompactor()
 		for index := range operations {
 			c.applyBitFieldOperation(&record, &operations[index])
-			c.CompactWritesAfter(start)
-			if err := c.CheckEffectSize(); err != nil {
+			err = compactor.CompactWrites()
+			if err != nil {
 				return err
 			}
 		}

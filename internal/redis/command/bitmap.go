@@ -19,7 +19,7 @@ func init() {
 		&Command{Name: "setbit", Arity: 4, Flags: Write, Keys: FirstKey, Handler: runSetBit, Complexity: "O(1)", Note: "Padding takes no space."},
 		&Command{Name: "bitcount", Arity: -2, Flags: ReadOnly, Keys: FirstKey, Handler: runBitCount, Complexity: inRange},
 		&Command{Name: "bitpos", Arity: -3, Flags: ReadOnly, Keys: FirstKey, Handler: runBitPos, Complexity: inRange},
-		&Command{Name: "bitop", Arity: -4, Flags: Write, Keys: KeySpec{First: 2, Last: -1, Step: 1}, Handler: runBitOp,
+		&Command{Name: "bitop", Arity: -4, Flags: Write, Keys: KeySpec{First: 2, Last: -1, Step: 1, written: onlyFirstKey}, Handler: runBitOp,
 			Complexity: "O(N*K) for K strings, the longest of length N", Note: BuildNote},
 	)
 }

@@ -139,6 +139,7 @@ func (c *Context) Run(command *Command, args [][]byte) error {
 		c.OnRead(command, args)
 	}
 	if err == nil && command.Has(Write) && command.Scope == ScopeSlot && c.Txn != nil {
+		c.guardWrittenKeys(command, args)
 		return c.CheckEffectSize()
 	}
 	return err

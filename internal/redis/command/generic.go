@@ -16,7 +16,8 @@ func init() {
 		&Command{Name: "type", Arity: 2, Flags: ReadOnly | Fast, Keys: FirstKey, Handler: runType, Complexity: "O(1)", Note: "The type of a ONCE token is `once`."},
 		&Command{Name: "rename", Arity: 3, Flags: Write, Keys: FirstTwoKeys, Handler: newRenameHandler(true), Complexity: "O(1)"},
 		&Command{Name: "renamenx", Arity: 3, Flags: Write | Fast, Keys: FirstTwoKeys, Handler: newRenameHandler(false), Complexity: "O(1)"},
-		&Command{Name: "copy", Arity: -3, Flags: Write, Keys: FirstTwoKeys, Handler: runCopy, Complexity: "O(N) in the size of the value", Note: BuildNote},
+		&Command{Name: "copy", Arity: -3, Flags: Write, Keys: sourceAndDestination, Handler: runCopy,
+			Complexity: "O(N) in the size of the value", Note: BuildNote},
 	)
 }
 

@@ -30,9 +30,9 @@ func init() {
 	} {
 		command := &Command{Name: row.name, Arity: row.arity, Flags: ReadOnly, Keys: FirstKey, Handler: newGeoSearchHandler(row.query), Complexity: complexity, Note: note}
 		if row.query.acceptsStore {
-			command.Flags, command.Keys.AppendExtra = Write, row.query.syntax.appendDestination
+			command.Flags, command.Keys.AppendExtra, command.Keys.written = Write, row.query.syntax.appendDestination, keysAfterFirst
 		} else if row.query.syntax == syntaxSearchStore {
-			command.Flags, command.Keys = Write, FirstTwoKeys
+			command.Flags, command.Keys = Write, destinationAndSource
 		}
 		RegisterGroup(geoGroup, command)
 	}

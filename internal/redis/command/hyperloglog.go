@@ -13,7 +13,7 @@ func init() {
 		&Command{Name: "pfadd", Arity: -2, Flags: Write | Fast, Keys: FirstKey, Handler: runPFAdd, Complexity: "O(1) per element"},
 		&Command{Name: "pfcount", Arity: -2, Flags: ReadOnly, Keys: AllKeys, Handler: runPFCount, Complexity: inKeys,
 			Note: "Never writes, so it does not cache the count in the string's header."},
-		&Command{Name: "pfmerge", Arity: -2, Flags: Write, Keys: AllKeys, Handler: runPFMerge, Complexity: inKeys},
+		&Command{Name: "pfmerge", Arity: -2, Flags: Write, Keys: destinationAndSources, Handler: runPFMerge, Complexity: inKeys},
 	)
 }
 

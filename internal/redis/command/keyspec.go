@@ -22,6 +22,31 @@ type KeySpec struct {
 	// HidesExtra lets clients route by First alone. For "movablekeys", redis-py asks one fixed node for the
 	// keys of every call, and fails for good if that node dies.
 	HidesExtra bool
+	// written matters only for a command with the flag Write.
+	written keySelection
+}
+
+// keySelection names the keys that a command writes itself. It only reads the others, or passes them to other commands.
+type keySelection uint8
+
+const (
+	everyKey keySelection = iota
+	onlyFirstKey
+	keysAfterFirst
+	noKey
+)
+
+func (s keySelection) selectKeys(keys [][]byte) [][]byte {
+	switch s {
+	case everyKey:
+		return keys
+	case onlyFirstKey:
+		return keys[:1]
+	case keysAfterFirst:
+		return keys[1:]
+	default:
+		return nil
+	}
 }
 
 // The common key positions.
@@ -32,6 +57,10 @@ var (
 	AllKeys      = KeySpec{First: 1, Last: -1, Step: 1}
 	// AllKeysButLast leaves out the timeout of a blocking command.
 	AllKeysButLast = KeySpec{First: 1, Last: -2, Step: 1}
+
+	destinationAndSource  = KeySpec{First: 1, Last: 2, Step: 1, written: onlyFirstKey}
+	destinationAndSources = KeySpec{First: 1, Last: -1, Step: 1, written: onlyFirstKey}
+	sourceAndDestination  = KeySpec{First: 1, Last: 2, Step: 1, written: keysAfterFirst}
 )
 
 // AppendKeys appends the keys among args, which must have passed Lookup. An

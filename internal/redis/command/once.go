@@ -21,7 +21,7 @@ var onceCommand *Command
 func init() {
 	onceCommand = &Command{
 		Name: "once", Arity: -3, Flags: Write | NoScript, Handler: runOnce,
-		Keys:       KeySpec{First: 1, Last: 1, Step: 1, AppendExtra: appendWrappedKeys, HidesExtra: true},
+		Keys:       KeySpec{First: 1, Last: 1, Step: 1, AppendExtra: appendWrappedKeys, HidesExtra: true, written: noKey},
 		Complexity: "That of the wrapped command",
 		Note: "Only in slotkv: `ONCE token-key lifetime [command [argument ...]]` runs the command at most once per token. " +
 			"The lifetime is `EXAT unix-seconds`, `PXAT unix-milliseconds` or a TTL in seconds. " +

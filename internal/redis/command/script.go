@@ -21,7 +21,7 @@ func init() {
 		complexity = "That of the script"
 		evalNote   = "A runtime error rolls the script back. It may use only the slot of its keys, for 1 s by default and 64 MB."
 	)
-	keys := KeySpec{CountIndex: 2}
+	keys := KeySpec{CountIndex: 2, written: noKey}
 	RegisterGroup("scripting",
 		&Command{Name: "eval", Arity: -3, Flags: Write | NoScript, Keys: keys, Handler: newEvalHandler(findProgramByBody, false), Complexity: complexity, Note: evalNote},
 		&Command{Name: "evalsha", Arity: -3, Flags: Write | NoScript, Keys: keys, Handler: newEvalHandler(findProgramByDigest, false), Complexity: complexity, Note: evalNote},

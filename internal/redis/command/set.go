@@ -38,7 +38,8 @@ func init() {
 	} {
 		RegisterGroup("set",
 			&Command{Name: variant.name, Arity: -2, Flags: ReadOnly, Keys: AllKeys, Handler: newCombineHandler(variant.operation), Complexity: variant.complexity},
-			&Command{Name: variant.name + "store", Arity: -3, Flags: Write, Keys: AllKeys, Handler: newCombineStoreHandler(variant.operation),
+			&Command{Name: variant.name + "store", Arity: -3, Flags: Write, Keys: destinationAndSources,
+				Handler:    newCombineStoreHandler(variant.operation),
 				Complexity: variant.complexity, Note: BuildNote},
 		)
 	}

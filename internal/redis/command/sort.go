@@ -17,7 +17,8 @@ func init() {
 		note       = "Sorts in memory: the elements up to the end of LIMIT must fit in 64 MB. ALPHA compares bytes."
 	)
 	RegisterGroup("generic",
-		&Command{Name: "sort", Arity: -2, Flags: Write, Keys: KeySpec{First: 1, Last: 1, Step: 1, AppendExtra: appendSortDestination},
+		&Command{Name: "sort", Arity: -2, Flags: Write,
+			Keys:    KeySpec{First: 1, Last: 1, Step: 1, AppendExtra: appendSortDestination, written: keysAfterFirst},
 			Handler: newSortHandler(true), Complexity: complexity, Note: note},
 		&Command{Name: "sort_ro", Arity: -2, Flags: ReadOnly, Keys: FirstKey, Handler: newSortHandler(false), Complexity: complexity, Note: note},
 	)

@@ -64,7 +64,7 @@ func (c *Context) RunTransaction(t *Transaction) error {
 
 func (c *Context) runQueuedCommands(t *Transaction, hasToken bool) error {
 	if !t.IsPipeline {
-		c.watchGuard = watchGuard{c.Host, t.IsWatched}
+		c.watchGuard = watchGuard{host: c.Host, isWatched: t.IsWatched}
 		c.WriteGuard = &c.watchGuard
 		defer func() { c.WriteGuard, c.watchGuard = nil, watchGuard{} }()
 	}
@@ -110,6 +110,19 @@ func (c *Context) abortTransaction(t *Transaction, failedIndex int, failed *Comm
 type watchGuard struct {
 	host      Host
 	isWatched func(key []byte) bool
+	// keyBuffer saves guardWrittenKeys an allocation.
+	keyBuffer [4][]byte
+}
+
+// guardWrittenKeys follows a write command. Its keys need their watch even if it has changed nothing, because the
+// client whose update a dropped WATCH has missed may have made the same change.
+func (c *Context) guardWrittenKeys(command *Command, args [][]byte) {
+	if c.WriteGuard == nil {
+		return
+	}
+	for _, key := range command.Keys.written.selectKeys(command.AppendKeys(c.watchGuard.keyBuffer[:0], args)) {
+		c.CountGuardedWrite(key)
+	}
 }
 
 // IsGuarded implements keyspace.WriteGuard.

@@ -123,3 +123,41 @@ func TestOverwrittenWritesAreRefundedToTheMemoryBudget(t *testing.T) {
 	executor.SetMemoryBudget(&membudget.Budget{LimitBytes: 16 << 20})
 	require.Equal(t, "nil", executor.Do("eval", "for i = 1, 20000 do redis.call('append', KEYS[1], '0123456789') end", "1", "k"))
 }
+
+// A write has no effect if a concurrent client has just made it, which is the conflict that a dropped WATCH hides.
+func TestWriteWithoutEffectNeedsItsWatch(t *testing.T) {
+	executor := commandtest.NewExecutor(t)
+	executor.RequiredWatchPattern = "{t}guarded"
+	for _, line := range []string{
+		"hdel {t}guarded sword", "del {t}other {t}guarded", "set {t}guarded 1 xx", "smove {t}guarded {t}other sword",
+		"lmove {t}other {t}guarded left left", "lmpop 2 {t}other {t}guarded left", "sunionstore {t}guarded {t}other",
+		"copy {t}other {t}guarded", "sort {t}other store {t}guarded", "georadius {t}other 0 0 1 m store {t}guarded",
+		"once {t}token 100 srem {t}guarded sword", "eval return(redis.call('del','{t}guarded')) 1 {t}other",
+	} {
+		require.Equal(t, "nil", runTransaction(t, executor, line, "incr {t}gold"), line)
+	}
+	executor.Require("exists {t}gold {t}token", "0")
+}
+
+func TestSourceKeyOfAWriteNeedsNoWatch(t *testing.T) {
+	for _, line := range []string{
+		"sunionstore {t}other {t}guarded", "zinterstore {t}other 1 {t}guarded", "zrangestore {t}other {t}guarded 0 -1",
+		"bitop and {t}other {t}guarded", "pfmerge {t}other {t}guarded", "copy {t}guarded {t}other",
+		"sort {t}guarded", "sort {t}guarded store {t}other", "georadius {t}guarded 0 0 1 m",
+		"geosearchstore {t}other {t}guarded fromlonlat 0 0 byradius 1 m", "once {t}guarded 100 incr {t}other",
+		"once {t}token 100 get {t}guarded", "eval return(redis.call('get',KEYS[1])) 1 {t}guarded",
+		"eval redis.pcall('incrby',KEYS[1],'x') 1 {t}guarded",
+	} {
+		executor := commandtest.NewExecutor(t)
+		executor.RequiredWatchPattern = "{t}guarded"
+		require.Regexp(t, ` 1]$`, runTransaction(t, executor, line, "incr {t}gold"), line)
+	}
+}
+
+func TestRepeatedBitFieldCommandsDoNotExceedTheSizeLimit(t *testing.T) {
+	executor := commandtest.NewExecutor(t)
+	executor.Require("set {t}a "+strings.Repeat("x", 100_000), "OK")
+	executor.Do("bitfield", "{t}a", "set", "u32", "0", "0")
+	reply := runTransaction(t, executor, slices.Repeat([]string{"bitfield {t}a incrby u32 0 1"}, 40_000)...)
+	require.True(t, strings.HasSuffix(reply, " [40000]]"), "%.200s", reply)
+}

@@ -25,7 +25,9 @@ func init() {
 		RegisterGroup(sortedSetGroup,
 			&Command{Name: variant.name, Arity: -3, Flags: ReadOnly, Keys: KeySpec{CountIndex: 1}, Complexity: variant.complexity + sorting, Note: readNote,
 				Handler: newScoreCombineHandler(combination{name: variant.name, operation: variant.operation, output: repliesEntries})},
-			&Command{Name: variant.name + "store", Arity: -4, Flags: Write, Keys: KeySpec{First: 1, Last: 1, Step: 1, CountIndex: 2}, Complexity: variant.complexity + sorting, Note: storeNote,
+			&Command{Name: variant.name + "store", Arity: -4, Flags: Write,
+				Keys:       KeySpec{First: 1, Last: 1, Step: 1, CountIndex: 2, written: onlyFirstKey},
+				Complexity: variant.complexity + sorting, Note: storeNote,
 				Handler: newScoreCombineHandler(combination{name: variant.name + "store", operation: variant.operation, output: storesEntries})},
 		)
 	}

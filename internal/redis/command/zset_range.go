@@ -37,7 +37,8 @@ func init() {
 	}
 	const removal = "O(log N); the space of a long range is reclaimed in the background"
 	RegisterGroup(sortedSetGroup,
-		&Command{Name: "zrangestore", Arity: -5, Flags: Write, Keys: FirstTwoKeys, Handler: runZRangeStore, Complexity: "O(log N + M log M) for M members stored", Note: storeNote},
+		&Command{Name: "zrangestore", Arity: -5, Flags: Write, Keys: destinationAndSource, Handler: runZRangeStore,
+			Complexity: "O(log N + M log M) for M members stored", Note: storeNote},
 		&Command{Name: "zcount", Arity: 4, Flags: ReadOnly | Fast, Keys: FirstKey, Handler: newCountHandler(byScore, false), Complexity: "O(log N)"},
 		&Command{Name: "zlexcount", Arity: 4, Flags: ReadOnly | Fast, Keys: FirstKey, Handler: newCountHandler(byMember, false), Complexity: "O(log N)", Note: lexNote},
 		&Command{Name: "zremrangebyrank", Arity: 4, Flags: Write | FreesSpace, Keys: FirstKey, Handler: newCountHandler(byRank, true), Complexity: removal},

@@ -254,7 +254,7 @@ func (t *Transaction) markReady() {
 
 func (t *Transaction) addModifiedKey(key []byte) {
 	t.writeCount++
-	t.countGuardedWrite(key)
+	t.CountGuardedWrite(key)
 	if count := len(t.ModifiedKeys); count > 0 && bytes.Equal(t.ModifiedKeys[count-1], key) {
 		return
 	}

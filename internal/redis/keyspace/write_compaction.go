@@ -8,23 +8,46 @@ const minCompactedBytes = 1 << 20
 // CompactWrites drops the writes that later ones have replaced, so that the size limit and the memory budget count
 // what a transaction commits. A small change of a value can rewrite kilobytes of it. The call takes amortized constant
 // time for each written byte, and invalidates every Savepoint.
-func (t *Transaction) CompactWrites() { t.CompactWritesAfter(Savepoint{}) }
-
-// CompactWritesAfter is CompactWrites that keeps savepoint and the earlier ones valid.
-func (t *Transaction) CompactWritesAfter(savepoint Savepoint) {
-	if t.Txn == nil {
-		return
+func (t *Transaction) CompactWrites() {
+	if t.Txn != nil {
+		t.compactWritesAfter(Savepoint{}, &t.compactedBytes)
 	}
+}
+
+// CommandCompactor compacts the writes of one command, and so keeps the savepoint of its script valid. It has its own
+// compactedBytes, because it leaves the replaced writes of earlier commands to CompactWrites.
+type CommandCompactor struct {
+	transaction    *Transaction
+	start          Savepoint
+	compactedBytes int
+}
+
+// NewCommandCompactor precedes the writes that it covers.
+func (t *Transaction) NewCommandCompactor() CommandCompactor {
+	return CommandCompactor{t, t.CreateSavepoint(), len(t.Txn.GetEffects())}
+}
+
+// CompactWrites fails with ErrEffectsTooLarge at most minCompactedBytes after the effects have exceeded MaxEffectBytes.
+func (c *CommandCompactor) CompactWrites() error {
+	wasDue := c.transaction.compactWritesAfter(c.start, &c.compactedBytes)
+	if !wasDue {
+		return nil
+	}
+	return c.transaction.CheckEffectSize()
+}
+
+func (t *Transaction) compactWritesAfter(savepoint Savepoint, compactedBytes *int) (wasDue bool) {
 	effectBytes := len(t.Txn.GetEffects())
-	if !t.mayCompact() || effectBytes < min(2*t.compactedBytes, MaxEffectBytes) {
-		return
+	if effectBytes < max(*compactedBytes+minCompactedBytes, min(*compactedBytes*2, MaxEffectBytes)) {
+		return false
 	}
 	// Far from the limit, a small gain does not justify the copy.
 	if effectBytes > MaxEffectBytes/2 || t.Txn.MeasureFinalBytes() < effectBytes*3/4 {
 		t.Txn.CompactWrites(savepoint.writes)
 		t.ModifiedKeys, t.ReadyKeys, t.keyArena = cloneDistinctKeys(t.ModifiedKeys), cloneDistinctKeys(t.ReadyKeys), nil
 	}
-	t.compactedBytes = len(t.Txn.GetEffects())
+	*compactedBytes = len(t.Txn.GetEffects())
+	return true
 }
 
 func (t *Transaction) mayCompact() bool {

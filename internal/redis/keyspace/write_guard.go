@@ -1,20 +1,21 @@
 package keyspace
 
-// WriteGuard selects the keys whose change HasGuardedWrites reports.
+// WriteGuard selects the keys whose writes HasGuardedWrites reports.
 type WriteGuard interface{ IsGuarded(key []byte) bool }
 
-// HasGuardedWrites reports whether a key of WriteGuard has changed. Expirations, ONCE tokens and changes that were
+// HasGuardedWrites reports whether a key of WriteGuard was written. Expirations, ONCE tokens and writes that were
 // rolled back do not count.
 func (t *Transaction) HasGuardedWrites() bool { return t.changes.guardedWriteCount > 0 }
 
-func (t *Transaction) countGuardedWrite(key []byte) {
+// CountGuardedWrite records a write of key, which need not change it.
+func (t *Transaction) CountGuardedWrite(key []byte) {
 	t.isLastWriteGuarded = t.WriteGuard != nil && t.WriteGuard.IsGuarded(key)
 	if t.isLastWriteGuarded {
 		t.changes.guardedWriteCount++
 	}
 }
 
-// exemptLastWrite reverts the last countGuardedWrite.
+// exemptLastWrite reverts the last CountGuardedWrite.
 func (t *Transaction) exemptLastWrite() {
 	if t.isLastWriteGuarded {
 		t.changes.guardedWriteCount--

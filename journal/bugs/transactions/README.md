@@ -49,3 +49,4 @@ Common causes:
 - [The memory of former watches was never returned](watch-tables-keep-their-memory.md)
 - [A woken blocking command that waited for memory stalled its hash tag for 20 s](woken-command-waits-for-memory-lease.md)
 - [Woken blocking commands stalled the other keys of their hash tag](woken-commands-stall-other-keys.md)
+- [An item was sold twice although its inventory required a watch](write-without-effect-needs-no-watch.md)
