@@ -40,6 +40,7 @@ type transaction struct {
 	isFailed    bool
 	isCrossSlot bool
 	hasRun      bool
+	hasMSet     bool
 	// redirect is the MOVED error of the first command with a key, which all later ones repeat.
 	redirect string
 	route    route
@@ -128,7 +129,7 @@ func (c *client) queueCommand(cmd *command.Command, args [][]byte) {
 
 func (c *client) pushCommand(cmd *command.Command, args [][]byte, hasKeys bool) {
 	t := &c.transaction
-	t.flags = t.flags.AddCommand(cmd)
+	t.flags, t.hasMSet = t.flags.AddCommand(cmd), t.hasMSet || cmd.FullName == "mset"
 	if !t.isFailed {
 		copied := t.queue.Push(cmd, args)
 		if hasKeys && t.firstKey == nil {
@@ -184,7 +185,7 @@ func handleExec(c *client, _ [][]byte) error {
 	}
 	op.route.isLastOfPipeline = t.isLastOfPipeline && c.mishandlesRedirect()
 	op.route.isWriteOnReplica = t.hasWriteOnReplica
-	op.route.library, op.route.execLength = c.replies.library, len(t.queue.Commands)
+	op.route.library, op.route.execLength = c.replies.library.AdaptToTransaction(t.hasMSet), len(t.queue.Commands)
 	if t.isFailed || t.isCrossSlot {
 		c.replies.closeAfterExecError(op.route)
 	}

@@ -22,23 +22,36 @@ func (p Profile) FormatSubscriptionError(err outcome.Error) string {
 	return err.FormatReply()
 }
 
+// AdaptToTransaction returns the profile for the reply to one EXEC.
+func (p Profile) AdaptToTransaction(hasMSet bool) Profile {
+	if hasMSet && p.Has(ExpectsExecArray) {
+		p.behaviors |= ExitsAfterErrorArray
+	}
+	return p
+}
+
 // WriteExecError answers an EXEC that follows queuedCount replies QUEUED. If mustClose is true, the caller must close
 // the connection after the reply, because the client would wait for further ones until its read timeout.
 //
 // Only a Failed transaction can get an array with the error for each command, which Valkey sends for a runtime error too.
 // The cluster object of phpredis reads that array as missing keys, but throws after a single error.
 func (p Profile) WriteExecError(output *resp.Writer, err outcome.Error, queuedCount int) (mustClose bool) {
-	expectsArray := p.Has(ExpectsExecArray) && queuedCount > 0
-	if !expectsArray || err.Kind != outcome.Failed {
-		output.WriteError(err.FormatReply())
-		return expectsArray
+	text := err.FormatReply()
+	if !p.Has(ExpectsExecArray) || queuedCount == 0 {
+		output.WriteError(text)
+		return false
+	}
+	// phpredis reads a line into a buffer of 4 KiB, and takes the rest for the next reply. It keeps only the last error of an array.
+	const maxErrorBytes, maxRepeatedBytes = 4000, 256
+	text = text[:min(len(text), maxErrorBytes)]
+	if err.Kind != outcome.Failed || p.Has(ExitsAfterErrorArray) {
+		output.WriteError(text)
+		return true
 	}
 	output.WriteArrayHeader(queuedCount)
-	output.WriteError(err.FormatReply())
-	// A script's error can be large. phpredis keeps only the last error of the array.
-	const maxRepeatedBytes = 256
+	output.WriteError(text)
 	for range queuedCount - 1 {
-		output.WriteError(err.Detail[:min(len(err.Detail), maxRepeatedBytes)])
+		output.WriteError(text[:min(len(text), maxRepeatedBytes)])
 	}
 	return false
 }

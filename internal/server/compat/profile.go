@@ -19,6 +19,8 @@ const (
 	NeverResendsAfterClusterDown
 	// ExpectsExecArray reads one reply for each queued command after EXEC, even if the reply is a single error.
 	ExpectsExecArray
+	// ExitsAfterErrorArray ends its process if the element of MSET in the reply to EXEC is an error. See AdaptToTransaction.
+	ExitsAfterErrorArray
 	// ReconnectsAfterExecError lets a server end that wait by a disconnect even after the errors that Valkey gives to EXEC too.
 	ReconnectsAfterExecError
 

@@ -19,6 +19,8 @@ while (($line = fgets(STDIN)) !== false) {
         echo json_encode(match (trim($line)) {
             "rollback" => $connection->multi()->set($key, "text")->incr($key)->exec(),
             "cluster rollback" => $cluster->multi()->set($key, "text")->incr($key)->exec(),
+            "cluster rollback of mset" => (new RedisCluster(null, [$seed]))->multi()->mset([$key => "text"])->incr($key)->exec(),
+            "cluster long error" => $cluster->multi()->eval("error(string.rep('x', 9000))", [$key], 1)->get($key)->exec(),
             "transaction" => $connection->multi()->incr($key)->exec(),
             "cluster write" => $cluster->incr($key),
         }), "\n";
