@@ -24,9 +24,11 @@ func (l *leader) getStatus(ctx context.Context, _ api.Empty) (api.ClusterStatus,
 }
 
 func (l *leader) newStatusQuery() func(*clusterstate.State) (api.ClusterStatus, error) {
-	controllers := l.listControllers()
+	controllers, clusterVersion := l.listControllers(), l.replica.GetClusterVersion()
 	return func(state *clusterstate.State) (api.ClusterStatus, error) {
-		return l.describeCluster(state, controllers, time.Now()), nil
+		status := l.describeCluster(state, controllers, time.Now())
+		status.ControllerClusterVersion = clusterVersion
+		return status, nil
 	}
 }
 

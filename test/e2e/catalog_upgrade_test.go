@@ -20,8 +20,9 @@ func TestRequiredWatchesAndDeadlinesFollowARollingUpgrade(t *testing.T) {
 	requireWatch := []string{"settings", "--require-watch", "*", "--timeout", "0s", "--seed", u.GetSeed()}
 	once := []any{"ONCE", upgradeKey + "token", "EXAT", time.Now().Add(time.Hour).Unix(), "INCR", upgradeKey}
 	u.RunCLI("settings", "--spread-leaders=false")
+	clustertest.RequireFailure(t, "upgrade all controllers", requireWatch...)
 	u.upgrade(u.ListControllers()[:2]...)
-	require.NotZero(t, clustertest.RunCommand(t, requireWatch...).ExitCode)
+	clustertest.RequireFailure(t, "upgrade all controllers", requireWatch...)
 
 	u.upgrade(u.ListControllers()[2])
 	u.upgrade(u.ListShardNodes(1)...)

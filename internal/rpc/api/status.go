@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 )
@@ -23,6 +24,8 @@ type ClusterStatus struct {
 	IsDirect    bool               `json:"is_direct,omitempty"`
 	Controllers []ControllerStatus `json:"controllers"`
 	Shards      []ShardStatus      `json:"shards"`
+	// ControllerClusterVersion is that of the controllers' Raft group. Release 0.4.0 omits it.
+	ControllerClusterVersion clusterversion.Version `json:"controller_cluster_version,omitempty"`
 	// Spares are the nodes without a shard, including those that wait for one to form.
 	Spares               []NodeStatus `json:"spares"`
 	ActiveMigrationCount int          `json:"active_migration_count"`

@@ -11,6 +11,7 @@ Common causes:
 - [`ok-to-stop` waited for an hour beside controllers before release 0.3.0](ok-to-stop-waits-for-old-controllers.md)
 - [A slot had no owner after old controllers and a forced destination had both missed its migration](old-controllers-leave-slot-unowned.md)
 - [A replica panicked on its return to 0.1.0, although its shard had not switched](return-after-inferred-version.md)
+- [`slotkv settings` took 75 s while a controller of 0.4.0 led](settings-waits-for-old-controllers.md)
 - [`shard remove` during an upgrade from 0.1.0 left an unusable spare](shard-remove-during-upgrade.md)
 - [`status` did not warn of a whole shard on the old release](status-omits-old-shard.md)
 - [After an upgrade from 0.2.0 beside a dead replica, the shard refused new streams](streams-refused-after-upgrade.md)
