@@ -118,6 +118,7 @@ func (v *pageView) addBusiestRanges(loads slotLoads, sortedLoads []api.SlotLoad)
 		v.HotSlots.AddRange(row.Slots)
 		v.HotPercent += row.Percent
 	}
+	v.OmittedHotRangeCount = max(len(hotRanges)-maxListedRows, 0)
 	if v.BusiestRanges = takeFirst(hotRanges, maxListedRows); len(hotRanges) > 0 {
 		return
 	}

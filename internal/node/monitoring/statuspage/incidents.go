@@ -75,22 +75,25 @@ func describeMissingLeader(status api.ClusterStatus) string {
 }
 
 // eventList is in descending order of time.
-type eventList struct{ Visible, Collapsed []api.Event }
+type eventList struct {
+	Visible, Collapsed []api.Event
+	OmittedCount       int
+}
 
 func selectEvents(events []api.Event, kinds ...api.EventKind) eventList {
 	var selected []api.Event
 	for _, event := range slices.Backward(events) {
-		if len(selected) < maxListedEvents && slices.Contains(kinds, event.Kind) {
+		if slices.Contains(kinds, event.Kind) {
 			selected = append(selected, event)
 		}
 	}
-	visible := takeFirst(selected, maxVisibleEvents)
-	return eventList{visible, selected[len(visible):]}
+	visible, listed := takeFirst(selected, maxVisibleEvents), takeFirst(selected, maxListedEvents)
+	return eventList{visible, listed[len(visible):], len(selected) - len(listed)}
 }
 
 // addEvents fills two lists, so that the many migrations of a plan do not displace a failure. It omits the
 // operators' actions, because they quote requests and the page requires only the read-only role.
 func (v *pageView) addEvents(events []api.Event) {
-	v.ProcessEvents = selectEvents(events, api.EventProcess, api.EventElection, api.EventMembership)
+	v.ProcessEvents = selectEvents(events, api.EventProcess, api.EventElection, api.EventMembership, api.EventOutage)
 	v.MigrationEvents = selectEvents(events, api.EventMigration, api.EventPlan)
 }

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -145,6 +146,17 @@ func TestPageShowsEventsOnsetsAndLiveSpares(t *testing.T) {
 	for _, text := range []string{"node node-20-2.test:7000 of shard 20 is down", "UTC (5 minutes ago)", "Spares up</dt><dd>5 / 6"} {
 		require.Contains(t, page, text)
 	}
+}
+
+func TestPageCountsTheRowsThatItOmits(t *testing.T) {
+	snapshot := buildEventSnapshot()
+	snapshot.Events = slices.Repeat([]api.Event{{Time: time.Now(), Kind: api.EventOutage}}, maxListedEvents+7)
+	for index := range snapshot.Status.Shards {
+		snapshot.Status.Shards[index].IsServing = false
+	}
+	page := renderPage(t, newFixedHandler("test", snapshot), "/")
+	require.Contains(t, page, ">7 more are in <code>slotkv events")
+	require.Contains(t, page, fmt.Sprint(">", testShardCount-maxListedRows, " more are unhealthy"))
 }
 
 func TestOwnerColorsAreNotWarm(t *testing.T) {

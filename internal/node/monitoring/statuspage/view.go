@@ -69,12 +69,13 @@ type pageView struct {
 
 	ServingCount, NodeCount, UpNodeCount, UpSpareCount, UpControllerCount int
 
-	Shards, ListedShards               []shardView
-	RunningMigrations, EndedMigrations []migrationView
-	BusiestRanges                      []busyRange
-	Keys                               []api.KeyLoad
-	HotSlots                           slot.Set
-	HotPercent                         float64
+	Shards, ListedShards                        []shardView
+	RunningMigrations, EndedMigrations          []migrationView
+	BusiestRanges                               []busyRange
+	Keys                                        []api.KeyLoad
+	HotSlots                                    slot.Set
+	OmittedHotRangeCount, OmittedUnhealthyCount int
+	HotPercent                                  float64
 
 	Bands                                        []bandLabel
 	LoadLevels                                   []loadLevel
@@ -168,6 +169,8 @@ func (v *pageView) addShards(shards []api.ShardStatus) {
 		v.Shards = append(v.Shards, view)
 	}
 	ranks := map[severity]int{down: 2, degraded: 1}
+	unhealthy := slices.DeleteFunc(slices.Clone(v.Shards), func(shard shardView) bool { return shard.Health.Severity == healthy })
+	v.OmittedUnhealthyCount = max(len(unhealthy)-maxListedRows, 0)
 	v.ListedShards = takeFirst(slices.SortedStableFunc(slices.Values(v.Shards), func(first, second shardView) int {
 		return cmp.Or(ranks[second.Health.Severity]-ranks[first.Health.Severity], cmp.Compare(second.Load.OperationsPerSecond, first.Load.OperationsPerSecond))
 	}), maxListedRows)
