@@ -97,7 +97,9 @@ func Run(ctx context.Context, config Config) error {
 	}
 	defer c.replica.Close()
 	c.registerMethods()
-	c.sessions = &sessionServer{feed: machine.feed, answerHeartbeat: c.answerHeartbeat, termChanged: make(chan struct{})}
+	c.sessions = &sessionServer{
+		feed: machine.feed, isOwnCluster: c.isOwnCluster, answerHeartbeat: c.answerHeartbeat, termChanged: make(chan struct{}),
+	}
 	// A node takes a controller that serves only WatchStream for one of release 0.4.0, so the order matters.
 	config.Endpoint.HandleStream(api.SessionStream, func(connection net.Conn, _ string) { c.sessions.serveSession(ctx, connection) })
 	config.Endpoint.HandleStream(api.WatchStream, func(connection net.Conn, _ string) { machine.feed.serveWatcher(ctx, connection) })

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -9,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/slotkv/slotkv/internal/controller/clusterstate"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 )
@@ -23,6 +25,7 @@ const (
 // sessionServer serves api.SessionStream.
 type sessionServer struct {
 	feed            *feed
+	isOwnCluster    func(id string) bool
 	answerHeartbeat func(context.Context, api.Heartbeat) (api.HeartbeatReply, error)
 
 	mutex sync.Mutex
@@ -47,11 +50,11 @@ func (s *sessionServer) getLeaderTerm() (term uint64, changed <-chan struct{}) {
 func (s *sessionServer) serveSession(ctx context.Context, connection net.Conn) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	go s.pushLeaderTerms(ctx, connection)
 	input := &io.LimitedReader{R: connection}
 	endWatch, sentVersion := func() {}, make(chan uint64, 1)
 	sentVersion <- 0
 	var heartbeat api.Heartbeat
+	var clusterID string
 	for decoder := json.NewDecoder(input); ; {
 		var message api.NodeMessage
 		input.N = maxNodeMessageBytes
@@ -59,6 +62,11 @@ func (s *sessionServer) serveSession(ctx context.Context, connection net.Conn) {
 			return
 		}
 		switch {
+		case !s.isOwnCluster(cmp.Or(clusterID, message.ClusterID)):
+			return
+		case clusterID == "":
+			clusterID = message.ClusterID
+			go s.pushLeaderTerms(ctx, connection)
 		case message.Heartbeat != nil:
 			heartbeat = *message.Heartbeat
 			s.sendAnswer(ctx, connection, heartbeat)
@@ -105,6 +113,11 @@ func (s *sessionServer) pushLeaderTerms(ctx context.Context, connection net.Conn
 			return
 		}
 	}
+}
+
+func (c *controller) isOwnCluster(id string) (isOwn bool) {
+	c.machine.read(func(state *clusterstate.State) { isOwn = id != "" && id == state.ClusterID })
+	return isOwn
 }
 
 // answerHeartbeat relays heartbeat unless this controller leads. A node asks a follower only if the leader does not answer.

@@ -163,3 +163,20 @@ func TestStalledControllersReceiveNoConnectionFromNodes(t *testing.T) {
 	require.Empty(t, c.listEvents(api.EventProcess, "heartbeats have ceased"))
 	require.Len(t, c.listEvents(api.EventElection, "leads shard"), 3, "expected only the first leaders")
 }
+
+func TestControllersWithEmptyDirectoriesRefuseTheSessionsOfTheFormerCluster(t *testing.T) {
+	requireVirtualTime(t)
+	cluster := clustertest.Start(t, clustertest.Options{})
+	controllers := cluster.ListControllers()
+	cluster.Kill(controllers...)
+	for _, controller := range controllers {
+		require.NoError(t, os.RemoveAll(cluster.GetDataDirectory(controller)))
+		cluster.Start(controller)
+		time.Sleep(5 * time.Second) // The nodes connect before the new cluster has an ID.
+	}
+	endpoint := transport.NewEndpoint(transport.Config{ClusterName: cluster.ClusterName})
+	defer endpoint.Close()
+	status, err := api.GetClusterStatus.CallLeader(t.Context(), endpoint.NewGroup(cluster.ControllerAddresses), api.Empty{})
+	require.NoError(t, err)
+	require.Equal(t, []string{"shard 0 has 0 of 3 nodes registered"}, status.Warnings)
+}

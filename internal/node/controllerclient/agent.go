@@ -160,12 +160,12 @@ func Run(ctx context.Context, config Config) error {
 	a.fenceScanDue = make(chan struct{}, 1)
 	a.fences.Store(new(fenceReport))
 	a.elections = broadcast.NewService(config.Endpoint, config.View)
-	a.sessions = session.NewPool(session.Config{
-		Endpoint: config.Endpoint, Controllers: config.Controllers, View: config.View, Logger: config.Logger,
-		OnAnswer: a.receiveAnswer, RequestHeartbeat: a.requestReport,
-	})
 	isRegistered, err := a.join(ctx)
 	a.isRegistered.Store(isRegistered)
+	a.sessions = session.NewPool(session.Config{
+		Endpoint: config.Endpoint, Controllers: config.Controllers, View: config.View, Logger: config.Logger,
+		ClusterID: a.clusterID, OnAnswer: a.receiveAnswer, RequestHeartbeat: a.requestReport,
+	})
 	if err == nil {
 		member := health.Member{Endpoint: config.Endpoint, GetStatus: a.getReplicaStatus, DescribeProcess: config.DescribeProcess}
 		api.GetMemberHealth.Handle(config.Endpoint, member.DescribeHealth)

@@ -12,6 +12,8 @@ const SessionStream = "node.session"
 
 // NodeMessage is sent by a node on SessionStream. It has one field.
 type NodeMessage struct {
+	// ClusterID is the first message. A controller with an empty directory has accepted the stream without that check.
+	ClusterID string `json:"cluster_id,omitempty"`
 	// Heartbeat and Delta get one answer each, which precedes the node's next one. A follower relays them to its leader.
 	Heartbeat *Heartbeat      `json:"heartbeat,omitempty"`
 	Delta     *HeartbeatDelta `json:"delta,omitempty"`

@@ -28,6 +28,7 @@ var errNoAnswer = errors.New("no controller has answered the heartbeat")
 // Config configures a Pool. Its functions must neither block nor call the Pool.
 type Config struct {
 	Endpoint    *transport.Endpoint
+	ClusterID   string
 	Controllers []string
 	View        *topology.View
 	Logger      *slog.Logger

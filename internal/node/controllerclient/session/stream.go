@@ -132,6 +132,7 @@ func (p *Pool) watchLegacyController(index int, stream *transport.MessageStream)
 }
 
 func (p *Pool) runSession(ctx context.Context, index int, s *session) error {
+	s.sendMessage(api.NodeMessage{ClusterID: p.config.ClusterID})
 	p.addSession(index, s)
 	go p.writeMessages(ctx, index, s)
 	// A json.Decoder would keep a buffer of the size of the whole map.
