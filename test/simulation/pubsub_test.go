@@ -104,11 +104,12 @@ func (w *workload) runSubscriber(g *group) {
 	}
 }
 
-// receiveMessages requires consecutive positions: a subscription that may have missed a message must end.
+// receiveMessages requires consecutive positions: a subscription that may have missed a message must end. Only a router subscribes
+// again by itself, so its positions need only increase.
 func (w *workload) receiveMessages(conn *connection, g *group) {
 	s := &subscription{group: g, node: conn.node}
 	subscriptions = append(subscriptions, s)
-	number := len(subscriptions)
+	number, isRouted := len(subscriptions), slices.Contains(routers, conn.node)
 	w.Logf("subscription %d to %s on %s starts", number, g.name, conn.node.Name)
 	for {
 		push, err := conn.ReadValue()
@@ -120,11 +121,15 @@ func (w *workload) receiveMessages(conn *connection, g *group) {
 		var message channelMessage
 		_, err = fmt.Sscan(string(push.Elements[2].Bytes), &message.position, &message.value)
 		w.requireNoError(err)
-		if s.messages != nil && message.position != s.getLastMessage().position+1 {
+		if gap := message.position - s.getLastMessage().position - 1; s.messages != nil && (gap < 0 || gap > 0 && !isRouted) {
 			w.fail("%s %s on %s has received %v after %v", wrongMessage, g.name, s.node.Name, message, s.getLastMessage())
 		}
 		s.messages = append(s.messages, message)
-		w.recordEvent(messageEvent)
+		if isRouted {
+			w.recordEvent(routedMessageEvent)
+		} else {
+			w.recordEvent(messageEvent)
+		}
 	}
 }
 
@@ -139,6 +144,9 @@ func (s *subscription) getLastMessage() channelMessage {
 func (s *schedule) checkSubscriptions() {
 	const lastValue = "last"
 	committed := map[*group][]resp.Value{}
+	if len(routedCaches) > 0 {
+		time.Sleep(resubscriptionTimeout)
+	}
 	for _, g := range s.workload.groups {
 		s.executeOnSlot(g.slot, makePublication(g, lastValue))
 	}
