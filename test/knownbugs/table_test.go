@@ -14,6 +14,14 @@ var knownBugs = []knownBug{
 	{script: "prune_deletes_backup_without_marker", dependsOnTiming: true},
 	{script: "former_directory_counts_after_trust_disks"},
 	{script: "old_majority_serves_after_force_recovery", dependsOnTiming: true},
+	// Without --require-watch. TestRequiredWatchPreventsLostUpdates proves nothing if these stop dropping their WATCH.
+	{script: "phpredis_follower_watch_lost_at_cutover", dependsOnTiming: true},
+	{script: "phpredis_loses_watch_between_handovers", dependsOnTiming: true},
+	{script: "redis_py_closes_watching_pipeline", dependsOnTiming: true},
+	{script: "refusals_end_old_watch", dependsOnTiming: true},
+	{script: "watch_lost_after_follower_redirect", dependsOnTiming: true},
+	{script: "watch_lost_after_leader_stop", dependsOnTiming: true},
+	{script: "watch_lost_after_two_leader_changes", dependsOnTiming: true},
 
 	// Wrong answers.
 	{script: "resent_flush_hides_moved_slot"},
