@@ -40,7 +40,8 @@ func newRouterCommand() *cobra.Command {
 			}
 			config.Logger, config.Shards.TLS = logging.Logger, credentials.TLS
 			if credentials.Password != "" {
-				config.Shards.Principal = &shardclient.Principal{Username: cmp.Or(credentials.User, auth.DefaultUserName), Password: credentials.Password}
+				user := cmp.Or(credentials.User, auth.DefaultUserName)
+				config.Shards.Principal = &shardclient.Principal{Username: user, Password: credentials.Password}
 			}
 			return router.Run(cmd.Context(), config)
 		},
@@ -50,7 +51,8 @@ func newRouterCommand() *cobra.Command {
 	flags := cmd.Flags()
 	flags.StringSliceVar(&config.Shards.Seeds, "seed", nil, "client address HOST:PORT of any node; separate alternatives by commas")
 	flags.StringVar(&config.Listen, "listen", "127.0.0.1:6380", "address for clients")
-	flags.StringVar(&config.Advertise, "advertise", "", "address that cluster clients are told to use (default: the one that they have reached)")
+	flags.StringVar(&config.Advertise, "advertise", "",
+		"address that cluster clients are told to use (default: the one that they have reached)")
 	flags.StringVar(&config.Shards.Zone, "zone", "", "zone whose replicas are preferred for reads")
 	flags.DurationVar(&config.RequestTimeout, "request-timeout", shardclient.DefaultTimeout,
 		"time after which a request gets an error; keep it below the clients' timeouts")
@@ -58,7 +60,8 @@ func newRouterCommand() *cobra.Command {
 		"latency from which a request enters SLOWLOG; negative disables it")
 	flags.IntVar(&config.MaxClients, "max-clients", 0, "limit on client connections (default 100000, if the limit on open files allows)")
 	flags.Var((*byteSize)(&config.ClientMemoryBytes), "client-memory", "memory budget for requests and replies")
-	flags.StringVar(&config.Credentials.TLSDirectory, "tls-dir", "", "directory written by 'slotkv certs'; enables TLS on the router's own ports")
+	flags.StringVar(&config.Credentials.TLSDirectory, "tls-dir", "",
+		"directory written by 'slotkv certs'; enables TLS on the router's own ports")
 	flags.StringVar(&config.HTTPListen, "http-listen", "", "address of the monitoring endpoints (default none)")
 	flags.StringVar(&config.Credentials.UsersFile, "users-file", "", "users of the monitoring endpoints; the nodes check those of clients")
 	requireFlags(cmd, "seed")

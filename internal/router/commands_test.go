@@ -83,7 +83,8 @@ func TestScriptRunsByDigestOnEveryShard(t *testing.T) {
 		"SCRIPT LOAD return~2", "$40 "+digestOfTwo, "SCRIPT LOAD (", "-ERR...", "EVAL return~3 0", ":3",
 	)
 	ofOtherRouter.requireExchange(
-		"EVALSHA "+digestOfTwo+" 1 {a}k", ":2", "EVALSHA_RO "+digestOfTwo+" 1 {b}k", ":2", "SCRIPT EXISTS "+digestOfTwo+" missing", "*2 :1 :0",
+		"EVALSHA "+digestOfTwo+" 1 {a}k", ":2", "EVALSHA_RO "+digestOfTwo+" 1 {b}k", ":2",
+		"SCRIPT EXISTS "+digestOfTwo+" missing", "*2 :1 :0",
 	)
 	client.requireExchange("SCRIPT FLUSH", "+OK", "SCRIPT EXISTS "+digestOfOne, "*1 :0", "EVALSHA "+digestOfTwo+" 1 {a}k", "-NOSCRIPT...")
 }
@@ -104,9 +105,9 @@ func TestClusterClientSeesOneNode(t *testing.T) {
 	for _, key := range []string{"{a}k", "{b}k"} {
 		require.NoError(t, client.Set(t.Context(), key, 1, 0).Err())
 	}
-	ranges := client.ClusterSlots(t.Context()).Val()
-	require.Len(t, ranges, 1)
-	require.Equal(t, r.address, ranges[0].Nodes[0].Addr)
+	shards := client.ClusterShards(t.Context()).Val()
+	require.Len(t, shards, 1)
+	require.Equal(t, r.address, fmt.Sprint(shards[0].Nodes[0].Endpoint, ":", shards[0].Nodes[0].Port))
 	advertising := startTestRouter(t, r.cluster, router.Config{Advertise: "balancer.test:6000"}).connectClient()
 	require.Contains(t, advertising.callCommand("CLUSTER SLOTS"), "*1 *3 :0 :16383 *4 $13 balancer.test :6000")
 	require.Contains(t, advertising.callCommand("CLUSTER INFO"), "cluster_state:ok")
@@ -122,8 +123,8 @@ func TestKeyspaceCommandsMissNoSlotThatMoves(t *testing.T) {
 		require.NoError(t, client.Set(ctx, expectedKeys[index], 1, 0).Err())
 	}
 	iterator := client.Scan(ctx, 0, "", 7).Iterator()
-	for iterator.Next(ctx) {
-		scannedKeys = append(scannedKeys, iterator.Val())
+	for key := range iterator.Vals(ctx) {
+		scannedKeys = append(scannedKeys, key)
 		switch len(scannedKeys) {
 		case 20:
 			r.cluster.Migrate("1000-5000", 1)
@@ -170,7 +171,8 @@ func TestBlockedClientOutlastsACutoverAndAFailover(t *testing.T) {
 func TestBlockingPopTakesOneElementFromKeysOfSeveralSlots(t *testing.T) {
 	r := startTwoShards(t, longTimeout)
 	popping, producer := r.connectClient(), r.connectClient()
-	producer.requireExchange("BLPOP {a}l {b}l 0.01", "*-1", "RPUSH {a}l x", ":1", "RPUSH {b}l y z", ":2", "BLMOVE {a}l {b}l LEFT LEFT 0", "-CROSSSLOT...",
+	producer.requireExchange("BLPOP {a}l {b}l 0.01", "*-1", "RPUSH {a}l x", ":1", "RPUSH {b}l y z", ":2",
+		"BLMOVE {a}l {b}l LEFT LEFT 0", "-CROSSSLOT...",
 		"BRPOP {c}l {b}l {a}l 0", "*2 $4 {b}l $1 z", "BLMPOP 0 3 {c}l {a}l {b}l LEFT COUNT 5", "*2 $4 {a}l *1 $1 x", "LPOP {b}l", "$1 y")
 	popping.sendCommands("BLPOP {a}l {b}l 0")
 	r.waitUntil("the client is blocked", func() bool { return r.GetMetric("blocked_clients") == 1 })

@@ -142,7 +142,8 @@ func (c *connection) runRound() {
 // isBetweenRequests reports whether a disconnect now would neither drop a WATCH nor make the client repeat an executed command.
 func (c *connection) isBetweenRequests() bool {
 	w := c.work
-	return w.queue.Len() == 0 && (w.task == nil || w.task.isBlocking) && w.deferredArgs == nil && c.transaction == nil && c.watches == nil &&
+	return w.queue.Len() == 0 && (w.task == nil || w.task.isBlocking) && w.deferredArgs == nil &&
+		c.transaction == nil && c.watches == nil &&
 		c.input.IsEmpty() && !c.socket.Stream.HasUnreadInput()
 }
 

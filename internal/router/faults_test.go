@@ -46,9 +46,10 @@ func TestPipelineBeyondTheQueueWaitsForOneTimeout(t *testing.T) {
 	start := time.Now()
 	client.requireExchange(slices.Concat(
 		[]string{"HELLO 2", "*14...", "SET {b}k 1", "-UNAVAILABLE...", "INCR {a}k", ":1"}, padding,
-		[]string{"SET {c}k 1", "-UNAVAILABLE..."}, padding, []string{"SET {b}k 2", "-" + router.ErrEarlierRefusal.Error(), "INCR {a}k", ":2"},
+		[]string{"SET {c}k 1", "-UNAVAILABLE..."}, padding,
+		[]string{"SET {b}k 2", "-" + router.ErrEarlierRefusal.Error(), "INCR {a}k", ":2"},
 	)...)
-	require.Less(t, time.Since(start), 2*shardclient.DefaultTimeout)
+	require.Less(t, time.Since(start), shardclient.DefaultTimeout*5/4)
 	resume()
 	client.requireExchange("EXISTS {b}k", ":0", "EXISTS {c}k", ":0")
 }

@@ -107,7 +107,8 @@ func (c *testClient) requireReplies(expectedReplies ...string) {
 	for index, expected := range expectedReplies {
 		reply := c.receiveReply()
 		prefix, isPrefix := strings.CutSuffix(expected, "...")
-		require.True(c.t, reply == expected || isPrefix && strings.HasPrefix(reply, prefix), "reply %d is %.300q, expected %.300q", index, reply, expected)
+		require.True(c.t, reply == expected || isPrefix && strings.HasPrefix(reply, prefix),
+			"reply %d is %.300q, expected %.300q", index, reply, expected)
 	}
 }
 

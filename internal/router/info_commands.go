@@ -73,7 +73,8 @@ func handleInfo(c *connection, _ *command.Command, args [][]byte) error {
 	}
 	_, port := topology.SplitAddress(c.getAdvertisedAddress())
 	addSection("Server", []session.Field{
-		{"redis_version", session.CompatibleVersion}, {"server_name", "slotkv-router"}, {"redis_mode", "cluster"}, {"server_mode", "cluster"},
+		{"redis_version", session.CompatibleVersion}, {"server_name", "slotkv-router"}, {"redis_mode", "cluster"},
+		{"server_mode", "cluster"},
 		{"process_id", os.Getpid()}, {"run_id", topology.DeriveNodeID(r.shards.GetRouterID().String())}, {"tcp_port", port},
 		{"uptime_in_seconds", int64(time.Since(r.startTime).Seconds())},
 	})

@@ -163,7 +163,8 @@ func runScan(ctx context.Context, c *connection, cmd *command.Command, args [][]
 	}
 	return func() error {
 		scratch := &c.work.scratch
-		if keys, isRangeDone := bytes.CutPrefix(result.Payload, []byte("*2\r\n$1\r\n0\r\n")); isRangeDone && result.LastSlot < request.LastSlot {
+		keys, isRangeDone := bytes.CutPrefix(result.Payload, []byte("*2\r\n$1\r\n0\r\n"))
+		if isRangeDone && result.LastSlot < request.LastSlot {
 			scratch.WriteArrayHeader(2)
 			scratch.WriteBulkString(strconv.FormatUint(uint64(result.LastSlot+1)<<keyspace.PositionBits, 10))
 			scratch.WriteRaw(keys)
@@ -213,5 +214,6 @@ func runFlushAll(ctx context.Context, c *connection, cmd *command.Command, args 
 
 // newInterruption describes a change that has failed on one shard, and may have succeeded on others.
 func newInterruption(cause error) error {
-	return outcome.NewUnknown(outcome.Interrupted).WithDetailf("the command may have run on only some shards, so repeat it; one answered: %v", cause)
+	return outcome.NewUnknown(outcome.Interrupted).WithDetailf(
+		"the command may have run on only some shards, so repeat it; one answered: %v", cause)
 }

@@ -57,7 +57,8 @@ func TestRandomCommandsAndDisconnectsLeaveNoMemory(t *testing.T) {
 	r, random := startTwoShards(t, longTimeout), rand.New(rand.NewPCG(1, 2))
 	r.connectClient().requireExchange("SETRANGE {a}large 1500000 v", ":1500001")
 	inputs := []string{
-		"MULTI", "EXEC", "DISCARD", "WATCH {a}k", "WATCH {b}k", "UNWATCH", "INCR {a}k", "INCR {b}k", "GET {a}large", "PING", "HELLO 3", "RESET",
+		"MULTI", "EXEC", "DISCARD", "WATCH {a}k", "WATCH {b}k", "UNWATCH", "INCR {a}k", "INCR {b}k", "GET {a}large",
+		"PING", "HELLO 3", "RESET",
 		"BLPOP {a}l {b}l 0.001", "DBSIZE", "EVAL return 0", "AUTH default x", "CLIENT TRACKING ON", "GET {b}k", "GET", "*1\r\n$9",
 	}
 	for range 200 {

@@ -71,7 +71,11 @@ func (c *connection) sendReplies() {
 	w := c.work
 	for isFull := true; isFull && !c.isAborted && !c.socket.HasUnsent(); {
 		isLast := false
-		for e := w.queue.PeekAnswered(); e != nil && !e.Request.isLarge() && len(w.output) < maxWriteBytes && !isLast; e = w.queue.PeekAnswered() {
+		for len(w.output) < maxWriteBytes && !isLast {
+			e := w.queue.PeekAnswered()
+			if e == nil || e.Request.isLarge() {
+				break
+			}
 			w.output, isLast = append(append(w.output, e.Request.reply...), e.Request.invalidation...), e.Request.closesConnection
 			c.popRequest(e)
 		}

@@ -117,7 +117,8 @@ func handleExec(c *connection, _ *command.Command, _ [][]byte) error {
 	e := entryPool.Get().(*entry)
 	e.Slot = t.slot
 	r := &e.Request
-	r.mode, r.payload, r.commandCount, r.isWrite, r.allowsFollower = wire.ModeTransaction, t.payload, t.commandCount, t.isWrite, !t.needsLeader
+	r.mode, r.payload, r.commandCount, r.isWrite, r.allowsFollower =
+		wire.ModeTransaction, t.payload, t.commandCount, t.isWrite, !t.needsLeader
 	c.prepareTracking(r, t.keys)
 	c.queueRequest(e)
 	return nil

@@ -149,6 +149,7 @@ func (c *connection) releaseRequest(e *entry) {
 	if r.stream != nil {
 		_ = r.stream.Close() // It only cancels the rest.
 	}
-	*e = entry{Request: request{payload: recycleBuffer(r.payload, maxPooledRequestBytes), reply: recycleBuffer(r.reply, maxPooledRequestBytes)}}
+	payload, reply := recycleBuffer(r.payload, maxPooledRequestBytes), recycleBuffer(r.reply, maxPooledRequestBytes)
+	*e = entry{Request: request{payload: payload, reply: reply}}
 	entryPool.Put(e)
 }

@@ -54,7 +54,8 @@ func TestRandomSchedulesKeepEveryOrder(t *testing.T) {
 			require.Less(t, step, 1000*requestCount, "seed %d: request %d is never answered", seed, poppedCount)
 			switch action := random.IntN(4); {
 			case action == 0 && len(entries) < requestCount:
-				entry := &Entry[testRequest]{Slot: slot.ID(random.IntN(3)), Request: testRequest{index: len(entries), poppedCount: poppedCount}}
+				entry := &Entry[testRequest]{Slot: slot.ID(random.IntN(3)),
+					Request: testRequest{index: len(entries), poppedCount: poppedCount}}
 				entry.Request.isRefused, entries = queue.Push(entry), append(entries, entry)
 			case action == 1:
 				first, _ := queue.StartBatch()
@@ -68,7 +69,8 @@ func TestRandomSchedulesKeepEveryOrder(t *testing.T) {
 				inFlight = inFlight[1:]
 			case action == 3 && queue.PeekAnswered() != nil:
 				request := queue.PeekAnswered().Request
-				require.True(t, request.index == poppedCount && request.isExecuted != request.isRefused, "seed %d: reply to %+v", seed, request)
+				require.True(t, request.index == poppedCount && request.isExecuted != request.isRefused,
+					"seed %d: reply to %+v", seed, request)
 				queue.Pop()
 				poppedCount++
 			}

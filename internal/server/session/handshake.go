@@ -15,8 +15,9 @@ const CompatibleVersion = "7.2.4"
 const ErrNoAuth = command.Error("NOAUTH Authentication required.")
 
 // ErrHelloNoAuth is ErrNoAuth for HELLO.
-const ErrHelloNoAuth = command.Error("NOAUTH HELLO must be called with the client already authenticated, otherwise the HELLO <proto> AUTH <user> <pass> " +
-	"option can be used to authenticate the client and select the RESP protocol version at the same time")
+const ErrHelloNoAuth = command.Error("NOAUTH HELLO must be called with the client already authenticated, " +
+	"otherwise the HELLO <proto> AUTH <user> <pass> option can be used to authenticate the client " +
+	"and select the RESP protocol version at the same time")
 
 // ParseAuthUser returns the user of an AUTH command, whose last argument is the password.
 func ParseAuthUser(args [][]byte, hasUsers bool) (string, error) {

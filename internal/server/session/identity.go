@@ -107,7 +107,8 @@ func DescribeClients(identities ...*Identity) Verbatim {
 		}
 		text = fmt.Appendf(text, "id=%d addr=%s laddr=%s fd=%d name=%s age=%d idle=%d db=0 cmd=%s user=%s resp=%d lib-name=%s lib-ver=%s\n",
 			i.ID, i.conn.RemoteAddr(), i.conn.LocalAddr(), i.conn.Descriptor, i.Name.Load(), now.Sub(i.createdAt)/time.Second,
-			now.Unix()-i.lastActiveUnix.Load(), commandName, i.User.Load(), i.Protocol.Load(), i.LibraryName.Load(), i.LibraryVersion.Load())
+			now.Unix()-i.lastActiveUnix.Load(), commandName, i.User.Load(), i.Protocol.Load(), i.LibraryName.Load(),
+			i.LibraryVersion.Load())
 	}
 	return Verbatim(text)
 }
