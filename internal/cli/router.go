@@ -50,7 +50,7 @@ func newRouterCommand() *cobra.Command {
 	addClientCredentialFlags(cmd, &nodeCredentials)
 	flags := cmd.Flags()
 	flags.StringSliceVar(&config.Shards.Seeds, "seed", nil, "client address HOST:PORT of any node; separate alternatives by commas")
-	flags.StringVar(&config.Listen, "listen", "127.0.0.1:6380", "address for clients")
+	flags.StringVar(&config.Listen, "listen", "127.0.0.1:6400", "address for clients")
 	flags.StringVar(&config.Advertise, "advertise", "",
 		"address that cluster clients are told to use (default: the one that they have reached)")
 	flags.StringVar(&config.Shards.Zone, "zone", "", "zone whose replicas are preferred for reads")
