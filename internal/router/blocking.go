@@ -8,6 +8,7 @@ import (
 	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/outcome"
+	"github.com/slotkv/slotkv/internal/server/clientconn"
 	"github.com/slotkv/slotkv/internal/shardclient"
 	"github.com/slotkv/slotkv/internal/shardclient/wire"
 )
@@ -71,7 +72,7 @@ func (c *connection) startBlockingCommand(cmd *command.Command, args [][]byte) e
 	timeout, _ := cmd.FindBlockTimeout(args)
 	invalidation := c.encodeBlockingInvalidation(cmd, args)
 	err = c.startTask(args, func(ctx context.Context, _ [][]byte) taskResult {
-		result := c.router.executeBlocking(ctx, attempts, timeout)
+		result := c.executeBlocking(ctx, attempts, timeout)
 		return func() error { return c.finishBlockingCommand(attempts, result, invalidation) }
 	})
 	c.work.task.isBlocking = true
@@ -101,16 +102,20 @@ func (c *connection) finishBlockingCommand(attempts []shardclient.Request, resul
 
 // executeBlocking alternates between the attempts and a wait that has no effect, so that no element is popped for a client
 // that has left. A timeout of 0 means no limit.
-func (r *Router) executeBlocking(ctx context.Context, attempts []shardclient.Request, timeout time.Duration) shardclient.Result {
-	start, deadline := time.Now(), time.Time{}
+func (c *connection) executeBlocking(ctx context.Context, attempts []shardclient.Request, timeout time.Duration) shardclient.Result {
+	r, start, deadline := c.router, time.Now(), time.Time{}
 	if timeout > 0 {
 		deadline = start.Add(timeout)
 	}
 	for {
 		for index, attempt := range attempts {
+			// After a pause of the process, the end of the wait can precede the poller's event.
+			if ctx.Err() != nil || clientconn.HasPeerClosed(c.socket.Descriptor) {
+				return shardclient.Result{IsBlocked: true}
+			}
 			attempt.Deadline = time.Now().Add(r.config.RequestTimeout)
 			result, err := r.shards.Execute(ctx, attempt)
-			if err != nil || !result.IsBlocked || ctx.Err() != nil {
+			if err != nil || !result.IsBlocked {
 				return result
 			}
 			if len(result.Detail) > 0 {
@@ -118,8 +123,7 @@ func (r *Router) executeBlocking(ctx context.Context, attempts []shardclient.Req
 			}
 		}
 		result := r.waitForAny(ctx, attempts, start, deadline)
-		result.IsBlocked = result.IsBlocked || ctx.Err() != nil
-		if result.Err.Kind != 0 || result.IsBlocked {
+		if ctx.Err() == nil && (result.Err.Kind != 0 || result.IsBlocked) {
 			return result
 		}
 	}

@@ -98,6 +98,13 @@ func TestOptInTracksOnlyTheNextRequest(t *testing.T) {
 	client.requireExchange("GET {b}k", "$1 1", "SET {b}k 2", "+OK", "PING", "+PONG")
 }
 
+func TestOnceFindsAScriptOfAnotherShard(t *testing.T) {
+	const once = "ONCE {a}token 60 EVALSHA e0e1f9fabfc9d4800c877a703b823ac0578ff8db 1 {a}k"
+	client := startTwoShards(t, longTimeout).connectClient()
+	client.requireExchange("EVAL return~1 1 {b}k", ":1", once, ":1")
+	client.requireExchange(once, ":1")
+}
+
 func TestClusterClientSeesOneNode(t *testing.T) {
 	r := startTwoShards(t, longTimeout)
 	client := redis.NewClusterClient(&redis.ClusterOptions{Addrs: []string{r.address}})

@@ -131,9 +131,7 @@ func (c *connection) runRound() {
 	if (c.work.queue.Len() > 0 || c.work.task != nil) && !c.isAborted && c.socket.Stream.HasUnreadInput() {
 		c.abortOnError(c.checkDisconnect())
 	}
-	if t := c.work.task; c.isDraining && t != nil && t.isBlocking {
-		t.cancel()
-	}
+	c.launchTask()
 	if !c.isAborted {
 		c.submitBatches()
 	}

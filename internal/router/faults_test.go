@@ -2,6 +2,7 @@ package router_test
 
 import (
 	"fmt"
+	"net"
 	"slices"
 	"testing"
 	"time"
@@ -98,4 +99,34 @@ func TestStoppingRouterLetsAWatchedTransactionFinish(t *testing.T) {
 	watching.requireExchange("MULTI", "+OK", "INCR {b}k", "+QUEUED", "EXEC", "*1 :1")
 	watching.requireClosed()
 	abandoning.requireClosed()
+}
+
+func TestNoCommandOfAnAlreadyClosedConnectionRuns(t *testing.T) {
+	r := startTwoShards(t, longTimeout)
+	observer := r.connectClient()
+	observer.requireExchange("RPUSH {b}list v", ":1")
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	for _, text := range []string{"LPOP {b}list", "BLPOP {b}list 0", "FLUSHALL"} {
+		conn, err := net.Dial("tcp", listener.Addr().String())
+		require.NoError(t, err)
+		newTestClient(t, conn).sendCommands(text)
+		require.NoError(t, conn.Close())
+	}
+	time.Sleep(10 * time.Millisecond)
+	go func() { _ = r.Serve(listener) }() // A failure shows in the count of commands.
+	r.waitUntil("the connections have ended", func() bool {
+		return r.GetMetric("commands_total") == 4 && r.GetMetric("connected_clients") == 1
+	})
+	observer.requireExchange("LLEN {b}list", ":1")
+}
+
+func TestPipelineThatMakesProgressOutlastsTheTimeout(t *testing.T) {
+	const timeout = 500 * time.Millisecond
+	client := startTwoShards(t, router.Config{RequestTimeout: timeout}).connectClient()
+	for iterationCount, duration := 1000, time.Duration(0); duration < 2*timeout; iterationCount *= 2 {
+		start, script := time.Now(), fmt.Sprintf("EVAL for~i=1,%d~do~end 1 {b}k", iterationCount)
+		client.requireExchange(slices.Repeat([]string{script, "$-1"}, 200)...)
+		duration = time.Since(start)
+	}
 }

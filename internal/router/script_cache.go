@@ -112,27 +112,30 @@ func (s *scriptCache) findScriptOf(cmd *command.Command, args [][]byte) (cached 
 	return cached, evalName
 }
 
-func (s *cachedScript) replaceDigest(evalName string, args [][]byte) [][]byte {
-	return slices.Concat([][]byte{[]byte(evalName), s.body}, args[2:])
+// replaceDigest rewrites evalArgs, which are args or the part of them that ONCE wraps.
+func (s *cachedScript) replaceDigest(evalName string, args, evalArgs [][]byte) [][]byte {
+	return slices.Concat(args[:len(args)-len(evalArgs)], [][]byte{[]byte(evalName), s.body}, evalArgs[2:])
 }
 
 // prepareScript returns the command to send to slot id, and the script whose body it carries, if any.
 func (c *connection) prepareScript(cmd *command.Command, args [][]byte, id slot.ID) ([][]byte, *cachedScript) {
-	cached, evalName := c.router.scripts.findScriptOf(cmd, args)
-	if cached == nil || evalName == "" {
-		return args, cached
+	eval, evalArgs := cmd.UnwrapOnce(args)
+	cached, evalName := c.router.scripts.findScriptOf(eval, evalArgs)
+	if cached != nil && evalName != "" {
+		if shard, _ := c.router.shards.GetOwner(id); c.router.scripts.isDelivered(cached, shard, c.work.now) {
+			return args, nil
+		}
+		args = cached.replaceDigest(evalName, args, evalArgs)
 	}
-	if shard, _ := c.router.shards.GetOwner(id); c.router.scripts.isDelivered(cached, shard, c.work.now) {
-		return args, nil
-	}
-	return cached.replaceDigest(evalName, args), cached
+	return args, cached
 }
 
 // prepareQueuedScript always sends the body, because some clients do not notice NOSCRIPT inside a transaction.
 func (c *connection) prepareQueuedScript(cmd *command.Command, args [][]byte) [][]byte {
-	cached, evalName := c.router.scripts.findScriptOf(cmd, args)
+	eval, evalArgs := cmd.UnwrapOnce(args)
+	cached, evalName := c.router.scripts.findScriptOf(eval, evalArgs)
 	if cached == nil || evalName == "" {
 		return args
 	}
-	return cached.replaceDigest(evalName, args)
+	return cached.replaceDigest(evalName, args, evalArgs)
 }

@@ -7,6 +7,8 @@ import (
 
 // task is a command that needs several calls, and so runs on a goroutine of its own. Its connection has nothing else in progress.
 type task struct {
+	// run is nil once the goroutine has started.
+	run    func()
 	cancel context.CancelFunc
 	// isBlocking lets a stopping router cancel the task.
 	isBlocking bool
@@ -26,13 +28,28 @@ func (c *connection) startTask(args [][]byte, run func(ctx context.Context, args
 	t := &task{cancel: cancel, inputBytes: 2 * measureArguments(args)}
 	c.work.task, args = t, cloneArguments(args)
 	c.work.inputMemory.Grow(t.inputBytes)
-	go func() {
+	t.run = func() {
 		defer cancel()
 		t.finish = run(ctx, args)
 		t.isDone.Store(true)
 		c.socket.Wake()
-	}()
+	}
 	return nil
+}
+
+// launchTask follows the check for a disconnect. The context of a closed connection's task has ended, so it sends nothing.
+func (c *connection) launchTask() {
+	t := c.work.task
+	if t == nil {
+		return
+	}
+	if c.isDraining && t.isBlocking {
+		t.cancel()
+	}
+	if t.run != nil {
+		go t.run()
+		t.run = nil
+	}
 }
 
 func (c *connection) collectTask() {

@@ -39,6 +39,7 @@ type transaction struct {
 	payload              []byte
 	commandCount         int
 	isWrite, needsLeader bool
+	hasMSet              bool
 	// isFailed is set by a command that could not be queued.
 	isFailed bool
 	keys     accessedKeys
@@ -96,6 +97,7 @@ func (c *connection) queueInTransaction(cmd *command.Command, args [][]byte) err
 	t.payload = wire.AppendCommand(t.payload, args...)
 	c.collectKeys(&t.keys, cmd, args)
 	t.isWrite, t.needsLeader = t.isWrite || isWrite(cmd), t.needsLeader || !cmd.Has(command.ReadOnly)
+	t.hasMSet = t.hasMSet || cmd.FullName == "mset"
 	t.commandCount++
 	return c.queueStatus("QUEUED")
 }
@@ -117,8 +119,8 @@ func handleExec(c *connection, _ *command.Command, _ [][]byte) error {
 	e := entryPool.Get().(*entry)
 	e.Slot = t.slot
 	r := &e.Request
-	r.mode, r.payload, r.commandCount, r.isWrite, r.allowsFollower =
-		wire.ModeTransaction, t.payload, t.commandCount, t.isWrite, !t.needsLeader
+	r.mode, r.payload, r.commandCount = wire.ModeTransaction, t.payload, t.commandCount
+	r.isWrite, r.allowsFollower, r.hasMSet = t.isWrite, !t.needsLeader, t.hasMSet
 	c.prepareTracking(r, t.keys)
 	c.queueRequest(e)
 	return nil
@@ -128,7 +130,7 @@ func handleExec(c *connection, _ *command.Command, _ [][]byte) error {
 func (c *connection) adaptExecError(r *request) {
 	failure := outcome.NewFailure(string(bytes.TrimSuffix(r.reply[1:], []byte("\r\n"))))
 	if r.stream == nil {
-		r.closesConnection = c.detectLibrary().WriteExecError(&c.work.scratch, failure, r.commandCount)
+		r.closesConnection = c.detectLibrary().AdaptToTransaction(r.hasMSet).WriteExecError(&c.work.scratch, failure, r.commandCount)
 		r.reply = c.work.takeScratch(r.reply)
 	}
 }

@@ -45,6 +45,8 @@ type request struct {
 	invalidation []byte
 	// closesConnection makes this reply the last one.
 	closesConnection bool
+	// hasMSet is the argument of compat.Profile.AdaptToTransaction.
+	hasMSet bool
 
 	// inputBytes are part of workspace.inputMemory, and replyBytes of workspace.replyMemory.
 	inputBytes, replyBytes int

@@ -145,7 +145,7 @@ func (c *Client) Execute(ctx context.Context, request Request) (total Result, _ 
 		total.appendResult(&call.Result)
 		finished <- struct{}{}
 	})}
-	for {
+	for ctx.Err() == nil {
 		c.Submit(call)
 		select {
 		case <-finished:
@@ -159,12 +159,11 @@ func (c *Client) Execute(ctx context.Context, request Request) (total Result, _ 
 			return total, total.Err
 		case total.IsBlocked, total.Stream != nil, request.Mode != wire.ModePipeline, count == call.Request.CommandCount:
 			return total, nil
-		case ctx.Err() != nil:
-			total.Err = errCancelled
-			return total, total.Err
 		}
 		call.Request.SkipCommands(count)
 	}
+	total.Err = errCancelled
+	return total, total.Err
 }
 
 // appendResult copies the result of the next commands of a request into r.

@@ -64,16 +64,11 @@ func (c *Context) blockOnKeys(valueType keyspace.Type, keys [][]byte, timeout ti
 // FindBlockTimeout reports whether the command can block with args, and returns the BlockedError.Timeout that it would have.
 // The timeout of invalid arguments is 0.
 func (c *Command) FindBlockTimeout(args [][]byte) (timeout time.Duration, canBlock bool) {
-	if !c.MayBlock(args) {
+	c, args = c.UnwrapOnce(args)
+	if !c.Has(Blocking) {
 		return 0, false
 	}
 	switch c.Name {
-	case "once":
-		wrapped, wrappedArgs, err := lookupWrappedCommand(args)
-		if err != nil {
-			return 0, false
-		}
-		return wrapped.FindBlockTimeout(wrappedArgs)
 	case "xread", "xreadgroup":
 		for options := args[1:]; len(options) > 2 && !IsKeyword(options[0], "streams"); options = options[1:] {
 			if IsKeyword(options[0], "group") {

@@ -63,6 +63,16 @@ func (c *Context) readTokenPayload(token *keyspace.Record) ([]byte, error) {
 	return payload, nil
 }
 
+// UnwrapOnce returns the command that a valid ONCE wraps, whose arguments are a suffix of args. It returns any other command as it is.
+func (c *Command) UnwrapOnce(args [][]byte) (*Command, [][]byte) {
+	if c == onceCommand {
+		if wrapped, wrappedArgs, err := lookupWrappedCommand(args); err == nil {
+			return wrapped, wrappedArgs
+		}
+	}
+	return c, args
+}
+
 func lookupWrappedCommand(onceArgs [][]byte) (_ *Command, args [][]byte, _ error) {
 	_, _, args = splitOnceArguments(onceArgs)
 	if len(args) == 0 {
