@@ -98,7 +98,7 @@ func Run(ctx context.Context, config Config) error {
 	defer c.replica.Close()
 	c.registerMethods()
 	c.sessions = &sessionServer{
-		feed: machine.feed, isOwnCluster: c.isOwnCluster, answerHeartbeat: c.answerHeartbeat, termChanged: make(chan struct{}),
+		feed: machine.feed, isOwnCluster: c.isOwnCluster, answerHeartbeat: c.answerHeartbeat, announced: make(chan struct{}),
 	}
 	// A node takes a controller that serves only WatchStream for one of release 0.4.0, so the order matters.
 	config.Endpoint.HandleStream(api.SessionStream, func(connection net.Conn, _ string) { c.sessions.serveSession(ctx, connection) })
@@ -147,9 +147,8 @@ func (c *controller) runLeaderTerms(ctx context.Context) error {
 				continue
 			}
 			c.leader.Store(l)
-			c.sessions.announceLeaderTerm(leaderTerm.GetTerm())
 			l.run(ctx)
-			c.sessions.announceLeaderTerm(0)
+			c.sessions.announceLeadership(0, nil)
 			c.leader.Store(nil)
 		}
 	}

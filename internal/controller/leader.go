@@ -78,6 +78,7 @@ func newLeader(c *controller, leaderTerm *replica.LeaderTerm) *leader {
 	l.controllerHealth.Store(&health.Answers{})
 	l.catalogExchanges = newCatalogExchanges()
 	l.periodicTasks = []periodicTask{
+		{name: "announce the leadership", interval: failureCheckInterval, run: l.announceLeadership},
 		{name: "observe the controllers", interval: api.FollowerHeartbeatInterval, run: l.observeControllers},
 		{name: "observe the warnings", interval: warningCheckInterval, run: l.observeWarnings},
 		{name: "rebuild the state", interval: rebuildCheckInterval, run: l.rebuildState},

@@ -29,22 +29,48 @@ type sessionServer struct {
 	answerHeartbeat func(context.Context, api.Heartbeat) (api.HeartbeatReply, error)
 
 	mutex sync.Mutex
-	// leaderTerm is 0 unless this controller leads. termChanged is closed and replaced when it changes.
-	leaderTerm  uint64
-	termChanged chan struct{}
+	// announcement is an encoded message with LeaderTerm, or "". announced is closed and replaced when it changes.
+	announcement string
+	announced    chan struct{}
 }
 
-func (s *sessionServer) announceLeaderTerm(term uint64) {
+// announceLeadership takes a term of 0 when the leadership has ended.
+func (s *sessionServer) announceLeadership(term uint64, silentControllers []string) {
+	line := string(encodeLine(api.ControllerMessage{LeaderTerm: &term, SilentControllers: silentControllers}))
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	close(s.termChanged)
-	s.leaderTerm, s.termChanged = term, make(chan struct{})
+	if line != s.announcement {
+		close(s.announced)
+		s.announcement, s.announced = line, make(chan struct{})
+	}
 }
 
-func (s *sessionServer) getLeaderTerm() (term uint64, changed <-chan struct{}) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.leaderTerm, s.termChanged
+func (s *sessionServer) pushAnnouncements(ctx context.Context, connection net.Conn) {
+	for {
+		s.feed.nodeTraffic.YieldProcessor()
+		s.mutex.Lock()
+		line, announced := s.announcement, s.announced
+		s.mutex.Unlock()
+		if line != "" {
+			writeOrClose(connection, []byte(line))
+		}
+		select {
+		case <-announced:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (l *leader) announceLeadership(context.Context) error {
+	var silentControllers []string
+	for _, controller := range l.listControllers() {
+		if controller.IsDown {
+			silentControllers = append(silentControllers, controller.Address)
+		}
+	}
+	l.sessions.announceLeadership(l.leaderTerm.GetTerm(), silentControllers)
+	return nil
 }
 
 func (s *sessionServer) serveSession(ctx context.Context, connection net.Conn) {
@@ -66,7 +92,7 @@ func (s *sessionServer) serveSession(ctx context.Context, connection net.Conn) {
 			return
 		case clusterID == "":
 			clusterID = message.ClusterID
-			go s.pushLeaderTerms(ctx, connection)
+			go s.pushAnnouncements(ctx, connection)
 		case message.Heartbeat != nil:
 			heartbeat = *message.Heartbeat
 			s.sendAnswer(ctx, connection, heartbeat)
@@ -97,22 +123,6 @@ func (s *sessionServer) sendAnswer(ctx context.Context, connection net.Conn, hea
 		errors.As(err, &message.Error)
 	}
 	writeOrClose(connection, encodeLine(message))
-}
-
-func (s *sessionServer) pushLeaderTerms(ctx context.Context, connection net.Conn) {
-	for announced := uint64(0); ; {
-		term, changed := s.getLeaderTerm()
-		if term != announced {
-			announced = term
-			s.feed.nodeTraffic.YieldProcessor()
-			writeOrClose(connection, encodeLine(api.ControllerMessage{LeaderTerm: &term}))
-		}
-		select {
-		case <-changed:
-		case <-ctx.Done():
-			return
-		}
-	}
 }
 
 func (c *controller) isOwnCluster(id string) (isOwn bool) {

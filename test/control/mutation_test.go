@@ -33,7 +33,10 @@ var mutants = map[string]struct{ file, original, replacement, test string }{
 		"node/controllerclient/session/stream.go", "3 * api.KeepaliveInterval", "time.Second", "TestStalledControllersReceiveNoConnection",
 	},
 	"a silent map source is kept": {
-		"node/controllerclient/session/pool.go", "case p.mapSource == source", "case false", "TestWatchersLeaveAPartitionedController",
+		"node/controllerclient/session/pool.go", "case p.mapSource == source", "case false", "TestNodesLeaveTheMap",
+	},
+	"a silent controller is not named": {
+		"controller/sessions.go", "if controller.IsDown {", "if false {", "TestNodesLeaveTheMap",
 	},
 	"no election is broadcast": {
 		"node/controllerclient/broadcast/service.go", "maxReportCount = 3", "maxReportCount = 0", "TestMapsFollowElections",

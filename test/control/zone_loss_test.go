@@ -12,6 +12,7 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/operator/admin"
+	"github.com/slotkv/slotkv/internal/operator/localcluster"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/testutil/clustertest"
 	"github.com/slotkv/slotkv/internal/testutil/simulator"
@@ -147,6 +148,27 @@ func TestPlanWaitsDuringAZoneOutage(t *testing.T) {
 			require.Empty(t, result, "the plan has ended, or its follower has given up")
 			resume(c)
 			require.NoError(t, <-result)
+		})
+	}
+}
+
+func TestNodesLeaveTheMapOfASilentController(t *testing.T) {
+	requireVirtualTime(t)
+	for name, test := range map[string]struct {
+		isolate func(c *zonedCluster, follower *clustertest.Process)
+		timeout time.Duration
+	}{
+		"the leader names it": {func(c *zonedCluster, follower *clustertest.Process) { c.Pause(follower) }, 1800 * time.Millisecond},
+		"only the nodes lose it": {func(c *zonedCluster, follower *clustertest.Process) {
+			c.Network.Partition([]string{follower.PeerAddress}, localcluster.ListPeerAddresses(c.survivors...))
+		}, 3 * time.Second},
+	} {
+		simulator.RunSubtest(t, name, func(t *testing.T) {
+			c := startZonedCluster(t, 6, 0)
+			test.isolate(c, c.ListControllers()[(slices.Index(c.ListControllers(), c.lost[0])+1)%3])
+			c.Pause(c.lost[1:]...)
+			time.Sleep(test.timeout)
+			c.requireCurrentMaps()
 		})
 	}
 }

@@ -27,6 +27,8 @@ type ControllerMessage struct {
 	*MapUpdate
 	// LeaderTerm is the term in which the controller has begun to lead, or 0 once it has ceased to.
 	LeaderTerm *uint64 `json:"leader_term,omitempty"`
+	// SilentControllers accompanies LeaderTerm. They do not answer the leader, so their maps do not advance.
+	SilentControllers []string `json:"silent_controllers,omitempty"`
 	// Reply or Error answers a heartbeat.
 	Reply *HeartbeatReply  `json:"reply,omitempty"`
 	Error *transport.Error `json:"error,omitempty"`

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -217,10 +218,7 @@ func (p *Pool) receiveMessage(index int, message api.ControllerMessage) {
 	controller, heartbeat := &p.controllers[index], p.sessions[index].heartbeat
 	switch {
 	case message.LeaderTerm != nil:
-		controller.leaderTerm = *message.LeaderTerm
-		if p.findLeader() == index {
-			p.config.RequestHeartbeat() // A new leader knows nothing about this node.
-		}
+		p.receiveAnnouncement(index, *message.LeaderTerm, message.SilentControllers)
 		return
 	case message.Reply != nil:
 		p.finishHeartbeat(heartbeat, *message.Reply, nil)
@@ -231,4 +229,20 @@ func (p *Pool) receiveMessage(index int, message api.ControllerMessage) {
 	}
 	controller.sentAt = time.Time{}
 	p.sendQueuedHeartbeat()
+}
+
+func (p *Pool) receiveAnnouncement(index int, term uint64, silentControllers []string) {
+	isNewTerm := p.controllers[index].leaderTerm != term
+	p.controllers[index].leaderTerm = term
+	if p.findLeader() != index {
+		return
+	}
+	if isNewTerm {
+		p.config.RequestHeartbeat() // A new leader knows nothing about this node.
+	}
+	// A source that still claims an earlier term has not heard of this leader.
+	for p.mapSource != index &&
+		(p.controllers[p.mapSource].leaderTerm != 0 || slices.Contains(silentControllers, p.config.Controllers[p.mapSource])) {
+		p.switchMapSource()
+	}
 }
