@@ -108,6 +108,7 @@ func TestLostZoneIsNamedOnceAndStartsNoRepair(t *testing.T) {
 
 	// One node does not return with its zone, and gets a full repair delay.
 	c.Kill(c.lost[1])
+	c.Network.Disconnect(c.lost[1].PeerAddress) // Its delayed heartbeat would end its silence.
 	c.Network.Heal()
 	time.Sleep(8 * time.Second)
 	require.Equal(t, []string{description, "the outage of zone " + c.lostZone + " has ended"}, c.listEvents(api.EventOutage, "outage"))
