@@ -190,7 +190,7 @@ func prepareMachine(options clusterUpOptions) (*localcluster.Cluster, error) {
 		return nil, fmt.Errorf("%s: %w", options.topologyPath, err)
 	}
 	if !localcluster.Exists(options.directory) {
-		if err := topology.CheckPlacement(); err != nil {
+		if err := topology.CheckPlacement(manifest); err != nil {
 			return nil, fmt.Errorf("%s: %w", options.topologyPath, err)
 		}
 		return localcluster.Create(options.directory, manifest)

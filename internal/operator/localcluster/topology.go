@@ -215,9 +215,10 @@ func (t *Topology) placeShards() ([]*machine, error) {
 }
 
 // CheckPlacement refuses to form a cluster whose shards would break the rule of package placement.
-func (t *Topology) CheckPlacement() error {
+// A cluster cannot form without its controllers. Any other share may be a later machine, whose nodes become spares.
+func (t *Topology) CheckPlacement(share *Manifest) error {
 	machines, err := t.placeShards()
-	if err != nil || t.AllowsUnsafePlacement {
+	if err != nil || t.AllowsUnsafePlacement || len(share.ListControllers()) == 0 {
 		return err
 	}
 	var nodes []api.NodeIdentity

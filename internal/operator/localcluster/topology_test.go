@@ -142,9 +142,11 @@ func TestTopologyWithAMajorityInOneZoneNeedsAnOverride(t *testing.T) {
 		{Hosts: []string{"db5"}, Zone: "b", NodeCount: 1},
 		{Hosts: []string{"db6"}, Zone: "c", NodeCount: 1},
 	}}
-	require.NoError(t, topology.CheckPlacement())
+	share := &Manifest{Processes: []*Process{{Kind: KindController}}}
+	require.NoError(t, topology.CheckPlacement(share))
 	topology.ShardCount = 2
-	require.ErrorContains(t, topology.CheckPlacement(), "shard 1 would have 3 of 3 replicas in zone a")
+	require.NoError(t, topology.CheckPlacement(&Manifest{}), "a machine without a controller may join a formed cluster")
+	require.ErrorContains(t, topology.CheckPlacement(share), "shard 1 would have 3 of 3 replicas in zone a")
 	topology.AllowsUnsafePlacement = true
-	require.NoError(t, topology.CheckPlacement())
+	require.NoError(t, topology.CheckPlacement(share))
 }

@@ -71,7 +71,7 @@ var mutations = map[string]mutation{
 	"a log-only leader serves":              {"leader_term.go", " || n.applier.isLogOnly", "", "TestSimulationWithStoreLoss"},
 	"a log-only leader sends a snapshot":    {"library.go", " || s.node.applier.isLogOnly", "", "TestSimulationWithStoreLoss"},
 	"a log-only leader stays":               {"log_only.go", "return n.applier.lacksData() &&", "return false &&", "TestLogOnlyReplicaPassesItsLogToALaggingOne"},
-	"a log-only leader admits nobody":       {"reconfiguration.go", " || n.applier.isLogOnly && n.isLeaderReady()", "", "TestLogOnlyLeaderAdmitsTheOnlyReplicaWithData"},
+	"a log-only leader admits nobody":       {"reconfiguration.go", "(n.applier.isLogOnly || ", "(", "TestLogOnlyLeaderAdmitsTheOnlyReplicaWithData"},
 	"an old snapshot replaces the log":      {"snapshot.go", "descriptor.Position.Index < base.Index", "base.Index == 0", "TestLogOnlyReplicaRefusesASnapshotBeforeItsLog"},
 	"a follower reads before its apply":     {"read_index.go", "s.answered[0].Index <= n.applier.appliedIndex", "true", ""},
 	"a follower read needs no quorum":       {"read_index.go", "id == n.metadata.MemberID || id == otherID", "true", "TestFollowerBesideAnIsolatedLeaderOfFiveAllowsNoRead"},
