@@ -191,6 +191,11 @@ func (l *leader) describeStaleness(state *clusterstate.State, status *api.Cluste
 		status.IsReady = false
 		*warnings = slices.Insert(*warnings, 0, warning{"staleness", "the controllers are behind the cluster and are rebuilding their state from the nodes: " + evidence.reason})
 	}
+	for _, shard := range status.Shards {
+		if l.staleness.Load() != nil || !l.isShardConfirmed(state, shard.ID) {
+			status.UnconfirmedShards = append(status.UnconfirmedShards, shard.ID)
+		}
+	}
 	if rebuild := state.LastRebuild; rebuild != nil {
 		if now.Sub(rebuild.Time) < rebuildNoticeDuration {
 			warnings.add("the controllers rebuilt their state from the nodes at %s, so check 'slotkv settings': %s", rebuild.Time.Format(time.RFC3339), rebuild.Reason)

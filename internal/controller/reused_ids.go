@@ -90,8 +90,7 @@ func (l *leader) checkShardIDsAreKnown() error {
 	var silentShards []api.ShardID
 	l.machine.read(func(state *clusterstate.State) {
 		for id := range state.Slots.GroupByShard() {
-			_, hasReported := l.reportedShards.Load(id)
-			if state.IsFormed() && !hasReported || state.LastRebuild != nil && slices.Contains(state.LastRebuild.UnreportedShards, id) {
+			if state.IsFormed() && !l.isShardConfirmed(state, id) {
 				silentShards = append(silentShards, id)
 			}
 		}
@@ -101,4 +100,10 @@ func (l *leader) checkShardIDsAreKnown() error {
 	}
 	slices.Sort(silentShards)
 	return clusterstate.Refusef("shards %v have no leader that has reported to the controllers, so a new shard's ID may be in use; bring them back first", silentShards)
+}
+
+// isShardConfirmed reports whether a leader of shard id has shown this leader that it agrees with state.
+func (l *leader) isShardConfirmed(state *clusterstate.State, id api.ShardID) bool {
+	_, hasReported := l.reportedShards.Load(id)
+	return hasReported && (state.LastRebuild == nil || !slices.Contains(state.LastRebuild.UnreportedShards, id))
 }

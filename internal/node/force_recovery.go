@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -21,8 +23,9 @@ const controllerStatusTimeout, routeTimeout = 2 * time.Second, 2 * time.Second
 
 const mapPollInterval = 20 * time.Millisecond
 
-var errMapMayBeStale = errors.New("the survivor may have missed a migration, and neither the controllers nor a majority of every " +
-	"other shard has confirmed its slot map; recover the controllers first, or use --accept-stale-map, which may serve moved slots")
+var errMapMayBeStale = errors.New("the survivor may have missed a migration, and not every other shard has a leader that has " +
+	"confirmed its slots to the survivor or to the controllers; recover the controllers and start the other shards first, " +
+	"or use --accept-stale-map, which may serve moved slots")
 
 // forceRecovery also relays to controllers, because the CLI reaches only client ports.
 func (h *shardHost) forceRecovery(ctx context.Context, request api.ForceRecoveryRequest) (api.ForceRecoveryResponse, error) {
@@ -40,11 +43,12 @@ func (h *shardHost) forceRecovery(ctx context.Context, request api.ForceRecovery
 	s := hosted.Shard
 	var refreshes sync.WaitGroup
 	refreshes.Go(func() { hosted.driver.SetMigratingSlots(h.fetchMigratingSlots(ctx, s.ID())) })
-	var hasControllerMap, hasShardMaps bool
-	refreshes.Go(func() { hasControllerMap = h.refreshPeers(ctx, s) })
-	refreshes.Go(func() { hasShardMaps = h.refreshSlotOwners(ctx, s.ID()) })
+	var status *api.ClusterStatus
+	var confirmations map[api.ShardID]bool
+	refreshes.Go(func() { status = h.refreshPeers(ctx, s) })
+	refreshes.Go(func() { confirmations = h.refreshSlotOwners(ctx) })
 	refreshes.Wait()
-	if !hasControllerMap && !hasShardMaps && !request.AcceptsStaleMap {
+	if !request.AcceptsStaleMap && !h.isMapConfirmed(s.ID(), status, confirmations) {
 		return api.ForceRecoveryResponse{}, errMapMayBeStale
 	}
 	if err := controllerclient.SaveMap(h.config.Directory, h.view); err != nil {
@@ -69,44 +73,59 @@ func (h *shardHost) fetchMigratingSlots(ctx context.Context, id api.ShardID) (sl
 
 // refreshSlotOwners merges the maps of all nodes that answer, so that the recovered leader holds the slots
 // that have left its shard from its first command on, even without controllers.
-// isConfirmed is the result of coversOtherShards for those nodes.
-func (h *shardHost) refreshSlotOwners(ctx context.Context, ownID api.ShardID) (isConfirmed bool) {
+// confirmations has each owner in those maps, and is true if its leader has reported its slots.
+func (h *shardHost) refreshSlotOwners(ctx context.Context) (confirmations map[api.ShardID]bool) {
 	ctx, cancel := context.WithTimeout(ctx, routeTimeout)
 	defer cancel()
-	request := api.RouteRequest{Slots: slot.NewFullSet()}
+	nodes := h.view.Export().Nodes
+	reports := make([]api.NodeReport, len(nodes))
 	var calls sync.WaitGroup
-	var mutex sync.Mutex
-	shardsByAddress := map[string]api.ShardID{}
-	for _, node := range h.view.Export().Nodes {
-		calls.Go(func() {
-			route, err := api.GetRoute.Call(ctx, h.endpoint, node.PeerAddress, request)
-			if err == nil {
-				h.view.ObserveRanges(route.Slots)
-				mutex.Lock()
-				defer mutex.Unlock()
-				shardsByAddress[node.PeerAddress] = route.Shard
-			}
-		})
+	for index, node := range nodes {
+		calls.Go(func() { reports[index] = h.mergeSlotOwners(ctx, node.PeerAddress) })
 	}
 	calls.Wait()
-	return coversOtherShards(shardsByAddress, h.view.Export().Shards, ownID)
+	confirmations = map[api.ShardID]bool{}
+	for _, owner := range h.view.Export().Slots {
+		confirmations[owner.Shard] = false
+	}
+	for _, report := range reports {
+		if report.Leadership != nil {
+			confirmations[report.Replica.Shard] = true
+		}
+	}
+	return confirmations
 }
 
-// coversOtherShards reports whether shardsByAddress has a majority of each of shards but ownID. It is false
-// without another shard, because no node could then tell of one that was added.
-func coversOtherShards(shardsByAddress map[string]api.ShardID, shards []api.ShardRecord, ownID api.ShardID) bool {
-	answerCounts := map[api.ShardID]int{}
-	for _, id := range shardsByAddress {
-		answerCounts[id]++
+// mergeSlotOwners returns an empty report unless the node at address is a leader.
+func (h *shardHost) mergeSlotOwners(ctx context.Context, address string) api.NodeReport {
+	route, err := api.GetRoute.Call(ctx, h.endpoint, address, api.RouteRequest{Slots: slot.NewFullSet()})
+	h.view.ObserveRanges(route.Slots)
+	if err != nil || route.Leader != address {
+		return api.NodeReport{}
 	}
-	return len(shards) > 1 && !slices.ContainsFunc(shards, func(record api.ShardRecord) bool {
-		return record.ID != ownID && answerCounts[record.ID] <= len(record.Replicas)/2
-	})
+	report, err := api.GetNodeReport.Call(ctx, h.endpoint, address, api.NodeReportRequest{MapVersion: math.MaxUint64})
+	if err != nil || report.Leadership == nil {
+		return api.NodeReport{}
+	}
+	h.view.ObserveRanges(report.Leadership.Slots)
+	return report
+}
+
+// isMapConfirmed requires a report from the leader of each shard but ownID, to this node or to the controllers' leader.
+// Any map alone may be old: a node saves its own lazily, and the controllers may have had a forced recovery too.
+func (h *shardHost) isMapConfirmed(ownID api.ShardID, status *api.ClusterStatus, confirmations map[api.ShardID]bool) bool {
+	isUnconfirmed := func(id api.ShardID) bool { return id != ownID && !confirmations[id] }
+	if status != nil {
+		return !slices.ContainsFunc(status.UnconfirmedShards, isUnconfirmed)
+	}
+	// Without another shard, no node could tell of one that was added.
+	ids := h.view.ListShardIDs()
+	return len(ids) > 1 && !slices.ContainsFunc(slices.Concat(ids, slices.Collect(maps.Keys(confirmations))), isUnconfirmed)
 }
 
 // refreshPeers asks the controllers, if they answer, because a node that has just started from an old disk has an old map.
-// It reports whether the view has reached their map.
-func (h *shardHost) refreshPeers(ctx context.Context, s *shard.Shard) (isMapCurrent bool) {
+// It returns their status, or nil unless the view has reached their map.
+func (h *shardHost) refreshPeers(ctx context.Context, s *shard.Shard) *api.ClusterStatus {
 	ctx, cancel := context.WithTimeout(ctx, controllerStatusTimeout)
 	defer cancel()
 	status, _ := api.GetClusterStatus.CallLeader(ctx, h.controllers, api.Empty{}) // A failed call lists no shard.
@@ -122,5 +141,8 @@ func (h *shardHost) refreshPeers(ctx context.Context, s *shard.Shard) (isMapCurr
 			s.GetReplica().SetPeers(peers)
 		}
 	}
-	return status.IsFormed && h.view.GetVersion() >= status.MapVersion
+	if !status.IsFormed || h.view.GetVersion() < status.MapVersion {
+		return nil
+	}
+	return &status
 }

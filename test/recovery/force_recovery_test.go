@@ -17,6 +17,7 @@ import (
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/operator/admin"
 	"github.com/slotkv/slotkv/internal/operator/localcluster"
+	"github.com/slotkv/slotkv/internal/raft/replica"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/testutil/clustertest"
 )
@@ -153,26 +154,60 @@ func TestSurvivorWithoutControllersServesNoExportedSlot(t *testing.T) {
 	})
 }
 
-func TestSurvivorThatCannotConfirmItsMapIsRefused(t *testing.T) {
-	f := startShard(t, clustertest.Options{ShardCount: 2})
+// killClusterAfterMissedMigration restarts only a replica of shard 0 that has missed an export, as controller 0 has.
+func (f *shardFixture) killClusterAfterMissedMigration() (survivor *clustertest.Process) {
 	f.setKeys("original", keptKey, exportedKey)
 	f.retryCommand("verify", "--seed", f.GetSeed())
-	survivor := f.FindFollowers(0)[0]
-	f.Stop(survivor)
+	survivor = f.FindFollowers(0)[0]
+	f.Stop(survivor, f.ListControllers()[0])
 	f.Migrate("0-999", 1)
-	f.Kill(f.ListControllers()...)
-	f.Kill(localcluster.ExcludeProcesses(f.ListNodes(), survivor)...)
+	f.Kill(localcluster.ExcludeProcesses(f.Processes, survivor, f.ListControllers()[0])...)
 	f.Start(survivor)
+	return survivor
+}
+
+func (f *shardFixture) requireStaleMapRefusal(survivor *clustertest.Process) {
 	arguments := []string{"force-recovery", "--seed", survivor.ClientAddress, "--accept-data-loss"}
-	clustertest.WaitUntil(t, "the survivor refuses", func() error {
-		result := clustertest.RunCommand(t, arguments...)
-		require.NotZero(t, result.ExitCode)
+	clustertest.WaitUntil(f.t, "the survivor refuses", func() error {
+		result := clustertest.RunCommand(f.t, arguments...)
+		require.NotZero(f.t, result.ExitCode)
 		if !strings.Contains(result.Stderr, "--accept-stale-map") {
 			return errors.New(result.Stderr)
 		}
 		return nil
 	})
 	f.retryCommand(append(arguments, "--accept-stale-map")...)
+}
+
+func TestSurvivorThatCannotConfirmItsMapIsRefused(t *testing.T) {
+	f := startShard(t, clustertest.Options{ShardCount: 2})
+	f.requireStaleMapRefusal(f.killClusterAfterMissedMigration())
+}
+
+func TestRebootedReplicasWithoutALeaderConfirmNoMap(t *testing.T) {
+	f := startShard(t, clustertest.Options{ShardCount: 2})
+	survivor, rebooted := f.killClusterAfterMissedMigration(), f.ListShardNodes(1)[:2]
+	require.NoError(t, replica.RemoveDurabilityMarkers(f.Directory))
+	f.Start(rebooted...)
+	for _, node := range rebooted {
+		clustertest.WaitUntil(t, "the replica waits for proof of its disk", func() error {
+			output := clustertest.RunCommand(t, "status", "--seed", survivor.ClientAddress).Stdout
+			if !strings.Contains(output, "replica "+node.ClientAddress+" of shard 1 has no leader") {
+				return errors.New(output)
+			}
+			return nil
+		})
+	}
+	f.requireStaleMapRefusal(survivor)
+}
+
+func TestControllerThatMissedAMigrationConfirmsNoMap(t *testing.T) {
+	f := startShard(t, clustertest.Options{ShardCount: 2})
+	survivor, controller := f.killClusterAfterMissedMigration(), f.ListControllers()[0]
+	f.Start(controller)
+	f.retryCommand("force-recovery", "--seed", survivor.ClientAddress, "--accept-data-loss", "--controller", controller.PeerAddress)
+	f.retryCommand("settings", "--seed", survivor.ClientAddress, "--repair-delay", "1h")
+	f.requireStaleMapRefusal(survivor)
 }
 
 func TestNewerOfTwoSurvivingCopiesOfASlotIsKept(t *testing.T) {

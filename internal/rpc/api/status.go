@@ -30,6 +30,8 @@ type ClusterStatus struct {
 	Spares               []NodeStatus `json:"spares"`
 	ActiveMigrationCount int          `json:"active_migration_count"`
 	Imbalance            Imbalance    `json:"imbalance"`
+	// UnconfirmedShards may own other slots than Shards lists, because no leader of theirs has reported to this leader.
+	UnconfirmedShards []ShardID `json:"unconfirmed_shards,omitempty"`
 	// LastBackupAt is zero until a backup has been reported as complete.
 	LastBackupAt time.Time `json:"last_backup_at,omitzero"`
 	// Warnings name the conditions that need an operator's attention, one sentence each.

@@ -13,8 +13,13 @@ node delays the command by up to 2 s.
 
 A survivor that reaches nobody who knows of the migration still serves the slot until it does, so the manual puts the controllers first.
 
-**Test.** `TestSurvivorWithoutControllersServesNoExportedSlot`. The known bug `isolated_survivor_serves_moved_slot` shows the remainder.
+**Test.** `TestSurvivorWithoutControllersServesNoExportedSlot`.
 
 **Later change.** The command now refuses unless the controllers or a majority of every other shard has answered; `--accept-stale-map` overrides that.
 Elections are unchanged. Without the controllers, a move to a shard that no answering node knows of is still missed.
 `TestSurvivorThatCannotConfirmItsMapIsRefused` replaces the script. Its adapted copy accepts the refusal, and still requires that no stale value is read.
+
+**A map is no proof.** An independent test got a stale read and an acknowledged write past that refusal in two ways. Two rebooted replicas of the destination
+answered from their stored maps, which lag by minutes. And a controller that had missed the migration too was forced first, as the manual says. Now only a shard's
+leader confirms its slots, to the survivor or to the controllers' present leader. So two shards that lose their majority together with that leader need the flag.
+The tests are `TestRebootedReplicasWithoutALeaderConfirmNoMap` and `TestControllerThatMissedAMigrationConfirmsNoMap`.
