@@ -11,6 +11,7 @@ import (
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/operator/backup"
 	"github.com/slotkv/slotkv/internal/rpc/api"
+	"github.com/slotkv/slotkv/internal/testutil/clustertest"
 )
 
 func TestRestoreContinuesOnAnUpgradedLeader(t *testing.T) {
@@ -39,4 +40,17 @@ func TestRestoreContinuesOnAnUpgradedLeader(t *testing.T) {
 	require.NoError(t, err)
 	require.True(t, isUpgraded)
 	require.Equal(t, "saved", u.NewClient().Get(ctx, upgradeKey).Val())
+}
+
+func TestRestoreRefusesShardsBeforeRelease040(t *testing.T) {
+	t.Parallel()
+	source, destination, directory := startOldCluster(t, release040Commit), startOldCluster(t, release020Commit), t.TempDir()
+	require.NoError(t, source.client.SetBit(t.Context(), upgradeKey, 80_000, 1).Err())
+	source.RunCLI("backup", "--dir", directory)
+	arguments := []string{"restore", "--seed", destination.GetSeed(), "--dir", directory}
+	clustertest.RequireFailure(t, "finish the upgrade first", append(arguments, "--tag", upgradeKey)...)
+	clustertest.RequireFailure(t, "finish the upgrade first", arguments...)
+	keyCount, err := destination.client.Exists(t.Context(), upgradeKey).Result()
+	require.NoError(t, err)
+	require.Zero(t, keyCount)
 }

@@ -1,6 +1,8 @@
 package operations
 
 import (
+	"crypto/rand"
+	"fmt"
 	"os"
 	"testing"
 
@@ -9,6 +11,8 @@ import (
 	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/base/objectstore"
 	"github.com/slotkv/slotkv/internal/node/archive"
+	"github.com/slotkv/slotkv/internal/operator/admin"
+	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/testutil/clustertest"
 )
 
@@ -33,4 +37,24 @@ func TestRestoreRefusesABackupOfALaterClusterVersion(t *testing.T) {
 	clustertest.RequireFailure(t, "finish the upgrade first", arguments...)
 	clustertest.RequireFailure(t, "finish the upgrade first", append(arguments, "--tag", "key")...)
 	require.Equal(t, "new", client.Get(ctx, "key").Val())
+}
+
+func TestNodeRefusesABackupCommandThatIgnoresItsClusterVersion(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{})
+	address := c.FindLeader(0).ClientAddress
+	snapshot := callFirstShard(t, c, api.OpenSnapshot, api.OpenSnapshotRequest{IsOnAllReplicas: true})
+	// Release 0.4.0 sends no SupportedVersion.
+	request := api.WriteBackupRequest{SnapshotID: snapshot.SnapshotID, NamePrefix: archive.FormatNamePrefix(rand.Text(), 1)}
+	jobID, err := admin.CallNode(t.Context(), c.Admin, address, api.StartBackupJob, api.BackupJobRequest{Write: &request})
+	require.NoError(t, err)
+	clustertest.WaitUntil(t, "the job ends", func() error {
+		status, err := admin.CallNode(t.Context(), c.Admin, address, api.PollBackupJob, api.BackupJobPoll{JobID: jobID})
+		require.NoError(t, err)
+		if !status.IsDone {
+			return fmt.Errorf("job %s is running", jobID)
+		}
+		require.Contains(t, status.Error, "the command is of an earlier release")
+		return nil
+	})
 }

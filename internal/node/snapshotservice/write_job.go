@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/base/objectstore"
 	"github.com/slotkv/slotkv/internal/node/archive"
 	"github.com/slotkv/slotkv/internal/rpc/api"
@@ -29,8 +30,9 @@ func (s *Service) writeBackup(ctx context.Context, j *job, store objectstore.Sto
 			err = fmt.Errorf("shard %d does not own slots %s at log index %d", request.Shard, request.Slots, request.Index)
 			return
 		}
-		// The command writes the manifest, and only that of release 0.2.0 has no unique names.
-		if !archive.HasUniqueName(request.NamePrefix) {
+		// An earlier command would label the records as those of its own release. That of 0.2.0 has no unique names.
+		commandVersion := max(request.SupportedVersion, clusterversion.Release040)
+		if commandVersion < s.shard.GetReplica().GetClusterVersion() || !archive.HasUniqueName(request.NamePrefix) {
 			err = errOutdatedCommand
 			return
 		}

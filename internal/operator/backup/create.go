@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/slotkv/slotkv/internal/base/clock"
+	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/node/archive"
 	"github.com/slotkv/slotkv/internal/operator/admin"
@@ -185,7 +186,7 @@ func (c *creator) claimSlots(info api.SnapshotInfo) api.WriteBackupRequest {
 	c.manifest.RequireClusterVersion(info.ClusterVersion)
 	request := api.WriteBackupRequest{
 		SnapshotID: info.SnapshotID, Slots: c.unclaimed.Intersect(info.Roles.Owned), NamePrefix: archive.FormatNamePrefix(c.manifest.ID, c.jobCount),
-		Base: api.BackupBase{Name: c.base.Name, IsTrusted: c.TrustsBase},
+		Base: api.BackupBase{Name: c.base.Name, IsTrusted: c.TrustsBase}, SupportedVersion: clusterversion.Latest,
 	}
 	c.unclaimed = c.unclaimed.Subtract(request.Slots)
 	for _, part := range c.base.Parts {

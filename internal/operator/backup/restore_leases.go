@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 )
 
@@ -24,9 +25,12 @@ func (r *restorer) acquireLease(ctx context.Context, shard api.ShardStatus, requ
 // inspectSlots precedes every write. It refuses a shard that could misread the records of the backup.
 func (r *restorer) inspectSlots(ctx context.Context, shard api.ShardStatus, request api.RestoreStepRequest) (api.RestoreResponse, string, error) {
 	response, address, err := callLeader(ctx, r, shard, api.RunRestoreStep, request)
-	if err == nil && response.Refusal == "" && r.manifest != nil && response.ClusterVersion < r.manifest.ClusterVersion {
-		response = api.RestoreResponse{Refusal: fmt.Sprintf("the backup has cluster version %d, but shard %d has version %d; finish the upgrade first",
-			r.manifest.ClusterVersion, shard.ID, response.ClusterVersion)}
+	requiredVersion := clusterversion.MinPeer
+	if r.manifest != nil {
+		requiredVersion = max(requiredVersion, r.manifest.ClusterVersion)
+	}
+	if err == nil && response.Refusal == "" && response.ClusterVersion < requiredVersion {
+		response = api.RestoreResponse{Refusal: fmt.Sprintf("its cluster version is below %d; finish the upgrade first", requiredVersion)}
 	}
 	return response, address, err
 }

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/base/objectstore"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
@@ -46,6 +47,8 @@ type WriteBackupRequest struct {
 	Slots      slot.Set   `json:"slots"`
 	NamePrefix string     `json:"name_prefix"`
 	Base       BackupBase `json:"base,omitzero"`
+	// SupportedVersion is that of the command, which writes the manifest. Release 0.4.0 omits it.
+	SupportedVersion clusterversion.Version `json:"supported_version,omitempty"`
 }
 
 // ReadBackupRequest selects Slots of one part.

@@ -8,3 +8,7 @@ Three checks before a restore were missing.
 0.4.0 would ignore the field. Several tags are refused. A failed marker always needs `--without-marker`, under which a prune can still interfere.
 
 **Test.** `TestRestoreRefusesABackupOfALaterClusterVersion`, `TestTagRestoreIsAtomicAndLeavesOtherTags` and `TestRestoreWithoutItsMarkerDeletesNoKey`.
+
+**Mixed releases.** The `backup` command of 0.4.0 wrote format 3, without the catalog, for a cluster of version 5. A node now refuses a command below its
+cluster version (`TestNodeRefusesABackupCommandThatIgnoresItsClusterVersion`). A backup without a version passed the comparison with a shard of 0.2.0, which
+reports none either. A restore now needs at least version 4 (`TestRestoreRefusesShardsBeforeRelease040`).
