@@ -25,8 +25,22 @@ func TestReleaseAppliesTheLastWritesOfALink(t *testing.T) {
 	})
 	live.waitForLog("disconnected")
 	live.kill()
-	cluster.RunCLI("import", "release", "--dir", live.getDirectory(), "--accept-data-loss")
+	require.NotContains(t, cluster.RunCLI("import", "release", "--dir", live.getDirectory(), "--accept-data-loss"), "lack")
 	require.Equal(t, "paid", live.destination.Get(t.Context(), "purchase").Val())
+}
+
+func TestReleaseNamesWritesThatWereNeverReceived(t *testing.T) {
+	source, cluster := startScriptedSource(t), clustertest.Start(t, clustertest.Options{})
+	live := startImport(t, cluster, source.address)
+	live.waitForLog("following")
+	// The importer now needs a replica, and the source has none.
+	source.runLocked(func() { source.extraInfo = "min_slaves_good_slaves:0\r\n" })
+	source.waitForState(t, "the importer disconnects", func() bool { return len(source.replicas) == 0 })
+	source.setKey("purchase", "paid", 0)
+	live.waitForLog("lag 37 B")
+	live.kill()
+	output := cluster.RunCLI("import", "release", "--dir", live.getDirectory(), "--accept-data-loss")
+	require.Contains(t, output, "slots 0-16383 lack at least the last 37 bytes")
 }
 
 func TestReleaseNamesASlotThatTheSourceWasMoving(t *testing.T) {

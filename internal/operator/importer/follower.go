@@ -32,6 +32,8 @@ type followerState struct {
 	// AppliedOffset is a lower bound for all slots, outside any transaction. Database is the one selected there.
 	AppliedOffset int64 `json:"applied_offset"`
 	Database      int64 `json:"database"`
+	// SourceOffset, if above ReceivedOffset, is the offset of the primary at the last poll.
+	SourceOffset int64 `json:"source_offset,omitempty"`
 	// UnverifiedSlots have had a deletion, which may be a MIGRATE, since the primary last listed its open slots.
 	UnverifiedSlots slot.Set `json:"unverified_slots,omitzero"`
 }

@@ -36,7 +36,8 @@ func (f *follower) selectLinkTarget(ctx context.Context) (*linkTarget, error) {
 	}
 	address, err := f.selectReplica(ctx, primary, info)
 	if err != nil {
-		return nil, fmt.Errorf("%w, and the importer can follow none of its replicas: %w", errCountsAsReplica, err)
+		reason := cmp.Or(f.findLinkConflict(info), errors.New("--follow-primary is not set"))
+		return nil, fmt.Errorf("%w, and the importer can follow none of its replicas: %w", reason, err)
 	}
 	return &linkTarget{address: address, primary: primary, primaryReplicationID: info["master_replid"]}, nil
 }

@@ -206,7 +206,7 @@ func (l *liveImport) followUntilCompared(ctx context.Context, scripts *scriptCol
 		group.Go(func() error { return f.run(ctx) })
 		group.Go(func() error { return scripts.collect(ctx, f) })
 		group.Go(func() error { return repeatPeriodically(ctx, func() error { return f.recordMovedSlots(ctx) }) })
-		group.Go(func() error { return repeatPeriodically(ctx, func() error { f.reportProgress(ctx); return nil }) })
+		group.Go(func() error { return repeatPeriodically(ctx, func() error { return f.pollLag(ctx) }) })
 		group.Go(func() error {
 			return repeatPeriodically(ctx, func() error { f.refreshLinkConflict(ctx); return nil })
 		})
@@ -253,20 +253,39 @@ func (l *liveImport) setPrimaries(shards []*admin.Shard) error {
 
 // readSourceOffset returns the end of the primary's stream. It fails unless the follower has that history.
 func (f *follower) readSourceOffset(ctx context.Context) (offset, generation int64, err error) {
-	address := f.getPrimary()
-	info, err := f.source.readInfo(ctx, address, "replication")
-	state := f.getState()
+	info, err := f.source.readInfo(ctx, f.getPrimary(), "replication")
 	if err != nil {
 		return 0, 0, err
-	} else if info["role"] != "master" || info["master_replid"] != state.ReplicationID {
-		return 0, 0, fmt.Errorf("source %s is not the primary that is being followed", address)
+	}
+	return f.parseSourceOffset(info)
+}
+
+func (f *follower) parseSourceOffset(info map[string]string) (offset, generation int64, err error) {
+	state := f.getState()
+	if info["role"] != "master" || info["master_replid"] != state.ReplicationID {
+		return 0, 0, fmt.Errorf("source %s is not the primary that is being followed", f.getPrimary())
 	}
 	offset, err = strconv.ParseInt(info["master_repl_offset"], 10, 64)
 	return offset, state.Generation, err
 }
 
-func (f *follower) reportProgress(ctx context.Context) {
-	sourceOffset, _, err := f.readSourceOffset(ctx)
+// pollLag reports the lag, and first saves the primary's offset for Release if the importer has not received that much.
+func (f *follower) pollLag(ctx context.Context) (err error) {
+	info, _ := f.source.readInfo(ctx, f.getPrimary(), "replication") // Without info, the lag is unknown.
+	offset, polled := parseOffset(info["master_repl_offset"]), f.getState()
+	if canContinueStream(info, polled, true) && offset != polled.SourceOffset && max(offset, polled.SourceOffset) > polled.ReceivedOffset {
+		err = f.saveState(func(state *followerState) {
+			if state.Generation == polled.Generation {
+				state.SourceOffset = offset
+			}
+		})
+	}
+	f.reportProgress(ctx, info)
+	return err
+}
+
+func (f *follower) reportProgress(ctx context.Context, info map[string]string) {
+	sourceOffset, _, err := f.parseSourceOffset(info)
 	progress := Progress{Source: "slots " + f.slots.String(), LagBytes: -1}
 	f.runLocked(func() {
 		if progress.Phase, progress.Fraction = f.phase, f.fraction; f.linkFailure != nil {
