@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"fmt"
 	"net"
 	"strconv"
@@ -12,7 +11,6 @@ import (
 	"github.com/slotkv/slotkv/internal/node"
 	"github.com/slotkv/slotkv/internal/router"
 	"github.com/slotkv/slotkv/internal/server"
-	"github.com/slotkv/slotkv/internal/server/auth"
 	"github.com/slotkv/slotkv/internal/shardclient"
 )
 
@@ -24,7 +22,6 @@ const (
 func newRouterCommand() *cobra.Command {
 	config := router.ProcessConfig{Config: router.Config{ClientMemoryBytes: router.DefaultClientMemoryBytes}}
 	var logging node.ProcessConfig
-	var nodeCredentials auth.ClientOptions
 	cmd := &cobra.Command{
 		Use:   "router",
 		Short: "Give applications one endpoint that hides cutovers and failovers",
@@ -34,20 +31,12 @@ func newRouterCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			credentials, err := nodeCredentials.Load()
-			if err != nil {
-				return err
-			}
-			config.Logger, config.Shards.TLS = logging.Logger, credentials.TLS
-			if credentials.Password != "" {
-				user := cmp.Or(credentials.User, auth.DefaultUserName)
-				config.Shards.Principal = &shardclient.Principal{Username: user, Password: credentials.Password}
-			}
+			config.Logger = logging.Logger
 			return router.Run(cmd.Context(), config)
 		},
 	}
 	bindServerFlags(cmd, &logging)
-	addClientCredentialFlags(cmd, &nodeCredentials)
+	addClientCredentialFlags(cmd, &config.NodeCredentials)
 	flags := cmd.Flags()
 	flags.StringSliceVar(&config.Shards.Seeds, "seed", nil, "client address HOST:PORT of any node; separate alternatives by commas")
 	flags.StringVar(&config.Listen, "listen", "127.0.0.1:6400", "address for clients")

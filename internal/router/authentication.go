@@ -104,6 +104,27 @@ func (c *connection) authenticateUser(ctx context.Context, user string, password
 	}
 }
 
+// addRevocationCheck asks a node about the user before an operator's command that the router answers itself.
+// The command still runs if no node answers, because operators need it in an outage.
+func addRevocationCheck(handle handler) handler {
+	return func(c *connection, cmd *command.Command, args [][]byte) error {
+		if c.principal == nil {
+			return handle(c, cmd, args)
+		}
+		return c.startTask(args, func(ctx context.Context, args [][]byte) taskResult {
+			result, err := c.router.shards.Execute(ctx, shardclient.Request{Mode: wire.ModePing, Principal: c.principal})
+			isCancelled := ctx.Err() != nil && err != nil
+			return func() error {
+				if result.IsDenied || isCancelled {
+					c.handleDenial()
+					return err
+				}
+				return handle(c, cmd, args)
+			}
+		})
+	}
+}
+
 // handleDenial closes a connection whose rights the nodes have revoked, as they close their own.
 func (c *connection) handleDenial() {
 	c.isDraining = true

@@ -109,10 +109,6 @@ func (c *connection) executeBlocking(ctx context.Context, attempts []shardclient
 	}
 	for {
 		for index, attempt := range attempts {
-			// After a pause of the process, the end of the wait can precede the poller's event.
-			if ctx.Err() != nil || clientconn.HasPeerClosed(c.socket.Descriptor) {
-				return shardclient.Result{IsBlocked: true}
-			}
 			attempt.Deadline = time.Now().Add(r.config.RequestTimeout)
 			result, err := r.shards.Execute(ctx, attempt)
 			if err != nil || !result.IsBlocked {
@@ -123,7 +119,11 @@ func (c *connection) executeBlocking(ctx context.Context, attempts []shardclient
 			}
 		}
 		result := r.waitForAny(ctx, attempts, start, deadline)
-		if ctx.Err() == nil && (result.Err.Kind != 0 || result.IsBlocked) {
+		// After a pause of the process, the end of the wait can precede the poller's event.
+		if ctx.Err() != nil || clientconn.HasPeerClosed(c.socket.Descriptor) {
+			return shardclient.Result{IsBlocked: true}
+		}
+		if result.Err.Kind != 0 || result.IsBlocked {
 			return result
 		}
 	}

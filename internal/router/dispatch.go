@@ -20,6 +20,8 @@ const (
 	maxUnrefusedBytes = 16 << 10
 	// stalledTimeoutDivisor shortens the timeout of a command that has waited in the socket while its shard was silent.
 	stalledTimeoutDivisor = 16
+	// everySlot is the key of the barrier that follows a failed FLUSHALL.
+	everySlot slot.ID = slot.Count
 )
 
 // handler queues exactly one reply or request, starts a task, or returns the error to send.
@@ -45,6 +47,8 @@ func buildCommandEntries() []commandEntry {
 		for _, row := range append([]*command.Command{container}, container.Subcommands...) {
 			entry, isRegistered := entriesByName[row.FullName]
 			switch {
+			case isRegistered && row.Has(command.Admin):
+				entry.handler, entry.isExclusive = addRevocationCheck(entry.handler), true
 			case isRegistered:
 			case row.Handler == nil, row.Scope == command.ScopeShard, row.Has(command.NoMulti):
 				entry.handler = rejectUnsupported
@@ -209,11 +213,13 @@ func (c *connection) queueRequest(e *entry) {
 
 // checkBarrier returns the refusal of a command that the client sent before it could have read an earlier one, or the zero value.
 func (c *connection) checkBarrier(id slot.ID, isWrite bool) outcome.Error {
-	err, isRefused := c.barriers.Check(id, isWrite, c.work.now)
-	if isRefused {
-		c.barriers.Raise(id, err.Cause, c.work.now)
+	for _, key := range [...]slot.ID{id, everySlot} {
+		if err, isRefused := c.barriers.Check(key, isWrite, c.work.now); isRefused {
+			c.barriers.Raise(key, err.Cause, c.work.now)
+			return err
+		}
 	}
-	return err
+	return outcome.Error{}
 }
 
 // selectTimeout returns the time that the command just parsed has left.

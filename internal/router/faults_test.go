@@ -60,6 +60,8 @@ func TestNoKindOfCommandPassesARefusedOne(t *testing.T) {
 	resume, client, refused := r.pauseShard(), r.connectClient(), "-"+router.ErrEarlierRefusal.Error()
 	client.requireExchange("HELLO 2", "*14...", "GET {b}k", "-UNAVAILABLE...", "SET {b}k 1", refused, "BLPOP {b}list 0", refused)
 	client.requireExchange("GET {b}k", "-UNAVAILABLE...", "MULTI", "+OK", "SET {b}k 1", "+QUEUED", "EXEC", refused, "FLUSHALL", refused)
+	client.requireExchange("FLUSHALL", "-UN...", "SET {a}k 1", refused)
+	client.requireExchange("SET {a}k 1", "+OK")
 	client.requireExchange("WATCH {b}k", "-UNAVAILABLE...")
 	resume()
 	client.requireExchange("MULTI", "+OK", "SET {b}k 1", "+QUEUED", "EXEC", "*-1", "EXISTS {b}k", ":0")

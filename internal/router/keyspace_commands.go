@@ -41,6 +41,9 @@ func init() {
 func newKeyspaceCommand(run func(ctx context.Context, c *connection, cmd *command.Command, args [][]byte) taskResult) commandEntry {
 	return commandEntry{isExclusive: true, handler: func(c *connection, cmd *command.Command, args [][]byte) error {
 		if !c.barriers.IsEmpty() {
+			if isWrite(cmd) {
+				c.barriers.Raise(everySlot, outcome.EarlierRefusal, c.work.now)
+			}
 			return errEarlierRefusal
 		}
 		return c.startTask(args, func(ctx context.Context, args [][]byte) taskResult { return run(ctx, c, cmd, args) })
@@ -207,6 +210,9 @@ func runFlushAll(ctx context.Context, c *connection, cmd *command.Command, args 
 	return func() error {
 		if err == nil {
 			defer c.invalidateAllKeys()
+		}
+		if outcome.IsNotExecuted(err) || outcome.IsUnknown(err) {
+			c.barriers.Raise(everySlot, outcome.EarlierRefusal, c.work.now)
 		}
 		return c.queueOKUnless(err)
 	}

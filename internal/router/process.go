@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -15,6 +16,7 @@ import (
 	"github.com/slotkv/slotkv/internal/base/clock"
 	"github.com/slotkv/slotkv/internal/node/monitoring"
 	"github.com/slotkv/slotkv/internal/server/auth"
+	"github.com/slotkv/slotkv/internal/shardclient"
 )
 
 const (
@@ -30,6 +32,8 @@ type ProcessConfig struct {
 	HTTPListen string
 	// Credentials hold the certificate of both ports, and the users of HTTPListen.
 	Credentials auth.ServerOptions
+	// NodeCredentials replace those of Config.Shards.
+	NodeCredentials auth.ClientOptions
 }
 
 // Run is `slotkv router`. It returns nil after ctx has ended.
@@ -42,6 +46,10 @@ func Run(ctx context.Context, config ProcessConfig) error {
 		return err
 	}
 	config.TLS = credentials.ClientTLS
+	config.Shards.TLS, config.Shards.Principal, err = loadNodeCredentials(config.NodeCredentials)
+	if err != nil {
+		return err
+	}
 	listener, err := net.Listen("tcp", config.Listen)
 	if err != nil {
 		return err
@@ -58,23 +66,35 @@ func Run(ctx context.Context, config ProcessConfig) error {
 		group.Go(func() error { return r.serveMonitoring(ctx, config.HTTPListen, credentials) })
 	}
 	go r.waitUntilReady(ctx)
-	r.reloadCredentials(ctx, hangups, credentials)
+	r.reloadCredentials(ctx, hangups, credentials, config.NodeCredentials)
 	r.Close()
 	return group.Wait()
 }
 
+func loadNodeCredentials(options auth.ClientOptions) (*tls.Config, *shardclient.Principal, error) {
+	loaded, err := options.Load()
+	if err != nil || loaded.Password == "" {
+		return loaded.TLS, nil, err
+	}
+	return loaded.TLS, &shardclient.Principal{Username: cmp.Or(loaded.User, auth.DefaultUserName), Password: loaded.Password}, nil
+}
+
 // reloadCredentials serves hangups until ctx ends.
-func (r *Router) reloadCredentials(ctx context.Context, hangups <-chan os.Signal, credentials auth.ServerCredentials) {
+func (r *Router) reloadCredentials(ctx context.Context, hangups <-chan os.Signal, own auth.ServerCredentials, forNodes auth.ClientOptions) {
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-hangups:
 		}
-		err := credentials.Reload()
+		nodeTLS, principal, err := loadNodeCredentials(forNodes)
+		if err == nil {
+			err = own.Reload()
+		}
 		if err != nil {
 			r.config.Logger.Warn("the reload of the credentials failed, and the previous ones are in use", "error", err)
 		} else {
+			r.shards.SetCredentials(nodeTLS, principal)
 			r.config.Logger.Info("reloaded the credentials")
 		}
 	}

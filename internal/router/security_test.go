@@ -2,16 +2,20 @@ package router_test
 
 import (
 	"crypto/tls"
+	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 	"time"
 
+	"github.com/redis/go-redis/v9"
 	"github.com/stretchr/testify/require"
 
 	"github.com/slotkv/slotkv/internal/router"
 	"github.com/slotkv/slotkv/internal/server/auth"
 	"github.com/slotkv/slotkv/internal/shardclient"
 	"github.com/slotkv/slotkv/internal/testutil/clustertest"
+	"github.com/slotkv/slotkv/internal/testutil/simulator"
 )
 
 func TestNodesCheckTheUsersOfARouterWithoutCredentials(t *testing.T) {
@@ -20,7 +24,9 @@ func TestNodesCheckTheUsersOfARouterWithoutCredentials(t *testing.T) {
 	usersFile, hostDirectory := filepath.Join(directory, "users"), auth.GetHostDirectory(directory, host)
 	require.NoError(t, auth.IssueCertificates(directory, []string{host}, 24*time.Hour))
 	passwords := map[string]string{}
-	for name, role := range map[string]auth.Role{"admin": auth.RoleOperator, "game": auth.RoleApplication, "reader": auth.RoleReadOnly} {
+	for name, role := range map[string]auth.Role{
+		"admin": auth.RoleOperator, "former": auth.RoleOperator, "game": auth.RoleApplication, "reader": auth.RoleReadOnly,
+	} {
 		password, err := auth.SetUser(usersFile, name, role)
 		require.NoError(t, err)
 		passwords[name] = password
@@ -47,10 +53,37 @@ func TestNodesCheckTheUsersOfARouterWithoutCredentials(t *testing.T) {
 	anonymous.requireExchange("GET k", "-NOAUTH...", "AUTH  ", "-WRONGPASS...")
 	anonymous.requireClosed()
 
+	former := connectWithTLS()
+	former.requireExchange("AUTH former "+passwords["former"], "+OK", "CLIENT KILL ID 0", ":0")
+	require.NoError(t, auth.RemoveUser(usersFile, "former"))
 	require.NoError(t, auth.RemoveUser(usersFile, "game"))
 	cluster.Restart(cluster.ListNodes()...)
 	cluster.WaitUntilReady()
 	r.waitUntil("the router serves the remaining user", func() bool { return reader.callCommand("GET k") == "$1 1" })
 	game.requireExchange("SET k 3", "-WRONGPASS...")
 	game.requireClosed()
+	former.requireExchange("CLIENT KILL USER reader", "-WRONGPASS...")
+}
+
+// A signal needs a real process.
+func init() { simulator.UseRealTime(TestHangupReloadsTheAuthorityOfTheNodes) }
+
+func TestHangupReloadsTheAuthorityOfTheNodes(t *testing.T) {
+	const host = "127.0.0.1"
+	directory, otherDirectory := t.TempDir(), t.TempDir()
+	require.NoError(t, auth.IssueCertificates(directory, []string{host}, 24*time.Hour))
+	require.NoError(t, auth.IssueCertificates(otherDirectory, []string{host}, 24*time.Hour))
+	clusterFile, routerFile := filepath.Join(directory, auth.AuthorityFileName), filepath.Join(otherDirectory, auth.AuthorityFileName)
+	credentials, err := auth.ClientOptions{AuthorityFile: clusterFile}.Load()
+	require.NoError(t, err)
+	args := []string{"--tls-dir", auth.GetHostDirectory(directory, host)}
+	cluster := clustertest.Start(t, clustertest.Options{NodeArgs: args, ControllerArgs: args, Credentials: credentials})
+	process := cluster.StartRouter("--tls-ca", routerFile)
+	client := redis.NewClient(&redis.Options{Addr: process.ClientAddress, MaxRetries: -1})
+	defer client.Close()
+	writeKey := func() error { return client.Set(t.Context(), "k", 1, 0).Err() }
+	require.Error(t, writeKey())
+	require.NoError(t, os.Rename(clusterFile, routerFile))
+	cluster.GetHandle(process).Signal(syscall.SIGHUP)
+	clustertest.WaitUntil(t, "the router trusts the nodes", writeKey)
 }

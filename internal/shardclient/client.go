@@ -49,6 +49,9 @@ type Client struct {
 	cancel   context.CancelFunc
 	running  sync.WaitGroup
 
+	// credentials starts with those of config.
+	credentials atomic.Pointer[dialCredentials]
+
 	routes routingTable
 	// anyNode serves the requests that have no shard, and holds those whose shard is not known yet.
 	anyNode    *shardClient
@@ -70,6 +73,7 @@ func New(config Config) *Client {
 	}
 	c := &Client{config: config, activated: make(chan struct{}, 1)}
 	rand.Read(c.routerID[:])
+	c.SetCredentials(config.TLS, config.Principal)
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
 	c.routes.initialize()
 	c.anyNode = &shardClient{client: c}

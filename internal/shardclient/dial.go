@@ -115,7 +115,7 @@ func (s *shardClient) startDial(r *replica, now time.Time) {
 	ctx, cancel := context.WithTimeout(c.lifetime, handshakeTimeout)
 	attempt := &dial{principal: c.selectDialPrincipal(caller), cancel: cancel}
 	r.dial, r.dialedAt = attempt, now
-	if c.config.TLS != nil && r.sessions == nil {
+	if c.credentials.Load().tls != nil && r.sessions == nil {
 		r.sessions = tls.NewLRUClientSessionCache(1)
 	}
 	c.counters.dials.Add(1)
@@ -146,7 +146,7 @@ func (s *shardClient) finishDial(r *replica, attempt *dial, connection net.Conn,
 	s.client.counters.failedDials.Add(1)
 	s.client.config.Logger.Debug("cannot open a shard stream", "address", r.Address, "error", err)
 	denial, isDenied := errors.AsType[deniedError](err)
-	if isDenied && s.client.config.Principal == nil {
+	if isDenied && s.client.credentials.Load().principal == nil {
 		s.client.principals.recordDenial(attempt.principal)
 		for call := range s.queuedCalls.iterateCalls {
 			if call.Request.Principal == attempt.principal && call.retry.Phase == retry.Unsent {
@@ -191,8 +191,8 @@ func (c *Client) openConnection(ctx context.Context, r *replica, attempt *dial) 
 	attempt.isConnected.Store(true)
 	stopClosing := context.AfterFunc(ctx, func() { socket.Close() })
 	connection := socket
-	if c.config.TLS != nil {
-		config := c.config.TLS.Clone()
+	if c.credentials.Load().tls != nil {
+		config := c.credentials.Load().tls.Clone()
 		config.ClientSessionCache = r.sessions
 		if config.ServerName == "" {
 			config.ServerName, _, _ = net.SplitHostPort(r.Address) // The dial has validated the address.

@@ -3,6 +3,7 @@ package shardclient
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"sync"
 	"sync/atomic"
 
@@ -37,9 +38,19 @@ func (c *Client) Authenticate(ctx context.Context, username, password string) (_
 	return principal, string(result.Detail), nil
 }
 
+type dialCredentials struct {
+	tls       *tls.Config
+	principal *Principal
+}
+
+// SetCredentials replaces Config.TLS and Config.Principal for the streams that open later.
+func (c *Client) SetCredentials(config *tls.Config, principal *Principal) {
+	c.credentials.Store(&dialCredentials{config, principal})
+}
+
 // selectDialPrincipal returns the credentials that open a stream for a call of caller.
 func (c *Client) selectDialPrincipal(caller *Principal) *Principal {
-	return cmp.Or(c.config.Principal, c.principals.latest.Load(), caller)
+	return cmp.Or(c.credentials.Load().principal, c.principals.latest.Load(), caller)
 }
 
 // recordDenial leaves the opening of streams to another user.
