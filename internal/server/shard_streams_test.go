@@ -25,10 +25,12 @@ func TestFenceReturnsThePipelineUpToItsLastWriteAfterAFailoverAndAHandoff(t *tes
 	}
 	stream.requireReply(stream.sendFence(1), wire.StatusNotLeader, "")
 	s.handOff(slotOfB)
+	s.handOff(slotOfB + 1)
 	stream = openTestStream(t, successor)
 	require.Equal(t, 4, stream.requireReply(stream.sendFence(1), wire.StatusFenced, stored).ResultCount)
 	moved := stream.requireReply(stream.sendRequest(newWrite(2), "INCR {b}k"), wire.StatusMoved, "").Moved
 	require.Equal(t, []wire.Replica{{Address: foreignAddress}}, moved.Owner.Replicas)
+	require.Equal(t, slot.Range{First: slotOfB, Last: slotOfB + 1}, moved.Slots)
 }
 
 func TestDelayedAttemptHasNoEffectAfterItsFence(t *testing.T) {

@@ -138,8 +138,25 @@ func (c *call) describeMove(reply *wire.Reply) {
 	}
 	reply.Status = wire.StatusMoved
 	if owner, isKnown := view.GetOwner(id); isKnown && owner.Shard != c.shard.ID() {
-		reply.Moved = &wire.SlotsMoved{Slots: slot.Range{First: id, Last: id}, Epoch: owner.Epoch, Owner: describeRoute(view, owner.Shard)}
+		reply.Moved = &wire.SlotsMoved{Slots: findMovedRange(view, id, owner), Epoch: owner.Epoch, Owner: describeRoute(view, owner.Shard)}
 	}
+}
+
+// findMovedRange returns id with the adjacent slots that have the same owner and epoch, so that one redirect covers a migration.
+func findMovedRange(view *topology.View, id slot.ID, owner topology.Owner) slot.Range {
+	const maxDistance = 128
+	hasOwner := func(other slot.ID) bool {
+		otherOwner, _ := view.GetOwner(other)
+		return otherOwner == owner
+	}
+	moved := slot.Range{First: id, Last: id}
+	for moved.First > 0 && id-moved.First < maxDistance && hasOwner(moved.First-1) {
+		moved.First--
+	}
+	for moved.Last < slot.Count-1 && moved.Last-id < maxDistance && hasOwner(moved.Last+1) {
+		moved.Last++
+	}
+	return moved
 }
 
 // encodedMap keeps the JSON of the routing map until that changes, because all routers ask for it after a fault.
