@@ -39,9 +39,9 @@ type batch struct {
 	nextFinished *batch
 
 	// commands backs the payload of several requests. The others back the slices of call.Result.
-	commands, payload, detail, token []byte
-	lengths                          []int
-	memory                           membudget.Reservation
+	commands, payload, detail []byte
+	lengths                   []int
+	memory                    membudget.Reservation
 	// isDeferred is set if the result of a read was dropped, because too many replies wait for an earlier one.
 	isDeferred bool
 }
@@ -71,7 +71,7 @@ func (c *connection) submitBatch(first *entry) {
 	b.call.Handler, b.call.Request = b, c.newShardRequest(r.mode, r.payload)
 	request := &b.call.Request
 	request.Slot, request.CommandCount, request.IsWrite, request.AllowsFollower = first.Slot, r.commandCount, r.isWrite, r.allowsFollower
-	request.Deadline, request.TrackedKeys = r.deadline, slices.Clip(r.trackedKeys)
+	request.Deadline, request.ReportsReads = r.deadline, r.tracking != nil
 	if w.minDeadline.After(r.deadline) {
 		request.Deadline = w.minDeadline
 	}
@@ -104,7 +104,7 @@ func (b *batch) addSuccessors() {
 		}
 		b.commands = append(b.commands, r.payload...)
 		b.entryCount++
-		request.TrackedKeys = append(request.TrackedKeys, r.trackedKeys...)
+		request.ReportsReads = request.ReportsReads || r.tracking != nil
 		request.Payload, request.CommandCount = b.commands, b.entryCount
 		request.IsWrite, request.AllowsFollower = request.IsWrite || r.isWrite, request.AllowsFollower && r.allowsFollower
 	}
@@ -117,7 +117,7 @@ func (b *batch) HandleResult(call *shardclient.Call) {
 		b.dropResult()
 	}
 	b.payload, b.detail = append(b.payload, result.Payload...), append(b.detail, result.Detail...)
-	b.lengths, b.token = append(b.lengths, result.Lengths...), append(b.token[:0], result.Token...)
+	b.lengths, result.Reads = append(b.lengths, result.Lengths...), wire.CloneReads(result.Reads)
 	for isPushed := false; !isPushed; {
 		b.nextFinished = w.finished.Load()
 		isPushed = w.finished.CompareAndSwap(b.nextFinished, b)
@@ -189,7 +189,7 @@ func (c *connection) applyResult(b *batch) {
 			r.reply, payload = append(r.reply, payload[:length]...), payload[length:]
 		}
 		c.observeReply(e, b.detail)
-		c.finishTracking(r, b.token)
+		c.finishTracking(r, result, index)
 		w.chargeReply(r)
 		e = e.GetNextInSlot()
 	}

@@ -118,6 +118,9 @@ func (c *connection) executeBlocking(ctx context.Context, attempts []shardclient
 				attempts[index].Payload = result.Detail
 			}
 		}
+		if timeout > 0 && !time.Now().Before(deadline) {
+			return shardclient.Result{IsBlocked: true}
+		}
 		result := r.waitForAny(ctx, attempts, start, deadline)
 		// After a pause of the process, the end of the wait can precede the poller's event.
 		if ctx.Err() != nil || clientconn.HasPeerClosed(c.socket.Descriptor) {

@@ -74,6 +74,29 @@ func TestInvalidationFollowsItsReadAndLeavesWithTheClientsOwnWrite(t *testing.T)
 	}
 }
 
+func TestNodeReportsTheKeysThatNestedCommandsRead(t *testing.T) {
+	t.Parallel()
+	r := startTwoShards(t, router.Config{})
+	cache, writer := r.connectCache(), r.connectClient()
+	cache.requireExchange("EVAL_RO return~redis.call('EXISTS',KEYS[1]..'k') 1 {b}", ":0", "PING", "+PONG")
+	writer.requireExchange("SET {b}k 1", "+OK")
+	cache.requireReplies(invalidation)
+	cache.requireExchange("ONCE {b}t 60 EXISTS {b}k", ":1")
+	require.Contains(t, cache.receiveReply(), "{b}k")
+	cache.requireExchange("EVAL_RO for~i=1,10000~do~redis.call('EXISTS',KEYS[1]..i)~end 1 {b}", "_")
+	cache.requireReplies(">2 $10 invalidate _")
+}
+
+func TestBlockedPopWithoutAReachableShardGetsAnErrorInsteadOfNull(t *testing.T) {
+	t.Parallel()
+	r := startTwoShards(t, router.Config{})
+	client := r.connectClient()
+	client.sendCommands("BLPOP {b}k 10")
+	r.waitUntil("the client is blocked", func() bool { return r.GetMetric("blocked_clients") == 1 })
+	r.cluster.Kill(r.cluster.ListShardNodes(0)...)
+	require.Contains(t, client.receiveReply(), "UNAVAILABLE")
+}
+
 func TestSubscriptionsFollowTheirSlot(t *testing.T) {
 	t.Parallel()
 	r := startTwoShards(t, router.Config{})

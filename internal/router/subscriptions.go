@@ -85,6 +85,8 @@ func (c *connection) renewSubscription(s *subscription) {
 	case c.subscriptions[s.channel] != s:
 	case s.call.Result.IsDenied:
 		c.handleDenial()
+	case s.call.Result.Err.Kind == outcome.Failed:
+		c.isDraining = true // The node has dropped a message.
 	default:
 		c.submitSubscription(s)
 	}

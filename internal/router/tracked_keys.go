@@ -1,7 +1,6 @@
 package router
 
 import (
-	"bytes"
 	"sync"
 
 	"github.com/slotkv/slotkv/internal/base/membudget"
@@ -21,9 +20,7 @@ type trackedKey struct {
 	router *Router
 	key    string
 	call   shardclient.Call
-	// creator is the queue of the connection whose read has returned the token.
-	creator *pushQueue
-	memory  membudget.Reservation
+	memory membudget.Reservation
 	// readers is guarded by the tracker's mutex, and nil once the call has its result.
 	readers map[*pushQueue]struct{}
 }
@@ -39,10 +36,10 @@ func (r *Router) joinTrackedKey(key string, reader *pushQueue) *trackedKey {
 	return tracked
 }
 
-// startTrackedKey follows a read of the connection that has returned token.
-func (c *connection) startTrackedKey(key string, token []byte) *trackedKey {
-	r, watch := c.router, wire.Watch{Key: []byte(key), Token: bytes.Clone(token)}
-	tracked := &trackedKey{router: r, key: key, creator: c.pushes, readers: map[*pushQueue]struct{}{c.pushes: {}}}
+// startTrackedKey follows a read of the connection that has returned watch.
+func (c *connection) startTrackedKey(watch wire.Watch) *trackedKey {
+	r, key := c.router, string(watch.Key)
+	tracked := &trackedKey{router: r, key: key, readers: map[*pushQueue]struct{}{c.pushes: {}}}
 	tracked.memory.Budget = &r.listenerMemory
 	tracked.memory.Grow(listenerOverheadBytes + 2*len(key))
 	tracked.call.Handler, tracked.call.Request = tracked, shardclient.Request{

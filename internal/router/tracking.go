@@ -7,14 +7,11 @@ import (
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/resp"
 	"github.com/slotkv/slotkv/internal/server/session"
+	"github.com/slotkv/slotkv/internal/shardclient"
 )
 
-const (
-	// trackedKeyOverheadBytes estimates the two map entries that join a connection and a trackedKey.
-	trackedKeyOverheadBytes = 96
-	// maxRequestedKeyBytes bounds the keys for which one request asks for a token.
-	maxRequestedKeyBytes = 128 << 10
-)
+// trackedKeyOverheadBytes estimates the two map entries that join a connection and a trackedKey.
+const trackedKeyOverheadBytes = 96
 
 func init() {
 	registerCommands(map[string]commandEntry{
@@ -28,11 +25,12 @@ type trackingState struct {
 	mode session.TrackingMode
 	// overrideCount counts down the commands that CLIENT CACHING covers: itself and the next.
 	overrideCount int
-	keys          map[string]*trackedKey
+	keys          map[string]cachedKey
 	shrinker      membudget.MapShrinker
 	memory        membudget.Reservation
 	// pendingReadCount counts the unanswered requests that ask for a token.
 	pendingReadCount int
+	readCount        uint64
 }
 
 func handleClientTracking(c *connection, _ *command.Command, args [][]byte) error {
@@ -47,7 +45,8 @@ func handleClientTracking(c *connection, _ *command.Command, args [][]byte) erro
 	case c.protocol != resp.Protocol3:
 		return command.Error("ERR CLIENT TRACKING requires RESP3; send HELLO 3 first")
 	case c.tracking == nil:
-		c.tracking = &trackingState{mode: mode, keys: map[string]*trackedKey{}, memory: membudget.Reservation{Budget: &c.router.listenerMemory}}
+		c.acquirePushQueue()
+		c.tracking = &trackingState{mode: mode, keys: map[string]cachedKey{}, memory: membudget.Reservation{Budget: &c.router.listenerMemory}}
 	case c.tracking.mode != mode:
 		return session.ErrTrackingModeChange
 	}
@@ -67,8 +66,18 @@ func handleClientCaching(c *connection, _ *command.Command, args [][]byte) error
 	return c.queueStatus("OK")
 }
 
-// accessedKeys lists what a request reads for the client's cache, and what it may write.
-type accessedKeys struct{ read, written []string }
+// cachedKey is a connection's share of a trackedKey, whose token is not newer than its reads from firstReadNumber on.
+type cachedKey struct {
+	*trackedKey
+	firstReadNumber uint64
+}
+
+// accessedKeys lists the declared keys that a request reads for the client's cache, and those that it may write.
+type accessedKeys struct {
+	read, written []string
+	// runsNestedCommands marks a cached request whose reads only the node knows.
+	runsNestedCommands bool
+}
 
 // collectKeys adds the keys of the current command, unless the connection has no cache.
 func (c *connection) collectKeys(keys *accessedKeys, cmd *command.Command, args [][]byte) {
@@ -76,15 +85,22 @@ func (c *connection) collectKeys(keys *accessedKeys, cmd *command.Command, args 
 	if t == nil || c.protocol != resp.Protocol3 {
 		return
 	}
-	isCached := (t.mode == session.TrackOptIn) == (t.overrideCount > 0) && (cmd.Has(command.ReadOnly) || isScriptCommand(cmd))
-	for _, key := range cmd.AppendKeys(nil, args) {
-		if isCached {
-			keys.read = append(keys.read, string(key))
-		}
-		if cmd.Has(command.Write) {
-			keys.written = append(keys.written, string(key))
-		}
+	isCached := (t.mode == session.TrackOptIn) == (t.overrideCount > 0)
+	if isCached && (isScriptCommand(cmd) || cmd.Name == "once") {
+		keys.runsNestedCommands = true
+	} else if isCached && cmd.Has(command.ReadOnly) {
+		keys.read = appendDeclaredKeys(keys.read, cmd, args)
 	}
+	if cmd.Has(command.Write) {
+		keys.written = appendDeclaredKeys(keys.written, cmd, args)
+	}
+}
+
+func appendDeclaredKeys(keys []string, cmd *command.Command, args [][]byte) []string {
+	for _, key := range cmd.AppendKeys(nil, args) {
+		keys = append(keys, string(key))
+	}
+	return keys
 }
 
 // prepareTracking directly precedes the queuing of r.
@@ -93,29 +109,22 @@ func (c *connection) prepareTracking(r *request, keys accessedKeys) {
 	if t == nil {
 		return
 	}
-	var invalidated []string
-	requestedBytes := 0
+	t.readCount++
+	needsReport := keys.runsNestedCommands
 	for _, key := range keys.read {
-		switch {
-		case t.keys[key] != nil:
-		case requestedBytes+len(key) > maxRequestedKeyBytes || c.router.listenerMemory.IsUnderPressure():
-			invalidated = append(invalidated, key)
-		default:
-			tracked := c.router.joinTrackedKey(key, c.acquirePushQueue())
-			if tracked != nil {
-				t.addKey(tracked)
-			} else {
-				r.trackedKeys, requestedBytes = append(r.trackedKeys, []byte(key)), requestedBytes+len(key)+trackedKeyOverheadBytes
-			}
+		if !t.hasKey(key) && !c.router.listenerMemory.IsUnderPressure() {
+			t.addKey(c.router.joinTrackedKey(key, c.pushes), t.readCount)
 		}
+		needsReport = needsReport || !t.hasKey(key)
 	}
-	if r.trackedKeys != nil {
-		r.tracking = t
+	if needsReport {
+		r.tracking, r.readNumber = t, t.readCount
 		t.pendingReadCount++
 	}
 	// The invalidation of a client's own write leaves with the reply, or its cache would answer the next read.
+	var invalidated []string
 	for _, key := range keys.written {
-		if t.keys[key] != nil || t.pendingReadCount > 0 {
+		if t.hasKey(key) || t.pendingReadCount > 0 {
 			invalidated = append(invalidated, key)
 			c.forgetKey(key)
 		}
@@ -123,21 +132,28 @@ func (c *connection) prepareTracking(r *request, keys accessedKeys) {
 	r.invalidation = c.encodeInvalidation(invalidated)
 }
 
-// finishTracking follows the result of r. A key that cannot be tracked is invalidated right after the reply.
-func (c *connection) finishTracking(r *request, token []byte) {
+// finishTracking follows the result of r, which has resultIndex. A key that cannot be tracked is invalidated right after the reply.
+func (c *connection) finishTracking(r *request, result *shardclient.Result, resultIndex int) {
 	t := r.tracking
 	if t == nil || t != c.tracking {
 		return
 	}
+	if !result.HasReads {
+		session.WriteValue(&c.work.scratch, session.Push{"invalidate", nil})
+		r.invalidation = c.work.takeScratch(nil)
+		return
+	}
 	var invalidated []string
-	for _, key := range r.trackedKeys {
-		switch tracked := t.keys[string(key)]; {
-		case tracked != nil && tracked.creator == c.pushes:
-		// The token of another connection may be newer than this read.
-		case tracked != nil || len(token) == 0 || c.router.listenerMemory.IsUnderPressure():
-			invalidated = append(invalidated, string(key))
+	for _, read := range result.Reads {
+		if read.ResultIndex != resultIndex {
+			continue
+		}
+		switch cached, isCached := t.keys[string(read.Key)]; {
+		case isCached && cached.firstReadNumber <= r.readNumber:
+		case isCached || len(read.Token) == 0 || c.router.listenerMemory.IsUnderPressure():
+			invalidated = append(invalidated, string(read.Key))
 		default:
-			t.addKey(c.startTrackedKey(string(key), token))
+			t.addKey(c.startTrackedKey(read.Watch), r.readNumber)
 		}
 	}
 	r.invalidation = append(r.invalidation, c.encodeInvalidation(invalidated)...)
@@ -147,17 +163,22 @@ func (c *connection) finishTracking(r *request, token []byte) {
 func (c *connection) encodeBlockingInvalidation(cmd *command.Command, args [][]byte) []byte {
 	var keys accessedKeys
 	c.collectKeys(&keys, cmd, args)
-	cachedKeys := slices.DeleteFunc(keys.written, func(key string) bool { return c.tracking.keys[key] == nil })
+	cachedKeys := slices.DeleteFunc(keys.written, func(key string) bool { return !keys.runsNestedCommands && !c.tracking.hasKey(key) })
 	return c.encodeInvalidation(append(keys.read, cachedKeys...))
 }
 
-func (t *trackingState) addKey(tracked *trackedKey) {
-	t.keys[tracked.key] = tracked
-	t.memory.Grow(trackedKeyOverheadBytes)
+func (t *trackingState) hasKey(key string) bool { return t.keys[key].trackedKey != nil }
+
+// addKey does nothing if tracked is nil.
+func (t *trackingState) addKey(tracked *trackedKey, firstReadNumber uint64) {
+	if tracked != nil {
+		t.keys[tracked.key] = cachedKey{tracked, firstReadNumber}
+		t.memory.Grow(trackedKeyOverheadBytes)
+	}
 }
 
 func (c *connection) forgetKey(key string) {
-	if t := c.tracking; t.keys[key] != nil {
+	if t := c.tracking; t.hasKey(key) {
 		t.keys[key].removeReader(c.pushes)
 		t.keys = membudget.DeleteAndShrink(&t.shrinker, t.keys, key)
 		t.memory.Grow(-trackedKeyOverheadBytes)
@@ -165,7 +186,7 @@ func (c *connection) forgetKey(key string) {
 }
 
 func (c *connection) deliverInvalidation(tracked *trackedKey) {
-	if c.tracking != nil && c.tracking.keys[tracked.key] == tracked {
+	if c.tracking != nil && c.tracking.keys[tracked.key].trackedKey == tracked {
 		c.forgetKey(tracked.key)
 		c.work.scratch.WriteRaw(c.encodeInvalidation([]string{tracked.key}))
 		_ = c.queueScratchReply() // It cannot fail.
@@ -175,8 +196,8 @@ func (c *connection) deliverInvalidation(tracked *trackedKey) {
 // invalidateAllKeys follows the client's own flush.
 func (c *connection) invalidateAllKeys() {
 	if c.tracking != nil {
-		for _, tracked := range c.tracking.keys {
-			c.deliverInvalidation(tracked)
+		for _, cached := range c.tracking.keys {
+			c.deliverInvalidation(cached.trackedKey)
 		}
 	}
 }

@@ -35,9 +35,9 @@ type request struct {
 	watches *watchSet
 	// script is set if payload carries its body to the shard.
 	script *cachedScript
-	// tracking is set if the client caches trackedKeys, which need a token.
-	tracking    *trackingState
-	trackedKeys [][]byte
+	// tracking is set if the client caches the reply, and the node must report its keys. readNumber is then its trackingState.readCount.
+	tracking   *trackingState
+	readNumber uint64
 
 	// The reply continues in stream, and is followed by the push invalidation. Both may be nil.
 	reply        []byte

@@ -105,6 +105,9 @@ func (r *routedBatch) submitOperation(op *operation) (result shard.Result) {
 
 func (r *routedBatch) runOperation(context *command.Context) (err error) {
 	op := r.current
+	if op.ReadKeys != nil {
+		*op.ReadKeys = shardservice.KeySet{}
+	}
 	if op.Run != nil {
 		err = op.Run(context)
 	} else {
@@ -114,6 +117,13 @@ func (r *routedBatch) runOperation(context *command.Context) (err error) {
 		op.Attempt.HasSideEffects = len(r.batch.publications) > 0
 	}
 	return err
+}
+
+func (r *routedBatch) collectReadKeys(cmd *command.Command, args [][]byte) {
+	if b := r.batch; r.current.ReadKeys != nil {
+		b.keys = cmd.AppendKeys(b.keys[:0], args)
+		r.current.ReadKeys.AddKeys(b.keys)
+	}
 }
 
 func (r *routedBatch) registerStreams() {

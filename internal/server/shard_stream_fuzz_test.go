@@ -19,7 +19,7 @@ func FuzzShardStream(f *testing.F) {
 	} {
 		request := wire.Request{
 			CallID: 1, Mode: wire.Mode(mode), Slot: slotOfB, LastSlot: slotOfC, ID: wire.RequestID{Sequence: 1}, CommandCount: 1,
-			Payload: wire.AppendCommand(nil, args...), Watches: []wire.Watch{{Key: []byte("{b}k")}}, TrackedKeys: [][]byte{[]byte("{b}k")},
+			Payload: wire.AppendCommand(nil, args...), Watches: []wire.Watch{{Key: []byte("{b}k")}}, ReportsReads: true,
 		}
 		f.Add((&wire.Cancel{CallID: 1}).AppendFrame(request.AppendFrame(nil)))
 		f.Add((&wire.Request{CallID: 1, Mode: request.Mode, CommandCount: 1}).AppendFrame(nil))

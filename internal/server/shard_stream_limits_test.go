@@ -80,3 +80,41 @@ func TestRoutedRequestsOfOneSlotLeaveMemoryForOthers(t *testing.T) {
 	other.Slot = slotOfC
 	stream.requireReply(stream.sendRequest(other, "SET {c}k "+value), wire.StatusOK, "+OK")
 }
+
+func TestWaitersThatNeverPopDelayTheirSuccessorOnlyBriefly(t *testing.T) {
+	const silentCount = 2000
+	s := startTestShard(t, Config{})
+	node := s.findLeader()
+	stream := openTestStream(t, node)
+	for range silentCount {
+		stream.sendRequest(wire.Request{Mode: wire.ModeWait}, "BLPOP {b}k 0")
+	}
+	waitUntil(t, "all commands wait", func() bool { return node.server.GetStats().Routed.Waits == silentCount })
+	last := stream.startWait(node, 1, "BLPOP {b}k 0")
+	s.connect().call("RPUSH {b}k v")
+	// A timeout of 50 ms for each waiter would exceed that of the test.
+	stream.requireReply(last, wire.StatusOK, "")
+}
+
+func TestStreamThatIsBehindEndsOnlyTheSubscriptionsOfItsBusyChannel(t *testing.T) {
+	s := startTestShard(t, Config{})
+	publisher, stream := s.connect(), openTestStream(t, s.findLeader())
+	var calls []uint64
+	for _, channel := range []string{"{b}busy", "{b}quiet"} {
+		call := stream.sendRequest(wire.Request{Mode: wire.ModeSubscribe, Watches: []wire.Watch{{Key: []byte(channel)}}})
+		stream.requireReply(call, wire.StatusListening, "")
+		delete(stream.replies, call)
+		calls = append(calls, call)
+	}
+	for range 60 {
+		publisher.call("SPUBLISH {b}busy " + strings.Repeat("x", 1<<20))
+	}
+	require.Equal(t, ":1", publisher.call("SPUBLISH {b}quiet last"))
+	for message := (wire.Message{}); string(message.Chunk) != "last"; {
+		if frame := stream.receiveFrame(); frame.Type == wire.FrameMessage {
+			require.NoError(t, message.Decode(frame.Body))
+		}
+	}
+	require.Equal(t, outcome.Failed, stream.receiveReply(calls[0]).Err.Kind)
+	require.Nil(t, stream.replies[calls[1]])
+}

@@ -40,8 +40,12 @@ func (c *client) isTrackingCommand() bool {
 }
 
 func (b *batch) trackKeys(cmd *command.Command, args [][]byte) {
+	if b.routed != nil {
+		b.routed.collectReadKeys(cmd, args)
+		return
+	}
 	c := b.client
-	if c == nil || !c.isTrackingCommand() {
+	if !c.isTrackingCommand() {
 		return
 	}
 	t := c.tracking

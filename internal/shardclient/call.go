@@ -73,7 +73,7 @@ func (r *Request) getSlots() (slots slot.Range, hasSlots bool) {
 }
 
 func (r *Request) needsLeader() bool {
-	return r.IsWrite || len(r.TrackedKeys) > 0 || !r.AllowsFollower && r.Mode != wire.ModeMap && r.Mode != wire.ModePing
+	return r.IsWrite || r.ReportsReads || !r.AllowsFollower && r.Mode != wire.ModeMap && r.Mode != wire.ModePing
 }
 
 // callList is an intrusive list, so that a call needs no allocation. The zero value is empty.

@@ -180,7 +180,7 @@ func (r *Result) appendResult(next *Result) {
 	r.Count += earlier.Count
 	r.Payload = append(earlier.Payload, next.Payload...)
 	r.Lengths = append(earlier.Lengths, next.Lengths...)
-	r.Detail, r.Token = bytes.Clone(next.Detail), bytes.Clone(next.Token)
+	r.Detail, r.Reads, r.HasReads = bytes.Clone(next.Detail), wire.CloneReads(next.Reads), next.HasReads && earlier.Count == 0
 }
 
 func (c *Client) addActiveShard(shard *shardClient) {

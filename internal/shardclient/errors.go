@@ -33,9 +33,6 @@ func (r *Request) checkLimits() outcome.Error {
 	for _, watch := range r.Watches {
 		watchBytes += len(watch.Key) + len(watch.Token) + watchOverheadBytes
 	}
-	for _, key := range r.TrackedKeys {
-		watchBytes += len(key) + watchOverheadBytes
-	}
 	switch {
 	case watchBytes > MaxWatchBytes:
 		return outcome.NewFailure(fmt.Sprintf("ERR the watched keys need %d bytes, which exceeds the limit of %d", watchBytes, MaxWatchBytes))
@@ -56,7 +53,8 @@ func (s *shardClient) setNotExecuted(call *Call) {
 	case s.isClosed():
 		result.Err = errClosed
 	case request.Mode == wire.ModeWait:
-		result.IsBlocked = true
+		// Only the node can confirm that the command would still block, so the caller must make another attempt.
+		result.IsBlocked = call.isCancelled.Load()
 	case call.isCancelled.Load():
 		result.Err = errCancelled
 	case s.client.barriers.hasBarrier(request):

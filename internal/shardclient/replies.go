@@ -131,7 +131,7 @@ func (s *shardClient) handleReply(x *exchange, reply *wire.Reply, now time.Time)
 func (c *Call) setResult(reply *wire.Reply) {
 	result := &c.Result
 	result.Count, result.Payload, result.Lengths = reply.ResultCount, reply.Payload, append(result.Lengths[:0], reply.ResultLengths...)
-	result.Detail, result.Token, result.LastSlot = reply.Detail, reply.Token, reply.LastSlot
+	result.Detail, result.LastSlot, result.Reads, result.HasReads = reply.Detail, reply.LastSlot, reply.Reads, reply.HasReads
 	result.IsBlocked, result.IsDenied = reply.Status == wire.StatusBlocked, reply.Status == wire.StatusDenied
 	if reply.Status == wire.StatusError || reply.Status == wire.StatusDenied || reply.Status == wire.StatusFenced {
 		result.Err = reply.Err

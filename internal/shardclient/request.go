@@ -44,8 +44,8 @@ type Request struct {
 	Principal *Principal
 	// Watches is for wire.ModeTransaction, and has one element in wire.ModeTrack and wire.ModeSubscribe.
 	Watches []wire.Watch
-	// TrackedKeys ask for Result.Token, which only the leader has. They count towards MaxWatchBytes.
-	TrackedKeys [][]byte
+	// ReportsReads asks for Result.Reads, which only the leader has.
+	ReportsReads bool
 	// Subscriber is only for wire.ModeSubscribe.
 	Subscriber Subscriber
 	// WaitRank is only for wire.ModeWait.
@@ -80,8 +80,9 @@ type Result struct {
 	Stream io.ReadCloser
 	// Detail is the token of wire.ModeWatch, the role of wire.ModePing, or the command that replaces a blocked one.
 	Detail []byte
-	// Token is the watch token of Request.TrackedKeys. It is missing after a fence.
-	Token []byte
+	// Reads and HasReads are as in wire.Reply.
+	Reads    []wire.Read
+	HasReads bool
 	// LastSlot ends the slots that the result of wire.ModeSlotRange covers.
 	LastSlot slot.ID
 	// IsBlocked means that the first command without a result would block. A wait has then reached its deadline, or was cancelled.

@@ -75,7 +75,7 @@ func (s *shardClient) sendAttempt(call *Call, st *stream, now time.Time) {
 	request := wire.Request{
 		CallID: st.openExchange(&call.attempt, call, now), Mode: r.Mode, Shard: s.id, Slot: r.Slot, LastSlot: r.LastSlot,
 		AllowsFollower: !call.needsLeader, Protocol: cmp.Or(r.Protocol, 2), Principal: st.bindPrincipal(r.Principal),
-		ID: call.id, Watches: r.Watches, TrackedKeys: r.TrackedKeys, CommandCount: r.CommandCount, Payload: r.Payload, WaitRank: r.WaitRank,
+		ID: call.id, Watches: r.Watches, ReportsReads: r.ReportsReads, CommandCount: r.CommandCount, Payload: r.Payload, WaitRank: r.WaitRank,
 	}
 	if !call.deadline.IsZero() {
 		request.Timeout = call.deadline.Sub(now) - call.fenceMargin

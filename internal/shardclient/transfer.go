@@ -72,7 +72,7 @@ func (x *exchange) beginDownload(reply *wire.Reply) {
 	x.transfer = &transfer{hasReply: true, reply: *reply}
 	kept := &x.transfer.reply
 	kept.Payload, kept.Detail, kept.ResultLengths = bytes.Clone(reply.Payload), bytes.Clone(reply.Detail), slices.Clone(reply.ResultLengths)
-	kept.Token = bytes.Clone(reply.Token)
+	kept.Reads = wire.CloneReads(reply.Reads)
 }
 
 // admitReply closes x if the call's ReplyLimiter has no memory for byteCount bytes of its reply.

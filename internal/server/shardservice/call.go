@@ -133,7 +133,7 @@ func (c *call) schedule() {
 
 func (c *call) mayRunOnFollower() bool {
 	request := &c.request
-	return request.AllowsFollower && request.ID.Sequence == 0 && len(request.Watches)+len(request.TrackedKeys) == 0 &&
+	return request.AllowsFollower && request.ID.Sequence == 0 && len(request.Watches) == 0 && !request.ReportsReads &&
 		(request.Mode == wire.ModePipeline || request.Mode == wire.ModeTransaction) && !c.shard.IsLeader()
 }
 

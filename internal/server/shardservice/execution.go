@@ -30,6 +30,8 @@ type execution struct {
 	futures    []shard.CommitFuture
 	lastFuture shard.CommitFuture
 	reply      wire.Reply
+	// readBytes is the size of reply.Reads.
+	readBytes  int
 	listener   *listener
 	args, keys [][]byte
 }
@@ -101,6 +103,9 @@ func (x *execution) executeOperation(cmd *command.Command, args [][]byte, isRead
 	if isReadOnly && op.HasSlot && x.lastFuture == (shard.CommitFuture{}) && c.mayRunOnFollower() {
 		op.Barrier = &c.barrier
 	}
+	if x.reply.HasReads && op.HasSlot && op.OnExecuted == nil {
+		x.reportReads()
+	}
 	result := x.batch.Execute(op)
 	blocked, isBlocked := errors.AsType[*command.BlockedError](result.Err)
 	if isBlocked && op.Barrier != nil {
@@ -125,18 +130,17 @@ func (x *execution) executeOperation(cmd *command.Command, args [][]byte, isRead
 }
 
 // executeInternalOperation runs op, which is no command and has no result. After a failure it sets the reply's status.
-func (x *execution) executeInternalOperation(op Operation) (isExecuted bool) {
+func (x *execution) executeInternalOperation(op Operation) {
 	x.operation = op
 	result := x.batch.Execute(&x.operation)
 	if result.Status != shard.Executed {
 		_ = x.setRefusal(result.Status) // Only the refusal of a command is counted.
-		return false
+		return
 	}
 	x.addFuture(result.CommitFuture)
 	if result.Err != nil {
 		x.setError(outcome.Classify(result.Err))
 	}
-	return result.Err == nil
 }
 
 func (x *execution) addFuture(future shard.CommitFuture) {

@@ -79,6 +79,8 @@ type Operation struct {
 	Run func(*command.Context) error
 	// OnExecuted, if set, follows a success under the locks of the operation. It must not block.
 	OnExecuted func(*command.Context)
+	// ReadKeys, if set, receives the keys that the last run has read.
+	ReadKeys *KeySet
 	// Barrier, if set, runs the operation on a follower.
 	Barrier *shard.ReadBarrier
 	// The remaining fields are as in shard.Request.

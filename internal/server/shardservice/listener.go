@@ -2,6 +2,7 @@ package shardservice
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 
 	"github.com/slotkv/slotkv/internal/base/membudget"
@@ -13,9 +14,14 @@ import (
 	"github.com/slotkv/slotkv/internal/shardclient/wire"
 )
 
-// listenerOverheadBytes estimates a listener with its call and its registration.
-const listenerOverheadBytes = 1 << 10
+const (
+	// listenerOverheadBytes estimates a listener with its call and its registration.
+	listenerOverheadBytes = 1 << 10
+	// maxQueuedMessageBytes gives a single busy channel the 32 MiB of a direct subscriber.
+	maxQueuedMessageBytes = 64 << 20
+)
 
+var errMessageDropped = outcome.NewFailure("ERR the router receives the channel's messages too slowly")
 var errListenerMemory = outcome.NewRefusal(outcome.Memory).WithDetailf("the memory for watched keys and subscriptions is exhausted")
 
 // listener is a call of wire.ModeTrack or wire.ModeSubscribe. Once it has started, the stream's goroutine ends it, in the order of
@@ -25,6 +31,7 @@ type listener struct {
 	registration     *shard.Registration
 	memory           membudget.Reservation
 	stopSessionWatch func() bool
+	hasMissedMessage atomic.Bool
 }
 
 // Notify implements shard.Watcher.
@@ -32,11 +39,14 @@ func (l *listener) Notify([]byte) { l.call.Kill() }
 
 // EnqueueMessage implements pubsub.Subscriber. A broadcast reaches all subscribers of a stream before the next one starts.
 func (l *listener) EnqueueMessage(message *pubsub.Message) {
-	st := l.call.stream
-	if message.Relay == nil && st.pushes.lastMessageID.Swap(message.ID) != message.ID {
-		st.pushes.queue.Add(pubsub.Push[*listener]{Message: message}) // A full queue drops it.
-		st.conn.Wake()
+	if message.Relay != nil {
+		return
 	}
+	if !l.call.stream.pushes.admitMessage(message) {
+		l.hasMissedMessage.Store(true)
+		l.call.Kill()
+	}
+	l.call.stream.conn.Wake()
 }
 
 // runListener sets x.listener unless the request has ended already.
@@ -93,7 +103,11 @@ func (l *listener) stopListening() {
 	}
 	l.stopSessionWatch()
 	l.release()
-	c.finish(&wire.Reply{})
+	if l.hasMissedMessage.Load() {
+		c.finishWithError(errMessageDropped)
+	} else {
+		c.finish(&wire.Reply{})
+	}
 }
 
 func (l *listener) cancelRegistration() {
@@ -110,11 +124,49 @@ func (l *listener) release() {
 
 // streamPushes holds the messages of a stream, and among them the listeners that must stop.
 type streamPushes struct {
-	queue         pubsub.PushQueue[*listener]
-	lastMessageID atomic.Uint64
+	queue pubsub.PushQueue[*listener]
+
+	mutex          sync.Mutex
+	lastMessageID  uint64
+	isLastAdmitted bool
+	// These count the messages that are not sent completely.
+	totalBytes   int
+	channelBytes map[string]int
+
 	// The stream's goroutine has taken these from the queue, and has sent sentBytes of the first.
 	taken     []pubsub.Push[*listener]
 	sentBytes int
+}
+
+func measureMessage(message *pubsub.Message) int {
+	return len(message.Channel) + len(message.Payload) + frameOverheadBytes
+}
+
+// admitMessage queues a message at its first call, and reports whether it has. A channel may have as much as remains for all others.
+func (p *streamPushes) admitMessage(message *pubsub.Message) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.lastMessageID == message.ID {
+		return p.isLastAdmitted
+	}
+	p.lastMessageID, p.isLastAdmitted = message.ID, p.channelBytes[message.Channel] <= maxQueuedMessageBytes-p.totalBytes
+	if p.isLastAdmitted {
+		p.totalBytes += measureMessage(message)
+		p.channelBytes[message.Channel] += measureMessage(message)
+		p.queue.Add(pubsub.Push[*listener]{Message: message})
+	}
+	return p.isLastAdmitted
+}
+
+func (p *streamPushes) releaseMessage(message *pubsub.Message) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.totalBytes -= measureMessage(message)
+	p.channelBytes[message.Channel] -= measureMessage(message)
+	if p.channelBytes[message.Channel] == 0 {
+		delete(p.channelBytes, message.Channel)
+	}
+	message.Release()
 }
 
 // appendPushes moves about one chunk of pushes to the output, so that replies pass a large message. It reports whether any are left.
@@ -137,7 +189,7 @@ func (st *stream) appendPushes() (hasMore bool) {
 				return true
 			}
 			byteCount += len(part.Channel) + len(part.Chunk)
-			message.Release()
+			p.releaseMessage(message)
 		} else {
 			p.taken[0].Event.stopListening()
 		}

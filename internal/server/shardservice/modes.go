@@ -18,9 +18,10 @@ const maxUnstoredResultBytes = 4 << 10
 const errMalformedPayload = command.Error("ERR Protocol error: the request's payload does not hold the announced commands")
 
 func (x *execution) runRequest() {
-	if !x.mayStartCommand() || !x.issueTrackingToken() {
+	if !x.mayStartCommand() {
 		return
 	}
+	x.reply.HasReads = x.call.request.ReportsReads
 	var err error
 	switch mode := x.call.request.Mode; mode {
 	case wire.ModePipeline:

@@ -53,7 +53,7 @@ func (s *Service) ServeStream(conn *clientconn.Conn, id wire.RouterID, input []b
 		service: s, conn: conn, routerID: id, countBytes: countBytes, principals: map[uint32]*principal{0: {}}, calls: map[uint64]*call{},
 		input: append(bytepool.Get(inputBufferBytes), input...),
 	}
-	st.outputMemory.Budget = s.config.ClientMemory
+	st.outputMemory.Budget, st.pushes.queue.IsUnbounded, st.pushes.channelBytes = s.config.ClientMemory, true, map[string]int{}
 	conn.SetAcknowledgementTimeout(wire.AcknowledgementTimeout)
 	s.states.addStream(st)
 	err := st.exchangeFrames()

@@ -7,7 +7,6 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/command"
-	"github.com/slotkv/slotkv/internal/redis/outcome"
 	"github.com/slotkv/slotkv/internal/shard"
 	"github.com/slotkv/slotkv/internal/shard/watchtoken"
 	"github.com/slotkv/slotkv/internal/shardclient/wire"
@@ -24,47 +23,18 @@ func (x *execution) runWatch() error {
 	if cmd.FullName != "watch" {
 		return newModeError(cmd)
 	}
-	x.operation = x.newWatchOperation(x.args[1:], &x.reply.Detail)
-	expireKeys := x.operation.Run
+	keys := x.args[1:]
 	x.operation.Run = func(context *command.Context) error {
+		for _, key := range keys {
+			context.Expire(key)
+		}
 		context.Reply.WriteOK()
-		return expireKeys(context)
+		return nil
 	}
+	// The token follows the deletion of the keys that had expired before WATCH, which is no conflict.
+	x.operation.OnExecuted = func(context *command.Context) { x.reply.Detail = shard.IssueWatchToken(context, keys).AppendBytes(nil) }
 	x.executeOperation(cmd, x.args, false)
 	return nil
-}
-
-// newWatchOperation returns an operation that sets *token for keys.
-func (x *execution) newWatchOperation(keys [][]byte, token *[]byte) Operation {
-	return Operation{
-		Slot: x.call.request.Slot, HasSlot: true, Key: keys[0],
-		Run: func(context *command.Context) error {
-			for _, key := range keys {
-				context.Expire(key)
-			}
-			return nil
-		},
-		// The token follows the deletion of the keys that had expired before, which is no conflict.
-		OnExecuted: func(context *command.Context) { *token = shard.IssueWatchToken(context, keys).AppendBytes(nil) },
-	}
-}
-
-// issueTrackingToken reports whether the request may go on.
-func (x *execution) issueTrackingToken() bool {
-	request := &x.call.request
-	if len(request.TrackedKeys) == 0 {
-		return true
-	}
-	if slices.ContainsFunc(request.TrackedKeys, func(key []byte) bool { return slot.HashKey(key) != request.Slot }) {
-		x.setError(outcome.Classify(command.ErrCrossSlot))
-		return false
-	}
-	if !x.executeInternalOperation(x.newWatchOperation(request.TrackedKeys, &x.reply.Token)) {
-		return false
-	}
-	// No result depends on the token's future: if that is not confirmed, the token's leader term has ended.
-	x.futures = x.futures[:0]
-	return true
 }
 
 func (x *execution) runTransaction() error {

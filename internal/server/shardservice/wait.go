@@ -20,6 +20,10 @@ import (
 const (
 	// popTimeout is how long a woken waiter keeps its successors waiting, unless its key changes first.
 	popTimeout = 50 * time.Millisecond
+	// After each popTimeout, groupGrowthFactor times as many waiters are woken together, until the key is empty again. So a thousand
+	// waiters of unreachable routers delay the others by five timeouts.
+	groupGrowthFactor = 4
+	maxGroupLength    = 1 << 20
 	// These estimate a waiter with its call, and the queue entry and registration of each key.
 	waiterOverheadBytes = 1 << 10
 	waitKeyBytes        = 384
@@ -40,6 +44,9 @@ type waitQueues struct {
 	byKey       map[waitKey][]*waiter
 }
 
+// wakeupGroup describes consecutive waiters, of which only the last keeps its successors waiting for its pop.
+type wakeupGroup struct{ length, wokenCount int }
+
 // waiter is a call of wire.ModeWait. It takes no element: the router sends the command again, as an ordinary write.
 type waiter struct {
 	call *call
@@ -58,6 +65,8 @@ type waiter struct {
 	deadline   time.Time
 	timer      *time.Timer
 	hasReplied bool
+	// group passes from each waiter that leaves to its successor, under the mutex of the queues.
+	group wakeupGroup
 }
 
 // Notify implements shard.Watcher.
@@ -115,7 +124,7 @@ func (c *call) startWait(turn *scheduler.Turn) {
 // RunTurn implements scheduler.Task.
 func (w *waiter) RunTurn(turn *scheduler.Turn) {
 	eventCount, reply := w.eventCount.Load(), wire.Reply{Status: wire.StatusBlocked}
-	if !w.hasReplied && w.isStale.Load() && !w.call.isCancelled.Load() {
+	if !w.hasReplied && (w.isStale.Load() || w.hasTimedOut()) && !w.call.isCancelled.Load() {
 		reply = w.checkCommand(turn)
 	}
 	w.advance(reply, eventCount)
@@ -139,7 +148,7 @@ func (w *waiter) advance(reply wire.Reply, eventCount int32) {
 
 func (w *waiter) sendReply(reply *wire.Reply) {
 	w.hasReplied = true
-	if reply.Status == wire.StatusOK && w.condition != nil {
+	if reply.Status == wire.StatusOK && w.condition != nil && w.completesGroup() {
 		w.setDeadline(time.Now().Add(popTimeout))
 	} else {
 		w.isStale.Store(true)
@@ -149,6 +158,22 @@ func (w *waiter) sendReply(reply *wire.Reply) {
 	w.memory.Release()
 	w.call.finish(reply)
 	st.conn.Wake()
+}
+
+// completesGroup counts the wakeup of w.
+func (w *waiter) completesGroup() bool {
+	q := &w.call.stream.service.waits
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	w.group.wokenCount = (w.group.wokenCount + 1) % max(w.group.length, 1)
+	return w.group.wokenCount == 0
+}
+
+func (w *waiter) resetGroup() {
+	q := &w.call.stream.service.waits
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	w.group = wakeupGroup{}
 }
 
 // checkCommand returns a reply with wire.StatusBlocked while the waiter must go on waiting. Waking it in vain costs only a
@@ -173,6 +198,7 @@ func (w *waiter) checkCommand(turn *scheduler.Turn) wire.Reply {
 		_ = x.setRefusal(result.Status) // A wait is no command of the statistics.
 	case isBlocked:
 		x.reply.Status = wire.StatusBlocked
+		w.resetGroup()
 	case outcome.IsNotExecuted(result.Err):
 		x.setError(outcome.Classify(result.Err))
 	}
@@ -257,6 +283,9 @@ func (w *waiter) leaveQueues() {
 	q := &w.call.stream.service.waits
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
+	if !w.isStale.Load() {
+		w.group.length = min(max(w.group.length, 1)*groupGrowthFactor, maxGroupLength)
+	}
 	for _, key := range w.keys {
 		queue := q.byKey[key]
 		switch index := slices.Index(queue, w); {
@@ -264,6 +293,7 @@ func (w *waiter) leaveQueues() {
 			delete(q.byKey, key)
 		case index == 0:
 			queue[0], q.byKey[key] = nil, queue[1:]
+			queue[1].group = w.group
 			queue[1].Notify(nil)
 		default:
 			q.byKey[key] = slices.Delete(queue, index, index+1)

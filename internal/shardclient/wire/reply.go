@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"bytes"
 	"fmt"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -42,6 +43,30 @@ const (
 	StatusListening
 )
 
+// Read is a key that a command has read. It has no token if the command has also changed it.
+type Read struct {
+	Watch
+	ResultIndex int
+}
+
+// CloneReads returns a deep copy.
+func CloneReads(reads []Read) (cloned []Read) {
+	for _, read := range reads {
+		cloned = append(cloned, Read{Watch{bytes.Clone(read.Key), bytes.Clone(read.Token)}, read.ResultIndex})
+	}
+	return cloned
+}
+
+func (r *Read) decodeFields(message []byte) error {
+	fields := fieldReader{rest: message, err: r.Watch.decodeFields(message)}
+	for fields.readField() {
+		if fields.number == 3 {
+			r.ResultIndex = int(fields.getBounded(MaxPipelineCommands))
+		}
+	}
+	return fields.err
+}
+
 // Reply answers a Request.
 type Reply struct {
 	CallID uint64
@@ -58,8 +83,9 @@ type Reply struct {
 	HasMore bool
 	// Detail depends on the mode and the status.
 	Detail []byte
-	// Token is a watch token for Request.TrackedKeys from before the first command.
-	Token []byte
+	// Reads lists the keys that the results depend on, if HasReads. That is false if they are too many, and after a fence.
+	Reads    []Read
+	HasReads bool
 	// LastSlot is set in ModeSlotRange.
 	LastSlot slot.ID
 	Moved    *SlotsMoved
@@ -79,7 +105,11 @@ func (r *Reply) AppendFrame(buffer []byte) []byte {
 	buffer = appendBytes(buffer, 6, r.Payload)
 	buffer = appendBool(buffer, 7, r.HasMore)
 	buffer = appendBytes(buffer, 8, r.Detail)
-	buffer = appendBytes(buffer, 9, r.Token)
+	buffer = appendBool(buffer, 9, r.HasReads)
+	for _, read := range r.Reads {
+		var scratch [128]byte
+		buffer = appendNested(buffer, 10, appendUint(read.appendFields(scratch[:0]), 3, uint64(read.ResultIndex)))
+	}
 	buffer = appendUint(buffer, 16, uint64(r.LastSlot))
 	if r.Moved != nil {
 		buffer = appendNested(buffer, 17, r.Moved.appendFields(nil))
@@ -113,7 +143,11 @@ func (r *Reply) Decode(body []byte) error {
 		case 8:
 			r.Detail = fields.getBytes()
 		case 9:
-			r.Token = fields.getBytes()
+			r.HasReads = fields.getBool()
+		case 10:
+			var read Read
+			fields.recordError(read.decodeFields(fields.getBytes()))
+			r.Reads = append(r.Reads, read)
 		case 16:
 			r.LastSlot = fields.getSlot()
 		case 17:

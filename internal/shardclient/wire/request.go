@@ -74,8 +74,8 @@ type Request struct {
 	Timeout time.Duration
 	ID      RequestID
 	Watches []Watch
-	// TrackedKeys, which are in Slot, ask the leader for Reply.Token.
-	TrackedKeys [][]byte
+	// ReportsReads asks the leader for Reply.Reads.
+	ReportsReads bool
 	// CommandCount is the number of commands in the payload.
 	CommandCount int
 	// Payload holds the commands, each a RESP array of bulk strings.
@@ -111,11 +111,9 @@ func (r *Request) AppendFrame(buffer []byte) []byte {
 	buffer = appendUint(buffer, 19, r.WaitRank)
 	for _, watch := range r.Watches {
 		var scratch [128]byte
-		buffer = appendNested(buffer, 20, appendBytes(appendBytes(scratch[:0], 1, watch.Key), 2, watch.Token))
+		buffer = appendNested(buffer, 20, watch.appendFields(scratch[:0]))
 	}
-	for _, key := range r.TrackedKeys {
-		buffer = appendNested(buffer, 21, key)
-	}
+	buffer = appendBool(buffer, 21, r.ReportsReads)
 	return endFrame(buffer, start, FrameRequest)
 }
 
@@ -167,10 +165,14 @@ func (r *Request) Decode(body []byte) error {
 			fields.recordError(watch.decodeFields(fields.getBytes()))
 			r.Watches = append(r.Watches, watch)
 		case 21:
-			r.TrackedKeys = append(r.TrackedKeys, fields.getBytes())
+			r.ReportsReads = fields.getBool()
 		}
 	}
 	return fields.getError("request")
+}
+
+func (w *Watch) appendFields(buffer []byte) []byte {
+	return appendBytes(appendBytes(buffer, 1, w.Key), 2, w.Token)
 }
 
 func (w *Watch) decodeFields(message []byte) error {

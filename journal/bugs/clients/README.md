@@ -12,6 +12,7 @@ Common causes:
 - [After a migration, a leader notice made node-redis commit without its WATCH](announcer-executes-relocated-transaction.md)
 - [After a leader notice, a large transaction of node-redis was forwarded without its WATCH](announcer-forwards-unwatched-transaction.md)
 - [After an abandoned watch, ASK kept the map of ioredis stale and ended its process](ask-ends-ioredis-process.md)
+- [A busy channel made a router lose the messages of other channels](busy-channel-drops-routed-messages.md)
 - [node-redis and redis-py stay on a failed node, and redis-py's WATCH stalls (open)](clients-stay-on-a-failed-node.md)
 - [A resumed node forwarded the transactions of closed connections](closed-connection-is-forwarded.md)
 - [While one shard was down, ioredis stalled on all others](dead-shard-stalls-ioredis.md)
@@ -72,7 +73,9 @@ Common causes:
 - [With reads from followers, redis-py and valkey-go reorder a pipeline without any fault (open)](replica-reads-reorder-pipeline.md)
 - [A restarted announcer let node-redis commit without its WATCH](restarted-announcer-forgets-imports.md)
 - [One rollback caused lasting NOSCRIPT errors with ioredis](rollback-breaks-ioredis-scripts.md)
+- [A router did not track the undeclared keys of a script](routed-script-reads-untracked.md)
 - [Removing a shard crashed a node that forwarded a pipeline](shard-removal-crashes-forwarding-node.md)
+- [Blocked pops behind a router returned null beside a filled list](silent-routers-stall-blocked-pops.md)
 - [A forwarded request of over 1.8 s gets `UNKNOWNOUTCOME` without a fault (open)](slow-forwarded-command-times-out.md)
 - [A forwarded pipeline of slow commands timed out and locked its hash tag](slow-forwarded-group.md)
 - [One slow request suspended the forwarding of all clients](slow-request-suspends-forwarding.md)

@@ -45,6 +45,7 @@ Common causes:
 - [Redis 6 exited while it loaded a portable export with a `#!lua` script](portable-export-with-shebang-script.md)
 - [Redis 6 exited while it loaded a portable export with a script that uses `...`](portable-export-with-vararg-script.md)
 - [`import release` omitted the last writes that the importer had received](release-drops-received-writes.md)
+- [`import release` did not name writes that the importer knew it lacked](release-omits-known-lag.md)
 - [`import release` opened a moved slot empty without naming it (partly fixed)](release-omits-moved-slot.md)
 - [`--finish --repair` stopped at a write to a key that had expired at the destination](repair-stops-at-write-to-expired-key.md)
 - [The source's `SHUTDOWN` waited for an importer whose snapshot had not started](source-shutdown-waits-before-snapshot.md)
