@@ -166,7 +166,7 @@ func (f *shardFixture) killClusterAfterMissedMigration() (survivor *clustertest.
 	return survivor
 }
 
-func (f *shardFixture) requireStaleMapRefusal(survivor *clustertest.Process) {
+func (f *shardFixture) overrideStaleMapRefusal(survivor *clustertest.Process) {
 	arguments := []string{"force-recovery", "--seed", survivor.ClientAddress, "--accept-data-loss"}
 	clustertest.WaitUntil(f.t, "the survivor refuses", func() error {
 		result := clustertest.RunCommand(f.t, arguments...)
@@ -181,7 +181,7 @@ func (f *shardFixture) requireStaleMapRefusal(survivor *clustertest.Process) {
 
 func TestSurvivorThatCannotConfirmItsMapIsRefused(t *testing.T) {
 	f := startShard(t, clustertest.Options{ShardCount: 2})
-	f.requireStaleMapRefusal(f.killClusterAfterMissedMigration())
+	f.overrideStaleMapRefusal(f.killClusterAfterMissedMigration())
 }
 
 func TestRebootedReplicasWithoutALeaderConfirmNoMap(t *testing.T) {
@@ -198,7 +198,7 @@ func TestRebootedReplicasWithoutALeaderConfirmNoMap(t *testing.T) {
 			return nil
 		})
 	}
-	f.requireStaleMapRefusal(survivor)
+	f.overrideStaleMapRefusal(survivor)
 }
 
 func TestControllerThatMissedAMigrationConfirmsNoMap(t *testing.T) {
@@ -207,7 +207,7 @@ func TestControllerThatMissedAMigrationConfirmsNoMap(t *testing.T) {
 	f.Start(controller)
 	f.retryCommand("force-recovery", "--seed", survivor.ClientAddress, "--accept-data-loss", "--controller", controller.PeerAddress)
 	f.retryCommand("settings", "--seed", survivor.ClientAddress, "--repair-delay", "1h")
-	f.requireStaleMapRefusal(survivor)
+	f.overrideStaleMapRefusal(survivor)
 }
 
 func TestNewerOfTwoSurvivingCopiesOfASlotIsKept(t *testing.T) {

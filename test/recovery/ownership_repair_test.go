@@ -156,7 +156,10 @@ func TestRestartedSurvivorRemembersAnExportWithoutAnyPeer(t *testing.T) {
 	lostNodes, destinationNodes := localcluster.ExcludeProcesses(f.ListShardNodes(0), survivor), f.ListShardNodes(1)
 	informant := f.FindLeader(1)
 	f.Kill(append(localcluster.ExcludeProcesses(destinationNodes, informant), f.ListControllers()...)...)
-	f.forceSurvivors(lostNodes, survivor)
+	f.Kill(lostNodes...)
+	f.Start(survivor)
+	// The informant has no quorum, so it tells of the export but confirms no map.
+	f.overrideStaleMapRefusal(survivor)
 	f.Kill(survivor, informant)
 	f.Start(survivor)
 	client := f.NewNodeClient(survivor)
