@@ -37,8 +37,8 @@ A limit on the slots in flight would also bound memory, but the requests to one 
 
 | Rule | Result |
 | --- | --- |
-| 1.8 s from parsing | A pipeline of 500 scripts of 10 ms got 313 refusals from an idle cluster. |
-| Also restarted by each result on the slot (chosen) | No refusal. Replies are at most 1.8 s apart, but a client with one timeout for a whole pipeline, like go-redis, can still reach it. |
+| 1.8 s from parsing (chosen) | A go-redis pipeline of 1,000 scripts of 10 ms on an idle cluster: 176 applied and confirmed, the rest refused. |
+| Also restarted by each result on the slot | No refusal, but go-redis has one timeout for a whole pipeline and resent it: 1,778 applied, none confirmed. |
 
 Commands that wait in the socket behind a full queue would each add a whole timeout on a silent shard, so they get a sixteenth.
 

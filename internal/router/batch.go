@@ -193,10 +193,6 @@ func (c *connection) applyResult(b *batch) {
 		w.chargeReply(r)
 		e = e.GetNextInSlot()
 	}
-	if answeredCount > 0 && e != nil {
-		// A client that is receiving replies does not time out, however long its pipeline takes.
-		e.Request.deadline = w.now.Add(c.router.config.RequestTimeout)
-	}
 	switch {
 	case b.isDeferred:
 		w.queue.DeferBatch(b.first.Slot)

@@ -123,12 +123,24 @@ func TestNoCommandOfAnAlreadyClosedConnectionRuns(t *testing.T) {
 	observer.requireExchange("LLEN {b}list", ":1")
 }
 
-func TestPipelineThatMakesProgressOutlastsTheTimeout(t *testing.T) {
-	const timeout = 500 * time.Millisecond
+// go-redis has one timeout for a whole pipeline, and then resends all of it. So replies must not extend the deadline.
+func TestSlowPipelineEndsAtItsDeadlineWithTrueOutcomes(t *testing.T) {
+	const timeout, commandCount = 500 * time.Millisecond, 200
 	client := startTwoShards(t, router.Config{RequestTimeout: timeout}).connectClient()
-	for iterationCount, duration := 1000, time.Duration(0); duration < 2*timeout; iterationCount *= 2 {
-		start, script := time.Now(), fmt.Sprintf("EVAL for~i=1,%d~do~end 1 {b}k", iterationCount)
-		client.requireExchange(slices.Repeat([]string{script, "$-1"}, 200)...)
-		duration = time.Since(start)
+	confirmedCount, refusedCount := 0, 0
+	for iterationCount := 1000; refusedCount < commandCount/2; iterationCount *= 2 {
+		script := fmt.Sprintf("EVAL for~i=1,%d~do~end~return~redis.call('incr',KEYS[1]) 1 {b}k", iterationCount)
+		start := time.Now()
+		client.sendCommands(slices.Repeat([]string{script}, commandCount)...)
+		for range commandCount {
+			if reply := client.receiveReply(); reply == fmt.Sprint(":", confirmedCount+1) {
+				confirmedCount++
+			} else {
+				require.Contains(t, reply, "UNAVAILABLE")
+				refusedCount++
+			}
+		}
+		require.Less(t, time.Since(start), timeout*5/4)
 	}
+	client.requireExchange("INCRBY {b}k 0", fmt.Sprint(":", confirmedCount))
 }
