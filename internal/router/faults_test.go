@@ -89,6 +89,22 @@ func TestRouterStartsAndFailsOverWithoutControllers(t *testing.T) {
 	client.requireExchange("INCR {b}k", ":2", "INCR {a}k", ":1")
 }
 
+func TestStoredReplySurvivesAWatchLostInAFailover(t *testing.T) {
+	r := startTwoShards(t, longTimeout)
+	requireExec := func(client *testClient, token, expected string) {
+		t.Helper()
+		client.requireExchange("MULTI", "+OK", "ONCE {b}"+token+" 600", "+QUEUED", "INCR {b}k", "+QUEUED", "EXEC", expected)
+	}
+	retrying, conflicting := r.connectClient(), r.connectClient()
+	requireExec(retrying, "committed", "*2 +OK :1")
+	retrying.requireExchange("WATCH {b}k", "+OK")
+	conflicting.requireExchange("WATCH {b}k", "+OK")
+	r.cluster.Kill(r.cluster.FindLeader(0), r.cluster.FindLeader(1))
+	requireExec(retrying, "committed", "*2 +OK :1")
+	requireExec(conflicting, "new", "*-1")
+	retrying.requireExchange("INCR {b}k", ":2")
+}
+
 func TestStoppingRouterLetsAWatchedTransactionFinish(t *testing.T) {
 	r := startTwoShards(t, longTimeout)
 	idle, watching, abandoning := r.connectClient(), r.connectClient(), r.connectClient()

@@ -9,6 +9,7 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/catalog"
 	"github.com/slotkv/slotkv/internal/base/clusterversion"
+	"github.com/slotkv/slotkv/internal/server/refusal"
 	"github.com/slotkv/slotkv/internal/shardclient/wire"
 )
 
@@ -85,4 +86,27 @@ func TestRoutedExecHasRequiredWatchesAndTokens(t *testing.T) {
 	stream.requireReply(sendUnwatched(1), wire.StatusOK, "*-1")
 	stream.requireReply(stream.sendRequest(stream.watchKey("{b}wallet", 2), commands...), wire.StatusOK, "*2 +OK :1")
 	stream.requireReply(sendUnwatched(3), wire.StatusOK, "*2 +OK :1")
+}
+
+func TestStoredReplySurvivesAWatchLostInAFailover(t *testing.T) {
+	s, retrying, _ := startShardWithRequiredWatches(t, "*wallet")
+	requireExec := func(client *testClient, token, expected string) {
+		t.Helper()
+		client.requireExchange("MULTI", "+OK", "ONCE {b}"+token+" 100", queued, "INCR {b}k", queued, "PING", queued, "EXEC", expected)
+	}
+	const storedReply = "*3 +OK :1 +PONG"
+	requireExec(retrying, "committed", storedReply)
+	conflicting, unanswered, former := s.connect(), s.connect(), s.findLeader()
+	for _, client := range []*testClient{retrying, conflicting, unanswered} {
+		client.requireExchange("WATCH {b}k", "+OK")
+	}
+	successor := s.failOver()
+	waitUntil(t, "the former leader knows its successor", func() bool { return former.view.LocateSlot(slotOfB) == successor.address })
+	requireExec(retrying, "committed", storedReply)
+	requireExec(conflicting, "new", "*-1")
+	s.connect().requireExchange("GET {b}k", "$1 1", "EXISTS {b}new", ":0")
+
+	// No leader of the foreign shard answers, so nobody can tell whether the token exists.
+	s.handOff(slotOfB)
+	requireExec(unanswered, "committed", "-"+refusal.ErrWatchActive.FormatReply())
 }

@@ -41,6 +41,8 @@ type transaction struct {
 	isCrossSlot bool
 	hasRun      bool
 	hasMSet     bool
+	// hasToken is set if the first command is a ONCE that covers the transaction.
+	hasToken bool
 	// redirect is the MOVED error of the first command with a key, which all later ones repeat.
 	redirect string
 	route    route
@@ -131,6 +133,7 @@ func (c *client) pushCommand(cmd *command.Command, args [][]byte, hasKeys bool) 
 	t := &c.transaction
 	t.flags, t.hasMSet = t.flags.AddCommand(cmd), t.hasMSet || cmd.FullName == "mset"
 	if !t.isFailed {
+		t.hasToken = t.hasToken || len(t.queue.Commands) == 0 && cmd.IsTransactionToken(args)
 		copied := t.queue.Push(cmd, args)
 		if hasKeys && t.firstKey == nil {
 			t.firstKey = c.batch.findFirstKey(cmd, copied)
@@ -195,7 +198,13 @@ func handleExec(c *client, _ [][]byte) error {
 	case t.isCrossSlot:
 		return command.ErrCrossSlot
 	case c.watches != nil:
-		c.recordResult(c.submitWatched(&op))
+		reply, result := c.submitWatched(&op)
+		// If the slot is no longer served here, its leader looks the token up.
+		if t.hasToken && c.server.config.Endpoint != nil && t.queue.ParsedBytes <= maxForwardedBytes {
+			c.updateUnloadedScripts()
+			reply.forwardable.queue, t.queue = t.queue, nil
+		}
+		c.recordResult(reply, result)
 		return nil
 	}
 	reply, result := c.submit(&op)
@@ -207,6 +216,11 @@ func handleExec(c *client, _ [][]byte) error {
 }
 
 func runTransaction(c *client) error { return c.runQueue(command.Transaction{}) }
+
+// runConflictedTransaction replies with the stored reply of the transaction's token, or with null.
+func runConflictedTransaction(c *client) error {
+	return c.runQueue(command.Transaction{HasConflict: true})
+}
 
 // runQueue executes the queued commands as t, which describes their watches.
 func (c *client) runQueue(t command.Transaction) error {

@@ -60,6 +60,8 @@ type forwardedTransaction struct {
 	IsPipeline bool `json:"is_pipeline,omitempty"`
 	// NeedsWatch lets only a node on which this or another unowned slot is watched name another leader.
 	NeedsWatch bool `json:"needs_watch,omitempty"`
+	// HasConflict runs no command, and only looks up the token of the first. A leader of 0.4.0 ignores the field, but fails that ONCE.
+	HasConflict bool `json:"has_conflict,omitempty"`
 }
 
 type forwardingResult struct {
@@ -189,15 +191,18 @@ func (w *replyWriter) hasClientDisconnected() bool { return w.socket.Stream.Chec
 // the one that this client has consumed last.
 func (w *replyWriter) forwardOrRefuse(output *resp.Writer, refused pendingReply, cause outcome.Error, current *client) (isForwarded bool) {
 	target, kept := refused.route, refused.forwardable
+	hasConflict := target.kind == refusal.TokenExec
 	if kept.queue != nil && refusal.IsRedirectable(cause) && w.keepsOrderIfForwarded(target) &&
-		(!target.watches.isActive() || target.watches.admitForwarding(kept.queue.Commands[0], target.slot, w.server.config.Shard())) {
+		(hasConflict || !target.watches.isActive() || target.watches.admitForwarding(kept.queue.Commands[0], target.slot, w.server.config.Shard())) {
 		w.batch.turn.Suspend()
 		if current != nil && current.forwardPipeline(refused) {
 			return true
 		}
-		request := forwardedTransaction{Commands: kept.queue.ListArguments(), Protocol: w.protocol, IsPlainCommand: kept.isPlainCommand}
+		request := forwardedTransaction{
+			Commands: kept.queue.ListArguments(), Protocol: w.protocol, IsPlainCommand: kept.isPlainCommand, HasConflict: hasConflict,
+		}
 		reply, err := w.server.callLeader(w.server.config.View.LocatePeer(target.slot), maxForwardingHops, request, w.hasClientDisconnected)
-		if err != nil {
+		if err != nil && !hasConflict {
 			target.watches.markConflict()
 			if target.watches != nil {
 				target.watches.recordRefusal()
@@ -330,7 +335,8 @@ func (c *client) executeForwardedTransaction(request forwardedTransaction) (forw
 		return forwardingResult{}, err
 	}
 	s, id := c.server, op.route.slot
-	if !request.IsPlainCommand && !request.IsPipeline && op.flags&command.Write != 0 && s.forwarding.readOnlyWatchCounts[id].Load() > 0 {
+	mayBypassWatch := !request.IsPlainCommand && !request.IsPipeline && !request.HasConflict
+	if mayBypassWatch && op.flags&command.Write != 0 && s.forwarding.readOnlyWatchCounts[id].Load() > 0 {
 		return forwardingResult{}, nil
 	}
 	result, isRefused := c.executeForPeer(&op)
@@ -363,7 +369,8 @@ func (c *client) queueForwardedCommands(request forwardedTransaction) (op operat
 			return op, err
 		}
 		id, hasKeys, err := cmd.FindSlot(args)
-		if err != nil || !c.server.isForwardableInTransaction(cmd) || hasKeys && t.route.hasSlot && t.route.slot != id {
+		isForwardable := request.HasConflict || c.server.isForwardableInTransaction(cmd)
+		if err != nil || !isForwardable || hasKeys && t.route.hasSlot && t.route.slot != id {
 			return op, command.Errorf("command '%s' cannot be part of a forwarded transaction", cmd.FullName)
 		} else if hasKeys {
 			t.route = route{slot: id, hasSlot: true}
@@ -376,7 +383,9 @@ func (c *client) queueForwardedCommands(request forwardedTransaction) (op operat
 	}
 	op = t.buildOperation()
 	run := runTransaction
-	if request.IsPlainCommand {
+	if request.HasConflict {
+		run = runConflictedTransaction
+	} else if request.IsPlainCommand {
 		op.command, op.args, run = t.queue.Commands[0], request.Commands[0], (*client).runCommand
 	}
 	op.run = func(c *client) error {

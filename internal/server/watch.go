@@ -278,8 +278,13 @@ func (c *client) submitWatched(op *operation) (pendingReply, shard.Result) {
 		op.route.slot, op.route.hasSlot = w.slots[0], true
 	}
 	op.route.queuedCount = 0
-	if op.route.kind = refusal.CrossSlotExec; slices.Contains(w.slots, op.route.slot) {
+	switch {
+	case c.transaction.hasToken:
+		op.route.kind = refusal.TokenExec
+	case slices.Contains(w.slots, op.route.slot):
 		op.route.kind = refusal.WatchedExec
+	default:
+		op.route.kind = refusal.CrossSlotExec
 	}
 	keysBySlot := map[slot.ID][]string{}
 	for key := range w.keys.byKey {

@@ -57,19 +57,25 @@ func (c *Context) parseOnceRequest(args [][]byte) (request onceRequest, err erro
 	return request, err
 }
 
-// parseTransactionToken returns nil unless the first command of t is a ONCE that wraps no command.
+// IsTransactionToken reports whether c with args is a ONCE that wraps no command.
+func (c *Command) IsTransactionToken(args [][]byte) bool {
+	if c != onceCommand {
+		return false
+	}
+	_, _, wrappedArgs := splitOnceArguments(args)
+	return len(wrappedArgs) == 0
+}
+
+// parseTransactionToken returns nil unless IsTransactionToken holds for the first command of t.
 func (c *Context) parseTransactionToken(t *Transaction) (*onceRequest, error) {
 	var onceArgs [][]byte
 	for command, args := range t.Commands {
-		if command == onceCommand && !t.IsPipeline {
+		if command.IsTransactionToken(args) && !t.IsPipeline {
 			onceArgs = args
 		}
 		break
 	}
 	if onceArgs == nil {
-		return nil, nil
-	}
-	if _, _, wrappedArgs := splitOnceArguments(onceArgs); len(wrappedArgs) > 0 {
 		return nil, nil
 	}
 	request, err := c.parseOnceRequest(onceArgs)

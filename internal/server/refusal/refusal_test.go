@@ -31,6 +31,8 @@ func TestChooseReply(t *testing.T) {
 		{situation: Situation{Request: LaterWatch, Refusal: overloaded}, err: overloaded},
 		{situation: Situation{Request: WatchedExec, Refusal: moved}, form: NullReply},
 		{situation: Situation{Request: WatchedExec, Refusal: overloaded}, form: NullReply},
+		{situation: Situation{Request: TokenExec, Refusal: moved}, err: ErrWatchActive},
+		{situation: Situation{Request: TokenExec, Refusal: overloaded}, err: overloaded},
 		{situation: Situation{Request: CrossSlotExec, Refusal: moved}, err: ErrWatchActive},
 		{situation: Situation{Request: CrossSlotExec, Refusal: overloaded}, err: overloaded},
 	} {

@@ -18,6 +18,8 @@ const (
 	WatchedExec
 	// CrossSlotExec is an EXEC that watches only keys of other slots.
 	CrossSlotExec
+	// TokenExec is an EXEC under any WATCH whose transaction has a ONCE token. Null would deny that an earlier attempt has committed.
+	TokenExec
 )
 
 // Situation describes a request that has certainly not been executed.
@@ -67,7 +69,7 @@ func ChooseReply(s Situation) (Form, outcome.Error) {
 	case s.Request == LaterWatch:
 		// Its EXEC returns null.
 		return OKReply, outcome.Error{}
-	case s.Request == CrossSlotExec, s.Request != FirstWatch && s.RedirectDropsWatch:
+	case s.Request == CrossSlotExec, s.Request == TokenExec, s.Request != FirstWatch && s.RedirectDropsWatch:
 		return ErrorReply, ErrWatchActive
 	default:
 		return RedirectReply, outcome.Error{}
