@@ -12,4 +12,14 @@ MANIFEST lists only ingested tables of the last level, no deltas are pending, an
 The first version of this check [condemned intact stores](../storage/intact-old-store-is-declared-damaged.md). It now misses a truncation that coincides with a kill during a checkpoint or an import. If 0.2.0 or
 0.3.0 has opened the truncated store, Pebble has deleted those tables, and only `slotkv verify` shows the damage.
 
+**Why those cases remain.** This follows from the source of 0.2.0 and was not tested.
+
+| Case | Evidence | Obstacle |
+| --- | --- | --- |
+| Opened since by 0.2.0 or 0.3.0 | None. The store is consistent, and its index is right. | Nothing tells it from an intact store, so every old store would be suspect. |
+| Killed during a checkpoint or import | A later table that is no prefix of a file in the scratch directory was not left by that ingestion. | It may be the output of a compaction that the restore's excise cancelled. After a restore without deltas, that store is intact. The present check has the same ambiguity if the scratch directory is empty. |
+
+So the second case can be suspected, but only the peers can decide it. That needs a checksum of all three stores at one index, and two that agree, before the replica leads or sends a snapshot.
+Without such peers it would have to serve anyway. That comparison is not built; `slotkv verify` makes it on request.
+
 **Test.** `TestLostManifestSuffixNeverUndoesARestoreOfRelease020`. The case above was repeated with the binary of 0.2.0, for each length of the MANIFEST.
