@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -70,6 +71,23 @@ func (e *catalogExchanges) listUnconfirmedShards(state *clusterstate.State, now 
 	}
 	slices.SortFunc(ids, func(a, b api.ShardID) int { return cmp.Or(startedAt[a].Compare(startedAt[b]), cmp.Compare(a, b)) })
 	return ids
+}
+
+// addCatalogWarning names the shards whose last exchange has failed. Any other unconfirmed shard only awaits its round.
+func (l *leader) addCatalogWarning(w *warningList, state *clusterstate.State) {
+	if len(state.Catalog) == 0 {
+		return
+	}
+	failures := map[api.ShardID]error{}
+	for id := range state.Shards {
+		if err := l.catalogExchanges.getExchange(id).err; err != nil {
+			failures[id] = err
+		}
+	}
+	if ids := slices.Sorted(maps.Keys(failures)); len(ids) > 0 {
+		w.addVarying("catalog", "shards %v have not confirmed the patterns of --require-watch, and may not enforce them; shard %d: %v",
+			ids, ids[0], failures[ids[0]])
+	}
 }
 
 // distributeCatalog runs one round. After a rebuild it also recovers the catalog from the shards.

@@ -27,7 +27,7 @@ func (l *leader) newStatusQuery() func(*clusterstate.State) (api.ClusterStatus, 
 	controllers, clusterVersion := l.listControllers(), l.replica.GetClusterVersion()
 	return func(state *clusterstate.State) (api.ClusterStatus, error) {
 		status := l.describeCluster(state, controllers, time.Now())
-		status.ControllerClusterVersion = clusterVersion
+		status.ControllerClusterVersion, status.CatalogVersion = clusterVersion, state.Catalog.GetVersion()
 		return status, nil
 	}
 }

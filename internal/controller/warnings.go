@@ -53,6 +53,7 @@ func (l *leader) listWarnings(state *clusterstate.State, status *api.ClusterStat
 		}
 	}
 	l.addControllerWarnings(&warnings, status.Controllers)
+	l.addCatalogWarning(&warnings, state)
 	l.addStuckMigrations(&warnings, state, now)
 	warnings.addSpares(status, l.heartbeats, isExplained)
 	l.addProcessWarnings(&warnings, state)

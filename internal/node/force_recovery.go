@@ -13,6 +13,7 @@ import (
 	"github.com/slotkv/slotkv/internal/base/clock"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/controller"
+	"github.com/slotkv/slotkv/internal/migration/driver"
 	"github.com/slotkv/slotkv/internal/node/controllerclient"
 	"github.com/slotkv/slotkv/internal/raft/replica"
 	"github.com/slotkv/slotkv/internal/rpc/api"
@@ -46,16 +47,30 @@ func (h *shardHost) forceRecovery(ctx context.Context, request api.ForceRecovery
 	var status *api.ClusterStatus
 	var confirmations map[api.ShardID]bool
 	refreshes.Go(func() { status = h.refreshPeers(ctx, s) })
-	refreshes.Go(func() { confirmations = h.refreshSlotOwners(ctx) })
+	refreshes.Go(func() { confirmations = h.refreshSlotOwners(ctx, hosted.driver) })
 	refreshes.Wait()
 	if !request.AcceptsStaleMap && !h.isMapConfirmed(s.ID(), status, confirmations) {
 		return api.ForceRecoveryResponse{}, errMapMayBeStale
+	}
+	if status != nil && status.CatalogVersion > s.GetCatalog().GetVersion() {
+		err := h.adoptControllerCatalog(ctx, hosted.driver)
+		if err != nil && !request.AcceptsStaleMap {
+			return api.ForceRecoveryResponse{}, fmt.Errorf("read the required watches from the controllers: %w; repeat the command", err)
+		}
 	}
 	if err := controllerclient.SaveMap(h.config.Directory, h.view); err != nil {
 		return api.ForceRecoveryResponse{}, fmt.Errorf("save the owners of the slots: %w", err)
 	}
 	err := s.GetReplica().ForceRecovery(ctx)
 	return api.ForceRecoveryResponse{Replica: h.endpoint.GetAddress(), LastIndex: s.GetReplica().GetStatus().LastIndex}, err
+}
+
+func (h *shardHost) adoptControllerCatalog(ctx context.Context, d *driver.Driver) error {
+	ctx, cancel := context.WithTimeout(ctx, controllerStatusTimeout)
+	defer cancel()
+	status, err := api.SyncCatalog.CallLeader(ctx, h.controllers, api.Empty{})
+	d.AdoptCatalog(status.Catalog)
+	return err
 }
 
 // fetchMigratingSlots returns the slots of the active migrations of a shard, or none if the controllers do not answer.
@@ -74,14 +89,14 @@ func (h *shardHost) fetchMigratingSlots(ctx context.Context, id api.ShardID) (sl
 // refreshSlotOwners merges the maps of all nodes that answer, so that the recovered leader holds the slots
 // that have left its shard from its first command on, even without controllers.
 // confirmations has each owner in those maps, and is true if its leader has reported its slots.
-func (h *shardHost) refreshSlotOwners(ctx context.Context) (confirmations map[api.ShardID]bool) {
+func (h *shardHost) refreshSlotOwners(ctx context.Context, d *driver.Driver) (confirmations map[api.ShardID]bool) {
 	ctx, cancel := context.WithTimeout(ctx, routeTimeout)
 	defer cancel()
 	nodes := h.view.Export().Nodes
 	reports := make([]api.NodeReport, len(nodes))
 	var calls sync.WaitGroup
 	for index, node := range nodes {
-		calls.Go(func() { reports[index] = h.mergeSlotOwners(ctx, node.PeerAddress) })
+		calls.Go(func() { reports[index] = h.mergeSlotOwners(ctx, d, node.PeerAddress) })
 	}
 	calls.Wait()
 	confirmations = map[api.ShardID]bool{}
@@ -96,9 +111,10 @@ func (h *shardHost) refreshSlotOwners(ctx context.Context) (confirmations map[ap
 	return confirmations
 }
 
-// mergeSlotOwners returns an empty report unless the node at address is a leader.
-func (h *shardHost) mergeSlotOwners(ctx context.Context, address string) api.NodeReport {
-	route, err := api.GetRoute.Call(ctx, h.endpoint, address, api.RouteRequest{Slots: slot.NewFullSet()})
+// mergeSlotOwners also gives d the catalog of the node at address. It returns an empty report unless that node is a leader.
+func (h *shardHost) mergeSlotOwners(ctx context.Context, d *driver.Driver, address string) api.NodeReport {
+	route, err := api.GetRoute.Call(ctx, h.endpoint, address, api.RouteRequest{Slots: slot.NewFullSet(), IncludesCatalog: true})
+	d.AdoptCatalog(route.Catalog)
 	h.view.ObserveRanges(route.Slots)
 	if err != nil || route.Leader != address {
 		return api.NodeReport{}

@@ -22,7 +22,7 @@ func (s *Shard) SetCatalog(document catalog.Catalog) {
 	s.catalog.Store(applied)
 }
 
-// GetCatalog returns the catalog as of this replica's applied index.
+// GetCatalog returns the catalog that this replica enforces. It covers the one at the applied index.
 func (s *Shard) GetCatalog() catalog.Catalog { return s.catalog.Load().document }
 
 // CountUnwatchedWrites returns the number of transactions that this replica has refused for lack of a required watch.

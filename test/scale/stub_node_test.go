@@ -16,6 +16,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/slotkv/slotkv/internal/base/catalog"
 	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/node/controllerclient"
@@ -194,5 +195,6 @@ func (*stubNode) IsFenced(slot.ID) bool                      { return false }
 func (*stubNode) CountRestoreSteps() uint64                  { return 0 }
 func (*stubNode) GetHighestEpoch() api.Epoch                 { return api.InitialEpoch }
 func (*stubNode) NeedsRepair([]api.Ownership) bool           { return false }
+func (*stubNode) GetCatalog() catalog.Catalog                { return nil }
 func (*stubNode) ListLostHandoffs() []api.Epoch              { return nil }
 func (*stubNode) ListImports() []api.MigrationSpec           { return nil }

@@ -7,6 +7,7 @@ import (
 	"github.com/slotkv/slotkv/internal/base/catalog"
 	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/migration/protocol"
+	"github.com/slotkv/slotkv/internal/raft/replica"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 )
@@ -16,12 +17,38 @@ func (d *Driver) serveMergeCatalog(ctx context.Context, request api.MergeCatalog
 	_, err := d.getLeader()
 	err = cmp.Or(d.checkShard(request.Shard), err)
 	switch {
-	case err != nil, d.shard.GetCatalog().Covers(request.Catalog):
+	case err != nil, d.getCommittedCatalog().Covers(request.Catalog):
 	case !d.shard.Supports(clusterversion.Catalog):
 		err = transport.Errorf(api.CodeRefused, "the catalog needs cluster version %d; upgrade all replicas of the shard",
 			clusterversion.Catalog)
 	default:
 		_, err = d.commitEntry(ctx, &protocol.Entry{Kind: protocol.KindMergeCatalog, Catalog: request.Catalog})
 	}
-	return d.shard.GetCatalog(), err
+	return d.getCommittedCatalog(), err
+}
+
+func (d *Driver) getCommittedCatalog() catalog.Catalog {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.state.GetCatalog()
+}
+
+// AdoptCatalog precedes a forced recovery, whose lost entries may have changed the catalog. document is a copy that
+// another Raft group has committed. This replica enforces it at once, and proposes it as the recovered leader.
+func (d *Driver) AdoptCatalog(document catalog.Catalog) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.adoptedCatalog = d.adoptedCatalog.Merge(document)
+	d.publishCatalog()
+}
+
+// publishCatalog requires d.mutex.
+func (d *Driver) publishCatalog() { d.shard.SetCatalog(d.state.GetCatalog().Merge(d.adoptedCatalog)) }
+
+// proposeAdoptedCatalog precedes every Handoff of d.leader, which therefore carries that catalog. d.mutex is held.
+func (d *Driver) proposeAdoptedCatalog() {
+	if !d.state.GetCatalog().Covers(d.adoptedCatalog) && d.shard.Supports(clusterversion.Catalog) {
+		entry := protocol.Entry{Kind: protocol.KindMergeCatalog, Catalog: d.adoptedCatalog}
+		d.leader.Propose(d.encodeProposal(entry), func(replica.Outcome, any) {})
+	}
 }

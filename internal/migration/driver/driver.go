@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
+	"github.com/slotkv/slotkv/internal/base/catalog"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/migration/protocol"
 	"github.com/slotkv/slotkv/internal/redis/topology"
@@ -110,6 +111,8 @@ type Driver struct {
 	isRecovered bool
 	// migratingSlots is the argument of SetMigratingSlots.
 	migratingSlots slot.Set
+	// adoptedCatalog is the merge of the arguments of AdoptCatalog.
+	adoptedCatalog catalog.Catalog
 	// importEnded holds, for each live import that a request has waited for, a channel that is
 	// closed at its end.
 	importEnded map[api.Epoch]chan struct{}

@@ -143,7 +143,7 @@ func (d *Driver) publishState() {
 	d.retainedIndex.Store(d.state.GetRetainedIndex())
 	d.importLimiter.setLimit(d.state.ImportLimit())
 	importing := d.state.GetImportingSlots()
-	d.shard.SetCatalog(d.state.GetCatalog())
+	d.publishCatalog()
 	d.shard.SetSlots(d.state.GetOwnedSlots(), importing)
 	d.shard.Store().SetImporting(!importing.IsEmpty())
 	d.watchRequests()

@@ -101,6 +101,7 @@ func (d *Driver) SetMigratingSlots(slots slot.Set) {
 // prepareRecoveredLeader precedes the commands and exports of d.leader. d.mutex is held.
 func (d *Driver) prepareRecoveredLeader(status replica.Status) {
 	d.holdOutdatedSlots(d.config.View.Export().Slots)
+	d.proposeAdoptedCatalog()
 	// The first leader of a generation is its only voter, and commits these entries before any promotion.
 	if slices.ContainsFunc(status.Members, func(m replica.MemberStatus) bool { return m.IsVoter && m.Address != d.config.Endpoint.GetAddress() }) {
 		return

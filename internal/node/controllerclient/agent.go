@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/slotkv/slotkv/internal/base/catalog"
 	"github.com/slotkv/slotkv/internal/base/clock"
 	"github.com/slotkv/slotkv/internal/base/concurrent"
 	"github.com/slotkv/slotkv/internal/base/slot"
@@ -79,6 +80,7 @@ type Shard interface {
 	// IsLeader reports whether the replica serves requests.
 	IsLeader() bool
 	GetOwnedSlots() slot.Set
+	GetCatalog() catalog.Catalog
 	CollectLoad() api.LoadSample
 	EstimateBytes(slots slot.Set) int64
 	// ConfirmLeadership succeeds if a quorum has acknowledged this leader after the call began.

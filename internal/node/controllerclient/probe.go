@@ -83,6 +83,9 @@ func (a *agent) getRoute(_ context.Context, request api.RouteRequest) (route api
 		status := shard.GetReplica().GetStatus()
 		id := shard.assignment.Shard
 		route = api.ShardRoute{Shard: id, Leader: status.Leader, Term: status.Term, Slots: a.config.View.ListOwnershipWith(id, request.Slots)}
+		if request.IncludesCatalog {
+			route.Catalog = shard.GetCatalog()
+		}
 	})
 	if !isOpen {
 		return route, transport.Errorf(transport.CodeUnavailable, "node %s holds no replica", a.config.Endpoint.GetAddress())

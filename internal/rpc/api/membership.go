@@ -3,6 +3,7 @@ package api
 import (
 	"time"
 
+	"github.com/slotkv/slotkv/internal/base/catalog"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 )
@@ -96,6 +97,8 @@ type HeartbeatReply struct {
 // RouteRequest has the slots that the caller attributes to the callee's shard.
 type RouteRequest struct {
 	Slots slot.Set `json:"slots"`
+	// IncludesCatalog asks for ShardRoute.Catalog.
+	IncludesCatalog bool `json:"includes_catalog,omitempty"`
 }
 
 // ShardRoute is what a replica knows about its shard's leader and slots, and about the owners of
@@ -105,6 +108,8 @@ type ShardRoute struct {
 	Leader string      `json:"leader"`
 	Term   uint64      `json:"term"`
 	Slots  []Ownership `json:"slots"`
+	// Catalog is the one that the replica enforces.
+	Catalog catalog.Catalog `json:"catalog,omitempty"`
 }
 
 // AddShardRequest builds a shard without slots from spare nodes.

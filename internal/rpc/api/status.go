@@ -26,6 +26,8 @@ type ClusterStatus struct {
 	Shards      []ShardStatus      `json:"shards"`
 	// ControllerClusterVersion is that of the controllers' Raft group. Release 0.4.0 omits it.
 	ControllerClusterVersion clusterversion.Version `json:"controller_cluster_version,omitempty"`
+	// CatalogVersion is that of the latest change in the controllers' catalog.
+	CatalogVersion uint64 `json:"catalog_version,omitempty"`
 	// Spares are the nodes without a shard, including those that wait for one to form.
 	Spares               []NodeStatus `json:"spares"`
 	ActiveMigrationCount int          `json:"active_migration_count"`
