@@ -146,6 +146,9 @@ func describePlanProgress(plan api.Plan) (fraction float64, detail string) {
 			detail += fmt.Sprintf(", %d %s", counts[state], state)
 		}
 	}
+	if plan.WaitsForOutage {
+		detail += ", waiting while many nodes are down ('slotkv rebalance resume' continues)"
+	}
 	if plan.RemainingSeconds > 0 {
 		detail += ", " + formatRemainingTime(plan.RemainingSeconds) + " remaining"
 	}

@@ -160,6 +160,7 @@ func (c *controller) registerMethods() {
 	api.TrustOwnDisk.Handle(c.config.Endpoint, func(_ context.Context, request api.TrustRequest) (bool, error) {
 		return c.replica.TrustDisk(request.AcceptsTornLogs), nil
 	})
+	api.GetLeaderlessTime.Handle(c.config.Endpoint, c.machine.getLeaderlessTime)
 	api.GetLocalState.Handle(c.config.Endpoint, c.getLocalState)
 	handleOnLeader(c, api.CheckStop, (*leader).checkStop)
 	handleOnLeader(c, api.ReserveStop, (*leader).reserveStop)

@@ -73,7 +73,10 @@ type periodicTask struct {
 func newLeader(c *controller, leaderTerm *replica.LeaderTerm) *leader {
 	l := &leader{controller: c, leaderTerm: leaderTerm, startedAt: time.Now(), heartbeats: newHeartbeatTable(time.Now()), drivers: &driverTable{drivers: map[api.Epoch]*driver{}}}
 	l.observations = newObservationQueue()
-	c.machine.read(func(state *clusterstate.State) { l.outages.inheritState(state, l.startedAt) })
+	c.machine.read(func(state *clusterstate.State) {
+		l.outages.inheritState(state, l.startedAt)
+		l.availability = outage.NewAvailability(state.Events)
+	})
 	l.stopGrantedAt = map[string]time.Time{}
 	l.controllerHealth.Store(&health.Answers{})
 	l.catalogExchanges = newCatalogExchanges()
@@ -111,6 +114,7 @@ func (l *leader) run(ctx context.Context) {
 	for _, d := range l.periodicTasks {
 		l.tasks.Go(func() { l.repeatPeriodicTask(ctx, d) })
 	}
+	l.tasks.Go(func() { l.recordLeaderlessTime(ctx) })
 	l.tasks.Go(func() { l.observations.run(ctx, l.commitIdempotent) })
 	l.tasks.Wait()
 }

@@ -45,6 +45,8 @@ type machine struct {
 	leaderAddress     atomic.Value // string
 	// leaderLostAt is nil unless leaderAddress has become empty.
 	leaderLostAt atomic.Pointer[time.Time]
+	// leaderlessTime is the time.Duration without a leader that preceded the current one.
+	leaderlessTime atomic.Int64
 
 	mutex        sync.RWMutex
 	state        *clusterstate.State
@@ -247,10 +249,21 @@ func (m *machine) StartLeaderTerm(leaderTerm *replica.LeaderTerm) {
 // ObserveLeader implements replica.StateMachine.
 func (m *machine) ObserveLeader(peerAddress string, _ uint64) {
 	if previous := m.leaderAddress.Swap(peerAddress); peerAddress != "" {
-		m.leaderLostAt.Store(nil)
+		if lostAt := m.leaderLostAt.Swap(nil); lostAt != nil {
+			m.leaderlessTime.Store(int64(max(time.Since(*lostAt), time.Nanosecond)))
+		} else if previous != "" && previous != peerAddress {
+			m.leaderlessTime.Store(int64(time.Nanosecond))
+		}
 	} else if previous != "" {
 		m.leaderLostAt.Store(new(time.Now()))
 	}
+}
+
+func (m *machine) getLeaderlessTime(context.Context, api.Empty) (time.Duration, error) {
+	if lostAt := m.leaderLostAt.Load(); lostAt != nil {
+		return time.Since(*lostAt), nil
+	}
+	return time.Duration(m.leaderlessTime.Load()), nil
 }
 
 type snapshot struct {

@@ -1,10 +1,13 @@
 package controller
 
 import (
+	"context"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/slotkv/slotkv/internal/base/concurrent"
 	"github.com/slotkv/slotkv/internal/controller/clusterstate"
 	"github.com/slotkv/slotkv/internal/controller/outage"
 	"github.com/slotkv/slotkv/internal/rpc/api"
@@ -85,15 +88,36 @@ func (l *leader) addOutageWarnings(w *warningList, now time.Time) (isExplained f
 func (l *leader) listUnavailableShards(state *clusterstate.State, now time.Time) map[api.ShardID]time.Time {
 	lastReportTimes := map[api.ShardID]time.Time{}
 	for id, shard := range state.Shards {
-		if shard.Leader == "" || l.heartbeats.getLeaderReport(shard, now) != nil && !l.heartbeats.isLeaderLost(shard, now) {
+		isHeard := slices.ContainsFunc(shard.Replicas, func(address string) bool { return !l.heartbeats.isOverdue(shard, address, now) })
+		if shard.Leader == "" || isHeard && l.heartbeats.getLeaderReport(shard, now) != nil && !l.heartbeats.isLeaderLost(shard, now) {
 			continue
 		}
 		receivedAt := l.heartbeats.get(shard.Leader).receivedAt
-		isAwaited := receivedAt.IsZero() && l.heartbeats.measureSilence(shard.Leader, now) <= nodeTimeout
+		isAwaited := receivedAt.IsZero() && l.heartbeats.measureSilence(shard.Leader, now) <= nodeTimeout && !l.availability.IsUnavailable(id)
 		isFollowed := slices.ContainsFunc(shard.Replicas, func(address string) bool { return l.heartbeats.isFollowing(shard, address, now) })
 		if !isAwaited && !isFollowed {
 			lastReportTimes[id] = now.Add(-l.heartbeats.measureSilence(shard.Leader, now))
 		}
 	}
 	return lastReportTimes
+}
+
+// recordLeaderlessTime explains a gap in the history that is longer than an election. This leader may have been down meanwhile.
+func (l *leader) recordLeaderlessTime(ctx context.Context) {
+	durations := concurrent.Map(l.config.Controllers, maxConcurrentCalls, func(address string) time.Duration {
+		ctx, cancel := context.WithTimeout(ctx, failureCheckInterval)
+		defer cancel()
+		duration, _ := api.GetLeaderlessTime.Call(ctx, l.config.Endpoint, address, api.Empty{}) // An error leaves 0.
+		return duration
+	})
+	// A longer time may be that of a controller that was cut off alone.
+	durations = slices.DeleteFunc(durations, func(duration time.Duration) bool { return duration == 0 })
+	if len(durations) == 0 || slices.Min(durations) < nodeTimeout/2 {
+		return
+	}
+	duration := slices.Min(durations).Round(time.Second)
+	message := fmt.Sprintf("the controllers had no leader for about %v; failures of that time are missing, or have a later time", duration)
+	if err := l.commitIdempotent(ctx, clusterstate.Observe{Events: []api.Event{{Kind: api.EventOutage, Message: message}}}); err != nil {
+		l.config.Logger.Warn(message, "error", err)
+	}
 }

@@ -149,6 +149,9 @@ func (l *leader) getPlan(ctx context.Context, selector api.PlanSelector) (api.Pl
 		plan := *stored
 		plan.Moves = slices.Clone(plan.Moves)
 		l.forecastPlan(state, &plan)
+		if plan.State == api.PlanRunning && l.outages.getTracker().IsPaused() {
+			plan.WaitsForOutage, plan.RemainingSeconds = true, 0
+		}
 		return plan, nil
 	})
 }

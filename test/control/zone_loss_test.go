@@ -147,6 +147,8 @@ func TestPlanWaitsDuringAZoneOutage(t *testing.T) {
 			c.Resume(source...)
 			time.Sleep(70 * time.Second)
 			require.Empty(t, result, "the plan has ended, or its follower has given up")
+			report := clustertest.RequireSuccess(t, "rebalance", "status", "--seed", c.survivors[0].ClientAddress)
+			require.Contains(t, report, "waiting while many nodes are down")
 			resume(c)
 			require.NoError(t, <-result)
 		})
@@ -165,7 +167,10 @@ func TestNodesLeaveTheMapOfASilentController(t *testing.T) {
 		}, 3 * time.Second},
 	} {
 		simulator.RunSubtest(t, name, func(t *testing.T) {
+			startedAt := time.Now()
 			c := startZonedCluster(t, 6, 0)
+			// Heartbeats fall on multiples of their interval since the start, so the followers have just sent theirs.
+			time.Sleep(15*api.FollowerHeartbeatInterval + 50*time.Millisecond - time.Since(startedAt))
 			test.isolate(c, c.ListControllers()[(slices.Index(c.ListControllers(), c.lost[0])+1)%3])
 			c.Pause(c.lost[1:]...)
 			time.Sleep(test.timeout)

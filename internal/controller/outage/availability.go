@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/rpc/api"
@@ -11,6 +12,9 @@ import (
 
 // minUnavailableTime separates a lost majority from an election.
 const minUnavailableTime = 3 * time.Second
+
+// unavailableText ends the event with which a period begins.
+const unavailableText = "its slots count as unavailable"
 
 // Availability records the times in which shards had no serving leader. Its zero value is ready for use.
 type Availability struct {
@@ -21,6 +25,24 @@ type unavailablePeriod struct {
 	startedAt   time.Time
 	isAnnounced bool
 }
+
+// NewAvailability continues the periods that earlier leaders have left open in history.
+func NewAvailability(history []api.Event) Availability {
+	periods := map[api.ShardID]*unavailablePeriod{}
+	for _, event := range history {
+		switch {
+		case event.Kind != api.EventOutage || len(event.Shards) != 1:
+		case strings.HasSuffix(event.Message, unavailableText):
+			periods[event.Shards[0]] = &unavailablePeriod{startedAt: event.Time.Add(-minUnavailableTime), isAnnounced: true}
+		default:
+			delete(periods, event.Shards[0])
+		}
+	}
+	return Availability{periods}
+}
+
+// IsUnavailable reports whether the shard was not serving at the last RecordShards.
+func (a *Availability) IsUnavailable(id api.ShardID) bool { return a.periods[id] != nil }
 
 // RecordShards takes each shard that is not serving, with the time of its leader's last report.
 // It returns the events of the periods that have begun or ended.
@@ -39,7 +61,7 @@ func (a *Availability) RecordShards(lastReportTimes map[api.ShardID]time.Time, n
 		a.periods[id] = period
 		if !period.isAnnounced && now.Sub(period.startedAt) >= minUnavailableTime {
 			period.isAnnounced = true
-			addEvent(id, "the slots of shard %d are unavailable: it has had no serving leader for %v", period)
+			addEvent(id, "shard %d has reported no serving leader for %v, so "+unavailableText, period)
 		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(previous)) {

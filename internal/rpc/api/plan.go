@@ -88,6 +88,8 @@ type Plan struct {
 	// MovedBytes and RemainingSeconds include the running migrations. Only GetPlan sets them.
 	MovedBytes       int64   `json:"moved_bytes,omitzero"`
 	RemainingSeconds float64 `json:"remaining_seconds,omitzero"`
+	// WaitsForOutage is true while a running plan starts no migration because many nodes are down. It is not stored.
+	WaitsForOutage bool `json:"waits_for_outage,omitempty"`
 }
 
 // PlanBalance describes a slot map.

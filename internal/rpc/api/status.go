@@ -159,6 +159,9 @@ type LocalState struct {
 	LeaderLostAt time.Time `json:"leader_lost_at,omitzero"`
 }
 
+// GetLeaderlessTime returns for how long a controller knew no leader before the current one, or 0 if it has not seen the loss.
+const GetLeaderlessTime = transport.Method[Empty, time.Duration]("controller.leaderless_time")
+
 // GetLocalState is served by every controller.
 const GetLocalState = transport.Method[Empty, LocalState]("controller.local_state")
 

@@ -8,4 +8,4 @@
 
 **Cost.** A node reconnects if its controller is over 250 ms behind.
 
-**Test.** `TestOneHeartbeatReplyWithANewerVersionClosesASilentMapStream` in `internal/node/controllerclient`.
+**Test.** `TestNodesLeaveTheMapOfASilentController` in `test/control`.
