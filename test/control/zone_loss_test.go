@@ -200,7 +200,7 @@ func TestNodeThatMissedABroadcastFetchesTheElections(t *testing.T) {
 	c.Kill(append(c.lost[1:], spare)...)
 	time.Sleep(10 * time.Second)
 	c.Start(spare)
-	time.Sleep(15 * time.Second)
+	time.Sleep(time.Minute)
 	require.Zero(t, c.countLostLeaders(spare))
 }
 

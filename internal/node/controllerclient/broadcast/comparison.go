@@ -3,26 +3,32 @@ package broadcast
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"time"
 
+	"github.com/slotkv/slotkv/internal/base/backoff"
 	"github.com/slotkv/slotkv/internal/base/clock"
+	"github.com/slotkv/slotkv/internal/redis/topology"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 )
 
 const (
-	comparisonInterval = time.Second
-	comparisonTimeout  = 500 * time.Millisecond
+	comparisonTimeout = time.Second
 	// comparisonsPerPeer bounds the handshakes of the comparisons.
 	comparisonsPerPeer = 5
 )
 
+// comparisonDelays outlast an election of the controllers and a broadcast. They grow while peers fail or agree.
+var comparisonDelays = backoff.Exponential{Min: 4 * time.Second, Max: 8 * time.Second}
+
 // CompareWithPeers fetches from random nodes the elections that this one has missed, as during a restart or a pause.
 // It returns when ctx ends.
 func (s *Service) CompareWithPeers(ctx context.Context) {
-	var peer string
-	for remainingCount := 0; clock.Sleep(ctx, comparisonInterval) == nil; remainingCount-- {
+	peer, delays := "", comparisonDelays
+	for remainingCount := 0; clock.Sleep(ctx, delays.DrawDelay()) == nil; remainingCount-- {
 		if remainingCount <= 0 {
-			nodes := s.view.ListNodesBetween("", maxNodeID)
+			self := s.view.GetSelf()
+			nodes := slices.DeleteFunc(s.view.ListNodesBetween("", maxNodeID), func(node topology.Node) bool { return node.ID == self.ID })
 			if len(nodes) == 0 {
 				continue
 			}
@@ -34,6 +40,8 @@ func (s *Service) CompareWithPeers(ctx context.Context) {
 		s.view.ObserveElections(elections)
 		if err != nil {
 			remainingCount = 0
+		} else if len(elections) > 0 {
+			delays.Reset()
 		}
 	}
 }

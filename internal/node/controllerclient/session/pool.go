@@ -7,6 +7,7 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -128,7 +129,11 @@ func (p *Pool) restartOverdueTimer(heartbeat api.Heartbeat) {
 	timer = time.AfterFunc(answerTimeout, func() {
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
-		if p.overdueTimer == timer {
+		switch {
+		case p.overdueTimer != timer:
+		case slices.ContainsFunc(p.sessions, func(s *session) bool { return s != nil && s.hasUnmergedInput() }):
+			p.restartOverdueTimer(heartbeat) // The answer may have arrived.
+		default:
 			p.finishHeartbeat(heartbeat, api.HeartbeatReply{}, errNoAnswer)
 			p.config.RequestHeartbeat()
 		}
