@@ -39,7 +39,7 @@ var mutants = map[string]struct{ file, original, replacement, test string }{
 		"controller/sessions.go", "if controller.IsDown {", "if false {", "TestNodesLeaveTheMap",
 	},
 	"no election is broadcast": {
-		"node/controllerclient/broadcast/service.go", "maxReportCount = 3", "maxReportCount = 0", "TestMapsFollowElections",
+		"node/controllerclient/broadcast/service.go", "maxReportCount = 4", "maxReportCount = 0", "TestMapsFollowElections",
 	},
 	"no election is fetched": {
 		"node/controllerclient/broadcast/comparison.go", "s.view.ObserveElections(elections)", "_ = elections", "TestNodeThatMissed",

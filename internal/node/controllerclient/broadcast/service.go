@@ -20,9 +20,9 @@ import (
 const (
 	// publicationTimeout is how long a new leader leaves its election to the controllers.
 	publicationTimeout = 400 * time.Millisecond
-	// A leader reports up to maxReportCount times, echoTimeout apart, until a broadcast returns its election.
-	maxReportCount = 3
-	echoTimeout    = 2 * time.Second
+	// A leader reports up to maxReportCount times, until a broadcast returns its election. echoTimeout doubles each time.
+	maxReportCount = 4
+	echoTimeout    = time.Second
 	// batchDelay precedes each broadcast of a root.
 	batchDelay = 250 * time.Millisecond
 	// A call goes to one more candidate after hedgeDelay, which grows by hedgeDelay each time.
@@ -79,12 +79,16 @@ func (s *Service) RecordPublication(term uint64) { s.publishedTerm.Store(term) }
 
 // AnnounceElection returns once an election that this node has won is published, by the controllers if they answer in time.
 func (s *Service) AnnounceElection(ctx context.Context, election api.Election) {
-	for count, delay := 0, publicationTimeout; count < maxReportCount; count, delay = count+1, echoTimeout {
+	for count, delay := 0, publicationTimeout; count < maxReportCount; count, delay = count+1, echoTimeout<<count {
+		version := s.view.GetVersion()
 		if clock.Sleep(ctx, delay) != nil || s.publishedTerm.Load() == election.Term {
 			return
 		}
 		if shard, _ := s.view.GetShard(election.Shard); shard.Term != election.Term {
 			return
+		}
+		if s.view.GetVersion() > version && count < maxReportCount-1 {
+			continue // The controllers publish, but slowly, and a broadcast would add load.
 		}
 		if !callAny(ctx, s.endpoint, listRoots(s.view), api.ReportElection, election) {
 			s.addToBatch(election)
