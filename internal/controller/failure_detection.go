@@ -31,7 +31,7 @@ func (l *leader) detectFailures(ctx context.Context) error {
 			command.Events = append(command.Events, api.Event{Kind: api.EventOutage, Message: notice})
 		}
 		if l.heartbeats.measureTimeBehind(now) == 0 {
-			command.Events = append(command.Events, l.availability.RecordShards(l.listUnavailableShards(state, now), now)...)
+			command.Events = append(command.Events, l.recordAvailability(state, now)...)
 		}
 	})
 	if len(command.DownNodes)+len(command.Events) == 0 {

@@ -83,6 +83,16 @@ func (l *leader) addOutageWarnings(w *warningList, now time.Time) (isExplained f
 	return func(node api.NodeStatus) bool { return tracker.Explains(newOutageNode(node.NodeIdentity, node.IsDown)) }
 }
 
+func (l *leader) recordAvailability(state *clusterstate.State, now time.Time) []api.Event {
+	getTerm := func(id api.ShardID) uint64 {
+		if shard := state.Shards[id]; shard != nil {
+			return shard.Term
+		}
+		return 0
+	}
+	return l.availability.RecordShards(l.listUnavailableShards(state, now), getTerm, now)
+}
+
 // listUnavailableShards returns the argument of outage.Availability.RecordShards. A leader that only
 // cannot reach the controllers still serves.
 func (l *leader) listUnavailableShards(state *clusterstate.State, now time.Time) map[api.ShardID]time.Time {

@@ -42,6 +42,12 @@ func TestHistoryShowsACrashAndTheTimeWithoutAMajority(t *testing.T) {
 	c.Start(c.ListShardNodes(1)...)
 	time.Sleep(5 * time.Second)
 	require.Len(t, c.listEvents(api.EventOutage, "slots"), 4)
+
+	c.Isolate(c.ListControllers()...)
+	time.Sleep(20 * time.Second)
+	c.Network.Heal()
+	time.Sleep(5 * time.Second)
+	require.Len(t, c.listEvents(api.EventOutage, "may have served throughout"), 2)
 }
 
 func TestHistoryContinuesAfterTheControllersLoseTheirQuorum(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -44,7 +45,7 @@ type workerConfig struct {
 }
 
 // runWorker runs stub nodes until its input ends. For each line with the name of a zone, it elects leaders outside of
-// that zone, and prints a line once no map names a leader in it.
+// that zone, and prints a line once the first node of no machine names a leader in it.
 func runWorker(encodedConfig string) error {
 	var config workerConfig
 	if err := json.Unmarshal([]byte(encodedConfig), &config); err != nil {
@@ -65,9 +66,11 @@ func runWorker(encodedConfig string) error {
 		for _, node := range nodes {
 			node.electLeaderOutside(lines.Text())
 		}
-		for _, node := range nodes {
-			node.waitForLeadersOutside(lines.Text())
+		var checks sync.WaitGroup
+		for machine := range slices.Chunk(nodes, nodesPerMachine) {
+			checks.Go(func() { machine[0].waitForLeadersOutside(lines.Text()) })
 		}
+		checks.Wait()
 		fmt.Println("maps are current")
 	}
 	cancel()

@@ -24,6 +24,8 @@ type Availability struct {
 type unavailablePeriod struct {
 	startedAt   time.Time
 	isAnnounced bool
+	// term is the shard's at the start, or 0 if an earlier leader saw it.
+	term uint64
 }
 
 // NewAvailability continues the periods that earlier leaders have left open in history.
@@ -44,9 +46,11 @@ func NewAvailability(history []api.Event) Availability {
 // IsUnavailable reports whether the shard was not serving at the last RecordShards.
 func (a *Availability) IsUnavailable(id api.ShardID) bool { return a.periods[id] != nil }
 
-// RecordShards takes each shard that is not serving, with the time of its leader's last report.
+// RecordShards takes each shard that is not serving, with the time of its leader's last report. getTerm returns 0 for a removed one.
 // It returns the events of the periods that have begun or ended.
-func (a *Availability) RecordShards(lastReportTimes map[api.ShardID]time.Time, now time.Time) (events []api.Event) {
+func (a *Availability) RecordShards(
+	lastReportTimes map[api.ShardID]time.Time, getTerm func(api.ShardID) uint64, now time.Time,
+) (events []api.Event) {
 	addEvent := func(id api.ShardID, format string, period *unavailablePeriod) {
 		message := fmt.Sprintf(format, id, now.Sub(period.startedAt).Round(time.Second))
 		events = append(events, api.Event{Kind: api.EventOutage, Shards: []api.ShardID{id}, Message: message})
@@ -56,7 +60,7 @@ func (a *Availability) RecordShards(lastReportTimes map[api.ShardID]time.Time, n
 	for _, id := range slices.Sorted(maps.Keys(lastReportTimes)) {
 		period := previous[id]
 		if period == nil {
-			period = &unavailablePeriod{startedAt: lastReportTimes[id]}
+			period = &unavailablePeriod{startedAt: lastReportTimes[id], term: getTerm(id)}
 		}
 		a.periods[id] = period
 		if !period.isAnnounced && now.Sub(period.startedAt) >= minUnavailableTime {
@@ -65,8 +69,12 @@ func (a *Availability) RecordShards(lastReportTimes map[api.ShardID]time.Time, n
 		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(previous)) {
-		if a.periods[id] == nil && previous[id].isAnnounced {
-			addEvent(id, "the slots of shard %d are available again after about %v", previous[id])
+		switch period := previous[id]; {
+		case a.periods[id] != nil || !period.isAnnounced || getTerm(id) == 0:
+		case getTerm(id) == period.term:
+			addEvent(id, "shard %d reports again after about %v in the same term, so it may have served throughout", period)
+		default:
+			addEvent(id, "the slots of shard %d are available again after about %v", period)
 		}
 	}
 	return events
