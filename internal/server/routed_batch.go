@@ -104,6 +104,10 @@ func (r *routedBatch) submitOperation(op *operation) (result shard.Result) {
 }
 
 func (r *routedBatch) runOperation(context *command.Context) (err error) {
+	err = r.origin.CheckStart()
+	if err != nil {
+		return err
+	}
 	op := r.current
 	if op.ReadKeys != nil {
 		*op.ReadKeys = shardservice.KeySet{}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -117,4 +118,17 @@ func TestStreamThatIsBehindEndsOnlyTheSubscriptionsOfItsBusyChannel(t *testing.T
 	}
 	require.Equal(t, outcome.Failed, stream.receiveReply(calls[0]).Err.Kind)
 	require.Nil(t, stream.replies[calls[1]])
+}
+
+func TestRoutedCommandDoesNotStartAfterALockWaitBeyondItsTimeout(t *testing.T) {
+	s := startTestShard(t, Config{})
+	stream, request := openTestStream(t, s.findLeader()), newWrite(1)
+	unlock := holdLocks(t, s.findLeader(), shard.Request{Slot: slotOfB, Key: []byte("{b}"), IsWrite: true})
+	request.Timeout = 50 * time.Millisecond
+	write := stream.sendRequest(request, "INCR {b}k")
+	stream.receiveReply(stream.sendRequest(wire.Request{Mode: wire.ModePing}))
+	time.Sleep(2 * request.Timeout)
+	unlock()
+	require.Equal(t, outcome.NewRefusal(outcome.Timeout), stream.requireReply(write, wire.StatusError, "").Err)
+	s.connect().requireExchange("EXISTS {b}k", ":0")
 }

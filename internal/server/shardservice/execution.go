@@ -30,11 +30,15 @@ type execution struct {
 	futures    []shard.CommitFuture
 	lastFuture shard.CommitFuture
 	reply      wire.Reply
+	// isStartPending is set until the first run of a command.
+	isStartPending bool
 	// readBytes is the size of reply.Reads.
 	readBytes  int
 	listener   *listener
 	args, keys [][]byte
 }
+
+var errNotStarted = errors.New("the request has timed out or was cancelled while its command waited")
 
 var executionPool = sync.Pool{New: func() any { return new(execution) }}
 
@@ -91,6 +95,19 @@ func (x *execution) mayStartCommand() bool {
 	return false
 }
 
+// CheckStart implements Origin. A command that has waited for a lock beyond its timeout would run in full, and then be fenced.
+func (c *call) CheckStart() error {
+	x := c.execution
+	if x == nil || !x.isStartPending {
+		return nil
+	}
+	if !x.mayStartCommand() {
+		return errNotStarted
+	}
+	x.isStartPending = false
+	return nil
+}
+
 func (x *execution) setError(err outcome.Error) { x.reply.Status, x.reply.Err = wire.StatusError, err }
 
 // executeOperation runs x.operation, which counts as cmd. It adds a result, or sets the reply's status.
@@ -106,7 +123,13 @@ func (x *execution) executeOperation(cmd *command.Command, args [][]byte, isRead
 	if x.reply.HasReads && op.HasSlot && op.OnExecuted == nil {
 		x.reportReads()
 	}
+	x.isStartPending = true
 	result := x.batch.Execute(op)
+	if errors.Is(result.Err, errNotStarted) {
+		x.addFuture(result.CommitFuture)
+		x.batch.RecordCommand(cmd, args, outcome.NewRefusal(outcome.Timeout))
+		return
+	}
 	blocked, isBlocked := errors.AsType[*command.BlockedError](result.Err)
 	if isBlocked && op.Barrier != nil {
 		result.Status = shard.NotLeader

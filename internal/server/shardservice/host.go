@@ -40,6 +40,8 @@ type BatchConfig struct {
 type Origin interface {
 	// GetInputBytes returns the client memory that the request's payload holds.
 	GetInputBytes() int
+	// CheckStart precedes each run of an operation, under its locks. Its error becomes that of the operation.
+	CheckStart() error
 	// AwaitLease waits for the lease of scheduler.Memory.
 	AwaitLease() (isGranted bool)
 	// Kill ends a streamed reply soon.

@@ -17,7 +17,7 @@ import (
 const (
 	// maxOutputBeforeChunk bounds the chunks that a small reply finds ahead of it.
 	maxOutputBeforeChunk = 2 * wire.MaxChunkBytes
-	// A reply is aborted after creditTimeout without credit, or after creditCheckInterval while client memory is under pressure.
+	// A reply is aborted after creditTimeout without credit, and that of a read after creditCheckInterval while client memory is under pressure.
 	creditTimeout       = time.Minute
 	creditCheckInterval = time.Second
 	// framingFactor allows for the RESP headers of a payload within resp.Limits.MaxCommandBytes.
@@ -215,7 +215,8 @@ func (c *call) sendChunks(payload []byte) error {
 	for lastProgress := time.Now(); len(payload) > 0; {
 		if c.waitUntil(creditCheckInterval, trySendChunk) {
 			lastProgress = time.Now()
-		} else if c.isCancelled.Load() || time.Since(lastProgress) > creditTimeout || st.service.config.ClientMemory.IsUnderPressure() {
+		} else if c.isCancelled.Load() || time.Since(lastProgress) > creditTimeout ||
+			c.request.ID.Sequence == 0 && st.service.config.ClientMemory.IsUnderPressure() {
 			return errReplyAborted
 		}
 	}
