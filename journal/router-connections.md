@@ -47,3 +47,5 @@ Commands that wait in the socket behind a full queue would each add a whole time
 - A blocking pop started its goroutine before the check for a disconnect. After a pause of the router, clients that had already closed took 54 and 161 of 200 elements; now none.
 - `SIGHUP` did not reload `--tls-ca` or `--password-file`. Open streams hid a replaced authority until the next restart of the nodes, and then every request failed.
 - The script cache did not look inside `ONCE`, and commands passed a `FLUSHALL` with an unknown outcome.
+- A large result got credit only when its reply was due, and a node under pressure aborted the others: 72 and 103 of 150 pipelined `GETDEL`s of 1.2 MB lost their value.
+  The router now receives the result of a write at once, within its budget.

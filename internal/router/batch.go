@@ -1,6 +1,8 @@
 package router
 
 import (
+	"errors"
+	"io"
 	"slices"
 	"sync"
 
@@ -112,12 +114,40 @@ func (b *batch) addSuccessors() {
 
 // HandleResult implements shardclient.Handler. Another goroutine may own the connection.
 func (b *batch) HandleResult(call *shardclient.Call) {
-	c, w, result := b.connection, b.work, &call.Result
+	result := &call.Result
 	if !b.AdmitReply(measureResult(result.Payload, result.Stream)) {
 		b.dropResult()
 	}
 	b.payload, b.detail = append(b.payload, result.Payload...), append(b.detail, result.Detail...)
 	b.lengths, result.Reads = append(b.lengths, result.Lengths...), wire.CloneReads(result.Reads)
+	if result.Stream != nil && call.Request.IsWrite {
+		go b.bufferStream()
+	} else {
+		b.publishResult()
+	}
+}
+
+// bufferStream receives the large result of a write while it fits client memory. A node under pressure aborts a result that
+// waits behind others, and that of a write cannot be requested again.
+func (b *batch) bufferStream() {
+	defer b.publishResult()
+	result, chunk := &b.call.Result, make([]byte, wire.MaxChunkBytes)
+	for b.memory.TryGrow(len(chunk)) {
+		b.work.unsentBytes.Add(int64(len(chunk)))
+		count, err := io.ReadFull(result.Stream, chunk)
+		b.payload = append(b.payload, chunk[:count]...)
+		if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+			_ = result.Stream.Close() // Nothing is left to cancel.
+			result.Stream = nil
+		}
+		if err != nil {
+			return // A stream repeats any other error when its reply is sent.
+		}
+	}
+}
+
+func (b *batch) publishResult() {
+	c, w := b.connection, b.work
 	for isPushed := false; !isPushed; {
 		b.nextFinished = w.finished.Load()
 		isPushed = w.finished.CompareAndSwap(b.nextFinished, b)

@@ -72,3 +72,14 @@ func TestRandomCommandsAndDisconnectsLeaveNoMemory(t *testing.T) {
 	r.waitUntil("only the idle connection is left", func() bool { return r.GetMetric("connected_clients") == 1 })
 	r.stop()
 }
+
+func TestLargeResultsOfWritesDoNotWaitOnTheirNode(t *testing.T) {
+	r := startTwoShards(t, router.Config{})
+	defer r.pauseShard()()
+	client, value := r.connectClient(), strings.Repeat("v", 4_000_000)
+	client.requireExchange("HELLO 2", "*14...", "SET {a}k "+value, "+OK")
+	client.sendCommands("GET {b}k", "GETDEL {a}k")
+	time.Sleep(time.Second)
+	r.cluster.Kill(r.cluster.FindLeader(1))
+	client.requireReplies("-UNAVAILABLE...", "$4000000 "+value)
+}

@@ -23,6 +23,8 @@ const (
 	tickInterval = 10 * time.Millisecond
 	// maxFenceMargin covers a commit on a busy shard.
 	maxFenceMargin = 150 * time.Millisecond
+	// startMargin lets a command that starts late report its progress before it is given up.
+	startMargin = wire.RunningInterval + 50*time.Millisecond
 )
 
 // Config configures a Client.

@@ -78,7 +78,12 @@ func (s *shardClient) sendAttempt(call *Call, st *stream, now time.Time) {
 		ID: call.id, Watches: r.Watches, ReportsReads: r.ReportsReads, CommandCount: r.CommandCount, Payload: r.Payload, WaitRank: r.WaitRank,
 	}
 	if !call.deadline.IsZero() {
-		request.Timeout = call.deadline.Sub(now) - call.fenceMargin
+		// A command that starts just before it is given up runs in vain, and behind a long queue every command would.
+		remaining := call.deadline.Sub(now) - call.fenceMargin
+		request.Timeout = remaining
+		if r.Mode == wire.ModePipeline || r.Mode == wire.ModeTransaction {
+			request.Timeout -= min(remaining/2, startMargin)
+		}
 	}
 	if r.Mode == wire.ModeMap {
 		request.MapVersion = s.client.routes.getVersion()
