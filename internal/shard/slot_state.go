@@ -54,7 +54,7 @@ func (state *slotState) load(c *command.Context) {
 func (l *Leader) resetSlot(id slot.ID) {
 	state := &l.slots[id]
 	l.overlay.Invalidate(id)
-	l.watchTokens.InvalidateSlot(id) // A WATCH that gets its token after this is aborted.
+	l.watchTokens.InvalidateSlot(id) // IssueWatchToken relies on this order.
 	l.setGate(state, gateOpen)
 	state.throttle.Store(nil)
 	state.counters.RequestSweep(0)

@@ -35,6 +35,7 @@ Common causes:
 - [The recommended client timeouts lost the elements of blocking pops (partly fixed)](recommended-timeouts-lose-elements.md)
 - [A refused WATCH left the next EXEC valid](refused-watch-leaves-exec-valid.md)
 - [The retry of a watched transaction that overload had refused ran unwatched](retried-exec-runs-unwatched.md)
+- [The retry of a committed transaction got null, although its ONCE token existed](retry-with-token-gets-null.md)
 - [The second WATCH of a transaction got MOVED, and ioredis dropped the first](second-watch-drops-first.md)
 - [A transaction that appended 400 KB exceeded the limit of 64 MB](small-appends-exceed-write-limit.md)
 - [Woken clients lost the order of the pushes on a starved leader](starved-leader-ignores-push-order.md)
@@ -47,6 +48,7 @@ Common causes:
 - [`EXEC` committed although a watched key of another slot had changed](watch-of-another-slot-misses-conflict.md)
 - [WATCH could run again without end after an error](watch-spins-after-an-error.md)
 - [The memory of former watches was never returned](watch-tables-keep-their-memory.md)
+- [A watch token issued during a handoff stayed valid](watch-token-issued-after-handoff.md)
 - [A woken blocking command that waited for memory stalled its hash tag for 20 s](woken-command-waits-for-memory-lease.md)
 - [Woken blocking commands stalled the other keys of their hash tag](woken-commands-stall-other-keys.md)
 - [An item was sold twice although its inventory required a watch](write-without-effect-needs-no-watch.md)
