@@ -60,7 +60,7 @@ func AssessNodes(nodes []Node) Assessment {
 	isEntirelyDown := func(o Outage) bool { return o.DownCount == o.NodeCount }
 	assessment := Assessment{
 		Outages:        append(zones.Outages, listOutages(others, Node.getMachine, isEntirelyDown)...),
-		IsMassFailure:  isMassFailure(nodes, len(zones.Outages) > 0),
+		IsMassFailure:  isMassFailure(nodes, zones),
 		failedMachines: map[Domain]bool{},
 	}
 	for _, machine := range listOutages(nodes, Node.getMachine, isEntirelyDown) {
@@ -69,18 +69,13 @@ func AssessNodes(nodes []Node) Assessment {
 	return assessment
 }
 
-func isMassFailure(nodes []Node, hasZoneOutage bool) bool {
-	replicaCount, downCount, affectedMachines := 0, 0, map[string]bool{}
-	for _, node := range nodes {
-		if node.HasReplica {
-			replicaCount++
-		}
-		if node.HasReplica && node.IsDown {
-			downCount++
-			affectedMachines[node.Machine] = true
-		}
+func isMassFailure(nodes []Node, zones Assessment) bool {
+	replicas := slices.DeleteFunc(slices.Clone(nodes), func(node Node) bool { return !node.HasReplica })
+	failed := slices.DeleteFunc(slices.Clone(replicas), func(node Node) bool { return !node.IsDown })
+	if 4*len(failed) < len(replicas) {
+		failed = slices.DeleteFunc(failed, func(node Node) bool { return !zones.Explains(node) })
 	}
-	return downCount >= minMassFailureCount && len(affectedMachines) > 1 && (hasZoneOutage || 4*downCount >= replicaCount)
+	return len(failed) >= minMassFailureCount && slices.ContainsFunc(failed, func(node Node) bool { return node.Machine != failed[0].Machine })
 }
 
 // listOutages omits a domain with one failed node, which is no correlated failure.

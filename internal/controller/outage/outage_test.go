@@ -63,3 +63,11 @@ func TestWorkPausesAndResumesGradually(t *testing.T) {
 		require.Equal(t, expectedLimit, tracker.GetRepairLimit(now.Add(repairDelay+elapsed), repairDelay))
 	}
 }
+
+func TestZoneWithoutReplicasPausesNothing(t *testing.T) {
+	nodes := []Node{{Zone: "retired", IsDown: true}, {Zone: "retired", IsDown: true}}
+	for index := range 36 {
+		nodes = append(nodes, Node{Machine: fmt.Sprint(index), Zone: fmt.Sprint(index % 3), IsDown: index < 5, HasReplica: true})
+	}
+	require.False(t, AssessNodes(nodes).IsMassFailure)
+}
