@@ -201,6 +201,7 @@ func (t *routingTable) getVersion() uint64 {
 
 func (c *Client) runMapRefreshes() {
 	for backoff := minMapInterval; ; {
+		previousVersion := c.routes.getVersion()
 		err := c.RefreshMap(c.lifetime)
 		if err != nil {
 			c.config.Logger.Debug("the map is not available", "error", err)
@@ -224,7 +225,8 @@ func (c *Client) runMapRefreshes() {
 		} else {
 			backoff = minMapInterval
 		}
-		c.selectAnyNodes(isPeriodic && c.HasMap())
+		// A node that is cut off from the controllers keeps answering that the map has not changed.
+		c.selectAnyNodes((isPeriodic || c.routes.getVersion() == previousVersion) && c.HasMap())
 	}
 }
 
