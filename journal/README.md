@@ -30,6 +30,18 @@ the [design pages](../docs/design/README.md) describe today's.
 - [follower-reads](follower-reads.md): Followers serve linearizable reads after one request to the leader.
 - [routing-storm](routing-storm.md): Data requests stay fast while 20,000 clients fetch the slot map.
 - [resp-client](resp-client.md): All tools share one RESP client.
+- [leader-notices-removed](leader-notices-removed.md): Nodes no longer send `SMIGRATED`, because node-redis answered it by running queued commands on another shard.
+- [once-deadlines](once-deadlines.md): The expiry of a token commits together with its deadline, so a later leader refuses the retry even if its clock is slower.
+- [refusal-barrier](refusal-barrier.md): A connection's commands on a slot never pass a refused one, by one rule that takes the cause as a typed value.
+
+## The router
+
+- [request-deduplication](request-deduplication.md): A routed write commits its result as one more blind put, in a reused key, which costs 6% to 22% of a small `SET` where `ONCE` costs 170% to 200%.
+- [router-connections](router-connections.md): A router serves each connection on whichever goroutine has its event, keeps one batch in flight for each slot, and charges a reply to its memory budget while it arrives.
+- [shard-service](shard-service.md): A routed request is a task of the scheduler that runs on the same `batch` type as a direct connection, so both follow one set of rules.
+- [shard-stream-leaders](shard-stream-leaders.md): A router keeps a stream to every replica of a shard that it uses, and follows the highest term that those streams report.
+- [shard-stream-retries](shard-stream-retries.md): A router never repeats a sequence number: it fences the attempt at the shard that received it, and sends what remains under a new number.
+- [watch-tokens](watch-tokens.md): The leader remembers which keys are watched and unchanged, not which keys were written, so a write never causes a false conflict on another key.
 
 ## Data types and scripts
 
@@ -67,6 +79,7 @@ the [design pages](../docs/design/README.md) describe today's.
 - [stolen-cpu-time](stolen-cpu-time.md): When a leader on a shared machine hands over.
 - [cluster-version](cluster-version.md): New formats wait for a version in the Raft membership.
 - [peer-transport](peer-transport.md): Control calls use HTTP, and data uses raw streams.
+- [oldest-peer](oldest-peer.md): A leader commits cluster version 4 before its first leader term, so no writer checks for an earlier one.
 
 ## Migration
 
@@ -89,6 +102,9 @@ the [design pages](../docs/design/README.md) describe today's.
 - [hot-event-plans](hot-event-plans.md): A plan by load uses small migrations, with the greatest relief first.
 - [overload-relief](overload-relief.md): The automatic mode relieves an overloaded shard at once.
 - [controller-recovery](controller-recovery.md): Controllers rebuild their state from the shards, and a node needs a proof to delete data.
+- [catalog](catalog.md): Each shard commits the cluster's configuration in its own log, and copies merge by taking the later revision of each section.
+- [control-plane](control-plane.md): Slow controllers received a TLS handshake for every late answer and never recovered, so nodes now keep one stream to each controller, and no timeout closes a connection.
+- [placement-rule](placement-rule.md): No choice of a node gives one machine or zone a majority, and the controllers' leader chooses before it proposes.
 
 ## Operation
 
@@ -115,6 +131,10 @@ the [design pages](../docs/design/README.md) describe today's.
 - [directed-fault-check](directed-fault-check.md): An independent check of the fixes for the faults of 94888bb.
 - [check-of-directed-faults](check-of-directed-faults.md): The same for the faults of e6dd6b0.
 - [final-check](final-check.md): The check of recorded requests after the fixes of 0.4.0.
+- [check-of-unexplained-stalls](check-of-unexplained-stalls.md): Attempts to repeat the stalls that earlier runs left unexplained.
+- [check-of-virtual-time](check-of-virtual-time.md): Five tests had become weaker on virtual time and run in real time again, and the runner hid no failure in a trial.
+- [simulated-features](simulated-features.md): Each feature registers its part of the simulation in one file, and four older features gained a checker and mutants that way.
+- [virtual-time-tests](virtual-time-tests.md): The cluster tests and the unit tests of the request path run unchanged on a simulated operating system, because a loaded machine kept failing them.
 
 ## Measurements
 

@@ -1,5 +1,7 @@
 # The state of the bugs of 0.3.0
 
+This is their state in 0.4.0. The changelog lists later fixes, and the README what remains.
+
 The IDs are those of the list that testers made for 0.3.0 (6f8b9cf). Each state follows the linked entries; the old reproductions were not all rerun for this page.
 "Tried without success" needs a recorded attempt, and "shown to be impossible" a recorded argument, which for a client's fault covers only changes of the server.
 An entry names its script in `test/knownbugs`, if it has one. [The index](README.md#bugs) also lists the later bugs that are fixed.

@@ -5,8 +5,6 @@ type Feature Version
 
 // Features that a peer of version MinPeer lacks. Everything older needs no check before it is written.
 const (
-	// ShardStreams is the multiplexed request stream of package shardclient.
-	ShardStreams = Feature(Release050)
 	// RequestDeduplication commits the ID and the reply of a routed write in the entry of its effects.
 	RequestDeduplication = Feature(Release050)
 	// Catalog is the versioned document that the controllers order and each shard commits.
