@@ -4,6 +4,13 @@ import (
 	"fmt"
 	"runtime"
 	"strings"
+	"time"
+)
+
+// These make a pause point of RunTests cost 2 µs on average.
+const (
+	preemptionProbability = 0.05
+	maxPreemptionDuration = 200 * time.Microsecond
 )
 
 // Pauses lets a test delay a goroutine at any operation on a lock, a channel or an atomic variable.
@@ -52,4 +59,19 @@ func (p *Pauses) findPoint(pc uintptr) *PausePoint {
 		p.isVisiting = false
 	}
 	return p.points[pc]
+}
+
+// addPreemption lets other goroutines run at some visits to a point of the product, as another thread would.
+// Otherwise a command would be atomic even without its lock.
+func (w *World) addPreemption(point *PausePoint) {
+	name, isInternal := strings.CutPrefix(point.Function, "github.com/slotkv/slotkv/internal/")
+	if !isInternal || strings.HasPrefix(name, "testutil/") {
+		return
+	}
+	point.Visit = func() {
+		// The clock of a synctest bubble is earlier, and its test expects exact times.
+		if WithProbability(preemptionProbability) && time.Now().After(w.startedAt) {
+			time.Sleep(ChooseDuration(time.Microsecond, maxPreemptionDuration))
+		}
+	}
 }

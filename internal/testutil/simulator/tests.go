@@ -78,8 +78,13 @@ func startTestWorld() {
 	LimitResources(maxTestCPUSeconds, maxTestBytes)
 	seed, _ := strconv.ParseUint(os.Getenv(seedVariable), 10, 64) // runTest has formatted it.
 	w := NewWorld(seed)
-	*hooks.pause, w.Latency = nil, programNetworkLatency
+	w.ConfigurePoint, w.Latency = w.addPreemption, programNetworkLatency
 	w.External.useProgramDisk()
+	// The first collection has a pause point, whose lookup would start another.
+	runtime.GC()
+	// Process 0 has no pause points, and a unit test runs the product outside any program.
+	w.processes = append(w.processes, w.External.Process)
+	hooks.setProcess(1)
 }
 
 // RunSubtest runs a parallel subtest that shares no state with the others, and so can have a process of its own.
