@@ -24,7 +24,7 @@ RACE_DIRECTORIES = server raft/replica storage shard shardclient router rpc raft
 	redis/topology tools/peerproxy
 
 .PHONY: build test check check-real-time check-packages lint dist clean test-units test-race test-benchmarks test-clusters \
-	test-real-disks test-known-bugs test-simulated-clusters test-simulation test-mutants test-models
+	test-real-time test-known-bugs test-simulated-clusters test-simulation test-mutants test-models
 
 build:
 	$(GO_BUILD) -o bin/slotkv ./cmd/slotkv
@@ -39,7 +39,7 @@ check-real-time: test-clusters check-packages
 	$(MAKE) test-known-bugs
 
 check-packages:
-	$(MAKE) --jobs=1 test-units test-race test-real-disks test-benchmarks
+	$(MAKE) --jobs=1 test-units test-race test-real-time test-benchmarks
 
 test-units:
 	time $(EXTENDED_TEST) -p $(call divide_cores,6) -parallel 8 $(call list_other_packages,./cmd/... ./internal/...)
@@ -54,9 +54,11 @@ test-clusters: test/clients/node/node_modules
 test-simulated-clusters:
 	time $(EXTENDED_TEST) -p 2 -parallel 6 $(SIMULATED_CLUSTER_PACKAGES)
 
-# Direct I/O and the restart of a process after damage exist only on real processes.
-test-real-disks:
+# Simulated tests that show more with direct I/O or with several threads.
+test-real-time:
 	time $(EXTENDED_TEST) -parallel 4 -run 'Damage|Corrupt' ./test/migration ./test/recovery -real-time
+	time $(EXTENDED_TEST) -parallel 8 -run RandomFaultsUnderLoad ./internal/raft/replica -real-time
+	time $(EXTENDED_TEST) ./test/commands ./test/sortedset -real-time
 
 test-simulation:
 	time $(LOW_PRIORITY) $(EXTENDED_TEST) -skip '^TestMutants$$' ./test/simulation

@@ -45,13 +45,18 @@ Passing shows little, since a fault may now come too late to matter. For 185 tes
 29 had a message only in the real run, mostly a suspected leader or a leadership transfer that the test does not aim at. One difference was systematic:
 a killed peer never caused `ECONNRESET`. Listing the shared package variables found another: the clock jumps of `slotkv chaos` had no effect. Both are simulated now.
 
-Virtual time cannot show races between threads, slow computation, direct I/O or TCP. So these stay in real time:
+[An independent check](check-of-virtual-time.md) with mutants found what that comparison could not: goroutines switched only where they blocked, so a command was atomic
+without its lock. One in twenty visits to a pause point of the product now sleeps for 1 to 200 µs. The mutant of the multi-entry write then failed 10 of 10 seeds instead of 4,
+and that of the tag lock hung in all 10 instead of passing.
+A `Gosched` was not tried, because it would overlap only requests that arrive within microseconds.
+
+Virtual time cannot show data races, slow computation, direct I/O or TCP. So these stay in real time:
 
 - `test/e2e`, `clients`, `importexport`, `chaos` and `differential`, now mostly in parallel;
-- the two long tests of `test/consistency`. Their clients saturate the processors, and without a cost for computation `TestPromisesHoldUnderFaults`
+- `test/consistency`. Its clients saturate the processors, and without a cost for computation `TestPromisesHoldUnderFaults`
   made 509,000 requests in 281 s on one processor, against 208,000 in 59 s on real ones;
 - the tests that `simulator.UseRealTime` names;
-- in CI, a second run of the tests of damaged files, and `server`, `shard` and `replica` under the race detector.
+- in CI, a second run of the tests of damaged files, large keys and random faults, and `server`, `shard` and `replica` under the race detector.
 
 The real tests do not share clusters, because nearly all of them kill processes, move slots or fence the whole cluster.
 

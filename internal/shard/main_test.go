@@ -8,7 +8,7 @@ import (
 
 func TestMain(m *testing.M) { simulator.RunTests(m) }
 
-// These need commands that run in parallel. The simulator switches goroutines only where they block.
+// These also aim at races between two pause points, which need several threads.
 func init() {
 	simulator.UseRealTime(TestConcurrentTagsKeepTransactionsAndCountersExact, TestMultiEntryWritesAreIsolatedFromConcurrentCommands)
 }

@@ -21,11 +21,7 @@ import (
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/operator/localcluster"
 	"github.com/slotkv/slotkv/internal/testutil/clustertest"
-	"github.com/slotkv/slotkv/internal/testutil/simulator"
 )
-
-// The fault clock-jump has no effect on virtual time.
-func init() { simulator.UseRealTime(TestChaosHistoriesKeepPromises) }
 
 var chaosHistoriesFlag = flag.String("chaos-histories", "", "glob of history.jsonl files from `slotkv chaos`; by default the test records one")
 

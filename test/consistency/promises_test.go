@@ -21,7 +21,6 @@ import (
 	"github.com/slotkv/slotkv/internal/operator/respclient"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/testutil/clustertest"
-	"github.com/slotkv/slotkv/internal/testutil/simulator"
 	"github.com/slotkv/slotkv/internal/tools/chaos/injector"
 )
 
@@ -257,9 +256,6 @@ func startExperiment(t *testing.T) *experiment {
 	t.Logf("seed %d, started at %s", e.seed, e.start.Format(time.RFC3339Nano))
 	return e
 }
-
-// These tests saturate several processors, to show races between threads. On virtual time, each takes five minutes on one.
-func init() { simulator.UseRealTime(TestPromisesHoldUnderFaults, TestManyTagsInFewSlots) }
 
 func TestPromisesHoldUnderFaults(t *testing.T) {
 	t.Parallel()
