@@ -65,7 +65,8 @@ func (p *Pauses) findPoint(pc uintptr) *PausePoint {
 // Otherwise a command would be atomic even without its lock.
 func (w *World) addPreemption(point *PausePoint) {
 	name, isInternal := strings.CutPrefix(point.Function, "github.com/slotkv/slotkv/internal/")
-	if !isInternal || strings.HasPrefix(name, "testutil/") {
+	// Each step of a script passes a point, and has its time from addScriptTime.
+	if !isInternal || strings.HasPrefix(name, "testutil/") || strings.HasPrefix(name, "redis/script") {
 		return
 	}
 	point.Visit = func() {
