@@ -220,6 +220,20 @@ func TestDeadlineReportsWhatTheFenceFinds(t *testing.T) {
 	})
 }
 
+func TestWriteSubmittedJustBeforeItsDeadlineGetsTimeForItsFence(t *testing.T) {
+	runFixture(t, Config{}, func(f *fixture) {
+		<-f.startRequest(newRequest("INCR other"))
+		f.dropReplies(false)
+		f.applyChange(f.shard.leader.pauseNode)
+		request := newRequest("INCR a")
+		request.Deadline = time.Now().Add(4 * time.Millisecond)
+		result := f.startRequest(request)
+		time.Sleep(maxFenceMargin / 2)
+		f.applyChange(f.shard.leader.resumeNode)
+		f.requireError(outcome.NotExecuted, result)
+	})
+}
+
 func TestAbandonedWriteHoldsOnlyItsConnectionAndSlot(t *testing.T) {
 	runFixture(t, Config{}, func(f *fixture) {
 		<-f.startRequest(newRequest("INCR other"))

@@ -153,8 +153,8 @@ func (s *shardClient) checkDeadline(call *Call, now time.Time) (hasActed bool) {
 	case call.deadline.IsZero() || call.deadline.Sub(now) > call.fenceMargin:
 		return false
 	case call.retry.IsWrite && !call.retry.IsStopping:
-		// After a pause of this process, the fence still gets some time.
-		call.extendDeadline(now.Add(call.fenceMargin / 2))
+		// The fence needs time for a commit, also after a pause of this process or if the call was submitted just before its deadline.
+		call.extendDeadline(now.Add(maxFenceMargin / 2))
 		return s.handleEvent(call, retry.DeadlineApproached, now)
 	default:
 		return !now.Before(call.deadline) && s.handleEvent(call, retry.DeadlineReached, now)
