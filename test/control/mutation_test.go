@@ -72,7 +72,8 @@ func TestMutants(t *testing.T) {
 	for name, mutant := range mutants {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			test := exec.Command("go", "test", "-vet=off", "-count=1", "-run", mutant.test, ".")
+			// Each count is another seed, and a redundant mechanism can hide the mutant in one schedule.
+			test := exec.Command("go", "test", "-vet=off", "-count=5", "-failfast", "-run", mutant.test, ".")
 			test.Env = append(os.Environ(), mutantVariable+"="+name)
 			output, _ := test.CombinedOutput()
 			require.Contains(t, string(output), "| --- FAIL: "+mutant.test, "expected a failure of the simulated process")

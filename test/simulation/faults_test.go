@@ -93,7 +93,13 @@ func (i *injector) injectRandomFaults() {
 }
 
 func (i *injector) startRandomFault(target *member) {
-	i.startFault(simulator.Choose(i.faults...), target)
+	f := simulator.Choose(i.faults...)
+	// A breakpoint can be in a router, which has neither a shard nor a disk.
+	processFaultNames := []string{killFault.name, terminateFault.name, isolationFault.name, "pause", "connection reset"}
+	if target.shard == noShard && !slices.Contains(processFaultNames, f.name) {
+		target = i.lastLeader
+	}
+	i.startFault(f, target)
 }
 
 func (i *injector) startFault(f fault, target *member) {
