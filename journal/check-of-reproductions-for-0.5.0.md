@@ -72,3 +72,9 @@ a `DEL` followed the push, and the blocked client got no reply. The trial's time
 | `TestSurvivorThatCannotConfirmItsMapIsRefused`, `TestRestartedSurvivorRemembersAnExportWithoutAnyPeer`, `TestReleaseAppliesTheLastWritesOfALink` | They keep their assertions, and the last two gain one. |
 | The controller's tests of heartbeats, repair and spares | Advancing the liveness clock changed no assertion. |
 | `TestNodesLeaveTheMapOfASilentController` | It requires current maps after 1.8 or 3 s, where its predecessor required a closed stream. One assertion has no counterpart: that a node with a current map keeps its stream. |
+
+## The main job
+
+At a9c078a3, 9,764 full-size players (2.9 GB on a tmpfs, Zipf 1.0, 3,000 operations a second, direct connections) went through 100 cutovers of one slot, 9 cancels
+and 3 killed leaders on a loaded machine. No answer was wrong, every player was read back, and the replicas agreed. 233 operations failed on broken connections.
+The longest write took 221 ms.

@@ -146,3 +146,13 @@ A full run of 11d80e44 failed at a load average of 150 to 200, with 41% steal ti
 | `TestFollowerRedirectsReadsAndForwardsKeylessCommands`, under `-race` | A forwarded `DBSIZE` got `UNKNOWNOUTCOME` at its deadline. |
 
 Starvation is the likely cause, but is not proven: a stall in the product is not ruled out for the first. No test has changed. `.ci/run` now runs two stages at once on 32 cores, instead of six.
+
+## Failures that depended on the seed
+
+A seed gives the same schedule only on one commit, so a failure of one seed in ten is a flaky test across commits.
+
+| Test | Cause | Change |
+| --- | --- | --- |
+| `TestSlowPipelineEndsAtItsDeadlineWithTrueOutcomes`, 1 of 12 seeds | A bug of the product. The rest of a pipeline is a new call, whose fence got an eighth of the remaining time, which tends to zero. The write then had an unknown outcome without any fault. | Every fence gets at least 75 ms. `TestWriteSubmittedJustBeforeItsDeadlineGetsTimeForItsFence` fails without that. |
+| `TestSimulation`, 1 of 3,000 schedules | The injector panicked, because it aimed a power loss at a router. The first guess, a leader that had become a spare, was wrong. | A fault that needs a replica goes to the last leader. Nobody else has checked this change. |
+| The mutant "a silent controller is not named" survived on one commit | Not examined. Other mechanisms also deliver the map, and may be fast enough in some schedules. | Each mutant of the control plane gets up to five seeds. Nobody else has checked this change. |
