@@ -22,6 +22,8 @@ type history struct {
 	// acknowledgedLength is the longest list that a committed proposal has reported.
 	acknowledgedLength int
 	staleReadCount     int
+	// stopMutex orders the end of the load after every proposal.
+	stopMutex sync.RWMutex
 }
 
 // loadedMachine proposes and reads for the whole of each leader term.
@@ -35,15 +37,23 @@ type loadedMachine struct {
 func (m loadedMachine) StartLeaderTerm(leaderTerm *replica.LeaderTerm) {
 	m.ListMachine.StartLeaderTerm(leaderTerm)
 	m.workers.Go(func() {
-		for leaderTerm.Context().Err() == nil {
-			m.proposeAndRead(leaderTerm)
-			select {
-			case <-m.stop:
-				return
-			case <-time.After(2 * time.Millisecond):
-			}
+		for leaderTerm.Context().Err() == nil && m.proposeUnlessStopped(leaderTerm) {
+			time.Sleep(2 * time.Millisecond)
 		}
 	})
+}
+
+// proposeUnlessStopped keeps a leader that is elected during the shutdown from committing a value after the final read.
+func (m loadedMachine) proposeUnlessStopped(leaderTerm *replica.LeaderTerm) (hasProposed bool) {
+	m.history.stopMutex.RLock()
+	defer m.history.stopMutex.RUnlock()
+	select {
+	case <-m.stop:
+		return false
+	default:
+		m.proposeAndRead(leaderTerm)
+		return true
+	}
 }
 
 func (m loadedMachine) proposeAndRead(leaderTerm *replica.LeaderTerm) {
@@ -146,7 +156,9 @@ func TestRandomFaultsUnderLoad(t *testing.T) {
 			for range 25 {
 				injectRandomFault(t, g, random, copies)
 			}
+			h.stopMutex.Lock()
 			close(stop)
+			h.stopMutex.Unlock()
 			g.WaitForVoters()
 			requireReplicated(t, g)
 			values := slices.Sorted(slices.Values(g.WaitForLeader().Machine.GetValues()))
