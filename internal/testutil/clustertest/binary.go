@@ -8,7 +8,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
 	"sync"
 	"syscall"
 	"testing"
@@ -24,8 +23,7 @@ const binaryVariable = "SLOTKV_TEST_BINARY"
 
 // GetModuleDirectory returns the root of the source tree.
 func GetModuleDirectory() string {
-	_, file, _, _ := runtime.Caller(0)
-	return filepath.Join(filepath.Dir(file), "..", "..", "..")
+	return simulator.GetSourcePath("..")
 }
 
 // buildBinary builds into a path that all test packages of a source tree share,

@@ -13,10 +13,23 @@ import (
 
 const directoryPollInterval = 50 * time.Millisecond
 
-// GetSourcePath returns the absolute form of a path below the module's directory internal.
+// moduleDirectory is resolved before a test can change the working directory. runtime.Caller has no absolute path with -trimpath.
+var moduleDirectory = findModuleDirectory()
+
+func findModuleDirectory() string {
+	directory, _ := os.Getwd()
+	for ; directory != filepath.Dir(directory); directory = filepath.Dir(directory) {
+		_, err := os.Stat(filepath.Join(directory, "go.mod"))
+		if err == nil {
+			break
+		}
+	}
+	return directory
+}
+
+// GetSourcePath returns the absolute form of a path that is relative to the module's directory internal.
 func GetSourcePath(path string) string {
-	_, file, _, _ := runtime.Caller(0)
-	return filepath.Join(filepath.Dir(file), "..", "..", path)
+	return filepath.Join(moduleDirectory, "internal", path)
 }
 
 // createSharedDirectory returns a directory that all test processes of the user share.
