@@ -73,14 +73,21 @@ func (e *catalogExchanges) listUnconfirmedShards(state *clusterstate.State, now 
 	return ids
 }
 
+// catalogDistributor orders the changes of the catalog, and has each shard commit them.
+type catalogDistributor struct {
+	*term
+	// catalogExchanges shows which shards have committed the catalog.
+	catalogExchanges *catalogExchanges
+}
+
 // addCatalogWarning names the shards whose last exchange has failed. Any other unconfirmed shard only awaits its round.
-func (l *leader) addCatalogWarning(w *warningList, state *clusterstate.State) {
+func (d *catalogDistributor) addCatalogWarning(w *warningList, state *clusterstate.State) {
 	if len(state.Catalog) == 0 {
 		return
 	}
 	failures := map[api.ShardID]error{}
 	for id := range state.Shards {
-		if err := l.catalogExchanges.getExchange(id).err; err != nil {
+		if err := d.catalogExchanges.getExchange(id).err; err != nil {
 			failures[id] = err
 		}
 	}
@@ -91,19 +98,19 @@ func (l *leader) addCatalogWarning(w *warningList, state *clusterstate.State) {
 }
 
 // distributeCatalog runs one round. After a rebuild it also recovers the catalog from the shards.
-func (l *leader) distributeCatalog(ctx context.Context) error {
+func (d *catalogDistributor) distributeCatalog(ctx context.Context) error {
 	var ids []api.ShardID
-	l.machine.read(func(state *clusterstate.State) {
-		if l.checkCatalogSupport() == nil && (len(state.Catalog) > 0 || state.LastRebuild != nil) {
-			ids = l.catalogExchanges.listUnconfirmedShards(state, time.Now())
+	d.machine.read(func(state *clusterstate.State) {
+		if d.checkCatalogSupport() == nil && (len(state.Catalog) > 0 || state.LastRebuild != nil) {
+			ids = d.catalogExchanges.listUnconfirmedShards(state, time.Now())
 		}
 	})
-	l.exchangeCatalogs(ctx, ids[:min(len(ids), catalogRoundShardCount)])
+	d.exchangeCatalogs(ctx, ids[:min(len(ids), catalogRoundShardCount)])
 	return nil
 }
 
-func (l *leader) checkCatalogSupport() error {
-	if version := l.replica.GetClusterVersion(); !version.Supports(clusterversion.Catalog) {
+func (d *catalogDistributor) checkCatalogSupport() error {
+	if version := d.replica.GetClusterVersion(); !version.Supports(clusterversion.Catalog) {
 		return clusterstate.Refusef("the catalog needs cluster version %d, and the controllers have %d; finish the upgrade",
 			clusterversion.Catalog, version)
 	}
@@ -111,15 +118,15 @@ func (l *leader) checkCatalogSupport() error {
 }
 
 // exchangeCatalogs starts an exchange with each shard that has none running, and waits for them until ctx ends.
-func (l *leader) exchangeCatalogs(ctx context.Context, ids []api.ShardID) {
-	exchanges := l.catalogExchanges
+func (d *catalogDistributor) exchangeCatalogs(ctx context.Context, ids []api.ShardID) {
+	exchanges := d.catalogExchanges
 	var results []<-chan singleflight.Result
 	for _, id := range ids {
 		results = append(results, exchanges.running.DoChan(fmt.Sprint(id), func() (any, error) {
-			err := exchanges.callLimit.Acquire(l.leaderTerm.Context(), 1)
+			err := exchanges.callLimit.Acquire(d.leaderTerm.Context(), 1)
 			if err == nil {
 				defer exchanges.callLimit.Release(1)
-				exchanges.lastByShard.Store(id, l.exchangeCatalog(l.leaderTerm.Context(), id))
+				exchanges.lastByShard.Store(id, d.exchangeCatalog(d.leaderTerm.Context(), id))
 			}
 			return nil, err
 		}))
@@ -133,62 +140,62 @@ func (l *leader) exchangeCatalogs(ctx context.Context, ids []api.ShardID) {
 }
 
 // exchangeCatalog makes the shard and the controllers each commit the revisions that only the other has.
-func (l *leader) exchangeCatalog(ctx context.Context, id api.ShardID) catalogExchange {
+func (d *catalogDistributor) exchangeCatalog(ctx context.Context, id api.ShardID) catalogExchange {
 	ctx, cancel := context.WithTimeout(ctx, catalogCallTimeout)
 	defer cancel()
 	exchange, request := catalogExchange{startedAt: time.Now()}, api.MergeCatalogRequest{Shard: id}
-	l.machine.read(func(state *clusterstate.State) {
+	d.machine.read(func(state *clusterstate.State) {
 		request.Catalog = state.Catalog
 		if shard := state.Shards[id]; shard != nil {
 			exchange.shardTerm = shard.Term
 		}
 	})
-	exchange.committed, exchange.err = callShard(ctx, l, id, api.MergeShardCatalog, request)
+	exchange.committed, exchange.err = callShard(ctx, d, id, api.MergeShardCatalog, request)
 	if exchange.err == nil && !request.Catalog.Covers(exchange.committed) {
-		exchange.err = l.commitIdempotent(ctx, clusterstate.MergeCatalog(exchange.committed))
+		exchange.err = d.commitIdempotent(ctx, clusterstate.MergeCatalog(exchange.committed))
 	}
 	return exchange
 }
 
-func (l *leader) syncCatalog(ctx context.Context, _ api.Empty) (api.CatalogStatus, error) {
-	if l.checkCatalogSupport() != nil {
+func (d *catalogDistributor) syncCatalog(ctx context.Context, _ api.Empty) (api.CatalogStatus, error) {
+	if d.checkCatalogSupport() != nil {
 		return api.CatalogStatus{}, nil
 	}
 	var ids []api.ShardID
-	l.machine.read(func(state *clusterstate.State) { ids = l.catalogExchanges.listUnconfirmedShards(state, time.Now()) })
+	d.machine.read(func(state *clusterstate.State) { ids = d.catalogExchanges.listUnconfirmedShards(state, time.Now()) })
 	waitContext, cancel := context.WithTimeout(ctx, catalogRequestTimeout)
 	defer cancel()
-	l.exchangeCatalogs(waitContext, ids)
+	d.exchangeCatalogs(waitContext, ids)
 	// A state that is behind may lack shards.
-	if err := l.staleness.Load().newError(); err != nil {
+	if err := d.staleness.Load().newError(); err != nil {
 		return api.CatalogStatus{}, err
 	}
 	// A shard that was added meanwhile may have imported slots before their source had the catalog.
-	return queryState(ctx, l, func(state *clusterstate.State) (api.CatalogStatus, error) {
+	return queryState(ctx, d, func(state *clusterstate.State) (api.CatalogStatus, error) {
 		status := api.CatalogStatus{Catalog: state.Catalog, UnconfirmedShards: map[api.ShardID]string{}}
-		for _, id := range l.catalogExchanges.listUnconfirmedShards(state, time.Now()) {
-			err := cmp.Or(l.catalogExchanges.getExchange(id).err, errors.New("its leader has not answered yet"))
+		for _, id := range d.catalogExchanges.listUnconfirmedShards(state, time.Now()) {
+			err := cmp.Or(d.catalogExchanges.getExchange(id).err, errors.New("its leader has not answered yet"))
 			status.UnconfirmedShards[id] = err.Error()
 		}
 		return status, nil
 	})
 }
 
-func (l *leader) changeCatalog(ctx context.Context, change catalog.Change) (api.CatalogStatus, error) {
+func (d *catalogDistributor) changeCatalog(ctx context.Context, change catalog.Change) (api.CatalogStatus, error) {
 	if err := change.Validate(); err != nil {
 		return api.CatalogStatus{}, clusterstate.Refusef("%v", err)
 	}
 	// The initial shards serve their slots without an import, which would bring the catalog.
-	isFormed, _ := readState(l, func(state *clusterstate.State) (bool, error) { return state.IsFormed(), nil })
+	isFormed, _ := readState(d, func(state *clusterstate.State) (bool, error) { return state.IsFormed(), nil })
 	if !isFormed {
 		return api.CatalogStatus{}, clusterstate.Refusef("the catalog cannot change before the cluster has formed")
 	}
-	if err := l.checkCatalogSupport(); err != nil {
+	if err := d.checkCatalogSupport(); err != nil {
 		return api.CatalogStatus{}, err
 	}
-	l.waitForReports(ctx)
-	if err := l.commitIdempotent(ctx, clusterstate.ChangeCatalog(change)); err != nil {
+	d.waitForReports(ctx)
+	if err := d.commitIdempotent(ctx, clusterstate.ChangeCatalog(change)); err != nil {
 		return api.CatalogStatus{}, err
 	}
-	return l.syncCatalog(ctx, api.Empty{})
+	return d.syncCatalog(ctx, api.Empty{})
 }

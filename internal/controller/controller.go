@@ -18,7 +18,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/slotkv/slotkv/internal/controller/clusterstate"
-	"github.com/slotkv/slotkv/internal/controller/health"
 	"github.com/slotkv/slotkv/internal/raft/replica"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
@@ -152,60 +151,6 @@ func (c *controller) runLeaderTerms(ctx context.Context) error {
 			c.leader.Store(nil)
 		}
 	}
-}
-
-func (c *controller) registerMethods() {
-	member := health.Member{Endpoint: c.config.Endpoint, GetStatus: c.replica.GetStatus, DescribeProcess: c.config.DescribeProcess}
-	api.GetMemberHealth.Handle(c.config.Endpoint, member.DescribeHealth)
-	api.TrustOwnDisk.Handle(c.config.Endpoint, func(_ context.Context, request api.TrustRequest) (bool, error) {
-		return c.replica.TrustDisk(request.AcceptsTornLogs), nil
-	})
-	api.GetLeaderlessTime.Handle(c.config.Endpoint, c.machine.getLeaderlessTime)
-	api.GetLocalState.Handle(c.config.Endpoint, c.getLocalState)
-	handleOnLeader(c, api.CheckStop, (*leader).checkStop)
-	handleOnLeader(c, api.ReserveStop, (*leader).reserveStop)
-	handleOnLeader(c, api.ReportBackup, (*leader).recordBackup)
-	handleOnLeader(c, api.ListEvents, (*leader).listEvents)
-	handleOnLeader(c, api.ReportAction, (*leader).recordAction)
-	handleOnLeader(c, api.RegisterNode, (*leader).registerNode)
-	handleOnLeader(c, api.SendHeartbeat, (*leader).receiveHeartbeat)
-	handleOnLeader(c, api.GetClusterStatus, (*leader).getStatus)
-	handleOnLeader(c, api.AdmitMigrations, (*leader).admitWithinSpace)
-	handleOnLeader(c, api.ListMigrations, (*leader).listMigrations)
-	handleOnLeader(c, api.CancelMigration, (*leader).cancelMigration)
-	handleOnLeader(c, api.ReportMigration, (*leader).receiveMigrationReport)
-	handleOnLeader(c, api.ReportSlowestRequests, (*leader).receiveSlowestRequests)
-	handleOnLeader(c, api.GetClusterLoad, (*leader).getLoad)
-	handleOnLeader(c, api.StartPlan, (*leader).startPlan)
-	handleOnLeader(c, api.GetPlan, (*leader).getPlan)
-	handleOnLeader(c, api.PausePlan, newPlanStateSetter(api.PlanPaused))
-	handleOnLeader(c, api.ResumePlan, newPlanStateSetter(api.PlanRunning))
-	handleOnLeader(c, api.CancelPlan, newPlanStateSetter(api.PlanCancelled))
-	handleOnLeader(c, api.GetSettings, (*leader).getSettings)
-	handleOnLeader(c, api.UpdateSettings, (*leader).updateSettings)
-	handleOnLeader(c, api.SyncCatalog, (*leader).syncCatalog)
-	handleOnLeader(c, api.ChangeCatalog, (*leader).changeCatalog)
-	handleOnLeader(c, api.AddShard, (*leader).addShard)
-	handleOnLeader(c, api.RemoveShard, (*leader).removeShard)
-	handleOnLeader(c, api.UndrainShard, (*leader).undrainShard)
-	handleOnLeader(c, api.ReplaceReplica, (*leader).replaceReplica)
-	handleOnLeader(c, api.IsImportAbandoned, (*leader).isImportAbandoned)
-	handleOnLeader(c, api.RequestRebuild, (*leader).serveRebuildRequest)
-	handleOnLeader(c, api.AdoptCluster, (*leader).adoptCluster)
-	handleOnLeader(c, api.ForgetNode, (*leader).forgetNode)
-	handleOnLeader(c, api.TransferLeadership, (*leader).transferLeadership)
-}
-
-func handleOnLeader[Request, Response any](
-	c *controller, method transport.Method[Request, Response], handler func(*leader, context.Context, Request) (Response, error),
-) {
-	method.Handle(c.config.Endpoint, func(ctx context.Context, request Request) (response Response, err error) {
-		l, err := c.getLeader()
-		if err != nil {
-			return response, err
-		}
-		return handler(l, ctx, request)
-	})
 }
 
 func (c *controller) getLeader() (*leader, error) {

@@ -2,51 +2,59 @@ package controller
 
 import (
 	"context"
+	"fmt"
 	"slices"
+	"time"
 
+	"github.com/slotkv/slotkv/internal/base/concurrent"
 	"github.com/slotkv/slotkv/internal/controller/clusterstate"
 	"github.com/slotkv/slotkv/internal/controller/health"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 )
 
+// controllerGroup observes the Raft group of the controllers.
+type controllerGroup struct {
+	*term
+}
+
 // observeControllers does for the controllers what heartbeats do for nodes, and records this leader's election.
-func (l *leader) observeControllers(ctx context.Context) error {
-	answers := health.AskMembers(ctx, l.config.Endpoint, l.config.Controllers, api.HealthRequest{})
-	l.controllerHealth.Store(&answers)
-	if l.staleness.Load() != nil {
+func (g *controllerGroup) observeControllers(ctx context.Context) error {
+	answers := health.AskMembers(ctx, g.config.Endpoint, g.config.Controllers, api.HealthRequest{})
+	g.controllerHealth.Store(&answers)
+	if g.staleness.Load() != nil {
 		return nil
 	}
 	var observed []clusterstate.Controller
-	for _, status := range l.listControllers() {
+	for _, status := range g.listControllers() {
 		controller := clusterstate.Controller{Address: status.Address, IsDown: status.IsDown}
 		if answer := answers[status.Address]; answer != nil {
 			controller.ProcessIdentity = answer.Process.ProcessIdentity
 		}
 		if status.IsLeader {
-			controller.LeaderTerm = l.leaderTerm.GetTerm()
+			controller.LeaderTerm = g.leaderTerm.GetTerm()
 		}
 		observed = append(observed, controller)
 	}
-	l.machine.read(func(state *clusterstate.State) {
+	g.machine.read(func(state *clusterstate.State) {
 		observed = slices.DeleteFunc(observed, func(controller clusterstate.Controller) bool { return !state.IsNewObservation(controller) })
 	})
 	if len(observed) == 0 {
 		return nil
 	}
-	return l.commitIdempotent(ctx, clusterstate.Observe{Controllers: observed})
+	return g.commitIdempotent(ctx, clusterstate.Observe{Controllers: observed})
 }
 
 // listControllers includes a controller that the Raft group has removed while it rejoins, and a member that the configuration omits.
-func (l *leader) listControllers() (controllers []api.ControllerStatus) {
-	members, answers := l.replica.GetStatus().Members, *l.controllerHealth.Load()
-	addresses := slices.Clone(l.config.Controllers)
+func (g *controllerGroup) listControllers() (controllers []api.ControllerStatus) {
+	members, answers := g.replica.GetStatus().Members, *g.controllerHealth.Load()
+	addresses := slices.Clone(g.config.Controllers)
 	for _, member := range members {
 		if !slices.Contains(addresses, member.Address) {
 			addresses = append(addresses, member.Address)
 		}
 	}
 	for _, address := range addresses {
-		status := api.ControllerStatus{Address: address, IsLeader: address == l.config.Endpoint.GetAddress(), IsDown: true}
+		status := api.ControllerStatus{Address: address, IsLeader: address == g.config.Endpoint.GetAddress(), IsDown: true}
 		for _, member := range members {
 			if member.Address == address {
 				status.IsVoter, status.IsDown = member.IsVoter, !member.IsActive && !status.IsLeader
@@ -59,4 +67,35 @@ func (l *leader) listControllers() (controllers []api.ControllerStatus) {
 		controllers = append(controllers, status)
 	}
 	return controllers
+}
+
+// recordLeaderlessTime explains a gap in the history that is longer than an election. This leader may have been down meanwhile.
+func (g *controllerGroup) recordLeaderlessTime(ctx context.Context) {
+	durations := concurrent.Map(g.config.Controllers, maxConcurrentCalls, func(address string) time.Duration {
+		ctx, cancel := context.WithTimeout(ctx, failureCheckInterval)
+		defer cancel()
+		duration, _ := api.GetLeaderlessTime.Call(ctx, g.config.Endpoint, address, api.Empty{}) // An error leaves 0.
+		return duration
+	})
+	// A longer time may be that of a controller that was cut off alone.
+	durations = slices.DeleteFunc(durations, func(duration time.Duration) bool { return duration == 0 })
+	if len(durations) == 0 || slices.Min(durations) < nodeTimeout/2 {
+		return
+	}
+	duration := slices.Min(durations).Round(time.Second)
+	message := fmt.Sprintf("the controllers had no leader for about %v; failures of that time are missing, or have a later time", duration)
+	if err := g.commitIdempotent(ctx, clusterstate.Observe{Events: []api.Event{{Kind: api.EventOutage, Message: message}}}); err != nil {
+		g.config.Logger.Warn(message, "error", err)
+	}
+}
+
+// announceLeadership takes a term of 0 when the leadership has ended.
+func (s *sessionServer) announceLeadership(term uint64, silentControllers []string) {
+	line := string(encodeLine(api.ControllerMessage{LeaderTerm: &term, SilentControllers: silentControllers}))
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if line != s.announcement {
+		close(s.announced)
+		s.announcement, s.announced = line, make(chan struct{})
+	}
 }

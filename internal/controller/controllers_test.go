@@ -14,7 +14,7 @@ func TestStatusListsAVoterThatTheFlagOmits(t *testing.T) {
 	}
 	l.config.Controllers = voters[:2]
 	var listed []string
-	for _, controller := range l.listControllers() {
+	for _, controller := range l.group.listControllers() {
 		listed = append(listed, controller.Address)
 	}
 	require.Len(t, listed, 3)

@@ -30,7 +30,7 @@ func (l *leader) forecastPlan(state *clusterstate.State, plan *api.Plan) {
 	var remainingMoves []api.PlannedMove
 	var slowestSeconds float64
 	for _, move := range plan.Moves {
-		switch report := l.drivers.get(move.Migration).report; move.State {
+		switch report := l.migrations.drivers.get(move.Migration).report; move.State {
 		case api.PlanCompleted:
 			plan.MovedBytes += move.Bytes
 		case api.PlanPending:
@@ -55,7 +55,7 @@ func (l *leader) measureMoves(ctx context.Context, plan *api.Plan) {
 		source, _ := l.getShardRecord(move.Source) // The query to a removed shard fails.
 		queries = append(queries, spaceQuery{source.Leader, api.SpaceRequest{Shard: move.Source, Slots: move.Slots}})
 	}
-	reports := l.measureSpace(ctx, queries)
+	reports := l.migrations.measureSpace(ctx, queries)
 	for index, query := range queries {
 		if move, report := &plan.Moves[index], reports[query]; report != nil {
 			plan.TotalBytes += report.StoredBytes - move.Bytes

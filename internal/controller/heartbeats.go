@@ -3,6 +3,7 @@ package controller
 import (
 	"context"
 	"reflect"
+	"sync"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/controller/clusterstate"
@@ -10,79 +11,89 @@ import (
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 )
 
-func (l *leader) registerNode(ctx context.Context, request api.RegisterRequest) (api.Registration, error) {
-	l.yieldToRaft()
-	if err := l.checkStaleness(ctx, api.Heartbeat{PeerAddress: request.PeerAddress, MapVersion: request.MapVersion}); err != nil {
+// nodeRegistry receives the registrations and the heartbeats of the nodes.
+type nodeRegistry struct {
+	*term
+	observations *observationQueue
+	// laggingReplicas maps the peer address of a replica that is behind its leader to its replicaLag.
+	laggingReplicas sync.Map
+	// unreleasedSince maps a peer address to the first of its consecutive heartbeats for which keepsUnlistedReplica holds.
+	unreleasedSince sync.Map
+}
+
+func (r *nodeRegistry) registerNode(ctx context.Context, request api.RegisterRequest) (api.Registration, error) {
+	r.yieldToRaft()
+	if err := r.checkStaleness(ctx, api.Heartbeat{PeerAddress: request.PeerAddress, MapVersion: request.MapVersion}); err != nil {
 		return api.Registration{}, err
 	}
-	if err := l.forgetOutdatedRequest(ctx, request); err != nil {
+	if err := r.forgetOutdatedRequest(ctx, request); err != nil {
 		return api.Registration{}, err
 	}
-	l.machine.read(func(state *clusterstate.State) {
+	r.machine.read(func(state *clusterstate.State) {
 		if request.IsSpareIfFormed && state.IsFormed() {
 			request.Shard = nil
 		}
 	})
-	if err := l.checkRequestedShard(request); err != nil {
+	if err := r.checkRequestedShard(request); err != nil {
 		return api.Registration{}, err
 	}
 	request.MapVersion, request.IsSpareIfFormed = 0, false
-	if err := l.commitIdempotent(ctx, clusterstate.Register(request)); err != nil {
+	if err := r.commitIdempotent(ctx, clusterstate.Register(request)); err != nil {
 		return api.Registration{}, err
 	}
-	l.heartbeats.recordRun(request.PeerAddress, request.Process.StartedAt, time.Now())
-	l.heartbeats.record(api.Heartbeat{PeerAddress: request.PeerAddress}, time.Now())
-	return readState(l, func(state *clusterstate.State) (api.Registration, error) {
+	r.heartbeats.recordRun(request.PeerAddress, request.Process.StartedAt, time.Now())
+	r.heartbeats.record(api.Heartbeat{PeerAddress: request.PeerAddress}, time.Now())
+	return readState(r, func(state *clusterstate.State) (api.Registration, error) {
 		return api.Registration{ClusterID: state.ClusterID, MapVersion: state.Version}, nil
 	})
 }
 
 // forgetOutdatedRequest removes a node that has never had a replica and has restarted with another --shard, so that it registers as a new one.
-func (l *leader) forgetOutdatedRequest(ctx context.Context, request api.RegisterRequest) error {
-	isOutdated, _ := readState(l, func(state *clusterstate.State) (bool, error) {
+func (r *nodeRegistry) forgetOutdatedRequest(ctx context.Context, request api.RegisterRequest) error {
+	isOutdated, _ := readState(r, func(state *clusterstate.State) (bool, error) {
 		node := state.Nodes[request.PeerAddress]
 		isWaiting := node != nil && node.Shard == nil && (node.RequestedShard != nil || !state.IsFormed())
 		return isWaiting && !reflect.DeepEqual(node.RequestedShard, request.Shard), nil
 	})
 	if !isOutdated {
 		return nil
-	} else if err := l.commitIdempotent(ctx, clusterstate.Observe{DownNodes: []string{request.PeerAddress}, IsPlannedStop: true}); err != nil {
+	} else if err := r.commitIdempotent(ctx, clusterstate.Observe{DownNodes: []string{request.PeerAddress}, IsPlannedStop: true}); err != nil {
 		return err
-	} else if err := l.commitIdempotent(ctx, clusterstate.ForgetNode{Node: request.PeerAddress}); !transport.HasCode(err, api.CodeRefused) {
+	} else if err := r.commitIdempotent(ctx, clusterstate.ForgetNode{Node: request.PeerAddress}); !transport.HasCode(err, api.CodeRefused) {
 		return err
 	}
 	return nil // Its shard has formed meanwhile.
 }
 
 // receiveHeartbeat writes to the log only when a heartbeat changes the map.
-func (l *leader) receiveHeartbeat(ctx context.Context, heartbeat api.Heartbeat) (reply api.HeartbeatReply, err error) {
-	l.yieldToRaft()
+func (r *nodeRegistry) receiveHeartbeat(ctx context.Context, heartbeat api.Heartbeat) (reply api.HeartbeatReply, err error) {
+	r.yieldToRaft()
 	if heartbeat.IsFinal {
-		ctx = l.leaderTerm.Context() // The sender may exit before the commit.
+		ctx = r.leaderTerm.Context() // The sender may exit before the commit.
 	}
-	if err := l.checkStaleness(ctx, heartbeat); err != nil {
+	if err := r.checkStaleness(ctx, heartbeat); err != nil {
 		return reply, err
 	}
-	changes, err := readState(l, func(state *clusterstate.State) (heartbeatChanges, error) {
+	changes, err := readState(r, func(state *clusterstate.State) (heartbeatChanges, error) {
 		reply.MapVersion = state.Version
-		l.recordLag(state, heartbeat, time.Now())
-		l.recordUnreleasedReplica(state, heartbeat, time.Now())
+		r.recordLag(state, heartbeat, time.Now())
+		r.recordUnreleasedReplica(state, heartbeat, time.Now())
 		return interpretHeartbeat(state, heartbeat)
 	})
-	if err != nil || !l.heartbeats.record(heartbeat, time.Now()) {
+	if err != nil || !r.heartbeats.record(heartbeat, time.Now()) {
 		return reply, err
 	}
 	if report := heartbeat.Replica; report != nil && report.Leadership != nil {
-		l.reportedShards.Store(report.Shard, nil)
+		r.reportedShards.Store(report.Shard, nil)
 	}
 	if len(changes.observed.UpNodes) > 0 {
-		l.heartbeats.recordReturn(heartbeat.PeerAddress, time.Now())
+		r.heartbeats.recordReturn(heartbeat.PeerAddress, time.Now())
 	}
 	if len(changes.observed.Leaderships)+len(changes.observed.UpNodes) > 0 {
-		err = l.observations.commitObservation(ctx, changes.observed)
+		err = r.observations.commitObservation(ctx, changes.observed)
 	}
 	if err == nil && changes.command != nil {
-		err = l.commitIdempotent(ctx, changes.command)
+		err = r.commitIdempotent(ctx, changes.command)
 	}
 	return reply, err
 }
@@ -122,4 +133,24 @@ func interpretHeartbeat(state *clusterstate.State, heartbeat api.Heartbeat) (cha
 		}
 	}
 	return changes, nil
+}
+
+func keepsUnlistedReplica(node *clusterstate.Node, heartbeat api.Heartbeat) bool {
+	report := heartbeat.Replica
+	return report != nil && heartbeat.MapVersion >= node.AssignedVersion && (node.Shard == nil || *node.Shard != report.Shard)
+}
+
+func (r *nodeRegistry) recordUnreleasedReplica(state *clusterstate.State, heartbeat api.Heartbeat, now time.Time) {
+	if node := state.Nodes[heartbeat.PeerAddress]; node != nil && keepsUnlistedReplica(node, heartbeat) {
+		r.unreleasedSince.LoadOrStore(heartbeat.PeerAddress, now)
+	} else {
+		r.unreleasedSince.Delete(heartbeat.PeerAddress)
+	}
+}
+
+// isReleaseOverdue reports whether the node at address has waited for more than nodeTimeout to delete its former replica.
+// It can open no other until then.
+func (r *nodeRegistry) isReleaseOverdue(address string) bool {
+	since, isWaiting := r.unreleasedSince.Load(address)
+	return isWaiting && r.heartbeats.get(address).receivedAt.Sub(since.(time.Time)) > nodeTimeout
 }

@@ -28,11 +28,11 @@ func TestLeaderThatIsBehindMarksNoNodeDown(t *testing.T) {
 	}{{failureCheckInterval, false, true}, {failureCheckInterval, true, false}, {2 * failureCheckInterval, false, false}} {
 		now, state := time.Unix(1000, 0), clusterstate.New()
 		state.Nodes["node:1"] = &clusterstate.Node{}
-		l := &leader{controller: &controller{machine: &machine{state: state}}, heartbeats: newHeartbeatTable(now)}
+		l := newTestLeader(&term{controller: &controller{machine: &machine{state: state}}, heartbeats: newHeartbeatTable(now)})
 		var silentNodes []string
 		for range 100 {
 			now = now.Add(test.checkInterval)
-			silentNodes = append(silentNodes, l.listSilentNodes(now, test.hasBacklog)...)
+			silentNodes = append(silentNodes, l.failures.listSilentNodes(now, test.hasBacklog)...)
 		}
 		require.Equal(t, test.isMarkedDown, len(silentNodes) > 0, "%+v", test)
 	}
@@ -42,25 +42,25 @@ func TestHeartbeatsRefusedBeforeARebuildDoNotCountAsSilence(t *testing.T) {
 	now := time.Unix(1000, 0)
 	state := clusterstate.New()
 	state.Nodes["node:1"] = &clusterstate.Node{}
-	l := &leader{controller: &controller{machine: &machine{state: state}}, heartbeats: newHeartbeatTable(now)}
+	l := newTestLeader(&term{controller: &controller{machine: &machine{state: state}}, heartbeats: newHeartbeatTable(now)})
 	requireNoSilentNodes := func(duration time.Duration) {
 		for end := now.Add(duration); now.Before(end); {
 			now = now.Add(failureCheckInterval)
-			require.Empty(t, l.listSilentNodes(now, false))
+			require.Empty(t, l.failures.listSilentNodes(now, false))
 		}
 	}
 	l.staleness.Store(&staleness{})
 	requireNoSilentNodes(2 * nodeTimeout)
 	l.staleness.Store(nil)
 	requireNoSilentNodes(nodeTimeout)
-	require.Equal(t, []string{"node:1"}, l.listSilentNodes(now.Add(failureCheckInterval), false))
+	require.Equal(t, []string{"node:1"}, l.failures.listSilentNodes(now.Add(failureCheckInterval), false))
 }
 
 func TestShardWithoutAMajorityStopsServingBeforeTheNodeTimeout(t *testing.T) {
 	start := time.Unix(1000, 0)
 	state, shard := clusterstate.New(), &clusterstate.Shard{}
 	shard.Replicas, shard.Leader, shard.Term = []string{"a", "b", "c"}, "a", 2
-	l := &leader{heartbeats: newHeartbeatTable(start)}
+	l := newTestLeader(&term{heartbeats: newHeartbeatTable(start)})
 	checkedAt := start
 	advanceTo := func(elapsed time.Duration) time.Time {
 		for checkedAt.Before(start.Add(elapsed)) {
@@ -112,14 +112,14 @@ func TestReplicaThatItsLeaderHasLostIsMarkedDownEarly(t *testing.T) {
 		state.Nodes[address] = &clusterstate.Node{}
 		state.Nodes[address].PeerAddress, state.Nodes[address].Shard = address, &shard.ID
 	}
-	l := &leader{controller: &controller{machine: &machine{state: state}}, heartbeats: newHeartbeatTable(now)}
+	l := newTestLeader(&term{controller: &controller{machine: &machine{state: state}}, heartbeats: newHeartbeatTable(now)})
 	report := api.ReplicaReport{Leadership: &api.LeaderReport{InactiveMembers: []string{"lost"}}}
 	for range nodeTimeout / 2 / failureCheckInterval {
 		now = now.Add(failureCheckInterval)
 		l.heartbeats.record(api.Heartbeat{PeerAddress: "a", Replica: &report}, now)
-		require.Empty(t, l.listSilentNodes(now, false))
+		require.Empty(t, l.failures.listSilentNodes(now, false))
 	}
-	require.Equal(t, []string{"lost"}, l.listSilentNodes(now.Add(failureCheckInterval), false))
+	require.Equal(t, []string{"lost"}, l.failures.listSilentNodes(now.Add(failureCheckInterval), false))
 }
 
 func TestSilentLeaderStaysUpWhileItIsFollowed(t *testing.T) {
@@ -130,13 +130,18 @@ func TestSilentLeaderStaysUpWhileItIsFollowed(t *testing.T) {
 		state.Nodes[address] = &clusterstate.Node{}
 		state.Nodes[address].PeerAddress, state.Nodes[address].Shard = address, &shard.ID
 	}
-	l := &leader{controller: &controller{machine: &machine{state: state}}, heartbeats: newHeartbeatTable(now)}
+	l := newTestLeader(&term{controller: &controller{machine: &machine{state: state}}, heartbeats: newHeartbeatTable(now)})
 	for range 2 * nodeTimeout / failureCheckInterval {
 		now = now.Add(failureCheckInterval)
 		l.heartbeats.record(api.Heartbeat{PeerAddress: "follower", Replica: &api.ReplicaReport{Leader: "leader"}}, now)
-		require.Empty(t, l.listSilentNodes(now, false))
+		require.Empty(t, l.failures.listSilentNodes(now, false))
 	}
 	require.True(t, l.describeShard(state, shard, now).Replicas[0].IsUnresponsive)
 	l.heartbeats.record(api.Heartbeat{PeerAddress: "follower", Replica: &api.ReplicaReport{}}, now)
-	require.Equal(t, []string{"leader"}, l.listSilentNodes(now, false))
+	require.Equal(t, []string{"leader"}, l.failures.listSilentNodes(now, false))
+}
+
+// newTestLeader returns a leader that has only the jobs which need no log.
+func newTestLeader(shared *term) *leader {
+	return &leader{term: shared, nodes: &nodeRegistry{term: shared}, failures: &failureDetector{term: shared}}
 }

@@ -16,79 +16,86 @@ import (
 // leaderReportTimeout covers an election and the new leader's first heartbeat.
 const leaderReportTimeout = 3 * time.Second
 
-func (l *leader) addShard(ctx context.Context, request api.AddShardRequest) (api.ShardRecord, error) {
-	if err := l.awaitSpareLiveness(ctx); err != nil {
+// replicaPlacer adds and removes shards, and moves their replicas to spares.
+type replicaPlacer struct {
+	*term
+	nodes *nodeRegistry
+	stops *stopCoordinator
+}
+
+func (p *replicaPlacer) addShard(ctx context.Context, request api.AddShardRequest) (api.ShardRecord, error) {
+	if err := p.awaitSpareLiveness(ctx); err != nil {
 		return api.ShardRecord{}, err
 	}
-	faults := l.confirmSpareFaults(ctx, "")
-	defer l.lockReservations(faults)()
-	command := clusterstate.AddShard{Nodes: request.Nodes, UnusableSpares: faults.listUnusable(), IsPlaced: l.supportsFailureDomains()}
-	return l.commitShardChange(ctx, request.RequestID, command, faults, func(state *clusterstate.State) (clusterstate.Command, error) {
+	faults := p.confirmSpareFaults(ctx, "")
+	defer p.lockReservations(faults)()
+	command := clusterstate.AddShard{Nodes: request.Nodes, UnusableSpares: faults.listUnusable(), IsPlaced: p.supportsFailureDomains()}
+	return p.commitShardChange(ctx, request.RequestID, command, faults, func(state *clusterstate.State) (clusterstate.Command, error) {
 		return command.Place(state, request.AllowsUnsafePlacement)
 	})
 }
 
-func (l *leader) supportsFailureDomains() bool {
-	return l.replica.GetClusterVersion().Supports(clusterversion.FailureDomains)
+func (p *replicaPlacer) supportsFailureDomains() bool {
+	return p.replica.GetClusterVersion().Supports(clusterversion.FailureDomains)
 }
 
 // checkShardLeader refuses if the node at address is a replica of a shard that has no leader to change its membership.
-func (l *leader) checkShardLeader(state *clusterstate.State, address string) error {
+func (p *replicaPlacer) checkShardLeader(state *clusterstate.State, address string) error {
 	node, _ := state.FindNode(address) // The command reports an unknown node.
-	if node == nil || node.Shard == nil || l.heartbeats.getLeaderReport(state.Shards[*node.Shard], time.Now()) != nil {
+	if node == nil || node.Shard == nil || p.heartbeats.getLeaderReport(state.Shards[*node.Shard], time.Now()) != nil {
 		return nil
 	}
 	return clusterstate.Refusef("shard %d has no serving leader, and a membership change needs a quorum; see 'slotkv status'", *node.Shard)
 }
 
-func (l *leader) waitForShardLeader(ctx context.Context, address string) {
+func (p *replicaPlacer) waitForShardLeader(ctx context.Context, address string) {
 	ctx, cancel := context.WithTimeout(ctx, leaderReportTimeout)
 	defer cancel()
 	for {
 		var err error
-		l.machine.read(func(state *clusterstate.State) { err = l.checkShardLeader(state, address) })
+		p.machine.read(func(state *clusterstate.State) { err = p.checkShardLeader(state, address) })
 		if err == nil || clock.Sleep(ctx, failureCheckInterval) != nil {
 			return
 		}
 	}
 }
 
-func (l *leader) replaceReplica(ctx context.Context, request api.ReplaceReplicaRequest) (api.ShardRecord, error) {
-	if err := l.awaitSpareLiveness(ctx); err != nil {
+func (p *replicaPlacer) replaceReplica(ctx context.Context, request api.ReplaceReplicaRequest) (api.ShardRecord, error) {
+	if err := p.awaitSpareLiveness(ctx); err != nil {
 		return api.ShardRecord{}, err
 	}
-	l.waitForShardLeader(ctx, request.Node)
-	shardLeader, storedBytes := l.findShardLeader(request.Node)
-	faults := l.confirmSpareFaults(ctx, shardLeader)
+	p.waitForShardLeader(ctx, request.Node)
+	shardLeader, storedBytes := p.findShardLeader(request.Node)
+	faults := p.confirmSpareFaults(ctx, shardLeader)
 	if request.Spare == "" { // storedBytes includes overwritten data, so a named spare may suffice.
-		l.addDiskFaults(faults, storedBytes)
+		p.addDiskFaults(faults, storedBytes)
 	}
-	defer l.lockReservations(faults)()
-	command := l.newReplacement(request.Node, request.Spare, faults)
-	return l.commitShardChange(ctx, request.RequestID, command, faults, func(state *clusterstate.State) (clusterstate.Command, error) {
+	defer p.lockReservations(faults)()
+	command := p.newReplacement(request.Node, request.Spare, faults)
+	return p.commitShardChange(ctx, request.RequestID, command, faults, func(state *clusterstate.State) (clusterstate.Command, error) {
 		placed, err := command.Place(state, request.AllowsUnsafePlacement)
-		return placed, cmp.Or(err, l.checkShardLeader(state, request.Node))
+		return placed, cmp.Or(err, p.checkShardLeader(state, request.Node))
 	})
 }
 
 // awaitSpareLiveness returns once each spare has shown that it runs, or is marked down. One that has just
 // died, as with the machine whose replica is being replaced, would stall the change for the repair delay.
-func (l *leader) awaitSpareLiveness(ctx context.Context) error {
+func (p *replicaPlacer) awaitSpareLiveness(ctx context.Context) error {
 	start := time.Now()
 	listUnconfirmed := func() (addresses []string) {
-		l.machine.read(func(state *clusterstate.State) {
+		p.machine.read(func(state *clusterstate.State) {
 			for address, node := range state.Nodes {
-				if node.IsSpare() && !node.IsDown && l.heartbeats.get(address).receivedAt.Before(start) {
+				if node.IsSpare() && !node.IsDown && p.heartbeats.get(address).receivedAt.Before(start) {
 					addresses = append(addresses, address)
 				}
 			}
 		})
 		return addresses
 	}
-	answers := health.AskMembers(ctx, l.config.Endpoint, listUnconfirmed(), api.HealthRequest{})
+	answers := health.AskMembers(ctx, p.config.Endpoint, listUnconfirmed(), api.HealthRequest{})
 	isSilent := func(address string) bool { return answers[address] == nil }
 	// A stale or deposed leader marks no node down, and the commit then reports that.
-	for l.staleness.Load() == nil && l.leaderTerm.Context().Err() == nil && slices.ContainsFunc(listUnconfirmed(), isSilent) {
+	for p.staleness.Load() == nil && p.leaderTerm.Context().Err() == nil && slices.ContainsFunc(listUnconfirmed(), isSilent) {
 		if err := clock.Sleep(ctx, failureCheckInterval); err != nil {
 			return err
 		}
@@ -97,15 +104,15 @@ func (l *leader) awaitSpareLiveness(ctx context.Context) error {
 }
 
 // commitShardChange commits command as placeCommand completes it, unless an earlier attempt of requestID has applied.
-func (l *leader) commitShardChange(
+func (p *replicaPlacer) commitShardChange(
 	ctx context.Context, requestID string, command clusterstate.Command, faults spareFaults,
 	placeCommand func(*clusterstate.State) (clusterstate.Command, error),
 ) (api.ShardRecord, error) {
 	// A state that is behind the cluster must not decide a refusal either.
-	if err := l.checkCommand(ctx, command); err != nil {
+	if err := p.checkCommand(ctx, command); err != nil {
 		return api.ShardRecord{}, err
 	}
-	ids, err := queryState(ctx, l, func(state *clusterstate.State) (_ []uint64, err error) {
+	ids, err := queryState(ctx, p, func(state *clusterstate.State) (_ []uint64, err error) {
 		if ids, isApplied := state.FindReceipt(requestID); isApplied {
 			return ids, nil
 		}
@@ -113,49 +120,39 @@ func (l *leader) commitShardChange(
 		return nil, err
 	})
 	if err == nil && command != nil {
-		ids, err = l.commit(ctx, requestID, command)
+		ids, err = p.commit(ctx, requestID, command)
 	}
 	if err != nil {
-		return api.ShardRecord{}, l.explainRefusal(err, faults)
+		return api.ShardRecord{}, p.explainRefusal(err, faults)
 	}
-	return l.getShardRecord(api.ShardID(ids[0]))
+	return p.getShardRecord(api.ShardID(ids[0]))
 }
 
-func (l *leader) getShardRecord(id api.ShardID) (api.ShardRecord, error) {
-	return readState(l, func(state *clusterstate.State) (api.ShardRecord, error) {
-		shard, err := state.FindShard(id)
-		if err != nil {
-			return api.ShardRecord{}, err
-		}
-		return shard.ShardRecord, nil
-	})
+func (p *replicaPlacer) removeShard(ctx context.Context, request api.ShardRequest) (api.Empty, error) {
+	return api.Empty{}, p.commitIdempotent(ctx, clusterstate.RemoveShard(request))
 }
 
-func (l *leader) removeShard(ctx context.Context, request api.ShardRequest) (api.Empty, error) {
-	return api.Empty{}, l.commitIdempotent(ctx, clusterstate.RemoveShard(request))
-}
-
-func (l *leader) isImportAbandoned(ctx context.Context, spec api.MigrationSpec) (bool, error) {
-	if err := l.staleness.Load().newError(); err != nil {
+func (p *replicaPlacer) isImportAbandoned(ctx context.Context, spec api.MigrationSpec) (bool, error) {
+	if err := p.staleness.Load().newError(); err != nil {
 		return false, err
 	}
-	return queryState(ctx, l, func(state *clusterstate.State) (bool, error) { return state.IsAbandoned(spec), nil })
+	return queryState(ctx, p, func(state *clusterstate.State) (bool, error) { return state.IsAbandoned(spec), nil })
 }
 
-func (l *leader) undrainShard(ctx context.Context, request api.ShardRequest) (api.Empty, error) {
-	return api.Empty{}, l.commitIdempotent(ctx, clusterstate.UndrainShard(request))
+func (p *replicaPlacer) undrainShard(ctx context.Context, request api.ShardRequest) (api.Empty, error) {
+	return api.Empty{}, p.commitIdempotent(ctx, clusterstate.UndrainShard(request))
 }
 
-func (l *leader) forgetNode(ctx context.Context, request api.ForgetNodeRequest) (api.Empty, error) {
-	_, err := l.commit(ctx, request.RequestID, clusterstate.ForgetNode{Node: request.Node})
+func (p *replicaPlacer) forgetNode(ctx context.Context, request api.ForgetNodeRequest) (api.Empty, error) {
+	_, err := p.commit(ctx, request.RequestID, clusterstate.ForgetNode{Node: request.Node})
 	return api.Empty{}, err
 }
 
-func (l *leader) newReplacement(address, spare string, faults spareFaults) clusterstate.ReplaceReplica {
-	command := clusterstate.ReplaceReplica{Node: address, Spare: spare, UnusableSpares: faults.listUnusable(), IsPlaced: l.supportsFailureDomains()}
-	l.machine.read(func(state *clusterstate.State) {
+func (p *replicaPlacer) newReplacement(address, spare string, faults spareFaults) clusterstate.ReplaceReplica {
+	command := clusterstate.ReplaceReplica{Node: address, Spare: spare, UnusableSpares: faults.listUnusable(), IsPlaced: p.supportsFailureDomains()}
+	p.machine.read(func(state *clusterstate.State) {
 		if node, err := state.FindNode(address); err == nil && node.Shard != nil {
-			report := l.heartbeats.getLeaderReport(state.Shards[*node.Shard], time.Now())
+			report := p.heartbeats.getLeaderReport(state.Shards[*node.Shard], time.Now())
 			command.HasOneVoter = report != nil && len(report.Voters) == 1
 			command.IsNonVoter = report != nil && !slices.Contains(report.Voters, node.PeerAddress)
 		}

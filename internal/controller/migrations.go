@@ -57,22 +57,30 @@ func (t *driverTable) get(id api.Epoch) driver {
 	return driver{}
 }
 
+// migrationCoordinator admits migrations, and drives each to its end.
+type migrationCoordinator struct {
+	*term
+	drivers *driverTable
+	// admissionMutex makes each check of disk space count the migrations admitted before it.
+	admissionMutex sync.Mutex
+}
+
 // startDrivers keeps exactly one goroutine running for each active migration.
-func (l *leader) startDrivers(ctx context.Context) error {
-	l.machine.read(func(state *clusterstate.State) {
-		l.drivers.mutex.Lock()
-		defer l.drivers.mutex.Unlock()
-		for id, d := range l.drivers.drivers {
+func (m *migrationCoordinator) startDrivers(ctx context.Context) error {
+	m.machine.read(func(state *clusterstate.State) {
+		m.drivers.mutex.Lock()
+		defer m.drivers.mutex.Unlock()
+		for id, d := range m.drivers.drivers {
 			if state.FindActiveMigration(id) == nil {
 				d.stop()
-				delete(l.drivers.drivers, id)
+				delete(m.drivers.drivers, id)
 			}
 		}
 		for _, migration := range state.ActiveMigrations {
-			if id := migration.ID; l.drivers.drivers[id] == nil {
+			if id := migration.ID; m.drivers.drivers[id] == nil {
 				driverContext, stop := context.WithCancel(ctx)
-				l.drivers.drivers[id] = &driver{stop: stop, progressAt: time.Now()}
-				l.tasks.Go(func() { l.driveMigration(driverContext, id) })
+				m.drivers.drivers[id] = &driver{stop: stop, progressAt: time.Now()}
+				m.tasks.Go(func() { m.driveMigration(driverContext, id) })
 			}
 		}
 	})
@@ -80,17 +88,17 @@ func (l *leader) startDrivers(ctx context.Context) error {
 }
 
 // driveMigration never gives up: only the source may end a migration.
-func (l *leader) driveMigration(ctx context.Context, id api.Epoch) {
+func (m *migrationCoordinator) driveMigration(ctx context.Context, id api.Epoch) {
 	ticker := time.NewTicker(sourcePollInterval / 4)
 	defer ticker.Stop()
 	for ctx.Err() == nil {
-		migration, isActive := l.getActiveMigration(id)
+		migration, isActive := m.getActiveMigration(id)
 		if !isActive {
 			return
 		}
-		if migration.IsCancelRequested || time.Since(l.drivers.get(id).reportedAt) > sourcePollInterval {
-			if err := l.callSource(ctx, migration); err != nil && ctx.Err() == nil {
-				l.config.Logger.Warn("cannot reach the source of a migration", "migration", id, "source", migration.Source, "error", err)
+		if migration.IsCancelRequested || time.Since(m.drivers.get(id).reportedAt) > sourcePollInterval {
+			if err := m.callSource(ctx, migration); err != nil && ctx.Err() == nil {
+				m.config.Logger.Warn("cannot reach the source of a migration", "migration", id, "source", migration.Source, "error", err)
 			}
 		}
 		select {
@@ -100,8 +108,8 @@ func (l *leader) driveMigration(ctx context.Context, id api.Epoch) {
 	}
 }
 
-func (l *leader) getActiveMigration(id api.Epoch) (migration clusterstate.Migration, isActive bool) {
-	l.machine.read(func(state *clusterstate.State) {
+func (m *migrationCoordinator) getActiveMigration(id api.Epoch) (migration clusterstate.Migration, isActive bool) {
+	m.machine.read(func(state *clusterstate.State) {
 		if active := state.FindActiveMigration(id); active != nil {
 			migration, isActive = *active, true
 		}
@@ -110,43 +118,43 @@ func (l *leader) getActiveMigration(id api.Epoch) (migration clusterstate.Migrat
 }
 
 // callSource asks the source to begin or to abort, and records its answer.
-func (l *leader) callSource(ctx context.Context, migration clusterstate.Migration) error {
+func (m *migrationCoordinator) callSource(ctx context.Context, migration clusterstate.Migration) error {
 	ctx, cancel := context.WithTimeout(ctx, sourceCallTimeout)
 	defer cancel()
 	method := api.BeginExport
 	if migration.IsCancelRequested {
 		method = api.AbortExport
 	}
-	report, err := callShard(ctx, l, migration.Source, method, migration.MigrationSpec)
+	report, err := callShard(ctx, m, migration.Source, method, migration.MigrationSpec)
 	if transport.HasCode(err, api.CodeRefused) {
 		// The source has seen a later migration of the slots, so only a state that was behind has admitted this one.
-		l.requestRebuildOnce(err.Error(), migration.SourcePeers[0])
+		m.requestRebuildOnce(err.Error(), migration.SourcePeers[0])
 		report = api.Migration{MigrationSpec: migration.MigrationSpec, State: api.MigrationFailed, Message: err.Error()}
-		err = l.staleness.Load().newError()
+		err = m.staleness.Load().newError()
 	}
 	if err == nil {
-		_, err = l.receiveMigrationReport(ctx, report)
+		_, err = m.receiveMigrationReport(ctx, report)
 	}
 	return err
 }
 
-func (l *leader) receiveMigrationReport(ctx context.Context, report api.Migration) (api.Empty, error) {
-	if isOtherMigration, err := l.checkReportedMigration(report); isOtherMigration {
+func (m *migrationCoordinator) receiveMigrationReport(ctx context.Context, report api.Migration) (api.Empty, error) {
+	if isOtherMigration, err := m.checkReportedMigration(report); isOtherMigration {
 		return api.Empty{}, err
 	}
 	if !report.State.IsTerminal() {
-		l.drivers.recordReport(report)
+		m.drivers.recordReport(report)
 		return api.Empty{}, nil
 	}
 	// A source leader that took over late has measured nothing.
-	reported := l.drivers.get(report.ID).report.Progress
+	reported := m.drivers.get(report.ID).report.Progress
 	progress := cmp.Or(report.Progress, reported)
 	progress.SlowestRequestMicros = reported.SlowestRequestMicros
-	return api.Empty{}, l.commitIdempotent(ctx, clusterstate.FinishMigration{ID: report.ID, State: report.State, Message: report.Message, Progress: progress})
+	return api.Empty{}, m.commitIdempotent(ctx, clusterstate.FinishMigration{ID: report.ID, State: report.State, Message: report.Message, Progress: progress})
 }
 
-func (l *leader) admitMigrations(ctx context.Context, request api.AdmitRequest) ([]api.Migration, error) {
-	createdIDs, err := l.commit(ctx, request.RequestID, clusterstate.Admit(request))
+func (m *migrationCoordinator) admitMigrations(ctx context.Context, request api.AdmitRequest) ([]api.Migration, error) {
+	createdIDs, err := m.commit(ctx, request.RequestID, clusterstate.Admit(request))
 	if err != nil {
 		return nil, err
 	}
@@ -154,16 +162,16 @@ func (l *leader) admitMigrations(ctx context.Context, request api.AdmitRequest) 
 	for _, id := range createdIDs {
 		selector.IDs = append(selector.IDs, api.Epoch(id))
 	}
-	migrations, err := readState(l, l.selectMigrations(selector))
+	migrations, err := readState(m, m.selectMigrations(selector))
 	slices.Reverse(migrations)
 	return migrations, err
 }
 
-func (l *leader) listMigrations(ctx context.Context, selector api.ListMigrationsRequest) ([]api.Migration, error) {
-	query := l.selectMigrations(selector)
+func (m *migrationCoordinator) listMigrations(ctx context.Context, selector api.ListMigrationsRequest) ([]api.Migration, error) {
+	query := m.selectMigrations(selector)
 	if selector.WaitTimeout > 0 {
-		changed := l.machine.feed.getChanged()
-		if migrations, _ := readState(l, query); slices.ContainsFunc(migrations, api.Migration.IsActive) {
+		changed := m.machine.feed.getChanged()
+		if migrations, _ := readState(m, query); slices.ContainsFunc(migrations, api.Migration.IsActive) {
 			select {
 			case <-changed:
 			case <-time.After(selector.WaitTimeout):
@@ -171,11 +179,11 @@ func (l *leader) listMigrations(ctx context.Context, selector api.ListMigrations
 			}
 		}
 	}
-	return queryState(ctx, l, query)
+	return queryState(ctx, m, query)
 }
 
 // selectMigrations returns a query for the selected migrations, newest first.
-func (l *leader) selectMigrations(selector api.ListMigrationsRequest) func(*clusterstate.State) ([]api.Migration, error) {
+func (m *migrationCoordinator) selectMigrations(selector api.ListMigrationsRequest) func(*clusterstate.State) ([]api.Migration, error) {
 	ids := slices.Sorted(slices.Values(selector.IDs))
 	isSelected := func(spec *api.MigrationSpec) bool {
 		_, isListed := slices.BinarySearch(ids, spec.ID)
@@ -191,7 +199,7 @@ func (l *leader) selectMigrations(selector api.ListMigrationsRequest) func(*clus
 		}
 		for _, active := range state.ActiveMigrations {
 			if isSelected(&active.MigrationSpec) {
-				status := l.drivers.get(active.ID).report
+				status := m.drivers.get(active.ID).report
 				if status.State == "" {
 					status.State, status.UpdatedAt = api.MigrationConnecting, active.CreatedAt
 				}
@@ -205,15 +213,15 @@ func (l *leader) selectMigrations(selector api.ListMigrationsRequest) func(*clus
 }
 
 // cancelMigration commits the request first, so that it outlives this call and this leader.
-func (l *leader) cancelMigration(ctx context.Context, request api.CancelRequest) (api.Migration, error) {
-	if err := l.commitIdempotent(ctx, clusterstate.RequestCancel(request)); err != nil {
+func (m *migrationCoordinator) cancelMigration(ctx context.Context, request api.CancelRequest) (api.Migration, error) {
+	if err := m.commitIdempotent(ctx, clusterstate.RequestCancel(request)); err != nil {
 		return api.Migration{}, err
 	}
 	var sourceErr error
-	if migration, isActive := l.getActiveMigration(request.ID); isActive {
-		sourceErr = l.callSource(ctx, migration)
+	if migration, isActive := m.getActiveMigration(request.ID); isActive {
+		sourceErr = m.callSource(ctx, migration)
 	}
-	migrations, err := l.listMigrations(ctx, api.ListMigrationsRequest{IDs: []api.Epoch{request.ID}})
+	migrations, err := m.listMigrations(ctx, api.ListMigrationsRequest{IDs: []api.Epoch{request.ID}})
 	if err != nil {
 		return api.Migration{}, err
 	}

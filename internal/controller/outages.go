@@ -1,13 +1,10 @@
 package controller
 
 import (
-	"context"
-	"fmt"
 	"slices"
 	"sync"
 	"time"
 
-	"github.com/slotkv/slotkv/internal/base/concurrent"
 	"github.com/slotkv/slotkv/internal/controller/clusterstate"
 	"github.com/slotkv/slotkv/internal/controller/outage"
 	"github.com/slotkv/slotkv/internal/rpc/api"
@@ -67,8 +64,8 @@ func (m *outageMonitor) overridePause(now time.Time) {
 }
 
 // addOutageWarnings returns a predicate for the nodes that need no warning of their own.
-func (l *leader) addOutageWarnings(w *warningList, now time.Time) (isExplained func(api.NodeStatus) bool) {
-	tracker := l.outages.getTracker()
+func (d *failureDetector) addOutageWarnings(w *warningList, now time.Time) (isExplained func(api.NodeStatus) bool) {
+	tracker := d.outages.getTracker()
 	for _, found := range tracker.Outages {
 		w.addVarying(found.String(), "%s", found.Describe())
 	}
@@ -77,57 +74,37 @@ func (l *leader) addOutageWarnings(w *warningList, now time.Time) (isExplained f
 	} else if tracker.IsMassFailure {
 		w.add("automatic repairs wait while many nodes are down; 'slotkv replica replace' still works")
 	}
-	if l.heartbeats.measureTimeBehind(now) > nodeTimeout && l.staleness.Load() == nil {
+	if d.heartbeats.measureTimeBehind(now) > nodeTimeout && d.staleness.Load() == nil {
 		w.add("the controllers' leader is behind on heartbeats, so it marks no node as down; check its CPU time and disk")
 	}
 	return func(node api.NodeStatus) bool { return tracker.Explains(newOutageNode(node.NodeIdentity, node.IsDown)) }
 }
 
-func (l *leader) recordAvailability(state *clusterstate.State, now time.Time) []api.Event {
+func (d *failureDetector) recordAvailability(state *clusterstate.State, now time.Time) []api.Event {
 	getTerm := func(id api.ShardID) uint64 {
 		if shard := state.Shards[id]; shard != nil {
 			return shard.Term
 		}
 		return 0
 	}
-	return l.availability.RecordShards(l.listUnavailableShards(state, now), getTerm, now)
+	return d.availability.RecordShards(d.listUnavailableShards(state, now), getTerm, now)
 }
 
 // listUnavailableShards returns the argument of outage.Availability.RecordShards. A leader that only
 // cannot reach the controllers still serves.
-func (l *leader) listUnavailableShards(state *clusterstate.State, now time.Time) map[api.ShardID]time.Time {
+func (d *failureDetector) listUnavailableShards(state *clusterstate.State, now time.Time) map[api.ShardID]time.Time {
 	lastReportTimes := map[api.ShardID]time.Time{}
 	for id, shard := range state.Shards {
-		isHeard := slices.ContainsFunc(shard.Replicas, func(address string) bool { return !l.heartbeats.isOverdue(shard, address, now) })
-		if shard.Leader == "" || isHeard && l.heartbeats.getLeaderReport(shard, now) != nil && !l.heartbeats.isLeaderLost(shard, now) {
+		isHeard := slices.ContainsFunc(shard.Replicas, func(address string) bool { return !d.heartbeats.isOverdue(shard, address, now) })
+		if shard.Leader == "" || isHeard && d.heartbeats.getLeaderReport(shard, now) != nil && !d.heartbeats.isLeaderLost(shard, now) {
 			continue
 		}
-		receivedAt := l.heartbeats.get(shard.Leader).receivedAt
-		isAwaited := receivedAt.IsZero() && l.heartbeats.measureSilence(shard.Leader, now) <= nodeTimeout && !l.availability.IsUnavailable(id)
-		isFollowed := slices.ContainsFunc(shard.Replicas, func(address string) bool { return l.heartbeats.isFollowing(shard, address, now) })
+		receivedAt := d.heartbeats.get(shard.Leader).receivedAt
+		isAwaited := receivedAt.IsZero() && d.heartbeats.measureSilence(shard.Leader, now) <= nodeTimeout && !d.availability.IsUnavailable(id)
+		isFollowed := slices.ContainsFunc(shard.Replicas, func(address string) bool { return d.heartbeats.isFollowing(shard, address, now) })
 		if !isAwaited && !isFollowed {
-			lastReportTimes[id] = now.Add(-l.heartbeats.measureSilence(shard.Leader, now))
+			lastReportTimes[id] = now.Add(-d.heartbeats.measureSilence(shard.Leader, now))
 		}
 	}
 	return lastReportTimes
-}
-
-// recordLeaderlessTime explains a gap in the history that is longer than an election. This leader may have been down meanwhile.
-func (l *leader) recordLeaderlessTime(ctx context.Context) {
-	durations := concurrent.Map(l.config.Controllers, maxConcurrentCalls, func(address string) time.Duration {
-		ctx, cancel := context.WithTimeout(ctx, failureCheckInterval)
-		defer cancel()
-		duration, _ := api.GetLeaderlessTime.Call(ctx, l.config.Endpoint, address, api.Empty{}) // An error leaves 0.
-		return duration
-	})
-	// A longer time may be that of a controller that was cut off alone.
-	durations = slices.DeleteFunc(durations, func(duration time.Duration) bool { return duration == 0 })
-	if len(durations) == 0 || slices.Min(durations) < nodeTimeout/2 {
-		return
-	}
-	duration := slices.Min(durations).Round(time.Second)
-	message := fmt.Sprintf("the controllers had no leader for about %v; failures of that time are missing, or have a later time", duration)
-	if err := l.commitIdempotent(ctx, clusterstate.Observe{Events: []api.Event{{Kind: api.EventOutage, Message: message}}}); err != nil {
-		l.config.Logger.Warn(message, "error", err)
-	}
 }

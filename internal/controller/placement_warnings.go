@@ -12,7 +12,7 @@ import (
 	"github.com/slotkv/slotkv/internal/rpc/api"
 )
 
-func (l *leader) addPlacementWarnings(w *warningList, state *clusterstate.State, controllers []api.ControllerStatus, now time.Time) {
+func (p *replicaPlacer) addPlacementWarnings(w *warningList, state *clusterstate.State, controllers []api.ControllerStatus, now time.Time) {
 	planner := state.NewPlanner()
 	spares := listSpareIdentities(state, slices.Collect(maps.Keys(state.Nodes)))
 	var waitingShards []string
@@ -20,11 +20,11 @@ func (l *leader) addPlacementWarnings(w *warningList, state *clusterstate.State,
 		if risk := planner.AssessRisk(planner.LocateAll(state.ListIdentities(shard.Replicas))); !risk.IsSafe() {
 			w.add("shard %d has %s", shard.ID, risk.Describe("replicas"))
 		}
-		isDue := slices.ContainsFunc(shard.Replicas, func(address string) bool { return l.needsRepair(state, address, now) })
-		if !isDue || state.Settings.RepairDelay == 0 || len(spares) == 0 || l.heartbeats.getLeaderReport(shard, now) == nil {
+		isDue := slices.ContainsFunc(shard.Replicas, func(address string) bool { return p.needsRepair(state, address, now) })
+		if !isDue || state.Settings.RepairDelay == 0 || len(spares) == 0 || p.heartbeats.getLeaderReport(shard, now) == nil {
 			continue
 		}
-		if replaced, _ := l.planRepair(state, planner, shard, spares, now); replaced == "" {
+		if replaced, _ := p.planRepair(state, planner, shard, spares, now); replaced == "" {
 			waitingShards = append(waitingShards, fmt.Sprint(shard.ID))
 		}
 	}

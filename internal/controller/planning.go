@@ -67,7 +67,7 @@ func (l *leader) createPlan(ctx context.Context, origin api.PlanOrigin, request 
 			return api.Plan{}, clusterstate.Refusef("shard %d cannot be drained: it has no serving leader", id)
 		}
 	}
-	spareBytes := l.measureSpareBytes(ctx)
+	spareBytes := l.migrations.measureSpareBytes(ctx)
 	var cluster *rebalance.Cluster
 	var settings api.Settings
 	l.machine.read(func(state *clusterstate.State) {

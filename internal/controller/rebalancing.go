@@ -29,7 +29,7 @@ func (l *leader) getLiveConditions(state *clusterstate.State, now time.Time) clu
 			return report != nil && report.Load.IsOverloaded()
 		},
 		IsCopying: func(id api.Epoch) bool {
-			report := l.drivers.get(id).report
+			report := l.migrations.drivers.get(id).report
 			isAlmostDone := report.Progress.RemainingSeconds > 0 && report.Progress.RemainingSeconds < moveStartupTime.Seconds()
 			return report.State == "" || report.State == api.MigrationConnecting || report.State == api.MigrationSnapshotting && !isAlmostDone
 		},
@@ -131,7 +131,7 @@ func (l *leader) findLastProgress(plan *api.Plan) (last time.Time) {
 	}
 	for index := range plan.Moves {
 		if move := &plan.Moves[index]; move.State == api.PlanRunning {
-			if progressAt := l.drivers.get(move.Migration).progressAt; progressAt.After(last) {
+			if progressAt := l.migrations.drivers.get(move.Migration).progressAt; progressAt.After(last) {
 				last = progressAt
 			}
 		}

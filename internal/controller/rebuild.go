@@ -1,10 +1,8 @@
 package controller
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -13,7 +11,6 @@ import (
 	"github.com/slotkv/slotkv/internal/base/concurrent"
 	"github.com/slotkv/slotkv/internal/controller/clusterstate"
 	"github.com/slotkv/slotkv/internal/rpc/api"
-	"github.com/slotkv/slotkv/internal/rpc/transport"
 )
 
 const (
@@ -27,116 +24,52 @@ const (
 	rebuildNoticeDuration = 10 * time.Minute
 )
 
-// staleness is the evidence that the replicated state is behind the cluster.
-type staleness struct {
-	reason string
-	// reporter is the peer address of the node that supplied it.
-	reporter string
-}
+// stateRebuilder restores a replicated state that is behind the cluster from the reports of the nodes.
+type stateRebuilder struct{ *term }
 
-// newError returns nil for a nil s, which is a current state.
-func (s *staleness) newError() error {
-	if s == nil {
-		return nil
-	}
-	return transport.Errorf(transport.CodeUnavailable, "the controllers are behind the cluster and are rebuilding their state from the nodes: %s", s.reason)
-}
-
-// checkStaleness fails while the state is behind the cluster, and starts a rebuild if heartbeat shows that.
-func (l *leader) checkStaleness(ctx context.Context, heartbeat api.Heartbeat) error {
-	findReason := func(state *clusterstate.State) (string, error) {
-		if rebuild, report := state.LastRebuild, heartbeat.Replica; rebuild != nil && report != nil && report.Leadership != nil &&
-			slices.Contains(rebuild.UnreportedShards, report.Shard) && time.Since(rebuild.Time).Abs() > unreportedShardRetryInterval {
-			return fmt.Sprintf("shard %d had not answered during the previous rebuild", report.Shard), nil
-		}
-		return state.FindStaleness(heartbeat), nil
-	}
-	reason, _ := readState(l, findReason)
-	if previous := l.staleness.Load(); reason != "" && previous != nil {
-		// The previous reporter may have stopped.
-		l.staleness.CompareAndSwap(previous, &staleness{reason: previous.reason, reporter: heartbeat.PeerAddress})
-	} else if reason != "" {
-		// A follower may have published a command that this replica has not applied, or it is deposed.
-		reason, err := queryState(ctx, l, findReason)
-		if err != nil {
-			return err
-		}
-		if reason != "" {
-			l.markStale(reason, heartbeat.PeerAddress)
-		}
-	}
-	l.checkHighestEpoch(heartbeat)
-	return l.staleness.Load().newError()
-}
-
-// markStale starts a rebuild, and reports false if one is under way.
-func (l *leader) markStale(reason, reporter string) bool {
-	isMarked := l.staleness.CompareAndSwap(nil, &staleness{reason: reason, reporter: reporter})
-	if isMarked {
-		l.config.Logger.Error("the controllers are behind the cluster", "reason", reason)
-	}
-	return isMarked
-}
-
-// checkCommand keeps a state that is behind from changing. A command that assigns an ID or releases
-// a replica first lets a new leader hear from the shards.
-func (l *leader) checkCommand(ctx context.Context, command clusterstate.Command) error {
-	switch command.(type) {
-	case clusterstate.Rebuild, clusterstate.AdoptCluster:
-		return nil
-	case clusterstate.Admit, clusterstate.AddShard, clusterstate.RemoveShard, clusterstate.ReplaceReplica, clusterstate.StartPlan:
-		l.waitForReports(ctx)
-	}
-	var err error
-	if _, addsShard := command.(clusterstate.AddShard); addsShard {
-		err = clock.Retry(ctx, reportingPeriod, reportPollInterval, l.checkShardIDsAreKnown)
-	}
-	return cmp.Or(l.staleness.Load().newError(), ctx.Err(), err)
-}
-
-func (l *leader) adoptCluster(ctx context.Context, request api.ClusterAdoption) (api.Empty, error) {
-	if err := l.commitIdempotent(ctx, clusterstate.AdoptCluster{ClusterID: request.ClusterID}); err != nil {
+func (r *stateRebuilder) adoptCluster(ctx context.Context, request api.ClusterAdoption) (api.Empty, error) {
+	if err := r.commitIdempotent(ctx, clusterstate.AdoptCluster{ClusterID: request.ClusterID}); err != nil {
 		return api.Empty{}, err
 	}
-	if isFormed, _ := readState(l, func(state *clusterstate.State) (bool, error) { return state.IsFormed(), nil }); isFormed {
+	if isFormed, _ := readState(r, func(state *clusterstate.State) (bool, error) { return state.IsFormed(), nil }); isFormed {
 		return api.Empty{}, nil
 	}
 	evidence := &staleness{reason: "the controllers started with empty directories", reporter: request.Node}
-	l.staleness.CompareAndSwap(nil, evidence)
+	r.staleness.CompareAndSwap(nil, evidence)
 	return api.Empty{}, evidence.newError() // The caller retries until the rebuild has committed.
 }
 
-func (l *leader) serveRebuildRequest(_ context.Context, request api.RebuildRequest) (api.Empty, error) {
-	l.requestRebuildOnce(request.Reason, request.Node)
+func (r *stateRebuilder) serveRebuildRequest(_ context.Context, request api.RebuildRequest) (api.Empty, error) {
+	r.requestRebuildOnce(request.Reason, request.Node)
 	return api.Empty{}, nil
 }
 
 // rebuildState collects the reports of the nodes if the state is behind, and commits what they hold.
-func (l *leader) rebuildState(ctx context.Context) error {
-	evidence := l.staleness.Load()
+func (r *stateRebuilder) rebuildState(ctx context.Context) error {
+	evidence := r.staleness.Load()
 	if evidence == nil {
 		return nil
 	}
-	command := l.collectNodeReports(ctx, evidence)
+	command := r.collectNodeReports(ctx, evidence)
 	err := errors.New("no node returned its ownership report")
 	if len(command.Nodes) > 0 {
-		err = l.commitIdempotent(ctx, command)
+		err = r.commitIdempotent(ctx, command)
 	}
 	if err != nil {
 		return errors.Join(err, clock.Sleep(ctx, rebuildRetryDelay))
 	}
-	l.staleness.Store(nil)
-	l.config.Logger.Warn("rebuilt the cluster state from the nodes", "node_count", len(command.Nodes), "reason", evidence.reason)
+	r.staleness.Store(nil)
+	r.config.Logger.Warn("rebuilt the cluster state from the nodes", "node_count", len(command.Nodes), "reason", evidence.reason)
 	return nil
 }
 
 // collectNodeReports asks the reporter, and then every node that the state or an answer names. The reporter
 // goes first, so that the others need not send the same map.
-func (l *leader) collectNodeReports(ctx context.Context, evidence *staleness) clusterstate.Rebuild {
+func (r *stateRebuilder) collectNodeReports(ctx context.Context, evidence *staleness) clusterstate.Rebuild {
 	command := clusterstate.Rebuild{Reason: evidence.reason}
 	var request api.NodeReportRequest
 	var named []string
-	l.machine.read(func(state *clusterstate.State) {
+	r.machine.read(func(state *clusterstate.State) {
 		request.MapVersion, named = state.Version, slices.Collect(maps.Keys(state.Nodes))
 	})
 	isAsked := map[string]bool{}
@@ -144,7 +77,7 @@ func (l *leader) collectNodeReports(ctx context.Context, evidence *staleness) cl
 		reports := concurrent.Collect(round, maxConcurrentNodeReports, func(address string) (api.NodeReport, error) {
 			ctx, cancel := context.WithTimeout(ctx, nodeReportTimeout)
 			defer cancel()
-			return api.GetNodeReport.Call(ctx, l.config.Endpoint, address, request)
+			return api.GetNodeReport.Call(ctx, r.config.Endpoint, address, request)
 		})
 		for _, address := range round {
 			isAsked[address] = true
@@ -162,8 +95,8 @@ func (l *leader) collectNodeReports(ctx context.Context, evidence *staleness) cl
 	}
 	command.DropDuplicateShards()
 	command.AssignUnownedSlots()
-	l.machine.read(command.TrimHistory)
-	l.machine.read(command.CompleteRecoveredShards)
+	r.machine.read(command.TrimHistory)
+	r.machine.read(command.CompleteRecoveredShards)
 	return command
 }
 
@@ -186,13 +119,13 @@ func listNamedNodes(report api.NodeReport) (addresses []string) {
 }
 
 // describeStaleness adds to status and warnings what the controllers know about their own state.
-func (l *leader) describeStaleness(state *clusterstate.State, status *api.ClusterStatus, warnings *warningList, now time.Time) {
-	if evidence := l.staleness.Load(); evidence != nil {
+func (r *stateRebuilder) describeStaleness(state *clusterstate.State, status *api.ClusterStatus, warnings *warningList, now time.Time) {
+	if evidence := r.staleness.Load(); evidence != nil {
 		status.IsReady = false
 		*warnings = slices.Insert(*warnings, 0, warning{"staleness", "the controllers are behind the cluster and are rebuilding their state from the nodes: " + evidence.reason})
 	}
 	for _, shard := range status.Shards {
-		if l.staleness.Load() != nil || !l.isShardConfirmed(state, shard.ID) {
+		if r.staleness.Load() != nil || !r.isShardConfirmed(state, shard.ID) {
 			status.UnconfirmedShards = append(status.UnconfirmedShards, shard.ID)
 		}
 	}
@@ -207,7 +140,7 @@ func (l *leader) describeStaleness(state *clusterstate.State, status *api.Cluste
 		}
 	}
 	for _, node := range state.ListNodes() {
-		heartbeat := l.heartbeats.get(node.PeerAddress)
+		heartbeat := r.heartbeats.get(node.PeerAddress)
 		if !node.IsDown && keepsUnlistedReplica(node, heartbeat.Heartbeat) {
 			warnings.add("node %s keeps its replica of shard %d until that shard confirms its release", node.ClientAddress, heartbeat.Replica.Shard)
 		}

@@ -18,7 +18,7 @@ const maxConcurrentRepairs = 16
 // spare could have separated from the shard's other replicas for that long. It repairs only
 // shards that are serving, so a controller that is itself cut off changes nothing.
 type repairer struct {
-	*leader
+	*replicaPlacer
 	// improvableSince has the shards whose placement a running spare can improve.
 	improvableSince map[api.ShardID]time.Time
 }
@@ -73,16 +73,16 @@ func listSpareIdentities(state *clusterstate.State, addresses []string) (spares 
 }
 
 // planRepair returns the peer addresses of a replica of shard and of the spare to replace it, or empty ones.
-func (l *leader) planRepair(
+func (p *replicaPlacer) planRepair(
 	state *clusterstate.State, planner *placement.Planner, shard *clusterstate.Shard, spares []api.NodeIdentity, now time.Time,
 ) (replaced, spare string) {
-	report := l.heartbeats.getLeaderReport(shard, now)
+	report := p.heartbeats.getLeaderReport(shard, now)
 	if report == nil || len(spares) == 0 {
 		return "", ""
 	}
 	replicas, isSettled := state.ListIdentities(shard.Replicas), len(shard.Retiring) == 0
 	for index, address := range shard.Replicas {
-		if l.needsRepair(state, address, now) {
+		if p.needsRepair(state, address, now) {
 			choice := planner.ChooseReplacement(slices.Concat(replicas[:index], replicas[index+1:]), replicas[index], spares)
 			// A replica that is down must be replaced before one that runs.
 			if choice.IsAcceptable && (replaced == "" || state.Nodes[address].IsDown) {
@@ -134,20 +134,20 @@ func (r *repairer) repairReplica(ctx context.Context, address string) error {
 	return r.commitIdempotent(ctx, r.newReplacement(replaced, spare, faults))
 }
 
-func (l *leader) needsRepair(state *clusterstate.State, address string, now time.Time) bool {
+func (p *replicaPlacer) needsRepair(state *clusterstate.State, address string, now time.Time) bool {
 	node, delay := state.Nodes[address], state.Settings.RepairDelay
 	if node == nil || node.Shard == nil {
 		return false
 	}
-	return node.IsDown && l.heartbeats.measureSilence(address, now) > delay || l.heartbeats.measureCrashLoop(address) > delay ||
-		l.isBlockingRepair(state, state.Shards[*node.Shard], address, now)
+	return node.IsDown && p.heartbeats.measureSilence(address, now) > delay || p.heartbeats.measureCrashLoop(address) > delay ||
+		p.isBlockingRepair(state, state.Shards[*node.Shard], address, now)
 }
 
 // isBlockingRepair reports whether the node at address should take over from a replica that is down, has no vote yet,
 // and has a full disk or an unreleased replica.
-func (l *leader) isBlockingRepair(state *clusterstate.State, shard *clusterstate.Shard, address string, now time.Time) bool {
-	report, leadership := l.heartbeats.get(address).Replica, l.heartbeats.getLeaderReport(shard, now)
-	return (report != nil && report.IsDiskFull || l.isReleaseOverdue(address)) &&
+func (p *replicaPlacer) isBlockingRepair(state *clusterstate.State, shard *clusterstate.Shard, address string, now time.Time) bool {
+	report, leadership := p.heartbeats.get(address).Replica, p.heartbeats.getLeaderReport(shard, now)
+	return (report != nil && report.IsDiskFull || p.nodes.isReleaseOverdue(address)) &&
 		leadership != nil && !slices.Contains(leadership.Voters, address) &&
 		slices.ContainsFunc(shard.Retiring, func(retiring string) bool { return state.Nodes[retiring].IsDown })
 }

@@ -16,6 +16,7 @@ import (
 // repairTest has one shard, whose first replica leads.
 type repairTest struct {
 	*repairer
+	leader   *leader
 	t        *testing.T
 	replicas []string
 }
@@ -23,7 +24,7 @@ type repairTest struct {
 // startRepairTest puts the replicas on the machines a, b and c.
 func startRepairTest(t *testing.T, zones ...string) *repairTest {
 	l, _ := startControllers(t)
-	r := &repairTest{repairer: &repairer{leader: l}, t: t}
+	r := &repairTest{repairer: &repairer{replicaPlacer: l.placer}, leader: l, t: t}
 	for index, machine := range []string{"a", "b", "c"} {
 		r.replicas = append(r.replicas, r.registerNode(machine, zones[index], new(api.ShardID(0)), true))
 	}
@@ -105,7 +106,7 @@ func TestUnsafeShardNeedsAnOverrideAndGetsNoSlots(t *testing.T) {
 		require.EqualValues(t, 1, shard.ID)
 	}
 	r.machine.read(func(state *clusterstate.State) {
-		shards := r.describeForPlanner(state, api.LoadReport{}, nil, api.OriginOperator, nil).Shards
+		shards := r.leader.describeForPlanner(state, api.LoadReport{}, nil, api.OriginOperator, nil).Shards
 		require.Equal(t, []bool{false, true}, []bool{shards[0].HasWorsePlacement, shards[1].HasWorsePlacement})
 	})
 }

@@ -15,34 +15,34 @@ type replicaLag struct {
 }
 
 // recordLag compares a heartbeat on arrival with the leader's earlier one, so that its age never counts as lag.
-func (l *leader) recordLag(state *clusterstate.State, heartbeat api.Heartbeat, now time.Time) {
+func (r *nodeRegistry) recordLag(state *clusterstate.State, heartbeat api.Heartbeat, now time.Time) {
 	if report := heartbeat.Replica; report != nil && state.Shards[report.Shard] != nil {
-		leaderReport := l.heartbeats.get(state.Shards[report.Shard].Leader).Replica
+		leaderReport := r.heartbeats.get(state.Shards[report.Shard].Leader).Replica
 		if leaderReport != nil && report.AppliedIndex < leaderReport.AppliedIndex {
-			lag, wasBehind := l.getLag(heartbeat.PeerAddress)
+			lag, wasBehind := r.getLag(heartbeat.PeerAddress)
 			if !wasBehind || lag.appliedIndex != report.AppliedIndex {
 				lag = replicaLag{appliedIndex: report.AppliedIndex, reportedAt: now}
 			}
 			lag.isFarBehind = report.AppliedIndex+api.MaxReadyLagEntries < leaderReport.AppliedIndex
 			lag.isStalled = now.Sub(lag.reportedAt) > nodeTimeout
-			l.laggingReplicas.Store(heartbeat.PeerAddress, lag)
+			r.laggingReplicas.Store(heartbeat.PeerAddress, lag)
 			return
 		}
 	}
-	l.laggingReplicas.Delete(heartbeat.PeerAddress)
+	r.laggingReplicas.Delete(heartbeat.PeerAddress)
 }
 
-func (l *leader) getLag(peerAddress string) (lag replicaLag, isBehind bool) {
-	stored, _ := l.laggingReplicas.Load(peerAddress)
+func (r *nodeRegistry) getLag(peerAddress string) (lag replicaLag, isBehind bool) {
+	stored, _ := r.laggingReplicas.Load(peerAddress)
 	lag, isBehind = stored.(replicaLag)
 	return lag, isBehind
 }
 
 // addReplicaWarning reports lag only if the replica has no more specific warning.
-func (l *leader) addReplicaWarning(w *warningList, shard *api.ShardStatus, node api.NodeStatus) {
+func (r *nodeRegistry) addReplicaWarning(w *warningList, shard *api.ShardStatus, node api.NodeStatus) {
 	previousCount := len(*w)
-	w.addReplica(shard, node, l.heartbeats.get(node.PeerAddress).Heartbeat)
-	switch lag, _ := l.getLag(node.PeerAddress); {
+	w.addReplica(shard, node, r.heartbeats.get(node.PeerAddress).Heartbeat)
+	switch lag, _ := r.getLag(node.PeerAddress); {
 	case len(*w) > previousCount:
 	case lag.isStalled:
 		w.add("replica %s of shard %d is behind its leader and applies no entries", node.ClientAddress, shard.ID)

@@ -11,14 +11,14 @@ import (
 )
 
 func TestLaggingReplicaRaisesAWarning(t *testing.T) {
-	state, l := clusterstate.New(), &leader{heartbeats: newHeartbeatTable(time.Now())}
+	state, l := clusterstate.New(), newTestLeader(&term{heartbeats: newHeartbeatTable(time.Now())})
 	state.Shards[0] = &clusterstate.Shard{ShardRecord: api.ShardRecord{Leader: "a"}}
 	now := time.Now()
 	reportIndex := func(address string, appliedIndex uint64) (warnings warningList) {
 		heartbeat := api.Heartbeat{PeerAddress: address, Replica: &api.ReplicaReport{Leader: "a", AppliedIndex: appliedIndex}}
-		l.recordLag(state, heartbeat, now)
+		l.nodes.recordLag(state, heartbeat, now)
 		l.heartbeats.record(heartbeat, time.Now())
-		l.addReplicaWarning(&warnings, &api.ShardStatus{}, api.NodeStatus{NodeIdentity: api.NodeIdentity{PeerAddress: "b"}})
+		l.nodes.addReplicaWarning(&warnings, &api.ShardStatus{}, api.NodeStatus{NodeIdentity: api.NodeIdentity{PeerAddress: "b"}})
 		return warnings
 	}
 	require.Empty(t, reportIndex("b", 1))

@@ -34,17 +34,6 @@ type sessionServer struct {
 	announced    chan struct{}
 }
 
-// announceLeadership takes a term of 0 when the leadership has ended.
-func (s *sessionServer) announceLeadership(term uint64, silentControllers []string) {
-	line := string(encodeLine(api.ControllerMessage{LeaderTerm: &term, SilentControllers: silentControllers}))
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if line != s.announcement {
-		close(s.announced)
-		s.announcement, s.announced = line, make(chan struct{})
-	}
-}
-
 func (s *sessionServer) pushAnnouncements(ctx context.Context, connection net.Conn) {
 	for {
 		s.feed.nodeTraffic.YieldProcessor()
@@ -64,7 +53,7 @@ func (s *sessionServer) pushAnnouncements(ctx context.Context, connection net.Co
 
 func (l *leader) announceLeadership(context.Context) error {
 	var silentControllers []string
-	for _, controller := range l.listControllers() {
+	for _, controller := range l.group.listControllers() {
 		if controller.IsDown {
 			silentControllers = append(silentControllers, controller.Address)
 		}
@@ -134,7 +123,7 @@ func (c *controller) isOwnCluster(id string) (isOwn bool) {
 func (c *controller) answerHeartbeat(ctx context.Context, heartbeat api.Heartbeat) (api.HeartbeatReply, error) {
 	l, refusal := c.getLeader()
 	if refusal == nil {
-		return l.receiveHeartbeat(ctx, heartbeat)
+		return l.nodes.receiveHeartbeat(ctx, heartbeat)
 	}
 	ctx, cancel := context.WithTimeout(ctx, relayTimeout)
 	defer cancel()

@@ -9,19 +9,19 @@ import (
 
 // receiveSlowestRequests keeps the figure of an active migration with its driver. That of a finished one is
 // committed as a repeated FinishMigration, which earlier versions of the controller ignore.
-func (l *leader) receiveSlowestRequests(ctx context.Context, requests []api.SlowestRequest) ([]api.SlowestRequest, error) {
+func (m *migrationCoordinator) receiveSlowestRequests(ctx context.Context, requests []api.SlowestRequest) ([]api.SlowestRequest, error) {
 	for index, request := range requests {
 		micros := request.Duration.Microseconds()
 		var update *clusterstate.FinishMigration
-		l.machine.read(func(state *clusterstate.State) {
+		m.machine.read(func(state *clusterstate.State) {
 			requests[index].IsStored = state.FindActiveMigration(request.ID) == nil
 			if finished := state.FindFinishedMigration(request.ID); finished != nil && finished.Progress.SlowestRequestMicros < micros {
 				update = &clusterstate.FinishMigration{ID: request.ID, State: finished.State, Progress: api.MigrationProgress{SlowestRequestMicros: micros}}
 			}
 		})
-		l.drivers.recordSlowestRequest(request.ID, micros)
+		m.drivers.recordSlowestRequest(request.ID, micros)
 		if update != nil {
-			if err := l.commitIdempotent(ctx, *update); err != nil {
+			if err := m.commitIdempotent(ctx, *update); err != nil {
 				return nil, err
 			}
 		}

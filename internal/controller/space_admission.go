@@ -32,10 +32,10 @@ type importDemand struct {
 
 // admitWithinSpace admits request unless its data cannot fit on a replica of a destination. A
 // replica that does not answer refuses nothing, because the import itself stops at the reserve.
-func (l *leader) admitWithinSpace(ctx context.Context, request api.AdmitRequest) ([]api.Migration, error) {
-	l.admissionMutex.Lock()
-	defer l.admissionMutex.Unlock()
-	demands, err := readState(l, func(state *clusterstate.State) ([]importDemand, error) {
+func (m *migrationCoordinator) admitWithinSpace(ctx context.Context, request api.AdmitRequest) ([]api.Migration, error) {
+	m.admissionMutex.Lock()
+	defer m.admissionMutex.Unlock()
+	demands, err := readState(m, func(state *clusterstate.State) ([]importDemand, error) {
 		specs, err := clusterstate.Admit(request).SplitBySource(state)
 		if _, isApplied := state.FindReceipt(request.RequestID); isApplied || err != nil {
 			return nil, nil // Admit answers a request that is invalid or already admitted.
@@ -49,11 +49,11 @@ func (l *leader) admitWithinSpace(ctx context.Context, request api.AdmitRequest)
 	for _, demand := range demands {
 		queries = append(append(queries, demand.destination...), slices.Concat(demand.sources...)...)
 	}
-	reports := l.measureSpace(ctx, queries)
+	reports := m.measureSpace(ctx, queries)
 	if err := checkSpace(demands, reports); err != nil {
 		return nil, err
 	}
-	return l.admitMigrations(ctx, request)
+	return m.admitMigrations(ctx, request)
 }
 
 func collectImportDemands(state *clusterstate.State, specs []api.MigrationSpec) (demands []importDemand) {
@@ -102,24 +102,24 @@ func listSpaceQueries(state *clusterstate.State, id api.ShardID, slots slot.Set)
 }
 
 // measureSpace returns the answers to queries. A replica that does not answer has no entry.
-func (l *leader) measureSpace(ctx context.Context, queries []spaceQuery) map[spaceQuery]*api.SpaceReport {
+func (m *migrationCoordinator) measureSpace(ctx context.Context, queries []spaceQuery) map[spaceQuery]*api.SpaceReport {
 	ctx, cancel := context.WithTimeout(ctx, spaceCallTimeout)
 	defer cancel()
 	return concurrent.Collect(queries, maxConcurrentCalls, func(query spaceQuery) (api.SpaceReport, error) {
-		return api.MeasureSpace.Call(ctx, l.config.Endpoint, query.address, query.SpaceRequest)
+		return api.MeasureSpace.Call(ctx, m.config.Endpoint, query.address, query.SpaceRequest)
 	})
 }
 
 // measureSpareBytes returns how much imports may add on each replica that answers, by peer address.
-func (l *leader) measureSpareBytes(ctx context.Context) map[string]int64 {
+func (m *migrationCoordinator) measureSpareBytes(ctx context.Context) map[string]int64 {
 	var queries []spaceQuery
-	l.machine.read(func(state *clusterstate.State) {
+	m.machine.read(func(state *clusterstate.State) {
 		for id := range state.Shards {
 			queries = append(queries, listSpaceQueries(state, id, slot.Set{})...)
 		}
 	})
 	spareBytes := map[string]int64{}
-	for query, report := range l.measureSpace(ctx, queries) {
+	for query, report := range m.measureSpace(ctx, queries) {
 		spareBytes[query.address] = max(report.SpareBytes, 0)
 	}
 	return spareBytes

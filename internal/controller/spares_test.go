@@ -54,7 +54,7 @@ func TestRepairAndReplacementSkipUnusableSpares(t *testing.T) {
 		registerNode("c", nil, api.MemberHealth{Process: current, UnreachablePeers: replicas[:1]}, 2*storedBytes)
 		unreleased := l.heartbeats.get(registerNode("c", nil, api.MemberHealth{Process: current}, 2*storedBytes)).Heartbeat
 		unreleased.Replica = &api.ReplicaReport{}
-		_, err := l.receiveHeartbeat(t.Context(), unreleased)
+		_, err := l.nodes.receiveHeartbeat(t.Context(), unreleased)
 		require.NoError(t, err)
 		l.heartbeats.record(unreleased, receivedAt)
 		spareMachine = "c"
@@ -62,9 +62,9 @@ func TestRepairAndReplacementSkipUnusableSpares(t *testing.T) {
 		var shard api.ShardRecord
 		replicatest.WaitUntil(t, "a spare is chosen", func() bool {
 			if isAutomatic {
-				_ = (&repairer{leader: l}).runOnce(t.Context())
+				_ = (&repairer{replicaPlacer: l.placer}).runOnce(t.Context())
 			} else {
-				_, _ = l.replaceReplica(t.Context(), api.ReplaceReplicaRequest{Node: replicas[2]})
+				_, _ = l.placer.replaceReplica(t.Context(), api.ReplaceReplicaRequest{Node: replicas[2]})
 			}
 			shard, _ = l.getShardRecord(0)
 			return len(shard.Retiring) > 0
@@ -76,7 +76,7 @@ func TestRepairAndReplacementSkipUnusableSpares(t *testing.T) {
 func TestWaitingNodeFollowsItsCorrectedShard(t *testing.T) {
 	l, _ := startControllers(t)
 	registerNode := func(address string, shard *api.ShardID) {
-		_, err := l.registerNode(t.Context(), api.RegisterRequest{NodeIdentity: api.NodeIdentity{PeerAddress: address, ClientAddress: address}, Shard: shard})
+		_, err := l.nodes.registerNode(t.Context(), api.RegisterRequest{NodeIdentity: api.NodeIdentity{PeerAddress: address, ClientAddress: address}, Shard: shard})
 		require.NoError(t, err)
 	}
 	addresses := []string{"127.0.0.1:1", "127.0.0.1:2", "127.0.0.1:3"}
@@ -95,11 +95,11 @@ func TestSpareJoinsNoShardBetweenTheCheckAndTheGrantOfItsStop(t *testing.T) {
 	// choiceTimeout ends the wait for a choice of spares that correctly waits for the grant.
 	const choiceTimeout = 300 * time.Millisecond
 	for name, chooseSpares := range map[string]func(ctx context.Context, l *leader, deadNode string){
-		"shard add": func(ctx context.Context, l *leader, _ string) { _, _ = l.addShard(ctx, api.AddShardRequest{}) },
+		"shard add": func(ctx context.Context, l *leader, _ string) { _, _ = l.placer.addShard(ctx, api.AddShardRequest{}) },
 		"replacement": func(ctx context.Context, l *leader, deadNode string) {
-			_, _ = l.replaceReplica(ctx, api.ReplaceReplicaRequest{Node: deadNode})
+			_, _ = l.placer.replaceReplica(ctx, api.ReplaceReplicaRequest{Node: deadNode})
 		},
-		"repair": func(ctx context.Context, l *leader, _ string) { _ = (&repairer{leader: l}).runOnce(ctx) },
+		"repair": func(ctx context.Context, l *leader, _ string) { _ = (&repairer{replicaPlacer: l.placer}).runOnce(ctx) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			l, _ := startControllers(t)
@@ -140,7 +140,7 @@ func TestSpareJoinsNoShardBetweenTheCheckAndTheGrantOfItsStop(t *testing.T) {
 			l.heartbeats.record(api.Heartbeat{PeerAddress: replicas[0], Replica: report}, receivedAt)
 			l.reportedShards.Store(api.ShardID(0), true)
 
-			verdict, err := l.reserveStop(t.Context(), api.ReserveStopRequest{StopRequest: api.StopRequest{Addresses: spares}, Duration: time.Minute})
+			verdict, err := l.stops.reserveStop(t.Context(), api.ReserveStopRequest{StopRequest: api.StopRequest{Addresses: spares}, Duration: time.Minute})
 			require.NoError(t, err)
 			require.Empty(t, verdict.Obstacles)
 			select {
@@ -148,7 +148,7 @@ func TestSpareJoinsNoShardBetweenTheCheckAndTheGrantOfItsStop(t *testing.T) {
 			case <-time.After(time.Minute):
 				require.FailNow(t, "the choice of spares has not ended")
 			}
-			require.ElementsMatch(t, spares, l.listRunningSpares())
+			require.ElementsMatch(t, spares, l.placer.listRunningSpares())
 		})
 	}
 }

@@ -24,27 +24,12 @@ func (l *leader) getStatus(ctx context.Context, _ api.Empty) (api.ClusterStatus,
 }
 
 func (l *leader) newStatusQuery() func(*clusterstate.State) (api.ClusterStatus, error) {
-	controllers, clusterVersion := l.listControllers(), l.replica.GetClusterVersion()
+	controllers, clusterVersion := l.group.listControllers(), l.replica.GetClusterVersion()
 	return func(state *clusterstate.State) (api.ClusterStatus, error) {
 		status := l.describeCluster(state, controllers, time.Now())
 		status.ControllerClusterVersion, status.CatalogVersion = clusterVersion, state.Catalog.GetVersion()
 		return status, nil
 	}
-}
-
-func (l *leader) waitForReports(ctx context.Context) {
-	for time.Since(l.startedAt) < reportingPeriod && ctx.Err() == nil && l.isAwaitingReports() {
-		time.Sleep(reportPollInterval)
-	}
-}
-
-func (l *leader) isAwaitingReports() (isAwaiting bool) {
-	l.machine.read(func(state *clusterstate.State) {
-		for _, shard := range state.Shards {
-			isAwaiting = isAwaiting || l.heartbeats.getLeaderReport(shard, time.Now()) == nil
-		}
-	})
-	return isAwaiting
 }
 
 func (l *leader) describeCluster(state *clusterstate.State, controllers []api.ControllerStatus, now time.Time) api.ClusterStatus {
@@ -53,7 +38,7 @@ func (l *leader) describeCluster(state *clusterstate.State, controllers []api.Co
 		MapVersion:           state.Version,
 		Epoch:                state.Epoch,
 		IsFormed:             state.IsFormed(),
-		IsReady:              state.IsFormed() && !l.hasStuckHandoff(state, now),
+		IsReady:              state.IsFormed() && !l.migrations.hasStuckHandoff(state, now),
 		Controllers:          controllers,
 		Shards:               []api.ShardStatus{},
 		Spares:               []api.NodeStatus{},
@@ -86,7 +71,7 @@ func (l *leader) describeCluster(state *clusterstate.State, controllers []api.Co
 		}
 	}
 	warnings := l.listWarnings(state, &status, now)
-	l.describeStaleness(state, &status, &warnings, now)
+	l.rebuilder.describeStaleness(state, &status, &warnings, now)
 	status.Warnings, status.WarningOnsets = warnings.listTexts(), l.onsets.update(warnings, l.startedAt, now)
 	return status
 }

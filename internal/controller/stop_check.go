@@ -7,6 +7,7 @@ import (
 	"net"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -16,25 +17,34 @@ import (
 	"github.com/slotkv/slotkv/internal/rpc/api"
 )
 
-func (l *leader) checkStop(ctx context.Context, request api.StopRequest) (api.StopVerdict, error) {
-	return l.findStopObstacles(ctx, api.ReserveStopRequest{StopRequest: request})
+// stopCoordinator decides whether processes may stop, and reserves their stops.
+type stopCoordinator struct {
+	*term
+	// reservationMutex makes each reservation of a stop count the earlier ones, and orders it with each choice of spares.
+	reservationMutex sync.Mutex
+	// stopGrantedAt maps a peer address to its last reservation in this term. reservationMutex guards it.
+	stopGrantedAt map[string]time.Time
+}
+
+func (s *stopCoordinator) checkStop(ctx context.Context, request api.StopRequest) (api.StopVerdict, error) {
+	return s.findStopObstacles(ctx, api.ReserveStopRequest{StopRequest: request})
 }
 
 // findStopObstacles uses no heartbeat, because the newest one may be seconds old. request.Duration is 0 for a query.
-func (l *leader) findStopObstacles(ctx context.Context, request api.ReserveStopRequest) (verdict api.StopVerdict, err error) {
-	if err := l.staleness.Load().newError(); err != nil {
+func (s *stopCoordinator) findStopObstacles(ctx context.Context, request api.ReserveStopRequest) (verdict api.StopVerdict, err error) {
+	if err := s.staleness.Load().newError(); err != nil {
 		return verdict, err
 	}
-	groups, err := queryState(ctx, l, func(state *clusterstate.State) ([]health.Group, error) {
-		selected, err := l.selectProcesses(state, request.StopRequest)
+	groups, err := queryState(ctx, s, func(state *clusterstate.State) ([]health.Group, error) {
+		selected, err := s.selectProcesses(state, request.StopRequest)
 		verdict.Processes = slices.Sorted(maps.Values(selected))
-		return listAffectedGroups(state, l.config.Controllers, selected, request, time.Now()), err
+		return listAffectedGroups(state, s.config.Controllers, selected, request, time.Now()), err
 	})
 	if err != nil {
 		return verdict, err
 	}
 	ask := func(addresses []string, request api.HealthRequest) health.Answers {
-		return health.AskMembers(ctx, l.config.Endpoint, addresses, request)
+		return health.AskMembers(ctx, s.config.Endpoint, addresses, request)
 	}
 	obstacles, isPermanent := make([]string, len(groups)), make([]bool, len(groups))
 	var checks errgroup.Group
@@ -52,8 +62,8 @@ func (l *leader) findStopObstacles(ctx context.Context, request api.ReserveStopR
 }
 
 // selectProcesses maps the peer address of each process in request to the address that the status shows.
-func (l *leader) selectProcesses(state *clusterstate.State, request api.StopRequest) (map[string]string, error) {
-	selected, controllers := map[string]string{}, l.config.Controllers
+func (s *stopCoordinator) selectProcesses(state *clusterstate.State, request api.StopRequest) (map[string]string, error) {
+	selected, controllers := map[string]string{}, s.config.Controllers
 	for _, address := range request.Addresses {
 		if node, err := state.FindNode(address); err == nil {
 			selected[node.PeerAddress] = node.ClientAddress
@@ -65,7 +75,7 @@ func (l *leader) selectProcesses(state *clusterstate.State, request api.StopRequ
 	}
 	for _, machine := range request.Machines {
 		processes := listMachineProcesses(state, controllers, machine)
-		for address, answer := range *l.controllerHealth.Load() {
+		for address, answer := range *s.controllerHealth.Load() {
 			if answer != nil && answer.Process.Machine != "" && api.NormalizeLabel(answer.Process.Machine) == api.NormalizeLabel(machine) {
 				processes[address] = address
 			}

@@ -30,7 +30,7 @@ func startHealthyControllers(t *testing.T, startedAt time.Time) *leader {
 
 func tryReservation(t *testing.T, l *leader, controllerIndex int, holderID string) bool {
 	request := api.StopRequest{Addresses: []string{l.config.Controllers[controllerIndex]}}
-	verdict, err := l.reserveStop(t.Context(), api.ReserveStopRequest{StopRequest: request, Duration: time.Hour, HolderID: holderID})
+	verdict, err := l.stops.reserveStop(t.Context(), api.ReserveStopRequest{StopRequest: request, Duration: time.Hour, HolderID: holderID})
 	require.NoError(t, err)
 	return len(verdict.Obstacles) == 0
 }
@@ -68,10 +68,10 @@ func TestReservationExpiresOnlyByTheElapsedTimeOfALeader(t *testing.T) {
 	})
 	require.True(t, isReserved, "a clock that is ahead ends the reservation")
 	successor := newLeader(l.controller, l.leaderTerm)
-	require.NoError(t, successor.expireStopReservations(t.Context()))
+	require.NoError(t, successor.stops.expireStopReservations(t.Context()))
 	require.False(t, tryReservation(t, successor, 1, "second"))
 	successor.startedAt = successor.startedAt.Add(-time.Hour)
-	require.NoError(t, successor.expireStopReservations(t.Context()))
+	require.NoError(t, successor.stops.expireStopReservations(t.Context()))
 	waitForReservation(t, successor, 1, "second")
 }
 

@@ -18,27 +18,27 @@ const processStartDelay = 500 * time.Millisecond
 
 // reserveStop is checkStop that also commits a reservation if there is no obstacle. The reservation is
 // replicated, because the process that stops may be this leader.
-func (l *leader) reserveStop(ctx context.Context, request api.ReserveStopRequest) (api.StopVerdict, error) {
+func (s *stopCoordinator) reserveStop(ctx context.Context, request api.ReserveStopRequest) (api.StopVerdict, error) {
 	if request.Duration <= 0 || request.Duration > api.MaxStopReservation {
 		return api.StopVerdict{}, clusterstate.Refusef("the duration of the reservation is %v, expected above 0 and at most %v", request.Duration, api.MaxStopReservation)
 	}
-	l.reservationMutex.Lock()
-	defer l.reservationMutex.Unlock()
-	verdict, err := l.findStopObstacles(ctx, request)
+	s.reservationMutex.Lock()
+	defer s.reservationMutex.Unlock()
+	verdict, err := s.findStopObstacles(ctx, request)
 	if err != nil || len(verdict.Obstacles) > 0 {
 		return verdict, err
 	}
-	selected, err := readState(l, func(state *clusterstate.State) (map[string]string, error) {
-		return l.selectProcesses(state, request.StopRequest)
+	selected, err := readState(s, func(state *clusterstate.State) (map[string]string, error) {
+		return s.selectProcesses(state, request.StopRequest)
 	})
 	if err != nil {
 		return verdict, err
 	}
 	addresses := slices.Sorted(maps.Keys(selected))
-	answers := health.AskMembers(ctx, l.config.Endpoint, addresses, api.HealthRequest{})
+	answers := health.AskMembers(ctx, s.config.Endpoint, addresses, api.HealthRequest{})
 	if len(answers) < len(addresses) && clock.Sleep(ctx, processStartDelay) == nil {
-		answers = health.AskMembers(ctx, l.config.Endpoint, addresses, api.HealthRequest{})
-		if verdict, err = l.findStopObstacles(ctx, request); err != nil || len(verdict.Obstacles) > 0 {
+		answers = health.AskMembers(ctx, s.config.Endpoint, addresses, api.HealthRequest{})
+		if verdict, err = s.findStopObstacles(ctx, request); err != nil || len(verdict.Obstacles) > 0 {
 			return verdict, err
 		}
 	}
@@ -48,19 +48,19 @@ func (l *leader) reserveStop(ctx context.Context, request api.ReserveStopRequest
 		if answer := answers[address]; answer != nil {
 			grant.RunningProcess = answer.Process.ProcessIdentity
 		}
-		grants[address], l.stopGrantedAt[address] = grant, now
+		grants[address], s.stopGrantedAt[address] = grant, now
 	}
-	return verdict, l.commitIdempotent(ctx, clusterstate.Observe{GrantedStops: grants})
+	return verdict, s.commitIdempotent(ctx, clusterstate.Observe{GrantedStops: grants})
 }
 
 // expireStopReservations uses only this leader's monotonic clock, so an inherited reservation starts its duration again.
-func (l *leader) expireStopReservations(ctx context.Context) error {
-	l.reservationMutex.Lock()
-	defer l.reservationMutex.Unlock()
+func (s *stopCoordinator) expireStopReservations(ctx context.Context) error {
+	s.reservationMutex.Lock()
+	defer s.reservationMutex.Unlock()
 	var expired []string
-	l.machine.read(func(state *clusterstate.State) {
+	s.machine.read(func(state *clusterstate.State) {
 		for address, reservation := range state.StopReservations {
-			if grant := reservation.Grant; grant != nil && time.Since(cmp.Or(l.stopGrantedAt[address], l.startedAt)) >= grant.Duration {
+			if grant := reservation.Grant; grant != nil && time.Since(cmp.Or(s.stopGrantedAt[address], s.startedAt)) >= grant.Duration {
 				expired = append(expired, address)
 			}
 		}
@@ -68,5 +68,5 @@ func (l *leader) expireStopReservations(ctx context.Context) error {
 	if len(expired) == 0 {
 		return nil
 	}
-	return l.commitIdempotent(ctx, clusterstate.Observe{ExpiredStops: expired})
+	return s.commitIdempotent(ctx, clusterstate.Observe{ExpiredStops: expired})
 }

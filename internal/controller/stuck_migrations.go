@@ -28,9 +28,9 @@ func hasProgressed(previous, current api.Migration) bool {
 }
 
 // hasStuckHandoff reports whether a source has given up slots that its destination is not known to serve.
-func (l *leader) hasStuckHandoff(state *clusterstate.State, now time.Time) bool {
+func (m *migrationCoordinator) hasStuckHandoff(state *clusterstate.State, now time.Time) bool {
 	return slices.ContainsFunc(state.ActiveMigrations, func(migration *clusterstate.Migration) bool {
-		d := l.drivers.get(migration.ID)
+		d := m.drivers.get(migration.ID)
 		return d.report.State == api.MigrationHandedOff && d.isStuck(now)
 	})
 }
@@ -44,9 +44,9 @@ func (d *driver) isStuck(now time.Time) bool {
 }
 
 // addStuckMigrations adds a warning for each active migration without recent progress.
-func (l *leader) addStuckMigrations(w *warningList, state *clusterstate.State, now time.Time) {
+func (m *migrationCoordinator) addStuckMigrations(w *warningList, state *clusterstate.State, now time.Time) {
 	for _, migration := range state.ActiveMigrations {
-		d := l.drivers.get(migration.ID)
+		d := m.drivers.get(migration.ID)
 		if !d.isStuck(now) {
 			continue
 		}

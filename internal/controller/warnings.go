@@ -44,20 +44,20 @@ func (l *leader) listWarnings(state *clusterstate.State, status *api.ClusterStat
 	warnings := warningList{}
 	warnings.addUnformedShards(state)
 	warnings.addUnavailableSlots(status.Shards)
-	isExplained := l.addOutageWarnings(&warnings, now)
+	isExplained := l.failures.addOutageWarnings(&warnings, now)
 	for _, shard := range status.Shards {
 		for _, node := range shard.Replicas {
 			if !isExplained(node) {
-				l.addReplicaWarning(&warnings, &shard, node)
+				l.nodes.addReplicaWarning(&warnings, &shard, node)
 			}
 		}
 	}
 	l.addControllerWarnings(&warnings, status.Controllers)
-	l.addCatalogWarning(&warnings, state)
-	l.addStuckMigrations(&warnings, state, now)
+	l.catalog.addCatalogWarning(&warnings, state)
+	l.migrations.addStuckMigrations(&warnings, state, now)
 	warnings.addSpares(status, l.heartbeats, isExplained)
 	l.addProcessWarnings(&warnings, state)
-	l.addPlacementWarnings(&warnings, state, status.Controllers, now)
+	l.placer.addPlacementWarnings(&warnings, state, status.Controllers, now)
 	if explanation := l.imbalanceExplanation.Load(); explanation != nil && *explanation != "" {
 		warnings.addVarying("imbalance", "%s", *explanation)
 	}

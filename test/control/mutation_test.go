@@ -36,7 +36,7 @@ var mutants = map[string]struct{ file, original, replacement, test string }{
 		"node/controllerclient/session/pool.go", "case p.mapSource == source", "case false", "TestNodesLeaveTheMap",
 	},
 	"a silent controller is not named": {
-		"controller/sessions.go", "if controller.IsDown {", "if false {", "TestNodesLeaveTheMap",
+		"controller/controllers.go", "if controller.IsDown {", "if false {", "TestNodesLeaveTheMap",
 	},
 	"no election is broadcast": {
 		"node/controllerclient/broadcast/service.go", "maxReportCount = 4", "maxReportCount = 0", "TestMapsFollowElections",

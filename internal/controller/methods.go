@@ -1,0 +1,80 @@
+package controller
+
+import (
+	"context"
+
+	"github.com/slotkv/slotkv/internal/controller/health"
+	"github.com/slotkv/slotkv/internal/rpc/api"
+	"github.com/slotkv/slotkv/internal/rpc/transport"
+)
+
+func (c *controller) registerMethods() {
+	member := health.Member{Endpoint: c.config.Endpoint, GetStatus: c.replica.GetStatus, DescribeProcess: c.config.DescribeProcess}
+	api.GetMemberHealth.Handle(c.config.Endpoint, member.DescribeHealth)
+	api.TrustOwnDisk.Handle(c.config.Endpoint, func(_ context.Context, request api.TrustRequest) (bool, error) {
+		return c.replica.TrustDisk(request.AcceptsTornLogs), nil
+	})
+	api.GetLeaderlessTime.Handle(c.config.Endpoint, c.machine.getLeaderlessTime)
+	api.GetLocalState.Handle(c.config.Endpoint, c.getLocalState)
+	handleOnJob(c, api.CheckStop, getStops, (*stopCoordinator).checkStop)
+	handleOnJob(c, api.ReserveStop, getStops, (*stopCoordinator).reserveStop)
+	handleOnLeader(c, api.ReportBackup, (*leader).recordBackup)
+	handleOnLeader(c, api.ListEvents, (*leader).listEvents)
+	handleOnLeader(c, api.ReportAction, (*leader).recordAction)
+	handleOnJob(c, api.RegisterNode, getNodes, (*nodeRegistry).registerNode)
+	handleOnJob(c, api.SendHeartbeat, getNodes, (*nodeRegistry).receiveHeartbeat)
+	handleOnLeader(c, api.GetClusterStatus, (*leader).getStatus)
+	handleOnJob(c, api.AdmitMigrations, getMigrations, (*migrationCoordinator).admitWithinSpace)
+	handleOnJob(c, api.ListMigrations, getMigrations, (*migrationCoordinator).listMigrations)
+	handleOnJob(c, api.CancelMigration, getMigrations, (*migrationCoordinator).cancelMigration)
+	handleOnJob(c, api.ReportMigration, getMigrations, (*migrationCoordinator).receiveMigrationReport)
+	handleOnJob(c, api.ReportSlowestRequests, getMigrations, (*migrationCoordinator).receiveSlowestRequests)
+	handleOnLeader(c, api.GetClusterLoad, (*leader).getLoad)
+	handleOnLeader(c, api.StartPlan, (*leader).startPlan)
+	handleOnLeader(c, api.GetPlan, (*leader).getPlan)
+	handleOnLeader(c, api.PausePlan, newPlanStateSetter(api.PlanPaused))
+	handleOnLeader(c, api.ResumePlan, newPlanStateSetter(api.PlanRunning))
+	handleOnLeader(c, api.CancelPlan, newPlanStateSetter(api.PlanCancelled))
+	handleOnLeader(c, api.GetSettings, (*leader).getSettings)
+	handleOnLeader(c, api.UpdateSettings, (*leader).updateSettings)
+	handleOnJob(c, api.SyncCatalog, getCatalog, (*catalogDistributor).syncCatalog)
+	handleOnJob(c, api.ChangeCatalog, getCatalog, (*catalogDistributor).changeCatalog)
+	handleOnJob(c, api.AddShard, getPlacer, (*replicaPlacer).addShard)
+	handleOnJob(c, api.RemoveShard, getPlacer, (*replicaPlacer).removeShard)
+	handleOnJob(c, api.UndrainShard, getPlacer, (*replicaPlacer).undrainShard)
+	handleOnJob(c, api.ReplaceReplica, getPlacer, (*replicaPlacer).replaceReplica)
+	handleOnJob(c, api.IsImportAbandoned, getPlacer, (*replicaPlacer).isImportAbandoned)
+	handleOnJob(c, api.RequestRebuild, getRebuilder, (*stateRebuilder).serveRebuildRequest)
+	handleOnJob(c, api.AdoptCluster, getRebuilder, (*stateRebuilder).adoptCluster)
+	handleOnJob(c, api.ForgetNode, getPlacer, (*replicaPlacer).forgetNode)
+	handleOnLeader(c, api.TransferLeadership, (*leader).transferLeadership)
+}
+
+func handleOnLeader[Request, Response any](
+	c *controller, method transport.Method[Request, Response], handler func(*leader, context.Context, Request) (Response, error),
+) {
+	method.Handle(c.config.Endpoint, func(ctx context.Context, request Request) (response Response, err error) {
+		l, err := c.getLeader()
+		if err != nil {
+			return response, err
+		}
+		return handler(l, ctx, request)
+	})
+}
+
+// handleOnJob is handleOnLeader for a method of the job that getJob selects.
+func handleOnJob[Job, Request, Response any](
+	c *controller, method transport.Method[Request, Response], getJob func(*leader) Job,
+	handler func(Job, context.Context, Request) (Response, error),
+) {
+	handleOnLeader(c, method, func(l *leader, ctx context.Context, request Request) (Response, error) {
+		return handler(getJob(l), ctx, request)
+	})
+}
+
+func getNodes(l *leader) *nodeRegistry              { return l.nodes }
+func getRebuilder(l *leader) *stateRebuilder        { return l.rebuilder }
+func getMigrations(l *leader) *migrationCoordinator { return l.migrations }
+func getPlacer(l *leader) *replicaPlacer            { return l.placer }
+func getStops(l *leader) *stopCoordinator           { return l.stops }
+func getCatalog(l *leader) *catalogDistributor      { return l.catalog }
