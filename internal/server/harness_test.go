@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/slotkv/slotkv/internal/base/clusterversion"
+	"github.com/slotkv/slotkv/internal/base/hlc"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/raft/replica"
 	"github.com/slotkv/slotkv/internal/redis/resp"
@@ -60,13 +61,13 @@ func (o fixedOwnership) LoadOwnership() error {
 	o.shard.SetSlots(slot.NewRangeSet(localSlots.First, localSlots.Last), slot.Set{})
 	return nil
 }
-func (fixedOwnership) ApplyOwnershipEntry(uint64, []byte) any { return nil }
-func (fixedOwnership) ObserveEffects(uint64, effects.Effects) {}
-func (fixedOwnership) StartLeading(*shard.Leader)             {}
-func (fixedOwnership) GetRetainedIndex() uint64               { return math.MaxUint64 }
-func (fixedOwnership) AwaitImport(slot.ID, time.Time)         {}
-func (fixedOwnership) ResolveOwnership(slot.Set) slot.Set     { return slot.Set{} }
-func (fixedOwnership) FindExportedSlots(time.Time) slot.Set   { return slot.Set{} }
+func (fixedOwnership) ApplyOwnershipEntry(uint64, hlc.Timestamp, []byte) any { return nil }
+func (fixedOwnership) ObserveEffects(uint64, effects.Effects)                {}
+func (fixedOwnership) StartLeading(*shard.Leader)                            {}
+func (fixedOwnership) GetRetainedIndex() uint64                              { return math.MaxUint64 }
+func (fixedOwnership) AwaitImport(slot.ID, time.Time)                        {}
+func (fixedOwnership) ResolveOwnership(slot.Set) slot.Set                    { return slot.Set{} }
+func (fixedOwnership) FindExportedSlots(time.Time) slot.Set                  { return slot.Set{} }
 
 // startTestShard keeps the leadership in place while the race detector stalls a log write for seconds.
 func startTestShard(t testing.TB, config Config) *testShard {

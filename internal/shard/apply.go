@@ -22,11 +22,18 @@ func (m stateMachine) Apply(index uint64, entry []byte) (result any) {
 		panic(fmt.Errorf("apply index %d: %w", index, err))
 	}
 	m.endPreviousLeader()
+	timestamp := DecodeTimestamp(entry)
+	if timestamp != 0 {
+		m.setClosedPosition(LogPosition{index, timestamp})
+	}
 	switch kind {
 	case kindEffects:
 		result = m.applyEffects(index, payload)
 	case kindOwnership:
-		result = m.ownership.ApplyOwnershipEntry(index, payload)
+		result = m.ownership.ApplyOwnershipEntry(index, timestamp, payload)
+	}
+	if timestamp != 0 {
+		m.storeTimestamp(timestamp)
 	}
 	m.store.FinishEntry(index)
 	if kind == kindMarker {
@@ -86,6 +93,7 @@ func (m stateMachine) Restore(index uint64, reader io.Reader) error {
 	if err := rebuild.Restore(m.store, m.config.Endpoint, index, reader); err != nil {
 		return err
 	}
+	m.loadClosedPosition()
 	return m.ownership.LoadOwnership()
 }
 

@@ -21,8 +21,9 @@ type Leader struct {
 	// slots is first, so that its elements are aligned to cache lines.
 	slots [storage.SlotLimit]slotState
 	shard *Shard
-	// LeaderTerm takes the entries that are built on AppendOwnershipHeader.
+	// LeaderTerm gets its proposals only from the sequencer, whose methods hide its own.
 	*replica.LeaderTerm
+	sequencer     sequencer
 	ended         <-chan struct{}
 	overlay       *storage.Overlay
 	committer     *committer
@@ -49,7 +50,7 @@ type Leader struct {
 
 func newLeader(s *Shard, leaderTerm *replica.LeaderTerm) *Leader {
 	l := &Leader{shard: s, LeaderTerm: leaderTerm, ended: leaderTerm.Context().Done(), overlay: s.store.NewOverlay(), isStopped: make(chan struct{})}
-	l.committer = newCommitter(leaderTerm, commitHooks{
+	l.committer = newCommitter(l, commitHooks{
 		isApplicable: func(entry []byte) bool { return s.checkOwnership(DecodeEffects(entry)) == nil },
 		onApplied:    l.overlay.Release,
 		onConfirmed:  s.config.OnCommit,

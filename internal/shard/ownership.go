@@ -3,6 +3,7 @@ package shard
 import (
 	"time"
 
+	"github.com/slotkv/slotkv/internal/base/hlc"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/raft/replica"
 	"github.com/slotkv/slotkv/internal/storage/effects"
@@ -16,7 +17,7 @@ type OwnershipMachine interface {
 	LoadOwnership() error
 	// ApplyOwnershipEntry applies the payload of a Leader.Propose entry. It may call the store's
 	// Apply and ClearSlots, and Shard.SetSlots. The result goes to the proposer.
-	ApplyOwnershipEntry(index uint64, payload []byte) any
+	ApplyOwnershipEntry(index uint64, timestamp hlc.Timestamp, payload []byte) any
 	// ObserveEffects sees the effects of each entry of commands, after the store has applied them
 	// and before the entry ends, so that what it writes to the store belongs to the same entry.
 	ObserveEffects(index uint64, effects effects.Effects)

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/slotkv/slotkv/internal/base/hlc"
 	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/raft/replica"
@@ -82,6 +83,9 @@ type Shard struct {
 	followerReadLock sync.RWMutex
 	scriptUses       scriptUseTracker
 
+	clock  hlc.Clock
+	closed closedPosition
+
 	unwatchedWriteCount atomic.Int64
 
 	requestLatencies RequestLatencies
@@ -114,6 +118,7 @@ func (s *Shard) Open(ownership OwnershipMachine, replicaConfig replica.Config) (
 	if err := ownership.LoadOwnership(); err != nil {
 		return err
 	}
+	s.loadClosedPosition()
 	replicaConfig.StateMachine = stateMachine{s}
 	if s.replica, err = replica.Open(replicaConfig); err != nil {
 		return err

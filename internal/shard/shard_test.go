@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/slotkv/slotkv/internal/base/hlc"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/raft/replica"
 	"github.com/slotkv/slotkv/internal/raft/replica/replicatest"
@@ -30,13 +31,13 @@ func (o fixedOwnership) LoadOwnership() error {
 	o.shard.SetSlots(slot.NewFullSet(), slot.Set{})
 	return nil
 }
-func (fixedOwnership) ApplyOwnershipEntry(uint64, []byte) any { return nil }
-func (fixedOwnership) ObserveEffects(uint64, effects.Effects) {}
-func (fixedOwnership) StartLeading(*Leader)                   {}
-func (fixedOwnership) GetRetainedIndex() uint64               { return math.MaxUint64 }
-func (fixedOwnership) AwaitImport(slot.ID, time.Time)         {}
-func (fixedOwnership) ResolveOwnership(slot.Set) slot.Set     { return slot.Set{} }
-func (fixedOwnership) FindExportedSlots(time.Time) slot.Set   { return slot.Set{} }
+func (fixedOwnership) ApplyOwnershipEntry(uint64, hlc.Timestamp, []byte) any { return nil }
+func (fixedOwnership) ObserveEffects(uint64, effects.Effects)                {}
+func (fixedOwnership) StartLeading(*Leader)                                  {}
+func (fixedOwnership) GetRetainedIndex() uint64                              { return math.MaxUint64 }
+func (fixedOwnership) AwaitImport(slot.ID, time.Time)                        {}
+func (fixedOwnership) ResolveOwnership(slot.Set) slot.Set                    { return slot.Set{} }
+func (fixedOwnership) FindExportedSlots(time.Time) slot.Set                  { return slot.Set{} }
 
 func startSingleReplica(t testing.TB) *Shard {
 	return startSingleReplicaWith(t, func(fixed OwnershipMachine) OwnershipMachine { return fixed })

@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/slotkv/slotkv/internal/base/hlc"
 	"github.com/slotkv/slotkv/internal/shardclient/wire"
 )
 
@@ -60,6 +61,8 @@ type Client struct {
 	principals principalTable
 	barriers   barrierTable
 	counters   counters
+	// clock orders each write after the replies that preceded it, on whichever shard.
+	clock hlc.Clock
 
 	activeMutex sync.Mutex
 	// activeShards need ticks.

@@ -30,6 +30,7 @@ func (st *stream) handleReplyFrame(body []byte, now time.Time) error {
 		return err
 	}
 	st.recordCommitIndex(reply.CommitIndex)
+	st.shard.client.clock.ObserveRemote(reply.Timestamp)
 	x := st.exchanges[reply.CallID]
 	switch {
 	case x == nil:

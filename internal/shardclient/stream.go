@@ -77,6 +77,9 @@ func (s *shardClient) sendAttempt(call *Call, st *stream, now time.Time) {
 		AllowsFollower: !call.needsLeader, Protocol: cmp.Or(r.Protocol, 2), Principal: st.bindPrincipal(r.Principal),
 		ID: call.id, Watches: r.Watches, ReportsReads: r.ReportsReads, CommandCount: r.CommandCount, Payload: r.Payload, WaitRank: r.WaitRank,
 	}
+	if call.retry.IsWrite {
+		request.Timestamp = s.client.clock.GetLatest()
+	}
 	if !call.deadline.IsZero() {
 		// A command that starts just before it is given up runs in vain, and behind a long queue every command would.
 		remaining := call.deadline.Sub(now) - call.fenceMargin

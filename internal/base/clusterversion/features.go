@@ -11,6 +11,8 @@ const (
 	Catalog = Feature(Release050)
 	// OnceDeadlines covers the ONCE tokens with an absolute deadline, and those of a whole transaction.
 	OnceDeadlines = Feature(Release050)
+	// CommitTimestamps covers the timestamps of log entries and handoffs, the cuts of backups, and the change log.
+	CommitTimestamps = Feature(Release050)
 	// FailureDomains makes the controllers place every replica by its machine and zone.
 	FailureDomains = Feature(Release050)
 )

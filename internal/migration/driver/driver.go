@@ -218,6 +218,7 @@ func (d *Driver) getExport(epoch api.Epoch) (protocol.Export, bool) {
 
 func (d *Driver) encodeProposal(entry protocol.Entry) []byte {
 	entry.ClusterVersion = d.shard.GetReplica().GetClusterVersion()
+	d.shard.GetClock().ObserveTimestamp(entry.HandoffTimestamp)
 	return entry.Append(shard.AppendOwnershipHeader(nil))
 }
 

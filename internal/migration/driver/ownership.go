@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 
+	"github.com/slotkv/slotkv/internal/base/hlc"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/migration/protocol"
 	"github.com/slotkv/slotkv/internal/raft/replica"
@@ -38,11 +39,12 @@ func (d *Driver) LoadOwnership() error {
 }
 
 // ApplyOwnershipEntry implements shard.OwnershipMachine. It returns a protocol.Ack.
-func (d *Driver) ApplyOwnershipEntry(index uint64, payload []byte) any {
+func (d *Driver) ApplyOwnershipEntry(index uint64, timestamp hlc.Timestamp, payload []byte) any {
 	entry, err := protocol.DecodeEntry(payload)
 	if err != nil {
 		panic(fmt.Errorf("apply index %d: %w", index, err))
 	}
+	entry.Timestamp = timestamp
 	if entry.Kind == protocol.KindDiscard && d.isSpaceLow() {
 		d.shard.GetReplica().DiscardLog(index) // The log and the dirty records still hold the import.
 	}

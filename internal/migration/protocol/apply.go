@@ -162,6 +162,7 @@ func (s *State) handOff(entry *Entry) error {
 	export.Outcome, export.FinalIndex = entry.Outcome, entry.Index
 	export.Outcome.State = api.MigrationHandedOff
 	export.Catalog = s.catalog
+	export.HandoffTimestamp = entry.Timestamp
 	if entry.FinalChangesStart != 0 {
 		export.FinalChanges = FinalChanges{entry.FinalChangesStart, bytes.Clone(entry.Payload), entry.Digest}
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/catalog"
 	"github.com/slotkv/slotkv/internal/base/clusterversion"
+	"github.com/slotkv/slotkv/internal/base/hlc"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 )
@@ -92,6 +93,10 @@ type Entry struct {
 	RevokedHandoffs []api.Epoch `json:"revoked_handoffs,omitzero"`
 	// Catalog: MergeCatalog. For Activate it is that of the source at Handoff.
 	Catalog catalog.Catalog `json:"catalog,omitempty"`
+	// HandoffTimestamp: Activate. It is the commit timestamp of the Handoff, which that of the Activate exceeds.
+	HandoffTimestamp hlc.Timestamp `json:"handoff_timestamp,omitzero"`
+	// Timestamp is the commit timestamp of the log entry, which the caller of Apply sets. It is 0 below clusterversion.CommitTimestamps.
+	Timestamp hlc.Timestamp `json:"-"`
 	// Limit: SetImportLimit.
 	Limit api.ImportLimit `json:"limit,omitzero"`
 	// Payload: ImportChunk, ImportChanges, Handoff, Activate. Only the Store interprets it.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/catalog"
 	"github.com/slotkv/slotkv/internal/base/clusterversion"
+	"github.com/slotkv/slotkv/internal/base/hlc"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 )
@@ -52,6 +53,8 @@ type Export struct {
 	FinalChanges FinalChanges `json:"final_changes,omitzero"`
 	// Catalog is the shard's catalog at Handoff.
 	Catalog catalog.Catalog `json:"catalog,omitempty"`
+	// HandoffTimestamp is the commit timestamp of the Handoff.
+	HandoffTimestamp hlc.Timestamp `json:"handoff_timestamp,omitzero"`
 	// Changes is the position of the last entry that changed the moving slots.
 	Changes Position `json:"-"`
 }
@@ -76,6 +79,7 @@ func (e *Export) NewOutcomeEntry() *Entry {
 		return &Entry{
 			Kind: KindActivate, Epoch: e.Spec.ID, Slots: &e.Spec.Slots, Index: e.FinalIndex, Outcome: e.Outcome,
 			FinalChangesStart: e.FinalChanges.Start, Payload: e.FinalChanges.Data, Digest: e.FinalChanges.Digest, Catalog: e.Catalog,
+			HandoffTimestamp: e.HandoffTimestamp,
 		}
 	}
 	return &Entry{Kind: KindDiscard, Epoch: e.Spec.ID, Spec: e.Spec, Outcome: e.Outcome}

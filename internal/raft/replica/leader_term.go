@@ -48,9 +48,14 @@ var outcomeErrors = map[Outcome]error{Dropped: ErrDropped, Unknown: ErrUnknownOu
 // ProposeAndWait returns the result of Apply, ErrDropped, ErrUnknownOutcome, or the cause of ctx,
 // which also leaves the outcome unknown.
 func (t *LeaderTerm) ProposeAndWait(ctx context.Context, data []byte) (any, error) {
+	return WaitForProposal(ctx, func(done func(Outcome, any)) { t.Propose(data, done) })
+}
+
+// WaitForProposal is LeaderTerm.ProposeAndWait for the entry that propose submits with done.
+func WaitForProposal(ctx context.Context, propose func(done func(Outcome, any))) (any, error) {
 	var result any
 	outcomes := make(chan Outcome, 1)
-	t.Propose(data, func(outcome Outcome, applied any) {
+	propose(func(outcome Outcome, applied any) {
 		result = applied
 		outcomes <- outcome
 	})

@@ -95,6 +95,9 @@ func (st *stream) handleRequest(body []byte, arrival time.Time) error {
 func (c *call) admit() {
 	request, service, byteCount := &c.request, c.stream.service, cap(c.frame)+callOverheadBytes
 	c.shard = service.config.Shard()
+	if c.shard != nil {
+		c.shard.GetClock().ObserveRemote(request.Timestamp)
+	}
 	switch {
 	case request.Mode == wire.ModePing:
 		c.finish(&wire.Reply{Detail: []byte(c.role.String())})
@@ -240,6 +243,9 @@ func (c *call) finish(reply *wire.Reply) {
 
 func (c *call) prepareReply(reply *wire.Reply) {
 	reply.CallID = c.request.CallID
+	if c.shard != nil {
+		reply.Timestamp = c.shard.GetClock().GetLatest()
+	}
 	if c.request.ID.Sequence != 0 && c.shard != nil && c.shard.ID() == c.request.Shard {
 		reply.CommitIndex = c.shard.GetAttemptPosition()
 	}

@@ -25,13 +25,15 @@ var (
 
 	examples = map[FrameType]message{
 		FrameRequest: &Request{
+			Timestamp:    1_800_000_000_000_001,
 			ReportsReads: true,
 			CallID:       1, Mode: ModeTransaction, Shard: 2, Slot: 3, LastSlot: 4, AllowsFollower: true, Protocol: 3, Principal: 5,
 			Timeout: time.Second, ID: RequestID{8, 7, 6}, Watches: []Watch{{[]byte("key"), []byte("token")}, {}},
 			CommandCount: 9, Payload: []byte("commands"), PayloadBytes: 10, MapVersion: 11, WaitRank: 12,
 		},
 		FrameReply: &Reply{
-			Reads: []Read{{Watch{[]byte("key"), []byte("token")}, 1}}, HasReads: true,
+			Timestamp: 1_800_000_000_000_002,
+			Reads:     []Read{{Watch{[]byte("key"), []byte("token")}, 1}}, HasReads: true,
 			CallID: 1, Status: StatusError, CommitIndex: 2, ResultCount: 3, ResultLengths: []int{0, 4}, Payload: []byte("results"),
 			HasMore: true, Detail: []byte("detail"), LastSlot: 5, Moved: &exampleMove, Err: outcome.NewUnknown(outcome.Timeout).WithDetailf("detail"),
 		},

@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/slotkv/slotkv/internal/base/hlc"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/outcome"
 )
@@ -73,6 +74,8 @@ type Reply struct {
 	Status Status
 	// CommitIndex is as in ShardState, or 0.
 	CommitIndex uint64
+	// Timestamp is at least the commit timestamp of all that the request has read or written.
+	Timestamp hlc.Timestamp
 	// ResultCount is the number of results in the payload.
 	ResultCount int
 	// ResultLengths holds the size of each result but the last.
@@ -110,6 +113,7 @@ func (r *Reply) AppendFrame(buffer []byte) []byte {
 		var scratch [128]byte
 		buffer = appendNested(buffer, 10, appendUint(read.appendFields(scratch[:0]), 3, uint64(read.ResultIndex)))
 	}
+	buffer = appendUint(buffer, 14, uint64(r.Timestamp))
 	buffer = appendUint(buffer, 16, uint64(r.LastSlot))
 	if r.Moved != nil {
 		buffer = appendNested(buffer, 17, r.Moved.appendFields(nil))
@@ -148,6 +152,8 @@ func (r *Reply) Decode(body []byte) error {
 			var read Read
 			fields.recordError(read.decodeFields(fields.getBytes()))
 			r.Reads = append(r.Reads, read)
+		case 14:
+			r.Timestamp = hlc.Timestamp(fields.getUint64())
 		case 16:
 			r.LastSlot = fields.getSlot()
 		case 17:

@@ -3,6 +3,7 @@ package wire
 import (
 	"time"
 
+	"github.com/slotkv/slotkv/internal/base/hlc"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 )
@@ -73,7 +74,9 @@ type Request struct {
 	// rounded up to milliseconds, and 0 means no limit.
 	Timeout time.Duration
 	ID      RequestID
-	Watches []Watch
+	// Timestamp is the highest Reply.Timestamp that the router has seen. A write commits above it.
+	Timestamp hlc.Timestamp
+	Watches   []Watch
 	// ReportsReads asks the leader for Reply.Reads.
 	ReportsReads bool
 	// CommandCount is the number of commands in the payload.
@@ -104,7 +107,8 @@ func (r *Request) AppendFrame(buffer []byte) []byte {
 	buffer = appendUint(buffer, 11, r.ID.SinceIndex)
 	buffer = appendUint(buffer, 12, uint64(r.CommandCount))
 	buffer = appendBytes(buffer, 13, r.Payload)
-	// The numbers 14 and 15, which have one-byte tags, are left for fields that most requests will have.
+	buffer = appendUint(buffer, 14, uint64(r.Timestamp))
+	// The number 15, which has a one-byte tag, is left for a field that most requests will have.
 	buffer = appendUint(buffer, 16, uint64(r.PayloadBytes))
 	buffer = appendUint(buffer, 17, uint64(r.LastSlot))
 	buffer = appendUint(buffer, 18, r.MapVersion)
@@ -152,6 +156,8 @@ func (r *Request) Decode(body []byte) error {
 			r.CommandCount = fields.getInt()
 		case 13:
 			r.Payload = fields.getBytes()
+		case 14:
+			r.Timestamp = hlc.Timestamp(fields.getUint64())
 		case 16:
 			r.PayloadBytes = fields.getInt()
 		case 17:

@@ -1,0 +1,73 @@
+// Package hlc is the hybrid logical clock that gives each log entry its commit timestamp. No safety property of
+// serving depends on it. See docs/design/change-log.md.
+package hlc
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/slotkv/slotkv/internal/base/clock"
+)
+
+// MaxOffset is how far ahead of the wall clock ObserveRemote follows another process.
+const MaxOffset = 5 * time.Second
+
+// Timestamp counts microseconds since the Unix epoch. A logical step is one microsecond. The zero value is no timestamp.
+type Timestamp uint64
+
+// ConvertTime returns the timestamp of t, or 0 for a time before the epoch.
+func ConvertTime(t time.Time) Timestamp { return Timestamp(max(t.UnixMicro(), 0)) }
+
+// ReadWallClock returns the physical time of this process.
+func ReadWallClock() Timestamp { return ConvertTime(clock.ToWallTime(time.Now())) }
+
+// ToTime returns t in UTC.
+func (t Timestamp) ToTime() time.Time { return time.UnixMicro(int64(t)).UTC() }
+
+// AddDuration saturates at 0.
+func (t Timestamp) AddDuration(duration time.Duration) Timestamp {
+	return Timestamp(max(int64(t)+duration.Microseconds(), 0))
+}
+
+// GetDurationSince is negative if other is later than t.
+func (t Timestamp) GetDurationSince(other Timestamp) time.Duration {
+	return t.ToTime().Sub(other.ToTime())
+}
+
+// String formats t in RFC 3339, rounded down to milliseconds.
+func (t Timestamp) String() string { return t.ToTime().Format("2006-01-02T15:04:05.000Z") }
+
+// Clock never goes back. Its zero value is ready, and it is safe for concurrent use.
+type Clock struct{ latest atomic.Uint64 }
+
+// GetLatest returns the highest timestamp that the clock has allocated or observed.
+func (c *Clock) GetLatest() Timestamp { return Timestamp(c.latest.Load()) }
+
+// AllocateTimestamp returns a timestamp above GetLatest, and not below the wall clock.
+func (c *Clock) AllocateTimestamp() Timestamp {
+	wall := uint64(ReadWallClock())
+	for {
+		latest := c.latest.Load()
+		next := max(latest+1, wall)
+		if c.latest.CompareAndSwap(latest, next) {
+			return Timestamp(next)
+		}
+	}
+}
+
+// ObserveTimestamp makes every later AllocateTimestamp exceed t.
+func (c *Clock) ObserveTimestamp(t Timestamp) {
+	for {
+		latest := c.latest.Load()
+		if uint64(t) <= latest || c.latest.CompareAndSwap(latest, uint64(t)) {
+			return
+		}
+	}
+}
+
+// ObserveRemote is ObserveTimestamp, unless t is over MaxOffset ahead. One wrong clock would otherwise move all others.
+func (c *Clock) ObserveRemote(t Timestamp) {
+	if t > c.GetLatest() && t <= ReadWallClock().AddDuration(MaxOffset) {
+		c.ObserveTimestamp(t)
+	}
+}

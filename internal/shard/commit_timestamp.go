@@ -1,0 +1,66 @@
+package shard
+
+import (
+	"context"
+	"encoding/binary"
+	"sync"
+
+	"github.com/slotkv/slotkv/internal/base/hlc"
+	"github.com/slotkv/slotkv/internal/storage"
+	"github.com/slotkv/slotkv/internal/storage/effects"
+)
+
+// commitTimestampKey, in storage.MetadataSlot, holds the timestamp of the last entry, which the log may have discarded.
+var commitTimestampKey = []byte("commit_timestamp")
+
+// LogPosition is a committed entry. Its Timestamp is closed: no later write to a slot that the shard owns at Index, on
+// this shard or on a later owner, commits at or below it.
+type LogPosition struct {
+	Index     uint64
+	Timestamp hlc.Timestamp
+}
+
+type closedPosition struct {
+	mutex    sync.Mutex
+	position LogPosition
+	// record belongs to the apply goroutine.
+	record effects.Effects
+}
+
+// GetClock returns the clock of the shard's commit timestamps. It has observed every entry that a read on this replica can see.
+func (s *Shard) GetClock() *hlc.Clock { return &s.clock }
+
+// GetClosedPosition returns the last entry with a timestamp that this replica has applied, or is applying.
+func (s *Shard) GetClosedPosition() LogPosition {
+	s.closed.mutex.Lock()
+	defer s.closed.mutex.Unlock()
+	return s.closed.position
+}
+
+// AdvanceClosedPosition commits an entry without effects, so that the closed timestamp of an idle shard reaches the present.
+func (l *Leader) AdvanceClosedPosition(ctx context.Context) (LogPosition, error) {
+	_, err := l.ProposeAndWait(ctx, appendEntryHeader(nil, kindNone))
+	return l.shard.GetClosedPosition(), err
+}
+
+func (s *Shard) setClosedPosition(position LogPosition) {
+	s.clock.ObserveTimestamp(position.Timestamp)
+	s.closed.mutex.Lock()
+	defer s.closed.mutex.Unlock()
+	s.closed.position = position
+}
+
+// storeTimestamp adds timestamp to the entry that is being applied.
+func (s *Shard) storeTimestamp(timestamp hlc.Timestamp) {
+	var value [8]byte
+	binary.BigEndian.PutUint64(value[:], uint64(timestamp))
+	s.closed.record = effects.AppendPut(s.closed.record[:0], storage.MetadataSlot, commitTimestampKey, value[:])
+	s.store.Apply(s.closed.record)
+}
+
+// loadClosedPosition runs at Open, and after a snapshot has replaced the store.
+func (s *Shard) loadClosedPosition() {
+	if value, isFound := s.store.Get(storage.MetadataSlot, commitTimestampKey); isFound {
+		s.setClosedPosition(LogPosition{s.store.GetAppliedIndex(), hlc.Timestamp(binary.BigEndian.Uint64(value))})
+	}
+}

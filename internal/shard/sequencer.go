@@ -1,0 +1,124 @@
+package shard
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/slotkv/slotkv/internal/base/clusterversion"
+	"github.com/slotkv/slotkv/internal/base/hlc"
+	"github.com/slotkv/slotkv/internal/raft/replica"
+)
+
+// MaxCutHold is the time after which a leader ends the hold of a cut by itself.
+const MaxCutHold = 150 * time.Millisecond
+
+var (
+	errOtherCut     = errors.New("the shard holds its log for another cut, or has just done so")
+	errCutHoldEnded = errors.New("the hold of the cut has ended")
+)
+
+// sequencer gives the entries of a leader term their commit timestamps in log order. Every proposal must pass it.
+type sequencer struct {
+	// mutex is held from the allocation of a timestamp until its entry is in the log.
+	mutex sync.Mutex
+	// hold is nil unless a cut delays the proposals.
+	hold *cutHold
+	// nextHoldAt leaves the delayed entries as much time to commit as they were held.
+	nextHoldAt time.Time
+}
+
+type cutHold struct {
+	cutID     uint64
+	startedAt time.Time
+	timer     *time.Timer
+	delayed   []proposal
+}
+
+type proposal struct {
+	entry    []byte
+	onCommit func([]byte)
+	done     func(replica.Outcome, any)
+}
+
+// Propose is that of replica.LeaderTerm. It writes the commit timestamp into the header of entry.
+func (l *Leader) Propose(entry []byte, done func(replica.Outcome, any)) {
+	l.ProposeWithCommitNotice(entry, nil, done)
+}
+
+// ProposeWithCommitNotice is that of replica.LeaderTerm. It writes the commit timestamp into the header of entry.
+func (l *Leader) ProposeWithCommitNotice(entry []byte, onCommit func([]byte), done func(replica.Outcome, any)) {
+	l.sequencer.mutex.Lock()
+	if hold := l.sequencer.hold; hold != nil {
+		hold.delayed = append(hold.delayed, proposal{bytes.Clone(entry), onCommit, done})
+		l.sequencer.mutex.Unlock()
+		return
+	}
+	l.appendAndUnlock(proposal{entry, onCommit, done})
+}
+
+// ProposeAndWait is that of replica.LeaderTerm. It writes the commit timestamp into the header of entry.
+func (l *Leader) ProposeAndWait(ctx context.Context, entry []byte) (any, error) {
+	return replica.WaitForProposal(ctx, func(done func(replica.Outcome, any)) { l.Propose(entry, done) })
+}
+
+// appendAndUnlock releases the sequencer's mutex.
+func (l *Leader) appendAndUnlock(proposals ...proposal) {
+	defer l.sequencer.mutex.Unlock()
+	for _, p := range proposals {
+		if l.shard.Supports(clusterversion.CommitTimestamps) {
+			setEntryTimestamp(p.entry, l.shard.clock.AllocateTimestamp())
+		} else {
+			p.entry = removeEntryTimestamp(p.entry)
+		}
+		l.LeaderTerm.ProposeWithCommitNotice(p.entry, p.onCommit, p.done)
+	}
+}
+
+// HoldForCut delays all proposals, and so all acknowledgements of new writes, until FinishCut or CancelCut, or for
+// MaxCutHold. It returns a timestamp above those of all entries in the log.
+func (l *Leader) HoldForCut(cutID uint64) (hlc.Timestamp, error) {
+	l.sequencer.mutex.Lock()
+	defer l.sequencer.mutex.Unlock()
+	if l.sequencer.hold != nil || time.Now().Before(l.sequencer.nextHoldAt) {
+		return 0, errOtherCut
+	}
+	l.sequencer.hold = &cutHold{cutID: cutID, startedAt: time.Now(), timer: time.AfterFunc(MaxCutHold, func() { l.CancelCut(cutID) })}
+	return l.shard.clock.AllocateTimestamp(), nil
+}
+
+// CancelCut ends the hold of cutID if that still lasts.
+func (l *Leader) CancelCut(cutID uint64) { l.endCutHold(cutID) }
+
+// FinishCut ends the hold of cutID with a marker, as ProposeMarker does. timestamp is at least the result of HoldForCut. After
+// a success, the entries before the marker are exactly those up to timestamp.
+func (l *Leader) FinishCut(ctx context.Context, cutID uint64, timestamp hlc.Timestamp, payload []byte) (index uint64, _ error) {
+	l.shard.clock.ObserveTimestamp(timestamp)
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	result, err := replica.WaitForProposal(ctx, func(done func(replica.Outcome, any)) {
+		if !l.endCutHold(cutID, proposal{entry: append(appendEntryHeader(nil, kindMarker), payload...), done: done}) {
+			cancel(errCutHoldEnded)
+		}
+	})
+	if err != nil {
+		return 0, err
+	}
+	return result.(uint64), nil
+}
+
+// endCutHold proposes first and then the delayed entries, unless the hold of cutID has ended.
+func (l *Leader) endCutHold(cutID uint64, first ...proposal) (wasHeld bool) {
+	l.sequencer.mutex.Lock()
+	hold := l.sequencer.hold
+	if hold == nil || hold.cutID != cutID {
+		l.sequencer.mutex.Unlock()
+		return false
+	}
+	hold.timer.Stop()
+	l.sequencer.hold, l.sequencer.nextHoldAt = nil, time.Now().Add(min(time.Since(hold.startedAt), MaxCutHold))
+	l.appendAndUnlock(append(first, hold.delayed...)...)
+	return true
+}
