@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/controller/quarantine"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 )
 
@@ -31,6 +32,8 @@ type History struct {
 	LastBackupAt time.Time             `json:"last_backup_at,omitzero"`
 	// StopReservations is keyed by peer address.
 	StopReservations map[string]StopReservation `json:"stop_reservations,omitempty"`
+	// DegradedMachines is keyed by NodeIdentity.GetMachine.
+	DegradedMachines map[string]quarantine.Record `json:"degraded_machines,omitempty"`
 
 	// pendingEvents collects the events of the command being applied.
 	pendingEvents []api.Event

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/controller/quarantine"
 	"github.com/slotkv/slotkv/internal/controller/rebalance"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 )
@@ -214,6 +215,8 @@ type Observe struct {
 	// GrantedStops, by peer address, and ExpiredStops replace ReservedStops from cluster version 4 on.
 	GrantedStops map[string]StopGrant `json:"granted_stops,omitempty"`
 	ExpiredStops []string             `json:"expired_stops,omitempty"`
+	// DegradedMachines replaces the records of these machines. A zero record deletes one.
+	DegradedMachines map[string]quarantine.Record `json:"degraded_machines,omitempty"`
 }
 
 func (c Observe) apply(s *State, now time.Time) ([]uint64, error) {
@@ -246,6 +249,9 @@ func (c Observe) apply(s *State, now time.Time) ([]uint64, error) {
 	}
 	for address, grant := range c.GrantedStops {
 		s.grantStop(address, grant)
+	}
+	for machine, record := range c.DegradedMachines {
+		s.recordMachine(machine, record)
 	}
 	for _, address := range c.ExpiredStops {
 		delete(s.StopReservations, address)
