@@ -59,7 +59,7 @@ func (m *nodeMonitor) CheckReady(ctx context.Context) error {
 	switch {
 	case status.Leader == "":
 		return errors.New("the replica knows no leader")
-	case !isVoter || status.IsIncomplete || status.IsLogOnly || isLagging(ctx, m.host.endpoint, hosted.GetReplica().GetStatus):
+	case !isVoter || status.IsIncomplete || status.IsUnverified || status.IsLogOnly || isLagging(ctx, m.host.endpoint, hosted.GetReplica().GetStatus):
 		return errors.New("the replica is catching up")
 	}
 	return nil

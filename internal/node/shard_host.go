@@ -110,6 +110,7 @@ func (h *shardHost) OpenShard(group string, assignment api.Assignment) (controll
 		PollSlowRead:       store.PollSlowRead,
 		MeasureLoad:        new(loadMeter).measureLoad,
 		NeedsSnapshot:      h.needsSnapshot(),
+		IsUnverified:       !store.IsVerified(),
 	})
 	if err != nil {
 		hosted.driver.Close()

@@ -16,6 +16,7 @@ import (
 	"github.com/slotkv/slotkv/internal/base/clock"
 	"github.com/slotkv/slotkv/internal/controller/health"
 	"github.com/slotkv/slotkv/internal/migration/driver"
+	"github.com/slotkv/slotkv/internal/node/comparison"
 	"github.com/slotkv/slotkv/internal/node/salvage"
 	"github.com/slotkv/slotkv/internal/raft/replica"
 	"github.com/slotkv/slotkv/internal/rpc/api"
@@ -130,24 +131,17 @@ func (h *shardHost) checkLeaderStore(hosted *hostedShard) error {
 	if address == "" {
 		return errors.New("the shard has no leader")
 	}
-	ctx, cancel := context.WithCancel(h.shutdown)
+	ctx, cancel := context.WithTimeout(h.shutdown, storeCheckCallTimeout)
 	defer cancel()
-	timer := time.AfterFunc(storeCheckCallTimeout, cancel)
-	defer timer.Stop()
 	info, err := api.OpenSnapshot.Call(ctx, h.endpoint, address, api.OpenSnapshotRequest{Shard: hosted.ID(), SkipsMarker: true})
 	if err != nil {
 		return err
 	}
-	defer func() { _, _ = api.CloseSnapshot.Call(ctx, h.endpoint, address, info.SnapshotID) }() // An unused snapshot expires.
-	for next := new(api.SnapshotCursor); next != nil; {
-		timer.Reset(storeCheckCallTimeout)
-		page, err := api.ChecksumSnapshot.Call(ctx, h.endpoint, address, api.SnapshotPageRequest{SnapshotID: info.SnapshotID, Start: *next})
-		if err != nil {
-			return err
-		}
-		next = page.Next
-	}
-	return nil
+	_, err = comparison.ReadChecksum(h.shutdown, h.endpoint, address, info.SnapshotID)
+	ctx, cancel = context.WithTimeout(h.shutdown, storeCheckCallTimeout)
+	defer cancel()
+	_, _ = api.CloseSnapshot.Call(ctx, h.endpoint, address, info.SnapshotID) // An unused snapshot expires.
+	return err
 }
 
 // exitOnFault records the faults that need a rebuild, which opening the store again would not find.
@@ -179,6 +173,14 @@ func (h *shardHost) startRepair(hosted *hostedShard, group string, logger *slog.
 	ctx, cancel := context.WithCancel(context.Background())
 	var repair sync.WaitGroup
 	repair.Go(func() { h.repairStore(ctx, hosted) })
+	if hosted.GetReplica().GetStatus().IsUnverified {
+		repair.Go(func() {
+			comparer := comparison.Comparer{Shard: hosted.Shard, Endpoint: h.endpoint, Logger: logger}
+			if err := comparer.Run(ctx); errors.Is(err, comparison.ErrDiverged) {
+				h.restartForRebuild(err)
+			}
+		})
+	}
 	hosted.stopRepair = func() {
 		cancel()
 		repair.Wait()

@@ -69,14 +69,12 @@ func readSalvageIndex(options Options) (uint64, error) {
 	record, err := d.readCheckpointRecord()
 	if d.hasPendingDeltas(record.index) {
 		err = errors.Join(err, fmt.Errorf("the restore at index %d is incomplete", record.index))
-	} else if err == nil && mayHaveUnmarkedRestore(d.options) {
-		err = d.checkUnmarkedRestore()
 	}
 	exactIndex, readErr := d.readExactIndex()
 	if exactIndex != 0 {
 		readErr = fmt.Errorf("the state of an earlier salvage is not exact before index %d", exactIndex)
 	}
-	if err = errors.Join(err, readErr, d.checkRestoreID()); err != nil {
+	if err = errors.Join(err, readErr, d.checkRestoreID(), d.checkDivergence()); err != nil {
 		return 0, errors.Join(d.describeError("open", err), d.database.Close())
 	}
 	return record.index, d.database.Close()

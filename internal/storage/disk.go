@@ -91,8 +91,6 @@ func openDisk(options Options, limits memoryLimits) (*disk, error) {
 		return nil, (&disk{options: options}).describeError("open", err)
 	} else if err := checkManifest(options); err != nil {
 		return nil, err
-	} else if err := checkUnmarkedRestoreReadOnly(options); err != nil {
-		return nil, err
 	}
 	d := &disk{options: options, spareFiles: openSpareFiles(options)}
 	d.startupBallast, d.checkpointBallast = openBallast(options, startupBallastName), openBallast(options, checkpointBallastName)

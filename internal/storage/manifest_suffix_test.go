@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"iter"
-	"strings"
 	"testing"
 
 	pebblerecord "github.com/cockroachdb/pebble/v2/record"
@@ -128,85 +127,26 @@ func TestReplayRepairsALostManifestSuffixAfterAnImport(t *testing.T) {
 	require.Greater(t, prefixCount, len(entries))
 }
 
-// convertToRelease020 removes the restore marker, and gives the OPTIONS file the block size of that release.
-func convertToRelease020(t *testing.T, fs vfs.FS) {
-	names, err := fs.List(testDirectory)
-	require.NoError(t, err)
-	for _, name := range names {
-		if strings.HasPrefix(name, "marker."+restoreMarkerName) {
-			require.NoError(t, fs.Remove(fs.PathJoin(testDirectory, name)))
-		}
-	}
-	require.False(t, mayHaveUnmarkedRestore(Options{Directory: testDirectory, FS: fs}))
-	path, _ := findLargestFile(t, fs, "OPTIONS-")
-	writeTestFile(t, fs, path, bytes.ReplaceAll(readFileOrNil(fs, path), fmt.Append(nil, " block_size=", dataBlockBytes), []byte(" block_size=8192")))
-}
-
-func TestLostManifestSuffixNeverUndoesARestoreOfRelease020(t *testing.T) {
-	snapshot, restored := takeLayeredSnapshot(t)
-	fs := tableRetainingFS{vfs.NewMem()}
-	store, err := Open(Options{Directory: testDirectory, FS: fs})
-	require.NoError(t, err)
-	require.NoError(t, store.RestoreTables(snapshot.GetIndex(), receiveParts(t, snapshot, fs)))
-	applyEntry(store, nil)
-	require.NoError(t, store.Close())
-	convertToRelease020(t, fs)
-
-	var detectedCount, harmlessCount int
-	for damagedFS := range iterateManifestPrefixes(t, fs) {
-		options := Options{Directory: testDirectory, FS: damagedFS}
-		recovered, err := Open(options)
-		if err != nil {
-			require.ErrorIs(t, err, ErrCorruption)
-			_, err = OpenDamaged(options)
-			require.ErrorIs(t, err, ErrCorruption)
-			detectedCount++
-			continue
-		}
-		// The replica notices an empty store, because the log begins after the snapshot.
-		if recovered.GetDurableIndex() != 0 {
-			requireStore(t, recovered, restored)
-			harmlessCount++
-		}
-		require.NoError(t, recovered.Close())
-	}
-	require.Positive(t, detectedCount)
-	require.Positive(t, harmlessCount)
-}
-
-func TestIntactStoreOfRelease020WithOneIngestionOpens(t *testing.T) {
-	fs := vfs.NewMem()
-	store, err := Open(Options{Directory: testDirectory, FS: fs})
-	require.NoError(t, err)
-	applyEntry(store, effects.AppendPut(nil, 255, []byte("key"), []byte("value")))
-	require.NoError(t, store.Close())
-	convertToRelease020(t, fs)
-	store, err = Open(Options{Directory: testDirectory, FS: fs})
-	require.NoError(t, err)
-	require.EqualValues(t, 1, store.GetDurableIndex())
-	require.NoError(t, store.Close())
-}
-
-func TestStoreOfRelease020OpensAfterAnInterruptedIngestion(t *testing.T) {
+func TestStoreOfAnEarlierReleaseIsUnverifiedUntilARestore(t *testing.T) {
 	snapshot, _ := takeLayeredSnapshot(t)
-	for _, isRestored := range []bool{false, true} {
-		fs := vfs.NewMem()
-		store, err := Open(Options{Directory: testDirectory, FS: fs})
+	options := Options{Directory: testDirectory, FS: vfs.NewMem()}
+	openStore := func(isVerified bool) *Store {
+		store, err := Open(options)
 		require.NoError(t, err)
-		if isRestored {
-			require.NoError(t, store.RestoreTables(snapshot.GetIndex(), receiveParts(t, snapshot, fs)))
-		} else {
-			applyEntry(store, effects.AppendPut(nil, 255, []byte("key"), []byte("value")))
-		}
-		require.NoError(t, store.Close())
-		convertToRelease020(t, fs)
-		writeTestFile(t, fs, fs.PathJoin(testDirectory, "000999.sst"), []byte("table"))
-		// A first checkpoint is no restore, so it needs no evidence that a power loss may have removed.
-		if isRestored {
-			writeTestFile(t, fs, fs.PathJoin(testDirectory, scratchDirectory, "1.sst"), []byte("table"))
-		}
-		store, err = Open(Options{Directory: testDirectory, FS: fs})
-		require.NoError(t, err, "isRestored is %v", isRestored)
-		require.NoError(t, store.Close())
+		require.Equal(t, isVerified, store.IsVerified())
+		return store
 	}
+	store := openStore(true)
+	applyEntry(store, nil)
+	require.NoError(t, errors.Join(store.Close(), openStore(true).Close()))
+	require.NoError(t, options.FS.Remove(options.FS.PathJoin(testDirectory, verifiedFileName)))
+	store = openStore(false)
+	require.NoError(t, errors.Join(store.RestoreTables(snapshot.GetIndex(), receiveParts(t, snapshot, options.FS)), store.Close()))
+
+	store = openStore(true)
+	require.NoError(t, errors.Join(store.MarkDiverged(), store.Close()))
+	_, err := Open(options)
+	require.ErrorIs(t, err, ErrCorruption)
+	_, err = OpenDamaged(options)
+	require.ErrorIs(t, err, ErrCorruption)
 }

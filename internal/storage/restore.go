@@ -64,6 +64,7 @@ func (s *Store) RestoreTables(index uint64, receive func(directory string) (Rece
 	s.startGeneration()
 	s.appliedIndex.Store(index)
 	s.durableIndex.Store(index)
+	s.MarkVerified()
 	return nil
 }
 

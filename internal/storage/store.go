@@ -39,6 +39,7 @@ type Store struct {
 	// exactIndex, the value of exactIndexKey or zero, does too.
 	exactIndex uint64
 
+	isVerified atomic.Bool
 	// restoreRefusal is nil unless the last Restore failed for lack of space.
 	restoreRefusal atomic.Pointer[restoreRefusal]
 
@@ -100,7 +101,7 @@ func Open(options Options) (*Store, error) {
 		err = d.finishRestore(record.index)
 	}
 	if err == nil {
-		err = d.checkRestoreID()
+		err = errors.Join(d.checkRestoreID(), d.checkDivergence())
 	}
 	var exactIndex uint64
 	if err == nil {
@@ -120,6 +121,9 @@ func Open(options Options) (*Store, error) {
 	s.slotsOnDisk.Store(&record.slotsOnDisk)
 	s.appliedIndex.Store(record.index)
 	s.durableIndex.Store(record.index)
+	if s.isVerified.Store(d.hasFile(verifiedFileName)); record.index == 0 {
+		s.MarkVerified()
+	}
 	s.goroutines.Go(s.runCheckpoints)
 	s.sampleDisk()
 	s.goroutines.Go(s.runSampler)

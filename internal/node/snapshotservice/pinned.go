@@ -35,6 +35,7 @@ var errSnapshotSpaceNeeded = errors.New("the snapshot was released, because the 
 type pinnedSnapshot struct {
 	roles        api.SlotRoles
 	index        uint64
+	isVerified   bool
 	pinnedAt     time.Time
 	idleTimer    *time.Timer
 	hasHadReader atomic.Bool
@@ -65,7 +66,7 @@ func (s *Service) ApplyMarker(index uint64, payload []byte) {
 	var p *pinnedSnapshot
 	initialLogEnd := s.initialLogEnd.Load()
 	if initialLogEnd != nil && s.shard.GetReplica().IsAppendedAfter(index, *initialLogEnd) && (len(payload) == 0 || string(payload) == s.endpoint.GetAddress()) {
-		p = &pinnedSnapshot{index: index, roles: s.getSlotRoles(), snapshot: s.shard.Store().TakeSnapshot(slot.NewFullSet())}
+		p = &pinnedSnapshot{index: index, isVerified: s.shard.Store().IsVerified(), roles: s.getSlotRoles(), snapshot: s.shard.Store().TakeSnapshot(slot.NewFullSet())}
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -170,17 +171,20 @@ func (s *Service) pinAppliedState(ctx context.Context, shardID api.ShardID) (api
 			return api.SnapshotInfo{}, fmt.Errorf("wait for log index %d: %w", status.CommitIndex, err)
 		}
 	}
-	if fault := s.shard.GetReplica().GetStatus().DescribeDataFault(); fault != "" {
+	status = s.shard.GetReplica().GetStatus()
+	status.IsUnverified = false // The snapshot may serve to verify it.
+	if fault := status.DescribeDataFault(); fault != "" {
 		return api.SnapshotInfo{}, fmt.Errorf("%s %s", s.endpoint.GetAddress(), fault)
 	}
-	id := api.SnapshotID{Shard: shardID, Index: rand.Uint64() | unmarkedIndexFlag}
+	info := api.SnapshotInfo{SnapshotID: api.SnapshotID{Shard: shardID, Index: rand.Uint64() | unmarkedIndexFlag}}
 	err := s.useStore(shardID, func(store *storage.Store) {
-		p := &pinnedSnapshot{index: id.Index, snapshot: store.TakeSnapshot(slot.NewFullSet())}
+		p := &pinnedSnapshot{index: info.Index, isVerified: store.IsVerified(), snapshot: store.TakeSnapshot(slot.NewFullSet())}
+		info.AppliedIndex, info.IsVerified = p.snapshot.GetIndex(), p.isVerified
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		s.addPinned(p)
 	})
-	return api.SnapshotInfo{SnapshotID: id}, err
+	return info, err
 }
 
 func (s *Service) serveOpen(ctx context.Context, request api.OpenSnapshotRequest) (api.SnapshotInfo, error) {
@@ -210,7 +214,7 @@ func (s *Service) serveDescribe(ctx context.Context, id api.SnapshotID) (info ap
 	err = s.readPinned(ctx, id, func(p *pinnedSnapshot) {
 		info = api.SnapshotInfo{SnapshotID: id, Roles: p.roles, EstimatedBytes: s.shard.Store().EstimateBytes(p.roles.Owned)}
 		info.Catalog = s.shard.GetCatalog().SelectBackedUpSections()
-		info.ClusterVersion = s.shard.GetReplica().GetClusterVersion()
+		info.ClusterVersion, info.IsVerified = s.shard.GetReplica().GetClusterVersion(), p.isVerified
 	})
 	return info, err
 }

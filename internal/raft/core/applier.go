@@ -29,7 +29,8 @@ type applierState struct {
 	// isIncomplete means that the state machine cannot yet read all that it has applied.
 	isIncomplete bool
 	// While isLogOnly, appliedIndex covers only the membership.
-	isLogOnly bool
+	isLogOnly    bool
+	verification Verification
 }
 
 // SetIncomplete says whether the state machine still fetches data of applied entries. Meanwhile the

@@ -19,7 +19,9 @@ import (
 func (n *Node) IsLogOnly() bool { return n.applier.isLogOnly }
 
 // lacksData reports whether another replica would serve better as the leader.
-func (a *applierState) lacksData() bool { return a.isLogOnly || a.isIncomplete }
+func (a *applierState) lacksData() bool { return !a.canRead() || a.verification != Verified }
+
+func (a *applierState) canRead() bool { return !a.isLogOnly && !a.isIncomplete }
 
 // transferIfLackingData reports whether it has begun a transfer to a voter that can read all its data.
 func (n *Node) transferIfLackingData() bool {
@@ -30,7 +32,7 @@ func (n *Node) transferIfLackingData() bool {
 // repairLogOnlyMembers sends the snapshots that the library does not ask for, because the logs match.
 func (n *Node) repairLogOnlyMembers() {
 	for _, l := range n.network.links {
-		if l.condition.isLogOnly && !n.applier.lacksData() && n.raft.Status().Progress[l.Peer.ID].State == tracker.StateReplicate {
+		if l.condition.isLogOnly && n.applier.canRead() && n.raft.Status().Progress[l.Peer.ID].State == tracker.StateReplicate {
 			n.sendSnapshot(l.Peer)
 		}
 	}

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -17,6 +18,9 @@ type SnapshotDescriptor struct {
 
 // DescribeSnapshot describes the state machine. No ApplyBatch may be in progress.
 func (n *Node) DescribeSnapshot() (SnapshotDescriptor, error) {
+	if n.applier.verification == Unverified {
+		return SnapshotDescriptor{}, errors.New("the state machine is unverified")
+	}
 	term, err := n.log.Term(n.applier.appliedIndex)
 	return SnapshotDescriptor{raftlog.Position{Term: term, Index: n.applier.appliedIndex}, n.metadata.Membership}, err
 }

@@ -64,6 +64,8 @@ type Status struct {
 	IsSuspended bool `json:"-"`
 	// IsIncomplete is true while the state machine fetches data of applied entries.
 	IsIncomplete bool `json:"is_incomplete,omitzero"`
+	// IsUnverified is true unless the state machine is Verified.
+	IsUnverified bool `json:"is_unverified,omitzero"`
 	// ClusterVersion is zero until the replica has joined.
 	ClusterVersion clusterversion.Version `json:"cluster_version"`
 	// IsLogOnly is true while the state machine is lost and waits for a snapshot. AppliedIndex is then zero.
@@ -88,6 +90,8 @@ func (s Status) DescribeDataFault() string {
 		return "has a damaged table"
 	case s.IsIncomplete:
 		return "is fetching imported tables"
+	case s.IsUnverified:
+		return "is comparing the store of an earlier release with its peers"
 	}
 	return ""
 }
@@ -132,7 +136,7 @@ func (n *Node) GetStatus() Status {
 		Role: n.getRole(), Leader: n.view.LeaderAddress, Term: n.state.Term, ClusterVersion: n.view.ClusterVersion, GroupID: n.metadata.Membership.GroupID,
 		FirstIndex: base.Index + 1, LastIndex: n.last.Index, CommitIndex: n.state.Commit, AppliedIndex: n.applier.appliedIndex,
 		ElectionCounts: maps.Clone(n.electionCounts), IsDiskProven: n.isProven(), IsDiskFull: n.isDiskFull, IsIncomplete: n.applier.isIncomplete,
-		IsSuspended: n.leadership.isSuspended,
+		IsSuspended: n.leadership.isSuspended, IsUnverified: n.applier.verification != Verified,
 	}
 	if status.IsLogOnly = n.applier.isLogOnly; status.IsLogOnly {
 		status.AppliedIndex = 0

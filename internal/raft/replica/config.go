@@ -80,6 +80,8 @@ type Config struct {
 	MayBootstrap bool
 	// NeedsSnapshot keeps an empty state machine from replaying a complete log.
 	NeedsSnapshot bool
+	// IsUnverified makes the replica start as core.Unverified.
+	IsUnverified bool
 	// Registries are the peer addresses of processes that run ServeGenerationRegistry. A replica
 	// that cannot reach the survivor of a forced recovery learns of the recovery from them.
 	Registries   []string

@@ -18,6 +18,11 @@ func (r *Replica) SetIncomplete(isIncomplete bool) {
 	r.runStep(func() { r.node.SetIncomplete(isIncomplete) })
 }
 
+// SetVerification is that of core.Node.
+func (r *Replica) SetVerification(verification core.Verification) {
+	r.runStep(func() { r.node.SetVerification(verification) })
+}
+
 // SetStopping excludes this replica from later transfers of leadership.
 func (r *Replica) SetStopping() { r.runStep(r.node.SetStopping) }
 

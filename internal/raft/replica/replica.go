@@ -125,6 +125,9 @@ func Open(config Config) (*Replica, error) {
 
 		GetResumptionCount: r.resumptionCounts.getCount,
 	}, stored)
+	if config.IsUnverified {
+		r.node.SetVerification(core.Unverified)
+	}
 	if err := r.finishTransition(start); err != nil {
 		r.stop(err)
 		return nil, errors.Join(err, r.log.Close())

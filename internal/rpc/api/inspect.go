@@ -22,8 +22,8 @@ type OpenSnapshotRequest struct {
 	IsOnAllReplicas bool `json:"is_on_all_replicas"`
 	// Replica is the peer address of the one replica that pins it instead of the leader. The response then has only the ID.
 	Replica string `json:"replica,omitempty"`
-	// SkipsMarker pins the leader's applied state, which needs no quorum. The response then has only the ID, whose
-	// Index is no log index. Releases before 0.4.0 ignore it.
+	// SkipsMarker pins the applied state of any replica, which needs no quorum. The response then has only AppliedIndex,
+	// IsVerified and the ID, whose Index is no log index.
 	SkipsMarker bool `json:"skips_marker,omitzero"`
 }
 
@@ -42,6 +42,10 @@ type SnapshotInfo struct {
 	Catalog catalog.Catalog `json:"catalog,omitempty"`
 	// ClusterVersion is at least that of every record in the snapshot. Release 0.4.0 omits it.
 	ClusterVersion clusterversion.Version `json:"cluster_version,omitempty"`
+	// AppliedIndex is the log index of a snapshot without a marker. Release 0.4.0 omits it and IsVerified.
+	AppliedIndex uint64 `json:"applied_index,omitzero"`
+	// IsVerified is storage.Store.IsVerified when the state was pinned.
+	IsVerified bool `json:"is_verified,omitzero"`
 }
 
 // SnapshotCursor is the next storage key to read. The zero value is the start.

@@ -6,20 +6,13 @@
 
 **Cause.** The MANIFEST ended between the two ingestions of the restore. That release wrote no restore marker, and the store's index was right, so the log replayed nothing.
 
-**Fix.** The lost ingestion leaves its tables behind. A store that 0.2.0 was the last to open, which its OPTIONS file shows, is first opened read-only. It counts as damaged if its
-MANIFEST lists only ingested tables of the last level, no deltas are pending, and the directory has a later table. A salvage does not use it either.
+**Fix.** Each store of an earlier release is [compared with its peers](../../../docs/design/replication.md#stores-of-earlier-releases) once, before it serves. The comparison uses the snapshots of
+`slotkv verify`, so it works beside 0.4.0. A shard that starts with only such stores has no leader that could propose a marker, but then nothing is written, so it compares the applied states.
 
-The first version of this check [condemned intact stores](../storage/intact-old-store-is-declared-damaged.md). It now misses a truncation that coincides with a kill during a checkpoint or an import. If 0.2.0 or
-0.3.0 has opened the truncated store, Pebble has deleted those tables, and only `slotkv verify` shows the damage.
+**What was tried first.** A check for the tables that the lost ingestion leaves behind. It [condemned intact stores](../storage/intact-old-store-is-declared-damaged.md), and its corrected form missed a
+truncation that coincided with a kill during an ingestion. It also missed every store that 0.2.0 or 0.3.0 had opened since, because Pebble deletes those tables. It is removed.
 
-**Why those cases remain.** This follows from the source of 0.2.0 and was not tested.
+**Limit.** Where no comparison can decide, the shard serves from an unverified store, as every earlier release did: it is the only store, or it differs from the only other one, or the operator has
+restarted the last verified replica without `ok-to-stop`. The alternative is an outage of a shard that is almost certainly intact.
 
-| Case | Evidence | Obstacle |
-| --- | --- | --- |
-| Opened since by 0.2.0 or 0.3.0 | None. The store is consistent, and its index is right. | Nothing tells it from an intact store, so every old store would be suspect. |
-| Killed during a checkpoint or import | A later table that is no prefix of a file in the scratch directory was not left by that ingestion. | It may be the output of a compaction that the restore's excise cancelled. After a restore without deltas, that store is intact. The present check has the same ambiguity if the scratch directory is empty. |
-
-So the second case can be suspected, but only the peers can decide it. That needs a checksum of all three stores at one index, and two that agree, before the replica leads or sends a snapshot.
-Without such peers it would have to serve anyway. That comparison is not built; `slotkv verify` makes it on request.
-
-**Test.** `TestLostManifestSuffixNeverUndoesARestoreOfRelease020`. The case above was repeated with the binary of 0.2.0, for each length of the MANIFEST.
+**Tests.** `TestDivergedStoreIsRebuiltInARollingUpgrade` and `TestDivergedLeaderServesNothingWhenAllStoresAreUnverified`.

@@ -8,4 +8,6 @@
 
 **Fix.** The check passes if the scratch directory has a file, which Pebble removes only after the ingestion. It also passes for a store whose tables begin at the first sequence number, which no restore has written.
 
-**Test.** `TestStoreOfRelease020OpensAfterAnInterruptedIngestion`.
+A comparison with the peers has since replaced the check.
+
+**Test.** `TestTwoUnverifiedStoresVerifyEachOther`.
