@@ -98,6 +98,8 @@ the [design pages](../docs/design/README.md) describe today's.
 
 - [map-distribution](map-distribution.md): Nodes receive the slot map as a stream of deltas.
 - [planner](planner.md): Plans move runs of consecutive slots.
+- [slot-cost](slot-cost.md): A slot weighs its counted work on all replicas, and a burst is no event.
+- [range-merging](range-merging.md): Plans merge ranges, and restore the balance by shifting boundaries.
 - [automatic-rebalancing](automatic-rebalancing.md): When the automatic mode starts a plan, and why it is off by default.
 - [hot-event-plans](hot-event-plans.md): A plan by load uses small migrations, with the greatest relief first.
 - [overload-relief](overload-relief.md): The automatic mode relieves an overloaded shard at once.

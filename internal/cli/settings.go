@@ -46,7 +46,7 @@ func newAutoCommand() *cobra.Command {
 	var given api.Settings
 	flags := cmd.Flags()
 	flags.Float64Var(&given.EventThreshold, "threshold", 0, "busiest shard's load over the mean that counts as an event")
-	flags.Float64Var(&given.EventMinOperations, "min-ops", 0, "operations per second of the busiest shard below which there is no event")
+	flags.Float64Var(&given.EventMinOperations, "min-ops", 0, "load of the busiest shard, in cached reads per second, below which there is no event")
 	flags.StringVar(&given.Window, "window", "", `daily period in UTC for a full rebalance, such as 02:00-05:00; "" for none`)
 	flags.StringVar((*string)(&given.WindowMetric), "window-by", "", "what the window balances: load, bytes or slots")
 	return bindClusterAction(cmd, func(cmd *cobra.Command, client *admin.Client, args []string) error {

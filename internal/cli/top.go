@@ -33,10 +33,10 @@ func newTopCommand() *cobra.Command {
 }
 
 func writeLoad(w io.Writer, report api.LoadReport) {
-	fmt.Fprintln(w, "SLOT\tSHARD\tOPS/S\tWRITTEN/S\tCPU\tSTORED")
+	fmt.Fprintln(w, "SLOT\tSHARD\tOPS/S\tWRITTEN/S\tCPU\tSTORED\tLOAD")
 	for _, load := range report.Slots {
-		fmt.Fprintf(w, "%d\t%d\t%.0f\t%s\t%.1f%%\t%s\n", load.Slot, load.Shard, load.OperationsPerSecond,
-			formatBytes(int64(load.WriteBytesPerSecond)), 100*load.CPUCores, formatBytes(load.StoredBytes))
+		fmt.Fprintf(w, "%d\t%d\t%.0f\t%s\t%.1f%%\t%s\t%.0f\n", load.Slot, load.Shard, load.OperationsPerSecond,
+			formatBytes(int64(load.WriteBytesPerSecond)), 100*load.CPUCores, formatBytes(load.StoredBytes), load.GetLoad())
 	}
 	if len(report.Keys) > 0 {
 		fmt.Fprintln(w, "\nSLOT\tSHARD\tOPS/S\tKEY")

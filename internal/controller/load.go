@@ -2,6 +2,7 @@ package controller
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -13,19 +14,22 @@ import (
 const (
 	loadCallTimeout    = 3 * time.Second
 	maxConcurrentCalls = 64
+	// followerLoadTimeout keeps a silent follower from delaying the relief of a hot shard.
+	followerLoadTimeout = 300 * time.Millisecond
 )
 
-// getLoad asks every shard's leader for its slots. Heartbeats carry only totals, so the cost of
+// getLoad asks every shard for its slots. Heartbeats carry only totals, so the cost of
 // per-slot figures is paid when someone needs them.
 func (l *leader) getLoad(ctx context.Context, request api.LoadRequest) (api.LoadReport, error) {
 	var ids []api.ShardID
+	busyFollowers := map[api.ShardID]map[string]api.Rates{}
 	merged := api.LoadReport{Slots: []api.SlotLoad{}, Keys: []api.KeyLoad{}}
 	l.machine.read(func(state *clusterstate.State) {
 		for _, shard := range state.ListShards() {
 			if request.Timeout > 0 && l.heartbeats.getLeaderReport(shard, time.Now()) == nil {
 				merged.UnreachableShards = append(merged.UnreachableShards, shard.ID)
 			} else {
-				ids = append(ids, shard.ID)
+				ids, busyFollowers[shard.ID] = append(ids, shard.ID), l.heartbeats.collectFollowerLoads(shard, time.Now())
 			}
 		}
 	})
@@ -37,7 +41,7 @@ func (l *leader) getLoad(ctx context.Context, request api.LoadRequest) (api.Load
 	reports := concurrent.Collect(ids, callLimit, func(id api.ShardID) (api.LoadReport, error) {
 		ctx, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
-		return callShard(ctx, l, id, api.GetShardLoad, api.LoadRequest{Limit: request.Limit})
+		return l.fetchShardLoad(ctx, id, slices.Sorted(maps.Keys(busyFollowers[id])), request.Limit)
 	})
 	for _, id := range ids {
 		if report := reports[id]; report != nil {
@@ -49,4 +53,45 @@ func (l *leader) getLoad(ctx context.Context, request api.LoadRequest) (api.Load
 	slices.Sort(merged.UnreachableShards)
 	merged.KeepBusiest(request.Limit)
 	return merged, ctx.Err()
+}
+
+// fetchShardLoad adds up the reports of a shard's leader and of those followers that answer.
+func (l *leader) fetchShardLoad(ctx context.Context, id api.ShardID, followers []string, limit int) (api.LoadReport, error) {
+	if len(followers) > 0 {
+		limit = 0 // The busiest slots of the leader need not be those of the shard.
+	}
+	report, err := callShard(ctx, l, id, api.GetShardLoad, api.LoadRequest{Limit: limit})
+	if err != nil || len(followers) == 0 {
+		return report, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, followerLoadTimeout)
+	defer cancel()
+	for _, followerReport := range concurrent.Collect(followers, len(followers), func(address string) (api.LoadReport, error) {
+		return api.GetFollowerLoad.Call(ctx, l.config.Endpoint, address, api.Empty{})
+	}) {
+		report.AddFollower(*followerReport)
+	}
+	return report, nil
+}
+
+// collectFollowerLoads returns the rates of the followers of shard that answer reads, by peer address.
+func (t *heartbeatTable) collectFollowerLoads(shard *clusterstate.Shard, now time.Time) map[string]api.Rates {
+	loads := map[string]api.Rates{}
+	for _, address := range shard.Replicas {
+		heartbeat := t.get(address)
+		report := heartbeat.Replica
+		if report != nil && report.Shard == shard.ID && report.FollowerLoad.OperationsPerSecond > 0 && now.Sub(heartbeat.receivedAt) <= nodeTimeout {
+			loads[address] = report.FollowerLoad
+		}
+	}
+	return loads
+}
+
+// sumShardLoad returns the load of all replicas of shard, whose leader has sent report.
+func (t *heartbeatTable) sumShardLoad(shard *clusterstate.Shard, report *api.LeaderReport, now time.Time) api.ShardLoad {
+	load := report.Load
+	for _, rates := range t.collectFollowerLoads(shard, now) {
+		load.Add(rates, 1)
+	}
+	return load
 }

@@ -77,10 +77,14 @@ func (l *leader) createPlan(ctx context.Context, origin api.PlanOrigin, request 
 			cluster.OmitOverloadedReceivers(l.getLiveConditions(state, time.Now()).IsOverloaded)
 		}
 	})
-	plan := rebalance.CreatePlan(cluster, options)
-	plan.Origin, plan.CreatedAt = origin, time.Now().UTC()
-	plan.IsUrgent = origin == api.OriginEvent ||
+	isUrgent := origin == api.OriginEvent ||
 		origin == api.OriginOperator && request.Metric == api.MetricLoad && len(request.Drain) == 0 && rebalance.IsHot(cluster.SumLoads(), settings)
+	options.MergesRanges = options.Scope == rebalance.ScopeAll && !isUrgent
+	if origin == api.OriginWindow {
+		options.MinCappedLoad = max(settings.EventMinOperations, 1)
+	}
+	plan := rebalance.CreatePlan(cluster, options)
+	plan.Origin, plan.CreatedAt, plan.IsUrgent = origin, time.Now().UTC(), isUrgent
 	if len(load.UnreachableShards) > 0 {
 		plan.Message = strings.TrimSuffix(fmt.Sprintf("shards %v did not answer and are left out; %s", load.UnreachableShards, plan.Message), "; ")
 	}
@@ -105,7 +109,7 @@ func (l *leader) describeForPlanner(state *clusterstate.State, load api.LoadRepo
 	}
 	for _, measured := range load.Slots {
 		if s := &cluster.Slots[measured.Slot]; s.Shard == measured.Shard {
-			s.OperationsPerSecond, s.Bytes = measured.OperationsPerSecond, measured.StoredBytes
+			s.Load, s.Bytes = measured.GetLoad(), measured.StoredBytes
 		}
 	}
 	for _, shard := range state.ListShards() {
@@ -114,7 +118,7 @@ func (l *leader) describeForPlanner(state *clusterstate.State, load api.LoadRepo
 			continue
 		}
 		described := rebalance.Shard{ID: shard.ID, IsDraining: shard.IsDraining || slices.Contains(drain, shard.ID)}
-		described.HasWorsePlacement = risks[shard.ID].Exceeds(lowestRisk)
+		described.HasWorsePlacement, described.IsDegraded = risks[shard.ID].Exceeds(lowestRisk), state.HasDegradedReplica(shard)
 		for _, address := range shard.Replicas {
 			// The nodes of a machine are assumed to share its fullest disk.
 			disk := state.Nodes[address].GetMachine()

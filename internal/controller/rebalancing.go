@@ -98,7 +98,7 @@ func (r *autoRebalancer) cancelOwnPlan(ctx context.Context, observation rebalanc
 }
 
 func (r *autoRebalancer) observeCluster(now time.Time) rebalance.Observation {
-	observation := rebalance.Observation{Now: now}
+	observation := rebalance.Observation{Now: now, Loads: map[api.ShardID]float64{}}
 	r.machine.read(func(state *clusterstate.State) {
 		observation.Settings = state.Settings
 		for _, plan := range state.Plans {
@@ -108,9 +108,9 @@ func (r *autoRebalancer) observeCluster(now time.Time) rebalance.Observation {
 		}
 		for _, shard := range state.Shards {
 			if report := r.heartbeats.getLeaderReport(shard, now); report != nil && !shard.IsDraining {
-				observation.Loads = append(observation.Loads, report.Load.OperationsPerSecond)
+				observation.Loads[shard.ID] = r.heartbeats.sumShardLoad(shard, report, now).GetLoad()
 				if report.Load.IsOverloaded() {
-					observation.OverloadedLoad = max(observation.OverloadedLoad, report.Load.OperationsPerSecond)
+					observation.OverloadedLoad = max(observation.OverloadedLoad, observation.Loads[shard.ID])
 				}
 			}
 		}

@@ -55,7 +55,7 @@ func (l *leader) describeCluster(state *clusterstate.State, controllers []api.Co
 		status.Shards = append(status.Shards, shardStatus)
 		status.IsReady = status.IsReady && shardStatus.IsServing
 		if !shard.IsDraining {
-			loads = append(loads, shardStatus.Load.OperationsPerSecond)
+			loads = append(loads, shardStatus.Load.GetLoad())
 			byteCounts = append(byteCounts, float64(shardStatus.Load.StoredBytes))
 			slotCounts = append(slotCounts, float64(shardStatus.SlotCount))
 		}
@@ -80,7 +80,7 @@ func (l *leader) describeShard(state *clusterstate.State, shard *clusterstate.Sh
 	status := api.ShardStatus{ID: shard.ID, Term: shard.Term, IsDraining: shard.IsDraining}
 	report, isLeaderLost := l.heartbeats.getLeaderReport(shard, now), l.heartbeats.isLeaderLost(shard, now)
 	if report != nil && !isLeaderLost {
-		status.IsServing, status.Load, status.FencedSlots = true, report.Load, report.FencedSlots
+		status.IsServing, status.Load, status.FencedSlots = true, l.heartbeats.sumShardLoad(shard, report, now), report.FencedSlots
 	}
 	for _, address := range shard.ListPeers() {
 		role := api.RoleFollower

@@ -237,10 +237,10 @@ func (s *Shard) tryExecute(c *command.Context, r *Request) Result {
 	}
 	x := beginExecution(c, leader)
 	defer x.end()
-	sampleStart := startSample()
+	sampleStart, replyStart, diskWait := startSample(), c.Reply.Len(), r.Waits.Disk
 	result := x.runOnSlot(c, r)
 	if result.Status == Executed {
-		s.load.recordOperation(r, sampleStart)
+		s.load.recordOperation(r, requestWork{x.cpuShare.reportCount, c.Reply.Len() - replyStart, r.Waits.Disk > diskWait}, sampleStart)
 		if future := result.CommitFuture; x.isLongTransaction && future.hasEffects && !future.IsResolved() {
 			leader.registerLongCommit(r, future)
 		}

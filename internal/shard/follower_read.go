@@ -125,7 +125,7 @@ func (f *followerRead) runOnce(c *command.Context) Result {
 	if f.usesLeaderTime {
 		f.txn.RequireUnchangedSince(round.Index)
 	}
-	mark := c.Reply.GetMark()
+	mark, replyStart, sampleStart := c.Reply.GetMark(), c.Reply.Len(), startSample()
 	err := f.txn.Run(func() error {
 		// A spilled transaction is committed before its parts apply.
 		if state := keyspace.ReadSlotState(c.Txn); state.HasUnappliedSpill || state.IsFenced {
@@ -147,6 +147,7 @@ func (f *followerRead) runOnce(c *command.Context) Result {
 	case f.txn.IsAborted():
 		status = statusRestart
 	default:
+		s.load.recordOperation(r, requestWork{f.cpuShare.reportCount, c.Reply.Len() - replyStart, f.txn.GetDiskWait() > 0}, sampleStart)
 		return Result{Err: err}
 	}
 	c.Reply.Truncate(mark)

@@ -22,7 +22,36 @@ const (
 	maxSampleDuration = 2 * time.Millisecond
 )
 
-type slotCounters struct{ operationCount, writeBytes, cpuNanos atomic.Uint64 }
+// The cost model, in nanoseconds of CPU time on all replicas. It counts work instead of timing it, so that a slot weighs the
+// same on a busy machine as on an idle one. journal/slot-cost.md has the measurements.
+const (
+	operationCost   = 30_000
+	progressCost    = 250_000
+	diskReadCost    = 45_000
+	writtenByteCost = 64
+	replyByteCost   = 2
+)
+
+type slotCounters struct{ operationCount, writeBytes, cpuNanos, additionalCost atomic.Uint64 }
+
+// requestWork is what one request has done besides writing.
+type requestWork struct {
+	progressReportCount, replyBytes int
+	hasReadDisk                     bool
+}
+
+func (w requestWork) computeCost() uint64 {
+	cost := w.progressReportCount*progressCost + max(w.replyBytes, 0)*replyByteCost
+	if w.hasReadDisk {
+		cost += diskReadCost
+	}
+	return uint64(cost)
+}
+
+// sumVariableCost omits the operationCost of each operation.
+func (c *slotCounters) sumVariableCost() uint64 {
+	return c.additionalCost.Load() + c.writeBytes.Load()*writtenByteCost
+}
 
 type loadTracker struct {
 	slots           [slot.Count]slotCounters
@@ -43,8 +72,9 @@ func startSample() time.Time {
 	return time.Now()
 }
 
-func (t *loadTracker) recordOperation(r *Request, sampleStart time.Time) {
+func (t *loadTracker) recordOperation(r *Request, work requestWork, sampleStart time.Time) {
 	t.slots[r.Slot].operationCount.Add(1)
+	t.slots[r.Slot].additionalCost.Add(work.computeCost())
 	if sampleStart.IsZero() {
 		return
 	}
@@ -62,10 +92,11 @@ func (s *Shard) RecordQueueWait(wait time.Duration) {
 	}
 }
 
-// RecordRefusal counts a request that overload has kept from running. It counts as an operation of
+// RecordRefusal counts a request that overload has kept from running. It counts as an average operation of
 // slot id, so that a plan sees the demand.
 func (s *Shard) RecordRefusal(id slot.ID) {
-	s.load.slots[id].operationCount.Add(1)
+	counters := &s.load.slots[id]
+	counters.additionalCost.Add(counters.sumVariableCost() / max(counters.operationCount.Add(1)-1, 1))
 	s.load.refusedCount.Add(1)
 }
 
@@ -116,6 +147,7 @@ func (s *Shard) GetSlotCounters(id slot.ID) api.SlotCounters {
 		Operations: counters.operationCount.Load(),
 		WriteBytes: counters.writeBytes.Load(),
 		CPUMicros:  counters.cpuNanos.Load() / uint64(time.Microsecond),
+		Cost:       float64(counters.operationCount.Load()) + float64(counters.sumVariableCost())/operationCost,
 	}
 }
 

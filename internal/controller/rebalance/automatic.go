@@ -3,6 +3,8 @@ package rebalance
 import (
 	"cmp"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
@@ -10,11 +12,9 @@ import (
 )
 
 const (
-	// eventDelay is how long an imbalance without an overload must last to count as an event. It exceeds
+	// eventDelay is how long one shard must stay hot without an overload to count as an event. It exceeds
 	// the window of the load averages, so a plan is based on the new load alone.
 	eventDelay = 6 * time.Second
-	// jumpFactor is the growth of the excess load between two decisions that restarts eventDelay.
-	jumpFactor = 3
 	// overloadDivisor shortens the cooldown and replanDelay during an overload. Clients may hide part of their
 	// demand in their own queues, so one plan can be too small.
 	overloadDivisor = 4
@@ -49,8 +49,8 @@ const (
 type Observation struct {
 	Now      time.Time
 	Settings api.Settings
-	// Loads has the operations per second of each serving shard that is not draining.
-	Loads []float64
+	// Loads has an entry for each serving shard that is not draining.
+	Loads map[api.ShardID]float64
 	// OverloadedLoad is the highest of Loads among the overloaded shards, or 0.
 	OverloadedLoad float64
 	// IsPlanBlocked means that the active plan has only moves left whose destinations are overloaded.
@@ -65,8 +65,7 @@ type Observation struct {
 // history comes from the replicated plans, so a new controller leader continues where the last one
 // stopped.
 type Trigger struct {
-	// imbalancedSince is zero during balance.
-	imbalancedSince time.Time
+	hotShards hotShardTracker
 	// rejectedAt is when the last event plan of this imbalance was found useless.
 	rejectedAt time.Time
 	imbalance  float64
@@ -110,29 +109,32 @@ func (t *Trigger) Decide(o Observation) Action {
 }
 
 func (t *Trigger) detectEvent(o Observation) bool {
-	imbalance, previousImbalance := ComputeImbalance(o.Loads), t.imbalance
-	t.imbalance = imbalance
-	if !IsHot(o.Loads, o.Settings) {
-		t.imbalancedSince, t.rejectedAt, t.rejection = time.Time{}, time.Time{}, ""
+	t.imbalance = ComputeImbalance(slices.Collect(maps.Values(o.Loads)))
+	hasNewEvent := t.hotShards.recordLoads(o)
+	if len(t.hotShards) == 0 {
+		t.rejectedAt, t.rejection = time.Time{}, ""
 		return false
 	}
-	// A jump starts a new event. Otherwise a mild imbalance would vouch for a burst of one second.
-	if t.imbalancedSince.IsZero() || imbalance-1 > jumpFactor*(previousImbalance-1) {
-		t.imbalancedSince, t.rejectedAt = o.Now, time.Time{}
+	if hasNewEvent {
+		t.rejectedAt = time.Time{}
 	}
 	return t.hasEventLasted(o) && o.Now.Sub(t.rejectedAt) >= o.scaleDelay(replanDelay)
 }
 
 // hasEventLasted does not wait in an overload, whose shard has already outwaited a burst.
 func (t *Trigger) hasEventLasted(o Observation) bool {
-	return o.isHotShardOverloaded() || o.Now.Sub(t.imbalancedSince) >= eventDelay
+	return o.isHotShardOverloaded() || t.hotShards.measureLongestEvent(o.Now) >= eventDelay
 }
 
 // measureAge returns the distance to at, which a leader with a fast clock may have recorded in the future.
 func (o Observation) measureAge(at time.Time) time.Duration { return o.Now.Sub(at).Abs() }
 
 func (o Observation) isHotShardOverloaded() bool {
-	return o.OverloadedLoad*float64(len(o.Loads)) > o.Settings.EventThreshold*sum(o.Loads)
+	return o.OverloadedLoad > o.Settings.EventThreshold*o.computeMeanLoad()
+}
+
+func (o Observation) computeMeanLoad() float64 {
+	return sum(slices.Collect(maps.Values(o.Loads))) / float64(max(len(o.Loads), 1))
 }
 
 func (o Observation) scaleDelay(delay time.Duration) time.Duration {
@@ -184,7 +186,7 @@ func (t *Trigger) Review(o Observation, plan *api.Plan) bool {
 
 // ExplainImbalance says why an event is not being relieved, or returns "". It follows Decide and Review.
 func (t *Trigger) ExplainImbalance(o Observation) string {
-	if !o.Settings.IsAutomatic || t.imbalancedSince.IsZero() {
+	if !o.Settings.IsAutomatic || len(t.hotShards) == 0 {
 		return ""
 	}
 	reason := t.rejection

@@ -13,11 +13,19 @@ import (
 
 var (
 	noon          = time.Date(2027, 1, 7, 12, 0, 0, 0, time.UTC)
-	balancedLoads = []float64{2000, 2000, 2100}
-	skewedLoads   = []float64{2000, 2000, 6000}
+	balancedLoads = newLoads(2000, 2000, 2100)
+	skewedLoads   = newLoads(2000, 2000, 6000)
 )
 
-func newObservation(loads []float64) Observation {
+func newLoads(values ...float64) map[api.ShardID]float64 {
+	loads := map[api.ShardID]float64{}
+	for id, value := range values {
+		loads[api.ShardID(id)] = value
+	}
+	return loads
+}
+
+func newObservation(loads map[api.ShardID]float64) Observation {
 	return Observation{Now: noon, Loads: loads, Settings: api.Settings{IsAutomatic: true, EventThreshold: 1.15, EventMinOperations: 1000}}
 }
 
@@ -39,7 +47,7 @@ func requireAction(t *testing.T, trigger *Trigger, o *Observation, expected Acti
 
 func TestEventNeedsSustainedImbalanceAndLoad(t *testing.T) {
 	var trigger Trigger
-	for _, loads := range [][]float64{nil, balancedLoads, {0, 0, 900}} {
+	for _, loads := range []map[api.ShardID]float64{nil, balancedLoads, newLoads(0, 0, 900)} {
 		requireAction(t, &trigger, new(newObservation(loads)), ActionNone, time.Hour)
 	}
 	o := newObservation(skewedLoads)
@@ -77,7 +85,7 @@ func TestBlockedEventPlanIsCancelled(t *testing.T) {
 func TestOverloadedShardReceivesNoLoad(t *testing.T) {
 	cluster := &Cluster{Slots: make([]Slot, slot.Count), Shards: []Shard{{ID: 0}, {ID: 1}, {ID: 2}}}
 	for id := range 90 {
-		cluster.Slots[id].OperationsPerSecond = 100
+		cluster.Slots[id].Load = 100
 	}
 	cluster.OmitOverloadedReceivers(func(id api.ShardID) bool { return id != 2 })
 	plan := CreatePlan(cluster, newOptions(api.MetricLoad, ScopeOverloaded))
@@ -92,8 +100,34 @@ func TestBurstOnTopOfAMildImbalanceStartsNoPlan(t *testing.T) {
 	o := newObservation(nil)
 	// The burst stays in the load averages for five seconds.
 	for _, busiestLoad := range []float64{2600, 2600, 2600, 2600, 9000, 9000, 9000, 9000, 9000, 2000, 2000} {
-		o.Now, o.Loads = o.Now.Add(time.Second), []float64{2000, 2000, busiestLoad}
+		o.Now, o.Loads = o.Now.Add(time.Second), newLoads(2000, 2000, busiestLoad)
 		require.Equal(t, ActionNone, trigger.Decide(o))
+	}
+}
+
+func TestOnlyALoadThatLastsOnOneShardIsAnEvent(t *testing.T) {
+	for name, test := range map[string]struct {
+		isBusy   func(shard, second int) bool
+		expected Action
+	}{
+		"one burst of 4 s":          {func(shard, second int) bool { return shard == 0 && second < 4 }, ActionNone},
+		"bursts of 4 s in rotation": {func(shard, second int) bool { return second/4%3 == shard }, ActionNone},
+		"a lasting load":            {func(shard, _ int) bool { return shard == 0 }, ActionPlanEvent},
+	} {
+		var trigger Trigger
+		o, action := newObservation(nil), ActionNone
+		for second := 0; second < 60 && action == ActionNone; second++ {
+			o.Now, o.Loads = o.Now.Add(time.Second), newLoads(600, 600, 600)
+			for shard := range 3 {
+				for averagedSecond := max(second-4, 0); averagedSecond <= second; averagedSecond++ {
+					if test.isBusy(shard, averagedSecond) {
+						o.Loads[api.ShardID(shard)] += 2400 / 5
+					}
+				}
+			}
+			action = trigger.Decide(o)
+		}
+		require.Equal(t, test.expected, action, name)
 	}
 }
 
@@ -191,7 +225,7 @@ func TestPlanNamesItsOwnObstacle(t *testing.T) {
 	hotSlots := slot.NewRangeSet(0, 99)
 	for expected, change := range map[string]func(*Cluster){
 		"": func(*Cluster) {},
-		"slot 7 alone has 90% of the cluster's load":                 func(c *Cluster) { c.Slots[7].OperationsPerSecond = 90_000 },
+		"slot 7 alone has 90% of the cluster's load":                 func(c *Cluster) { c.Slots[7].Load = 90_000 },
 		"100 of its slots are migrating":                             func(c *Cluster) { c.PinnedSlots = hotSlots },
 		"event plans have moved 100 of its slots twice within 10m0s": func(c *Cluster) { c.PinnedSlots, c.OscillatingSlots = hotSlots, hotSlots },
 		"no lighter shard has disk space for 8192 of its slots":      func(c *Cluster) { c.AvailableBytes = map[string]int64{"b": 0} },
@@ -201,7 +235,7 @@ func TestPlanNamesItsOwnObstacle(t *testing.T) {
 			cluster.Slots[id] = Slot{Shard: api.ShardID(2 * id / slot.Count), Bytes: 1e6}
 		}
 		for id := range hotSlots.All() {
-			cluster.Slots[id].OperationsPerSecond = 100
+			cluster.Slots[id].Load = 100
 		}
 		change(cluster)
 		message := CreatePlan(cluster, newOptions(api.MetricLoad, ScopeOverloaded)).Message

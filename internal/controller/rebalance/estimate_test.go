@@ -81,14 +81,14 @@ func TestLoadPlanLeavesIdleSlotsInPlace(t *testing.T) {
 	// Shard 3 is below the tolerance, and the others are above the mean by less than any of their busy slots.
 	for shard, load := range []float64{520, 515, 515, 450} {
 		for index := range 3 {
-			cluster.Slots[4096*shard+index].OperationsPerSecond = load
+			cluster.Slots[4096*shard+index].Load = load
 		}
 	}
 	require.Empty(t, CreatePlan(cluster, newOptions(api.MetricLoad, ScopeAll)).Moves)
 
 	// With one busy slot, a new shard still gets its share of the others.
 	for id := 1; id < len(cluster.Slots); id++ {
-		cluster.Slots[id].OperationsPerSecond = 0
+		cluster.Slots[id].Load = 0
 	}
 	cluster.Shards = append(cluster.Shards, Shard{ID: 4})
 	require.NotEmpty(t, CreatePlan(cluster, newOptions(api.MetricLoad, ScopeAll)).Moves)
@@ -97,10 +97,10 @@ func TestLoadPlanLeavesIdleSlotsInPlace(t *testing.T) {
 func TestLoadPlanMovesLargeSlotsSinglyAndHottestFirst(t *testing.T) {
 	cluster := &Cluster{Slots: make([]Slot, 16384), Shards: []Shard{{ID: 0}, {ID: 1}, {ID: 2}}}
 	for id := range cluster.Slots {
-		cluster.Slots[id] = Slot{Shard: api.ShardID(id * 3 / len(cluster.Slots)), Bytes: 500e6, OperationsPerSecond: 1}
+		cluster.Slots[id] = Slot{Shard: api.ShardID(id * 3 / len(cluster.Slots)), Bytes: 500e6, Load: 1}
 	}
 	for id := range 30 {
-		cluster.Slots[id].OperationsPerSecond = float64(1000 + 37*id%500)
+		cluster.Slots[id].Load = float64(1000 + 37*id%500)
 	}
 	plan := CreatePlan(cluster, newOptions(api.MetricLoad, ScopeOverloaded))
 	require.Greater(t, len(plan.Moves), 10)
@@ -108,7 +108,7 @@ func TestLoadPlanMovesLargeSlotsSinglyAndHottestFirst(t *testing.T) {
 	for _, move := range plan.Moves {
 		require.Equal(t, 1, move.Slots.Len())
 		id, _ := move.Slots.FindNext(0)
-		require.LessOrEqual(t, cluster.Slots[id].OperationsPerSecond, previousLoad)
-		previousLoad = cluster.Slots[id].OperationsPerSecond
+		require.LessOrEqual(t, cluster.Slots[id].Load, previousLoad)
+		previousLoad = cluster.Slots[id].Load
 	}
 }

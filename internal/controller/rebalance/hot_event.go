@@ -6,12 +6,12 @@ import (
 	"github.com/slotkv/slotkv/internal/rpc/api"
 )
 
-// IsHot reports whether the busiest of loads, which are the operations per second of the shards, makes an event.
+// IsHot reports whether the busiest of the shards' loads makes an event.
 func IsHot(loads []float64, settings api.Settings) bool {
 	return ComputeImbalance(loads) > settings.EventThreshold && slices.Max(loads) >= settings.EventMinOperations
 }
 
-// SumLoads returns the operations per second of each of c.Shards that is not draining.
+// SumLoads returns the load of each of c.Shards that is not draining.
 func (c *Cluster) SumLoads() (loads []float64) {
 	totals := c.sumLoadsByShard()
 	for _, shard := range c.Shards {
@@ -25,7 +25,7 @@ func (c *Cluster) SumLoads() (loads []float64) {
 func (c *Cluster) sumLoadsByShard() map[api.ShardID]float64 {
 	totals := map[api.ShardID]float64{}
 	for _, s := range c.Slots {
-		totals[s.Shard] += s.OperationsPerSecond
+		totals[s.Shard] += s.Load
 	}
 	return totals
 }

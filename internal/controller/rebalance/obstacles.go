@@ -63,15 +63,37 @@ func (p *planner) listObstacles(shard *plannedShard) (obstacles []string) {
 	return obstacles
 }
 
-func (c *Cluster) describeWorsePlacements() string {
-	var ids []api.ShardID
+const (
+	worsePlacementExclusion = "one machine or zone has a majority of their replicas"
+	degradedExclusion       = "they have a replica on a degraded machine"
+)
+
+// findExclusions returns the reason for each shard that receives no slots although it is not draining.
+func (c *Cluster) findExclusions() map[api.ShardID]string {
+	hasHealthyReceiver := slices.ContainsFunc(c.Shards, func(s Shard) bool { return !s.IsDraining && !s.HasWorsePlacement && !s.IsDegraded })
+	exclusions := map[api.ShardID]string{}
 	for _, shard := range c.Shards {
-		if shard.HasWorsePlacement && !shard.IsDraining {
-			ids = append(ids, shard.ID)
+		switch {
+		case shard.IsDraining:
+		case shard.HasWorsePlacement:
+			exclusions[shard.ID] = worsePlacementExclusion
+		case shard.IsDegraded && hasHealthyReceiver:
+			exclusions[shard.ID] = degradedExclusion
 		}
 	}
-	if len(ids) == 0 {
-		return ""
+	return exclusions
+}
+
+func (c *Cluster) describeExclusions() string {
+	idsByReason := map[string][]api.ShardID{}
+	for id, reason := range c.findExclusions() {
+		idsByReason[reason] = append(idsByReason[reason], id)
 	}
-	return fmt.Sprintf("shards %v get no slots, because one machine or zone has a majority of their replicas", ids)
+	var descriptions []string
+	for reason, ids := range idsByReason {
+		slices.Sort(ids)
+		descriptions = append(descriptions, fmt.Sprintf("shards %v get no slots, because %s", ids, reason))
+	}
+	slices.Sort(descriptions)
+	return strings.Join(descriptions, "; ")
 }

@@ -28,9 +28,9 @@ var defaultTolerances = map[api.Metric]float64{api.MetricLoad: 0.05, api.MetricB
 
 // Slot is the planner's knowledge of a slot.
 type Slot struct {
-	Shard               api.ShardID
-	OperationsPerSecond float64
-	Bytes               int64
+	Shard api.ShardID
+	Load  float64
+	Bytes int64
 }
 
 // Shard is the planner's knowledge of a shard.
@@ -40,6 +40,8 @@ type Shard struct {
 	IsDraining bool
 	// HasWorsePlacement means that the shard would survive fewer failures than another owner of slots. It receives none.
 	HasWorsePlacement bool
+	// IsDegraded means that a replica is on a degraded machine. The shard receives slots only if no other can.
+	IsDegraded bool
 	// Disks has an entry for each replica. Replicas that share a disk have equal entries.
 	Disks []string
 }
@@ -79,20 +81,28 @@ type Options struct {
 	// RangeCost is the number of average slots that are worth moving to avoid one more range in
 	// the slot map, which every client downloads.
 	RangeCost float64
+	// MergesRanges also moves slots to leave no shard with more than MaxRangesPerShard.
+	MergesRanges bool
+	// MinCappedLoad, if set, makes a plan also relieve the shards above that load and loadCapFactor times the mean.
+	MinCappedLoad float64
 	// MaxMoveBytes limits a move, unless it has a single slot.
 	MaxMoveBytes int64
 }
 
 type plannedShard struct {
 	Shard
-	index  int
-	slots  slot.Set
-	weight float64
+	index        int
+	slots        slot.Set
+	weight, load float64
 	// limit is the weight above which the shard is overloaded.
 	limit float64
 	// isExhausted means that none of the shard's slots can move.
 	isExhausted bool
+	// exclusion says why a shard that is not draining receives no slots.
+	exclusion string
 }
+
+func (s *plannedShard) isReceiver() bool { return !s.IsDraining && s.exclusion == "" }
 
 // planner assigns slots to shards. A slot's weight is its value of the metric.
 type planner struct {
@@ -121,12 +131,17 @@ func CreatePlan(cluster *Cluster, options Options) api.Plan {
 		p.computeMean()
 		p.separateLargeSlots()
 		p.levelShards()
+		shifter := newShifter(p)
+		if options.MergesRanges {
+			shifter.mergeRanges()
+		}
+		shifter.capLoads()
 	}
 	plan.After, plan.Moves = p.measureBalance(), p.groupMoves()
 	for index := range plan.Moves {
 		plan.TotalBytes += plan.Moves[index].Bytes
 	}
-	plan.Message = strings.Trim(cluster.describeWorsePlacements()+"; "+p.describeObstacles(), "; ")
+	plan.Message = strings.Trim(cluster.describeExclusions()+"; "+p.describeObstacles(), "; ")
 	return plan
 }
 
@@ -143,7 +158,7 @@ func newPlanner(cluster *Cluster, options Options) *planner {
 		p.costs[id] = float64(s.Bytes)
 		switch options.Metric {
 		case api.MetricLoad:
-			p.weights[id] = s.OperationsPerSecond
+			p.weights[id] = s.Load
 		case api.MetricBytes:
 			p.weights[id] = float64(s.Bytes)
 		}
@@ -155,15 +170,16 @@ func newPlanner(cluster *Cluster, options Options) *planner {
 	p.rangePenalty = options.RangeCost * max(sum(p.costs)/slot.Count, minRangeBytes)
 
 	shardsByID := map[api.ShardID]*plannedShard{}
+	exclusions := cluster.findExclusions()
 	for _, shard := range cluster.Shards {
-		planned := &plannedShard{Shard: shard}
+		planned := &plannedShard{Shard: shard, exclusion: exclusions[shard.ID]}
 		shardsByID[shard.ID], p.shards = planned, append(p.shards, planned)
 	}
 	for id, s := range cluster.Slots {
 		if owner := shardsByID[s.Shard]; owner != nil {
 			p.owners[id] = owner
 			owner.slots.Add(slot.ID(id))
-			owner.weight += p.weights[id]
+			owner.weight, owner.load = owner.weight+p.weights[id], owner.load+s.Load
 		}
 	}
 	p.selectShards()
@@ -181,7 +197,7 @@ func (p *planner) selectShards() {
 	}
 	byWeight := slices.SortedStableFunc(slices.Values(p.shards), func(a, b *plannedShard) int { return cmp.Compare(a.weight, b.weight) })
 	for _, shard := range byWeight {
-		if shard.HasWorsePlacement && !shard.IsDraining && shard.weight*float64(shardCount) <= totalWeight {
+		if shard.exclusion != "" && shard.weight*float64(shardCount) <= totalWeight {
 			totalWeight, shardCount = totalWeight-shard.weight, shardCount-1
 			p.shards = slices.DeleteFunc(p.shards, func(other *plannedShard) bool { return other == shard })
 			for id := range shard.slots.All() {
@@ -194,7 +210,7 @@ func (p *planner) selectShards() {
 		if !shard.IsDraining {
 			p.balancedShards = append(p.balancedShards, shard)
 		}
-		if !shard.IsDraining && !shard.HasWorsePlacement {
+		if shard.isReceiver() {
 			p.receivers = append(p.receivers, shard)
 		}
 	}
@@ -418,10 +434,16 @@ func (p *planner) moveSlot(id slot.ID, to *plannedShard) {
 	from.slots.Remove(id)
 	to.slots.Add(id)
 	from.weight, to.weight, p.owners[id] = from.weight-p.weights[id], to.weight+p.weights[id], to
-	// The source frees its space only after the move, so nothing is credited to it.
-	for _, disk := range to.Disks {
-		if _, isLimited := p.availableBytes[disk]; isLimited {
-			p.availableBytes[disk] -= p.cluster.Slots[id].Bytes
+	from.load, to.load = from.load-p.cluster.Slots[id].Load, to.load+p.cluster.Slots[id].Load
+	p.reserveSpace(from, id, -1)
+	p.reserveSpace(to, id, 1)
+}
+
+// reserveSpace does nothing for the present owner of slot id, which frees its space only after the move.
+func (p *planner) reserveSpace(shard *plannedShard, id slot.ID, copyCount int64) {
+	for _, disk := range shard.Disks {
+		if _, isLimited := p.availableBytes[disk]; isLimited && shard.ID != p.cluster.Slots[id].Shard {
+			p.availableBytes[disk] -= copyCount * p.cluster.Slots[id].Bytes
 		}
 	}
 }

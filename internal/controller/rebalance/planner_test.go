@@ -15,14 +15,14 @@ import (
 
 const meanSlotBytes = 732e6
 
-// newCluster deals the slots to ownerCount of shardCount shards. Load and size vary by 20%.
+// newCluster assigns the slots to ownerCount of shardCount shards. Load and size vary by 20%.
 func newCluster(random *rand.Rand, ownerCount, shardCount int) *Cluster {
 	cluster := &Cluster{Slots: make([]Slot, slot.Count)}
 	for id := range cluster.Slots {
 		cluster.Slots[id] = Slot{
-			Shard:               api.ShardID(id * ownerCount / slot.Count),
-			OperationsPerSecond: 100 * (0.8 + 0.4*random.Float64()),
-			Bytes:               int64(meanSlotBytes * (0.8 + 0.4*random.Float64())),
+			Shard: api.ShardID(id * ownerCount / slot.Count),
+			Load:  100 * (0.8 + 0.4*random.Float64()),
+			Bytes: int64(meanSlotBytes * (0.8 + 0.4*random.Float64())),
 		}
 	}
 	for id := range shardCount {
@@ -34,7 +34,7 @@ func newCluster(random *rand.Rand, ownerCount, shardCount int) *Cluster {
 // addHotSlots gives the slots a share of all operations, on top of their normal load.
 func addHotSlots(cluster *Cluster, ids []int, share float64) *Cluster {
 	for _, id := range ids {
-		cluster.Slots[id].OperationsPerSecond += 100 * slot.Count * share / (1 - share) / float64(len(ids))
+		cluster.Slots[id].Load += 100 * slot.Count * share / (1 - share) / float64(len(ids))
 	}
 	return cluster
 }
@@ -51,7 +51,7 @@ func newOptions(metric api.Metric, scope Scope) Options {
 }
 
 // applyPlan checks that the plan is valid, and changes the owners in cluster.
-func applyPlan(t *testing.T, cluster *Cluster, plan api.Plan) {
+func applyPlan(t testing.TB, cluster *Cluster, plan api.Plan) {
 	t.Helper()
 	var moved slot.Set
 	for _, move := range plan.Moves {
@@ -75,7 +75,7 @@ func sumByShard(cluster *Cluster, getValue func(Slot) float64) []float64 {
 	return sums
 }
 
-func getLoad(s Slot) float64 { return s.OperationsPerSecond }
+func getLoad(s Slot) float64 { return s.Load }
 
 func countSlot(Slot) float64 { return 1 }
 
@@ -123,7 +123,7 @@ func TestDominantSlotsGetTheirOwnShards(t *testing.T) {
 	require.NotEqual(t, cluster.Slots[100].Shard, cluster.Slots[101].Shard)
 	require.True(t, cluster.Slots[100].Shard == 0 || cluster.Slots[101].Shard == 0, "one dominant slot stays, and its neighbors move")
 	for _, id := range []int{100, 101} {
-		require.InEpsilon(t, cluster.Slots[id].OperationsPerSecond, loads[cluster.Slots[id].Shard], 0.01)
+		require.InEpsilon(t, cluster.Slots[id].Load, loads[cluster.Slots[id].Shard], 0.01)
 	}
 	require.Empty(t, CreatePlan(cluster, newOptions(api.MetricLoad, ScopeOverloaded)).Moves)
 }
@@ -172,7 +172,7 @@ func TestPlanRespectsDiskSpaceAndPinnedSlots(t *testing.T) {
 func newZipfCluster(random *rand.Rand, shardCount int, exponent float64) *Cluster {
 	cluster := newCluster(random, shardCount, shardCount)
 	for rank, id := range random.Perm(slot.Count) {
-		cluster.Slots[id].OperationsPerSecond = 1e5 / math.Pow(float64(rank+1), exponent)
+		cluster.Slots[id].Load = 1e5 / math.Pow(float64(rank+1), exponent)
 	}
 	return cluster
 }
@@ -201,8 +201,8 @@ func TestRandomClustersConvergeInOnePlan(t *testing.T) {
 					receiverCount++
 				}
 			}
-			hottestSlot := slices.MaxFunc(cluster.Slots, func(a, b Slot) int { return int(a.OperationsPerSecond - b.OperationsPerSecond) })
-			require.LessOrEqual(t, slices.Max(loads), 1.1*max(hottestSlot.OperationsPerSecond, sum(loads)/float64(receiverCount)))
+			hottestSlot := slices.MaxFunc(cluster.Slots, func(a, b Slot) int { return int(a.Load - b.Load) })
+			require.LessOrEqual(t, slices.Max(loads), 1.1*max(hottestSlot.Load, sum(loads)/float64(receiverCount)))
 			second := CreatePlan(cluster, options)
 			require.Less(t, second.Before.Imbalance-second.After.Imbalance, minGain)
 		})

@@ -12,11 +12,23 @@ import (
 func TestShardWithWorsePlacementGivesSlotsButGetsNone(t *testing.T) {
 	cluster := &Cluster{Slots: make([]Slot, slot.Count)}
 	cluster.Shards = []Shard{{ID: 0, HasWorsePlacement: true}, {ID: 1, HasWorsePlacement: true}, {ID: 2}, {ID: 3}, {ID: 4}}
-	plan := CreatePlan(cluster, Options{Metric: api.MetricSlots, Scope: ScopeAll, MaxMoveBytes: 1 << 30})
+	plan := CreatePlan(cluster, newOptions(api.MetricSlots, ScopeAll))
 	receivedCounts := map[api.ShardID]int{}
 	for index := range plan.Moves {
 		receivedCounts[plan.Moves[index].Destination] += plan.Moves[index].Slots.Len()
 	}
 	require.InDeltaMapValues(t, map[api.ShardID]int{2: slot.Count / 4, 3: slot.Count / 4, 4: slot.Count / 4}, receivedCounts, 1)
 	require.Contains(t, plan.Message, "shards [0 1] get no slots")
+}
+
+func TestDegradedShardReceivesSlotsOnlyIfNoOtherCan(t *testing.T) {
+	cluster := &Cluster{Slots: make([]Slot, slot.Count), Shards: []Shard{{ID: 0, IsDraining: true}, {ID: 1, IsDegraded: true}, {ID: 2}}}
+	plan := CreatePlan(cluster, newOptions(api.MetricSlots, ScopeDraining))
+	require.Equal(t, []api.PlannedMove{{Slots: slot.NewFullSet(), Destination: 2, State: api.PlanPending}}, plan.Moves)
+	require.Equal(t, "shards [1] get no slots, because they have a replica on a degraded machine", plan.Message)
+
+	cluster.Shards = cluster.Shards[:2]
+	plan = CreatePlan(cluster, newOptions(api.MetricSlots, ScopeDraining))
+	require.Equal(t, []api.PlannedMove{{Slots: slot.NewFullSet(), Destination: 1, State: api.PlanPending}}, plan.Moves)
+	require.Empty(t, plan.Message)
 }

@@ -176,6 +176,7 @@ func Run(ctx context.Context, config Config) error {
 		api.TrustOwnDisk.Handle(config.Endpoint, a.trustOwnDisk)
 		api.GetRoute.Handle(config.Endpoint, a.getRoute)
 		api.GetShardLoad.Handle(config.Endpoint, a.getLoad)
+		api.GetFollowerLoad.Handle(config.Endpoint, a.getFollowerLoad)
 		api.YieldLeadership.Handle(config.Endpoint, a.yieldLeadership)
 		api.ConfirmRelease.Handle(config.Endpoint, a.confirmRelease)
 		api.IsGroupRetired.Handle(config.Endpoint, a.isGroupRetired)

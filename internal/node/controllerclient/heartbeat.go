@@ -131,7 +131,7 @@ func (a *agent) buildHeartbeat() api.Heartbeat {
 		}
 		heartbeat.Replica, heartbeat.Process.Warnings = report, append(heartbeat.Process.Warnings, status.ListVersionWarnings()...)
 		if !shard.IsLeader() || status.Leader != heartbeat.PeerAddress {
-			a.load.reset()
+			report.FollowerLoad = a.load.update(shard, false, time.Now()).Rates
 			return
 		}
 		// Until a majority has stored the group ID, another group with this shard ID could release that majority.
@@ -146,7 +146,7 @@ func (a *agent) buildHeartbeat() api.Heartbeat {
 		report.Leadership = describeMembers(status)
 		report.Leadership.HighestEpoch, report.Leadership.OwnsSlots = shard.GetOwnership().GetHighestEpoch(), !shard.GetOwnedSlots().IsEmpty()
 		report.Leadership.FencedSlots = fences.slots.Intersect(shard.GetOwnedSlots())
-		report.Leadership.Load = a.load.update(shard, time.Now())
+		report.Leadership.Load = a.load.update(shard, true, time.Now())
 	})
 	return heartbeat
 }

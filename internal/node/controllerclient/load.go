@@ -30,7 +30,7 @@ const (
 
 type reading struct {
 	api.SlotCounters
-	// takenAt counts from the first sample of the leadership.
+	// takenAt counts from the first sample in the role.
 	takenAt time.Duration
 }
 
@@ -42,15 +42,16 @@ type slotAverage struct {
 	rates    api.Rates
 }
 
-// loadTracker turns a leader's counters into moving averages. It is safe for concurrent use.
+// loadTracker turns a replica's counters into moving averages. It is safe for concurrent use.
 type loadTracker struct {
 	mutex sync.Mutex
 	loadAverages
 }
 
 type loadAverages struct {
+	isLeader           bool
 	sampledAt, sizedAt time.Time
-	// observed is how long this node has measured as the leader.
+	// observed is how long this node has measured in its role.
 	observed time.Duration
 	// queuedSince is the value of observed at the first sample of the current queue.
 	queuedSince time.Duration
@@ -60,21 +61,18 @@ type loadAverages struct {
 	total       api.ShardLoad
 }
 
-func (t *loadTracker) reset() {
+// update takes a sample if one is due, and returns the load of the replica. A change of role restarts the averages.
+func (t *loadTracker) update(shard Shard, isLeader bool, now time.Time) api.ShardLoad {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.loadAverages = loadAverages{}
-}
-
-// update takes a sample if one is due, and returns the load of the shard.
-func (t *loadTracker) update(shard Shard, now time.Time) api.ShardLoad {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
+	if t.isLeader != isLeader {
+		t.loadAverages = loadAverages{isLeader: isLeader}
+	}
 	if now.Sub(t.sampledAt) < minSampleInterval {
 		return t.total
 	}
 	ownedSlots := shard.GetOwnedSlots()
-	if ownedSlots != t.ownedSlots || now.Sub(t.sizedAt) >= sizeInterval {
+	if isLeader && (ownedSlots != t.ownedSlots || now.Sub(t.sizedAt) >= sizeInterval) {
 		t.total.StoredBytes, t.sizedAt = shard.EstimateBytes(ownedSlots), now
 	}
 	t.addSample(shard.CollectLoad(), ownedSlots, now)
@@ -145,6 +143,7 @@ func (s *slotAverage) addReading(latest reading, window time.Duration) {
 			OperationsPerSecond: float64(latest.Operations - baseline.Operations),
 			WriteBytesPerSecond: float64(latest.WriteBytes - baseline.WriteBytes),
 			CPUCores:            float64(latest.CPUMicros-baseline.CPUMicros) / 1e6,
+			CostPerSecond:       latest.Cost - baseline.Cost,
 		}, 1/(latest.takenAt-baseline.takenAt).Seconds())
 	}
 }
@@ -197,6 +196,23 @@ func (a *agent) getLoad(_ context.Context, request api.LoadRequest) (report api.
 		return nil
 	})
 	return report, err
+}
+
+func (a *agent) getFollowerLoad(context.Context, api.Empty) (report api.LoadReport, _ error) {
+	a.useShard(func(shard *openShard) {
+		a.load.mutex.Lock()
+		defer a.load.mutex.Unlock()
+		if a.load.isLeader {
+			return
+		}
+		for id, average := range a.load.slots {
+			if average.rates.OperationsPerSecond > 0 {
+				report.Slots = append(report.Slots, api.SlotLoad{Slot: id, Shard: shard.assignment.Shard, Rates: average.rates})
+			}
+		}
+		report.Keys = a.load.listKeys(shard.assignment.Shard)
+	})
+	return report, nil
 }
 
 // estimateStoredBytes sets sizes that add up to those of their ranges. The estimate of a slot alone includes

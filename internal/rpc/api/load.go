@@ -15,6 +15,8 @@ type SlotCounters struct {
 	Operations uint64
 	WriteBytes uint64
 	CPUMicros  uint64
+	// Cost is the modelled work, in units of one cached read.
+	Cost float64
 }
 
 // KeyCount estimates the operations on a key.
@@ -43,13 +45,19 @@ type Rates struct {
 	WriteBytesPerSecond float64 `json:"write_bytes_per_second,omitempty"`
 	// CPUCores is execution time per second.
 	CPUCores float64 `json:"cpu_cores,omitempty"`
+	// CostPerSecond is the number of cached reads that would take as much work. Release 0.4.0 does not report it.
+	CostPerSecond float64 `json:"cost_per_second,omitempty"`
 }
+
+// GetLoad returns the figure that plans balance. No operation costs less than a cached read.
+func (r Rates) GetLoad() float64 { return max(r.CostPerSecond, r.OperationsPerSecond) }
 
 // Add adds other, multiplied by weight, to r.
 func (r *Rates) Add(other Rates, weight float64) {
 	r.OperationsPerSecond += weight * other.OperationsPerSecond
 	r.WriteBytesPerSecond += weight * other.WriteBytesPerSecond
 	r.CPUCores += weight * other.CPUCores
+	r.CostPerSecond += weight * other.CostPerSecond
 }
 
 // ShardLoad is the load of all slots that a shard owns.
@@ -94,7 +102,7 @@ type LoadRequest struct {
 	Timeout time.Duration `json:"timeout_ns,omitempty"`
 }
 
-// LoadReport lists slots and keys in descending order of operations.
+// LoadReport lists slots and keys in descending order of load.
 type LoadReport struct {
 	Slots []SlotLoad `json:"slots"`
 	Keys  []KeyLoad  `json:"keys"`
@@ -102,10 +110,33 @@ type LoadReport struct {
 	UnreachableShards []ShardID `json:"unreachable_shards,omitempty"`
 }
 
+// AddFollower adds the reads of a follower to the report of its leader, which has every slot of the shard.
+func (r *LoadReport) AddFollower(follower LoadReport) {
+	slotIndexes, keyIndexes := map[slot.ID]int{}, map[string]int{}
+	for index, load := range r.Slots {
+		slotIndexes[load.Slot] = index
+	}
+	for index, load := range r.Keys {
+		keyIndexes[load.Key] = index
+	}
+	for _, load := range follower.Slots {
+		if index, isOwned := slotIndexes[load.Slot]; isOwned {
+			r.Slots[index].Add(load.Rates, 1)
+		}
+	}
+	for _, load := range follower.Keys {
+		if index, isListed := keyIndexes[load.Key]; isListed {
+			r.Keys[index].OperationsPerSecond += load.OperationsPerSecond
+		} else if _, isOwned := slotIndexes[load.Slot]; isOwned {
+			r.Keys = append(r.Keys, load)
+		}
+	}
+}
+
 // KeepBusiest sorts the report and, unless limit is 0, drops the slots and keys beyond it.
 func (r *LoadReport) KeepBusiest(limit int) {
 	slices.SortFunc(r.Slots, func(a, b SlotLoad) int {
-		return cmp.Or(cmp.Compare(b.OperationsPerSecond, a.OperationsPerSecond), cmp.Compare(a.Slot, b.Slot))
+		return cmp.Or(cmp.Compare(b.GetLoad(), a.GetLoad()), cmp.Compare(a.Slot, b.Slot))
 	})
 	slices.SortFunc(r.Keys, func(a, b KeyLoad) int {
 		return cmp.Or(cmp.Compare(b.OperationsPerSecond, a.OperationsPerSecond), cmp.Compare(a.Key, b.Key))
@@ -118,6 +149,8 @@ func (r *LoadReport) KeepBusiest(limit int) {
 const (
 	// GetShardLoad is served by a shard's leader.
 	GetShardLoad = transport.Method[LoadRequest, LoadReport]("node.load")
+	// GetFollowerLoad returns the slots for which a follower has answered reads, without their sizes.
+	GetFollowerLoad = transport.Method[Empty, LoadReport]("node.follower_load")
 	// GetClusterLoad is served by the controller's leader.
 	GetClusterLoad = transport.Method[LoadRequest, LoadReport]("cluster.load")
 )

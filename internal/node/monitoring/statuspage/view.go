@@ -143,11 +143,11 @@ func (v *pageView) addShards(shards []api.ShardStatus) {
 		if !shard.IsServing {
 			continue
 		}
-		highestRate = max(highestRate, shard.Load.OperationsPerSecond)
+		highestRate = max(highestRate, shard.Load.GetLoad())
 		v.ServingCount++
 		v.Total.Add(shard.Load.Rates, 1)
 		if v.Total.StoredBytes += shard.Load.StoredBytes; !shard.IsDraining {
-			rates = append(rates, shard.Load.OperationsPerSecond)
+			rates = append(rates, shard.Load.GetLoad())
 		}
 	}
 	v.LoadImbalance = rebalance.ComputeImbalance(rates)
@@ -156,7 +156,7 @@ func (v *pageView) addShards(shards []api.ShardStatus) {
 			ShardStatus: shard, Health: assessShard(shard), Color: computeOwnerColor(shard.ID), Path: buildFillPath(shard.Slots), Labels: locateLabels(shard),
 		}
 		if shard.IsServing {
-			view.LoadPercent = int(100 * shard.Load.OperationsPerSecond / highestRate)
+			view.LoadPercent = int(100 * shard.Load.GetLoad() / highestRate)
 		}
 		for _, node := range shard.Replicas {
 			if v.NodeCount++; isAnswering(node) {
@@ -172,7 +172,7 @@ func (v *pageView) addShards(shards []api.ShardStatus) {
 	unhealthy := slices.DeleteFunc(slices.Clone(v.Shards), func(shard shardView) bool { return shard.Health.Severity == healthy })
 	v.OmittedUnhealthyCount = max(len(unhealthy)-maxListedRows, 0)
 	v.ListedShards = takeFirst(slices.SortedStableFunc(slices.Values(v.Shards), func(first, second shardView) int {
-		return cmp.Or(ranks[second.Health.Severity]-ranks[first.Health.Severity], cmp.Compare(second.Load.OperationsPerSecond, first.Load.OperationsPerSecond))
+		return cmp.Or(ranks[second.Health.Severity]-ranks[first.Health.Severity], cmp.Compare(second.Load.GetLoad(), first.Load.GetLoad()))
 	}), maxListedRows)
 }
 
