@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/slotkv/slotkv/internal/base/hlc"
 	"github.com/slotkv/slotkv/internal/operator/admin"
 	"github.com/slotkv/slotkv/internal/operator/backup"
 	"github.com/slotkv/slotkv/internal/rpc/api"
@@ -20,7 +22,7 @@ func newBackupCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "backup --seed HOST:PORT --dir DIR",
 		Short: "Copy a live cluster to a directory or an S3-compatible bucket",
-		Long: "Copy every slot exactly once to a new or empty directory, each as it was at one instant of the backup. " +
+		Long: "Copy the whole cluster, as it was at one instant of the backup, to a new or empty directory. " +
 			"Traffic, migrations and failovers may continue. A follower of each shard writes its own part if it can reach --dir.",
 		Example: "  slotkv backup --seed db1:6379 --dir /backups/tuesday --base /backups/monday",
 	}
@@ -151,6 +153,11 @@ func printBackupSummary(cmd *cobra.Command, verb string, summary backup.Summary)
 		}
 		if summary.RelayReason != "" {
 			fmt.Fprintf(w, "relayed:\tdata passed through this command, because %s\n", summary.RelayReason)
+		}
+		if summary.CutAt.IsZero() {
+			fmt.Fprintf(w, "cut:\tnone, so the slots are from different moments: %s\n", cmp.Or(summary.NoCutReason, "the manifest names no cut"))
+		} else {
+			fmt.Fprintf(w, "cut:\t%s\n", hlc.ConvertTime(summary.CutAt))
 		}
 		fmt.Fprintf(w, "taken:\t%s to %s from cluster %s\n", summary.StartedAt.Format(time.RFC3339), summary.FinishedAt.Format(time.RFC3339), summary.ClusterID)
 	})

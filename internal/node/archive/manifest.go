@@ -61,6 +61,8 @@ type Manifest struct {
 	ClusterID  string    `json:"cluster_id"`
 	StartedAt  time.Time `json:"started_at"`
 	FinishedAt time.Time `json:"finished_at"`
+	// CutAt is the commit timestamp of all slots. It is zero if they were read at different times.
+	CutAt time.Time `json:"cut_at,omitzero"`
 	// ClusterVersion is the version that a shard needs to load the records. It is omitted up to version 4.
 	ClusterVersion clusterversion.Version `json:"cluster_version,omitempty"`
 	// PartCount detects a manifest that has lost a part without slots.

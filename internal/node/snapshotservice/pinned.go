@@ -7,11 +7,13 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/clock"
+	"github.com/slotkv/slotkv/internal/base/hlc"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/storage"
@@ -24,6 +26,7 @@ const (
 	maxUnreadSnapshots = 1024
 	idleTimeout        = time.Minute
 	markerPollInterval = 5 * time.Millisecond
+	markerSeparator    = ","
 	spaceCheckInterval = time.Second
 	// unmarkedIndexFlag separates the IDs of snapshots without a marker from all log indexes.
 	unmarkedIndexFlag = 1 << 63
@@ -36,6 +39,7 @@ type pinnedSnapshot struct {
 	roles        api.SlotRoles
 	index        uint64
 	isVerified   bool
+	timestamp    hlc.Timestamp
 	pinnedAt     time.Time
 	idleTimer    *time.Timer
 	hasHadReader atomic.Bool
@@ -60,13 +64,15 @@ func (p *pinnedSnapshot) close() {
 	}
 }
 
-// ApplyMarker is shard.Config.OnMarker. The payload is the peer address of the replica that pins its
-// state, or empty for all replicas.
+// ApplyMarker is shard.Config.OnMarker. The payload is the peer addresses of the replicas that pin their
+// state, joined by markerSeparator, or empty for all replicas.
 func (s *Service) ApplyMarker(index uint64, payload []byte) {
 	var p *pinnedSnapshot
 	initialLogEnd := s.initialLogEnd.Load()
-	if initialLogEnd != nil && s.shard.GetReplica().IsAppendedAfter(index, *initialLogEnd) && (len(payload) == 0 || string(payload) == s.endpoint.GetAddress()) {
+	isAddressed := len(payload) == 0 || slices.Contains(strings.Split(string(payload), markerSeparator), s.endpoint.GetAddress())
+	if initialLogEnd != nil && s.shard.GetReplica().IsAppendedAfter(index, *initialLogEnd) && isAddressed {
 		p = &pinnedSnapshot{index: index, isVerified: s.shard.Store().IsVerified(), roles: s.getSlotRoles(), snapshot: s.shard.Store().TakeSnapshot(slot.NewFullSet())}
+		p.timestamp = s.shard.GetClosedPosition().Timestamp
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -132,16 +138,25 @@ func (s *Service) findPinned(index uint64) (p *pinnedSnapshot, isAhead bool) {
 	return nil, appliedIndex <= index && s.markerIndex < index
 }
 
-// readPinned waits until the replica has applied the marker of id, and calls read with its state.
-func (s *Service) readPinned(ctx context.Context, id api.SnapshotID, read func(*pinnedSnapshot)) error {
+// waitForMarker returns the snapshot of id, or nil, once the replica has applied its marker.
+func (s *Service) waitForMarker(ctx context.Context, id api.SnapshotID) (*pinnedSnapshot, error) {
 	if err := s.checkShard(id.Shard); err != nil {
-		return err
+		return nil, err
 	}
 	p, isAhead := s.findPinned(id.Index)
 	for ; isAhead; p, isAhead = s.findPinned(id.Index) {
 		if err := clock.Sleep(ctx, markerPollInterval); err != nil {
-			return fmt.Errorf("wait for log index %d: %w", id.Index, err)
+			return nil, fmt.Errorf("wait for log index %d: %w", id.Index, err)
 		}
+	}
+	return p, nil
+}
+
+// readPinned waits until the replica has applied the marker of id, and calls read with its state.
+func (s *Service) readPinned(ctx context.Context, id api.SnapshotID, read func(*pinnedSnapshot)) error {
+	p, err := s.waitForMarker(ctx, id)
+	if err != nil {
+		return err
 	}
 	if p != nil {
 		p.hasHadReader.Store(true)
@@ -213,15 +228,16 @@ func (s *Service) serveOpen(ctx context.Context, request api.OpenSnapshotRequest
 func (s *Service) serveDescribe(ctx context.Context, id api.SnapshotID) (info api.SnapshotInfo, err error) {
 	err = s.readPinned(ctx, id, func(p *pinnedSnapshot) {
 		info = api.SnapshotInfo{SnapshotID: id, Roles: p.roles, EstimatedBytes: s.shard.Store().EstimateBytes(p.roles.Owned)}
+		info.Timestamp = p.timestamp
 		info.Catalog = s.shard.GetCatalog().SelectBackedUpSections()
 		info.ClusterVersion, info.IsVerified = s.shard.GetReplica().GetClusterVersion(), p.isVerified
 	})
 	return info, err
 }
 
-func (s *Service) serveClose(_ context.Context, id api.SnapshotID) (api.Empty, error) {
-	err := s.checkShard(id.Shard)
-	if p, _ := s.findPinned(id.Index); p != nil && err == nil {
+func (s *Service) serveClose(ctx context.Context, id api.SnapshotID) (api.Empty, error) {
+	p, err := s.waitForMarker(ctx, id)
+	if p != nil {
 		s.unpin(p)
 	}
 	return api.Empty{}, err

@@ -64,6 +64,10 @@ func (s *Service) Serve() {
 	s.handlers = transport.Registrations{
 		api.GetSlotRoles.Handle(s.endpoint, s.serveSlotRoles),
 		api.OpenSnapshot.Handle(s.endpoint, s.serveOpen),
+		api.PinCut.Handle(s.endpoint, s.servePinCut),
+		holdForCut.Handle(s.endpoint, s.serveHoldForCut),
+		finishCut.Handle(s.endpoint, s.serveFinishCut),
+		cancelCut.Handle(s.endpoint, s.serveCancelCut),
 		api.DescribeSnapshot.Handle(s.endpoint, s.serveDescribe),
 		api.ChecksumSnapshot.Handle(s.endpoint, s.serveChecksum),
 		api.CloseSnapshot.Handle(s.endpoint, s.serveClose),

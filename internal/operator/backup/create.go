@@ -20,8 +20,8 @@ import (
 	"github.com/slotkv/slotkv/internal/rpc/api"
 )
 
-// creator copies shards in rounds. In each, a replica of a shard pins its state and writes those of
-// its slots that no other shard has claimed. Slots that moved or failed remain for the next round.
+// creator copies all shards at one cut. If it cannot, it works in rounds. In each, a replica of a shard pins its state and writes those
+// of its slots that no other shard has claimed. Slots that moved or failed remain for the next round.
 type creator struct {
 	*session
 	meter *progressMeter
@@ -29,6 +29,9 @@ type creator struct {
 	base        api.BackupBase
 	baseSession *session
 	baseIDs     map[string]string
+	// pinCount rotates the coordinator of the cut.
+	pinCount    int
+	noCutReason string
 
 	mutex     sync.Mutex
 	unclaimed slot.Set
@@ -39,8 +42,8 @@ type creator struct {
 	lastFailure   error
 }
 
-// Create copies the cluster of client into options.Directory, which must be empty or absent. Each slot
-// is a state that it had during the call.
+// Create copies the cluster of client into options.Directory, which must be empty or absent. The copy
+// is one state that the cluster had during the call, unless the summary has a NoCutReason.
 func Create(ctx context.Context, client *admin.Client, options Options) (Summary, error) {
 	s, err := newSession(client, options)
 	if err != nil {
@@ -62,6 +65,8 @@ func Create(ctx context.Context, client *admin.Client, options Options) (Summary
 		return Summary{}, err
 	} else if err := c.reserveBases(ctx); err != nil {
 		return Summary{}, err
+	} else if err := c.copyAtOneCut(ctx, &status); err != nil {
+		return Summary{}, err
 	} else if err := c.copySlots(ctx, status); err != nil {
 		return Summary{}, err
 	}
@@ -73,7 +78,9 @@ func Create(ctx context.Context, client *admin.Client, options Options) (Summary
 	} else if err := c.checkIDs(ctx); err != nil {
 		return Summary{}, err
 	}
-	return s.summarize(), archive.CompleteBackup(ctx, s.store, manifest)
+	summary := s.summarize()
+	summary.NoCutReason = c.noCutReason
+	return summary, archive.CompleteBackup(ctx, s.store, manifest)
 }
 
 func (c *creator) copySlots(ctx context.Context, status api.ClusterStatus) error {
@@ -128,20 +135,30 @@ func listCopyingReplicas(shard api.ShardStatus) []api.NodeStatus {
 
 // copyShard returns only the errors that another round cannot repair.
 func (c *creator) copyShard(ctx context.Context, shard api.ShardStatus) error {
-	c.mutex.Lock()
-	replica := slices.MinFunc(listCopyingReplicas(shard), func(a, b api.NodeStatus) int {
-		return c.failureCounts[a.ClientAddress] - c.failureCounts[b.ClientAddress]
-	})
-	c.mutex.Unlock()
+	replica := c.rankReplicas(shard)[0]
 	remaining, err := c.copyReplica(ctx, shard, replica)
 	if !isNodeError(err) {
 		return err
 	}
+	c.recordFailure(replica, remaining, err)
+	return ctx.Err()
+}
+
+// rankReplicas is listCopyingReplicas with the replicas that have failed most often last.
+func (c *creator) rankReplicas(shard api.ShardStatus) []api.NodeStatus {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return slices.SortedStableFunc(slices.Values(listCopyingReplicas(shard)), func(a, b api.NodeStatus) int {
+		return c.failureCounts[a.ClientAddress] - c.failureCounts[b.ClientAddress]
+	})
+}
+
+// recordFailure gives up the claim of replica on the slots remaining.
+func (c *creator) recordFailure(replica api.NodeStatus, remaining slot.Set, err error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.failureCounts[replica.ClientAddress]++
 	c.unclaimed, c.lastFailure = c.unclaimed.Union(remaining), err
-	return ctx.Err()
 }
 
 // copyReplica returns the slots that it has claimed and not finished.
@@ -161,9 +178,14 @@ func (c *creator) copyReplica(ctx context.Context, shard api.ShardStatus, replic
 	if err != nil {
 		return remaining, err
 	}
+	return c.copySnapshot(ctx, address, location, info)
+}
+
+// copySnapshot has the node at address write the unclaimed slots of its pinned state. It returns those that it has not finished.
+func (c *creator) copySnapshot(ctx context.Context, address string, location *api.BackupLocation, info api.SnapshotInfo) (remaining slot.Set, err error) {
 	request := c.claimSlots(info)
 	if remaining = request.Slots; remaining.IsEmpty() {
-		return remaining, nodeError{fmt.Errorf("shard %d owns no slot that remains to be copied", shard.ID)}
+		return remaining, nodeError{fmt.Errorf("shard %d owns no slot that remains to be copied", info.Shard)}
 	}
 	err = c.runJob(ctx, address, api.BackupJobRequest{Location: location, Write: &request}, func(status api.BackupJobStatus) {
 		previousCount := remaining.Len()

@@ -20,13 +20,17 @@ import (
 
 // Summary totals the parts of a backup, or what a restore has selected of them.
 type Summary struct {
-	Directory   string    `json:"directory"`
-	ClusterID   string    `json:"cluster_id"`
-	StartedAt   time.Time `json:"started_at"`
-	FinishedAt  time.Time `json:"finished_at"`
-	PartCount   int       `json:"part_count"`
-	KeyCount    int64     `json:"key_count"`
-	RecordBytes int64     `json:"record_bytes"`
+	Directory  string    `json:"directory"`
+	ClusterID  string    `json:"cluster_id"`
+	StartedAt  time.Time `json:"started_at"`
+	FinishedAt time.Time `json:"finished_at"`
+	// CutAt is the commit timestamp of all slots. It is zero if they were read at different times.
+	CutAt time.Time `json:"cut_at,omitzero"`
+	// NoCutReason says why the backup that Create has just taken has no CutAt.
+	NoCutReason string `json:"no_cut_reason,omitempty"`
+	PartCount   int    `json:"part_count"`
+	KeyCount    int64  `json:"key_count"`
+	RecordBytes int64  `json:"record_bytes"`
 	// FileBytes is the size of the backup's own files. Its other records are in the backups of Dependencies.
 	FileBytes    int64    `json:"file_bytes"`
 	Dependencies []string `json:"dependencies,omitempty"`
@@ -101,7 +105,7 @@ func (s *session) summarize() Summary {
 			summary.FileBytes += part.FileBytes
 		}
 	}
-	summary.Dependencies = m.ListDependencies()
+	summary.Dependencies, summary.CutAt = m.ListDependencies(), m.CutAt
 	return summary
 }
 

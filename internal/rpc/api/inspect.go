@@ -3,6 +3,7 @@ package api
 import (
 	"github.com/slotkv/slotkv/internal/base/catalog"
 	"github.com/slotkv/slotkv/internal/base/clusterversion"
+	"github.com/slotkv/slotkv/internal/base/hlc"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 )
@@ -38,6 +39,8 @@ type SnapshotInfo struct {
 	SnapshotID
 	Roles          SlotRoles `json:"roles"`
 	EstimatedBytes int64     `json:"estimated_bytes"`
+	// Timestamp is the commit timestamp of the marker, or 0 below clusterversion.CommitTimestamps.
+	Timestamp hlc.Timestamp `json:"timestamp,omitzero"`
 	// Catalog holds the sections that belong in a backup. It may be newer than the pinned state.
 	Catalog catalog.Catalog `json:"catalog,omitempty"`
 	// ClusterVersion is at least that of every record in the snapshot. Release 0.4.0 omits it.

@@ -1,0 +1,149 @@
+package snapshotservice
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/slotkv/slotkv/internal/base/clusterversion"
+	"github.com/slotkv/slotkv/internal/base/concurrent"
+	"github.com/slotkv/slotkv/internal/base/hlc"
+	"github.com/slotkv/slotkv/internal/rpc/api"
+	"github.com/slotkv/slotkv/internal/rpc/transport"
+	"github.com/slotkv/slotkv/internal/shard"
+)
+
+// cutStepTimeout bounds the search for the leaders, and the commit of the markers. No shard is held during either.
+const cutStepTimeout = 4 * time.Second
+
+// cutStep is a request to one leader. The last two fields belong to finishCut.
+type cutStep struct {
+	Shard           api.ShardID   `json:"shard"`
+	CutID           uint64        `json:"cut_id"`
+	Timestamp       hlc.Timestamp `json:"timestamp"`
+	PinningReplicas []string      `json:"pinning_replicas"`
+}
+
+const (
+	holdForCut = transport.Method[cutStep, hlc.Timestamp]("snapshot.hold_for_cut")
+	finishCut  = transport.Method[cutStep, uint64]("snapshot.finish_cut")
+	cancelCut  = transport.Method[cutStep, api.Empty]("snapshot.cancel_cut")
+)
+
+// cutParticipant collects the answers of one shard.
+type cutParticipant struct {
+	api.CutShard
+	route       transport.Route
+	version     clusterversion.Version
+	heldAt      hlc.Timestamp
+	markerIndex uint64
+}
+
+// runCutStep calls step for all participants at once.
+func runCutStep(ctx context.Context, participants []*cutParticipant, timeout time.Duration, step func(context.Context, *cutParticipant) error) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	return errors.Join(concurrent.Map(participants, len(participants)+1, func(p *cutParticipant) error {
+		if err := step(ctx, p); err != nil {
+			return fmt.Errorf("shard %d: %w", p.Shard, err)
+		}
+		return nil
+	})...)
+}
+
+// servePinCut has every leader hold its log, and then append a marker. The cut is causal because all holds overlap.
+func (s *Service) servePinCut(ctx context.Context, shards []api.CutShard) (cut api.Cut, _ error) {
+	participants := make([]*cutParticipant, len(shards))
+	for i := range shards {
+		participants[i] = &cutParticipant{CutShard: shards[i]}
+	}
+	err := runCutStep(ctx, participants, cutStepTimeout, s.findCutLeader)
+	lacksTimestamps := func(p *cutParticipant) bool { return !p.version.Supports(clusterversion.CommitTimestamps) }
+	if err != nil || slices.ContainsFunc(participants, lacksTimestamps) {
+		return cut, err
+	}
+	// The holds end sooner if the caller's failure does not stop the steps.
+	ctx, cutID := context.WithoutCancel(ctx), rand.Uint64()
+	err = runCutStep(ctx, participants, shard.MaxCutHold, func(ctx context.Context, p *cutParticipant) (err error) {
+		p.heldAt, err = holdForCut.CallRoute(ctx, s.endpoint, p.route, cutStep{Shard: p.Shard, CutID: cutID})
+		return err
+	})
+	if err != nil {
+		_ = runCutStep(ctx, participants, shard.MaxCutHold, func(ctx context.Context, p *cutParticipant) error {
+			_, err := cancelCut.CallRoute(ctx, s.endpoint, p.route, cutStep{Shard: p.Shard, CutID: cutID})
+			return err // The leader's timer ends the hold otherwise.
+		})
+		return cut, fmt.Errorf("hold the shards: %w", err)
+	}
+	for _, p := range participants {
+		cut.Timestamp = max(cut.Timestamp, p.heldAt)
+	}
+	err = runCutStep(ctx, participants, cutStepTimeout, func(ctx context.Context, p *cutParticipant) (err error) {
+		p.markerIndex, err = finishCut.CallRoute(ctx, s.endpoint, p.route, cutStep{p.Shard, cutID, cut.Timestamp, p.PinningReplicas})
+		return err
+	})
+	if err != nil {
+		_ = runCutStep(ctx, participants, time.Second, s.closeCutSnapshots) // Their idle timeout releases them otherwise.
+		return api.Cut{}, fmt.Errorf("commit the markers: %w", err)
+	}
+	for _, p := range participants {
+		cut.Snapshots = append(cut.Snapshots, api.SnapshotID{Shard: p.Shard, Index: p.markerIndex})
+	}
+	return cut, nil
+}
+
+// findCutLeader also opens the connection that the hold will use. Release 0.4.0 serves both methods.
+func (s *Service) findCutLeader(ctx context.Context, p *cutParticipant) (err error) {
+	p.route, err = transport.FindLeader(ctx, s.endpoint.NewGroup(p.Peers), func(ctx context.Context, route transport.Route) (transport.Route, error) {
+		_, err := api.GetSlotRoles.CallRoute(ctx, s.endpoint, route, p.Shard)
+		return route, err
+	})
+	if err != nil {
+		return err
+	}
+	health, err := api.GetMemberHealth.CallRoute(ctx, s.endpoint, p.route, api.HealthRequest{})
+	p.version = health.ClusterVersion
+	if err == nil && p.version == 0 {
+		return fmt.Errorf("%s has not joined its group", p.route.Address)
+	}
+	return err
+}
+
+func (s *Service) closeCutSnapshots(ctx context.Context, p *cutParticipant) (err error) {
+	if p.markerIndex == 0 {
+		return nil
+	}
+	id := api.SnapshotID{Shard: p.Shard, Index: p.markerIndex}
+	return errors.Join(concurrent.Map(p.PinningReplicas, len(p.PinningReplicas)+1, func(address string) error {
+		_, err := api.CloseSnapshot.Call(ctx, s.endpoint, address, id)
+		return err
+	})...)
+}
+
+func (s *Service) serveHoldForCut(_ context.Context, step cutStep) (hlc.Timestamp, error) {
+	leader, err := s.getLeader(step.Shard)
+	if err != nil {
+		return 0, err
+	}
+	return leader.HoldForCut(step.CutID)
+}
+
+func (s *Service) serveFinishCut(ctx context.Context, step cutStep) (markerIndex uint64, _ error) {
+	leader, err := s.getLeader(step.Shard)
+	if err != nil {
+		return 0, err
+	}
+	return leader.FinishCut(ctx, step.CutID, step.Timestamp, []byte(strings.Join(step.PinningReplicas, markerSeparator)))
+}
+
+func (s *Service) serveCancelCut(_ context.Context, step cutStep) (api.Empty, error) {
+	leader, err := s.getLeader(step.Shard)
+	if err == nil {
+		leader.CancelCut(step.CutID)
+	}
+	return api.Empty{}, err
+}
