@@ -3,13 +3,14 @@ package storage
 import (
 	"fmt"
 	"runtime"
-	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/slotkv/slotkv/internal/base/clock"
 	"github.com/slotkv/slotkv/internal/base/fsutil"
+	"github.com/slotkv/slotkv/internal/storage/integrity"
+	"github.com/slotkv/slotkv/internal/storage/space"
 )
 
 const (
@@ -19,7 +20,7 @@ const (
 	// It doubles with each sublevel above level0CompactionSublevels.
 	minCompactionBytesPerSecond = 32 << 20
 	// It also doubles with each garbagePressureStep above maxPacedGarbagePressure.
-	maxPacedGarbagePressure = compactionGarbagePressure - 2*garbagePressureStep
+	maxPacedGarbagePressure = space.MergePressure - 2*garbagePressureStep
 	garbagePressureStep     = 5
 	// compactionFailureDelay spaces the attempts of a compaction that does not
 	// fit on the disk, which Pebble would otherwise repeat at once.
@@ -37,7 +38,7 @@ func (fs compactionFS) Unwrap() vfs.FS { return fs.FS }
 
 // Open turns off the kernel's read-ahead for tables. One read that starts it keeps it growing.
 func (fs compactionFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
-	if !isTable(name) {
+	if !integrity.IsTable(name) {
 		return fs.FS.Open(name, options...)
 	}
 	defer fs.disk.device.BeginRead().Add(-1)
@@ -48,18 +49,16 @@ func (fs compactionFS) Open(name string, options ...vfs.OpenOption) (vfs.File, e
 	return fs.disk.device.WrapFile(exciseGuardedFile{fs.disk.device.TrackFile(file), fs.disk, name})
 }
 
-func isTable(name string) bool { return strings.HasSuffix(name, ".sst") }
-
 func (fs compactionFS) Remove(name string) error {
-	if fs.disk.isFull.Load() || fs.disk.isRemovalUrgent.Load() || !isTable(name) {
+	if fs.disk.isFull.Load() || fs.disk.policy.getActions().RemovesAtOnce || !integrity.IsTable(name) {
 		return fs.FS.Remove(name)
 	}
 	return fsutil.RemoveGradually(fs.disk.closing, fs.FS, name)
 }
 
 func (fs compactionFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	if !isTable(name) {
-		return fs.disk.spareFiles.createMetadataFile(name, category)
+	if !integrity.IsTable(name) {
+		return fs.disk.ballast.CreateMetadataFile(name, category)
 	}
 	if category != compactionWriteCategory {
 		return fs.FS.Create(name, category)
@@ -91,14 +90,14 @@ func (f *compactionFile) Close() error {
 
 func (f *compactionFile) Write(data []byte) (int, error) {
 	if f.stepBytes += int64(len(data)); f.stepBytes >= pacingStepBytes {
-		if err := checkSpareBytes(f.stepBytes, f.disk.measureSpareBytes(BulkRepair)); err != nil {
+		if err := checkSpareBytes(f.stepBytes, f.disk.measureSpareBytes(space.BulkRepair)); err != nil {
 			return 0, fmt.Errorf("compact tables: %w", err)
 		}
 		if err := f.disk.checkCompactionGuards(false); err != nil {
 			f.hasFailed = true
 			return 0, err
 		}
-		excess := min(max(int64(f.disk.level0Sublevels.Load()-level0CompactionSublevels), (f.disk.garbagePressure.Load()-maxPacedGarbagePressure)/garbagePressureStep, 0), 8)
+		excess := min(max(int64(f.disk.level0Sublevels.Load()-level0CompactionSublevels), (f.disk.policy.getActions().GarbagePressure-maxPacedGarbagePressure)/garbagePressureStep, 0), 8)
 		duration := time.Duration(f.stepBytes) * time.Second / (minCompactionBytesPerSecond << excess)
 		if delay := duration - time.Since(f.stepStart); delay >= minPacingDelay && !f.disk.isFull.Load() {
 			_ = clock.Sleep(f.disk.closing, delay) // Closing ends the pacing.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/clock"
+	"github.com/slotkv/slotkv/internal/storage/space"
 )
 
 const (
@@ -32,19 +33,19 @@ type compactionGuard struct {
 func (g *compactionGuard) isSpaceNeeded() bool {
 	d := g.store.disk
 	// A reader would delay the return of a borrowed reserve.
-	keepsReserve := g.keepsReserve || d.hasReaderOpenedBefore(time.Now().Add(-maxTransientSnapshotAge))
-	return keepsReserve && d.measureSpareBytes(BulkRestore) < d.reserveBytes.Load()/guardMarginDivisor ||
+	keepsReserve := g.keepsReserve || d.measureConditions().HasReaderOpenedBefore(time.Now().Add(-space.MaxTransientReaderAge))
+	return keepsReserve && d.measureSpareBytes(space.BulkRestore) < d.reserveBytes.Load()/guardMarginDivisor ||
 		g.store.isCompactionPostponed(g.storedBytes, g.maxReaderAge)
 }
 
-// waitForTransientReaders waits until each open reader has closed, or is older than maxTransientSnapshotAge. It returns
+// waitForTransientReaders waits until each open reader has closed, or is older than space.MaxTransientReaderAge. It returns
 // at once after that much waiting in total, or overlapping readers would delay every table.
 func (g *compactionGuard) waitForTransientReaders() {
-	if time.Duration(g.readerWaitNanoseconds.Load()) >= maxTransientSnapshotAge {
+	if time.Duration(g.readerWaitNanoseconds.Load()) >= space.MaxTransientReaderAge {
 		return
 	}
 	d, start := g.store.disk, time.Now()
-	for d.hasReaderOpenedBefore(start) && time.Since(start) <= maxTransientSnapshotAge && !g.store.hasSpaceForRewrite(g.storedBytes) {
+	for d.measureConditions().HasReaderOpenedBefore(start) && time.Since(start) <= space.MaxTransientReaderAge && !d.measureUsage().HasSpaceForRewrite(g.storedBytes) {
 		if clock.Sleep(d.closing, inputReleasePollInterval) != nil {
 			return
 		}

@@ -11,13 +11,14 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/clock"
 	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/storage/space"
 )
 
 func TestCompactionOfGarbageLeavesSpaceThatOthersNeed(t *testing.T) {
 	for name, start := range map[string]func(*Store) (stop func()){
 		"the version of a streamed reply": func(store *Store) func() {
 			version := store.disk.pinVersion()
-			store.disk.pinTimes.Store(version, time.Now().Add(-maxReclaimReaderAge))
+			store.disk.pinTimes.Store(version, time.Now().Add(-space.MaxReclaimReaderAge))
 			return version.close
 		},
 		"an import": func(store *Store) func() {
@@ -34,7 +35,7 @@ func TestCompactionOfGarbageLeavesSpaceThatOthersNeed(t *testing.T) {
 			defer stop()
 			fs.capacityBytes.Store(32 << 20)
 			store.sampleDisk()
-			require.Less(t, store.disk.garbagePressure.Load(), int64(compactionGarbagePressure))
+			require.Less(t, store.disk.policy.getActions().GarbagePressure, int64(space.MergePressure))
 			require.False(t, store.compactGarbage(store.GetStats().DiskBytes, false))
 			stop()
 			waitForDiskBytesBelow(t, store, 14<<20)
@@ -52,9 +53,9 @@ func TestCompactionStopsOnceItsInputsStayOnTheDisk(t *testing.T) {
 	fs.capacityBytes.Store(24 << 20)
 	store.sampleDisk()
 	require.NoError(t, store.Flush(t.Context()))
-	spareBytes := store.MeasureSpareBytes(BulkRestore)
+	spareBytes := store.MeasureSpareBytes(space.BulkRestore)
 	require.False(t, store.compactGarbage(store.GetStats().DiskBytes, false))
-	require.Greater(t, store.MeasureSpareBytes(BulkRestore), spareBytes/3)
+	require.Greater(t, store.MeasureSpareBytes(space.BulkRestore), spareBytes/3)
 }
 
 func writeCompactionOutput(t *testing.T, store *Store) error {
@@ -77,7 +78,7 @@ func TestCompactionOfGarbageUsesTheReserveOnlyOnAFullDisk(t *testing.T) {
 func TestReaderFailsARunningCompactionOfGarbage(t *testing.T) {
 	t.Parallel()
 	store := openTestStore(t, newLimitedFS(1<<30), 16<<20)
-	store.disk.compactionGuards.Store(&compactionGuard{store: store, storedBytes: 1 << 30, keepsReserve: true, maxReaderAge: maxTransientSnapshotAge}, nil)
+	store.disk.compactionGuards.Store(&compactionGuard{store: store, storedBytes: 1 << 30, keepsReserve: true, maxReaderAge: space.MaxTransientReaderAge}, nil)
 	require.NoError(t, writeCompactionOutput(t, store))
 	defer store.disk.pinVersion().close()
 	for range maxGuardFailureCount {
@@ -109,7 +110,7 @@ func TestCompactionOfDeletedKeysLeavesTheReserveBesideAReader(t *testing.T) {
 	require.NoError(t, err)
 	defer store.Close()
 	simulateOverlappingReaders(t, store, 3*time.Second)
-	store.disk.compactionGuards.Store(&compactionGuard{store: store, maxReaderAge: maxReclaimReaderAge}, nil)
+	store.disk.compactionGuards.Store(&compactionGuard{store: store, maxReaderAge: space.MaxReclaimReaderAge}, nil)
 	require.ErrorIs(t, writeCompactionOutput(t, store), errCompactionPostponed)
 }
 
@@ -123,7 +124,7 @@ func TestCompactionDoesNotWaitForReadersAfterEveryTable(t *testing.T) {
 		require.NoError(t, writeCompactionOutput(t, store))
 	}
 	require.Positive(t, guard.readerWaitNanoseconds.Load())
-	require.Less(t, time.Duration(guard.readerWaitNanoseconds.Load()), 3*maxTransientSnapshotAge)
+	require.Less(t, time.Duration(guard.readerWaitNanoseconds.Load()), 3*space.MaxTransientReaderAge)
 }
 
 func TestFailedCompactionsKeepAllValues(t *testing.T) {
@@ -155,14 +156,14 @@ func TestReaderPostponesTheCompactionOfAFullDiskOnlyBriefly(t *testing.T) {
 	fs := newLimitedFS(1 << 30)
 	store := openCompactedStore(t, fs)
 	defer store.disk.pinVersion().close()
-	time.Sleep(maxTransientSnapshotAge)
+	time.Sleep(space.MaxTransientReaderAge)
 	storedBytes, start := store.GetStats().DiskBytes, time.Now()
 	fs.capacityBytes.Store(storedBytes + 1<<20)
 	require.Eventually(t, func() bool {
-		store.disk.checkpointBallast.release() // The simulated ballast takes no space.
-		return !store.isCompactionPostponed(storedBytes, maxTransientSnapshotAge)
-	}, maxTransientFullDuration+3*testTimeout, pollInterval)
-	require.Greater(t, time.Since(start), maxTransientFullDuration)
+		store.disk.ballast.ReleaseCheckpoint() // The simulated ballast takes no space.
+		return !store.isCompactionPostponed(storedBytes, space.MaxTransientReaderAge)
+	}, space.MaxTransientFullDuration+3*testTimeout, pollInterval)
+	require.Greater(t, time.Since(start), space.MaxTransientFullDuration)
 }
 
 func TestHardLinkedTablesPostponeCompaction(t *testing.T) {
@@ -174,13 +175,13 @@ func TestHardLinkedTablesPostponeCompaction(t *testing.T) {
 	// The file is sparse.
 	tablePath := filepath.Join(directory, "imported.sst")
 	require.NoError(t, os.WriteFile(tablePath, nil, 0o600))
-	storedBytes := store.MeasureSpareBytes(BulkRestore)
+	storedBytes := store.MeasureSpareBytes(space.BulkRestore)
 	require.NoError(t, os.Truncate(tablePath, storedBytes))
 	require.NoError(t, os.Link(tablePath, linkPath))
 	store.measureLinkedTables()
-	require.True(t, store.isCompactionPostponed(unlimitedBytes/2, maxReclaimReaderAge))
+	require.True(t, store.isCompactionPostponed(space.UnlimitedBytes/2, space.MaxReclaimReaderAge))
 	require.NoError(t, os.Remove(linkPath))
-	require.Eventually(t, func() bool { return !store.isCompactionPostponed(unlimitedBytes/2, maxReclaimReaderAge) }, 3*testTimeout, pollInterval)
+	require.Eventually(t, func() bool { return !store.isCompactionPostponed(space.UnlimitedBytes/2, space.MaxReclaimReaderAge) }, 3*testTimeout, pollInterval)
 }
 
 func TestCheckpointOfEarlierWritesStartsNoCompactionBesideAnImport(t *testing.T) {
@@ -195,5 +196,5 @@ func TestCheckpointOfEarlierWritesStartsNoCompactionBesideAnImport(t *testing.T)
 	// The import has used its spare space.
 	fs.capacityBytes.Store(store.GetStats().DiskBytes + 1<<20)
 	store.sampleDisk()
-	require.True(t, store.isSpaceKeptForImport())
+	require.True(t, store.disk.policy.getState().IsSpaceKeptForImport())
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/slotkv/slotkv/internal/storage/effects"
+	"github.com/slotkv/slotkv/internal/storage/integrity"
 )
 
 // DamagedStore reads what is intact in a store that was set aside. It changes no file, and damage is an
@@ -22,7 +23,7 @@ type DamagedStore struct {
 func newReadOnlyDisk(options Options) *disk {
 	d := &disk{options: options}
 	d.pebbleOptions = d.makePebbleOptions(divideMemoryBudget(options.MemoryBudgetBytes))
-	d.pebbleOptions.FS = d.withFooterChecks(withCorrectedManifest(options))
+	d.pebbleOptions.FS = d.withFooterChecks(integrity.WithCorrectedManifest(options.getLocation()))
 	d.pebbleOptions.ReadOnly, d.pebbleOptions.DisableTableStats = true, true
 	// A missing or short table is damage like any other.
 	d.pebbleOptions.DisableConsistencyCheck, d.pebbleOptions.Logger = true, tolerantLogger{pebbleLogger{d}}
@@ -47,7 +48,7 @@ func OpenDamaged(options Options) (*DamagedStore, error) {
 	if err != nil {
 		// No peer can supply the index. This open has its own block cache, so no corrected block supplies a key.
 		corrected := options
-		corrected.FS = blockCorrectingFS{options.FS}
+		corrected.FS = integrity.WithCorrectedBlocks(options.FS)
 		index, err = readSalvageIndex(corrected)
 	}
 	if err != nil {

@@ -7,6 +7,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/storage/integrity"
 )
 
 // createRestoredStore returns a closed store that has every kind of file, and a function that checks a copy of it.
@@ -63,7 +65,7 @@ func TestNoMissingFileDeletesData(t *testing.T) {
 				requireIntact(t, fs)
 				return
 			}
-			require.True(t, isTable(name) || strings.HasSuffix(currentManifest, "."+name), "the file holds no data: %v", err)
+			require.True(t, integrity.IsTable(name) || strings.HasSuffix(currentManifest, "."+name), "the file holds no data: %v", err)
 			require.ErrorIs(t, err, ErrCorruption)
 			require.Equal(t, tables, listStoreFiles(t, fs, ".sst"))
 		})

@@ -14,7 +14,9 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/fsutil"
 	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/storage/ballast"
 	"github.com/slotkv/slotkv/internal/storage/deviceread"
+	"github.com/slotkv/slotkv/internal/storage/integrity"
 	"github.com/slotkv/slotkv/internal/storage/pointread"
 )
 
@@ -39,7 +41,7 @@ func appendDiskUpperBound(dst []byte, id slot.ID, upper []byte) []byte {
 }
 
 // ErrCorruption is wrapped by the errors that report damaged stored data.
-var ErrCorruption = errors.New("stored data is corrupt")
+var ErrCorruption = integrity.ErrCorruption
 
 // scratchDirectory holds tables until they are ingested.
 const scratchDirectory = "scratch"
@@ -59,17 +61,13 @@ type disk struct {
 	scratchCount    atomic.Uint64
 	tableBoundaries atomic.Pointer[[]Cursor]
 	// level0Sublevels measures how far compaction is behind.
-	level0Sublevels                   atomic.Int32
-	compactionCount                   atomic.Int32 // in progress
-	hasCompactionFailed               atomic.Bool
-	reserveBytes                      atomic.Int64
-	startupBallast, checkpointBallast *ballast
-	isFull                            atomic.Bool
-	garbagePressure                   atomic.Int64
-	spareFiles                        *spareFiles
-	lacksInodes                       atomic.Bool
-	// isRemovalUrgent is set while the gradual removal of replaced tables is behind.
-	isRemovalUrgent atomic.Bool
+	level0Sublevels     atomic.Int32
+	compactionCount     atomic.Int32 // in progress
+	hasCompactionFailed atomic.Bool
+	reserveBytes        atomic.Int64
+	ballast             *ballast.Files
+	policy              spacePolicy
+	isFull, lacksInodes atomic.Bool
 	// blockedWriteCount counts the writes that wait in retryWhileDiskFull.
 	blockedWriteCount atomic.Int32
 	// pinTimes maps the *diskVersion of each reader to the time.Time of its creation.
@@ -86,14 +84,13 @@ type disk struct {
 }
 
 func openDisk(options Options, limits memoryLimits) (*disk, error) {
-	err := recreateMarkers(options)
+	err := integrity.RecreateMarkers(options.getLocation(), pebbleFormat)
 	if err != nil {
 		return nil, (&disk{options: options}).describeError("open", err)
-	} else if err := checkManifest(options); err != nil {
+	} else if err := integrity.CheckManifest(options.getLocation()); err != nil {
 		return nil, err
 	}
-	d := &disk{options: options, spareFiles: openSpareFiles(options)}
-	d.startupBallast, d.checkpointBallast = openBallast(options, startupBallastName), openBallast(options, checkpointBallastName)
+	d := &disk{options: options, ballast: ballast.Open(options.FS, options.Directory, options.Logger)}
 	d.closing, d.startClosing = context.WithCancel(context.Background())
 	d.pebbleOptions = d.makePebbleOptions(limits)
 	d.pebbleOptions.AddEventListener(pebble.EventListener{BackgroundError: d.delayRetryDuringOpen})

@@ -3,43 +3,19 @@ package storage
 import (
 	"errors"
 	"fmt"
-	"math"
-	"syscall"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
+
 	"github.com/slotkv/slotkv/internal/base/fsutil"
+	"github.com/slotkv/slotkv/internal/storage/space"
 )
 
-const (
-	diskFullRetryInterval = 200 * time.Millisecond
-	// logReserveBytes of the reserve are for the Raft log.
-	logReserveBytes = 64 << 20
-	// importMarginDivisor sets the share of the reserve that an import leaves free on top of it, so
-	// that client writes are still accepted while the import stops and rolls back.
-	importMarginDivisor = 4
-	// unlimitedBytes is the spare space of a file system that reports no limit.
-	unlimitedBytes = math.MaxInt64 / 2
-)
+const diskFullRetryInterval = 200 * time.Millisecond
 
 // ErrNoSpace is wrapped by the error of a bulk write that the Store refuses.
 var ErrNoSpace = errors.New("not enough disk space")
-
-// BulkClass selects how much of the reserve a bulk write leaves free.
-type BulkClass int
-
-const (
-	// BulkImport is data that can be rolled back. It leaves the whole reserve and a margin.
-	BulkImport BulkClass = iota
-	// BulkRepair is a compaction, or committed data that this replica lacks. It leaves only the last
-	// quarter of the reserve, because a full shard must be able to free space and regain a replica.
-	BulkRepair
-	// BulkRestore is the data of a backup. It leaves the reserve but no margin, because it never rolls back.
-	BulkRestore
-)
-
-func isOutOfSpace(err error) bool {
-	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
-}
 
 // IsDiskFull reports whether free space is below the reserve that checkpoints,
 // compactions and the Raft log need in order to process deletes and exports.
@@ -51,38 +27,36 @@ func (s *Store) IsDiskFull() bool {
 
 // MeasureSpareBytes returns how much bulk writes of class may still add. It is
 // negative if the free space is already below their limit.
-func (s *Store) MeasureSpareBytes(class BulkClass) int64 {
+func (s *Store) MeasureSpareBytes(class space.BulkClass) int64 {
 	spareBytes := s.disk.measureSpareBytes(class)
-	if class != BulkRepair {
+	if class != space.BulkRepair {
 		spareBytes -= s.getDirtyBytes()
 	}
 	return spareBytes
 }
 
-// MeasureSpareBytesAt returns what MeasureSpareBytes(BulkRestore) would return if the Store's size were storedBytes
+// MeasureSpareBytesAt returns what MeasureSpareBytes(space.BulkRestore) would return if the Store's size were storedBytes
 // and the caller had freed freedBytes, and by how much the free space would shrink. The reserve and the ballast grow with that size.
 func (s *Store) MeasureSpareBytesAt(storedBytes, freedBytes int64) (spareBytes, growthBytes int64) {
 	d := s.disk
 	usage, err := fsutil.GetDiskUsage(d.options.FS, d.options.Directory)
 	if err != nil {
-		return unlimitedBytes, 0
+		return space.UnlimitedBytes, 0
 	}
 	totalBytes := int64(usage.TotalBytes)
 	reserveBytes := computeReserveBytes(s.limits, storedBytes, totalBytes)
-	maxStartupBytes, maxCheckpointBytes := computeBallastLimits(reserveBytes)
-	checkpointBytes := d.checkpointBallast.getSize()
-	ballastGrowthBytes := max(maxStartupBytes-d.startupBallast.getSize(), 0) + max(maxCheckpointBytes-checkpointBytes, 0)
+	ballastGrowthBytes, checkpointBytes := d.ballast.PredictSizes(reserveBytes)
 	// Pebble's own count omits the tables of a running checkpoint. The ballast files have length 0.
 	fileBytes, _ := fsutil.MeasureFiles(d.options.FS, d.options.Directory)
 	growthBytes = storedBytes - fileBytes - freedBytes + ballastGrowthBytes
-	minFreeBytes := max(reserveBytes-max(checkpointBytes, maxCheckpointBytes), d.options.ComputeReserveBytes(totalBytes))
+	minFreeBytes := max(reserveBytes-checkpointBytes, d.options.ComputeReserveBytes(totalBytes))
 	return int64(usage.AvailBytes) - growthBytes - minFreeBytes, growthBytes
 }
 
 // CheckBulkWrite precedes each block of every bulk write to the Store's file
 // system, inside or outside its directory. It measures the free space, so it
 // accounts for all other writers. The error wraps ErrNoSpace.
-func (s *Store) CheckBulkWrite(class BulkClass, byteCount int64) error {
+func (s *Store) CheckBulkWrite(class space.BulkClass, byteCount int64) error {
 	return checkSpareBytes(byteCount, s.MeasureSpareBytes(class))
 }
 
@@ -95,27 +69,35 @@ func checkSpareBytes(byteCount, spareBytes int64) error {
 
 func (s *Store) getDirtyBytes() int64 { return s.activeBytes.Load() + s.unwrittenBytes.Load() }
 
-func (d *disk) measureSpareBytes(class BulkClass) int64 {
+func (d *disk) measureUsage() space.Usage {
 	usage, err := fsutil.GetDiskUsage(d.options.FS, d.options.Directory)
 	if err != nil {
-		return unlimitedBytes
+		return space.Usage{FreeBytes: space.UnlimitedBytes}
 	}
-	freeBytes, reserveBytes, ballastBytes := int64(usage.AvailBytes), d.reserveBytes.Load(), d.checkpointBallast.getSize()
-	if class == BulkRepair {
-		return freeBytes - max(reserveBytes/4-ballastBytes, reserveBytes/8)
+	return space.Usage{
+		FreeBytes: int64(usage.AvailBytes), ReserveBytes: d.reserveBytes.Load(), BallastBytes: d.ballast.GetCheckpointBytes(),
+		CallerReserveBytes: d.options.ComputeReserveBytes(int64(usage.TotalBytes)),
 	}
-	callerBytes := d.options.ComputeReserveBytes(int64(usage.TotalBytes))
-	spareBytes := freeBytes - max(reserveBytes-ballastBytes, callerBytes)
-	if class == BulkImport {
-		spareBytes -= max(reserveBytes, callerBytes) / importMarginDivisor
-	}
-	return spareBytes
 }
 
-// computeReserveBytes covers all dirty records, one compaction and the log.
+func (d *disk) measureSpareBytes(class space.BulkClass) int64 {
+	return d.measureUsage().ComputeSpareBytes(class)
+}
+
 func computeReserveBytes(limits memoryLimits, storedBytes, totalBytes int64) int64 {
-	compactionBytes := max(storedBytes/20, min(storedBytes, (level0CompactionSublevels+baseLevelGenerations)*limits.generationBytes))
-	return min(3*limits.generationBytes+compactionBytes+logReserveBytes, totalBytes/3)
+	return space.ComputeReserveBytes(limits.generationBytes, (level0CompactionSublevels+baseLevelGenerations)*limits.generationBytes, storedBytes, totalBytes)
+}
+
+// NewLogFS returns the file system for the Raft log of the Store, in which the first new file fits an exhausted disk.
+func (s *Store) NewLogFS() vfs.FS { return s.disk.ballast.NewLogFS() }
+
+// measureInodes updates lacksInodes.
+func (d *disk) measureInodes() {
+	var status unix.Statfs_t
+	lacksInodes := unix.Statfs(d.options.Directory, &status) == nil && space.IsBelowInodeReserve(status.Ffree, status.Files)
+	if d.lacksInodes.Swap(lacksInodes) != lacksInodes {
+		d.options.Logger.Warn("the free inodes crossed the reserve", "is_full", lacksInodes, "free_inodes", status.Ffree)
+	}
 }
 
 // measureFreeSpace updates isFull and the ballast for a store of storedBytes.
@@ -127,11 +109,11 @@ func (d *disk) measureFreeSpace(limits memoryLimits, storedBytes, dirtyBytes int
 	reserveBytes := computeReserveBytes(limits, storedBytes, int64(usage.TotalBytes))
 	d.reserveBytes.Store(reserveBytes)
 	freeBytes := int64(usage.AvailBytes)
-	isFull := freeBytes+d.checkpointBallast.getSize() < reserveBytes
+	isFull := space.Usage{FreeBytes: freeBytes, ReserveBytes: reserveBytes, BallastBytes: d.ballast.GetCheckpointBytes()}.IsFull()
 	if d.isFull.Swap(isFull) != isFull {
 		d.options.Logger.Warn("free disk space crossed the reserve", "is_full", isFull, "free_bytes", freeBytes, "reserve_bytes", reserveBytes)
 	}
-	d.adjustBallast(freeBytes, reserveBytes, dirtyBytes)
+	d.ballast.Adjust(freeBytes, reserveBytes, dirtyBytes)
 }
 
 // retryWhileDiskFull repeats write while it fails for lack of space. If the store closes meanwhile, it
@@ -139,7 +121,7 @@ func (d *disk) measureFreeSpace(limits memoryLimits, storedBytes, dirtyBytes int
 func (s *Store) retryWhileDiskFull(operation string, write func() error) error {
 	for attempt := 0; ; attempt++ {
 		err := write()
-		if !isOutOfSpace(err) {
+		if !fsutil.IsOutOfSpace(err) {
 			s.disk.check(operation, err)
 			return nil
 		}
@@ -150,7 +132,7 @@ func (s *Store) retryWhileDiskFull(operation string, write func() error) error {
 			s.disk.blockedWriteCount.Add(1)
 			defer s.disk.blockedWriteCount.Add(-1)
 		}
-		s.disk.checkpointBallast.release()
+		s.disk.ballast.ReleaseCheckpoint()
 		select {
 		case <-s.disk.closing.Done():
 			s.abandon()

@@ -6,6 +6,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/storage/space"
 )
 
 type sizelessFS struct{ vfs.FS }
@@ -14,7 +16,7 @@ func (sizelessFS) GetDiskUsage(string) (vfs.DiskUsage, error) { return vfs.DiskU
 
 func TestFileSystemWithoutASizeAcceptsBulkWrites(t *testing.T) {
 	store := openTestStore(t, sizelessFS{vfs.NewMem()}, 2<<20)
-	require.NoError(t, store.CheckBulkWrite(BulkImport, 1<<30))
+	require.NoError(t, store.CheckBulkWrite(space.BulkImport, 1<<30))
 }
 
 func TestDiskIsFullWhileAWriteWaitsDespiteFreeBytes(t *testing.T) {

@@ -3,64 +3,21 @@ package storage
 import (
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
+	"github.com/slotkv/slotkv/internal/base/clock"
+	"github.com/slotkv/slotkv/internal/storage/space"
 )
 
-// Pebble compacts by the shape of its levels, which follows the memory budget, and has no estimate of
-// overwritten values. Each table above the last level may hide its own size of them. The garbage pressure is
-// the size of those tables, as a percentage of the space that they may take.
 const (
-	// From compactionGarbagePressure on, all tables are merged into the last level.
-	compactionGarbagePressure = 25
-	// Above slowdownGarbagePressure, checkpoints wait for that compaction.
-	slowdownGarbagePressure = 50
 	// toleratedGenerationCount is the size of level 0 and the base level while compaction keeps up.
 	toleratedGenerationCount = level0CompactionSublevels/2 + baseLevelGenerations
-	// maxRewriteFactor bounds the size of the store over that of the tables whose compaction rewrites it.
-	maxRewriteFactor = 50
 	// fullDiskPauseFactor is the pause after a compaction of a full disk that had no pressure, over its duration.
 	fullDiskPauseFactor = 10
 	// maxMergeRetryDelay bounds the delay that doubles with each incomplete compaction.
 	maxMergeRetryDelay = time.Minute
+	// inputReleaseTimeout exceeds the time for which runSampler pins a version.
+	inputReleaseTimeout      = 3 * idleSampleInterval
+	inputReleasePollInterval = 20 * time.Millisecond
 )
-
-// measureGarbage updates the garbage pressure, and wakes runGarbageCompactions if it may have work.
-// wasImporting is the state from before metrics was read.
-func (s *Store) measureGarbage(metrics *pebble.Metrics, wasImporting bool) {
-	var upperBytes, pressure int64
-	for _, level := range metrics.Levels[:len(metrics.Levels)-1] {
-		upperBytes += level.TablesSize
-	}
-	lastLevelBytes, obsoleteBytes := metrics.Levels[len(metrics.Levels)-1].TablesSize, int64(metrics.Table.ObsoleteSize)
-	spareBytes := max(s.disk.measureSpareBytes(BulkRestore), 0)
-	if spareBytes > 0 {
-		s.fullSince.Store(nil)
-	} else {
-		s.fullSince.CompareAndSwap(nil, new(time.Now()))
-	}
-	if wasImporting {
-		s.measureWritesBesideImport(upperBytes)
-	}
-	s.measureRetainedGarbage(int64(metrics.Table.ZombieSize), upperBytes, lastLevelBytes)
-	toleratedBytes := max(lastLevelBytes, toleratedGenerationCount*s.limits.generationBytes)
-	pauseEnd := s.mergePauseEnd.Load()
-	isPaused := spareBytes > 0 && pauseEnd != nil && time.Now().Before(*pauseEnd)
-	// Imported tables hide nothing, and their import may need all of the spare space, however large that is.
-	if upperBytes > lastLevelBytes/maxRewriteFactor && !isPaused && !s.isSpaceKeptForImport() && !s.isCompactionPostponed(upperBytes+lastLevelBytes, maxTransientSnapshotAge) {
-		pressure = max(100*upperBytes/(upperBytes+spareBytes), compactionGarbagePressure*upperBytes/toleratedBytes)
-		if s.isImporting.Load() { // An import has less spare space, but never slows writes.
-			pressure = max(pressure, min(s.computeImportPressure(upperBytes), slowdownGarbagePressure))
-		}
-	}
-	s.disk.garbagePressure.Store(pressure)
-	s.disk.isRemovalUrgent.Store(obsoleteBytes > min(spareBytes/4, toleratedBytes))
-	if pressure >= compactionGarbagePressure || spareBytes == 0 && upperBytes > 0 {
-		select {
-		case s.garbageSignal <- struct{}{}:
-		default:
-		}
-	}
-}
 
 // runGarbageCompactions frees the space of overwritten values. A full disk is compacted also without
 // pressure, because a small value may hide a large one.
@@ -74,12 +31,11 @@ func (s *Store) runGarbageCompactions() {
 		case <-s.garbageSignal:
 		}
 		start := time.Now()
-		if s.disk.garbagePressure.Load() < compactionGarbagePressure && (start.Before(pauseEnd) || s.disk.measureSpareBytes(BulkRestore) > 0) {
+		if s.disk.policy.getActions().GarbagePressure < space.MergePressure && (start.Before(pauseEnd) || s.disk.measureSpareBytes(space.BulkRestore) > 0) {
 			continue
 		}
 		if !s.compactGarbage(int64(s.disk.database.Metrics().Table.Local.LiveSize), true) {
-			s.mergePauseEnd.Store(new(time.Now().Add(retryDelay)))
-			s.disk.garbagePressure.Store(0)
+			s.disk.policy.pauseMerges(time.Now().Add(retryDelay))
 			retryDelay = min(2*retryDelay, maxMergeRetryDelay)
 		} else {
 			retryDelay = reclaimInterval
@@ -90,7 +46,60 @@ func (s *Store) runGarbageCompactions() {
 
 // computeGarbageDelay returns the delay of one step of a checkpoint, so that writes slow down before their garbage fills the disk.
 func (d *disk) computeGarbageDelay() time.Duration {
-	const maxExcess = 100 - slowdownGarbagePressure
-	excess := time.Duration(min(max(d.garbagePressure.Load()-slowdownGarbagePressure, 0), maxExcess))
+	const maxExcess = 100 - space.SlowdownPressure
+	excess := time.Duration(min(max(d.policy.getActions().GarbagePressure-space.SlowdownPressure, 0), maxExcess))
 	return maxPacingDelay * excess * excess / (maxExcess * maxExcess)
+}
+
+// waitForInputRelease reports whether the replaced tables have fallen below their share of the spare space
+// within inputReleaseTimeout.
+func (s *Store) waitForInputRelease() bool {
+	d := s.disk
+	s.releaseWaiterCount.Add(1)
+	defer s.releaseWaiterCount.Add(-1)
+	for deadline := time.Now().Add(inputReleaseTimeout); ; {
+		tables := d.database.Metrics().Table
+		if int64(tables.ZombieSize+tables.ObsoleteSize) <= d.measureUsage().ComputeMaxReplacedBytes() {
+			return true
+		}
+		if time.Now().After(deadline) || clock.Sleep(d.closing, inputReleasePollInterval) != nil {
+			return false
+		}
+	}
+}
+
+// compactGarbage compacts a store of storedBytes part by part, until the replaced tables would stay on the disk.
+// isSpeculative means that it may free nothing. It then yields to an import, and leaves the reserve of a disk that is not full.
+func (s *Store) compactGarbage(storedBytes int64, isSpeculative bool) (isComplete bool) {
+	// A compaction that ended with the first spare byte would leave the disk almost full.
+	wasFull := s.isPersistentlyFull()
+	isComplete, keepsReserve := true, isSpeculative
+	maxReaderAge, readerWaitNanoseconds := space.MaxReclaimReaderAge, int64(0)
+	if isSpeculative {
+		maxReaderAge = space.MaxTransientReaderAge
+	}
+	for part := range s.splitForCompaction(storedBytes) {
+		if !s.waitForInputRelease() {
+			return false
+		}
+		if s.disk.policy.getState().IsImporting() {
+			wasFull = s.isPersistentlyFull()
+		}
+		if wasFull {
+			s.compactPart(s.disk.closing, part)
+			continue
+		}
+		if s.measureLinkedTables(); isSpeculative && s.disk.policy.getState().IsSpaceKeptForImport() || s.isCompactionPostponed(storedBytes, maxReaderAge) {
+			return false
+		}
+		keepsReserve = keepsReserve && s.disk.measureSpareBytes(space.BulkRestore) > 0
+		guard := &compactionGuard{store: s, storedBytes: storedBytes, keepsReserve: keepsReserve, maxReaderAge: maxReaderAge}
+		guard.readerWaitNanoseconds.Store(readerWaitNanoseconds)
+		s.disk.compactionGuards.Store(guard, nil)
+		s.compactPart(s.disk.closing, part)
+		s.disk.compactionGuards.Delete(guard)
+		readerWaitNanoseconds = guard.readerWaitNanoseconds.Load()
+		isComplete = isComplete && guard.failureCount.Load() == 0
+	}
+	return isComplete
 }

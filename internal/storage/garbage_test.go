@@ -9,6 +9,7 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/storage/effects"
+	"github.com/slotkv/slotkv/internal/storage/space"
 )
 
 const garbageSlotCount, garbageKeyCount, garbageValueBytes = 100, 2000, 4000
@@ -45,7 +46,7 @@ func TestFullStoreFreesValuesThatSmallOnesHaveReplaced(t *testing.T) {
 	writeAllKeys(t, store, 1)
 	// The simulated ballast takes no space, so the disk must be full with it too.
 	fs.capacityBytes.Store(store.GetStats().DiskBytes + 1<<20)
-	store.disk.checkpointBallast.release()
+	store.disk.ballast.ReleaseCheckpoint()
 	waitForDiskBytesBelow(t, store, 1<<20)
 }
 
@@ -56,10 +57,10 @@ func TestSnapshotPostponesTheCompactionOfGarbageThatItKeeps(t *testing.T) {
 	writeAllKeys(t, store, garbageValueBytes)
 	snapshot := store.TakeSnapshot(slot.NewFullSet())
 	defer snapshot.Close()
-	time.Sleep(maxTransientSnapshotAge)
+	time.Sleep(space.MaxTransientReaderAge)
 	fs.capacityBytes.Store(32 << 20)
 	store.sampleDisk()
-	require.Less(t, store.disk.garbagePressure.Load(), int64(compactionGarbagePressure))
+	require.Less(t, store.disk.policy.getActions().GarbagePressure, int64(space.MergePressure))
 	snapshot.Close()
 	waitForDiskBytesBelow(t, store, 9<<20)
 }
@@ -87,8 +88,8 @@ func TestSmallCheckpointsDoNotJoinLevel0IntoOneCompaction(t *testing.T) {
 
 func TestGarbagePressureDelaysCheckpointsGradually(t *testing.T) {
 	var d disk
-	for pressure, expected := range map[int64]time.Duration{slowdownGarbagePressure: 0, 75: maxPacingDelay / 4, 100: maxPacingDelay, 400: maxPacingDelay} {
-		d.garbagePressure.Store(pressure)
+	for pressure, expected := range map[int64]time.Duration{space.SlowdownPressure: 0, 75: maxPacingDelay / 4, 100: maxPacingDelay, 400: maxPacingDelay} {
+		d.policy.actions.GarbagePressure = pressure
 		require.Equal(t, expected, d.computeGarbageDelay(), "pressure %d", pressure)
 	}
 }
@@ -115,7 +116,7 @@ func TestViewsAreLimitedOnlyWhileTheyKeepNeededSpace(t *testing.T) {
 	writeAllKeys(t, store, garbageValueBytes)
 	store.sampleDisk()
 	require.False(t, isLimited())
-	store.disk.pinTimes.Store(version, time.Now().Add(-maxReclaimReaderAge))
+	store.disk.pinTimes.Store(version, time.Now().Add(-space.MaxReclaimReaderAge))
 	fs.capacityBytes.Store(32 << 20)
 	require.Eventually(t, isLimited, 3*testTimeout, pollInterval)
 	version.close()
@@ -127,9 +128,9 @@ func TestViewsAreNotLimitedByTablesThatPredateThem(t *testing.T) {
 	fs := newLimitedFS(1 << 30)
 	store := openCompactedStore(t, fs)
 	writeAllKeys(t, store, garbageValueBytes)
-	require.Eventually(t, func() bool { return !store.disk.hasReaderOpenedBefore(time.Now()) }, testTimeout, pollInterval)
+	require.Eventually(t, func() bool { return !store.disk.measureConditions().HasReaderOpenedBefore(time.Now()) }, testTimeout, pollInterval)
 	store.sampleDisk()
-	store.disk.pinTimes.Store(t, time.Now().Add(-maxReclaimReaderAge))
+	store.disk.pinTimes.Store(t, time.Now().Add(-space.MaxReclaimReaderAge))
 	fs.capacityBytes.Store(32 << 20)
 	store.sampleDisk()
 	_, isLimited := store.GetMaxViewAge()

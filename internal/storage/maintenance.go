@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/slotkv/slotkv/internal/base/clock"
+	"github.com/slotkv/slotkv/internal/base/fsutil"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/storage/effects"
 )
@@ -47,18 +48,18 @@ func (s *Store) runSampler() {
 }
 
 func (s *Store) sampleDisk() {
-	wasImporting := s.isImporting.Load()
+	wasImporting := s.disk.policy.getState().IsImporting()
 	metrics := s.disk.database.Metrics()
 	s.disk.level0Sublevels.Store(metrics.Levels[0].Sublevels)
 	s.disk.measureFreeSpace(s.limits, int64(metrics.DiskSpaceUsage()), s.getDirtyBytes())
 	s.disk.measureInodes()
-	s.disk.spareFiles.allocateFiles(int64(metrics.Table.Local.LiveSize))
-	s.measureGarbage(metrics, wasImporting)
+	s.disk.ballast.AllocateSpareFiles(int64(metrics.Table.Local.LiveSize))
+	s.runSpacePolicy(metrics, wasImporting)
 }
 
 func (s *Store) runReclaimer() {
 	for clock.Sleep(s.disk.closing, clock.AlignPeriod(reclaimInterval)) == nil {
-		if s.linkedBytes.Load() > 0 {
+		if s.disk.policy.getState().LinkedBytes > 0 {
 			s.measureLinkedTables()
 		}
 		s.reclaimSpace()
@@ -110,7 +111,7 @@ func (s *Store) reclaimEmptiedSlots(emptied slot.Set) {
 			large = large.Union(slot.NewRangeSet(r.First, r.Last))
 		}
 	}
-	if _, err := s.disk.tryExcise(large); !isOutOfSpace(err) {
+	if _, err := s.disk.tryExcise(large); !fsutil.IsOutOfSpace(err) {
 		s.disk.check("excise deleted slots", err)
 	}
 	if !emptied.IsEmpty() {

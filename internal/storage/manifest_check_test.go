@@ -1,18 +1,21 @@
 package storage
 
 import (
-	"bytes"
+	"errors"
+	"io"
 	"slices"
 	"testing"
 
-	pebblerecord "github.com/cockroachdb/pebble/v2/record"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/storage/integrity"
 )
 
 // The store has no restore marker, like one that release 0.2.0 has restored.
 func TestFlippedBitInTheManifestIsReportedAndSalvaged(t *testing.T) {
 	options := Options{Directory: testDirectory, FS: createClosedStore(t)}
-	path, manifest := readManifest(options)
+	path, manifest := readTestManifest(t, options.FS)
 	require.NotEmpty(t, manifest)
 	for offset := range manifest {
 		damaged := slices.Clone(manifest)
@@ -29,27 +32,23 @@ func TestFlippedBitInTheManifestIsReportedAndSalvaged(t *testing.T) {
 
 func TestOverwrittenEndOfTheManifestIsReportedAndATornOneIsNot(t *testing.T) {
 	options := Options{Directory: testDirectory, FS: createClosedStore(t)}
-	path, manifest := readManifest(options)
+	path, manifest := readTestManifest(t, options.FS)
 	for length := range manifest {
 		writeTestFile(t, options.FS, path, slices.Clone(manifest[:length]))
-		require.NoError(t, checkManifest(options), "length %d", length)
+		require.NoError(t, integrity.CheckManifest(options.getLocation()), "length %d", length)
 	}
 	writeTestFile(t, options.FS, path, slices.Concat(manifest, make([]byte, 100)))
-	require.NoError(t, checkManifest(options))
+	require.NoError(t, integrity.CheckManifest(options.getLocation()))
 	writeTestFile(t, options.FS, path, slices.Concat(manifest[:len(manifest)-6], []byte("damage")))
 	_, err := Open(options)
 	require.ErrorIs(t, err, ErrCorruption)
 }
 
-func TestChunksOfPebblesWriterAreValid(t *testing.T) {
-	for paddingBytes := range 2 * manifestChunkHeaderBytes {
-		var manifest bytes.Buffer
-		writer := pebblerecord.NewWriter(&manifest)
-		for _, length := range []int{manifestBlockBytes - manifestChunkHeaderBytes - paddingBytes, 3 * manifestBlockBytes, 1} {
-			_, err := writer.WriteRecord(bytes.Repeat([]byte{1}, length))
-			require.NoError(t, err)
-		}
-		require.NoError(t, writer.Close())
-		require.Equal(t, -1, findInvalidChunk(manifest.Bytes()))
-	}
+func readTestManifest(t *testing.T, fs vfs.FS) (path string, content []byte) {
+	path, _ = findLargestFile(t, fs, "MANIFEST-")
+	file, err := fs.Open(path)
+	require.NoError(t, err)
+	content, err = io.ReadAll(file)
+	require.NoError(t, errors.Join(err, file.Close()))
+	return path, content
 }

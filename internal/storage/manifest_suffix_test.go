@@ -14,6 +14,7 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/storage/effects"
+	"github.com/slotkv/slotkv/internal/storage/integrity"
 )
 
 // tableRetainingFS deletes no table of Pebble. Every earlier state of the MANIFEST then finds its files,
@@ -21,7 +22,7 @@ import (
 type tableRetainingFS struct{ vfs.FS }
 
 func (fs tableRetainingFS) Remove(name string) error {
-	if isTable(name) && fs.PathDir(name) == testDirectory {
+	if integrity.IsTable(name) && fs.PathDir(name) == testDirectory {
 		return nil
 	}
 	return fs.FS.Remove(name)
@@ -29,11 +30,7 @@ func (fs tableRetainingFS) Remove(name string) error {
 
 // iterateManifestPrefixes yields a copy of fs for each record of its MANIFEST, which is cut after that record.
 func iterateManifestPrefixes(t *testing.T, fs vfs.FS) iter.Seq[vfs.FS] {
-	path, _ := findLargestFile(t, fs, "MANIFEST-")
-	file, err := fs.Open(path)
-	require.NoError(t, err)
-	content, err := io.ReadAll(file)
-	require.NoError(t, errors.Join(err, file.Close()))
+	path, content := readTestManifest(t, fs)
 	return func(yield func(vfs.FS) bool) {
 		for records := pebblerecord.NewReader(bytes.NewReader(content), 0); ; {
 			next, err := records.Next()

@@ -4,6 +4,8 @@ import (
 	"log/slog"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/slotkv/slotkv/internal/storage/integrity"
 )
 
 const defaultMemoryBudgetBytes = 256 << 20
@@ -33,7 +35,7 @@ func (o Options) applyDefaults() Options {
 	if o.FS == nil {
 		o.FS = vfs.Default
 	}
-	o.FS = strayFilteringFS{o.FS, o.Directory}
+	o.FS = integrity.WithoutStrayFiles(o.FS, o.Directory)
 	if o.MemoryBudgetBytes <= 0 {
 		o.MemoryBudgetBytes = defaultMemoryBudgetBytes
 	}
@@ -53,6 +55,10 @@ func (o Options) applyDefaults() Options {
 		o.OnDamage = func(error) {}
 	}
 	return o
+}
+
+func (o Options) getLocation() integrity.Location {
+	return integrity.Location{FS: o.FS, Directory: o.Directory, Logger: o.Logger}
 }
 
 // memoryLimits divides the memory budget. The share that no field names is for

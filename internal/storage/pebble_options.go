@@ -10,9 +10,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/slotkv/slotkv/internal/base/descriptors"
 	"github.com/slotkv/slotkv/internal/base/fsutil"
+	"github.com/slotkv/slotkv/internal/storage/integrity"
 )
 
 const (
@@ -102,6 +104,10 @@ func (d *disk) makePebbleOptions(limits memoryLimits) *pebble.Options {
 	options.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
 	options.EnsureDefaults()
 	return options
+}
+
+func (d *disk) withFooterChecks(fs vfs.FS) vfs.FS {
+	return integrity.WithFooterChecks(fs, func() sstable.ReaderOptions { return d.pebbleOptions.MakeReaderOptions() })
 }
 
 // grantCompactions starts the waiting compactions that a raised concurrency limit allows. The

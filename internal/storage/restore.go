@@ -11,6 +11,7 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/storage/effects"
+	"github.com/slotkv/slotkv/internal/storage/space"
 )
 
 // Restore replaces all contents, atomically and durably, by the stream that
@@ -115,7 +116,7 @@ func copyStreamToTables(stream *effects.ChunkReader, writer *tableWriter, record
 		} else if err != nil {
 			return nil, err
 		}
-		if err := checkSpareBytes(int64(len(encodedEffects)), writer.disk.measureSpareBytes(BulkRepair)); err != nil {
+		if err := checkSpareBytes(int64(len(encodedEffects)), writer.disk.measureSpareBytes(space.BulkRepair)); err != nil {
 			return nil, err
 		}
 		for operation := range encodedEffects.IterateOperations() {

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"time"
+
+	"github.com/slotkv/slotkv/internal/storage/space"
 )
 
 // restoreRetryInterval is the time after which a snapshot that did not fit may have become smaller.
@@ -30,7 +32,7 @@ func (s *Store) getRecentRestoreRefusal() *restoreRefusal {
 // guardRestoreSpace runs receive, which leaves no file if it fails. While the disk is as full as at
 // the last failure, it fails at once, so that retries do not repeat the transfer.
 func (s *Store) guardRestoreSpace(receive func() error) error {
-	spareBytes := s.MeasureSpareBytes(BulkRepair)
+	spareBytes := s.MeasureSpareBytes(space.BulkRepair)
 	if refusal := s.getRecentRestoreRefusal(); refusal != nil && spareBytes < refusal.minBytes {
 		err := checkSpareBytes(refusal.minBytes, spareBytes)
 		if spareBytes > 0 && s.GetStats().DiskBytes > max(spareBytes, s.limits.tableBytes) {
@@ -41,7 +43,7 @@ func (s *Store) guardRestoreSpace(receive func() error) error {
 	err := receive()
 	if errors.Is(err, ErrNoSpace) {
 		// Another writer may have taken the space during the transfer, and its release must allow a retry.
-		spareBytes = min(spareBytes, s.MeasureSpareBytes(BulkRepair))
+		spareBytes = min(spareBytes, s.MeasureSpareBytes(space.BulkRepair))
 		s.restoreRefusal.Store(&restoreRefusal{minBytes: spareBytes + s.limits.tableBytes, refusedAt: time.Now()})
 		s.disk.options.OnRestoreRefused()
 	} else if err == nil {

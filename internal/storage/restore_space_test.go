@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/storage/space"
 )
 
 func TestRestoreStopsBeforeTheDiskIsExhausted(t *testing.T) {
@@ -45,7 +46,7 @@ func TestRestoreIsRetriedOnceAnotherWriterHasFreedItsSpace(t *testing.T) {
 	store := openTestStore(t, fs, 2<<20)
 	require.ErrorIs(t, store.guardRestoreSpace(func() error {
 		fs.capacityBytes.Store(1 << 20)
-		return store.CheckBulkWrite(BulkRepair, 2<<20)
+		return store.CheckBulkWrite(space.BulkRepair, 2<<20)
 	}), ErrNoSpace)
 	require.ErrorIs(t, store.guardRestoreSpace(func() error { return nil }), ErrNoSpace)
 	fs.capacityBytes.Store(capacityBytes)

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/slotkv/slotkv/internal/base/clock"
+	"github.com/slotkv/slotkv/internal/storage/integrity"
 )
 
 // The scrubber reads 1 MiB/s in four requests, so a pass over 50 GB takes 14 hours.
@@ -87,7 +88,7 @@ func (d *disk) scrubTable(file *scrubbedFile, path string) (err error) {
 		_, _ = unix.FcntlInt(file.Fd(), unix.F_SETFL, unix.O_DIRECT) // Some file systems have no direct I/O.
 	}
 	options := d.pebbleOptions.MakeReaderOptions()
-	return checkTable(withBlockChecks(file, options), options, true)
+	return integrity.CheckTable(integrity.WithBlockChecks(file, options), options, true)
 }
 
 // scrubbedFile turns reads into aligned ones of len(buffer), readInterval apart.

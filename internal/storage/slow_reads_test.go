@@ -10,6 +10,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/storage/integrity"
 )
 
 func TestBlockedReadOfATableIsReportedUntilItEnds(t *testing.T) {
@@ -20,7 +22,7 @@ func TestBlockedReadOfATableIsReportedUntilItEnds(t *testing.T) {
 	defer endStall()
 	blockedRead := make(chan struct{}, 1)
 	store := openTestStore(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if op.Kind == errorfs.OpFileReadAt && isStalled.Load() && filepath.Dir(op.Path) == testDirectory && isTable(op.Path) {
+		if op.Kind == errorfs.OpFileReadAt && isStalled.Load() && filepath.Dir(op.Path) == testDirectory && integrity.IsTable(op.Path) {
 			select {
 			case blockedRead <- struct{}{}:
 			default:

@@ -9,6 +9,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/storage/ballast"
 )
 
 // contendedFS is a disk on which, once isExhausted is set, another program takes every free block and inode.
@@ -84,7 +86,7 @@ func TestStoreAndLogStartWhileAnotherProgramTakesAllFreedSpace(t *testing.T) {
 			require.NoError(t, store.Close())
 
 			fs.isExhausted = true
-			for start := range spareStartCount {
+			for start := range ballast.SpareStartCount {
 				store, err := Open(options)
 				require.NoError(t, err)
 				value, _ := store.Get(0, makeNumberedKey(1))
@@ -141,12 +143,4 @@ func TestStoreOfAnEarlierReleaseOpensWithoutFreeInodes(t *testing.T) {
 	value, _ := store.Get(0, makeNumberedKey(1))
 	require.Equal(t, makeNumberedValue(1, 100), value)
 	require.NoError(t, store.Close())
-}
-
-func TestDiskIsFullBeforeItsInodesAreExhausted(t *testing.T) {
-	require.True(t, isBelowInodeReserve(reservedInodeCount-1, 1<<20))
-	require.False(t, isBelowInodeReserve(reservedInodeCount, 1<<20))
-	require.True(t, isBelowInodeReserve(49, 500))
-	require.False(t, isBelowInodeReserve(50, 500))
-	require.False(t, isBelowInodeReserve(0, 0))
 }

@@ -7,6 +7,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/zeebo/xxh3"
+
+	"github.com/slotkv/slotkv/internal/storage/space"
 )
 
 const spoolBlockBytes = 128 << 10
@@ -24,7 +26,7 @@ type SpoolFile struct {
 // NewSpoolFile copies data, which is not empty, to the Store's file system. The error wraps ErrNoSpace
 // if that would take the disk reserve. The caller closes the file.
 func (v *View) NewSpoolFile(data []byte) (*SpoolFile, error) {
-	if err := v.store.CheckBulkWrite(BulkImport, int64(len(data))); err != nil {
+	if err := v.store.CheckBulkWrite(space.BulkImport, int64(len(data))); err != nil {
 		return nil, err
 	}
 	d := v.store.disk

@@ -47,18 +47,6 @@ type Store struct {
 	frozen  []*generation  // oldest first
 	imports []*tableImport // oldest first
 
-	// linkedBytes is the size of the tables that have another hard link, as staged ones do.
-	linkedBytes atomic.Int64
-	isImporting atomic.Bool
-	// These belong to measureWritesBesideImport and measureRetainedGarbage.
-	upperBytesBeforeImport, upperBytesBeforeReaders atomic.Int64
-	dirtyBytesBeforeImport                          atomic.Int64
-	hasWritesBesideImport, isViewAgeLimited         atomic.Bool
-	isSnapshotAgeLimited                            atomic.Bool
-	// fullSince is the first of the latest samples without spare space, or nil.
-	fullSince atomic.Pointer[time.Time]
-	// mergePauseEnd follows a merge of the levels that lacked space, or is nil. A full disk ignores it.
-	mergePauseEnd atomic.Pointer[time.Time]
 	// releaseWaiterCount counts the calls of waitForInputRelease, for which runSampler releases its versions sooner.
 	releaseWaiterCount atomic.Int32
 

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable/block"
 
 	"github.com/slotkv/slotkv/internal/storage/effects"
+	"github.com/slotkv/slotkv/internal/storage/integrity"
 	"github.com/slotkv/slotkv/internal/storage/pointread"
 )
 
@@ -128,7 +129,7 @@ func (r tableReader) copyTo(writer io.Writer) error {
 		buffer = slices.Grow(buffer[:0], int(end-offset))[:end-offset]
 		r.check(file.ReadAt(context.Background(), buffer, int64(offset)))
 		for _, handle := range blocks[:count] {
-			r.check(checkBlockChecksum(buffer[handle.Offset-offset:], handle))
+			r.check(integrity.CheckBlockChecksum(buffer[handle.Offset-offset:], handle))
 		}
 		if _, err := writer.Write(buffer); err != nil {
 			return err

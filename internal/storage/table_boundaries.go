@@ -9,6 +9,7 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/storage/pointread"
+	"github.com/slotkv/slotkv/internal/storage/space"
 )
 
 // Consecutive checkpoints end their tables at the same keys, and so do compactions. Tables that
@@ -73,7 +74,7 @@ func (s *Store) limitTableOverlap(writer *tableWriter) {
 
 // measureMaxCompactionBytes returns a size of which several compactions fit on the disk, also if it is full.
 func (d *disk) measureMaxCompactionBytes() int64 {
-	return max(d.reserveBytes.Load(), d.measureSpareBytes(BulkImport)) / 8
+	return max(d.reserveBytes.Load(), d.measureSpareBytes(space.BulkImport)) / 8
 }
 
 // listLevel0Spans returns the ascending key ranges of the groups of overlapping tables in level 0.

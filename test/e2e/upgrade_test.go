@@ -148,6 +148,10 @@ func TestRollingUpgrade(t *testing.T) {
 	u.writeLargeTransaction()
 	require.Equal(t, migrationCount, u.client.XLen(t.Context(), upgradeKey+"events").Val())
 	u.RunCLI("verify")
+	for _, node := range slices.Concat(u.ListShardNodes(0), u.ListShardNodes(1)) {
+		require.FileExists(t, u.GetDataDirectory(node)+"/store/VERIFIED")
+		require.NoDirExists(t, u.GetDataDirectory(node)+"/store.damaged")
+	}
 }
 
 func TestShardWithAnOldReplicaImportsAndRebuildsIt(t *testing.T) {

@@ -13,3 +13,8 @@ func IsUnreadable(err error) bool {
 	return isPathError && slices.Contains([]string{"open", "stat", "read"}, pathError.Op) &&
 		(errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG) || errors.Is(err, syscall.EUCLEAN))
 }
+
+// IsOutOfSpace reports whether err is that of a full disk or an exhausted quota.
+func IsOutOfSpace(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}

@@ -14,7 +14,7 @@ import (
 	"github.com/slotkv/slotkv/internal/migration/protocol"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
-	"github.com/slotkv/slotkv/internal/storage"
+	"github.com/slotkv/slotkv/internal/storage/space"
 )
 
 const (
@@ -54,7 +54,7 @@ func (r *latestRefusal) getMessage(maxAge time.Duration) string {
 }
 
 // checkBulkWrite precedes each write of imported data on this replica.
-func (d *Driver) checkBulkWrite(class storage.BulkClass, byteCount int) error {
+func (d *Driver) checkBulkWrite(class space.BulkClass, byteCount int) error {
 	err := d.shard.Store().CheckBulkWrite(class, int64(byteCount))
 	if err != nil {
 		d.space.own.record(fmt.Sprintf("replica %s has %v", d.config.Endpoint.GetAddress(), err))
@@ -64,11 +64,11 @@ func (d *Driver) checkBulkWrite(class storage.BulkClass, byteCount int) error {
 
 // isSpaceLow reports whether the space of an ended import is worth an early checkpoint.
 func (d *Driver) isSpaceLow() bool {
-	return d.shard.Store().MeasureSpareBytes(storage.BulkImport) < 0 || cmp.Or(d.space.own.getMessage(maxStagedDuration), d.space.follower.getMessage(maxStagedDuration)) != ""
+	return d.shard.Store().MeasureSpareBytes(space.BulkImport) < 0 || cmp.Or(d.space.own.getMessage(maxStagedDuration), d.space.follower.getMessage(maxStagedDuration)) != ""
 }
 
 func (d *Driver) findOwnRefusal(byteCount int) string {
-	_ = d.checkBulkWrite(storage.BulkImport, byteCount) // It records the refusal.
+	_ = d.checkBulkWrite(space.BulkImport, byteCount) // It records the refusal.
 	return d.space.own.getMessage(refusalDuration)
 }
 
@@ -114,7 +114,7 @@ func (d *Driver) serveMeasureSpace(ctx context.Context, request api.SpaceRequest
 	var report api.SpaceReport
 	if err := d.runTask(ctx, func(context.Context) error {
 		store := d.shard.Store()
-		report = api.SpaceReport{StoredBytes: store.EstimateBytes(request.Slots), SpareBytes: store.MeasureSpareBytes(storage.BulkImport)}
+		report = api.SpaceReport{StoredBytes: store.EstimateBytes(request.Slots), SpareBytes: store.MeasureSpareBytes(space.BulkImport)}
 		if !request.Slots.IsEmpty() { // Only admission needs it, and the other callers poll.
 			report.FileSystemID = store.GetFileSystemID()
 		}

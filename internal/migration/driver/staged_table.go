@@ -15,7 +15,7 @@ import (
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/rpc/failpoint"
 	"github.com/slotkv/slotkv/internal/rpc/transfer"
-	"github.com/slotkv/slotkv/internal/storage"
+	"github.com/slotkv/slotkv/internal/storage/space"
 )
 
 // importID names the directory of one import's tables.
@@ -113,9 +113,9 @@ func (d *Driver) acceptTable(header tableHeader) (transfer.Target, error) {
 	}
 	failpoint.RunHook(StepStage, string(protocol.KindImportChunk))
 	concurrent.Signal(d.sweepSignal)
-	class := storage.BulkImport
+	class := space.BulkImport
 	if header.Committed != (transfer.Digest{}) {
-		class = storage.BulkRepair
+		class = space.BulkRepair
 	}
 	stagedBytes := d.getStagedByteCounter(header.Epoch)
 	return transfer.Target{

@@ -17,8 +17,8 @@ import (
 	"github.com/slotkv/slotkv/internal/redis/resp"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/shard"
-	"github.com/slotkv/slotkv/internal/storage"
 	"github.com/slotkv/slotkv/internal/storage/effects"
+	"github.com/slotkv/slotkv/internal/storage/space"
 )
 
 const (
@@ -227,7 +227,7 @@ func (s *Service) serveRestoreTag(_ context.Context, request api.RestoreTagReque
 // isDiskFull measures the disk, because a restore writes faster than the shard's periodic check reacts.
 func (s *Service) isDiskFull() bool {
 	store := s.shard.Store()
-	isFull := s.shard.IsDiskFull() || store.MeasureSpareBytes(storage.BulkRestore) <= 0
+	isFull := s.shard.IsDiskFull() || store.MeasureSpareBytes(space.BulkRestore) <= 0
 	if isFull {
 		store.RequestCheckpoint() // It frees the log and the cleared slots.
 	}

@@ -22,6 +22,7 @@ import (
 	"github.com/slotkv/slotkv/internal/redis/rdb"
 	"github.com/slotkv/slotkv/internal/storage"
 	"github.com/slotkv/slotkv/internal/storage/effects"
+	"github.com/slotkv/slotkv/internal/storage/space"
 )
 
 const (
@@ -114,7 +115,7 @@ func (e *exporter) exportPart(ctx context.Context, read func(func(effects.Group)
 		} else if e.slots.Contains(group.Slot) {
 			// On a full disk, the store would wait for space.
 			if uncheckedBytes += len(group.Effects); uncheckedBytes >= spaceCheckBytes {
-				if err := store.CheckBulkWrite(storage.BulkRepair, store.GetStats().DirtyBytes+spaceCheckBytes); err != nil {
+				if err := store.CheckBulkWrite(space.BulkRepair, store.GetStats().DirtyBytes+spaceCheckBytes); err != nil {
 					return fmt.Errorf("the temporary store %s: %w", e.storeDirectory, err)
 				}
 				uncheckedBytes = 0

@@ -14,6 +14,7 @@ import (
 	"github.com/slotkv/slotkv/internal/rpc/transfer"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 	"github.com/slotkv/slotkv/internal/storage"
+	"github.com/slotkv/slotkv/internal/storage/space"
 )
 
 // The failpoints of Step precede the receipt of each table, and follow that of the manifest.
@@ -78,7 +79,7 @@ func (r *recipient) getPath(id tableID) string {
 func (r *recipient) acceptTable(id tableID) (transfer.Target, error) {
 	failpoint.RunHook(Step, SubjectTable)
 	return transfer.Target{Path: r.getPath(id), CheckWrite: func(byteCount int) error {
-		err := r.store.CheckBulkWrite(storage.BulkRepair, int64(byteCount))
+		err := r.store.CheckBulkWrite(space.BulkRepair, int64(byteCount))
 		if err != nil {
 			r.refusal.Store(&err)
 		}

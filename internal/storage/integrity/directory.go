@@ -1,4 +1,4 @@
-package storage
+package integrity
 
 import (
 	"bytes"
@@ -6,11 +6,11 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"log/slog"
 	"regexp"
 	"slices"
 	"strconv"
 	"strings"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 	pebblerecord "github.com/cockroachdb/pebble/v2/record"
@@ -24,6 +24,13 @@ const (
 	formatMarkerName   = "format-version"
 )
 
+// Location is the directory of a database.
+type Location struct {
+	FS        vfs.FS
+	Directory string
+	Logger    *slog.Logger
+}
+
 var markerPattern = regexp.MustCompile(`^marker\.(manifest\.\d+\.MANIFEST-\d+|format-version\.\d+\.\d+|restore\.\d+\.[A-Z2-7]+)$`)
 
 // strayFilteringFS omits from the listing of directory the files that hold no data, but would fail pebble.Open.
@@ -31,6 +38,9 @@ type strayFilteringFS struct {
 	vfs.FS
 	directory string
 }
+
+// WithoutStrayFiles wraps fs in a strayFilteringFS.
+func WithoutStrayFiles(fs vfs.FS, directory string) vfs.FS { return strayFilteringFS{fs, directory} }
 
 func (f strayFilteringFS) Unwrap() vfs.FS { return f.FS }
 
@@ -50,24 +60,24 @@ func (f strayFilteringFS) isStray(name string) bool {
 	return strings.HasPrefix(name, "marker.") && !markerPattern.MatchString(name)
 }
 
-// recreateMarkers precedes a pebble.Open that may write. Without the marker of the MANIFEST, that call would create
+// RecreateMarkers precedes a pebble.Open that may write. Without the marker of the MANIFEST, that call would create
 // an empty database and delete every table.
-func recreateMarkers(options Options) error {
-	names, err := options.FS.List(options.Directory)
+func RecreateMarkers(location Location, pebbleFormat pebble.FormatMajorVersion) error {
+	names, err := location.FS.List(location.Directory)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
-	} else if err != nil || !slices.ContainsFunc(names, isTable) {
+	} else if err != nil || !slices.ContainsFunc(names, IsTable) {
 		return err
 	}
-	err = ensureMarker(options, manifestMarkerName, func() (string, error) { return findLastManifest(options, names) })
+	err = ensureMarker(location, manifestMarkerName, func() (string, error) { return findLastManifest(location, names) })
 	if err != nil {
 		return err
 	}
-	return ensureMarker(options, formatMarkerName, func() (string, error) { return pebbleFormat.String(), nil })
+	return ensureMarker(location, formatMarkerName, func() (string, error) { return pebbleFormat.String(), nil })
 }
 
-func ensureMarker(options Options, name string, computeValue func() (string, error)) error {
-	value, err := atomicfs.ReadMarker(options.FS, options.Directory, name)
+func ensureMarker(location Location, name string, computeValue func() (string, error)) error {
+	value, err := atomicfs.ReadMarker(location.FS, location.Directory, name)
 	if err != nil || value != "" {
 		return err
 	}
@@ -75,8 +85,8 @@ func ensureMarker(options Options, name string, computeValue func() (string, err
 	if err != nil {
 		return err
 	}
-	options.Logger.Warn("creating a missing marker file of the store", "directory", options.Directory, "marker", name, "value", value)
-	marker, _, err := atomicfs.LocateMarker(options.FS, options.Directory, name)
+	location.Logger.Warn("creating a missing marker file of the store", "directory", location.Directory, "marker", name, "value", value)
+	marker, _, err := atomicfs.LocateMarker(location.FS, location.Directory, name)
 	if err != nil {
 		return err
 	}
@@ -85,7 +95,7 @@ func ensureMarker(options Options, name string, computeValue func() (string, err
 
 // findLastManifest returns the MANIFEST with the highest number among names. Pebble switches to a MANIFEST only
 // after its second record, so a shorter one may list too few tables.
-func findLastManifest(options Options, names []string) (lastName string, _ error) {
+func findLastManifest(location Location, names []string) (lastName string, _ error) {
 	var lastNumber uint64
 	for _, name := range names {
 		digits, isManifest := strings.CutPrefix(name, "MANIFEST-")
@@ -94,41 +104,17 @@ func findLastManifest(options Options, names []string) (lastName string, _ error
 		}
 	}
 	if lastName == "" {
-		return "", fmt.Errorf("%w: %s has tables, but no MANIFEST", ErrCorruption, options.Directory)
+		return "", fmt.Errorf("%w: %s has tables, but no MANIFEST", ErrCorruption, location.Directory)
 	}
-	records := pebblerecord.NewReader(bytes.NewReader(readFileOrNil(options.FS, options.FS.PathJoin(options.Directory, lastName))), 0)
+	records := pebblerecord.NewReader(bytes.NewReader(readFileOrNil(location.FS, location.FS.PathJoin(location.Directory, lastName))), 0)
 	for range 2 {
 		record, err := records.Next()
 		if err == nil {
 			_, err = io.Copy(io.Discard, record)
 		}
 		if err != nil {
-			return "", fmt.Errorf("%w: %s has no marker.manifest file, and %s is incomplete: %w", ErrCorruption, options.Directory, lastName, err)
+			return "", fmt.Errorf("%w: %s has no marker.manifest file, and %s is incomplete: %w", ErrCorruption, location.Directory, lastName, err)
 		}
 	}
 	return lastName, nil
-}
-
-// hasMissingOrResizedFile reports whether openErr, an error of pebble.Open, is damage that Pebble does not mark as
-// corruption. A table of the wrong size has an error without a type, but only the consistency check returns it.
-func hasMissingOrResizedFile(options Options, openErr error) bool {
-	if errors.Is(openErr, fs.ErrNotExist) || hasErrno(openErr) {
-		return errors.Is(openErr, fs.ErrNotExist)
-	}
-	tryOpen := func(checksConsistency bool) error {
-		pebbleOptions := newReadOnlyDisk(options).pebbleOptions
-		pebbleOptions.DisableConsistencyCheck = !checksConsistency
-		database, err := pebble.Open(options.Directory, pebbleOptions)
-		if err != nil {
-			return err
-		}
-		return database.Close()
-	}
-	checkErr := tryOpen(true)
-	return checkErr != nil && !hasErrno(checkErr) && tryOpen(false) == nil
-}
-
-func hasErrno(err error) bool {
-	_, isFound := errors.AsType[syscall.Errno](err)
-	return isFound
 }

@@ -1,4 +1,4 @@
-package storage
+package integrity
 
 import (
 	"bytes"
@@ -69,12 +69,12 @@ func mayBeTorn(manifest []byte, offset int) bool {
 }
 
 // readManifest returns no content if there is no readable MANIFEST. pebble.Open reports the cause.
-func readManifest(options Options) (path string, content []byte) {
-	description, err := pebble.Peek(options.Directory, options.FS)
+func readManifest(location Location) (path string, content []byte) {
+	description, err := pebble.Peek(location.Directory, location.FS)
 	if err != nil || !description.Exists {
 		return "", nil
 	}
-	if content = readFileOrNil(options.FS, description.ManifestFilename); content == nil {
+	if content = readFileOrNil(location.FS, description.ManifestFilename); content == nil {
 		return "", nil
 	}
 	return description.ManifestFilename, content
@@ -93,9 +93,9 @@ func readFileOrNil(fs vfs.FS, path string) []byte {
 	return content
 }
 
-// checkManifest precedes a pebble.Open that may write, so that the files stay as a salvage needs them.
-func checkManifest(options Options) error {
-	path, manifest := readManifest(options)
+// CheckManifest precedes a pebble.Open that may write, so that the files stay as a salvage needs them.
+func CheckManifest(location Location) error {
+	path, manifest := readManifest(location)
 	if offset := findInvalidChunk(manifest); offset >= 0 && (!mayBeTorn(manifest, offset) || correctFlippedBit(manifest, offset)) {
 		return fmt.Errorf("%w: %s has an invalid checksum at offset %d", ErrCorruption, path, offset)
 	}
@@ -109,13 +109,13 @@ type correctedManifestFS struct {
 	content []byte
 }
 
-// withCorrectedManifest undoes one flipped bit in each chunk of the MANIFEST, without changing the file.
-func withCorrectedManifest(options Options) vfs.FS {
-	path, manifest := readManifest(options)
+// WithCorrectedManifest undoes one flipped bit in each chunk of the MANIFEST, without changing the file.
+func WithCorrectedManifest(location Location) vfs.FS {
+	path, manifest := readManifest(location)
 	for offset := findInvalidChunk(manifest); offset >= 0 && correctFlippedBit(manifest, offset); {
 		offset = findInvalidChunk(manifest)
 	}
-	return correctedManifestFS{options.FS, path, manifest}
+	return correctedManifestFS{location.FS, path, manifest}
 }
 
 func (fs correctedManifestFS) Unwrap() vfs.FS { return fs.FS }

@@ -1,4 +1,4 @@
-package storage
+package integrity
 
 import (
 	"context"
@@ -17,8 +17,8 @@ import (
 // searches for the flipped bit by computing the block's checksum up to 327,680 times.
 const minCheckedBlockBytes = 16 << 10
 
-// checkBlockChecksum takes stored, which starts with the block of handle and its trailer.
-func checkBlockChecksum(stored []byte, handle block.Handle) error {
+// CheckBlockChecksum takes stored, which starts with the block of handle and its trailer.
+func CheckBlockChecksum(stored []byte, handle block.Handle) error {
 	checksummer := block.Checksummer{Type: block.ChecksumTypeCRC32c}
 	if checksummer.Checksum(stored[:handle.Length], stored[handle.Length]) != binary.LittleEndian.Uint32(stored[handle.Length+1:]) {
 		return fmt.Errorf("%w: checksum mismatch in the block of %d bytes at offset %d", ErrCorruption, handle.Length, handle.Offset)
@@ -32,7 +32,8 @@ type blockCheckingFile struct {
 	getLargeBlocks func() ([]block.Handle, error)
 }
 
-func withBlockChecks(file vfs.File, options sstable.ReaderOptions) vfs.File {
+// WithBlockChecks wraps a table in a blockCheckingFile.
+func WithBlockChecks(file vfs.File, options sstable.ReaderOptions) vfs.File {
 	return &blockCheckingFile{file, sync.OnceValues(func() ([]block.Handle, error) { return listLargeBlocks(file, options) })}
 }
 
@@ -42,7 +43,7 @@ func (f *blockCheckingFile) ReadAt(data []byte, offset int64) (int, error) {
 		return count, err
 	}
 	handle := block.Handle{Offset: uint64(offset), Length: uint64(len(data) - block.TrailerLen)}
-	if mismatch := checkBlockChecksum(data, handle); mismatch != nil {
+	if mismatch := CheckBlockChecksum(data, handle); mismatch != nil {
 		// A read of anything but one block has no matching checksum either.
 		if handles, err := f.getLargeBlocks(); err == nil && slices.Contains(handles, handle) {
 			// An excise ignores the failure of a read unless Pebble reports it as corruption.

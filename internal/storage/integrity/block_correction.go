@@ -1,4 +1,4 @@
-package storage
+package integrity
 
 import (
 	"github.com/cockroachdb/pebble/v2/sstable/block"
@@ -20,11 +20,14 @@ func invertBitUntilValid(data []byte, isValid func() bool) bool {
 // without changing the file.
 type blockCorrectingFS struct{ vfs.FS }
 
+// WithCorrectedBlocks wraps fs in a blockCorrectingFS.
+func WithCorrectedBlocks(fs vfs.FS) vfs.FS { return blockCorrectingFS{fs} }
+
 func (fs blockCorrectingFS) Unwrap() vfs.FS { return fs.FS }
 
 func (fs blockCorrectingFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
 	file, err := fs.FS.Open(path, options...)
-	if err != nil || !isTable(path) {
+	if err != nil || !IsTable(path) {
 		return file, err
 	}
 	return blockCorrectingFile{file}, nil
@@ -35,7 +38,7 @@ type blockCorrectingFile struct{ vfs.File }
 func (f blockCorrectingFile) ReadAt(data []byte, offset int64) (int, error) {
 	count, err := f.File.ReadAt(data, offset)
 	isValid := func() bool {
-		return checkBlockChecksum(data, block.Handle{Length: uint64(count - block.TrailerLen)}) == nil
+		return CheckBlockChecksum(data, block.Handle{Length: uint64(count - block.TrailerLen)}) == nil
 	}
 	if err == nil && block.TrailerLen < count && count < minCheckedBlockBytes && !isValid() {
 		invertBitUntilValid(data, isValid)

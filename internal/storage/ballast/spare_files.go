@@ -1,11 +1,10 @@
-package storage
+package ballast
 
 import (
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
-	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -16,8 +15,8 @@ import (
 // Another program can take the blocks and the inode of a released ballast. A start on an exhausted disk
 // therefore creates its files by renaming spare ones, which are empty and have allocated blocks.
 const (
-	// spareStartCount is the number of starts for which spare files are kept.
-	spareStartCount = 3
+	// SpareStartCount is the number of starts for which spare files are kept.
+	SpareStartCount = 3
 	// minUnexhaustedBytes is the free space from which a start needs no spare file.
 	minUnexhaustedBytes = 16 << 20
 	// manifestStepBytes are allocated beyond the end of a manifest, and for each storedBytesPerManifestStep in a spare one.
@@ -40,84 +39,67 @@ var (
 	spareSmallFile = spareKind{"small", 3, 8 << 10}
 )
 
-// spareFiles is safe for concurrent use.
-type spareFiles struct {
-	options            Options
-	wasExhaustedAtOpen bool
-	// obsoletePaths are deleted if no spare file is left, as after an upgrade.
-	obsoletePaths []string
-
-	mutex sync.Mutex
-	// manifestBytes is the size of the spare manifests, or 0 if a spare file may be missing.
-	manifestBytes int64
-}
-
-// openSpareFiles precedes the release of the ballast.
-func openSpareFiles(options Options) *spareFiles {
-	return &spareFiles{options: options, wasExhaustedAtOpen: isDiskExhausted(options), obsoletePaths: listObsoletePaths(options)}
-}
-
 // listObsoletePaths returns the earlier process's write-ahead log, which has no entries, and its options file.
 // Pebble can open a store without them, and deletes them only after it has created their successors.
-func listObsoletePaths(options Options) (paths []string) {
-	names, _ := options.FS.List(options.Directory) // pebble.Open reports the error.
+func (l location) listObsoletePaths() (paths []string) {
+	names, _ := l.fs.List(l.directory) // pebble.Open reports the error.
 	slices.Sort(names)
 	for _, name := range names {
 		if strings.HasSuffix(name, ".log") || strings.HasPrefix(name, "OPTIONS-") {
-			paths = append(paths, options.FS.PathJoin(options.Directory, name))
+			paths = append(paths, l.fs.PathJoin(l.directory, name))
 		}
 	}
 	return paths
 }
 
-func isDiskExhausted(options Options) bool {
-	usage, err := fsutil.GetDiskUsage(options.FS, options.Directory)
+func (l location) isDiskExhausted() bool {
+	usage, err := fsutil.GetDiskUsage(l.fs, l.directory)
 	return err == nil && usage.AvailBytes < minUnexhaustedBytes
 }
 
-func (s *spareFiles) listPaths(kind spareKind) (paths []string) {
-	for index := range spareStartCount * kind.countPerStart {
-		paths = append(paths, s.options.FS.PathJoin(s.options.Directory, fmt.Sprintf("BALLAST-%s-%d", kind.name, index)))
+func (f *Files) listPaths(kind spareKind) (paths []string) {
+	for index := range SpareStartCount * kind.countPerStart {
+		paths = append(paths, f.fs.PathJoin(f.directory, fmt.Sprintf("BALLAST-%s-%d", kind.name, index)))
 	}
 	return paths
 }
 
-// allocateFiles completes the spare files for a store of storedBytes, unless the disk is exhausted.
-func (s *spareFiles) allocateFiles(storedBytes int64) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+// AllocateSpareFiles completes the spare files for a store of storedBytes, unless the disk is exhausted.
+func (f *Files) AllocateSpareFiles(storedBytes int64) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
 	manifest := spareManifest
-	if manifest.byteCount *= 1 + storedBytes/storedBytesPerManifestStep; manifest.byteCount <= s.manifestBytes || isDiskExhausted(s.options) {
+	if manifest.byteCount *= 1 + storedBytes/storedBytesPerManifestStep; manifest.byteCount <= f.manifestBytes || f.isDiskExhausted() {
 		return
 	}
 	for _, kind := range []spareKind{manifest, spareSegment, spareSmallFile} {
-		for _, path := range s.listPaths(kind) {
-			file := ballast{options: s.options, path: path}
+		for _, path := range f.listPaths(kind) {
+			file := preallocatedFile{location: f.location, path: path}
 			if file.growTo(kind.byteCount, kind.byteCount); file.getSize() == 0 {
 				return
 			}
 		}
 	}
-	s.manifestBytes = manifest.byteCount
+	f.manifestBytes = manifest.byteCount
 }
 
 // createFile is vfs.FS.Create that uses a spare file of kind if the disk is exhausted.
-func (s *spareFiles) createFile(kind spareKind, path string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	fs := s.options.FS
-	if !s.wasExhaustedAtOpen {
-		if file, err := fs.Create(path, category); !isOutOfSpace(err) {
+func (f *Files) createFile(kind spareKind, path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	fs := f.fs
+	if !f.wasExhaustedAtOpen {
+		if file, err := fs.Create(path, category); !fsutil.IsOutOfSpace(err) {
 			return file, err
 		}
 	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for _, sparePath := range s.listPaths(kind) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for _, sparePath := range f.listPaths(kind) {
 		if info, err := fs.Stat(sparePath); err != nil || info.Size() > 0 || fs.Rename(sparePath, path) != nil {
 			continue
 		}
-		s.manifestBytes = 0
+		f.manifestBytes = 0
 		// A power loss must not leave the old name as a second link to the file.
-		directory, err := fs.OpenDir(s.options.Directory)
+		directory, err := fs.OpenDir(f.directory)
 		if err == nil {
 			err = errors.Join(directory.Sync(), directory.Close())
 		}
@@ -127,20 +109,20 @@ func (s *spareFiles) createFile(kind spareKind, path string, category vfs.DiskWr
 		return fs.OpenReadWrite(path, category)
 	}
 	file, err := fs.Create(path, category)
-	for _, obsoletePath := range s.obsoletePaths {
-		if isOutOfSpace(err) && fs.Remove(obsoletePath) == nil {
+	for _, obsoletePath := range f.obsoletePaths {
+		if fsutil.IsOutOfSpace(err) && fs.Remove(obsoletePath) == nil {
 			file, err = fs.Create(path, category)
 		}
 	}
 	return file, err
 }
 
-// createMetadataFile creates a file of Pebble that is not a table.
-func (s *spareFiles) createMetadataFile(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	if !strings.HasPrefix(s.options.FS.PathBase(path), "MANIFEST") {
-		return s.createFile(spareSmallFile, path, category)
+// CreateMetadataFile creates a file of Pebble that is not a table.
+func (f *Files) CreateMetadataFile(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if !strings.HasPrefix(f.fs.PathBase(path), "MANIFEST") {
+		return f.createFile(spareSmallFile, path, category)
 	}
-	file, err := s.createFile(spareManifest, path, category)
+	file, err := f.createFile(spareManifest, path, category)
 	if err != nil {
 		return nil, err
 	}
@@ -160,14 +142,12 @@ func (f *manifestFile) Write(data []byte) (int, error) {
 	return count, err
 }
 
-// NewLogFS returns the file system for the Raft log of the Store, in which the first new file fits an exhausted disk.
-func (s *Store) NewLogFS() vfs.FS {
-	return &logFS{FS: s.disk.options.FS, spareFiles: s.disk.spareFiles}
-}
+// NewLogFS returns a file system in which the first new file fits an exhausted disk.
+func (f *Files) NewLogFS() vfs.FS { return &logFS{FS: f.fs, spareFiles: f} }
 
 type logFS struct {
 	vfs.FS
-	spareFiles     *spareFiles
+	spareFiles     *Files
 	hasCreatedFile atomic.Bool
 }
 
