@@ -2,6 +2,7 @@ package controller
 
 import (
 	"context"
+	"iter"
 	"maps"
 	"slices"
 	"time"
@@ -29,7 +30,7 @@ func (l *leader) getLoad(ctx context.Context, request api.LoadRequest) (api.Load
 			if request.Timeout > 0 && l.heartbeats.getLeaderReport(shard, time.Now()) == nil {
 				merged.UnreachableShards = append(merged.UnreachableShards, shard.ID)
 			} else {
-				ids, busyFollowers[shard.ID] = append(ids, shard.ID), l.heartbeats.collectFollowerLoads(shard, time.Now())
+				ids, busyFollowers[shard.ID] = append(ids, shard.ID), maps.Collect(l.heartbeats.listFollowerLoads(shard, time.Now()))
 			}
 		}
 	})
@@ -74,23 +75,27 @@ func (l *leader) fetchShardLoad(ctx context.Context, id api.ShardID, followers [
 	return report, nil
 }
 
-// collectFollowerLoads returns the rates of the followers of shard that answer reads, by peer address.
-func (t *heartbeatTable) collectFollowerLoads(shard *clusterstate.Shard, now time.Time) map[string]api.Rates {
-	loads := map[string]api.Rates{}
-	for _, address := range shard.Replicas {
-		heartbeat := t.get(address)
-		report := heartbeat.Replica
-		if report != nil && report.Shard == shard.ID && report.FollowerLoad.OperationsPerSecond > 0 && now.Sub(heartbeat.receivedAt) <= nodeTimeout {
-			loads[address] = report.FollowerLoad
+// listFollowerLoads yields the peer address and the rates of each follower of shard that answers reads.
+func (t *heartbeatTable) listFollowerLoads(shard *clusterstate.Shard, now time.Time) iter.Seq2[string, api.Rates] {
+	return func(yield func(string, api.Rates) bool) {
+		for _, address := range shard.Replicas {
+			if address == shard.Leader {
+				continue
+			}
+			heartbeat := t.get(address)
+			report := heartbeat.Replica
+			hasReads := report != nil && report.Shard == shard.ID && report.FollowerLoad.OperationsPerSecond > 0
+			if hasReads && now.Sub(heartbeat.receivedAt) <= nodeTimeout && !yield(address, report.FollowerLoad) {
+				return
+			}
 		}
 	}
-	return loads
 }
 
 // sumShardLoad returns the load of all replicas of shard, whose leader has sent report.
 func (t *heartbeatTable) sumShardLoad(shard *clusterstate.Shard, report *api.LeaderReport, now time.Time) api.ShardLoad {
 	load := report.Load
-	for _, rates := range t.collectFollowerLoads(shard, now) {
+	for _, rates := range t.listFollowerLoads(shard, now) {
 		load.Add(rates, 1)
 	}
 	return load

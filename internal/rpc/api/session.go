@@ -40,13 +40,15 @@ type HeartbeatDelta struct {
 	DiskFreeBytes *int64    `json:"disk,omitempty"`
 	AppliedIndex  uint64    `json:"index,omitempty"`
 	Load          ShardLoad `json:"load,omitzero"`
+	FollowerLoad  Rates     `json:"reads,omitzero"`
+	SpareBytes    *int64    `json:"spare,omitempty"`
 }
 
 // NewHeartbeatMessage returns a delta if current differs from previous only in its measurements.
 func NewHeartbeatMessage(previous, current Heartbeat) NodeMessage {
 	delta := HeartbeatDelta{MapVersion: current.MapVersion, DiskFreeBytes: current.DiskFreeBytes}
 	if report := current.Replica; report != nil {
-		delta.AppliedIndex = report.AppliedIndex
+		delta.AppliedIndex, delta.FollowerLoad, delta.SpareBytes = report.AppliedIndex, report.FollowerLoad, report.SpareBytes
 		if report.Leadership != nil {
 			delta.Load = report.Leadership.Load
 		}
@@ -63,6 +65,7 @@ func (d HeartbeatDelta) ApplyTo(heartbeat Heartbeat) Heartbeat {
 	if heartbeat.Replica != nil {
 		report := *heartbeat.Replica
 		heartbeat.Replica, report.AppliedIndex = &report, d.AppliedIndex
+		report.FollowerLoad, report.SpareBytes = d.FollowerLoad, d.SpareBytes
 		if report.Leadership != nil {
 			report.Leadership = new(*report.Leadership)
 			report.Leadership.Load = d.Load
