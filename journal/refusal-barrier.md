@@ -24,7 +24,25 @@ Errors were also classified by their text, so a forwarded script that wrote and 
 | Exempt from that a client that has never pipelined | Built and removed: a pipeline that the network divides at every command looks the same, and `TestForwardedTransactionOvertakesNoRedirectedCommand` failed. |
 
 The extension of 100 ms for errors is a choice without a measurement. Its cost to the goodput of multiplexed connections under overload is not measured either.
-[A pipeline that pauses between two commands](bugs/clients/paused-pipeline-overtakes-throttled-write.md) still continues, because its bytes equal those of a client that has read the refusal.
+
+## The end of a pipeline
+
+"The input that had arrived" was too little. A barrier now also covers:
+
+| Case | Evidence | Test in `divided_pipeline_test.go` |
+| --- | --- | --- |
+| The refusal is unsent or in transit | `SIOCOUTQ` after the read: each segment of the client acknowledges what it has received | `TestPausedPipelinePassesNoUndeliveredRefusal` |
+| Flow control holds back the rest, as with tens of megabytes | The server is behind, and its kernel has 32 KiB unread | `TestPipelineAboveClientMemoryPassesNoRefusal` |
+| The input stopped inside a command or a transaction | No command ends at the barrier's offset, or `MULTI` is open | `TestPipelineThatPausesInsideCommandsOrATransactionPassesNoRefusal` |
+
+A router also ended the barrier of its own `OOM` while that reply still waited behind others, and raised none for a transaction.
+Following every backlog was tried first, and redirected a connection with 600 reads in flight for good.
+
+**The remainder cannot be closed.** Client A writes command 1, pauses, writes command 2, and then reads. Client B writes command 1, reads its refusal, drops it,
+and writes command 2 at the same time as A. A's kernel acknowledges the refusal just as B's does, and a read of a few bytes sends no segment. So the server receives
+the same segments at the same times, and must treat both alike, for any length of the pause. If it refuses command 2, B can never use the slot on that connection again,
+and pools keep a connection after an error reply. If it closes the connection, go-redis and ioredis resend the pipeline's executed writes. Any other choice runs command 2 for A.
+A's kernel has the refusal by then, so A could have seen it, and both replies are true.
 
 ## Checks
 

@@ -153,6 +153,9 @@ func (c *connection) rejectCommand(err error) {
 	c.work.chargeInput(&e.Request)
 	c.work.queue.PushAnswered(e)
 	c.setError(e, outcome.Classify(err))
+	if outcome.IsNotExecuted(err) {
+		c.work.unsentRefusal = e
+	}
 }
 
 // routeCommand passes a command to its slot.

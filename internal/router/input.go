@@ -53,6 +53,7 @@ func (c *connection) processInput() {
 		args, consumed, err := c.parser.Parse(w.args[:0], c.input.GetUnparsed())
 		w.args = args
 		c.input.Consume(consumed)
+		c.barriers.ObserveCommandEnd(c.input.ConsumedBytes)
 		switch {
 		case err == nil && len(args) > 0:
 			c.router.counters.commands.Add(1)
@@ -78,7 +79,7 @@ func (c *connection) receiveInput() {
 		c.isDraining = true
 		return
 	}
-	count, err := c.socket.Stream.Read(space)
+	count, err := c.socket.ReadObserved(space, &c.barriers)
 	if count > 0 {
 		c.input.Extend(count)
 		c.isInputIncomplete = false

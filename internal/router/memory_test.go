@@ -49,7 +49,8 @@ func TestTransactionsShareTheMemoryBudget(t *testing.T) {
 	for range 9 {
 		holder.requireExchange(write, "+QUEUED")
 	}
-	refused.requireExchange("MULTI", "+OK", write, "+QUEUED", write, "-OOM...", "EXEC", "-EXECABORT...", "EXISTS {b}k", ":0")
+	refused.requireExchange("MULTI", "+OK", write, "+QUEUED", write, "-OOM...", "EXEC", "-EXECABORT...", "SET {b}k 1", "-UNAVAILABLE...")
+	refused.requireExchange("EXISTS {b}k", ":0")
 	holder.requireExchange("EXEC", "*9...")
 }
 

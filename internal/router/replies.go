@@ -99,19 +99,21 @@ func (c *connection) popRequest(e *entry) {
 	if c.work.queue.Pop() {
 		c.barriers.Raise(e.Slot, outcome.EarlierRefusal, c.work.now)
 	}
+	if c.work.unsentRefusal == e {
+		c.work.unsentRefusal = nil
+	}
 	c.releaseRequest(e)
 }
 
 func (c *connection) advanceBarriers() {
-	if c.barriers.IsEmpty() {
+	if !c.barriers.CoversInput() || c.work.unsentRefusal != nil {
 		return
 	}
-	if c.barriers.HasPendingReply() {
-		c.socket.Stream.ReadAhead()
-	}
-	position := refusal.InputPosition{ConsumedEnd: c.input.ConsumedBytes, ArrivedEnd: c.measureArrivedInput()}
-	if c.work.deferredArgs != nil {
-		position.ConsumedEnd-- // That command has not been checked against the barriers.
+	isBehind := !c.input.IsEmpty() || c.socket.Stream.HasUnreadInput()
+	hasBacklog := c.socket.DrainKernel() && isBehind
+	position := refusal.InputPosition{
+		ConsumedEnd: c.input.ConsumedBytes, ArrivedEnd: c.measureArrivedInput(), HasBacklog: hasBacklog,
+		HasOpenRequest: c.transaction != nil || c.work.deferredArgs != nil,
 	}
 	c.barriers.Advance(position, c.work.now)
 }

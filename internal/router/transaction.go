@@ -89,6 +89,10 @@ func (c *connection) queueInTransaction(cmd *command.Command, args [][]byte) err
 	case totalBytes <= maxUnrefusedBytes:
 		t.memory.Grow(byteCount)
 	case !t.memory.TryGrow(byteCount):
+		if hasKeys {
+			t.bindSlot(id)
+		}
+		c.barriers.Raise(t.slot, outcome.Memory, c.work.now)
 		return membudget.ErrExhausted
 	}
 	if hasKeys {

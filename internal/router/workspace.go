@@ -66,6 +66,8 @@ type workspace struct {
 	// task suspends the parsing of input, and so does deferredArgs, a command that waits for all earlier replies.
 	task         *task
 	deferredArgs [][]byte
+	// unsentRefusal is the last entry of queue that has raised a barrier. No barrier ends before its reply.
+	unsentRefusal *entry
 
 	inputMemory, replyMemory membudget.Reservation
 	// unsentBytes is the size of replyMemory and of the results of finished.

@@ -149,7 +149,7 @@ func (c *connection) receiveInput(maxBytes int) (hasReceived bool) {
 		c.closeWithError(membudget.ErrExhausted)
 		return false
 	}
-	count, err := c.socket.Stream.Read(space[:min(len(space), maxBytes)])
+	count, err := c.socket.ReadObserved(space[:min(len(space), maxBytes)], &c.replies.barriers)
 	if count == 0 {
 		c.replies.isClosing = !errors.Is(err, clientconn.ErrWouldBlock)
 		return false
@@ -204,6 +204,7 @@ func (c *connection) RunTurn(turn *scheduler.Turn) {
 // redirect replaces its QUEUED replies.
 func (c *connection) checkTurn() {
 	b := c.replies.batch
+	c.replies.barriers.ObserveCommandEnd(c.input.ConsumedBytes)
 	c.isTurnOver = b.isFull() || !c.client.transaction.isOpen && b.hasUsedTurn()
 	if c.isKillDeferred && !c.client.hasStoredReplies() {
 		c.replies.isClosing = true
@@ -333,5 +334,8 @@ func (c *connection) lowerInputOffset(offset *int64) {
 
 func (c *connection) measureInput() refusal.InputPosition {
 	arrivedEnd := c.input.ConsumedBytes + int64(len(c.input.GetUnparsed())+c.socket.EstimateArrivedBytes())
-	return refusal.InputPosition{ConsumedEnd: c.input.ConsumedBytes, ArrivedEnd: arrivedEnd, IsIncomplete: c.isInputIncomplete}
+	return refusal.InputPosition{
+		ConsumedEnd: c.input.ConsumedBytes, ArrivedEnd: arrivedEnd, IsIncomplete: c.isInputIncomplete,
+		HasBacklog: !c.input.IsEmpty(), HasOpenRequest: c.client.transaction.isOpen,
+	}
 }

@@ -1,6 +1,8 @@
 package server
 
 import (
+	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -19,14 +21,19 @@ func TestRedirectEndsOnAConnectionThatIsNeverIdle(t *testing.T) {
 		if config.TLS != nil {
 			client = s.connectWithTLS(clientTLS)
 		}
-		// Each write ends inside a command, so the connection always has unparsed input.
-		client.sendRaw("SET {b}k 1\r\nPI")
+		// A turn ends after a few of these replies, so the connection always has unparsed input.
+		const readCount = 600
+		value := strings.Repeat("x", 8000)
+		client.requireExchange("SET {c}k "+value, "+OK")
+		client.send(append([]string{"SET {b}k 1"}, slices.Repeat([]string{"GET {c}k"}, readCount)...)...)
 		client.requireReplies(formatMoved(slotOfB, s.findLeader().address))
 		leader.Release(slot.NewSet(slotOfB))
-		client.sendRaw("NG\r\nPI")
-		client.requireReplies("+PONG")
-		client.sendRaw("NG\r\nSET {b}k 1\r\nPI")
-		client.requireReplies("+PONG", "+OK")
+		for range 2 * readCount {
+			client.requireReplies("$8000 " + value)
+			client.send("GET {c}k")
+		}
+		client.send("SET {b}k 1")
+		client.requireReplies(append(slices.Repeat([]string{"$8000 " + value}, readCount), "+OK")...)
 	}
 }
 

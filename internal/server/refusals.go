@@ -63,13 +63,14 @@ func (w *replyWriter) isRedirected(target route) bool {
 
 // advanceBarriers precedes the sending of replies. Whatever has arrived by now was sent before the client saw them.
 func (w *replyWriter) advanceBarriers() {
-	if w.barriers.IsEmpty() {
+	if !w.barriers.CoversInput() {
 		return
 	}
-	if w.barriers.HasPendingReply() {
-		w.socket.Stream.ReadAhead()
-	}
-	w.barriers.Advance(w.measureInput(), time.Now())
+	hadUnreadInput := w.socket.Stream.HasUnreadInput()
+	mayBeSending := w.socket.DrainKernel()
+	position := w.measureInput()
+	position.HasBacklog = (position.HasBacklog || hadUnreadInput) && mayBeSending
+	w.barriers.Advance(position, time.Now())
 }
 
 // writeRefusal answers a request that was not executed because of cause. It returns the redirect, if that is the reply.

@@ -96,6 +96,8 @@ type Conn struct {
 	// IsNonBlocking makes Write keep in unsent what the kernel does not accept.
 	IsNonBlocking bool
 	unsent        []byte
+	// sentBytes counts the output that the kernel has accepted.
+	sentBytes int64
 
 	// isKilled makes a wait fail, except that of a write, which isWriteAborted ends.
 	isKilled, isWriteAborted atomic.Bool
@@ -262,7 +264,7 @@ func (c *Conn) HasUnreadInput() bool {
 func (c *Conn) Write(data []byte) (int, error) {
 	count := 0
 	if len(c.unsent) == 0 {
-		count, _ = sendAvailable(c.Descriptor, data) // The blocking write meets the error again.
+		count, _ = c.SendAvailable(data) // The blocking write meets the error again.
 	}
 	if count == len(data) {
 		return count, nil
@@ -311,7 +313,7 @@ func (c *Conn) writeBlocking(data []byte, shouldStop func() bool) (total int, er
 	}
 	sendRest := func() (isDone bool) {
 		var count int
-		if count, err = sendAvailable(c.Descriptor, data[total:]); count > 0 {
+		if count, err = c.SendAvailable(data[total:]); count > 0 {
 			total, lastProgress = total+count, time.Now()
 		}
 		if isDone = total == len(data) || err != nil || shouldStop != nil && shouldStop(); !isDone {
@@ -342,7 +344,44 @@ func (c *Conn) GetSignal() <-chan struct{} { return c.signaled }
 func (c *Conn) HasUnsent() bool { return len(c.unsent) > 0 }
 
 // SendAvailable bypasses TLS, and returns how many bytes the kernel accepted at once.
-func (c *Conn) SendAvailable(data []byte) (int, error) { return sendAvailable(c.Descriptor, data) }
+func (c *Conn) SendAvailable(data []byte) (int, error) {
+	count, err := sendAvailable(c.Descriptor, data)
+	c.sentBytes += int64(count)
+	return count, err
+}
+
+// InputObserver is told how much output the client can have received before it sent some input.
+type InputObserver interface {
+	// IsEmpty saves the measurement.
+	IsEmpty() bool
+	ObserveInput(writtenEnd, deliveredEnd int64, wasReadAhead bool, now time.Time)
+}
+
+// ReadObserved is Stream.Read, and reports any input to observer.
+func (c *Conn) ReadObserved(buffer []byte, observer InputObserver) (int, error) {
+	if observer.IsEmpty() {
+		return c.Stream.Read(buffer)
+	}
+	stream, isTLS := c.Stream.(*tlsStream)
+	wasReadAhead := !c.backlog.isEmpty() || isTLS && !stream.backlog.isEmpty()
+	count, err := c.Stream.Read(buffer)
+	if count > 0 {
+		// Each segment of the client acknowledges the output that it has received.
+		unacknowledgedBytes, _ := unix.IoctlGetInt(c.Descriptor, unix.SIOCOUTQ) // It fails only for a listening socket.
+		observer.ObserveInput(c.sentBytes+int64(len(c.unsent)), c.sentBytes-int64(unacknowledgedBytes), wasReadAhead, time.Now())
+	}
+	return count, err
+}
+
+// DrainKernel is Stream.ReadAhead. It reports whether the client may have written more than has arrived.
+func (c *Conn) DrainKernel() (mayBeSending bool) {
+	// This is half of the receive window with which Linux starts a connection.
+	const flowControlBytes = 32 << 10
+	unreadBytes, _ := unix.IoctlGetInt(c.Descriptor, unix.SIOCINQ) // It fails only for a listening socket.
+	c.Stream.ReadAhead()
+	stream, isTLS := c.Stream.(*tlsStream)
+	return unreadBytes >= flowControlBytes || isTLS && stream.socket.undecryptedBytes > 0
+}
 
 // LimitUnsentBytes replaces MaxUnsentBytes.
 func (c *Conn) LimitUnsentBytes(byteCount int) { limitUnsentBytes(c.Descriptor, byteCount) }

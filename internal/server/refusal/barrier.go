@@ -3,6 +3,8 @@
 package refusal
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -45,14 +47,22 @@ type Barrier struct {
 	inputEnd                         int64
 	isReplyPending, isInputConsumed  bool
 	renewedUntil, writesRefusedUntil time.Time
+	// followsBacklog is InputPosition.HasBacklog of the time when inputEnd was measured.
+	followsBacklog bool
+	// isDeliveryPending is set until the client's kernel has acknowledged the reply to the first refusal, which ends at or
+	// before outputEnd. That offset is zero until the next input.
+	isDeliveryPending bool
+	outputEnd         int64
 }
 
 // Barriers enforces one rule for a connection: once a command has been refused, for whatever cause, so is each command on
-// its slot that had begun to arrive before the reply was sent. The zero value has no barrier.
+// its slot that had begun to arrive before the reply was delivered, or that follows those without a gap. The zero value has no barrier.
 type Barriers struct {
 	bySlot map[slot.ID]*Barrier
 	// redirectedSlots is sorted; see WasRedirected.
 	redirectedSlots []slot.ID
+	// commandEnds are the arguments of ObserveCommandEnd since the last Advance.
+	commandEnds []int64
 }
 
 // Raise records the refusal of a command on slot id, where outcome.Moved stands for any redirect. An error replaces a
@@ -79,7 +89,8 @@ func (b *Barriers) Raise(id slot.ID, cause outcome.Cause, now time.Time) *Barrie
 		selected = throttleExtent
 	}
 	*barrier = Barrier{
-		Cause: cause, isReplyPending: true, renewedUntil: now.Add(selected.renewal), writesRefusedUntil: now.Add(selected.writeDelay),
+		Cause: cause, isReplyPending: true, isDeliveryPending: true,
+		renewedUntil: now.Add(selected.renewal), writesRefusedUntil: now.Add(selected.writeDelay),
 	}
 	return barrier
 }
@@ -120,14 +131,22 @@ func (b *Barriers) Check(id slot.ID, isWrite bool, now time.Time) (refusal outco
 	}
 }
 
-// HasPendingReply reports whether Advance will fix the end of a barrier. The caller should then first receive all input that it can.
-func (b *Barriers) HasPendingReply() bool {
+// CoversInput reports whether Advance has work. The caller should then first receive all input that it can.
+func (b *Barriers) CoversInput() bool {
 	for _, barrier := range b.bySlot {
-		if barrier.isReplyPending {
+		if !barrier.isInputConsumed {
 			return true
 		}
 	}
+	b.commandEnds = nil
 	return false
+}
+
+// ObserveCommandEnd follows the parsing of each command, which ends at offset in the input.
+func (b *Barriers) ObserveCommandEnd(offset int64) {
+	if !b.IsEmpty() {
+		b.commandEnds = append(b.commandEnds, offset)
+	}
 }
 
 // InputPosition holds offsets in a connection's input.
@@ -137,22 +156,53 @@ type InputPosition struct {
 	ArrivedEnd int64
 	// IsIncomplete is set if the unconsumed input is only a part of a command.
 	IsIncomplete bool
+	// HasBacklog is set if the server is behind its input, and flow control may hold back more of it.
+	HasBacklog bool
+	// HasOpenRequest is set if consumed input has not been checked against the barriers, as between MULTI and EXEC.
+	HasOpenRequest bool
 }
 
 // Advance precedes each sending of replies, so that no barrier covers input that answers them.
 func (b *Barriers) Advance(input InputPosition, now time.Time) {
-	for id, barrier := range b.bySlot {
-		followsInput := barrier.RedirectedKeys != nil && (input.IsIncomplete || now.Before(barrier.renewedUntil))
-		if barrier.isReplyPending || followsInput || barrier.inputEnd > input.ArrivedEnd {
+	for _, barrier := range b.bySlot {
+		if barrier.isInputConsumed {
+			continue
+		}
+		_, isCommandEnd := slices.BinarySearch(b.commandEnds, barrier.inputEnd)
+		wasInsideCommand := barrier.inputEnd < input.ConsumedEnd && !isCommandEnd
+		isExtended := barrier.isReplyPending || barrier.followsBacklog || wasInsideCommand ||
+			barrier.RedirectedKeys != nil && (input.IsIncomplete || now.Before(barrier.renewedUntil))
+		if isExtended || barrier.inputEnd > input.ArrivedEnd {
 			barrier.inputEnd, barrier.isReplyPending = input.ArrivedEnd, false
 		}
-		barrier.isInputConsumed = barrier.inputEnd <= input.ConsumedEnd
-		if !barrier.isInEffect(true, now) {
-			delete(b.bySlot, id)
+		barrier.followsBacklog = isExtended && input.HasBacklog
+		barrier.isInputConsumed = barrier.inputEnd <= input.ConsumedEnd && !input.HasOpenRequest
+	}
+	b.commandEnds = nil
+	b.removeEnded(now)
+}
+
+// ObserveInput follows each read that has returned input. The connection has written its output up to writtenEnd, and
+// the client has received it up to deliveredEnd. Input that wasReadAhead may have arrived before any of that.
+func (b *Barriers) ObserveInput(writtenEnd, deliveredEnd int64, wasReadAhead bool, now time.Time) {
+	for _, barrier := range b.bySlot {
+		if !barrier.isDeliveryPending || barrier.isReplyPending {
+			continue
+		}
+		barrier.outputEnd = cmp.Or(barrier.outputEnd, writtenEnd)
+		if barrier.isDeliveryPending = deliveredEnd < barrier.outputEnd; barrier.isDeliveryPending || wasReadAhead {
+			barrier.isReplyPending, barrier.isInputConsumed = true, false
 		}
 	}
+	b.removeEnded(now)
+}
+
+func (b *Barriers) removeEnded(now time.Time) {
+	maps.DeleteFunc(b.bySlot, func(_ slot.ID, barrier *Barrier) bool {
+		return !barrier.isDeliveryPending && !barrier.isInEffect(true, now)
+	})
 	if b.IsEmpty() {
-		b.bySlot = nil
+		b.bySlot, b.commandEnds = nil, nil
 	}
 }
 

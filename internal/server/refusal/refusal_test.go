@@ -62,7 +62,9 @@ func TestBarrierOfEachCauseCoversTheArrivedInputHoweverLate(t *testing.T) {
 		require.Equal(t, cause == outcome.Moved, IsRedirectable(refusal), cause)
 		_, isRefused = b.Check(refusedSlot+1, true, startTime)
 		require.False(t, isRefused, cause)
+		b.ObserveCommandEnd(11)
 		b.Advance(InputPosition{ConsumedEnd: 20, ArrivedEnd: 50}, startTime.Add(time.Hour))
+		b.ObserveInput(1, 1, false, startTime.Add(time.Hour))
 		require.True(t, b.IsEmpty(), cause)
 	}
 }
@@ -85,6 +87,7 @@ func TestRefusalsRenewABarrierForALimitedTime(t *testing.T) {
 		for offset := int64(1); offset == 1 || !b.IsEmpty(); offset++ {
 			b.Raise(refusedSlot, cause, startTime.Add(elapsed))
 			b.Advance(InputPosition{ConsumedEnd: offset, ArrivedEnd: offset + 1}, startTime.Add(elapsed))
+			b.ObserveInput(offset, offset, false, startTime.Add(elapsed))
 			elapsed += time.Millisecond
 			require.Less(t, elapsed, time.Minute)
 		}
@@ -108,5 +111,29 @@ func TestLaterPositionCorrectsAnOverestimate(t *testing.T) {
 	b.Raise(refusedSlot, outcome.Moved, startTime)
 	b.Advance(InputPosition{ConsumedEnd: 10, ArrivedEnd: 100}, startTime)
 	b.Advance(InputPosition{ConsumedEnd: 60, ArrivedEnd: 60}, startTime)
+	b.ObserveInput(1, 1, false, startTime)
+	require.True(t, b.IsEmpty())
+}
+
+func TestBarrierFollowsABacklogUntilTheServerCatchesUp(t *testing.T) {
+	var b Barriers
+	b.Raise(refusedSlot, outcome.Moved, startTime)
+	for offset := int64(1); offset < 100; offset++ {
+		b.Advance(InputPosition{ConsumedEnd: offset, ArrivedEnd: offset + 1, HasBacklog: true}, startTime.Add(time.Hour))
+	}
+	b.Advance(InputPosition{ConsumedEnd: 100, ArrivedEnd: 101}, startTime.Add(time.Hour))
+	require.Equal(t, outcome.Moved, findCause(&b, false, time.Hour))
+	b.Advance(InputPosition{ConsumedEnd: 101, ArrivedEnd: 102, HasBacklog: true}, startTime.Add(time.Hour))
+	require.Zero(t, findCause(&b, false, time.Hour))
+}
+
+func TestBarrierCoversInputUntilItsOwnReplyIsDelivered(t *testing.T) {
+	var b Barriers
+	b.Raise(refusedSlot, outcome.Moved, startTime)
+	b.Advance(InputPosition{ConsumedEnd: 10, ArrivedEnd: 10}, startTime)
+	b.ObserveInput(50, 49, false, startTime)
+	require.Equal(t, outcome.Moved, findCause(&b, false, 0))
+	b.Advance(InputPosition{ConsumedEnd: 20, ArrivedEnd: 20}, startTime)
+	b.ObserveInput(100, 50, false, startTime)
 	require.True(t, b.IsEmpty())
 }
