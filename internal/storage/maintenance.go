@@ -43,7 +43,7 @@ func (s *Store) runSampler() {
 		if interval = idleSampleInterval; index != lastIndex || s.disk.compactionCount.Load() > 0 || s.releaseWaiterCount.Load() > 0 {
 			interval, lastIndex = busySampleInterval, index
 		}
-		s.accesses.advance(interval, s.disk.pointReader.GetStats().BlockReads)
+		s.accesses.Advance(interval, s.disk.pointReader.GetStats().BlockReads)
 	}
 }
 

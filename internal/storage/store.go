@@ -11,6 +11,7 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/storage/effects"
+	"github.com/slotkv/slotkv/internal/storage/hotkeys"
 )
 
 // Store is the applied state of one replica: a write-back cache in front of
@@ -23,7 +24,7 @@ type Store struct {
 	cache         *cache
 	limits        memoryLimits
 	reduction     cacheReduction
-	accesses      *accessTracker
+	accesses      *hotkeys.Tracker
 	views         viewLimiter
 	slotsOnDisk   atomicSlotBitmap
 	writeIndexes  writeIndexes
@@ -103,7 +104,7 @@ func Open(options Options) (*Store, error) {
 		disk: d, cache: &cache{arena: newArena(limits)}, limits: limits, views: newViewLimiter(options.MemoryBudgetBytes),
 		checkpointSignal: make(chan struct{}, 1), garbageSignal: make(chan struct{}, 1), exactIndex: exactIndex,
 	}
-	s.writer.cache, s.accesses = s.cache, newAccessTracker(options.MemoryBudgetBytes)
+	s.writer.cache, s.accesses = s.cache, hotkeys.NewTracker(options.MemoryBudgetBytes)
 	s.abandoned, s.abandon = context.WithCancel(context.Background())
 	s.startGeneration()
 	s.slotsOnDisk.Store(&record.slotsOnDisk)

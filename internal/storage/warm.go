@@ -2,17 +2,15 @@ package storage
 
 import (
 	"bytes"
-	"cmp"
 	"context"
-	"math/bits"
 	"runtime"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/clock"
 	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/storage/hotkeys"
 	"github.com/slotkv/slotkv/internal/storage/pointread"
 )
 
@@ -62,18 +60,8 @@ type WarmResult struct {
 // of the cache is used. First come the keys that were read repeatedly, the busiest first. The keys that
 // were read once are a sample of all others: the index blocks around them follow, and the whole of each
 // range in which they are dense. See journal/warm-leaders.md.
-func (s *Store) Warm(ctx context.Context, summary *AccessSummary, pace WarmPace) WarmResult {
-	slices.SortFunc(summary.accesses, compareAccesses)
-	var repeated, sampled []access
-	for _, a := range summary.accesses {
-		if a.count > 1 {
-			repeated = append(repeated, a)
-		} else {
-			sampled = append(sampled, a)
-		}
-	}
-	// Keys of similar frequency stay in key order, so that neighbors share a block read.
-	slices.SortStableFunc(repeated, func(a, b access) int { return cmp.Compare(bits.Len16(b.count), bits.Len16(a.count)) })
+func (s *Store) Warm(ctx context.Context, summary *hotkeys.Summary, pace WarmPace) WarmResult {
+	repeated, sampled := summary.Partition()
 	run := &warmRun{store: s, ctx: ctx, pace: pace}
 	run.runSteps(repeated, (*warmReader).loadKeys)
 	run.runSteps(sampled, (*warmReader).loadSampledRange)
@@ -89,7 +77,7 @@ type warmRun struct {
 }
 
 // runSteps passes accesses to load in parts of warmStepLength.
-func (w *warmRun) runSteps(accesses []access, load func(*warmReader, []access)) {
+func (w *warmRun) runSteps(accesses []hotkeys.Access, load func(*warmReader, []hotkeys.Access)) {
 	var takenCount atomic.Int64
 	var readers sync.WaitGroup
 	for range w.pace.readerCount {
@@ -145,32 +133,32 @@ func (r *warmReader) fillCache(id slot.ID, key, value []byte, isFound bool, revi
 	r.byteCount.Add(int64(computeRecordSize(len(key), len(value))))
 }
 
-func (r *warmReader) loadKeys(accesses []access) {
+func (r *warmReader) loadKeys(accesses []hotkeys.Access) {
 	for _, a := range accesses {
 		if !r.hasCacheSpace() {
 			return
 		}
-		if a.isSeek {
-			r.loadRecords(a.slot, a.key, nil, 1)
-		} else if revision, isUncached := r.findUncached(a.slot, a.key); isUncached {
+		if a.IsSeek {
+			r.loadRecords(a.Slot, a.Key, nil, 1)
+		} else if revision, isUncached := r.findUncached(a.Slot, a.Key); isUncached {
 			value, isFound := r.readValue(a)
-			r.fillCache(a.slot, a.key, value, isFound, revision)
+			r.fillCache(a.Slot, a.Key, value, isFound, revision)
 		}
 	}
 }
 
 // readValue invalidates its previous result.
-func (r *warmReader) readValue(a access) (value []byte, isFound bool) {
+func (r *warmReader) readValue(a hotkeys.Access) (value []byte, isFound bool) {
 	r.values.reset()
-	r.diskKey = appendDiskKey(r.diskKey[:0], a.slot, a.key)
+	r.diskKey = appendDiskKey(r.diskKey[:0], a.Slot, a.Key)
 	return r.store.disk.getValue(&r.lastBlock, &r.values, r.diskKey)
 }
 
 // loadSampledRange takes consecutive keys that were read once.
-func (r *warmReader) loadSampledRange(samples []access) {
-	var uncached []access
+func (r *warmReader) loadSampledRange(samples []hotkeys.Access) {
+	var uncached []hotkeys.Access
 	for _, a := range samples {
-		if _, isUncached := r.findUncached(a.slot, a.key); isUncached {
+		if _, isUncached := r.findUncached(a.Slot, a.Key); isUncached {
 			uncached = append(uncached, a)
 		}
 	}
@@ -181,15 +169,15 @@ func (r *warmReader) loadSampledRange(samples []access) {
 	r.readValue(uncached[len(uncached)/2])
 	for len(samples) > 0 && r.hasCacheSpace() {
 		first, length := samples[0], 1
-		for length < len(samples) && samples[length].slot == first.slot {
+		for length < len(samples) && samples[length].Slot == first.Slot {
 			length++
 		}
-		upper := append(bytes.Clone(samples[length-1].key), 0)
+		upper := append(bytes.Clone(samples[length-1].Key), 0)
 		// The estimate loads the index blocks at both bounds.
 		if length >= minSamplesPerScan &&
-			r.store.disk.estimateBytes(appendDiskKey(nil, first.slot, first.key), appendDiskKey(nil, first.slot, upper)) <= int64(length)*maxBytesPerSample {
-			for next := first.key; next != nil && r.hasCacheSpace() && r.waitForTurn(); {
-				next = r.loadRecords(first.slot, next, upper, warmStepBytes)
+			r.store.disk.estimateBytes(appendDiskKey(nil, first.Slot, first.Key), appendDiskKey(nil, first.Slot, upper)) <= int64(length)*maxBytesPerSample {
+			for next := first.Key; next != nil && r.hasCacheSpace() && r.waitForTurn(); {
+				next = r.loadRecords(first.Slot, next, upper, warmStepBytes)
 			}
 		}
 		samples = samples[length:]

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/storage/effects"
+	"github.com/slotkv/slotkv/internal/storage/hotkeys"
 )
 
 const warmTestSlot slot.ID = 1
@@ -49,8 +51,8 @@ func requestKeys(store *Store, keys ...[]byte) {
 	}
 }
 
-func readSummary(t *testing.T, store *Store, slots slot.Set) *AccessSummary {
-	summary := &AccessSummary{}
+func readSummary(t *testing.T, store *Store, slots slot.Set) *hotkeys.Summary {
+	summary := &hotkeys.Summary{}
 	for cursor, isLast := uint(0), false; !isLast; isLast = cursor == 0 {
 		var page []byte
 		page, cursor = store.ReadSummaryPage(&slots, cursor)
@@ -139,44 +141,12 @@ func TestSummaryCountsRequestsOfItsSlots(t *testing.T) {
 	maintenance.Get(makeNumberedKey(2))
 	maintenance.End()
 
-	require.ElementsMatch(t, []access{
-		{key: makeNumberedKey(1), slot: warmTestSlot, count: 2}, {key: makeNumberedKey(5), slot: warmTestSlot, count: 2, isSeek: true},
-	}, readSummary(t, store, slot.NewFullSet()).accesses)
-	require.Empty(t, readSummary(t, store, slot.NewRangeSet(2, 3)).accesses)
+	require.ElementsMatch(t, []hotkeys.Access{
+		{Key: makeNumberedKey(1), Slot: warmTestSlot, Count: 2}, {Key: makeNumberedKey(5), Slot: warmTestSlot, Count: 2, IsSeek: true},
+	}, listAccesses(readSummary(t, store, slot.NewFullSet())))
+	require.Empty(t, listAccesses(readSummary(t, store, slot.NewRangeSet(2, 3))))
 }
 
-func TestTrackerKeepsRepeatedKeysAndForgetsIdleOnes(t *testing.T) {
-	tracker, slots := newAccessTracker(4<<20), slot.NewFullSet()
-	record := func(key []byte) { tracker.record(warmTestSlot, key, hashKey(key), false) }
-	collectSummary := func() (summary AccessSummary) {
-		for index := range tracker.stripes {
-			require.NoError(t, summary.AddPage(tracker.stripes[index].appendAccesses(nil, &slots)))
-		}
-		return summary
-	}
-	repeated := []byte("repeated")
-	record(repeated)
-	record(repeated)
-	for number := range 100_000 {
-		record(makeNumberedKey(number))
-	}
-	require.Len(t, collectSummary().accesses, tracker.stripeLength*accessStripeCount)
-	require.Negative(t, tracker.quota.Load())
-	tracker.advance(accessHalfLife, 1)
-	require.EqualValues(t, accessHalfLife.Seconds()*maxAccessesPerSecond, tracker.quota.Load())
-	require.Equal(t, []access{{key: repeated, slot: warmTestSlot, count: 1}}, collectSummary().accesses)
-	tracker.advance(accessHalfLife, 1)
-	require.EqualValues(t, accessHalfLife.Seconds()*maxCachedAccessesPerSecond, tracker.quota.Load())
-	require.Empty(t, collectSummary().accesses)
-}
-
-func TestSummaryRefusesMalformedPages(t *testing.T) {
-	for expected, page := range map[string][]byte{
-		"incomplete entry of 3 bytes": {0, 1, 0},
-		"incomplete entry of 7 bytes": {0, 1, 0, 1, 0, 2, 'k'},
-		"names slot 16384":            {0x40, 0, 0, 1, 0, 0},
-		"more than 262144 entries":    make([]byte, (maxAccessCount+1)*accessHeaderBytes),
-	} {
-		require.ErrorContains(t, new(AccessSummary).AddPage(page), expected)
-	}
+func listAccesses(summary *hotkeys.Summary) []hotkeys.Access {
+	return slices.Concat(summary.Partition())
 }

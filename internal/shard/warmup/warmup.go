@@ -17,6 +17,7 @@ import (
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 	"github.com/slotkv/slotkv/internal/shard"
 	"github.com/slotkv/slotkv/internal/storage"
+	"github.com/slotkv/slotkv/internal/storage/hotkeys"
 )
 
 const (
@@ -151,8 +152,8 @@ func (s *Service) PrepareFollowers(ctx context.Context, peerAddress string) {
 // fetchSummary returns the pages that arrived, also with an error. Each is a random part of the whole.
 func fetchSummary(
 	ctx context.Context, request pageRequest, pageDelay time.Duration, fetchPage func(context.Context, pageRequest) (summaryPage, error),
-) (*storage.AccessSummary, error) {
-	summary := &storage.AccessSummary{}
+) (*hotkeys.Summary, error) {
+	summary := &hotkeys.Summary{}
 	for {
 		attempt, cancel := context.WithTimeout(ctx, pageTimeout)
 		page, err := fetchPage(attempt, request)

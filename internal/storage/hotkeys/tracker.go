@@ -1,12 +1,14 @@
-package storage
+// Package hotkeys counts the storage keys that a leader reads, so that other replicas can load them.
+package hotkeys
 
 import (
 	"encoding/binary"
 	"math"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
 )
@@ -23,19 +25,17 @@ const (
 	// a table, the keys in use fit in the cache and change slowly, so a smaller sample finds them.
 	maxAccessesPerSecond       = 50_000
 	maxCachedAccessesPerSecond = 5_000
-	// maxAccessesPerRequest keeps one large command from displacing the keys of all others.
-	maxAccessesPerRequest = 32
-	accessHalfLife        = 30 * time.Second
+	accessHalfLife             = 30 * time.Second
 )
 
-// accessTracker counts the recent reads of the most used keys in a set-associative table. A new key
+// Tracker counts the recent reads of the most used keys in a set-associative table. A new key
 // replaces the least used of its bucket, so the keys that were read once are a sample of the rest.
-type accessTracker struct {
+type Tracker struct {
 	stripeLength int
 	stripes      [accessStripeCount]accessStripe
-	// quota is the number of reads that may still be recorded before the next call of advance.
+	// quota is the number of reads that may still be recorded before the next call of Advance.
 	quota atomic.Int64
-	// The remaining fields belong to the caller of advance.
+	// The remaining fields belong to the caller of Advance.
 	sinceDecay     time.Duration
 	blockReadCount uint64
 }
@@ -63,19 +63,23 @@ type accessEntry struct {
 
 func (e *accessEntry) getKey() []byte { return e.key[:e.keyLength] }
 
-func newAccessTracker(budgetBytes int64) *accessTracker {
+// NewTracker takes the memory budget of the store.
+func NewTracker(budgetBytes int64) *Tracker {
 	entryCount := int(min(budgetBytes/accessBudgetDivisor/accessEntryBytes, maxAccessCount))
-	t := &accessTracker{stripeLength: max(entryCount/accessStripeCount/accessBucketLength, 1) * accessBucketLength}
+	t := &Tracker{stripeLength: max(entryCount/accessStripeCount/accessBucketLength, 1) * accessBucketLength}
 	t.quota.Store(maxAccessesPerSecond)
 	return t
 }
 
-// record counts one read. A key that does not fit an entry is stored as a seek to its prefix.
-func (t *accessTracker) record(id slot.ID, key []byte, hash uint64, isSeek bool) {
+// HasQuota is false while too many reads have been recorded lately.
+func (t *Tracker) HasQuota() bool { return t.quota.Load() > 0 }
+
+// RecordRead counts one read. A key that does not fit an entry is stored as a seek to its prefix.
+func (t *Tracker) RecordRead(id slot.ID, key []byte, hash uint64, isSeek bool) {
 	t.quota.Add(-1)
 	if len(key) > maxAccessKeyBytes {
 		key, isSeek = key[:maxAccessKeyBytes], true
-		hash = hashKey(key)
+		hash = xxh3.Hash(key)
 	}
 	// Some keys exist in every slot.
 	hash += uint64(id) * 0x9E3779B97F4A7C15
@@ -106,9 +110,9 @@ func (t *accessTracker) record(id slot.ID, key []byte, hash uint64, isSeek bool)
 	copy(stripe.entries[leastUsed].key[:], key)
 }
 
-// advance renews the quota for the next interval, and halves the counts once in accessHalfLife.
+// Advance renews the quota for the next interval, and halves the counts once in accessHalfLife.
 // blockReadCount is cumulative.
-func (t *accessTracker) advance(interval time.Duration, blockReadCount uint64) {
+func (t *Tracker) Advance(interval time.Duration, blockReadCount uint64) {
 	rate := maxCachedAccessesPerSecond
 	if blockReadCount != t.blockReadCount {
 		rate, t.blockReadCount = maxAccessesPerSecond, blockReadCount
@@ -131,30 +135,4 @@ func (t *accessTracker) advance(interval time.Duration, blockReadCount uint64) {
 		}
 		stripe.mutex.Unlock()
 	}
-}
-
-// requestSample lists the keys that one request has recorded, so that each counts once, also if the
-// request runs again.
-type requestSample struct {
-	isActive bool
-	length   int
-	hashes   [maxAccessesPerRequest]uint32
-}
-
-// BeginRequest precedes the first Begin of a request. The reads of a client's request enter the
-// access summary, unless too many have lately.
-func (t *Txn) BeginRequest(store *Store, isFromClient bool) {
-	t.sample.isActive, t.sample.length = isFromClient && store.accesses.quota.Load() > 0, 0
-}
-
-// recordAccess requires t.sample.isActive.
-func (t *Txn) recordAccess(key []byte, hash uint64, isSeek bool) {
-	sample := &t.sample
-	if slices.Contains(sample.hashes[:sample.length], uint32(hash)) {
-		return
-	}
-	sample.hashes[sample.length] = uint32(hash)
-	sample.length++
-	sample.isActive = sample.length < len(sample.hashes)
-	t.overlay.store.accesses.record(t.slot, key, hash, isSeek)
 }

@@ -1,10 +1,11 @@
-package storage
+package hotkeys
 
 import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
 	"fmt"
+	"math/bits"
 	"slices"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
@@ -19,33 +20,26 @@ const (
 	minSummaryPageBytes = 64 << 10
 )
 
-// access is a key that requests have read count times lately.
-type access struct {
-	key   []byte
-	slot  slot.ID
-	count uint16
-	// isSeek is true if key is a position, at or before the record that was read.
-	isSeek bool
+// Access is a key that requests have read Count times lately.
+type Access struct {
+	Key   []byte
+	Slot  slot.ID
+	Count uint16
+	// IsSeek is true if Key is a position, at or before the record that was read.
+	IsSeek bool
 }
 
-func compareAccesses(a, b access) int {
-	if a.slot != b.slot {
-		return cmp.Compare(a.slot, b.slot)
-	}
-	return bytes.Compare(a.key, b.key)
-}
-
-// AccessSummary describes what the requests on another replica read. Store.Warm loads it.
-type AccessSummary struct{ accesses []access }
+// Summary describes what the requests on another replica read. Store.Warm loads it.
+type Summary struct{ accesses []Access }
 
 // ReadSummaryPage returns a part of the recent reads of slots. The first page has cursor 0, and the
 // last one returns nextCursor 0.
-func (s *Store) ReadSummaryPage(slots *slot.Set, cursor uint) (page []byte, nextCursor uint) {
+func (t *Tracker) ReadSummaryPage(slots *slot.Set, cursor uint) (page []byte, nextCursor uint) {
 	for ; cursor < accessStripeCount; cursor++ {
 		if len(page) >= minSummaryPageBytes {
 			return page, cursor
 		}
-		page = s.accesses.stripes[cursor].appendAccesses(page, slots)
+		page = t.stripes[cursor].appendAccesses(page, slots)
 	}
 	return page, 0
 }
@@ -70,18 +64,18 @@ func (s *accessStripe) appendAccesses(page []byte, slots *slot.Set) []byte {
 }
 
 // AddPage adds a result of ReadSummaryPage, and keeps page.
-func (s *AccessSummary) AddPage(page []byte) error {
+func (s *Summary) AddPage(page []byte) error {
 	for len(page) > 0 {
 		if len(page) < accessHeaderBytes || len(page) < accessHeaderBytes+int(page[5]) {
 			return fmt.Errorf("the access summary ends with an incomplete entry of %d bytes", len(page))
 		}
 		end := accessHeaderBytes + int(page[5])
-		added := access{
-			key: page[accessHeaderBytes:end:end], slot: slot.ID(binary.BigEndian.Uint16(page)),
-			count: binary.BigEndian.Uint16(page[2:]), isSeek: page[4] == 1,
+		added := Access{
+			Key: page[accessHeaderBytes:end:end], Slot: slot.ID(binary.BigEndian.Uint16(page)),
+			Count: binary.BigEndian.Uint16(page[2:]), IsSeek: page[4] == 1,
 		}
-		if added.slot >= slot.Count {
-			return fmt.Errorf("the access summary names slot %d, expected a slot below %d", added.slot, slot.Count)
+		if added.Slot >= slot.Count {
+			return fmt.Errorf("the access summary names slot %d, expected a slot below %d", added.Slot, slot.Count)
 		}
 		if len(s.accesses) == maxAccessCount {
 			return fmt.Errorf("the access summary has more than %d entries", maxAccessCount)
@@ -89,4 +83,19 @@ func (s *AccessSummary) AddPage(page []byte) error {
 		s.accesses, page = append(s.accesses, added), page[end:]
 	}
 	return nil
+}
+
+// Partition returns the keys that were read repeatedly, the busiest first, and the others in key order.
+func (s *Summary) Partition() (repeated, sampled []Access) {
+	slices.SortFunc(s.accesses, func(a, b Access) int { return cmp.Or(cmp.Compare(a.Slot, b.Slot), bytes.Compare(a.Key, b.Key)) })
+	for _, a := range s.accesses {
+		if a.Count > 1 {
+			repeated = append(repeated, a)
+		} else {
+			sampled = append(sampled, a)
+		}
+	}
+	// Keys of similar frequency stay in key order, so that neighbors share a block read.
+	slices.SortStableFunc(repeated, func(a, b Access) int { return cmp.Compare(bits.Len16(b.Count), bits.Len16(a.Count)) })
+	return repeated, sampled
 }
