@@ -8,6 +8,7 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/storage/effects"
+	"github.com/slotkv/slotkv/internal/storage/records"
 )
 
 // maxDurableTombstones bounds the range deletes that a slot remembers only to
@@ -18,13 +19,13 @@ const maxDurableTombstones = 32
 // ones. Lock order: slotCache.mutex, readMutex, arena.mutex. No lock is held
 // during I/O.
 type cache struct {
-	arena *arena
+	arena *records.Arena
 	slots [SlotLimit]slotCache
 	// writtenSlots has a bit for each slot that has ever had a layer.
 	writtenSlots [slotBitmapWords]atomic.Uint64
 
 	readMutex     sync.Mutex
-	readAllocator recordAllocator // for records read from disk or spared by eviction
+	readAllocator records.Allocator // for records read from disk or spared by eviction
 
 	hitCount, missCount atomic.Uint64
 }
@@ -32,7 +33,7 @@ type cache struct {
 // slotCache is the cached part of one slot.
 type slotCache struct {
 	mutex sync.Mutex
-	index hashIndex
+	index records.Index
 	// layers lists the writes that are not durable yet, oldest first. The index
 	// holds all their keys.
 	layers []*layer
@@ -51,8 +52,8 @@ type slotCache struct {
 	revision uint64
 }
 
-func (s *slotCache) isValid(r record) bool {
-	return r.getSequence() >= s.minSequence && (r.getFlags()&recordIsRead == 0 || r.getSequence() >= s.minReadSequence)
+func (s *slotCache) isValid(r records.Record) bool {
+	return r.GetSequence() >= s.minSequence && (r.GetFlags()&records.FlagRead == 0 || r.GetSequence() >= s.minReadSequence)
 }
 
 // lookup copies up to maxBytes of the value of key to values. For keyUnknown, the
@@ -61,14 +62,12 @@ func (c *cache) lookup(values *valueBuffer, id slot.ID, key []byte, hash uint64,
 	state := &c.slots[id]
 	state.lockForRead()
 	defer state.mutex.Unlock()
-	if entry, found := state.index.find(c.arena, key, hash); entry != nil && state.isValid(found) {
-		if *entry&entryIsReferenced == 0 {
-			*entry |= entryIsReferenced
-		}
-		if !found.isLive(state.tombstones) {
+	if entry, found := state.index.Find(c.arena, key, hash); entry != nil && state.isValid(found) {
+		entry.MarkReferenced()
+		if !found.IsLive(state.tombstones) {
 			return nil, keyAbsent, 0
 		}
-		value := found.getValue()
+		value := found.GetValue()
 		return values.CopyValue(value[:min(len(value), maxBytes)]), keyPresent, 0
 	}
 	for _, dirty := range state.layers {
@@ -81,21 +80,21 @@ func (c *cache) lookup(values *valueBuffer, id slot.ID, key []byte, hash uint64,
 
 // fill caches the result of a disk read, unless a write may have overtaken it.
 func (c *cache) fill(id slot.ID, key []byte, hash uint64, value []byte, isFound bool, revision uint64) {
-	size := computeRecordSize(len(key), len(value))
-	if int64(size) > c.arena.capacityBytes.Load()/16 {
+	size := records.ComputeSize(len(key), len(value))
+	if int64(size) > c.arena.CapacityBytes.Load()/16 {
 		return
 	}
-	if c.evict(size); c.arena.getExcessBytes() > 0 {
+	if c.evict(size); c.arena.GetExcessBytes() > 0 {
 		return
 	}
-	flags := uint8(recordIsAbsent)
+	flags := uint8(records.FlagAbsent)
 	if isFound {
 		flags = 0
 	}
 	state := &c.slots[id]
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
-	entry, found := state.index.find(c.arena, key, hash)
+	entry, found := state.index.Find(c.arena, key, hash)
 	if state.revision != revision || entry != nil && state.isValid(found) {
 		return
 	}
@@ -104,24 +103,24 @@ func (c *cache) fill(id slot.ID, key []byte, hash uint64, value []byte, isFound 
 
 // addReadRecord stores a durable record. The caller holds the slot's mutex
 // until the index refers to it, which eviction relies on.
-func (c *cache) addReadRecord(id slot.ID, key, value []byte, flags uint8, sequence uint64) address {
+func (c *cache) addReadRecord(id slot.ID, key, value []byte, flags uint8, sequence uint64) records.Address {
 	c.readMutex.Lock()
 	defer c.readMutex.Unlock()
-	at, added := c.readAllocator.allocateRecord(c.arena, computeRecordSize(len(key), len(value)))
-	added.initialize(id, key)
-	added.setValue(value, flags|recordIsRead, sequence)
-	if sealed := c.readAllocator.sealed; len(sealed) > 0 {
-		c.arena.markEvictable(sealed...)
-		c.readAllocator.sealed = sealed[:0]
+	at, added := c.readAllocator.AllocateRecord(c.arena, records.ComputeSize(len(key), len(value)))
+	added.Initialize(id, key)
+	added.SetValue(value, flags|records.FlagRead, sequence)
+	if sealed := c.readAllocator.Sealed; len(sealed) > 0 {
+		c.arena.MarkEvictable(sealed...)
+		c.readAllocator.Sealed = sealed[:0]
 	}
 	return at
 }
 
-func (s *slotCache) setAddress(a *arena, entry *indexEntry, hash uint64, at address) {
+func (s *slotCache) setAddress(a *records.Arena, entry *records.IndexEntry, hash uint64, at records.Address) {
 	if entry != nil {
-		entry.setAddress(at)
+		entry.SetAddress(at)
 	} else {
-		s.index.insert(a, hash, at)
+		s.index.Insert(a, hash, at)
 	}
 }
 
@@ -147,7 +146,7 @@ func (w *cacheWriter) protectRecords() {
 func (w *cacheWriter) applyOperations(operations []effects.Operation) {
 	var hints [PrefetchGroupLength]LookupHint
 	for i, operation := range operations {
-		hints[i] = LookupHint{Slot: operation.Slot, hash: hashKey(operation.Key), recordBytes: computeRecordSize(len(operation.Key), len(operation.Value))}
+		hints[i] = LookupHint{Slot: operation.Slot, hash: hashKey(operation.Key), recordBytes: records.ComputeSize(len(operation.Key), len(operation.Value))}
 	}
 	if len(operations) > 1 {
 		w.cache.prefetchRecords(hints[:len(operations)], &w.active.allocator)
@@ -159,7 +158,7 @@ func (w *cacheWriter) applyOperations(operations []effects.Operation) {
 
 func (w *cacheWriter) applyOperation(operation effects.Operation, hash uint64) {
 	state := &w.cache.slots[operation.Slot]
-	allocatedBytes := w.active.allocator.allocatedBytes
+	allocatedBytes := w.active.allocator.AllocatedBytes
 	state.mutex.Lock()
 	if operation.Kind == effects.OperationDeleteRange {
 		w.deleteRange(state, operation.Slot, bytes.Clone(operation.Key), bytes.Clone(operation.Value))
@@ -167,7 +166,7 @@ func (w *cacheWriter) applyOperation(operation effects.Operation, hash uint64) {
 		w.writeRecord(state, operation, hash)
 	}
 	state.mutex.Unlock()
-	if grownBytes := w.active.allocator.allocatedBytes - allocatedBytes; grownBytes > 0 {
+	if grownBytes := w.active.allocator.AllocatedBytes - allocatedBytes; grownBytes > 0 {
 		w.cache.evict(int(grownBytes))
 	}
 }
@@ -175,22 +174,22 @@ func (w *cacheWriter) applyOperation(operation effects.Operation, hash uint64) {
 func (w *cacheWriter) writeRecord(state *slotCache, operation effects.Operation, hash uint64) {
 	flags := uint8(0)
 	if operation.Kind == effects.OperationDelete {
-		flags = recordIsAbsent
+		flags = records.FlagAbsent
 	}
 	a := w.cache.arena
-	size := computeRecordSize(len(operation.Key), len(operation.Value))
-	entry, previous := state.index.find(a, operation.Key, hash)
-	if entry != nil && previous.getSequence() >= w.mutableSequence && previous.getFlags()&recordIsRead == 0 {
-		if size <= previous.getSize() {
-			previous.setValue(operation.Value, flags, w.sequence)
+	size := records.ComputeSize(len(operation.Key), len(operation.Value))
+	entry, previous := state.index.Find(a, operation.Key, hash)
+	if entry != nil && previous.GetSequence() >= w.mutableSequence && previous.GetFlags()&records.FlagRead == 0 {
+		if size <= previous.GetSize() {
+			previous.SetValue(operation.Value, flags, w.sequence)
 			return
 		}
 		// A value that grew once is likely to grow again.
-		size = computeRecordSize(len(operation.Key), len(operation.Value)*5/4)
+		size = records.ComputeSize(len(operation.Key), len(operation.Value)*5/4)
 	}
-	at, added := w.active.allocator.allocateRecord(a, size)
-	added.initialize(operation.Slot, operation.Key)
-	added.setValue(operation.Value, flags, w.sequence)
+	at, added := w.active.allocator.AllocateRecord(a, size)
+	added.Initialize(operation.Slot, operation.Key)
+	added.SetValue(operation.Value, flags, w.sequence)
 	state.setAddress(a, entry, hash, at)
 	w.getActiveLayer(state, operation.Slot).addRecord(at, operation.Key, size)
 }
@@ -229,8 +228,8 @@ func (w *cacheWriter) getActiveLayer(state *slotCache, id slot.ID) *layer {
 }
 
 // dropRecords unlinks all records of the slot. Eviction frees their memory.
-func (s *slotCache) dropRecords(a *arena) {
-	s.index.clear(a)
+func (s *slotCache) dropRecords(a *records.Arena) {
+	s.index.Clear(a)
 	s.tombstones = nil
 	s.revision++
 }

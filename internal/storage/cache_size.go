@@ -44,7 +44,7 @@ func (s *Store) BorrowCache(maxBytes int64) (borrowedBytes int64, release func()
 // resizeCache requires s.reduction.mutex.
 func (s *Store) resizeCache() (reductionBytes int64) {
 	reductionBytes = min(s.reduction.shrunkBytes+s.reduction.borrowedBytes, s.limits.recordCacheBytes/maxShrinkDivisor)
-	previousBytes := s.cache.arena.capacityBytes.Swap(s.limits.recordCacheBytes - reductionBytes)
+	previousBytes := s.cache.arena.CapacityBytes.Swap(s.limits.recordCacheBytes - reductionBytes)
 	s.cache.evict(int(previousBytes - s.limits.recordCacheBytes + reductionBytes))
 	return reductionBytes
 }
@@ -52,5 +52,5 @@ func (s *Store) resizeCache() (reductionBytes int64) {
 // resizeGeneration precedes each generation. Its size falls by at most a quarter at a time, because
 // measureBackpressure would otherwise stop apply until the larger predecessor is written.
 func (s *Store) resizeGeneration() {
-	s.generationBytes.Store(max(s.cache.arena.capacityBytes.Load()/generationsPerCache, s.generationBytes.Load()*3/4))
+	s.generationBytes.Store(max(s.cache.arena.CapacityBytes.Load()/generationsPerCache, s.generationBytes.Load()*3/4))
 }

@@ -23,7 +23,7 @@ func TestShrinkCacheLimitsCleanAndDirtyRecordsUntilItIsUndone(t *testing.T) {
 	putNumberedKeys(store, 1, keyCount/4, valueBytes)
 	for number := range keyCount {
 		applyEntry(store, effects.AppendPut(nil, 0, makeNumberedKey(number), makeNumberedValue(number, valueBytes)))
-		require.Less(t, store.cache.arena.usedBytes.Load(), fullBytes*6/10)
+		require.Less(t, store.cache.arena.UsedBytes.Load(), fullBytes*6/10)
 	}
 
 	require.Zero(t, store.ShrinkCache(0))

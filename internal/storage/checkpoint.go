@@ -7,6 +7,7 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/storage/prefetch"
+	"github.com/slotkv/slotkv/internal/storage/records"
 )
 
 // runCheckpoints makes frozen generations durable, oldest first, until the
@@ -173,14 +174,14 @@ func (s *Store) writeCheckpoint(layers []*layer, index uint64, pacer *checkpoint
 		sorted = dirty.sortRecords(s.cache.arena, sorted, 0, anyKey)
 		for i, newest := range sorted {
 			if i+2 < len(sorted) {
-				prefetch.LoadBytes(s.cache.arena.getRecordPrefix(sorted[i+2].address, maxPrefetchBytes))
+				prefetch.LoadBytes(s.cache.arena.GetRecordPrefix(sorted[i+2].address, records.MaxPrefetchBytes))
 			}
-			r := s.cache.arena.getRecord(newest.address)
-			if r.isLive(dirty.tombstones) {
+			r := s.cache.arena.GetRecord(newest.address)
+			if r.IsLive(dirty.tombstones) {
 				nonEmpty.add(dirty.slot)
-				writer.addPoint(dirty.slot, r.getKey(), r.getValue(), true)
-			} else if _, isCovered := dirty.tombstones.FindCovering(r.getKey()); hasOlderKeys && !isCovered {
-				writer.addPoint(dirty.slot, r.getKey(), nil, false)
+				writer.addPoint(dirty.slot, r.GetKey(), r.GetValue(), true)
+			} else if _, isCovered := dirty.tombstones.FindCovering(r.GetKey()); hasOlderKeys && !isCovered {
+				writer.addPoint(dirty.slot, r.GetKey(), nil, false)
 			}
 			if writer.err != nil {
 				return writer.err

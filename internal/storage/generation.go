@@ -4,13 +4,14 @@ import (
 	"sync/atomic"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/storage/records"
 )
 
 // generation holds the writes of consecutive entries, which one checkpoint
 // makes durable. The active generation receives writes under Store.applyMutex.
 // A frozen one is immutable and waits for its checkpoint.
 type generation struct {
-	allocator recordAllocator
+	allocator records.Allocator
 	layers    []*layer
 	// overheadBytes estimates the memory of the layers, which is charged to the
 	// arena in steps: chargedBytes so far.
@@ -37,12 +38,12 @@ type generation struct {
 var generationCount atomic.Uint64
 
 func newGeneration() *generation {
-	g := &generation{allocator: recordAllocator{id: generationCount.Add(1)}, durable: make(chan struct{})}
+	g := &generation{allocator: records.Allocator{ID: generationCount.Add(1)}, durable: make(chan struct{})}
 	g.references.Store(1)
 	return g
 }
 
-func (g *generation) getSize() int64 { return g.allocator.allocatedBytes + g.overheadBytes }
+func (g *generation) getSize() int64 { return g.allocator.AllocatedBytes + g.overheadBytes }
 
 func (g *generation) addLayer(id slot.ID) *layer {
 	added := &layer{generation: g, slot: id, index: len(g.layers)}
@@ -58,16 +59,16 @@ func (g *generation) replaceLayer(old *layer) *layer {
 }
 
 // publishSize returns the growth since the last call.
-func (g *generation) publishSize(a *arena) (growthBytes int64) {
-	a.usedBytes.Add(g.overheadBytes - g.chargedBytes)
+func (g *generation) publishSize(a *records.Arena) (growthBytes int64) {
+	a.UsedBytes.Add(g.overheadBytes - g.chargedBytes)
 	g.chargedBytes = g.overheadBytes
 	return g.getSize() - g.dirtyBytes.Swap(g.getSize())
 }
 
-func (g *generation) release(a *arena) {
+func (g *generation) release(a *records.Arena) {
 	if g.references.Add(-1) == 0 {
-		g.allocator.seal()
-		a.usedBytes.Add(-g.chargedBytes)
-		a.markEvictable(g.allocator.sealed...)
+		g.allocator.Seal()
+		a.UsedBytes.Add(-g.chargedBytes)
+		a.MarkEvictable(g.allocator.Sealed...)
 	}
 }

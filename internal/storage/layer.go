@@ -12,6 +12,7 @@ import (
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/storage/effects"
 	"github.com/slotkv/slotkv/internal/storage/prefetch"
+	"github.com/slotkv/slotkv/internal/storage/records"
 )
 
 // Memory estimates for the accounting of a generation.
@@ -56,14 +57,14 @@ type layerContents struct {
 // listedRecord is the tag of a record's key and the record's address.
 type listedRecord uint64
 
-func (r listedRecord) getAddress() address { return address(r & addressMask) }
-func (r listedRecord) getTag() keyTag      { return keyTag(r >> addressBits) }
+func (r listedRecord) getAddress() records.Address { return records.Address(r & records.AddressMask) }
+func (r listedRecord) getTag() keyTag              { return keyTag(r >> records.AddressBits) }
 
-func (l *layer) addRecord(at address, key []byte, size int) {
+func (l *layer) addRecord(at records.Address, key []byte, size int) {
 	if len(l.lastBlock) == listBlockLength {
 		l.fullBlocks, l.lastBlock = append(l.fullBlocks, l.lastBlock), make([]listedRecord, 0, listBlockLength)
 	}
-	l.lastBlock = append(l.lastBlock, listedRecord(at)|listedRecord(computeKeyTag(key))<<addressBits)
+	l.lastBlock = append(l.lastBlock, listedRecord(at)|listedRecord(computeKeyTag(key))<<records.AddressBits)
 	l.recordBytes += int64(size)
 	l.generation.overheadBytes += recordOverheadBytes
 }
@@ -103,15 +104,15 @@ func (c *layerContents) countRecords() int {
 // comparisons without a cache miss.
 type sortedRecord struct {
 	keyPrefix [2]uint64
-	address   address
+	address   records.Address
 	ordinal   int
 }
 
 const keyPrefixBytes = 16
 
 // selectRecords yields the ordinal and address of the records from ordinal start on that filter accepts.
-func (c *layerContents) selectRecords(start int, filter keyFilter) iter.Seq2[int, address] {
-	return func(yield func(int, address) bool) {
+func (c *layerContents) selectRecords(start int, filter keyFilter) iter.Seq2[int, records.Address] {
+	return func(yield func(int, records.Address) bool) {
 		for ordinal := start; ordinal < c.countRecords(); {
 			block := c.lastBlock
 			if i := ordinal / listBlockLength; i < len(c.fullBlocks) {
@@ -130,21 +131,21 @@ func (c *layerContents) selectRecords(start int, filter keyFilter) iter.Seq2[int
 // sortRecords returns, in key order, the newest record of each key that filter
 // accepts, among the records from ordinal start on. It reuses buffer and reads
 // only the immutable part of the records.
-func (c *layerContents) sortRecords(a *arena, buffer []sortedRecord, start int, filter keyFilter) []sortedRecord {
-	records := buffer[:0]
+func (c *layerContents) sortRecords(a *records.Arena, buffer []sortedRecord, start int, filter keyFilter) []sortedRecord {
+	selected := buffer[:0]
 	if filter == anyKey {
-		records = slices.Grow(records, c.countRecords()-start)
+		selected = slices.Grow(selected, c.countRecords()-start)
 	}
 	for ordinal, at := range c.selectRecords(start, filter) {
-		records = append(records, sortedRecord{address: at, ordinal: ordinal})
+		selected = append(selected, sortedRecord{address: at, ordinal: ordinal})
 	}
-	for group := range slices.Chunk(records, PrefetchGroupLength) {
+	for group := range slices.Chunk(selected, PrefetchGroupLength) {
 		for _, sorted := range group {
-			prefetch.LoadBytes(a.getRecordPrefix(sorted.address, recordHeaderBytes+keyPrefixBytes))
+			prefetch.LoadBytes(a.GetRecordPrefix(sorted.address, records.HeaderBytes+keyPrefixBytes))
 		}
 		for i := range group {
 			var prefix [keyPrefixBytes]byte
-			copy(prefix[:], a.getRecord(group[i].address).getKey())
+			copy(prefix[:], a.GetRecord(group[i].address).GetKey())
 			group[i].keyPrefix = [2]uint64{binary.BigEndian.Uint64(prefix[:]), binary.BigEndian.Uint64(prefix[8:])}
 		}
 	}
@@ -155,13 +156,13 @@ func (c *layerContents) sortRecords(a *arena, buffer []sortedRecord, start int, 
 		if x.keyPrefix[1] != y.keyPrefix[1] {
 			return cmp.Compare(x.keyPrefix[1], y.keyPrefix[1])
 		}
-		return bytes.Compare(a.getRecord(x.address).getKey(), a.getRecord(y.address).getKey())
+		return bytes.Compare(a.GetRecord(x.address).GetKey(), a.GetRecord(y.address).GetKey())
 	}
-	slices.SortFunc(records, func(x, y sortedRecord) int {
+	slices.SortFunc(selected, func(x, y sortedRecord) int {
 		if order := compareKeys(x, y); order != 0 {
 			return order
 		}
 		return y.ordinal - x.ordinal
 	})
-	return slices.CompactFunc(records, func(x, y sortedRecord) bool { return compareKeys(x, y) == 0 })
+	return slices.CompactFunc(selected, func(x, y sortedRecord) bool { return compareKeys(x, y) == 0 })
 }

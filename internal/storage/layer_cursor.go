@@ -5,17 +5,18 @@ import (
 	"sync"
 
 	"github.com/slotkv/slotkv/internal/storage/effects"
+	"github.com/slotkv/slotkv/internal/storage/records"
 )
 
 // layerCursor is the cursor over a capturedLayer.
 type layerCursor struct {
-	arena     *arena
+	arena     *records.Arena
 	slotMutex *sync.Mutex
 	captured  *capturedLayer
 	filter    keyFilter
 
 	order   *layerOrder // nil before the first seek
-	current record
+	current records.Record
 	value   []byte
 
 	// readAhead holds the handles that follow current in the direction of
@@ -46,33 +47,33 @@ func (c *layerCursor) seek(target []byte, mode seekMode) ([]byte, bool) {
 	if !isFound {
 		return nil, false
 	}
-	c.current = c.arena.getRecord(address(handle))
-	return c.current.getKey(), true
+	c.current = c.arena.GetRecord(records.Address(handle))
+	return c.current.GetKey(), true
 }
 
 func (c *layerCursor) step(isForward bool) ([]byte, bool) {
 	if c.readAheadIndex == len(c.readAhead) || c.isReadingForward != isForward {
 		count := min(max(4*len(c.readAhead), minReadAhead), maxReadAhead)
 		c.order.mutex.Lock()
-		c.readAhead = c.order.index.appendAdjacent(slices.Grow(c.readAhead[:0], count), c.current.getKey(), isForward, count)
+		c.readAhead = c.order.index.appendAdjacent(slices.Grow(c.readAhead[:0], count), c.current.GetKey(), isForward, count)
 		c.order.mutex.Unlock()
 		if c.readAheadIndex, c.isReadingForward = 0, isForward; len(c.readAhead) == 0 {
 			return nil, false
 		}
 	}
-	c.current = c.arena.getRecord(address(c.readAhead[c.readAheadIndex]))
+	c.current = c.arena.GetRecord(records.Address(c.readAhead[c.readAheadIndex]))
 	c.readAheadIndex++
-	return c.current.getKey(), true
+	return c.current.GetKey(), true
 }
 
 // loadValue copies the value, because apply may overwrite it in place.
 func (c *layerCursor) loadValue() ([]byte, bool) {
 	c.slotMutex.Lock()
 	defer c.slotMutex.Unlock()
-	if !c.current.isLive(c.captured.tombstones) {
+	if !c.current.IsLive(c.captured.tombstones) {
 		return nil, false
 	}
-	c.value = append(c.value[:0], c.current.getValue()...)
+	c.value = append(c.value[:0], c.current.GetValue()...)
 	return c.value, true
 }
 

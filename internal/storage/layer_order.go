@@ -3,6 +3,8 @@ package storage
 import (
 	"slices"
 	"sync"
+
+	"github.com/slotkv/slotkv/internal/storage/records"
 )
 
 const (
@@ -86,7 +88,7 @@ func (c *capturedLayer) isEmptyFor(filter keyFilter) bool {
 }
 
 // updateOrder returns an order that covers the captured records that filter accepts.
-func (c *capturedLayer) updateOrder(a *arena, filter keyFilter) *layerOrder {
+func (c *capturedLayer) updateOrder(a *records.Arena, filter keyFilter) *layerOrder {
 	var wide *layerOrder
 	c.layer.orderMutex.Lock()
 	filter, shouldExtendWide := c.chooseOrder(filter)
@@ -110,7 +112,7 @@ func (c *capturedLayer) updateOrder(a *arena, filter keyFilter) *layerOrder {
 }
 
 // extendOrder makes order reflect prefix, which is the start of the captured records. The caller holds order.mutex.
-func (c *capturedLayer) extendOrder(a *arena, order *layerOrder, prefix *layerContents) {
+func (c *capturedLayer) extendOrder(a *records.Arena, order *layerOrder, prefix *layerContents) {
 	addedCount := prefix.countRecords() - order.recordCount
 	if addedCount <= 0 {
 		return
@@ -135,11 +137,11 @@ func (c *capturedLayer) extendOrder(a *arena, order *layerOrder, prefix *layerCo
 
 // findOrAddOrder drops the oldest narrow orders beyond maxNarrowOrders when it adds one. It keeps those
 // that are in use, or that only a long sort could rebuild. The caller holds orderMutex.
-func (l *layer) findOrAddOrder(a *arena, filter keyFilter) *layerOrder {
+func (l *layer) findOrAddOrder(a *records.Arena, filter keyFilter) *layerOrder {
 	if order := l.findOrder(filter); order != nil {
 		return order
 	}
-	order := &layerOrder{filter: filter, index: newOrderedIndex(func(handle uint64) []byte { return a.getRecord(address(handle)).getKey() })}
+	order := &layerOrder{filter: filter, index: newOrderedIndex(func(handle uint64) []byte { return a.GetRecord(records.Address(handle)).GetKey() })}
 	l.orders = append(l.orders, order)
 	narrowCount := 0
 	for i, candidate := range slices.Backward(l.orders) {

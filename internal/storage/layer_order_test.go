@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/slotkv/slotkv/internal/storage/effects"
+	"github.com/slotkv/slotkv/internal/storage/records"
 )
 
 func makeMemberPrefix(value uint64) []byte { return binary.BigEndian.AppendUint64([]byte{'m'}, value) }
@@ -100,7 +101,7 @@ func TestLongSortOfOneValueDelaysNoReaderOfAnother(t *testing.T) {
 	})
 	captured.layer.orders = []*layerOrder{{filter: largeFilter, index: newOrderedIndex(func(handle uint64) []byte {
 		pauseSort()
-		return store.cache.arena.getRecord(address(handle)).getKey()
+		return store.cache.arena.GetRecord(records.Address(handle)).GetKey()
 	})}}
 	go func() {
 		defer close(isSorted)

@@ -6,9 +6,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/slotkv/slotkv/internal/storage/integrity"
+	"github.com/slotkv/slotkv/internal/storage/records"
 )
 
-const defaultMemoryBudgetBytes = 256 << 20
+const (
+	defaultMemoryBudgetBytes = 256 << 20
+	minSegmentBytes          = 4 << 10
+)
 
 // Options configures a Store.
 type Options struct {
@@ -76,7 +80,7 @@ type memoryLimits struct {
 }
 
 func divideMemoryBudget(budgetBytes int64) memoryLimits {
-	recordCacheBytes := min(budgetBytes*7/10, maxRecordCacheBytes)
+	recordCacheBytes := min(budgetBytes*7/10, records.MaxCapacityBytes)
 	return memoryLimits{
 		blockCacheBytes:    budgetBytes * 7 / 100,
 		metadataCacheBytes: budgetBytes * 16 / 100,
@@ -84,7 +88,7 @@ func divideMemoryBudget(budgetBytes int64) memoryLimits {
 		generationBytes:    recordCacheBytes / generationsPerCache,
 		snapshotCopyBytes:  recordCacheBytes / 8,
 		overlayBytes:       budgetBytes / 25,
-		segmentBytes:       int(min(max(budgetBytes/256, minSegmentBytes), maxSegmentBytes)),
+		segmentBytes:       int(min(max(budgetBytes/256, minSegmentBytes), records.MaxSegmentBytes)),
 		tableBytes:         min(budgetBytes/8, 16<<20),
 	}
 }

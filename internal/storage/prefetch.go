@@ -5,13 +5,12 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/storage/prefetch"
+	"github.com/slotkv/slotkv/internal/storage/records"
 )
 
 const (
 	// PrefetchGroupLength is the number of lookups whose cache misses can overlap.
 	PrefetchGroupLength = 16
-	// maxPrefetchBytes of a record are prefetched; the hardware follows from there.
-	maxPrefetchBytes = 384
 	// keyPrefetchBytes cover the header and the key of most records.
 	keyPrefetchBytes = 80
 	// replacedPrefixBytes is the part of a value that AccessReplace reads.
@@ -42,9 +41,9 @@ const (
 
 // NewLookupHint describes a Txn on slot id that accesses key first.
 func NewLookupHint(id slot.ID, key []byte, groupHash uint64, access Access) LookupHint {
-	hint := LookupHint{Slot: id, IsWrite: access != AccessRead, hash: hashKey(key), groupHash: groupHash, recordBytes: maxPrefetchBytes}
+	hint := LookupHint{Slot: id, IsWrite: access != AccessRead, hash: hashKey(key), groupHash: groupHash, recordBytes: records.MaxPrefetchBytes}
 	if access == AccessReplace {
-		hint.groupHash, hint.recordBytes = 0, recordHeaderBytes+len(key)+replacedPrefixBytes
+		hint.groupHash, hint.recordBytes = 0, records.HeaderBytes+len(key)+replacedPrefixBytes
 	}
 	return hint
 }
@@ -61,7 +60,7 @@ func (o *Overlay) PrefetchAdd(id slot.ID) {
 	if segment := state.newer.Load(); segment != nil {
 		prefetch.ValueForWrite(state)
 		prefetch.AddressForWrite(uintptr(unsafe.Pointer(segment)), unsafe.Offsetof(segment.writeStorage))
-		prefetch.AddressForWrite(state.bufferHint.Load(), maxPrefetchBytes)
+		prefetch.AddressForWrite(state.bufferHint.Load(), records.MaxPrefetchBytes)
 		prefetch.AddressForWrite(state.writesHint.Load(), 1)
 	}
 }
@@ -91,40 +90,40 @@ func (o *Overlay) PrefetchLookups(hints []LookupHint) {
 // of three cache misses: the slot, the bucket and the record. Each pass starts
 // one link of all chains, so the group waits about as long as one lookup.
 // writer is nil unless the lookups belong to apply.
-func (c *cache) prefetchRecords(hints []LookupHint, writer *recordAllocator) {
+func (c *cache) prefetchRecords(hints []LookupHint, writer *records.Allocator) {
 	c.prefetchBuckets(hints, writer != nil)
 	appendedBytes := 0
 	for _, hint := range hints {
 		if state := &c.slots[hint.Slot]; state.mutex.TryLock() {
-			at := state.index.findCandidate(hint.hash)
+			at := state.index.FindCandidate(hint.hash)
 			if writer != nil {
 				appendedBytes += c.prefetchWrite(state, at, hint.recordBytes, writer)
 			} else if at != 0 {
-				prefetch.LoadBytes(c.arena.getRecordPrefix(at, hint.recordBytes))
+				prefetch.LoadBytes(c.arena.GetRecordPrefix(at, hint.recordBytes))
 			}
 			state.mutex.Unlock()
 		}
 	}
-	if appendedBytes > 0 && writer.open != nil {
-		free := writer.open.data[writer.open.usedBytes:]
+	if appendedBytes > 0 && writer.Open != nil {
+		free := writer.Open.Data[writer.Open.UsedBytes:]
 		prefetch.LoadBytesForWrite(free[:min(appendedBytes, len(free))])
 	}
 }
 
 // prefetchWrite loads the record at a candidate address, which may be 0, if the write will probably
 // replace it in place. Otherwise it returns the bytes to load at the end of the writer's segment.
-func (c *cache) prefetchWrite(state *slotCache, at address, recordBytes int, writer *recordAllocator) (appendedBytes int) {
-	if at != 0 && c.arena.getSegment(at).allocatorID == writer.id {
-		prefetch.LoadBytesForWrite(c.arena.getRecordPrefix(at, recordBytes))
+func (c *cache) prefetchWrite(state *slotCache, at records.Address, recordBytes int, writer *records.Allocator) (appendedBytes int) {
+	if at != 0 && c.arena.GetSegment(at).AllocatorID == writer.ID {
+		prefetch.LoadBytesForWrite(c.arena.GetRecordPrefix(at, recordBytes))
 		return 0
 	}
 	if at != 0 {
-		prefetch.LoadBytes(c.arena.getRecordPrefix(at, keyPrefetchBytes))
+		prefetch.LoadBytes(c.arena.GetRecordPrefix(at, keyPrefetchBytes))
 	}
 	if newest := state.newestLayer; newest != nil && len(newest.lastBlock) > 0 {
 		prefetch.Value(&newest.lastBlock[len(newest.lastBlock)-1])
 	}
-	return min(recordBytes, maxPrefetchBytes)
+	return min(recordBytes, records.MaxPrefetchBytes)
 }
 
 func (c *cache) prefetchBuckets(hints []LookupHint, isApplying bool) {
@@ -133,30 +132,11 @@ func (c *cache) prefetchBuckets(hints []LookupHint, isApplying bool) {
 	}
 	for _, hint := range hints {
 		if state := &c.slots[hint.Slot]; state.mutex.TryLock() {
-			if table := state.index.getTable(hint.hash); table.count > 0 {
-				prefetch.Value(&table.buckets[table.getHomeBucket(hint.hash)])
-			}
+			state.index.PrefetchBucket(hint.hash)
 			if isApplying && state.newestLayer != nil {
 				prefetch.Value(state.newestLayer)
 			}
 			state.mutex.Unlock()
 		}
 	}
-}
-
-func (a *arena) getRecordPrefix(at address, size int) []byte {
-	r := a.getRecord(at)
-	return r[:min(size, maxPrefetchBytes, len(r))]
-}
-
-// findCandidate returns the first record with the hash bits of hash, or 0.
-func (x *hashIndex) findCandidate(hash uint64) address {
-	if t := x.getTable(hash); t.count > 0 {
-		for i := t.getHomeBucket(hash); t.buckets[i] != 0; i = t.getNextBucket(i) {
-			if (t.buckets[i]^indexEntry(hash))&entryHashMask == 0 {
-				return t.buckets[i].getAddress()
-			}
-		}
-	}
-	return 0
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/storage/records"
 )
 
 // A group is a range of keys that are often read together but in any order, as a login reads a hash
@@ -55,7 +56,7 @@ func (s *Store) predictGroupMisses(hints []LookupHint) {
 		return
 	}
 	for _, hint := range hints {
-		if hint.groupHash == hints[0].groupHash && state.index.findCandidate(hint.hash) == 0 && !slices.Contains(uncached, hint.hash) {
+		if hint.groupHash == hints[0].groupHash && state.index.FindCandidate(hint.hash) == 0 && !slices.Contains(uncached, hint.hash) {
 			uncached = append(uncached, hint.hash)
 		}
 	}
@@ -113,7 +114,7 @@ func (s *Store) loadRange(id slot.ID, lower, upper []byte, maxBytes int) (load r
 			load.next = bytes.Clone(it.key)
 			break
 		}
-		hash, size := hashKey(it.key), computeRecordSize(len(it.key), len(it.value))
+		hash, size := hashKey(it.key), records.ComputeSize(len(it.key), len(it.value))
 		if _, result, _ := s.cache.lookup(&reader.values, id, it.key, hash, 0); result == keyUnknown {
 			s.cache.fill(id, it.key, hash, it.value, true, revision)
 			load.recordCount, load.byteCount = load.recordCount+1, load.byteCount+int64(size)

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/storage/records"
 )
 
 // Snapshot is the immutable state of some slots and both pseudo-slots at one
@@ -90,19 +91,19 @@ func (s *Snapshot) startCopy(generations []*generation, availableBytes int64) bo
 
 func (s *Store) reserveSnapshotBytes(bytes int64) {
 	s.snapshotBytes.Add(bytes)
-	s.cache.arena.usedBytes.Add(bytes)
+	s.cache.arena.UsedBytes.Add(bytes)
 }
 
 // copyLayers merges immutable layers, given oldest first, and releases them.
-func copyLayers(a *arena, layers []capturedLayer) map[slot.ID]*sortedRun {
+func copyLayers(a *records.Arena, layers []capturedLayer) map[slot.ID]*sortedRun {
 	runs := make(map[slot.ID]*sortedRun)
 	var sorted []sortedRecord
 	for _, captured := range layers {
 		run := &sortedRun{buffer: make([]byte, 0, captured.recordBytes), tombstones: captured.tombstones}
 		sorted = captured.sortRecords(a, sorted, 0, anyKey)
 		for _, newest := range sorted {
-			r := a.getRecord(newest.address)
-			run.appendPoint(r.getKey(), r.getValue(), r.isLive(captured.tombstones))
+			r := a.GetRecord(newest.address)
+			run.appendPoint(r.GetKey(), r.GetValue(), r.IsLive(captured.tombstones))
 		}
 		captured.layer.generation.release(a)
 		if older := runs[captured.layer.slot]; older != nil {

@@ -47,7 +47,7 @@ func (s *Store) GetStats() Stats {
 		AppliedIndex:       s.GetAppliedIndex(),
 		DurableIndex:       s.GetDurableIndex(),
 		DirtyBytes:         s.getDirtyBytes(),
-		CacheBytes:         s.cache.arena.usedBytes.Load(),
+		CacheBytes:         s.cache.arena.UsedBytes.Load(),
 		BlockCacheBytes:    metrics.BlockCache.Size,
 		DiskBytes:          int64(metrics.DiskSpaceUsage()),
 		CacheHits:          s.cache.hitCount.Load(),

@@ -12,6 +12,7 @@ import (
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/storage/effects"
 	"github.com/slotkv/slotkv/internal/storage/hotkeys"
+	"github.com/slotkv/slotkv/internal/storage/records"
 )
 
 // Store is the applied state of one replica: a write-back cache in front of
@@ -101,7 +102,7 @@ func Open(options Options) (*Store, error) {
 	}
 	d.isOpen.Store(true)
 	s := &Store{
-		disk: d, cache: &cache{arena: newArena(limits)}, limits: limits, views: newViewLimiter(options.MemoryBudgetBytes),
+		disk: d, cache: &cache{arena: records.NewArena(limits.segmentBytes, limits.recordCacheBytes)}, limits: limits, views: newViewLimiter(options.MemoryBudgetBytes),
 		checkpointSignal: make(chan struct{}, 1), garbageSignal: make(chan struct{}, 1), exactIndex: exactIndex,
 	}
 	s.writer.cache, s.accesses = s.cache, hotkeys.NewTracker(options.MemoryBudgetBytes)

@@ -17,6 +17,7 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/storage/effects"
+	"github.com/slotkv/slotkv/internal/storage/records"
 )
 
 const (
@@ -67,7 +68,7 @@ func TestCacheStaysWithinItsBudget(t *testing.T) {
 			} else if stored, _ := store.Get(0, key); !bytes.Equal(value, stored) {
 				t.Fatalf("key %d has value %x", number, stored)
 			}
-			peakBytes = max(peakBytes, store.cache.arena.usedBytes.Load())
+			peakBytes = max(peakBytes, store.cache.arena.UsedBytes.Load())
 		}
 	}
 	require.Less(t, peakBytes, int64(budgetBytes*8/10))
@@ -96,10 +97,10 @@ func TestEvictionKeepsKeysThatAreRead(t *testing.T) {
 }
 
 func TestLargeIndexKeepsEveryKey(t *testing.T) {
-	const keyCount = 4 * maxUnshardedBuckets
+	const keyCount = 4 * records.MaxUnshardedBuckets
 	store := openTestStore(t, vfs.NewMem(), 64<<20)
 	putNumberedKeys(store, 1, keyCount, 8)
-	require.NotNil(t, store.cache.slots[0].index.shards)
+	require.True(t, store.cache.slots[0].index.IsSharded())
 	var txn Txn
 	store.NewOverlay().Begin(&txn, 0)
 	defer txn.End()

@@ -12,6 +12,7 @@ import (
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/storage/hotkeys"
 	"github.com/slotkv/slotkv/internal/storage/pointread"
+	"github.com/slotkv/slotkv/internal/storage/records"
 )
 
 const (
@@ -130,7 +131,7 @@ func (r *warmReader) findUncached(id slot.ID, key []byte) (revision uint64, isUn
 func (r *warmReader) fillCache(id slot.ID, key, value []byte, isFound bool, revision uint64) {
 	r.store.cache.fill(id, key, hashKey(key), value, isFound, revision)
 	r.recordCount.Add(1)
-	r.byteCount.Add(int64(computeRecordSize(len(key), len(value))))
+	r.byteCount.Add(int64(records.ComputeSize(len(key), len(value))))
 }
 
 func (r *warmReader) loadKeys(accesses []hotkeys.Access) {
