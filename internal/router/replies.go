@@ -57,7 +57,7 @@ func (c *connection) setError(e *entry, err outcome.Error) {
 		r.watches.isFailed = true
 	}
 	if r.mode == wire.ModeTransaction {
-		r.closesConnection = c.detectLibrary().WriteExecError(scratch, err, r.commandCount)
+		r.closesConnection = c.detectLibrary().AdaptToTransaction(r.form).WriteExecError(scratch, err, r.commandCount)
 	} else {
 		scratch.WriteError(c.detectLibrary().FormatError(err))
 	}
@@ -80,7 +80,7 @@ func (c *connection) sendReplies() {
 			c.popRequest(e)
 		}
 		c.advanceBarriers()
-		if len(w.output) == 0 {
+		if len(w.output) == 0 && !isLast {
 			return
 		}
 		c.socket.IsNonBlocking = true

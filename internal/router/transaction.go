@@ -8,6 +8,7 @@ import (
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/outcome"
 	"github.com/slotkv/slotkv/internal/server/clientconn"
+	"github.com/slotkv/slotkv/internal/server/compat"
 	"github.com/slotkv/slotkv/internal/shardclient/wire"
 )
 
@@ -39,7 +40,7 @@ type transaction struct {
 	payload              []byte
 	commandCount         int
 	isWrite, needsLeader bool
-	hasMSet              bool
+	form                 compat.Transaction
 	// isFailed is set by a command that could not be queued.
 	isFailed bool
 	keys     accessedKeys
@@ -101,7 +102,7 @@ func (c *connection) queueInTransaction(cmd *command.Command, args [][]byte) err
 	t.payload = wire.AppendCommand(t.payload, args...)
 	c.collectKeys(&t.keys, cmd, args)
 	t.isWrite, t.needsLeader = t.isWrite || isWrite(cmd), t.needsLeader || !cmd.Has(command.ReadOnly)
-	t.hasMSet = t.hasMSet || cmd.FullName == "mset"
+	t.form.HasMSet, t.form.IsPipelined = t.form.HasMSet || cmd.FullName == "mset", t.form.IsPipelined || !c.input.IsEmpty()
 	t.commandCount++
 	return c.queueStatus("QUEUED")
 }
@@ -124,7 +125,8 @@ func handleExec(c *connection, _ *command.Command, _ [][]byte) error {
 	e.Slot = t.slot
 	r := &e.Request
 	r.mode, r.payload, r.commandCount = wire.ModeTransaction, t.payload, t.commandCount
-	r.isWrite, r.allowsFollower, r.hasMSet = t.isWrite, !t.needsLeader, t.hasMSet
+	t.form.IsPipelined = t.form.IsPipelined || !c.input.IsEmpty()
+	r.isWrite, r.allowsFollower, r.form = t.isWrite, !t.needsLeader, t.form
 	c.prepareTracking(r, t.keys)
 	c.queueRequest(e)
 	return nil
@@ -134,7 +136,7 @@ func handleExec(c *connection, _ *command.Command, _ [][]byte) error {
 func (c *connection) adaptExecError(r *request) {
 	failure := outcome.NewFailure(string(bytes.TrimSuffix(r.reply[1:], []byte("\r\n"))))
 	if r.stream == nil {
-		r.closesConnection = c.detectLibrary().AdaptToTransaction(r.hasMSet).WriteExecError(&c.work.scratch, failure, r.commandCount)
+		r.closesConnection = c.detectLibrary().AdaptToTransaction(r.form).WriteExecError(&c.work.scratch, failure, r.commandCount)
 		r.reply = c.work.takeScratch(r.reply)
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/slotkv/slotkv/internal/redis/resp"
 	"github.com/slotkv/slotkv/internal/router/ordering"
 	"github.com/slotkv/slotkv/internal/rpc/api"
+	"github.com/slotkv/slotkv/internal/server/compat"
 	"github.com/slotkv/slotkv/internal/shardclient/wire"
 )
 
@@ -45,8 +46,8 @@ type request struct {
 	invalidation []byte
 	// closesConnection makes this reply the last one.
 	closesConnection bool
-	// hasMSet is the argument of compat.Profile.AdaptToTransaction.
-	hasMSet bool
+	// form is the argument of compat.Profile.AdaptToTransaction.
+	form compat.Transaction
 
 	// inputBytes are part of workspace.inputMemory, and replyBytes of workspace.replyMemory.
 	inputBytes, replyBytes int

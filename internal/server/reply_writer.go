@@ -133,6 +133,11 @@ func (w *replyWriter) replaceFailedReplies() {
 		}
 		replaced.MoveFrom(&b.output, copiedEnd, reply.start)
 		copiedEnd = reply.end
+		if commitOutcome == shard.Unknown && reply.route.library.NeedsDisconnectAsReply(errUnknownOutcome, reply.route.execLength) {
+			w.server.countError(errUnknownOutcome)
+			copiedEnd, w.isClosing = b.output.GetMark(), true
+			break
+		}
 		switch {
 		case commitOutcome == shard.Unknown:
 			w.writeError(&replaced, reply.route, errUnknownOutcome)

@@ -40,7 +40,7 @@ type transaction struct {
 	isFailed    bool
 	isCrossSlot bool
 	hasRun      bool
-	hasMSet     bool
+	form        compat.Transaction
 	// hasToken is set if the first command is a ONCE that covers the transaction.
 	hasToken bool
 	// redirect is the MOVED error of the first command with a key, which all later ones repeat.
@@ -84,6 +84,7 @@ func (c *client) discardTransaction() {
 
 func (c *client) queueCommand(cmd *command.Command, args [][]byte) {
 	t := &c.transaction
+	t.form.IsPipelined = t.form.IsPipelined || !c.input.IsEmpty()
 	cmd, args = c.unloadedScripts.RestoreBody(cmd, args)
 	id, hasKeys, err := cmd.FindSlot(args)
 	if err == nil {
@@ -131,7 +132,7 @@ func (c *client) queueCommand(cmd *command.Command, args [][]byte) {
 
 func (c *client) pushCommand(cmd *command.Command, args [][]byte, hasKeys bool) {
 	t := &c.transaction
-	t.flags, t.hasMSet = t.flags.AddCommand(cmd), t.hasMSet || cmd.FullName == "mset"
+	t.flags, t.form.HasMSet = t.flags.AddCommand(cmd), t.form.HasMSet || cmd.FullName == "mset"
 	if !t.isFailed {
 		t.hasToken = t.hasToken || len(t.queue.Commands) == 0 && cmd.IsTransactionToken(args)
 		copied := t.queue.Push(cmd, args)
@@ -181,6 +182,7 @@ func handleExec(c *client, _ [][]byte) error {
 	}
 	defer c.discardTransaction()
 	defer c.updateUnloadedScripts()
+	t.form.IsPipelined = t.form.IsPipelined || !c.input.IsEmpty()
 	op := t.buildOperation()
 	// valkey-go resends the whole transaction, but only if a queued command is redirected.
 	if count := c.batch.countTrailingQueued(); count == len(t.queue.Commands) || c.hasBehavior(compat.ResendsWholeTransaction) {
@@ -188,7 +190,7 @@ func handleExec(c *client, _ [][]byte) error {
 	}
 	op.route.isLastOfPipeline = t.isLastOfPipeline && c.mishandlesRedirect()
 	op.route.isWriteOnReplica = t.hasWriteOnReplica
-	op.route.library, op.route.execLength = c.replies.library.AdaptToTransaction(t.hasMSet), len(t.queue.Commands)
+	op.route.library, op.route.execLength = c.replies.library.AdaptToTransaction(t.form), len(t.queue.Commands)
 	if t.isFailed || t.isCrossSlot {
 		c.replies.closeAfterExecError(op.route)
 	}

@@ -70,9 +70,25 @@ func TestPHPRedisThrowsForRefusedCommands(t *testing.T) {
 
 func TestPHPRedisReportsFailedTransactionsAndUnknownOutcomes(t *testing.T) {
 	t.Parallel()
+	for _, isRouted := range []bool{false, true} {
+		// Only the first request after the pause has an unknown outcome. The second is refused.
+		for _, requests := range [][]string{{"cluster write", "transaction"}, {"transaction"}, {"write"}} {
+			t.Run(fmt.Sprint(requests[0], " isRouted=", isRouted), func(t *testing.T) {
+				t.Parallel()
+				checkPHPRedisFailures(t, isRouted, requests)
+			})
+		}
+	}
+}
+
+func checkPHPRedisFailures(t *testing.T, isRouted bool, requestsWithoutQuorum []string) {
 	cluster := clustertest.Start(t, clustertest.Options{ShardCount: 1})
-	leader, followers := cluster.FindLeader(0), cluster.FindFollowers(0)
-	client := startProcessDriver(t, "php", "php/failures.php", leader.ClientAddress, counterKeys[0])
+	server, followers := cluster.FindLeader(0), cluster.FindFollowers(0)
+	if isRouted {
+		server = cluster.StartRouter()
+	}
+	client := startProcessDriver(t, "php", "php/failures.php", server.ClientAddress, counterKeys[0])
+	require.Equal(t, `[[],"next"]`, client.exchangeLine("pipelined long error"))
 	require.Equal(t, "exception EXECABORT", client.exchangeLine("rollback"))
 	require.Equal(t, "[false,false]", client.exchangeLine("cluster rollback"))
 	require.Equal(t, "exception Error", client.exchangeLine("cluster rollback of mset"))
@@ -83,7 +99,8 @@ func TestPHPRedisReportsFailedTransactionsAndUnknownOutcomes(t *testing.T) {
 		cluster.Pause(follower)
 		defer cluster.Resume(follower)
 	}
-	require.Contains(t, client.exchangeLine("cluster write"), "exception")
-	require.Contains(t, client.exchangeLine("transaction"), "exception")
+	for _, request := range requestsWithoutQuorum {
+		require.Contains(t, client.exchangeLine(request), "exception", request)
+	}
 	require.NoError(t, client.stop())
 }

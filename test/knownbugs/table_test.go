@@ -60,6 +60,7 @@ var libraryFaults = []knownBug{
 	{script: "go_redis_watch_skips_callback"},
 	{script: "tag_scan_on_former_owner_is_empty"},
 	{script: "abandoned_pop_takes_element"},
+	{script: "phpredis_hides_errors"},
 	{script: "replica_reads_reorder_pipeline", dependsOnTiming: true},
 	{script: "node_redis_resends_transaction_last", dependsOnTiming: true},
 	{script: "redis_py_threads_reorder_pipeline", dependsOnTiming: true},

@@ -25,7 +25,7 @@ func TestDetectProfile(t *testing.T) {
 		{"", Handshake{HasSentInfo: true}, KeepsWatchAfterAsk, false},
 		{"", Handshake{HasSentInfo: true}, ReadsErrorsAsFalse, true},
 		{"", Handshake{HasSentHello: true}, ReadsErrorsAsFalse, false},
-		{"", Handshake{HasPipelined: true}, ExpectsExecArray, false},
+		{"", Handshake{HasPipelined: true}, ReadsErrorsAsFalse, false},
 	} {
 		require.Equal(t, test.isExpected, DetectProfile(test.name, test.handshake).Has(test.behavior), "%+v", test)
 	}
@@ -53,6 +53,7 @@ func TestOnlyTheKindOfAnErrorSelectsThePrefixForPHPRedis(t *testing.T) {
 
 func TestExecErrorLeavesPHPRedisNothingToWaitFor(t *testing.T) {
 	rollback, unknown := outcome.NewFailure("EXECABORT text"), outcome.NewUnknown(outcome.NoAnswer).WithDetailf("text")
+	pipelined := DetectProfile("", Handshake{HasPipelined: true}).AdaptToTransaction(Transaction{IsPipelined: true})
 	for _, test := range []struct {
 		profile     Profile
 		err         outcome.Error
@@ -64,7 +65,9 @@ func TestExecErrorLeavesPHPRedisNothingToWaitFor(t *testing.T) {
 		{Profile{}, unknown, 2, "-UNKNOWNOUTCOME text\r\n", false},
 		{unnamed, rollback, 2, "*2\r\n-EXECABORT text\r\n-EXECABORT text\r\n", false},
 		{unnamed, rollback, 0, "-EXECABORT text\r\n", false},
-		{unnamed, unknown, 2, "-UNKNOWNOUTCOME text\r\n", true},
+		{unnamed, unknown, 2, "", true},
+		{pipelined, rollback, 2, "-EXECABORT text\r\n", false},
+		{pipelined, unknown, 2, "-UNKNOWNOUTCOME text\r\n", false},
 	} {
 		var output resp.Writer
 		require.Equal(t, test.mustClose, test.profile.WriteExecError(&output, test.err, test.queuedCount))

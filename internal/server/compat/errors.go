@@ -1,9 +1,14 @@
 package compat
 
 import (
+	"strings"
+
 	"github.com/slotkv/slotkv/internal/redis/outcome"
 	"github.com/slotkv/slotkv/internal/redis/resp"
 )
+
+// maxExecErrorBytes fits the 255 bytes into which phpredis reads the first line of the reply to a pipelined EXEC.
+const maxExecErrorBytes = 250
 
 // FormatError returns the error reply to a command with a key outside a transaction.
 func (p Profile) FormatError(err outcome.Error) string {
@@ -22,12 +27,29 @@ func (p Profile) FormatSubscriptionError(err outcome.Error) string {
 	return err.FormatReply()
 }
 
-// AdaptToTransaction returns the profile for the reply to one EXEC.
-func (p Profile) AdaptToTransaction(hasMSet bool) Profile {
-	if hasMSet && p.Has(ExpectsExecArray) {
+// Transaction describes the commands from MULTI to EXEC.
+type Transaction struct {
+	HasMSet bool
+	// IsPipelined is set if further input had arrived behind one of them.
+	IsPipelined bool
+}
+
+// AdaptToTransaction returns the profile for the reply to the EXEC of transaction.
+func (p Profile) AdaptToTransaction(transaction Transaction) Profile {
+	if transaction.IsPipelined && !p.Has(ReconnectsAfterExecError) {
+		// An unnamed client such as redigo reports an array of errors as a success, and a disconnect would fail its later commands.
+		p.behaviors &^= ExpectsExecArray
+	}
+	if transaction.HasMSet && p.Has(ExpectsExecArray) {
 		p.behaviors |= ExitsAfterErrorArray
 	}
 	return p
+}
+
+// NeedsDisconnectAsReply reports whether an EXEC that ends with err gets no reply, nor does any later command. phpredis 6 returns
+// false for a single error, as for a conflict of WATCH, so the application would repeat a transaction that may have committed.
+func (p Profile) NeedsDisconnectAsReply(err outcome.Error, queuedCount int) bool {
+	return err.Kind == outcome.Unknown && queuedCount > 0 && p.Has(ExpectsExecArray)
 }
 
 // WriteExecError answers an EXEC that follows queuedCount replies QUEUED. If mustClose is true, the caller must close
@@ -36,22 +58,24 @@ func (p Profile) AdaptToTransaction(hasMSet bool) Profile {
 // Only a Failed transaction can get an array with the error for each command, which Valkey sends for a runtime error too.
 // The cluster object of phpredis reads that array as missing keys, but throws after a single error.
 func (p Profile) WriteExecError(output *resp.Writer, err outcome.Error, queuedCount int) (mustClose bool) {
+	if p.NeedsDisconnectAsReply(err, queuedCount) {
+		return true
+	}
 	text := err.FormatReply()
+	if p.Has(ReadsShortExecError) {
+		text = strings.ToValidUTF8(text[:min(len(text), maxExecErrorBytes)], "")
+	}
 	if !p.Has(ExpectsExecArray) || queuedCount == 0 {
 		output.WriteError(text)
 		return false
 	}
-	// phpredis reads a line into a buffer of 4 KiB, and takes the rest for the next reply. It keeps only the last error of an array.
-	const maxErrorBytes, maxRepeatedBytes = 4000, 256
-	text = text[:min(len(text), maxErrorBytes)]
 	if err.Kind != outcome.Failed || p.Has(ExitsAfterErrorArray) {
 		output.WriteError(text)
 		return true
 	}
 	output.WriteArrayHeader(queuedCount)
-	output.WriteError(text)
-	for range queuedCount - 1 {
-		output.WriteError(text[:min(len(text), maxRepeatedBytes)])
+	for range queuedCount {
+		output.WriteError(text)
 	}
 	return false
 }

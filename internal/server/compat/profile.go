@@ -19,6 +19,8 @@ const (
 	NeverResendsAfterClusterDown
 	// ExpectsExecArray reads one reply for each queued command after EXEC, even if the reply is a single error.
 	ExpectsExecArray
+	// ReadsShortExecError takes the rest of a long error for the reply to its next command.
+	ReadsShortExecError
 	// ExitsAfterErrorArray ends its process if the element of MSET in the reply to EXEC is an error. See AdaptToTransaction.
 	ExitsAfterErrorArray
 	// ReconnectsAfterExecError lets a server end that wait by a disconnect even after the errors that Valkey gives to EXEC too.
@@ -73,8 +75,9 @@ const (
 )
 
 const (
+	execBehaviors = ExpectsExecArray | ReadsShortExecError
 	// unnamedBehaviors are the behaviors of phpredis whose replies mislead no other library.
-	unnamedBehaviors = ReadsErrorsAsFalse | ExpectsExecArray | KeepsWatchAfterAsk | DropsWatchAfterAnyRedirect |
+	unnamedBehaviors = ReadsErrorsAsFalse | execBehaviors | KeepsWatchAfterAsk | DropsWatchAfterAnyRedirect |
 		SendsWatchToFollowers
 	valkeyGoBehaviors = ResendsWholeTransaction | FollowsMovedWithoutLimit
 )
@@ -112,8 +115,11 @@ func DetectProfile(libraryName string, handshake Handshake) Profile {
 		// Frameworks add a suffix in parentheses.
 		name, _, _ := strings.Cut(libraryName, "(")
 		return Profile{behaviorsByLibrary[name]}
-	case handshake.HasSentHello || handshake.HasPipelined:
+	case handshake.HasSentHello:
 		return Profile{}
+	case handshake.HasPipelined:
+		// Only the plain Redis class of phpredis has pipelines. AdaptToTransaction decides for each transaction.
+		return Profile{execBehaviors}
 	case handshake.HasSentInfo:
 		// An unnamed ioredis starts with INFO. If the node that ASK names fails, the rejection of its ASKING ends its process.
 		return Profile{unnamedBehaviors &^ KeepsWatchAfterAsk}

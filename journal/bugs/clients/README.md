@@ -50,6 +50,7 @@ Common causes:
 - [A pipeline that pauses can continue after a write that the throttle has refused (open)](paused-pipeline-overtakes-throttled-write.md)
 - [With persistent connections and a password, phpredis read a refusal as a missing key](persistent-phpredis-reads-refusal-as-missing.md)
 - [phpredis waited for its read timeout after an error reply to EXEC](phpredis-hangs-after-exec-error.md)
+- [phpredis took an unknown outcome for a conflict, hung after a pipeline, and returned the reply of another command](phpredis-misreads-exec-errors.md)
 - [Every `ONCE` of phpredis fails after a cutover (open)](phpredis-once-fails-after-cutover.md)
 - [phpredis read UNAVAILABLE as a missing key](phpredis-reads-refusal-as-missing-key.md)
 - [phpredis read a refused pop as an empty list, and a refused SETNX as an existing key (partly fixed)](phpredis-reads-refused-write-as-result.md)

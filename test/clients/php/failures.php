@@ -12,6 +12,7 @@ ini_set("default_socket_timeout", "-1");
 [$host, $port] = explode(":", $seed);
 $connection = new Redis();
 $connection->connect($host, (int) $port);
+$connection->pipeline()->exists($key)->exists($key)->exec();
 $cluster = new RedisCluster(null, [$seed]);
 $cluster->rawCommand($key, "CLIENT", "SETINFO", "LIB-NAME", "phpredis");
 while (($line = fgets(STDIN)) !== false) {
@@ -21,6 +22,8 @@ while (($line = fgets(STDIN)) !== false) {
             "cluster rollback" => $cluster->multi()->set($key, "text")->incr($key)->exec(),
             "cluster rollback of mset" => (new RedisCluster(null, [$seed]))->multi()->mset([$key => "text"])->incr($key)->exec(),
             "cluster long error" => $cluster->multi()->eval("error(string.rep('x', 9000))", [$key], 1)->get($key)->exec(),
+            "pipelined long error" => $connection->pipeline()->multi()->eval("error(string.rep('x', 900))", [$key], 1)->exec()->echo("next")->exec(),
+            "write" => $connection->incr($key),
             "transaction" => $connection->multi()->incr($key)->exec(),
             "cluster write" => $cluster->incr($key),
         }), "\n";
