@@ -199,8 +199,11 @@ func prepareMachine(options clusterUpOptions) (*localcluster.Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	if cluster.ClusterName != manifest.ClusterName || !slices.Equal(
-		localcluster.ListPeerAddresses(cluster.Processes...), localcluster.ListPeerAddresses(manifest.Processes...)) {
+	// A machine may gain nodes or a controller, and may lose a controller that has stopped.
+	isLost := func(p *localcluster.Process) bool {
+		return manifest.FindProcess(p.PeerAddress) == nil && (p.Kind == localcluster.KindNode || p.Machine != manifest.Processes[0].Machine || cluster.IsRunning(p))
+	}
+	if cluster.ClusterName != manifest.ClusterName || cluster.BasePort != manifest.BasePort || slices.ContainsFunc(cluster.Processes, isLost) {
 		return nil, fmt.Errorf("the cluster in %s has another name or other addresses than %s gives host %s",
 			cluster.Directory, options.topologyPath, options.machine)
 	}

@@ -22,7 +22,7 @@ func Execute(ctx context.Context, args []string, stdout, stderr io.Writer) int {
 		newBackupCommand(), NewBenchCommand(nil), newCancelCommand(), newCertsCommand(), newChaosCommand(),
 		newClusterCommand(), newControllerCommand(), newDemoCommand(), newEventsCommand(), newExportCommand(),
 		newForceRecoveryCommand(), newImportCommand(), newImportLimitCommand(), newMigrateCommand(), newMigrationsCommand(),
-		newNodeCommand(), newOKToStopCommand(), newRebalanceCommand(), newRecoverControllersCommand(), newReplicaCommand(),
+		newMachineCommand(), newNodeCommand(), newOKToStopCommand(), newRebalanceCommand(), newRecoverControllersCommand(), newReplicaCommand(),
 		newRestoreCommand(), newRouterCommand(), newSettingsCommand(), newShardCommand(), newStatusCommand(), newTopCommand(),
 		newTrustDisksCommand(), newUsersCommand(), newVerifyCommand(), newVersionCommand(),
 	)

@@ -14,7 +14,7 @@ import (
 func newSettingsCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "settings [flags] --seed HOST:PORT",
-		Short: "Show or change required watches, the limits of plans, replica repair and leader spreading",
+		Short: "Show or change required watches, the limits of plans, the repair and balancing of replicas, and leader spreading",
 	}
 	var given api.Settings
 	flags := cmd.Flags()
@@ -23,6 +23,7 @@ func newSettingsCommand() *cobra.Command {
 	flags.Var((*byteSize)(&given.MaxMoveBytes), "max-move-size", "size of one migration in a plan")
 	flags.DurationVar(&given.RepairDelay, "repair-delay", 0, "time until a spare replaces a dead replica; 0 disables repair")
 	flags.BoolVar(&given.IsSpreadingLeaders, "spread-leaders", false, "keep the number of leaders even over the machines")
+	balancesReplicas := flags.Bool("balance-replicas", false, "move replicas to machines whose spares have run for the repair delay")
 	var watchFlags requiredWatchFlags
 	watchFlags.addFlags(cmd)
 	return bindClusterAction(cmd, func(cmd *cobra.Command, client *admin.Client, _ []string) error {
@@ -32,6 +33,7 @@ func newSettingsCommand() *cobra.Command {
 			copyIfGiven(cmd, "max-move-size", &settings.MaxMoveBytes, given.MaxMoveBytes)
 			copyIfGiven(cmd, "repair-delay", &settings.RepairDelay, given.RepairDelay)
 			copyIfGiven(cmd, "spread-leaders", &settings.IsSpreadingLeaders, given.IsSpreadingLeaders)
+			copyIfGiven(cmd, "balance-replicas", &settings.IsReplicaBalancingOff, !*balancesReplicas)
 		})
 	})
 }
@@ -93,6 +95,7 @@ func editSettings(cmd *cobra.Command, client *admin.Client, watchFlags requiredW
 		fmt.Fprintf(w, "moves-per-shard\t%d\nmoves-per-machine\t%d\n", settings.MovesPerShard, settings.MovesPerMachine)
 		fmt.Fprintf(w, "max-move-size\t%s\n", (*byteSize)(&settings.MaxMoveBytes))
 		fmt.Fprintf(w, "repair-delay\t%s\nspread-leaders\t%t\n", settings.RepairDelay, settings.IsSpreadingLeaders)
+		fmt.Fprintf(w, "balance-replicas\t%t\n", !settings.IsReplicaBalancingOff)
 		fmt.Fprintf(w, "require-watch\t%q\n", patterns)
 	})
 }

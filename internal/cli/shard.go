@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"fmt"
 	"io"
+	"slices"
 	"strconv"
 
 	"github.com/spf13/cobra"
@@ -26,19 +27,53 @@ func newShardCommand() *cobra.Command {
 
 func newShardAddCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "add [--nodes A,B,C] --seed HOST:PORT",
-		Short: "Build a shard from three spares; 'slotkv rebalance' then gives it slots",
+		Use:   "add [--count N | --nodes A,B,C] --seed HOST:PORT",
+		Short: "Build shards from three spares each; 'slotkv rebalance' then gives them slots",
 	}
 	nodes := cmd.Flags().StringSlice("nodes", nil, "addresses of the spares (default: chosen by machine and zone)")
+	count := cmd.Flags().Int("count", 1, "number of shards; all are added, or none, and the JSON report is a list")
+	isDryRun := cmd.Flags().Bool("dry-run", false, "print the chosen spares without adding a shard")
 	allowsUnsafe := addUnsafePlacementFlag(cmd)
 	return bindClusterAction(cmd, func(cmd *cobra.Command, client *admin.Client, _ []string) error {
 		request := api.AddShardRequest{RequestID: rand.Text(), Nodes: *nodes, AllowsUnsafePlacement: *allowsUnsafe}
+		if cmd.Flags().Changed("count") || *isDryRun {
+			return addShards(cmd, client, api.AddShardsRequest{AddShardRequest: request, Count: *count, IsDryRun: *isDryRun})
+		}
 		shard, err := admin.CallController(cmd.Context(), client, api.AddShard, request)
 		if err != nil {
 			return err
 		}
 		return printSettledShard(cmd, client.WaitForShard, shard.ID)
 	})
+}
+
+func addShards(cmd *cobra.Command, client *admin.Client, request api.AddShardsRequest) error {
+	added, err := admin.CallController(cmd.Context(), client, api.AddShards, request)
+	if err != nil {
+		return err
+	}
+	if request.IsDryRun {
+		return printReport(cmd, added.Replicas, func(w io.Writer) {
+			fmt.Fprintln(w, "NEW SHARD\tNODE\tMACHINE\tZONE")
+			for index, replicas := range added.Replicas {
+				for _, node := range replicas {
+					fmt.Fprintf(w, "%d of %d\t%s\t%s\t%s\n", index+1, request.Count, node.ClientAddress, node.Machine, node.Zone)
+				}
+			}
+		})
+	}
+	var shards []api.ShardStatus
+	display := newProgressDisplay(cmd.ErrOrStderr())
+	_, err = client.WaitForStatus(cmd.Context(), func(status api.ClusterStatus) bool {
+		shards = slices.DeleteFunc(status.Shards, func(shard api.ShardStatus) bool { return !shard.IsServing || !slices.Contains(added.IDs, shard.ID) })
+		display.showTask("shards", "starting", float64(len(shards))/float64(request.Count), fmt.Sprintf("%d of %d serve", len(shards), request.Count))
+		return len(shards) == request.Count
+	})
+	display.close()
+	if err != nil {
+		return fmt.Errorf("stopped waiting, and the shards %v are added (see 'slotkv status'): %w", added.IDs, err)
+	}
+	return printReport(cmd, shards, func(w io.Writer) { writeShardReplicas(w, shards...) })
 }
 
 func addUnsafePlacementFlag(cmd *cobra.Command) *bool {
@@ -111,10 +146,14 @@ func printSettledShard(cmd *cobra.Command, waitForShard func(context.Context, ap
 	if err != nil {
 		return fmt.Errorf("stopped waiting, and the change of shard %d continues (see 'slotkv status'): %w", id, err)
 	}
-	return printReport(cmd, shard, func(w io.Writer) {
-		fmt.Fprintln(w, "SHARD\tNODE\tROLE\tMACHINE\tZONE")
+	return printReport(cmd, shard, func(w io.Writer) { writeShardReplicas(w, shard) })
+}
+
+func writeShardReplicas(w io.Writer, shards ...api.ShardStatus) {
+	fmt.Fprintln(w, "SHARD\tNODE\tROLE\tMACHINE\tZONE")
+	for _, shard := range shards {
 		for _, node := range shard.Replicas {
-			fmt.Fprintf(w, "%d\t%s\t%s\t%s\t%s\n", id, node.ClientAddress, node.Role, node.Machine, node.Zone)
+			fmt.Fprintf(w, "%d\t%s\t%s\t%s\t%s\n", shard.ID, node.ClientAddress, node.Role, node.Machine, node.Zone)
 		}
-	})
+	}
 }

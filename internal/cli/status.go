@@ -109,11 +109,16 @@ func writeStatus(w io.Writer, status api.ClusterStatus) {
 			controllers = append(controllers, controller.Address+" (leader)")
 		case controller.IsDown:
 			controllers = append(controllers, controller.Address+" (down)")
+		case controller.IsRetiring:
+			controllers = append(controllers, controller.Address+" (retiring)")
 		case !controller.IsVoter:
 			controllers = append(controllers, controller.Address+" (learner)")
 		default:
 			controllers = append(controllers, controller.Address)
 		}
+	}
+	for _, address := range status.StandbyControllers {
+		controllers = append(controllers, address+" (standby)")
 	}
 	for _, spare := range status.Spares {
 		spares = append(spares, formatNode(spare))

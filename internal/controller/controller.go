@@ -17,6 +17,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/slotkv/slotkv/internal/controller/addresslist"
 	"github.com/slotkv/slotkv/internal/controller/clusterstate"
 	"github.com/slotkv/slotkv/internal/raft/replica"
 	"github.com/slotkv/slotkv/internal/rpc/api"
@@ -40,8 +41,10 @@ type Config struct {
 	Directory string
 	// Endpoint is served and closed by the caller.
 	Endpoint *transport.Endpoint
-	// Controllers are the peer addresses of all replicas, this one included.
+	// Controllers are the configured peer addresses, this one included. They form a new group.
 	Controllers []string
+	// AddressList starts as Controllers, and follows the group.
+	AddressList *addresslist.List
 	// ShardCount is the number of shards that form a new cluster. An existing cluster ignores it.
 	ShardCount int
 	Logger     *slog.Logger
@@ -106,6 +109,7 @@ func Run(ctx context.Context, config Config) error {
 	var group errgroup.Group
 	group.Go(func() error { return machine.runCheckpoints(ctx) })
 	group.Go(func() error { return c.runLeaderTerms(ctx) })
+	group.Go(func() error { return c.followGroup(ctx) })
 	return group.Wait()
 }
 

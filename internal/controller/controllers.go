@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/concurrent"
@@ -12,14 +13,22 @@ import (
 	"github.com/slotkv/slotkv/internal/rpc/api"
 )
 
-// controllerGroup observes the Raft group of the controllers.
+// controllerGroup observes the Raft group of the controllers, and replaces its members.
 type controllerGroup struct {
 	*term
+
+	standbyMutex sync.Mutex
+	// announcedAt maps the address of a standby to its last announcement.
+	announcedAt map[string]time.Time
+
+	// replacementMutex serializes the replacements, and guards replacedAt.
+	replacementMutex sync.Mutex
+	replacedAt       time.Time
 }
 
 // observeControllers does for the controllers what heartbeats do for nodes, and records this leader's election.
 func (g *controllerGroup) observeControllers(ctx context.Context) error {
-	answers := health.AskMembers(ctx, g.config.Endpoint, g.config.Controllers, api.HealthRequest{})
+	answers := health.AskMembers(ctx, g.config.Endpoint, listMemberAddresses(g.replica.GetStatus()), api.HealthRequest{})
 	g.controllerHealth.Store(&answers)
 	if g.staleness.Load() != nil {
 		return nil
@@ -29,6 +38,7 @@ func (g *controllerGroup) observeControllers(ctx context.Context) error {
 		controller := clusterstate.Controller{Address: status.Address, IsDown: status.IsDown}
 		if answer := answers[status.Address]; answer != nil {
 			controller.ProcessIdentity = answer.Process.ProcessIdentity
+			controller.Machine, controller.Zone = answer.Process.Machine, answer.Process.Zone
 		}
 		if status.IsLeader {
 			controller.LeaderTerm = g.leaderTerm.GetTerm()
@@ -46,16 +56,11 @@ func (g *controllerGroup) observeControllers(ctx context.Context) error {
 
 // listControllers includes a controller that the Raft group has removed while it rejoins, and a member that the configuration omits.
 func (g *controllerGroup) listControllers() (controllers []api.ControllerStatus) {
-	members, answers := g.replica.GetStatus().Members, *g.controllerHealth.Load()
-	addresses := slices.Clone(g.config.Controllers)
-	for _, member := range members {
-		if !slices.Contains(addresses, member.Address) {
-			addresses = append(addresses, member.Address)
-		}
-	}
-	for _, address := range addresses {
+	group, answers := g.replica.GetStatus(), *g.controllerHealth.Load()
+	for _, address := range listMemberAddresses(group) {
 		status := api.ControllerStatus{Address: address, IsLeader: address == g.config.Endpoint.GetAddress(), IsDown: true}
-		for _, member := range members {
+		status.IsRetiring = !slices.Contains(group.Addresses, address)
+		for _, member := range group.Members {
 			if member.Address == address {
 				status.IsVoter, status.IsDown = member.IsVoter, !member.IsActive && !status.IsLeader
 			}
@@ -71,7 +76,7 @@ func (g *controllerGroup) listControllers() (controllers []api.ControllerStatus)
 
 // recordLeaderlessTime explains a gap in the history that is longer than an election. This leader may have been down meanwhile.
 func (g *controllerGroup) recordLeaderlessTime(ctx context.Context) {
-	durations := concurrent.Map(g.config.Controllers, maxConcurrentCalls, func(address string) time.Duration {
+	durations := concurrent.Map(listMemberAddresses(g.replica.GetStatus()), maxConcurrentCalls, func(address string) time.Duration {
 		ctx, cancel := context.WithTimeout(ctx, failureCheckInterval)
 		defer cancel()
 		duration, _ := api.GetLeaderlessTime.Call(ctx, g.config.Endpoint, address, api.Empty{}) // An error leaves 0.
@@ -89,13 +94,14 @@ func (g *controllerGroup) recordLeaderlessTime(ctx context.Context) {
 	}
 }
 
-// announceLeadership takes a term of 0 when the leadership has ended.
-func (s *sessionServer) announceLeadership(term uint64, silentControllers []string) {
-	line := string(encodeLine(api.ControllerMessage{LeaderTerm: &term, SilentControllers: silentControllers}))
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if line != s.announcement {
-		close(s.announced)
-		s.announcement, s.announced = line, make(chan struct{})
+func (g *controllerGroup) announceLeadership(context.Context) error {
+	var silentControllers []string
+	for _, controller := range g.listControllers() {
+		if controller.IsDown {
+			silentControllers = append(silentControllers, controller.Address)
+		}
 	}
+	g.changedAddresses.Store(new(g.listChangedAddresses()))
+	g.sessions.announceLeadership(g.leaderTerm.GetTerm(), silentControllers)
+	return nil
 }

@@ -75,7 +75,7 @@ func (r *nodeRegistry) receiveHeartbeat(ctx context.Context, heartbeat api.Heart
 		return reply, err
 	}
 	changes, err := readState(r, func(state *clusterstate.State) (heartbeatChanges, error) {
-		reply.MapVersion = state.Version
+		reply.MapVersion, reply.Controllers = state.Version, *r.changedAddresses.Load()
 		r.recordLag(state, heartbeat, time.Now())
 		r.recordUnreleasedReplica(state, heartbeat, time.Now())
 		return interpretHeartbeat(state, heartbeat)

@@ -23,6 +23,7 @@ type leader struct {
 	rebuilder  *stateRebuilder
 	migrations *migrationCoordinator
 	placer     *replicaPlacer
+	machines   *machineOperator
 	stops      *stopCoordinator
 	catalog    *catalogDistributor
 
@@ -37,11 +38,12 @@ type leader struct {
 
 func newLeader(c *controller, leaderTerm *replica.LeaderTerm) *leader {
 	t := &term{controller: c, leaderTerm: leaderTerm, startedAt: time.Now(), heartbeats: newHeartbeatTable(time.Now())}
+	t.changedAddresses.Store(new([]string))
 	t.controllerHealth.Store(&health.Answers{})
 	l := &leader{
 		term:       t,
 		nodes:      &nodeRegistry{term: t, observations: newObservationQueue()},
-		group:      &controllerGroup{term: t},
+		group:      &controllerGroup{term: t, announcedAt: map[string]time.Time{}},
 		rebuilder:  &stateRebuilder{term: t},
 		migrations: &migrationCoordinator{term: t, drivers: &driverTable{drivers: map[api.Epoch]*driver{}}},
 		stops:      &stopCoordinator{term: t, stopGrantedAt: map[string]time.Time{}},
@@ -49,22 +51,26 @@ func newLeader(c *controller, leaderTerm *replica.LeaderTerm) *leader {
 	}
 	l.failures = &failureDetector{term: t, nodes: l.nodes}
 	l.placer = &replicaPlacer{term: t, nodes: l.nodes, stops: l.stops}
+	mover := &replicaMover{replicaPlacer: l.placer}
+	l.machines = &machineOperator{term: t, mover: mover, group: l.group}
 	c.machine.read(func(state *clusterstate.State) {
 		l.outages.inheritState(state, l.startedAt)
 		l.failures.availability = outage.NewAvailability(state.Events)
 	})
 	l.periodicTasks = []periodicTask{
-		{name: "announce the leadership", interval: failureCheckInterval, run: l.announceLeadership},
+		{name: "announce the leadership", interval: failureCheckInterval, run: l.group.announceLeadership},
 		{name: "observe the controllers", interval: api.FollowerHeartbeatInterval, run: l.group.observeControllers},
+		{name: "replace controllers", interval: time.Second, run: l.group.replaceDueControllers},
 		{name: "observe the warnings", interval: warningCheckInterval, run: l.observeWarnings},
 		{name: "rebuild the state", interval: rebuildCheckInterval, run: l.rebuilder.rebuildState},
 		{name: "detect failures", interval: failureCheckInterval, run: l.failures.detectFailures},
 		{name: "drive migrations", interval: time.Second, committed: make(chan struct{}, 1), run: l.migrations.startDrivers},
 		{name: "start moves", interval: reactionInterval, committed: make(chan struct{}, 1), run: l.startMoves},
 		{name: "rebalance automatically", interval: reactionInterval, run: (&autoRebalancer{leader: l}).runOnce},
-		{name: "repair replicas", interval: time.Second, run: (&repairer{replicaPlacer: l.placer}).runOnce},
+		{name: "move replicas", interval: moveInterval, run: mover.startMoves},
 		{name: "distribute the catalog", interval: catalogRoundInterval, run: l.catalog.distributeCatalog},
 		{name: "expire stop reservations", interval: time.Second, run: l.stops.expireStopReservations},
+		{name: "drain leaders", interval: moveInterval, run: l.drainLeaders},
 		{name: "spread leaders", interval: spreadInterval, run: l.spreadLeaders},
 		{name: "replace silent leaders", interval: time.Second, run: l.replaceSilentLeaders},
 	}

@@ -131,7 +131,7 @@ func (l *leader) canLead(node *clusterstate.Node) bool {
 
 // listLeaderships offers no candidates for a shard that is busy or was changed recently.
 func (l *leader) listLeaderships(state *clusterstate.State, now time.Time) (leaderships []rebalance.Leadership) {
-	migratingShards := state.ListMigratingShards()
+	migratingShards, isDraining := state.ListMigratingShards(), state.ListDrainingNodes()
 	for _, shard := range state.ListShards() {
 		report := l.heartbeats.getLeaderReport(shard, now)
 		if report == nil {
@@ -142,7 +142,7 @@ func (l *leader) listLeaderships(state *clusterstate.State, now time.Time) (lead
 		isCoolingDown := wasTransferred && now.Sub(transferredAt.(time.Time)) < transferCooldown
 		if !isCoolingDown && !migratingShards[shard.ID] && len(shard.Retiring) == 0 {
 			for _, address := range shard.Replicas {
-				if node := state.Nodes[address]; slices.Contains(report.Candidates, address) && l.canLead(node) {
+				if node := state.Nodes[address]; slices.Contains(report.Candidates, address) && l.canLead(node) && !isDraining[address] {
 					leadership.Candidates = append(leadership.Candidates, node.ResolveLabels())
 				}
 			}

@@ -35,6 +35,27 @@ func (p *replicaPlacer) addShard(ctx context.Context, request api.AddShardReques
 	})
 }
 
+func (p *replicaPlacer) addShards(ctx context.Context, request api.AddShardsRequest) (added api.AddedShards, _ error) {
+	if err := cmp.Or(p.checkMachineOperations(), p.awaitSpareLiveness(ctx)); err != nil {
+		return added, err
+	}
+	faults := p.confirmSpareFaults(ctx, "")
+	defer p.lockReservations(faults)()
+	template := clusterstate.AddShard{Nodes: request.Nodes, UnusableSpares: faults.listUnusable()}
+	ids, err := p.commitPlacement(ctx, request.RequestID, template, faults, func(state *clusterstate.State) (clusterstate.Command, error) {
+		shards, err := state.PlaceShards(template, request.Count, request.AllowsUnsafePlacement)
+		if request.IsDryRun {
+			added.Replicas = shards
+			return nil, err
+		}
+		return clusterstate.NewAddShards(shards), err
+	})
+	for _, id := range ids {
+		added.IDs = append(added.IDs, api.ShardID(id))
+	}
+	return added, err
+}
+
 func (p *replicaPlacer) supportsFailureDomains() bool {
 	return p.replica.GetClusterVersion().Supports(clusterversion.FailureDomains)
 }
@@ -71,7 +92,7 @@ func (p *replicaPlacer) replaceReplica(ctx context.Context, request api.ReplaceR
 		p.addDiskFaults(faults, storedBytes)
 	}
 	defer p.lockReservations(faults)()
-	command := p.newReplacement(request.Node, request.Spare, faults)
+	command := p.newReplacement(request.Node, request.Spare, api.ReasonOperator, faults)
 	return p.commitShardChange(ctx, request.RequestID, command, faults, func(state *clusterstate.State) (clusterstate.Command, error) {
 		placed, err := command.Place(state, request.AllowsUnsafePlacement)
 		return placed, cmp.Or(err, p.checkShardLeader(state, request.Node))
@@ -103,15 +124,17 @@ func (p *replicaPlacer) awaitSpareLiveness(ctx context.Context) error {
 	return nil
 }
 
-// commitShardChange commits command as placeCommand completes it, unless an earlier attempt of requestID has applied.
-func (p *replicaPlacer) commitShardChange(
-	ctx context.Context, requestID string, command clusterstate.Command, faults spareFaults,
+// commitPlacement commits the result of placeCommand, unless that is nil or an earlier attempt of requestID has applied.
+// template is the command without its spares.
+func (p *replicaPlacer) commitPlacement(
+	ctx context.Context, requestID string, template clusterstate.Command, faults spareFaults,
 	placeCommand func(*clusterstate.State) (clusterstate.Command, error),
-) (api.ShardRecord, error) {
+) (shardIDs []uint64, _ error) {
 	// A state that is behind the cluster must not decide a refusal either.
-	if err := p.checkCommand(ctx, command); err != nil {
-		return api.ShardRecord{}, err
+	if err := p.checkCommand(ctx, template); err != nil {
+		return nil, err
 	}
+	var command clusterstate.Command
 	ids, err := queryState(ctx, p, func(state *clusterstate.State) (_ []uint64, err error) {
 		if ids, isApplied := state.FindReceipt(requestID); isApplied {
 			return ids, nil
@@ -122,8 +145,17 @@ func (p *replicaPlacer) commitShardChange(
 	if err == nil && command != nil {
 		ids, err = p.commit(ctx, requestID, command)
 	}
+	return ids, p.explainRefusal(err, faults)
+}
+
+// commitShardChange is commitPlacement for one shard, which it returns.
+func (p *replicaPlacer) commitShardChange(
+	ctx context.Context, requestID string, template clusterstate.Command, faults spareFaults,
+	placeCommand func(*clusterstate.State) (clusterstate.Command, error),
+) (api.ShardRecord, error) {
+	ids, err := p.commitPlacement(ctx, requestID, template, faults, placeCommand)
 	if err != nil {
-		return api.ShardRecord{}, p.explainRefusal(err, faults)
+		return api.ShardRecord{}, err
 	}
 	return p.getShardRecord(api.ShardID(ids[0]))
 }
@@ -148,8 +180,10 @@ func (p *replicaPlacer) forgetNode(ctx context.Context, request api.ForgetNodeRe
 	return api.Empty{}, err
 }
 
-func (p *replicaPlacer) newReplacement(address, spare string, faults spareFaults) clusterstate.ReplaceReplica {
-	command := clusterstate.ReplaceReplica{Node: address, Spare: spare, UnusableSpares: faults.listUnusable(), IsPlaced: p.supportsFailureDomains()}
+func (p *replicaPlacer) newReplacement(address, spare string, reason api.MoveReason, faults spareFaults) clusterstate.ReplaceReplica {
+	command := clusterstate.ReplaceReplica{
+		Node: address, Spare: spare, Reason: reason, UnusableSpares: faults.listUnusable(), IsPlaced: p.supportsFailureDomains(),
+	}
 	p.machine.read(func(state *clusterstate.State) {
 		if node, err := state.FindNode(address); err == nil && node.Shard != nil {
 			report := p.heartbeats.getLeaderReport(state.Shards[*node.Shard], time.Now())

@@ -47,6 +47,15 @@ func (c *controller) registerMethods() {
 	handleOnJob(c, api.RequestRebuild, getRebuilder, (*stateRebuilder).serveRebuildRequest)
 	handleOnJob(c, api.AdoptCluster, getRebuilder, (*stateRebuilder).adoptCluster)
 	handleOnJob(c, api.ForgetNode, getPlacer, (*replicaPlacer).forgetNode)
+	handleOnJob(c, api.AddShards, getPlacer, (*replicaPlacer).addShards)
+	handleOnJob(c, api.GetPlacement, getMachines, (*machineOperator).getPlacement)
+	handleOnJob(c, api.DrainMachines, getMachines, (*machineOperator).drainMachines)
+	handleOnJob(c, api.UndrainMachines, getMachines, (*machineOperator).undrainMachines)
+	handleOnJob(c, api.ForgetMachines, getMachines, (*machineOperator).forgetMachines)
+	handleOnJob(c, api.BalanceReplicas, getMachines, (*machineOperator).balanceReplicas)
+	handleOnJob(c, api.ReplaceController, getGroup, (*controllerGroup).replaceController)
+	handleOnJob(c, api.ListControllers, getGroup, (*controllerGroup).listAddresses)
+	handleOnJob(c, api.AnnounceStandby, getGroup, (*controllerGroup).receiveAnnouncement)
 	handleOnLeader(c, api.TransferLeadership, (*leader).transferLeadership)
 }
 
@@ -76,5 +85,7 @@ func getNodes(l *leader) *nodeRegistry              { return l.nodes }
 func getRebuilder(l *leader) *stateRebuilder        { return l.rebuilder }
 func getMigrations(l *leader) *migrationCoordinator { return l.migrations }
 func getPlacer(l *leader) *replicaPlacer            { return l.placer }
+func getGroup(l *leader) *controllerGroup           { return l.group }
+func getMachines(l *leader) *machineOperator        { return l.machines }
 func getStops(l *leader) *stopCoordinator           { return l.stops }
 func getCatalog(l *leader) *catalogDistributor      { return l.catalog }

@@ -184,6 +184,9 @@ func (l *leader) updateSettings(ctx context.Context, request api.UpdateSettingsR
 	if err != nil {
 		return current, err
 	}
+	if err := l.checkMachineOperations(); err != nil && request.IsReplicaBalancingOff {
+		return current, err
+	}
 	// A resent request finds its own result.
 	if request.Previous != nil && current != *request.Previous && current != request.Settings {
 		return current, clusterstate.Refusef("another command has changed the settings meanwhile; repeat this one")

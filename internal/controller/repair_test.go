@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/slotkv/slotkv/internal/controller/clusterstate"
+	"github.com/slotkv/slotkv/internal/controller/placement"
 	"github.com/slotkv/slotkv/internal/raft/replica/replicatest"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/rpc/transport/transporttest"
@@ -15,7 +16,7 @@ import (
 
 // repairTest has one shard, whose first replica leads.
 type repairTest struct {
-	*repairer
+	*replicaMover
 	leader   *leader
 	t        *testing.T
 	replicas []string
@@ -24,7 +25,7 @@ type repairTest struct {
 // startRepairTest puts the replicas on the machines a, b and c.
 func startRepairTest(t *testing.T, zones ...string) *repairTest {
 	l, _ := startControllers(t)
-	r := &repairTest{repairer: &repairer{replicaPlacer: l.placer}, leader: l, t: t}
+	r := &repairTest{replicaMover: &replicaMover{replicaPlacer: l.placer}, leader: l, t: t}
 	for index, machine := range []string{"a", "b", "c"} {
 		r.replicas = append(r.replicas, r.registerNode(machine, zones[index], new(api.ShardID(0)), true))
 	}
@@ -47,7 +48,7 @@ func (r *repairTest) registerNode(machine, zone string, shard *api.ShardID, isRe
 func (r *repairTest) runRepair() []string {
 	report := api.ReplicaReport{Leader: r.replicas[0], Term: 1, Leadership: &api.LeaderReport{Voters: r.replicas}}
 	r.heartbeats.record(api.Heartbeat{PeerAddress: r.replicas[0], Replica: &report}, time.Now())
-	require.NoError(r.t, r.runOnce(r.t.Context()))
+	require.NoError(r.t, r.startMoves(r.t.Context()))
 	shard, err := r.getShardRecord(0)
 	require.NoError(r.t, err)
 	return shard.Replicas
@@ -79,7 +80,10 @@ func TestUnsafePlacementIsRepairedAfterTheRepairDelay(t *testing.T) {
 	spare := r.registerNode("d", "z", nil, true)
 	require.ElementsMatch(t, r.replicas, r.runRepair())
 	require.Equal(t, []string{"shard 0 has 2 of 3 replicas in zone x"}, r.listPlacementWarnings())
-	r.improvableSince[0] = r.improvableSince[0].Add(-time.Hour)
+	r.delays = placement.Delays{}
+	r.machine.read(func(state *clusterstate.State) {
+		r.delays.MarkCluster(r.describeCluster(state, time.Now()), state.Settings.RepairDelay, time.Now().Add(-time.Hour))
+	})
 	replicatest.WaitUntil(t, "the spare is chosen", func() bool { return r.runRepair()[2] == spare })
 	require.Empty(t, r.listPlacementWarnings())
 }

@@ -34,6 +34,17 @@ type sessionServer struct {
 	announced    chan struct{}
 }
 
+// announceLeadership takes a term of 0 when the leadership has ended.
+func (s *sessionServer) announceLeadership(term uint64, silentControllers []string) {
+	line := string(encodeLine(api.ControllerMessage{LeaderTerm: &term, SilentControllers: silentControllers}))
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if line != s.announcement {
+		close(s.announced)
+		s.announcement, s.announced = line, make(chan struct{})
+	}
+}
+
 func (s *sessionServer) pushAnnouncements(ctx context.Context, connection net.Conn) {
 	for {
 		s.feed.nodeTraffic.YieldProcessor()
@@ -49,17 +60,6 @@ func (s *sessionServer) pushAnnouncements(ctx context.Context, connection net.Co
 			return
 		}
 	}
-}
-
-func (l *leader) announceLeadership(context.Context) error {
-	var silentControllers []string
-	for _, controller := range l.group.listControllers() {
-		if controller.IsDown {
-			silentControllers = append(silentControllers, controller.Address)
-		}
-	}
-	l.sessions.announceLeadership(l.leaderTerm.GetTerm(), silentControllers)
-	return nil
 }
 
 func (s *sessionServer) serveSession(ctx context.Context, connection net.Conn) {

@@ -5,13 +5,13 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
 
 	"github.com/slotkv/slotkv/internal/controller/clusterstate"
 	"github.com/slotkv/slotkv/internal/controller/health"
+	"github.com/slotkv/slotkv/internal/controller/placement"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 )
@@ -24,10 +24,6 @@ type spareFaults map[string]string
 
 func (f spareFaults) listUnusable() []string {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(f)), func(address string) bool { return f[address] == "" })
-}
-
-func (f spareFaults) listUsable() []string {
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(f)), func(address string) bool { return f[address] != "" })
 }
 
 func (p *replicaPlacer) listRunningSpares() (addresses []string) {
@@ -88,10 +84,16 @@ func (p *replicaPlacer) probeSpares(ctx context.Context, spares []string, shardL
 }
 
 // lockReservations marks the spares whose stop is reserved, because the check of that stop has not counted them as
-// members of any shard. No stop is reserved until unlock, which must follow the commit of the chosen spares.
+// members of any shard. It also marks the draining ones. No stop is reserved and no drain starts until unlock,
+// which must follow the commit of the chosen spares.
 func (p *replicaPlacer) lockReservations(faults spareFaults) (unlock func()) {
 	p.stops.reservationMutex.Lock()
 	p.machine.read(func(state *clusterstate.State) {
+		for address, isDraining := range state.ListDrainingNodes() {
+			if isDraining && state.Nodes[address].IsSpare() {
+				faults[address] = "is on a draining machine"
+			}
+		}
 		for address := range state.StopReservations {
 			if node := state.Nodes[address]; node != nil && node.IsSpare() && state.IsStopReserved(address, time.Now()) {
 				faults[address] = "is reserved for a stop"
@@ -103,8 +105,7 @@ func (p *replicaPlacer) lockReservations(faults spareFaults) (unlock func()) {
 
 // addDiskFaults marks the spares whose free space is below storedBytes and the part of the reserve that a copy leaves free.
 func (p *replicaPlacer) addDiskFaults(faults spareFaults, storedBytes int64) {
-	const emptyReplicaBytes = 16 << 20
-	requiredBytes := storedBytes + storedBytes/8 + emptyReplicaBytes
+	requiredBytes := placement.ComputeRequiredBytes(storedBytes)
 	for address, fault := range faults {
 		if freeBytes := p.heartbeats.get(address).DiskFreeBytes; fault == "" && freeBytes != nil && *freeBytes < requiredBytes {
 			faults[address] = fmt.Sprintf("has %s of free disk space, expected %s", humanize.Bytes(uint64(*freeBytes)), humanize.Bytes(uint64(requiredBytes)))
@@ -132,5 +133,5 @@ func (p *replicaPlacer) explainRefusal(err error, faults spareFaults) error {
 	if len(reasons) == 0 || !transport.HasCode(err, api.CodeRefused) {
 		return err
 	}
-	return clusterstate.Refusef("%v: %s", err, strings.Join(reasons, ", "))
+	return clusterstate.Refusef("%v: %s", err, summarizeAddresses(reasons))
 }

@@ -62,7 +62,7 @@ func TestRepairAndReplacementSkipUnusableSpares(t *testing.T) {
 		var shard api.ShardRecord
 		replicatest.WaitUntil(t, "a spare is chosen", func() bool {
 			if isAutomatic {
-				_ = (&repairer{replicaPlacer: l.placer}).runOnce(t.Context())
+				_ = l.machines.mover.startMoves(t.Context())
 			} else {
 				_, _ = l.placer.replaceReplica(t.Context(), api.ReplaceReplicaRequest{Node: replicas[2]})
 			}
@@ -99,7 +99,9 @@ func TestSpareJoinsNoShardBetweenTheCheckAndTheGrantOfItsStop(t *testing.T) {
 		"replacement": func(ctx context.Context, l *leader, deadNode string) {
 			_, _ = l.placer.replaceReplica(ctx, api.ReplaceReplicaRequest{Node: deadNode})
 		},
-		"repair": func(ctx context.Context, l *leader, _ string) { _ = (&repairer{replicaPlacer: l.placer}).runOnce(ctx) },
+		"repair": func(ctx context.Context, l *leader, _ string) {
+			_ = l.machines.mover.startMoves(ctx)
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			l, _ := startControllers(t)

@@ -25,9 +25,13 @@ func (l *leader) getStatus(ctx context.Context, _ api.Empty) (api.ClusterStatus,
 
 func (l *leader) newStatusQuery() func(*clusterstate.State) (api.ClusterStatus, error) {
 	controllers, clusterVersion := l.group.listControllers(), l.replica.GetClusterVersion()
+	standbys := l.group.listStandbys()
 	return func(state *clusterstate.State) (api.ClusterStatus, error) {
 		status := l.describeCluster(state, controllers, time.Now())
 		status.ControllerClusterVersion, status.CatalogVersion = clusterVersion, state.Catalog.GetVersion()
+		status.StandbyControllers = slices.DeleteFunc(slices.Clone(standbys), func(address string) bool {
+			return state.RetiredControllers[address] != ""
+		})
 		return status, nil
 	}
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/slotkv/slotkv/internal/controller/clusterstate"
 	"github.com/slotkv/slotkv/internal/controller/health"
+	"github.com/slotkv/slotkv/internal/raft/replica"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 )
 
@@ -35,10 +36,11 @@ func (s *stopCoordinator) findStopObstacles(ctx context.Context, request api.Res
 	if err := s.staleness.Load().newError(); err != nil {
 		return verdict, err
 	}
+	controllers := s.replica.GetStatus()
 	groups, err := queryState(ctx, s, func(state *clusterstate.State) ([]health.Group, error) {
-		selected, err := s.selectProcesses(state, request.StopRequest)
+		selected, err := s.selectProcesses(state, listMemberAddresses(controllers), request.StopRequest)
 		verdict.Processes = slices.Sorted(maps.Values(selected))
-		return listAffectedGroups(state, s.config.Controllers, selected, request, time.Now()), err
+		return listAffectedGroups(state, controllers, selected, request, time.Now()), err
 	})
 	if err != nil {
 		return verdict, err
@@ -62,8 +64,8 @@ func (s *stopCoordinator) findStopObstacles(ctx context.Context, request api.Res
 }
 
 // selectProcesses maps the peer address of each process in request to the address that the status shows.
-func (s *stopCoordinator) selectProcesses(state *clusterstate.State, request api.StopRequest) (map[string]string, error) {
-	selected, controllers := map[string]string{}, s.config.Controllers
+func (s *stopCoordinator) selectProcesses(state *clusterstate.State, controllers []string, request api.StopRequest) (map[string]string, error) {
+	selected := map[string]string{}
 	for _, address := range request.Addresses {
 		if node, err := state.FindNode(address); err == nil {
 			selected[node.PeerAddress] = node.ClientAddress
@@ -132,7 +134,7 @@ func getHost(address string) string {
 	return strings.ToLower(host)
 }
 
-func listAffectedGroups(state *clusterstate.State, controllers []string, selected map[string]string, request api.ReserveStopRequest, now time.Time) (groups []health.Group) {
+func listAffectedGroups(state *clusterstate.State, controllers replica.Status, selected map[string]string, request api.ReserveStopRequest, now time.Time) (groups []health.Group) {
 	addGroup := func(name string, size int, members, retiring []string) {
 		group := health.Group{Name: name, Size: size, Names: map[string]string{}, IsStopping: map[string]bool{}, IsReserved: map[string]bool{}}
 		group.IsReserving, group.IsRetiring = request.Duration > 0, map[string]bool{}
@@ -147,7 +149,9 @@ func listAffectedGroups(state *clusterstate.State, controllers []string, selecte
 			groups = append(groups, group)
 		}
 	}
-	addGroup("the group of controllers", len(controllers), controllers, nil)
+	members := listMemberAddresses(controllers)
+	retiring := slices.DeleteFunc(slices.Clone(members), func(address string) bool { return slices.Contains(controllers.Addresses, address) })
+	addGroup("the group of controllers", len(controllers.Addresses), members, retiring)
 	for _, shard := range state.ListShards() {
 		addGroup(fmt.Sprint("shard ", shard.ID), api.ReplicaCount, shard.ListPeers(), shard.Retiring)
 	}

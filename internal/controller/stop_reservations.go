@@ -28,8 +28,9 @@ func (s *stopCoordinator) reserveStop(ctx context.Context, request api.ReserveSt
 	if err != nil || len(verdict.Obstacles) > 0 {
 		return verdict, err
 	}
+	controllers := listMemberAddresses(s.replica.GetStatus())
 	selected, err := readState(s, func(state *clusterstate.State) (map[string]string, error) {
-		return s.selectProcesses(state, request.StopRequest)
+		return s.selectProcesses(state, controllers, request.StopRequest)
 	})
 	if err != nil {
 		return verdict, err

@@ -24,6 +24,8 @@ type term struct {
 	outages    outageMonitor
 	// controllerHealth holds the latest answers of the controllers.
 	controllerHealth atomic.Pointer[health.Answers]
+	// changedAddresses is a recent result of listChangedAddresses.
+	changedAddresses atomic.Pointer[[]string]
 	// staleness is nil unless the state is known to be behind the cluster.
 	staleness atomic.Pointer[staleness]
 	// rebuildReasons is the set of reasons of requestRebuildOnce.

@@ -42,7 +42,8 @@ func RunController(ctx context.Context, config ControllerConfig) error {
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(p.servePeers)
-	monitor := controllerMonitor{endpoint: p.endpoint, controllers: p.endpoint.NewGroup(config.Controllers)}
+	group.Go(func() error { return p.controllerList.SaveChanges(ctx) })
+	monitor := controllerMonitor{endpoint: p.endpoint, controllers: p.controllerList.GetGroup()}
 	group.Go(func() error {
 		return p.serveMonitoring(ctx, monitor, monitor.newStatusPage(config.ClusterName))
 	})
@@ -55,6 +56,7 @@ func RunController(ctx context.Context, config ControllerConfig) error {
 			Directory:   config.Directory,
 			Endpoint:    p.endpoint,
 			Controllers: config.Controllers,
+			AddressList: p.controllerList,
 			ShardCount:  config.ShardCount,
 			Logger:      config.Logger,
 			OnFatal:     p.exitOnFault,

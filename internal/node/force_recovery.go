@@ -31,8 +31,8 @@ var errMapMayBeStale = errors.New("the survivor may have missed a migration, and
 // forceRecovery also relays to controllers, because the CLI reaches only client ports.
 func (h *shardHost) forceRecovery(ctx context.Context, request api.ForceRecoveryRequest) (api.ForceRecoveryResponse, error) {
 	if request.Controller != "" {
-		if !slices.Contains(h.config.Controllers, request.Controller) {
-			return api.ForceRecoveryResponse{}, fmt.Errorf("%s is not among the controllers %v", request.Controller, h.config.Controllers)
+		if controllers := h.controllerList.GetAddresses(); !slices.Contains(controllers, request.Controller) {
+			return api.ForceRecoveryResponse{}, fmt.Errorf("%s is not among the controllers %v", request.Controller, controllers)
 		}
 		status, err := replica.GetForceRecoveryMethod(controller.GroupName).Call(ctx, h.endpoint, request.Controller, struct{}{})
 		return api.ForceRecoveryResponse{Replica: request.Controller, LastIndex: status.LastIndex}, err

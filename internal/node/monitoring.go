@@ -130,7 +130,7 @@ func (m controllerMonitor) newStatusPage(clusterName string) http.Handler {
 // describeController adds the URL of the status page, with the advertised host in place of a wildcard.
 func (p *process) describeController() api.ProcessReport {
 	report := p.describeProcess()
-	report.Machine, report.Zone = p.config.Machine, p.config.Zone
+	report.Machine, report.Zone, report.Controllers = p.config.Machine, p.config.Zone, p.config.Controllers
 	if p.httpListener != nil {
 		host, _, _ := net.SplitHostPort(p.config.HTTPListen) // The listener has accepted the address.
 		if host == "" || net.ParseIP(host).IsUnspecified() {

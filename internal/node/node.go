@@ -101,7 +101,7 @@ func Run(ctx context.Context, config Config) error {
 		memoryBytes:      config.MemoryBytes,
 		diskReserveBytes: config.DiskReserveBytes,
 		scriptTimeLimit:  config.ScriptTimeLimit,
-		controllers:      p.endpoint.NewGroup(config.Controllers),
+		controllers:      p.controllerList.GetGroup(),
 		view: topology.NewView(api.NodeIdentity{
 			PeerAddress: p.endpoint.GetAddress(), ClientAddress: config.Advertise, Machine: config.Machine, Zone: config.Zone,
 		}),
@@ -136,6 +136,7 @@ func Run(ctx context.Context, config Config) error {
 	defer stop()
 	group, running := errgroup.WithContext(running)
 	group.Go(p.servePeers)
+	group.Go(func() error { return p.controllerList.SaveChanges(running) })
 	go maintainTimerSlack(running, config.Logger)
 	go releaseIdleMemory(running)
 	go shrinkCacheForConnections(running, clients, host.getShard)
@@ -156,7 +157,7 @@ func Run(ctx context.Context, config Config) error {
 		err := controllerclient.Run(running, controllerclient.Config{
 			Directory:       config.Directory,
 			Endpoint:        p.endpoint,
-			Controllers:     config.Controllers,
+			Controllers:     p.controllerList,
 			ClusterName:     config.ClusterName,
 			Shard:           config.Shard,
 			IsSpareIfFormed: config.IsSpareIfFormed,

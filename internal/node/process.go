@@ -20,6 +20,7 @@ import (
 	"github.com/gofrs/flock"
 
 	"github.com/slotkv/slotkv/internal/base/buildinfo"
+	"github.com/slotkv/slotkv/internal/controller/addresslist"
 	"github.com/slotkv/slotkv/internal/raft/core"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
@@ -49,10 +50,11 @@ type process struct {
 	config   ProcessConfig
 	identity api.ProcessIdentity
 	// shutdown ends when the process is asked to stop.
-	shutdown     context.Context
-	credentials  auth.ServerCredentials
-	endpoint     *transport.Endpoint
-	peerListener net.Listener
+	shutdown       context.Context
+	credentials    auth.ServerCredentials
+	endpoint       *transport.Endpoint
+	controllerList *addresslist.List
+	peerListener   net.Listener
 	// httpListener is nil if ProcessConfig.HTTPListen is empty.
 	httpListener net.Listener
 	lock         *flock.Flock
@@ -82,8 +84,9 @@ func bindProcess(config ProcessConfig, maxPeerConnections int) (*process, error)
 	}
 	p.endpoint = transport.NewEndpoint(transport.Config{
 		Address: config.PeerAdvertise, ClusterName: config.ClusterName, TLS: credentials.PeerTLS, Logger: config.Logger,
-		MaxConnections: maxPeerConnections, IsAlias: config.isAlias, HasPriority: slices.Contains(config.Controllers, config.PeerAdvertise),
+		MaxConnections: maxPeerConnections, IsAlias: p.isAlias, HasPriority: slices.Contains(config.Controllers, config.PeerAdvertise),
 	})
+	p.controllerList = addresslist.New(p.endpoint, config.Controllers, config.Directory, config.Logger)
 	p.stopCredentialWatch = p.watchCredentials()
 	err = checkAdvertised("the advertised peer address", config.PeerAdvertise)
 	if err == nil && config.HTTPListen != "" {
@@ -98,8 +101,8 @@ func bindProcess(config ProcessConfig, maxPeerConnections int) (*process, error)
 
 // isAlias lets nodes name a controller differently than it advertises itself. A node is always
 // dialed at its advertised address.
-func (c ProcessConfig) isAlias(address string) bool {
-	return slices.Contains(c.Controllers, c.PeerAdvertise) && !slices.Contains(c.Controllers, address)
+func (p *process) isAlias(address string) bool {
+	return slices.Contains(p.config.Controllers, p.config.PeerAdvertise) && !slices.Contains(p.controllerList.GetAddresses(), address)
 }
 
 // checkAdvertised rejects an address that another process could not dial.
@@ -130,6 +133,8 @@ func (p *process) lockDirectory(otherKind, otherLogDirectory string) error {
 	isLocked, err := p.lock.TryLock()
 	if err == nil && !isLocked {
 		err = fmt.Errorf("data directory %s is locked by another process", p.config.Directory)
+	} else if err == nil {
+		p.controllerList.LoadFile()
 	}
 	return err
 }

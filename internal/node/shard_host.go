@@ -95,15 +95,15 @@ func (h *shardHost) OpenShard(group string, assignment api.Assignment) (controll
 	hosted.inspection.MemoryBudgetBytes = h.memoryBytes
 	hosted.inspection.Bind(h.endpoint, hosted.Shard, hosted.driver.GetSlotRoles, h.regulator.NewRateSource)
 	err = hosted.Open(hosted.driver, replica.Config{
-		Directory:    h.getPath(logDirectory),
-		FS:           store.NewLogFS(),
-		Group:        group,
-		Endpoint:     h.endpoint,
-		Peers:        assignment.Peers,
-		MayBootstrap: assignment.MayBootstrap,
-		Registries:   h.config.Controllers,
-		Logger:       logger,
-		OnFatal:      h.exitOnFault,
+		Directory:      h.getPath(logDirectory),
+		FS:             store.NewLogFS(),
+		Group:          group,
+		Endpoint:       h.endpoint,
+		Peers:          assignment.Peers,
+		MayBootstrap:   assignment.MayBootstrap,
+		ListRegistries: h.controllerList.GetAddresses,
+		Logger:         logger,
+		OnFatal:        h.exitOnFault,
 
 		DiskReserveBytes:   h.diskReserveBytes,
 		IsStateMachineFull: store.IsDiskFull,

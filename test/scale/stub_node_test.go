@@ -20,6 +20,7 @@ import (
 	"github.com/slotkv/slotkv/internal/base/catalog"
 	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/controller/addresslist"
 	"github.com/slotkv/slotkv/internal/node/controllerclient"
 	"github.com/slotkv/slotkv/internal/raft/replica"
 	"github.com/slotkv/slotkv/internal/redis/topology"
@@ -122,7 +123,8 @@ func (n *stubNode) start(ctx context.Context, group *errgroup.Group, config work
 	process := api.ProcessReport{ProcessIdentity: api.ProcessIdentity{StartedAt: time.Now().UTC()}, SupportedVersion: clusterversion.Latest}
 	group.Go(func() error {
 		return controllerclient.Run(ctx, controllerclient.Config{
-			Directory: directory, Endpoint: endpoint, Controllers: config.Controllers, ClusterName: config.ClusterName, Shard: &n.shardID,
+			Directory: directory, Endpoint: endpoint, Controllers: addresslist.New(endpoint, config.Controllers, "", slog.Default()),
+			ClusterName: config.ClusterName, Shard: &n.shardID,
 			View: n.view, Host: n, Logger: slog.New(slog.DiscardHandler), DescribeProcess: func() api.ProcessReport { return process },
 		})
 	})

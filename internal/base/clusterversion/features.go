@@ -15,6 +15,8 @@ const (
 	CommitTimestamps = Feature(Release050)
 	// FailureDomains makes the controllers place every replica by its machine and zone.
 	FailureDomains = Feature(Release050)
+	// MachineOperations covers drains of machines and zones, the balancing of replicas, and the replacement of controllers.
+	MachineOperations = Feature(Release050)
 )
 
 // Supports reports whether a group or a peer of version v understands feature.

@@ -43,6 +43,8 @@ type History struct {
 type Controller struct {
 	Address string `json:"address"`
 	api.ProcessIdentity
+	Machine    string `json:"machine,omitempty"`
+	Zone       string `json:"zone,omitempty"`
 	IsDown     bool   `json:"is_down,omitempty"`
 	LeaderTerm uint64 `json:"leader_term,omitempty"`
 }
@@ -92,7 +94,7 @@ func (h *History) observeController(observed Controller) {
 	known := h.Controllers[observed.Address]
 	switch {
 	case isNewProcess(known.ProcessIdentity, observed.ProcessIdentity):
-		known.ProcessIdentity = observed.ProcessIdentity
+		known.ProcessIdentity, known.Machine, known.Zone = observed.ProcessIdentity, observed.Machine, observed.Zone
 		h.recordEvent(api.EventProcess, nil, "controller %s started with version %s", observed.Address, observed.Version)
 	case observed.IsDown && !known.IsDown:
 		h.recordEvent(api.EventProcess, nil, "controller %s is down", observed.Address)

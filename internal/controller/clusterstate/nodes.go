@@ -181,6 +181,7 @@ func (s *State) createShard(id api.ShardID, replicas []string) {
 func (s *State) assignNode(peerAddress string, shard *api.ShardID) {
 	node := s.Nodes[peerAddress]
 	node.Shard, node.RequestedShard, node.AssignedVersion = shard, nil, s.Version+1
+	node.IsVacated = node.IsVacated && shard == nil
 	s.publishNode(node)
 }
 

@@ -1,6 +1,7 @@
 package clusterstate
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/slotkv/slotkv/internal/controller/placement"
@@ -9,13 +10,39 @@ import (
 
 // The leader chooses spares before it proposes a command, so the planner can change without a new cluster version.
 
+// NewDomains returns the machines and zones of the current nodes.
+func (s *State) NewDomains() *placement.Domains {
+	nodes := make([]api.NodeIdentity, 0, len(s.Nodes))
+	for _, node := range s.Nodes {
+		nodes = append(nodes, node.NodeIdentity)
+	}
+	domains := placement.NewDomains(nodes)
+	for _, drain := range s.Drains {
+		if drain.AllowsUnsafePlacement {
+			nodes = slices.DeleteFunc(nodes, func(node api.NodeIdentity) bool { return domains.ContainsProcess(drain.FailureDomain, node) })
+			domains.CountOnly(nodes)
+		}
+	}
+	return domains
+}
+
+// IsAvoided is placement.Node.IsAvoided.
+func (s *State) IsAvoided(node *Node) bool {
+	return node.IsVacated || s.IsMachineDegraded(node.GetMachine())
+}
+
 // NewPlanner returns a planner for the current nodes.
 func (s *State) NewPlanner() *placement.Planner {
-	records := make([]api.NodeRecord, 0, len(s.Nodes))
+	planner := placement.NewPlanner(s.NewDomains())
 	for _, node := range s.Nodes {
-		records = append(records, node.NodeRecord)
+		if node.Shard != nil {
+			planner.AddReplica(node.NodeIdentity)
+		}
+		if s.IsAvoided(node) {
+			planner.AvoidMachine(node.NodeIdentity)
+		}
 	}
-	return placement.NewPlanner(records)
+	return planner
 }
 
 // ListIdentities returns the identities of registered nodes.
@@ -125,4 +152,30 @@ func (c ReplaceReplica) Place(s *State, allowsUnsafe bool) (Command, error) {
 	choice := s.NewPlanner().ChooseReplacement(s.ListIdentities(kept), node.NodeIdentity, candidates)
 	c.Spare = choice.Spares[0].PeerAddress
 	return c, checkChoice(choice, allowsUnsafe)
+}
+
+// PlaceShards returns the replicas of count new shards, each of which is placed like template.
+func (s *State) PlaceShards(template AddShard, count int, allowsUnsafe bool) (shards [][]api.NodeIdentity, _ error) {
+	if err := cmp.Or(template.validate(s), ValidateShardCount(count)); err != nil {
+		return nil, err
+	} else if count > 1 && len(template.Nodes) > 0 {
+		return nil, Refusef("named nodes form one shard, but the count is %d", count)
+	}
+	spares, err := s.listCandidates(template.Nodes, template.UnusableSpares, count*api.ReplicaCount)
+	if err != nil {
+		return nil, err
+	}
+	planner := s.NewPlanner()
+	for len(shards) < count {
+		choice := planner.ChooseShard(spares)
+		if err := checkChoice(choice, allowsUnsafe); err != nil {
+			return nil, Refusef("the spares suffice for %d of %d shards; after those, %v", len(shards), count, err)
+		}
+		for _, replica := range choice.Spares {
+			planner.AddReplica(replica)
+		}
+		shards = append(shards, choice.Spares)
+		spares = slices.DeleteFunc(spares, func(spare api.NodeIdentity) bool { return slices.Contains(choice.Spares, spare) })
+	}
+	return shards, nil
 }

@@ -1,6 +1,7 @@
 package clusterstate
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -34,12 +35,46 @@ func (c AddShard) apply(s *State, _ time.Time) ([]uint64, error) {
 	if err != nil {
 		return nil, err
 	}
-	id, waitingNodes := api.ShardID(s.InitialShardCount), s.GroupWaitingNodes()
+	return []uint64{uint64(s.addShard(replicas, s.GroupWaitingNodes()))}, nil
+}
+
+// AddShards is AddShard for all elements of Replicas, or for none. It needs clusterversion.MachineOperations.
+type AddShards struct {
+	// Replicas holds the peer addresses of each shard.
+	Replicas [][api.ReplicaCount]string `json:"replicas"`
+}
+
+// NewAddShards takes the result of PlaceShards.
+func NewAddShards(shards [][]api.NodeIdentity) (command AddShards) {
+	for _, replicas := range shards {
+		command.Replicas = append(command.Replicas, [api.ReplicaCount]string(listPeerAddresses(replicas)))
+	}
+	return command
+}
+
+func (c AddShards) apply(s *State, _ time.Time) (ids []uint64, _ error) {
+	var addresses []string
+	for _, replicas := range c.Replicas {
+		addresses = append(addresses, replicas[:]...)
+	}
+	if _, _, err := s.listSpares(addresses, nil, len(addresses)); err != nil || !s.IsFormed() {
+		return nil, cmp.Or(err, errNotFormed)
+	}
+	waitingNodes := s.GroupWaitingNodes()
+	for _, replicas := range c.Replicas {
+		ids = append(ids, uint64(s.addShard(replicas[:], waitingNodes)))
+	}
+	return ids, nil
+}
+
+// addShard creates a shard with the lowest unused ID.
+func (s *State) addShard(replicas []string, waitingNodes map[api.ShardID][]string) api.ShardID {
+	id := api.ShardID(s.InitialShardCount)
 	for s.Shards[id] != nil || waitingNodes[id] != nil || slices.Contains(s.RemovedShards, id) {
 		id++
 	}
 	s.createShard(id, replicas)
-	return []uint64{uint64(id)}, nil
+	return id
 }
 
 // RemoveShard turns the replicas of a shard without slots into spares.
@@ -98,6 +133,8 @@ type ReplaceReplica struct {
 	HasOneVoter bool `json:"has_one_voter,omitempty"`
 	// IsNonVoter lets a spare that cannot complete a replacement be replaced like a node that is down. It needs cluster version 4.
 	IsNonVoter bool `json:"is_non_voter,omitempty"`
+	// Reason affects only later choices of the leader. Release 0.4.0 ignores it.
+	Reason api.MoveReason `json:"reason,omitempty"`
 	// UnusableSpares and IsPlaced are those of AddShard.
 	UnusableSpares []string `json:"unusable_spares,omitempty"`
 	IsPlaced       bool     `json:"is_placed,omitempty"`
@@ -154,11 +191,14 @@ func (c ReplaceReplica) apply(s *State, _ time.Time) ([]uint64, error) {
 	shard.Replicas, shard.Retiring = slices.Concat(kept, added), slices.Concat(shard.Retiring, []string{node.PeerAddress})
 	s.publishShard(shard)
 	s.assignNode(added[0], node.Shard)
+	shard.ReplacementReason = c.Reason
+	node.IsVacated = c.Reason == api.ReasonOperator && !node.IsDown && node.GetMachine() != s.Nodes[added[0]].GetMachine()
 	subject := "replica"
 	if node.IsDown {
 		subject = "dead replica"
 	}
-	s.recordEvent(api.EventMembership, []api.ShardID{shard.ID}, "shard %d starts to replace its %s %s by %s", shard.ID, subject, node.ClientAddress, s.NameNode(added[0]))
+	s.recordEvent(api.EventMembership, []api.ShardID{shard.ID}, "shard %d starts to replace its %s %s by %s (%s)",
+		shard.ID, subject, node.ClientAddress, s.NameNode(added[0]), cmp.Or(c.Reason, "no reason recorded"))
 	return []uint64{uint64(shard.ID)}, nil
 }
 
@@ -189,7 +229,7 @@ func (c FinishReplacement) apply(s *State, _ time.Time) ([]uint64, error) {
 			s.assignNode(address, nil)
 		}
 		s.recordEvent(api.EventMembership, []api.ShardID{shard.ID}, "shard %d has replaced %v, and its replicas are %v", shard.ID, s.nameNodes(shard.Retiring), s.nameNodes(shard.Replicas))
-		shard.Retiring = nil
+		shard.Retiring, shard.ReplacementReason = nil, ""
 		s.publishShard(shard)
 	}
 	return nil, nil

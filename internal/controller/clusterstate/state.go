@@ -18,6 +18,8 @@ type Node struct {
 	api.NodeRecord
 	// RequestedShard is set while the node waits for the other replicas of a new shard.
 	RequestedShard *api.ShardID `json:"requested_shard,omitempty"`
+	// IsVacated is set from when an operator moves the replica to another machine until the node gets a new one.
+	IsVacated bool `json:"is_vacated,omitempty"`
 	// Process is that of the last registration. Like History, it affects only events.
 	Process api.ProcessIdentity `json:"process,omitzero"`
 }
@@ -31,6 +33,8 @@ type Shard struct {
 	api.ShardRecord
 	// IsDraining bars the shard from receiving slots.
 	IsDraining bool `json:"is_draining,omitempty"`
+	// ReplacementReason is ReplaceReplica.Reason until FinishReplacement.
+	ReplacementReason api.MoveReason `json:"replacement_reason,omitempty"`
 }
 
 // State is not safe for concurrent use. Only commands may modify it.
@@ -53,6 +57,12 @@ type State struct {
 	Receipts []receipt    `json:"receipts"`
 	// Catalog is empty below clusterversion.Catalog.
 	Catalog catalog.Catalog `json:"catalog,omitempty"`
+	// Drains is replaced, never modified.
+	Drains []Drain `json:"drains,omitempty"`
+	// IsBalanceRequested is that of api.PlacementReport.
+	IsBalanceRequested bool `json:"is_balance_requested,omitempty"`
+	// RetiredControllers maps the address of each replaced controller to that of its successor.
+	RetiredControllers map[string]string `json:"retired_controllers,omitempty"`
 	// LastRebuild is nil unless the state has been rebuilt from the nodes.
 	LastRebuild *RebuildRecord `json:"last_rebuild,omitempty"`
 	History

@@ -57,6 +57,29 @@ func (d *Domains) Locate(process api.NodeIdentity) Location {
 	return Location{machine, cmp.Or(api.NormalizeLabel(process.Zone), d.zoneByMachine[machine])}
 }
 
+// ContainsProcess reports whether process is in domain, whose name is normalized.
+func (d *Domains) ContainsProcess(domain api.FailureDomain, process api.NodeIdentity) bool {
+	switch location := d.Locate(process); {
+	case domain.Name == "":
+		return false
+	case domain.Kind == api.DomainZone:
+		return location.Zone == domain.Name
+	default:
+		return domain.Kind == api.DomainMachine && (location.Machine == domain.Name || process.GetHost() == domain.Name)
+	}
+}
+
+// CountOnly makes the rule ignore the machines and zones that have none of nodes.
+func (d *Domains) CountOnly(nodes []api.NodeIdentity) {
+	clear(d.machines)
+	clear(d.zones)
+	for _, location := range d.LocateAll(nodes) {
+		d.machines[location.Machine], d.zones[location.Zone] = true, true
+	}
+	delete(d.machines, "")
+	delete(d.zones, "")
+}
+
 // LocateAll is Locate for each of processes.
 func (d *Domains) LocateAll(processes []api.NodeIdentity) []Location {
 	locations := make([]Location, len(processes))
@@ -64,4 +87,14 @@ func (d *Domains) LocateAll(processes []api.NodeIdentity) []Location {
 		locations[index] = d.Locate(process)
 	}
 	return locations
+}
+
+// LabelControllers gives each controller whose machine or zone is unknown one of its own, because it may run apart from all nodes.
+func (d *Domains) LabelControllers(controllers ...api.NodeIdentity) (labeled []api.NodeIdentity) {
+	for _, controller := range controllers {
+		location := d.Locate(controller)
+		controller.Machine, controller.Zone = cmp.Or(location.Machine, controller.PeerAddress), cmp.Or(location.Zone, controller.PeerAddress)
+		labeled = append(labeled, controller)
+	}
+	return labeled
 }

@@ -6,27 +6,24 @@ import (
 	"github.com/slotkv/slotkv/internal/rpc/api"
 )
 
-// Planner chooses spares. Its choices depend only on the nodes and their order.
+// Planner chooses the spares for the request of an operator. Its choices depend only on the nodes and their order.
 type Planner struct {
 	*Domains
-	// replicaCounts is by machine.
+	// replicaCounts and isAvoided are by machine.
 	replicaCounts map[string]int
+	isAvoided     map[string]bool
 }
 
-// NewPlanner takes all nodes of a cluster.
-func NewPlanner(nodes []api.NodeRecord) *Planner {
-	identities := make([]api.NodeIdentity, len(nodes))
-	for index, node := range nodes {
-		identities[index] = node.NodeIdentity
-	}
-	p := &Planner{NewDomains(identities), map[string]int{}}
-	for _, node := range nodes {
-		if node.Shard != nil {
-			p.replicaCounts[p.Locate(node.NodeIdentity).Machine]++
-		}
-	}
-	return p
+// NewPlanner returns a planner for a cluster without replicas.
+func NewPlanner(domains *Domains) *Planner {
+	return &Planner{domains, map[string]int{}, map[string]bool{}}
 }
+
+// AddReplica counts node as a replica in later choices.
+func (p *Planner) AddReplica(node api.NodeIdentity) { p.replicaCounts[p.Locate(node).Machine]++ }
+
+// AvoidMachine is Node.IsAvoided.
+func (p *Planner) AvoidMachine(node api.NodeIdentity) { p.isAvoided[p.Locate(node).Machine] = true }
 
 // Choice is the best use of the spares for one group.
 type Choice struct {
@@ -60,20 +57,9 @@ func (p *Planner) ChooseReplacement(kept []api.NodeIdentity, replaced api.NodeId
 	return Choice{[]api.NodeIdentity{spare}, risk, !risk.Exceeds(currentRisk)}
 }
 
-// FindImprovement returns the one of replicas whose replacement by one of spares lowers their risk most, and that spare.
-// Of equal replicas it returns the last.
-func (p *Planner) FindImprovement(replicas, spares []api.NodeIdentity) (replaced, spare api.NodeIdentity, isFound bool) {
-	lowestRisk := p.AssessRisk(p.LocateAll(replicas))
-	if lowestRisk.IsSafe() || len(spares) == 0 {
-		return replaced, spare, false
-	}
-	for index, replica := range slices.Backward(replicas) {
-		choice := p.ChooseReplacement(slices.Concat(replicas[:index], replicas[index+1:]), replica, spares)
-		if choice.IsAcceptable && choice.Risk.Compare(lowestRisk) < 0 {
-			replaced, spare, isFound, lowestRisk = replica, choice.Spares[0], true, choice.Risk
-		}
-	}
-	return replaced, spare, isFound
+// ChooseController is ChooseReplacement for controllers.
+func (p *Planner) ChooseController(kept []api.NodeIdentity, replaced api.NodeIdentity, standbys []api.NodeIdentity) Choice {
+	return p.ChooseReplacement(p.LabelControllers(kept...), p.LabelControllers(replaced)[0], p.LabelControllers(standbys...))
 }
 
 // findBestSpare returns the index of the spare to add to a group that has locations.
@@ -84,35 +70,19 @@ func (p *Planner) findBestSpare(locations []Location, spares []api.NodeIdentity,
 		machineSpareCounts[candidate.Machine]++
 		zoneSpareCounts[candidate.Zone]++
 	}
-	rankCandidate := func(candidate Location) []int {
+	rankCandidate := func(candidate Location) spareRank {
 		risk := p.AssessRisk(append(locations, candidate))
-		return []int{
-			countTrue(risk.Exceeds(acceptedRisk)),
-			risk.Machine.MemberCount,
-			risk.Zone.MemberCount,
-			countTrue(candidate.Machine == "", candidate.Zone == ""),
-			// The machine that a replica leaves may be failing, or about to be retired.
-			countTrue(candidate.Machine == formerMachine),
-			// Taking from the largest domains leaves spares in as many as possible.
-			-zoneSpareCounts[candidate.Zone],
-			-machineSpareCounts[candidate.Machine],
-			p.replicaCounts[candidate.Machine],
+		return spareRank{
+			isUnacceptable: risk.Exceeds(acceptedRisk), risk: risk, location: candidate, isFormer: candidate.Machine == formerMachine,
+			isAvoided: p.isAvoided[candidate.Machine], zoneSpareCount: zoneSpareCounts[candidate.Zone],
+			spareCount: machineSpareCounts[candidate.Machine], replicaCount: p.replicaCounts[candidate.Machine],
 		}
 	}
 	bestIndex, bestRank := 0, rankCandidate(candidates[0])
 	for index, candidate := range candidates {
-		if rank := rankCandidate(candidate); slices.Compare(rank, bestRank) < 0 {
+		if rank := rankCandidate(candidate); rank.isBetterThan(bestRank) {
 			bestIndex, bestRank = index, rank
 		}
 	}
 	return bestIndex
-}
-
-func countTrue(conditions ...bool) (count int) {
-	for _, isTrue := range conditions {
-		if isTrue {
-			count++
-		}
-	}
-	return count
 }

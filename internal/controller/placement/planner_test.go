@@ -22,11 +22,7 @@ func parseNodes(text string) (nodes []api.NodeIdentity) {
 }
 
 func newTestPlanner(nodes ...[]api.NodeIdentity) *Planner {
-	var records []api.NodeRecord
-	for _, node := range slices.Concat(nodes...) {
-		records = append(records, api.NodeRecord{NodeIdentity: node})
-	}
-	return NewPlanner(records)
+	return NewPlanner(NewDomains(slices.Concat(nodes...)))
 }
 
 func TestReplacementFollowsTheRule(t *testing.T) {
@@ -81,13 +77,15 @@ func TestImprovementSeparatesReplicasAndThenEnds(t *testing.T) {
 	replicas, spares := parseNodes("a//x b//x c//y"), parseNodes("d//y e//z")
 	planner := newTestPlanner(replicas, spares)
 	require.Equal(t, "2 of 3 replicas in zone x", planner.AssessRisk(planner.LocateAll(replicas)).Describe("replicas"))
-	_, _, isFound := planner.FindImprovement(replicas, spares[:1])
-	require.False(t, isFound)
-	replaced, spare, _ := planner.FindImprovement(replicas, spares)
-	require.Equal(t, []api.NodeIdentity{replicas[1], spares[1]}, []api.NodeIdentity{replaced, spare})
-	replicas[1], spares[1] = spare, replaced
-	_, _, isFound = planner.FindImprovement(replicas, spares)
-	require.False(t, isFound)
+	shard := &Shard{ShardRecord: api.ShardRecord{Leader: replicas[0].PeerAddress}, IsImprovementDue: true}
+	cluster := &Cluster{Domains: planner.Domains, Nodes: map[string]*Node{}, Shards: []*Shard{shard}}
+	for _, node := range replicas {
+		cluster.Nodes[node.PeerAddress], shard.Replicas = &Node{NodeIdentity: node}, append(shard.Replicas, node.PeerAddress)
+	}
+	shard.Voters, cluster.Nodes[spares[0].PeerAddress] = shard.Replicas, &Node{NodeIdentity: spares[0], IsSpare: true}
+	require.Empty(t, ForecastMoves(cluster))
+	cluster.Nodes[spares[1].PeerAddress] = &Node{NodeIdentity: spares[1], IsSpare: true}
+	require.Equal(t, []api.ReplicaMove{{From: replicas[1], To: spares[1], Reason: api.ReasonPlacement}}, ForecastMoves(cluster))
 }
 
 func TestGroupOfFiveMayHaveTwoMembersInAZone(t *testing.T) {

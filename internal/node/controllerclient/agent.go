@@ -19,6 +19,7 @@ import (
 	"github.com/slotkv/slotkv/internal/base/clock"
 	"github.com/slotkv/slotkv/internal/base/concurrent"
 	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/controller/addresslist"
 	"github.com/slotkv/slotkv/internal/controller/health"
 	"github.com/slotkv/slotkv/internal/migration/protocol"
 	"github.com/slotkv/slotkv/internal/node/controllerclient/broadcast"
@@ -41,7 +42,7 @@ type Config struct {
 	Directory string
 	// Endpoint is served and closed by the caller. The agent sets its cluster ID.
 	Endpoint    *transport.Endpoint
-	Controllers []string
+	Controllers *addresslist.List
 	ClusterName string
 	// Shard is the shard that a new node asks to join, or nil for a spare.
 	Shard *api.ShardID
@@ -156,10 +157,10 @@ func (s *openShard) GetReplica() Replica { return s.replica }
 
 // Run manages the node until ctx ends. An error means that the node must not run.
 func Run(ctx context.Context, config Config) error {
-	if len(config.Controllers) == 0 {
+	if len(config.Controllers.GetAddresses()) == 0 {
 		return errors.New("the list of controllers is empty")
 	}
-	a := &agent{config: config, controllers: config.Endpoint.NewGroup(config.Controllers), reportDue: make(chan struct{}, 1), outageBegun: make(chan struct{}, 1)}
+	a := &agent{config: config, controllers: config.Controllers.GetGroup(), reportDue: make(chan struct{}, 1), outageBegun: make(chan struct{}, 1)}
 	a.repairDue = make(chan struct{}, 1)
 	a.fenceScanDue = make(chan struct{}, 1)
 	a.fences.Store(new(fenceReport))
@@ -210,7 +211,7 @@ func (a *agent) join(ctx context.Context) (isRegistered bool, err error) {
 	}
 	a.publishRetirements()
 	if a.identity.ClusterID == "" {
-		a.config.Logger.Info("registering with the controller", "controllers", a.config.Controllers)
+		a.config.Logger.Info("registering with the controller", "controllers", a.config.Controllers.GetAddresses())
 		if a.identity.ClusterID, err = a.register(ctx); err != nil {
 			return false, err
 		}
@@ -235,7 +236,7 @@ func (a *agent) setClusterID() {
 func (a *agent) checkClusterID(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, identityCheckTimeout)
 	defer cancel()
-	if err := api.CheckClusterID(ctx, a.config.Endpoint, a.config.Controllers); err != nil {
+	if err := api.CheckClusterID(ctx, a.config.Endpoint, a.config.Controllers.GetAddresses()); err != nil {
 		return a.describeRefusal(err)
 	}
 	return nil

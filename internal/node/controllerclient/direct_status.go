@@ -19,7 +19,7 @@ const (
 
 // listProcesses returns the peer addresses of the controllers and of the nodes in the map.
 func (a *agent) listProcesses() []string {
-	addresses := slices.Clone(a.config.Controllers)
+	addresses := slices.Clone(a.config.Controllers.GetAddresses())
 	for _, node := range a.config.View.Export().Nodes {
 		addresses = append(addresses, node.PeerAddress)
 	}
@@ -59,7 +59,7 @@ func (a *agent) getDirectStatus(ctx context.Context, _ api.Empty) (api.ClusterSt
 			unprovenCount++
 		}
 	}
-	for _, address := range a.config.Controllers {
+	for _, address := range a.config.Controllers.GetAddresses() {
 		controller := api.ControllerStatus{Address: address, IsVoter: true, IsDown: true}
 		if answer := answers[address]; answer != nil {
 			controller.IsDown, controller.IsLeader, controller.Version = false, answer.IsLeader(), answer.Process.Version

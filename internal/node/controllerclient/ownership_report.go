@@ -34,7 +34,7 @@ func callAnonymously[Request, Response any](ctx context.Context, a *agent, metho
 	defer endpoint.Close()
 	ctx, cancel := context.WithTimeout(ctx, 4*callTimeout)
 	defer cancel()
-	return method.CallLeader(ctx, endpoint.NewGroup(a.config.Controllers), request)
+	return method.CallLeader(ctx, endpoint.NewGroup(a.config.Controllers.GetAddresses()), request)
 }
 
 func (a *agent) recoverControllers(ctx context.Context, _ api.Empty) (api.Empty, error) {

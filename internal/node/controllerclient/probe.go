@@ -22,6 +22,7 @@ func (a *agent) updateMapDuringOutages(ctx context.Context) error {
 	for {
 		outageContext, endOutage := context.WithCancel(ctx)
 		go a.elections.CompareWithPeers(outageContext)
+		go a.searchControllers(outageContext)
 		a.probeShards(ctx)
 		endOutage()
 		select {

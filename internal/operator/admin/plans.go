@@ -12,6 +12,9 @@ import (
 // controllerPollInterval suits operations that take seconds to hours.
 const controllerPollInterval = 250 * time.Millisecond
 
+// placementPollInterval is longer, because each report includes a forecast of all moves.
+const placementPollInterval = time.Second
+
 // ErrUnknownPlan ends WaitForPlan, for example after the controllers have lost their state.
 var ErrUnknownPlan = errors.New("the controllers have no record of the plan")
 
@@ -52,4 +55,18 @@ func (c *Client) WaitForShardLeader(ctx context.Context, id api.ShardID) (api.Sh
 func (c *Client) pollShard(ctx context.Context, id api.ShardID, isDone func(api.ShardStatus) bool) (api.ShardStatus, error) {
 	read := func(ctx context.Context, c *Client) (api.ShardStatus, error) { return c.GetShard(ctx, id) }
 	return pollController(ctx, c, controllerPollInterval, api.ShardStatus{}, read, nil, isDone)
+}
+
+// WaitForStatus polls until isDone holds for the status, and returns it.
+func (c *Client) WaitForStatus(ctx context.Context, isDone func(api.ClusterStatus) bool) (api.ClusterStatus, error) {
+	read := func(ctx context.Context, c *Client) (api.ClusterStatus, error) { return c.GetStatus(ctx) }
+	return pollController(ctx, c, controllerPollInterval, api.ClusterStatus{}, read, nil, isDone)
+}
+
+// WaitForPlacement polls until isDone holds for the placement report, and returns it.
+func (c *Client) WaitForPlacement(ctx context.Context, isDone func(api.PlacementReport) bool) (api.PlacementReport, error) {
+	read := func(ctx context.Context, c *Client) (api.PlacementReport, error) {
+		return CallController(ctx, c, api.GetPlacement, api.Empty{})
+	}
+	return pollController(ctx, c, placementPollInterval, api.PlacementReport{}, read, nil, isDone)
 }

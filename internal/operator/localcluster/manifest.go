@@ -4,6 +4,7 @@
 package localcluster
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"net"
@@ -55,6 +56,8 @@ type Process struct {
 
 	// Environment holds further NAME=value pairs for the next start of this process.
 	Environment []string `json:"-"`
+	// Controllers, if set, is the --controllers of the next start of this process.
+	Controllers string `json:"-"`
 }
 
 // GetListenAddress returns the address that the process binds for the advertised one.
@@ -150,7 +153,7 @@ func (m *Manifest) selectProcesses(isSelected func(*Process) bool) (selected []*
 func (m *Manifest) buildArgs(p *Process, dataDirectory string) []string {
 	args := []string{
 		string(p.Kind), "--dir", dataDirectory, "--cluster-name", m.ClusterName,
-		"--controllers", strings.Join(m.ControllerAddresses, ","), "--http-listen", p.GetListenAddress(p.HTTPAddress),
+		"--controllers", cmp.Or(p.Controllers, strings.Join(m.ControllerAddresses, ",")), "--http-listen", p.GetListenAddress(p.HTTPAddress),
 	}
 	if p.Machine != "" {
 		args = append(args, "--machine", p.Machine)

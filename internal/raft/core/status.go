@@ -48,6 +48,8 @@ type Status struct {
 	CommitIndex  uint64         `json:"commit_index"`
 	AppliedIndex uint64         `json:"applied_index"`
 	LogBytes     int64          `json:"log_bytes"`
+	// Addresses is Membership.Addresses, and is read-only.
+	Addresses []string `json:"-"`
 	// GroupID is Membership.GroupID.
 	GroupID uint64 `json:"-"`
 	// SyncCount and SyncTime total the durable writes of entries and votes since the start.
@@ -141,6 +143,7 @@ func (n *Node) GetStatus() Status {
 	if status.IsLogOnly = n.applier.isLogOnly; status.IsLogOnly {
 		status.AppliedIndex = 0
 	}
+	status.Addresses = n.metadata.Membership.Addresses
 	status.Generation = n.metadata.Membership.Generation
 	status.IsRecovered = n.metadata.Membership.Generation > 0
 	status.RepairsOwnership = isTimedGeneration(n.metadata.Membership.Generation)

@@ -82,11 +82,11 @@ type Config struct {
 	NeedsSnapshot bool
 	// IsUnverified makes the replica start as core.Unverified.
 	IsUnverified bool
-	// Registries are the peer addresses of processes that run ServeGenerationRegistry. A replica
+	// ListRegistries, if set, returns the peer addresses of processes that run ServeGenerationRegistry. A replica
 	// that cannot reach the survivor of a forced recovery learns of the recovery from them.
-	Registries   []string
-	StateMachine StateMachine
-	Logger       *slog.Logger
+	ListRegistries func() []string
+	StateMachine   StateMachine
+	Logger         *slog.Logger
 	// OnFatal is called once after a failed fsync or a checksum mismatch. The replica has stopped
 	// by then; opening it again repairs it from its peers. The default panics.
 	OnFatal func(error)

@@ -49,9 +49,10 @@ func (r *Replica) exchangeWithRegistries(ctx context.Context, own core.Report) [
 	defer cancel()
 	published := registryMessage{own.GetNewestGeneration(), own.Membership.GroupID, own.ResumptionCounts}
 	published.Group = r.config.Group
-	records := make([]core.GenerationRecord, len(r.config.Registries))
+	registries := r.config.ListRegistries()
+	records := make([]core.GenerationRecord, len(registries))
 	var calls sync.WaitGroup
-	for i, address := range r.config.Registries {
+	for i, address := range registries {
 		calls.Go(func() {
 			answer, _ := exchangeGeneration.Call(ctx, r.config.Endpoint, address, published)
 			records[i] = answer.GenerationRecord

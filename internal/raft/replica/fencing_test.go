@@ -43,7 +43,7 @@ func startRecoveryFixture(t *testing.T) *recoveryFixture {
 	t.Parallel()
 	f := &recoveryFixture{t: t, registryPath: filepath.Join(t.TempDir(), "generations.json")}
 	f.Group = replicatest.Create(t, replicatest.Options{SpareCount: 1, UsesProxies: true, Configure: func(node *replicatest.Node, config *replica.Config) {
-		config.Registries = []string{f.registry.Address}
+		config.ListRegistries = func() []string { return []string{f.registry.Address} }
 		config.StateMachine = leaderTermCounter{node.Machine, &f.leaderTermCounts[node.Index]}
 	}})
 	f.registry = f.Nodes[3]

@@ -66,9 +66,10 @@ func (r *Replica) planForcedRecovery(ctx context.Context) (_ core.ForcedRecovery
 	probeContext, cancel := context.WithTimeout(ctx, forcedProbeTimeout)
 	defer cancel()
 	probe := groupProbe{r.config.Group, own.MakeProbe()}
-	relayed := make([]map[string]core.Report, len(r.config.Registries))
+	registries := r.config.ListRegistries()
+	relayed := make([]map[string]core.Report, len(registries))
 	var calls sync.WaitGroup
-	for i, address := range r.config.Registries {
+	for i, address := range registries {
 		calls.Go(func() { relayed[i], _ = probeFromRegistry.Call(probeContext, r.config.Endpoint, address, probe) })
 	}
 	peers := probe.send(ctx, r.config.Endpoint, forcedProbeTimeout)

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"sync"
 
+	"github.com/slotkv/slotkv/internal/base/concurrent"
 	"github.com/slotkv/slotkv/internal/base/fsutil"
 	"github.com/slotkv/slotkv/internal/raft/core"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
@@ -29,6 +30,9 @@ type registryMessage struct {
 // probeFromRegistry returns the reports of the replicas that answer the registry, by address.
 const probeFromRegistry = transport.Method[groupProbe, map[string]core.Report]("raft/probe-group")
 
+// exportRegistry returns the requests of exchangeGeneration that reproduce a registry.
+const exportRegistry = transport.Method[struct{}, []registryMessage]("raft/export-registry")
+
 // generationRegistry needs no consensus: a generation only grows, and one record is proof of it.
 type generationRegistry struct {
 	path    string
@@ -36,7 +40,7 @@ type generationRegistry struct {
 	records map[string]core.GenerationRecord
 }
 
-// ServeGenerationRegistry makes endpoint one of the Config.Registries. It keeps the newest
+// ServeGenerationRegistry makes endpoint one of Config.ListRegistries. It keeps the newest
 // generation of each group that has had a forced recovery in the file at path, and the resumption counts beside it.
 func ServeGenerationRegistry(endpoint *transport.Endpoint, path string, logger *slog.Logger) error {
 	registry := &generationRegistry{path: path, records: map[string]core.GenerationRecord{}}
@@ -50,6 +54,9 @@ func ServeGenerationRegistry(endpoint *transport.Endpoint, path string, logger *
 		answer.ResumptionCounts = counts.exchangeCounts(request.GroupID, request.ResumptionCounts)
 		answer.GenerationRecord, err = registry.exchangeRecord(ctx, request.GenerationRecord)
 		return answer, err
+	})
+	exportRegistry.Handle(endpoint, func(context.Context, struct{}) ([]registryMessage, error) {
+		return append(registry.exportRecords(), counts.exportCounts()...), nil
 	})
 	probeFromRegistry.Handle(endpoint, func(ctx context.Context, probe groupProbe) (map[string]core.Report, error) {
 		return probe.send(ctx, endpoint, probeTimeout), nil
@@ -69,4 +76,33 @@ func (g *generationRegistry) exchangeRecord(_ context.Context, record core.Gener
 		g.records = updated
 	}
 	return g.records[record.Group], nil
+}
+
+func (g *generationRegistry) exportRecords() (messages []registryMessage) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	for _, record := range g.records {
+		messages = append(messages, registryMessage{GenerationRecord: record})
+	}
+	return messages
+}
+
+// CopyRegistries adds the registries at addresses to the one that endpoint serves. It skips those that do not answer.
+func CopyRegistries(ctx context.Context, endpoint *transport.Endpoint, addresses []string) error {
+	exports := concurrent.Collect(addresses, len(addresses), func(address string) ([]registryMessage, error) {
+		ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+		defer cancel()
+		return exportRegistry.Call(ctx, endpoint, address, struct{}{})
+	})
+	for _, messages := range exports {
+		for _, message := range *messages {
+			_, err := exchangeGeneration.CallWith(message, func(request []byte) ([]byte, error) {
+				return endpoint.CallLocal(ctx, exchangeGeneration.Name(), request)
+			})
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }

@@ -158,6 +158,9 @@ func completeConfig(config *Config) error {
 	if config.OnFatal == nil {
 		config.OnFatal = func(err error) { panic(err) }
 	}
+	if config.ListRegistries == nil {
+		config.ListRegistries = func() []string { return nil }
+	}
 	if config.FS == nil {
 		config.FS = vfs.Default
 	}

@@ -52,3 +52,12 @@ func (g *resumptionRegistry) exchangeCounts(groupID uint64, reported map[uint64]
 	}
 	return highest
 }
+
+func (g *resumptionRegistry) exportCounts() (messages []registryMessage) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	for groupID, counts := range g.counts {
+		messages = append(messages, registryMessage{GroupID: groupID, ResumptionCounts: counts})
+	}
+	return messages
+}

@@ -27,6 +27,8 @@ type ProcessReport struct {
 	// Machine and Zone are the labels of a controller.
 	Machine string `json:"machine,omitempty"`
 	Zone    string `json:"zone,omitempty"`
+	// Controllers is the --controllers of a controller.
+	Controllers []string `json:"controllers,omitempty"`
 	// StatusPageURL is set only by a controller that serves HTTP.
 	StatusPageURL string `json:"status_page_url,omitempty"`
 }

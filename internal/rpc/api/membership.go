@@ -96,6 +96,8 @@ type LeaderReport struct {
 type HeartbeatReply struct {
 	// MapVersion is the newest map version.
 	MapVersion uint64 `json:"map_version"`
+	// Controllers is the result of ListControllers. It is empty until a controller has been replaced.
+	Controllers []string `json:"controllers,omitempty"`
 }
 
 // RouteRequest has the slots that the caller attributes to the callee's shard.

@@ -138,6 +138,9 @@ type Settings struct {
 	RepairDelay time.Duration `json:"repair_delay_nanos"`
 	// IsSpreadingLeaders evens out the number of leaders per machine.
 	IsSpreadingLeaders bool `json:"is_spreading_leaders"`
+	// IsReplicaBalancingOff keeps the controllers from evening out the replicas per machine by themselves.
+	// It needs clusterversion.MachineOperations.
+	IsReplicaBalancingOff bool `json:"is_replica_balancing_off,omitempty"`
 }
 
 // UpdateSettingsRequest replaces all settings.

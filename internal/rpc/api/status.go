@@ -24,6 +24,8 @@ type ClusterStatus struct {
 	IsDirect    bool               `json:"is_direct,omitempty"`
 	Controllers []ControllerStatus `json:"controllers"`
 	Shards      []ShardStatus      `json:"shards"`
+	// StandbyControllers are the addresses of running controllers that have never been in the group.
+	StandbyControllers []string `json:"standby_controllers,omitempty"`
 	// ControllerClusterVersion is that of the controllers' Raft group. Release 0.4.0 omits it.
 	ControllerClusterVersion clusterversion.Version `json:"controller_cluster_version,omitempty"`
 	// CatalogVersion is that of the latest change in the controllers' catalog.
@@ -62,6 +64,8 @@ type ControllerStatus struct {
 	Address  string `json:"address"`
 	IsLeader bool   `json:"is_leader"`
 	IsVoter  bool   `json:"is_voter"`
+	// IsRetiring is true while a replaced controller keeps its vote.
+	IsRetiring bool `json:"is_retiring,omitempty"`
 	// IsDown is true while the controller does not answer the leader.
 	IsDown  bool   `json:"is_down"`
 	Version string `json:"version,omitempty"`
@@ -178,4 +182,14 @@ func (s ClusterStatus) FindShard(id ShardID) (ShardStatus, error) {
 		}
 	}
 	return ShardStatus{}, fmt.Errorf("shard %d does not exist", id)
+}
+
+// FindController returns the controller at address, or the zero value.
+func (s ClusterStatus) FindController(address string) ControllerStatus {
+	for _, controller := range s.Controllers {
+		if controller.Address == address {
+			return controller
+		}
+	}
+	return ControllerStatus{}
 }

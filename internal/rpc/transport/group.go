@@ -57,6 +57,13 @@ func (g *Group) SetAddresses(addresses []string) {
 	g.addresses = addresses
 }
 
+// GetAddresses returns the replicas of the group. The result is read-only.
+func (g *Group) GetAddresses() []string {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.addresses
+}
+
 func (g *Group) listCandidates() []string {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()

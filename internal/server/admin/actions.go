@@ -19,7 +19,8 @@ var (
 		api.StartPlan.Name(), api.PausePlan.Name(), api.ResumePlan.Name(), api.CancelPlan.Name(), api.UpdateSettings.Name(),
 		api.AddShard.Name(), api.RemoveShard.Name(), api.UndrainShard.Name(), api.ReplaceReplica.Name(), api.ForgetNode.Name(),
 		api.TransferLeadership.Name(), api.ForceRecovery.Name(), api.RecoverControllers.Name(), api.RunRestoreStep.Name(), api.RestoreTag.Name(),
-		api.TrustDisks.Name(), api.ReserveStop.Name(), api.ChangeCatalog.Name(),
+		api.TrustDisks.Name(), api.ReserveStop.Name(), api.ChangeCatalog.Name(), api.ReplaceController.Name(), api.AddShards.Name(),
+		api.DrainMachines.Name(), api.UndrainMachines.Name(), api.ForgetMachines.Name(), api.BalanceReplicas.Name(),
 	}
 )
 

@@ -27,7 +27,9 @@ const (
 var ErrRelayLimit = outcome.NewRefusal(outcome.Overloaded).WithDetailf(
 	"too many commands are being relayed by this node; the command was not executed")
 
-var reportMethods = []string{api.GetClusterStatus.Name(), api.GetDirectStatus.Name(), api.ListMigrations.Name(), api.CheckStop.Name()}
+var reportMethods = []string{
+	api.GetClusterStatus.Name(), api.GetDirectStatus.Name(), api.ListMigrations.Name(), api.CheckStop.Name(), api.GetPlacement.Name(),
+}
 
 // methodErrorCodes are the codes of the RESP errors that a method passes on from the shard.
 var methodErrorCodes = []string{"ERR", "OOM", "UNAVAILABLE", "UNKNOWNOUTCOME", "NOSCRIPT", "WRONGTYPE", "CROSSSLOT"}

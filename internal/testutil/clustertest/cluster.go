@@ -4,6 +4,8 @@ package clustertest
 
 import (
 	"context"
+	"fmt"
+	"net/netip"
 	"slices"
 	"sync"
 	"testing"
@@ -201,4 +203,17 @@ func (c *Cluster) Isolate(processes ...*Process) {
 	c.t.Helper()
 	require.NotNil(c.t, c.Network, "Isolate needs Options.UsesProxies")
 	c.Network.Partition(c.SplitPeerAddresses(processes...))
+}
+
+// AddController adds a stopped controller on the ports after the last one. It leaves ControllerAddresses, and has no proxy.
+func (c *Cluster) AddController() *Process {
+	controllers := c.ListControllers()
+	added := *controllers[len(controllers)-1]
+	for _, address := range []*string{&added.HTTPAddress, &added.PeerAddress} {
+		previous := netip.MustParseAddrPort(*address)
+		*address = netip.AddrPortFrom(netip.MustParseAddr(added.ListenHost), previous.Port()+1).String()
+		added.Name = fmt.Sprint(added.Kind, "-", previous.Port()+1)
+	}
+	c.Processes = append(c.Processes, &added)
+	return &added
 }

@@ -27,12 +27,11 @@ func (s *Service) CompareWithPeers(ctx context.Context) {
 	peer, delays := "", comparisonDelays
 	for remainingCount := 0; clock.Sleep(ctx, delays.DrawDelay()) == nil; remainingCount-- {
 		if remainingCount <= 0 {
-			self := s.view.GetSelf()
-			nodes := slices.DeleteFunc(s.view.ListNodesBetween("", maxNodeID), func(node topology.Node) bool { return node.ID == self.ID })
-			if len(nodes) == 0 {
+			next, isFound := s.ChooseRandomPeer()
+			if !isFound {
 				continue
 			}
-			peer, remainingCount = nodes[rand.N(len(nodes))].PeerAddress, comparisonsPerPeer
+			peer, remainingCount = next, comparisonsPerPeer
 		}
 		callContext, cancel := context.WithTimeout(ctx, comparisonTimeout)
 		elections, err := api.ListElections.Call(callContext, s.endpoint, peer, sumTerms(s.view.ListElections()))
@@ -44,6 +43,16 @@ func (s *Service) CompareWithPeers(ctx context.Context) {
 			delays.Reset()
 		}
 	}
+}
+
+// ChooseRandomPeer returns the peer address of another node.
+func (s *Service) ChooseRandomPeer() (address string, isFound bool) {
+	self := s.view.GetSelf()
+	nodes := slices.DeleteFunc(s.view.ListNodesBetween("", maxNodeID), func(node topology.Node) bool { return node.ID == self.ID })
+	if len(nodes) == 0 {
+		return "", false
+	}
+	return nodes[rand.N(len(nodes))].PeerAddress, true
 }
 
 func (s *Service) listElections(_ context.Context, callerTermSum uint64) ([]api.Election, error) {

@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/slotkv/slotkv/internal/controller/addresslist"
 	"github.com/slotkv/slotkv/internal/redis/topology"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
@@ -30,7 +31,7 @@ var errNoAnswer = errors.New("no controller has answered the heartbeat")
 type Config struct {
 	Endpoint    *transport.Endpoint
 	ClusterID   string
-	Controllers []string
+	Controllers *addresslist.List
 	View        *topology.View
 	Logger      *slog.Logger
 	// OnAnswer receives the answer to a heartbeat, or an error if it is late. The answer may still follow.
@@ -42,10 +43,11 @@ type Config struct {
 // Pool is safe for concurrent use.
 type Pool struct {
 	config Config
-	group  *transport.Group
 
 	mutex sync.Mutex
 	routing
+	// addresses has the indexes of controllers and sessions. It only grows, and a replaced controller has no session.
+	addresses []string
 	// sessions has nil for each controller without hasSession.
 	sessions []*session
 	// queued is nil unless a heartbeat waits for a recipient.
@@ -61,21 +63,56 @@ type Pool struct {
 
 // NewPool returns a pool that connects during Run.
 func NewPool(config Config) *Pool {
-	count := len(config.Controllers)
+	addresses := slices.Clone(config.Controllers.GetAddresses())
+	count := len(addresses)
 	return &Pool{
-		config: config, group: config.Endpoint.NewGroup(config.Controllers), sessions: make([]*session, count), mapSource: rand.N(count),
+		config: config, addresses: addresses, sessions: make([]*session, count), mapSource: rand.N(count),
 		routing: routing{controllers: make([]controllerState, count), relayIndex: rand.N(count)},
 	}
 }
 
-// Run keeps the streams open until ctx ends.
+// Run keeps a stream to each current controller open until ctx ends.
 func (p *Pool) Run(ctx context.Context) error {
-	var connections sync.WaitGroup
-	for index := range p.sessions {
-		connections.Go(func() { p.maintainStream(ctx, index) })
+	stopFunctions := map[string]func(){}
+	for {
+		changed, addresses := p.config.Controllers.GetChangeSignal(), p.config.Controllers.GetAddresses()
+		isStopping := ctx.Err() != nil
+		for address, stopStream := range stopFunctions {
+			if isStopping || !slices.Contains(addresses, address) {
+				stopStream()
+				delete(stopFunctions, address)
+			}
+		}
+		if isStopping {
+			return nil
+		}
+		for _, address := range addresses {
+			if stopFunctions[address] == nil {
+				stopFunctions[address] = p.startStream(ctx, address)
+			}
+		}
+		select {
+		case <-ctx.Done():
+		case <-changed:
+		}
 	}
-	connections.Wait()
-	return nil
+}
+
+// startStream runs maintainStream until stop, which waits for its end.
+func (p *Pool) startStream(ctx context.Context, address string) (stop func()) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if !slices.Contains(p.addresses, address) {
+		p.addresses, p.sessions, p.controllers = append(p.addresses, address), append(p.sessions, nil), append(p.controllers, controllerState{})
+	}
+	index := slices.Index(p.addresses, address)
+	ctx, cancel := context.WithCancel(ctx)
+	var connection sync.WaitGroup
+	connection.Go(func() { p.maintainStream(ctx, index, address) })
+	return func() {
+		cancel()
+		connection.Wait()
+	}
 }
 
 // SubmitHeartbeat sends heartbeat when a controller can take it, unless a newer one has replaced it by then.
@@ -86,7 +123,7 @@ func (p *Pool) SubmitHeartbeat(ctx context.Context, heartbeat api.Heartbeat) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, legacyTimeout)
 	defer cancel()
-	reply, err := api.SendHeartbeat.CallLeader(ctx, p.group, heartbeat)
+	reply, err := api.SendHeartbeat.CallLeader(ctx, p.config.Controllers.GetGroup(), heartbeat)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.finishHeartbeat(heartbeat, reply, err)

@@ -6,8 +6,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/slotkv/slotkv/internal/controller/addresslist"
 	"github.com/slotkv/slotkv/internal/redis/topology"
 	"github.com/slotkv/slotkv/internal/rpc/api"
+	"github.com/slotkv/slotkv/internal/rpc/transport/transporttest"
 )
 
 func TestRecipientOfAHeartbeat(t *testing.T) {
@@ -36,8 +38,9 @@ func TestRecipientOfAHeartbeat(t *testing.T) {
 
 func TestNewerHeartbeatReplacesAQueuedOne(t *testing.T) {
 	pool := NewPool(Config{
-		Controllers: []string{"leader"}, View: topology.NewView(api.NodeIdentity{}),
-		OnAnswer: func(api.Heartbeat, api.HeartbeatReply, error) {}, RequestHeartbeat: func() {},
+		Controllers: addresslist.New(transporttest.StartEndpoint(t), []string{"leader"}, "", nil),
+		View:        topology.NewView(api.NodeIdentity{}),
+		OnAnswer:    func(api.Heartbeat, api.HeartbeatReply, error) {}, RequestHeartbeat: func() {},
 	})
 	unsent := make(chan api.NodeMessage, maxUnsentCount)
 	pool.sessions[0], pool.controllers[0] = &session{unsent: unsent}, controllerState{hasSession: true, leaderTerm: 1}

@@ -57,10 +57,10 @@ func writeLine(stream *transport.MessageStream, message any) error {
 	return stream.Flush()
 }
 
-func (p *Pool) maintainStream(ctx context.Context, index int) {
+func (p *Pool) maintainStream(ctx context.Context, index int, address string) {
 	for delays := redialDelays; ; {
-		isUsed, err := p.connectController(ctx, index)
-		p.config.Logger.Debug("the stream to a controller ended", "controller", p.config.Controllers[index], "error", err)
+		isUsed, err := p.connectController(ctx, index, address)
+		p.config.Logger.Debug("the stream to a controller ended", "controller", address, "error", err)
 		if isUsed {
 			delays.Reset()
 		}
@@ -76,10 +76,10 @@ func (p *Pool) maintainStream(ctx context.Context, index int) {
 }
 
 // connectController returns when the stream ends. isUsed reports whether it lasted for a heartbeat interval.
-func (p *Pool) connectController(ctx context.Context, index int) (isUsed bool, err error) {
+func (p *Pool) connectController(ctx context.Context, index int, address string) (isUsed bool, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	stream, isLegacy, err := p.dialController(ctx, p.config.Controllers[index])
+	stream, isLegacy, err := p.dialController(ctx, address)
 	if err != nil {
 		return false, err
 	}
@@ -242,7 +242,7 @@ func (p *Pool) receiveAnnouncement(index int, term uint64, silentControllers []s
 	}
 	// A source that still claims an earlier term has not heard of this leader.
 	for p.mapSource != index &&
-		(p.controllers[p.mapSource].leaderTerm != 0 || slices.Contains(silentControllers, p.config.Controllers[p.mapSource])) {
+		(p.controllers[p.mapSource].leaderTerm != 0 || slices.Contains(silentControllers, p.addresses[p.mapSource])) {
 		p.switchMapSource()
 	}
 }

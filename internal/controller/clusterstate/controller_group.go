@@ -1,0 +1,76 @@
+package clusterstate
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/slotkv/slotkv/internal/rpc/api"
+)
+
+// RetireController precedes the change of the controllers' Raft membership, which alone says who the members are.
+// It needs clusterversion.MachineOperations.
+type RetireController struct {
+	Controller string `json:"controller"`
+	Standby    string `json:"standby"`
+}
+
+func (c RetireController) apply(s *State, _ time.Time) ([]uint64, error) {
+	if s.RetiredControllers[c.Controller] == c.Standby {
+		return nil, nil
+	}
+	if s.RetiredControllers == nil {
+		s.RetiredControllers = map[string]string{}
+	}
+	s.RetiredControllers[c.Controller] = c.Standby
+	delete(s.RetiredControllers, c.Standby)
+	s.recordEvent(api.EventMembership, nil, "the controllers start to replace %s by %s", c.Controller, c.Standby)
+	return nil, nil
+}
+
+// GetControllerIdentity returns the address of a controller with the labels that it had when it last answered as a member.
+func (h *History) GetControllerIdentity(address string) api.NodeIdentity {
+	return api.NodeIdentity{PeerAddress: address, Machine: h.Controllers[address].Machine, Zone: h.Controllers[address].Zone}
+}
+
+// PlaceController chooses one of standbys to replace request.Controller in the group at addresses.
+func (s *State) PlaceController(
+	addresses []string, standbys []api.NodeIdentity, request api.ReplaceControllerRequest,
+) (api.ControllerReplacement, error) {
+	planner := s.NewPlanner()
+	candidates := slices.DeleteFunc(slices.Clone(standbys), func(standby api.NodeIdentity) bool {
+		if _, isDraining := s.FindDrain(planner.Domains, standby); isDraining || slices.Contains(addresses, standby.PeerAddress) {
+			return true
+		} else if request.Standby != "" {
+			return standby.PeerAddress != request.Standby
+		}
+		return s.RetiredControllers[standby.PeerAddress] != ""
+	})
+	kept := slices.DeleteFunc(slices.Clone(addresses), func(address string) bool { return address == request.Controller })
+	if len(candidates) == 0 {
+		return api.ControllerReplacement{}, Refusef(
+			"no standby can replace controller %s; on a machine that is not draining, start 'slotkv controller' "+
+				"with an empty directory and --controllers %s,%s",
+			request.Controller, strings.Join(kept, ","), cmp.Or(request.Standby, "ITS-ADDRESS"))
+	}
+	var keptIdentities []api.NodeIdentity
+	for _, address := range kept {
+		identity := s.GetControllerIdentity(address)
+		// A forecast passes addresses that include its earlier choices.
+		if index := slices.IndexFunc(standbys, func(standby api.NodeIdentity) bool { return standby.PeerAddress == address }); index >= 0 {
+			identity = standbys[index]
+		}
+		keptIdentities = append(keptIdentities, identity)
+	}
+	choice := planner.ChooseController(keptIdentities, s.GetControllerIdentity(request.Controller), candidates)
+	if !choice.IsAcceptable && !request.AllowsUnsafePlacement {
+		return api.ControllerReplacement{}, Refusef(
+			"replacing controller %s would put %s; start a standby elsewhere, or add --unsafe-placement",
+			request.Controller, choice.Risk.Describe("controllers"))
+	}
+	standby := choice.Spares[0].PeerAddress
+	return api.ControllerReplacement{
+		Controller: request.Controller, Standby: standby, Addresses: slices.Sorted(slices.Values(append(kept, standby))),
+	}, nil
+}

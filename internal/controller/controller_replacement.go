@@ -1,0 +1,235 @@
+package controller
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/slotkv/slotkv/internal/base/clock"
+	"github.com/slotkv/slotkv/internal/base/clusterversion"
+	"github.com/slotkv/slotkv/internal/controller/addresslist"
+	"github.com/slotkv/slotkv/internal/controller/clusterstate"
+	"github.com/slotkv/slotkv/internal/controller/health"
+	"github.com/slotkv/slotkv/internal/raft/replica"
+	"github.com/slotkv/slotkv/internal/rpc/api"
+	"github.com/slotkv/slotkv/internal/rpc/transport"
+)
+
+const (
+	// minReplacementInterval lets every running node learn one group from a heartbeat's reply before the next change.
+	minReplacementInterval = api.FollowerHeartbeatInterval + 2*heartbeatMargin
+	membershipPollInterval = 50 * time.Millisecond
+	// maxStandbyCount bounds the announcements that a leader keeps.
+	maxStandbyCount = 64
+)
+
+func (g *controllerGroup) listAddresses(ctx context.Context, _ api.Empty) ([]string, error) {
+	if _, err := queryState(ctx, g, func(*clusterstate.State) (api.Empty, error) { return api.Empty{}, nil }); err != nil {
+		return nil, err
+	}
+	return listMemberAddresses(g.replica.GetStatus()), nil
+}
+
+func (g *controllerGroup) receiveAnnouncement(ctx context.Context, address string) ([]string, error) {
+	g.standbyMutex.Lock()
+	maps.DeleteFunc(g.announcedAt, func(_ string, announcedAt time.Time) bool { return time.Since(announcedAt) > nodeTimeout })
+	if len(g.announcedAt) < maxStandbyCount {
+		g.announcedAt[address] = time.Now()
+	}
+	g.standbyMutex.Unlock()
+	return g.listAddresses(ctx, api.Empty{})
+}
+
+// listStandbys returns the recently announced controllers outside the group, including retired ones.
+func (g *controllerGroup) listStandbys() []string {
+	members := g.replica.GetStatus().Addresses
+	g.standbyMutex.Lock()
+	defer g.standbyMutex.Unlock()
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(g.announcedAt)), func(address string) bool {
+		return time.Since(g.announcedAt[address]) > nodeTimeout || slices.Contains(members, address)
+	})
+}
+
+// probeStandbys returns the standbys that answer and can join.
+func (g *controllerGroup) probeStandbys(ctx context.Context) (standbys []api.NodeIdentity) {
+	addresses := g.listStandbys()
+	answers := health.AskMembers(ctx, g.config.Endpoint, addresses, api.HealthRequest{})
+	for _, address := range addresses {
+		if answer := answers[address]; answer != nil && answer.Process.SupportedVersion >= g.replica.GetClusterVersion() {
+			standbys = append(standbys, api.NodeIdentity{PeerAddress: address, Machine: answer.Process.Machine, Zone: answer.Process.Zone})
+		}
+	}
+	return standbys
+}
+
+func (t *term) checkMachineOperations() error {
+	if !t.replica.GetClusterVersion().Supports(clusterversion.MachineOperations) {
+		return clusterstate.Refusef("the request needs cluster version %d; upgrade all controllers first", clusterversion.MachineOperations)
+	}
+	return nil
+}
+
+func (g *controllerGroup) replaceController(ctx context.Context, request api.ReplaceControllerRequest) (api.ControllerReplacement, error) {
+	g.replacementMutex.Lock()
+	defer g.replacementMutex.Unlock()
+	// A new leader also needs this time to hear from the standbys and the nodes.
+	err := cmp.Or(g.checkMachineOperations(), clock.Sleep(ctx, minReplacementInterval-time.Since(cmp.Or(g.replacedAt, g.startedAt))))
+	if err != nil {
+		return api.ControllerReplacement{}, err
+	}
+	g.waitForStandby(ctx, request)
+	standbys, status := g.probeStandbys(ctx), g.replica.GetStatus()
+	replacement, err := queryState(ctx, g, func(state *clusterstate.State) (api.ControllerReplacement, error) {
+		return g.planReplacement(state, status, standbys, request)
+	})
+	if err != nil || request.IsDryRun || slices.Equal(replacement.Addresses, status.Addresses) {
+		return replacement, err
+	}
+	err = g.commitIdempotent(ctx, clusterstate.RetireController{Controller: replacement.Controller, Standby: replacement.Standby})
+	if err != nil {
+		return replacement, err
+	}
+	defer func() { g.replacedAt = time.Now() }()
+	return replacement, g.commitAddresses(replacement.Addresses)
+}
+
+// waitForStandby gives a controller that has just been started the time for its first announcement.
+func (g *controllerGroup) waitForStandby(ctx context.Context, request api.ReplaceControllerRequest) {
+	ctx, cancel := context.WithTimeout(ctx, announcementInterval+heartbeatMargin)
+	defer cancel()
+	isAwaited := func() bool {
+		standbys := g.listStandbys()
+		return len(standbys) == 0 || request.Standby != "" && !slices.Contains(standbys, request.Standby)
+	}
+	for slices.Contains(g.replica.GetStatus().Addresses, request.Controller) && isAwaited() {
+		if clock.Sleep(ctx, membershipPollInterval) != nil {
+			return
+		}
+	}
+}
+
+// commitAddresses outlasts the caller's request, because the next replacement must start from its result.
+func (g *controllerGroup) commitAddresses(addresses []string) error {
+	for !slices.Equal(g.replica.GetStatus().Addresses, addresses) {
+		ctx, cancel := context.WithTimeout(g.leaderTerm.Context(), membershipPollInterval)
+		err := g.replica.SetMembers(ctx, addresses)
+		cancel()
+		if err != nil && !errors.Is(err, context.DeadlineExceeded) {
+			return transport.Errorf(transport.CodeUnavailable, "the controllers could not commit the addresses %v: %v", addresses, err)
+		}
+	}
+	return nil
+}
+
+// planReplacement returns the current addresses if request repeats one that has been committed.
+func (g *controllerGroup) planReplacement(
+	state *clusterstate.State, status replica.Status, standbys []api.NodeIdentity, request api.ReplaceControllerRequest,
+) (api.ControllerReplacement, error) {
+	successor := state.RetiredControllers[request.Controller]
+	if !slices.Contains(status.Addresses, request.Controller) {
+		if !slices.Contains(status.Addresses, successor) || cmp.Or(request.Standby, successor) != successor {
+			return api.ControllerReplacement{}, clusterstate.Refusef("%q is not among the controllers %v", request.Controller, status.Addresses)
+		}
+		return api.ControllerReplacement{Controller: request.Controller, Standby: successor, Addresses: status.Addresses}, nil
+	}
+	if err := cmp.Or(checkOtherControllers(status, request.Controller), g.checkNodeReleases(state)); err != nil {
+		return api.ControllerReplacement{}, err
+	}
+	return state.PlaceController(status.Addresses, standbys, request)
+}
+
+// checkOtherControllers permits one change at a time, and the replacement of a controller without an active vote at any time.
+func checkOtherControllers(status replica.Status, replaced string) error {
+	if !isActiveVoter(status, replaced) {
+		return nil
+	}
+	for _, address := range listMemberAddresses(status) {
+		if !slices.Contains(status.Addresses, address) {
+			return clusterstate.Refusef("the controllers are still replacing %s", address)
+		} else if !isActiveVoter(status, address) {
+			return clusterstate.Refusef("controller %s is down or has no vote yet; replace it before a running one", address)
+		}
+	}
+	return nil
+}
+
+// checkNodeReleases refuses while a node runs a release that cannot learn another group.
+func (g *controllerGroup) checkNodeReleases(state *clusterstate.State) error {
+	for _, node := range state.ListNodes() {
+		process := g.heartbeats.get(node.PeerAddress).Process
+		if !node.IsDown && process.Version != "" && !process.SupportedVersion.Supports(clusterversion.MachineOperations) {
+			return clusterstate.Refusef("node %s runs release %s, which cannot follow a change of the controllers; upgrade it first",
+				node.ClientAddress, process.Version)
+		}
+	}
+	return nil
+}
+
+// replaceDueControllers replaces a controller that a drain covers, or that the configuration of all others omits.
+func (g *controllerGroup) replaceDueControllers(ctx context.Context) error {
+	if len(g.listStandbys()) == 0 {
+		return nil
+	}
+	group := g.replica.GetStatus()
+	var requests []api.ReplaceControllerRequest
+	g.machine.read(func(state *clusterstate.State) {
+		requests = append(listConfiguredReplacements(state, group.Addresses, *g.controllerHealth.Load()), listDrainReplacements(state, group)...)
+	})
+	for _, request := range requests {
+		// The status or the placement report explains a refusal.
+		if _, err := g.replaceController(ctx, request); !transport.HasCode(err, api.CodeRefused) {
+			return err
+		}
+	}
+	return nil
+}
+
+// listConfiguredReplacements returns the changes toward the --controllers with which all running members have been started. Outdated
+// configurations agree too, so it never adds a retired controller.
+func listConfiguredReplacements(state *clusterstate.State, addresses []string, answers health.Answers) (requests []api.ReplaceControllerRequest) {
+	var configured, omitted []string
+	for _, address := range addresses {
+		switch answer := answers[address]; {
+		case answer == nil:
+			omitted = append(omitted, address)
+		case configured != nil && !addresslist.AreEqual(configured, answer.Process.Controllers):
+			return nil
+		default:
+			configured = answer.Process.Controllers
+		}
+	}
+	added := slices.DeleteFunc(slices.Clone(configured), func(address string) bool {
+		return slices.Contains(addresses, address) || state.RetiredControllers[address] != ""
+	})
+	if len(configured) != len(addresses) || len(added) != len(omitted) {
+		return nil
+	}
+	for index, address := range omitted {
+		requests = append(requests, api.ReplaceControllerRequest{Controller: address, Standby: added[index], AllowsUnsafePlacement: true})
+	}
+	return requests
+}
+
+// listDrainReplacements returns a request for each controller that a drain covers, those without an active vote first.
+func listDrainReplacements(state *clusterstate.State, group replica.Status) (requests []api.ReplaceControllerRequest) {
+	if len(state.Drains) == 0 {
+		return nil
+	}
+	domains := state.NewDomains()
+	for _, isActive := range []bool{false, true} {
+		for _, address := range group.Addresses {
+			drain, isDraining := state.FindDrain(domains, state.GetControllerIdentity(address))
+			if isDraining && isActiveVoter(group, address) == isActive {
+				requests = append(requests, api.ReplaceControllerRequest{Controller: address, AllowsUnsafePlacement: drain.AllowsUnsafePlacement})
+			}
+		}
+	}
+	return requests
+}
+
+func isActiveVoter(group replica.Status, address string) bool {
+	return slices.ContainsFunc(group.Members, func(m replica.MemberStatus) bool { return m.Address == address && m.IsVoter && m.IsActive })
+}

@@ -1,0 +1,85 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/slotkv/slotkv/internal/rpc/api"
+)
+
+// Node is what PlanMoves knows about a node.
+type Node struct {
+	api.NodeIdentity
+	IsDown bool
+	// IsSpare is true for a running spare that may join a shard.
+	IsSpare bool
+	// IsFailed is true for a replica that is due for a repair.
+	IsFailed   bool
+	IsDraining bool
+	// IsAvoided makes the node's machine the last choice of a necessary move, and excludes it from optional ones.
+	IsAvoided bool
+	// IsNew keeps balancing from taking a spare that an operator may have started for a new shard.
+	IsNew bool
+	// FreeBytes is nil if it is unknown.
+	FreeBytes *int64
+}
+
+// Shard is what PlanMoves knows about a shard.
+type Shard struct {
+	api.ShardRecord
+	// Reason is that of the last replacement, while Retiring is not empty.
+	Reason api.MoveReason
+	// Voters is empty unless a leader serves the shard.
+	Voters      []string
+	StoredBytes int64
+	// HasReservedStop permits only a repair, and IsMigrating excludes the shard from balancing.
+	HasReservedStop, IsMigrating bool
+	// IsImprovementDue permits a move for api.ReasonPlacement.
+	IsImprovementDue bool
+}
+
+// Cluster is the input of PlanMoves.
+type Cluster struct {
+	Domains *Domains
+	// Nodes is keyed by peer address.
+	Nodes  map[string]*Node
+	Shards []*Shard
+	// OutageLimit bounds the concurrent moves during and after a mass failure.
+	OutageLimit int
+	IsBalancing bool
+	// MayJoin, if set, restricts the spares of each shard.
+	MayJoin func(shard api.ShardID, spareAddress string) bool
+}
+
+// ComputeRequiredBytes returns the free space that a spare needs for a shard: its size, and the part of the reserve that a copy leaves free.
+func ComputeRequiredBytes(storedBytes int64) int64 {
+	const emptyReplicaBytes = 16 << 20
+	return storedBytes + storedBytes/8 + emptyReplicaBytes
+}
+
+func (c *Cluster) canJoin(shard *Shard, spare *Node) bool {
+	hasSpace := spare.FreeBytes == nil || *spare.FreeBytes >= ComputeRequiredBytes(shard.StoredBytes)
+	return hasSpace && (c.MayJoin == nil || c.MayJoin(shard.ID, spare.PeerAddress))
+}
+
+// isSettled reports whether shard has three healthy voters and no change in progress.
+func (c *Cluster) isSettled(shard *Shard) bool {
+	return len(shard.Retiring) == 0 && !shard.HasReservedStop && !slices.ContainsFunc(shard.Replicas, func(address string) bool {
+		return c.Nodes[address].IsDown || c.Nodes[address].IsFailed || !slices.Contains(shard.Voters, address)
+	})
+}
+
+// ListRunningMoves returns the last replacement of each shard that has not completed it.
+func (c *Cluster) ListRunningMoves() (moves []api.ReplicaMove) {
+	for _, shard := range c.Shards {
+		if len(shard.Retiring) > 0 {
+			replaced, spare := c.Nodes[shard.Retiring[len(shard.Retiring)-1]], c.Nodes[shard.Replicas[len(shard.Replicas)-1]]
+			moves = append(moves, newMove(shard, replaced, spare, cmp.Or(shard.Reason, api.ReasonOperator)))
+		}
+	}
+	return moves
+}
+
+func newMove(shard *Shard, replaced, spare *Node, reason api.MoveReason) api.ReplicaMove {
+	return api.ReplicaMove{Shard: shard.ID, From: replaced.NodeIdentity, To: spare.NodeIdentity, Reason: reason, StoredBytes: shard.StoredBytes}
+}

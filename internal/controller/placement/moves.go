@@ -1,0 +1,113 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/slotkv/slotkv/internal/rpc/api"
+)
+
+// PlanMoves returns the moves that may start now, the most urgent first.
+//
+// No move raises the risk of its shard. A running replica moves only while its shard has three healthy voters and no other
+// change. Each move respects the limits on transfers, of which repairs have their own.
+func PlanMoves(cluster *Cluster) []api.ReplicaMove {
+	r := newRound(cluster)
+	for _, planShard := range []func(*Shard){r.planRepair, r.planDrain, r.planImprovement} {
+		for _, shard := range cluster.Shards {
+			if len(shard.Voters) > 0 && !r.isChanged[shard] {
+				planShard(shard)
+			}
+		}
+	}
+	if cluster.IsBalancing {
+		r.planBalance()
+	}
+	return r.moves
+}
+
+// ListBlockedRepairs returns the serving shards with a failed replica that no spare can replace.
+func ListBlockedRepairs(cluster *Cluster) (ids []api.ShardID) {
+	r := newRound(cluster)
+	for _, shard := range cluster.Shards {
+		failed := slices.DeleteFunc(slices.Clone(shard.Replicas), func(address string) bool { return !r.Nodes[address].IsFailed })
+		hasSpare := func(address string) bool {
+			return r.chooseSpare(shard, r.Nodes[address], api.ReasonRepair).spare != nil
+		}
+		if len(shard.Voters) > 0 && len(failed) > 0 && !slices.ContainsFunc(failed, hasSpare) {
+			ids = append(ids, shard.ID)
+		}
+	}
+	return ids
+}
+
+func (r *round) planRepair(shard *Shard) {
+	hasDownReplica := slices.ContainsFunc(shard.Replicas, func(address string) bool { return r.Nodes[address].IsDown })
+	for _, address := range shard.Replicas {
+		replica := r.Nodes[address]
+		// A drain is the operator's word that a replica which is down will not return, so no outage postpones its repair.
+		isDue := replica.IsDown && replica.IsDraining || replica.IsFailed && r.total.repairCount < r.OutageLimit
+		isReplaceable := replica.IsDown || len(shard.Retiring) == 0 && !hasDownReplica ||
+			len(shard.Retiring) > 0 && !slices.Contains(shard.Voters, address)
+		if isDue && isReplaceable && r.startMove(r.chooseSpare(shard, replica, api.ReasonRepair)) {
+			return
+		}
+	}
+}
+
+func (r *round) planDrain(shard *Shard) {
+	for _, address := range shard.Replicas {
+		replica := r.Nodes[address]
+		isDue := replica.IsDraining && r.isSettled(shard) && r.hasCapacity(api.ReasonDrain)
+		if isDue && r.startMove(r.chooseSpare(shard, replica, api.ReasonDrain)) {
+			return
+		}
+	}
+}
+
+func (r *round) planImprovement(shard *Shard) {
+	if shard.IsImprovementDue && r.hasCapacity(api.ReasonPlacement) {
+		r.startMove(r.findImprovement(shard))
+	}
+}
+
+// findImprovement returns the move that lowers the risk of shard most. Of equal replicas it moves the last.
+func (r *round) findImprovement(shard *Shard) (best candidate) {
+	lowestRisk := r.Domains.AssessRisk(r.locateReplicas(shard, nil))
+	if lowestRisk.IsSafe() || !r.isSettled(shard) {
+		return best
+	}
+	for _, address := range slices.Backward(shard.Replicas) {
+		move := r.chooseSpare(shard, r.Nodes[address], api.ReasonPlacement)
+		if move.spare != nil && move.risk.Compare(lowestRisk) < 0 {
+			best, lowestRisk = move, move.risk
+		}
+	}
+	return best
+}
+
+// planBalance moves replicas from the fullest machines. Each move lowers the sum of replicaCount² / nodeCount
+// over all machines, so the moves end, with each machine's share in proportion to its nodes.
+func (r *round) planBalance() {
+	sources := slices.Clone(r.machines)
+	for len(sources) > 0 && r.hasCapacity(api.ReasonBalance) {
+		slices.SortStableFunc(sources, func(a, b *machine) int { return cmp.Compare(b.computeRemovalGain(), a.computeRemovalGain()) })
+		for len(sources) > 0 && !r.unloadMachine(sources[0]) {
+			sources = sources[1:]
+		}
+	}
+}
+
+// unloadMachine starts one move from source, if it can. It prefers a follower, whose move needs no election.
+func (r *round) unloadMachine(source *machine) (isStarted bool) {
+	for _, movesLeader := range []bool{false, true} {
+		for _, replica := range source.replicas {
+			shard := replica.shard
+			isMovable := (shard.Leader == replica.PeerAddress) == movesLeader && !r.isChanged[shard] && !shard.IsMigrating && r.isSettled(shard)
+			if isMovable && r.startMove(r.chooseSpare(shard, replica.Node, api.ReasonBalance)) {
+				return true
+			}
+		}
+	}
+	return false
+}

@@ -1,0 +1,157 @@
+package control
+
+import (
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/operator/admin"
+	"github.com/slotkv/slotkv/internal/operator/localcluster"
+	"github.com/slotkv/slotkv/internal/operator/process"
+	"github.com/slotkv/slotkv/internal/rpc/api"
+	"github.com/slotkv/slotkv/internal/testutil/clustertest"
+)
+
+// startStandby starts a controller whose --controllers are the current ones and itself. The other processes keep theirs.
+func startStandby(t *testing.T, cluster *clustertest.Cluster, zone string) *clustertest.Process {
+	standby := cluster.AddController()
+	standby.Machine, standby.Zone, standby.Controllers = "", zone, standby.PeerAddress
+	for _, controller := range waitForStatus(t, cluster, "the controllers answer", func(api.ClusterStatus) bool { return true }).Controllers {
+		standby.Controllers += "," + controller.Address
+	}
+	cluster.Start(standby)
+	waitForStatus(t, cluster, "the standby is listed", func(status api.ClusterStatus) bool {
+		return slices.Contains(status.StandbyControllers, standby.PeerAddress)
+	})
+	return standby
+}
+
+func waitForControllers(t *testing.T, cluster *clustertest.Cluster, expected ...*clustertest.Process) {
+	t.Helper()
+	waitForStatus(t, cluster, "the expected controllers vote", func(status api.ClusterStatus) bool {
+		return len(status.Controllers) == len(expected) && !slices.ContainsFunc(expected, func(p *clustertest.Process) bool {
+			controller := status.FindController(p.PeerAddress)
+			return !controller.IsVoter || controller.IsDown
+		})
+	})
+}
+
+func TestAllProcessesFollowTheReplacementOfEveryController(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, clustertest.Options{ShardCount: 2, SpareCount: 1})
+	waitForNoWarning(t, cluster)
+	absent := []*clustertest.Process{cluster.FindFollowers(1)[0], cluster.ListShardNodes(localcluster.NoShard)[0]}
+	cluster.Stop(absent...)
+	var standbys []*clustertest.Process
+	for index, replaced := range cluster.ListControllers() {
+		standbys = append(standbys, startStandby(t, cluster, ""))
+		if index == 1 {
+			cluster.Kill(replaced)
+		}
+		require.Contains(t, cluster.RunCLI("controller", "replace", replaced.PeerAddress), standbys[index].PeerAddress+" has replaced")
+		cluster.Kill(replaced)
+	}
+	waitForControllers(t, cluster, standbys...)
+	cluster.Start(absent...)
+	waitForNoWarning(t, cluster)
+	require.NotContains(t, cluster.RunCLI("events", "--kind", "process"), "heartbeats have ceased")
+
+	// No node is configured with a current controller.
+	time.Sleep(2 * api.FollowerHeartbeatInterval)
+	cluster.Restart(append(cluster.ListNodes(), standbys...)...)
+	waitForNoWarning(t, cluster)
+	cluster.Migrate("0-9", 1)
+	cluster.RunCLI("ok-to-stop", standbys[0].PeerAddress)
+}
+
+func TestControllerReplacementChecksItsRequest(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, clustertest.Options{})
+	leader := findControllerLeader(t, cluster)
+	followers := localcluster.ExcludeProcesses(cluster.ListControllers(), leader)
+	command := "controller replace " + leader.PeerAddress
+	requireRefusal(t, cluster, "controller replace 127.0.0.1:1", "is not among the controllers")
+	requireRefusal(t, cluster, command, "no standby can replace")
+	requireRefusal(t, cluster, command+" --with "+cluster.ListNodes()[0].PeerAddress, "no standby can replace")
+	requireRefusal(t, cluster, command+" --with "+followers[0].PeerAddress, "no standby can replace")
+	standby := startStandby(t, cluster, "")
+	require.Equal(t, standby.PeerAddress, runJSON[api.ControllerReplacement](t, cluster, command+" --dry-run").Standby)
+	require.Contains(t, cluster.RunCLI("status"), standby.PeerAddress+" (standby)")
+
+	cluster.Kill(followers[0])
+	waitForWarning(t, cluster, "is down")
+	requireRefusal(t, cluster, command, "replace it before a running one")
+	cluster.Start(followers[0])
+	waitForNoWarning(t, cluster)
+	for range 2 {
+		require.Equal(t, standby.PeerAddress, runJSON[api.ControllerReplacement](t, cluster, command).Standby)
+	}
+	// A retired controller returns only by name.
+	requireRefusal(t, cluster, "controller replace "+standby.PeerAddress, "no standby can replace")
+	cluster.RunCLI("controller", "replace", standby.PeerAddress, "--with", leader.PeerAddress)
+	waitForControllers(t, cluster, append(followers, leader)...)
+}
+
+func TestControllerReplacementSurvivesTheLossOfTheLeader(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, clustertest.Options{})
+	leader := findControllerLeader(t, cluster)
+	followers := localcluster.ExcludeProcesses(cluster.ListControllers(), leader)
+	standby := startStandby(t, cluster, "")
+	result := make(chan error, 1)
+	go func() {
+		_, err := admin.CallController(t.Context(), cluster.Admin, api.ReplaceController, api.ReplaceControllerRequest{Controller: followers[0].PeerAddress})
+		result <- err
+	}()
+	for len(result) == 0 && !strings.Contains(process.ReadLogTail(cluster.GetLogPath(leader), 5), "start to replace") {
+		time.Sleep(2 * time.Millisecond)
+	}
+	time.Sleep(rand.N(30 * time.Millisecond))
+	cluster.Restart(leader, standby)
+	require.NoError(t, <-result)
+	waitForControllers(t, cluster, leader, followers[1], standby)
+}
+
+func TestControllersAdoptAnEditedConfigurationButNoOutdatedOne(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, clustertest.Options{})
+	former, outdated := cluster.ListControllers(), cluster.ControllerAddresses
+	current := []*clustertest.Process{former[0], former[1], cluster.AddController()}
+	cluster.Stop(former...)
+	cluster.ControllerAddresses = localcluster.ListPeerAddresses(current...)
+	cluster.Start(current...)
+	waitForControllers(t, cluster, current...)
+
+	cluster.Stop(current...)
+	cluster.ControllerAddresses = outdated
+	cluster.Start(former...)
+	time.Sleep(10 * time.Second)
+	waitForWarning(t, cluster, "controller "+current[2].PeerAddress+" is down")
+}
+
+func TestNewControllerKnowsEarlierForcedRecoveries(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, clustertest.Options{})
+	cluster.RunCLI("verify")
+	nodes := cluster.ListShardNodes(0)
+	cluster.Kill(nodes[1:]...)
+	clustertest.WaitUntil(t, "the survivor is forced", func() error {
+		result := clustertest.RunCommand(t, "force-recovery", "--seed", nodes[0].ClientAddress, "--accept-data-loss")
+		return expectf(result.ExitCode == 0, "%s", result.Stderr)
+	})
+	cluster.Start(nodes[1:]...)
+	waitForNoWarning(t, cluster)
+	standby := startStandby(t, cluster, "")
+	cluster.RunCLI("controller", "replace", cluster.ListControllers()[0].PeerAddress)
+	expected, err := os.ReadFile(filepath.Join(cluster.GetDataDirectory(cluster.ListControllers()[0]), "generations.json"))
+	require.NoError(t, err)
+	copied, err := os.ReadFile(filepath.Join(cluster.GetDataDirectory(standby), "generations.json"))
+	require.NoError(t, err)
+	require.Equal(t, string(expected), string(copied))
+}
