@@ -63,7 +63,7 @@ type member struct {
 func startCluster(world *simulator.World, chosen *settings) *cluster {
 	c := &cluster{World: world, settings: chosen, leaders: make([]*member, chosen.shardCount), events: map[string]bool{}}
 	c.Latency = c.networkLatency
-	for index := range api.ReplicaCount {
+	for index := range api.ReplicaCount + c.standbyCount {
 		m := &member{Machine: world.NewMachine(fmt.Sprint("c", index)), shard: noShard, peerAddress: formatAddress(9000 + index)}
 		m.run = func(ctx context.Context) error {
 			return node.RunController(ctx, node.ControllerConfig{ProcessConfig: c.configureProcess(m), ShardCount: c.shardCount})
@@ -101,6 +101,9 @@ func (c *cluster) newNode(index int, initialShard api.ShardID) *member {
 			ProcessConfig: c.configureProcess(m), Listen: m.clientAddress, MemoryBytes: c.storeKiB << 20, SlowThreshold: -1,
 		}
 		config.Machine = m.Name
+		if c.locateNode != nil {
+			config.Machine, config.Zone = c.locateNode(index)
+		}
 		if initialShard != noShard {
 			config.Shard = &initialShard
 		}
@@ -122,8 +125,10 @@ func (c *cluster) addProcess(name string, run func(ctx context.Context, m *membe
 
 func (c *cluster) configureProcess(m *member) node.ProcessConfig {
 	config := node.ProcessConfig{Directory: m.Name, ClusterName: "simulation", PeerListen: m.peerAddress, Logger: slog.New(traceHandler{c, m})}
-	for _, controller := range c.controllers {
-		config.Controllers = append(config.Controllers, controller.peerAddress)
+	for index, controller := range c.controllers {
+		if index < api.ReplicaCount || controller == m {
+			config.Controllers = append(config.Controllers, controller.peerAddress)
+		}
 	}
 	return config
 }

@@ -12,8 +12,10 @@ import (
 // settings shape one schedule. Each omits many features, because one feature often hides the bugs of another.
 type settings struct {
 	// shardCount is at least 2.
-	shardCount, spareCount int
-	features               []feature
+	shardCount, spareCount, standbyCount int
+	// locateNode, if set, returns the labels of a node. Otherwise each is a machine without a zone.
+	locateNode func(index int) (machine, zone string)
+	features   []feature
 
 	storeKiB                    int64
 	networkLatency, readLatency time.Duration
