@@ -79,6 +79,7 @@ func (c *connection) submitBatch(first *entry) {
 	}
 	if r.mode == wire.ModePipeline {
 		b.addSuccessors()
+		request.Watches = r.watches.listRenewableWatches(first.Slot)
 	} else if r.mode == wire.ModeTransaction && r.watches != nil {
 		request.Watches = r.watches.listWatches()
 	}
@@ -205,6 +206,7 @@ func (c *connection) collectResults() {
 // applyResult gives the requests of b their replies. Those without one form the slot's next batch.
 func (c *connection) applyResult(b *batch) {
 	w, result, e, payload := c.work, &b.call.Result, b.first, b.payload
+	e.Request.watches.renewTokens(b.call.Request.Watches, result.WatchToken)
 	answeredCount := min(result.Count, b.entryCount)
 	for index := range answeredCount {
 		r, length := &e.Request, len(payload)

@@ -70,9 +70,9 @@ func (c *connection) startBlockingCommand(cmd *command.Command, args [][]byte) e
 		return err
 	}
 	timeout, _ := cmd.FindBlockTimeout(args)
-	invalidation := c.encodeBlockingInvalidation(cmd, args)
+	invalidation, watches := c.encodeBlockingInvalidation(cmd, args), c.watches
 	err = c.startTask(args, func(ctx context.Context, _ [][]byte) taskResult {
-		result := c.executeBlocking(ctx, attempts, timeout)
+		result := c.executeBlocking(ctx, watches, attempts, timeout)
 		return func() error { return c.finishBlockingCommand(attempts, result, invalidation) }
 	})
 	c.work.task.isBlocking = true
@@ -102,7 +102,7 @@ func (c *connection) finishBlockingCommand(attempts []shardclient.Request, resul
 
 // executeBlocking alternates between the attempts and a wait that has no effect, so that no element is popped for a client
 // that has left. A timeout of 0 means no limit.
-func (c *connection) executeBlocking(ctx context.Context, attempts []shardclient.Request, timeout time.Duration) shardclient.Result {
+func (c *connection) executeBlocking(ctx context.Context, watches *watchSet, attempts []shardclient.Request, timeout time.Duration) shardclient.Result {
 	r, start, deadline := c.router, time.Now(), time.Time{}
 	if timeout > 0 {
 		deadline = start.Add(timeout)
@@ -110,7 +110,9 @@ func (c *connection) executeBlocking(ctx context.Context, attempts []shardclient
 	for {
 		for index, attempt := range attempts {
 			attempt.Deadline = time.Now().Add(r.config.RequestTimeout)
+			attempt.Watches = watches.listRenewableWatches(attempt.Slot)
 			result, err := r.shards.Execute(ctx, attempt)
+			watches.renewTokens(attempt.Watches, result.WatchToken)
 			if err != nil || !result.IsBlocked {
 				return result
 			}

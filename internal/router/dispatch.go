@@ -160,6 +160,7 @@ func (c *connection) rejectCommand(err error) {
 
 // routeCommand passes a command to its slot.
 func routeCommand(c *connection, cmd *command.Command, args [][]byte) error {
+	c.watches.observeCommand(cmd)
 	if canBlock(cmd, args) {
 		return c.startBlockingCommand(cmd, args)
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 
 	"github.com/slotkv/slotkv/internal/base/membudget"
+	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/shardclient"
 	"github.com/slotkv/slotkv/internal/shardclient/wire"
@@ -23,7 +24,9 @@ type watchSet struct {
 	// tokens holds the token of the first WATCH of each key.
 	tokens map[string][]byte
 	// isFailed makes EXEC conflict.
-	isFailed       bool
+	isFailed bool
+	// needsRenewal is set once the client has sent a command that may change the metadata of a watched stream.
+	needsRenewal   bool
 	referenceCount int
 	memory         membudget.Reservation
 }
@@ -109,6 +112,36 @@ func (w *watchSet) listWatches() (watches []wire.Watch) {
 		watches = append(watches, wire.Watch{Key: []byte(key), Token: token})
 	}
 	return watches
+}
+
+// observeCommand precedes the submission of a command outside a transaction. Like the next two methods, it accepts nil.
+func (w *watchSet) observeCommand(cmd *command.Command) {
+	if w != nil && cmd.ChangesStreamMetadata() {
+		w.needsRenewal = true
+	}
+}
+
+// listRenewableWatches returns the Watches of a pipeline on slot id. It omits the keys whose WATCH is still queued.
+func (w *watchSet) listRenewableWatches(id slot.ID) (watches []wire.Watch) {
+	if w == nil || !w.needsRenewal {
+		return nil
+	}
+	for key, token := range w.tokens {
+		if token != nil && slot.HashKey([]byte(key)) == id {
+			watches = append(watches, wire.Watch{Key: []byte(key), Token: token})
+		}
+	}
+	return watches
+}
+
+// renewTokens takes the Watches of a pipeline, and the WatchToken of its result.
+func (w *watchSet) renewTokens(watches []wire.Watch, token []byte) {
+	if len(token) == 0 {
+		return
+	}
+	for _, watch := range watches {
+		w.tokens[string(watch.Key)] = token
+	}
 }
 
 func handleUnwatch(c *connection, _ *command.Command, _ [][]byte) error {

@@ -112,11 +112,7 @@ func (r *routedBatch) runOperation(context *command.Context) (err error) {
 	if op.ReadKeys != nil {
 		*op.ReadKeys = shardservice.KeySet{}
 	}
-	if op.Run != nil {
-		err = op.Run(context)
-	} else {
-		err = context.Run(op.Command, op.Args)
-	}
+	err = op.RunCommand(context)
 	if op.Attempt != nil {
 		op.Attempt.HasSideEffects = len(r.batch.publications) > 0
 	}

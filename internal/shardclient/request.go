@@ -42,7 +42,7 @@ type Request struct {
 	Protocol int
 	// Principal is nil for a client that has not authenticated.
 	Principal *Principal
-	// Watches is for wire.ModeTransaction, and has one element in wire.ModeTrack and wire.ModeSubscribe.
+	// Watches is for wire.ModeTransaction and for Result.WatchToken, and has one element in wire.ModeTrack and wire.ModeSubscribe.
 	Watches []wire.Watch
 	// ReportsReads asks for Result.Reads, which only the leader has.
 	ReportsReads bool
@@ -83,6 +83,8 @@ type Result struct {
 	// Reads and HasReads are as in wire.Reply.
 	Reads    []wire.Read
 	HasReads bool
+	// WatchToken is as in wire.Reply.
+	WatchToken []byte
 	// LastSlot ends the slots that the result of wire.ModeSlotRange covers.
 	LastSlot slot.ID
 	// IsBlocked means that the first command without a result would block. A wait has then reached its deadline, or was cancelled.

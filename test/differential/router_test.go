@@ -4,7 +4,6 @@ package differential
 
 import (
 	"strconv"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -42,10 +41,6 @@ func TestRouterMatchesValkeyAcrossMigrationsAndRestarts(t *testing.T) {
 			// A woken client pops with a request of its own, which the rest of the pipeline may precede.
 			if scenario.blockingCommands == "" {
 				expected := runSession(t, valkey, protocol, "", scenario.pipeline)
-				if strings.Contains(scenario.pipeline, "xack") {
-					// Unlike Valkey's WATCH, a token conflicts with the client's own change of a consumer group too.
-					expected[len(expected)-1] = map[int]string{2: "*-1\r\n", 3: "_\r\n"}[protocol]
-				}
 				require.Equal(t, expected, runSession(t, routed, protocol, "", scenario.pipeline), scenario.pipeline)
 			}
 		}

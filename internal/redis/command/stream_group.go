@@ -184,10 +184,15 @@ func runXGroupDelConsumer(c *Context) error {
 
 // HasChangedOnlyStreamMetadata reports whether command, which has succeeded in c, is one that Valkey's WATCH ignores.
 func HasChangedOnlyStreamMetadata(c *Context, command *Command) bool {
-	switch name, _, _ := strings.Cut(command.FullName, "|"); name {
+	// A missing key may have been expired or created.
+	return command.ChangesStreamMetadata() && c.Lookups.Missed == 0
+}
+
+// ChangesStreamMetadata reports whether the command writes to a stream without changing its entries.
+func (c *Command) ChangesStreamMetadata() bool {
+	switch name, _, _ := strings.Cut(c.FullName, "|"); name {
 	case "xack", "xautoclaim", "xclaim", "xgroup", "xreadgroup", "xsetid":
-		// A missing key may have been expired or created.
-		return c.Lookups.Missed == 0
+		return true
 	}
 	return false
 }

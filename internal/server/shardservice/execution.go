@@ -123,6 +123,7 @@ func (x *execution) executeOperation(cmd *command.Command, args [][]byte, isRead
 	if x.reply.HasReads && op.HasSlot && op.OnExecuted == nil {
 		x.reportReads()
 	}
+	x.addWatchRenewal()
 	x.isStartPending = true
 	result := x.batch.Execute(op)
 	if errors.Is(result.Err, errNotStarted) {
@@ -218,7 +219,8 @@ func (x *execution) setBlocked(blocked *command.BlockedError) {
 		x.setError(outcome.NewFailure("ERR the blocking command has too many keys for a router"))
 	} else if blocked.Prepare != nil {
 		// The write has no result, and repeating it changes nothing. The command's next run meets any refusal again.
-		op.Run, op.Attempt = blocked.Prepare, nil
+		op.Run, op.OnExecuted, op.Attempt = blocked.Prepare, nil, nil
+		x.addWatchRenewal()
 		x.addFuture(x.batch.Execute(op).CommitFuture)
 	}
 }

@@ -91,3 +91,11 @@ type Operation struct {
 	SlotRange *slot.Range
 	IsDryRun  bool
 }
+
+// RunCommand calls Run if it is set, and otherwise runs Command.
+func (op *Operation) RunCommand(context *command.Context) error {
+	if op.Run != nil {
+		return op.Run(context)
+	}
+	return context.Run(op.Command, op.Args)
+}

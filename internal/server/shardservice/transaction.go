@@ -8,7 +8,6 @@ import (
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/shard"
-	"github.com/slotkv/slotkv/internal/shard/watchtoken"
 	"github.com/slotkv/slotkv/internal/shardclient/wire"
 )
 
@@ -118,7 +117,5 @@ func hasConflict(context *command.Context, watches []wire.Watch) bool {
 	for _, watch := range watches {
 		context.Expire(watch.Key)
 	}
-	return len(context.ModifiedKeys) > 0 || slices.ContainsFunc(watches, func(watch wire.Watch) bool {
-		return !shard.IsUnchangedSince(context, watch.Key, watchtoken.ParseToken(watch.Token))
-	})
+	return len(context.ModifiedKeys) > 0 || !areUnchanged(context, watches, nil)
 }

@@ -89,6 +89,8 @@ type Reply struct {
 	// Reads lists the keys that the results depend on, if HasReads. That is false if they are too many, and after a fence.
 	Reads    []Read
 	HasReads bool
+	// WatchToken, if set, replaces the tokens of a pipeline's Request.Watches.
+	WatchToken []byte
 	// LastSlot is set in ModeSlotRange.
 	LastSlot slot.ID
 	Moved    *SlotsMoved
@@ -121,6 +123,7 @@ func (r *Reply) AppendFrame(buffer []byte) []byte {
 	if r.Err.Kind != 0 {
 		buffer = appendNested(buffer, 18, r.Err.AppendEncoded(nil))
 	}
+	buffer = appendBytes(buffer, 24, r.WatchToken)
 	return endFrame(buffer, start, FrameReply)
 }
 
@@ -159,6 +162,8 @@ func (r *Reply) Decode(body []byte) error {
 		case 17:
 			r.Moved = new(SlotsMoved)
 			fields.recordError(r.Moved.Decode(fields.getBytes()))
+		case 24:
+			r.WatchToken = fields.getBytes()
 		case 18:
 			var err error
 			r.Err, _, err = outcome.Decode(fields.getBytes())

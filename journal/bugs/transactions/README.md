@@ -29,6 +29,7 @@ Common causes:
 - [A `ONCE` token expired while its log entry committed](once-token-expires-in-large-entry.md)
 - [A `ONCE` token that had passed through another server gave `WRONGTYPE`](once-token-through-another-server.md)
 - [Every push ran all waiters under ONCE](once-waiters-all-wake.md)
+- [A client's own `XACK` aborted its `WATCH` through a router](own-xack-aborts-routed-watch.md)
 - [A client's own `XACK` aborted its `WATCH` of the stream](own-xack-aborts-watch.md)
 - [A planned stop closed watching connections, whose clients then committed unwatched](planned-stop-closes-watching-connections.md)
 - [`LPOP` overtook a blocked client while the head of its queue timed out](pop-overtakes-waiter-at-timeout.md)

@@ -1,0 +1,30 @@
+package router_test
+
+import (
+	"testing"
+
+	"github.com/slotkv/slotkv/internal/router"
+)
+
+func TestOnlyItsOwnGroupCommandsKeepARoutedWatchValid(t *testing.T) {
+	r := startTwoShards(t, router.Config{})
+	client, other := r.connectClient(), r.connectClient()
+	client.requireExchange("WATCH {b}s", "+OK", "XGROUP CREATE {b}s g 0 MKSTREAM", "+OK", "MULTI", "+OK", "EXEC", "*-1")
+
+	other.requireExchange("XADD {b}s 1 f v", "$3 1-0", "WATCH {b}s", "+OK")
+	client.requireExchange("WATCH {b}s {b}k", "+OK", "XREADGROUP GROUP g c BLOCK 0 STREAMS {b}s >", "*1...", "XACK {b}s g 1", ":1",
+		"XREADGROUP GROUP g new BLOCK 10 STREAMS {b}s >", "*-1", "XGROUP CREATECONSUMER {b}s g d", ":1", "XSETID {b}s 2", "+OK",
+		"WATCH {b}later", "+OK", "MULTI", "+OK", "XLEN {b}s", "+QUEUED", "EXEC", "*1 :1")
+	other.requireExchange("MULTI", "+OK", "EXEC", "*-1")
+
+	for _, change := range []string{"XADD {b}s * f v", "INCR {b}k"} {
+		client.requireExchange("WATCH {b}s {b}k", "+OK")
+		other.callCommand(change)
+		other.requireExchange("WATCH {b}s {b}k", "+OK", "UNWATCH", "+OK")
+		client.requireExchange("XGROUP CREATECONSUMER {b}s g e", ":1", "MULTI", "+OK", "EXEC", "*-1")
+
+		client.requireExchange("WATCH {b}s {b}k", "+OK", "XGROUP DELCONSUMER {b}s g e", ":0")
+		other.callCommand(change)
+		client.requireExchange("MULTI", "+OK", "EXEC", "*-1")
+	}
+}
