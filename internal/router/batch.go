@@ -8,7 +8,6 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/redis/outcome"
-	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/shardclient"
 	"github.com/slotkv/slotkv/internal/shardclient/wire"
 )
@@ -57,7 +56,7 @@ func (c *connection) submitBatches() {
 			return
 		}
 		if wasDeferred {
-			w.minDeadline = w.now.Add(c.router.config.RequestTimeout)
+			w.resumedAt = w.now
 		}
 		if w.queue.IsOldest(first) || !c.isReplyMemoryFull() {
 			c.submitBatch(first)
@@ -73,10 +72,7 @@ func (c *connection) submitBatch(first *entry) {
 	b.call.Handler, b.call.Request = b, c.newShardRequest(r.mode, r.payload)
 	request := &b.call.Request
 	request.Slot, request.CommandCount, request.IsWrite, request.AllowsFollower = first.Slot, r.commandCount, r.isWrite, r.allowsFollower
-	request.Deadline, request.ReportsReads = r.deadline, r.tracking != nil
-	if w.minDeadline.After(r.deadline) {
-		request.Deadline = w.minDeadline
-	}
+	request.Deadline, request.ReportsReads = c.computeBatchDeadline(first), r.tracking != nil
 	if r.mode == wire.ModePipeline {
 		b.addSuccessors()
 		request.Watches = r.watches.listRenewableWatches(first.Slot)
@@ -268,12 +264,9 @@ func (c *connection) refuseSlot(first *entry, sentCount int, result *shardclient
 	if result.IsDenied {
 		c.handleDenial()
 	}
-	if cause := result.Err.Cause; cause == outcome.Timeout || cause == outcome.NoAnswer {
-		if w.stalledInputEnds == nil {
-			w.stalledInputEnds = map[api.ShardID]int64{}
-		}
+	if r := &first.Request; isTimeout(result.Err) && r.deadline.After(r.arrival) {
 		shard, _ := c.router.shards.GetOwner(first.Slot)
-		w.stalledInputEnds[shard] = c.measureArrivedInput()
+		c.timer.recordTimeout(shard, w.now)
 	}
 }
 

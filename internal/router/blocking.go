@@ -109,7 +109,7 @@ func (c *connection) executeBlocking(ctx context.Context, watches *watchSet, att
 	}
 	for {
 		for index, attempt := range attempts {
-			attempt.Deadline = time.Now().Add(r.config.RequestTimeout)
+			attempt.Deadline = c.computeTaskDeadline()
 			attempt.Watches = watches.listRenewableWatches(attempt.Slot)
 			result, err := r.shards.Execute(ctx, attempt)
 			watches.renewTokens(attempt.Watches, result.WatchToken)

@@ -30,6 +30,9 @@ type connection struct {
 	// isInputIncomplete is set while the unparsed input holds no whole command.
 	isInputIncomplete bool
 	barriers          refusal.Barriers
+	timer             pipelineTimer
+	// taskTimeout applies to each call of the current task.
+	taskTimeout time.Duration
 
 	protocol int
 	role     auth.Role
@@ -123,7 +126,9 @@ func (c *connection) runRound() {
 	c.isDraining = c.isDraining || c.socket.IsKilled()
 	c.collectResults()
 	c.collectTask()
+	c.stopPipelineTimer()
 	c.processInput()
+	c.startPipelineTimer()
 	c.deliverPushes()
 	c.sendReplies()
 	c.isDraining = c.isDraining || c.router.isStopping.Load() && c.isBetweenRequests()

@@ -3,7 +3,6 @@ package router
 import (
 	"maps"
 	"strings"
-	"time"
 
 	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/base/slot"
@@ -18,8 +17,6 @@ import (
 const (
 	// maxUnrefusedBytes lets small requests and results pass when client memory is exhausted.
 	maxUnrefusedBytes = 16 << 10
-	// stalledTimeoutDivisor shortens the timeout of a command that has waited in the socket while its shard was silent.
-	stalledTimeoutDivisor = 16
 	// everySlot is the key of the barrier that follows a failed FLUSHALL.
 	everySlot slot.ID = slot.Count
 )
@@ -224,15 +221,4 @@ func (c *connection) checkBarrier(id slot.ID, isWrite bool) outcome.Error {
 		}
 	}
 	return outcome.Error{}
-}
-
-// selectTimeout returns the time that the command just parsed has left.
-func (c *connection) selectTimeout(id slot.ID) time.Duration {
-	timeout := c.router.config.RequestTimeout
-	if inputEnds := c.work.stalledInputEnds; inputEnds != nil {
-		if shard, _ := c.router.shards.GetOwner(id); c.input.ConsumedBytes <= inputEnds[shard] {
-			return timeout / stalledTimeoutDivisor
-		}
-	}
-	return timeout
 }

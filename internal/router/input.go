@@ -34,8 +34,10 @@ func (c *connection) acceptsCommand() bool {
 func (c *connection) hasBufferedCommand() bool { return !c.input.IsEmpty() && !c.isInputIncomplete }
 
 // hasRunnableInput reports whether processInput has work that no event will announce.
-func (c *connection) hasRunnableInput() bool {
-	return c.acceptsCommand() && (c.work.deferredArgs != nil || c.hasBufferedCommand() || c.socket.Stream.HasUnreadInput())
+func (c *connection) hasRunnableInput() bool { return c.acceptsCommand() && c.hasWaitingInput() }
+
+func (c *connection) hasWaitingInput() bool {
+	return c.work.deferredArgs != nil || c.hasBufferedCommand() || c.socket.Stream.HasUnreadInput()
 }
 
 // processInput reads at most once, and dispatches the commands that the queue has room for.
@@ -57,6 +59,7 @@ func (c *connection) processInput() {
 		switch {
 		case err == nil && len(args) > 0:
 			c.router.counters.commands.Add(1)
+			c.timer.recordCommand(c.input.ConsumedBytes)
 			c.dispatchCommand(args)
 		case errors.Is(err, resp.ErrIncomplete):
 			c.isInputIncomplete = true

@@ -6,7 +6,6 @@ import (
 	"io"
 	"math/rand/v2"
 	"strconv"
-	"time"
 
 	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/base/slot"
@@ -86,7 +85,7 @@ func (c *connection) visitSlots(ctx context.Context, cmd *command.Command, args 
 	request := c.newShardRequest(wire.ModeSlotRange, wire.AppendCommand(nil, args...))
 	request.Slot, request.LastSlot, request.IsWrite = slots.First, slots.Last, isWrite(cmd)
 	for {
-		request.Deadline = time.Now().Add(c.router.config.RequestTimeout)
+		request.Deadline = c.computeTaskDeadline()
 		result, err := c.router.fetchResult(ctx, request)
 		if err != nil {
 			return err
@@ -159,7 +158,7 @@ func runScan(ctx context.Context, c *connection, cmd *command.Command, args [][]
 	if id, _ := command.FindTagScanSlot(cmd, args); id != 0 {
 		request.Slot, request.LastSlot = id, id
 	}
-	request.Deadline = time.Now().Add(c.router.config.RequestTimeout)
+	request.Deadline = c.computeTaskDeadline()
 	result, err := c.router.fetchResult(ctx, request)
 	if err != nil {
 		return failTask(err)

@@ -143,7 +143,8 @@ func (c *connection) sendBlocking() {
 		c.writeBytes(e.Request.invalidation)
 		c.popRequest(e)
 	}
-	if timeout := c.router.config.RequestTimeout; w.queue.Len() > 0 && time.Since(start) > time.Millisecond {
-		w.minDeadline = time.Now().Add(timeout)
+	c.timer.waitingSince = time.Time{} // The client has caused this wait.
+	if w.queue.Len() > 0 && time.Since(start) > time.Millisecond {
+		w.resumedAt = time.Now()
 	}
 }

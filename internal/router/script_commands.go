@@ -3,7 +3,6 @@ package router
 import (
 	"context"
 	"slices"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -25,7 +24,7 @@ func init() {
 func (c *connection) broadcastCommand(args [][]byte, isChange bool, finish func(args, replies [][]byte) error) error {
 	return c.startTask(args, func(ctx context.Context, args [][]byte) taskResult {
 		request := c.newShardRequest(wire.ModeShard, wire.AppendCommand(nil, args...))
-		request.Deadline = time.Now().Add(c.router.config.RequestTimeout)
+		request.Deadline = c.computeTaskDeadline()
 		err := c.router.shards.RefreshMap(ctx)
 		if err != nil {
 			return failTask(outcome.NewRefusal(outcome.NoOwner).WithDetailf("%v", err))

@@ -3,6 +3,9 @@ package router
 import (
 	"context"
 	"sync/atomic"
+	"time"
+
+	"github.com/slotkv/slotkv/internal/redis/outcome"
 )
 
 // task is a command that needs several calls, and so runs on a goroutine of its own. Its connection has nothing else in progress.
@@ -28,6 +31,7 @@ func (c *connection) startTask(args [][]byte, run func(ctx context.Context, args
 	t := &task{cancel: cancel, inputBytes: 2 * measureArguments(args)}
 	c.work.task, args = t, cloneArguments(args)
 	c.work.inputMemory.Grow(t.inputBytes)
+	c.taskTimeout = c.timer.selectTimeout(anyShard, c.work.now, c.router.config.RequestTimeout)
 	t.run = func() {
 		defer cancel()
 		t.finish = run(ctx, args)
@@ -62,5 +66,10 @@ func (c *connection) collectTask() {
 	err := t.finish()
 	if err != nil {
 		c.rejectCommand(err)
+		if c.taskTimeout > 0 && isTimeout(outcome.Classify(err)) {
+			c.timer.recordTimeout(anyShard, c.work.now)
+		}
+	} else if t.isBlocking {
+		c.timer.waitingSince = time.Time{} // The client has asked for this wait.
 	}
 }

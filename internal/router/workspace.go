@@ -9,7 +9,6 @@ import (
 	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/redis/resp"
 	"github.com/slotkv/slotkv/internal/router/ordering"
-	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/server/compat"
 	"github.com/slotkv/slotkv/internal/shardclient/wire"
 )
@@ -76,10 +75,8 @@ type workspace struct {
 
 	// now is the start of the current round.
 	now time.Time
-	// minDeadline keeps a wait for the client from counting against its requests.
-	minDeadline time.Time
-	// stalledInputEnds holds the end of the input that had arrived when a request to a shard timed out.
-	stalledInputEnds map[api.ShardID]int64
+	// resumedAt is the end of the last wait for the client or for memory.
+	resumedAt time.Time
 
 	args [][]byte
 	// output holds the replies of one write, and scratch the reply that the router is composing.
@@ -107,7 +104,7 @@ func (c *connection) releaseWorkspace() {
 		return
 	}
 	clear(w.args[:cap(w.args)])
-	w.deferredArgs, w.minDeadline, w.stalledInputEnds = nil, time.Time{}, nil
+	w.deferredArgs, w.resumedAt = nil, time.Time{}
 	w.output = recycleBuffer(w.output, maxPooledBufferBytes)
 	workspacePool.Put(w)
 }

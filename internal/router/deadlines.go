@@ -1,0 +1,50 @@
+package router
+
+import (
+	"time"
+
+	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/redis/outcome"
+	"github.com/slotkv/slotkv/internal/rpc/api"
+)
+
+// anyShard stands for the shards of a task in the pipelineTimer.
+const anyShard = ^api.ShardID(0)
+
+func isTimeout(err outcome.Error) bool {
+	return err.Cause == outcome.Timeout || err.Cause == outcome.NoAnswer
+}
+
+// stopPipelineTimer precedes the parsing of input. The wait behind a task is accounted for once its outcome is known.
+func (c *connection) stopPipelineTimer() {
+	if c.work.task == nil {
+		c.timer.stopWaiting(c.work.now, c.router.config.RequestTimeout)
+	}
+}
+
+// startPipelineTimer follows the parsing of input. The wait for the rest of a command neither counts nor ends the pipeline.
+func (c *connection) startPipelineTimer() {
+	switch isWaiting := c.hasWaitingInput(); {
+	case isWaiting && c.timer.waitingSince.IsZero():
+		c.timer.waitingSince = c.work.now
+	case !isWaiting && c.input.IsEmpty():
+		c.timer.endPipeline()
+	}
+}
+
+// selectTimeout returns the time that a command of the current pipeline on slot id has left.
+func (c *connection) selectTimeout(id slot.ID) time.Duration {
+	shard, _ := c.router.shards.GetOwner(id)
+	return c.timer.selectTimeout(shard, c.work.now, c.router.config.RequestTimeout)
+}
+
+// computeBatchDeadline restarts the timeout of a request that has waited for its client or for memory.
+func (c *connection) computeBatchDeadline(first *entry) time.Time {
+	if resumedAt := c.work.resumedAt; first.Request.arrival.Before(resumedAt) {
+		return resumedAt.Add(c.selectTimeout(first.Slot))
+	}
+	return first.Request.deadline
+}
+
+// computeTaskDeadline returns the deadline of the next call of the connection's task, on whose goroutine it runs.
+func (c *connection) computeTaskDeadline() time.Time { return time.Now().Add(c.taskTimeout) }

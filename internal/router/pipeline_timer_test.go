@@ -1,0 +1,35 @@
+package router
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestStallsOfAPipelineShareOneTimeout(t *testing.T) {
+	const timeout = 2 * time.Second
+	var timer pipelineTimer
+	now := time.Unix(1, 0)
+	selectTimeoutAfter := func(wait time.Duration) time.Duration {
+		for range maxQueuedCount {
+			timer.recordCommand(timer.creditedOffset + 10)
+		}
+		timer.waitingSince, now = now, now.Add(wait)
+		timer.stopWaiting(now, timeout)
+		return timer.selectTimeout(0, now, timeout)
+	}
+	for range 1000 {
+		require.Equal(t, timeout, selectTimeoutAfter(400*time.Millisecond))
+	}
+	require.Equal(t, time.Second, selectTimeoutAfter(1500*time.Millisecond))
+	require.Equal(t, timeout/minTimeoutDivisor, selectTimeoutAfter(1500*time.Millisecond))
+	require.Zero(t, selectTimeoutAfter(1500*time.Millisecond))
+
+	timer.endPipeline()
+	require.Equal(t, timeout/minTimeoutDivisor, selectTimeoutAfter(time.Hour), "after one long command")
+	for range 100 {
+		selectTimeoutAfter(100 * time.Millisecond)
+	}
+	require.Equal(t, timeout, selectTimeoutAfter(0))
+}
