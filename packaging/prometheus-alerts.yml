@@ -61,6 +61,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The disk of {{ $labels.instance }} does not keep up with writes."
+      - alert: SlotkvNodeDegraded
+        expr: slotkv_node_is_degraded == 1 and slotkv_node_is_up == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} is slower than the other replicas of shard {{ $labels.shard }}; slotkv status names the fault."
       - alert: SlotkvDiskFull
         expr: slotkv_node_is_disk_full == 1 and slotkv_node_is_up == 1
         labels: {severity: critical}

@@ -30,8 +30,8 @@ type leader struct {
 	onsets onsetTable
 	// imbalanceExplanation says why the automatic mode leaves an imbalance, if it does.
 	imbalanceExplanation atomic.Pointer[string]
-	// transferredAt maps a shard to the time of its last deliberate change of leader.
-	transferredAt sync.Map
+	// leaderPins maps a shard to its leaderPin.
+	leaderPins sync.Map
 	// settingsMutex makes the comparison and the update of the settings atomic.
 	settingsMutex sync.Mutex
 }
@@ -71,7 +71,8 @@ func newLeader(c *controller, leaderTerm *replica.LeaderTerm) *leader {
 		{name: "distribute the catalog", interval: catalogRoundInterval, run: l.catalog.distributeCatalog},
 		{name: "expire stop reservations", interval: time.Second, run: l.stops.expireStopReservations},
 		{name: "drain leaders", interval: moveInterval, run: l.drainLeaders},
-		{name: "spread leaders", interval: spreadInterval, run: l.spreadLeaders},
+		{name: "spread leaders", interval: spreadInterval, run: newLeaderSpreader(l).runOnce},
+		{name: "record degraded machines", interval: time.Second, run: l.recordDegradedMachines},
 		{name: "replace silent leaders", interval: time.Second, run: l.replaceSilentLeaders},
 	}
 	return l

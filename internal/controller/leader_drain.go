@@ -18,7 +18,7 @@ func (l *leader) drainLeaders(ctx context.Context) error {
 	requests = requests[:min(len(requests), maxTransferCount)]
 	return errors.Join(concurrent.Map(requests, maxTransferCount, func(request api.TransferLeadershipRequest) error {
 		l.config.Logger.Info("moving a leader off a draining machine", "shard", request.Shard, "new_leader", request.Node)
-		_, err := l.transferLeadership(ctx, request)
+		_, err := l.moveLeadership(ctx, request)
 		return err
 	})...)
 }

@@ -5,27 +5,48 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/concurrent"
 	"github.com/slotkv/slotkv/internal/controller/clusterstate"
-	"github.com/slotkv/slotkv/internal/controller/rebalance"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 )
 
 const (
 	transferTimeout = 5 * time.Second
-	spreadInterval  = 5 * time.Second
 	// maxTransferCount bounds the shards whose clients are redirected in one spreadInterval.
 	maxTransferCount = 16
-	// transferCooldown keeps spreading from undoing an operator's transfer, and from handing the
-	// leadership back again and again to a node that sheds it because its disk stalls.
-	transferCooldown = 5 * time.Minute
+	// pinDuration is how long spreading leaves the leader that an operator has chosen.
+	pinDuration = 5 * time.Minute
 )
 
+// leaderPin is an operator's transfer. It ends with the next election after term.
+type leaderPin struct {
+	term      uint64
+	expiresAt time.Time
+}
+
+func (l *leader) isPinned(shard *clusterstate.Shard, now time.Time) bool {
+	stored, _ := l.leaderPins.Load(shard.ID)
+	pin, _ := stored.(leaderPin)
+	return shard.Term <= pin.term && now.Before(pin.expiresAt)
+}
+
 func (l *leader) transferLeadership(ctx context.Context, request api.TransferLeadershipRequest) (api.ShardRecord, error) {
+	l.leaderPins.Store(request.Shard, leaderPin{math.MaxUint64, time.Now().Add(transferTimeout)})
+	record, err := l.moveLeadership(ctx, request)
+	if err != nil {
+		l.leaderPins.Delete(request.Shard)
+		return record, err
+	}
+	l.leaderPins.Store(request.Shard, leaderPin{record.Term, time.Now().Add(pinDuration)})
+	return record, nil
+}
+
+func (l *leader) moveLeadership(ctx context.Context, request api.TransferLeadershipRequest) (api.ShardRecord, error) {
 	request, err := queryState(ctx, l, func(state *clusterstate.State) (api.TransferLeadershipRequest, error) {
 		return l.resolveTransfer(state, request)
 	})
@@ -34,7 +55,6 @@ func (l *leader) transferLeadership(ctx context.Context, request api.TransferLea
 	}
 	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
 	defer cancel()
-	l.transferredAt.Store(request.Shard, time.Now())
 	if _, err := callShard(ctx, l, request.Shard, api.YieldLeadership, request); err != nil {
 		return api.ShardRecord{}, fmt.Errorf("transfer the leadership of shard %d: %s", request.Shard, err.Error())
 	}
@@ -79,22 +99,6 @@ func (l *leader) resolveTransfer(state *clusterstate.State, request api.Transfer
 	return request, nil
 }
 
-// spreadLeaders evens out the leaders per machine. It does nothing on a single machine.
-func (l *leader) spreadLeaders(ctx context.Context) error {
-	var leaderships []rebalance.Leadership
-	l.machine.read(func(state *clusterstate.State) {
-		if state.Settings.IsSpreadingLeaders && !l.outages.getTracker().IsMassFailure {
-			leaderships = l.listLeaderships(state, time.Now())
-		}
-	})
-	transfers := rebalance.SpreadLeaders(leaderships)
-	return errors.Join(concurrent.Map(transfers[:min(len(transfers), maxTransferCount)], maxTransferCount, func(transfer rebalance.Transfer) error {
-		l.config.Logger.Info("spreading leaders", "shard", transfer.Shard, "new_leader", transfer.To.ClientAddress)
-		_, err := l.transferLeadership(ctx, api.TransferLeadershipRequest{Shard: transfer.Shard, Node: transfer.To.PeerAddress})
-		return err
-	})...)
-}
-
 // replaceSilentLeaders moves the leadership away from nodes that reach their followers but no controller. The status,
 // migrations and repairs of a shard need the reports of its leader. A follower relays the request.
 func (l *leader) replaceSilentLeaders(ctx context.Context) error {
@@ -119,7 +123,7 @@ func (l *leader) replaceSilentLeaders(ctx context.Context) error {
 	})
 	return errors.Join(concurrent.Map(requests[:min(len(requests), maxTransferCount)], maxTransferCount, func(request api.TransferLeadershipRequest) error {
 		l.config.Logger.Info("replacing a leader that sends no heartbeats", "shard", request.Shard, "new_leader", request.Node)
-		_, err := l.transferLeadership(ctx, request)
+		_, err := l.moveLeadership(ctx, request)
 		return err
 	})...)
 }
@@ -127,27 +131,4 @@ func (l *leader) replaceSilentLeaders(ctx context.Context) error {
 func (l *leader) canLead(node *clusterstate.Node) bool {
 	report := l.heartbeats.get(node.PeerAddress).Replica
 	return !node.IsDown && report != nil && !report.IsDiskFull && report.DataFault == ""
-}
-
-// listLeaderships offers no candidates for a shard that is busy or was changed recently.
-func (l *leader) listLeaderships(state *clusterstate.State, now time.Time) (leaderships []rebalance.Leadership) {
-	migratingShards, isDraining := state.ListMigratingShards(), state.ListDrainingNodes()
-	for _, shard := range state.ListShards() {
-		report := l.heartbeats.getLeaderReport(shard, now)
-		if report == nil {
-			continue
-		}
-		leadership := rebalance.Leadership{Shard: shard.ID, Leader: state.Nodes[shard.Leader].ResolveLabels()}
-		transferredAt, wasTransferred := l.transferredAt.Load(shard.ID)
-		isCoolingDown := wasTransferred && now.Sub(transferredAt.(time.Time)) < transferCooldown
-		if !isCoolingDown && !migratingShards[shard.ID] && len(shard.Retiring) == 0 {
-			for _, address := range shard.Replicas {
-				if node := state.Nodes[address]; slices.Contains(report.Candidates, address) && l.canLead(node) && !isDraining[address] {
-					leadership.Candidates = append(leadership.Candidates, node.ResolveLabels())
-				}
-			}
-		}
-		leaderships = append(leaderships, leadership)
-	}
-	return leaderships
 }

@@ -121,7 +121,7 @@ func (l *leader) describeNode(node *clusterstate.Node, role api.NodeRole) api.No
 	}
 	if report := heartbeat.Replica; report != nil {
 		status.AppliedIndex, status.IsDiskFull, status.Detail = report.AppliedIndex, report.IsDiskFull, report.Detail
-		status.LacksProof, status.DataFault = report.LacksProof, report.DataFault
+		status.LacksProof, status.DataFault, status.Degradation = report.LacksProof, report.DataFault, report.Degradation
 	}
 	return status
 }

@@ -52,6 +52,7 @@ func (l *leader) listWarnings(state *clusterstate.State, status *api.ClusterStat
 			}
 		}
 	}
+	l.addDegradedMachines(&warnings, state)
 	l.addControllerWarnings(&warnings, status.Controllers)
 	l.catalog.addCatalogWarning(&warnings, state)
 	l.migrations.addStuckMigrations(&warnings, state, now)

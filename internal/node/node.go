@@ -127,7 +127,7 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
-	host.clientMemory, host.closeStreams = clients.GetClientMemory(), clients.CloseStreams
+	host.clientMemory, host.closeStreams, host.countClientBytes = clients.GetClientMemory(), clients.CloseStreams, clients.CountTransferredBytes
 	host.regulator.Endpoint, host.regulator.ListLeaders = p.endpoint, host.view.ListLeadersOnMachines
 	host.regulator.ReadCounts = func() pacing.Counts { return latencyMeter.GetCounts(clients.GetStats().Commands) }
 

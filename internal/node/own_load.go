@@ -6,6 +6,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/slotkv/slotkv/internal/raft/degradation"
 	"github.com/slotkv/slotkv/internal/raft/replica"
 )
 
@@ -53,7 +54,8 @@ func (m *loadMeter) measureLoad() replica.OwnLoad {
 	seconds := current.takenAt.Sub(previous.takenAt).Seconds()
 	usesCPU := current.usesCPUSince(previous)
 	usesDisk := float64(current.diskBytes-previous.diskBytes) >= minBusyDiskBytesPerSecond*seconds
-	return replica.OwnLoad{UsesCPU: usesCPU, IsSaturated: usesCPU && m.isRunQueueLong() || usesDisk}
+	hasLongRunQueue := usesCPU && m.isRunQueueLong()
+	return replica.OwnLoad{UsesCPU: usesCPU, IsSaturated: hasLongRunQueue || usesDisk, HasLongRunQueue: hasLongRunQueue}
 }
 
 // isRunQueueLong reports the result of the previous measurement, and starts the next.
@@ -68,4 +70,11 @@ func (m *loadMeter) isRunQueueLong() bool {
 		m.isYielding.Store(false)
 	}()
 	return isLong
+}
+
+// measureUsage implements replica.Config.MeasureUsage. Tables that travel between nodes pass through the disk, whose bytes
+// stand for them.
+func (h *shardHost) measureUsage() degradation.Usage {
+	sample := sampleUsage()
+	return degradation.Usage{CPUMicros: sample.cpuTime.Microseconds(), DiskBytes: sample.diskBytes, NetworkBytes: h.countClientBytes()}
 }

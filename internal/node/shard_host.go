@@ -31,6 +31,7 @@ const (
 type shardHost struct {
 	*process
 	closeStreams     func()
+	countClientBytes func() int64
 	clientMemory     *membudget.Budget
 	memoryBytes      int64
 	diskReserveBytes int64
@@ -109,6 +110,7 @@ func (h *shardHost) OpenShard(group string, assignment api.Assignment) (controll
 		IsStateMachineFull: store.IsDiskFull,
 		PollSlowRead:       store.PollSlowRead,
 		MeasureLoad:        new(loadMeter).measureLoad,
+		MeasureUsage:       h.measureUsage,
 		NeedsSnapshot:      h.needsSnapshot(),
 		IsUnverified:       !store.IsVerified(),
 	})

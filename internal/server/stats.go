@@ -57,6 +57,11 @@ func (s *Server) GetStats() Stats {
 	return stats
 }
 
+// CountTransferredBytes returns the input and output of all connections. It takes no lock.
+func (s *Server) CountTransferredBytes() int64 {
+	return s.counters.InputBytes.Load() + s.counters.OutputBytes.Load()
+}
+
 // ListCommandStats returns the statistics of the commands that have been called.
 func (s *Server) ListCommandStats() []statistics.CommandStats { return s.commandStats.ListStats() }
 

@@ -71,7 +71,7 @@ func (s *shardClient) selectReplica(call *Call, now time.Time) (selected *replic
 	}
 	var lowestCost time.Duration
 	for _, r := range s.replicas {
-		if !r.isUsable() {
+		if !r.isUsable() || r.stream.state.IsDegraded && r != s.leader && s.leader.isUsable() {
 			continue
 		}
 		latency := r.latency

@@ -20,6 +20,12 @@ var mutants = map[string]struct{ file, original, replacement, test string }{
 	"a timeout closes the connection": {
 		"rpc/transport/late_answer.go", "if isSent.Load() &&", "if false &&", "TestCallsThatTimeOutCauseFewConnections",
 	},
+	"a degraded machine gets leaders": {
+		"controller/leader_spreading.go", "state.IsMachineDegraded(machine) ||", "", "TestDegradedMachine",
+	},
+	"a degraded follower gets reads": {
+		"shardclient/replicas.go", "r.stream.state.IsDegraded &&", "false &&", "TestDegradedLeader",
+	},
 	"dials have no budget": {
 		"rpc/transport/late_answer.go", "e.dialBudgets.recordTimeout(address)", "", "TestCallsThatTimeOutCauseFewConnections",
 	},

@@ -17,6 +17,8 @@ const (
 	FailureDomains = Feature(Release050)
 	// MachineOperations covers drains of machines and zones, the balancing of replicas, and the replacement of controllers.
 	MachineOperations = Feature(Release050)
+	// ReplicaPings are the messages with which the replicas of a shard find a degraded one.
+	ReplicaPings = Feature(Release050)
 )
 
 // Supports reports whether a group or a peer of version v understands feature.

@@ -13,6 +13,15 @@ type Leadership struct {
 	Shard      api.ShardID
 	Leader     api.NodeIdentity
 	Candidates []api.NodeIdentity
+	// MustMove gives the leadership to a candidate, if there is one, even if that has more leaders.
+	MustMove bool
+}
+
+func (l Leadership) listChoices() []api.NodeIdentity {
+	if l.MustMove && len(l.Candidates) > 0 {
+		return l.Candidates
+	}
+	return append([]api.NodeIdentity{l.Leader}, l.Candidates...)
 }
 
 // Transfer gives the leadership of Shard to the replica To.
@@ -27,7 +36,7 @@ type Transfer struct {
 func SpreadLeaders(leaderships []Leadership) (transfers []Transfer) {
 	leaders := make([]api.NodeIdentity, len(leaderships))
 	for index, leadership := range leaderships {
-		leaders[index] = leadership.Leader
+		leaders[index] = leadership.listChoices()[0]
 	}
 	for applyTransferChain(leaderships, leaders) {
 	}
@@ -69,7 +78,7 @@ func applyTransferChain(leaderships []Leadership, leaders []api.NodeIdentity) bo
 				return true
 			}
 			for _, index := range indexesByMachine[machine] {
-				for _, candidate := range append([]api.NodeIdentity{leaderships[index].Leader}, leaderships[index].Candidates...) {
+				for _, candidate := range leaderships[index].listChoices() {
 					if !isVisited[candidate.Machine] {
 						isVisited[candidate.Machine], steps[candidate.Machine] = true, step{index, candidate}
 						queue = append(queue, candidate.Machine)

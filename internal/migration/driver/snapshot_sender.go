@@ -1,8 +1,10 @@
 package driver
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/clock"
@@ -16,6 +18,7 @@ const (
 	// A follower learns of the commit of BeginExport shortly after the leader.
 	exportRecordTimeout      = time.Second
 	exportRecordPollInterval = 2 * time.Millisecond
+	senderCheckInterval      = 500 * time.Millisecond
 )
 
 // sendSnapshot makes a replica of the source transfer the snapshot. It ends with its caller.
@@ -50,6 +53,7 @@ func (d *Driver) listFollowers() (followers []protocol.Follower) {
 			}
 			followers = append(followers, protocol.Follower{
 				Address: member.Address, IsVoter: member.IsVoter, IsActive: member.IsActive, Lag: status.CommitIndex - min(status.CommitIndex, member.MatchIndex),
+				IsDegraded: member.IsDegraded,
 			})
 		}
 	}
@@ -72,10 +76,25 @@ func (d *Driver) transferFromChosenReplica(ctx context.Context, spec *api.Migrat
 		return d.transferSnapshot(ctx, spec, estimatedBytes, "")
 	}
 	request := snapshotRequest{exportRequest{spec.Source, spec.ID}, secondarySender}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go func() { cancel(d.waitForDegradedSender(ctx, follower, secondarySender)) }()
 	if _, err := sendSnapshot.Call(ctx, d.config.Endpoint, follower, request); err != nil {
-		return fmt.Errorf("send the snapshot from %s: %w", follower, err)
+		return fmt.Errorf("send the snapshot from %s: %w", follower, cmp.Or(context.Cause(ctx), err))
 	}
 	return nil
+}
+
+// waitForDegradedSender returns an error once one of senders is degraded, or ctx has ended. The next attempt continues at the key cursor.
+func (d *Driver) waitForDegradedSender(ctx context.Context, senders ...string) error {
+	for clock.Sleep(ctx, senderCheckInterval) == nil {
+		for _, follower := range d.listFollowers() {
+			if follower.IsDegraded && slices.Contains(senders, follower.Address) {
+				return fmt.Errorf("the sender %s is degraded", follower.Address)
+			}
+		}
+	}
+	return ctx.Err()
 }
 
 func (d *Driver) serveSendSnapshot(ctx context.Context, request snapshotRequest) (api.Empty, error) {

@@ -17,7 +17,7 @@ func ChooseSecondarySender(followers []Follower, transferCounts map[string]int, 
 		return ""
 	}
 	for _, f := range followers {
-		if f.IsActive && f.Lag <= maxSenderLag && transferCounts[f.Address] == 0 {
+		if f.canSend() && transferCounts[f.Address] == 0 {
 			return f.Address
 		}
 	}

@@ -40,7 +40,11 @@ type Follower struct {
 	IsActive bool   `json:"is_active"`
 	// Lag counts the committed entries that it lacks.
 	Lag uint64 `json:"lag"`
+	// IsDegraded means that it is clearly slower than its peers.
+	IsDegraded bool `json:"is_degraded,omitzero"`
 }
+
+func (f Follower) canSend() bool { return f.IsActive && !f.IsDegraded && f.Lag <= maxSenderLag }
 
 // ChooseSender returns the follower of the source that sends a snapshot, or "" for its leader.
 // A large snapshot comes from the follower with the lowest of transferCounts, the snapshots that each is sending,
@@ -49,7 +53,7 @@ type Follower struct {
 func ChooseSender(followers []Follower, transferCounts map[string]int, epoch api.Epoch, attempt int, estimatedBytes int64) string {
 	var senders []string
 	for _, f := range followers {
-		if f.IsActive && f.Lag <= maxSenderLag && estimatedBytes >= MinStagedBytes {
+		if f.canSend() && estimatedBytes >= MinStagedBytes {
 			senders = append(senders, f.Address)
 		}
 	}
@@ -104,9 +108,16 @@ func (r *SnapshotRoute) ChooseChain(now time.Time) (chain []string) {
 	if r.Leader == "" || r.EstimatedBytes < MinStagedBytes || ChoosePartBytes(r.Limit) < MinStagedBytes || now.Before(r.inlineUntil) {
 		return nil
 	}
+	if chain = r.buildChain(now, false); chain == nil {
+		chain = r.buildChain(now, true)
+	}
+	return chain
+}
+
+func (r *SnapshotRoute) buildChain(now time.Time, includesDegraded bool) (chain []string) {
 	voterCount, holderCount := 1, 1
 	for _, follower := range r.Followers {
-		isUsable := follower.IsActive && !now.Before(r.exclusions[follower.Address].until)
+		isUsable := follower.IsActive && (includesDegraded || !follower.IsDegraded) && !now.Before(r.exclusions[follower.Address].until)
 		if isUsable {
 			chain = append(chain, follower.Address)
 		}

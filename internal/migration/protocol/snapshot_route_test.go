@@ -131,3 +131,15 @@ func TestOnlyAnIdleCurrentFollowerIsTheSecondarySender(t *testing.T) {
 	require.Empty(t, ChooseSecondarySender(followers, map[string]int{"first": 1}, 1, minSecondarySenderBytes))
 	require.Empty(t, ChooseSecondarySender(followers, map[string]int{"first": 1}, 0, minSecondarySenderBytes-1))
 }
+
+func TestDegradedFollowerSendsNothingAndStagesOnlyForAMajority(t *testing.T) {
+	route, now := newHealthyRoute(), time.Unix(1, 0)
+	route.Followers[0].IsDegraded = true
+	for attempt := range 3 {
+		require.NotEqual(t, "first", ChooseSender(route.Followers, nil, 0, attempt, MinStagedBytes))
+	}
+	require.Empty(t, ChooseSecondarySender(route.Followers, map[string]int{"second": 1}, 0, minSecondarySenderBytes))
+	require.Equal(t, []string{"second", "leader"}, route.ChooseChain(now))
+	route.Followers[1].IsActive = false
+	require.Equal(t, []string{"first", "leader"}, route.ChooseChain(now))
+}

@@ -51,6 +51,8 @@ func (a *agent) getDirectStatus(ctx context.Context, _ api.Empty) (api.ClusterSt
 			memberWarnings = append(memberWarnings, "the disk of "+subject+" is full")
 		case answer.DataFault != "":
 			memberWarnings = append(memberWarnings, subject+" "+answer.DataFault)
+		case answer.Degradation != "":
+			memberWarnings = append(memberWarnings, subject+" is degraded: "+api.DescribeDegradation(answer.Degradation))
 		}
 		if answer != nil && answer.Detail != "" {
 			memberWarnings = append(memberWarnings, subject+" has no leader: "+answer.Detail)
@@ -97,7 +99,7 @@ func (a *agent) describeShard(id api.ShardID, answers health.Answers) api.ShardS
 		replica := api.NodeStatus{ID: node.ID, NodeIdentity: node.NodeIdentity, Role: api.RoleFollower, IsDown: true}
 		if answer := answers[address]; answer != nil {
 			replica.IsDown, replica.AppliedIndex, replica.IsDiskFull = false, answer.AppliedIndex, answer.IsDiskFull
-			replica.DataFault = answer.DataFault
+			replica.DataFault, replica.Degradation = answer.DataFault, answer.Degradation
 			replica.Version, replica.Detail, replica.LacksProof = answer.Process.Version, answer.Detail, answer.LacksProof
 			if answer.IsLeader() && answer.Term > status.Term {
 				replica.Role, status.Leader, status.Term, status.IsServing = api.RoleLeader, node.ClientAddress, answer.Term, true

@@ -128,7 +128,7 @@ func (a *agent) buildHeartbeat() api.Heartbeat {
 		report := &api.ReplicaReport{
 			Shard: shard.assignment.Shard, Leader: status.Leader, Term: status.Term,
 			AppliedIndex: status.AppliedIndex, IsDiskFull: status.IsDiskFull, Detail: status.Detail, LacksProof: status.LacksProof,
-			DataFault: status.DescribeDataFault(),
+			DataFault: status.DescribeDataFault(), Degradation: status.Degradation,
 		}
 		heartbeat.Replica, heartbeat.Process.Warnings = report, append(heartbeat.Process.Warnings, status.ListVersionWarnings()...)
 		report.SpareBytes = new(shard.MeasureSpareBytes())

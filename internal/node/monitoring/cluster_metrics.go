@@ -35,6 +35,7 @@ func (s *MetricSet) AddCluster(status api.ClusterStatus) {
 		for _, node := range shard.Replicas {
 			s.addFlag("node_is_up", "1 if the node sends heartbeats.", !node.IsDown, "shard", id, "node", node.PeerAddress)
 			s.addFlag("node_is_disk_full", "1 if the node's disk is below its reserve.", node.IsDiskFull, "shard", id, "node", node.PeerAddress)
+			s.addFlag("node_is_degraded", "1 if the replica is clearly slower than its peers.", node.Degradation != "", "shard", id, "node", node.PeerAddress)
 			s.addGauge("node_disk_free_bytes", "Free space on the node's disk.", float64(node.DiskFreeBytes), "shard", id, "node", node.PeerAddress)
 		}
 	}

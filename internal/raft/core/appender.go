@@ -23,6 +23,8 @@ type appenderState struct {
 	requests   []*raftpb.Message
 	requester  *raft.RawNode
 	writeTicks int
+	// isSyncForced makes the next batch a write, even if it has nothing new.
+	isSyncForced bool
 }
 
 // AppendBatch holds the arguments of one raftlog.Log.Append.
@@ -45,6 +47,12 @@ func (n *Node) queueAppend(request *raftpb.Message) {
 	a.queue = append(a.queue, request)
 }
 
+// queueEmptyAppend makes an idle member measure its disk.
+func (n *Node) queueEmptyAppend() {
+	a := &n.appender
+	a.queue, a.isSyncForced = append(a.queue, &raftpb.Message{}), true
+}
+
 // BeginAppend returns all that was queued during the previous batch, so that one write and one
 // fdatasync cover it. It returns false if nothing needs a sync, or if a batch is being written.
 func (n *Node) BeginAppend() (batch AppendBatch, hasBatch bool) {
@@ -56,7 +64,9 @@ func (n *Node) BeginAppend() (batch AppendBatch, hasBatch bool) {
 	for _, request := range a.requests {
 		a.batch.Entries = append(a.batch.Entries, request.GetEntries()...)
 	}
-	if a.isWriting = a.needsSync(n.state, len(a.batch.Entries)); !a.isWriting {
+	if a.isWriting, a.isSyncForced = a.isSyncForced || a.needsSync(n.state, len(a.batch.Entries)), false; a.isWriting {
+		n.degradation.monitor.BeginSync(n.config.ReadUptime())
+	} else {
 		n.FinishAppend()
 	}
 	return a.batch, a.isWriting
@@ -67,6 +77,7 @@ func (n *Node) BeginAppend() (batch AppendBatch, hasBatch bool) {
 func (n *Node) FinishAppend() {
 	a := &n.appender
 	a.isWriting, a.writeTicks, a.durableState = false, 0, a.batch.State
+	n.degradation.monitor.FinishSync(n.config.ReadUptime())
 	if n.raft == a.requester {
 		for _, request := range a.requests {
 			n.dispatchResponses(request)

@@ -17,18 +17,22 @@ const (
 	CauseHigherTerm Cause = "higher_term"
 
 	// CauseTransfer is a transfer that an operator or the controller requested, or whose cause is unknown.
-	CauseTransfer  Cause = "transfer"
-	CauseShutdown  Cause = "shutdown"
-	CauseRemoval   Cause = "removal"
-	CauseDiskFull  Cause = "disk_full"
-	CauseSlowDisk  Cause = "slow_disk"
-	CauseSlowApply Cause = "slow_apply"
-	CauseSlowCPU   Cause = "slow_cpu"
+	CauseTransfer   Cause = "transfer"
+	CauseShutdown   Cause = "shutdown"
+	CauseRemoval    Cause = "removal"
+	CauseDiskFull   Cause = "disk_full"
+	CauseSlowDisk   Cause = "slow_disk"
+	CauseSlowApply  Cause = "slow_apply"
+	CauseSlowCPU    Cause = "slow_cpu"
+	CausePacketLoss Cause = "packet_loss"
+	CauseSlowLink   Cause = "slow_link"
 	// CauseMissingData means that the previous leader was log-only, or still fetched data.
 	CauseMissingData Cause = "missing_data"
 )
 
-var transferCauses = []Cause{CauseTransfer, CauseShutdown, CauseRemoval, CauseDiskFull, CauseSlowDisk, CauseSlowApply, CauseSlowCPU, CauseMissingData}
+var transferCauses = []Cause{
+	CauseTransfer, CauseShutdown, CauseRemoval, CauseDiskFull, CauseSlowDisk, CauseSlowApply, CauseSlowCPU, CausePacketLoss, CauseSlowLink, CauseMissingData,
+}
 
 // ListCauses returns every Cause.
 func ListCauses() []Cause {

@@ -29,7 +29,7 @@ const (
 	bootstrapDelay = 2 * time.Second
 
 	// For its first preferenceAttempts a campaign defers to a better candidate: one with a lower
-	// member ID, with all its data, or without a backlog of maxApplyBacklog entries.
+	// member ID, with all its data, without a fault, or without a backlog of maxApplyBacklog entries.
 	preferenceAttempts = 4
 	maxApplyBacklog    = 4096
 )
@@ -130,7 +130,7 @@ func (n *Node) beginCampaign() {
 	e.attemptCount++
 	e.isAwaitingVotes, e.hasYielded = false, false
 	hasBacklog := n.state.Commit-n.applier.appliedIndex > maxApplyBacklog
-	if n.canLead() && (!hasBacklog && !n.applier.lacksData() || e.attemptCount > preferenceAttempts) {
+	if n.canLead() && (!hasBacklog && !n.applier.lacksData() && !n.isDegraded() || e.attemptCount > preferenceAttempts) {
 		_ = n.raft.Campaign() // It cannot fail.
 	}
 }

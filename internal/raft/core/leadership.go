@@ -34,6 +34,8 @@ type leadershipState struct {
 	transferee    uint64
 	transferCause Cause
 	transferTicks int
+	// degradedWaitTicks counts down to the next transfer of a degraded leader.
+	degradedWaitTicks int
 	// isDraining defers the transfer until the leader has applied its whole log.
 	isDraining bool
 	// recentCommits holds the commit index at each of the last ticks, newest first. A member is
@@ -52,6 +54,7 @@ type leadershipState struct {
 func (n *Node) beginLeadership() {
 	cause := cmp.Or(n.election.cause, CauseHigherTerm)
 	n.electionCounts[cause]++
+	n.degradation.monitor.RecordElection(string(cause))
 	n.host.Log(slog.LevelInfo, "this replica became the leader", "term", n.state.Term, "cause", cause)
 	n.leadership.recentCommits[0], n.leadership.lastChangeIndex = n.last.Index, n.last.Index
 	if !slices.Contains(transferCauses, cause) {

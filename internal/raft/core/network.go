@@ -4,6 +4,8 @@ import (
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/slotkv/slotkv/internal/raft/degradation"
 )
 
 // A member that has not answered for inactiveTicks is inactive. After redialTicks its connection is
@@ -19,6 +21,8 @@ type Stream interface {
 	Send(message *raftpb.Message)
 	// TakeActivity reports whether a byte has arrived since the last call, or the reader is too busy to tell.
 	TakeActivity() bool
+	// TakeSegmentCounts returns what this end has sent since the last call.
+	TakeSegmentCounts() degradation.SegmentCounts
 	Close()
 }
 
@@ -70,6 +74,7 @@ type Link struct {
 	isUnverified bool
 	// deferredAppend has no entries. The next append supersedes it, or the next tick sends it.
 	deferredAppend *raftpb.Message
+	measurements   degradation.Peer
 }
 
 type sentAppend struct{ term, previousIndex, lastIndex uint64 }
@@ -124,7 +129,7 @@ func detachCondition(response *raftpb.Message) followerCondition {
 // IsRequest reports whether the member that dialed a connection may send messageType.
 func IsRequest(messageType raftpb.MessageType) bool {
 	switch messageType {
-	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgPreVote, raftpb.MsgVote, raftpb.MsgTimeoutNow, raftpb.MsgReadIndex, raftpb.MsgReadIndexResp:
+	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgPreVote, raftpb.MsgVote, raftpb.MsgTimeoutNow, raftpb.MsgReadIndex, raftpb.MsgReadIndexResp, msgPing:
 		return true
 	}
 	return false
@@ -133,7 +138,7 @@ func IsRequest(messageType raftpb.MessageType) bool {
 // IsResponse reports whether the member that accepted a connection may send messageType.
 func IsResponse(messageType raftpb.MessageType) bool {
 	switch messageType {
-	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp, raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:
+	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp, raftpb.MsgPreVoteResp, raftpb.MsgVoteResp, msgPingResp:
 		return true
 	}
 	return false
@@ -219,8 +224,11 @@ func (n *Node) AcceptConnection(sender Member, recipientID uint64, counts Resump
 	n.dropConnection(n.findAccepted(sender.ID))
 	c := &Connection{stream: stream, memberID: sender.ID, address: sender.Address}
 	n.network.accepted = append(n.network.accepted, c)
-	if l := n.findLink(sender.ID); l != nil && l.connection == nil {
-		l.dialer.Redial()
+	if l := n.findLink(sender.ID); l != nil {
+		l.measurements = degradation.Peer{} // A restarted member of an idle group would never withdraw its fault.
+		if l.connection == nil {
+			l.dialer.Redial()
+		}
 	}
 	return c
 }

@@ -16,6 +16,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/slotkv/slotkv/internal/base/clusterversion"
+	"github.com/slotkv/slotkv/internal/raft/degradation"
 	"github.com/slotkv/slotkv/internal/raft/raftlog"
 )
 
@@ -41,6 +42,7 @@ const (
 	TimerTick Timer = iota
 	TimerCampaign
 	TimerOutcome
+	TimerSample
 	TimerCount
 )
 
@@ -107,6 +109,9 @@ type Config struct {
 	Random *rand.Rand
 	// ReadClock returns Unix milliseconds, which pass through to a ReadRound and order forced recoveries.
 	ReadClock func() int64
+	// ReadUptime reads a monotonic clock, which only times log writes and pings.
+	ReadUptime   func() time.Duration
+	MeasureUsage func() degradation.Usage
 	// GetResumptionCount returns the highest resumption count of a member that the host has stored, or 0.
 	GetResumptionCount func(memberID uint64) uint64
 }
@@ -131,16 +136,17 @@ type Node struct {
 	// electionCounts counts the elections that this node has won.
 	electionCounts map[Cause]uint64
 
-	appender   appenderState
-	applier    applierState
-	ticker     tickerState
-	network    networkState
-	election   electionState
-	leadership leadershipState
-	recovery   recoveryState
-	fencing    fencingState
-	reads      readState
-	versions   versionState
+	appender    appenderState
+	applier     applierState
+	ticker      tickerState
+	network     networkState
+	election    electionState
+	leadership  leadershipState
+	recovery    recoveryState
+	fencing     fencingState
+	reads       readState
+	versions    versionState
+	degradation degradationState
 	// proposals are unapplied, in the order of their entries.
 	proposals []*Proposal
 }
@@ -194,6 +200,8 @@ func (n *Node) HandleTimer(timer Timer, lateness time.Duration) {
 		n.handleCampaignTimer()
 	case TimerOutcome:
 		n.abandonProposals()
+	case TimerSample:
+		n.handleSampleTimer(lateness)
 	}
 }
 
@@ -331,6 +339,9 @@ func (n *Node) receiveMessage(message *raftpb.Message) {
 		return
 	case raftpb.MsgReadIndexResp:
 		n.receiveReadAnswer(message)
+		return
+	case msgPing, msgPingResp:
+		n.receivePing(message)
 		return
 	case raftpb.MsgTimeoutNow:
 		n.acceptTransfer(message)

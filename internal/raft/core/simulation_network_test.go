@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/slotkv/slotkv/internal/raft/degradation"
 )
 
 const (
@@ -41,7 +43,7 @@ func (s *simulation) transmit(sender *server, recipient *process, deliver func()
 			deliver()
 		}
 	}
-	recipient.schedule(s.drawNetworkDelay(), attempt)
+	recipient.schedule(s.drawNetworkDelay()+sender.linkDelay+recipient.linkDelay, attempt)
 }
 
 // call runs handle in the process at address, possibly after the timeout. done runs once, in p.
@@ -75,6 +77,7 @@ type simulatedStream struct {
 	onEnd                            func()
 	// isHalfOpen makes the stream lose all that it sends, without an error.
 	isHalfOpen bool
+	segments   degradation.SegmentCounts
 }
 
 func (p *process) openStream(memberID uint64) *simulatedStream {
@@ -86,6 +89,7 @@ func (p *process) openStream(memberID uint64) *simulatedStream {
 func (c *simulatedStream) Send(message *raftpb.Message) {
 	s, peer := c.owner.simulation, c.peer
 	c.owner.checkDurability(message)
+	c.countSegment()
 	if c.isHalfOpen || s.drawChance(s.lossPercent) {
 		return
 	}

@@ -48,6 +48,7 @@ type server struct {
 	storeReadStalledUntil time.Duration
 	// minDiskDelay is added to the random delay of each write.
 	minDiskDelay time.Duration
+	resources
 }
 
 // process is the simulation's counterpart of replica.Replica. Each of its events is one step.
@@ -100,7 +101,7 @@ func (v *server) start() {
 
 		Group: "group", Address: v.address, Peers: peers, MayBootstrap: mayBootstrap,
 		AnnouncesCommits: s.announcesCommits, Log: p.log, Host: p, Random: s.random, Incarnation: s.startCount, ReadClock: v.readClock,
-		GetResumptionCount: v.getResumptionCount,
+		GetResumptionCount: v.getResumptionCount, ReadUptime: func() time.Duration { return s.now }, MeasureUsage: v.measureUsage,
 	}, stored)
 	v.process = p
 	p.knownGeneration = s.generations.registered.Generation

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"github.com/slotkv/slotkv/internal/base/clusterversion"
+	"github.com/slotkv/slotkv/internal/raft/degradation"
 )
 
 // View is the state that requests need without a step.
@@ -21,6 +22,7 @@ type View struct {
 	// IsQuorumDiskFull is set on a leader if too few voters have space.
 	IsQuorumDiskFull bool
 	ClusterVersion   clusterversion.Version
+	Fault            degradation.Fault
 }
 
 // Role is the part that a replica plays in its group.
@@ -81,6 +83,8 @@ type Status struct {
 	RepairsOwnership bool `json:"-"`
 	// IsDamaged is true if the state machine works, but knows of data that it cannot read. The host sets it.
 	IsDamaged bool `json:"is_damaged,omitzero"`
+	// Degradation names the degradation.Fault of a replica that is clearly slower than its peers.
+	Degradation string `json:"degradation,omitempty"`
 }
 
 // DescribeDataFault returns why the replica could not serve all data, as the predicate of a sentence, or "".
@@ -109,6 +113,8 @@ type MemberStatus struct {
 	IsLogOnly bool `json:"is_log_only,omitzero"`
 	// IsStopping is true if the member has reported Node.SetStopping.
 	IsStopping bool `json:"is_stopping,omitzero"`
+	// IsDegraded is true if another member has reported a Status.Degradation.
+	IsDegraded bool `json:"is_degraded,omitzero"`
 }
 
 func (n *Node) findMemberAddress(id uint64) string {
@@ -122,9 +128,12 @@ func (n *Node) findMemberAddress(id uint64) string {
 }
 
 func (n *Node) publishView() {
-	view := View{n.findMemberAddress(n.softState.Lead), n.state.Term, n.election.fallbackAddresses, n.leadership.isQuorumDiskFull, n.metadata.Membership.Version}
+	view := View{
+		n.findMemberAddress(n.softState.Lead), n.state.Term, n.election.fallbackAddresses, n.leadership.isQuorumDiskFull, n.metadata.Membership.Version,
+		n.degradation.monitor.GetFault(),
+	}
 	if view.LeaderAddress != n.view.LeaderAddress || view.Term != n.view.Term || view.IsQuorumDiskFull != n.view.IsQuorumDiskFull ||
-		view.ClusterVersion != n.view.ClusterVersion || !slices.Equal(view.FallbackAddresses, n.view.FallbackAddresses) {
+		view.ClusterVersion != n.view.ClusterVersion || view.Fault != n.view.Fault || !slices.Equal(view.FallbackAddresses, n.view.FallbackAddresses) {
 		n.view = view
 		n.host.PublishView(view)
 		n.host.AnnounceChange()
@@ -139,6 +148,7 @@ func (n *Node) GetStatus() Status {
 		FirstIndex: base.Index + 1, LastIndex: n.last.Index, CommitIndex: n.state.Commit, AppliedIndex: n.applier.appliedIndex,
 		ElectionCounts: maps.Clone(n.electionCounts), IsDiskProven: n.isProven(), IsDiskFull: n.isDiskFull, IsIncomplete: n.applier.isIncomplete,
 		IsSuspended: n.leadership.isSuspended, IsUnverified: n.applier.verification != Verified,
+		Degradation: n.view.Fault.String(),
 	}
 	if status.IsLogOnly = n.applier.isLogOnly; status.IsLogOnly {
 		status.AppliedIndex = 0
@@ -154,7 +164,7 @@ func (n *Node) GetStatus() Status {
 		l := n.findLink(m.ID)
 		status.Members = append(status.Members, MemberStatus{
 			m.Address, m.IsVoter, n.getMatchIndex(m.ID), n.isLeader() && n.isSelfOrActive(m.ID), n.isLeader() && l != nil && l.condition.isLogOnly,
-			n.isLeader() && l != nil && l.condition.isStopping,
+			n.isLeader() && l != nil && l.condition.isStopping, l != nil && l.isDegraded(),
 		})
 	}
 	return status

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -57,7 +58,7 @@ func (h *cpuHistory) isPunctual() bool {
 func (n *Node) tickTransfer() {
 	l := &n.leadership
 	if l.transferee == 0 {
-		if !n.transferIfLackingData() && !n.transferIfBacklogged() {
+		if !n.transferIfLackingData() && !n.transferIfBacklogged() && !n.transferIfDegraded() {
 			n.transferIfImpaired()
 		}
 		return
@@ -99,7 +100,7 @@ func (n *Node) transferIfImpaired() {
 	case n.isDiskFull && n.hasQuorumWithSpace():
 		n.transferToBest(CauseDiskFull, func(l *Link, _ uint64) bool { return !l.condition.isDiskFull })
 	case bits.OnesCount32(n.ticker.cpu.lateTicks) >= starvedTickCount:
-		if n.transferToBest(CauseSlowCPU, func(l *Link, _ uint64) bool { return l.condition.isPunctual && !l.condition.isDiskFull }) {
+		if n.transferToBest(CauseSlowCPU, func(l *Link, _ uint64) bool { return l.condition.isPunctual && l.rankImpairment() == 0 }) {
 			n.ticker.cpu = cpuHistory{backoffTicks: cpuBackoffTicks}
 		}
 	case n.isStalled(n.ticker.readTicks, stalledApplyTicks):
@@ -120,13 +121,19 @@ type OwnLoad struct {
 	UsesCPU bool
 	// IsSaturated means that its own work queues for the processors, or keeps the disk busy.
 	IsSaturated bool
+	// HasLongRunQueue means the former.
+	HasLongRunQueue bool
 }
 
 // HasLeaderWork reports whether the node leads a group that was not idle at the last tick.
 func (n *Node) HasLeaderWork() bool { return n.isLeader() && !n.ticker.isLeaderIdle }
 
 // SetOwnLoad precedes each tick while HasLeaderWork.
-func (n *Node) SetOwnLoad(load OwnLoad) { n.ticker.ownLoad = load }
+func (n *Node) SetOwnLoad(load OwnLoad) {
+	if n.ticker.ownLoad = load; load.HasLongRunQueue {
+		n.degradation.monitor.RecordLongRunQueue()
+	}
+}
 
 // transferToBest begins a transfer to a listed voter for which isEligible holds, and reports whether there is one.
 func (n *Node) transferToBest(cause Cause, isEligible func(l *Link, matchIndex uint64) bool) bool {
@@ -136,7 +143,7 @@ func (n *Node) transferToBest(cause Cause, isEligible func(l *Link, matchIndex u
 }
 
 // beginTransfer chooses among the caught-up voters for which isEligible holds. It prefers free disk
-// space, and then the longest log.
+// space, then a member that is not degraded, and then the longest log.
 func (n *Node) beginTransfer(cause Cause, isEligible func(l *Link, matchIndex uint64) bool) (hasBegun bool) {
 	var best *Link
 	matchIndexes := n.listCaughtUpMembers(1)
@@ -145,8 +152,7 @@ func (n *Node) beginTransfer(cause Cause, isEligible func(l *Link, matchIndex ui
 		if matchIndex == 0 || !n.metadata.Membership.isVoter(l.Peer.ID) || l.condition.isLogOnly || l.condition.isStopping || !isEligible(l, matchIndex) {
 			continue
 		}
-		if best == nil || best.condition.isDiskFull && !l.condition.isDiskFull ||
-			best.condition.isDiskFull == l.condition.isDiskFull && matchIndex > matchIndexes[best.Peer.ID] {
+		if best == nil || cmp.Or(cmp.Compare(best.rankImpairment(), l.rankImpairment()), cmp.Compare(matchIndex, matchIndexes[best.Peer.ID])) > 0 {
 			best = l
 		}
 	}
@@ -162,6 +168,16 @@ func (n *Node) beginTransfer(cause Cause, isEligible func(l *Link, matchIndex ui
 	l.isDraining = cause == CauseRemoval
 	n.continueTransfer()
 	return true
+}
+
+func (l *Link) rankImpairment() int {
+	switch {
+	case l.condition.isDiskFull:
+		return 2
+	case l.isDegraded():
+		return 1
+	}
+	return 0
 }
 
 func (n *Node) continueTransfer() {

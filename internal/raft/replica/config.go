@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/slotkv/slotkv/internal/raft/core"
+	"github.com/slotkv/slotkv/internal/raft/degradation"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 )
 
@@ -114,6 +115,9 @@ type Config struct {
 	PollSlowRead func() bool
 	// MeasureLoad, if set, keeps a leader from handing over because of its own load. It must not block.
 	MeasureLoad func() OwnLoad
+	// MeasureUsage, if set, makes the members compare themselves, and a degraded leader hand over. It returns the totals
+	// of the process, to which the replica adds the bytes of its own connections. It must not block.
+	MeasureUsage func() degradation.Usage
 }
 
 // Entry is a committed log entry. Data is read-only, and empty for Raft's own entries.

@@ -30,6 +30,8 @@ type connection struct {
 	hasRead atomic.Bool
 	// isReading is false while the reader processes what it has read.
 	isReading atomic.Bool
+	// counters are those at the last TakeSegmentCounts. Replica.mutex guards them.
+	counters transport.SocketCounters
 
 	mutex sync.Mutex
 	queue []*raftpb.Message

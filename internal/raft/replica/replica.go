@@ -55,6 +55,8 @@ type Replica struct {
 	unretainedIndex atomic.Uint64
 	// catchUpBytes limits the log that is retained for a follower that catches up.
 	catchUpBytes atomic.Int64
+	// networkBytes totals the traffic of the message streams, as of their last TakeSegmentCounts.
+	networkBytes atomic.Int64
 
 	isOwnDiskFull    atomic.Bool
 	isDamaged        atomic.Bool
@@ -117,11 +119,13 @@ func Open(config Config) (*Replica, error) {
 	r.loadResumptionCounts()
 	r.lifetime, r.cancel = context.WithCancelCause(context.Background())
 	var start *core.Transition
+	openedAt := time.Now()
 	r.node, start = core.NewNode(core.Config{
 		Group: config.Group, Address: config.Endpoint.GetAddress(), Peers: config.Peers, MayBootstrap: config.MayBootstrap,
 		AnnouncesCommits: config.AnnouncesCommits, Log: r.log, Host: host{r}, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		Incarnation: rand.Uint64() | 1, MinVersion: clusterversion.MinPeer,
-		ReadClock: func() int64 { return time.Now().UnixMilli() },
+		ReadClock: func() int64 { return time.Now().UnixMilli() }, ReadUptime: func() time.Duration { return time.Since(openedAt) },
+		MeasureUsage: r.newUsageMeter(),
 
 		GetResumptionCount: r.resumptionCounts.getCount,
 	}, stored)

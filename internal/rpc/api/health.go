@@ -57,6 +57,8 @@ type MemberHealth struct {
 	// Detail and LacksProof are those of NodeStatus.
 	Detail     string `json:"detail,omitempty"`
 	LacksProof bool   `json:"lacks_proof,omitempty"`
+	// Degradation is NodeStatus.Degradation.
+	Degradation string `json:"degradation,omitempty"`
 	// DataFault says why the replica could not serve all data.
 	DataFault string `json:"data_fault,omitempty"`
 	// Voters, InactiveMembers and ActiveLearners are peer addresses, and are set only by a leader.

@@ -65,6 +65,8 @@ type ReplicaReport struct {
 	IsDiskFull   bool   `json:"is_disk_full,omitempty"`
 	// DataFault says why the replica could not serve all data.
 	DataFault string `json:"data_fault,omitempty"`
+	// Degradation is replica.Status.Degradation.
+	Degradation string `json:"degradation,omitempty"`
 	// Detail says what a replica without a leader is waiting for.
 	Detail     string `json:"detail,omitempty"`
 	LacksProof bool   `json:"lacks_proof,omitempty"`

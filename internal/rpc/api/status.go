@@ -134,6 +134,8 @@ type NodeStatus struct {
 	Version        string `json:"version,omitempty"`
 	// DataFault says why the replica could not serve all data.
 	DataFault string `json:"data_fault,omitempty"`
+	// Degradation is slow_cpu, slow_disk, packet_loss or slow_link while the replica is clearly slower than its peers.
+	Degradation string `json:"degradation,omitempty"`
 	// Detail says what a replica without a leader is waiting for.
 	Detail string `json:"detail,omitempty"`
 	// LacksProof is true while the replica waits for a silent peer or for TrustDisks.

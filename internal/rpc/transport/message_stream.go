@@ -128,6 +128,25 @@ func (s *MessageStream) HasUnreadBytes() bool {
 	return byteCount > 0
 }
 
+// SocketCounters are the kernel's totals for a TCP connection.
+type SocketCounters struct {
+	// SentSegments counts those with data, and LostSegments the retransmissions that the peer has not reported as duplicates.
+	SentSegments, LostSegments uint32
+	// TransferredBytes covers both directions.
+	TransferredBytes uint64
+}
+
+// ReadCounters does not wait for a Read or a Flush in progress.
+func (s *MessageStream) ReadCounters() (counters SocketCounters, err error) {
+	controlErr := s.raw.Control(func(descriptor uintptr) {
+		var info *unix.TCPInfo
+		if info, err = unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			counters = SocketCounters{info.Data_segs_out, info.Total_retrans - info.Dsack_dups, info.Bytes_acked + info.Bytes_received}
+		}
+	})
+	return counters, errors.Join(controlErr, err)
+}
+
 // Send starts to write buffers without blocking, and reports whether all were written. If not, the
 // caller must leave them unchanged and call Flush, which also returns any error.
 func (s *MessageStream) Send(buffers [][]byte) (isSent bool) {

@@ -41,7 +41,7 @@ var (
 		FrameCredit:     &Credit{CallID: 1, ByteCount: 2},
 		FrameCancel:     &Cancel{CallID: 1},
 		FrameLogin:      &Login{Index: 1, Username: "user", Password: "password"},
-		FrameShardState: &ShardState{ClusterID: "cluster", HasShard: true, Route: exampleRoute, CommitIndex: 1},
+		FrameShardState: &ShardState{ClusterID: "cluster", HasShard: true, IsDegraded: true, Route: exampleRoute, CommitIndex: 1},
 		FrameSlotsMoved: &exampleMove,
 		FrameMessage:    &Message{Channel: []byte("channel"), Chunk: []byte("chunk"), IsLast: true},
 	}

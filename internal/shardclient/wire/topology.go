@@ -81,6 +81,8 @@ type ShardState struct {
 	Route
 	// CommitIndex is any recent index of the shard's log that is committed.
 	CommitIndex uint64
+	// IsDegraded asks for no read that another replica can answer.
+	IsDegraded bool
 }
 
 // AppendFrame appends the state as a frame.
@@ -91,6 +93,7 @@ func (s *ShardState) AppendFrame(buffer []byte) []byte {
 	}
 	buffer = appendUint(buffer, 2, s.CommitIndex)
 	buffer = appendBytes(buffer, 3, s.ClusterID)
+	buffer = appendBool(buffer, 4, s.IsDegraded)
 	return endFrame(buffer, start, FrameShardState)
 }
 
@@ -107,6 +110,8 @@ func (s *ShardState) Decode(body []byte) error {
 			s.CommitIndex = fields.getUint64()
 		case 3:
 			s.ClusterID = fields.getString()
+		case 4:
+			s.IsDegraded = fields.getBool()
 		}
 	}
 	return fields.getError("shard state")

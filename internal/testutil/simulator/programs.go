@@ -95,6 +95,9 @@ func (p *Program) SendSignal(signal syscall.Signal) {
 	}
 }
 
+// GetDisk returns the disk of the program's machine.
+func (p *Program) GetDisk() *Disk { return &p.machine.Disk }
+
 // FindProgram returns the running program with pid, or nil.
 func (w *World) FindProgram(pid int) *Program {
 	if index := pid - firstPID; index >= 0 && index < len(w.programs) && w.programs[index].IsRunning() {

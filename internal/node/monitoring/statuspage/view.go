@@ -188,6 +188,8 @@ func assessReplica(node api.NodeStatus) condition {
 		return condition{degraded, node.ClientAddress + " (disk full)"}
 	case node.DataFault != "":
 		return condition{degraded, node.ClientAddress + " (" + node.DataFault + ")"}
+	case node.Degradation != "":
+		return condition{degraded, node.ClientAddress + " (" + api.DescribeDegradation(node.Degradation) + ")"}
 	case node.Role == api.RoleLearner || node.Role == api.RoleRetiring:
 		return condition{degraded, fmt.Sprintf("%s (%s)", node.ClientAddress, node.Role)}
 	}
@@ -212,6 +214,8 @@ func assessShard(shard api.ShardStatus) condition {
 		return condition{degraded, "disk full"}
 	case slices.ContainsFunc(shard.Replicas, func(node api.NodeStatus) bool { return node.DataFault != "" }):
 		return condition{degraded, "a replica lacks data"}
+	case slices.ContainsFunc(shard.Replicas, func(node api.NodeStatus) bool { return node.Degradation != "" }):
+		return condition{degraded, "a replica is slow"}
 	case shard.IsDraining:
 		return condition{healthy, "draining"}
 	}

@@ -1,0 +1,85 @@
+package controller
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/slotkv/slotkv/internal/base/concurrent"
+	"github.com/slotkv/slotkv/internal/controller/clusterstate"
+	"github.com/slotkv/slotkv/internal/controller/quarantine"
+	"github.com/slotkv/slotkv/internal/controller/rebalance"
+	"github.com/slotkv/slotkv/internal/rpc/api"
+)
+
+const (
+	spreadInterval = 5 * time.Second
+	// After minEvacuationCount degraded replicas, the other leaders leave their machine too. One may have a disk of its own.
+	minEvacuationCount = 2
+)
+
+// leaderSpreader evens out the leaders of the healthy machines. It does nothing on a single machine.
+type leaderSpreader struct {
+	*leader
+	backoffs map[api.ShardID]rebalance.TransferBackoff
+}
+
+func newLeaderSpreader(l *leader) *leaderSpreader {
+	return &leaderSpreader{l, map[api.ShardID]rebalance.TransferBackoff{}}
+}
+
+func (s *leaderSpreader) runOnce(ctx context.Context) error {
+	var leaderships []rebalance.Leadership
+	now := time.Now()
+	s.machine.read(func(state *clusterstate.State) {
+		if state.Settings.IsSpreadingLeaders && !s.outages.getTracker().IsMassFailure {
+			leaderships = s.listLeaderships(state, now)
+		}
+	})
+	transfers := rebalance.SpreadLeaders(leaderships)
+	transfers = transfers[:min(len(transfers), maxTransferCount)]
+	for _, transfer := range transfers {
+		s.backoffs[transfer.Shard] = s.backoffs[transfer.Shard].AddTransfer(now)
+	}
+	return errors.Join(concurrent.Map(transfers, maxTransferCount, func(transfer rebalance.Transfer) error {
+		s.config.Logger.Info("spreading leaders", "shard", transfer.Shard, "new_leader", transfer.To.ClientAddress)
+		_, err := s.moveLeadership(ctx, api.TransferLeadershipRequest{Shard: transfer.Shard, Node: transfer.To.PeerAddress})
+		return err
+	})...)
+}
+
+// listLeaderships offers no candidates for a shard that is busy or was changed recently.
+func (s *leaderSpreader) listLeaderships(state *clusterstate.State, now time.Time) (leaderships []rebalance.Leadership) {
+	migratingShards, isDraining, machineReports := state.ListMigratingShards(), state.ListDrainingNodes(), s.collectMachineReports(state)
+	// A machine on trial is a candidate for one shard, unless it leads one.
+	hasLeader := map[string]bool{}
+	for _, shard := range state.Shards {
+		if node := state.Nodes[shard.Leader]; node != nil {
+			hasLeader[node.GetMachine()] = true
+		}
+	}
+	for _, shard := range state.ListShards() {
+		report := s.heartbeats.getLeaderReport(shard, now)
+		if report == nil {
+			continue
+		}
+		leadership := rebalance.Leadership{Shard: shard.ID, Leader: state.Nodes[shard.Leader].ResolveLabels()}
+		leadership.MustMove = len(machineReports[leadership.Leader.Machine].shards) >= minEvacuationCount
+		isMovable := !s.isPinned(shard, now) && s.backoffs[shard.ID].HasEnded(now) && !migratingShards[shard.ID] && len(shard.Retiring) == 0
+		for _, address := range shard.Replicas {
+			node := state.Nodes[address]
+			if !isMovable || !slices.Contains(report.Candidates, address) || !s.canLead(node) || isDraining[address] {
+				continue
+			}
+			if machine := node.GetMachine(); state.DegradedMachines[machine].Phase == quarantine.Trial && !hasLeader[machine] {
+				hasLeader[machine] = true
+			} else if state.IsMachineDegraded(machine) || machineReports[machine].fault != "" {
+				continue
+			}
+			leadership.Candidates = append(leadership.Candidates, node.ResolveLabels())
+		}
+		leaderships = append(leaderships, leadership)
+	}
+	return leaderships
+}

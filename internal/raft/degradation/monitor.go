@@ -1,0 +1,248 @@
+package degradation
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// SampleInterval is the mean time between two calls of Monitor.AddSample.
+	SampleInterval = 150 * time.Millisecond
+	// A window ends with the first sample after minWindowDuration.
+	minWindowDuration = 900 * time.Millisecond
+	// A ping, and a request of a client, count for maxAge.
+	maxAge = 3 * time.Second
+	// burstLength pings for each sample measure a loss of 1% in two windows.
+	burstLength = 16
+	// A link's loss is known from minSentSegments or minLostSegments in a window.
+	minSentSegments = 100
+	minLostSegments = 2
+)
+
+// Peer holds the measurements of the link to another member. The zero value is ready for use.
+type Peer struct {
+	// ping is the peer's last one, and is current before expiresAt.
+	ping      Ping
+	expiresAt time.Duration
+	// roundTrips and segments belong to the open window. segments covers both directions.
+	roundTrips []time.Duration
+	segments   SegmentCounts
+	// hasSentPing and hasReceivedPing belong to it too.
+	hasSentPing, hasReceivedPing bool
+}
+
+// RecordPing takes a ping from the peer.
+func (p *Peer) RecordPing(ping Ping, now time.Duration) {
+	if ping.RepeatCount == 0 {
+		p.ping, p.expiresAt, p.hasReceivedPing = ping, now+maxAge, true
+		p.segments.AddCounts(ping.Segments)
+	}
+}
+
+// GetFault returns what the peer has last reported, even if its link has stalled since.
+func (p *Peer) GetFault() Fault { return p.ping.Fault }
+
+// Sample is the argument of Monitor.AddSample.
+type Sample struct {
+	// Now is a reading of a monotonic clock, and Lateness that of the timer.
+	Now, Lateness time.Duration
+	IsLeader      bool
+	// Peers are the other voters.
+	Peers []*Peer
+	// MeasureUsage returns the totals of the process.
+	MeasureUsage func() Usage
+}
+
+// Monitor measures one replica. The zero value is ready for use.
+type Monitor struct {
+	detector detector
+	// recentLevels are those of the last two windows, newest first.
+	recentLevels [2]Levels
+	// hasRequest means that a client's request has arrived since the last sample. The last one counts before requestExpiresAt.
+	hasRequest       bool
+	requestExpiresAt time.Duration
+	isLeader         bool
+	// hasLossyLink is the result of the last window. isBursting includes the peers' requests.
+	hasLossyLink, isBursting bool
+	// While isSyncing, a log write has been running since syncStartedAt.
+	isSyncing     bool
+	syncStartedAt time.Duration
+
+	open openWindow
+}
+
+type openWindow struct {
+	startedAt       time.Duration
+	initialUsage    Usage
+	sampleCount     int64
+	totalLateness   time.Duration
+	hasLongRunQueue bool
+	// syncMicros and squaredSyncMicros are sums over the log writes.
+	syncMicros, squaredSyncMicros float64
+}
+
+func (w *openWindow) addSync(duration time.Duration) {
+	micros := float64(duration.Microseconds() + 1)
+	w.syncMicros, w.squaredSyncMicros = w.syncMicros+micros, w.squaredSyncMicros+micros*micros
+}
+
+// StartSampling precedes the first sample, and the first after one for which AddSample has not asked for another.
+func (m *Monitor) StartSampling(now time.Duration, usage Usage, peers []*Peer) {
+	m.recentLevels = [2]Levels{unknownLevels, unknownLevels}
+	m.startWindow(now, usage, peers)
+}
+
+func (m *Monitor) startWindow(now time.Duration, usage Usage, peers []*Peer) {
+	m.open = openWindow{startedAt: now, initialUsage: usage}
+	for _, peer := range peers {
+		*peer = Peer{ping: peer.ping, expiresAt: peer.expiresAt, roundTrips: peer.roundTrips[:0]}
+	}
+}
+
+// GetFault returns NoFault unless the replica is degraded.
+func (m *Monitor) GetFault() Fault { return m.detector.fault }
+
+// GetLevels returns those of the last window. An unknown one is negative.
+func (m *Monitor) GetLevels() Levels { return m.recentLevels[0] }
+
+// RecordRequest notes that the group has clients.
+func (m *Monitor) RecordRequest() { m.hasRequest = true }
+
+// RecordLongRunQueue notes that the goroutines of the process queue for its processors.
+func (m *Monitor) RecordLongRunQueue() { m.open.hasLongRunQueue = true }
+
+// RecordElection notes why this replica has become the leader. cause may be the name of its predecessor's Fault.
+func (m *Monitor) RecordElection(cause string) {
+	for fault := SlowCPU; fault < faultCount; fault++ {
+		if fault.String() == cause {
+			m.detector.exemptWindowCount = inheritedWindowCount
+		}
+	}
+}
+
+// BeginSync and FinishSync bound a log write.
+func (m *Monitor) BeginSync(now time.Duration) { m.isSyncing, m.syncStartedAt = true, now }
+
+// FinishSync does nothing without BeginSync.
+func (m *Monitor) FinishSync(now time.Duration) {
+	if m.isSyncing {
+		m.isSyncing = false
+		m.open.addSync(now - m.syncStartedAt)
+	}
+}
+
+// RecordAnswer takes the peer's answer to ping, and returns the next ping of a burst, if any.
+func (m *Monitor) RecordAnswer(peer *Peer, ping Ping, now time.Duration) (next Ping, hasNext bool) {
+	if ping.RepeatCount == 0 {
+		peer.roundTrips = append(peer.roundTrips, now-ping.SentAt)
+	}
+	return Ping{RepeatCount: ping.RepeatCount + 1}, m.isBursting && ping.RepeatCount < burstLength
+}
+
+// MakePing returns the ping for a peer to which the replica has sent segments since the previous one.
+func (m *Monitor) MakePing(peer *Peer, segments SegmentCounts, now time.Duration) Ping {
+	peer.segments.AddCounts(segments)
+	peer.hasSentPing = true
+	ping := m.makeRequests(now)
+	ping.SentAt, ping.Segments, ping.Fault = now, segments, m.detector.fault
+	for fault := range ping.Levels {
+		ping.Levels[fault] = max(m.recentLevels[0][fault], m.recentLevels[1][fault])
+	}
+	if m.isLeader {
+		ping.LeaderBaseline = m.detector.leaderBaseline.usage
+	}
+	return ping
+}
+
+func (m *Monitor) makeRequests(now time.Duration) Ping {
+	d := &m.detector
+	return Ping{
+		RequestsSamples: now < m.requestExpiresAt,
+		RequestsSync:    d.fault == SlowDisk || d.score > 0 && m.recentLevels[0][SlowDisk] >= margins[SlowDisk],
+		RequestsBurst:   d.fault == PacketLoss || m.hasLossyLink,
+	}
+}
+
+// AddSample reports whether a further sample is needed, and a log write, even an empty one.
+func (m *Monitor) AddSample(sample Sample) (needsSample, needsSync bool) {
+	now := sample.Now
+	if m.hasRequest || m.detector.fault != NoFault {
+		m.hasRequest, m.requestExpiresAt = false, now+maxAge
+	}
+	m.isLeader = sample.IsLeader
+	m.open.sampleCount++
+	m.open.totalLateness += sample.Lateness
+	if now-m.open.startedAt >= minWindowDuration {
+		m.finishWindow(sample)
+	}
+	own := m.makeRequests(now)
+	needsSample, needsSync, m.isBursting = own.RequestsSamples, own.RequestsSync, own.RequestsBurst
+	for _, peer := range sample.Peers {
+		if ping := &peer.ping; now < peer.expiresAt {
+			needsSample, needsSync, m.isBursting = needsSample || ping.RequestsSamples, needsSync || ping.RequestsSync, m.isBursting || ping.RequestsBurst
+			if !m.isLeader && ping.LeaderBaseline != (Usage{}) {
+				m.detector.leaderBaseline = baseline{ping.LeaderBaseline, 1}
+			}
+		}
+	}
+	return needsSample, needsSync && m.open.sampleCount > 0 && m.open.syncMicros == 0 && !m.isSyncing
+}
+
+func (m *Monitor) finishWindow(sample Sample) {
+	open, now, usage := &m.open, sample.Now, sample.MeasureUsage()
+	w := window{levels: unknownLevels, isLeader: m.isLeader, hasLongRunQueue: open.hasLongRunQueue}
+	w.usage = usage.combineWith(open.initialUsage, func(last, first int64) int64 { return int64(float64(last-first) / (now - open.startedAt).Seconds()) })
+	w.levels[SlowCPU] = open.totalLateness.Microseconds() / open.sampleCount
+	if m.isSyncing {
+		open.addSync(now - m.syncStartedAt)
+	}
+	if open.syncMicros > 0 {
+		w.levels[SlowDisk] = int64(open.squaredSyncMicros / open.syncMicros)
+	}
+	var losses, roundTrips []int64
+	m.hasLossyLink = false
+	for _, peer := range sample.Peers {
+		if now >= peer.expiresAt {
+			continue
+		}
+		w.peerLevels = append(w.peerLevels, peer.ping.Levels)
+		if len(peer.roundTrips) == 0 {
+			if !peer.hasSentPing || !peer.hasReceivedPing {
+				continue // A link that is cut is not degraded.
+			}
+			peer.roundTrips = append(peer.roundTrips, minWindowDuration) // The pings wait behind entries.
+		}
+		roundTrips = append(roundTrips, peer.computeRoundTrip(m.isLeader))
+		if loss := peer.computeLoss(); loss != unknown {
+			losses, m.hasLossyLink = append(losses, loss), m.hasLossyLink || loss >= margins[PacketLoss]
+		}
+	}
+	w.levels[PacketLoss], w.levels[SlowLink] = findBestLevel(losses, PacketLoss), findBestLevel(roundTrips, SlowLink)
+	m.detector.addWindow(&w)
+	m.recentLevels = [2]Levels{w.levels, m.recentLevels[0]}
+	m.startWindow(now, usage, sample.Peers)
+}
+
+// findBestLevel takes one good link for a healthy end, but not one bad link for a faulty end.
+func findBestLevel(linkLevels []int64, fault Fault) int64 {
+	if len(linkLevels) == 0 || len(linkLevels) < minPeerCount && linkLevels[0] >= margins[fault] {
+		return unknown
+	}
+	return slices.Min(linkLevels)
+}
+
+func (p *Peer) computeRoundTrip(isFollower bool) int64 {
+	slices.Sort(p.roundTrips)
+	micros := p.roundTrips[(len(p.roundTrips)-1)/2].Microseconds()
+	if isFollower {
+		micros -= max(p.ping.Levels[SlowDisk], 0) // It may write its log before it reads the leader's next message.
+	}
+	return max(micros, 0)
+}
+
+func (p *Peer) computeLoss() int64 {
+	if p.segments.Sent < minSentSegments && p.segments.Lost < minLostSegments {
+		return unknown
+	}
+	return 1_000_000 * int64(max(p.segments.Lost, 0)) / int64(max(p.segments.Sent, 1))
+}

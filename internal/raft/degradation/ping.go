@@ -1,0 +1,44 @@
+package degradation
+
+import (
+	"encoding/binary"
+	"time"
+)
+
+// Ping is what a member sends to each other member with every sample. The answer repeats it.
+type Ping struct {
+	// SentAt is a reading of the sender's monotonic clock.
+	SentAt time.Duration
+	// Levels are the higher ones of the sender's last two windows, which cover the recipient's window.
+	Levels Levels
+	// LeaderBaseline is what the sender uses as the leader while it is healthy. It is zero from a follower.
+	LeaderBaseline Usage
+	// Segments were sent to the recipient since the previous ping.
+	Segments SegmentCounts
+	Fault    Fault
+	// RequestsSamples keeps the recipient sampling. RequestsSync asks it for a log write in each window, and
+	// RequestsBurst for enough pings to measure the loss on a link without traffic.
+	RequestsSamples, RequestsSync, RequestsBurst bool
+	// RepeatCount is the position in a burst. Only the first ping of one has other fields.
+	RepeatCount uint8
+}
+
+// SegmentCounts counts TCP segments with data. Lost falls when a retransmission turns out to be spurious.
+type SegmentCounts struct{ Sent, Lost int32 }
+
+// AddCounts adds other to c.
+func (c *SegmentCounts) AddCounts(other SegmentCounts) {
+	c.Sent, c.Lost = c.Sent+other.Sent, c.Lost+other.Lost
+}
+
+// Encode returns the fields in order, little-endian.
+func (p Ping) Encode() []byte {
+	encoded, _ := binary.Append(nil, binary.LittleEndian, p) // Every field has a fixed size.
+	return encoded
+}
+
+// DecodePing ignores the fields that a later release has appended.
+func DecodePing(encoded []byte) (ping Ping, isValid bool) {
+	_, err := binary.Decode(encoded, binary.LittleEndian, &ping)
+	return ping, err == nil && ping.Fault < faultCount
+}
