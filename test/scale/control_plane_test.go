@@ -5,6 +5,7 @@ import (
 	"bufio"
 	"encoding/json"
 	"errors"
+	"flag"
 	"fmt"
 	"io"
 	"os"
@@ -24,6 +25,8 @@ import (
 	"github.com/slotkv/slotkv/internal/server/auth"
 	"github.com/slotkv/slotkv/internal/testutil/clustertest"
 )
+
+var controllerCores = flag.Int("controller-cores", 0, "limit each controller to this many processors")
 
 func TestMain(m *testing.M) {
 	if config := os.Getenv(workerVariable); config == "" {
@@ -79,6 +82,11 @@ func startControllers(b *testing.B, shardCount int) *cluster {
 	require.NoError(b, err)
 	arguments := []string{"--shards", fmt.Sprint(shardCount), "--tls-dir", tlsDirectory, "--plaintext-clients"}
 	c := &cluster{b: b, Cluster: clustertest.Create(b, clustertest.Options{ControllerArgs: arguments})}
+	for _, controller := range c.ListControllers() {
+		if *controllerCores > 0 {
+			controller.Environment = append(controller.Environment, fmt.Sprint("GOMAXPROCS=", *controllerCores))
+		}
+	}
 	c.Start(c.ListControllers()...)
 	endpoint := transport.NewEndpoint(transport.Config{ClusterName: c.ClusterName, TLS: credentials.PeerTLS})
 	b.Cleanup(func() { endpoint.Close() })
