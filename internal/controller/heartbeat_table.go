@@ -24,10 +24,15 @@ type heartbeatTable struct {
 	latest map[string]receivedHeartbeat
 	runs   map[string]runHistory
 	clock  liveness.Clock
+	// sessionTimes has the reading of clock at the last heartbeat that each node has sent on its own session with this controller.
+	sessionTimes map[string]time.Duration
 }
 
 func newHeartbeatTable(now time.Time) *heartbeatTable {
-	return &heartbeatTable{latest: map[string]receivedHeartbeat{}, runs: map[string]runHistory{}, clock: liveness.NewClock(now)}
+	return &heartbeatTable{
+		latest: map[string]receivedHeartbeat{}, runs: map[string]runHistory{}, clock: liveness.NewClock(now),
+		sessionTimes: map[string]time.Duration{},
+	}
 }
 
 // record ignores a heartbeat that its process's final one has overtaken.
@@ -45,6 +50,20 @@ func (t *heartbeatTable) record(heartbeat api.Heartbeat, now time.Time) (isCurre
 	}
 	t.latest[heartbeat.PeerAddress] = received
 	return true
+}
+
+func (t *heartbeatTable) recordSessionUse(peerAddress string, now time.Time) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.sessionTimes[peerAddress] = t.clock.ReadTime(now)
+}
+
+// hasLiveSession reports whether a shard's leader has sent its last due heartbeat without a relay.
+func (t *heartbeatTable) hasLiveSession(peerAddress string, now time.Time) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	usedAt, isKnown := t.sessionTimes[peerAddress]
+	return isKnown && t.clock.ReadTime(now)-usedAt <= api.HeartbeatInterval+heartbeatMargin
 }
 
 func (t *heartbeatTable) recordReturn(peerAddress string, now time.Time) {

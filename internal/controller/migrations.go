@@ -89,6 +89,7 @@ func (m *migrationCoordinator) startDrivers(ctx context.Context) error {
 
 // driveMigration never gives up: only the source may end a migration.
 func (m *migrationCoordinator) driveMigration(ctx context.Context, id api.Epoch) {
+	m.waitForSourceReport(ctx, id)
 	ticker := time.NewTicker(sourcePollInterval / 4)
 	defer ticker.Stop()
 	for ctx.Err() == nil {
@@ -105,6 +106,18 @@ func (m *migrationCoordinator) driveMigration(ctx context.Context, id api.Epoch)
 		case <-ctx.Done():
 		case <-ticker.C:
 		}
+	}
+}
+
+// waitForSourceReport lets the heartbeats of a new term name the source's leader, which may have failed with the former controller.
+func (m *migrationCoordinator) waitForSourceReport(ctx context.Context, id api.Epoch) {
+	migration, _ := m.getActiveMigration(id)
+	for time.Since(m.startedAt) < reportingPeriod && ctx.Err() == nil {
+		source, err := m.getShardRecord(migration.Source)
+		if err != nil || m.heartbeats.hasLiveSession(source.Leader, time.Now()) {
+			return
+		}
+		time.Sleep(reportPollInterval)
 	}
 }
 

@@ -123,6 +123,7 @@ func (c *controller) isOwnCluster(id string) (isOwn bool) {
 func (c *controller) answerHeartbeat(ctx context.Context, heartbeat api.Heartbeat) (api.HeartbeatReply, error) {
 	l, refusal := c.getLeader()
 	if refusal == nil {
+		l.heartbeats.recordSessionUse(heartbeat.PeerAddress, time.Now())
 		return l.nodes.receiveHeartbeat(ctx, heartbeat)
 	}
 	ctx, cancel := context.WithTimeout(ctx, relayTimeout)

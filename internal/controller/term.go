@@ -122,7 +122,8 @@ func readState[T any](j job, query func(*clusterstate.State) (T, error)) (result
 	return result, err
 }
 
-// callShard calls method on the leader of a shard.
+// callShard calls method on the leader of a shard. A search for the leader opens up to five more connections once
+// an answer is 100 ms late, which would multiply the work of a slow controller. So a leader with a live session is called directly first.
 func callShard[Request, Response any](
 	ctx context.Context, j job, id api.ShardID, method transport.Method[Request, Response], request Request,
 ) (response Response, err error) {
@@ -130,6 +131,14 @@ func callShard[Request, Response any](
 	shard, err := t.getShardRecord(id)
 	if err != nil {
 		return response, err
+	}
+	if t.heartbeats.hasLiveSession(shard.Leader, time.Now()) {
+		directContext, cancel := context.WithTimeout(ctx, api.HeartbeatInterval)
+		response, err = method.Call(directContext, t.config.Endpoint, shard.Leader, request)
+		cancel()
+		if !transport.IsRetryable(err) {
+			return response, err
+		}
 	}
 	return method.CallLeader(ctx, t.config.Endpoint.NewGroup(append([]string{shard.Leader}, shard.ListPeers()...)), request)
 }

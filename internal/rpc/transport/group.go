@@ -148,7 +148,7 @@ func (s *leaderSearch[Result]) run(ctx context.Context) (none Result, _ error) {
 			s.isUnreachable[address] = true
 			s.stopAwaiting(address)
 		case result := <-s.results:
-			if !isRetryable(result.err) && !s.isForeignMinority(result) {
+			if !IsRetryable(result.err) && !s.isForeignMinority(result) {
 				if !result.route.IsRelayed {
 					s.group.setLeader(result.route.Address)
 				}
@@ -164,7 +164,8 @@ func (s *leaderSearch[Result]) run(ctx context.Context) (none Result, _ error) {
 // NoLeaderText starts the error of a call that has reached no leader of its group.
 const NoLeaderText = "no leader answered"
 
-func isRetryable(err error) bool {
+// IsRetryable reports whether another replica, or a later attempt, could answer a call that has failed with err.
+func IsRetryable(err error) bool {
 	remote, isRemote := errors.AsType[*Error](err)
 	return err != nil && (!isRemote || remote.Code == CodeNotLeader || remote.Code == CodeUnavailable)
 }
