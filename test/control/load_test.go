@@ -2,7 +2,9 @@ package control
 
 import (
 	"context"
+	"net"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -10,6 +12,7 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/rpc/api"
+	"github.com/slotkv/slotkv/internal/rpc/transport"
 	"github.com/slotkv/slotkv/internal/testutil/clustertest"
 )
 
@@ -63,4 +66,29 @@ func TestPlanWeighsScriptsByTheirCost(t *testing.T) {
 		return client.Eval(ctx, "local total = 0 for index = 1, 50000 do total = total + index % 7 end return total", []string{key}).Err()
 	})
 	requirePlanRelievesShardZero(t, cluster)
+}
+
+func TestLateAnswerOfALiveLeaderCausesNoCallToItsFollowers(t *testing.T) {
+	requireVirtualTime(t)
+	cluster := clustertest.Start(t, clustertest.Options{})
+	leader, follower := cluster.FindLeader(0), cluster.FindFollowers(0)[0]
+	cluster.Kill(follower)
+	listener, err := net.Listen("tcp", follower.PeerAddress)
+	require.NoError(t, err)
+	endpoint := transport.NewEndpoint(transport.Config{Address: follower.PeerAddress, ClusterName: cluster.ClusterName})
+	t.Cleanup(func() { endpoint.Close() })
+	var callCount atomic.Int64
+	api.GetShardLoad.Handle(endpoint, func(context.Context, api.LoadRequest) (api.LoadReport, error) {
+		callCount.Add(1)
+		return api.LoadReport{}, transport.NewNotLeaderError(leader.PeerAddress)
+	})
+	go func() { _ = endpoint.Serve(listener) }()
+	countCallsDuringPause := func(duration time.Duration) int64 {
+		cluster.Pause(leader)
+		time.AfterFunc(duration, func() { cluster.Resume(leader) })
+		cluster.RunCLI("top")
+		return callCount.Load()
+	}
+	require.Zero(t, countCallsDuringPause(300*time.Millisecond))
+	require.Positive(t, countCallsDuringPause(1500*time.Millisecond))
 }
