@@ -77,6 +77,7 @@ func TestLateAnswerOfALiveLeaderCausesNoCallToItsFollowers(t *testing.T) {
 	require.NoError(t, err)
 	endpoint := transport.NewEndpoint(transport.Config{Address: follower.PeerAddress, ClusterName: cluster.ClusterName})
 	t.Cleanup(func() { endpoint.Close() })
+	endpoint.SetClusterID(runJSON[api.ClusterStatus](t, cluster, "status").ClusterID)
 	var callCount atomic.Int64
 	api.GetShardLoad.Handle(endpoint, func(context.Context, api.LoadRequest) (api.LoadReport, error) {
 		callCount.Add(1)
@@ -86,9 +87,10 @@ func TestLateAnswerOfALiveLeaderCausesNoCallToItsFollowers(t *testing.T) {
 	countCallsDuringPause := func(duration time.Duration) int64 {
 		cluster.Pause(leader)
 		time.AfterFunc(duration, func() { cluster.Resume(leader) })
-		cluster.RunCLI("top")
+		_, err := api.GetClusterLoad.CallLeader(t.Context(), endpoint.NewGroup(cluster.ControllerAddresses), api.LoadRequest{})
+		require.NoError(t, err)
 		return callCount.Load()
 	}
 	require.Zero(t, countCallsDuringPause(300*time.Millisecond))
-	require.Positive(t, countCallsDuringPause(1500*time.Millisecond))
+	require.Positive(t, countCallsDuringPause(3*time.Second))
 }

@@ -35,6 +35,9 @@ var mutants = map[string]struct{ file, original, replacement, test string }{
 	"a controller waits behind nodes": {
 		"rpc/transport/handshake.go", "queue = e.priorityHandshakes", "", "TestHandshakeOfAControllerPassesThoseOfNodes",
 	},
+	"a late answer starts a search for the leader": {
+		"controller/term.go", "if t.heartbeats.hasLiveSession(", "if false && t.heartbeats.hasLiveSession(", "TestLateAnswerOfALiveLeader",
+	},
 	"a slow session is closed": {
 		"node/controllerclient/session/stream.go", "3 * api.KeepaliveInterval", "time.Second", "TestStalledControllersReceiveNoConnection",
 	},
