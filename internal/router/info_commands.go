@@ -58,7 +58,6 @@ func (c *connection) getClusterView() *topology.View {
 }
 
 func handleInfo(c *connection, _ *command.Command, args [][]byte) error {
-	c.handshake.HasSentInfo = true
 	r := c.router
 	var sections []string
 	addSection := func(title string, fields []session.Field) {

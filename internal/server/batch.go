@@ -64,8 +64,6 @@ type batch struct {
 	// queuedEnd is the end of the last queuedCount consecutive QUEUED replies, or zero.
 	queuedEnd   resp.Mark
 	queuedCount int
-	// hasRedirect is set while the output holds the redirect of a slot.
-	hasRedirect bool
 
 	// arrival starts the deadline of holds.
 	arrival time.Time
@@ -92,8 +90,6 @@ type route struct {
 	kind    refusal.RequestKind
 	// isWriteOnReplica is the result of client.isWriteOnReplica.
 	isWriteOnReplica bool
-	// prefersAsk makes a redirect ASK.
-	prefersAsk bool
 	// watches are those of the connection when the command was submitted, or nil.
 	watches *watchSet
 	// queuedCount is the number of QUEUED replies directly before that of an EXEC, which its redirect replaces.
@@ -102,8 +98,6 @@ type route struct {
 	library compat.Profile
 	// execLength is the number of queued commands if the request is an EXEC.
 	execLength int
-	// isLastOfPipeline marks a transaction of a client that sends nothing behind it, so none can overtake it.
-	isLastOfPipeline bool
 }
 
 // outcomeCallback learns whether the reply at pendingIndex is confirmed.

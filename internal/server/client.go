@@ -48,10 +48,7 @@ type client struct {
 
 	handshake       compat.Handshake
 	unloadedScripts compat.UnloadedScripts
-	// askingCount counts down the commands that ASKING covers: itself and the next.
-	askingCount int
 
-	forwardedPipeline forwardedPipeline
 	// routerID is set by wire.UpgradeCommand, after whose reply the connection is a shard stream.
 	routerID *wire.RouterID
 
@@ -66,7 +63,6 @@ func (c *client) close() {
 	}
 	c.unblock()
 	c.releaseClaim()
-	c.forwardedPipeline.memory.Release()
 	c.resetSession()
 	c.pushes.Close()
 }
@@ -118,7 +114,6 @@ func (c *client) dispatchCommand(cmd *command.Command, args [][]byte) {
 	default:
 		c.executeInOrder(cmd, args)
 	}
-	c.askingCount = max(c.askingCount-1, 0)
 	if b.finishCommand(cmd, args); c.tracking == nil {
 		return
 	}

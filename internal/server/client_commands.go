@@ -1,8 +1,6 @@
 package server
 
 import (
-	"sync/atomic"
-
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/server/session"
 )
@@ -28,8 +26,6 @@ func init() {
 // clientProfile is the part of a connection that other goroutines read.
 type clientProfile struct {
 	session.Identity
-	// lastRedirectUnix is 0 before the first redirect.
-	lastRedirectUnix atomic.Int64
 }
 
 func handleClientSetName(c *client, args [][]byte) error {

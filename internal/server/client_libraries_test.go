@@ -9,10 +9,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/slotkv/slotkv/internal/base/clock"
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/resp"
 	"github.com/slotkv/slotkv/internal/redis/script"
 	"github.com/slotkv/slotkv/internal/rpc/api"
+	"github.com/slotkv/slotkv/internal/server/forwarding"
 	"github.com/slotkv/slotkv/internal/server/refusal"
 	"github.com/slotkv/slotkv/internal/shard"
 )
@@ -36,22 +38,14 @@ func TestOnlySingleCommandsOfUnnamedClientsGetClusterDown(t *testing.T) {
 	pipelining.requireExchange("GET {b}k", refusal, "GET {c}k", refusal)
 }
 
-func TestFollowerForwardsTheWritesInAPipelineOfIoredis(t *testing.T) {
-	_, _, follower, moved := startForwardingShard(t)
-	follower.requireExchange("READONLY", "+OK", "INCR {b}k", moved)
-	follower.requireExchange("CLIENT SETINFO LIB-NAME ioredis", "+OK")
-	follower.requireExchange("GET {b}k", "$-1", "INCR {b}k", ":1", "GET {b}k", "$1 1", "INCR {a}k", formatMoved(15495, foreignAddress))
-	follower.requireExchange(slices.Repeat([]string{"INCR {b}k", moved}, 200)...)
-}
-
 func TestReadInALongPipelineOfIoredisOvertakesNoWrite(t *testing.T) {
-	_, _, follower, moved := startForwardingShard(t)
+	_, leader, follower, moved := startForwardingShard(t)
+	leader.requireExchange("SET {b}k 1", "+OK")
 	follower.requireExchange("READONLY", "+OK", "CLIENT SETINFO LIB-NAME ioredis", "+OK")
-	follower.requireExchange(append(slices.Repeat([]string{"SET {b}k 1", "+OK"}, 100), "GET {b}k", "$1 1")...)
 
-	// The read arrives after the redirect of a write that is too large to be forwarded.
+	// The read arrives after the redirect of a write.
 	var output resp.Writer
-	output.WriteCommand("SET", "{b}k", strings.Repeat("v", maxForwardedBytes))
+	output.WriteCommand("SET", "{b}k", strings.Repeat("v", forwarding.MaxBytes))
 	follower.sendRaw(string(output.Bytes()) + "*1\r\n$4\r\nPI")
 	follower.requireReplies(moved)
 	follower.sendRaw("NG\r\n*2\r\n$3\r\nGET")
@@ -86,9 +80,6 @@ func TestFollowerWithoutALeaderRedirectsReadsToTheLiveOneOfItsMap(t *testing.T) 
 	})
 	view.ObserveLeader(0, leader.peerAddress, 1000)
 	client.requireExchange("READONLY", "+OK", "GET {b}k", formatMoved(slotOfB, leader.address))
-	valkeyGo := dialTestClient(t, followers[0].address)
-	valkeyGo.requireExchange("CLIENT SETINFO LIB-NAME valkey", "+OK", "READONLY", "+OK", "GET {b}k", convertToAsk(formatMoved(slotOfB, leader.address)))
-	valkeyGo.requireExchange("ASKING", "+OK", "GET {c}k", "-"+noQuorumText)
 	record, _ := view.GetNode(leader.peerAddress)
 	record.IsDown = true
 	view.Merge(api.MapUpdate{Version: 2, Nodes: []api.NodeRecord{record.NodeRecord}})
@@ -157,4 +148,47 @@ func TestWatchOfGoRedisIsNotRedirectedByANodeThatHasJustStarted(t *testing.T) {
 	requireReply(follower, 0, "-"+refusal.ErrJustStarted.Error())
 	requireReply(follower, goRedisRetryDuration, moved)
 	requireReply(s.findLeader().server, 0, moved)
+}
+
+func startIoredisFollower(t *testing.T) (leader, follower *testClient, moved string) {
+	_, leader, follower, moved = startForwardingShard(t)
+	follower.requireExchange("READONLY", "+OK", "CLIENT SETINFO LIB-NAME ioredis", "+OK")
+	return leader, follower, moved
+}
+
+func TestWriteBeforeATransactionOfIoredisIsRedirected(t *testing.T) {
+	_, follower, moved := startIoredisFollower(t)
+	follower.requireExchange("INCR {b}k", moved, "MULTI", "+OK", "INCR {b}other", moved, "EXEC", "-"+errExecAbort.Error())
+}
+
+func TestWriteBehindARedirectedTransactionOvertakesNoRead(t *testing.T) {
+	for _, first := range []string{"INCR {b}other", "GET {b}other"} {
+		_, follower, moved := startIoredisFollower(t)
+		follower.requireExchange("MULTI", "+OK", first, moved, "INCR {b}other", moved, "EXEC", execAbort,
+			"GET {b}k", moved, "DEL {b}k", "-"+errKeyRedirected.Error())
+	}
+}
+
+func TestWatchOfGoRedisIsNotRedirectedAfterAPause(t *testing.T) {
+	server := startTestShard(t, Config{}).findFollowers()[0].server
+	c := &client{server: &Server{config: server.config}, replies: &replyWriter{batch: &batch{arrival: time.Now()}}}
+	c.profile.LibraryName.Store("go-redis(,go1.26)")
+	c.updateLibrary()
+	require.False(t, c.mayBeLastAttemptAtWatch())
+	c.server.pauses = clock.PauseDetector{}
+	c.server.pauses.RecordSample(time.Now().Add(-clock.MinPauseDuration))
+	require.True(t, c.mayBeLastAttemptAtWatch())
+	c.replies.batch.arrival = time.Now().Add(time.Hour)
+	require.False(t, c.mayBeLastAttemptAtWatch())
+}
+
+func TestWriteInALongPipelineOfIoredisOvertakesNoRead(t *testing.T) {
+	_, follower, moved := startIoredisFollower(t)
+	// The pair arrives after the redirect of a write.
+	var output resp.Writer
+	output.WriteCommand("SET", "{b}large", strings.Repeat("v", forwarding.MaxBytes))
+	follower.sendRaw(string(output.Bytes()) + "*2\r\n$3\r\nGET")
+	follower.requireReplies(moved)
+	follower.sendRaw("\r\n$4\r\n{b}k\r\n*2\r\n$3\r\nDEL\r\n$4\r\n{b}k\r\n")
+	follower.requireReplies(moved, "-"+errKeyRedirected.Error())
 }

@@ -25,7 +25,7 @@ func init() {
 	command.RegisterGroup("cluster",
 		newCommand("readonly", 1, command.Fast, newReadModeHandler(true), "A follower then answers reads, and none is stale."),
 		newCommand("readwrite", 1, command.Fast, newReadModeHandler(false), ""),
-		newCommand("asking", 1, command.Fast, handleAsking, "Only turns a MOVED for the next command into ASK."),
+		newCommand("asking", 1, command.Fast, replyOK, "Has no effect, because no reply is ASK."),
 		newContainer("cluster",
 			markLinear("the size of the map", newCommand("slots", 2, stateful, newMapHandler((*topology.View).GetEncodedSlots), "")),
 			markLinear("the size of the map", newCommand("shards", 2, stateful, newMapHandler((*topology.View).GetEncodedShards), "")),

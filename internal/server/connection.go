@@ -39,8 +39,6 @@ type connection struct {
 	isInputIncomplete bool
 	// isTurnOver leaves the rest of the input to a later turn.
 	isTurnOver bool
-	// isKillDeferred closes the connection after the replies of the commands that were forwarded before their turn.
-	isKillDeferred bool
 }
 
 func newConnection(server *Server, conn *net.TCPConn) (*connection, error) {
@@ -94,10 +92,6 @@ func (c *connection) advance() {
 			return
 		}
 		c.lowerInputOffset(&c.client.followerReads.timedOutInputEnd)
-		c.lowerInputOffset(&c.client.forwardedPipeline.arrivedInputEnd)
-		if watches := c.client.watches; watches != nil {
-			c.lowerInputOffset(&watches.forwarding.backlogEnd)
-		}
 		c.socket.CollectReadiness()
 		if c.client.blocked != nil && c.mayHaveInput() {
 			replies.closeOnError(c.socket.Stream.CheckDisconnect())
@@ -206,9 +200,6 @@ func (c *connection) checkTurn() {
 	b := c.replies.batch
 	c.replies.barriers.ObserveCommandEnd(c.input.ConsumedBytes)
 	c.isTurnOver = b.isFull() || !c.client.transaction.isOpen && b.hasUsedTurn()
-	if c.isKillDeferred && !c.client.hasStoredReplies() {
-		c.replies.isClosing = true
-	}
 }
 
 func (c *connection) isExecuting() bool {
@@ -301,8 +292,6 @@ func (c *connection) closeWithError(err error) {
 func (c *connection) handleWakeup() {
 	switch {
 	case !c.socket.TakeEvent(clientconn.EventWoken):
-	case c.socket.IsKilled() && c.client.hasStoredReplies():
-		c.isKillDeferred = true
 	case c.socket.IsKilled():
 		c.replies.isClosing = true
 	default:

@@ -47,7 +47,7 @@ func (c *client) executeCommand(cmd *command.Command, args [][]byte) {
 		c.batch.output.Truncate(reply.start)
 		c.forwardToLeader(&op, movedSlot)
 	} else {
-		if hasKeys && c.shouldForwardCommand(cmd, args, op.route) {
+		if hasKeys && c.shouldForwardCommand(cmd, args) {
 			reply.forwardable = copyForwardableCommand(cmd, args)
 		}
 		c.recordResult(reply, result)
@@ -77,7 +77,7 @@ func (c *client) submitOnce(op *operation) (pendingReply, shard.Result) {
 	op.shard, op.yield = c.server.config.Shard(), blocking.YieldProgress{}
 	b.trackedSlots.addOperation(op)
 	for {
-		op.route.watches, op.route.prefersAsk = c.watches, op.route.prefersAsk || c.askingCount > 0
+		op.route.watches = c.watches
 		reply := pendingReply{start: b.output.GetMark(), route: op.route}
 		if barred := c.replies.checkBarrier(&op.route, op.flags&command.Write != 0); barred.Status != shard.Executed {
 			return reply, barred
@@ -93,7 +93,6 @@ func (c *client) submitOnce(op *operation) (pendingReply, shard.Result) {
 		var result shard.Result
 		if op.route.hasSlot {
 			result = c.executeOnSlot(op)
-			reply.route.prefersAsk = op.route.prefersAsk
 		} else {
 			b.turn.Suspend()
 			c.followerReads.clearBarrier()
@@ -170,10 +169,7 @@ func (c *client) answerUnexecuted(reply pendingReply, cause outcome.Error) {
 		c.replies.resolvePendingReplies()
 		reply.route.queuedCount = min(reply.route.queuedCount, b.countTrailingQueued())
 	}
-	isForwarded := c.replies.forwardOrRefuse(&b.output, reply, cause, c)
-	if isForwarded && reply.route.isWriteOnReplica {
-		c.forwardedPipeline.arrivedInputEnd = c.replies.measureInput().ArrivedEnd
-	} else if !isForwarded && b.timing.command != nil {
+	if !c.replies.forwardOrRefuse(&b.output, reply, cause) && b.timing.command != nil {
 		c.server.commandStats.GetCounters(b.timing.command).RejectedCount.Add(1)
 	}
 }

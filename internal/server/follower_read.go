@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"slices"
 	"sync"
 	"time"
@@ -8,12 +9,19 @@ import (
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/server/commandqueue"
 	"github.com/slotkv/slotkv/internal/server/compat"
+	"github.com/slotkv/slotkv/internal/server/forwarding"
 	"github.com/slotkv/slotkv/internal/server/scheduler"
 	"github.com/slotkv/slotkv/internal/shard"
 )
 
-// maxBarriersPerRead bounds the attempts at a read that cannot be forwarded.
-const maxBarriersPerRead = 16
+const (
+	// maxBarriersPerRead bounds the attempts at a read that cannot be forwarded.
+	maxBarriersPerRead = 16
+	// watchSearchDuration is the time after a cutover in which a read of the moved slot looks for a watch on the shard's replicas.
+	watchSearchDuration = time.Minute
+	// replicaPingTimeout keeps a paused replica from delaying that search.
+	replicaPingTimeout = 100 * time.Millisecond
+)
 
 // followerReadState is a connection's use of reads on a follower.
 type followerReadState struct {
@@ -145,10 +153,9 @@ func (c *client) executeOnSlot(op *operation) shard.Result {
 	if result.Status == shard.NotOwner && c.mayWatchOnFormerLeader(op) && c.forwardRead(op, true) {
 		return shard.Result{}
 	}
-	// This follower may be the only replica that has lost the leader. valkey-go would follow a loop of MOVED without end,
-	// so it gets ASK, and the next node without a leader refuses the read.
-	if result.Status == shard.Unavailable && c.mayRunOnFollower(op) && c.askingCount == 0 && c.server.config.View.HasRemotePrimary(op.shard.ID()) {
-		result.Status, op.route.prefersAsk = shard.NotOwner, c.hasBehavior(compat.FollowsMovedWithoutLimit)
+	// This follower may be the only replica that has lost the leader.
+	if result.Status == shard.Unavailable && c.mayRunOnFollower(op) && c.server.config.View.HasRemotePrimary(op.shard.ID()) {
+		result.Status = shard.NotOwner
 	}
 	return result
 }
@@ -157,7 +164,7 @@ func (c *client) executeOnSlot(op *operation) shard.Result {
 // shard's leader before the slot moved. A connection with further input is excluded, because forwarding would delay that.
 func (c *client) mayWatchOnFormerLeader(op *operation) bool {
 	return c.isFollowerOperation(op) && c.hasBehavior(compat.DropsWatchAfterAnyRedirect) && c.input.IsEmpty() &&
-		op.shard.HasLostSlot(op.route.slot, time.Now().Add(-maxActiveWatchAge))
+		op.shard.HasLostSlot(op.route.slot, time.Now().Add(-watchSearchDuration))
 }
 
 // forwardRead reports whether it has written the leader's reply. A redirect would make a client that reads only
@@ -165,14 +172,14 @@ func (c *client) mayWatchOnFormerLeader(op *operation) bool {
 // followsWatchedSlot allows a second hop if the slot has moved, and a replica of this shard has a watch on any moved slot.
 func (c *client) forwardRead(op *operation, followsWatchedSlot bool) bool {
 	c.followerReads.clearBarrier()
-	request := forwardedTransaction{Protocol: c.replies.protocol, IsPlainCommand: op.command != nil}
+	request := forwarding.Request{Protocol: c.replies.protocol, IsPlainCommand: op.command != nil}
 	byteCount := commandqueue.MeasureArguments(op.args)
 	if request.IsPlainCommand {
 		request.Commands = [][][]byte{op.args}
 	} else {
 		request.Commands, byteCount = c.transaction.queue.ListArguments(), c.transaction.queue.ParsedBytes
 	}
-	if c.batch.turn.Suspend(); c.server.config.Endpoint == nil || byteCount > maxForwardedBytes {
+	if c.batch.turn.Suspend(); c.server.config.Endpoint == nil || byteCount > forwarding.MaxBytes {
 		return false
 	}
 	// One hop leaves a slot that has moved to a redirect, from which the client learns the map.
@@ -181,23 +188,28 @@ func (c *client) forwardRead(op *operation, followsWatchedSlot bool) bool {
 		maxHops++
 	}
 	leader, _ := op.shard.GetReplica().GetLeader()
-	// A read overwrites nothing, and may be repeated if its outcome is unknown.
-	isCancelled := func() bool { return false }
-	reply, err := c.server.callLeader(leader, maxHops, request, isCancelled)
+	reply := c.server.forwarder.ForwardRequest(leader, maxHops, request, nil)
 	if followsWatchedSlot {
 		// A watch stays on a former leader.
 		local, _ := c.server.config.View.GetShard(op.shard.ID())
 		for _, node := range append(local.Followers, local.Primary) {
-			if !reply.isAnswered() && err == nil && node.PeerAddress != leader && !node.IsDown &&
-				c.server.pingLeader(node.PeerAddress) == pingAnswered {
-				reply, err = c.server.callLeader(node.PeerAddress, maxHops, request, isCancelled)
+			if !reply.IsAnswered() && node.PeerAddress != leader && !node.IsDown && c.server.pingReplica(node.PeerAddress) {
+				reply = c.server.forwarder.ForwardRequest(node.PeerAddress, maxHops, request, nil)
 			}
 		}
 	}
-	if reply.isAnswered() {
-		c.server.counters.ForwardedReadCount.Add(1)
-		c.batch.context.Reset()
-		c.replies.writeLeaderReply(&c.batch.output, op.route, reply)
+	// A read may be repeated if its outcome is unknown.
+	if !reply.IsAnswered() || reply.Err == forwarding.ErrNoAnswer {
+		return false
 	}
-	return reply.isAnswered()
+	c.server.counters.ForwardedReadCount.Add(1)
+	c.batch.context.Reset()
+	c.replies.writeLeaderReply(&c.batch.output, op.route, reply)
+	return true
+}
+
+func (s *Server) pingReplica(peerAddress string) (isAnswered bool) {
+	ctx, cancel := context.WithTimeout(s.lifetime, replicaPingTimeout)
+	defer cancel()
+	return s.config.Endpoint.Ping(ctx, peerAddress)
 }

@@ -287,3 +287,12 @@ func (c *testClient) switchToRESP3() *testClient {
 	require.Contains(c.t, c.call("HELLO 3"), "proto :3")
 	return c
 }
+
+// modifyIdleClients calls modify for each connection of node, as the owner of its socket.
+func modifyIdleClients(t *testing.T, node *testNode, modify func(*client)) {
+	for _, c := range node.server.listClients() {
+		waitUntil(t, "the connection is idle", func() bool { return c.socket.Signal(0) })
+		modify(c)
+		c.socket.Handler.HandleWake()
+	}
+}

@@ -48,8 +48,6 @@ var infoSections = []struct {
 var nonDefaultSections = []string{"Commandstats", "Latencystats"}
 
 func handleInfo(c *client, args [][]byte) error {
-	c.handshake.HasSentInfo = true
-	c.updateLibrary()
 	var sections []string
 	for _, section := range infoSections {
 		if session.IsSectionSelected(section.title, !slices.Contains(nonDefaultSections, section.title), args[1:]) {

@@ -14,16 +14,22 @@ import (
 	"github.com/slotkv/slotkv/internal/redis/resp"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
+	"github.com/slotkv/slotkv/internal/rpc/transport/transporttest"
+	"github.com/slotkv/slotkv/internal/server/forwarding"
 )
 
 var keylessConfig = Config{Endpoint: &transport.Endpoint{}, ForwardingTimeout: testTimeout}
 
+func newKeylessRequest(args [][]byte) forwarding.Request {
+	return forwarding.Request{Commands: [][][]byte{args}, Protocol: resp.Protocol2, IsPlainCommand: true, IsKeyless: true}
+}
+
 // forwardUntilAnswered repeats the request after its timeouts, which a pause of the process causes too.
-func forwardUntilAnswered(t *testing.T, node *testNode, line string) (reply leaderReply) {
-	request := keylessRequest{Arguments: bytes.Fields([]byte(line)), Protocol: resp.Protocol2}
+func forwardUntilAnswered(t *testing.T, node *testNode, line string) (reply forwarding.Reply) {
+	request := newKeylessRequest(bytes.Fields([]byte(line)))
 	waitUntil(t, "the leader answers "+line, func() bool {
 		reply = node.server.forwardKeylessRequest(node.shard, request, func() bool { return false })
-		return reply.err.Cause != outcome.NoLeader && reply.err.Cause != outcome.NoAnswer
+		return reply.Err.Cause != outcome.NoLeader && reply.Err.Cause != outcome.NoAnswer
 	})
 	return reply
 }
@@ -43,9 +49,9 @@ func assignSlotToPeer(node *testNode, id slot.ID, peerAddress string) {
 func TestForwardRefusesCommandsWithKeys(t *testing.T) {
 	follower := startTestShard(t, keylessConfig).findFollowers()[0]
 	for _, line := range []string{"GET k", "MSET a 1 b 2", "EVAL return 1 k", "ONCE token 1 DBSIZE"} {
-		require.ErrorContains(t, forwardUntilAnswered(t, follower, line).err, "has keys and cannot be forwarded", line)
+		require.ErrorContains(t, forwardUntilAnswered(t, follower, line).Err, "has keys and cannot be forwarded", line)
 	}
-	require.Equal(t, leaderReply{encoded: []byte(":0\r\n")}, forwardUntilAnswered(t, follower, "DBSIZE"))
+	require.Equal(t, forwarding.Reply{Encoded: []byte(":0\r\n")}, forwardUntilAnswered(t, follower, "DBSIZE"))
 }
 
 func TestNoForwardedCommandPanics(t *testing.T) {
@@ -54,7 +60,7 @@ func TestNoForwardedCommandPanics(t *testing.T) {
 		for _, argument := range []string{"0", "1", "-1", "99", "k"} {
 			for args := [][]byte{[]byte(definition.Name)}; len(args) < 8; args = append(args, []byte(argument)) {
 				require.NotPanics(t, func() {
-					_, _ = server.serveKeylessRequest(t.Context(), keylessRequest{Arguments: args, Protocol: resp.Protocol2})
+					_, _ = server.serveForwardedRequest(t.Context(), newKeylessRequest(args))
 				}, "%q", args)
 			}
 		}
@@ -67,14 +73,14 @@ func TestForwardedTagScanFollowsASlotThatTheLeaderHasLost(t *testing.T) {
 	source.findLeader().shard.SetSlots(slot.NewFullSet().Subtract(slot.NewSet(id)), slot.Set{})
 	assignSlotToPeer(source.findLeader(), id, destination.findLeader().peerAddress)
 	reply := forwardUntilAnswered(t, source.findFollowers()[0], fmt.Sprintf("SCAN %d MATCH {held}*", uint64(id)<<keyspace.PositionBits))
-	require.Contains(t, string(reply.encoded), "{held}key")
+	require.Contains(t, string(reply.Encoded), "{held}key")
 }
 
 func TestKeylessCommandThatReachesNoLeaderIsNotExecuted(t *testing.T) {
 	node, id := startTestShard(t, keylessConfig).findLeader(), slot.ID(0)
-	other := startTestShard(t, keylessConfig).findLeader()
-	forwardKeylessMethod.Handle(other.server.config.Endpoint, nil)()
-	assignSlotToPeer(node, id, other.peerAddress)
-	reply := node.server.forwardKeylessRequest(node.shard, keylessRequest{Slot: &id}, func() bool { return false })
-	require.Equal(t, outcome.NewRefusal(outcome.NoLeader), reply.err)
+	assignSlotToPeer(node, id, transporttest.StartEndpoint(t).GetAddress())
+	request := newKeylessRequest(nil)
+	request.Slot = &id
+	reply := node.server.forwardKeylessRequest(node.shard, request, func() bool { return false })
+	require.Equal(t, outcome.NewRefusal(outcome.NoLeader), reply.Err)
 }

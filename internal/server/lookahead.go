@@ -1,7 +1,6 @@
 package server
 
 import (
-	"iter"
 	"slices"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
@@ -84,24 +83,6 @@ func getAccess(cmd *command.Command) storage.Access {
 		return storage.AccessUpdate
 	default:
 		return storage.AccessRead
-	}
-}
-
-// iterateBufferedCommands yields the valid commands behind the current one, each with the number of unparsed bytes up to its end.
-func (c *client) iterateBufferedCommands() iter.Seq2[parsedCommand, int] {
-	return func(yield func(parsedCommand, int) bool) {
-		parser, input := resp.Parser{Limits: *c.inputLimits}, c.input.GetUnparsed()
-		input = input[:min(len(input), maxLookaheadBytes)]
-		for offset := 0; offset < len(input) && input[offset] == '*'; {
-			args, consumed, err := parser.Parse(nil, input[offset:])
-			if err != nil || len(args) == 0 {
-				return
-			}
-			cmd, err := command.Lookup(args)
-			if offset += consumed; err != nil || !yield(parsedCommand{cmd, args, consumed}, offset) {
-				return
-			}
-		}
 	}
 }
 

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
@@ -8,7 +9,6 @@ import (
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/outcome"
 	"github.com/slotkv/slotkv/internal/redis/resp"
-	"github.com/slotkv/slotkv/internal/server/compat"
 	"github.com/slotkv/slotkv/internal/server/refusal"
 	"github.com/slotkv/slotkv/internal/shard"
 )
@@ -21,7 +21,6 @@ func (w *replyWriter) writeRedirect(output *resp.Writer, target route) (redirect
 		return ""
 	}
 	w.server.counters.RedirectCount.Add(1)
-	w.profile.lastRedirectUnix.Store(time.Now().Unix())
 	if target.kind == refusal.FirstWatch {
 		target.watches.markRedirected()
 	}
@@ -42,9 +41,6 @@ func (w *replyWriter) writeRedirect(output *resp.Writer, target route) (redirect
 // locateLeader returns the slot and the client address for the redirect of target. The address is empty if it is unknown.
 func (w *replyWriter) locateLeader(target route) (id slot.ID, address string) {
 	local, view := w.server.config.Shard(), w.server.config.View
-	if target.hasSlot {
-		w.waitForLiveLeader(target.slot)
-	}
 	w.waitForView(view.HasSlots)
 	id, hasSlot := target.slot, target.hasSlot
 	if !hasSlot {
@@ -62,26 +58,16 @@ func (w *replyWriter) locateLeader(target route) (id slot.ID, address string) {
 	return id, address
 }
 
-// recordRedirect raises the barrier of a redirect, and returns its text. That is ASK instead of MOVED if the client must
-// keep its slot map, or if the route prefers it.
+// recordRedirect raises the barrier of a redirect, and returns its text.
 func (w *replyWriter) recordRedirect(target route, id slot.ID, address string) string {
-	isAsk := target.prefersAsk || target.watches.isActive() && w.library.Has(compat.KeepsWatchAfterAsk)
 	if target.hasSlot {
-		w.batch.hasRedirect = true
 		barrier := w.barriers.Raise(id, outcome.Moved, time.Now())
-		if barrier.Address == "" {
-			barrier.Address, barrier.IsAsk = address, isAsk
-		}
-		address, isAsk = barrier.Address, isAsk || barrier.IsAsk
+		barrier.Address = cmp.Or(barrier.Address, address)
+		address = barrier.Address
 		if target.isWriteOnReplica {
 			barrier.TrackKeys(time.Now())
 		}
-		if !target.isLastOfPipeline {
-			w.barriers.MarkRedirected(id)
-		}
-	}
-	if isAsk && target.kind != refusal.FirstWatch {
-		return resp.FormatAsk(int(id), address)
+		w.barriers.MarkRedirected(id)
 	}
 	return resp.FormatMoved(int(id), address)
 }
@@ -130,17 +116,9 @@ func (s *Server) findLocalSlot() (id slot.ID, isFound bool) {
 	return 0, false
 }
 
-func handleAsking(c *client, _ [][]byte) error {
-	c.askingCount = 2
-	return replyOK(c, nil)
-}
-
 // executeInOrder is executeCommand for a client that may resend the redirected reads and writes of a pipeline to different
 // nodes. Once one of the two has been redirected, the other gets an error if it has the same key.
 func (c *client) executeInOrder(cmd *command.Command, args [][]byte) {
-	if c.writeStoredReply() {
-		return
-	}
 	if keys, id := c.replies.findRedirectedKeys(cmd, args); keys != nil && keys.ConflictsWith(cmd, args) {
 		c.replies.writeRefusal(&c.batch.output, route{slot: id, hasSlot: true, watches: c.watches}, errKeyRedirected)
 		return

@@ -87,6 +87,9 @@ func (w *replyWriter) writeRefusal(output *resp.Writer, target route, cause outc
 		if err == refusal.ErrJustStarted {
 			target.watches.markRedirected()
 		}
+		if err == refusal.ErrWatchActive {
+			target.watches.markStale()
+		}
 		w.writeError(output, target, err)
 	case refusal.RedirectReply:
 		redirect = w.writeRedirect(output, target)
@@ -113,7 +116,7 @@ func (w *replyWriter) describeSituation(target route, cause outcome.Error) refus
 	case target.kind == refusal.FirstWatch:
 		situation.IsRedirectIgnored = target.watches.client.mayBeLastAttemptAtWatch()
 	case target.kind == refusal.Plain, target.kind == refusal.Subscription:
-		situation.RedirectDropsWatch = target.watches.suppressRedirect(target.slot, w.server.config.Shard())
+		situation.RedirectDropsWatch = target.watches.suppressesRedirects()
 	}
 	return situation
 }

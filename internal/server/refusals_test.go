@@ -14,6 +14,7 @@ import (
 	"github.com/slotkv/slotkv/internal/redis/outcome"
 	"github.com/slotkv/slotkv/internal/redis/resp"
 	"github.com/slotkv/slotkv/internal/rpc/api"
+	"github.com/slotkv/slotkv/internal/server/forwarding"
 	"github.com/slotkv/slotkv/internal/shard"
 )
 
@@ -139,11 +140,11 @@ func TestNoForwardedCommandPassesOneThatTheLeaderHasRefused(t *testing.T) {
 	client, diskFull := s.connect().switchToRESP3(), outcome.NewRefusal(outcome.DiskFull)
 	client.requireExchange("WATCH {b}k", "+OK")
 	leader := s.failOver().server
-	forwardTransactionMethod.Handle(leader.config.Endpoint, func(ctx context.Context, request forwardedTransaction) (forwardingResult, error) {
+	forwarding.HandleRequests(leader.config.Endpoint, func(ctx context.Context, request forwarding.Request) (forwarding.Result, error) {
 		if string(request.Commands[0][0]) == "SET" {
-			return newErrorResult(diskFull), nil
+			return forwarding.NewErrorResult(diskFull), nil
 		}
-		return leader.serveForwardedTransaction(ctx, request)
+		return leader.serveForwardedRequest(ctx, request)
 	})
 	client.requireExchange("SET {b}k 1", "-"+diskFull.Error(), "DEL {b}k", "-"+barrierText)
 	client.requireExchange("DEL {b}k", ":0")
@@ -170,11 +171,10 @@ func TestErrorOfAScriptThatHasWrittenNeverLooksRefused(t *testing.T) {
 
 func TestPHPRedisWaitsForNothingAfterAnErrorOfExec(t *testing.T) {
 	const rollback = "-EXECABORT Transaction rolled back because command 2 (incr) failed: ERR value is not an integer or out of range"
-	s, leader, follower, _ := startForwardingShard(t)
-	for _, client := range []*testClient{leader, follower} {
-		require.Equal(t, "*2 "+rollback+" "+rollback, client.runInLockstep("SET {c}k text", "INCR {c}k"))
-		client.requireExchange("PING", "+PONG")
-	}
+	s, leader, _, _ := startForwardingShard(t)
+	leader.requireExchange("PING", "+PONG", "PING", "+PONG") // An earlier pipeline changes nothing.
+	require.Equal(t, "*2 "+rollback+" "+rollback, leader.runInLockstep("SET {c}k text", "INCR {c}k"))
+	leader.requireExchange("PING", "+PONG")
 	client, throttle := s.connect(), &scriptedThrottle{}
 	throttle.refusalCount.Store(1)
 	defer s.findLeader().shard.GetLeader().StartThrottle(slot.NewSet(slotOfB), throttle)()

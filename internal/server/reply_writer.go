@@ -62,7 +62,6 @@ func (w *replyWriter) sendOutput() {
 	}
 	b.observeReplies(func() (address, name string) { return w.socket.RemoteAddr().String(), w.profile.Name.Load() })
 	w.advanceBarriers()
-	b.hasRedirect = false
 	b.releaseEffectMemory()
 	w.socket.StallBytes = stalledBatchBytes - b.memory.GetBytes()
 	w.closeOnError(b.output.Drain(w.sendBytes))
@@ -145,7 +144,7 @@ func (w *replyWriter) replaceFailedReplies() {
 			reply.route.watches.markConflict()
 			w.writeError(&replaced, reply.route, errReordered)
 		default:
-			w.forwardOrRefuse(&replaced, reply, outcome.NewRefusal(outcome.NotLeader), nil)
+			w.forwardOrRefuse(&replaced, reply, outcome.NewRefusal(outcome.NotLeader))
 		}
 	}
 	replaced.MoveFrom(&b.output, copiedEnd, b.output.GetMark())

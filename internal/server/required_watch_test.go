@@ -43,12 +43,6 @@ func TestExecIsNullIfItWritesAnUnwatchedKeyThatRequiresAWatch(t *testing.T) {
 	require.Contains(t, client.call("INFO stats"), "rejected_unwatched_transactions:5")
 }
 
-func TestForwardedExecNeedsItsRequiredWatch(t *testing.T) {
-	_, _, follower := startShardWithRequiredWatches(t, "*wallet")
-	require.Equal(t, "*-1", follower.runInLockstep("INCR {b}wallet"))
-	require.Equal(t, "*1 :1", follower.runInLockstep("INCR {b}k"))
-}
-
 func TestOneTokenCoversATransaction(t *testing.T) {
 	_, client, _ := startShardWithRequiredWatches(t, "*")
 	for index, lifetime := range []string{"100", fmt.Sprint("EXAT ", time.Now().Unix()+1000)} {

@@ -34,11 +34,11 @@ func TestScriptPublishesOnceAndOnlyIfItCommits(t *testing.T) {
 	}
 }
 
-func TestScriptOfForwardedTransactionPublishes(t *testing.T) {
-	s, _, follower, _ := startForwardingShard(t)
+func TestForwardedScriptPublishes(t *testing.T) {
+	s, client, _ := startWatchOnFormerLeader(t, Config{})
 	subscriber := subscribeToNews(s)
-	require.Contains(t, follower.runInLockstep("EVAL "+publishInLua+" 1 {b}news aborted", "INCRBY {b}k x"), "-EXECABORT")
-	require.Equal(t, "*1 :1", follower.runInLockstep("EVAL "+publishInLua+"return(count) 1 {b}news 1"))
+	require.Contains(t, client.call("EVAL "+publishInLua+"error('failed') 1 {b}news aborted"), "failed")
+	client.requireExchange("EVAL "+publishInLua+"return(count) 1 {b}news 1", ":1")
 	subscriber.requireReplies("*3 $8 smessage $7 {b}news $1 1")
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 	"github.com/slotkv/slotkv/internal/server/auth"
+	"github.com/slotkv/slotkv/internal/server/forwarding"
 	"github.com/slotkv/slotkv/internal/server/session"
 )
 
@@ -132,9 +133,9 @@ func TestUnknownOutcomeThrowsForAUserOfPHPRedis(t *testing.T) {
 	s := startTestShard(t, Config{Users: users, Endpoint: &transport.Endpoint{}, ForwardingTimeout: testTimeout})
 	client := s.connect()
 	client.requireExchange("AUTH game "+password, "+OK", "WATCH {b}k", "+OK")
-	forwardTransactionMethod.Handle(s.failOver().server.config.Endpoint, func(context.Context, forwardedTransaction) (forwardingResult, error) {
+	forwarding.HandleRequests(s.failOver().server.config.Endpoint, func(context.Context, forwarding.Request) (forwarding.Result, error) {
 		// A leader of 0.4.0 sends no kind.
-		return forwardingResult{Reply: newErrorResult(errUnknownOutcome).Reply}, nil
+		return forwarding.Result{Reply: forwarding.NewErrorResult(errUnknownOutcome).Reply}, nil
 	})
 	client.requireExchange("LPOP {b}list", "-CLUSTERDOWN: "+errUnknownOutcome.Error())
 }

@@ -21,6 +21,7 @@ import (
 	"github.com/slotkv/slotkv/internal/base/clock"
 	"github.com/slotkv/slotkv/internal/base/descriptors"
 	"github.com/slotkv/slotkv/internal/base/membudget"
+	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/topology"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/rpc/transfer/pacing"
@@ -29,6 +30,7 @@ import (
 	"github.com/slotkv/slotkv/internal/server/auth"
 	"github.com/slotkv/slotkv/internal/server/blocking"
 	"github.com/slotkv/slotkv/internal/server/clientconn"
+	"github.com/slotkv/slotkv/internal/server/forwarding"
 	"github.com/slotkv/slotkv/internal/server/pubsub"
 	"github.com/slotkv/slotkv/internal/server/scheduler"
 	"github.com/slotkv/slotkv/internal/server/shardservice"
@@ -60,7 +62,7 @@ type Config struct {
 	// Shard returns the node's replica, or nil while the node is a spare.
 	Shard func() *shard.Shard
 	Admin admin.Caller
-	// Endpoint, if set, forwards commands without keys and some transactions to other nodes, and serves theirs.
+	// Endpoint, if set, carries the requests of package forwarding in both directions.
 	Endpoint          *transport.Endpoint
 	ForwardingTimeout time.Duration
 	// ReplyDrainTimeout bounds the wait of Close for clients that have not read their replies.
@@ -118,19 +120,19 @@ type Server struct {
 	broker          *pubsub.Broker
 	handshakes      *clientconn.HandshakeLimiter
 	controllerRelay *admin.ControllerRelay
-	// These limit the concurrent calls to leaders.
-	keylessCalls, transactionCalls *semaphore.Weighted
-	streams                        streamRegistry
+	forwarder       *forwarding.Client
+	// keylessCalls leaves half of the calls of forwarder to requests with keys.
+	keylessCalls *semaphore.Weighted
+	streams      streamRegistry
 	// channelMatching admits one search of the channels by a pattern.
 	channelMatching *semaphore.Weighted
 	slowLog         statistics.SlowLog
 	counters        statistics.Counters
 	commandStats    statistics.CommandTable
-	forwarding      forwardingState
-	// leaderPings holds a pingSeries for each peer address.
-	leaderPings sync.Map
 	// watchingCount is the number of connections that have a watchSet.
 	watchingCount atomic.Int64
+	// watchCounts holds the number of connections that watch each slot, also after it has moved.
+	watchCounts [slot.Count]atomic.Int32
 
 	mutex            sync.Mutex
 	connections      map[int64]*client
@@ -146,31 +148,31 @@ func New(config Config) (*Server, error) {
 	}
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	config.AuthTimeout = cmp.Or(config.AuthTimeout, defaultAuthTimeout)
-	config.ForwardingTimeout = cmp.Or(config.ForwardingTimeout, defaultForwardingTimeout)
+	config.ForwardingTimeout = cmp.Or(config.ForwardingTimeout, forwarding.DefaultTimeout)
 	config.ReplyDrainTimeout = cmp.Or(config.ReplyDrainTimeout, defaultReplyDrainTimeout)
 	config.MaxClients = cmp.Or(config.MaxClients, getDefaultMaxClients(config.MemoryBudgetBytes))
 	config.ClientMemoryBytes = cmp.Or(config.ClientMemoryBytes, defaultClientMemoryBytes)
 	config.MemoryLease = cmp.Or(config.MemoryLease, defaultMemoryLease)
 	config.SlowThreshold = cmp.Or(config.SlowThreshold, DefaultSlowThreshold)
 	s := &Server{
-		config:           config,
-		startTime:        time.Now(),
-		runID:            topology.DeriveNodeID(rand.Text()),
-		commands:         buildCommandEntries(),
-		commandStats:     statistics.NewCommandTable(),
-		poller:           poller,
-		memory:           scheduler.NewMemory(int(config.ClientMemoryBytes/sharedInputDivisor), config.MemoryLease),
-		sharedWrites:     make(chan *connection, config.MaxClients),
-		connections:      map[int64]*client{},
-		replyGroups:      replyGroups{byCommit: map[<-chan struct{}]*replyGroup{}},
-		readGroups:       readGroups{byBarrier: map[<-chan struct{}][]pendingTurn{}},
-		waiters:          blocking.NewQueues(),
-		handshakes:       clientconn.NewHandshakeLimiter(config.ClientMemoryBytes),
-		controllerRelay:  admin.NewControllerRelay(config.Admin),
-		keylessCalls:     semaphore.NewWeighted(admin.MaxRelayedCount),
-		transactionCalls: semaphore.NewWeighted(maxForwardingCount),
-		streams:          streamRegistry{sent: map[streamOwner]chan struct{}{}},
-		channelMatching:  semaphore.NewWeighted(1),
+		config:          config,
+		startTime:       time.Now(),
+		runID:           topology.DeriveNodeID(rand.Text()),
+		commands:        buildCommandEntries(),
+		commandStats:    statistics.NewCommandTable(),
+		poller:          poller,
+		memory:          scheduler.NewMemory(int(config.ClientMemoryBytes/sharedInputDivisor), config.MemoryLease),
+		sharedWrites:    make(chan *connection, config.MaxClients),
+		connections:     map[int64]*client{},
+		replyGroups:     replyGroups{byCommit: map[<-chan struct{}]*replyGroup{}},
+		readGroups:      readGroups{byBarrier: map[<-chan struct{}][]pendingTurn{}},
+		waiters:         blocking.NewQueues(),
+		handshakes:      clientconn.NewHandshakeLimiter(config.ClientMemoryBytes),
+		controllerRelay: admin.NewControllerRelay(config.Admin),
+		keylessCalls:    semaphore.NewWeighted(admin.MaxRelayedCount),
+		forwarder:       forwarding.NewClient(config.Endpoint, config.ForwardingTimeout),
+		streams:         streamRegistry{sent: map[streamOwner]chan struct{}{}},
+		channelMatching: semaphore.NewWeighted(1),
 	}
 	s.bufferBudget.LimitBytes, s.watchBudget.LimitBytes = config.ClientMemoryBytes, config.ClientMemoryBytes/4
 	s.scheduler = scheduler.New(scheduler.Config{
@@ -192,8 +194,7 @@ func New(config Config) (*Server, error) {
 	s.shardService = newShardService(s)
 	go s.pauses.RunSampling(s.lifetime)
 	if config.Endpoint != nil {
-		forwardTransactionMethod.Handle(config.Endpoint, s.serveForwardedTransaction)
-		forwardKeylessMethod.Handle(config.Endpoint, s.serveKeylessRequest)
+		forwarding.HandleRequests(config.Endpoint, s.serveForwardedRequest)
 		s.broker.HandleRelayStreams(config.Shard)
 	}
 	return s, nil

@@ -2,18 +2,12 @@ package server
 
 import (
 	"crypto/tls"
-	"net"
-	"slices"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/slotkv/slotkv/internal/base/membudget"
-	"github.com/slotkv/slotkv/internal/rpc/transport"
-	"github.com/slotkv/slotkv/internal/server/clientconn"
 )
 
 func (s *testShard) connectWithTLS(config *tls.Config) *testClient {
@@ -110,50 +104,4 @@ func TestFollowerServesReadsWithTLSAfterOneHasTimedOut(t *testing.T) {
 		require.Less(t, refusedCount, 100)
 		time.Sleep(10 * time.Millisecond)
 	}
-}
-
-// coalescingConn sends the writes since its last read as one segment.
-type coalescingConn struct {
-	net.Conn
-	unsent []byte
-}
-
-func (c *coalescingConn) Write(data []byte) (int, error) {
-	c.unsent = append(c.unsent, data...)
-	return len(data), nil
-}
-
-func (c *coalescingConn) Read(buffer []byte) (int, error) {
-	if _, err := c.Conn.Write(c.unsent); err != nil {
-		return 0, err
-	}
-	c.unsent = nil
-	return c.Conn.Read(buffer)
-}
-
-func TestFollowerRedirectsALongPipelineWithTLSAfterAForwardedWrite(t *testing.T) {
-	serverTLS, clientTLS := createCertificates(t)
-	s := startTestShard(t, Config{TLS: serverTLS, Endpoint: &transport.Endpoint{}, ForwardingTimeout: testTimeout})
-	node, leaderAddress := s.findFollowers()[0], s.findLeader().address
-	waitUntil(t, "the follower knows the leader", func() bool { return node.view.LocateSlot(slotOfB) == leaderAddress })
-	conn, err := net.Dial("tcp", node.address)
-	require.NoError(t, err)
-	clientTLS.ServerName = "127.0.0.1"
-	follower := newTestClient(t, tls.Client(&coalescingConn{Conn: conn}, clientTLS))
-	follower.requireExchange("READONLY", "+OK", "CLIENT SETINFO LIB-NAME ioredis", "+OK")
-	// The write has its own record, so the server parses it while the pings are unread.
-	requireWriteReply := func(expected string, pingCount int) {
-		follower.sendRaw("*2\r\n$4\r\nINCR\r\n$4\r\n{b}k\r\n")
-		follower.sendRaw(strings.Repeat("*1\r\n$4\r\nPING\r\n", pingCount))
-		follower.requireReplies(append([]string{expected}, slices.Repeat([]string{"+PONG"}, pingCount)...)...)
-	}
-	// Under pressure the server reads only clientconn.ProbeBytes ahead, so it must estimate the input behind the forwarded write.
-	pressure := membudget.Reservation{Budget: node.server.GetClientMemory()}
-	pressure.Grow(int(pressure.Budget.LimitBytes * 5 / 8))
-	requireWriteReply(":1", clientconn.ProbeBytes/8)
-	pressure.Release()
-	for range 3 {
-		follower.requireExchange("PING", "+PONG")
-	}
-	requireWriteReply(formatMoved(slotOfB, leaderAddress), maxInputBehindForwardedWrite/2)
 }

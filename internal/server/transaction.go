@@ -1,14 +1,13 @@
 package server
 
 import (
-	"time"
-
 	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/outcome"
 	"github.com/slotkv/slotkv/internal/server/clientconn"
 	"github.com/slotkv/slotkv/internal/server/commandqueue"
 	"github.com/slotkv/slotkv/internal/server/compat"
+	"github.com/slotkv/slotkv/internal/server/forwarding"
 )
 
 // ioredis compares this text exactly.
@@ -32,9 +31,6 @@ func init() {
 
 // transaction is the state between MULTI and EXEC.
 type transaction struct {
-	// groupDeadline is zero, except in a forwarded pipeline. That fails if a further command would start after it.
-	groupDeadline time.Time
-
 	isOpen bool
 	// isFailed is set by a command that could not be queued.
 	isFailed    bool
@@ -48,10 +44,6 @@ type transaction struct {
 	route    route
 	firstKey []byte
 	flags    command.Flags
-	// isLastOfPipeline is set while all commands so far are those of a client that mishandles redirects.
-	isLastOfPipeline bool
-	// mayForward replaces a redirect by the forwarding of the transaction.
-	mayForward bool
 	// hasWriteOnReplica makes a redirect keep the order of the later reads and writes of a key.
 	hasWriteOnReplica bool
 	queue             *commandqueue.Queue
@@ -60,7 +52,7 @@ type transaction struct {
 
 func handleMulti(c *client, _ [][]byte) error {
 	c.awaitPendingWatch()
-	c.transaction.isOpen, c.transaction.queue, c.transaction.isLastOfPipeline = true, commandqueue.Acquire(), c.mishandlesRedirect()
+	c.transaction.isOpen, c.transaction.queue = true, commandqueue.Acquire()
 	return replyOK(c, nil)
 }
 
@@ -103,20 +95,14 @@ func (c *client) queueCommand(cmd *command.Command, args [][]byte) {
 		c.batch.output.WriteError(t.redirect)
 		return
 	}
-	if len(t.queue.Commands) == 0 {
-		t.mayForward = c.mishandlesRedirect()
-	}
-	t.isLastOfPipeline = t.isLastOfPipeline && c.mishandlesRedirect()
-	t.mayForward = t.mayForward && c.server.isForwardableInTransaction(cmd) &&
-		t.queue.ParsedBytes+commandqueue.MeasureArguments(args) <= maxForwardedBytes
 	if target := (route{slot: id, hasSlot: true}); hasKeys {
-		t.hasWriteOnReplica = t.hasWriteOnReplica || !t.mayForward && c.isWriteOnReplica(cmd, id)
+		t.hasWriteOnReplica = t.hasWriteOnReplica || c.isWriteOnReplica(cmd, id)
 		// Under WATCH, EXEC reports a slot that has moved as a conflict.
 		// EXEC also decides after a QUEUED, because go-redis before 9.22 resends only the redirected commands.
-		if c.watches == nil && !t.route.hasSlot && !t.isFailed && !t.mayForward && !c.mayQueueOnFollower(cmd, target) {
+		if c.watches == nil && !t.route.hasSlot && !t.isFailed && !c.mayQueueOnFollower(cmd, target) {
 			cause := c.checkServed(target)
 			if cause.Kind == outcome.NotExecuted {
-				target.isLastOfPipeline, target.isWriteOnReplica = t.isLastOfPipeline, t.hasWriteOnReplica
+				target.isWriteOnReplica = t.hasWriteOnReplica
 				t.redirect, t.isFailed = c.replies.writeRefusal(&c.batch.output, target, cause), true
 				return
 			}
@@ -188,7 +174,6 @@ func handleExec(c *client, _ [][]byte) error {
 	if count := c.batch.countTrailingQueued(); count == len(t.queue.Commands) || c.hasBehavior(compat.ResendsWholeTransaction) {
 		op.route.queuedCount = count
 	}
-	op.route.isLastOfPipeline = t.isLastOfPipeline && c.mishandlesRedirect()
 	op.route.isWriteOnReplica = t.hasWriteOnReplica
 	op.route.library, op.route.execLength = c.replies.library.AdaptToTransaction(t.form), len(t.queue.Commands)
 	if t.isFailed || t.isCrossSlot {
@@ -202,18 +187,14 @@ func handleExec(c *client, _ [][]byte) error {
 	case c.watches != nil:
 		reply, result := c.submitWatched(&op)
 		// If the slot is no longer served here, its leader looks the token up.
-		if t.hasToken && c.server.config.Endpoint != nil && t.queue.ParsedBytes <= maxForwardedBytes {
+		if t.hasToken && c.server.config.Endpoint != nil && t.queue.ParsedBytes <= forwarding.MaxBytes {
 			c.updateUnloadedScripts()
 			reply.forwardable.queue, t.queue = t.queue, nil
 		}
 		c.recordResult(reply, result)
 		return nil
 	}
-	reply, result := c.submit(&op)
-	if t.mayForward && t.route.hasSlot {
-		reply.forwardable.queue, t.queue = t.queue, nil
-	}
-	c.recordResult(reply, result)
+	c.executeOperation(&op)
 	return nil
 }
 
@@ -227,7 +208,7 @@ func runConflictedTransaction(c *client) error {
 // runQueue executes the queued commands as t, which describes their watches.
 func (c *client) runQueue(t command.Transaction) error {
 	queue := c.transaction.queue
-	t.CommandCount, t.Run, t.IsPipeline = len(queue.Commands), c.runQueuedCommand, !c.transaction.groupDeadline.IsZero()
+	t.CommandCount, t.Run = len(queue.Commands), c.runQueuedCommand
 	t.Commands = func(yield func(*command.Command, [][]byte) bool) {
 		for index, args := range queue.IterateArguments() {
 			if !yield(queue.Commands[index], args) {
@@ -236,23 +217,11 @@ func (c *client) runQueue(t command.Transaction) error {
 		}
 	}
 	c.transaction.hasRun = false
-	err := c.batch.context.RunTransaction(&t)
-	if err != nil && c.transaction.isPastGroupDeadline() {
-		return errNotGroupable
-	}
-	return err
-}
-
-func (t *transaction) isPastGroupDeadline() bool {
-	return !t.groupDeadline.IsZero() && time.Now().After(t.groupDeadline)
+	return c.batch.context.RunTransaction(&t)
 }
 
 func (c *client) runQueuedCommand(cmd *command.Command, args [][]byte) error {
-	t := &c.transaction
-	if t.hasRun && t.isPastGroupDeadline() {
-		return errNotGroupable
-	}
-	t.hasRun = true
+	c.transaction.hasRun = true
 	if handle := c.server.commands[cmd.ID].handler; handle != nil {
 		return handle(c, args)
 	}

@@ -16,20 +16,6 @@ import (
 	"github.com/slotkv/slotkv/internal/shard"
 )
 
-// ioredis sends UNWATCH to a random node, so a watch can outlive its use. A redirect may drop a watch only if it is
-// older than maxActiveWatchAge, and the node has refused commands or cannot forward them fast enough.
-const (
-	maxActiveWatchAge = time.Minute
-	// abandonedWatchTimeout is the least time for which errors replace redirects.
-	abandonedWatchTimeout = 10 * time.Second
-	// maxBacklogDelay bounds the total time in which commands wait behind forwarded ones.
-	maxBacklogDelay = 5 * time.Second
-	// maxWatchForwardingCost bounds the sequential calls that forward commands while a redirect keeps the watch. A read
-	// of a watched slot costs 1, and any other command, which a check-and-set rarely has, unusualForwardingCost.
-	maxWatchForwardingCost = 1024
-	unusualForwardingCost  = 32
-)
-
 var errStaleWatch = outcome.NewRefusal(outcome.WatchActive).WithDetailf(
 	"the slot is not served here; restart the transaction from its first WATCH")
 
@@ -50,31 +36,10 @@ type watchSet struct {
 	// slots is sorted.
 	slots      []slot.ID
 	isModified atomic.Bool
-	// isRedirected is set if the first WATCH got MOVED, so that the client watches on another connection.
-	isRedirected bool
-	// blocksForwarding is set if the slots count in forwardingState.readOnlyWatchCounts.
-	blocksForwarding bool
-	// watchedAt is the time of the last WATCH.
-	watchedAt  time.Time
-	forwarding watchForwardingState
-}
-
-// watchForwardingState describes the commands on slots that are not served here, since the first WATCH.
-type watchForwardingState struct {
-	// unservedAt is the time of the first such command, and refusedAt that of the first error instead of a redirect.
-	unservedAt, refusedAt time.Time
-	cost                  int
-	// backlogEnd is the offset up to which input had arrived at backlogSampledAt.
-	backlogEnd       int64
-	backlogSampledAt time.Time
-	// backlogDelay belongs to that sample, and earlierBacklogDelay sums the previous ones.
-	backlogDelay, earlierBacklogDelay time.Duration
-	// hasExceededBacklogDelay is set once their sum has reached maxBacklogDelay.
-	hasExceededBacklogDelay bool
-	// hasRefusedWatch is set if the last WATCH got errStaleWatch.
-	hasRefusedWatch bool
-	// hasExpired ends the effect of the watch on redirects.
-	hasExpired bool
+	// allowsRedirects is set if the client takes the first WATCH for failed, and sends no UNWATCH.
+	allowsRedirects bool
+	// isStale is set once an error has replaced a redirect, and isRestarting once the next WATCH has got errStaleWatch.
+	isStale, isRestarting bool
 }
 
 // Notify implements shard.Watcher.
@@ -105,160 +70,67 @@ func (w *watchSet) abort() {
 func (w *watchSet) abortAfterRefusal(kind refusal.RequestKind) {
 	w.abort()
 	if kind == refusal.FirstWatch && w.client.hasBehavior(compat.OmitsUnwatchAfterError) {
-		w.forwarding.hasExpired = true
-	}
-}
-
-func (w *watchSet) addToWatchCounts(id slot.ID, delta int32) {
-	state := &w.client.server.forwarding
-	if state.watchCounts[id].Add(delta); w.blocksForwarding {
-		state.readOnlyWatchCounts[id].Add(delta)
+		w.allowsRedirects = true
 	}
 }
 
 func (w *watchSet) releaseSlots() {
 	for _, id := range w.slots {
-		w.addToWatchCounts(id, -1)
+		w.client.server.watchCounts[id].Add(-1)
 	}
 	w.slots = nil
 }
 
-// isActive accepts a nil set.
-func (w *watchSet) isActive() bool { return w != nil && !w.isRedirected }
+// suppressesRedirects accepts a nil set.
+func (w *watchSet) suppressesRedirects() bool { return w != nil && !w.allowsRedirects }
 
-// measureSinceFirstCall sets startedAt if it is zero.
-func measureSinceFirstCall(startedAt *time.Time) time.Duration {
-	if startedAt.IsZero() {
-		*startedAt = time.Now()
-	}
-	return time.Since(*startedAt)
-}
-
-// measureBacklogDelay returns a lower bound of the total time with a backlog, or 0 if the current command starts a new sample.
-func (w *watchSet) measureBacklogDelay() time.Duration {
-	state := &w.forwarding
-	if w.client.input.ConsumedBytes > state.backlogEnd {
-		state.backlogEnd, state.backlogSampledAt = w.client.replies.measureInput().ArrivedEnd, time.Now()
-		state.backlogDelay, state.earlierBacklogDelay = 0, state.earlierBacklogDelay+state.backlogDelay
-		return 0
-	}
-	state.backlogDelay = measureSinceFirstCall(&state.backlogSampledAt)
-	return state.earlierBacklogDelay + state.backlogDelay
-}
-
-func (w *watchSet) acceptsAsk() bool { return w.client.hasBehavior(compat.KeepsWatchAfterAsk) }
-
-func (w *watchSet) usesOnlyWatchedSlot() bool {
-	return w.client.hasBehavior(compat.UsesOnlyWatchedSlot)
-}
-
-// mayBeAbandoned excludes phpredis and redis-py, which get redirects that keep their watch.
-func (w *watchSet) mayBeAbandoned() bool { return !w.acceptsAsk() && !w.usesOnlyWatchedSlot() }
-
-func (w *watchSet) expireIfOld() {
-	if time.Since(w.watchedAt) >= maxActiveWatchAge && w.mayBeAbandoned() {
-		w.forwarding.hasExpired = true
+// markStale follows an error that replaces a redirect. It accepts a nil set.
+func (w *watchSet) markStale() {
+	if w != nil {
+		w.isStale = true
 	}
 }
 
-// admitForwarding reports whether cmd on slot id may be forwarded.
-func (w *watchSet) admitForwarding(cmd *command.Command, id slot.ID, local *shard.Shard) bool {
-	state := &w.forwarding
-	measureSinceFirstCall(&state.unservedAt)
-	switch isRedirectSafe := w.acceptsAsk() || w.usesOnlyWatchedSlot() || w.isServedHere(local); {
-	case state.hasExpired:
-		return false
-	case w.isDroppedByRedirect(id):
-		return true
-	case !isRedirectSafe:
-		if w.measureBacklogDelay() >= maxBacklogDelay {
-			state.hasExceededBacklogDelay = true
-			w.expireIfOld()
-		}
-		return !state.hasExpired
-	case cmd.Has(command.ReadOnly) && slices.Contains(w.slots, id):
-		state.cost++
-	default:
-		state.cost += unusualForwardingCost
-	}
-	return state.cost <= maxWatchForwardingCost
-}
-
-// isDroppedByRedirect reports whether the client would continue without its watch even after ASK for slot id.
-// redis-py does, and it sends no command of another slot while it watches.
-func (w *watchSet) isDroppedByRedirect(id slot.ID) bool {
-	return w.usesOnlyWatchedSlot() && slices.Contains(w.slots, id)
-}
-
-// isServedHere reports whether all watched slots are open on this node. It accepts a nil set.
-func (w *watchSet) isServedHere(local *shard.Shard) bool {
-	return w != nil && local != nil && !slices.ContainsFunc(w.slots, func(id slot.ID) bool { return !local.IsOpen(id) })
-}
-
-// suppressRedirect reports whether an error must replace the redirect of slot id. It accepts a nil set.
-func (w *watchSet) suppressRedirect(id slot.ID, local *shard.Shard) bool {
-	switch {
-	case !w.isActive(), w.forwarding.hasExpired:
-		return false
-	case w.usesOnlyWatchedSlot():
-		return w.isDroppedByRedirect(id)
-	case w.forwarding.cost > maxWatchForwardingCost && w.acceptsAsk(), w.isServedHere(local) && !local.OwnsSlot(id):
-		return false
-	}
-	if hasTimedOut := w.recordRefusal(); w.acceptsAsk() {
-		return !hasTimedOut
-	}
-	return !w.forwarding.hasExpired
-}
-
-// recordRefusal follows an error that replaces a redirect, and reports whether the first one is abandonedWatchTimeout old.
-func (w *watchSet) recordRefusal() (hasTimedOut bool) {
-	measureSinceFirstCall(&w.forwarding.unservedAt)
-	if hasTimedOut = measureSinceFirstCall(&w.forwarding.refusedAt) >= abandonedWatchTimeout; hasTimedOut {
-		w.expireIfOld()
-	}
-	return hasTimedOut
-}
-
-// isAbandoned reports whether a client keeps watching without an EXEC, which would end the forwarding.
-func (w *watchSet) isAbandoned() bool {
-	state := &w.forwarding
-	if state.unservedAt.IsZero() || !w.mayBeAbandoned() {
-		return false
-	}
-	if !state.refusedAt.IsZero() || state.hasExceededBacklogDelay {
-		return time.Since(state.unservedAt) >= abandonedWatchTimeout
-	}
-	return time.Since(state.unservedAt) >= maxActiveWatchAge && time.Since(w.watchedAt) < maxActiveWatchAge
-}
-
-// refuseWatch reports whether an error must precede the MOVED for a WATCH of slot id, which may be the second of its transaction.
+// refuseWatch reports whether a WATCH of slot id gets errStaleWatch. A client that restarts without UNWATCH needs a redirect
+// to learn the map. But this WATCH may be the second of its transaction, so only the one after the error counts as the first.
 func (w *watchSet) refuseWatch(id slot.ID, local *shard.Shard) bool {
-	if w.forwarding.hasRefusedWatch || w.forwarding.hasExpired || !w.isAbandoned() || w.isServedHere(local) && local.IsOpen(id) {
+	if !w.isStale || w.isRestarting || local != nil && local.IsOpen(id) {
 		return false
 	}
 	w.abort()
-	w.forwarding.hasRefusedWatch = true
+	w.isRestarting = true
 	return true
 }
 
-// recordWatch precedes each WATCH, and returns the kind of its route. After refuseWatch it may get MOVED,
-// or a client that watches often and never commits would keep its slot map.
-func (w *watchSet) recordWatch(local *shard.Shard) refusal.RequestKind {
-	if w.forwarding.hasRefusedWatch || w.forwarding.hasExpired {
+// recordWatch precedes each WATCH, and returns the kind of its route.
+func (w *watchSet) recordWatch() refusal.RequestKind {
+	if w.isRestarting || w.allowsRedirects {
 		w.abort()
 		w.releaseSlots()
-		w.forwarding = watchForwardingState{}
+		w.isStale, w.isRestarting, w.allowsRedirects = false, false, false
 	}
-	if w.watchedAt = time.Now(); len(w.slots) > 0 {
+	if len(w.slots) > 0 {
 		return refusal.LaterWatch
 	}
 	return refusal.FirstWatch
 }
 
+// wouldRedirectDropWatch reports whether a connection of this node watches slot id or any slot that has moved.
+// ioredis reads the whole map after any MOVED.
+func (s *Server) wouldRedirectDropWatch(id slot.ID) bool {
+	local := s.config.Shard()
+	for watched := range slot.ID(slot.Count) {
+		if s.watchCounts[watched].Load() > 0 && (watched == id || local == nil || !local.OwnsSlot(watched)) {
+			return true
+		}
+	}
+	return false
+}
+
 // markRedirected follows MOVED for the first WATCH, after which a client sends no UNWATCH.
 func (w *watchSet) markRedirected() {
-	if w.isRedirected = true; w.client.watches == w {
+	w.allowsRedirects = true
+	if w.client.watches == w {
 		w.client.clearWatches()
 	}
 }
@@ -330,17 +202,16 @@ func handleWatch(c *client, args [][]byte) error {
 	c.awaitPendingWatch()
 	if c.watches == nil {
 		c.watches = &watchSet{client: c, keys: c.server.newKeyRegistrations(shard.WatchModifications)}
-		c.watches.blocksForwarding = c.followerReads.isEnabled && c.hasBehavior(compat.SendsWatchToFollowers)
 		c.server.watchingCount.Add(1)
 	}
 	if c.watches.refuseWatch(id, c.server.config.Shard()) {
-		c.replies.writeError(&c.batch.output, route{slot: id, hasSlot: true}, errStaleWatch)
+		c.replies.writeError(&c.batch.output, route{slot: id, hasSlot: true, library: c.replies.library}, errStaleWatch)
 		return nil
 	}
-	target := route{slot: id, hasSlot: true, kind: c.watches.recordWatch(c.server.config.Shard())}
+	target := route{slot: id, hasSlot: true, kind: c.watches.recordWatch()}
 	if index, isListed := slices.BinarySearch(c.watches.slots, id); !isListed {
 		c.watches.slots = slices.Insert(c.watches.slots, index, id)
-		c.watches.addToWatchCounts(id, 1)
+		c.server.watchCounts[id].Add(1)
 	}
 	reply, result := registerWatches(c, target, args[1:])
 	if result.Err != nil {

@@ -2,10 +2,8 @@ package server
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"runtime"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -19,8 +17,7 @@ import (
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 	"github.com/slotkv/slotkv/internal/rpc/transport/transporttest"
-	"github.com/slotkv/slotkv/internal/server/clientconn"
-	"github.com/slotkv/slotkv/internal/server/compat"
+	"github.com/slotkv/slotkv/internal/server/forwarding"
 	"github.com/slotkv/slotkv/internal/server/refusal"
 	"github.com/slotkv/slotkv/internal/shard"
 )
@@ -35,30 +32,6 @@ func TestWatchingConnectionIsNotRedirected(t *testing.T) {
 		client.requireExchange(text, "-"+watchingText)
 	}
 	client.requireExchange("MULTI", "+OK", "SET {b}k stale", queued, "EXEC", "*-1", "GET {b}k", moved)
-}
-
-func convertToAsk(moved string) string { return strings.Replace(moved, "MOVED", "ASK", 1) }
-
-func TestRepeatedWatchAfterAnErrorIsNotRedirected(t *testing.T) {
-	s := startTestShard(t, Config{})
-	client, moved := s.connect(), formatMoved(slotOfB, foreignAddress)
-	client.requireExchange("WATCH {b}k", "+OK")
-	s.handOff(slotOfB)
-	client.requireExchange("WATCH {b}k", "+OK", "GET {b}k", "-"+watchingText)
-	client.requireExchange("WATCH {b}other", "+OK")
-	client.requireExchange("WATCH {b}k", "+OK", "MULTI", "+OK", "INCR {b}k", queued, "EXEC", "*-1")
-	client.requireExchange("WATCH {b}k", moved, "GET {b}k", moved, "MULTI", "+OK", "INCR {c}k", queued, "EXEC", "*1 :1")
-}
-
-func TestAbandonedWatchStopsSuppressingRedirects(t *testing.T) {
-	phpredis := &watchSet{client: &client{replies: &replyWriter{library: compat.DetectProfile("", compat.Handshake{})}}}
-	for _, watches := range []*watchSet{phpredis, newUnservedWatch(maxActiveWatchAge)} {
-		watches.forwarding.unservedAt = time.Now().Add(-time.Hour)
-		require.True(t, watches.suppressRedirect(slotOfB, nil))
-		watches.forwarding.refusedAt = time.Now().Add(-abandonedWatchTimeout)
-		require.False(t, watches.suppressRedirect(slotOfB, nil))
-	}
-	require.False(t, phpredis.forwarding.hasExpired, "its next WATCH would get MOVED")
 }
 
 func TestRefusedWatchAbortsTheNextTransaction(t *testing.T) {
@@ -94,39 +67,12 @@ func TestRepeatedWatchKeepsItsConflict(t *testing.T) {
 	client.requireExchange("WATCH {b}k", "+OK", "MULTI", "+OK", "SET {b}k 1", queued, "EXEC", "*-1")
 }
 
-func TestAnotherSlotIsRedirectedWhileTheWatchedOnesStay(t *testing.T) {
+func TestAnotherSlotIsNotRedirectedWhileTheWatchedOnesStay(t *testing.T) {
 	client := startTestShard(t, Config{}).connect()
 	client.requireExchange("WATCH {b}k", "+OK")
-	client.requireExchange("GET {a}k", convertToAsk(formatMoved(15495, foreignAddress)))
-	client.requireExchange("MULTI", "+OK", "INCR {b}k", queued, "EXEC", "*1 :1", "WATCH {b}k", "+OK")
+	client.requireExchange("GET {a}k", "-CLUSTERDOWN: "+watchingText)
+	client.requireExchange("MULTI", "+OK", "INCR {b}k", queued, "EXEC", "*-1", "WATCH {b}k", "+OK")
 	client.requireExchange("MULTI", "+OK", "SET {a}k 1", queued, "EXEC", "-"+watchingText)
-}
-
-func TestForwardingUnderAnAbandonedWatchEnds(t *testing.T) {
-	s, client, _, _ := startForwardingShard(t)
-	client.requireExchange("WATCH {b}k", "+OK")
-	moved := formatMoved(slotOfB, s.failOver().address)
-	for count := range maxWatchForwardingCost / unusualForwardingCost {
-		client.requireExchange("INCR {b}k", fmt.Sprint(":", count+1))
-	}
-	client.requireExchange("INCR {b}k", convertToAsk(moved))
-	client.requireExchange("MULTI", "+OK", "INCR {b}k", queued, "EXEC", "*-1", "WATCH {b}k", moved)
-}
-
-func TestCommandAfterAskingGetsNoMoved(t *testing.T) {
-	client, moved := startTestShard(t, Config{}).connect(), formatMoved(15495, foreignAddress)
-	client.requireExchange("ASKING", "+OK", "GET {a}k", convertToAsk(moved))
-	waitUntil(t, "a later command gets MOVED", func() bool { return client.call("GET {a}k") == moved })
-}
-
-func TestWatchedSlotOfRedisPyIsNeverRedirected(t *testing.T) {
-	s, client, _, _ := startForwardingShard(t)
-	client.requireExchange("CLIENT SETINFO LIB-NAME redis-py", "+OK", "WATCH {b}k", "+OK")
-	s.failOver()
-	for count := range 2 * maxWatchForwardingCost / unusualForwardingCost {
-		client.requireExchange("INCR {b}k", fmt.Sprint(":", count+1))
-	}
-	client.requireExchange("BLPOP {b}list 0", "-"+watchingText, "GET {a}k", formatMoved(15495, foreignAddress))
 }
 
 func TestDrainWatchesWaitsForTheLastWatch(t *testing.T) {
@@ -192,100 +138,11 @@ func TestFormerRegistrationsKeepNoMemory(t *testing.T) {
 	waitUntil(t, "the memory is returned", func() bool { return measureHeapBytes()-initialBytes < slotCount*keyCount*16 })
 }
 
-func TestIoredisGetsNoAsk(t *testing.T) {
-	s := startTestShard(t, Config{})
-	for _, greeting := range []string{"CLIENT SETINFO LIB-NAME ioredis", "INFO"} {
-		client := s.connect()
-		client.call(greeting)
-		client.requireExchange("WATCH {b}k", "+OK")
-		client.requireExchange("GET {a}k", formatMoved(15495, foreignAddress))
-	}
-}
-
-// newUnservedWatch returns a watch whose slot is not served by a nil shard, on a connection that gets no ASK.
-func newUnservedWatch(age time.Duration) *watchSet {
-	c := &client{server: &Server{}, input: &clientconn.InputBuffer{ConsumedBytes: 1}, replies: &replyWriter{}}
-	c.replies.measureInput = func() refusal.InputPosition { return refusal.InputPosition{ArrivedEnd: c.input.ConsumedBytes + 100} }
-	return &watchSet{client: c, slots: []slot.ID{slotOfB}, watchedAt: time.Now().Add(-age)}
-}
-
-func TestRecentWatchOutlastsRefusalsAndBacklog(t *testing.T) {
-	w, set, startedAt := newUnservedWatch(0), command.FindByFullName([]byte("set")), time.Now().Add(-time.Hour)
-	w.forwarding = watchForwardingState{unservedAt: startedAt, refusedAt: startedAt, backlogSampledAt: startedAt, backlogEnd: 100}
-	for range maxWatchForwardingCost {
-		require.True(t, w.admitForwarding(set, slotOfB, nil))
-		require.True(t, w.suppressRedirect(slotOfB, nil))
-	}
-}
-
-func TestOnlyADelayedBacklogEndsTheForwardingUnderAnOldWatch(t *testing.T) {
-	w, set := newUnservedWatch(time.Hour), command.FindByFullName([]byte("set"))
-	w.forwarding.unservedAt = time.Now().Add(-time.Hour)
-	for range maxWatchForwardingCost {
-		require.True(t, w.admitForwarding(set, slotOfB, nil))
-		w.forwarding.backlogSampledAt = time.Now().Add(-maxBacklogDelay)
-		w.client.input.ConsumedBytes = w.forwarding.backlogEnd + 1
-	}
-	w.client.input.ConsumedBytes = w.forwarding.backlogEnd
-	require.False(t, w.admitForwarding(set, slotOfB, nil))
-	require.False(t, w.suppressRedirect(slotOfB, nil))
-}
-
-// modifyIdleClients calls modify for each connection of node, as the owner of its socket.
-func modifyIdleClients(t *testing.T, node *testNode, modify func(*client)) {
-	for _, c := range node.server.listClients() {
-		waitUntil(t, "the connection is idle", func() bool { return c.socket.Signal(0) })
-		modify(c)
-		c.socket.Handler.HandleWake()
-	}
-}
-
-func TestOldWatchOfIoredisIsNotDropped(t *testing.T) {
-	s, ioredis, _, _ := startForwardingShard(t)
-	former := s.findLeader()
-	ioredis.requireExchange("CLIENT SETINFO LIB-NAME ioredis", "+OK", "WATCH {b}k", "+OK")
-	s.failOver()
-	modifyIdleClients(t, former, func(c *client) {
-		c.watches.watchedAt, c.watches.forwarding.unservedAt = time.Now().Add(-time.Hour), time.Now().Add(-time.Hour)
-	})
-	ioredis.requireExchange("SET {b}text x", "+OK")
-	ioredis.requireExchange("WATCH {b}other", "+OK", "MULTI", "+OK", "SET {b}k stale", queued, "EXEC", "*-1")
-}
-
-func TestFailedCallsEndTheForwardingUnderAnOldWatch(t *testing.T) {
-	s, ioredis, _, _ := startForwardingShard(t)
-	former := s.findLeader()
-	ioredis.requireExchange("CLIENT SETINFO LIB-NAME ioredis", "+OK", "WATCH {b}k", "+OK")
-	forwardTransactionMethod.Handle(s.failOver().server.config.Endpoint, func(context.Context, forwardedTransaction) (forwardingResult, error) {
-		return forwardingResult{}, errors.New("injected failure")
-	})
-	ioredis.requireExchange("GET {b}k", "-"+errForwardingFailed.Error())
-	hasRecordedRefusal := false
-	modifyIdleClients(t, former, func(c *client) {
-		c.watches.watchedAt = time.Now().Add(-maxActiveWatchAge)
-		hasRecordedRefusal = !c.watches.forwarding.refusedAt.IsZero()
-		c.watches.forwarding.refusedAt = time.Now().Add(-abandonedWatchTimeout)
-	})
-	require.True(t, hasRecordedRefusal)
-	ioredis.requireExchange("GET {a}k", formatMoved(15495, foreignAddress))
-}
-
-func TestBacklogDropsNoWatchOfIoredis(t *testing.T) {
-	s, ioredis, _, _ := startForwardingShard(t)
-	former := s.findLeader()
-	ioredis.requireExchange("CLIENT SETINFO LIB-NAME ioredis", "+OK", "SET {b}text x", "+OK", "WATCH {b}k", "+OK")
-	s.failOver()
-	modifyIdleClients(t, former, func(c *client) { c.watches.watchedAt = time.Now().Add(-3 * time.Second) })
-	// A failing command rolls its group back, so each needs its own call.
-	ioredis.requireExchange(slices.Repeat([]string{"INCR {b}text", "-ERR value is not an integer or out of range"}, 100)...)
-	ioredis.requireExchange("MULTI", "+OK", "SET {b}k stale", queued, "EXEC", "*-1")
-}
-
 // startForwardingOwner gives shard 1, in the view of node, a leader that answers each forwarded request with "+forwarded".
 func startForwardingOwner(t *testing.T, node *testNode) {
 	owner, ownerID := transporttest.StartEndpoint(t), api.ShardID(1)
-	forwardTransactionMethod.Handle(owner, func(context.Context, forwardedTransaction) (forwardingResult, error) {
-		return forwardingResult{Reply: []byte("+forwarded\r\n")}, nil
+	forwarding.HandleRequests(owner, func(context.Context, forwarding.Request) (forwarding.Result, error) {
+		return forwarding.Result{Reply: []byte("+forwarded\r\n")}, nil
 	})
 	node.view.Merge(api.MapUpdate{
 		Version: node.view.GetVersion() + 1,
@@ -341,23 +198,8 @@ func TestWatchIsForwardedByANodeThatHasLeftItsShard(t *testing.T) {
 	former := startTestShard(t, Config{Endpoint: &transport.Endpoint{}}).findLeader()
 	config := former.server.config
 	config.Shard = func() *shard.Shard { return nil }
-	w := newUnservedWatch(0)
-	c := w.client
-	c.server, c.watches = &Server{config: config, commands: former.server.commands}, w
-	w.recordWatch(former.shard)
-	require.True(t, c.shouldForwardCommand(command.FindByFullName([]byte("get")), nil, route{}))
-	require.True(t, c.mayForwardSlot(slotOfC))
-}
-
-func TestRepeatedWatchesWithoutExecGetARedirect(t *testing.T) {
-	w := newUnservedWatch(0)
-	w.forwarding.unservedAt = time.Now().Add(-abandonedWatchTimeout)
-	require.False(t, w.refuseWatch(slotOfB, nil))
-	require.Equal(t, refusal.LaterWatch, w.recordWatch(nil))
-	require.True(t, w.suppressRedirect(slotOfB, nil))
-	require.True(t, w.refuseWatch(slotOfB, nil))
-	require.Equal(t, refusal.FirstWatch, w.recordWatch(nil))
-	require.True(t, w.isModified.Load())
+	c := &client{server: &Server{config: config, commands: former.server.commands}, watches: &watchSet{}}
+	require.True(t, c.shouldForwardCommand(command.FindByFullName([]byte("get")), nil))
 }
 
 func TestEveryRefusalOfAWatchedExecIsNull(t *testing.T) {
@@ -388,4 +230,40 @@ func TestRefusedWatchOfRedisPySuppressesNoRedirect(t *testing.T) {
 	s.handOff(slotOfB)
 	client.requireExchange("BLPOP {b}list 1", formatMoved(slotOfB, foreignAddress))
 	client.requireExchange("MULTI", "+OK", "SET {b}k 1", queued, "EXEC", "*-1")
+}
+
+func TestNoNumberOfCommandsEndsAWatch(t *testing.T) {
+	s, unnamed, _, _ := startForwardingShard(t)
+	ioredis, redisPy := s.connect(), s.connect()
+	ioredis.requireExchange("CLIENT SETINFO LIB-NAME ioredis", "+OK", "WATCH {b}k", "+OK")
+	redisPy.requireExchange("CLIENT SETINFO LIB-NAME redis-py", "+OK", "WATCH {b}k", "+OK")
+	unnamed.requireExchange("SET {b}text x", "+OK", "WATCH {b}k", "+OK")
+	s.failOver()
+	count := 0
+	for _, client := range []*testClient{unnamed, ioredis, redisPy} {
+		var exchange []string
+		for range 50 {
+			count++
+			exchange = append(exchange, "INCR {b}k", fmt.Sprint(":", count), "INCR {b}text", "-ERR value is not an integer or out of range")
+		}
+		client.requireExchange(exchange...)
+		client.requireExchange("WATCH {b}other", "+OK", "MULTI", "+OK", "SET {b}k stale", queued, "EXEC", "*-1")
+	}
+}
+
+func TestErrorPrecedesTheRedirectOfARepeatedWatch(t *testing.T) {
+	s := startTestShard(t, Config{})
+	continuing, restarting, moved := s.connect(), s.connect(), formatMoved(slotOfB, foreignAddress)
+	continuing.requireExchange("WATCH {b}k", "+OK")
+	restarting.requireExchange("WATCH {b}k", "+OK")
+	s.handOff(slotOfB)
+	for _, client := range []*testClient{continuing, restarting} {
+		client.requireExchange("WATCH {b}k", "+OK")
+		client.requireExchange("GET {b}k", "-CLUSTERDOWN: "+watchingText)
+		client.requireExchange("WATCH {b}other", "-CLUSTERDOWN: "+errStaleWatch.Error())
+	}
+	continuing.requireExchange("MULTI", "+OK", "INCR {b}k", queued, "EXEC", "*-1")
+	for _, client := range []*testClient{continuing, restarting} {
+		client.requireExchange("WATCH {b}k", moved, "GET {b}k", moved, "MULTI", "+OK", "EXISTS {c}k", queued, "EXEC", "*1 :0")
+	}
 }

@@ -28,9 +28,10 @@ func TestRedisPy(t *testing.T) {
 func TestTransactionsOfRedisPyAndPHPRedisGetNoRedirect(t *testing.T) {
 	t.Parallel()
 	cluster := clustertest.Start(t, clustertest.Options{ShardCount: 2})
+	router := cluster.StartRouter().ClientAddress
 	drivers := map[string]*processDriver{
-		"redis-py": startProcessDriver(t, getPython(), "python/transactions.py", cluster.GetSeed(), counterKeys[0]),
-		"phpredis": startProcessDriver(t, "php", "php/transactions.php", cluster.GetSeed(), counterKeys[1]),
+		"redis-py": startProcessDriver(t, getPython(), "python/transactions.py", router, counterKeys[0]),
+		"phpredis": startProcessDriver(t, "php", "php/transactions.php", router, counterKeys[1]),
 	}
 	for round, change := range []func(){
 		func() {},

@@ -49,10 +49,10 @@ func TestConnectionStateAcrossValkeyMigrationCommand(t *testing.T) {
 	blocked, subscriber := dialRawClient(t, cluster, source), dialRawClient(t, cluster, source)
 	transaction.requireReply("MULTI\nSET "+key+" 1", "+OK")
 	transaction.requireReply("", "+QUEUED")
-	// A client that waits for the reply to MULTI has its transaction forwarded.
-	forwarded, forwardedKey := dialRawClient(t, cluster, source), slot.MakeKey(7, "forwarded")
-	forwarded.requireReply("MULTI", "+OK")
-	forwarded.requireReply("INCR "+forwardedKey, "+QUEUED")
+	// A client that waits for the reply to MULTI is redirected too.
+	unpipelined, unpipelinedKey := dialRawClient(t, cluster, source), slot.MakeKey(7, "unpipelined")
+	unpipelined.requireReply("MULTI", "+OK")
+	unpipelined.requireReply("INCR "+unpipelinedKey, "+QUEUED")
 	watcher.requireReply("WATCH "+key, "+OK")
 	blocked.requireReply("PING\nBLPOP "+list+" 0", "+PONG")
 	subscriber.requireReply("SSUBSCRIBE "+channel, "ssubscribe")
@@ -63,7 +63,7 @@ func TestConnectionStateAcrossValkeyMigrationCommand(t *testing.T) {
 	blocked.requireReply("", moved)
 	subscriber.requireReply("", "sunsubscribe")
 	transaction.requireReply("EXEC", moved)
-	forwarded.requireReply("EXEC", "*1 :1")
+	unpipelined.requireReply("EXEC", moved)
 	watcher.requireReply("MULTI", "+OK")
 	watcher.requireReply("SET "+key+" 2", "+QUEUED")
 	watcher.requireReply("EXEC", "*-1")
@@ -75,8 +75,7 @@ func TestConnectionStateAcrossValkeyMigrationCommand(t *testing.T) {
 	require.NoError(t, target.SPublish(t.Context(), channel, "news").Err())
 	blocked.requireReply("", "element")
 	subscriber.requireReply("", "news")
-	require.Zero(t, target.Exists(t.Context(), key, list).Val())
-	require.Equal(t, "1", target.Get(t.Context(), forwardedKey).Val())
+	require.Zero(t, target.Exists(t.Context(), key, list, unpipelinedKey).Val())
 
 	clustertest.WaitUntil(t, "the destination reports success", func() error {
 		if status := fmt.Sprint(target.Do(t.Context(), "CLUSTER", "GETSLOTMIGRATIONS").Val()); !strings.Contains(status, "success") {

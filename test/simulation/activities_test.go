@@ -42,14 +42,19 @@ func (w *workload) sendPipeline(c *client, g *group) {
 	}
 }
 
-// sendSplitPipeline sends a command and a transaction in two segments to a node that never serves their slot.
-// The node may take the second for a transaction to forward.
+// sendSplitPipeline sends two commands in two segments to a node that never serves their slot.
+// A WATCH between them makes the second a command to forward, although the first has been redirected.
 func (w *workload) sendSplitPipeline(c *client, g *group) {
-	if owner, isFixed := w.getFixedOwner(g.slot); isFixed {
-		if conn := c.connectToNode(simulator.Choose(w.listReplicas(w.chooseOtherShard(owner))...)); conn != nil {
-			conn.splitsWrite = true
-			c.sendPipeline(conn, w.makeOperation(g, plainForm), w.makeOperation(g, transactionForm))
-		}
+	watchedSlot := simulator.Choose(dataSlots...)
+	owner, isFixed := w.getFixedOwner(g.slot)
+	watchedOwner, isWatchedFixed := w.getFixedOwner(watchedSlot)
+	if !isFixed || !isWatchedFixed || owner == watchedOwner {
+		return
+	}
+	if conn := c.connectToNode(simulator.Choose(w.listReplicas(watchedOwner)...)); conn != nil {
+		conn.splitsWrite, conn.watchedKey = true, slot.MakeKey(watchedSlot, "unused")
+		c.sendPipeline(conn, w.makeOperation(g, plainForm), w.makeOperation(g, plainForm))
+		c.disconnect(conn)
 	}
 }
 

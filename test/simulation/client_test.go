@@ -26,8 +26,8 @@ const (
 type client struct {
 	*cluster
 	index int
-	// isForwarded makes it name itself redis-py, whose transactions a node forwards instead of redirecting them.
-	isForwarded bool
+	// isNamed makes it name itself redis-py, so that it gets none of the replies for phpredis.
+	isNamed bool
 	// usesReplicas makes it send READONLY, and send many requests to any replica of a shard.
 	usesReplicas bool
 	// router, if set, gets all its requests.
@@ -42,8 +42,10 @@ type connection struct {
 	process *simulator.Process
 	// closesAfterWrite makes the next request the last, so that the node sees a disconnect while it runs.
 	closesAfterWrite bool
-	// splitsWrite sends requests in two segments, after which the node may forward any transaction.
+	// splitsWrite sends requests in two segments.
 	splitsWrite bool
+	// watchedKey, if set, is watched between the first two commands of the next pipeline.
+	watchedKey string
 	// unknownOperations is only kept for a router.
 	unknownOperations []*operation
 }
@@ -92,7 +94,7 @@ func (c *client) connectToNode(node *member) *connection {
 		c.connections[node] = &connection{Connection: dialed, node: node, process: node.Process}
 		if c.usesReplicas {
 			c.exchange(c.connections[node], []string{"READONLY"})
-		} else if c.isForwarded {
+		} else if c.isNamed {
 			c.exchange(c.connections[node], []string{"CLIENT", "SETINFO", "LIB-NAME", "redis-py"})
 		}
 	}
@@ -180,8 +182,14 @@ func (c *client) sendPipeline(conn *connection, operations ...*operation) (isExe
 		endIndexes = append(endIndexes, len(commands))
 		c.Logf("send to %s: %v", conn.node.Name, o)
 	}
+	if conn.watchedKey != "" {
+		commands = slices.Insert(commands, 1, []string{"WATCH", conn.watchedKey})
+	}
 	replies := c.exchange(conn, commands...)
-	defer func() { conn.splitsWrite = false }()
+	if conn.watchedKey != "" && len(replies) > 1 {
+		replies = slices.Delete(replies, 1, 2)
+	}
+	defer func() { conn.splitsWrite, conn.watchedKey = false, "" }()
 	var outcomes []outcome
 	for index, o := range operations {
 		if end := endIndexes[index]; end > len(replies) {
@@ -211,12 +219,13 @@ func (c *client) sendPipeline(conn *connection, operations ...*operation) (isExe
 	return !slices.ContainsFunc(outcomes, func(o outcome) bool { return o != executed })
 }
 
-// recordLostReply relies on the node having closed the connection, after which only a forwarded transaction can still run.
+// recordLostReply relies on the node having closed the connection, after which only a forwarded command can still run,
+// or a transaction whose unknown outcome the disconnect reports.
 func (c *client) recordLostReply(conn *connection, o *operation) outcome {
 	o.reply, o.isUnknown = lostReply, true
 	delete(c.routes, o.group.slot)
 	c.recordEvent(lostReplyEvent)
-	if !c.isForwarded && !conn.splitsWrite || o.form != transactionForm {
+	if !conn.splitsWrite && o.form != transactionForm {
 		o.returnedAt = time.Now()
 	}
 	return unknown

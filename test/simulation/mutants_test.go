@@ -62,7 +62,7 @@ var mutants = []mutant{
 		{"raft/core/stored_state.go", "d.isLogOnly && d.metadata.Membership.Version < clusterversion.Release030", "d.isLogOnly && clusterversion.Release030 > 0"},
 	}},
 	{"a leader that lacks data never hands over", "missing tables", outage, []edit{{"raft/core/log_only.go", "return n.applier.lacksData() &&", "return false &&"}}},
-	{"a forwarded transaction overtakes a redirected command", "split pipeline", reordering, []edit{{"server/transaction_forwarding.go", "!w.barriers.WasRedirected(target.slot)", "true"}}},
+	{"a forwarded command overtakes a redirected command", "split pipeline", reordering, []edit{{"server/forwarding.go", "!w.barriers.WasRedirected(target.slot)", "true"}}},
 	{"two transactions of a slot spill at once", "large writes", wrongAnswer, []edit{{"shard/spilled_commit.go", "\tx.waitForOlderSpilledCommit()\n", ""}}},
 	{"a scan sees the inside of a spilled transaction", "scan", wrongScan, []edit{
 		{"redis/keyspace/spilled_effects.go", "IterateFinalOperations()", "GetEffects().IterateOperations()"},

@@ -91,8 +91,8 @@ type workload struct {
 func (w *workload) startClients() {
 	for index := range w.clientCount {
 		c := newClient(w.cluster, index)
-		c.isForwarded = simulator.WithProbability(0.15)
-		c.usesReplicas = !c.isForwarded && (simulator.WithProbability(0.3) || w.allUseReplicas)
+		c.isNamed = simulator.WithProbability(0.15)
+		c.usesReplicas = !c.isNamed && (simulator.WithProbability(0.3) || w.allUseReplicas)
 		c.router = chooseRouter()
 		groups := []*group{w.groups[index%len(w.groups)], w.groups[(index+1)%len(w.groups)]}
 		w.runningCount++

@@ -33,7 +33,7 @@ func (s *MetricSet) AddServer(stats server.Stats, memoryBudgetBytes int64) {
 	s.addCounter("routed_recovered_writes_total", "Fences that found a committed result.", float64(stats.Routed.RecoveredWrites))
 	s.addCounter("routed_evicted_fences_total", "Fences whose outcome the shard no longer knew.", float64(stats.Routed.EvictedFences))
 	s.addCounter("forwarded_reads_total", "Reads that this follower passed to its leader.", float64(stats.ForwardedReads))
-	s.addCounter("forwarded_transactions_total", "Transactions that ran on another node instead of getting MOVED.", float64(stats.ForwardedTransactions))
+	s.addCounter("forwarded_transactions_total", "Requests under WATCH that ran on another node instead of getting MOVED.", float64(stats.ForwardedTransactions))
 	s.addGauge("queued_clients", "Connections whose request waits for its turn.", float64(stats.QueuedClients))
 	s.addCounter("overload_refusals_total", "UNAVAILABLE replies to requests that waited too long for their turn.", float64(stats.OverloadRefusals))
 	s.addCounter("unavailable_replies_total", "UNAVAILABLE replies.", float64(stats.UnavailableReplies))

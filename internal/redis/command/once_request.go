@@ -70,7 +70,7 @@ func (c *Command) IsTransactionToken(args [][]byte) bool {
 func (c *Context) parseTransactionToken(t *Transaction) (*onceRequest, error) {
 	var onceArgs [][]byte
 	for command, args := range t.Commands {
-		if command.IsTransactionToken(args) && !t.IsPipeline {
+		if command.IsTransactionToken(args) {
 			onceArgs = args
 		}
 		break

@@ -17,8 +17,6 @@ type Transaction struct {
 	IsWatched func(key []byte) bool
 	// HasConflict reports that a watched key may have changed.
 	HasConflict bool
-	// IsPipeline marks commands that their client has sent without MULTI. They need no watch, and share no token.
-	IsPipeline bool
 }
 
 // RunTransaction executes EXEC for a direct, forwarded or routed request, and writes its reply. After an error the
@@ -63,11 +61,9 @@ func (c *Context) RunTransaction(t *Transaction) error {
 }
 
 func (c *Context) runQueuedCommands(t *Transaction, hasToken bool) error {
-	if !t.IsPipeline {
-		c.watchGuard = watchGuard{host: c.Host, isWatched: t.IsWatched}
-		c.WriteGuard = &c.watchGuard
-		defer func() { c.WriteGuard, c.watchGuard = nil, watchGuard{} }()
-	}
+	c.watchGuard = watchGuard{host: c.Host, isWatched: t.IsWatched}
+	c.WriteGuard = &c.watchGuard
+	defer func() { c.WriteGuard, c.watchGuard = nil, watchGuard{} }()
 	index := 0
 	for command, args := range t.Commands {
 		var err error

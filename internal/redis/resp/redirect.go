@@ -14,11 +14,6 @@ func FormatMoved(slotID int, address string) string {
 	return fmt.Sprintf("MOVED %d %s", slotID, bracketRemover.Replace(address))
 }
 
-// FormatAsk is FormatMoved for a redirect that leaves the client's slot map unchanged.
-func FormatAsk(slotID int, address string) string {
-	return fmt.Sprintf("ASK %d %s", slotID, bracketRemover.Replace(address))
-}
-
 // ParseMoved returns the address that an error reply redirects to, in the form of net.JoinHostPort.
 // The reply may include its type byte and its line ending.
 func ParseMoved(reply string) (address string, isMoved bool) {

@@ -82,13 +82,6 @@ func (q *Queues) Join(waiter *Waiter) {
 	}
 }
 
-// HasWaiter reports whether a client is blocked on one of keys.
-func (q *Queues) HasWaiter(keys [][]byte) bool {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	return slices.ContainsFunc(keys, func(key []byte) bool { return q.queueCounts[string(key)] > 0 })
-}
-
 // MayRetry reports whether waiter heads a queue, or follows a waiter that was redirected.
 func (q *Queues) MayRetry(waiter *Waiter) bool {
 	q.mutex.Lock()

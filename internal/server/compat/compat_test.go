@@ -17,13 +17,11 @@ func TestDetectProfile(t *testing.T) {
 		isExpected bool
 	}{
 		{"go-redis(,go1.26)", Handshake{HasSentHello: true}, IgnoresSubscriptionRedirect, true},
-		{"redis-py-async", Handshake{}, UsesOnlyWatchedSlot, true},
+		{"redis-py-async", Handshake{}, OmitsUnwatchAfterError, true},
 		{"jedis", Handshake{}, ReadsErrorsAsFalse, false},
 		{"phpredis", Handshake{HasPipelined: true}, NeverResendsAfterClusterDown, true},
-		{"", Handshake{}, KeepsWatchAfterAsk, true},
+		{"", Handshake{}, ReadsErrorsAsFalse, true},
 		{"", Handshake{}, NeverResendsAfterClusterDown, false},
-		{"", Handshake{HasSentInfo: true}, KeepsWatchAfterAsk, false},
-		{"", Handshake{HasSentInfo: true}, ReadsErrorsAsFalse, true},
 		{"", Handshake{HasSentHello: true}, ReadsErrorsAsFalse, false},
 		{"", Handshake{HasPipelined: true}, ReadsErrorsAsFalse, false},
 	} {

@@ -26,34 +26,20 @@ const (
 	// ReconnectsAfterExecError lets a server end that wait by a disconnect even after the errors that Valkey gives to EXEC too.
 	ReconnectsAfterExecError
 
-	// MishandlesTransactionRedirect sleeps for seconds after MOVED inside a transaction.
-	MishandlesTransactionRedirect
-	// MayResendTransactionUnwatched can send a transaction whose WATCH is on another connection, so none may be forwarded.
-	MayResendTransactionUnwatched
 	// ResendsWholeTransaction does so if any of the queued commands is redirected.
 	ResendsWholeTransaction
 	// SendsScriptOnce uses EVALSHA after the first EVAL on a connection, and does not notice NOSCRIPT inside a transaction.
 	SendsScriptOnce
 
-	// KeepsWatchAfterAsk follows ASK without reading the slot map, which would drop its WATCH.
-	KeepsWatchAfterAsk
-	// UsesOnlyWatchedSlot sends no command of another slot under WATCH, and drops the watch after any redirect of that slot.
-	UsesOnlyWatchedSlot
 	// OmitsUnwatchAfterError reuses a connection without UNWATCH after its first WATCH has failed.
 	OmitsUnwatchAfterError
 	// DropsWatchAfterAnyRedirect reads the slot map after MOVED on any of its connections, and then sends EXEC to the new owner.
 	DropsWatchAfterAnyRedirect
-	// SendsWatchToFollowers treats WATCH as a read.
-	SendsWatchToFollowers
 	// SkipsWatchCallbackAfterRedirect reports success if the last attempt at WATCH gets MOVED.
 	SkipsWatchCallbackAfterRedirect
 
 	// SendsWritesToFollowers routes a pipeline by its first command, and resends the redirected commands in any order.
 	SendsWritesToFollowers
-	// RetriesOnRandomNodes sends each command of a pipeline to another node if a redirect names a dead one.
-	RetriesOnRandomNodes
-	// FollowsMovedWithoutLimit never leaves a loop of MOVED.
-	FollowsMovedWithoutLimit
 	// RetriesReadOnNextFollower ignores the node that the redirect of a read names.
 	RetriesReadOnNextFollower
 
@@ -70,34 +56,29 @@ const (
 
 	// DropsRepliesAfterFailedWrite resends the commands whose replies it has not read if the server resets the connection.
 	DropsRepliesAfterFailedWrite
-	// HangsAfterSimultaneousClose never rejects the unanswered commands of a connection that both sides close at once.
-	HangsAfterSimultaneousClose
 )
 
 const (
 	execBehaviors = ExpectsExecArray | ReadsShortExecError
 	// unnamedBehaviors are the behaviors of phpredis whose replies mislead no other library.
-	unnamedBehaviors = ReadsErrorsAsFalse | execBehaviors | KeepsWatchAfterAsk | DropsWatchAfterAnyRedirect |
-		SendsWatchToFollowers
-	valkeyGoBehaviors = ResendsWholeTransaction | FollowsMovedWithoutLimit
+	unnamedBehaviors = ReadsErrorsAsFalse | execBehaviors | DropsWatchAfterAnyRedirect
 )
 
 // behaviorsByLibrary is indexed by LIB-NAME.
 var behaviorsByLibrary = map[string]Behavior{
 	"go-redis": SkipsWatchCallbackAfterRedirect | IgnoresSubscriptionRedirect | ResubscribesOnlyOnNewConnection,
-	"ioredis": SendsScriptOnce | DropsWatchAfterAnyRedirect | SendsWritesToFollowers | RetriesOnRandomNodes |
+	"ioredis": SendsScriptOnce | DropsWatchAfterAnyRedirect | SendsWritesToFollowers |
 		ResubscribesAfterClusterDown | ReadsMapOnceAfterUnsubscribe | DropsRepliesAfterFailedWrite,
-	"node-redis": MayResendTransactionUnwatched | RetriesReadOnNextFollower | ResubscribesOnlyAfterRedirect | HangsAfterSimultaneousClose,
+	"node-redis": RetriesReadOnNextFollower | ResubscribesOnlyAfterRedirect,
 	"phpredis":   unnamedBehaviors | NeverResendsAfterClusterDown | ReconnectsAfterExecError,
-	"redis-py":   MishandlesTransactionRedirect | UsesOnlyWatchedSlot | OmitsUnwatchAfterError,
-	"rueidis":    valkeyGoBehaviors,
-	"valkey":     valkeyGoBehaviors,
+	"redis-py":   OmitsUnwatchAfterError,
+	"rueidis":    ResendsWholeTransaction,
+	"valkey":     ResendsWholeTransaction,
 }
 
 // Handshake is what a connection without a library name has sent so far.
 type Handshake struct {
 	HasSentHello bool
-	HasSentInfo  bool
 	// HasPipelined is set once input has followed an unanswered command other than AUTH, which phpredis sends together with ECHO.
 	HasPipelined bool
 }
@@ -120,9 +101,6 @@ func DetectProfile(libraryName string, handshake Handshake) Profile {
 	case handshake.HasPipelined:
 		// Only the plain Redis class of phpredis has pipelines. AdaptToTransaction decides for each transaction.
 		return Profile{execBehaviors}
-	case handshake.HasSentInfo:
-		// An unnamed ioredis starts with INFO. If the node that ASK names fails, the rejection of its ASKING ends its process.
-		return Profile{unnamedBehaviors &^ KeepsWatchAfterAsk}
 	default:
 		return Profile{unnamedBehaviors}
 	}

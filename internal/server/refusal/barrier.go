@@ -37,9 +37,8 @@ var (
 type Barrier struct {
 	// Cause is outcome.Moved if the refused commands get redirects.
 	Cause outcome.Cause
-	// Address and IsAsk are those of the first redirect. Later ones repeat them, so that the client resends in order.
+	// Address is that of the first redirect. Later ones repeat it, so that the client resends in order.
 	Address string
-	IsAsk   bool
 	// RedirectedKeys is set by TrackKeys.
 	RedirectedKeys *AccessedKeys
 
