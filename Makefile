@@ -16,7 +16,7 @@ EXTENDED_TEST = go test -tags extended -timeout 2h
 # Load cannot fail these commands, so they yield the processors to the tests that run in real time.
 LOW_PRIORITY = nice -n 19
 MODEL_PACKAGES = ./internal/migration/protocol ./internal/raft/core ./spec
-SIMULATED_CLUSTER_PACKAGES = ./test/control ./test/migration ./test/operations ./test/recovery
+SIMULATED_CLUSTER_PACKAGES = ./test/archive ./test/control ./test/migration ./test/operations ./test/recovery
 list_other_packages = $(filter-out $(shell go list -tags extended $(MODEL_PACKAGES) $(SIMULATED_CLUSTER_PACKAGES) ./test/simulation), \
 	$(shell go list -tags extended $(1)))
 # The directories below internal whose goroutines share state.

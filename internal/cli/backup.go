@@ -3,7 +3,6 @@ package cli
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -60,36 +59,6 @@ func newBackupCheckCommand() *cobra.Command {
 	return cmd
 }
 
-func newRestoreCommand() *cobra.Command {
-	cmd := &cobra.Command{
-		Use:   "restore --seed HOST:PORT --dir DIR",
-		Short: "Load a backup, some of its slots or one hash tag into a cluster",
-		Long: "Check a backup and then load it. A damaged or incomplete backup is refused before anything changes. " +
-			"The restored slots answer UNAVAILABLE from before the first deletion until all data is loaded. " +
-			"With --tag, one transaction replaces the keys of that hash tag, and no command is refused.",
-		Example: "  slotkv restore --seed db1:6379 --dir /backups/monday --tag player:42 --replace",
-	}
-	options := addBackupFlags(cmd)
-	addTransferFlags(cmd, options)
-	cmd.Flags().BoolVar(&options.ReplacesKeys, "replace", false, "delete the keys of the restored slots or tag; without it, they must have none")
-	cmd.Flags().Var((*slotSetValue)(&options.Slots), "slots", "restore only these slots, for example 0-99,200")
-	tag := cmd.Flags().String("tag", "", "restore only the keys with this hash tag, or with the tag of this key")
-	cmd.Flags().BoolVar(&options.Reloads, "reload", false, "load the backup even if its previous restore has loaded all data but not reported success; deletes the writes since")
-	cmd.Flags().BoolVar(&options.IsMarkerOptional, "without-marker", false, "restore even if --dir is read-only or full, so that 'backup prune' cannot see the restore")
-	cmd.MarkFlagsMutuallyExclusive("slots", "tag")
-	cmd.MarkFlagsMutuallyExclusive("reload", "tag")
-	return bindClusterAction(cmd, func(cmd *cobra.Command, client *admin.Client, _ []string) error {
-		return runBackupAction(cmd, options, "restored", func() (backup.Summary, error) {
-			if !cmd.Flags().Changed("tag") {
-				return backup.Restore(cmd.Context(), client, *options)
-			} else if *tag == "" {
-				return backup.Summary{}, errors.New("--tag is empty, expected a hash tag")
-			}
-			return backup.RestoreTag(cmd.Context(), client, *tag, *options)
-		})
-	})
-}
-
 func addBackupFlags(cmd *cobra.Command) *backup.Options {
 	options := &backup.Options{}
 	addLocationFlags(cmd, options)
@@ -115,8 +84,8 @@ func addStallTimeoutFlag(cmd *cobra.Command, options *backup.Options) {
 	cmd.Flags().DurationVar(&options.StallTimeout, "stall-timeout", backup.DefaultStallTimeout, "how long to retry a node or an S3 server that fails")
 }
 
-// runBackupAction shows the progress of action and prints its summary.
-func runBackupAction(cmd *cobra.Command, options *backup.Options, verb string, action func() (backup.Summary, error)) error {
+// showBackupProgress sets options.OnProgress. The caller closes the display.
+func showBackupProgress(cmd *cobra.Command, options *backup.Options) *progressDisplay {
 	display := newProgressDisplay(cmd.ErrOrStderr())
 	options.OnProgress = func(progress backup.Progress) {
 		phase := "running"
@@ -125,7 +94,12 @@ func runBackupAction(cmd *cobra.Command, options *backup.Options, verb string, a
 		}
 		display.showTask(progress.Phase, phase, progress.Fraction, formatBytes(progress.RecordBytes))
 	}
-	isReported := false
+	return display
+}
+
+// runBackupAction shows the progress of action and prints its summary.
+func runBackupAction(cmd *cobra.Command, options *backup.Options, verb string, action func() (backup.Summary, error)) error {
+	display, isReported := showBackupProgress(cmd, options), false
 	options.ReportSuccess = func(summary backup.Summary) error {
 		isReported = true
 		display.close()
@@ -146,19 +120,30 @@ func printBackupSummary(cmd *cobra.Command, verb string, summary backup.Summary)
 		fmt.Fprintf(w, "%s:\t%d keys, %s\n", verb, summary.KeyCount, formatBytes(summary.RecordBytes))
 		if summary.Tag != "" {
 			fmt.Fprintf(w, "hash tag:\t%q\n", summary.Tag)
+		} else if summary.TagCount > 0 {
+			fmt.Fprintf(w, "hash tags:\t%d, of which %d had no keys\n", summary.TagCount, summary.EmptyTagCount)
 		}
-		fmt.Fprintf(w, "backup:\t%s, %d parts, %s\n", summary.Directory, summary.PartCount, formatBytes(summary.FileBytes))
-		if len(summary.Dependencies) > 0 {
-			fmt.Fprintf(w, "needs:\t%s\n", strings.Join(summary.Dependencies, " "))
+		if summary.IsArchive {
+			fmt.Fprintf(w, "archive:\t%s of cluster %s\ntime:\t%s\n", summary.Directory, summary.ClusterID, hlc.ConvertTime(summary.CutAt))
+		} else {
+			writeBackupOrigin(w, summary)
 		}
 		if summary.RelayReason != "" {
 			fmt.Fprintf(w, "relayed:\tdata passed through this command, because %s\n", summary.RelayReason)
 		}
-		if summary.CutAt.IsZero() {
-			fmt.Fprintf(w, "cut:\tnone, so the slots are from different moments: %s\n", cmp.Or(summary.NoCutReason, "the manifest names no cut"))
-		} else {
-			fmt.Fprintf(w, "cut:\t%s\n", hlc.ConvertTime(summary.CutAt))
-		}
-		fmt.Fprintf(w, "taken:\t%s to %s from cluster %s\n", summary.StartedAt.Format(time.RFC3339), summary.FinishedAt.Format(time.RFC3339), summary.ClusterID)
+		writeRestoreDetails(w, summary)
 	})
+}
+
+func writeBackupOrigin(w io.Writer, summary backup.Summary) {
+	fmt.Fprintf(w, "backup:\t%s, %d parts, %s\n", summary.Directory, summary.PartCount, formatBytes(summary.FileBytes))
+	if len(summary.Dependencies) > 0 {
+		fmt.Fprintf(w, "needs:\t%s\n", strings.Join(summary.Dependencies, " "))
+	}
+	fmt.Fprintf(w, "taken:\t%s to %s from cluster %s\n", summary.StartedAt.Format(time.RFC3339), summary.FinishedAt.Format(time.RFC3339), summary.ClusterID)
+	if summary.CutAt.IsZero() {
+		fmt.Fprintf(w, "cut:\tnone, so the slots are from different moments: %s\n", cmp.Or(summary.NoCutReason, "the manifest names no cut"))
+	} else {
+		fmt.Fprintf(w, "cut:\t%s\n", hlc.ConvertTime(summary.CutAt))
+	}
 }

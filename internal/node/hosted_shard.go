@@ -7,6 +7,7 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/migration/driver"
+	"github.com/slotkv/slotkv/internal/node/archiver"
 	"github.com/slotkv/slotkv/internal/node/controllerclient"
 	"github.com/slotkv/slotkv/internal/node/salvage"
 	"github.com/slotkv/slotkv/internal/node/snapshotservice"
@@ -23,6 +24,7 @@ type hostedShard struct {
 	*shard.Shard
 	driver     *driver.Driver
 	inspection snapshotservice.Service
+	archiver   *archiver.Archiver
 	warmer     *warmup.Service
 	salvager   *salvage.Salvager
 	// damage receives the one call of storage.Options.OnDamage.

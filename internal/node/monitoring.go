@@ -80,8 +80,12 @@ func isLagging(ctx context.Context, endpoint *transport.Endpoint, getStatus func
 func (m *nodeMonitor) CollectMetrics(_ context.Context, set *monitoring.MetricSet) {
 	set.AddServer(m.clients.GetStats(), m.host.memoryBytes)
 	set.AddCommands(m.clients.ListCommandStats())
-	if hosted := m.host.getShard(); hosted != nil {
-		set.AddShard(hosted)
+	set.AddValue("clock_offset_seconds", "How far this node's clock is at least ahead of its peers', or behind if negative.", m.host.clocks.getOffset().Seconds())
+	if hosted := m.host.current.Load(); hosted != nil {
+		set.AddShard(hosted.Shard)
+		if status, isArchiving := hosted.archiver.GetStatus(); isArchiving {
+			set.AddArchive(status)
+		}
 	}
 }
 

@@ -106,6 +106,7 @@ func Run(ctx context.Context, config Config) error {
 			PeerAddress: p.endpoint.GetAddress(), ClientAddress: config.Advertise, Machine: config.Machine, Zone: config.Zone,
 		}),
 	}
+	host.clocks.endpoint, host.clocks.view = p.endpoint, host.view
 	api.ForceRecovery.Handle(p.endpoint, host.forceRecovery)
 	actions := newActionLog(config.Advertise, host.controllers, config.Logger)
 	latencyMeter := &pacing.Meter{Objective: cmp.Or(config.LatencyObjective, pacing.DefaultObjective)}
@@ -139,6 +140,7 @@ func Run(ctx context.Context, config Config) error {
 	group.Go(func() error { return p.controllerList.SaveChanges(running) })
 	go maintainTimerSlack(running, config.Logger)
 	go releaseIdleMemory(running)
+	go host.clocks.measureOffsets(running)
 	go shrinkCacheForConnections(running, clients, host.getShard)
 	go reportStalledStore(running, clients, host.getShard)
 	go closeSlowStreams(running, clients, host.getShard, config.Logger)
@@ -165,7 +167,7 @@ func Run(ctx context.Context, config Config) error {
 			Host:            host,
 			Logger:          config.Logger,
 
-			DescribeProcess: p.describeProcess,
+			DescribeProcess: host.describeNode,
 		})
 		host.stopFetching()
 		clients.Close()

@@ -10,6 +10,7 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/migration/driver"
+	"github.com/slotkv/slotkv/internal/node/archiver"
 	"github.com/slotkv/slotkv/internal/node/controllerclient"
 	"github.com/slotkv/slotkv/internal/raft/replica"
 	"github.com/slotkv/slotkv/internal/redis/topology"
@@ -39,6 +40,7 @@ type shardHost struct {
 	view             *topology.View
 	controllers      *transport.Group
 	regulator        transfer.Regulator
+	clocks           clockMonitor
 	// current is nil on a spare.
 	current atomic.Pointer[hostedShard]
 	// leaderChangedAt is nil until the replica has reported a leader or a term.
@@ -120,6 +122,7 @@ func (h *shardHost) OpenShard(group string, assignment api.Assignment) (controll
 	}
 	hosted.inspection.Serve()
 	hosted.warmer = warmup.Start(hosted.Shard, h.endpoint, logger)
+	hosted.archiver = archiver.Start(archiver.Config{Shard: hosted.Shard, Driver: hosted.driver, Endpoint: h.endpoint, Logger: logger})
 	h.startRepair(hosted, group, logger)
 	h.current.Store(hosted)
 	return hosted, hosted.GetReplica(), nil
@@ -157,6 +160,7 @@ func (h *shardHost) closeShard() error {
 	hosted.driver.Interrupt()
 	err := hosted.Close()
 	h.closeStreams()
+	hosted.archiver.Close()
 	hosted.inspection.Close()
 	hosted.warmer.Close()
 	hosted.driver.Close()

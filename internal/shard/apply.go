@@ -27,6 +27,8 @@ func (m stateMachine) Apply(index uint64, entry []byte) (result any) {
 		m.setClosedPosition(LogPosition{index, timestamp})
 	}
 	switch kind {
+	case kindNone:
+		result = LogPosition{index, timestamp}
 	case kindEffects:
 		result = m.applyEffects(index, payload)
 	case kindOwnership:

@@ -39,8 +39,11 @@ func (s *Shard) GetClosedPosition() LogPosition {
 
 // AdvanceClosedPosition commits an entry without effects, so that the closed timestamp of an idle shard reaches the present.
 func (l *Leader) AdvanceClosedPosition(ctx context.Context) (LogPosition, error) {
-	_, err := l.ProposeAndWait(ctx, appendEntryHeader(nil, kindNone))
-	return l.shard.GetClosedPosition(), err
+	position, err := l.ProposeAndWait(ctx, appendEntryHeader(nil, kindNone))
+	if err != nil {
+		return LogPosition{}, err
+	}
+	return position.(LogPosition), nil
 }
 
 func (s *Shard) setClosedPosition(position LogPosition) {

@@ -25,6 +25,9 @@ const (
 type completedBackup struct {
 	directory          string
 	startedAt, endedAt time.Time
+	// toTime is set for an archive.
+	toTime *time.Time
+	isCut  bool
 }
 
 // backupOperator takes full and incremental backups during the faults, and finally restores one under further faults.
@@ -49,9 +52,11 @@ func init() {
 		start: func(s *schedule) {
 			operator = backupOperator{schedule: s, isRunning: true}
 			go operator.takeBackups()
+			go s.writeSequence()
 		},
 		stop:        func(s *schedule) { s.waitUntilTrue("the last backup ends", func() bool { return !operator.isRunning }) },
 		replaceData: func(*schedule) { operator.restoreRandomBackup() },
+		ownsKey:     isSequenceKey,
 		thresholds: map[string]map[string]string{
 			"node/archive":         {"minChunkBytes": "256", "packTargetBytes": "4 << 10", "partTargetBytes": "8 << 10"},
 			"node/snapshotservice": {"batchTargetBytes": "1 << 10"},
@@ -62,6 +67,9 @@ func init() {
 			{"a backup copies a slot that is being imported", "backup", wrongBackup, []edit{
 				{"operator/backup/create.go", "Intersect(info.Roles.Owned)", "Intersect(info.Roles.Owned.Union(info.Roles.Importing))"},
 				{"node/snapshotservice/write_job.go", "!p.roles.Owned.ContainsAll(request.Slots)", "false"},
+			}},
+			{"a backup pins each shard by itself", "backup", brokenCut, []edit{
+				{"operator/backup/create.go", "err := c.copyAtOneCut(ctx, &status); err != nil", "false"},
 			}},
 			{"a restore keeps the previous keys", "backup", partialRestore, []edit{
 				{"redis/keyspace/restore.go", "t.deleteSlotRecords(operationRestore)", ""},
@@ -94,10 +102,11 @@ func (b *backupOperator) takeBackup(ctx context.Context) error {
 		options.BaseDirectory = simulator.Choose(b.backups...).directory
 	}
 	b.Logf("%s starts with the base %q", options.Directory, options.BaseDirectory)
-	_, err := backup.Create(ctx, b.admin, options)
+	options.Concurrency = simulator.Choose(0, 1)
+	summary, err := backup.Create(ctx, b.admin, options)
 	b.Logf("%s has ended: %v", options.Directory, err)
 	if err == nil {
-		b.backups = append(b.backups, completedBackup{options.Directory, startedAt, time.Now()})
+		b.backups = append(b.backups, completedBackup{options.Directory, startedAt, time.Now(), nil, summary.NoCutReason == ""})
 	}
 	return err
 }
@@ -108,6 +117,10 @@ func (b *backupOperator) restoreRandomBackup() {
 	} else {
 		b.recordEvent(restoreEvent)
 	}
+	b.restoreUnderFaults(simulator.Choose(b.backups...))
+}
+
+func (b *backupOperator) restoreUnderFaults(chosen completedBackup) {
 	for _, id := range dataSlots {
 		if keys := slices.Sorted(maps.Keys(b.workload.coldValues[id])); keys != nil {
 			b.executeCommand(append([]string{"DEL"}, keys...)...)
@@ -119,25 +132,26 @@ func (b *backupOperator) restoreRandomBackup() {
 	}
 	b.isRunning = true
 	go b.watchRestore(b.workload.groups[0])
-	chosen := simulator.Choose(b.backups...)
-	go b.repeatRestore(chosen.directory)
+	go b.repeatRestore(chosen)
 	b.startFaults()
 	for deadline := time.Now().Add(faultPhaseDuration); b.isRunning && time.Now().Before(deadline); {
 		time.Sleep(10 * time.Millisecond)
 	}
 	b.stopFaults()
 	b.waitUntilTrue("the restore succeeds", func() bool { return !b.isRunning && !b.migrator.isRunning })
-	b.phase = wrongBackup + " of " + chosen.directory
+	b.phase = wrongBackup + " of the " + chosen.directory
 	b.checkRestoredData(chosen)
 }
 
 // repeatRestore does what the error message of an interrupted restore asks for.
-func (b *backupOperator) repeatRestore(directory string) {
+func (b *backupOperator) repeatRestore(chosen completedBackup) {
 	for b.isRunning {
 		// A restore is short, so it would otherwise end before the first fault.
 		time.Sleep(simulator.ChooseDuration(b.faultInterval/2, 2*b.faultInterval))
-		_, err := backup.Restore(context.Background(), b.admin, chooseBackupOptions(directory))
-		b.Logf("the restore of %s has ended: %v", directory, err)
+		options := chooseBackupOptions(chosen.directory)
+		options.ToTime = chosen.toTime
+		_, err := backup.Restore(context.Background(), b.admin, options)
+		b.Logf("the restore of %s to %v has ended: %v", chosen.directory, chosen.toTime, err)
 		b.isRunning = err != nil && !strings.Contains(err.Error(), "the previous restore of this backup is complete")
 	}
 }
@@ -181,9 +195,16 @@ func (b *backupOperator) checkRestoredData(restored completedBackup) {
 			}
 		}
 		read.reply = formatArray(replies)
-		if err := checkHistory(append(g.history, read)); err != nil {
+		// A write gets its timestamp before it commits, so a later read on a follower may still miss it.
+		history := slices.DeleteFunc(slices.Clone(g.history), func(o *operation) bool {
+			return restored.toTime != nil && o.isRead() && o.calledAt.After(restored.startedAt)
+		})
+		if err := checkHistory(append(history, read)); err != nil {
 			b.fail("group %s in slot %d: %v", g.name, g.slot, err)
 		}
+	}
+	if restored.isCut {
+		b.checkSequence()
 	}
 	b.checkShards(status, expectedKeys)
 }

@@ -19,7 +19,10 @@ type Section[V Value] struct{ name string }
 // backupPolicy says whether a section describes the data, and so belongs in a backup, or only this cluster.
 type backupPolicy bool
 
-const backedUp backupPolicy = true
+const (
+	backedUp    backupPolicy = true
+	clusterOnly backupPolicy = false
+)
 
 type sectionDefinition struct {
 	validate func(encoded []byte) error

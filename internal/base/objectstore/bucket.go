@@ -110,6 +110,11 @@ func (b bucket) Create(ctx context.Context) error {
 
 func (b bucket) List(ctx context.Context) ([]string, error) { return b.listNames(ctx, math.MaxInt) }
 
+func (b bucket) OpenSubdirectory(name string) Root {
+	b.prefix = path.Join(b.prefix, name)
+	return b
+}
+
 func (b bucket) Delete(ctx context.Context, name string) error {
 	// Google Cloud Storage answers 404 for a missing object, and Amazon S3 answers 204.
 	return ignoreAbsence(b.runWithRetries(ctx, name, func(ctx context.Context) error {

@@ -30,12 +30,38 @@ func (d directory) Create(context.Context) error {
 
 func (d directory) Put(ctx context.Context, name string, data []byte) error {
 	_, err := runUntilCanceled(ctx, func() ([]byte, error) {
-		if err := renameio.WriteFile(filepath.Join(string(d), name), data, 0o600, renameio.WithTempDir(string(d))); err != nil {
+		if err := d.createSubdirectory(filepath.Dir(name)); err != nil {
 			return nil, err
 		}
-		return nil, fsutil.SyncDirectory(string(d))
+		path := filepath.Join(string(d), name)
+		if err := renameio.WriteFile(path, data, 0o600, renameio.WithTempDir(filepath.Dir(path))); err != nil {
+			return nil, err
+		}
+		return nil, fsutil.SyncDirectory(filepath.Dir(path))
 	})
 	return err
+}
+
+// createSubdirectory fails if d itself is absent, as it is while its file system is not mounted.
+func (d directory) createSubdirectory(name string) error {
+	if name == filepath.Dir(name) {
+		return nil
+	}
+	if err := d.createSubdirectory(filepath.Dir(name)); err != nil {
+		return err
+	}
+	path := filepath.Join(string(d), name)
+	err := os.Mkdir(path, 0o700)
+	if errors.Is(err, fs.ErrExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return fsutil.SyncDirectory(filepath.Dir(path))
+}
+
+func (d directory) OpenSubdirectory(name string) Root {
+	return directory(filepath.Join(string(d), name))
 }
 
 func (d directory) Read(ctx context.Context, name string, offset, length int64) ([]byte, error) {
@@ -61,7 +87,11 @@ func (d directory) Read(ctx context.Context, name string, offset, length int64) 
 	})
 }
 
-func (d directory) List(context.Context) (names []string, _ error) {
+func (d directory) List(ctx context.Context) ([]string, error) {
+	return runUntilCanceled(ctx, d.listNames)
+}
+
+func (d directory) listNames() (names []string, _ error) {
 	entries, err := os.ReadDir(string(d))
 	for _, entry := range entries {
 		name := entry.Name()
@@ -75,7 +105,12 @@ func (d directory) List(context.Context) (names []string, _ error) {
 	return names, ignoreAbsence(err)
 }
 
-func (d directory) Delete(_ context.Context, name string) error {
+func (d directory) Delete(ctx context.Context, name string) error {
+	_, err := runUntilCanceled(ctx, func() (any, error) { return nil, d.deleteFile(name) })
+	return err
+}
+
+func (d directory) deleteFile(name string) error {
 	if err := ignoreAbsence(os.Remove(filepath.Join(string(d), name))); err != nil || syscall.Rmdir(string(d)) == nil {
 		return err
 	}
@@ -90,11 +125,11 @@ func ignoreAbsence(err error) error {
 }
 
 // runUntilCanceled abandons operation when ctx ends, because a network file system can block forever.
-func runUntilCanceled(ctx context.Context, operation func() ([]byte, error)) ([]byte, error) {
+func runUntilCanceled[Result any](ctx context.Context, operation func() (Result, error)) (none Result, _ error) {
 	if err := ctx.Err(); err != nil {
-		return nil, err
+		return none, err
 	}
-	var data []byte
+	var data Result
 	result := make(chan error, 1)
 	go func() {
 		var err error
@@ -105,6 +140,6 @@ func runUntilCanceled(ctx context.Context, operation func() ([]byte, error)) ([]
 	case err := <-result:
 		return data, err
 	case <-ctx.Done():
-		return nil, ctx.Err()
+		return none, ctx.Err()
 	}
 }

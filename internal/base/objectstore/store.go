@@ -17,7 +17,7 @@ const s3Scheme = "s3://"
 
 // Store is safe for concurrent use. A name is a relative path.
 type Store interface {
-	// Put returns once the object is durable. It is never visible in part.
+	// Put returns once the object is durable. It is never visible in part. It creates the directories of name, but not the location.
 	Put(ctx context.Context, name string, data []byte) error
 	// Read returns fewer than length bytes only at the end of the object. The error for a missing
 	// object wraps fs.ErrNotExist.
@@ -31,6 +31,8 @@ type Root interface {
 	Create(ctx context.Context) error
 	// List returns the names of its objects, and those of its subdirectories with a final slash.
 	List(ctx context.Context) ([]string, error)
+	// OpenSubdirectory returns the Root at a relative path, which need not exist. It shares the connections.
+	OpenSubdirectory(name string) Root
 	// Delete succeeds for a missing object too. A directory disappears with its last object.
 	Delete(ctx context.Context, name string) error
 }

@@ -72,11 +72,13 @@ type Driver struct {
 	lifetime context.Context
 	cancel   context.CancelFunc
 	// tasks counts the goroutines that Close waits for, because they may use the store.
-	tasks         sync.WaitGroup
-	retainedIndex atomic.Uint64
-	importLimiter *importLimiter
-	space         importSpace
-	inquiries     singleflight.Group
+	tasks                sync.WaitGroup
+	retainedIndex        atomic.Uint64
+	archiveState         atomic.Pointer[protocol.ArchiveState]
+	isArchiveLogReleased atomic.Bool
+	importLimiter        *importLimiter
+	space                importSpace
+	inquiries            singleflight.Group
 	// sweepSignal makes runStagingSweeps look at the staging directory until it is empty.
 	sweepSignal chan struct{}
 

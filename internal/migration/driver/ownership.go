@@ -115,7 +115,12 @@ func (d *Driver) StartLeading(leader *shard.Leader) {
 }
 
 // GetRetainedIndex implements shard.OwnershipMachine.
-func (d *Driver) GetRetainedIndex() uint64 { return d.retainedIndex.Load() }
+func (d *Driver) GetRetainedIndex() uint64 {
+	if d.isArchiveLogReleased.Load() {
+		return d.retainedIndex.Load()
+	}
+	return min(d.retainedIndex.Load(), d.GetArchiveState().GetRetainedIndex())
+}
 
 // notifyExport starts, wakes or stops the driver of epoch to match its record. d.mutex is held.
 func (d *Driver) notifyExport(epoch api.Epoch) {
@@ -143,6 +148,7 @@ func (d *Driver) publishOwner(status *api.Migration) {
 // publishState passes the state on to everything that reads it without d.mutex, which is held.
 func (d *Driver) publishState() {
 	d.retainedIndex.Store(d.state.GetRetainedIndex())
+	d.archiveState.Store(d.state.GetArchiveState())
 	d.importLimiter.setLimit(d.state.ImportLimit())
 	importing := d.state.GetImportingSlots()
 	d.publishCatalog()

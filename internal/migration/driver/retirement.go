@@ -19,6 +19,9 @@ func (d *Driver) IsRetired() bool {
 
 // RetireShard commits that the shard will never hold a slot again. It is refused while it holds one.
 func (d *Driver) RetireShard(ctx context.Context) error {
+	if err := d.checkArchived(); err != nil {
+		return err
+	}
 	ack, err := d.commitEntry(ctx, &protocol.Entry{Kind: protocol.KindRetire})
 	if err == nil && ack.Rejection != "" {
 		return transport.Errorf(api.CodeRefused, "%s", ack.Rejection)

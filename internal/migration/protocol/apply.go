@@ -39,7 +39,9 @@ var (
 
 // Apply applies the committed entry at index. Its effect depends on the replicated state only.
 func (s *State) Apply(index uint64, entry *Entry) Ack {
+	served := s.GetOwnedSlots()
 	err := s.applyEntry(index, entry)
+	s.updateArchiveState(index, entry, served)
 	s.trimHistory(entry.ClusterVersion)
 	ack := s.DescribeImport(entry.Epoch)
 	if err != nil {
@@ -77,6 +79,8 @@ func (s *State) applyEntry(index uint64, entry *Entry) error {
 		s.repairOwnership(entry)
 	case KindMergeCatalog:
 		s.mergeCatalog(entry)
+	case KindStartTimeline, KindAdvanceArchive:
+		return s.advanceArchive(index, entry)
 	case KindRetire:
 		return s.retireShard()
 	case KindBeginExport:

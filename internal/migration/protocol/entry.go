@@ -34,6 +34,9 @@ const (
 	KindRepairOwnership Kind = "repair_ownership"
 	// KindMergeCatalog needs clusterversion.Catalog.
 	KindMergeCatalog Kind = "merge_catalog"
+	// KindStartTimeline and KindAdvanceArchive need clusterversion.CommitTimestamps.
+	KindStartTimeline  Kind = "start_timeline"
+	KindAdvanceArchive Kind = "advance_archive"
 )
 
 // Entries of the source's log.
@@ -85,7 +88,7 @@ type Entry struct {
 	Digest Digest `json:"digest,omitzero"`
 	// Outcome: Handoff, Abort, Purge, Activate, Discard.
 	Outcome Outcome `json:"outcome,omitzero"`
-	// Shard: RepairOwnership. It is the shard whose log holds the entry.
+	// Shard: RepairOwnership, StartTimeline, AdvanceArchive. It is the shard whose log holds the entry.
 	Shard api.ShardID `json:"shard,omitzero"`
 	// Owners: RepairOwnership.
 	Owners []api.Ownership `json:"owners,omitzero"`
@@ -97,6 +100,8 @@ type Entry struct {
 	HandoffTimestamp hlc.Timestamp `json:"handoff_timestamp,omitzero"`
 	// Timestamp is the commit timestamp of the log entry, which the caller of Apply sets. It is 0 below clusterversion.CommitTimestamps.
 	Timestamp hlc.Timestamp `json:"-"`
+	// Archive: StartTimeline, AdvanceArchive.
+	Archive *api.ArchiveProgress `json:"archive,omitzero"`
 	// Limit: SetImportLimit.
 	Limit api.ImportLimit `json:"limit,omitzero"`
 	// Payload: ImportChunk, ImportChanges, Handoff, Activate. Only the Store interprets it.
@@ -141,6 +146,10 @@ func DecodeEntry(data []byte) (*Entry, error) {
 	case KindInitialize, KindActivate:
 		if entry.Slots == nil {
 			return nil, fmt.Errorf("%s entry has no slots", entry.Kind)
+		}
+	case KindStartTimeline, KindAdvanceArchive:
+		if entry.Archive == nil {
+			return nil, fmt.Errorf("%s entry has no progress", entry.Kind)
 		}
 	case KindSetImportLimit, KindRetire, KindRepairOwnership, KindMergeCatalog:
 	case KindAdvanceLog, KindHandoff, KindPurge, KindImportChunk, KindImportChanges:

@@ -17,19 +17,21 @@ import (
 // key, so the cost of an entry does not depend on the number of slots.
 const (
 	// keyPrefix carries FormatVersion.
-	keyPrefix      = "v1/"
-	ownedKey       = keyPrefix + "owned"
-	suspendedKey   = keyPrefix + "suspended"
-	epochsKey      = keyPrefix + "epochs"
-	importLimitKey = keyPrefix + "import_limit"
-	exportPrefix   = keyPrefix + "export"
-	changesPrefix  = keyPrefix + "export_changes"
-	importPrefix   = keyPrefix + "import"
-	progressPrefix = keyPrefix + "import_progress"
-	historyPrefix  = keyPrefix + "history"
-	forgottenKey   = keyPrefix + "forgotten_moves"
-	catalogKey     = keyPrefix + "catalog"
-	epochSeparator = "#"
+	keyPrefix           = "v1/"
+	ownedKey            = keyPrefix + "owned"
+	suspendedKey        = keyPrefix + "suspended"
+	epochsKey           = keyPrefix + "epochs"
+	importLimitKey      = keyPrefix + "import_limit"
+	exportPrefix        = keyPrefix + "export"
+	changesPrefix       = keyPrefix + "export_changes"
+	importPrefix        = keyPrefix + "import"
+	progressPrefix      = keyPrefix + "import_progress"
+	historyPrefix       = keyPrefix + "history"
+	forgottenKey        = keyPrefix + "forgotten_moves"
+	catalogKey          = keyPrefix + "catalog"
+	archiveKey          = keyPrefix + "archive"
+	archiveChangePrefix = keyPrefix + "archive_change"
+	epochSeparator      = "#"
 )
 
 var errMalformedRecord = errors.New("the value is malformed")
@@ -76,6 +78,12 @@ func (s *State) loadRecord(key string, value []byte) error {
 		return json.Unmarshal(value, &s.imports[epoch].Progress)
 	case name == catalogKey:
 		return json.Unmarshal(value, &s.catalog)
+	case name == archiveKey:
+		return json.Unmarshal(value, &s.archive.Progress)
+	case name == archiveChangePrefix:
+		change := &OwnershipChange{}
+		s.archive.Changes = append(s.archive.Changes, change)
+		return json.Unmarshal(value, change)
 	case name == forgottenKey:
 		return json.Unmarshal(value, &s.forgottenMoves)
 	case name == historyPrefix:

@@ -108,6 +108,7 @@ type State struct {
 	importLimit    api.ImportLimit
 	forgottenMoves ForgottenMoves
 	catalog        catalog.Catalog
+	archive        ArchiveState
 }
 
 // NewState returns the state of a shard with an empty log.

@@ -184,7 +184,7 @@ func TestRangeSelectionReadsFewChunksAndMissesNoKey(t *testing.T) {
 	backup := s.writeBackup("full", api.BackupBase{})
 	for first := 0; first < 2*recordCount; first += 194 {
 		ranges := []keyspace.KeyRange{{Lower: []byte(formatKey(first)), Upper: []byte(formatKey(first + 194))}}
-		records, err := s.readBackup(backup, Selection{Slots: testSlots, Ranges: ranges})
+		records, err := s.readBackup(backup, Selection{Slots: testSlots, Ranges: map[slot.ID][]keyspace.KeyRange{0: ranges, 1: ranges, 2: ranges, 3: ranges}})
 		require.NoError(t, err)
 		require.Less(t, len(records), recordCount/10)
 		for number := first; number < first+194; number++ {

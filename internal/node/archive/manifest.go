@@ -37,7 +37,8 @@ const (
 )
 
 var (
-	errNoManifest = errors.New("it has no " + manifestName)
+	// ErrNoManifest is wrapped by the error for an incomplete backup.
+	ErrNoManifest = errors.New("it has no " + manifestName)
 	// uniqueNamePattern matches the names of FormatNamePrefix. The files of 0.2.0 have only counters.
 	uniqueNamePattern = regexp.MustCompile(`^` + PartPrefix + `[A-Z2-7]{26,}-`)
 )
@@ -138,7 +139,7 @@ func IsFileName(name string) bool {
 func ReadManifest(ctx context.Context, store objectstore.Store, location string) (*Manifest, error) {
 	encoded, err := store.Read(ctx, manifestName, 0, objectstore.ToEnd)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("%s is not a complete backup: %w", location, errNoManifest)
+		return nil, fmt.Errorf("%s is not a complete backup: %w", location, ErrNoManifest)
 	} else if err != nil {
 		return nil, err
 	}

@@ -6,7 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
+	"sort"
 	"strings"
 
 	"github.com/klauspost/compress/s2"
@@ -30,7 +30,24 @@ const (
 type Selection struct {
 	Slots slot.Set
 	// Ranges, unless nil, lets a reader skip the chunks outside it. It may still deliver other records.
-	Ranges []keyspace.KeyRange
+	// The ranges of each slot are sorted and disjoint.
+	Ranges map[slot.ID][]keyspace.KeyRange
+}
+
+// findRange returns the first range of slot id that ends after key.
+func (s *Selection) findRange(id slot.ID, key []byte) (_ keyspace.KeyRange, isFound bool) {
+	ranges := s.Ranges[id]
+	index := sort.Search(len(ranges), func(i int) bool { return bytes.Compare(key, ranges[i].Upper) < 0 })
+	if index == len(ranges) {
+		return keyspace.KeyRange{}, s.Ranges == nil
+	}
+	return ranges[index], true
+}
+
+// HasKey reports whether Ranges is nil or contains key.
+func (s *Selection) HasKey(id slot.ID, key []byte) bool {
+	next, isFound := s.findRange(id, key)
+	return isFound && bytes.Compare(key, next.Lower) >= 0
 }
 
 func (s *Selection) hasSlot(id slot.ID) bool { return id == storage.ScriptSlot || s.Slots.Contains(id) }
@@ -69,9 +86,16 @@ func ReadPart(ctx context.Context, store objectstore.Store, part api.BackupPart,
 
 // CheckPart reads slots of part, and returns the totals of each.
 func CheckPart(ctx context.Context, store objectstore.Store, part api.BackupPart, slots slot.Set, onProgress func(recordBytes int)) (map[slot.ID]api.SlotTotals, error) {
+	return MeasureRecords(part.Name, onProgress, func(visit func(effects.Group) error) error {
+		return ReadPart(ctx, store, part, Selection{Slots: slots}, visit)
+	})
+}
+
+// MeasureRecords returns the totals of each slot whose ordered puts read visits. Errors name them as partName.
+func MeasureRecords(partName string, onProgress func(recordBytes int), read func(visit func(effects.Group) error) error) (map[slot.ID]api.SlotTotals, error) {
 	totals := map[slot.ID]api.SlotTotals{}
 	estimator := storage.NewTableSizeEstimator()
-	err := ReadPart(ctx, store, part, Selection{Slots: slots}, func(group effects.Group) error {
+	err := read(func(group effects.Group) error {
 		total := totals[group.Slot]
 		total.RecordBytes += int64(len(group.Effects))
 		for put := range group.Effects.IterateOperations() {
@@ -79,7 +103,7 @@ func CheckPart(ctx context.Context, store objectstore.Store, part api.BackupPart
 				total.KeyCount++
 			}
 			if err := estimator.AddRecord(group.Slot, put.Key, put.Value); err != nil {
-				return newDamageError(part.Name, err)
+				return newDamageError(partName, err)
 			}
 		}
 		totals[group.Slot] = total
@@ -135,10 +159,8 @@ func (x *index) visitChunks(ctx context.Context, store objectstore.Store, chunks
 func (x *index) selectChunks(selection Selection) (selected []chunk) {
 	for i, c := range x.Chunks {
 		isLastOfSlot := i+1 == len(x.Chunks) || x.Chunks[i+1].Slot != c.Slot
-		mayOverlap := func(r keyspace.KeyRange) bool {
-			return bytes.Compare(c.FirstKey, r.Upper) < 0 && (isLastOfSlot || bytes.Compare(x.Chunks[i+1].FirstKey, r.Lower) >= 0)
-		}
-		if selection.hasSlot(c.Slot) && (selection.Ranges == nil || slices.ContainsFunc(selection.Ranges, mayOverlap)) {
+		next, isFound := selection.findRange(c.Slot, c.FirstKey)
+		if selection.hasSlot(c.Slot) && isFound && (isLastOfSlot || bytes.Compare(x.Chunks[i+1].FirstKey, next.Lower) >= 0) {
 			selected = append(selected, c)
 		}
 	}

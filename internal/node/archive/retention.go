@@ -55,7 +55,7 @@ func ReadInventory(ctx context.Context, store objectstore.Store, location string
 	marker, markerErr := readOptional(ctx, store, expiredName)
 	baseIDs, baseErr := readOptional(ctx, store, baseIDsName)
 	manifest, err := ReadManifest(ctx, store, location)
-	if errors.Is(err, errNoManifest) {
+	if errors.Is(err, ErrNoManifest) {
 		err = nil
 	}
 	if err := errors.Join(idErr, markerErr, baseErr, err); err != nil || id == "" && marker == nil && manifest == nil {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/slotkv/slotkv/internal/raft/core"
 	"github.com/slotkv/slotkv/internal/raft/replica"
+	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/server"
 	"github.com/slotkv/slotkv/internal/server/statistics"
 	"github.com/slotkv/slotkv/internal/shard"
@@ -74,6 +75,16 @@ func (s *MetricSet) AddShard(hosted *shard.Shard) {
 	}
 	s.addReplica(hosted.GetReplica().GetStatus(), leader != nil, label)
 	s.addStore(hosted.Store().GetStats(), label)
+}
+
+// AddArchive adds the metrics of a leader whose shard has an archive target.
+func (s *MetricSet) AddArchive(status api.ArchiveStatus) {
+	label := []string{"shard", fmt.Sprint(status.Shard)}
+	s.addGauge("archive_lag_seconds", "The age of the last commit timestamp that the archive has.", status.LagSeconds, label...)
+	s.addGauge("archive_backlog_bytes", "The size of the log that the archive lacks.", float64(status.BacklogBytes), label...)
+	s.addGauge("archive_unprotected_slots", "Slots that cannot be restored until a base is complete.", float64(status.UnprotectedSlotCount), label...)
+	s.addGauge("archive_failing_tasks", "How many of archiving, writing a base and pruning have failed last.", float64(len(status.Errors)), label...)
+	s.addCounter("archive_gaps_total", "Gaps in the shard's archived log since the start of archiving.", float64(status.GapCount), label...)
 }
 
 func (s *MetricSet) addReplica(status replica.Status, isLeader bool, label []string) {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/objectstore"
 	"github.com/slotkv/slotkv/internal/node/archive"
+	"github.com/slotkv/slotkv/internal/node/changelog"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 )
@@ -52,7 +53,11 @@ func openLocation(ctx context.Context, location api.BackupLocation) (objectstore
 	if err != nil {
 		return nil, err
 	}
-	id, err := store.Read(ctx, archive.IDName, 0, int64(len(location.ID))+1)
+	idName := archive.IDName
+	if location.IsArchive {
+		idName = changelog.IDName
+	}
+	id, err := store.Read(ctx, idName, 0, int64(len(location.ID))+1)
 	if err == nil && (location.ID == "" || string(id) != location.ID) {
 		err = fmt.Errorf("%s holds another backup", location.Path)
 	}
@@ -102,19 +107,23 @@ func (s *Service) runJob(ctx context.Context, j *job, request api.BackupJobReque
 	if request.Location != nil {
 		if store, err = openLocation(ctx, *request.Location); err != nil {
 			return err
+		} else if request.Location.IsArchive {
+			store = reportingStore{store, j}
 		}
 	}
 	switch {
+	case request.Tags != nil && request.Location != nil:
+		return collectTags(ctx, j, store, *request.Tags)
 	case request.Write != nil:
 		return s.writeBackup(ctx, j, store, *request.Write)
 	case request.Load != nil:
 		return s.loadBackup(ctx, j, store, *request.Load)
 	case request.Check != nil:
-		totals, err := archive.CheckPart(ctx, store, request.Check.Part, request.Check.Slots, j.addProgress)
+		totals, err := changelog.CheckPart(ctx, store, request.Check.Part, request.Check.Slots, j.addProgress)
 		j.updateStatus(func(status *api.BackupJobStatus) { status.Totals = totals })
 		return err
 	}
-	return errors.New("the job has none of write, check and load")
+	return errors.New("the job has none of write, check, load and tags")
 }
 
 func (s *Service) servePollJob(ctx context.Context, poll api.BackupJobPoll) (status api.BackupJobStatus, _ error) {

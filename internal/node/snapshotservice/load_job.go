@@ -8,6 +8,7 @@ import (
 	"github.com/slotkv/slotkv/internal/base/clock"
 	"github.com/slotkv/slotkv/internal/base/objectstore"
 	"github.com/slotkv/slotkv/internal/node/archive"
+	"github.com/slotkv/slotkv/internal/node/changelog"
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/rpc/transfer"
@@ -43,7 +44,7 @@ func (s *Service) loadBackup(ctx context.Context, j *job, store objectstore.Stor
 		return l.loadScripts(store)
 	}
 	builder := newBatchBuilder(request.Slots.Intersect(request.Part.Slots), l.commitBatches)
-	err := archive.ReadPart(ctx, store, request.Part, archive.Selection{Slots: request.Slots}, func(group effects.Group) (err error) {
+	err := changelog.ReadPart(ctx, store, request.Part, archive.Selection{Slots: request.Slots}, func(group effects.Group) (err error) {
 		for put := range group.Effects.IterateOperations() {
 			if err == nil && request.Slots.Contains(put.Slot) {
 				err = builder.addPut(put)
@@ -120,7 +121,7 @@ func (l *loader) checkFence() error {
 // migration of those carries all the scripts.
 func (l *loader) loadScripts(store objectstore.Store) error {
 	owned := l.request.Slots
-	err := archive.ReadPart(l.ctx, store, l.request.Part, archive.Selection{}, func(group effects.Group) error {
+	err := changelog.ReadPart(l.ctx, store, l.request.Part, archive.Selection{}, func(group effects.Group) error {
 		leader, err := l.waitToWrite(len(group.Effects))
 		if err != nil {
 			return err

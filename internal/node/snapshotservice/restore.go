@@ -53,6 +53,7 @@ func (s *Service) executeOnSlots(requests []shard.Request) (response api.Restore
 			response.Committed.Add(requests[i].Slot)
 		}
 	}
+	response.Timestamp = s.shard.GetClock().AllocateTimestamp()
 	return response
 }
 
@@ -62,6 +63,7 @@ func (s *Service) serveRestoreStep(_ context.Context, request api.RestoreStepReq
 	} else if request.RestoreID == 0 {
 		return api.RestoreResponse{Refusal: errNoRestoreID.Error()}, nil
 	}
+	s.shard.GetClock().ObserveRemote(request.Timestamp)
 	if request.Step == api.RestoreStepInspect {
 		return s.inspectSlots(request), nil
 	}
@@ -136,12 +138,13 @@ func (s *Service) inspectSlots(request api.RestoreStepRequest) api.RestoreRespon
 		leaseID = rand.Uint64() | 1
 	}
 	inspection, restoreIDs := api.RestoreInspection{SlotsByRestoreID: map[uint64]slot.Set{}}, map[slot.ID]uint64{}
+	keyCounts := map[slot.ID]int64{}
 	run := func(c *command.Context) error {
 		id := c.Txn.GetSlot()
 		if tagKey != nil {
 			restoreIDs[id] = c.GetTagRestoreID(tagKey)
 		} else {
-			restoreIDs[id] = c.GetRestoreID()
+			restoreIDs[id], keyCounts[id] = c.GetRestoreID(), c.CountKeys()
 			inspectSlot(c, request.RestoreID, &inspection)
 		}
 		if request.AcquiresLease {
@@ -155,6 +158,9 @@ func (s *Service) inspectSlots(request api.RestoreStepRequest) api.RestoreRespon
 		requests = append(requests, shard.Request{Slot: id, Key: tagKey, IsWrite: request.AcquiresLease, FreesSpace: true, AccessesWholeSlot: tagKey == nil, Run: run})
 	}
 	response := s.executeOnSlots(requests)
+	for id := range response.Committed.All() {
+		inspection.KeyCount += keyCounts[id]
+	}
 	for id, restoreID := range restoreIDs {
 		if restoreID != 0 {
 			inspection.SlotsByRestoreID[restoreID] = slot.NewSet(id).Union(inspection.SlotsByRestoreID[restoreID])
@@ -216,6 +222,7 @@ func (s *Service) serveRestoreTag(_ context.Context, request api.RestoreTagReque
 	}
 	maxDeletedKeys := min(maxDeletedTagKeys, (s.MemoryBudgetBytes-estimateTagMemory(len(request.Puts), recordCount))/memoryBytesPerRecord)
 	key := []byte(unquoted)
+	s.shard.GetClock().ObserveRemote(request.Timestamp)
 	return s.executeOnSlots([]shard.Request{{Slot: slot.HashKey(key), Key: key, IsWrite: true, Run: func(c *command.Context) error {
 		if err := s.checkLease(c, request.LeaseID); err != nil {
 			return err

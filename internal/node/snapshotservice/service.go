@@ -75,6 +75,7 @@ func (s *Service) Serve() {
 		api.ReclaimRestoreSpace.Handle(s.endpoint, s.serveReclaimSpace),
 		api.RunRestoreStep.Handle(s.endpoint, s.serveRestoreStep),
 		api.RestoreTag.Handle(s.endpoint, s.serveRestoreTag),
+		api.DigestTag.Handle(s.endpoint, s.serveDigestTag),
 		api.ProbeBackup.Handle(s.endpoint, serveProbe),
 		api.StartBackupJob.Handle(s.endpoint, s.serveStartJob),
 		api.PollBackupJob.Handle(s.endpoint, s.servePollJob),

@@ -3,12 +3,11 @@ package backup
 import (
 	"context"
 	"maps"
-	"slices"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
-	"github.com/slotkv/slotkv/internal/node/archive"
+	"github.com/slotkv/slotkv/internal/node/changelog"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 )
 
@@ -27,37 +26,42 @@ func Check(ctx context.Context, options Options) (Summary, error) {
 
 func (s *session) checkLocally(ctx context.Context, part Part, slots slot.Set, onProgress func(int)) (map[slot.ID]api.SlotTotals, error) {
 	defer s.localTurns.acquire()()
-	return archive.CheckPart(ctx, s.store, part, slots, onProgress)
+	return changelog.CheckPart(ctx, s.store, part, slots, onProgress)
 }
 
-// checkPart has the shard that will load part read it. This process decides if no replica succeeds.
-func (r *restorer) checkPart(ctx context.Context, part Part, slots slot.Set, onProgress func(int)) (map[slot.ID]api.SlotTotals, error) {
+// checkPart has the shard that will load part read it.
+func (r *restorer) checkPart(ctx context.Context, part Part, slots slot.Set, onProgress func(int)) (totals map[slot.ID]api.SlotTotals, err error) {
+	checkLocally := func() (err error) {
+		totals, err = r.checkLocally(ctx, part, slots, onProgress)
+		return err
+	}
+	err = r.readOnShard(ctx, slots, func(address string, location *api.BackupLocation) error {
+		totals = map[slot.ID]api.SlotTotals{}
+		request := api.BackupJobRequest{Location: location, Check: &api.ReadBackupRequest{Part: part, Slots: slots}}
+		return r.runJob(ctx, address, request, func(status api.BackupJobStatus) {
+			maps.Copy(totals, status.Totals)
+			onProgress(int(status.RecordBytes))
+		})
+	}, checkLocally)
+	return totals, err
+}
+
+// readOnShard calls readOnNode for the replicas of the first owner of slots until one succeeds. readLocally decides if none does.
+func (r *restorer) readOnShard(
+	ctx context.Context, slots slot.Set, readOnNode func(address string, location *api.BackupLocation) error, readLocally func() error,
+) error {
 	owner := r.findFirstOwner(slots)
 	defer r.acquireShard(owner.ID)()
 	for _, replica := range r.listCheckingReplicas(owner) {
 		location, err := r.probeNode(ctx, replica.ClientAddress)
-		if err != nil {
-			r.failedReplicas.Store(replica.ClientAddress, true)
-			continue
-		} else if location == nil {
+		if err == nil && location == nil {
 			break
+		} else if err == nil && readOnNode(replica.ClientAddress, location) == nil {
+			return nil
 		}
-		totals := map[slot.ID]api.SlotTotals{}
-		request := api.BackupJobRequest{Location: location, Check: &api.ReadBackupRequest{Part: part, Slots: slots}}
-		if r.runJob(ctx, replica.ClientAddress, request, func(status api.BackupJobStatus) {
-			maps.Copy(totals, status.Totals)
-			onProgress(int(status.RecordBytes))
-		}) != nil {
-			r.failedReplicas.Store(replica.ClientAddress, true)
-			continue
-		}
-		hasEstimate := func(total api.SlotTotals) bool { return total.StoredBytes > 0 }
-		if len(totals) > 0 && !slices.ContainsFunc(slices.Collect(maps.Values(totals)), hasEstimate) {
-			break // The replica runs a release before 0.4.0.
-		}
-		return totals, nil
+		r.failedReplicas.Store(replica.ClientAddress, true)
 	}
-	return r.checkLocally(ctx, part, slots, onProgress)
+	return readLocally()
 }
 
 // listCheckingReplicas puts the replicas that have failed last, because a silent one costs a timeout for each part.
@@ -90,7 +94,9 @@ func (s *session) visitParts(ctx context.Context, phase string, slots slot.Set, 
 		s.limitConcurrency(group)
 		for _, part := range s.manifest.Parts {
 			selected := part.Slots.Intersect(slots)
-			if isScripts {
+			if isScripts && part.Replay != nil {
+				selected = part.Replay.Slots.Intersect(slots)
+			} else if isScripts {
 				selected = slotsByShard[part.Shard].Intersect(slots)
 			}
 			if part.Slots.IsEmpty() == isScripts && (!selected.IsEmpty() || slots == slot.NewFullSet()) {

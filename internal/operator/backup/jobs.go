@@ -12,6 +12,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/slotkv/slotkv/internal/node/archive"
+	"github.com/slotkv/slotkv/internal/node/changelog"
 	"github.com/slotkv/slotkv/internal/operator/admin"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
@@ -43,7 +44,7 @@ func callNode[Request, Response any](
 
 // probeNode returns the location if the node at address can reach the backup, and nil if its jobs must be relayed.
 func (s *session) probeNode(ctx context.Context, address string) (*api.BackupLocation, error) {
-	location := &api.BackupLocation{Location: s.location, ID: s.manifest.ID}
+	location := &api.BackupLocation{Location: s.location, ID: s.manifest.ID, IsArchive: s.isArchive()}
 	reason := "--relay is set"
 	if location.ID == "" {
 		reason = "the backup has format version 1"
@@ -73,7 +74,17 @@ func (s *session) awaitTurn(ctx context.Context, address string) (location *api.
 }
 
 // runJob runs a job on the node at address, and passes each status to observe.
-func (s *session) runJob(ctx context.Context, address string, request api.BackupJobRequest, observe func(api.BackupJobStatus)) (err error) {
+func (s *session) runJob(ctx context.Context, address string, request api.BackupJobRequest, observe func(api.BackupJobStatus)) error {
+	return s.runJobWith(ctx, address, request, observe, func(ctx context.Context, operation api.ObjectOperation, data []byte) (*api.ObjectResult, error) {
+		return s.relayOperation(ctx, operation, data, request.Write != nil)
+	})
+}
+
+// runJobWith is runJob with another handler for the job's operations.
+func (s *session) runJobWith(
+	ctx context.Context, address string, request api.BackupJobRequest, observe func(api.BackupJobStatus),
+	handleOperation func(context.Context, api.ObjectOperation, []byte) (*api.ObjectResult, error),
+) (err error) {
 	var poll api.BackupJobPoll
 	if poll.JobID, err = callNode(ctx, s.client, address, api.StartBackupJob, request); err != nil {
 		return err
@@ -99,11 +110,11 @@ func (s *session) runJob(ctx context.Context, address string, request api.Backup
 		case status.IsDone:
 			return nil
 		case status.Operation != nil:
-			if poll.Result, err = s.relayOperation(ctx, *status.Operation, status.PutData, request.Write != nil); err != nil {
+			if poll.Result, err = handleOperation(ctx, *status.Operation, status.PutData); err != nil {
 				return err
 			}
 		}
-		if status.RecordBytes > 0 || len(status.Parts) > 0 || status.Operation != nil {
+		if status.RecordBytes > 0 || status.ReadBytes > 0 || len(status.Parts) > 0 || status.Operation != nil {
 			progressAt = time.Now()
 		}
 	}
@@ -116,8 +127,12 @@ func (s *session) relayOperation(ctx context.Context, operation api.ObjectOperat
 	name := path.Base(operation.Name)
 	sibling := path.Base(path.Dir(operation.Name))
 	isOwn, isSibling := operation.Name == name, archive.IsFileName(sibling) && operation.Name == archive.GetSiblingPath(sibling, name)
+	isData := strings.HasPrefix(name, archive.PartPrefix) && (isOwn || isSibling)
+	if s.isArchive() {
+		isData = changelog.IsDataName(operation.Name)
+	}
 	switch {
-	case !strings.HasPrefix(name, archive.PartPrefix) || !isOwn && !isSibling || operation.IsPut && (!isOwn || !mayPut) || !operation.IsPut && (operation.Offset < 0 || operation.Length <= 0):
+	case !isData || operation.IsPut && (!isOwn || !mayPut) || !operation.IsPut && (operation.Offset < 0 || operation.Length <= 0):
 		return nil, fmt.Errorf("a node has requested the invalid file operation %+v", operation)
 	case operation.IsPut && xxh3.Hash(data) != operation.Checksum:
 		return nil, nodeError{fmt.Errorf("file %s has arrived with a wrong checksum", name)}

@@ -33,6 +33,12 @@ type Options struct {
 	TrustsBase bool
 	// Slots selects what Restore loads. The empty set means all.
 	Slots slot.Set
+	// ToTime, unless nil, makes Directory an archive, and selects the time that a restore loads.
+	ToTime *time.Time
+	// IsDryRun makes a restore report what it would change.
+	IsDryRun bool
+	// ResumedID, unless 0, is the ID of a failed RestoreTags, whose finished tags are not restored again.
+	ResumedID uint64
 	// IsRelayed passes all data through this process, even if the nodes could reach Directory.
 	IsRelayed bool
 	// Concurrency, unless 0, limits the shards that are read, or the parts that are checked or restored, at once.

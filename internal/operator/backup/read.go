@@ -5,6 +5,7 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/node/archive"
+	"github.com/slotkv/slotkv/internal/node/changelog"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/storage/effects"
 )
@@ -22,7 +23,7 @@ func ReadParts(ctx context.Context, options Options, process func(part Part, rea
 	}
 	return s.visitParts(ctx, "reading", slot.NewFullSet(), func(ctx context.Context, part Part, slots slot.Set, onProgress func(int)) error {
 		return process(part, func(visit func(effects.Group) error) error {
-			return archive.ReadPart(ctx, s.store, part, archive.Selection{Slots: slots}, func(group effects.Group) error {
+			return changelog.ReadPart(ctx, s.store, part, archive.Selection{Slots: slots}, func(group effects.Group) error {
 				onProgress(len(group.Effects))
 				return visit(group)
 			})

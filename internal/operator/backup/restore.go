@@ -36,6 +36,10 @@ func Restore(ctx context.Context, client *admin.Client, options Options) (Summar
 	if err != nil {
 		return Summary{}, err
 	}
+	defer r.releaseTime(ctx)
+	if err := r.reserveTime(ctx); err != nil {
+		return Summary{}, err
+	}
 	selected, err := r.checkSelection(ctx)
 	if err != nil {
 		return Summary{}, err
@@ -45,6 +49,11 @@ func Restore(ctx context.Context, client *admin.Client, options Options) (Summar
 		return Summary{}, err
 	}
 	r.inspectedIDs = inspection.SlotsByRestoreID
+	if r.IsDryRun {
+		summary := r.summarize()
+		summary.KeyCount, summary.RecordBytes, summary.PresentKeyCount = selected.KeyCount, selected.RecordBytes, inspection.KeyCount
+		return summary, r.checkDiskSpace(ctx)
+	}
 	// After an interrupted release, loading again would delete the writes to the released slots.
 	if inspection.Loaded != r.Slots || r.Reloads {
 		err := r.checkEmpty(inspection)
@@ -53,7 +62,7 @@ func Restore(ctx context.Context, client *admin.Client, options Options) (Summar
 			err = r.checkDiskSpace(ctx)
 		}
 		if err == nil {
-			err = r.loadSlots(ctx)
+			err = r.loadSlots(ctx, inspection.Fenced.IsEmpty())
 		}
 		if err != nil {
 			return Summary{}, err
@@ -67,9 +76,10 @@ func Restore(ctx context.Context, client *admin.Client, options Options) (Summar
 	if _, err := r.runStep(ctx, api.RestoreStepRelease); err != nil {
 		return Summary{}, fmt.Errorf("all data is loaded, but some slots may still refuse commands; repeat the restore, without --reload: %w", err)
 	}
+	r.needsRepetition = false
 	r.releaseBackup(ctx)
 	summary := r.summarize()
-	summary.KeyCount, summary.RecordBytes = selected.KeyCount, selected.RecordBytes
+	summary.KeyCount, summary.RecordBytes, summary.UndoTime = selected.KeyCount, selected.RecordBytes, r.undoTime
 	return summary, r.confirmRestore(ctx, summary)
 }
 
@@ -111,6 +121,9 @@ func newRestoreID(manifest *archive.Manifest, slots slot.Set) uint64 {
 	hasher := xxh3.New()
 	for _, part := range manifest.Parts {
 		_, _ = hasher.WriteString(part.SHA256) // A hash never fails.
+	}
+	if manifest.Parts[0].Replay != nil {
+		_, _ = fmt.Fprint(hasher, manifest.ID, manifest.CutAt.UnixMicro())
 	}
 	_, _ = hasher.WriteString(slot.NewFullSet().Subtract(slots).String())
 	return hasher.Sum64()<<32 | uint64(rand.Uint32()) | 1
@@ -165,6 +178,9 @@ func (r *restorer) getMarkerName() string {
 // reserveBackup keeps Prune from deleting the backup. No failure removes the marker, because an earlier or a
 // concurrent attempt, which shares it, may have deleted keys.
 func (r *restorer) reserveBackup(ctx context.Context) error {
+	if r.isArchive() {
+		return nil
+	}
 	putContext, cancel := context.WithTimeout(ctx, markerTimeout)
 	defer cancel()
 	err := r.store.Put(putContext, r.getMarkerName(), nil) // Like the marker of Prune, it needs no block of a full disk.
@@ -187,8 +203,8 @@ func (r *restorer) startCleanup(ctx context.Context) (context.Context, context.C
 	return context.WithTimeout(context.WithoutCancel(ctx), cancelTimeout)
 }
 
-// loadSlots fences every slot, and only then deletes and writes data.
-func (r *restorer) loadSlots(ctx context.Context) error {
+// loadSlots fences every slot, and only then deletes and writes data. Only a restore of intact slots can be undone.
+func (r *restorer) loadSlots(ctx context.Context, areIntact bool) error {
 	if err := r.reserveBackup(ctx); err != nil {
 		return fmt.Errorf("no key was deleted: %w", err)
 	}
@@ -204,6 +220,10 @@ func (r *restorer) loadSlots(ctx context.Context) error {
 		}
 		return fmt.Errorf("no key was deleted: %w", err)
 	}
+	if areIntact {
+		r.undoTime = r.chooseUndoTime()
+	}
+	r.needsRepetition = true
 	_, err = r.runStep(ctx, api.RestoreStepClear)
 	if err == nil {
 		err = r.reclaimDiskSpace(ctx)
@@ -212,7 +232,7 @@ func (r *restorer) loadSlots(ctx context.Context) error {
 		err = r.visitParts(ctx, "restoring", r.Slots, r.loadPart)
 	}
 	if err != nil {
-		return fmt.Errorf("the slots are partly restored and refuse commands; repeat the restore with --replace: %w", err)
+		return fmt.Errorf("the slots are partly restored and refuse commands; repeat the restore with --replace%s: %w", describeUndo(r.undoTime), err)
 	}
 	return nil
 }

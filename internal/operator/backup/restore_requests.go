@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/clock"
+	"github.com/slotkv/slotkv/internal/base/hlc"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/operator/admin"
 	"github.com/slotkv/slotkv/internal/rpc/api"
@@ -39,8 +40,15 @@ type restorer struct {
 	// slotBytes holds the estimated stored size of each selected slot.
 	slotBytes [slot.Count]int64
 	status    atomic.Pointer[api.ClusterStatus]
-	// shardTurns holds a semaphore for each shard ID.
-	shardTurns sync.Map
+	// shardTurns and tagTurns hold a semaphore for each shard ID.
+	shardTurns, tagTurns sync.Map
+	// clock orders the commits of each step after those of the earlier ones, on all shards.
+	clock hlc.Clock
+	// reservation is the file of reserveTime, or empty.
+	reservation string
+	undoTime    time.Time
+	// needsRepetition is set from the first change until the last.
+	needsRepetition bool
 }
 
 // findFirstOwner returns the first shard that has some of slots, or the zero value.
@@ -76,9 +84,11 @@ func (r *restorer) runStep(ctx context.Context, step api.RestoreStep) (inspectio
 	err = r.sendToOwners(ctx, r.Slots, func(shard api.ShardStatus, pending slot.Set) (api.RestoreResponse, error) {
 		first, _ := pending.FindNext(0)
 		response, err := r.sendStep(ctx, shard, api.RestoreStepRequest{
-			Shard: shard.ID, RestoreID: r.restoreID, Step: step, ReplacesKeys: r.ReplacesKeys,
+			Shard: shard.ID, RestoreID: r.restoreID, Step: step, ReplacesKeys: r.ReplacesKeys, Timestamp: r.clock.GetLatest(),
 			Slots: pending.Intersect(slot.NewRangeSet(first, min(first+maxSlotsPerStep, slot.Count)-1)),
 		})
+		r.clock.ObserveTimestamp(response.Timestamp)
+		inspection.KeyCount += response.Inspection.KeyCount
 		inspection.WithKeys = inspection.WithKeys.Union(response.Inspection.WithKeys.Intersect(response.Committed))
 		inspection.Fenced = inspection.Fenced.Union(response.Inspection.Fenced.Intersect(response.Committed))
 		inspection.Loaded = inspection.Loaded.Union(response.Inspection.Loaded.Intersect(response.Committed))

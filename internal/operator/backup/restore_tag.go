@@ -2,7 +2,6 @@ package backup
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -13,15 +12,12 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
-	"github.com/slotkv/slotkv/internal/node/archive"
+	"github.com/slotkv/slotkv/internal/node/changelog"
 	"github.com/slotkv/slotkv/internal/operator/admin"
 	"github.com/slotkv/slotkv/internal/redis/keyspace"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/storage/effects"
 )
-
-// maxTagBytes keeps the restore of a tag within one command and one log entry.
-const maxTagBytes = 32 << 20
 
 var tagListPattern = regexp.MustCompile(`(?s)^[^{]*\{[^}]+\}.*\{[^}]+\}`)
 
@@ -29,7 +25,9 @@ var tagListPattern = regexp.MustCompile(`(?s)^[^{]*\{[^}]+\}.*\{[^}]+\}`)
 // tag itself or any key that has it.
 func RestoreTag(ctx context.Context, client *admin.Client, tag string, options Options) (Summary, error) {
 	if tagListPattern.MatchString(tag) {
-		return Summary{}, fmt.Errorf("--tag %q has several hash tags, expected one; run one restore for each", tag)
+		return Summary{}, fmt.Errorf("--tag %q has several hash tags, expected one; list them in a --tags-file", tag)
+	} else if options.ToTime != nil || options.IsDryRun || options.ResumedID != 0 {
+		return RestoreTags(ctx, client, [][]byte{[]byte(tag)}, options)
 	}
 	r, err := newRestorer(ctx, client, options)
 	if err != nil {
@@ -88,19 +86,12 @@ func (r *restorer) writeTag(ctx context.Context, request api.RestoreTagRequest) 
 
 func (s *session) readTag(ctx context.Context, tag string, slots slot.Set) (puts effects.Effects, keyCount int, err error) {
 	part := s.manifest.Parts[slices.IndexFunc(s.manifest.Parts, func(part Part) bool { return part.Slots.Overlaps(slots) })]
-	puts, keyCount, err = keyspace.CollectTag([]byte(tag), maxTagBytes, func(ranges []keyspace.KeyRange, visit func(effects.Operation) error) error {
-		return archive.ReadPart(ctx, s.store, part, archive.Selection{Slots: slots, Ranges: ranges}, func(group effects.Group) error {
-			for put := range group.Effects.IterateOperations() {
-				if err := visit(put); err != nil {
-					return err
-				}
-			}
-			return nil
-		})
+	err = changelog.CollectTags(ctx, s.store, part, [][]byte{[]byte(tag)}, func(_ int, collected effects.Effects) error {
+		digests, err := keyspace.DigestKeys(collected)
+		puts, keyCount = collected, len(digests)
+		return err
 	})
-	if errors.Is(err, keyspace.ErrTagTooLarge) {
-		err = fmt.Errorf("%w of %d MiB; restore its whole slot with --slots %s", err, maxTagBytes>>20, slots)
-	} else if err == nil && keyCount == 0 {
+	if err == nil && keyCount == 0 {
 		err = fmt.Errorf("the backup has no key with hash tag %q", slot.FindHashTag([]byte(tag)))
 	}
 	return puts, keyCount, err

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"sync"
@@ -14,6 +15,7 @@ import (
 	"github.com/slotkv/slotkv/internal/base/clock"
 	"github.com/slotkv/slotkv/internal/base/objectstore"
 	"github.com/slotkv/slotkv/internal/node/archive"
+	"github.com/slotkv/slotkv/internal/node/changelog"
 	"github.com/slotkv/slotkv/internal/operator/admin"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 )
@@ -36,6 +38,16 @@ type Summary struct {
 	Dependencies []string `json:"dependencies,omitempty"`
 	// Tag is the hash tag that RestoreTag has restored.
 	Tag string `json:"tag,omitempty"`
+	// TagCount counts the tags of RestoreTags, and EmptyTagCount those of them that had no keys.
+	TagCount      int `json:"tag_count,omitempty"`
+	EmptyTagCount int `json:"empty_tag_count,omitempty"`
+	// IsArchive marks a restore to the time CutAt. A restore to UndoTime, if that is set, reverts it.
+	IsArchive bool      `json:"is_archive,omitempty"`
+	UndoTime  time.Time `json:"undo_time,omitzero"`
+	// A dry run of slots sets PresentKeyCount, and one of tags TagChanges.
+	IsDryRun        bool        `json:"is_dry_run,omitempty"`
+	PresentKeyCount int64       `json:"present_key_count,omitempty"`
+	TagChanges      []TagChange `json:"tag_changes,omitempty"`
 	// RelayReason says why data has passed through this process, and is empty if none has.
 	RelayReason string `json:"relay_reason,omitempty"`
 }
@@ -67,13 +79,23 @@ func newSession(client *admin.Client, options Options) (s *session, err error) {
 	return s, err
 }
 
-// openSession is newSession for a complete backup.
+// openSession is newSession for a complete backup, or for an archive at options.ToTime.
 func openSession(ctx context.Context, client *admin.Client, options Options) (*session, error) {
 	s, err := newSession(client, options)
 	if err != nil {
 		return nil, err
 	}
-	if s.manifest, err = archive.ReadManifest(ctx, s.store, options.Directory); err != nil {
+	if s.isArchive() {
+		s.manifest, err = s.planManifest(ctx)
+		return s, err
+	}
+	s.manifest, err = archive.ReadManifest(ctx, s.store, options.Directory)
+	if errors.Is(err, archive.ErrNoManifest) {
+		if _, idErr := changelog.ReadArchiveID(ctx, s.store); idErr == nil {
+			err = fmt.Errorf("%s is an archive and not a backup; 'slotkv restore' loads it with --to-time", options.Directory)
+		}
+	}
+	if err != nil {
 		return nil, err
 	} else if target := findLinkedChain(ctx, s.location, s.manifest.ListDependencies()); target != "" {
 		s.location.Path = target
@@ -106,6 +128,7 @@ func (s *session) summarize() Summary {
 		}
 	}
 	summary.Dependencies, summary.CutAt = m.ListDependencies(), m.CutAt
+	summary.IsArchive, summary.IsDryRun = s.isArchive(), s.IsDryRun
 	return summary
 }
 

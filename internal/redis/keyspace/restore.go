@@ -156,9 +156,17 @@ func (t *Transaction) IsRestoring() bool {
 
 func isRestoringState(state uint64) bool { return isFencedState(state) && state != restoreImporting }
 
+// IsRestoreKey reports whether a storage key is the one that may hold a fence.
+func IsRestoreKey(storageKey []byte) bool { return bytes.Equal(storageKey, restoreKey) }
+
 // IsRestoreFence reports whether a stored record marks its slot as fenced by a restore or a live import.
 func IsRestoreFence(storageKey, value []byte) bool {
 	return bytes.Equal(storageKey, restoreKey) && len(value) == 16 && isFencedState(binary.BigEndian.Uint64(value[8:]))
+}
+
+// IsFenceOfIntactSlot is IsRestoreFence for a restore that has not cleared the slot yet.
+func IsFenceOfIntactSlot(storageKey, value []byte) bool {
+	return IsRestoreFence(storageKey, value) && binary.BigEndian.Uint64(value[8:]) == restoreFenced
 }
 
 // IsSlotFenced is IsRestoreFence for the applied state, outside a transaction.

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/clusterversion"
+	"github.com/slotkv/slotkv/internal/base/hlc"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 )
@@ -49,6 +50,8 @@ type RestoreStepRequest struct {
 	Slots        slot.Set    `json:"slots"`
 	ReplacesKeys bool        `json:"replaces_keys,omitempty"`
 	LeaseID      uint64      `json:"lease_id,omitempty"`
+	// Timestamp is below the commit timestamps of the step.
+	Timestamp hlc.Timestamp `json:"timestamp,omitzero"`
 	// AcquiresLease and QuotedKey belong to RestoreStepInspect. With the key of a RestoreTagRequest, it reports
 	// only SlotsByRestoreID, for that tag.
 	AcquiresLease bool   `json:"acquires_lease,omitempty"`
@@ -65,6 +68,8 @@ type RestoreInspection struct {
 	Loaded slot.Set `json:"loaded"`
 	// SlotsByRestoreID groups the slots by their last restore or import. It lacks those that have had none.
 	SlotsByRestoreID map[uint64]slot.Set `json:"slots_by_restore_id,omitempty"`
+	// KeyCount is the number of keys in the committed slots.
+	KeyCount int64 `json:"key_count,omitzero"`
 	// Importing slots are those of Fenced that a live import has fenced.
 	Importing slot.Set `json:"importing,omitzero"`
 }
@@ -77,6 +82,8 @@ type RestoreTagRequest struct {
 	// QuotedKey is any key with the tag, as a Go string literal.
 	QuotedKey    string `json:"key"`
 	ReplacesKeys bool   `json:"replaces_keys,omitempty"`
+	// Timestamp is below the commit timestamp of the transaction.
+	Timestamp hlc.Timestamp `json:"timestamp,omitzero"`
 	// Puts comes from keyspace.CollectTag, and Checksum is its XXH3 hash.
 	Puts     []byte `json:"puts"`
 	Checksum uint64 `json:"checksum"`
@@ -89,9 +96,25 @@ type RestoreResponse struct {
 	Refusal    string            `json:"refusal,omitempty"`
 	IsDiskFull bool              `json:"is_disk_full,omitempty"`
 	Inspection RestoreInspection `json:"survey,omitzero"`
+	// Timestamp is above the commit timestamps of all that the request has read or written.
+	Timestamp hlc.Timestamp `json:"timestamp,omitzero"`
 	// LeaseID and ClusterVersion answer RestoreStepInspect.
 	LeaseID        uint64                 `json:"lease_id,omitempty"`
 	ClusterVersion clusterversion.Version `json:"cluster_version,omitempty"`
+}
+
+// DigestTagRequest asks for the present keys with the hash tag of TagKey.
+type DigestTagRequest struct {
+	Shard  ShardID `json:"shard"`
+	TagKey []byte  `json:"tag_key"`
+}
+
+// DigestTagResponse is valid if the tag's slot is committed.
+type DigestTagResponse struct {
+	RestoreResponse
+	// Digests is the result of keyspace.DigestKeys, unless IsTooLarge.
+	Digests    map[uint64]uint64 `json:"digests"`
+	IsTooLarge bool              `json:"is_too_large,omitzero"`
 }
 
 // RestoreSpaceRequest asks a replica for its space above the reserve after all but KeptSlots have been replaced
@@ -124,5 +147,6 @@ const (
 	MeasureRestoreDisk  = transport.Method[RestoreSpaceRequest, RestoreDisk]("shard.restore_disk")
 	ReclaimRestoreSpace = transport.Method[ReclaimSpaceRequest, bool]("shard.restore_reclaim")
 	RunRestoreStep      = transport.Method[RestoreStepRequest, RestoreResponse]("shard.restore_step")
+	DigestTag           = transport.Method[DigestTagRequest, DigestTagResponse]("shard.digest_tag")
 	RestoreTag          = transport.Method[RestoreTagRequest, RestoreResponse]("shard.restore_tag")
 )

@@ -23,6 +23,8 @@ type BackupPart struct {
 	// WrittenBytes is the size of its own files. The other records are in the backups of Dependencies.
 	WrittenBytes int64    `json:"written_bytes,omitempty"`
 	Dependencies []string `json:"dependencies,omitempty"`
+	// Replay is set for a part of an archive at some time, which has no files of its own.
+	Replay *Replay `json:"replay,omitempty"`
 }
 
 // BackupLocation tells a node where a backup is. It holds credentials, so no request with it is logged.
@@ -30,6 +32,8 @@ type BackupLocation struct {
 	objectstore.Location
 	// ID is the expected content of the backup's ID file.
 	ID string `json:"id"`
+	// IsArchive marks the location of a change log.
+	IsArchive bool `json:"is_archive,omitempty"`
 }
 
 // BackupBase is the earlier backup whose chunks are not copied again. It has the same parent directory.
@@ -66,13 +70,20 @@ type LoadBackupRequest struct {
 	IsPaced bool `json:"is_paced,omitempty"`
 }
 
-// BackupJobRequest has exactly one of Write, Check and Load.
+// CollectTagsRequest reads hash tags from a part. The job needs a location, and returns each tag as a put whose name is its index.
+type CollectTagsRequest struct {
+	Part    BackupPart `json:"part"`
+	TagKeys [][]byte   `json:"tag_keys"`
+}
+
+// BackupJobRequest has exactly one of Write, Check, Load and Tags.
 type BackupJobRequest struct {
 	// Location is nil if the caller relays the job's ObjectOperations.
 	Location *BackupLocation     `json:"location,omitempty"`
 	Write    *WriteBackupRequest `json:"write,omitempty"`
 	Check    *ReadBackupRequest  `json:"check,omitempty"`
 	Load     *LoadBackupRequest  `json:"load,omitempty"`
+	Tags     *CollectTagsRequest `json:"tags,omitempty"`
 }
 
 // ObjectOperation is a call of objectstore.Store.
@@ -109,6 +120,8 @@ type SlotTotals struct {
 // BackupJobStatus is what a job has done since the previous poll.
 type BackupJobStatus struct {
 	RecordBytes int64 `json:"record_bytes,omitempty"`
+	// ReadBytes counts what the job has read from an archive.
+	ReadBytes int64 `json:"read_bytes,omitempty"`
 	// Parts belongs to a write, Totals to a check, and Restore to a load.
 	Parts   []BackupPart           `json:"parts,omitempty"`
 	Totals  map[slot.ID]SlotTotals `json:"totals,omitempty"`

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/slotkv/slotkv/internal/base/catalog"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 )
 
@@ -47,10 +48,15 @@ func DescribeCall(method string, request []byte, err error) (action api.Operator
 		arguments, _ := json.Marshal(fields) // The values have just been parsed.
 		return method + " " + string(arguments)
 	}
-	description, operation := describeWithout("request_id", "previous", "puts"), "" // The puts are users' data.
+	if method == api.ChangeCatalog.Name() {
+		fields["value"] = catalog.RedactValue(fields["section"], fields["value"])
+	}
+	description, operation := describeWithout("request_id", "previous", "timestamp", "puts"), "" // The puts are users' data.
 	// ok-to-stop repeats its request while it waits.
 	if method == api.RunRestoreStep.Name() || method == api.ReserveStop.Name() {
 		operation = describeWithout("shard", "slots", "lease_id")
+	} else if method == api.RestoreTag.Name() {
+		operation = describeWithout("shard", "key", "lease_id", "checksum") // The tags of one command share their restore ID.
 	}
 	return newAction(description, operation, err), true
 }

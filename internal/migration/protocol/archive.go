@@ -1,0 +1,90 @@
+package protocol
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/slotkv/slotkv/internal/base/catalog"
+	"github.com/slotkv/slotkv/internal/base/hlc"
+	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/rpc/api"
+)
+
+var errOtherRun = errors.New("the catalog has another archive run")
+
+// OwnershipChange is an entry that has changed the served slots. The log alone does not show that, because apply may reject an entry.
+type OwnershipChange struct {
+	Index     uint64        `json:"index"`
+	Timestamp hlc.Timestamp `json:"timestamp"`
+	// Slots are those that the shard serves after the entry.
+	Slots slot.Set `json:"slots"`
+	// HandoffTimestamp is that of an Activate. The slots that any other entry adds continue no history.
+	HandoffTimestamp hlc.Timestamp `json:"handoff_timestamp,omitzero"`
+}
+
+// ArchiveState is what any later leader needs to continue the shard's change log. It is empty until a timeline starts.
+type ArchiveState struct {
+	Progress api.ArchiveProgress
+	// Changes follow Progress.Index, in log order.
+	Changes []*OwnershipChange
+}
+
+// GetRetainedIndex returns the last log index that the archive does not need.
+func (a *ArchiveState) GetRetainedIndex() uint64 {
+	if a.Progress.RunID == "" {
+		return math.MaxUint64
+	}
+	return a.Progress.Index
+}
+
+// GetArchiveState returns a copy whose Changes must not be modified.
+func (s *State) GetArchiveState() *ArchiveState {
+	return &ArchiveState{s.archive.Progress, slices.Clone(s.archive.Changes)}
+}
+
+// formatChangeKey sorts in log order.
+func formatChangeKey(index uint64) string {
+	return fmt.Sprintf("%s%s%020d", archiveChangePrefix, epochSeparator, index)
+}
+
+// updateArchiveState follows each entry that may have changed the catalog or the served slots, which were previous.
+func (s *State) updateArchiveState(index uint64, entry *Entry, previous slot.Set) {
+	switch served := s.GetOwnedSlots(); {
+	case s.archive.Progress.RunID == "":
+	case entry.Catalog != nil && s.archive.Progress.RunID != catalog.Archive.DecodeValue(s.catalog).RunID:
+		s.archive.Progress = api.ArchiveProgress{}
+		s.store.DeleteRecord(archiveKey)
+		s.discardChanges(index)
+	case served != previous:
+		change := &OwnershipChange{index, entry.Timestamp, served, entry.HandoffTimestamp}
+		s.archive.Changes = append(s.archive.Changes, change)
+		s.store.PutRecord(formatChangeKey(index), encodeJSON(change))
+	}
+}
+
+// advanceArchive stores the progress of entry. For KindStartTimeline, its position is that of the entry itself.
+func (s *State) advanceArchive(index uint64, entry *Entry) error {
+	progress := *entry.Archive
+	if progress.RunID == "" || progress.RunID != catalog.Archive.DecodeValue(s.catalog).RunID {
+		return errOtherRun
+	}
+	if entry.Kind == KindStartTimeline {
+		served, now := s.GetOwnedSlots(), entry.Timestamp
+		progress.Span = api.Span{SpanID: api.SpanID{Shard: entry.Shard, Start: now}, Timeline: now, Slots: served}
+		progress.Index, progress.Timestamp, progress.SegmentEnd = index, now, now
+		progress.PendingSlots, progress.UnprotectedSlots, progress.RenewedAt, progress.SegmentBytes = served, served, now, 0
+	}
+	s.archive.Progress = progress
+	s.store.PutRecord(archiveKey, encodeJSON(&progress))
+	s.discardChanges(progress.Index)
+	return nil
+}
+
+func (s *State) discardChanges(throughIndex uint64) {
+	for len(s.archive.Changes) > 0 && s.archive.Changes[0].Index <= throughIndex {
+		s.store.DeleteRecord(formatChangeKey(s.archive.Changes[0].Index))
+		s.archive.Changes = s.archive.Changes[1:]
+	}
+}

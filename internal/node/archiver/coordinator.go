@@ -1,0 +1,187 @@
+package archiver
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/slotkv/slotkv/internal/base/backoff"
+	"github.com/slotkv/slotkv/internal/base/clock"
+	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/migration/protocol"
+	"github.com/slotkv/slotkv/internal/node/changelog"
+	"github.com/slotkv/slotkv/internal/rpc/transport"
+	"github.com/slotkv/slotkv/internal/shard"
+)
+
+const (
+	// segmentInterval leaves as much again for the upload and a failover, before a time of 10 s ago is not restorable.
+	segmentInterval = 5 * time.Second
+	segmentTimeout  = time.Minute
+	// absentReplicaTimeout is how long the only replicas that may have the next entry can be down before that is a gap.
+	absentReplicaTimeout = time.Minute
+	// maxOwnershipChanges bounds the replicated state during an outage.
+	maxOwnershipChanges = 4096
+)
+
+// coordinator archives a shard during one leader term. Only its own goroutine commits progress.
+type coordinator struct {
+	*Archiver
+	assignment
+	tasks  sync.WaitGroup
+	report statusReport
+	// lastReader shares the cached records of the archive between pruning and status requests.
+	lastReader atomic.Pointer[changelog.Reader]
+
+	progress progress
+	writers  replicaChooser
+	// segmentDueAt is when the next segment starts, however short the log is.
+	segmentDueAt time.Time
+	// compactedSince is zero unless every reachable replica lacks the next entry.
+	compactedSince time.Time
+
+	// base is nil unless one is being written.
+	base         *baseJob
+	baseWriters  replicaChooser
+	nextBaseSlot slot.ID
+	baseDueAt    time.Time
+	baseDelays   backoff.Exponential
+}
+
+func (a *Archiver) runCoordinator(ctx context.Context, current assignment) {
+	c := &coordinator{Archiver: a, assignment: current, baseDelays: backoff.Exponential{Min: time.Second, Max: maxBaseDelay}}
+	c.report.startedAt, c.report.failures = time.Now(), map[task]taskFailure{}
+	a.coordinator.Store(c)
+	defer a.coordinator.Store(nil)
+	defer c.tasks.Wait()
+	c.tasks.Go(func() { c.runPruner(ctx) })
+	delays := backoff.Exponential{Min: pollInterval, Max: segmentInterval}
+	for delay := time.Duration(0); clock.Sleep(ctx, delay) == nil; {
+		hasWorked, err := c.runStep(ctx)
+		switch {
+		case err != nil:
+			c.recordResult(ctx, taskLog, err)
+			delay = delays.DrawDelay()
+		case hasWorked:
+			c.recordResult(ctx, taskLog, nil)
+			delays.Reset()
+			delay = 0
+		default:
+			delay = clock.AlignPeriod(pollInterval)
+		}
+	}
+}
+
+func (c *coordinator) runStep(ctx context.Context) (hasWorked bool, _ error) {
+	state := c.Driver.GetArchiveState()
+	c.progress = progress{state.Progress}
+	switch {
+	case c.progress.RunID != c.target.RunID:
+		return true, c.startTimeline("")
+	case c.progress.Generation != c.Shard.GetReplica().GetStatus().Generation:
+		return true, c.startTimeline("the shard has had a forced recovery")
+	case len(state.Changes) > maxOwnershipChanges:
+		return true, c.startTimeline(fmt.Sprintf("over %d migrations have ended while the archive was unreachable", maxOwnershipChanges))
+	}
+	if err := c.advanceBase(ctx); err != nil {
+		return true, err
+	}
+	isLogLong := c.Shard.GetReplica().CountLogBytesAfter(c.progress.Index) >= segmentTargetBytes
+	if len(state.Changes) == 0 && !isLogLong && time.Now().Before(c.segmentDueAt) {
+		return false, nil
+	}
+	return true, c.archiveSegment(ctx)
+}
+
+// startTimeline gives up the log that the archive lacks. gapCause is empty for the first timeline of a run.
+func (c *coordinator) startTimeline(gapCause string) error {
+	p := &c.progress
+	p.RunID, p.Generation = c.target.RunID, c.Shard.GetReplica().GetStatus().Generation
+	if gapCause != "" {
+		c.Logger.Error("the archive has a gap; taking a new base", "after", p.Timestamp.String(), "cause", gapCause)
+		p.GapCount, p.GapCause = p.GapCount+1, fmt.Sprintf("after %s, because %s", p.Timestamp, gapCause)
+	}
+	c.compactedSince, c.segmentDueAt = time.Time{}, time.Time{}
+	return c.Driver.CommitArchiveProgress(c.leader, protocol.KindStartTimeline, &p.ArchiveProgress)
+}
+
+func (c *coordinator) commitProgress() error {
+	return c.Driver.CommitArchiveProgress(c.leader, protocol.KindAdvanceArchive, &c.progress.ArchiveProgress)
+}
+
+// archiveSegment archives the log up to the next change of ownership, or up to the present.
+func (c *coordinator) archiveSegment(ctx context.Context) error {
+	p, startedAt, status := &c.progress, time.Now(), c.Shard.GetReplica().GetStatus()
+	closed, err := c.leader.AdvanceClosedPosition(ctx)
+	if err != nil {
+		return err
+	}
+	request := &segmentRequest{
+		Target: c.target, Span: p.Span, After: shard.LogPosition{Index: p.Index, Timestamp: p.Timestamp}, SegmentStart: p.SegmentEnd,
+		ThroughIndex: closed.Index, GroupID: status.GroupID, Generation: p.Generation,
+	}
+	// The state is read after the closed position, so it has every change up to that.
+	changes := c.Driver.GetArchiveState().Changes
+	if len(changes) > 0 {
+		closed = shard.LogPosition{Index: changes[0].Index, Timestamp: changes[0].Timestamp}
+		request.ThroughIndex, request.EndsSpan = closed.Index, true
+	}
+	result := segmentResult{Through: closed, SegmentEnd: closed.Timestamp}
+	if !p.Span.Slots.IsEmpty() {
+		result, err = c.requestSegment(ctx, request)
+	}
+	if errors.Is(err, errLogLost) {
+		return c.startTimeline(err.Error())
+	} else if err != nil {
+		return err
+	}
+	p.addSegment(result)
+	if p.Index == closed.Index && request.EndsSpan {
+		c.base.excludeSlots(p.startSpan(changes[0]))
+		c.segmentDueAt = time.Time{}
+	} else if p.Index == closed.Index {
+		c.segmentDueAt = startedAt.Add(segmentInterval)
+	}
+	p.renewBasesIfDue(c.target.BaseInterval, c.Shard.Store().EstimateBytes(p.Span.Slots))
+	return c.commitProgress()
+}
+
+var errLogLost = errors.New("no replica has kept the log that the archive lacks")
+
+// requestSegment tries each reachable replica once.
+func (c *coordinator) requestSegment(ctx context.Context, request *segmentRequest) (result segmentResult, _ error) {
+	addresses, isAnyAbsent := c.writers.rankReplicas(c.Archiver)
+	var failure error
+	for _, address := range addresses {
+		callContext, cancel := context.WithTimeout(ctx, segmentTimeout)
+		err := c.runOnReplica(callContext, address, func(ctx context.Context) (err error) {
+			result, err = writeSegment.Call(ctx, c.Endpoint, address, request)
+			return err
+		})
+		cancel()
+		if err == nil {
+			c.compactedSince = time.Time{}
+			c.writers.recordSuccess(address)
+			c.report.setWriter(address)
+			return result, nil
+		}
+		c.writers.recordFailure(address)
+		if !transport.HasCode(err, codeCompacted) {
+			failure = err
+		}
+	}
+	if failure != nil {
+		c.compactedSince = time.Time{}
+		return result, failure
+	}
+	if c.compactedSince.IsZero() {
+		c.compactedSince = time.Now()
+	}
+	if isAnyAbsent && time.Since(c.compactedSince) < absentReplicaTimeout {
+		return result, fmt.Errorf("only a replica that is down may have log index %d", request.After.Index+1)
+	}
+	return result, errLogLost
+}

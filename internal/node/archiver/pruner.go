@@ -1,0 +1,67 @@
+package archiver
+
+import (
+	"context"
+	"time"
+
+	"github.com/slotkv/slotkv/internal/base/clock"
+	"github.com/slotkv/slotkv/internal/base/hlc"
+	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/node/changelog"
+	"github.com/slotkv/slotkv/internal/rpc/api"
+)
+
+const (
+	maxPruneInterval = 10 * time.Minute
+	// pruningSlot selects the one leader that prunes the archive, because a slot's history spans shards.
+	pruningSlot slot.ID = 0
+)
+
+// readArchive returns a refreshed reader of the caller's own.
+func (c *coordinator) readArchive(ctx context.Context) (*changelog.Reader, error) {
+	root, err := c.locations.openRoot(ctx, c.target)
+	if err != nil {
+		return nil, err
+	}
+	reader := changelog.NewReader(root)
+	if previous := c.lastReader.Load(); previous != nil {
+		*reader = *previous
+	}
+	if err := reader.Refresh(ctx); err != nil {
+		return nil, err
+	}
+	c.lastReader.Store(reader)
+	return reader, nil
+}
+
+func (c *coordinator) runPruner(ctx context.Context) {
+	interval := min(c.target.Retention/4, maxPruneInterval)
+	// The first run is early, so that frequent changes of leader do not postpone it forever.
+	for delay := min(interval, 2*segmentInterval); clock.Sleep(ctx, delay) == nil; delay = interval {
+		var err error
+		if c.Shard.OwnsSlot(pruningSlot) {
+			err = c.pruneArchive(ctx)
+		}
+		c.recordResult(ctx, taskPrune, err)
+	}
+}
+
+func (c *coordinator) pruneArchive(ctx context.Context) error {
+	reader, err := c.readArchive(ctx)
+	if err != nil {
+		return err
+	}
+	return reader.Prune(ctx, hlc.ReadWallClock(), c.target.Retention)
+}
+
+func (a *Archiver) serveRestorableTimes(ctx context.Context, id api.ShardID) ([]api.TimeRange, error) {
+	c, err := a.getCoordinator(id)
+	if err != nil {
+		return nil, err
+	}
+	reader, err := c.readArchive(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return reader.ListRestorableTimes(slot.NewFullSet()), nil
+}

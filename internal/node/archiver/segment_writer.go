@@ -1,0 +1,132 @@
+package archiver
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/slotkv/slotkv/internal/base/catalog"
+	"github.com/slotkv/slotkv/internal/base/clock"
+	"github.com/slotkv/slotkv/internal/base/hlc"
+	"github.com/slotkv/slotkv/internal/node/changelog"
+	"github.com/slotkv/slotkv/internal/raft/raftlog"
+	"github.com/slotkv/slotkv/internal/raft/replica"
+	"github.com/slotkv/slotkv/internal/rpc/api"
+	"github.com/slotkv/slotkv/internal/rpc/transport"
+	"github.com/slotkv/slotkv/internal/shard"
+)
+
+const (
+	// segmentTargetBytes of log end a segment before its interval has passed.
+	segmentTargetBytes = 8 << 20
+	logReadBytes       = 1 << 20
+	// A replica that does not learn of a commit within commitTimeout leaves the segment to another.
+	commitTimeout      = 2 * time.Second
+	commitPollInterval = 5 * time.Millisecond
+
+	// codeCompacted means that the replica's log no longer has the first entry.
+	codeCompacted transport.Code = "compacted"
+)
+
+// segmentRequest asks for the committed entries of Span that follow After, up to at most ThroughIndex.
+type segmentRequest struct {
+	Target       catalog.ArchiveTarget `json:"target"`
+	Span         api.Span              `json:"span"`
+	After        shard.LogPosition     `json:"after"`
+	SegmentStart hlc.Timestamp         `json:"segment_start"`
+	ThroughIndex uint64                `json:"through_index"`
+	// EndsSpan means that the entry at ThroughIndex starts the next span.
+	EndsSpan bool `json:"ends_span"`
+	// GroupID and Generation keep a replica of another group, or of the time before a forced recovery, from writing its log.
+	GroupID    uint64 `json:"group_id"`
+	Generation uint64 `json:"generation"`
+}
+
+type segmentResult struct {
+	Through    shard.LogPosition `json:"through"`
+	SegmentEnd hlc.Timestamp     `json:"segment_end"`
+	ByteCount  int               `json:"byte_count"`
+}
+
+const writeSegment = transport.Method[*segmentRequest, segmentResult]("archive.write_segment")
+
+// segmentWriter keeps no state between requests but its buffers, which the collector frees once they are unused.
+type segmentWriter struct {
+	// mutex admits one request, and so bounds the memory.
+	mutex   sync.Mutex
+	buffers sync.Pool
+}
+
+type segmentBuffers struct {
+	builder changelog.SegmentBuilder
+	entries raftlog.ReadBuffer
+}
+
+func (a *Archiver) serveWriteSegment(ctx context.Context, request *segmentRequest) (result segmentResult, err error) {
+	if !a.writer.mutex.TryLock() {
+		return result, errors.New("the replica is still writing an earlier segment")
+	}
+	defer a.writer.mutex.Unlock()
+	buffers, isReused := a.writer.buffers.Get().(*segmentBuffers)
+	if !isReused {
+		buffers = &segmentBuffers{}
+	}
+	defer a.writer.buffers.Put(buffers)
+	if err := a.checkGroup(request); err != nil {
+		return result, err
+	}
+	result.Through, err = a.readLog(ctx, request, buffers)
+	if err == nil {
+		err = a.checkGroup(request)
+	}
+	if err != nil {
+		return result, err
+	}
+	root, err := a.locations.openRoot(ctx, request.Target)
+	if err == nil && request.After.Timestamp == request.Span.Start {
+		err = changelog.StartSpan(ctx, root, &request.Span)
+	}
+	if err != nil {
+		return result, err
+	}
+	endsSpan := request.EndsSpan && result.Through.Index == request.ThroughIndex
+	result.SegmentEnd, result.ByteCount, err = changelog.WriteSegment(ctx, root, request.Span.SpanID, &buffers.builder, endsSpan)
+	return result, err
+}
+
+func (a *Archiver) checkGroup(request *segmentRequest) error {
+	status := a.Shard.GetReplica().GetStatus()
+	if request.Span.Shard != a.Shard.ID() || request.GroupID != status.GroupID || request.Generation != status.Generation {
+		return fmt.Errorf("the replica is no member of the current group of shard %d", request.Span.Shard)
+	}
+	return nil
+}
+
+// readLog fills buffers.builder, and returns the position of its last entry.
+func (a *Archiver) readLog(ctx context.Context, request *segmentRequest, buffers *segmentBuffers) (last shard.LogPosition, _ error) {
+	buffers.builder.Reset(request.SegmentStart)
+	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
+	defer cancel()
+	last = request.After
+	for byteCount := 0; last.Index < request.ThroughIndex && byteCount < segmentTargetBytes; {
+		entries, err := a.Shard.GetReplica().ReadEntries(&buffers.entries, last.Index+1, request.ThroughIndex, min(logReadBytes, segmentTargetBytes))
+		if errors.Is(err, replica.ErrCompacted) {
+			return last, transport.Errorf(codeCompacted, "%v", err)
+		} else if err == nil && len(entries) == 0 {
+			err = clock.Sleep(ctx, commitPollInterval)
+		}
+		if err != nil {
+			return last, fmt.Errorf("read log index %d: %w", last.Index+1, err)
+		}
+		for _, entry := range entries {
+			last.Index, byteCount = entry.Index, byteCount+len(entry.Data)
+			if len(entry.Data) > 0 {
+				last.Timestamp = shard.DecodeTimestamp(entry.Data)
+				buffers.builder.AddEntry(last.Timestamp, shard.DecodeEffects(entry.Data))
+			}
+		}
+	}
+	return last, nil
+}

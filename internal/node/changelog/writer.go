@@ -1,0 +1,71 @@
+package changelog
+
+import (
+	"context"
+	"path"
+
+	"github.com/slotkv/slotkv/internal/base/catalog"
+	"github.com/slotkv/slotkv/internal/base/clusterversion"
+	"github.com/slotkv/slotkv/internal/base/hlc"
+	"github.com/slotkv/slotkv/internal/base/objectstore"
+	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/rpc/api"
+)
+
+// Each object states a fact about a committed log. So writers need no lock, and a write may be late or repeated.
+
+// head states that a span has no change in (Start, End]. An idle shard overwrites it instead of adding objects.
+type head struct {
+	Start hlc.Timestamp `json:"start"`
+	End   hlc.Timestamp `json:"end"`
+}
+
+// Base is the state of some slots at one entry of their shard's log.
+type Base struct {
+	Shard     api.ShardID   `json:"shard"`
+	Timeline  hlc.Timestamp `json:"timeline"`
+	Timestamp hlc.Timestamp `json:"timestamp"`
+	Slots     slot.Set      `json:"slots"`
+}
+
+// BaseManifest lists the parts of a base, which have the format of a backup's.
+type BaseManifest struct {
+	ClusterVersion clusterversion.Version `json:"cluster_version"`
+	Catalog        catalog.Catalog        `json:"catalog,omitempty"`
+	Parts          []api.BackupPart       `json:"parts"`
+}
+
+// GetDirectory returns the directory of the base's parts, relative to the archive.
+func (b *Base) GetDirectory() string {
+	return path.Join(baseDirectory, formatName(b.Timestamp, b.Shard))
+}
+
+// CompleteBase follows the last part of base, and makes it visible.
+func CompleteBase(ctx context.Context, store objectstore.Store, base *Base, manifest *BaseManifest) error {
+	if err := writeRecord(ctx, store, path.Join(base.GetDirectory(), manifestName), manifest); err != nil {
+		return err
+	}
+	return writeRecord(ctx, store, base.GetDirectory()+recordSuffix, base)
+}
+
+// StartSpan precedes the first segment of span.
+func StartSpan(ctx context.Context, store objectstore.Store, span *api.Span) error {
+	return writeRecord(ctx, store, formatSpanPath(span.SpanID), span)
+}
+
+// WriteSegment stores the entries that builder holds. If endsSpan, the last of them starts the next span.
+// It returns the start of the next segment, and the size of the new object.
+func WriteSegment(
+	ctx context.Context, store objectstore.Store, id api.SpanID, builder *SegmentBuilder, endsSpan bool,
+) (nextStart hlc.Timestamp, byteCount int, _ error) {
+	segment := builder.segment
+	if builder.GetSize() == 0 && !endsSpan {
+		return segment.Start, 0, writeRecord(ctx, store, path.Join(formatLogPath(id), headName), head{segment.Start, segment.End})
+	}
+	encoded := builder.encodeSegment()
+	err := store.Put(ctx, formatSegmentPath(id, segment), encoded)
+	if err == nil && endsSpan {
+		err = store.Put(ctx, formatEndMarkerPath(id, segment.End), nil)
+	}
+	return segment.End, len(encoded), err
+}

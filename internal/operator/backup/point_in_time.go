@@ -1,0 +1,117 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/slotkv/slotkv/internal/base/clock"
+	"github.com/slotkv/slotkv/internal/base/hlc"
+	"github.com/slotkv/slotkv/internal/node/archive"
+	"github.com/slotkv/slotkv/internal/node/changelog"
+	"github.com/slotkv/slotkv/internal/rpc/api"
+)
+
+const (
+	// maxArchivingDelay is the age up to which a restore waits for the archive to reach its time.
+	maxArchivingDelay   = 15 * time.Second
+	archivePollInterval = 500 * time.Millisecond
+)
+
+// ListRestorableTimes returns the times at which the archive in options.Directory covers options.Slots. It needs no cluster.
+func ListRestorableTimes(ctx context.Context, options Options) ([]api.TimeRange, error) {
+	s, err := newSession(nil, options)
+	if err != nil {
+		return nil, err
+	}
+	_, reader, err := s.openArchive(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return reader.ListRestorableTimes(s.Slots), nil
+}
+
+func (s *session) isArchive() bool { return s.ToTime != nil }
+
+func (s *session) openArchive(ctx context.Context) (archiveID string, _ *changelog.Reader, _ error) {
+	archiveID, err := changelog.ReadArchiveID(ctx, s.store)
+	if errors.Is(err, changelog.ErrNoArchive) {
+		return "", nil, fmt.Errorf("%s is not a location of 'slotkv archive start': %w", s.Directory, err)
+	} else if err != nil {
+		return "", nil, err
+	}
+	reader := changelog.NewReader(s.store)
+	return archiveID, reader, reader.Refresh(ctx)
+}
+
+// planManifest describes the selected slots at s.ToTime as if they were a backup.
+func (s *session) planManifest(ctx context.Context) (*archive.Manifest, error) {
+	archiveID, reader, err := s.openArchive(ctx)
+	if err != nil {
+		return nil, err
+	}
+	toTime := s.ToTime.UTC()
+	for {
+		plan, err := reader.PlanRestore(ctx, hlc.ConvertTime(toTime), s.Slots)
+		if err == nil {
+			return &archive.Manifest{
+				FormatVersion: archive.FormatVersion, ID: archiveID, ClusterID: changelog.GetClusterID(archiveID),
+				StartedAt: toTime, FinishedAt: toTime, CutAt: toTime, ClusterVersion: plan.ClusterVersion, Parts: plan.Parts, Catalog: plan.Catalog,
+			}, nil
+		}
+		uncovered, isUncovered := errors.AsType[*changelog.UncoveredError](err)
+		if age := time.Since(toTime); !isUncovered || !uncovered.IsAfterEnd() || age < 0 || age > maxArchivingDelay {
+			return nil, fmt.Errorf("no key was changed: %w", err)
+		}
+		if err := clock.Sleep(ctx, archivePollInterval); err != nil {
+			return nil, err
+		}
+		if err := reader.Refresh(ctx); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// reserveTime keeps the cluster from pruning what the restore reads. It does nothing for a backup or a dry run.
+func (r *restorer) reserveTime(ctx context.Context) error {
+	if !r.isArchive() || r.IsDryRun {
+		return nil
+	}
+	r.reservation = changelog.FormatReservation(hlc.ConvertTime(*r.ToTime), time.Now())
+	putContext, cancel := context.WithTimeout(ctx, markerTimeout)
+	defer cancel()
+	if err := r.store.Put(putContext, r.reservation, nil); err != nil && !r.IsMarkerOptional {
+		return fmt.Errorf("cannot write the file that keeps the cluster from pruning %s during the restore: %w; "+
+			"allow the write, or use --without-marker", r.Directory, err)
+	}
+	return changelog.CheckHorizon(ctx, r.store, hlc.ConvertTime(*r.ToTime))
+}
+
+// releaseTime keeps the reservation of a restore that has to be repeated.
+func (r *restorer) releaseTime(ctx context.Context) {
+	if r.reservation != "" && !r.needsRepetition {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), measureTimeout)
+		defer cancel()
+		_ = r.store.Delete(ctx, r.reservation) // A reservation that remains expires.
+	}
+}
+
+// chooseUndoTime returns a whole millisecond after all commits that the restore has seen, and before all its further ones.
+// It returns the zero time for a backup, whose cluster may have no archive.
+func (r *restorer) chooseUndoTime() time.Time {
+	if !r.isArchive() || r.manifest.ClusterID != r.status.Load().ClusterID {
+		return time.Time{}
+	}
+	undoTime := r.clock.GetLatest().ToTime().Truncate(time.Millisecond).Add(time.Millisecond)
+	r.clock.ObserveTimestamp(hlc.ConvertTime(undoTime))
+	return undoTime
+}
+
+// describeUndo continues the advice of an error message.
+func describeUndo(undoTime time.Time) string {
+	if undoTime.IsZero() {
+		return ""
+	}
+	return fmt.Sprintf(", or undo it with --to-time %s", hlc.ConvertTime(undoTime))
+}

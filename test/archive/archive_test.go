@@ -1,0 +1,187 @@
+package archive
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/testutil/clustertest"
+)
+
+func TestArchiveContinuesThroughMigrationsFailoversAndRestarts(t *testing.T) {
+	runContinuityScenario(startArchivedCluster(t))
+}
+
+func runContinuityScenario(c *archivedCluster) {
+	t := c.t
+	events := []func(){
+		func() { c.Migrate("0-99", 1) },
+		func() { c.Restart(c.FindLeader(1)) },
+		func() { c.Migrate("0-49,16300-16383", 0) },
+		func() { c.Restart(c.ListNodes()...) },
+	}
+	times := []string{c.writeValues("0")}
+	for _, event := range events {
+		event()
+		c.WaitUntilReady()
+		times = append(times, c.writeValues(fmt.Sprint(len(times))))
+	}
+	sha, err := c.NewNodeClient(c.FindOwner(5)).ScriptLoad(t.Context(), "return redis.call('GET', KEYS[1])").Result()
+	require.NoError(t, err)
+	withScript := c.writeValues("last")
+	report := c.waitUntilArchived()
+	require.Len(t, report.Restorable, 1)
+	for _, shard := range report.Shards {
+		require.NotEqual(t, c.FindLeader(int(shard.Shard)).PeerAddress, shard.Writer)
+	}
+	require.Contains(t, c.RunCLI("archive", "status"), "restorable:")
+	for index, toTime := range times {
+		c.requireRestoredValues(toTime, fmt.Sprint(index))
+	}
+	c.RunCLI("verify")
+
+	c.Kill(c.Processes...)
+	target := startCluster(t, clustertest.Options{ShardCount: 1})
+	target.locationArgs = c.locationArgs
+	require.Zero(t, target.restoreTime(withScript, "--relay").UndoTime)
+	require.Equal(t, "last", target.client.EvalSha(t.Context(), sha, []string{lowKey}).Val())
+	clustertest.RequireFailure(t, "holds the archive of cluster", append([]string{"archive", "start", "--seed", target.GetSeed()}, c.locationArgs...)...)
+}
+
+func TestOutageOfTheArchiveStallsNoWriteAndLeavesNoGap(t *testing.T) {
+	c := startArchivedCluster(t)
+	require.NoError(t, os.Rename(c.directory, c.directory+".unmounted"))
+	require.NoError(t, os.Mkdir(c.directory, 0o700))
+	stop := startSequence(t, c.client)
+	time.Sleep(7 * time.Second)
+	require.Less(t, stop(), 100*time.Millisecond)
+	beforeMove := c.writeValues("before the move")
+	c.Migrate("0-99", 1)
+	afterMove := c.writeValues("after the move")
+	c.Restart(c.FindLeader(0), c.FindLeader(1))
+	time.Sleep(time.Minute)
+	clustertest.RequireFailure(t, "has no file archive.id", "archive", "status", "--seed", c.GetSeed())
+	require.Contains(t, c.RunCLI("status"), "the archive lacks the changes of over 1m0s")
+
+	require.NoError(t, os.Remove(c.directory), "a node has written to the mount point")
+	require.NoError(t, os.Rename(c.directory+".unmounted", c.directory))
+	require.Len(t, c.waitUntilArchived().Restorable, 1)
+	c.requireRestoredValues(beforeMove, "before the move")
+	c.requireRestoredValues(afterMove, "after the move")
+}
+
+func TestRemovedShardArchivesItsLastChanges(t *testing.T) {
+	c := startArchivedCluster(t)
+	require.NoError(t, os.Rename(c.directory, c.directory+".unmounted"))
+	toTime := c.writeValues("on both shards")
+	c.RunCLI("shard", "drain", "1")
+	c.RunCLI("shard", "remove", "1")
+	c.writeValues("later")
+	time.Sleep(20 * time.Second)
+	require.NoError(t, os.Rename(c.directory+".unmounted", c.directory))
+	clustertest.WaitUntil(t, "the removed nodes are spares", func() error {
+		status, err := c.Admin.GetStatus(t.Context())
+		if err == nil && (len(status.Spares) != 3 || len(c.waitUntilArchived().Restorable) != 1) {
+			return fmt.Errorf("the spares are %v", status.Spares)
+		}
+		return err
+	})
+	c.requireRestoredValues(toTime, "on both shards")
+}
+
+func TestTimesOutsideTheArchiveAreRefusedBeforeAnyChange(t *testing.T) {
+	c := startCluster(t, clustertest.Options{ShardCount: 2})
+	beforeStart := c.writeValues("before the start")
+	c.requireRefusal("is not a location of 'slotkv archive start'", beforeStart)
+	c.startArchive()
+	beforeStop := c.writeValues("before the stop")
+	clustertest.RequireFailure(t, "run 'slotkv archive stop' first", "archive", "start", "--seed", c.GetSeed(), "--dir", t.TempDir())
+	require.Contains(t, c.RunCLI("archive", "stop"), "off")
+	time.Sleep(time.Second)
+	whileStopped := c.writeValues("while stopped")
+	c.requireRefusal("is after the end", whileStopped)
+	c.startArchive()
+	c.requireRefusal("is before the start", beforeStart)
+	c.requireRefusal("is in a gap", whileStopped)
+	c.requireRefusal("is in a gap", whileStopped, "--tag", lowKey)
+	c.requireRefusal("is after the end", "9999-01-01T00:00:00Z")
+	c.requireRefusal("is before the start", "0001-01-01T00:00:00Z")
+	c.requireRefusal("is no RFC 3339 time with a zone", "2027-01-09T14:00:00")
+	clustertest.RequireFailure(t, "--to-time", "restore", "--seed", c.GetSeed(), "--dir", c.directory, "--replace")
+	require.Equal(t, 2, strings.Count(clustertest.RequireSuccess(t, "archive", "times", "--dir", c.directory), "restorable:"))
+
+	segments, _ := filepath.Glob(filepath.Join(c.directory, "log/*/*/*.segment"))
+	content, err := os.ReadFile(segments[0])
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(segments[0], append(slices.Clone(content[:len(content)-1]), ^content[len(content)-1]), 0o600))
+	c.requireRefusal("is damaged", beforeStop)
+	require.NoError(t, os.Remove(segments[0]))
+	c.requireRefusal("no key was changed", beforeStop)
+	c.requireValues("while stopped", "while stopped")
+	require.NoError(t, os.WriteFile(segments[0], content, 0o600))
+	c.requireRestoredValues(beforeStop, "before the stop")
+}
+
+func TestForcedRecoveryStartsANewTimeline(t *testing.T) {
+	c := startArchivedCluster(t)
+	c.writeValues("kept")
+	time.Sleep(time.Second)
+	survivor := c.FindFollowers(1)[0]
+	c.Stop(survivor)
+	lostAt := c.writeValues("lost")
+	c.waitUntilArchived()
+	c.Kill(slices.DeleteFunc(c.ListShardNodes(1), func(node *clustertest.Process) bool { return node == survivor })...)
+	c.Start(survivor)
+	time.Sleep(5 * time.Second)
+	withoutMajority := markTime()
+	clustertest.RequireSuccess(t, "force-recovery", "--seed", survivor.ClientAddress, "--accept-data-loss")
+	report := c.waitUntilArchived()
+	require.Contains(t, report.Shards[1].GapCause, "forced recovery")
+	c.client = c.NewClient()
+	c.requireValues("lost", "kept")
+	recoveredAt := markTime()
+	c.requireRefusal("is in a gap", withoutMajority)
+	c.restoreTime(lostAt, "--tag", highKey)
+	c.requireValues("lost", "lost")
+	c.restoreTime(recoveredAt, "--tag", highKey)
+	c.requireValues("lost", "kept")
+}
+
+func TestClusterRenewsAndPrunesItsArchive(t *testing.T) {
+	c := startArchivedCluster(t, "--retention", "20s")
+	countFiles := func() (count int) {
+		_ = filepath.WalkDir(c.directory, func(string, os.DirEntry, error) error { count++; return nil })
+		return count
+	}
+	var times []string
+	var fileCounts []int
+	for round := range 16 {
+		times, fileCounts = append(times, c.writeValues(fmt.Sprint(round))), append(fileCounts, countFiles())
+		c.Migrate("0-99", 1-round%2)
+		time.Sleep(8 * time.Second)
+	}
+	require.Less(t, fileCounts[15], slices.Max(fileCounts[:8])*5/4, "the numbers of files are %v", fileCounts)
+	c.requireRefusal("is before the start", times[10])
+	c.requireRestoredValues(times[14], "14")
+}
+
+func TestIdleClusterAddsNoObjects(t *testing.T) {
+	c := startArchivedCluster(t)
+	c.writeValues("idle")
+	c.waitUntilArchived()
+	segments, _ := filepath.Glob(filepath.Join(c.directory, "log/*/*/*"))
+	time.Sleep(30 * time.Second)
+	idleAt := markTime()
+	c.waitUntilArchived()
+	laterSegments, err := filepath.Glob(filepath.Join(c.directory, "log/*/*/*"))
+	require.NoError(t, errors.Join(err, c.client.Del(t.Context(), lowKey).Err()))
+	require.Equal(t, segments, laterSegments)
+	c.requireRestoredValues(idleAt, "idle")
+}

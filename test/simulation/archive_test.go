@@ -1,0 +1,230 @@
+package simulation
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/slotkv/slotkv/internal/operator/backup"
+	"github.com/slotkv/slotkv/internal/rpc/api"
+	"github.com/slotkv/slotkv/internal/testutil/simulator"
+)
+
+const (
+	archiveDirectory = "archive"
+	// maxLogicalLead bounds how far commit timestamps are ahead of the clock, which all simulated processes share.
+	maxLogicalLead    = 100 * time.Microsecond
+	restoredTimeCount = 4
+
+	pointInTimeEvent = "an archive is restored to a time during the faults"
+	archiveGapEvent  = "an archive has a gap"
+	prunedEvent      = "an archive is pruned"
+	wrongArchive     = "the archive"
+)
+
+var archiveOutageFault = fault{"outage of the archive", (*injector).unmountArchive}
+
+// archiveOperator archives throughout the faults, and finally restores random times of them.
+type archiveOperator struct {
+	backupOperator
+	periods    backup.ArchivePeriods
+	startedAt  time.Time
+	restorable []api.TimeRange
+}
+
+func init() {
+	var operator archiveOperator
+	useMovingSlot := func(s *settings) {
+		s.useOneSlot(simulator.Choose(movingSlots...))
+		s.faultInterval, s.migrates, s.coldCounts, s.readShare = 300*time.Millisecond, true, []int{10, 60}, 0.1
+	}
+	registerFeature(feature{
+		name: "archive", share: 0.2, faults: []fault{archiveOutageFault},
+		configure: func(s *settings) {
+			s.flushes = false // The checks expect the cold values at every time.
+			operator.periods = backup.ArchivePeriods{
+				Retention: simulator.Choose(3*time.Second, time.Hour, time.Hour), BaseInterval: simulator.Choose(2*time.Second, time.Hour),
+			}
+		},
+		profiles: map[string]func(*settings){
+			"archive": func(s *settings) {
+				useMovingSlot(s)
+				s.faults = []fault{cutoverFault, transferFault, simulator.Choose(faults...)}
+			},
+			"archive outage": func(s *settings) {
+				useMovingSlot(s)
+				s.faults, s.migrates = []fault{archiveOutageFault, simulator.Choose(terminateFault, fullDiskFault, archiveOutageFault)}, simulator.WithProbability(0.7)
+				s.generators, s.largeShare, s.thinkTime = selectGenerators("SET", "MSET", "RPUSH", "INCRBY"), 0.5, 30*time.Millisecond
+				operator.periods.Retention = time.Hour
+			},
+			"pruned archive": func(s *settings) {
+				useMovingSlot(s)
+				s.faults, s.migrates = []fault{simulator.Choose(faults...)}, simulator.WithProbability(0.5)
+				operator.periods.Retention = 2 * time.Second
+			},
+		},
+		start:       func(s *schedule) { operator.startArchive(s) },
+		stop:        func(*schedule) { operator.stopArchive() },
+		replaceData: func(*schedule) { operator.restoreRandomTimes() },
+		ownsKey:     isSequenceKey,
+		thresholds: map[string]map[string]string{
+			"node/archiver": {
+				"segmentInterval": "700 * time.Millisecond", "segmentTargetBytes": "16 << 10", "pollInterval": "100 * time.Millisecond",
+				"minRetainedBytes": "16 << 10", "maxRetainedEntries": "1500", "baseTargetBytes": "16 << 10", "maxBaseDelay": "2 * time.Second",
+			},
+			"node/changelog": {
+				"blockTargetBytes": "256", "blockLimitBytes": "1 << 10", "firstReadBytes": "64", "maxSkippedBytes": "256",
+				"maxWindowBytes": "32 << 10", "outputGroupBytes": "256",
+			},
+		},
+		pausedPackages: []string{"node/archiver"},
+		requiredEvents: []string{pointInTimeEvent, prunedEvent},
+		mutants: []mutant{
+			{"a replay includes the changes after its time", "archive", wrongBackup, []edit{
+				{"node/changelog/changes.go", " || timestamp > s.through", ""},
+			}},
+			{"a replay ignores range deletes", "archive", wrongArchive, []edit{
+				{"node/changelog/window.go", "\t\t\tw.addTombstone(operation)\n", ""},
+			}},
+			{"a replay skips the log of a slot's later owners", "archive", wrongBackup, []edit{
+				{"node/changelog/history.go", "if through > span.Start {", "if false {"},
+			}},
+			{"a segment that is cut short counts as complete", "archive outage", wrongBackup, []edit{
+				{"node/archiver/coordinator.go", "\tp.addSegment(result)\n", "\tresult.Through.Index = max(result.Through.Index, closed.Index-1)\n\tp.addSegment(result)\n"},
+			}},
+			{"a restart forgets a change of ownership", "archive outage", wrongArchive, []edit{
+				{"migration/protocol/archive.go", "s.store.PutRecord(formatChangeKey(index), encodeJSON(change))", ""},
+			}},
+			{"the log is truncated before it is archived", "archive outage", wrongArchive, []edit{
+				{"migration/driver/ownership.go", "if d.isArchiveLogReleased.Load() {", "if true {"},
+			}},
+			{"pruning deletes the log between a base and the horizon", "pruned archive", wrongArchive, []edit{
+				{"node/changelog/prune.go", "!isListed || needed.After < after", "!isListed && after == 0"},
+			}},
+		},
+	})
+}
+
+// unmountArchive does nothing during another outage.
+func (*injector) unmountArchive(*member) {
+	if os.Rename(archiveDirectory, "unmounted") == nil {
+		time.Sleep(simulator.ChooseDuration(500*time.Millisecond, 6*time.Second))
+		_ = os.Rename("unmounted", archiveDirectory) // After a failure, the archive never stops.
+	}
+}
+
+func (a *archiveOperator) startArchive(s *schedule) {
+	a.schedule = s
+	s.waitUntil("the archive starts", func(context.Context) error {
+		_, err := backup.StartArchive(context.Background(), s.admin, chooseBackupOptions(archiveDirectory), a.periods)
+		return err
+	})
+	a.startedAt = time.Now()
+	go s.writeSequence()
+}
+
+// stopArchive requires the archive to catch up, and to have every time that no exhausted limit or retention excuses.
+func (a *archiveOperator) stopArchive() {
+	status, stoppedAt := a.waitUntilHealthy(), time.Now()
+	a.waitUntil(wrongArchive+" has the present", func(ctx context.Context) error {
+		report, err := backup.DescribeArchive(ctx, a.admin)
+		if count := len(report.Restorable); err == nil && (count == 0 || report.Restorable[count-1].Last.Before(stoppedAt)) {
+			return fmt.Errorf("its status is %+v", report)
+		}
+		return err
+	})
+	if a.periods.Retention < time.Hour {
+		a.waitUntil(wrongArchive+" stops pruning", func(context.Context) error {
+			_, err := backup.StopArchive(context.Background(), a.admin, backup.Options{})
+			return err
+		})
+	}
+	a.restorable, _ = backup.ListRestorableTimes(context.Background(), backup.Options{Directory: archiveDirectory})
+	mayHaveGap := a.events["fault: "+fullDiskFault.name]
+	for _, shard := range status.Shards {
+		mayHaveGap = mayHaveGap || shard.Replicas[0].AppliedIndex > 1500
+	}
+	if len(a.restorable) == 0 || !mayHaveGap && len(a.restorable) > 1 {
+		a.fail("%s has the times %v, expected one range", wrongArchive, a.restorable)
+	} else if len(a.restorable) > 1 {
+		a.recordEvent(archiveGapEvent)
+	}
+	if first := a.restorable[0].First; first.After(a.startedAt) {
+		a.recordEvent(prunedEvent)
+		if !mayHaveGap && time.Since(first) < a.periods.Retention {
+			a.fail("%s starts at %v, expected a retention of %v", wrongArchive, first, a.periods.Retention)
+		}
+	}
+	last := &a.restorable[len(a.restorable)-1]
+	if last.First.Before(stoppedAt) {
+		last.Last = stoppedAt
+	}
+}
+
+// chooseTime prefers the time of a request, when entries are in flight.
+func (a *archiveOperator) chooseTime() time.Time {
+	r := simulator.Choose(a.restorable...)
+	for range 20 {
+		sentAt := simulator.Choose(simulator.Choose(a.workload.groups...).history...).calledAt
+		chosen := sentAt.Add(simulator.ChooseDuration(10*time.Microsecond, 100*time.Millisecond)).Truncate(time.Microsecond)
+		if !chosen.Before(r.First) && !chosen.After(r.Last) {
+			a.recordEvent(pointInTimeEvent)
+			return chosen
+		}
+	}
+	return r.First.Add(rand.N(r.Last.Sub(r.First) + 1)).Truncate(time.Microsecond)
+}
+
+func describeTime(toTime time.Time) completedBackup {
+	return completedBackup{archiveDirectory, toTime.Add(-maxLogicalLead), toTime.Add(time.Microsecond), &toTime, true}
+}
+
+// restoreRandomTimes restores all slots under further faults. The later restores are of slots or of tags, and some are undone.
+func (a *archiveOperator) restoreRandomTimes() {
+	a.phase = "reading " + wrongArchive
+	var times []completedBackup
+	for range restoredTimeCount {
+		times = append(times, describeTime(a.chooseTime()))
+		a.restoreTime(*times[len(times)-1].toTime, true)
+	}
+	a.restoreUnderFaults(times[0])
+	current := times[0]
+	for _, next := range times[1:] {
+		a.phase = fmt.Sprintf("%s of %s to %v", wrongBackup, wrongArchive, next.toTime)
+		undoTime := a.restoreTime(*next.toTime, false).UndoTime
+		a.checkRestoredData(next)
+		if a.periods.Retention < time.Hour || a.events["fault: "+fullDiskFault.name] || simulator.WithProbability(0.5) {
+			current = next
+			continue
+		}
+		a.phase = "after the undo of a restore from " + wrongArchive
+		a.restoreTime(undoTime, false)
+		a.checkRestoredData(current)
+	}
+}
+
+func (a *archiveOperator) restoreTime(toTime time.Time, isDryRun bool) (summary backup.Summary) {
+	options := chooseBackupOptions(archiveDirectory)
+	options.ToTime, options.IsDryRun, options.Reloads = &toTime, isDryRun, true
+	tagKeys := [][]byte{[]byte(formatSequenceKey(0)), []byte(formatSequenceKey(1))}
+	for _, g := range a.workload.groups {
+		for _, tag := range slices.Compact(slices.Sorted(maps.Values(g.tags))) {
+			tagKeys = append(tagKeys, []byte(tag))
+		}
+	}
+	usesTags := !isDryRun && simulator.WithProbability(0.5)
+	a.waitUntil("a restore succeeds", func(context.Context) (err error) {
+		if usesTags {
+			summary, err = backup.RestoreTags(context.Background(), a.admin, tagKeys, options)
+		} else {
+			summary, err = backup.Restore(context.Background(), a.admin, options)
+		}
+		return err
+	})
+	a.Logf("the restore has returned %+v", summary)
+	return summary
+}
