@@ -117,6 +117,29 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "slotkv status lists {{ $value }} warnings."
+      - alert: SlotkvArchiveLagging
+        expr: slotkv_archive_lag_seconds > 60
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "The archive lacks the last {{ $value | humanizeDuration }} of shard {{ $labels.shard }}."
+      - alert: SlotkvArchiveGap
+        expr: max without (instance) (slotkv_archive_gaps_total) > min without (instance) (min_over_time(slotkv_archive_gaps_total[1h]))
+        labels: {severity: critical}
+        annotations:
+          summary: "The archive of shard {{ $labels.shard }} has a new gap."
+      - alert: SlotkvArchiveFailing
+        expr: slotkv_archive_failing_tasks > 0 or slotkv_archive_unprotected_slots > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "Shard {{ $labels.shard }} cannot write a base or prune; see slotkv archive status."
+      - alert: SlotkvClockOffset
+        expr: abs(slotkv_clock_offset_seconds) > 0.1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The clock of {{ $labels.instance }} is off by {{ $value | humanizeDuration }}."
       - alert: SlotkvBackupOverdue
         expr: time() - slotkv_last_backup_timestamp_seconds > 26 * 3600
         labels: {severity: warning}
