@@ -36,7 +36,8 @@ func init() {
 		faults: machineFaults,
 		configure: func(s *settings) {
 			s.enableFeature("spares")
-			s.spareCount, s.standbyCount, s.locateNode = s.shardCount+2, 1, s.locateZonedNode
+			// Zone 3 needs a spare for each shard, and a later feature may raise shardCount to 3.
+			s.spareCount, s.standbyCount, s.locateNode = 2+3, 1, s.locateZonedNode
 		},
 		profiles: map[string]func(*settings){"machines": func(s *settings) {
 			s.faults = append(slices.Clone(machineFaults), longOutageFault, simulator.Choose(faults...), simulator.Choose(faults...))
