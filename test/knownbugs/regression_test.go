@@ -34,3 +34,8 @@ func TestStockClientsSendEveryFormOfOnce(t *testing.T) {
 	result, output := runScript(t, buildBinaries(t), "once_forms_from_stock_clients")
 	require.Equal(t, resultPassed, result, output)
 }
+
+func TestRebuildFinishesWhileWritesExceedTheRetainedLog(t *testing.T) {
+	result, output := runScript(t, buildBinaries(t), "rebuild_outlasts_retained_log")
+	require.Equal(t, resultPassed, result, output)
+}

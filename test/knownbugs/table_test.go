@@ -36,7 +36,6 @@ var knownBugs = []knownBug{
 	// Outages.
 	{script: "phpredis_once_fails_after_cutover", dependsOnTiming: true},
 	{script: "once_waits_for_another_shard", dependsOnTiming: true},
-	{script: "rebuild_outlasts_retained_log", dependsOnTiming: true},
 	{script: "reboot_beside_dead_machine_stops_shard"},
 	{script: "damaged_manifest_is_not_salvaged", dependsOnTiming: true},
 	{script: "damaged_checkpoint_record_is_not_salvaged", dependsOnTiming: true},

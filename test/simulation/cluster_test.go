@@ -258,8 +258,8 @@ func (h traceHandler) Handle(_ context.Context, record slog.Record) error {
 	for attribute := range record.Attrs {
 		line += " " + attribute.String()
 	}
-	if record.Message == snapshotEvent {
-		h.cluster.recordEvent(snapshotEvent)
+	if record.Message == snapshotEvent || record.Message == spoolEvent {
+		h.cluster.recordEvent(record.Message)
 	}
 	if record.Message == electionMessage && len(routers) > 0 && h.member.shard != noShard {
 		h.cluster.leaders[h.member.shard] = h.member

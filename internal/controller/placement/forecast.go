@@ -7,6 +7,9 @@ import (
 	"github.com/slotkv/slotkv/internal/rpc/api"
 )
 
+// maxMovesPerNode bounds a forecast. A replica moves about once for each reason.
+const maxMovesPerNode = 8
+
 // ForecastMoves returns all moves that PlanMoves would start if each completed, and no delay, stop, migration or
 // outage postponed any. It leaves cluster in the resulting state.
 func ForecastMoves(cluster *Cluster) (moves []api.ReplicaMove) {
@@ -25,7 +28,7 @@ func ForecastMoves(cluster *Cluster) (moves []api.ReplicaMove) {
 			}
 		}
 		started := PlanMoves(cluster)
-		if len(started) == 0 {
+		if len(started) == 0 || len(moves) > maxMovesPerNode*len(cluster.Nodes) {
 			return moves
 		}
 		for _, move := range started {

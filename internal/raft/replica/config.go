@@ -63,8 +63,9 @@ type Snapshot interface {
 
 // BulkSnapshot is a Snapshot that sends its data on connections of its own.
 type BulkSnapshot interface {
-	// SendTo replaces WriteTo. stream must not be silent for 10 s.
-	SendTo(ctx context.Context, recipient string, stream io.Writer) (byteCount int64, _ error)
+	// SendTo replaces WriteTo. stream must not be silent for 10 s. yieldLink precedes each write of data, and blocks
+	// while the entries after the snapshot need the bandwidth.
+	SendTo(ctx context.Context, recipient string, stream io.Writer, yieldLink func()) (byteCount int64, _ error)
 }
 
 // Config configures a Replica.

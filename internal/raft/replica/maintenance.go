@@ -71,7 +71,7 @@ func (m *maintainer) maintainLog() error {
 	}
 	m.measureDisk()
 	checkpointBytes := min(m.config.CheckpointBytes, max(m.spareBytes/2, minCheckpointBytes))
-	retainedIndex := m.findRetainedIndex(checkpointBytes)
+	retainedIndex := m.findSpooledIndex(m.findRetainedIndex(checkpointBytes))
 	if m.isOwnDiskFull.Load() {
 		checkpointBytes = min(checkpointBytes, minCheckpointBytes) // MeasureReclaimableLogBytes relies on it.
 	}

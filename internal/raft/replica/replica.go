@@ -57,6 +57,8 @@ type Replica struct {
 	catchUpBytes atomic.Int64
 	// networkBytes totals the traffic of the message streams, as of their last TakeSegmentCounts.
 	networkBytes atomic.Int64
+	// spoolSenders is a set of *spoolSender.
+	spoolSenders sync.Map
 
 	isOwnDiskFull    atomic.Bool
 	isDamaged        atomic.Bool
@@ -115,6 +117,9 @@ func Open(config Config) (*Replica, error) {
 	stored, err := r.openLog()
 	if err != nil {
 		return nil, fmt.Errorf("open the Raft log of group %s: %w", config.Group, err)
+	}
+	if err := config.FS.RemoveAll(getSpoolDirectory(config.Directory)); err != nil {
+		r.logger.Warn("cannot delete the spool of the previous run", "error", err)
 	}
 	r.loadResumptionCounts()
 	r.lifetime, r.cancel = context.WithCancelCause(context.Background())
@@ -180,6 +185,7 @@ func (r *Replica) registerHandlers() transport.Registrations {
 	return transport.Registrations{
 		endpoint.HandleMessageStream(formatName(group, messageStream), r.acceptConnection),
 		endpoint.HandleStream(formatName(group, snapshotStream), r.acceptSnapshot),
+		endpoint.HandleStream(formatName(group, spoolStream), r.acceptSpool),
 		getProbeMethod(group).Handle(endpoint, r.serveProbe),
 		getRelayProbeMethod(group).Handle(endpoint, r.serveRelayProbe),
 		getJoinMethod(group).Handle(endpoint, r.serveJoin),
@@ -277,7 +283,8 @@ func (r *Replica) awaitSignal(s signal) bool {
 
 // Destroy deletes the files of a closed replica, which was opened with directory and endpoint.
 func Destroy(directory string, endpoint *transport.Endpoint) error {
-	return errors.Join(os.RemoveAll(directory), os.RemoveAll(getDamagedDirectory(directory)), raftlog.RemoveDurabilityMarker(directory, endpoint.GetIdentity()))
+	return errors.Join(os.RemoveAll(directory), os.RemoveAll(getDamagedDirectory(directory)), os.RemoveAll(getSpoolDirectory(directory)),
+		raftlog.RemoveDurabilityMarker(directory, endpoint.GetIdentity()))
 }
 
 // RemoveDurabilityMarkers deletes the tmpfs durability markers of all replicas in or below rootDirectory, as a reboot

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"sync"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/clock"
@@ -71,7 +72,8 @@ func (r *Replica) sendSnapshot(ctx context.Context, recipientID uint64, address 
 	}); err != nil {
 		return err
 	}
-	defer snapshot.Close()
+	closeSnapshot := sync.OnceFunc(snapshot.Close)
+	defer closeSnapshot()
 	if index := offer.Descriptor.Position.Index; snapshot.GetIndex() != index {
 		return fmt.Errorf("the state machine's snapshot has index %d, expected %d", snapshot.GetIndex(), index)
 	}
@@ -85,19 +87,24 @@ func (r *Replica) sendSnapshot(ctx context.Context, recipientID uint64, address 
 	if err != nil || answer == answerInstalled {
 		return err
 	}
-	byteCount, err := writeSnapshot(ctx, snapshot, address, frames)
+	spoolContext, stopSpooling := context.WithCancel(ctx)
+	defer stopSpooling()
+	spooler := r.startSpoolSender(spoolContext, core.Member{ID: recipientID, Address: address}, snapshot.GetIndex())
+	byteCount, err := writeSnapshot(ctx, snapshot, address, frames, spooler.yieldLink)
 	if err == nil {
 		_, err = frames.exchangeFrame(nil)
 	}
 	if err == nil {
 		r.logger.Info("sent a snapshot", "peer", address, "index", snapshot.GetIndex(), "bytes", byteCount, "duration", time.Since(startedAt))
+		closeSnapshot()
+		spooler.finishTransfer()
 	}
 	return err
 }
 
-func writeSnapshot(ctx context.Context, snapshot Snapshot, recipient string, stream io.Writer) (int64, error) {
+func writeSnapshot(ctx context.Context, snapshot Snapshot, recipient string, stream io.Writer, yieldLink func()) (int64, error) {
 	if bulk, isBulk := snapshot.(BulkSnapshot); isBulk {
-		return bulk.SendTo(ctx, recipient, stream)
+		return bulk.SendTo(ctx, recipient, stream, yieldLink)
 	}
 	return snapshot.WriteTo(stream)
 }
@@ -138,6 +145,7 @@ func (w frameWriter) exchangeFrame(body []byte) (answer byte, err error) {
 type frameReader struct {
 	socket    net.Conn
 	reader    *bufio.Reader
+	maxBytes  int
 	body      []byte
 	remaining []byte
 	err       error
@@ -146,7 +154,7 @@ type frameReader struct {
 func (f *frameReader) receiveFrame() ([]byte, error) {
 	err := f.socket.SetReadDeadline(time.Now().Add(snapshotReadTimeout))
 	if err == nil {
-		f.body, err = readFrame(f.reader, f.body, snapshotChunkBytes)
+		f.body, err = readFrame(f.reader, f.body, f.maxBytes)
 	}
 	if errors.Is(err, io.EOF) {
 		err = io.ErrUnexpectedEOF
@@ -178,7 +186,7 @@ func (r *Replica) acceptSnapshot(socket net.Conn, senderAddress string) {
 	ctx, cancel := context.WithCancel(r.lifetime)
 	defer cancel()
 	defer context.AfterFunc(ctx, func() { _ = socket.Close() })()
-	frames := &frameReader{socket: socket, reader: bufio.NewReader(socket)}
+	frames := &frameReader{socket: socket, reader: bufio.NewReader(socket), maxBytes: snapshotChunkBytes}
 	var offer snapshotOffer
 	body, err := frames.receiveFrame()
 	if err == nil {

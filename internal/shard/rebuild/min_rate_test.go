@@ -42,7 +42,7 @@ func TestRebuildExceedsItsAssignedRateBeforeTheLogIsDiscarded(t *testing.T) {
 		defer reader.Close()
 		return Restore(store, endpoint, sender.GetIndex(), reader)
 	})
-	_, err := sender.SendTo(ctx, endpoint.GetAddress(), writer)
+	_, err := sender.SendTo(ctx, endpoint.GetAddress(), writer, func() {})
 	writer.CloseWithError(err)
 	require.NoError(t, recipient.Wait())
 }

@@ -52,7 +52,7 @@ func runRebuild(t *testing.T, source *storage.Snapshot, store *storage.Store, wr
 	isSent := make(chan struct{})
 	go func() {
 		defer close(isSent)
-		_, err := sender.SendTo(t.Context(), endpoint.GetAddress(), writer)
+		_, err := sender.SendTo(t.Context(), endpoint.GetAddress(), writer, func() {})
 		writer.CloseWithError(err)
 	}()
 	err := Restore(store, endpoint, source.GetIndex(), wrap(reader))

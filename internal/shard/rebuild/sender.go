@@ -66,7 +66,7 @@ type Snapshot struct {
 }
 
 // SendTo writes the stream that Restore reads on recipient, and returns the bytes of the stream and the tables.
-func (s Snapshot) SendTo(ctx context.Context, recipient string, stream io.Writer) (int64, error) {
+func (s Snapshot) SendTo(ctx context.Context, recipient string, stream io.Writer, yieldLink func()) (int64, error) {
 	if err := s.WaitUntilReadable(ctx); err != nil {
 		return 0, err
 	}
@@ -79,7 +79,7 @@ func (s Snapshot) SendTo(ctx context.Context, recipient string, stream io.Writer
 	}
 	sent := manifest{Slots: s.ListStoredSlots()}
 	err := runWithKeepalives(ctx, stream, func(ctx context.Context) (err error) {
-		sent.Tables, err = s.sendTables(ctx, recipient, name)
+		sent.Tables, err = s.sendTables(ctx, recipient, name, yieldLink)
 		return err
 	})
 	if err == nil {
@@ -119,12 +119,14 @@ func runWithKeepalives(ctx context.Context, stream io.Writer, task func(context.
 	return <-result
 }
 
-func (s Snapshot) sendTables(ctx context.Context, recipient, name string) (tables []sentTable, _ error) {
+func (s Snapshot) sendTables(ctx context.Context, recipient, name string, yieldLink func()) (tables []sentTable, _ error) {
 	var sources []transfer.RateSource
 	if s.NewRateSource != nil {
 		sources = append(sources, s.enforceMinRate(s.NewRateSource(recipient)))
 	}
-	sender := tableSender{transfer.NewSender[tableID](s.Endpoint, name, linkTimeout), transfer.StartFlow(ctx, pacing.MaxRate, sources...), recipient}
+	sender := tableSender{
+		transfer.NewSender[tableID](s.Endpoint, name, linkTimeout), transfer.StartFlow(ctx, pacing.MaxRate, sources...), recipient, yieldLink,
+	}
 	defer sender.Close()
 	tasks := func(yield func(concurrent.Task[[]sentTable]) bool) {
 		var partCount uint
@@ -146,13 +148,25 @@ type tableSender struct {
 	*transfer.Sender[tableID]
 	flow      *transfer.Flow
 	recipient string
+	yieldLink func()
+}
+
+// yieldingWriter calls yieldLink before each write.
+type yieldingWriter struct {
+	io.Writer
+	yieldLink func()
+}
+
+func (w yieldingWriter) Write(data []byte) (int, error) {
+	w.yieldLink()
+	return w.Writer.Write(data)
 }
 
 func (s tableSender) sendPart(ctx context.Context, number uint, part storage.Part) (tables []sentTable, _ error) {
 	for layer, writeTable := range []func(io.Writer) (storage.TableSummary, error){part.WriteBase, part.WriteDelta} {
 		id := tableID{Part: number, IsDelta: layer > 0}
 		digest, err := s.sendTable(ctx, id, func(writer io.Writer) error {
-			_, err := writeTable(writer)
+			_, err := writeTable(yieldingWriter{writer, s.yieldLink})
 			return err
 		})
 		if err != nil {

@@ -1,4 +1,4 @@
-"""A rebuild repeats without end while the writes during its transfer exceed the log that the leader can retain.
+"""A rebuild must finish although the writes during its transfer exceed the log that the leader can retain.
 
 Trigger: an emptied replica receives 120 MiB over a link of 20 MiB/s, beside 14 MiB/s of writes. --disk-reserve leaves
 the leader so little space that it retains about 50 MiB of log.
