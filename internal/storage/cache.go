@@ -61,7 +61,12 @@ func (s *slotCache) isValid(r records.Record) bool {
 func (c *cache) lookup(values *valueBuffer, id slot.ID, key []byte, hash uint64, maxBytes int) (_ []byte, _ lookupResult, revision uint64) {
 	state := &c.slots[id]
 	state.lockForRead()
-	defer state.mutex.Unlock()
+	value, result, revision := c.lookupLocked(state, values, key, hash, maxBytes)
+	state.mutex.Unlock()
+	return value, result, revision
+}
+
+func (c *cache) lookupLocked(state *slotCache, values *valueBuffer, key []byte, hash uint64, maxBytes int) (_ []byte, _ lookupResult, revision uint64) {
 	if entry, found := state.index.Find(c.arena, key, hash); entry != nil && state.isValid(found) {
 		entry.MarkReferenced()
 		if !found.IsLive(state.tombstones) {

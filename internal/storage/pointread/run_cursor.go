@@ -69,7 +69,7 @@ func (c *runCursor) seekGE(target []byte) error {
 		}
 		c.blockCount, c.prefetchedEnd = 0, 0
 		var err error
-		if c.position, err = t.file.findDataBlock(target); err == nil {
+		if c.position, err = t.file.findDataBlock(target, false); err == nil {
 			err = c.loadBlocks(target)
 		}
 		if err != nil || c.key != nil {
@@ -124,7 +124,7 @@ func (c *runCursor) loadBlocks(target []byte) (err error) {
 }
 
 func (c *runCursor) readAhead(f *tableFile, offset uint64) error {
-	last, err := f.findDataBlock(c.limit)
+	last, err := f.findDataBlock(c.limit, false)
 	if err != nil {
 		return err
 	}

@@ -43,9 +43,9 @@ type tableFile struct {
 	descriptor descriptor
 	openOnce   sync.Once
 	openErr    error
+	isOpenDone atomic.Bool
 	// The remaining fields are set only if isSupported.
 	isSupported  bool
-	checksumType block.ChecksumType
 	partitions   []partition
 	rangeDeletes []rangeDeletePage
 	pinnedBytes  int64
@@ -68,6 +68,9 @@ type lookup struct {
 
 // findValue changes l unless the table knows nothing about its key.
 func (f *tableFile) findValue(l *lookup) error {
+	if l.lastBlock.NeverWaits && (!f.isOpenDone.Load() || !f.areRangeDeletesCached(l.key)) {
+		return ErrWouldBlock
+	}
 	if err := f.ensureOpen(); !f.isSupported {
 		l.outcome = tableUnsupported
 		return f.describeError(err)
@@ -95,6 +98,10 @@ func (f *tableFile) findFilteredPoint(l *lookup) error {
 	filterBytes := f.filter.handle.Length
 	if err == nil && l.outcome == keyUnknown && filter == nil && filterBytes > 0 && int64(filterBytes) <= f.reader.cache.capacityBytes/4 &&
 		f.wastedReadCount.Add(1) == filterBytes/filterBytesPerBlockRead+1 {
+		if l.lastBlock.NeverWaits {
+			f.wastedReadCount.Store(filterBytes / filterBytesPerBlockRead) // The caller's next lookup loads it.
+			return ErrWouldBlock
+		}
 		if filter, err = f.readBlock(f.filter.handle); err == nil {
 			f.reader.cache.insert(&f.filter, bytes.Clone(filter))
 		}
@@ -104,7 +111,7 @@ func (f *tableFile) findFilteredPoint(l *lookup) error {
 }
 
 func (f *tableFile) findPoint(l *lookup) error {
-	position, err := f.findDataBlock(l.key)
+	position, err := f.findDataBlock(l.key, l.lastBlock.NeverWaits)
 	if !position.isValid() {
 		return err
 	}
@@ -139,16 +146,19 @@ func classifyEntry(kind pebble.InternalKeyKind) lookupOutcome {
 	}
 }
 
-// describeError returns nil for nil.
+// describeError returns nil and ErrWouldBlock unchanged.
 func (f *tableFile) describeError(err error) error {
-	if err == nil {
-		return nil
+	if err == nil || errors.Is(err, ErrWouldBlock) {
+		return err
 	}
 	return fmt.Errorf("table %s: %w", f.getName(), err)
 }
 
 func (f *tableFile) ensureOpen() error {
-	f.openOnce.Do(func() { f.openErr = f.open() })
+	f.openOnce.Do(func() {
+		f.openErr = f.open()
+		f.isOpenDone.Store(true)
+	})
 	return f.openErr
 }
 
@@ -196,13 +206,13 @@ func (f *tableFile) readMetadata(file vfs.File) (_ *sstable.Layout, err error) {
 	}
 	defer func() { err = errors.Join(err, parser.Close()) }()
 	layout, err := parser.Layout()
-	if err != nil || layout.Format != sstable.TableFormatPebblev4 || parser.Attributes.Intersects(sstable.AttributeValueBlocks|sstable.AttributeBlobValues) {
+	if err != nil || layout.Format != sstable.TableFormatPebblev4 || parser.BlockReader().ChecksumType() != block.ChecksumTypeCRC32c ||
+		parser.Attributes.Intersects(sstable.AttributeValueBlocks|sstable.AttributeBlobValues) {
 		return nil, err
 	}
 	if count := len(layout.Data); count > 0 {
 		f.dataBytes = int64(layout.Data[count-1].Offset + layout.Data[count-1].Length + block.TrailerLen)
 	}
-	f.checksumType = parser.BlockReader().ChecksumType()
 	f.filter.handle, _ = layout.FilterByName("fullfilter." + bloom.FilterPolicy(0).Name())
 	return layout, nil
 }

@@ -66,6 +66,7 @@ type Chunk struct {
 	Prototype *lua.FunctionProto
 	// AssignsGlobals reports whether any function of the chunk assigns to a global variable.
 	AssignsGlobals bool
+	CommandCalls   []CommandCall
 }
 
 // compileError is the panic that ends a compilation.
@@ -82,11 +83,12 @@ type chunkState struct {
 }
 
 type variable struct {
-	name       string
-	owner      *function
-	register   int
-	isCaptured bool
-	shadowed   *variable
+	name        string
+	owner       *function
+	register    int
+	isCaptured  bool
+	shadowed    *variable
+	initializer ast.Expr // or nil
 }
 
 // function is a function under compilation. Its locals occupy the lowest registers, and temporaries
