@@ -113,6 +113,7 @@ func (in *interpreter) callOnThread(state *lua.LState, argumentCount int) (resul
 	if in.protectedDepth == len(in.protectedThreads) {
 		thread, _ := in.state.NewThread()
 		thread.SetContext(&in.limiter)
+		replaceMainLoop(thread, &in.limiter)
 		in.protectedThreads = append(in.protectedThreads, thread)
 	}
 	thread := in.protectedThreads[in.protectedDepth]

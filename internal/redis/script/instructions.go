@@ -5,6 +5,8 @@ import (
 	"unsafe"
 
 	lua "github.com/yuin/gopher-lua"
+
+	"github.com/slotkv/slotkv/internal/redis/script/compiler"
 )
 
 // instructionHandler executes one instruction of gopher-lua's virtual machine.
@@ -17,12 +19,15 @@ var instructionHandlers [lua.OP_NOP + 1]instructionHandler
 
 type instruction uint32
 
-func (i instruction) getA() int { return int(i>>18) & 0xff }
-func (i instruction) getB() int { return int(i) & 0x1ff }
-func (i instruction) getC() int { return int(i>>9) & 0x1ff }
+func (i instruction) getOpcode() int { return int(i >> 26) }
+func (i instruction) getBx() int     { return int(i) & 0x3ffff }
+func (i instruction) getA() int      { return int(i>>18) & 0xff }
+func (i instruction) getB() int      { return int(i) & 0x1ff }
+func (i instruction) getC() int      { return int(i>>9) & 0x1ff }
 
-// init wraps the instructions whose results differ from those of Lua 5.1.
+// init adds one instruction, and wraps the instructions whose results differ from those of Lua 5.1.
 func init() {
+	instructionHandlers[compiler.OpLoadBuiltin] = loadBuiltin
 	for opcode, event := range map[int]string{lua.OP_ADD: "__add", lua.OP_SUB: "__sub", lua.OP_MUL: "__mul", lua.OP_DIV: "__div"} {
 		instructionHandlers[opcode] = wrapArithmetic(instructionHandlers[opcode], stringArithmetic[event])
 	}
@@ -30,6 +35,11 @@ func init() {
 		instructionHandlers[opcode] = wrapStore(instructionHandlers[opcode])
 	}
 	instructionHandlers[lua.OP_SETLIST] = wrapListStore(instructionHandlers[lua.OP_SETLIST])
+}
+
+func loadBuiltin(thread *lua.LState, word instruction, _ unsafe.Pointer) int {
+	getRegisterFile(thread).setValue(getCurrentFrame(thread).localBase+word.getA(), thread.Context().(builtinSource).getBuiltin(word.getBx()))
+	return 0
 }
 
 // wrapArithmetic keeps a result of -0, which gopher-lua replaces by its preallocated 0.

@@ -82,6 +82,15 @@ var runningCount atomic.Int32
 var interpreterPool = sync.Pool{New: func() any { return newInterpreter() }}
 
 func newInterpreter() *interpreter {
+	in := newSandbox()
+	in.indexBuiltins()
+	in.clearRun()
+	in.state.SetContext(&in.limiter)
+	replaceMainLoop(in.state, &in.limiter)
+	return in
+}
+
+func newSandbox() *interpreter {
 	in := &interpreter{readOnly: map[*lua.LTable]*lua.LTable{}}
 	in.limiter = limiter{Context: context.Background(), measureHeap: in.measureHeap, requestCheck: func() { in.isCheckDue.Store(true) }}
 	in.state = lua.NewState(lua.Options{
@@ -96,8 +105,6 @@ func newInterpreter() *interpreter {
 		return 1
 	})
 	in.installSandbox()
-	in.clearRun()
-	in.state.SetContext(&in.limiter)
 	return in
 }
 
@@ -168,7 +175,10 @@ func (in *interpreter) getMainFunction(program *Program) *lua.LFunction {
 	return in.mainFunction
 }
 
-func (in *interpreter) isReusable() bool { return in.violation == nil && !in.isTainted && in.isSmall() }
+func (in *interpreter) isReusable() bool {
+	isAbortedEarly := errors.Is(in.violation, errAborted) && in.chargedBytes <= maxRetainedBytes
+	return (in.violation == nil || isAbortedEarly) && !in.isTainted && in.isSmall()
+}
 
 // isSmall reports whether the run left the scratch memory worth keeping.
 func (in *interpreter) isSmall() bool {
@@ -193,11 +203,9 @@ func (in *interpreter) recycleSequence(name string, table *lua.LTable) *lua.LTab
 	if table == nil || table.Metatable != lua.LNil || len(readTableKeyIndexes(table)) > 0 || cap(readTableArray(table)) > maxCapacity {
 		table = in.state.CreateTable(initialCapacity, 0)
 		in.globals.RawSetString(name, table)
+		in.builtins[getBuiltinIndexes()[name]] = table
 	}
-	for index := len(readTableArray(table)); index > 0; index-- {
-		table.RawSetInt(index, lua.LNil)
-		table.Remove(index)
-	}
+	clearArray(table)
 	return table
 }
 
@@ -210,10 +218,12 @@ func fillSequence(table *lua.LTable, elements [][]byte) {
 	}
 	joined.Grow(length)
 	setArrayCapacity(table, len(elements))
+	texts := make([]lua.LString, len(elements))
 	for index, element := range elements {
 		start := joined.Len()
 		joined.Write(element)
-		table.RawSetInt(index+1, lua.LString(joined.String()[start:]))
+		texts[index] = lua.LString(joined.String()[start:])
+		table.RawSetInt(index+1, boxString(&texts[index]))
 	}
 }
 

@@ -75,6 +75,8 @@ var closedChannel = func() chan struct{} {
 type limiter struct {
 	context.Context
 
+	// builtins is here because an instruction can reach only the context of its thread.
+	builtins      []lua.LValue
 	layoutBudget  layoutBudget
 	limits        Limits
 	measureHeap   func() int

@@ -122,7 +122,7 @@ func compileChunk(source []byte, name string) (compiler.Chunk, error) {
 	if err != nil {
 		return compiler.Chunk{}, errors.New(strings.Join(strings.Fields(fmt.Sprintf("%.512s", err)), " "))
 	}
-	return compiler.Compile(statements, name, parseNumber)
+	return compiler.Compile(statements, name, parseNumber, getBuiltinIndexes())
 }
 
 func estimateCompiledBytes(prototype *lua.FunctionProto, sourceBytes int) int {

@@ -52,7 +52,10 @@ func (in *interpreter) callCommand(state *lua.LState, raisesErrors bool) int {
 		in.hostCallDepth++
 		err = in.host.CallCommand(in.commandArgs, &in.commandReply)
 		in.hostCallDepth--
-		if in.checkClock(); errors.Is(err, ErrTimeLimit) {
+		if err != nil {
+			in.checkClock() // It also detects an abort. After a slow command, checkTimer forces a check.
+		}
+		if errors.Is(err, ErrTimeLimit) {
 			in.failOnTime()
 		} else if errors.Is(err, ErrInternal) {
 			in.violation, in.remainingSteps = ErrInternal, 0

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strconv"
 	"strings"
 
 	lua "github.com/yuin/gopher-lua"
@@ -294,7 +295,7 @@ func (d formatDirective) appendArgument(dst []byte, state *lua.LState, index int
 	case 'c':
 		return d.appendPadded(dst, string([]byte{byte(checkInteger(state, index))}))
 	case 'd', 'i':
-		return d.appendNumeric(dst, 'd', truncateToInteger(checkNumber(state, index)))
+		return d.appendDecimal(dst, truncateToInteger(checkNumber(state, index)))
 	case 'u':
 		return d.appendNumeric(dst, 'd', libm.TruncateToUnsigned(checkNumber(state, index)))
 	case 'o', 'x', 'X':
@@ -319,6 +320,17 @@ func (d formatDirective) appendArgument(dst []byte, state *lua.LState, index int
 	}
 	state.RaiseError("invalid option '%%%c' to 'format'", d.verb)
 	return dst
+}
+
+func (d formatDirective) appendDecimal(dst []byte, value int64) []byte {
+	if value < 0 || d.precision >= 0 || d.flags != "0" && (d.flags != "" || d.width > 0) {
+		return d.appendNumeric(dst, 'd', value)
+	}
+	digits := strconv.AppendInt(make([]byte, 0, maxNumberLength), value, 10)
+	for range d.width - len(digits) {
+		dst = append(dst, '0')
+	}
+	return append(dst, digits...)
 }
 
 func (d formatDirective) appendNumeric(dst []byte, verb byte, value any) []byte {

@@ -58,6 +58,20 @@ func (f *function) evaluateLiteral(expression ast.Expr) lua.LValue {
 	return nil
 }
 
+// getGlobalPath returns "name" for a global, "name.field" for a named field of one, and otherwise "".
+func (f *function) getGlobalPath(expression ast.Expr) string {
+	suffix := ""
+	if field, isField := expression.(*ast.AttrGetExpr); isField {
+		if key, isString := field.Key.(*ast.StringExpr); isString {
+			expression, suffix = field.Object, "."+key.Value
+		}
+	}
+	if name, isName := expression.(*ast.IdentExpr); isName && f.variables[name.Value] == nil {
+		return name.Value + suffix
+	}
+	return ""
+}
+
 // pushExpression evaluates one value into a new temporary.
 func (f *function) pushExpression(expression ast.Expr) (register int) {
 	f.compileExpression(expression, f.freeRegister)
@@ -188,6 +202,9 @@ func (f *function) compileExpression(expression ast.Expr, target int) {
 func (f *function) compileInstruction(expression ast.Expr, target int) (isCompiled bool) {
 	if value := f.evaluateLiteral(expression); value != nil {
 		f.emitWide(lua.OP_LOADK, target, f.addConstant(value))
+		return true
+	} else if index, isBuiltin := f.builtinIndexes[f.getGlobalPath(expression)]; isBuiltin {
+		f.emitWide(OpLoadBuiltin, target, index)
 		return true
 	}
 	switch node := expression.(type) {

@@ -32,6 +32,9 @@ const (
 	SizeFunctionName = "(size)"
 )
 
+// OpLoadBuiltin loads the builtin with index Bx into register A. It replaces an instruction that this compiler never emits.
+const OpLoadBuiltin = lua.OP_MOVEN
+
 // An instruction has an opcode of 6 bits, A of 8, and either C and B of 9 each or Bx of 18.
 const (
 	opcodeShift, aShift, cShift = 26, 18, 9
@@ -75,11 +78,12 @@ type compileError struct{ error }
 // chunkState is shared by the functions of a chunk.
 type chunkState struct {
 	Chunk
-	name        string
-	parseNumber func(literal string) (float64, bool)
-	variables   map[string]*variable // the visible declaration of each name
-	line        int
-	syntaxDepth int
+	name           string
+	parseNumber    func(literal string) (float64, bool)
+	builtinIndexes map[string]int
+	variables      map[string]*variable // the visible declaration of each name
+	line           int
+	syntaxDepth    int
 }
 
 type variable struct {
@@ -107,8 +111,9 @@ type function struct {
 	usesVarargs     bool
 }
 
-// Compile compiles the statements of the chunk called name. parseNumber converts a numeric literal.
-func Compile(statements []ast.Stmt, name string, parseNumber func(literal string) (float64, bool)) (chunk Chunk, err error) {
+// Compile compiles the statements of the chunk called name. parseNumber converts a numeric literal. builtinIndexes
+// numbers the globals and their fields, such as "redis.call", that can never change.
+func Compile(statements []ast.Stmt, name string, parseNumber func(literal string) (float64, bool), builtinIndexes map[string]int) (chunk Chunk, err error) {
 	defer func() {
 		failure := recover()
 		if cause, isCompileError := failure.(compileError); isCompileError {
@@ -117,7 +122,7 @@ func Compile(statements []ast.Stmt, name string, parseNumber func(literal string
 			panic(failure)
 		}
 	}()
-	state := &chunkState{name: name, parseNumber: parseNumber, variables: map[string]*variable{}, line: 1}
+	state := &chunkState{name: name, parseNumber: parseNumber, builtinIndexes: builtinIndexes, variables: map[string]*variable{}, line: 1}
 	main := &ast.FunctionExpr{ParList: &ast.ParList{HasVargs: true}, Stmts: statements}
 	state.Prototype = state.compileFunction(main, nil, 0).prototype
 	return state.Chunk, nil
