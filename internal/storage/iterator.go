@@ -58,6 +58,11 @@ type Iterator struct {
 	isLive            bool
 	includesDeletions bool
 
+	// current is the input of key. If hasExclusiveRange, no other input has or hides a key between key and exclusiveEnd.
+	current           *iteratorInput
+	hasExclusiveRange bool
+	exclusiveEnd      []byte
+
 	txn         *Txn   // nil unless the first input reads the writes of a Txn
 	txnRevision uint64 // Txn.revision when the first input was positioned
 	disk        diskCursor
@@ -144,7 +149,7 @@ func (it *Iterator) Close() {
 }
 
 func (it *Iterator) seek(target []byte, mode seekMode) bool {
-	it.isForward = mode != seekBefore
+	it.isForward, it.current = mode != seekBefore, nil
 	if !effects.IsBelowUpper(it.lower, it.upper) {
 		it.isValid = false
 		return false
@@ -173,6 +178,15 @@ func (it *Iterator) move(isForward bool) bool {
 			staleCount = len(it.inputs)
 		}
 	}
+	if input := it.current; staleCount == 0 && it.hasExclusiveRange {
+		if input.key, input.isValid = input.cursor.step(true); input.isValid && effects.IsBelowUpper(input.key, it.exclusiveEnd) {
+			it.key = append(it.key[:0], input.key...)
+			it.value, it.isLive = input.cursor.loadValue()
+			if it.finishRead(); it.isLive || it.includesDeletions {
+				return true
+			}
+		}
+	}
 	for i := range staleCount {
 		input := &it.inputs[i]
 		input.key, input.isValid = seekAdjacent(input.cursor, it.key, isForward)
@@ -191,7 +205,7 @@ func (it *Iterator) stepPastKey() {
 
 // findVisibleKey advances the inputs to the nearest key that is not deleted.
 func (it *Iterator) findVisibleKey() bool {
-	if it.txn != nil {
+	if it.hasExclusiveRange = false; it.txn != nil {
 		it.txnRevision = it.txn.revision
 	}
 	for {
@@ -212,11 +226,32 @@ func (it *Iterator) findVisibleKey() bool {
 		}
 		it.finishRead()
 		if it.isLive || it.includesDeletions {
-			it.isValid = true
+			if it.current == input && it.isForward && it.part == nil {
+				it.findExclusiveRange(nearest)
+			}
+			it.isValid, it.current = true, input
 			return true
 		}
 		it.stepPastKey()
 	}
+}
+
+// findExclusiveRange follows two consecutive keys of input index. One input usually holds most keys of a range.
+func (it *Iterator) findExclusiveRange(index int) {
+	end := it.upper
+	for i := range it.inputs {
+		other := &it.inputs[i]
+		if i != index && other.isValid && effects.IsBelowUpper(other.key, end) {
+			end = other.key
+		}
+		if i < index {
+			tombstones := other.cursor.getTombstones()
+			if next := tombstones.Search(it.key); next < len(tombstones) && effects.IsBelowUpper(tombstones[next].Lower, end) {
+				end = tombstones[next].Lower
+			}
+		}
+	}
+	it.hasExclusiveRange, it.exclusiveEnd = true, end
 }
 
 func (it *Iterator) finishRead() {

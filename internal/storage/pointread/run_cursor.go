@@ -15,6 +15,8 @@ const (
 	// A scan that reaches a table's third block reads readAheadBytes at a time, up to its upper bound.
 	minSequentialBlockCount = 2
 	readAheadBytes          = 256 << 10
+	// It takes them from the page cache in chunks that fit the CPU cache.
+	chunkBytes = 64 << 10
 )
 
 // runCursor yields the newest entry of each key of one sorted run below upper.
@@ -29,8 +31,12 @@ type runCursor struct {
 	// limit is the lower of upper and the current table's limit.
 	limit    []byte
 	position blockPosition
-	contents []byte
-	iterator rowblk.Iter
+	// decompressed is the buffer of iterator, or nil if that reads chunk.
+	decompressed []byte
+	// chunk holds the stored bytes of the current table from chunkOffset on.
+	chunk       []byte
+	chunkOffset uint64
+	iterator    rowblk.Iter
 	// blockCount blocks of the current table have been read, and its bytes below prefetchedEnd requested.
 	blockCount    int
 	prefetchedEnd uint64
@@ -46,8 +52,9 @@ func newRunCursor(age int, tables sortedRun, upper []byte) *runCursor {
 }
 
 func (c *runCursor) release() {
-	bytepool.Put(c.contents)
-	c.tables, c.upper, c.limit, c.contents, c.value, c.position = nil, nil, nil, nil, nil, blockPosition{}
+	bytepool.Put(c.decompressed)
+	bytepool.Put(c.chunk)
+	c.tables, c.upper, c.limit, c.decompressed, c.chunk, c.value, c.position = nil, nil, nil, nil, nil, nil, blockPosition{}
 	runCursorPool.Put(c)
 }
 
@@ -67,7 +74,7 @@ func (c *runCursor) seekGE(target []byte) error {
 		if bytes.Compare(target, t.smallest) < 0 {
 			target = t.smallest
 		}
-		c.blockCount, c.prefetchedEnd = 0, 0
+		c.blockCount, c.prefetchedEnd, c.chunk = 0, 0, c.chunk[:0]
 		var err error
 		if c.position, err = t.file.findDataBlock(target, false); err == nil {
 			err = c.loadBlocks(target)
@@ -109,11 +116,7 @@ func (c *runCursor) loadBlocks(target []byte) (err error) {
 				return err
 			}
 		}
-		bytepool.Put(c.contents)
-		if c.contents, err = f.readBlock(handle); err == nil {
-			err = openBlock(&c.iterator, c.contents, true)
-		}
-		if err != nil {
+		if err := c.openBlock(f, handle); err != nil {
 			return err
 		} else if c.iterator.SeekGE(target, 0) != nil {
 			c.takeEntry()
@@ -121,6 +124,26 @@ func (c *runCursor) loadBlocks(target []byte) (err error) {
 		}
 	}
 	return err
+}
+
+func (c *runCursor) openBlock(f *tableFile, handle block.Handle) error {
+	bytepool.Put(c.decompressed)
+	c.decompressed = nil
+	if end := handle.Offset + handle.Length + block.TrailerLen; len(c.chunk) == 0 || end > c.chunkOffset+uint64(len(c.chunk)) {
+		bytepool.Put(c.chunk)
+		end = max(end, min(c.prefetchedEnd, handle.Offset+chunkBytes, uint64(f.dataBytes)))
+		c.chunk, c.chunkOffset = borrowBytes(int(end-handle.Offset)), handle.Offset
+		if err := f.readAt(c.chunk, int64(handle.Offset)); err != nil {
+			return err
+		}
+	}
+	contents, isBorrowed, err := f.decodeBlock(c.chunk[handle.Offset-c.chunkOffset:], handle)
+	if err != nil {
+		return err
+	} else if isBorrowed {
+		c.decompressed = contents
+	}
+	return openBlock(&c.iterator, contents, true)
 }
 
 func (c *runCursor) readAhead(f *tableFile, offset uint64) error {
