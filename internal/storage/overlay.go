@@ -71,6 +71,8 @@ type overlaySegment struct {
 	residentBytes int64  // the part of Overlay.residentBytes; 0 if not resident
 	// referenceCount counts the slot and the Txns that pin the segment.
 	referenceCount int
+	// filter is nil while a linear search is cheap.
+	filter atomic.Pointer[writeFilter]
 	writeSet
 
 	// Inline storage makes the common write one contiguous block.
@@ -115,6 +117,7 @@ func (o *Overlay) Add(txn *Txn, sequence uint64) {
 	txn.unpinLocked()
 	segment := o.getWritableSegment(state)
 	segment.addAll(&txn.writes)
+	segment.extendFilter(txn.writes.writes)
 	state.updateHints(&segment.writeSet)
 	segment.end = sequence + 1
 	state.end.Store(segment.end)
@@ -228,8 +231,20 @@ func (s *overlaySegment) release() {
 }
 
 func (s *overlaySegment) reset() {
-	s.queuedEnd = 0
+	if s.queuedEnd = 0; s.filter.Load() != nil {
+		s.filter.Store(nil)
+	}
 	if s.writeSet.reset(); cap(s.buffer) == 0 {
 		s.writes, s.buffer = s.writeStorage[:0], s.bufferStorage[:0]
+	}
+}
+
+func (s *overlaySegment) extendFilter(added []write) {
+	if filter := s.filter.Load(); filter != nil {
+		filter.addWrites(added)
+	} else if len(s.writes) > maxUnindexedWrites {
+		filter = new(writeFilter)
+		filter.addWrites(s.writes)
+		s.filter.Store(filter)
 	}
 }

@@ -100,12 +100,12 @@ func (t *Txn) GetOwnWrite(key []byte) ([]byte, bool) {
 func (t *Txn) getOverlayMutex() *sync.Mutex { return &t.overlay.slots[t.slot].mutex }
 
 func (t *Txn) lookupPinned(key []byte, hash uint64) (value []byte, result lookupResult) {
-	mutex := t.getOverlayMutex()
-	mutex.Lock()
-	defer mutex.Unlock()
 	for _, segment := range t.pinned {
-		if value, result = segment.lookup(key, hash); result != keyUnknown {
-			break
+		if result == keyUnknown && segment.filter.Load().mayContain(hash) {
+			mutex := t.getOverlayMutex()
+			mutex.Lock()
+			value, result = segment.lookup(key, hash)
+			mutex.Unlock()
 		}
 	}
 	return value, result

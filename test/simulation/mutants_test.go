@@ -68,6 +68,8 @@ var mutants = []mutant{
 		{"redis/keyspace/spilled_effects.go", "IterateFinalOperations()", "GetEffects().IterateOperations()"},
 		{"redis/keyspace/spilled_effects.go", "t.Locks != nil && state.HasUnappliedSpill", "false"},
 	}},
+	{"the overlay's filter omits later writes", "", wrongAnswer, []edit{{"storage/overlay.go", "filter.addWrites(added)", "_ = added"}}},
+	{"a scan passes the keys of newer layers", "", wrongAnswer, []edit{{"storage/iterator.go", "it.hasExclusiveRange, it.exclusiveEnd = true, end", "it.hasExclusiveRange, it.exclusiveEnd = true, it.upper"}}},
 	{"a range delete hides no record on the disk", "", wrongAnswer, []edit{{"storage/cache.go", "FindCovering(key); isCovered {", "FindCovering(key); isCovered && false {"}}},
 	{"a write overwrites a record of a checkpoint", "", "verification failed", []edit{{"storage/cache.go", "w.mutableSequence = w.sequence", "w.mutableSequence = w.sequence - 1"}}},
 	{"a read barrier serves later input", "", wrongAnswer, []edit{{"server/connection.go", "c.client.followerReads.clearBarrier()", ""}}},

@@ -81,15 +81,10 @@ func (f *file) ReadAt(data []byte, offset int64) (int, error) {
 }
 
 // ReadOrStart reports whether it has filled data without waiting for the device, and otherwise starts to load that range.
-// It does nothing unless wrapped is a result of WrapFile that schedules its reads, or unwraps to one.
+// It does nothing unless wrapped is a result of WrapFile that schedules its reads.
 func ReadOrStart(wrapped vfs.File, data []byte, offset int64) (isFilled bool) {
-	switch f := wrapped.(type) {
-	case *file:
-		return len(data) <= maxRequestBytes && f.readOrStart(data, offset)
-	case interface{ Unwrap() vfs.File }:
-		return ReadOrStart(f.Unwrap(), data, offset)
-	}
-	return false
+	f, isScheduled := wrapped.(*file)
+	return isScheduled && len(data) <= maxRequestBytes && f.readOrStart(data, offset)
 }
 
 func (f *file) readOrStart(data []byte, offset int64) (isFilled bool) {

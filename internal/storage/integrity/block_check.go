@@ -37,8 +37,13 @@ func WithBlockChecks(file vfs.File, options sstable.ReaderOptions) vfs.File {
 	return &blockCheckingFile{file, sync.OnceValues(func() ([]block.Handle, error) { return listLargeBlocks(file, options) })}
 }
 
-// Unwrap returns the file for a reader that checks each block itself.
-func (f *blockCheckingFile) Unwrap() vfs.File { return f.File }
+// WithoutBlockChecks undoes WithBlockChecks.
+func WithoutBlockChecks(file vfs.File) vfs.File {
+	if checking, hasChecks := file.(*blockCheckingFile); hasChecks {
+		return checking.File
+	}
+	return file
+}
 
 func (f *blockCheckingFile) ReadAt(data []byte, offset int64) (int, error) {
 	count, err := f.File.ReadAt(data, offset)

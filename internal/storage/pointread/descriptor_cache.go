@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/slotkv/slotkv/internal/storage/integrity"
 )
 
 // descriptor is a file that is opened on demand. A table's metadata outlives it, so reopening reads nothing.
@@ -46,7 +48,7 @@ func (c *descriptorCache) useFile(d *descriptor, use func(vfs.File) error) error
 		if err != nil {
 			return err
 		}
-		d.file = file
+		d.file = integrity.WithoutBlockChecks(file) // This package checks each block itself.
 		if err := c.insert(d); err != nil {
 			return err
 		}
