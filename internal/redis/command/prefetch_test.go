@@ -50,7 +50,7 @@ func TestPrefetchedCommandReadsNoTable(t *testing.T) {
 			words := strings.Fields(line)
 			expected, args := e.Do(words...), commandtest.ToArguments(words...)
 			e.ReopenStore(t)
-			e.Do("get", "{p}other")            // It loads the table's index and filter.
+			e.Do("get", "{p}other")        // It loads the table's index and filter.
 			e.Do("zscore", "{p}zset", "8") // The state of the rank tree is not prefetched.
 			if !evictTables(t, e.Directory) && !waitsForDevice {
 				continue
