@@ -28,6 +28,9 @@ var followerReadModel []byte
 //go:embed retry.pml
 var retryModel []byte
 
+//go:embed clean_stop.pml
+var cleanStopModel []byte
+
 // variantPattern matches the names in the list of variants in the model's header.
 var variantPattern = regexp.MustCompile(`(?m)^ \*   ([A-Z]+(?:_[A-Z]+)+) `)
 
@@ -52,7 +55,7 @@ func checkModel(t *testing.T, model []byte, options ...string) string {
 
 func TestModelsSatisfyTheirProperties(t *testing.T) {
 	t.Parallel()
-	for _, model := range [][]byte{followerReadModel, retryModel, rebuildModel, stagingModel, migrationModel} {
+	for _, model := range [][]byte{cleanStopModel, followerReadModel, retryModel, rebuildModel, stagingModel, migrationModel} {
 		report := checkModel(t, model, "-DMAX_WRITES=3")
 		require.Contains(t, report, "errors: 0")
 		require.NotRegexp(t, "Search not completed|max search depth too small", report)
@@ -64,6 +67,7 @@ func TestEveryVariantViolatesAProperty(t *testing.T) {
 	checkVariants(t, migrationModel, 17)
 	checkVariants(t, followerReadModel, 8)
 	checkVariants(t, stagingModel, 5)
+	checkVariants(t, cleanStopModel, 5)
 	checkVariants(t, rebuildModel, 5)
 	checkVariants(t, retryModel, 12)
 }

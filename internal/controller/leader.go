@@ -25,6 +25,7 @@ type leader struct {
 	placer     *replicaPlacer
 	machines   *machineOperator
 	stops      *stopCoordinator
+	stopTokens *stopTokenRegistry
 	catalog    *catalogDistributor
 
 	onsets onsetTable
@@ -46,6 +47,7 @@ func newLeader(c *controller, leaderTerm *replica.LeaderTerm) *leader {
 		group:      &controllerGroup{term: t, announcedAt: map[string]time.Time{}},
 		rebuilder:  &stateRebuilder{term: t},
 		migrations: &migrationCoordinator{term: t, drivers: &driverTable{drivers: map[api.Epoch]*driver{}}},
+		stopTokens: newStopTokenRegistry(t),
 		stops:      &stopCoordinator{term: t, stopGrantedAt: map[string]time.Time{}},
 		catalog:    &catalogDistributor{term: t, catalogExchanges: newCatalogExchanges()},
 	}

@@ -18,6 +18,8 @@ func (c *controller) registerMethods() {
 	api.GetLocalState.Handle(c.config.Endpoint, c.getLocalState)
 	handleOnJob(c, api.CheckStop, getStops, (*stopCoordinator).checkStop)
 	handleOnJob(c, api.ReserveStop, getStops, (*stopCoordinator).reserveStop)
+	handleOnJob(c, api.IssueStopToken, getStopTokens, (*stopTokenRegistry).issueToken)
+	handleOnJob(c, api.ClaimStopToken, getStopTokens, (*stopTokenRegistry).claimToken)
 	handleOnLeader(c, api.ReportBackup, (*leader).recordBackup)
 	handleOnLeader(c, api.ListEvents, (*leader).listEvents)
 	handleOnLeader(c, api.ReportAction, (*leader).recordAction)
@@ -89,3 +91,4 @@ func getGroup(l *leader) *controllerGroup           { return l.group }
 func getMachines(l *leader) *machineOperator        { return l.machines }
 func getStops(l *leader) *stopCoordinator           { return l.stops }
 func getCatalog(l *leader) *catalogDistributor      { return l.catalog }
+func getStopTokens(l *leader) *stopTokenRegistry    { return l.stopTokens }

@@ -171,6 +171,9 @@ func Run(ctx context.Context, config Config) error {
 		})
 		host.stopFetching()
 		clients.Close()
+		if ctx.Err() != nil {
+			host.recordCleanStop()
+		}
 		return errors.Join(err, host.closeShard())
 	})
 	select {

@@ -104,6 +104,7 @@ func (h *shardHost) OpenShard(group string, assignment api.Assignment) (controll
 		Endpoint:       h.endpoint,
 		Peers:          assignment.Peers,
 		MayBootstrap:   assignment.MayBootstrap,
+		StopRegistry:   h,
 		ListRegistries: h.controllerList.GetAddresses,
 		Logger:         logger,
 		OnFatal:        h.exitOnFault,

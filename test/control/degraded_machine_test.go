@@ -2,6 +2,9 @@ package control
 
 import (
 	"context"
+	"crypto/rand"
+	"fmt"
+	"os"
 	"slices"
 	"testing"
 	"time"
@@ -126,4 +129,30 @@ func TestLeadersBecomeEvenAfterEachDisturbance(t *testing.T) {
 	chosen := c.FindLeader(0, leader)
 	time.Sleep(40 * time.Second)
 	require.Same(t, chosen, c.FindLeader(0), "spreading has undone an operator's transfer")
+}
+
+func TestMigrationLeavesASenderThatBecomesDegraded(t *testing.T) {
+	requireVirtualTime(t)
+	const valueCount, valueBytes = 50, 100 << 10
+	c := startZonedCluster(t, 2, 0)
+	client, values := c.NewClient(), map[string][]byte{}
+	for index := range valueCount {
+		key := slot.MakeKey(0, fmt.Sprint(index))
+		values[key] = make([]byte, valueBytes)
+		rand.Read(values[key])
+		require.NoError(t, client.Set(t.Context(), key, values[key], 0).Err())
+	}
+	runLoad := c.newRoutedLoad("z0", 2, 0)
+	c.RunCLI("import-limit", "--shard", "1", "--bytes-per-second", "400KiB")
+	migration := c.StartMigration("0", 1)
+	sender := c.FindFollowers(0)[migration.ID%2]
+	c.setSyncLatency(slowSyncLatency, sender)
+	runLoad(7 * time.Second)
+	log, err := os.ReadFile(c.GetLogPath(c.FindLeader(0)))
+	require.NoError(t, err)
+	require.Contains(t, string(log), "the sender "+sender.PeerAddress+" is degraded")
+	require.Equal(t, api.MigrationSucceeded, c.WaitForMigration(migration).State)
+	for key, expected := range values {
+		require.Equal(t, string(expected), client.Get(t.Context(), key).Val())
+	}
 }

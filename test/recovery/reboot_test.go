@@ -8,12 +8,14 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/slotkv/slotkv/internal/raft/replica"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/testutil/clustertest"
+	"github.com/slotkv/slotkv/internal/testutil/simulator"
 )
 
 // listMachine returns the node and the controller that share the machine at index.
@@ -189,4 +191,57 @@ func TestLogWithoutItsLastSegmentIsNotTrusted(t *testing.T) {
 			f.requireRejoined(damaged)
 		})
 	}
+}
+
+func TestNodesRebootInTurnBesideAFailedOne(t *testing.T) {
+	for name, fail := range map[string]func(*clustertest.Cluster, ...*clustertest.Process){"killed": (*clustertest.Cluster).Kill, "paused": (*clustertest.Cluster).Pause} {
+		simulator.RunSubtest(t, name, func(t *testing.T) {
+			f := startShard(t, clustertest.Options{})
+			f.waitUntilHealthy()
+			nodes := f.ListShardNodes(0)
+			fail(f.Cluster, nodes[0])
+			for _, rebooted := range []*clustertest.Process{nodes[1], nodes[2], nodes[1]} {
+				leader := f.ConnectNode(f.FindLeader(0, nodes[0]).ClientAddress)
+				var expected int64
+				clustertest.WaitUntil(t, "the leader commits", func() (err error) {
+					expected, err = leader.Incr(t.Context(), "counter").Result()
+					return err
+				})
+				f.Stop(rebooted)
+				f.startAfterReboot(rebooted)
+				actual, err := f.ConnectNode(f.FindOwner(0, nodes[0]).ClientAddress).Get(t.Context(), "counter").Int64()
+				require.NoError(t, err)
+				require.Equal(t, expected, actual)
+			}
+		})
+	}
+}
+
+func TestRestoredControllersDoNotGrantAUsedStopToken(t *testing.T) {
+	f := startShard(t, clustertest.Options{UsesProxies: true})
+	f.waitUntilHealthy()
+	nodes, copyDirectory := f.ListShardNodes(0), t.TempDir()
+	dead, restored, witness := nodes[0], nodes[1], nodes[2]
+	copied := append(f.ListControllers(), restored)
+	f.Kill(dead)
+	f.Stop(restored)
+	for _, p := range copied {
+		require.NoError(t, os.CopyFS(filepath.Join(copyDirectory, p.Name), os.DirFS(f.GetDataDirectory(p))))
+	}
+	f.Isolate(witness)
+	f.Start(dead, restored)
+	require.NoError(t, f.ConnectNode(f.FindOwner(0, witness).ClientAddress).Set(t.Context(), "key", "value", 0).Err())
+
+	f.Kill(append(copied, dead)...)
+	f.Network.Disconnect(restored.PeerAddress) // Its delayed probe would use up the witness's token.
+	f.Network.Heal()
+	for _, p := range copied {
+		f.eraseDisk(p)
+		require.NoError(t, os.CopyFS(f.GetDataDirectory(p), os.DirFS(filepath.Join(copyDirectory, p.Name))))
+	}
+	f.startAfterReboot(copied...)
+	time.Sleep(5 * time.Second)
+	f.requireNoAnswer(restored, witness)
+	f.Start(dead)
+	require.Equal(t, "value", f.ConnectNode(f.FindOwner(0).ClientAddress).Get(t.Context(), "key").Val())
 }

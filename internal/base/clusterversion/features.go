@@ -19,6 +19,8 @@ const (
 	MachineOperations = Feature(Release050)
 	// ReplicaPings are the messages with which the replicas of a shard find a degraded one.
 	ReplicaPings = Feature(Release050)
+	// CleanStops are the records with which a rebooted replica resumes beside an absent voter.
+	CleanStops = Feature(Release050)
 )
 
 // Supports reports whether a group or a peer of version v understands feature.

@@ -234,6 +234,11 @@ func (c Observe) apply(s *State, now time.Time) ([]uint64, error) {
 		downChange = "stopped as planned"
 	}
 	s.setLiveness(c.DownNodes, true, downChange)
+	for _, address := range c.DownNodes {
+		if node := s.Nodes[address]; node != nil {
+			node.IsStopPlanned = c.IsPlannedStop
+		}
+	}
 	s.setLiveness(c.UpNodes, false, "answers again")
 	for _, controller := range c.Controllers {
 		s.observeController(controller)

@@ -22,6 +22,8 @@ type Node struct {
 	IsVacated bool `json:"is_vacated,omitempty"`
 	// Process is that of the last registration. Like History, it affects only events.
 	Process api.ProcessIdentity `json:"process,omitzero"`
+	// IsStopPlanned says why the node was last marked down. No command reads it.
+	IsStopPlanned bool `json:"is_stop_planned,omitempty"`
 }
 
 // IsSpare reports whether the node is free to become a replica.

@@ -80,6 +80,14 @@ var mutations = map[string]mutation{
 	"any answer ends a read round":          {"read_index.go", " || answer.GetIndex() != round.id", "", ""},
 	"a rejected read is allowed":            {"read_index.go", "case answer.GetReject():", "case false:", ""},
 	"a restore blocks an election":          {"election.go", "n.host.CancelRestore()", "", "TestSilentLeaderIsReplacedDuringARepair"},
+	"a stop token serves two processes":     {"clean_stop.go", " && t.ClaimedBy == 0", "", "TestOldDiskWithARecordedStopNeverVotes"},
+	"a marker ignores a recorded stop":      {"node.go", "case d.metadata.CleanStop != nil:", "case false:", "TestOldDiskWithARecordedStopNeverVotes"},
+	"a marker needs no granted claim":       {"clean_stop.go", "(s.claim == ClaimGranted ||", "(s.claim != ClaimUnanswered ||", "TestOldDiskWithARecordedStopNeverVotes"},
+	"a record needs no granted claim":       {"clean_stop.go", "s.claim == ClaimGranted && witness", "witness", "TestOldDiskWithARecordedStopNeverVotes"},
+	"a record needs no witness":             {"clean_stop.go", " && witness.StopToken == StopToken{record.WitnessToken, n.config.Incarnation}", "", "TestOldDiskWithARecordedStopNeverVotes"},
+	"trust ignores a recorded stop":         {"recovery.go", " && stop.allowsTrust,", ",", "TestOldDiskWithARecordedStopNeverVotes"},
+	"a degraded leader stays":               {"transfer.go", " && !n.transferIfDegraded()", "", "TestDegradedLeaderHandsOverAndRecoversWithoutRequests"},
+	"a degraded follower campaigns first":   {"election.go", " && !n.isDegraded()", "", "TestDegradedFollowerIsTheLastChoiceAsLeader"},
 	"only a leader relays probes":           {"probe.go", "n.isLeader() && !n.isMemberActive", "!n.isLeader() || !n.isMemberActive", "TestGroupResumesAfterAPowerFailureWithOneFailedLink"},
 }
 

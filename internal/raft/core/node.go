@@ -147,6 +147,7 @@ type Node struct {
 	reads       readState
 	versions    versionState
 	degradation degradationState
+	cleanStop   cleanStopState
 	// proposals are unapplied, in the order of their entries.
 	proposals []*Proposal
 }
@@ -161,6 +162,7 @@ func NewNode(config Config, stored StoredState) (*Node, *Transition) {
 	n.recovery.hasTornTail = isMember && stored.hasTornTail
 	n.fencing = fencingState{isRestarted: isMember, isFirstCheckPending: isMember}
 	reachesMarker := isMember && stored.freshness == raftlog.FreshnessProven
+	n.cleanStop.reachesMarker = reachesMarker
 	return n, &Transition{
 		disk: disk{metadata: stored.metadata, appliedIndex: stored.appliedIndex, isLogOnly: stored.isLogOnly},
 		write: func(d *disk) error {
@@ -169,6 +171,8 @@ func NewNode(config Config, stored StoredState) (*Node, *Transition) {
 				return nil
 			case d.metadata.SupersededBy != 0:
 				return d.log.StartDurabilityMarker()
+			case d.metadata.CleanStop != nil:
+				return nil
 			}
 			return d.startProven()
 		},

@@ -26,6 +26,7 @@ type ProbeRequest struct {
 
 // HandleProbe precedes the MakeReport that answers request, in an earlier step.
 func (n *Node) HandleProbe(request ProbeRequest) {
+	n.claimWitnessedStop(request)
 	if l := n.findLink(request.MemberID); l != nil && request.IsRestarting {
 		// An acknowledgement still buffered there must not count after this report.
 		n.dropConnection(l.connection)
@@ -64,6 +65,7 @@ func (n *Node) MakeReport(askingID uint64) Report {
 		SupersededBy: n.metadata.SupersededBy, IsLogOnly: n.applier.isLogOnly, SupportedVersion: clusterversion.Latest,
 		Incarnation: n.config.Incarnation, IsIncomplete: n.applier.isIncomplete, ResumptionCounts: n.listResumptionCounts(),
 		HasTornTail: n.recovery.hasTornTail && !n.isProven(), KnownResumptionCount: n.config.GetResumptionCount(askingID),
+		StopToken: n.getStopToken(askingID),
 	}
 	// A replica that has joined a later generation has a superseded store until its snapshot arrives.
 	if n.last.Index == 0 && n.metadata.Membership.Generation == 0 {

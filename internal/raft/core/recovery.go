@@ -205,10 +205,18 @@ func (n *Node) PlanRecovery(attempt *RecoveryAttempt, peers map[string]Report) (
 		return RecoveryStep{RepeatsAtOnce: true}, nil
 	}
 	n.completeAcknowledged(peers)
+	stop := n.evaluateCleanStop(attempt, peers)
+	if stop.allowsMarker {
+		return RecoveryStep{Transition: n.makeRecoveryTransition(attempt, (*disk).startProven, nil)}, nil
+	}
 	plan := planRecovery(recoveryInput{
 		own: attempt.Own, peers: peers, mayBootstrap: n.config.MayBootstrap, isRunning: attempt.isRunning, isProven: attempt.isProven,
-		holdsEntry: n.holdsEntry, awaitsAnswers: n.recovery.lackingTicks < rejoinAfterTicks, isTrusted: n.recovery.isTrusted,
+		holdsEntry: n.holdsEntry, awaitsAnswers: n.recovery.lackingTicks < rejoinAfterTicks,
+		isTrusted: stop.provesDisk || n.recovery.isTrusted && stop.allowsTrust,
 	})
+	if plan.lacksProof && !stop.allowsTrust {
+		plan.detail += "; that voter has witnessed the last stop, so 'slotkv trust-disks' takes effect once the controllers have a leader"
+	}
 	if n.recovery.lacksProof = plan.lacksProof && !plan.lacksAnswer; n.recovery.lacksProof && attempt.Own.HasTornTail {
 		plan.detail += "; the end of the log is torn or damaged, so if that voter is lost, the group needs '" + acceptTornLogsCommand + "' or 'slotkv force-recovery'"
 	}

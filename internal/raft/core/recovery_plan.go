@@ -38,6 +38,8 @@ type Report struct {
 	Acknowledged raftlog.Position `json:"acknowledged"`
 	// KnownResumptionCount is Config.GetResumptionCount of the asking member.
 	KnownResumptionCount uint64 `json:"known_resumption_count,omitzero"`
+	// StopToken is the one that the replica holds for the asking member.
+	StopToken StopToken `json:"stop_token,omitzero"`
 	// ResumptionCounts holds the highest known count, unless it is 0, of each member ID in Membership.
 	ResumptionCounts map[uint64]uint64 `json:"resumption_counts,omitempty"`
 
@@ -85,7 +87,7 @@ type recoveryInput struct {
 	mayBootstrap bool
 	isRunning    bool
 	isProven     bool
-	// isTrusted is that of recoveryState.
+	// isTrusted means that an operator or the record of a clean stop vouches for the disk.
 	isTrusted bool
 	// awaitsAnswers keeps the member ID while a voter has not answered.
 	awaitsAnswers bool

@@ -58,7 +58,7 @@ func (p *process) call(address string, timeout time.Duration, handle func(callee
 	target := s.findServer(address)
 	if callee := target.process; callee == nil {
 		s.transmit(target, p, func() { finish(false) })
-	} else if !s.drawChance(s.lossPercent) {
+	} else if !target.dropsCalls && !s.drawChance(s.lossPercent) {
 		s.transmit(p.server, callee, func() { handle(callee, func() { s.transmit(target, p, func() { finish(true) }) }) })
 	}
 	p.schedule(timeout, func() { finish(false) })

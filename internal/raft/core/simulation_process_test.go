@@ -48,6 +48,7 @@ type server struct {
 	storeReadStalledUntil time.Duration
 	// minDiskDelay is added to the random delay of each write.
 	minDiskDelay time.Duration
+	dropsCalls   bool
 	resources
 }
 
@@ -497,6 +498,7 @@ func (p *process) runRecovery(interval time.Duration) {
 	}
 	attempt := p.node.BeginRecovery()
 	p.simulation.require(attempt.Own.LoadPendingVoters(p.log) == nil, "the pending voters load")
+	p.claimStopToken()
 	p.probeForRecovery(attempt, func(peers map[string]Report) {
 		step, err := p.node.PlanRecovery(attempt, peers)
 		p.simulation.require(err == nil, "no replica takes the group for another one")

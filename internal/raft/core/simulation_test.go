@@ -67,6 +67,9 @@ type simulation struct {
 	counts       eventCounts
 	requestCount int
 	generations  generations
+	// stopTokens is the memory of the stop registry, by address.
+	stopTokens              map[string]*StopToken
+	stopRegistrySilentUntil time.Duration
 	// damaged lists the servers that have lost data, or have asked to give up their member ID, since
 	// the group was last intact. The last did so when damagedIndex was the next index to commit.
 	damaged      []*server
@@ -93,7 +96,7 @@ func newSimulation(t testing.TB, seed uint64, voterCount, spareCount int) *simul
 	s := &simulation{
 		t: t, random: rand.New(rand.NewPCG(seed, 0)), networkDelay: time.Millisecond, requestInterval: 30 * time.Millisecond,
 		committed: []committedEntry{{}, {term: genesis.Term}}, leaders: map[uint64]uint64{}, counts: eventCounts{},
-		generations: generations{superseded: map[uint64][]committedEntry{}},
+		generations: generations{superseded: map[uint64][]committedEntry{}}, stopTokens: map[string]*StopToken{},
 	}
 	for i := range voterCount + spareCount {
 		s.servers = append(s.servers, &server{simulation: s, address: string(rune('a' + i)), diskDelay: time.Millisecond})

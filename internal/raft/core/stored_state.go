@@ -61,6 +61,8 @@ type metadata struct {
 	ResumptionCount uint64 `json:"resumption_count,omitempty"`
 	// TornTailBound is the last position that a torn tail may have held. The log counts as torn until it has reached it.
 	TornTailBound raftlog.Position `json:"torn_tail_bound,omitzero"`
+	// CleanStop is removed before Raft starts.
+	CleanStop *CleanStop `json:"clean_stop,omitempty"`
 	// PendingSnapshot lets LoadStoredState finish a snapshot that the state machine restored before a crash.
 	PendingSnapshot *SnapshotDescriptor `json:"pending_snapshot,omitempty"`
 }

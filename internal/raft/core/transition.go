@@ -100,7 +100,7 @@ func (d *disk) startWithVoteFloor(voteFloor raftlog.Position) error {
 		d.machine.Apply(genesis.Index, nil)
 		d.appliedIndex = genesis.Index
 	}
-	d.startsRaft, d.voteFloor = true, voteFloor
+	d.startsRaft, d.voteFloor, d.metadata.CleanStop = true, voteFloor, nil
 	if bytes.Equal(d.log.GetMetadata(), d.metadata.encode()) {
 		return nil
 	}

@@ -89,6 +89,8 @@ type Config struct {
 	ListRegistries func() []string
 	StateMachine   StateMachine
 	Logger         *slog.Logger
+	// StopRegistry is required for a directory on which RecordCleanStop is ever called.
+	StopRegistry StopRegistry
 	// OnFatal is called once after a failed fsync or a checksum mismatch. The replica has stopped
 	// by then; opening it again repairs it from its peers. The default panics.
 	OnFatal func(error)

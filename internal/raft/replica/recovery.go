@@ -64,6 +64,7 @@ func (r *Replica) attemptRecovery(attempt *core.RecoveryAttempt) (hasProgressed 
 	} else if err != nil {
 		return false, err
 	}
+	r.claimStopToken(attempt.Own.Incarnation)
 	directProbe := attempt.MakeProbe()
 	if count := directProbe.Request.ResumptionCount; count != 0 {
 		if r.isDuplicate(&attempt.Own) {

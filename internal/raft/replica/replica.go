@@ -188,6 +188,7 @@ func (r *Replica) registerHandlers() transport.Registrations {
 		endpoint.HandleStream(formatName(group, spoolStream), r.acceptSpool),
 		getProbeMethod(group).Handle(endpoint, r.serveProbe),
 		getRelayProbeMethod(group).Handle(endpoint, r.serveRelayProbe),
+		getWitnessMethod(group).Handle(endpoint, r.serveWitnessRequest),
 		getJoinMethod(group).Handle(endpoint, r.serveJoin),
 		GetForceRecoveryMethod(group).Handle(endpoint, r.serveForceRecovery),
 	}
