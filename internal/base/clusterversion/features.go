@@ -19,6 +19,8 @@ const (
 	MachineOperations = Feature(Release050)
 	// ReplicaPings are the messages with which the replicas of a shard find a degraded one.
 	ReplicaPings = Feature(Release050)
+	// DegradedMachines are the records in the state of the controllers, on which the choice of spares depends.
+	DegradedMachines = Feature(Release050)
 	// CleanStops are the records with which a rebooted replica resumes beside an absent voter.
 	CleanStops = Feature(Release050)
 )

@@ -7,9 +7,9 @@ import (
 )
 
 // IsMachineDegraded reports whether machine, a result of NodeIdentity.GetMachine, has a fault or has yet to pass its
-// trial after one. It reads the History, so only the proposer of a command may use it.
-func (h *History) IsMachineDegraded(machine string) bool {
-	return h.DegradedMachines[machine].IsAvoided()
+// trial after one.
+func (s *State) IsMachineDegraded(machine string) bool {
+	return s.DegradedMachines[machine].IsAvoided()
 }
 
 // HasDegradedReplica reports whether IsMachineDegraded holds for the machine of a replica of shard.
@@ -18,11 +18,11 @@ func (s *State) HasDegradedReplica(shard *Shard) bool {
 		slices.ContainsFunc(shard.Replicas, func(address string) bool { return s.IsMachineDegraded(s.Nodes[address].GetMachine()) })
 }
 
-func (h *History) recordMachine(machine string, record quarantine.Record) {
-	if h.DegradedMachines == nil {
-		h.DegradedMachines = map[string]quarantine.Record{}
+func (s *State) recordMachine(machine string, record quarantine.Record) {
+	if s.DegradedMachines == nil {
+		s.DegradedMachines = map[string]quarantine.Record{}
 	}
-	if h.DegradedMachines[machine] = record; record.Phase == "" {
-		delete(h.DegradedMachines, machine)
+	if s.DegradedMachines[machine] = record; record.Phase == "" {
+		delete(s.DegradedMachines, machine)
 	}
 }

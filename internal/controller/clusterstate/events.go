@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
-	"github.com/slotkv/slotkv/internal/controller/quarantine"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 )
 
@@ -32,8 +31,6 @@ type History struct {
 	LastBackupAt time.Time             `json:"last_backup_at,omitzero"`
 	// StopReservations is keyed by peer address.
 	StopReservations map[string]StopReservation `json:"stop_reservations,omitempty"`
-	// DegradedMachines is keyed by NodeIdentity.GetMachine.
-	DegradedMachines map[string]quarantine.Record `json:"degraded_machines,omitempty"`
 
 	// pendingEvents collects the events of the command being applied.
 	pendingEvents []api.Event

@@ -203,6 +203,8 @@ type Observe struct {
 	Leaderships []Leadership `json:"leaderships,omitempty"`
 	UpNodes     []string     `json:"up_nodes,omitempty"`
 	DownNodes   []string     `json:"down_nodes,omitempty"`
+	// DegradedMachines replaces the records of these machines. A zero record deletes one.
+	DegradedMachines map[string]quarantine.Record `json:"degraded_machines,omitempty"`
 	// The other fields change only the History, and release 0.1.0 ignores them.
 	IsPlannedStop     bool                `json:"is_planned_stop,omitempty"`
 	Controllers       []Controller        `json:"controllers,omitempty"`
@@ -216,8 +218,6 @@ type Observe struct {
 	// GrantedStops, by peer address, and ExpiredStops replace ReservedStops from cluster version 4 on.
 	GrantedStops map[string]StopGrant `json:"granted_stops,omitempty"`
 	ExpiredStops []string             `json:"expired_stops,omitempty"`
-	// DegradedMachines replaces the records of these machines. A zero record deletes one.
-	DegradedMachines map[string]quarantine.Record `json:"degraded_machines,omitempty"`
 }
 
 func (c Observe) apply(s *State, now time.Time) ([]uint64, error) {
