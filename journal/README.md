@@ -75,6 +75,7 @@ the [design pages](../docs/design/README.md) describe today's.
 - [raft-log](raft-log.md): The log writes atomic batches with direct I/O.
 - [raft-recovery](raft-recovery.md): A restarted replica proves that its disk is current.
 - [clean-shutdown](clean-shutdown.md): A token left with one peer lets a replica reboot beside a dead machine.
+- [clean-stop-record](clean-stop-record.md): Two tokens in memory let a replica reboot beside a failed one, and what that costs.
 - [fencing](fencing.md): Controllers remember a forced recovery, which fences the old replicas.
 - [stolen-cpu-time](stolen-cpu-time.md): When a leader on a shared machine hands over.
 - [cluster-version](cluster-version.md): New formats wait for a version in the Raft membership.
