@@ -62,6 +62,25 @@ The last two rows miss their goals. Each 1,000 stubs had 1.6 to 3 cores and satu
 
 The election timeout is unchanged. On virtual time every shard writes within 1 s of a pause or partition. The 1.19 s that was once measured on real processes was not examined.
 
+## Controllers with one processor
+
+With 16 cores for the stubs and controllers, 1,000 shards had right maps after 1.7 s, twice, and no healthy node was marked down. So the misses above came from the stubs.
+The new leader used 1.4 to 1.8 cores in its busiest second, but only because they were free. Limiting each controller to one processor shows what it needs.
+
+That limit exposed one more loop: 65% of a plan's CPU time was dialing. Each call to a shard searched for its leader, so an answer that was 25 ms late caused a ping on a second connection, and
+one that was 100 ms late the same for both followers. The controller was late because of those handshakes. It now calls a leader with a live session directly, and a new
+controller waits for that session before it polls an inherited migration. Heartbeats also carry the spare disk space, for which each plan had dialed every node; alone, that saved 9% of a plan (one run each).
+
+| Three alternating runs on a quiet machine, one processor for each controller | Before | After |
+| --- | --- | --- |
+| Maps are right after, s | 4.19, 3.35, 4.13 | 2.86, 2.13, 2.38 |
+| A plan of 600 moves, CPU seconds | 12.8, 10.1, 16.0 | 8.9, 7.7, 7.4 |
+| Cores in the 10 s after the loss | 0.59, 0.46, 0.54 | 0.44, 0.46, 0.40 |
+| Idle cores, which now include the load of followers and other new reports | 0.16, 0.15, 0.18 | 0.19, 0.19, 0.17 |
+
+On a machine with a load average of 30 to 60, the maps took 4.7 and 7.9 s before, and 2.3 to 10.4 s after. The worst run also marked 49 nodes too many as down. The stubs had to wait for processors there.
+A plan still dials each shard's leader once for its load, so its cost has a term that is linear in the shards.
+
 ## Options that were not built
 
 | Option | Reason |
