@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"context"
 	"fmt"
 	"math/rand/v2"
 	"strings"
@@ -11,7 +10,6 @@ import (
 
 	"github.com/slotkv/slotkv/internal/operator/admin"
 	"github.com/slotkv/slotkv/internal/tools/bench"
-	"github.com/slotkv/slotkv/internal/tools/bench/traffic"
 	"github.com/slotkv/slotkv/internal/tools/bench/workload"
 )
 
@@ -20,19 +18,19 @@ var fullSizeFlagDefaults = map[string]string{
 	"rate": "6250", "connections": "256", "warmup": "5s", "duration": "15s", "cutover-interval": "15s",
 }
 
-// NewBenchCommand returns `slotkv bench`. Unless connectExternalClient is nil, its result carries the measured traffic.
-func NewBenchCommand(connectExternalClient func(context.Context, *admin.Client, bench.Config) traffic.ExternalClient) *cobra.Command {
+func newBenchCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "bench --seed HOST:PORT",
 		Short: "Run a checked workload against slotkv, Valkey, Redis or Kvrocks",
 		Long: `Load synthetic records, run traffic that checks every answer, and read everything back.
 After the warm-up comes a steady phase of --duration; scenarios such as --cutovers follow in an event phase.
+If --seed names routers, the traffic is spread over them. Otherwise it goes directly to the nodes.
 The exit code is non-zero after a wrong answer or a failed operation. The run overwrites its own keys.
 The workload full-size has players of 300 KB, and changes these defaults:
 --rate 6250 --connections 256 --warmup 5s --duration 15s --cutover-interval 15s.`,
-		Example: `  slotkv bench --seed 127.0.0.1:7000 --rate 10000 --cutovers 100 --cancel-every 5
-  slotkv bench --seed 127.0.0.1:7000 --workload full-size --reuse --cutovers 2
-  slotkv bench --seed 127.0.0.1:7000 --workload set --connections 256 --pipeline 16`,
+		Example: `  slotkv bench --seed 127.0.0.1:10020 --rate 10000 --cutovers 100 --cancel-every 5
+  slotkv bench --seed 127.0.0.1:10020 --workload full-size --reuse --cutovers 2
+  slotkv bench --seed 127.0.0.1:10020 --workload set --connections 256 --pipeline 16`,
 	}
 	cmd.AddCommand(newBenchCompareCommand(), newBenchMergeCommand(), newBenchPlotCommand())
 	config := bench.NewConfig()
@@ -42,6 +40,7 @@ The workload full-size has players of 300 KB, and changes these defaults:
 	flags.IntVar(&config.PipelineDepth, "pipeline", config.PipelineDepth, "operations in flight per connection; with --rate, the size of a burst")
 	flags.Float64Var(&config.Rate, "rate", 0, "operations per second in an open loop, timed from the intended send time (default: closed loop)")
 	flags.Float64Var(&config.LoadRate, "load-rate", 0, "operations per second of the load and the read-back, 0 for no limit (default: --rate, if given)")
+	flags.StringVar(&config.StockClient, "client", "", "go-redis sends the measured traffic on its default options, and counts bad operations")
 	flags.BoolVar(&config.ReusesData, "reuse", false, "keep the full-size players of an earlier run with the same settings instead of loading them")
 	flags.BoolVar(&config.ReadsFromReplicas, "replica-reads", false, "send the reads to the followers, after READONLY")
 	flags.BoolVar(&config.SkipsReadBack, "skip-read-back", false, "check only the answers to the traffic")
@@ -61,15 +60,16 @@ The workload full-size has players of 300 KB, and changes these defaults:
 		if !flags.Changed("load-rate") {
 			config.LoadRate = config.Rate
 		}
+		config.Routers = client.ListRouters()
+		if flags.Changed("connections") {
+			config.StockPoolSize = config.ConnectionCount
+		}
 		for name, value := range fullSizeFlagDefaults {
 			if config.Workload.Name == workload.FullSizeName && !flags.Changed(name) {
 				if err := flags.Set(name, value); err != nil {
 					return err
 				}
 			}
-		}
-		if connectExternalClient != nil {
-			config.ExternalClient = connectExternalClient(cmd.Context(), client, config)
 		}
 		if !flags.Changed("random-seed") {
 			config.Workload.Seed = uint64(rand.Uint32())

@@ -32,6 +32,7 @@ type clusterUpOptions struct {
 	layout       localcluster.Layout
 	memoryBytes  int64
 	nodeArgs     []string
+	routerArgs   []string
 	topologyPath string
 	machine      string
 	credentials  auth.ClientOptions
@@ -44,6 +45,7 @@ type clusterUpOptions struct {
 type clusterReport struct {
 	Directory string          `json:"directory"`
 	Seed      string          `json:"seed,omitempty"`
+	Routers   []string        `json:"routers,omitempty"`
 	Shards    int             `json:"shards"`
 	Processes []processReport `json:"processes"`
 }
@@ -59,9 +61,9 @@ func newClusterUpCommand() *cobra.Command {
 	var options clusterUpOptions
 	cmd := &cobra.Command{
 		Use:   "up --shards N --dir DIR --base-port P [--detach]",
-		Short: "Start three controllers and three nodes per shard on loopback",
-		Long: `Start three controllers and three nodes per shard on loopback, and report ready once every slot is served.
-Nodes take the client ports P, P+1, ...; all other ports lie below P+4000.
+		Short: "Start three controllers, three nodes per shard and a router on loopback",
+		Long: `Start three controllers, three nodes per shard and a router on loopback, and report ready once every slot is served.
+Nodes take the client ports P, P+1, ..., and routers P+3020, P+3021, ...; all other ports lie below P+4000.
 If DIR already holds a cluster, its stopped processes are started with their data.
 With --topology, start this machine's share of a larger cluster; run it on all machines at the same time.`,
 		Args: cobra.NoArgs,
@@ -71,13 +73,15 @@ With --topology, start this machine's share of a larger cluster; run it on all m
 	flags.StringVar(&options.directory, "dir", "", "directory for data, logs and pid files")
 	flags.IntVar(&options.layout.ShardCount, "shards", 3, "number of shards")
 	flags.IntVar(&options.layout.SpareCount, "spares", 0, "number of spare nodes")
+	flags.IntVar(&options.layout.RouterCount, "routers", localcluster.DefaultRouterCount, "number of routers")
 	flags.IntVar(&options.layout.BasePort, "base-port", 7000, "client port of the first node")
 	flags.Var((*byteSize)(&options.memoryBytes), "memory", "memory budget of each node (default: that of 'slotkv node')")
 	flags.StringArrayVar(&options.nodeArgs, "node-arg", nil, "further argument of every 'slotkv node'; may be repeated")
+	flags.StringArrayVar(&options.routerArgs, "router-arg", nil, "further argument of every 'slotkv router'; may be repeated")
 	flags.StringVar(&options.cpus, "cpus", "", "pin the processes to these cores with taskset, for example 0-5")
 	flags.StringVar(&options.topologyPath, "topology", "", "TOML file that describes a cluster on several machines")
 	flags.StringVar(&options.machine, "machine", "", "this machine's host in --topology (default: the host name)")
-	for _, name := range []string{"shards", "spares", "base-port", "memory", "node-arg"} {
+	for _, name := range []string{"shards", "spares", "base-port", "memory", "node-arg", "routers", "router-arg"} {
 		cmd.MarkFlagsMutuallyExclusive("topology", name)
 	}
 	addClientCredentialFlags(cmd, &options.credentials)
@@ -117,6 +121,9 @@ func runClusterUp(cmd *cobra.Command, options clusterUpOptions) error {
 	report := describeCluster(cluster)
 	err = printReport(cmd, report, func(w io.Writer) {
 		fmt.Fprintf(w, "ready: %d shards, %d local nodes, --seed %s\n", report.Shards, len(cluster.ListNodes()), cmp.Or(report.Seed, "any node"))
+		for _, address := range report.Routers {
+			fmt.Fprintln(w, "router:", address)
+		}
 		if controllers := cluster.ListControllers(); len(controllers) > 0 && controllers[0].HTTPAddress != "" {
 			fmt.Fprintln(w, "status page:", api.FormatStatusPageURL(controllers[0].HTTPAddress, cluster.UsesClientTLS()))
 		}
@@ -144,7 +151,7 @@ func prepareCluster(cmd *cobra.Command, options clusterUpOptions) (*localcluster
 		if err != nil {
 			return nil, err
 		}
-		manifest.MemoryBytes, manifest.NodeArgs = options.memoryBytes, options.nodeArgs
+		manifest.MemoryBytes, manifest.NodeArgs, manifest.RouterArgs = options.memoryBytes, options.nodeArgs, options.routerArgs
 		return localcluster.Create(options.directory, manifest)
 	}
 	cluster, err := localcluster.Open(options.directory)
@@ -171,7 +178,25 @@ func prepareCluster(cmd *cobra.Command, options clusterUpOptions) (*localcluster
 	if flags.Changed("node-arg") {
 		cluster.NodeArgs = options.nodeArgs
 	}
-	return cluster, nil
+	if flags.Changed("router-arg") {
+		cluster.RouterArgs = options.routerArgs
+	}
+	return cluster, updateRouterCount(cluster, options.layout.RouterCount, flags.Changed("routers"))
+}
+
+// updateRouterCount applies --routers to an existing cluster. Without the flag, only a cluster of an earlier release changes.
+func updateRouterCount(cluster *localcluster.Cluster, count int, isExplicit bool) error {
+	routers := cluster.ListRouters()
+	switch hasTopology := cluster.Processes[0].Machine != ""; {
+	case hasTopology && isExplicit:
+		return fmt.Errorf("the cluster in %s has a topology file; set routers there instead of --routers", cluster.Directory)
+	case hasTopology, !isExplicit && len(cluster.RouterSeeds) > 0:
+		return nil
+	case count >= 0 && count < len(routers) && slices.ContainsFunc(routers[count:], cluster.IsRunning):
+		return fmt.Errorf("--routers %d would drop a running router; stop it first", count)
+	default:
+		return cluster.SetLoopbackRouters(count)
+	}
 }
 
 // prepareMachine creates this machine's share of a topology, or opens it if the topology still places the same processes here.
@@ -199,9 +224,10 @@ func prepareMachine(options clusterUpOptions) (*localcluster.Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	// A machine may gain nodes or a controller, and may lose a controller that has stopped.
+	// A machine may gain any process, and may lose a controller or router that has stopped.
 	isLost := func(p *localcluster.Process) bool {
-		return manifest.FindProcess(p.PeerAddress) == nil && (p.Kind == localcluster.KindNode || p.Machine != manifest.Processes[0].Machine || cluster.IsRunning(p))
+		return manifest.FindProcess(cmp.Or(p.PeerAddress, p.ClientAddress)) == nil &&
+			(p.Kind == localcluster.KindNode || p.Machine != manifest.Processes[0].Machine || cluster.IsRunning(p))
 	}
 	if cluster.ClusterName != manifest.ClusterName || cluster.BasePort != manifest.BasePort || slices.ContainsFunc(cluster.Processes, isLost) {
 		return nil, fmt.Errorf("the cluster in %s has another name or other addresses than %s gives host %s",
@@ -212,7 +238,7 @@ func prepareMachine(options clusterUpOptions) (*localcluster.Cluster, error) {
 }
 
 func describeCluster(cluster *localcluster.Cluster) clusterReport {
-	report := clusterReport{Directory: cluster.Directory, Shards: cluster.ShardCount}
+	report := clusterReport{Directory: cluster.Directory, Shards: cluster.ShardCount, Routers: cluster.ListRouterAddresses()}
 	for _, process := range cluster.Processes {
 		described := processReport{Process: process, Log: cluster.GetLogPath(process)}
 		if handle := cluster.GetHandle(process); handle.IsRunning() {
@@ -257,7 +283,7 @@ func newClusterDownCommand() *cobra.Command {
 
 func newStartNodeCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "start-node --dir DIR --port PORT", Short: "Start a stopped node again"}
-	port := cmd.Flags().Int("port", 0, "client port of the node, or peer port of a controller")
+	port := cmd.Flags().Int("port", 0, "client port of the node or router, or peer port of a controller")
 	requireFlags(cmd, "port")
 	return bindDirectoryAction(cmd, func(ctx context.Context, cluster *localcluster.Cluster) (string, error) {
 		process, err := cluster.FindProcessByPort(*port)

@@ -17,7 +17,7 @@ import (
 	"github.com/slotkv/slotkv/internal/tools/bench"
 )
 
-// The demo is sized for two cores, which its 12 processes and the load share.
+// The demo is sized for two cores, which its 13 processes and the load share.
 const (
 	demoShardCount  = 3
 	demoPlayerCount = 10_000
@@ -33,7 +33,7 @@ func newDemoCommand() *cobra.Command {
 the cluster spreads them by itself. Every answer is checked, everything is read back, and the cluster is deleted.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
-			cluster, err := localcluster.CreateTemporary("", localcluster.Layout{ShardCount: demoShardCount})
+			cluster, err := localcluster.CreateTemporary("", localcluster.Layout{ShardCount: demoShardCount, RouterCount: 1})
 			if err != nil {
 				return err
 			}
@@ -47,7 +47,7 @@ the cluster spreads them by itself. Every answer is checked, everything is read 
 
 func runDemo(cmd *cobra.Command, cluster *localcluster.Cluster) error {
 	ctx, logProgress := cmd.Context(), newProgressLogger(cmd)
-	logProgress(fmt.Sprintf("starting %d controllers and %d shards of 3 nodes in %s",
+	logProgress(fmt.Sprintf("starting a router, %d controllers and %d shards of 3 nodes in %s",
 		len(cluster.ListControllers()), cluster.ShardCount, cluster.Directory))
 	cluster.MemoryBytes = demoMemoryBytes
 	client, err := cluster.Launch(ctx)
@@ -61,6 +61,7 @@ func runDemo(cmd *cobra.Command, cluster *localcluster.Cluster) error {
 
 	config := bench.NewConfig()
 	config.Workload.RecordCount, config.Workload.BulkBytes, config.Workload.Seed = demoPlayerCount, 4e6, uint64(rand.Uint32())
+	config.Routers = cluster.ListRouterAddresses()
 	config.Rate, config.ConnectionCount, config.Duration = demoRate, 16, 2*time.Second
 	config.NeedsMigrations, config.HotSlotCount, config.HotShardCount = true, 300, 1
 	config.RunsScenariosInOrder, config.ReportProgress = true, logProgress

@@ -28,6 +28,9 @@ func newForceRecoveryCommand() *cobra.Command {
 		if !*isAccepted {
 			return errors.New("a forced recovery can lose acknowledged writes; confirm it with --accept-data-loss")
 		}
+		if routers := client.ListRouters(); len(routers) > 0 {
+			return fmt.Errorf("--seed must name the surviving node, but %s is a router", routers[0])
+		}
 		if len(client.ListSeeds()) != 1 {
 			return fmt.Errorf("--seed must name exactly one node, not %v", client.ListSeeds())
 		}

@@ -19,7 +19,7 @@ func Execute(ctx context.Context, args []string, stdout, stderr io.Writer) int {
 		SilenceErrors: true,
 	}
 	root.AddCommand(
-		newArchiveCommand(), newBackupCommand(), NewBenchCommand(nil), newCancelCommand(), newCertsCommand(), newChaosCommand(),
+		newArchiveCommand(), newBackupCommand(), newBenchCommand(), newCancelCommand(), newCertsCommand(), newChaosCommand(),
 		newClusterCommand(), newControllerCommand(), newDemoCommand(), newEventsCommand(), newExportCommand(),
 		newForceRecoveryCommand(), newImportCommand(), newImportLimitCommand(), newMigrateCommand(), newMigrationsCommand(),
 		newMachineCommand(), newNodeCommand(), newOKToStopCommand(), newRebalanceCommand(), newRecoverControllersCommand(), newReplicaCommand(),

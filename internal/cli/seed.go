@@ -16,7 +16,7 @@ type clusterAction func(cmd *cobra.Command, client *admin.Client, args []string)
 // bindClusterAction gives cmd the --seed, --json and credential flags and runs action with
 // a client of the seed.
 func bindClusterAction(cmd *cobra.Command, action clusterAction) *cobra.Command {
-	seeds := cmd.Flags().StringSlice("seed", nil, "client address HOST:PORT of any node; separate alternatives by commas")
+	seeds := cmd.Flags().StringSlice("seed", nil, "client address HOST:PORT of any router or node; separate alternatives by commas")
 	requireFlags(cmd, "seed")
 	addJSONFlag(cmd)
 	var credentialOptions auth.ClientOptions
@@ -35,6 +35,7 @@ func bindClusterAction(cmd *cobra.Command, action clusterAction) *cobra.Command 
 		client := admin.NewClient((*seeds)[0], (*seeds)[1:]...)
 		client.Credentials = credentials
 		defer client.Close()
+		client.ResolveRouters(cmd.Context())
 		return action(cmd, client, args)
 	}
 	return cmd

@@ -82,8 +82,9 @@ func handleInfo(c *connection, _ *command.Command, args [][]byte) error {
 	addSection("Persistence", []session.Field{{"loading", 0}, {"async_loading", 0}, {"aof_enabled", 1}})
 	addSection("Stats", nil)
 	addSection("Replication", []session.Field{{"role", "master"}, {"connected_slaves", 0}, {"master_repl_offset", 0}})
+	addSection("CPU", session.DescribeCPU())
 	addSection("Cluster", []session.Field{{"cluster_enabled", 1}})
-	addSection("Router", nil)
+	addSection("Router", []session.Field{{"node_seeds", strings.Join(r.shards.ListNodeSeeds(), ",")}})
 	return c.queueReply(session.Verbatim(strings.Join(sections, "\r\n")))
 }
 

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"syscall"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/raft/replica"
@@ -35,7 +34,7 @@ var infoSections = []struct {
 	{"Persistence", func(*Server) []field { return []field{{"loading", 0}, {"async_loading", 0}, {"aof_enabled", 1}} }},
 	{"Stats", (*Server).describeTraffic},
 	{"Replication", (*Server).describeReplication},
-	{"CPU", (*Server).describeCPU},
+	{"CPU", func(*Server) []field { return session.DescribeCPU() }},
 	{"Cluster", func(*Server) []field { return []field{{"cluster_enabled", 1}} }},
 	{"Raft", (*Server).describeRaft},
 	{"Storage", (*Server).describeStorage},
@@ -117,18 +116,6 @@ func (s *Server) describeKeyspace() []field {
 	}
 	// Parsers require all three values.
 	return []field{{"db0", fmt.Sprintf("keys=%d,expires=-1,avg_ttl=0", leader.EstimateKeyCount())}}
-}
-
-func (s *Server) describeCPU() []field {
-	var usage syscall.Rusage
-	if syscall.Getrusage(syscall.RUSAGE_SELF, &usage) != nil {
-		return nil
-	}
-	formatSeconds := func(value syscall.Timeval) string { return fmt.Sprintf("%d.%06d", value.Sec, value.Usec) }
-	return []field{
-		{"used_cpu_sys", formatSeconds(usage.Stime)}, {"used_cpu_user", formatSeconds(usage.Utime)},
-		{"used_cpu_sys_children", "0.000000"}, {"used_cpu_user_children", "0.000000"},
-	}
 }
 
 func (s *Server) describeRaft() []field {

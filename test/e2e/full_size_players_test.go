@@ -10,8 +10,8 @@ import (
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/testutil/clustertest"
 	"github.com/slotkv/slotkv/internal/tools/bench"
+	"github.com/slotkv/slotkv/internal/tools/bench/stockclient"
 	"github.com/slotkv/slotkv/internal/tools/bench/workload"
-	"github.com/slotkv/slotkv/test/stockbench/goredis"
 )
 
 func TestFullSizePlayersSurviveACancelAKilledLeaderAndAMigration(t *testing.T) {
@@ -49,7 +49,7 @@ func TestFullSizePlayersSurviveACancelAKilledLeaderAndAMigration(t *testing.T) {
 	config.Workload.Seed, config.Rate, config.Warmup, config.Duration = 2, 300, 0, 0
 	config.MovingSlots, config.NeedsMigrations = slot.NewSet(0, 1, 2, 3), true
 	config.Scenarios, config.Timeout = []bench.Scenario{&bench.Cutovers{Count: 1, Interval: 300 * time.Millisecond}}, clustertest.WaitTimeout
-	config.ExternalClient = goredis.Connect(t.Context(), cluster.Admin, config)
+	config.StockClient, config.StockPoolSize = stockclient.Name, config.ConnectionCount
 	report, err := bench.Run(t.Context(), cluster.Admin, config)
 	require.NoError(t, err)
 	require.NoError(t, report.Check(), "%q %q", report.WrongAnswers, report.Failures)

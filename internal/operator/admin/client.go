@@ -33,6 +33,7 @@ type Client struct {
 	respclient.Pool
 
 	seeds     []string
+	routers   []string
 	seedIndex atomic.Uint32
 }
 
@@ -42,7 +43,7 @@ func NewClient(seed string, moreSeeds ...string) *Client {
 	return &Client{seeds: append([]string{seed}, moreSeeds...)}
 }
 
-// ListSeeds returns the addresses given to NewClient.
+// ListSeeds returns the addresses given to NewClient, or the nodes that ResolveRouters has found.
 func (c *Client) ListSeeds() []string { return c.seeds }
 
 // CallController runs method on the controller's leader.

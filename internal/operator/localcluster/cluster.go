@@ -149,9 +149,13 @@ func (c *Cluster) Start(processes ...*Process) error {
 	return nil
 }
 
-// Stop shuts processes down with SIGTERM and waits until they have exited.
+// Stop shuts processes down with SIGTERM and waits until they have exited. Routers go first, to finish their requests.
 func (c *Cluster) Stop(processes ...*Process) error {
-	return process.Stop(stopTimeout, c.listHandles(processes)...)
+	routers := (&Manifest{Processes: processes}).ListRouters()
+	return errors.Join(
+		process.Stop(stopTimeout, c.listHandles(routers)...),
+		process.Stop(stopTimeout, c.listHandles(ExcludeProcesses(processes, routers...))...),
+	)
 }
 
 // Kill sends SIGKILL and waits until the processes have exited.

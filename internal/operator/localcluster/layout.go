@@ -11,12 +11,14 @@ import (
 	"syscall"
 )
 
-// Offsets from a machine's base port. Node i and controller j add their index.
+// Offsets from a machine's base port. Each process adds its index.
 const (
 	peerPortOffset           = 1000
 	httpPortOffset           = 2000
 	controllerPortOffset     = 3000
 	controllerHTTPPortOffset = 3010
+	routerPortOffset         = 3020
+	routerHTTPPortOffset     = 3030
 	portSpan                 = 4000
 	maxNodesPerMachine       = peerPortOffset
 	maxPort                  = 65535
@@ -31,9 +33,10 @@ const (
 
 // Layout describes a whole cluster on loopback. Node i belongs to shard i/3, and spares come last.
 type Layout struct {
-	ShardCount int
-	SpareCount int
-	BasePort   int
+	ShardCount  int
+	SpareCount  int
+	RouterCount int
+	BasePort    int
 	// UsesProxies advertises peer addresses that the processes do not bind. The
 	// caller forwards each to Process.GetListenAddress, and can so inject partitions.
 	UsesProxies bool
@@ -76,7 +79,7 @@ func (l Layout) BuildManifest() (*Manifest, error) {
 		}
 		manifest.Processes = append(manifest.Processes, host.describeNode(index, shard))
 	}
-	return manifest, nil
+	return manifest, manifest.SetLoopbackRouters(l.RouterCount)
 }
 
 func validateBasePort(basePort int) error {
@@ -183,7 +186,8 @@ func (r *PortReservation) acquire(nodeCount, blockCount int) error {
 		}
 		r.guards = append(r.guards, guard)
 	}
-	manifest, err := Layout{ShardCount: 1, SpareCount: max(0, nodeCount-ReplicasPerShard), BasePort: r.BasePort}.BuildManifest()
+	layout := Layout{ShardCount: 1, SpareCount: max(0, nodeCount-ReplicasPerShard), RouterCount: maxRoutersPerMachine, BasePort: r.BasePort}
+	manifest, err := layout.BuildManifest()
 	if err != nil {
 		return err
 	}

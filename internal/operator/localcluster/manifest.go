@@ -36,9 +36,10 @@ type Kind string
 const (
 	KindNode       Kind = "node"
 	KindController Kind = "controller"
+	KindRouter     Kind = "router"
 )
 
-// Process describes one node or controller. Its addresses are the advertised ones.
+// Process describes one node, controller or router. Its addresses are the advertised ones.
 type Process struct {
 	Name string `json:"name"`
 	Kind Kind   `json:"kind"`
@@ -83,10 +84,13 @@ type Manifest struct {
 	// ControllerAddresses lists the controllers of all machines.
 	ControllerAddresses []string `json:"controller_addresses"`
 	// MemoryBytes is each node's memory budget, or 0 for the default.
-	MemoryBytes    int64      `json:"memory_bytes,omitempty"`
-	NodeArgs       []string   `json:"node_args,omitempty"`
-	ControllerArgs []string   `json:"controller_args,omitempty"`
-	Processes      []*Process `json:"processes"`
+	MemoryBytes    int64    `json:"memory_bytes,omitempty"`
+	NodeArgs       []string `json:"node_args,omitempty"`
+	ControllerArgs []string `json:"controller_args,omitempty"`
+	RouterArgs     []string `json:"router_args,omitempty"`
+	// RouterSeeds is empty only in a manifest of a release without routers.
+	RouterSeeds []string   `json:"router_seeds,omitempty"`
+	Processes   []*Process `json:"processes"`
 }
 
 // ListNodes returns the nodes in the order of their ports.
@@ -115,7 +119,7 @@ func (m *Manifest) ListSeeds() (addresses []string) {
 // MapPeerAddresses maps each advertised peer address to the address that its process binds.
 func (m *Manifest) MapPeerAddresses() map[string]string {
 	addresses := map[string]string{}
-	for _, process := range m.Processes {
+	for _, process := range ExcludeProcesses(m.Processes, m.ListRouters()...) {
 		addresses[process.PeerAddress] = process.GetListenAddress(process.PeerAddress)
 	}
 	return addresses
@@ -131,7 +135,7 @@ func (m *Manifest) FindProcess(address string) *Process {
 	return nil
 }
 
-// FindProcessByPort returns the node with that client port or the controller with that peer port.
+// FindProcessByPort returns the node or router with that client port or the controller with that peer port.
 func (m *Manifest) FindProcessByPort(port int) (*Process, error) {
 	for _, process := range m.Processes {
 		if process.Name == nameProcess(process.Kind, port) {
@@ -151,6 +155,9 @@ func (m *Manifest) selectProcesses(isSelected func(*Process) bool) (selected []*
 }
 
 func (m *Manifest) buildArgs(p *Process, dataDirectory string) []string {
+	if p.Kind == KindRouter {
+		return m.buildRouterArgs(p)
+	}
 	args := []string{
 		string(p.Kind), "--dir", dataDirectory, "--cluster-name", m.ClusterName,
 		"--controllers", cmp.Or(p.Controllers, strings.Join(m.ControllerAddresses, ",")), "--http-listen", p.GetListenAddress(p.HTTPAddress),
@@ -209,7 +216,9 @@ func writeManifest(directory string, manifest *Manifest) error {
 // ListPeerAddresses returns the advertised peer addresses of processes.
 func ListPeerAddresses(processes ...*Process) (addresses []string) {
 	for _, process := range processes {
-		addresses = append(addresses, process.PeerAddress)
+		if process.Kind != KindRouter {
+			addresses = append(addresses, process.PeerAddress)
+		}
 	}
 	return addresses
 }

@@ -22,17 +22,18 @@ const (
 )
 
 // WaitUntilReady returns once each node among processes knows a leader for every
-// slot and all those leaders serve reads. If processes include a quorum of the
+// slot and all those leaders serve reads, and each router answers. If processes include a quorum of the
 // controllers, it waits until they agree. It fails at once if one of processes exits.
 func (c *Cluster) WaitUntilReady(ctx context.Context, processes []*Process) error {
 	started := Manifest{Processes: processes}
 	seeds := started.ListSeeds()
-	if len(seeds) == 0 {
+	routers := started.ListRouterAddresses()
+	if len(seeds)+len(routers) == 0 {
 		return c.CheckRunning(processes)
 	}
-	client := c.newClient(seeds)
+	client := c.newClient(slices.Concat(seeds, routers)[:max(len(seeds), 1)]) // The routers serve no call of the controllers.
 	defer client.Close()
-	if len(started.ListControllers()) > len(c.ControllerAddresses)/2 {
+	if len(seeds) > 0 && len(started.ListControllers()) > len(c.ControllerAddresses)/2 {
 		err := c.pollWhileRunning(ctx, processes, func(ctx context.Context) error { return probeStatus(ctx, client, seeds) })
 		if err != nil {
 			return err
@@ -45,6 +46,16 @@ func (c *Cluster) WaitUntilReady(ctx context.Context, processes []*Process) erro
 		})
 		if err != nil {
 			return err
+		}
+	}
+	for _, router := range routers {
+		// A router answers only after a node has confirmed the client's rights.
+		err := c.pollWhileRunning(ctx, processes, func(ctx context.Context) error {
+			_, err := client.Do(ctx, router, "PING")
+			return err
+		})
+		if err != nil {
+			return fmt.Errorf("router %s: %w", router, err)
 		}
 	}
 	return c.CheckRunning(processes)

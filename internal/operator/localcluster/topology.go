@@ -42,6 +42,7 @@ type Topology struct {
 	PlaintextClients     bool           `toml:"plaintext_clients"`
 	NodeArgs             []string       `toml:"node_args"`
 	ControllerArgs       []string       `toml:"controller_args"`
+	RouterArgs           []string       `toml:"router_args"`
 	Machines             []MachineGroup `toml:"machines"`
 	// AllowsUnsafePlacement turns CheckPlacement off.
 	AllowsUnsafePlacement bool `toml:"unsafe_placement"`
@@ -53,6 +54,8 @@ type MachineGroup struct {
 	Zone          string   `toml:"zone"`
 	NodeCount     int      `toml:"nodes"`
 	HasController bool     `toml:"controller"`
+	// RouterCount is by default DefaultRouterCount on a machine with nodes, and otherwise 0.
+	RouterCount *int `toml:"routers"`
 }
 
 type machine struct {
@@ -261,8 +264,8 @@ func (t *Topology) BuildManifest(host string) (*Manifest, error) {
 	host = strings.ToLower(host)
 	manifest := &Manifest{
 		Version: manifestVersion, ClusterName: t.ClusterName, ShardCount: t.ShardCount, BasePort: t.BasePort,
-		MemoryBytes: memoryBytes,
-		NodeArgs:    append(t.listCredentialArgs(host), t.NodeArgs...), ControllerArgs: append(t.listCredentialArgs(host), t.ControllerArgs...),
+		MemoryBytes: memoryBytes, RouterArgs: t.RouterArgs, RouterSeeds: selectRouterSeeds(machines, host, t.BasePort),
+		NodeArgs: append(t.listCredentialArgs(host), t.NodeArgs...), ControllerArgs: append(t.listCredentialArgs(host), t.ControllerArgs...),
 	}
 	for _, m := range machines {
 		ports := machinePorts{host: m.host, peerHost: m.host, listenHost: cmp.Or(t.ListenHost, m.host), basePort: t.BasePort}
@@ -270,8 +273,11 @@ func (t *Topology) BuildManifest(host string) (*Manifest, error) {
 			manifest.ControllerAddresses = append(manifest.ControllerAddresses, ports.describeController(0).PeerAddress)
 		}
 		if m.host == host {
-			manifest.Processes = m.listProcesses(ports)
+			manifest.Processes, err = m.listProcesses(ports)
 		}
+	}
+	if err != nil {
+		return nil, fmt.Errorf("host %s: %w", host, err)
 	}
 	if count := len(manifest.ControllerAddresses); count != 3 && count != 5 {
 		return nil, fmt.Errorf("%d machines have controller = true, expected 3 or 5", count)
@@ -295,7 +301,7 @@ func (t *Topology) listCredentialArgs(host string) (args []string) {
 	return args
 }
 
-func (m *machine) listProcesses(ports machinePorts) (processes []*Process) {
+func (m *machine) listProcesses(ports machinePorts) (processes []*Process, _ error) {
 	if m.HasController {
 		processes = append(processes, ports.describeController(0))
 	}
@@ -306,8 +312,10 @@ func (m *machine) listProcesses(ports machinePorts) (processes []*Process) {
 		}
 		processes = append(processes, node)
 	}
+	routers, err := ports.describeRouters(*cmp.Or(m.RouterCount, new(min(m.NodeCount, DefaultRouterCount))))
+	processes = append(processes, routers...)
 	for _, process := range processes {
 		process.Machine, process.Zone = m.host, m.Zone
 	}
-	return processes
+	return processes, err
 }

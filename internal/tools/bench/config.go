@@ -4,12 +4,13 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/rpc/api"
-	"github.com/slotkv/slotkv/internal/tools/bench/traffic"
+	"github.com/slotkv/slotkv/internal/tools/bench/stockclient"
 	"github.com/slotkv/slotkv/internal/tools/bench/workload"
 )
 
@@ -32,8 +33,12 @@ type Config struct {
 	DurabilityCommand []string      `json:"durability_command,omitempty"`
 	ReadsFromReplicas bool          `json:"reads_from_replicas,omitempty"`
 
-	// ExternalClient, if set, carries the measured traffic.
-	ExternalClient traffic.ExternalClient `json:"-"`
+	// Routers, if set, carry the load, the traffic and the read-back.
+	Routers []string `json:"routers,omitempty"`
+	// StockClient is stockclient.Name if that carries the measured traffic, and otherwise empty.
+	StockClient string `json:"stock_client,omitempty"`
+	// StockPoolSize is 0 for that client's default.
+	StockPoolSize int `json:"stock_pool_size,omitempty"`
 
 	// LoadRate, if positive, bounds the operations per second of the load and the read-back.
 	LoadRate float64 `json:"load_rate,omitempty"`
@@ -92,6 +97,12 @@ func (c *Config) validate() error {
 		return fmt.Errorf("rate is %v, expected 0 for a closed loop or %v to %.0f", c.Rate, minRate, maxRate)
 	case c.LoadRate != 0 && !(c.LoadRate >= minRate && c.LoadRate <= maxRate):
 		return fmt.Errorf("load rate is %v, expected 0 for no limit or %v to %.0f", c.LoadRate, minRate, maxRate)
+	case c.StockClient != "" && c.StockClient != stockclient.Name:
+		return fmt.Errorf("client is %q, expected %s", c.StockClient, stockclient.Name)
+	case c.StockClient != "" && (c.Rate == 0 || c.DurabilityCommand != nil):
+		return fmt.Errorf("client %s needs a rate, and supports no durability command", c.StockClient)
+	case len(c.Routers) > 0 && c.ReadsFromReplicas:
+		return errors.New("replica reads need a node as the seed; a router chooses the replicas itself")
 	case c.Timeout <= 0:
 		return fmt.Errorf("timeout is %s, expected a positive duration", c.Timeout)
 	case c.Warmup < 0 || c.Duration < 0:

@@ -28,7 +28,9 @@ type Report struct {
 	// IsPassed is true if Check finds nothing.
 	IsPassed bool `json:"passed"`
 	traffic.Problems
-	Errors []string `json:"errors,omitempty"`
+	// BadCount is set with a stock client. It sums the failed and the slow operations, and the wrong answers, which reveal duplicates.
+	BadCount *int64   `json:"bad_operations,omitempty"`
+	Errors   []string `json:"errors,omitempty"`
 	// LongestWriteStallMillis is the highest latency of any write in any phase.
 	LongestWriteStallMillis float64 `json:"longest_write_stall_ms"`
 
@@ -104,11 +106,13 @@ type Phase struct {
 	Name             string             `json:"name"`
 	Seconds          float64            `json:"seconds"`
 	ServerCPUSeconds map[string]float64 `json:"server_cpu_seconds"`
+	RouterCPUSeconds map[string]float64 `json:"router_cpu_seconds,omitempty"`
 	ClientCPUSeconds float64            `json:"client_cpu_seconds"`
 
 	// These fields are derived from the others.
 	OperationsPerSecond float64 `json:"operations_per_second"`
 	ServerCPUMicros     float64 `json:"server_cpu_us_per_operation"`
+	RouterCPUMicros     float64 `json:"router_cpu_us_per_operation,omitzero"`
 	ClientCPUMicros     float64 `json:"client_cpu_us_per_operation"`
 	All                 Latency `json:"all"`
 	Reads               Latency `json:"reads"`
@@ -132,7 +136,10 @@ func (p *Phase) summarize() {
 	p.PacerDelay = SummarizeLatency(p.PacerDelays)
 	if count := float64(p.All.Count); count > 0 {
 		p.OperationsPerSecond = count / p.Seconds
-		p.ServerCPUMicros, p.ClientCPUMicros = 0, 1e6*p.ClientCPUSeconds/count
+		p.ServerCPUMicros, p.RouterCPUMicros, p.ClientCPUMicros = 0, 0, 1e6*p.ClientCPUSeconds/count
+		for _, seconds := range p.RouterCPUSeconds {
+			p.RouterCPUMicros += 1e6 * seconds / count
+		}
 		for _, seconds := range p.ServerCPUSeconds {
 			p.ServerCPUMicros += 1e6 * seconds / count
 		}
@@ -160,6 +167,9 @@ func (r *Report) summarize() {
 	for _, phase := range r.Phases {
 		phase.summarize()
 		r.LongestWriteStallMillis = max(r.LongestWriteStallMillis, phase.Writes.Max)
+	}
+	if r.Config.StockClient != "" {
+		r.BadCount = new(r.FailedCount + r.SlowCount + r.WrongAnswerCount)
 	}
 	r.IsPassed = r.Check() == nil
 }

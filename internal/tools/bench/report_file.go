@@ -73,7 +73,7 @@ func (r *Report) addReport(other *Report) {
 	for _, phase := range other.Phases {
 		sum := r.FindPhase(phase.Name)
 		if sum == nil {
-			sum = &Phase{Name: phase.Name, ServerCPUSeconds: map[string]float64{}}
+			sum = &Phase{Name: phase.Name, ServerCPUSeconds: map[string]float64{}, RouterCPUSeconds: map[string]float64{}}
 			r.Phases = append(r.Phases, sum)
 		}
 		sum.Seconds = max(sum.Seconds, phase.Seconds)
@@ -81,6 +81,9 @@ func (r *Report) addReport(other *Report) {
 		// Several clients observe the same node over the same time.
 		for address, seconds := range phase.ServerCPUSeconds {
 			sum.ServerCPUSeconds[address] = max(sum.ServerCPUSeconds[address], seconds)
+		}
+		for address, seconds := range phase.RouterCPUSeconds {
+			sum.RouterCPUSeconds[address] = max(sum.RouterCPUSeconds[address], seconds)
 		}
 		for class, histogram := range phase.Histograms {
 			sum.Histograms[class].Add(histogram)

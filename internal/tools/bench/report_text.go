@@ -1,11 +1,14 @@
 package bench
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"maps"
 	"slices"
 	"strings"
+
+	"github.com/slotkv/slotkv/internal/tools/bench/traffic"
 )
 
 // WriteText writes the report with tab-separated columns.
@@ -21,7 +24,8 @@ func (r *Report) WriteText(w io.Writer) {
 	}
 	fmt.Fprintf(w, "%s, %d shards; workload %s, %d records, Zipf %v, random seed %d\n", r.Server, r.ShardCount,
 		name, config.Workload.RecordCount, config.Workload.ZipfExponent, config.Workload.Seed)
-	fmt.Fprintf(w, "%s, %d connections per shard, pipeline %d\n\n", loop, config.ConnectionCount, config.PipelineDepth)
+	client := cmp.Or(config.StockClient, fmt.Sprintf("%d connections per shard", config.ConnectionCount))
+	fmt.Fprintf(w, "%s, %s, pipeline %d, routers: %d\n\n", loop, client, config.PipelineDepth, len(config.Routers))
 
 	fmt.Fprintln(w, "PHASE\tOPERATIONS\tCOUNT\tP50 MS\tP90\tP99\tP99.9\tMAX")
 	for _, phase := range r.Phases {
@@ -40,6 +44,9 @@ func (r *Report) WriteText(w io.Writer) {
 	for _, phase := range r.Phases {
 		fmt.Fprintf(w, "%s phase:\t%.0f ops/s for %.1f s; CPU per operation: server %.1f us, client %.1f us",
 			phase.Name, phase.OperationsPerSecond, phase.Seconds, phase.ServerCPUMicros, phase.ClientCPUMicros)
+		if len(config.Routers) > 0 {
+			fmt.Fprintf(w, ", routers %.1f us", phase.RouterCPUMicros)
+		}
 		if delay := phase.PacerDelay; delay.Count > 0 {
 			fmt.Fprintf(w, "; client's own delay p99.9 %.2f ms, max %.2f ms", delay.P999, delay.Max)
 		}
@@ -69,6 +76,10 @@ func (r *Report) WriteText(w io.Writer) {
 	writeExamples(w, r.Failures)
 	fmt.Fprintf(w, "wrong answers:\t%d\n", r.WrongAnswerCount)
 	writeExamples(w, r.WrongAnswers)
+	if r.BadCount != nil {
+		fmt.Fprintf(w, "bad operations:\t%d (%d failed, %d wrong or applied twice, %d slower than %s)\n",
+			*r.BadCount, r.FailedCount, r.WrongAnswerCount, r.SlowCount, traffic.MaxGoodLatency)
+	}
 }
 
 func (r *Report) describeLoad() string {

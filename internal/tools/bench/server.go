@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -62,24 +63,26 @@ type cpuSample struct {
 	nodes  map[string]float64
 }
 
-func sampleCPU(ctx context.Context, client *admin.Client, shards []*admin.Shard) cpuSample {
+func sampleCPU(ctx context.Context, client *admin.Client, shards []*admin.Shard, routers []string) cpuSample {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	sample := cpuSample{nodes: map[string]float64{}}
 	var mutex sync.Mutex
 	var probes errgroup.Group
 	probes.SetLimit(maxConcurrentProbes)
+	addresses := slices.Clone(routers)
 	for _, shard := range shards {
-		for _, address := range append([]string{shard.Primary}, shard.Replicas...) {
-			probes.Go(func() error {
-				if fields, err := client.ReadInfo(ctx, address, "cpu"); err == nil {
-					mutex.Lock()
-					defer mutex.Unlock()
-					sample.nodes[address] = sumCPUSeconds(fields)
-				}
-				return nil
-			})
-		}
+		addresses = append(append(addresses, shard.Primary), shard.Replicas...)
+	}
+	for _, address := range addresses {
+		probes.Go(func() error {
+			if fields, err := client.ReadInfo(ctx, address, "cpu"); err == nil {
+				mutex.Lock()
+				defer mutex.Unlock()
+				sample.nodes[address] = sumCPUSeconds(fields)
+			}
+			return nil
+		})
 	}
 	_ = probes.Wait()
 	var usage syscall.Rusage

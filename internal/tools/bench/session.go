@@ -3,7 +3,6 @@ package bench
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -18,6 +17,7 @@ import (
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/operator/admin"
 	"github.com/slotkv/slotkv/internal/tools/bench/migrator"
+	"github.com/slotkv/slotkv/internal/tools/bench/stockclient"
 	"github.com/slotkv/slotkv/internal/tools/bench/traffic"
 	"github.com/slotkv/slotkv/internal/tools/bench/workload"
 )
@@ -93,9 +93,6 @@ func NewSession(ctx context.Context, client *admin.Client, config Config) (*Sess
 	config.Workload = s.Workload.Config
 	if config.ReusesData && !s.Workload.IsReusable() {
 		return nil, fmt.Errorf("workload %s cannot reuse data, only workload %s can", config.Workload.Name, workload.FullSizeName)
-	}
-	if config.ExternalClient != nil && (config.Rate == 0 || config.Workload.Mix["watch-purchase"] > 0 || config.DurabilityCommand != nil) {
-		return nil, errors.New("an external client needs a rate, and supports neither watch-purchase nor a durability command")
 	}
 	if config.NeedsMigrations {
 		s.migrator, err = migrator.New(ctx, migrator.Config{
@@ -192,7 +189,7 @@ func (s *Session) verifyRecords(ctx context.Context) error {
 func (s *Session) newTrafficConfig() traffic.Config {
 	config := s.Config
 	return traffic.Config{
-		Client: s.Client, Slots: config.Workload.Slots, MovingSlots: config.MovingSlots, Seed: config.Workload.Seed,
+		Client: s.Client, Routers: config.Routers, Slots: config.Workload.Slots, MovingSlots: config.MovingSlots, Seed: config.Workload.Seed,
 		ConnectionCount: config.ConnectionCount, PipelineDepth: config.PipelineDepth, Rate: config.Rate,
 		Timeout: config.Timeout, DurabilityCommand: config.DurabilityCommand, ReadsFromReplicas: config.ReadsFromReplicas,
 	}
@@ -209,7 +206,13 @@ func (s *Session) Measure(ctx context.Context) error {
 		s.Logf("warning: the load ended %s after the start time", -wait.Round(time.Millisecond))
 	}
 	config := s.newTrafficConfig()
-	config.ExternalClient = s.Config.ExternalClient
+	if s.Config.StockClient != "" {
+		clientContext, closeClient := context.WithCancel(ctx)
+		defer closeClient()
+		config.ExternalClient = stockclient.Connect(clientContext, s.Client, stockclient.Config{
+			Routers: config.Routers, PoolSize: s.Config.StockPoolSize, ReadsFromReplicas: config.ReadsFromReplicas,
+		})
+	}
 	if s.migrator != nil {
 		config.ExtraAddresses = []string{s.migrator.Ends[0].Primary, s.migrator.Ends[1].Primary}
 	}
@@ -284,11 +287,16 @@ func (s *Session) listUsedShards() []*admin.Shard {
 
 func (s *Session) measurePhase(ctx context.Context, name string, run func() error) error {
 	shards := s.listUsedShards()
-	before := sampleCPU(ctx, s.Client, shards)
+	before := sampleCPU(ctx, s.Client, shards, s.Config.Routers)
 	phase, startedAt := s.collector.startPhase(name), time.Now()
 	err := run()
-	after := sampleCPU(ctx, s.Client, shards)
+	after := sampleCPU(ctx, s.Client, shards, s.Config.Routers)
 	phase.Seconds = time.Since(startedAt).Seconds()
 	phase.ServerCPUSeconds, phase.ClientCPUSeconds = after.subtractServerSeconds(before), after.client-before.client
+	phase.RouterCPUSeconds = map[string]float64{}
+	for _, address := range s.Config.Routers {
+		phase.RouterCPUSeconds[address] += phase.ServerCPUSeconds[address]
+		delete(phase.ServerCPUSeconds, address)
+	}
 	return err
 }

@@ -10,6 +10,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -29,6 +30,8 @@ const (
 // Config describes the traffic.
 type Config struct {
 	Client *admin.Client
+	// Routers, if set, get all operations. The connections of all shards form one pool, and are divided among them.
+	Routers []string
 	// Slots are those that the operations address. Their primaries and ExtraAddresses are connected in advance.
 	Slots          slot.Set
 	ExtraAddresses []string
@@ -43,7 +46,7 @@ type Config struct {
 	Rate float64
 	// MaxRate, if positive, bounds the operations per second of a closed loop.
 	MaxRate float64
-	// ExternalClient, if set, carries the operations of an open loop, none of which may use WATCH.
+	// ExternalClient, if set, carries the operations of an open loop.
 	ExternalClient ExternalClient
 	// Timeout bounds both the retries of an operation and the wait for a reply.
 	Timeout time.Duration
@@ -124,6 +127,11 @@ func Connect(ctx context.Context, config Config, source workload.Source, recorde
 			}
 		}
 	}
+	if len(config.Routers) > 0 {
+		e.config.ConnectionCount, e.primaryCount = max(e.primaryCount*config.ConnectionCount, len(config.Routers)), 1
+		addresses = []string{strings.Join(config.Routers, ",")}
+		e.router.installRoutes([]*admin.Shard{{Primary: addresses[0], Slots: slot.NewFullSet()}})
+	}
 	var dials sync.WaitGroup
 	for _, address := range addresses {
 		e.router.getNode(address).startWorkers(&dials)
@@ -133,7 +141,9 @@ func Connect(ctx context.Context, config Config, source workload.Source, recorde
 		e.goroutines.Wait()
 		return nil, context.Cause(e.ctx)
 	}
-	e.goroutines.Go(e.router.maintainRoutes)
+	if len(config.Routers) == 0 {
+		e.goroutines.Go(e.router.maintainRoutes)
+	}
 	return e, nil
 }
 

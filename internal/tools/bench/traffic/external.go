@@ -2,35 +2,75 @@ package traffic
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
+	"time"
 
 	"github.com/slotkv/slotkv/internal/tools/bench/workload"
 )
 
-const reasonExternalClient = "client"
+const (
+	reasonExternalClient = "client"
+	// MaxGoodLatency is the latency, from the intended send time, above which a successful operation counts as bad.
+	MaxGoodLatency = 2 * time.Second
+)
+
+var errNoReply = errors.New("the client reported a success without a reply")
 
 // ExternalClient replaces the engine's connections, routing and retries, so that a stock client can carry the traffic.
-// It receives commands for one slot and returns their replies, both in RESP2. An error reply is an error.
-type ExternalClient func(ctx context.Context, commands []byte) (replies []byte, err error)
+// It sends commands for one slot, and passes their replies to handleReplies, both in RESP2. An error reply is an error.
+type ExternalClient func(ctx context.Context, commands []byte, handleReplies ReplyHandler) error
+
+// ReplyHandler returns the transaction to send on the same connection if the commands included WATCH, and otherwise nil.
+// Nil replies announce an attempt at those commands, which a cluster client may repeat.
+type ReplyHandler func(replies []byte) (transaction []byte)
 
 var freeEncoders = sync.Pool{New: func() any { return new(workload.Encoder) }}
 
+// runExternalRequest repeats r only after a conflict of WATCH.
 func (e *Engine) runExternalRequest(r *request) {
 	defer e.releaseRequest(r)
 	encoder := freeEncoders.Get().(*workload.Encoder)
 	defer freeEncoders.Put(encoder)
-	encoder.Reset()
-	r.Encode(encoder)
+	encodeRequest := func() []byte {
+		encoder.Reset()
+		r.Encode(encoder)
+		return encoder.Bytes()
+	}
 	ctx, cancel := context.WithDeadline(e.ctx, e.origin.Add(r.intendedAt+e.config.Timeout))
 	defer cancel()
-	replies, err := e.config.ExternalClient(ctx, encoder.Bytes())
-	if err != nil {
+	for {
+		checkErr := errNoReply
+		err := e.config.ExternalClient(ctx, encodeRequest(), func(replies []byte) []byte {
+			if replies == nil {
+				r.Restart()
+				return nil
+			}
+			checkErr = r.Check(encoder, replies)
+			if errors.Is(checkErr, workload.ErrUnfinished) && r.IsWatching() {
+				return encodeRequest()
+			}
+			return nil
+		})
+		if err != nil || !errors.Is(checkErr, workload.ErrUnfinished) {
+			e.recordExternalOutcome(r, err, checkErr)
+			return
+		}
+		e.recorder.recordRetry(ReasonConflict, 0)
+	}
+}
+
+func (e *Engine) recordExternalOutcome(r *request, clientErr, checkErr error) {
+	switch latency := e.getTime() - r.intendedAt; {
+	case clientErr != nil:
 		r.Abandon(r.MayApply())
-		e.recorder.recordFailure(reasonExternalClient, r.MayApply(), fmt.Sprintf("%s: %v", r, err))
-	} else if err := r.Check(encoder, replies); err != nil {
-		e.recorder.RecordWrongAnswer(err.Error())
-	} else {
-		e.recorder.recordSamples([]sample{{e.classify(r), e.getTime() - r.intendedAt, r.PayloadBytes}})
+		e.recorder.recordFailure(reasonExternalClient, r.MayApply(), fmt.Sprintf("%s: %v", r, clientErr))
+	case errors.Is(checkErr, workload.ErrConflict):
+		e.recorder.recordConflict()
+	case checkErr != nil:
+		e.recorder.RecordWrongAnswer(checkErr.Error())
+	default:
+		e.recorder.recordSamples([]sample{{e.classify(r), latency, r.PayloadBytes}})
 	}
 }

@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 )
 
-// node is a server address. Its workers start with its first request.
+// node is a server address, or all routers together. Its workers start with its first request.
 type node struct {
 	engine  *Engine
 	address string
@@ -33,6 +33,7 @@ func (n *node) startWorkers(dials *sync.WaitGroup) {
 	n.start.Do(func() {
 		for index := range n.engine.config.ConnectionCount {
 			w := &worker{engine: n.engine, node: n, pool: &n.pools[index%len(n.pools)], random: n.engine.newRandom()}
+			w.routerIndex = index/len(n.pools) + index%len(n.pools)
 			if dials != nil {
 				dials.Add(1)
 			}

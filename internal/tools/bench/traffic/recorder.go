@@ -32,6 +32,8 @@ type Problems struct {
 	UnknownCount int64            `json:"unknown_outcomes"`
 	Failures     []string         `json:"failure_examples,omitempty"`
 	FailureCodes map[string]int64 `json:"failures_by_reason,omitempty"`
+	// SlowCount is the number of operations that succeeded after more than MaxGoodLatency.
+	SlowCount int64 `json:"slow_operations"`
 	// ConflictCount is the number of WATCH transactions that lost every race.
 	ConflictCount int64            `json:"abandoned_conflicts"`
 	Retries       map[string]int64 `json:"retries,omitempty"`
@@ -48,6 +50,7 @@ func (p *Problems) AddProblems(other Problems) {
 	p.WrongAnswerCount += other.WrongAnswerCount
 	p.FailedCount += other.FailedCount
 	p.UnknownCount += other.UnknownCount
+	p.SlowCount += other.SlowCount
 	p.ConflictCount += other.ConflictCount
 	p.ThrottledCount += other.ThrottledCount
 	p.MaxThrottledMillis = max(p.MaxThrottledMillis, other.MaxThrottledMillis)
@@ -142,6 +145,9 @@ func (r *Recorder) recordSamples(samples []sample) {
 	for _, s := range samples {
 		stripe.Latencies[s.class].Record(s.latency)
 		stripe.PayloadBytes[s.class] += int64(s.payloadBytes)
+		if s.latency > MaxGoodLatency {
+			stripe.Problems.SlowCount++
+		}
 		if s.class == MovingWrite {
 			longestWrite = max(longestWrite, s.latency)
 		}

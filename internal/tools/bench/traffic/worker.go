@@ -62,6 +62,8 @@ type worker struct {
 	connection *respclient.Connection
 	stopClose  func() bool
 	generation uint32
+	// routerIndex selects one of Config.Routers. It advances after a failed dial, as a balancer would.
+	routerIndex int
 
 	encoder workload.Encoder
 	// watching is the transaction whose WATCH is active on the connection. Its EXEC leads the next pipeline.
@@ -81,8 +83,13 @@ func (w *worker) connect() error {
 		return nil
 	}
 	w.disconnect()
-	connection, err := w.engine.config.Client.DialNode(w.engine.ctx, w.node.address)
+	address := w.node.address
+	if routers := w.engine.config.Routers; len(routers) > 0 {
+		address = routers[w.routerIndex%len(routers)]
+	}
+	connection, err := w.engine.config.Client.DialNode(w.engine.ctx, address)
 	if err != nil {
+		w.routerIndex++
 		return err
 	}
 	if w.engine.config.ReadsFromReplicas {
