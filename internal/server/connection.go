@@ -188,7 +188,9 @@ func (c *connection) RunTurn(turn *scheduler.Turn) {
 		c.advance()
 	case len(b.pending) > 0:
 		b.reserveOutputMemory()
-		c.server.replyGroups.add(c, b.pending[len(b.pending)-1].future.Submit())
+		commit := b.pending[len(b.pending)-1].future.GetCommit()
+		c.server.replyGroups.add(c, commit.GetSignal())
+		turn.FlushLater(commit)
 	default:
 		c.sendReadyReplies()
 	}

@@ -177,6 +177,7 @@ func New(config Config) (*Server, error) {
 	s.bufferBudget.LimitBytes, s.watchBudget.LimitBytes = config.ClientMemoryBytes, config.ClientMemoryBytes/4
 	s.scheduler = scheduler.New(scheduler.Config{
 		MaxStartedCount: max(int(config.ClientMemoryBytes/startedRequestBytes), minStartedCount), Poll: poller.Poll, IsPaused: s.isCongested,
+		CountCommands: s.counters.CountCommands,
 	})
 	s.replyGroups.onResolved = s.scheduler.Resume
 	s.slowLog.Threshold.Store(int64(config.SlowThreshold))
@@ -185,7 +186,7 @@ func New(config Config) (*Server, error) {
 		s.scheduler.Close()
 		poller.Close()
 	})
-	go poller.Run()
+	go poller.RunPaced(s.scheduler.PollAndPace)
 	go sendSharedReplies(s.sharedWrites)
 	s.lifetime, s.cancel = context.WithCancel(context.Background())
 	s.broker = pubsub.NewBroker(s.lifetime, pubsub.Config{

@@ -50,22 +50,30 @@ func (t CommitFuture) Wait() Outcome {
 // Submit starts the commit of a non-zero commit future's batch, and returns a channel that is closed when
 // Wait no longer blocks.
 func (t CommitFuture) Submit() <-chan struct{} {
-	b, c := t.batch, t.batch.committer
-	waiterCount := int32(0)
-	if b.waiterCount.Load() < maxPacedWaiters {
-		waiterCount = b.waiterCount.Add(1)
+	t.GetCommit().Flush()
+	return t.batch.resolved
+}
+
+// Commit is the batch that equal commit futures share.
+type Commit struct{ batch *batch }
+
+// GetCommit requires a non-zero commit future.
+func (t CommitFuture) GetCommit() Commit { return Commit{t.batch} }
+
+// GetSignal returns the result of Submit, and leaves its other duty to Flush.
+func (c Commit) GetSignal() <-chan struct{} { return c.batch.resolved }
+
+// Flush proposes the batch as soon as it is due.
+func (c Commit) Flush() {
+	b, committer := c.batch, c.batch.committer
+	if !b.isSubmitted.Load() && !b.isSubmitted.Swap(true) || committer.hasReached(time.Duration(committer.dueAt.Load())) {
+		committer.proposeDueBatches()
 	}
-	if waiterCount == 1 || waiterCount == maxPacedWaiters || c.hasReached(time.Duration(c.dueAt.Load())) {
-		c.proposeDueBatches()
-	}
-	return b.resolved
 }
 
 // waitUntilApplied reports whether the batch of a commit future with effects is confirmed and in the store.
-// It exempts the batch from pacing, because held writes wait for it.
 func (t CommitFuture) waitUntilApplied(ctx context.Context) (isApplied bool, err error) {
-	t.batch.waiterCount.Store(maxPacedWaiters)
-	t.batch.committer.proposeDueBatches()
+	t.Submit()
 	for _, done := range [...]<-chan struct{}{t.batch.resolved, t.batch.finished} {
 		select {
 		case <-done:

@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"context"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -49,13 +48,6 @@ func (g *modelGroup) ProposeWithCommitNotice(entry []byte, _ func([]byte), done 
 func (g *modelGroup) Confirm(done func(bool)) {
 	g.rounds = append(g.rounds, quorumRequest{time.Now(), len(g.futures), 0, func(outcome replica.Outcome) { done(outcome == replica.Committed) }})
 	g.requestCount++
-}
-
-// advanceTime lets the pacing timer run. The mutex that getStats takes orders it after the test's accesses to g.
-func (g *modelGroup) advanceTime(duration time.Duration) {
-	g.committer.getStats()
-	time.Sleep(duration)
-	synctest.Wait()
 }
 
 // execute runs a read if effectBytes is 0, and otherwise a write.
@@ -111,7 +103,6 @@ func (g *modelGroup) findViolation() string {
 const (
 	meanArrivalInterval = time.Second / 6250
 	syncTime            = 500 * time.Microsecond
-	shortRoundTrip      = 100 * time.Microsecond
 	// The margin covers the batches that follow a pause of the arrivals.
 	maxRequestsPerSecond = int(time.Second/minCommitInterval) * 105 / 100
 )
@@ -121,8 +112,6 @@ type traffic struct {
 	// A round takes roundTrip, and an entry syncTime more.
 	roundTrip, syncTime time.Duration
 	effectBytes         int
-	// clientCount, unless 0, bounds the unresolved commands. Otherwise they arrive at random.
-	clientCount int
 }
 
 // runTraffic returns the mean latency of the commands of the second of two seconds, and their number.
@@ -134,7 +123,7 @@ func (g *modelGroup) runTraffic(load traffic) (meanLatency time.Duration, comman
 		if index == stepsPerSecond {
 			total, commandCount, g.requestCount = 0, 0, 0
 		}
-		g.advanceTime(step)
+		time.Sleep(step)
 		for len(g.rounds) > 0 && time.Since(g.rounds[0].sentAt) >= load.roundTrip {
 			g.finishOldest(&g.rounds, replica.Committed)
 		}
@@ -144,7 +133,7 @@ func (g *modelGroup) runTraffic(load traffic) (meanLatency time.Duration, comman
 		for resolvedCount < len(g.futures) && g.futures[resolvedCount].IsResolved() {
 			resolvedCount++
 		}
-		if len(g.futures)-resolvedCount < load.clientCount || load.clientCount == 0 && random.Int64N(int64(meanArrivalInterval)) < int64(step) {
+		if random.Int64N(int64(meanArrivalInterval)) < int64(step) {
 			g.execute(load.effectBytes).Submit()
 			commandCount++
 		}
@@ -171,44 +160,6 @@ func TestBatchesOverlapWhileTheRoundTripDominates(t *testing.T) {
 	}
 }
 
-func TestFastCommitsArePacedWhileRequestsKeepArriving(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		g := newModelGroup()
-		meanLatency, _ := g.runTraffic(traffic{roundTrip: shortRoundTrip, syncTime: syncTime, effectBytes: 1})
-		require.Less(t, g.requestCount, maxRequestsPerSecond)
-		require.Less(t, meanLatency, shortRoundTrip+syncTime+minCommitInterval*2/3)
-		require.Empty(t, g.findViolation())
-	})
-}
-
-func TestClientsThatWaitForTheirRepliesAreNotPaced(t *testing.T) {
-	// Several clients form two batches, which alternate.
-	for clientCount, commitsPerCommand := range map[int]int{1: 1, 2: 2, 12: 2, 100: 2} {
-		synctest.Test(t, func(t *testing.T) {
-			_, commandCount := newModelGroup().runTraffic(traffic{shortRoundTrip, syncTime, 1, clientCount})
-			unpacedCount := min(clientCount*int(time.Second/(shortRoundTrip+syncTime))/commitsPerCommand, 20_000)
-			require.Greater(t, commandCount, unpacedCount*98/100, "%d clients", clientCount)
-		})
-	}
-}
-
-func TestHoldExemptsItsBatchFromPacing(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c, p := newTestCommitter()
-		submitWrite(c, "first")
-		submitWrite(c, "delayed")
-		p.proposals[0](replica.Committed, nil)
-		paced := submitWrite(c, "paced")
-		p.proposals[1](replica.Committed, nil)
-		require.Len(t, p.payloads, 2)
-		cancelled, cancel := context.WithCancel(t.Context())
-		cancel()
-		_, err := paced.waitUntilApplied(cancelled)
-		require.ErrorIs(t, err, context.Canceled)
-		require.Len(t, p.payloads, 3)
-	})
-}
-
 func TestStalledGroupGetsABoundedNumberOfBatches(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g := newModelGroup()
@@ -230,7 +181,7 @@ func TestOverlappingBatchesAreLinearizable(t *testing.T) {
 				}
 			}
 			for range random.IntN(100) {
-				g.advanceTime(time.Duration(random.Int64N(int64(100*time.Millisecond)) >> random.IntN(10)))
+				time.Sleep(time.Duration(random.Int64N(int64(100*time.Millisecond)) >> random.IntN(10)))
 				switch random.IntN(10) {
 				case 0:
 					g.finishOldest(&g.rounds, replica.Committed)

@@ -29,8 +29,8 @@ const (
 type batch struct {
 	committer *committer
 	sequence  uint64
-	// waiterCount counts the calls of Submit, up to at least maxPacedWaiters.
-	waiterCount atomic.Int32
+	// isSubmitted is set once someone waits for the batch.
+	isSubmitted atomic.Bool
 	outcome     atomic.Int32
 	resolved    chan struct{}
 	// resolvedAtMillis is the Unix time at which a proposed batch got its outcome. It is set before the outcome.
@@ -104,16 +104,11 @@ type committer struct {
 	// spareEntry is the buffer of a proposed entry, which the proposer has copied.
 	spareEntry []byte
 	schedule   commitSchedule
-	// pacingTimer runs until pacingDeadline while the open batch waits and none is in flight.
-	pacingTimer    *time.Timer
-	pacingDeadline time.Duration
-	stats          CommitStats
+	stats      CommitStats
 }
 
 func newCommitter(p proposer, hooks commitHooks) *committer {
-	c := &committer{proposer: p, commitHooks: hooks, startedAt: time.Now(), pacingDeadline: never}
-	c.pacingTimer = time.AfterFunc(never, c.handlePacingTimeout)
-	c.pacingTimer.Stop()
+	c := &committer{proposer: p, commitHooks: hooks, startedAt: time.Now()}
 	c.dueAt.Store(int64(never))
 	c.openBatch(1)
 	return c
@@ -176,10 +171,6 @@ func (c *committer) closeOpenBatch(lastEffects effects.Effects) {
 		c.stripes[i].mutex.Lock()
 		b.effectBytes += len(c.stripes[i].effects)
 	}
-	if c.pacingDeadline != never {
-		c.pacingDeadline = never
-		c.pacingTimer.Stop()
-	}
 	c.dueAt.Store(int64(never))
 	c.openBatch(b.sequence + 1)
 	if b.effectBytes > 0 {
@@ -216,29 +207,15 @@ func (c *committer) hasReached(deadline time.Duration) bool {
 
 // isOpenBatchDue arranges another call if a client waits for the open batch and it is not due.
 func (c *committer) isOpenBatchDue() bool {
-	waiterCount := c.open.Load().waiterCount.Load()
-	if waiterCount == 0 {
+	if !c.open.Load().isSubmitted.Load() {
 		return false
 	}
-	dueAt := c.schedule.getProposalTime(c.inFlightCount, waiterCount)
+	dueAt := c.schedule.getProposalTime(c.inFlightCount)
 	if c.hasReached(dueAt) {
 		return true
 	}
-	c.schedule.isOpenBatchDelayed = true
 	c.dueAt.Store(int64(dueAt))
-	if c.inFlightCount == 0 && c.pacingDeadline == never {
-		c.pacingDeadline = dueAt + pacingTimeout
-		c.pacingTimer.Reset(c.pacingDeadline - c.getTime())
-	}
 	return false
-}
-
-func (c *committer) handlePacingTimeout() {
-	c.mutex.Lock()
-	if c.hasReached(c.pacingDeadline) {
-		c.schedule.recordPacingTimeout(c.getTime())
-	}
-	c.proposeAndUnlock()
 }
 
 func (c *committer) proposeDueBatches() {
@@ -264,7 +241,7 @@ func (c *committer) proposeAndUnlock() {
 		c.inFlightCount++
 		entry := b.entry
 		b.entry, b.proposedAt = nil, c.getTime()
-		c.schedule.recordProposal(b.proposedAt)
+		c.schedule.lastProposalAt = b.proposedAt
 		c.mutex.Unlock()
 		c.propose(b, entry)
 		c.mutex.Lock()

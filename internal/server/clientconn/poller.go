@@ -4,7 +4,9 @@ import (
 	"errors"
 	"os"
 	"sync"
+	"sync/atomic"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -13,8 +15,11 @@ import (
 // Poller announces the readiness of the clients' sockets. They are not in the runtime's poller, where
 // thousands of ready ones would delay the messages of replication, and each would need a goroutine.
 type Poller struct {
-	file       *os.File
-	descriptor int
+	// descriptor is the epoll set of the sockets. The runtime waits for file, an epoll set that holds descriptor
+	// except during a delay. Otherwise each arrival would wake a thread.
+	file                       *os.File
+	descriptor, fileDescriptor int
+	isClosed                   atomic.Bool
 
 	mutex sync.RWMutex
 	// connections is indexed by descriptor. An event that outlives its socket only makes the next one read in vain.
@@ -27,24 +32,54 @@ func NewPoller() (*Poller, error) {
 	if err != nil {
 		return nil, os.NewSyscallError("epoll_create1", err)
 	}
-	// NewFile adds only a non-blocking descriptor to the runtime's poller.
-	if err := unix.SetNonblock(descriptor, true); err != nil {
-		return nil, errors.Join(err, unix.Close(descriptor))
+	fileDescriptor, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	if err != nil {
+		return nil, errors.Join(os.NewSyscallError("epoll_create1", err), unix.Close(descriptor))
 	}
-	return &Poller{file: os.NewFile(uintptr(descriptor), "epoll"), descriptor: descriptor}, nil
+	// NewFile adds only a non-blocking descriptor to the runtime's poller.
+	err = errors.Join(unix.SetNonblock(fileDescriptor, true),
+		unix.EpollCtl(fileDescriptor, unix.EPOLL_CTL_ADD, descriptor, &unix.EpollEvent{Events: unix.EPOLLIN}))
+	if err != nil {
+		return nil, errors.Join(err, unix.Close(descriptor), unix.Close(fileDescriptor))
+	}
+	return &Poller{file: os.NewFile(uintptr(fileDescriptor), "epoll"), descriptor: descriptor, fileDescriptor: fileDescriptor}, nil
 }
 
-// Close ends Run.
-func (p *Poller) Close() { _ = p.file.Close() } // The descriptor is released in any case.
+// Close waits until Run polls no more.
+func (p *Poller) Close() {
+	if !p.isClosed.Swap(true) {
+		_, _ = p.file.Close(), unix.Close(p.descriptor) // The descriptors are released in any case.
+	}
+}
 
 // Run polls whenever the runtime reports an event, until Close.
 func (p *Poller) Run() {
-	if raw, err := p.file.SyscallConn(); err == nil {
-		_ = raw.Read(func(uintptr) (isDone bool) { // Only the closing of the file fails it.
-			p.Poll()
-			return false
-		})
+	p.RunPaced(func() time.Duration {
+		p.Poll()
+		return 0
+	})
+}
+
+// RunPaced is Run with a function that calls Poll. If that returns a delay, the next call follows it instead of an event.
+func (p *Poller) RunPaced(poll func() (delay time.Duration)) {
+	raw, err := p.file.SyscallConn()
+	if err != nil {
+		return
 	}
+	_ = raw.Read(func(uintptr) (isDone bool) { // Only the closing of the file fails it.
+		if delay := poll(); delay > 0 {
+			p.selectEvents(0)
+			for ; delay > 0 && !p.isClosed.Load(); delay = poll() {
+				time.Sleep(delay)
+			}
+			p.selectEvents(unix.EPOLLIN)
+		}
+		return false
+	})
+}
+
+func (p *Poller) selectEvents(events uint32) {
+	_ = unix.EpollCtl(p.fileDescriptor, unix.EPOLL_CTL_MOD, p.descriptor, &unix.EpollEvent{Events: events}) // It allocates nothing.
 }
 
 // Add registers c until CloseAfterLinger.

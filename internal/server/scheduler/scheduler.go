@@ -38,6 +38,8 @@ type Config struct {
 	MaxStartedCount int
 	// Poll adds the tasks that have input, without blocking. Several workers may call it at once.
 	Poll func()
+	// CountCommands returns the number of commands that have been answered.
+	CountCommands func() int64
 	// IsPaused reports whether the requests of slots must wait for earlier ones to release a resource.
 	IsPaused func() bool
 }
@@ -48,8 +50,14 @@ type Scheduler struct {
 	maxWorkerCount int
 	epoch          time.Time
 	polledAt       atomic.Int64
-	queuedCount    atomic.Int32
-	goroutines     sync.WaitGroup
+	// pacer belongs to the caller of PollAndPace, and pollDelay is its last result.
+	pacer       pacer
+	pollDelay   atomic.Int64
+	queuedCount atomic.Int32
+	// runningCount counts the polls, and the turns that are not suspended.
+	runningCount atomic.Int32
+	goroutines   sync.WaitGroup
+	flushes      flushList
 
 	mutex sync.Mutex
 	queue *queue
@@ -72,7 +80,26 @@ func New(config Config) *Scheduler {
 	s := &Scheduler{config: config, maxWorkerCount: runtime.GOMAXPROCS(0) + deviceDepth, epoch: time.Now(), queue: newQueue(config.MaxStartedCount)}
 	s.checkTimer = time.AfterFunc(time.Hour, s.checkQueue)
 	s.checkTimer.Stop()
+	s.flushes.timer = time.AfterFunc(time.Hour, s.flushes.flushAll)
+	s.flushes.timer.Stop()
 	return s
+}
+
+// PollAndPace polls for the one goroutine that waits for the sockets. It returns the time until its next call, or 0 if
+// that follows the next arrival.
+func (s *Scheduler) PollAndPace() time.Duration {
+	s.pollSockets()
+	delay := s.pacer.getPollDelay(time.Since(s.epoch), s.config.CountCommands())
+	s.pollDelay.Store(int64(delay))
+	return delay
+}
+
+// pollSockets calls Config.Poll. The requests that it finds share one flush.
+func (s *Scheduler) pollSockets() {
+	s.runningCount.Add(1)
+	s.polledAt.Store(int64(time.Since(s.epoch)))
+	s.config.Poll()
+	s.finishRunning()
 }
 
 // Close waits for the workers. No ticket may be queued or added.
@@ -193,16 +220,18 @@ func (s *Scheduler) runTurns(turn *Turn) {
 			return
 		}
 		s.lastTurn = turn
+		s.runningCount.Add(1)
 		s.queuedCount.Add(-1)
 		turn.tag, turn.class, turn.wait, turn.isSuspended, turn.hasEnded = ticket.tag, ticket.class, max(now-ticket.queuedAt, 0), false, false
 		s.wakeIfNeeded()
 		s.mutex.Unlock()
 
-		ticket.Task.RunTurn(turn)
-		if now = time.Since(s.epoch); now-time.Duration(s.polledAt.Load()) >= pollInterval {
+		if ticket.Task.RunTurn(turn); !turn.isSuspended {
+			s.finishRunning()
+		}
+		if now = time.Since(s.epoch); now-time.Duration(s.polledAt.Load()) >= max(pollInterval, time.Duration(s.pollDelay.Load())) {
 			// The runtime polls the network only when a processor is idle.
-			s.polledAt.Store(int64(now))
-			s.config.Poll()
+			s.pollSockets()
 			now = time.Since(s.epoch)
 		}
 		if now-yieldedAt >= yieldInterval && s.queuedCount.Load() > 0 {
@@ -268,8 +297,7 @@ func (t *Turn) Suspend() {
 		t.tag = s.queue.getTagFlow(t.class)
 		s.queue.countStarted(t.tag)
 	}
-	t.isSuspended = true
-	s.workerCount--
+	t.markSuspended()
 	s.wakeIfNeeded()
 }
 
@@ -310,8 +338,14 @@ func (t *Turn) finish(shouldSuspend bool) {
 		t.tag = nil
 	}
 	if shouldSuspend && !t.isSuspended {
-		t.isSuspended = true
-		s.workerCount--
+		t.markSuspended()
 	}
 	s.wakeIfNeeded()
+}
+
+// markSuspended leaves a flush that has waited for the turn to its timer. The caller holds the scheduler's mutex.
+func (t *Turn) markSuspended() {
+	t.isSuspended = true
+	t.scheduler.workerCount--
+	t.scheduler.runningCount.Add(-1)
 }

@@ -130,7 +130,14 @@ func (c *call) schedule() {
 		return
 	}
 	var done <-chan struct{}
-	c.barrier, done = c.shard.RequestReadBarrier()
+	if st := c.stream; c.request.PayloadBytes > 0 {
+		c.barrier, done = c.shard.RequestReadBarrier()
+	} else {
+		if st.barrierDone == nil {
+			st.barrier, st.barrierDone = c.shard.RequestReadBarrier()
+		}
+		c.barrier, done = st.barrier, st.barrierDone
+	}
 	c.stream.service.barrierGroups.addCall(c, done)
 }
 
@@ -181,7 +188,7 @@ func (c *call) RunTurn(turn *scheduler.Turn) {
 			return // The stream has nothing to send before the commit.
 		}
 	}
-	st.conn.Wake()
+	turn.FlushLater(st)
 }
 
 func (c *call) getCancelledStatus() wire.Status {

@@ -75,7 +75,9 @@ func (c *call) runCommands(turn *scheduler.Turn) (isWaiting bool) {
 		c.answerCommands()
 		return false
 	}
-	service.commitGroups.addCall(c, x.lastFuture.Submit())
+	commit := x.lastFuture.GetCommit()
+	service.commitGroups.addCall(c, commit.GetSignal())
+	turn.FlushLater(commit)
 	return true
 }
 

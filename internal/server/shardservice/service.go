@@ -69,7 +69,7 @@ func New(config Config) *Service {
 	return s
 }
 
-// answerCalls wakes the streams only after the last answer, so that each sends its replies in one write.
+// answerCalls flushes the streams only after the last answer, so that each sends its replies in one write.
 func answerCalls(calls []*call, answerCall func(*call)) {
 	for _, c := range calls {
 		answerCall(c)
@@ -78,7 +78,7 @@ func answerCalls(calls []*call, answerCall func(*call)) {
 	for _, c := range calls {
 		if c.stream != previous {
 			previous = c.stream
-			previous.conn.Wake()
+			previous.Flush()
 		}
 	}
 }

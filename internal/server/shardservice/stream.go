@@ -5,11 +5,13 @@ import (
 	"fmt"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/bytepool"
 	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/server/clientconn"
+	"github.com/slotkv/slotkv/internal/shard"
 	"github.com/slotkv/slotkv/internal/shardclient/wire"
 )
 
@@ -19,7 +21,8 @@ const (
 	frameOverheadBytes = 128
 )
 
-// stream is the connection of one router. Its goroutine owns conn, and is the only one that reads and writes.
+// stream is the connection of one router. The owner of conn reads and writes. That is whichever goroutine has input or replies
+// for it, or the one of ServeStream if that would block or take long.
 type stream struct {
 	service  *Service
 	conn     *clientconn.Conn
@@ -33,6 +36,17 @@ type stream struct {
 	// isDraining refuses new requests, and ends the stream after the last reply.
 	isDraining bool
 	pushes     streamPushes
+	// hasEnded is set with failure, which is nil after draining.
+	hasEnded bool
+	failure  error
+	// resumed passes the ownership of conn to ServeStream.
+	resumed chan struct{}
+	// progressTimer sets isProgressDue. It is nil unless it is running or has just expired.
+	progressTimer *time.Timer
+	isProgressDue atomic.Bool
+	// barrier serves the reads of one input buffer, and barrierDone is nil until one has requested it.
+	barrier     shard.ReadBarrier
+	barrierDone <-chan struct{}
 
 	mutex sync.Mutex
 	// calls holds the requests whose last frame is not in the output yet.
@@ -51,10 +65,11 @@ type stream struct {
 func (s *Service) ServeStream(conn *clientconn.Conn, id wire.RouterID, input []byte, countBytes func(inputBytes, outputBytes int)) {
 	st := &stream{
 		service: s, conn: conn, routerID: id, countBytes: countBytes, principals: map[uint32]*principal{0: {}}, calls: map[uint64]*call{},
-		input: append(bytepool.Get(inputBufferBytes), input...),
+		input: append(bytepool.Get(inputBufferBytes), input...), resumed: make(chan struct{}, 1),
 	}
 	st.outputMemory.Budget, st.pushes.queue.IsUnbounded, st.pushes.channelBytes = s.config.ClientMemory, true, map[string]int{}
 	conn.SetAcknowledgementTimeout(wire.AcknowledgementTimeout)
+	conn.Handler = st
 	s.states.addStream(st)
 	err := st.exchangeFrames()
 	s.states.removeStream(st)
@@ -78,52 +93,79 @@ func (st *stream) discardPushes() {
 }
 
 func (st *stream) exchangeFrames() error {
-	var progressDue <-chan time.Time
-	err := st.handleInput()
-	for err == nil {
-		st.conn.CollectReadiness()
-		st.conn.TakeEvent(clientconn.EventWoken)
-		if st.conn.IsWriteAborted() {
-			return net.ErrClosed
-		}
-		if st.conn.IsKilled() && !st.isDraining {
-			st.isDraining = true
-			st.visitCalls((*call).drain)
-		}
-		err = st.receiveFrames()
-		hasPushes := st.appendPushes()
-		hasCalls := st.hasCalls()
-		if err == nil {
-			err = st.sendOutput()
-		}
-		if err != nil || st.isDraining && !hasCalls {
-			break
-		}
-		if hasCalls && progressDue == nil {
-			progressDue = time.After(wire.RunningInterval)
-		}
-		signal := st.conn.GetSignal()
-		if hasPushes || st.conn.Stream.HasUnreadInput() || st.hasMissedSignal() {
-			signal = closedSignal
-		}
-		select {
-		case <-signal:
-		case <-progressDue:
-			progressDue = nil
-			st.visitCalls((*call).reportProgress)
+	st.endOnError(st.handleInput())
+	for !st.hasEnded {
+		if st.endOnError(st.conn.SendUnsent(nil)); st.runRound() && st.conn.TryRelease() {
+			<-st.resumed
 		}
 	}
-	return err
+	if st.progressTimer != nil {
+		st.progressTimer.Stop()
+	}
+	return st.failure
 }
 
-var closedSignal = func() <-chan struct{} {
-	signal := make(chan struct{})
-	close(signal)
-	return signal
-}()
+func (st *stream) endOnError(err error) {
+	if err != nil && !st.hasEnded {
+		st.hasEnded, st.failure = true, err
+	}
+}
 
-// hasMissedSignal reports an event whose signal a blocked write may have consumed.
-func (st *stream) hasMissedSignal() bool { return st.conn.HasEvent(clientconn.EventWoken) }
+// HandleWake implements clientconn.Handler. Its caller may hold any lock.
+func (st *stream) HandleWake() { st.resumed <- struct{}{} }
+
+// HandleReady implements clientconn.Handler.
+func (st *stream) HandleReady() {
+	st.conn.IsNonBlocking = true
+	isIdle := st.runRound()
+	// TLS reports the end of the input only at a further read.
+	isIdle = isIdle || !st.conn.HasUnsent() && st.runRound()
+	st.conn.IsNonBlocking = false
+	if !isIdle || !st.conn.TryRelease() {
+		st.HandleWake()
+	}
+}
+
+// Flush implements scheduler.Flusher. It is conn.Wake for a caller that holds no lock.
+func (st *stream) Flush() {
+	if st.conn.Signal(clientconn.EventWoken) {
+		st.HandleReady()
+	}
+}
+
+// runRound reads once and sends the output. It reports whether only an event can cause more work.
+func (st *stream) runRound() (isIdle bool) {
+	st.conn.CollectReadiness()
+	st.conn.TakeEvent(clientconn.EventWoken)
+	if st.conn.IsWriteAborted() {
+		st.endOnError(net.ErrClosed)
+	}
+	if st.hasEnded {
+		return false
+	}
+	if st.conn.IsKilled() && !st.isDraining {
+		st.isDraining = true
+		st.visitCalls((*call).drain)
+	}
+	if st.isProgressDue.Load() && st.isProgressDue.Swap(false) {
+		st.progressTimer = nil
+		st.visitCalls((*call).reportProgress)
+	}
+	if st.endOnError(st.receiveFrames()); st.hasEnded {
+		return false
+	}
+	hasPushes := st.appendPushes()
+	hasCalls := st.hasCalls()
+	st.endOnError(st.sendOutput())
+	st.hasEnded = st.hasEnded || st.isDraining && !hasCalls && !st.conn.HasUnsent()
+	if hasCalls && st.progressTimer == nil {
+		st.progressTimer = time.AfterFunc(wire.RunningInterval, func() {
+			st.isProgressDue.Store(true)
+			st.conn.Wake()
+		})
+	}
+	return !st.hasEnded && !hasPushes && !st.conn.HasUnsent() && !st.conn.Stream.HasUnreadInput()
+}
 
 func (st *stream) receiveFrames() error {
 	if !st.conn.Stream.HasUnreadInput() {
@@ -144,6 +186,7 @@ func (st *stream) receiveFrames() error {
 // handleInput consumes the complete frames, and leaves room for the rest of an incomplete one.
 func (st *stream) handleInput() error {
 	rest, arrival := st.input, time.Now()
+	st.barrier, st.barrierDone = shard.ReadBarrier{}, nil
 	for len(rest) > 0 {
 		frame, frameBytes, err := wire.ParseFrame(rest)
 		if errors.Is(err, wire.ErrIncomplete) {

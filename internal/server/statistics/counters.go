@@ -70,6 +70,14 @@ func (c *Counters) ObserveBatch(commandCount int, latency time.Duration) {
 	c.latencySumMicros.Add(int64(commandCount) * latency.Microseconds())
 }
 
+// CountCommands returns Totals.Commands.
+func (c *Counters) CountCommands() (commandCount int64) {
+	for index := range c.latencyCounts {
+		commandCount += c.latencyCounts[index].Load()
+	}
+	return commandCount
+}
+
 // ObserveLookups counts the lookups of requests that only read.
 func (c *Counters) ObserveLookups(hitCount, missCount int) {
 	c.hitCount.Add(int64(hitCount))

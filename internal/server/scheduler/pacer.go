@@ -1,0 +1,67 @@
+package scheduler
+
+import (
+	"math"
+	"time"
+)
+
+// A wakeup and a commit cost far more CPU time than a command. See journal/event-loop.md for what these values trade.
+const (
+	// pacedCommandCount is the number of commands that a paced poll should find.
+	pacedCommandCount = 28
+	// Go's timers have a resolution of a millisecond.
+	maxPollDelay = 3 * time.Millisecond
+	// minPacedRate, in commands per second, lets a paced poll find three.
+	minPacedRate = 1000
+	// rateWindow is the time over which a rate is measured. One in pacedWindowCount is not paced, and renews the baseline.
+	rateWindow       = 100 * time.Millisecond
+	pacedWindowCount = 50
+	// minRateShare of the baseline must remain under pacing, besides random variation.
+	minRateShare = 0.9
+	// The pause after a lower rate doubles up to maxPacingPause, unless a whole window has passed.
+	maxPacingPause = 3 * time.Second
+)
+
+// pacer decides whether sockets are polled at each arrival or on a timer. A timer saves CPU time, but lowers the
+// throughput of clients that send only after a reply. So it is kept only while the rate stays that of a window without it.
+// A pacer has no clock, and its zero value is ready.
+type pacer struct {
+	windowStart      time.Duration
+	windowStartCount int64
+	// baselineRate is a lower bound of the commands per second in the last window without pacing.
+	baselineRate     float64
+	pollDelay        time.Duration
+	windowCount      int
+	pause, resumesAt time.Duration
+}
+
+// getPollDelay follows each poll. commandCount is cumulative. It returns 0 if the next poll follows the next arrival.
+func (p *pacer) getPollDelay(now time.Duration, commandCount int64) time.Duration {
+	elapsed, count := now-p.windowStart, float64(commandCount-p.windowStartCount)
+	// The commands of the last two polls may be unanswered.
+	expectedCount := p.baselineRate * max(elapsed-2*p.pollDelay, 0).Seconds()
+	switch {
+	case p.pollDelay > 0 && count < minRateShare*expectedCount-3*math.Sqrt(expectedCount):
+		p.pause = min(max(2*p.pause, rateWindow), maxPacingPause)
+		p.pollDelay, p.resumesAt = 0, now+p.pause
+	case elapsed < rateWindow:
+		return p.pollDelay
+	case p.pollDelay > 0:
+		p.pause, p.pollDelay = 0, selectPollDelay(count/elapsed.Seconds())
+		if p.windowCount++; p.windowCount == pacedWindowCount {
+			p.pollDelay = 0
+		}
+	case now >= p.resumesAt:
+		p.baselineRate = (count - math.Sqrt(count)) / elapsed.Seconds()
+		p.windowCount, p.pollDelay = 1, selectPollDelay(p.baselineRate)
+	}
+	p.windowStart, p.windowStartCount = now, commandCount
+	return p.pollDelay
+}
+
+func selectPollDelay(rate float64) time.Duration {
+	if rate < minPacedRate {
+		return 0
+	}
+	return min(time.Duration(pacedCommandCount/rate*float64(time.Second)), maxPollDelay).Truncate(time.Millisecond)
+}
