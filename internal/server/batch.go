@@ -21,6 +21,8 @@ const (
 	// the delay of its first reply.
 	maxBatchCommandCount = 1024
 	maxBatchOutputBytes  = 64 << 10
+	// maxSpareOutputBytes applies to a connection while the node has spare capacity, because each batch waits for a commit.
+	maxSpareOutputBytes = 2 << 20
 
 	maxPooledOutputBytes = 16 << 10
 	// maxBatchMemoryBytes of effects are enough to keep replication busy.
@@ -144,7 +146,8 @@ func (b *batch) markArrival() {
 }
 
 func (b *batch) isFull() bool {
-	return b.commandCount >= maxBatchCommandCount || b.output.Len() >= maxBatchOutputBytes || b.output.HasStreams() ||
+	return b.commandCount >= maxBatchCommandCount || b.output.HasStreams() ||
+		b.output.Len() >= maxBatchOutputBytes && (b.routed != nil || b.output.Len() >= maxSpareOutputBytes || !b.server.hasSpareCapacity()) ||
 		b.memory.GetBytes() >= maxBatchMemoryBytes || b.output.Len() > maxUnchargedOutputBytes && b.memory.Budget.IsUnderPressure()
 }
 

@@ -35,6 +35,7 @@ type connection struct {
 	client  client
 	replies replyWriter
 	ticket  scheduler.Ticket
+	preload pipelinePreload
 	// isInputIncomplete is set while the unparsed input holds no whole command.
 	isInputIncomplete bool
 	// isTurnOver leaves the rest of the input to a later turn.
@@ -136,6 +137,10 @@ func (c *connection) receiveInput(maxBytes int) (hasReceived bool) {
 	announcedBytes := c.parser.GetAnnouncedBytes()
 	if !c.mayHaveInput() || c.socket.ReadError == nil && !c.client.claimInput(c.client.transaction.memory.GetBytes()+max(announcedBytes, len(c.input.GetUnparsed()))) {
 		return false
+	}
+	if maxBytes >= clientconn.InputBufferBytes && c.shouldPreload() {
+		c.input.Reserve(preloadedInputBytes)
+		maxBytes = preloadedInputBytes
 	}
 	space := c.input.GetFreeSpace(announcedBytes)
 	if space == nil {

@@ -18,6 +18,9 @@ const (
 	maxLookaheadArguments = 256
 )
 
+// lookaheadLimits are below those of an authenticated connection.
+var lookaheadLimits = resp.Limits{MaxArgumentCount: maxLookaheadArguments, MaxArgumentBytes: 128 << 10, MaxCommandBytes: 128 << 10}
+
 // parsedCommand is a command of a pipeline that has been parsed before its turn.
 type parsedCommand struct {
 	command *command.Command
@@ -27,16 +30,25 @@ type parsedCommand struct {
 }
 
 // executePipeline executes first, which has been consumed, and a group of the commands that follow it.
-// It overlaps their CPU cache misses.
+// It overlaps their CPU cache misses and their disk reads.
 func (c *connection) executePipeline(first parsedCommand) {
 	var buffer [storage.PrefetchGroupLength]parsedCommand
 	group := c.parseAhead(append(buffer[:0], first))
 	if hosted := c.server.config.Shard(); hosted != nil {
+		if c.shouldPreload() {
+			c.startPreload(hosted)
+		}
 		prefetchCommands(hosted, group)
 	}
+	waits := &c.replies.batch.request.Waits
 	for index := 0; index < len(group) && c.isExecuting(); index++ {
 		c.input.Consume(group[index].byteCount)
+		if c.input.ConsumedBytes <= c.preload.submittedEnd {
+			c.preload.consumedEnd.Store(c.input.ConsumedBytes)
+		}
+		diskWait := waits.Disk
 		c.client.dispatchCommand(group[index].command, group[index].args)
+		c.preload.recordDiskWait(waits.Disk - diskWait)
 		c.checkTurn()
 	}
 }
@@ -45,13 +57,11 @@ func (c *connection) executePipeline(first parsedCommand) {
 func (c *connection) parseAhead(group []parsedCommand) []parsedCommand {
 	b, input := c.replies.batch, c.input.GetUnparsed()
 	input = input[:min(len(input), maxLookaheadBytes)]
-	parser := resp.Parser{Limits: c.parser.Limits}
-	parser.Limits.MaxArgumentCount = min(parser.Limits.MaxArgumentCount, maxLookaheadArguments)
 	b.lookaheadArgs = b.lookaheadArgs[:0]
-	for len(group) < cap(group) && len(input) > 0 && input[0] == '*' && len(b.lookaheadArgs) < maxLookaheadArguments {
+	for c.client.role != auth.RoleNone && len(group) < cap(group) && len(b.lookaheadArgs) < maxLookaheadArguments {
 		start := len(b.lookaheadArgs)
-		extended, consumed, err := parser.Parse(b.lookaheadArgs, input)
-		if err != nil || len(extended) == start {
+		extended, consumed := peekCommand(b.lookaheadArgs, input)
+		if consumed == 0 {
 			break
 		}
 		b.lookaheadArgs, input = extended, input[consumed:]
@@ -63,6 +73,19 @@ func (c *connection) parseAhead(group []parsedCommand) []parsedCommand {
 		group = append(group, parsedCommand{cmd, args, consumed})
 	}
 	return group
+}
+
+// peekCommand appends the arguments of the first command of input. consumed is 0 unless that is a whole array of moderate size.
+func peekCommand(args [][]byte, input []byte) (extended [][]byte, consumed int) {
+	if len(input) == 0 || input[0] != '*' {
+		return args, 0
+	}
+	parser := resp.Parser{Limits: lookaheadLimits}
+	extended, consumed, err := parser.Parse(args, input)
+	if err != nil || len(extended) == len(args) {
+		return args, 0
+	}
+	return extended, consumed
 }
 
 func prefetchCommands(hosted *shard.Shard, group []parsedCommand) {

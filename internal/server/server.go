@@ -107,6 +107,7 @@ type Server struct {
 
 	bufferBudget membudget.Budget
 	watchBudget  membudget.Budget
+	preloaders   *semaphore.Weighted
 	replyGroups  replyGroups
 	readGroups   readGroups
 	// sharedWrites has room for every connection, each of which is in it at most once.
@@ -173,6 +174,7 @@ func New(config Config) (*Server, error) {
 		forwarder:       forwarding.NewClient(config.Endpoint, config.ForwardingTimeout),
 		streams:         streamRegistry{sent: map[streamOwner]chan struct{}{}},
 		channelMatching: semaphore.NewWeighted(1),
+		preloaders:      semaphore.NewWeighted(maxPreloaderCount),
 	}
 	s.bufferBudget.LimitBytes, s.watchBudget.LimitBytes = config.ClientMemoryBytes, config.ClientMemoryBytes/4
 	s.scheduler = scheduler.New(scheduler.Config{
@@ -206,6 +208,11 @@ func (s *Server) isCongested() bool {
 	leader, waitingCount := s.getLeader(), s.replyGroups.waitingCount.Load()+s.shardService.CountWaitingReplies()
 	return leader != nil && leader.IsBacklogged() || s.bufferBudget.IsExceededBy(2*clientconn.MaxStalledExcessPercent) ||
 		int64(waitingCount) >= max(s.bufferBudget.LimitBytes/waitingReplyBytes, minStartedCount)
+}
+
+// hasSpareCapacity reports whether one connection may use further processors and memory.
+func (s *Server) hasSpareCapacity() bool {
+	return s.scheduler.HasSpareProcessors() && s.bufferBudget.GetUsedBytes() < s.bufferBudget.LimitBytes/sharedInputDivisor
 }
 
 // GetClientMemory returns the budget of Config.ClientMemoryBytes, which running commands share.

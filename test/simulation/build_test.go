@@ -25,7 +25,7 @@ var thresholds = map[string]map[string]string{
 		"maxAlwaysPackedBytes": "64", "maxPackedBytes": "128",
 	},
 	"rpc/transfer": {"blockBytes": "4 << 10"},
-	"server":       {"maxBatchCommandCount": "6", "maxBufferedQueueLength": "1", "maxSuspendedInputBytes": "64"},
+	"server":       {"maxBatchCommandCount": "6", "maxBufferedQueueLength": "1", "maxSuspendedInputBytes": "64", "minPreloadedWait": "0"},
 	"server/scheduler": {
 		"MaxWait": "20 * time.Millisecond", "maxUnrefusedCount": "1", "maxStartedPerTag": "2", "deviceDepth": "1", "turnDuration": "0",
 	},

@@ -23,6 +23,9 @@ type SlotCounters struct {
 // StoredCounters is the stored state of SlotCounters.
 type StoredCounters struct{ keyCount, horizonMillis, version, passedDeadlineMillis uint64 }
 
+// UnstoredCounters are for a transaction that never commits. No stored key has a version that it allocates.
+var UnstoredCounters = StoredCounters{version: 1 << 55}
+
 // counterChanges is what a Transaction adds to SlotCounters.
 type counterChanges struct {
 	keyCountDelta int64

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/slotkv/slotkv/internal/base/bytepool"
 	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/resp"
@@ -30,8 +31,10 @@ var inputPool = sync.Pool{New: func() any { return new([InputBufferBytes]byte) }
 // bytes that arrive, to at most maxGrowthFactor times those, whatever length the client announces.
 type InputBuffer struct {
 	pooled *[InputBufferBytes]byte
-	data   []byte
-	start  int
+	// reserved is the buffer of Reserve.
+	reserved []byte
+	data     []byte
+	start    int
 	// ConsumedBytes counts from the start of the connection.
 	ConsumedBytes int64
 	// Memory accounts for a buffer other than the pooled one.
@@ -75,6 +78,14 @@ func (b *InputBuffer) GetFreeSpace(announcedBytes int) []byte {
 	return b.data[len(b.data):cap(b.data)]
 }
 
+// Reserve raises the capacity to byteCount, if the budget has room. It invalidates the arguments of earlier commands.
+func (b *InputBuffer) Reserve(byteCount int) {
+	if cap(b.data) < byteCount && b.reserved == nil && b.Memory.TryGrow(byteCount) {
+		b.reserved = bytepool.Get(byteCount)
+		b.data, b.start = append(b.reserved, b.GetUnparsed()...), 0
+	}
+}
+
 // Extend adds byteCount bytes of the free space to the unparsed input.
 func (b *InputBuffer) Extend(byteCount int) { b.data = b.data[:len(b.data)+byteCount] }
 
@@ -100,6 +111,7 @@ func (b *InputBuffer) Release() {
 	if b.pooled != nil {
 		inputPool.Put(b.pooled)
 	}
-	b.pooled, b.data, b.start = nil, nil, 0
+	bytepool.Put(b.reserved)
+	b.pooled, b.reserved, b.data, b.start = nil, nil, nil, 0
 	b.Memory.Release()
 }

@@ -16,9 +16,11 @@ const (
 	// rateWindow is the time over which a rate is measured. One in pacedWindowCount is not paced, and renews the baseline.
 	rateWindow       = 100 * time.Millisecond
 	pacedWindowCount = 50
-	// minRateShare of the baseline must remain under pacing, besides random variation.
-	minRateShare = 0.9
-	// The pause after a lower rate doubles up to maxPacingPause, unless a whole window has passed.
+	// minRateShare of the baseline must remain under pacing. The commands of initialSlack may be missing, as during a slow commit,
+	// and a higher rate adds those of up to maxSlack.
+	minRateShare           = 0.9
+	initialSlack, maxSlack = 25 * time.Millisecond, 200 * time.Millisecond
+	// The pause after a lower rate doubles up to maxPacingPause, until pacing has gained slack again.
 	maxPacingPause = 3 * time.Second
 )
 
@@ -29,7 +31,11 @@ type pacer struct {
 	windowStart      time.Duration
 	windowStartCount int64
 	// baselineRate is a lower bound of the commands per second in the last window without pacing.
-	baselineRate     float64
+	baselineRate float64
+	// slackCount is the number of commands that may be missing as of the last poll.
+	slackCount       float64
+	lastPollAt       time.Duration
+	lastCommandCount int64
 	pollDelay        time.Duration
 	windowCount      int
 	pause, resumesAt time.Duration
@@ -38,22 +44,25 @@ type pacer struct {
 // getPollDelay follows each poll. commandCount is cumulative. It returns 0 if the next poll follows the next arrival.
 func (p *pacer) getPollDelay(now time.Duration, commandCount int64) time.Duration {
 	elapsed, count := now-p.windowStart, float64(commandCount-p.windowStartCount)
-	// The commands of the last two polls may be unanswered.
-	expectedCount := p.baselineRate * max(elapsed-2*p.pollDelay, 0).Seconds()
+	p.slackCount += float64(commandCount-p.lastCommandCount) - minRateShare*p.baselineRate*(now-p.lastPollAt).Seconds()
+	p.slackCount, p.lastPollAt, p.lastCommandCount = min(p.slackCount, p.baselineRate*maxSlack.Seconds()), now, commandCount
 	switch {
-	case p.pollDelay > 0 && count < minRateShare*expectedCount-3*math.Sqrt(expectedCount):
+	case p.pollDelay > 0 && p.slackCount < 0:
 		p.pause = min(max(2*p.pause, rateWindow), maxPacingPause)
 		p.pollDelay, p.resumesAt = 0, now+p.pause
 	case elapsed < rateWindow:
 		return p.pollDelay
 	case p.pollDelay > 0:
-		p.pause, p.pollDelay = 0, selectPollDelay(count/elapsed.Seconds())
+		if p.slackCount > p.baselineRate*initialSlack.Seconds() {
+			p.pause = 0
+		}
+		p.pollDelay = selectPollDelay(count / elapsed.Seconds())
 		if p.windowCount++; p.windowCount == pacedWindowCount {
 			p.pollDelay = 0
 		}
 	case now >= p.resumesAt:
 		p.baselineRate = (count - math.Sqrt(count)) / elapsed.Seconds()
-		p.windowCount, p.pollDelay = 1, selectPollDelay(p.baselineRate)
+		p.windowCount, p.pollDelay, p.slackCount = 1, selectPollDelay(p.baselineRate), p.baselineRate*initialSlack.Seconds()
 	}
 	p.windowStart, p.windowStartCount = now, commandCount
 	return p.pollDelay

@@ -148,6 +148,11 @@ func (s *Scheduler) SetStalled(isStalled bool) {
 // GetQueuedCount returns the number of tickets that wait.
 func (s *Scheduler) GetQueuedCount() int { return int(s.queuedCount.Load()) }
 
+// HasSpareProcessors reports whether the running and queued tasks leave processors idle while they wait for the disk.
+func (s *Scheduler) HasSpareProcessors() bool {
+	return int(s.runningCount.Load()+s.queuedCount.Load()) <= s.maxWorkerCount-deviceDepth
+}
+
 func (s *Scheduler) wakeIfNeeded() {
 	if !s.isWaking && s.workerCount < s.maxWorkerCount+s.stalledWorkerCount && s.queue.mayHaveStartable() {
 		s.wakeWorker()
