@@ -53,6 +53,7 @@ func (b *batch) prepareRequest(op *operation) {
 	b.operation = *op
 	b.request.Slot, b.request.Key, b.request.IsWrite = op.route.slot, op.key, op.flags&command.Write != 0
 	b.request.Arrival, b.request.FreesSpace = b.arrival, op.flags&command.FreesSpace != 0
+	b.request.IsScript, b.request.QueueWait = op.flags&command.MayRunScript != 0 && op.route.hasSlot, b.timing.queueWait
 	b.request.IsImporter = op.flags&command.Importer != 0
 }
 

@@ -131,6 +131,8 @@ func (c *client) executeOnSlot(op *operation) shard.Result {
 		if result.Status == shard.Executed && findBlockedError(result.Err) == nil {
 			c.server.counters.FollowerReadCount.Add(1)
 			return result
+		} else if result.Status == shard.Overloaded {
+			return result
 		} else if !needsLeader && result.Status == shard.NotLeader && time.Since(b.arrival) >= shard.MaxHold {
 			c.followerReads.timedOutInputEnd = c.replies.measureInput().ArrivedEnd
 		}

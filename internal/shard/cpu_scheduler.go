@@ -86,6 +86,7 @@ func (x *execution) Yield() {
 	share, scheduler := &x.cpuShare, &x.leader.shard.cpuScheduler
 	if share.reportCount++; share.reportCount == reportsPerSlice {
 		x.registerLongTransaction()
+		x.leader.shard.scriptGate.markLong(x.request)
 	}
 	isSliceOver, hasWaiters := share.reportCount%reportsPerSlice == 0, scheduler.waiterCount.Load() > 0
 	if share.hasProcessor {

@@ -33,6 +33,9 @@ type Request struct {
 	IsImporter bool
 	// Arrival is when the request was received. It starts MaxHold.
 	Arrival time.Time
+	// IsScript lets the request end as Overloaded. QueueWait is the time for which it has waited before Execute.
+	IsScript  bool
+	QueueWait time.Duration
 	// Run executes the request. It may run several times, with all but the last reply and effects discarded.
 	// If it returns an error, its reply and effects are discarded too.
 	Run func(*command.Context) error
@@ -57,6 +60,8 @@ type Request struct {
 	// Waits grows with each execution of the request.
 	Waits Waits
 
+	scriptPermit      scriptPermit
+	lockWaitAtStart   time.Duration
 	runsDuringRestore bool
 	// isSweep holds the request where another would wait for a multi-entry write.
 	isSweep bool
@@ -101,7 +106,7 @@ const (
 	NotLeader
 	// Unavailable means that the shard has had no leader for seconds.
 	Unavailable
-	// Overloaded means that the request has waited too long for its turn. Only the caller decides that.
+	// Overloaded means that the request has waited too long for its turn.
 	Overloaded
 	// Throttled means that Shard.IsThrottled held for the request. Only the caller decides that.
 	Throttled
@@ -133,7 +138,10 @@ func (s *Shard) Execute(c *command.Context, r *Request) Result {
 	if leader != nil {
 		leader.prefetchSlot(r.Slot)
 	}
-	return s.executeOrHold(c, r, (*Shard).tryExecute)
+	s.scriptGate.enter(r)
+	result := s.executeOrHold(c, r, (*Shard).tryExecute)
+	s.scriptGate.leave(r, result.Status)
+	return result
 }
 
 // ExecuteOnShard runs a request that has no slot. It reaches data only through command.Host.
@@ -239,6 +247,9 @@ func (s *Shard) tryExecute(c *command.Context, r *Request) Result {
 	defer x.end()
 	sampleStart, replyStart, diskWait := startSample(), c.Reply.Len(), r.Waits.Disk
 	result := x.runOnSlot(c, r)
+	if result.Status == Overloaded {
+		s.RecordRefusal(r.Slot)
+	}
 	if result.Status == Executed {
 		s.load.recordOperation(r, requestWork{x.cpuShare.reportCount, c.Reply.Len() - replyStart, r.Waits.Disk > diskWait}, sampleStart)
 		if future := result.CommitFuture; x.isLongTransaction && future.hasEffects && !future.IsResolved() {

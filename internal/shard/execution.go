@@ -220,6 +220,8 @@ func (x *execution) checkAdmission() Result {
 		return Result{Status: statusHeld}
 	case r.IsWrite && gate == gateHoldWrites:
 		return Result{Status: statusHeld}
+	case s.scriptGate.isExpired(r):
+		return Result{Status: Overloaded}
 	}
 	return Result{}
 }

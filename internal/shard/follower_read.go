@@ -71,6 +71,11 @@ func (s *Shard) ExecuteOnFollower(c *command.Context, r *Request, barrier *ReadB
 		}
 		*barrier = ReadBarrier{s, round}
 	}
+	s.scriptGate.enter(r)
+	defer func() { s.scriptGate.leave(r, result.Status) }()
+	if s.scriptGate.isExpired(r) {
+		return Result{Status: Overloaded}, false
+	}
 	if !s.followerReadLock.TryRLock() {
 		return Result{Status: NotLeader}, false
 	}
@@ -238,6 +243,7 @@ func (f *followerRead) Yield() {
 		return
 	}
 	f.request.announceWait()
+	f.shard.scriptGate.markLong(f.request)
 	if share.clock.endInterval(); share.hasProcessor {
 		scheduler.release()
 	}

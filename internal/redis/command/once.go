@@ -20,7 +20,7 @@ var onceCommand *Command
 
 func init() {
 	onceCommand = &Command{
-		Name: "once", Arity: -3, Flags: Write | NoScript, Handler: runOnce,
+		Name: "once", Arity: -3, Flags: Write | NoScript | MayRunScript, Handler: runOnce,
 		Keys:       KeySpec{First: 1, Last: 1, Step: 1, AppendExtra: appendWrappedKeys, HidesExtra: true, written: noKey},
 		Complexity: "That of the wrapped command",
 		Note: "Only in slotkv: `ONCE token-key lifetime [command [argument ...]]` runs the command at most once per token. " +

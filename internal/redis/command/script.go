@@ -23,10 +23,10 @@ func init() {
 	)
 	keys := KeySpec{CountIndex: 2, written: noKey}
 	RegisterGroup("scripting",
-		&Command{Name: "eval", Arity: -3, Flags: Write | NoScript, Keys: keys, Handler: newEvalHandler(findProgramByBody, false), Complexity: complexity, Note: evalNote},
-		&Command{Name: "evalsha", Arity: -3, Flags: Write | NoScript, Keys: keys, Handler: newEvalHandler(findProgramByDigest, false), Complexity: complexity, Note: evalNote},
-		&Command{Name: "eval_ro", Arity: -3, Flags: ReadOnly | NoScript, Keys: keys, Handler: newEvalHandler(findProgramByBody, true), Complexity: complexity},
-		&Command{Name: "evalsha_ro", Arity: -3, Flags: ReadOnly | NoScript, Keys: keys, Handler: newEvalHandler(findProgramByDigest, true), Complexity: complexity},
+		&Command{Name: "eval", Arity: -3, Flags: Write | NoScript | MayRunScript, Keys: keys, Handler: newEvalHandler(findProgramByBody, false), Complexity: complexity, Note: evalNote},
+		&Command{Name: "evalsha", Arity: -3, Flags: Write | NoScript | MayRunScript, Keys: keys, Handler: newEvalHandler(findProgramByDigest, false), Complexity: complexity, Note: evalNote},
+		&Command{Name: "eval_ro", Arity: -3, Flags: ReadOnly | NoScript | MayRunScript, Keys: keys, Handler: newEvalHandler(findProgramByBody, true), Complexity: complexity},
+		&Command{Name: "evalsha_ro", Arity: -3, Flags: ReadOnly | NoScript | MayRunScript, Keys: keys, Handler: newEvalHandler(findProgramByDigest, true), Complexity: complexity},
 		&Command{Name: "script", Arity: -2, Flags: NoScript, Scope: ScopeShard, Subcommands: []*Command{
 			{Name: "load", Arity: 3, Flags: NoScript, Scope: ScopeShard, Handler: runScriptLoad, Complexity: "O(N) in the length of the script",
 				Note: "Scripts are replicated and travel with migrations. One may have 1 MB, and those of a shard 32 MB."},

@@ -14,19 +14,20 @@ type Flags uint16
 
 // The command flags.
 const (
-	Write       Flags = 1 << iota // may modify data
-	ReadOnly                      // reads data; its only effects are expirations
-	Admin                         // administrative
-	NoScript                      // refused inside a script
-	Blocking                      // may return a *BlockedError
-	FreesSpace                    // a write that is allowed on a full disk
-	Fast                          // O(1) or O(log n)
-	PubSub                        // publishes or subscribes
-	NoAuth                        // allowed before authentication
-	NoMulti                       // refused inside MULTI
-	Replaces                      // a write that usually reads only the metadata of its first key
-	Unsupported                   // a Valkey command that Lookup refuses, giving Note as the reason
-	Importer                      // runs on a slot that a live import has fenced
+	Write        Flags = 1 << iota // may modify data
+	ReadOnly                       // reads data; its only effects are expirations
+	Admin                          // administrative
+	NoScript                       // refused inside a script
+	Blocking                       // may return a *BlockedError
+	FreesSpace                     // a write that is allowed on a full disk
+	Fast                           // O(1) or O(log n)
+	PubSub                         // publishes or subscribes
+	NoAuth                         // allowed before authentication
+	NoMulti                        // refused inside MULTI
+	Replaces                       // a write that usually reads only the metadata of its first key
+	Unsupported                    // a Valkey command that Lookup refuses, giving Note as the reason
+	Importer                       // runs on a slot that a live import has fenced
+	MayRunScript                   // is refused if long scripts overload its slot
 )
 
 // Scope says what a command operates on, and so who executes it.

@@ -1,0 +1,128 @@
+package shard
+
+import (
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/slotkv/slotkv/internal/base/slot"
+)
+
+const (
+	// maxScriptWait leaves a script 100 ms of the 500 in which it must be answered.
+	maxScriptWait = 400 * time.Millisecond
+	// longScriptsPerProcessor of one slot may share the cpuScheduler. More would only delay each other.
+	longScriptsPerProcessor = 2
+)
+
+// scriptPermit is a request's part in slotScripts.permitCount.
+type scriptPermit uint8
+
+const (
+	noPermit scriptPermit = iota
+	// grantedPermit belongs to a script that has waited at the gate, and longPermit to one that has used a slice of the cpuScheduler.
+	grantedPermit
+	longPermit
+)
+
+// scriptGate bounds the wait of scripts whose slot is overloaded by long ones. The scheduler of requests cannot, because such
+// a script leaves its worker to the next request. Other commands pass the gate. See journal/script-overload.md.
+type scriptGate struct {
+	// permitCount is the sum for all slots.
+	permitCount atomic.Int32
+
+	mutex sync.Mutex
+	// slots has those that have ever had a long script.
+	slots map[slot.ID]*slotScripts
+}
+
+type slotScripts struct {
+	permitCount int
+	waiters     []chan scriptPermit
+	// These are the ends of the last two long scripts.
+	lastEnd, previousEnd time.Time
+}
+
+func getMaxPermitCount() int { return longScriptsPerProcessor * runtime.GOMAXPROCS(0) }
+
+// enter precedes the locks of r.
+func (g *scriptGate) enter(r *Request) {
+	if r.lockWaitAtStart = r.Waits.Lock; !r.IsScript || g.permitCount.Load() == 0 {
+		return
+	}
+	g.mutex.Lock()
+	scripts := g.slots[r.Slot]
+	if scripts == nil || scripts.permitCount < getMaxPermitCount() {
+		g.mutex.Unlock()
+		return
+	}
+	granted, start := make(chan scriptPermit, 1), time.Now()
+	scripts.waiters = append(scripts.waiters, granted)
+	g.mutex.Unlock()
+	r.announceWait()
+	r.scriptPermit = <-granted
+	r.Waits.Lock += time.Since(start)
+}
+
+// isExpired reports whether r has waited too long in a queue of long scripts. A refusal would not shorten the wait for a single one.
+func (g *scriptGate) isExpired(r *Request) bool {
+	wait := r.QueueWait + r.Waits.Lock - r.lockWaitAtStart
+	if !r.IsScript || wait < maxScriptWait || r.scriptPermit == longPermit {
+		return false
+	}
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	scripts := g.slots[r.Slot]
+	return scripts != nil && time.Since(scripts.previousEnd) < wait
+}
+
+// markLong follows a whole slice of r, which may be nil. It does not wait, because r holds locks.
+func (g *scriptGate) markLong(r *Request) {
+	if r == nil || !r.IsScript || r.scriptPermit == longPermit {
+		return
+	}
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if g.slots == nil {
+		g.slots = map[slot.ID]*slotScripts{}
+	}
+	if g.slots[r.Slot] == nil {
+		g.slots[r.Slot] = new(slotScripts)
+	}
+	if r.scriptPermit == noPermit {
+		g.slots[r.Slot].permitCount++
+		g.permitCount.Add(1)
+	}
+	r.scriptPermit = longPermit
+}
+
+// leave passes the permit of r to the oldest waiter.
+func (g *scriptGate) leave(r *Request, status Status) {
+	if r.scriptPermit == noPermit {
+		return
+	}
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	scripts := g.slots[r.Slot]
+	if r.scriptPermit == longPermit {
+		scripts.previousEnd, scripts.lastEnd = scripts.lastEnd, time.Now()
+	}
+	if scripts.permitCount > getMaxPermitCount() || !scripts.wakeWaiter(grantedPermit) {
+		scripts.permitCount--
+		g.permitCount.Add(-1)
+	}
+	if r.scriptPermit == grantedPermit && status != Overloaded {
+		// Otherwise short scripts could keep all permits in use for good.
+		scripts.wakeWaiter(noPermit)
+	}
+	r.scriptPermit = noPermit
+}
+
+func (s *slotScripts) wakeWaiter(permit scriptPermit) (hasWoken bool) {
+	if hasWoken = len(s.waiters) > 0; hasWoken {
+		s.waiters[0] <- permit
+		s.waiters = s.waiters[1:]
+	}
+	return hasWoken
+}
