@@ -1,0 +1,53 @@
+package server
+
+import (
+	"fmt"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/testutil/simulator"
+)
+
+func TestScriptsThatOverloadASlotAreAnsweredOrRefusedInTime(t *testing.T) {
+	const connectionCount, source = 200, "for index = 1, 250000 do end return redis.call('INCR', KEYS[1])"
+	var keys []string
+	for number := 0; len(keys) < 30; number++ {
+		if key := fmt.Sprintf("{%d}", number); slot.HashKey([]byte(key)) == slotOfB {
+			keys = append(keys, key)
+		}
+	}
+	for _, tagCount := range []int{1, len(keys)} {
+		s := startShardWithDefaultTimeouts(t)
+		var clients sync.WaitGroup
+		var executedCount atomic.Int64
+		for index := range connectionCount {
+			client := s.connect().switchToRESP3()
+			clients.Go(func() {
+				time.Sleep(time.Second)
+				start := time.Now()
+				client.sendRaw(fmt.Sprintf("EVAL %q 1 %s\r\n", source, keys[index%tagCount]))
+				if reply := client.receive(); strings.HasPrefix(reply, ":") {
+					executedCount.Add(1)
+				} else {
+					assert.Equal(t, "-"+overloadedText, reply)
+				}
+				if simulator.IsActive() {
+					assert.Less(t, time.Since(start), 500*time.Millisecond)
+				}
+			})
+		}
+		clients.Wait()
+		require.Positive(t, executedCount.Load())
+		client := s.connect()
+		client.sendRaw(fmt.Sprintf("EVAL %q %d %s\r\n",
+			"local sum = 0 for _, key in ipairs(KEYS) do sum = sum + (redis.call('GET', key) or 0) end return sum", len(keys), strings.Join(keys, " ")))
+		client.requireReplies(fmt.Sprint(":", executedCount.Load()))
+	}
+}
