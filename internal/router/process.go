@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"os/signal"
+	"runtime"
 	"syscall"
 	"time"
 
@@ -22,6 +23,8 @@ import (
 const (
 	readinessPollInterval = 100 * time.Millisecond
 	readinessLogInterval  = 10 * time.Second
+	// heapBallastBytes are never touched, and so not resident. With its small heap a router would collect dozens of times a second.
+	heapBallastBytes = 32 << 20
 )
 
 // ProcessConfig configures Run.
@@ -55,6 +58,7 @@ func Run(ctx context.Context, config ProcessConfig) error {
 		return err
 	}
 	defer listener.Close()
+	defer runtime.KeepAlive(make([]byte, heapBallastBytes))
 	r, err := New(config.Config)
 	if err != nil {
 		return err

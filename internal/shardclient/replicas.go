@@ -69,6 +69,9 @@ func (s *shardClient) selectReplica(call *Call, now time.Time) (selected *replic
 		}
 		return nil
 	}
+	if preferred := s.findPreferredReplica(now); preferred != nil {
+		return preferred
+	}
 	var lowestCost time.Duration
 	for _, r := range s.replicas {
 		if !r.isUsable() || r.stream.state.IsDegraded && r != s.leader && s.leader.isUsable() {

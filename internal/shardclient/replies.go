@@ -108,7 +108,7 @@ func (s *shardClient) handleReply(x *exchange, reply *wire.Reply, now time.Time)
 	case call.needsLeader:
 	case event != retry.ResultReceived && s.client.findShard(&call.Request) == s:
 		// A follower that lacks the slot refuses faster than the others answer.
-		sender.recordLatency(now.Sub(sentAt) + refusalPenalty)
+		sender.latency = max(sender.latency, now.Sub(sentAt)+refusalPenalty)
 		call.needsLeader = !s.isAnyNode()
 	default:
 		sender.recordLatency(now.Sub(sentAt))
