@@ -107,6 +107,7 @@ the [design pages](../docs/design/README.md) describe today's.
 - [controller-recovery](controller-recovery.md): Controllers rebuild their state from the shards, and a node needs a proof to delete data.
 - [catalog](catalog.md): Each shard commits the cluster's configuration in its own log, and copies merge by taking the later revision of each section.
 - [control-plane](control-plane.md): Slow controllers received a TLS handshake for every late answer and never recovered, so nodes now keep one stream to each controller, and no timeout closes a connection.
+- [machine-operations](machine-operations.md): The controllers store goals and plan the next moves every second, and processes learn a new group of controllers only from its leader.
 - [placement-rule](placement-rule.md): No choice of a node gives one machine or zone a majority, and the controllers' leader chooses before it proposes.
 
 ## Operation

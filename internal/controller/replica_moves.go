@@ -131,9 +131,10 @@ func (p *replicaPlacer) describeCluster(state *clusterstate.State, now time.Time
 	migratingShards := state.ListMigratingShards()
 	for _, shard := range state.ListShards() {
 		described := &placement.Shard{ShardRecord: shard.ShardRecord, Reason: shard.ReplacementReason, IsMigrating: migratingShards[shard.ID]}
-		described.HasReservedStop = slices.ContainsFunc(shard.Replicas, func(address string) bool { return state.IsStopReserved(address, now) })
+		described.HasAbsentMember = slices.ContainsFunc(shard.Replicas, func(address string) bool { return state.IsStopReserved(address, now) })
 		if report := p.heartbeats.getLeaderReport(shard, now); report != nil {
 			described.Voters, described.StoredBytes = report.Voters, report.Load.StoredBytes
+			described.HasAbsentMember = described.HasAbsentMember || len(report.InactiveMembers) > 0
 		}
 		cluster.Shards = append(cluster.Shards, described)
 	}

@@ -72,12 +72,15 @@ func (s *settings) locateZonedNode(index int) (machine, zone string) {
 }
 
 // callUntilAccepted repeats request with one ID, so that an attempt which has timed out cannot apply after a later request.
-func callUntilAccepted[Response any](c *cluster, method transport.Method[api.MachinesRequest, Response], domain api.FailureDomain) {
+func callUntilAccepted[Response any](
+	c *cluster, method transport.Method[api.MachinesRequest, Response], domain api.FailureDomain,
+) (response Response) {
 	request := api.MachinesRequest{RequestID: rand.Text(), Domains: []api.FailureDomain{domain}}
-	c.waitUntil(method.Name()+" succeeds", func(ctx context.Context) error {
-		_, err := admin.CallController(ctx, c.admin, method, request)
+	c.waitUntil(method.Name()+" succeeds", func(ctx context.Context) (err error) {
+		response, err = admin.CallController(ctx, c.admin, method, request)
 		return err
 	})
+	return response
 }
 
 func (i *injector) drainMachine(*member) {
@@ -114,7 +117,9 @@ func (i *injector) failController(*member) {
 func (s *schedule) checkPlacement() {
 	s.checkMoveHistory()
 	zone := api.FailureDomain{Kind: api.DomainZone, Name: simulator.Choose("z0", "z1", "z2", "z3")}
-	callUntilAccepted(s.cluster, api.DrainMachines, zone)
+	if callUntilAccepted(s.cluster, api.DrainMachines, zone).Drains[0].BlockedCount > 0 {
+		time.Sleep(time.Minute) // A spare that was killed three times is unusable until it has run for that long.
+	}
 	s.waitUntil(zone.String()+" is drained", func(ctx context.Context) error {
 		report, err := admin.CallController(ctx, s.admin, api.GetPlacement, api.Empty{})
 		if err == nil && report.Drains[0].ReplicaCount > 0 {

@@ -32,8 +32,10 @@ type Shard struct {
 	// Voters is empty unless a leader serves the shard.
 	Voters      []string
 	StoredBytes int64
-	// HasReservedStop permits only a repair, and IsMigrating excludes the shard from balancing.
-	HasReservedStop, IsMigrating bool
+	// HasAbsentMember is true while a member does not answer the leader, or its stop is reserved. It permits only a repair.
+	HasAbsentMember bool
+	// IsMigrating excludes the shard from balancing.
+	IsMigrating bool
 	// IsImprovementDue permits a move for api.ReasonPlacement.
 	IsImprovementDue bool
 }
@@ -64,7 +66,7 @@ func (c *Cluster) canJoin(shard *Shard, spare *Node) bool {
 
 // isSettled reports whether shard has three healthy voters and no change in progress.
 func (c *Cluster) isSettled(shard *Shard) bool {
-	return len(shard.Retiring) == 0 && !shard.HasReservedStop && !slices.ContainsFunc(shard.Replicas, func(address string) bool {
+	return len(shard.Retiring) == 0 && !shard.HasAbsentMember && !slices.ContainsFunc(shard.Replicas, func(address string) bool {
 		return c.Nodes[address].IsDown || c.Nodes[address].IsFailed || !slices.Contains(shard.Voters, address)
 	})
 }

@@ -249,7 +249,7 @@ func TestBalancingSkipsUnsuitableSparesAndShards(t *testing.T) {
 		"avoided":       func(spare *Node, _ *Shard) { spare.IsAvoided = true },
 		"small disk":    func(spare *Node, _ *Shard) { spare.FreeBytes = new(int64(1)) },
 		"migration":     func(_ *Node, shard *Shard) { shard.IsMigrating = true },
-		"reserved stop": func(_ *Node, shard *Shard) { shard.HasReservedStop = true },
+		"absent member": func(_ *Node, shard *Shard) { shard.HasAbsentMember = true },
 	} {
 		m := newModel(t, nodesPerMachine, 1)
 		for index, spare := range m.addMachines("z0", 1) {

@@ -32,7 +32,7 @@ Common causes:
 - [`trust-disks` resumed a log whose last block was overwritten](overwritten-last-block-is-trusted.md)
 - [After a power failure, one failed link kept a shard down](power-failure-with-cut-link.md)
 - [A reboot beside a dead machine stops the group until `trust-disks`, which no protocol can avoid (open)](reboot-beside-dead-machine.md)
-- [A paced rebuild outlasted the leader's retained log, and never ended (partly fixed)](rebuild-outlasts-retained-log.md)
+- [A paced rebuild outlasted the leader's retained log, and never ended](rebuild-outlasts-retained-log.md)
 - [Two rejoins could leave one voter, which acknowledged writes alone](rejoins-leave-one-voter.md)
 - [After `trust-disks`, a copy of a disk could reuse the proof of a clean shutdown](reused-shutdown-proof.md)
 - [A second power failure made a replica forget that its log was torn](second-power-failure-forgets-torn-tail.md)

@@ -1,4 +1,4 @@
-# A paced rebuild outlasted the leader's retained log, and never ended (partly fixed)
+# A paced rebuild outlasted the leader's retained log, and never ended
 
 **Found by** a reading of the code, and then shown on real processes.
 
@@ -11,9 +11,13 @@ snapshots of 22 s in 100 s, and never voted.
 
 **Cost.** Such a rebuild ignores `--latency-objective`.
 
-**Still open.** A rebuild repeats if even an unpaced transfer is too slow. Throttling the writes was rejected by reasoning: one
-slow replica, or a nearly full leader, would then stall a shard that serves. No other fix was built: the entries would have to be stored on the recipient during
-the transfer, or a second snapshot would have to reuse the tables of the first. The known bug `rebuild_outlasts_retained_log` installed four snapshots of 6.6 s without a vote,
-on a link that carries the writes.
+**Second fix.** A rebuild still repeated if even an unpaced transfer was too slow: 120 MiB on a link of 20 MiB/s beside 14 MiB/s of writes took four snapshots without a vote.
+The leader now spools its oldest entries on the recipient. That rebuild took one snapshot of 19.2 to 19.7 s in three runs, which is the remaining bandwidth.
 
-**Test.** `TestRebuildExceedsItsAssignedRateBeforeTheLogIsDiscarded` and `TestRebuildKeepsItsAssignedRateWhileTheLogSuffices`.
+The first version started to spool at half the log's limit, and failed three of four transfers: the paused tables' sockets kept the link busy for over 2 s. It now starts earlier if the log is small.
+Throttling the writes was rejected by reasoning, because one slow replica would then stall a shard that serves.
+
+**Limit.** The writes during the transfer must fit into half of the recipient's free space. Applying them to the parts that have arrived would remove that limit, and was not built.
+
+**Test.** `TestRebuildExceedsItsAssignedRateBeforeTheLogIsDiscarded`, `TestRebuildKeepsItsAssignedRateWhileTheLogSuffices`, `TestOneSnapshotSufficesWhileWritesExceedTheRetainedLog`
+and `TestRebuildFinishesWhileWritesExceedTheRetainedLog`.
