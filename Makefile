@@ -20,7 +20,7 @@ SIMULATED_CLUSTER_PACKAGES = ./test/archive ./test/control ./test/migration ./te
 list_other_packages = $(filter-out $(shell go list -tags extended $(MODEL_PACKAGES) $(SIMULATED_CLUSTER_PACKAGES) ./test/simulation), \
 	$(shell go list -tags extended $(1)))
 # The directories below internal whose goroutines share state.
-RACE_DIRECTORIES = server raft/replica storage shard shardclient router rpc raft/raftlog migration/driver controller node \
+RACE_DIRECTORIES = server raft/replica storage shard shardclient router rpc raft/raftlog migration/driver migration/staging controller node \
 	redis/topology tools/peerproxy
 
 .PHONY: build test check check-real-time check-packages lint dist clean test-units test-race test-benchmarks test-clusters \

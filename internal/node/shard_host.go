@@ -148,7 +148,7 @@ func (h *shardHost) DestroyShard() error {
 // stopFetching keeps commands that wait for a missing table from delaying a shutdown.
 func (h *shardHost) stopFetching() {
 	if hosted := h.current.Load(); hosted != nil {
-		hosted.driver.StopFetching()
+		hosted.driver.GetStagingArea().StopFetching()
 	}
 }
 

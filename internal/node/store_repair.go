@@ -15,7 +15,7 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/clock"
 	"github.com/slotkv/slotkv/internal/controller/health"
-	"github.com/slotkv/slotkv/internal/migration/driver"
+	"github.com/slotkv/slotkv/internal/migration/staging"
 	"github.com/slotkv/slotkv/internal/node/comparison"
 	"github.com/slotkv/slotkv/internal/node/salvage"
 	"github.com/slotkv/slotkv/internal/raft/replica"
@@ -94,7 +94,7 @@ func (h *shardHost) setStoreAside() (err error) {
 func (h *shardHost) needsSnapshot() bool {
 	reason, err := os.ReadFile(h.getPath(repairMarker))
 	imports, _ := os.ReadDir(h.getPath(stagingDirectory)) // The first import creates it.
-	return err == nil && (len(imports) > 0 || strings.Contains(string(reason), driver.ErrTableLost.Error()))
+	return err == nil && (len(imports) > 0 || strings.Contains(string(reason), staging.ErrTableLost.Error()))
 }
 
 // removeDamagedReplica makes room for a leader's snapshot, which supersedes the copy that was set aside.
@@ -169,7 +169,7 @@ func (h *shardHost) restartForRebuild(reason error) {
 func (h *shardHost) startRepair(hosted *hostedShard, group string, logger *slog.Logger) {
 	hosted.salvager = &salvage.Salvager{Group: group, Endpoint: h.endpoint, Replica: hosted.GetReplica(), StoreOptions: storage.Options{
 		Directory: h.getPath(damagedStoreDirectory), MemoryBudgetBytes: computeStoreBytes(h.memoryBytes), Logger: logger,
-	}, RepairStagedTables: hosted.driver.RepairStagedTables}
+	}, RepairStagedTables: hosted.driver.GetStagingArea().RepairStagedTables}
 	ctx, cancel := context.WithCancel(context.Background())
 	var repair sync.WaitGroup
 	repair.Go(func() { h.repairStore(ctx, hosted) })

@@ -13,6 +13,7 @@ import (
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/migration/driver"
 	"github.com/slotkv/slotkv/internal/migration/protocol"
+	"github.com/slotkv/slotkv/internal/migration/staging"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/testutil/clustertest"
 	"github.com/slotkv/slotkv/internal/testutil/extended"
@@ -31,7 +32,7 @@ func TestShardSurvivesItsLeaderWhileAFollowerFetchesTables(t *testing.T) {
 			leader, followers := cluster.FindLeader(destinationShard), cluster.FindFollowers(destinationShard)
 			complete, fetching := followers[0], followers[1]
 			cluster.Kill(fetching)
-			resend := enableFailpoint(t, cluster, leader, driver.StepResend, protocol.KindImportChunk)
+			resend := enableFailpoint(t, cluster, leader, staging.StepResend, protocol.KindImportChunk)
 			cluster.Migrate(fmt.Sprint(id), destinationShard)
 			clustertest.WaitUntil(t, "the complete follower deletes its tables", func() error {
 				if paths := listStagedTables(t, cluster, complete); len(paths) > 0 {
@@ -83,8 +84,8 @@ func TestFollowerKeepsTheTablesThatAPeerFetches(t *testing.T) {
 	complete, fetching := followers[0], followers[1]
 	cluster.Kill(fetching)
 	resends := []*enabledFailpoint{
-		enableFailpoint(t, cluster, leader, driver.StepResend, protocol.KindImportChunk),
-		enableFailpoint(t, cluster, complete, driver.StepResend, protocol.KindImportChunk),
+		enableFailpoint(t, cluster, leader, staging.StepResend, protocol.KindImportChunk),
+		enableFailpoint(t, cluster, complete, staging.StepResend, protocol.KindImportChunk),
 	}
 	hold := enableFailpoint(t, cluster, cluster.FindLeader(sourceShard), driver.StepHold, protocol.KindHandoff)
 	started := cluster.StartMigration(fmt.Sprint(id), destinationShard)

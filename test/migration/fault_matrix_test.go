@@ -7,6 +7,7 @@ import (
 
 	"github.com/slotkv/slotkv/internal/migration/driver"
 	"github.com/slotkv/slotkv/internal/migration/protocol"
+	"github.com/slotkv/slotkv/internal/migration/staging"
 	"github.com/slotkv/slotkv/internal/testutil/simulator"
 )
 
@@ -24,7 +25,7 @@ func TestEveryFaultWhileTablesAreStaged(t *testing.T) {
 			selected := []step{{destinationShard, driver.StepAcknowledge, protocol.KindImportChunk, false}}
 			// The sender gives up a blocked chain and completes inline, which a cancel would race with.
 			if name != "cancel" {
-				selected = append(selected, step{destinationShard, driver.StepStage, protocol.KindImportChunk, false})
+				selected = append(selected, step{destinationShard, staging.StepStage, protocol.KindImportChunk, false})
 			}
 			runFaultCases(t, inject, selected, stagedKeyCount)
 		})

@@ -17,6 +17,7 @@ import (
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/migration/driver"
 	"github.com/slotkv/slotkv/internal/migration/protocol"
+	"github.com/slotkv/slotkv/internal/migration/staging"
 	"github.com/slotkv/slotkv/internal/operator/admin"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/testutil/clustertest"
@@ -200,7 +201,7 @@ func runWithFetchingFollower(t *testing.T, stopFollower func(*clustertest.Cluste
 	// The import stays open, so the peers keep its tables, and they send none of them.
 	var resends, holds []*enabledFailpoint
 	for _, node := range slices.DeleteFunc(cluster.ListShardNodes(destinationShard), func(node *clustertest.Process) bool { return node == follower }) {
-		resends = append(resends, enableFailpoint(t, cluster, node, driver.StepResend, protocol.KindImportChunk))
+		resends = append(resends, enableFailpoint(t, cluster, node, staging.StepResend, protocol.KindImportChunk))
 	}
 	for _, node := range cluster.ListShardNodes(sourceShard) {
 		holds = append(holds, enableFailpoint(t, cluster, node, driver.StepHold, protocol.KindHandoff))

@@ -45,7 +45,7 @@ var mutants = []mutant{
 	{"a command overtakes a dropped predecessor", "pipeline", reordering, []edit{{"server/batch_execution.go", "future.IsResolved() && future.Wait() != shard.Confirmed", "future.IsResolved() && false"}}},
 	{"an overtaken command is redirected", "failover", reordering, []edit{{"server/reply_writer.go", "index < lastExecutedIndexes[reply.route.slot]", "index < 0"}}},
 	{"a replica with a missing table serves while it stops", "missing tables", wrongAnswer, []edit{
-		{"migration/driver/table_fetch.go", "d.shard.GetReplica().Stop()", ""}, {"raft/core/leader_term.go", " || n.applier.isIncomplete", ""},
+		{"migration/staging/fetch.go", "a.config.Shard.GetReplica().Stop()", ""}, {"raft/core/leader_term.go", " || n.applier.isIncomplete", ""},
 	}},
 	{"a follower reuses a barrier for later input", "follower reads", wrongAnswer, []edit{{"server/connection.go", "c.client.followerReads.clearBarrier()", ""}}},
 	{"a follower reads during an apply", "follower reads", wrongAnswer, []edit{{"storage/isolated_read.go", "lastIndex > t.isolation.index", "lastIndex > math.MaxInt"}}},

@@ -10,13 +10,13 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/singleflight"
 
 	"github.com/slotkv/slotkv/internal/base/catalog"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/migration/protocol"
+	"github.com/slotkv/slotkv/internal/migration/staging"
 	"github.com/slotkv/slotkv/internal/redis/topology"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/rpc/failpoint"
@@ -33,10 +33,6 @@ const (
 	StepSend = "send"
 	// StepStageRange precedes the staging of a key range by the secondary sender; its subject is protocol.KindImportChunk.
 	StepStageRange = "stage-range"
-	// StepStage precedes the receipt of a table by any replica; its subject is protocol.KindImportChunk.
-	StepStage = "stage"
-	// StepResend precedes the sending of a table to a peer that lacks it; its subject is protocol.KindImportChunk.
-	StepResend = "resend"
 	// StepReceive precedes the proposal of a message at the destination.
 	StepReceive = "receive"
 	// StepAcknowledge follows the commit of a message at the destination.
@@ -59,7 +55,7 @@ type Config struct {
 	// Directory holds staged snapshot files.
 	Directory string
 	Logger    *slog.Logger
-	// OnFatal stops the process and does not return. Its error wraps ErrTableLost.
+	// OnFatal stops the process and does not return. Its error wraps staging.ErrTableLost.
 	OnFatal func(error)
 }
 
@@ -79,27 +75,10 @@ type Driver struct {
 	importLimiter        *importLimiter
 	space                importSpace
 	inquiries            singleflight.Group
-	// sweepSignal makes runStagingSweeps look at the staging directory until it is empty.
-	sweepSignal chan struct{}
 
 	requestWatches requestWatches
 	sharedStagers  sharedStagers
-	tables         *transfer.Service[tableHeader]
-	// stagedBytes maps the epoch of each import to an *atomic.Uint64.
-	stagedBytes sync.Map
-	// missingTableCount counts the tables that are being fetched, or wait for one of fetchTokens.
-	missingTableCount  atomic.Int32
-	missingTablesMutex sync.Mutex
-	fetchTokens        chan struct{}
-	// fetching ends at StopFetching, or with lifetime.
-	fetching     context.Context
-	stopFetching context.CancelFunc
-	// resentAt is when a peer last fetched a table, or nil.
-	resentAt atomic.Pointer[time.Time]
-	// silentPeer is the last peer that stopped answering during a fetch, or nil.
-	silentPeer atomic.Pointer[string]
-	// unverifiedTables holds the paths of the tables that were staged before New, until their entries apply.
-	unverifiedTables sync.Map
+	staging        *staging.Area
 
 	mutex sync.Mutex
 	state *protocol.State
@@ -127,20 +106,17 @@ type Driver struct {
 func New(config Config) *Driver {
 	d := &Driver{
 		transferCounts: map[string]int{},
-		config:         config, shard: config.Shard, importLimiter: newImportLimiter(), sweepSignal: make(chan struct{}, 1),
-		fetchTokens: make(chan struct{}, maxParallelFetches),
+		config:         config, shard: config.Shard, importLimiter: newImportLimiter(),
 		importEnded: map[api.Epoch]chan struct{}{}, peerGroups: map[api.ShardID]*transport.Group{},
 	}
 	d.state = protocol.NewState(&stateStore{driver: d})
 	d.lifetime, d.cancel = context.WithCancel(context.Background())
 	d.sharedStagers.byEpoch = map[api.Epoch]*sharedStager{}
 	d.space.polls.Interval = spacePollInterval
-	d.fetching, d.stopFetching = context.WithCancel(d.lifetime)
 	d.requestWatches.latencies, d.requestWatches.watches = d.shard.GetRequestLatencies(), map[api.Epoch]*requestWatch{}
-	d.findUnverifiedTables()
-	d.tables = transfer.NewService(config.Endpoint, "import", d.acceptTable)
-	d.handlers = d.handleMethods()
-	d.startTask(d.runStagingSweeps)
+	d.staging = d.newStagingArea()
+	d.handlers = append(d.handleMethods(), d.staging.HandleMethods()...)
+	d.startTask(d.staging.RunSweeps)
 	failpoint.HandleMethods(config.Endpoint)
 	return d
 }
@@ -157,7 +133,7 @@ func (d *Driver) Close() {
 	d.handlers.Remove()
 	d.Interrupt()
 	d.tasks.Wait()
-	d.tables.Close()
+	d.staging.Close()
 }
 
 // startTask runs task on a goroutine that Close waits for, unless Close has begun.

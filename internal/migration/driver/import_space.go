@@ -12,6 +12,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/slotkv/slotkv/internal/migration/protocol"
+	"github.com/slotkv/slotkv/internal/migration/staging"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 	"github.com/slotkv/slotkv/internal/storage/space"
@@ -64,7 +65,7 @@ func (d *Driver) checkBulkWrite(class space.BulkClass, byteCount int) error {
 
 // isSpaceLow reports whether the space of an ended import is worth an early checkpoint.
 func (d *Driver) isSpaceLow() bool {
-	return d.shard.Store().MeasureSpareBytes(space.BulkImport) < 0 || cmp.Or(d.space.own.getMessage(maxStagedDuration), d.space.follower.getMessage(maxStagedDuration)) != ""
+	return d.shard.Store().MeasureSpareBytes(space.BulkImport) < 0 || cmp.Or(d.space.own.getMessage(staging.MaxStagedDuration), d.space.follower.getMessage(staging.MaxStagedDuration)) != ""
 }
 
 func (d *Driver) findOwnRefusal(byteCount int) string {

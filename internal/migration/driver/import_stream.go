@@ -8,6 +8,7 @@ import (
 	"net"
 
 	"github.com/slotkv/slotkv/internal/migration/protocol"
+	"github.com/slotkv/slotkv/internal/migration/staging"
 	"github.com/slotkv/slotkv/internal/raft/replica"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/rpc/failpoint"
@@ -125,9 +126,9 @@ func (s *importSession) handleEntry(ctx context.Context, entry *protocol.Entry, 
 // admitPayload checks the payload of entry and waits until the destination can take it.
 func (s *importSession) admitPayload(ctx context.Context, entry *protocol.Entry) error {
 	if entry.IsStaged {
-		part, err := decodeStagedPart(entry)
+		part, err := staging.DecodePart(entry)
 		for _, table := range part.Tables {
-			err = errors.Join(err, s.driver.checkTableIsStaged(part.importID, table))
+			err = errors.Join(err, s.driver.staging.CheckTableIsStaged(part.ImportID, table))
 		}
 		if err != nil {
 			return err
@@ -149,7 +150,7 @@ func (s *importSession) admitPayload(ctx context.Context, entry *protocol.Entry)
 	}
 	if entry.Kind == protocol.KindImportChunk {
 		// The wait for one large record can outlast the source's timeouts, so it must count as progress.
-		return s.driver.importLimiter.waitForPayload(ctx, payload, s.driver.getStagedByteCounter(entry.Epoch))
+		return s.driver.importLimiter.waitForPayload(ctx, payload, s.driver.staging.GetStagedByteCounter(entry.Epoch))
 	}
 	return s.driver.importLimiter.waitForPayload(ctx, payload, nil)
 }
@@ -167,7 +168,7 @@ func (s *importSession) sendAcks(ctx context.Context) {
 			ack.IsWarming = s.warming.isLastRoundRunning.Load()
 			// Without the list of replicas, the source stages no tables.
 			if result.kind == protocol.KindBeginImport || result.isStaged {
-				ack.Leader, ack.Followers, ack.StagedBytes = s.driver.config.Endpoint.GetAddress(), s.driver.listFollowers(), s.driver.getStagedBytes(result.epoch)
+				ack.Leader, ack.Followers, ack.StagedBytes = s.driver.config.Endpoint.GetAddress(), s.driver.listFollowers(), s.driver.staging.GetStagedBytes(result.epoch)
 			}
 			if s.stream.writeJSON(ack) != nil {
 				return

@@ -25,8 +25,6 @@ func (d *Driver) handleMethods() transport.Registrations {
 		stageRange.Handle(endpoint, d.serveStageRange),
 		getExportOutcome.Handle(endpoint, d.serveExportOutcome),
 		transfer.RequestRate.Handle(endpoint, d.serveRequestRate),
-		resendTable.Handle(endpoint, d.serveResendTable),
-		readTableCopy.Handle(endpoint, d.serveTableCopy),
 		endpoint.HandleStream(formatImportStreamName(d.shard.ID()), d.serveImportStream),
 		endpoint.HandleStream(formatRelayStreamName(d.shard.ID()), d.serveRelayStream),
 	}

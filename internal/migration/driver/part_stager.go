@@ -10,6 +10,7 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/migration/protocol"
+	"github.com/slotkv/slotkv/internal/migration/staging"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/rpc/transfer"
 	"github.com/slotkv/slotkv/internal/storage"
@@ -101,7 +102,7 @@ func (s *partStager) stagePart(ctx context.Context, part storage.Part, target st
 
 	chunk := protocol.Chunk{Snapshot: s.position, NextKey: encodeCursor(part.End), IsLast: part.End.Slot == slot.Count, IsStaged: len(staged.Tables) > 0}
 	if err == nil && chunk.IsStaged {
-		chunk.Payload, err = staged.encodePayload()
+		chunk.Payload, err = staged.EncodePayload()
 	}
 	if err != nil {
 		return chunk, stagingError{err, path, target.Chain}
@@ -109,13 +110,13 @@ func (s *partStager) stagePart(ctx context.Context, part storage.Part, target st
 	return chunk, nil
 }
 
-func (s *partStager) sendTables(ctx context.Context, part storage.Part, chains [][]string) (staged stagedPart, layerBytes [2]int64, err error) {
+func (s *partStager) sendTables(ctx context.Context, part storage.Part, chains [][]string) (staged staging.Part, layerBytes [2]int64, err error) {
 	staged.Epoch = s.spec.ID
 	staged.FirstSlot, _ = s.spec.Slots.FindNext(0)
 	for layer, writeTable := range []func(io.Writer) (storage.TableSummary, error){part.WriteBase, part.WriteDelta} {
-		table := stagedTable{Name: rand.Text()}
-		header := tableHeader{importID: staged.importID, Name: table.Name, Destination: s.spec.Destination, IsCacheable: s.isCacheable}
-		if table.Digest, err = s.driver.tables.SendAlong(ctx, s.flow, chains, header, func(writer io.Writer) error {
+		table := staging.Table{Name: rand.Text()}
+		header := staging.Header{ImportID: staged.ImportID, Name: table.Name, Destination: s.spec.Destination, IsCacheable: s.isCacheable}
+		if table.Digest, err = s.driver.staging.GetTransferService().SendAlong(ctx, s.flow, chains, header, func(writer io.Writer) error {
 			summary, err := writeTable(writer)
 			staged.KeyCount += uint64(summary.KeyCount)
 			staged.ByteCount += uint64(summary.ByteCount)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/migration/protocol"
+	"github.com/slotkv/slotkv/internal/migration/staging"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/storage"
 	"github.com/slotkv/slotkv/internal/storage/effects"
@@ -18,7 +19,7 @@ const (
 )
 
 // stateStore implements protocol.Store on the apply goroutine. A payload is effects.Effects or a
-// stagedPart.
+// staging.Part.
 type stateStore struct {
 	driver  *Driver
 	effects effects.Effects
@@ -61,11 +62,9 @@ func (s *stateStore) ApplyPayload(entry *protocol.Entry, spec *api.MigrationSpec
 		s.driver.shard.Store().Apply(entry.Payload)
 		return
 	}
-	part, _ := decodeStagedPart(entry) // InspectPayload has accepted it.
+	part, _ := staging.DecodePart(entry) // InspectPayload has accepted it.
 	span := slot.Range{First: decodeCursorSlot(entry.FirstKey), Last: decodeCursor(entry.NextKey).Slot}
-	for _, table := range part.Tables {
-		s.driver.shard.Store().IngestTable(s.driver.getTablePath(part.importID, table.Name), spec.Slots, span, s.driver.startFetchIfMissing(part.importID, table))
-	}
+	s.driver.staging.IngestPart(part, spec.Slots, span)
 }
 
 // isScriptLoad reports whether group only adds scripts. A SCRIPT FLUSH does not travel with a
@@ -85,7 +84,7 @@ func isScriptLoad(group effects.Group) bool {
 // measurePayload validates and measures the payload of an entry from another process.
 func measurePayload(entry *protocol.Entry) (protocol.Payload, error) {
 	if entry.IsStaged {
-		part, err := decodeStagedPart(entry)
+		part, err := staging.DecodePart(entry)
 		return protocol.Payload{Data: entry.Payload, OperationCount: part.KeyCount, ByteCount: part.ByteCount}, err
 	}
 	if err := effects.Effects(entry.Payload).Validate(); err != nil {

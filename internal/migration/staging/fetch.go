@@ -1,4 +1,4 @@
-package driver
+package staging
 
 import (
 	"context"
@@ -14,8 +14,6 @@ import (
 	"github.com/slotkv/slotkv/internal/migration/protocol"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/rpc/failpoint"
-	"github.com/slotkv/slotkv/internal/rpc/transfer"
-	"github.com/slotkv/slotkv/internal/rpc/transfer/pacing"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 )
 
@@ -40,91 +38,91 @@ const codeTableDiscarded transport.Code = "table_discarded"
 const resendTable = transport.Method[resendRequest, api.Empty]("import.resend")
 
 type resendRequest struct {
-	Table     tableHeader `json:"table"`
-	Recipient string      `json:"recipient"`
+	Table     Header `json:"table"`
+	Recipient string `json:"recipient"`
 }
 
 // startFetchIfMissing returns nil if the table of a committed entry is staged here, and otherwise a
 // channel that is closed once it is. A majority held it when the entry was proposed.
-func (d *Driver) startFetchIfMissing(id importID, table stagedTable) <-chan struct{} {
-	if d.removeDamagedTable(id, table); d.checkTableIsStaged(id, table) == nil {
+func (a *Area) startFetchIfMissing(id ImportID, table Table) <-chan struct{} {
+	if a.removeDamagedTable(id, table); a.CheckTableIsStaged(id, table) == nil {
 		return nil
 	}
 	staged := make(chan struct{})
-	d.missingTableCount.Add(1)
+	a.missingTableCount.Add(1)
 	go func() {
-		d.publishMissingTables()
-		err := d.fetchTable(d.makeCommittedHeader(id, table))
-		if err != nil && d.fetching.Err() != nil {
+		a.publishMissingTables()
+		err := a.fetchTable(a.makeCommittedHeader(id, table))
+		if err != nil && a.fetching.Err() != nil {
 			// The replica stops first, so that nothing that reads the incomplete slots is confirmed.
-			d.shard.GetReplica().Stop()
-			d.shard.Store().Abandon()
+			a.config.Shard.GetReplica().Stop()
+			a.config.Shard.Store().Abandon()
 			return
 		} else if err != nil {
-			d.config.OnFatal(fmt.Errorf("apply table %s of migration %d: %w", table.Name, id.Epoch, err))
+			a.config.OnFatal(fmt.Errorf("apply table %s of migration %d: %w", table.Name, id.Epoch, err))
 		}
-		d.missingTableCount.Add(-1)
+		a.missingTableCount.Add(-1)
 		close(staged)
-		d.publishMissingTables()
+		a.publishMissingTables()
 	}()
 	return staged
 }
 
-func (d *Driver) makeCommittedHeader(id importID, table stagedTable) tableHeader {
-	return tableHeader{importID: id, Name: table.Name, Destination: d.shard.ID(), Committed: table.Digest}
+func (a *Area) makeCommittedHeader(id ImportID, table Table) Header {
+	return Header{ImportID: id, Name: table.Name, Destination: a.config.Shard.ID(), Committed: table.Digest}
 }
 
 // StopFetching begins a shutdown. If a table is or becomes missing, the replica stops at once, so that neither
 // apply nor a command waits for it. The next start replays its entry and fetches it.
-func (d *Driver) StopFetching() { d.stopFetching() }
+func (a *Area) StopFetching() { a.stopFetching() }
 
 // publishMissingTables follows each change of missingTableCount. The last call reads the final count.
-func (d *Driver) publishMissingTables() {
-	d.missingTablesMutex.Lock()
-	defer d.missingTablesMutex.Unlock()
-	d.shard.GetReplica().SetIncomplete(d.missingTableCount.Load() > 0)
+func (a *Area) publishMissingTables() {
+	a.missingTablesMutex.Lock()
+	defer a.missingTablesMutex.Unlock()
+	a.config.Shard.GetReplica().SetIncomplete(a.missingTableCount.Load() > 0)
 }
 
-func (d *Driver) fetchTable(table tableHeader) error {
-	d.fetchTokens <- struct{}{}
-	defer func() { <-d.fetchTokens }()
+func (a *Area) fetchTable(table Header) error {
+	a.fetchTokens <- struct{}{}
+	defer func() { <-a.fetchTokens }()
 	var salvagedAt time.Time
 	for timeout := fetchTimeout; ; timeout = min(2*timeout, maxFetchTimeout) {
-		err := d.fetchTableFromAnyPeer(table, timeout)
+		err := a.fetchTableFromAnyPeer(table, timeout)
 		if err == nil || errors.Is(err, ErrTableLost) {
 			return err
 		}
-		if time.Since(salvagedAt) >= salvageRetryDelay && d.hasDamagedCopy(table) {
-			salvageErr := d.salvageTable(d.fetching, table)
+		if time.Since(salvagedAt) >= salvageRetryDelay && a.hasDamagedCopy(table) {
+			salvageErr := a.salvageTable(a.fetching, table)
 			if salvageErr == nil {
 				return nil
 			}
 			err, salvagedAt = fmt.Errorf("%w; salvage: %w", err, salvageErr), time.Now()
 		}
-		d.config.Logger.Warn("waiting for a staged table", "migration", table.Epoch, "error", err)
-		if clock.Sleep(d.fetching, fetchRetryDelay) != nil {
+		a.config.Logger.Warn("waiting for a staged table", "migration", table.Epoch, "error", err)
+		if clock.Sleep(a.fetching, fetchRetryDelay) != nil {
 			return err
 		}
 	}
 }
 
 // fetchTableFromAnyPeer asks the leader first, which is in every chain and is known to be reachable.
-func (d *Driver) fetchTableFromAnyPeer(table tableHeader, timeout time.Duration) error {
-	leader, _ := d.shard.GetReplica().GetLeader()
-	peers := d.listPeers()
+func (a *Area) fetchTableFromAnyPeer(table Header, timeout time.Duration) error {
+	leader, _ := a.config.Shard.GetReplica().GetLeader()
+	peers := a.config.ListPeers()
 	if index := slices.Index(peers, leader); index > 0 {
 		peers[0], peers[index] = peers[index], peers[0]
 	}
-	if silent := d.silentPeer.Load(); silent != nil {
+	if silent := a.silentPeer.Load(); silent != nil {
 		if index := slices.Index(peers, *silent); index >= 0 {
 			peers = append(slices.Delete(peers, index, index+1), *silent)
 		}
 	}
 	failure, discardedBy := errors.New("no peer is known"), []string(nil)
 	for _, peer := range peers {
-		ctx, cancel := context.WithTimeout(d.fetching, timeout)
-		go d.cancelIfSilent(ctx, cancel, peer, timeout/silenceDivisor)
-		_, failure = resendTable.Call(ctx, d.config.Endpoint, peer, resendRequest{table, d.config.Endpoint.GetAddress()})
+		ctx, cancel := context.WithTimeout(a.fetching, timeout)
+		go a.cancelIfSilent(ctx, cancel, peer, timeout/silenceDivisor)
+		_, failure = resendTable.Call(ctx, a.config.Endpoint, peer, resendRequest{table, a.config.Endpoint.GetAddress()})
 		cancel()
 		if failure == nil {
 			return nil
@@ -140,55 +138,42 @@ func (d *Driver) fetchTableFromAnyPeer(table tableHeader, timeout time.Duration)
 
 // cancelIfSilent checks peer in each interval until ctx ends. A shard whose other replicas both lack a
 // table has no serving leader while they wait for a paused one.
-func (d *Driver) cancelIfSilent(ctx context.Context, cancel context.CancelFunc, peer string, interval time.Duration) {
+func (a *Area) cancelIfSilent(ctx context.Context, cancel context.CancelFunc, peer string, interval time.Duration) {
 	for clock.Sleep(ctx, interval) == nil {
 		check, endCheck := context.WithTimeout(ctx, interval)
-		_, err := api.GetMemberHealth.Call(check, d.config.Endpoint, peer, api.HealthRequest{})
+		_, err := api.GetMemberHealth.Call(check, a.config.Endpoint, peer, api.HealthRequest{})
 		if err != nil && check.Err() != nil && ctx.Err() == nil {
-			d.silentPeer.Store(&peer)
+			a.silentPeer.Store(&peer)
 			cancel()
 		}
 		endCheck()
 	}
 }
 
-func (d *Driver) listPeers() (addresses []string) {
-	for _, peer := range d.listFollowers() {
-		addresses = append(addresses, peer.Address)
-	}
-	return addresses
-}
-
-func (d *Driver) serveResendTable(ctx context.Context, request resendRequest) (api.Empty, error) {
+func (a *Area) serveResendTable(ctx context.Context, request resendRequest) (api.Empty, error) {
 	table := request.Table
-	if err := errors.Join(d.checkShard(table.Destination), table.validateTableName(table.Name)); err != nil {
+	if err := errors.Join(a.config.CheckShard(table.Destination), table.validateTableName(table.Name)); err != nil {
 		return api.Empty{}, err
 	}
-	if !slices.Contains(d.listPeers(), request.Recipient) {
+	if !slices.Contains(a.config.ListPeers(), request.Recipient) {
 		return api.Empty{}, fmt.Errorf("%s is not a replica of shard %d", request.Recipient, table.Destination)
 	}
 	failpoint.RunHook(StepResend, string(protocol.KindImportChunk))
 	// This order finds a table that arrives meanwhile.
-	mayArrive := !d.hasImportEnded(table.importID) || d.missingTableCount.Load() > 0
-	file, err := os.Open(d.getTablePath(table.importID, table.Name))
+	mayArrive := !a.config.HasImportEnded(table.ImportID) || a.missingTableCount.Load() > 0
+	file, err := os.Open(a.getTablePath(table.ImportID, table.Name))
 	if errors.Is(err, fs.ErrNotExist) && !mayArrive {
-		return api.Empty{}, transport.Errorf(codeTableDiscarded, "%s has discarded table %s", d.config.Endpoint.GetAddress(), table.Name)
+		return api.Empty{}, transport.Errorf(codeTableDiscarded, "%s has discarded table %s", a.config.Endpoint.GetAddress(), table.Name)
 	} else if err != nil {
 		return api.Empty{}, err
 	}
 	defer file.Close()
-	d.resentAt.Store(new(time.Now()))
-	defer func() { d.resentAt.Store(new(time.Now())) }()
-	flow := transfer.StartFlow(ctx, pacing.MaxRate, d.newRateSource(table.Destination, nil), d.config.Regulator.NewRateSource(request.Recipient))
-	_, err = d.tables.Send(ctx, flow, []string{request.Recipient}, table, func(writer io.Writer) error {
+	a.resentAt.Store(new(time.Now()))
+	defer func() { a.resentAt.Store(new(time.Now())) }()
+	flow := a.config.StartResendFlow(ctx, request.Recipient)
+	_, err = a.tables.Send(ctx, flow, []string{request.Recipient}, table, func(writer io.Writer) error {
 		_, err := io.Copy(writer, file)
 		return err
 	})
 	return api.Empty{}, err
-}
-
-func (d *Driver) hasImportEnded(id importID) bool {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	return d.state.HasImportEnded(id.Epoch, id.FirstSlot)
 }

@@ -1,4 +1,4 @@
-package driver
+package staging
 
 import (
 	"log/slog"
@@ -13,14 +13,14 @@ import (
 )
 
 func TestDamagedTableOfAnEarlierProcessCountsAsMissing(t *testing.T) {
-	id, table := importID{7, 5}, stagedTable{"A", transfer.Digest{FileBytes: 6, Checksum: xxh3.HashString("intact")}}
+	id, table := ImportID{7, 5}, Table{"A", transfer.Digest{FileBytes: 6, Checksum: xxh3.HashString("intact")}}
 	for content, isStaged := range map[string]bool{"intact": true, "broken": false} {
-		driver := &Driver{config: Config{Directory: t.TempDir(), Logger: slog.New(slog.DiscardHandler)}}
-		path := driver.getTablePath(id, table.Name)
+		area := &Area{config: Config{Directory: t.TempDir(), Logger: slog.New(slog.DiscardHandler)}}
+		path := area.getTablePath(id, table.Name)
 		require.NoError(t, os.Mkdir(filepath.Dir(path), 0o700))
 		require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
-		driver.findUnverifiedTables()
-		driver.removeDamagedTable(id, table)
-		require.Equal(t, isStaged, driver.checkTableIsStaged(id, table) == nil, content)
+		area.findUnverifiedTables()
+		area.removeDamagedTable(id, table)
+		require.Equal(t, isStaged, area.CheckTableIsStaged(id, table) == nil, content)
 	}
 }

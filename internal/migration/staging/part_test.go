@@ -1,4 +1,4 @@
-package driver
+package staging
 
 import (
 	"encoding/binary"
@@ -16,11 +16,11 @@ func TestStagedEntryOfFormatVersion1Decodes(t *testing.T) {
 	const payload = `{"epoch":7,"first_slot":5,"name":"ABC234","file_bytes":100,"checksum":9,"keys":3,"bytes":200}`
 	entry, err := protocol.DecodeEntry(append(binary.BigEndian.AppendUint32([]byte{1}, uint32(len(header))), header+payload...))
 	require.NoError(t, err)
-	part, err := decodeStagedPart(entry)
+	part, err := DecodePart(entry)
 	require.NoError(t, err)
-	require.Equal(t, stagedPart{importID{7, 5}, []stagedTable{{"ABC234", transfer.Digest{FileBytes: 100, Checksum: 9}}}, 3, 200}, part)
-	driver := &Driver{config: Config{Directory: "staging"}}
-	require.Equal(t, "staging/v1-7-5/ABC234.sst", driver.getTablePath(part.importID, part.Tables[0].Name))
+	require.Equal(t, Part{ImportID{7, 5}, []Table{{"ABC234", transfer.Digest{FileBytes: 100, Checksum: 9}}}, 3, 200}, part)
+	area := &Area{config: Config{Directory: "staging"}}
+	require.Equal(t, "staging/v1-7-5/ABC234.sst", area.getTablePath(part.ImportID, part.Tables[0].Name))
 }
 
 func TestInvalidStagedPartIsRefused(t *testing.T) {
@@ -29,7 +29,7 @@ func TestInvalidStagedPartIsRefused(t *testing.T) {
 		`{"epoch":7,"tables":[{"name":"A"},{"name":"../A"}]}`: "invalid table name",
 		`{"epoch":8,"tables":[{"name":"A"}]}`:                 "a table of epoch 8",
 	} {
-		_, err := decodeStagedPart(&protocol.Entry{Epoch: 7, Payload: []byte(payload)})
+		_, err := DecodePart(&protocol.Entry{Epoch: 7, Payload: []byte(payload)})
 		require.ErrorContains(t, err, expected)
 	}
 }

@@ -1,4 +1,4 @@
-package driver
+package staging
 
 import (
 	"errors"
@@ -14,27 +14,27 @@ import (
 )
 
 // findUnverifiedTables records the tables of earlier processes. A table's receipt verifies the others.
-func (d *Driver) findUnverifiedTables() {
-	directories, _ := os.ReadDir(d.config.Directory) // runStagingSweeps reports the error.
+func (a *Area) findUnverifiedTables() {
+	directories, _ := os.ReadDir(a.config.Directory) // RunSweeps reports the error.
 	for _, directory := range directories {
-		files, _ := os.ReadDir(filepath.Join(d.config.Directory, directory.Name()))
+		files, _ := os.ReadDir(filepath.Join(a.config.Directory, directory.Name()))
 		for _, file := range files {
-			d.unverifiedTables.Store(filepath.Join(d.config.Directory, directory.Name(), file.Name()), nil)
+			a.unverifiedTables.Store(filepath.Join(a.config.Directory, directory.Name(), file.Name()), nil)
 		}
 	}
 }
 
 // removeDamagedTable renames an unverified table that differs from its digest, so that it is fetched again.
-func (d *Driver) removeDamagedTable(id importID, table stagedTable) {
-	path := d.getTablePath(id, table.Name)
-	if _, isUnverified := d.unverifiedTables.LoadAndDelete(path); isUnverified {
-		d.setTableAsideIfDamaged(path, table.Digest)
+func (a *Area) removeDamagedTable(id ImportID, table Table) {
+	path := a.getTablePath(id, table.Name)
+	if _, isUnverified := a.unverifiedTables.LoadAndDelete(path); isUnverified {
+		a.setTableAsideIfDamaged(path, table.Digest)
 	}
 }
 
-func (d *Driver) setTableAsideIfDamaged(path string, expected transfer.Digest) {
+func (a *Area) setTableAsideIfDamaged(path string, expected transfer.Digest) {
 	if err := verifyFileDigest(path, expected); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		d.config.Logger.Warn("setting a damaged staged table aside", "path", path, "error", errors.Join(err, os.Rename(path, path+damagedTableSuffix)))
+		a.config.Logger.Warn("setting a damaged staged table aside", "path", path, "error", errors.Join(err, os.Rename(path, path+damagedTableSuffix)))
 	}
 }
 

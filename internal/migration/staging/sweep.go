@@ -1,4 +1,4 @@
-package driver
+package staging
 
 import (
 	"context"
@@ -21,10 +21,10 @@ import (
 
 const (
 	sweepInterval = 2 * time.Second
-	// maxStagedDuration is how long the tables of an ended import wait for the log to be truncated
+	// MaxStagedDuration is how long the tables of an ended import wait for the log to be truncated
 	// anyway. Forcing that costs a checkpoint, and frees only the tables that the store has replaced:
 	// the others are hard links to its files.
-	maxStagedDuration = 30 * time.Second
+	MaxStagedDuration = 30 * time.Second
 	// maxRetainedDuration is how long they wait for a peer that fetches them from another replica.
 	maxRetainedDuration = 10 * time.Minute
 	// maxUnsharedBytes bounds the space that ended imports take for a follower that is down.
@@ -38,73 +38,73 @@ type endedImport struct {
 	foundAt   time.Time
 }
 
-// runStagingSweeps deletes the tables of each ended import once the log has discarded its entries.
+// RunSweeps deletes the tables of each ended import once the log has discarded its entries.
 // Until then this replica may replay them, or send them to a peer that must fetch their tables.
-func (d *Driver) runStagingSweeps() {
+func (a *Area) RunSweeps() {
 	endedImports := map[string]endedImport{}
-	for previousIndex := uint64(0); clock.Sleep(d.lifetime, sweepInterval) == nil; {
-		directories, err := os.ReadDir(d.config.Directory)
+	for previousIndex := uint64(0); clock.Sleep(a.lifetime, sweepInterval) == nil; {
+		directories, err := os.ReadDir(a.config.Directory)
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			d.config.Logger.Warn("cannot list the staged tables", "error", err)
+			a.config.Logger.Warn("cannot list the staged tables", "error", err)
 		}
-		appliedIndex := d.shard.Store().GetAppliedIndex()
+		appliedIndex := a.config.Shard.Store().GetAppliedIndex()
 		for _, directory := range directories {
-			d.sweepImportDirectory(directory.Name(), endedImports, appliedIndex == previousIndex)
+			a.sweepImportDirectory(directory.Name(), endedImports, appliedIndex == previousIndex)
 		}
-		d.limitRetainedTables(endedImports)
+		a.limitRetainedTables(endedImports)
 		previousIndex = appliedIndex
 		if len(directories) == 0 {
 			select {
-			case <-d.sweepSignal:
-			case <-d.lifetime.Done():
+			case <-a.sweepSignal:
+			case <-a.lifetime.Done():
 			}
 		}
 	}
 }
 
-func (d *Driver) sweepImportDirectory(name string, endedImports map[string]endedImport, isIdle bool) {
-	var id importID
+func (a *Area) sweepImportDirectory(name string, endedImports map[string]endedImport, isIdle bool) {
+	var id ImportID
 	if _, err := fmt.Sscanf(name, importDirectoryFormat, &id.Epoch, &id.FirstSlot); err != nil || id.FirstSlot >= slot.Count {
 		return
 	}
-	if !d.hasImportEnded(id) {
+	if !a.config.HasImportEnded(id) {
 		return
 	}
-	log, store := d.shard.GetReplica(), d.shard.Store()
+	log, store := a.config.Shard.GetReplica(), a.config.Shard.Store()
 	ended, isKnown := endedImports[name]
 	if !isKnown {
 		ended = endedImport{store.GetAppliedIndex(), time.Now()}
 		endedImports[name] = ended
 	}
 	if log.GetStatus().FirstIndex > ended.lastIndex {
-		if !d.isSpaceLow() && d.mayPeerFetchTables(ended) {
+		if !a.config.IsSpaceLow() && a.mayPeerFetchTables(ended) {
 			return
 		}
 		delete(endedImports, name)
-		d.stagedBytes.Delete(id.Epoch)
-		if err := d.removeImportDirectory(filepath.Join(d.config.Directory, name)); err != nil {
-			d.config.Logger.Warn("cannot delete staged tables", "error", err)
+		a.stagedBytes.Delete(id.Epoch)
+		if err := a.removeImportDirectory(filepath.Join(a.config.Directory, name)); err != nil {
+			a.config.Logger.Warn("cannot delete staged tables", "error", err)
 		}
-	} else if isIdle || d.isSpaceLow() {
+	} else if isIdle || a.config.IsSpaceLow() {
 		log.DiscardLog(ended.lastIndex)
-	} else if time.Since(ended.foundAt) >= maxStagedDuration {
+	} else if time.Since(ended.foundAt) >= MaxStagedDuration {
 		log.DiscardLog(store.GetAppliedIndex()) // One checkpoint serves the younger imports too.
 	}
 }
 
 // limitRetainedTables stops retaining the log for inactive followers once the tables that only the staging
 // directory holds exceed maxUnsharedBytes, or the size of the snapshot that would replace them.
-func (d *Driver) limitRetainedTables(endedImports map[string]endedImport) {
+func (a *Area) limitRetainedTables(endedImports map[string]endedImport) {
 	var unsharedBytes int64
 	var lastIndex uint64
 	for name, ended := range endedImports {
-		if time.Since(ended.foundAt) >= maxStagedDuration || d.isSpaceLow() {
-			unsharedBytes += measureUnsharedBytes(filepath.Join(d.config.Directory, name))
+		if time.Since(ended.foundAt) >= MaxStagedDuration || a.config.IsSpaceLow() {
+			unsharedBytes += measureUnsharedBytes(filepath.Join(a.config.Directory, name))
 			lastIndex = max(lastIndex, ended.lastIndex)
 		}
 	}
-	if unsharedBytes > 0 && (d.isSpaceLow() || unsharedBytes > min(maxUnsharedBytes, d.shard.Store().EstimateBytes(slot.NewFullSet()))) {
-		d.shard.GetReplica().StopRetainingForInactiveFollowers(lastIndex)
+	if unsharedBytes > 0 && (a.config.IsSpaceLow() || unsharedBytes > min(maxUnsharedBytes, a.config.Shard.Store().EstimateBytes(slot.NewFullSet()))) {
+		a.config.Shard.GetReplica().StopRetainingForInactiveFollowers(lastIndex)
 	}
 }
 
@@ -123,24 +123,24 @@ func measureUnsharedBytes(directory string) (byteCount int64) {
 
 // mayPeerFetchTables reports whether a running peer may still need tables of ended. It fetches them from the
 // leader, but without them the loss of that leader would cost it a snapshot of the whole store.
-func (d *Driver) mayPeerFetchTables(ended endedImport) bool {
-	if resentAt := d.resentAt.Load(); resentAt != nil && time.Since(*resentAt) < fetchTimeout {
+func (a *Area) mayPeerFetchTables(ended endedImport) bool {
+	if resentAt := a.resentAt.Load(); resentAt != nil && time.Since(*resentAt) < fetchTimeout {
 		return true
 	}
-	return time.Since(ended.foundAt) < maxRetainedDuration && slices.ContainsFunc(d.listPeers(), func(address string) bool {
-		ctx, cancel := context.WithTimeout(d.lifetime, sweepInterval)
+	return time.Since(ended.foundAt) < maxRetainedDuration && slices.ContainsFunc(a.config.ListPeers(), func(address string) bool {
+		ctx, cancel := context.WithTimeout(a.lifetime, sweepInterval)
 		defer cancel()
-		peer, err := api.GetMemberHealth.Call(ctx, d.config.Endpoint, address, api.HealthRequest{})
+		peer, err := api.GetMemberHealth.Call(ctx, a.config.Endpoint, address, api.HealthRequest{})
 		// A peer without a store receives a snapshot.
 		return err == nil && peer.AppliedIndex > 0 && (peer.AppliedIndex < ended.lastIndex || peer.DataFault != "")
 	})
 }
 
-func (d *Driver) removeImportDirectory(path string) error {
+func (a *Area) removeImportDirectory(path string) error {
 	files, err := os.ReadDir(path)
 	for _, file := range files {
-		if !d.shard.Store().IsDiskFull() {
-			err = errors.Join(err, fsutil.RemoveGradually(d.lifetime, vfs.Default, filepath.Join(path, file.Name())))
+		if !a.config.Shard.Store().IsDiskFull() {
+			err = errors.Join(err, fsutil.RemoveGradually(a.lifetime, vfs.Default, filepath.Join(path, file.Name())))
 		}
 	}
 	return errors.Join(err, os.RemoveAll(path))

@@ -1,4 +1,4 @@
-package driver
+package staging
 
 import (
 	"context"
@@ -26,16 +26,16 @@ const (
 const readTableCopy = transport.Method[tableCopyRequest, []byte]("import.read_table_copy")
 
 type tableCopyRequest struct {
-	Table  tableHeader `json:"table"`
-	Offset int64       `json:"offset"`
+	Table  Header `json:"table"`
+	Offset int64  `json:"offset"`
 }
 
-func (d *Driver) serveTableCopy(_ context.Context, request tableCopyRequest) ([]byte, error) {
+func (a *Area) serveTableCopy(_ context.Context, request tableCopyRequest) ([]byte, error) {
 	table := request.Table
-	if err := errors.Join(d.checkShard(table.Destination), table.validateTableName(table.Name)); err != nil {
+	if err := errors.Join(a.config.CheckShard(table.Destination), table.validateTableName(table.Name)); err != nil {
 		return nil, err
 	}
-	return readTableChunk(d.getTablePath(table.importID, table.Name), request.Offset)
+	return readTableChunk(a.getTablePath(table.ImportID, table.Name), request.Offset)
 }
 
 // readTableChunk reads the table at path, or else its damaged copy. It pads the result with zeros to salvageChunkBytes.
@@ -56,8 +56,8 @@ func readTableChunk(path string, offset int64) ([]byte, error) {
 }
 
 // salvageTable stages a table of which no peer sends an intact copy, from the copies of this replica and its peers.
-func (d *Driver) salvageTable(ctx context.Context, table tableHeader) error {
-	path, peers := d.getTablePath(table.importID, table.Name), d.listPeers()
+func (a *Area) salvageTable(ctx context.Context, table Header) error {
+	path, peers := a.getTablePath(table.ImportID, table.Name), a.config.ListPeers()
 	err := assembleTable(path, table.Committed, func(offset int64) (chunks [][]byte, _ error) {
 		own, err := readTableChunk(path, offset)
 		if err == nil {
@@ -66,7 +66,7 @@ func (d *Driver) salvageTable(ctx context.Context, table tableHeader) error {
 		peers = slices.DeleteFunc(peers, func(peer string) (hasTimedOut bool) {
 			callContext, cancel := context.WithTimeout(ctx, fetchTimeout)
 			defer cancel()
-			chunk, callErr := readTableCopy.Call(callContext, d.config.Endpoint, peer, tableCopyRequest{table, offset})
+			chunk, callErr := readTableCopy.Call(callContext, a.config.Endpoint, peer, tableCopyRequest{table, offset})
 			if err = errors.Join(err, callErr); callErr == nil && len(chunk) == salvageChunkBytes {
 				chunks = append(chunks, chunk)
 			}
@@ -78,14 +78,14 @@ func (d *Driver) salvageTable(ctx context.Context, table tableHeader) error {
 		return chunks, nil
 	})
 	if err == nil {
-		d.config.Logger.Warn("salvaged a staged table from its copies", "migration", table.Epoch, "table", table.Name)
+		a.config.Logger.Warn("salvaged a staged table from its copies", "migration", table.Epoch, "table", table.Name)
 	}
 	return err
 }
 
 // RepairStagedTables rewrites the damaged tables of a committed log entry in place. That also repairs a
 // store that was set aside, because it has ingested them as hard links.
-func (d *Driver) RepairStagedTables(ctx context.Context, logEntry []byte) error {
+func (a *Area) RepairStagedTables(ctx context.Context, logEntry []byte) error {
 	if !shard.IsOwnershipEntry(logEntry) {
 		return nil
 	}
@@ -93,24 +93,24 @@ func (d *Driver) RepairStagedTables(ctx context.Context, logEntry []byte) error 
 	if err != nil || !entry.IsStaged {
 		return err
 	}
-	part, err := decodeStagedPart(entry)
+	part, err := DecodePart(entry)
 	if err != nil {
 		return err
 	}
 	for _, table := range part.Tables {
-		err = errors.Join(err, d.repairStagedTable(ctx, d.makeCommittedHeader(part.importID, table)))
+		err = errors.Join(err, a.repairStagedTable(ctx, a.makeCommittedHeader(part.ImportID, table)))
 	}
 	return err
 }
 
 // repairStagedTable can be repeated after a crash at any point.
-func (d *Driver) repairStagedTable(ctx context.Context, table tableHeader) error {
-	path := d.getTablePath(table.importID, table.Name)
-	if d.setTableAsideIfDamaged(path, table.Committed); !d.hasDamagedCopy(table) {
+func (a *Area) repairStagedTable(ctx context.Context, table Header) error {
+	path := a.getTablePath(table.ImportID, table.Name)
+	if a.setTableAsideIfDamaged(path, table.Committed); !a.hasDamagedCopy(table) {
 		return nil
 	}
 	if verifyFileDigest(path, table.Committed) != nil {
-		if err := d.salvageTable(ctx, table); err != nil {
+		if err := a.salvageTable(ctx, table); err != nil {
 			return fmt.Errorf("salvage table %s of migration %d: %w", table.Name, table.Epoch, err)
 		}
 	}
@@ -135,7 +135,7 @@ func overwriteFile(targetPath, sourcePath string, byteCount int64) error {
 	return errors.Join(err, target.Truncate(byteCount), target.Sync(), target.Close())
 }
 
-func (d *Driver) hasDamagedCopy(table tableHeader) bool {
-	_, err := os.Stat(d.getTablePath(table.importID, table.Name) + damagedTableSuffix)
+func (a *Area) hasDamagedCopy(table Header) bool {
+	_, err := os.Stat(a.getTablePath(table.ImportID, table.Name) + damagedTableSuffix)
 	return err == nil
 }
