@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/slotkv/slotkv/internal/base/backoff"
 	"github.com/slotkv/slotkv/internal/base/clock"
 	"github.com/slotkv/slotkv/internal/base/concurrent"
 	"github.com/slotkv/slotkv/internal/base/hlc"
@@ -17,7 +18,11 @@ import (
 
 const (
 	clockProbeInterval = 30 * time.Second
-	clockProbeTimeout  = 2 * time.Second
+	stepCheckInterval  = time.Second
+	// minClockStep is the step of the wall clock that causes a probe at once.
+	minClockStep      = time.Millisecond
+	openProbeTimeout  = 100 * time.Millisecond
+	clockProbeTimeout = 2 * time.Second
 	// maxClockOffset is the offset above which a node warns.
 	maxClockOffset = 100 * time.Millisecond
 )
@@ -25,9 +30,11 @@ const (
 const readWallClock = transport.Method[api.Empty, hlc.Timestamp]("node.read_wall_clock")
 
 // clockMonitor compares the node's wall clock with those of its shard and of the next one. That links all shards at a constant cost for each node.
+// It gives the commit timestamps the time of the majority, so that one wrong clock does not reach them.
 type clockMonitor struct {
 	endpoint *transport.Endpoint
 	view     *topology.View
+	physical *hlc.PhysicalClock
 	// offsetNanos is positive if this node is ahead.
 	offsetNanos atomic.Int64
 }
@@ -36,14 +43,43 @@ func (m *clockMonitor) getOffset() time.Duration { return time.Duration(m.offset
 
 func (m *clockMonitor) measureOffsets(ctx context.Context) {
 	defer readWallClock.Handle(m.endpoint, func(context.Context, api.Empty) (hlc.Timestamp, error) { return hlc.ReadWallClock(), nil })()
-	for clock.Sleep(ctx, clockProbeInterval) == nil {
-		peers := m.listPeers()
-		var offsets []time.Duration
-		for _, offset := range concurrent.Collect(peers, len(peers)+1, func(address string) (time.Duration, error) { return m.probePeer(ctx, address) }) {
-			offsets = append(offsets, *offset)
+	var checkedOrigin hlc.Timestamp
+	var probeDueAt time.Time
+	delays := backoff.Exponential{Min: stepCheckInterval / 2, Max: clockProbeInterval}
+	for clock.Sleep(ctx, clock.AlignPeriod(stepCheckInterval)) == nil {
+		origin := m.physical.ReadWallOrigin()
+		if origin.GetDurationSince(checkedOrigin).Abs() < minClockStep && time.Now().Before(probeDueAt) {
+			continue
 		}
-		m.offsetNanos.Store(int64(findMedianOffset(offsets)))
+		checkedOrigin, probeDueAt = origin, time.Now().Add(delays.DrawDelay())
+		if m.synchronizeWithPeers(ctx, m.listPeers()) {
+			probeDueAt = time.Now().Add(clockProbeInterval)
+			delays.Reset()
+		}
 	}
+}
+
+// synchronizeWithPeers leaves the physical clock unchanged unless the answers show which time is right.
+func (m *clockMonitor) synchronizeWithPeers(ctx context.Context, peers []string) (isSynchronized bool) {
+	origin := m.physical.ReadWallOrigin()
+	var offsets []time.Duration
+	for _, offset := range concurrent.Collect(peers, len(peers)+1, func(address string) (time.Duration, error) { return m.probePeer(ctx, address) }) {
+		offsets = append(offsets, *offset)
+	}
+	m.offsetNanos.Store(int64(findMedianOffset(offsets)))
+	isTie := len(offsets) == 1 && offsets[0].Abs() > maxClockOffset
+	if len(offsets) == 0 || isTie || m.physical.ReadWallOrigin().GetDurationSince(origin).Abs() >= minClockStep {
+		return false
+	}
+	m.physical.Synchronize(origin.AddDuration(-findMedianOffset(append(offsets, 0))))
+	return true
+}
+
+// synchronizeBeforeOpen keeps a replica that starts with a wrong clock from leading with it. A silent peer delays it only briefly.
+func (m *clockMonitor) synchronizeBeforeOpen(members []string) {
+	ctx, cancel := context.WithTimeout(context.Background(), openProbeTimeout)
+	defer cancel()
+	m.synchronizeWithPeers(ctx, slices.DeleteFunc(slices.Clone(members), func(address string) bool { return address == m.endpoint.GetAddress() }))
 }
 
 func (m *clockMonitor) listPeers() (addresses []string) {

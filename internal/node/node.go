@@ -12,6 +12,7 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/descriptors"
 	"github.com/slotkv/slotkv/internal/base/fsutil"
+	"github.com/slotkv/slotkv/internal/base/hlc"
 	"github.com/slotkv/slotkv/internal/controller"
 	"github.com/slotkv/slotkv/internal/node/controllerclient"
 	"github.com/slotkv/slotkv/internal/redis/topology"
@@ -106,7 +107,7 @@ func Run(ctx context.Context, config Config) error {
 			PeerAddress: p.endpoint.GetAddress(), ClientAddress: config.Advertise, Machine: config.Machine, Zone: config.Zone,
 		}),
 	}
-	host.clocks.endpoint, host.clocks.view = p.endpoint, host.view
+	host.clocks.endpoint, host.clocks.view, host.clocks.physical = p.endpoint, host.view, hlc.NewPhysicalClock()
 	api.ForceRecovery.Handle(p.endpoint, host.forceRecovery)
 	actions := newActionLog(config.Advertise, host.controllers, config.Logger)
 	latencyMeter := &pacing.Meter{Objective: cmp.Or(config.LatencyObjective, pacing.DefaultObjective)}

@@ -65,6 +65,7 @@ func (h *shardHost) OpenShard(group string, assignment api.Assignment) (controll
 	if err != nil {
 		return nil, nil, err
 	}
+	h.clocks.synchronizeBeforeOpen(assignment.Peers)
 	hosted.Shard = shard.New(shard.Config{
 		ID:             assignment.Shard,
 		Store:          store,
@@ -77,6 +78,7 @@ func (h *shardHost) OpenShard(group string, assignment api.Assignment) (controll
 		ClientMemory:   h.clientMemory,
 
 		ScriptTimeLimit: h.scriptTimeLimit,
+		PhysicalClock:   h.clocks.physical,
 
 		LocateOwner:      h.view.LocatePeer,
 		OnIsolation:      h.view.ObserveIsolation,

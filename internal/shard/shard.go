@@ -54,6 +54,8 @@ type Config struct {
 	ClientMemory *membudget.Budget
 	// ScriptTimeLimit replaces the default unless it is 0.
 	ScriptTimeLimit time.Duration
+	// PhysicalClock, if set, replaces the wall clock in the commit timestamps.
+	PhysicalClock *hlc.PhysicalClock
 	// NewRateSource, if set, paces the rebuild of another replica.
 	NewRateSource func(recipients ...string) transfer.RateSource
 }
@@ -107,6 +109,7 @@ func New(config Config) *Shard {
 	s := &Shard{config: config, store: config.Store, isOpen: make(chan struct{})}
 	s.slots.Store(&slotRoles{})
 	s.SetCatalog(nil)
+	s.clock.Source = config.PhysicalClock
 	s.history.lostAt = map[slot.ID]time.Time{}
 	s.load.keyCounts = map[string]uint64{}
 	s.election.Store(&election{since: time.Now()})

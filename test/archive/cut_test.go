@@ -2,7 +2,6 @@ package archive
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -41,12 +40,12 @@ func startSkewedCluster(t *testing.T) *archivedCluster {
 	for _, node := range c.ListShardNodes(0) {
 		shiftClock(node, clockOffset)
 	}
-	time.Sleep(200 * time.Millisecond)
+	time.Sleep(3 * time.Second) // Half of the nodes have each time, so they all adopt their own.
 	return c
 }
 
 func (c *archivedCluster) restoreBackup(options backup.Options) {
-	options.ReplacesKeys, options.OnProgress = true, nil
+	options.ReplacesKeys, options.Slots = true, valueSlots
 	_, err := backup.Restore(c.t.Context(), c.Admin, options)
 	require.NoError(c.t, err)
 }
@@ -117,7 +116,7 @@ func TestRestoredTimeHoldsAPrefixOfARoutersWrites(t *testing.T) {
 	toTime := markTime()
 	time.Sleep(200 * time.Millisecond)
 	stop()
-	c.restoreTime(toTime)
+	c.restoreTime(toTime, "--slots", valueSlots.String())
 	c.requireSequencePrefix()
 }
 
@@ -132,23 +131,44 @@ func TestSlotKeepsItsOrderOnAShardWithASlowerClock(t *testing.T) {
 	between := markTime()
 	time.Sleep(2 * clockOffset)
 	for toTime, expectedCount := range map[string]int64{before: 0, between: 0, markTime(): 2} {
-		require.Equal(t, expectedCount, c.restoreTime(toTime, "--dry-run").KeyCount)
+		require.Equal(t, expectedCount, c.restoreTime(toTime, "--dry-run", "--slots", valueSlots.String()).KeyCount)
 	}
 }
 
-func TestStatusNamesTheNodeWithAWrongClock(t *testing.T) {
+func TestOneWrongClockIsReportedAndReachesNoTimestamp(t *testing.T) {
 	c, shiftClock := startClusterWithClocks(t)
-	node := c.FindFollowers(1)[0]
-	for offset, expectedCount := range map[time.Duration]int{-time.Second: 1, 20 * time.Millisecond: 0} {
+	c.startArchive()
+	node := c.FindLeader(1)
+	for _, offset := range []time.Duration{time.Hour, -time.Hour, 20 * time.Millisecond} {
 		shiftClock(node, offset)
-		time.Sleep(35 * time.Second)
-		clustertest.WaitUntil(t, "the warnings are right", func() error {
-			status, err := c.Admin.GetStatus(t.Context())
-			warnings := strings.Join(status.Warnings, "\n")
-			if strings.Count(warnings, "the clock differs") != expectedCount || strings.Count(warnings, node.ClientAddress+", the clock differs") != expectedCount {
-				return errors.Join(err, errors.New(warnings))
-			}
-			return err
-		})
+		var times []string
+		for _, delay := range []time.Duration{100 * time.Millisecond, 5 * time.Second} {
+			time.Sleep(delay)
+			times = append(times, c.writeValues(fmt.Sprint(offset, len(times))))
+		}
+		status, err := c.Admin.GetStatus(t.Context())
+		require.NoError(t, err)
+		if warnings := strings.Join(status.Warnings, "\n"); offset.Abs() == time.Hour {
+			require.Contains(t, warnings, "on "+node.ClientAddress+", the clock differs")
+		} else {
+			require.Empty(t, warnings)
+		}
+		for index, toTime := range times {
+			c.restoreTime(toTime, "--tag", highKey)
+			require.Equal(t, fmt.Sprint(offset, index), c.client.Get(t.Context(), highKey).Val())
+		}
 	}
+}
+
+func TestNodeThatStartsWithAWrongClockAdoptsThatOfItsPeers(t *testing.T) {
+	c, shiftClock := startClusterWithClocks(t)
+	c.startArchive()
+	node := c.FindFollowers(1)[0]
+	shiftClock(node, time.Hour)
+	c.Restart(node)
+	time.Sleep(3 * time.Second)
+	c.RunCLI("shard", "transfer-leadership", "1", "--to", node.ClientAddress)
+	toTime := c.writeValues("expected")
+	c.writeValues("later")
+	c.requireRestoredValues(toTime, "expected")
 }

@@ -23,6 +23,9 @@ func TestMain(m *testing.M) { clustertest.SimulateTests(m) }
 // lowKey starts on the first shard, and highKey on the last.
 var lowKey, highKey = slot.MakeKey(5, "value"), slot.MakeKey(slot.Count-5, "value")
 
+// valueSlots are those of lowKey and highKey. A restore of all slots costs seconds in the simulator.
+var valueSlots = slot.NewSet(5, slot.Count-5)
+
 type archivedCluster struct {
 	*clustertest.Cluster
 	t         *testing.T
@@ -85,7 +88,7 @@ func (c *archivedCluster) restoreTime(toTime string, args ...string) (summary ba
 
 func (c *archivedCluster) requireRestoredValues(toTime, expected string) {
 	c.t.Helper()
-	c.restoreTime(toTime)
+	c.restoreTime(toTime, "--slots", valueSlots.String())
 	c.requireValues(expected, expected)
 }
 

@@ -46,11 +46,13 @@ func TestTimeInsideAnotherRestoreIsRefused(t *testing.T) {
 	toTime, err := time.Parse(time.RFC3339, c.writeValues("value"))
 	require.NoError(t, err)
 	var clearedAt string
-	_, err = backup.Restore(t.Context(), c.Admin, backup.Options{Directory: c.directory, ToTime: &toTime, ReplacesKeys: true, OnProgress: func(p backup.Progress) {
+	options := backup.Options{Directory: c.directory, ToTime: &toTime, Slots: valueSlots, ReplacesKeys: true}
+	options.OnProgress = func(p backup.Progress) {
 		if p.Phase == "clear" && p.Fraction == 1 {
 			clearedAt = markTime()
 		}
-	}})
+	}
+	_, err = backup.Restore(t.Context(), c.Admin, options)
 	require.NoError(t, err)
 	c.requireRefusal("was being loaded by a restore", clearedAt)
 	c.requireRefusal("was being loaded by a restore", clearedAt, "--tag", lowKey)
@@ -62,11 +64,13 @@ func TestRunningRestoreKeepsItsTimeFromBeingPruned(t *testing.T) {
 	toTime, err := time.Parse(time.RFC3339, c.writeValues("old"))
 	require.NoError(t, err)
 	c.writeValues("new")
-	_, err = backup.Restore(t.Context(), c.Admin, backup.Options{Directory: c.directory, ToTime: &toTime, ReplacesKeys: true, OnProgress: func(p backup.Progress) {
+	options := backup.Options{Directory: c.directory, ToTime: &toTime, Slots: valueSlots, ReplacesKeys: true}
+	options.OnProgress = func(p backup.Progress) {
 		if p.Phase == "checking" && p.Fraction == 1 {
 			time.Sleep(time.Minute)
 		}
-	}})
+	}
+	_, err = backup.Restore(t.Context(), c.Admin, options)
 	require.NoError(t, err)
 	c.requireValues("old", "old")
 }
@@ -102,7 +106,7 @@ func TestTagsFileRestoresOnlyItsPlayersAndCanBeUndone(t *testing.T) {
 func runTagsScenario(c *archivedCluster) {
 	t, ctx := c.t, c.t.Context()
 	c.loadPlayers(5)
-	c.Migrate("0-4000", 1)
+	c.Migrate("100-4000", 1)
 	toTime := markTime()
 	for _, player := range []int{0, 4, 9} {
 		require.NoError(t, c.client.Set(ctx, formatPlayerKey(player, "wallet"), 7, 0).Err())

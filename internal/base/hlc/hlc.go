@@ -9,7 +9,7 @@ import (
 	"github.com/slotkv/slotkv/internal/base/clock"
 )
 
-// MaxOffset is how far ahead of the wall clock ObserveRemote follows another process.
+// MaxOffset is how far ahead of the physical time ObserveRemote follows another process.
 const MaxOffset = 5 * time.Second
 
 // Timestamp counts microseconds since the Unix epoch. A logical step is one microsecond. The zero value is no timestamp.
@@ -18,7 +18,7 @@ type Timestamp uint64
 // ConvertTime returns the timestamp of t, or 0 for a time before the epoch.
 func ConvertTime(t time.Time) Timestamp { return Timestamp(max(t.UnixMicro(), 0)) }
 
-// ReadWallClock returns the physical time of this process.
+// ReadWallClock returns the time of this process's wall clock.
 func ReadWallClock() Timestamp { return ConvertTime(clock.ToWallTime(time.Now())) }
 
 // ToTime returns t in UTC.
@@ -38,17 +38,29 @@ func (t Timestamp) GetDurationSince(other Timestamp) time.Duration {
 func (t Timestamp) String() string { return t.ToTime().Format("2006-01-02T15:04:05.000Z") }
 
 // Clock never goes back. Its zero value is ready, and it is safe for concurrent use.
-type Clock struct{ latest atomic.Uint64 }
+type Clock struct {
+	// Source, unless nil, replaces the wall clock.
+	Source *PhysicalClock
+	latest atomic.Uint64
+}
+
+// ReadPhysicalTime returns the time of Source, or of the wall clock.
+func (c *Clock) ReadPhysicalTime() Timestamp {
+	if c.Source == nil {
+		return ReadWallClock()
+	}
+	return c.Source.ReadTime()
+}
 
 // GetLatest returns the highest timestamp that the clock has allocated or observed.
 func (c *Clock) GetLatest() Timestamp { return Timestamp(c.latest.Load()) }
 
-// AllocateTimestamp returns a timestamp above GetLatest, and not below the wall clock.
+// AllocateTimestamp returns a timestamp above GetLatest, and not below the physical time.
 func (c *Clock) AllocateTimestamp() Timestamp {
-	wall := uint64(ReadWallClock())
+	physical := uint64(c.ReadPhysicalTime())
 	for {
 		latest := c.latest.Load()
-		next := max(latest+1, wall)
+		next := max(latest+1, physical)
 		if c.latest.CompareAndSwap(latest, next) {
 			return Timestamp(next)
 		}
@@ -67,7 +79,7 @@ func (c *Clock) ObserveTimestamp(t Timestamp) {
 
 // ObserveRemote is ObserveTimestamp, unless t is over MaxOffset ahead. One wrong clock would otherwise move all others.
 func (c *Clock) ObserveRemote(t Timestamp) {
-	if t > c.GetLatest() && t <= ReadWallClock().AddDuration(MaxOffset) {
+	if t > c.GetLatest() && t <= c.ReadPhysicalTime().AddDuration(MaxOffset) {
 		c.ObserveTimestamp(t)
 	}
 }

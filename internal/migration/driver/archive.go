@@ -4,7 +4,6 @@ import (
 	"errors"
 	"time"
 
-	"github.com/slotkv/slotkv/internal/base/hlc"
 	"github.com/slotkv/slotkv/internal/migration/protocol"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
@@ -32,7 +31,7 @@ func (d *Driver) SetArchiveRetention(isEnabled bool) { d.isArchiveLogReleased.St
 // checkArchived keeps the replicas of a removed shard until the archive has the last changes of its former slots.
 func (d *Driver) checkArchived() error {
 	changes := d.GetArchiveState().Changes
-	if len(changes) > 0 && hlc.ReadWallClock().GetDurationSince(changes[len(changes)-1].Timestamp) < maxRetirementDelay {
+	if len(changes) > 0 && d.shard.GetClock().ReadPhysicalTime().GetDurationSince(changes[len(changes)-1].Timestamp) < maxRetirementDelay {
 		return transport.Errorf(transport.CodeUnavailable, "shard %d is still archiving its last changes", d.shard.ID())
 	}
 	return nil

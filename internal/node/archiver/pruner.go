@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/clock"
-	"github.com/slotkv/slotkv/internal/base/hlc"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/node/changelog"
 	"github.com/slotkv/slotkv/internal/rpc/api"
@@ -51,7 +50,7 @@ func (c *coordinator) pruneArchive(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return reader.Prune(ctx, hlc.ReadWallClock(), c.target.Retention)
+	return reader.Prune(ctx, c.Shard.GetClock().ReadPhysicalTime(), c.target.Retention)
 }
 
 func (a *Archiver) serveRestorableTimes(ctx context.Context, id api.ShardID) ([]api.TimeRange, error) {

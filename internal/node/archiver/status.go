@@ -73,7 +73,7 @@ func (c *coordinator) buildStatus() api.ArchiveStatus {
 	status := api.ArchiveStatus{Shard: c.Shard.ID(), BaseBytes: r.baseBytes.Load(), LagSeconds: time.Since(r.startedAt).Seconds()}
 	if p := c.Driver.GetArchiveState().Progress; p.RunID == c.target.RunID {
 		status.RunID, status.ArchivedThrough = p.RunID, p.Timestamp.ToTime()
-		status.LagSeconds = max(hlc.ReadWallClock().GetDurationSince(p.Timestamp), 0).Seconds()
+		status.LagSeconds = max(c.Shard.GetClock().ReadPhysicalTime().GetDurationSince(p.Timestamp), 0).Seconds()
 		status.BacklogBytes = c.Shard.GetReplica().CountLogBytesAfter(p.Index)
 		status.PendingSlotCount, status.UnprotectedSlotCount = p.PendingSlots.Len(), p.UnprotectedSlots.Len()
 		status.GapCount, status.GapCause = p.GapCount, p.GapCause
@@ -109,7 +109,7 @@ func (a *Archiver) ListWarnings() (warnings []string) {
 	if status.HasOpenGap() {
 		warnings = append(warnings, "the archive has a gap, and the new base is incomplete"+advice)
 	}
-	if c.Shard.GetClock().GetLatest().GetDurationSince(hlc.ReadWallClock()) > hlc.MaxOffset {
+	if c.Shard.GetClock().GetLatest().GetDurationSince(c.Shard.GetClock().ReadPhysicalTime()) > hlc.MaxOffset {
 		warnings = append(warnings, "a wrong clock has moved the shard's commit timestamps into the future, so a restore to the present would omit its recent writes")
 	}
 	c.report.mutex.Lock()

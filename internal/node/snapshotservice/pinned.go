@@ -135,7 +135,7 @@ func (s *Service) findPinned(index uint64) (p *pinnedSnapshot, isAhead bool) {
 			return p, false
 		}
 	}
-	return nil, appliedIndex <= index && s.markerIndex < index
+	return nil, index < unmarkedIndexFlag && appliedIndex <= index && s.markerIndex < index
 }
 
 // waitForMarker returns the snapshot of id, or nil, once the replica has applied its marker.
