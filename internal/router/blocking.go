@@ -3,6 +3,8 @@ package router
 import (
 	"context"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/membudget"
@@ -100,56 +102,82 @@ func (c *connection) finishBlockingCommand(attempts []shardclient.Request, resul
 	return result.Err
 }
 
-// executeBlocking alternates between the attempts and a wait that has no effect, so that no element is popped for a client
-// that has left. A timeout of 0 means no limit.
+// executeBlocking runs the attempts in order, and waits if all would block. A timeout of 0 means no limit.
 func (c *connection) executeBlocking(ctx context.Context, watches *watchSet, attempts []shardclient.Request, timeout time.Duration) shardclient.Result {
-	r, start, deadline := c.router, time.Now(), time.Time{}
+	r, wait := c.router, shardclient.Wait{Start: time.Now()}
 	if timeout > 0 {
-		deadline = start.Add(timeout)
+		wait.End = wait.Start.Add(timeout)
 	}
 	for {
-		for index, attempt := range attempts {
-			attempt.Deadline = c.computeTaskDeadline()
-			attempt.Watches = watches.listRenewableWatches(attempt.Slot)
-			result, err := r.shards.Execute(ctx, attempt)
+		var result shardclient.Result
+		for _, attempt := range attempts {
+			attempt.Deadline, attempt.Watches = c.computeTaskDeadline(), watches.listRenewableWatches(attempt.Slot)
+			result, _ = r.shards.Execute(ctx, attempt) // The result holds the error too.
 			watches.renewTokens(attempt.Watches, result.WatchToken)
-			if err != nil || !result.IsBlocked {
+			if !result.IsBlocked {
 				return result
 			}
-			if len(result.Detail) > 0 {
-				attempts[index].Payload = result.Detail
-			}
 		}
-		if timeout > 0 && !time.Now().Before(deadline) {
-			return shardclient.Result{IsBlocked: true}
+		if hasEnded(wait) {
+			return result
 		}
-		result := r.waitForAny(ctx, attempts, start, deadline)
+		if len(attempts) == 1 {
+			attempts[0].Payload = append(attempts[0].Payload, result.Detail...)
+			return r.waitOnNodes(ctx, attempts, wait)
+		}
+		result = r.waitOnNodes(ctx, attempts, wait)
 		// After a pause of the process, the end of the wait can precede the poller's event.
 		if ctx.Err() != nil || clientconn.HasPeerClosed(c.socket.Descriptor) {
 			return shardclient.Result{IsBlocked: true}
 		}
-		if result.Err.Kind != 0 || result.IsBlocked {
+		if result.Err.Kind != 0 {
 			return result
 		}
 	}
 }
 
-// waitForAny waits for all attempts at once, and returns the result of the wait that ends first.
-func (r *Router) waitForAny(ctx context.Context, attempts []shardclient.Request, start, deadline time.Time) shardclient.Result {
-	r.counters.blockedClients.Add(1)
-	defer r.counters.blockedClients.Add(-1)
+func hasEnded(wait shardclient.Wait) bool { return !wait.End.IsZero() && !time.Now().Before(wait.End) }
+
+// waitOnNodes returns the result of the wait that ends first. The node runs a single attempt at the push. Several are only probes,
+// because two nodes could otherwise both pop.
+func (r *Router) waitOnNodes(ctx context.Context, attempts []shardclient.Request, wait shardclient.Wait) shardclient.Result {
+	var queuedCount atomic.Int64
+	wait.OnQueued = func() {
+		if queuedCount.Add(1) == int64(len(attempts)) {
+			r.counters.blockedClients.Add(1)
+		}
+	}
 	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
 	results := make(chan shardclient.Result, len(attempts))
-	waitForKeys := func(wait shardclient.Request) {
-		wait.Mode, wait.WaitRank, wait.Deadline = wire.ModeWait, uint64(start.UnixMicro()), deadline
-		result, _ := r.shards.Execute(ctx, wait) // The result holds the error too.
-		results <- result
+	waitForKeys := func(request shardclient.Request) {
+		request.Mode, request.Wait, request.IsWrite = wire.ModeWait, &wait, request.IsWrite && len(attempts) == 1
+		results <- r.executeWait(ctx, request)
 		cancel()
 	}
+	var others sync.WaitGroup
 	for _, attempt := range attempts[1:] {
-		go waitForKeys(attempt)
+		others.Go(func() { waitForKeys(attempt) })
 	}
 	waitForKeys(attempts[0])
+	others.Wait()
+	if queuedCount.Load() >= int64(len(attempts)) {
+		r.counters.blockedClients.Add(-1)
+	}
 	return <-results
+}
+
+// executeWait repeats a wait that is longer than wire.MaxTimeout.
+func (r *Router) executeWait(ctx context.Context, request shardclient.Request) shardclient.Result {
+	if end := request.Wait.End; !end.IsZero() {
+		request.Deadline = end.Add(r.config.RequestTimeout)
+	}
+	for {
+		result, _ := r.shards.Execute(ctx, request) // The result holds the error too.
+		if ctx.Err() != nil && result.Err.Kind == outcome.NotExecuted {
+			return shardclient.Result{IsBlocked: true}
+		}
+		if !result.IsBlocked || hasEnded(*request.Wait) {
+			return result
+		}
+	}
 }

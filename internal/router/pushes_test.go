@@ -90,11 +90,13 @@ func TestNodeReportsTheKeysThatNestedCommandsRead(t *testing.T) {
 func TestBlockedPopWithoutAReachableShardGetsAnErrorInsteadOfNull(t *testing.T) {
 	t.Parallel()
 	r := startTwoShards(t, router.Config{})
-	client := r.connectClient()
-	client.sendCommands("BLPOP {b}k 10")
-	r.waitUntil("the client is blocked", func() bool { return r.GetMetric("blocked_clients") == 1 })
+	popping, reading := r.connectClient(), r.connectClient()
+	popping.sendCommands("BLPOP {b}k 10")
+	reading.sendCommands("XREAD BLOCK 10000 STREAMS {b}s $")
+	r.waitUntilBlocked(2)
 	r.cluster.Kill(r.cluster.ListShardNodes(0)...)
-	require.Contains(t, client.receiveReply(), "UNAVAILABLE")
+	require.Contains(t, popping.receiveReply(), "UNKNOWNOUTCOME")
+	require.Contains(t, reading.receiveReply(), "UNAVAILABLE")
 }
 
 func TestSubscriptionsFollowTheirSlot(t *testing.T) {

@@ -45,12 +45,23 @@ func (c *client) unblock() {
 	c.server.counters.BlockedClientCount.Add(-1)
 }
 
-// getWaiter returns nil unless the connection's command waits for keys. It accepts the nil client of a routed batch.
+// getWaiter returns nil unless the connection's command waits for keys.
 func (c *client) getWaiter() *blocking.Waiter {
 	if c == nil || c.blocked == nil || c.blocked.waiter == nil {
 		return nil
 	}
 	return c.blocked.waiter.Waiter
+}
+
+// getWaiter returns nil unless the current operation is that of a queued waiter.
+func (b *batch) getWaiter() *blocking.Waiter {
+	if b.routed == nil {
+		return b.client.getWaiter()
+	}
+	if w, isWaiter := b.routed.current.Waiter.(*queuedWaiter); isWaiter {
+		return w.Waiter
+	}
+	return nil
 }
 
 // isWaiterReady reports whether other commands yield to the connection's blocked command.
@@ -80,19 +91,18 @@ var (
 
 // keyWaiter runs the command of a blocking.Waiter on its connection.
 type keyWaiter struct {
-	*blocking.Waiter
+	*queuedWaiter
 	client        *client
 	operation     operation
 	copiedCommand *commandqueue.Queue
 	memory        membudget.Reservation
-	registrations keyRegistrations
 	isRefused     bool
 }
 
 // describeRequest requires an operation with a slot.
 func (b *batch) describeRequest(op *operation) blocking.Request {
 	return blocking.Request{
-		Slot: op.route.slot, Key: op.key, Command: op.command, Shard: op.shard, Waiter: b.client.getWaiter(), Yield: op.yield,
+		Slot: op.route.slot, Key: op.key, Command: op.command, Shard: op.shard, Waiter: b.getWaiter(), Yield: op.yield,
 	}
 }
 
@@ -110,7 +120,7 @@ func (b *batch) yieldToWaiters(op *operation) {
 	if !op.route.hasSlot || !b.server.waiters.HasReadyWaiter(op.route.slot) {
 		return
 	}
-	request, isWaiter := b.describeRequest(op), b.client.getWaiter() != nil || b.request.IsDryRun
+	request, isWaiter := b.describeRequest(op), b.getWaiter() != nil
 	b.server.waiters.Yield(&request, func() {
 		b.turn.Suspend()
 		if isWaiter {
@@ -127,12 +137,11 @@ func (c *client) blockOnKeys(op *operation, blockedError *command.BlockedError) 
 		c.replies.writeError(&c.batch.output, op.route, errWatchMemory)
 		return
 	}
-	w.copiedCommand, w.registrations = commandqueue.Acquire(), c.server.newKeyRegistrations(shard.WatchReadiness)
+	w.copiedCommand = commandqueue.Acquire()
 	w.copiedCommand.Push(op.command, op.args)
-	w.operation.args, w.operation.run = w.copiedCommand.Args, w.runCommand
+	w.operation.args, w.operation.run = w.copiedCommand.Args, func(c *client) error { return w.runCommand(c.batch, c.runCommand) }
 	w.operation.key = c.batch.findFirstKey(op.command, w.operation.args)
-	w.Waiter = c.server.waiters.NewWaiter(op.route.slot, blockedError, c.socket.Wake)
-	w.DeclareKeys(op.command.AppendKeys(nil, op.args))
+	w.queuedWaiter = c.server.newQueuedWaiter(op.route.slot, blockedError, op.command.AppendKeys(nil, op.args), c.socket.Wake)
 	if prepare := blockedError.Prepare; prepare != nil {
 		op.run = func(c *client) error { return prepare(&c.batch.context) }
 		// The command's next run meets the same refusal and reports it.
@@ -141,7 +150,7 @@ func (c *client) blockOnKeys(op *operation, blockedError *command.BlockedError) 
 	// A client that is slow to read its earlier replies must not head a queue meanwhile.
 	c.markClaimIdle()
 	c.replies.flush()
-	c.server.waiters.Join(w.Waiter)
+	w.Join(0)
 	c.block(blockedError.Timeout, &blockedCommand{retry: w.retry, release: w.release, waiter: w})
 	c.socket.Wake()
 }
@@ -153,20 +162,15 @@ func findBlockedError(err error) *command.BlockedError {
 
 func (w *keyWaiter) retry(hasTimedOut bool) (isDone bool) {
 	c := w.client
-	// A waiter behind others is woken when it reaches the head of a queue.
-	if !hasTimedOut && !c.server.waiters.MayRetry(w.Waiter) {
-		return false
-	}
-	w.SkipsYield = hasTimedOut
-	reply, result := c.submit(&w.operation)
-	w.ClearStall()
-	if errors.Is(result.Err, errTimeoutDeferred) {
+	var reply pendingReply
+	result, isDone := w.Retry(hasTimedOut, func() (result shard.Result) {
+		reply, result = c.submit(&w.operation)
+		return result
+	})
+	if !isDone {
 		return false
 	}
 	if findBlockedError(result.Err) != nil {
-		if !hasTimedOut {
-			return false
-		}
 		// The null reply says that the keys are empty, so it needs the commit future too.
 		c.batch.output.WriteNullArray()
 		result.Err = nil
@@ -176,60 +180,8 @@ func (w *keyWaiter) retry(hasTimedOut bool) (isDone bool) {
 	return true
 }
 
-// runCommand registers under the lock that found the keys empty, so no push is missed.
-func (w *keyWaiter) runCommand(c *client) error {
-	context := &c.batch.context
-	if c.server.waiters.DropStaleWakeup(w.Waiter, &context.Transaction) {
-		return errWaiterReady
-	}
-	// A discarded run can be long, so only the first waiter that times out behind a ready head makes one.
-	if w.SkipsYield && c.server.waiters.HasDeferredTimeout(w.Waiter) && c.server.waiters.DeferTimeout(w.Waiter) {
-		return errTimeoutDeferred
-	}
-	context.Resumed = &w.Condition
-	defer func() { context.Resumed = nil }()
-	isServable := w.Condition.IsServable(context)
-	replyStart := c.batch.output.GetMark()
-	err := c.runCommand()
-	if !isServable && errors.Is(err, command.ErrWrongType) {
-		// A value of another type does not end the wait.
-		err = &w.Condition
-	}
-	if w.SkipsYield && findBlockedError(err) == nil {
-		// The error discards the effects, and the next run follows the earlier waiters.
-		w.SkipsYield = false
-		c.batch.output.Truncate(replyStart)
-		if c.server.waiters.DeferTimeout(w.Waiter) {
-			c.batch.meter.Release() // A refusal of memory must not start a wait for the lease.
-			return errTimeoutDeferred
-		}
-		return errWaiterReady
-	}
-	if err == nil {
-		// The head of the queue of a BLMOVE's destination may not have registered yet.
-		for _, key := range context.ReadyKeys {
-			c.server.waiters.RecordWakeup(key, w.Condition.Type)
-		}
-	}
-	if findBlockedError(err) == nil {
-		return err
-	}
-	w.registrations.removeAll()
-	for _, key := range c.server.waiters.FinishRun(w.Waiter) {
-		if err := w.registrations.add(c.batch, key, w.Waiter); err != nil {
-			return err
-		}
-	}
-	return err
-}
-
 func (w *keyWaiter) release() {
-	if len(w.registrations.byKey) > 0 {
-		// A head must be registered or ready, or the command after a push would overtake its successor.
-		w.client.server.waiters.MarkReady(w.Waiter)
-	}
-	w.registrations.removeAll()
-	w.client.server.waiters.Leave(w.Waiter, w.isRefused)
+	w.Leave(w.isRefused)
 	w.copiedCommand.Release()
 	w.memory.Release()
 }

@@ -158,7 +158,7 @@ func TestStalledWaiterDelaysItsSlotOnlyOnce(t *testing.T) {
 	// No connection runs this waiter.
 	stalled := waiters.NewWaiter(slotOfB, newListCondition("{b}list"), func() {})
 	stalled.DeclareKeys(stalled.Condition.Keys)
-	waiters.Join(stalled)
+	waiters.Join(stalled, 0)
 	otherKey := findOtherTag(slotOfB, "b")
 	s.connect().requireExchange("SET "+otherKey+" 1", "+OK")
 	predecessor, _ := waiters.FindPredecessor(&blocking.Request{Slot: slotOfB, Key: []byte(otherKey)})

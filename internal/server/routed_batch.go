@@ -112,7 +112,11 @@ func (r *routedBatch) runOperation(context *command.Context) (err error) {
 	if op.ReadKeys != nil {
 		*op.ReadKeys = shardservice.KeySet{}
 	}
-	err = op.RunCommand(context)
+	if w, isWaiter := op.Waiter.(*queuedWaiter); isWaiter {
+		err = w.runCommand(r.batch, func() error { return op.RunCommand(context) })
+	} else {
+		err = op.RunCommand(context)
+	}
 	if op.Attempt != nil {
 		op.Attempt.HasSideEffects = len(r.batch.publications) > 0
 	}
@@ -181,6 +185,7 @@ func (r *routedBatch) Resolve() {
 
 func (r *routedBatch) Release() {
 	b := r.batch
+	b.finishPendingReplies() // A run that leaves a waiter blocked is never resolved.
 	b.output.Reset()
 	if r.isStreaming {
 		b.server.streams.remove(r.origin)

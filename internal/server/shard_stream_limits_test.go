@@ -91,10 +91,11 @@ func TestWaitersThatNeverPopDelayTheirSuccessorOnlyBriefly(t *testing.T) {
 		stream.sendRequest(wire.Request{Mode: wire.ModeWait}, "BLPOP {b}k 0")
 	}
 	waitUntil(t, "all commands wait", func() bool { return node.server.GetStats().Routed.Waits == silentCount })
-	last := stream.startWait(node, 1, "BLPOP {b}k 0")
+	last := stream.startWait(node, wire.Request{}, "BLPOP {b}k 0")
 	s.connect().call("RPUSH {b}k v")
-	// A timeout of 50 ms for each waiter would exceed that of the test.
+	start := time.Now()
 	stream.requireReply(last, wire.StatusOK, "")
+	require.Less(t, time.Since(start), 10*time.Second, "a timeout of 50 ms for each waiter would take 100 s")
 }
 
 func TestStreamThatIsBehindEndsOnlyTheSubscriptionsOfItsBusyChannel(t *testing.T) {

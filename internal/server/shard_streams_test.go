@@ -206,26 +206,35 @@ func TestPushWakesTheRoutedWaitersInTheOrderOfTheirRanks(t *testing.T) {
 	leader := s.findLeader()
 	direct, stream := s.connect(), openTestStream(t, leader)
 	stream.requireReply(stream.sendRequest(newWrite(1), "INCR {b}n", "BLPOP {b}k 0", "INCR {b}n"), wire.StatusBlocked, ":1")
-	third, first := stream.startWait(leader, 3, "BLPOP {b}k 0"), stream.startWait(leader, 1, "BLPOP {b}k {b}k 0")
-	cancelled := stream.startWait(leader, 2, "BLPOP {b}k 0")
+	startPop := func(rank uint64, command string) uint64 {
+		return stream.startWait(leader, wire.Request{WaitRank: rank, ID: wire.RequestID{Lane: uint32(rank), Sequence: 1}}, command)
+	}
+	fourth, fenced, first := startPop(4, "BLPOP {b}k 0"), startPop(3, "BLPOP {b}k 0"), startPop(1, "BLPOP {b}k {b}k 0")
+	cancelled, directWaiter := startPop(2, "BLPOP {b}k 0"), s.connect()
+	directWaiter.send("BLPOP {b}k 0")
+	waitUntil(t, "the direct client is blocked", func() bool { return leader.server.GetStats().BlockedClients == 1 })
+	fenceLane := func(lane uint32) uint64 {
+		return stream.sendRequest(wire.Request{Mode: wire.ModeFence, ID: wire.RequestID{Lane: lane, Sequence: 1}})
+	}
+	stream.requireReply(fenceLane(3), wire.StatusFenced, "")
 	stream.sendFrame(&wire.Cancel{CallID: cancelled})
 	stream.requireReply(cancelled, wire.StatusBlocked, "")
 	direct.requireExchange("SET {b}k text", "+OK")
 	stream.requireReply(stream.sendRequest(newWrite(2), "DEL {b}k"), wire.StatusOK, ":1")
 	require.Nil(t, stream.replies[first])
 
-	direct.call("RPUSH {b}k v")
-	stream.requireReply(first, wire.StatusOK, "")
-	require.Nil(t, stream.replies[third])
-	// The first waiter never pops, so the next one is woken too.
-	stream.requireReply(third, wire.StatusOK, "")
-	require.Equal(t, ":1", direct.call("LLEN {b}k"))
+	direct.requireExchange("RPUSH {b}k 1 2 3 4", ":4", "LRANGE {b}k 0 -1", "*1 $1 4")
+	stream.requireReply(first, wire.StatusOK, "*2 $4 {b}k $1 1")
+	stream.requireReply(fenced, wire.StatusFenced, "")
+	stream.requireReply(fourth, wire.StatusOK, "*2 $4 {b}k $1 2")
+	directWaiter.requireReplies("*2 $4 {b}k $1 3")
+	stream.requireReply(fenceLane(4), wire.StatusFenced, "*2 $4 {b}k $1 2")
 
 	stream.requireReply(stream.sendRequest(wire.Request{Mode: wire.ModeWait, Timeout: time.Millisecond}, "BLPOP {b}e 0"), wire.StatusBlocked, "")
-	first, third = stream.startWait(leader, 1, "BLPOP {b}e 0"), stream.startWait(leader, 2, "BLPOP {b}e 0")
+	first, fourth = startPop(5, "BLPOP {b}e 0"), startPop(6, "BLPOP {b}e 0")
 	s.handOff(slotOfB)
 	stream.requireReply(first, wire.StatusMoved, "")
-	stream.requireReply(third, wire.StatusMoved, "")
+	stream.requireReply(fourth, wire.StatusMoved, "")
 }
 
 func TestRoutedStreamReadsWaitForNewEntries(t *testing.T) {
@@ -234,15 +243,15 @@ func TestRoutedStreamReadsWaitForNewEntries(t *testing.T) {
 	direct, stream := s.connect(), openTestStream(t, leader)
 	direct.requireExchange("XADD {b}s 5-1 f v", "$3 5-1", "XGROUP CREATE {b}s g $", "+OK")
 	reply := stream.requireReply(stream.sendRequest(wire.Request{}, "XREAD BLOCK 0 STREAMS {b}s $"), wire.StatusBlocked, "")
-	require.Equal(t, wire.AppendCommand(nil, "XREAD", "BLOCK", "0", "STREAMS", "{b}s", "5-1"), reply.Detail)
+	require.Equal(t, wire.AppendCommand(nil, "5-1"), reply.Detail)
 	const groupRead = "XREADGROUP GROUP g consumer BLOCK 0 STREAMS {b}s >"
 	stream.requireReply(stream.sendRequest(newWrite(1), groupRead), wire.StatusBlocked, "")
 	require.Contains(t, direct.call("XINFO CONSUMERS {b}s g"), "consumer")
 	time.Sleep(2 * time.Millisecond)
-	calls := []uint64{stream.startWait(leader, 1, "XREAD BLOCK 0 STREAMS {b}s 5-1"), stream.startWait(leader, 2, groupRead)}
-	direct.call("XADD {b}s * f v")
+	calls := []uint64{stream.startWait(leader, wire.Request{}, "XREAD BLOCK 0 STREAMS {b}s 5-1"), stream.startWait(leader, newWrite(2), groupRead)}
+	direct.call("XADD {b}s 6-1 f v")
 	for _, call := range calls {
-		stream.requireReply(call, wire.StatusOK, "")
+		stream.requireReply(call, wire.StatusOK, "*1 *2 $4 {b}s *1 *2 $3 6-1 *2 $1 f $1 v")
 	}
 }
 
@@ -265,7 +274,7 @@ func TestStoppingNodeAnswersEveryRoutedRequestThatItHasRead(t *testing.T) {
 	s := startTestShard(t, Config{})
 	leader := s.findLeader()
 	stream := openTestStream(t, leader)
-	wait := stream.startWait(leader, 1, "BLPOP {b}list 0")
+	wait := stream.startWait(leader, wire.Request{}, "BLPOP {b}list 0")
 	var writes []uint64
 	for sequence := range uint64(100) {
 		writes = append(writes, stream.sendRequest(newWrite(sequence+1), "SET {b}k v"))

@@ -20,6 +20,7 @@ type testStream struct {
 	state      wire.ShardState
 	// replies holds the final replies that have arrived.
 	replies map[uint64]*wire.Reply
+	isWait  map[uint64]bool
 }
 
 // openTestStream first sends the commands of handshake, each of which must get OK.
@@ -30,7 +31,7 @@ func openTestStream(t testing.TB, node *testNode, handshake ...string) *testStre
 
 func upgradeTestClient(c *testClient, handshake ...string) *testStream {
 	c.t.Helper()
-	s := &testStream{testClient: c, input: bufio.NewReader(c.conn), replies: map[uint64]*wire.Reply{}}
+	s := &testStream{testClient: c, input: bufio.NewReader(c.conn), replies: map[uint64]*wire.Reply{}, isWait: map[uint64]bool{}}
 	s.send(append(handshake, "SHARDSTREAM 1 "+wire.RouterID{1}.String())...)
 	for range len(handshake) + 1 {
 		line, err := s.input.ReadString('\n')
@@ -54,6 +55,7 @@ func (s *testStream) sendRequest(request wire.Request, commands ...string) (call
 	for _, text := range commands {
 		request.Payload = wire.AppendCommand(request.Payload, strings.Split(text, " ")...)
 	}
+	s.isWait[request.CallID] = request.Mode == wire.ModeWait
 	s.sendFrame(&request)
 	return request.CallID
 }
@@ -75,7 +77,7 @@ func (s *testStream) receiveFrame() wire.Frame {
 		reply := new(wire.Reply)
 		require.NoError(s.t, reply.Decode(frame.Body))
 		require.Nil(s.t, s.replies[reply.CallID], "a frame follows the final reply")
-		if reply.Status != wire.StatusRunning {
+		if reply.Status != wire.StatusRunning && (reply.Status != wire.StatusListening || !s.isWait[reply.CallID]) {
 			s.replies[reply.CallID] = reply
 		}
 	}
@@ -119,10 +121,11 @@ func (s *testStream) watchKey(key string, sequence uint64) wire.Request {
 }
 
 // startWait returns once the node has one more waiter.
-func (s *testStream) startWait(node *testNode, rank uint64, command string) (callID uint64) {
+func (s *testStream) startWait(node *testNode, request wire.Request, command string) (callID uint64) {
 	s.t.Helper()
 	previousCount := node.server.GetStats().Routed.Waits
-	callID = s.sendRequest(wire.Request{Mode: wire.ModeWait, WaitRank: rank}, command)
+	request.Mode = wire.ModeWait
+	callID = s.sendRequest(request, command)
 	waitUntil(s.t, "the command waits", func() bool { return node.server.GetStats().Routed.Waits > previousCount })
 	return callID
 }

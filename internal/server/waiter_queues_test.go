@@ -112,7 +112,7 @@ func newGroupCondition(key, group string) *command.BlockedError {
 func joinIdleWaiter(s *testShard, condition *command.BlockedError) *blocking.Waiter {
 	queues := s.findLeader().server.waiters
 	waiter := queues.NewWaiter(slotOfB, condition, func() {})
-	queues.Join(waiter)
+	queues.Join(waiter, 0)
 	return waiter
 }
 

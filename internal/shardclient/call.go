@@ -39,6 +39,8 @@ type callState struct {
 	needsLeader bool
 	// isListening is set by wire.StatusListening.
 	isListening bool
+	// waitRank is set once a wait has been sent.
+	waitRank uint64
 
 	list           *callList
 	previous, next *Call

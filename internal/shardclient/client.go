@@ -105,7 +105,7 @@ func (c *Client) Submit(call *Call) {
 	request, now := &call.Request, time.Now()
 	call.Result = Result{Lengths: call.Result.Lengths[:0]}
 	call.callState = callState{deadline: request.Deadline, needsLeader: request.needsLeader()}
-	call.retry.IsWrite = request.IsWrite && request.Mode != wire.ModeWait
+	call.retry.IsWrite = request.IsWrite
 	call.isCancelled.Store(false)
 	if call.deadline.IsZero() && request.Mode != wire.ModeWait {
 		call.deadline = now.Add(DefaultTimeout)

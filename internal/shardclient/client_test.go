@@ -447,7 +447,7 @@ func TestWaitFollowsTheLeaderUntilItIsCancelled(t *testing.T) {
 			}
 		})
 		results := make(chan Result, 1)
-		call := &Call{Request: Request{Mode: wire.ModeWait}, Handler: HandlerFunc(func(call *Call) { results <- call.Result })}
+		call := &Call{Request: Request{Mode: wire.ModeWait, Wait: &Wait{}}, Handler: HandlerFunc(func(call *Call) { results <- call.Result })}
 		f.client.Submit(call)
 		time.Sleep(time.Minute)
 		f.applyChange(func() { f.shard.electLeader(2) })
@@ -469,7 +469,7 @@ func TestNodeOfAnotherClusterGetsNoRequest(t *testing.T) {
 func TestCloseAnswersEveryCall(t *testing.T) {
 	runFixture(t, Config{Zone: "a"}, func(f *fixture) {
 		f.dropReplies(true)
-		write, read, wait := f.startRequest(newRequest("INCR a")), f.startRequest(newRequest("GET a")), f.startRequest(Request{Mode: wire.ModeWait})
+		write, read, wait := f.startRequest(newRequest("INCR a")), f.startRequest(newRequest("GET a")), f.startRequest(Request{Mode: wire.ModeWait, Wait: &Wait{}})
 		f.client.Close()
 		f.requireError(outcome.Unknown, write)
 		f.requireError(outcome.NotExecuted, read)

@@ -52,9 +52,8 @@ func (s *shardClient) setNotExecuted(call *Call) {
 	switch {
 	case s.isClosed():
 		result.Err = errClosed
-	case request.Mode == wire.ModeWait:
-		// Only the node can confirm that the command would still block, so the caller must make another attempt.
-		result.IsBlocked = call.isCancelled.Load()
+	case request.Mode == wire.ModeWait && call.isCancelled.Load():
+		result.IsBlocked = true
 	case call.isCancelled.Load():
 		result.Err = errCancelled
 	case s.client.barriers.hasBarrier(request):

@@ -16,9 +16,15 @@ type Subscriber interface {
 	HandleMessage(payload []byte, receiverCount int)
 }
 
-// startListening follows wire.StatusListening. The call then has no deadline, and is never sent again: its caller must learn of a gap.
+// startListening follows wire.StatusListening. A listener then has no deadline, and is never sent again: its caller must learn of a gap.
 func (st *stream) startListening(x *exchange) error {
 	call := x.call
+	if call.Request.Mode == wire.ModeWait {
+		if onQueued := call.Request.Wait.OnQueued; onQueued != nil {
+			onQueued()
+		}
+		return nil
+	}
 	if !call.Request.Mode.Listens() || call.isListening {
 		return fmt.Errorf("call %d of mode %d cannot start to listen", x.callID, call.Request.Mode)
 	}

@@ -48,14 +48,22 @@ type Request struct {
 	ReportsReads bool
 	// Subscriber is only for wire.ModeSubscribe.
 	Subscriber Subscriber
-	// WaitRank is only for wire.ModeWait.
-	WaitRank uint64
+	// Wait is required in wire.ModeWait.
+	Wait *Wait
 	// ConnectionID identifies a sequence of calls. A call is not sent while an earlier one with the same ID and slot,
 	// whose outcome was unknown, can still take effect. Calls with the ID 0 are independent.
 	ConnectionID uint64
 	// Deadline is the time of the answer at the latest, unless a command is running or a large payload is in transit.
 	// The default is DefaultTimeout after Submit, and none in wire.ModeWait.
 	Deadline time.Time
+}
+
+// Wait describes a blocked command. The requests for several slots may share one.
+type Wait struct {
+	// Start is when the client blocked. End is when the node answers that the command still blocks, or zero for never.
+	Start, End time.Time
+	// OnQueued, if set, is called under a lock of the client whenever a node has queued the request.
+	OnQueued func()
 }
 
 // SkipCommands removes the first count commands.
@@ -78,7 +86,7 @@ type Result struct {
 	// Stream, if set, continues the last result, which the node sends as fast as it is read. The caller must close it, and
 	// may keep it beyond the handler. Its Read blocks; an error other than io.EOF leaves the result incomplete.
 	Stream io.ReadCloser
-	// Detail is the token of wire.ModeWatch, the role of wire.ModePing, or the command that replaces a blocked one.
+	// Detail is the token of wire.ModeWatch, the role of wire.ModePing, or the state of a blocked command.
 	Detail []byte
 	// Reads and HasReads are as in wire.Reply.
 	Reads    []wire.Read
@@ -87,7 +95,7 @@ type Result struct {
 	WatchToken []byte
 	// LastSlot ends the slots that the result of wire.ModeSlotRange covers.
 	LastSlot slot.ID
-	// IsBlocked means that the first command without a result would block. A wait has then reached its deadline, or was cancelled.
+	// IsBlocked means that the first command without a result would block. A wait has then reached its end, or was cancelled.
 	IsBlocked bool
 	// Err, unless it is the zero value, concerns the commands without a result: with the kind outcome.Unknown all of them,
 	// and otherwise the first, after which none was executed.

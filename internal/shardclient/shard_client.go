@@ -35,6 +35,7 @@ type shardClient struct {
 	// leader is the one that a connected replica has named for the highest term.
 	leader    *replica
 	sequences retry.Sequences
+	lanes     retry.Lanes
 	// commitIndex is the last one that a replica has reported.
 	commitIndex uint64
 	// queuedCalls have an attempt or a fence to send. The other two lists expect a reply.
@@ -121,10 +122,12 @@ func (s *shardClient) handleEvent(call *Call, event retry.Event, now time.Time) 
 func (s *shardClient) resolveAttempt(call *Call) {
 	call.attempt.cancelExchange()
 	call.fence.cancelExchange()
-	if call.id.Sequence != 0 {
+	if call.id.Lane != 0 {
+		s.lanes.ReleaseLane(call.id.Lane)
+	} else if call.id.Sequence != 0 {
 		s.sequences.ResolveSequence(call.id.Sequence)
-		call.id = wire.RequestID{}
 	}
+	call.id = wire.RequestID{}
 }
 
 // abandonCall returns call to its caller, and leaves the fence to a copy.
@@ -149,6 +152,9 @@ func (s *shardClient) checkDeadline(call *Call, now time.Time) (hasActed bool) {
 	case s.isClosed():
 		return s.handleEvent(call, retry.DeadlineReached, now)
 	case call.isCancelled.Load() && !call.retry.IsStopping:
+		if call.Request.Mode == wire.ModeWait {
+			call.deadline = now.Add(DefaultTimeout) // It bounds the fence.
+		}
 		return s.handleEvent(call, retry.Cancelled, now)
 	case call.deadline.IsZero() || call.deadline.Sub(now) > call.fenceMargin:
 		return false

@@ -69,13 +69,12 @@ func newStream(shard *shardClient, r *replica, connection net.Conn, now time.Tim
 func (s *shardClient) sendAttempt(call *Call, st *stream, now time.Time) {
 	r := &call.Request
 	if call.retry.IsWrite {
-		call.id = wire.RequestID{Sequence: s.sequences.AllocateSequence(), SinceIndex: s.commitIndex}
-		call.id.LowestUnresolved = s.sequences.GetLowestUnresolved()
+		call.id = s.allocateRequestID(r.Mode)
 	}
 	request := wire.Request{
 		CallID: st.openExchange(&call.attempt, call, now), Mode: r.Mode, Shard: s.id, Slot: r.Slot, LastSlot: r.LastSlot,
 		AllowsFollower: !call.needsLeader, Protocol: cmp.Or(r.Protocol, 2), Principal: st.bindPrincipal(r.Principal),
-		ID: call.id, Watches: r.Watches, ReportsReads: r.ReportsReads, CommandCount: r.CommandCount, Payload: r.Payload, WaitRank: r.WaitRank,
+		ID: call.id, Watches: r.Watches, ReportsReads: r.ReportsReads, CommandCount: r.CommandCount, Payload: r.Payload,
 	}
 	if call.retry.IsWrite {
 		request.Timestamp = s.client.clock.GetLatest()
@@ -87,6 +86,9 @@ func (s *shardClient) sendAttempt(call *Call, st *stream, now time.Time) {
 		if r.Mode == wire.ModePipeline || r.Mode == wire.ModeTransaction {
 			request.Timeout -= min(remaining/2, startMargin)
 		}
+	}
+	if r.Mode == wire.ModeWait {
+		call.describeWait(&request, now)
 	}
 	if r.Mode == wire.ModeMap {
 		request.MapVersion = s.client.routes.getVersion()
@@ -104,12 +106,36 @@ func (s *shardClient) sendAttempt(call *Call, st *stream, now time.Time) {
 	}
 }
 
+func (s *shardClient) allocateRequestID(mode wire.Mode) wire.RequestID {
+	id := wire.RequestID{SinceIndex: s.commitIndex}
+	if mode == wire.ModeWait {
+		id.Lane, id.Sequence = s.lanes.AcquireLane()
+		id.LowestUnresolved = id.Sequence
+	} else {
+		id.Sequence = s.sequences.AllocateSequence()
+		id.LowestUnresolved = s.sequences.GetLowestUnresolved()
+	}
+	return id
+}
+
+// describeWait gives only a repeated wait a rank, so that the clocks of routers do not reorder new ones.
+func (c *Call) describeWait(request *wire.Request, now time.Time) {
+	wait := c.Request.Wait
+	request.WaitRank, c.waitRank = c.waitRank, uint64(wait.Start.UnixMicro())
+	request.Timeout = 0
+	if !wait.End.IsZero() {
+		request.Timeout = max(wait.End.Sub(now), 1)
+	}
+}
+
 func (s *shardClient) sendFence(call *Call, st *stream, now time.Time) {
 	s.client.counters.fences.Add(1)
 	if t := call.attempt.transfer; t != nil && len(t.unsent) > 0 {
 		call.attempt.cancelExchange()
 	}
-	call.id.LowestUnresolved = s.sequences.GetLowestUnresolved()
+	if call.id.Lane == 0 {
+		call.id.LowestUnresolved = s.sequences.GetLowestUnresolved()
+	}
 	request := wire.Request{
 		CallID: st.openExchange(&call.fence, call, now), Mode: wire.ModeFence, Shard: s.id, Slot: call.Request.Slot, ID: call.id,
 	}

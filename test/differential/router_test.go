@@ -38,11 +38,8 @@ func TestRouterMatchesValkeyAcrossMigrationsAndRestarts(t *testing.T) {
 
 		valkey := startValkey(t, protocol)
 		for _, scenario := range sessionScenarios {
-			// A woken client pops with a request of its own, which the rest of the pipeline may precede.
-			if scenario.blockingCommands == "" {
-				expected := runSession(t, valkey, protocol, "", scenario.pipeline)
-				require.Equal(t, expected, runSession(t, routed, protocol, "", scenario.pipeline), scenario.pipeline)
-			}
+			expected := runSession(t, valkey, protocol, scenario.blockingCommands, scenario.pipeline)
+			require.Equal(t, expected, runSession(t, routed, protocol, scenario.blockingCommands, scenario.pipeline), "%+v", scenario)
 		}
 	})
 }

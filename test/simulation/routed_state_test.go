@@ -55,6 +55,12 @@ func init() {
 				useCounters(s, (*workload).sendOperation, (*workload).sendPipeline)
 				s.faults, s.faultInterval = []fault{cutoverFault, cutoverFault, streamResetFault, streamCutFault}, 150*time.Millisecond
 			},
+			"routed pop": func(s *settings) {
+				useCounters(s, (*workload).sendOperation, (*workload).sendBlockingPop, (*workload).sendBlockingPop)
+				s.generators, s.clientCount = selectGenerators("RPUSH"), 8
+				s.faults, s.faultInterval = []fault{streamResetFault, streamResetFault, transferFault, cutoverFault}, 100*time.Millisecond
+				s.pauseFocus, s.focusShare = []string{"server/shardservice"}, 0.1
+			},
 			"evicted router": func(s *settings) {
 				useCounters(s, (*workload).sendOperation, (*workload).sendPipeline)
 				s.faults, s.faultInterval = []fault{streamResetFault, streamResetFault, transferFault}, 100*time.Millisecond
@@ -72,6 +78,8 @@ func init() {
 				[]edit{{"shard/watchtoken/table.go", " && insertedAt <= token.counter", ""}}},
 			{"a fence looks for results only in an owned slot", "fenced cutover", wrongAnswer, []edit{{"server/shardservice/fence.go",
 				"\tcount := ", "\tif !c.shard.OwnsSlot(c.request.Slot) { results.Lengths, results.Payload = nil, nil }\n\tcount := "}}},
+			{"a woken pop stores no result", "routed pop", wrongAnswer,
+				[]edit{{"server/shardservice/wait.go", "op.Attempt = &x.attempt", ""}}},
 			{"an eviction raises no horizon", "evicted router", wrongAnswer,
 				[]edit{{"shard/deduplication/table.go", "max(t.header.horizon, r.maxSincePosition+1)", "0"}}},
 			{"a fence ignores dropped results", "evicted router", wrongAnswer,

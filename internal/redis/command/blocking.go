@@ -34,16 +34,25 @@ func (e *BlockedError) IsServable(c *Context) bool {
 	return e.Type == keyspace.TypeStream || slices.ContainsFunc(e.Keys, func(key []byte) bool { return c.LookupWithoutPayload(key).Type == e.Type })
 }
 
-// ResolveArguments returns a command that means at any later time what the blocked command args meant, or nil if args does.
-func (e *BlockedError) ResolveArguments(args [][]byte) [][]byte {
-	if e.previousIDs == nil {
-		return nil
-	}
-	resolved := slices.Clone(args[:len(args)-len(e.previousIDs)])
+// EncodeState returns what the command needs besides its arguments to resume its wait on another node, or nil.
+func (e *BlockedError) EncodeState() (state [][]byte) {
 	for _, id := range e.previousIDs {
-		resolved = append(resolved, id.AppendText(nil))
+		state = append(state, id.AppendText(nil))
 	}
-	return resolved
+	return state
+}
+
+// DecodeBlockedState turns the result of EncodeState into a value for Context.Resumed.
+func DecodeBlockedState(state [][]byte) (*BlockedError, error) {
+	resumed := new(BlockedError)
+	for _, text := range state {
+		id, isValid := stream.ParseID(text, 0)
+		if !isValid {
+			return nil, Errorf("ERR the state of the blocked command has the invalid stream ID %.64q", text)
+		}
+		resumed.previousIDs = append(resumed.previousIDs, id)
+	}
+	return resumed, nil
 }
 
 // tryWait reports whether a blocking command that has found nothing may wait.

@@ -153,7 +153,7 @@ func runXRead(c *Context) error {
 	previousIDs, hasWrongType := make([]stream.ID, len(read.keys)), false
 	for index, key := range read.keys {
 		err := c.runOnStream(key, func(s *keyspace.Stream) (err error) {
-			if c.Resumed != nil {
+			if c.Resumed != nil && index < len(c.Resumed.previousIDs) {
 				previousIDs[index] = c.Resumed.previousIDs[index]
 			} else if previousIDs[index], err = resolveReadID(s, read.ids[index]); err != nil {
 				return err

@@ -3,8 +3,10 @@
 package blocking
 
 import (
+	"cmp"
 	"hash/crc32"
 	"slices"
+	"sort"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -50,6 +52,8 @@ type Queues struct {
 	rankIndex *btree.BTreeG[rankedWaiter]
 	// lastRank is that of the newest wakeup.
 	lastRank uint64
+	// lastBlockedMicros is the highest of all waiters so far.
+	lastBlockedMicros uint64
 	// The counts of ready waiters let other commands skip the mutex.
 	readyCount      atomic.Int32
 	slotReadyCounts [slot.Count]atomic.Int32
@@ -70,23 +74,31 @@ func (q *Queues) HasReadyWaiter(id slot.ID) bool {
 	return q.readyCount.Load() != 0 && q.slotReadyCounts[id].Load() != 0
 }
 
-// Join appends waiter to the queue of each of its keys. It is ready if it heads one.
-func (q *Queues) Join(waiter *Waiter) {
+// Join appends waiter to the queue of each of its keys. It is ready if it heads one. A waiter that has had to leave another node or
+// leader term passes the Unix time at which it blocked as blockedMicros, and precedes those that have blocked later. Others pass 0.
+func (q *Queues) Join(waiter *Waiter, blockedMicros uint64) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
+	waiter.blockedMicros = cmp.Or(blockedMicros, max(uint64(time.Now().UnixMicro()), q.lastBlockedMicros))
+	q.lastBlockedMicros = max(q.lastBlockedMicros, waiter.blockedMicros)
 	for _, key := range waiter.keys {
-		if q.byKey[key] = append(q.byKey[key], waiter); len(q.byKey[key]) == 1 {
+		queue := q.byKey[key]
+		if len(queue) == 0 {
 			q.queueCounts[key.key]++
+		}
+		index := sort.Search(len(queue), func(index int) bool { return queue[index].blockedMicros > waiter.blockedMicros })
+		q.byKey[key] = slices.Insert(queue, index, waiter)
+		if index == 0 {
 			q.markReadyLocked(waiter)
 		}
 	}
 }
 
-// MayRetry reports whether waiter heads a queue, or follows a waiter that was redirected.
+// MayRetry reports whether waiter heads a queue, follows a waiter that was redirected, or is ready, as a former head can be.
 func (q *Queues) MayRetry(waiter *Waiter) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	return waiter.followsRefusal || slices.ContainsFunc(waiter.keys, func(key queueKey) bool { return q.byKey[key][0] == waiter })
+	return waiter.followsRefusal || waiter.IsReady() || slices.ContainsFunc(waiter.keys, func(key queueKey) bool { return q.byKey[key][0] == waiter })
 }
 
 // Leave wakes the new heads. After a refusal it wakes all who wait on the same

@@ -24,7 +24,7 @@ func joinLists(q *Queues, keys ...string) *Request {
 	}
 	waiter := q.NewWaiter(testSlot, condition, func() {})
 	waiter.DeclareKeys(condition.Keys)
-	q.Join(waiter)
+	q.Join(waiter, 0)
 	return &Request{Slot: testSlot, Key: condition.Keys[0], Waiter: waiter}
 }
 

@@ -33,6 +33,8 @@ type Waiter struct {
 	// The mutex of Queues guards the rest, but not the loads of isReady.
 	isReady        atomic.Bool
 	followsRefusal bool
+	// blockedMicros orders each queue.
+	blockedMicros uint64
 	// wakeups are sorted by rank.
 	wakeups []wakeup
 	// wakeupKeys holds the keys of wakeups.

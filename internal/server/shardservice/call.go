@@ -2,6 +2,7 @@ package shardservice
 
 import (
 	"context"
+	"encoding/binary"
 	"fmt"
 	"net"
 	"sync/atomic"
@@ -33,7 +34,7 @@ var errOldClusterVersion = outcome.NewRefusal(outcome.Unspecified).WithDetailf(
 	"the shard accepts writes from a router once all its replicas run release 0.5.0 or later; the command was not executed")
 
 // call is one request. One goroutine at a time advances it, and the last one calls finish. Other goroutines use only the request's
-// CallID, Mode and WaitRank, and the last two groups of fields.
+// CallID and Mode, and the last two groups of fields.
 type call struct {
 	stream *stream
 	// request aliases frame, until releaseMemory.
@@ -199,9 +200,10 @@ func (c *call) getCancelledStatus() wire.Status {
 }
 
 func (c *call) getAttemptID() deduplication.AttemptID {
-	id := c.request.ID
+	id, router := c.request.ID, deduplication.RouterID(c.stream.routerID)
+	binary.LittleEndian.PutUint32(router[:], binary.LittleEndian.Uint32(router[:])^id.Lane)
 	return deduplication.AttemptID{
-		Router: deduplication.RouterID(c.stream.routerID), Sequence: id.Sequence, LowestUnresolved: id.LowestUnresolved, SincePosition: id.SinceIndex,
+		Router: router, Sequence: id.Sequence, LowestUnresolved: id.LowestUnresolved, SincePosition: id.SinceIndex,
 	}
 }
 

@@ -71,6 +71,12 @@ func (c *call) runCommands(turn *scheduler.Turn) (isWaiting bool) {
 	c.execution = x
 	x.runRequest()
 	x.batch.EndTurn()
+	return c.answerAfterCommit(turn)
+}
+
+// answerAfterCommit follows the last operation of c.execution. Unless the reply waits, the caller wakes the stream.
+func (c *call) answerAfterCommit(turn *scheduler.Turn) (isWaiting bool) {
+	x, service := c.execution, c.stream.service
 	if x.lastFuture.IsResolved() {
 		c.answerCommands()
 		return false
@@ -213,8 +219,8 @@ func (x *execution) setRefusal(status shard.Status) outcome.Error {
 func (x *execution) setBlocked(blocked *command.BlockedError) {
 	op := &x.operation
 	x.reply.Status = wire.StatusBlocked
-	if resolved := blocked.ResolveArguments(op.Args); resolved != nil {
-		x.reply.Detail = wire.AppendCommand(nil, resolved...)
+	if state := blocked.EncodeState(); state != nil {
+		x.reply.Detail = wire.AppendCommand(nil, state...)
 	}
 	if len(x.reply.Detail) > wire.MaxBodyBytes/2 {
 		x.reply.Detail = nil

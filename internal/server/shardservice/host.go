@@ -22,6 +22,16 @@ type Host interface {
 	CheckRole(user string, role auth.Role, cmd *command.Command) error
 	// AcquireBatch begins the execution of one request.
 	AcquireBatch(config BatchConfig) Batch
+	// NewWaiter follows the first run of op, which has blocked. wake asks for Waiter.Retry, and must not block.
+	NewWaiter(op *Operation, condition *command.BlockedError, wake func()) Waiter
+}
+
+// Waiter is a blocked command in the queues of package blocking, whose Join and Leave it offers.
+type Waiter interface {
+	Join(blockedMicros uint64)
+	// Retry calls execute, unless others precede the waiter. execute must run the command with Operation.Waiter set.
+	Retry(hasTimedOut bool, execute func() shard.Result) (result shard.Result, isDone bool)
+	Leave(isRefused bool)
 }
 
 // BatchConfig describes the request of a Batch.
@@ -83,6 +93,8 @@ type Operation struct {
 	OnExecuted func(*command.Context)
 	// ReadKeys, if set, receives the keys that the last run has read.
 	ReadKeys *KeySet
+	// Waiter is set if the operation is the command of that waiter.
+	Waiter Waiter
 	// Barrier, if set, runs the operation on a follower.
 	Barrier *shard.ReadBarrier
 	// The remaining fields are as in shard.Request.

@@ -44,11 +44,10 @@ type Service struct {
 	callBudget callBudget
 	states     statePublisher
 	encodedMap encodedMap
-	waits      waitQueues
 	// These hold the calls that wait for a read barrier, for the commit of commands, and for that of a fence.
 	barrierGroups, commitGroups, fenceGroups callGroups
 
-	requestCount, fenceCount, recoveredCount, evictedCount atomic.Int64
+	waiterCount, requestCount, fenceCount, recoveredCount, evictedCount atomic.Int64
 }
 
 // New returns a service that has no goroutine while it has no stream.
@@ -96,7 +95,7 @@ type Stats struct {
 // GetStats returns the current statistics.
 func (s *Service) GetStats() Stats {
 	return Stats{
-		Streams: int64(s.states.countStreams()), Waits: s.waits.waiterCount.Load(), Requests: s.requestCount.Load(),
+		Streams: int64(s.states.countStreams()), Waits: s.waiterCount.Load(), Requests: s.requestCount.Load(),
 		Fences: s.fenceCount.Load(), RecoveredWrites: s.recoveredCount.Load(), EvictedFences: s.evictedCount.Load(),
 	}
 }

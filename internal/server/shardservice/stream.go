@@ -47,6 +47,8 @@ type stream struct {
 	// barrier serves the reads of one input buffer, and barrierDone is nil until one has requested it.
 	barrier     shard.ReadBarrier
 	barrierDone <-chan struct{}
+	// isSilent is set from a popTimeout until the next frame, so that the probes of a paused router delay others only once.
+	isSilent atomic.Bool
 
 	mutex sync.Mutex
 	// calls holds the requests whose last frame is not in the output yet.
@@ -210,6 +212,7 @@ func (st *stream) handleInput() error {
 }
 
 func (st *stream) handleFrame(frame wire.Frame, arrival time.Time) (err error) {
+	st.isSilent.Store(false)
 	switch frame.Type {
 	case wire.FrameRequest:
 		return st.handleRequest(frame.Body, arrival)

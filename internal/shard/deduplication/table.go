@@ -15,7 +15,7 @@ import (
 	"github.com/slotkv/slotkv/internal/storage/effects"
 )
 
-// RouterID identifies one run of a router.
+// RouterID identifies one lane of one run of a router.
 type RouterID [16]byte
 
 // AttemptID identifies one request among those that a router has sent to the shard.
@@ -43,9 +43,9 @@ type Limits struct {
 	MaxRouterRowCount, MaxRouterBytes int
 }
 
-// DefaultLimits keeps 5 s of a shard's peak load for one router, and the leader's table within about 10 MB.
+// DefaultLimits keeps 5 s of a shard's peak load for one router, and the leader's table within about 30 MB.
 var DefaultLimits = Limits{
-	MaxRouterCount: 8192, MaxCellCount: 1 << 18, MaxBytes: 128 << 20, MaxRouterRowCount: 1 << 16, MaxRouterBytes: 32 << 20,
+	MaxRouterCount: 1 << 16, MaxCellCount: 1 << 18, MaxBytes: 128 << 20, MaxRouterRowCount: 1 << 16, MaxRouterBytes: 32 << 20,
 }
 
 // positionsPerGeneration exceeds any number of log entries that a forced recovery can lose.

@@ -28,14 +28,14 @@ var (
 			Timestamp:    1_800_000_000_000_001,
 			ReportsReads: true,
 			CallID:       1, Mode: ModeTransaction, Shard: 2, Slot: 3, LastSlot: 4, AllowsFollower: true, Protocol: 3, Principal: 5,
-			Timeout: time.Second, ID: RequestID{8, 7, 6}, Watches: []Watch{{[]byte("key"), []byte("token")}, {}},
+			Timeout: time.Second, ID: RequestID{8, 7, 6, 9}, Watches: []Watch{{[]byte("key"), []byte("token")}, {}},
 			CommandCount: 9, Payload: []byte("commands"), PayloadBytes: 10, MapVersion: 11, WaitRank: 12,
 		},
 		FrameReply: &Reply{
 			Timestamp: 1_800_000_000_000_002,
 			Reads:     []Read{{Watch{[]byte("key"), []byte("token")}, 1}}, HasReads: true,
 			CallID: 1, Status: StatusError, CommitIndex: 2, ResultCount: 3, ResultLengths: []int{0, 4}, Payload: []byte("results"),
-			HasMore: true, Detail: []byte("detail"), LastSlot: 5, Moved: &exampleMove, Err: outcome.NewUnknown(outcome.Timeout).WithDetailf("detail"),
+			HasMore: true, WatchToken: []byte("token"), Detail: []byte("detail"), LastSlot: 5, Moved: &exampleMove, Err: outcome.NewUnknown(outcome.Timeout).WithDetailf("detail"),
 		},
 		FrameData:       &Data{CallID: 1, Chunk: []byte("chunk"), IsLast: true, IsAborted: true},
 		FrameCredit:     &Credit{CallID: 1, ByteCount: 2},
@@ -145,7 +145,7 @@ func FuzzDecodedFramesSurviveARoundTrip(f *testing.F) {
 
 func BenchmarkCodecOfOneWrite(b *testing.B) {
 	request := Request{
-		CallID: 1 << 20, Shard: 200, Slot: 9000, Protocol: 3, Principal: 1, Timeout: time.Second, ID: RequestID{1 << 20, 1 << 20, 1 << 24},
+		CallID: 1 << 20, Shard: 200, Slot: 9000, Protocol: 3, Principal: 1, Timeout: time.Second, ID: RequestID{1 << 20, 1 << 20, 1 << 24, 0},
 		CommandCount: 1, Payload: AppendCommand(nil, []byte("SET"), []byte("{player:1}:profile"), make([]byte, 100)),
 	}
 	reply := Reply{CallID: 1 << 20, CommitIndex: 1 << 24, ResultCount: 1, Payload: []byte("+OK\r\n")}

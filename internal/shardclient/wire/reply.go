@@ -25,8 +25,8 @@ const (
 	// StatusError carries Reply.Err, such as a refusal of overload. With the kind outcome.Unknown, any of the commands without a
 	// result may have been executed, or may still be.
 	StatusError
-	// StatusBlocked means that the command would block. Reply.Detail, if set, is the command that replaces it in ModeWait and in
-	// later attempts, such as an XREAD whose "$" is resolved.
+	// StatusBlocked means that the command would block. Reply.Detail, if set, must follow it in the payload of ModeWait.
+	// It is a RESP array, such as the IDs for which the "$" of an XREAD stand.
 	StatusBlocked
 	// StatusDenied means that the credentials of the principal are invalid, or that the node requires some. Reply.Err has the error.
 	StatusDenied
@@ -40,7 +40,7 @@ const (
 	// StatusRunning is not final. A leader with a quorum sends it every RunningInterval for a request whose
 	// command has started and is still working, which extends the client's deadline.
 	StatusRunning
-	// StatusListening is not final either. It confirms a call of ModeTrack or ModeSubscribe, which then has no timeout.
+	// StatusListening is not final either. It confirms a call of ModeWait, ModeTrack or ModeSubscribe. The last two then have no timeout.
 	StatusListening
 )
 
@@ -162,12 +162,12 @@ func (r *Reply) Decode(body []byte) error {
 		case 17:
 			r.Moved = new(SlotsMoved)
 			fields.recordError(r.Moved.Decode(fields.getBytes()))
-		case 24:
-			r.WatchToken = fields.getBytes()
 		case 18:
 			var err error
 			r.Err, _, err = outcome.Decode(fields.getBytes())
 			fields.recordError(err)
+		case 24:
+			r.WatchToken = fields.getBytes()
 		}
 	}
 	if fields.err == nil {

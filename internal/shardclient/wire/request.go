@@ -19,8 +19,8 @@ const (
 	ModeTransaction
 	// ModeWatch runs one WATCH command. Its result is that of the command, and Reply.Detail is the token for its keys.
 	ModeWatch
-	// ModeWait waits until one blocking command would no longer block, and has no effect. It ends with StatusOK and no result,
-	// or with StatusBlocked after Timeout or a Cancel.
+	// ModeWait runs one blocking command once it no longer blocks. It gets StatusListening when it has joined the queues of its keys,
+	// and StatusBlocked after Timeout or a Cancel. A write without a sequence number is a probe, which ends with StatusOK instead of running.
 	ModeWait
 	// ModeSlotRange runs one command without keys, such as SCAN or DBSIZE, on the slots from Slot to at most LastSlot. The shard
 	// must own Slot. Reply.LastSlot ends the consecutive slots that it owned while the command ran, and that the result covers.
@@ -40,7 +40,7 @@ const (
 	ModeSubscribe
 )
 
-// Listens reports whether a call of the mode may get StatusListening. It has no commands.
+// Listens reports whether a call of the mode receives events after StatusListening. It has no commands.
 func (m Mode) Listens() bool { return m == ModeTrack || m == ModeSubscribe }
 
 // RequestID identifies one attempt among those that the stream's router has sent to one shard.
@@ -51,6 +51,8 @@ type RequestID struct {
 	LowestUnresolved uint64
 	// SinceIndex is a CommitIndex that the shard reported before the attempt was sent. A fence repeats that of its attempt.
 	SinceIndex uint64
+	// Lane selects an independent series of sequence numbers. A wait has its own, so that it does not hold back LowestUnresolved.
+	Lane uint32
 }
 
 // Watch is a watched key with the token that ModeWatch returned for it. Only nodes interpret a token.
@@ -88,6 +90,7 @@ type Request struct {
 	// MapVersion is the version of the client's map, in ModeMap.
 	MapVersion uint64
 	// WaitRank orders the waiters of a key in ModeWait, lowest first: the Unix time in microseconds at which the client blocked.
+	// With 0, the request follows all current waiters.
 	WaitRank uint64
 }
 
@@ -118,6 +121,7 @@ func (r *Request) AppendFrame(buffer []byte) []byte {
 		buffer = appendNested(buffer, 20, watch.appendFields(scratch[:0]))
 	}
 	buffer = appendBool(buffer, 21, r.ReportsReads)
+	buffer = appendUint(buffer, 26, uint64(r.ID.Lane))
 	return endFrame(buffer, start, FrameRequest)
 }
 
@@ -172,6 +176,8 @@ func (r *Request) Decode(body []byte) error {
 			r.Watches = append(r.Watches, watch)
 		case 21:
 			r.ReportsReads = fields.getBool()
+		case 26:
+			r.ID.Lane = fields.getUint32()
 		}
 	}
 	return fields.getError("request")

@@ -1,0 +1,59 @@
+package router_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/slotkv/slotkv/internal/router"
+)
+
+func (r *testRouter) waitUntilBlocked(clientCount int) {
+	r.t.Helper()
+	r.waitUntil("the clients are blocked", func() bool { return r.GetMetric("blocked_clients") == int64(clientCount) })
+}
+
+// blockClients sends each command on a new connection, once the previous one has blocked.
+func (r *testRouter) blockClients(commands ...string) (clients []*testClient) {
+	r.t.Helper()
+	r.waitUntilBlocked(0)
+	for index, text := range commands {
+		clients = append(clients, r.connectClient())
+		clients[index].sendCommands(text)
+		r.waitUntilBlocked(index + 1)
+	}
+	return clients
+}
+
+func TestBlockedClientsPopAtThePushInTheirOrder(t *testing.T) {
+	r := startTwoShards(t, router.Config{})
+	producer := r.connectClient()
+	for _, moveSlot := range []func(){func() {}, func() { r.cluster.Migrate(slotOfB, 1) }, func() { r.cluster.Kill(r.cluster.FindLeader(1)) }} {
+		clients := r.blockClients("BLPOP {b}k 0", "BLPOP {b}other {b}k 0", "BLPOP {b}k 600", "BLPOP {b}k 0")
+		moveSlot()
+		time.Sleep(5 * time.Second)
+		producer.requireExchange("RPUSH {b}k 0 1 2 3 4", ":5", "LPOP {b}k 9", "*1 $1 4")
+		for index, client := range clients {
+			client.requireReplies(fmt.Sprint("*2 $4 {b}k $1 ", index))
+		}
+	}
+}
+
+func TestPopOverSeveralSlotsKeepsItsRankAmongOtherWaiters(t *testing.T) {
+	r := startTwoShards(t, router.Config{})
+	clients := r.blockClients("BLPOP {a}k {b}k 0", "BLPOP {b}k 0", "BLPOP {a}k {b}k 0")
+	r.connectClient().requireExchange("RPUSH {b}k 0 1 2", ":3")
+	for index, client := range clients {
+		client.requireReplies(fmt.Sprint("*2 $4 {b}k $1 ", index))
+	}
+}
+
+func TestRetryOfOnceAroundABlockedStreamReadGetsTheStoredReply(t *testing.T) {
+	const read, entry = "ONCE {b}token 60 XREAD BLOCK 0 STREAMS {b}s $", "*1 *2 $4 {b}s *1 *2 $3 2-0 *2 $1 f $1 v"
+	r := startTwoShards(t, router.Config{})
+	producer := r.connectClient()
+	producer.requireExchange("XADD {b}s 1 f v", "$3 1-0")
+	reader := r.blockClients(read)[0]
+	producer.requireExchange("XADD {b}s 2 f v", "$3 2-0", "XADD {b}s 3 f v", "$3 3-0", read, entry)
+	reader.requireReplies(entry)
+}
