@@ -156,3 +156,17 @@ func TestMigrationLeavesASenderThatBecomesDegraded(t *testing.T) {
 		require.Equal(t, string(expected), client.Get(t.Context(), key).Val())
 	}
 }
+
+func TestRoutedRequestsOutlastTheStalledDiskOfAnyReplica(t *testing.T) {
+	requireVirtualTime(t)
+	c := startZonedCluster(t, 1, 0)
+	leader := c.FindLeader(0)
+	runLoad := c.newRoutedLoad(leader.Zone, 1, 0)
+	// The second stall finds the node as a follower.
+	for range 2 {
+		runLoad(15 * time.Second)
+		simulator.GetWorld().FindProgram(c.GetHandle(leader).PID).GetDisk().StalledUntil = time.Now().Add(10 * time.Second)
+		require.Less(t, runLoad(7*time.Second), 1500*time.Millisecond)
+		require.Less(t, runLoad(3*time.Second), maxHealthyLatency)
+	}
+}

@@ -158,6 +158,18 @@ func TestOnlyAHigherLoadExplainsASevereDelay(t *testing.T) {
 	})
 }
 
+func TestLoadThatItsPeersShareDoesNotExplainTheDelayOfAFollower(t *testing.T) {
+	runScenario(t, func(t *testing.T, s scenario) {
+		s.first.usagePerSecond = makeUsage(1)
+		degradations[CauseSlowDisk](s.first, 2*detectionTimeout)
+		s.requireNoElection(detectionTimeout)
+		require.Empty(t, s.first.getDegradation())
+		s.leader.usagePerSecond, s.second.usagePerSecond = makeUsage(2), makeUsage(1)
+		s.requireNoElection(detectionTimeout)
+		require.Equal(t, CauseSlowDisk, s.first.getDegradation())
+	})
+}
+
 func TestFaultThatFollowsTheLeadershipCausesOneTransfer(t *testing.T) {
 	runScenario(t, func(_ *testing.T, s scenario) {
 		s.leader.minDiskDelay = 60 * time.Millisecond

@@ -1,5 +1,7 @@
 package degradation
 
+import "slices"
+
 const (
 	// A level is an outlier if it exceeds outlierFactor times that of every peer by its margin.
 	outlierFactor = 4
@@ -25,8 +27,8 @@ var margins = Levels{SlowCPU: 10_000, SlowDisk: 10_000, PacketLoss: 5_000, SlowL
 
 // window is what a replica has measured during about one second.
 type window struct {
-	levels     Levels
-	peerLevels []Levels
+	levels Levels
+	peers  []Ping
 	// usage is per second.
 	usage    Usage
 	isLeader bool
@@ -61,9 +63,9 @@ func (w *window) computeThreshold(fault Fault) (threshold int64, peerCount int) 
 	if fault == SlowDisk || fault == SlowLink {
 		reference = w.levels[SlowCPU]
 	}
-	for _, levels := range w.peerLevels {
-		if levels[fault] != unknown {
-			reference, peerCount = max(reference, levels[fault]), peerCount+1
+	for _, peer := range w.peers {
+		if peer.Levels[fault] != unknown {
+			reference, peerCount = max(reference, peer.Levels[fault]), peerCount+1
 		}
 	}
 	return outlierFactor*reference + margins[fault], peerCount
@@ -98,7 +100,10 @@ func (d *detector) isDueToLoad(w *window, fault Fault) bool {
 	if w.levels[fault] >= severeFactor*margins[fault] {
 		percent = severeUsagePercent
 	}
-	return isBusy(fault)
+	// The peers of a follower have its writes too, so it must be busier than one of them.
+	return isBusy(fault) && (w.isLeader || slices.ContainsFunc(w.peers, func(peer Ping) bool {
+		return w.usage.getAmount(fault) >= peer.Usage.getAmount(fault)*severeUsagePercent/100
+	}))
 }
 
 // findFault returns the first outlier, unless the load explains it.

@@ -58,6 +58,7 @@ type Monitor struct {
 	detector detector
 	// recentLevels are those of the last two windows, newest first.
 	recentLevels [2]Levels
+	lastUsage    Usage
 	// hasRequest means that a client's request has arrived since the last sample. The last one counts before requestExpiresAt.
 	hasRequest       bool
 	requestExpiresAt time.Duration
@@ -144,7 +145,7 @@ func (m *Monitor) MakePing(peer *Peer, segments SegmentCounts, now time.Duration
 	peer.segments.AddCounts(segments)
 	peer.hasSentPing = true
 	ping := m.makeRequests(now)
-	ping.SentAt, ping.Segments, ping.Fault = now, segments, m.detector.fault
+	ping.SentAt, ping.Segments, ping.Fault, ping.Usage = now, segments, m.detector.fault, m.lastUsage
 	for fault := range ping.Levels {
 		ping.Levels[fault] = max(m.recentLevels[0][fault], m.recentLevels[1][fault])
 	}
@@ -205,7 +206,7 @@ func (m *Monitor) finishWindow(sample Sample) {
 		if now >= peer.expiresAt {
 			continue
 		}
-		w.peerLevels = append(w.peerLevels, peer.ping.Levels)
+		w.peers = append(w.peers, peer.ping)
 		if len(peer.roundTrips) == 0 {
 			if !peer.hasSentPing || !peer.hasReceivedPing {
 				continue // A link that is cut is not degraded.
@@ -219,7 +220,7 @@ func (m *Monitor) finishWindow(sample Sample) {
 	}
 	w.levels[PacketLoss], w.levels[SlowLink] = findBestLevel(losses, PacketLoss), findBestLevel(roundTrips, SlowLink)
 	m.detector.addWindow(&w)
-	m.recentLevels = [2]Levels{w.levels, m.recentLevels[0]}
+	m.recentLevels, m.lastUsage = [2]Levels{w.levels, m.recentLevels[0]}, w.usage
 	m.startWindow(now, usage, sample.Peers)
 }
 

@@ -13,6 +13,8 @@ type Ping struct {
 	Levels Levels
 	// LeaderBaseline is what the sender uses as the leader while it is healthy. It is zero from a follower.
 	LeaderBaseline Usage
+	// Usage is that of the last window.
+	Usage Usage
 	// Segments were sent to the recipient since the previous ping.
 	Segments SegmentCounts
 	Fault    Fault
