@@ -15,7 +15,6 @@ import (
 	"github.com/slotkv/slotkv/internal/raft/replica"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/testutil/clustertest"
-	"github.com/slotkv/slotkv/internal/testutil/simulator"
 )
 
 // listMachine returns the node and the controller that share the machine at index.
@@ -195,7 +194,7 @@ func TestLogWithoutItsLastSegmentIsNotTrusted(t *testing.T) {
 
 func TestNodesRebootInTurnBesideAFailedOne(t *testing.T) {
 	for name, fail := range map[string]func(*clustertest.Cluster, ...*clustertest.Process){"killed": (*clustertest.Cluster).Kill, "paused": (*clustertest.Cluster).Pause} {
-		simulator.RunSubtest(t, name, func(t *testing.T) {
+		t.Run(name, func(t *testing.T) {
 			f := startShard(t, clustertest.Options{})
 			f.waitUntilHealthy()
 			nodes := f.ListShardNodes(0)

@@ -19,6 +19,7 @@ Common causes:
 - [One controller of another cluster hid the two healthy ones](foreign-controller-hides-majority.md)
 - [A repair chose a spare whose disk was too small, and could not leave it](full-spare-blocks-repair.md)
 - [A read-only user's request took a controller to 638 MiB](large-report-request.md)
+- [Leaders stayed uneven after a second disturbance](leaders-stay-uneven.md)
 - [`rebalance` and `shard drain` said that a lost plan continues](lost-plan-reported-as-continuing.md)
 - [A mistyped `--shard` survived its correction](mistyped-shard-survives-correction.md)
 - [Writes queue in their client while shards without spare CPU time move a slot (open)](move-without-spare-cpu-delays-writes.md)

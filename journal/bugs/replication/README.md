@@ -10,6 +10,7 @@ Common causes:
 
 - [A follower with an apply backlog won a failover, and the shard served nothing for 15 s](apply-backlog-delays-failover.md)
 - [`trust-disks` resumed a log that a flipped bit had shortened](damage-passes-for-torn-tail.md)
+- [A leader with a slow disk or a lossy link kept leading](degraded-leader-keeps-leading.md)
 - [`trust-disks` resumed a log whose last segment was deleted or emptied](deleted-last-segment-is-trusted.md)
 - [Under steady writes, a learner over 100 ms from its leader was never promoted](distant-learner-is-never-promoted.md)
 - [A second process with a node's peer address made its shard unreachable](duplicate-peer-address.md)

@@ -11,7 +11,8 @@ promises to survive.
 
 **Fix.** None is possible while that promise holds. Evidence would have to lie outside all that a restore replaces, and be written before B
 and C commit without A. The controllers could hold it, but then no shard could lose a replica while the controllers are down, and the
-controllers' own group has the same problem. `trust-disks` supplies the one fact that tells the histories apart.
+controllers' own group has the same problem. `trust-disks` supplies the one fact that tells the histories apart. A clean stop
+can [leave a record](../../clean-stop-record.md).
 
 **Test.** `TestStatusNamesAMissingProofAndOneCommandResumesTheCluster` shows the wait, and `TestDamagedReplicaDoesNotElectALaggingOne` the
 second history. The known bug is `reboot_beside_dead_machine_stops_shard`.
