@@ -31,6 +31,9 @@ One shard with TLS and one router in the faulty zone, `slotkv bench --players 50
 
 The first runs had recovered after 4 to 6 s, and then all had a p99 of 40 ms in the same second. The longest operation took up to 7.4 s from its intended send time, because the benchmark's backlog grows until the handover.
 
+With 1,000 full-size players, directly after their load and at a load average above 100, slow syncs took **12 s**, which misses T19, and the stops took 5 s. They failed 2,331 and 1,503 operations (one run each).
+Presumably windows with compactions counted as the leader's own load.
+
 The same faults on a follower left the p99 near normal, also before: routers already prefer the fastest replica. Two of three such rounds had stalls of seconds in all five clusters at once, presumably of the shared disk.
 
 No replica was degraded, and no leader changed, in these runs on 32 cores with a load average of 50 to 70:
