@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/slotkv/slotkv/internal/testutil/clustertest"
+	"github.com/slotkv/slotkv/internal/tools/chaos/faulthook"
 )
 
 func TestArchiveContinuesThroughMigrationsFailoversAndRestarts(t *testing.T) {
@@ -75,6 +76,38 @@ func TestOutageOfTheArchiveStallsNoWriteAndLeavesNoGap(t *testing.T) {
 	require.Len(t, c.waitUntilArchived().Restorable, 1)
 	c.requireRestoredValues(beforeMove, "before the move")
 	c.requireRestoredValues(afterMove, "after the move")
+}
+
+func TestBacklogThatWouldFillTheDisksBecomesAGap(t *testing.T) {
+	const mebibyte = 1 << 20
+	cluster := clustertest.Create(t, clustertest.Options{MemoryBytes: 128 * mebibyte})
+	for _, node := range cluster.ListNodes() {
+		node.Environment = []string{faulthook.VolumeVariable + "=" + cluster.GetDataDirectory(node)}
+	}
+	cluster.StartAll()
+	cluster.WaitUntilReady()
+	for _, node := range cluster.ListNodes() {
+		require.NoError(t, faulthook.SetVolumeCapacity(cluster.GetDataDirectory(node), 256*mebibyte))
+	}
+	c := wrapCluster(t, cluster)
+	c.startArchive()
+	beforeOutage := c.writeValues("before")
+	c.waitUntilArchived()
+	require.NoError(t, os.Rename(c.directory, c.directory+".unmounted"))
+	for range 1200 {
+		require.NoError(t, c.client.Set(t.Context(), "large", strings.Repeat("x", mebibyte/4), 0).Err())
+		time.Sleep(5 * time.Millisecond)
+	}
+	inGap := c.writeValues("in the gap")
+	time.Sleep(6 * time.Second)
+	require.Contains(t, c.RunCLI("status"), "the archive has a gap")
+	require.NoError(t, os.Rename(c.directory+".unmounted", c.directory))
+	report := c.waitUntilArchived()
+	require.Contains(t, report.Shards[0].GapCause, "no replica has kept the log")
+	afterOutage := c.writeValues("after")
+	c.requireRefusal("is in a gap", inGap)
+	c.requireRestoredValues(beforeOutage, "before")
+	c.requireRestoredValues(afterOutage, "after")
 }
 
 func TestRemovedShardArchivesItsLastChanges(t *testing.T) {

@@ -52,11 +52,26 @@ type segmentResult struct {
 
 const writeSegment = transport.Method[*segmentRequest, segmentResult]("archive.write_segment")
 
-// segmentWriter keeps no state between requests but its buffers, which the collector frees once they are unused.
+// segmentWriter keeps no state between requests but its buffers, and those only while the segments are large.
 type segmentWriter struct {
 	// mutex admits one request, and so bounds the memory.
-	mutex   sync.Mutex
-	buffers sync.Pool
+	mutex        sync.Mutex
+	buffers      *segmentBuffers
+	releaseTimer *time.Timer
+}
+
+// useBuffers requires w.mutex.
+func (w *segmentWriter) useBuffers() *segmentBuffers {
+	if w.buffers == nil {
+		w.buffers, w.releaseTimer = &segmentBuffers{}, time.AfterFunc(2*segmentInterval, func() {
+			w.mutex.Lock()
+			defer w.mutex.Unlock()
+			w.buffers = nil
+		})
+	} else if w.buffers.builder.GetSize() > segmentTargetBytes/4 {
+		w.releaseTimer.Reset(2 * segmentInterval)
+	}
+	return w.buffers
 }
 
 type segmentBuffers struct {
@@ -69,11 +84,7 @@ func (a *Archiver) serveWriteSegment(ctx context.Context, request *segmentReques
 		return result, errors.New("the replica is still writing an earlier segment")
 	}
 	defer a.writer.mutex.Unlock()
-	buffers, isReused := a.writer.buffers.Get().(*segmentBuffers)
-	if !isReused {
-		buffers = &segmentBuffers{}
-	}
-	defer a.writer.buffers.Put(buffers)
+	buffers := a.writer.useBuffers()
 	if err := a.checkGroup(request); err != nil {
 		return result, err
 	}

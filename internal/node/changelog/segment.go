@@ -63,11 +63,13 @@ type SegmentBuilder struct {
 	positions []uint64
 	ends      []int
 	block     []byte
+	encoded   []byte
 }
 
 // Reset starts a segment after start, and keeps the buffers.
 func (b *SegmentBuilder) Reset(start hlc.Timestamp) {
-	*b = SegmentBuilder{api.Segment{Start: start, End: start}, b.changes[:0], b.positions[:0], append(b.ends[:0], 0), b.block[:0]}
+	b.segment = api.Segment{Start: start, End: start}
+	b.changes, b.positions, b.ends = b.changes[:0], b.positions[:0], append(b.ends[:0], 0)
 }
 
 // GetSize returns the uncompressed size of the changes.
@@ -105,11 +107,12 @@ func selectScriptLoads(scripts effects.Effects) effects.Effects {
 	return loads.Effects
 }
 
+// encodeSegment returns a part of b.encoded.
 func (b *SegmentBuilder) encodeSegment() []byte {
 	slices.Sort(b.positions)
 	// The index is written last, directly before the blocks.
 	indexLimit := computeIndexBytes(len(b.changes)/blockTargetBytes + 1)
-	encoded := make([]byte, indexLimit, indexLimit+len(b.changes)/2)
+	encoded := slices.Grow(b.encoded[:0], indexLimit)[:indexLimit]
 	var blocks []blockHeader
 	var firstSlot slot.ID
 	for i, position := range b.positions {
@@ -122,15 +125,16 @@ func (b *SegmentBuilder) encodeSegment() []byte {
 			continue
 		}
 		encoded = slices.Grow(encoded, s2.MaxEncodedLen(len(b.block)))
+		// The buffer is large enough, so Encode writes in place.
 		compressed := s2.Encode(encoded[len(encoded):cap(encoded)], b.block)
 		blocks = append(blocks, blockHeader{firstSlot, id, uint32(len(compressed)), xxh3.Hash(compressed)})
-		encoded, b.block = append(encoded, compressed...), b.block[:0]
+		encoded, b.block = encoded[:len(encoded)+len(compressed)], b.block[:0]
 	}
 	header := segmentHeader{segmentMagic, formatVersion, b.segment.Start, b.segment.End, uint32(len(blocks))}
 	index, _ := binary.Append(nil, binary.LittleEndian, header) // Both types have a fixed size.
 	index, _ = binary.Append(index, binary.LittleEndian, blocks)
 	index = binary.LittleEndian.AppendUint64(index, xxh3.Hash(index))
-	encoded = encoded[indexLimit-len(index):]
+	b.encoded, encoded = encoded, encoded[indexLimit-len(index):]
 	copy(encoded, index)
 	return encoded
 }

@@ -64,7 +64,9 @@ func WriteSegment(
 	}
 	encoded := builder.encodeSegment()
 	err := store.Put(ctx, formatSegmentPath(id, segment), encoded)
-	if err == nil && endsSpan {
+	if err != nil {
+		builder.encoded = nil // An abandoned write may still read it.
+	} else if endsSpan {
 		err = store.Put(ctx, formatEndMarkerPath(id, segment.End), nil)
 	}
 	return segment.End, len(encoded), err
