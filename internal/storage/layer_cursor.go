@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"github.com/slotkv/slotkv/internal/storage/effects"
+	"github.com/slotkv/slotkv/internal/storage/prefetch"
 	"github.com/slotkv/slotkv/internal/storage/records"
 )
 
@@ -17,7 +18,11 @@ type layerCursor struct {
 
 	order   *layerOrder // nil before the first seek
 	current records.Record
-	value   []byte
+	// copies are the values of current and of the next handles of readAhead, in copyBuffer. They are nil for deleted keys.
+	copies     [][]byte
+	copyIndex  int
+	copyBuffer []byte
+	stepCount  int // since the last seek
 
 	// readAhead holds the handles that follow current in the direction of
 	// isReadingForward, so that most steps need no search. A record added to the
@@ -31,10 +36,12 @@ type layerCursor struct {
 const (
 	minReadAhead = 16
 	maxReadAhead = 256
+	// maxCopiedBytes ends the values that are copied under one lock.
+	maxCopiedBytes = 2 << 10
 )
 
 func (c *layerCursor) seek(target []byte, mode seekMode) ([]byte, bool) {
-	c.readAhead, c.readAheadIndex = c.readAhead[:0], 0
+	c.readAhead, c.readAheadIndex, c.copies, c.stepCount = c.readAhead[:0], 0, c.copies[:0], 0
 	if c.order == nil {
 		if c.captured.isEmptyFor(c.filter) {
 			return nil, false
@@ -57,24 +64,56 @@ func (c *layerCursor) step(isForward bool) ([]byte, bool) {
 		c.order.mutex.Lock()
 		c.readAhead = c.order.index.appendAdjacent(slices.Grow(c.readAhead[:0], count), c.current.GetKey(), isForward, count)
 		c.order.mutex.Unlock()
-		if c.readAheadIndex, c.isReadingForward = 0, isForward; len(c.readAhead) == 0 {
+		if c.readAheadIndex, c.isReadingForward, c.copies = 0, isForward, c.copies[:0]; len(c.readAhead) == 0 {
 			return nil, false
 		}
 	}
 	c.current = c.arena.GetRecord(records.Address(c.readAhead[c.readAheadIndex]))
 	c.readAheadIndex++
+	c.copyIndex++
+	c.stepCount++
 	return c.current.GetKey(), true
 }
 
 // loadValue copies the value, because apply may overwrite it in place.
 func (c *layerCursor) loadValue() ([]byte, bool) {
+	if c.stepCount < minReadAhead {
+		c.slotMutex.Lock()
+		defer c.slotMutex.Unlock()
+		c.copyBuffer = c.copyBuffer[:0]
+		value := c.copyValue(c.current)
+		return value, value != nil
+	}
+	if c.copyIndex >= len(c.copies) {
+		c.copyValues()
+	}
+	return c.copies[c.copyIndex], c.copies[c.copyIndex] != nil
+}
+
+func (c *layerCursor) copyValues() {
+	following := c.readAhead[c.readAheadIndex:min(len(c.readAhead), c.readAheadIndex+c.stepCount/4)]
 	c.slotMutex.Lock()
 	defer c.slotMutex.Unlock()
-	if !c.current.IsLive(c.captured.tombstones) {
-		return nil, false
+	c.copyIndex, c.copyBuffer = 0, c.copyBuffer[:0]
+	c.copies = append(c.copies[:0], c.copyValue(c.current))
+	for i := 0; i < len(following) && len(c.copyBuffer) < maxCopiedBytes; i++ {
+		if ahead := c.readAheadIndex + i + PrefetchGroupLength; ahead < len(c.readAhead) {
+			prefetch.LoadBytes(c.arena.GetRecordPrefix(records.Address(c.readAhead[ahead]), keyPrefetchBytes))
+		}
+		c.copies = append(c.copies, c.copyValue(c.arena.GetRecord(records.Address(following[i]))))
 	}
-	c.value = append(c.value[:0], c.current.GetValue()...)
-	return c.value, true
+}
+
+// copyValue returns nil for a deleted key. It requires slotMutex.
+func (c *layerCursor) copyValue(r records.Record) []byte {
+	if !r.IsLive(c.captured.tombstones) {
+		return nil
+	}
+	start := len(c.copyBuffer)
+	if c.copyBuffer = append(c.copyBuffer, r.GetValue()...); c.copyBuffer == nil {
+		return []byte{}
+	}
+	return c.copyBuffer[start:]
 }
 
 func (c *layerCursor) getTombstones() effects.TombstoneSet { return c.captured.tombstones }

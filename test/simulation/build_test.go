@@ -34,7 +34,7 @@ var thresholds = map[string]map[string]string{
 		"minLargeEntryBytes": "256", "maxLargeEntryBytes": "2 << 10",
 	},
 	"shard/rebuild":     {"minTableBytes": "8 << 10", "partBytes": "8 << 10"},
-	"storage":           {"scrubPassDelay": "time.Second", "scrubReadInterval": "time.Millisecond", "minSegmentBytes": "512", "overlayRotationBytes": "512", "maxUnindexedWrites": "3", "maxResidentBytes": "256", "loadedBytesPerMiss": "4 << 10", "minGroupMissCount": "1"},
+	"storage":           {"scrubPassDelay": "time.Second", "scrubReadInterval": "time.Millisecond", "minSegmentBytes": "512", "overlayRotationBytes": "512", "maxUnindexedWrites": "3", "minReadAhead": "2", "maxResidentBytes": "256", "loadedBytesPerMiss": "4 << 10", "minGroupMissCount": "1"},
 	"storage/pointread": {"minRangeDeletePageBytes": "32", "minSequentialBlockCount": "0", "chunkBytes": "6 << 10"},
 }
 

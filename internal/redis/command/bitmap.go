@@ -157,6 +157,8 @@ func (c *Context) visitBitRange(record *keyspace.Record, firstBit, limitBit int6
 		return visit(offset, c.numberBuffer[:1])
 	}
 	parts := keyspace.NewStringReader(record, firstByte, lastByte-firstByte+1)
+	parts.ReadDirectlyFrom(c.Txn)
+	defer parts.Close()
 	for offset := firstByte; parts.Next(c.Txn); offset += int64(len(parts.GetPart())) {
 		c.CountSteps(stepsPerChunk)
 		part := parts.GetPart()
@@ -189,8 +191,14 @@ func runBitCount(c *Context) error {
 }
 
 func countSetBits(data []byte) (count int) {
+	countWord := func(word []byte) int { return bits.OnesCount64(binary.LittleEndian.Uint64(word)) }
+	for ; len(data) >= 64; data = data[64:] {
+		line := (*[64]byte)(data)
+		count += countWord(line[:]) + countWord(line[8:]) + countWord(line[16:]) + countWord(line[24:]) +
+			countWord(line[32:]) + countWord(line[40:]) + countWord(line[48:]) + countWord(line[56:])
+	}
 	for ; len(data) >= 8; data = data[8:] {
-		count += bits.OnesCount64(binary.LittleEndian.Uint64(data))
+		count += countWord(data)
 	}
 	for _, value := range data {
 		count += bits.OnesCount8(value)

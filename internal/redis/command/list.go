@@ -127,6 +127,7 @@ func (c *Context) writeListRange(list *keyspace.List, first, count int64, isReve
 		return nil
 	}
 	elements := list.NewReader(first, count, isReverse)
+	elements.ReadDirectlyFrom(c.Txn)
 	return c.writeElementsWithin(func(reader storage.Reader, w *resp.Writer) bool {
 		if !elements.Next(reader) {
 			return false
@@ -158,6 +159,8 @@ func (c *Context) findMatches(list *keyspace.List, target []byte, fromTail bool,
 		first, index, step = list.Count-count, list.Count-1, -1
 	}
 	elements := list.NewReader(first, count, fromTail)
+	elements.ReadDirectlyFrom(c.Txn)
+	defer elements.Close()
 	for ; elements.Next(c.Txn); index += step {
 		if bytes.Equal(elements.GetElement(), target) && !visit(index) {
 			return

@@ -9,6 +9,9 @@ import (
 // initialListHead leaves room to push at both ends.
 const initialListHead = 1 << 63
 
+// maxMovedBytes bounds the log entry of an edit. A rebuild has smaller entries, but writes at least twice as much.
+const maxMovedBytes = 4 * partialCommitBytes
+
 // List is an open list. A large one stores each element under a consecutive
 // index, and its metadata is the index of the first, so that pushing, popping
 // and indexing touch one member. Changes take effect at Commit.
@@ -99,15 +102,20 @@ func (l *List) Edit(first, last int64, commitPart PartialCommitFunc, edit ListEd
 	}
 
 	var region [][]byte
+	var copies []byte
 	regionBytes := 0
 	collect := func(element []byte) {
-		region = append(region, bytes.Clone(element))
+		if len(element) > cap(copies) {
+			copies = make([]byte, 0, max(len(element), min(regionBytes, maxRetainedBufferBytes)))
+		}
+		copies = append(copies, element...)
+		region, copies = append(region, copies), copies[len(copies):]
 		regionBytes += len(element) + MemberPrefixLength + 8
 	}
 	reader := l.NewReader(regionFirst, regionCount, false)
 	for index := regionFirst; reader.Next(l.transaction.Txn); index++ {
 		editRange(index, reader.GetElement(), collect)
-		if commitPart != nil && (regionBytes > partialCommitBytes && len(region) > maxPointReads || regionBytes > MaxEffectBytes/2) {
+		if commitPart != nil && (regionBytes > maxMovedBytes && len(region) > maxPointReads || regionBytes > MaxEffectBytes/2) {
 			return l.rebuild(commitPart, editRange)
 		}
 		if regionBytes > MaxEffectBytes {
@@ -235,6 +243,7 @@ func (r *ListReader) GetBounds() (lower, upper []byte) {
 // Next advances to the next element and reports whether there is one.
 func (r *ListReader) Next(reader storage.Reader) bool {
 	if r.remaining == 0 {
+		r.scanner.closeOnSource(reader)
 		return false
 	}
 	r.remaining--
@@ -257,6 +266,12 @@ func (r *ListReader) Next(reader storage.Reader) bool {
 	}
 	return true
 }
+
+// ReadDirectlyFrom is Scanner.ReadDirectlyFrom.
+func (r *ListReader) ReadDirectlyFrom(txn *storage.Txn) { r.scanner.ReadDirectlyFrom(txn) }
+
+// Close is Scanner.Close.
+func (r *ListReader) Close() { r.scanner.Close() }
 
 // GetElement returns the current element, which is valid until Next.
 func (r *ListReader) GetElement() []byte { return r.element }

@@ -52,8 +52,20 @@ func (s *Scanner) shareReadAhead(scannerCount int) {
 }
 
 // ReadDirectlyFrom saves the batches while Next gets txn, which must not end or commit a part meanwhile.
-// It precedes the first Next of a scanner that is not reversed.
-func (s *Scanner) ReadDirectlyFrom(txn *storage.Txn) { s.source = txn }
+// It precedes the first Next, and a caller that stops before the end calls Close. A reversed scanner ignores it.
+func (s *Scanner) ReadDirectlyFrom(txn *storage.Txn) {
+	if !s.isReverse {
+		s.source = txn
+	}
+}
+
+// Close releases the iterator of ReadDirectlyFrom, which would otherwise stay open until its transaction ends.
+func (s *Scanner) Close() {
+	if s.iterator != nil {
+		s.iterator.Close()
+		s.source, s.iterator, s.isExhausted = nil, nil, true
+	}
+}
 
 func (s *Scanner) stepIterator() bool {
 	if s.iterator == nil {
@@ -63,10 +75,16 @@ func (s *Scanner) stepIterator() bool {
 		s.iterator.Next()
 	}
 	if s.key, s.value = s.iterator.Key(), s.iterator.Value(); !s.iterator.Valid() {
-		s.iterator.Close()
-		s.source, s.iterator, s.isExhausted = nil, nil, true
+		s.Close()
 	}
 	return !s.isExhausted
+}
+
+// closeOnSource is Close unless reader is a View, which follows the end of the transaction.
+func (s *Scanner) closeOnSource(reader storage.Reader) {
+	if _, isTxn := reader.(*storage.Txn); isTxn {
+		s.Close()
+	}
 }
 
 // Next advances to the next entry and reports whether there is one.

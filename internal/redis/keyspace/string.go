@@ -226,6 +226,12 @@ func (r *StringReader) Next(reader storage.Reader) bool {
 	return true
 }
 
+// ReadDirectlyFrom is Scanner.ReadDirectlyFrom for a reader that gets only txn.
+func (r *StringReader) ReadDirectlyFrom(txn *storage.Txn) { r.scanner.ReadDirectlyFrom(txn) }
+
+// Close is Scanner.Close.
+func (r *StringReader) Close() { r.scanner.Close() }
+
 // GetPart returns the current part, which is valid until Next and must not be modified.
 func (r *StringReader) GetPart() []byte { return r.part }
 
