@@ -68,12 +68,17 @@ func (p *playerStore) loadPlayer(player int) {
 	p.txn.Put(makePlayerRecordKey(player, 1), make([]byte, 16))
 	page := make([]byte, p.fieldsPerPage*fieldBytes)
 	for field := 0; field < fieldsPerPlayer; field += p.fieldsPerPage {
-		for offset := 0; offset < len(page); offset += 8 {
-			if offset%fieldBytes < fieldBytes/2 {
-				binary.LittleEndian.PutUint64(page[offset:], rand.Uint64())
-			}
-		}
+		fillFields(page)
 		p.txn.Put(p.makePageKey(player, field), page)
+	}
+}
+
+// fillFields makes the first half of each field random.
+func fillFields(fields []byte) {
+	for offset := 0; offset < len(fields); offset += 8 {
+		if offset%fieldBytes < fieldBytes/2 {
+			binary.LittleEndian.PutUint64(fields[offset:], rand.Uint64())
+		}
 	}
 }
 
