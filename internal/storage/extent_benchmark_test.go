@@ -151,6 +151,9 @@ func measureInventoryMix(b *testing.B, store inventoryStore, playerCount int, ge
 		}
 	}
 	count := 4000 * playerCount
+	if testing.Short() {
+		count = playerCount
+	}
 	runOperations(count / 2)
 	startCPU, startBytes := getProcessCPU(b), getWrittenBytes()
 	runOperations(count)

@@ -21,7 +21,7 @@ func TestLargeInsertionKeepsTheElementsOfAPackedList(t *testing.T) {
 		elements = append(elements, strconv.Itoa(index))
 	}
 	fill(executor, "rpush", "list", elements)
-	partCount, inserted := 0, strings.Repeat("x", 300<<10)
+	partCount, inserted := 0, strings.Repeat("x", 1200<<10)
 	executor.OnPartialCommit = func() error { partCount++; return nil }
 	require.Equal(t, "61", executor.Do("linsert", "list", "before", "29", inserted))
 	require.Positive(t, partCount)
