@@ -35,7 +35,7 @@ func (n *Node) PollSpooledAppend(message *raftpb.Message, minAppliedIndex uint64
 	switch {
 	case message.GetType() != raftpb.MsgApp || message.GetTo() != n.metadata.MemberID || message.GetTerm() < n.state.Term:
 		return false, fmt.Errorf("the message for member %d in term %d is no current append", message.GetTo(), message.GetTerm())
-	case n.raft == nil || n.recovery.isRestoring || n.applier.isLogOnly:
+	case n.raft == nil || n.isClosed || n.recovery.isRestoring || n.applier.isLogOnly:
 		return false, nil
 	case len(message.GetEntries()) > 0 && n.state.Commit >= message.GetCommit():
 		return true, nil

@@ -87,9 +87,8 @@ func (r *Replica) sendSnapshot(ctx context.Context, recipientID uint64, address 
 	if err != nil || answer == answerInstalled {
 		return err
 	}
-	spoolContext, stopSpooling := context.WithCancel(ctx)
-	defer stopSpooling()
-	spooler := r.startSpoolSender(spoolContext, core.Member{ID: recipientID, Address: address}, snapshot.GetIndex())
+	spooler := r.startSpoolSender(ctx, core.Member{ID: recipientID, Address: address}, snapshot.GetIndex())
+	defer spooler.stopSending()
 	byteCount, err := writeSnapshot(ctx, snapshot, address, frames, spooler.yieldLink)
 	if err == nil {
 		_, err = frames.exchangeFrame(nil)

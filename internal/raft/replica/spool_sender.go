@@ -41,11 +41,13 @@ type spoolSender struct {
 	// sentIndex is the last entry that the snapshot or the spool holds. The log is retained after it.
 	sentIndex  atomic.Uint64
 	isSpooling atomic.Bool
+	cancel     context.CancelFunc
 	stopped    chan struct{}
 }
 
 func (r *Replica) startSpoolSender(ctx context.Context, recipient core.Member, snapshotIndex uint64) *spoolSender {
-	s := &spoolSender{Replica: r, recipient: recipient, stopped: make(chan struct{})}
+	ctx, cancel := context.WithCancel(ctx)
+	s := &spoolSender{Replica: r, recipient: recipient, cancel: cancel, stopped: make(chan struct{})}
 	s.sentIndex.Store(snapshotIndex)
 	r.spoolSenders.Store(s, nil)
 	go func() {
@@ -58,6 +60,11 @@ func (r *Replica) startSpoolSender(ctx context.Context, recipient core.Member, s
 		close(s.stopped)
 	}()
 	return s
+}
+
+func (s *spoolSender) stopSending() {
+	s.cancel()
+	<-s.stopped
 }
 
 // finishTransfer follows the installation, and returns once the recipient has acknowledged all spooled entries or the spool has failed.
