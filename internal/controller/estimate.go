@@ -15,9 +15,9 @@ import (
 // importLimitTimeout is short, because an event's plan waits for its estimate.
 const importLimitTimeout = 500 * time.Millisecond
 
-func (l *leader) estimateDuration(ctx context.Context, plan *api.Plan) (duration time.Duration) {
-	importLimits := l.fetchImportLimits(ctx, plan.Moves)
-	l.machine.read(func(state *clusterstate.State) {
+func (p *planCoordinator) estimateDuration(ctx context.Context, plan *api.Plan) (duration time.Duration) {
+	importLimits := p.fetchImportLimits(ctx, plan.Moves)
+	p.machine.read(func(state *clusterstate.State) {
 		rates := rebalance.MeasureRates(state.FinishedMigrations, plan.IsUrgent, state.ListMachines)
 		rates.ImportLimits = importLimits
 		duration = rebalance.EstimateDuration(plan.Moves, rates, state.Settings, state.ListMachines)
@@ -26,11 +26,11 @@ func (l *leader) estimateDuration(ctx context.Context, plan *api.Plan) (duration
 }
 
 // forecastPlan sets the MovedBytes of plan and, if it is running, its RemainingSeconds.
-func (l *leader) forecastPlan(state *clusterstate.State, plan *api.Plan) {
+func (p *planCoordinator) forecastPlan(state *clusterstate.State, plan *api.Plan) {
 	var remainingMoves []api.PlannedMove
 	var slowestSeconds float64
 	for _, move := range plan.Moves {
-		switch report := l.migrations.drivers.get(move.Migration).report; move.State {
+		switch report := p.migrations.drivers.get(move.Migration).report; move.State {
 		case api.PlanCompleted:
 			plan.MovedBytes += move.Bytes
 		case api.PlanPending:
@@ -49,13 +49,13 @@ func (l *leader) forecastPlan(state *clusterstate.State, plan *api.Plan) {
 
 // measureMoves replaces the size of each move by the estimate that its migration will make. The
 // planner adds up single slots, which counts a block once for every slot that it holds.
-func (l *leader) measureMoves(ctx context.Context, plan *api.Plan) {
+func (p *planCoordinator) measureMoves(ctx context.Context, plan *api.Plan) {
 	var queries []spaceQuery
 	for _, move := range plan.Moves {
-		source, _ := l.getShardRecord(move.Source) // The query to a removed shard fails.
+		source, _ := p.getShardRecord(move.Source) // The query to a removed shard fails.
 		queries = append(queries, spaceQuery{source.Leader, api.SpaceRequest{Shard: move.Source, Slots: move.Slots}})
 	}
-	reports := l.migrations.measureSpace(ctx, queries)
+	reports := p.migrations.measureSpace(ctx, queries)
 	for index, query := range queries {
 		if move, report := &plan.Moves[index], reports[query]; report != nil {
 			plan.TotalBytes += report.StoredBytes - move.Bytes
@@ -65,7 +65,7 @@ func (l *leader) measureMoves(ctx context.Context, plan *api.Plan) {
 }
 
 // fetchImportLimits returns the limits in bytes per second of the destinations that answer.
-func (l *leader) fetchImportLimits(ctx context.Context, moves []api.PlannedMove) map[api.ShardID]float64 {
+func (p *planCoordinator) fetchImportLimits(ctx context.Context, moves []api.PlannedMove) map[api.ShardID]float64 {
 	ctx, cancel := context.WithTimeout(ctx, importLimitTimeout)
 	defer cancel()
 	destinations, limits := map[api.ShardID]bool{}, map[api.ShardID]float64{}
@@ -73,7 +73,7 @@ func (l *leader) fetchImportLimits(ctx context.Context, moves []api.PlannedMove)
 		destinations[move.Destination] = true
 	}
 	for id, limit := range concurrent.Collect(slices.Collect(maps.Keys(destinations)), maxConcurrentCalls, func(id api.ShardID) (api.ImportLimit, error) {
-		return callShard(ctx, l, id, api.UpdateImportLimit, api.ImportLimitRequest{Shard: id})
+		return callShard(ctx, p, id, api.UpdateImportLimit, api.ImportLimitRequest{Shard: id})
 	}) {
 		limits[id] = float64(limit.BytesPerSecond)
 	}

@@ -2,8 +2,6 @@ package controller
 
 import (
 	"context"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/controller/clusterstate"
@@ -17,24 +15,20 @@ import (
 // replicated state and from reports, so a new leader needs nothing from its predecessor.
 type leader struct {
 	*term
-	nodes      *nodeRegistry
-	failures   *failureDetector
-	group      *controllerGroup
-	rebuilder  *stateRebuilder
-	migrations *migrationCoordinator
-	placer     *replicaPlacer
-	machines   *machineOperator
-	stops      *stopCoordinator
-	stopTokens *stopTokenRegistry
-	catalog    *catalogDistributor
+	nodes       *nodeRegistry
+	failures    *failureDetector
+	group       *controllerGroup
+	rebuilder   *stateRebuilder
+	migrations  *migrationCoordinator
+	placer      *replicaPlacer
+	machines    *machineOperator
+	stops       *stopCoordinator
+	stopTokens  *stopTokenRegistry
+	catalog     *catalogDistributor
+	plans       *planCoordinator
+	leaderships *leadershipMover
 
 	onsets onsetTable
-	// imbalanceExplanation says why the automatic mode leaves an imbalance, if it does.
-	imbalanceExplanation atomic.Pointer[string]
-	// leaderPins maps a shard to its leaderPin.
-	leaderPins sync.Map
-	// settingsMutex makes the comparison and the update of the settings atomic.
-	settingsMutex sync.Mutex
 }
 
 func newLeader(c *controller, leaderTerm *replica.LeaderTerm) *leader {
@@ -51,6 +45,7 @@ func newLeader(c *controller, leaderTerm *replica.LeaderTerm) *leader {
 		stops:      &stopCoordinator{term: t, stopGrantedAt: map[string]time.Time{}},
 		catalog:    &catalogDistributor{term: t, catalogExchanges: newCatalogExchanges()},
 	}
+	l.plans, l.leaderships = &planCoordinator{term: t, migrations: l.migrations}, &leadershipMover{term: t}
 	l.failures = &failureDetector{term: t, nodes: l.nodes}
 	l.placer = &replicaPlacer{term: t, nodes: l.nodes, stops: l.stops}
 	mover := &replicaMover{replicaPlacer: l.placer}
@@ -67,15 +62,15 @@ func newLeader(c *controller, leaderTerm *replica.LeaderTerm) *leader {
 		{name: "rebuild the state", interval: rebuildCheckInterval, run: l.rebuilder.rebuildState},
 		{name: "detect failures", interval: failureCheckInterval, run: l.failures.detectFailures},
 		{name: "drive migrations", interval: time.Second, committed: make(chan struct{}, 1), run: l.migrations.startDrivers},
-		{name: "start moves", interval: reactionInterval, committed: make(chan struct{}, 1), run: l.startMoves},
-		{name: "rebalance automatically", interval: reactionInterval, run: (&autoRebalancer{leader: l}).runOnce},
+		{name: "start moves", interval: reactionInterval, committed: make(chan struct{}, 1), run: l.plans.startMoves},
+		{name: "rebalance automatically", interval: reactionInterval, run: (&autoRebalancer{planCoordinator: l.plans}).runOnce},
 		{name: "move replicas", interval: moveInterval, run: mover.startMoves},
 		{name: "distribute the catalog", interval: catalogRoundInterval, run: l.catalog.distributeCatalog},
 		{name: "expire stop reservations", interval: time.Second, run: l.stops.expireStopReservations},
-		{name: "drain leaders", interval: moveInterval, run: l.drainLeaders},
-		{name: "spread leaders", interval: spreadInterval, run: newLeaderSpreader(l).runOnce},
+		{name: "drain leaders", interval: moveInterval, run: l.leaderships.drainLeaders},
+		{name: "spread leaders", interval: spreadInterval, run: newLeaderSpreader(l.leaderships).runOnce},
 		{name: "record degraded machines", interval: time.Second, run: l.recordDegradedMachines},
-		{name: "replace silent leaders", interval: time.Second, run: l.replaceSilentLeaders},
+		{name: "replace silent leaders", interval: time.Second, run: l.leaderships.replaceSilentLeaders},
 	}
 	return l
 }

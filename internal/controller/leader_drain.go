@@ -12,20 +12,20 @@ import (
 )
 
 // drainLeaders moves the leaders off draining machines ahead of their replicas, whose transfers may take hours.
-func (l *leader) drainLeaders(ctx context.Context) error {
+func (m *leadershipMover) drainLeaders(ctx context.Context) error {
 	var requests []api.TransferLeadershipRequest
-	l.machine.read(func(state *clusterstate.State) { requests = l.listDrainTransfers(state, time.Now()) })
+	m.machine.read(func(state *clusterstate.State) { requests = m.listDrainTransfers(state, time.Now()) })
 	requests = requests[:min(len(requests), maxTransferCount)]
 	return errors.Join(concurrent.Map(requests, maxTransferCount, func(request api.TransferLeadershipRequest) error {
-		l.config.Logger.Info("moving a leader off a draining machine", "shard", request.Shard, "new_leader", request.Node)
-		_, err := l.moveLeadership(ctx, request)
+		m.config.Logger.Info("moving a leader off a draining machine", "shard", request.Shard, "new_leader", request.Node)
+		_, err := m.moveLeadership(ctx, request)
 		return err
 	})...)
 }
 
 // listDrainTransfers chooses the successor on the machine with the fewest leaders. It leaves a leader that runs a migration or
 // sends the snapshot of a repair, which would start again.
-func (l *leader) listDrainTransfers(state *clusterstate.State, now time.Time) (requests []api.TransferLeadershipRequest) {
+func (m *leadershipMover) listDrainTransfers(state *clusterstate.State, now time.Time) (requests []api.TransferLeadershipRequest) {
 	isDraining := state.ListDrainingNodes()
 	if len(isDraining) == 0 {
 		return nil
@@ -37,13 +37,13 @@ func (l *leader) listDrainTransfers(state *clusterstate.State, now time.Time) (r
 		}
 	}
 	for _, shard := range state.ListShards() {
-		report := l.heartbeats.getLeaderReport(shard, now)
+		report := m.heartbeats.getLeaderReport(shard, now)
 		if report == nil || !isDraining[shard.Leader] || isMigrating[shard.ID] || shard.ReplacementReason == api.ReasonRepair {
 			continue
 		}
 		candidates := slices.DeleteFunc(state.ListIdentities(shard.Replicas), func(node api.NodeIdentity) bool {
 			return isDraining[node.PeerAddress] || !slices.Contains(report.Candidates, node.PeerAddress) ||
-				!l.canLead(state.Nodes[node.PeerAddress]) || state.IsMachineDegraded(node.GetMachine())
+				!m.canLead(state.Nodes[node.PeerAddress]) || state.IsMachineDegraded(node.GetMachine())
 		})
 		if len(candidates) == 0 {
 			continue

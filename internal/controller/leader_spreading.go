@@ -21,12 +21,12 @@ const (
 
 // leaderSpreader evens out the leaders of the healthy machines. It does nothing on a single machine.
 type leaderSpreader struct {
-	*leader
+	*leadershipMover
 	backoffs map[api.ShardID]rebalance.TransferBackoff
 }
 
-func newLeaderSpreader(l *leader) *leaderSpreader {
-	return &leaderSpreader{l, map[api.ShardID]rebalance.TransferBackoff{}}
+func newLeaderSpreader(m *leadershipMover) *leaderSpreader {
+	return &leaderSpreader{m, map[api.ShardID]rebalance.TransferBackoff{}}
 }
 
 func (s *leaderSpreader) runOnce(ctx context.Context) error {

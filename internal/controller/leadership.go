@@ -8,6 +8,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/concurrent"
@@ -29,38 +30,45 @@ type leaderPin struct {
 	expiresAt time.Time
 }
 
-func (l *leader) isPinned(shard *clusterstate.Shard, now time.Time) bool {
-	stored, _ := l.leaderPins.Load(shard.ID)
+// leadershipMover transfers the leadership of shards.
+type leadershipMover struct {
+	*term
+	// leaderPins maps a shard to its leaderPin.
+	leaderPins sync.Map
+}
+
+func (m *leadershipMover) isPinned(shard *clusterstate.Shard, now time.Time) bool {
+	stored, _ := m.leaderPins.Load(shard.ID)
 	pin, _ := stored.(leaderPin)
 	return shard.Term <= pin.term && now.Before(pin.expiresAt)
 }
 
-func (l *leader) transferLeadership(ctx context.Context, request api.TransferLeadershipRequest) (api.ShardRecord, error) {
-	l.leaderPins.Store(request.Shard, leaderPin{math.MaxUint64, time.Now().Add(transferTimeout)})
-	record, err := l.moveLeadership(ctx, request)
+func (m *leadershipMover) transferLeadership(ctx context.Context, request api.TransferLeadershipRequest) (api.ShardRecord, error) {
+	m.leaderPins.Store(request.Shard, leaderPin{math.MaxUint64, time.Now().Add(transferTimeout)})
+	record, err := m.moveLeadership(ctx, request)
 	if err != nil {
-		l.leaderPins.Delete(request.Shard)
+		m.leaderPins.Delete(request.Shard)
 		return record, err
 	}
-	l.leaderPins.Store(request.Shard, leaderPin{record.Term, time.Now().Add(pinDuration)})
+	m.leaderPins.Store(request.Shard, leaderPin{record.Term, time.Now().Add(pinDuration)})
 	return record, nil
 }
 
-func (l *leader) moveLeadership(ctx context.Context, request api.TransferLeadershipRequest) (api.ShardRecord, error) {
-	request, err := queryState(ctx, l, func(state *clusterstate.State) (api.TransferLeadershipRequest, error) {
-		return l.resolveTransfer(state, request)
+func (m *leadershipMover) moveLeadership(ctx context.Context, request api.TransferLeadershipRequest) (api.ShardRecord, error) {
+	request, err := queryState(ctx, m, func(state *clusterstate.State) (api.TransferLeadershipRequest, error) {
+		return m.resolveTransfer(state, request)
 	})
 	if err != nil {
 		return api.ShardRecord{}, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
 	defer cancel()
-	if _, err := callShard(ctx, l, request.Shard, api.YieldLeadership, request); err != nil {
+	if _, err := callShard(ctx, m, request.Shard, api.YieldLeadership, request); err != nil {
 		return api.ShardRecord{}, fmt.Errorf("transfer the leadership of shard %d: %s", request.Shard, err.Error())
 	}
 	for {
-		changed := l.machine.feed.getChanged()
-		record, err := l.getShardRecord(request.Shard)
+		changed := m.machine.feed.getChanged()
+		record, err := m.getShardRecord(request.Shard)
 		if err != nil || record.Leader == request.Node || request.Node == "" && record.Term > request.Term {
 			return record, err
 		}
@@ -73,7 +81,7 @@ func (l *leader) moveLeadership(ctx context.Context, request api.TransferLeaders
 }
 
 // resolveTransfer checks a request, and returns it as the shard's leader takes it.
-func (l *leader) resolveTransfer(state *clusterstate.State, request api.TransferLeadershipRequest) (api.TransferLeadershipRequest, error) {
+func (m *leadershipMover) resolveTransfer(state *clusterstate.State, request api.TransferLeadershipRequest) (api.TransferLeadershipRequest, error) {
 	shard, err := state.FindShard(request.Shard)
 	if err != nil {
 		return request, err
@@ -86,7 +94,7 @@ func (l *leader) resolveTransfer(state *clusterstate.State, request api.Transfer
 	if err != nil {
 		return request, err
 	}
-	report := l.heartbeats.getLeaderReport(shard, time.Now())
+	report := m.heartbeats.getLeaderReport(shard, time.Now())
 	switch {
 	case !slices.Contains(shard.Replicas, node.PeerAddress):
 		return request, clusterstate.Refusef("node %s is not a replica of shard %d", request.Node, shard.ID)
@@ -101,19 +109,19 @@ func (l *leader) resolveTransfer(state *clusterstate.State, request api.Transfer
 
 // replaceSilentLeaders moves the leadership away from nodes that reach their followers but no controller. The status,
 // migrations and repairs of a shard need the reports of its leader. A follower relays the request.
-func (l *leader) replaceSilentLeaders(ctx context.Context) error {
-	if l.heartbeats.measureTimeBehind(time.Now()) > 0 {
+func (m *leadershipMover) replaceSilentLeaders(ctx context.Context) error {
+	if m.heartbeats.measureTimeBehind(time.Now()) > 0 {
 		return nil
 	}
 	var requests []api.TransferLeadershipRequest
-	l.machine.read(func(state *clusterstate.State) {
+	m.machine.read(func(state *clusterstate.State) {
 		now := time.Now()
 		for _, shard := range state.Shards {
-			if l.heartbeats.measureSilence(shard.Leader, now) <= nodeTimeout {
+			if m.heartbeats.measureSilence(shard.Leader, now) <= nodeTimeout {
 				continue
 			}
 			candidates := slices.DeleteFunc(slices.Clone(shard.Replicas), func(address string) bool {
-				return !l.heartbeats.isFollowing(shard, address, now) || !l.canLead(state.Nodes[address])
+				return !m.heartbeats.isFollowing(shard, address, now) || !m.canLead(state.Nodes[address])
 			})
 			if shard.Leader != "" && len(candidates) > 0 {
 				// Only the leader knows which ones have caught up, and it refuses the others.
@@ -122,13 +130,13 @@ func (l *leader) replaceSilentLeaders(ctx context.Context) error {
 		}
 	})
 	return errors.Join(concurrent.Map(requests[:min(len(requests), maxTransferCount)], maxTransferCount, func(request api.TransferLeadershipRequest) error {
-		l.config.Logger.Info("replacing a leader that sends no heartbeats", "shard", request.Shard, "new_leader", request.Node)
-		_, err := l.moveLeadership(ctx, request)
+		m.config.Logger.Info("replacing a leader that sends no heartbeats", "shard", request.Shard, "new_leader", request.Node)
+		_, err := m.moveLeadership(ctx, request)
 		return err
 	})...)
 }
 
-func (l *leader) canLead(node *clusterstate.Node) bool {
-	report := l.heartbeats.get(node.PeerAddress).Replica
+func (m *leadershipMover) canLead(node *clusterstate.Node) bool {
+	report := m.heartbeats.get(node.PeerAddress).Replica
 	return !node.IsDown && report != nil && !report.IsDiskFull && report.DataFault == ""
 }

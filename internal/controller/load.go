@@ -21,16 +21,16 @@ const (
 
 // getLoad asks every shard for its slots. Heartbeats carry only totals, so the cost of
 // per-slot figures is paid when someone needs them.
-func (l *leader) getLoad(ctx context.Context, request api.LoadRequest) (api.LoadReport, error) {
+func (p *planCoordinator) getLoad(ctx context.Context, request api.LoadRequest) (api.LoadReport, error) {
 	var ids []api.ShardID
 	busyFollowers := map[api.ShardID]map[string]api.Rates{}
 	merged := api.LoadReport{Slots: []api.SlotLoad{}, Keys: []api.KeyLoad{}}
-	l.machine.read(func(state *clusterstate.State) {
+	p.machine.read(func(state *clusterstate.State) {
 		for _, shard := range state.ListShards() {
-			if request.Timeout > 0 && l.heartbeats.getLeaderReport(shard, time.Now()) == nil {
+			if request.Timeout > 0 && p.heartbeats.getLeaderReport(shard, time.Now()) == nil {
 				merged.UnreachableShards = append(merged.UnreachableShards, shard.ID)
 			} else {
-				ids, busyFollowers[shard.ID] = append(ids, shard.ID), maps.Collect(l.heartbeats.listFollowerLoads(shard, time.Now()))
+				ids, busyFollowers[shard.ID] = append(ids, shard.ID), maps.Collect(p.heartbeats.listFollowerLoads(shard, time.Now()))
 			}
 		}
 	})
@@ -42,7 +42,7 @@ func (l *leader) getLoad(ctx context.Context, request api.LoadRequest) (api.Load
 	reports := concurrent.Collect(ids, callLimit, func(id api.ShardID) (api.LoadReport, error) {
 		ctx, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
-		return l.fetchShardLoad(ctx, id, slices.Sorted(maps.Keys(busyFollowers[id])), request.Limit)
+		return p.fetchShardLoad(ctx, id, slices.Sorted(maps.Keys(busyFollowers[id])), request.Limit)
 	})
 	for _, id := range ids {
 		if report := reports[id]; report != nil {
@@ -57,18 +57,18 @@ func (l *leader) getLoad(ctx context.Context, request api.LoadRequest) (api.Load
 }
 
 // fetchShardLoad adds up the reports of a shard's leader and of those followers that answer.
-func (l *leader) fetchShardLoad(ctx context.Context, id api.ShardID, followers []string, limit int) (api.LoadReport, error) {
+func (p *planCoordinator) fetchShardLoad(ctx context.Context, id api.ShardID, followers []string, limit int) (api.LoadReport, error) {
 	if len(followers) > 0 {
 		limit = 0 // The busiest slots of the leader need not be those of the shard.
 	}
-	report, err := callShard(ctx, l, id, api.GetShardLoad, api.LoadRequest{Limit: limit})
+	report, err := callShard(ctx, p, id, api.GetShardLoad, api.LoadRequest{Limit: limit})
 	if err != nil || len(followers) == 0 {
 		return report, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, followerLoadTimeout)
 	defer cancel()
 	for _, followerReport := range concurrent.Collect(followers, len(followers), func(address string) (api.LoadReport, error) {
-		return api.GetFollowerLoad.Call(ctx, l.config.Endpoint, address, api.Empty{})
+		return api.GetFollowerLoad.Call(ctx, p.config.Endpoint, address, api.Empty{})
 	}) {
 		report.AddFollower(*followerReport)
 	}

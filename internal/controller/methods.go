@@ -31,14 +31,14 @@ func (c *controller) registerMethods() {
 	handleOnJob(c, api.CancelMigration, getMigrations, (*migrationCoordinator).cancelMigration)
 	handleOnJob(c, api.ReportMigration, getMigrations, (*migrationCoordinator).receiveMigrationReport)
 	handleOnJob(c, api.ReportSlowestRequests, getMigrations, (*migrationCoordinator).receiveSlowestRequests)
-	handleOnLeader(c, api.GetClusterLoad, (*leader).getLoad)
-	handleOnLeader(c, api.StartPlan, (*leader).startPlan)
-	handleOnLeader(c, api.GetPlan, (*leader).getPlan)
-	handleOnLeader(c, api.PausePlan, newPlanStateSetter(api.PlanPaused))
-	handleOnLeader(c, api.ResumePlan, newPlanStateSetter(api.PlanRunning))
-	handleOnLeader(c, api.CancelPlan, newPlanStateSetter(api.PlanCancelled))
-	handleOnLeader(c, api.GetSettings, (*leader).getSettings)
-	handleOnLeader(c, api.UpdateSettings, (*leader).updateSettings)
+	handleOnJob(c, api.GetClusterLoad, getPlans, (*planCoordinator).getLoad)
+	handleOnJob(c, api.StartPlan, getPlans, (*planCoordinator).startPlan)
+	handleOnJob(c, api.GetPlan, getPlans, (*planCoordinator).getPlan)
+	handleOnJob(c, api.PausePlan, getPlans, newPlanStateSetter(api.PlanPaused))
+	handleOnJob(c, api.ResumePlan, getPlans, newPlanStateSetter(api.PlanRunning))
+	handleOnJob(c, api.CancelPlan, getPlans, newPlanStateSetter(api.PlanCancelled))
+	handleOnJob(c, api.GetSettings, getPlans, (*planCoordinator).getSettings)
+	handleOnJob(c, api.UpdateSettings, getPlans, (*planCoordinator).updateSettings)
 	handleOnJob(c, api.SyncCatalog, getCatalog, (*catalogDistributor).syncCatalog)
 	handleOnJob(c, api.ChangeCatalog, getCatalog, (*catalogDistributor).changeCatalog)
 	handleOnJob(c, api.AddShard, getPlacer, (*replicaPlacer).addShard)
@@ -58,7 +58,7 @@ func (c *controller) registerMethods() {
 	handleOnJob(c, api.ReplaceController, getGroup, (*controllerGroup).replaceController)
 	handleOnJob(c, api.ListControllers, getGroup, (*controllerGroup).listAddresses)
 	handleOnJob(c, api.AnnounceStandby, getGroup, (*controllerGroup).receiveAnnouncement)
-	handleOnLeader(c, api.TransferLeadership, (*leader).transferLeadership)
+	handleOnJob(c, api.TransferLeadership, getLeaderships, (*leadershipMover).transferLeadership)
 }
 
 func handleOnLeader[Request, Response any](
@@ -92,3 +92,5 @@ func getMachines(l *leader) *machineOperator        { return l.machines }
 func getStops(l *leader) *stopCoordinator           { return l.stops }
 func getCatalog(l *leader) *catalogDistributor      { return l.catalog }
 func getStopTokens(l *leader) *stopTokenRegistry    { return l.stopTokens }
+func getPlans(l *leader) *planCoordinator           { return l.plans }
+func getLeaderships(l *leader) *leadershipMover     { return l.leaderships }

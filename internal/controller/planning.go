@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
@@ -19,14 +21,24 @@ const (
 	usableDiskFraction = 0.5
 )
 
-func (l *leader) startPlan(ctx context.Context, request api.PlanRequest) (api.Plan, error) {
+// planCoordinator creates rebalancing plans, starts their migrations, and keeps the settings.
+type planCoordinator struct {
+	*term
+	migrations *migrationCoordinator
+	// imbalanceExplanation says why the automatic mode leaves an imbalance, if it does.
+	imbalanceExplanation atomic.Pointer[string]
+	// settingsMutex makes the comparison and the update of the settings atomic.
+	settingsMutex sync.Mutex
+}
+
+func (p *planCoordinator) startPlan(ctx context.Context, request api.PlanRequest) (api.Plan, error) {
 	if err := request.Metric.Validate(); err != nil {
 		return api.Plan{}, clusterstate.Refusef("%v", err)
 	}
 	if request.Tolerance < 0 || request.Tolerance > 1 {
 		return api.Plan{}, clusterstate.Refusef("tolerance %g is not between 0 and 1", request.Tolerance)
 	}
-	startedIDs, err := queryState(ctx, l, func(state *clusterstate.State) ([]uint64, error) {
+	startedIDs, err := queryState(ctx, p, func(state *clusterstate.State) ([]uint64, error) {
 		if ids, isApplied := state.FindReceipt(request.RequestID); isApplied {
 			return ids, nil
 		}
@@ -36,25 +48,25 @@ func (l *leader) startPlan(ctx context.Context, request api.PlanRequest) (api.Pl
 		return api.Plan{}, err
 	}
 	if startedIDs == nil {
-		plan, err := l.createPlan(ctx, api.OriginOperator, request)
+		plan, err := p.createPlan(ctx, api.OriginOperator, request)
 		if err != nil || request.IsDryRun || len(plan.Moves) == 0 && len(request.Drain) == 0 {
 			return plan, err
 		}
-		l.machine.read(func(state *clusterstate.State) { err = state.CheckDrainCoverage(&plan, request.Drain) })
+		p.machine.read(func(state *clusterstate.State) { err = state.CheckDrainCoverage(&plan, request.Drain) })
 		if err != nil {
 			return api.Plan{}, err
 		}
-		if startedIDs, err = l.commit(ctx, request.RequestID, clusterstate.StartPlan{Plan: plan, Drain: request.Drain}); err != nil {
+		if startedIDs, err = p.commit(ctx, request.RequestID, clusterstate.StartPlan{Plan: plan, Drain: request.Drain}); err != nil {
 			return api.Plan{}, err
 		}
-		l.outages.overridePause(time.Now())
+		p.outages.overridePause(time.Now())
 	}
-	return l.getPlan(ctx, api.PlanSelector{ID: startedIDs[0]})
+	return p.getPlan(ctx, api.PlanSelector{ID: startedIDs[0]})
 }
 
 // createPlan leaves out the shards that do not answer: it can neither weigh nor move their slots.
-func (l *leader) createPlan(ctx context.Context, origin api.PlanOrigin, request api.PlanRequest) (api.Plan, error) {
-	load, err := l.getLoad(ctx, api.LoadRequest{})
+func (p *planCoordinator) createPlan(ctx context.Context, origin api.PlanOrigin, request api.PlanRequest) (api.Plan, error) {
+	load, err := p.getLoad(ctx, api.LoadRequest{})
 	if err != nil {
 		return api.Plan{}, err
 	}
@@ -67,14 +79,14 @@ func (l *leader) createPlan(ctx context.Context, origin api.PlanOrigin, request 
 			return api.Plan{}, clusterstate.Refusef("shard %d cannot be drained: it has no serving leader", id)
 		}
 	}
-	spareBytes := l.migrations.measureSpareBytes(ctx)
+	spareBytes := p.migrations.measureSpareBytes(ctx)
 	var cluster *rebalance.Cluster
 	var settings api.Settings
-	l.machine.read(func(state *clusterstate.State) {
+	p.machine.read(func(state *clusterstate.State) {
 		settings, options.MaxMoveBytes = state.Settings, state.Settings.MaxMoveBytes
-		cluster = l.describeForPlanner(state, load, spareBytes, origin, request.Drain)
+		cluster = p.describeForPlanner(state, load, spareBytes, origin, request.Drain)
 		if request.Metric == api.MetricLoad && len(request.Drain) == 0 {
-			cluster.OmitOverloadedReceivers(l.getLiveConditions(state, time.Now()).IsOverloaded)
+			cluster.OmitOverloadedReceivers(p.getLiveConditions(state, time.Now()).IsOverloaded)
 		}
 	})
 	isUrgent := origin == api.OriginEvent ||
@@ -88,12 +100,12 @@ func (l *leader) createPlan(ctx context.Context, origin api.PlanOrigin, request 
 	if len(load.UnreachableShards) > 0 {
 		plan.Message = strings.TrimSuffix(fmt.Sprintf("shards %v did not answer and are left out; %s", load.UnreachableShards, plan.Message), "; ")
 	}
-	l.measureMoves(ctx, &plan)
-	plan.EstimatedSeconds = l.estimateDuration(ctx, &plan).Seconds()
+	p.measureMoves(ctx, &plan)
+	plan.EstimatedSeconds = p.estimateDuration(ctx, &plan).Seconds()
 	return plan, nil
 }
 
-func (l *leader) describeForPlanner(state *clusterstate.State, load api.LoadReport, spareBytes map[string]int64, origin api.PlanOrigin, drain []api.ShardID) *rebalance.Cluster {
+func (p *planCoordinator) describeForPlanner(state *clusterstate.State, load api.LoadReport, spareBytes map[string]int64, origin api.PlanOrigin, drain []api.ShardID) *rebalance.Cluster {
 	cluster := &rebalance.Cluster{Slots: make([]rebalance.Slot, slot.Count), PinnedSlots: state.ListMigratingSlots(), AvailableBytes: map[string]int64{}}
 	if origin == api.OriginEvent {
 		cluster.OscillatingSlots = rebalance.FindOscillatingSlots(state.Plans, state.FinishedMigrations, time.Now())
@@ -123,7 +135,7 @@ func (l *leader) describeForPlanner(state *clusterstate.State, load api.LoadRepo
 			// The nodes of a machine are assumed to share its fullest disk.
 			disk := state.Nodes[address].GetMachine()
 			described.Disks = append(described.Disks, disk)
-			freeBytes := l.heartbeats.get(address).DiskFreeBytes
+			freeBytes := p.heartbeats.get(address).DiskFreeBytes
 			spare, isSpareKnown := spareBytes[address]
 			if freeBytes == nil && isSpareKnown {
 				// A new controller leader has no heartbeat of the node yet. spare is a lower bound on the free space.
@@ -144,52 +156,52 @@ func (l *leader) describeForPlanner(state *clusterstate.State, load api.LoadRepo
 	return cluster
 }
 
-func (l *leader) getPlan(ctx context.Context, selector api.PlanSelector) (api.Plan, error) {
-	return queryState(ctx, l, func(state *clusterstate.State) (api.Plan, error) {
+func (p *planCoordinator) getPlan(ctx context.Context, selector api.PlanSelector) (api.Plan, error) {
+	return queryState(ctx, p, func(state *clusterstate.State) (api.Plan, error) {
 		stored, err := state.FindPlan(selector.ID)
 		if err != nil {
 			return api.Plan{}, err
 		}
 		plan := *stored
 		plan.Moves = slices.Clone(plan.Moves)
-		l.forecastPlan(state, &plan)
-		if plan.State == api.PlanRunning && l.outages.getTracker().IsPaused() {
+		p.forecastPlan(state, &plan)
+		if plan.State == api.PlanRunning && p.outages.getTracker().IsPaused() {
 			plan.WaitsForOutage, plan.RemainingSeconds = true, 0
 		}
 		return plan, nil
 	})
 }
 
-func newPlanStateSetter(planState api.PlanState) func(*leader, context.Context, api.PlanSelector) (api.Plan, error) {
-	return func(l *leader, ctx context.Context, selector api.PlanSelector) (api.Plan, error) {
-		ids, err := l.commit(ctx, "", clusterstate.SetPlanState{ID: selector.ID, State: planState, Message: "cancelled by the operator"})
+func newPlanStateSetter(planState api.PlanState) func(*planCoordinator, context.Context, api.PlanSelector) (api.Plan, error) {
+	return func(p *planCoordinator, ctx context.Context, selector api.PlanSelector) (api.Plan, error) {
+		ids, err := p.commit(ctx, "", clusterstate.SetPlanState{ID: selector.ID, State: planState, Message: "cancelled by the operator"})
 		if err != nil {
 			return api.Plan{}, err
 		}
 		if planState == api.PlanRunning {
-			l.outages.overridePause(time.Now())
+			p.outages.overridePause(time.Now())
 		}
-		return l.getPlan(ctx, api.PlanSelector{ID: ids[0]})
+		return p.getPlan(ctx, api.PlanSelector{ID: ids[0]})
 	}
 }
 
-func (l *leader) getSettings(ctx context.Context, _ api.Empty) (api.Settings, error) {
-	return queryState(ctx, l, func(state *clusterstate.State) (api.Settings, error) { return state.Settings, nil })
+func (p *planCoordinator) getSettings(ctx context.Context, _ api.Empty) (api.Settings, error) {
+	return queryState(ctx, p, func(state *clusterstate.State) (api.Settings, error) { return state.Settings, nil })
 }
 
-func (l *leader) updateSettings(ctx context.Context, request api.UpdateSettingsRequest) (api.Settings, error) {
-	l.settingsMutex.Lock()
-	defer l.settingsMutex.Unlock()
-	current, err := l.getSettings(ctx, api.Empty{})
+func (p *planCoordinator) updateSettings(ctx context.Context, request api.UpdateSettingsRequest) (api.Settings, error) {
+	p.settingsMutex.Lock()
+	defer p.settingsMutex.Unlock()
+	current, err := p.getSettings(ctx, api.Empty{})
 	if err != nil {
 		return current, err
 	}
-	if err := l.checkMachineOperations(); err != nil && request.IsReplicaBalancingOff {
+	if err := p.checkMachineOperations(); err != nil && request.IsReplicaBalancingOff {
 		return current, err
 	}
 	// A resent request finds its own result.
 	if request.Previous != nil && current != *request.Previous && current != request.Settings {
 		return current, clusterstate.Refusef("another command has changed the settings meanwhile; repeat this one")
 	}
-	return request.Settings, l.commitIdempotent(ctx, clusterstate.UpdateSettings(request.Settings))
+	return request.Settings, p.commitIdempotent(ctx, clusterstate.UpdateSettings(request.Settings))
 }

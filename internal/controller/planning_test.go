@@ -21,7 +21,7 @@ func TestPlannerLimitsDiskSpaceBeforeTheFirstHeartbeat(t *testing.T) {
 	l.heartbeats.record(api.Heartbeat{PeerAddress: "b:1", DiskFreeBytes: new(int64(4000))}, time.Now())
 	var availableBytes map[string]int64
 	l.machine.read(func(state *clusterstate.State) {
-		availableBytes = l.describeForPlanner(state, api.LoadReport{}, spareBytes, api.OriginOperator, nil).AvailableBytes
+		availableBytes = l.plans.describeForPlanner(state, api.LoadReport{}, spareBytes, api.OriginOperator, nil).AvailableBytes
 	})
 	require.Equal(t, map[string]int64{"a:1": 800, "b:1": 1000, "c:1": 500}, availableBytes)
 }

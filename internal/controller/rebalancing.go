@@ -18,30 +18,30 @@ const (
 )
 
 // getLiveConditions returns functions that are valid while the caller may read state.
-func (l *leader) getLiveConditions(state *clusterstate.State, now time.Time) clusterstate.LiveConditions {
+func (p *planCoordinator) getLiveConditions(state *clusterstate.State, now time.Time) clusterstate.LiveConditions {
 	return clusterstate.LiveConditions{
-		HasLeader: func(id api.ShardID) bool { return l.heartbeats.getLeaderReport(state.Shards[id], now) != nil },
+		HasLeader: func(id api.ShardID) bool { return p.heartbeats.getLeaderReport(state.Shards[id], now) != nil },
 		IsOverloaded: func(id api.ShardID) bool {
 			if state.Shards[id] == nil {
 				return false
 			}
-			report := l.heartbeats.getLeaderReport(state.Shards[id], now)
+			report := p.heartbeats.getLeaderReport(state.Shards[id], now)
 			return report != nil && report.Load.IsOverloaded()
 		},
 		IsCopying: func(id api.Epoch) bool {
-			report := l.migrations.drivers.get(id).report
+			report := p.migrations.drivers.get(id).report
 			isAlmostDone := report.Progress.RemainingSeconds > 0 && report.Progress.RemainingSeconds < moveStartupTime.Seconds()
 			return report.State == "" || report.State == api.MigrationConnecting || report.State == api.MigrationSnapshotting && !isAlmostDone
 		},
 	}
 }
 
-func (l *leader) startMoves(ctx context.Context) error {
+func (p *planCoordinator) startMoves(ctx context.Context) error {
 	now := time.Now()
 	var command clusterstate.StartMoves
-	l.machine.read(func(state *clusterstate.State) {
-		if limit := l.outages.getTracker().GetMigrationLimit(now) - len(state.ActiveMigrations); limit > 0 {
-			command = state.SelectMoves(now, l.getLiveConditions(state, now))
+	p.machine.read(func(state *clusterstate.State) {
+		if limit := p.outages.getTracker().GetMigrationLimit(now) - len(state.ActiveMigrations); limit > 0 {
+			command = state.SelectMoves(now, p.getLiveConditions(state, now))
 			command.Indexes = command.Indexes[:min(len(command.Indexes), limit)]
 		}
 	})
@@ -49,12 +49,12 @@ func (l *leader) startMoves(ctx context.Context) error {
 		return nil
 	}
 	command.RequiresDestination = true
-	return l.commitIdempotent(ctx, command)
+	return p.commitIdempotent(ctx, command)
 }
 
 // autoRebalancer carries out the decisions of a rebalance.Trigger.
 type autoRebalancer struct {
-	*leader
+	*planCoordinator
 	trigger rebalance.Trigger
 }
 
@@ -125,13 +125,13 @@ func (r *autoRebalancer) observeCluster(now time.Time) rebalance.Observation {
 }
 
 // findLastProgress returns the last progress of a running migration of plan, which may be nil.
-func (l *leader) findLastProgress(plan *api.Plan) (last time.Time) {
+func (p *planCoordinator) findLastProgress(plan *api.Plan) (last time.Time) {
 	if plan == nil {
 		return last
 	}
 	for index := range plan.Moves {
 		if move := &plan.Moves[index]; move.State == api.PlanRunning {
-			if progressAt := l.migrations.drivers.get(move.Migration).progressAt; progressAt.After(last) {
+			if progressAt := p.migrations.drivers.get(move.Migration).progressAt; progressAt.After(last) {
 				last = progressAt
 			}
 		}

@@ -110,7 +110,7 @@ func TestUnsafeShardNeedsAnOverrideAndGetsNoSlots(t *testing.T) {
 		require.EqualValues(t, 1, shard.ID)
 	}
 	r.machine.read(func(state *clusterstate.State) {
-		shards := r.leader.describeForPlanner(state, api.LoadReport{}, nil, api.OriginOperator, nil).Shards
+		shards := r.leader.plans.describeForPlanner(state, api.LoadReport{}, nil, api.OriginOperator, nil).Shards
 		require.Equal(t, []bool{false, true}, []bool{shards[0].HasWorsePlacement, shards[1].HasWorsePlacement})
 	})
 }

@@ -59,7 +59,7 @@ func (l *leader) listWarnings(state *clusterstate.State, status *api.ClusterStat
 	warnings.addSpares(status, l.heartbeats, isExplained)
 	l.addProcessWarnings(&warnings, state)
 	l.placer.addPlacementWarnings(&warnings, state, status.Controllers, now)
-	if explanation := l.imbalanceExplanation.Load(); explanation != nil && *explanation != "" {
+	if explanation := l.plans.imbalanceExplanation.Load(); explanation != nil && *explanation != "" {
 		warnings.addVarying("imbalance", "%s", *explanation)
 	}
 	return warnings
