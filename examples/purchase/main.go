@@ -1,8 +1,8 @@
 // Command purchase buys or sells an item for a player, exactly once however often the
 // request is retried.
 //
-//	slotkv settings --seed 127.0.0.1:7000 --require-watch '{*}:inventory'
-//	go run ./examples/purchase -seed 127.0.0.1:7000 -player 42 -order a1 -item sword -price 30
+//	slotkv settings --seed 127.0.0.1:10020 --require-watch '{*}:inventory'
+//	go run ./examples/purchase -router 127.0.0.1:10020 -player 42 -order a1 -item sword -price 30
 package main
 
 import (
@@ -16,7 +16,7 @@ import (
 )
 
 func main() {
-	seed := flag.String("seed", "127.0.0.1:7000", "client address of any node")
+	router := flag.String("router", "127.0.0.1:10020", "address of a router")
 	isSale := flag.Bool("sell", false, "sell the item instead of buying it")
 	order := Order{Deadline: time.Now().Add(24 * time.Hour)}
 	flag.StringVar(&order.Player, "player", "42", "player ID")
@@ -31,7 +31,7 @@ func main() {
 	if *isSale {
 		executeOrder = SellItem
 	}
-	balance, err := executeOrder(ctx, redis.NewClusterClient(&redis.ClusterOptions{Addrs: []string{*seed}}), order)
+	balance, err := executeOrder(ctx, redis.NewClient(&redis.Options{Addr: *router}), order)
 	if err != nil {
 		log.Fatal(err)
 	}

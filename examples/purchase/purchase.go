@@ -37,8 +37,8 @@ func (o Order) formatKey(name string) string { return "{" + o.Player + "}:" + na
 
 // BuyItem executes order at most once and returns the balance right after it. If
 // ctx ends first, the outcome is unknown; call again with the same order to learn it.
-func BuyItem(ctx context.Context, client *redis.ClusterClient, order Order) (balance int64, err error) {
-	balance, err = retryOrder(ctx, client, order, func() (int64, error) {
+func BuyItem(ctx context.Context, client *redis.Client, order Order) (balance int64, err error) {
+	balance, err = retryOrder(ctx, order, func() (int64, error) {
 		return client.Do(ctx, "ONCE", order.formatKey("order:"+order.ID), "PXAT", order.Deadline.UnixMilli(),
 			"EVAL", purchaseScript, 2, order.formatKey("wallet"), order.formatKey("inventory"), order.Item, order.Price).Int64()
 	})
@@ -48,14 +48,12 @@ func BuyItem(ctx context.Context, client *redis.ClusterClient, order Order) (bal
 	return balance, err
 }
 
-func retryOrder(ctx context.Context, client *redis.ClusterClient, order Order, attempt func() (int64, error)) (int64, error) {
+func retryOrder(ctx context.Context, order Order, attempt func() (int64, error)) (int64, error) {
 	for {
 		balance, err := attempt()
 		if err == nil || !isRetryable(err) {
 			return balance, err
 		}
-		// go-redis learns of a new leader from MOVED, which a dead node cannot send.
-		client.ReloadState(ctx)
 		select {
 		case <-ctx.Done():
 			return 0, fmt.Errorf("the outcome of order %s is unknown: %w", order.ID, err)
@@ -69,5 +67,5 @@ func isRetryable(err error) bool {
 	if _, isReply := errors.AsType[redis.Error](err); !isReply || errors.Is(err, redis.TxFailedErr) {
 		return !errors.Is(err, ErrMissingItem)
 	}
-	return redis.HasErrorPrefix(err, "UNKNOWNOUTCOME") || redis.HasErrorPrefix(err, "UNAVAILABLE") || redis.HasErrorPrefix(err, "MOVED")
+	return redis.HasErrorPrefix(err, "UNKNOWNOUTCOME") || redis.HasErrorPrefix(err, "UNAVAILABLE")
 }

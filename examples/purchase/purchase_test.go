@@ -21,7 +21,8 @@ var deadline = time.Now().Add(time.Hour)
 func TestEveryOrderIsChargedOnceThroughMigrationAndFailover(t *testing.T) {
 	const initialBalance, price, buyerCount = 1_000_000_000, 7, 8
 	cluster := clustertest.Start(t, clustertest.Options{ShardCount: 2})
-	client, walletSlot := cluster.NewClient(), slot.HashKey([]byte("{b}"))
+	router := cluster.StartRouter()
+	client, walletSlot := cluster.NewNodeClient(router), slot.HashKey([]byte("{b}"))
 	ctx, cancel := context.WithTimeout(t.Context(), clustertest.WaitTimeout)
 	defer cancel()
 	require.NoError(t, client.Set(ctx, "{b}:wallet", initialBalance, 0).Err())
@@ -70,7 +71,7 @@ func TestEveryOrderIsChargedOnceThroughMigrationAndFailover(t *testing.T) {
 func TestConcurrentSalesSellOneItemOnce(t *testing.T) {
 	cluster := clustertest.Start(t, clustertest.Options{})
 	cluster.RunCLI("settings", "--require-watch", "{*}:inventory")
-	client, ctx := cluster.NewClient(), t.Context()
+	client, ctx := cluster.NewNodeClient(cluster.StartRouter()), t.Context()
 	require.NoError(t, client.HSet(ctx, "{b}:inventory", "sword", 1).Err())
 	var sellers errgroup.Group
 	for index := range 8 {

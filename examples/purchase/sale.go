@@ -13,12 +13,11 @@ var ErrMissingItem = errors.New("the inventory does not hold the item")
 // SellItem executes order at most once, with WATCH in place of a script. The cluster should require that watch,
 // because other libraries drop it when they reconnect:
 //
-//	slotkv settings --seed 127.0.0.1:7000 --require-watch '{*}:inventory'
-func SellItem(ctx context.Context, client *redis.ClusterClient, order Order) (balance int64, err error) {
+//	slotkv settings --seed 127.0.0.1:10020 --require-watch '{*}:inventory'
+func SellItem(ctx context.Context, client *redis.Client, order Order) (balance int64, err error) {
 	token, inventory := order.formatKey("order:"+order.ID), order.formatKey("inventory")
-	return retryOrder(ctx, client, order, func() (int64, error) {
-		// Watch can return nil without running its callback.
-		credit := redis.NewIntResult(0, redis.TxFailedErr)
+	return retryOrder(ctx, order, func() (int64, error) {
+		var credit *redis.IntCmd
 		err := client.Watch(ctx, func(tx *redis.Tx) error {
 			if err := checkSale(ctx, tx, token, inventory, order.Item); err != nil {
 				return err

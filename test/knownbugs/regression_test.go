@@ -13,7 +13,6 @@ var droppedWatchScripts = []string{
 	"phpredis_follower_watch_lost_at_cutover",
 	"phpredis_loses_watch_between_handovers",
 	"redis_py_closes_watching_pipeline",
-	"refusals_end_old_watch",
 	"watch_lost_after_follower_redirect",
 	"watch_lost_after_leader_stop",
 	"watch_lost_after_two_leader_changes",
@@ -37,5 +36,39 @@ func TestStockClientsSendEveryFormOfOnce(t *testing.T) {
 
 func TestRebuildFinishesWhileWritesExceedTheRetainedLog(t *testing.T) {
 	result, output := runScript(t, buildBinaries(t), "rebuild_outlasts_retained_log")
+	require.Equal(t, resultPassed, result, output)
+}
+
+// directConnectionScripts show how a library mishandles a redirect or a failed node. Nodes have no rule against that.
+var directConnectionScripts = []string{
+	"abandoned_watch_refuses_commands",
+	"abandoned_watch_reorders_pipeline",
+	"go_redis_watch_skips_callback",
+	"ioredis_reorders_pipeline_after_kill",
+	"node_redis_hangs_after_long_stall",
+	"phpredis_once_fails_after_cutover",
+	"read_overtakes_write_after_cutover",
+	"read_overtakes_write_at_leader_stop",
+	"slow_command_under_watch_times_out",
+	"transaction_in_mixed_pipeline_fails",
+	"watch_lost_after_follower_redirect",
+	"watch_lost_after_leader_stop",
+	"watch_lost_after_two_leader_changes",
+}
+
+func TestRouterHidesTheFaultsOfDirectConnections(t *testing.T) {
+	binaryDirectory := buildBinaries(t)
+	for _, name := range directConnectionScripts {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			result, output := runScript(t, binaryDirectory, name, "--router")
+			require.Equal(t, resultPassed, result, output)
+		})
+	}
+}
+
+func TestOldWatchOutlastsRefusals(t *testing.T) {
+	t.Parallel()
+	result, output := runScript(t, buildBinaries(t), "refusals_end_old_watch")
 	require.Equal(t, resultPassed, result, output)
 }

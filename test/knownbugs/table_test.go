@@ -18,7 +18,6 @@ var knownBugs = []knownBug{
 	{script: "phpredis_follower_watch_lost_at_cutover", dependsOnTiming: true},
 	{script: "phpredis_loses_watch_between_handovers", dependsOnTiming: true},
 	{script: "redis_py_closes_watching_pipeline", dependsOnTiming: true},
-	{script: "refusals_end_old_watch", dependsOnTiming: true},
 	{script: "watch_lost_after_follower_redirect", dependsOnTiming: true},
 	{script: "watch_lost_after_leader_stop", dependsOnTiming: true},
 	{script: "watch_lost_after_two_leader_changes", dependsOnTiming: true},

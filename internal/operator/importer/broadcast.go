@@ -58,7 +58,7 @@ func (r *bulkRouter) readFirstSlots(ctx context.Context) (ids []slot.ID, _ error
 	if err != nil {
 		return nil, err
 	}
-	shards, err := admin.ParseShards(replies[0], r.addresses[0])
+	shards, err := admin.ParseShards(replies[0], r.routes.Seeds[0])
 	slotCount := 0
 	for _, shard := range shards {
 		ids, slotCount = append(ids, shard.Slots.ListRanges()[0].First), slotCount+shard.Slots.Len()

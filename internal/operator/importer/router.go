@@ -6,8 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math/rand/v2"
-	"net"
 	"runtime"
 	"slices"
 	"strconv"
@@ -16,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/slotkv/slotkv/internal/base/clock"
@@ -96,7 +95,7 @@ func isRejectedWith(err error, replyPrefix string) bool {
 type bulkRouter struct {
 	pool         *respclient.Pool
 	stallTimeout time.Duration
-	addresses    []string
+	routes       respclient.RouteTable
 	// bypassesFence is set for the destination of a live import.
 	bypassesFence bool
 	// importID is the keyspace.ImportID that each write then carries. A retry has the latest epoch.
@@ -106,18 +105,15 @@ type bulkRouter struct {
 	// loadPermits admits the sections that load at once, and so bounds their memory.
 	loadPermits    *semaphore.Weighted
 	largeUnitMutex sync.Mutex
-
-	mutex         sync.Mutex
-	addressBySlot [slot.Count]string
 }
 
 func newBulkRouter(pool *respclient.Pool, shards []*admin.Shard, stallTimeout time.Duration) *bulkRouter {
 	r := &bulkRouter{pool: pool, stallTimeout: stallTimeout, loadPermits: semaphore.NewWeighted(int64(min(sectionsPerShard*len(shards), runtime.GOMAXPROCS(0))))}
 	for _, shard := range shards {
-		r.addresses = append(append(r.addresses, shard.Primary), shard.Replicas...)
+		r.routes.Seeds = append(append(r.routes.Seeds, shard.Primary), shard.Replicas...)
 		r.shardSlots = append(r.shardSlots, shard.Slots.ListRanges()[0].First)
 		for id := range shard.Slots.All() {
-			r.addressBySlot[id] = shard.Primary
+			r.routes.SetRoute(id, shard.Primary)
 		}
 	}
 	return r
@@ -179,57 +175,43 @@ func (r *bulkRouter) readLatestTime(ctx context.Context, ids ...slot.ID) (nowMil
 
 // handleErrorReply updates the slot's address, and reports whether to retry.
 func (r *bulkRouter) handleErrorReply(id slot.ID, reply string) bool {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if address, isMoved := resp.ParseMoved(reply); isMoved {
-		if port, lacksHost := strings.CutPrefix(address, ":"); lacksHost {
-			host, _, _ := net.SplitHostPort(r.addressBySlot[id]) // It has been dialed.
-			address = net.JoinHostPort(host, port)
-		}
-		r.addressBySlot[id] = address
-		return true
-	}
 	code := resp.ParseErrorCode(reply)
-	if code == "UNAVAILABLE" && !respclient.IsOverloadRefusal(reply) || code == "UNKNOWNOUTCOME" {
-		// The node may be cut off from a new leader, and then never sends MOVED.
-		r.addressBySlot[id] = r.addresses[rand.IntN(len(r.addresses))]
+	if code == "MOVED" || code == "UNAVAILABLE" || code == "UNKNOWNOUTCOME" {
+		r.routes.HandleFailure(id, r.routes.LocateSlot(id), reply)
 	}
 	return respclient.IsRetryableCode(code) || code == "UNKNOWNOUTCOME" || code == "OOM"
 }
 
 // sendRound sends each pending request once, and returns a network error if there was one.
-func (r *bulkRouter) sendRound(ctx context.Context, requests []request, pending []int, replies []resp.Value) (failure error) {
+func (r *bulkRouter) sendRound(ctx context.Context, requests []request, pending []int, replies []resp.Value) error {
 	type pipeline struct {
 		address         string
 		connectionIndex slot.ID
 	}
 	indexesByPipeline := map[pipeline][]int{}
-	r.mutex.Lock()
+	// The requests of a slot must share a pipeline, even if its route changes meanwhile.
+	addressBySlot := map[slot.ID]string{}
 	for _, index := range pending {
 		id := requests[index].slot
-		target := pipeline{r.addressBySlot[id], id % connectionsPerNode}
+		if addressBySlot[id] == "" {
+			addressBySlot[id] = r.routes.LocateSlot(id)
+		}
+		target := pipeline{addressBySlot[id], id % connectionsPerNode}
 		indexesByPipeline[target] = append(indexesByPipeline[target], index)
 	}
-	r.mutex.Unlock()
-	var group sync.WaitGroup
+	var group errgroup.Group
 	for target, indexes := range indexesByPipeline {
-		group.Go(func() {
-			if err := r.sendPipeline(ctx, target.address, requests, indexes, replies); err != nil && ctx.Err() == nil {
-				r.mutex.Lock()
-				defer r.mutex.Unlock()
-				failure = fmt.Errorf("node %s: %w", target.address, err)
-				// A paused node costs a quarter of stallTimeout, so the next attempt avoids it.
-				replacement := r.addresses[(slices.Index(r.addresses, target.address)+1)%len(r.addresses)]
-				for id, address := range &r.addressBySlot {
-					if address == target.address {
-						r.addressBySlot[id] = replacement
-					}
-				}
+		group.Go(func() error {
+			err := r.sendPipeline(ctx, target.address, requests, indexes, replies)
+			if err == nil || ctx.Err() != nil {
+				return nil //nolint:nilerr // doAll reports the end of ctx.
 			}
+			// A paused node costs a quarter of stallTimeout, so the next attempt avoids it.
+			r.routes.AvoidNode(target.address)
+			return fmt.Errorf("node %s: %w", target.address, err)
 		})
 	}
-	group.Wait()
-	return failure
+	return group.Wait()
 }
 
 func (r *bulkRouter) sendPipeline(ctx context.Context, address string, requests []request, indexes []int, replies []resp.Value) error {

@@ -16,14 +16,14 @@ func TestRouterLeavesANodeThatHasFailed(t *testing.T) {
 	// An address without a port fails before anything is dialed.
 	router := newBulkRouter(new(respclient.Pool), []*admin.Shard{{Slots: slot.NewFullSet(), Primary: "a", Replicas: []string{"b", "c"}}}, time.Minute)
 	for range 100 {
-		failedAddress := router.addressBySlot[0]
+		failedAddress := router.routes.LocateSlot(0)
 		require.Error(t, router.sendRound(t.Context(), []request{newRequest(0, "PING")}, []int{0}, make([]resp.Value, 1)))
-		require.NotEqual(t, failedAddress, router.addressBySlot[0])
+		require.NotEqual(t, failedAddress, router.routes.LocateSlot(0))
 	}
 }
 
 func TestRedirectWithoutAHostKeepsTheHost(t *testing.T) {
 	router := newBulkRouter(nil, []*admin.Shard{{Slots: slot.NewFullSet(), Primary: "source:1"}}, time.Minute)
 	require.True(t, router.handleErrorReply(0, "MOVED 0 :2"))
-	require.Equal(t, "source:2", router.addressBySlot[0])
+	require.Equal(t, "source:2", router.routes.LocateSlot(0))
 }

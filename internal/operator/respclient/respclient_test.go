@@ -54,7 +54,7 @@ func TestRouterResendsOnlyUnexecutedCommands(t *testing.T) {
 			return "+OK"
 		})
 		seed := startServer(t, func() string { return "-" + resp.FormatMoved(7, owner) })
-		router := Router{Pool: new(Pool), Seeds: []string{seed}, ResendsCommands: test.resendsCommands}
+		router := Router{Pool: new(Pool), Routes: RouteTable{Seeds: []string{seed}}, ResendsCommands: test.resendsCommands}
 		_, err := router.Do(t.Context(), 7, "INCR", "key")
 		router.Pool.Close()
 		require.Equal(t, test.expectedCount, count.Load(), "%+v", test)

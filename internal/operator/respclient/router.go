@@ -4,9 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/clock"
@@ -33,12 +31,10 @@ func IsOverloadRefusal(text string) bool {
 // Router sends commands to the owners of their slots, which it learns from redirects. It is safe for concurrent use.
 type Router struct {
 	Pool *Pool
-	// Seeds are the addresses to ask about a slot without a known owner. There must be at least one.
-	Seeds []string
 	// ResendsCommands also retries after an unknown outcome, so a command may be executed twice.
 	ResendsCommands bool
 
-	addressBySlot sync.Map
+	Routes RouteTable
 }
 
 // Do is Connection.Do on the owner of slot id.
@@ -59,23 +55,15 @@ func (r *Router) WithOwner(ctx context.Context, id slot.ID, use func(*Connection
 				return err
 			}
 		}
-		address, isKnown := r.addressBySlot.Load(id)
-		if !isKnown {
-			address, _ = r.addressBySlot.LoadOrStore(id, r.Seeds[rand.IntN(len(r.Seeds))])
-		}
-		if err = r.Pool.WithConnection(ctx, address.(string), use); err == nil {
+		address := r.Routes.LocateSlot(id)
+		if err = r.Pool.WithConnection(ctx, address, use); err == nil {
 			return nil
 		}
 		reply, isReply := errors.AsType[ReplyError](err)
-		if target, isMoved := resp.ParseMoved(string(reply)); isMoved {
-			r.addressBySlot.Store(id, target)
-			continue
-		}
 		code := resp.ParseErrorCode(string(reply))
 		isNotExecuted, isUnknown := IsRetryableCode(code) || IsDialError(err), !isReply || code == "UNKNOWNOUTCOME"
-		if isNotExecuted && !IsOverloadRefusal(string(reply)) || isUnknown {
-			// The node may be cut off from a new leader, and then never sends MOVED.
-			r.addressBySlot.CompareAndDelete(id, address)
+		if isNotExecuted || isUnknown {
+			r.Routes.HandleFailure(id, address, string(reply))
 		}
 		if isRetried := isNotExecuted || isUnknown && r.ResendsCommands; !isRetried || ctx.Err() != nil {
 			return err

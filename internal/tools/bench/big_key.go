@@ -120,7 +120,7 @@ func (b *BigKey) Name() string { return "big-key" }
 func (b *BigKey) Prepare(ctx context.Context, session *Session) error {
 	b.slot, _ = session.Config.MovingSlots.FindNext(0)
 	b.session, b.key = session, slot.MakeKey(b.slot, ":big-key")
-	b.router = &respclient.Router{Pool: &session.Client.Pool, Seeds: session.Client.ListSeeds(), ResendsCommands: true}
+	b.router = &respclient.Router{Pool: &session.Client.Pool, Routes: respclient.RouteTable{Seeds: session.Client.ListSeeds()}, ResendsCommands: true}
 	for index := range int64(bigKeyProberCount) {
 		b.probers = append(b.probers, newBigKeyProber(b, index))
 	}

@@ -58,7 +58,7 @@ func (b *BigKey) moveSet(ctx context.Context) error {
 // streamSet checks one ZRANGE of the loaded members without buffering its reply.
 func (b *BigKey) streamSet(ctx context.Context) error {
 	// A second attempt would hide a stream that broke.
-	router := respclient.Router{Pool: b.router.Pool, Seeds: b.router.Seeds}
+	router := respclient.Router{Pool: b.router.Pool, Routes: respclient.RouteTable{Seeds: b.router.Routes.Seeds}}
 	return router.WithOwner(ctx, b.slot, func(connection *respclient.Connection) error { return b.streamFromNode(ctx, connection) })
 }
 

@@ -22,6 +22,7 @@ import (
 
 const (
 	maxShardCount = 32
+	routerCount   = 2
 	// nodeMemoryBytes is small, so that checkpoints and log truncation happen within a run.
 	nodeMemoryBytes = 128 << 20
 	playerCount     = 2000
@@ -64,6 +65,7 @@ func Record(ctx context.Context, client *admin.Client, config Config) (*Report, 
 	if err != nil {
 		return nil, err
 	}
+	r.routers = client.ListRouters()
 	if err := r.runTraffic(ctx, client); err != nil {
 		return nil, err
 	}
@@ -80,7 +82,8 @@ func Run(ctx context.Context, config Config) (_ *Report, err error) {
 	if err != nil {
 		return nil, err
 	}
-	cluster, err := localcluster.CreateTemporary(config.Directory, localcluster.Layout{ShardCount: config.ShardCount, UsesProxies: true})
+	layout := localcluster.Layout{ShardCount: config.ShardCount, RouterCount: routerCount, UsesProxies: true}
+	cluster, err := localcluster.CreateTemporary(config.Directory, layout)
 	if err != nil {
 		return nil, err
 	}
@@ -92,7 +95,7 @@ func Run(ctx context.Context, config Config) (_ *Report, err error) {
 			err = errors.Join(err, cluster.Destroy())
 		}
 	}()
-	cluster.MemoryBytes = nodeMemoryBytes
+	cluster.MemoryBytes, r.routers = nodeMemoryBytes, cluster.ListRouterAddresses()
 	network, err := peerproxy.Listen(cluster.MapPeerAddresses())
 	if err != nil {
 		return nil, err
@@ -139,7 +142,7 @@ func (r *run) runTraffic(ctx context.Context, client *admin.Client) (err error) 
 		config.Workload.Slots = config.Workload.Slots.Union(group.slots)
 		r.historySlots = append(r.historySlots, slices.Collect(group.slots.All())[:historySlotsPerGroup]...)
 	}
-	config.Workload.KeyPrefix = "chaos:"
+	config.Workload.KeyPrefix, config.Routers = "chaos:", r.routers
 	config.Workload.RecordCount, config.Workload.Seed, config.Workload.ZipfExponent = playerCount, r.config.Seed, 0.8
 	config.MovingSlots, config.Workload.BulkBytes = r.groups[0].slots, bulkBytes
 	config.Rate, config.ConnectionCount, config.Warmup, config.Duration = r.config.Rate, 8, 0, 0

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -38,7 +39,7 @@ type client struct {
 	pinnedAddress string
 	// obeysSuspension limits the client to reads while a fault has suspended writes.
 	obeysSuspension bool
-	routes          map[slot.ID]string
+	routes          respclient.RouteTable
 	connections     respclient.Pool
 	writeCount      int
 }
@@ -46,7 +47,8 @@ type client struct {
 func (r *run) newClient(pinnedAddress string) *client {
 	return &client{
 		run: r, id: int(r.clientCount.Add(1)) - 1, random: r.newRandom(), pinnedAddress: pinnedAddress, obeysSuspension: pinnedAddress == "",
-		routes: map[slot.ID]string{}, connections: respclient.Pool{Credentials: r.session.Client.Credentials},
+		routes:      respclient.RouteTable{Seeds: r.session.Client.ListSeeds()},
+		connections: respclient.Pool{Credentials: r.session.Client.Credentials},
 	}
 }
 
@@ -85,17 +87,12 @@ func (c *client) makeValue(action history.Action) string {
 }
 
 func (c *client) sendOperation(id slot.ID, action history.Action, value string) history.Operation {
-	if c.routes[id] == "" {
-		c.routes[id] = injector.PickRandom(c.random, c.run.session.Client.ListSeeds())
-	}
-	operation := history.Operation{Client: c.id, Node: cmp.Or(c.pinnedAddress, c.routes[id]), Slot: id, Action: action, Value: value}
+	operation := history.Operation{Client: c.id, Node: cmp.Or(c.pinnedAddress, c.routes.LocateSlot(id)), Slot: id, Action: action, Value: value}
 	c.exchange(&operation)
 	operation.ReturnNanos = c.run.getNanos()
 	c.run.history.AddOperation(operation)
-	if address, isMoved := resp.ParseMoved(operation.Error); isMoved {
-		c.routes[id] = address
-	} else if operation.Outcome != history.OK {
-		delete(c.routes, id)
+	if operation.Outcome != history.OK {
+		c.routes.HandleFailure(id, operation.Node, operation.Error)
 	}
 	return operation
 }
@@ -123,7 +120,7 @@ func (c *client) exchange(operation *history.Operation) {
 	switch code := resp.ParseErrorCode(operation.Error); {
 	case code == "" && parseReply(operation, reply):
 		operation.Outcome = history.OK
-	case reply.Kind == resp.KindError && respclient.IsRetryableCode(code):
+	case reply.Kind == resp.KindError && respclient.IsRetryableCode(code) && (code != "MOVED" || !slices.Contains(c.run.routers, operation.Node)):
 		operation.Outcome = history.Rejected
 	case code == "UNKNOWNOUTCOME":
 		operation.Outcome = history.Unknown

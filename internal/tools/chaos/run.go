@@ -37,6 +37,8 @@ type run struct {
 	// injector has no cluster, and does nothing, when recording an existing cluster.
 	injector injector.Injector
 	groups   []*slotGroup
+	// routers carry the players and half of the recorded clients.
+	routers []string
 	// historySlots are the slots whose operations are recorded.
 	historySlots []slot.ID
 
@@ -115,8 +117,11 @@ func (r *run) Run(ctx context.Context, _ *bench.Session) error {
 	r.startedAt = time.Now()
 	loops := []func(context.Context){r.logProgress}
 	thinkTime := time.Duration(historyClientCount * float64(time.Second) / r.config.Rate)
-	for range historyClientCount {
+	for index := range historyClientCount {
 		c := r.newClient("")
+		if index%2 == 0 && len(r.routers) > 0 {
+			c.routes.Seeds = r.routers
+		}
 		loops = append(loops, func(ctx context.Context) { c.sendUntilCancelled(ctx, r.historySlots, randomActions, thinkTime) })
 	}
 	stopClients := startLoops(ctx, loops...)

@@ -1,8 +1,8 @@
-"""ioredis commits without a WATCH that is over a minute old, after a cutover and 10 s of UNAVAILABLE that it ignores.
+"""ioredis must keep a WATCH that is over a minute old, after a cutover and 10 s of UNAVAILABLE that it ignores.
 
 Trigger: the client repeats a read whose reply is too large to be forwarded.
 
-Cause: ioredis sends UNWATCH to a random node, so the node counts that watch as abandoned, and answers MOVED.
+A node that counts such a watch as abandoned answers MOVED, and ioredis then commits without it.
 
 --control waits 3 s, so the watch is under a minute old.
 """

@@ -293,7 +293,7 @@ func (w *worker) resolveExchange(x *exchange) {
 func (w *worker) resolveError(x *exchange) {
 	r := x.request
 	code := resp.ParseErrorCode(x.firstError)
-	address, isMoved := resp.ParseMoved(x.firstError)
+	address, isMoved := respclient.ResolveRedirect(w.node.address, x.firstError)
 	isRepeatable := !r.MayApply() || r.Kind.IsIdempotent
 	switch {
 	case !x.endsInError && !isRepeatable:

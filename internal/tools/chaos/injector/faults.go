@@ -42,6 +42,9 @@ func (f *fault) waitForMigration(ctx context.Context) {
 
 // pickTargets returns the leader half of the time, and otherwise a follower, a majority or the whole group.
 func (f *fault) pickTargets(group *raftGroup, kind faultKind) []*localcluster.Process {
+	if kind.targetsRouters {
+		return []*localcluster.Process{PickRandom(f.random, group.processes)}
+	}
 	leader := group.findLeader(f.GetStatus())
 	followers := localcluster.ExcludeProcesses(group.processes, leader)
 	follower := PickRandom(f.random, followers)
@@ -113,6 +116,13 @@ func (f *fault) loseUnsyncedWrites(ctx context.Context, random *rand.Rand) error
 // pause sometimes keeps the targets cut off after they resume, so that a deposed leader does not learn of its successor.
 func (f *fault) pause(ctx context.Context) error {
 	f.pauseAndResume(ctx, f.random.IntN(2) == 0, ProbeReads, ProbeAll)
+	return nil
+}
+
+func (f *fault) pauseRouter(ctx context.Context) error {
+	f.Cluster.Pause(f.targets...)
+	f.hold(ctx)
+	f.Cluster.Resume(f.targets...)
 	return nil
 }
 

@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"time"
 
@@ -77,6 +78,8 @@ type Injector struct {
 
 	kinds      []faultKind
 	raftGroups []*raftGroup
+	// routers is no Raft group, but also admits one fault at a time.
+	routers raftGroup
 }
 
 // Prepare selects the named faults, or all, and must precede the start of the cluster.
@@ -93,6 +96,8 @@ func (i *Injector) Prepare(names []string, hasHooks bool) (err error) {
 		p.Environment = []string{faulthook.DirectoryVariable + "=" + i.getHookDirectory(p)}
 	}
 	i.kinds, err = selectFaultKinds(names, hasHooks)
+	i.routers.processes = i.Cluster.ListRouters()
+	i.kinds = slices.DeleteFunc(i.kinds, func(kind faultKind) bool { return kind.targetsRouters && len(i.routers.processes) == 0 })
 	return err
 }
 
@@ -127,7 +132,13 @@ func (i *Injector) injectFault(ctx context.Context, kind faultKind, random *rand
 	if kind.destroysData || i.IsWorstCase {
 		groupCount = 1
 	}
-	f := &fault{Injector: i, random: random, groups: i.lockGroups(random, groupCount)}
+	f := &fault{Injector: i, random: random}
+	if kind.targetsRouters {
+		i.routers.Lock()
+		f.groups = []*raftGroup{&i.routers}
+	} else {
+		f.groups = i.lockGroups(random, groupCount)
+	}
 	f.duration = PickDuration(random, minFaultDuration, PickRandom(random, i.MaxDurations))
 	if i.IsWorstCase {
 		f.duration = maxFaultDuration
@@ -146,7 +157,7 @@ func (i *Injector) injectFault(ctx context.Context, kind faultKind, random *rand
 		}
 		f.targets = append(f.targets, f.pickTargets(group, kind)...)
 	}
-	if i.PickMigrationOffset != nil {
+	if i.PickMigrationOffset != nil && !kind.targetsRouters {
 		f.waitForMigration(ctx)
 	}
 	startedAt, isDuringMigration := time.Now(), f.hasMigration()

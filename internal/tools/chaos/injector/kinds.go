@@ -13,7 +13,9 @@ type faultKind struct {
 	needsHooks bool
 	// destroysData limits the fault to one replica of a group at full strength. Any other fault may hit a majority.
 	destroysData bool
-	inject       func(*fault, context.Context) error
+	// targetsRouters leaves the fault out of a cluster without routers.
+	targetsRouters bool
+	inject         func(*fault, context.Context) error
 }
 
 var faultKinds = []faultKind{
@@ -29,6 +31,9 @@ var faultKinds = []faultKind{
 	{name: "empty-disk", destroysData: true, inject: (*fault).emptyDisk},
 	{name: "old-disk", destroysData: true, inject: (*fault).restoreOldDisk},
 	{name: "clock-jump", needsHooks: true, inject: (*fault).jumpClock},
+	{name: "kill-router", targetsRouters: true, inject: (*fault).kill},
+	{name: "terminate-router", targetsRouters: true, inject: (*fault).terminate},
+	{name: "pause-router", targetsRouters: true, inject: (*fault).pauseRouter},
 }
 
 // ListFaultNames returns the names of all faults.

@@ -31,7 +31,7 @@ func (f *fault) partitionOneWay(ctx context.Context) error {
 // usually another group's leader, because migrations and heartbeats use the links between leaders.
 func (f *fault) pickLink() (first, second []string) {
 	target := PickRandom(f.random, f.targets)
-	peers := localcluster.ExcludeProcesses(f.Cluster.Processes, target)
+	peers := localcluster.ExcludeProcesses(f.Cluster.Processes, append(f.Cluster.ListRouters(), target)...)
 	var leaders []*localcluster.Process
 	for _, group := range f.raftGroups {
 		if leader := group.findLeader(f.GetStatus()); leader != target && group.migrationCount.Load() > 0 {
