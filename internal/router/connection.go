@@ -44,7 +44,7 @@ type connection struct {
 	handshake compat.Handshake
 
 	// These are nil outside MULTI, without WATCH and without CLIENT TRACKING.
-	transaction *transaction
+	transaction *queuedTransaction
 	watches     *watchSet
 	tracking    *trackingState
 	// pushes is nil until the first tracked key or subscription. isSubscribing holds them back until SSUBSCRIBE has its reply.

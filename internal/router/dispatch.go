@@ -2,7 +2,6 @@ package router
 
 import (
 	"maps"
-	"strings"
 
 	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/base/slot"
@@ -11,6 +10,7 @@ import (
 	_ "github.com/slotkv/slotkv/internal/server" // It registers the rows of the connection commands.
 	"github.com/slotkv/slotkv/internal/server/auth"
 	"github.com/slotkv/slotkv/internal/server/session"
+	"github.com/slotkv/slotkv/internal/server/transaction"
 	"github.com/slotkv/slotkv/internal/shardclient/wire"
 )
 
@@ -135,7 +135,7 @@ func (c *connection) rejectInvalidCommand(args [][]byte, err error) {
 	}
 	if c.transaction != nil && command.IsKeyword(args[0], "exec") {
 		c.discardTransaction()
-		err = command.Errorf("EXECABORT Transaction discarded because of: %s", strings.TrimPrefix(err.Error(), "ERR "))
+		err = transaction.NewRejectedExecError(err)
 	}
 	c.rejectCommand(err)
 }
@@ -143,7 +143,7 @@ func (c *connection) rejectInvalidCommand(args [][]byte, err error) {
 // rejectCommand answers a command that is neither executed nor queued in a transaction.
 func (c *connection) rejectCommand(err error) {
 	if c.transaction != nil {
-		c.transaction.isFailed = true
+		c.transaction.IsFailed = true
 	}
 	e := entryPool.Get().(*entry)
 	e.Request.watches = c.watches.addReference()

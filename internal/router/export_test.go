@@ -1,9 +1,11 @@
 package router
 
+import "github.com/slotkv/slotkv/internal/server/transaction"
+
 const (
 	MaxQueuedCount      = maxQueuedCount
 	MaxUnsentReplyBytes = maxUnsentReplyBytes
-	ErrExecAbort        = errExecAbort
+	ErrExecAbort        = transaction.ErrAborted
 )
 
 var ErrEarlierRefusal = errEarlierRefusal

@@ -6,6 +6,7 @@ import (
 	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/command"
+	"github.com/slotkv/slotkv/internal/server/transaction"
 	"github.com/slotkv/slotkv/internal/shardclient"
 	"github.com/slotkv/slotkv/internal/shardclient/wire"
 )
@@ -20,7 +21,7 @@ func init() {
 // watchSet is the state of WATCH until the next EXEC, DISCARD or UNWATCH. It outlives them while requests refer to it. A pipelined
 // EXEC follows its WATCH commands in the queue of their slot, so it is sent with all their tokens.
 type watchSet struct {
-	slotBinding
+	transaction.SlotBinding
 	// tokens holds the token of the first WATCH of each key.
 	tokens map[string][]byte
 	// isFailed makes EXEC conflict.
@@ -57,7 +58,7 @@ func handleWatch(c *connection, cmd *command.Command, args [][]byte) error {
 	if c.watches == nil {
 		c.watches = &watchSet{tokens: map[string][]byte{}, referenceCount: 1, memory: membudget.Reservation{Budget: &c.router.memory}}
 	}
-	c.watches.bindSlot(id)
+	c.watches.BindSlot(id)
 	err = c.watches.reserveKeys(args[1:])
 	if err != nil {
 		c.watches.isFailed = true

@@ -1,7 +1,6 @@
 package server
 
 import (
-	"strings"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/redis/command"
@@ -13,6 +12,7 @@ import (
 	"github.com/slotkv/slotkv/internal/server/pubsub"
 	"github.com/slotkv/slotkv/internal/server/scheduler"
 	"github.com/slotkv/slotkv/internal/server/session"
+	"github.com/slotkv/slotkv/internal/server/transaction"
 	"github.com/slotkv/slotkv/internal/shardclient/wire"
 )
 
@@ -34,7 +34,7 @@ type client struct {
 	stopSessionWatch func() bool
 	// blocked suspends the execution of input while it is set.
 	blocked       *blockedCommand
-	transaction   transaction
+	transaction   queuedTransaction
 	watches       *watchSet
 	tracking      *trackingState
 	followerReads followerReadState
@@ -90,7 +90,7 @@ func (c *client) rejectInvalidCommand(args [][]byte, err error) {
 	}
 	if c.transaction.isOpen && command.IsKeyword(args[0], "exec") {
 		c.discardTransaction()
-		err = command.Errorf("EXECABORT Transaction discarded because of: %s", strings.TrimPrefix(err.Error(), "ERR "))
+		err = transaction.NewRejectedExecError(err)
 	}
 	c.rejectCommand(err)
 }
@@ -155,5 +155,5 @@ func (c *client) newPermissionError(commandName string) error {
 // rejectCommand answers a command that is neither executed nor queued.
 func (c *client) rejectCommand(err error) {
 	c.replies.writeError(&c.batch.output, route{}, outcome.Classify(err))
-	c.transaction.isFailed = c.transaction.isOpen
+	c.transaction.IsFailed = c.transaction.isOpen
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/server/forwarding"
 	"github.com/slotkv/slotkv/internal/server/refusal"
+	"github.com/slotkv/slotkv/internal/server/transaction"
 	"github.com/slotkv/slotkv/internal/shard"
 )
 
@@ -158,7 +159,7 @@ func startIoredisFollower(t *testing.T) (leader, follower *testClient, moved str
 
 func TestWriteBeforeATransactionOfIoredisIsRedirected(t *testing.T) {
 	_, follower, moved := startIoredisFollower(t)
-	follower.requireExchange("INCR {b}k", moved, "MULTI", "+OK", "INCR {b}other", moved, "EXEC", "-"+errExecAbort.Error())
+	follower.requireExchange("INCR {b}k", moved, "MULTI", "+OK", "INCR {b}other", moved, "EXEC", "-"+transaction.ErrAborted.Error())
 }
 
 func TestWriteBehindARedirectedTransactionOvertakesNoRead(t *testing.T) {

@@ -250,7 +250,7 @@ func (c *client) buildForwardedOperation(request forwarding.Request) (op operati
 			return op, err
 		}
 	}
-	if !t.route.hasSlot && !request.IsKeyless {
+	if !t.HasSlot && !request.IsKeyless {
 		return op, errors.New("ERR the forwarded request has no key")
 	}
 	op = t.buildOperation()
@@ -293,10 +293,10 @@ func (c *client) queueForwardedCommand(args [][]byte, request forwarding.Request
 		return command.Errorf("ERR command '%s' needs a client connection and cannot be forwarded", cmd.FullName)
 	case request.IsKeyless && (hasKeys || err != nil):
 		return command.Errorf("ERR command '%s' has keys and cannot be forwarded", cmd.FullName)
-	case err != nil, hasKeys && t.route.hasSlot && t.route.slot != id:
+	case err != nil, hasKeys && t.HasSlot && t.Slot != id:
 		return command.ErrCrossSlot
 	case hasKeys:
-		t.route = route{slot: id, hasSlot: true}
+		t.BindSlot(id)
 	}
 	command.Precompile(cmd, args)
 	c.pushCommand(cmd, args, hasKeys)

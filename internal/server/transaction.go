@@ -4,14 +4,11 @@ import (
 	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/outcome"
-	"github.com/slotkv/slotkv/internal/server/clientconn"
 	"github.com/slotkv/slotkv/internal/server/commandqueue"
 	"github.com/slotkv/slotkv/internal/server/compat"
 	"github.com/slotkv/slotkv/internal/server/forwarding"
+	"github.com/slotkv/slotkv/internal/server/transaction"
 )
-
-// ioredis compares this text exactly.
-const errExecAbort = command.Error("EXECABORT Transaction discarded because of previous errors.")
 
 const (
 	queuedReply = "+QUEUED\r\n"
@@ -29,21 +26,14 @@ func init() {
 	)
 }
 
-// transaction is the state between MULTI and EXEC.
-type transaction struct {
+// queuedTransaction holds the commands between MULTI and EXEC.
+type queuedTransaction struct {
+	transaction.State
 	isOpen bool
-	// isFailed is set by a command that could not be queued.
-	isFailed    bool
-	isCrossSlot bool
-	hasRun      bool
-	form        compat.Transaction
-	// hasToken is set if the first command is a ONCE that covers the transaction.
-	hasToken bool
+	hasRun bool
 	// redirect is the MOVED error of the first command with a key, which all later ones repeat.
 	redirect string
-	route    route
 	firstKey []byte
-	flags    command.Flags
 	// hasWriteOnReplica makes a redirect keep the order of the later reads and writes of a key.
 	hasWriteOnReplica bool
 	queue             *commandqueue.Queue
@@ -58,7 +48,7 @@ func handleMulti(c *client, _ [][]byte) error {
 
 func handleDiscard(c *client, _ [][]byte) error {
 	if !c.transaction.isOpen {
-		return command.Error("ERR DISCARD without MULTI")
+		return transaction.ErrDiscardWithoutMulti
 	}
 	c.discardTransaction()
 	return replyOK(c, nil)
@@ -70,25 +60,25 @@ func (c *client) discardTransaction() {
 		t.queue.Release()
 	}
 	t.memory.Release()
-	*t = transaction{memory: t.memory}
+	*t = queuedTransaction{memory: t.memory}
 	c.clearWatches()
 }
 
 func (c *client) queueCommand(cmd *command.Command, args [][]byte) {
 	t := &c.transaction
-	t.form.IsPipelined = t.form.IsPipelined || !c.input.IsEmpty()
+	t.ObserveInput(c.input)
 	cmd, args = c.unloadedScripts.RestoreBody(cmd, args)
 	id, hasKeys, err := cmd.FindSlot(args)
 	if err == nil {
 		err = t.admitCommand(cmd, args)
 	}
 	if err != nil {
-		target := t.route
+		target := t.getRoute()
 		if hasKeys {
 			target = route{slot: id, hasSlot: true}
 		}
 		c.replies.writeError(&c.batch.output, target, outcome.Classify(err))
-		t.isFailed = true
+		t.IsFailed = true
 		return
 	}
 	if t.redirect != "" {
@@ -99,16 +89,15 @@ func (c *client) queueCommand(cmd *command.Command, args [][]byte) {
 		t.hasWriteOnReplica = t.hasWriteOnReplica || c.isWriteOnReplica(cmd, id)
 		// Under WATCH, EXEC reports a slot that has moved as a conflict.
 		// EXEC also decides after a QUEUED, because go-redis before 9.22 resends only the redirected commands.
-		if c.watches == nil && !t.route.hasSlot && !t.isFailed && !c.mayQueueOnFollower(cmd, target) {
+		if c.watches == nil && !t.HasSlot && !t.IsFailed && !c.mayQueueOnFollower(cmd, target) {
 			cause := c.checkServed(target)
 			if cause.Kind == outcome.NotExecuted {
 				target.isWriteOnReplica = t.hasWriteOnReplica
-				t.redirect, t.isFailed = c.replies.writeRefusal(&c.batch.output, target, cause), true
+				t.redirect, t.IsFailed = c.replies.writeRefusal(&c.batch.output, target, cause), true
 				return
 			}
 		}
-		t.isCrossSlot = t.isCrossSlot || (t.route.hasSlot && t.route != target)
-		t.route = target
+		t.BindSlot(id)
 	}
 	c.pushCommand(cmd, args, hasKeys)
 	c.batch.queuedCount = c.batch.countTrailingQueued() + 1
@@ -118,9 +107,8 @@ func (c *client) queueCommand(cmd *command.Command, args [][]byte) {
 
 func (c *client) pushCommand(cmd *command.Command, args [][]byte, hasKeys bool) {
 	t := &c.transaction
-	t.flags, t.form.HasMSet = t.flags.AddCommand(cmd), t.form.HasMSet || cmd.FullName == "mset"
-	if !t.isFailed {
-		t.hasToken = t.hasToken || len(t.queue.Commands) == 0 && cmd.IsTransactionToken(args)
+	t.AddCommand(cmd, args)
+	if !t.IsFailed {
 		copied := t.queue.Push(cmd, args)
 		if hasKeys && t.firstKey == nil {
 			t.firstKey = c.batch.findFirstKey(cmd, copied)
@@ -128,19 +116,19 @@ func (c *client) pushCommand(cmd *command.Command, args [][]byte, hasKeys bool) 
 	}
 }
 
-func (t *transaction) buildOperation() operation {
-	return operation{route: t.route, flags: t.flags, key: t.firstKey, run: runTransaction}
+func (t *queuedTransaction) getRoute() route { return route{slot: t.Slot, hasSlot: t.HasSlot} }
+
+func (t *queuedTransaction) buildOperation() operation {
+	return operation{route: t.getRoute(), flags: t.Flags, key: t.firstKey, run: runTransaction}
 }
 
-func (t *transaction) admitCommand(cmd *command.Command, args [][]byte) error {
-	if err := cmd.CheckQueueable(); err != nil {
+func (t *queuedTransaction) admitCommand(cmd *command.Command, args [][]byte) error {
+	err := t.CheckCommand(cmd, args)
+	if err != nil {
 		return err
 	}
-	size := t.queue.ParsedBytes + commandqueue.MeasureArguments(args)
-	if size > clientconn.MaxCommandBytes {
-		return command.Errorf("ERR transaction size in bytes is %d, which exceeds the limit of %d", size, clientconn.MaxCommandBytes)
-	}
-	if size > unaccountedQueueBytes && !t.memory.TryGrow(t.queue.MeasureMemory(args)-t.memory.GetBytes()) {
+	totalBytes := t.ParsedBytes + commandqueue.MeasureArguments(args)
+	if totalBytes > unaccountedQueueBytes && !t.memory.TryGrow(t.queue.MeasureMemory(args)-t.memory.GetBytes()) {
 		return membudget.ErrExhausted
 	}
 	return nil
@@ -164,30 +152,26 @@ func (w *replyWriter) closeAfterExecError(target route) {
 func handleExec(c *client, _ [][]byte) error {
 	t := &c.transaction
 	if !t.isOpen {
-		return command.Error("ERR EXEC without MULTI")
+		return transaction.ErrExecWithoutMulti
 	}
 	defer c.discardTransaction()
 	defer c.updateUnloadedScripts()
-	t.form.IsPipelined = t.form.IsPipelined || !c.input.IsEmpty()
+	t.ObserveInput(c.input)
 	op := t.buildOperation()
 	// valkey-go resends the whole transaction, but only if a queued command is redirected.
 	if count := c.batch.countTrailingQueued(); count == len(t.queue.Commands) || c.hasBehavior(compat.ResendsWholeTransaction) {
 		op.route.queuedCount = count
 	}
 	op.route.isWriteOnReplica = t.hasWriteOnReplica
-	op.route.library, op.route.execLength = c.replies.library.AdaptToTransaction(t.form), len(t.queue.Commands)
-	if t.isFailed || t.isCrossSlot {
+	op.route.library, op.route.execLength = c.replies.library.AdaptToTransaction(t.Form), len(t.queue.Commands)
+	switch err := t.CheckExec(); {
+	case err != nil:
 		c.replies.closeAfterExecError(op.route)
-	}
-	switch {
-	case t.isFailed:
-		return errExecAbort
-	case t.isCrossSlot:
-		return command.ErrCrossSlot
+		return err
 	case c.watches != nil:
 		reply, result := c.submitWatched(&op)
 		// If the slot is no longer served here, its leader looks the token up.
-		if t.hasToken && c.server.config.Endpoint != nil && t.queue.ParsedBytes <= forwarding.MaxBytes {
+		if t.HasToken && c.server.config.Endpoint != nil && t.queue.ParsedBytes <= forwarding.MaxBytes {
 			c.updateUnloadedScripts()
 			reply.forwardable.queue, t.queue = t.queue, nil
 		}

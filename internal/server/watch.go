@@ -151,7 +151,7 @@ func (c *client) submitWatched(op *operation) (pendingReply, shard.Result) {
 	}
 	op.route.queuedCount = 0
 	switch {
-	case c.transaction.hasToken:
+	case c.transaction.HasToken:
 		op.route.kind = refusal.TokenExec
 	case slices.Contains(w.slots, op.route.slot):
 		op.route.kind = refusal.WatchedExec
