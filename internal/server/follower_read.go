@@ -1,7 +1,6 @@
 package server
 
 import (
-	"context"
 	"slices"
 	"sync"
 	"time"
@@ -19,8 +18,6 @@ const (
 	maxBarriersPerRead = 16
 	// watchSearchDuration is the time after a cutover in which a read of the moved slot looks for a watch on the shard's replicas.
 	watchSearchDuration = time.Minute
-	// replicaPingTimeout keeps a paused replica from delaying that search.
-	replicaPingTimeout = 100 * time.Millisecond
 )
 
 // followerReadState is a connection's use of reads on a follower.
@@ -195,7 +192,7 @@ func (c *client) forwardRead(op *operation, followsWatchedSlot bool) bool {
 		// A watch stays on a former leader.
 		local, _ := c.server.config.View.GetShard(op.shard.ID())
 		for _, node := range append(local.Followers, local.Primary) {
-			if !reply.IsAnswered() && node.PeerAddress != leader && !node.IsDown && c.server.pingReplica(node.PeerAddress) {
+			if !reply.IsAnswered() && node.PeerAddress != leader && !node.IsDown && c.server.pinger.IsAnswering(node.PeerAddress) {
 				reply = c.server.forwarder.ForwardRequest(node.PeerAddress, maxHops, request, nil)
 			}
 		}
@@ -208,10 +205,4 @@ func (c *client) forwardRead(op *operation, followsWatchedSlot bool) bool {
 	c.batch.context.Reset()
 	c.replies.writeLeaderReply(&c.batch.output, op.route, reply)
 	return true
-}
-
-func (s *Server) pingReplica(peerAddress string) (isAnswered bool) {
-	ctx, cancel := context.WithTimeout(s.lifetime, replicaPingTimeout)
-	defer cancel()
-	return s.config.Endpoint.Ping(ctx, peerAddress)
 }

@@ -9,6 +9,8 @@ import (
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/outcome"
 	"github.com/slotkv/slotkv/internal/redis/resp"
+	"github.com/slotkv/slotkv/internal/server/compat"
+	"github.com/slotkv/slotkv/internal/server/leaderping"
 	"github.com/slotkv/slotkv/internal/server/refusal"
 	"github.com/slotkv/slotkv/internal/server/transaction"
 	"github.com/slotkv/slotkv/internal/shard"
@@ -180,6 +182,9 @@ func (w *replyWriter) writeRedirect(output *resp.Writer, target route) (redirect
 // locateLeader returns the slot and the client address for the redirect of target. The address is empty if it is unknown.
 func (w *replyWriter) locateLeader(target route) (id slot.ID, address string) {
 	local, view := w.server.config.Shard(), w.server.config.View
+	if target.hasSlot {
+		w.waitForLiveLeader(target.slot)
+	}
 	w.waitForView(view.HasSlots)
 	id, hasSlot := target.slot, target.hasSlot
 	if !hasSlot {
@@ -278,4 +283,22 @@ func (w *replyWriter) findRedirectedKeys(cmd *command.Command, args [][]byte) (*
 		return barrier.RedirectedKeys, id
 	}
 	return nil, 0
+}
+
+// waitForLiveLeader holds a redirect of ioredis while it would name a dead leader of slot id. ioredis would retry each
+// command of a pipeline on another random node, so an older write could overwrite a newer one.
+// Only the first redirect of a batch needs a ping.
+// A shard that stays down gets no hold, because that also delays the connection's commands for this node.
+func (w *replyWriter) waitForLiveLeader(id slot.ID) {
+	config := &w.server.config
+	if config.Endpoint == nil || w.pingedArrival.Equal(w.batch.arrival) || w.barriers.Find(id) != nil || !w.library.Has(compat.RetriesOnRandomNodes) ||
+		time.Since(w.batch.arrival) > shard.MaxHold-leaderping.Timeout {
+		return
+	}
+	address := config.View.LocatePeer(id)
+	w.pingedArrival = w.batch.arrival
+	w.batch.turn.Suspend()
+	if address != "" && w.server.pinger.HasLeaderJustEnded(address) {
+		w.waitForView(func() bool { return config.View.LocatePeer(id) != address })
+	}
 }

@@ -1,6 +1,8 @@
 package server
 
 import (
+	"time"
+
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/outcome"
 	"github.com/slotkv/slotkv/internal/redis/resp"
@@ -23,6 +25,8 @@ type replyWriter struct {
 	library       compat.Profile
 	barriers      refusal.Barriers
 	measureInput  func() refusal.InputPosition
+	// pingedArrival identifies the last batch for which waitForLiveLeader has sent a ping.
+	pingedArrival time.Time
 	// isStreaming is set while the socket is in Server.streams.
 	isStreaming bool
 	// isClosing ends the connection after the replies written so far.

@@ -31,6 +31,7 @@ import (
 	"github.com/slotkv/slotkv/internal/server/blocking"
 	"github.com/slotkv/slotkv/internal/server/clientconn"
 	"github.com/slotkv/slotkv/internal/server/forwarding"
+	"github.com/slotkv/slotkv/internal/server/leaderping"
 	"github.com/slotkv/slotkv/internal/server/pubsub"
 	"github.com/slotkv/slotkv/internal/server/scheduler"
 	"github.com/slotkv/slotkv/internal/server/shardservice"
@@ -122,6 +123,7 @@ type Server struct {
 	handshakes      *clientconn.HandshakeLimiter
 	controllerRelay *admin.ControllerRelay
 	forwarder       *forwarding.Client
+	pinger          leaderping.Pinger
 	// keylessCalls leaves half of the calls of forwarder to requests with keys.
 	keylessCalls *semaphore.Weighted
 	streams      streamRegistry
@@ -172,6 +174,7 @@ func New(config Config) (*Server, error) {
 		controllerRelay: admin.NewControllerRelay(config.Admin),
 		keylessCalls:    semaphore.NewWeighted(admin.MaxRelayedCount),
 		forwarder:       forwarding.NewClient(config.Endpoint, config.ForwardingTimeout),
+		pinger:          leaderping.Pinger{Endpoint: config.Endpoint},
 		streams:         streamRegistry{sent: map[streamOwner]chan struct{}{}},
 		channelMatching: semaphore.NewWeighted(1),
 		preloaders:      semaphore.NewWeighted(maxPreloaderCount),

@@ -40,6 +40,8 @@ const (
 
 	// SendsWritesToFollowers routes a pipeline by its first command, and resends the redirected commands in any order.
 	SendsWritesToFollowers
+	// RetriesOnRandomNodes sends each command of a pipeline to another node if a redirect names a dead one.
+	RetriesOnRandomNodes
 	// RetriesReadOnNextFollower ignores the node that the redirect of a read names.
 	RetriesReadOnNextFollower
 
@@ -67,7 +69,7 @@ const (
 // behaviorsByLibrary is indexed by LIB-NAME.
 var behaviorsByLibrary = map[string]Behavior{
 	"go-redis": SkipsWatchCallbackAfterRedirect | IgnoresSubscriptionRedirect | ResubscribesOnlyOnNewConnection,
-	"ioredis": SendsScriptOnce | DropsWatchAfterAnyRedirect | SendsWritesToFollowers |
+	"ioredis": SendsScriptOnce | DropsWatchAfterAnyRedirect | SendsWritesToFollowers | RetriesOnRandomNodes |
 		ResubscribesAfterClusterDown | ReadsMapOnceAfterUnsubscribe | DropsRepliesAfterFailedWrite,
 	"node-redis": RetriesReadOnNextFollower | ResubscribesOnlyAfterRedirect,
 	"phpredis":   unnamedBehaviors | NeverResendsAfterClusterDown | ReconnectsAfterExecError,
