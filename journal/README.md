@@ -26,6 +26,7 @@ the [design pages](../docs/design/README.md) describe today's.
 ## Clients
 
 - [failover-of-clients](failover-of-clients.md): How stock clients are led away from a failed leader.
+- [rules-for-single-libraries](rules-for-single-libraries.md): Which rules for single libraries the router replaces.
 - [forwarded-transactions](forwarded-transactions.md): Transactions of redis-py and phpredis are forwarded instead of redirected.
 - [follower-reads](follower-reads.md): Followers serve linearizable reads after one request to the leader.
 - [routing-storm](routing-storm.md): Data requests stay fast while 20,000 clients fetch the slot map.

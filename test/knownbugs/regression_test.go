@@ -12,7 +12,6 @@ import (
 var droppedWatchScripts = []string{
 	"phpredis_follower_watch_lost_at_cutover",
 	"phpredis_loses_watch_between_handovers",
-	"redis_py_closes_watching_pipeline",
 	"watch_lost_after_follower_redirect",
 	"watch_lost_after_leader_stop",
 	"watch_lost_after_two_leader_changes",
@@ -67,8 +66,13 @@ func TestRouterHidesTheFaultsOfDirectConnections(t *testing.T) {
 	}
 }
 
-func TestOldWatchOutlastsRefusals(t *testing.T) {
-	t.Parallel()
-	result, output := runScript(t, buildBinaries(t), "refusals_end_old_watch")
-	require.Equal(t, resultPassed, result, output)
+func TestNodeNeitherEndsNorBypassesAWatch(t *testing.T) {
+	binaryDirectory := buildBinaries(t)
+	for _, name := range []string{"refusals_end_old_watch", "redis_py_closes_watching_pipeline"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			result, output := runScript(t, binaryDirectory, name)
+			require.Equal(t, resultPassed, result, output)
+		})
+	}
 }

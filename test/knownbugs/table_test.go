@@ -17,7 +17,6 @@ var knownBugs = []knownBug{
 	// Without --require-watch. TestRequiredWatchPreventsLostUpdates proves nothing if these stop dropping their WATCH.
 	{script: "phpredis_follower_watch_lost_at_cutover", dependsOnTiming: true},
 	{script: "phpredis_loses_watch_between_handovers", dependsOnTiming: true},
-	{script: "redis_py_closes_watching_pipeline", dependsOnTiming: true},
 	{script: "watch_lost_after_follower_redirect", dependsOnTiming: true},
 	{script: "watch_lost_after_leader_stop", dependsOnTiming: true},
 	{script: "watch_lost_after_two_leader_changes", dependsOnTiming: true},

@@ -1,12 +1,12 @@
-"""After a leader's pause, a pipeline of redis-py commits without its WATCH if its Redis object has no reference.
+"""After a leader's pause, a pipeline of redis-py must not commit without its WATCH if its Redis object has no reference.
 
 Trigger: a node's pipeline runs WATCH and GET. The leader pauses for 5 s, the RedisCluster writes a deposit,
 Python collects garbage, the former leader resumes, and the pipeline commits.
 
 Cause: the pipeline has no reference to its node's Redis object. When the node leaves the slot map, its finalizer
-closes the socket. The pipeline reconnects silently, and the former leader forwards the unwatched transaction.
+closes the socket. The pipeline reconnects silently, so the former leader must not forward the unwatched transaction.
 
---control keeps a reference to the Redis object, as docs/clients.md recommends.
+--control keeps a reference to the Redis object.
 """
 
 import gc

@@ -1,7 +1,7 @@
 """With ioredis's scaleReads, the transaction in the pipeline GET a, INCR b, GET b, MULTI, INCR c, EXEC fails.
 
-Cause: the follower forwards INCR b, so that GET b cannot overtake it, and redirects the transaction. ioredis resends
-a transaction only if no write of its pipeline has succeeded.
+Cause: the follower refuses GET b, so that it cannot overtake the redirected INCR b. ioredis resends a pipeline only
+if all its errors are the same redirect.
 
 --control leaves scaleReads off.
 """

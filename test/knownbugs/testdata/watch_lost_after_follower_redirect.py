@@ -8,7 +8,7 @@ Cause: the read goes to a follower, which cannot know of the watch, and its MOVE
 --control reads from the leader.
 """
 
-from harness import IS_CONTROL, compute_slot, exchange_line, require_setup, run_reproduction, start_client
+from harness import IS_CONTROL, IS_ROUTED, compute_slot, exchange_line, require_setup, run_reproduction, start_client
 
 KEY = "{player}:wallet"
 PROGRAM = """
@@ -16,6 +16,8 @@ PROGRAM = """
 $client = new RedisCluster(null, [$seed]);
 if ($source === "followers") {
     $client->setOption(RedisCluster::OPT_SLAVE_FAILOVER, RedisCluster::FAILOVER_DISTRIBUTE_SLAVES);
+} elseif ($source === "any") {
+    $client->setOption(RedisCluster::OPT_SLAVE_FAILOVER, RedisCluster::FAILOVER_DISTRIBUTE);
 }
 $client->watch($key);
 echo $balance = $client->get($key), "\n";
@@ -33,7 +35,9 @@ def reproduce(cluster):
     cluster.start_cluster()
     cluster.write_key(KEY, 100)
     cluster.write_key("{player}:prices", "x" * 300_000)
-    client = start_client("php", "-r", PROGRAM, cluster.nodes[0].address, KEY, "leader" if IS_CONTROL else "followers")
+    # A router lists no replica, without which FAILOVER_DISTRIBUTE_SLAVES fails every read.
+    source = "leader" if IS_CONTROL else "any" if IS_ROUTED else "followers"
+    client = start_client("php", "-r", PROGRAM, cluster.nodes[0].address, KEY, source)
     require_setup(client.stdout.readline() == "100\n", "phpredis did not read the balance")
     cluster.require_tool("migrate", "--slots", compute_slot(KEY), "--to", 1, "--observe", "0s")
     cluster.write_key(KEY, 1100)
