@@ -53,7 +53,8 @@ linters:
           files: ["**/internal/{base,rpc,storage,raft,redis,shardclient,shard,server,migration,controller,node,router,operator,tools}/**", "!$test", "!**/*test/*"]
           deny: [{pkg: github.com/slotkv/slotkv/internal/cli}]
         stock-clients:
-          files: ["**/{cmd,internal}/**", "!$test", "!**/*test/*"]
+          # The benchmark counts bad operations at a stock client.
+          files: ["**/{cmd,internal}/**", "!$test", "!**/*test/*", "!**/bench/stockclient/*"]
           deny: [{pkg: github.com/redis/go-redis}, {pkg: github.com/valkey-io/valkey-go}]
         testutil:
           files: ["**/internal/{base,rpc,storage,raft,redis,shardclient,shard,server,migration,controller,node,router,operator,tools,cli}/**", "!$test", "!**/*test/*"]
