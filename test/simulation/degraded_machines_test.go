@@ -42,6 +42,8 @@ func (i *injector) slowDownDisk(m *member) {
 // rebootBesideDeadReplica requires a shard to serve after a clean reboot of a second replica. That one then commits
 // without the witness of its stop, and returns with the disk of the stop.
 func (s *schedule) rebootBesideDeadReplica() {
+	// A record needs timely answers and no election of the controllers, so the pauses start after the first reboot.
+	s.injector.isPausing = false
 	s.waitUntilHealthy()
 	replicas := slices.Clone(s.listReplicas(0))
 	rand.Shuffle(len(replicas), func(a, b int) { replicas[a], replicas[b] = replicas[b], replicas[a] })
@@ -61,6 +63,7 @@ func (s *schedule) rebootBesideDeadReplica() {
 	reboot()
 	s.requireWrites()
 
+	s.injector.isPausing = true
 	dead.downCount--
 	s.waitUntilHealthy()
 	kill(witness)
