@@ -115,6 +115,8 @@ the [design pages](../docs/design/README.md) describe today's.
 
 ## Operation
 
+- [commit-timestamps](commit-timestamps.md): One order across shards, the cut of a backup, and wrong clocks.
+- [change-log](change-log.md): Spans, segments and rolling bases, with their cost.
 - [backup-format](backup-format.md): Shards write their own parts, as chunks that later backups reuse.
 - [restore-fence](restore-fence.md): A restore fences its slots with a stored record.
 - [import-and-export](import-and-export.md): A marker key in each slot makes an import resumable.
