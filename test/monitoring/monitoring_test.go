@@ -88,6 +88,9 @@ func TestEndpointsFollowTheCluster(t *testing.T) {
 	for _, controller := range cluster.ListControllers() {
 		metrics += waitForResponse(t, controller, "/metrics", http.StatusOK, "slotkv_controller_is_leader")
 	}
+	cluster.RunCLI("archive", "start", "--dir", t.TempDir())
+	metrics += waitForResponse(t, cluster.FindLeader(0), "/metrics", http.StatusOK, `slotkv_archive_gaps_total{shard="0"} 0`)
+	cluster.RunCLI("archive", "stop")
 	const onlyDuringMigration = "slotkv_migration_throttle_per_second"
 	for _, name := range regexp.MustCompile(`slotkv_\w+`).FindAllString(readModuleFile(t, "packaging/prometheus-alerts.yml"), -1) {
 		require.True(t, name == onlyDuringMigration || strings.Contains(metrics, "\n"+name), "an alert uses the unknown metric %s", name)
