@@ -30,6 +30,8 @@ type replicaMover struct {
 
 	// Only startMoves uses the fields below.
 	delays placement.Delays
+	// wasIdle means that delays has seen the cluster without a spare, so further rounds would only cost CPU time.
+	wasIdle bool
 	// rejectedSpares holds the spares that have failed a probe for a shard, until no other is left to try.
 	rejectedSpares map[api.ShardID][]string
 }
@@ -48,6 +50,12 @@ func (m *replicaMover) getLastFault() string {
 
 // startMoves plans, probes the chosen spares, and plans again with those that have passed, because the cluster may have changed meanwhile.
 func (m *replicaMover) startMoves(ctx context.Context) (failure error) {
+	isIdle, _ := readState(m, func(state *clusterstate.State) (bool, error) { return !state.IsBalanceRequested, nil })
+	isIdle = isIdle && len(m.listRunningSpares()) == 0
+	if isIdle && m.wasIdle {
+		return nil
+	}
+	m.wasIdle = isIdle
 	cluster := m.observeCluster()
 	rejectedSpares := m.rejectedSpares
 	cluster.MayJoin = func(id api.ShardID, spare string) bool { return !slices.Contains(rejectedSpares[id], spare) }
