@@ -1,8 +1,6 @@
 package router
 
 import (
-	"errors"
-	"io"
 	"slices"
 	"sync"
 
@@ -18,6 +16,8 @@ const (
 	maxBatchBytes        = 32 << 10
 	// maxMemoryExcessPercent above the limit of client memory, even the large result of a write is dropped.
 	maxMemoryExcessPercent = 25
+	// bufferedReadDivisor gives the part of client memory up to which the result of a read is received whole before it is sent.
+	bufferedReadDivisor = 3
 )
 
 var (
@@ -115,32 +115,23 @@ func (b *batch) HandleResult(call *shardclient.Call) {
 	if !b.AdmitReply(measureResult(result.Payload, result.Stream)) {
 		b.dropResult()
 	}
-	b.payload, b.detail = append(b.payload, result.Payload...), append(b.detail, result.Detail...)
-	b.lengths, result.Reads = append(b.lengths, result.Lengths...), wire.CloneReads(result.Reads)
-	if result.Stream != nil && call.Request.IsWrite {
-		go b.bufferStream()
+	if len(result.Payload) > wire.MaxBodyBytes {
+		b.payload = result.Payload
 	} else {
-		b.publishResult()
+		b.payload = append(b.payload, result.Payload...)
 	}
+	b.detail = append(b.detail, result.Detail...)
+	b.lengths, result.Reads = append(b.lengths, result.Lengths...), wire.CloneReads(result.Reads)
+	b.publishResult()
 }
 
-// bufferStream receives the large result of a write while it fits client memory. A node under pressure aborts a result that
-// waits behind others, and that of a write cannot be requested again.
-func (b *batch) bufferStream() {
-	defer b.publishResult()
-	result, chunk := &b.call.Result, make([]byte, wire.MaxChunkBytes)
-	for b.memory.TryGrow(len(chunk)) {
-		b.work.unsentBytes.Add(int64(len(chunk)))
-		count, err := io.ReadFull(result.Stream, chunk)
-		b.payload = append(b.payload, chunk[:count]...)
-		if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
-			_ = result.Stream.Close() // Nothing is left to cancel.
-			result.Stream = nil
-		}
-		if err != nil {
-			return // A stream repeats any other error when its reply is sent.
-		}
+// CanBufferReply implements shardclient.ReplyLimiter. A write may use all client memory, because a node under pressure aborts a
+// result that waits behind others, and that of a write cannot be requested again.
+func (b *batch) CanBufferReply() bool {
+	if b.call.Request.IsWrite {
+		return !b.memory.Budget.IsExceeded()
 	}
+	return b.memory.Budget.GetUsedBytes() < b.memory.Budget.LimitBytes/bufferedReadDivisor
 }
 
 func (b *batch) publishResult() {

@@ -50,7 +50,8 @@ type client struct {
 	unloadedScripts compat.UnloadedScripts
 
 	// routerID is set by wire.UpgradeCommand, after whose reply the connection is a shard stream.
-	routerID *wire.RouterID
+	routerID     *wire.RouterID
+	relaysStream bool
 
 	pushes  pubsub.PushQueue[pushEvent]
 	profile clientProfile

@@ -31,25 +31,33 @@ func newShardService(s *Server) *shardservice.Service {
 }
 
 func handleShardStream(c *client, args [][]byte) error {
+	args, isRelayed := wire.CutRelayOption(args)
 	id, err := wire.ParseUpgrade(args)
 	if err != nil {
 		return command.Errorf("ERR %v", err)
 	}
 	c.resetSession()
 	c.profile.Name.Store(routerClientName)
-	c.routerID = &id
+	c.routerID, c.relaysStream = &id, isRelayed
 	return replyOK(c, nil)
 }
 
 // serveShardStream follows the reply to wire.UpgradeCommand, and ends with the connection.
 func (c *connection) serveShardStream() {
-	input, counters := bytes.Clone(c.input.GetUnparsed()), &c.server.counters
+	input := bytes.Clone(c.input.GetUnparsed())
 	c.input.Release()
-	c.server.shardService.ServeStream(&c.socket, *c.client.routerID, input, func(inputBytes, outputBytes int) {
-		counters.InputBytes.Add(int64(inputBytes))
-		counters.OutputBytes.Add(int64(outputBytes))
-	})
+	if c.client.relaysStream {
+		err := c.relayShardStream(input)
+		c.server.config.Logger.Debug("a relayed shard stream has ended", "router", c.socket.RemoteAddr(), "error", err)
+	} else {
+		c.server.shardService.ServeStream(&c.socket, *c.client.routerID, input, c.server.countStreamBytes)
+	}
 	c.close()
+}
+
+func (s *Server) countStreamBytes(inputBytes, outputBytes int) {
+	s.counters.InputBytes.Add(int64(inputBytes))
+	s.counters.OutputBytes.Add(int64(outputBytes))
 }
 
 // streamHost implements shardservice.Host.

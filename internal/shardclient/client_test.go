@@ -507,3 +507,19 @@ func TestConcurrentWritesApplyOnceUnderRepeatedFaults(t *testing.T) {
 		require.NotZero(f, f.client.GetStats().FenceCount)
 	})
 }
+
+func TestRemovedShardIsLeftDespiteAZoneWithAnOldMap(t *testing.T) {
+	runFixture(t, Config{Zone: "c"}, func(f *fixture) {
+		f.applyChange(func() {
+			for _, shard := range f.shards {
+				shard.nodes[2].hasOldMap = true
+			}
+			f.moveSlot(0, f.shards[1])
+			f.removed = append(f.removed, f.shard.id)
+			f.shard.nodes[0].killNode()
+			f.shard.nodes[1].killNode()
+		})
+		time.Sleep(2 * maxMapBackoff)
+		f.requirePayload(":1\r\n", 500*time.Millisecond, f.startRequest(newRequest("INCR a")))
+	})
+}

@@ -184,7 +184,11 @@ func closeConnection(connection net.Conn) {
 func (c *Client) openConnection(ctx context.Context, r *replica, attempt *dial) (_ net.Conn, input []byte, _ error) {
 	connectContext, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
-	socket, err := c.config.Dial(connectContext, r.Address)
+	address, upgrade := r.Address, wire.AppendUpgrade(nil, c.routerID)
+	if r.follower != nil {
+		address, upgrade = r.follower.Address, wire.AppendRelayedUpgrade(nil, c.routerID)
+	}
+	socket, err := c.config.Dial(connectContext, address)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -195,11 +199,11 @@ func (c *Client) openConnection(ctx context.Context, r *replica, attempt *dial) 
 		config := c.credentials.Load().tls.Clone()
 		config.ClientSessionCache = r.sessions
 		if config.ServerName == "" {
-			config.ServerName, _, _ = net.SplitHostPort(r.Address) // The dial has validated the address.
+			config.ServerName, _, _ = net.SplitHostPort(address) // The dial has validated the address.
 		}
 		connection = tls.Client(socket, config)
 	}
-	input, err = upgradeConnection(connection, attempt.principal, c.routerID)
+	input, err = upgradeConnection(connection, attempt.principal, upgrade)
 	if !stopClosing() {
 		err = fmt.Errorf("handshake: %w", ctx.Err())
 	}
@@ -210,7 +214,7 @@ func (c *Client) openConnection(ctx context.Context, r *replica, attempt *dial) 
 	return connection, input, nil
 }
 
-func upgradeConnection(connection net.Conn, principal *Principal, id wire.RouterID) (input []byte, _ error) {
+func upgradeConnection(connection net.Conn, principal *Principal, upgrade []byte) (input []byte, _ error) {
 	reader := bufio.NewReaderSize(connection, maxHandshakeReplyBytes)
 	if principal != nil {
 		args := []string{"AUTH", principal.Username, principal.Password}
@@ -224,7 +228,7 @@ func upgradeConnection(connection net.Conn, principal *Principal, id wire.Router
 			return nil, deniedError(refusal)
 		}
 	}
-	refusal, err := exchangeCommand(connection, reader, wire.AppendUpgrade(nil, id))
+	refusal, err := exchangeCommand(connection, reader, upgrade)
 	switch {
 	case err != nil:
 		return nil, err

@@ -56,6 +56,7 @@ type fakeNode struct {
 	shard     *fakeShard
 	clusterID string
 	isDown    bool
+	hasOldMap bool
 	// resumed is set while the node is paused.
 	resumed chan struct{}
 	streams []*fakeStream
@@ -376,6 +377,8 @@ func (s *fakeStream) executeRequest(request wire.Request) wire.Reply {
 		return wire.Reply{Status: wire.StatusDenied, Err: outcome.NewFailure("WRONGPASS invalid password")}
 	case request.Mode == wire.ModePing:
 		return wire.Reply{Detail: []byte("application")}
+	case request.Mode == wire.ModeMap && s.node.hasOldMap:
+		return wire.Reply{}
 	case request.Mode == wire.ModeMap && request.MapVersion >= cluster.version:
 		return wire.Reply{}
 	case request.Mode == wire.ModeMap:

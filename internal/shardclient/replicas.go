@@ -42,6 +42,11 @@ type replica struct {
 	// stream is nil until a handshake has succeeded.
 	stream *stream
 	dialState
+	// follower, if set, relays the stream to the leader at Address.
+	follower *replica
+	// unreachableSince is kept only while the replica leads.
+	unreachableSince time.Time
+	mapRequestedAt   time.Time
 	// latency is the moving average of its reads, and selectedAt the time of the last one.
 	latency    time.Duration
 	selectedAt time.Time
@@ -69,6 +74,9 @@ func (s *shardClient) selectReplica(call *Call, now time.Time) (selected *replic
 		}
 		return nil
 	}
+	if call.Request.Mode == wire.ModeMap {
+		return s.selectMapSource(now)
+	}
 	if preferred := s.findPreferredReplica(now); preferred != nil {
 		return preferred
 	}
@@ -92,6 +100,19 @@ func (s *shardClient) selectReplica(call *Call, now time.Time) (selected *replic
 	if selected != nil {
 		selected.isProbed = selected.isProbed || selected.isDueForProbe(now)
 		selected.selectedAt = now
+	}
+	return selected
+}
+
+// selectMapSource takes the nodes in turn, because one that is cut off from the controllers has an old map.
+func (s *shardClient) selectMapSource(now time.Time) (selected *replica) {
+	for _, r := range s.replicas {
+		if r.isUsable() && (selected == nil || r.mapRequestedAt.Before(selected.mapRequestedAt)) {
+			selected = r
+		}
+	}
+	if selected != nil {
+		selected.mapRequestedAt = now
 	}
 	return selected
 }
@@ -151,6 +172,7 @@ func (s *shardClient) updateLeader(now time.Time) {
 	}
 	s.addMissingReplicas()
 	s.leader = s.addReplica(wire.Replica{Address: latest.Leader})
+	s.leader.unreachableSince = time.Time{}
 	s.leader.resetBackoff(now)
 	s.dialReplicas(now)
 	for call := range s.queuedCalls.iterateCalls {
@@ -161,7 +183,7 @@ func (s *shardClient) updateLeader(now time.Time) {
 }
 
 func (s *shardClient) addReplica(member wire.Replica) *replica {
-	index := slices.IndexFunc(s.replicas, func(r *replica) bool { return r.Address == member.Address })
+	index := slices.IndexFunc(s.replicas, func(r *replica) bool { return r.Address == member.Address && r.follower == nil })
 	if index < 0 {
 		index, s.replicas = len(s.replicas), append(s.replicas, &replica{Replica: member})
 	} else if member.Zone != "" {
@@ -183,12 +205,16 @@ func (s *shardClient) isObsolete(r *replica) bool {
 	if s.isClosed() || s.isRemoved.Load() {
 		return true
 	}
+	if r.follower != nil {
+		return r != s.relay
+	}
 	isListed := slices.ContainsFunc(s.adoptedRoute.Replicas, func(member wire.Replica) bool { return member.Address == r.Address })
-	return !isListed && r != s.leader
+	return !isListed && (s.leader == nil || r.Address != s.leader.Address)
 }
 
 func (s *shardClient) maintainReplicas(now time.Time) {
 	s.addMissingReplicas()
+	s.maintainRelay(now)
 	for index := slices.IndexFunc(s.replicas, s.isObsolete); index >= 0; index = slices.IndexFunc(s.replicas, s.isObsolete) {
 		r := s.replicas[index]
 		s.replicas = slices.Delete(s.replicas, index, index+1)
@@ -198,14 +224,19 @@ func (s *shardClient) maintainReplicas(now time.Time) {
 		}
 	}
 	s.dialReplicas(now)
-	hasContact := false
+	contactCount := 0
 	for _, r := range s.replicas {
 		if r.stream != nil {
 			r.stream.checkResponsiveness(now, s.leader == nil || !s.leader.isReachable() || s.queuedCalls.length > 0)
 		}
-		hasContact = hasContact || r.isReachable() || r.isDialing() && r.failureCount == 0 && now.Sub(r.dialedAt) < pingTimeout
+		if r.isReachable() || r.isDialing() && r.failureCount == 0 && now.Sub(r.dialedAt) < pingTimeout {
+			contactCount++
+		}
 	}
-	if !hasContact && s.queuedCalls.length > 0 {
+	// A minority without a leader may be cut off, and not know that its shard has other replicas or none.
+	hasLeader := s.leader != nil && s.leader.isReachable() && s.leader.stream.state.Leader != ""
+	isMinority := !s.isAnyNode() && !hasLeader && 2*contactCount <= len(s.replicas)
+	if (contactCount == 0 || isMinority) && s.queuedCalls.length > 0 {
 		sendSignal(s.client.routes.refreshRequested)
 	}
 }

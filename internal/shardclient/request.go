@@ -108,7 +108,7 @@ type Result struct {
 type Handler interface {
 	// HandleResult is called once for each Submit, never from within Submit or Cancel, and without a lock of the client. It may
 	// call both, also on the same call. It must not block, because it delays the other replies of a node. The byte slices of
-	// call.Result are valid until it returns or submits the call again.
+	// call.Result are valid until it returns or submits the call again, except that it may keep a Payload above wire.MaxBodyBytes.
 	HandleResult(call *Call)
 }
 
@@ -117,6 +117,8 @@ type ReplyLimiter interface {
 	// AdmitReply is called with the size of such a reply so far, under a lock of the client. After false, a read is refused
 	// with the cause outcome.Memory, and a write gets the outcome that its shard has stored.
 	AdmitReply(byteCount int) bool
+	// CanBufferReply follows AdmitReply. After false, the rest of the reply may become Result.Stream, whose loss cannot be hidden.
+	CanBufferReply() bool
 }
 
 // HandlerFunc adapts a function to Handler.

@@ -246,8 +246,19 @@ func (c *Client) selectAnyNodes(replacesOldest bool) {
 	}
 	c.routes.mutex.Lock()
 	defer c.routes.mutex.Unlock()
-	for nodes := c.routes.liveNodes; len(nodes) > 0 && len(selected) < targetCount; {
-		selected = append(selected, nodes[rand.IntN(len(nodes))])
+	// Nodes of other zones come first, because a whole zone can have an old map.
+	candidates := slices.Clone(c.routes.liveNodes)
+	rand.Shuffle(len(candidates), func(i, j int) { candidates[i], candidates[j] = candidates[j], candidates[i] })
+	for len(candidates) > 0 && len(selected) < targetCount {
+		usedZones := map[string]bool{}
+		for _, node := range c.routes.liveNodes {
+			if slices.ContainsFunc(selected, func(other wire.Replica) bool { return other.Address == node.Address }) {
+				usedZones[node.Zone] = true
+			}
+		}
+		index := max(slices.IndexFunc(candidates, func(node wire.Replica) bool { return !usedZones[node.Zone] }), 0)
+		selected = append(selected, candidates[index])
+		candidates = slices.Delete(candidates, index, index+1)
 	}
 	c.anyNode.route.Store(&wire.Route{Replicas: selected})
 }

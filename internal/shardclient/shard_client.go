@@ -33,7 +33,9 @@ type shardClient struct {
 	adoptedRoute *wire.Route
 	replicas     []*replica
 	// leader is the one that a connected replica has named for the highest term.
-	leader    *replica
+	leader *replica
+	// relay is a second path to the leader, or nil.
+	relay     *replica
 	sequences retry.Sequences
 	lanes     retry.Lanes
 	// commitIndex is the last one that a replica has reported.

@@ -24,8 +24,9 @@ type transfer struct {
 	uploadCredit int
 
 	hasReply bool
-	// reply collects the payload up to wire.InitialReplyCredit. Until then, its loss is hidden from the caller.
-	reply wire.Reply
+	// reply collects the payload while the node has credit. Until then, its loss is hidden from the caller.
+	reply         wire.Reply
+	creditedBytes int
 	// result takes the payload beyond that. The exchange then has no call.
 	result *resultStream
 }
@@ -107,17 +108,25 @@ func (st *stream) handleDataFrame(body []byte, now time.Time) error {
 		return nil
 	case t.result != nil:
 		return t.result.addChunk(data)
-	case len(t.reply.Payload)+len(data.Chunk) > wire.InitialReplyCredit:
+	case len(t.reply.Payload)+len(data.Chunk) > t.creditedBytes+wire.InitialReplyCredit:
 		return fmt.Errorf("the reply of call %d exceeds its credit", data.CallID)
 	}
 	if !x.admitReply(len(t.reply.Payload)+len(data.Chunk), now) {
 		return nil
 	}
+	if len(data.Chunk) > cap(t.reply.Payload)-len(t.reply.Payload) {
+		t.reply.Payload = slices.Grow(t.reply.Payload, len(t.reply.Payload)/2+len(data.Chunk))
+	}
 	t.reply.Payload = append(t.reply.Payload, data.Chunk...)
 	x.recordProgress(now)
-	if data.IsLast {
+	limiter, isLimited := x.call.Handler.(ReplyLimiter)
+	switch uncreditedBytes := len(t.reply.Payload) - t.creditedBytes; {
+	case data.IsLast:
 		st.shard.handleReply(x, &t.reply, now)
-	} else if len(t.reply.Payload) > wire.InitialReplyCredit-wire.MaxChunkBytes && len(t.reply.Payload) >= sumLengths(t.reply.ResultLengths) {
+	case uncreditedBytes >= creditBatchBytes && isLimited && limiter.CanBufferReply():
+		st.setOutput((&wire.Credit{CallID: x.callID, ByteCount: uncreditedBytes}).AppendFrame(st.output))
+		t.creditedBytes += uncreditedBytes
+	case uncreditedBytes > wire.InitialReplyCredit-wire.MaxChunkBytes && len(t.reply.Payload) >= sumLengths(t.reply.ResultLengths):
 		st.beginResultStream(x, now)
 	}
 	return nil
@@ -138,7 +147,7 @@ func (st *stream) beginResultStream(x *exchange, now time.Time) {
 		st.shard.handleReply(x, reply, now)
 		return
 	}
-	result := &resultStream{uncreditedBytes: len(reply.Payload)}
+	result := &resultStream{uncreditedBytes: len(reply.Payload) - x.transfer.creditedBytes}
 	result.hasInput.L = &st.shard.mutex
 	result.exchange = exchange{stream: st, callID: callID, transfer: &transfer{hasReply: true, result: result}}
 	call.Result.Stream = result

@@ -104,6 +104,8 @@ type limitedHandler struct {
 
 func (h limitedHandler) AdmitReply(byteCount int) bool { return byteCount <= h.maxBytes }
 
+func (limitedHandler) CanBufferReply() bool { return false }
+
 func TestReplyLimiterEndsTheDownloadOfARead(t *testing.T) {
 	runFixture(t, Config{}, func(f *fixture) {
 		for _, maxBytes := range []int{0, 3 * wire.MaxChunkBytes} {

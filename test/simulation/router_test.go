@@ -9,6 +9,7 @@ import (
 	"github.com/slotkv/slotkv/internal/router"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/shardclient"
+	"github.com/slotkv/slotkv/internal/shardclient/wire"
 	"github.com/slotkv/slotkv/internal/testutil/simulator"
 )
 
@@ -153,6 +154,9 @@ func (i *injector) cutShardStreams(m *member) { i.cutOff(m, routers, chooseFault
 // returnSlotToDelayedAttempts delivers the attempts that the routers have abandoned after their slot has left shard 0 and returned.
 func (s *schedule) returnSlotToDelayedAttempts() {
 	time.Sleep(time.Second)
+	for _, m := range s.listReplicas(0) {
+		defer s.BlockRequests(m.Machine, wire.RelayOption)()
+	}
 	for _, r := range routers {
 		defer s.Cut(r.Machine, s.leaders[0].Machine)()
 	}
@@ -175,6 +179,7 @@ func (s *schedule) injectSingleFaults() {
 		const duration = 2500 * time.Millisecond
 		zoneFault := simulator.Choose(
 			fault{"cut of a zone", func(i *injector, m *member) { i.cutOff(m, survivors, duration) }},
+			fault{"cut of the routers from a zone", func(i *injector, m *member) { i.cutOff(m, routers, duration) }},
 			fault{"kill of a zone", func(i *injector, m *member) { i.keepDown(m, m.Process.Kill) }},
 			fault{"stop of a zone", (*injector).terminateMember},
 			fault{"pause of a zone", func(_ *injector, m *member) {

@@ -105,9 +105,6 @@ type Conn struct {
 
 // Open makes its caller the owner of a duplicate of conn, which the caller then closes.
 func (c *Conn) Open(conn *net.TCPConn, budget *membudget.Budget) error {
-	c.localAddress, c.remoteAddress, c.memory.Budget, c.signaled = conn.LocalAddr(), conn.RemoteAddr(), budget, make(chan struct{}, 1)
-	c.backlog.memory.Budget, c.Stream = budget, c
-	c.state.Store(EventOwned)
 	raw, err := conn.SyscallConn()
 	if err != nil {
 		return err
@@ -115,9 +112,17 @@ func (c *Conn) Open(conn *net.TCPConn, budget *membudget.Budget) error {
 	if controlErr := raw.Control(func(descriptor uintptr) { c.Descriptor, err = unix.FcntlInt(descriptor, unix.F_DUPFD_CLOEXEC, 0) }); controlErr != nil || err != nil {
 		return errors.Join(controlErr, err)
 	}
-	c.receiver.configure(c.Descriptor)
-	limitUnsentBytes(c.Descriptor, MaxUnsentBytes)
+	c.OpenDescriptor(c.Descriptor, conn.LocalAddr(), conn.RemoteAddr(), budget)
 	return nil
+}
+
+// OpenDescriptor makes its caller the owner of a non-blocking socket.
+func (c *Conn) OpenDescriptor(descriptor int, local, remote net.Addr, budget *membudget.Budget) {
+	c.Descriptor, c.localAddress, c.remoteAddress, c.signaled = descriptor, local, remote, make(chan struct{}, 1)
+	c.memory.Budget, c.backlog.memory.Budget, c.Stream = budget, budget, c
+	c.state.Store(EventOwned)
+	c.receiver.configure(descriptor)
+	limitUnsentBytes(descriptor, MaxUnsentBytes)
 }
 
 // These complete net.Conn for package tls, which sets a deadline only for its last alert.

@@ -47,6 +47,9 @@ type Service struct {
 	// These hold the calls that wait for a read barrier, for the commit of commands, and for that of a fence.
 	barrierGroups, commitGroups, fenceGroups callGroups
 
+	// largeProgressCount rises whenever a request of several frames works or ends.
+	largeProgressCount atomic.Int64
+
 	waiterCount, requestCount, fenceCount, recoveredCount, evictedCount atomic.Int64
 }
 

@@ -8,8 +8,10 @@ import (
 )
 
 const (
-	// UpgradeCommand turns a client connection into a shard stream: SHARDSTREAM version router-id.
+	// UpgradeCommand turns a client connection into a shard stream: SHARDSTREAM version router-id [RELAY].
 	UpgradeCommand = "SHARDSTREAM"
+	// RelayOption makes a follower pass the stream to its leader.
+	RelayOption = "RELAY"
 	// Version is the version of the protocol.
 	Version = 1
 	// AcknowledgementTimeout is the TCP_USER_TIMEOUT of both ends. Their retransmissions would otherwise back off during a
@@ -26,6 +28,19 @@ func (id RouterID) String() string { return hex.EncodeToString(id[:]) }
 // AppendUpgrade appends the RESP command that opens a stream.
 func AppendUpgrade(buffer []byte, id RouterID) []byte {
 	return AppendCommand(buffer, UpgradeCommand, strconv.Itoa(Version), id.String())
+}
+
+// AppendRelayedUpgrade is AppendUpgrade with RelayOption.
+func AppendRelayedUpgrade(buffer []byte, id RouterID) []byte {
+	return AppendCommand(buffer, UpgradeCommand, strconv.Itoa(Version), id.String(), RelayOption)
+}
+
+// CutRelayOption returns the arguments for ParseUpgrade.
+func CutRelayOption(args [][]byte) (_ [][]byte, isRelayed bool) {
+	if len(args) == 4 && string(args[3]) == RelayOption {
+		return args[:3], true
+	}
+	return args, false
 }
 
 // ParseUpgrade checks the arguments of UpgradeCommand, of which the first is its name.

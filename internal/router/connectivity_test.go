@@ -1,0 +1,101 @@
+package router_test
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/router"
+	"github.com/slotkv/slotkv/internal/shardclient"
+	"github.com/slotkv/slotkv/internal/testutil/clustertest"
+)
+
+// filteredDialer stops the traffic from one address to a router.
+type filteredDialer struct{ blockedAddress atomic.Value }
+
+type filteredConn struct {
+	net.Conn
+	dialer   *filteredDialer
+	isClosed atomic.Bool
+}
+
+func (d *filteredDialer) dialNode(ctx context.Context, address string) (net.Conn, error) {
+	conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	return &filteredConn{Conn: conn, dialer: d}, err
+}
+
+func (c *filteredConn) Read(buffer []byte) (int, error) {
+	count, err := c.Conn.Read(buffer)
+	for c.dialer.blockedAddress.Load() == c.RemoteAddr().String() && !c.isClosed.Load() {
+		time.Sleep(10 * time.Millisecond)
+	}
+	return count, err
+}
+
+func (c *filteredConn) Close() error {
+	c.isClosed.Store(true)
+	return c.Conn.Close()
+}
+
+func TestFollowerRelaysTheStreamOfAnUnreachableLeader(t *testing.T) {
+	var dialer filteredDialer
+	config := router.Config{Shards: shardclient.Config{Dial: dialer.dialNode}}
+	r := startTwoShards(t, config)
+	client, leader, value := r.connectClient(), r.cluster.FindLeader(0), strings.Repeat("v", 3<<20)
+	client.requireExchange("INCR {b}k", ":1", "WATCH {b}watched", "+OK")
+	dialer.blockedAddress.Store(leader.ClientAddress)
+	client.requireExchange("INCR {b}k", ":2")
+	client.requireExchange("MULTI", "+OK", "INCR {b}k", "+QUEUED", "EXEC", "*1 :3")
+	client.requireExchange("SET {b}large "+value, "+OK", "GETDEL {b}large", fmt.Sprint("$", len(value), " ", value))
+	startTestRouter(t, r.cluster, config).connectClient().requireExchange("INCR {b}k", ":4")
+	for index, follower := range r.cluster.FindFollowers(0) {
+		r.cluster.Pause(follower)
+		client.requireExchange("INCR {b}k", fmt.Sprint(":", 5+index))
+		r.cluster.Resume(follower)
+		r.cluster.WaitUntilReady()
+	}
+	require.Equal(t, leader, r.cluster.FindLeader(0))
+	r.cluster.Stop(leader)
+	client.requireExchange("INCR {b}k", ":7")
+}
+
+func TestLargeReplyOutlastsTheFailureOfItsNode(t *testing.T) {
+	r := startTwoShards(t, router.Config{})
+	client, value := r.connectClient(), strings.Repeat("v", 8<<20)
+	for _, test := range []struct{ command, expected string }{
+		{"GET {b}k", fmt.Sprint("$", len(value), " ", value)},
+		{"GETDEL {b}k", "-UNKNOWNOUTCOME..."},
+	} {
+		// The first read of a tracked key runs on the leader.
+		client.requireExchange("HELLO 3", "%7...", "SET {b}k "+value, "+OK", "CLIENT TRACKING ON", "+OK")
+		leader := r.cluster.FindLeader(0)
+		client.sendCommands(test.command, "CLIENT TRACKING OFF", "PING")
+		for r.GetMetric("client_memory_bytes") < 3<<19 {
+			time.Sleep(50 * time.Microsecond)
+		}
+		r.cluster.Kill(leader)
+		client.requireReplies(test.expected, "+OK", "+PONG")
+		r.cluster.Start(leader)
+		r.cluster.WaitUntilReady()
+	}
+}
+
+func TestLargeWritesWaitWhileTheirQueueAdvances(t *testing.T) {
+	cluster := clustertest.Start(t, clustertest.Options{ShardCount: 1})
+	r, command := startTestRouter(t, cluster, router.Config{RequestTimeout: 500 * time.Millisecond}), "SET {b}k "+strings.Repeat("v", 2<<20)
+	r.connectClient().requireExchange("SET {b}k v", "+OK")
+	var writers sync.WaitGroup
+	for range 48 {
+		client := r.connectClient()
+		writers.Go(func() { assert.Equal(t, "+OK", client.callCommand(command)) })
+	}
+	writers.Wait()
+}

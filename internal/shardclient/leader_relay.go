@@ -1,0 +1,50 @@
+package shardclient
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+)
+
+const (
+	// relayDelay follows the loss of contact with a leader. It exceeds an election, so a failed leader costs its followers no handshakes.
+	relayDelay = 700 * time.Millisecond
+	// maxRelayFailures consecutive failures of a relay select a follower again.
+	maxRelayFailures = 3
+)
+
+// maintainRelay selects the path to the leader: its own stream, or else one that a follower relays.
+func (s *shardClient) maintainRelay(now time.Time) {
+	if s.leader == nil || s.isClosed() || s.isRemoved.Load() {
+		return
+	}
+	direct := s.addReplica(s.leader.Replica)
+	s.leader = direct
+	switch {
+	case direct.stream != nil && !direct.stream.isUnresponsive:
+		s.relay, direct.unreachableSince = nil, time.Time{}
+	case direct.unreachableSince.IsZero():
+		s.relay, direct.unreachableSince = nil, now
+	case s.relay != nil && s.relay.Address == direct.Address && s.relay.follower.isFollowing(direct) && !s.relay.hasFailed():
+		if s.relay.isReachable() {
+			s.leader, s.relay.failureCount = s.relay, 0
+		}
+	case now.Sub(direct.unreachableSince) >= relayDelay:
+		followers := slices.DeleteFunc(slices.Clone(s.replicas), func(r *replica) bool {
+			return !r.isFollowing(direct) || s.relay != nil && r == s.relay.follower
+		})
+		s.relay = nil
+		if len(followers) > 0 {
+			s.relay, direct.unreachableSince = &replica{Replica: direct.Replica, follower: followers[rand.IntN(len(followers))]}, now
+			s.replicas = append(s.replicas, s.relay)
+		}
+	}
+}
+
+func (r *replica) hasFailed() bool {
+	return r.failureCount >= maxRelayFailures || r.stream != nil && r.stream.isUnresponsive
+}
+
+func (r *replica) isFollowing(leader *replica) bool {
+	return r.Address != leader.Address && r.isReachable() && r.stream.state.Leader == leader.Address
+}
