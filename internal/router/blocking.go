@@ -73,9 +73,17 @@ func (c *connection) startBlockingCommand(cmd *command.Command, args [][]byte) e
 	}
 	timeout, _ := cmd.FindBlockTimeout(args)
 	invalidation, watches := c.encodeBlockingInvalidation(cmd, args), c.watches
-	err = c.startTask(args, func(ctx context.Context, _ [][]byte) taskResult {
-		result := c.executeBlocking(ctx, watches, attempts, timeout)
-		return func() error { return c.finishBlockingCommand(attempts, result, invalidation) }
+	start, isResolved := c.resumeBlock(attempts)
+	err = c.startTask(args, func(ctx context.Context, args [][]byte) taskResult {
+		result := c.executeBlocking(ctx, watches, attempts, start, isResolved, timeout)
+		isInterrupted := ctx.Err() != nil && (result.IsBlocked || result.Err.Kind == outcome.NotExecuted)
+		return func() error {
+			if isInterrupted && !c.isDraining && !c.isAborted {
+				c.suspendBlock(args, attempts, start)
+				return nil
+			}
+			return c.finishBlockingCommand(attempts, result, invalidation)
+		}
 	})
 	c.work.task.isBlocking = true
 	return err
@@ -103,10 +111,15 @@ func (c *connection) finishBlockingCommand(attempts []shardclient.Request, resul
 }
 
 // executeBlocking runs the attempts in order, and waits if all would block. A timeout of 0 means no limit.
-func (c *connection) executeBlocking(ctx context.Context, watches *watchSet, attempts []shardclient.Request, timeout time.Duration) shardclient.Result {
-	r, wait := c.router, shardclient.Wait{Start: time.Now()}
+func (c *connection) executeBlocking(ctx context.Context, watches *watchSet, attempts []shardclient.Request,
+	start time.Time, isResolved bool, timeout time.Duration,
+) shardclient.Result {
+	r, wait := c.router, shardclient.Wait{Start: start}
 	if timeout > 0 {
 		wait.End = wait.Start.Add(timeout)
+	}
+	if isResolved {
+		return r.waitOnNodes(ctx, attempts, wait)
 	}
 	for {
 		var result shardclient.Result

@@ -1,7 +1,6 @@
 package router
 
 import (
-	"net"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/redis/resp"
@@ -52,17 +51,23 @@ type connection struct {
 	subscriptions map[string]*subscription
 	isSubscribing bool
 
+	// isHandingOver stops the parsing of input. suspendedBlock belongs to the next command, whose wait a handover has interrupted.
+	isHandingOver  bool
+	suspendedBlock *blockedState
+	// idleSince is kept only during a handover.
+	idleSince time.Time
+
 	// isDraining ends the connection after the replies to the commands parsed so far.
 	isDraining bool
 	// isAborted ends it without them, once its calls have been cancelled.
 	isAborted bool
 }
 
-func newConnection(router *Router, accepted *net.TCPConn) (*connection, error) {
+func newConnection(router *Router) *connection {
 	c := &connection{router: router, protocol: resp.Protocol2}
 	c.socket.Handler, c.input.Memory.Budget = c, &router.memory
 	c.identity.Initialize(&c.socket)
-	return c, c.socket.Open(accepted, &router.memory)
+	return c
 }
 
 func (c *connection) getPoller() *clientconn.Poller {
@@ -105,6 +110,9 @@ func (c *connection) serveEvents() {
 				c.serveEvents()
 			}()
 			return
+		case !c.isAborted && !c.isDraining && c.isReadyForHandover():
+			go c.handOverConnection()
+			return
 		case c.hasRunnableInput(), c.hasDeliverablePush():
 			continue
 		}
@@ -126,6 +134,7 @@ func (c *connection) runRound() {
 	c.isDraining = c.isDraining || c.socket.IsKilled()
 	c.collectResults()
 	c.collectTask()
+	c.prepareHandover()
 	c.stopPipelineTimer()
 	c.processInput()
 	c.startPipelineTimer()
@@ -167,13 +176,17 @@ func (c *connection) abortOnError(err error) {
 	}
 }
 
-func (c *connection) closeConnection() {
+func (c *connection) releaseState() {
 	c.work.queue.Clear(c.releaseRequest)
 	c.resetSession()
 	c.pushes.closeQueue()
 	c.stopAuthTimer()
 	c.releaseWorkspace()
 	c.input.Release()
+}
+
+func (c *connection) closeConnection() {
+	c.releaseState()
 	timeout := clientconn.LingerTimeout
 	if c.router.lifetime.Err() != nil && c.detectLibrary().Has(compat.DropsRepliesAfterFailedWrite) {
 		timeout = replyDrainTimeout

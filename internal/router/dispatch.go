@@ -142,6 +142,7 @@ func (c *connection) rejectInvalidCommand(args [][]byte, err error) {
 
 // rejectCommand answers a command that is neither executed nor queued in a transaction.
 func (c *connection) rejectCommand(err error) {
+	c.suspendedBlock = nil
 	if c.transaction != nil {
 		c.transaction.IsFailed = true
 	}

@@ -28,7 +28,8 @@ func (c *connection) isReplyMemoryFull() bool {
 
 func (c *connection) acceptsCommand() bool {
 	w := c.work
-	return !c.isAborted && !c.isDraining && w.task == nil && c.hasQueueCapacity() && (w.deferredArgs == nil || w.queue.Len() == 0)
+	return !c.isAborted && !c.isDraining && !c.isHandingOver &&
+		w.task == nil && c.hasQueueCapacity() && (w.deferredArgs == nil || w.queue.Len() == 0)
 }
 
 func (c *connection) hasBufferedCommand() bool { return !c.input.IsEmpty() && !c.isInputIncomplete }

@@ -16,6 +16,7 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/clock"
 	"github.com/slotkv/slotkv/internal/node/monitoring"
+	"github.com/slotkv/slotkv/internal/router/restart"
 	"github.com/slotkv/slotkv/internal/server/auth"
 	"github.com/slotkv/slotkv/internal/shardclient"
 )
@@ -39,40 +40,85 @@ type ProcessConfig struct {
 	NodeCredentials auth.ClientOptions
 }
 
-// Run is `slotkv router`. It returns nil after ctx has ended.
-func Run(ctx context.Context, config ProcessConfig) error {
-	// The handler is never removed, because the default action would abort a shutdown.
-	hangups := make(chan os.Signal, 1)
-	signal.Notify(hangups, syscall.SIGHUP)
-	credentials, err := config.Credentials.Load()
+// process is the state of Run.
+type process struct {
+	config      ProcessConfig
+	credentials auth.ServerCredentials
+	router      *Router
+	// httpListener is nil without ProcessConfig.HTTPListen.
+	listener, httpListener net.Listener
+	signals                chan os.Signal
+}
+
+// Run is `slotkv router`. It returns nil after ctx has ended, or after a handover when no connection is left.
+func Run(ctx context.Context, config ProcessConfig) (err error) {
+	p := &process{config: config, signals: make(chan os.Signal, 2)}
+	// The handlers are never removed, because the default action would abort a shutdown.
+	signal.Notify(p.signals, syscall.SIGHUP, syscall.SIGUSR2)
+	p.credentials, err = config.Credentials.Load()
 	if err != nil {
 		return err
 	}
-	config.TLS = credentials.ClientTLS
+	config.TLS = p.credentials.ClientTLS
 	config.Shards.TLS, config.Shards.Principal, err = loadNodeCredentials(config.NodeCredentials)
 	if err != nil {
 		return err
 	}
-	listener, err := net.Listen("tcp", config.Listen)
+	p.router, err = New(config.Config)
 	if err != nil {
 		return err
 	}
-	defer listener.Close()
 	defer runtime.KeepAlive(make([]byte, heapBallastBytes))
-	r, err := New(config.Config)
+	defer p.router.Close()
+	err = p.openListeners(ctx)
 	if err != nil {
 		return err
 	}
-	r.config.Logger.Info("the router has started", "listen", listener.Addr().String(), "router_id", r.shards.GetRouterID().String())
-	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return r.Serve(listener) })
-	if config.HTTPListen != "" {
-		group.Go(func() error { return r.serveMonitoring(ctx, config.HTTPListen, credentials) })
+	p.router.config.Logger.Info("the router has started",
+		"listen", p.listener.Addr().String(), "router_id", p.router.shards.GetRouterID().String())
+	successor, err := p.serveListeners(ctx)
+	if successor != nil {
+		defer successor.Close()
+		go p.serveSignals(ctx, func(context.Context) (*restart.Channel, error) {
+			return nil, errors.New("it has been replaced already")
+		})
+		p.router.HandOver(ctx, successor.Send)
 	}
-	go r.waitUntilReady(ctx)
-	r.reloadCredentials(ctx, hangups, credentials, config.NodeCredentials)
-	r.Close()
-	return group.Wait()
+	return err
+}
+
+func (p *process) openListeners(ctx context.Context) error {
+	predecessor, hasPredecessor, err := restart.OpenPredecessor()
+	if err != nil {
+		return err
+	}
+	if hasPredecessor {
+		err = p.inheritListeners(ctx, predecessor)
+		if err == nil {
+			p.router.isAdopting.Store(p.credentials.ClientTLS == nil)
+			go p.adoptConnections(ctx, predecessor)
+		}
+		return err
+	}
+	go p.router.waitUntilReady(ctx)
+	p.listener, err = net.Listen("tcp", p.config.Listen)
+	if err == nil && p.config.HTTPListen != "" {
+		p.httpListener, err = p.credentials.ListenForClients(p.config.HTTPListen)
+	}
+	return err
+}
+
+// serveListeners returns a successor, or nil after ctx has ended or a listener has failed. It closes the listeners.
+func (p *process) serveListeners(ctx context.Context) (*restart.Channel, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return p.router.acceptConnections(ctx, p.listener) })
+	if p.httpListener != nil {
+		group.Go(func() error { return p.serveMonitoring(ctx) })
+	}
+	successor := p.serveSignals(ctx, p.startSuccessor)
+	cancel()
+	return successor, group.Wait()
 }
 
 func loadNodeCredentials(options auth.ClientOptions) (*tls.Config, *shardclient.Principal, error) {
@@ -83,36 +129,45 @@ func loadNodeCredentials(options auth.ClientOptions) (*tls.Config, *shardclient.
 	return loaded.TLS, &shardclient.Principal{Username: cmp.Or(loaded.User, auth.DefaultUserName), Password: loaded.Password}, nil
 }
 
-// reloadCredentials serves hangups until ctx ends.
-func (r *Router) reloadCredentials(ctx context.Context, hangups <-chan os.Signal, own auth.ServerCredentials, forNodes auth.ClientOptions) {
+// serveSignals returns the first result of startSuccessor, or nil after ctx has ended.
+func (p *process) serveSignals(ctx context.Context, startSuccessor func(context.Context) (*restart.Channel, error)) *restart.Channel {
 	for {
 		select {
 		case <-ctx.Done():
-			return
-		case <-hangups:
+			return nil
+		case received := <-p.signals:
+			if received == syscall.SIGHUP {
+				p.reloadCredentials()
+				continue
+			}
 		}
-		nodeTLS, principal, err := loadNodeCredentials(forNodes)
+		successor, err := startSuccessor(ctx)
 		if err == nil {
-			err = own.Reload()
+			return successor
 		}
-		if err != nil {
-			r.config.Logger.Warn("the reload of the credentials failed, and the previous ones are in use", "error", err)
-		} else {
-			r.shards.SetCredentials(nodeTLS, principal)
-			r.config.Logger.Info("reloaded the credentials")
-		}
+		p.router.config.Logger.Error("the restart has failed, and this process goes on serving", "error", err)
 	}
 }
 
-func (r *Router) serveMonitoring(ctx context.Context, address string, credentials auth.ServerCredentials) error {
-	listener, err := credentials.ListenForClients(address)
+func (p *process) reloadCredentials() {
+	nodeTLS, principal, err := loadNodeCredentials(p.config.NodeCredentials)
+	if err == nil {
+		err = p.credentials.Reload()
+	}
 	if err != nil {
-		return err
+		p.router.config.Logger.Warn("the reload of the credentials failed, and the previous ones are in use", "error", err)
+		return
 	}
-	if credentials.ClientTLS != nil {
-		listener = tls.NewListener(listener, credentials.ClientTLS)
+	p.router.shards.SetCredentials(nodeTLS, principal)
+	p.router.config.Logger.Info("reloaded the credentials")
+}
+
+func (p *process) serveMonitoring(ctx context.Context) error {
+	listener, handler := p.httpListener, monitoring.NewHandler(monitoring.Config{Source: p.router, Users: p.credentials.Users})
+	if p.credentials.ClientTLS != nil {
+		listener = tls.NewListener(listener, p.credentials.ClientTLS)
 	}
-	return monitoring.Serve(ctx, listener, monitoring.NewHandler(monitoring.Config{Source: r, Users: credentials.Users}), r.config.Logger)
+	return monitoring.Serve(ctx, listener, handler, p.router.config.Logger)
 }
 
 // waitUntilReady logs why the router cannot serve yet.

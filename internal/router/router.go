@@ -66,6 +66,10 @@ type Router struct {
 	lifetime   context.Context
 	cancel     context.CancelFunc
 	isStopping atomic.Bool
+	// successor is set during HandOver.
+	successor atomic.Pointer[successor]
+	// isAdopting is set while a predecessor may pass further connections.
+	isAdopting atomic.Bool
 
 	pollers    []*clientconn.Poller
 	handshakes *clientconn.HandshakeLimiter
@@ -123,12 +127,15 @@ func (r *Router) closePollers() {
 }
 
 // Serve accepts TCP connections from listener until Close, and then returns nil.
-func (r *Router) Serve(listener net.Listener) error {
-	return clientconn.AcceptConnections(r.lifetime, listener, r.config.Logger, r.admitConnection)
+func (r *Router) Serve(listener net.Listener) error { return r.acceptConnections(r.lifetime, listener) }
+
+func (r *Router) acceptConnections(ctx context.Context, listener net.Listener) error {
+	return clientconn.AcceptConnections(ctx, listener, r.config.Logger, r.admitConnection)
 }
 
 func (r *Router) admitConnection(accepted *net.TCPConn) {
-	c, err := newConnection(r, accepted)
+	c := newConnection(r)
+	err := c.socket.Open(accepted, &r.memory)
 	_ = accepted.Close() // The connection has its own descriptor.
 	if err != nil {
 		return

@@ -27,6 +27,8 @@ type scriptCache struct {
 	mutex     sync.RWMutex
 	scripts   map[script.Digest]*cachedScript
 	byteCount int
+	// hasNewScripts is set while a script has not been exported.
+	hasNewScripts bool
 }
 
 // cachedScript is guarded by the mutex of its cache, except for body.
@@ -34,7 +36,8 @@ type cachedScript struct {
 	body        []byte
 	deliveredAt map[api.ShardID]time.Time
 	// isValid is set once a shard has compiled the script.
-	isValid bool
+	isValid    bool
+	isExported bool
 }
 
 // addScript evicts random scripts to make room. It returns nil for a body that no shard accepts.
@@ -51,6 +54,7 @@ func (s *scriptCache) addScript(body []byte) *cachedScript {
 	if s.scripts == nil {
 		s.scripts = map[script.Digest]*cachedScript{}
 	}
+	s.hasNewScripts = true
 	s.byteCount += len(body) + scriptOverheadBytes
 	for evictedDigest, evicted := range s.scripts {
 		if s.byteCount <= maxScriptCacheBytes {
@@ -61,6 +65,31 @@ func (s *scriptCache) addScript(body []byte) *cachedScript {
 	}
 	s.scripts[digest] = &cachedScript{body: bytes.Clone(body), deliveredAt: map[api.ShardID]time.Time{}}
 	return s.scripts[digest]
+}
+
+// exportNewScripts returns each script once.
+func (s *scriptCache) exportNewScripts() (exported []scriptState) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !s.hasNewScripts {
+		return nil
+	}
+	s.hasNewScripts = false
+	for _, cached := range s.scripts {
+		if !cached.isExported {
+			cached.isExported, exported = true, append(exported, scriptState{cached.body, cached.isValid})
+		}
+	}
+	return exported
+}
+
+func (s *scriptCache) importScript(state scriptState) {
+	cached := s.addScript(state.Body)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if cached != nil && state.IsValid {
+		cached.isValid = true
+	}
 }
 
 // findScript takes the hexadecimal digest, and returns nil for an unknown one.

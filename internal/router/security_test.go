@@ -12,11 +12,43 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/slotkv/slotkv/internal/router"
+	"github.com/slotkv/slotkv/internal/router/routertest"
 	"github.com/slotkv/slotkv/internal/server/auth"
 	"github.com/slotkv/slotkv/internal/shardclient"
 	"github.com/slotkv/slotkv/internal/testutil/clustertest"
 	"github.com/slotkv/slotkv/internal/testutil/simulator"
 )
+
+func TestReplacedRouterClosesOnlyIdleTLSConnectionsWithoutState(t *testing.T) {
+	directory := t.TempDir()
+	require.NoError(t, auth.IssueCertificates(directory, []string{"127.0.0.1"}, 24*time.Hour))
+	credentials, err := auth.ClientOptions{AuthorityFile: filepath.Join(directory, auth.AuthorityFileName)}.Load()
+	require.NoError(t, err)
+	ownCredentials, err := auth.ServerOptions{TLSDirectory: auth.GetHostDirectory(directory, "127.0.0.1")}.Load()
+	require.NoError(t, err)
+	r := startTwoShards(t, router.Config{TLS: ownCredentials.ClientTLS})
+	connectAndSend := func(command string) *testClient {
+		conn, err := tls.Dial("tcp", r.address, credentials.TLS)
+		require.NoError(t, err)
+		client := newTestClient(t, conn)
+		require.NoError(t, conn.SetDeadline(time.Now().Add(time.Hour)))
+		client.sendCommands(command)
+		return client
+	}
+	idle, busy, watching, blocked := connectAndSend("PING"), connectAndSend("PING"), connectAndSend("WATCH k"), connectAndSend("BLPOP k 0")
+	next := startTestRouter(t, r.cluster, router.Config{})
+	go func() { _ = routertest.HandOver(t.Context(), r.Router, next.Router, func() {}) }() // The end of the test fails it.
+	for range 7 {
+		time.Sleep(10 * time.Second)
+		busy.requireExchange("PING", "+PONG")
+	}
+	idle.requireReplies("+PONG")
+	idle.requireClosed()
+	watching.sendCommands("MULTI", "RPUSH k v", "EXEC")
+	watching.requireReplies("+OK", "+OK", "+QUEUED", "*1 :1")
+	blocked.requireReplies("*2 $1 k $1 v")
+	blocked.requireExchange("PING", "+PONG")
+}
 
 func TestNodesCheckTheUsersOfARouterWithoutCredentials(t *testing.T) {
 	const host = "127.0.0.1"

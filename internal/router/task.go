@@ -47,7 +47,7 @@ func (c *connection) launchTask() {
 	if t == nil {
 		return
 	}
-	if c.isDraining && t.isBlocking {
+	if (c.isDraining || c.isHandingOver) && t.isBlocking {
 		t.cancel()
 	}
 	if t.run != nil {

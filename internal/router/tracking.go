@@ -45,12 +45,16 @@ func handleClientTracking(c *connection, _ *command.Command, args [][]byte) erro
 	case c.protocol != resp.Protocol3:
 		return command.Error("ERR CLIENT TRACKING requires RESP3; send HELLO 3 first")
 	case c.tracking == nil:
-		c.acquirePushQueue()
-		c.tracking = &trackingState{mode: mode, keys: map[string]cachedKey{}, memory: membudget.Reservation{Budget: &c.router.listenerMemory}}
+		c.startTracking(mode)
 	case c.tracking.mode != mode:
 		return session.ErrTrackingModeChange
 	}
 	return c.queueStatus("OK")
+}
+
+func (c *connection) startTracking(mode session.TrackingMode) {
+	c.acquirePushQueue()
+	c.tracking = &trackingState{mode: mode, keys: map[string]cachedKey{}, memory: membudget.Reservation{Budget: &c.router.listenerMemory}}
 }
 
 func handleClientCaching(c *connection, _ *command.Command, args [][]byte) error {

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/shardclient/wire"
 )
 
 // barrierTable lists the abandoned writes, which may still take effect. It spans all shards, because their slots may have moved.
@@ -58,4 +59,9 @@ func (t *barrierTable) hasBarrier(request *Request) bool {
 	return hasSlots && slices.ContainsFunc(t.slots[request.ConnectionID], func(abandoned slot.Range) bool {
 		return abandoned.First <= slots.Last && slots.First <= abandoned.Last
 	})
+}
+
+// HasAbandonedWrite reports whether a write of Request.ConnectionID whose outcome was unknown can still take effect.
+func (c *Client) HasAbandonedWrite(connectionID uint64) bool {
+	return c.barriers.hasBarrier(&Request{Mode: wire.ModeSlotRange, LastSlot: slot.Count - 1, ConnectionID: connectionID})
 }

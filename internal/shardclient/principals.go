@@ -32,10 +32,15 @@ func (c *Client) Authenticate(ctx context.Context, username, password string) (_
 	if err != nil {
 		return nil, "", err
 	}
+	return c.AdoptPrincipal(principal), string(result.Detail), nil
+}
+
+// AdoptPrincipal returns the principal of credentials that a node has accepted.
+func (c *Client) AdoptPrincipal(principal *Principal) *Principal {
 	interned, _ := c.principals.interned.LoadOrStore(*principal, principal)
 	principal = interned.(*Principal)
 	c.principals.latest.Store(principal)
-	return principal, string(result.Detail), nil
+	return principal
 }
 
 type dialCredentials struct {

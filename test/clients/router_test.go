@@ -7,6 +7,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -19,6 +20,7 @@ import (
 	"github.com/valkey-io/valkey-go"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/server/auth"
 	"github.com/slotkv/slotkv/internal/testutil/clustertest"
 )
 
@@ -29,7 +31,9 @@ var (
 
 const (
 	lastRoutedSlot = 99
-	sharedTagCount = 4
+	sharedTagCount = 8
+	// pooledCallerCount goroutines share the connection pool of a Go client.
+	pooledCallerCount = 4
 )
 
 // routedClient is one library on default options. It runs these operations, and returns their results as text:
@@ -65,9 +69,19 @@ func (c *routedClient) runRounds(ctx context.Context, t *testing.T) {
 
 func TestStockClientsSeeNoFaultThroughARouter(t *testing.T) {
 	installNodePackages(t)
+	t.Run("plaintext", func(t *testing.T) { runRoutedFaults(t, "") })
+	t.Run("TLS", func(t *testing.T) {
+		directory := t.TempDir()
+		require.NoError(t, auth.IssueCertificates(directory, []string{"127.0.0.1"}, 24*time.Hour))
+		runRoutedFaults(t, filepath.Join(directory, auth.AuthorityFileName), "--tls-dir", auth.GetHostDirectory(directory, "127.0.0.1"))
+	})
+}
+
+// runRoutedFaults also replaces the router's process before and during each fault. authorityFile is empty without TLS.
+func runRoutedFaults(t *testing.T, authorityFile string, routerArgs ...string) {
 	cluster := clustertest.Start(t, clustertest.Options{ShardCount: 2, UsesProxies: true})
-	address := cluster.StartRouter("--request-timeout", *routerTimeout).ClientAddress
-	clients := startRoutedClients(t, address)
+	router := cluster.StartRouter(append(routerArgs, "--request-timeout", *routerTimeout)...)
+	clients := startRoutedClients(t, router.ClientAddress, authorityFile)
 	ctx, stop := context.WithCancel(t.Context())
 	var running sync.WaitGroup
 	defer running.Wait()
@@ -101,7 +115,9 @@ func TestStockClientsSeeNoFaultThroughARouter(t *testing.T) {
 			cluster.Migrate(fmt.Sprint("0-", lastRoutedSlot), destination)
 		}
 		fault, leader := faults[index%len(faults)], cluster.FindLeader(0)
+		cluster.ReplaceRouter(router)
 		fault.inject(leader)
+		cluster.ReplaceRouter(router)
 		waitForProgress()
 		fault.heal(leader)
 		cluster.WaitUntilReady()
@@ -116,7 +132,7 @@ func TestStockClientsSeeNoFaultThroughARouter(t *testing.T) {
 		t.Logf("%s: %d rounds, %d purchases, longest operation %v", c.name, c.roundCount.Load(), c.purchaseCount, c.maxDuration)
 	}
 	for tag, count := range purchaseCounts {
-		assert.Equal(t, fmt.Sprint(count), cluster.ConnectNode(address).Get(t.Context(), tag+"balance").Val())
+		assert.Equal(t, fmt.Sprint(count), cluster.NewClient().Get(t.Context(), tag+"balance").Val())
 	}
 }
 
@@ -128,25 +144,47 @@ func findRoutedTag(prefix string) string {
 	}
 }
 
-func startRoutedClients(t *testing.T, address string) (clients []*routedClient) {
+func startRoutedClients(t *testing.T, address, authorityFile string) (clients []*routedClient) {
+	credentials, err := auth.ClientOptions{AuthorityFile: authorityFile}.Load()
+	require.NoError(t, err)
 	programs := map[string][]string{
 		"ioredis": {"node", "node/routed.js", "ioredis"}, "node-redis": {"node", "node/routed.js", "node-redis"},
 		"redis-py": {getPython(), "python/routed.py"}, "phpredis": {"php", "php/routed.php"},
 	}
 	for _, library := range []string{"go-redis", "valkey-go", "ioredis", "node-redis", "redis-py", "phpredis"} {
 		for _, mode := range []string{"standalone", "cluster"} {
-			c := &routedClient{name: library + " " + mode, sharedTag: findRoutedTag(fmt.Sprint("shared", len(clients)%sharedTagCount))}
-			switch ownTag := findRoutedTag(library + mode); library {
+			var bindKeys func(ownTag, sharedTag string) func(string) string
+			callerCount := pooledCallerCount
+			switch library {
 			case "go-redis":
-				c.runOperation = connectRoutedGoRedis(t, mode == "cluster", address, ownTag, c.sharedTag)
+				client := redis.NewUniversalClient(&redis.UniversalOptions{
+					Addrs: []string{address}, IsClusterMode: mode == "cluster", TLSConfig: credentials.TLS,
+				})
+				t.Cleanup(func() { client.Close() })
+				bindKeys = func(ownTag, sharedTag string) func(string) string {
+					return bindRoutedGoRedis(t, client, ownTag, sharedTag)
+				}
 			case "valkey-go":
-				c.runOperation = connectRoutedValkeyGo(t, mode == "cluster", address, ownTag, c.sharedTag)
+				client, err := valkey.NewClient(valkey.ClientOption{
+					InitAddress: []string{address}, ForceSingleClient: mode != "cluster", TLSConfig: credentials.TLS,
+				})
+				require.NoError(t, err)
+				t.Cleanup(client.Close)
+				bindKeys = func(ownTag, sharedTag string) func(string) string {
+					return bindRoutedValkeyGo(t, client, ownTag, sharedTag)
+				}
 			default:
-				d := startProcessDriver(t, programs[library][0], append(programs[library][1:], mode, address, ownTag, c.sharedTag)...)
-				t.Cleanup(func() { _ = d.process.Wait() }) // The end of the test's context has killed it.
-				c.runOperation = func(name string) string { return d.exchangeLine(name) }
+				callerCount, bindKeys = 1, func(ownTag, sharedTag string) func(string) string {
+					d := startProcessDriver(t, programs[library][0], append(programs[library][1:], mode, address, ownTag, sharedTag, authorityFile)...)
+					t.Cleanup(func() { _ = d.process.Wait() }) // The end of the test's context has killed it.
+					return func(name string) string { return d.exchangeLine(name) }
+				}
 			}
-			clients = append(clients, c)
+			for index := range callerCount {
+				sharedTag := findRoutedTag(fmt.Sprint("shared", len(clients)%sharedTagCount))
+				c := &routedClient{name: fmt.Sprint(library, " ", mode, " ", index), sharedTag: sharedTag}
+				c.runOperation, clients = bindKeys(findRoutedTag(fmt.Sprint(library, mode, index)), c.sharedTag), append(clients, c)
+			}
 		}
 	}
 	return clients
@@ -163,9 +201,7 @@ func formatRoutedResult(result any, err error) string {
 	}
 }
 
-func connectRoutedGoRedis(t *testing.T, isCluster bool, address, ownTag, sharedTag string) func(string) string {
-	client := redis.NewUniversalClient(&redis.UniversalOptions{Addrs: []string{address}, IsClusterMode: isCluster})
-	t.Cleanup(func() { client.Close() })
+func bindRoutedGoRedis(t *testing.T, client redis.UniversalClient, ownTag, sharedTag string) func(string) string {
 	ctx, list, balance := t.Context(), ownTag+"list", sharedTag+"balance"
 	return func(name string) string {
 		switch name {
@@ -187,10 +223,7 @@ func connectRoutedGoRedis(t *testing.T, isCluster bool, address, ownTag, sharedT
 	}
 }
 
-func connectRoutedValkeyGo(t *testing.T, isCluster bool, address, ownTag, sharedTag string) func(string) string {
-	client, err := valkey.NewClient(valkey.ClientOption{InitAddress: []string{address}, ForceSingleClient: !isCluster})
-	require.NoError(t, err)
-	t.Cleanup(client.Close)
+func bindRoutedValkeyGo(t *testing.T, client valkey.Client, ownTag, sharedTag string) func(string) string {
 	ctx, list, balance, b := t.Context(), ownTag+"list", sharedTag+"balance", client.B()
 	return func(name string) string {
 		switch name {

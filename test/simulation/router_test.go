@@ -46,6 +46,9 @@ func init() {
 				s.activities = append(s.activities, slices.Repeat([]activity{(*workload).sendPipeline}, len(s.activities))...)
 				s.pauseFocus, s.focusShare = []string{simulator.Choose("shard.", "server", "shardclient", "router")}, 0.03
 			},
+			"router handover": func(s *settings) {
+				s.faults, s.flushes, s.migrates, routedShare, maxHandoverInterval = []fault{streamResetFault}, false, false, 1, 100*time.Millisecond
+			},
 			"late attempt": func(s *settings) {
 				s.useOneSlot(simulator.Choose(dataSlots...))
 				s.faults, s.faultInterval, s.migrates, s.flushes, routedShare = []fault{streamResetFault}, 200*time.Millisecond, false, false, 1
@@ -83,6 +86,8 @@ func init() {
 				{"shardclient/client.go", "\tcall.isCancelled.Store(false)\n", "\tcall.isCancelled.Store(false)\n\trequest.Slot %= 256\n"},
 				{"shardclient/routing_table.go", "c.routes.owners[id].Load()", "c.routes.owners[id%slot.Count].Load()"},
 			}},
+			{"a handover drops WATCH", "router handover", wrongAnswer,
+				[]edit{{"router/session_state.go", "w := s.Watches; w != nil", "w := s.Watches; false"}}},
 			{"a request passes an abandoned write", "abandoned write", wrongAnswer,
 				[]edit{{"shardclient/barriers.go", "t.count.Load() == 0", "true"}}},
 		},
@@ -94,6 +99,9 @@ func addRouters(c *cluster) {
 		routers = append(routers, c.addProcess(fmt.Sprint("r", index), func(ctx context.Context, m *member) error {
 			logger := c.configureProcess(m).Logger
 			config := router.Config{Shards: shardclient.Config{Seeds: c.listSeeds(), Logger: logger}, Logger: logger}
+			if index > 0 {
+				return runReplacedRouters(ctx, config, m.clientAddress)
+			}
 			return router.Run(ctx, router.ProcessConfig{Config: config, Listen: m.clientAddress})
 		}))
 	}

@@ -100,6 +100,12 @@ func readStat(pid int) (procfs.ProcStat, error) {
 	return proc.Stat()
 }
 
+// FindHandle returns the handle of the running process pid.
+func FindHandle(pid int) (Handle, error) {
+	stat, err := readStat(pid)
+	return Handle{PID: pid, startTime: stat.Starttime}, err
+}
+
 // ReadPIDFile returns the process recorded at path, or the zero Handle.
 func ReadPIDFile(path string) (handle Handle) {
 	// Release 0.1.0 kept both numbers in the pid file itself.

@@ -57,12 +57,15 @@ type Parser struct {
 	discardBytes int
 }
 
+// IsDiscarding reports whether the next input continues a command that has exceeded a limit.
+func (p *Parser) IsDiscarding() bool { return p.discardCount > 0 || p.discardBytes > 0 }
+
 // Parse appends the arguments of the first command in buffer to args. They
 // alias buffer. The caller drops the consumed bytes whatever the error, and
 // after ErrIncomplete calls again with more data appended. An empty command
 // consumes bytes and yields no arguments.
 func (p *Parser) Parse(args [][]byte, buffer []byte) (result [][]byte, consumed int, err error) {
-	if p.discardCount > 0 || p.discardBytes > 0 {
+	if p.IsDiscarding() {
 		consumed, err = p.discardCommand(buffer)
 		return args, consumed, err
 	}

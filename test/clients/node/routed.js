@@ -1,18 +1,20 @@
-// Usage: node routed.js ioredis|node-redis standalone|cluster HOST:PORT OWN_TAG SHARED_TAG
+// Usage: node routed.js ioredis|node-redis standalone|cluster HOST:PORT OWN_TAG SHARED_TAG CA_FILE
 //
 // Uses a router with default options. Each line on standard input names an operation of router_test.go, and is answered
 // by a line with its result or its error.
 
+import { readFileSync } from "node:fs";
 import { createInterface } from "node:readline";
 import { Cluster, Redis } from "ioredis";
 import { createClient, createCluster, WatchError } from "redis";
 
-const [libraryName, mode, address, ownTag, sharedTag] = process.argv.slice(2);
-const url = `redis://${address}`;
+const [libraryName, mode, address, ownTag, sharedTag, authorityFile] = process.argv.slice(2);
+const url = `${authorityFile ? "rediss" : "redis"}://${address}`;
+const tls = authorityFile ? { ca: readFileSync(authorityFile) } : undefined;
 const [counter, list, balance] = [`${ownTag}counter`, `${ownTag}list`, `${sharedTag}balance`];
 
 function connectIoredis() {
-  const client = mode === "cluster" ? new Cluster([url]) : new Redis(url);
+  const client = mode === "cluster" ? new Cluster([url], { redisOptions: { tls } }) : new Redis(url, { tls });
   return {
     increment: () => client.incr(counter),
     pipeline: async () => (await Promise.all([client.llen(list), client.rpush(list, "a"), client.llen(list), client.rpush(list, "b")])).join(" "),
@@ -25,7 +27,8 @@ function connectIoredis() {
 }
 
 async function connectNodeRedis() {
-  const client = mode === "cluster" ? createCluster({ rootNodes: [{ url }] }) : createClient({ url });
+  const defaults = tls ? { socket: { tls: true, ...tls } } : {};
+  const client = mode === "cluster" ? createCluster({ rootNodes: [{ url }], defaults }) : createClient({ url, ...defaults });
   await client.connect();
   const watcher = mode === "cluster" ? await client.getNodeClientForKey(balance) : client;
   return {

@@ -1,19 +1,20 @@
 <?php
 
-// Usage: php routed.php standalone|cluster HOST:PORT OWN_TAG SHARED_TAG
+// Usage: php routed.php standalone|cluster HOST:PORT OWN_TAG SHARED_TAG CA_FILE
 //
 // Runs the operations of router_test.go with phpredis, as node/routed.js does.
 
 declare(strict_types=1);
 
-[, $mode, $address, $ownTag, $sharedTag] = $argv;
+[, $mode, $address, $ownTag, $sharedTag, $authorityFile] = $argv;
+$tls = $authorityFile === "" ? null : ["cafile" => $authorityFile];
 [$host, $port] = explode(":", $address);
 [$list, $balance] = ["{$ownTag}list", "{$sharedTag}balance"];
 if ($mode === "cluster") {
-    $client = new RedisCluster(null, [$address]);
+    $client = new RedisCluster(null, [$address], 0, 0, false, null, $tls);
 } else {
     $client = new Redis();
-    $client->connect($host, (int) $port);
+    $client->connect($tls ? "tls://$host" : $host, (int) $port, 0, null, 0, 0, $tls ? ["stream" => $tls] : []);
 }
 while (($line = fgets(STDIN)) !== false) {
     try {

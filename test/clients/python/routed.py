@@ -1,4 +1,4 @@
-"""Usage: python routed.py standalone|cluster HOST:PORT OWN_TAG SHARED_TAG
+"""Usage: python routed.py standalone|cluster HOST:PORT OWN_TAG SHARED_TAG CA_FILE
 
 Runs the operations of router_test.go with redis-py, as node/routed.js does.
 """
@@ -29,8 +29,8 @@ def run_operation(client: Redis | RedisCluster, name: str, own_tag: str, shared_
 
 
 def main() -> None:
-    mode, address, own_tag, shared_tag = sys.argv[1:]
-    url = f"redis://{address}"
+    mode, address, own_tag, shared_tag, authority_file = sys.argv[1:]
+    url = f"rediss://{address}?ssl_ca_certs={authority_file}" if authority_file else f"redis://{address}"
     client = RedisCluster.from_url(url) if mode == "cluster" else Redis.from_url(url)
     for line in sys.stdin:
         try:

@@ -1,0 +1,102 @@
+package router
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"github.com/coreos/go-systemd/v22/daemon"
+	"golang.org/x/sys/unix"
+
+	"github.com/slotkv/slotkv/internal/router/restart"
+)
+
+// successorTimeout bounds the wait for a new process to reach the cluster.
+const successorTimeout = 10 * time.Second
+
+// describePorts lists the settings that inherited sockets cannot follow.
+func (c *ProcessConfig) describePorts() string {
+	return fmt.Sprintf("--listen %q, --http-listen %q, TLS %t, users %t", c.Listen, c.HTTPListen, c.Credentials.TLSDirectory != "", c.Credentials.UsersFile != "")
+}
+
+// startSuccessor returns once a new process is ready and has the listeners. After an error, this process still serves.
+func (p *process) startSuccessor(ctx context.Context) (*restart.Channel, error) {
+	if os.Getpid() == 1 {
+		return nil, errors.New("the router is process 1, whose exit would end its container")
+	}
+	ctx, cancel := context.WithTimeout(ctx, successorTimeout)
+	defer cancel()
+	channel, pid, err := restart.StartSuccessor(ctx, []byte(p.config.describePorts()))
+	if err != nil {
+		return nil, err
+	}
+	err = channel.SendListener(p.listener)
+	if err == nil && p.httpListener != nil {
+		err = channel.SendListener(p.httpListener)
+	}
+	if err == nil {
+		_, err = daemon.SdNotify(false, fmt.Sprint("MAINPID=", pid))
+	}
+	if err != nil {
+		channel.Close()
+		return nil, err
+	}
+	p.router.config.Logger.Info("a new process replaces the router", "pid", pid, "connection_count", p.router.countConnections())
+	return channel, nil
+}
+
+// inheritListeners returns after the predecessor's first handover message, when that has stopped accepting.
+func (p *process) inheritListeners(ctx context.Context, predecessor *restart.Channel) error {
+	ports, _, err := predecessor.Receive()
+	if err != nil {
+		return err
+	}
+	if own := p.config.describePorts(); string(ports) != own {
+		return fmt.Errorf("a handover cannot change the ports from %s to %s; stop and start the router", ports, own)
+	}
+	p.router.waitUntilReady(ctx)
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	err = predecessor.Send(nil, NoDescriptor)
+	if err == nil {
+		p.listener, err = predecessor.ReceiveListener()
+	}
+	if err == nil && p.config.HTTPListen != "" {
+		p.httpListener, err = predecessor.ReceiveListener()
+	}
+	if err != nil {
+		return err
+	}
+	return p.adoptMessage(predecessor)
+}
+
+// adoptMessage fails only with the channel.
+func (p *process) adoptMessage(predecessor *restart.Channel) error {
+	message, descriptor, err := predecessor.Receive()
+	if err != nil {
+		return err
+	}
+	err = p.router.Adopt(message, descriptor)
+	if err != nil {
+		p.router.config.Logger.Warn("closed a connection of the previous process", "error", err)
+		_ = unix.Close(descriptor) // The message may have had none.
+	}
+	return nil
+}
+
+func (p *process) adoptConnections(ctx context.Context, predecessor *restart.Channel) {
+	defer predecessor.Close()
+	defer p.router.isAdopting.Store(false)
+	defer context.AfterFunc(ctx, predecessor.Close)()
+	var err error
+	for err == nil {
+		err = p.adoptMessage(predecessor)
+	}
+	if errors.Is(err, io.EOF) {
+		p.router.config.Logger.Info("the previous process has no connections left")
+	}
+}

@@ -1,0 +1,171 @@
+package router
+
+import (
+	"maps"
+	"net"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/slotkv/slotkv/internal/base/membudget"
+	"github.com/slotkv/slotkv/internal/redis/resp"
+	"github.com/slotkv/slotkv/internal/server/auth"
+	"github.com/slotkv/slotkv/internal/server/compat"
+	"github.com/slotkv/slotkv/internal/server/session"
+	"github.com/slotkv/slotkv/internal/server/transaction"
+	"github.com/slotkv/slotkv/internal/shardclient"
+	"github.com/slotkv/slotkv/internal/shardclient/wire"
+)
+
+// sessionState is a connection without a request in progress. A later release decodes it by the names of its fields.
+type sessionState struct {
+	ID                                int64
+	LocalAddress, RemoteAddress       netip.AddrPort
+	Name, LibraryName, LibraryVersion string
+	Handshake                         compat.Handshake
+	Protocol                          int
+	// Role is the name of the role of Principal.
+	Principal *shardclient.Principal
+	Role      string
+
+	// Input has been read from the socket, and has not been executed. Blocked belongs to its first command.
+	Input         []byte
+	Blocked       *blockedState
+	StallDuration time.Duration
+
+	Watches     *watchState
+	Transaction *transactionState
+	Tracking    *cacheState
+	Channels    []string
+}
+
+// blockedState lets a blocking command continue.
+type blockedState struct {
+	StartedAt time.Time
+	// Payloads are those of its attempts, in which the shard has replaced "$".
+	Payloads [][]byte
+}
+
+type watchState struct {
+	Binding                transaction.SlotBinding
+	Tokens                 map[string][]byte
+	IsFailed, NeedsRenewal bool
+	ByteCount              int
+}
+
+type transactionState struct {
+	State                 transaction.State
+	Payload               []byte
+	ByteCount             int
+	IsWrite, NeedsLeader  bool
+	ReadKeys, WrittenKeys []string
+	RunsNestedCommands    bool
+}
+
+type cacheState struct {
+	Mode          session.TrackingMode
+	OverrideCount int
+	HasKeys       bool
+}
+
+func (c *connection) exportSession() *sessionState {
+	s := &sessionState{
+		ID: c.identity.ID, LocalAddress: c.socket.LocalAddr().(*net.TCPAddr).AddrPort(), RemoteAddress: c.socket.RemoteAddr().(*net.TCPAddr).AddrPort(),
+		Name: c.identity.Name.Load(), LibraryName: c.identity.LibraryName.Load(), LibraryVersion: c.identity.LibraryVersion.Load(),
+		Handshake: c.handshake, Protocol: c.protocol, Principal: c.principal, Role: c.role.String(),
+		Blocked: c.suspendedBlock, StallDuration: c.timer.stallDuration, Channels: slices.Sorted(maps.Keys(c.subscriptions)),
+	}
+	if args := c.work.deferredArgs; args != nil {
+		s.Input = wire.AppendCommand(nil, args...)
+	}
+	s.Input = c.socket.AppendBacklog(append(s.Input, c.input.GetUnparsed()...))
+	if w := c.watches; w != nil {
+		s.Watches = &watchState{w.SlotBinding, w.tokens, w.isFailed, w.needsRenewal, w.memory.GetBytes()}
+	}
+	if t := c.transaction; t != nil {
+		s.Transaction = &transactionState{
+			State: t.State, Payload: t.payload, ByteCount: t.memory.GetBytes(),
+			IsWrite: t.isWrite, NeedsLeader: t.needsLeader,
+			ReadKeys: t.keys.read, WrittenKeys: t.keys.written, RunsNestedCommands: t.keys.runsNestedCommands,
+		}
+	}
+	if t := c.tracking; t != nil {
+		s.Tracking = &cacheState{t.mode, t.overrideCount, len(t.keys) > 0}
+	}
+	return s
+}
+
+// restoreSession invalidates the client's cache, because no router tracks its keys during the handover.
+func (c *connection) restoreSession(s *sessionState) {
+	r := c.router
+	c.acquireWorkspace().now = time.Now()
+	c.identity.Name.Store(s.Name)
+	c.identity.LibraryName.Store(s.LibraryName)
+	c.identity.LibraryVersion.Store(s.LibraryVersion)
+	c.switchProtocol(s.Protocol)
+	c.resetAuthentication()
+	role, err := auth.ParseRole(s.Role)
+	if s.Principal != nil && err == nil {
+		c.principal, c.isRoleKnown = r.shards.AdoptPrincipal(s.Principal), true
+		c.grantRole(s.Principal.Username, role)
+	}
+	c.handshake, c.suspendedBlock, c.timer.stallDuration = s.Handshake, s.Blocked, s.StallDuration
+	c.input.SetUnparsed(s.Input)
+	if w := s.Watches; w != nil {
+		c.watches = &watchSet{
+			SlotBinding: w.Binding, tokens: w.Tokens, isFailed: w.IsFailed, needsRenewal: w.NeedsRenewal,
+			referenceCount: 1, memory: membudget.Reservation{Budget: &r.memory},
+		}
+		c.watches.memory.Grow(w.ByteCount)
+	}
+	if t := s.Transaction; t != nil {
+		c.transaction = &queuedTransaction{
+			State: t.State, payload: t.Payload,
+			isWrite: t.IsWrite, needsLeader: t.NeedsLeader,
+			keys: accessedKeys{t.ReadKeys, t.WrittenKeys, t.RunsNestedCommands}, memory: membudget.Reservation{Budget: &r.memory},
+		}
+		c.transaction.memory.Grow(t.ByteCount)
+	}
+	if t := s.Tracking; t != nil {
+		c.startTracking(t.Mode)
+		c.tracking.overrideCount = t.OverrideCount
+		if t.HasKeys && c.protocol == resp.Protocol3 {
+			_ = c.queueReply(session.Push{"invalidate", nil}) // It cannot fail.
+		}
+	}
+	c.restoreSubscriptions(s.Channels)
+}
+
+func (c *connection) restoreSubscriptions(names []string) {
+	var channels [][]byte
+	for _, name := range names {
+		channels = append(channels, []byte(name))
+	}
+	if len(channels) > 0 {
+		added, err := c.addSubscriptions(channels)
+		c.subscriptions, c.isDraining = added, err != nil
+	}
+}
+
+// suspendBlock has a blocking command that has had no effect dispatched again, by this router or its successor.
+func (c *connection) suspendBlock(args [][]byte, attempts []shardclient.Request, start time.Time) {
+	c.suspendedBlock = &blockedState{StartedAt: start}
+	for _, attempt := range attempts {
+		c.suspendedBlock.Payloads = append(c.suspendedBlock.Payloads, attempt.Payload)
+	}
+	c.deferCommand(args)
+}
+
+// resumeBlock undoes suspendBlock, and returns the start of the command. isResolved means that the payload is that of a wait.
+func (c *connection) resumeBlock(attempts []shardclient.Request) (start time.Time, isResolved bool) {
+	suspended := c.suspendedBlock
+	c.suspendedBlock = nil
+	if suspended == nil {
+		return c.work.now, false
+	}
+	for index := range min(len(attempts), len(suspended.Payloads)) {
+		isResolved = len(suspended.Payloads[index]) > len(attempts[index].Payload)
+		attempts[index].Payload = suspended.Payloads[index]
+	}
+	return suspended.StartedAt, isResolved
+}
