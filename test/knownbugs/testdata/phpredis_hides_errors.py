@@ -1,4 +1,4 @@
-"""phpredis returns false or an empty array instead of throwing for some error replies, and 5.3 waits for its timeout after others.
+"""phpredis returns false or an empty array for some error replies, and 5.3 waits for its timeout after others.
 
 Cause: RedisCluster throws only for CLUSTERDOWN, and its rawCommand for no error reply. Redis does not throw where it
 expects an array. Its exec of 5.3 takes any line for an array header. The script fails only if all cases show.

@@ -1,4 +1,4 @@
-"""After a leader's pause, a pipeline of redis-py must not commit without its WATCH if its Redis object has no reference.
+"""After a leader's pause, a pipeline of redis-py must not commit unwatched if its Redis object has no reference.
 
 Trigger: a node's pipeline runs WATCH and GET. The leader pauses for 5 s, the RedisCluster writes a deposit,
 Python collects garbage, the former leader resumes, and the pipeline commits.
