@@ -28,6 +28,8 @@ func (c *Client) ResolveRouters(ctx context.Context) {
 		})
 	}
 	probes.Wait()
+	// A node that requires TLS closes the connection after its error reply, which the first real call must get too.
+	c.Close()
 	var routers, nodes, namedNodes, silentSeeds []string
 	for index, fields := range fieldsBySeed {
 		switch seed := c.seeds[index]; {
