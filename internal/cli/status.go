@@ -127,6 +127,7 @@ func writeStatus(w io.Writer, status api.ClusterStatus) {
 	if len(pageURLs) > 0 {
 		fmt.Fprintf(w, "status page:\t%s\n", strings.Join(pageURLs, " "))
 	}
+	writeRouters(w, status.Routers)
 	if len(spares) > 0 {
 		fmt.Fprintf(w, "spares:\t%s\n", strings.Join(spares, " "))
 	}

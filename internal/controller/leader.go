@@ -28,7 +28,8 @@ type leader struct {
 	plans       *planCoordinator
 	leaderships *leadershipMover
 
-	onsets onsetTable
+	routers routerRegistry
+	onsets  onsetTable
 }
 
 func newLeader(c *controller, leaderTerm *replica.LeaderTerm) *leader {

@@ -22,6 +22,7 @@ func (c *controller) registerMethods() {
 	handleOnJob(c, api.ClaimStopToken, getStopTokens, (*stopTokenRegistry).claimToken)
 	handleOnLeader(c, api.ReportBackup, (*leader).recordBackup)
 	handleOnLeader(c, api.ListEvents, (*leader).listEvents)
+	handleOnLeader(c, api.ReportRouters, (*leader).recordRouters)
 	handleOnLeader(c, api.ReportAction, (*leader).recordAction)
 	handleOnJob(c, api.RegisterNode, getNodes, (*nodeRegistry).registerNode)
 	handleOnJob(c, api.SendHeartbeat, getNodes, (*nodeRegistry).receiveHeartbeat)

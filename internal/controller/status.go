@@ -29,6 +29,7 @@ func (l *leader) newStatusQuery() func(*clusterstate.State) (api.ClusterStatus, 
 	return func(state *clusterstate.State) (api.ClusterStatus, error) {
 		status := l.describeCluster(state, controllers, time.Now())
 		status.ControllerClusterVersion, status.CatalogVersion = clusterVersion, state.Catalog.GetVersion()
+		status.Routers = l.routers.listRouters(time.Now())
 		status.StandbyControllers = slices.DeleteFunc(slices.Clone(standbys), func(address string) bool {
 			return state.RetiredControllers[address] != ""
 		})

@@ -79,6 +79,7 @@ func (c *connection) submitBatch(first *entry) {
 	} else if r.mode == wire.ModeTransaction && r.watches != nil {
 		request.Watches = r.watches.listWatches()
 	}
+	request.IsDeterministic = r.isDeterministic && b.entryCount == 1
 	b.memory.Budget, w.batches = &c.router.memory, append(w.batches, b)
 	c.router.shards.Submit(&b.call)
 }

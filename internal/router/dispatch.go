@@ -2,6 +2,7 @@ package router
 
 import (
 	"maps"
+	"strings"
 
 	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/base/slot"
@@ -31,6 +32,8 @@ type commandEntry struct {
 	// isExclusive makes the command wait for the replies to all earlier ones.
 	isExclusive   bool
 	isNeverQueued bool
+	// isDeterministic is false if two runs on the same data may differ.
+	isDeterministic bool
 }
 
 // entriesByName holds the commands that the router does more with than to pass them to their slot.
@@ -55,6 +58,7 @@ func buildCommandEntries() []commandEntry {
 				entry.handler = runStatelessCommand
 			}
 			entry.requiredRole = session.GetRequiredRole(row)
+			entry.isDeterministic = !isScriptCommand(row) && !strings.Contains(row.FullName, "rand")
 			entries[row.ID] = entry
 		}
 	}
@@ -177,6 +181,7 @@ func routeCommand(c *connection, cmd *command.Command, args [][]byte) error {
 	e.Slot = id
 	r := &e.Request
 	r.mode, r.commandCount, r.isWrite, r.allowsFollower = wire.ModePipeline, 1, isWrite(cmd), cmd.Has(command.ReadOnly)
+	r.isDeterministic = c.router.commands[cmd.ID].isDeterministic
 	var keys accessedKeys
 	c.collectKeys(&keys, cmd, args)
 	c.prepareTracking(r, keys)

@@ -30,6 +30,7 @@ type request struct {
 	payload                 []byte
 	commandCount            int
 	isWrite, allowsFollower bool
+	isDeterministic         bool
 	arrival, deadline       time.Time
 	// watches is the connection's at the arrival, or nil.
 	watches *watchSet

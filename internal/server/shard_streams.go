@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/slotkv/slotkv/internal/redis/command"
+	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/server/auth"
 	"github.com/slotkv/slotkv/internal/server/clientconn"
 	"github.com/slotkv/slotkv/internal/server/scheduler"
@@ -26,8 +27,22 @@ func newShardService(s *Server) *shardservice.Service {
 	return shardservice.New(shardservice.Config{
 		Host: streamHost{s}, View: s.config.View, Shard: s.config.Shard, Scheduler: s.scheduler, LargeRequests: s.memory,
 		ClientMemory: &s.bufferBudget, WatchMemory: &s.watchBudget, ClaimTimeout: scheduler.MaxLeaseFactor * s.config.MemoryLease,
-		CommandLimits: clientconn.AuthenticatedLimits, Broker: s.broker, Logger: s.config.Logger,
+		CommandLimits: clientconn.AuthenticatedLimits, Broker: s.broker, Logger: s.config.Logger, ReportRouters: s.reportRouters,
 	})
+}
+
+func (s *Server) reportRouters(reports []api.RouterReport) {
+	if s.config.Admin == nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(s.lifetime, s.config.ForwardingTimeout)
+	defer cancel()
+	_, err := api.ReportRouters.CallWith(reports, func(request []byte) ([]byte, error) {
+		return s.config.Admin.CallController(ctx, api.ReportRouters.Name(), request)
+	})
+	if err != nil {
+		s.config.Logger.Debug("cannot report the routers to the controllers", "error", err)
+	}
 }
 
 func handleShardStream(c *client, args [][]byte) error {

@@ -37,6 +37,8 @@ type callState struct {
 	retryCount int
 	// needsLeader is also set once a follower has refused a read.
 	needsLeader bool
+	// needsOwnRequest is set once a shared request has not answered the call.
+	needsOwnRequest bool
 	// isListening is set by wire.StatusListening.
 	isListening bool
 	// waitRank is set once a wait has been sent.

@@ -523,3 +523,31 @@ func TestRemovedShardIsLeftDespiteAZoneWithAnOldMap(t *testing.T) {
 		f.requirePayload(":1\r\n", 500*time.Millisecond, f.startRequest(newRequest("INCR a")))
 	})
 }
+
+func TestIdenticalReadsShareOnlyAnUnsentRequest(t *testing.T) {
+	runFixture(t, Config{}, func(f *fixture) {
+		leader := f.shard.leader
+		f.applyChange(func() { f.shard.nodes[1].isDown, f.shard.nodes[2].isDown = true, true })
+		<-f.startRequest(newRequest("INCR a"))
+		for _, test := range []struct {
+			command       string
+			expectedCount int
+		}{{"GET a", 3}, {"REPEAT 100000", 10}} {
+			request := newRequest(test.command)
+			request.IsDeterministic = true
+			expected := <-f.startRequest(request)
+			f.applyChange(func() { leader.requestCount = 0 })
+			f.applyChange(leader.pauseNode)
+			// The node reads the first request, and the write of the second blocks.
+			var results []<-chan timedResult
+			for range 10 {
+				results = append(results, f.startRequest(request))
+			}
+			f.applyChange(leader.resumeNode)
+			for _, result := range results {
+				f.requirePayload(string(expected.Payload), 0, result)
+			}
+			f.applyChange(func() { require.Equal(f, test.expectedCount, leader.requestCount, test.command) })
+		}
+	})
+}

@@ -35,6 +35,11 @@ func (c *Client) Authenticate(ctx context.Context, username, password string) (_
 	return c.AdoptPrincipal(principal), string(result.Detail), nil
 }
 
+// SendReport passes an api.RouterReport in JSON to any node, and ignores a failure.
+func (c *Client) SendReport(ctx context.Context, encoded []byte) {
+	_, _ = c.Execute(ctx, Request{Mode: wire.ModePing, Payload: encoded, Principal: c.selectDialPrincipal(nil)}) // The next report replaces it.
+}
+
 // AdoptPrincipal returns the principal of credentials that a node has accepted.
 func (c *Client) AdoptPrincipal(principal *Principal) *Principal {
 	interned, _ := c.principals.interned.LoadOrStore(*principal, principal)

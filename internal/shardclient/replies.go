@@ -32,6 +32,7 @@ func (st *stream) handleReplyFrame(body []byte, now time.Time) error {
 	}
 	st.recordCommitIndex(reply.CommitIndex)
 	st.shard.client.clock.ObserveRemote(reply.Timestamp)
+	st.answerSharers(reply, now)
 	x := st.exchanges[reply.CallID]
 	switch {
 	case x == nil:

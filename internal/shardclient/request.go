@@ -38,6 +38,8 @@ type Request struct {
 	IsWrite bool
 	// AllowsFollower lets any replica answer a request that is no write.
 	AllowsFollower bool
+	// IsDeterministic lets a read with AllowsFollower get the result of an identical one.
+	IsDeterministic bool
 	// Protocol is the RESP version of the results. The default is 2.
 	Protocol int
 	// Principal is nil for a client that has not authenticated.

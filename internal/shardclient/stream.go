@@ -40,8 +40,9 @@ type stream struct {
 	// uploads are the exchanges that have credit for a further chunk.
 	uploads []*exchange
 
-	lastCallID uint64
-	exchanges  map[uint64]*exchange
+	sharedReads sharedReads
+	lastCallID  uint64
+	exchanges   map[uint64]*exchange
 	// busyCount counts the exchanges that are no waits.
 	busyCount  int
 	principals map[*Principal]uint32
@@ -101,7 +102,9 @@ func (s *shardClient) sendAttempt(call *Call, st *stream, now time.Time) {
 		request.Payload, request.PayloadBytes = nil, len(r.Payload)
 		call.attempt.transfer = &transfer{unsent: r.Payload}
 	}
-	st.setOutput(request.AppendFrame(st.output))
+	if !st.shareRead(call) {
+		st.setOutput(request.AppendFrame(st.output))
+	}
 	call.retry.HandleEvent(retry.AttemptSent)
 	if r.Mode == wire.ModeWait {
 		s.sentWaits.pushCall(call)
@@ -273,7 +276,7 @@ func (st *stream) writeFrames() {
 		}
 		wasFull := len(st.output) >= maxOutputBytes
 		output := st.appendChunks(st.output)
-		st.output = spare
+		st.output, st.sharedReads.sentCallID = spare, st.lastCallID
 		if wasFull {
 			s.dispatchQueuedCalls(time.Now())
 		}

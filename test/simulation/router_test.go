@@ -49,6 +49,12 @@ func init() {
 			"router handover": func(s *settings) {
 				s.faults, s.flushes, s.migrates, routedShare, maxHandoverInterval = []fault{streamResetFault}, false, false, 1, 100*time.Millisecond
 			},
+			"shared reads": func(s *settings) {
+				s.useOneSlot(simulator.Choose(dataSlots...))
+				s.faults, s.migrates, s.flushes, routedShare = []fault{streamResetFault}, false, false, 1
+				s.generators, s.activities = selectGenerators("INCRBY", "GET"), []activity{(*workload).sendOperation}
+				s.clientCount, s.pauseFocus, s.focusShare = 8, []string{"server/shardservice.(*stream)"}, 0.1
+			},
 			"late attempt": func(s *settings) {
 				s.useOneSlot(simulator.Choose(dataSlots...))
 				s.faults, s.faultInterval, s.migrates, s.flushes, routedShare = []fault{streamResetFault}, 200*time.Millisecond, false, false, 1
@@ -88,6 +94,8 @@ func init() {
 			}},
 			{"a handover drops WATCH", "router handover", wrongAnswer,
 				[]edit{{"router/session_state.go", "w := s.Watches; w != nil", "w := s.Watches; false"}}},
+			{"a read shares a request that has been sent", "shared reads", wrongAnswer,
+				[]edit{{"shardclient/shared_reads.go", "*latestCallID <= reads.sentCallID || ", ""}}},
 			{"a request passes an abandoned write", "abandoned write", wrongAnswer,
 				[]edit{{"shardclient/barriers.go", "t.count.Load() == 0", "true"}}},
 		},

@@ -36,6 +36,8 @@ type ClusterStatus struct {
 	Imbalance            Imbalance    `json:"imbalance"`
 	// UnconfirmedShards may own other slots than Shards lists, because no leader of theirs has reported to this leader.
 	UnconfirmedShards []ShardID `json:"unconfirmed_shards,omitempty"`
+	// Routers have reported recently. Those with the most errors come first, and then the busiest.
+	Routers []RouterReport `json:"routers,omitempty"`
 	// LastBackupAt is zero until a backup has been reported as complete.
 	LastBackupAt time.Time `json:"last_backup_at,omitzero"`
 	// Warnings name the conditions that need an operator's attention, one sentence each.

@@ -104,6 +104,7 @@ func (c *call) admit() {
 	}
 	switch {
 	case request.Mode == wire.ModePing:
+		service.addRouterReport(c.stream.routerID, request.Payload)
 		c.finish(&wire.Reply{Detail: []byte(c.role.String())})
 	case c.stream.isDraining, request.Mode != wire.ModeMap && (c.shard == nil || c.shard.ID() != request.Shard):
 		c.finish(&wire.Reply{Status: wire.StatusNotLeader})

@@ -11,6 +11,7 @@ import (
 	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/redis/resp"
 	"github.com/slotkv/slotkv/internal/redis/topology"
+	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/server/pubsub"
 	"github.com/slotkv/slotkv/internal/server/scheduler"
 	"github.com/slotkv/slotkv/internal/shard"
@@ -32,6 +33,8 @@ type Config struct {
 	ClientMemory  *membudget.Budget
 	// WatchMemory holds the blocked commands, tracked keys and subscriptions.
 	WatchMemory *membudget.Budget
+	// ReportRouters passes reports to the controllers, and may block.
+	ReportRouters func([]api.RouterReport)
 	// ClaimTimeout bounds a wait for LargeRequests, and then that for the payload.
 	ClaimTimeout  time.Duration
 	CommandLimits resp.Limits
@@ -47,6 +50,7 @@ type Service struct {
 	// These hold the calls that wait for a read barrier, for the commit of commands, and for that of a fence.
 	barrierGroups, commitGroups, fenceGroups callGroups
 
+	routerReports routerReports
 	// largeProgressCount rises whenever a request of several frames works or ends.
 	largeProgressCount atomic.Int64
 

@@ -1,0 +1,66 @@
+package controller
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/slotkv/slotkv/internal/rpc/api"
+)
+
+// routerExpiry allows for two lost reports.
+const routerExpiry = 3*api.RouterReportInterval + 5*time.Second
+
+// routerRegistry holds the latest report of each router. It is not replicated, so a new leader lists them after their next one.
+type routerRegistry struct {
+	mutex    sync.Mutex
+	byID     map[string]receivedRouterReport
+	prunedAt time.Time
+}
+
+type receivedRouterReport struct {
+	api.RouterReport
+	receivedAt time.Time
+}
+
+func (l *leader) recordRouters(_ context.Context, reports []api.RouterReport) (api.Empty, error) {
+	r, now := &l.routers, time.Now()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.removeExpired(now)
+	for _, report := range reports {
+		if _, isKnown := r.byID[report.ID]; report.IsFinal {
+			delete(r.byID, report.ID)
+		} else if report.IsValid() && (isKnown || len(r.byID) < api.MaxRouterCount) {
+			r.byID[report.ID] = receivedRouterReport{report, now}
+		}
+	}
+	return api.Empty{}, nil
+}
+
+func (r *routerRegistry) removeExpired(now time.Time) {
+	if r.byID == nil {
+		r.byID = map[string]receivedRouterReport{}
+	}
+	if now.Sub(r.prunedAt) >= time.Second {
+		r.prunedAt = now
+		maps.DeleteFunc(r.byID, func(_ string, report receivedRouterReport) bool { return now.Sub(report.receivedAt) > routerExpiry })
+	}
+}
+
+// listRouters returns those with the most errors first, and then the busiest.
+func (r *routerRegistry) listRouters(now time.Time) (routers []api.RouterReport) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.removeExpired(now)
+	for _, report := range r.byID {
+		routers = append(routers, report.RouterReport)
+	}
+	slices.SortFunc(routers, func(a, b api.RouterReport) int {
+		return cmp.Or(cmp.Compare(b.ErrorsPerSecond, a.ErrorsPerSecond), cmp.Compare(b.CommandsPerSecond, a.CommandsPerSecond), cmp.Compare(a.ID, b.ID))
+	})
+	return routers
+}
