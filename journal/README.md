@@ -43,6 +43,7 @@ the [design pages](../docs/design/README.md) describe today's.
 - [shard-stream-leaders](shard-stream-leaders.md): A router keeps a stream to every replica of a shard that it uses, and follows the highest term that those streams report.
 - [shard-stream-retries](shard-stream-retries.md): A router never repeats a sequence number: it fences the attempt at the shard that received it, and sends what remains under a new number.
 - [watch-tokens](watch-tokens.md): The leader remembers which keys are watched and unchanged, not which keys were written, so a write never causes a false conflict on another key.
+- [routed-channels](routed-channels.md): Nodes replay recent messages to a subscription that has moved, and all cluster-wide channels live in slot 0.
 - [routed-blocking-commands](routed-blocking-commands.md): The node pops for a routed client at the push, in the queue of direct clients, under a sequence number in a lane of its own.
 
 ## Data types and scripts

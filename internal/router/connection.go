@@ -10,6 +10,7 @@ import (
 	"github.com/slotkv/slotkv/internal/server/refusal"
 	"github.com/slotkv/slotkv/internal/server/session"
 	"github.com/slotkv/slotkv/internal/shardclient"
+	"github.com/slotkv/slotkv/internal/shardclient/wire"
 )
 
 // maxInlineRounds bounds the work for one connection on a goroutine that serves others too.
@@ -47,9 +48,10 @@ type connection struct {
 	watches     *watchSet
 	tracking    *trackingState
 	// pushes is nil until the first tracked key or subscription. isSubscribing holds them back until SSUBSCRIBE has its reply.
-	pushes        *pushQueue
-	subscriptions map[string]*subscription
-	isSubscribing bool
+	pushes            *pushQueue
+	subscriptions     map[wire.Topic]*subscription
+	shardChannelCount int
+	isSubscribing     bool
 
 	// isHandingOver stops the parsing of input. suspendedBlock belongs to the next command, whose wait a handover has interrupted.
 	isHandingOver  bool

@@ -171,7 +171,7 @@ func routeCommand(c *connection, cmd *command.Command, args [][]byte) error {
 		return err
 	}
 	if !hasKeys {
-		id = c.getKeylessSlot()
+		id = c.getKeylessSlot(cmd.Has(command.PubSub))
 	}
 	if !c.hasMemoryFor(measureArguments(args)) {
 		c.barriers.Raise(id, outcome.Memory, c.work.now)
@@ -194,7 +194,10 @@ func routeCommand(c *connection, cmd *command.Command, args [][]byte) error {
 func isWrite(cmd *command.Command) bool { return cmd.Has(command.Write | command.PubSub) }
 
 // getKeylessSlot spreads the scripts and transactions without keys over the shards, and keeps those of a connection in order.
-func (c *connection) getKeylessSlot() slot.ID {
+func (c *connection) getKeylessSlot(usesChannels bool) slot.ID {
+	if usesChannels {
+		return wire.ClusterChannelSlot
+	}
 	const stride = 10_007
 	return slot.ID(c.identity.ID * stride % slot.Count)
 }

@@ -18,6 +18,7 @@ type push struct {
 	invalidated *trackedKey
 	// ended has a result, and receiver has the message payload.
 	ended, receiver *subscription
+	channel         string
 	payload         []byte
 	// sharedBytes is the connection's part of the memory of payload, which all its receivers share.
 	sharedBytes int
@@ -106,7 +107,7 @@ func (c *connection) deliverPushes() {
 		case p.ended != nil:
 			c.renewSubscription(p.ended)
 		default:
-			c.deliverMessage(p.receiver, p.payload)
+			c.deliverMessage(p.receiver, p.channel, p.payload)
 		}
 	}
 }

@@ -78,6 +78,7 @@ type Router struct {
 	listenerMemory membudget.Budget
 	tracker        keyTracker
 	scripts        scriptCache
+	forwarder      publicationForwarder
 	slowLog        statistics.SlowLog
 	counters       counters
 	// anonymousRole is the role of a client without credentials. It is nil until a node has reported it.
@@ -116,6 +117,7 @@ func New(config Config) (*Router, error) {
 		go poller.Run()
 	}
 	r.lifetime, r.cancel = context.WithCancel(context.Background())
+	config.Shards.OnPublication = r.queuePublication
 	r.shards = shardclient.New(config.Shards)
 	return r, nil
 }
@@ -195,6 +197,7 @@ func (r *Router) Close() {
 	defer signalAfter(stopGracePeriod, (*clientconn.Conn).KillAfterReplies).Stop()
 	defer signalAfter(stopGracePeriod+r.config.RequestTimeout+replyDrainTimeout, (*clientconn.Conn).Kill).Stop()
 	r.running.Wait()
+	r.forwarder.waitUntilIdle(r.config.RequestTimeout)
 	r.shards.Close()
 	r.closePollers()
 }

@@ -36,7 +36,7 @@ type sessionState struct {
 	Watches     *watchState
 	Transaction *transactionState
 	Tracking    *cacheState
-	Channels    []string
+	Topics      []wire.Topic
 }
 
 // blockedState lets a blocking command continue.
@@ -73,7 +73,7 @@ func (c *connection) exportSession() *sessionState {
 		ID: c.identity.ID, LocalAddress: c.socket.LocalAddr().(*net.TCPAddr).AddrPort(), RemoteAddress: c.socket.RemoteAddr().(*net.TCPAddr).AddrPort(),
 		Name: c.identity.Name.Load(), LibraryName: c.identity.LibraryName.Load(), LibraryVersion: c.identity.LibraryVersion.Load(),
 		Handshake: c.handshake, Protocol: c.protocol, Principal: c.principal, Role: c.role.String(),
-		Blocked: c.suspendedBlock, StallDuration: c.timer.stallDuration, Channels: slices.Sorted(maps.Keys(c.subscriptions)),
+		Blocked: c.suspendedBlock, StallDuration: c.timer.stallDuration, Topics: slices.Collect(maps.Keys(c.subscriptions)),
 	}
 	if args := c.work.deferredArgs; args != nil {
 		s.Input = wire.AppendCommand(nil, args...)
@@ -133,17 +133,16 @@ func (c *connection) restoreSession(s *sessionState) {
 			_ = c.queueReply(session.Push{"invalidate", nil}) // It cannot fail.
 		}
 	}
-	c.restoreSubscriptions(s.Channels)
+	c.restoreSubscriptions(s.Topics)
 }
 
-func (c *connection) restoreSubscriptions(names []string) {
-	var channels [][]byte
-	for _, name := range names {
-		channels = append(channels, []byte(name))
-	}
-	if len(channels) > 0 {
-		added, err := c.addSubscriptions(channels)
-		c.subscriptions, c.isDraining = added, err != nil
+func (c *connection) restoreSubscriptions(topics []wire.Topic) {
+	for _, topic := range topics {
+		added, err := c.addSubscriptions(topic.Kind, [][]byte{[]byte(topic.Name)})
+		c.isDraining = c.isDraining || err != nil
+		for _, s := range added {
+			c.confirmSubscription(s)
+		}
 	}
 }
 

@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -15,6 +14,7 @@ import (
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/outcome"
 	"github.com/slotkv/slotkv/internal/redis/resp"
+	"github.com/slotkv/slotkv/internal/server"
 	"github.com/slotkv/slotkv/internal/server/session"
 	"github.com/slotkv/slotkv/internal/shardclient"
 	"github.com/slotkv/slotkv/internal/shardclient/wire"
@@ -29,19 +29,25 @@ const (
 
 var errListenerMemory = outcome.NewRefusal(outcome.Memory).WithDetailf("the router's memory for tracked keys and subscriptions is exhausted")
 
+var topicKinds = map[string]wire.TopicKind{
+	"ssubscribe": wire.ShardChannel, "subscribe": wire.ClusterChannel, "psubscribe": wire.ChannelPattern,
+	"sunsubscribe": wire.ShardChannel, "unsubscribe": wire.ClusterChannel, "punsubscribe": wire.ChannelPattern,
+}
+
 func init() {
+	subscribe, unsubscribe := commandEntry{handler: handleSubscribe, isExclusive: true}, commandEntry{handler: handleUnsubscribe}
 	registerCommands(map[string]commandEntry{
-		"ssubscribe":   {handler: handleSubscribe, isExclusive: true},
-		"sunsubscribe": {handler: handleUnsubscribe},
-		"ping":         {handler: handlePing},
+		"ssubscribe": subscribe, "subscribe": subscribe, "psubscribe": subscribe,
+		"sunsubscribe": unsubscribe, "unsubscribe": unsubscribe, "punsubscribe": unsubscribe,
+		"ping": {handler: handlePing},
 	})
 }
 
 // subscription is one connection's use of a channel. Its call follows the channel's slot, and the client does not notice.
 type subscription struct {
-	channel string
-	pushes  *pushQueue
-	call    shardclient.Call
+	topic  wire.Topic
+	pushes *pushQueue
+	call   shardclient.Call
 	// started receives the outcome of the first call.
 	started chan outcome.Error
 	memory  membudget.Reservation
@@ -51,8 +57,8 @@ type subscription struct {
 func (s *subscription) HandleSubscribed() { s.reportStart(outcome.Error{}) }
 
 // HandleMessage implements shardclient.Subscriber.
-func (s *subscription) HandleMessage(payload []byte, receiverCount int) {
-	s.pushes.addPush(push{receiver: s, payload: payload, sharedBytes: len(payload) / receiverCount})
+func (s *subscription) HandleMessage(channel string, payload []byte, receiverCount int) {
+	s.pushes.addPush(push{receiver: s, channel: channel, payload: payload, sharedBytes: len(payload) / receiverCount})
 }
 
 // HandleResult implements shardclient.Handler.
@@ -73,16 +79,16 @@ func (s *subscription) reportStart(err outcome.Error) {
 }
 
 func (c *connection) submitSubscription(s *subscription) {
-	channel := []byte(s.channel)
 	s.call.Handler, s.call.Request = s, shardclient.Request{
-		Mode: wire.ModeSubscribe, Slot: slot.HashKey(channel), Watches: []wire.Watch{{Key: channel}}, Principal: c.principal, Subscriber: s,
+		Mode: wire.ModeSubscribe, Slot: slot.HashKey(s.topic.GetKey()), Watches: []wire.Watch{{Key: []byte(s.topic.Name)}},
+		TopicKind: s.topic.Kind, ReplayAfter: s.call.Request.ReplayAfter, Principal: c.principal, Subscriber: s,
 	}
 	c.router.shards.Submit(&s.call)
 }
 
 func (c *connection) renewSubscription(s *subscription) {
 	switch {
-	case c.subscriptions[s.channel] != s:
+	case c.subscriptions[s.topic] != s:
 	case s.call.Result.IsDenied:
 		c.handleDenial()
 	case s.call.Result.Err.Kind == outcome.Failed:
@@ -93,8 +99,9 @@ func (c *connection) renewSubscription(s *subscription) {
 }
 
 // handleSubscribe subscribes to all channels or to none.
-func handleSubscribe(c *connection, _ *command.Command, args [][]byte) error {
-	added, err := c.addSubscriptions(args[1:])
+func handleSubscribe(c *connection, cmd *command.Command, args [][]byte) error {
+	kind := topicKinds[cmd.Name]
+	added, err := c.addSubscriptions(kind, args[1:])
 	c.isSubscribing = true
 	return c.startTask(args, func(ctx context.Context, args [][]byte) taskResult {
 		if err == nil {
@@ -108,14 +115,11 @@ func handleSubscribe(c *connection, _ *command.Command, args [][]byte) error {
 				}
 				return err
 			}
-			if c.subscriptions == nil {
-				c.subscriptions = map[string]*subscription{}
-			}
 			for _, channel := range args[1:] {
-				if s := added[string(channel)]; s != nil {
-					c.subscriptions[s.channel] = s
+				if s := added[wire.Topic{Kind: kind, Name: string(channel)}]; s != nil {
+					c.confirmSubscription(s)
 				}
-				session.WriteValue(&c.work.scratch, session.Push{"ssubscribe", string(channel), len(c.subscriptions)})
+				session.WriteValue(&c.work.scratch, session.Push{cmd.Name, string(channel), c.countSubscriptions(kind)})
 			}
 			return c.queueScratchReply()
 		}
@@ -123,24 +127,28 @@ func handleSubscribe(c *connection, _ *command.Command, args [][]byte) error {
 }
 
 // addSubscriptions starts a call for each new channel.
-func (c *connection) addSubscriptions(channels [][]byte) (added map[string]*subscription, _ error) {
-	added = map[string]*subscription{}
+func (c *connection) addSubscriptions(kind wire.TopicKind, channels [][]byte) (added map[wire.Topic]*subscription, _ error) {
+	added = map[wire.Topic]*subscription{}
 	for _, channel := range channels {
-		if c.subscriptions[string(channel)] != nil || added[string(channel)] != nil {
+		if err := server.CheckTopicName(channel); err != nil && kind != wire.ShardChannel {
+			return added, err
+		}
+		topic := wire.Topic{Kind: kind, Name: string(channel)}
+		if c.subscriptions[topic] != nil || added[topic] != nil {
 			continue
 		}
-		s := &subscription{channel: string(channel), pushes: c.acquirePushQueue(), started: make(chan outcome.Error, 1)}
+		s := &subscription{topic: topic, pushes: c.acquirePushQueue(), started: make(chan outcome.Error, 1)}
 		s.memory.Budget = &c.router.listenerMemory
 		if !s.memory.TryGrow(listenerOverheadBytes + 3*len(channel)) {
 			return added, errListenerMemory
 		}
-		added[s.channel] = s
+		added[s.topic] = s
 		c.submitSubscription(s)
 	}
 	return added, nil
 }
 
-func waitForSubscriptions(ctx context.Context, added map[string]*subscription) error {
+func waitForSubscriptions(ctx context.Context, added map[wire.Topic]*subscription) error {
 	for _, s := range added {
 		select {
 		case err := <-s.started:
@@ -157,7 +165,29 @@ func waitForSubscriptions(ctx context.Context, added map[string]*subscription) e
 func (c *connection) cancelSubscription(s *subscription) {
 	c.router.shards.Cancel(&s.call)
 	s.memory.Release()
-	delete(c.subscriptions, s.channel)
+	if c.subscriptions[s.topic] == s && s.topic.Kind == wire.ShardChannel {
+		c.shardChannelCount--
+	}
+	delete(c.subscriptions, s.topic)
+}
+
+// confirmSubscription is idempotent.
+func (c *connection) confirmSubscription(s *subscription) {
+	if c.subscriptions == nil {
+		c.subscriptions = map[wire.Topic]*subscription{}
+	}
+	if c.subscriptions[s.topic] == nil && s.topic.Kind == wire.ShardChannel {
+		c.shardChannelCount++
+	}
+	c.subscriptions[s.topic] = s
+}
+
+// countSubscriptions counts cluster-wide channels and patterns together, as Valkey does.
+func (c *connection) countSubscriptions(kind wire.TopicKind) int {
+	if kind == wire.ShardChannel {
+		return c.shardChannelCount
+	}
+	return len(c.subscriptions) - c.shardChannelCount
 }
 
 func (c *connection) cancelSubscriptions() {
@@ -166,34 +196,50 @@ func (c *connection) cancelSubscriptions() {
 	}
 }
 
-func handleUnsubscribe(c *connection, _ *command.Command, args [][]byte) error {
+func handleUnsubscribe(c *connection, cmd *command.Command, args [][]byte) error {
+	kind := topicKinds[cmd.Name]
 	var channels []string
 	for _, channel := range args[1:] {
 		channels = append(channels, string(channel))
 	}
 	if channels == nil {
-		channels = slices.Sorted(maps.Keys(c.subscriptions))
+		for topic := range c.subscriptions {
+			if topic.Kind == kind {
+				channels = append(channels, topic.Name)
+			}
+		}
+		slices.Sort(channels)
 	}
 	if len(channels) == 0 {
-		return c.queueReply(session.Push{"sunsubscribe", nil, 0})
+		return c.queueReply(session.Push{cmd.Name, nil, c.countSubscriptions(kind)})
 	}
 	for _, channel := range channels {
-		if s := c.subscriptions[channel]; s != nil {
+		if s := c.subscriptions[wire.Topic{Kind: kind, Name: channel}]; s != nil {
 			c.cancelSubscription(s)
 		}
-		session.WriteValue(&c.work.scratch, session.Push{"sunsubscribe", channel, len(c.subscriptions)})
+		session.WriteValue(&c.work.scratch, session.Push{cmd.Name, channel, c.countSubscriptions(kind)})
 	}
 	return c.queueScratchReply()
 }
 
-func (c *connection) deliverMessage(s *subscription, payload []byte) {
-	if c.subscriptions[s.channel] != s {
+func (c *connection) deliverMessage(s *subscription, channel string, payload []byte) {
+	if c.subscriptions[s.topic] != s {
 		return
 	}
 	e, scratch := entryPool.Get().(*entry), &c.work.scratch
-	scratch.WritePushHeader(3)
-	scratch.WriteBulkString("smessage")
-	scratch.WriteBulkString(s.channel)
+	switch s.topic.Kind {
+	case wire.ShardChannel:
+		scratch.WritePushHeader(3)
+		scratch.WriteBulkString("smessage")
+	case wire.ClusterChannel:
+		scratch.WritePushHeader(3)
+		scratch.WriteBulkString("message")
+	case wire.ChannelPattern:
+		scratch.WritePushHeader(4)
+		scratch.WriteBulkString("pmessage")
+		scratch.WriteBulkString(s.topic.Name)
+	}
+	scratch.WriteBulkString(channel)
 	if len(payload) <= maxWriteBytes {
 		scratch.WriteBulk(payload)
 	} else {

@@ -2,6 +2,7 @@ package router
 
 import (
 	"bytes"
+	"strings"
 
 	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/redis/command"
@@ -23,6 +24,7 @@ type queuedTransaction struct {
 	transaction.State
 	payload              []byte
 	isWrite, needsLeader bool
+	usesChannels         bool
 	keys                 accessedKeys
 	memory               membudget.Reservation
 }
@@ -64,7 +66,7 @@ func (c *connection) queueInTransaction(cmd *command.Command, args [][]byte) err
 	}
 	byteCount := measureArguments(args)
 	switch totalBytes := t.memory.GetBytes() + byteCount; {
-	case cmd.Handler == nil && cmd.FullName != "unwatch":
+	case cmd.Handler == nil && cmd.FullName != "unwatch", strings.HasPrefix(cmd.FullName, "pubsub|"):
 		return command.Errorf("ERR a router does not support '%s' inside a transaction", cmd.FullName)
 	case totalBytes <= maxUnrefusedBytes:
 		t.memory.Grow(byteCount)
@@ -81,6 +83,7 @@ func (c *connection) queueInTransaction(cmd *command.Command, args [][]byte) err
 	t.payload = wire.AppendCommand(t.payload, args...)
 	c.collectKeys(&t.keys, cmd, args)
 	t.isWrite, t.needsLeader = t.isWrite || isWrite(cmd), t.needsLeader || !cmd.Has(command.ReadOnly)
+	t.usesChannels = t.usesChannels || cmd.Has(command.PubSub)
 	t.AddCommand(cmd, args)
 	t.ObserveInput(&c.input)
 	return c.queueStatus("QUEUED")
@@ -97,7 +100,7 @@ func handleExec(c *connection, _ *command.Command, _ [][]byte) error {
 	if err != nil {
 		return err
 	} else if !t.HasSlot {
-		t.Slot = c.getKeylessSlot()
+		t.Slot = c.getKeylessSlot(t.usesChannels)
 	}
 	e := entryPool.Get().(*entry)
 	e.Slot = t.Slot

@@ -14,6 +14,7 @@ import (
 	"github.com/slotkv/slotkv/internal/server/refusal"
 	"github.com/slotkv/slotkv/internal/server/session"
 	"github.com/slotkv/slotkv/internal/shard"
+	"github.com/slotkv/slotkv/internal/shardclient/wire"
 )
 
 const (
@@ -34,13 +35,13 @@ func init() {
 		"Messages are not stored, and are delivered at most once."))
 	subscribe.Keys, unsubscribe.Keys, publish.Keys = command.AllKeys, command.AllKeys, command.FirstKey
 	command.RegisterGroup("pubsub", subscribe, unsubscribe, allowInScripts(publish, runPublish), newContainer("pubsub",
-		markLinear("the channels", newCommand("shardchannels", -2, command.PubSub, handleShardChannels, "")),
-		markLinear("the channels", newCommand("shardnumsub", -2, command.PubSub, handleShardNumSub, "")),
+		newTopicQuery("shardchannels", -2, handleShardChannels, wire.ShardChannel, listChannels),
+		newTopicQuery("shardnumsub", -2, nil, wire.ShardChannel, countSubscribers),
+		newTopicQuery("channels", -2, requireRouter, wire.ClusterChannel, listChannels),
+		newTopicQuery("numsub", -2, requireRouter, wire.ClusterChannel, countSubscribers),
+		newTopicQuery("numpat", 2, requireRouter, wire.ChannelPattern, countTopics),
 	))
-	for _, name := range []string{"publish", "subscribe", "unsubscribe", "psubscribe", "punsubscribe"} {
-		command.RegisterGroup("unsupported", newCommand(name, -1, command.Unsupported, nil,
-			"cluster-wide channels are not supported; use SPUBLISH and SSUBSCRIBE"))
-	}
+	registerClusterChannelCommands()
 }
 
 // subscription lasts until the slot of its channel leaves this node.
@@ -91,7 +92,7 @@ func handleSubscribe(c *client, args [][]byte) error {
 	for _, channel := range args[1:] {
 		if s := added[string(channel)]; s != nil {
 			c.subscriptions[s.Channel] = s
-			c.server.broker.AddSubscriber(s.Channel, c)
+			c.server.broker.AddSubscriber(wire.Topic{Name: s.Channel}, c)
 		}
 		writeSubscriptionChange(c, "ssubscribe", string(channel))
 	}
@@ -214,7 +215,7 @@ func (c *client) removeSubscription(channel string) {
 			s.Relay.RemoveSubscription(&s.Subscription)
 			s.watch.memory.Release()
 		}
-		c.server.broker.RemoveSubscriber(channel, c)
+		c.server.broker.RemoveSubscriber(wire.Topic{Name: channel}, c)
 		delete(c.subscriptions, channel)
 	}
 }
@@ -249,20 +250,28 @@ func (b *batch) DiscardPublications() { b.cancelCallbacks() }
 // PreparePublication implements command.Publisher. It delivers nothing yet: a client resends a
 // redirected SPUBLISH, and a transaction or script may still run again or roll back.
 func (b *batch) PreparePublication(channel, payload []byte) (subscriberCount int, _ error) {
-	server := b.server
-	subscriberCount = server.broker.CountSubscribers(channel)
-	if subscriberCount > 0 || server.broker.CountFeeds() > 0 {
-		message, err := server.broker.NewMessage(channel, payload)
-		if err != nil {
-			return 0, err
-		}
-		b.publications = append(b.publications, message)
-		b.addCallback(func(bool) {
-			server.broker.BroadcastResolved(message)
-			message.Release()
-		})
+	return b.prepareMessage(wire.ShardChannel, channel, payload, nil)
+}
+
+// prepareMessage also keeps a message without subscribers, for those that are on their way from another node.
+func (b *batch) prepareMessage(kind wire.TopicKind, channel, payload []byte, forwarder pubsub.Subscriber) (subscriberCount int, _ error) {
+	broker, id := b.server.broker, b.operation.route.slot
+	message, err := broker.NewMessage(channel, payload)
+	if err != nil {
+		return 0, err
 	}
-	return subscriberCount, nil
+	message.Kind, message.Position, message.Forwarder = kind, broker.GetPosition(b.operation.shard, id), forwarder
+	b.publications = append(b.publications, message)
+	settle := broker.BeginPublication(id)
+	b.addCallback(func(bool) {
+		broker.BroadcastResolved(message)
+		message.Release()
+		settle()
+	})
+	if forwarder != nil {
+		return 0, nil
+	}
+	return broker.CountReceivers(message), nil
 }
 
 // enqueuePublications runs under the locks of the operation that has prepared the messages.
@@ -278,7 +287,7 @@ func handleShardChannels(c *client, args [][]byte) error {
 		return command.NewArityError("pubsub|shardchannels")
 	}
 	if len(args) == 2 {
-		return c.reply(c.server.broker.ListChannels())
+		return c.reply(c.server.broker.ListTopics(wire.ShardChannel))
 	}
 	// Matching can take quadratic time, so it gets one processor and no worker.
 	c.batch.turn.SuspendOutsideClass()
@@ -288,19 +297,11 @@ func handleShardChannels(c *client, args [][]byte) error {
 		return errChannelMatchTimeout
 	}
 	defer c.server.channelMatching.Release(1)
-	channels := slices.DeleteFunc(c.server.broker.ListChannels(), func(channel string) bool {
+	channels := slices.DeleteFunc(c.server.broker.ListTopics(wire.ShardChannel), func(channel string) bool {
 		return ctx.Err() != nil || !command.MatchGlobWhile(args[2], []byte(channel), func(int) bool { return ctx.Err() == nil })
 	})
 	if ctx.Err() != nil {
 		return errChannelMatchTimeout
 	}
 	return c.reply(channels)
-}
-
-func handleShardNumSub(c *client, args [][]byte) error {
-	var counts []any
-	for _, channel := range args[2:] {
-		counts = append(counts, channel, c.server.broker.CountSubscribers(channel))
-	}
-	return c.reply(counts)
 }

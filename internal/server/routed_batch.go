@@ -90,6 +90,9 @@ func (r *routedBatch) submitOperation(op *operation) (result shard.Result) {
 		default:
 			b.turn.Suspend()
 			result = r.shard.ExecuteOnShard(&b.context, &b.request)
+			if result.Status == shard.Executed && result.Err == nil {
+				b.enqueuePublications(result.CommitFuture)
+			}
 		}
 		if result.Status != shard.Executed || result.Err != nil {
 			b.cancelCallbacks()

@@ -41,6 +41,8 @@ type callState struct {
 	needsOwnRequest bool
 	// isListening is set by wire.StatusListening.
 	isListening bool
+	// leaderChangedAt is when a subscription has first found another leader.
+	leaderChangedAt time.Time
 	// waitRank is set once a wait has been sent.
 	waitRank uint64
 
@@ -56,8 +58,8 @@ type exchange struct {
 	callID uint64
 	sentAt time.Time
 	isWait bool
-	// channel is set for a subscription.
-	channel string
+	// topic is set for a subscription.
+	topic wire.Topic
 	// hasProgress is set once the node has reported that the command runs, or has exchanged a chunk.
 	hasProgress bool
 	// transfer is set for a payload of several frames.

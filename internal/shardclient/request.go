@@ -48,8 +48,11 @@ type Request struct {
 	Watches []wire.Watch
 	// ReportsReads asks for Result.Reads, which only the leader has.
 	ReportsReads bool
-	// Subscriber is only for wire.ModeSubscribe.
+	// These are only for wire.ModeSubscribe.
 	Subscriber Subscriber
+	TopicKind  wire.TopicKind
+	// ReplayAfter advances with each message, so a call that is submitted again continues where it has ended.
+	ReplayAfter wire.Position
 	// Wait is required in wire.ModeWait.
 	Wait *Wait
 	// ConnectionID identifies a sequence of calls. A call is not sent while an earlier one with the same ID and slot,

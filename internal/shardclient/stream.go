@@ -53,7 +53,7 @@ type stream struct {
 	firstPingAt, lastPingAt time.Time
 	isUnresponsive          bool
 	// subscriptions is indexed by the channel. message holds the parts so far of the next message.
-	subscriptions map[string]map[*exchange]Subscriber
+	subscriptions map[wire.Topic]map[*exchange]Subscriber
 	message       []byte
 	// reply is reused for decoding.
 	reply wire.Reply
@@ -63,7 +63,7 @@ func newStream(shard *shardClient, r *replica, connection net.Conn, now time.Tim
 	shard.client.counters.openStreams.Add(1)
 	return &stream{
 		shard: shard, replica: r, connection: connection, openedAt: now, hasOutput: make(chan struct{}, 1),
-		exchanges: map[uint64]*exchange{}, principals: map[*Principal]uint32{}, subscriptions: map[string]map[*exchange]Subscriber{},
+		exchanges: map[uint64]*exchange{}, principals: map[*Principal]uint32{}, subscriptions: map[wire.Topic]map[*exchange]Subscriber{},
 	}
 }
 
@@ -91,6 +91,7 @@ func (s *shardClient) sendAttempt(call *Call, st *stream, now time.Time) {
 	if r.Mode == wire.ModeWait {
 		call.describeWait(&request, now)
 	}
+	request.TopicKind, request.ReplayAfter = r.TopicKind, r.ReplayAfter
 	if r.Mode == wire.ModeMap {
 		request.MapVersion = s.client.routes.getVersion()
 	}

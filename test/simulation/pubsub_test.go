@@ -32,7 +32,21 @@ type channelMessage struct {
 	value    string
 }
 
-var subscriptions []*subscription
+var (
+	subscriptions []*subscription
+	// disruptionCount faults that may lose a routed message are active. The last one has ended at disruptedAt.
+	disruptionCount int
+	disruptedAt     time.Time
+)
+
+// beginDisruption does nothing for a planned move, which must lose no message.
+func beginDisruption(f fault) (end func()) {
+	if slices.Contains([]string{"cutover", "cancel", "leadership transfer"}, f.name) {
+		return func() {}
+	}
+	disruptionCount++
+	return func() { disruptionCount, disruptedAt = disruptionCount-1, time.Now() }
+}
 
 func init() {
 	registerFeature(feature{
@@ -105,12 +119,13 @@ func (w *workload) runSubscriber(g *group) {
 }
 
 // receiveMessages requires consecutive positions: a subscription that may have missed a message must end. Only a router subscribes
-// again by itself, so its positions need only increase.
+// again by itself, and may then skip positions, unless its slot or leader has moved as planned.
 func (w *workload) receiveMessages(conn *connection, g *group) {
 	s := &subscription{group: g, node: conn.node}
 	subscriptions = append(subscriptions, s)
 	number, isRouted := len(subscriptions), slices.Contains(routers, conn.node)
 	w.Logf("subscription %d to %s on %s starts", number, g.name, conn.node.Name)
+	var receivedAt time.Time
 	for {
 		push, err := conn.ReadValue()
 		w.Logf("subscription %d receives %s, %v", number, formatReply("", push), err)
@@ -121,7 +136,9 @@ func (w *workload) receiveMessages(conn *connection, g *group) {
 		var message channelMessage
 		_, err = fmt.Sscan(string(push.Elements[2].Bytes), &message.position, &message.value)
 		w.requireNoError(err)
-		if gap := message.position - s.getLastMessage().position - 1; s.messages != nil && (gap < 0 || gap > 0 && !isRouted) {
+		maySkip := isRouted && (disruptionCount > 0 || receivedAt.Before(disruptedAt.Add(resubscriptionTimeout)))
+		receivedAt = time.Now()
+		if gap := message.position - s.getLastMessage().position - 1; s.messages != nil && (gap < 0 || gap > 0 && !maySkip) {
 			w.fail("%s %s on %s has received %v after %v", wrongMessage, g.name, s.node.Name, message, s.getLastMessage())
 		}
 		s.messages = append(s.messages, message)

@@ -55,6 +55,11 @@ func init() {
 				useCounters(s, (*workload).sendOperation, (*workload).sendPipeline)
 				s.faults, s.faultInterval = []fault{cutoverFault, cutoverFault, streamResetFault, streamCutFault}, 150*time.Millisecond
 			},
+			"routed messages": func(s *settings) {
+				useCounters(s, (*workload).sendOperation, (*workload).publishMessages, (*workload).publishMessages)
+				s.enableFeature("sharded pub/sub")
+				s.faults, s.faultInterval = []fault{cutoverFault, transferFault}, 200*time.Millisecond
+			},
 			"routed pop": func(s *settings) {
 				useCounters(s, (*workload).sendOperation, (*workload).sendBlockingPop, (*workload).sendBlockingPop)
 				s.generators, s.clientCount = selectGenerators("RPUSH"), 8
@@ -78,6 +83,8 @@ func init() {
 				[]edit{{"shard/watchtoken/table.go", " && insertedAt <= token.counter", ""}}},
 			{"a fence looks for results only in an owned slot", "fenced cutover", wrongAnswer, []edit{{"server/shardservice/fence.go",
 				"\tcount := ", "\tif !c.shard.OwnsSlot(c.request.Slot) { results.Lengths, results.Payload = nil, nil }\n\tcount := "}}},
+			{"a subscription gets no replay", "routed messages", wrongMessage,
+				[]edit{{"server/pubsub/history.go", "position != (wire.Position{})", "false"}}},
 			{"a woken pop stores no result", "routed pop", wrongAnswer,
 				[]edit{{"server/shardservice/wait.go", "op.Attempt = &x.attempt", ""}}},
 			{"an eviction raises no horizon", "evicted router", wrongAnswer,

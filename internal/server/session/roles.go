@@ -10,7 +10,7 @@ import (
 // Commands whose role the flags of the table do not express, by full name.
 var (
 	OperatorCommands    = []string{"flushall", "flushdb", "script|flush", "script|kill"}
-	applicationCommands = []string{"spublish", "script|load"}
+	applicationCommands = []string{"publish", "spublish", "script|load"}
 )
 
 // GetRequiredRole returns the lowest role that may run a command.

@@ -6,7 +6,7 @@ import (
 	"github.com/slotkv/slotkv/internal/redis/command"
 )
 
-var subscriberCommands = []string{"ssubscribe", "sunsubscribe", "ping", "quit", "reset"}
+var subscriberCommands = []string{"subscribe", "unsubscribe", "psubscribe", "punsubscribe", "ssubscribe", "sunsubscribe", "ping", "quit", "reset"}
 
 // CheckSubscriberCommand fails if a RESP2 connection may not run cmd while it has subscriptions.
 func CheckSubscriberCommand(cmd *command.Command) error {

@@ -34,7 +34,7 @@ var errOldClusterVersion = outcome.NewRefusal(outcome.Unspecified).WithDetailf(
 	"the shard accepts writes from a router once all its replicas run release 0.5.0 or later; the command was not executed")
 
 // call is one request. One goroutine at a time advances it, and the last one calls finish. Other goroutines use only the request's
-// CallID and Mode, and the last two groups of fields.
+// CallID, Mode, Slot and Principal, and the last two groups of fields.
 type call struct {
 	stream *stream
 	// request aliases frame, until releaseMemory.
@@ -222,7 +222,7 @@ func (c *call) Kill() {
 func (c *call) drain() {
 	if c.request.Mode == wire.ModeWait || c.request.Mode.Listens() {
 		c.isDrained.Store(true)
-		c.Kill()
+		c.killAfterMessages()
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/resp"
 	"github.com/slotkv/slotkv/internal/server/auth"
+	"github.com/slotkv/slotkv/internal/server/pubsub"
 	"github.com/slotkv/slotkv/internal/server/scheduler"
 	"github.com/slotkv/slotkv/internal/shard"
 )
@@ -48,6 +49,8 @@ type BatchConfig struct {
 
 // Origin is what a Batch needs from its request.
 type Origin interface {
+	// Subscriber receives the cluster-wide messages that the request commits outside wire.ClusterChannelSlot.
+	pubsub.Subscriber
 	// GetInputBytes returns the client memory that the request's payload holds.
 	GetInputBytes() int
 	// CheckStart precedes each run of an operation, under its locks. Its error becomes that of the operation.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/base/slot"
@@ -19,6 +20,8 @@ const (
 	listenerOverheadBytes = 1 << 10
 	// maxQueuedMessageBytes gives a single busy channel the 32 MiB of a direct subscriber.
 	maxQueuedMessageBytes = 64 << 20
+	// settleTimeout bounds the wait of an ending subscription for the messages that are being committed.
+	settleTimeout = time.Second
 )
 
 var errMessageDropped = outcome.NewFailure("ERR the router receives the channel's messages too slowly")
@@ -32,17 +35,42 @@ type listener struct {
 	memory           membudget.Reservation
 	stopSessionWatch func() bool
 	hasMissedMessage atomic.Bool
+	topic            wire.Topic
+	position         wire.Position
+}
+
+// pushEvent accompanies a message, or is the start or end of a listener. The zero value marks a broadcast.
+type pushEvent struct {
+	started, stopped *listener
+	// callID and principal are as in wire.Message.
+	callID    uint64
+	principal uint32
 }
 
 // Notify implements shard.Watcher.
-func (l *listener) Notify([]byte) { l.call.Kill() }
+func (l *listener) Notify([]byte) { l.call.killAfterMessages() }
+
+// killAfterMessages lets a subscription receive the messages that were published before its slot or leadership was lost.
+func (c *call) killAfterMessages() {
+	if c.request.Mode == wire.ModeSubscribe && c.stream.service.config.Broker.DeferUntilSettled(c.request.Slot, c.Kill) {
+		time.AfterFunc(settleTimeout, c.Kill)
+	} else {
+		c.Kill()
+	}
+}
+
+// EnqueueMessage implements Origin. The message does not depend on the call's reply, which a fence may replace.
+func (c *call) EnqueueMessage(message *pubsub.Message) {
+	c.stream.pushes.admitMessage(message, pushEvent{principal: c.request.Principal})
+	c.stream.conn.Wake()
+}
 
 // EnqueueMessage implements pubsub.Subscriber. A broadcast reaches all subscribers of a stream before the next one starts.
 func (l *listener) EnqueueMessage(message *pubsub.Message) {
 	if message.Relay != nil {
 		return
 	}
-	if !l.call.stream.pushes.admitMessage(message) {
+	if !l.call.stream.pushes.admitMessage(message, pushEvent{}) {
 		l.hasMissedMessage.Store(true)
 		l.call.Kill()
 	}
@@ -52,14 +80,18 @@ func (l *listener) EnqueueMessage(message *pubsub.Message) {
 // runListener sets x.listener unless the request has ended already.
 func (x *execution) runListener() {
 	c, request := x.call, &x.call.request
-	if len(request.Watches) != 1 || slot.HashKey(request.Watches[0].Key) != request.Slot {
+	topic := wire.Topic{Kind: request.TopicKind}
+	if len(request.Watches) == 1 {
+		topic.Name = string(request.Watches[0].Key)
+	}
+	key, isTracking := topic.GetKey(), request.Mode == wire.ModeTrack
+	if len(request.Watches) != 1 || slot.HashKey(key) != request.Slot || isTracking && topic.Kind != wire.ShardChannel {
 		x.setError(outcome.NewFailure("ERR a request of this mode needs exactly one key, in its slot"))
 		return
 	}
-	key, isTracking := request.Watches[0].Key, request.Mode == wire.ModeTrack
-	l := &listener{call: c, memory: membudget.Reservation{Budget: c.stream.service.config.WatchMemory}}
+	l := &listener{call: c, topic: topic, memory: membudget.Reservation{Budget: c.stream.service.config.WatchMemory}}
 	// A cache can do without a key, so it leaves half of the budget to subscriptions and blocked commands.
-	if isTracking && l.memory.Budget.IsUnderPressure() || !l.memory.TryGrow(listenerOverheadBytes+cap(c.frame)+2*len(key)) {
+	if isTracking && l.memory.Budget.IsUnderPressure() || !l.memory.TryGrow(listenerOverheadBytes+cap(c.frame)+2*len(topic.Name)) {
 		x.setError(errListenerMemory)
 		return
 	}
@@ -68,6 +100,7 @@ func (x *execution) runListener() {
 		l.cancelRegistration()
 		if !isTracking {
 			l.registration = c.shard.Watch(context, key, shard.WatchOwnership, l)
+			l.position = c.stream.service.config.Broker.GetPosition(c.shard, request.Slot)
 		} else if !hasConflict(context, request.Watches) {
 			l.registration = c.shard.Watch(context, key, shard.WatchModifications, l)
 		}
@@ -84,22 +117,31 @@ func (l *listener) tryStart(status wire.Status) (isStarted bool) {
 	c, st := l.call, l.call.stream
 	c.setBudgetBytes(0)
 	l.stopSessionWatch = context.AfterFunc(c.session, c.Kill)
-	if c.request.Mode == wire.ModeSubscribe {
-		st.service.config.Broker.AddSubscriber(string(c.request.Watches[0].Key), l)
+	queueStart := func(missed []*pubsub.Message, lastSequence uint64) {
+		for _, message := range missed {
+			st.pushes.admitMessage(message, pushEvent{callID: c.request.CallID})
+		}
+		l.position.Sequence = lastSequence
+		st.pushes.queue.Add(pubsub.Push[pushEvent]{Event: pushEvent{started: l}})
 	}
-	output := st.lockOutput(0)
+	if c.request.Mode == wire.ModeSubscribe {
+		st.service.config.Broker.ResumeSubscription(l.topic, l, c.request.ReplayAfter, queueStart)
+	} else {
+		queueStart(nil, 0)
+	}
+	st.mutex.Lock()
+	defer st.mutex.Unlock()
 	c.listener = l
 	if c.isCancelled.Load() {
 		c.signalLocked()
 	}
-	st.unlockOutput((&wire.Reply{CallID: c.request.CallID, Status: wire.StatusListening}).AppendFrame(output))
 	return true
 }
 
 func (l *listener) stopListening() {
 	c := l.call
 	if c.request.Mode == wire.ModeSubscribe {
-		c.stream.service.config.Broker.RemoveSubscriber(string(c.request.Watches[0].Key), l)
+		c.stream.service.config.Broker.RemoveSubscriber(l.topic, l)
 	}
 	l.stopSessionWatch()
 	l.release()
@@ -124,7 +166,7 @@ func (l *listener) release() {
 
 // streamPushes holds the messages of a stream, and among them the listeners that must stop.
 type streamPushes struct {
-	queue pubsub.PushQueue[*listener]
+	queue pubsub.PushQueue[pushEvent]
 
 	mutex          sync.Mutex
 	lastMessageID  uint64
@@ -134,7 +176,7 @@ type streamPushes struct {
 	channelBytes map[string]int
 
 	// The stream's goroutine has taken these from the queue, and has sent sentBytes of the first.
-	taken     []pubsub.Push[*listener]
+	taken     []pubsub.Push[pushEvent]
 	sentBytes int
 }
 
@@ -143,7 +185,7 @@ func measureMessage(message *pubsub.Message) int {
 }
 
 // admitMessage queues a message at its first call, and reports whether it has. A channel may have as much as remains for all others.
-func (p *streamPushes) admitMessage(message *pubsub.Message) bool {
+func (p *streamPushes) admitMessage(message *pubsub.Message, event pushEvent) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.lastMessageID == message.ID {
@@ -153,7 +195,7 @@ func (p *streamPushes) admitMessage(message *pubsub.Message) bool {
 	if p.isLastAdmitted {
 		p.totalBytes += measureMessage(message)
 		p.channelBytes[message.Channel] += measureMessage(message)
-		p.queue.Add(pubsub.Push[*listener]{Message: message})
+		p.queue.Add(pubsub.Push[pushEvent]{Message: message, Event: event})
 	}
 	return p.isLastAdmitted
 }
@@ -179,9 +221,13 @@ func (st *stream) appendPushes() (hasMore bool) {
 		if len(p.taken) == 0 {
 			return false
 		}
-		if message := p.taken[0].Message; message != nil {
+		switch message, event := p.taken[0].Message, p.taken[0].Event; {
+		case message != nil:
 			rest := message.Payload[p.sentBytes:]
-			part := wire.Message{Channel: []byte(message.Channel), Chunk: rest[:min(len(rest), wire.MaxChunkBytes)]}
+			part := wire.Message{
+				Channel: []byte(message.Channel), Chunk: rest[:min(len(rest), wire.MaxChunkBytes)], Kind: message.Kind, Pattern: message.Pattern,
+				Position: message.Position, CallID: event.callID, NeedsForwarding: message.Forwarder != nil, Principal: event.principal,
+			}
 			part.IsLast = len(part.Chunk) == len(rest)
 			st.unlockOutput(part.AppendFrame(st.lockOutput(len(part.Chunk))))
 			if !part.IsLast {
@@ -190,10 +236,13 @@ func (st *stream) appendPushes() (hasMore bool) {
 			}
 			byteCount += len(part.Channel) + len(part.Chunk)
 			p.releaseMessage(message)
-		} else {
-			p.taken[0].Event.stopListening()
+		case event.started != nil:
+			reply := wire.Reply{CallID: event.started.call.request.CallID, Status: wire.StatusListening, Position: event.started.position}
+			st.unlockOutput(reply.AppendFrame(st.lockOutput(0)))
+		default:
+			event.stopped.stopListening()
 		}
-		p.taken[0] = pubsub.Push[*listener]{}
+		p.taken[0] = pubsub.Push[pushEvent]{}
 		p.taken, p.sentBytes = p.taken[1:], 0
 	}
 	return true

@@ -90,7 +90,7 @@ func (x *execution) prepareTransaction() (op Operation, commands []*command.Comm
 		if err != nil {
 			return op, nil, err
 		}
-		if !op.HasSlot {
+		if len(op.Key) == 0 && x.operation.HasSlot {
 			op.HasSlot, op.Key = x.operation.HasSlot, x.operation.Key
 		}
 		op.Flags, commands, payload = op.Flags.AddCommand(cmd), append(commands, cmd), rest

@@ -57,7 +57,7 @@ func (c *call) signal() {
 
 func (c *call) signalLocked() {
 	if c.listener != nil && c.isCancelled.Load() {
-		c.stream.pushes.queue.Add(pubsub.Push[*listener]{Event: c.listener})
+		c.stream.pushes.queue.Add(pubsub.Push[pushEvent]{Event: pushEvent{stopped: c.listener}})
 		c.listener = nil
 		c.stream.conn.Wake()
 	}

@@ -92,6 +92,9 @@ type Request struct {
 	// WaitRank orders the waiters of a key in ModeWait, lowest first: the Unix time in microseconds at which the client blocked.
 	// With 0, the request follows all current waiters.
 	WaitRank uint64
+	// TopicKind and ReplayAfter are for ModeSubscribe. Unless ReplayAfter is zero, the node first sends the later messages that it retains.
+	TopicKind   TopicKind
+	ReplayAfter Position
 }
 
 // AppendFrame appends the request as a frame.
@@ -122,6 +125,7 @@ func (r *Request) AppendFrame(buffer []byte) []byte {
 	}
 	buffer = appendBool(buffer, 21, r.ReportsReads)
 	buffer = appendUint(buffer, 26, uint64(r.ID.Lane))
+	buffer = r.ReplayAfter.appendFields(appendUint(buffer, 27, uint64(r.TopicKind)))
 	return endFrame(buffer, start, FrameRequest)
 }
 
@@ -178,6 +182,10 @@ func (r *Request) Decode(body []byte) error {
 			r.ReportsReads = fields.getBool()
 		case 26:
 			r.ID.Lane = fields.getUint32()
+		case 27:
+			r.TopicKind = TopicKind(fields.getBounded(uint64(ChannelPattern)))
+		default:
+			r.ReplayAfter.decodeField(&fields)
 		}
 	}
 	return fields.getError("request")
