@@ -3,6 +3,7 @@ package router
 import (
 	"context"
 	"net"
+	"strings"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/redis/command"
@@ -89,16 +90,18 @@ func (c *connection) authenticateUser(ctx context.Context, user string, password
 	if user == "" {
 		return failTask(command.Error("WRONGPASS the username is empty"))
 	}
-	principal, roleName, err := c.router.shards.Authenticate(ctx, user, string(password))
+	principal, detail, err := c.router.shards.Authenticate(ctx, user, string(password))
 	if err != nil {
 		return failTask(err)
 	}
+	roleName, library, _ := strings.Cut(detail, " ")
 	role, err := auth.ParseRole(roleName)
 	if err != nil {
 		return failTask(command.Errorf("ERR %v; upgrade the router", err))
 	}
 	return func() error {
 		c.principal = principal
+		c.router.declaredLibraries.Store(user, library)
 		c.grantRole(user, role)
 		return onSuccess()
 	}

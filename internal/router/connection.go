@@ -198,5 +198,9 @@ func (c *connection) closeConnection() {
 }
 
 func (c *connection) detectLibrary() compat.Profile {
-	return compat.DetectProfile(c.identity.LibraryName.Load(), c.handshake)
+	name := c.identity.LibraryName.Load()
+	if declared, exists := c.router.declaredLibraries.Load(c.identity.User.Load()); exists && name == "" {
+		name = declared.(string)
+	}
+	return compat.DetectProfile(name, c.handshake)
 }

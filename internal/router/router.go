@@ -83,6 +83,8 @@ type Router struct {
 	counters       counters
 	// anonymousRole is the role of a client without credentials. It is nil until a node has reported it.
 	anonymousRole atomic.Pointer[auth.Role]
+	// declaredLibraries maps the name of each authenticated user to its library, which may be "".
+	declaredLibraries sync.Map
 	// clusterView is the map for the address that was last asked for one.
 	clusterView atomic.Pointer[topology.View]
 

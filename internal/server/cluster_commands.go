@@ -8,6 +8,7 @@ import (
 	"github.com/slotkv/slotkv/internal/redis/topology"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/server/admin"
+	"github.com/slotkv/slotkv/internal/server/session"
 	"github.com/slotkv/slotkv/internal/shard"
 )
 
@@ -34,8 +35,9 @@ func init() {
 			newCommand("myid", 2, 0, newQuery(func(c *client) any { return c.server.config.View.GetSelf().ID }), ""),
 			newCommand("myshardid", 2, 0, requireShard(handleClusterMyShardID), ""),
 			allowInScripts(newCommand("keyslot", 3, 0, nil, ""), writeKeySlot),
-			newCommand("countkeysinslot", 3, stateful, handleCountKeysInSlot, ""),
-			markLinear("the keys returned", newCommand("getkeysinslot", 4, stateful, handleGetKeysInSlot, "Returns at most 100,000 keys.")),
+			allowForRouters(newCommand("countkeysinslot", 3, stateful, handleCountKeysInSlot, ""), runCountKeysInSlot),
+			markLinear("the keys returned",
+				allowForRouters(newCommand("getkeysinslot", 4, stateful, handleGetKeysInSlot, "Returns at most 100,000 keys."), runGetKeysInSlot)),
 			markLinear("the slots", newCommand("slot-stats", -4, stateful, handleSlotStats,
 				"Metrics: key-count, cpu-usec, operations and write-bytes, counted on this node since it started.")),
 			markLinear("the slots", newCommand("migrateslots", -7, operator, requireShard(handleMigrateSlots), "")),
@@ -85,20 +87,40 @@ func writeKeySlot(c *command.Context) error {
 	return nil
 }
 
+// allowForRouters lets a routed request run row with handle.
+func allowForRouters(row *command.Command, handle func(*command.Context) error) *command.Command {
+	row.Handler = handle
+	return row
+}
+
 func handleCountKeysInSlot(c *client, args [][]byte) error {
-	return inspectSlot(c, args[2], ":0\r\n", func(c *client) error {
-		return c.reply(c.batch.context.CountKeys())
-	})
+	return inspectSlot(c, args[2], ":0\r\n", func(c *client) error { return runCountKeysInSlot(&c.batch.context) })
+}
+
+func runCountKeysInSlot(c *command.Context) error {
+	session.WriteValue(c.Reply, c.CountKeys())
+	return nil
+}
+
+func parseKeyLimit(argument []byte) (int, error) {
+	limit, err := command.ParseIntAtLeast(argument, 0, command.Error("ERR Invalid slot or number of keys"))
+	return int(min(limit, maxListedKeyCount)), err
 }
 
 func handleGetKeysInSlot(c *client, args [][]byte) error {
-	limit, err := command.ParseIntAtLeast(args[3], 0, command.Error("ERR Invalid slot or number of keys"))
+	limit, err := parseKeyLimit(args[3])
 	if err != nil {
 		return err
 	}
-	return inspectSlot(c, args[2], "*0\r\n", func(c *client) error {
-		return c.reply(command.ListKeys(&c.batch.context, int(min(limit, maxListedKeyCount))))
-	})
+	return inspectSlot(c, args[2], "*0\r\n", func(c *client) error { return c.reply(command.ListKeys(&c.batch.context, limit)) })
+}
+
+func runGetKeysInSlot(c *command.Context) error {
+	limit, err := parseKeyLimit(c.Args[3])
+	if err == nil {
+		session.WriteValue(c.Reply, command.ListKeys(c, limit))
+	}
+	return err
 }
 
 // inspectSlot sends emptyReply for a slot of another shard, as Valkey does.

@@ -96,3 +96,5 @@ func (h streamHost) CheckRole(user string, role auth.Role, cmd *command.Command)
 	h.server.commandStats.GetCounters(cmd).RejectedCount.Add(1)
 	return session.NewRoleError(user, cmd.FullName)
 }
+
+func (h streamHost) GetLibrary(user string) string { return h.server.config.Users.GetLibrary(user) }

@@ -21,7 +21,7 @@ type principalTable struct {
 	latest atomic.Pointer[Principal]
 }
 
-// Authenticate has any node check the credentials, and returns their principal and the name of its role. The error
+// Authenticate has any node check the credentials, and returns their principal and the Detail of wire.ModePing. The error
 // is an outcome.Error, and a rejection has the kind outcome.Failed.
 func (c *Client) Authenticate(ctx context.Context, username, password string) (_ *Principal, role string, _ error) {
 	principal := &Principal{Username: username, Password: password}

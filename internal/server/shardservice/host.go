@@ -19,6 +19,8 @@ import (
 type Host interface {
 	// OpenSession returns the role of a user, which lasts until session ends. An empty name stands for no credentials.
 	OpenSession(user, password string) (role auth.Role, session context.Context, err error)
+	// GetLibrary returns the client library that user has declared, or "".
+	GetLibrary(user string) string
 	// CheckRole fails if a user with role may not run cmd.
 	CheckRole(user string, role auth.Role, cmd *command.Command) error
 	// AcquireBatch begins the execution of one request.

@@ -85,6 +85,8 @@ func (x *execution) prepareCommand(payload []byte) (cmd *command.Command, rest [
 	} else if hasKeys {
 		x.keys = cmd.AppendKeys(x.keys[:0], x.args)
 		x.operation.Key = x.keys[0]
+	} else if cmd.FullName == "cluster|countkeysinslot" || cmd.FullName == "cluster|getkeysinslot" {
+		x.operation.Slot, x.operation.HasSlot = c.request.Slot, true
 	} else if cmd.Has(command.PubSub) && c.request.Mode != wire.ModeShard && c.request.Slot == wire.ClusterChannelSlot {
 		x.operation.Slot, x.operation.HasSlot, x.operation.Key = wire.ClusterChannelSlot, true, []byte{}
 	}

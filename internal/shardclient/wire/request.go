@@ -32,7 +32,8 @@ const (
 	// ModeMap asks any node for its routing map. The one result is an api.MapUpdate in JSON. There is no result if
 	// the node's version is not above MapVersion.
 	ModeMap
-	// ModePing is answered by any node at once, with StatusOK or StatusDenied and no result. Reply.Detail is the principal's role.
+	// ModePing is answered by any node at once, with StatusOK or StatusDenied and no result. Reply.Detail is the principal's role,
+	// and after a space the library that it has declared, if any.
 	ModePing
 	// ModeTrack ends with StatusOK once the key of the request's one Watch may have changed since its token.
 	ModeTrack
