@@ -45,7 +45,6 @@ var unknownCommands = []struct{ names, alternative string }{
 		"cluster|replicate,cluster|reset,cluster|saveconfig,cluster|set-config-epoch,cluster|setslot,cluster|syncslots",
 		"[`slotkv migrate`](moving-slots.md), [`slotkv shard` and `replica`](rebalancing.md)"},
 	{"cluster|replicas,cluster|slaves,cluster|links,cluster|count-failure-reports", "`CLUSTER SHARDS`, `slotkv status`"},
-	{"pubsub|channels,pubsub|numpat,pubsub|numsub", "`PUBSUB SHARDCHANNELS`, `PUBSUB SHARDNUMSUB`"},
 	{"shutdown", "SIGTERM"},
 	{"client|getredir,client|pause,client|reply,client|trackinginfo,client|unblock,client|unpause,cluster|flushslot,cluster|flushslots," +
 		"command|getkeysandflags,config|resetstat,config|rewrite,debug,lolwut,memory|purge,pfdebug,pfselftest,script|debug,script|help", "none"},

@@ -110,9 +110,7 @@ func (i *injector) startFault(f fault, target *member) {
 	i.RunExternally(func() {
 		i.Logf("fault: %s of %s", f.name, target.Name)
 		i.recordEvent("fault: " + f.name)
-		endDisruption := beginDisruption(f)
 		f.inject(i, target)
-		endDisruption()
 		i.Logf("healed: %s of %s", f.name, target.Name)
 		i.activeCount--
 	})

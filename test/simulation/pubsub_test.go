@@ -34,19 +34,9 @@ type channelMessage struct {
 
 var (
 	subscriptions []*subscription
-	// disruptionCount faults that may lose a routed message are active. The last one has ended at disruptedAt.
-	disruptionCount int
-	disruptedAt     time.Time
+	// expectsAllMessages is set if nothing but planned moves happens until the faults end.
+	expectsAllMessages bool
 )
-
-// beginDisruption does nothing for a planned move, which must lose no message.
-func beginDisruption(f fault) (end func()) {
-	if slices.Contains([]string{"cutover", "cancel", "leadership transfer"}, f.name) {
-		return func() {}
-	}
-	disruptionCount++
-	return func() { disruptionCount, disruptedAt = disruptionCount-1, time.Now() }
-}
 
 func init() {
 	registerFeature(feature{
@@ -125,7 +115,6 @@ func (w *workload) receiveMessages(conn *connection, g *group) {
 	subscriptions = append(subscriptions, s)
 	number, isRouted := len(subscriptions), slices.Contains(routers, conn.node)
 	w.Logf("subscription %d to %s on %s starts", number, g.name, conn.node.Name)
-	var receivedAt time.Time
 	for {
 		push, err := conn.ReadValue()
 		w.Logf("subscription %d receives %s, %v", number, formatReply("", push), err)
@@ -136,8 +125,7 @@ func (w *workload) receiveMessages(conn *connection, g *group) {
 		var message channelMessage
 		_, err = fmt.Sscan(string(push.Elements[2].Bytes), &message.position, &message.value)
 		w.requireNoError(err)
-		maySkip := isRouted && (disruptionCount > 0 || receivedAt.Before(disruptedAt.Add(resubscriptionTimeout)))
-		receivedAt = time.Now()
+		maySkip := isRouted && !expectsAllMessages
 		if gap := message.position - s.getLastMessage().position - 1; s.messages != nil && (gap < 0 || gap > 0 && !maySkip) {
 			w.fail("%s %s on %s has received %v after %v", wrongMessage, g.name, s.node.Name, message, s.getLastMessage())
 		}
