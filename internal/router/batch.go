@@ -6,6 +6,7 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/redis/outcome"
+	"github.com/slotkv/slotkv/internal/server/clientconn"
 	"github.com/slotkv/slotkv/internal/shardclient"
 	"github.com/slotkv/slotkv/internal/shardclient/wire"
 )
@@ -14,6 +15,8 @@ const (
 	// A node ends a long batch early, and the rest is then sent again. These limits bound that repetition.
 	maxBatchCommandCount = 256
 	maxBatchBytes        = 32 << 10
+	// maxInlineResultCount results of one read are sent by the stream's reader, which alone would limit a shard to 25,000 a second.
+	maxInlineResultCount = 24
 	// maxMemoryExcessPercent above the limit of client memory, even the large result of a write is dropped.
 	maxMemoryExcessPercent = 25
 	// bufferedReadDivisor gives the part of client memory up to which the result of a read is received whole before it is sent.
@@ -136,12 +139,16 @@ func (b *batch) CanBufferReply() bool {
 }
 
 func (b *batch) publishResult() {
-	c, w := b.connection, b.work
+	c, w, isInline := b.connection, b.work, b.call.BurstIndex < maxInlineResultCount
 	for isPushed := false; !isPushed; {
 		b.nextFinished = w.finished.Load()
 		isPushed = w.finished.CompareAndSwap(b.nextFinished, b)
 	}
-	c.socket.Wake()
+	if isInline {
+		c.socket.Wake()
+	} else if c.socket.Signal(clientconn.EventWoken) {
+		go c.serveEvents()
+	}
 }
 
 // AdmitReply implements shardclient.ReplyLimiter. It leaves half of client memory to the replies that can be sent at once.

@@ -15,6 +15,8 @@ type Call struct {
 	Request Request
 	Handler Handler
 	Result  Result
+	// BurstIndex is the number of calls that the goroutine of the handler has delivered directly before this one.
+	BurstIndex int
 
 	// shard holds the call in one of its lists. It is nil while the call passes to another shard, and once it has finished.
 	shard       atomic.Pointer[shardClient]

@@ -74,10 +74,11 @@ func (s *shardClient) unlockAndTakeCalls() (first *Call) {
 }
 
 func (c *Client) deliverCalls(first *Call) {
-	for first != nil {
+	for index := 0; first != nil; index++ {
 		call := first
 		first, call.list, call.previous, call.next = call.next, nil, nil, nil
 		if call.retry.Phase == retry.Finished {
+			call.BurstIndex = index
 			call.Handler.HandleResult(call)
 		} else {
 			c.routeCall(call, time.Now())
