@@ -43,6 +43,12 @@ func TestScriptsThatOverloadASlotAreAnsweredOrRefusedInTime(t *testing.T) {
 				}
 			})
 		}
+		time.Sleep(time.Second + 200*time.Millisecond)
+		start := time.Now()
+		s.connect().requireExchange("EVAL return(1) 1 {b}other", ":1")
+		if simulator.IsActive() {
+			assert.Less(t, time.Since(start), 100*time.Millisecond, "another script of the slot has waited")
+		}
 		clients.Wait()
 		require.Positive(t, executedCount.Load())
 		client := s.connect()

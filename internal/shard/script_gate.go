@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"hash/maphash"
+	"maps"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -12,11 +14,12 @@ import (
 const (
 	// maxScriptWait leaves a script 100 ms of the 500 in which it must be answered.
 	maxScriptWait = 400 * time.Millisecond
-	// longScriptsPerProcessor of one slot may share the cpuScheduler. More would only delay each other.
+	// longScriptsPerProcessor of one scriptClass may share the cpuScheduler. More would only delay each other.
 	longScriptsPerProcessor = 2
+	maxIdleClassCount       = 1024
 )
 
-// scriptPermit is a request's part in slotScripts.permitCount.
+// scriptPermit is a request's part in scriptRuns.permitCount.
 type scriptPermit uint8
 
 const (
@@ -27,17 +30,29 @@ const (
 )
 
 // scriptGate bounds the wait of scripts whose slot is overloaded by long ones. The scheduler of requests cannot, because such
-// a script leaves its worker to the next request. Other commands pass the gate. See journal/script-overload.md.
+// a script leaves its worker to the next request. Other scripts and commands pass. See journal/script-overload.md.
 type scriptGate struct {
 	// permitCount is the sum for all slots.
 	permitCount atomic.Int32
 
 	mutex sync.Mutex
-	// slots has those that have ever had a long script.
-	slots map[slot.ID]*slotScripts
+	// classes has those that have had a long run.
+	classes map[scriptClass]*scriptRuns
 }
 
-type slotScripts struct {
+// scriptClass is one script on one slot. The transactions and the ONCE commands of a slot share a class.
+type scriptClass struct {
+	slot       slot.ID
+	scriptHash uint64
+}
+
+var scriptHashSeed = maphash.MakeSeed()
+
+func classifyScript(r *Request) scriptClass {
+	return scriptClass{r.Slot, maphash.Bytes(scriptHashSeed, r.Script)}
+}
+
+type scriptRuns struct {
 	permitCount int
 	waiters     []chan scriptPermit
 	// These are the ends of the last two long scripts.
@@ -52,7 +67,7 @@ func (g *scriptGate) enter(r *Request) {
 		return
 	}
 	g.mutex.Lock()
-	scripts := g.slots[r.Slot]
+	scripts := g.classes[classifyScript(r)]
 	if scripts == nil || scripts.permitCount < getMaxPermitCount() {
 		g.mutex.Unlock()
 		return
@@ -73,7 +88,7 @@ func (g *scriptGate) isExpired(r *Request) bool {
 	}
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	scripts := g.slots[r.Slot]
+	scripts := g.classes[classifyScript(r)]
 	return scripts != nil && time.Since(scripts.previousEnd) < wait
 }
 
@@ -84,14 +99,18 @@ func (g *scriptGate) markLong(r *Request) {
 	}
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if g.slots == nil {
-		g.slots = map[slot.ID]*slotScripts{}
+	if g.classes == nil {
+		g.classes = map[scriptClass]*scriptRuns{}
 	}
-	if g.slots[r.Slot] == nil {
-		g.slots[r.Slot] = new(slotScripts)
+	class := classifyScript(r)
+	if g.classes[class] == nil {
+		if len(g.classes) >= maxIdleClassCount+2*int(g.permitCount.Load()) {
+			maps.DeleteFunc(g.classes, func(_ scriptClass, runs *scriptRuns) bool { return runs.permitCount == 0 })
+		}
+		g.classes[class] = new(scriptRuns)
 	}
 	if r.scriptPermit == noPermit {
-		g.slots[r.Slot].permitCount++
+		g.classes[class].permitCount++
 		g.permitCount.Add(1)
 	}
 	r.scriptPermit = longPermit
@@ -99,12 +118,13 @@ func (g *scriptGate) markLong(r *Request) {
 
 // leave passes the permit of r to the oldest waiter.
 func (g *scriptGate) leave(r *Request, status Status) {
+	defer func() { r.Script = nil }() // It would keep the input alive.
 	if r.scriptPermit == noPermit {
 		return
 	}
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	scripts := g.slots[r.Slot]
+	scripts := g.classes[classifyScript(r)]
 	if r.scriptPermit == longPermit {
 		scripts.previousEnd, scripts.lastEnd = scripts.lastEnd, time.Now()
 	}
@@ -119,7 +139,7 @@ func (g *scriptGate) leave(r *Request, status Status) {
 	r.scriptPermit = noPermit
 }
 
-func (s *slotScripts) wakeWaiter(permit scriptPermit) (hasWoken bool) {
+func (s *scriptRuns) wakeWaiter(permit scriptPermit) (hasWoken bool) {
 	if hasWoken = len(s.waiters) > 0; hasWoken {
 		s.waiters[0] <- permit
 		s.waiters = s.waiters[1:]
