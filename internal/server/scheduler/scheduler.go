@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/slotkv/slotkv/internal/base/concurrent"
 	"github.com/slotkv/slotkv/internal/base/slot"
 )
 
@@ -59,7 +60,7 @@ type Scheduler struct {
 	goroutines   sync.WaitGroup
 	flushes      flushList
 
-	mutex sync.Mutex
+	mutex concurrent.SpinMutex
 	queue *queue
 	// workerCount omits the workers that are idle or whose turn is suspended.
 	workerCount int
