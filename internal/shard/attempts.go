@@ -4,9 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"sync/atomic"
 
-	"github.com/slotkv/slotkv/internal/base/concurrent"
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/resp"
 	"github.com/slotkv/slotkv/internal/shard/deduplication"
@@ -69,7 +69,7 @@ type attemptTable struct {
 	// table is nil until it has been loaded.
 	table atomic.Pointer[deduplication.Table]
 	// mutex is held from each change of the table until its effects have joined the open batch.
-	mutex concurrent.SpinMutex
+	mutex sync.Mutex
 }
 
 // loadAttemptTable returns nil if the leader term has ended. r is the request that waits for it, or nil.

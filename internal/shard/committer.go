@@ -156,9 +156,7 @@ func (c *committer) addAndCountEffects(effects, record effects.Effects, s *strip
 	} else {
 		s.mutex.Unlock()
 		c.closeOpenBatch(effects)
-		c.mutex.Unlock()
-		// The caller holds the mutex of its slot, and a proposal writes to the followers' sockets.
-		go c.proposeDueBatches()
+		c.proposeAndUnlock()
 	}
 	return CommitFuture{batch: b, hasEffects: true}
 }

@@ -5,7 +5,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/slotkv/slotkv/internal/base/concurrent"
 	"github.com/slotkv/slotkv/internal/redis/keyspace"
 )
 
@@ -15,17 +14,14 @@ type tagLock struct {
 	// turn admits one long reader of the tag at a time to the cpuScheduler.
 	turn sync.Mutex
 	tag  keyspace.Tag
-	// tagLockTree.mutex guards children and the changes of referenceCount.
+	// slotState.mutex guards children and the changes of referenceCount.
 	referenceCount atomic.Int32
 	children       [2]*tagLock
 }
 
 // tagLockTree is a digital search tree: the bit of a tag at each depth selects the child. Tags are
 // hashes, so it stays shallow when thousands of connections write to one slot.
-type tagLockTree struct {
-	mutex concurrent.SpinMutex
-	root  *tagLock
-}
+type tagLockTree struct{ root *tagLock }
 
 // findLink returns the link that points to the lock of tag, or would if there were one.
 func (t *tagLockTree) findLink(tag keyspace.Tag) **tagLock {
@@ -93,8 +89,8 @@ func (r *Request) acquireMutex(mutex *sync.RWMutex, isExclusive bool) {
 }
 
 func (h *heldLocks) referenceTag(tag keyspace.Tag) *tagLock {
-	h.state.tagLocks.mutex.Lock()
-	defer h.state.tagLocks.mutex.Unlock()
+	h.state.mutex.Lock()
+	defer h.state.mutex.Unlock()
 	link := h.state.tagLocks.findLink(tag)
 	lock := *link
 	if lock == nil {
@@ -132,8 +128,8 @@ func (h *heldLocks) unlockTags() {
 }
 
 func (h *heldLocks) releaseTag(lock *tagLock) {
-	h.state.tagLocks.mutex.Lock()
-	defer h.state.tagLocks.mutex.Unlock()
+	h.state.mutex.Lock()
+	defer h.state.mutex.Unlock()
 	if lock.referenceCount.Add(-1) > 0 {
 		return
 	}

@@ -48,8 +48,8 @@ func TestScanOfOneTagWaitsForItsTransaction(t *testing.T) {
 	}()
 	state := &s.GetLeader().slots[heldSlot]
 	replicatest.WaitUntil(t, "KEYS waits for the tag", func() bool {
-		state.tagLocks.mutex.Lock()
-		defer state.tagLocks.mutex.Unlock()
+		state.mutex.Lock()
+		defer state.mutex.Unlock()
 		return state.tagLocks.root.referenceCount.Load() == 2
 	})
 	resume()

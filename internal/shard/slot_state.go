@@ -4,7 +4,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/slotkv/slotkv/internal/base/concurrent"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/keyspace"
@@ -17,7 +16,7 @@ type slotState struct {
 	slotLock sync.RWMutex
 	// mutex orders the slot's effects. No command runs and no disk is read under it, except in
 	// storage.ScriptSlot, which has no other lock.
-	mutex    concurrent.SpinMutex
+	mutex    sync.Mutex
 	tagLocks tagLockTree
 	// lastWrite is the batch of the slot's newest effects, and stripe holds them.
 	lastWrite *batch

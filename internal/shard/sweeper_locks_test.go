@@ -37,8 +37,8 @@ func TestBusyTagDelaysTheExpiryOfOtherSlotsOnlyOnce(t *testing.T) {
 			resume()
 		}
 		replicatest.WaitUntil(t, "a sweeper waits for the tag", func() bool {
-			state.tagLocks.mutex.Lock()
-			defer state.tagLocks.mutex.Unlock()
+			state.mutex.Lock()
+			defer state.mutex.Unlock()
 			return state.tagLocks.root.referenceCount.Load() == 2
 		})
 		time.Sleep(4 * maxSweepLockWait)

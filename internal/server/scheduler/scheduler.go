@@ -9,7 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/slotkv/slotkv/internal/base/concurrent"
 	"github.com/slotkv/slotkv/internal/base/slot"
 )
 
@@ -60,7 +59,7 @@ type Scheduler struct {
 	goroutines   sync.WaitGroup
 	flushes      flushList
 
-	mutex concurrent.SpinMutex
+	mutex sync.Mutex
 	queue *queue
 	// workerCount omits the workers that are idle or whose turn is suspended.
 	workerCount int
