@@ -67,7 +67,8 @@ func (p *Poller) RunPaced(poll func() (delay time.Duration)) {
 		return
 	}
 	_ = raw.Read(func(uintptr) (isDone bool) { // Only the closing of the file fails it.
-		if delay := poll(); delay > 0 {
+		// A poll follows selectEvents, which does not report the events that precede it.
+		for delay := poll(); delay > 0; delay = poll() {
 			p.selectEvents(0)
 			for ; delay > 0 && !p.isClosed.Load(); delay = poll() {
 				time.Sleep(delay)

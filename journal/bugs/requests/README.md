@@ -24,6 +24,7 @@ Common causes:
 - [A burst of `INFO` made a leader refuse writes](keyless-burst-refuses-writes.md)
 - [KEYS and stream reads stalled PING for seconds](keyless-class-stalls-ping.md)
 - [A transaction within the limit of 64 MB got `OOM` at the default memory](largest-transaction-exceeds-default-memory.md)
+- [A request that arrived during the last paced poll waited for the next arrival](last-paced-poll-loses-event.md)
 - [After a failover, subscribers on the new leader received each message twice](leader-relays-messages-to-itself.md)
 - [After a leader's restart, reads of node-redis with useReplicas kept failing](leader-stop-breaks-replica-client.md)
 - [Keys with names of megabytes take a node beyond `--memory` (open)](long-key-names-exceed-memory.md)
