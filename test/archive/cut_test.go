@@ -127,7 +127,8 @@ func TestSlotKeepsItsOrderOnAShardWithASlowerClock(t *testing.T) {
 	require.NoError(t, c.client.Set(t.Context(), lowKey, "first", 0).Err())
 	c.Migrate("0-99", 1)
 	require.NoError(t, c.client.Set(t.Context(), lowKey+":second", "second", 0).Err())
-	// By the source's clock, the first write follows this time.
+	// By the source's clock, the first write follows this time. By the destination's, its base of the slots precedes it.
+	time.Sleep(clockOffset / 2)
 	between := markTime()
 	time.Sleep(2 * clockOffset)
 	for toTime, expectedCount := range map[string]int64{before: 0, between: 0, markTime(): 2} {
