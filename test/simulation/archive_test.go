@@ -11,6 +11,7 @@ import (
 
 	"github.com/slotkv/slotkv/internal/operator/backup"
 	"github.com/slotkv/slotkv/internal/rpc/api"
+	"github.com/slotkv/slotkv/internal/storage"
 	"github.com/slotkv/slotkv/internal/testutil/simulator"
 )
 
@@ -45,6 +46,7 @@ func init() {
 	registerFeature(feature{
 		name: "archive", share: 0.2, faults: []fault{archiveOutageFault},
 		configure: func(s *settings) {
+			disableZstd()
 			s.flushes = false // The checks expect the cold values at every time.
 			operator.periods = backup.ArchivePeriods{
 				Retention: simulator.Choose(3*time.Second, time.Hour, time.Hour), BaseInterval: simulator.Choose(2*time.Second, time.Hour),
@@ -108,6 +110,10 @@ func init() {
 		},
 	})
 }
+
+// disableZstd keeps repeated restores within the memory limit: there is no collector, and Pebble allocates an encoder
+// of over 1 MB for each table. lowerThresholds supplies its body.
+func disableZstd() { _ = storage.Options{} }
 
 // unmountArchive does nothing during another outage.
 func (*injector) unmountArchive(*member) {

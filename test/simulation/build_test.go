@@ -34,7 +34,7 @@ var thresholds = map[string]map[string]string{
 		"minLargeEntryBytes": "256", "maxLargeEntryBytes": "2 << 10",
 	},
 	"shard/rebuild":     {"minTableBytes": "8 << 10", "partBytes": "8 << 10"},
-	"storage":           {"scrubPassDelay": "time.Second", "scrubReadInterval": "time.Millisecond", "minSegmentBytes": "512", "overlayRotationBytes": "512", "maxUnindexedWrites": "3", "minReadAhead": "2", "maxResidentBytes": "256", "loadedBytesPerMiss": "4 << 10", "minGroupMissCount": "1"},
+	"storage":           {"writebackBytes": "8 << 10", "scrubPassDelay": "time.Second", "scrubReadInterval": "time.Millisecond", "minSegmentBytes": "512", "overlayRotationBytes": "512", "maxUnindexedWrites": "3", "minReadAhead": "2", "maxResidentBytes": "256", "loadedBytesPerMiss": "4 << 10", "minGroupMissCount": "1"},
 	"storage/pointread": {"minRangeDeletePageBytes": "32", "minSequentialBlockCount": "0", "chunkBytes": "6 << 10"},
 }
 
@@ -47,6 +47,10 @@ func lowerThresholds(overlay mutationtest.Overlay) error {
 	err = errors.Join(err,
 		overlay.Replace(simulator.GetSourcePath("base/clock/wall.go"), "t.UnixMilli() }", "t.Add(Offset).UnixMilli() }\nvar Offset time.Duration"),
 		overlay.Replace(simulator.GetSourcePath("../test/simulation/once_test.go"), "_ = offset", "clock.Offset = offset"))
+	err = errors.Join(err,
+		overlay.Replace(simulator.GetSourcePath("storage/pebble_options.go"), "\nvar lastLevelCompression ",
+			"\nfunc DisableZstd() { lastLevelCompression = *sstable.SnappyCompression }; var lastLevelCompression "),
+		overlay.Replace(simulator.GetSourcePath("../test/simulation/archive_test.go"), "_ = storage.Options{}", "storage.DisableZstd()"))
 	for directory, constants := range thresholds {
 		for name, value := range constants {
 			err = errors.Join(err, overlay.SetConstant(simulator.GetSourcePath(directory), name, value))
