@@ -49,6 +49,7 @@ The log of that run was about a minute long. A restore of many tags reads most o
 ## What failed
 
 - A window of 4 KiB made replays quadratic in the simulation, which runs without a collector and ran out of memory.
+- Repeated restores ran out of it again. The guess was Zstandard encoders, which a profile put at 21%; the write buffers of tables were 28%.
 - A restore of tags read only the tags' key ranges, and so would have missed that another restore had cleared the slot at that time. The fence is now always read.
 - The event log records each change of the catalog, and would have shown a bucket's keys to every user.
 

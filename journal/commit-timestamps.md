@@ -12,6 +12,8 @@ A backup pinned each shard at a moment of its own, so a restore could hold a cre
 | The entry's header, set in the committer | 8 bytes for each entry | Misses ownership entries and markers, which other code proposes |
 | The entry's header, set by a sequencer that hides `Propose` | The same, one mutex and one put for each entry | Chosen |
 
+Five alternating runs of saturated `SET`s on a loaded machine took 11.3, 10.5, 10.1, 10.3 and 10.1 µs of CPU time for each operation before the change, and 10.6, 10.5, 10.3, 10.4 and 11.0 µs after it.
+
 The header is version, timestamp, kind. The old format is then a suffix of the same buffer, so a group below version 5 needs no copy.
 
 ## The cut

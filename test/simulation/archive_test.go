@@ -20,6 +20,8 @@ const (
 	// maxLogicalLead bounds how far commit timestamps are ahead of the clock, which all simulated processes share.
 	maxLogicalLead    = 100 * time.Microsecond
 	restoredTimeCount = 4
+	// maxRestoredBytes ends the restores of a schedule. Each byte allocates several hundred, and there is no collector.
+	maxRestoredBytes = 1 << 20
 
 	pointInTimeEvent = "an archive is restored to a time during the faults"
 	archiveGapEvent  = "an archive has a gap"
@@ -32,9 +34,10 @@ var archiveOutageFault = fault{"outage of the archive", (*injector).unmountArchi
 // archiveOperator archives throughout the faults, and finally restores random times of them.
 type archiveOperator struct {
 	backupOperator
-	periods    backup.ArchivePeriods
-	startedAt  time.Time
-	restorable []api.TimeRange
+	periods       backup.ArchivePeriods
+	startedAt     time.Time
+	restorable    []api.TimeRange
+	restoredBytes int64
 }
 
 func init() {
@@ -203,6 +206,9 @@ func (a *archiveOperator) restoreRandomTimes() {
 		a.phase = fmt.Sprintf("%s of %s to %v", wrongBackup, wrongArchive, next.toTime)
 		undoTime := a.restoreTime(*next.toTime, false).UndoTime
 		a.checkRestoredData(next)
+		if a.restoredBytes > maxRestoredBytes {
+			return
+		}
 		if a.periods.Retention < time.Hour || a.events["fault: "+fullDiskFault.name] || simulator.WithProbability(0.5) {
 			current = next
 			continue
@@ -231,6 +237,9 @@ func (a *archiveOperator) restoreTime(toTime time.Time, isDryRun bool) (summary 
 		}
 		return err
 	})
+	if !isDryRun {
+		a.restoredBytes += summary.RecordBytes
+	}
 	a.Logf("the restore has returned %+v", summary)
 	return summary
 }
