@@ -69,7 +69,8 @@ The new leader used 1.4 to 1.8 cores in its busiest second, but only because the
 
 That limit exposed one more loop: 65% of a plan's CPU time was dialing. Each call to a shard searched for its leader, so an answer that was 25 ms late caused a ping on a second connection, and
 one that was 100 ms late the same for both followers. The controller was late because of those handshakes. It now calls a leader with a live session directly, and a new
-controller waits for that session before it polls an inherited migration. Heartbeats also carry the spare disk space, for which each plan had dialed every node; alone, that saved 9% of a plan (one run each).
+controller waits for that session before it polls an inherited migration. The measured build also took the spare disk space from heartbeats, instead of asking every node. Alone, that saved 9% of a plan (one run each).
+It was removed again: the figure was up to 2 s old, and `TestPlanLeavesTheReserveFree` failed.
 
 | Three alternating runs on a quiet machine, one processor for each controller | Before | After |
 | --- | --- | --- |
@@ -79,7 +80,7 @@ controller waits for that session before it polls an inherited migration. Heartb
 | Idle cores, which now include the load of followers and other new reports | 0.16, 0.15, 0.18 | 0.19, 0.19, 0.17 |
 
 On a machine with a load average of 30 to 60, the maps took 4.7 and 7.9 s before, and 2.3 to 10.4 s after. The worst run also marked 49 nodes too many as down. The stubs had to wait for processors there.
-A plan still dials each shard's leader once for its load, so its cost has a term that is linear in the shards.
+A plan still dials each node once, so its cost has a term that is linear in the shards.
 
 ## Options that were not built
 

@@ -110,20 +110,13 @@ func (m *migrationCoordinator) measureSpace(ctx context.Context, queries []space
 	})
 }
 
-// measureSpareBytes returns how much imports may add on each replica, by peer address. It asks those whose heartbeat
-// does not say, and omits them if they do not answer.
+// measureSpareBytes returns how much imports may add on each replica that answers, by peer address.
 func (m *migrationCoordinator) measureSpareBytes(ctx context.Context) map[string]int64 {
 	spareBytes := map[string]int64{}
 	var queries []spaceQuery
 	m.machine.read(func(state *clusterstate.State) {
 		for id := range state.Shards {
-			for _, query := range listSpaceQueries(state, id, slot.Set{}) {
-				if report := m.heartbeats.get(query.address).Replica; report != nil && report.SpareBytes != nil {
-					spareBytes[query.address] = max(*report.SpareBytes, 0)
-				} else {
-					queries = append(queries, query)
-				}
-			}
+			queries = append(queries, listSpaceQueries(state, id, slot.Set{})...)
 		}
 	})
 	for query, report := range m.measureSpace(ctx, queries) {

@@ -16,7 +16,6 @@ import (
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 	"github.com/slotkv/slotkv/internal/shard"
 	"github.com/slotkv/slotkv/internal/shard/warmup"
-	"github.com/slotkv/slotkv/internal/storage/space"
 )
 
 // hostedShard is the node's open replica. It implements controllerclient.Shard.
@@ -49,8 +48,6 @@ func (s *hostedShard) CollectLoad() api.LoadSample {
 }
 
 func (s *hostedShard) EstimateBytes(slots slot.Set) int64 { return s.Store().EstimateBytes(slots) }
-
-func (s *hostedShard) MeasureSpareBytes() int64 { return s.Store().MeasureSpareBytes(space.BulkImport) }
 
 func (s *hostedShard) IsFenced(id slot.ID) bool { return keyspace.IsSlotFenced(s.Store(), id) }
 

@@ -196,7 +196,6 @@ func (n *stubNode) GetOwnedSlots() slot.Set                  { return n.ownedSlo
 func (n *stubNode) GetOwnership() controllerclient.Ownership { return n }
 func (*stubNode) SetPeers([]string)                          {}
 func (*stubNode) EstimateBytes(slot.Set) int64               { return 0 }
-func (*stubNode) MeasureSpareBytes() int64                   { return 1 << 40 }
 func (*stubNode) IsFenced(slot.ID) bool                      { return false }
 func (*stubNode) CountRestoreSteps() uint64                  { return 0 }
 func (*stubNode) GetHighestEpoch() api.Epoch                 { return api.InitialEpoch }

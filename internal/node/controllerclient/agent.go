@@ -84,8 +84,6 @@ type Shard interface {
 	GetCatalog() catalog.Catalog
 	CollectLoad() api.LoadSample
 	EstimateBytes(slots slot.Set) int64
-	// MeasureSpareBytes returns how much imports may add.
-	MeasureSpareBytes() int64
 	// ConfirmLeadership succeeds if a quorum has acknowledged this leader after the call began.
 	ConfirmLeadership(ctx context.Context) error
 	// PrepareFollowers waits, for a limited time, until the follower at peerAddress or else each is warm.

@@ -131,7 +131,6 @@ func (a *agent) buildHeartbeat() api.Heartbeat {
 			DataFault: status.DescribeDataFault(), Degradation: status.Degradation,
 		}
 		heartbeat.Replica, heartbeat.Process.Warnings = report, append(heartbeat.Process.Warnings, status.ListVersionWarnings()...)
-		report.SpareBytes = new(shard.MeasureSpareBytes())
 		if !shard.IsLeader() || status.Leader != heartbeat.PeerAddress {
 			report.FollowerLoad = a.load.update(shard, false, time.Now()).Rates
 			return

@@ -70,8 +70,6 @@ type ReplicaReport struct {
 	// Detail says what a replica without a leader is waiting for.
 	Detail     string `json:"detail,omitempty"`
 	LacksProof bool   `json:"lacks_proof,omitempty"`
-	// SpareBytes is that of a SpaceReport. Release 0.4.0 omits it.
-	SpareBytes *int64 `json:"spare_bytes,omitempty"`
 	// FollowerLoad covers the reads that the replica answers while it does not lead.
 	FollowerLoad Rates `json:"follower_load,omitzero"`
 	// Leadership is set only by a leader that serves requests.

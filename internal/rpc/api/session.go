@@ -41,14 +41,13 @@ type HeartbeatDelta struct {
 	AppliedIndex  uint64    `json:"index,omitempty"`
 	Load          ShardLoad `json:"load,omitzero"`
 	FollowerLoad  Rates     `json:"reads,omitzero"`
-	SpareBytes    *int64    `json:"spare,omitempty"`
 }
 
 // NewHeartbeatMessage returns a delta if current differs from previous only in its measurements.
 func NewHeartbeatMessage(previous, current Heartbeat) NodeMessage {
 	delta := HeartbeatDelta{MapVersion: current.MapVersion, DiskFreeBytes: current.DiskFreeBytes}
 	if report := current.Replica; report != nil {
-		delta.AppliedIndex, delta.FollowerLoad, delta.SpareBytes = report.AppliedIndex, report.FollowerLoad, report.SpareBytes
+		delta.AppliedIndex, delta.FollowerLoad = report.AppliedIndex, report.FollowerLoad
 		if report.Leadership != nil {
 			delta.Load = report.Leadership.Load
 		}
@@ -65,7 +64,7 @@ func (d HeartbeatDelta) ApplyTo(heartbeat Heartbeat) Heartbeat {
 	if heartbeat.Replica != nil {
 		report := *heartbeat.Replica
 		heartbeat.Replica, report.AppliedIndex = &report, d.AppliedIndex
-		report.FollowerLoad, report.SpareBytes = d.FollowerLoad, d.SpareBytes
+		report.FollowerLoad = d.FollowerLoad
 		if report.Leadership != nil {
 			report.Leadership = new(*report.Leadership)
 			report.Leadership.Load = d.Load
