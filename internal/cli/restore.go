@@ -104,7 +104,7 @@ func (f *restoreFlags) readTagsFile(standardInput io.Reader) ([][]byte, error) {
 // writeRestoreDetails ends the summary of a restore.
 func writeRestoreDetails(w io.Writer, summary backup.Summary) {
 	if !summary.UndoTime.IsZero() {
-		fmt.Fprintf(w, "undo:\trepeat the command with --to-time %s --replace, if the cluster was archiving\n", hlc.ConvertTime(summary.UndoTime))
+		fmt.Fprintf(w, "undo:\trepeat the command with --to-time %s --replace and no --resume, if the cluster was archiving\n", hlc.ConvertTime(summary.UndoTime))
 	}
 	if !summary.IsDryRun {
 		return

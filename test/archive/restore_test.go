@@ -14,6 +14,7 @@ import (
 	"github.com/redis/go-redis/v9"
 	"github.com/stretchr/testify/require"
 
+	"github.com/slotkv/slotkv/internal/base/hlc"
 	"github.com/slotkv/slotkv/internal/operator/backup"
 )
 
@@ -154,13 +155,18 @@ func TestResumedRestoreKeepsTheWritesToItsFinishedTags(t *testing.T) {
 	}}
 	_, err := backup.RestoreTags(ctx, c.Admin, tagKeys, options)
 	require.ErrorContains(t, err, "2 of 6 hash tags are restored")
-	options.ResumedID, err = strconv.ParseUint(regexp.MustCompile(`--resume (\d+)`).FindStringSubmatch(err.Error())[1], 10, 64)
+	failure := err.Error()
+	options.ResumedID, err = strconv.ParseUint(regexp.MustCompile(`--resume (\d+)`).FindStringSubmatch(failure)[1], 10, 64)
 	require.NoError(t, err)
 	for _, key := range tagKeys {
 		require.NoError(t, c.client.Set(t.Context(), string(key), 7, 0).Err())
 	}
-	_, err = backup.RestoreTags(t.Context(), c.Admin, tagKeys, options)
+	summary, err := backup.RestoreTags(t.Context(), c.Admin, tagKeys, options)
 	require.NoError(t, err)
+	require.Contains(t, failure, "undo it with --to-time "+hlc.ConvertTime(summary.UndoTime).String())
+	options.ToTime = &summary.UndoTime
+	_, err = backup.RestoreTags(t.Context(), c.Admin, tagKeys, options)
+	require.ErrorContains(t, err, "belongs to a restore of another backup or time")
 	for player, expected := range []string{"7", "7", "100", "100", "100", "100"} {
 		require.Equal(t, expected, c.client.Get(t.Context(), string(tagKeys[player])).Val())
 	}

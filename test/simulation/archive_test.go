@@ -83,7 +83,7 @@ func init() {
 			},
 			"node/changelog": {
 				"blockTargetBytes": "256", "blockLimitBytes": "1 << 10", "firstReadBytes": "64", "maxSkippedBytes": "256",
-				"maxWindowBytes": "32 << 10", "outputGroupBytes": "256",
+				"maxWindowBytes": "96 << 10", "outputGroupBytes": "256",
 			},
 		},
 		pausedPackages: []string{"node/archiver"},

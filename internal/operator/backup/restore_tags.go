@@ -7,12 +7,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"os"
 	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
@@ -103,6 +103,10 @@ func RestoreTags(ctx context.Context, client *admin.Client, tagKeys [][]byte, op
 	if err != nil {
 		return Summary{}, err
 	}
+	t.restoreID = newRestoreID(t.manifest, slot.NewFullSet())
+	if t.ResumedID != 0 && t.ResumedID>>32 != t.restoreID>>32 {
+		return Summary{}, fmt.Errorf("no key was changed: --resume %d belongs to a restore of another backup or time; omit it", t.ResumedID)
+	}
 	defer t.releaseTime(ctx)
 	if err := t.reserveTime(ctx); err != nil {
 		return Summary{}, err
@@ -115,8 +119,7 @@ func RestoreTags(ctx context.Context, client *admin.Client, tagKeys [][]byte, op
 	if err := cmp.Or(os.Remove(t.spool.Name()), t.collectTags(ctx)); err != nil {
 		return Summary{}, fmt.Errorf("no key was changed: %w", err)
 	}
-	t.restoreID, t.summary = cmp.Or(options.ResumedID, rand.Uint64()|1), t.summarize()
-	t.summary.KeyCount, t.summary.RecordBytes = 0, 0
+	t.summary = t.summarize()
 	if t.IsDryRun {
 		err := t.visitTags(ctx, "comparing", t.compareTag)
 		slices.SortFunc(t.summary.TagChanges, func(a, b TagChange) int { return cmp.Compare(a.Tag, b.Tag) })
@@ -280,6 +283,18 @@ func checkTagIsEmpty(ctx context.Context, r *restorer, key []byte, _ effects.Eff
 	return err
 }
 
+// chooseRestoreID puts the milliseconds of the undo time into the low 32 bits, from which a resumed restore recovers that time.
+func (t *tagsRestorer) chooseRestoreID() {
+	t.restoreID, t.summary.UndoTime = cmp.Or(t.ResumedID, t.restoreID), t.chooseUndoTime()
+	switch millis := uint32(t.summary.UndoTime.UnixMilli()); {
+	case t.summary.UndoTime.IsZero():
+	case t.ResumedID == 0:
+		t.restoreID = t.restoreID>>32<<32 | uint64(millis)
+	default:
+		t.summary.UndoTime = t.summary.UndoTime.Add(-time.Duration(millis-uint32(t.ResumedID)) * time.Millisecond)
+	}
+}
+
 func (t *tagsRestorer) writeTags(ctx context.Context) error {
 	if !t.ReplacesKeys && t.ResumedID == 0 {
 		if err := t.visitTags(ctx, "checking", checkTagIsEmpty); err != nil {
@@ -294,10 +309,7 @@ func (t *tagsRestorer) writeTags(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("no key was changed: %w", err)
 	}
-	undoTime := t.chooseUndoTime()
-	if t.ResumedID == 0 {
-		t.summary.UndoTime = undoTime
-	}
+	t.chooseRestoreID()
 	err = t.visitTags(ctx, "restoring", func(ctx context.Context, r *restorer, key []byte, puts effects.Effects, _ map[uint64]uint64) error {
 		return r.writeTag(ctx, api.RestoreTagRequest{
 			RestoreID: t.restoreID, QuotedKey: strconv.Quote(string(key)), ReplacesKeys: t.ReplacesKeys,

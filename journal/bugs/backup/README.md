@@ -44,6 +44,7 @@ Common causes:
 - [A restore passed its space check on a shared disk, deleted all keys and stopped](restore-space-omits-ballast.md)
 - [A silent leader kept a restore's slots fenced for minutes](restore-waits-for-silent-leader.md)
 - [A restore deleted all keys, and its nodes could not read the base of the backup](restore-with-unreadable-base.md)
+- [A restore of tags with the `--resume` of another time reported success and changed nothing](resume-of-another-time.md)
 - [A running `backup prune` expired the backup of a restore that began meanwhile](running-prune-misses-restore.md)
 - [A backup failed at once if the S3 server was restarting at its start](s3-outage-at-start.md)
 - [A silent follower delayed each part of a restore](silent-follower-delays-restore.md)
