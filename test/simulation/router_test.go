@@ -52,7 +52,7 @@ func init() {
 			"shared reads": func(s *settings) {
 				s.useOneSlot(simulator.Choose(dataSlots...))
 				s.faults, s.migrates, s.flushes, routedShare = []fault{streamResetFault}, false, false, 1
-				s.generators, s.activities = selectGenerators("INCRBY", "GET"), []activity{(*workload).sendOperation}
+				s.generators, s.activities = selectGenerators("INCRBY"), []activity{(*workload).sendOperation}
 				s.clientCount, s.pauseFocus, s.focusShare = 8, []string{"server/shardservice.(*stream)"}, 0.1
 			},
 			"late attempt": func(s *settings) {

@@ -197,6 +197,9 @@ func (s *settings) useOneSlot(id slot.ID) { s.groupSlots = slices.Repeat([]slot.
 
 func selectGenerators(names ...string) (generators []commandGenerator) {
 	for _, name := range names {
+		if commandGenerators[name] == nil {
+			panic("no command generator has the name " + name)
+		}
 		generators = append(generators, commandGenerators[name])
 	}
 	return generators
