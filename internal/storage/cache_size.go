@@ -7,6 +7,9 @@ const (
 	generationsPerCache = 3
 	// maxShrinkDivisor bounds ShrinkCache, so that a write burst still finds room.
 	maxShrinkDivisor = 2
+	// The metadata cache may take 1/maxMetadataDivisor of the record cache, in steps of its own size over metadataStepDivisor.
+	maxMetadataDivisor  = 3
+	metadataStepDivisor = 8
 )
 
 // cacheReduction is the memory that others have taken from the record cache.
@@ -41,11 +44,22 @@ func (s *Store) BorrowCache(maxBytes int64) (borrowedBytes int64, release func()
 	}
 }
 
-// resizeCache requires s.reduction.mutex.
+// balanceCaches lets a full metadata cache grow. A miss of an index costs five times as much as one of a record.
+func (s *Store) balanceCaches() {
+	s.reduction.mutex.Lock()
+	defer s.reduction.mutex.Unlock()
+	s.resizeCache()
+}
+
+// resizeCache requires s.reduction.mutex. The metadata cache gets only what the others leave of the limit.
 func (s *Store) resizeCache() (reductionBytes int64) {
-	reductionBytes = min(s.reduction.shrunkBytes+s.reduction.borrowedBytes, s.limits.recordCacheBytes/maxShrinkDivisor)
-	previousBytes := s.cache.arena.CapacityBytes.Swap(s.limits.recordCacheBytes - reductionBytes)
-	s.cache.evict(int(previousBytes - s.limits.recordCacheBytes + reductionBytes))
+	recordBytes, metadataBytes := s.limits.recordCacheBytes, s.limits.metadataCacheBytes
+	reductionBytes = min(s.reduction.shrunkBytes+s.reduction.borrowedBytes, recordBytes/maxShrinkDivisor)
+	extraBytes := max(s.disk.pointReader.GetStats().CacheBytes+metadataBytes/metadataStepDivisor-metadataBytes, 0)
+	extraBytes = min(extraBytes, recordBytes/maxMetadataDivisor, recordBytes/maxShrinkDivisor-reductionBytes)
+	recordBytes -= reductionBytes + extraBytes
+	s.cache.evict(int(s.cache.arena.CapacityBytes.Swap(recordBytes) - recordBytes))
+	s.disk.pointReader.SetExtraCacheBytes(extraBytes)
 	return reductionBytes
 }
 

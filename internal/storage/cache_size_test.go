@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"fmt"
 	"math"
 	"testing"
 
@@ -32,4 +33,32 @@ func TestShrinkCacheLimitsCleanAndDirtyRecordsUntilItIsUndone(t *testing.T) {
 		require.Equal(t, makeNumberedValue(number, valueBytes), value)
 	}
 	require.Greater(t, store.GetStats().CacheBytes, fullBytes*9/10)
+}
+
+func TestIndexesTakeMemoryFromRecordsUntilOthersNeedIt(t *testing.T) {
+	// Adjacent keys share a long prefix, and distant ones none, so each block has a long index entry.
+	const keyCount, keysPerPrefix = 4000, 16
+	makeKey := func(number int) []byte { return fmt.Appendf(nil, "%06d%0300d", number/keysPerPrefix, number) }
+	store, err := Open(Options{Directory: testDirectory, FS: vfs.NewMem(), MemoryBudgetBytes: 4 << 20})
+	require.NoError(t, err)
+	defer store.Close()
+	for number := range keyCount {
+		applyEntry(store, effects.AppendPut(nil, 1, makeKey(number), make([]byte, dataBlockBytes)))
+	}
+	store.CompactDeletedData(t.Context())
+	requireWithinBudget := func(reductionBytes int64) {
+		store.reduction.mutex.Lock()
+		defer store.reduction.mutex.Unlock()
+		require.LessOrEqual(t, store.cache.arena.CapacityBytes.Load()+store.GetStats().MetadataCacheBytes+reductionBytes,
+			store.limits.recordCacheBytes+store.limits.metadataCacheBytes)
+	}
+	for number := range keyCount {
+		if store.Get(1, makeKey(number)); number%100 == 0 {
+			store.balanceCaches()
+			requireWithinBudget(0)
+		}
+	}
+	require.Greater(t, store.GetStats().MetadataCacheBytes, store.limits.metadataCacheBytes*3/2)
+	requireWithinBudget(store.ShrinkCache(store.limits.recordCacheBytes))
+	require.LessOrEqual(t, store.GetStats().MetadataCacheBytes, store.limits.metadataCacheBytes)
 }

@@ -38,6 +38,7 @@ func (s *Store) runSampler() {
 		older, newer = newer, s.disk.pinTransientVersion()
 		s.disk.check("list tables", s.disk.pointReader.Refresh(s.disk.database))
 		s.sampleDisk()
+		s.balanceCaches()
 		s.disk.grantCompactions()
 		index := s.GetAppliedIndex()
 		if interval = idleSampleInterval; index != lastIndex || s.disk.compactionCount.Load() > 0 || s.releaseWaiterCount.Load() > 0 {

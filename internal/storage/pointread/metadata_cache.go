@@ -36,6 +36,8 @@ type metadataCache struct {
 
 	mutex sync.Mutex
 	queue []*cachedBlock
+	// extraBytes extend capacityBytes for evictable blocks.
+	extraBytes int64
 }
 
 func (c *metadataCache) insert(b *cachedBlock, data []byte) {
@@ -46,7 +48,19 @@ func (c *metadataCache) insert(b *cachedBlock, data []byte) {
 	}
 	c.usedBytes.Add(int64(cap(data)))
 	c.queue = append(c.queue, b)
-	for sparableCount := len(c.queue); c.usedBytes.Load() > c.capacityBytes && len(c.queue) > 0; sparableCount-- {
+	c.evictExcess()
+}
+
+// SetExtraCacheBytes lets the cache exceed Options.CacheBytes by byteCount.
+func (r *Reader) SetExtraCacheBytes(byteCount int64) {
+	r.cache.mutex.Lock()
+	defer r.cache.mutex.Unlock()
+	r.cache.extraBytes = byteCount
+	r.cache.evictExcess()
+}
+
+func (c *metadataCache) evictExcess() {
+	for sparableCount := len(c.queue); c.usedBytes.Load() > c.capacityBytes+c.extraBytes && len(c.queue) > 0; sparableCount-- {
 		oldest := c.queue[0]
 		c.queue[0], c.queue = nil, c.queue[1:]
 		if oldest.isReferenced.Swap(false) && sparableCount > 0 {
