@@ -62,6 +62,8 @@ the [design pages](../docs/design/README.md) describe today's.
 ## Storage
 
 - [write-back-cache](write-back-cache.md): A write-back cache in front of Pebble checkpoints by ingestion.
+- [extents](extents.md): What extents with delta records would save, and why they are not built yet.
+- [command-cpu](command-cpu.md): Less CPU time in scans, scripts and lookups, and why reads do not use `io_uring`.
 - [stored-layout](stored-layout.md): How players of 300 KB are laid out on disk.
 - [point-reads](point-reads.md): Lookups read tables directly, without Pebble's iterators or a cache of data blocks.
 - [device-reads](device-reads.md): How a command waits for the disk without keeping a processor.

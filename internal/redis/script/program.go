@@ -79,9 +79,6 @@ func Compile(body []byte) (*Program, error) {
 	return program, nil
 }
 
-// ListCommandCalls returns the first calls of commands whose arguments are known before the program runs.
-func (p *Program) ListCommandCalls() []compiler.CommandCall { return p.chunk.CommandCalls }
-
 // parseShebang returns body without the shebang, whose line stays counted.
 func (p *Program) parseShebang(body []byte) (source []byte, err error) {
 	if !bytes.HasPrefix(body, []byte("#!")) {

@@ -66,43 +66,26 @@ func (d *Device) newFile(opened vfs.File, cache pageCache, size int64) *file {
 	return f
 }
 
-// ReadAt yields after the start of a read. On a busy node the data has arrived by the goroutine's
-// next turn. A blocking read would keep its Go processor until the runtime's monitor notices.
 func (f *file) ReadAt(data []byte, offset int64) (int, error) {
-	switch {
+	switch end := offset + int64(len(data)); {
 	case len(data) > maxRequestBytes:
-		_ = f.Prefetch(offset, int64(len(data)))
-	case f.readOrStart(data, offset):
+		_ = f.Prefetch(offset, end-offset)
+	case f.pageCache.tryRead(data, offset):
 		return len(data), nil
-	default:
-		runtime.Gosched()
+	case end <= f.size:
+		start, end := f.widenRange(offset, end)
+		f.pageCache.startLoad(start, end-start)
+		f.yieldToDevice(min(end, f.size) - start)
 	}
 	return f.File.ReadAt(data, offset)
 }
 
-// ReadOrStart reports whether it has filled data without waiting for the device, and otherwise starts to load that range.
-// It does nothing unless wrapped is a result of WrapFile that schedules its reads.
-func ReadOrStart(wrapped vfs.File, data []byte, offset int64) (isFilled bool) {
-	f, isScheduled := wrapped.(*file)
-	return isScheduled && len(data) <= maxRequestBytes && f.readOrStart(data, offset)
-}
-
-func (f *file) readOrStart(data []byte, offset int64) (isFilled bool) {
-	if f.pageCache.tryRead(data, offset) {
-		return true
-	}
-	// The read that follows a prefetch is no further miss.
-	if end := offset + int64(len(data)); end <= f.size && offset != f.lastMissOffset.Load() {
-		start, end := f.widenRange(offset, end)
-		f.pageCache.startLoad(start, end-start)
-		f.countRead(min(end, f.size) - start)
-	}
-	return false
-}
-
-func (f *file) countRead(byteCount int64) {
+// yieldToDevice follows the start of a read. On a busy node the data has arrived by the goroutine's
+// next turn. A blocking read would keep its Go processor until the runtime's monitor notices.
+func (f *file) yieldToDevice(byteCount int64) {
 	f.device.readCount.Add(1)
 	f.device.readBytes.Add(uint64(byteCount))
+	runtime.Gosched()
 }
 
 // Prefetch waits for each request before it starts the next.
@@ -111,8 +94,7 @@ func (f *file) Prefetch(offset, length int64) error {
 	for end := min(offset+length, f.size); offset < end; offset += maxRequestBytes {
 		length = min(end-offset, maxRequestBytes)
 		if f.pageCache.startLoad(offset, length); !f.pageCache.tryRead(lastByte, offset+length-1) {
-			f.countRead(length)
-			runtime.Gosched()
+			f.yieldToDevice(length)
 			_, _ = f.File.ReadAt(lastByte, offset+length-1) // The read that needs the data reports an error.
 		}
 	}

@@ -2,7 +2,6 @@ package pointread
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"sync"
 
@@ -11,15 +10,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable/rowblk"
 
 	"github.com/slotkv/slotkv/internal/base/bytepool"
-	"github.com/slotkv/slotkv/internal/storage/deviceread"
 	"github.com/slotkv/slotkv/internal/storage/integrity"
 )
-
-// maxUnawaitedBlockBytes bounds the work of a lookup with LastBlock.NeverWaits.
-const maxUnawaitedBlockBytes = 32 << 10
-
-// ErrWouldBlock is the result of a lookup with LastBlock.NeverWaits that needs the device.
-var ErrWouldBlock = errors.New("the lookup would wait for the device")
 
 // readBlock returns a verified and decompressed block in a buffer of package bytepool. That is taken
 // after the wait for the device, so it is one that the CPU has cached.
@@ -28,24 +20,6 @@ func (f *tableFile) readBlock(handle block.Handle) ([]byte, error) {
 	if err := f.readAt(stored, int64(handle.Offset)); err != nil {
 		return nil, err
 	}
-	return f.decodeAndRecycle(stored, handle)
-}
-
-// readCachedBlock is readBlock that returns ErrWouldBlock unless the page cache has the block.
-func (f *tableFile) readCachedBlock(handle block.Handle) ([]byte, error) {
-	if handle.Length > maxUnawaitedBlockBytes || !f.descriptor.mutex.TryRLock() {
-		return nil, ErrWouldBlock
-	}
-	stored := borrowBytes(int(handle.Length) + block.TrailerLen)
-	isFilled := deviceread.ReadOrStart(f.descriptor.file, stored, int64(handle.Offset))
-	if f.descriptor.mutex.RUnlock(); !isFilled {
-		bytepool.Put(stored)
-		return nil, ErrWouldBlock
-	}
-	return f.decodeAndRecycle(stored, handle)
-}
-
-func (f *tableFile) decodeAndRecycle(stored []byte, handle block.Handle) ([]byte, error) {
 	contents, isBorrowed, err := f.decodeBlock(stored, handle)
 	if isBorrowed {
 		bytepool.Put(stored)
@@ -76,9 +50,6 @@ func (f *tableFile) decodeBlock(stored []byte, handle block.Handle) (contents []
 
 // LastBlock keeps the data block of a caller's last lookup, which often holds the next key too.
 type LastBlock struct {
-	// NeverWaits makes a lookup fail with ErrWouldBlock instead. If it lacks only a data block, it has started that read.
-	NeverWaits bool
-
 	fileNumber, offset uint64
 	contents           []byte // nil if there is none
 }
@@ -87,11 +58,7 @@ func (b *LastBlock) readBlock(f *tableFile, handle block.Handle) (_ []byte, err 
 	if b.contents == nil || b.fileNumber != f.number || b.offset != handle.Offset {
 		b.Release()
 		b.fileNumber, b.offset = f.number, handle.Offset
-		if b.NeverWaits {
-			b.contents, err = f.readCachedBlock(handle)
-		} else {
-			b.contents, err = f.readBlock(handle)
-		}
+		b.contents, err = f.readBlock(handle)
 	}
 	return b.contents, err
 }

@@ -46,11 +46,11 @@ func (t *table) estimateBytes(lower, upper []byte) (int64, error) {
 	} else if coversEnd {
 		upper = t.limit
 	}
-	first, err := f.findDataBlock(lower, false)
+	first, err := f.findDataBlock(lower)
 	if !first.isValid() {
 		return 0, err
 	}
-	last, err := f.findDataBlock(upper, false)
+	last, err := f.findDataBlock(upper)
 	if !last.isValid() {
 		return max(f.dataBytes-int64(first.getHandle().Offset), 0), err
 	}

@@ -69,13 +69,13 @@ func (f *tableFile) divideRangeDeletes(handle block.Handle) error {
 // visitRangeDelete passes visit the newest of the first range deletes that end above first. It may omit
 // one that starts above last.
 func (f *tableFile) visitRangeDelete(first, last []byte, visit func(start []byte, _ pebble.SeqNum)) (err error) {
-	page := f.findRangeDeletePage(first, last)
-	if page == nil {
+	index := sort.Search(len(f.rangeDeletes), func(index int) bool { return bytes.Compare(first, f.rangeDeletes[index].upper) < 0 })
+	if index == len(f.rangeDeletes) || bytes.Compare(last, f.rangeDeletes[index].lower) < 0 {
 		return nil
 	}
-	contents := page.getData()
+	contents := f.rangeDeletes[index].getData()
 	if contents == nil {
-		contents, err = f.loadRangeDeletePage(page)
+		contents, err = f.loadRangeDeletePage(&f.rangeDeletes[index])
 	}
 	if err != nil {
 		return err
@@ -101,17 +101,4 @@ func (f *tableFile) loadRangeDeletePage(page *rangeDeletePage) ([]byte, error) {
 	contents := append(entries, singleRestart...)
 	f.reader.cache.insert(&page.cachedBlock, contents)
 	return contents, nil
-}
-
-func (f *tableFile) findRangeDeletePage(first, last []byte) *rangeDeletePage {
-	index := sort.Search(len(f.rangeDeletes), func(index int) bool { return bytes.Compare(first, f.rangeDeletes[index].upper) < 0 })
-	if index == len(f.rangeDeletes) || bytes.Compare(last, f.rangeDeletes[index].lower) < 0 {
-		return nil
-	}
-	return &f.rangeDeletes[index]
-}
-
-func (f *tableFile) areRangeDeletesCached(key []byte) bool {
-	page := f.findRangeDeletePage(key, key)
-	return page == nil || page.getData() != nil
 }

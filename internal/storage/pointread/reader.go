@@ -63,9 +63,6 @@ type Copier interface {
 
 // GetValue returns the copy that copier makes of the value of key.
 func (r *Reader) GetValue(database *pebble.DB, lastBlock *LastBlock, copier Copier, key []byte) (value []byte, isFound bool, err error) {
-	if v := r.current.Load(); lastBlock.NeverWaits && (v == nil || v.changeCount < r.changeCount.Load()) {
-		return nil, false, ErrWouldBlock
-	}
 	v, err := r.acquireVersion(database)
 	if err != nil {
 		return nil, false, err

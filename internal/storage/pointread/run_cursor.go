@@ -76,7 +76,7 @@ func (c *runCursor) seekGE(target []byte) error {
 		}
 		c.blockCount, c.prefetchedEnd, c.chunk = 0, 0, c.chunk[:0]
 		var err error
-		if c.position, err = t.file.findDataBlock(target, false); err == nil {
+		if c.position, err = t.file.findDataBlock(target); err == nil {
 			err = c.loadBlocks(target)
 		}
 		if err != nil || c.key != nil {
@@ -147,7 +147,7 @@ func (c *runCursor) openBlock(f *tableFile, handle block.Handle) error {
 }
 
 func (c *runCursor) readAhead(f *tableFile, offset uint64) error {
-	last, err := f.findDataBlock(c.limit, false)
+	last, err := f.findDataBlock(c.limit)
 	if err != nil {
 		return err
 	}

@@ -43,7 +43,6 @@ type tableFile struct {
 	descriptor descriptor
 	openOnce   sync.Once
 	openErr    error
-	isOpenDone atomic.Bool
 	// The remaining fields are set only if isSupported.
 	isSupported  bool
 	partitions   []partition
@@ -68,9 +67,6 @@ type lookup struct {
 
 // findValue changes l unless the table knows nothing about its key.
 func (f *tableFile) findValue(l *lookup) error {
-	if l.lastBlock.NeverWaits && (!f.isOpenDone.Load() || !f.areRangeDeletesCached(l.key)) {
-		return ErrWouldBlock
-	}
 	if err := f.ensureOpen(); !f.isSupported {
 		l.outcome = tableUnsupported
 		return f.describeError(err)
@@ -98,10 +94,6 @@ func (f *tableFile) findFilteredPoint(l *lookup) error {
 	filterBytes := f.filter.handle.Length
 	if err == nil && l.outcome == keyUnknown && filter == nil && filterBytes > 0 && int64(filterBytes) <= f.reader.cache.capacityBytes/4 &&
 		f.wastedReadCount.Add(1) == filterBytes/filterBytesPerBlockRead+1 {
-		if l.lastBlock.NeverWaits {
-			f.wastedReadCount.Store(filterBytes / filterBytesPerBlockRead) // The caller's next lookup loads it.
-			return ErrWouldBlock
-		}
 		if filter, err = f.readBlock(f.filter.handle); err == nil {
 			f.reader.cache.insert(&f.filter, bytes.Clone(filter))
 		}
@@ -111,7 +103,7 @@ func (f *tableFile) findFilteredPoint(l *lookup) error {
 }
 
 func (f *tableFile) findPoint(l *lookup) error {
-	position, err := f.findDataBlock(l.key, l.lastBlock.NeverWaits)
+	position, err := f.findDataBlock(l.key)
 	if !position.isValid() {
 		return err
 	}
@@ -146,19 +138,16 @@ func classifyEntry(kind pebble.InternalKeyKind) lookupOutcome {
 	}
 }
 
-// describeError returns nil and ErrWouldBlock unchanged.
+// describeError returns nil for nil.
 func (f *tableFile) describeError(err error) error {
-	if err == nil || errors.Is(err, ErrWouldBlock) {
-		return err
+	if err == nil {
+		return nil
 	}
 	return fmt.Errorf("table %s: %w", f.getName(), err)
 }
 
 func (f *tableFile) ensureOpen() error {
-	f.openOnce.Do(func() {
-		f.openErr = f.open()
-		f.isOpenDone.Store(true)
-	})
+	f.openOnce.Do(func() { f.openErr = f.open() })
 	return f.openErr
 }
 

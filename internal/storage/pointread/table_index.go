@@ -32,14 +32,14 @@ func (p blockPosition) getHandle() block.Handle {
 }
 
 // findDataBlock returns the first block that may hold a key from key on.
-func (f *tableFile) findDataBlock(key []byte, neverWaits bool) (blockPosition, error) {
+func (f *tableFile) findDataBlock(key []byte) (blockPosition, error) {
 	index := sort.Search(len(f.partitions), func(index int) bool {
 		return f.partitions[index].separator == nil || bytes.Compare(key, f.partitions[index].separator) <= 0
 	})
-	position, err := f.findFirstBlock(index, neverWaits)
+	position, err := f.findFirstBlock(index)
 	if position.isValid() {
 		if position.blockIndex = position.packed.findBlock(key); position.blockIndex == position.packed.countBlocks() {
-			return f.findFirstBlock(index+1, neverWaits)
+			return f.findFirstBlock(index + 1)
 		}
 	}
 	return position, err
@@ -49,18 +49,16 @@ func (f *tableFile) findNextBlock(position blockPosition) (blockPosition, error)
 	if position.blockIndex++; position.blockIndex < position.packed.countBlocks() {
 		return position, nil
 	}
-	return f.findFirstBlock(position.partitionIndex+1, false)
+	return f.findFirstBlock(position.partitionIndex + 1)
 }
 
-func (f *tableFile) findFirstBlock(partitionIndex int, neverWaits bool) (blockPosition, error) {
+func (f *tableFile) findFirstBlock(partitionIndex int) (blockPosition, error) {
 	if partitionIndex == len(f.partitions) {
 		return blockPosition{}, nil
 	}
 	p := &f.partitions[partitionIndex]
 	packed := packedIndex(p.getData())
-	if packed == nil && neverWaits {
-		return blockPosition{}, ErrWouldBlock
-	} else if packed == nil {
+	if packed == nil {
 		var packErr error
 		err := f.iterateIndexBlock(p.handle, func(iterator *rowblk.Iter) { packed, packErr = packIndex(iterator) })
 		if err = errors.Join(err, packErr); err != nil {

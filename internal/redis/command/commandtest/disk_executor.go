@@ -10,21 +10,10 @@ import (
 
 // NewDiskExecutor is NewExecutor with a store whose files take no heap.
 func NewDiskExecutor(t testing.TB) *Executor {
-	e := NewExecutor(t)
-	e.Directory = t.TempDir()
-	e.openStore(t)
-	t.Cleanup(func() { require.NoError(t, e.Store.Close()) })
-	return e
-}
-
-// ReopenStore empties the caches of a result of NewDiskExecutor.
-func (e *Executor) ReopenStore(t testing.TB) {
-	require.NoError(t, e.Store.Close())
-	e.openStore(t)
-}
-
-func (e *Executor) openStore(t testing.TB) {
-	store, err := storage.Open(storage.Options{Directory: e.Directory})
+	store, err := storage.Open(storage.Options{Directory: t.TempDir()})
 	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, store.Close()) })
+	e := NewExecutor(t)
 	e.Store, e.overlay = store, store.NewOverlay()
+	return e
 }

@@ -31,8 +31,6 @@ const StartMillis = 1_700_000_000_000
 // Executor is a command.Host that owns all slots and commits at once. Tests may
 // set Context.NowMillis, Context.IsNested and Context.Reply.Protocol.
 type Executor struct {
-	// Directory is set by NewDiskExecutor.
-	Directory string
 	// RequiredWatchPattern matches the keys that require a watch, unless it is empty.
 	RequiredWatchPattern string
 	// ClusterVersion replaces clusterversion.Latest unless it is 0.

@@ -145,7 +145,6 @@ func (f *function) compileCall(call *ast.FuncCallExpr, opcode, resultCount int) 
 	if call.Func != nil {
 		f.pushExpression(call.Func)
 		name = getFunctionName(call.Func)
-		f.recordCommandCall(call, name)
 	} else {
 		receiver := f.compileToRegister(call.Receiver)
 		f.emit(lua.OP_SELF, base, receiver, f.compileToOperand(&ast.StringExpr{Value: call.Method}))

@@ -69,7 +69,6 @@ type Chunk struct {
 	Prototype *lua.FunctionProto
 	// AssignsGlobals reports whether any function of the chunk assigns to a global variable.
 	AssignsGlobals bool
-	CommandCalls   []CommandCall
 }
 
 // compileError is the panic that ends a compilation.
@@ -87,12 +86,11 @@ type chunkState struct {
 }
 
 type variable struct {
-	name        string
-	owner       *function
-	register    int
-	isCaptured  bool
-	shadowed    *variable
-	initializer ast.Expr // or nil
+	name       string
+	owner      *function
+	register   int
+	isCaptured bool
+	shadowed   *variable
 }
 
 // function is a function under compilation. Its locals occupy the lowest registers, and temporaries

@@ -42,9 +42,6 @@ func (f *function) compileStatement(statement ast.Stmt) {
 		} else {
 			f.pushAdjustedList(node.Exprs, len(node.Names))
 			f.declareLocals(node.Names...)
-			for index := range min(len(node.Names), len(node.Exprs)) {
-				f.variables[node.Names[index]].initializer = node.Exprs[index]
-			}
 		}
 	case *ast.FuncCallStmt:
 		f.compileValues(node.Expr, 0)
