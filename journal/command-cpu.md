@@ -52,7 +52,7 @@ So `io_uring` (e393cd9d) gains nothing by itself. Direct reads would save 4 to 5
 test lacks. But they never warm the page cache, and need a second descriptor for each table and a second path for containers. They were not built.
 
 The page cache can itself be the queue. 9b3f0560 has a prefetch that starts a command's reads without blocking, and predicts a script's fields from its source. A pipeline was no faster with it than with the
-[dry run](pipeline-preload.md), so it was removed.
+dry run of its commands, so it was removed.
 
 ## Also not kept
 
