@@ -177,7 +177,7 @@ func BenchmarkExtents(b *testing.B) {
 		})
 	})
 	b.Run("extents", func(b *testing.B) {
-		s := openExtentStore(b, playerCount, int64(*benchmarkBudgetMiB)<<20/2)
+		s := openExtentStore(b, playerCount, *benchmarkBudgetMiB<<20/2)
 		measureInventoryMix(b, s, playerCount, func() int { return s.writtenBytes })
 	})
 }
