@@ -218,3 +218,23 @@ func TestIdleClusterAddsNoObjects(t *testing.T) {
 	require.Equal(t, segments, laterSegments)
 	c.requireRestoredValues(idleAt, "idle")
 }
+
+func TestRestartKeepsTheRetention(t *testing.T) {
+	c := startArchivedCluster(t, "--retention", "720h")
+	c.RunCLI("archive", "stop")
+	c.startArchive()
+	require.Contains(t, c.RunCLI("archive", "status"), "720h")
+}
+
+func TestNewClusterGetsTheRequiredWatchesThatFollowedTheBase(t *testing.T) {
+	c := startArchivedCluster(t)
+	c.RunCLI("settings", "--require-watch", "*wallet")
+	time.Sleep(7 * time.Second)
+	toTime := markTime()
+	c.waitUntilArchived()
+	c.Kill(c.Processes...)
+	target := startCluster(t, clustertest.Options{ShardCount: 1})
+	target.locationArgs = c.locationArgs
+	target.restoreTime(toTime, "--slots", "0")
+	require.Contains(t, target.RunCLI("settings"), "*wallet")
+}

@@ -155,7 +155,9 @@ func (a *archiveOperator) stopArchive() {
 	a.restorable, _ = backup.ListRestorableTimes(context.Background(), backup.Options{Directory: archiveDirectory})
 	mayHaveGap := a.events["fault: "+fullDiskFault.name]
 	for _, shard := range status.Shards {
-		mayHaveGap = mayHaveGap || shard.Replicas[0].AppliedIndex > 1500
+		for _, replica := range shard.Replicas { // One that has just restarted reports an earlier index.
+			mayHaveGap = mayHaveGap || replica.AppliedIndex > 1500
+		}
 	}
 	if len(a.restorable) == 0 || !mayHaveGap && len(a.restorable) > 1 {
 		a.fail("%s has the times %v, expected one range", wrongArchive, a.restorable)

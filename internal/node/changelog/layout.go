@@ -11,6 +11,7 @@ import (
 	"io/fs"
 	"path"
 	"strings"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -29,6 +30,7 @@ const (
 	baseDirectory = "bases"
 	logDirectory  = "log"
 	horizonName   = "horizon.json"
+	periodsName   = "periods.json"
 	headName      = "head.json"
 	manifestName  = "manifest.json"
 
@@ -66,6 +68,23 @@ func ReadArchiveID(ctx context.Context, store objectstore.Store) (string, error)
 		return "", ErrNoArchive
 	}
 	return string(id), err
+}
+
+// Periods are those of the last start. They outlast a stop, because a restart with the defaults could prune weeks of history.
+type Periods struct {
+	Retention    time.Duration `json:"retention"`
+	BaseInterval time.Duration `json:"base_interval"`
+}
+
+// ReadPeriods returns zero values for a new archive.
+func ReadPeriods(ctx context.Context, store objectstore.Store) (periods Periods, err error) {
+	err = readOptionalRecord(ctx, store, periodsName, &periods)
+	return periods, err
+}
+
+// WritePeriods precedes each start.
+func WritePeriods(ctx context.Context, store objectstore.Store, periods Periods) error {
+	return writeRecord(ctx, store, periodsName, periods)
 }
 
 // GetClusterID returns the ID of the cluster that writes an archive.

@@ -31,7 +31,7 @@ const (
 	stopTimeout = 20 * time.Second
 )
 
-// ArchivePeriods are those of catalog.ArchiveTarget. Zero keeps the value of a running archive, or selects the default.
+// ArchivePeriods are those of catalog.ArchiveTarget. Zero keeps the value of the archive's last start, or selects the default.
 type ArchivePeriods struct{ Retention, BaseInterval time.Duration }
 
 // ArchiveReport describes the archiving of a cluster.
@@ -60,9 +60,13 @@ func StartArchive(ctx context.Context, client *admin.Client, options Options, pe
 	} else if current.RunID != "" && current.Location.Path != s.location.Path {
 		return ArchiveReport{}, fmt.Errorf("the cluster archives to %s; run 'slotkv archive stop' first", current.Location.Path)
 	}
+	last, err := changelog.ReadPeriods(ctx, s.store)
+	if err != nil && periods.Retention == 0 {
+		return ArchiveReport{}, err
+	}
 	target := catalog.ArchiveTarget{
-		RunID: current.RunID, Location: s.location, Retention: cmp.Or(periods.Retention, current.Retention, DefaultRetention),
-		BaseInterval: cmp.Or(periods.BaseInterval, current.BaseInterval, DefaultBaseInterval),
+		RunID: current.RunID, Location: s.location, Retention: cmp.Or(periods.Retention, current.Retention, last.Retention, DefaultRetention),
+		BaseInterval: cmp.Or(periods.BaseInterval, current.BaseInterval, last.BaseInterval, DefaultBaseInterval),
 	}
 	if periods.BaseInterval == 0 {
 		target.BaseInterval = min(target.BaseInterval, target.Retention) // The log since the last base cannot be pruned.
@@ -73,6 +77,9 @@ func StartArchive(ctx context.Context, client *admin.Client, options Options, pe
 	target.ArchiveID, err = changelog.CreateArchive(ctx, s.store, status.ClusterID)
 	if err == nil {
 		err = s.probeArchive(ctx, status, target.ArchiveID)
+	}
+	if err == nil {
+		err = changelog.WritePeriods(ctx, s.store, changelog.Periods{Retention: target.Retention, BaseInterval: target.BaseInterval})
 	}
 	if err != nil {
 		return ArchiveReport{}, err

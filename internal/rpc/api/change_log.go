@@ -70,8 +70,10 @@ type ArchiveProgress struct {
 	// RenewedAt is when all slots last became pending, and SegmentBytes the size of the segments since.
 	RenewedAt    hlc.Timestamp `json:"renewed_at"`
 	SegmentBytes int64         `json:"segment_bytes,omitzero"`
-	GapCount     int           `json:"gap_count,omitzero"`
-	GapCause     string        `json:"gap_cause,omitzero"`
+	// CatalogVersion is that of the backed-up sections at the last request for a base.
+	CatalogVersion uint64 `json:"catalog_version,omitzero"`
+	GapCount       int    `json:"gap_count,omitzero"`
+	GapCause       string `json:"gap_cause,omitzero"`
 }
 
 // ArchiveStatus is a leader's report on the archiving of its shard.

@@ -8,6 +8,7 @@ Common causes:
 
 <!-- Generated by `go test ./test/reference -update`. Do not edit below. -->
 
+- [A restore to a time lacked the required watches set since the last base](archive-lacks-new-watches.md)
 - [Overwritten data stayed during a backup until writes got `OOM`](backup-garbage-refuses-writes.md)
 - [An incremental backup broke when the link that named its base moved](base-through-foreign-link.md)
 - [A delayed request of a failed restore reverted later writes, or fenced slots again](delayed-restore-request.md)
@@ -32,6 +33,7 @@ Common causes:
 - [A repeated restore reported success without the scripts of `SCRIPT LOAD`](repeated-restore-omits-scripts.md)
 - [An interrupted repetition of a restore removed the marker of the first attempt](repeated-restore-removes-marker.md)
 - [A backup held half of each `RENAME` after its follower had restarted](replayed-backup-marker.md)
+- [A restart of an archive reset its retention to 7 days](restart-resets-retention.md)
 - [A restore accepted a newer backup, a list of tags, or a backup that a prune could delete](restore-accepts-unsafe-input.md)
 - [During a rolling upgrade, a restore blamed another restore that did not exist](restore-blames-another-after-upgrade.md)
 - [An interrupted restore left slots fenced although it reported their release](restore-cancel-overtakes-fence.md)
