@@ -11,7 +11,8 @@ import (
 )
 
 const (
-	maxPruneInterval = 10 * time.Minute
+	maxPruneInterval   = 10 * time.Minute
+	pruneRetryInterval = 15 * time.Second
 	// pruningSlot selects the one leader that prunes the archive, because a slot's history spans shards.
 	pruningSlot slot.ID = 0
 )
@@ -36,12 +37,16 @@ func (c *coordinator) readArchive(ctx context.Context) (*changelog.Reader, error
 func (c *coordinator) runPruner(ctx context.Context) {
 	interval := min(c.target.Retention/4, maxPruneInterval)
 	// The first run is early, so that frequent changes of leader do not postpone it forever.
-	for delay := min(interval, 2*segmentInterval); clock.Sleep(ctx, delay) == nil; delay = interval {
+	for delay := min(interval, 2*segmentInterval); clock.Sleep(ctx, delay) == nil; {
 		var err error
 		if c.Shard.OwnsSlot(pruningSlot) {
 			err = c.pruneArchive(ctx)
 		}
 		c.recordResult(ctx, taskPrune, err)
+		delay = interval
+		if err != nil {
+			delay = min(interval, pruneRetryInterval)
+		}
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/slotkv/slotkv/internal/base/hlc"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/keyspace"
@@ -63,7 +64,7 @@ func (s *Service) serveRestoreStep(_ context.Context, request api.RestoreStepReq
 	} else if request.RestoreID == 0 {
 		return api.RestoreResponse{Refusal: errNoRestoreID.Error()}, nil
 	}
-	s.shard.GetClock().ObserveRemote(request.Timestamp)
+	s.observeRestoreClock(request.Timestamp)
 	if request.Step == api.RestoreStepInspect {
 		return s.inspectSlots(request), nil
 	}
@@ -222,7 +223,7 @@ func (s *Service) serveRestoreTag(_ context.Context, request api.RestoreTagReque
 	}
 	maxDeletedKeys := min(maxDeletedTagKeys, (s.MemoryBudgetBytes-estimateTagMemory(len(request.Puts), recordCount))/memoryBytesPerRecord)
 	key := []byte(unquoted)
-	s.shard.GetClock().ObserveRemote(request.Timestamp)
+	s.observeRestoreClock(request.Timestamp)
 	return s.executeOnSlots([]shard.Request{{Slot: slot.HashKey(key), Key: key, IsWrite: true, Run: func(c *command.Context) error {
 		if err := s.checkLease(c, request.LeaseID); err != nil {
 			return err
@@ -239,4 +240,12 @@ func (s *Service) isDiskFull() bool {
 		store.RequestCheckpoint() // It frees the log and the cleared slots.
 	}
 	return isFull
+}
+
+// observeRestoreClock also follows the undo time on a shard whose timestamps are ahead of its physical time.
+func (s *Service) observeRestoreClock(timestamp hlc.Timestamp) {
+	clock := s.shard.GetClock()
+	if timestamp <= max(clock.ReadPhysicalTime(), clock.GetLatest()).AddDuration(hlc.MaxOffset) {
+		clock.ObserveTimestamp(timestamp)
+	}
 }
