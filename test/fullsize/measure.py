@@ -76,8 +76,12 @@ def start_slotkv(options: argparse.Namespace, stack: contextlib.ExitStack) -> li
     """Returns the leader first."""
     directory = f"--dir {options.dir}/slotkv"
     stack.callback(subprocess.run, shlex.split(f"{options.slotkv} cluster down {directory}"), capture_output=True)
-    command = f"{options.slotkv} cluster up --shards 1 {directory} --base-port {options.port} --memory 512MiB --detach --json"
-    report = json.loads(subprocess.check_output(["taskset", "-c", format_cores(CLIENT_CORES[:4]), *shlex.split(command)]))
+    command = (
+        f"{options.slotkv} cluster up --shards 1 {directory} --base-port {options.port} --memory 512MiB --detach --json"
+    )
+    report = json.loads(
+        subprocess.check_output(["taskset", "-c", format_cores(CLIENT_CORES[:4]), *shlex.split(command)])
+    )
     nodes = [Node(int(p["client_address"].split(":")[1]), p["pid"]) for p in report["processes"] if p["kind"] == "node"]
     nodes.sort(key=lambda node: "master" not in send_command(node.port, "ROLE"))
     for node, cores in zip(nodes, NODE_CORES, strict=True):
@@ -145,11 +149,15 @@ def measure_load(options: argparse.Namespace, load: str, nodes: list[Node]) -> N
             if "measuring" in line:
                 break
         if options.profile:
-            command = f"perf record -q -g -F 999 -o {options.profile} -p {','.join(map(str, pids))} sleep {options.seconds}"
+            command = (
+                f"perf record -q -g -F 999 -o {options.profile} -p {','.join(map(str, pids))} sleep {options.seconds}"
+            )
             stack.enter_context(subprocess.Popen(shlex.split(command)))
         start_seconds = [read_cpu_seconds(pid) for pid in pids]
         time.sleep(options.seconds)
-        used_cores = [(read_cpu_seconds(pid) - start) / options.seconds for pid, start in zip(pids, start_seconds, strict=True)]
+        used_cores = [
+            (read_cpu_seconds(pid) - start) / options.seconds for pid, start in zip(pids, start_seconds, strict=True)
+        ]
         output, errors = bench.communicate()
     Path(options.dir, "report.json").write_text(output)
     if bench.returncode != 0:
@@ -165,7 +173,9 @@ def measure_load(options: argparse.Namespace, load: str, nodes: list[Node]) -> N
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__, epilog="The CPU times are those of the leader, the followers and the router.")
+    parser = argparse.ArgumentParser(
+        description=__doc__, epilog="The CPU times are those of the leader, the followers and the router."
+    )
     parser.add_argument("--slotkv", required=True, help="the binary")
     parser.add_argument("--bench", help="another binary for the load generator")
     parser.add_argument("--redis", help="measure this redis-server instead")
@@ -173,10 +183,14 @@ def main() -> None:
     parser.add_argument("--dir", required=True, help="data directory on a disk, which needs 10 GB")
     parser.add_argument("--port", type=int, default=7000)
     parser.add_argument("--seconds", type=int, default=10)
-    parser.add_argument("--evicted-share", type=float, default=0.65, help="part of each table that is kept out of the page cache")
+    parser.add_argument(
+        "--evicted-share", type=float, default=0.65, help="part of each table that is kept out of the page cache"
+    )
     parser.add_argument("--bench-flags", default="", help="for every load, such as '--shape hash'")
     parser.add_argument("--profile", help="output file of perf record")
-    parser.add_argument("loads", nargs="+", help=f"[{ROUTED_PREFIX}]{{{','.join(LOADS)}}}, and further flags of slotkv bench")
+    parser.add_argument(
+        "loads", nargs="+", help=f"[{ROUTED_PREFIX}]{{{','.join(LOADS)}}}, and further flags of slotkv bench"
+    )
     options = parser.parse_args()
     with contextlib.ExitStack() as stack:
         nodes = (start_redis if options.redis else start_slotkv)(options, stack)

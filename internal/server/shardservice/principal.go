@@ -8,7 +8,7 @@ import (
 	"github.com/slotkv/slotkv/internal/shardclient/wire"
 )
 
-// principal holds the credentials of a Login. The zero value has none. Only the stream's goroutine uses it.
+// principal holds the credentials of a Login. The zero value has none. Only the owner of the stream's connection uses it.
 type principal struct {
 	user, password string
 	role           auth.Role

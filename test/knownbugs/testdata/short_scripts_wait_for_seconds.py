@@ -1,9 +1,9 @@
-"""On a slot that scripts of a few milliseconds overload, requests take seconds instead of being refused after 400 ms.
+"""If scripts of a few milliseconds overload many slots, requests take seconds instead of being refused after 400 ms.
 
-Trigger: 1,500 connections repeat a script of 60,000 additions on 150 hash tags of one slot, with GOMAXPROCS=2.
+Trigger: 1,500 connections repeat a script of 60,000 additions on keys of all slots, with GOMAXPROCS=2.
 
 Cause: a long script, and each request that waits for its tag's lock, suspends its turn. Further requests then start,
-up to the limits of mayStart in internal/server/scheduler/queue.go. A started request is never refused.
+up to the limits of mayStart in internal/server/scheduler/queue.go. The scriptGate limits only the runs on one slot.
 
 --control uses 10 connections.
 """
@@ -14,7 +14,7 @@ import resource
 import selectors
 import time
 
-from harness import IS_CONTROL, Connection, compute_slot, encode_command, run_reproduction
+from harness import IS_CONTROL, Connection, encode_command, run_reproduction
 
 CONNECTION_COUNT, LOAD_SECONDS, MAX_REPLY_SECONDS, FILE_LIMIT = 10 if IS_CONTROL else 1500, 15, 3, 16384
 SOURCE = "local sum = 0 for index = 1, 60000 do sum = sum + index end return redis.call('INCR', KEYS[1])"
@@ -23,7 +23,7 @@ SOURCE = "local sum = 0 for index = 1, 60000 do sum = sum + index end return red
 def reproduce(cluster):
     resource.setrlimit(resource.RLIMIT_NOFILE, (FILE_LIMIT, FILE_LIMIT))
     os.environ["GOMAXPROCS"] = "2"
-    keys = [key for number in range(150 * 16384) if compute_slot(key := f"{{p{number}}}") == 0]
+    keys = [f"p{number}" for number in range(5000)]
     cluster.start_cluster()
     port, longest_seconds, send_times = cluster.require_leader(keys[0]).port, 0, {}
 
