@@ -1,7 +1,7 @@
 """Measures one shard of slotkv or Redis with full-size players that do not fit its memory.
 
-Each node has four cores. With fewer than 24, the followers share theirs. The router and the load generator get the rest.
-The players are loaded into --dir at the first run. Every answer is checked.
+Each node has four cores. With fewer than 24, the followers share theirs. The router and the load generator
+get the rest. The players are loaded into --dir at the first run. Every answer is checked.
 """
 
 import argparse
@@ -76,9 +76,8 @@ def start_slotkv(options: argparse.Namespace, stack: contextlib.ExitStack) -> li
     """Returns the leader first."""
     directory = f"--dir {options.dir}/slotkv"
     stack.callback(subprocess.run, shlex.split(f"{options.slotkv} cluster down {directory}"), capture_output=True)
-    command = (
-        f"{options.slotkv} cluster up --shards 1 {directory} --base-port {options.port} --memory 512MiB --detach --json"
-    )
+    command = f"{options.slotkv} cluster up --shards 1 {directory} --base-port {options.port}"
+    command += " --memory 512MiB --detach --json"
     report = json.loads(
         subprocess.check_output(["taskset", "-c", format_cores(CLIENT_CORES[:4]), *shlex.split(command)])
     )
@@ -96,8 +95,9 @@ def start_redis(options: argparse.Namespace, stack: contextlib.ExitStack) -> lis
         directory.mkdir(parents=True)
         stack.callback(shutil.rmtree, directory)
         command = (
-            f"{options.redis} --port {port} --bind 127.0.0.1 --cluster-enabled yes --cluster-port {port + 10} --dir {directory} "
-            f"--save '' --logfile log --repl-diskless-sync-delay 0 --client-output-buffer-limit replica 4gb 4gb 0 "
+            f"{options.redis} --port {port} --bind 127.0.0.1 --cluster-enabled yes --cluster-port {port + 10} "
+            f"--dir {directory} --save '' --logfile log --repl-diskless-sync-delay 0 "
+            "--client-output-buffer-limit replica 4gb 4gb 0 "
             f"--shutdown-timeout 0 --io-threads {options.io_threads if port == options.port else 1}"
         )
         nodes.append(Node(port, stack.enter_context(run_process(cores, command))))
@@ -132,12 +132,14 @@ def measure_load(options: argparse.Namespace, load: str, nodes: list[Node]) -> N
     with contextlib.ExitStack() as stack:
         port, pids = nodes[0].port, [node.pid for node in nodes]
         if name.startswith(ROUTED_PREFIX):
-            command = f"{options.slotkv} router --seed 127.0.0.1:{port} --listen 127.0.0.1:{options.port + 50} --log-level error"
+            command = f"{options.slotkv} router --seed 127.0.0.1:{port} --listen 127.0.0.1:{options.port + 50}"
+            command += " --log-level error"
             port = options.port + 50
             pids.append(stack.enter_context(run_process(CLIENT_CORES[:8], command)))
             wait_for_reply(port, "EXISTS key", ":0")
         command = (
-            f"taskset -c {format_cores(CLIENT_CORES[-12:])} {options.bench or options.slotkv} bench --seed 127.0.0.1:{port} --json "
+            f"taskset -c {format_cores(CLIENT_CORES[-12:])} {options.bench or options.slotkv} bench "
+            f"--seed 127.0.0.1:{port} --json "
             f"--workload full-size --reuse --load-rate 0 --skip-read-back --warmup 2s --duration {options.seconds}s "
             f"{LOADS[name.removeprefix(ROUTED_PREFIX)]} {options.bench_flags} {flags}"
         )
@@ -167,7 +169,7 @@ def measure_load(options: argparse.Namespace, load: str, nodes: list[Node]) -> N
     costs = " ".join(f"{cores / rate * 1e6:.1f}" for cores in used_cores)
     print(
         f"{load}: {rate:.0f} ops/s, p50 {latency['p50_ms']:.1f} ms, p99 {latency['p99_ms']:.1f} ms, "
-        f"CPU µs {costs}, leader {pids[0]} uses {used_cores[0]:.1f} cores",
+        f"CPU µs {costs}, the leader uses {used_cores[0]:.1f} cores",
         flush=True,
     )
 
