@@ -158,3 +158,5 @@ Separate machines; the latency is from the read of a request to its reply.
 The overlap has a gain: 11% less latency at the mean load and 4 to 10% more throughput from a pool of 256, for no more of the leader's CPU time. The followers' time was not counted, and they
 commit a quarter more often. The probes have none, so they are deleted (02c3cc9; e6dd6b0 holds them). The interval is a third of the mean latency, and at least 1.5 ms.
 On loopback the five rules were within 4% of each other on one machine and 8% on another, for SET with and without pipelining, so the loss of 18% that had justified the probes did not recur with an interval.
+
+[Paced polls](event-loop.md) have since replaced the pacing of commits.

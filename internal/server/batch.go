@@ -22,6 +22,7 @@ const (
 	maxBatchCommandCount = 1024
 	maxBatchOutputBytes  = 64 << 10
 	// maxSpareOutputBytes applies to a connection while the node has spare capacity, because each batch waits for a commit.
+	// It does not to replies that are all large, whose copying would cost more.
 	maxSpareOutputBytes = 2 << 20
 
 	maxPooledOutputBytes = 16 << 10
@@ -147,8 +148,12 @@ func (b *batch) markArrival() {
 
 func (b *batch) isFull() bool {
 	return b.commandCount >= maxBatchCommandCount || b.output.HasStreams() ||
-		b.output.Len() >= maxBatchOutputBytes && (b.routed != nil || b.output.Len() >= maxSpareOutputBytes || !b.server.hasSpareCapacity()) ||
+		b.output.Len() >= maxBatchOutputBytes && !b.mayUseSpareOutput() ||
 		b.memory.GetBytes() >= maxBatchMemoryBytes || b.output.Len() > maxUnchargedOutputBytes && b.memory.Budget.IsUnderPressure()
+}
+
+func (b *batch) mayUseSpareOutput() bool {
+	return b.routed == nil && b.output.Len() < min(maxSpareOutputBytes, (b.commandCount+1)*maxBatchOutputBytes) && b.server.hasSpareCapacity()
 }
 
 func (b *batch) resetContext() {

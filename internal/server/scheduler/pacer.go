@@ -20,6 +20,8 @@ const (
 	// and a higher rate adds those of up to maxSlack.
 	minRateShare           = 0.9
 	initialSlack, maxSlack = 25 * time.Millisecond, 200 * time.Millisecond
+	// A rate of maxRateShare times the baseline shows that the traffic has changed.
+	maxRateShare = 1.5
 	// The pause after a lower rate doubles up to maxPacingPause, until pacing has gained slack again.
 	maxPacingPause = 3 * time.Second
 )
@@ -30,6 +32,7 @@ const (
 type pacer struct {
 	windowStart      time.Duration
 	windowStartCount int64
+	windowPollCount  int
 	// baselineRate is a lower bound of the commands per second in the last window without pacing.
 	baselineRate float64
 	// slackCount is the number of commands that may be missing as of the last poll.
@@ -46,6 +49,7 @@ func (p *pacer) getPollDelay(now time.Duration, commandCount int64) time.Duratio
 	elapsed, count := now-p.windowStart, float64(commandCount-p.windowStartCount)
 	p.slackCount += float64(commandCount-p.lastCommandCount) - minRateShare*p.baselineRate*(now-p.lastPollAt).Seconds()
 	p.slackCount, p.lastPollAt, p.lastCommandCount = min(p.slackCount, p.baselineRate*maxSlack.Seconds()), now, commandCount
+	p.windowPollCount++
 	switch {
 	case p.pollDelay > 0 && p.slackCount < 0:
 		p.pause = min(max(2*p.pause, rateWindow), maxPacingPause)
@@ -57,14 +61,18 @@ func (p *pacer) getPollDelay(now time.Duration, commandCount int64) time.Duratio
 			p.pause = 0
 		}
 		p.pollDelay = selectPollDelay(count / elapsed.Seconds())
-		if p.windowCount++; p.windowCount == pacedWindowCount {
+		if p.windowCount++; p.windowCount == pacedWindowCount || count > maxRateShare*p.baselineRate*elapsed.Seconds() {
 			p.pollDelay = 0
 		}
 	case now >= p.resumesAt:
 		p.baselineRate = (count - math.Sqrt(count)) / elapsed.Seconds()
 		p.windowCount, p.pollDelay, p.slackCount = 1, selectPollDelay(p.baselineRate), p.baselineRate*initialSlack.Seconds()
+		// Pacing must at least halve the polls, which it cannot for a few long pipelines.
+		if time.Duration(p.windowPollCount)*p.pollDelay < 2*elapsed {
+			p.pollDelay = 0
+		}
 	}
-	p.windowStart, p.windowStartCount = now, commandCount
+	p.windowStart, p.windowStartCount, p.windowPollCount = now, commandCount, 0
 	return p.pollDelay
 }
 

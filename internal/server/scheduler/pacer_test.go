@@ -57,3 +57,22 @@ func TestClientsThatWaitForTheirRepliesAreNotPaced(t *testing.T) {
 		require.Greater(t, commandCount, int64(clientCount)*int64(simulatedDuration/simulatedLatency)*98/100, "%d clients", clientCount)
 	}
 }
+
+func TestRarePipelinesAreNotPaced(t *testing.T) {
+	var p pacer
+	for index := range int64(1000) {
+		require.Zero(t, p.getPollDelay(time.Duration(index)*10*time.Millisecond, index*100))
+	}
+}
+
+func TestHigherRateEndsPacing(t *testing.T) {
+	var p pacer
+	now, commandCount := time.Duration(0), int64(0)
+	for ; p.getPollDelay(now, commandCount) == 0; commandCount++ {
+		now += 500 * time.Microsecond
+	}
+	for start := now; p.getPollDelay(now, commandCount) > 0; commandCount += 12 {
+		now += maxPollDelay
+		require.Less(t, now-start, 2*rateWindow)
+	}
+}
