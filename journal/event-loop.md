@@ -19,7 +19,7 @@ a round to the leader, and the three replicas took 373 to 471 µs an operation.
 | Go's scheduler | 3 | 1.4 |
 
 A loop for each core, or one object for each tag in place of the lock table, can remove little of this. T22 needs 45% less, which only the first and third rows can give.
-An asynchronous read [costs as much as the present miss](overlapping-misses.md). The leader is at 3.5 to 4 times the roofline, which was computed for the cheaper shape `hash`.
+An asynchronous read through `io_uring` (e393cd9d) costs as much as the present miss. The leader is at 3.5 to 4 times the roofline, which was computed for the cheaper shape `hash`.
 
 ## Changes
 
@@ -45,3 +45,8 @@ several times more writes since its load, and the cause was not traced. Cached k
 - Ten or twelve processors on four cores gave no more pooled throughput.
 
 Through a router the leader uses only 3.1 of its 4 cores, and writes queue for over 100 ms. That is the next bottleneck to trace.
+
+## Overload
+
+Nothing was changed for T15. With 10,000 connections that offered 70,000 ops/s to three of the four slots through a router, the goodput was 47,900 after a closed loop of 52,800.
+That is 91% at 1.3 times the capacity, in one run. The slowest answer took 803 ms and the slowest refusal 606; on a busier machine, 1,827 and 672. Direct connections have no figure.

@@ -12,7 +12,7 @@ which are 20 operations, and saw only 16 KiB of its input.
 | Option | Result |
 | --- | --- |
 | Execute different hash tags in parallel | Not built: the promise is the order within a slot, and the setting has four. |
-| Predict the keys and fields, also of scripts ([overlapping-misses](overlapping-misses.md)), on 16 goroutines | 14,300 ops/s at 88 µs. It does not cover iterators or the chunks of strings. |
+| Predict the keys and fields, also of scripts (9b3f0560), on 16 goroutines | 14,300 ops/s at 88 µs. It does not cover iterators or the chunks of strings. |
 | That for writes, and dry runs for reads | 16,400 at 103 µs |
 | **Dry runs**, with 256 KiB of input and 2 MiB of replies | 13,800 at 132 µs |
 
