@@ -87,6 +87,7 @@ func addStallTimeoutFlag(cmd *cobra.Command, options *backup.Options) {
 // showBackupProgress sets options.OnProgress. The caller closes the display.
 func showBackupProgress(cmd *cobra.Command, options *backup.Options) *progressDisplay {
 	display := newProgressDisplay(cmd.ErrOrStderr())
+	options.BeforeFirstChange = func(advice string) { display.printLine("If this restore is interrupted, " + advice) }
 	options.OnProgress = func(progress backup.Progress) {
 		phase := "running"
 		if progress.Fraction == 1 {

@@ -46,6 +46,15 @@ func newProgressDisplay(output io.Writer) *progressDisplay {
 	return display
 }
 
+// printLine prints text above the bars, which would otherwise overwrite it.
+func (d *progressDisplay) printLine(text string) {
+	if d.bars != nil {
+		fmt.Fprintln(d.bars, text)
+	} else {
+		fmt.Fprintln(d.output, text)
+	}
+}
+
 // showTask updates the task called name. fraction runs from 0 to 1.
 func (d *progressDisplay) showTask(name, phase string, fraction float64, detail string) {
 	task := d.tasks[name]

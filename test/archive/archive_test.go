@@ -238,3 +238,14 @@ func TestNewClusterGetsTheRequiredWatchesThatFollowedTheBase(t *testing.T) {
 	target.restoreTime(toTime, "--slots", "0")
 	require.Contains(t, target.RunCLI("settings"), "*wallet")
 }
+
+func TestDeletedSegmentCausesANewBase(t *testing.T) {
+	c := startArchivedCluster(t, "--base-interval", "2m")
+	c.writeValues("deleted")
+	c.waitUntilArchived()
+	segments, _ := filepath.Glob(filepath.Join(c.directory, "log/*-0/*/*.segment"))
+	require.NoError(t, os.Remove(segments[0]))
+	time.Sleep(32 * time.Second)
+	require.Contains(t, c.waitUntilArchived().Shards[0].GapCause, "lacks the segment")
+	c.requireRestoredValues(markTime(), "deleted")
+}

@@ -16,6 +16,7 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/hlc"
 	"github.com/slotkv/slotkv/internal/operator/backup"
+	"github.com/slotkv/slotkv/internal/testutil/clustertest"
 )
 
 func TestUndoOfASlotRestoreLosesNoAcknowledgedWrite(t *testing.T) {
@@ -170,4 +171,20 @@ func TestResumedRestoreKeepsTheWritesToItsFinishedTags(t *testing.T) {
 	for player, expected := range []string{"7", "7", "100", "100", "100", "100"} {
 		require.Equal(t, expected, c.client.Get(t.Context(), string(tagKeys[player])).Val())
 	}
+}
+
+func TestOversizedTagIsRefusedBeforeAnyTagChanges(t *testing.T) {
+	c := startCluster(t, clustertest.Options{ShardCount: 1, MemoryBytes: 128 << 20})
+	for index := range 32 {
+		require.NoError(t, c.client.Set(t.Context(), fmt.Sprint("{large}", index), strings.Repeat("x", 256<<10), 0).Err())
+	}
+	c.startArchive()
+	toTime, tagsFile := c.writeValues("old"), filepath.Join(t.TempDir(), "tags")
+	c.writeValues("new")
+	require.NoError(t, os.WriteFile(tagsFile, []byte(lowKey+"\nlarge"), 0o600))
+	c.requireRefusal("needs a --memory", toTime, "--tags-file", tagsFile, "--dry-run")
+	c.requireRefusal("needs a --memory", toTime, "--tags-file", tagsFile, "--concurrency", "1")
+	c.requireValues("new", "new")
+	progress := clustertest.RunCommand(t, c.makeRestoreArgs(toTime, "--tag", lowKey)...).Stderr
+	require.Regexp(t, `(?s)--resume \d+, or undo it with --to-time .*restoring:`, progress)
 }

@@ -35,6 +35,7 @@ type coordinator struct {
 	report statusReport
 	// lastReader shares the cached records of the archive between pruning and status requests.
 	lastReader atomic.Pointer[changelog.Reader]
+	loss       atomic.Pointer[segmentLoss]
 
 	progress progress
 	writers  replicaChooser
@@ -58,6 +59,7 @@ func (a *Archiver) runCoordinator(ctx context.Context, current assignment) {
 	defer a.coordinator.Store(nil)
 	defer c.tasks.Wait()
 	c.tasks.Go(func() { c.runPruner(ctx) })
+	c.tasks.Go(func() { c.runAudits(ctx) })
 	delays := backoff.Exponential{Min: pollInterval, Max: segmentInterval}
 	for delay := time.Duration(0); clock.Sleep(ctx, delay) == nil; {
 		hasWorked, err := c.runStep(ctx)
@@ -78,11 +80,13 @@ func (a *Archiver) runCoordinator(ctx context.Context, current assignment) {
 func (c *coordinator) runStep(ctx context.Context) (hasWorked bool, _ error) {
 	state := c.Driver.GetArchiveState()
 	c.progress = progress{state.Progress}
-	switch {
+	switch loss := c.loss.Load(); {
 	case c.progress.RunID != c.target.RunID:
 		return true, c.startTimeline("")
 	case c.progress.Generation != c.Shard.GetReplica().GetStatus().Generation:
 		return true, c.startTimeline("the shard has had a forced recovery")
+	case loss != nil && loss.timeline == c.progress.Span.Timeline:
+		return true, c.startTimeline(loss.cause.Error())
 	case len(state.Changes) > maxOwnershipChanges:
 		return true, c.startTimeline(fmt.Sprintf("over %d migrations have ended while the archive was unreachable", maxOwnershipChanges))
 	}

@@ -2,6 +2,7 @@ package changelog
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"path"
@@ -11,6 +12,7 @@ import (
 	"github.com/slotkv/slotkv/internal/base/catalog"
 	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/base/hlc"
+	"github.com/slotkv/slotkv/internal/base/objectstore"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 )
@@ -114,6 +116,23 @@ func (r *Reader) PlanRestore(ctx context.Context, timestamp hlc.Timestamp, slots
 	return plan, nil
 }
 
+// ErrIncomplete is wrapped by the error for a missing segment.
+var ErrIncomplete = errors.New("the archive is incomplete")
+
+// CheckSegments fails with ErrIncomplete unless root lists segments for all of needed that follows the horizon. It reads none.
+func CheckSegments(ctx context.Context, root objectstore.Root, needed api.LogRange) error {
+	log, horizon := &spanLog{needed: needed}, hlc.Timestamp(0)
+	if err := NewReader(root).listLog(ctx, log); err != nil {
+		return err
+	}
+	// Pruning writes the horizon first, so this one explains all that the listing lacks because of it.
+	if err := readOptionalRecord(ctx, root, horizonName, &horizon); err != nil {
+		return err
+	}
+	needed.After = max(needed.After, horizon)
+	return log.selectSegments(&needed)
+}
+
 // listLog reads the head first, because a segment may replace it meanwhile.
 func (r *Reader) listLog(ctx context.Context, log *spanLog) (err error) {
 	log.idle, err = r.readHead(ctx, log.needed.Span)
@@ -141,7 +160,7 @@ func (l *spanLog) selectSegments(r *api.LogRange) error {
 		}
 	}
 	if covered < r.Through && (covered < l.idle.Start || l.idle.End < r.Through) {
-		return fmt.Errorf("the archive is incomplete: directory %s lacks the segment that follows time %s", formatLogPath(r.Span), covered)
+		return fmt.Errorf("%w: directory %s lacks the segment that follows time %s", ErrIncomplete, formatLogPath(r.Span), covered)
 	}
 	return nil
 }

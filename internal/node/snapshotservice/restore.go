@@ -129,7 +129,7 @@ func (s *Service) inspectSlots(request api.RestoreStepRequest) api.RestoreRespon
 	var tagKey []byte
 	if request.QuotedKey != "" {
 		unquoted, err := strconv.Unquote(request.QuotedKey)
-		if err = cmp.Or(err, s.checkTagSize(unquoted, request.TagBytes, 0)); err != nil {
+		if err = cmp.Or(err, s.checkTagSize(unquoted, request.TagBytes, request.TagRecordCount)); err != nil {
 			return api.RestoreResponse{Refusal: err.Error()}
 		}
 		tagKey, request.Slots = []byte(unquoted), slot.NewSet(slot.HashKey([]byte(unquoted)))

@@ -54,6 +54,8 @@ type Options struct {
 	// ReportSuccess, if set, is called by Restore before it records its success in the cluster. Until then a
 	// repetition deletes nothing.
 	ReportSuccess func(Summary) error
+	// BeforeFirstChange receives what to do if the restore is killed, before it deletes a key.
+	BeforeFirstChange func(advice string)
 	// OnProgress is not called concurrently.
 	OnProgress func(Progress)
 }
@@ -64,6 +66,9 @@ func (o Options) applyDefaults() Options {
 	}
 	if o.StallTimeout <= 0 {
 		o.StallTimeout = DefaultStallTimeout
+	}
+	if o.BeforeFirstChange == nil {
+		o.BeforeFirstChange = func(string) {}
 	}
 	if o.OnProgress == nil {
 		o.OnProgress = func(Progress) {}

@@ -224,6 +224,7 @@ func (r *restorer) loadSlots(ctx context.Context, areIntact bool) error {
 		r.undoTime = r.chooseUndoTime()
 	}
 	r.needsRepetition = true
+	r.BeforeFirstChange("repeat it with --replace" + describeUndo(r.undoTime))
 	_, err = r.runStep(ctx, api.RestoreStepClear)
 	if err == nil {
 		err = r.reclaimDiskSpace(ctx)

@@ -251,7 +251,10 @@ func (r *restorer) digestPresentTag(ctx context.Context, key []byte) (present ap
 	return present, err
 }
 
-func (t *tagsRestorer) compareTag(ctx context.Context, r *restorer, key []byte, _ effects.Effects, digests map[uint64]uint64) error {
+func (t *tagsRestorer) compareTag(ctx context.Context, r *restorer, key []byte, puts effects.Effects, digests map[uint64]uint64) error {
+	if err := r.checkTagSize(ctx, key, puts); err != nil {
+		return err
+	}
 	present, err := r.digestPresentTag(ctx, key)
 	if err != nil {
 		return err
@@ -275,7 +278,24 @@ func (t *tagsRestorer) compareTag(ctx context.Context, r *restorer, key []byte, 
 	return nil
 }
 
-func checkTagIsEmpty(ctx context.Context, r *restorer, key []byte, _ effects.Effects, _ map[uint64]uint64) error {
+// checkTagSize fails if the tag's leader has too little memory for puts.
+func (r *restorer) checkTagSize(ctx context.Context, key []byte, puts effects.Effects) error {
+	request := api.RestoreStepRequest{
+		Step: api.RestoreStepInspect, RestoreID: r.restoreID, Slots: r.Slots, QuotedKey: strconv.Quote(string(key)), TagBytes: len(puts),
+	}
+	for group := range puts.IterateGroups() {
+		request.TagRecordCount += group.OperationCount
+	}
+	return r.sendToOwners(ctx, r.Slots, func(shard api.ShardStatus, _ slot.Set) (api.RestoreResponse, error) {
+		request.Shard = shard.ID
+		return r.sendStep(ctx, shard, request)
+	})
+}
+
+func checkTag(ctx context.Context, r *restorer, key []byte, puts effects.Effects, _ map[uint64]uint64) error {
+	if err := r.checkTagSize(ctx, key, puts); err != nil || r.ReplacesKeys || r.ResumedID != 0 {
+		return err
+	}
 	present, err := r.digestPresentTag(ctx, key)
 	if err == nil && (present.IsTooLarge || len(present.Digests) > 0) {
 		return errors.New("it has keys; --replace deletes them")
@@ -296,10 +316,8 @@ func (t *tagsRestorer) chooseRestoreID() {
 }
 
 func (t *tagsRestorer) writeTags(ctx context.Context) error {
-	if !t.ReplacesKeys && t.ResumedID == 0 {
-		if err := t.visitTags(ctx, "checking", checkTagIsEmpty); err != nil {
-			return fmt.Errorf("no key was changed: %w", err)
-		}
+	if err := t.visitTags(ctx, "checking", checkTag); err != nil {
+		return fmt.Errorf("no key was changed: %w", err)
 	}
 	// The inspection refuses an outdated shard, and reads the clocks.
 	inspection, err := t.runStep(ctx, api.RestoreStepInspect)
@@ -310,6 +328,7 @@ func (t *tagsRestorer) writeTags(ctx context.Context) error {
 		return fmt.Errorf("no key was changed: %w", err)
 	}
 	t.chooseRestoreID()
+	t.BeforeFirstChange(fmt.Sprintf("repeat it with --resume %d%s", t.restoreID, describeUndo(t.summary.UndoTime)))
 	err = t.visitTags(ctx, "restoring", func(ctx context.Context, r *restorer, key []byte, puts effects.Effects, _ map[uint64]uint64) error {
 		return r.writeTag(ctx, api.RestoreTagRequest{
 			RestoreID: t.restoreID, QuotedKey: strconv.Quote(string(key)), ReplacesKeys: t.ReplacesKeys,

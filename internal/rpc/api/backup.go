@@ -57,7 +57,8 @@ type RestoreStepRequest struct {
 	AcquiresLease bool   `json:"acquires_lease,omitempty"`
 	QuotedKey     string `json:"key,omitempty"`
 	// TagBytes announces the size of the Puts of that request, so that a node refuses them before it holds them.
-	TagBytes int `json:"tag_bytes,omitempty"`
+	TagBytes       int `json:"tag_bytes,omitempty"`
+	TagRecordCount int `json:"tag_record_count,omitempty"`
 }
 
 // RestoreInspection is the result of RestoreStepInspect. It is valid for the committed slots.

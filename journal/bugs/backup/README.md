@@ -12,6 +12,7 @@ Common causes:
 - [Overwritten data stayed during a backup until writes got `OOM`](backup-garbage-refuses-writes.md)
 - [An incremental backup broke when the link that named its base moved](base-through-foreign-link.md)
 - [A delayed request of a failed restore reverted later writes, or fenced slots again](delayed-restore-request.md)
+- [A deleted segment left a shard unrestorable for up to a day, without a warning](deleted-segment-unnoticed.md)
 - [A restore from a full bucket fenced its slots for a minute before it loaded them](full-bucket-prolongs-restore-fence.md)
 - [An import that resumed after a failed `--finish` lost keys that the source had extended](import-follows-with-restored-expiry.md)
 - [A link to an incremental backup in another directory stopped pruning](link-to-incremental-backup.md)
@@ -57,6 +58,7 @@ Common causes:
 - [`restore --tag` deleted any number of keys in one transaction](tag-restore-deletes-unbounded-keys.md)
 - [`restore --tag` took a node beyond its `--memory`](tag-restore-exceeds-memory.md)
 - [`restore --tag` of many small keys exceeded `--memory`](tag-restore-of-small-keys-exceeds-memory.md)
+- [A restore of many tags found an oversized one only after it had changed others](tags-file-checks-too-late.md)
 - [A truncated MANIFEST brought back old values in a store that release 0.2.0 had restored](truncated-manifest-undoes-unmarked-restore.md)
 - [A connection that broke inside the first S3 response was not retried](truncated-region-lookup-is-not-retried.md)
 - [`verify` failed after a machine had returned to an earlier release](verify-after-return-to-old-release.md)
