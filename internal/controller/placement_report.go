@@ -29,9 +29,7 @@ func (o *machineOperator) buildReport(ctx context.Context, assume func(*clusters
 		cluster = o.mover.describeCluster(state, time.Now())
 		for address, node := range state.Nodes {
 			// A spare that has just started is about to report.
-			if node.IsSpare() && !node.IsDown && o.heartbeats.get(address).MapVersion == 0 {
-				cluster.Nodes[address].IsSpare = true
-			}
+			cluster.Nodes[address].IsSpare = o.mover.isUsableSpare(state, node, time.Now())
 		}
 		for _, shard := range cluster.Shards {
 			shard.IsImprovementDue = state.Settings.RepairDelay > 0 || state.IsBalanceRequested
@@ -152,7 +150,7 @@ func addReplicaObstacles(drain *api.DrainStatus, cluster *placement.Cluster) {
 			if !cluster.Domains.ContainsProcess(drain.FailureDomain, cluster.Nodes[address].NodeIdentity) {
 				continue
 			}
-			cause := "a running spare with enough disk space outside the machines and zones of the other replicas"
+			cause := "a running spare with enough disk space and no crash loop, outside the machines and zones of the other replicas"
 			if len(shard.Voters) == 0 {
 				cause = "a serving leader"
 			} else if !cluster.Nodes[address].IsDown && slices.ContainsFunc(shard.Replicas, func(peer string) bool { return cluster.Nodes[peer].IsDown }) {

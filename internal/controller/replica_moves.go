@@ -132,8 +132,7 @@ func (p *replicaPlacer) describeCluster(state *clusterstate.State, now time.Time
 		described.IsFailed = settings.RepairDelay > 0 && p.needsRepair(state, node, now)
 		heartbeat := p.heartbeats.get(address)
 		// A spare has reported its disk space once MapVersion is set.
-		described.IsSpare = node.IsSpare() && !node.IsDown && heartbeat.MapVersion > 0 && !state.IsStopReserved(address, now) &&
-			p.heartbeats.measureCrashLoop(address) == 0 && !p.nodes.isReleaseOverdue(address)
+		described.IsSpare = heartbeat.MapVersion > 0 && p.isUsableSpare(state, node, now)
 		described.FreeBytes, cluster.Nodes[address] = heartbeat.DiskFreeBytes, described
 	}
 	migratingShards := state.ListMigratingShards()
@@ -147,6 +146,11 @@ func (p *replicaPlacer) describeCluster(state *clusterstate.State, now time.Time
 		cluster.Shards = append(cluster.Shards, described)
 	}
 	return cluster
+}
+
+func (p *replicaPlacer) isUsableSpare(state *clusterstate.State, node *clusterstate.Node, now time.Time) bool {
+	return node.IsSpare() && !node.IsDown && !state.IsStopReserved(node.PeerAddress, now) &&
+		p.heartbeats.measureCrashLoop(node.PeerAddress) == 0 && !p.nodes.isReleaseOverdue(node.PeerAddress)
 }
 
 // needsRepair reports whether node is a replica that has been silent or in a crash loop for the repair delay, or blocks a replacement.

@@ -2,6 +2,7 @@ package control
 
 import (
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -74,7 +75,7 @@ func TestZoneIsRetiredUnderTraffic(t *testing.T) {
 }
 
 func TestDrainSurvivesFailoversAndCanBeUndone(t *testing.T) {
-	t.Parallel()
+	requireVirtualTime(t)
 	cluster := startLabeledCluster(t, "a2 a2")
 	spares := listMachineProcesses(cluster, "a2")
 	cluster.RunCLI("shard", "transfer-leadership", "0", "--to", cluster.ListShardNodes(0)[0].ClientAddress)
@@ -105,6 +106,19 @@ func TestDrainReplacesADeadMachineWithoutTheRepairDelay(t *testing.T) {
 	waitForWarning(t, cluster, "machine a1 has an outage")
 	cluster.RunCLI("machine", "forget", "a1")
 	waitForNoWarning(t, cluster)
+}
+
+func TestDrainReportCountsOnNoSpareInACrashLoop(t *testing.T) {
+	requireVirtualTime(t)
+	cluster := startLabeledCluster(t, "a2 a2")
+	spare := listMachineProcesses(cluster, "a2")[0]
+	for range 3 {
+		cluster.Kill(spare)
+		require.NoError(t, os.RemoveAll(cluster.GetDataDirectory(spare))) // Without a stored map, it looks like a new spare.
+		cluster.Start(spare)
+		time.Sleep(500 * time.Millisecond)
+	}
+	requireRefusal(t, cluster, "machine drain a1 --dry-run", "needs a running spare")
 }
 
 func TestBalancingWaitsAndKeepsTheChoiceOfAnOperator(t *testing.T) {

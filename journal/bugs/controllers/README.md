@@ -14,6 +14,7 @@ Common causes:
 - [Without the controllers, `status` omitted a full disk](direct-status-omits-full-disk.md)
 - [Two callers could reserve the stop of the same machine](double-stop-reservation.md)
 - [`shard drain` exited with 0 for another plan with the same ID](drain-follows-another-plan.md)
+- [A drain's report counted on a spare in a crash loop](drain-report-counts-on-crashing-spare.md)
 - [A drain reported success although the shard kept its slots](drain-without-destination.md)
 - [A plan that ended under a fast clock suspended the automatic mode](fast-clock-suspends-automatic-mode.md)
 - [One controller of another cluster hid the two healthy ones](foreign-controller-hides-majority.md)
