@@ -57,6 +57,10 @@ func checkQuorumIsLost(reports []Report) error {
 	// A replica without its data cannot be the survivor, so only an election, even with torn logs, preserves its later entries.
 	countsTornLogs := slices.ContainsFunc(reports, func(peer Report) bool { return (peer.IsLogOnly || peer.IsIncomplete) && reports[0].isBehind(peer) })
 	for _, candidate := range reports {
+		// A replaced member may still report the membership that it has left, which can commit nothing.
+		if slices.ContainsFunc(reports, func(report Report) bool { return report.Membership.isSuccessorOf(candidate.Membership) }) {
+			continue
+		}
 		var addresses []string
 		command := "slotkv trust-disks"
 		for _, report := range reports {

@@ -31,6 +31,7 @@ func TestForcedRecoveryIsRefusedWhileAnIntactQuorumAnswers(t *testing.T) {
 		"empty peer":           {first, []Report{{Address: "b"}}, ""},
 		"peer of other group":  {first, []Report{{Address: "b", MemberID: 2, Membership: otherGroup}}, ""},
 		"outdated membership":  {first, []Report{{Address: "b", MemberID: 4, Membership: replaced}}, "[a b]"},
+		"replaced peer":        {replaced, []Report{{Address: "b", MemberID: 2, Membership: first}}, ""},
 		"only voter, unproven": {makeMembership(1, 1), nil, ""},
 	} {
 		peers := map[string]Report{}

@@ -30,6 +30,7 @@ Common causes:
 - [A forced recovery gave slots two owners or none](recovered-shard-owns-wrong-slots.md)
 - [A shard that had ever been forced never rolled back a migration to a stopped destination](recovered-source-never-rolls-back.md)
 - [A recovery that was forced during an upgrade served an old copy, and then deleted its writes](recovery-during-upgrade-deletes-writes.md)
+- [A replaced member blocked a forced recovery](replaced-member-blocks-forced-recovery.md)
 - [A shard kept one replica after a forced recovery on a replaced node](replaced-survivor-stays-alone.md)
 - [A restarted survivor forgot that slots had left its shard](survivor-forgets-learned-owners.md)
 - [A forced survivor kept the partial copy of a cancelled migration](survivor-keeps-cancelled-import.md)
