@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 )
 
 // A spooled append carries committed entries that follow a snapshot in transfer. The recipient steps it after the
@@ -55,4 +56,9 @@ func (n *Node) PollAcknowledgement(id, index uint64) (isDone bool, err error) {
 		return false, ErrNotLeader
 	}
 	return n.metadata.Membership.findMember(id) == nil || n.getMatchIndex(id) >= index, nil
+}
+
+// IsReplicatingTo reports whether this leader sends member id the entries of its log, so that a spool would send them twice.
+func (n *Node) IsReplicatingTo(id uint64) bool {
+	return n.isLeader() && n.raft.Status().Progress[id].State == tracker.StateReplicate
 }

@@ -112,7 +112,7 @@ func (s *spoolSender) sendEntries(ctx context.Context) error {
 			return err
 		}
 		switch {
-		case s.exceedsShare(spoolTargetDivisor) && s.sentIndex.Load() < queryNode(s.Replica, s.node.GetAppliedIndex):
+		case s.exceedsShare(spoolTargetDivisor) && queryNode(s.Replica, s.hasEntriesToSpool):
 			err, sentAt = s.sendAppend(socket, spooledAppendBytes), time.Now()
 		case time.Since(sentAt) >= spoolKeepaliveInterval:
 			err, sentAt = s.sendAppend(socket, 0), time.Now()
@@ -123,6 +123,11 @@ func (s *spoolSender) sendEntries(ctx context.Context) error {
 			return err
 		}
 	}
+}
+
+// hasEntriesToSpool runs in a step of the node.
+func (s *spoolSender) hasEntriesToSpool() bool {
+	return s.sentIndex.Load() < s.node.GetAppliedIndex() && !s.node.IsReplicatingTo(s.recipient.ID)
 }
 
 // pollAcknowledgement is also true for a log-only recipient, which gets the entries through Raft.

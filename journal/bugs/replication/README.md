@@ -39,6 +39,7 @@ Common causes:
 - [A second power failure made a replica forget that its log was torn](second-power-failure-forgets-torn-tail.md)
 - [A second process with a member's address kept evicting that member](second-process-evicts-member.md)
 - [A replica whose disk had been full waited a minute for its snapshot](snapshot-waits-after-full-disk.md)
+- [A spool kept sending the entries that Raft sent too](spool-duplicates-replication.md)
 - [A follower whose disk hung stayed ready and raised no warning](stalled-follower-looks-healthy.md)
 - [A leader whose disk stalled never handed over if reads took its workers first](stalled-reads-keep-leader.md)
 - [`status` had no warning for a replica whose link dropped large packets](stalled-replica-looks-healthy.md)
