@@ -154,8 +154,8 @@ A seed gives the same schedule only on one commit, so a failure of one seed in t
 | Test | Cause | Change |
 | --- | --- | --- |
 | `TestSlowPipelineEndsAtItsDeadlineWithTrueOutcomes`, 1 of 12 seeds | A bug of the product. The rest of a pipeline is a new call, whose fence got an eighth of the remaining time, which tends to zero. The write then had an unknown outcome without any fault. | Every fence gets at least 75 ms. `TestWriteSubmittedJustBeforeItsDeadlineGetsTimeForItsFence` fails without that. |
-| `TestSimulation`, 1 of 3,000 schedules | The injector panicked, because it aimed a power loss at a router. The first guess, a leader that had become a spare, was wrong. | A fault that needs a replica goes to the last leader. Nobody else has checked this change. |
-| The mutant "a silent controller is not named" survived on one commit | Not examined. Other mechanisms also deliver the map, and may be fast enough in some schedules. | Each mutant of the control plane gets up to five seeds. Nobody else has checked this change. |
+| `TestSimulation`, 1 of 3,000 schedules | The injector panicked, because it aimed a power loss at a router. The first guess, a leader that had become a spare, was wrong. | A fault that needs a replica goes to the last leader. [A check](check-of-changed-tests-machines.md) accepted this. |
+| The mutant "a silent controller is not named" survived on one commit | Not examined. Other mechanisms also deliver the map, and may be fast enough in some schedules. | Each mutant of the control plane gets up to five seeds. [A check](check-of-changed-tests-machines.md) accepted this. |
 
 ## A value that was committed after the final read
 

@@ -1,12 +1,16 @@
 package simulation
 
 import (
+	"context"
+	"errors"
 	"math/rand/v2"
 	"os"
 	"slices"
 	"time"
 
+	"github.com/slotkv/slotkv/internal/operator/admin"
 	"github.com/slotkv/slotkv/internal/raft/replica"
+	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/testutil/simulator"
 )
 
@@ -42,8 +46,8 @@ func (i *injector) slowDownDisk(m *member) {
 // rebootBesideDeadReplica requires a shard to serve after a clean reboot of a second replica. That one then commits
 // without the witness of its stop, and returns with the disk of the stop.
 func (s *schedule) rebootBesideDeadReplica() {
-	// A record needs timely answers and no election of the controllers, so the pauses start after the first reboot.
-	s.injector.isPausing = false
+	// A record needs timely answers and no election of the controllers, so a reboot with pauses need only be safe.
+	s.injector.isPausing = simulator.WithProbability(0.5)
 	s.waitUntilHealthy()
 	replicas := slices.Clone(s.listReplicas(0))
 	rand.Shuffle(len(replicas), func(a, b int) { replicas[a], replicas[b] = replicas[b], replicas[a] })
@@ -61,11 +65,22 @@ func (s *schedule) rebootBesideDeadReplica() {
 	s.injector.terminateMember(rebooted)
 	s.requireNoError(os.CopyFS(copyDirectory, os.DirFS(rebooted.Name)))
 	reboot()
-	s.requireWrites()
+	if s.injector.isPausing {
+		time.Sleep(10 * time.Second)
+	} else {
+		s.requireWrites()
+	}
 
 	s.injector.isPausing = true
 	dead.downCount--
 	s.waitUntilHealthy()
+	s.waitUntil("the witness may stop", func(ctx context.Context) error {
+		verdict, err := admin.CallController(ctx, s.admin, api.CheckStop, api.StopRequest{Addresses: []string{witness.peerAddress}})
+		if len(verdict.Obstacles) > 0 {
+			return errors.New(verdict.Obstacles[0])
+		}
+		return err
+	})
 	kill(witness)
 	s.requireWrites()
 	kill(dead)
