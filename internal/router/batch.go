@@ -58,10 +58,10 @@ func (c *connection) submitBatches() {
 		if first == nil {
 			return
 		}
-		if wasDeferred {
+		if wasDeferred && !first.Request.usesChannels {
 			w.resumedAt = w.now
 		}
-		if w.queue.IsOldest(first) || !c.isReplyMemoryFull() {
+		if w.queue.IsOldest(first) || !first.Request.usesChannels && !c.isReplyMemoryFull() {
 			c.submitBatch(first)
 		} else {
 			w.queue.DeferBatch(first.Slot)
@@ -96,10 +96,11 @@ func (c *connection) newShardRequest(mode wire.Mode, payload []byte) shardclient
 
 // addSuccessors extends a pipeline by the following commands of its slot.
 func (b *batch) addSuccessors() {
-	request := &b.call.Request
+	request, last, holdsAllEarlier := &b.call.Request, b.first, b.isOldest
 	for e := b.first.GetNextInSlot(); e != nil && b.entryCount < maxBatchCommandCount; e = e.GetNextInSlot() {
 		r := &e.Request
-		if r.mode != wire.ModePipeline || len(request.Payload)+len(r.payload) > maxBatchBytes {
+		last, holdsAllEarlier = e, holdsAllEarlier && last.FindNextUnanswered() == e
+		if r.mode != wire.ModePipeline || len(request.Payload)+len(r.payload) > maxBatchBytes || r.usesChannels && !holdsAllEarlier {
 			break
 		}
 		if b.entryCount == 1 {

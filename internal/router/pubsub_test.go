@@ -56,3 +56,33 @@ func TestPlannedMovesLoseNoMessage(t *testing.T) {
 		matching.requireReplies(fmt.Sprint("*4 $8 pmessage $2 s* $1 s $7 ", number))
 	}
 }
+
+func TestPublicationWaitsForEarlierCommandsOfItsConnection(t *testing.T) {
+	r := startTwoShards(t, router.Config{})
+	subscriber, reader := r.connectClient(), r.connectClient()
+	subscriber.callCommand("SUBSCRIBE c")
+	for index, publication := range [][]string{{"PUBLISH c m"}, {"MULTI", "PUBLISH c m", "EXEC"}} {
+		commands := []string{"PUBLISH other m"}
+		for range 20 {
+			commands = append(commands, "MULTI", "INCR a", "EXEC")
+		}
+		r.connectClient().sendCommands(append(commands, publication...)...)
+		subscriber.requireReplies("*3 $7 message $1 c $1 m")
+		reader.requireExchange("GET a", fmt.Sprint("$2 ", 20*(index+1)))
+	}
+}
+
+func TestPipelinedPublicationsBetweenWritesKeepTheirOrder(t *testing.T) {
+	r := startTwoShards(t, router.Config{})
+	publisher, subscriber := r.connectClient(), r.connectClient()
+	subscriber.callCommand("SUBSCRIBE c")
+	var commands []string
+	for number := 100; number < 900; number++ {
+		commands = append(commands, "INCR a", fmt.Sprint("PUBLISH c ", number))
+	}
+	publisher.sendCommands(commands...)
+	for number := 100; number < 900; number++ {
+		publisher.requireReplies(":...", ":1")
+		subscriber.requireReplies(fmt.Sprint("*3 $7 message $1 c $3 ", number))
+	}
+}

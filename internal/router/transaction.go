@@ -83,7 +83,7 @@ func (c *connection) queueInTransaction(cmd *command.Command, args [][]byte) err
 	t.payload = wire.AppendCommand(t.payload, args...)
 	c.collectKeys(&t.keys, cmd, args)
 	t.isWrite, t.needsLeader = t.isWrite || isWrite(cmd), t.needsLeader || !cmd.Has(command.ReadOnly)
-	t.usesChannels = t.usesChannels || cmd.Has(command.PubSub)
+	t.usesChannels = t.usesChannels || !hasKeys && cmd.Has(command.PubSub)
 	t.AddCommand(cmd, args)
 	t.ObserveInput(&c.input)
 	return c.queueStatus("QUEUED")
@@ -107,7 +107,7 @@ func handleExec(c *connection, _ *command.Command, _ [][]byte) error {
 	r := &e.Request
 	r.mode, r.payload, r.commandCount = wire.ModeTransaction, t.payload, t.CommandCount
 	t.ObserveInput(&c.input)
-	r.isWrite, r.allowsFollower, r.form = t.isWrite, !t.needsLeader, t.Form
+	r.isWrite, r.allowsFollower, r.form, r.usesChannels = t.isWrite, !t.needsLeader, t.Form, t.usesChannels
 	c.prepareTracking(r, t.keys)
 	c.queueRequest(e)
 	return nil

@@ -32,6 +32,8 @@ type request struct {
 	isWrite, allowsFollower bool
 	isDeterministic         bool
 	arrival, deadline       time.Time
+	// usesChannels makes the request wait for all earlier ones, so that a subscriber finds the writes that a message announces.
+	usesChannels bool
 	// watches is the connection's at the arrival, or nil.
 	watches *watchSet
 	// script is set if payload carries its body to the shard.

@@ -18,6 +18,15 @@ type Entry[Request any] struct {
 // GetNextInSlot returns the following unanswered entry of the same slot, or nil.
 func (e *Entry[Request]) GetNextInSlot() *Entry[Request] { return e.nextInSlot }
 
+// FindNextUnanswered returns the following unanswered entry of any slot, or nil.
+func (e *Entry[Request]) FindNextUnanswered() *Entry[Request] {
+	next := e.next
+	for next != nil && next.isAnswered {
+		next = next.next
+	}
+	return next
+}
+
 type slotState uint8
 
 const (

@@ -119,7 +119,11 @@ func (l *listener) tryStart(status wire.Status) (isStarted bool) {
 	l.stopSessionWatch = context.AfterFunc(c.session, c.Kill)
 	queueStart := func(missed []*pubsub.Message, lastSequence uint64) {
 		for _, message := range missed {
-			st.pushes.admitMessage(message, pushEvent{callID: c.request.CallID})
+			if !st.pushes.admitMessage(message, pushEvent{callID: c.request.CallID}) {
+				l.hasMissedMessage.Store(true)
+				c.Kill()
+				break
+			}
 		}
 		l.position.Sequence = lastSequence
 		st.pushes.queue.Add(pubsub.Push[pushEvent]{Event: pushEvent{started: l}})
@@ -180,7 +184,11 @@ type streamPushes struct {
 	sentBytes int
 }
 
-func measureMessage(message *pubsub.Message) int {
+// measureMessage omits the payload of a replayed message, which all its subscribers share with the history.
+func measureMessage(message *pubsub.Message, event pushEvent) int {
+	if event.callID != 0 {
+		return len(message.Channel) + frameOverheadBytes
+	}
 	return len(message.Channel) + len(message.Payload) + frameOverheadBytes
 }
 
@@ -193,18 +201,18 @@ func (p *streamPushes) admitMessage(message *pubsub.Message, event pushEvent) bo
 	}
 	p.lastMessageID, p.isLastAdmitted = message.ID, p.channelBytes[message.Channel] <= maxQueuedMessageBytes-p.totalBytes
 	if p.isLastAdmitted {
-		p.totalBytes += measureMessage(message)
-		p.channelBytes[message.Channel] += measureMessage(message)
+		p.totalBytes += measureMessage(message, event)
+		p.channelBytes[message.Channel] += measureMessage(message, event)
 		p.queue.Add(pubsub.Push[pushEvent]{Message: message, Event: event})
 	}
 	return p.isLastAdmitted
 }
 
-func (p *streamPushes) releaseMessage(message *pubsub.Message) {
+func (p *streamPushes) releaseMessage(message *pubsub.Message, event pushEvent) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.totalBytes -= measureMessage(message)
-	p.channelBytes[message.Channel] -= measureMessage(message)
+	p.totalBytes -= measureMessage(message, event)
+	p.channelBytes[message.Channel] -= measureMessage(message, event)
 	if p.channelBytes[message.Channel] == 0 {
 		delete(p.channelBytes, message.Channel)
 	}
@@ -235,7 +243,7 @@ func (st *stream) appendPushes() (hasMore bool) {
 				return true
 			}
 			byteCount += len(part.Channel) + len(part.Chunk)
-			p.releaseMessage(message)
+			p.releaseMessage(message, event)
 		case event.started != nil:
 			reply := wire.Reply{CallID: event.started.call.request.CallID, Status: wire.StatusListening, Position: event.started.position}
 			st.unlockOutput(reply.AppendFrame(st.lockOutput(0)))

@@ -38,6 +38,7 @@ Common causes:
 - [A rejected large command kept its memory claim](rejected-command-keeps-claim.md)
 - [Relayed calls used up the open files of a node or the peer port of its leader](relayed-calls-have-no-bound.md)
 - [Failing writes under `pcall` kept unmetered copies of a script's effects](rollbacks-retain-buffers.md)
+- [A routed message preceded its write, or was lost at a cutover](routed-messages-early-or-lost.md)
 - [The timeouts of a routed pipeline added up, and go-redis resent it](routed-pipeline-timeouts-add-up.md)
 - [The pusher's next command overtook a pop that was blocked on a router](routed-pop-is-overtaken.md)
 - [A router failed requests that their shard could serve](router-fails-with-a-serving-shard.md)
