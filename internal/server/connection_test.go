@@ -184,8 +184,8 @@ func TestConnectionsBeyondMaxClientsAreRejected(t *testing.T) {
 func TestWarmRequestPathDoesNotAllocate(t *testing.T) {
 	const pipelineDepth = 200
 	client := startTestShard(t, Config{}).connect()
-	// SPUBLISH takes the whole path to the reply barrier without reading the store.
-	request := []byte(strings.Repeat("*3\r\n$8\r\nSPUBLISH\r\n$4\r\n{b}k\r\n$1\r\nm\r\n", pipelineDepth))
+	// EXISTS takes the whole path to the reply barrier, and copies no value.
+	request := []byte(strings.Repeat("*2\r\n$6\r\nEXISTS\r\n$4\r\n{b}k\r\n", pipelineDepth))
 	allocationCount := testing.AllocsPerRun(100, func() {
 		_, err := client.conn.Write(request)
 		for index := 0; index < pipelineDepth && err == nil; index++ {
