@@ -73,9 +73,10 @@ func (c *connection) startBlockingCommand(cmd *command.Command, args [][]byte) e
 	}
 	timeout, _ := cmd.FindBlockTimeout(args)
 	invalidation, watches := c.encodeBlockingInvalidation(cmd, args), c.watches
+	isResumed := c.suspendedBlock != nil
 	start, isResolved := c.resumeBlock(attempts)
 	err = c.startTask(args, func(ctx context.Context, args [][]byte) taskResult {
-		result := c.executeBlocking(ctx, watches, attempts, start, isResolved, timeout)
+		result := c.executeBlocking(ctx, watches, attempts, shardclient.Wait{Start: start, IsResumed: isResumed}, isResolved, timeout)
 		isInterrupted := ctx.Err() != nil && (result.IsBlocked || result.Err.Kind == outcome.NotExecuted)
 		return func() error {
 			if isInterrupted && !c.isDraining && !c.isAborted {
@@ -112,9 +113,9 @@ func (c *connection) finishBlockingCommand(attempts []shardclient.Request, resul
 
 // executeBlocking runs the attempts in order, and waits if all would block. A timeout of 0 means no limit.
 func (c *connection) executeBlocking(ctx context.Context, watches *watchSet, attempts []shardclient.Request,
-	start time.Time, isResolved bool, timeout time.Duration,
+	wait shardclient.Wait, isResolved bool, timeout time.Duration,
 ) shardclient.Result {
-	r, wait := c.router, shardclient.Wait{Start: start}
+	r := c.router
 	if timeout > 0 {
 		wait.End = wait.Start.Add(timeout)
 	}

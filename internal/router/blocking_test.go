@@ -2,6 +2,7 @@ package router_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -56,4 +57,26 @@ func TestRetryOfOnceAroundABlockedStreamReadGetsTheStoredReply(t *testing.T) {
 	reader := r.blockClients(read)[0]
 	producer.requireExchange("XADD {b}s 2 f v", "$3 2-0", "XADD {b}s 3 f v", "$3 3-0", read, entry)
 	reader.requireReplies(entry)
+}
+
+func TestHandoverKeepsTheOrderOfBlockedClients(t *testing.T) {
+	r := startTwoShards(t, router.Config{})
+	waitForBlocked := func(r *testRouter, count int) {
+		observer := r.connectClient()
+		r.waitUntil("the clients are blocked", func() bool {
+			return strings.Contains(observer.callCommand("INFO"), fmt.Sprint("blocked_clients:", count))
+		})
+	}
+	var clients []*testClient
+	for index := range 8 {
+		clients = append(clients, r.connectClient())
+		clients[index].sendCommands("BLPOP a 0")
+		waitForBlocked(r, len(clients))
+	}
+	successor := r.replaceRouter()
+	waitForBlocked(successor, len(clients))
+	successor.connectClient().requireExchange("RPUSH a 0 1 2 3 4 5 6 7", ":8")
+	for index, client := range clients {
+		client.requireReplies(fmt.Sprint("*2 $1 a $1 ", index))
+	}
 }

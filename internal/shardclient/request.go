@@ -67,6 +67,8 @@ type Request struct {
 type Wait struct {
 	// Start is when the client blocked. End is when the node answers that the command still blocks, or zero for never.
 	Start, End time.Time
+	// IsResumed is set if an earlier call of the client was interrupted. The node then queues even the first attempt by Start.
+	IsResumed bool
 	// OnQueued, if set, is called under a lock of the client whenever a node has queued the request.
 	OnQueued func()
 }

@@ -130,6 +130,9 @@ func (s *shardClient) allocateRequestID(mode wire.Mode) wire.RequestID {
 func (c *Call) describeWait(request *wire.Request, now time.Time) {
 	wait := c.Request.Wait
 	request.WaitRank, c.waitRank = c.waitRank, uint64(wait.Start.UnixMicro())
+	if wait.IsResumed {
+		request.WaitRank = c.waitRank
+	}
 	request.Timeout = 0
 	if !wait.End.IsZero() {
 		request.Timeout = max(wait.End.Sub(now), 1)

@@ -42,6 +42,7 @@ Common causes:
 - [The timeouts of a routed pipeline added up, and go-redis resent it](routed-pipeline-timeouts-add-up.md)
 - [The pusher's next command overtook a pop that was blocked on a router](routed-pop-is-overtaken.md)
 - [A router failed requests that their shard could serve](router-fails-with-a-serving-shard.md)
+- [A router's restart reordered its blocked clients](router-restart-reorders-blocked-clients.md)
 - [If short scripts overload many slots, accepted requests take seconds (open)](short-scripts-wait-for-seconds.md)
 - [Commands of over 10 ms starved beside 1,000 concurrent `SCAN`s](short-work-starves-long-work.md)
 - [A slow follower held each read of a pipeline in turn](slow-follower-holds-each-read.md)
