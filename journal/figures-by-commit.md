@@ -6,6 +6,103 @@ stood at the release, 94888bb: the targets (T1 to T12), the commit of each figur
 and with the rooflines, and the runs that were never explained. [full-size-players.md](full-size-players.md) has the
 later figures with players of 300 KB.
 
+## Before 0.5.0: 29024da9
+
+`docs/performance.md` keeps only the main figures. These are the comparisons with 0.4.0, the figures of earlier versions, and the full tables
+that it had at that commit.
+
+### Data larger than memory
+
+This is the setting that slotkv is built for: 9,764 players of 300 KB, or 2.9 GB, with
+uniform access, half writes and mixed shapes. Each node has 4 of one machine's 32 AMD EPYC cores and `--memory 512MiB`. The nodes share a disk, and
+65% of their tables are kept out of the page cache. Redis has all data in memory, and ran once. A run lasts 4 s and follows a restart.
+
+```sh
+python3 test/fullsize/measure.py --slotkv ./slotkv --dir /mnt/disk/data --seconds 4 mean routed-mean single pooled routed-crowd
+```
+
+| Closed loop | Thousand ops/s | p99, ms | Leader's CPU µs an operation | 0.4.0, thousand ops/s | Redis (`--redis`), thousand ops/s |
+| --- | --- | --- | --- | --- | --- |
+| 512 connections | 34-35 | 26-30 | 105-109 | 33-42 | 84 |
+| 2,048 through a router | 48-58 | 130-200 | 53-65 | | 79 with 64 pipelines of 16 |
+| The same with `--zipf 1` | 53-67 | 156-220 | 45-58 | | |
+| One connection with a pipeline of 512 | 22-25 | 37-47 | 90-97 | 8-9 | 49 |
+
+Under that load the router takes 50 to 60 µs an operation, and each follower 31 to 43. Through a router, one connection has one batch
+in flight on each slot, and completed 5,500 ops/s on these four (one run).
+
+| At 6,250 ops/s a shard | Leader's CPU µs | All three replicas' | p50, ms | p99, ms |
+| --- | --- | --- | --- | --- |
+| Directly | 142-160 | 181-271 | 3.3-3.6 | 7-8 |
+| Through a router, which takes 131-140 µs | 126-145 | 177-250 | 3.7-4.1 | 8-10 |
+| 0.4.0 | 215-288 | 276-465 | 2.1-2.2 | 5-7 |
+| Six nodes on four Xeon cores, with 200 cached players | | 88-90 (0.4.0: 136-144) | 3.3-3.5 | 9-11 |
+
+The followers' time depends on whether a compaction runs.
+
+#### Overload
+
+These figures predate 0.5.0, with a machine of 4 cores for each node and round trips of 2 ms or more. `--overload-rate` offers more than the shard can serve to a tenth of its slots. Other clients use the other slots.
+A request that has been queued for 400 ms is refused unexecuted. No run had an election or exceeded `--memory` (runs in [scheduler.md](scheduler.md)).
+
+| Connections | Offered ops/s | Served, thousand ops/s | Slowest answer or refusal, ms | Other slots' p99, ms | Recovery, s |
+| --- | --- | --- | --- | --- | --- |
+| 256 | 40,000 | 21-22 | 68-136 | 26-36 | 0 |
+| 2,000 | 40,000 | 21-25 | 594-655 | 56-71 | 0-0.25 |
+| 10,000 | 40,000 | 18-21 | 856-1,090 | 84-209 | 1.0-1.25 |
+| 17,000 | 150,000 | 16-19 | 2,441-4,014 | 442-766 | 1.75-2.75 |
+
+These machines' network drops packets under the last two loads. On loopback, the slowest answer takes 465 ms with 10,000 connections and 557 ms with 17,000.
+In one run with 8,000 connections in which the overloaded slot also migrated, the other slots' p99 was 238 ms.
+
+#### Migration
+
+Here a shard has 20 such slots (14.6 GB) and `--memory 2GiB`. Under 6,250 ops/s through go-redis, four slots move to an idle shard and back, five
+times.
+
+| Event | Result | Runs |
+| --- | --- | --- |
+| The load on that shard rises sixfold, to 37,500 ops/s, with three idle shards and the automatic mode | A plan starts after 2.5 to 6 s, and the p99 is under 100 ms again after 17 to 26 s. Nothing fails, and the longest write takes 0.7 to 1.6 s. | `--surge 6`, [overload-relief.md](overload-relief.md) |
+| A follower of that shard is rebuilt while slots move | 10.7 GB take 103 s (one run). | [pacing.md](pacing.md) |
+| A sorted set of 30 million members (2 GB) is loaded and then moved | In scattered order it loads in 379 s and moves in 112 s; in ascending order, 281 s and 22 s (one run each). | `--big-key-members`, [sorted-set-runs.md](sorted-set-runs.md) |
+
+### Small cached keys on one machine
+
+| Event | Result |
+| --- | --- |
+| A slot moves under 80,000 writes/s | The longest write takes 14 to 17 ms. On a machine of half the speed it takes 0.1 to 1.9 s. |
+| 15,000 clients refresh their routes | Other clients' p99.9 is 20 to 37 ms. |
+| A node is idle and empty | Its resident size is 65 MiB, of which 51 are pages of the binary. |
+| 240 shards share one machine of 32 cores | Idle, they use 1.5 cores. Under 15,000 ops/s and twelve concurrent migrations, the longest write takes 449 to 770 ms (runs in [many-nodes.md](many-nodes.md)). |
+
+### The controllers
+
+Three controllers of one processor each serve 1,000 shards of stub nodes with TLS, on one machine of 32 cores. The ranges are those of three runs of
+`go test ./test/scale -run '^$' -bench ControlPlane/1000 -benchtime 1x -controller-cores 1`, which needs 16 GB of memory.
+
+| Figure | Measured |
+| --- | --- |
+| Cores of the busiest controller: idle; in the 10 s after the loss of its predecessor's zone during a plan | 0.17-0.19; 0.40-0.46 |
+| Time until the maps name only new leaders, with one election of the controllers and no healthy node marked down | 2.1-2.9 s |
+| CPU time of a plan of 600 moves; of forming the cluster | 7-9 s; 18-20 s |
+
+Draining a zone of 12 shards of 50 MB, with its controller, took 6 s. The longest of 3,200 writes a second through a router took 43 to 59 ms, against 18 to 21 ms before,
+and none failed. That is three runs on 16 cores and one disk: `go test ./test/control -run '^$' -bench ZoneRetirement -benchtime 1x`.
+
+### Measured with earlier versions
+
+These need many machines or all peers, and apply to the version named. [figures-of-0.2.0.md](figures-of-0.2.0.md) has their conditions.
+
+| Version | Figure | slotkv | Peer |
+| --- | --- | --- | --- |
+| before 0.5.0 | Capacity at a p99 of 50 ms with full-size players of shape `hash`, on separate machines ([scheduler.md](scheduler.md)) | 15,000 ops/s | Redis over 25,000 |
+| 0.2.0 | Migration of 2.9 GB of players at 6,250 ops/s | 249 MB/s (114-267) | Redis 79 (67-90) |
+| 0.2.0 | Longest write during and after it | 49 ms (42-115) | Redis 299 (223-383) |
+| 0.2.0 | Full-size players of shape `hash`, closed loop (one run) | 13,800 ops/s | Kvrocks 6,800 |
+| 0.2.0 | Stock clients write again after a leader is killed or cut off | 0.4 to 1.2 s | |
+| 0.1.0 | Cached SET on six cores | 128,000 a second | Valkey with `appendfsync always` and `WAITAOF`: 51,000 |
+| 0.1.0 | 240 shards on 135 machines, with 40 million players scaled down 400-fold, through a rebalance and injected faults | 1.5 million ops/s; 422 of 578 million operations failed, all during faults | |
+
 ## After the redesign: 358dab3
 
 **Full size.** The three runs beside Redis in [the manual](figures-of-0.2.0.md#data-larger-than-memory) used
