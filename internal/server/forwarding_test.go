@@ -212,3 +212,20 @@ func TestUnwatchedTransactionIsNeverForwarded(t *testing.T) {
 	}
 	leader.requireExchange("EXISTS {b}k", ":0")
 }
+
+func TestForwardedWriteWithTooLargeAReplyIsRolledBack(t *testing.T) {
+	s, client, _ := startWatchOnFormerLeader(t, Config{}, "CLIENT SETINFO LIB-NAME ioredis", "+OK")
+	leader := s.connect()
+	leader.requireExchange("SETRANGE {b}large 300000 x", ":300001")
+	client.requireExchange("EVAL redis.call('incr','{b}k');return(redis.call('get',KEYS[1])) 1 {b}large", "-"+watchingText)
+	leader.requireExchange("EXISTS {b}k", ":0")
+}
+
+func TestForwardedCommandOvertakesNoBlockedClient(t *testing.T) {
+	s, client, _ := startWatchOnFormerLeader(t, Config{})
+	waiter := s.connect()
+	waiter.send("BLPOP {b}list 0")
+	s.waitForBlockedClients(1)
+	client.requireExchange("RPUSH {b}list a", ":1", "LPOP {b}list", "$-1")
+	waiter.requireReplies("*2 $7 {b}list $1 a")
+}

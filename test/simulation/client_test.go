@@ -220,12 +220,12 @@ func (c *client) sendPipeline(conn *connection, operations ...*operation) (isExe
 }
 
 // recordLostReply relies on the node having closed the connection, after which only a forwarded command can still run,
-// or a transaction whose unknown outcome the disconnect reports.
+// or an unpipelined transaction whose unknown outcome the disconnect reports. Both need conn.splitsWrite.
 func (c *client) recordLostReply(conn *connection, o *operation) outcome {
 	o.reply, o.isUnknown = lostReply, true
 	delete(c.routes, o.group.slot)
 	c.recordEvent(lostReplyEvent)
-	if !conn.splitsWrite && o.form != transactionForm {
+	if !conn.splitsWrite {
 		o.returnedAt = time.Now()
 	}
 	return unknown
