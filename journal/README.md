@@ -151,6 +151,7 @@ the [design pages](../docs/design/README.md) describe today's.
 - [simulated-features](simulated-features.md): Each feature registers its part of the simulation in one file, and four older features gained a checker and mutants that way.
 - [virtual-time-tests](virtual-time-tests.md): The cluster tests and the unit tests of the request path run unchanged on a simulated operating system, because a loaded machine kept failing them.
 - [check-of-changed-tests-machines](check-of-changed-tests-machines.md): Of eight changes to tests, one had lost coverage of safety, and runs on real processes found no wrong answer.
+- [check-of-changed-tests-clients](check-of-changed-tests-clients.md): Deleting the rules for single libraries also removed three checks that still apply.
 - [check-of-reproductions-for-0.5.0](check-of-reproductions-for-0.5.0.md): Of 203 reproductions, one shows a regression, which was deliberate, and five changed tests accept more than before.
 
 ## Measurements
