@@ -15,6 +15,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/slotkv/slotkv/internal/base/descriptors"
 	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/redis/topology"
@@ -36,6 +38,9 @@ const (
 	// replyDrainTimeout bounds the wait of Close for clients that do not read their replies.
 	replyDrainTimeout = 3 * time.Second
 	maxPollerCount    = 8
+	// These limits for each processor leave about half of it to established connections while all clients reconnect.
+	acceptsPerSecond = 8000
+	acceptBurst      = 16
 )
 
 // Config configures a Router. Zero limits select the defaults.
@@ -134,7 +139,12 @@ func (r *Router) closePollers() {
 func (r *Router) Serve(listener net.Listener) error { return r.acceptConnections(r.lifetime, listener) }
 
 func (r *Router) acceptConnections(ctx context.Context, listener net.Listener) error {
-	return clientconn.AcceptConnections(ctx, listener, r.config.Logger, r.admitConnection)
+	processorCount := runtime.GOMAXPROCS(0)
+	limiter := rate.NewLimiter(rate.Limit(acceptsPerSecond*processorCount), acceptBurst*processorCount)
+	return clientconn.AcceptConnections(ctx, listener, r.config.Logger, func(accepted *net.TCPConn) {
+		r.admitConnection(accepted)
+		time.Sleep(limiter.Reserve().Delay())
+	})
 }
 
 func (r *Router) admitConnection(accepted *net.TCPConn) {

@@ -28,7 +28,9 @@ const (
 	// handshakeStallTimeout ends the wait for a client while all handshakes are in use and none completes.
 	handshakeStallTimeout = 2 * time.Second
 	// repeatedStallTimeout replaces it from then on, until one completes.
-	repeatedStallTimeout   = 100 * time.Millisecond
+	repeatedStallTimeout = 100 * time.Millisecond
+	// handshakeGap separates the steps of handshakes on a single processor.
+	handshakeGap           = 20 * time.Microsecond
 	tlsHeaderBytes         = 5
 	tlsHandshakeRecordType = 22
 )
@@ -41,6 +43,7 @@ type HandshakeLimiter struct {
 	started, large, computing chan struct{}
 	completedCount            atomic.Int64
 	isStalled                 atomic.Bool
+	hasOneProcessor           bool
 }
 
 func NewHandshakeLimiter(memoryBytes int64) *HandshakeLimiter {
@@ -49,6 +52,8 @@ func NewHandshakeLimiter(memoryBytes int64) *HandshakeLimiter {
 		started:   make(chan struct{}, max(count, 1)),
 		large:     make(chan struct{}, max(count/handshakesPerLargeHandshake, 1)),
 		computing: make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1)),
+
+		hasOneProcessor: runtime.GOMAXPROCS(0) == 1,
 	}
 }
 
@@ -58,7 +63,14 @@ func (l *HandshakeLimiter) acquireProcessor() {
 	runtime.Gosched()
 }
 
-func (l *HandshakeLimiter) releaseProcessor() { <-l.computing }
+func (l *HandshakeLimiter) releaseProcessor() {
+	if l.hasOneProcessor {
+		// The runtime polls the sockets of established connections only when a processor is idle, or every 10 ms.
+		time.AfterFunc(handshakeGap, func() { <-l.computing })
+	} else {
+		<-l.computing
+	}
+}
 
 // tlsSocket is the net.Conn of a tls.Conn.
 type tlsSocket struct {

@@ -76,6 +76,9 @@ func (p *Program) exit(code int) {
 	}
 }
 
+// SetSyncLatency replaces the mean duration of a sync.
+func (p *Program) SetSyncLatency(latency time.Duration) { p.machine.SyncLatency = latency }
+
 // IsRunning reports whether the program is running or stopped.
 func (p *Program) IsRunning() bool { return p.main != nil }
 
