@@ -28,9 +28,10 @@ type connection struct {
 	parser resp.Parser
 	input  clientconn.InputBuffer
 	// isInputIncomplete is set while the unparsed input holds no whole command.
-	isInputIncomplete bool
-	barriers          refusal.Barriers
-	timer             pipelineTimer
+	isInputIncomplete      bool
+	barriers               refusal.Barriers
+	barriersAdvancedOffset int64
+	timer                  pipelineTimer
 	// taskTimeout applies to each call of the current task.
 	taskTimeout time.Duration
 

@@ -13,19 +13,25 @@ import (
 
 	"github.com/slotkv/slotkv/internal/router"
 	"github.com/slotkv/slotkv/internal/shardclient"
+	"github.com/slotkv/slotkv/internal/testutil/simulator"
 )
 
 func TestOutageDoesNotMakeGoRedisResendAPipeline(t *testing.T) {
 	r := startTwoShards(t, router.Config{})
 	client := redis.NewClient(&redis.Options{Addr: r.address, ReadTimeout: 3 * time.Second})
 	defer client.Close()
+	// In real time, as under the race detector, the CPU time of a long pipeline would count too.
+	windowCount := 2
+	if simulator.IsActive() {
+		windowCount = 20
+	}
 	largeValue := strings.Repeat("v", 100_000)
 	for _, test := range []struct {
 		name         string
 		commandCount int
 		buildCommand func(key string) []any
 	}{
-		{"many commands", 20 * router.MaxQueuedCount, func(key string) []any { return []any{"EXISTS", key} }},
+		{"many commands", windowCount * router.MaxQueuedCount, func(key string) []any { return []any{"EXISTS", key} }},
 		{"many bytes", 200, func(key string) []any { return []any{"SET", key, largeValue} }},
 		{"blocking commands", 40, func(key string) []any { return []any{"BLPOP", key + "list", "0.001"} }},
 		{"cluster-wide commands", 20, func(string) []any { return []any{"SCAN", 0, "COUNT", 1} }},

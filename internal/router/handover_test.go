@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -81,6 +82,27 @@ func TestHandoverContinuesAPipelineInOrder(t *testing.T) {
 		client.requireReplies(fmt.Sprint(":", count))
 	}
 	require.NotZero(t, r.GetMetric("commands_total"))
+}
+
+func TestHandoverLosesAndRepeatsNoMessage(t *testing.T) {
+	r := startTwoShards(t, longTimeout)
+	subscriber, publisher := r.connectClient(), startTestRouter(t, r.cluster, longTimeout).connectClient()
+	subscriber.requireExchange("SSUBSCRIBE news", "*3...")
+	var isDone atomic.Bool
+	go func() {
+		for number := 100_000; !isDone.Load(); number++ {
+			publisher.callCommand(fmt.Sprint("SPUBLISH news ", number))
+		}
+		publisher.sendCommands("SPUBLISH news last")
+	}()
+	for range 10 {
+		r = r.replaceRouter()
+	}
+	isDone.Store(true)
+	for number, message := 100_000, subscriber.receiveReply(); !strings.HasSuffix(message, "last"); number++ {
+		require.Equal(t, fmt.Sprint("*3 $8 smessage $4 news $6 ", number), message)
+		message = subscriber.receiveReply()
+	}
 }
 
 func TestHandoverWaitsForAWriteInDoubt(t *testing.T) {

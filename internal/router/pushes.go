@@ -5,6 +5,7 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/server/clientconn"
+	"github.com/slotkv/slotkv/internal/shardclient/wire"
 )
 
 const (
@@ -22,6 +23,7 @@ type push struct {
 	payload         []byte
 	// sharedBytes is the connection's part of the memory of payload, which all its receivers share.
 	sharedBytes int
+	position    wire.Position
 }
 
 // pushQueue holds the pushes of one connection. It is safe for concurrent use.
@@ -107,6 +109,7 @@ func (c *connection) deliverPushes() {
 		case p.ended != nil:
 			c.renewSubscription(p.ended)
 		default:
+			p.receiver.deliveredPosition.Store(new(p.position))
 			c.deliverMessage(p.receiver, p.channel, p.payload)
 		}
 	}

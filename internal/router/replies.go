@@ -105,7 +105,18 @@ func (c *connection) popRequest(e *entry) {
 	c.releaseRequest(e)
 }
 
+// postponesBarriers bounds the visits of thousands of barriers, which each result of a long pipeline would cause. They only end later.
+func (c *connection) postponesBarriers() bool {
+	const minBarrierCount, inputBytesPerVisit = 64, 4
+	count := c.barriers.Len()
+	return count >= minBarrierCount && c.hasWaitingInput() && c.input.ConsumedBytes-c.barriersAdvancedOffset < int64(count)*inputBytesPerVisit
+}
+
 func (c *connection) advanceBarriers() {
+	if c.postponesBarriers() {
+		return
+	}
+	c.barriersAdvancedOffset = c.input.ConsumedBytes
 	if !c.barriers.CoversInput() || c.work.unsentRefusal != nil {
 		return
 	}

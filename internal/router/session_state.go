@@ -1,10 +1,8 @@
 package router
 
 import (
-	"maps"
 	"net"
 	"net/netip"
-	"slices"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/membudget"
@@ -24,19 +22,24 @@ type sessionState struct {
 	Name, LibraryName, LibraryVersion string
 	Handshake                         compat.Handshake
 	Protocol                          int
-	// Role is the name of the role of Principal.
-	Principal *shardclient.Principal
-	Role      string
+	// Role and DeclaredLibrary are those of Principal.
+	Principal             *shardclient.Principal
+	Role, DeclaredLibrary string
 
 	// Input has been read from the socket, and has not been executed. Blocked belongs to its first command.
 	Input         []byte
 	Blocked       *blockedState
 	StallDuration time.Duration
 
-	Watches     *watchState
-	Transaction *transactionState
-	Tracking    *cacheState
-	Topics      []wire.Topic
+	Watches       *watchState
+	Transaction   *transactionState
+	Tracking      *cacheState
+	Subscriptions []subscriptionState
+}
+
+type subscriptionState struct {
+	Topic       wire.Topic
+	ReplayAfter *wire.Position
 }
 
 // blockedState lets a blocking command continue.
@@ -73,7 +76,13 @@ func (c *connection) exportSession() *sessionState {
 		ID: c.identity.ID, LocalAddress: c.socket.LocalAddr().(*net.TCPAddr).AddrPort(), RemoteAddress: c.socket.RemoteAddr().(*net.TCPAddr).AddrPort(),
 		Name: c.identity.Name.Load(), LibraryName: c.identity.LibraryName.Load(), LibraryVersion: c.identity.LibraryVersion.Load(),
 		Handshake: c.handshake, Protocol: c.protocol, Principal: c.principal, Role: c.role.String(),
-		Blocked: c.suspendedBlock, StallDuration: c.timer.stallDuration, Topics: slices.Collect(maps.Keys(c.subscriptions)),
+		Blocked: c.suspendedBlock, StallDuration: c.timer.stallDuration,
+	}
+	for topic, subscribed := range c.subscriptions {
+		s.Subscriptions = append(s.Subscriptions, subscriptionState{topic, subscribed.deliveredPosition.Load()})
+	}
+	if library, isDeclared := c.router.declaredLibraries.Load(c.identity.User.Load()); isDeclared {
+		s.DeclaredLibrary = library.(string)
 	}
 	if args := c.work.deferredArgs; args != nil {
 		s.Input = wire.AppendCommand(nil, args...)
@@ -107,6 +116,7 @@ func (c *connection) restoreSession(s *sessionState) {
 	role, err := auth.ParseRole(s.Role)
 	if s.Principal != nil && err == nil {
 		c.principal, c.isRoleKnown = r.shards.AdoptPrincipal(s.Principal), true
+		r.declaredLibraries.LoadOrStore(s.Principal.Username, s.DeclaredLibrary)
 		c.grantRole(s.Principal.Username, role)
 	}
 	c.handshake, c.suspendedBlock, c.timer.stallDuration = s.Handshake, s.Blocked, s.StallDuration
@@ -133,12 +143,12 @@ func (c *connection) restoreSession(s *sessionState) {
 			_ = c.queueReply(session.Push{"invalidate", nil}) // It cannot fail.
 		}
 	}
-	c.restoreSubscriptions(s.Topics)
+	c.restoreSubscriptions(s.Subscriptions)
 }
 
-func (c *connection) restoreSubscriptions(topics []wire.Topic) {
-	for _, topic := range topics {
-		added, err := c.addSubscriptions(topic.Kind, [][]byte{[]byte(topic.Name)})
+func (c *connection) restoreSubscriptions(states []subscriptionState) {
+	for _, state := range states {
+		added, err := c.addSubscriptions(state.Topic.Kind, [][]byte{[]byte(state.Topic.Name)}, state.ReplayAfter)
 		c.isDraining = c.isDraining || err != nil
 		for _, s := range added {
 			c.confirmSubscription(s)

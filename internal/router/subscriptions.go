@@ -7,6 +7,7 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/membudget"
@@ -51,14 +52,21 @@ type subscription struct {
 	// started receives the outcome of the first call.
 	started chan outcome.Error
 	memory  membudget.Reservation
+	// deliveredPosition is that of the confirmation, and then of the last message that the client was sent.
+	deliveredPosition atomic.Pointer[wire.Position]
 }
 
 // HandleSubscribed implements shardclient.Subscriber.
-func (s *subscription) HandleSubscribed() { s.reportStart(outcome.Error{}) }
+func (s *subscription) HandleSubscribed() {
+	s.deliveredPosition.CompareAndSwap(nil, new(s.call.Request.ReplayAfter))
+	s.reportStart(outcome.Error{})
+}
 
 // HandleMessage implements shardclient.Subscriber.
 func (s *subscription) HandleMessage(channel string, payload []byte, receiverCount int) {
-	s.pushes.addPush(push{receiver: s, channel: channel, payload: payload, sharedBytes: len(payload) / receiverCount})
+	s.pushes.addPush(push{
+		receiver: s, channel: channel, payload: payload, sharedBytes: len(payload) / receiverCount, position: s.call.Request.ReplayAfter,
+	})
 }
 
 // HandleResult implements shardclient.Handler.
@@ -101,7 +109,7 @@ func (c *connection) renewSubscription(s *subscription) {
 // handleSubscribe subscribes to all channels or to none.
 func handleSubscribe(c *connection, cmd *command.Command, args [][]byte) error {
 	kind := topicKinds[cmd.Name]
-	added, err := c.addSubscriptions(kind, args[1:])
+	added, err := c.addSubscriptions(kind, args[1:], nil)
 	c.isSubscribing = true
 	return c.startTask(args, func(ctx context.Context, args [][]byte) taskResult {
 		if err == nil {
@@ -126,8 +134,9 @@ func handleSubscribe(c *connection, cmd *command.Command, args [][]byte) error {
 	})
 }
 
-// addSubscriptions starts a call for each new channel.
-func (c *connection) addSubscriptions(kind wire.TopicKind, channels [][]byte) (added map[wire.Topic]*subscription, _ error) {
+// addSubscriptions starts a call for each new channel. replayAfter may be nil.
+func (c *connection) addSubscriptions(kind wire.TopicKind, channels [][]byte, replayAfter *wire.Position,
+) (added map[wire.Topic]*subscription, _ error) {
 	added = map[wire.Topic]*subscription{}
 	for _, channel := range channels {
 		if err := server.CheckTopicName(channel); err != nil && kind != wire.ShardChannel {
@@ -141,6 +150,10 @@ func (c *connection) addSubscriptions(kind wire.TopicKind, channels [][]byte) (a
 		s.memory.Budget = &c.router.listenerMemory
 		if !s.memory.TryGrow(listenerOverheadBytes + 3*len(channel)) {
 			return added, errListenerMemory
+		}
+		if replayAfter != nil {
+			s.call.Request.ReplayAfter = *replayAfter
+			s.deliveredPosition.Store(replayAfter)
 		}
 		added[s.topic] = s
 		c.submitSubscription(s)

@@ -51,7 +51,8 @@ func init() {
 			},
 			"shared reads": func(s *settings) {
 				s.useOneSlot(simulator.Choose(dataSlots...))
-				s.faults, s.migrates, s.flushes, routedShare = []fault{streamResetFault}, false, false, 1
+				s.faults, s.migrates, s.flushes, routedShare = []fault{streamCutFault}, false, false, 1
+				s.groupSlots, s.readShare, s.thinkTime, s.burstDuration = s.groupSlots[:1], 0.7, 10*time.Millisecond, 10*time.Millisecond
 				s.generators, s.activities = selectGenerators("INCRBY"), []activity{(*workload).sendOperation}
 				s.clientCount, s.pauseFocus, s.focusShare = 8, []string{"server/shardservice.(*stream)"}, 0.1
 			},

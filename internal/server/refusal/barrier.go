@@ -112,6 +112,9 @@ func (b *Barrier) TrackKeys(now time.Time) {
 // IsEmpty reports whether no slot has a barrier.
 func (b *Barriers) IsEmpty() bool { return len(b.bySlot) == 0 }
 
+// Len returns the number of slots that have a barrier.
+func (b *Barriers) Len() int { return len(b.bySlot) }
+
 // Find returns the barrier of slot id, or nil.
 func (b *Barriers) Find(id slot.ID) *Barrier { return b.bySlot[id] }
 
