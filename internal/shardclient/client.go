@@ -57,6 +57,9 @@ type Client struct {
 	// credentials starts with those of config.
 	credentials atomic.Pointer[dialCredentials]
 
+	// relayedAt is the last time at which a follower has relayed a stream, or nil.
+	relayedAt atomic.Pointer[time.Time]
+
 	routes routingTable
 	// anyNode serves the requests that have no shard, and holds those whose shard is not known yet.
 	anyNode    *shardClient

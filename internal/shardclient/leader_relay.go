@@ -9,6 +9,8 @@ import (
 const (
 	// relayDelay follows the loss of contact with a leader. It exceeds an election, so a failed leader costs its followers no handshakes.
 	relayDelay = 700 * time.Millisecond
+	// For brokenLinkMemory after a relay has worked, a silent leader of another shard is taken for the same fault.
+	brokenLinkMemory = 10 * time.Second
 	// maxRelayFailures consecutive failures of a relay select a follower again.
 	maxRelayFailures = 3
 )
@@ -28,8 +30,9 @@ func (s *shardClient) maintainRelay(now time.Time) {
 	case s.relay != nil && s.relay.Address == direct.Address && s.relay.follower.isFollowing(direct) && !s.relay.hasFailed():
 		if s.relay.isReachable() {
 			s.leader, s.relay.failureCount = s.relay, 0
+			s.client.relayedAt.Store(new(now))
 		}
-	case now.Sub(direct.unreachableSince) >= relayDelay:
+	case now.Sub(direct.unreachableSince) >= s.selectRelayDelay(now):
 		followers := slices.DeleteFunc(slices.Clone(s.replicas), func(r *replica) bool {
 			return !r.isFollowing(direct) || s.relay != nil && r == s.relay.follower
 		})
@@ -39,6 +42,14 @@ func (s *shardClient) maintainRelay(now time.Time) {
 			s.replicas = append(s.replicas, s.relay)
 		}
 	}
+}
+
+// selectRelayDelay keeps a call that is redirected to a second unreachable leader from waiting twice.
+func (s *shardClient) selectRelayDelay(now time.Time) time.Duration {
+	if relayedAt := s.client.relayedAt.Load(); relayedAt != nil && now.Sub(*relayedAt) < brokenLinkMemory {
+		return pingDelay
+	}
+	return relayDelay
 }
 
 func (r *replica) hasFailed() bool {
