@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/slotkv/slotkv/internal/node"
+	"github.com/slotkv/slotkv/internal/operator/process"
 	"github.com/slotkv/slotkv/internal/router"
 	"github.com/slotkv/slotkv/internal/server"
 	"github.com/slotkv/slotkv/internal/shardclient"
@@ -31,7 +32,7 @@ func newRouterCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			config.Logger = logging.Logger
+			config.Logger, config.RecordSuccessor = logging.Logger, process.RecordSuccessor
 			return router.Run(cmd.Context(), config)
 		},
 	}

@@ -38,6 +38,8 @@ type ProcessConfig struct {
 	Credentials auth.ServerOptions
 	// NodeCredentials replace those of Config.Shards.
 	NodeCredentials auth.ClientOptions
+	// RecordSuccessor, if set, receives the pid of the process that replaces this one. Its error cancels that.
+	RecordSuccessor func(pid int) error
 }
 
 // process is the state of Run.

@@ -37,6 +37,9 @@ func (p *process) startSuccessor(ctx context.Context) (*restart.Channel, error) 
 	if err == nil && p.httpListener != nil {
 		err = channel.SendListener(p.httpListener)
 	}
+	if err == nil && p.config.RecordSuccessor != nil {
+		err = p.config.RecordSuccessor(pid)
+	}
 	if err == nil {
 		_, err = daemon.SdNotify(false, fmt.Sprint("MAINPID=", pid))
 	}

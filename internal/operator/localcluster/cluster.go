@@ -133,7 +133,7 @@ func (c *Cluster) Start(processes ...*Process) error {
 	for _, p := range processes {
 		handle, err := process.Start(process.Spec{
 			Args:        append([]string{c.Binary}, c.GetArgs(p)...),
-			Environment: slices.Concat(c.Environment, p.Environment),
+			Environment: slices.Concat(c.Environment, p.Environment, []string{process.PIDFileVariable + "=" + c.getPIDPath(p)}),
 			LogPath:     c.GetLogPath(p),
 			CPUs:        c.CPUs,
 			IsDetached:  c.IsDetached,

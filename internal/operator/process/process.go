@@ -106,6 +106,22 @@ func FindHandle(pid int) (Handle, error) {
 	return Handle{PID: pid, startTime: stat.Starttime}, err
 }
 
+// PIDFileVariable tells a process which pid file records it.
+const PIDFileVariable = "SLOTKV_PID_FILE"
+
+// RecordSuccessor puts pid into the pid file of the caller, if it has one.
+func RecordSuccessor(pid int) error {
+	path := os.Getenv(PIDFileVariable)
+	if path == "" {
+		return nil
+	}
+	handle, err := FindHandle(pid)
+	if err != nil {
+		return err
+	}
+	return handle.WritePIDFile(path)
+}
+
 // ReadPIDFile returns the process recorded at path, or the zero Handle.
 func ReadPIDFile(path string) (handle Handle) {
 	// Release 0.1.0 kept both numbers in the pid file itself.
