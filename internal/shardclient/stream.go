@@ -238,7 +238,7 @@ func (st *stream) checkResponsiveness(now time.Time, expectsState bool) {
 	st.isUnresponsive = now.Sub(st.firstPingAt) >= pingTimeout
 }
 
-// sendPing opens no exchange, because any input answers a ping.
+// sendPing opens no exchange, because any reply answers a ping.
 func (st *stream) sendPing(now time.Time) {
 	st.lastCallID++
 	st.lastPingAt = now
@@ -338,7 +338,9 @@ func (st *stream) handleInput(input []byte, now time.Time) (rest []byte, neededB
 		return nil, 0, net.ErrClosed
 	}
 	wasUnresponsive := st.isUnresponsive
-	st.silentSince, st.firstPingAt, st.isUnresponsive = now, time.Time{}, false
+	if st.busyCount == 0 && st.firstPingAt.IsZero() || !hasOnlyPushes(input) {
+		st.silentSince, st.firstPingAt, st.isUnresponsive = now, time.Time{}, false
+	}
 	for {
 		frame, frameBytes, err := wire.ParseFrame(input)
 		if errors.Is(err, wire.ErrIncomplete) {
@@ -356,6 +358,18 @@ func (st *stream) handleInput(input []byte, now time.Time) (rest []byte, neededB
 		}
 		input = input[frameBytes:]
 	}
+}
+
+// hasOnlyPushes reports whether a node that receives nothing from the client could have sent input.
+func hasOnlyPushes(input []byte) bool {
+	for len(input) > 0 {
+		frame, frameBytes, err := wire.ParseFrame(input)
+		if err != nil || frame.Type != wire.FrameShardState && frame.Type != wire.FrameSlotsMoved {
+			return false
+		}
+		input = input[frameBytes:]
+	}
+	return true
 }
 
 func (st *stream) handleFrame(frame wire.Frame, now time.Time) error {

@@ -11,3 +11,6 @@
 
 For the first, a request for a leadership transfer was rejected without a trial: two routers with different broken links would move the leader back and forth.
 A tunnel to the leader's client port would fail when a firewall rule on that port is the fault.
+
+The simulation then found two gaps in the relay. A call whose slot moved waited for its delay on both shards. And with only the direction to the leader cut,
+the states that each migration made it push counted as answers to pings.
