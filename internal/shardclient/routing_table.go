@@ -203,6 +203,10 @@ func (c *Client) runMapRefreshes() {
 	for backoff := minMapInterval; ; {
 		previousVersion := c.routes.getVersion()
 		err := c.RefreshMap(c.lifetime)
+		// The node may be cut off from the controllers. The delay lets a newly selected one connect.
+		for count := 1; count < anyNodeCount && err == nil && c.routes.getVersion() == previousVersion; count++ {
+			err = cmp.Or(clock.Sleep(c.lifetime, 2*tickInterval), c.RefreshMap(c.lifetime))
+		}
 		if err != nil {
 			c.config.Logger.Debug("the map is not available", "error", err)
 		}
@@ -247,7 +251,10 @@ func (c *Client) selectAnyNodes(replacesOldest bool) {
 	c.routes.mutex.Lock()
 	defer c.routes.mutex.Unlock()
 	// Nodes of other zones come first, because a whole zone can have an old map.
-	candidates := slices.Clone(c.routes.liveNodes)
+	previous := cmp.Or(c.anyNode.route.Load(), &wire.Route{}).Replicas
+	candidates := slices.DeleteFunc(slices.Clone(c.routes.liveNodes), func(node wire.Replica) bool {
+		return slices.ContainsFunc(previous, func(other wire.Replica) bool { return other.Address == node.Address })
+	})
 	rand.Shuffle(len(candidates), func(i, j int) { candidates[i], candidates[j] = candidates[j], candidates[i] })
 	for len(candidates) > 0 && len(selected) < targetCount {
 		usedZones := map[string]bool{}
