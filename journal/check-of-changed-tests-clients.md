@@ -36,3 +36,6 @@ The verdicts come from reading the differences and the code. Only the restored t
 | `TestPushWakesTheRoutedWaitersInTheOrderOfTheirRanks` | It checks which element each waiter gets, with a fenced and a direct waiter. |
 | `TestRoutedStreamReadsWaitForNewEntries` | It checks the entries instead of an empty wakeup. |
 | `TestBlockedPopWithoutAReachableShardGetsAnErrorInsteadOfNull` | A waiting pop can now commit on the node, so `UNAVAILABLE` would be a wrong answer. The test is as strict, but the client learns less: `UNKNOWNOUTCOME`. A blocked read still gets `UNAVAILABLE`. |
+| `TestRedirectEndsOnAConnectionThatIsNeverIdle` | Its former input always ended inside a command, which now keeps the barrier by design. It still requires the barrier to end under a constant backlog. |
+| `TestWarmRequestPathDoesNotAllocate` | The bound is unchanged, and `EXISTS` also reads the store. It no longer bounds the allocations of `SPUBLISH`. |
+| The simulation's check for gaps in an archive | The threshold of 1,500 entries is unchanged. It exempts more schedules, but only those in which the first replica understated the length of the log. |
