@@ -111,6 +111,13 @@ func (b *Broker) NewMessage(channel, payload []byte) (*Message, error) {
 
 // AddSubscriber is idempotent.
 func (b *Broker) AddSubscriber(topic wire.Topic, subscriber Subscriber) {
+	b.publicationMutex.Lock()
+	defer b.publicationMutex.Unlock()
+	b.broadcastConfirmed()
+	b.insertSubscriber(topic, subscriber)
+}
+
+func (b *Broker) insertSubscriber(topic wire.Topic, subscriber Subscriber) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if b.byTopic[topic] == nil {

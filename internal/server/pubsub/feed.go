@@ -39,6 +39,9 @@ func (f *feed) enqueueMessage(message *Message) {
 }
 
 func (b *Broker) addFeed(added *feed) (removeFeed func()) {
+	b.publicationMutex.Lock()
+	b.broadcastConfirmed()
+	b.publicationMutex.Unlock()
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.feeds = append(b.feeds, added)

@@ -91,6 +91,7 @@ func (h *history) findMessages(topic wire.Topic) (messages []*Message) {
 func (b *Broker) ResumeSubscription(topic wire.Topic, subscriber Subscriber, position wire.Position, start func(missed []*Message, lastSequence uint64)) {
 	b.publicationMutex.Lock()
 	defer b.publicationMutex.Unlock()
+	b.broadcastConfirmed()
 	var missed []*Message
 	if position != (wire.Position{}) {
 		for _, message := range b.history.findMessages(topic) {
@@ -99,6 +100,6 @@ func (b *Broker) ResumeSubscription(topic wire.Topic, subscriber Subscriber, pos
 			}
 		}
 	}
-	b.AddSubscriber(topic, subscriber)
+	b.insertSubscriber(topic, subscriber)
 	start(missed, b.history.lastSequence)
 }

@@ -29,9 +29,14 @@ func (b *Broker) EnqueuePublications(messages []*Message, future shard.CommitFut
 func (b *Broker) BroadcastResolved(message *Message) {
 	b.publicationMutex.Lock()
 	defer b.publicationMutex.Unlock()
-	if !message.isQueued {
-		return
+	if message.isQueued {
+		b.broadcastConfirmed()
 	}
+}
+
+// broadcastConfirmed requires publicationMutex. It also precedes each new subscriber, which could otherwise get a late message
+// of an earlier leadership or ownership, and then miss those that another node has published since.
+func (b *Broker) broadcastConfirmed() {
 	// Futures resolve in the order of execution, so in reverse no message is found resolved without its predecessors.
 	for index := len(b.publications) - 1; index >= 0; index-- {
 		b.publications[index].isResolved = b.publications[index].future.IsResolved()
