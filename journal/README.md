@@ -125,6 +125,7 @@ the [design pages](../docs/design/README.md) describe today's.
 - [commit-timestamps](commit-timestamps.md): One order across shards, the cut of a backup, and wrong clocks.
 - [change-log](change-log.md): Spans, segments and rolling bases, with their cost.
 - [backup-format](backup-format.md): Shards write their own parts, as chunks that later backups reuse.
+- [parallel-snapshot-reads](parallel-snapshot-reads.md): Verify and backup read several ranges concurrently.
 - [restore-fence](restore-fence.md): A restore fences its slots with a stored record.
 - [import-and-export](import-and-export.md): A marker key in each slot makes an import resumable.
 - [import-safety](import-safety.md): The importer acknowledges no write, and refuses a half-moved slot.

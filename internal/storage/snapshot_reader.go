@@ -6,7 +6,6 @@ import (
 	"cmp"
 	"context"
 	"io"
-	"iter"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/storage/effects"
@@ -83,14 +82,6 @@ func (s *Snapshot) WriteSlots(writer io.Writer, slots slot.Set) (_ int64, err er
 		err = cmp.Or(stream.Finish(), buffered.Flush())
 	}
 	return counted.byteCount, err
-}
-
-// IterateBoundaries yields ascending positions after start that divide the keys of slots into ranges of about
-// targetBytes on disk. It estimates from the store's current tables, so a range of the snapshot may have any size.
-func (s *Snapshot) IterateBoundaries(slots slot.Set, start Cursor, targetBytes int64) iter.Seq[Cursor] {
-	return func(yield func(Cursor) bool) {
-		s.store.disk.splitSpan(slots, start, Cursor{Slot: slot.Count}, targetBytes, yield)
-	}
 }
 
 // ListStoredSlots returns a superset of the snapshot's slots that have keys.

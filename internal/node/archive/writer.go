@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"sync/atomic"
 
 	"github.com/klauspost/compress/s2"
 	"github.com/vmihailenco/msgpack/v5"
@@ -33,28 +32,15 @@ const (
 
 // Writer turns the records of a shard into parts. It stores only the chunks that its base lacks.
 type Writer struct {
-	// WorkerCount is the number of slot ranges that are written concurrently. Above 1, the callbacks run concurrently too.
-	WorkerCount int
-
 	ctx     context.Context
 	store   objectstore.Store
 	request api.WriteBackupRequest
-	// rangeBytes is the estimated size on disk after which a worker's range ends at the next slot.
-	rangeBytes int64
+	base    baseChunks
 	// onChunk paces the Writer, and onPart receives each part once it is durable.
 	onChunk func(recordBytes int) error
 	onPart  func(api.BackupPart)
 
-	partCount atomic.Int64
-}
-
-// partWriter writes the parts of one range of slots in order.
-type partWriter struct {
-	*Writer
-	// ctx also ends when another worker has failed.
-	ctx  context.Context
-	base baseChunks
-
+	partCount   int
 	part        api.BackupPart
 	index       index
 	packIndexes map[string]int // by path
@@ -71,59 +57,26 @@ type partWriter struct {
 
 // NewWriter returns a Writer whose files start with request.NamePrefix.
 func NewWriter(ctx context.Context, store objectstore.Store, request api.WriteBackupRequest, onChunk func(int) error, onPart func(api.BackupPart)) *Writer {
-	return &Writer{WorkerCount: 1, ctx: ctx, store: store, request: request, rangeBytes: 2 * partTargetBytes, onChunk: onChunk, onPart: onPart}
+	w := &Writer{ctx: ctx, store: store, request: request, base: baseChunks{store: store, BackupBase: request.Base}, onChunk: onChunk, onPart: onPart}
+	w.startPart()
+	return w
 }
 
 // WriteSnapshot writes the scripts and the requested slots of snapshot.
 func (w *Writer) WriteSnapshot(snapshot *storage.Snapshot) error {
-	// The scripts come first, so that no finished slot lacks them.
-	if err := w.newPartWriter(w.ctx).writeScripts(snapshot); err != nil {
+	// The scripts come first, so that no finished slot lacks them. Evictable ones are only a cache of EVAL.
+	if err := w.writeSlot(storage.ScriptSlot, snapshot.NewIterator(storage.ScriptSlot, nil, []byte(storage.EvictableScriptPrefix))); err != nil {
 		return err
-	}
-	workers, ctx := errgroup.WithContext(w.ctx)
-	workers.SetLimit(w.WorkerCount)
-	remaining := w.request.Slots
-	startWorker := func(slots slot.Set) {
-		if remaining = remaining.Subtract(slots); !slots.IsEmpty() {
-			workers.Go(func() error { return w.newPartWriter(ctx).writeSlots(snapshot, slots) })
+	} else if w.part.RecordBytes > 0 {
+		if err := w.finishPart(); err != nil {
+			return err
 		}
 	}
-	for boundary := range snapshot.IterateBoundaries(w.request.Slots, storage.Cursor{}, w.rangeBytes) {
-		if ctx.Err() != nil {
-			break
-		}
-		startWorker(remaining.Intersect(slot.NewRangeSet(0, boundary.Slot)))
-	}
-	startWorker(remaining)
-	return workers.Wait()
-}
-
-func (w *Writer) newPartWriter(ctx context.Context) *partWriter {
-	return &partWriter{Writer: w, ctx: ctx, base: baseChunks{store: w.store, BackupBase: w.request.Base}}
-}
-
-// writeScripts omits the evictable scripts, which are only a cache of EVAL.
-func (w *partWriter) writeScripts(snapshot *storage.Snapshot) error {
-	records := snapshot.NewIterator(storage.ScriptSlot, nil, []byte(storage.EvictableScriptPrefix))
-	if !records.First() {
-		records.Close()
-		return nil
-	}
-	w.startPart()
-	if err := w.writeSlot(storage.ScriptSlot, records); err != nil {
-		return err
-	}
-	return w.finishPart()
-}
-
-func (w *partWriter) writeSlots(snapshot *storage.Snapshot, slots slot.Set) error {
-	w.startPart()
-	for id := range slots.All() {
+	for id := range w.request.Slots.All() {
 		if w.part.RecordBytes >= partTargetBytes {
 			if err := w.finishPart(); err != nil {
 				return err
 			}
-			w.startPart()
 		}
 		w.part.Slots.Add(id)
 		if err := w.writeSlot(id, snapshot.NewIterator(id, nil, nil)); err != nil {
@@ -133,14 +86,15 @@ func (w *partWriter) writeSlots(snapshot *storage.Snapshot, slots slot.Set) erro
 	return w.finishPart()
 }
 
-func (w *partWriter) startPart() {
-	w.part = api.BackupPart{Name: fmt.Sprintf("%s-%04d", w.request.NamePrefix, w.partCount.Add(1)), Shard: w.request.Shard, Index: w.request.Index}
+func (w *Writer) startPart() {
+	w.partCount++
+	w.part = api.BackupPart{Name: fmt.Sprintf("%s-%04d", w.request.NamePrefix, w.partCount), Shard: w.request.Shard, Index: w.request.Index}
 	w.index, w.packIndexes = index{}, map[string]int{}
 	w.uploads, w.uploading = errgroup.WithContext(w.ctx)
 	w.uploads.SetLimit(maxConcurrentUploads)
 }
 
-func (w *partWriter) writeSlot(id slot.ID, records *storage.Iterator) error {
+func (w *Writer) writeSlot(id slot.ID, records *storage.Iterator) error {
 	defer records.Close()
 	for records.First(); records.Valid(); records.Next() {
 		key, value := records.Key(), records.Value()
@@ -162,7 +116,7 @@ func (w *partWriter) writeSlot(id slot.ID, records *storage.Iterator) error {
 	return w.finishChunk(id)
 }
 
-func (w *partWriter) finishChunk(id slot.ID) error {
+func (w *Writer) finishChunk(id slot.ID) error {
 	records := w.records.Effects
 	if len(records) == 0 {
 		return nil
@@ -190,7 +144,7 @@ func (w *partWriter) finishChunk(id slot.ID) error {
 }
 
 // addPack returns the index of p among the packs of the open part.
-func (w *partWriter) addPack(p pack) int {
+func (w *Writer) addPack(p pack) int {
 	packIndex, isListed := w.packIndexes[p.getPath()]
 	if !isListed {
 		packIndex, w.index.Packs = len(w.index.Packs), append(w.index.Packs, p)
@@ -201,7 +155,7 @@ func (w *partWriter) addPack(p pack) int {
 	return packIndex
 }
 
-func (w *partWriter) uploadPack() {
+func (w *Writer) uploadPack() {
 	p, content, ctx := &w.index.Packs[w.openPackIndex], w.openPack, w.uploading
 	p.FileBytes, w.openPack = int64(len(content)), nil
 	w.part.WrittenBytes += p.FileBytes
@@ -209,7 +163,7 @@ func (w *partWriter) uploadPack() {
 	w.uploads.Go(func() error { return w.store.Put(ctx, name, content) })
 }
 
-func (w *partWriter) finishPart() error {
+func (w *Writer) finishPart() error {
 	if w.openPack != nil {
 		w.uploadPack()
 	}
@@ -226,5 +180,6 @@ func (w *partWriter) finishPart() error {
 		return err
 	}
 	w.onPart(part)
+	w.startPart()
 	return nil
 }

@@ -1,7 +1,6 @@
 package changelog
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -197,15 +196,7 @@ func (p *Plan) addChain(c chain, manifest *BaseManifest, timestamp hlc.Timestamp
 	for ids := range slices.Chunk(slices.Collect(c.slots.All()), (c.base.slots.Value().Len()+replaysPerChain-1)/replaysPerChain) {
 		slots := slot.NewSet(ids...)
 		parts := slices.DeleteFunc(slices.Clone(manifest.Parts), func(part api.BackupPart) bool { return !part.Slots.Overlaps(slots) })
-		// A replay merges in key order, and the manifest lists the parts in the order of their completion.
-		slices.SortFunc(parts, compareFirstSlots)
 		addPart(slots, api.Replay{Slots: slots, Base: scripts.Base, Parts: parts, Ranges: c.ranges})
 	}
 	return nil
-}
-
-func compareFirstSlots(a, b api.BackupPart) int {
-	firstOfA, _ := a.Slots.FindNext(0)
-	firstOfB, _ := b.Slots.FindNext(0)
-	return cmp.Compare(firstOfA, firstOfB)
 }

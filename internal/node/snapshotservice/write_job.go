@@ -48,11 +48,7 @@ func (s *Service) writeBackup(ctx context.Context, j *job, store objectstore.Sto
 		reportPart := func(part api.BackupPart) {
 			j.updateStatus(func(status *api.BackupJobStatus) { status.Parts = append(status.Parts, part) })
 		}
-		writer := archive.NewWriter(ctx, store, request, paceChunk, reportPart)
-		if writer.WorkerCount = s.chooseWorkerCount(budgetPerBackupWorker); request.Base.Name != "" {
-			writer.WorkerCount = s.chooseWorkerCount(budgetPerIncrementalWorker)
-		}
-		err = writer.WriteSnapshot(p.snapshot)
+		err = archive.NewWriter(ctx, store, request, paceChunk, reportPart).WriteSnapshot(p.snapshot)
 	})
 	return errors.Join(pinErr, err)
 }

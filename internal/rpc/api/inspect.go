@@ -65,7 +65,7 @@ type SnapshotPageRequest struct {
 
 // ChecksumPage summarizes one page of a pinned state.
 type ChecksumPage struct {
-	// Slots omits the slots without records. The entries of one slot, on this page and on others, add up.
+	// Slots omits the slots without records. A slot may continue on the next page.
 	Slots []SlotChecksum `json:"slots"`
 	// Next is nil after the last page.
 	Next *SnapshotCursor `json:"next,omitempty"`
