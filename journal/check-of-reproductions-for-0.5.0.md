@@ -78,3 +78,8 @@ a `DEL` followed the push, and the blocked client got no reply. The trial's time
 At a9c078a3, 9,764 full-size players (2.9 GB on a tmpfs, Zipf 1.0, 3,000 operations a second, direct connections) went through 100 cutovers of one slot, 9 cancels
 and 3 killed leaders on a loaded machine. No answer was wrong, every player was read back, and the replicas agreed. 233 operations failed on broken connections.
 The longest write took 221 ms.
+
+At 5d703e28 the same players went through 100 cutovers, 9 cancels and 6 killed leaders behind a router, with go-redis. No answer was wrong, all were read back, and the replicas agreed.
+But 642 operations failed, and the longest took 3.1 s. A second such run stalled too, and was killed. The kernel's log shows that memory ran out in both: the tmpfs held 87 GB in the second.
+A replica keeps the tables of an ended import for 30 s, and a restart begins that time again, so frequent kills let them pile up; 0.4.0 does the same. A run of 35 cutovers and 16 kills, which fitted,
+had no bad operation and a longest write of 157 ms.
