@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/shard"
 )
 
@@ -96,9 +97,11 @@ func (b *Broker) serveFeed(conn net.Conn, sender string, local *shard.Shard, for
 		return conn.SetWriteDeadline(time.Now().Add(streamTimeout)) == nil && encode(next) == nil
 	}
 	var mapChanged <-chan struct{}
+	var ownership []api.Ownership
 	writeHeartbeat := func() bool {
 		mapChanged = view.GetChangeSignal()
-		return writeFrame(frame{Ownership: view.ListOwnership(local.ID())})
+		ownership = view.ListOwnership(local.ID())
+		return writeFrame(frame{Ownership: ownership})
 	}
 	for isOpen := writeHeartbeat(); isOpen && output.Flush() == nil && local.GetLeader() == leader; {
 		select {
@@ -108,6 +111,10 @@ func (b *Broker) serveFeed(conn net.Conn, sender string, local *shard.Shard, for
 			isOpen = writeHeartbeat()
 		case <-f.wakeups:
 			for _, push := range f.queue.TakeAll() {
+				// The subscriptions of a slot that has left and returned end before its next message.
+				if push.Message.Position.Epoch > uint64(findChannelEpoch(ownership, push.Message.Channel)) {
+					isOpen = isOpen && writeHeartbeat()
+				}
 				isOpen = isOpen && writeFrame(frame{IsMessage: true, Channel: push.Message.Channel, Payload: push.Message.Payload})
 				push.Message.Release()
 			}

@@ -33,11 +33,15 @@ type Relay struct {
 	epochs map[*Subscription]api.Epoch
 }
 
-// findEpoch requires the mutex. It returns 0 for a channel of another shard.
-func (r *Relay) findEpoch(channel string) api.Epoch {
+// findEpoch requires the mutex.
+func (r *Relay) findEpoch(channel string) api.Epoch { return findChannelEpoch(r.ownership, channel) }
+
+// findChannelEpoch returns 0 for a channel of another shard.
+func findChannelEpoch(ownership []api.Ownership, channel string) api.Epoch {
 	id := slot.HashKey([]byte(channel))
-	if index := slices.IndexFunc(r.ownership, func(owned api.Ownership) bool { return owned.First <= id && id <= owned.Last }); index >= 0 {
-		return r.ownership[index].Epoch
+	index := slices.IndexFunc(ownership, func(owned api.Ownership) bool { return owned.First <= id && id <= owned.Last })
+	if index >= 0 {
+		return ownership[index].Epoch
 	}
 	return 0
 }
