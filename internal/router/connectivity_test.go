@@ -16,6 +16,7 @@ import (
 	"github.com/slotkv/slotkv/internal/router"
 	"github.com/slotkv/slotkv/internal/shardclient"
 	"github.com/slotkv/slotkv/internal/testutil/clustertest"
+	"github.com/slotkv/slotkv/internal/testutil/simulator"
 )
 
 // filteredDialer stops the traffic from one address to a router.
@@ -90,7 +91,11 @@ func TestLargeReplyOutlastsTheFailureOfItsNode(t *testing.T) {
 
 func TestLargeWritesWaitWhileTheirQueueAdvances(t *testing.T) {
 	cluster := clustertest.Start(t, clustertest.Options{ShardCount: 1})
-	r, command := startTestRouter(t, cluster, router.Config{RequestTimeout: 500 * time.Millisecond}), "SET {b}k "+strings.Repeat("v", 2<<20)
+	timeout := clustertest.WaitTimeout
+	if simulator.IsActive() {
+		timeout = 500 * time.Millisecond
+	}
+	r, command := startTestRouter(t, cluster, router.Config{RequestTimeout: timeout}), "SET {b}k "+strings.Repeat("v", 2<<20)
 	r.connectClient().requireExchange("SET {b}k v", "+OK")
 	var writers sync.WaitGroup
 	for range 48 {

@@ -7,7 +7,9 @@ import (
 	"fmt"
 	"os"
 	"testing"
+	"time"
 
+	"github.com/prometheus/procfs"
 	"github.com/redis/go-redis/v9"
 	"github.com/stretchr/testify/require"
 
@@ -99,6 +101,13 @@ func checkPHPRedisFailures(t *testing.T, isRouted bool, requestsWithoutQuorum []
 	for _, follower := range followers {
 		cluster.Pause(follower)
 		defer cluster.Resume(follower)
+		// The other threads keep acknowledging entries until one has been scheduled to receive the signal.
+		process, err := procfs.NewProc(cluster.GetHandle(follower).PID)
+		require.NoError(t, err)
+		require.Eventually(t, func() bool {
+			statistics, err := process.Stat()
+			return err == nil && statistics.State == "T"
+		}, clustertest.WaitTimeout, time.Millisecond)
 	}
 	for _, request := range requestsWithoutQuorum {
 		require.Contains(t, client.exchangeLine(request), "exception", request)

@@ -9,6 +9,7 @@ import (
 	"flag"
 	"fmt"
 	"maps"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"slices"
@@ -93,9 +94,15 @@ func readChaosHistory(t *testing.T, path string) *history {
 			h.InitialOwners[id] = m.Source
 		}
 	}
-	// A local cluster assigns each three consecutive ports to one shard.
-	nodes := slices.Sorted(maps.Keys(groupOperations(h.Operations, func(o operation) string { return o.Node })))
+	// A local cluster assigns each three consecutive ports to one shard, and far higher ones to routers.
+	const maxNodePortOffset = 1000
+	nodes := slices.Collect(maps.Keys(groupOperations(h.Operations, func(o operation) string { return o.Node })))
+	slices.SortFunc(nodes, func(a, b string) int { return netip.MustParseAddrPort(a).Compare(netip.MustParseAddrPort(b)) })
 	for i, o := range h.Operations {
+		if netip.MustParseAddrPort(o.Node).Port()-netip.MustParseAddrPort(nodes[0]).Port() > maxNodePortOffset {
+			h.Operations[i].Shard = routerShard
+			continue
+		}
 		h.Operations[i].Shard = slices.Index(nodes, o.Node) / localcluster.ReplicasPerShard
 		// A slot that no migration names belongs to the first shard that serves it, for the whole run.
 		if _, hasOwner := h.InitialOwners[o.Slot]; !hasOwner && o.Outcome == okOutcome {

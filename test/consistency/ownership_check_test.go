@@ -37,6 +37,9 @@ func (h *history) listOwnerships() map[slot.ID][]ownership {
 	return ownerships
 }
 
+// routerShard is the Shard of an operation that a router has answered. Its client cannot tell which shard served it.
+const routerShard = -1
+
 // checkMigrations checks that each migration has one result, and only the resulting owner answers.
 func checkMigrations(h *history) (v violations) {
 	for _, m := range h.Migrations {
@@ -48,7 +51,7 @@ func checkMigrations(h *history) (v violations) {
 	}
 	ownerships := h.listOwnerships()
 	for _, o := range h.Operations {
-		if o.Outcome == okOutcome && !slices.ContainsFunc(ownerships[o.Slot], func(period ownership) bool {
+		if o.Outcome == okOutcome && o.Shard != routerShard && !slices.ContainsFunc(ownerships[o.Slot], func(period ownership) bool {
 			return period.shard == o.Shard && period.start <= o.Return && o.Call <= period.end
 		}) {
 			v.addf("served by a shard that is not the owner: %v", o)
