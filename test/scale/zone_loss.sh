@@ -87,6 +87,7 @@ esac
 exit_code=0
 for client_id in "${client_ids[@]}"; do wait "$client_id" || exit_code=1; done
 cat client0.txt client1.txt
+if grep -q '^bad operations: *[1-9]' client0.txt client1.txt; then exit_code=1; fi
 call_cluster "${survivors[0]}" rebalance status --json | jq -r '"the plan is " + .state'
 call_cluster "${survivors[0]}" verify >verify.txt || exit_code=1
 exit $exit_code
