@@ -40,7 +40,8 @@ func (p *process) describeProcess() api.ProcessReport {
 	return api.ProcessReport{
 		SupportedVersion: clusterversion.Latest,
 		ProcessIdentity:  p.identity, IsStopping: p.shutdown.Err() != nil, UsersDigest: p.credentials.Users.GetDigest(),
-		Warnings: append(p.listCredentialWarnings(), p.startupWarnings...),
+		UsersVersion: p.credentials.Users.GetCatalog().GetVersion(),
+		Warnings:     append(p.listCredentialWarnings(), p.startupWarnings...),
 	}
 }
 

@@ -75,7 +75,8 @@ func TestRandomCommandsAndDisconnectsLeaveNoMemory(t *testing.T) {
 }
 
 func TestLargeResultsOfWritesDoNotWaitOnTheirNode(t *testing.T) {
-	r := startTwoShards(t, router.Config{})
+	requireVirtualTime(t)
+	r := startTwoShards(t, defaultTimeout)
 	defer r.pauseShard()()
 	client, value := r.connectClient(), strings.Repeat("v", 4_000_000)
 	client.requireExchange("HELLO 2", "*14...", "SET {a}k "+value, "+OK")

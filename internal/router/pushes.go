@@ -1,11 +1,11 @@
 package router
 
 import (
+	"slices"
 	"sync"
 
 	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/server/clientconn"
-	"github.com/slotkv/slotkv/internal/shardclient/wire"
 )
 
 const (
@@ -14,16 +14,17 @@ const (
 	pushOverheadBytes     = 64
 )
 
-// push is an event for a connection from the goroutine of a shard stream. Exactly one of its pointers is set.
+// push is an event for a connection from a shard stream or a messagePoller. Exactly one of its pointers is set.
 type push struct {
 	invalidated *trackedKey
-	// ended has a result, and receiver has the message payload.
+	events      *eventBatch
+	// ended may miss a message, and receiver has the message payload.
 	ended, receiver *subscription
 	channel         string
 	payload         []byte
 	// sharedBytes is the connection's part of the memory of payload, which all its receivers share.
 	sharedBytes int
-	position    wire.Position
+	position    uint64
 }
 
 // pushQueue holds the pushes of one connection. It is safe for concurrent use.
@@ -85,6 +86,16 @@ func (q *pushQueue) hasPush() bool {
 	return len(q.pushes) > 0
 }
 
+// listPushes accepts nil.
+func (q *pushQueue) listPushes() []push {
+	if q == nil {
+		return nil
+	}
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return slices.Clone(q.pushes)
+}
+
 // closeQueue accepts nil.
 func (q *pushQueue) closeQueue() {
 	if q != nil {
@@ -106,10 +117,11 @@ func (c *connection) deliverPushes() {
 		switch p := c.pushes.takePush(); {
 		case p.invalidated != nil:
 			c.deliverInvalidation(p.invalidated)
+		case p.events != nil:
+			c.deliverEvents(p.events)
 		case p.ended != nil:
-			c.renewSubscription(p.ended)
+			c.handleEndedSubscription(p.ended)
 		default:
-			p.receiver.deliveredPosition.Store(new(p.position))
 			c.deliverMessage(p.receiver, p.channel, p.payload)
 		}
 	}

@@ -15,11 +15,13 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/slotkv/slotkv/internal/base/descriptors"
 	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/redis/topology"
+	"github.com/slotkv/slotkv/internal/router/crossslot"
 	"github.com/slotkv/slotkv/internal/server"
 	"github.com/slotkv/slotkv/internal/server/auth"
 	"github.com/slotkv/slotkv/internal/server/clientconn"
@@ -71,10 +73,17 @@ type Router struct {
 	lifetime   context.Context
 	cancel     context.CancelFunc
 	isStopping atomic.Bool
+	// callLifetime outlasts all connections.
+	callLifetime context.Context
+	cancelCalls  context.CancelFunc
 	// successor is set during HandOver.
 	successor atomic.Pointer[successor]
+	// departingCount counts the connections that wait to be sent to it.
+	departingCount atomic.Int64
 	// isAdopting is set while a predecessor may pass further connections.
 	isAdopting atomic.Bool
+	// restoring counts the adopted connections whose subscriptions have not started.
+	restoring sync.WaitGroup
 
 	pollers    []*clientconn.Poller
 	handshakes *clientconn.HandshakeLimiter
@@ -83,13 +92,19 @@ type Router struct {
 	listenerMemory membudget.Budget
 	tracker        keyTracker
 	scripts        scriptCache
-	forwarder      publicationForwarder
-	slowLog        statistics.SlowLog
-	counters       counters
+	messagePollers pollerTable
+	// backlogForwarding admits one forwardPage of an outbox that exceeds a page.
+	backlogForwarding *semaphore.Weighted
+	commandStats      statistics.CommandTable
+	slowLog           statistics.SlowLog
+	counters          counters
+	// discoveredAt is the last time at which an eventReader has asked for the map, or nil.
+	discoveredAt atomic.Pointer[time.Time]
 	// anonymousRole is the role of a client without credentials. It is nil until a node has reported it.
 	anonymousRole atomic.Pointer[auth.Role]
-	// declaredLibraries maps the name of each authenticated user to its library, which may be "".
-	declaredLibraries sync.Map
+	coordinator   crossslot.Coordinator
+	users         userTable
+	failedLogins  *auth.FailureLog
 	// clusterView is the map for the address that was last asked for one.
 	clusterView atomic.Pointer[topology.View]
 
@@ -109,7 +124,7 @@ func New(config Config) (*Router, error) {
 	config.ClientMemoryBytes = cmp.Or(config.ClientMemoryBytes, DefaultClientMemoryBytes)
 	r := &Router{
 		config: config, startTime: time.Now(), commands: buildCommandEntries(), connections: map[int64]*connection{},
-		handshakes: clientconn.NewHandshakeLimiter(config.ClientMemoryBytes),
+		handshakes: clientconn.NewHandshakeLimiter(config.ClientMemoryBytes), backlogForwarding: semaphore.NewWeighted(1),
 	}
 	r.slowLog.Threshold.Store(int64(cmp.Or(config.SlowThreshold, server.DefaultSlowThreshold)))
 	r.memory.LimitBytes = config.ClientMemoryBytes
@@ -124,8 +139,12 @@ func New(config Config) (*Router, error) {
 		go poller.Run()
 	}
 	r.lifetime, r.cancel = context.WithCancel(context.Background())
-	config.Shards.OnPublication = r.queuePublication
+	r.callLifetime, r.cancelCalls = context.WithCancel(context.Background())
 	r.shards = shardclient.New(config.Shards)
+	r.scripts.shards, r.commandStats = r.shards, statistics.NewCommandTable()
+	r.coordinator.Execute = r.fetchResult
+	r.users.sessions, r.failedLogins = map[*shardclient.Principal]*auth.Session{}, auth.NewFailureLog(config.Logger)
+	go r.refreshUsers(r.lifetime)
 	return r, nil
 }
 
@@ -209,7 +228,9 @@ func (r *Router) Close() {
 	defer signalAfter(stopGracePeriod, (*clientconn.Conn).KillAfterReplies).Stop()
 	defer signalAfter(stopGracePeriod+r.config.RequestTimeout+replyDrainTimeout, (*clientconn.Conn).Kill).Stop()
 	r.running.Wait()
-	r.forwarder.waitUntilIdle(r.config.RequestTimeout)
+	r.coordinator.WaitUntilIdle()
+	waitForRegistration(r.callLifetime, r.getPollerVersions(), unsubscribeTimeout) // Counts would wait for filters that just vanish.
+	r.cancelCalls()
 	r.shards.Close()
 	r.closePollers()
 }

@@ -22,10 +22,10 @@ func TestOnlyCommandsOfTheConnectionShareTheClassOfPing(t *testing.T) {
 	} {
 		var encoded resp.Writer
 		encoded.WriteCommand(strings.Fields(text)...)
-		c := &connection{}
+		c := &connection{client: client{user: auth.GetUnauthenticatedSession()}}
 		c.input.Extend(copy(c.input.GetFreeSpace(0), encoded.Bytes()))
 		require.Equal(t, scheduler.Keyless, c.classifyInput(), "%s before authentication", text)
-		c.client.role = auth.RoleApplication
+		c.client.user = auth.GetOperatorSession()
 		require.Equal(t, expected, c.classifyInput(), text)
 	}
 }

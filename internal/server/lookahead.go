@@ -7,7 +7,6 @@ import (
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/keyspace"
 	"github.com/slotkv/slotkv/internal/redis/resp"
-	"github.com/slotkv/slotkv/internal/server/auth"
 	"github.com/slotkv/slotkv/internal/server/scheduler"
 	"github.com/slotkv/slotkv/internal/shard"
 	"github.com/slotkv/slotkv/internal/storage"
@@ -36,7 +35,7 @@ func (c *connection) executePipeline(first parsedCommand) {
 	group := c.parseAhead(append(buffer[:0], first))
 	if hosted := c.server.config.Shard(); hosted != nil {
 		if c.shouldPreload() {
-			c.startPreload(hosted)
+			c.preload.startJob(c.server, hosted, c.client.user, c.input.GetUnparsed(), c.input.ConsumedBytes, maxDirectPreloaderCount)
 		}
 		prefetchCommands(hosted, group)
 	}
@@ -57,14 +56,14 @@ func (c *connection) executePipeline(first parsedCommand) {
 func (c *connection) parseAhead(group []parsedCommand) []parsedCommand {
 	b, input := c.replies.batch, c.input.GetUnparsed()
 	input = input[:min(len(input), maxLookaheadBytes)]
-	b.lookaheadArgs = b.lookaheadArgs[:0]
-	for c.client.role != auth.RoleNone && len(group) < cap(group) && len(b.lookaheadArgs) < maxLookaheadArguments {
-		start := len(b.lookaheadArgs)
-		extended, consumed := peekCommand(b.lookaheadArgs, input)
+	b.work.lookaheadArgs = b.work.lookaheadArgs[:0]
+	for c.client.isAuthenticated() && len(group) < cap(group) && len(b.work.lookaheadArgs) < maxLookaheadArguments {
+		start := len(b.work.lookaheadArgs)
+		extended, consumed := peekCommand(b.work.lookaheadArgs, input)
 		if consumed == 0 {
 			break
 		}
-		b.lookaheadArgs, input = extended, input[consumed:]
+		b.work.lookaheadArgs, input = extended, input[consumed:]
 		args := slices.Clip(extended[start:])
 		cmd, err := command.Lookup(args)
 		if err != nil {
@@ -117,7 +116,7 @@ const maxClassifiedArguments = 11
 
 // classifyInput returns the class of the first key that the connection's next turn will use.
 func (c *connection) classifyInput() scheduler.Class {
-	if c.client.role == auth.RoleNone {
+	if !c.client.isAuthenticated() {
 		return scheduler.Keyless
 	}
 	key := c.client.transaction.firstKey

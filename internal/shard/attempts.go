@@ -12,6 +12,7 @@ import (
 	"github.com/slotkv/slotkv/internal/shard/deduplication"
 	"github.com/slotkv/slotkv/internal/storage"
 	"github.com/slotkv/slotkv/internal/storage/effects"
+	"github.com/slotkv/slotkv/internal/storage/lsm"
 )
 
 // maxStoredResultBytes bounds the results of one row. A larger result is only sent.
@@ -79,7 +80,7 @@ func (l *Leader) loadAttemptTable(r *Request) *deduplication.Table {
 	}
 	r.announceWait()
 	generation := l.shard.GetReplica().GetStatus().Generation
-	state := &l.slots[storage.MetadataSlot]
+	state := &l.slots[lsm.MetadataSlot]
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
 	if table := l.attempts.table.Load(); table != nil || l.hasEnded() {
@@ -87,7 +88,7 @@ func (l *Leader) loadAttemptTable(r *Request) *deduplication.Table {
 	}
 	var txn storage.Txn
 	defer txn.End()
-	l.overlay.Begin(&txn, storage.MetadataSlot)
+	l.overlay.Begin(&txn, lsm.MetadataSlot)
 	records := txn.NewIterator([]byte(deduplication.KeyPrefix), []byte(deduplication.KeyPrefixEnd))
 	defer records.Close()
 	table, err := deduplication.LoadTable(deduplication.DefaultLimits, generation, func(yield func(key, value []byte) bool) {
@@ -191,7 +192,7 @@ func (f *Fence) WaitForResults() (deduplication.Results, error) {
 	}
 	values := make([][]byte, len(f.rowKeys))
 	for index, key := range f.rowKeys {
-		values[index], _ = f.shard.store.Get(storage.MetadataSlot, key)
+		values[index], _ = f.shard.store.Get(lsm.MetadataSlot, key)
 	}
 	// Stopping releases the reads that wait for a missing table, without its records.
 	if f.shard.GetReplica().IsStopped() {

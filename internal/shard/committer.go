@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/cpu"
 
 	"github.com/slotkv/slotkv/internal/base/clock"
+	"github.com/slotkv/slotkv/internal/base/histogram"
 	"github.com/slotkv/slotkv/internal/raft/replica"
 	"github.com/slotkv/slotkv/internal/storage/effects"
 )
@@ -57,14 +58,15 @@ type proposer interface {
 
 // CommitStats counts the batches of a leader term that were confirmed.
 type CommitStats struct {
-	BatchCount   uint64
-	TotalLatency time.Duration
+	Latencies histogram.Durations
 	// BacklogBytes is the size of uncommitted effects, without the uncounted ones of the open batch.
 	BacklogBytes int64
 }
 
 // commitHooks connect a committer to its leader term. None may block.
 type commitHooks struct {
+	// isSuperseded reports whether the replica has begun a later leader term.
+	isSuperseded func() bool
 	// isApplicable reports whether the next entry to apply will be accepted.
 	isApplicable func(entry []byte) bool
 	// onApplied runs for each batch whose effects have reached the store, in order.
@@ -333,8 +335,7 @@ func (c *committer) resolve(b *batch) {
 	if outcome == Confirmed {
 		latency := c.getTime() - b.proposedAt
 		c.schedule.recordLatency(latency)
-		c.stats.BatchCount++
-		c.stats.TotalLatency += latency
+		c.stats.Latencies.Observe(latency)
 		if c.onConfirmed != nil {
 			c.onConfirmed(latency)
 		}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/storage/lsm"
 	"github.com/slotkv/slotkv/internal/storage/prefetch"
 	"github.com/slotkv/slotkv/internal/storage/records"
 )
@@ -29,7 +30,7 @@ func (s *Store) runCheckpoints() {
 		}
 		select {
 		case <-s.checkpointSignal:
-		case <-s.disk.closing.Done():
+		case <-s.disk.Closing.Done():
 			if s.getOldestFrozen() == nil {
 				return
 			}
@@ -86,12 +87,13 @@ func (s *Store) awaitFrozen() (newest *generation) {
 }
 
 // RequestCheckpoint starts to advance the durable index, without blocking. It has
-// no effect while a checkpoint is in progress.
-func (s *Store) RequestCheckpoint() {
-	if s.frozenCount.Load() == 0 {
+// no effect, and returns false, while a checkpoint is in progress.
+func (s *Store) RequestCheckpoint() (isAccepted bool) {
+	if isAccepted = s.frozenCount.Load() == 0; isAccepted {
 		s.isCheckpointRequested.Store(true)
 		s.signalCheckpointer()
 	}
+	return isAccepted
 }
 
 // Flush waits until all entries finished before the call are durable. The
@@ -148,7 +150,7 @@ func (s *Store) runCheckpoint(g *generation) error {
 	s.frozen = slices.Delete(s.frozen, 0, 1)
 	s.frozenCount.Add(-1)
 	s.mutex.Unlock()
-	s.disk.options.Logger.Debug("wrote checkpoint", "index", g.lastIndex, "dirty_bytes", g.getSize(), "duration", time.Since(start))
+	s.disk.Options.Logger.Debug("wrote checkpoint", "index", g.lastIndex, "dirty_bytes", g.getSize(), "duration", time.Since(start))
 	g.release(s.cache.arena)
 	close(g.durable)
 	return nil
@@ -156,20 +158,20 @@ func (s *Store) runCheckpoint(g *generation) error {
 
 // writeCheckpoint ingests layers, which are sorted by slot, together with index.
 func (s *Store) writeCheckpoint(layers []*layer, index uint64, pacer *checkpointPacer) error {
-	writer := &tableWriter{disk: s.disk, targetBytes: s.limits.tableBytes}
-	defer writer.discard()
+	writer := &lsm.TableWriter{Disk: s.disk, TargetBytes: s.limits.TableBytes}
+	defer writer.Discard()
 	defer s.alignTables(writer, pacer.generation.getSize())()
 	s.limitTableOverlap(writer)
 	var sorted []sortedRecord
-	var nonEmpty slotBitmap
+	var nonEmpty lsm.SlotBitmap
 	for _, dirty := range layers {
 		// Deletes are needed only where the disk may hold an older value.
-		hasOlderKeys := s.slotsOnDisk.contains(dirty.slot)
+		hasOlderKeys := s.slotsOnDisk.Contains(dirty.slot)
 		if hasOlderKeys {
-			writer.addTombstones(dirty.slot, dirty.tombstones)
+			writer.AddTombstones(dirty.slot, dirty.tombstones)
 		}
 		if hasOlderKeys = hasOlderKeys && !dirty.tombstones.CoversSlot(); hasOlderKeys {
-			nonEmpty.add(dirty.slot)
+			nonEmpty.Add(dirty.slot)
 		}
 		sorted = dirty.sortRecords(s.cache.arena, sorted, 0, anyKey)
 		for i, newest := range sorted {
@@ -178,35 +180,35 @@ func (s *Store) writeCheckpoint(layers []*layer, index uint64, pacer *checkpoint
 			}
 			r := s.cache.arena.GetRecord(newest.address)
 			if r.IsLive(dirty.tombstones) {
-				nonEmpty.add(dirty.slot)
-				writer.addPoint(dirty.slot, r.GetKey(), r.GetValue(), true)
+				nonEmpty.Add(dirty.slot)
+				writer.AddPoint(dirty.slot, r.GetKey(), r.GetValue(), true)
 			} else if _, isCovered := dirty.tombstones.FindCovering(r.GetKey()); hasOlderKeys && !isCovered {
-				writer.addPoint(dirty.slot, r.GetKey(), nil, false)
+				writer.AddPoint(dirty.slot, r.GetKey(), nil, false)
 			}
-			if writer.err != nil {
-				return writer.err
+			if writer.Err != nil {
+				return writer.Err
 			}
 			pacer.addProgress(dirty.recordBytes/int64(len(sorted)) + recordOverheadBytes)
 		}
 	}
-	writer.finishTable(checkpointKey)
+	writer.FinishTable(lsm.CheckpointKey)
 
 	s.ingestMutex.Lock()
 	defer s.ingestMutex.Unlock()
-	record := &checkpointRecord{index: index, slotsOnDisk: *s.slotsOnDisk.Load()}
+	record := &lsm.CheckpointRecord{Index: index, SlotsOnDisk: *s.slotsOnDisk.Load()}
 	for _, dirty := range layers {
-		if record.slotsOnDisk.remove(dirty.slot); nonEmpty.contains(dirty.slot) {
-			record.slotsOnDisk.add(dirty.slot)
+		if record.SlotsOnDisk.Remove(dirty.slot); nonEmpty.Contains(dirty.slot) {
+			record.SlotsOnDisk.Add(dirty.slot)
 		}
 	}
-	if err := writer.ingest(record); err != nil {
+	if err := writer.Ingest(record); err != nil {
 		return err
 	}
-	previous := s.slotsOnDisk.Swap(&record.slotsOnDisk)
+	previous := s.slotsOnDisk.Swap(&record.SlotsOnDisk)
 	s.durableIndex.Store(index)
 	var emptied slot.Set
 	for _, dirty := range layers {
-		if dirty.slot < slot.Count && previous.contains(dirty.slot) && !nonEmpty.contains(dirty.slot) {
+		if dirty.slot < slot.Count && previous.Contains(dirty.slot) && !nonEmpty.Contains(dirty.slot) {
 			emptied.Add(dirty.slot)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/storage/effects"
+	"github.com/slotkv/slotkv/internal/storage/lsm"
 )
 
 func TestIsolatedReadAbortsOnlyIfItsKeysMayHaveChanged(t *testing.T) {
@@ -39,7 +40,7 @@ func TestIsolatedReadAbortsOnlyIfItsKeysMayHaveChanged(t *testing.T) {
 		"restore":             {run: func(s *Store) { s.SuspendIsolatedReads()() }, abortsAll: true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			store, err := Open(Options{Directory: t.TempDir()})
+			store, err := Open(lsm.Options{Directory: t.TempDir()})
 			require.NoError(t, err)
 			defer store.Close()
 			apply(effects.Operation{Slot: id, Kind: effects.OperationPut, Key: key})(store)
@@ -59,7 +60,7 @@ func TestIsolatedReadAbortsOnlyIfItsKeysMayHaveChanged(t *testing.T) {
 }
 
 func TestIsolatedReadThatBeginsDuringARestoreAborts(t *testing.T) {
-	store, err := Open(Options{Directory: t.TempDir()})
+	store, err := Open(lsm.Options{Directory: t.TempDir()})
 	require.NoError(t, err)
 	defer store.Close()
 	var txn Txn

@@ -14,13 +14,14 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/storage/effects"
+	"github.com/slotkv/slotkv/internal/storage/lsm"
 )
 
 // receiveParts returns the argument of RestoreTables that stores the parts of snapshot on fs.
-func receiveParts(t *testing.T, snapshot *Snapshot, fs vfs.FS) func(string) (ReceivedTables, error) {
-	return func(directory string) (ReceivedTables, error) {
+func receiveParts(t *testing.T, snapshot *Snapshot, fs vfs.FS) func(string) (lsm.ReceivedTables, error) {
+	return func(directory string) (lsm.ReceivedTables, error) {
 		remainder := new(bytes.Buffer)
-		received := ReceivedTables{Slots: snapshot.ListStoredSlots(), Remainder: remainder}
+		received := lsm.ReceivedTables{Slots: snapshot.ListStoredSlots(), Remainder: remainder}
 		storeTable := func(paths *[]string, writeTable func(io.Writer) (TableSummary, error)) {
 			var table bytes.Buffer
 			_, err := writeTable(&table)
@@ -30,7 +31,7 @@ func receiveParts(t *testing.T, snapshot *Snapshot, fs vfs.FS) func(string) (Rec
 				*paths = append(*paths, path)
 			}
 		}
-		for part := range snapshot.IterateParts(snapshot.slots, Cursor{}, 128<<10) {
+		for part := range snapshot.IterateParts(snapshot.slots, lsm.Cursor{}, 128<<10) {
 			storeTable(&received.BasePaths, part.WriteBase)
 			storeTable(&received.DeltaPaths, part.WriteDelta)
 		}
@@ -51,7 +52,7 @@ func TestCrashDuringARestoreLeavesTheOldOrTheNewState(t *testing.T) {
 	index := snapshot.GetIndex()
 	memory, crashes := vfs.NewCrashableMem(), make(chan *vfs.MemFS, 1000)
 	store := openTestStore(t, errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if strings.Contains(operation.Path, deltaDirectoryPrefix) && operation.Kind != errorfs.OpFileReadAt {
+		if strings.Contains(operation.Path, lsm.DeltaDirectoryPrefix) && operation.Kind != errorfs.OpFileReadAt {
 			crashes <- memory.CrashClone(vfs.CrashCloneCfg{})
 		}
 		return nil
@@ -64,7 +65,7 @@ func TestCrashDuringARestoreLeavesTheOldOrTheNewState(t *testing.T) {
 	for len(crashes) > 0 {
 		<-crashes
 	}
-	require.NoError(t, store.RestoreTables(index, receiveParts(t, snapshot, store.disk.options.FS)))
+	require.NoError(t, store.RestoreTables(index, receiveParts(t, snapshot, store.disk.Options.FS)))
 	requireStore(t, store, restored)
 
 	expected, counts := map[uint64]model{1: old, index: restored}, map[uint64]int{}
@@ -73,9 +74,9 @@ func TestCrashDuringARestoreLeavesTheOldOrTheNewState(t *testing.T) {
 		recovered := openTestStore(t, fs, 256<<10)
 		counts[recovered.GetDurableIndex()]++
 		requireStore(t, recovered, expected[recovered.GetDurableIndex()])
-		names, err := fs.List(recovered.disk.options.Directory)
+		names, err := fs.List(recovered.disk.Options.Directory)
 		require.NoError(t, err)
-		require.NotContains(t, strings.Join(names, " "), deltaDirectoryPrefix)
+		require.NotContains(t, strings.Join(names, " "), lsm.DeltaDirectoryPrefix)
 	}
 	require.Len(t, counts, 2)
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/slotkv/slotkv/internal/storage/ballast"
+	"github.com/slotkv/slotkv/internal/storage/lsm"
 )
 
 // contendedFS is a disk on which, once isExhausted is set, another program takes every free block and inode.
@@ -79,7 +80,7 @@ func TestStoreAndLogStartWhileAnotherProgramTakesAllFreedSpace(t *testing.T) {
 	for name, hasFreeInodes := range map[string]bool{"blocks": true, "inodes": false} {
 		t.Run(name, func(t *testing.T) {
 			fs := &contendedFS{FS: vfs.NewMem(), hasFreeInodes: hasFreeInodes, allocatedBytes: map[string]int64{}}
-			options := Options{Directory: testDirectory, FS: fs, MemoryBudgetBytes: 2 << 20}
+			options := lsm.Options{Directory: testDirectory, FS: fs, MemoryBudgetBytes: 2 << 20}
 			store, err := Open(options)
 			require.NoError(t, err)
 			putNumberedKeys(store, 1, 10, 100)
@@ -122,7 +123,7 @@ func (fs inodeLimitFS) OpenReadWrite(path string, category vfs.DiskWriteCategory
 
 func TestStoreOfAnEarlierReleaseOpensWithoutFreeInodes(t *testing.T) {
 	fs := vfs.NewMem()
-	store, err := Open(Options{Directory: testDirectory, FS: fs, MemoryBudgetBytes: 2 << 20})
+	store, err := Open(lsm.Options{Directory: testDirectory, FS: fs, MemoryBudgetBytes: 2 << 20})
 	require.NoError(t, err)
 	putNumberedKeys(store, 1, 10, 100)
 	require.NoError(t, store.Close())
@@ -138,7 +139,7 @@ func TestStoreOfAnEarlierReleaseOpensWithoutFreeInodes(t *testing.T) {
 		}
 	}
 
-	store, err = Open(Options{Directory: testDirectory, FS: inodeLimitFS{fs, maxFileCount}, MemoryBudgetBytes: 2 << 20})
+	store, err = Open(lsm.Options{Directory: testDirectory, FS: inodeLimitFS{fs, maxFileCount}, MemoryBudgetBytes: 2 << 20})
 	require.NoError(t, err)
 	value, _ := store.Get(0, makeNumberedKey(1))
 	require.Equal(t, makeNumberedValue(1, 100), value)

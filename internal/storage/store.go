@@ -12,6 +12,8 @@ import (
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/storage/effects"
 	"github.com/slotkv/slotkv/internal/storage/hotkeys"
+	"github.com/slotkv/slotkv/internal/storage/lsm"
+	"github.com/slotkv/slotkv/internal/storage/ordered"
 	"github.com/slotkv/slotkv/internal/storage/records"
 )
 
@@ -21,13 +23,13 @@ import (
 //
 // Lock order: applyMutex, mutex, then the locks of the cache.
 type Store struct {
-	disk          *disk
+	disk          *lsm.Disk
 	cache         *cache
-	limits        memoryLimits
+	limits        lsm.MemoryLimits
 	reduction     cacheReduction
 	accesses      *hotkeys.Tracker
 	views         viewLimiter
-	slotsOnDisk   atomicSlotBitmap
+	slotsOnDisk   lsm.AtomicSlotBitmap
 	writeIndexes  writeIndexes
 	groupCounters groupCounters
 
@@ -38,9 +40,9 @@ type Store struct {
 	// isEntryOpen and owedDelay belong to the apply goroutine.
 	isEntryOpen bool
 	owedDelay   time.Duration
-	// exactIndex, the value of exactIndexKey or zero, does too.
-	exactIndex uint64
 
+	// exactIndex is the value of lsm.ExactIndexKey, or zero.
+	exactIndex atomic.Uint64
 	isVerified atomic.Bool
 	// restoreRefusal is nil unless the last Restore failed for lack of space.
 	restoreRefusal atomic.Pointer[restoreRefusal]
@@ -79,39 +81,40 @@ type Store struct {
 
 // Open opens or creates the store in options.Directory. The error wraps
 // ErrCorruption if the stored data is damaged.
-func Open(options Options) (*Store, error) {
-	options = options.applyDefaults()
-	limits := divideMemoryBudget(options.MemoryBudgetBytes)
-	d, err := openDisk(options, limits)
+func Open(options lsm.Options) (*Store, error) {
+	options = options.ApplyDefaults()
+	limits := lsm.DivideMemoryBudget(options.MemoryBudgetBytes)
+	d, err := lsm.OpenDisk(options, limits)
 	if err != nil {
 		return nil, err
 	}
-	record, err := d.readCheckpointRecord()
+	record, err := d.ReadCheckpointRecord()
 	if err == nil {
-		err = d.finishRestore(record.index)
+		err = d.FinishRestore(record.Index)
 	}
 	if err == nil {
-		err = errors.Join(d.checkRestoreID(), d.checkDivergence())
+		err = errors.Join(d.CheckRestoreID(), d.CheckDivergence())
 	}
 	var exactIndex uint64
 	if err == nil {
-		exactIndex, err = d.readExactIndex()
+		exactIndex, err = d.ReadExactIndex()
 	}
 	if err != nil {
-		return nil, errors.Join(d.describeError("open", err), d.release())
+		return nil, errors.Join(d.DescribeError("open", err), d.Release())
 	}
-	d.isOpen.Store(true)
+	d.IsOpen.Store(true)
 	s := &Store{
-		disk: d, cache: &cache{arena: records.NewArena(limits.segmentBytes, limits.recordCacheBytes)}, limits: limits, views: newViewLimiter(options.MemoryBudgetBytes),
-		checkpointSignal: make(chan struct{}, 1), garbageSignal: make(chan struct{}, 1), exactIndex: exactIndex,
+		disk: d, cache: &cache{arena: records.NewArena(limits.SegmentBytes, limits.RecordCacheBytes)}, limits: limits, views: newViewLimiter(options.MemoryBudgetBytes),
+		checkpointSignal: make(chan struct{}, 1), garbageSignal: make(chan struct{}, 1),
 	}
 	s.writer.cache, s.accesses = s.cache, hotkeys.NewTracker(options.MemoryBudgetBytes)
 	s.abandoned, s.abandon = context.WithCancel(context.Background())
 	s.startGeneration()
-	s.slotsOnDisk.Store(&record.slotsOnDisk)
-	s.appliedIndex.Store(record.index)
-	s.durableIndex.Store(record.index)
-	if s.isVerified.Store(d.hasFile(verifiedFileName)); record.index == 0 {
+	s.exactIndex.Store(exactIndex)
+	s.slotsOnDisk.Store(&record.SlotsOnDisk)
+	s.appliedIndex.Store(record.Index)
+	s.durableIndex.Store(record.Index)
+	if s.isVerified.Store(d.HasFile(lsm.VerifiedFileName)); record.Index == 0 {
 		s.MarkVerified()
 	}
 	s.goroutines.Go(s.runCheckpoints)
@@ -128,10 +131,10 @@ func Open(options Options) (*Store, error) {
 // Snapshots keep the files open until they are closed.
 func (s *Store) Close() error {
 	s.startFlush()
-	s.disk.pebbleOptions.Experimental.CompactionScheduler.Unregister() // See compactPart.
-	s.disk.startClosing()
+	s.disk.PebbleOptions.Experimental.CompactionScheduler.Unregister() // See compactPart.
+	s.disk.StartClosing()
 	s.goroutines.Wait()
-	return s.disk.release()
+	return s.disk.Release()
 }
 
 // Apply adds well-formed effects to the current entry. They are visible at once.
@@ -146,15 +149,22 @@ func (s *Store) Apply(encodedEffects effects.Effects) {
 		} else if operation.Kind == effects.OperationDelete {
 			deleteCount++
 		}
-		s.recordWrite(&operation)
+		s.writeIndexes.prefetchIndexes(&operation)
 		group[count] = operation
 		if count++; count == len(group) {
-			s.writer.applyOperations(group[:])
+			s.applyGroup(group[:])
 			count = 0
 		}
 	}
-	s.writer.applyOperations(group[:count])
+	s.applyGroup(group[:count])
 	s.deletions.recordWrites(writeCount, deleteCount)
+}
+
+func (s *Store) applyGroup(operations []effects.Operation) {
+	for index := range operations {
+		s.recordWrite(&operations[index])
+	}
+	s.writer.applyOperations(operations)
 }
 
 // ClearSlots deletes all keys of slots, as part of the current entry. It takes
@@ -205,7 +215,7 @@ func (s *Store) GetDurableIndex() uint64 { return s.durableIndex.Load() }
 // IsSlotUnused reports whether the slot has no keys on disk and has not been written since Open. It
 // touches none of the slot's memory. An import counts once it has been ingested.
 func (s *Store) IsSlotUnused(id slot.ID) bool {
-	return !s.slotsOnDisk.contains(id) && s.cache.writtenSlots[id/64].Load()>>(id%64)&1 == 0
+	return !s.slotsOnDisk.Contains(id) && s.cache.writtenSlots[id/64].Load()>>(id%64)&1 == 0
 }
 
 // Get returns a copy of the applied value of key in slot id.
@@ -214,10 +224,10 @@ func (s *Store) Get(id slot.ID, key []byte) ([]byte, bool) {
 	reader.begin(s, id)
 	defer reader.publishHits()
 	defer reader.end()
-	hash := hashKey(key)
+	hash := ordered.HashKey(key)
 	value, result, revision := reader.lookupCached(key, hash, math.MaxInt)
-	if result == keyUnknown {
+	if result == ordered.KeyUnknown {
 		value, result = reader.readDisk(key, hash, true, revision)
 	}
-	return bytes.Clone(value), result == keyPresent
+	return bytes.Clone(value), result == ordered.KeyPresent
 }

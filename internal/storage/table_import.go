@@ -8,6 +8,7 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/storage/effects"
+	"github.com/slotkv/slotkv/internal/storage/lsm"
 )
 
 // tableImport is the ingestion of one table of another store. It does not wait
@@ -34,8 +35,8 @@ type tableImport struct {
 // is closed. IngestTable never waits for I/O; reads of the slots in span, and checkpoints,
 // wait until the table is ingested. The other slots keep their cached reads.
 //
-// Each of slots must have been cleared, and no write since may have touched the table's key
-// span, except the base of the same Part. The file must exist until the durable index reaches the entry.
+// Each of slots must have been cleared, by ClearSlots or by range deletes and OrderRangeDeletes, and no write since may have
+// touched the table's key span, except the base of the same Part. The file must exist until the durable index reaches the entry.
 // After a crash, the contents of slots are undefined until the entry is replayed.
 func (s *Store) IngestTable(path string, slots slot.Set, span slot.Range, arrived <-chan struct{}) {
 	s.openEntry()
@@ -90,6 +91,10 @@ func (w *cacheWriter) beginImport(id slot.ID, pending *tableImport, isInSpan boo
 		w.sequence++
 		state.pendingImport, state.minReadSequence, state.readSequence = pending, w.sequence, w.sequence
 		state.revision++
+		if active == nil || len(active.tombstones) == 0 {
+			// The import waits for the checkpoints of these range deletes. A record that they hide would hide the table's.
+			state.invalidateRecordsBefore(state.tombstones)
+		}
 	}
 	if !wasCleared {
 		return false
@@ -158,37 +163,37 @@ func (s *Store) waitAndImportTable(next *tableImport) (err error) {
 func (s *Store) importTable(next *tableImport) error {
 	s.ingestMutex.Lock()
 	defer s.ingestMutex.Unlock()
-	record := &checkpointRecord{index: s.GetDurableIndex(), slotsOnDisk: *s.slotsOnDisk.Load()}
+	record := &lsm.CheckpointRecord{Index: s.GetDurableIndex(), SlotsOnDisk: *s.slotsOnDisk.Load()}
 	var empty slot.Set
 	for id := range next.slots.All() {
-		if !record.slotsOnDisk.contains(id) {
+		if !record.SlotsOnDisk.Contains(id) {
 			empty.Add(id)
-			record.slotsOnDisk.add(id)
+			record.SlotsOnDisk.Add(id)
 		}
 	}
 	// Without deleted keys in its range, the table lands in the last level and
 	// needs no compaction.
-	isExcised, err := s.disk.tryExcise(next.cleared.Union(empty))
+	isExcised, err := s.disk.TryExcise(next.cleared.Union(empty))
 	if err != nil {
 		return err
 	}
-	writer := &tableWriter{disk: s.disk}
-	defer writer.discard()
+	writer := &lsm.TableWriter{Disk: s.disk}
+	defer writer.Discard()
 	if !isExcised {
 		for id := range next.cleared.Subtract(empty).All() {
-			writer.addTombstones(id, effects.TombstoneSet{{}})
+			writer.AddTombstones(id, effects.TombstoneSet{{}})
 		}
 	}
-	if len(writer.tombstones) > 0 || !empty.IsEmpty() {
-		if err := writer.ingest(record); err != nil {
+	if len(writer.Tombstones) > 0 || !empty.IsEmpty() {
+		if err := writer.Ingest(record); err != nil {
 			return err
 		}
-		s.slotsOnDisk.Store(&record.slotsOnDisk)
+		s.slotsOnDisk.Store(&record.SlotsOnDisk)
 	}
 	// Pebble removes the file that it ingests.
-	writer.paths = []string{s.disk.makeScratchPath()}
-	if err := vfs.LinkOrCopy(s.disk.options.FS, next.path, writer.paths[0]); err != nil {
+	writer.Paths = []string{s.disk.MakeScratchPath()}
+	if err := vfs.LinkOrCopy(s.disk.Options.FS, next.path, writer.Paths[0]); err != nil {
 		return err
 	}
-	return s.disk.database.Ingest(context.Background(), writer.paths)
+	return s.disk.Database.Ingest(context.Background(), writer.Paths)
 }

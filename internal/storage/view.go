@@ -5,6 +5,7 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/storage/effects"
+	"github.com/slotkv/slotkv/internal/storage/lsm"
 )
 
 // View is an immutable Reader of a key range of one slot. It outlives the Txn
@@ -15,7 +16,7 @@ type View struct {
 	lower, upper []byte
 	memory       *sortedRun
 	// The state below memory is disk or, if that is nil, snapshot.
-	disk     *diskVersion
+	disk     *lsm.DiskVersion
 	snapshot *Snapshot
 	// part is nil outside ReadPart.
 	part *viewPart
@@ -43,9 +44,9 @@ func (t *Txn) Freeze(lower, upper []byte) *View {
 func (t *Txn) newView(lower, upper []byte) *View {
 	store := t.overlay.store
 	view := &View{store: store, slot: t.slot, lower: bytes.Clone(lower), upper: bytes.Clone(upper)}
-	if cacheBytes := store.limits.recordCacheBytes; t.applied.countUnorderedRecords(chooseKeyFilter(lower, upper)) <= cacheBytes/viewSortDivisor {
+	if cacheBytes := store.limits.RecordCacheBytes; t.applied.countUnorderedRecords(chooseKeyFilter(lower, upper)) <= cacheBytes/viewSortDivisor {
 		if view.memory = copyInputsUpTo(t.newMemoryIterator(lower, upper), cacheBytes/viewCopyDivisor); view.memory != nil {
-			view.disk = store.disk.pinVersion()
+			view.disk = store.disk.PinVersion()
 			return view
 		}
 	}
@@ -84,14 +85,14 @@ func (v *View) NewIterator(lower, upper []byte) *Iterator {
 	if v.snapshot != nil {
 		runs[1] = v.snapshot.memory[v.slot]
 	}
-	it := disk.newIterator(v.slot, lower, upper, runs...)
+	it := newVersionIterator(disk, v.slot, lower, upper, runs...)
 	if it.part = v.part; v.part != nil {
 		v.part.countIterator()
 	}
 	return it
 }
 
-func (v *View) waitForDiskVersion() *diskVersion {
+func (v *View) waitForDiskVersion() *lsm.DiskVersion {
 	if v.snapshot == nil {
 		return v.disk
 	}
@@ -104,6 +105,6 @@ func (v *View) Close() {
 	if v.snapshot != nil {
 		v.snapshot.Close()
 	} else {
-		v.disk.close()
+		v.disk.Close()
 	}
 }

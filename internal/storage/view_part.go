@@ -5,6 +5,9 @@ import (
 	"context"
 
 	"golang.org/x/sync/semaphore"
+
+	"github.com/slotkv/slotkv/internal/storage/lsm"
+	"github.com/slotkv/slotkv/internal/storage/ordered"
 )
 
 const (
@@ -36,7 +39,7 @@ func newViewLimiter(budgetBytes int64) viewLimiter {
 // viewPart is the state of one call of View.ReadPart.
 type viewPart struct {
 	limiter                        *viewLimiter
-	disk                           *diskVersion
+	disk                           *lsm.DiskVersion
 	shareBytes                     int64
 	iteratorCount, largestKeyBytes int
 }
@@ -70,7 +73,7 @@ func (p *viewPart) acquireReader() {
 }
 
 func (p *viewPart) releaseReader() {
-	p.disk.closeIdleIterator()
+	p.disk.CloseIdleIterator()
 	p.limiter.readers.Release(1)
 }
 
@@ -112,7 +115,7 @@ func (p *viewPart) admitEntry(it *Iterator) (hasWaited bool) {
 func (it *Iterator) seekCurrentKey() bool {
 	key := bytes.Clone(it.key)
 	if it.isForward {
-		return it.seek(key, seekAtOrAfter)
+		return it.seek(key, ordered.SeekAtOrAfter)
 	}
-	return it.seek(append(key, 0), seekBefore)
+	return it.seek(append(key, 0), ordered.SeekBefore)
 }

@@ -1,4 +1,4 @@
-// Package security tests users, TLS and the loopback rule on real processes.
+// Package security tests users, TLS, the loopback rule, functions, encryption and erasure on whole clusters.
 package security
 
 import (

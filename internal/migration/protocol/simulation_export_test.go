@@ -64,7 +64,8 @@ func (x *simulatedExport) runEvent(handle func(now time.Time)) {
 		})
 	}
 	if x.exporter.isHoldTimed() {
-		require.Less(x.world.t, x.world.now.Sub(x.heldAt), 400*time.Millisecond, "an undecided hold outlasts its deadline")
+		// A commit and a round are four delays.
+		require.Less(x.world.t, x.world.now.Sub(x.heldAt), max(400*time.Millisecond, maxDrainFactor*(4*x.world.extraDelay+5*time.Millisecond)), "an undecided hold outlasts its deadline")
 	}
 }
 
@@ -249,7 +250,9 @@ func (x *simulatedExport) HoldWrites() {
 		return
 	}
 	x.leader.heldSlots = x.leader.heldSlots.Union(x.record.Spec.Slots)
-	x.leader.propose(func(*simulatedLeader) { postIfCurrent(x.exporter.HandleDrained) })
+	if !x.leader.isDrainStuck {
+		x.leader.propose(func(*simulatedLeader) { postIfCurrent(x.exporter.HandleDrained) })
+	}
 }
 
 // HoldReads has no effect, because the simulated reads are instantaneous.

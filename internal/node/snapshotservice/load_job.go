@@ -1,6 +1,7 @@
 package snapshotservice
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/rpc/transfer"
+	"github.com/slotkv/slotkv/internal/rpc/transfer/pacing"
 	"github.com/slotkv/slotkv/internal/shard"
 	"github.com/slotkv/slotkv/internal/storage/effects"
 )
@@ -43,7 +45,8 @@ func (s *Service) loadBackup(ctx context.Context, j *job, store objectstore.Stor
 	if request.Part.Slots.IsEmpty() {
 		return l.loadScripts(store)
 	}
-	builder := newBatchBuilder(request.Slots.Intersect(request.Part.Slots), l.commitBatches)
+	tables := &tableLoader{loader: l, stager: s.NewRestoreStager(cmp.Or(l.flow, transfer.StartFlow(ctx, pacing.MaxRate)))}
+	builder := newBatchBuilder(request.Slots.Intersect(request.Part.Slots), tables.addBatches)
 	err := changelog.ReadPart(ctx, store, request.Part, archive.Selection{Slots: request.Slots}, func(group effects.Group) (err error) {
 		for put := range group.Effects.IterateOperations() {
 			if err == nil && request.Slots.Contains(put.Slot) {
@@ -52,10 +55,10 @@ func (s *Service) loadBackup(ctx context.Context, j *job, store objectstore.Stor
 		}
 		return err
 	})
-	if err != nil {
-		return err
+	if err == nil {
+		err = builder.finish()
 	}
-	return builder.finish()
+	return cmp.Or(tables.waitForCommit(), err)
 }
 
 // waitToWrite returns the leader once the disk has space and the flow admits byteCount.

@@ -15,6 +15,7 @@ import (
 	"github.com/slotkv/slotkv/internal/redis/rdb"
 	"github.com/slotkv/slotkv/internal/storage"
 	"github.com/slotkv/slotkv/internal/storage/effects"
+	"github.com/slotkv/slotkv/internal/storage/lsm"
 	"github.com/slotkv/slotkv/internal/storage/storagetest"
 )
 
@@ -86,5 +87,5 @@ func TestExportFailsBeforeItsStoreWaitsForDiskSpace(t *testing.T) {
 			}
 		}
 		return errors.New("the store has accepted more than its disk holds")
-	}), storage.ErrNoSpace)
+	}), lsm.ErrNoSpace)
 }

@@ -1,62 +1,79 @@
 package importer
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/operator/importer/protocol"
 	"github.com/slotkv/slotkv/internal/redis/rdb"
 	"github.com/slotkv/slotkv/internal/redis/resp"
 )
 
-const (
-	// maxRepairedKeyCount bounds the memory of the names. Beyond it, a new snapshot is about as fast.
-	maxRepairedKeyCount = 100_000
-	concurrentDumpCount = 16
-)
+const repairMarkerName = markerPrefix + ":repair"
 
 // errValueSkipped means that the key is deleted at the destination, and reported as unsupported.
 var errValueSkipped = errors.New("the value cannot be represented")
 
-// repairKeys copies the keys that differ from the source, whose writes are paused, and compares them again.
-func (c *comparer) repairKeys(ctx context.Context, plan *planFile) error {
-	keys := c.differingKeys
-	slices.SortFunc(keys, func(a, b []byte) int { return int(slot.HashKey(a)) - int(slot.HashKey(b)) })
-	var slots slot.Set
-	for _, key := range keys {
-		slots.Add(slot.HashKey(key))
+// repairKeys copies differingKeys from the source, whose writes are paused.
+func (f *follower) repairKeys(ctx context.Context) error {
+	keys := f.differingKeys
+	if len(keys) == 0 {
+		return nil
 	}
-	applier := newApplier(c.destination, markerPrefix+":repair", makeGeneration(0))
-	if err := applier.beginSlots(ctx, slots, "SHARED"); err != nil {
+	slices.SortFunc(keys, func(a, b []byte) int { return int(slot.HashKey(a)) - int(slot.HashKey(b)) })
+	applier := f.newApplier(repairMarkerName, time.Now().UnixMicro())
+	loader := valueLoader{reporter: f.reporter, markerName: applier.markerName, replacesKeys: true}
+	loader.addUnit = func(key []byte, commands ...[][]byte) error { return applier.addUnit(ctx, key, commands...) }
+	// An interrupted repair leaves any part of a key, and its temporary keys, so the checkpoint names them first.
+	var slots slot.Set
+	f.runLocked(func() {
+		for _, key := range keys {
+			slots.Add(slot.HashKey(key))
+			for _, written := range [][]byte{key, loader.makeStagingKey(key), []byte(slot.MakeKey(slot.HashKey(key), repairMarkerName))} {
+				f.comparison.RecordWrites(protocol.Scope{Key: written, IsWhole: true})
+			}
+		}
+	})
+	if err := f.saveComparison(); err != nil {
+		return err
+	} else if err := applier.beginSlots(ctx, slots, "SHARED"); err != nil {
 		return err
 	}
-	loader := valueLoader{reporter: c.reporter, markerName: applier.markerName, replacesKeys: true, defersExpiry: true}
-	loader.addUnit = func(key []byte, commands ...[][]byte) error { return applier.addUnit(ctx, key, commands...) }
-	var copiedKeys [][]byte
+	source := f.newSourceRouter(f.getPrimary(), f.slots)
+	f.uncopyableKeys = map[string]bool{}
 	for _, key := range keys {
-		if err := c.copyKey(ctx, &loader, key); err == nil {
-			copiedKeys = append(copiedKeys, key)
-		} else if !errors.Is(err, errValueSkipped) {
+		if err := copyKey(ctx, source, &loader, key); errors.Is(err, errValueSkipped) {
+			f.uncopyableKeys[string(key)] = true
+		} else if err != nil {
 			return fmt.Errorf("repair key %.200q: %w", key, err)
 		}
 	}
 	if err := applier.flush(ctx); err != nil {
 		return err
-	} else if err := plan.advanceEpoch(); err != nil {
-		return err
-	} else if err := deleteMarkers(ctx, c.destination, applier.markerName, slots); err != nil {
-		return err
 	}
-	c.differingKeys, c.differenceCount = nil, 0
-	// The source's clock decides what has expired, so one comparison covers one source shard.
-	return runConcurrently(ctx, copiedKeys, concurrentDumpCount, func(ctx context.Context, key []byte) error { return c.compareKeys(ctx, [][]byte{key}) })
+	return f.directory.advanceEpoch(ctx, f.router)
 }
 
-func (c *comparer) copyKey(ctx context.Context, loader *valueLoader, key []byte) error {
-	replies, err := c.source.doAll(ctx, []request{newKeyRequest("PEXPIRETIME", key), newKeyRequest("DUMP", key)})
+// deleteRepairKeys deletes the temporary keys among scopes that a repair of an earlier epoch has left.
+func (f *follower) deleteRepairKeys(ctx context.Context, scopes []protocol.Scope) error {
+	var deletions []request
+	for _, scope := range scopes {
+		if bytes.HasPrefix(scope.Key, []byte(slot.MakeKey(slot.HashKey(scope.Key), repairMarkerName))) {
+			deletions = append(deletions, newKeyRequest("DEL", scope.Key))
+		}
+	}
+	_, err := f.router.doAll(ctx, deletions)
+	return err
+}
+
+func copyKey(ctx context.Context, source *bulkRouter, loader *valueLoader, key []byte) error {
+	replies, err := source.doAll(ctx, []request{newKeyRequest("PEXPIRETIME", key), newKeyRequest("DUMP", key)})
 	if err != nil {
 		return err
 	} else if err := loader.addUnit(key, makeCommand("DEL", key)); err != nil || replies[1].Kind == resp.KindNull {
@@ -64,7 +81,7 @@ func (c *comparer) copyKey(ctx context.Context, loader *valueLoader, key []byte)
 	}
 	value, err := rdb.NewDecoder(replies[1].Bytes, math.MaxInt64)
 	if errors.Is(err, rdb.ErrUnsupportedType) {
-		c.reporter.reportSkipped(key, err.Error())
+		loader.reporter.reportSkipped(key, err.Error())
 		return errValueSkipped
 	} else if err != nil {
 		return err

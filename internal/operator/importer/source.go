@@ -12,12 +12,13 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/operator/admin"
+	"github.com/slotkv/slotkv/internal/operator/importer/protocol"
 	"github.com/slotkv/slotkv/internal/redis/resp"
 )
 
 const sourceCallTimeout = 5 * time.Second
 
-var errResharded = errors.New("the source has moved slots between shards; repeat the command with --restart when it has finished")
+var errResharded = errors.New("the source has moved slots between shards")
 
 // source is a Redis or Valkey cluster, or a standalone primary with its replicas.
 type source struct {
@@ -104,9 +105,9 @@ func (s *source) requireSinglePrimary(ctx context.Context, primary string) error
 	return nil
 }
 
-func listSlotSets(shards []*admin.Shard) (sets []slot.Set) {
+func convertShards(shards []*admin.Shard) (converted []protocol.SourceShard) {
 	for _, shard := range shards {
-		sets = append(sets, shard.Slots)
+		converted = append(converted, protocol.SourceShard{Primary: shard.Primary, Replicas: shard.Replicas, Slots: shard.Slots})
 	}
-	return sets
+	return converted
 }

@@ -123,16 +123,21 @@ func runCommandList(c *Context) error {
 	if err != nil {
 		return err
 	}
-	var names ScanPage
+	names := listCommandNames(accepts)
+	c.Reply.WriteArrayHeader(len(names))
+	writeBulkStrings(c.Reply, names...)
+	return nil
+}
+
+func listCommandNames(accepts func(*Command) bool) (names []string) {
 	for _, container := range listSupported() {
 		for _, command := range append([]*Command{container}, container.Subcommands...) {
 			if accepts(command) {
-				names.Add([]byte(command.FullName))
+				names = append(names, command.FullName)
 			}
 		}
 	}
-	names.writeElements(c.Reply)
-	return nil
+	return names
 }
 
 func runCommandGetKeys(c *Context) error {

@@ -252,7 +252,7 @@ func runXPending(c *Context) error {
 }
 
 func (c *Context) writePendingSummary(_ *keyspace.Stream, group *keyspace.StreamGroup) error {
-	pendingCount := group.SelectPending().CountEntries()
+	pendingCount, first, last := group.SelectPending().Summarize()
 	c.Reply.WriteArrayHeader(4)
 	if c.Reply.WriteInt(pendingCount); pendingCount == 0 {
 		c.Reply.WriteNull()
@@ -260,7 +260,6 @@ func (c *Context) writePendingSummary(_ *keyspace.Stream, group *keyspace.Stream
 		c.Reply.WriteNullArray()
 		return nil
 	}
-	first, last := group.SelectPending().GetIDRange()
 	writeStreamID(c.Reply, first)
 	writeStreamID(c.Reply, last)
 	page := ScanPage{elements: c.newScratchWriter()}

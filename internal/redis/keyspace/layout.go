@@ -21,8 +21,13 @@ const (
 	cleanupPrefix  = 'g'
 	horizonPrefix  = 'h'
 	recordPrefix   = 'k'
+	eventPrefix    = 'l'
 	memberPrefix   = 'm'
+	messagePrefix  = 'n'
+	decisionPrefix = 'o'
+	partPrefix     = 'p'
 	restorePrefix  = 'r'
+	standbyPrefix  = 's'
 	spillPrefix    = 't'
 	versionPrefix  = 'v'
 )

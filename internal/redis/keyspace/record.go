@@ -51,10 +51,11 @@ type Record struct {
 
 // storedState is what Save needs to know about the record that it replaces.
 type storedState struct {
-	valueType Type
-	version   uint64
-	count     int64
-	metadata  uint64
+	valueType   Type
+	version     uint64
+	count       int64
+	metadata    uint64
+	hasSegments bool
 	// removedCount is the number of elements removed from the version so far.
 	removedCount int64
 	// sweepAtMillis is the time of the key's expiry index entry, or 0. It may
@@ -181,7 +182,7 @@ func (r *Record) mustDecode(encoded []byte) {
 
 func (r *Record) rememberStoredState() {
 	r.stored.valueType, r.stored.version, r.stored.count = r.Type, r.Version, r.Count
-	r.stored.metadata = r.getMetadata()
+	r.stored.metadata, r.stored.hasSegments = r.getMetadata(), r.hasSegments()
 }
 
 // getMetadata returns the integer that is the payload of a large list, hash or string, or 0.

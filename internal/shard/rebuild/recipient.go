@@ -14,6 +14,7 @@ import (
 	"github.com/slotkv/slotkv/internal/rpc/transfer"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 	"github.com/slotkv/slotkv/internal/storage"
+	"github.com/slotkv/slotkv/internal/storage/lsm"
 	"github.com/slotkv/slotkv/internal/storage/space"
 )
 
@@ -28,7 +29,7 @@ func Restore(store *storage.Store, endpoint *transport.Endpoint, index uint64, s
 		return store.Restore(index, buffered) // Its read reports any error.
 	}
 	_, _ = buffered.Discard(len(streamMagic)) // They are buffered.
-	return store.RestoreTables(index, func(directory string) (storage.ReceivedTables, error) {
+	return store.RestoreTables(index, func(directory string) (lsm.ReceivedTables, error) {
 		r := &recipient{store: store, directory: directory}
 		return r.receiveTables(endpoint, buffered)
 	})
@@ -42,7 +43,7 @@ type recipient struct {
 	refusal atomic.Pointer[error]
 }
 
-func (r *recipient) receiveTables(endpoint *transport.Endpoint, stream io.Reader) (received storage.ReceivedTables, _ error) {
+func (r *recipient) receiveTables(endpoint *transport.Endpoint, stream io.Reader) (received lsm.ReceivedTables, _ error) {
 	decoder := json.NewDecoder(stream)
 	var name string
 	if err := decoder.Decode(&name); err != nil {
@@ -57,7 +58,7 @@ func (r *recipient) receiveTables(endpoint *transport.Endpoint, stream io.Reader
 		return received, fmt.Errorf("wait for the tables: %w", err)
 	}
 	failpoint.RunHook(Step, SubjectManifest)
-	received = storage.ReceivedTables{Slots: sent.Slots, Remainder: io.MultiReader(decoder.Buffered(), stream)}
+	received = lsm.ReceivedTables{Slots: sent.Slots, Remainder: io.MultiReader(decoder.Buffered(), stream)}
 	for _, table := range sent.Tables {
 		path := r.getPath(table.tableID)
 		if info, err := os.Stat(path); err != nil || info.Size() != table.FileBytes {

@@ -38,7 +38,6 @@ const (
 	FrameLogin                           // client
 	FrameShardState                      // node
 	FrameSlotsMoved                      // node
-	FrameMessage                         // node
 )
 
 // ErrIncomplete means that the buffer ends before the frame does.

@@ -79,6 +79,7 @@ func buildPlayers(w *Workload) {
 	})
 	buildLeaderboards(w)
 	buildShop(w)
+	buildTrades(w)
 }
 
 func (p *players) encodeLoad(e *Encoder, o *Operation) {
