@@ -19,8 +19,8 @@ MODEL_PACKAGES = ./internal/migration/protocol ./internal/raft/core ./spec
 SIMULATED_CLUSTER_PACKAGES = ./test/archive ./test/control ./test/migration ./test/operations ./test/recovery
 list_other_packages = $(filter-out $(shell go list -tags extended $(MODEL_PACKAGES) $(SIMULATED_CLUSTER_PACKAGES) ./test/simulation), \
 	$(shell go list -tags extended $(1)))
-# The directories below internal whose goroutines share state. The slowest start first.
-RACE_DIRECTORIES = router server storage raft/replica shard shardclient rpc raft/raftlog migration/driver migration/staging controller node \
+# The directories below internal whose goroutines share state.
+RACE_DIRECTORIES = server raft/replica storage shard shardclient router rpc raft/raftlog migration/driver migration/staging controller node \
 	redis/topology tools/peerproxy
 
 .PHONY: build test check check-real-time check-packages lint dist clean test-units test-race test-benchmarks test-clusters \
@@ -87,7 +87,6 @@ lint: test/clients/node/node_modules
 	go mod tidy -diff
 	$(LOW_PRIORITY) go vet ./...
 	time $(LOW_PRIORITY) $(GOLANGCI_LINT) run
-	cd test/clients/frameworks/go && $(LOW_PRIORITY) $(GOLANGCI_LINT) run
 	shellcheck .ci/run test/scale/zone_loss.sh
 	cd test/clients/python && $(PYTHON) -m ruff check --no-cache && $(PYTHON) -m ruff format --no-cache --check && $(PYTHON) -m mypy --cache-dir /dev/null .
 	cd test/knownbugs/testdata && $(PYTHON) -m ruff check --no-cache && $(PYTHON) -m ruff format --no-cache --check
@@ -95,7 +94,6 @@ lint: test/clients/node/node_modules
 	git ls-files '*.php' | xargs -n 1 php -l
 	git ls-files '*.cjs' | xargs -n 1 node --check
 	cd test/clients/node && npm run lint
-	cd test/clients && node/node_modules/.bin/eslint --config node/eslint.config.js frameworks/node
 
 dist:
 	rm -rf $(DIST)/$(RELEASE)

@@ -33,12 +33,7 @@ require (
 	google.golang.org/protobuf v1.36.12
 )
 
-require (
-	filippo.io/age v1.3.2
-	github.com/twmb/murmur3 v1.2.2
-)
-
-require filippo.io/hpke v0.4.0 // indirect
+require github.com/twmb/murmur3 v1.2.2
 
 require (
 	github.com/DataDog/zstd v1.5.7 // indirect

@@ -10,9 +10,7 @@ the [design pages](../docs/design/README.md) describe today's.
 - [scheduler](scheduler.md): One queue and a few workers replace a goroutine for each connection.
 - [overload](overload.md): The earlier answer to overload: connections queue before they read.
 - [tag-locks](tag-locks.md): Commands lock hash tags instead of slots, and discover their locks as they run.
-- [event-loop](event-loop.md): Below capacity a node polls on a timer, and its requests share a commit.
-- [leader-cpu](leader-cpu.md): Where the leader's time goes beside the prototype's, and what each change of the request path gained.
-- [goodput-in-overload](goodput-in-overload.md): What refusals cost, and where each missed speed target has its profile and attempts.
+- [event-loop](event-loop.md): Below capacity a node polls every 1 to 3 ms and its requests share a commit; a loop for each core was not built.
 - [pipeline-preload](pipeline-preload.md): Dry runs overlap the disk reads of one connection.
 - [script-overload](script-overload.md): The runs of a long script on one slot wait at a gate, where they can still be refused.
 - [commit-schedule](commit-schedule.md): Batches overlap on a slow network and are paced on a fast one.
@@ -68,7 +66,7 @@ the [design pages](../docs/design/README.md) describe today's.
 ## Storage
 
 - [write-back-cache](write-back-cache.md): A write-back cache in front of Pebble checkpoints by ingestion.
-- [extents](extents.md): Extents with delta records, built and compared with a key for each field.
+- [extents](extents.md): What extents with delta records would save, and why they are not built yet.
 - [command-cpu](command-cpu.md): Less CPU time in scans, scripts and lookups, and why reads do not use `io_uring`.
 - [stored-layout](stored-layout.md): How players of 300 KB are laid out on disk.
 - [point-reads](point-reads.md): Lookups read tables directly, without Pebble's iterators or a cache of data blocks.
@@ -119,27 +117,18 @@ the [design pages](../docs/design/README.md) describe today's.
 - [controller-recovery](controller-recovery.md): Controllers rebuild their state from the shards, and a node needs a proof to delete data.
 - [catalog](catalog.md): Each shard commits the cluster's configuration in its own log, and copies merge by taking the later revision of each section.
 - [control-plane](control-plane.md): Slow controllers received a TLS handshake for every late answer and never recovered, so nodes now keep one stream to each controller, and no timeout closes a connection.
-- [peak-load-at-scale](peak-load-at-scale.md): At 1.5 million operations a second, retries kept shards on starved machines without a quorum.
-- [zone-loss-at-scale](zone-loss-at-scale.md): 240 shards on 60 machines lose a zone during a plan.
 - [machine-operations](machine-operations.md): The controllers store goals and plan the next moves every second, and processes learn a new group of controllers only from its leader.
 - [placement-rule](placement-rule.md): No choice of a node gives one machine or zone a majority, and the controllers' leader chooses before it proposes.
 
 ## Operation
 
-- [transactions-across-slots](transactions-across-slots.md): Two-phase commit between slots, its timestamps, and 2,000 buyers of one listing.
 - [commit-timestamps](commit-timestamps.md): One order across shards, the cut of a backup, and wrong clocks.
 - [change-log](change-log.md): Spans, segments and rolling bases, with their cost.
 - [backup-format](backup-format.md): Shards write their own parts, as chunks that later backups reuse.
 - [parallel-snapshot-reads](parallel-snapshot-reads.md): Verify and backup read several ranges concurrently.
-- [client-queue](client-queue.md): A shard without spare CPU time refuses writes to moving slots before they queue in its clients.
 - [restore-fence](restore-fence.md): A restore fences its slots with a stored record.
 - [import-and-export](import-and-export.md): A marker key in each slot makes an import resumable.
-- [containers-and-dashboards](containers-and-dashboards.md): A process is ready until its cluster has formed, and polls its credential files.
-- [import-pause](import-pause.md): Keys are compared while following, and nothing expires in a fenced slot.
 - [import-safety](import-safety.md): The importer acknowledges no write, and refuses a half-moved slot.
-- [least-privilege](least-privilege.md): Rules narrow a role, and are checked where a command runs.
-- [functions](functions.md): Function libraries are a section of the catalog, and keep no state between calls.
-- [encryption-and-erasure](encryption-and-erasure.md): Backups use the age format, and each replica erases deleted values in periodic passes.
 - [security-defaults](security-defaults.md): Safe defaults for the peer port, scripts, descriptors and files.
 - [operator-health](operator-health.md): Warnings, events, `ok-to-stop` and reloads of credentials.
 - [operational-checks](operational-checks.md): Reserved stops, and checks of users, backups and memory limits.
@@ -157,8 +146,6 @@ the [design pages](../docs/design/README.md) describe today's.
 - [promise-check-of-staging](promise-check-of-staging.md): The check of large and forwarded transactions.
 - [promise-check-of-scheduler](promise-check-of-scheduler.md): The check under overload, follower reads and power losses on separate machines.
 - [directed-fault-check](directed-fault-check.md): An independent check of the fixes for the faults of 94888bb.
-- [check-of-channels-and-users](check-of-channels-and-users.md): What a tester tried on channels, notifications, users and functions.
-- [check-of-router-durations](check-of-router-durations.md): Whether the tests of the router that moved to virtual time are as strict.
 - [check-of-directed-faults](check-of-directed-faults.md): The same for the faults of e6dd6b0.
 - [final-check](final-check.md): The check of recorded requests after the fixes of 0.4.0.
 - [check-of-unexplained-stalls](check-of-unexplained-stalls.md): Attempts to repeat the stalls that earlier runs left unexplained.
@@ -167,14 +154,7 @@ the [design pages](../docs/design/README.md) describe today's.
 - [virtual-time-tests](virtual-time-tests.md): The cluster tests and the unit tests of the request path run unchanged on a simulated operating system, because a loaded machine kept failing them.
 - [check-of-changed-tests-machines](check-of-changed-tests-machines.md): Of eight changes to tests, one had lost coverage of safety, and runs on real processes found no wrong answer.
 - [check-of-changed-tests-clients](check-of-changed-tests-clients.md): Deleting the rules for single libraries also removed three checks that still apply.
-- [check-of-transactions-across-slots](check-of-transactions-across-slots.md): No fault lost or split a trade, but directed tests found nine bugs, mostly where trades meet older features.
-- [check-of-promises-0.5.0](check-of-promises-0.5.0.md): The promises of 0.5.0, checked against a record of clients' requests under faults.
-- [check-of-storage-and-bulk](check-of-storage-and-bulk.md): A check of the changes to storage, backups and migrations.
-- [feed-and-standby](feed-and-standby.md): The design and the measurements of the change feed and the standby.
-- [check-of-standby-and-feed](check-of-standby-and-feed.md): No fault lost a key, but a promotion lost functions, and a consumer skipped changes after a switch.
-- [check-of-live-import](check-of-live-import.md): Faults on both sides lost no key, but function libraries were imported wrongly, and one changed test had become weaker.
 - [check-of-reproductions-for-0.5.0](check-of-reproductions-for-0.5.0.md): Of 203 reproductions, one shows a regression, which was deliberate, and five changed tests accept more than before.
-- [check-of-merged-transactions-and-restored-tables](check-of-merged-transactions-and-restored-tables.md): No write was lost, but a slow script fails others in its group, and the write of a new connection outlasts its close.
 
 ## Measurements
 
@@ -182,12 +162,10 @@ the [design pages](../docs/design/README.md) describe today's.
 - [full-size-players](full-size-players.md): The workload with players of 300 KB.
 - [full-size-capacity](full-size-capacity.md): What limits a shard with those players.
 - [full-size-run](full-size-run.md): Sizing and running 240 shards on separate machines.
-- [large-shard](large-shard.md): A shard of 50 GB, and what limits migrations on one machine.
 - [baseline](baseline.md): The figures of the first complete version.
 - [final-comparison](final-comparison.md): The comparison of 65da509 with the baseline and the peers.
 - [figures-of-0.2.0](figures-of-0.2.0.md): The manual's figures at e6dd6b0, with their conditions.
 - [cost-of-fixes](cost-of-fixes.md): 0.4.0 beside 0.3.0.
-- [comparison-of-0.5.0](comparison-of-0.5.0.md): 0.5.0 beside 0.4.0 and Redis, with a verdict for the targets of a shard's speed.
 - [figures-by-commit](figures-by-commit.md): Earlier figures, each with its commit.
 - [removed-optimizations](removed-optimizations.md): Optimizations that showed no gain, and where their code is.
 

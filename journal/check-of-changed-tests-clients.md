@@ -10,7 +10,7 @@ The verdicts come from reading the differences and the code. Only the restored t
 | --- | --- | --- |
 | In the simulation, every transaction with a lost reply could apply at any later time. | The bound that it applies before the disconnect. A node answers `EXEC` with a disconnect only if it is not pipelined, which in the simulation needs a split write. | `recordLostReply` leaves only split writes open-ended. 200 schedules pass. |
 | `TestForwardedTransactionIsAllOrNothing` was removed. | A forwarded write whose reply is too large must be rolled back. Commands under `WATCH` still take that path. | `TestForwardedWriteWithTooLargeAReplyIsRolledBack` |
-| `TestForwardedPipelineOvertakesNoBlockedClient` was removed. | The same order holds for commands that are forwarded under `WATCH`. | `TestForwardedCommandOvertakesNoBlockedClient`. `TestForwardedCommandOvertakesNoStreamReader` followed later. |
+| `TestForwardedPipelineOvertakesNoBlockedClient` was removed. | The same order holds for commands that are forwarded under `WATCH`. | `TestForwardedCommandOvertakesNoBlockedClient`. The variant for stream readers is not restored. |
 
 ## Weaker, because a rule was deleted
 
@@ -39,13 +39,3 @@ The verdicts come from reading the differences and the code. Only the restored t
 | `TestRedirectEndsOnAConnectionThatIsNeverIdle` | Its former input always ended inside a command, which now keeps the barrier by design. It still requires the barrier to end under a constant backlog. |
 | `TestWarmRequestPathDoesNotAllocate` | The bound is unchanged, and `EXISTS` also reads the store. It no longer bounds the allocations of `SPUBLISH`. |
 | The simulation's check for gaps in an archive | The threshold of 1,500 entries is unchanged. It exempts more schedules, but only those in which the first replica understated the length of the log. |
-
-## The tests of paced commits
-
-6d2603e5 moved the pacing from the committer to the polls, and removed three tests. A third person compared them with their successors.
-
-| Removed test | Verdict |
-| --- | --- |
-| `TestFastCommitsArePacedWhileRequestsKeepArriving` | Weaker: its successor counts polls, but bounded neither commits nor latency. `TestRequestsOfAPacedPollShareOneCommitAtOnce` and `TestPacingDelaysAnArrivalByAtMost3Milliseconds` now do. The mean delay at the mean load has risen from under 1 ms to 1.5 ms by design. |
-| `TestClientsThatWaitForTheirRepliesAreNotPaced` | Its successor has the same bound for the polls. The committer's side is back as `TestClientsThatWaitForTheirRepliesAreNotDelayed`. |
-| `TestHoldExemptsItsBatchFromPacing` | Accepted. An idle committer now proposes at once, so there is nothing to be exempt from. |

@@ -16,7 +16,7 @@ The checker wrote none of the code. Its own changes, named below, have had no se
 | 60 s more for a drain that starts blocked (bd3473e9) | Accepted. It equals the time for which a crash loop excludes a spare, and the drain must still complete. Schedule 166 of d05225a9 fails without this wait and passes with it. It relies on a true report, which [had a bug](bugs/controllers/drain-report-counts-on-crashing-spare.md). |
 
 With the pauses back, seed 9138 killed the witness before the rebooted replica had resumed, because the status already looked healthy. The scenario now also waits for the
-check of `ok-to-stop`, as an operator must. The [cause](bugs/controllers/waiting-replica-listed-as-follower.md) has since been fixed, and that wait removed.
+check of `ok-to-stop`, as an operator must. Why the status was that outdated was not examined.
 
 ## Real processes
 

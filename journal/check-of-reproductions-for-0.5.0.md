@@ -83,25 +83,3 @@ At 5d703e28 the same players went through 100 cutovers, 9 cancels and 6 killed l
 But 642 operations failed, and the longest took 3.1 s. A second such run stalled too, and was killed. The kernel's log shows that memory ran out in both: the tmpfs held 87 GB in the second.
 A replica keeps the tables of an ended import for 30 s, and a restart begins that time again, so frequent kills let them pile up; 0.4.0 does the same. A run of 35 cutovers and 16 kills, which fitted,
 had no bad operation and a longest write of 157 ms.
-
-At 045872bb, which [bounds those tables](bugs/migration/staged-tables-accumulate.md), `test/fullsize/cutovers_and_kills.py` ran the routed setting on one disk, with uniform access and a load average of 30 to 130.
-It had 100 cutovers, 9 cancels, no rollback and 62 killed leaders in 15 minutes. None of 2.66 million operations was bad, every player was read back, and the replicas agreed.
-The longest write took 274 ms, and the longest read 619 ms. All files peaked at 16.4 GB, and the staging directories at 9.5 GB, which includes their links to live tables.
-The binary preceded that commit's last change to the timeout of a repeated hold.
-
-## The second run
-
-After the rules for single libraries were deleted, 219 scripts ran against e90286d8: all of `e1a1a4f6`, and sections A and E to H. **None shows a new lost write or wrong answer.**
-The failures are those of the first table, and one more. With the two wrapped flags, the 13 scripts that a fix refuses pass.
-
-| Script | Result | Verdict |
-| --- | --- | --- |
-| `dropped_transaction_is_not_forwarded.py` | phpredis throws at a handover, on direct connections | Its forwarding [was deleted](rules-for-single-libraries.md). Nothing is applied, and the README lists it. It was not run through a router. |
-| `import_satisfies_wait.py` | a `TypeError` | `WAIT` answers 0, as required. The script then adds the fence's error reply to a number. |
-| `s3_transient_errors.py` | one of eight commands fails | That one repeats a backup which now succeeds at first, and is refused because its location is not empty. |
-| `memory_budget.py` (`transaction`, `script`) | 620 and 629 MiB resident with `--memory 512MiB` | Open. No answer is wrong. |
-| `transaction_memory.py` | a transaction of 20-byte values is refused at 1/43 of `--memory` | The script expects the factor that 0.2.0 documented. The refusal executes nothing. |
-| `range_deletes.py` | `GET` costs 64 µs instead of 21 just after the deletes, and 25 a few seconds later | Not traced. No lookup fell back to Pebble, which was the bug. |
-
-All but the first belong to the sets of e6dd6b0 and 94888bb, which ran against 045872bb; those that start an importer ran against e90286d8. The others of those sets passed, or printed what their fix promises.
-The busy script of `stale_clock_and_ipv6.py` ended at once, so it checked only its IPv6 half. Not run: `staged_transaction_old_leader.py`, which needs 0.1.0 as a peer, and `overload_collapse.py`, `script_limits.py`, `http_descriptors.py` and `security_defaults.py`.

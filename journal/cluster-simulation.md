@@ -108,21 +108,3 @@ each compiled the patched standard library at once. They now share one build.
 
 At f4b3e40, plain `go test ./...` passed in 327 s on four cores that other work shared, with a warm build cache. It used 1,050 CPU
 seconds, so the aim of three minutes is missed: it allows 720.
-
-## Catch rates before 0.5.0
-
-CI allows a mutant 3,000 schedules, so one that fails more than 1 of 326 escapes in fewer than 1 of 10,000 runs. Each of 128 mutants ran until its third failure, or for 600 schedules.
-Apart from those below, the rarest failed 3 of 179, 3 of 174 and 3 of 144, which puts each above that rate with a confidence of 97%.
-
-| Mutant | Before | Change | After |
-| --- | --- | --- | --- |
-| A restart loses the catalog | 1 of 600 | A profile restarts a shard's replicas while it has no controller. | 5 of 10 |
-| The two mutants of the record cache | 3 of 50, and 1 of 80 on other seeds | A profile pauses a follower's read, and overwrites and evicts its key. Reads from followers alone gave 3 of 80, and a pause at the first cached record 0 of 24. | 8 of 29 |
-| A standby ignores range deletes | dropped | The new primary flushes a shard after a switch. | 4 of 4 |
-| A follower ignores the locks of prepared parts | dropped | A client reads from a follower directly after its commit across slots. | 6 of 6 |
-| An erasure keeps the log; compacts no table | none | The schedule searches all files for deleted random values, which [found a bug](bugs/storage/erasure-of-idle-log-never-ends.md). | 3 of 4; 4 of 5 |
-
-First versions of the standby's profile and of the erasure's check "caught" their mutants for a wrong reason: the archive's checks forbid a flush, and a pass outlasts the short period.
-So each new profile also ran without its mutant.
-
-The protocol simulation's bound on a hold has grown with the delay of the links since 045872bb. Only `TestCutoverIsRetriedSoonOnSlowLinks` sets that delay, and gets 615 ms. The random schedules keep 400 ms, so nothing was restored.

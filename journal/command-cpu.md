@@ -79,83 +79,3 @@ that also lacks other changes to the request path.
 | `BITOP` | 2,870 | 3,489 | 170 | **21** | unchanged code: it replicates its 800 KB result, and Valkey the command |
 
 `BITPOS`, `XPENDING` and the `GET` of 800 KB were 4 to 9 times slower than Valkey's in several runs, before and after.
-
-## All three replicas at saturation
-
-Twice Redis's rate leaves the three replicas 70 µs for an operation. With mixed shapes, 2,048 connections through a router and reads from followers they take **128** (54, 37 and 37), a minute after the load, and 172 directly after it.
-This is one profile of 25 s with the kernel, at d8f2a3a5. The floor is that of [the earlier roofline](storage-cpu.md) or the unit costs above.
-
-| Part | Share | µs | Floor |
-| --- | --- | --- | --- |
-| lookups that miss the record cache: 12 points in the kernel, 3 decoding, 2 filters, 2 filling the cache | 22% | 28 | about 8 with direct reads |
-| compaction, of which Snappy is about 40% | 20% | 26 | 12 |
-| handlers, scans and cached lookups | 16% | 21 | 5 |
-| checkpoints | 5% | 6 | 3 |
-| apply | 4% | 5 | 2 |
-| Lua, without its commands | 4% | 5 | 2 |
-| request path, Raft and the runtime | 29% | 37 | |
-
-Reads of chunked strings are 9 of those points, because a purchase cuts a string of 5 KB into chunks of 512 bytes. No node used more than 2.6 of its 4 cores, so CPU time was not the only limit of the rate.
-
-**Nothing that was tried lowered this.** These are two successive runs of 36 s on a quiet machine with slower cores, where two variants at a time shared the disk. An earlier run of each included the load.
-
-| Variant | ops/s | µs of the three replicas | Tables, MB |
-| --- | --- | --- | --- |
-| as before | 32,308, 31,775 | 174, 175 | 2,520-2,620 |
-| level 0 compacted from 16 sublevels instead of 8 | 31,973, 32,902 | 179, 169 | 2,590-2,940 |
-| middle levels compressed only where that saves 40% (9e8826a6) | 27,957, 28,614 | 179, 183 | 2,630-2,760 |
-| the same for checkpoints too | 28,701, 28,274 | 171, 177 | 2,670-2,790 |
-| [extents for hashes](extents.md) | lose | | |
-
-I expected 5% from skipping Snappy. It saved nothing and cost 11% of the rate, probably because the larger tables mean more I/O. In the runs after the load, both variants also refused about 1,000 operations.
-
-| Not built | Reason |
-| --- | --- |
-| A string's base in its key record, with changed chunks as deltas | A `GET` saves ten lookups, but a purchase gets a second miss, which costs more. |
-| One resident object for each hash tag | Cached lookups are 3.4% of the three replicas. |
-| MinLZ instead of Snappy | Pebble allows it only in columnar tables, whose writer is slower. |
-
-## Large values again
-
-µs for 50,000 elements, from two runs of `test/commandtiming` on tmpfs of a busy machine, each the median of three. "Before" is d8f2a3a5. Each row has its own change.
-
-| Command | Change | Before | After | Ratio to Valkey |
-| --- | --- | --- | --- | --- |
-| `LINSERT` with `LREM` | segments, below | 45,600, 20,150 | 10,879, 6,724 | 3.7, 2.3 |
-| `GET` of 800 KB | no batch between the iterator and the reply, which is allocated once | 1,476, 1,353 | 791, 741 | 2.4, 2.8 |
-| `BITPOS` | the first chunk is a lookup, not an iterator | 10.9, 14.3 | 5.8, 5.9 | 3.5, 3.4 |
-| `XPENDING`, summary | a command reads each inner page once, and decodes it only up to its span | 15.0, 13.9 | 12.9, 10.6 | 4.8, **5.5** |
-| `XPENDING` of 10 | the same, and a smaller first batch | 17.7, 14.4 | 12.0, 10.7 | **5.1**, 5.0 |
-| `LPOS` | none kept | 8,062, 7,980 | 7,703, 8,810 | **7.0, 7.3** |
-| `BITCOUNT` | none kept | 319, 279 | 268, 306 | **7.3, 7.8** |
-| `BITOP` | none kept | 8,942, 9,367 | 11,000, 9,371 | **36, 30** |
-
-A list's key record now names up to 256 **segments** of member indexes, so an edit writes one element. The benchmark removes what it has inserted, which joins the segments again. A list that only
-gets scattered edits reaches the limit, and then moves its shorter side for a share of them: 500 such inserts took 8.1 instead of 26.5 ms each (`BenchmarkScatteredInserts`, one run). A counted tree would also bound that, but makes each push write several pages.
-
-| Attempt that failed | Result |
-| --- | --- |
-| `BITOP` of up to 1 MiB in one entry, with direct reads (2d6df702) | 9,371 against 9,367 µs. Three replicas still copy, checksum and store 800 KB, where Valkey replicates the command. |
-| A Harley-Seal count for `BITCOUNT` | 720 to 1,000 against 450 to 770 ns for 4 KB. The scalar count alone is 90 µs of the string, and the copies of its chunks about as much. Valkey's 37 µs need vector instructions and no copy. |
-| A scan tests a dirty record only against the range deletes in its bounds (13ff9d10) | That test was a fifth of `LPOS` in one profile, but the command's time did not change. The rest is the copy of each value and the comparisons of the iterator. |
-
-## Large values, a third time
-
-µs for 50,000 elements, from three runs of `test/commandtiming -duration 300ms -repeats 5` on tmpfs of a busy machine. Each run alternates the old build, the new one and Valkey. Each row has its own change.
-
-| Command | Change | Before | After | Ratio to Valkey |
-| --- | --- | --- | --- | --- |
-| `BITCOUNT` | an AVX2 count | 214, 241, 237 | 159, 172, 167 | 4.8, **5.6**, 5.0 |
-| `LPOS` | the iterator compares up to 256 dirty records in place, under one lock | 4,855, 3,673, 3,791 | 2,646, 2,336, 2,578 | 2.1, 2.7, 2.6 |
-| `LINSERT` with `LREM` | the same | 10,458, 9,226, 7,769 | 6,223, 5,018, 4,683 | 2.6, 2.6, 2.8 |
-
-The count was half of `BITCOUNT`, and the copy of each chunk is most of the rest. Apply may overwrite a dirty record in place, so a reader without that copy would have to hold the slot's mutex while it counts; that was not tried.
-A list that a checkpoint has moved to the tables gains nothing: `LPOS` there takes about 1.4 times what it took on dirty records.
-
-**`BITOP` stays 30 to 40 times slower.** Its handler is a quarter of the three replicas' CPU time, and the rest replicates and stores the result. Five times Valkey's 190 µs would mean 840 MB/s of replicated writes on one tag.
-Only replicating the command could reach that, and apply must not read. Neither attempt is kept:
-
-| Attempt | µs in two runs, against 7,498 and 6,612 | Cost |
-| --- | --- | --- |
-| Scan batches of 32 instead of 128 KiB, against page faults (12% of the profile) | 6,595, 6,089 | four times the seeks in every long scan, not measured |
-| Entries of 1 MiB instead of 256 KiB, for one commit instead of four | 6,449, 5,529 | other writes wait behind larger entries |

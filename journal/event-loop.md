@@ -1,6 +1,6 @@
 # Polling and committing on one timer
 
-Below capacity a node polls on a timer, and its requests share a commit. This page has the first version, with 1 to 3 ms. [leader-cpu.md](leader-cpu.md) says why it is 1 ms now.
+Below capacity a node polls every 1 to 3 ms and its requests share a commit; a loop for each core was not built.
 
 ## Problem
 

@@ -366,19 +366,3 @@ the transfers until they reach the disk's limit.
 | Balance | steps of 12% of a shard | 16,384 slots leave 8 for each shard, of 6 GB each |
 | Controller's leader | about 1.2 cores when idle; a map change can take over 100 ms to reach the last node | twice the 62% and 95 ms of [3,000 simulated nodes](map-distribution.md) |
 | Routing storm | misses T8 | `CLUSTER SLOTS` has at least 2,000 ranges, or 504 KB |
-
-## Migration between machines, before 0.5.0
-
-Each node has its own machine of 4 cores, with round trips of 2 ms or more. A shard holds 14.6 GB with `--memory 2GiB`. Under 6,250 ops/s, four of its 20 slots move to an idle shard and back, five times.
-
-```sh
-slotkv bench --client go-redis --connections 256 --seed HOST:PORT --workload full-size --shape hash --slots 0-19 --moving-slots 0-3 --reuse --cutovers 10
-```
-
-| Direction | MB/s of player data | Without traffic | Worst p99.9, ms | Longest write, ms |
-| --- | --- | --- | --- | --- |
-| To the idle shard | 186-283 | 245 | 38 | 71 |
-| To the busy shard | 158-253 | 198 | 41 | 47 |
-
-With a leader that lost 8 to 15% of its CPU time to its host, moves to the busy shard fell to 95 MB/s. `slotkv migrate` of an overloaded slot runs at 30 MB/s.
-A sorted set of 2 GB (`--big-key-members 30000000`) moved in 22 s (one run).

@@ -162,57 +162,3 @@ A seed gives the same schedule only on one commit, so a failure of one seed in t
 `TestRandomFaultsUnderLoad` once reported a lost value in real time. The test reads the values, and then kills the nodes one by one. Its log ends with an election
 1 ms after the first kill, and each new leader proposed once before it looked at the stop. With 500 ms between the kills, 10 of 24 seeds failed that way,
 and none once no proposal follows the stop. An independent reading found the new test as strict. The log of the first failure lacks the value's index, so it is no proof by itself.
-
-## A paused node that still answered
-
-`TestPipelineThatPausesInsideCommandsOrATransactionPassesNoRefusal` failed once under the race detector, at a load average of 150: a `GET` succeeded after all three replicas had been sent `SIGSTOP`.
-The kernel leaves that signal to one thread, and the others run until it has had a processor. Even `sleep` had not stopped after the signal in 33 of 100 tries. `Pause` now waits for the state `T`.
-
-## A fifth rejection: two runs of a seed differed
-
-CI refused ca1d9ba3 because two runs of seed 17 had different traces. The product resolves its directories with `filepath.EvalSymlinks`, and a schedule's directory is `/dev/fd/3`, whose
-link leads through `/proc/PID`. The digit count of that PID changed the sizes of a few strings, and so the addresses of later allocations, which order a map with pointer keys.
-In a PID namespace, seed 17 gave one trace each for PIDs of three, four and five digits. So two runs differ only if the machine's PIDs gain a digit or wrap between them, which load makes more likely.
-The output of CI had no trace, so this is the only cause found that fits, not a proof. The test now prints the first differing lines.
-
-`strace` listed the other inputs of a schedule, and a temporary build appended the count of allocations, two fresh addresses and a random number to each trace:
-
-| Input | Seen | Fix |
-| --- | --- | --- |
-| The PID and the real directory | above | `os.Lstat` reports no link for `/dev/fd` and `/dev/fd/3`. Each schedule checks that. |
-| A temporary file in `/tmp`, whose name depends on the seed | probably the 3 of 48 concurrent pairs of seed 17 that diverged at a restore of tags | `TMPDIR` is the schedule's directory. |
-| The random address of a mapping, which is a key of a map in `unix.Mmap` | two more allocations in 1 of 1,600 pairs, with equal traces; the sizes fit that map's growth | The mappings get consecutive addresses. |
-| Inode numbers in the names of the undo log | by reading | a fixed width |
-| The thread's CPU clock, and `getrandom` | in `strace` | 0, and the seed's bytes |
-
-After these fixes, 1,600 of 1,600 pairs were equal in their traces and in those numbers, at a load average of 120 to 250.
-
-Wrong guesses: the collector, `sync.Pool` and finalizers, which a schedule does not have; and that the collision in `/tmp`, which showed first, was the failure of CI, where the two runs are consecutive.
-
-## Timeouts under the race detector
-
-Under `-race` the simulated tests run in real time. Suspending the router's test process for 180 to 600 ms about every 1.5 s failed three tests, and `nice -n 19` at a load average of 190 a fourth.
-CI also runs each of them on virtual time, with all of its assertions.
-
-| Tests | Change in real time |
-| --- | --- |
-| The router's tests that wait for no timeout | The request timeout is one minute, not 1.8 s. |
-| Three tests of a pipeline's deadline, and four whose manual trade races a timeout of a node | They are skipped. |
-| Two upper bounds of a duration | They are not checked. |
-| Six tests that slept for 400 of the package's 800 s | They run in parallel, and the package starts first. |
-
-`TestSlowReadersOfSmallRepliesCountAgainstTheBudget` failed 4 of 180 runs. Beside two stalled readers a third got `OOM`, the 995 short refusals of its pipeline fit the socket, and it rightly stayed
-connected. The readers now stall one after another, so each must be disconnected for its own charge. 240 runs passed at a load average of 120, and the test fails without that charge.
-
-## A lowered threshold in a profile that accepts no refusal
-
-`across slots with hidden faults` failed 1 of 600 schedules (seed 59) with an overload refusal after 26 ms. The goroutine stacks at the refusal showed no lock cycle: three requests
-waited for the simulated disk to open a table of a slot that had just moved, and two were queued behind them. The simulation lowers `scheduler.MaxWait` from 400 to 20 ms.
-
-Both profiles of hidden faults now refuse after the product's 400 ms. They still accept no refusal and no operation of over 1.5 s, and `maxUnrefusedCount` stays lowered from 256 to 1.
-Seed 59 has the same trace up to the refusal, and then answers after 60 ms. The lowered value was also the only test of the router's retry after a failover, which now has a unit test.
-
-## A replica of Valkey left its shard
-
-`node_redis_fails_commands_at_handover` failed its set-up on Valkey in 7 of 16 attempts, and once in all three attempts of CI. `CLUSTER NODES` showed that its successor had become the primary of a voter's slot:
-Valkey moves a spare replica to a primary that has none. A migration barrier prevents that. The error of a failed set-up now has the reply and the nodes.

@@ -29,8 +29,3 @@ slot, which touched its state in the leader, the overlay and the cache. The swee
 
 32 MB of each figure are the binary's pages, which the kernel maps in large pieces and all processes of a machine share. The
 node's own memory is 8.4 MB. `MADV_DONTNEED` on the binary would lower the resident size without freeing a page, so I did not build it.
-
-## 0.5.0 against 0.4.0
-
-35 s after their start, with both binaries copied alike, followers had 46 to 47 MiB against 42 to 43, and leaders 53 to 54 against 49 to 50. Of that difference, 2 MiB are pages of the larger binary, which processes share.
-The rest is spread: the live heap of a follower is 7 MB, of which 2.9 are the store's tables of slots, and no other allocation has over 0.7. Nothing was changed.

@@ -61,9 +61,3 @@ On one shared machine, 6 million members loaded in 41 s and were one tree 16 s l
 
 The known bug `scattered_load_slows_sorted_set` shows the cost with up to 2 million members: `ZRANGE` took 11 to 13 times as long as after an ordered load.
 The minutes of a set of gigabytes need a load that exceeds a script's 5 minutes.
-
-## On one larger machine
-
-The scattered load of 30 million members took **223 s**, on one quiet machine of 32 cores with unpinned nodes (one run). That is another setting, not a gain, and still misses 150 s.
-In a profile at 4 million members, on a busy machine, the leader used one core. The lookups that find each member absent were 25% of it (15 points are probes of bloom filters), adding and merging runs under the lock 15%, compaction 14% and checkpoints 11%.
-No change was tried on it.

@@ -69,7 +69,7 @@ Further links of a row are its other causes. Some fixes have [limits](#limits-of
 | J8 | [Damage from older releases goes unnoticed](bugs/upgrades/damage-from-older-releases.md) | partly fixed | [Two cases of a truncated MANIFEST](bugs/backup/truncated-manifest-undoes-unmarked-restore.md). No script. |
 | J9 | [The source counts the importer as a replica](bugs/import/importer-counts-as-replica.md) | partly fixed | A setting enabled during the import: tried without success. [`WAIT` of a client without writes](import-safety.md#harm-to-the-source). The [needless snapshot](import-and-export.md) was not reproduced. |
 | J14 | [A script stays on the source at a cutover](script-hold.md) | not reproduced | It did not show in 188 migrations of 0.3.0. |
-| J15 | [Writes take seconds while a hot slot moves](bugs/controllers/move-without-spare-cpu-delays-writes.md) | partly fixed | [Refusals bound the queue](client-queue.md), but not always to 500 ms. |
+| J15 | [Writes take seconds while a hot slot moves](bugs/controllers/move-without-spare-cpu-delays-writes.md) | tried without success | It shows without spare CPU time. Only a slower copy was tried. |
 | J16 | [Refusals take 2.4 s while an overloaded slot moves](check-of-unexplained-stalls.md) | not reproduced | They took up to 0.8 s, and writes 0.9 s; see J19. |
 | J17 | [Writes take 1.6 s in an event](check-of-unexplained-stalls.md) | not reproduced | One run. Steal time and 240 shards were not tried. |
 | J18 | [The throttle delays writes and misses connections](bugs/migration/throttle-stalls-writes.md) | partly fixed | [A new leader measures again](bugs/migration/throttle-from-outage-rate.md). Keeping the state was not attempted. |

@@ -116,16 +116,3 @@ Idle machine, three alternating runs of 5 s; thousands a second. The last column
 new keys, so each receipt is looked up in Pebble and compacted, but that run was not profiled. Pipelined GET was lower in all
 three pairs. Four more pairs on a busy machine with 200,000 keys did not repeat that: 1,650, 1,703, 1,610, 1,493 against
 1,419, 1,557, 1,549, 1,581.
-
-## The cache misses of an apply
-
-Before 0.5.0, cached `SET` at pipeline 16 took 8.0, 8.2 and 8.6 µs of all replicas against 0.4.0's 7.1, 7.4 and 8.2. No new function had over 1% of the profile, so the time was recovered from two old ones.
-
-| Change | Share of a follower's profile, % | µs in three alternating runs on a loaded machine |
-| --- | --- | --- |
-| 0.4.0 | | 7.6, 8.0, 7.8 |
-| None | | 7.8, 7.3, 8.8 |
-| The write indexes of a group of operations are prefetched | from 11.4 to 3.0 | 7.3, 7.3, 8.9 |
-| And the check of ownership prefetches the entry | from 7.1 to 1.1 | 6.9, 7.2, 8.7 |
-
-The prefetch instructions took 2.2 points more. The timings are within their noise, so only the profile shows the gain.

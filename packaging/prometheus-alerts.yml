@@ -123,12 +123,6 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The archive lacks the last {{ $value | humanizeDuration }} of shard {{ $labels.shard }}."
-      - alert: SlotkvStandbyLagging
-        expr: slotkv_standby_lag_seconds > 30
-        for: 1m
-        labels: {severity: warning}
-        annotations:
-          summary: "A promotion of the standby would lose the last {{ $value | humanizeDuration }}."
       - alert: SlotkvArchiveGap
         expr: max without (instance) (slotkv_archive_gaps_total) > min without (instance) (min_over_time(slotkv_archive_gaps_total[1h]))
         labels: {severity: critical}

@@ -31,9 +31,6 @@ var retryModel []byte
 //go:embed clean_stop.pml
 var cleanStopModel []byte
 
-//go:embed transaction.pml
-var transactionModel []byte
-
 // variantPattern matches the names in the list of variants in the model's header.
 var variantPattern = regexp.MustCompile(`(?m)^ \*   ([A-Z]+(?:_[A-Z]+)+) `)
 
@@ -58,7 +55,7 @@ func checkModel(t *testing.T, model []byte, options ...string) string {
 
 func TestModelsSatisfyTheirProperties(t *testing.T) {
 	t.Parallel()
-	for _, model := range [][]byte{cleanStopModel, followerReadModel, retryModel, transactionModel, rebuildModel, stagingModel, migrationModel} {
+	for _, model := range [][]byte{cleanStopModel, followerReadModel, retryModel, rebuildModel, stagingModel, migrationModel} {
 		report := checkModel(t, model, "-DMAX_WRITES=3")
 		require.Contains(t, report, "errors: 0")
 		require.NotRegexp(t, "Search not completed|max search depth too small", report)
@@ -73,7 +70,6 @@ func TestEveryVariantViolatesAProperty(t *testing.T) {
 	checkVariants(t, cleanStopModel, 5)
 	checkVariants(t, rebuildModel, 5)
 	checkVariants(t, retryModel, 12)
-	checkVariants(t, transactionModel, 15)
 }
 
 func checkVariants(t *testing.T, model []byte, expectedCount int) {

@@ -29,7 +29,7 @@ func newBackupCommand() *cobra.Command {
 	addTransferFlags(cmd, options)
 	cmd.Flags().StringVar(&options.BaseDirectory, "base", "", "earlier backup beside --dir whose unchanged data is not copied again; the new backup needs it")
 	cmd.Flags().BoolVar(&options.TrustsBase, "trust-base", false, "do not read the data that is reused from --base; the new backup inherits any damage in it")
-	cmd.AddCommand(newBackupCheckCommand(), newBackupPruneCommand(), newBackupKeygenCommand())
+	cmd.AddCommand(newBackupCheckCommand(), newBackupPruneCommand())
 	return bindClusterAction(cmd, func(cmd *cobra.Command, client *admin.Client, _ []string) error {
 		err := runBackupAction(cmd, options, "copied", func() (backup.Summary, error) { return backup.Create(cmd.Context(), client, *options) })
 		if err == nil {
@@ -72,10 +72,6 @@ func addLocationFlags(cmd *cobra.Command, options *backup.Options) {
 	flags.StringVar(&s3.Endpoint, "s3-endpoint", "", "URL of the S3 server; the credentials come from AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and AWS_SESSION_TOKEN")
 	flags.StringVar(&s3.Region, "s3-region", "", "region of the bucket (default: ask the server)")
 	s3.AccessKeyID, s3.SecretAccessKey, s3.SessionToken = os.Getenv("AWS_ACCESS_KEY_ID"), os.Getenv("AWS_SECRET_ACCESS_KEY"), os.Getenv("AWS_SESSION_TOKEN")
-	flags.Func("encryption-key-file", "`FILE` of 'slotkv backup keygen' with the key that encrypts --dir", func(path string) (err error) {
-		options.EncryptionKey, err = readEncryptionKey(path)
-		return err
-	})
 	requireFlags(cmd, "dir")
 }
 

@@ -61,9 +61,6 @@ The workload full-size has players of 300 KB, and changes these defaults:
 			config.LoadRate = config.Rate
 		}
 		config.Routers = client.ListRouters()
-		if len(config.Routers) > 0 && !flags.Changed("trade-percent") {
-			config.Workload.TradePercent = workload.DefaultTradePercent
-		}
 		if flags.Changed("connections") {
 			config.StockPoolSize = config.ConnectionCount
 		}
@@ -104,7 +101,6 @@ func addWorkloadFlags(cmd *cobra.Command, config *workload.Config) {
 	flags.IntVar(&config.ValueBytes, "value-size", 0, "bytes of a value (default 256), a receipt (64) or the median profile (1024)")
 	flags.Float64Var(&config.ZipfExponent, "zipf", config.ZipfExponent, "skew of the keys, 0 for uniform; -1 selects 0.3 for players and otherwise 0")
 	flags.StringToIntVar(&config.Mix, "mix", nil, "operations and their weights, such as purchase=3,get-inventory=1")
-	flags.IntVar(&config.TradePercent, "trade-percent", 0, "share of trades between two players, without --mix (default 2 through routers)")
 	flags.Var((*slotSetValue)(&config.Slots), "slots", "slots that hold the records (default: all, 0 for hot-slot, or 0-3 for full-size)")
 	flags.Var((*byteSize)(&config.BulkBytes), "bulk", "further data to load into the moving slots, such as 1GB")
 	flags.BoolVar(&config.IsBulkCompressible, "bulk-compressible", false, "make the values of --bulk compress 2:1 instead of not at all")

@@ -111,7 +111,7 @@ func addStormFlags(cmd *cobra.Command) func(*bench.Config) error {
 	flags.IntVar(&storm.ClientCount, "storm-clients", 0, "connections that all refresh their routing at once after a cutover")
 	flags.IntVar(&storm.RoundCount, "storm-rounds", 5, "cutovers that are each followed by a storm")
 	flags.StringVar(&storm.Subcommand, "storm-command", "slots", "CLUSTER subcommand of a refresh: slots, shards or nodes")
-	flags.BoolVar(&storm.IsAimedAtOneShard, "storm-one-shard", false, "aim the storm at the replicas of the shard that owns --moving-slots, not at the routers or every node")
+	flags.BoolVar(&storm.IsAimedAtOneShard, "storm-one-shard", false, "aim the storm at the replicas of the shard that owns --moving-slots, not at every node")
 	flags.BoolVar(&storm.Reconnects, "storm-reconnect", false, "close each connection of the storm before its refresh, and open a new one")
 	flags.BoolVar(&storm.SkipsCutovers, "storm-without-cutovers", false, "run the storms back to back, without migrations")
 	return func(config *bench.Config) error {

@@ -28,7 +28,7 @@ reuses the authority, to add hosts or renew their certificates.`,
 		Args: cobra.NoArgs,
 	}
 	directory := cmd.Flags().String("dir", "", "output directory")
-	hosts := cmd.Flags().StringSlice("hosts", nil, "DNS names or IP addresses, as they appear in the advertised addresses, or wildcard names such as '*.db.example.com'")
+	hosts := cmd.Flags().StringSlice("hosts", nil, "DNS names or IP addresses, as they appear in the advertised addresses")
 	validityDays := cmd.Flags().Uint16("valid-days", 730, "validity of the host certificates in days")
 	requireFlags(cmd, "dir", "hosts")
 	addJSONFlag(cmd)

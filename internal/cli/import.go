@@ -29,7 +29,7 @@ func newImportFilesCommand() *cobra.Command {
 		Args: cobra.MinimumNArgs(1),
 	}
 	options := addImportFlags(cmd)
-	replacesKeys := cmd.Flags().Bool("replace", false, "overwrite keys and function libraries that exist; without it, these end the import")
+	replacesKeys := cmd.Flags().Bool("replace", false, "overwrite keys that exist; without it, such a key ends the import")
 	return bindClusterAction(cmd, func(cmd *cobra.Command, client *admin.Client, paths []string) error {
 		return runImportAction(cmd, options, "imported", func() (importer.Summary, error) {
 			return importer.ImportFiles(cmd.Context(), client, paths, *replacesKeys, *options)
@@ -41,9 +41,8 @@ func newImportLiveCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "live --seed HOST:PORT --source HOST:PORT --dir DIR",
 		Short: "Replicate a running Redis or Valkey into an empty cluster",
-		Long: "Load a snapshot of each shard from a replica, follow its writes and compare both sides. Importers with the same --dir share the shards, " +
-			"and take over those of one that ends. To complete the import, pause the source's writes and run the command with --finish. " +
-			"Until that succeeds, every slot answers UNAVAILABLE.",
+		Long: "Load a snapshot of each shard from a replica, and follow its writes until interrupted. Repeating the command resumes it. " +
+			"To complete the import, pause the source's writes and repeat the command with --finish. Until that succeeds, every slot answers UNAVAILABLE.",
 	}
 	options := addImportFlags(cmd)
 	var live importer.LiveOptions
@@ -52,9 +51,8 @@ func newImportLiveCommand() *cobra.Command {
 	flags.StringSliceVar(&live.Sources, "source", nil, "HOST:PORT of any node of a cluster, or of a standalone primary and its replicas; separate several by commas")
 	flags.StringVar(&live.Directory, "dir", "", "directory for the import's state, the snapshots and the writes that are not applied yet")
 	flags.BoolVar(&live.FollowsPrimary, "follow-primary", false, "connect to the primaries instead of their replicas")
-	flags.BoolVar(&live.Finishes, "finish", false, "wait for zero lag, compare what was written since its last comparison, and make the cluster ready for clients")
+	flags.BoolVar(&live.Finishes, "finish", false, "wait for zero lag, compare both sides, and make the cluster ready for clients")
 	flags.BoolVar(&live.Repairs, "repair", false, "with --finish, make each key that differs equal to the source's, which may delete it")
-	flags.BoolVar(&live.ComparesAll, "compare-all", false, "with --finish, compare every key again, which takes time in proportion to the data")
 	flags.BoolVar(&live.Restarts, "restart", false, "discard the progress so far and take new snapshots")
 	flags.StringVar(&credentials.User, "source-user", "", "user name at the source")
 	flags.StringVar(&credentials.PasswordFile, "source-password-file", "", "file that holds the password at the source")
@@ -65,8 +63,6 @@ func newImportLiveCommand() *cobra.Command {
 			return fmt.Errorf("--source is empty, expected HOST:PORT")
 		} else if live.Repairs && !live.Finishes {
 			return fmt.Errorf("--repair requires --finish")
-		} else if live.ComparesAll && !live.Finishes {
-			return fmt.Errorf("--compare-all requires --finish")
 		} else if credentials.User != "" && credentials.PasswordFile == "" {
 			return fmt.Errorf("--source-user requires --source-password-file")
 		} else if live.Credentials, err = credentials.Load(); err != nil {
@@ -84,8 +80,8 @@ func newImportReleaseCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "release --seed HOST:PORT [--dir DIR] --accept-data-loss",
 		Short: "Finish a live import whose source is lost",
-		Long: "Apply what --dir has received, and make the cluster ready for clients, without a comparison. " +
-			"Writes that the importer has not received are lost.",
+		Long: "Apply what --dir has received, restore the expiry times, and make the cluster ready for clients, without a comparison. " +
+			"Writes that the importer has not received are lost. Stop the importer first.",
 	}
 	options := addImportFlags(cmd)
 	directory := cmd.Flags().String("dir", "", "directory of the import; omit it only if it is lost too")
@@ -132,9 +128,6 @@ func runImportAction(cmd *cobra.Command, options *importer.Options, verb string,
 		detail := ""
 		if progress.LagBytes >= 0 {
 			detail = "lag " + formatBytes(progress.LagBytes)
-		}
-		if progress.PendingKeyCount > 0 {
-			detail += fmt.Sprintf("  %d keys to compare", progress.PendingKeyCount)
 		}
 		display.showTask(progress.Source, progress.Phase, progress.Fraction, detail)
 	}

@@ -36,8 +36,6 @@ func newNodeCommand() *cobra.Command {
 	flags.BoolVar(&config.IsSpareIfFormed, "spare-if-formed", false, "ignore --shard if the cluster has already formed, so that a new node becomes a spare")
 	flags.Var((*byteSize)(&config.MemoryBytes), "memory", "memory budget of the process")
 	flags.Var((*byteSize)(&config.DiskReserveBytes), "disk-reserve", "free space below which writes are refused, if that exceeds the store's own reserve; 0 means a tenth of the disk, at most 2GiB")
-	flags.DurationVar(&config.ErasurePeriod, "erasure-period", node.DefaultErasurePeriod,
-		"longest time for which a deleted value stays in the log and the tables; the store is rewritten up to twice in it")
 	flags.DurationVar(&config.ScriptTimeLimit, "script-time-limit", script.DefaultLimits.Timeout, "run time after which a script is rolled back")
 	flags.DurationVar(&config.SlowThreshold, "slowlog-threshold", server.DefaultSlowThreshold, "latency from which a request enters SLOWLOG; negative disables it")
 	flags.DurationVar(&config.LatencyObjective, "latency-objective", pacing.DefaultObjective, "migrations, rebuilds and backups slow down while over 1% of the commands take longer")

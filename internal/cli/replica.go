@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"context"
 	"crypto/rand"
 	"fmt"
 	"io"
@@ -31,16 +30,7 @@ func newReplicaReplaceCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		var lastDeferral string
-		printDeferral := func(status api.ShardStatus) {
-			if status.Deferral != "" && status.Deferral != lastDeferral {
-				lastDeferral = status.Deferral
-				fmt.Fprintln(cmd.ErrOrStderr(), status.Deferral)
-			}
-		}
-		return printSettledShard(cmd, func(ctx context.Context, id api.ShardID) (api.ShardStatus, error) {
-			return client.WatchShard(ctx, id, printDeferral)
-		}, shard.ID)
+		return printSettledShard(cmd, client.WaitForShard, shard.ID)
 	})
 }
 

@@ -127,23 +127,5 @@ func writeRestoreDetails(w io.Writer, summary backup.Summary) {
 	if omittedCount := len(summary.TagChanges) - maxListedTagChanges; omittedCount > 0 {
 		fmt.Fprintf(w, "--json lists the other %d.\n", omittedCount)
 	}
-	writeSplitTrades(w, summary)
 	fmt.Fprintln(w, "This was a dry run; nothing has changed.")
-}
-
-func writeSplitTrades(w io.Writer, summary backup.Summary) {
-	if summary.TradesExaminedThrough.IsZero() {
-		return
-	}
-	fmt.Fprintf(w, "\n%d transactions until %s have also changed hash tags outside the selection, where they would remain.\n",
-		len(summary.SplitTrades), hlc.ConvertTime(summary.TradesExaminedThrough))
-	for index, trade := range summary.SplitTrades[:min(len(summary.SplitTrades), maxListedTagChanges)] {
-		if index == 0 {
-			fmt.Fprintln(w, "TIME\tREVERTED FOR\tKEPT FOR")
-		}
-		fmt.Fprintf(w, "%s\t%q\t%q\n", hlc.ConvertTime(trade.Time), trade.SelectedTags, trade.OtherTags)
-	}
-	if omittedCount := len(summary.SplitTrades) - maxListedTagChanges; omittedCount > 0 {
-		fmt.Fprintf(w, "--json lists the other %d.\n", omittedCount)
-	}
 }

@@ -19,11 +19,11 @@ func Execute(ctx context.Context, args []string, stdout, stderr io.Writer) int {
 		SilenceErrors: true,
 	}
 	root.AddCommand(
-		newArchiveCommand(), newBackupCommand(), newBenchCommand(), newCancelCommand(), newCertsCommand(), newChangesCommand(), newChaosCommand(),
+		newArchiveCommand(), newBackupCommand(), newBenchCommand(), newCancelCommand(), newCertsCommand(), newChaosCommand(),
 		newClusterCommand(), newControllerCommand(), newDemoCommand(), newEventsCommand(), newExportCommand(),
 		newForceRecoveryCommand(), newImportCommand(), newImportLimitCommand(), newMigrateCommand(), newMigrationsCommand(),
 		newMachineCommand(), newNodeCommand(), newOKToStopCommand(), newRebalanceCommand(), newRecoverControllersCommand(), newReplicaCommand(),
-		newRestoreCommand(), newRouterCommand(), newSettingsCommand(), newShardCommand(), newStandbyCommand(), newStatusCommand(), newTopCommand(),
+		newRestoreCommand(), newRouterCommand(), newSettingsCommand(), newShardCommand(), newStatusCommand(), newTopCommand(),
 		newTrustDisksCommand(), newUsersCommand(), newVerifyCommand(), newVersionCommand(),
 	)
 	correctFlagSyntax(root)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net"
 	"strconv"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -11,11 +12,11 @@ import (
 	"github.com/slotkv/slotkv/internal/operator/process"
 	"github.com/slotkv/slotkv/internal/router"
 	"github.com/slotkv/slotkv/internal/server"
-	"github.com/slotkv/slotkv/internal/server/auth"
 	"github.com/slotkv/slotkv/internal/shardclient"
 )
 
 const (
+	minRouterTimeout     = 100 * time.Millisecond
 	minRouterMemoryBytes = 16 << 20
 )
 
@@ -63,8 +64,8 @@ func validateRouterConfig(config *router.Config) error {
 	switch {
 	case config.Advertise != "" && (host == "" || port == 0 || portErr != nil):
 		return fmt.Errorf("--advertise %q is not HOST:PORT", config.Advertise)
-	case config.RequestTimeout < auth.MinRouterTimeout:
-		return fmt.Errorf("--request-timeout is %v, expected at least %v", config.RequestTimeout, auth.MinRouterTimeout)
+	case config.RequestTimeout < minRouterTimeout:
+		return fmt.Errorf("--request-timeout is %v, expected at least %v", config.RequestTimeout, minRouterTimeout)
 	case config.MaxClients < 0:
 		return fmt.Errorf("--max-clients is %d, expected a positive number", config.MaxClients)
 	case config.ClientMemoryBytes < minRouterMemoryBytes:

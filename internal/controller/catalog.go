@@ -92,7 +92,7 @@ func (d *catalogDistributor) addCatalogWarning(w *warningList, state *clustersta
 		}
 	}
 	if ids := slices.Sorted(maps.Keys(failures)); len(ids) > 0 {
-		w.addVarying("catalog", "shards %v have not confirmed the patterns of --require-watch, the users or the functions, and may not enforce them; shard %d: %v",
+		w.addVarying("catalog", "shards %v have not confirmed the patterns of --require-watch, and may not enforce them; shard %d: %v",
 			ids, ids[0], failures[ids[0]])
 	}
 }

@@ -17,7 +17,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/slotkv/slotkv/internal/base/catalog"
 	"github.com/slotkv/slotkv/internal/controller/addresslist"
 	"github.com/slotkv/slotkv/internal/controller/clusterstate"
 	"github.com/slotkv/slotkv/internal/raft/replica"
@@ -52,8 +51,6 @@ type Config struct {
 	// OnFatal ends the process after an error that leaves the replica unusable.
 	OnFatal         func(error)
 	DescribeProcess func() api.ProcessReport
-	// OnCatalog, if set, receives the catalog after each change of the state. It must not block.
-	OnCatalog func(catalog.Catalog)
 }
 
 type controller struct {

@@ -6,8 +6,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/slotkv/slotkv/internal/base/catalog"
-	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/controller/clusterstate"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
@@ -78,13 +76,6 @@ func (r *nodeRegistry) receiveHeartbeat(ctx context.Context, heartbeat api.Heart
 	}
 	changes, err := readState(r, func(state *clusterstate.State) (heartbeatChanges, error) {
 		reply.MapVersion, reply.Controllers = state.Version, *r.changedAddresses.Load()
-		if users := catalog.Users.Select(state.Catalog); heartbeat.Process.UsersDigest != "" && heartbeat.Process.UsersVersion < users.GetVersion() &&
-			heartbeat.Process.SupportedVersion.Supports(clusterversion.Catalog) {
-			reply.Users = users
-		}
-		if node := state.Nodes[heartbeat.PeerAddress]; node != nil && node.Shard == nil {
-			reply.ArchiveVersion = catalog.Archive.Select(state.Catalog).GetVersion()
-		}
 		r.recordLag(state, heartbeat, time.Now())
 		r.recordUnreleasedReplica(state, heartbeat, time.Now())
 		return interpretHeartbeat(state, heartbeat)

@@ -98,18 +98,11 @@ func (m *machine) getCheckpointPath() string {
 	return filepath.Join(m.config.Directory, checkpointFileName)
 }
 
-func (m *machine) publishCatalog() {
-	if m.config.OnCatalog != nil {
-		m.read(func(state *clusterstate.State) { m.config.OnCatalog(state.Catalog) })
-	}
-}
-
 func (m *machine) installState(index uint64, state *clusterstate.State) {
 	m.mutex.Lock()
 	m.state, m.appliedIndex = state, index
 	m.mutex.Unlock()
 	m.config.Endpoint.SetClusterID(state.ClusterID)
-	m.publishCatalog()
 	m.feed.publish(api.MapUpdate{Version: state.Version, IsComplete: true})
 }
 
@@ -165,7 +158,6 @@ func (m *machine) Apply(index uint64, data []byte) any {
 	clusterID := m.state.ClusterID
 	m.mutex.Unlock()
 
-	m.publishCatalog()
 	if clusterID != previousID {
 		m.config.Endpoint.SetClusterID(clusterID)
 	}
@@ -183,10 +175,7 @@ func (m *machine) Apply(index uint64, data []byte) any {
 func (m *machine) GetTruncationIndex() uint64 { return m.durableIndex.Load() }
 
 // RequestCheckpoint implements replica.StateMachine.
-func (m *machine) RequestCheckpoint() (isAccepted bool) {
-	concurrent.Signal(m.checkpointRequest)
-	return true
-}
+func (m *machine) RequestCheckpoint() { concurrent.Signal(m.checkpointRequest) }
 
 func (m *machine) runCheckpoints(ctx context.Context) error {
 	for {

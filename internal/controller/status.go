@@ -2,7 +2,6 @@ package controller
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"time"
 
@@ -20,24 +19,8 @@ const (
 )
 
 func (l *leader) getStatus(ctx context.Context, _ api.Empty) (api.ClusterStatus, error) {
-	l.waitForAllReplicas(ctx)
-	return queryState(ctx, l, l.newStatusQuery())
-}
-
-// waitForAllReplicas is waitForReports for the followers too.
-func (l *leader) waitForAllReplicas(ctx context.Context) {
 	l.waitForReports(ctx)
-	for isAwaiting := true; isAwaiting && time.Since(l.startedAt) < reportingPeriod && ctx.Err() == nil; {
-		isAwaiting = false
-		l.machine.read(func(state *clusterstate.State) {
-			for address, node := range state.Nodes {
-				isAwaiting = isAwaiting || node.Shard != nil && !node.IsDown && l.heartbeats.get(address).receivedAt.IsZero()
-			}
-		})
-		if isAwaiting {
-			time.Sleep(reportPollInterval)
-		}
-	}
+	return queryState(ctx, l, l.newStatusQuery())
 }
 
 func (l *leader) newStatusQuery() func(*clusterstate.State) (api.ClusterStatus, error) {
@@ -111,18 +94,13 @@ func (l *leader) describeShard(state *clusterstate.State, shard *clusterstate.Sh
 			role, status.Leader = api.RoleLeader, state.Nodes[address].ClientAddress
 		case slices.Contains(shard.Retiring, address):
 			role = api.RoleRetiring
-		case report != nil && !slices.Contains(report.Voters, address), !state.Nodes[address].IsDown && !l.heartbeats.hasReportedVote(shard, address):
+		case report != nil && !slices.Contains(report.Voters, address):
 			role = api.RoleLearner
 		}
 		node := l.describeNode(state.Nodes[address], role)
 		node.IsUnresponsive = report != nil && slices.Contains(report.InactiveMembers, address)
 		if isLeaderLost || address == shard.Leader && !node.IsDown && l.heartbeats.measureSilence(address, now) > nodeTimeout {
 			node.IsUnresponsive = l.heartbeats.isOverdue(shard, address, now)
-		}
-		if report != nil && report.Deferral != nil && report.Deferral.Spare == address {
-			node.IsDeferred, status.Deferral = true, fmt.Sprintf(
-				"shard %d keeps replica %s, because no other has the changes that the archive lacks; %s joins once they are archived; see 'slotkv archive status'",
-				shard.ID, state.NameNode(report.Deferral.LogHolder), node.ClientAddress)
 		}
 		status.Replicas = append(status.Replicas, node)
 	}

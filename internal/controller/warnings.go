@@ -112,18 +112,16 @@ func (w *warningList) addReplica(shard *api.ShardStatus, node api.NodeStatus, he
 		w.add("%s has missed its heartbeat", subject)
 	case node.IsDiskFull:
 		w.add("the disk of %s is full", subject)
-	case node.IsDeferred:
-		w.add("%s", shard.Deferral)
 	case node.DataFault != "":
 		w.addVarying("data of "+subject, "%s %s", subject, node.DataFault)
 	case node.Detail != "":
 		w.addVarying(subject+" has no leader", "%s has no leader: %s", subject, node.Detail)
 	case node.IsUnresponsive:
 		w.add("%s does not answer its leader", subject)
-	case heartbeat.Replica != nil && heartbeat.Replica.Leader == "" && heartbeat.Replica.Term >= shard.Term:
-		w.add("%s has no leader", subject)
 	case node.Role == api.RoleLearner:
 		w.add("%s is catching up, and has no vote yet", subject)
+	case heartbeat.Replica != nil && heartbeat.Replica.Leader == "" && heartbeat.Replica.Term >= shard.Term:
+		w.add("%s has no leader", subject)
 	}
 }
 
@@ -203,7 +201,7 @@ func (w *warningList) addDifferentUsers(addressesByDigest map[string][]string) {
 		return cmp.Or(len(second)-len(first), cmp.Compare(first[0], second[0]))
 	})
 	if len(groups) > 1 {
-		w.addVarying("different users", "the users on %s differ from those on %s, so a removed user or password may still be valid; run 'slotkv users publish', or copy the users file to every machine",
+		w.addVarying("different users", "the users on %s differ from those on %s, so a removed user or password may still be valid; copy the users file to every machine and send SIGHUP",
 			summarizeAddresses(slices.Concat(groups[1:]...)), summarizeAddresses(groups[0]))
 	}
 }

@@ -126,7 +126,6 @@ func (h *shardHost) describeNode() api.ProcessReport {
 	}
 	if hosted := h.current.Load(); hosted != nil {
 		report.Warnings = append(report.Warnings, hosted.archiver.ListWarnings()...)
-		report.Warnings = append(report.Warnings, hosted.eraser.listWarnings()...)
 	}
 	return report
 }

@@ -43,7 +43,6 @@ func RunController(ctx context.Context, config ControllerConfig) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(p.servePeers)
 	group.Go(func() error { return p.controllerList.SaveChanges(ctx) })
-	group.Go(func() error { return p.savePublishedUsers(ctx) })
 	monitor := controllerMonitor{endpoint: p.endpoint, controllers: p.controllerList.GetGroup()}
 	group.Go(func() error {
 		return p.serveMonitoring(ctx, monitor, monitor.newStatusPage(config.ClusterName))
@@ -63,7 +62,6 @@ func RunController(ctx context.Context, config ControllerConfig) error {
 			OnFatal:     p.exitOnFault,
 
 			DescribeProcess: p.describeController,
-			OnCatalog:       p.adoptUsers,
 		})
 	})
 	return group.Wait()

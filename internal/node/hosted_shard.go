@@ -5,11 +5,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/slotkv/slotkv/internal/base/hlc"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/migration/driver"
 	"github.com/slotkv/slotkv/internal/node/archiver"
-	"github.com/slotkv/slotkv/internal/node/changefeed"
 	"github.com/slotkv/slotkv/internal/node/controllerclient"
 	"github.com/slotkv/slotkv/internal/node/salvage"
 	"github.com/slotkv/slotkv/internal/node/snapshotservice"
@@ -23,14 +21,12 @@ import (
 // hostedShard is the node's open replica. It implements controllerclient.Shard.
 type hostedShard struct {
 	*shard.Shard
-	eraser     *eraser
 	driver     *driver.Driver
 	inspection snapshotservice.Service
 	archiver   *archiver.Archiver
-	feed       *changefeed.Feed
 	warmer     *warmup.Service
 	salvager   *salvage.Salvager
-	// damage receives the one call of lsm.Options.OnDamage.
+	// damage receives the one call of storage.Options.OnDamage.
 	damage chan error
 	// stopRepair waits until repairStore has returned.
 	stopRepair func()
@@ -43,10 +39,6 @@ func (s *hostedShard) recordCommit(latency time.Duration) {
 	s.commitNanos.Add(int64(latency))
 }
 
-func (s *hostedShard) readClock() hlc.Timestamp {
-	return max(s.GetClock().ReadPhysicalTime(), s.GetClock().GetLatest())
-}
-
 func (s *hostedShard) CollectLoad() api.LoadSample {
 	sample := s.Shard.CollectLoad()
 	if count := s.commitCount.Swap(0); count > 0 {
@@ -57,17 +49,11 @@ func (s *hostedShard) CollectLoad() api.LoadSample {
 
 func (s *hostedShard) EstimateBytes(slots slot.Set) int64 { return s.Store().EstimateBytes(slots) }
 
-func (s *hostedShard) IsFenced(id slot.ID) bool {
-	return keyspace.IsSlotFenced(s.Store(), id) && !keyspace.IsStandbySlot(s.Store(), id)
-}
+func (s *hostedShard) IsFenced(id slot.ID) bool { return keyspace.IsSlotFenced(s.Store(), id) }
 
 func (s *hostedShard) CountRestoreSteps() uint64 { return s.inspection.CountRestoreSteps() }
 
 func (s *hostedShard) GetOwnership() controllerclient.Ownership { return s.driver }
-
-func (s *hostedShard) ListLastLogHolders(ctx context.Context, leaving []string) []string {
-	return s.archiver.ListLastLogHolders(ctx, leaving)
-}
 
 func (s *hostedShard) PrepareFollowers(ctx context.Context, peerAddress string) {
 	s.warmer.PrepareFollowers(ctx, peerAddress)

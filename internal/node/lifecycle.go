@@ -40,8 +40,7 @@ func (p *process) describeProcess() api.ProcessReport {
 	return api.ProcessReport{
 		SupportedVersion: clusterversion.Latest,
 		ProcessIdentity:  p.identity, IsStopping: p.shutdown.Err() != nil, UsersDigest: p.credentials.Users.GetDigest(),
-		UsersVersion: p.credentials.Users.GetCatalog().GetVersion(),
-		Warnings:     append(p.listCredentialWarnings(), p.startupWarnings...),
+		Warnings: append(p.listCredentialWarnings(), p.startupWarnings...),
 	}
 }
 

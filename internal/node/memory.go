@@ -12,7 +12,7 @@ import (
 	"github.com/slotkv/slotkv/internal/base/clock"
 	"github.com/slotkv/slotkv/internal/server"
 	"github.com/slotkv/slotkv/internal/shard"
-	"github.com/slotkv/slotkv/internal/storage/lsm"
+	"github.com/slotkv/slotkv/internal/storage"
 )
 
 const (
@@ -53,7 +53,7 @@ func listMemoryWarnings(budgetBytes, limitBytes uint64) []string {
 
 // limitHeap makes the garbage collector keep the resident memory of the process within budgetBytes.
 func limitHeap(budgetBytes int64) {
-	heapBytes := budgetBytes*(100-slackPercent)/100 - codeBytes - lsm.EstimateOffHeapBytes(computeStoreBytes(budgetBytes))
+	heapBytes := budgetBytes*(100-slackPercent)/100 - codeBytes - storage.EstimateOffHeapBytes(computeStoreBytes(budgetBytes))
 	debug.SetGCPercent(gcPercent)
 	debug.SetMemoryLimit(max(heapBytes, minHeapBytes))
 }

@@ -29,7 +29,7 @@ func (p *process) serveMonitoring(ctx context.Context, source monitoring.Source,
 	if p.credentials.ClientTLS != nil {
 		listener = tls.NewListener(listener, p.credentials.ClientTLS)
 	}
-	handler := monitoring.NewHandler(monitoring.Config{Source: source, Users: p.credentials.Users, StatusPage: statusPage, Logger: p.config.Logger})
+	handler := monitoring.NewHandler(monitoring.Config{Source: source, Users: p.credentials.Users, StatusPage: statusPage})
 	return monitoring.Serve(ctx, listener, handler, p.config.Logger)
 }
 
@@ -39,7 +39,7 @@ type nodeMonitor struct {
 	clients *server.Server
 }
 
-// CheckReady passes on a spare, on a voter that has caught up with a leader, and until the cluster has formed.
+// CheckReady passes on a spare, and on a voter that has caught up with a leader.
 // Its errors are public, so they name no address.
 func (m *nodeMonitor) CheckReady(ctx context.Context) error {
 	hosted := m.host.getShard()
@@ -48,9 +48,6 @@ func (m *nodeMonitor) CheckReady(ctx context.Context) error {
 	case m.host.shutdown.Err() != nil:
 		return errors.New("the node is stopping")
 	case hosted == nil && (mapVersion == 0 || self.Shard != nil):
-		if m.isAwaitingFormation(ctx) {
-			return nil
-		}
 		return errors.New("the node has not registered or has not opened its replica")
 	case hosted == nil:
 		return nil
@@ -68,28 +65,6 @@ func (m *nodeMonitor) CheckReady(ctx context.Context) error {
 	return nil
 }
 
-// isAwaitingFormation needs a controller's word for it, because a node with an empty disk may belong to a cluster that has formed.
-func (m *nodeMonitor) isAwaitingFormation(ctx context.Context) bool {
-	if areControllersForming(ctx, m.host.endpoint, m.host.controllers) {
-		return true
-	}
-	ctx, cancel := context.WithTimeout(ctx, readinessTimeout)
-	defer cancel()
-	status, err := api.GetClusterStatus.CallLeader(ctx, m.host.controllers, api.Empty{})
-	return err == nil && !status.IsFormed
-}
-
-// areControllersForming reports whether a controller answers, and none that does has ever been in a Raft group. Such a
-// process counts as ready, because a supervisor that starts one at a time would never start the others that it needs.
-func areControllersForming(ctx context.Context, endpoint *transport.Endpoint, controllers *transport.Group) (isForming bool) {
-	for _, answer := range health.AskMembers(ctx, endpoint, controllers.GetAddresses(), api.HealthRequest{}) {
-		if isForming = answer.Term == 0; !isForming {
-			break
-		}
-	}
-	return isForming
-}
-
 // isLagging asks the leader, because a follower's own commit index stops with its disk.
 func isLagging(ctx context.Context, endpoint *transport.Endpoint, getStatus func() replica.Status) bool {
 	status := getStatus()
@@ -105,14 +80,12 @@ func isLagging(ctx context.Context, endpoint *transport.Endpoint, getStatus func
 func (m *nodeMonitor) CollectMetrics(_ context.Context, set *monitoring.MetricSet) {
 	set.AddServer(m.clients.GetStats(), m.host.memoryBytes)
 	set.AddCommands(m.clients.ListCommandStats())
-	set.AddErrors(m.clients.CountErrors())
 	set.AddValue("clock_offset_seconds", "How far this node's clock is at least ahead of its peers', or behind if negative.", m.host.clocks.getOffset().Seconds())
 	if hosted := m.host.current.Load(); hosted != nil {
 		set.AddShard(hosted.Shard)
 		if status, isArchiving := hosted.archiver.GetStatus(); isArchiving {
 			set.AddArchive(status)
 		}
-		set.AddValue("standby_lag_seconds", "The age of a standby's cut on the leader of slot 0, and 0 elsewhere.", hosted.inspection.MeasureStandbyLag().Seconds())
 	}
 }
 
@@ -122,11 +95,8 @@ type controllerMonitor struct {
 	controllers *transport.Group
 }
 
-// CheckReady passes while the controllers have a leader that this one reaches, and until all of them have started for the first time.
+// CheckReady passes while the controllers have a leader that this one reaches.
 func (m controllerMonitor) CheckReady(ctx context.Context) error {
-	if own, err := callLocal(ctx, m.endpoint, api.GetMemberHealth, api.HealthRequest{}); err == nil && own.Term == 0 && areControllersForming(ctx, m.endpoint, m.controllers) {
-		return nil
-	}
 	ctx, cancel := context.WithTimeout(ctx, readinessTimeout)
 	defer cancel()
 	// Epoch 0 names no migration, so the leader answers without work.

@@ -14,7 +14,6 @@ import (
 	"github.com/slotkv/slotkv/internal/base/fsutil"
 	"github.com/slotkv/slotkv/internal/base/hlc"
 	"github.com/slotkv/slotkv/internal/controller"
-	"github.com/slotkv/slotkv/internal/migration/protocol"
 	"github.com/slotkv/slotkv/internal/node/controllerclient"
 	"github.com/slotkv/slotkv/internal/redis/topology"
 	"github.com/slotkv/slotkv/internal/rpc/api"
@@ -54,8 +53,6 @@ type Config struct {
 	DiskReserveBytes int64
 	// ScriptTimeLimit is the run time after which a script is rolled back, or zero for the default.
 	ScriptTimeLimit time.Duration
-	// ErasurePeriod is the longest time for which a deleted value stays in the files, or zero for the default.
-	ErasurePeriod time.Duration
 	// SlowThreshold is the latency from which a request enters SLOWLOG. A negative one disables the log.
 	SlowThreshold time.Duration
 	// LatencyObjective is the latency above which commands slow the transfers that affect this node, or zero for the default.
@@ -69,9 +66,6 @@ func Run(ctx context.Context, config Config) error {
 	}
 	if config.ScriptTimeLimit < 0 {
 		return fmt.Errorf("the script time limit is %v, expected a positive duration", config.ScriptTimeLimit)
-	}
-	if config.ErasurePeriod = cmp.Or(config.ErasurePeriod, DefaultErasurePeriod); config.ErasurePeriod < minErasurePeriod {
-		return fmt.Errorf("the erasure period is %v, expected at least %v", config.ErasurePeriod, minErasurePeriod)
 	}
 	if config.LatencyObjective < 0 {
 		return fmt.Errorf("the latency objective is %v, expected a positive duration", config.LatencyObjective)
@@ -107,7 +101,6 @@ func Run(ctx context.Context, config Config) error {
 		process:          p,
 		memoryBytes:      config.MemoryBytes,
 		diskReserveBytes: config.DiskReserveBytes,
-		erasurePeriod:    config.ErasurePeriod,
 		scriptTimeLimit:  config.ScriptTimeLimit,
 		controllers:      p.controllerList.GetGroup(),
 		view: topology.NewView(api.NodeIdentity{
@@ -138,10 +131,6 @@ func Run(ctx context.Context, config Config) error {
 	}
 	host.clientMemory, host.closeStreams, host.countClientBytes = clients.GetClientMemory(), clients.CloseStreams, clients.CountTransferredBytes
 	host.regulator.Endpoint, host.regulator.ListLeaders = p.endpoint, host.view.ListLeadersOnMachines
-	host.readTraffic = func() protocol.Traffic {
-		stats := clients.GetStats()
-		return protocol.Traffic{CommandCount: stats.Commands, LatencySum: stats.Latencies.Sum}
-	}
 	host.regulator.ReadCounts = func() pacing.Counts { return latencyMeter.GetCounts(clients.GetStats().Commands) }
 
 	// The agent outlives ctx, so that it reports the transfer of leadership.
@@ -150,7 +139,6 @@ func Run(ctx context.Context, config Config) error {
 	group, running := errgroup.WithContext(running)
 	group.Go(p.servePeers)
 	group.Go(func() error { return p.controllerList.SaveChanges(running) })
-	group.Go(func() error { return p.savePublishedUsers(running) })
 	go maintainTimerSlack(running, config.Logger)
 	go releaseIdleMemory(running)
 	go host.clocks.measureOffsets(running)
@@ -181,7 +169,6 @@ func Run(ctx context.Context, config Config) error {
 			Logger:          config.Logger,
 
 			DescribeProcess: host.describeNode,
-			OnUsers:         p.adoptUsers,
 		})
 		host.stopFetching()
 		clients.Close()

@@ -63,7 +63,6 @@ type process struct {
 	// reloadError is the result of the last reload of credentials, if there was one.
 	reloadError         atomic.Pointer[error]
 	stopCredentialWatch func()
-	usersSaveDue        chan struct{}
 }
 
 // bindProcess checks the settings and binds the ports, without touching the data directory.
@@ -75,13 +74,11 @@ func bindProcess(config ProcessConfig, maxPeerConnections int) (*process, error)
 	}
 	config.PeerAdvertise = cmp.Or(config.PeerAdvertise, config.PeerListen)
 	config.Credentials.AdvertisedHost, _, _ = net.SplitHostPort(config.PeerAdvertise) // checkAdvertised reports an error.
-	credentialFiles := auth.NewFileWatch(config.Credentials)
 	credentials, err := config.Credentials.Load()
 	if err != nil {
 		return nil, err
 	}
 	p := &process{config: config, credentials: credentials, identity: api.ProcessIdentity{Version: buildinfo.Version, StartedAt: time.Now().UTC()}}
-	p.usersSaveDue = make(chan struct{}, 1)
 	if p.peerListener, err = credentials.ListenForPeers(config.PeerListen); err != nil {
 		return nil, err
 	}
@@ -90,7 +87,7 @@ func bindProcess(config ProcessConfig, maxPeerConnections int) (*process, error)
 		MaxConnections: maxPeerConnections, IsAlias: p.isAlias, HasPriority: slices.Contains(config.Controllers, config.PeerAdvertise),
 	})
 	p.controllerList = addresslist.New(p.endpoint, config.Controllers, config.Directory, config.Logger)
-	p.stopCredentialWatch = p.watchCredentials(credentialFiles)
+	p.stopCredentialWatch = p.watchCredentials()
 	err = checkAdvertised("the advertised peer address", config.PeerAdvertise)
 	if err == nil && config.HTTPListen != "" {
 		p.httpListener, err = credentials.ListenForClients(config.HTTPListen)
@@ -138,7 +135,6 @@ func (p *process) lockDirectory(otherKind, otherLogDirectory string) error {
 		err = fmt.Errorf("data directory %s is locked by another process", p.config.Directory)
 	} else if err == nil {
 		p.controllerList.LoadFile()
-		p.loadPublishedUsers()
 	}
 	return err
 }

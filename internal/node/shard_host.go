@@ -10,9 +10,7 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/migration/driver"
-	"github.com/slotkv/slotkv/internal/migration/protocol"
 	"github.com/slotkv/slotkv/internal/node/archiver"
-	"github.com/slotkv/slotkv/internal/node/changefeed"
 	"github.com/slotkv/slotkv/internal/node/controllerclient"
 	"github.com/slotkv/slotkv/internal/raft/replica"
 	"github.com/slotkv/slotkv/internal/redis/topology"
@@ -35,12 +33,10 @@ type shardHost struct {
 	*process
 	closeStreams     func()
 	countClientBytes func() int64
-	readTraffic      func() protocol.Traffic
 	clientMemory     *membudget.Budget
 	memoryBytes      int64
 	diskReserveBytes int64
 	scriptTimeLimit  time.Duration
-	erasurePeriod    time.Duration
 	view             *topology.View
 	controllers      *transport.Group
 	regulator        transfer.Regulator
@@ -70,16 +66,12 @@ func (h *shardHost) OpenShard(group string, assignment api.Assignment) (controll
 		return nil, nil, err
 	}
 	h.clocks.synchronizeBeforeOpen(assignment.Peers)
-	hosted.feed = changefeed.New(changefeed.Peers{View: h.view, Endpoint: h.endpoint}, hosted.readClock)
 	hosted.Shard = shard.New(shard.Config{
 		ID:             assignment.Shard,
 		Store:          store,
 		Endpoint:       h.endpoint,
 		Logger:         logger,
 		OnLeaderChange: func(address string, term uint64) { h.observeLeader(assignment.Shard, address, term) },
-		Controllers:    h.controllers,
-		OnCatalog:      h.adoptUsers,
-		ChangeFeed:     hosted.feed,
 		OnMarker:       hosted.inspection.ApplyMarker,
 		IsDiskFull:     func() bool { return hosted.GetReplica().IsDiskFull() },
 		NewRateSource:  h.regulator.NewRateSource,
@@ -89,7 +81,6 @@ func (h *shardHost) OpenShard(group string, assignment api.Assignment) (controll
 		PhysicalClock:   h.clocks.physical,
 
 		LocateOwner:      h.view.LocatePeer,
-		ListOwnerPeers:   h.view.ListOwnerPeers,
 		OnIsolation:      h.view.ObserveIsolation,
 		HasRemotePrimary: func() bool { return h.view.HasRemotePrimary(assignment.Shard) },
 
@@ -101,14 +92,12 @@ func (h *shardHost) OpenShard(group string, assignment api.Assignment) (controll
 		View:         h.view,
 		Controllers:  h.controllers,
 		Regulator:    &h.regulator,
-		ReadTraffic:  h.readTraffic,
 		InitialSlots: assignment.InitialSlots,
 		Directory:    h.getPath(stagingDirectory),
 		Logger:       logger,
 		OnFatal:      h.restartForRebuild,
 	})
 	hosted.inspection.MemoryBudgetBytes = h.memoryBytes
-	hosted.inspection.NewRestoreStager = hosted.driver.NewRestoreStager
 	hosted.inspection.Bind(h.endpoint, hosted.Shard, hosted.driver.GetSlotRoles, h.regulator.NewRateSource)
 	err = hosted.Open(hosted.driver, replica.Config{
 		Directory:      h.getPath(logDirectory),
@@ -137,7 +126,6 @@ func (h *shardHost) OpenShard(group string, assignment api.Assignment) (controll
 	hosted.inspection.Serve()
 	hosted.warmer = warmup.Start(hosted.Shard, h.endpoint, logger)
 	hosted.archiver = archiver.Start(archiver.Config{Shard: hosted.Shard, Driver: hosted.driver, Endpoint: h.endpoint, Logger: logger})
-	hosted.eraser = h.startEraser(hosted.Shard, logger)
 	h.startRepair(hosted, group, logger)
 	h.current.Store(hosted)
 	return hosted, hosted.GetReplica(), nil
@@ -153,7 +141,7 @@ func (h *shardHost) DestroyShard() error {
 		return err
 	}
 	err := replica.Destroy(h.getPath(logDirectory), h.endpoint)
-	for _, name := range []string{storeDirectory, damagedStoreDirectory, stagingDirectory, rebuildMarker, repairMarker, erasureFileName} {
+	for _, name := range []string{storeDirectory, damagedStoreDirectory, stagingDirectory, rebuildMarker, repairMarker} {
 		err = errors.Join(err, os.RemoveAll(h.getPath(name)))
 	}
 	return err
@@ -172,15 +160,12 @@ func (h *shardHost) closeShard() error {
 		return nil
 	}
 	hosted.stopRepair()
-	hosted.eraser.cancel()
 	hosted.driver.Interrupt()
 	err := hosted.Close()
 	h.closeStreams()
-	hosted.feed.Close()
 	hosted.archiver.Close()
 	hosted.inspection.Close()
 	hosted.warmer.Close()
-	hosted.eraser.close()
 	hosted.driver.Close()
 	return errors.Join(err, hosted.Store().Close())
 }

@@ -21,7 +21,6 @@ import (
 	"github.com/slotkv/slotkv/internal/raft/replica"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/storage"
-	"github.com/slotkv/slotkv/internal/storage/lsm"
 )
 
 const (
@@ -39,7 +38,7 @@ const (
 
 // openStore sets a damaged store aside and opens an empty one. The log stays, so the replica keeps its vote.
 func (h *shardHost) openStore(logger *slog.Logger, onDamage func(error)) (*storage.Store, error) {
-	options := lsm.Options{
+	options := storage.Options{
 		Directory:           h.getPath(storeDirectory),
 		MemoryBudgetBytes:   computeStoreBytes(h.memoryBytes),
 		ComputeReserveBytes: replica.Config{DiskReserveBytes: h.diskReserveBytes}.ComputeDiskReserve,
@@ -51,7 +50,7 @@ func (h *shardHost) openStore(logger *slog.Logger, onDamage func(error)) (*stora
 	reason, err := os.ReadFile(h.getPath(rebuildMarker))
 	if errors.Is(err, fs.ErrNotExist) {
 		store, openErr := storage.Open(options)
-		if !errors.Is(openErr, lsm.ErrCorruption) {
+		if !errors.Is(openErr, storage.ErrCorruption) {
 			return store, openErr
 		}
 		reason, err = []byte(openErr.Error()), h.markForRebuild(openErr)
@@ -147,7 +146,7 @@ func (h *shardHost) checkLeaderStore(hosted *hostedShard) error {
 
 // exitOnFault records the faults that need a rebuild, which opening the store again would not find.
 func (h *shardHost) exitOnFault(err error) {
-	if errors.Is(err, lsm.ErrCorruption) || errors.Is(err, storage.ErrOldStateTooLarge) {
+	if errors.Is(err, storage.ErrCorruption) || errors.Is(err, storage.ErrOldStateTooLarge) {
 		h.restartForRebuild(err)
 	}
 	h.process.exitOnFault(err)
@@ -168,7 +167,7 @@ func (h *shardHost) restartForRebuild(reason error) {
 }
 
 func (h *shardHost) startRepair(hosted *hostedShard, group string, logger *slog.Logger) {
-	hosted.salvager = &salvage.Salvager{Group: group, Endpoint: h.endpoint, Replica: hosted.GetReplica(), StoreOptions: lsm.Options{
+	hosted.salvager = &salvage.Salvager{Group: group, Endpoint: h.endpoint, Replica: hosted.GetReplica(), StoreOptions: storage.Options{
 		Directory: h.getPath(damagedStoreDirectory), MemoryBudgetBytes: computeStoreBytes(h.memoryBytes), Logger: logger,
 	}, RepairStagedTables: hosted.driver.GetStagingArea().RepairStagedTables}
 	ctx, cancel := context.WithCancel(context.Background())

@@ -20,7 +20,7 @@ func (r *Router) fetchAnonymousRole(ctx context.Context) error {
 	result, err := r.shards.Execute(ctx, shardclient.Request{Mode: wire.ModePing, Deadline: time.Now().Add(r.config.RequestTimeout)})
 	role := auth.RoleNone
 	if err == nil {
-		role = auth.RoleOperator
+		role, err = auth.ParseRole(string(result.Detail))
 	}
 	if err != nil && !result.IsDenied {
 		return err
@@ -34,10 +34,10 @@ func (c *connection) resetAuthentication() {
 	role := c.router.anonymousRole.Load()
 	c.principal, c.isRoleKnown = nil, role != nil && (*role == auth.RoleNone || c.isOnLoopback())
 	if c.isRoleKnown && *role != auth.RoleNone {
-		c.grantSession(auth.GetOperatorSession())
+		c.grantRole(auth.DefaultUserName, *role)
 		return
 	}
-	c.user, c.parser.Limits, c.socket.MayReadAhead = auth.GetUnauthenticatedSession(), clientconn.UnauthenticatedLimits, false
+	c.role, c.parser.Limits, c.socket.MayReadAhead = auth.RoleNone, clientconn.UnauthenticatedLimits, false
 	c.identity.User.Store("")
 	if role == nil && c.isOnLoopback() {
 		c.parser.Limits = clientconn.AuthenticatedLimits // The client may turn out to need no credentials.
@@ -72,10 +72,10 @@ func (c *connection) resolveAnonymousRole(args [][]byte) (isKnown bool) {
 	return c.isRoleKnown
 }
 
-func (c *connection) grantSession(user *auth.Session) {
+func (c *connection) grantRole(user string, role auth.Role) {
 	c.stopAuthTimer()
-	c.user, c.parser.Limits, c.socket.MayReadAhead = user, clientconn.AuthenticatedLimits, true
-	c.identity.User.Store(user.GetUserName())
+	c.role, c.parser.Limits, c.socket.MayReadAhead = role, clientconn.AuthenticatedLimits, true
+	c.identity.User.Store(user)
 }
 
 func (c *connection) stopAuthTimer() {
@@ -92,18 +92,17 @@ func (c *connection) authenticateUser(ctx context.Context, user string, password
 	}
 	principal, detail, err := c.router.shards.Authenticate(ctx, user, string(password))
 	if err != nil {
-		if strings.HasPrefix(err.Error(), "WRONGPASS") {
-			c.router.failedLogins.RecordFailure(user, c.router.users.hasUser(user), c.socket.RemoteAddr().String())
-		}
 		return failTask(err)
 	}
-	session, err := c.router.users.updateSession(principal, []byte(detail))
+	roleName, library, _ := strings.Cut(detail, " ")
+	role, err := auth.ParseRole(roleName)
 	if err != nil {
 		return failTask(command.Errorf("ERR %v; upgrade the router", err))
 	}
 	return func() error {
 		c.principal = principal
-		c.grantSession(session)
+		c.router.declaredLibraries.Store(user, library)
+		c.grantRole(user, role)
 		return onSuccess()
 	}
 }

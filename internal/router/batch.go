@@ -3,12 +3,10 @@ package router
 import (
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/redis/outcome"
 	"github.com/slotkv/slotkv/internal/server/clientconn"
-	"github.com/slotkv/slotkv/internal/server/scheduler"
 	"github.com/slotkv/slotkv/internal/shardclient"
 	"github.com/slotkv/slotkv/internal/shardclient/wire"
 )
@@ -16,7 +14,7 @@ import (
 const (
 	// A node ends a long batch early, and the rest is then sent again. These limits bound that repetition.
 	maxBatchCommandCount = 256
-	maxBatchBytes        = 60 << 10
+	maxBatchBytes        = 32 << 10
 	// maxInlineResultCount results of one read are sent by the stream's reader, which alone would limit a shard to 25,000 a second.
 	maxInlineResultCount = 24
 	// maxMemoryExcessPercent above the limit of client memory, even the large result of a write is dropped.
@@ -40,7 +38,6 @@ type batch struct {
 	entryCount int
 	// isOldest is set if no earlier reply was left when the batch was sent.
 	isOldest bool
-	sentAt   time.Time
 	// index is the position in workspace.batches.
 	index        int
 	nextFinished *batch
@@ -51,8 +48,6 @@ type batch struct {
 	memory                    membudget.Reservation
 	// isDeferred is set if the result of a read was dropped, because too many replies wait for an earlier one.
 	isDeferred bool
-	// cancelCrossSlot is set if the batch runs a crossSlotRequest in place of call.
-	cancelCrossSlot func()
 }
 
 // submitBatches sends the next requests of each slot that has none in flight.
@@ -66,15 +61,10 @@ func (c *connection) submitBatches() {
 		if wasDeferred && !first.Request.usesChannels {
 			w.resumedAt = w.now
 		}
-		switch {
-		case !w.queue.IsOldest(first) && !isPlaceholder(first) && (first.Request.usesChannels || c.isReplyMemoryFull()):
-			w.queue.DeferBatch(first.Slot)
-		case c.isInputClosed && first.Request.isWrite:
-			c.refuseWrite(first)
-		case first.Request.crossSlot != nil:
-			c.reachCrossSlot(first)
-		default:
+		if w.queue.IsOldest(first) || !first.Request.usesChannels && !c.isReplyMemoryFull() {
 			c.submitBatch(first)
+		} else {
+			w.queue.DeferBatch(first.Slot)
 		}
 	}
 }
@@ -82,7 +72,7 @@ func (c *connection) submitBatches() {
 func (c *connection) submitBatch(first *entry) {
 	w, r, b := c.work, &first.Request, batchPool.Get().(*batch)
 	b.connection, b.work, b.first, b.entryCount, b.isOldest, b.index = c, w, first, 1, w.queue.IsOldest(first), len(w.batches)
-	b.sentAt, b.call.Handler, b.call.Request = w.now, b, c.newShardRequest(r.mode, r.payload)
+	b.call.Handler, b.call.Request = b, c.newShardRequest(r.mode, r.payload)
 	request := &b.call.Request
 	request.Slot, request.CommandCount, request.IsWrite, request.AllowsFollower = first.Slot, r.commandCount, r.isWrite, r.allowsFollower
 	request.Deadline, request.ReportsReads = c.computeBatchDeadline(first), r.tracking != nil
@@ -92,8 +82,6 @@ func (c *connection) submitBatch(first *entry) {
 	} else if r.mode == wire.ModeTransaction && r.watches != nil {
 		request.Watches = r.watches.listWatches()
 	}
-	request.IsContinued = r.isContinued
-	request.NoLoopID = c.getNoLoopID()
 	request.IsDeterministic = r.isDeterministic && b.entryCount == 1
 	b.memory.Budget, w.batches = &c.router.memory, append(w.batches, b)
 	c.router.shards.Submit(&b.call)
@@ -112,8 +100,7 @@ func (b *batch) addSuccessors() {
 	for e := b.first.GetNextInSlot(); e != nil && b.entryCount < maxBatchCommandCount; e = e.GetNextInSlot() {
 		r := &e.Request
 		last, holdsAllEarlier = e, holdsAllEarlier && last.FindNextUnanswered() == e
-		if r.mode != wire.ModePipeline || len(request.Payload)+len(r.payload) > maxBatchBytes || r.usesChannels && !holdsAllEarlier ||
-			r.isWrite && b.connection.isInputClosed {
+		if r.mode != wire.ModePipeline || len(request.Payload)+len(r.payload) > maxBatchBytes || r.usesChannels && !holdsAllEarlier {
 			break
 		}
 		if b.entryCount == 1 {
@@ -124,14 +111,6 @@ func (b *batch) addSuccessors() {
 		request.ReportsReads = request.ReportsReads || r.tracking != nil
 		request.Payload, request.CommandCount = b.commands, b.entryCount
 		request.IsWrite, request.AllowsFollower = request.IsWrite || r.isWrite, request.AllowsFollower && r.allowsFollower
-	}
-}
-
-func (b *batch) cancelCall() {
-	if b.cancelCrossSlot != nil {
-		b.cancelCrossSlot()
-	} else {
-		b.connection.router.shards.Cancel(&b.call)
 	}
 }
 
@@ -215,9 +194,6 @@ func (c *connection) collectResults() {
 		w.batches[b.index].index = b.index
 		w.batches = slices.Delete(w.batches, lastIndex, lastIndex+1)
 		c.applyResult(b)
-		if x := b.first.Request.crossSlot; x != nil {
-			c.finishCrossSlot(x, b.isDeferred)
-		}
 		b.releaseBatch()
 		b = next
 	}
@@ -227,7 +203,6 @@ func (c *connection) collectResults() {
 func (c *connection) applyResult(b *batch) {
 	w, result, e, payload := c.work, &b.call.Result, b.first, b.payload
 	e.Request.watches.renewTokens(b.call.Request.Watches, result.WatchToken)
-	c.clientDeadline.recordBatch(w.now.Sub(b.sentAt), isTimeout(result.Err), c.getRequestTimeout())
 	answeredCount := min(result.Count, b.entryCount)
 	for index := range answeredCount {
 		r, length := &e.Request, len(payload)
@@ -241,7 +216,6 @@ func (c *connection) applyResult(b *batch) {
 		} else {
 			r.reply, payload = append(r.reply, payload[:length]...), payload[length:]
 		}
-		w.holdForOutbox(e)
 		c.observeReply(e, b.detail)
 		c.finishTracking(r, result, index)
 		w.chargeReply(r)
@@ -251,11 +225,6 @@ func (c *connection) applyResult(b *batch) {
 	case b.isDeferred:
 		w.queue.DeferBatch(b.first.Slot)
 	case result.Err.Kind == 0 || answeredCount == b.entryCount:
-		if !b.call.Request.IsContinued && answeredCount < b.entryCount && w.now.Sub(b.sentAt) >= scheduler.MinContinuedWait {
-			for range b.entryCount - answeredCount {
-				e.Request.isContinued, e = true, e.GetNextInSlot()
-			}
-		}
 		w.queue.FinishBatch(b.first.Slot, answeredCount)
 	case result.Err.Kind == outcome.Failed && !result.IsDenied:
 		c.setError(e, result.Err)
@@ -297,9 +266,6 @@ func (c *connection) refuseSlot(first *entry, sentCount int, result *shardclient
 	}
 	if r := &first.Request; isTimeout(result.Err) && r.deadline.After(r.arrival) {
 		shard, _ := c.router.shards.GetOwner(first.Slot)
-		if r.crossSlot != nil {
-			shard = anyShard
-		}
 		c.timer.recordTimeout(shard, w.now)
 	}
 }
@@ -309,7 +275,7 @@ var batchPool = sync.Pool{New: func() any { return new(batch) }}
 func (b *batch) releaseBatch() {
 	b.work.unsentBytes.Add(-int64(b.memory.GetBytes()))
 	b.memory.Release()
-	b.connection, b.work, b.first, b.nextFinished, b.isDeferred, b.cancelCrossSlot = nil, nil, nil, nil, false, nil
+	b.connection, b.work, b.first, b.nextFinished, b.isDeferred = nil, nil, nil, nil, false
 	b.call.Request, b.call.Result = shardclient.Request{}, shardclient.Result{}
 	b.commands, b.payload = recycleBuffer(b.commands, maxPooledBufferBytes), recycleBuffer(b.payload, maxPooledRequestBytes)
 	b.detail, b.lengths = b.detail[:0], b.lengths[:0]

@@ -27,7 +27,6 @@ func (r *testRouter) blockClients(commands ...string) (clients []*testClient) {
 }
 
 func TestBlockedClientsPopAtThePushInTheirOrder(t *testing.T) {
-	t.Parallel() // In real time it mostly sleeps.
 	r := startTwoShards(t, router.Config{})
 	producer := r.connectClient()
 	for _, moveSlot := range []func(){func() {}, func() { r.cluster.Migrate(slotOfB, 1) }, func() { r.cluster.Kill(r.cluster.FindLeader(1)) }} {

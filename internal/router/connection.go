@@ -1,8 +1,6 @@
 package router
 
 import (
-	"cmp"
-	"sync/atomic"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/redis/resp"
@@ -19,7 +17,7 @@ import (
 const maxInlineRounds = 3
 
 // connection serves one client. It has no goroutine: whichever has made itself the owner of the socket runs serveEvents.
-// Other goroutines use only identity, mayHandOver, and the socket's Wake and Kill.
+// Other goroutines use only identity, and the socket's Wake and Kill.
 type connection struct {
 	router   *Router
 	socket   clientconn.Conn
@@ -34,14 +32,11 @@ type connection struct {
 	barriers               refusal.Barriers
 	barriersAdvancedOffset int64
 	timer                  pipelineTimer
-	clientDeadline         clientDeadline
 	// taskTimeout applies to each call of the current task.
 	taskTimeout time.Duration
-	// isTaskWrite is set if the current task may have effects.
-	isTaskWrite bool
 
 	protocol int
-	user     *auth.Session
+	role     auth.Role
 	// isRoleKnown is false until a node has said whether clients need credentials.
 	isRoleKnown bool
 	// principal is nil unless the client has authenticated.
@@ -58,21 +53,13 @@ type connection struct {
 	subscriptions     map[wire.Topic]*subscription
 	shardChannelCount int
 	isSubscribing     bool
-	// notifications is nil unless a subscription receives keyspace notifications. notificationPatterns are those with a pattern.
-	notifications           *eventReader
-	notificationPatterns    []*subscription
-	hasChangedNotifications bool
 
-	// mayHandOver is set once the handover has reached the connection.
-	mayHandOver atomic.Bool
 	// isHandingOver stops the parsing of input. suspendedBlock belongs to the next command, whose wait a handover has interrupted.
 	isHandingOver  bool
 	suspendedBlock *blockedState
 	// idleSince is kept only during a handover.
 	idleSince time.Time
 
-	// isInputClosed is set once an end of file has arrived, even behind unread input. No write starts after that.
-	isInputClosed bool
 	// isDraining ends the connection after the replies to the commands parsed so far.
 	isDraining bool
 	// isAborted ends it without them, once its calls have been cancelled.
@@ -80,7 +67,7 @@ type connection struct {
 }
 
 func newConnection(router *Router) *connection {
-	c := &connection{router: router, user: auth.GetUnauthenticatedSession(), protocol: resp.Protocol2}
+	c := &connection{router: router, protocol: resp.Protocol2}
 	c.socket.Handler, c.input.Memory.Budget = c, &router.memory
 	c.identity.Initialize(&c.socket)
 	return c
@@ -117,7 +104,7 @@ func (c *connection) serveEvents() {
 		c.runRound()
 		w := c.work
 		switch {
-		case (c.isAborted || c.isDraining && w.queue.Len() == 0 && !c.socket.HasUnsent()) && len(w.batches)+w.heldCount == 0 && w.task == nil:
+		case (c.isAborted || c.isDraining && w.queue.Len() == 0 && !c.socket.HasUnsent()) && len(w.batches) == 0 && w.task == nil:
 			go c.closeConnection()
 			return
 		case !c.isAborted && c.mustWaitForClient():
@@ -127,7 +114,6 @@ func (c *connection) serveEvents() {
 			}()
 			return
 		case !c.isAborted && !c.isDraining && c.isReadyForHandover():
-			c.router.departingCount.Add(1)
 			go c.handOverConnection()
 			return
 		case c.hasRunnableInput(), c.hasDeliverablePush():
@@ -148,29 +134,22 @@ func (c *connection) runRound() {
 	c.socket.TakeEvent(clientconn.EventWoken)
 	c.socket.CollectReadiness()
 	c.acquireWorkspace().now = time.Now()
-	if c.clientDeadline.start.IsZero() {
-		c.clientDeadline.start = c.work.now
-	}
 	c.isDraining = c.isDraining || c.socket.IsKilled()
 	c.collectResults()
 	c.collectTask()
-	c.advanceForwarding()
 	c.prepareHandover()
 	c.stopPipelineTimer()
 	c.processInput()
 	c.startPipelineTimer()
-	c.updateNotifications(nil)
 	c.deliverPushes()
 	c.sendReplies()
 	c.isDraining = c.isDraining || c.router.isStopping.Load() && c.isBetweenRequests()
 	// A client that has given up may have sent its requests again on another connection.
 	if (c.work.queue.Len() > 0 || c.work.task != nil) && !c.isAborted && c.socket.Stream.HasUnreadInput() {
-		c.handleReadError(c.checkDisconnect())
+		c.abortOnError(c.checkDisconnect())
 	}
 	c.launchTask()
-	if c.isAborted {
-		c.advanceForwarding()
-	} else {
+	if !c.isAborted {
 		c.submitBatches()
 	}
 }
@@ -193,7 +172,7 @@ func (c *connection) abortOnError(err error) {
 		return
 	}
 	for _, b := range c.work.batches {
-		b.cancelCall()
+		c.router.shards.Cancel(&b.call)
 	}
 	if c.work.task != nil {
 		c.work.task.cancel()
@@ -220,6 +199,9 @@ func (c *connection) closeConnection() {
 }
 
 func (c *connection) detectLibrary() compat.Profile {
-	name := cmp.Or(c.identity.LibraryName.Load(), c.user.GetAccount().Library)
+	name := c.identity.LibraryName.Load()
+	if declared, exists := c.router.declaredLibraries.Load(c.identity.User.Load()); exists && name == "" {
+		name = declared.(string)
+	}
 	return compat.DetectProfile(name, c.handshake)
 }

@@ -6,7 +6,6 @@ import (
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/outcome"
 	"github.com/slotkv/slotkv/internal/rpc/api"
-	"github.com/slotkv/slotkv/internal/server/compat"
 )
 
 // anyShard stands for the shards of a task in the pipelineTimer.
@@ -19,7 +18,7 @@ func isTimeout(err outcome.Error) bool {
 // stopPipelineTimer precedes the parsing of input. The wait behind a task is accounted for once its outcome is known.
 func (c *connection) stopPipelineTimer() {
 	if c.work.task == nil {
-		c.timer.stopWaiting(c.work.now, c.getRequestTimeout())
+		c.timer.stopWaiting(c.work.now, c.router.config.RequestTimeout)
 	}
 }
 
@@ -36,28 +35,15 @@ func (c *connection) startPipelineTimer() {
 // selectTimeout returns the time that a command of the current pipeline on slot id has left.
 func (c *connection) selectTimeout(id slot.ID) time.Duration {
 	shard, _ := c.router.shards.GetOwner(id)
-	return c.timer.selectTimeout(shard, c.work.now, c.getRequestTimeout())
+	return c.timer.selectTimeout(shard, c.work.now, c.router.config.RequestTimeout)
 }
 
 // computeBatchDeadline restarts the timeout of a request that has waited for its client or for memory.
 func (c *connection) computeBatchDeadline(first *entry) time.Time {
-	w, deadline := c.work, first.Request.deadline
-	if first.Request.arrival.Before(w.resumedAt) {
-		deadline = w.resumedAt.Add(c.selectTimeout(first.Slot))
+	if resumedAt := c.work.resumedAt; first.Request.arrival.Before(resumedAt) {
+		return resumedAt.Add(c.selectTimeout(first.Slot))
 	}
-	return w.now.Add(c.limitTimeout(deadline.Sub(w.now)))
-}
-
-// limitTimeout applies the clientDeadline to a call that starts now.
-func (c *connection) limitTimeout(remaining time.Duration) time.Duration {
-	w, quarterCount := c.work, deadlineQuarters
-	if w.now.Equal(c.clientDeadline.start) || !c.detectLibrary().Has(compat.HasPipelineTimeout) {
-		return remaining
-	}
-	if compat.HasShortPipelineTimeout(c.identity.LibraryVersion.Load()) {
-		quarterCount = shortDeadlineQuarters
-	}
-	return c.clientDeadline.limitTimeout(remaining, w.now, c.getRequestTimeout(), quarterCount)
+	return first.Request.deadline
 }
 
 // computeTaskDeadline returns the deadline of the next call of the connection's task, on whose goroutine it runs.

@@ -27,12 +27,11 @@ type handler func(c *connection, cmd *command.Command, args [][]byte) error
 
 // commandEntry is the router's part of a row of the command table.
 type commandEntry struct {
-	handler handler
+	handler      handler
+	requiredRole auth.Role
 	// isExclusive makes the command wait for the replies to all earlier ones.
 	isExclusive   bool
 	isNeverQueued bool
-	// writeReply is set for a command that has no effect and cannot fail. It writes to workspace.scratch.
-	writeReply func(*connection)
 	// isDeterministic is false if two runs on the same data may differ.
 	isDeterministic bool
 }
@@ -58,6 +57,7 @@ func buildCommandEntries() []commandEntry {
 			default:
 				entry.handler = runStatelessCommand
 			}
+			entry.requiredRole = session.GetRequiredRole(row)
 			entry.isDeterministic = !isScriptCommand(row) && !strings.Contains(row.FullName, "rand")
 			entries[row.ID] = entry
 		}
@@ -72,7 +72,7 @@ func rejectUnsupported(_ *connection, cmd *command.Command, _ [][]byte) error {
 // runStatelessCommand runs a command that uses only its arguments.
 func runStatelessCommand(c *connection, cmd *command.Command, args [][]byte) error {
 	scratch, meter := &c.work.scratch, &membudget.Meter{Reservation: membudget.Reservation{Budget: &c.router.memory}}
-	context := command.Context{Reply: scratch, User: c.user}
+	context := command.Context{Reply: scratch}
 	scratch.Meter = meter
 	meter.Start()
 	err := context.Run(cmd, args)
@@ -97,8 +97,8 @@ func (c *connection) dispatchCommand(args [][]byte) {
 		return
 	}
 	cmd, err := command.Lookup(args)
-	if err == nil {
-		err = c.user.Authorize(cmd, args) // The nodes decide again, with rights that may be newer.
+	if err == nil && c.role < c.router.commands[cmd.ID].requiredRole {
+		err = session.NewRoleError(c.identity.User.Load(), cmd.FullName)
 	}
 	if err == nil && c.isInSubscriberMode() {
 		err = session.CheckSubscriberCommand(cmd)
@@ -108,12 +108,11 @@ func (c *connection) dispatchCommand(args [][]byte) {
 		return
 	}
 	c.identity.ObserveCommand(cmd, c.work.now)
-	c.isTaskWrite = cmd.Has(command.Write|command.Admin) || cmd.Group == "scripting"
 	c.handshake.HasPipelined = c.handshake.HasPipelined || !c.input.IsEmpty() && cmd.FullName != "auth"
 	switch entry := &c.router.commands[cmd.ID]; {
 	case c.transaction != nil && !entry.isNeverQueued:
 		err = c.queueInTransaction(cmd, args)
-	case c.work.queue.Len() > 0 && (entry.isExclusive || canBlock(cmd, args) || isCrossSlotWatch(cmd, args)):
+	case c.work.queue.Len() > 0 && (entry.isExclusive || canBlock(cmd, args)):
 		c.deferCommand(args)
 		return
 	default:
@@ -135,7 +134,7 @@ func (c *connection) deferCommand(args [][]byte) {
 
 // rejectInvalidCommand answers a command that is unknown, malformed or not permitted.
 func (c *connection) rejectInvalidCommand(args [][]byte, err error) {
-	if c.user.GetRole() == auth.RoleNone {
+	if c.role == auth.RoleNone {
 		err = session.ErrNoAuth
 	}
 	if c.transaction != nil && command.IsKeyword(args[0], "exec") {
@@ -169,7 +168,7 @@ func routeCommand(c *connection, cmd *command.Command, args [][]byte) error {
 	}
 	id, hasKeys, err := cmd.FindSlot(args)
 	if err != nil {
-		return c.queueCrossSlotCommand(cmd, args)
+		return err
 	}
 	if !hasKeys {
 		id = c.getKeylessSlot(cmd.Has(command.PubSub))
@@ -181,8 +180,7 @@ func routeCommand(c *connection, cmd *command.Command, args [][]byte) error {
 	e := entryPool.Get().(*entry)
 	e.Slot = id
 	r := &e.Request
-	r.counters = c.router.commandStats.GetCounters(cmd)
-	r.mode, r.commandCount, r.isWrite, r.allowsFollower = wire.ModePipeline, 1, isWrite(cmd), allowsFollower(cmd)
+	r.mode, r.commandCount, r.isWrite, r.allowsFollower = wire.ModePipeline, 1, isWrite(cmd), cmd.Has(command.ReadOnly)
 	r.isDeterministic = c.router.commands[cmd.ID].isDeterministic
 	r.usesChannels = !hasKeys && cmd.Has(command.PubSub)
 	var keys accessedKeys
@@ -192,10 +190,6 @@ func routeCommand(c *connection, cmd *command.Command, args [][]byte) error {
 	r.payload = wire.AppendCommand(r.payload, args...)
 	c.queueRequest(e)
 	return nil
-}
-
-func allowsFollower(cmd *command.Command) bool {
-	return cmd.Has(command.ReadOnly) && cmd.Name != "fcall_ro"
 }
 
 func isWrite(cmd *command.Command) bool { return cmd.Has(command.Write | command.PubSub) }

@@ -11,7 +11,7 @@ import (
 )
 
 func TestPipelineThatPausesInsideCommandsOrATransactionPassesNoRefusal(t *testing.T) {
-	r := startTwoShards(t, defaultTimeout)
+	r := startTwoShards(t, router.Config{})
 	resume, client, refused := r.pauseShard(), r.connectClient(), "-"+router.ErrEarlierRefusal.Error()
 	exchangeAndPause := func(input string, expectedReplies ...string) {
 		_, err := io.WriteString(client.conn, input)

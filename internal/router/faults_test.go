@@ -11,7 +11,6 @@ import (
 
 	"github.com/slotkv/slotkv/internal/router"
 	"github.com/slotkv/slotkv/internal/shardclient"
-	"github.com/slotkv/slotkv/internal/testutil/simulator"
 )
 
 func TestWritesApplyOnceAndInOrderThroughAPauseOfTheLeader(t *testing.T) {
@@ -42,7 +41,7 @@ func (r *testRouter) pauseShard() (resume func()) {
 }
 
 func TestPipelineBeyondTheQueueWaitsForOneTimeout(t *testing.T) {
-	r := startTwoShards(t, defaultTimeout)
+	r := startTwoShards(t, router.Config{})
 	resume, client := r.pauseShard(), r.connectClient()
 	padding := slices.Repeat([]string{"PING", "+PONG"}, router.MaxQueuedCount)
 	start := time.Now()
@@ -51,15 +50,13 @@ func TestPipelineBeyondTheQueueWaitsForOneTimeout(t *testing.T) {
 		[]string{"SET {c}k 1", "-UNAVAILABLE..."}, padding,
 		[]string{"SET {b}k 2", "-" + router.ErrEarlierRefusal.Error(), "INCR {a}k", ":2"},
 	)...)
-	if simulator.IsActive() {
-		require.Less(t, time.Since(start), shardclient.DefaultTimeout*5/4)
-	}
+	require.Less(t, time.Since(start), shardclient.DefaultTimeout*5/4)
 	resume()
 	client.requireExchange("EXISTS {b}k", ":0", "EXISTS {c}k", ":0")
 }
 
 func TestNoKindOfCommandPassesARefusedOne(t *testing.T) {
-	r := startTwoShards(t, defaultTimeout)
+	r := startTwoShards(t, router.Config{})
 	resume, client, refused := r.pauseShard(), r.connectClient(), "-"+router.ErrEarlierRefusal.Error()
 	client.requireExchange("HELLO 2", "*14...", "GET {b}k", "-UNAVAILABLE...", "SET {b}k 1", refused, "BLPOP {b}list 0", refused)
 	client.requireExchange("GET {b}k", "-UNAVAILABLE...", "MULTI", "+OK", "SET {b}k 1", "+QUEUED", "EXEC", refused, "FLUSHALL", refused)
@@ -144,7 +141,6 @@ func TestNoCommandOfAnAlreadyClosedConnectionRuns(t *testing.T) {
 
 // go-redis has one timeout for a whole pipeline, and then resends all of it. So replies must not extend the deadline.
 func TestSlowPipelineEndsAtItsDeadlineWithTrueOutcomes(t *testing.T) {
-	requireVirtualTime(t)
 	const timeout, commandCount = 500 * time.Millisecond, 200
 	client := startTwoShards(t, router.Config{RequestTimeout: timeout}).connectClient()
 	confirmedCount, refusedCount := 0, 0

@@ -11,7 +11,6 @@ import (
 	"github.com/vmihailenco/msgpack/v5"
 
 	"github.com/slotkv/slotkv/internal/base/clock"
-	"github.com/slotkv/slotkv/internal/shardclient/wire"
 )
 
 const (
@@ -19,9 +18,6 @@ const (
 	NoDescriptor = -1
 	// handoverCheckInterval separates the checks of the connections that could not be handed over yet. It grows to idleDuration.
 	handoverCheckInterval = 10 * time.Millisecond
-	// At most maxDepartingCount connections wait to be sent, because they serve no request meanwhile.
-	maxDepartingCount      = 64
-	departureCheckInterval = 200 * time.Microsecond
 	// A client that has sent nothing for idleDuration has ended its pipeline.
 	idleDuration = 2 * time.Second
 	// tlsIdleDuration without a command makes a replaced router close a TLS connection that has no state to lose.
@@ -32,7 +28,6 @@ const (
 type SendFunc func(message []byte, descriptor int) error
 
 type handoverMessage struct {
-	RouterID         wire.RouterID
 	LastConnectionID int64
 	// Scripts are the cached ones that no earlier message has held.
 	Scripts []scriptState
@@ -51,10 +46,9 @@ type successor struct {
 }
 
 // HandOver passes each connection to a successor as soon as it has no request in progress. Every call of Serve must have returned.
-// It returns once no connection is left, ctx has ended or send has failed. The caller then has the successor call EndAdoption,
-// and calls Close. confirm returns after the successor's ConfirmAdoption, or when its context has ended.
+// It returns once no connection is left, ctx has ended or send has failed. The caller then calls Close.
 // A TLS connection stays, because crypto/tls cannot export its state.
-func (r *Router) HandOver(ctx context.Context, send SendFunc, confirm func(context.Context)) {
+func (r *Router) HandOver(ctx context.Context, send SendFunc) {
 	next := &successor{send: send}
 	if !r.sendToSuccessor(next, nil, NoDescriptor) {
 		return
@@ -63,34 +57,12 @@ func (r *Router) HandOver(ctx context.Context, send SendFunc, confirm func(conte
 	for interval := handoverCheckInterval; (r.isAdopting.Load() || r.countConnections() > 0) && r.successor.Load() != nil; {
 		interval = min(interval*5/4, idleDuration)
 		for _, c := range r.listConnections() {
-			for r.departingCount.Load() >= maxDepartingCount && ctx.Err() == nil {
-				time.Sleep(departureCheckInterval)
-			}
-			c.mayHandOver.Store(true)
 			c.socket.Wake()
 		}
 		if clock.Sleep(ctx, interval) != nil {
 			return
 		}
 	}
-	confirmContext, cancel := context.WithTimeout(ctx, 2*r.config.RequestTimeout)
-	defer cancel()
-	confirm(confirmContext)
-	r.resetHandoverCounts(func(counts *handoverCounts) { counts.departedCount = 0 })
-	waitForRegistration(ctx, r.getPollerVersions(), r.config.RequestTimeout)
-}
-
-// ConfirmAdoption follows the last Adopt, and returns once the leaders count the adopted subscriptions.
-func (r *Router) ConfirmAdoption(ctx context.Context) {
-	r.restoring.Wait()
-	waitForRegistration(ctx, r.getPollerVersions(), r.config.RequestTimeout)
-}
-
-// EndAdoption follows the return of the predecessor's HandOver, or its death.
-func (r *Router) EndAdoption() {
-	r.restoring.Wait()
-	r.resetHandoverCounts(func(counts *handoverCounts) { counts.adoptedCount = 0 })
-	r.isAdopting.Store(false)
 }
 
 func (r *Router) sendToSuccessor(next *successor, state *sessionState, descriptor int) (isSent bool) {
@@ -99,9 +71,7 @@ func (r *Router) sendToSuccessor(next *successor, state *sessionState, descripto
 	r.mutex.Lock()
 	lastID := r.lastConnectionID
 	r.mutex.Unlock()
-	encoded, err := msgpack.Marshal(handoverMessage{
-		RouterID: r.shards.GetRouterID(), LastConnectionID: lastID, Scripts: r.scripts.exportNewScripts(), Session: state,
-	})
+	encoded, err := msgpack.Marshal(handoverMessage{LastConnectionID: lastID, Scripts: r.scripts.exportNewScripts(), Session: state})
 	if err == nil {
 		err = next.send(encoded, descriptor)
 	}
@@ -125,9 +95,6 @@ func (r *Router) Adopt(encoded []byte, descriptor int) error {
 	for _, exported := range message.Scripts {
 		r.scripts.importScript(exported)
 	}
-	r.messagePollers.mutex.Lock()
-	r.messagePollers.predecessor = message.RouterID
-	r.messagePollers.mutex.Unlock()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.lastConnectionID = max(r.lastConnectionID, message.LastConnectionID)
@@ -138,10 +105,8 @@ func (r *Router) Adopt(encoded []byte, descriptor int) error {
 	c.socket.OpenDescriptor(descriptor, net.TCPAddrFromAddrPort(state.LocalAddress), net.TCPAddrFromAddrPort(state.RemoteAddress), &r.memory)
 	c.identity.ID, r.connections[state.ID] = state.ID, c
 	r.running.Add(1)
-	r.restoring.Add(1)
 	go func() {
 		c.restoreSession(state)
-		r.restoring.Done()
 		c.abortOnError(c.getPoller().Add(&c.socket))
 		c.serveEvents()
 	}()
@@ -152,7 +117,7 @@ func (r *Router) Adopt(encoded []byte, descriptor int) error {
 // outcome is known only to this router, which serves the connection until that has ended.
 func (c *connection) prepareHandover() {
 	r := c.router
-	if !c.mayHandOver.Load() || r.successor.Load() == nil || c.isInputClosed {
+	if r.successor.Load() == nil {
 		c.isHandingOver = false
 		return
 	}
@@ -165,8 +130,7 @@ func (c *connection) prepareHandover() {
 		return
 	}
 	isOrdered := c.barriers.IsEmpty() || w.now.Sub(c.idleSince) >= idleDuration
-	c.isHandingOver = isOrdered && !r.shards.HasAbandonedWrite(uint64(c.identity.ID)) && !c.parser.IsDiscarding() &&
-		(c.isHandingOver || !c.hasUnregisteredSubscription())
+	c.isHandingOver = isOrdered && !r.shards.HasAbandonedWrite(uint64(c.identity.ID)) && !c.parser.IsDiscarding()
 }
 
 // isReadyForHandover ends a round, in which a request may have been refused.
@@ -181,14 +145,9 @@ func (c *connection) isReadyForHandover() bool {
 
 func (c *connection) handOverConnection() {
 	next := c.router.successor.Load()
-	isSent := next != nil && c.router.sendToSuccessor(next, c.exportSession(), c.socket.Descriptor)
-	c.router.departingCount.Add(-1)
-	if !isSent {
+	if next == nil || !c.router.sendToSuccessor(next, c.exportSession(), c.socket.Descriptor) {
 		c.serveEvents()
 		return
-	}
-	for _, s := range c.subscriptions {
-		s.poller.recordDeparture(s)
 	}
 	c.releaseState()
 	c.socket.Detach(c.getPoller())

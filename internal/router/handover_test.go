@@ -1,7 +1,6 @@
 package router_test
 
 import (
-	"context"
 	"crypto/sha1"
 	"fmt"
 	"io"
@@ -11,7 +10,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -64,9 +62,7 @@ func TestHandoverKeepsEveryKindOfSession(t *testing.T) {
 	caching.requireReplies(">2 $10 invalidate _")
 	caching.requireExchange("GET {a}cached", "_")
 	expiring.requireReplies("*-1")
-	if require.Greater(t, time.Since(start).Seconds(), 4.5); simulator.IsActive() {
-		require.Less(t, time.Since(start).Seconds(), 5.5)
-	}
+	require.InDelta(t, 5, time.Since(start).Seconds(), 0.5)
 	writer.requireExchange("SET {a}cached 1", "+OK", "SPUBLISH {a}news hi", ":1")
 	caching.requireReplies(">2 $10 invalidate *1 $9 {a}cached")
 	subscriber.requireReplies("*3 $8 smessage $7 {a}news $2 hi")
@@ -86,32 +82,6 @@ func TestHandoverContinuesAPipelineInOrder(t *testing.T) {
 		client.requireReplies(fmt.Sprint(":", count))
 	}
 	require.NotZero(t, r.GetMetric("commands_total"))
-}
-
-func TestHandoverOfManyConnectionsDelaysNoneForLong(t *testing.T) {
-	requireVirtualTime(t)
-	const connectionCount, sendDuration = 500, time.Millisecond
-	r := startTwoShards(t, router.Config{})
-	clients := make([]*testClient, connectionCount)
-	for index := range clients {
-		clients[index] = r.connectClient()
-		clients[index].requireExchange("PING", "+PONG")
-	}
-	var handover sync.WaitGroup
-	defer handover.Wait()
-	// The successor is slow, and closes each connection.
-	handover.Go(func() {
-		r.HandOver(t.Context(), func([]byte, int) error { time.Sleep(sendDuration); return nil }, func(context.Context) {})
-	})
-	time.Sleep(10 * sendDuration)
-	for _, client := range clients {
-		_, _ = io.WriteString(client.conn, "PING\r\n") // It fails for a connection that has left.
-	}
-	requireDurationBelow(t, connectionCount*sendDuration/3, func() {
-		for _, client := range clients {
-			_, _ = client.reader.ReadRaw() // The end of file stands for the successor's reply.
-		}
-	})
 }
 
 func TestHandoverLosesAndRepeatsNoMessage(t *testing.T) {

@@ -12,26 +12,14 @@ import (
 
 	"github.com/slotkv/slotkv/internal/redis/resp"
 	"github.com/slotkv/slotkv/internal/router"
-	"github.com/slotkv/slotkv/internal/shardclient"
 	"github.com/slotkv/slotkv/internal/shardclient/wire"
 	"github.com/slotkv/slotkv/internal/testutil/clustertest"
-	"github.com/slotkv/slotkv/internal/testutil/simulator"
 )
 
 // With two shards, shard 0 owns the tags b (slot 3300) and c, and shard 1 the tags a and d.
 const slotOfB = "3300"
 
 func TestMain(m *testing.M) { clustertest.SimulateTests(m) }
-
-// requireVirtualTime skips a test whose result depends on a timeout of the product, in the run with the race detector.
-func requireVirtualTime(t *testing.T) {
-	if !simulator.IsActive() {
-		t.Skip("in real time, a loaded machine can exceed the timeouts that the test depends on")
-	}
-}
-
-// defaultTimeout is for a test that waits for a request to time out. Unlike the zero Config, it also applies in real time.
-var defaultTimeout = router.Config{RequestTimeout: shardclient.DefaultTimeout}
 
 type testRouter struct {
 	*router.Router
@@ -48,10 +36,6 @@ func startTwoShards(t *testing.T, config router.Config) *testRouter {
 
 func startTestRouter(t *testing.T, cluster *clustertest.Cluster, config router.Config) *testRouter {
 	config.Shards.Seeds = cluster.ListSeeds()
-	// A loaded machine can exceed the default timeout, which the run on virtual time checks.
-	if config.RequestTimeout == 0 && !simulator.IsActive() {
-		config.RequestTimeout = longTimeout.RequestTimeout
-	}
 	r, err := router.New(config)
 	require.NoError(t, err)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")

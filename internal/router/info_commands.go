@@ -17,6 +17,7 @@ import (
 func init() {
 	registerCommands(map[string]commandEntry{
 		"info":              {handler: handleInfo},
+		"config|get":        {handler: handleConfigGet},
 		"role":              newQuery(func(*connection) any { return []any{"master", 0, []any{}} }),
 		"cluster|slots":     newMapQuery((*topology.View).GetEncodedSlots),
 		"cluster|shards":    newMapQuery((*topology.View).GetEncodedShards),
@@ -85,4 +86,18 @@ func handleInfo(c *connection, _ *command.Command, args [][]byte) error {
 	addSection("Cluster", []session.Field{{"cluster_enabled", 1}})
 	addSection("Router", []session.Field{{"node_seeds", strings.Join(r.shards.ListNodeSeeds(), ",")}})
 	return c.queueReply(session.Verbatim(strings.Join(sections, "\r\n")))
+}
+
+func handleConfigGet(c *connection, _ *command.Command, args [][]byte) error {
+	config := &c.router.config
+	matches, err := session.MatchParameters([]session.Field{
+		{"appendfsync", "always"}, {"appendonly", "yes"}, {"cluster-enabled", "yes"}, {"cluster-require-full-coverage", "no"},
+		{"databases", 1}, {"maxclients", config.MaxClients}, {"maxmemory-clients", config.ClientMemoryBytes},
+		{"maxmemory-policy", "noeviction"}, {"notify-keyspace-events", ""}, {"proto-max-bulk-len", command.MaxArgumentBytes},
+		{"replica-read-only", "yes"}, {"save", ""}, {"slave-read-only", "yes"}, {"timeout", 0},
+	}, args[2:])
+	if err != nil {
+		return err
+	}
+	return c.queueReply(matches)
 }

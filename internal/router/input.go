@@ -88,8 +88,7 @@ func (c *connection) receiveInput() {
 		c.input.Extend(count)
 		c.isInputIncomplete = false
 	} else if !errors.Is(err, clientconn.ErrWouldBlock) {
-		c.handleReadError(err)
-		c.isDraining = true
+		c.abortOnError(err)
 	}
 }
 

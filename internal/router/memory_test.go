@@ -75,8 +75,7 @@ func TestRandomCommandsAndDisconnectsLeaveNoMemory(t *testing.T) {
 }
 
 func TestLargeResultsOfWritesDoNotWaitOnTheirNode(t *testing.T) {
-	requireVirtualTime(t)
-	r := startTwoShards(t, defaultTimeout)
+	r := startTwoShards(t, router.Config{})
 	defer r.pauseShard()()
 	client, value := r.connectClient(), strings.Repeat("v", 4_000_000)
 	client.requireExchange("HELLO 2", "*14...", "SET {a}k "+value, "+OK")

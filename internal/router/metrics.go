@@ -7,7 +7,7 @@ import (
 )
 
 type counters struct {
-	commands, rejectedConnections, blockedClients, refusals, unknownOutcomes, endedSubscriptions atomic.Int64
+	commands, rejectedConnections, blockedClients, refusals, unknownOutcomes atomic.Int64
 }
 
 func (c *counters) countError(err outcome.Error) {
@@ -39,8 +39,6 @@ var metrics = []struct {
 		func(r *Router) int64 { return r.counters.refusals.Load() }},
 	{"Router", "total_unknown_outcomes", "unknown_outcomes_total", "Requests answered with UNKNOWNOUTCOME.",
 		func(r *Router) int64 { return r.counters.unknownOutcomes.Load() }},
-	{"Router", "total_ended_subscriptions", "ended_subscriptions_total", "Subscriptions that the cluster could not continue, whose clients were disconnected.",
-		func(r *Router) int64 { return r.counters.endedSubscriptions.Load() }},
 	{"Router", "shard_streams", "shard_streams", "Open connections to nodes.",
 		func(r *Router) int64 { return r.shards.GetStats().OpenStreamCount }},
 	{"Router", "total_failed_dials", "failed_dials_total", "Failed attempts to connect to a node.",
@@ -49,12 +47,6 @@ var metrics = []struct {
 		func(r *Router) int64 { return r.shards.GetStats().RedirectCount }},
 	{"Router", "total_fences", "fences_total", "Requests to a shard for the outcome of an unanswered write.",
 		func(r *Router) int64 { return r.shards.GetStats().FenceCount }},
-	{"Router", "total_cross_slot_requests", "cross_slot_requests_total", "Transactions and commands on several slots.",
-		func(r *Router) int64 { return r.coordinator.GetStats().RequestCount }},
-	{"Router", "total_cross_slot_retries", "cross_slot_retries_total", "Their attempts that were repeated after a conflict or a fault.",
-		func(r *Router) int64 { return r.coordinator.GetStats().RetryCount }},
-	{"Router", "total_cross_slot_merged", "cross_slot_merged_total", "Those that committed together with others on a busy hash tag.",
-		func(r *Router) int64 { return r.coordinator.GetStats().MergedCount }},
 }
 
 func (r *Router) countConnections() int64 {

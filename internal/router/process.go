@@ -50,7 +50,6 @@ type process struct {
 	// httpListener is nil without ProcessConfig.HTTPListen.
 	listener, httpListener net.Listener
 	signals                chan os.Signal
-	credentialFiles        *auth.FileWatch
 }
 
 // Run is `slotkv router`. It returns nil after ctx has ended, or after a handover when no connection is left.
@@ -58,10 +57,6 @@ func Run(ctx context.Context, config ProcessConfig) (err error) {
 	p := &process{config: config, signals: make(chan os.Signal, 2)}
 	// The handlers are never removed, because the default action would abort a shutdown.
 	signal.Notify(p.signals, syscall.SIGHUP, syscall.SIGUSR2)
-	watchContext, stopWatch := context.WithCancel(ctx)
-	defer stopWatch()
-	p.credentialFiles = auth.NewFileWatch(config.Credentials, config.NodeCredentials.AuthorityFile, config.NodeCredentials.PasswordFile)
-	go p.credentialFiles.Run(watchContext, p.signals)
 	p.credentials, err = config.Credentials.Load()
 	if err != nil {
 		return err
@@ -90,7 +85,7 @@ func Run(ctx context.Context, config ProcessConfig) (err error) {
 		go p.serveSignals(ctx, func(context.Context) (*restart.Channel, error) {
 			return nil, errors.New("it has been replaced already")
 		})
-		p.router.HandOver(ctx, successor.Send, func(ctx context.Context) { requestConfirmation(ctx, successor) })
+		p.router.HandOver(ctx, successor.Send)
 	}
 	return err
 }
@@ -162,7 +157,6 @@ func (p *process) reloadCredentials() {
 	if err == nil {
 		err = p.credentials.Reload()
 	}
-	p.credentialFiles.RecordReload(err)
 	if err != nil {
 		p.router.config.Logger.Warn("the reload of the credentials failed, and the previous ones are in use", "error", err)
 		return
@@ -172,7 +166,7 @@ func (p *process) reloadCredentials() {
 }
 
 func (p *process) serveMonitoring(ctx context.Context) error {
-	listener, handler := p.httpListener, monitoring.NewHandler(monitoring.Config{Source: p.router, Users: p.credentials.Users, Logger: p.router.config.Logger})
+	listener, handler := p.httpListener, monitoring.NewHandler(monitoring.Config{Source: p.router, Users: p.credentials.Users})
 	if p.credentials.ClientTLS != nil {
 		listener = tls.NewListener(listener, p.credentials.ClientTLS)
 	}

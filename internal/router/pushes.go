@@ -1,11 +1,11 @@
 package router
 
 import (
-	"slices"
 	"sync"
 
 	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/server/clientconn"
+	"github.com/slotkv/slotkv/internal/shardclient/wire"
 )
 
 const (
@@ -14,17 +14,16 @@ const (
 	pushOverheadBytes     = 64
 )
 
-// push is an event for a connection from a shard stream or a messagePoller. Exactly one of its pointers is set.
+// push is an event for a connection from the goroutine of a shard stream. Exactly one of its pointers is set.
 type push struct {
 	invalidated *trackedKey
-	events      *eventBatch
-	// ended may miss a message, and receiver has the message payload.
+	// ended has a result, and receiver has the message payload.
 	ended, receiver *subscription
 	channel         string
 	payload         []byte
 	// sharedBytes is the connection's part of the memory of payload, which all its receivers share.
 	sharedBytes int
-	position    uint64
+	position    wire.Position
 }
 
 // pushQueue holds the pushes of one connection. It is safe for concurrent use.
@@ -86,16 +85,6 @@ func (q *pushQueue) hasPush() bool {
 	return len(q.pushes) > 0
 }
 
-// listPushes accepts nil.
-func (q *pushQueue) listPushes() []push {
-	if q == nil {
-		return nil
-	}
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	return slices.Clone(q.pushes)
-}
-
 // closeQueue accepts nil.
 func (q *pushQueue) closeQueue() {
 	if q != nil {
@@ -117,11 +106,10 @@ func (c *connection) deliverPushes() {
 		switch p := c.pushes.takePush(); {
 		case p.invalidated != nil:
 			c.deliverInvalidation(p.invalidated)
-		case p.events != nil:
-			c.deliverEvents(p.events)
 		case p.ended != nil:
-			c.handleEndedSubscription(p.ended)
+			c.renewSubscription(p.ended)
 		default:
+			p.receiver.deliveredPosition.Store(new(p.position))
 			c.deliverMessage(p.receiver, p.channel, p.payload)
 		}
 	}

@@ -2,7 +2,6 @@ package router_test
 
 import (
 	"fmt"
-	"net"
 	"strings"
 	"testing"
 	"time"
@@ -90,7 +89,7 @@ func TestNodeReportsTheKeysThatNestedCommandsRead(t *testing.T) {
 
 func TestBlockedPopWithoutAReachableShardGetsAnErrorInsteadOfNull(t *testing.T) {
 	t.Parallel()
-	r := startTwoShards(t, defaultTimeout)
+	r := startTwoShards(t, router.Config{})
 	popping, reading := r.connectClient(), r.connectClient()
 	popping.sendCommands("BLPOP {b}k 10")
 	reading.sendCommands("XREAD BLOCK 10000 STREAMS {b}s $")
@@ -146,51 +145,4 @@ func TestSubscriberThatDoesNotReadIsDisconnectedAlone(t *testing.T) {
 		reply = publisher.callCommand("SPUBLISH b " + payload)
 		reader.requireReplies("*3 $8 smessage $1 b $1048576 xxx...")
 	}
-}
-
-func TestNoLoopOmitsOnlyTheClientsOwnChanges(t *testing.T) {
-	r := startTwoShards(t, router.Config{})
-	direct, err := net.Dial("tcp", r.cluster.FindLeader(0).ClientAddress)
-	require.NoError(t, err)
-	writer := r.connectClient()
-	for _, cache := range []*testClient{r.connectClient(), newTestClient(t, direct)} {
-		other := r.connectCache()
-		cache.requireExchange("HELLO 3", "%7...", "CLIENT TRACKING ON NOLOOP", "+OK", "EVAL redis.call('set',KEYS[1],1);return~redis.call('get',KEYS[1]) 1 {b}k", "$1 1")
-		other.requireExchange("GET {b}k", "$1 1")
-		time.Sleep(time.Second)
-		cache.requireExchange("INCR {b}k", ":2", "SETNX {b}k 0", ":0", "MULTI", "+OK", "INCR {b}k", "+QUEUED", "EXEC", "*1 :3")
-		other.requireReplies(invalidation)
-		time.Sleep(time.Second)
-		cache.requireExchange("PING", "+PONG")
-		writer.requireExchange("INCR {b}k", ":4")
-		cache.requireReplies(invalidation)
-	}
-}
-
-func TestBroadcastReportsEachChangeOfItsPrefixes(t *testing.T) {
-	t.Parallel() // In real time it mostly sleeps.
-	r := startTwoShards(t, router.Config{})
-	cache, writer := r.connectClient(), startTestRouter(t, r.cluster, router.Config{}).connectClient()
-	writer.requireExchange("SET {b}k 0", "+OK")
-	cache.requireExchange("HELLO 3", "%7...", "CLIENT TRACKING ON PREFIX a", "-ERR PREFIX option requires...", "CLIENT TRACKING ON BCAST OPTIN", "-ERR OPTIN and OPTOUT are not...",
-		"CLIENT TRACKING ON BCAST PREFIX {b} PREFIX {a}x", "+OK", "CLIENT TRACKING ON", "-ERR You can't switch BCAST...")
-	for _, prepare := range []func(){
-		func() {}, func() { time.Sleep(time.Minute) }, func() { r.cluster.Migrate(slotOfB, 1) }, func() { r = r.replaceRouter() },
-	} {
-		prepare()
-		writer.requireExchange("SET {a}k 1", "+OK", "PSETEX {b}k 500 1", "+OK")
-		cache.requireReplies(invalidation, invalidation)
-	}
-	writer.requireExchange("MSET {a}x 1 {c}y 1", "+OK")
-	cache.requireReplies(">2 $10 invalidate *1 $4 {a}x")
-	writer.requireExchange("FLUSHALL", "+OK")
-	cache.requireReplies(">2 $10 invalidate _")
-	time.Sleep(time.Second)
-	cache.sendCommands("PING")
-	for cache.receiveReply() != "+PONG" {
-		continue
-	}
-	r.cluster.Kill(r.cluster.FindLeader(1))
-	writer.requireExchange("SET {b}k 1", "+OK")
-	cache.requireReplies(">2 $10 invalidate _")
 }

@@ -51,12 +51,6 @@ func (w *workspace) takeScratch(buffer []byte) []byte {
 // setError answers a request that has no result.
 func (c *connection) setError(e *entry, err outcome.Error) {
 	r, scratch := &e.Request, &c.work.scratch
-	if r.crossSlot != nil && err.Kind != outcome.Failed {
-		c.spreadRefusal(e, err)
-	}
-	if isPlaceholder(e) {
-		return
-	}
 	c.router.counters.countError(err)
 	// Some clients ignore the reply to WATCH, or take a refused read for a missing key.
 	if r.watches != nil && (err.Kind != outcome.Failed || r.mode == wire.ModeWatch) {
@@ -79,10 +73,7 @@ func (c *connection) sendReplies() {
 		isLast := false
 		for len(w.output) < maxWriteBytes && !isLast {
 			e := w.queue.PeekAnswered()
-			if e == nil {
-				break
-			}
-			if e.Request.insertLocalReplies(); e.Request.isLarge() {
+			if e == nil || e.Request.isLarge() {
 				break
 			}
 			w.output, isLast = append(append(w.output, e.Request.reply...), e.Request.invalidation...), e.Request.closesConnection
@@ -104,7 +95,7 @@ func (c *connection) sendReplies() {
 
 // popRequest leaves the order after a refusal to a barrier, which covers the input that has not been parsed yet.
 func (c *connection) popRequest(e *entry) {
-	c.recordLatency(e)
+	c.logIfSlow(e)
 	if c.work.queue.Pop() {
 		c.barriers.Raise(e.Slot, outcome.EarlierRefusal, c.work.now)
 	}
@@ -154,7 +145,6 @@ func (c *connection) sendBlocking() {
 	w, start := c.work, time.Now()
 	c.abortOnError(c.socket.SendUnsent(nil))
 	if e := w.queue.PeekAnswered(); e != nil && e.Request.isLarge() {
-		e.Request.insertLocalReplies()
 		c.writeBytes(e.Request.reply)
 		if e.Request.stream != nil && !c.isAborted {
 			// A part of the reply has been sent, so only a disconnect can report the loss of the rest.

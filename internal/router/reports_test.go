@@ -11,7 +11,6 @@ import (
 )
 
 func TestStatusListsTheRunningRouters(t *testing.T) {
-	t.Parallel() // In real time it mostly sleeps.
 	cluster := clustertest.Start(t, clustertest.Options{ShardCount: 1})
 	running, stopped, killed := cluster.StartRouter("--zone", "east"), cluster.StartRouter(), cluster.StartRouter()
 	(&testRouter{t: t, address: running.ClientAddress}).connectClient().requireExchange("PING", "+PONG")

@@ -15,13 +15,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/slotkv/slotkv/internal/base/descriptors"
 	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/redis/topology"
-	"github.com/slotkv/slotkv/internal/router/crossslot"
 	"github.com/slotkv/slotkv/internal/server"
 	"github.com/slotkv/slotkv/internal/server/auth"
 	"github.com/slotkv/slotkv/internal/server/clientconn"
@@ -73,17 +71,10 @@ type Router struct {
 	lifetime   context.Context
 	cancel     context.CancelFunc
 	isStopping atomic.Bool
-	// callLifetime outlasts all connections.
-	callLifetime context.Context
-	cancelCalls  context.CancelFunc
 	// successor is set during HandOver.
 	successor atomic.Pointer[successor]
-	// departingCount counts the connections that wait to be sent to it.
-	departingCount atomic.Int64
 	// isAdopting is set while a predecessor may pass further connections.
 	isAdopting atomic.Bool
-	// restoring counts the adopted connections whose subscriptions have not started.
-	restoring sync.WaitGroup
 
 	pollers    []*clientconn.Poller
 	handshakes *clientconn.HandshakeLimiter
@@ -92,19 +83,13 @@ type Router struct {
 	listenerMemory membudget.Budget
 	tracker        keyTracker
 	scripts        scriptCache
-	messagePollers pollerTable
-	// backlogForwarding admits one forwardPage of an outbox that exceeds a page.
-	backlogForwarding *semaphore.Weighted
-	commandStats      statistics.CommandTable
-	slowLog           statistics.SlowLog
-	counters          counters
-	// discoveredAt is the last time at which an eventReader has asked for the map, or nil.
-	discoveredAt atomic.Pointer[time.Time]
+	forwarder      publicationForwarder
+	slowLog        statistics.SlowLog
+	counters       counters
 	// anonymousRole is the role of a client without credentials. It is nil until a node has reported it.
 	anonymousRole atomic.Pointer[auth.Role]
-	coordinator   crossslot.Coordinator
-	users         userTable
-	failedLogins  *auth.FailureLog
+	// declaredLibraries maps the name of each authenticated user to its library, which may be "".
+	declaredLibraries sync.Map
 	// clusterView is the map for the address that was last asked for one.
 	clusterView atomic.Pointer[topology.View]
 
@@ -124,7 +109,7 @@ func New(config Config) (*Router, error) {
 	config.ClientMemoryBytes = cmp.Or(config.ClientMemoryBytes, DefaultClientMemoryBytes)
 	r := &Router{
 		config: config, startTime: time.Now(), commands: buildCommandEntries(), connections: map[int64]*connection{},
-		handshakes: clientconn.NewHandshakeLimiter(config.ClientMemoryBytes), backlogForwarding: semaphore.NewWeighted(1),
+		handshakes: clientconn.NewHandshakeLimiter(config.ClientMemoryBytes),
 	}
 	r.slowLog.Threshold.Store(int64(cmp.Or(config.SlowThreshold, server.DefaultSlowThreshold)))
 	r.memory.LimitBytes = config.ClientMemoryBytes
@@ -139,12 +124,8 @@ func New(config Config) (*Router, error) {
 		go poller.Run()
 	}
 	r.lifetime, r.cancel = context.WithCancel(context.Background())
-	r.callLifetime, r.cancelCalls = context.WithCancel(context.Background())
+	config.Shards.OnPublication = r.queuePublication
 	r.shards = shardclient.New(config.Shards)
-	r.scripts.shards, r.commandStats = r.shards, statistics.NewCommandTable()
-	r.coordinator.Execute = r.fetchResult
-	r.users.sessions, r.failedLogins = map[*shardclient.Principal]*auth.Session{}, auth.NewFailureLog(config.Logger)
-	go r.refreshUsers(r.lifetime)
 	return r, nil
 }
 
@@ -228,9 +209,7 @@ func (r *Router) Close() {
 	defer signalAfter(stopGracePeriod, (*clientconn.Conn).KillAfterReplies).Stop()
 	defer signalAfter(stopGracePeriod+r.config.RequestTimeout+replyDrainTimeout, (*clientconn.Conn).Kill).Stop()
 	r.running.Wait()
-	r.coordinator.WaitUntilIdle()
-	waitForRegistration(r.callLifetime, r.getPollerVersions(), unsubscribeTimeout) // Counts would wait for filters that just vanish.
-	r.cancelCalls()
+	r.forwarder.waitUntilIdle(r.config.RequestTimeout)
 	r.shards.Close()
 	r.closePollers()
 }

@@ -6,12 +6,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/slotkv/slotkv/internal/base/hlc"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/script"
 	"github.com/slotkv/slotkv/internal/rpc/api"
-	"github.com/slotkv/slotkv/internal/shardclient"
 )
 
 const (
@@ -26,8 +24,6 @@ const (
 // scriptCache holds the scripts that clients have sent. A client takes the router for one server, so after EVAL it expects
 // EVALSHA to work on any key. The router therefore turns EVALSHA into EVAL for a shard that may lack the script.
 type scriptCache struct {
-	shards *shardclient.Client
-
 	mutex     sync.RWMutex
 	scripts   map[script.Digest]*cachedScript
 	byteCount int
@@ -42,16 +38,6 @@ type cachedScript struct {
 	// isValid is set once a shard has compiled the script.
 	isValid    bool
 	isExported bool
-	// loadedAt is when a client has last sent the body. A later SCRIPT FLUSH through any router removes the script.
-	loadedAt hlc.Timestamp
-}
-
-func (s *scriptCache) readClock() hlc.Timestamp {
-	return max(s.shards.GetTimestamp(), s.shards.GetScriptFlushTimestamp())
-}
-
-func (s *scriptCache) isFlushed(cached *cachedScript) bool {
-	return cached.loadedAt < s.shards.GetScriptFlushTimestamp()
 }
 
 // addScript evicts random scripts to make room. It returns nil for a body that no shard accepts.
@@ -63,11 +49,6 @@ func (s *scriptCache) addScript(body []byte) *cachedScript {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if cached := s.scripts[digest]; cached != nil {
-		if s.isFlushed(cached) {
-			clear(cached.deliveredAt)
-			cached.isExported, s.hasNewScripts = false, true
-		}
-		cached.loadedAt = s.readClock()
 		return cached
 	}
 	if s.scripts == nil {
@@ -82,7 +63,7 @@ func (s *scriptCache) addScript(body []byte) *cachedScript {
 		delete(s.scripts, evictedDigest)
 		s.byteCount -= len(evicted.body) + scriptOverheadBytes
 	}
-	s.scripts[digest] = &cachedScript{body: bytes.Clone(body), deliveredAt: map[api.ShardID]time.Time{}, loadedAt: s.readClock()}
+	s.scripts[digest] = &cachedScript{body: bytes.Clone(body), deliveredAt: map[api.ShardID]time.Time{}}
 	return s.scripts[digest]
 }
 
@@ -95,7 +76,7 @@ func (s *scriptCache) exportNewScripts() (exported []scriptState) {
 	}
 	s.hasNewScripts = false
 	for _, cached := range s.scripts {
-		if !cached.isExported && !s.isFlushed(cached) {
+		if !cached.isExported {
 			cached.isExported, exported = true, append(exported, scriptState{cached.body, cached.isValid})
 		}
 	}
@@ -116,7 +97,7 @@ func (s *scriptCache) findScript(sha []byte) (_ *cachedScript, isValid bool) {
 	digest, isDigest := script.ParseDigest(sha)
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	if cached := s.scripts[digest]; isDigest && cached != nil && !s.isFlushed(cached) {
+	if cached := s.scripts[digest]; isDigest && cached != nil {
 		return cached, cached.isValid
 	}
 	return nil, false
@@ -132,7 +113,7 @@ func (s *scriptCache) recordDelivery(cached *cachedScript, shard api.ShardID, no
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if hasSucceeded {
-		cached.deliveredAt[shard], cached.isValid, cached.loadedAt = now, true, s.readClock()
+		cached.deliveredAt[shard], cached.isValid = now, true
 	}
 }
 
@@ -165,19 +146,11 @@ func (s *cachedScript) replaceDigest(evalName string, args, evalArgs [][]byte) [
 	return slices.Concat(args[:len(args)-len(evalArgs)], [][]byte{[]byte(evalName), s.body}, evalArgs[2:])
 }
 
-// maySendBody is false for a user that may run only loaded scripts.
-func (c *connection) maySendBody(evalName string, evalArgs [][]byte) bool {
-	return c.user.Authorize(command.FindByFullName([]byte(evalName)), evalArgs) == nil
-}
-
 // prepareScript returns the command to send to slot id, and the script whose body it carries, if any.
 func (c *connection) prepareScript(cmd *command.Command, args [][]byte, id slot.ID) ([][]byte, *cachedScript) {
 	eval, evalArgs := cmd.UnwrapOnce(args)
 	cached, evalName := c.router.scripts.findScriptOf(eval, evalArgs)
 	if cached != nil && evalName != "" {
-		if !c.maySendBody(evalName, evalArgs) {
-			return args, nil
-		}
 		if shard, _ := c.router.shards.GetOwner(id); c.router.scripts.isDelivered(cached, shard, c.work.now) {
 			return args, nil
 		}
@@ -190,7 +163,7 @@ func (c *connection) prepareScript(cmd *command.Command, args [][]byte, id slot.
 func (c *connection) prepareQueuedScript(cmd *command.Command, args [][]byte) [][]byte {
 	eval, evalArgs := cmd.UnwrapOnce(args)
 	cached, evalName := c.router.scripts.findScriptOf(eval, evalArgs)
-	if cached == nil || evalName == "" || !c.maySendBody(evalName, evalArgs) {
+	if cached == nil || evalName == "" {
 		return args
 	}
 	return cached.replaceDigest(evalName, args, evalArgs)

@@ -11,7 +11,7 @@ import (
 
 func init() {
 	// A batch takes the protocol and the principal from its connection, so the commands that change them are exclusive.
-	ignored := newLocalCommand(func(c *connection) { c.work.scratch.WriteOK() })
+	ignored := commandEntry{handler: func(c *connection, _ *command.Command, _ [][]byte) error { return c.queueStatus("OK") }}
 	registerCommands(map[string]commandEntry{
 		"auth":           {handler: handleAuth, isExclusive: true},
 		"hello":          {handler: handleHello, isExclusive: true},
@@ -32,14 +32,7 @@ func init() {
 
 // newQuery returns a command that has no arguments and cannot fail.
 func newQuery(getValue func(*connection) any) commandEntry {
-	return newLocalCommand(func(c *connection) { session.WriteValue(&c.work.scratch, getValue(c)) })
-}
-
-func newLocalCommand(writeReply func(*connection)) commandEntry {
-	return commandEntry{writeReply: writeReply, handler: func(c *connection, _ *command.Command, _ [][]byte) error {
-		writeReply(c)
-		return c.queueScratchReply()
-	}}
+	return commandEntry{handler: func(c *connection, _ *command.Command, _ [][]byte) error { return c.queueReply(getValue(c)) }}
 }
 
 // queueOKUnless answers with err if that is set.
@@ -78,7 +71,7 @@ func handleHello(c *connection, _ *command.Command, args [][]byte) error {
 		return c.startTask(request.Credentials, func(ctx context.Context, credentials [][]byte) taskResult {
 			return c.authenticateUser(ctx, string(credentials[0]), credentials[1], finishHello)
 		})
-	case c.user.GetRole() == auth.RoleNone:
+	case c.role == auth.RoleNone:
 		return session.ErrHelloNoAuth
 	default:
 		return finishHello()

@@ -7,7 +7,7 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/redis/resp"
-	"github.com/slotkv/slotkv/internal/rpc/api"
+	"github.com/slotkv/slotkv/internal/server/auth"
 	"github.com/slotkv/slotkv/internal/server/compat"
 	"github.com/slotkv/slotkv/internal/server/session"
 	"github.com/slotkv/slotkv/internal/server/transaction"
@@ -22,26 +22,24 @@ type sessionState struct {
 	Name, LibraryName, LibraryVersion string
 	Handshake                         compat.Handshake
 	Protocol                          int
-	Principal                         *shardclient.Principal
-	// Rights are those of Principal.
-	Rights []byte
+	// Role and DeclaredLibrary are those of Principal.
+	Principal             *shardclient.Principal
+	Role, DeclaredLibrary string
 
 	// Input has been read from the socket, and has not been executed. Blocked belongs to its first command.
 	Input         []byte
 	Blocked       *blockedState
 	StallDuration time.Duration
 
-	Watches             *watchState
-	Transaction         *transactionState
-	Tracking            *cacheState
-	Subscriptions       []subscriptionState
-	NotificationCursors map[api.ShardID]eventCursor
+	Watches       *watchState
+	Transaction   *transactionState
+	Tracking      *cacheState
+	Subscriptions []subscriptionState
 }
 
 type subscriptionState struct {
-	Topic wire.Topic
-	// These are as in subscription.
-	Position, StartTimestamp uint64
+	Topic       wire.Topic
+	ReplayAfter *wire.Position
 }
 
 // blockedState lets a blocking command continue.
@@ -65,28 +63,26 @@ type transactionState struct {
 	IsWrite, NeedsLeader  bool
 	ReadKeys, WrittenKeys []string
 	RunsNestedCommands    bool
-	LocalReplies          []localReply
 }
 
 type cacheState struct {
-	Mode             session.TrackingMode
-	OverrideCount    int
-	HasKeys          bool
-	IsNoLoop         bool
-	Prefixes         []string
-	BroadcastCursors map[api.ShardID]eventCursor
+	Mode          session.TrackingMode
+	OverrideCount int
+	HasKeys       bool
 }
 
 func (c *connection) exportSession() *sessionState {
 	s := &sessionState{
 		ID: c.identity.ID, LocalAddress: c.socket.LocalAddr().(*net.TCPAddr).AddrPort(), RemoteAddress: c.socket.RemoteAddr().(*net.TCPAddr).AddrPort(),
 		Name: c.identity.Name.Load(), LibraryName: c.identity.LibraryName.Load(), LibraryVersion: c.identity.LibraryVersion.Load(),
-		Handshake: c.handshake, Protocol: c.protocol, Principal: c.principal, Rights: c.user.GetAccount().EncodeRights(),
+		Handshake: c.handshake, Protocol: c.protocol, Principal: c.principal, Role: c.role.String(),
 		Blocked: c.suspendedBlock, StallDuration: c.timer.stallDuration,
 	}
-	s.Subscriptions = c.exportSubscriptions()
-	if c.notifications != nil {
-		s.NotificationCursors = c.notifications.cursors
+	for topic, subscribed := range c.subscriptions {
+		s.Subscriptions = append(s.Subscriptions, subscriptionState{topic, subscribed.deliveredPosition.Load()})
+	}
+	if library, isDeclared := c.router.declaredLibraries.Load(c.identity.User.Load()); isDeclared {
+		s.DeclaredLibrary = library.(string)
 	}
 	if args := c.work.deferredArgs; args != nil {
 		s.Input = wire.AppendCommand(nil, args...)
@@ -97,16 +93,13 @@ func (c *connection) exportSession() *sessionState {
 	}
 	if t := c.transaction; t != nil {
 		s.Transaction = &transactionState{
-			State: t.State, Payload: t.payload, LocalReplies: t.localReplies, ByteCount: t.memory.GetBytes(),
+			State: t.State, Payload: t.payload, ByteCount: t.memory.GetBytes(),
 			IsWrite: t.isWrite, NeedsLeader: t.needsLeader,
 			ReadKeys: t.keys.read, WrittenKeys: t.keys.written, RunsNestedCommands: t.keys.runsNestedCommands,
 		}
 	}
 	if t := c.tracking; t != nil {
-		s.Tracking = &cacheState{Mode: t.mode, OverrideCount: t.overrideCount, HasKeys: len(t.keys) > 0, IsNoLoop: t.isNoLoop, Prefixes: t.prefixes}
-		if t.broadcast != nil {
-			s.Tracking.BroadcastCursors = t.broadcast.cursors
-		}
+		s.Tracking = &cacheState{t.mode, t.overrideCount, len(t.keys) > 0}
 	}
 	return s
 }
@@ -120,12 +113,11 @@ func (c *connection) restoreSession(s *sessionState) {
 	c.identity.LibraryVersion.Store(s.LibraryVersion)
 	c.switchProtocol(s.Protocol)
 	c.resetAuthentication()
-	if s.Principal != nil {
-		principal := r.shards.AdoptPrincipal(s.Principal)
-		if user, err := r.users.updateSession(principal, s.Rights); err == nil {
-			c.principal, c.isRoleKnown = principal, true
-			c.grantSession(user)
-		}
+	role, err := auth.ParseRole(s.Role)
+	if s.Principal != nil && err == nil {
+		c.principal, c.isRoleKnown = r.shards.AdoptPrincipal(s.Principal), true
+		r.declaredLibraries.LoadOrStore(s.Principal.Username, s.DeclaredLibrary)
+		c.grantRole(s.Principal.Username, role)
 	}
 	c.handshake, c.suspendedBlock, c.timer.stallDuration = s.Handshake, s.Blocked, s.StallDuration
 	c.input.SetUnparsed(s.Input)
@@ -138,7 +130,7 @@ func (c *connection) restoreSession(s *sessionState) {
 	}
 	if t := s.Transaction; t != nil {
 		c.transaction = &queuedTransaction{
-			State: t.State, payload: t.Payload, localReplies: t.LocalReplies,
+			State: t.State, payload: t.Payload,
 			isWrite: t.IsWrite, needsLeader: t.NeedsLeader,
 			keys: accessedKeys{t.ReadKeys, t.WrittenKeys, t.RunsNestedCommands}, memory: membudget.Reservation{Budget: &r.memory},
 		}
@@ -146,16 +138,22 @@ func (c *connection) restoreSession(s *sessionState) {
 	}
 	if t := s.Tracking; t != nil {
 		c.startTracking(t.Mode)
-		c.tracking.overrideCount, c.tracking.isNoLoop = t.OverrideCount, t.IsNoLoop
-		if t.Mode == session.TrackBroadcast {
-			c.isDraining = c.readBroadcast(t.Prefixes, t.BroadcastCursors) != nil
-		}
+		c.tracking.overrideCount = t.OverrideCount
 		if t.HasKeys && c.protocol == resp.Protocol3 {
 			_ = c.queueReply(session.Push{"invalidate", nil}) // It cannot fail.
 		}
 	}
 	c.restoreSubscriptions(s.Subscriptions)
-	c.updateNotifications(s.NotificationCursors)
+}
+
+func (c *connection) restoreSubscriptions(states []subscriptionState) {
+	for _, state := range states {
+		added, err := c.addSubscriptions(state.Topic.Kind, [][]byte{[]byte(state.Topic.Name)}, state.ReplayAfter)
+		c.isDraining = c.isDraining || err != nil
+		for _, s := range added {
+			c.confirmSubscription(s)
+		}
+	}
 }
 
 // suspendBlock has a blocking command that has had no effect dispatched again, by this router or its successor.

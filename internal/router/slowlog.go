@@ -5,7 +5,6 @@ import (
 
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/resp"
-	"github.com/slotkv/slotkv/internal/server/session"
 	"github.com/slotkv/slotkv/internal/server/statistics"
 	"github.com/slotkv/slotkv/internal/shardclient/wire"
 )
@@ -15,20 +14,12 @@ func init() {
 		"slowlog|get":   {handler: handleSlowLogGet},
 		"slowlog|len":   newQuery(func(c *connection) any { return len(c.router.slowLog.ListEntries()) }),
 		"slowlog|reset": {handler: handleSlowLogReset},
-
-		"latency|latest": newQuery(func(*connection) any { return []any{} }),
-		"latency|histogram": {handler: func(c *connection, _ *command.Command, args [][]byte) error {
-			return c.queueReply(session.DescribeHistograms(c.router.commandStats.ListStats(), args[2:]))
-		}},
 	})
 }
 
-// recordLatency precedes the reply to e. The latency includes the wait for earlier replies.
-func (c *connection) recordLatency(e *entry) {
+// logIfSlow precedes the reply to e. The latency includes the wait for earlier replies.
+func (c *connection) logIfSlow(e *entry) {
 	r := &e.Request
-	if r.counters != nil {
-		r.counters.ObserveCalls(1, max(c.work.now.Sub(r.arrival), 0))
-	}
 	if r.arrival.IsZero() || !c.router.slowLog.IsSlow(c.work.now.Sub(r.arrival)) {
 		return
 	}

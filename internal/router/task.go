@@ -31,7 +31,7 @@ func (c *connection) startTask(args [][]byte, run func(ctx context.Context, args
 	t := &task{cancel: cancel, inputBytes: 2 * measureArguments(args)}
 	c.work.task, args = t, cloneArguments(args)
 	c.work.inputMemory.Grow(t.inputBytes)
-	c.taskTimeout = c.limitTimeout(c.timer.selectTimeout(anyShard, c.work.now, c.getRequestTimeout()))
+	c.taskTimeout = c.timer.selectTimeout(anyShard, c.work.now, c.router.config.RequestTimeout)
 	t.run = func() {
 		defer cancel()
 		t.finish = run(ctx, args)
@@ -41,15 +41,13 @@ func (c *connection) startTask(args [][]byte, run func(ctx context.Context, args
 	return nil
 }
 
-// launchTask follows the check for a disconnect. A task whose context has ended sends nothing.
+// launchTask follows the check for a disconnect. The context of a closed connection's task has ended, so it sends nothing.
 func (c *connection) launchTask() {
 	t := c.work.task
 	if t == nil {
 		return
 	}
-	// A client that has closed its connection would lose the element of a blocking pop.
-	c.isDraining = c.isDraining || c.isInputClosed && t.isBlocking
-	if (c.isDraining || c.isHandingOver) && t.isBlocking || c.isInputClosed && c.isTaskWrite {
+	if (c.isDraining || c.isHandingOver) && t.isBlocking {
 		t.cancel()
 	}
 	if t.run != nil {

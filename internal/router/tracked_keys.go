@@ -43,7 +43,7 @@ func (c *connection) startTrackedKey(watch wire.Watch) *trackedKey {
 	tracked.memory.Budget = &r.listenerMemory
 	tracked.memory.Grow(listenerOverheadBytes + 2*len(key))
 	tracked.call.Handler, tracked.call.Request = tracked, shardclient.Request{
-		Mode: wire.ModeTrack, Slot: slot.HashKey(watch.Key), Watches: []wire.Watch{watch}, Principal: c.principal, NoLoopID: c.getNoLoopID(),
+		Mode: wire.ModeTrack, Slot: slot.HashKey(watch.Key), Watches: []wire.Watch{watch}, Principal: c.principal,
 	}
 	r.shards.Submit(&tracked.call)
 
@@ -52,7 +52,7 @@ func (c *connection) startTrackedKey(watch wire.Watch) *trackedKey {
 	if r.tracker.byKey == nil {
 		r.tracker.byKey = map[string]*trackedKey{}
 	}
-	if tracked.readers != nil && c.getNoLoopID() == 0 {
+	if tracked.readers != nil {
 		r.tracker.byKey[key] = tracked
 	}
 	return tracked

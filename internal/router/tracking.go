@@ -2,7 +2,6 @@ package router
 
 import (
 	"slices"
-	"strings"
 
 	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/redis/command"
@@ -32,51 +31,25 @@ type trackingState struct {
 	// pendingReadCount counts the unanswered requests that ask for a token.
 	pendingReadCount int
 	readCount        uint64
-	// isNoLoop exempts the client's own changes, so its keys have calls of their own.
-	isNoLoop bool
-
-	// These are for session.TrackBroadcast. isCacheEmpty is set if the client had cached nothing when broadcast started.
-	prefixes     []string
-	broadcast    *eventReader
-	isCacheEmpty bool
 }
 
 func handleClientTracking(c *connection, _ *command.Command, args [][]byte) error {
-	options, err := session.ParseTrackingOptions(args[3:])
-	switch t := c.tracking; {
+	mode, err := session.ParseTrackingMode(args[3:])
+	switch {
 	case err != nil:
 		return err
 	case command.IsKeyword(args[2], "off"):
 		c.stopTracking()
-		return c.queueStatus("OK")
 	case !command.IsKeyword(args[2], "on"):
 		return command.ErrSyntax
 	case c.protocol != resp.Protocol3:
 		return command.Error("ERR CLIENT TRACKING requires RESP3; send HELLO 3 first")
-	case options.Mode == session.TrackBroadcast && c.work.queue.Len() > 0:
-		c.deferCommand(args)
-		return nil
-	case t == nil:
-		c.startTracking(options.Mode)
-	case t.mode != options.Mode:
-		return t.mode.CheckChange(options.Mode)
-	case len(t.prefixes)+len(options.Prefixes) > session.MaxPrefixCount:
-		return session.ErrPrefixLimit
-	}
-	c.tracking.isNoLoop = options.IsNoLoop
-	if options.Mode == session.TrackBroadcast {
-		c.tracking.isCacheEmpty = c.tracking.broadcast == nil
-		return c.startBroadcast(options.Prefixes)
+	case c.tracking == nil:
+		c.startTracking(mode)
+	case c.tracking.mode != mode:
+		return session.ErrTrackingModeChange
 	}
 	return c.queueStatus("OK")
-}
-
-// getNoLoopID returns shardclient.Request.NoLoopID.
-func (c *connection) getNoLoopID() uint64 {
-	if c.tracking != nil && c.tracking.isNoLoop {
-		return uint64(c.identity.ID)
-	}
-	return 0
 }
 
 func (c *connection) startTracking(mode session.TrackingMode) {
@@ -116,7 +89,7 @@ func (c *connection) collectKeys(keys *accessedKeys, cmd *command.Command, args 
 	if t == nil || c.protocol != resp.Protocol3 {
 		return
 	}
-	isCached := t.broadcast == nil && (t.mode == session.TrackOptIn) == (t.overrideCount > 0)
+	isCached := (t.mode == session.TrackOptIn) == (t.overrideCount > 0)
 	if isCached && (isScriptCommand(cmd) || cmd.Name == "once") {
 		keys.runsNestedCommands = true
 	} else if isCached && cmd.Has(command.ReadOnly) {
@@ -143,7 +116,7 @@ func (c *connection) prepareTracking(r *request, keys accessedKeys) {
 	t.readCount++
 	needsReport := keys.runsNestedCommands
 	for _, key := range keys.read {
-		if !t.hasKey(key) && !t.isNoLoop && !c.router.listenerMemory.IsUnderPressure() {
+		if !t.hasKey(key) && !c.router.listenerMemory.IsUnderPressure() {
 			t.addKey(c.router.joinTrackedKey(key, c.pushes), t.readCount)
 		}
 		needsReport = needsReport || !t.hasKey(key)
@@ -155,7 +128,7 @@ func (c *connection) prepareTracking(r *request, keys accessedKeys) {
 	// The invalidation of a client's own write leaves with the reply, or its cache would answer the next read.
 	var invalidated []string
 	for _, key := range keys.written {
-		if !t.isNoLoop && (t.hasKey(key) || t.pendingReadCount > 0 || t.hasPrefixOf(key)) {
+		if t.hasKey(key) || t.pendingReadCount > 0 {
 			invalidated = append(invalidated, key)
 			c.forgetKey(key)
 		}
@@ -200,10 +173,6 @@ func (c *connection) encodeBlockingInvalidation(cmd *command.Command, args [][]b
 
 func (t *trackingState) hasKey(key string) bool { return t.keys[key].trackedKey != nil }
 
-func (t *trackingState) hasPrefixOf(key string) bool {
-	return slices.ContainsFunc(t.prefixes, func(prefix string) bool { return strings.HasPrefix(key, prefix) })
-}
-
 // addKey does nothing if tracked is nil.
 func (t *trackingState) addKey(tracked *trackedKey, firstReadNumber uint64) {
 	if tracked != nil {
@@ -242,7 +211,6 @@ func (c *connection) stopTracking() {
 		for key := range c.tracking.keys {
 			c.forgetKey(key)
 		}
-		c.tracking.broadcast.stopReading()
 		c.tracking = nil
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/outcome"
-	"github.com/slotkv/slotkv/internal/router/crossslot"
 	"github.com/slotkv/slotkv/internal/server/transaction"
 	"github.com/slotkv/slotkv/internal/shardclient/wire"
 )
@@ -27,7 +26,6 @@ type queuedTransaction struct {
 	isWrite, needsLeader bool
 	usesChannels         bool
 	keys                 accessedKeys
-	localReplies         []localReply
 	memory               membudget.Reservation
 }
 
@@ -58,21 +56,17 @@ func (c *connection) discardTransaction() {
 func (c *connection) queueInTransaction(cmd *command.Command, args [][]byte) error {
 	t := c.transaction
 	id, hasKeys, err := cmd.FindSlot(args)
-	if err != nil && !crossslot.IsDivisible(cmd, true) {
-		return crossslot.ErrDataFlow
+	if err != nil {
+		return err
 	}
-	t.IsCrossSlot = t.IsCrossSlot || err != nil
 	args = c.prepareQueuedScript(cmd, args)
 	err = t.CheckCommand(cmd, args)
 	if err != nil {
 		return err
 	}
-	if writeReply := c.router.commands[cmd.ID].writeReply; writeReply != nil {
-		return c.queueLocalReply(writeReply)
-	}
 	byteCount := measureArguments(args)
 	switch totalBytes := t.memory.GetBytes() + byteCount; {
-	case cmd.Handler == nil && cmd.FullName != "unwatch", strings.HasPrefix(cmd.FullName, "pubsub|"), strings.HasPrefix(cmd.FullName, "config|"):
+	case cmd.Handler == nil && cmd.FullName != "unwatch", strings.HasPrefix(cmd.FullName, "pubsub|"):
 		return command.Errorf("ERR a router does not support '%s' inside a transaction", cmd.FullName)
 	case totalBytes <= maxUnrefusedBytes:
 		t.memory.Grow(byteCount)
@@ -88,34 +82,29 @@ func (c *connection) queueInTransaction(cmd *command.Command, args [][]byte) err
 	}
 	t.payload = wire.AppendCommand(t.payload, args...)
 	c.collectKeys(&t.keys, cmd, args)
-	t.isWrite, t.needsLeader = t.isWrite || isWrite(cmd), t.needsLeader || !allowsFollower(cmd)
+	t.isWrite, t.needsLeader = t.isWrite || isWrite(cmd), t.needsLeader || !cmd.Has(command.ReadOnly)
 	t.usesChannels = t.usesChannels || !hasKeys && cmd.Has(command.PubSub)
 	t.AddCommand(cmd, args)
 	t.ObserveInput(&c.input)
 	return c.queueStatus("QUEUED")
 }
 
-func handleExec(c *connection, cmd *command.Command, _ [][]byte) error {
+func handleExec(c *connection, _ *command.Command, _ [][]byte) error {
 	t := c.transaction
 	if t == nil {
 		return transaction.ErrExecWithoutMulti
 	}
 	defer c.discardTransaction()
 	t.IsFailed = t.IsFailed || c.watches != nil && len(c.watches.tokens) == 0
-	switch {
-	case t.IsFailed:
-		return transaction.ErrAborted
-	case t.IsCrossSlot:
-		c.queueCrossSlotTransaction(t)
-		return nil
-	case !t.HasSlot:
+	err := t.CheckExec()
+	if err != nil {
+		return err
+	} else if !t.HasSlot {
 		t.Slot = c.getKeylessSlot(t.usesChannels)
 	}
 	e := entryPool.Get().(*entry)
 	e.Slot = t.Slot
 	r := &e.Request
-	r.localReplies = t.localReplies
-	r.counters = c.router.commandStats.GetCounters(cmd)
 	r.mode, r.payload, r.commandCount = wire.ModeTransaction, t.payload, t.CommandCount
 	t.ObserveInput(&c.input)
 	r.isWrite, r.allowsFollower, r.form, r.usesChannels = t.isWrite, !t.needsLeader, t.Form, t.usesChannels

@@ -51,19 +51,18 @@ func (w *watchSet) dropReference() {
 }
 
 func handleWatch(c *connection, cmd *command.Command, args [][]byte) error {
-	id := slot.HashKey(args[1])
+	id, _, err := cmd.FindSlot(args)
+	if err != nil {
+		return err
+	}
 	if c.watches == nil {
 		c.watches = &watchSet{tokens: map[string][]byte{}, referenceCount: 1, memory: membudget.Reservation{Budget: &c.router.memory}}
 	}
 	c.watches.BindSlot(id)
-	err := c.watches.reserveKeys(args[1:])
+	err = c.watches.reserveKeys(args[1:])
 	if err != nil {
 		c.watches.isFailed = true
 		return err
-	}
-	if isCrossSlotWatch(cmd, args) {
-		c.watches.IsCrossSlot = true
-		return c.startCrossSlotWatch(args)
 	}
 	e := entryPool.Get().(*entry)
 	e.Slot, e.Request.mode, e.Request.commandCount = id, wire.ModeWatch, 1
@@ -105,19 +104,15 @@ func (w *watchSet) recordToken(payload, token []byte) {
 	}
 }
 
+// listWatches omits the tokens after a failure. The shard must still decide, because it may hold the reply for a ONCE token.
 func (w *watchSet) listWatches() (watches []wire.Watch) {
-	for key := range w.tokens {
-		watches = append(watches, wire.Watch{Key: []byte(key), Token: w.getToken([]byte(key))})
+	for key, token := range w.tokens {
+		if w.isFailed {
+			token = nil
+		}
+		watches = append(watches, wire.Watch{Key: []byte(key), Token: token})
 	}
 	return watches
-}
-
-// getToken returns none after a failure. The shard must still decide, because it may hold the reply for a ONCE token.
-func (w *watchSet) getToken(key []byte) []byte {
-	if w.isFailed {
-		return nil
-	}
-	return w.tokens[string(key)]
 }
 
 // observeCommand precedes the submission of a command outside a transaction. Like the next two methods, it accepts nil.

@@ -10,7 +10,6 @@ import (
 	"github.com/slotkv/slotkv/internal/redis/resp"
 	"github.com/slotkv/slotkv/internal/router/ordering"
 	"github.com/slotkv/slotkv/internal/server/compat"
-	"github.com/slotkv/slotkv/internal/server/statistics"
 	"github.com/slotkv/slotkv/internal/shardclient/wire"
 )
 
@@ -27,24 +26,16 @@ const (
 // request is a command, or a whole transaction, from its arrival to its reply.
 type request struct {
 	mode wire.Mode
-	// counters is set for a request of one slot.
-	counters *statistics.CommandCounters
 	// payload holds commandCount commands in RESP.
 	payload                 []byte
 	commandCount            int
 	isWrite, allowsFollower bool
 	isDeterministic         bool
-	// isContinued is set once a slow batch has ended before the request.
-	isContinued       bool
-	arrival, deadline time.Time
+	arrival, deadline       time.Time
 	// usesChannels makes the request wait for all earlier ones, so that a subscriber finds the writes that a message announces.
 	usesChannels bool
-	// outboxPosition is that of the last message that the request has left for forwarding, or 0.
-	outboxPosition uint64
 	// watches is the connection's at the arrival, or nil.
 	watches *watchSet
-	// crossSlot is set for each entry of a request on several slots.
-	crossSlot *crossSlotRequest
 	// script is set if payload carries its body to the shard.
 	script *cachedScript
 	// tracking is set if the client caches the reply, and the node must report its keys. readNumber is then its trackingState.readCount.
@@ -55,7 +46,6 @@ type request struct {
 	reply        []byte
 	stream       io.ReadCloser
 	invalidation []byte
-	localReplies []localReply
 	// closesConnection makes this reply the last one.
 	closesConnection bool
 	// form is the argument of compat.Profile.AdaptToTransaction.
@@ -79,9 +69,6 @@ type workspace struct {
 	// task suspends the parsing of input, and so does deferredArgs, a command that waits for all earlier replies.
 	task         *task
 	deferredArgs [][]byte
-	// heldCount replies wait for the forwarding of their messages. forwarding is nil unless one is in progress.
-	heldCount  int
-	forwarding *forwarding
 	// unsentRefusal is the last entry of queue that has raised a barrier. No barrier ends before its reply.
 	unsentRefusal *entry
 
@@ -114,9 +101,7 @@ func (c *connection) acquireWorkspace() *workspace {
 
 func (c *connection) releaseWorkspace() {
 	w := c.work
-	if c.work = nil; c.input.IsEmpty() {
-		c.clientDeadline = clientDeadline{}
-	}
+	c.work = nil
 	w.inputMemory.Release()
 	if w.isOversized || cap(w.args) > maxPooledCount {
 		return

@@ -5,15 +5,19 @@ import (
 	"slices"
 	"time"
 
-	"github.com/slotkv/slotkv/internal/base/objectstore"
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 	"github.com/slotkv/slotkv/internal/server/admin"
 	"github.com/slotkv/slotkv/internal/server/auth"
+	"github.com/slotkv/slotkv/internal/server/session"
 )
 
 const (
+	// controllerCallTimeout ends a call while the controller has no leader.
+	controllerCallTimeout = 25 * time.Second
+	// statusCallTimeout applies where the node can answer without the controller.
+	statusCallTimeout = time.Second
 	// nodeCallTimeout allows for methods that read a whole shard.
 	nodeCallTimeout = time.Hour
 	// maxReportRequestBytes bounds the memory in which a controller decodes the request of a report.
@@ -21,7 +25,7 @@ const (
 )
 
 // actionCommands change the cluster without a method of package api.
-var actionCommands = append([]string{"client|kill", "slowlog|reset", "function|delete"}, auth.OperatorCommands...)
+var actionCommands = append([]string{"client|kill", "slowlog|reset"}, session.OperatorCommands...)
 
 func init() {
 	command.RegisterGroup("server", newContainer("slotkv",
@@ -34,19 +38,15 @@ func init() {
 type adminCall func(ctx context.Context, method string, request []byte) ([]byte, error)
 
 func handleControllerCall(c *client, args [][]byte) error {
-	if c.user.GetRole() != auth.RoleOperator && !admin.IsReport(string(args[2])) {
-		return auth.NewCommandDenial(c.user.GetUserName(), "slotkv|controller")
+	if c.role < auth.RoleOperator && !admin.IsReport(string(args[2])) {
+		return c.newPermissionError("slotkv|controller")
 	} else if len(args[3]) > maxReportRequestBytes && admin.IsReport(string(args[2])) {
 		return command.Errorf("ERR the request has %d bytes, expected at most %d", len(args[3]), maxReportRequestBytes)
 	}
-	return relayCall(c, c.server.controllerRelay.CallController, admin.ControllerCallTimeout, args)
+	return relayCall(c, c.server.controllerRelay.CallController, controllerCallTimeout, args)
 }
 
 func handleNodeCall(c *client, args [][]byte) error {
-	method := string(args[2])
-	if c.user.GetRole() != auth.RoleOperator && !admin.IsBackupCall(method, slices.Concat(args[3:]...)) || admin.RevealsRawStore(method) {
-		return auth.NewCommandDenial(c.user.GetUserName(), "slotkv|node")
-	}
 	return relayCall(c, c.server.config.Admin.CallNode, nodeCallTimeout, args)
 }
 
@@ -57,8 +57,7 @@ func relayCall(c *client, call adminCall, timeout time.Duration, args [][]byte) 
 	if err != nil {
 		return admin.ConvertMethodError(err)
 	}
-	// An attachment holds users' data, which may contain the same field names.
-	c.batch.output.WriteBulk(transport.EditJSON(response, objectstore.RedactSecrets))
+	c.batch.output.WriteBulk(response)
 	return nil
 }
 
@@ -75,15 +74,16 @@ func callAdmin(c *client, call adminCall, timeout time.Duration, method string, 
 	return response, err
 }
 
-func (c *client) bindSlotMigrations(id api.ShardID) admin.SlotMigrations {
-	bindCall := func(call adminCall) admin.TimedCall {
-		return func(timeout time.Duration, method string, request []byte) ([]byte, error) {
-			return callAdmin(c, call, timeout, method, request)
-		}
+func callMethod[Request, Response any](
+	c *client, call adminCall, timeout time.Duration, method transport.Method[Request, Response], request Request,
+) (Response, error) {
+	response, err := method.CallWith(request, func(encoded []byte) ([]byte, error) {
+		return callAdmin(c, call, timeout, method.Name(), encoded)
+	})
+	if err != nil {
+		return response, admin.ConvertMethodError(err)
 	}
-	return admin.SlotMigrations{
-		View: c.server.config.View, Shard: id, CallController: bindCall(c.server.controllerRelay.CallController), CallNode: bindCall(c.server.config.Admin.CallNode),
-	}
+	return response, nil
 }
 
 // addActionRecording makes one of actionCommands report itself before it runs, so without its outcome.

@@ -14,7 +14,6 @@ import (
 	"github.com/slotkv/slotkv/internal/server/refusal"
 	"github.com/slotkv/slotkv/internal/server/scheduler"
 	"github.com/slotkv/slotkv/internal/shard"
-	"github.com/slotkv/slotkv/internal/shardclient/wire"
 )
 
 const (
@@ -46,16 +45,15 @@ type batch struct {
 	routed *routedBatch
 
 	// client is nil while the replies wait, and the rest of this group is then unused.
-	client  *client
-	turn    *scheduler.Turn
-	work    *workspace
-	meter   membudget.Meter
-	request shard.Request
+	client        *client
+	turn          *scheduler.Turn
+	args, keys    [][]byte
+	lookaheadArgs [][]byte
+	context       command.Context
+	meter         membudget.Meter
+	request       shard.Request
 	// operation is what request.Run executes.
 	operation operation
-
-	// onRead is the context's OnRead.
-	onRead func(*command.Command, [][]byte)
 
 	output resp.Writer
 	// memory accounts for the effects of large requests until their commit, and for the output until it is sent.
@@ -115,7 +113,7 @@ var batchPool = sync.Pool{New: func() any { return newBatch() }}
 
 func newBatch() *batch {
 	b := new(batch)
-	b.output.Meter, b.onRead = &b.meter, b.trackKeys
+	b.resetContext()
 	b.request.Run = b.runRequest
 	b.request.BeforeWait = b.suspendTurn
 	b.request.BeforeKeyWait = func() {
@@ -155,40 +153,12 @@ func (b *batch) isFull() bool {
 }
 
 func (b *batch) mayUseSpareOutput() bool {
-	limitBytes := maxSpareOutputBytes
-	if b.routed != nil {
-		limitBytes = wire.InitialReplyCredit / 2 // All results but the last must be within that credit.
-	}
-	return b.output.Len() < min(limitBytes, (b.commandCount+1)*maxBatchOutputBytes) && b.server.hasSpareCapacity()
+	return b.routed == nil && b.output.Len() < min(maxSpareOutputBytes, (b.commandCount+1)*maxBatchOutputBytes) && b.server.hasSpareCapacity()
 }
 
-// workspace is the memory that only running commands use. Hundreds of batches wait for their commit, and the few workspaces
-// stay in the processors' caches.
-type workspace struct {
-	context                   command.Context
-	args, keys, lookaheadArgs [][]byte
-}
-
-var workspacePool = sync.Pool{New: func() any { return new(workspace) }}
-
-func (b *batch) acquireWorkspace() {
-	if b.work == nil {
-		b.work = workspacePool.Get().(*workspace)
-	}
-	context := &b.work.context
-	context.Reply, context.Publisher, context.OnRead, context.Meter = &b.output, b, b.onRead, &b.meter
-}
-
-// releaseWorkspace follows the last command of a turn. Stale arguments would keep a large input alive.
-func (b *batch) releaseWorkspace(hasLargeInput bool) {
-	if b.work == nil {
-		return
-	}
-	// A stream may refer to the context.
-	if !hasLargeInput && !b.output.HasStreams() {
-		workspacePool.Put(b.work)
-	}
-	b.work = nil
+func (b *batch) resetContext() {
+	b.context = command.Context{Reply: &b.output, Publisher: b, OnRead: b.trackKeys}
+	b.context.Meter, b.output.Meter = &b.meter, &b.meter
 }
 
 // reserveOutputMemory precedes each wait of the replies.

@@ -2,6 +2,7 @@ package server
 
 import (
 	"errors"
+	"strings"
 
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/server/refusal"
@@ -38,7 +39,7 @@ func (b *batch) admitOperation(op *operation, mayRunOnFollower bool) shard.Statu
 		return status
 	case op.route.kind != refusal.Subscription && b.turn.ShouldRefuse(id) && (op.shard.IsOpen(id) || mayRunOnFollower):
 		status = shard.Overloaded
-	case op.flags&command.Write != 0 && (op.shard.IsThrottled(id) || b.routed == nil && op.shard.IsRefusingWrites(id)):
+	case op.flags&command.Write != 0 && op.shard.IsThrottled(id):
 		status = shard.Throttled
 	default:
 		return status
@@ -54,7 +55,7 @@ func (b *batch) prepareRequest(op *operation) {
 	b.request.Slot, b.request.Key, b.request.IsWrite = op.route.slot, op.key, op.flags&command.Write != 0
 	b.request.Arrival, b.request.FreesSpace = b.arrival, op.flags&command.FreesSpace != 0
 	b.request.IsScript, b.request.QueueWait = op.flags&command.MayRunScript != 0 && op.route.hasSlot, b.timing.queueWait
-	if b.request.IsScript && op.command != nil && op.command.Group == "scripting" {
+	if b.request.IsScript && op.command != nil && strings.HasPrefix(op.command.Name, "eval") {
 		b.request.Script = op.args[1]
 	}
 	b.request.IsImporter = op.flags&command.Importer != 0
@@ -62,7 +63,7 @@ func (b *batch) prepareRequest(op *operation) {
 
 // runRequest is the Run of b.request.
 func (b *batch) runRequest(context *command.Context) error {
-	b.request.IsExempt = nil
+	b.request.ExemptWatcher = nil
 	// An earlier run of the operation may have prepared publications.
 	b.cancelCallbacks()
 	// The commit futures of a leadership resolve before the next one executes anything,
@@ -91,7 +92,7 @@ func (b *batch) runRequest(context *command.Context) error {
 
 // countLookups follows an operation that has succeeded on a slot.
 func (b *batch) countLookups() {
-	if lookups := &b.work.context.Lookups; !b.request.IsWrite {
+	if lookups := &b.context.Lookups; !b.request.IsWrite {
 		b.timing.hitCount += int(lookups.Total - lookups.Missed)
 		b.timing.missCount += int(lookups.Missed)
 	}

@@ -143,7 +143,7 @@ func (c *client) blockOnKeys(op *operation, blockedError *command.BlockedError) 
 	w.operation.key = c.batch.findFirstKey(op.command, w.operation.args)
 	w.queuedWaiter = c.server.newQueuedWaiter(op.route.slot, blockedError, op.command.AppendKeys(nil, op.args), c.socket.Wake)
 	if prepare := blockedError.Prepare; prepare != nil {
-		op.run = func(c *client) error { return prepare(&c.batch.work.context) }
+		op.run = func(c *client) error { return prepare(&c.batch.context) }
 		// The command's next run meets the same refusal and reports it.
 		_, _ = c.submitAndWait(op)
 	}

@@ -22,10 +22,10 @@ func TestOnlyCommandsOfTheConnectionShareTheClassOfPing(t *testing.T) {
 	} {
 		var encoded resp.Writer
 		encoded.WriteCommand(strings.Fields(text)...)
-		c := &connection{client: client{user: auth.GetUnauthenticatedSession()}}
+		c := &connection{}
 		c.input.Extend(copy(c.input.GetFreeSpace(0), encoded.Bytes()))
 		require.Equal(t, scheduler.Keyless, c.classifyInput(), "%s before authentication", text)
-		c.client.user = auth.GetOperatorSession()
+		c.client.role = auth.RoleApplication
 		require.Equal(t, expected, c.classifyInput(), text)
 	}
 }

@@ -28,12 +28,10 @@ type client struct {
 	// batch is nil unless commands are executing.
 	batch *batch
 
-	user      *auth.Session
+	role      auth.Role
 	authTimer *time.Timer
 	// stopSessionWatch is nil unless the client has authenticated with a password.
-	stopSessionWatch func()
-	// watchedAccount is the revision of the user against which the subscriptions were last checked.
-	watchedAccount *auth.Account
+	stopSessionWatch func() bool
 	// blocked suspends the execution of input while it is set.
 	blocked       *blockedCommand
 	transaction   queuedTransaction
@@ -88,7 +86,7 @@ func (c *client) rejectInvalidCommand(args [][]byte, err error) {
 		c.replies.isClosing = true
 		return
 	}
-	if !c.isAuthenticated() {
+	if c.role == auth.RoleNone {
 		err = session.ErrNoAuth
 	}
 	if c.transaction.isOpen && command.IsKeyword(args[0], "exec") {
@@ -100,7 +98,7 @@ func (c *client) rejectInvalidCommand(args [][]byte, err error) {
 
 func (c *client) dispatchCommand(cmd *command.Command, args [][]byte) {
 	b := c.batch
-	if err := c.checkPermitted(cmd, args); err != nil {
+	if err := c.checkPermitted(cmd); err != nil {
 		c.server.commandStats.GetCounters(cmd).RejectedCount.Add(1)
 		c.rejectInvalidCommand(args, err)
 		return
@@ -136,13 +134,23 @@ func (c *client) failRequest(target route, err outcome.Error) {
 	}
 }
 
-// checkPermitted covers the commands that never reach command.Context.Run, and refuses the others before they are queued or redirected.
-func (c *client) checkPermitted(cmd *command.Command, args [][]byte) error {
-	err := c.user.Authorize(cmd, args)
-	if err == nil && c.isInSubscriberMode() {
-		err = session.CheckSubscriberCommand(cmd)
+func (c *client) checkPermitted(cmd *command.Command) error {
+	entry := &c.server.commands[cmd.ID]
+	switch {
+	case c.role < entry.requiredRole:
+		return c.newPermissionError(cmd.FullName)
+	case c.isInSubscriberMode():
+		return session.CheckSubscriberCommand(cmd)
+	default:
+		return nil
 	}
-	return err
+}
+
+func (c *client) newPermissionError(commandName string) error {
+	if c.role == auth.RoleNone {
+		return session.ErrNoAuth
+	}
+	return session.NewRoleError(c.profile.User.Load(), commandName)
 }
 
 // rejectCommand answers a command that is neither executed nor queued.

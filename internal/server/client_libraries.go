@@ -16,7 +16,7 @@ const goRedisRetryDuration = 2 * time.Second
 
 // updateLibrary follows each change of the connection's library name, user or handshake.
 func (c *client) updateLibrary() {
-	name := cmp.Or(c.profile.LibraryName.Load(), c.user.GetAccount().Library)
+	name := cmp.Or(c.profile.LibraryName.Load(), c.server.config.Users.GetLibrary(c.profile.User.Load()))
 	c.replies.library = compat.DetectProfile(name, c.handshake)
 }
 

@@ -14,7 +14,6 @@ import (
 	"github.com/slotkv/slotkv/internal/redis/resp"
 	"github.com/slotkv/slotkv/internal/redis/script"
 	"github.com/slotkv/slotkv/internal/rpc/api"
-	"github.com/slotkv/slotkv/internal/server/auth"
 	"github.com/slotkv/slotkv/internal/server/forwarding"
 	"github.com/slotkv/slotkv/internal/server/refusal"
 	"github.com/slotkv/slotkv/internal/server/transaction"
@@ -137,11 +136,10 @@ func TestSubscriptionOfNodeRedisIsRedirectedDuringALostQuorum(t *testing.T) {
 func TestWatchOfGoRedisIsNotRedirectedByANodeThatHasJustStarted(t *testing.T) {
 	s := startTestShard(t, Config{})
 	requireReply := func(server *Server, uptime time.Duration, expected string) {
-		c := &client{user: auth.GetOperatorSession(), server: server, replies: &replyWriter{server: server, profile: &clientProfile{}}}
+		c := &client{server: server, replies: &replyWriter{server: server, profile: &clientProfile{}}}
 		c.profile.LibraryName.Store("go-redis(,go1.26)")
 		c.updateLibrary()
 		b := c.replies.acquireBatch()
-		b.acquireWorkspace()
 		c.batch, b.client, b.arrival = b, c, server.startTime.Add(uptime)
 		require.NoError(t, handleWatch(c, [][]byte{[]byte("watch"), []byte("{a}k")}))
 		require.Equal(t, expected+"\r\n", string(b.output.Bytes()))
@@ -174,7 +172,7 @@ func TestWriteBehindARedirectedTransactionOvertakesNoRead(t *testing.T) {
 
 func TestWatchOfGoRedisIsNotRedirectedAfterAPause(t *testing.T) {
 	server := startTestShard(t, Config{}).findFollowers()[0].server
-	c := &client{user: auth.GetOperatorSession(), server: &Server{config: server.config}, replies: &replyWriter{batch: &batch{arrival: time.Now()}}}
+	c := &client{server: &Server{config: server.config}, replies: &replyWriter{batch: &batch{arrival: time.Now()}}}
 	c.profile.LibraryName.Store("go-redis(,go1.26)")
 	c.updateLibrary()
 	require.False(t, c.mayBeLastAttemptAtWatch())

@@ -1,16 +1,14 @@
 package server
 
 import (
-	"slices"
-
-	"github.com/slotkv/slotkv/internal/base/catalog"
 	"github.com/slotkv/slotkv/internal/redis/command"
-	"github.com/slotkv/slotkv/internal/redis/keyspace"
-	"github.com/slotkv/slotkv/internal/redis/resp"
+	"github.com/slotkv/slotkv/internal/server/pubsub"
 	"github.com/slotkv/slotkv/internal/server/session"
-	"github.com/slotkv/slotkv/internal/server/shardservice"
 	"github.com/slotkv/slotkv/internal/shardclient/wire"
 )
+
+// MaxTopicBytes bounds a cluster-wide channel and a pattern, because matching them can take quadratic time.
+const MaxTopicBytes = 1 << 10
 
 const (
 	errNeedsRouter = command.Error("ERR cluster-wide channels need a router; on a node, use SPUBLISH and SSUBSCRIBE")
@@ -30,24 +28,28 @@ func registerClusterChannelCommands() {
 
 func requireRouter(*client, [][]byte) error { return errNeedsRouter }
 
+// CheckTopicName fails for the name of a cluster-wide channel or pattern above MaxTopicBytes.
+func CheckTopicName(name []byte) error {
+	if len(name) > MaxTopicBytes {
+		return command.Errorf("ERR channel or pattern size in bytes is %d, which exceeds the limit of %d", len(name), MaxTopicBytes)
+	}
+	return nil
+}
+
 func runClusterPublish(c *command.Context) error {
 	b, isBatch := c.Publisher.(*batch)
 	if !isBatch || b.routed == nil {
 		return errNeedsRouter
 	}
-	err := wire.Topic{Kind: wire.ClusterChannel, Name: string(c.Args[1])}.CheckName()
+	err := CheckTopicName(c.Args[1])
 	if err != nil {
 		return err
 	}
-	message := keyspace.Message{Kind: keyspace.ClusterMessage, Channel: c.Args[1], Payload: c.Args[2]}
-	switch target := b.operation.route; {
-	case !target.hasSlot:
-		b.routed.repetitionCause = shardservice.ErrNeedsSlot
-		return shardservice.ErrNeedsSlot
-	case target.slot != wire.ClusterChannelSlot:
-		message.Kind, message.User = keyspace.OutboundMessage, []byte(b.routed.origin.GetUser().GetUserName())
+	var forwarder pubsub.Subscriber
+	if target := b.operation.route; !target.hasSlot || target.slot != wire.ClusterChannelSlot {
+		forwarder = b.routed.origin
 	}
-	subscriberCount, err := b.appendMessage(message)
+	subscriberCount, err := b.prepareMessage(wire.ClusterChannel, c.Args[1], c.Args[2], forwarder)
 	if err == nil {
 		c.Reply.WriteInt(int64(subscriberCount))
 	}
@@ -56,7 +58,7 @@ func runClusterPublish(c *command.Context) error {
 
 // newTopicQuery returns a subcommand of PUBSUB. handleDirect, if set, replaces query for direct clients.
 func newTopicQuery(name string, arity int, handleDirect handler, kind wire.TopicKind,
-	query func(server *Server, kind wire.TopicKind, names [][]byte) any,
+	query func(broker *pubsub.Broker, kind wire.TopicKind, names [][]byte) any,
 ) *command.Command {
 	row := markLinear("the channels", newCommand(name, arity, command.PubSub, handleDirect, ""))
 	if kind != wire.ShardChannel {
@@ -67,77 +69,25 @@ func newTopicQuery(name string, arity int, handleDirect handler, kind wire.Topic
 		if !isBatch {
 			return errNeedsRouter
 		}
-		session.WriteValue(c.Reply, query(b.server, kind, c.Args[2:]))
+		session.WriteValue(c.Reply, query(b.server.broker, kind, c.Args[2:]))
 		return nil
 	}
 	return row
 }
 
-// listTopics returns the names of the topics of kind that have a subscriber on this node, in any order.
-func (s *Server) listTopics(kind wire.TopicKind) []string {
-	names := s.config.Shard().GetMessageIndex().ListTopics(kind)
-	if kind == wire.ShardChannel {
-		names = append(names, s.broker.ListChannels()...)
-		slices.Sort(names)
-	}
-	return slices.Compact(names)
-}
-
 // listChannels leaves the matching of a pattern to the router.
-func listChannels(server *Server, kind wire.TopicKind, _ [][]byte) any {
-	return server.listTopics(kind)
+func listChannels(broker *pubsub.Broker, kind wire.TopicKind, _ [][]byte) any {
+	return broker.ListTopics(kind)
 }
 
-func countTopics(server *Server, kind wire.TopicKind, _ [][]byte) any {
-	return len(server.listTopics(kind))
+func countTopics(broker *pubsub.Broker, kind wire.TopicKind, _ [][]byte) any {
+	return len(broker.ListTopics(kind))
 }
 
-func countSubscribers(server *Server, kind wire.TopicKind, names [][]byte) any {
+func countSubscribers(broker *pubsub.Broker, kind wire.TopicKind, names [][]byte) any {
 	var counts []any
 	for _, name := range names {
-		count := server.config.Shard().GetMessageIndex().CountSubscribers(wire.Topic{Kind: kind, Name: string(name)})
-		if kind == wire.ShardChannel {
-			count += server.broker.CountSubscribers(string(name))
-		}
-		counts = append(counts, name, count)
+		counts = append(counts, name, broker.CountSubscribers(wire.Topic{Kind: kind, Name: string(name)}))
 	}
 	return counts
-}
-
-// prefixOutboxPosition tells the router of the outbound messages of the operation whose result starts at mark.
-func prefixOutboxPosition(c *command.Context, mark resp.Mark) {
-	for _, message := range slices.Backward(c.AppendedMessages) {
-		if message.Kind == keyspace.OutboundMessage {
-			result := append(wire.AppendOutboxPrefix(nil, message.Position), c.Reply.GetBytesAfter(mark)...)
-			c.Reply.Truncate(mark)
-			c.Reply.WriteRaw(result)
-			return
-		}
-	}
-}
-
-// addClusterHandler lets a router pass the part of a connection command that concerns the cluster to a shard.
-func addClusterHandler(row *command.Command, run func(*Server, *command.Context) error) *command.Command {
-	row.Handler = func(c *command.Context) error {
-		b, isBatch := c.Publisher.(*batch)
-		if !isBatch || b.routed == nil || c.IsNested {
-			return command.Errorf("ERR command '%s' cannot run in a transaction", row.FullName)
-		}
-		return run(b.server, c)
-	}
-	return row
-}
-
-// runNotificationQuery is CONFIG GET, whose other parameters a router has itself.
-func runNotificationQuery(server *Server, c *command.Context) error {
-	c.Reply.WriteBulkString(string(server.config.Shard().GetNotificationFlags()))
-	return nil
-}
-
-func runNotificationChange(server *Server, c *command.Context) error {
-	if !session.IsNotificationChange(c.Args) {
-		return command.ErrSyntax
-	}
-	c.Reply.WriteOK()
-	return server.config.Shard().SetNotificationFlags(catalog.NotificationFlags(c.Args[3]))
 }

@@ -94,7 +94,7 @@ func allowForRouters(row *command.Command, handle func(*command.Context) error) 
 }
 
 func handleCountKeysInSlot(c *client, args [][]byte) error {
-	return inspectSlot(c, args[2], ":0\r\n", func(c *client) error { return runCountKeysInSlot(&c.batch.work.context) })
+	return inspectSlot(c, args[2], ":0\r\n", func(c *client) error { return runCountKeysInSlot(&c.batch.context) })
 }
 
 func runCountKeysInSlot(c *command.Context) error {
@@ -112,7 +112,7 @@ func handleGetKeysInSlot(c *client, args [][]byte) error {
 	if err != nil {
 		return err
 	}
-	return inspectSlot(c, args[2], "*0\r\n", func(c *client) error { return c.reply(command.ListKeys(&c.batch.work.context, limit)) })
+	return inspectSlot(c, args[2], "*0\r\n", func(c *client) error { return c.reply(command.ListKeys(&c.batch.context, limit)) })
 }
 
 func runGetKeysInSlot(c *command.Context) error {
@@ -154,29 +154,7 @@ func inspectSlot(c *client, slotArgument []byte, emptyReply string, run func(*cl
 func handleSlotStats(c *client, args [][]byte) error {
 	query, err := admin.ParseSlotStatsQuery(args)
 	if err == nil {
-		c.executeOperation(&operation{run: func(c *client) error { return query.WriteReply(&c.batch.work.context, c.batch.operation.shard) }})
+		c.executeOperation(&operation{run: func(c *client) error { return query.WriteReply(&c.batch.context, c.batch.operation.shard) }})
 	}
 	return err
-}
-
-func handleMigrateSlots(c *client, args [][]byte, id api.ShardID) error {
-	if err := c.bindSlotMigrations(id).StartMigrations(args); err != nil {
-		return err
-	}
-	return replyOK(c, nil)
-}
-
-func handleCancelSlotMigrations(c *client, _ [][]byte, id api.ShardID) error {
-	if err := c.bindSlotMigrations(id).CancelMigrations(); err != nil {
-		return err
-	}
-	return replyOK(c, nil)
-}
-
-func handleGetSlotMigrations(c *client, _ [][]byte, id api.ShardID) error {
-	descriptions, err := c.bindSlotMigrations(id).DescribeMigrations()
-	if err != nil {
-		return err
-	}
-	return c.reply(descriptions)
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/slotkv/slotkv/internal/redis/command"
+	"github.com/slotkv/slotkv/internal/server/auth"
 	"github.com/slotkv/slotkv/internal/server/session"
 	"github.com/slotkv/slotkv/internal/shard"
 )
@@ -18,6 +19,7 @@ type handler func(c *client, args [][]byte) error
 // commandEntry is the server's part of a row of the command table.
 type commandEntry struct {
 	handler       handler
+	requiredRole  auth.Role
 	isNeverQueued bool
 }
 
@@ -62,13 +64,7 @@ func findHandler(row *command.Command) handler {
 	if handle := handlers[row]; handle != nil || row.Scope != command.ScopeConnection || row.Handler == nil {
 		return handle
 	}
-	return func(c *client, args [][]byte) error { return c.runOnConnection(row, args) }
-}
-
-// runOnConnection runs the Handler of row outside a shard.
-func (c *client) runOnConnection(row *command.Command, args [][]byte) error {
-	c.batch.work.context.User = c.user
-	return c.batch.work.context.Run(row, args)
+	return func(c *client, args [][]byte) error { return c.batch.context.Run(row, args) }
 }
 
 // addMetering charges the reply to client memory, as runOperation does for a transaction.
@@ -100,6 +96,7 @@ func buildCommandEntries() []commandEntry {
 		for _, row := range append([]*command.Command{container}, container.Subcommands...) {
 			entries[row.ID] = commandEntry{
 				handler:       addActionRecording(row, addMetering(row, findHandler(row))),
+				requiredRole:  session.GetRequiredRole(row),
 				isNeverQueued: slices.Contains(neverQueuedCommands, row.FullName),
 			}
 		}

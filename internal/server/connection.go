@@ -9,7 +9,6 @@ import (
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/outcome"
 	"github.com/slotkv/slotkv/internal/redis/resp"
-	"github.com/slotkv/slotkv/internal/server/auth"
 	"github.com/slotkv/slotkv/internal/server/clientconn"
 	"github.com/slotkv/slotkv/internal/server/compat"
 	"github.com/slotkv/slotkv/internal/server/refusal"
@@ -41,14 +40,12 @@ type connection struct {
 	isInputIncomplete bool
 	// isTurnOver leaves the rest of the input to a later turn.
 	isTurnOver bool
-	// hasRest is set if the last turn has left input that had arrived.
-	hasRest bool
 }
 
 func newConnection(server *Server, conn *net.TCPConn) (*connection, error) {
 	c := &connection{server: server}
 	c.input.Memory.Budget = &server.bufferBudget
-	c.client = client{server: server, user: auth.GetUnauthenticatedSession(), socket: &c.socket, replies: &c.replies, input: &c.input, inputLimits: &c.parser.Limits}
+	c.client = client{server: server, socket: &c.socket, replies: &c.replies, input: &c.input, inputLimits: &c.parser.Limits}
 	c.client.transaction.memory.Budget, c.client.claim.Wake = &server.bufferBudget, c.socket.Wake
 	c.client.profile.Initialize(&c.socket)
 	c.replies = replyWriter{server: server, socket: &c.socket, profile: &c.client.profile, protocol: resp.Protocol2}
@@ -168,7 +165,6 @@ func (c *connection) receiveInput(maxBytes int) (hasReceived bool) {
 func (c *connection) RunTurn(turn *scheduler.Turn) {
 	b := c.replies.acquireBatch()
 	b.client, b.turn, c.client.batch, c.isTurnOver = &c.client, turn, b, false
-	b.acquireWorkspace()
 	b.markQueued(turn.GetWait())
 	if c.handleWakeup(); turn.GetClass() != scheduler.Wakeup {
 		if hosted := c.server.config.Shard(); hosted != nil {
@@ -181,8 +177,11 @@ func (c *connection) RunTurn(turn *scheduler.Turn) {
 		}
 	}
 	b.client, b.turn, c.client.batch, b.operation, b.request.Key = nil, nil, nil, operation{}, nil
-	b.releaseWorkspace(c.input.Memory.GetBytes() > 0)
-	c.hasRest = c.isTurnOver && (!c.input.IsEmpty() || c.mayHaveInput())
+	if c.input.Memory.GetBytes() > 0 {
+		// Stale arguments would keep a large input buffer alive.
+		b.args, b.keys, b.lookaheadArgs = nil, nil, nil
+		b.resetContext()
+	}
 	c.input.ReleaseIfEmpty()
 
 	switch {
@@ -258,8 +257,8 @@ func (c *connection) sendRepliesAndWait() {
 func (c *connection) executeInput() {
 	b := c.replies.batch
 	for c.isExecuting() && len(c.input.GetUnparsed()) > 0 {
-		args, consumed, err := c.parser.Parse(b.work.args[:0], c.input.GetUnparsed())
-		b.work.args = args
+		args, consumed, err := c.parser.Parse(b.args[:0], c.input.GetUnparsed())
+		b.args = args
 		c.input.Consume(consumed)
 		if err != nil {
 			if c.isInputIncomplete = errors.Is(err, resp.ErrIncomplete); c.isInputIncomplete {
@@ -300,7 +299,7 @@ func (c *connection) closeWithError(err error) {
 func (c *connection) handleWakeup() {
 	switch {
 	case !c.socket.TakeEvent(clientconn.EventWoken):
-	case c.socket.IsKilled(), c.client.hasLostSubscription():
+	case c.socket.IsKilled():
 		c.replies.isClosing = true
 	default:
 		if c.client.deliverPushes(); c.client.blocked != nil {

@@ -58,12 +58,12 @@ func (b *batch) findFirstKey(cmd *command.Command, args [][]byte) []byte {
 	if cmd.Keys.First != 0 {
 		return args[cmd.Keys.First]
 	}
-	b.work.keys = cmd.AppendKeys(b.work.keys[:0], args)
-	return b.work.keys[0]
+	b.keys = cmd.AppendKeys(b.keys[:0], args)
+	return b.keys[0]
 }
 
 func (c *client) runCommand() error {
-	return c.batch.work.context.Run(c.batch.operation.command, c.batch.operation.args)
+	return c.batch.context.Run(c.batch.operation.command, c.batch.operation.args)
 }
 
 // executeOperation submits op and answers it, without waiting for its outcome.
@@ -96,7 +96,7 @@ func (c *client) submitOnce(op *operation) (pendingReply, shard.Result) {
 		} else {
 			b.turn.Suspend()
 			c.followerReads.clearBarrier()
-			result = op.shard.ExecuteOnShard(&b.work.context, &b.request)
+			result = op.shard.ExecuteOnShard(&b.context, &b.request)
 		}
 		if result.Status != shard.Executed || result.Err != nil {
 			b.cancelCallbacks()
@@ -114,16 +114,11 @@ func (c *client) submitOnce(op *operation) (pendingReply, shard.Result) {
 
 func (c *client) runOperation(context *command.Context) error {
 	b := c.batch
-	context.User = c.user
 	if err := b.operation.run(c); err != nil {
 		return err
 	}
-	keepsWatches := c.watches != nil && b.operation.command != nil && command.HasChangedOnlyStreamMetadata(context, b.operation.command)
-	keepsTracking := c.tracking != nil && c.tracking.isNoLoop && context.Lookups.Expired == 0
-	if keepsWatches || keepsTracking {
-		b.request.IsExempt = func(watcher shard.Watcher) bool {
-			return keepsWatches && watcher == c.watches || keepsTracking && watcher == c.tracking
-		}
+	if c.watches != nil && b.operation.command != nil && command.HasChangedOnlyStreamMetadata(context, b.operation.command) {
+		b.request.ExemptWatcher = c.watches
 	}
 	return nil
 }

@@ -60,11 +60,7 @@ func (c *connection) queueTurn(class scheduler.Class) {
 			return
 		}
 	}
-	if c.hasRest {
-		server.scheduler.AddRest(&c.ticket, class)
-	} else {
-		server.scheduler.Add(&c.ticket, class)
-	}
+	server.scheduler.Add(&c.ticket, class)
 }
 
 func (g *readGroups) add(turns *scheduler.Scheduler, turn pendingTurn, done <-chan struct{}) {
@@ -127,7 +123,7 @@ func (c *client) executeOnSlot(op *operation) shard.Result {
 	var retryDeadline time.Time
 	for attempt := 1; c.mayRunOnFollower(op) && c.input.ConsumedBytes > c.followerReads.timedOutInputEnd; attempt++ {
 		c.followerReads.isRunning = true
-		result, needsLeader := op.shard.ExecuteOnFollower(&b.work.context, &b.request, &c.followerReads.barrier)
+		result, needsLeader := op.shard.ExecuteOnFollower(&b.context, &b.request, &c.followerReads.barrier)
 		c.followerReads.isRunning = false
 		if result.Status == shard.Executed && findBlockedError(result.Err) == nil {
 			c.server.counters.FollowerReadCount.Add(1)
@@ -152,7 +148,7 @@ func (c *client) executeOnSlot(op *operation) shard.Result {
 	}
 	// The barrier may precede what this operation sees or writes elsewhere.
 	c.followerReads.clearBarrier()
-	result := op.shard.Execute(&b.work.context, &b.request)
+	result := op.shard.Execute(&b.context, &b.request)
 	if result.Status == shard.NotOwner && c.mayWatchOnFormerLeader(op) && c.forwardRead(op, true) {
 		return shard.Result{}
 	}
@@ -175,7 +171,7 @@ func (c *client) mayWatchOnFormerLeader(op *operation) bool {
 // followsWatchedSlot allows a second hop if the slot has moved, and a replica of this shard has a watch on any moved slot.
 func (c *client) forwardRead(op *operation, followsWatchedSlot bool) bool {
 	c.followerReads.clearBarrier()
-	request := forwarding.Request{Protocol: c.replies.protocol, IsPlainCommand: op.command != nil, User: c.replies.userName}
+	request := forwarding.Request{Protocol: c.replies.protocol, IsPlainCommand: op.command != nil}
 	byteCount := commandqueue.MeasureArguments(op.args)
 	if request.IsPlainCommand {
 		request.Commands = [][][]byte{op.args}
@@ -206,7 +202,7 @@ func (c *client) forwardRead(op *operation, followsWatchedSlot bool) bool {
 		return false
 	}
 	c.server.counters.ForwardedReadCount.Add(1)
-	c.batch.work.context.Reset()
+	c.batch.context.Reset()
 	c.replies.writeLeaderReply(&c.batch.output, op.route, reply)
 	return true
 }

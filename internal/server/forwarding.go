@@ -71,7 +71,6 @@ func (w *replyWriter) forwardOrRefuse(output *resp.Writer, refused pendingReply,
 		w.batch.turn.Suspend()
 		request := forwarding.Request{
 			Commands: kept.queue.ListArguments(), Protocol: w.protocol, IsPlainCommand: kept.isPlainCommand, HasConflict: !kept.isPlainCommand,
-			User: w.userName,
 		}
 		reply = w.server.forwarder.ForwardRequest(w.server.config.View.LocatePeer(target.slot), maxForwardingHops, request, w.hasClientDisconnected)
 	}
@@ -126,7 +125,7 @@ func (c *client) forwardToLeader(op *operation, movedSlot *slot.ID) {
 		return
 	}
 	defer c.server.keylessCalls.Release(1)
-	request := forwarding.Request{Commands: [][][]byte{op.args}, Protocol: c.replies.protocol, IsKeyless: true, Slot: movedSlot, User: c.replies.userName}
+	request := forwarding.Request{Commands: [][][]byte{op.args}, Protocol: c.replies.protocol, IsKeyless: true, Slot: movedSlot}
 	isCancelled := func() bool { return op.flags&command.ReadOnly == 0 && c.replies.hasClientDisconnected() }
 	c.replies.writeLeaderReply(&c.batch.output, route{}, c.server.forwardKeylessRequest(op.shard, request, isCancelled))
 }
@@ -149,15 +148,14 @@ func (s *Server) forwardKeylessRequest(local *shard.Shard, request forwarding.Re
 	return forwarding.Reply{Err: outcome.NewRefusal(outcome.NoLeader)}
 }
 
-// runPeerClient calls serve with a client without a socket, unless the server is closing.
+// runPeerClient calls serve with a client without a socket, unless the server is closing. The peer has checked the permissions.
 func (s *Server) runPeerClient(protocol int, serve func(*client)) {
 	if !s.admitPeerRequest() {
 		return
 	}
 	defer s.running.Done()
-	c := &client{server: s, user: auth.GetOperatorSession(), replies: &replyWriter{server: s, protocol: protocol}}
+	c := &client{server: s, role: auth.RoleApplication, replies: &replyWriter{server: s, protocol: protocol}}
 	b := c.replies.acquireBatch()
-	b.acquireWorkspace()
 	c.batch, b.client = b, c
 	b.markArrival()
 	defer func() {
@@ -200,9 +198,6 @@ func (c *client) executeForPeer(op *operation) (result forwarding.Result, isRefu
 
 func (s *Server) serveForwardedRequest(ctx context.Context, request forwarding.Request) (result forwarding.Result, err error) {
 	s.runPeerClient(request.Protocol, func(c *client) {
-		if request.User != "" { // A node of 0.4.0 names no user, and has checked the role.
-			c.user = s.config.Users.AssumeSession(request.User)
-		}
 		var op operation
 		op, err = c.buildForwardedOperation(request)
 		if err == nil && request.IsKeyless {

@@ -2,6 +2,7 @@ package server
 
 import (
 	"fmt"
+	"math"
 	"os"
 	"runtime"
 	"runtime/metrics"
@@ -10,13 +11,10 @@ import (
 	"strings"
 	"time"
 
-	"github.com/slotkv/slotkv/internal/base/catalog"
+	"github.com/slotkv/slotkv/internal/raft/replica"
 	"github.com/slotkv/slotkv/internal/redis/command"
-	"github.com/slotkv/slotkv/internal/redis/outcome"
 	"github.com/slotkv/slotkv/internal/redis/topology"
-	"github.com/slotkv/slotkv/internal/server/info"
 	"github.com/slotkv/slotkv/internal/server/session"
-	"github.com/slotkv/slotkv/internal/server/shardservice"
 	"github.com/slotkv/slotkv/internal/server/statistics"
 )
 
@@ -24,7 +22,7 @@ func init() {
 	command.RegisterGroup("server",
 		newCommand("info", -1, stateful, handleInfo,
 			"Describes this process. Only a leader reports keys, and it does not count those that expire. Adds the sections Raft and Storage."),
-		newCommand("role", 1, stateful, newQuery(func(c *client) any { return c.server.getReplicaInfo().DescribeRole() }), "Offsets are Raft log indexes."),
+		newCommand("role", 1, stateful, newQuery(describeRole), "Offsets are Raft log indexes."),
 	)
 }
 
@@ -37,23 +35,14 @@ var infoSections = []struct {
 	{"Memory", (*Server).describeMemory},
 	{"Persistence", func(*Server) []field { return []field{{"loading", 0}, {"async_loading", 0}, {"aof_enabled", 1}} }},
 	{"Stats", (*Server).describeTraffic},
-	{"Replication", describeReplica(info.Replica.DescribeReplication)},
+	{"Replication", (*Server).describeReplication},
 	{"CPU", func(*Server) []field { return session.DescribeCPU() }},
 	{"Cluster", func(*Server) []field { return []field{{"cluster_enabled", 1}} }},
-	{"Raft", describeReplica(info.Replica.DescribeRaft)},
-	{"Storage", describeReplica(info.Replica.DescribeStorage)},
-	{"Commandstats", func(s *Server) []field { return info.DescribeCommandCalls(s.ListCommandStats()) }},
-	{"Errorstats", func(s *Server) []field { return info.DescribeErrors(s.CountErrors()) }},
-	{"Latencystats", func(s *Server) []field { return info.DescribeCommandLatencies(s.ListCommandStats()) }},
-	{"Keyspace", describeReplica(info.Replica.DescribeKeyspace)},
-}
-
-func (s *Server) getReplicaInfo() info.Replica {
-	return info.Replica{Shard: s.config.Shard(), View: s.config.View}
-}
-
-func describeReplica(describe func(info.Replica) []field) func(*Server) []field {
-	return func(s *Server) []field { return describe(s.getReplicaInfo()) }
+	{"Raft", (*Server).describeRaft},
+	{"Storage", (*Server).describeStorage},
+	{"Commandstats", (*Server).describeCommandCalls},
+	{"Latencystats", (*Server).describeCommandLatencies},
+	{"Keyspace", (*Server).describeKeyspace},
 }
 
 // nonDefaultSections are long, and many clients send INFO when they connect.
@@ -107,12 +96,7 @@ func (s *Server) describeTraffic() []field {
 	if local := s.config.Shard(); local != nil {
 		expiredKeyCount, unwatchedWriteCount = local.CountExpiredKeys(), local.CountUnwatchedWrites()
 	}
-	var errorCount int64
-	for _, count := range s.CountErrors() {
-		errorCount += count
-	}
 	return []field{
-		{"total_error_replies", errorCount}, {"pubsubshard_channels", len(s.broker.ListChannels())},
 		{"total_connections_received", stats.AcceptedConnections}, {"total_commands_processed", stats.Commands},
 		{"rejected_connections", stats.RejectedConnections}, {"acl_access_denied_auth", stats.FailedAuthentications},
 		{"total_redirects", stats.Redirects}, {"total_unavailable_replies", stats.UnavailableReplies}, {"total_overload_refusals", stats.OverloadRefusals},
@@ -123,11 +107,120 @@ func (s *Server) describeTraffic() []field {
 	}
 }
 
+func (s *Server) describeKeyspace() []field {
+	local := s.config.Shard()
+	if local == nil {
+		return nil
+	}
+	leader := local.GetLeader()
+	if leader == nil {
+		return nil
+	}
+	// Parsers require all three values.
+	return []field{{"db0", fmt.Sprintf("keys=%d,expires=-1,avg_ttl=0", leader.EstimateKeyCount())}}
+}
+
+func (s *Server) describeRaft() []field {
+	local := s.config.Shard()
+	if local == nil {
+		return nil
+	}
+	status := local.GetReplica().GetStatus()
+	return []field{
+		{"raft_shard", local.ID()}, {"raft_role", status.Role}, {"raft_leader", status.Leader}, {"raft_term", status.Term},
+		{"raft_commit_index", status.CommitIndex}, {"raft_applied_index", status.AppliedIndex}, {"raft_log_bytes", status.LogBytes},
+	}
+}
+
+func (s *Server) describeStorage() []field {
+	local := s.config.Shard()
+	if local == nil {
+		return nil
+	}
+	stats := local.Store().GetStats()
+	return []field{
+		{"storage_disk_bytes", stats.DiskBytes}, {"storage_cache_bytes", stats.CacheBytes}, {"storage_dirty_bytes", stats.DirtyBytes},
+		{"storage_cache_hits", stats.CacheHits}, {"storage_cache_misses", stats.CacheMisses}, {"storage_durable_index", stats.DurableIndex},
+	}
+}
+
+// replicationPeer is a member of the node's shard, at its client address.
+type replicationPeer struct {
+	host       string
+	port       int64
+	matchIndex uint64
+}
+
+// replicationState is Raft's state in the terms of primaries and replicas.
+type replicationState struct {
+	isLeader  bool
+	offset    uint64
+	leader    *replicationPeer
+	followers []replicationPeer
+}
+
+func (s *Server) getReplicationState() (state replicationState) {
+	local := s.config.Shard()
+	if local == nil {
+		return state
+	}
+	status := local.GetReplica().GetStatus()
+	state.isLeader, state.offset = local.IsLeader(), status.AppliedIndex
+	for _, member := range status.Members {
+		if member.Address == status.Leader {
+			state.leader = s.findReplicationPeer(member)
+		} else if peer := s.findReplicationPeer(member); peer != nil && member.IsActive {
+			state.followers = append(state.followers, *peer)
+		}
+	}
+	return state
+}
+
+func (s *Server) findReplicationPeer(member replica.MemberStatus) *replicationPeer {
+	node, isKnown := s.config.View.GetNode(member.Address)
+	if !isKnown {
+		return nil
+	}
+	host, port := topology.SplitAddress(node.ClientAddress)
+	return &replicationPeer{host: host, port: port, matchIndex: member.MatchIndex}
+}
+
+func (s *Server) describeReplication() []field {
+	state := s.getReplicationState()
+	var fields []field
+	switch {
+	case state.isLeader:
+		fields = []field{{"role", "master"}, {"connected_slaves", len(state.followers)}}
+		for index, peer := range state.followers {
+			fields = append(fields, field{"slave" + strconv.Itoa(index), fmt.Sprintf("ip=%s,port=%d,state=online,offset=%d,lag=0", peer.host, peer.port, peer.matchIndex)})
+		}
+	case state.leader != nil:
+		fields = []field{{"role", "slave"}, {"master_host", state.leader.host}, {"master_port", state.leader.port}, {"master_link_status", "up"}}
+	default:
+		fields = []field{{"role", "slave"}, {"master_link_status", "down"}}
+	}
+	return append(fields, field{"master_repl_offset", state.offset})
+}
+
+func describeRole(c *client) any {
+	switch state := c.server.getReplicationState(); {
+	case state.isLeader:
+		var followers []any
+		for _, peer := range state.followers {
+			followers = append(followers, []string{peer.host, fmt.Sprint(peer.port), fmt.Sprint(peer.matchIndex)})
+		}
+		return []any{"master", state.offset, followers}
+	case state.leader != nil:
+		return []any{"slave", state.leader.host, state.leader.port, "connected", state.offset}
+	default:
+		return []any{"slave", "", 0, "connecting", state.offset}
+	}
+}
+
 func init() {
 	command.RegisterGroup("server", newContainer("config",
-		addClusterHandler(newCommand("get", -3, 0, handleConfigGet, "Reports the parameters that clients and tools ask for."), runNotificationQuery),
-		addClusterHandler(newCommand("set", -4, command.Admin|stateful, handleConfigSet,
-			"Sets notify-keyspace-events for the cluster, or slowlog-log-slower-than until the process restarts. Other settings are flags."), runNotificationChange),
+		newCommand("get", -3, 0, handleConfigGet, "Reports the parameters that clients and tools ask for."),
+		newCommand("set", -4, command.Admin|stateful, handleConfigSet, "Sets only slowlog-log-slower-than, until the node restarts. Other settings are flags of slotkv node."),
 	))
 }
 
@@ -137,7 +230,7 @@ func (s *Server) listParameters() []field {
 	return []field{
 		{"appendfsync", "always"}, {"appendonly", "yes"}, {"cluster-enabled", "yes"}, {"cluster-require-full-coverage", "no"},
 		{"databases", 1}, {"maxclients", s.config.MaxClients}, {"maxmemory", s.config.MemoryBudgetBytes},
-		{"maxmemory-clients", s.config.ClientMemoryBytes}, {"maxmemory-policy", "noeviction"}, {session.NotificationParameter, s.config.Shard().GetNotificationFlags()},
+		{"maxmemory-clients", s.config.ClientMemoryBytes}, {"maxmemory-policy", "noeviction"}, {"notify-keyspace-events", ""},
 		{"proto-max-bulk-len", command.MaxArgumentBytes}, {"replica-read-only", "yes"}, {"save", ""}, {"slave-read-only", "yes"},
 		{"slowlog-log-slower-than", time.Duration(s.slowLog.Threshold.Load()).Microseconds()},
 		{"slowlog-max-len", statistics.SlowLogCapacity}, {"timeout", 0},
@@ -153,91 +246,13 @@ func handleConfigGet(c *client, args [][]byte) error {
 }
 
 func handleConfigSet(c *client, args [][]byte) error {
-	if session.IsNotificationChange(args) {
-		c.batch.turn.SuspendOutsideClass()
-		if err := c.server.config.Shard().SetNotificationFlags(catalog.NotificationFlags(args[3])); err != nil {
-			return err
-		}
-	} else if err := session.SetSlowThreshold(&c.server.slowLog.Threshold, args); err != nil {
-		return err
+	if len(args) != 4 || !command.IsKeyword(args[2], "slowlog-log-slower-than") {
+		return command.Error("ERR CONFIG SET supports only slowlog-log-slower-than; other settings are flags of 'slotkv node'")
 	}
-	return replyOK(c, nil)
-}
-
-// DefaultSlowThreshold is well above the latency of a commit, so that ordinary requests do not displace an incident.
-const DefaultSlowThreshold = 100 * time.Millisecond
-
-func init() {
-	command.RegisterGroup("server", newContainer("latency",
-		markLinear("the commands", newCommand("histogram", -2, stateful, handleLatencyHistogram,
-			"Latencies include the wait for a quorum.")),
-		newCommand("latest", 2, 0, newQuery(func(*client) any { return []any{} }), "Always empty; use SLOWLOG."),
-	))
-	const operator = command.Admin | stateful
-	command.RegisterGroup("server", newContainer("slowlog",
-		markLinear("the entries", newCommand("get", -2, operator, handleSlowLogGet,
-			"A duration is the time that the client waited. An additional last argument says where it went.")),
-		newCommand("len", 2, operator, newQuery(func(c *client) any { return len(c.server.slowLog.ListEntries()) }), ""),
-		newCommand("reset", 2, operator, handleSlowLogReset, ""),
-	))
-}
-
-// Stats is a reading of the server's gauges and cumulative counters.
-type Stats struct {
-	statistics.Totals
-	ConnectedClients int64
-	// QueuedClients wait for their turn, or for the memory of a large request.
-	QueuedClients int64
-	// ClientMemoryBytes is the accounted part of Config.ClientMemoryBytes.
-	ClientMemoryBytes   int64
-	AcceptedConnections int64
-	Routed              shardservice.Stats
-}
-
-// GetStats returns the current statistics.
-func (s *Server) GetStats() Stats {
-	stats := Stats{
-		Totals:            s.counters.ReadTotals(),
-		Routed:            s.shardService.GetStats(),
-		ClientMemoryBytes: s.bufferBudget.GetUsedBytes() + s.watchBudget.GetUsedBytes(),
-		QueuedClients:     int64(s.scheduler.GetQueuedCount() + s.memory.CountWaiters()),
+	micros, err := command.ParseInt(args[3])
+	if maxMicros := int64(math.MaxInt64 / time.Microsecond); err != nil || micros < -1 || micros > maxMicros {
+		return command.Errorf("ERR slowlog-log-slower-than is '%.32s', expected microseconds from -1 to %d", args[3], maxMicros)
 	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	stats.ConnectedClients, stats.AcceptedConnections = int64(len(s.connections)), s.lastConnectionID
-	return stats
-}
-
-// CountTransferredBytes returns the input and output of all connections. It takes no lock.
-func (s *Server) CountTransferredBytes() int64 {
-	return s.counters.InputBytes.Load() + s.counters.OutputBytes.Load()
-}
-
-// ListCommandStats returns the statistics of the commands that have been called.
-func (s *Server) ListCommandStats() []statistics.CommandStats { return s.commandStats.ListStats() }
-
-// CountErrors returns the number of error replies with each code.
-func (s *Server) CountErrors() map[string]int64 {
-	countsByCode := s.counters.Errors.ReadCounts()
-	if redirectCount := s.counters.RedirectCount.Load(); redirectCount > 0 {
-		countsByCode[outcome.CodeMoved] += redirectCount
-	}
-	return countsByCode
-}
-
-func handleLatencyHistogram(c *client, args [][]byte) error {
-	return c.reply(session.DescribeHistograms(c.server.ListCommandStats(), args[2:]))
-}
-
-func handleSlowLogGet(c *client, args [][]byte) error {
-	rows, err := c.server.slowLog.SelectRows(args)
-	if err != nil {
-		return err
-	}
-	return c.reply(rows)
-}
-
-func handleSlowLogReset(c *client, _ [][]byte) error {
-	c.server.slowLog.ClearEntries()
+	c.server.slowLog.Threshold.Store(micros * int64(time.Microsecond))
 	return replyOK(c, nil)
 }

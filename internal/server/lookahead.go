@@ -7,6 +7,7 @@ import (
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/keyspace"
 	"github.com/slotkv/slotkv/internal/redis/resp"
+	"github.com/slotkv/slotkv/internal/server/auth"
 	"github.com/slotkv/slotkv/internal/server/scheduler"
 	"github.com/slotkv/slotkv/internal/shard"
 	"github.com/slotkv/slotkv/internal/storage"
@@ -35,7 +36,7 @@ func (c *connection) executePipeline(first parsedCommand) {
 	group := c.parseAhead(append(buffer[:0], first))
 	if hosted := c.server.config.Shard(); hosted != nil {
 		if c.shouldPreload() {
-			c.preload.startJob(c.server, hosted, c.client.user, c.input.GetUnparsed(), c.input.ConsumedBytes, maxDirectPreloaderCount)
+			c.startPreload(hosted)
 		}
 		prefetchCommands(hosted, group)
 	}
@@ -56,14 +57,14 @@ func (c *connection) executePipeline(first parsedCommand) {
 func (c *connection) parseAhead(group []parsedCommand) []parsedCommand {
 	b, input := c.replies.batch, c.input.GetUnparsed()
 	input = input[:min(len(input), maxLookaheadBytes)]
-	b.work.lookaheadArgs = b.work.lookaheadArgs[:0]
-	for c.client.isAuthenticated() && len(group) < cap(group) && len(b.work.lookaheadArgs) < maxLookaheadArguments {
-		start := len(b.work.lookaheadArgs)
-		extended, consumed := peekCommand(b.work.lookaheadArgs, input)
+	b.lookaheadArgs = b.lookaheadArgs[:0]
+	for c.client.role != auth.RoleNone && len(group) < cap(group) && len(b.lookaheadArgs) < maxLookaheadArguments {
+		start := len(b.lookaheadArgs)
+		extended, consumed := peekCommand(b.lookaheadArgs, input)
 		if consumed == 0 {
 			break
 		}
-		b.work.lookaheadArgs, input = extended, input[consumed:]
+		b.lookaheadArgs, input = extended, input[consumed:]
 		args := slices.Clip(extended[start:])
 		cmd, err := command.Lookup(args)
 		if err != nil {
@@ -116,7 +117,7 @@ const maxClassifiedArguments = 11
 
 // classifyInput returns the class of the first key that the connection's next turn will use.
 func (c *connection) classifyInput() scheduler.Class {
-	if !c.client.isAuthenticated() {
+	if c.client.role == auth.RoleNone {
 		return scheduler.Keyless
 	}
 	key := c.client.transaction.firstKey

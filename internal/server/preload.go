@@ -16,10 +16,7 @@ import (
 // See journal/pipeline-preload.md for what these values trade.
 const (
 	// maxPreloaderCount goroutines of a node preload, and so as many reads of pipelines overlap.
-	maxPreloaderCount = 32
-	// These bound the goroutines of one job. A router divides a pipeline by slot, and its parts run at the same time.
-	maxDirectPreloaderCount = 16
-	maxRoutedPreloaderCount = 8
+	maxPreloaderCount = 16
 	// preloadedInputBytes is the input buffer of a pipeline that misses the cache.
 	preloadedInputBytes = 256 << 10
 	// minPreloadedWait separates a read of the device from one of the page cache, which costs less than a preload.
@@ -37,8 +34,6 @@ type pipelinePreload struct {
 	// consumedEnd and submittedEnd are the offsets in the input up to which commands have started, and are in a preloadJob.
 	consumedEnd  atomic.Int64
 	submittedEnd int64
-	// jobCount counts the jobs that have a goroutine.
-	jobCount atomic.Int32
 }
 
 func (p *pipelinePreload) recordDiskWait(wait time.Duration) {
@@ -52,13 +47,11 @@ type preloadJob struct {
 	server   *Server
 	shard    *shard.Shard
 	pipeline *pipelinePreload
-	user     *auth.Session
+	role     auth.Role
 	input    []byte
 	// inputEnd is the offset of the end of input in that of the connection.
 	inputEnd int64
 	memory   membudget.Reservation
-	// preloaderLimit bounds preloaderCount.
-	preloaderLimit int
 
 	mutex          sync.Mutex
 	unparsed       []byte
@@ -70,10 +63,11 @@ func (c *connection) shouldPreload() bool {
 	return c.preload.credit.Load() > 0 && c.server.hasSpareCapacity()
 }
 
-// startJob submits the whole commands of unparsed that are in no job yet. unparsed starts at the offset consumedBytes of the input.
-func (p *pipelinePreload) startJob(server *Server, hosted *shard.Shard, user *auth.Session, unparsed []byte, consumedBytes int64, preloaderLimit int) {
-	start := max(p.submittedEnd, consumedBytes)
-	input, byteCount := unparsed[start-consumedBytes:], 0
+// startPreload submits the whole commands of the unparsed input that are in no job yet.
+func (c *connection) startPreload(hosted *shard.Shard) {
+	p := &c.preload
+	start := max(p.submittedEnd, c.input.ConsumedBytes)
+	input, byteCount := c.input.GetUnparsed()[start-c.input.ConsumedBytes:], 0
 	for args := [][]byte(nil); byteCount < preloadedInputBytes; {
 		var consumed int
 		if args, consumed = peekCommand(args[:0], input[byteCount:]); consumed == 0 {
@@ -81,16 +75,15 @@ func (p *pipelinePreload) startJob(server *Server, hosted *shard.Shard, user *au
 		}
 		byteCount += consumed
 	}
-	if p.submittedEnd = start + int64(byteCount); byteCount == 0 || !server.preloaders.TryAcquire(1) {
+	if p.submittedEnd = start + int64(byteCount); byteCount == 0 || !c.server.preloaders.TryAcquire(1) {
 		return
 	}
 	job := &preloadJob{
-		server: server, shard: hosted, pipeline: p, user: user, inputEnd: p.submittedEnd, preloaderCount: 1, preloaderLimit: preloaderLimit,
+		server: c.server, shard: hosted, pipeline: p, role: c.client.role, inputEnd: p.submittedEnd, preloaderCount: 1,
 		input: append(bytepool.Get(byteCount), input[:byteCount]...),
 	}
-	job.unparsed, job.memory.Budget = job.input, &server.bufferBudget
+	job.unparsed, job.memory.Budget = job.input, &c.server.bufferBudget
 	job.memory.Grow(cap(job.input))
-	p.jobCount.Add(1)
 	go job.preloadCommands()
 }
 
@@ -110,11 +103,11 @@ var preloaderPool = sync.Pool{New: func() any {
 
 func (j *preloadJob) preloadCommands() {
 	p := preloaderPool.Get().(*preloader)
-	p.meter.Budget, p.context.User = j.memory.Budget, j.user
+	p.meter.Budget = j.memory.Budget
 	for j.takeCommand(p) {
 		cmd, err := command.Lookup(p.args)
 		if err != nil || cmd.Handler == nil || cmd.Scope != command.ScopeSlot || cmd.Has(command.PubSub|command.Importer) ||
-			j.user.Authorize(cmd, p.args) != nil || !cmd.Has(command.ReadOnly) && !j.shard.IsLeader() {
+			j.role < j.server.commands[cmd.ID].requiredRole || !cmd.Has(command.ReadOnly) && !j.shard.IsLeader() {
 			continue
 		}
 		if id, hasKeys, err := cmd.FindSlot(p.args); hasKeys && err == nil {
@@ -141,12 +134,11 @@ func (j *preloadJob) takeCommand(p *preloader) (hasCommand bool) {
 		hasCommand = j.inputEnd-int64(len(j.unparsed)) > j.pipeline.consumedEnd.Load()
 	}
 	if hasCommand {
-		if j.pipeline.credit.Add(-1); len(j.unparsed) > 0 && j.preloaderCount < j.preloaderLimit && j.server.preloaders.TryAcquire(1) {
+		if j.pipeline.credit.Add(-1); len(j.unparsed) > 0 && j.server.preloaders.TryAcquire(1) {
 			j.preloaderCount++
 			go j.preloadCommands()
 		}
 	} else if j.preloaderCount--; j.preloaderCount == 0 {
-		j.pipeline.jobCount.Add(-1)
 		bytepool.Put(j.input)
 		j.memory.Release()
 	}

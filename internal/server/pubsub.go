@@ -9,13 +9,10 @@ import (
 	"github.com/slotkv/slotkv/internal/base/clock"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/command"
-	"github.com/slotkv/slotkv/internal/redis/keyspace"
-	"github.com/slotkv/slotkv/internal/redis/outcome"
 	"github.com/slotkv/slotkv/internal/server/compat"
 	"github.com/slotkv/slotkv/internal/server/pubsub"
 	"github.com/slotkv/slotkv/internal/server/refusal"
 	"github.com/slotkv/slotkv/internal/server/session"
-	"github.com/slotkv/slotkv/internal/server/shardservice"
 	"github.com/slotkv/slotkv/internal/shard"
 	"github.com/slotkv/slotkv/internal/shardclient/wire"
 )
@@ -28,9 +25,6 @@ const (
 // resubscriptionDelay paces node-redis during a lost quorum. It repeats a subscription only after MOVED, at once and 16 times.
 const resubscriptionDelay = 2 * time.Second
 
-// messageMemoryDivisor derives the largest stored message from client memory. A poll is charged for four copies of it, and may lease three quarters.
-const messageMemoryDivisor = 6
-
 var unsubscribeRepeatDelays = []time.Duration{100 * time.Millisecond, time.Second, 5 * time.Second}
 
 func init() {
@@ -38,7 +32,7 @@ func init() {
 		"Served by the slot's leader, and after READONLY by its followers. They push sunsubscribe after a cutover or failover."))
 	unsubscribe := markLinear("the channels", newCommand("sunsubscribe", -1, command.PubSub|stateful, handleUnsubscribe, ""))
 	publish := markLinear("the subscribers", newCommand("spublish", 3, command.PubSub|command.Fast, handlePublish,
-		"A direct subscriber gets a message at most once."))
+		"Messages are not stored, and are delivered at most once."))
 	subscribe.Keys, unsubscribe.Keys, publish.Keys = command.AllKeys, command.AllKeys, command.FirstKey
 	command.RegisterGroup("pubsub", subscribe, unsubscribe, allowInScripts(publish, runPublish), newContainer("pubsub",
 		newTopicQuery("shardchannels", -2, handleShardChannels, wire.ShardChannel, listChannels),
@@ -98,7 +92,7 @@ func handleSubscribe(c *client, args [][]byte) error {
 	for _, channel := range args[1:] {
 		if s := added[string(channel)]; s != nil {
 			c.subscriptions[s.Channel] = s
-			c.server.broker.AddSubscriber(s.Channel, c)
+			c.server.broker.AddSubscriber(wire.Topic{Name: s.Channel}, c)
 		}
 		writeSubscriptionChange(c, "ssubscribe", string(channel))
 	}
@@ -117,9 +111,6 @@ func watchChannels(c *client, id slot.ID, channels [][]byte) (added map[string]*
 	status, err = c.submitAndWait(&operation{route: route{slot: id, hasSlot: true, kind: refusal.Subscription}, run: func(c *client) error {
 		// Those of an earlier run may have been notified.
 		removeAdded()
-		if c.batch.work.context.IsStandby() {
-			return keyspace.ErrStandby // Its log lacks the primary's messages.
-		}
 		for _, channel := range channels {
 			if c.subscriptions[string(channel)] != nil || added[string(channel)] != nil {
 				continue
@@ -224,7 +215,7 @@ func (c *client) removeSubscription(channel string) {
 			s.Relay.RemoveSubscription(&s.Subscription)
 			s.watch.memory.Release()
 		}
-		c.server.broker.RemoveSubscriber(channel, c)
+		c.server.broker.RemoveSubscriber(wire.Topic{Name: channel}, c)
 		delete(c.subscriptions, channel)
 	}
 }
@@ -236,7 +227,7 @@ func writeSubscriptionChange(c *client, kind, channel string) {
 func handlePublish(c *client, args [][]byte) error {
 	row := command.FindByFullName(args[0])
 	if c.transaction.isOpen {
-		return c.runOnConnection(row, args)
+		return c.batch.context.Run(row, args)
 	}
 	c.executeOperation(&operation{route: route{slot: slot.HashKey(args[1]), hasSlot: true}, command: row, args: args, run: (*client).runCommand})
 	return nil
@@ -259,47 +250,28 @@ func (b *batch) DiscardPublications() { b.cancelCallbacks() }
 // PreparePublication implements command.Publisher. It delivers nothing yet: a client resends a
 // redirected SPUBLISH, and a transaction or script may still run again or roll back.
 func (b *batch) PreparePublication(channel, payload []byte) (subscriberCount int, _ error) {
+	return b.prepareMessage(wire.ShardChannel, channel, payload, nil)
+}
+
+// prepareMessage also keeps a message without subscribers, for those that are on their way from another node.
+func (b *batch) prepareMessage(kind wire.TopicKind, channel, payload []byte, forwarder pubsub.Subscriber) (subscriberCount int, _ error) {
 	broker, id := b.server.broker, b.operation.route.slot
-	subscriberCount, err := b.appendMessage(keyspace.Message{Kind: keyspace.ShardMessage, Channel: channel, Payload: payload})
-	if err != nil {
-		return 0, err
-	}
 	message, err := broker.NewMessage(channel, payload)
 	if err != nil {
 		return 0, err
 	}
-	message.Epoch = broker.FindEpoch(b.operation.shard.ID(), id)
+	message.Kind, message.Position, message.Forwarder = kind, broker.GetPosition(b.operation.shard, id), forwarder
 	b.publications = append(b.publications, message)
+	settle := broker.BeginPublication(id)
 	b.addCallback(func(bool) {
 		broker.BroadcastResolved(message)
 		message.Release()
+		settle()
 	})
-	return subscriberCount + broker.CountSubscribers(message.Channel), nil
-}
-
-// publishRecoveryTimeout is far below messageindex.RecoveryTimeout, because a slow router would otherwise stall all publishers.
-const publishRecoveryTimeout = 100 * time.Millisecond
-
-// appendMessage stores message for the subscribers of routers, and returns their number. A slot that has had none stores nothing.
-func (b *batch) appendMessage(message keyspace.Message) (subscriberCount int, _ error) {
-	context := &b.work.context
-	if context.IsStandby() {
-		return 0, keyspace.ErrStandby // It has no subscribers.
-	} else if message.Kind != keyspace.OutboundMessage && !context.HasMessageLog() {
+	if forwarder != nil {
 		return 0, nil
-	} else if context.IsDiskFull {
-		return 0, outcome.NewRefusal(outcome.DiskFull)
 	}
-	// A message that no poll can read would hold up all later ones of the slot.
-	if byteCount, limit := len(message.Channel)+len(message.Payload), int(b.server.bufferBudget.LimitBytes/messageMemoryDivisor); byteCount > limit {
-		return 0, command.Errorf("ERR message size in bytes is %d, which exceeds the limit of %d for this node's --memory", byteCount, limit)
-	}
-	if b.routed != nil && message.Kind != keyspace.OutboundMessage && shard.AwaitsSubscriptions(context, publishRecoveryTimeout) {
-		b.routed.repetitionCause = shardservice.ErrCountsPending
-		return 0, shardservice.ErrCountsPending
-	}
-	context.AppendMessage(message)
-	return b.operation.shard.GetMessageIndex().CountReceivers(b.operation.route.slot, message.Kind, message.Channel), context.CheckEffectSize()
+	return broker.CountReceivers(message), nil
 }
 
 // enqueuePublications runs under the locks of the operation that has prepared the messages.
@@ -315,7 +287,7 @@ func handleShardChannels(c *client, args [][]byte) error {
 		return command.NewArityError("pubsub|shardchannels")
 	}
 	if len(args) == 2 {
-		return c.reply(c.server.listTopics(wire.ShardChannel))
+		return c.reply(c.server.broker.ListTopics(wire.ShardChannel))
 	}
 	// Matching can take quadratic time, so it gets one processor and no worker.
 	c.batch.turn.SuspendOutsideClass()
@@ -325,7 +297,7 @@ func handleShardChannels(c *client, args [][]byte) error {
 		return errChannelMatchTimeout
 	}
 	defer c.server.channelMatching.Release(1)
-	channels := slices.DeleteFunc(c.server.listTopics(wire.ShardChannel), func(channel string) bool {
+	channels := slices.DeleteFunc(c.server.broker.ListTopics(wire.ShardChannel), func(channel string) bool {
 		return ctx.Err() != nil || !command.MatchGlobWhile(args[2], []byte(channel), func(int) bool { return ctx.Err() == nil })
 	})
 	if ctx.Err() != nil {

@@ -62,7 +62,7 @@ func (w *queuedWaiter) Retry(hasTimedOut bool, execute func() shard.Result) (res
 
 // runCommand registers under the lock that found the keys empty, so no push is missed.
 func (w *queuedWaiter) runCommand(b *batch, run func() error) error {
-	context := &b.work.context
+	context := &b.context
 	if w.queues.DropStaleWakeup(w.Waiter, &context.Transaction) {
 		return errWaiterReady
 	}

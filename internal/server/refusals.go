@@ -146,7 +146,6 @@ func (w *replyWriter) writeError(output *resp.Writer, target route, err outcome.
 }
 
 func (s *Server) countError(err outcome.Error) {
-	s.counters.Errors.CountError(err.GetCode())
 	switch {
 	case err.Kind == outcome.Unknown:
 		s.counters.UnknownOutcomeCount.Add(1)

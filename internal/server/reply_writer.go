@@ -16,8 +16,6 @@ import (
 
 // replyWriter sends the replies of one connection in order, each once its outcome is known.
 type replyWriter struct {
-	// userName is the user in whose name requests are forwarded.
-	userName string
 	server   *Server
 	socket   *clientconn.Conn
 	profile  *clientProfile

@@ -8,7 +8,6 @@ import (
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/outcome"
 	"github.com/slotkv/slotkv/internal/redis/resp"
-	"github.com/slotkv/slotkv/internal/server/auth"
 	"github.com/slotkv/slotkv/internal/server/shardservice"
 	"github.com/slotkv/slotkv/internal/shard"
 )
@@ -19,14 +18,8 @@ type routedBatch struct {
 	origin  shardservice.Origin
 	shard   *shard.Shard
 	current *shardservice.Operation
-	// preload is nil until a command of a pipeline has waited for the disk.
-	preload *pipelinePreload
-	// diskWait is that of the commands before the last call of PreloadCommands.
-	diskWait time.Duration
 	// isStreaming is set while origin is in Server.streams.
 	isStreaming bool
-	// repetitionCause is set by a publication whose operation must run again, because a script may ignore the error.
-	repetitionCause error
 }
 
 var routedBatchPool = sync.Pool{New: func() any {
@@ -35,7 +28,7 @@ var routedBatchPool = sync.Pool{New: func() any {
 	r.batch.request.OnExecuted = func(future shard.CommitFuture) {
 		r.batch.enqueuePublications(future)
 		if r.current.OnExecuted != nil {
-			r.current.OnExecuted(&r.batch.work.context)
+			r.current.OnExecuted(&r.batch.context)
 		}
 	}
 	return r
@@ -59,13 +52,11 @@ func (r *routedBatch) GetOutput() *resp.Writer { return &r.batch.output }
 
 func (r *routedBatch) Execute(routed *shardservice.Operation) shard.Result {
 	b := r.batch
-	b.acquireWorkspace()
 	op := operation{
 		route: route{slot: routed.Slot, hasSlot: routed.HasSlot},
 		flags: routed.Flags, command: routed.Command, args: routed.Args, key: routed.Key, shard: r.shard,
 	}
 	r.current, b.request.Attempt, b.request.SlotRange, b.request.IsDryRun = routed, routed.Attempt, routed.SlotRange, routed.IsDryRun
-	b.request.Step = routed.Step
 	b.trackedSlots.addOperation(&op)
 	result := b.retryAfterMemoryRefusal(func() shard.Result { return r.submitOperation(&op) })
 	if result.Status != shard.Executed {
@@ -93,12 +84,15 @@ func (r *routedBatch) submitOperation(op *operation) (result shard.Result) {
 		b.prepareRequest(op)
 		switch {
 		case r.current.Barrier != nil:
-			result, _ = r.shard.ExecuteOnFollower(&b.work.context, &b.request, r.current.Barrier)
+			result, _ = r.shard.ExecuteOnFollower(&b.context, &b.request, r.current.Barrier)
 		case op.route.hasSlot:
-			result = r.shard.Execute(&b.work.context, &b.request)
+			result = r.shard.Execute(&b.context, &b.request)
 		default:
 			b.turn.Suspend()
-			result = r.shard.ExecuteOnShard(&b.work.context, &b.request)
+			result = r.shard.ExecuteOnShard(&b.context, &b.request)
+			if result.Status == shard.Executed && result.Err == nil {
+				b.enqueuePublications(result.CommitFuture)
+			}
 		}
 		if result.Status != shard.Executed || result.Err != nil {
 			b.cancelCallbacks()
@@ -118,35 +112,24 @@ func (r *routedBatch) runOperation(context *command.Context) (err error) {
 		return err
 	}
 	op := r.current
-	context.User = r.origin.GetUser()
 	if op.ReadKeys != nil {
 		*op.ReadKeys = shardservice.KeySet{}
 	}
-	r.repetitionCause = nil
-	mark := context.Reply.GetMark()
 	if w, isWaiter := op.Waiter.(*queuedWaiter); isWaiter {
 		err = w.runCommand(r.batch, func() error { return op.RunCommand(context) })
 	} else {
 		err = op.RunCommand(context)
 	}
-	if r.repetitionCause != nil {
-		return r.repetitionCause
-	} else if err == nil {
-		prefixOutboxPosition(context, mark)
-		if context.Lookups.Expired == 0 {
-			r.batch.request.IsExempt = r.origin.GetExemption()
-		}
-	}
 	if op.Attempt != nil {
-		op.Attempt.HasSideEffects = len(r.batch.publications)+len(context.AppendedMessages) > 0
+		op.Attempt.HasSideEffects = len(r.batch.publications) > 0
 	}
 	return err
 }
 
 func (r *routedBatch) collectReadKeys(cmd *command.Command, args [][]byte) {
 	if b := r.batch; r.current.ReadKeys != nil {
-		b.work.keys = cmd.AppendKeys(b.work.keys[:0], args)
-		r.current.ReadKeys.AddKeys(b.work.keys)
+		b.keys = cmd.AppendKeys(b.keys[:0], args)
+		r.current.ReadKeys.AddKeys(b.keys)
 	}
 }
 
@@ -173,9 +156,6 @@ func (r *routedBatch) RecordCommand(cmd *command.Command, args [][]byte, err err
 		return
 	}
 	server, failure := r.batch.server, outcome.Classify(err)
-	if !failure.IsRedirect() {
-		server.counters.Errors.CountError(failure.GetCode())
-	}
 	switch {
 	case failure.Kind != outcome.NotExecuted:
 		server.commandStats.GetCounters(cmd).FailedCount.Add(1)
@@ -193,25 +173,9 @@ func (r *routedBatch) RecordCommand(cmd *command.Command, args [][]byte, err err
 
 func (r *routedBatch) IsTurnOver() bool { return r.batch.isFull() || r.batch.hasUsedTurn() }
 
-func (r *routedBatch) HasSpareCapacity() bool { return r.batch.server.hasSpareCapacity() }
-
-func (r *routedBatch) PreloadCommands(user *auth.Session, rest []byte, offset int) {
-	lastWait := r.batch.request.Waits.Disk - r.diskWait
-	r.diskWait += lastWait
-	if r.preload != nil && r.preload.jobCount.Load() > 0 {
-		r.preload.consumedEnd.Store(int64(offset) + 1)
-	} else if lastWait >= minPreloadedWait && r.HasSpareCapacity() {
-		// An earlier job may have found no free goroutine, or have ended at cached commands.
-		r.preload = new(pipelinePreload)
-		r.preload.credit.Store(2 * preloadsPerMiss)
-		r.preload.startJob(r.batch.server, r.shard, user, rest, int64(offset), maxRoutedPreloaderCount)
-	}
-}
-
 func (r *routedBatch) EndTurn() {
 	b := r.batch
 	b.turn, b.operation, b.request.Key = nil, operation{}, nil
-	b.releaseWorkspace(r.origin.GetInputBytes() > 0)
 	b.reserveOutputMemory()
 }
 
@@ -230,6 +194,9 @@ func (r *routedBatch) Release() {
 		b.server.streams.remove(r.origin)
 	}
 	b.releaseOutputMemory()
+	if r.origin.GetInputBytes() > 0 {
+		b.resetContext() // Stale arguments would keep a large payload alive.
+	}
 	b.trackedSlots, b.request.Waits, b.request.HasProgress = trackedSlots{ids: b.trackedSlots.ids[:0]}, shard.Waits{}, nil
 	*r = routedBatch{batch: b}
 	routedBatchPool.Put(r)

@@ -14,6 +14,7 @@ import (
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 	"github.com/slotkv/slotkv/internal/server/auth"
 	"github.com/slotkv/slotkv/internal/server/forwarding"
+	"github.com/slotkv/slotkv/internal/server/session"
 )
 
 // createUsers returns one user for each role, named like the role, and their passwords.
@@ -66,7 +67,7 @@ func TestOnlyHandshakeCommandsPrecedeAuthentication(t *testing.T) {
 	var names []string
 	for _, container := range command.ListCommands() {
 		for _, row := range append([]*command.Command{container}, container.Subcommands...) {
-			if auth.GetRequiredRole(row) == auth.RoleNone {
+			if session.GetRequiredRole(row) == auth.RoleNone {
 				names = append(names, row.FullName)
 			}
 		}

@@ -131,7 +131,6 @@ type Server struct {
 	channelMatching *semaphore.Weighted
 	slowLog         statistics.SlowLog
 	counters        statistics.Counters
-	failedLogins    *auth.FailureLog
 	commandStats    statistics.CommandTable
 	// watchingCount is the number of connections that have a watchSet.
 	watchingCount atomic.Int64
@@ -163,7 +162,6 @@ func New(config Config) (*Server, error) {
 		startTime:       time.Now(),
 		runID:           topology.DeriveNodeID(rand.Text()),
 		commands:        buildCommandEntries(),
-		failedLogins:    auth.NewFailureLog(config.Logger),
 		commandStats:    statistics.NewCommandTable(),
 		poller:          poller,
 		memory:          scheduler.NewMemory(int(config.ClientMemoryBytes/sharedInputDivisor), config.MemoryLease),

@@ -2,12 +2,17 @@ package server
 
 import (
 	"bytes"
+	"context"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/resp"
+	"github.com/slotkv/slotkv/internal/server/auth"
+	"github.com/slotkv/slotkv/internal/server/clientconn"
 	"github.com/slotkv/slotkv/internal/server/session"
 )
+
+const errWrongPassword = command.Error("WRONGPASS invalid username-password pair or user is disabled.")
 
 func init() {
 	const handshake = command.NoAuth | command.Fast | stateful
@@ -26,6 +31,62 @@ func init() {
 func allowInScripts(row *command.Command, handle func(*command.Context) error) *command.Command {
 	row.Handler, row.Flags = handle, row.Flags&^command.NoScript
 	return row
+}
+
+// resetAuthentication gives the connection the rights of a new one.
+func (c *client) resetAuthentication() {
+	c.endSession()
+	if c.server.config.Users == nil {
+		c.grantRole(auth.DefaultUserName, auth.RoleOperator)
+		return
+	}
+	// RESET does not extend the time of a connection that has not authenticated.
+	if c.authTimer == nil {
+		c.authTimer = time.AfterFunc(c.server.config.AuthTimeout, c.socket.Kill)
+	}
+	c.role, *c.inputLimits, c.socket.MayReadAhead = auth.RoleNone, clientconn.UnauthenticatedLimits, false
+	c.profile.User.Store("")
+}
+
+func (c *client) grantRole(user string, role auth.Role) {
+	if c.authTimer != nil {
+		c.authTimer.Stop()
+		c.authTimer = nil
+	}
+	c.role, *c.inputLimits, c.socket.MayReadAhead = role, clientconn.AuthenticatedLimits, true
+	c.profile.User.Store(user)
+	c.updateLibrary()
+}
+
+func (s *Server) openSession(user, password string) (auth.Role, context.Context, error) {
+	if s.config.Users == nil && user != auth.DefaultUserName {
+		return auth.RoleNone, nil, errWrongPassword
+	}
+	role, lifetime := s.config.Users.OpenSession(user, password)
+	if role == auth.RoleNone {
+		s.counters.FailedAuthCount.Add(1)
+		return role, nil, errWrongPassword
+	}
+	return role, lifetime, nil
+}
+
+func authenticate(c *client, user string, password []byte) error {
+	role, lifetime, err := c.server.openSession(user, string(password))
+	if err != nil {
+		return err
+	}
+	c.grantRole(user, role)
+	c.endSession()
+	c.stopSessionWatch = context.AfterFunc(lifetime, c.socket.Kill)
+	return nil
+}
+
+// endSession stops watching for the revocation of the connection's password.
+func (c *client) endSession() {
+	if c.stopSessionWatch != nil {
+		c.stopSessionWatch()
+		c.stopSessionWatch = nil
+	}
 }
 
 func handleAuth(c *client, args [][]byte) error {
@@ -47,7 +108,7 @@ func handleHello(c *client, args [][]byte) error {
 	if err != nil {
 		return err
 	}
-	if !c.isAuthenticated() {
+	if c.role == auth.RoleNone {
 		return session.ErrHelloNoAuth
 	}
 	if request.Name != nil {
@@ -87,8 +148,8 @@ func handleReset(c *client, _ [][]byte) error {
 func handlePing(c *client, args [][]byte) error {
 	b := c.batch
 	if !c.isInSubscriberMode() || len(args) > 2 {
-		b.work.context.Args = args
-		return writePong(&b.work.context)
+		b.context.Args = args
+		return writePong(&b.context)
 	}
 	return c.reply([]any{"pong", bytes.Join(args[1:], nil)})
 }
@@ -140,7 +201,7 @@ func init() {
 		markLinear("the connections", newCommand("list", 2, command.Admin|stateful, handleClientList, "Filters are not supported.")),
 		markLinear("the connections", newCommand("kill", 4, command.Admin|stateful, handleClientKill, "Takes one filter: ID, ADDR or USER.")),
 		newCommand("tracking", -3, stateful, handleClientTracking,
-			"Requires RESP3. BCAST needs a router, and REDIRECT is not supported."),
+			"Requires RESP3. BCAST, PREFIX, REDIRECT and NOLOOP are not supported."),
 		newCommand("caching", 3, stateful, handleClientCaching, ""),
 		newCommand("no-evict", 3, 0, replyOK, "Has no effect."),
 		newCommand("no-touch", 3, 0, replyOK, "Has no effect."),

@@ -16,7 +16,6 @@ func FuzzShardStream(f *testing.F) {
 		wire.ModePipeline: {"INCR", "{b}k"}, wire.ModeTransaction: {"GET", "{b}k"}, wire.ModeWatch: {"WATCH", "{b}k"},
 		wire.ModeWait: {"BLPOP", "{b}list", "0"}, wire.ModeSlotRange: {"SCAN", "0"}, wire.ModeShard: {"SCRIPT", "EXISTS", "x"},
 		wire.ModeFence: nil, wire.ModeMap: nil, wire.ModePing: nil, wire.ModeTrack: nil, wire.ModeSubscribe: nil,
-		wire.ModeReadOutbox: nil, wire.ModeForward: nil,
 	} {
 		request := wire.Request{
 			CallID: 1, Mode: wire.Mode(mode), Slot: slotOfB, LastSlot: slotOfC, ID: wire.RequestID{Sequence: 1}, CommandCount: 1,
@@ -29,9 +28,6 @@ func FuzzShardStream(f *testing.F) {
 		request.PayloadBytes = 0
 		f.Add(request.AppendFrame(nil))
 	}
-	poll := wire.Poll{Version: 1, Topics: []wire.TopicCount{{Topic: wire.Topic{Kind: wire.ChannelPattern, Name: "*"}, SubscriberCount: 1}}}
-	f.Add((&wire.Request{CallID: 1, Mode: wire.ModeSubscribe, Payload: poll.AppendPayload(nil)}).AppendFrame(nil))
-	f.Add((&wire.Request{CallID: 1, Mode: wire.ModeForward, Payload: (&wire.Message{Slot: 1, Position: 1}).AppendField(nil)}).AppendFrame(nil))
 	node := startReplicas(silentTB{f}, Config{}, 1, 1).findLeader()
 	f.Fuzz(func(t *testing.T, input []byte) {
 		stream := openTestStream(t, node)

@@ -87,13 +87,10 @@ func TestWaitersThatNeverPopDelayTheirSuccessorOnlyBriefly(t *testing.T) {
 	s := startTestShard(t, Config{})
 	node := s.findLeader()
 	stream := openTestStream(t, node)
-	for count := int64(1); count <= silentCount; count++ {
+	for range silentCount {
 		stream.sendRequest(wire.Request{Mode: wire.ModeWait}, "BLPOP {b}k 0")
-		// A slow machine would refuse the end of a longer queue as overload.
-		if count%50 == 0 {
-			waitUntil(t, "all commands wait", func() bool { return node.server.GetStats().Routed.Waits == count })
-		}
 	}
+	waitUntil(t, "all commands wait", func() bool { return node.server.GetStats().Routed.Waits == silentCount })
 	last := stream.startWait(node, wire.Request{}, "BLPOP {b}k 0")
 	s.connect().call("RPUSH {b}k v")
 	start := time.Now()
@@ -101,48 +98,27 @@ func TestWaitersThatNeverPopDelayTheirSuccessorOnlyBriefly(t *testing.T) {
 	require.Less(t, time.Since(start), 10*time.Second, "a timeout of 50 ms for each waiter would take 100 s")
 }
 
-func TestRouterThatIsBehindLosesOnlyTheMessagesOfItsBusyChannel(t *testing.T) {
+func TestStreamThatIsBehindEndsOnlyTheSubscriptionsOfItsBusyChannel(t *testing.T) {
 	s := startTestShard(t, Config{})
 	publisher, stream := s.connect(), openTestStream(t, s.findLeader())
-	busy, quiet := wire.Topic{Name: "{b}busy"}, wire.Topic{Name: "{b}quiet"}
-	sendPoll := func(poll wire.Poll) (batch wire.MessageBatch) {
-		reply := stream.receiveReply(stream.sendRequest(wire.Request{Mode: wire.ModeSubscribe, Payload: poll.AppendPayload(nil)}))
-		require.NoError(t, batch.Decode(reply.Payload))
-		return batch
+	var calls []uint64
+	for _, channel := range []string{"{b}busy", "{b}quiet"} {
+		call := stream.sendRequest(wire.Request{Mode: wire.ModeSubscribe, Watches: []wire.Watch{{Key: []byte(channel)}}})
+		stream.requireReply(call, wire.StatusListening, "")
+		delete(stream.replies, call)
+		calls = append(calls, call)
 	}
-	first := sendPoll(wire.Poll{Version: 1, Topics: []wire.TopicCount{{Topic: busy, SubscriberCount: 1}, {Topic: quiet, SubscriberCount: 1}}})
-	publisher.call("SPUBLISH {b}busy dropped")
-	for range 70 {
-		publisher.call("SPUBLISH {b}other " + strings.Repeat("x", 1<<20))
+	for range 60 {
+		publisher.call("SPUBLISH {b}busy " + strings.Repeat("x", 1<<20))
 	}
 	require.Equal(t, ":1", publisher.call("SPUBLISH {b}quiet last"))
-	second := sendPoll(wire.Poll{Cursor: first.Cursor, BaseVersion: 1, Version: 1})
-	require.Equal(t, []wire.Topic{busy}, second.Lost)
-	require.Equal(t, []wire.Message{{Position: second.LogEnd, Channel: []byte(quiet.Name), Payload: []byte("last")}}, second.Messages)
-}
-
-func TestPollsPassLargeMessagesWithinClientMemory(t *testing.T) {
-	const memoryBytes, messageBytes = 16 << 20, 2_400_000
-	s := startTestShard(t, Config{ClientMemoryBytes: memoryBytes})
-	publisher, stream := s.connect(), openTestStream(t, s.findLeader())
-	poll := wire.Poll{Version: 1, Topics: []wire.TopicCount{{Topic: wire.Topic{Name: "{b}news"}, SubscriberCount: 1}}}
-	sendPoll := func() *wire.Reply {
-		return stream.receiveReply(stream.sendRequest(wire.Request{Mode: wire.ModeSubscribe, Payload: poll.AppendPayload(nil)}))
+	for message := (wire.Message{}); string(message.Chunk) != "last"; {
+		if frame := stream.receiveFrame(); frame.Type == wire.FrameMessage {
+			require.NoError(t, message.Decode(frame.Body))
+		}
 	}
-	var batch wire.MessageBatch
-	require.NoError(t, batch.Decode(sendPoll().Payload))
-	require.Contains(t, publisher.call("SPUBLISH {b}news "+strings.Repeat("x", memoryBytes/messageMemoryDivisor)), "-ERR message size")
-	for range 10 {
-		publisher.requireExchange("SPUBLISH {b}other "+strings.Repeat("x", messageBytes), ":0")
-	}
-	publisher.requireExchange("SPUBLISH {b}news "+strings.Repeat("x", messageBytes), ":1")
-	// Each poll replaces the filter, so it scans the log. Only the last one has a chunked reply.
-	for reply := new(wire.Reply); !reply.HasMore; {
-		poll.Cursor = batch.Cursor
-		reply = sendPoll()
-		require.Equal(t, wire.StatusOK, reply.Status, "error: %v", reply.Err)
-		require.NoError(t, batch.Decode(reply.Payload))
-	}
+	require.Equal(t, outcome.Failed, stream.receiveReply(calls[0]).Err.Kind)
+	require.Nil(t, stream.replies[calls[1]])
 }
 
 func TestRoutedCommandDoesNotStartAfterALockWaitBeyondItsTimeout(t *testing.T) {

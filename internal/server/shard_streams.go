@@ -3,7 +3,6 @@ package server
 import (
 	"bytes"
 	"context"
-	"net"
 	"strings"
 
 	"github.com/slotkv/slotkv/internal/redis/command"
@@ -28,7 +27,7 @@ func newShardService(s *Server) *shardservice.Service {
 	return shardservice.New(shardservice.Config{
 		Host: streamHost{s}, View: s.config.View, Shard: s.config.Shard, Scheduler: s.scheduler, LargeRequests: s.memory,
 		ClientMemory: &s.bufferBudget, WatchMemory: &s.watchBudget, ClaimTimeout: scheduler.MaxLeaseFactor * s.config.MemoryLease,
-		CommandLimits: clientconn.AuthenticatedLimits, Logger: s.config.Logger, ReportRouters: s.reportRouters,
+		CommandLimits: clientconn.AuthenticatedLimits, Broker: s.broker, Logger: s.config.Logger, ReportRouters: s.reportRouters,
 	})
 }
 
@@ -79,17 +78,23 @@ func (s *Server) countStreamBytes(inputBytes, outputBytes int) {
 // streamHost implements shardservice.Host.
 type streamHost struct{ server *Server }
 
-func (h streamHost) OpenSession(user, password string, routerAddress net.Addr) (*auth.Session, error) {
+func (h streamHost) OpenSession(user, password string) (auth.Role, context.Context, error) {
 	switch {
 	case user != "":
-		return h.server.openSession(user, password, routerAddress)
+		return h.server.openSession(user, password)
 	case h.server.config.Users == nil:
-		return auth.GetOperatorSession(), nil
+		return h.server.openSession(auth.DefaultUserName, "")
 	default:
-		return nil, session.ErrNoAuth
+		return auth.RoleNone, nil, session.ErrNoAuth
 	}
 }
 
-func (h streamHost) CountDenial(cmd *command.Command) {
+func (h streamHost) CheckRole(user string, role auth.Role, cmd *command.Command) error {
+	if role >= h.server.commands[cmd.ID].requiredRole {
+		return nil
+	}
 	h.server.commandStats.GetCounters(cmd).RejectedCount.Add(1)
+	return session.NewRoleError(user, cmd.FullName)
 }
+
+func (h streamHost) GetLibrary(user string) string { return h.server.config.Users.GetLibrary(user) }

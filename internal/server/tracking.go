@@ -12,9 +12,7 @@ import (
 type trackingState struct {
 	client *client
 	mode   session.TrackingMode
-	// isNoLoop exempts the client's own changes.
-	isNoLoop bool
-	keys     keyRegistrations
+	keys   keyRegistrations
 	// overrideCount counts down the commands that CLIENT CACHING covers: itself and the next.
 	overrideCount int
 }
@@ -51,8 +49,8 @@ func (b *batch) trackKeys(cmd *command.Command, args [][]byte) {
 		return
 	}
 	t := c.tracking
-	b.work.keys = cmd.AppendKeys(b.work.keys[:0], args)
-	for _, key := range b.work.keys {
+	b.keys = cmd.AppendKeys(b.keys[:0], args)
+	for _, key := range b.keys {
 		// A cache can do without a key, so it leaves half of the budget to WATCH, subscriptions and blocked commands.
 		if c.followerReads.isRunning || t.keys.byKey[string(key)] == nil && (c.server.watchBudget.IsUnderPressure() || t.keys.add(b, key, t) != nil) {
 			// A key that cannot be tracked is invalidated right after its reply.
@@ -74,7 +72,7 @@ func (c *client) writeInvalidation(item *invalidation) {
 }
 
 func handleClientTracking(c *client, args [][]byte) error {
-	options, err := session.ParseTrackingOptions(args[3:])
+	mode, err := session.ParseTrackingMode(args[3:])
 	switch {
 	case err != nil:
 		return err
@@ -84,15 +82,11 @@ func handleClientTracking(c *client, args [][]byte) error {
 		return command.ErrSyntax
 	case c.replies.protocol != resp.Protocol3:
 		return command.Error("ERR CLIENT TRACKING requires RESP3; send HELLO 3 first")
-	case options.Mode == session.TrackBroadcast:
-		return command.Error("ERR CLIENT TRACKING option BCAST needs a router")
 	case c.tracking == nil:
-		c.tracking = &trackingState{client: c, mode: options.Mode, isNoLoop: options.IsNoLoop, keys: c.server.newKeyRegistrations(shard.WatchModifications)}
+		c.tracking = &trackingState{client: c, mode: mode, keys: c.server.newKeyRegistrations(shard.WatchModifications)}
 		c.server.counters.TrackingClientCount.Add(1)
-	case c.tracking.mode != options.Mode:
-		return c.tracking.mode.CheckChange(options.Mode)
-	default:
-		c.tracking.isNoLoop = options.IsNoLoop
+	case c.tracking.mode != mode:
+		return session.ErrTrackingModeChange
 	}
 	return replyOK(c, nil)
 }

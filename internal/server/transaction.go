@@ -201,17 +201,13 @@ func (c *client) runQueue(t command.Transaction) error {
 		}
 	}
 	c.transaction.hasRun = false
-	return c.batch.work.context.RunTransaction(&t)
+	return c.batch.context.RunTransaction(&t)
 }
 
 func (c *client) runQueuedCommand(cmd *command.Command, args [][]byte) error {
 	c.transaction.hasRun = true
 	if handle := c.server.commands[cmd.ID].handler; handle != nil {
-		// The rights may have changed since the command was queued.
-		if err := c.user.Authorize(cmd, args); err != nil {
-			return err
-		}
 		return handle(c, args)
 	}
-	return c.batch.work.context.Run(cmd, args)
+	return c.batch.context.Run(cmd, args)
 }

@@ -174,7 +174,7 @@ func (c *client) submitWatched(op *operation) (pendingReply, shard.Result) {
 		crossSlotWatch = &shard.CrossSlotWatch{Slots: slices.Sorted(maps.Keys(keysBySlot)), HasConflict: &w.isModified}
 	}
 	op.run = func(c *client) error {
-		hasConflict := expireKeys(&c.batch.work.context, ownKeys) || w.isModified.Load()
+		hasConflict := expireKeys(&c.batch.context, ownKeys) || w.isModified.Load()
 		if !hasConflict {
 			c.batch.request.CrossSlotWatch = crossSlotWatch
 		}
@@ -187,7 +187,7 @@ func (c *client) submitWatched(op *operation) (pendingReply, shard.Result) {
 func (c *client) verifyWatchedSlot(id slot.ID, keys []string) {
 	hasExpired := false
 	_, result := c.submit(&operation{route: route{slot: id, hasSlot: true}, run: func(c *client) error {
-		hasExpired = expireKeys(&c.batch.work.context, keys)
+		hasExpired = expireKeys(&c.batch.context, keys)
 		return nil
 	}})
 	if hasExpired || result.Status != shard.Executed || result.Err != nil {
@@ -237,10 +237,10 @@ func registerWatches(c *client, target route, keys [][]byte) (pendingReply, shar
 	op := operation{route: target, key: keys[0], run: func(c *client) error {
 		b := c.batch
 		for _, key := range keys {
-			b.work.context.Expire(key)
+			b.context.Expire(key)
 		}
 		// Deleting a key that had expired before WATCH must not count as a conflict.
-		if hasExpiredKeys = len(b.work.context.ModifiedKeys) > 0; hasExpiredKeys {
+		if hasExpiredKeys = len(b.context.ModifiedKeys) > 0; hasExpiredKeys {
 			return nil
 		}
 		for _, key := range keys {
@@ -311,7 +311,7 @@ func (r *keyRegistrations) add(b *batch, key []byte, watcher shard.Watcher) erro
 	if err := r.reserveMemory(key); err != nil {
 		return err
 	}
-	r.byKey[string(key)] = b.operation.shard.Watch(&b.work.context, key, r.kind, watcher)
+	r.byKey[string(key)] = b.operation.shard.Watch(&b.context, key, r.kind, watcher)
 	return nil
 }
 

@@ -17,7 +17,6 @@ import (
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 	"github.com/slotkv/slotkv/internal/rpc/transport/transporttest"
-	"github.com/slotkv/slotkv/internal/server/auth"
 	"github.com/slotkv/slotkv/internal/server/forwarding"
 	"github.com/slotkv/slotkv/internal/server/refusal"
 	"github.com/slotkv/slotkv/internal/shard"
@@ -96,11 +95,10 @@ func TestDrainWatchesWaitsForTheLastWatch(t *testing.T) {
 
 func TestWatchEndsIfItsRunAfterAnExpiryFails(t *testing.T) {
 	server := startTestShard(t, Config{}).findLeader().server
-	c := &client{user: auth.GetOperatorSession(), server: server, replies: &replyWriter{server: server}}
+	c := &client{server: server, replies: &replyWriter{server: server}}
 	c.watches = &watchSet{client: c, keys: server.newKeyRegistrations(shard.WatchModifications)}
 	defer c.watches.keys.removeAll()
 	b := c.replies.acquireBatch()
-	b.acquireWorkspace()
 	c.batch, b.client = b, c
 	b.markArrival()
 	const errFenced, maxRunCount = command.Error("UNAVAILABLE the slot is fenced"), 100
@@ -200,7 +198,7 @@ func TestWatchIsForwardedByANodeThatHasLeftItsShard(t *testing.T) {
 	former := startTestShard(t, Config{Endpoint: &transport.Endpoint{}}).findLeader()
 	config := former.server.config
 	config.Shard = func() *shard.Shard { return nil }
-	c := &client{user: auth.GetOperatorSession(), server: &Server{config: config, commands: former.server.commands}, watches: &watchSet{}}
+	c := &client{server: &Server{config: config, commands: former.server.commands}, watches: &watchSet{}}
 	require.True(t, c.shouldForwardCommand(command.FindByFullName([]byte("get")), nil))
 }
 

@@ -9,7 +9,6 @@ import (
 	"github.com/slotkv/slotkv/internal/raft/replica"
 	"github.com/slotkv/slotkv/internal/shard/rebuild"
 	"github.com/slotkv/slotkv/internal/storage/effects"
-	"github.com/slotkv/slotkv/internal/storage/prefetch"
 )
 
 // stateMachine implements replica.StateMachine without adding its methods to Shard.
@@ -27,21 +26,16 @@ func (m stateMachine) Apply(index uint64, entry []byte) (result any) {
 	if timestamp != 0 {
 		m.setClosedPosition(LogPosition{index, timestamp})
 	}
-	var appliedEffects effects.Effects
 	switch kind {
 	case kindNone:
 		result = LogPosition{index, timestamp}
 	case kindEffects:
-		if result = m.applyEffects(index, payload); result == nil {
-			appliedEffects = payload
-		}
+		result = m.applyEffects(index, payload)
 	case kindOwnership:
 		result = m.ownership.ApplyOwnershipEntry(index, timestamp, payload)
-		m.events.WakeReaders()
 	}
 	if timestamp != 0 {
 		m.storeTimestamp(timestamp)
-		defer m.bufferEvents(timestamp, appliedEffects)
 	}
 	m.store.FinishEntry(index)
 	if kind == kindMarker {
@@ -67,19 +61,14 @@ func (m stateMachine) applyEffects(index uint64, effects effects.Effects) error 
 		return fmt.Errorf("entry at index %d: %w", index, err)
 	}
 	m.store.Apply(effects)
-	m.observeScriptEffects(effects)
+	m.scriptUses.observeEffects(effects)
 	m.ownership.ObserveEffects(index, effects)
 	return nil
 }
 
 func (s *Shard) checkOwnership(effects effects.Effects) error {
-	const prefetchDistanceBytes, maxPrefetchedBytes = 4 << 10, 1 << 10
-	owned, ahead := &s.slots.Load().owned, effects[min(prefetchDistanceBytes, len(effects)):]
+	owned := &s.slots.Load().owned
 	for group := range effects.IterateGroups() {
-		// Another core has written the entry, and each header locates the next, so their cache misses would not overlap.
-		byteCount := min(len(group.Effects), len(ahead))
-		prefetch.LoadBytes(ahead[:min(byteCount, maxPrefetchedBytes)])
-		ahead = ahead[byteCount:]
 		if group.Slot < slot.Count && !owned.Contains(group.Slot) {
 			return fmt.Errorf("it writes slot %d, which shard %d does not own", group.Slot, s.ID())
 		}
@@ -91,7 +80,7 @@ func (m stateMachine) GetTruncationIndex() uint64 {
 	return min(m.store.GetDurableIndex(), m.ownership.GetRetainedIndex())
 }
 
-func (m stateMachine) RequestCheckpoint() (isAccepted bool) { return m.store.RequestCheckpoint() }
+func (m stateMachine) RequestCheckpoint() { m.store.RequestCheckpoint() }
 
 func (m stateMachine) TakeSnapshot() (replica.Snapshot, error) {
 	return rebuild.Snapshot{

@@ -12,7 +12,6 @@ import (
 	"github.com/slotkv/slotkv/internal/shard/deduplication"
 	"github.com/slotkv/slotkv/internal/storage"
 	"github.com/slotkv/slotkv/internal/storage/effects"
-	"github.com/slotkv/slotkv/internal/storage/lsm"
 )
 
 // maxStoredResultBytes bounds the results of one row. A larger result is only sent.
@@ -80,7 +79,7 @@ func (l *Leader) loadAttemptTable(r *Request) *deduplication.Table {
 	}
 	r.announceWait()
 	generation := l.shard.GetReplica().GetStatus().Generation
-	state := &l.slots[lsm.MetadataSlot]
+	state := &l.slots[storage.MetadataSlot]
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
 	if table := l.attempts.table.Load(); table != nil || l.hasEnded() {
@@ -88,7 +87,7 @@ func (l *Leader) loadAttemptTable(r *Request) *deduplication.Table {
 	}
 	var txn storage.Txn
 	defer txn.End()
-	l.overlay.Begin(&txn, lsm.MetadataSlot)
+	l.overlay.Begin(&txn, storage.MetadataSlot)
 	records := txn.NewIterator([]byte(deduplication.KeyPrefix), []byte(deduplication.KeyPrefixEnd))
 	defer records.Close()
 	table, err := deduplication.LoadTable(deduplication.DefaultLimits, generation, func(yield func(key, value []byte) bool) {
@@ -192,7 +191,7 @@ func (f *Fence) WaitForResults() (deduplication.Results, error) {
 	}
 	values := make([][]byte, len(f.rowKeys))
 	for index, key := range f.rowKeys {
-		values[index], _ = f.shard.store.Get(lsm.MetadataSlot, key)
+		values[index], _ = f.shard.store.Get(storage.MetadataSlot, key)
 	}
 	// Stopping releases the reads that wait for a missing table, without its records.
 	if f.shard.GetReplica().IsStopped() {

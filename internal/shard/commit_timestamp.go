@@ -6,11 +6,11 @@ import (
 	"sync"
 
 	"github.com/slotkv/slotkv/internal/base/hlc"
+	"github.com/slotkv/slotkv/internal/storage"
 	"github.com/slotkv/slotkv/internal/storage/effects"
-	"github.com/slotkv/slotkv/internal/storage/lsm"
 )
 
-// commitTimestampKey, in lsm.MetadataSlot, holds the timestamp of the last entry, which the log may have discarded.
+// commitTimestampKey, in storage.MetadataSlot, holds the timestamp of the last entry, which the log may have discarded.
 var commitTimestampKey = []byte("commit_timestamp")
 
 // LogPosition is a committed entry. Its Timestamp is closed: no later write to a slot that the shard owns at Index, on
@@ -57,14 +57,13 @@ func (s *Shard) setClosedPosition(position LogPosition) {
 func (s *Shard) storeTimestamp(timestamp hlc.Timestamp) {
 	var value [8]byte
 	binary.BigEndian.PutUint64(value[:], uint64(timestamp))
-	s.closed.record = effects.AppendPut(s.closed.record[:0], lsm.MetadataSlot, commitTimestampKey, value[:])
+	s.closed.record = effects.AppendPut(s.closed.record[:0], storage.MetadataSlot, commitTimestampKey, value[:])
 	s.store.Apply(s.closed.record)
 }
 
 // loadClosedPosition runs at Open, and after a snapshot has replaced the store.
 func (s *Shard) loadClosedPosition() {
-	if value, isFound := s.store.Get(lsm.MetadataSlot, commitTimestampKey); isFound {
+	if value, isFound := s.store.Get(storage.MetadataSlot, commitTimestampKey); isFound {
 		s.setClosedPosition(LogPosition{s.store.GetAppliedIndex(), hlc.Timestamp(binary.BigEndian.Uint64(value))})
-		s.events.Reset(s.GetClosedPosition().Timestamp)
 	}
 }

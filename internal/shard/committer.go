@@ -9,7 +9,6 @@ import (
 	"golang.org/x/sys/cpu"
 
 	"github.com/slotkv/slotkv/internal/base/clock"
-	"github.com/slotkv/slotkv/internal/base/histogram"
 	"github.com/slotkv/slotkv/internal/raft/replica"
 	"github.com/slotkv/slotkv/internal/storage/effects"
 )
@@ -58,15 +57,14 @@ type proposer interface {
 
 // CommitStats counts the batches of a leader term that were confirmed.
 type CommitStats struct {
-	Latencies histogram.Durations
+	BatchCount   uint64
+	TotalLatency time.Duration
 	// BacklogBytes is the size of uncommitted effects, without the uncounted ones of the open batch.
 	BacklogBytes int64
 }
 
 // commitHooks connect a committer to its leader term. None may block.
 type commitHooks struct {
-	// isSuperseded reports whether the replica has begun a later leader term.
-	isSuperseded func() bool
 	// isApplicable reports whether the next entry to apply will be accepted.
 	isApplicable func(entry []byte) bool
 	// onApplied runs for each batch whose effects have reached the store, in order.
@@ -335,7 +333,8 @@ func (c *committer) resolve(b *batch) {
 	if outcome == Confirmed {
 		latency := c.getTime() - b.proposedAt
 		c.schedule.recordLatency(latency)
-		c.stats.Latencies.Observe(latency)
+		c.stats.BatchCount++
+		c.stats.TotalLatency += latency
 		if c.onConfirmed != nil {
 			c.onConfirmed(latency)
 		}

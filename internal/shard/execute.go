@@ -29,8 +29,6 @@ type Request struct {
 	// AccessesWholeSlot marks maintenance that changes storage keys without naming their user keys.
 	// It waits for a multi-entry write, and runs while the slot is being restored.
 	AccessesWholeSlot bool
-	// IgnoresPreparedParts lets a standby fence a slot whose decider slot it has fenced already.
-	IgnoresPreparedParts bool
 	// IsImporter admits the request to a slot that a live import has fenced.
 	IsImporter bool
 	// Arrival is when the request was received. It starts MaxHold.
@@ -49,16 +47,14 @@ type Request struct {
 	OnExecuted func(CommitFuture)
 	// BeforeKeyWait, if set, precedes the wait for a multi-entry write, which delays no other key of the tag.
 	BeforeKeyWait func()
-	// IsExempt, which Run may set, selects watchers that stay registered and are not notified of the request's changes.
-	IsExempt func(Watcher) bool
+	// ExemptWatcher, which Run may set, stays registered and is not notified of the request's changes.
+	ExemptWatcher Watcher
 	// Attempt, if set, makes the request commit its result with its effects, unless the attempt is fenced.
 	Attempt *Attempt
 	// SlotRange, if set, restricts ExecuteOnShard to consecutive slots from Slot on. Its Last is lowered to the last one that is covered.
 	SlotRange *slot.Range
 	// CrossSlotWatch is set by a Run whose result depends on watches in other slots.
 	CrossSlotWatch *CrossSlotWatch
-	// Step, if set, makes the request a step of a transaction across slots.
-	Step *Step
 	// IsDryRun ends the request with an error at its first write.
 	IsDryRun bool
 	// HasProgress, if set, is raised every millisecond or so while the request computes, and for each part that it commits.
@@ -66,7 +62,7 @@ type Request struct {
 	// Waits grows with each execution of the request.
 	Waits Waits
 
-	scriptPermits     [gateLevelCount]scriptPermit
+	scriptPermit      scriptPermit
 	lockWaitAtStart   time.Duration
 	runsDuringRestore bool
 	// isSweep holds the request where another would wait for a multi-entry write.
@@ -144,9 +140,9 @@ func (s *Shard) Execute(c *command.Context, r *Request) Result {
 	if leader != nil {
 		leader.prefetchSlot(r.Slot)
 	}
-	s.scriptGates.enter(r)
+	s.scriptGate.enter(r)
 	result := s.executeOrHold(c, r, (*Shard).tryExecute)
-	s.scriptGates.leave(r, result.Status)
+	s.scriptGate.leave(r, result.Status)
 	return result
 }
 

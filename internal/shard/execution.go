@@ -48,14 +48,10 @@ type execution struct {
 	rangeStatus Status
 	// isScriptLoadHeld holds the request even if a transaction has replaced errHeld by its own error.
 	isScriptLoadHeld bool
-	// isStandbyRead is the cause of a refused write.
-	isStandbyRead bool
 	// isLongTransaction is set while Leader.longTransactions lists the request.
 	isLongTransaction bool
 	// deferredSort is set if the run was aborted to sort records without the locks of its tags.
 	deferredSort func()
-	// partWait is set once the request has waited for a transaction across slots.
-	partWait *partWait
 }
 
 func beginExecution(c *command.Context, leader *Leader) *execution {
@@ -137,14 +133,8 @@ func (x *execution) runOnSlot(c *command.Context, r *Request) Result {
 				x.leader.writeQueue.removeWaiter(r.Slot, x.waiter)
 				x.waiter = nil
 			}
-			if x.partWait != nil {
-				x.endPartWait()
-			}
 			x.request, c.Txn, c.Counters, c.TokenExtender = nil, nil, nil, nil
 			return result
-		}
-		if x.partWait != nil {
-			x.waitForParts()
 		}
 		if x.blocker != nil {
 			x.waitForBlocker()
@@ -168,26 +158,20 @@ func (x *execution) runLocked(c *command.Context) Result {
 	// The clock is read under the lock, after every wait, so time follows the order of execution.
 	c.NowMillis, c.ClusterVersion = clock.ToUnixMillis(time.Now()), x.leader.shard.GetReplica().GetClusterVersion()
 	c.ArrivalMillis, c.IsDiskFull = clock.ToUnixMillis(r.Arrival), x.leader.shard.IsDiskFull()
-	if x.leader.selectEvents(c); r.Step != nil {
-		c.SelectsEvent = nil // An archive may start before a prepared part commits, and its feed needs all events.
-	}
 	// A write command that changes nothing, such as the retry of a ONCE, is answered on a full disk.
-	x.isStandbyRead, x.txn.IsReadOnly = false, r.IsDryRun || r.IsWrite && !r.FreesSpace && c.IsDiskFull
+	x.txn.IsReadOnly = r.IsDryRun || r.IsWrite && !r.FreesSpace && c.IsDiskFull
 	mark := c.Reply.GetMark()
 	err := x.txn.Run(func() error { return x.runRequest(c) })
 	if err != nil && !x.isHeld(err) && !x.IsAborted() {
 		// The error may depend on the expiry of keys, which is therefore logged.
 		c.Reply.Truncate(mark)
-		_ = x.txn.Run(func() error { c.ReplayExpirations(); c.WriteEvents(); return nil }) // Only an abort fails it.
+		_ = x.txn.Run(func() error { c.ReplayExpirations(); return nil }) // Only an abort fails it.
 	}
 	result, attempt := Result{Err: err}, x.prepareAttempt(c, err)
 	switch {
 	case x.txn.HasRefusedWrite() && r.IsDryRun:
 		c.Reply.Truncate(mark)
 		result.Err = errDryRunWrites
-	case x.txn.HasRefusedWrite() && x.isStandbyRead:
-		c.Reply.Truncate(mark)
-		result = Result{Err: keyspace.ErrStandby, CommitFuture: x.leader.committer.addRead()}
 	case x.txn.HasRefusedWrite():
 		c.Reply.Truncate(mark)
 		result = Result{Err: errDiskFull, CommitFuture: x.leader.committer.addRead()}
@@ -201,13 +185,10 @@ func (x *execution) runLocked(c *command.Context) Result {
 		result.CommitFuture, result.Status = x.leader.commitRecord(attempt)
 	case !c.HasEffects():
 		result.CommitFuture = x.leader.committer.addRead()
-	case x.locks.isExclusive && x.multiEntryWrite == nil && !r.isMaintenance() && r.Step == nil && c.ShouldSpill():
+	case x.locks.isExclusive && x.multiEntryWrite == nil && !r.isMaintenance() && c.ShouldSpill():
 		result.CommitFuture, result.Status = x.commitSpilled(c, attempt)
 	default:
 		result.CommitFuture, result.Status = x.commit(c, attempt)
-	}
-	if result.CommitFuture.hasEffects && len(c.AppendedMessages) > 0 {
-		x.leader.messageIndex.AddMessages(r.Slot, c.AppendedMessages)
 	}
 	if result.Status != Executed {
 		c.Reply.Truncate(mark)
@@ -239,7 +220,7 @@ func (x *execution) checkAdmission() Result {
 		return Result{Status: statusHeld}
 	case r.IsWrite && gate == gateHoldWrites:
 		return Result{Status: statusHeld}
-	case s.scriptGates.isExpired(r):
+	case s.scriptGate.isExpired(r):
 		return Result{Status: Overloaded}
 	}
 	return Result{}
@@ -251,40 +232,20 @@ func (x *execution) runRequest(c *command.Context) error {
 		if keyspace.ReadSlotState(c.Txn).HasUnappliedSpill {
 			return x.finishSpilledCommit(c)
 		}
-		if err := x.loadParticipant(c); err != nil {
-			return err
-		}
 		state.load(c)
 	}
-	c.IsExpirySuspended = false
-	if state.isFenced.Load() {
-		if err := x.checkFence(c); err != nil {
+	if state.isFenced.Load() && !r.AccessesWholeSlot && !r.runsDuringRestore {
+		if err := c.CheckFence(r.IsImporter); err != nil {
 			return err
 		}
 	}
-	if r.Step != nil {
-		return x.runStep(c)
-	}
-	if x.leader.participants.hasLocks(r.Slot) && !r.IgnoresPreparedParts {
-		if err := x.checkPartLocks(); err != nil {
-			return err
-		}
-	}
-	return x.runCommands(c)
-}
-
-func (x *execution) runCommands(c *command.Context) error {
-	if err := x.request.Run(c); err != nil {
+	if err := r.Run(c); err != nil {
 		return err
 	}
 	c.CompactWrites()
 	c.CollectGarbageForInserts()
 	c.RestartTokenExpiry(func() int64 { return clock.ToUnixMillis(time.Now()) })
-	if err := c.CheckEntrySize(); err != nil {
-		return err
-	}
-	c.WriteEvents()
-	return nil
+	return c.CheckEntrySize()
 }
 
 func (x *execution) isHeld(err error) bool {
@@ -348,7 +309,7 @@ func (x *execution) submitEffects(c *command.Context, attempt *Attempt) (future 
 	state := x.locks.state
 	hasConflict := x.lockCommitOrder()
 	defer func() { x.unlockCommitOrder(future) }()
-	if hasConflict || x.lacksEvents(c) {
+	if hasConflict {
 		return CommitFuture{}, statusRestart
 	}
 	// A lost slot is invalidated before its gate opens. No hold succeeds during a multi-entry write.
@@ -362,11 +323,7 @@ func (x *execution) submitEffects(c *command.Context, attempt *Attempt) (future 
 	if status != Executed {
 		return CommitFuture{}, status
 	}
-	if x.request.Step != nil {
-		future = x.submitStep(c, record)
-	} else {
-		c.Commit(func() { future = x.leader.submitTransaction(state, &x.txn, record) })
-	}
+	c.Commit(func() { future = x.leader.submitTransaction(state, &x.txn, record) })
 	x.notifyWatches(c)
 	if c.IsSlotFlushed {
 		state.counters.Load(keyspace.StoredCounters{})

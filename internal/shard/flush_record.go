@@ -9,8 +9,8 @@ import (
 	"github.com/slotkv/slotkv/internal/redis/outcome"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
+	"github.com/slotkv/slotkv/internal/storage"
 	"github.com/slotkv/slotkv/internal/storage/effects"
-	"github.com/slotkv/slotkv/internal/storage/lsm"
 )
 
 // maxFlushInterval is the longest time between the flushes of two shards that count as one flush of the cluster.
@@ -20,7 +20,7 @@ const maxFlushInterval = 5 * time.Minute
 // but a client that stops at the first error never reaches the new owner while the reports continue.
 const maxMissedSlotReports = 3
 
-// flushRecordKey is the key of the flushRecord in lsm.MetadataSlot.
+// flushRecordKey is the key of the flushRecord in storage.MetadataSlot.
 const flushRecordKey = "last_flush"
 
 // flushRecord is the replicated description of the shard's last flush.
@@ -43,7 +43,7 @@ func (s *Shard) readFlushRecord() (record flushRecord, err error) {
 		return record, errLeaderTermEnded
 	}
 	defer s.followerReadLock.RUnlock()
-	if value, isFound := s.store.Get(lsm.MetadataSlot, []byte(flushRecordKey)); isFound {
+	if value, isFound := s.store.Get(storage.MetadataSlot, []byte(flushRecordKey)); isFound {
 		err = json.Unmarshal(value, &record)
 	}
 	return record, err
@@ -54,7 +54,7 @@ func (l *Leader) commitFlushRecord(record flushRecord) error {
 	if err != nil {
 		return err
 	}
-	effects := effects.AppendPut(nil, lsm.MetadataSlot, []byte(flushRecordKey), value)
+	effects := effects.AppendPut(nil, storage.MetadataSlot, []byte(flushRecordKey), value)
 	_, err = l.ProposeAndWait(l.Context(), append(appendEntryHeader(nil, kindEffects), effects...))
 	return err
 }

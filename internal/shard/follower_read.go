@@ -11,7 +11,6 @@ import (
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/keyspace"
 	"github.com/slotkv/slotkv/internal/storage"
-	"github.com/slotkv/slotkv/internal/storage/lsm"
 )
 
 const (
@@ -72,9 +71,9 @@ func (s *Shard) ExecuteOnFollower(c *command.Context, r *Request, barrier *ReadB
 		}
 		*barrier = ReadBarrier{s, round}
 	}
-	s.scriptGates.enter(r)
-	defer func() { s.scriptGates.leave(r, result.Status) }()
-	if s.scriptGates.isExpired(r) {
+	s.scriptGate.enter(r)
+	defer func() { s.scriptGate.leave(r, result.Status) }()
+	if s.scriptGate.isExpired(r) {
 		return Result{Status: Overloaded}, false
 	}
 	if !s.followerReadLock.TryRLock() {
@@ -128,7 +127,6 @@ func (f *followerRead) runOnce(c *command.Context) Result {
 		return Result{Status: NotOwner}
 	}
 	c.NowMillis, c.ClusterVersion = clock.ToUnixMillis(time.Now())+round.ClockOffsetMillis, s.GetReplica().GetClusterVersion()
-	c.IsExpirySuspended = false // The leader serves a fenced slot.
 	if f.usesLeaderTime {
 		f.txn.RequireUnchangedSince(round.Index)
 	}
@@ -136,9 +134,6 @@ func (f *followerRead) runOnce(c *command.Context) Result {
 	err := f.txn.Run(func() error {
 		// A spilled transaction is committed before its parts apply.
 		if state := keyspace.ReadSlotState(c.Txn); state.HasUnappliedSpill || state.IsFenced {
-			return f.requireLeader()
-		}
-		if !c.AvoidPreparedTags(r.Key) {
 			return f.requireLeader()
 		}
 		return r.Run(c)
@@ -192,10 +187,10 @@ func (f *followerRead) GetLeaderMillis(*command.Context) int64 {
 
 // LookupScript implements command.Host.
 func (f *followerRead) LookupScript(sha string) ([]byte, bool) {
-	if body, isFound := f.shard.store.Get(lsm.ScriptSlot, []byte(sha)); isFound {
+	if body, isFound := f.shard.store.Get(storage.ScriptSlot, []byte(sha)); isFound {
 		return body, true
 	}
-	body, isFound := f.shard.store.Get(lsm.ScriptSlot, encodeEvictableKey(sha))
+	body, isFound := f.shard.store.Get(storage.ScriptSlot, encodeEvictableKey(sha))
 	// The script may be between its two keys, in an entry that is being applied.
 	f.needsLeader = f.needsLeader || !isFound || f.shard.scriptUses.shouldReport(sha)
 	return body, isFound
@@ -248,7 +243,7 @@ func (f *followerRead) Yield() {
 		return
 	}
 	f.request.announceWait()
-	f.shard.scriptGates.observeWork(f.request, share.reportCount)
+	f.shard.scriptGate.markLong(f.request)
 	if share.clock.endInterval(); share.hasProcessor {
 		scheduler.release()
 	}

@@ -6,7 +6,7 @@ import (
 	"errors"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
-	"github.com/slotkv/slotkv/internal/storage/lsm"
+	"github.com/slotkv/slotkv/internal/storage"
 )
 
 // A slot's gate says which commands may start. Each value also blocks what the lower ones block.
@@ -89,6 +89,6 @@ func (l *Leader) closeGates(slots slot.Set) (lastWrite CommitFuture, err error) 
 			return CommitFuture{}, err
 		}
 	}
-	err = drainSlot(&l.slots[lsm.ScriptSlot])
+	err = drainSlot(&l.slots[storage.ScriptSlot])
 	return lastWrite, err
 }

@@ -11,17 +11,15 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/raft/replica"
-	"github.com/slotkv/slotkv/internal/shard/messageindex"
 	"github.com/slotkv/slotkv/internal/shard/watchtoken"
 	"github.com/slotkv/slotkv/internal/storage"
-	"github.com/slotkv/slotkv/internal/storage/lsm"
 )
 
 // Leader is the volatile state of one leader term: uncommitted effects, slot locks, holds and watches.
 // All of it is discarded when the leader term ends.
 type Leader struct {
 	// slots is first, so that its elements are aligned to cache lines.
-	slots [lsm.SlotLimit]slotState
+	slots [storage.SlotLimit]slotState
 	shard *Shard
 	// LeaderTerm gets its proposals only from the sequencer, whose methods hide its own.
 	*replica.LeaderTerm
@@ -38,9 +36,6 @@ type Leader struct {
 	scripts          scriptCache
 	tokenCommits     tokenCommits
 	attempts         attemptTable
-	participants     participantTable
-	eventLease       eventLease
-	messageIndex     messageindex.Index
 	watchTokens      *watchtoken.Table
 	// longTransactions maps an *execution, or during the commit a *longTransaction, to its longTransaction.
 	longTransactions sync.Map
@@ -55,9 +50,7 @@ type Leader struct {
 
 func newLeader(s *Shard, leaderTerm *replica.LeaderTerm) *Leader {
 	l := &Leader{shard: s, LeaderTerm: leaderTerm, ended: leaderTerm.Context().Done(), overlay: s.store.NewOverlay(), isStopped: make(chan struct{})}
-	termNumber := s.leaderTermCount.Add(1)
 	l.committer = newCommitter(l, commitHooks{
-		isSuperseded: func() bool { return s.leaderTermCount.Load() != termNumber },
 		isApplicable: func(entry []byte) bool { return s.checkOwnership(DecodeEffects(entry)) == nil },
 		onApplied:    l.overlay.Release,
 		onConfirmed:  s.config.OnCommit,
@@ -93,7 +86,6 @@ func (l *Leader) end() {
 		for id := range slot.ID(slot.Count) {
 			l.overlay.Invalidate(id)
 			l.slots[id].watches.Load().notifyAll()
-			l.messageIndex.CloseSlot(id)
 		}
 		if last := l.shard.election.Load(); !last.hasRemoteLeader {
 			l.shard.election.CompareAndSwap(last, &election{isIsolated: last.isIsolated, since: time.Now()})

@@ -95,7 +95,6 @@ func (x *execution) CommitPart(c *command.Context, listKeys func() [][]byte) err
 	state, previousPart := x.locks.state, x.multiEntryWrite.lastPart
 	if c.HasEffects() {
 		// The part may hold expirations, which other commands observe from now on.
-		c.WriteEvents()
 		future, status := x.commit(c, nil)
 		if status != Executed {
 			x.txn.Abort()

@@ -10,7 +10,7 @@ import (
 )
 
 // OwnershipMachine is the replicated state that decides which slots the shard serves. It keeps its
-// records in lsm.MetadataSlot. The first four methods run on the apply goroutine.
+// records in storage.MetadataSlot. The first four methods run on the apply goroutine.
 type OwnershipMachine interface {
 	// LoadOwnership reads the state from the store, at Open and after a snapshot has replaced the
 	// store, and calls Shard.SetSlots.

@@ -7,7 +7,7 @@ import (
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/keyspace"
-	"github.com/slotkv/slotkv/internal/storage/lsm"
+	"github.com/slotkv/slotkv/internal/storage"
 )
 
 // maxPreloadReports of progress end a preload, so a long command repeats only its first milliseconds.
@@ -19,7 +19,7 @@ type preload struct{ followerRead }
 // Preload runs a command of slot id against the applied state and discards its effects, so that its real run finds its
 // data in memory. It returns the time that it has waited for the disk. c must be used for nothing else.
 func (s *Shard) Preload(c *command.Context, id slot.ID, cmd *command.Command, args [][]byte) (diskWait time.Duration) {
-	if s.store.IsReadStalled() || !s.store.IsVerified() || !s.followerReadLock.TryRLock() {
+	if s.store.IsReadStalled() || !s.followerReadLock.TryRLock() {
 		return 0
 	}
 	defer s.followerReadLock.RUnlock()
@@ -31,7 +31,6 @@ func (s *Shard) Preload(c *command.Context, id slot.ID, cmd *command.Command, ar
 	p.shard, p.cpuShare = s, cpuShare{}
 	c.Reset()
 	c.IsNested, c.NowMillis, c.ClusterVersion = true, clock.ToUnixMillis(time.Now()), s.GetReplica().GetClusterVersion()
-	c.IsExpirySuspended = false
 	s.store.BeginIsolated(&p.txn, id)
 	defer p.txn.End()
 	_ = p.txn.Run(func() error { // The real run meets any error again.
@@ -55,10 +54,10 @@ func (*preload) GetLeaderMillis(c *command.Context) int64 { return c.NowMillis }
 
 // LookupScript implements command.Host.
 func (p *preload) LookupScript(sha string) ([]byte, bool) {
-	if body, isFound := p.shard.store.Get(lsm.ScriptSlot, []byte(sha)); isFound {
+	if body, isFound := p.shard.store.Get(storage.ScriptSlot, []byte(sha)); isFound {
 		return body, true
 	}
-	return p.shard.store.Get(lsm.ScriptSlot, encodeEvictableKey(sha))
+	return p.shard.store.Get(storage.ScriptSlot, encodeEvictableKey(sha))
 }
 
 // StoreEvictableScript implements command.Host.

@@ -5,9 +5,8 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/slotkv/slotkv/internal/base/hlc"
+	"github.com/slotkv/slotkv/internal/storage"
 	"github.com/slotkv/slotkv/internal/storage/effects"
-	"github.com/slotkv/slotkv/internal/storage/lsm"
 )
 
 // scriptReportsPerEviction is how often a follower reports a script in use while new scripts fill the cache once.
@@ -21,26 +20,12 @@ type scriptUseTracker struct {
 	addedBytes int
 	// reported is the set of SHA-1s whose use was forwarded. It is nil until it is first replaced.
 	reported atomic.Pointer[sync.Map]
-	// flushedAt is the hlc.Timestamp of the last SCRIPT FLUSH that this process has applied.
-	flushedAt atomic.Uint64
 }
 
-// GetScriptFlushTimestamp returns the timestamp of the last SCRIPT FLUSH since the process has started, or 0.
-func (s *Shard) GetScriptFlushTimestamp() hlc.Timestamp {
-	return hlc.Timestamp(s.scriptUses.flushedAt.Load())
-}
-
-func (s *Shard) observeScriptEffects(applied effects.Effects) {
-	t := &s.scriptUses
-	for group := range applied.IterateGroups() {
-		if group.Slot != lsm.ScriptSlot {
+func (t *scriptUseTracker) observeEffects(effects effects.Effects) {
+	for group := range effects.IterateGroups() {
+		if group.Slot != storage.ScriptSlot {
 			continue
-		}
-		for operation := range group.Effects.IterateOperations() {
-			if operation.Kind == effects.OperationDeleteRange && len(operation.Key) == 0 {
-				t.flushedAt.Store(uint64(s.GetClosedPosition().Timestamp))
-				s.stateChanged.broadcast()
-			}
 		}
 		t.addedBytes += max(len(group.Effects), maxEvictableScriptBytes/maxEvictableScriptCount)
 		if t.addedBytes >= maxEvictableScriptBytes/scriptReportsPerEviction {

@@ -11,7 +11,6 @@ import (
 
 	"github.com/slotkv/slotkv/internal/storage"
 	"github.com/slotkv/slotkv/internal/storage/effects"
-	"github.com/slotkv/slotkv/internal/storage/lsm"
 )
 
 // These bound the scripts of a shard, which every migration carries. Scripts of SCRIPT LOAD are
@@ -25,7 +24,7 @@ const (
 
 var errTooManyScripts = fmt.Errorf("ERR the shard's scripts would exceed %d bytes; run SCRIPT FLUSH", maxScriptBytes)
 
-// scriptCache lets EVALSHA skip the lock of lsm.ScriptSlot, which maps a SHA-1 to its script.
+// scriptCache lets EVALSHA skip the lock of storage.ScriptSlot, which maps a SHA-1 to its script.
 // It changes only under that lock.
 type scriptCache struct {
 	entries sync.Map // SHA-1 to *cachedScript
@@ -58,12 +57,12 @@ func (c *scriptCache) findEntry(sha string) *cachedScript {
 	return entry
 }
 
-func encodeEvictableKey(sha string) []byte { return []byte(lsm.EvictableScriptPrefix + sha) }
+func encodeEvictableKey(sha string) []byte { return []byte(storage.EvictableScriptPrefix + sha) }
 
-// accessScripts runs transactions on lsm.ScriptSlot, up to the first that fails. Their effects
+// accessScripts runs transactions on storage.ScriptSlot, up to the first that fails. Their effects
 // precede the commit future of the calling request.
 func (l *Leader) accessScripts(transactions ...func(*storage.Txn) error) error {
-	state := &l.slots[lsm.ScriptSlot]
+	state := &l.slots[storage.ScriptSlot]
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
 	if l.hasEnded() {
@@ -72,7 +71,7 @@ func (l *Leader) accessScripts(transactions ...func(*storage.Txn) error) error {
 	var txn storage.Txn
 	defer txn.End()
 	for _, run := range transactions {
-		l.overlay.Begin(&txn, lsm.ScriptSlot)
+		l.overlay.Begin(&txn, storage.ScriptSlot)
 		if err := run(&txn); err != nil {
 			return err
 		}

@@ -12,7 +12,6 @@ import (
 	"github.com/slotkv/slotkv/internal/redis/resp"
 	"github.com/slotkv/slotkv/internal/storage"
 	"github.com/slotkv/slotkv/internal/storage/effects"
-	"github.com/slotkv/slotkv/internal/storage/lsm"
 )
 
 // operationCounter counts the applied storage operations.
@@ -35,9 +34,9 @@ func TestEvictionAfterAnImportOfManyScriptsIsBounded(t *testing.T) {
 	formatSHA := func(index int) string { return fmt.Sprintf("%040x", index) }
 	var imported effects.Effects
 	for index := range importedCount {
-		imported = effects.AppendPut(imported, lsm.ScriptSlot, encodeEvictableKey(formatSHA(index)), []byte("return 1"))
+		imported = effects.AppendPut(imported, storage.ScriptSlot, encodeEvictableKey(formatSHA(index)), []byte("return 1"))
 	}
-	imported = effects.AppendPut(imported, lsm.ScriptSlot, []byte(formatSHA(importedCount)), []byte("return 'permanent'"))
+	imported = effects.AppendPut(imported, storage.ScriptSlot, []byte(formatSHA(importedCount)), []byte("return 'permanent'"))
 	future, err := leader.RestoreScripts(imported)
 	require.NoError(t, err)
 	require.Equal(t, Confirmed, future.Wait())

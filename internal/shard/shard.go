@@ -2,7 +2,7 @@
 // its hash tags, and replicates the resulting effects; every replica applies them without reading.
 //
 // Lock order: a slot's slotLock, its tags in ascending order, a tag's turn, the cpuScheduler, the
-// mutexes of slots in ascending order or that of lsm.ScriptSlot, that of the attemptTable, then the committer or a watch table.
+// mutexes of slots in ascending order or that of storage.ScriptSlot, that of the attemptTable, then the committer or a watch table.
 package shard
 
 import (
@@ -11,7 +11,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/slotkv/slotkv/internal/base/catalog"
 	"github.com/slotkv/slotkv/internal/base/hlc"
 	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/base/slot"
@@ -19,7 +18,6 @@ import (
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/rpc/transfer"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
-	"github.com/slotkv/slotkv/internal/shard/keyevents"
 	"github.com/slotkv/slotkv/internal/storage"
 )
 
@@ -45,14 +43,6 @@ type Config struct {
 	HasRemotePrimary func() bool
 	// LocateOwner, if set, returns the peer address of the leader of a slot's shard, or "".
 	LocateOwner func(slot.ID) string
-	// Controllers, if set, orders the changes of functions.
-	Controllers *transport.Group
-	// OnCatalog, if set, receives each catalog before the requests that follow its entry run. It must not block.
-	OnCatalog func(catalog.Catalog)
-	// ListOwnerPeers returns the peer addresses of the replicas of a slot's shard, with that of LocateOwner first.
-	ListOwnerPeers func(slot.ID) []string
-	// ChangeFeed answers CHANGES while the catalog has an archive.
-	ChangeFeed ChangeFeed
 	// OnMarker runs on the apply goroutine for each entry of Leader.ProposeMarker, while the store
 	// is exactly at index. It also runs when a restart replays the entry.
 	OnMarker func(index uint64, payload []byte)
@@ -79,19 +69,15 @@ type Shard struct {
 	// isOpen is closed once replica is set, which may be after the first entries have applied.
 	isOpen chan struct{}
 
-	stepLimiter stepLimiter
-
 	slots  atomic.Pointer[slotRoles]
 	leader atomic.Pointer[Leader]
-	// leaderTermCount counts the terms in which this replica has become the leader.
-	leaderTermCount atomic.Uint64
 	// catalog is never nil.
 	catalog atomic.Pointer[appliedCatalog]
 	// election is the last leadership that this replica observed.
 	election atomic.Pointer[election]
 	// stateChanged wakes held requests after any change of leader, ownership or hold.
 	stateChanged signal
-	scriptGates  scriptGates
+	scriptGate   scriptGate
 	cpuScheduler cpuScheduler
 	load         loadTracker
 	history      slotHistory
@@ -102,17 +88,11 @@ type Shard struct {
 
 	clock  hlc.Clock
 	closed closedPosition
-	events keyevents.Buffer
 
 	unwatchedWriteCount atomic.Int64
 
 	requestLatencies RequestLatencies
-	handlers         transport.Registrations
-	// refusedSlots is the argument of RefuseWrites, or nil.
-	refusedSlots atomic.Pointer[slot.Set]
-	// countedSlots is the last argument of CountWrites, or nil if that was empty.
-	countedSlots      atomic.Pointer[slot.Set]
-	countedWriteCount atomic.Int64
+	stopFlushReports transport.Registration
 }
 
 type election struct {
@@ -148,15 +128,13 @@ func (s *Shard) Open(ownership OwnershipMachine, replicaConfig replica.Config) (
 		return err
 	}
 	close(s.isOpen)
-	s.handlers = transport.Registrations{
-		lastFlushMethod.Handle(s.config.Endpoint, s.reportLastFlush), stepMethod.Handle(s.config.Endpoint, s.serveStep),
-	}
+	s.stopFlushReports = lastFlushMethod.Handle(s.config.Endpoint, s.reportLastFlush)
 	return nil
 }
 
 // Close stops the replica and waits for its leader's work to end. The caller closes the store.
 func (s *Shard) Close() error {
-	s.handlers.Remove()
+	s.stopFlushReports()
 	err := s.replica.Close()
 	s.followerReadLock.Lock()
 	if leader := s.leader.Load(); leader != nil {

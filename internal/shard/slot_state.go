@@ -15,7 +15,7 @@ type slotState struct {
 	// slotLock is shared by all running transactions, unless one needs the whole slot.
 	slotLock sync.RWMutex
 	// mutex orders the slot's effects. No command runs and no disk is read under it, except in
-	// lsm.ScriptSlot, which has no other lock.
+	// storage.ScriptSlot, which has no other lock.
 	mutex    sync.Mutex
 	tagLocks tagLockTree
 	// lastWrite is the batch of the slot's newest effects, and stripe holds them.
@@ -55,8 +55,6 @@ func (l *Leader) resetSlot(id slot.ID) {
 	state := &l.slots[id]
 	l.overlay.Invalidate(id)
 	l.watchTokens.InvalidateSlot(id) // IssueWatchToken relies on this order.
-	l.participants.endParticipant(id)
-	l.messageIndex.CloseSlot(id)
 	l.setGate(state, gateOpen)
 	state.throttle.Store(nil)
 	state.counters.RequestSweep(0)

@@ -173,7 +173,7 @@ func (s *spilledCommit) commitRecordedPart(c *command.Context, attempt *Attempt)
 	state, share := x.locks.state, x.leader.largeEntries.acquire(len(s.txn.GetEffects()))
 	record, status := effects.Effects(nil), statusRestart
 	hasConflict := x.lockCommitOrder()
-	if c == nil || !hasConflict && !x.lacksEvents(c) {
+	if !hasConflict || c == nil {
 		record, status = x.leader.beginRecord(attempt)
 	}
 	if status == Executed {

@@ -14,14 +14,13 @@ import (
 	"github.com/slotkv/slotkv/internal/raft/replica"
 	"github.com/slotkv/slotkv/internal/raft/replica/replicatest"
 	"github.com/slotkv/slotkv/internal/storage"
-	"github.com/slotkv/slotkv/internal/storage/lsm"
 	"github.com/slotkv/slotkv/internal/storage/storagetest"
 )
 
 func TestStalledStoreLeavesFollowerReadsToTheLeader(t *testing.T) {
 	var isStalled atomic.Bool
 	stall := make(chan struct{})
-	store, err := storage.Open(lsm.Options{Directory: "store", FS: errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+	store, err := storage.Open(storage.Options{Directory: "store", FS: errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if op.Kind == errorfs.OpFileReadAt && isStalled.Load() && strings.HasSuffix(op.Path, ".sst") {
 			<-stall
 		}

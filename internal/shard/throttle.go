@@ -31,32 +31,6 @@ func (l *Leader) StartThrottle(slots slot.Set, throttle Throttle) (stop func()) 
 	return stop
 }
 
-// RefuseWrites makes IsRefusingWrites hold for slots during duration. It replaces the previous call.
-func (s *Shard) RefuseWrites(slots slot.Set, duration time.Duration) {
-	s.refusedSlots.Store(&slots)
-	time.AfterFunc(duration, func() { s.refusedSlots.CompareAndSwap(&slots, nil) })
-}
-
-// CountWrites returns the cumulative number of calls of IsRefusingWrites for counted slots, and makes slots the counted ones.
-func (s *Shard) CountWrites(slots slot.Set) int64 {
-	if slots.IsEmpty() {
-		s.countedSlots.Store(nil)
-	} else {
-		s.countedSlots.Store(&slots)
-	}
-	return s.countedWriteCount.Load()
-}
-
-// IsRefusingWrites reports whether the caller must refuse a direct client's write to slot id. A router's clients
-// are exempt, because they would see an error instead of a delay that may be short.
-func (s *Shard) IsRefusingWrites(id slot.ID) bool {
-	if counted := s.countedSlots.Load(); counted != nil && counted.Contains(id) {
-		s.countedWriteCount.Add(1)
-	}
-	refused := s.refusedSlots.Load()
-	return refused != nil && refused.Contains(id)
-}
-
 // IsThrottled reports whether the caller must refuse a client's write to slot id.
 func (s *Shard) IsThrottled(id slot.ID) bool {
 	leader := s.leader.Load()

@@ -25,7 +25,7 @@ const (
 	WatchModifications WatchKind = iota
 	// WatchReadiness omits the changes that cannot end the wait of a blocked command.
 	WatchReadiness
-	// WatchOwnership omits all changes, so only a handoff, EndSubscriptions or the end of the leader term notifies.
+	// WatchOwnership omits all changes, so only a handoff or the end of the leader term notifies.
 	WatchOwnership
 )
 
@@ -117,22 +117,20 @@ func (t *watchTable) notifyKey(key []byte, kind WatchKind) {
 	t.notifyKeyExcept(key, kind, nil)
 }
 
-func (t *watchTable) notifyKeyExcept(key []byte, kind WatchKind, isExempt func(Watcher) bool) {
-	r := t.oldest[watchKey{string(key), kind}]
-	if r == nil {
-		return
-	}
-	for newest, isLast := r.previous, false; !isLast; {
-		next := r.next
-		if isLast = r == newest; isExempt == nil || !isExempt(r.watcher) {
-			t.remove(r)
-			r.watcher.Notify(key)
+func (t *watchTable) notifyKeyExcept(key []byte, kind WatchKind, exempt Watcher) {
+	for r := t.oldest[watchKey{string(key), kind}]; r != nil; r = t.oldest[watchKey{string(key), kind}] {
+		if r.watcher == exempt {
+			if r.next == r {
+				return
+			}
+			r = r.next
 		}
-		r = next
+		t.remove(r)
+		r.watcher.Notify(key)
 	}
 }
 
-func (t *watchTable) notifyModified(c *command.Context, isExempt func(Watcher) bool) {
+func (t *watchTable) notifyModified(c *command.Context, exempt Watcher) {
 	if t == nil || t.keyCount.Load() == 0 {
 		return
 	}
@@ -146,7 +144,7 @@ func (t *watchTable) notifyModified(c *command.Context, isExempt func(Watcher) b
 		}
 	}
 	for _, key := range c.ModifiedKeys {
-		t.notifyKeyExcept(key, WatchModifications, isExempt)
+		t.notifyKeyExcept(key, WatchModifications, exempt)
 	}
 	for _, key := range c.ReadyKeys {
 		t.notifyKey(key, WatchReadiness)
@@ -165,12 +163,6 @@ func (t *watchTable) notifyAll() {
 		t.mutex.Unlock()
 		t.mutex.Lock()
 	}
-}
-
-// EndSubscriptions notifies all watchers of a slot, and makes the next poll of each router register its subscriptions again.
-func (l *Leader) EndSubscriptions(id slot.ID) {
-	l.slots[id].watches.Load().notifyAll()
-	l.messageIndex.CloseSlot(id)
 }
 
 // watchNotification notifies the watchers of lost slots, and then closes done.

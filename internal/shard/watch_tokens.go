@@ -26,12 +26,9 @@ func IsUnchangedSince(c *command.Context, key []byte, token watchtoken.Token) bo
 
 // notifyWatches follows the submission of the effects of c, under its locks.
 func (x *execution) notifyWatches(c *command.Context) {
-	x.locks.state.watches.Load().notifyModified(c, x.request.IsExempt)
+	x.locks.state.watches.Load().notifyModified(c, x.request.ExemptWatcher)
 	if c.IsSlotFlushed {
 		x.leader.watchTokens.InvalidateSlot(x.request.Slot)
 	}
 	x.leader.watchTokens.InvalidateKeys(x.request.Slot, c.ModifiedKeys)
-	if x.leader.participants.hasLocks(x.request.Slot) {
-		x.invalidatePartReads()
-	}
 }

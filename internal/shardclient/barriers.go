@@ -18,53 +18,34 @@ type barrierTable struct {
 	slots map[uint64][]slot.Range
 }
 
-// listBarrierSlots returns the slots on which later calls must wait for the abandoned write of r.
-func (r *Request) listBarrierSlots() []slot.Range {
-	slots, hasSlots := r.getSlots()
-	if !hasSlots || r.ConnectionID == 0 {
-		return nil
-	}
-	ranges := []slot.Range{slots}
-	for _, id := range r.OtherSlots {
-		ranges = append(ranges, slot.Range{First: id, Last: id})
-	}
-	return ranges
-}
-
-func (r *Request) listConnectionIDs() []uint64 {
-	return append([]uint64{r.ConnectionID}, r.OtherConnectionIDs...)
-}
-
 func (t *barrierTable) addBarrier(request *Request) {
+	slots, hasSlots := request.getSlots()
+	if !hasSlots || request.ConnectionID == 0 {
+		return
+	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.slots == nil {
 		t.slots = map[uint64][]slot.Range{}
 	}
-	added := request.listBarrierSlots()
-	for _, id := range request.listConnectionIDs() {
-		for _, slots := range added {
-			t.slots[id] = append(t.slots[id], slots)
-			t.count.Add(1)
-		}
-	}
+	t.slots[request.ConnectionID] = append(t.slots[request.ConnectionID], slots)
+	t.count.Add(1)
 }
 
 func (t *barrierTable) removeBarrier(request *Request) {
+	slots, hasSlots := request.getSlots()
+	if !hasSlots || request.ConnectionID == 0 {
+		return
+	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	removed := request.listBarrierSlots()
-	for _, id := range request.listConnectionIDs() {
-		for _, slots := range removed {
-			if ranges := t.slots[id]; len(ranges) == 1 {
-				delete(t.slots, id)
-			} else {
-				index := slices.Index(ranges, slots)
-				t.slots[id] = slices.Delete(ranges, index, index+1)
-			}
-			t.count.Add(-1)
-		}
+	if ranges := t.slots[request.ConnectionID]; len(ranges) == 1 {
+		delete(t.slots, request.ConnectionID)
+	} else {
+		index := slices.Index(ranges, slots)
+		t.slots[request.ConnectionID] = slices.Delete(ranges, index, index+1)
 	}
+	t.count.Add(-1)
 }
 
 // hasBarrier reports whether an abandoned write could take effect after request.
@@ -75,8 +56,9 @@ func (t *barrierTable) hasBarrier(request *Request) bool {
 	slots, hasSlots := request.getSlots()
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	overlapsSlots := func(abandoned slot.Range) bool { return abandoned.First <= slots.Last && slots.First <= abandoned.Last }
-	return hasSlots && slices.ContainsFunc(request.listConnectionIDs(), func(id uint64) bool { return slices.ContainsFunc(t.slots[id], overlapsSlots) })
+	return hasSlots && slices.ContainsFunc(t.slots[request.ConnectionID], func(abandoned slot.Range) bool {
+		return abandoned.First <= slots.Last && slots.First <= abandoned.Last
+	})
 }
 
 // HasAbandonedWrite reports whether a write of Request.ConnectionID whose outcome was unknown can still take effect.

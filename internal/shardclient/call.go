@@ -43,6 +43,8 @@ type callState struct {
 	needsOwnRequest bool
 	// isListening is set by wire.StatusListening.
 	isListening bool
+	// leaderChangedAt is when a subscription has first found another leader.
+	leaderChangedAt time.Time
 	// waitRank is set once a wait has been sent.
 	waitRank uint64
 
@@ -58,6 +60,8 @@ type exchange struct {
 	callID uint64
 	sentAt time.Time
 	isWait bool
+	// topic is set for a subscription.
+	topic wire.Topic
 	// hasProgress is set once the node has reported that the command runs, or has exchanged a chunk.
 	hasProgress bool
 	// transfer is set for a payload of several frames.
@@ -67,7 +71,7 @@ type exchange struct {
 // getSlots returns the slots that the request may access.
 func (r *Request) getSlots() (slots slot.Range, hasSlots bool) {
 	switch r.Mode {
-	case wire.ModeShard, wire.ModeEvents, wire.ModeMap, wire.ModePing:
+	case wire.ModeShard, wire.ModeMap, wire.ModePing:
 		return slot.Range{}, false
 	case wire.ModeSlotRange:
 		return slot.Range{First: r.Slot, Last: r.LastSlot}, true

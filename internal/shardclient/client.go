@@ -38,6 +38,8 @@ type Config struct {
 	TLS *tls.Config
 	// Principal, if set, opens the streams. Otherwise the credentials of the callers do.
 	Principal *Principal
+	// OnPublication, if set, receives the messages that the caller must publish for principal. It runs under a lock of the client.
+	OnPublication func(principal *Principal, channel, payload []byte)
 	// Dial, if set, replaces TCP.
 	Dial   func(ctx context.Context, address string) (net.Conn, error)
 	Logger *slog.Logger
@@ -55,7 +57,7 @@ type Client struct {
 	// credentials starts with those of config.
 	credentials atomic.Pointer[dialCredentials]
 
-	// relayedAt is the last time at which a stream needed a relay, or nil.
+	// relayedAt is the last time at which a follower has relayed a stream, or nil.
 	relayedAt atomic.Pointer[time.Time]
 
 	routes routingTable
@@ -66,8 +68,6 @@ type Client struct {
 	counters   counters
 	// clock orders each write after the replies that preceded it, on whichever shard.
 	clock hlc.Clock
-	// scriptFlushes observes the timestamps of SCRIPT FLUSH.
-	scriptFlushes hlc.Clock
 
 	activeMutex sync.Mutex
 	// activeShards need ticks.
@@ -101,12 +101,6 @@ func (c *Client) Close() {
 	}
 	c.running.Wait()
 }
-
-// GetTimestamp returns the highest commit timestamp that a reply has carried. The client's later writes commit above it.
-func (c *Client) GetTimestamp() hlc.Timestamp { return c.clock.GetLatest() }
-
-// GetScriptFlushTimestamp returns the timestamp of the last SCRIPT FLUSH that a connected node has reported, or 0.
-func (c *Client) GetScriptFlushTimestamp() hlc.Timestamp { return c.scriptFlushes.GetLatest() }
 
 // GetRouterID returns the ID under which the shards deduplicate this client's writes.
 func (c *Client) GetRouterID() wire.RouterID { return c.routerID }

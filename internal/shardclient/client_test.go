@@ -261,26 +261,6 @@ func TestAbandonedWriteHoldsOnlyItsConnectionAndSlot(t *testing.T) {
 	})
 }
 
-func TestAbandonedWriteHoldsEachOfItsConnections(t *testing.T) {
-	runFixture(t, Config{}, func(f *fixture) {
-		<-f.startRequest(newRequest("INCR other"))
-		f.applyChange(f.shard.leader.pauseNode)
-		abandoned, ofSecond, withSecond := newRequest("INCR a"), newRequest("INCR a"), newRequest("INCR a")
-		abandoned.OtherConnectionIDs, ofSecond.ConnectionID = []uint64{2}, 2
-		withSecond.ConnectionID, withSecond.OtherConnectionIDs = 3, []uint64{2}
-		f.requireError(outcome.Unknown, f.startRequest(abandoned))
-		f.applyChange(func() { f.moveSlot(0, f.shards[1]) })
-		require.NoError(f, f.client.RefreshMap(f.Context()))
-		f.requireError(outcome.NotExecuted, f.startRequest(ofSecond))
-		f.requireError(outcome.NotExecuted, f.startRequest(withSecond))
-
-		held := f.startRequest(ofSecond)
-		f.applyChange(func() { f.shard.electLeader(1) })
-		f.requirePayload(":1\r\n", tickInterval, held)
-		f.applyChange(f.shard.leader.resumeNode)
-	})
-}
-
 func TestAbandonedWriteKeepsItsSequenceUnresolved(t *testing.T) {
 	runFixture(t, Config{}, func(f *fixture) {
 		var lastID wire.RequestID
@@ -347,26 +327,6 @@ func TestOverloadIsPassedOnWithoutARetry(t *testing.T) {
 		require.Equal(f, errOverloaded, (<-f.startRequest(newRequest("INCR a"))).Err)
 		require.Equal(f, []int{3, 0, 0}, f.takeRequestCounts())
 		f.applyChange(func() { assert.Equal(f, 1, f.shard.leader.dialCount) })
-	})
-}
-
-func TestOverloadIsRetriedOnlyShortlyAfterAFailover(t *testing.T) {
-	runFixture(t, Config{}, func(f *fixture) {
-		refuseNextRequest := func() {
-			f.shard.leader.intercept = func(stream *fakeStream, request wire.Request) bool {
-				stream.node.intercept = nil
-				stream.sendReply(request, wire.Reply{Status: wire.StatusError, Err: errOverloaded})
-				return true
-			}
-		}
-		<-f.startRequest(newRequest("INCR a"))
-		f.applyChange(func() { f.shard.electLeader(1) })
-		f.requirePayload(":2\r\n", DefaultTimeout, f.startRequest(newRequest("INCR a")))
-		f.applyChange(refuseNextRequest)
-		f.requirePayload(":3\r\n", DefaultTimeout, f.startRequest(newRequest("INCR a")))
-		time.Sleep(DefaultTimeout)
-		f.applyChange(refuseNextRequest)
-		require.Equal(f, errOverloaded, (<-f.startRequest(newRequest("INCR a"))).Err)
 	})
 }
 

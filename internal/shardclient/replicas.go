@@ -152,9 +152,6 @@ func (s *shardClient) handleShardState(from *stream, state wire.ShardState, now 
 	if !isSameCluster && state.ClusterID != "" {
 		from.replica.lastError = fmt.Errorf("the node belongs to cluster %s, expected cluster %s", state.ClusterID, *clusterID)
 	}
-	if from.isMember {
-		s.client.scriptFlushes.ObserveTimestamp(state.ScriptFlushTimestamp)
-	}
 	if from.isMember && !s.isAnyNode() {
 		s.client.observeRoute(state.Route)
 	}
@@ -173,14 +170,10 @@ func (s *shardClient) updateLeader(now time.Time) {
 	if latest == nil || s.isAnyNode() || s.leader != nil && s.leader.Address == latest.Leader {
 		return
 	}
-	if s.leader != nil {
-		s.failoverAt = now
-	}
 	s.addMissingReplicas()
 	s.leader = s.addReplica(wire.Replica{Address: latest.Leader})
 	s.leader.unreachableSince = time.Time{}
 	s.leader.resetBackoff(now)
-	s.breaker.Reset()
 	s.dialReplicas(now)
 	for call := range s.queuedCalls.iterateCalls {
 		call.retryAt = time.Time{}

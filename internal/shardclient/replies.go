@@ -101,17 +101,7 @@ func classifyReply(reply *wire.Reply, isFence bool) retry.Event {
 func (s *shardClient) handleReply(x *exchange, reply *wire.Reply, now time.Time) {
 	call, sender, sentAt := x.call, x.stream.replica, x.sentAt
 	event := classifyReply(reply, x == &call.fence)
-	if x == &call.attempt && s.isFailoverBacklog(call, reply, now) {
-		event = retry.AttemptRejected
-	}
 	x.closeExchange()
-	switch {
-	case sender != s.leader || !call.needsLeader:
-	case reply.Status == wire.StatusNotLeader && reply.ResultCount == 0:
-		s.breaker.RecordDenial()
-	default:
-		s.breaker.Reset()
-	}
 	if reply.Moved != nil {
 		s.client.observeMove(reply.Moved)
 	}
@@ -141,17 +131,11 @@ func (s *shardClient) handleReply(x *exchange, reply *wire.Reply, now time.Time)
 	s.handleEvent(call, event, now)
 }
 
-// isFailoverBacklog reports whether reply refuses call for the queue that a new leader starts with, which a further attempt outlasts.
-func (s *shardClient) isFailoverBacklog(call *Call, reply *wire.Reply, now time.Time) bool {
-	return reply.Status == wire.StatusError && reply.Err.Cause == outcome.Overloaded && reply.Err.Kind == outcome.NotExecuted &&
-		reply.ResultCount == 0 && now.Sub(s.failoverAt) < DefaultTimeout && !call.retry.IsStopping
-}
-
 func (c *Call) setResult(reply *wire.Reply) {
 	result := &c.Result
 	result.Count, result.Payload, result.Lengths = reply.ResultCount, reply.Payload, append(result.Lengths[:0], reply.ResultLengths...)
 	result.Detail, result.LastSlot, result.Reads, result.HasReads = reply.Detail, reply.LastSlot, reply.Reads, reply.HasReads
-	result.WatchToken, result.Timestamp = bytes.Clone(reply.WatchToken), reply.Timestamp
+	result.WatchToken = bytes.Clone(reply.WatchToken)
 	result.IsBlocked, result.IsDenied = reply.Status == wire.StatusBlocked, reply.Status == wire.StatusDenied
 	if reply.Status == wire.StatusError || reply.Status == wire.StatusDenied || reply.Status == wire.StatusFenced {
 		result.Err = reply.Err

@@ -4,7 +4,6 @@ import (
 	"io"
 	"time"
 
-	"github.com/slotkv/slotkv/internal/base/hlc"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/outcome"
 	"github.com/slotkv/slotkv/internal/redis/resp"
@@ -29,7 +28,7 @@ type Request struct {
 	Mode wire.Mode
 	// Slot selects the shard. LastSlot is only for wire.ModeSlotRange.
 	Slot, LastSlot slot.ID
-	// Shard selects the shard in wire.ModeShard and wire.ModeEvents.
+	// Shard selects the shard in wire.ModeShard.
 	Shard api.ShardID
 	// Payload holds CommandCount commands, each a RESP array of bulk strings, without MULTI and EXEC.
 	// A pipeline has at most wire.MaxPipelineCommands.
@@ -41,28 +40,24 @@ type Request struct {
 	AllowsFollower bool
 	// IsDeterministic lets a read with AllowsFollower get the result of an identical one.
 	IsDeterministic bool
-	// IsContinued is as in wire.Request.
-	IsContinued bool
 	// Protocol is the RESP version of the results. The default is 2.
 	Protocol int
 	// Principal is nil for a client that has not authenticated.
 	Principal *Principal
-	// Watches is for wire.ModeTransaction and for Result.WatchToken, and has one element in wire.ModeTrack.
+	// Watches is for wire.ModeTransaction and for Result.WatchToken, and has one element in wire.ModeTrack and wire.ModeSubscribe.
 	Watches []wire.Watch
 	// ReportsReads asks for Result.Reads, which only the leader has.
 	ReportsReads bool
-	// NoLoopID is as in wire.Request.
-	NoLoopID uint64
-	// Step is required in wire.ModeStep. OtherSlots are those on which its write also takes effect.
-	Step       []byte
-	OtherSlots []slot.ID
+	// These are only for wire.ModeSubscribe.
+	Subscriber Subscriber
+	TopicKind  wire.TopicKind
+	// ReplayAfter advances with each message, so a call that is submitted again continues where it has ended.
+	ReplayAfter wire.Position
 	// Wait is required in wire.ModeWait.
 	Wait *Wait
 	// ConnectionID identifies a sequence of calls. A call is not sent while an earlier one with the same ID and slot,
 	// whose outcome was unknown, can still take effect. Calls with the ID 0 are independent.
 	ConnectionID uint64
-	// OtherConnectionIDs are further sequences to which the call belongs.
-	OtherConnectionIDs []uint64
 	// Deadline is the time of the answer at the latest, unless a command is running or a large payload is in transit.
 	// The default is DefaultTimeout after Submit, and none in wire.ModeWait.
 	Deadline time.Time
@@ -105,8 +100,6 @@ type Result struct {
 	HasReads bool
 	// WatchToken is as in wire.Reply.
 	WatchToken []byte
-	// Timestamp is as in wire.Reply.
-	Timestamp hlc.Timestamp
 	// LastSlot ends the slots that the result of wire.ModeSlotRange covers.
 	LastSlot slot.ID
 	// IsBlocked means that the first command without a result would block. A wait has then reached its end, or was cancelled.

@@ -56,7 +56,7 @@ func (c *Client) findShard(request *Request) *shardClient {
 	switch request.Mode {
 	case wire.ModeMap, wire.ModePing:
 		return c.anyNode
-	case wire.ModeShard, wire.ModeEvents:
+	case wire.ModeShard:
 		c.routes.mutex.Lock()
 		defer c.routes.mutex.Unlock()
 		return cmp.Or(c.routes.shards[request.Shard], c.anyNode)

@@ -34,13 +34,10 @@ type shardClient struct {
 	replicas     []*replica
 	// leader is the one that a connected replica has named for the highest term.
 	leader *replica
-	// failoverAt is when leader last replaced another.
-	failoverAt time.Time
 	// relay is a second path to the leader, or nil.
 	relay     *replica
 	sequences retry.Sequences
 	lanes     retry.Lanes
-	breaker   retry.Breaker
 	// commitIndex is the last one that a replica has reported.
 	commitIndex uint64
 	// queuedCalls have an attempt or a fence to send. The other two lists expect a reply.
@@ -140,10 +137,7 @@ func (s *shardClient) resolveAttempt(call *Call) {
 func (s *shardClient) abandonCall(call *Call, now time.Time) {
 	request := &call.Request
 	abandoned := &Call{
-		Request: Request{
-			Mode: request.Mode, Slot: request.Slot, LastSlot: request.LastSlot, OtherSlots: request.OtherSlots,
-			ConnectionID: request.ConnectionID, OtherConnectionIDs: request.OtherConnectionIDs,
-		},
+		Request:   Request{Mode: request.Mode, Slot: request.Slot, LastSlot: request.LastSlot, ConnectionID: request.ConnectionID},
 		callState: callState{retry: call.retry, id: call.id, needsLeader: true},
 	}
 	call.attempt.cancelExchange()
@@ -204,27 +198,12 @@ func (s *shardClient) dispatchCall(call *Call, now time.Time) {
 		target = s.selectReplica(call, now)
 	}
 	switch {
-	case target == nil, call.needsLeader && !call.bypassesBreaker(target) && !s.breaker.AdmitCall(now):
+	case target == nil:
 		s.queueCall(call, now)
 	case isUnsent:
 		s.sendAttempt(call, target.stream, now)
 	default:
 		s.sendFence(call, target.stream, now)
-	}
-}
-
-// bypassesBreaker reports whether the call's next message goes to leader even after a denial.
-func (c *Call) bypassesBreaker(leader *replica) bool {
-	switch {
-	case c.retryCount == 0 && leader.stream.state.Leader == leader.Address:
-		// A node that names itself as the leader may have denied only other calls.
-		return true
-	case c.retry.Phase == retry.InDoubt:
-		// A delayed fence would leave its caller with an unknown outcome. The deadline bounds the number of these.
-		return !c.retry.IsAbandoned
-	default:
-		// The reply to a wait or a listener comes too late to show that the leader serves.
-		return c.Request.Mode == wire.ModeWait || c.Request.Mode.Listens()
 	}
 }
 
@@ -276,7 +255,7 @@ func (s *shardClient) checkSentCalls(calls *callList, now time.Time) {
 			continue
 		}
 		// The attempt of a write stays open, because a deposed leader often still answers it.
-		if call.retry.Phase == retry.Sent && s.isReplyUnlikely(&call.attempt, now) {
+		if call.retry.Phase == retry.Sent && s.isReplyUnlikely(&call.attempt, now) && !call.awaitsLastMessages(now) {
 			s.handleEvent(call, retry.ReplyLost, now)
 		} else if call.retry.Phase == retry.InDoubt && s.isReplyUnlikely(&call.fence, now) {
 			call.fence.cancelExchange()

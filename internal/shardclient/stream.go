@@ -52,6 +52,9 @@ type stream struct {
 	// firstPingAt is zero unless a ping was sent after silentSince.
 	firstPingAt, lastPingAt time.Time
 	isUnresponsive          bool
+	// subscriptions is indexed by the channel. message holds the parts so far of the next message.
+	subscriptions map[wire.Topic]map[*exchange]Subscriber
+	message       []byte
 	// reply is reused for decoding.
 	reply wire.Reply
 }
@@ -60,7 +63,7 @@ func newStream(shard *shardClient, r *replica, connection net.Conn, now time.Tim
 	shard.client.counters.openStreams.Add(1)
 	return &stream{
 		shard: shard, replica: r, connection: connection, openedAt: now, hasOutput: make(chan struct{}, 1),
-		exchanges: map[uint64]*exchange{}, principals: map[*Principal]uint32{},
+		exchanges: map[uint64]*exchange{}, principals: map[*Principal]uint32{}, subscriptions: map[wire.Topic]map[*exchange]Subscriber{},
 	}
 }
 
@@ -72,8 +75,7 @@ func (s *shardClient) sendAttempt(call *Call, st *stream, now time.Time) {
 	request := wire.Request{
 		CallID: st.openExchange(&call.attempt, call, now), Mode: r.Mode, Shard: s.id, Slot: r.Slot, LastSlot: r.LastSlot,
 		AllowsFollower: !call.needsLeader, Protocol: cmp.Or(r.Protocol, 2), Principal: st.bindPrincipal(r.Principal),
-		ID: call.id, Watches: r.Watches, ReportsReads: r.ReportsReads, NoLoopID: r.NoLoopID, CommandCount: r.CommandCount, Payload: r.Payload, Step: r.Step,
-		IsContinued: r.IsContinued,
+		ID: call.id, Watches: r.Watches, ReportsReads: r.ReportsReads, CommandCount: r.CommandCount, Payload: r.Payload,
 	}
 	if call.retry.IsWrite {
 		request.Timestamp = s.client.clock.GetLatest()
@@ -82,13 +84,14 @@ func (s *shardClient) sendAttempt(call *Call, st *stream, now time.Time) {
 		// A command that starts just before it is given up runs in vain, and behind a long queue every command would.
 		remaining := call.deadline.Sub(now) - call.fenceMargin
 		request.Timeout = remaining
-		if r.Mode == wire.ModePipeline || r.Mode == wire.ModeTransaction || r.Mode == wire.ModeStep {
+		if r.Mode == wire.ModePipeline || r.Mode == wire.ModeTransaction {
 			request.Timeout -= min(remaining/2, startMargin)
 		}
 	}
 	if r.Mode == wire.ModeWait {
 		call.describeWait(&request, now)
 	}
+	request.TopicKind, request.ReplayAfter = r.TopicKind, r.ReplayAfter
 	if r.Mode == wire.ModeMap {
 		request.MapVersion = s.client.routes.getVersion()
 	}
@@ -192,7 +195,9 @@ func (st *stream) openExchange(x *exchange, call *Call, now time.Time) (callID u
 func (x *exchange) closeExchange() {
 	st := x.stream
 	delete(st.exchanges, x.callID)
-	if !x.isWait {
+	if x.isWait {
+		st.removeSubscription(x)
+	} else {
 		st.busyCount--
 	}
 	if x.transfer != nil {
@@ -375,6 +380,8 @@ func (st *stream) handleFrame(frame wire.Frame, now time.Time) error {
 		return st.handleDataFrame(frame.Body, now)
 	case wire.FrameCredit:
 		return st.handleCreditFrame(frame.Body, now)
+	case wire.FrameMessage:
+		return st.handleMessageFrame(frame.Body)
 	case wire.FrameShardState:
 		var state wire.ShardState
 		err := state.Decode(frame.Body)

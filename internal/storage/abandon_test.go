@@ -9,12 +9,11 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/storage/effects"
-	"github.com/slotkv/slotkv/internal/storage/lsm"
 )
 
 func TestAbandonEndsEveryWaitForAMissingTable(t *testing.T) {
 	const importedSlot, servedSlot = 1, 2
-	options := lsm.Options{Directory: testDirectory, FS: vfs.NewMem(), MemoryBudgetBytes: 4 << 20}
+	options := Options{Directory: testDirectory, FS: vfs.NewMem(), MemoryBudgetBytes: 4 << 20}
 	store, err := Open(options)
 	require.NoError(t, err)
 	applyEntry(store, effects.AppendPut(nil, servedSlot, []byte("durable"), nil))
@@ -22,7 +21,7 @@ func TestAbandonEndsEveryWaitForAMissingTable(t *testing.T) {
 
 	store.IngestTable("missing", slot.NewSet(importedSlot), slot.Range{First: importedSlot, Last: importedSlot}, make(chan struct{}))
 	// The keys are too many for a snapshot to copy, and too few for backpressure.
-	keyCount := int(store.limits.SnapshotCopyBytes/1000) + 1
+	keyCount := int(store.limits.snapshotCopyBytes/1000) + 1
 	var encodedEffects effects.Effects
 	for number := range keyCount {
 		encodedEffects = effects.AppendPut(encodedEffects, servedSlot, makeNumberedKey(number), make([]byte, 1000))
@@ -38,7 +37,7 @@ func TestAbandonEndsEveryWaitForAMissingTable(t *testing.T) {
 	}()
 	go store.Abandon()
 	store.Get(importedSlot, []byte("key"))
-	for number := range int(2 * store.limits.GenerationBytes / 1000) {
+	for number := range int(2 * store.limits.generationBytes / 1000) {
 		applyEntry(store, effects.AppendPut(nil, servedSlot+1, makeNumberedKey(number), make([]byte, 1000))) // Backpressure would block it.
 	}
 	for range 3 {

@@ -7,8 +7,6 @@ import (
 	"sync"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
-	"github.com/slotkv/slotkv/internal/storage/lsm"
-	"github.com/slotkv/slotkv/internal/storage/ordered"
 	"github.com/slotkv/slotkv/internal/storage/pointread"
 )
 
@@ -32,14 +30,14 @@ type missingKey struct {
 // order, one block serves several lookups, and several goroutines overlap their I/O.
 func (t *Txn) LoadKeys(keys [][]byte) {
 	store := t.overlay.store
-	if !store.slotsOnDisk.Contains(t.slot) {
+	if !store.slotsOnDisk.contains(t.slot) {
 		return
 	}
 	missing := make([]missingKey, 0, len(keys))
 	for _, key := range keys {
-		candidate := missingKey{key: key, hash: ordered.HashKey(key)}
-		var result ordered.LookupResult
-		if _, result, candidate.revision = store.cache.lookup(&t.applied.values, t.slot, key, candidate.hash, 0); result == ordered.KeyUnknown {
+		candidate := missingKey{key: key, hash: hashKey(key)}
+		var result lookupResult
+		if _, result, candidate.revision = store.cache.lookup(&t.applied.values, t.slot, key, candidate.hash, 0); result == keyUnknown {
 			missing = append(missing, candidate)
 		}
 	}
@@ -70,8 +68,8 @@ func (s *Store) loadSortedKeys(id slot.ID, keys []missingKey) {
 	var lastBlock pointread.LastBlock
 	defer lastBlock.Release()
 	for byteCount := 0; len(keys) > 0 && byteCount < maxBytesPerReader; keys = keys[1:] {
-		diskKey = lsm.AppendDiskKey(diskKey[:0], id, keys[0].key)
-		value, isFound := s.disk.GetValue(&lastBlock, &values, diskKey)
+		diskKey = appendDiskKey(diskKey[:0], id, keys[0].key)
+		value, isFound := s.disk.getValue(&lastBlock, &values, diskKey)
 		byteCount += len(value)
 		if keys[0].isAbsent = !isFound; isFound {
 			s.cache.fill(id, keys[0].key, keys[0].hash, value, true, keys[0].revision)

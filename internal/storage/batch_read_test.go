@@ -7,12 +7,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/slotkv/slotkv/internal/storage/effects"
-	"github.com/slotkv/slotkv/internal/storage/lsm"
 )
 
 func TestLoadKeysSparesLookupsAndKeepsNewerWrites(t *testing.T) {
 	const keyCount = 1000
-	options := lsm.Options{Directory: testDirectory, FS: vfs.NewMem(), MemoryBudgetBytes: 64 << 20, OnFatal: func(err error) { panic(err) }}
+	options := Options{Directory: testDirectory, FS: vfs.NewMem(), MemoryBudgetBytes: 64 << 20, OnFatal: func(err error) { panic(err) }}
 	store, err := Open(options)
 	require.NoError(t, err)
 	keys, expected := make([][]byte, keyCount), map[int]string{}

@@ -15,7 +15,6 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/storage/effects"
-	"github.com/slotkv/slotkv/internal/storage/lsm"
 )
 
 var (
@@ -68,7 +67,7 @@ func (w *workload) loadKeys(b *testing.B, store *Store, keyCount int) {
 }
 
 func openBenchmarkStore(b *testing.B) *Store {
-	store, err := Open(lsm.Options{Directory: b.TempDir(), MemoryBudgetBytes: *benchmarkBudgetMiB << 20})
+	store, err := Open(Options{Directory: b.TempDir(), MemoryBudgetBytes: *benchmarkBudgetMiB << 20})
 	require.NoError(b, err)
 	b.Cleanup(func() { require.NoError(b, store.Close()) })
 	return store
@@ -256,12 +255,12 @@ func BenchmarkReadChunk(b *testing.B) {
 	snapshot := store.TakeSnapshot(slots)
 	defer snapshot.Close()
 	var chunk effects.Effects
-	var position lsm.Cursor
+	var position Cursor
 	b.SetBytes(1 << 20)
 	for b.Loop() {
 		var isDone bool
 		if chunk, position, isDone = snapshot.ReadChunk(chunk[:0], slots, position, 1<<20); isDone {
-			position = lsm.Cursor{}
+			position = Cursor{}
 		}
 	}
 }

@@ -10,7 +10,6 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/storage/effects"
-	"github.com/slotkv/slotkv/internal/storage/lsm"
 	"github.com/slotkv/slotkv/internal/storage/pointread"
 )
 
@@ -18,25 +17,25 @@ import (
 func TestDamagedLargeBlockFailsEveryReader(t *testing.T) {
 	key, value := []byte("large"), make([]byte, 16<<20)
 	_, _ = rand.Read(value)
-	for name, read := range map[string]func(*lsm.Disk) error{
-		"point read": func(d *lsm.Disk) error {
-			d.GetValue(new(pointread.LastBlock), new(valueBuffer), lsm.AppendDiskKey(nil, 1, key))
+	for name, read := range map[string]func(*disk) error{
+		"point read": func(d *disk) error {
+			d.getValue(new(pointread.LastBlock), new(valueBuffer), appendDiskKey(nil, 1, key))
 			return nil
 		},
-		"iterator": func(d *lsm.Disk) error {
-			iterator := d.NewIterator()
+		"iterator": func(d *disk) error {
+			iterator := d.newIterator()
 			iterator.First()
 			return iterator.Close()
 		},
-		"excise": func(d *lsm.Disk) error {
-			_, err := d.TryExcise(slot.NewSet(0))
+		"excise": func(d *disk) error {
+			_, err := d.tryExcise(slot.NewSet(0))
 			return err
 		},
-		"scrubber": func(d *lsm.Disk) error { return d.ScrubTables(t.Context(), 0) },
-		"copy": func(d *lsm.Disk) error {
-			_, tables := d.PinTables()
+		"scrubber": func(d *disk) error { return d.scrubTables(t.Context(), 0) },
+		"copy": func(d *disk) error {
+			_, tables := d.pinTables()
 			for index := range tables {
-				if err := d.OpenTableReader(&tables[index]).CopyTo(io.Discard); err != nil {
+				if err := d.openTableReader(&tables[index]).copyTo(io.Discard); err != nil {
 					return err
 				}
 			}
@@ -49,12 +48,12 @@ func TestDamagedLargeBlockFailsEveryReader(t *testing.T) {
 			flipBit(t, files, path, size/2)
 			results := make(chan error, 1)
 			// The store stays open, like that of a process that has exited.
-			store, err := Open(lsm.Options{Directory: testDirectory, FS: files, OnFatal: func(err error) { results <- err; select {} }})
+			store, err := Open(Options{Directory: testDirectory, FS: files, OnFatal: func(err error) { results <- err; select {} }})
 			require.NoError(t, err)
 			go func() { results <- read(store.disk) }()
 			select {
 			case err := <-results:
-				require.ErrorIs(t, err, lsm.ErrCorruption)
+				require.ErrorIs(t, err, ErrCorruption)
 			case <-time.After(testTimeout):
 				t.Fatal("the read has not returned")
 			}

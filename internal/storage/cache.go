@@ -8,8 +8,6 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/storage/effects"
-	"github.com/slotkv/slotkv/internal/storage/lsm"
-	"github.com/slotkv/slotkv/internal/storage/ordered"
 	"github.com/slotkv/slotkv/internal/storage/records"
 )
 
@@ -22,9 +20,9 @@ const maxDurableTombstones = 32
 // during I/O.
 type cache struct {
 	arena *records.Arena
-	slots [lsm.SlotLimit]slotCache
+	slots [SlotLimit]slotCache
 	// writtenSlots has a bit for each slot that has ever had a layer.
-	writtenSlots [lsm.SlotBitmapWords]atomic.Uint64
+	writtenSlots [slotBitmapWords]atomic.Uint64
 
 	readMutex     sync.Mutex
 	readAllocator records.Allocator // for records read from disk or spared by eviction
@@ -58,9 +56,9 @@ func (s *slotCache) isValid(r records.Record) bool {
 	return r.GetSequence() >= s.minSequence && (r.GetFlags()&records.FlagRead == 0 || r.GetSequence() >= s.minReadSequence)
 }
 
-// lookup copies up to maxBytes of the value of key to values. For KeyUnknown, the
+// lookup copies up to maxBytes of the value of key to values. For keyUnknown, the
 // caller reads the disk and passes the result and the revision to fill.
-func (c *cache) lookup(values *valueBuffer, id slot.ID, key []byte, hash uint64, maxBytes int) (_ []byte, _ ordered.LookupResult, revision uint64) {
+func (c *cache) lookup(values *valueBuffer, id slot.ID, key []byte, hash uint64, maxBytes int) (_ []byte, _ lookupResult, revision uint64) {
 	state := &c.slots[id]
 	state.lockForRead()
 	value, result, revision := c.lookupLocked(state, values, key, hash, maxBytes)
@@ -68,21 +66,21 @@ func (c *cache) lookup(values *valueBuffer, id slot.ID, key []byte, hash uint64,
 	return value, result, revision
 }
 
-func (c *cache) lookupLocked(state *slotCache, values *valueBuffer, key []byte, hash uint64, maxBytes int) (_ []byte, _ ordered.LookupResult, revision uint64) {
+func (c *cache) lookupLocked(state *slotCache, values *valueBuffer, key []byte, hash uint64, maxBytes int) (_ []byte, _ lookupResult, revision uint64) {
 	if entry, found := state.index.Find(c.arena, key, hash); entry != nil && state.isValid(found) {
 		entry.MarkReferenced()
 		if !found.IsLive(state.tombstones) {
-			return nil, ordered.KeyAbsent, 0
+			return nil, keyAbsent, 0
 		}
 		value := found.GetValue()
-		return values.CopyValue(value[:min(len(value), maxBytes)]), ordered.KeyPresent, 0
+		return values.CopyValue(value[:min(len(value), maxBytes)]), keyPresent, 0
 	}
 	for _, dirty := range state.layers {
 		if _, isCovered := dirty.tombstones.FindCovering(key); isCovered {
-			return nil, ordered.KeyAbsent, 0
+			return nil, keyAbsent, 0
 		}
 	}
-	return nil, ordered.KeyUnknown, state.revision
+	return nil, keyUnknown, state.revision
 }
 
 // fill caches the result of a disk read, unless a write may have overtaken it.
@@ -153,7 +151,7 @@ func (w *cacheWriter) protectRecords() {
 func (w *cacheWriter) applyOperations(operations []effects.Operation) {
 	var hints [PrefetchGroupLength]LookupHint
 	for i, operation := range operations {
-		hints[i] = LookupHint{Slot: operation.Slot, hash: ordered.HashKey(operation.Key), recordBytes: records.ComputeSize(len(operation.Key), len(operation.Value))}
+		hints[i] = LookupHint{Slot: operation.Slot, hash: hashKey(operation.Key), recordBytes: records.ComputeSize(len(operation.Key), len(operation.Value))}
 	}
 	if len(operations) > 1 {
 		w.cache.prefetchRecords(hints[:len(operations)], &w.active.allocator)
@@ -251,17 +249,13 @@ func (c *cache) detachLayer(durable *layer) {
 	}
 	state.revision++
 	if len(state.tombstones) > maxDurableTombstones {
-		state.invalidateRecordsBefore(durable.tombstones)
+		for _, span := range durable.tombstones {
+			state.minSequence = max(state.minSequence, span.Sequence)
+		}
+		state.tombstones = slices.Clone(slices.DeleteFunc(state.tombstones, func(span effects.Tombstone) bool {
+			return span.Sequence <= state.minSequence
+		}))
 	}
-}
-
-// invalidateRecordsBefore invalidates the records that are older than any of spans, and forgets the range deletes that hid only those.
-// The disk must have them before the next read.
-func (s *slotCache) invalidateRecordsBefore(spans effects.TombstoneSet) {
-	for _, span := range spans {
-		s.minSequence = max(s.minSequence, span.Sequence)
-	}
-	s.tombstones = slices.Clone(slices.DeleteFunc(s.tombstones, func(span effects.Tombstone) bool { return span.Sequence <= s.minSequence }))
 }
 
 // reset drops all records and layers.

@@ -1,12 +1,10 @@
 package storage
 
-import (
-	"sync"
-
-	"github.com/slotkv/slotkv/internal/storage/lsm"
-)
+import "sync"
 
 const (
+	// generationsPerCache is the size of the record cache over the dirty bytes that start a checkpoint.
+	generationsPerCache = 3
 	// maxShrinkDivisor bounds ShrinkCache, so that a write burst still finds room.
 	maxShrinkDivisor = 2
 	// The metadata cache may take 1/maxMetadataDivisor of the record cache, in steps of its own size over metadataStepDivisor.
@@ -35,7 +33,7 @@ func (s *Store) BorrowCache(maxBytes int64) (borrowedBytes int64, release func()
 	r := &s.reduction
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	borrowedBytes = min(maxBytes, max(s.limits.RecordCacheBytes/maxShrinkDivisor-r.shrunkBytes-r.borrowedBytes, 0))
+	borrowedBytes = min(maxBytes, max(s.limits.recordCacheBytes/maxShrinkDivisor-r.shrunkBytes-r.borrowedBytes, 0))
 	r.borrowedBytes += borrowedBytes
 	s.resizeCache()
 	return borrowedBytes, func() {
@@ -55,18 +53,18 @@ func (s *Store) balanceCaches() {
 
 // resizeCache requires s.reduction.mutex. The metadata cache gets only what the others leave of the limit.
 func (s *Store) resizeCache() (reductionBytes int64) {
-	recordBytes, metadataBytes := s.limits.RecordCacheBytes, s.limits.MetadataCacheBytes
+	recordBytes, metadataBytes := s.limits.recordCacheBytes, s.limits.metadataCacheBytes
 	reductionBytes = min(s.reduction.shrunkBytes+s.reduction.borrowedBytes, recordBytes/maxShrinkDivisor)
-	extraBytes := max(s.disk.PointReader.GetStats().CacheBytes+metadataBytes/metadataStepDivisor-metadataBytes, 0)
+	extraBytes := max(s.disk.pointReader.GetStats().CacheBytes+metadataBytes/metadataStepDivisor-metadataBytes, 0)
 	extraBytes = min(extraBytes, recordBytes/maxMetadataDivisor, recordBytes/maxShrinkDivisor-reductionBytes)
 	recordBytes -= reductionBytes + extraBytes
 	s.cache.evict(int(s.cache.arena.CapacityBytes.Swap(recordBytes) - recordBytes))
-	s.disk.PointReader.SetExtraCacheBytes(extraBytes)
+	s.disk.pointReader.SetExtraCacheBytes(extraBytes)
 	return reductionBytes
 }
 
 // resizeGeneration precedes each generation. Its size falls by at most a quarter at a time, because
 // measureBackpressure would otherwise stop apply until the larger predecessor is written.
 func (s *Store) resizeGeneration() {
-	s.generationBytes.Store(max(s.cache.arena.CapacityBytes.Load()/lsm.GenerationsPerCache, s.generationBytes.Load()*3/4))
+	s.generationBytes.Store(max(s.cache.arena.CapacityBytes.Load()/generationsPerCache, s.generationBytes.Load()*3/4))
 }

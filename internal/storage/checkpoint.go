@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
-	"github.com/slotkv/slotkv/internal/storage/lsm"
 	"github.com/slotkv/slotkv/internal/storage/prefetch"
 	"github.com/slotkv/slotkv/internal/storage/records"
 )
@@ -30,7 +29,7 @@ func (s *Store) runCheckpoints() {
 		}
 		select {
 		case <-s.checkpointSignal:
-		case <-s.disk.Closing.Done():
+		case <-s.disk.closing.Done():
 			if s.getOldestFrozen() == nil {
 				return
 			}
@@ -87,13 +86,12 @@ func (s *Store) awaitFrozen() (newest *generation) {
 }
 
 // RequestCheckpoint starts to advance the durable index, without blocking. It has
-// no effect, and returns false, while a checkpoint is in progress.
-func (s *Store) RequestCheckpoint() (isAccepted bool) {
-	if isAccepted = s.frozenCount.Load() == 0; isAccepted {
+// no effect while a checkpoint is in progress.
+func (s *Store) RequestCheckpoint() {
+	if s.frozenCount.Load() == 0 {
 		s.isCheckpointRequested.Store(true)
 		s.signalCheckpointer()
 	}
-	return isAccepted
 }
 
 // Flush waits until all entries finished before the call are durable. The
@@ -150,7 +148,7 @@ func (s *Store) runCheckpoint(g *generation) error {
 	s.frozen = slices.Delete(s.frozen, 0, 1)
 	s.frozenCount.Add(-1)
 	s.mutex.Unlock()
-	s.disk.Options.Logger.Debug("wrote checkpoint", "index", g.lastIndex, "dirty_bytes", g.getSize(), "duration", time.Since(start))
+	s.disk.options.Logger.Debug("wrote checkpoint", "index", g.lastIndex, "dirty_bytes", g.getSize(), "duration", time.Since(start))
 	g.release(s.cache.arena)
 	close(g.durable)
 	return nil
@@ -158,20 +156,20 @@ func (s *Store) runCheckpoint(g *generation) error {
 
 // writeCheckpoint ingests layers, which are sorted by slot, together with index.
 func (s *Store) writeCheckpoint(layers []*layer, index uint64, pacer *checkpointPacer) error {
-	writer := &lsm.TableWriter{Disk: s.disk, TargetBytes: s.limits.TableBytes}
-	defer writer.Discard()
+	writer := &tableWriter{disk: s.disk, targetBytes: s.limits.tableBytes}
+	defer writer.discard()
 	defer s.alignTables(writer, pacer.generation.getSize())()
 	s.limitTableOverlap(writer)
 	var sorted []sortedRecord
-	var nonEmpty lsm.SlotBitmap
+	var nonEmpty slotBitmap
 	for _, dirty := range layers {
 		// Deletes are needed only where the disk may hold an older value.
-		hasOlderKeys := s.slotsOnDisk.Contains(dirty.slot)
+		hasOlderKeys := s.slotsOnDisk.contains(dirty.slot)
 		if hasOlderKeys {
-			writer.AddTombstones(dirty.slot, dirty.tombstones)
+			writer.addTombstones(dirty.slot, dirty.tombstones)
 		}
 		if hasOlderKeys = hasOlderKeys && !dirty.tombstones.CoversSlot(); hasOlderKeys {
-			nonEmpty.Add(dirty.slot)
+			nonEmpty.add(dirty.slot)
 		}
 		sorted = dirty.sortRecords(s.cache.arena, sorted, 0, anyKey)
 		for i, newest := range sorted {
@@ -180,35 +178,35 @@ func (s *Store) writeCheckpoint(layers []*layer, index uint64, pacer *checkpoint
 			}
 			r := s.cache.arena.GetRecord(newest.address)
 			if r.IsLive(dirty.tombstones) {
-				nonEmpty.Add(dirty.slot)
-				writer.AddPoint(dirty.slot, r.GetKey(), r.GetValue(), true)
+				nonEmpty.add(dirty.slot)
+				writer.addPoint(dirty.slot, r.GetKey(), r.GetValue(), true)
 			} else if _, isCovered := dirty.tombstones.FindCovering(r.GetKey()); hasOlderKeys && !isCovered {
-				writer.AddPoint(dirty.slot, r.GetKey(), nil, false)
+				writer.addPoint(dirty.slot, r.GetKey(), nil, false)
 			}
-			if writer.Err != nil {
-				return writer.Err
+			if writer.err != nil {
+				return writer.err
 			}
 			pacer.addProgress(dirty.recordBytes/int64(len(sorted)) + recordOverheadBytes)
 		}
 	}
-	writer.FinishTable(lsm.CheckpointKey)
+	writer.finishTable(checkpointKey)
 
 	s.ingestMutex.Lock()
 	defer s.ingestMutex.Unlock()
-	record := &lsm.CheckpointRecord{Index: index, SlotsOnDisk: *s.slotsOnDisk.Load()}
+	record := &checkpointRecord{index: index, slotsOnDisk: *s.slotsOnDisk.Load()}
 	for _, dirty := range layers {
-		if record.SlotsOnDisk.Remove(dirty.slot); nonEmpty.Contains(dirty.slot) {
-			record.SlotsOnDisk.Add(dirty.slot)
+		if record.slotsOnDisk.remove(dirty.slot); nonEmpty.contains(dirty.slot) {
+			record.slotsOnDisk.add(dirty.slot)
 		}
 	}
-	if err := writer.Ingest(record); err != nil {
+	if err := writer.ingest(record); err != nil {
 		return err
 	}
-	previous := s.slotsOnDisk.Swap(&record.SlotsOnDisk)
+	previous := s.slotsOnDisk.Swap(&record.slotsOnDisk)
 	s.durableIndex.Store(index)
 	var emptied slot.Set
 	for _, dirty := range layers {
-		if dirty.slot < slot.Count && previous.Contains(dirty.slot) && !nonEmpty.Contains(dirty.slot) {
+		if dirty.slot < slot.Count && previous.contains(dirty.slot) && !nonEmpty.contains(dirty.slot) {
 			emptied.Add(dirty.slot)
 		}
 	}

@@ -7,8 +7,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
-
-	"github.com/slotkv/slotkv/internal/storage/lsm"
 )
 
 // compactionHookFS calls hook before it creates the output of a compaction.
@@ -18,7 +16,7 @@ type compactionHookFS struct {
 }
 
 func (fs *compactionHookFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	if category == lsm.CompactionWriteCategory {
+	if category == compactionWriteCategory {
 		if err := fs.hook(); err != nil {
 			return nil, err
 		}
@@ -28,9 +26,9 @@ func (fs *compactionHookFS) Create(name string, category vfs.DiskWriteCategory) 
 
 func TestOpenDoesNotWaitForDueCompactions(t *testing.T) {
 	memory := vfs.NewMem()
-	store, err := Open(lsm.Options{Directory: testDirectory, MemoryBudgetBytes: 4 << 20, FS: &compactionHookFS{memory, func() error { return errors.New("injected") }}})
+	store, err := Open(Options{Directory: testDirectory, MemoryBudgetBytes: 4 << 20, FS: &compactionHookFS{memory, func() error { return errors.New("injected") }}})
 	require.NoError(t, err)
-	for range lsm.Level0CompactionSublevels {
+	for range level0CompactionSublevels {
 		putNumberedKeys(store, 1, 10, 100)
 		require.NoError(t, store.Flush(t.Context()))
 	}

@@ -11,16 +11,15 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/clock"
 	"github.com/slotkv/slotkv/internal/base/slot"
-	"github.com/slotkv/slotkv/internal/storage/lsm"
 	"github.com/slotkv/slotkv/internal/storage/space"
 )
 
 func TestCompactionOfGarbageLeavesSpaceThatOthersNeed(t *testing.T) {
 	for name, start := range map[string]func(*Store) (stop func()){
 		"the version of a streamed reply": func(store *Store) func() {
-			version := store.disk.PinVersion()
-			store.disk.PinTimes.Store(version, time.Now().Add(-space.MaxReclaimReaderAge))
-			return version.Close
+			version := store.disk.pinVersion()
+			store.disk.pinTimes.Store(version, time.Now().Add(-space.MaxReclaimReaderAge))
+			return version.close
 		},
 		"an import": func(store *Store) func() {
 			store.SetImporting(true)
@@ -36,8 +35,8 @@ func TestCompactionOfGarbageLeavesSpaceThatOthersNeed(t *testing.T) {
 			defer stop()
 			fs.capacityBytes.Store(32 << 20)
 			store.sampleDisk()
-			require.Less(t, store.disk.Policy.GetActions().GarbagePressure, int64(space.MergePressure))
-			require.False(t, store.compactGarbage(t.Context(), store.GetStats().DiskBytes, false))
+			require.Less(t, store.disk.policy.getActions().GarbagePressure, int64(space.MergePressure))
+			require.False(t, store.compactGarbage(store.GetStats().DiskBytes, false))
 			stop()
 			waitForDiskBytesBelow(t, store, 14<<20)
 		})
@@ -49,28 +48,28 @@ func TestCompactionStopsOnceItsInputsStayOnTheDisk(t *testing.T) {
 	fs := newLimitedFS(48 << 20)
 	store := openCompactedStore(t, fs)
 	// Unlike a reader's version, this one postpones nothing by its age.
-	defer store.disk.PinTransientVersion().Close()
+	defer store.disk.pinTransientVersion().close()
 	putNumberedKeys(store, garbageSlotCount, garbageSlotCount, garbageValueBytes)
 	fs.capacityBytes.Store(24 << 20)
 	store.sampleDisk()
 	require.NoError(t, store.Flush(t.Context()))
 	spareBytes := store.MeasureSpareBytes(space.BulkRestore)
-	require.False(t, store.compactGarbage(t.Context(), store.GetStats().DiskBytes, false))
+	require.False(t, store.compactGarbage(store.GetStats().DiskBytes, false))
 	require.Greater(t, store.MeasureSpareBytes(space.BulkRestore), spareBytes/3)
 }
 
 func writeCompactionOutput(t *testing.T, store *Store) error {
-	file, err := lsm.CompactionFS{FS: vfs.NewMem(), Disk: store.disk}.Create("output.sst", lsm.CompactionWriteCategory)
+	file, err := compactionFS{vfs.NewMem(), store.disk}.Create("output.sst", compactionWriteCategory)
 	require.NoError(t, err)
 	return file.Close()
 }
 
 func TestCompactionOfGarbageUsesTheReserveOnlyOnAFullDisk(t *testing.T) {
-	for keepsReserve, expected := range map[bool]error{true: lsm.ErrCompactionPostponed, false: nil} {
+	for keepsReserve, expected := range map[bool]error{true: errCompactionPostponed, false: nil} {
 		fs := newLimitedFS(1 << 30)
-		store, err := Open(lsm.Options{Directory: testDirectory, FS: fs, ComputeReserveBytes: func(totalBytes int64) int64 { return totalBytes }})
+		store, err := Open(Options{Directory: testDirectory, FS: fs, ComputeReserveBytes: func(totalBytes int64) int64 { return totalBytes }})
 		require.NoError(t, err)
-		store.disk.CompactionGuards.Store(store.newCompactionGuard(0, keepsReserve, 0), nil)
+		store.disk.compactionGuards.Store(&compactionGuard{store: store, keepsReserve: keepsReserve}, nil)
 		require.ErrorIs(t, writeCompactionOutput(t, store), expected)
 		require.NoError(t, store.Close())
 	}
@@ -79,21 +78,21 @@ func TestCompactionOfGarbageUsesTheReserveOnlyOnAFullDisk(t *testing.T) {
 func TestReaderFailsARunningCompactionOfGarbage(t *testing.T) {
 	t.Parallel()
 	store := openTestStore(t, newLimitedFS(1<<30), 16<<20)
-	store.disk.CompactionGuards.Store(store.newCompactionGuard(1<<30, true, space.MaxTransientReaderAge), nil)
+	store.disk.compactionGuards.Store(&compactionGuard{store: store, storedBytes: 1 << 30, keepsReserve: true, maxReaderAge: space.MaxTransientReaderAge}, nil)
 	require.NoError(t, writeCompactionOutput(t, store))
-	defer store.disk.PinVersion().Close()
-	for range lsm.MaxGuardFailureCount {
-		require.ErrorIs(t, writeCompactionOutput(t, store), lsm.ErrCompactionPostponed)
+	defer store.disk.pinVersion().close()
+	for range maxGuardFailureCount {
+		require.ErrorIs(t, writeCompactionOutput(t, store), errCompactionPostponed)
 	}
 	require.NoError(t, writeCompactionOutput(t, store))
 }
 
 // simulateOverlappingReaders keeps the age of the oldest reader at readerAge until the test ends.
 func simulateOverlappingReaders(t *testing.T, store *Store, readerAge time.Duration) {
-	store.disk.PinTimes.Store(t, time.Now().Add(-readerAge))
+	store.disk.pinTimes.Store(t, time.Now().Add(-readerAge))
 	go func() {
 		for clock.Sleep(t.Context(), pollInterval) == nil {
-			store.disk.PinTimes.Store(t, time.Now().Add(-readerAge))
+			store.disk.pinTimes.Store(t, time.Now().Add(-readerAge))
 		}
 	}()
 }
@@ -102,30 +101,30 @@ func TestShortReadersDoNotPostponeTheCompactionOfDeletedKeys(t *testing.T) {
 	t.Parallel()
 	store := openCompactedStore(t, newLimitedFS(1<<30))
 	simulateOverlappingReaders(t, store, 3*time.Second)
-	require.False(t, store.compactGarbage(t.Context(), 1<<30, true))
-	require.True(t, store.compactGarbage(t.Context(), 1<<30, false))
+	require.False(t, store.compactGarbage(1<<30, true))
+	require.True(t, store.compactGarbage(1<<30, false))
 }
 
 func TestCompactionOfDeletedKeysLeavesTheReserveBesideAReader(t *testing.T) {
-	store, err := Open(lsm.Options{Directory: testDirectory, FS: newLimitedFS(1 << 30), ComputeReserveBytes: func(totalBytes int64) int64 { return totalBytes }})
+	store, err := Open(Options{Directory: testDirectory, FS: newLimitedFS(1 << 30), ComputeReserveBytes: func(totalBytes int64) int64 { return totalBytes }})
 	require.NoError(t, err)
 	defer store.Close()
 	simulateOverlappingReaders(t, store, 3*time.Second)
-	store.disk.CompactionGuards.Store(store.newCompactionGuard(0, false, space.MaxReclaimReaderAge), nil)
-	require.ErrorIs(t, writeCompactionOutput(t, store), lsm.ErrCompactionPostponed)
+	store.disk.compactionGuards.Store(&compactionGuard{store: store, maxReaderAge: space.MaxReclaimReaderAge}, nil)
+	require.ErrorIs(t, writeCompactionOutput(t, store), errCompactionPostponed)
 }
 
 func TestCompactionDoesNotWaitForReadersAfterEveryTable(t *testing.T) {
 	t.Parallel()
 	store := openTestStore(t, newLimitedFS(1<<30), 16<<20)
-	defer store.disk.PinVersion().Close()
-	guard := store.newCompactionGuard(1<<30, false, time.Hour)
-	store.disk.CompactionGuards.Store(guard, nil)
+	defer store.disk.pinVersion().close()
+	guard := &compactionGuard{store: store, storedBytes: 1 << 30, maxReaderAge: time.Hour}
+	store.disk.compactionGuards.Store(guard, nil)
 	for range 10 {
 		require.NoError(t, writeCompactionOutput(t, store))
 	}
-	require.Positive(t, guard.ReaderWaitNanoseconds.Load())
-	require.Less(t, time.Duration(guard.ReaderWaitNanoseconds.Load()), 3*space.MaxTransientReaderAge)
+	require.Positive(t, guard.readerWaitNanoseconds.Load())
+	require.Less(t, time.Duration(guard.readerWaitNanoseconds.Load()), 3*space.MaxTransientReaderAge)
 }
 
 func TestFailedCompactionsKeepAllValues(t *testing.T) {
@@ -135,9 +134,9 @@ func TestFailedCompactionsKeepAllValues(t *testing.T) {
 		writeAllKeys(t, store, 10)
 		writeAllKeys(t, store, valueBytes)
 		store.SetImporting(true)
-		guard := store.newCompactionGuard(1<<30, false, 0)
-		store.disk.CompactionGuards.Store(guard, nil)
-		for range lsm.MaxGuardFailureCount + 1 {
+		guard := &compactionGuard{store: store, storedBytes: 1 << 30}
+		store.disk.compactionGuards.Store(guard, nil)
+		for range maxGuardFailureCount + 1 {
 			store.CompactDeletedData(t.Context())
 			snapshot := store.TakeSnapshot(slot.NewFullSet())
 			for number := range garbageKeyCount {
@@ -148,7 +147,7 @@ func TestFailedCompactionsKeepAllValues(t *testing.T) {
 			}
 			snapshot.Close()
 		}
-		require.Greater(t, guard.FailureCount.Load(), int32(lsm.MaxGuardFailureCount))
+		require.Greater(t, guard.failureCount.Load(), int32(maxGuardFailureCount))
 	}
 }
 
@@ -156,12 +155,12 @@ func TestReaderPostponesTheCompactionOfAFullDiskOnlyBriefly(t *testing.T) {
 	t.Parallel()
 	fs := newLimitedFS(1 << 30)
 	store := openCompactedStore(t, fs)
-	defer store.disk.PinVersion().Close()
+	defer store.disk.pinVersion().close()
 	time.Sleep(space.MaxTransientReaderAge)
 	storedBytes, start := store.GetStats().DiskBytes, time.Now()
 	fs.capacityBytes.Store(storedBytes + 1<<20)
 	require.Eventually(t, func() bool {
-		store.disk.Ballast.ReleaseCheckpoint() // The simulated ballast takes no space.
+		store.disk.ballast.ReleaseCheckpoint() // The simulated ballast takes no space.
 		return !store.isCompactionPostponed(storedBytes, space.MaxTransientReaderAge)
 	}, space.MaxTransientFullDuration+3*testTimeout, pollInterval)
 	require.Greater(t, time.Since(start), space.MaxTransientFullDuration)
@@ -170,7 +169,7 @@ func TestReaderPostponesTheCompactionOfAFullDiskOnlyBriefly(t *testing.T) {
 func TestHardLinkedTablesPostponeCompaction(t *testing.T) {
 	t.Parallel()
 	directory, linkPath := t.TempDir(), filepath.Join(t.TempDir(), "staged.sst")
-	store, err := Open(lsm.Options{Directory: directory})
+	store, err := Open(Options{Directory: directory})
 	require.NoError(t, err)
 	defer store.Close()
 	// The file is sparse.
@@ -190,12 +189,12 @@ func TestCheckpointOfEarlierWritesStartsNoCompactionBesideAnImport(t *testing.T)
 	fs := newLimitedFS(1 << 30)
 	store := openCompactedStore(t, fs)
 	store.sampleDisk()
-	putNumberedKeys(store, garbageSlotCount, int(store.limits.GenerationBytes*3/4/garbageValueBytes), garbageValueBytes)
+	putNumberedKeys(store, garbageSlotCount, int(store.limits.generationBytes*3/4/garbageValueBytes), garbageValueBytes)
 	store.SetImporting(true)
 	store.sampleDisk()
 	require.NoError(t, store.Flush(t.Context()))
 	// The import has used its spare space.
 	fs.capacityBytes.Store(store.GetStats().DiskBytes + 1<<20)
 	store.sampleDisk()
-	require.True(t, store.disk.Policy.GetState().IsSpaceKeptForImport())
+	require.True(t, store.disk.policy.getState().IsSpaceKeptForImport())
 }

@@ -9,12 +9,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/slotkv/slotkv/internal/storage/effects"
-	"github.com/slotkv/slotkv/internal/storage/lsm"
 )
 
 func TestLastLevelHalvesHexadecimalValues(t *testing.T) {
 	const keyCount, valueBytes = 1000, 1000
-	options := lsm.Options{Directory: testDirectory, FS: vfs.NewMem(), OnFatal: func(err error) { panic(err) }}
+	options := Options{Directory: testDirectory, FS: vfs.NewMem(), OnFatal: func(err error) { panic(err) }}
 	store, err := Open(options)
 	require.NoError(t, err)
 	random, values := rand.NewChaCha8([32]byte{}), make([][]byte, keyCount)
@@ -28,7 +27,7 @@ func TestLastLevelHalvesHexadecimalValues(t *testing.T) {
 		require.NoError(t, store.Flush(t.Context()))
 	}
 	store.compactAll(t.Context(), 1<<30)
-	require.Less(t, store.disk.EstimateBytes(lsm.AppendDiskKey(nil, 0, nil), lsm.AppendDiskKey(nil, 1, nil)), int64(keyCount*valueBytes*6/10))
+	require.Less(t, store.disk.estimateBytes(appendDiskKey(nil, 0, nil), appendDiskKey(nil, 1, nil)), int64(keyCount*valueBytes*6/10))
 
 	require.NoError(t, store.Close())
 	store, err = Open(options)

@@ -7,13 +7,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
-	"github.com/slotkv/slotkv/internal/storage/lsm"
+	"github.com/slotkv/slotkv/internal/storage"
 	"github.com/slotkv/slotkv/internal/storage/storagetest"
 )
 
 func TestAbbreviatedCursorSkipsNoKey(t *testing.T) {
-	makeCursor := func(suffix byte) lsm.Cursor {
-		return lsm.Cursor{Key: append(bytes.Repeat([]byte("k"), 10_000), suffix)}
+	makeCursor := func(suffix byte) storage.Cursor {
+		return storage.Cursor{Key: append(bytes.Repeat([]byte("k"), 10_000), suffix)}
 	}
 	store := storagetest.NewStore(t)
 	txn := storagetest.Begin(store, 0)

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/slotkv/slotkv/internal/storage/integrity"
-	"github.com/slotkv/slotkv/internal/storage/lsm"
 )
 
 // createRestoredStore returns a closed store that has every kind of file, and a function that checks a copy of it.
@@ -17,7 +16,7 @@ func createRestoredStore(t *testing.T) (_ vfs.FS, requireIntact func(t *testing.
 	snapshot, expected := takeLayeredSnapshot(t)
 	fs := vfs.NewMem()
 	for startIndex := range 2 {
-		store, err := Open(lsm.Options{Directory: testDirectory, FS: fs})
+		store, err := Open(Options{Directory: testDirectory, FS: fs})
 		require.NoError(t, err)
 		if startIndex == 0 {
 			require.NoError(t, store.RestoreTables(snapshot.GetIndex(), receiveParts(t, snapshot, fs)))
@@ -27,7 +26,7 @@ func createRestoredStore(t *testing.T) (_ vfs.FS, requireIntact func(t *testing.
 	}
 	return fs, func(t *testing.T, fs vfs.FS) {
 		for range 2 {
-			store, err := Open(lsm.Options{Directory: testDirectory, FS: fs})
+			store, err := Open(Options{Directory: testDirectory, FS: fs})
 			require.NoError(t, err)
 			require.Equal(t, snapshot.GetIndex()+2, store.GetDurableIndex())
 			requireStore(t, store, expected)
@@ -60,14 +59,14 @@ func TestNoMissingFileDeletesData(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			fs := copyStoreWithout(t, original, name)
 			tables := listStoreFiles(t, fs, ".sst")
-			store, err := Open(lsm.Options{Directory: testDirectory, FS: fs})
+			store, err := Open(Options{Directory: testDirectory, FS: fs})
 			if err == nil {
 				require.NoError(t, store.Close())
 				requireIntact(t, fs)
 				return
 			}
 			require.True(t, integrity.IsTable(name) || strings.HasSuffix(currentManifest, "."+name), "the file holds no data: %v", err)
-			require.ErrorIs(t, err, lsm.ErrCorruption)
+			require.ErrorIs(t, err, ErrCorruption)
 			require.Equal(t, tables, listStoreFiles(t, fs, ".sst"))
 		})
 	}
@@ -76,8 +75,8 @@ func TestNoMissingFileDeletesData(t *testing.T) {
 	})
 	t.Run("every MANIFEST and its marker", func(t *testing.T) {
 		fs := copyStoreWithout(t, original, listStoreFiles(t, original, "MANIFEST-")...)
-		_, err := Open(lsm.Options{Directory: testDirectory, FS: fs})
-		require.ErrorIs(t, err, lsm.ErrCorruption)
+		_, err := Open(Options{Directory: testDirectory, FS: fs})
+		require.ErrorIs(t, err, ErrCorruption)
 		require.Equal(t, listStoreFiles(t, original, ".sst"), listStoreFiles(t, fs, ".sst"))
 	})
 }
@@ -101,14 +100,14 @@ func TestOnlyDamageIsReportedAsCorruptionByOpen(t *testing.T) {
 	original, _ := createRestoredStore(t)
 	fs := copyStoreWithout(t, original)
 	writeTestFile(t, fs, fs.PathJoin(testDirectory, "marker.format-version.999999.999"), nil)
-	_, err := Open(lsm.Options{Directory: testDirectory, FS: fs})
+	_, err := Open(Options{Directory: testDirectory, FS: fs})
 	require.Error(t, err)
-	require.NotErrorIs(t, err, lsm.ErrCorruption)
+	require.NotErrorIs(t, err, ErrCorruption)
 
 	fs = copyStoreWithout(t, original)
 	for _, name := range listStoreFiles(t, fs, ".sst") {
 		writeTestFile(t, fs, fs.PathJoin(testDirectory, name), []byte("short"))
 	}
-	_, err = Open(lsm.Options{Directory: testDirectory, FS: fs})
-	require.ErrorIs(t, err, lsm.ErrCorruption)
+	_, err = Open(Options{Directory: testDirectory, FS: fs})
+	require.ErrorIs(t, err, ErrCorruption)
 }

@@ -7,20 +7,18 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/storage/effects"
-	"github.com/slotkv/slotkv/internal/storage/lsm"
-	"github.com/slotkv/slotkv/internal/storage/ordered"
 	"github.com/slotkv/slotkv/internal/storage/pointread"
 )
 
 // diskIteratorSource lends Pebble iterators. Their bounds are arbitrary.
 type diskIteratorSource interface {
-	AcquireIterator() *pebble.Iterator
-	ReleaseIterator(*pebble.Iterator)
+	acquireIterator() *pebble.Iterator
+	releaseIterator(*pebble.Iterator)
 }
 
 // diskCursor is the cursor over the part of a slot that Pebble holds. It opens forward or iterator at the first seek.
 type diskCursor struct {
-	disk         *lsm.Disk
+	disk         *disk
 	source       diskIteratorSource
 	slot         slot.ID
 	lower, upper []byte
@@ -33,38 +31,38 @@ type diskCursor struct {
 }
 
 // addDisk adds the oldest layer.
-func (it *Iterator) addDisk(d *lsm.Disk, source diskIteratorSource, id slot.ID) {
+func (it *Iterator) addDisk(d *disk, source diskIteratorSource, id slot.ID) {
 	it.disk = diskCursor{disk: d, source: source, slot: id, lower: it.lower, upper: it.upper}
 	it.addInput(&it.disk)
 }
 
-func (c *diskCursor) Seek(target []byte, mode ordered.SeekMode) ([]byte, bool) {
+func (c *diskCursor) seek(target []byte, mode seekMode) ([]byte, bool) {
 	if c.iterator == nil {
-		if mode != ordered.SeekBefore && (c.forward.IsOpen() || c.openForward()) {
-			diskKey := lsm.AppendDiskKey(c.keyStorage[:0], c.slot, target)
-			if mode == ordered.SeekAfter {
+		if mode != seekBefore && (c.forward.IsOpen() || c.openForward()) {
+			diskKey := appendDiskKey(c.keyStorage[:0], c.slot, target)
+			if mode == seekAfter {
 				diskKey = append(diskKey, 0)
 			}
 			return c.getForwardPosition(c.forward.SeekGE(diskKey))
 		}
 		c.forward.Close()
-		c.iterator = c.source.AcquireIterator()
+		c.iterator = c.source.acquireIterator()
 		c.iterator.SetBounds(c.appendBounds(c.keyStorage[:0]))
 	}
-	if mode == ordered.SeekBefore {
-		return c.getPosition(c.iterator.SeekLT(lsm.AppendDiskUpperBound(c.keyStorage[:0], c.slot, target)))
+	if mode == seekBefore {
+		return c.getPosition(c.iterator.SeekLT(appendDiskUpperBound(c.keyStorage[:0], c.slot, target)))
 	}
-	diskKey := lsm.AppendDiskKey(c.keyStorage[:0], c.slot, target)
+	diskKey := appendDiskKey(c.keyStorage[:0], c.slot, target)
 	isValid := c.iterator.SeekGE(diskKey)
-	if isValid && mode == ordered.SeekAfter && bytes.Equal(c.iterator.Key(), diskKey) {
+	if isValid && mode == seekAfter && bytes.Equal(c.iterator.Key(), diskKey) {
 		isValid = c.iterator.Next()
 	}
 	return c.getPosition(isValid)
 }
 
 func (c *diskCursor) appendBounds(buffer []byte) (lower, upper []byte) {
-	lower = lsm.AppendDiskKey(buffer, c.slot, c.lower)
-	return lower, lsm.AppendDiskUpperBound(lower[len(lower):], c.slot, c.upper)
+	lower = appendDiskKey(buffer, c.slot, c.lower)
+	return lower, appendDiskUpperBound(lower[len(lower):], c.slot, c.upper)
 }
 
 func (c *diskCursor) openForward() bool {
@@ -72,20 +70,20 @@ func (c *diskCursor) openForward() bool {
 		return false
 	}
 	lower, upper := c.appendBounds(c.keyStorage[:0])
-	isOpen, err := c.disk.PointReader.OpenCursor(c.disk.Database, &c.forward, lower, bytes.Clone(upper))
-	c.disk.CheckTableRead("open cursor", err)
+	isOpen, err := c.disk.pointReader.OpenCursor(c.disk.database, &c.forward, lower, bytes.Clone(upper))
+	c.disk.checkTableRead("open cursor", err)
 	return isOpen
 }
 
 func (c *diskCursor) getForwardPosition(diskKey []byte, err error) ([]byte, bool) {
 	if diskKey == nil {
-		c.disk.CheckTableRead("iterate", err)
+		c.disk.checkTableRead("iterate", err)
 		return nil, false
 	}
-	return diskKey[lsm.SlotPrefixBytes:], true
+	return diskKey[slotPrefixBytes:], true
 }
 
-func (c *diskCursor) Step(isForward bool) ([]byte, bool) {
+func (c *diskCursor) step(isForward bool) ([]byte, bool) {
 	if c.iterator == nil {
 		return c.getForwardPosition(c.forward.Next())
 	}
@@ -97,27 +95,27 @@ func (c *diskCursor) Step(isForward bool) ([]byte, bool) {
 
 func (c *diskCursor) getPosition(isValid bool) ([]byte, bool) {
 	if !isValid {
-		c.disk.Check("iterate", c.iterator.Error())
+		c.disk.check("iterate", c.iterator.Error())
 		return nil, false
 	}
-	return c.iterator.Key()[lsm.SlotPrefixBytes:], true
+	return c.iterator.Key()[slotPrefixBytes:], true
 }
 
-func (c *diskCursor) LoadValue() ([]byte, bool) {
+func (c *diskCursor) loadValue() ([]byte, bool) {
 	if c.iterator == nil {
 		return c.forward.GetValue(), true
 	}
 	value, err := c.iterator.ValueAndErr()
-	c.disk.Check("read value", err)
+	c.disk.check("read value", err)
 	return value, true
 }
 
-func (c *diskCursor) GetTombstones() effects.TombstoneSet { return nil }
+func (c *diskCursor) getTombstones() effects.TombstoneSet { return nil }
 
 func (c *diskCursor) close() {
 	c.forward.Close()
 	if c.iterator != nil {
-		c.source.ReleaseIterator(c.iterator)
+		c.source.releaseIterator(c.iterator)
 		c.iterator = nil
 	}
 }

@@ -1,36 +1,34 @@
 package storage
 
 import (
-	"bytes"
-	"cmp"
+	"errors"
 	"fmt"
-	"os"
-	"slices"
-	"strings"
-	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
 	"github.com/slotkv/slotkv/internal/base/fsutil"
-	"github.com/slotkv/slotkv/internal/storage/lsm"
 	"github.com/slotkv/slotkv/internal/storage/space"
 )
+
+const diskFullRetryInterval = 200 * time.Millisecond
+
+// ErrNoSpace is wrapped by the error of a bulk write that the Store refuses.
+var ErrNoSpace = errors.New("not enough disk space")
 
 // IsDiskFull reports whether free space is below the reserve that checkpoints,
 // compactions and the Raft log need in order to process deletes and exports.
 // The caller then refuses writes that add data. A disk on which a snapshot did
 // not fit is full too, as is one that lacks the inodes or the quota for a checkpoint. It does not block.
 func (s *Store) IsDiskFull() bool {
-	return s.disk.IsFull.Load() || s.disk.LacksInodes.Load() || s.disk.BlockedWriteCount.Load() > 0 || s.getRecentRestoreRefusal() != nil
+	return s.disk.isFull.Load() || s.disk.lacksInodes.Load() || s.disk.blockedWriteCount.Load() > 0 || s.getRecentRestoreRefusal() != nil
 }
 
 // MeasureSpareBytes returns how much bulk writes of class may still add. It is
 // negative if the free space is already below their limit.
 func (s *Store) MeasureSpareBytes(class space.BulkClass) int64 {
-	spareBytes := s.disk.MeasureSpareBytes(class)
+	spareBytes := s.disk.measureSpareBytes(class)
 	if class != space.BulkRepair {
 		spareBytes -= s.getDirtyBytes()
 	}
@@ -41,17 +39,17 @@ func (s *Store) MeasureSpareBytes(class space.BulkClass) int64 {
 // and the caller had freed freedBytes, and by how much the free space would shrink. The reserve and the ballast grow with that size.
 func (s *Store) MeasureSpareBytesAt(storedBytes, freedBytes int64) (spareBytes, growthBytes int64) {
 	d := s.disk
-	usage, err := fsutil.GetDiskUsage(d.Options.FS, d.Options.Directory)
+	usage, err := fsutil.GetDiskUsage(d.options.FS, d.options.Directory)
 	if err != nil {
 		return space.UnlimitedBytes, 0
 	}
 	totalBytes := int64(usage.TotalBytes)
-	reserveBytes := lsm.ComputeReserveBytes(s.limits, storedBytes, totalBytes)
-	ballastGrowthBytes, checkpointBytes := d.Ballast.PredictSizes(reserveBytes)
+	reserveBytes := computeReserveBytes(s.limits, storedBytes, totalBytes)
+	ballastGrowthBytes, checkpointBytes := d.ballast.PredictSizes(reserveBytes)
 	// Pebble's own count omits the tables of a running checkpoint. The ballast files have length 0.
-	fileBytes, _ := fsutil.MeasureFiles(d.Options.FS, d.Options.Directory)
+	fileBytes, _ := fsutil.MeasureFiles(d.options.FS, d.options.Directory)
 	growthBytes = storedBytes - fileBytes - freedBytes + ballastGrowthBytes
-	minFreeBytes := max(reserveBytes-checkpointBytes, d.Options.ComputeReserveBytes(totalBytes))
+	minFreeBytes := max(reserveBytes-checkpointBytes, d.options.ComputeReserveBytes(totalBytes))
 	return int64(usage.AvailBytes) - growthBytes - minFreeBytes, growthBytes
 }
 
@@ -59,13 +57,64 @@ func (s *Store) MeasureSpareBytesAt(storedBytes, freedBytes int64) (spareBytes, 
 // system, inside or outside its directory. It measures the free space, so it
 // accounts for all other writers. The error wraps ErrNoSpace.
 func (s *Store) CheckBulkWrite(class space.BulkClass, byteCount int64) error {
-	return lsm.CheckSpareBytes(byteCount, s.MeasureSpareBytes(class))
+	return checkSpareBytes(byteCount, s.MeasureSpareBytes(class))
+}
+
+func checkSpareBytes(byteCount, spareBytes int64) error {
+	if byteCount <= spareBytes {
+		return nil
+	}
+	return fmt.Errorf("%w: %d more bytes must be free to keep the disk reserve", ErrNoSpace, byteCount-spareBytes)
 }
 
 func (s *Store) getDirtyBytes() int64 { return s.activeBytes.Load() + s.unwrittenBytes.Load() }
 
+func (d *disk) measureUsage() space.Usage {
+	usage, err := fsutil.GetDiskUsage(d.options.FS, d.options.Directory)
+	if err != nil {
+		return space.Usage{FreeBytes: space.UnlimitedBytes}
+	}
+	return space.Usage{
+		FreeBytes: int64(usage.AvailBytes), ReserveBytes: d.reserveBytes.Load(), BallastBytes: d.ballast.GetCheckpointBytes(),
+		CallerReserveBytes: d.options.ComputeReserveBytes(int64(usage.TotalBytes)),
+	}
+}
+
+func (d *disk) measureSpareBytes(class space.BulkClass) int64 {
+	return d.measureUsage().ComputeSpareBytes(class)
+}
+
+func computeReserveBytes(limits memoryLimits, storedBytes, totalBytes int64) int64 {
+	return space.ComputeReserveBytes(limits.generationBytes, (level0CompactionSublevels+baseLevelGenerations)*limits.generationBytes, storedBytes, totalBytes)
+}
+
 // NewLogFS returns the file system for the Raft log of the Store, in which the first new file fits an exhausted disk.
-func (s *Store) NewLogFS() vfs.FS { return s.disk.Ballast.NewLogFS() }
+func (s *Store) NewLogFS() vfs.FS { return s.disk.ballast.NewLogFS() }
+
+// measureInodes updates lacksInodes.
+func (d *disk) measureInodes() {
+	var status unix.Statfs_t
+	lacksInodes := unix.Statfs(d.options.Directory, &status) == nil && space.IsBelowInodeReserve(status.Ffree, status.Files)
+	if d.lacksInodes.Swap(lacksInodes) != lacksInodes {
+		d.options.Logger.Warn("the free inodes crossed the reserve", "is_full", lacksInodes, "free_inodes", status.Ffree)
+	}
+}
+
+// measureFreeSpace updates isFull and the ballast for a store of storedBytes.
+func (d *disk) measureFreeSpace(limits memoryLimits, storedBytes, dirtyBytes int64) {
+	usage, err := fsutil.GetDiskUsage(d.options.FS, d.options.Directory)
+	if err != nil {
+		return // The file system has no limit that it reports.
+	}
+	reserveBytes := computeReserveBytes(limits, storedBytes, int64(usage.TotalBytes))
+	d.reserveBytes.Store(reserveBytes)
+	freeBytes := int64(usage.AvailBytes)
+	isFull := space.Usage{FreeBytes: freeBytes, ReserveBytes: reserveBytes, BallastBytes: d.ballast.GetCheckpointBytes()}.IsFull()
+	if d.isFull.Swap(isFull) != isFull {
+		d.options.Logger.Warn("free disk space crossed the reserve", "is_full", isFull, "free_bytes", freeBytes, "reserve_bytes", reserveBytes)
+	}
+	d.ballast.Adjust(freeBytes, reserveBytes, dirtyBytes)
+}
 
 // retryWhileDiskFull repeats write while it fails for lack of space. If the store closes meanwhile, it
 // abandons the store and returns ErrAbandoned. Any other failure is fatal.
@@ -73,58 +122,22 @@ func (s *Store) retryWhileDiskFull(operation string, write func() error) error {
 	for attempt := 0; ; attempt++ {
 		err := write()
 		if !fsutil.IsOutOfSpace(err) {
-			s.disk.Check(operation, err)
+			s.disk.check(operation, err)
 			return nil
 		}
 		if attempt == 0 {
-			s.disk.Options.Logger.Warn("waiting for disk space", "error", err)
+			s.disk.options.Logger.Warn("waiting for disk space", "error", err)
 		}
 		if attempt == 1 { // Releasing the ballast has not helped.
-			s.disk.BlockedWriteCount.Add(1)
-			defer s.disk.BlockedWriteCount.Add(-1)
+			s.disk.blockedWriteCount.Add(1)
+			defer s.disk.blockedWriteCount.Add(-1)
 		}
-		s.disk.Ballast.ReleaseCheckpoint()
+		s.disk.ballast.ReleaseCheckpoint()
 		select {
-		case <-s.disk.Closing.Done():
+		case <-s.disk.closing.Done():
 			s.abandon()
 			return ErrAbandoned
-		case <-time.After(lsm.DiskFullRetryInterval):
+		case <-time.After(diskFullRetryInterval):
 		}
 	}
-}
-
-// GetFileSystemID identifies the Store's file system, or its storage pool, across machines and containers. It is empty if that is unknown.
-func (s *Store) GetFileSystemID() string {
-	directory := s.disk.Options.Directory
-	bootID, bootErr := os.ReadFile("/proc/sys/kernel/random/boot_id")
-	if info, err := s.disk.Options.FS.Stat(directory); err == nil && bootErr == nil {
-		if status, hasDevice := info.Sys().(*syscall.Stat_t); hasDevice {
-			return fmt.Sprintf("%s/%s", bytes.TrimSpace(bootID), cmp.Or(getPoolID(findMount(directory)), fmt.Sprint(status.Dev)))
-		}
-	}
-	return ""
-}
-
-// findMount returns a zero MountInfo if the mount of directory is unknown.
-func findMount(directory string) procfs.MountInfo {
-	var status unix.Statx_t
-	if err := unix.Statx(unix.AT_FDCWD, directory, 0, unix.STATX_MNT_ID, &status); err == nil && status.Mask&unix.STATX_MNT_ID != 0 {
-		mounts, _ := procfs.GetMounts()
-		if index := slices.IndexFunc(mounts, func(mount *procfs.MountInfo) bool { return uint64(mount.MountID) == status.Mnt_id }); index >= 0 {
-			return *mounts[index]
-		}
-	}
-	return procfs.MountInfo{}
-}
-
-// getPoolID is empty unless the file system's subvolumes share their free space. Each has its own device number in stat.
-func getPoolID(mount procfs.MountInfo) string {
-	switch mount.FSType {
-	case "btrfs":
-		return "btrfs:" + mount.MajorMinorVer // The number of the superblock.
-	case "zfs":
-		pool, _, _ := strings.Cut(mount.Source, "/")
-		return "zfs:" + pool
-	}
-	return ""
 }

@@ -1,7 +1,6 @@
 package storage
 
 import (
-	"github.com/slotkv/slotkv/internal/storage/ordered"
 	"github.com/slotkv/slotkv/internal/storage/prefetch"
 	"github.com/slotkv/slotkv/internal/storage/records"
 )
@@ -35,7 +34,7 @@ func (c *cache) unlinkRecords(target *records.Segment) {
 		count := 0
 		for next := offset; next < target.UsedBytes && count < len(hints); count++ {
 			r := records.Record(target.Data[next:])
-			hints[count] = LookupHint{Slot: r.GetSlot(), hash: ordered.HashKey(r.GetKey()), recordBytes: r.GetSize()}
+			hints[count] = LookupHint{Slot: r.GetSlot(), hash: hashKey(r.GetKey()), recordBytes: r.GetSize()}
 			next += r.GetSize()
 			// The records that follow are often of the same size.
 			prefetch.LoadBytes(target.Data[min(next+3*r.GetSize(), target.UsedBytes-1):][:1])

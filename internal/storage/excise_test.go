@@ -13,7 +13,6 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/storage/effects"
-	"github.com/slotkv/slotkv/internal/storage/lsm"
 )
 
 func TestExciseStopsAtABlockThatItCannotRead(t *testing.T) {
@@ -31,17 +30,17 @@ func TestExciseStopsAtABlockThatItCannotRead(t *testing.T) {
 			var isFailing atomic.Bool
 			result := make(chan error, 1)
 			// The store stays open, like that of a process that has exited.
-			store, err := Open(lsm.Options{Directory: testDirectory, OnFatal: func(err error) { result <- err; select {} }, FS: failReads(readError, files, path, dataBytes, &isFailing)})
+			store, err := Open(Options{Directory: testDirectory, OnFatal: func(err error) { result <- err; select {} }, FS: failReads(readError, files, path, dataBytes, &isFailing)})
 			require.NoError(t, err)
 			isFailing.Store(isReadError)
 			for offset := int64(0); offset < dataBytes && !isReadError; offset += 256 {
 				flipBitAt(t, files, path, offset, 0)
 			}
 			go func() {
-				_, err := store.disk.TryExcise(slot.NewSet(1))
+				_, err := store.disk.tryExcise(slot.NewSet(1))
 				result <- err
 			}()
-			require.ErrorIs(t, <-result, lsm.ErrCorruption)
+			require.ErrorIs(t, <-result, ErrCorruption)
 		})
 	}
 }
@@ -56,14 +55,14 @@ func failReads(readError error, files vfs.FS, path string, endOffset int64, isFa
 }
 
 func TestExciseDeclinesScatteredSlots(t *testing.T) {
-	store, err := Open(lsm.Options{Directory: testDirectory, FS: vfs.NewMem()})
+	store, err := Open(Options{Directory: testDirectory, FS: vfs.NewMem()})
 	require.NoError(t, err)
 	defer func() { require.NoError(t, store.Close()) }()
 	var slots slot.Set
-	for index := range slot.ID(lsm.MaxExcisedRangeCount + 1) {
+	for index := range slot.ID(maxExcisedRangeCount + 1) {
 		slots.Add(2 * index)
-		isExcised, err := store.disk.TryExcise(slots)
+		isExcised, err := store.disk.tryExcise(slots)
 		require.NoError(t, err)
-		require.Equal(t, index < lsm.MaxExcisedRangeCount, isExcised)
+		require.Equal(t, index < maxExcisedRangeCount, isExcised)
 	}
 }

@@ -14,7 +14,6 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/storage/effects"
-	"github.com/slotkv/slotkv/internal/storage/lsm"
 )
 
 // limitedFS is a disk of capacityBytes that holds only the store.
@@ -26,7 +25,7 @@ type limitedFS struct {
 
 func (f *limitedFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
 	var usedBytes int64
-	for _, directory := range []string{testDirectory, f.PathJoin(testDirectory, lsm.ScratchDirectory)} {
+	for _, directory := range []string{testDirectory, f.PathJoin(testDirectory, scratchDirectory)} {
 		names, _ := f.List(directory)
 		for _, name := range names {
 			if info, err := f.Stat(f.PathJoin(directory, name)); err == nil {
@@ -111,7 +110,7 @@ func TestCheckpointWaitsForDiskSpace(t *testing.T) {
 // createClosedStore returns a file system with a store of 1000 numbered keys.
 func createClosedStore(t *testing.T) vfs.FS {
 	fs := vfs.NewMem()
-	store, err := Open(lsm.Options{Directory: testDirectory, FS: fs})
+	store, err := Open(Options{Directory: testDirectory, FS: fs})
 	require.NoError(t, err)
 	putNumberedKeys(store, 1, 1000, 100)
 	require.NoError(t, store.Close())
@@ -139,18 +138,18 @@ func TestFlippedBitInTableIsFatal(t *testing.T) {
 	path, _ := findLargestFile(t, fs, ".sst")
 	flipBit(t, fs, path, 100)
 	var reported error
-	store, err := Open(lsm.Options{Directory: testDirectory, FS: fs, OnFatal: func(err error) { reported = err }})
+	store, err := Open(Options{Directory: testDirectory, FS: fs, OnFatal: func(err error) { reported = err }})
 	require.NoError(t, err)
 	require.Panics(t, func() { store.Get(0, makeNumberedKey(0)) })
-	require.ErrorIs(t, reported, lsm.ErrCorruption)
+	require.ErrorIs(t, reported, ErrCorruption)
 }
 
 func TestOpenReportsMissingTableAsCorruption(t *testing.T) {
 	fs := createClosedStore(t)
 	path, _ := findLargestFile(t, fs, ".sst")
 	require.NoError(t, fs.Remove(path))
-	_, err := Open(lsm.Options{Directory: testDirectory, FS: fs})
-	require.ErrorIs(t, err, lsm.ErrCorruption)
+	_, err := Open(Options{Directory: testDirectory, FS: fs})
+	require.ErrorIs(t, err, ErrCorruption)
 }
 
 // A damaged last record of the manifest looks like a torn write. The store is
@@ -161,9 +160,9 @@ func TestFlippedBitInManifestNeverYieldsPartialState(t *testing.T) {
 		fs := createClosedStore(t)
 		path, size := findLargestFile(t, fs, "MANIFEST-")
 		flipBit(t, fs, path, offset%size)
-		store, err := Open(lsm.Options{Directory: testDirectory, FS: fs})
+		store, err := Open(Options{Directory: testDirectory, FS: fs})
 		if err != nil {
-			require.ErrorIs(t, err, lsm.ErrCorruption, "offset %d", offset)
+			require.ErrorIs(t, err, ErrCorruption, "offset %d", offset)
 			continue
 		}
 		snapshot := store.TakeSnapshot(slot.NewSet(0))
@@ -175,17 +174,17 @@ func TestFlippedBitInManifestNeverYieldsPartialState(t *testing.T) {
 
 func TestOpenRefusesNewerFormatAndLockedDirectory(t *testing.T) {
 	fs := createClosedStore(t)
-	store, err := Open(lsm.Options{Directory: testDirectory, FS: fs})
+	store, err := Open(Options{Directory: testDirectory, FS: fs})
 	require.NoError(t, err)
-	_, err = Open(lsm.Options{Directory: testDirectory, FS: fs})
+	_, err = Open(Options{Directory: testDirectory, FS: fs})
 	require.Error(t, err)
-	require.NotErrorIs(t, err, lsm.ErrCorruption)
+	require.NotErrorIs(t, err, ErrCorruption)
 
-	encoded := (&lsm.CheckpointRecord{}).Encode()
-	encoded[0] = lsm.FormatVersion + 1
-	require.NoError(t, store.disk.Database.Set(lsm.CheckpointKey, encoded, pebble.NoSync))
-	require.NoError(t, errors.Join(store.disk.Database.Flush(), store.Close()))
-	_, err = Open(lsm.Options{Directory: testDirectory, FS: fs})
+	encoded := (&checkpointRecord{}).encode()
+	encoded[0] = FormatVersion + 1
+	require.NoError(t, store.disk.database.Set(checkpointKey, encoded, pebble.NoSync))
+	require.NoError(t, errors.Join(store.disk.database.Flush(), store.Close()))
+	_, err = Open(Options{Directory: testDirectory, FS: fs})
 	require.ErrorContains(t, err, "format version 2; this binary supports 1")
-	require.NotErrorIs(t, err, lsm.ErrCorruption)
+	require.NotErrorIs(t, err, ErrCorruption)
 }

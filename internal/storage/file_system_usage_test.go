@@ -7,18 +7,17 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/slotkv/slotkv/internal/storage/ballast"
-	"github.com/slotkv/slotkv/internal/storage/lsm"
 )
 
 func TestPredictedGrowthIncludesTheBallast(t *testing.T) {
 	const capacityBytes, storedBytes = 1 << 30, 100 << 20
 	store := openTestStore(t, newLimitedFS(capacityBytes), 2<<20)
 	d := store.disk
-	measureBallast := func() int64 { return d.Ballast.GetTotalBytes() }
+	measureBallast := func() int64 { return d.ballast.GetTotalBytes() }
 	_, growthBytes := store.MeasureSpareBytesAt(storedBytes, 0)
 	initialBytes := measureBallast()
 
-	d.Ballast.Adjust(capacityBytes-storedBytes, lsm.ComputeReserveBytes(store.limits, storedBytes, capacityBytes), storedBytes)
+	d.ballast.Adjust(capacityBytes-storedBytes, computeReserveBytes(store.limits, storedBytes, capacityBytes), storedBytes)
 	require.Greater(t, measureBallast(), initialBytes+ballast.StepBytes)
 	const maxMetadataBytes = 1 << 20
 	require.GreaterOrEqual(t, growthBytes, storedBytes+measureBallast()-initialBytes-maxMetadataBytes)

@@ -9,7 +9,6 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/storage/effects"
-	"github.com/slotkv/slotkv/internal/storage/lsm"
 	"github.com/slotkv/slotkv/internal/storage/space"
 )
 
@@ -47,7 +46,7 @@ func TestFullStoreFreesValuesThatSmallOnesHaveReplaced(t *testing.T) {
 	writeAllKeys(t, store, 1)
 	// The simulated ballast takes no space, so the disk must be full with it too.
 	fs.capacityBytes.Store(store.GetStats().DiskBytes + 1<<20)
-	store.disk.Ballast.ReleaseCheckpoint()
+	store.disk.ballast.ReleaseCheckpoint()
 	waitForDiskBytesBelow(t, store, 1<<20)
 }
 
@@ -61,7 +60,7 @@ func TestSnapshotPostponesTheCompactionOfGarbageThatItKeeps(t *testing.T) {
 	time.Sleep(space.MaxTransientReaderAge)
 	fs.capacityBytes.Store(32 << 20)
 	store.sampleDisk()
-	require.Less(t, store.disk.Policy.GetActions().GarbagePressure, int64(space.MergePressure))
+	require.Less(t, store.disk.policy.getActions().GarbagePressure, int64(space.MergePressure))
 	snapshot.Close()
 	waitForDiskBytesBelow(t, store, 9<<20)
 }
@@ -73,25 +72,25 @@ func TestSmallCheckpointsDoNotJoinLevel0IntoOneCompaction(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	for _, capacityBytes := range []int64{30 << 20, 27 << 20, 24 << 20} {
 		fs.capacityBytes.Store(capacityBytes)
-		require.Eventually(t, func() bool { return store.disk.ReserveBytes.Load() == capacityBytes/3 }, testTimeout, pollInterval)
+		require.Eventually(t, func() bool { return store.disk.reserveBytes.Load() == capacityBytes/3 }, testTimeout, pollInterval)
 		for range garbageKeyCount / 20 {
 			number := random.IntN(garbageKeyCount)
 			applyEntry(store, effects.AppendDelete(nil, slot.ID(number%garbageSlotCount), makeNumberedKey(number)))
 		}
 		require.NoError(t, store.Flush(t.Context()))
 	}
-	spans := store.disk.ListLevel0Spans()
+	spans := store.disk.listLevel0Spans()
 	require.NotEmpty(t, spans)
 	for _, span := range spans {
-		require.Less(t, store.disk.EstimateBytes(span.Start, span.End), int64(3<<20))
+		require.Less(t, store.disk.estimateBytes(span.Start, span.End), int64(3<<20))
 	}
 }
 
 func TestGarbagePressureDelaysCheckpointsGradually(t *testing.T) {
-	var d lsm.Disk
-	for pressure, expected := range map[int64]time.Duration{space.SlowdownPressure: 0, 75: lsm.MaxPacingDelay / 4, 100: lsm.MaxPacingDelay, 400: lsm.MaxPacingDelay} {
-		d.Policy.Actions.GarbagePressure = pressure
-		require.Equal(t, expected, d.ComputeGarbageDelay(), "pressure %d", pressure)
+	var d disk
+	for pressure, expected := range map[int64]time.Duration{space.SlowdownPressure: 0, 75: maxPacingDelay / 4, 100: maxPacingDelay, 400: maxPacingDelay} {
+		d.policy.actions.GarbagePressure = pressure
+		require.Equal(t, expected, d.computeGarbageDelay(), "pressure %d", pressure)
 	}
 }
 
@@ -112,15 +111,15 @@ func TestViewsAreLimitedOnlyWhileTheyKeepNeededSpace(t *testing.T) {
 		_, isLimited := store.GetMaxViewAge()
 		return isLimited
 	}
-	version := store.disk.PinVersion()
-	defer version.Close()
+	version := store.disk.pinVersion()
+	defer version.close()
 	writeAllKeys(t, store, garbageValueBytes)
 	store.sampleDisk()
 	require.False(t, isLimited())
-	store.disk.PinTimes.Store(version, time.Now().Add(-space.MaxReclaimReaderAge))
+	store.disk.pinTimes.Store(version, time.Now().Add(-space.MaxReclaimReaderAge))
 	fs.capacityBytes.Store(32 << 20)
 	require.Eventually(t, isLimited, 3*testTimeout, pollInterval)
-	version.Close()
+	version.close()
 	require.Eventually(t, func() bool { return !isLimited() }, 3*testTimeout, pollInterval)
 }
 
@@ -129,9 +128,9 @@ func TestViewsAreNotLimitedByTablesThatPredateThem(t *testing.T) {
 	fs := newLimitedFS(1 << 30)
 	store := openCompactedStore(t, fs)
 	writeAllKeys(t, store, garbageValueBytes)
-	require.Eventually(t, func() bool { return !store.disk.MeasureConditions().HasReaderOpenedBefore(time.Now()) }, testTimeout, pollInterval)
+	require.Eventually(t, func() bool { return !store.disk.measureConditions().HasReaderOpenedBefore(time.Now()) }, testTimeout, pollInterval)
 	store.sampleDisk()
-	store.disk.PinTimes.Store(t, time.Now().Add(-space.MaxReclaimReaderAge))
+	store.disk.pinTimes.Store(t, time.Now().Add(-space.MaxReclaimReaderAge))
 	fs.capacityBytes.Store(32 << 20)
 	store.sampleDisk()
 	_, isLimited := store.GetMaxViewAge()

@@ -7,8 +7,6 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/storage/effects"
-	"github.com/slotkv/slotkv/internal/storage/lsm"
-	"github.com/slotkv/slotkv/internal/storage/prefetch"
 )
 
 // writeIndexBits sizes the table so that a read of a few milliseconds rarely meets an unrelated write.
@@ -20,7 +18,7 @@ type writeIndexes struct {
 	// byPrefix is indexed by a hash of the slot and the keyTag, so the members of a large value share an element.
 	byPrefix [1 << writeIndexBits]atomic.Uint64
 	// bySlot covers all writes, and byWideDelete the range deletes that span several keyTags.
-	bySlot, byWideDelete [lsm.SlotLimit]atomic.Uint64
+	bySlot, byWideDelete [SlotLimit]atomic.Uint64
 	// replacementCount is odd while the whole state is being replaced.
 	replacementCount atomic.Uint64
 
@@ -31,12 +29,6 @@ type writeIndexes struct {
 func (w *writeIndexes) findPrefixIndex(id slot.ID, tag keyTag) *atomic.Uint64 {
 	const multiplier = 0x9e3779b97f4a7c15
 	return &w.byPrefix[(uint64(id)<<32|uint64(tag))*multiplier>>(64-writeIndexBits)]
-}
-
-// prefetchIndexes overlaps the cache misses of several calls of recordWrite, which its atomic stores would serialize.
-func (w *writeIndexes) prefetchIndexes(operation *effects.Operation) {
-	prefetch.Value(w.findPrefixIndex(operation.Slot, computeKeyTag(operation.Key)))
-	prefetch.Value(&w.bySlot[operation.Slot])
 }
 
 // recordWrite precedes operation.

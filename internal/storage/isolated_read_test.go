@@ -7,7 +7,6 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/storage/effects"
-	"github.com/slotkv/slotkv/internal/storage/lsm"
 )
 
 func TestIsolatedReadAbortsOnlyIfItsKeysMayHaveChanged(t *testing.T) {
@@ -40,7 +39,7 @@ func TestIsolatedReadAbortsOnlyIfItsKeysMayHaveChanged(t *testing.T) {
 		"restore":             {run: func(s *Store) { s.SuspendIsolatedReads()() }, abortsAll: true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			store, err := Open(lsm.Options{Directory: t.TempDir()})
+			store, err := Open(Options{Directory: t.TempDir()})
 			require.NoError(t, err)
 			defer store.Close()
 			apply(effects.Operation{Slot: id, Kind: effects.OperationPut, Key: key})(store)
@@ -60,7 +59,7 @@ func TestIsolatedReadAbortsOnlyIfItsKeysMayHaveChanged(t *testing.T) {
 }
 
 func TestIsolatedReadThatBeginsDuringARestoreAborts(t *testing.T) {
-	store, err := Open(lsm.Options{Directory: t.TempDir()})
+	store, err := Open(Options{Directory: t.TempDir()})
 	require.NoError(t, err)
 	defer store.Close()
 	var txn Txn

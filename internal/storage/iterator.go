@@ -5,9 +5,43 @@ import (
 	"sync"
 
 	"github.com/slotkv/slotkv/internal/storage/effects"
-	"github.com/slotkv/slotkv/internal/storage/ordered"
-	"github.com/slotkv/slotkv/internal/storage/writeset"
 )
+
+// cursor reads one layer of a slot in key order, deleted keys included. A key
+// that it returns is valid until its next move.
+type cursor interface {
+	seek(target []byte, mode seekMode) (key []byte, isValid bool)
+	// step requires a valid position.
+	step(isForward bool) (key []byte, isValid bool)
+	// loadValue returns the value at the position; isLive is false for a deleted key.
+	loadValue() (value []byte, isLive bool)
+	// getTombstones returns the range deletes that hide keys of older layers.
+	getTombstones() effects.TombstoneSet
+}
+
+// seekAdjacent moves c to the neighbor of key.
+func seekAdjacent(c cursor, key []byte, isForward bool) ([]byte, bool) {
+	if isForward {
+		return c.seek(key, seekAfter)
+	}
+	return seekStrictlyBefore(c, key)
+}
+
+// seekStrictlyBefore is seekBefore for a target that is a key and not a bound.
+func seekStrictlyBefore(c cursor, key []byte) ([]byte, bool) {
+	if len(key) == 0 {
+		return nil, false
+	}
+	return c.seek(key, seekBefore)
+}
+
+// precedes reports whether an iteration in the given direction reaches a before b.
+func precedes(a, b []byte, isForward bool) bool {
+	if isForward {
+		return bytes.Compare(a, b) < 0
+	}
+	return bytes.Compare(a, b) > 0
+}
 
 // Iterator reads the keys of a range of one slot in order. Every move returns
 // Valid(). Key and Value are valid until the next move, and must not be modified.
@@ -36,13 +70,13 @@ type Iterator struct {
 
 	// Inline storage keeps the common iterator to one allocation.
 	inputStorage    [5]iteratorInput
-	writeSetCursors [3]writeset.Cursor
+	writeSetCursors [3]writeSetCursor
 	layerCursors    [2]layerCursor
 	byteStorage     [192]byte
 }
 
 type iteratorInput struct {
-	cursor  ordered.Cursor
+	cursor  cursor
 	key     []byte
 	isValid bool
 }
@@ -56,31 +90,29 @@ func newIterator(lower, upper []byte) *Iterator {
 }
 
 // addInput adds a layer that is older than all added before.
-func (it *Iterator) addInput(c ordered.Cursor) {
-	it.inputs = append(it.inputs, iteratorInput{cursor: c})
-}
+func (it *Iterator) addInput(c cursor) { it.inputs = append(it.inputs, iteratorInput{cursor: c}) }
 
 // addWriteSet is addInput for a writeSet, which mutex guards unless it is nil.
 // These are added before other layers.
-func (it *Iterator) addWriteSet(set *writeset.Set, mutex *sync.Mutex) {
+func (it *Iterator) addWriteSet(set *writeSet, mutex *sync.Mutex) {
 	c := &it.writeSetCursors[len(it.inputs)]
-	c.Set, c.Mutex = set, mutex
-	c.LoadTombstones()
+	c.set, c.mutex = set, mutex
+	c.loadTombstones()
 	it.addInput(c)
 }
 
 // First moves to the lowest key.
-func (it *Iterator) First() bool { return it.seek(it.lower, ordered.SeekAtOrAfter) }
+func (it *Iterator) First() bool { return it.seek(it.lower, seekAtOrAfter) }
 
 // Last moves to the highest key.
-func (it *Iterator) Last() bool { return it.seek(it.upper, ordered.SeekBefore) }
+func (it *Iterator) Last() bool { return it.seek(it.upper, seekBefore) }
 
 // SeekGE moves to the lowest key that is greater than or equal to key.
 func (it *Iterator) SeekGE(key []byte) bool {
 	if bytes.Compare(key, it.lower) < 0 {
 		return it.First()
 	}
-	return it.seek(key, ordered.SeekAtOrAfter)
+	return it.seek(key, seekAtOrAfter)
 }
 
 // SeekLT moves to the highest key that is less than key.
@@ -92,7 +124,7 @@ func (it *Iterator) SeekLT(key []byte) bool {
 	if !effects.IsBelowUpper(key, it.upper) {
 		return it.Last()
 	}
-	return it.seek(key, ordered.SeekBefore)
+	return it.seek(key, seekBefore)
 }
 
 // Next moves to the following key.
@@ -116,18 +148,18 @@ func (it *Iterator) Close() {
 	it.inputs, it.isValid, it.txn = nil, false, nil
 }
 
-func (it *Iterator) seek(target []byte, mode ordered.SeekMode) bool {
-	it.isForward, it.current = mode != ordered.SeekBefore, nil
+func (it *Iterator) seek(target []byte, mode seekMode) bool {
+	it.isForward, it.current = mode != seekBefore, nil
 	if !effects.IsBelowUpper(it.lower, it.upper) {
 		it.isValid = false
 		return false
 	}
 	if it.txn != nil && it.txn.sample.isActive {
-		it.txn.recordAccess(target, ordered.HashKey(target), true)
+		it.txn.recordAccess(target, hashKey(target), true)
 	}
 	for i := range it.inputs {
 		input := &it.inputs[i]
-		input.key, input.isValid = input.cursor.Seek(target, mode)
+		input.key, input.isValid = input.cursor.seek(target, mode)
 	}
 	return it.findVisibleKey()
 }
@@ -147,9 +179,9 @@ func (it *Iterator) move(isForward bool) bool {
 		}
 	}
 	if input := it.current; staleCount == 0 && it.hasExclusiveRange {
-		if input.key, input.isValid = input.cursor.Step(true); input.isValid && effects.IsBelowUpper(input.key, it.exclusiveEnd) {
+		if input.key, input.isValid = input.cursor.step(true); input.isValid && effects.IsBelowUpper(input.key, it.exclusiveEnd) {
 			it.key = append(it.key[:0], input.key...)
-			it.value, it.isLive = input.cursor.LoadValue()
+			it.value, it.isLive = input.cursor.loadValue()
 			if it.finishRead(); it.isLive || it.includesDeletions {
 				return true
 			}
@@ -157,7 +189,7 @@ func (it *Iterator) move(isForward bool) bool {
 	}
 	for i := range staleCount {
 		input := &it.inputs[i]
-		input.key, input.isValid = ordered.SeekAdjacent(input.cursor, it.key, isForward)
+		input.key, input.isValid = seekAdjacent(input.cursor, it.key, isForward)
 	}
 	it.stepPastKey()
 	return it.findVisibleKey()
@@ -166,7 +198,7 @@ func (it *Iterator) move(isForward bool) bool {
 func (it *Iterator) stepPastKey() {
 	for i := range it.inputs {
 		if input := &it.inputs[i]; input.isValid && bytes.Equal(input.key, it.key) {
-			input.key, input.isValid = input.cursor.Step(it.isForward)
+			input.key, input.isValid = input.cursor.step(it.isForward)
 		}
 	}
 }
@@ -188,7 +220,7 @@ func (it *Iterator) findVisibleKey() bool {
 		}
 		input := &it.inputs[nearest]
 		it.key = append(it.key[:0], input.key...)
-		it.value, it.isLive = input.cursor.LoadValue()
+		it.value, it.isLive = input.cursor.loadValue()
 		if it.part != nil && it.part.admitEntry(it) {
 			return it.seekCurrentKey()
 		}
@@ -213,7 +245,7 @@ func (it *Iterator) findExclusiveRange(index int) {
 			end = other.key
 		}
 		if i < index {
-			tombstones := other.cursor.GetTombstones()
+			tombstones := other.cursor.getTombstones()
 			if next := tombstones.Search(it.key); next < len(tombstones) && effects.IsBelowUpper(tombstones[next].Lower, end) {
 				end = tombstones[next].Lower
 			}
@@ -236,7 +268,7 @@ func (it *Iterator) finishRead() {
 func (it *Iterator) findNearestInput() int {
 	nearest := -1
 	for i := range it.inputs {
-		if input := &it.inputs[i]; input.isValid && (nearest < 0 || ordered.Precedes(input.key, it.inputs[nearest].key, it.isForward)) {
+		if input := &it.inputs[i]; input.isValid && (nearest < 0 || precedes(input.key, it.inputs[nearest].key, it.isForward)) {
 			nearest = i
 		}
 	}
@@ -255,16 +287,16 @@ func (it *Iterator) findNearestInput() int {
 func (it *Iterator) skipDeletedRange(index int) bool {
 	input := &it.inputs[index]
 	for _, newer := range it.inputs[:index] {
-		covering, isCovered := newer.cursor.GetTombstones().FindCovering(input.key)
+		covering, isCovered := newer.cursor.getTombstones().FindCovering(input.key)
 		switch {
 		case !isCovered:
 			continue
 		case !it.isForward:
-			input.key, input.isValid = ordered.SeekStrictlyBefore(input.cursor, covering.Lower)
+			input.key, input.isValid = seekStrictlyBefore(input.cursor, covering.Lower)
 		case len(covering.Upper) == 0:
 			input.isValid = false
 		default:
-			input.key, input.isValid = input.cursor.Seek(covering.Upper, ordered.SeekAtOrAfter)
+			input.key, input.isValid = input.cursor.seek(covering.Upper, seekAtOrAfter)
 		}
 		return true
 	}

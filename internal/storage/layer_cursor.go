@@ -5,7 +5,6 @@ import (
 	"sync"
 
 	"github.com/slotkv/slotkv/internal/storage/effects"
-	"github.com/slotkv/slotkv/internal/storage/ordered"
 	"github.com/slotkv/slotkv/internal/storage/prefetch"
 	"github.com/slotkv/slotkv/internal/storage/records"
 )
@@ -41,7 +40,7 @@ const (
 	maxCopiedBytes = 2 << 10
 )
 
-func (c *layerCursor) Seek(target []byte, mode ordered.SeekMode) ([]byte, bool) {
+func (c *layerCursor) seek(target []byte, mode seekMode) ([]byte, bool) {
 	c.readAhead, c.readAheadIndex, c.copies, c.stepCount = c.readAhead[:0], 0, c.copies[:0], 0
 	if c.order == nil {
 		if c.captured.isEmptyFor(c.filter) {
@@ -50,7 +49,7 @@ func (c *layerCursor) Seek(target []byte, mode ordered.SeekMode) ([]byte, bool) 
 		c.order = c.captured.updateOrder(c.arena, c.filter)
 	}
 	c.order.mutex.Lock()
-	handle, isFound := c.order.index.Seek(target, mode)
+	handle, isFound := c.order.index.seek(target, mode)
 	c.order.mutex.Unlock()
 	if !isFound {
 		return nil, false
@@ -59,11 +58,11 @@ func (c *layerCursor) Seek(target []byte, mode ordered.SeekMode) ([]byte, bool) 
 	return c.current.GetKey(), true
 }
 
-func (c *layerCursor) Step(isForward bool) ([]byte, bool) {
+func (c *layerCursor) step(isForward bool) ([]byte, bool) {
 	if c.readAheadIndex == len(c.readAhead) || c.isReadingForward != isForward {
 		count := min(max(4*len(c.readAhead), minReadAhead), maxReadAhead)
 		c.order.mutex.Lock()
-		c.readAhead = c.order.index.AppendAdjacent(slices.Grow(c.readAhead[:0], count), c.current.GetKey(), isForward, count)
+		c.readAhead = c.order.index.appendAdjacent(slices.Grow(c.readAhead[:0], count), c.current.GetKey(), isForward, count)
 		c.order.mutex.Unlock()
 		if c.readAheadIndex, c.isReadingForward, c.copies = 0, isForward, c.copies[:0]; len(c.readAhead) == 0 {
 			return nil, false
@@ -76,8 +75,8 @@ func (c *layerCursor) Step(isForward bool) ([]byte, bool) {
 	return c.current.GetKey(), true
 }
 
-// LoadValue copies the value, because apply may overwrite it in place.
-func (c *layerCursor) LoadValue() ([]byte, bool) {
+// loadValue copies the value, because apply may overwrite it in place.
+func (c *layerCursor) loadValue() ([]byte, bool) {
 	if c.stepCount < minReadAhead {
 		c.slotMutex.Lock()
 		defer c.slotMutex.Unlock()
@@ -117,4 +116,4 @@ func (c *layerCursor) copyValue(r records.Record) []byte {
 	return c.copyBuffer[start:]
 }
 
-func (c *layerCursor) GetTombstones() effects.TombstoneSet { return c.captured.tombstones }
+func (c *layerCursor) getTombstones() effects.TombstoneSet { return c.captured.tombstones }

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/slotkv/slotkv/internal/storage/ordered"
 	"github.com/slotkv/slotkv/internal/storage/records"
 )
 
@@ -20,7 +19,7 @@ type layerOrder struct {
 	filter keyFilter
 	// mutex guards index, so a sort delays only the readers of this order. It precedes layer.orderMutex.
 	mutex sync.Mutex
-	index *ordered.Index
+	index *orderedIndex
 	// recordCount is the number of the layer's records that index reflects. A change requires both mutexes.
 	recordCount int
 }
@@ -120,7 +119,7 @@ func (c *capturedLayer) extendOrder(a *records.Arena, order *layerOrder, prefix 
 	}
 	var buffer [16]sortedRecord
 	for _, newest := range prefix.sortRecords(a, buffer[:], order.recordCount, order.filter) {
-		order.index.Insert(uint64(newest.address))
+		order.index.insert(uint64(newest.address))
 	}
 	c.layer.orderMutex.Lock()
 	defer c.layer.orderMutex.Unlock()
@@ -142,7 +141,7 @@ func (l *layer) findOrAddOrder(a *records.Arena, filter keyFilter) *layerOrder {
 	if order := l.findOrder(filter); order != nil {
 		return order
 	}
-	order := &layerOrder{filter: filter, index: ordered.NewIndex(func(handle uint64) []byte { return a.GetRecord(records.Address(handle)).GetKey() })}
+	order := &layerOrder{filter: filter, index: newOrderedIndex(func(handle uint64) []byte { return a.GetRecord(records.Address(handle)).GetKey() })}
 	l.orders = append(l.orders, order)
 	narrowCount := 0
 	for i, candidate := range slices.Backward(l.orders) {
@@ -150,7 +149,7 @@ func (l *layer) findOrAddOrder(a *records.Arena, filter keyFilter) *layerOrder {
 			continue
 		}
 		if narrowCount++; narrowCount > maxNarrowOrders && candidate.mutex.TryLock() {
-			if keyCount := candidate.index.Tree.Len(); keyCount < minDeferredSortCount {
+			if keyCount := candidate.index.tree.Len(); keyCount < minDeferredSortCount {
 				l.narrowScanCount += keyCount * scansPerSort
 				l.orders = slices.Delete(l.orders, i, i+1)
 			}

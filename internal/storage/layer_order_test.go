@@ -11,8 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/slotkv/slotkv/internal/storage/effects"
-	"github.com/slotkv/slotkv/internal/storage/lsm"
-	"github.com/slotkv/slotkv/internal/storage/ordered"
 	"github.com/slotkv/slotkv/internal/storage/records"
 )
 
@@ -20,7 +18,7 @@ func makeMemberPrefix(value uint64) []byte { return binary.BigEndian.AppendUint6
 
 func TestIteratorsOfOneValueSortOnlyItsRecords(t *testing.T) {
 	const valueCount, largeCount = 40, 20_000
-	store, err := Open(lsm.Options{Directory: testDirectory, FS: vfs.NewMem(), MemoryBudgetBytes: 64 << 20})
+	store, err := Open(Options{Directory: testDirectory, FS: vfs.NewMem(), MemoryBudgetBytes: 64 << 20})
 	require.NoError(t, err)
 	defer store.Close()
 	var memberCounts [valueCount]uint32
@@ -65,7 +63,7 @@ func TestIteratorsOfOneValueSortOnlyItsRecords(t *testing.T) {
 
 func TestLongSortOfOneValueDelaysNoReaderOfAnother(t *testing.T) {
 	const smallValueCount, largeCount = 4 * maxNarrowOrders, 3 * minDeferredSortCount
-	store, err := Open(lsm.Options{Directory: testDirectory, FS: vfs.NewMem(), MemoryBudgetBytes: 1 << 30})
+	store, err := Open(Options{Directory: testDirectory, FS: vfs.NewMem(), MemoryBudgetBytes: 1 << 30})
 	require.NoError(t, err)
 	defer store.Close()
 	for member := range uint32(largeCount) {
@@ -101,14 +99,14 @@ func TestLongSortOfOneValueDelaysNoReaderOfAnother(t *testing.T) {
 			hasTimedOut = true
 		}
 	})
-	captured.layer.orders = []*layerOrder{{filter: largeFilter, index: ordered.NewIndex(func(handle uint64) []byte {
+	captured.layer.orders = []*layerOrder{{filter: largeFilter, index: newOrderedIndex(func(handle uint64) []byte {
 		pauseSort()
 		return store.cache.arena.GetRecord(records.Address(handle)).GetKey()
 	})}}
 	go func() {
 		defer close(isSorted)
 		cursor := layerCursor{arena: store.cache.arena, captured: captured, filter: largeFilter}
-		cursor.Seek(makeMemberPrefix(0), ordered.SeekAtOrAfter)
+		cursor.seek(makeMemberPrefix(0), seekAtOrAfter)
 	}()
 	select {
 	case <-isSorting:

@@ -7,8 +7,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/slotkv/slotkv/internal/storage/lsm"
 )
 
 const (
@@ -127,8 +125,8 @@ func BenchmarkHashLayouts(b *testing.B) {
 				report(after.IngestedBytes+after.CompactedBytes-before.IngestedBytes-before.CompactedBytes, "table-B")
 			}
 			measurePhase("load", playerCount, p.loadPlayer)
-			p.store.compactAll(p.store.disk.Closing, 1<<40)
-			b.ReportMetric(float64(p.store.disk.EstimateBytes(lsm.AppendDiskKey(nil, 0, nil), lsm.AppendDiskKey(nil, 1, nil)))/float64(playerCount*fieldsPerPlayer*fieldBytes), "disk/data")
+			p.store.compactAll(p.store.disk.closing, 1<<40)
+			b.ReportMetric(float64(p.store.disk.estimateBytes(appendDiskKey(nil, 0, nil), appendDiskKey(nil, 1, nil)))/float64(playerCount*fieldsPerPlayer*fieldBytes), "disk/data")
 			measurePhase("purchase", 200*playerCount, p.purchaseItem)
 			measurePhase("login", playerCount, p.listInventory)
 		})

@@ -4,10 +4,8 @@ import (
 	"unsafe"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
-	"github.com/slotkv/slotkv/internal/storage/ordered"
 	"github.com/slotkv/slotkv/internal/storage/prefetch"
 	"github.com/slotkv/slotkv/internal/storage/records"
-	"github.com/slotkv/slotkv/internal/storage/writeset"
 )
 
 const (
@@ -43,7 +41,7 @@ const (
 
 // NewLookupHint describes a Txn on slot id that accesses key first.
 func NewLookupHint(id slot.ID, key []byte, groupHash uint64, access Access) LookupHint {
-	hint := LookupHint{Slot: id, IsWrite: access != AccessRead, hash: ordered.HashKey(key), groupHash: groupHash, recordBytes: records.MaxPrefetchBytes}
+	hint := LookupHint{Slot: id, IsWrite: access != AccessRead, hash: hashKey(key), groupHash: groupHash, recordBytes: records.MaxPrefetchBytes}
 	if access == AccessReplace {
 		hint.groupHash, hint.recordBytes = 0, records.HeaderBytes+len(key)+replacedPrefixBytes
 	}
@@ -68,9 +66,9 @@ func (o *Overlay) PrefetchAdd(id slot.ID) {
 }
 
 // updateHints follows the arrays of a resident segment, which leave its inline storage when they grow.
-func (s *overlaySlot) updateHints(set *writeset.Set) {
-	s.bufferHint.Store(uintptr(unsafe.Pointer(unsafe.SliceData(set.Buffer))))
-	s.writesHint.Store(uintptr(unsafe.Pointer(unsafe.SliceData(set.Writes))))
+func (s *overlaySlot) updateHints(set *writeSet) {
+	s.bufferHint.Store(uintptr(unsafe.Pointer(unsafe.SliceData(set.buffer))))
+	s.writesHint.Store(uintptr(unsafe.Pointer(unsafe.SliceData(set.writes))))
 }
 
 // PrefetchLookups loads into the CPU's caches what the Txns of hints will

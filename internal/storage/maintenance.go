@@ -11,7 +11,6 @@ import (
 	"github.com/slotkv/slotkv/internal/base/fsutil"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/storage/effects"
-	"github.com/slotkv/slotkv/internal/storage/lsm"
 )
 
 const (
@@ -29,39 +28,39 @@ const (
 // It also pins Pebble's recent versions. Whoever releases a version last evicts its replaced tables
 // from the block cache, which takes up to 50 ms and must not fall to a command.
 func (s *Store) runSampler() {
-	older, newer := s.disk.PinTransientVersion(), s.disk.PinTransientVersion()
+	older, newer := s.disk.pinTransientVersion(), s.disk.pinTransientVersion()
 	defer func() {
-		older.Close()
-		newer.Close()
+		older.close()
+		newer.close()
 	}()
-	for interval, lastIndex := busySampleInterval, s.GetAppliedIndex(); clock.Sleep(s.disk.Closing, clock.AlignPeriod(interval)) == nil; {
-		older.Close()
-		older, newer = newer, s.disk.PinTransientVersion()
-		s.disk.Check("list tables", s.disk.PointReader.Refresh(s.disk.Database))
+	for interval, lastIndex := busySampleInterval, s.GetAppliedIndex(); clock.Sleep(s.disk.closing, clock.AlignPeriod(interval)) == nil; {
+		older.close()
+		older, newer = newer, s.disk.pinTransientVersion()
+		s.disk.check("list tables", s.disk.pointReader.Refresh(s.disk.database))
 		s.sampleDisk()
 		s.balanceCaches()
-		s.disk.GrantCompactions()
+		s.disk.grantCompactions()
 		index := s.GetAppliedIndex()
-		if interval = idleSampleInterval; index != lastIndex || s.disk.CompactionCount.Load() > 0 || s.releaseWaiterCount.Load() > 0 {
+		if interval = idleSampleInterval; index != lastIndex || s.disk.compactionCount.Load() > 0 || s.releaseWaiterCount.Load() > 0 {
 			interval, lastIndex = busySampleInterval, index
 		}
-		s.accesses.Advance(interval, s.disk.PointReader.GetStats().BlockReads)
+		s.accesses.Advance(interval, s.disk.pointReader.GetStats().BlockReads)
 	}
 }
 
 func (s *Store) sampleDisk() {
-	wasImporting := s.disk.Policy.GetState().IsImporting()
-	metrics := s.disk.Database.Metrics()
-	s.disk.Level0Sublevels.Store(metrics.Levels[0].Sublevels)
-	s.disk.MeasureFreeSpace(s.limits, int64(metrics.DiskSpaceUsage()), s.getDirtyBytes())
-	s.disk.MeasureInodes()
-	s.disk.Ballast.AllocateSpareFiles(int64(metrics.Table.Local.LiveSize))
+	wasImporting := s.disk.policy.getState().IsImporting()
+	metrics := s.disk.database.Metrics()
+	s.disk.level0Sublevels.Store(metrics.Levels[0].Sublevels)
+	s.disk.measureFreeSpace(s.limits, int64(metrics.DiskSpaceUsage()), s.getDirtyBytes())
+	s.disk.measureInodes()
+	s.disk.ballast.AllocateSpareFiles(int64(metrics.Table.Local.LiveSize))
 	s.runSpacePolicy(metrics, wasImporting)
 }
 
 func (s *Store) runReclaimer() {
-	for clock.Sleep(s.disk.Closing, clock.AlignPeriod(reclaimInterval)) == nil {
-		if s.disk.Policy.GetState().LinkedBytes > 0 {
+	for clock.Sleep(s.disk.closing, clock.AlignPeriod(reclaimInterval)) == nil {
+		if s.disk.policy.getState().LinkedBytes > 0 {
 			s.measureLinkedTables()
 		}
 		s.reclaimSpace()
@@ -71,11 +70,11 @@ func (s *Store) runReclaimer() {
 // reclaimSpace frees the disk space of deleted keys without waiting for later
 // writes to cause a checkpoint and a compaction.
 func (s *Store) reclaimSpace() {
-	metrics := s.disk.Database.Metrics()
+	metrics := s.disk.database.Metrics()
 	storedBytes := int64(metrics.Table.Local.LiveSize)
 	// An early checkpoint must free more than it writes.
-	minCheckpointBytes := max(storedBytes/50, s.limits.TableBytes, s.activeBytes.Load())
-	minCompactionBytes := max(storedBytes/4, 4*s.limits.TableBytes)
+	minCheckpointBytes := max(storedBytes/50, s.limits.tableBytes, s.activeBytes.Load())
+	minCompactionBytes := max(storedBytes/4, 4*s.limits.tableBytes)
 	hasJustEnded, hasRecentlyEnded := s.deletions.detectEnd()
 	if hasRecentlyEnded {
 		// Tombstones slow scans also in a store that is too small for its space to matter.
@@ -97,7 +96,7 @@ func (s *Store) reclaimSpace() {
 		rangeBytes = max(rangeBytes, s.estimateEmptySlotBytes())
 	}
 	if int64(garbage.PointDeletionsBytesEstimate)+rangeBytes >= minCompactionBytes {
-		if isComplete := s.compactGarbage(s.disk.Closing, storedBytes, false); !isComplete && hasEmptiedSlots {
+		if isComplete := s.compactGarbage(storedBytes, false); !isComplete && hasEmptiedSlots {
 			s.hasEmptiedSlots.Store(true)
 		}
 	}
@@ -109,12 +108,12 @@ func (s *Store) reclaimSpace() {
 func (s *Store) reclaimEmptiedSlots(emptied slot.Set) {
 	var large slot.Set
 	for _, r := range emptied.ListRanges() {
-		if span := lsm.GetDiskSpan(r); s.disk.EstimateBytes(span.Start, span.End) >= 4*s.limits.TableBytes {
+		if span := getDiskSpan(r); s.disk.estimateBytes(span.Start, span.End) >= 4*s.limits.tableBytes {
 			large = large.Union(slot.NewRangeSet(r.First, r.Last))
 		}
 	}
-	if _, err := s.disk.TryExcise(large); !fsutil.IsOutOfSpace(err) {
-		s.disk.Check("excise deleted slots", err)
+	if _, err := s.disk.tryExcise(large); !fsutil.IsOutOfSpace(err) {
+		s.disk.check("excise deleted slots", err)
 	}
 	if !emptied.IsEmpty() {
 		s.hasEmptiedSlots.Store(true)
@@ -125,18 +124,18 @@ func (s *Store) reclaimEmptiedSlots(emptied slot.Set) {
 func (s *Store) estimateDeletedBytes() (total int64) {
 	var deleted []effects.Tombstone
 	for id := range slot.ID(slot.Count) {
-		if !s.slotsOnDisk.Contains(id) {
+		if !s.slotsOnDisk.contains(id) {
 			continue
 		}
 		state := &s.cache.slots[id]
 		state.mutex.Lock()
 		for _, dirty := range state.layers {
-			deleted = lsm.AppendDiskTombstones(deleted, id, dirty.tombstones)
+			deleted = appendDiskTombstones(deleted, id, dirty.tombstones)
 		}
 		state.mutex.Unlock()
 	}
 	for _, span := range deleted {
-		total += s.disk.EstimateBytes(span.Lower, span.Upper)
+		total += s.disk.estimateBytes(span.Lower, span.Upper)
 	}
 	return total
 }
@@ -145,11 +144,11 @@ func (s *Store) estimateDeletedBytes() (total int64) {
 func (s *Store) estimateEmptySlotBytes() int64 {
 	var empty slot.Set
 	for id := range slot.ID(slot.Count) {
-		if !s.slotsOnDisk.Contains(id) {
+		if !s.slotsOnDisk.contains(id) {
 			empty.Add(id)
 		}
 	}
-	return s.disk.EstimateSlotBytes(empty)
+	return s.disk.estimateSlotBytes(empty)
 }
 
 // CompactDeletedData frees the space of all keys that were deleted before the call.
@@ -161,13 +160,13 @@ func (s *Store) CompactDeletedData(ctx context.Context) {
 
 // splitForCompaction yields the key ranges in which a store of storedBytes is compacted, until it closes.
 func (s *Store) splitForCompaction(storedBytes int64) iter.Seq[pebble.KeyRange] {
-	bytesPerPart := max(storedBytes/reclaimPartCount, 4*s.limits.TableBytes)
-	bytesPerPart = min(bytesPerPart, s.disk.MeasureMaxCompactionBytes())
+	bytesPerPart := max(storedBytes/reclaimPartCount, 4*s.limits.tableBytes)
+	bytesPerPart = min(bytesPerPart, s.disk.measureMaxCompactionBytes())
 	return func(yield func(pebble.KeyRange) bool) {
-		lower := lsm.AppendDiskKey(nil, 0, nil)
-		for _, end := range append(s.disk.SplitSlots(slot.NewFullSet(), lsm.Cursor{}, bytesPerPart), lsm.Cursor{Slot: lsm.SlotLimit}) {
-			upper := lsm.AppendDiskKey(nil, end.Slot, end.Key)
-			if s.disk.Closing.Err() != nil || !yield(pebble.KeyRange{Start: lower, End: upper}) {
+		lower := appendDiskKey(nil, 0, nil)
+		for _, end := range append(s.disk.splitSlots(slot.NewFullSet(), Cursor{}, bytesPerPart), Cursor{Slot: SlotLimit}) {
+			upper := appendDiskKey(nil, end.Slot, end.Key)
+			if s.disk.closing.Err() != nil || !yield(pebble.KeyRange{Start: lower, End: upper}) {
 				return
 			}
 			lower = upper
@@ -188,7 +187,7 @@ func (s *Store) compactPart(ctx context.Context, part pebble.KeyRange) {
 		defer close(done)
 		// The event listener reports a failure, and a later round repeats the work. The other parts
 		// may free the space that this one lacks.
-		_ = s.disk.Database.Compact(s.disk.Closing, part.Start, part.End, false)
+		_ = s.disk.database.Compact(s.disk.closing, part.Start, part.End, false)
 	})
 	select {
 	case <-done:

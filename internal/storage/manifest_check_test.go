@@ -10,12 +10,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/slotkv/slotkv/internal/storage/integrity"
-	"github.com/slotkv/slotkv/internal/storage/lsm"
 )
 
 // The store has no restore marker, like one that release 0.2.0 has restored.
 func TestFlippedBitInTheManifestIsReportedAndSalvaged(t *testing.T) {
-	options := lsm.Options{Directory: testDirectory, FS: createClosedStore(t)}
+	options := Options{Directory: testDirectory, FS: createClosedStore(t)}
 	path, manifest := readTestManifest(t, options.FS)
 	require.NotEmpty(t, manifest)
 	for offset := range manifest {
@@ -23,8 +22,8 @@ func TestFlippedBitInTheManifestIsReportedAndSalvaged(t *testing.T) {
 		damaged[offset] ^= 1 << (offset % 8)
 		writeTestFile(t, options.FS, path, damaged)
 		_, err := Open(options)
-		require.ErrorIs(t, err, lsm.ErrCorruption, "offset %d", offset)
-		store, err := lsm.OpenDamaged(options)
+		require.ErrorIs(t, err, ErrCorruption, "offset %d", offset)
+		store, err := OpenDamaged(options)
 		require.NoError(t, err, "offset %d", offset)
 		require.EqualValues(t, 1000, store.GetIndex(), "offset %d", offset)
 		require.NoError(t, store.Close())
@@ -32,17 +31,17 @@ func TestFlippedBitInTheManifestIsReportedAndSalvaged(t *testing.T) {
 }
 
 func TestOverwrittenEndOfTheManifestIsReportedAndATornOneIsNot(t *testing.T) {
-	options := lsm.Options{Directory: testDirectory, FS: createClosedStore(t)}
+	options := Options{Directory: testDirectory, FS: createClosedStore(t)}
 	path, manifest := readTestManifest(t, options.FS)
 	for length := range manifest {
 		writeTestFile(t, options.FS, path, slices.Clone(manifest[:length]))
-		require.NoError(t, integrity.CheckManifest(options.GetLocation()), "length %d", length)
+		require.NoError(t, integrity.CheckManifest(options.getLocation()), "length %d", length)
 	}
 	writeTestFile(t, options.FS, path, slices.Concat(manifest, make([]byte, 100)))
-	require.NoError(t, integrity.CheckManifest(options.GetLocation()))
+	require.NoError(t, integrity.CheckManifest(options.getLocation()))
 	writeTestFile(t, options.FS, path, slices.Concat(manifest[:len(manifest)-6], []byte("damage")))
 	_, err := Open(options)
-	require.ErrorIs(t, err, lsm.ErrCorruption)
+	require.ErrorIs(t, err, ErrCorruption)
 }
 
 func readTestManifest(t *testing.T, fs vfs.FS) (path string, content []byte) {

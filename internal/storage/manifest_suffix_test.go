@@ -15,7 +15,6 @@ import (
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/storage/effects"
 	"github.com/slotkv/slotkv/internal/storage/integrity"
-	"github.com/slotkv/slotkv/internal/storage/lsm"
 )
 
 // tableRetainingFS deletes no table of Pebble. Every earlier state of the MANIFEST then finds its files,
@@ -56,7 +55,7 @@ func iterateManifestPrefixes(t *testing.T, fs vfs.FS) iter.Seq[vfs.FS] {
 func TestLostManifestSuffixNeverUndoesARestore(t *testing.T) {
 	snapshot, restored := takeLayeredSnapshot(t)
 	fs := tableRetainingFS{vfs.NewMem()}
-	store, err := Open(lsm.Options{Directory: testDirectory, FS: fs})
+	store, err := Open(Options{Directory: testDirectory, FS: fs})
 	require.NoError(t, err)
 	applyEntry(store, effects.AppendPut(nil, 255, []byte("key"), []byte("value")))
 	require.NoError(t, store.Flush(t.Context()))
@@ -68,9 +67,9 @@ func TestLostManifestSuffixNeverUndoesARestore(t *testing.T) {
 
 	var detectedCount, harmlessCount int
 	for damagedFS := range iterateManifestPrefixes(t, fs) {
-		recovered, err := Open(lsm.Options{Directory: testDirectory, FS: damagedFS})
+		recovered, err := Open(Options{Directory: testDirectory, FS: damagedFS})
 		if err != nil {
-			require.ErrorIs(t, err, lsm.ErrCorruption)
+			require.ErrorIs(t, err, ErrCorruption)
 			detectedCount++
 			continue
 		}
@@ -91,7 +90,7 @@ func TestReplayRepairsALostManifestSuffixAfterAnImport(t *testing.T) {
 		func(store *Store) { store.Apply(effects.AppendPut(nil, 1, []byte("previous owner"), []byte("value"))) },
 		func(store *Store) { store.ClearSlots(slots) },
 	}
-	for part := range snapshot.IterateParts(slots, lsm.Cursor{}, 128<<10) {
+	for part := range snapshot.IterateParts(slots, Cursor{}, 128<<10) {
 		for _, writeTable := range []func(io.Writer) (TableSummary, error){part.WriteBase, part.WriteDelta} {
 			var table bytes.Buffer
 			_, err := writeTable(&table)
@@ -105,7 +104,7 @@ func TestReplayRepairsALostManifestSuffixAfterAnImport(t *testing.T) {
 		}
 	}
 	replayEntries := func(fs vfs.FS) {
-		store, err := Open(lsm.Options{Directory: testDirectory, FS: fs})
+		store, err := Open(Options{Directory: testDirectory, FS: fs})
 		require.NoError(t, err)
 		for index := store.GetAppliedIndex(); index < uint64(len(entries)); index++ {
 			entries[index](store)
@@ -127,7 +126,7 @@ func TestReplayRepairsALostManifestSuffixAfterAnImport(t *testing.T) {
 
 func TestStoreOfAnEarlierReleaseIsUnverifiedUntilARestore(t *testing.T) {
 	snapshot, _ := takeLayeredSnapshot(t)
-	options := lsm.Options{Directory: testDirectory, FS: vfs.NewMem()}
+	options := Options{Directory: testDirectory, FS: vfs.NewMem()}
 	openStore := func(isVerified bool) *Store {
 		store, err := Open(options)
 		require.NoError(t, err)
@@ -137,14 +136,14 @@ func TestStoreOfAnEarlierReleaseIsUnverifiedUntilARestore(t *testing.T) {
 	store := openStore(true)
 	applyEntry(store, nil)
 	require.NoError(t, errors.Join(store.Close(), openStore(true).Close()))
-	require.NoError(t, options.FS.Remove(options.FS.PathJoin(testDirectory, lsm.VerifiedFileName)))
+	require.NoError(t, options.FS.Remove(options.FS.PathJoin(testDirectory, verifiedFileName)))
 	store = openStore(false)
 	require.NoError(t, errors.Join(store.RestoreTables(snapshot.GetIndex(), receiveParts(t, snapshot, options.FS)), store.Close()))
 
 	store = openStore(true)
 	require.NoError(t, errors.Join(store.MarkDiverged(), store.Close()))
 	_, err := Open(options)
-	require.ErrorIs(t, err, lsm.ErrCorruption)
-	_, err = lsm.OpenDamaged(options)
-	require.ErrorIs(t, err, lsm.ErrCorruption)
+	require.ErrorIs(t, err, ErrCorruption)
+	_, err = OpenDamaged(options)
+	require.ErrorIs(t, err, ErrCorruption)
 }

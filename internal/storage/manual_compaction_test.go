@@ -14,7 +14,6 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/storage/effects"
-	"github.com/slotkv/slotkv/internal/storage/lsm"
 )
 
 func TestCancelledManualCompactionDoesNotPanic(t *testing.T) {
@@ -41,16 +40,16 @@ func TestCancelledManualCompactionDoesNotPanic(t *testing.T) {
 	var callers sync.WaitGroup
 	// Two compactions run, and the third waits for a grant.
 	for _, id := range slots {
-		callers.Go(func() { store.compactPart(ctx, lsm.GetDiskSpan(slot.Range{First: id, Last: id})) })
+		callers.Go(func() { store.compactPart(ctx, getDiskSpan(slot.Range{First: id, Last: id})) })
 	}
 	require.Eventually(t, func() bool {
-		isWaiting, _ := store.disk.Database.GetWaitingCompaction()
+		isWaiting, _ := store.disk.database.GetWaitingCompaction()
 		return isWaiting && startedCount.Load() == 2
 	}, testTimeout, pollInterval)
 	cancel()
 	callers.Wait()
-	grant := store.disk.PebbleOptions.Experimental.CompactionScheduler.(*lsm.GatedScheduler).CompactionScheduler.(pebble.CompactionGrantHandle)
-	require.True(t, store.disk.Database.Schedule(grant))
+	grant := store.disk.pebbleOptions.Experimental.CompactionScheduler.(*gatedScheduler).CompactionScheduler.(pebble.CompactionGrantHandle)
+	require.True(t, store.disk.database.Schedule(grant))
 	failCompactions()
 	require.Eventually(t, func() bool {
 		store.CompactDeletedData(t.Context())

@@ -12,11 +12,10 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/storage/effects"
-	"github.com/slotkv/slotkv/internal/storage/lsm"
 )
 
 // modelSlots are adjacent, so that a wrong bound shows in a neighbor.
-var modelSlots = []slot.ID{0, 1, 2, 255, 256, slot.Count - 1, lsm.ScriptSlot, lsm.MetadataSlot}
+var modelSlots = []slot.ID{0, 1, 2, 255, 256, slot.Count - 1, ScriptSlot, MetadataSlot}
 
 // model is the reference implementation of a store.
 type model map[slot.ID]slotModel

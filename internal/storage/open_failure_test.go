@@ -11,12 +11,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
-
-	"github.com/slotkv/slotkv/internal/storage/lsm"
 )
 
 func TestUnreadableTableCausesNoBusyLoopDuringOpen(t *testing.T) {
-	options := lsm.Options{Directory: testDirectory, FS: vfs.NewMem(), MemoryBudgetBytes: 2 << 20, Logger: slog.New(slog.DiscardHandler)}
+	options := Options{Directory: testDirectory, FS: vfs.NewMem(), MemoryBudgetBytes: 2 << 20, Logger: slog.New(slog.DiscardHandler)}
 	store, err := Open(options)
 	require.NoError(t, err)
 	putNumberedKeys(store, 1, 10, 10)
@@ -31,10 +29,10 @@ func TestUnreadableTableCausesNoBusyLoopDuringOpen(t *testing.T) {
 		return syscall.EIO
 	}))
 	startedAt := time.Now()
-	d, err := lsm.OpenDisk(options.ApplyDefaults(), lsm.DivideMemoryBudget(options.MemoryBudgetBytes))
+	d, err := openDisk(options.applyDefaults(), divideMemoryBudget(options.MemoryBudgetBytes))
 	require.NoError(t, err)
 	const retryCount = 10
 	require.Eventually(t, func() bool { return failureCount.Load() > retryCount }, time.Minute, time.Millisecond)
-	require.NoError(t, d.Release())
-	require.LessOrEqual(t, failureCount.Load(), 1+int64(time.Since(startedAt)/lsm.OpenRetryDelay))
+	require.NoError(t, d.release())
+	require.LessOrEqual(t, failureCount.Load(), 1+int64(time.Since(startedAt)/openRetryDelay))
 }

@@ -8,14 +8,14 @@ import (
 	"golang.org/x/sys/cpu"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
-	"github.com/slotkv/slotkv/internal/storage/lsm"
-	"github.com/slotkv/slotkv/internal/storage/writeset"
 )
 
 const (
 	// overlayRotationBytes is the size at which a slot's newer segment stops
 	// growing, so that a slot that is never idle still frees its applied effects.
 	overlayRotationBytes = 32 << 10
+	// maxResidentBytes is the largest overlaySegment that stays with its slot.
+	maxResidentBytes = 4 << 10
 )
 
 // Overlay holds the effects that a leader has proposed and not yet applied. It
@@ -30,7 +30,7 @@ const (
 // with large segments, and Add touches no memory that other slots share.
 type Overlay struct {
 	// slots is first, so that no element spans two cache lines.
-	slots         [lsm.SlotLimit]overlaySlot
+	slots         [SlotLimit]overlaySlot
 	store         *Store
 	released      atomic.Uint64 // the sequences below this value are applied
 	_             cpu.CacheLinePad
@@ -72,11 +72,11 @@ type overlaySegment struct {
 	// referenceCount counts the slot and the Txns that pin the segment.
 	referenceCount int
 	// filter is nil while a linear search is cheap.
-	filter atomic.Pointer[writeset.Filter]
-	writeset.Set
+	filter atomic.Pointer[writeFilter]
+	writeSet
 
 	// Inline storage makes the common write one contiguous block.
-	writeStorage  [2]writeset.Write
+	writeStorage  [2]write
 	bufferStorage [384]byte
 }
 
@@ -109,16 +109,16 @@ func (o *Overlay) Begin(txn *Txn, id slot.ID) {
 // released. The sequence never decreases for a slot. The caller may still use
 // txn.Effects, and must then End or Begin txn.
 func (o *Overlay) Add(txn *Txn, sequence uint64) {
-	if len(txn.writes.Writes) == 0 {
+	if len(txn.writes.writes) == 0 {
 		return
 	}
 	state := &o.slots[txn.slot]
 	state.mutex.Lock()
 	txn.unpinLocked()
 	segment := o.getWritableSegment(state)
-	segment.AddAll(&txn.writes)
-	segment.extendFilter(txn.writes.Writes)
-	state.updateHints(&segment.Set)
+	segment.addAll(&txn.writes)
+	segment.extendFilter(txn.writes.writes)
+	state.updateHints(&segment.writeSet)
 	segment.end = sequence + 1
 	state.end.Store(segment.end)
 	isQueued := !o.keepResident(segment) && segment.queuedEnd != segment.end
@@ -143,7 +143,7 @@ func (o *Overlay) getWritableSegment(state *overlaySlot) *overlaySegment {
 	case segment.end <= released: // prune has left it, so it is resident and not pinned.
 		segment.reset()
 		return segment
-	case state.older == nil && len(segment.Buffer) >= overlayRotationBytes:
+	case state.older == nil && len(segment.buffer) >= overlayRotationBytes:
 		state.older = segment
 	default:
 		return segment
@@ -157,12 +157,12 @@ func (o *Overlay) getWritableSegment(state *overlaySlot) *overlaySegment {
 
 // keepResident reports whether the memory of s fits the limits for resident segments.
 func (o *Overlay) keepResident(s *overlaySegment) bool {
-	size := int64(unsafe.Sizeof(*s)) + int64(cap(s.Buffer)-len(s.bufferStorage)) +
-		int64(cap(s.Writes)-len(s.writeStorage))*int64(unsafe.Sizeof(writeset.Write{}))
+	size := int64(unsafe.Sizeof(*s)) + int64(cap(s.buffer)-len(s.bufferStorage)) +
+		int64(cap(s.writes)-len(s.writeStorage))*int64(unsafe.Sizeof(write{}))
 	if size == s.residentBytes {
 		return true
 	}
-	if size > writeset.MaxResidentBytes || o.residentBytes.Load()+size-s.residentBytes > o.store.limits.OverlayBytes {
+	if size > maxResidentBytes || o.residentBytes.Load()+size-s.residentBytes > o.store.limits.overlayBytes {
 		size = 0
 	}
 	o.setResidentBytes(s, size)
@@ -234,17 +234,17 @@ func (s *overlaySegment) reset() {
 	if s.queuedEnd = 0; s.filter.Load() != nil {
 		s.filter.Store(nil)
 	}
-	if s.Reset(); cap(s.Buffer) == 0 {
-		s.Writes, s.Buffer = s.writeStorage[:0], s.bufferStorage[:0]
+	if s.writeSet.reset(); cap(s.buffer) == 0 {
+		s.writes, s.buffer = s.writeStorage[:0], s.bufferStorage[:0]
 	}
 }
 
-func (s *overlaySegment) extendFilter(added []writeset.Write) {
+func (s *overlaySegment) extendFilter(added []write) {
 	if filter := s.filter.Load(); filter != nil {
-		filter.AddWrites(added)
-	} else if len(s.Writes) > writeset.MaxUnindexedWrites {
-		filter = new(writeset.Filter)
-		filter.AddWrites(s.Writes)
+		filter.addWrites(added)
+	} else if len(s.writes) > maxUnindexedWrites {
+		filter = new(writeFilter)
+		filter.addWrites(s.writes)
 		s.filter.Store(filter)
 	}
 }

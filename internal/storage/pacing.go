@@ -3,18 +3,28 @@ package storage
 import (
 	"runtime"
 	"time"
-
-	"github.com/slotkv/slotkv/internal/storage/lsm"
 )
 
 // Three rates are coupled so that none changes abruptly. A checkpoint runs no
 // faster than apply requires, which spreads its CPU and disk use. It slows
 // down when compaction is behind. Apply slows down when the checkpoint is behind.
 const (
+	// pacingStepBytes is the work of a checkpoint between two pacing decisions.
+	pacingStepBytes = 128 << 10
 	// minCheckpointBytesPerSecond is the rate of a checkpoint without any writes.
 	minCheckpointBytesPerSecond = 32 << 20
+	// level0CompactionSublevels is the depth of level 0 from which compaction is behind. Pebble starts
+	// it at half of that. A sublevel costs a lookup one filter probe; see journal/storage-cpu.md.
+	level0CompactionSublevels = 16
+	// Above level0UrgentSublevels, nothing may cancel a compaction.
+	level0UrgentSublevels = level0CompactionSublevels + 1
+	// level0SlowdownSublevels is the read amplification of level 0 above which
+	// checkpoints wait for compaction.
+	level0SlowdownSublevels = level0CompactionSublevels + 4
 	// throttledApplyBytesPerSecond is the rate of apply at the start of backpressure.
 	throttledApplyBytesPerSecond = 256 << 20
+	minPacingDelay               = time.Millisecond
+	maxPacingDelay               = 20 * time.Millisecond
 )
 
 // checkpointPacer spreads one checkpoint over time.
@@ -30,19 +40,19 @@ func newCheckpointPacer(s *Store, g *generation) *checkpointPacer {
 }
 
 func (p *checkpointPacer) addProgress(bytes int64) {
-	if p.writtenBytes += bytes; p.writtenBytes-p.reportedBytes < lsm.PacingStepBytes {
+	if p.writtenBytes += bytes; p.writtenBytes-p.reportedBytes < pacingStepBytes {
 		return
 	}
 	p.report(min(p.writtenBytes, p.generation.getSize()))
 	runtime.Gosched()
-	if excess := p.store.disk.Level0Sublevels.Load() - lsm.Level0SlowdownSublevels; excess > 0 && !p.store.IsDiskFull() {
-		time.Sleep(min(time.Duration(excess*excess)*lsm.MinPacingDelay/4, lsm.MaxPacingDelay))
+	if excess := p.store.disk.level0Sublevels.Load() - level0SlowdownSublevels; excess > 0 && !p.store.IsDiskFull() {
+		time.Sleep(min(time.Duration(excess*excess)*minPacingDelay/4, maxPacingDelay))
 	}
-	if delay := p.store.disk.ComputeGarbageDelay(); delay > 0 && !p.store.IsDiskFull() && !p.generation.isAwaited.Load() {
+	if delay := p.store.disk.computeGarbageDelay(); delay > 0 && !p.store.IsDiskFull() && !p.generation.isAwaited.Load() {
 		time.Sleep(delay)
 	}
 	for p.isAheadOfSchedule() {
-		time.Sleep(lsm.MinPacingDelay)
+		time.Sleep(minPacingDelay)
 	}
 }
 
@@ -81,12 +91,12 @@ func (s *Store) throttleApply(grownBytes int64) {
 	}
 	headroom := max(1-pressure, 0.01)
 	s.owedDelay += time.Duration(float64(grownBytes) / (throttledApplyBytesPerSecond * headroom * headroom) * float64(time.Second))
-	if s.owedDelay < lsm.MinPacingDelay && pressure < 1 {
+	if s.owedDelay < minPacingDelay && pressure < 1 {
 		return
 	}
 	start := time.Now()
-	for pressure >= 1 || pressure > 0 && time.Since(start) < min(s.owedDelay, lsm.MaxPacingDelay) {
-		time.Sleep(lsm.MinPacingDelay)
+	for pressure >= 1 || pressure > 0 && time.Since(start) < min(s.owedDelay, maxPacingDelay) {
+		time.Sleep(minPacingDelay)
 		pressure = s.measureBackpressure()
 	}
 	s.owedDelay = 0

@@ -14,7 +14,6 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/storage/effects"
-	"github.com/slotkv/slotkv/internal/storage/lsm"
 )
 
 // randomTest drives a store as a leader does, and compares it with models.
@@ -90,7 +89,7 @@ func (r *randomTest) getApplied() model { return r.history[len(r.history)-1] }
 
 func (r *randomTest) openStore() {
 	var err error
-	r.store, err = Open(lsm.Options{Directory: "data/store", FS: r.fs, MemoryBudgetBytes: r.budgetBytes})
+	r.store, err = Open(Options{Directory: "data/store", FS: r.fs, MemoryBudgetBytes: r.budgetBytes})
 	require.NoError(r.t, err)
 	require.Equal(r.t, r.store.GetAppliedIndex(), r.store.GetDurableIndex())
 	// Tables go ahead of the durable index, so the state is exact only after their replay.
@@ -205,7 +204,7 @@ func (r *randomTest) importSlots() {
 
 // openSource returns a snapshot of an unrelated store.
 func (r *randomTest) openSource() (snapshot *Snapshot, state model, closeSource func()) {
-	source, err := Open(lsm.Options{Directory: "source", FS: vfs.NewMem(), MemoryBudgetBytes: int64(r.IntN(2)) * 32 << 10})
+	source, err := Open(Options{Directory: "source", FS: vfs.NewMem(), MemoryBudgetBytes: int64(r.IntN(2)) * 32 << 10})
 	require.NoError(r.t, err)
 	state = newModel()
 	for index := range uint64(2 + r.IntN(4)) {
@@ -213,12 +212,12 @@ func (r *randomTest) openSource() (snapshot *Snapshot, state model, closeSource 
 		if r.IntN(3) == 0 {
 			// This leaves tables in the last level, which can be bases.
 			first := r.pickSlot()
-			require.NoError(r.t, source.disk.Database.Compact(r.t.Context(), lsm.AppendDiskKey(nil, first, nil), lsm.CheckpointKey, false))
+			require.NoError(r.t, source.disk.database.Compact(r.t.Context(), appendDiskKey(nil, first, nil), checkpointKey, false))
 		}
 		if r.IntN(6) == 0 {
 			// This leaves virtual tables, whose files still hold the slot.
 			id := modelSlots[r.IntN(3)]
-			require.NoError(r.t, source.disk.Database.Excise(r.t.Context(), lsm.GetDiskSpan(slot.Range{First: id, Last: id})))
+			require.NoError(r.t, source.disk.database.Excise(r.t.Context(), getDiskSpan(slot.Range{First: id, Last: id})))
 			source.ClearSlots(slot.NewSet(id))
 			state[id] = slotModel{}
 		}
@@ -244,13 +243,13 @@ func (r *randomTest) importTables() {
 		next[id] = slotModel{}
 	}
 	r.applyEntry(next, func() { r.store.ClearSlots(slots) })
-	for part := range source.IterateParts(slots, lsm.Cursor{}, int64(500+r.IntN(4000))) {
+	for part := range source.IterateParts(slots, Cursor{}, int64(500+r.IntN(4000))) {
 		start, end := part.Start, part.End
 		var encodedEffects effects.Effects
 		for id := range slots.All() {
 			for key, value := range sourceState[id] {
-				if diskKey := lsm.AppendDiskKey(nil, id, []byte(key)); bytes.Compare(diskKey, lsm.AppendDiskKey(nil, start.Slot, start.Key)) >= 0 &&
-					bytes.Compare(diskKey, lsm.AppendDiskKey(nil, end.Slot, end.Key)) < 0 {
+				if diskKey := appendDiskKey(nil, id, []byte(key)); bytes.Compare(diskKey, appendDiskKey(nil, start.Slot, start.Key)) >= 0 &&
+					bytes.Compare(diskKey, appendDiskKey(nil, end.Slot, end.Key)) < 0 {
 					encodedEffects = effects.AppendPut(encodedEffects, id, []byte(key), []byte(value))
 				}
 			}
@@ -325,7 +324,7 @@ func (r *randomTest) takeSnapshot() {
 		requireSnapshot(r.t, snapshot, expected)
 		copied := newModel()
 		var chunk effects.Effects
-		for cursor, isDone := (lsm.Cursor{}), false; !isDone; {
+		for cursor, isDone := (Cursor{}), false; !isDone; {
 			chunk, cursor, isDone = snapshot.ReadChunk(chunk[:0], slots, cursor, r.IntN(2000))
 			require.NoError(r.t, chunk.Validate())
 			copied.apply(chunk)
@@ -362,7 +361,7 @@ func (r *randomTest) restore() {
 	if r.IntN(4) == 0 {
 		require.NoError(r.t, r.store.Restore(index, &stream))
 	} else {
-		require.NoError(r.t, r.store.RestoreTables(index, receiveParts(r.t, source, r.store.disk.Options.FS)))
+		require.NoError(r.t, r.store.RestoreTables(index, receiveParts(r.t, source, r.store.disk.options.FS)))
 	}
 	require.Equal(r.t, index, r.store.GetDurableIndex())
 	r.history = append(r.history, state)

@@ -8,8 +8,6 @@ import (
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
-	"github.com/slotkv/slotkv/internal/storage/lsm"
-	"github.com/slotkv/slotkv/internal/storage/ordered"
 	"github.com/slotkv/slotkv/internal/storage/records"
 )
 
@@ -76,7 +74,7 @@ func (t *Txn) LoadGroupIfDue(groupHash uint64, getRange func() (lower, upper []b
 	}
 	store := t.overlay.store
 	// If evenly spread misses load their groups, the window is such that all of those fit half of the cache.
-	windowLength := max(store.limits.RecordCacheBytes/(4*loadedBytesPerMiss), 2*minGroupMissCount)
+	windowLength := max(store.limits.recordCacheBytes/(4*loadedBytesPerMiss), 2*minGroupMissCount)
 	count := store.groupCounters.countMiss(groupHash, uint32(store.cache.missCount.Load()), uint32(windowLength))
 	if count < minGroupMissCount || count > maxGroupMissCount || bits.OnesCount(uint(count)) > 1 {
 		return
@@ -84,8 +82,8 @@ func (t *Txn) LoadGroupIfDue(groupHash uint64, getRange func() (lower, upper []b
 	start := time.Now()
 	lower, upper := getRange()
 	// disk.estimateBytes would also release replaced tables, which takes too long for a command.
-	storedBytes, err := store.disk.PointReader.EstimateBytes(store.disk.Database, lsm.AppendDiskKey(nil, t.slot, lower), lsm.AppendDiskUpperBound(nil, t.slot, upper))
-	store.disk.CheckTableRead("estimate size", err)
+	storedBytes, err := store.disk.pointReader.EstimateBytes(store.disk.database, appendDiskKey(nil, t.slot, lower), appendDiskUpperBound(nil, t.slot, upper))
+	store.disk.checkTableRead("estimate size", err)
 	if maxBytes := count * loadedBytesPerMiss; storedBytes <= int64(maxBytes) {
 		// The estimate is of compressed data.
 		store.loadRange(t.slot, lower, upper, 2*maxBytes)
@@ -116,8 +114,8 @@ func (s *Store) loadRange(id slot.ID, lower, upper []byte, maxBytes int) (load r
 			load.next = bytes.Clone(it.key)
 			break
 		}
-		hash, size := ordered.HashKey(it.key), records.ComputeSize(len(it.key), len(it.value))
-		if _, result, _ := s.cache.lookup(&reader.values, id, it.key, hash, 0); result == ordered.KeyUnknown {
+		hash, size := hashKey(it.key), records.ComputeSize(len(it.key), len(it.value))
+		if _, result, _ := s.cache.lookup(&reader.values, id, it.key, hash, 0); result == keyUnknown {
 			s.cache.fill(id, it.key, hash, it.value, true, revision)
 			load.recordCount, load.byteCount = load.recordCount+1, load.byteCount+int64(size)
 		}

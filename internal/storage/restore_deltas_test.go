@@ -14,14 +14,13 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/storage/effects"
-	"github.com/slotkv/slotkv/internal/storage/lsm"
 )
 
 // receiveParts returns the argument of RestoreTables that stores the parts of snapshot on fs.
-func receiveParts(t *testing.T, snapshot *Snapshot, fs vfs.FS) func(string) (lsm.ReceivedTables, error) {
-	return func(directory string) (lsm.ReceivedTables, error) {
+func receiveParts(t *testing.T, snapshot *Snapshot, fs vfs.FS) func(string) (ReceivedTables, error) {
+	return func(directory string) (ReceivedTables, error) {
 		remainder := new(bytes.Buffer)
-		received := lsm.ReceivedTables{Slots: snapshot.ListStoredSlots(), Remainder: remainder}
+		received := ReceivedTables{Slots: snapshot.ListStoredSlots(), Remainder: remainder}
 		storeTable := func(paths *[]string, writeTable func(io.Writer) (TableSummary, error)) {
 			var table bytes.Buffer
 			_, err := writeTable(&table)
@@ -31,7 +30,7 @@ func receiveParts(t *testing.T, snapshot *Snapshot, fs vfs.FS) func(string) (lsm
 				*paths = append(*paths, path)
 			}
 		}
-		for part := range snapshot.IterateParts(snapshot.slots, lsm.Cursor{}, 128<<10) {
+		for part := range snapshot.IterateParts(snapshot.slots, Cursor{}, 128<<10) {
 			storeTable(&received.BasePaths, part.WriteBase)
 			storeTable(&received.DeltaPaths, part.WriteDelta)
 		}
@@ -52,7 +51,7 @@ func TestCrashDuringARestoreLeavesTheOldOrTheNewState(t *testing.T) {
 	index := snapshot.GetIndex()
 	memory, crashes := vfs.NewCrashableMem(), make(chan *vfs.MemFS, 1000)
 	store := openTestStore(t, errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if strings.Contains(operation.Path, lsm.DeltaDirectoryPrefix) && operation.Kind != errorfs.OpFileReadAt {
+		if strings.Contains(operation.Path, deltaDirectoryPrefix) && operation.Kind != errorfs.OpFileReadAt {
 			crashes <- memory.CrashClone(vfs.CrashCloneCfg{})
 		}
 		return nil
@@ -65,7 +64,7 @@ func TestCrashDuringARestoreLeavesTheOldOrTheNewState(t *testing.T) {
 	for len(crashes) > 0 {
 		<-crashes
 	}
-	require.NoError(t, store.RestoreTables(index, receiveParts(t, snapshot, store.disk.Options.FS)))
+	require.NoError(t, store.RestoreTables(index, receiveParts(t, snapshot, store.disk.options.FS)))
 	requireStore(t, store, restored)
 
 	expected, counts := map[uint64]model{1: old, index: restored}, map[uint64]int{}
@@ -74,9 +73,9 @@ func TestCrashDuringARestoreLeavesTheOldOrTheNewState(t *testing.T) {
 		recovered := openTestStore(t, fs, 256<<10)
 		counts[recovered.GetDurableIndex()]++
 		requireStore(t, recovered, expected[recovered.GetDurableIndex()])
-		names, err := fs.List(recovered.disk.Options.Directory)
+		names, err := fs.List(recovered.disk.options.Directory)
 		require.NoError(t, err)
-		require.NotContains(t, strings.Join(names, " "), lsm.DeltaDirectoryPrefix)
+		require.NotContains(t, strings.Join(names, " "), deltaDirectoryPrefix)
 	}
 	require.Len(t, counts, 2)
 }

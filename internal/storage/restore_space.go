@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/slotkv/slotkv/internal/storage/lsm"
 	"github.com/slotkv/slotkv/internal/storage/space"
 )
 
@@ -35,18 +34,18 @@ func (s *Store) getRecentRestoreRefusal() *restoreRefusal {
 func (s *Store) guardRestoreSpace(receive func() error) error {
 	spareBytes := s.MeasureSpareBytes(space.BulkRepair)
 	if refusal := s.getRecentRestoreRefusal(); refusal != nil && spareBytes < refusal.minBytes {
-		err := lsm.CheckSpareBytes(refusal.minBytes, spareBytes)
-		if spareBytes > 0 && s.GetStats().DiskBytes > max(spareBytes, s.limits.TableBytes) {
+		err := checkSpareBytes(refusal.minBytes, spareBytes)
+		if spareBytes > 0 && s.GetStats().DiskBytes > max(spareBytes, s.limits.tableBytes) {
 			return fmt.Errorf("%w: %w", ErrOldStateTooLarge, err)
 		}
 		return err
 	}
 	err := receive()
-	if errors.Is(err, lsm.ErrNoSpace) {
+	if errors.Is(err, ErrNoSpace) {
 		// Another writer may have taken the space during the transfer, and its release must allow a retry.
 		spareBytes = min(spareBytes, s.MeasureSpareBytes(space.BulkRepair))
-		s.restoreRefusal.Store(&restoreRefusal{minBytes: spareBytes + s.limits.TableBytes, refusedAt: time.Now()})
-		s.disk.Options.OnRestoreRefused()
+		s.restoreRefusal.Store(&restoreRefusal{minBytes: spareBytes + s.limits.tableBytes, refusedAt: time.Now()})
+		s.disk.options.OnRestoreRefused()
 	} else if err == nil {
 		s.restoreRefusal.Store(nil)
 	}

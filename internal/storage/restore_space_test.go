@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
-	"github.com/slotkv/slotkv/internal/storage/lsm"
 	"github.com/slotkv/slotkv/internal/storage/space"
 )
 
@@ -24,13 +23,13 @@ func TestRestoreStopsBeforeTheDiskIsExhausted(t *testing.T) {
 
 	fs := newLimitedFS(3 << 20)
 	store := openTestStore(t, fs, 2<<20)
-	require.ErrorIs(t, store.Restore(snapshot.GetIndex(), bytes.NewReader(stream.Bytes())), lsm.ErrNoSpace)
+	require.ErrorIs(t, store.Restore(snapshot.GetIndex(), bytes.NewReader(stream.Bytes())), ErrNoSpace)
 	require.Zero(t, fs.refusalCount.Load())
 	require.True(t, store.IsDiskFull())
 
 	retry := bytes.NewReader(stream.Bytes())
 	err = store.Restore(snapshot.GetIndex(), retry)
-	require.ErrorIs(t, err, lsm.ErrNoSpace)
+	require.ErrorIs(t, err, ErrNoSpace)
 	require.NotErrorIs(t, err, ErrOldStateTooLarge, "giving up an empty store gains nothing")
 	require.Equal(t, stream.Len(), retry.Len(), "a retry must not repeat the transfer")
 
@@ -48,8 +47,8 @@ func TestRestoreIsRetriedOnceAnotherWriterHasFreedItsSpace(t *testing.T) {
 	require.ErrorIs(t, store.guardRestoreSpace(func() error {
 		fs.capacityBytes.Store(1 << 20)
 		return store.CheckBulkWrite(space.BulkRepair, 2<<20)
-	}), lsm.ErrNoSpace)
-	require.ErrorIs(t, store.guardRestoreSpace(func() error { return nil }), lsm.ErrNoSpace)
+	}), ErrNoSpace)
+	require.ErrorIs(t, store.guardRestoreSpace(func() error { return nil }), ErrNoSpace)
 	fs.capacityBytes.Store(capacityBytes)
 	require.NoError(t, store.guardRestoreSpace(func() error { return nil }))
 }

@@ -6,10 +6,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
-	"github.com/slotkv/slotkv/internal/storage/lsm"
-	"github.com/slotkv/slotkv/internal/storage/ordered"
 	"github.com/slotkv/slotkv/internal/storage/pointread"
-	"github.com/slotkv/slotkv/internal/storage/writeset"
 )
 
 // hitBatchLength spares most lookups a write to a counter that all cores share.
@@ -38,32 +35,32 @@ type slotReader struct {
 
 func (r *slotReader) begin(store *Store, id slot.ID) { r.store, r.slot = store, id }
 
-// lookupCached may return only the first maxBytes of the value. For KeyUnknown, the caller passes
+// lookupCached may return only the first maxBytes of the value. For keyUnknown, the caller passes
 // revision to readDisk.
-func (r *slotReader) lookupCached(key []byte, hash uint64, maxBytes int) (value []byte, result ordered.LookupResult, revision uint64) {
+func (r *slotReader) lookupCached(key []byte, hash uint64, maxBytes int) (value []byte, result lookupResult, revision uint64) {
 	if r.absentKeys != nil {
 		if absent, isListed := r.absentKeys[hash]; isListed && bytes.Equal(absent, key) {
-			return nil, ordered.KeyAbsent, 0
+			return nil, keyAbsent, 0
 		}
 	}
 	value, result, revision = r.store.cache.lookup(&r.values, r.slot, key, hash, maxBytes)
-	if result == ordered.KeyUnknown {
-		if r.store.slotsOnDisk.Contains(r.slot) {
-			return nil, ordered.KeyUnknown, revision
+	if result == keyUnknown {
+		if r.store.slotsOnDisk.contains(r.slot) {
+			return nil, keyUnknown, revision
 		}
-		result = ordered.KeyAbsent
+		result = keyAbsent
 	}
 	r.hitCount++
 	return value, result, 0
 }
 
-func (r *slotReader) readDisk(key []byte, hash uint64, shouldCache bool, revision uint64) ([]byte, ordered.LookupResult) {
+func (r *slotReader) readDisk(key []byte, hash uint64, shouldCache bool, revision uint64) ([]byte, lookupResult) {
 	r.store.cache.missCount.Add(1)
-	r.diskKey = lsm.AppendDiskKey(r.diskKey[:0], r.slot, key)
-	value, isFound := r.store.disk.GetValue(&r.lastBlock, &r.values, r.diskKey)
-	result := ordered.KeyAbsent
+	r.diskKey = appendDiskKey(r.diskKey[:0], r.slot, key)
+	value, isFound := r.store.disk.getValue(&r.lastBlock, &r.values, r.diskKey)
+	result := keyAbsent
 	if isFound {
-		result = ordered.KeyPresent
+		result = keyPresent
 	}
 	if shouldCache {
 		r.store.cache.fill(r.slot, key, hash, value, isFound, revision)
@@ -111,31 +108,31 @@ func (r *slotReader) addMemory(it *Iterator) {
 
 // addDisk follows addMemory, so that it sees every layer that is detached.
 func (r *slotReader) addDisk(it *Iterator) {
-	if r.store.slotsOnDisk.Contains(r.slot) {
+	if r.store.slotsOnDisk.contains(r.slot) {
 		it.addDisk(r.store.disk, r, r.slot)
 		it.disk.isCurrent = true
 	}
 }
 
-func (r *slotReader) AcquireIterator() *pebble.Iterator {
+func (r *slotReader) acquireIterator() *pebble.Iterator {
 	if idle := r.idleDiskIterator; idle != nil {
 		r.idleDiskIterator = nil
 		return idle
 	}
-	return r.store.disk.NewIterator()
+	return r.store.disk.newIterator()
 }
 
-// ReleaseIterator keeps one iterator, whose open tables make the next seek cheaper.
-func (r *slotReader) ReleaseIterator(iterator *pebble.Iterator) {
+// releaseIterator keeps one iterator, whose open tables make the next seek cheaper.
+func (r *slotReader) releaseIterator(iterator *pebble.Iterator) {
 	if r.idleDiskIterator != nil {
-		r.store.disk.Check("close iterator", r.idleDiskIterator.Close())
+		r.store.disk.check("close iterator", r.idleDiskIterator.Close())
 	}
 	r.idleDiskIterator = iterator
 }
 
 func (r *slotReader) end() {
 	c := r.store.cache
-	r.ReleaseIterator(nil)
+	r.releaseIterator(nil)
 	if r.areLayersHeld {
 		for _, captured := range r.layers {
 			captured.layer.generation.release(c.arena)
@@ -149,7 +146,7 @@ func (r *slotReader) end() {
 	r.values.reset()
 	r.lastBlock.Release()
 	r.absentKeys = nil
-	if cap(r.diskKey) > writeset.MaxRetainedBufferBytes {
+	if cap(r.diskKey) > maxRetainedBufferBytes {
 		r.diskKey = nil
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
-	"github.com/slotkv/slotkv/internal/storage/lsm"
 	"github.com/slotkv/slotkv/internal/storage/records"
 )
 
@@ -24,10 +23,10 @@ type Snapshot struct {
 
 	ready  chan struct{} // closed once memory, disk and tables are set
 	memory map[slot.ID]*sortedRun
-	disk   *lsm.DiskVersion
-	tables []lsm.StoredTable // those of disk
+	disk   *diskVersion
+	tables []storedTable // those of disk
 	// slotsOnDisk includes every slot that has keys in disk but not in memory.
-	slotsOnDisk *lsm.SlotBitmap
+	slotsOnDisk *slotBitmap
 
 	mutex    sync.Mutex
 	isClosed bool
@@ -41,7 +40,7 @@ func (s *Store) TakeSnapshot(slots slot.Set) *Snapshot {
 	defer s.applyMutex.Unlock()
 	snapshot := &Snapshot{store: s, index: s.GetAppliedIndex(), slots: slots, ready: make(chan struct{})}
 	s.mutex.Lock()
-	isCopied := snapshot.startCopy(append(slices.Clone(s.frozen), s.writer.active), s.limits.SnapshotCopyBytes-s.snapshotBytes.Load())
+	isCopied := snapshot.startCopy(append(slices.Clone(s.frozen), s.writer.active), s.limits.snapshotCopyBytes-s.snapshotBytes.Load())
 	s.mutex.Unlock()
 	if !isCopied {
 		s.freezeGeneration()
@@ -84,7 +83,7 @@ func (s *Snapshot) startCopy(generations []*generation, availableBytes int64) bo
 		captured[i] = dirty.capture()
 	}
 	// A running checkpoint changes only keys that the captured layers hide.
-	disk, tables := store.disk.PinTables()
+	disk, tables := store.disk.pinTables()
 	s.slotsOnDisk = store.slotsOnDisk.Load()
 	go func() { s.setContents(copyLayers(store.cache.arena, captured), disk, tables) }()
 	return true
@@ -120,17 +119,17 @@ func copyLayers(a *records.Arena, layers []capturedLayer) map[slot.ID]*sortedRun
 
 // setDiskContents completes a snapshot whose whole state is on disk.
 func (s *Snapshot) setDiskContents() {
-	disk, tables := s.store.disk.PinTables()
+	disk, tables := s.store.disk.pinTables()
 	s.slotsOnDisk = s.store.slotsOnDisk.Load()
 	s.setContents(nil, disk, tables)
 }
 
-func (s *Snapshot) setContents(memory map[slot.ID]*sortedRun, disk *lsm.DiskVersion, tables []lsm.StoredTable) {
+func (s *Snapshot) setContents(memory map[slot.ID]*sortedRun, disk *diskVersion, tables []storedTable) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.memory, s.disk, s.tables = memory, disk, tables
 	if s.isClosed {
-		disk.Close()
+		disk.close()
 	}
 	close(s.ready)
 }
@@ -148,7 +147,7 @@ func (s *Snapshot) GetIndex() uint64 { return s.index }
 // caller closes the iterator.
 func (s *Snapshot) NewIterator(id slot.ID, lower, upper []byte) *Iterator {
 	<-s.ready
-	return newVersionIterator(s.disk, id, lower, upper, s.memory[id])
+	return s.disk.newIterator(id, lower, upper, s.memory[id])
 }
 
 // Close releases the snapshot without blocking. It is idempotent. No read may
@@ -162,6 +161,6 @@ func (s *Snapshot) Close() {
 	s.isClosed, s.memory = true, nil
 	s.store.reserveSnapshotBytes(-s.copiedBytes.Load())
 	if s.disk != nil {
-		s.disk.Close()
+		s.disk.close()
 	}
 }

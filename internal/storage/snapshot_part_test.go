@@ -14,7 +14,6 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/storage/effects"
-	"github.com/slotkv/slotkv/internal/storage/lsm"
 )
 
 // openLayeredStore returns a store whose slots 1 and 2 have tables in the last level, with random
@@ -37,7 +36,7 @@ func openLayeredStore(t *testing.T, random *rand.Rand) (*Store, model) {
 		}
 		require.NoError(t, store.Flush(t.Context()))
 		if round == 2 {
-			require.NoError(t, store.disk.Database.Compact(t.Context(), lsm.AppendDiskKey(nil, 0, nil), lsm.CheckpointKey, false))
+			require.NoError(t, store.disk.database.Compact(t.Context(), appendDiskKey(nil, 0, nil), checkpointKey, false))
 		}
 		store.Apply(encodedEffects)
 		store.FinishEntry(uint64(round + 1))
@@ -64,7 +63,7 @@ func TestBasesAndDeltasReproduceTheSlots(t *testing.T) {
 		// The tables arrive only after their entry has applied.
 		arrived, tables := make(chan struct{}), map[string][]byte{}
 		destination.ClearSlots(slots)
-		for part := range snapshot.IterateParts(slots, lsm.Cursor{}, 16<<10) {
+		for part := range snapshot.IterateParts(slots, Cursor{}, 16<<10) {
 			for index, writeTable := range []func(io.Writer) (TableSummary, error){part.WriteBase, part.WriteDelta} {
 				var table bytes.Buffer
 				_, err := writeTable(&table)
@@ -93,11 +92,11 @@ func TestRangesOfTwoStoresReproduceTheSlots(t *testing.T) {
 		first, expected := openLayeredStore(t, rand.New(rand.NewPCG(seed, 0)))
 		second, _ := openLayeredStore(t, rand.New(rand.NewPCG(seed, 0)))
 		require.NoError(t, second.Flush(t.Context()))
-		require.NoError(t, second.disk.Database.Compact(t.Context(), lsm.AppendDiskKey(nil, 0, nil), lsm.CheckpointKey, false))
+		require.NoError(t, second.disk.database.Compact(t.Context(), appendDiskKey(nil, 0, nil), checkpointKey, false))
 		slots, fs := slot.NewSet(1, 2), vfs.NewMem()
 		sender, secondarySender, destination := first.TakeSnapshot(slots), second.TakeSnapshot(slots), openTestStore(t, fs, 256<<10)
 		destination.ClearSlots(slots)
-		for number, own := range slices.Collect(sender.IterateParts(slots, lsm.Cursor{}, 16<<10)) {
+		for number, own := range slices.Collect(sender.IterateParts(slots, Cursor{}, 16<<10)) {
 			parts := []Part{own}
 			if (uint64(number)+seed)%2 == 0 {
 				parts = slices.Collect(secondarySender.IterateRange(slots, own.Start, own.End, 8<<10))
@@ -135,7 +134,7 @@ func TestSmallBaseDoesNotMakeAnOversizedPart(t *testing.T) {
 	}
 	snapshot := store.TakeSnapshot(slot.NewSet(1))
 	defer snapshot.Close()
-	for part := range snapshot.IterateParts(slot.NewSet(1), lsm.Cursor{}, targetBytes) {
+	for part := range snapshot.IterateParts(slot.NewSet(1), Cursor{}, targetBytes) {
 		summary, err := part.WriteDelta(io.Discard)
 		require.NoError(t, err)
 		require.Less(t, summary.ByteCount, int64((maxDeltaFactor+1)*targetBytes))
@@ -185,7 +184,7 @@ func TestDeltaOpensDisjointTablesOneAtATime(t *testing.T) {
 	}
 	snapshot := store.TakeSnapshot(slot.NewSet(1))
 	defer snapshot.Close()
-	parts := slices.Collect(snapshot.IterateParts(slot.NewSet(1), lsm.Cursor{}, 1<<30))
+	parts := slices.Collect(snapshot.IterateParts(slot.NewSet(1), Cursor{}, 1<<30))
 	require.GreaterOrEqual(t, len(snapshot.tables), tableCount)
 	initialCount := fs.openCount.Load()
 	summary, err := parts[0].WriteDelta(writerFunc(func([]byte) {
@@ -198,14 +197,14 @@ func TestDeltaOpensDisjointTablesOneAtATime(t *testing.T) {
 
 func TestDamagedBaseIsNotSent(t *testing.T) {
 	fs, failures := vfs.NewMem(), make(chan error, 1)
-	store, err := Open(lsm.Options{Directory: "store", FS: fs, OnFatal: func(err error) { failures <- err }})
+	store, err := Open(Options{Directory: "store", FS: fs, OnFatal: func(err error) { failures <- err }})
 	require.NoError(t, err)
 	defer store.Close()
 	putNumberedKeys(store, 1, 2000, 1000)
 	require.NoError(t, store.Flush(t.Context()))
 	snapshot := store.TakeSnapshot(slot.NewFullSet())
 	defer snapshot.Close()
-	part := slices.Collect(snapshot.IterateParts(slot.NewFullSet(), lsm.Cursor{}, 1<<20))[0]
+	part := slices.Collect(snapshot.IterateParts(slot.NewFullSet(), Cursor{}, 1<<20))[0]
 	var intact bytes.Buffer
 	summary, err := part.WriteBase(&intact)
 	require.NoError(t, err)
@@ -215,6 +214,6 @@ func TestDamagedBaseIsNotSent(t *testing.T) {
 	damaged[len(damaged)/2] ^= 1
 	writeTestFile(t, fs, fmt.Sprintf("store/%s.sst", part.base.BackingSSTNum), damaged)
 	require.Panics(t, func() { _, _ = part.WriteBase(&sent) })
-	require.ErrorIs(t, <-failures, lsm.ErrCorruption)
+	require.ErrorIs(t, <-failures, ErrCorruption)
 	require.LessOrEqual(t, sent.Len(), len(damaged)/2)
 }

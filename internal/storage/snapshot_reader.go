@@ -9,18 +9,33 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/storage/effects"
-	"github.com/slotkv/slotkv/internal/storage/lsm"
 )
+
+const streamChunkBytes = 256 << 10
+
+// Cursor is the position of the next key to read from a Snapshot. The zero
+// value is the start. A Cursor is valid in every Snapshot, on every replica.
+type Cursor struct {
+	Slot slot.ID `json:"slot"`
+	Key  []byte  `json:"key,omitempty"`
+}
+
+// Equal reports whether c and other are the same position.
+func (c Cursor) Equal(other Cursor) bool { return c.compare(other) == 0 }
+
+func (c Cursor) compare(other Cursor) int {
+	return cmp.Or(cmp.Compare(c.Slot, other.Slot), bytes.Compare(c.Key, other.Key))
+}
 
 // ReadChunk appends to dst puts for the keys of slots, in order from start,
 // until it has appended at least maxBytes. It returns the position after them;
 // isDone means that no key remains, and next.Slot is then slot.Count. slots is
 // a subset of the snapshot's slots. Pseudo-slots are read with NewIterator.
-func (s *Snapshot) ReadChunk(dst effects.Effects, slots slot.Set, start lsm.Cursor, maxBytes int) (chunk effects.Effects, next lsm.Cursor, isDone bool) {
+func (s *Snapshot) ReadChunk(dst effects.Effects, slots slot.Set, start Cursor, maxBytes int) (chunk effects.Effects, next Cursor, isDone bool) {
 	builder := effects.Builder{Effects: dst}
 	limit := len(dst) + max(maxBytes, 1)
 	for id, isFound := slots.FindNext(start.Slot); isFound; id, isFound = slots.FindNext(id + 1) {
-		position := lsm.Cursor{Slot: id}
+		position := Cursor{Slot: id}
 		if id == start.Slot {
 			position = start
 		}
@@ -28,20 +43,20 @@ func (s *Snapshot) ReadChunk(dst effects.Effects, slots slot.Set, start lsm.Curs
 			return builder.Effects, next, false
 		}
 	}
-	return builder.Effects, lsm.Cursor{Slot: slot.Count}, true
+	return builder.Effects, Cursor{Slot: slot.Count}, true
 }
 
 // readSlot appends keys of start.Slot while the effects are shorter than limit.
-func (s *Snapshot) readSlot(builder *effects.Builder, start lsm.Cursor, limit int) (next lsm.Cursor, isDone bool) {
+func (s *Snapshot) readSlot(builder *effects.Builder, start Cursor, limit int) (next Cursor, isDone bool) {
 	it := s.NewIterator(start.Slot, start.Key, nil)
 	defer it.Close()
 	for isValid := it.First(); isValid; isValid = it.Next() {
 		if len(builder.Effects) >= limit {
-			return lsm.Cursor{Slot: start.Slot, Key: bytes.Clone(it.Key())}, false
+			return Cursor{Slot: start.Slot, Key: bytes.Clone(it.Key())}, false
 		}
 		builder.Append(effects.Operation{Slot: start.Slot, Kind: effects.OperationPut, Key: it.Key(), Value: it.Value()})
 	}
-	return lsm.Cursor{}, true
+	return Cursor{}, true
 }
 
 // WriteTo writes the whole snapshot as the chunk stream that Store.Restore reads.
@@ -53,13 +68,13 @@ func (s *Snapshot) WriteSlots(writer io.Writer, slots slot.Set) (_ int64, err er
 		return 0, err
 	}
 	counted := &countingWriter{Writer: writer}
-	buffered := bufio.NewWriterSize(counted, lsm.StreamChunkBytes)
+	buffered := bufio.NewWriterSize(counted, streamChunkBytes)
 	stream, stored := effects.NewChunkWriter(buffered), s.ListStoredSlots()
-	for id := range slot.ID(lsm.SlotLimit) {
+	for id := range slot.ID(SlotLimit) {
 		isDone := id < slot.Count && (!slots.Contains(id) || !stored.Contains(id))
-		for position := (lsm.Cursor{Slot: id}); !isDone && err == nil; {
+		for position := (Cursor{Slot: id}); !isDone && err == nil; {
 			var builder effects.Builder
-			position, isDone = s.readSlot(&builder, position, lsm.StreamChunkBytes)
+			position, isDone = s.readSlot(&builder, position, streamChunkBytes)
 			err = stream.WriteChunk(builder.Effects)
 		}
 	}
@@ -73,7 +88,7 @@ func (s *Snapshot) WriteSlots(writer io.Writer, slots slot.Set) (_ int64, err er
 func (s *Snapshot) ListStoredSlots() (stored slot.Set) {
 	<-s.ready
 	for id := range s.slots.All() {
-		if s.slotsOnDisk.Contains(id) || s.memory[id] != nil {
+		if s.slotsOnDisk.contains(id) || s.memory[id] != nil {
 			stored.Add(id)
 		}
 	}
@@ -102,39 +117,3 @@ func (w *countingWriter) Write(data []byte) (int, error) {
 }
 
 func (s *Snapshot) contains(id slot.ID) bool { return id >= slot.Count || s.slots.Contains(id) }
-
-// ResolveCursor returns the position that Abbreviate has encoded as c. If the snapshot lacks that key,
-// it returns the start of the keys with the same prefix, so a reader may repeat keys but skips none.
-func (s *Snapshot) ResolveCursor(c lsm.Cursor) lsm.Cursor {
-	if !c.IsAbbreviated() {
-		return c
-	}
-	prefix := c.Key[:lsm.CursorPrefixBytes]
-	it := s.NewIterator(c.Slot, prefix, nil)
-	defer it.Close()
-	for it.First(); it.Valid() && bytes.HasPrefix(it.Key(), prefix); it.Next() {
-		if (lsm.Cursor{Slot: c.Slot, Key: it.Key()}).Abbreviate().Equal(c) {
-			return lsm.Cursor{Slot: c.Slot, Key: bytes.Clone(it.Key())}
-		}
-	}
-	return lsm.Cursor{Slot: c.Slot, Key: prefix}
-}
-
-// EstimateFractionBefore returns the fraction of the EstimateBytes of slots that precedes cursor. Dirty records
-// are unsorted, so they count as distributed like the slot's tables. For a slot without tables the
-// estimate uses recordBytes, the uncompressed size of the records before cursor.
-func (s *Store) EstimateFractionBefore(slots slot.Set, cursor lsm.Cursor, recordBytes int64) float64 {
-	if cursor.Slot >= slot.Count {
-		return 1
-	}
-	completedBytes := float64(s.EstimateBytes(slots.Subtract(slot.NewRangeSet(cursor.Slot, slot.Count-1))))
-	current := slots.Intersect(slot.NewSet(cursor.Slot))
-	currentBytes, tableBytes := float64(s.EstimateBytes(current)), float64(s.disk.EstimateSlotBytes(current))
-	partialBytes := float64(recordBytes) - completedBytes
-	if len(cursor.Key) == 0 {
-		partialBytes = 0
-	} else if tableBytes > 0 {
-		partialBytes = currentBytes * float64(s.disk.EstimateBytes(lsm.AppendDiskKey(nil, cursor.Slot, nil), cursor.EncodeDiskKey())) / tableBytes
-	}
-	return min((completedBytes+min(max(partialBytes, 0), currentBytes))/float64(max(s.EstimateBytes(slots), 1)), 1)
-}

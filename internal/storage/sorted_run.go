@@ -5,10 +5,7 @@ import (
 	"math"
 	"sort"
 
-	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/storage/effects"
-	"github.com/slotkv/slotkv/internal/storage/lsm"
-	"github.com/slotkv/slotkv/internal/storage/ordered"
 )
 
 // sortedRun is an immutable copy of in-memory layers of one slot. Its points
@@ -37,7 +34,7 @@ func copyInputs(it *Iterator) *sortedRun { return copyInputsUpTo(it, math.MaxInt
 func copyInputsUpTo(it *Iterator, maxBytes int64) *sortedRun {
 	run := &sortedRun{}
 	for _, input := range it.inputs {
-		for _, span := range input.cursor.GetTombstones() {
+		for _, span := range input.cursor.getTombstones() {
 			run.tombstones = run.tombstones.Insert(bytes.Clone(span.Lower), bytes.Clone(span.Upper), 0)
 		}
 	}
@@ -72,10 +69,10 @@ type sortedRunCursor struct {
 	current effects.Operation
 }
 
-func (c *sortedRunCursor) Seek(target []byte, mode ordered.SeekMode) ([]byte, bool) {
-	isForward := mode != ordered.SeekBefore
+func (c *sortedRunCursor) seek(target []byte, mode seekMode) ([]byte, bool) {
+	isForward := mode != seekBefore
 	c.index = sort.Search(len(c.run.offsets), func(i int) bool {
-		return mode.Accepts(c.run.getOperation(i).Key, target) == isForward
+		return mode.accepts(c.run.getOperation(i).Key, target) == isForward
 	})
 	if !isForward {
 		c.index--
@@ -83,7 +80,7 @@ func (c *sortedRunCursor) Seek(target []byte, mode ordered.SeekMode) ([]byte, bo
 	return c.getPosition()
 }
 
-func (c *sortedRunCursor) Step(isForward bool) ([]byte, bool) {
+func (c *sortedRunCursor) step(isForward bool) ([]byte, bool) {
 	if isForward {
 		c.index++
 	} else {
@@ -100,20 +97,8 @@ func (c *sortedRunCursor) getPosition() ([]byte, bool) {
 	return c.current.Key, true
 }
 
-func (c *sortedRunCursor) LoadValue() ([]byte, bool) {
+func (c *sortedRunCursor) loadValue() ([]byte, bool) {
 	return c.current.Value, c.current.Kind == effects.OperationPut
 }
 
-func (c *sortedRunCursor) GetTombstones() effects.TombstoneSet { return c.run.tombstones }
-
-// newVersionIterator merges runs, which are newest first and may be nil, with slot id of v.
-func newVersionIterator(v *lsm.DiskVersion, id slot.ID, lower, upper []byte, runs ...*sortedRun) *Iterator {
-	it := newIterator(lower, upper)
-	for _, run := range runs {
-		if run != nil {
-			it.addInput(&sortedRunCursor{run: run})
-		}
-	}
-	it.addDisk(v.Disk, v, id)
-	return it
-}
+func (c *sortedRunCursor) getTombstones() effects.TombstoneSet { return c.run.tombstones }

@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/slotkv/slotkv/internal/storage/ballast"
-	"github.com/slotkv/slotkv/internal/storage/lsm"
 )
 
 // contendedFS is a disk on which, once isExhausted is set, another program takes every free block and inode.
@@ -80,7 +79,7 @@ func TestStoreAndLogStartWhileAnotherProgramTakesAllFreedSpace(t *testing.T) {
 	for name, hasFreeInodes := range map[string]bool{"blocks": true, "inodes": false} {
 		t.Run(name, func(t *testing.T) {
 			fs := &contendedFS{FS: vfs.NewMem(), hasFreeInodes: hasFreeInodes, allocatedBytes: map[string]int64{}}
-			options := lsm.Options{Directory: testDirectory, FS: fs, MemoryBudgetBytes: 2 << 20}
+			options := Options{Directory: testDirectory, FS: fs, MemoryBudgetBytes: 2 << 20}
 			store, err := Open(options)
 			require.NoError(t, err)
 			putNumberedKeys(store, 1, 10, 100)
@@ -123,7 +122,7 @@ func (fs inodeLimitFS) OpenReadWrite(path string, category vfs.DiskWriteCategory
 
 func TestStoreOfAnEarlierReleaseOpensWithoutFreeInodes(t *testing.T) {
 	fs := vfs.NewMem()
-	store, err := Open(lsm.Options{Directory: testDirectory, FS: fs, MemoryBudgetBytes: 2 << 20})
+	store, err := Open(Options{Directory: testDirectory, FS: fs, MemoryBudgetBytes: 2 << 20})
 	require.NoError(t, err)
 	putNumberedKeys(store, 1, 10, 100)
 	require.NoError(t, store.Close())
@@ -139,7 +138,7 @@ func TestStoreOfAnEarlierReleaseOpensWithoutFreeInodes(t *testing.T) {
 		}
 	}
 
-	store, err = Open(lsm.Options{Directory: testDirectory, FS: inodeLimitFS{fs, maxFileCount}, MemoryBudgetBytes: 2 << 20})
+	store, err = Open(Options{Directory: testDirectory, FS: inodeLimitFS{fs, maxFileCount}, MemoryBudgetBytes: 2 << 20})
 	require.NoError(t, err)
 	value, _ := store.Get(0, makeNumberedKey(1))
 	require.Equal(t, makeNumberedValue(1, 100), value)

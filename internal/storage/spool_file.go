@@ -8,7 +8,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/zeebo/xxh3"
 
-	"github.com/slotkv/slotkv/internal/storage/lsm"
 	"github.com/slotkv/slotkv/internal/storage/space"
 )
 
@@ -16,7 +15,7 @@ const spoolBlockBytes = 128 << 10
 
 // SpoolFile keeps bytes in an unlinked file until they are read once.
 type SpoolFile struct {
-	disk              *lsm.Disk
+	disk              *disk
 	file              vfs.File
 	offset, endOffset int64
 	// checksums are those of the unread blocks.
@@ -31,13 +30,13 @@ func (v *View) NewSpoolFile(data []byte) (*SpoolFile, error) {
 		return nil, err
 	}
 	d := v.store.disk
-	path := d.MakeScratchPath() + ".spool"
-	file, err := d.Options.FS.Create(path, vfs.WriteCategoryUnspecified)
+	path := d.makeScratchPath() + ".spool"
+	file, err := d.options.FS.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, err
 	}
 	spool := &SpoolFile{disk: d, file: file, endOffset: int64(len(data)), block: make([]byte, spoolBlockBytes)}
-	err = d.Options.FS.Remove(path)
+	err = d.options.FS.Remove(path)
 	for block := range slices.Chunk(data, spoolBlockBytes) {
 		if err != nil {
 			break
@@ -59,7 +58,7 @@ func (f *SpoolFile) ReadBlock() (block []byte, isLast bool) {
 	if err == nil && xxh3.Hash(block) != f.checksums[0] {
 		err = fmt.Errorf("checksum mismatch at offset %d", f.offset)
 	}
-	f.disk.Check("read spool file", err)
+	f.disk.check("read spool file", err)
 	f.offset, f.checksums = f.offset+int64(len(block)), f.checksums[1:]
 	return block, len(f.checksums) == 0
 }

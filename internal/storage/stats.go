@@ -37,13 +37,13 @@ type Stats struct {
 
 // GetStats returns the current gauges and counters.
 func (s *Store) GetStats() Stats {
-	metrics := s.disk.Database.Metrics()
-	pointReads := s.disk.PointReader.GetStats()
+	metrics := s.disk.database.Metrics()
+	pointReads := s.disk.pointReader.GetStats()
 	stats := Stats{
 		MetadataCacheBytes: pointReads.CacheBytes,
 		BlockReads:         pointReads.BlockReads,
 		LookupFallbacks:    pointReads.Fallbacks,
-		DeviceReads:        s.disk.Device.GetStats(),
+		DeviceReads:        s.disk.device.GetStats(),
 		AppliedIndex:       s.GetAppliedIndex(),
 		DurableIndex:       s.GetDurableIndex(),
 		DirtyBytes:         s.getDirtyBytes(),
@@ -71,11 +71,11 @@ func (s *Store) EstimateBytes(slots slot.Set) (total int64) {
 	for id := range slots.All() {
 		dirtyBytes, isCleared := s.cache.measureLayers(id)
 		total += dirtyBytes
-		if !isCleared && s.slotsOnDisk.Contains(id) {
+		if !isCleared && s.slotsOnDisk.contains(id) {
 			stored.Add(id)
 		}
 	}
-	return total + s.disk.EstimateSlotBytes(stored)
+	return total + s.disk.estimateSlotBytes(stored)
 }
 
 // measureLayers returns the size of the dirty records of a slot, and whether a
@@ -94,7 +94,7 @@ func (c *cache) measureLayers(id slot.ID) (dirtyBytes int64, isCleared bool) {
 }
 
 // PollSlowRead is deviceread.ReadTracker.PollSlowRead for the tables.
-func (s *Store) PollSlowRead() (hasSlowRead bool) { return s.disk.Device.PollSlowRead() }
+func (s *Store) PollSlowRead() (hasSlowRead bool) { return s.disk.device.PollSlowRead() }
 
 // IsReadStalled is deviceread.ReadTracker.IsReadStalled for the tables.
-func (s *Store) IsReadStalled() bool { return s.disk.Device.IsReadStalled() }
+func (s *Store) IsReadStalled() bool { return s.disk.device.IsReadStalled() }

@@ -12,8 +12,6 @@ import (
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/storage/effects"
 	"github.com/slotkv/slotkv/internal/storage/hotkeys"
-	"github.com/slotkv/slotkv/internal/storage/lsm"
-	"github.com/slotkv/slotkv/internal/storage/ordered"
 	"github.com/slotkv/slotkv/internal/storage/records"
 )
 
@@ -23,13 +21,13 @@ import (
 //
 // Lock order: applyMutex, mutex, then the locks of the cache.
 type Store struct {
-	disk          *lsm.Disk
+	disk          *disk
 	cache         *cache
-	limits        lsm.MemoryLimits
+	limits        memoryLimits
 	reduction     cacheReduction
 	accesses      *hotkeys.Tracker
 	views         viewLimiter
-	slotsOnDisk   lsm.AtomicSlotBitmap
+	slotsOnDisk   atomicSlotBitmap
 	writeIndexes  writeIndexes
 	groupCounters groupCounters
 
@@ -40,9 +38,9 @@ type Store struct {
 	// isEntryOpen and owedDelay belong to the apply goroutine.
 	isEntryOpen bool
 	owedDelay   time.Duration
+	// exactIndex, the value of exactIndexKey or zero, does too.
+	exactIndex uint64
 
-	// exactIndex is the value of lsm.ExactIndexKey, or zero.
-	exactIndex atomic.Uint64
 	isVerified atomic.Bool
 	// restoreRefusal is nil unless the last Restore failed for lack of space.
 	restoreRefusal atomic.Pointer[restoreRefusal]
@@ -81,40 +79,39 @@ type Store struct {
 
 // Open opens or creates the store in options.Directory. The error wraps
 // ErrCorruption if the stored data is damaged.
-func Open(options lsm.Options) (*Store, error) {
-	options = options.ApplyDefaults()
-	limits := lsm.DivideMemoryBudget(options.MemoryBudgetBytes)
-	d, err := lsm.OpenDisk(options, limits)
+func Open(options Options) (*Store, error) {
+	options = options.applyDefaults()
+	limits := divideMemoryBudget(options.MemoryBudgetBytes)
+	d, err := openDisk(options, limits)
 	if err != nil {
 		return nil, err
 	}
-	record, err := d.ReadCheckpointRecord()
+	record, err := d.readCheckpointRecord()
 	if err == nil {
-		err = d.FinishRestore(record.Index)
+		err = d.finishRestore(record.index)
 	}
 	if err == nil {
-		err = errors.Join(d.CheckRestoreID(), d.CheckDivergence())
+		err = errors.Join(d.checkRestoreID(), d.checkDivergence())
 	}
 	var exactIndex uint64
 	if err == nil {
-		exactIndex, err = d.ReadExactIndex()
+		exactIndex, err = d.readExactIndex()
 	}
 	if err != nil {
-		return nil, errors.Join(d.DescribeError("open", err), d.Release())
+		return nil, errors.Join(d.describeError("open", err), d.release())
 	}
-	d.IsOpen.Store(true)
+	d.isOpen.Store(true)
 	s := &Store{
-		disk: d, cache: &cache{arena: records.NewArena(limits.SegmentBytes, limits.RecordCacheBytes)}, limits: limits, views: newViewLimiter(options.MemoryBudgetBytes),
-		checkpointSignal: make(chan struct{}, 1), garbageSignal: make(chan struct{}, 1),
+		disk: d, cache: &cache{arena: records.NewArena(limits.segmentBytes, limits.recordCacheBytes)}, limits: limits, views: newViewLimiter(options.MemoryBudgetBytes),
+		checkpointSignal: make(chan struct{}, 1), garbageSignal: make(chan struct{}, 1), exactIndex: exactIndex,
 	}
 	s.writer.cache, s.accesses = s.cache, hotkeys.NewTracker(options.MemoryBudgetBytes)
 	s.abandoned, s.abandon = context.WithCancel(context.Background())
 	s.startGeneration()
-	s.exactIndex.Store(exactIndex)
-	s.slotsOnDisk.Store(&record.SlotsOnDisk)
-	s.appliedIndex.Store(record.Index)
-	s.durableIndex.Store(record.Index)
-	if s.isVerified.Store(d.HasFile(lsm.VerifiedFileName)); record.Index == 0 {
+	s.slotsOnDisk.Store(&record.slotsOnDisk)
+	s.appliedIndex.Store(record.index)
+	s.durableIndex.Store(record.index)
+	if s.isVerified.Store(d.hasFile(verifiedFileName)); record.index == 0 {
 		s.MarkVerified()
 	}
 	s.goroutines.Go(s.runCheckpoints)
@@ -131,10 +128,10 @@ func Open(options lsm.Options) (*Store, error) {
 // Snapshots keep the files open until they are closed.
 func (s *Store) Close() error {
 	s.startFlush()
-	s.disk.PebbleOptions.Experimental.CompactionScheduler.Unregister() // See compactPart.
-	s.disk.StartClosing()
+	s.disk.pebbleOptions.Experimental.CompactionScheduler.Unregister() // See compactPart.
+	s.disk.startClosing()
 	s.goroutines.Wait()
-	return s.disk.Release()
+	return s.disk.release()
 }
 
 // Apply adds well-formed effects to the current entry. They are visible at once.
@@ -149,22 +146,15 @@ func (s *Store) Apply(encodedEffects effects.Effects) {
 		} else if operation.Kind == effects.OperationDelete {
 			deleteCount++
 		}
-		s.writeIndexes.prefetchIndexes(&operation)
+		s.recordWrite(&operation)
 		group[count] = operation
 		if count++; count == len(group) {
-			s.applyGroup(group[:])
+			s.writer.applyOperations(group[:])
 			count = 0
 		}
 	}
-	s.applyGroup(group[:count])
+	s.writer.applyOperations(group[:count])
 	s.deletions.recordWrites(writeCount, deleteCount)
-}
-
-func (s *Store) applyGroup(operations []effects.Operation) {
-	for index := range operations {
-		s.recordWrite(&operations[index])
-	}
-	s.writer.applyOperations(operations)
 }
 
 // ClearSlots deletes all keys of slots, as part of the current entry. It takes
@@ -215,7 +205,7 @@ func (s *Store) GetDurableIndex() uint64 { return s.durableIndex.Load() }
 // IsSlotUnused reports whether the slot has no keys on disk and has not been written since Open. It
 // touches none of the slot's memory. An import counts once it has been ingested.
 func (s *Store) IsSlotUnused(id slot.ID) bool {
-	return !s.slotsOnDisk.Contains(id) && s.cache.writtenSlots[id/64].Load()>>(id%64)&1 == 0
+	return !s.slotsOnDisk.contains(id) && s.cache.writtenSlots[id/64].Load()>>(id%64)&1 == 0
 }
 
 // Get returns a copy of the applied value of key in slot id.
@@ -224,10 +214,10 @@ func (s *Store) Get(id slot.ID, key []byte) ([]byte, bool) {
 	reader.begin(s, id)
 	defer reader.publishHits()
 	defer reader.end()
-	hash := ordered.HashKey(key)
+	hash := hashKey(key)
 	value, result, revision := reader.lookupCached(key, hash, math.MaxInt)
-	if result == ordered.KeyUnknown {
+	if result == keyUnknown {
 		value, result = reader.readDisk(key, hash, true, revision)
 	}
-	return bytes.Clone(value), result == ordered.KeyPresent
+	return bytes.Clone(value), result == keyPresent
 }

@@ -17,7 +17,6 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/storage/effects"
-	"github.com/slotkv/slotkv/internal/storage/lsm"
 	"github.com/slotkv/slotkv/internal/storage/records"
 )
 
@@ -28,7 +27,7 @@ const (
 )
 
 func openTestStore(t *testing.T, fs vfs.FS, budgetBytes int64) *Store {
-	store, err := Open(lsm.Options{Directory: testDirectory, FS: fs, MemoryBudgetBytes: budgetBytes})
+	store, err := Open(Options{Directory: testDirectory, FS: fs, MemoryBudgetBytes: budgetBytes})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, store.Close()) })
 	return store
@@ -166,7 +165,7 @@ func TestSpaceOfDeletedKeysIsReclaimedWithoutFurtherWrites(t *testing.T) {
 	store.reclaimSpace()
 	store.reclaimSpace()
 	require.Eventually(t, func() bool {
-		return store.GetStats().DiskBytes < loadedBytes/4 || store.disk.Database.Metrics().Table.Garbage.PointDeletionsBytesEstimate > 0
+		return store.GetStats().DiskBytes < loadedBytes/4 || store.disk.database.Metrics().Table.Garbage.PointDeletionsBytesEstimate > 0
 	}, testTimeout, pollInterval)
 	require.Eventually(t, func() bool {
 		store.reclaimSpace()
@@ -201,7 +200,7 @@ func TestPartsDivideOneSlot(t *testing.T) {
 	var totalCount int64
 	<-snapshot.ready
 	// A table that starts before the cursor cannot be a base.
-	for part := range snapshot.IterateParts(slots, lsm.DecodeDiskCursor(append(slices.Clone(snapshot.tables[0].Smallest.UserKey), 0)), bytesPerPart) {
+	for part := range snapshot.IterateParts(slots, decodeDiskCursor(append(slices.Clone(snapshot.tables[0].Smallest.UserKey), 0)), bytesPerPart) {
 		var table bytes.Buffer
 		summary, err := part.WriteDelta(&table)
 		require.NoError(t, err)
@@ -288,7 +287,7 @@ func TestConcurrentTransfersConserveTheTotal(t *testing.T) {
 func TestRestoreDoesNotDeadlockWithARequestedCheckpoint(t *testing.T) {
 	store := openTestStore(t, vfs.NewMem(), 256<<10)
 	for range 50 {
-		store.Apply(effects.AppendPut(nil, 0, []byte("key"), make([]byte, store.limits.GenerationBytes)))
+		store.Apply(effects.AppendPut(nil, 0, []byte("key"), make([]byte, store.limits.generationBytes)))
 		store.RequestCheckpoint()
 		require.Eventually(t, func() bool { return !store.isCheckpointRequested.Load() }, testTimeout, time.Millisecond)
 		store.writer.active.hasEntries, store.isEntryOpen = true, false

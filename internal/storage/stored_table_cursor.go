@@ -7,8 +7,6 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/storage/effects"
-	"github.com/slotkv/slotkv/internal/storage/lsm"
-	"github.com/slotkv/slotkv/internal/storage/ordered"
 )
 
 // storedTableCursor is the cursor over one stored table. It moves only forward.
@@ -16,13 +14,13 @@ import (
 // Like every layer, a table holds one version of a key, and its range deletes hide none of its own
 // keys: without Pebble snapshots, a compaction drops whatever is hidden.
 type storedTableCursor struct {
-	table *lsm.StoredTable
+	table *storedTable
 	// end is table.getEnd(). The file of a virtual table holds excised keys outside its bounds.
 	end []byte
 
 	// points is nil while the table is closed.
 	points         sstable.Iterator
-	reader         lsm.TableReader
+	reader         tableReader
 	diskTombstones effects.TombstoneSet
 
 	// The remaining fields describe the selected segment.
@@ -35,38 +33,38 @@ type storedTableCursor struct {
 
 func (c *storedTableCursor) close() {
 	if c.points != nil {
-		c.reader.Check(c.points.Close())
-		c.reader.Close()
+		c.reader.check(c.points.Close())
+		c.reader.close()
 		c.points, c.diskTombstones = nil, nil
 	}
 }
 
 // selectSegment makes c read the disk keys [lower, upper), which are within one slot and within the
 // bounds of the table. It opens the table if needed.
-func (c *storedTableCursor) selectSegment(d *lsm.Disk, lower, upper []byte) {
+func (c *storedTableCursor) selectSegment(d *disk, lower, upper []byte) {
 	if c.points == nil {
-		c.reader = d.OpenTableReader(c.table)
-		c.points, c.diskTombstones = c.reader.NewPointIterator(), c.reader.ReadTombstones()
+		c.reader = d.openTableReader(c.table)
+		c.points, c.diskTombstones = c.reader.newPointIterator(), c.reader.readTombstones()
 	}
-	c.slot, c.upper, c.tombstones = lsm.DecodeDiskCursor(lower).Slot, upper, lsm.ClipTombstones(c.diskTombstones, lower, upper)
+	c.slot, c.upper, c.tombstones = decodeDiskCursor(lower).Slot, upper, clipTombstones(c.diskTombstones, lower, upper)
 	for i, span := range c.tombstones {
 		// The start of the next slot becomes the empty key, which is the end of this one.
-		c.tombstones[i] = effects.Tombstone{Lower: span.Lower[lsm.SlotPrefixBytes:], Upper: span.Upper[lsm.SlotPrefixBytes:]}
+		c.tombstones[i] = effects.Tombstone{Lower: span.Lower[slotPrefixBytes:], Upper: span.Upper[slotPrefixBytes:]}
 	}
 }
 
-func (c *storedTableCursor) Seek(target []byte, mode ordered.SeekMode) ([]byte, bool) {
-	if mode != ordered.SeekAtOrAfter {
+func (c *storedTableCursor) seek(target []byte, mode seekMode) ([]byte, bool) {
+	if mode != seekAtOrAfter {
 		panic("storage: a cursor over a stored table supports only seekAtOrAfter")
 	}
-	point := c.points.SeekGE(lsm.AppendDiskKey(nil, c.slot, target), 0)
+	point := c.points.SeekGE(appendDiskKey(nil, c.slot, target), 0)
 	if point == nil {
 		return c.reachEnd()
 	}
 	return c.setPosition(&point.K, point.InPlaceValue())
 }
 
-func (c *storedTableCursor) Step(bool) ([]byte, bool) {
+func (c *storedTableCursor) step(bool) ([]byte, bool) {
 	point := c.points.Next()
 	if point == nil {
 		return c.reachEnd()
@@ -75,15 +73,15 @@ func (c *storedTableCursor) Step(bool) ([]byte, bool) {
 }
 
 func (c *storedTableCursor) reachEnd() ([]byte, bool) {
-	c.reader.Check(c.points.Error())
+	c.reader.check(c.points.Error())
 	return nil, false
 }
 
 func (c *storedTableCursor) setPosition(key *sstable.InternalKey, value []byte) ([]byte, bool) {
 	c.value, c.isLive = value, key.Kind() == sstable.InternalKeyKindSet || key.Kind() == sstable.InternalKeyKindSetWithDelete
-	return key.UserKey[lsm.SlotPrefixBytes:], bytes.Compare(key.UserKey, c.upper) < 0
+	return key.UserKey[slotPrefixBytes:], bytes.Compare(key.UserKey, c.upper) < 0
 }
 
-func (c *storedTableCursor) LoadValue() ([]byte, bool) { return c.value, c.isLive }
+func (c *storedTableCursor) loadValue() ([]byte, bool) { return c.value, c.isLive }
 
-func (c *storedTableCursor) GetTombstones() effects.TombstoneSet { return c.tombstones }
+func (c *storedTableCursor) getTombstones() effects.TombstoneSet { return c.tombstones }

@@ -8,7 +8,6 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/storage/effects"
-	"github.com/slotkv/slotkv/internal/storage/lsm"
 )
 
 // tableImport is the ingestion of one table of another store. It does not wait
@@ -35,8 +34,8 @@ type tableImport struct {
 // is closed. IngestTable never waits for I/O; reads of the slots in span, and checkpoints,
 // wait until the table is ingested. The other slots keep their cached reads.
 //
-// Each of slots must have been cleared, by ClearSlots or by range deletes and OrderRangeDeletes, and no write since may have
-// touched the table's key span, except the base of the same Part. The file must exist until the durable index reaches the entry.
+// Each of slots must have been cleared, and no write since may have touched the table's key
+// span, except the base of the same Part. The file must exist until the durable index reaches the entry.
 // After a crash, the contents of slots are undefined until the entry is replayed.
 func (s *Store) IngestTable(path string, slots slot.Set, span slot.Range, arrived <-chan struct{}) {
 	s.openEntry()
@@ -91,10 +90,6 @@ func (w *cacheWriter) beginImport(id slot.ID, pending *tableImport, isInSpan boo
 		w.sequence++
 		state.pendingImport, state.minReadSequence, state.readSequence = pending, w.sequence, w.sequence
 		state.revision++
-		if active == nil || len(active.tombstones) == 0 {
-			// The import waits for the checkpoints of these range deletes. A record that they hide would hide the table's.
-			state.invalidateRecordsBefore(state.tombstones)
-		}
 	}
 	if !wasCleared {
 		return false
@@ -163,37 +158,37 @@ func (s *Store) waitAndImportTable(next *tableImport) (err error) {
 func (s *Store) importTable(next *tableImport) error {
 	s.ingestMutex.Lock()
 	defer s.ingestMutex.Unlock()
-	record := &lsm.CheckpointRecord{Index: s.GetDurableIndex(), SlotsOnDisk: *s.slotsOnDisk.Load()}
+	record := &checkpointRecord{index: s.GetDurableIndex(), slotsOnDisk: *s.slotsOnDisk.Load()}
 	var empty slot.Set
 	for id := range next.slots.All() {
-		if !record.SlotsOnDisk.Contains(id) {
+		if !record.slotsOnDisk.contains(id) {
 			empty.Add(id)
-			record.SlotsOnDisk.Add(id)
+			record.slotsOnDisk.add(id)
 		}
 	}
 	// Without deleted keys in its range, the table lands in the last level and
 	// needs no compaction.
-	isExcised, err := s.disk.TryExcise(next.cleared.Union(empty))
+	isExcised, err := s.disk.tryExcise(next.cleared.Union(empty))
 	if err != nil {
 		return err
 	}
-	writer := &lsm.TableWriter{Disk: s.disk}
-	defer writer.Discard()
+	writer := &tableWriter{disk: s.disk}
+	defer writer.discard()
 	if !isExcised {
 		for id := range next.cleared.Subtract(empty).All() {
-			writer.AddTombstones(id, effects.TombstoneSet{{}})
+			writer.addTombstones(id, effects.TombstoneSet{{}})
 		}
 	}
-	if len(writer.Tombstones) > 0 || !empty.IsEmpty() {
-		if err := writer.Ingest(record); err != nil {
+	if len(writer.tombstones) > 0 || !empty.IsEmpty() {
+		if err := writer.ingest(record); err != nil {
 			return err
 		}
-		s.slotsOnDisk.Store(&record.SlotsOnDisk)
+		s.slotsOnDisk.Store(&record.slotsOnDisk)
 	}
 	// Pebble removes the file that it ingests.
-	writer.Paths = []string{s.disk.MakeScratchPath()}
-	if err := vfs.LinkOrCopy(s.disk.Options.FS, next.path, writer.Paths[0]); err != nil {
+	writer.paths = []string{s.disk.makeScratchPath()}
+	if err := vfs.LinkOrCopy(s.disk.options.FS, next.path, writer.paths[0]); err != nil {
 		return err
 	}
-	return s.disk.Database.Ingest(context.Background(), writer.Paths)
+	return s.disk.database.Ingest(context.Background(), writer.paths)
 }

@@ -9,8 +9,6 @@ import (
 	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/storage/effects"
-	"github.com/slotkv/slotkv/internal/storage/ordered"
-	"github.com/slotkv/slotkv/internal/storage/writeset"
 )
 
 // Txn collects the effects of one command, transaction or script on one slot.
@@ -30,9 +28,9 @@ type Txn struct {
 
 	slot    slot.ID
 	overlay *Overlay // nil outside Begin and End
-	writes  writeset.Set
+	writes  writeSet
 	// overwritten is what DropOverwrittenWrites has replaced. Values refer to it until End.
-	overwritten writeset.Set
+	overwritten writeSet
 	pinned      []*overlaySegment // the slot's uncommitted effects at Begin, newest first
 	applied     slotReader
 	sample      requestSample
@@ -67,46 +65,46 @@ func (t *Txn) Get(key []byte) ([]byte, bool) { return t.GetPrefix(key, math.MaxI
 // GetPrefix is Get for a key that is about to be replaced. It may omit the bytes after the first
 // byteCount, and does not add the key to the cache.
 func (t *Txn) GetPrefix(key []byte, byteCount int) ([]byte, bool) {
-	hash := ordered.HashKey(key)
+	hash := hashKey(key)
 	t.hasCachedLastRead = false
-	value, result := t.writes.Lookup(key, hash)
-	if result == ordered.KeyUnknown && len(t.pinned) > 0 {
+	value, result := t.writes.lookup(key, hash)
+	if result == keyUnknown && len(t.pinned) > 0 {
 		value, result = t.lookupPinned(key, hash)
 	}
-	if result == ordered.KeyUnknown {
+	if result == keyUnknown {
 		var revision uint64
-		if value, result, revision = t.applied.lookupCached(key, hash, byteCount); result == ordered.KeyUnknown {
+		if value, result, revision = t.applied.lookupCached(key, hash, byteCount); result == keyUnknown {
 			t.admitDiskRead(key)
 			start := time.Now()
 			value, result = t.applied.readDisk(key, hash, byteCount == math.MaxInt, revision)
 			t.addDiskWait(time.Since(start))
-			t.hasCachedLastRead = result == ordered.KeyPresent && byteCount == math.MaxInt
+			t.hasCachedLastRead = result == keyPresent && byteCount == math.MaxInt
 		}
 	}
 	t.checkKeyIsolation(key)
 	// The lookup that precedes the creation of a key predicts no later read.
-	if t.sample.isActive && result == ordered.KeyPresent {
+	if t.sample.isActive && result == keyPresent {
 		t.recordAccess(key, hash, false)
 	}
 	t.finishRead(len(value))
-	return value, result == ordered.KeyPresent
+	return value, result == keyPresent
 }
 
 // GetOwnWrite is Get for a key that only t can have written.
 func (t *Txn) GetOwnWrite(key []byte) ([]byte, bool) {
-	value, result := t.writes.Lookup(key, ordered.HashKey(key))
+	value, result := t.writes.lookup(key, hashKey(key))
 	t.finishRead(len(value))
-	return value, result == ordered.KeyPresent
+	return value, result == keyPresent
 }
 
 func (t *Txn) getOverlayMutex() *sync.Mutex { return &t.overlay.slots[t.slot].mutex }
 
-func (t *Txn) lookupPinned(key []byte, hash uint64) (value []byte, result ordered.LookupResult) {
+func (t *Txn) lookupPinned(key []byte, hash uint64) (value []byte, result lookupResult) {
 	for _, segment := range t.pinned {
-		if result == ordered.KeyUnknown && segment.filter.Load().MayContain(hash) {
+		if result == keyUnknown && segment.filter.Load().mayContain(hash) {
 			mutex := t.getOverlayMutex()
 			mutex.Lock()
-			value, result = segment.Lookup(key, hash)
+			value, result = segment.lookup(key, hash)
 			mutex.Unlock()
 		}
 	}
@@ -142,7 +140,7 @@ func (t *Txn) addWrite(kind effects.OperationKind, key, head, tail []byte) {
 	t.RequireWritable()
 	t.chargeWrite(len(key) + len(head) + len(tail))
 	t.revision++
-	t.writes.Add(kind, key, head, tail)
+	t.writes.add(kind, key, head, tail)
 	t.stepCount++
 }
 
@@ -172,7 +170,7 @@ func (t *Txn) newUnappliedIterator(lower, upper []byte) *Iterator {
 	it.txn = t
 	it.addWriteSet(&t.writes, nil)
 	for _, segment := range t.pinned {
-		it.addWriteSet(&segment.Set, t.getOverlayMutex())
+		it.addWriteSet(&segment.writeSet, t.getOverlayMutex())
 	}
 	return it
 }
@@ -180,19 +178,19 @@ func (t *Txn) newUnappliedIterator(lower, upper []byte) *Iterator {
 // GetEffects returns the writes so far as one group, or nothing if there are
 // none. It takes constant time. The result is valid until the next write or End.
 func (t *Txn) GetEffects() effects.Effects {
-	if len(t.writes.Writes) == 0 {
+	if len(t.writes.writes) == 0 {
 		return nil
 	}
-	effects.EncodeGroupHeader(t.writes.Buffer, t.slot, len(t.writes.Writes))
-	return t.writes.Buffer
+	effects.EncodeGroupHeader(t.writes.buffer, t.slot, len(t.writes.writes))
+	return t.writes.buffer
 }
 
 // DropOverwrittenWrites removes each put or delete of a key that a later one replaces. The Store applies
 // effects one by one, so a reader without a lock would see it. No write may follow.
 func (t *Txn) DropOverwrittenWrites() {
 	hasOverwritten := false
-	for i := 0; i < len(t.writes.Writes)-1 && !hasOverwritten; i++ {
-		hasOverwritten = t.writes.IsOverwritten(i)
+	for i := 0; i < len(t.writes.writes)-1 && !hasOverwritten; i++ {
+		hasOverwritten = t.writes.isOverwritten(i)
 	}
 	if !hasOverwritten {
 		return
@@ -200,9 +198,9 @@ func (t *Txn) DropOverwrittenWrites() {
 	t.revision++
 	t.rollbackRevision = t.revision
 	t.writes, t.overwritten = t.overwritten, t.writes
-	for i, w := range t.overwritten.Writes {
-		if !t.overwritten.IsOverwritten(i) {
-			t.writes.Add(w.Kind, t.overwritten.GetKey(i), t.overwritten.GetValue(i), nil)
+	for i, w := range t.overwritten.writes {
+		if !t.overwritten.isOverwritten(i) {
+			t.writes.add(w.kind, t.overwritten.getKey(i), t.overwritten.getValue(i), nil)
 		}
 	}
 }
@@ -210,8 +208,8 @@ func (t *Txn) DropOverwrittenWrites() {
 // IterateFinalOperations yields what DropOverwrittenWrites would leave, without a copy.
 func (t *Txn) IterateFinalOperations() iter.Seq[effects.Operation] {
 	return func(yield func(effects.Operation) bool) {
-		for i, w := range t.writes.Writes {
-			if !t.writes.IsOverwritten(i) && !yield(effects.Operation{Slot: t.slot, Kind: w.Kind, Key: t.writes.GetKey(i), Value: t.writes.GetValue(i)}) {
+		for i, w := range t.writes.writes {
+			if !t.writes.isOverwritten(i) && !yield(effects.Operation{Slot: t.slot, Kind: w.kind, Key: t.writes.getKey(i), Value: t.writes.getValue(i)}) {
 				return
 			}
 		}
@@ -219,14 +217,14 @@ func (t *Txn) IterateFinalOperations() iter.Seq[effects.Operation] {
 }
 
 // CreateSavepoint returns the current position for RollbackTo.
-func (t *Txn) CreateSavepoint() Savepoint { return Savepoint(len(t.writes.Writes)) }
+func (t *Txn) CreateSavepoint() Savepoint { return Savepoint(len(t.writes.writes)) }
 
 // RollbackTo discards the writes made after savepoint.
 func (t *Txn) RollbackTo(savepoint Savepoint) {
-	if int(savepoint) < len(t.writes.Writes) {
+	if int(savepoint) < len(t.writes.writes) {
 		t.revision++
 		t.rollbackRevision = t.revision
-		t.writes.Truncate(int(savepoint))
+		t.writes.truncate(int(savepoint))
 	}
 }
 
@@ -248,8 +246,8 @@ func (t *Txn) End() {
 		t.unpinLocked()
 		mutex.Unlock()
 	}
-	if t.writes.Reset(); len(t.overwritten.Writes) > 0 {
-		t.overwritten.Reset()
+	if t.writes.reset(); len(t.overwritten.writes) > 0 {
+		t.overwritten.reset()
 	}
 	t.refundMemory()
 	t.isolation, t.hasRefusedWrite, t.cappedDiskWait = isolation{}, false, 0

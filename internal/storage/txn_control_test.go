@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/slotkv/slotkv/internal/storage/effects"
-	"github.com/slotkv/slotkv/internal/storage/writeset"
 )
 
 func TestInvalidatedTxnNeverReturnsALaterState(t *testing.T) {
@@ -68,5 +67,5 @@ func TestRollbacksRetainABoundedNumberOfBuffers(t *testing.T) {
 		txn.Put([]byte("small"), nil)
 		txn.RollbackTo(savepoint)
 	}
-	require.LessOrEqual(t, len(txn.writes.Outgrown), writeset.MaxOutgrownCount)
+	require.LessOrEqual(t, len(txn.writes.outgrown), maxOutgrownCount)
 }

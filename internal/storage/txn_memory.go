@@ -1,9 +1,9 @@
 package storage
 
-import (
-	"github.com/slotkv/slotkv/internal/base/membudget"
-	"github.com/slotkv/slotkv/internal/storage/writeset"
-)
+import "github.com/slotkv/slotkv/internal/base/membudget"
+
+// MinSpilledBytes is the size from which the caller commits the effects of a Txn in parts, unless one write is most of them.
+const MinSpilledBytes = 4 << 20
 
 const (
 	// effectCopyCount is how often a write is in memory until it is applied: in the Overlay, in its log
@@ -11,6 +11,13 @@ const (
 	effectCopyCount = 3
 	// writeOverheadBytes estimates the indexes of one write.
 	writeOverheadBytes = 48
+	// Spilled effects stay in the Txn, and only spilledPartBytes of them are in flight. While its buffer
+	// grows by half, the old and the new one take spilledCopyPercent of its length.
+	spilledCopyPercent = 250
+	spilledPartBytes   = 512 << 10
+	// The last step ends at lastBufferBytes, which hold the largest effects that may commit.
+	lastBufferBytes       = 66 << 20
+	secondLastBufferBytes = lastBufferBytes * 100 / (spilledCopyPercent - 100)
 	// spilledWriteOverheadBytes is the write's element and hash index in the writeSet, and its modified key.
 	spilledWriteOverheadBytes = 96
 	// readCopyCount allows for the block that holds a value, and for a copy that the caller takes.
@@ -54,14 +61,14 @@ func (m *txnMemory) countWrite(byteCount int) {
 func (t *Txn) chargeWrite(byteCount int) {
 	m, chargedBytes := &t.memory, t.memory.effectBytes
 	m.countWrite(byteCount)
-	if effectBytes := len(t.writes.Buffer) + byteCount; effectBytes >= writeset.MinSpilledBytes && m.largestWriteBytes <= effectBytes/2 {
+	if effectBytes := len(t.writes.buffer) + byteCount; effectBytes >= MinSpilledBytes && m.largestWriteBytes <= effectBytes/2 {
 		oldBufferBytes := m.writtenBytes
-		if max(m.writtenBytes, effectBytes+writeset.MaxOperationHeaderBytes) <= writeset.LastBufferBytes {
-			oldBufferBytes = min(oldBufferBytes, writeset.SecondLastBufferBytes)
+		if max(m.writtenBytes, effectBytes+maxOperationHeaderBytes) <= lastBufferBytes {
+			oldBufferBytes = min(oldBufferBytes, secondLastBufferBytes)
 		}
 		// The old buffer is garbage by the time that the largest write is in flight.
-		m.effectBytes = oldBufferBytes*(writeset.SpilledCopyPercent-100)/100 + max(oldBufferBytes, effectCopyCount*m.largestWriteBytes) +
-			spilledWriteOverheadBytes*m.writeCount + effectCopyCount*writeset.SpilledPartBytes
+		m.effectBytes = oldBufferBytes*(spilledCopyPercent-100)/100 + max(oldBufferBytes, effectCopyCount*m.largestWriteBytes) +
+			spilledWriteOverheadBytes*m.writeCount + effectCopyCount*spilledPartBytes
 	} else {
 		m.effectBytes = effectCopyCount * (m.writtenBytes + writeOverheadBytes*m.writeCount)
 	}

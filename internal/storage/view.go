@@ -5,7 +5,6 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/storage/effects"
-	"github.com/slotkv/slotkv/internal/storage/lsm"
 )
 
 // View is an immutable Reader of a key range of one slot. It outlives the Txn
@@ -16,7 +15,7 @@ type View struct {
 	lower, upper []byte
 	memory       *sortedRun
 	// The state below memory is disk or, if that is nil, snapshot.
-	disk     *lsm.DiskVersion
+	disk     *diskVersion
 	snapshot *Snapshot
 	// part is nil outside ReadPart.
 	part *viewPart
@@ -44,9 +43,9 @@ func (t *Txn) Freeze(lower, upper []byte) *View {
 func (t *Txn) newView(lower, upper []byte) *View {
 	store := t.overlay.store
 	view := &View{store: store, slot: t.slot, lower: bytes.Clone(lower), upper: bytes.Clone(upper)}
-	if cacheBytes := store.limits.RecordCacheBytes; t.applied.countUnorderedRecords(chooseKeyFilter(lower, upper)) <= cacheBytes/viewSortDivisor {
+	if cacheBytes := store.limits.recordCacheBytes; t.applied.countUnorderedRecords(chooseKeyFilter(lower, upper)) <= cacheBytes/viewSortDivisor {
 		if view.memory = copyInputsUpTo(t.newMemoryIterator(lower, upper), cacheBytes/viewCopyDivisor); view.memory != nil {
-			view.disk = store.disk.PinVersion()
+			view.disk = store.disk.pinVersion()
 			return view
 		}
 	}
@@ -85,14 +84,14 @@ func (v *View) NewIterator(lower, upper []byte) *Iterator {
 	if v.snapshot != nil {
 		runs[1] = v.snapshot.memory[v.slot]
 	}
-	it := newVersionIterator(disk, v.slot, lower, upper, runs...)
+	it := disk.newIterator(v.slot, lower, upper, runs...)
 	if it.part = v.part; v.part != nil {
 		v.part.countIterator()
 	}
 	return it
 }
 
-func (v *View) waitForDiskVersion() *lsm.DiskVersion {
+func (v *View) waitForDiskVersion() *diskVersion {
 	if v.snapshot == nil {
 		return v.disk
 	}
@@ -105,6 +104,6 @@ func (v *View) Close() {
 	if v.snapshot != nil {
 		v.snapshot.Close()
 	} else {
-		v.disk.Close()
+		v.disk.close()
 	}
 }

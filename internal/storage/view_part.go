@@ -5,9 +5,6 @@ import (
 	"context"
 
 	"golang.org/x/sync/semaphore"
-
-	"github.com/slotkv/slotkv/internal/storage/lsm"
-	"github.com/slotkv/slotkv/internal/storage/ordered"
 )
 
 const (
@@ -39,7 +36,7 @@ func newViewLimiter(budgetBytes int64) viewLimiter {
 // viewPart is the state of one call of View.ReadPart.
 type viewPart struct {
 	limiter                        *viewLimiter
-	disk                           *lsm.DiskVersion
+	disk                           *diskVersion
 	shareBytes                     int64
 	iteratorCount, largestKeyBytes int
 }
@@ -73,7 +70,7 @@ func (p *viewPart) acquireReader() {
 }
 
 func (p *viewPart) releaseReader() {
-	p.disk.CloseIdleIterator()
+	p.disk.closeIdleIterator()
 	p.limiter.readers.Release(1)
 }
 
@@ -115,7 +112,7 @@ func (p *viewPart) admitEntry(it *Iterator) (hasWaited bool) {
 func (it *Iterator) seekCurrentKey() bool {
 	key := bytes.Clone(it.key)
 	if it.isForward {
-		return it.seek(key, ordered.SeekAtOrAfter)
+		return it.seek(key, seekAtOrAfter)
 	}
-	return it.seek(append(key, 0), ordered.SeekBefore)
+	return it.seek(append(key, 0), seekBefore)
 }

@@ -11,8 +11,6 @@ import (
 	"github.com/slotkv/slotkv/internal/base/clock"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/storage/hotkeys"
-	"github.com/slotkv/slotkv/internal/storage/lsm"
-	"github.com/slotkv/slotkv/internal/storage/ordered"
 	"github.com/slotkv/slotkv/internal/storage/pointread"
 	"github.com/slotkv/slotkv/internal/storage/records"
 )
@@ -99,7 +97,7 @@ func (w *warmRun) runSteps(accesses []hotkeys.Access, load func(*warmReader, []h
 }
 
 func (w *warmRun) getBudgetShare() float64 {
-	return float64(w.byteCount.Load()) / max(float64(w.store.limits.RecordCacheBytes)*w.pace.cacheShare, 1)
+	return float64(w.byteCount.Load()) / max(float64(w.store.limits.recordCacheBytes)*w.pace.cacheShare, 1)
 }
 
 func (w *warmRun) hasCacheSpace() bool { return w.getBudgetShare() < 1 }
@@ -126,12 +124,12 @@ func (r *warmReader) waitForTurn() bool {
 
 // findUncached reports whether a lookup of key would read the disk, and returns the revision for fill.
 func (r *warmReader) findUncached(id slot.ID, key []byte) (revision uint64, isUncached bool) {
-	_, result, revision := r.store.cache.lookup(&valueBuffer{}, id, key, ordered.HashKey(key), 0)
-	return revision, result == ordered.KeyUnknown && r.store.slotsOnDisk.Contains(id)
+	_, result, revision := r.store.cache.lookup(&valueBuffer{}, id, key, hashKey(key), 0)
+	return revision, result == keyUnknown && r.store.slotsOnDisk.contains(id)
 }
 
 func (r *warmReader) fillCache(id slot.ID, key, value []byte, isFound bool, revision uint64) {
-	r.store.cache.fill(id, key, ordered.HashKey(key), value, isFound, revision)
+	r.store.cache.fill(id, key, hashKey(key), value, isFound, revision)
 	r.recordCount.Add(1)
 	r.byteCount.Add(int64(records.ComputeSize(len(key), len(value))))
 }
@@ -153,8 +151,8 @@ func (r *warmReader) loadKeys(accesses []hotkeys.Access) {
 // readValue invalidates its previous result.
 func (r *warmReader) readValue(a hotkeys.Access) (value []byte, isFound bool) {
 	r.values.reset()
-	r.diskKey = lsm.AppendDiskKey(r.diskKey[:0], a.Slot, a.Key)
-	return r.store.disk.GetValue(&r.lastBlock, &r.values, r.diskKey)
+	r.diskKey = appendDiskKey(r.diskKey[:0], a.Slot, a.Key)
+	return r.store.disk.getValue(&r.lastBlock, &r.values, r.diskKey)
 }
 
 // loadSampledRange takes consecutive keys that were read once.
@@ -178,7 +176,7 @@ func (r *warmReader) loadSampledRange(samples []hotkeys.Access) {
 		upper := append(bytes.Clone(samples[length-1].Key), 0)
 		// The estimate loads the index blocks at both bounds.
 		if length >= minSamplesPerScan &&
-			r.store.disk.EstimateBytes(lsm.AppendDiskKey(nil, first.Slot, first.Key), lsm.AppendDiskKey(nil, first.Slot, upper)) <= int64(length)*maxBytesPerSample {
+			r.store.disk.estimateBytes(appendDiskKey(nil, first.Slot, first.Key), appendDiskKey(nil, first.Slot, upper)) <= int64(length)*maxBytesPerSample {
 			for next := first.Key; next != nil && r.hasCacheSpace() && r.waitForTurn(); {
 				next = r.loadRecords(first.Slot, next, upper, warmStepBytes)
 			}

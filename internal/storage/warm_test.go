@@ -13,15 +13,13 @@ import (
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/storage/effects"
 	"github.com/slotkv/slotkv/internal/storage/hotkeys"
-	"github.com/slotkv/slotkv/internal/storage/lsm"
-	"github.com/slotkv/slotkv/internal/storage/ordered"
 )
 
 const warmTestSlot slot.ID = 1
 
 // openColdStore returns a store with an empty cache whose keys are all on disk.
 func openColdStore(t *testing.T, keyCount int, makeKey func(int) []byte, valueBytes int) *Store {
-	options := lsm.Options{Directory: testDirectory, FS: vfs.NewMem(), MemoryBudgetBytes: 64 << 20, OnFatal: func(err error) { panic(err) }}
+	options := Options{Directory: testDirectory, FS: vfs.NewMem(), MemoryBudgetBytes: 64 << 20, OnFatal: func(err error) { panic(err) }}
 	store, err := Open(options)
 	require.NoError(t, err)
 	random, value := rand.NewChaCha8([32]byte{}), make([]byte, valueBytes)
@@ -64,8 +62,8 @@ func readSummary(t *testing.T, store *Store, slots slot.Set) *hotkeys.Summary {
 }
 
 func isCached(store *Store, key []byte) bool {
-	_, result, _ := store.cache.lookup(&valueBuffer{}, warmTestSlot, key, ordered.HashKey(key), 0)
-	return result != ordered.KeyUnknown
+	_, result, _ := store.cache.lookup(&valueBuffer{}, warmTestSlot, key, hashKey(key), 0)
+	return result != keyUnknown
 }
 
 func TestWarmLoadsRepeatedKeysAndSkipsSparseOnes(t *testing.T) {
@@ -123,7 +121,7 @@ func TestWarmLoadsBusiestKeysWithinItsShareOfTheCache(t *testing.T) {
 	}
 	requestKeys(leader, keys...)
 	result := follower.Warm(t.Context(), readSummary(t, leader, slot.NewFullSet()), WarmInBackground)
-	require.InDelta(t, int64(float64(follower.limits.RecordCacheBytes)*WarmInBackground.cacheShare), result.ByteCount, 1.1*valueBytes)
+	require.InDelta(t, int64(float64(follower.limits.recordCacheBytes)*WarmInBackground.cacheShare), result.ByteCount, 1.1*valueBytes)
 	require.True(t, isCached(follower, busiest))
 }
 

@@ -6,7 +6,6 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
-	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -16,7 +15,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/slotkv/slotkv/internal/base/hlc"
-	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/operator/backup"
 	"github.com/slotkv/slotkv/internal/testutil/clustertest"
 )
@@ -175,28 +173,6 @@ func TestResumedRestoreKeepsTheWritesToItsFinishedTags(t *testing.T) {
 	}
 }
 
-func TestTagsOfOneSlotDoNotEndEachOthersLeases(t *testing.T) {
-	c := startCluster(t, clustertest.Options{ShardCount: 1})
-	var tagKeys [][]byte
-	for number := 0; len(tagKeys) < 16; number++ {
-		if key := []byte(strconv.Itoa(number)); slot.HashKey(key) == 0 {
-			tagKeys = append(tagKeys, key)
-			require.NoError(t, c.client.Set(t.Context(), string(key), "old", 0).Err())
-		}
-	}
-	c.startArchive()
-	var writtenAt []time.Time
-	options := backup.Options{Directory: c.directory, ToTime: new(time.Now()), ReplacesKeys: true, OnProgress: func(p backup.Progress) {
-		if p.Phase == "restoring" {
-			writtenAt = append(writtenAt, time.Now())
-		}
-	}}
-	summary, err := backup.RestoreTags(t.Context(), c.Admin, tagKeys, options)
-	require.NoError(t, err)
-	require.Equal(t, len(tagKeys), summary.TagCount)
-	require.Less(t, writtenAt[len(writtenAt)-1].Sub(writtenAt[0]), 100*time.Millisecond, "a writer has waited for its retry interval")
-}
-
 func TestOversizedTagIsRefusedBeforeAnyTagChanges(t *testing.T) {
 	c := startCluster(t, clustertest.Options{ShardCount: 1, MemoryBytes: 128 << 20})
 	for index := range 32 {
@@ -211,21 +187,4 @@ func TestOversizedTagIsRefusedBeforeAnyTagChanges(t *testing.T) {
 	c.requireValues("new", "new")
 	progress := clustertest.RunCommand(t, c.makeRestoreArgs(toTime, "--tag", lowKey)...).Stderr
 	require.Regexp(t, `(?s)--resume \d+, or undo it with --to-time .*restoring:`, progress)
-}
-
-func TestRestoreHasTheScriptsThatWereLoadedInAnyOrder(t *testing.T) {
-	c := startArchivedCluster(t)
-	var digests []string
-	for index := range 5 {
-		digest, err := c.NewNodeClient(c.FindOwner(5)).ScriptLoad(t.Context(), fmt.Sprint("return ", index)).Result()
-		require.NoError(t, err)
-		digests = append(digests, digest)
-	}
-	require.False(t, slices.IsSorted(digests))
-	toTime := c.writeValues("with the scripts")
-	require.NoError(t, c.client.ScriptFlush(t.Context()).Err())
-	c.requireRestoredValues(toTime, "with the scripts")
-	for index, digest := range digests {
-		require.EqualValues(t, index, c.client.EvalSha(t.Context(), digest, []string{lowKey}).Val())
-	}
 }

@@ -6,4 +6,4 @@ import (
 	"github.com/slotkv/slotkv/internal/testutil/clustertest"
 )
 
-func TestMain(m *testing.M) { clustertest.SimulateTests(m, mutants.ApplySelected) }
+func TestMain(m *testing.M) { clustertest.SimulateTests(m, applyMutant) }

@@ -1,14 +1,22 @@
 package control
 
 import (
+	"os"
+	"os/exec"
 	"testing"
 
-	"github.com/slotkv/slotkv/internal/testutil/clustertest"
+	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/testutil/extended"
+	"github.com/slotkv/slotkv/internal/testutil/mutationtest"
 	"github.com/slotkv/slotkv/internal/testutil/simulator"
 )
 
-// mutants each remove one mechanism of the control plane.
-var mutants = clustertest.Mutants{
+// mutantVariable names the element of mutants with which the simulated tests are built.
+const mutantVariable = "SLOTKV_MUTANT"
+
+// mutants each remove one mechanism of the control plane, without which test must fail.
+var mutants = map[string]struct{ file, original, replacement, test string }{
 	"a timeout closes the connection": {
 		"rpc/transport/late_answer.go", "if isSent.Load() &&", "if false &&", "TestCallsThatTimeOutCauseFewConnections",
 	},
@@ -39,9 +47,6 @@ var mutants = clustertest.Mutants{
 	"a silent controller is not named": {
 		"controller/controllers.go", "if controller.IsDown {", "if false {", "TestNodesLeaveTheMap",
 	},
-	"probes start at once": {
-		"node/controllerclient/probe.go", "probeDelay = 4 * time.Second", "probeDelay = 0", "TestElectionOfTheControllersCausesNoProbe",
-	},
 	"no election is broadcast": {
 		"node/controllerclient/broadcast/service.go", "maxReportCount = 4", "maxReportCount = 0", "TestMapsFollowElections",
 	},
@@ -57,20 +62,30 @@ var mutants = clustertest.Mutants{
 	"a plan runs during an outage": {
 		"controller/outage/tracker.go", "if t.IsPaused() {\n\t\treturn 0", "if false {\n\t\treturn 0", "TestPlanWaits",
 	},
-	"a plan runs until a lost zone is marked down": {
-		"controller/rebalancing.go", "p.suspectsMassFailure(state, now)", "false", "TestNoMoveStarts",
-	},
-	"a returned node gets leaders at once": {
-		"controller/leader_spreading.go", "wasAbsent && !leadership.MustMove", "wasAbsent && false", "TestReturnedZone",
-	},
-	"a handover ignores a recent return": {
-		"raft/core/transfer.go", "link.returnTicks = routerReconnectTicks", "link.returnTicks = 0", "TestStoppingLeaderAvoids",
-	},
 	"a wait keeps its seed": {
 		"operator/admin/polling.go", "min(len(shards), 1)", "0", "TestPlanWaits",
 	},
 }
 
+func applyMutant(overlay mutationtest.Overlay) error {
+	if mutant, isSelected := mutants[os.Getenv(mutantVariable)]; isSelected {
+		return overlay.Replace(simulator.GetSourcePath(mutant.file), mutant.original, mutant.replacement)
+	}
+	return nil
+}
+
 func init() { simulator.UseRealTime(TestMutants) }
 
-func TestMutants(t *testing.T) { mutants.RequireFailures(t) }
+func TestMutants(t *testing.T) {
+	extended.Require(t)
+	for name, mutant := range mutants {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			// Each count is another seed, and a redundant mechanism can hide the mutant in one schedule.
+			test := exec.Command("go", "test", "-vet=off", "-count=5", "-failfast", "-run", mutant.test, ".")
+			test.Env = append(os.Environ(), mutantVariable+"="+name)
+			output, _ := test.CombinedOutput()
+			require.Contains(t, string(output), "| --- FAIL: "+mutant.test, "expected a failure of the simulated process")
+		})
+	}
+}

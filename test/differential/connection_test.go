@@ -50,8 +50,8 @@ func (c *connection) execute(args ...string) (reply []byte) {
 	return reply
 }
 
-// startValkeyProcess takes "yes" or "no" for clusterEnabled.
-func startValkeyProcess(t testing.TB, protocol int, clusterEnabled string) *connection {
+// startValkey starts a one-node Valkey cluster that owns every slot.
+func startValkey(t testing.TB, protocol int) *connection {
 	directory := t.TempDir()
 	socketPath := filepath.Join(directory, "socket")
 	ports, err := localcluster.ReserveBasePort(2)
@@ -59,7 +59,7 @@ func startValkeyProcess(t testing.TB, protocol int, clusterEnabled string) *conn
 	t.Cleanup(ports.Release)
 	process := exec.Command("valkey-server", "--bind", "127.0.0.1",
 		"--port", strconv.Itoa(ports.BasePort), "--cluster-port", strconv.Itoa(ports.BasePort+1),
-		"--unixsocket", socketPath, "--dir", directory, "--cluster-enabled", clusterEnabled, "--save", "", "--hz", "500", "--locale-collate", "C",
+		"--unixsocket", socketPath, "--dir", directory, "--cluster-enabled", "yes", "--save", "", "--hz", "500", "--locale-collate", "C",
 		// Beyond a listpack, Valkey keeps a score of -0 and formats ZSCAN scores differently.
 		"--zset-max-listpack-entries", "100000", "--zset-max-listpack-value", "1000000")
 	require.NoError(t, process.Start(), "the differential tests need valkey-server 9.1 on PATH")
@@ -67,12 +67,7 @@ func startValkeyProcess(t testing.TB, protocol int, clusterEnabled string) *conn
 		_ = process.Process.Kill()
 		_ = process.Wait()
 	})
-	return dial(t, "unix", socketPath, protocol)
-}
-
-// startValkey starts a one-node Valkey cluster that owns every slot.
-func startValkey(t testing.TB, protocol int) *connection {
-	valkey := startValkeyProcess(t, protocol, "yes")
+	valkey := dial(t, "unix", socketPath, protocol)
 	valkey.execute("cluster", "addslotsrange", "0", "16383")
 	clustertest.WaitUntil(t, "Valkey serves its slots", func() error {
 		if reply := valkey.execute("exists", "key"); reply[0] == byte(resp.KindError) {

@@ -36,12 +36,7 @@ type runner struct {
 	valkey, slotkv server
 	random         *rand.Rand
 	commandCount   int
-	// isRouter is set if slotkv is a router.
-	isRouter bool
 }
-
-// dividedCommandNames may span slots in a router. TestRouterMatchesStandaloneValkeyAcrossSlots compares them.
-var dividedCommandNames = []string{"mget", "mset", "msetnx", "del", "unlink", "exists", "touch"}
 
 func newRunner(t *testing.T, slotkv server, protocol int) *runner {
 	return &runner{t: t, valkey: startValkey(t, protocol), slotkv: slotkv, random: rand.New(rand.NewPCG(*seedFlag, uint64(protocol)))}
@@ -105,15 +100,9 @@ func (r *runner) check(compare comparison, args ...string) resp.Value {
 
 func (r *runner) checkReply(compare comparison, expectedBytes []byte, args []string) resp.Value {
 	r.t.Helper()
-	const crossSlotPrefix = "-CROSSSLOT "
-	spansSlots := r.isRouter && bytes.HasPrefix(expectedBytes, []byte(crossSlotPrefix))
-	if spansSlots && slices.Contains(dividedCommandNames, strings.ToLower(args[0])) {
-		return r.parse(expectedBytes)
-	}
 	actualBytes := r.slotkv.execute(args...)
 	actual := r.parse(actualBytes)
-	// A router adds advice to the error.
-	if bytes.Equal(expectedBytes, actualBytes) || spansSlots && bytes.HasPrefix(actualBytes, bytes.TrimSpace(expectedBytes)) {
+	if bytes.Equal(expectedBytes, actualBytes) {
 		return actual
 	}
 	expected := r.parse(expectedBytes)

@@ -35,13 +35,10 @@ func TestCommandsAcceptTheRoutersOfClusterUpAsSeeds(t *testing.T) {
 	clustertest.RequireFailure(t, "is a router", "force-recovery", "--accept-data-loss", "--seed", first)
 
 	report := decodeJSON[bench.Report](t, clustertest.RequireSuccess(t, "bench", "--json", "--seed", first+","+second,
-		"--client", "go-redis", "--players", "200", "--rate", "300", "--warmup", "0s", "--duration", "1s", "--cutovers", "1", "--tolerate-faults",
-		"--trade-percent", "20", "--storm-clients", "4", "--storm-rounds", "1", "--storm-reconnect", "--storm-without-cutovers", "--timeout", "1m"))
-	require.Empty(t, report.WrongAnswers)
+		"--client", "go-redis", "--players", "200", "--rate", "300", "--warmup", "0s", "--duration", "1s", "--cutovers", "1", "--tolerate-faults"))
 	require.Equal(t, 2, report.ShardCount)
 	require.Equal(t, report.FailedCount+report.SlowCount, *report.BadCount)
 	require.Zero(t, report.Retries["MOVED"])
-	require.Contains(t, report.Scenarios[len(report.Scenarios)-1].Summary, "4 clients on 2 nodes")
 	require.Positive(t, report.Phases[0].RouterCPUSeconds[second])
 
 	clustertest.RequireSuccess(t, "cluster", "down", "--dir", directory)

@@ -26,10 +26,7 @@ LOADS = {
     "multiplexed": "--rate 0 --connections 64 --pipeline 16",
     "single": "--rate 0 --connections 1 --pipeline 512",
     "mean": "--rate 6250",
-    # It offers OVERLOAD_FACTOR times the rate of the preceding load.
-    "overload": "--rate 400 --overload-slots 0-2 --overload-connections 10000 --overload-recovery 1s --duration 1s",
 }
-OVERLOAD_FACTOR = 1.5
 ROUTED_PREFIX = "routed-"
 CORES = sorted(os.sched_getaffinity(0))
 NODE_CORES = [CORES[:4], CORES[4:8], CORES[8:12] if len(CORES) >= 24 else CORES[4:8]]
@@ -130,12 +127,8 @@ def read_cpu_seconds(pid: int) -> float:
     return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
 
 
-def measure_load(options: argparse.Namespace, load: str, nodes: list[Node], previous_rate: float) -> float:
-    """Returns the operations per second."""
+def measure_load(options: argparse.Namespace, load: str, nodes: list[Node]) -> None:
     name, _, flags = load.partition(" ")
-    is_overload = name.endswith("overload")
-    if is_overload:
-        flags += f" --overload-rate {OVERLOAD_FACTOR * previous_rate:.0f} --overload-duration {options.seconds}s"
     with contextlib.ExitStack() as stack:
         port, pids = nodes[0].port, [node.pid for node in nodes]
         if name.startswith(ROUTED_PREFIX):
@@ -155,7 +148,7 @@ def measure_load(options: argparse.Namespace, load: str, nodes: list[Node], prev
         log = ""
         for line in bench.stderr or ():
             log += line
-            if ("running scenario" if is_overload else "measuring") in line:
+            if "measuring" in line:
                 break
         if options.profile:
             command = (
@@ -171,21 +164,14 @@ def measure_load(options: argparse.Namespace, load: str, nodes: list[Node], prev
     Path(options.dir, "report.json").write_text(output)
     if bench.returncode != 0:
         raise RuntimeError(log + errors)
-    report = json.loads(output)
-    if is_overload:
-        overload = report["scenarios"][0]["result"]
-        rate = overload["hot_slots"]["operations_per_second"] + overload["other_slots"]["operations_per_second"]
-        latency = overload["hot_answers_from_send"]
-        load += f" ({rate / previous_rate:.0%} of the preceding load, longest answer {latency['max_ms']:.0f} ms)"
-    else:
-        rate, latency = report["phases"][0]["operations_per_second"], report["phases"][0]["all"]
+    phase = json.loads(output)["phases"][0]
+    rate, latency = phase["operations_per_second"], phase["all"]
     costs = " ".join(f"{cores / rate * 1e6:.1f}" for cores in used_cores)
     print(
         f"{load}: {rate:.0f} ops/s, p50 {latency['p50_ms']:.1f} ms, p99 {latency['p99_ms']:.1f} ms, "
         f"CPU µs {costs}, the leader uses {used_cores[0]:.1f} cores",
         flush=True,
     )
-    return float(rate)
 
 
 def main() -> None:
@@ -213,9 +199,8 @@ def main() -> None:
         stopped = threading.Event()
         stack.callback(stopped.set)
         threading.Thread(target=evict_tables, args=(options.dir, options.evicted_share, stopped)).start()
-        rate = 0.0
         for load in options.loads:
-            rate = measure_load(options, load, nodes, rate)
+            measure_load(options, load, nodes)
 
 
 if __name__ == "__main__":

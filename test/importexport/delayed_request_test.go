@@ -48,7 +48,7 @@ func (p *recordingProxy) requireReplayKeepsClientWrites() {
 func TestReplayedWritesOfALiveImportChangeNothing(t *testing.T) {
 	t.Parallel()
 	source, proxy := startScriptedSource(t), startRecordingProxy(t)
-	args := append(proxy.makeFinishArguments(source), "--repair", "--compare-all")
+	args := append(proxy.makeFinishArguments(source), "--repair")
 	source.setKey(sessionKey, "first", time.Now().Add(time.Hour).UnixMilli())
 	source.setKey(balanceKey, "first", 0)
 	proxy.setFilter(func(args []string) bool { return isImportStep(args, "release") })

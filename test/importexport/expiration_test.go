@@ -25,35 +25,31 @@ func TestFinishIgnoresASourceHashWhoseFieldsHaveAllExpired(t *testing.T) {
 	for _, key := range []string{"expired", "lost"} {
 		source.run(t, "hpexpire", key, 1000, "fields", 1, "token")
 		live.waitForWrites(source.Client)
+		// The destination deletes "expired" by itself once an interrupted --finish has restored its expiry time.
 		require.NoError(t, live.runImportSlot("write", key, live.readImportID(key), "del", key).Err())
 	}
 	time.Sleep(time.Second)
 	require.Equal(t, "hash", source.run(t, "type", "expired"))
-	output := live.finish("--compare-all").Stderr
+	output := live.finish().Stderr
 	require.Contains(t, output, `"lost"`)
 	require.Contains(t, output, "found 1 differences")
 }
 
-func TestExpiredKeysAndFieldsStayUntilTheSourceDeletesThem(t *testing.T) {
+func TestRepairCopiesAKeyThatWasWrittenAfterItExpiredAtTheDestination(t *testing.T) {
 	t.Parallel()
-	source := startServer(t, t.TempDir())
-	live := startImport(t, clustertest.Start(t, clustertest.Options{}), source.address)
+	source, proxy := startServer(t, t.TempDir()), startRecordingProxy(t)
+	source.run(t, "rpush", "cart", "sword")
+	source.run(t, "expire", "cart", 3600)
+	live := startImport(t, proxy.cluster, source.address)
 	live.waitForWrites(source.Client)
 	live.kill()
-	// Each expiry time has passed when the importer applies it.
-	source.run(t, "eval", `
-		local large = string.rep('x', 600000)
-		redis.call('set', 'small', 'x', 'px', 50) redis.call('set', 'large', large, 'px', 50) redis.call('set', 'got', 'x') redis.call('getex', 'got', 'px', 50)
-		redis.call('rpush', 'cart', 'sword') redis.call('pexpire', 'cart', 50) redis.call('lset', 'cart', 0, 'shield')
-		redis.call('hset', 'hash', 'a', 1) redis.call('hpexpire', 'hash', 50, 'fields', 1, 'a') redis.call('hsetex', 'hash', 'px', 50, 'fields', 1, 'b', 2)
-		redis.call('restore', 'restored', 50, redis.call('dump', 'hash'))
-		for _, key in ipairs({'small', 'large', 'got', 'cart', 'restored'}) do redis.call('persist', key) end
-		for _, key in ipairs({'hash', 'restored'}) do redis.call('hpersist', key, 'fields', 2, 'a', 'b') end
-		return 1`, 0)
-	time.Sleep(100 * time.Millisecond)
-	live.requireFinish()
+	proxy.setFilter(func(args []string) bool { return slices.Contains(args, "PEXPIREAT") })
+	clustertest.RequireFailure(t, "REJECTED", "import", "live", "--finish", "--seed", proxy.seed, "--source", source.address, "--dir", live.getDirectory())
+	require.NoError(t, live.runImportSlot("write", "cart", live.readImportID("cart"), "del", "cart").Err())
+	source.run(t, "lset", "cart", 0, "shield")
+	require.Contains(t, live.finish().Stderr, "found 1 differences")
+	live.requireFinish("--repair")
 	require.Equal(t, []string{"shield"}, live.destination.LRange(t.Context(), "cart", 0, -1).Val())
-	requireSameContents(t, readContents(t, source.Client), live.destination)
 }
 
 func TestFinishIgnoresAStreamThatExpiresDuringIt(t *testing.T) {
@@ -78,7 +74,7 @@ func TestFinishIgnoresAStreamThatExpiresDuringIt(t *testing.T) {
 				}
 				return false
 			})
-			clustertest.RequireSuccess(t, "import", "live", "--finish", "--compare-all", "--seed", proxy.seed, "--source", source.address, "--dir", live.getDirectory())
+			clustertest.RequireSuccess(t, "import", "live", "--finish", "--seed", proxy.seed, "--source", source.address, "--dir", live.getDirectory())
 			require.True(t, hasExpired.Load())
 			groups, err := live.destination.XInfoGroups(ctx, "orders").Result()
 			require.NoError(t, err)

@@ -3,6 +3,7 @@ package importexport
 import (
 	"context"
 	"fmt"
+	"math"
 	"path/filepath"
 	"sync/atomic"
 	"testing"
@@ -13,6 +14,8 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/fsutil"
 	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/operator/backup"
+	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/testutil/clustertest"
 )
 
@@ -138,9 +141,34 @@ func TestImportIsAbandonedOrReleasedWithoutItsDirectory(t *testing.T) {
 	require.NoError(t, live.destination.Set(ctx, slot.MakeKey(0, "key"), 1, 0).Err())
 }
 
-func TestDirectoryOfAnEarlierReleaseIsRefused(t *testing.T) {
+func TestImportWithoutFencesResumes(t *testing.T) {
 	t.Parallel()
-	source, cluster, directory := startScriptedSource(t), clustertest.Start(t, clustertest.Options{}), t.TempDir()
-	require.NoError(t, fsutil.WriteStateFile(filepath.Join(directory, "import.json"), 1, map[string]any{"is_fenced": true}))
-	clustertest.RequireFailure(t, "only the release that has started an import can continue it", "import", "live", "--seed", cluster.GetSeed(), "--source", source.address, "--dir", directory)
+	source, cluster := startScriptedSource(t), clustertest.Start(t, clustertest.Options{})
+	source.setKey("session", "token", 0)
+	live := startImport(t, cluster, source.address)
+	live.waitForKey("session")
+	live.kill()
+	// Version 0.2.0 leaves the same keys without fences, and a plan without their fields.
+	marker, err := live.readFenced("get", slot.MakeKey(0, "slotkv-import")).Text()
+	require.NoError(t, err)
+	_, err = backup.RunStep(t.Context(), cluster.Admin, api.ImportStepRelease, uint64(live.readImportID("session"))|math.MaxUint32, backup.Options{})
+	require.NoError(t, err)
+	pipeline := live.destination.Pipeline()
+	for id := range slot.ID(slot.Count) {
+		pipeline.Set(t.Context(), slot.MakeKey(id, "slotkv-import"), marker, 0)
+	}
+	_, err = pipeline.Exec(t.Context())
+	require.NoError(t, err)
+	planPath := filepath.Join(live.getDirectory(), "import.json")
+	var plan map[string]any
+	require.NoError(t, fsutil.ReadStateFile(planPath, 1, &plan))
+	delete(plan, "import_id")
+	delete(plan, "is_fenced")
+	require.NoError(t, fsutil.WriteStateFile(planPath, 1, plan))
+	waitForStatusExitCode(t, cluster, 0)
+
+	live.start()
+	waitForStatusExitCode(t, cluster, 1)
+	live.requireFinish()
+	requireKeyCount(t, live.destination, 1)
 }

@@ -63,7 +63,7 @@ func TestUnsupportedDataIsReportedWithItsKeys(t *testing.T) {
 		source.run(t, toArguments(line)...)
 	}
 	source.run(t, "xgroup", "createconsumer", "events", "workers", strings.Repeat("c", 5000))
-	source.run(t, "function", "load", "#!lua name=library\nredis.register_function('one', function() return 1 end) --"+strings.Repeat("x", 1<<20))
+	source.run(t, "function", "load", "#!lua name=library\nredis.register_function('one', function() return 1 end)")
 	cluster := clustertest.Start(t, clustertest.Options{})
 	args := []string{"import", "files", "--seed", cluster.GetSeed(), source.saveFile(t)}
 	clustertest.RequireFailure(t, "--skip-unsupported", args...)
@@ -71,7 +71,7 @@ func TestUnsupportedDataIsReportedWithItsKeys(t *testing.T) {
 
 	result := clustertest.RunCommand(t, append(args, "--skip-unsupported")...)
 	require.Zero(t, result.ExitCode, result.Stderr)
-	for _, expected := range []string{`stream .*"events"`, `database 3: "elsewhere"`, `function library .*exceeds the limit.*name=library`} {
+	for _, expected := range []string{`stream .*"events"`, `database 3: "elsewhere"`, `function library: .*name=library`} {
 		require.Regexp(t, expected, result.Stderr)
 	}
 	expected := readContents(t, source.Client)

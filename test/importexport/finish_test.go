@@ -14,7 +14,7 @@ import (
 func TestFinishNoticesWritesAfterTheComparison(t *testing.T) {
 	t.Parallel()
 	source, proxy := startScriptedSource(t), startRecordingProxy(t)
-	args := append(proxy.makeFinishArguments(source), "--compare-all")
+	args := proxy.makeFinishArguments(source)
 	source.setKey("voucher", "valid", 0)
 	source.setKey("lock", "held", time.Now().Add(time.Hour).UnixMilli())
 	for _, write := range [][]string{{"SET", "purchase", "paid"}, {"DEL", "voucher"}, {"UNLINK", "lock"}} {
@@ -26,7 +26,7 @@ func TestFinishNoticesWritesAfterTheComparison(t *testing.T) {
 			source.replicateCommand(write...)
 		})
 		proxy.setFilter(func(args []string) bool {
-			if slices.Contains(args, "DUMP") {
+			if slices.Contains(args, "PEXPIREAT") {
 				source.runLocked(runWrite)
 			}
 			return false
@@ -48,24 +48,6 @@ func TestFinishNoticesWritesAfterTheComparison(t *testing.T) {
 	requireKeyCount(t, proxy.cluster.NewClient(), 2)
 	require.NoError(t, proxy.connectLeader().FlushAll(t.Context()).Err())
 	clustertest.RequireFailure(t, "has ended", args...)
-}
-
-func TestFinishNoticesASourceWithFewWrites(t *testing.T) {
-	t.Parallel()
-	source, proxy := startScriptedSource(t), startRecordingProxy(t)
-	args := proxy.makeFinishArguments(source)
-	source.setKey("voucher", "valid", 0)
-	// The source writes at each check from then on, so a slow machine cannot move the writes out of the observation.
-	firstWriteTime := time.Now().Add(2500 * time.Millisecond)
-	source.runLocked(func() {
-		source.onCommand = func(args []string) {
-			if args[0] == "INFO" && time.Now().After(firstWriteTime) {
-				source.values["purchase"] = scriptedValue{text: "paid"}
-				source.replicateCommand("SET", "purchase", "paid")
-			}
-		}
-	})
-	clustertest.RequireFailure(t, "the source accepted writes", args...)
 }
 
 func TestFinishChecksTheSourceAfterAPartialRelease(t *testing.T) {

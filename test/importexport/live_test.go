@@ -207,7 +207,7 @@ func TestComparisonFindsEachDifference(t *testing.T) {
 	for _, line := range changes {
 		live.writeFenced(line)
 	}
-	result := live.finish("--compare-all")
+	result := live.finish()
 	require.Contains(t, result.Stderr, fmt.Sprint("found ", len(changes), " differences"))
 	for _, line := range changes {
 		require.Contains(t, result.Stderr, fmt.Sprintf("%q", strings.Fields(line)[1]))
@@ -220,6 +220,19 @@ func TestComparisonFindsEachDifference(t *testing.T) {
 	requireSameContents(t, readContents(t, source.Client), live.destination)
 	clustertest.RequireFailure(t, "has passed its comparison", live.args...)
 	clustertest.RequireFailure(t, "requires an empty cluster", live.makeArgsWithNewDirectory()...)
+}
+
+func TestReshardingStopsTheImport(t *testing.T) {
+	t.Parallel()
+	primaries, source := startSourceCluster(t, 2)
+	live := startImport(t, clustertest.Start(t, clustertest.Options{}), primaries[0].address)
+	live.waitForWrites(source)
+	for _, primary := range slices.Backward(primaries) {
+		primary.run(t, "cluster", "setslot", 7, "node", primaries[1].run(t, "cluster", "myid"))
+	}
+	live.waitForLog("the source has moved slots")
+	live.requireFinish("--restart")
+	requireSameContents(t, readContents(t, source), live.destination)
 }
 
 func TestSourceUserNeedsOnlyTheDocumentedPermissions(t *testing.T) {
@@ -281,7 +294,7 @@ func TestRepairCopiesTheKeysThatDiffer(t *testing.T) {
 	// slotkv cannot apply the first command, and its results of the second may differ.
 	source.run(t, toArguments("rename list10000 renamed")...)
 	source.run(t, toArguments("geosearchstore {points10000}near points10000 fromlonlat 9 9 byradius 5000 km count 500 any storedist")...)
-	require.Contains(t, live.finish("--skip-unsupported", "--compare-all").Stderr, "--repair copies")
+	require.Contains(t, live.finish("--skip-unsupported").Stderr, "--repair copies")
 	require.Contains(t, live.requireFinish("--skip-unsupported", "--repair"), `"renamed"`)
 	requireSameContents(t, readContents(t, source.Client), live.destination)
 }

@@ -73,7 +73,7 @@ func TestReleaseNamesASlotWithADeletionAfterTheLastPoll(t *testing.T) {
 	source.runLocked(func() { source.clusterNodes = strings.Replace(source.clusterNodes, ",master", "", 1) })
 	clustertest.WaitUntil(t, "the importer has recorded a deletion", func() error {
 		source.runLocked(func() { source.replicateCommand("DEL", "{b}order") })
-		state, err := os.ReadFile(filepath.Join(live.getDirectory(), "shards", "1.json"))
+		state, err := os.ReadFile(filepath.Join(live.getDirectory(), "shards", "0.json"))
 		if !strings.Contains(string(state), "unverified_slots") {
 			return fmt.Errorf("the state is %s (error %w)", state, err)
 		}
@@ -83,34 +83,34 @@ func TestReleaseNamesASlotWithADeletionAfterTheLastPoll(t *testing.T) {
 	require.Contains(t, cluster.RunCLI("import", "release", "--dir", live.getDirectory(), "--accept-data-loss"), "slots 3300 had deletions")
 }
 
-func TestNoKeyExpiresAtTheDestinationAfterAFailedFinish(t *testing.T) {
-	t.Parallel()
-	source, proxy := startScriptedSource(t), startRecordingProxy(t)
-	expireAt := time.Now().Add(time.Second)
-	source.setKey(sessionKey, "token", expireAt.UnixMilli())
-	source.setKey(repairedKey, "token", expireAt.UnixMilli())
-	live := startImport(t, proxy.cluster, source.address)
-	live.waitForKey(sessionKey)
-	live.kill()
-	proxy.setFilter(func(args []string) bool { return isImportStep(args, "release") })
-	clustertest.RequireFailure(t, "REJECTED", "import", "live", "--finish", "--seed", proxy.seed, "--source", source.address, "--dir", live.getDirectory())
+func TestKeyThatExpiresAfterAFailedFinishIsReloadedOrReported(t *testing.T) {
+	for name, followsAgain := range map[string]bool{"reloaded": true, "reported": false} {
+		t.Run(name, func(t *testing.T) {
+			source, proxy := startScriptedSource(t), startRecordingProxy(t)
+			source.setKey(sessionKey, "token", time.Now().Add(time.Hour).UnixMilli())
+			live := startImport(t, proxy.cluster, source.address)
+			live.waitForKey(sessionKey)
+			live.kill()
+			proxy.setFilter(func(args []string) bool { return isImportStep(args, "release") })
+			clustertest.RequireFailure(t, "REJECTED", "import", "live", "--finish", "--seed", proxy.seed, "--source", source.address, "--dir", live.getDirectory())
 
-	// The importer receives the PERSIST after the expiry time, and after a pass of the sweeper.
-	time.Sleep(time.Until(expireAt) + time.Second)
-	source.runLocked(func() {
-		source.values[sessionKey] = scriptedValue{text: "token"}
-		source.replicateCommand("PERSIST", sessionKey)
-	})
-	source.setKey(balanceKey, "100", 0)
-	live.start()
-	live.waitForKey(balanceKey)
-	live.waitForKey(repairedKey)
-	proxy.cluster.RunCLI("import", "release", "--dir", live.getDirectory(), "--accept-data-loss")
-	require.Equal(t, "token", live.destination.Get(t.Context(), sessionKey).Val())
-	clustertest.WaitUntil(t, "the sweeper deletes the expired key", func() error {
-		if keyCount := proxy.connectLeader().DBSize(t.Context()).Val(); keyCount != 2 {
-			return fmt.Errorf("DBSIZE is %d, expected 2", keyCount)
-		}
-		return nil
-	})
+			// The key expires at the destination before the importer receives its PERSIST.
+			require.NoError(t, live.runImportSlot("write", sessionKey, live.readImportID(sessionKey), "pexpireat", sessionKey, 1).Err())
+			source.runLocked(func() {
+				source.values[sessionKey] = scriptedValue{text: "token"}
+				source.replicateCommand("PERSIST", sessionKey)
+			})
+			source.setKey(balanceKey, "100", 0)
+			if followsAgain {
+				live.start()
+				live.waitForKey(balanceKey)
+				live.kill()
+			} else {
+				require.Contains(t, live.finish().Stderr, "found 1 differences")
+			}
+			output := proxy.cluster.RunCLI("import", "release", "--dir", live.getDirectory(), "--accept-data-loss")
+			require.Equal(t, !followsAgain, strings.Contains(output, "may be missing"), output)
+			require.Equal(t, followsAgain, live.destination.Get(t.Context(), sessionKey).Val() == "token")
+		})
+	}
 }

@@ -110,7 +110,7 @@ func TestFailedForkIsRetriedAndShutdownEndsASnapshot(t *testing.T) {
 	source.runLocked(func() { source.psyncReply = "+FULLRESYNC " + scriptedReplicationID + " 0\r\n" })
 	live.start()
 	clustertest.WaitUntil(t, "the importer awaits the snapshot", func() error {
-		_, err := os.Stat(filepath.Join(live.getDirectory(), "shards", "1.rdb"))
+		_, err := os.Stat(filepath.Join(live.getDirectory(), "shards", "0.rdb"))
 		return err
 	})
 	source.runLocked(func() { source.extraInfo = "shutdown_in_milliseconds:9000\r\n" })

@@ -61,7 +61,7 @@ func TestFinishCopiesTheReadCounterOfAGroup(t *testing.T) {
 	live.waitForWrites(source.Client)
 	// Redis 7.2 leaves the counter behind the position in this way.
 	require.NoError(t, live.runImportSlot("write", "orders", live.readImportID("orders"), "xgroup", "setid", "orders", "billing", "1-1", "entriesread", 0).Err())
-	live.requireFinish("--compare-all")
+	live.requireFinish()
 	groups, err := live.destination.XInfoGroups(t.Context(), "orders").Result()
 	require.NoError(t, err)
 	require.EqualValues(t, 1, groups[0].Lag)

@@ -54,7 +54,7 @@ func TestRejectedCommandsAreSkippedAndRepaired(t *testing.T) {
 		source.rdbVersion = 82
 		source.values["uncopyable"], source.values["uncomparable"] = scriptedValue{text: "1", typeByte: 23}, scriptedValue{text: "1", typeByte: 24}
 	})
-	require.Contains(t, live.finish("--repair", "--compare-all").Stderr, "--skip-unsupported")
+	require.Contains(t, live.finish("--repair").Stderr, "--skip-unsupported")
 	output = live.requireFinish("--repair", "--skip-unsupported")
 	require.Regexp(t, `unsupported: .*path hash.*"uncopyable"`, output)
 	require.Regexp(t, `unsupported: .*set with member expiry.*"uncomparable"`, output)

@@ -38,11 +38,6 @@ func TestRebuildFinishesWhileWritesExceedTheRetainedLog(t *testing.T) {
 	require.Equal(t, resultPassed, result, output)
 }
 
-func TestScriptsOnManySlotsAreAnsweredOrRefusedInTime(t *testing.T) {
-	result, output := runScript(t, buildBinaries(t), "short_scripts_wait_for_seconds")
-	require.Equal(t, resultPassed, result, output)
-}
-
 // directConnectionScripts show how a library mishandles a redirect or a failed node. Nodes have no rule against that.
 var directConnectionScripts = []string{
 	"abandoned_watch_refuses_commands",

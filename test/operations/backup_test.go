@@ -164,9 +164,9 @@ func TestRestoreRefusesBadInputBeforeAnyChange(t *testing.T) {
 		name, expectedMessage string
 		change                func(contents string) string // nil removes the file
 	}{
-		{"part-*-000002-0002-0000.pack", "is damaged", func(s string) string { return s[:len(s)/2] + string(s[len(s)/2]^1) + s[len(s)/2+1:] }},
-		{"part-*-000002-0002-0000.pack", "is damaged", func(s string) string { return s[:len(s)-1] }},
-		{"part-*-000001-0002-0000.pack", "is incomplete", nil},
+		{"part-*-000002-0001-0000.pack", "is damaged", func(s string) string { return s[:len(s)/2] + string(s[len(s)/2]^1) + s[len(s)/2+1:] }},
+		{"part-*-000002-0001-0000.pack", "is damaged", func(s string) string { return s[:len(s)-1] }},
+		{"part-*-000001-0001-0000.pack", "is incomplete", nil},
 		{"part-*-000001-0001.index", "is damaged", func(s string) string { return s[:len(s)-1] }},
 		{"part-*-000001-0001.index", "is incomplete", nil},
 		{"manifest.json", "not a complete backup", nil},

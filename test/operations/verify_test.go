@@ -15,7 +15,6 @@ import (
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/storage"
 	"github.com/slotkv/slotkv/internal/storage/effects"
-	"github.com/slotkv/slotkv/internal/storage/lsm"
 	"github.com/slotkv/slotkv/internal/testutil/clustertest"
 )
 
@@ -54,7 +53,7 @@ func TestVerifyReportsDivergedAndStoppedReplicas(t *testing.T) {
 	require.NotZero(t, result.ExitCode)
 	require.Contains(t, result.Stdout, "of shard 0 could not be read")
 
-	store, err := storage.Open(lsm.Options{Directory: filepath.Join(c.GetDataDirectory(follower), "store")})
+	store, err := storage.Open(storage.Options{Directory: filepath.Join(c.GetDataDirectory(follower), "store")})
 	require.NoError(t, err)
 	store.Apply(effects.AppendPut(nil, 7, []byte("k12345foreign"), []byte("in an owned slot")))
 	store.Apply(effects.AppendPut(nil, slot.Count-1, []byte("x"), []byte("in a slot of shard 1")))

@@ -98,19 +98,6 @@ func TestFollowerAnswersOnlyReads(t *testing.T) {
 	require.Equal(t, "OK|199|OK|MOVED", c.runPipeline("CLIENT TRACKING ON OPTIN", "GET key", "CLIENT CACHING YES", "GET key"))
 }
 
-func TestFollowerLeavesTheTagsOfAPreparedPartToTheLeader(t *testing.T) {
-	t.Parallel()
-	cluster := clustertest.Start(t, clustertest.Options{})
-	c, trade := connectReadOnly(t, cluster.FindFollowers(0)[0]), cluster.StartManualTrade(t, "{seller}coins")
-	require.Equal(t, "nil", c.runPipeline("GET {buyer}item"))
-	trade.Prepare("SET", "{buyer}item", "sword")
-	require.True(t, trade.Decide("SET", "{seller}coins", "30"))
-	// The participant resolves its part by itself after twophase.IdleTimeout.
-	require.Contains(t, []string{"30|MOVED", "30|sword"}, c.runPipeline("GET {seller}coins", "GET {buyer}item"))
-	require.Equal(t, "sword", cluster.NewClient().Get(t.Context(), "{buyer}item").Val())
-	require.Equal(t, "sword", connectReadOnly(t, cluster.FindFollowers(0)[0]).runPipeline("GET {buyer}item"))
-}
-
 func TestFollowerLeavesExpiryToTheLeader(t *testing.T) {
 	t.Parallel()
 	cluster := clustertest.Start(t, clustertest.Options{})

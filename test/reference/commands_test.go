@@ -35,7 +35,7 @@ var sections = []section{
 
 // unknownCommands lists the commands of Valkey 9.1 that the command table lacks. A family's names are separated by commas.
 var unknownCommands = []struct{ names, alternative string }{
-	{"acl|setuser,acl|deluser,acl|getuser,acl|list,acl|users,acl|load,acl|save,acl|log,acl|dryrun,acl|genpass", "[`slotkv users`](security.md#users-and-roles)"},
+	{"acl", "[users and roles](security.md#users-and-roles)"},
 	{"monitor,commandlog,latency|doctor,latency|graph,latency|history,latency|reset,memory|doctor,memory|malloc-stats,memory|stats",
 		"`slotkv top`, `SLOWLOG` and the [metrics](monitoring.md#metrics)"},
 	{"save,bgsave,bgrewriteaof,lastsave", "[`slotkv backup`](backup.md); every write is already on disk"},

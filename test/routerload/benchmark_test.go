@@ -4,7 +4,6 @@ package routerload
 import (
 	"context"
 	"crypto/tls"
-	"errors"
 	"flag"
 	"fmt"
 	"math"
@@ -40,14 +39,11 @@ type fixture struct {
 func startFixture(b *testing.B, routerArgs ...string) *fixture {
 	cluster := clustertest.Start(b, clustertest.Options{ShardCount: 1})
 	cluster.Environment = append(cluster.Environment, "GOMAXPROCS=1")
-	routerArgs = append(routerArgs, "--request-timeout", "1m", "--max-clients", "1000000")
-	return &fixture{B: b, cluster: cluster, router: cluster.StartRouter(routerArgs...)}
+	return &fixture{B: b, cluster: cluster, router: cluster.StartRouter(append(routerArgs, "--request-timeout", "1m")...)}
 }
 
-func (f *fixture) readRouterStat() procfs.ProcStat { return f.readStat(f.router) }
-
-func (f *fixture) readStat(measured *clustertest.Process) procfs.ProcStat {
-	process, err := procfs.NewProc(f.cluster.GetHandle(measured).PID)
+func (f *fixture) readRouterStat() procfs.ProcStat {
+	process, err := procfs.NewProc(f.cluster.GetHandle(f.router).PID)
 	require.NoError(f, err)
 	stat, err := process.Stat()
 	require.NoError(f, err)
@@ -196,19 +192,6 @@ func BenchmarkConnectionStorm(b *testing.B) {
 	b.ReportMetric(float64((f.readRouterStat().ResidentMemory()-before.ResidentMemory()) / *connectionCount), "resident-B/connection")
 }
 
-// BenchmarkConnectionReconnect has all clients close their connections and open new ones at once.
-func BenchmarkConnectionReconnect(b *testing.B) {
-	f := startFixture(b)
-	clients := f.connectClients(*connectionCount)
-	f.reportLatencyDuring(func() {
-		runConcurrently(len(clients), len(clients), func(_, index int) {
-			// Sockets in TIME_WAIT would exhaust the local ports.
-			assert.NoError(b, errors.Join(clients[index].Conn.(*net.TCPConn).SetLinger(0), clients[index].Close()))
-			f.connectClient(f.router.ClientAddress)
-		})
-	})
-}
-
 func BenchmarkConnectionStormWithTLS(b *testing.B) {
 	directory := b.TempDir()
 	require.NoError(b, auth.IssueCertificates(directory, []string{"127.0.0.1"}, 24*time.Hour))
@@ -220,17 +203,8 @@ func BenchmarkConnectionStormWithTLS(b *testing.B) {
 }
 
 func BenchmarkConnectionHandover(b *testing.B) {
-	measureHandover(b, func(int) []string { return []string{"PING"} })
-}
-
-func BenchmarkConnectionHandoverWithSubscriptions(b *testing.B) {
-	measureHandover(b, func(index int) []string { return []string{"SUBSCRIBE", fmt.Sprint("player", index)} })
-}
-
-func measureHandover(b *testing.B, buildFirstCommand func(clientIndex int) []string) {
 	f := startFixture(b)
 	clients, previous := f.connectClients(*connectionCount), f.cluster.GetHandle(f.router)
-	runConcurrently(100, len(clients), func(_, index int) { f.callCommand(clients[index], buildFirstCommand(index)...) })
 	f.reportLatencyDuring(func() {
 		for f.cluster.ReplaceRouter(f.router); previous.IsRunning(); {
 			time.Sleep(time.Millisecond)

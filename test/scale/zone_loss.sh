@@ -1,11 +1,10 @@
 #!/usr/bin/env bash
 # Counts the bad operations of go-redis, through routers with TLS, while the zone of the controllers' leader fails during a plan.
-# The archive is on, and the traffic includes trades. The fault "starve" lets one machine of that zone run 5% of the time.
 # Each zone is a network namespace. It needs root, iproute2 and jq, and exits with 1 after a bad operation or a wrong answer.
 set -euo pipefail
 
-if (($# < 2)) || [[ ! $2 =~ ^(kill|pause|partition|starve)$ ]]; then
-  echo "usage: $0 BINARY kill|pause|partition|starve [MACHINES_PER_ZONE] [OPERATIONS_PER_SECOND] [OUTAGE_SECONDS] [BENCH_FLAG...]" >&2
+if (($# < 2)) || [[ ! $2 =~ ^(kill|pause|partition)$ ]]; then
+  echo "usage: $0 BINARY kill|pause|partition [MACHINES_PER_ZONE] [OPERATIONS_PER_SECOND] [OUTAGE_SECONDS]" >&2
   exit 2
 fi
 if (($$ != 1)); then
@@ -15,7 +14,6 @@ fi
 
 binary=$(realpath "$1")
 readonly binary fault=$2 machine_count=${3:-4} rate=${4:-12000} outage_seconds=${5:-40}
-readonly bench_flags=("${@:6}")
 readonly nodes_per_machine=12 shard_count=$((12 * machine_count))
 directory=$(mktemp -d)
 cd "$directory"
@@ -28,15 +26,6 @@ list_routers() { list_hosts "$1" | sed 's/$/:10020/' | paste -sd,; }
 run_in_zone() { ip netns exec "zone$1" "$binary" "${@:2}" "${credentials[@]}"; }
 call_cluster() { run_in_zone "$1" "${@:2}" --seed "$(list_routers "$1")"; }
 signal_zone() { ip netns pids "zone$1" | xargs kill "-$2"; }
-
-starve_machine() {
-  local end_time=$((EPOCHSECONDS + outage_seconds)) process_ids
-  mapfile -t process_ids < <(pgrep -f -- "$directory/$1/")
-  while ((EPOCHSECONDS < end_time)); do
-    kill -STOP "${process_ids[@]}" && sleep 0.19
-    kill -CONT "${process_ids[@]}" && sleep 0.01
-  done
-}
 
 create_zones() {
   mount -t tmpfs tmpfs /run
@@ -74,25 +63,17 @@ create_zones
 start_zones 1 2 3
 lost_zone=$(call_cluster 1 status --json | jq -r '.controllers[] | select(.is_leader) | .address' | cut -d. -f3)
 readonly lost_zone survivors=($((lost_zone % 3 + 1)) $(((lost_zone + 1) % 3 + 1)))
-if [[ ${bench_flags[*]} != *full-size* ]]; then
-  # The limit keeps the migrations of small slots running until the fault.
-  for ((shard = 0; shard < shard_count; shard++)); do call_cluster 1 import-limit --shard "$shard" --bytes-per-second 256KB >/dev/null; done
-fi
-call_cluster 1 archive start --dir "$directory/archive" >archive.txt
+# The limit keeps migrations running until the fault.
+for ((shard = 0; shard < shard_count; shard++)); do call_cluster 1 import-limit --shard "$shard" --bytes-per-second 96KB >/dev/null; done
 
+readonly start_time=$((EPOCHSECONDS + 20))
 client_ids=()
 for index in 0 1; do
   call_cluster "${survivors[index]}" bench --client go-redis --clients 2 --client-index "$index" --slot-groups 1 --random-seed 1 --rate "$rate" --load-rate 0 \
-    --warmup 5s --duration "$((outage_seconds + 40))s" "${bench_flags[@]}" >"client$index.txt" 2>&1 &
+    --start-at "$start_time" --duration "$((outage_seconds + 30))s" >"client$index.txt" 2>&1 &
   client_ids+=($!)
 done
-for index in 0 1; do
-  until grep -qs measuring "client$index.txt"; do
-    kill -0 "${client_ids[index]}" || { cat "client$index.txt" && exit 1; }
-    sleep 0.2
-  done
-done
-sleep 5
+sleep $((start_time + 8 - EPOCHSECONDS))
 mapfile -t drained_shards < <(seq 0 5 $((shard_count - 1)))
 call_cluster "${survivors[0]}" shard drain "${drained_shards[@]}" --detach >plan.txt
 sleep 1.5
@@ -101,7 +82,6 @@ case $fault in
 kill) signal_zone "$lost_zone" KILL && sleep "$outage_seconds" && start_zones "$lost_zone" ;;
 pause) signal_zone "$lost_zone" STOP && sleep "$outage_seconds" && signal_zone "$lost_zone" CONT ;;
 partition) ip link set "link$lost_zone" nomaster && sleep "$outage_seconds" && ip link set "link$lost_zone" master bridge0 ;;
-starve) starve_machine "10.0.$lost_zone.1" ;;
 esac
 
 exit_code=0
@@ -109,6 +89,5 @@ for client_id in "${client_ids[@]}"; do wait "$client_id" || exit_code=1; done
 cat client0.txt client1.txt
 if grep -q '^bad operations: *[1-9]' client0.txt client1.txt; then exit_code=1; fi
 call_cluster "${survivors[0]}" rebalance status --json | jq -r '"the plan is " + .state'
-call_cluster "${survivors[0]}" archive status >archive.txt || exit_code=1
 call_cluster "${survivors[0]}" verify >verify.txt || exit_code=1
 exit $exit_code

@@ -1,4 +1,4 @@
-// Package security tests users, TLS, the loopback rule, functions, encryption and erasure on whole clusters.
+// Package security tests users, TLS and the loopback rule on real processes.
 package security
 
 import (

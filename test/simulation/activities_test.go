@@ -93,11 +93,7 @@ func (w *workload) sendWatchedTransaction(c *client, g *group) {
 // watchOtherTag watches one counter and changes the other, at the same time as other clients do the opposite.
 func (w *workload) watchOtherTag(c *client, g *group) {
 	conn, index := c.connectToSlot(g.slot), rand.IntN(2)
-	if conn == nil {
-		return
-	}
-	if !c.sendPipeline(conn, &operation{group: g, watchedKey: counterKeys[index]}) {
-		c.exchange(conn, []string{"UNWATCH"})
+	if conn == nil || !c.sendPipeline(conn, &operation{group: g, watchedKey: counterKeys[index]}) {
 		return
 	}
 	w.waitForBurst()

@@ -11,7 +11,7 @@ import (
 
 	"github.com/slotkv/slotkv/internal/operator/backup"
 	"github.com/slotkv/slotkv/internal/rpc/api"
-	"github.com/slotkv/slotkv/internal/storage/lsm"
+	"github.com/slotkv/slotkv/internal/storage"
 	"github.com/slotkv/slotkv/internal/testutil/simulator"
 )
 
@@ -29,10 +29,7 @@ const (
 	wrongArchive     = "the archive"
 )
 
-var (
-	archiveOutageFault          = fault{"outage of the archive", (*injector).unmountArchive}
-	unarchivedReplacementsFault = fault{"replacements without the archive", (*injector).replaceShardDuringOutage}
-)
+var archiveOutageFault = fault{"outage of the archive", (*injector).unmountArchive}
 
 // archiveOperator archives throughout the faults, and finally restores random times of them.
 type archiveOperator struct {
@@ -41,13 +38,10 @@ type archiveOperator struct {
 	startedAt     time.Time
 	restorable    []api.TimeRange
 	restoredBytes int64
-	// mayHaveGap is set by stopArchive.
-	mayHaveGap bool
 }
 
-var archiveRun archiveOperator
-
 func init() {
+	var operator archiveOperator
 	useMovingSlot := func(s *settings) {
 		s.useOneSlot(simulator.Choose(movingSlots...))
 		s.faultInterval, s.migrates, s.coldCounts, s.readShare = 300*time.Millisecond, true, []int{10, 60}, 0.1
@@ -57,7 +51,7 @@ func init() {
 		configure: func(s *settings) {
 			disableZstd()
 			s.flushes = false // The checks expect the cold values at every time.
-			archiveRun.periods = backup.ArchivePeriods{
+			operator.periods = backup.ArchivePeriods{
 				Retention: simulator.Choose(3*time.Second, time.Hour, time.Hour), BaseInterval: simulator.Choose(2*time.Second, time.Hour),
 			}
 		},
@@ -70,28 +64,18 @@ func init() {
 				useMovingSlot(s)
 				s.faults, s.migrates = []fault{archiveOutageFault, simulator.Choose(terminateFault, fullDiskFault, archiveOutageFault)}, simulator.WithProbability(0.7)
 				s.generators, s.largeShare, s.thinkTime = selectGenerators("SET", "MSET", "RPUSH", "INCRBY"), 0.5, 30*time.Millisecond
-				archiveRun.periods.Retention = time.Hour
-			},
-			"replacements without the archive": func(s *settings) {
-				s.enableFeature("spares")
-				s.useOneSlot(movingSlots[0])
-				s.faults, s.faultInterval, s.breakpointShare, s.migrates = []fault{unarchivedReplacementsFault}, 500*time.Millisecond, 0, false
-				archiveRun.periods.Retention = time.Hour
+				operator.periods.Retention = time.Hour
 			},
 			"pruned archive": func(s *settings) {
 				useMovingSlot(s)
 				s.faults, s.migrates = []fault{simulator.Choose(faults...)}, simulator.WithProbability(0.5)
-				archiveRun.periods.Retention = 2 * time.Second
+				operator.periods.Retention = 2 * time.Second
 			},
 		},
-		start: func(s *schedule) { archiveRun.startArchive(s) },
-		stop:  func(*schedule) { archiveRun.stopArchive() },
-		replaceData: func(s *schedule) {
-			if !s.hasFeature("standby") { // It has its own restore, and there is no collector.
-				archiveRun.restoreRandomTimes()
-			}
-		},
-		ownsKey: isSequenceKey,
+		start:       func(s *schedule) { operator.startArchive(s) },
+		stop:        func(*schedule) { operator.stopArchive() },
+		replaceData: func(*schedule) { operator.restoreRandomTimes() },
+		ownsKey:     isSequenceKey,
 		thresholds: map[string]map[string]string{
 			"node/archiver": {
 				"segmentInterval": "700 * time.Millisecond", "segmentTargetBytes": "16 << 10", "pollInterval": "100 * time.Millisecond",
@@ -123,12 +107,6 @@ func init() {
 			{"the log is truncated before it is archived", "archive outage", wrongArchive, []edit{
 				{"migration/driver/ownership.go", "if d.isArchiveLogReleased.Load() {", "if true {"},
 			}},
-			{"a replacement removes the last replica with unarchived entries", "replacements without the archive", wrongArchive, []edit{
-				{"node/controllerclient/members.go", "!node.IsDown {", "node.IsDown {"},
-			}},
-			{"the tables of a restore bypass the archive", "archive", wrongArchive, []edit{
-				{"migration/protocol/restore_table.go", `.RunID == ""`, `.RunID != "none"`},
-			}},
 			{"pruning deletes the log between a base and the horizon", "pruned archive", wrongArchive, []edit{
 				{"node/changelog/prune.go", "!isListed || needed.After < after", "!isListed && after == 0"},
 			}},
@@ -138,7 +116,7 @@ func init() {
 
 // disableZstd keeps repeated restores within the memory limit: there is no collector, and Pebble allocates an encoder
 // of over 1 MB for each table. lowerThresholds supplies its body.
-func disableZstd() { _ = lsm.Options{} }
+func disableZstd() { _ = storage.Options{} }
 
 // unmountArchive does nothing during another outage.
 func (*injector) unmountArchive(*member) {
@@ -148,23 +126,7 @@ func (*injector) unmountArchive(*member) {
 	}
 }
 
-// replaceShardDuringOutage requests the replacement of every replica of the shard of m.
-func (i *injector) replaceShardDuringOutage(m *member) {
-	if os.Rename(archiveDirectory, "unmounted") != nil {
-		return
-	}
-	defer func() { _ = os.Rename("unmounted", archiveDirectory) }()
-	for _, replica := range i.listReplicas(m.shard) {
-		i.replaceReplica(replica)
-		time.Sleep(simulator.ChooseDuration(2*time.Second, 3*time.Second))
-	}
-}
-
-// startArchive does nothing if another feature has called it.
 func (a *archiveOperator) startArchive(s *schedule) {
-	if a.schedule != nil {
-		return
-	}
 	a.schedule = s
 	s.waitUntil("the archive starts", func(context.Context) error {
 		_, err := backup.StartArchive(context.Background(), s.admin, chooseBackupOptions(archiveDirectory), a.periods)
@@ -191,20 +153,20 @@ func (a *archiveOperator) stopArchive() {
 		})
 	}
 	a.restorable, _ = backup.ListRestorableTimes(context.Background(), backup.Options{Directory: archiveDirectory})
-	a.mayHaveGap = a.events["fault: "+fullDiskFault.name]
+	mayHaveGap := a.events["fault: "+fullDiskFault.name]
 	for _, shard := range status.Shards {
 		for _, replica := range shard.Replicas { // One that has just restarted reports an earlier index.
-			a.mayHaveGap = a.mayHaveGap || replica.AppliedIndex > 1500
+			mayHaveGap = mayHaveGap || replica.AppliedIndex > 1500
 		}
 	}
-	if len(a.restorable) == 0 || !a.mayHaveGap && len(a.restorable) > 1 {
+	if len(a.restorable) == 0 || !mayHaveGap && len(a.restorable) > 1 {
 		a.fail("%s has the times %v, expected one range", wrongArchive, a.restorable)
 	} else if len(a.restorable) > 1 {
 		a.recordEvent(archiveGapEvent)
 	}
 	if first := a.restorable[0].First; first.After(a.startedAt) {
 		a.recordEvent(prunedEvent)
-		if !a.mayHaveGap && time.Since(first) < a.periods.Retention {
+		if !mayHaveGap && time.Since(first) < a.periods.Retention {
 			a.fail("%s starts at %v, expected a retention of %v", wrongArchive, first, a.periods.Retention)
 		}
 	}
@@ -214,17 +176,11 @@ func (a *archiveOperator) stopArchive() {
 	}
 }
 
-// requestTimes lists when a feature has sent requests outside the histories.
-var requestTimes []time.Time
-
 // chooseTime prefers the time of a request, when entries are in flight.
 func (a *archiveOperator) chooseTime() time.Time {
 	r := simulator.Choose(a.restorable...)
 	for range 20 {
 		sentAt := simulator.Choose(simulator.Choose(a.workload.groups...).history...).calledAt
-		if len(requestTimes) > 0 && simulator.WithProbability(0.7) {
-			sentAt = simulator.Choose(requestTimes...)
-		}
 		chosen := sentAt.Add(simulator.ChooseDuration(10*time.Microsecond, 100*time.Millisecond)).Truncate(time.Microsecond)
 		if !chosen.Before(r.First) && !chosen.After(r.Last) {
 			a.recordEvent(pointInTimeEvent)
@@ -274,15 +230,7 @@ func (a *archiveOperator) restoreTime(toTime time.Time, isDryRun bool) (summary 
 			tagKeys = append(tagKeys, []byte(tag))
 		}
 	}
-	for _, f := range a.features {
-		if f.listTags != nil {
-			for _, tag := range f.listTags() {
-				tagKeys = append(tagKeys, []byte(tag))
-			}
-		}
-	}
-	// A standby is compared with all keys, also those of tags that are not listed here.
-	usesTags := !isDryRun && !a.hasFeature("standby") && simulator.WithProbability(0.5)
+	usesTags := !isDryRun && simulator.WithProbability(0.5)
 	a.waitUntil("a restore succeeds", func(context.Context) (err error) {
 		if usesTags {
 			summary, err = backup.RestoreTags(context.Background(), a.admin, tagKeys, options)

@@ -59,7 +59,7 @@ func init() {
 		ownsKey:     isSequenceKey,
 		thresholds: map[string]map[string]string{
 			"node/archive":         {"minChunkBytes": "256", "packTargetBytes": "4 << 10", "partTargetBytes": "8 << 10"},
-			"node/snapshotservice": {"checksumRangeBytes": "2 << 10", "checksumPageDuration": "time.Millisecond", "batchTargetBytes": "512", "batchesPerTable": "2"},
+			"node/snapshotservice": {"batchTargetBytes": "1 << 10"},
 		},
 		pausedPackages: []string{"node/snapshotservice"},
 		requiredEvents: []string{restoreEvent},
@@ -70,12 +70,6 @@ func init() {
 			}},
 			{"a backup pins each shard by itself", "backup", brokenCut, []edit{
 				{"operator/backup/create.go", "err := c.copyAtOneCut(ctx, &status); err != nil", "false"},
-			}},
-			{"the deletes of a restore hide its tables", "backup", wrongBackup, []edit{
-				{"migration/driver/restore_table.go", "d.shard.Store().OrderRangeDeletes(id)", ""},
-			}},
-			{"cached records hide the tables of a restore", "backup", wrongBackup, []edit{
-				{"storage/table_import.go", "state.invalidateRecordsBefore(state.tombstones)", ""},
 			}},
 			{"a restore keeps the previous keys", "backup", partialRestore, []edit{
 				{"redis/keyspace/restore.go", "t.deleteSlotRecords(operationRestore)", ""},
@@ -205,14 +199,12 @@ func (b *backupOperator) checkRestoredData(restored completedBackup) {
 		history := slices.DeleteFunc(slices.Clone(g.history), func(o *operation) bool {
 			return restored.toTime != nil && o.isRead() && o.calledAt.After(restored.startedAt)
 		})
-		// Without a cut, the two slots of a split group are of different times.
-		if err := checkHistory(append(history, read)); err != nil && (restored.isCut || !splitsGroups) {
+		if err := checkHistory(append(history, read)); err != nil {
 			b.fail("group %s in slot %d: %v", g.name, g.slot, err)
 		}
 	}
 	if restored.isCut {
 		b.checkSequence()
-		runHooks(b.features, b.schedule, func(f feature) func(*schedule) { return f.checkRestoredData })
 	}
 	b.checkShards(status, expectedKeys)
 }

@@ -21,7 +21,7 @@ var thresholds = map[string]map[string]string{
 	"raft/replica":       {"defaultCheckpointBytes": "96 << 10", "minCheckpointBytes": "16 << 10", "logCacheBytes": "16 << 10"},
 	"redis/command":      {"minMultiEntryStringBytes": "600", "firstPartBytes": "512", "replyPartBytes": "256"},
 	"redis/keyspace": {
-		"partialCommitBytes": "256", "minSpilledBytes": "min(1200, writeset.MinSpilledBytes)", "maxPackedStringBytes": "256", "ChunkBytes": "128",
+		"partialCommitBytes": "256", "minSpilledBytes": "min(1200, storage.MinSpilledBytes)", "maxPackedStringBytes": "256", "ChunkBytes": "128",
 		"maxAlwaysPackedBytes": "64", "maxPackedBytes": "128",
 	},
 	"rpc/transfer": {"blockBytes": "4 << 10"},
@@ -34,9 +34,7 @@ var thresholds = map[string]map[string]string{
 		"minLargeEntryBytes": "256", "maxLargeEntryBytes": "2 << 10",
 	},
 	"shard/rebuild":     {"minTableBytes": "8 << 10", "partBytes": "8 << 10"},
-	"storage":           {"overlayRotationBytes": "512", "minReadAhead": "2", "loadedBytesPerMiss": "4 << 10", "minGroupMissCount": "1"},
-	"storage/writeset":  {"MaxUnindexedWrites": "3", "MaxResidentBytes": "256"},
-	"storage/lsm":       {"writebackBytes": "8 << 10", "ScrubPassDelay": "time.Second", "ScrubReadInterval": "time.Millisecond", "minSegmentBytes": "512"},
+	"storage":           {"writebackBytes": "8 << 10", "scrubPassDelay": "time.Second", "scrubReadInterval": "time.Millisecond", "minSegmentBytes": "512", "overlayRotationBytes": "512", "maxUnindexedWrites": "3", "minReadAhead": "2", "maxResidentBytes": "256", "loadedBytesPerMiss": "4 << 10", "minGroupMissCount": "1"},
 	"storage/pointread": {"minRangeDeletePageBytes": "32", "minSequentialBlockCount": "0", "chunkBytes": "6 << 10"},
 }
 
@@ -50,27 +48,15 @@ func lowerThresholds(overlay mutationtest.Overlay) error {
 		overlay.Replace(simulator.GetSourcePath("base/clock/wall.go"), "t.UnixMilli() }", "t.Add(Offset).UnixMilli() }\nvar Offset time.Duration"),
 		overlay.Replace(simulator.GetSourcePath("../test/simulation/once_test.go"), "_ = offset", "clock.Offset = offset"))
 	err = errors.Join(err,
-		overlay.Replace(simulator.GetSourcePath("storage/lsm/pebble_options.go"), "\nvar lastLevelCompression ",
+		overlay.Replace(simulator.GetSourcePath("storage/pebble_options.go"), "\nvar lastLevelCompression ",
 			"\nfunc DisableZstd() { lastLevelCompression = *sstable.SnappyCompression }; var lastLevelCompression "),
-		overlay.Replace(simulator.GetSourcePath("../test/simulation/archive_test.go"), "_ = lsm.Options{}", "lsm.DisableZstd()"))
-	err = errors.Join(err, admitAnonymousOperators(overlay), keepProductMaxWait(overlay))
+		overlay.Replace(simulator.GetSourcePath("../test/simulation/archive_test.go"), "_ = storage.Options{}", "storage.DisableZstd()"))
 	for directory, constants := range thresholds {
 		for name, value := range constants {
 			err = errors.Join(err, overlay.SetConstant(simulator.GetSourcePath(directory), name, value))
 		}
 	}
 	return err
-}
-
-// keepProductMaxWait lets injectSingleFaults restore scheduler.MaxWait as the wait before a refusal. It accepts no refusal,
-// and the reads that open a table can outlast the lowered value. The call must precede the change of that constant.
-func keepProductMaxWait(overlay mutationtest.Overlay) error {
-	queuePath := simulator.GetSourcePath("server/scheduler/queue.go")
-	return errors.Join(
-		overlay.Replace(queuePath, "\tMaxWait = ", "\tMaxWait = 0; productMaxWait = "),
-		overlay.Replace(queuePath, "\ntype Class struct", "\nvar UsesProductMaxWait bool; type Class struct"),
-		overlay.Prepend(queuePath, "if UsesProductMaxWait { return productMaxWait }", "getMaxWait"),
-		overlay.Replace(simulator.GetSourcePath("../test/simulation/router_test.go"), "_ = scheduler.MaxWait", "scheduler.UsesProductMaxWait = true"))
 }
 
 func TestThresholdsExist(t *testing.T) {

@@ -43,8 +43,6 @@ func init() {
 			s.activities, s.coldCounts = []activity{(*workload).sendUnwatchedTransaction}, []int{0}
 		}, "catalog with a silent shard": func(s *settings) {
 			s.scenario = (*schedule).changeCatalogWithoutShard
-		}, "catalog with a restarted shard": func(s *settings) {
-			s.scenario, s.faults = (*schedule).restartShardWithoutControllers, nil
 		}},
 		start:           func(s *schedule) { go s.changeCatalogRepeatedly() },
 		checkFinalState: (*schedule).checkCatalogConverges,
@@ -57,7 +55,7 @@ func init() {
 			{"a handoff omits the catalog", "catalog", unwatchedWrite, []edit{
 				{"migration/protocol/apply.go", "export.Catalog = s.catalog", ""},
 			}},
-			{"a restart loses the catalog", "catalog with a restarted shard", unwatchedWrite, []edit{
+			{"a restart loses the catalog", "catalog", unwatchedWrite, []edit{
 				{"migration/protocol/catalog.go", "s.store.PutRecord(catalogKey, encodeJSON(s.catalog))", ""},
 			}},
 			{"a silent shard confirms the catalog", "catalog with a silent shard", unwatchedWrite, []edit{
@@ -84,23 +82,6 @@ func (c *cluster) runWithoutControllers(shard api.ShardID, run func()) {
 func (s *schedule) changeCatalogWithoutShard() {
 	s.runWithoutControllers(api.ShardID(s.shardCount-1), func() {
 		time.Sleep(15 * time.Second)
-		for range 10 {
-			s.checker.probeRequiredWatch(slot.Count - 1)
-		}
-	})
-}
-
-// restartShardWithoutControllers leaves a shard only its stored catalog. A clean stop writes a checkpoint, so no entry is replayed.
-func (s *schedule) restartShardWithoutControllers() {
-	time.Sleep(2 * time.Second)
-	shard := api.ShardID(s.shardCount - 1)
-	s.runWithoutControllers(shard, func() {
-		for _, replica := range s.listReplicas(shard) {
-			process := replica.Process
-			replica.terminate()
-			<-process.Ended
-			time.Sleep(time.Second)
-		}
 		for range 10 {
 			s.checker.probeRequiredWatch(slot.Count - 1)
 		}

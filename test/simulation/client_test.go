@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"math/rand/v2"
@@ -239,13 +238,6 @@ func (c *client) recordReply(conn *connection, o *operation, replies []timedRepl
 	// A refused command of a transaction explains the EXECABORT that follows.
 	if index := slices.IndexFunc(replies, func(reply timedReply) bool { return reply.Kind == resp.KindError }); index >= 0 {
 		return c.recordError(o, string(replies[index].Bytes))
-	}
-	// A connection that has shown no pipeline gets a rollback in the form for phpredis: its error once for each command.
-	isOtherElement := func(element resp.Value) bool {
-		return element.Kind != resp.KindError || !bytes.HasPrefix(element.Bytes, []byte("EXECABORT ")) || !bytes.Equal(element.Bytes, last.Elements[0].Bytes)
-	}
-	if len(last.Elements) > 0 && len(last.Elements) == len(o.commands) && !slices.ContainsFunc(last.Elements, isOtherElement) {
-		return c.recordError(o, string(last.Elements[0].Bytes))
 	}
 	isReplica := conn.node.shard != noShard
 	if isReplica && c.usesReplicas && conn.node != c.leaders[conn.node.shard] && o.isRead() {

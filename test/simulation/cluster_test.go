@@ -101,12 +101,6 @@ func (c *cluster) newNode(index int, initialShard api.ShardID) *member {
 			ProcessConfig: c.configureProcess(m), Listen: m.clientAddress, MemoryBytes: c.storeKiB << 20, SlowThreshold: -1,
 		}
 		config.Machine = m.Name
-		if c.hasFeature("users") {
-			config.Credentials.UsersFile = usersFileName
-		}
-		if c.hasFeature("erasure") {
-			config.ErasurePeriod = shortErasurePeriod
-		}
 		if c.locateNode != nil {
 			config.Machine, config.Zone = c.locateNode(index)
 		}
@@ -264,7 +258,7 @@ func (h traceHandler) Handle(_ context.Context, record slog.Record) error {
 	for attribute := range record.Attrs {
 		line += " " + attribute.String()
 	}
-	if record.Message == snapshotEvent || record.Message == spoolEvent || record.Message == erasureEvent {
+	if record.Message == snapshotEvent || record.Message == spoolEvent {
 		h.cluster.recordEvent(record.Message)
 	}
 	if record.Message == electionMessage && len(routers) > 0 && h.member.shard != noShard {

@@ -13,7 +13,7 @@ import (
 	"github.com/slotkv/slotkv/internal/redis/resp"
 )
 
-// group is a set of keys under two hash tags, of one slot unless splitsGroups. No operation spans two groups, so each has its own history.
+// group is a set of keys under two hash tags of one slot. No operation spans two groups, so each has its own history.
 type group struct {
 	name    string
 	slot    slot.ID
@@ -27,7 +27,9 @@ type group struct {
 
 func newGroup(name string, id slot.ID) *group {
 	g := &group{name: name, slot: id, tags: map[byte]string{}}
-	g.tags['a'], g.tags['b'] = findTag(name+"a", id), findTag(name+"b", chooseSecondSlot(id))
+	for _, letter := range []byte("ab") {
+		g.tags[letter] = findTag(name+string(letter), id)
+	}
 	return g
 }
 
@@ -101,8 +103,6 @@ func encodeOperation(o *operation) (commands [][]string) {
 		return [][]string{{"WATCH", o.group.getStoredKey(o.watchedKey)}}
 	case o.form == transactionForm:
 		return slices.Concat([][]string{{"MULTI"}}, commands, [][]string{{"EXEC"}})
-	case o.form == scriptForm && splitsGroups:
-		return encodeScriptsAcrossSlots(commands)
 	case o.form == scriptForm:
 		script := []string{"EVAL", runCommandsScript + o.scriptComment, "1", o.group.getStoredKey(o.commands[0][1])}
 		if o.usesDigest {

@@ -26,8 +26,6 @@ type feature struct {
 	configure func(*settings)
 	// addProcesses calls cluster.addProcess.
 	addProcesses func(*cluster)
-	// prepareData adds to the initial data, which every backup and archive then holds.
-	prepareData func(*schedule)
 	// start runs once the initial data is loaded, before the first client and fault.
 	start func(*schedule)
 	// stop runs once the faults have healed and the clients have ended, before the histories are checked.
@@ -36,9 +34,6 @@ type feature struct {
 	checkFinalState func(*schedule)
 	// replaceData runs last, and is the only hook that may change the groups' keys outside their histories.
 	replaceData func(*schedule)
-	// checkRestoredData follows each restore of one cut. A restore of tags includes those of listTags.
-	checkRestoredData func(*schedule)
-	listTags          func() []string
 	// ownsKey excludes keys outside the groups from the comparison of each shard's keys.
 	ownsKey func(storedKey string) bool
 

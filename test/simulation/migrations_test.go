@@ -8,7 +8,6 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/rpc/api"
-	"github.com/slotkv/slotkv/internal/shardclient/wire"
 	"github.com/slotkv/slotkv/internal/testutil/simulator"
 )
 
@@ -46,7 +45,7 @@ func (m *migrator) runMigration(slotID slot.ID, destination api.ShardID, isCance
 	ctx, cancel := context.WithTimeout(context.Background(), 3*time.Second)
 	defer cancel()
 	slots := slot.NewSet(movingSlots...)
-	if slotID == wire.ClusterChannelSlot || slots.Contains(slotID) && simulator.WithProbability(0.7) {
+	if slots.Contains(slotID) && simulator.WithProbability(0.7) {
 		slots = slot.NewSet(slotID)
 	}
 	migrations, err := m.admin.StartMigrations(ctx, slots, destination, api.PolicyThrottle)

@@ -13,7 +13,7 @@ import (
 	"github.com/slotkv/slotkv/internal/testutil/simulator"
 )
 
-var measuresMutants = flag.Bool("measure-mutants", false, "run each mutant until -max-failures of -schedules have failed")
+var measuresMutants = flag.Bool("measure-mutants", false, "run all of -schedules on each mutant, and count the failures")
 
 // mutant removes a guard from the product.
 type mutant struct {
@@ -31,8 +31,8 @@ type edit struct{ file, original, replacement string }
 const wrongAnswer, wrongScan, reordering, crash, outage = "no linearization", "a scan of", "a pipeline continued", "panic: ", "no progress"
 
 var mutants = []mutant{
-	{"a read that a write overtook is cached", "overtaken read", wrongAnswer, []edit{{"storage/cache.go", "state.revision != revision ||", ""}}},
-	{"a checkpoint does not outdate a read", "overtaken read", wrongAnswer, []edit{{"storage/cache.go", "\t}\n\tstate.revision++\n\tif len(state.tombstones) >", "\t}\n\tif len(state.tombstones) >"}}},
+	{"a read that a write overtook is cached", "cache", wrongAnswer, []edit{{"storage/cache.go", "state.revision != revision ||", ""}}},
+	{"a checkpoint does not outdate a read", "cache", wrongAnswer, []edit{{"storage/cache.go", "\t}\n\tstate.revision++\n\tif len(state.tombstones) >", "\t}\n\tif len(state.tombstones) >"}}},
 	{"the end of a term aborts no command", "term end", crash, []edit{{"shard/leader.go", "l.overlay.Invalidate(id)", ""}}},
 	{"an entry applies before the previous term ends", "term end", crash, []edit{{"shard/apply.go", "leader != nil && leader.hasEnded()", "leader != nil && false"}}},
 	{"a term starts before the previous one ends", "watch", wrongAnswer, []edit{{"shard/apply.go", "previous.end()", ""}}},
@@ -68,7 +68,7 @@ var mutants = []mutant{
 		{"redis/keyspace/spilled_effects.go", "IterateFinalOperations()", "GetEffects().IterateOperations()"},
 		{"redis/keyspace/spilled_effects.go", "t.Locks != nil && state.HasUnappliedSpill", "false"},
 	}},
-	{"the overlay's filter omits later writes", "", wrongAnswer, []edit{{"storage/overlay.go", "filter.AddWrites(added)", "_ = added"}}},
+	{"the overlay's filter omits later writes", "", wrongAnswer, []edit{{"storage/overlay.go", "filter.addWrites(added)", "_ = added"}}},
 	{"a scan passes the keys of newer layers", "", wrongAnswer, []edit{{"storage/iterator.go", "it.hasExclusiveRange, it.exclusiveEnd = true, end", "it.hasExclusiveRange, it.exclusiveEnd = true, it.upper"}}},
 	{"a range delete hides no record on the disk", "", wrongAnswer, []edit{{"storage/cache.go", "FindCovering(key); isCovered {", "FindCovering(key); isCovered && false {"}}},
 	{"a write overwrites a record of a checkpoint", "", "verification failed", []edit{{"storage/cache.go", "w.mutableSequence = w.sequence", "w.mutableSequence = w.sequence - 1"}}},
@@ -112,7 +112,7 @@ func TestMutants(t *testing.T) {
 				if runCount++; result.err != nil && !isUnchecked && strings.Contains(result.describeFailure(), m.symptom) {
 					failures = append(failures, result)
 				}
-				return failures == nil || *measuresMutants && len(failures) < *maxFailures
+				return failures == nil || *measuresMutants
 			})
 			require.NotEmpty(t, failures, "%s: none of %d schedules failed", m.name, runCount)
 			summary, _, _ := strings.Cut(failures[0].describeFailure(), "\n")

@@ -8,7 +8,6 @@ import (
 
 	"github.com/slotkv/slotkv/internal/router"
 	"github.com/slotkv/slotkv/internal/rpc/api"
-	"github.com/slotkv/slotkv/internal/server/scheduler"
 	"github.com/slotkv/slotkv/internal/shardclient"
 	"github.com/slotkv/slotkv/internal/shardclient/wire"
 	"github.com/slotkv/slotkv/internal/testutil/simulator"
@@ -129,32 +128,32 @@ func chooseRouter() *member {
 // not after a later operation of its connection on its slot.
 func (c *client) recordRoutedOutcome(conn *connection, o *operation, result outcome) {
 	duration := time.Since(o.calledAt)
-	// A router refuses the writes of a client that has closed its end, and what follows them on their slots.
-	isRefused := result == refused && conn.closesAfterWrite
-	if result == redirected || expectsHiddenFaults && (result != executed && !isRefused || duration > maxHiddenFaultDuration) {
+	// A router drops the requests of a client that has closed its end.
+	isDropped := o.reply == lostReply && conn.closesAfterWrite
+	if result == redirected || expectsHiddenFaults && (result != executed && !isDropped || duration > maxHiddenFaultDuration) {
 		c.fail("%s: %v returned %q after %v", badOperation, o, o.reply, duration)
 	}
 	switch result {
 	case unknown:
+		// A router closes a half-closed connection once its calls are fenced, which is certain before their deadline.
+		if isDropped && !conn.process.HasEnded() && duration < shardclient.DefaultTimeout {
+			o.returnedAt = time.Now()
+			return
+		}
 		o.returnedAt, conn.unknownOperations = time.Time{}, append(conn.unknownOperations, o)
 		if o.reply != lostReply {
 			c.recordEvent("a router answers UNKNOWNOUTCOME")
 		}
 	case executed:
 		c.recordEvent("a router answers")
-		if len(o.listSlots()) > 1 && o.hasEffects() {
-			c.recordEvent(crossSlotCommitEvent)
-		}
 		owner, isFixed := c.getFixedOwner(o.group.slot)
 		c.lastLeader, c.lastSlot = c.leaders[owner], o.group.slot
 		if !isFixed {
 			c.lastLeader = simulator.Choose(c.leaders...)
 		}
 		for _, earlier := range conn.unknownOperations {
-			if earlier.sharesSlotWith(o) && earlier.returnedAt.IsZero() {
+			if earlier.group.slot == o.group.slot && earlier.returnedAt.IsZero() {
 				earlier.returnedAt = o.returnedAt
-			} else if earlier.group == o.group && earlier.returnedAt.IsZero() {
-				earlier.isUnordered = true // It may follow o, which is on the other slot of a split group.
 			}
 		}
 	}
@@ -187,7 +186,6 @@ func (s *schedule) returnSlotToDelayedAttempts() {
 // injectSingleFaults makes one zone fail at a time, which has a controller and a replica of each shard. The routers are outside it.
 func (s *schedule) injectSingleFaults() {
 	expectsHiddenFaults = true
-	_ = scheduler.MaxWait // keepProductMaxWait replaces this statement.
 	for range 2 {
 		time.Sleep(simulator.ChooseDuration(100*time.Millisecond, time.Second))
 		zone := []*member{simulator.Choose(s.controllers...)}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"path/filepath"
 	"slices"
 	"time"
 
@@ -39,7 +38,6 @@ type schedule struct {
 
 func runSchedule(seed uint64, profileName string) {
 	s := startSchedule(seed, profileName)
-	runHooks(s.features, s, func(f feature) func(*schedule) { return f.prepareData })
 	runHooks(s.features, s, func(f feature) func(*schedule) { return f.start })
 	s.workload.startClients()
 	s.startFaults()
@@ -60,9 +58,6 @@ func runSchedule(seed uint64, profileName string) {
 // startSchedule returns once the cluster has its initial data.
 func startSchedule(seed uint64, profileName string) *schedule {
 	world := simulator.NewWorld(seed)
-	if resolved, err := filepath.EvalSymlinks(simulator.DirectoryAlias); resolved != simulator.DirectoryAlias {
-		panic(fmt.Sprintf("%s resolves to %q, which differs between runs: %v", simulator.DirectoryAlias, resolved, err))
-	}
 	chosen, profileName := chooseSettings(profileName)
 	world.Logf("seed %d, profile %q: store %d KiB, latency %v, slots %v", seed, profileName, chosen.storeKiB, chosen.networkLatency, chosen.groupSlots)
 	c := startCluster(world, chosen)
@@ -178,6 +173,7 @@ func (s *schedule) checkMajorityServes() {
 		if victim != nil && (killed == nil || s.spareCount == 0) && simulator.WithProbability(0.5) {
 			s.Logf("%s is killed and stays down", victim.Name)
 			victim.downCount++
+			expectsAllMessages = false
 			victim.Process.Kill()
 			killed = append(killed, victim)
 		}
@@ -264,15 +260,8 @@ func (s *schedule) checkShardKeys(shard api.ShardStatus, expectedKeys []string) 
 		if err != nil || len(replies) == 0 || replies[0].Kind != resp.KindInteger {
 			return fmt.Errorf("DBSIZE returned %v: %w", replies, err)
 		}
-		hasExpectedKeys, keyCount := slices.Equal(slices.DeleteFunc(slices.Clone(keys), s.isFeatureKey), expectedKeys), int(replies[0].Integer)
-		if hasExpectedKeys && keyCount < len(keys) {
-			// A key of a feature, such as a token of ONCE, may have expired before DBSIZE. The next attempt compares exactly again.
-			if laterKeys, err := s.checker.listKeys(conn, "*", ""); err != nil || len(laterKeys) <= keyCount {
-				return errors.Join(err, fmt.Errorf("DBSIZE is %d between listings of %d and %d keys", keyCount, len(keys), len(laterKeys)))
-			}
-		}
-		if !hasExpectedKeys || keyCount != len(keys) {
-			s.fail("shard %d has DBSIZE %d and the keys %v, expected %v", shard.ID, keyCount, keys, expectedKeys)
+		if !slices.Equal(slices.DeleteFunc(slices.Clone(keys), s.isFeatureKey), expectedKeys) || int(replies[0].Integer) != len(keys) {
+			s.fail("shard %d has DBSIZE %d and the keys %v, expected %v", shard.ID, replies[0].Integer, keys, expectedKeys)
 		}
 		return nil
 	})

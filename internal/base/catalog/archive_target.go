@@ -9,7 +9,7 @@ import (
 	"github.com/slotkv/slotkv/internal/base/objectstore"
 )
 
-// Archive is the target of the change log. It holds credentials, so it is never logged, and clients get it redacted.
+// Archive is the target of the change log. It holds credentials, so it is never logged.
 var Archive = defineSection[ArchiveTarget]("archive", clusterOnly)
 
 const minArchivePeriod = time.Second
@@ -50,14 +50,7 @@ func ValidateArchivePeriods(retention, baseInterval time.Duration) error {
 // RedactValue returns the value of a Change without its credentials. Both arguments are JSON, and may be malformed.
 func RedactValue(section, value json.RawMessage) json.RawMessage {
 	var name string
-	if json.Unmarshal(section, &name) == nil && name == Users.name {
-		var users []struct {
-			Name string `json:"name"`
-		}
-		_ = json.Unmarshal(value, &users) // A malformed value is shown as an empty one.
-		redacted, _ := json.Marshal(users)
-		return redacted
-	} else if name != "" && name != Archive.name {
+	if json.Unmarshal(section, &name) == nil && name != Archive.name {
 		return value
 	}
 	var target ArchiveTarget

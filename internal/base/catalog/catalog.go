@@ -8,12 +8,11 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
-	"strings"
 	"time"
 )
 
 // MaxBytes bounds the values of all sections, which every cutover carries.
-const MaxBytes = 256 << 10
+const MaxBytes = 64 << 10
 
 // Catalog maps the name of a section to its latest revision. It is never modified, and nil is the empty catalog.
 // Sections that this release does not know are stored and passed on unchanged.
@@ -68,14 +67,7 @@ type Change struct {
 	Section         string          `json:"section"`
 	Value           json.RawMessage `json:"value"`
 	PreviousVersion uint64          `json:"previous_version"`
-	// StandbyID is the result of GetStandbyID for a section that a backup holds.
-	StandbyID uint64 `json:"standby_id,string,omitzero"`
 }
-
-const conflictText = "was changed concurrently"
-
-// IsConflict recognizes that error of ApplyChange, also after it has passed through a call.
-func IsConflict(err error) bool { return strings.Contains(err.Error(), conflictText) }
 
 // ApplyChange returns c with change, or c itself if the section already has that value. The new version is at least
 // now in Unix milliseconds, so that it also exceeds the versions that recovered controllers have not seen yet.
@@ -84,15 +76,9 @@ func (c Catalog) ApplyChange(change Change, now time.Time) (Catalog, error) {
 	if bytes.Equal(current.Value, change.Value) {
 		return c, nil
 	}
-	if standbyID := c.GetStandbyID(); definitionsByName[change.Section].backup == backedUp && standbyID != change.StandbyID {
-		if standbyID == 0 {
-			return nil, fmt.Errorf("the standby has been promoted, and no longer copies catalog section %q", change.Section)
-		}
-		return nil, fmt.Errorf("the cluster is a standby, which copies catalog section %q; change it on the primary", change.Section)
-	}
 	if current.Version != change.PreviousVersion {
-		return nil, fmt.Errorf("catalog section %q %s: it has version %d, expected %d; repeat the command",
-			change.Section, conflictText, current.Version, change.PreviousVersion)
+		return nil, fmt.Errorf("catalog section %q was changed concurrently: it has version %d, expected %d; repeat the command",
+			change.Section, current.Version, change.PreviousVersion)
 	}
 	version := max(c.GetVersion()+1, uint64(max(now.UnixMilli(), 0)))
 	changed, byteCount := c.Merge(Catalog{change.Section: {version, change.Value}}), 0

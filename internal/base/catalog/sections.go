@@ -68,14 +68,6 @@ func (s Section[V]) DecodeValue(c Catalog) (value V) {
 	return value
 }
 
-// Select returns the part of c that is this section.
-func (s Section[V]) Select(c Catalog) Catalog {
-	if revision, isSet := c[s.name]; isSet {
-		return Catalog{s.name: revision}
-	}
-	return nil
-}
-
 // NewChange returns the change that replaces the section of current by value.
 func (s Section[V]) NewChange(current Catalog, value V) Change {
 	encoded, _ := json.Marshal(value) // The type of every section is encodable.

@@ -21,20 +21,8 @@ const (
 	ReplicaPings = Feature(Release050)
 	// DegradedMachines are the records in the state of the controllers, on which the choice of spares depends.
 	DegradedMachines = Feature(Release050)
-	// MessageLogs are the slot records that hold the published messages for routers.
-	MessageLogs = Feature(Release050)
-	// ListSegments are the parts of a large list that an edit in its middle leaves.
-	ListSegments = Feature(Release050)
 	// CleanStops are the records with which a rebooted replica resumes beside an absent voter.
 	CleanStops = Feature(Release050)
-	// CrossSlotTransactions covers the prepared parts and the decisions in a slot.
-	CrossSlotTransactions = Feature(Release050)
-	// SuspendedExpiry keeps the expired keys of a slot that a live import has fenced, on which the importer relies.
-	SuspendedExpiry = Feature(Release050)
-	// RestoredTables are the entries that ingest a staged table into a slot that a restore is loading.
-	RestoredTables = Feature(Release050)
-	// Standby covers the fence, the staged changes and the cut of a standby cluster.
-	Standby = Feature(Release050)
 )
 
 // Supports reports whether a group or a peer of version v understands feature.

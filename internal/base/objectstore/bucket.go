@@ -43,7 +43,7 @@ type bucket struct {
 	transport    *escalatingTransport
 }
 
-func openBucket(l Location) (backend, error) {
+func openBucket(l Location) (Root, error) {
 	b := bucket{retryTimeout: l.RetryTimeout}
 	b.name, b.prefix, _ = strings.Cut(l.Path[len(s3Scheme):], "/")
 	endpoint, err := url.Parse(l.S3.Endpoint)
@@ -136,15 +136,6 @@ func (b bucket) Read(ctx context.Context, name string, offset, length int64) (da
 		return err
 	})
 	return data, err
-}
-
-func (b bucket) readSize(ctx context.Context, name string) (size int64, _ error) {
-	err := b.runWithRetries(ctx, name, func(ctx context.Context) error {
-		info, err := b.client.StatObject(ctx, b.name, path.Join(b.prefix, name), minio.StatObjectOptions{})
-		size = info.Size
-		return err
-	})
-	return size, err
 }
 
 func (b bucket) readOnce(ctx context.Context, name string, offset, length int64) ([]byte, error) {

@@ -87,14 +87,6 @@ func (d directory) Read(ctx context.Context, name string, offset, length int64) 
 	})
 }
 
-func (d directory) readSize(ctx context.Context, name string) (int64, error) {
-	info, err := runUntilCanceled(ctx, func() (fs.FileInfo, error) { return os.Stat(filepath.Join(string(d), name)) })
-	if err != nil {
-		return 0, err
-	}
-	return info.Size(), nil
-}
-
 func (d directory) List(ctx context.Context) ([]string, error) {
 	return runUntilCanceled(ctx, d.listNames)
 }

@@ -42,8 +42,6 @@ type Location struct {
 	// Path is a directory, or s3://BUCKET/PREFIX.
 	Path string    `json:"path"`
 	S3   S3Options `json:"s3,omitzero"`
-	// EncryptionKey, if set, holds age identities. The first encrypts every object, and any decrypts.
-	EncryptionKey string `json:"encryption_key,omitzero"`
 	// RetryTimeout is how long transient errors of a bucket are retried, beyond the few seconds of its library.
 	// A node has none, because the command repeats its failed job.
 	RetryTimeout time.Duration `json:"-"`
@@ -68,13 +66,8 @@ func (l Location) Normalize() (_ Location, err error) {
 
 // Open connects on first use. l is normalized.
 func Open(l Location) (Root, error) {
-	root := encryptingRoot{backend: directory(l.Path), path: l.Path}
-	var err error
 	if l.IsS3() {
-		root.backend, err = openBucket(l)
+		return openBucket(l)
 	}
-	if err == nil && l.EncryptionKey != "" {
-		root.keys, err = parseKeys(l.EncryptionKey)
-	}
-	return root, err
+	return directory(l.Path), nil
 }

@@ -14,8 +14,6 @@ const (
 	firstWorkLimit   = 4
 	doublingInterval = 2 * time.Second
 	doublingCount    = 8
-	// recoveryTime lets the nodes that have returned catch up and accept their connections before a plan continues.
-	recoveryTime = 10 * time.Second
 	// settlingTime exceeds the spread of the times at which the nodes of one outage are marked down.
 	settlingTime = 4 * time.Second
 )
@@ -99,10 +97,7 @@ func (t *Tracker) GetMigrationLimit(now time.Time) int {
 	if t.IsPaused() {
 		return 0
 	}
-	if t.isOverridden {
-		return computeWorkLimit(now.Sub(t.resumedAt))
-	}
-	return computeWorkLimit(now.Sub(t.resumedAt.Add(recoveryTime)))
+	return computeWorkLimit(now.Sub(t.resumedAt))
 }
 
 // GetRepairLimit returns how many repairs may be active. The nodes of a zone return one by one, so the

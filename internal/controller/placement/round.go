@@ -122,8 +122,7 @@ func (r *round) addShard(shard *Shard) {
 		m.replicaCount++
 		m.nodeCount++
 		// A transfer that cannot proceed must not use up the limits.
-		canProceed := len(shard.Voters) > 0 && !node.IsDown && !node.IsFailed && address != shard.DeferredSpare
-		if canProceed && len(shard.Retiring) > 0 && !slices.Contains(shard.Voters, address) {
+		if len(shard.Retiring) > 0 && len(shard.Voters) > 0 && !slices.Contains(shard.Voters, address) && !node.IsDown && !node.IsFailed {
 			r.addTransfer(shard, m, shard.Reason)
 		}
 	}

@@ -2,13 +2,16 @@ package driver
 
 import (
 	"errors"
+	"time"
 
-	"github.com/slotkv/slotkv/internal/base/catalog"
 	"github.com/slotkv/slotkv/internal/migration/protocol"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 	"github.com/slotkv/slotkv/internal/shard"
 )
+
+// maxRetirementDelay bounds the wait of a removed shard for its archive, because no later catalog reaches it.
+const maxRetirementDelay = time.Hour
 
 // GetArchiveState returns the read-only state of the change log as of the applied index. It takes no lock.
 func (d *Driver) GetArchiveState() *protocol.ArchiveState { return d.archiveState.Load() }
@@ -26,9 +29,9 @@ func (d *Driver) CommitArchiveProgress(leader *shard.Leader, kind protocol.Kind,
 func (d *Driver) SetArchiveRetention(isEnabled bool) { d.isArchiveLogReleased.Store(!isEnabled) }
 
 // checkArchived keeps the replicas of a removed shard until the archive has the last changes of its former slots.
-func (d *Driver) checkArchived(archiveVersion uint64) error {
-	isTargetCurrent := archiveVersion <= catalog.Archive.Select(d.shard.GetCatalog()).GetVersion()
-	if d.GetArchiveState().DelaysRetirement(isTargetCurrent, d.shard.GetClock().ReadPhysicalTime()) {
+func (d *Driver) checkArchived() error {
+	changes := d.GetArchiveState().Changes
+	if len(changes) > 0 && d.shard.GetClock().ReadPhysicalTime().GetDurationSince(changes[len(changes)-1].Timestamp) < maxRetirementDelay {
 		return transport.Errorf(transport.CodeUnavailable, "shard %d is still archiving its last changes", d.shard.ID())
 	}
 	return nil

@@ -12,8 +12,8 @@ import (
 	"github.com/slotkv/slotkv/internal/raft/replica"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/shard"
+	"github.com/slotkv/slotkv/internal/storage"
 	"github.com/slotkv/slotkv/internal/storage/effects"
-	"github.com/slotkv/slotkv/internal/storage/lsm"
 )
 
 // memoryLog holds the entries from index 1 on, and returns two at a time.
@@ -41,13 +41,13 @@ func TestChangesHoldTheMovingSlotsAndLoadedScripts(t *testing.T) {
 		encodeEffectsEntry(encodePut(1, "key", "old"), encodePut(2, "other", "slot")),
 		nil,
 		append(shard.AppendOwnershipHeader(nil), encodePut(1, "imported", "chunk")...),
-		encodeEffectsEntry(encodePut(lsm.ScriptSlot, "sha", "body"), effects.AppendDeleteRange(nil, lsm.ScriptSlot, nil, nil)),
+		encodeEffectsEntry(encodePut(storage.ScriptSlot, "sha", "body"), effects.AppendDeleteRange(nil, storage.ScriptSlot, nil, nil)),
 		encodeEffectsEntry(encodePut(1, "key", "new")),
 		encodeEffectsEntry(encodePut(1, "not", "applied")),
 	}
 	changes, err := new(changeReader).readChanges(log, new(slot.NewSet(1)), protocol.Position{Index: 1, WriteCount: 10}, 6, 1<<20)
 	require.NoError(t, err)
-	require.Equal(t, []byte(slices.Concat(encodePut(1, "key", "new"), encodePut(lsm.ScriptSlot, "sha", "body"))), changes.Data)
+	require.Equal(t, []byte(slices.Concat(encodePut(1, "key", "new"), encodePut(storage.ScriptSlot, "sha", "body"))), changes.Data)
 	require.Equal(t, protocol.Position{Index: 6, WriteCount: 12, ByteCount: 2 * uint64(len(encodePut(1, "key", "new")))}, changes.End)
 	require.False(t, changes.IsTruncated)
 }
@@ -65,8 +65,8 @@ func TestPayloadsOutsideTheImportAreRejected(t *testing.T) {
 	spec := &api.MigrationSpec{ID: 2, Slots: slot.NewSet(1)}
 	for expected, entry := range map[string]*protocol.Entry{
 		"changes slot 2":     {Payload: encodePut(2, "key", "value")},
-		"changes slot 16384": {Payload: effects.AppendDeleteRange(nil, lsm.ScriptSlot, nil, nil)},
-		"changes slot 16385": {Payload: encodePut(lsm.MetadataSlot, "key", "value")},
+		"changes slot 16384": {Payload: effects.AppendDeleteRange(nil, storage.ScriptSlot, nil, nil)},
+		"changes slot 16385": {Payload: encodePut(storage.MetadataSlot, "key", "value")},
 		"truncated":          {Payload: []byte("short")},
 		"invalid table name": {IsStaged: true, Payload: []byte(`{"name":"../store/CURRENT"}`)},
 		"table of epoch 3":   {IsStaged: true, Epoch: 2, Payload: []byte(`{"epoch":3,"name":"A"}`)},

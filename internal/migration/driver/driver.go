@@ -50,8 +50,6 @@ type Config struct {
 	View        *topology.View
 	Controllers *transport.Group
 	Regulator   *transfer.Regulator
-	// ReadTraffic returns the counters of the node's clients.
-	ReadTraffic func() protocol.Traffic
 	// InitialSlots are granted by the first leader of a new shard.
 	InitialSlots slot.Set
 	// Directory holds staged snapshot files.
@@ -79,7 +77,6 @@ type Driver struct {
 	inquiries            singleflight.Group
 
 	requestWatches requestWatches
-	guard          queueGuard
 	sharedStagers  sharedStagers
 	staging        *staging.Area
 
@@ -117,11 +114,9 @@ func New(config Config) *Driver {
 	d.sharedStagers.byEpoch = map[api.Epoch]*sharedStager{}
 	d.space.polls.Interval = spacePollInterval
 	d.requestWatches.latencies, d.requestWatches.watches = d.shard.GetRequestLatencies(), map[api.Epoch]*requestWatch{}
-	d.guard.signal, d.guard.warnings.Interval = make(chan struct{}, 1), api.SlowestRequestWindow
 	d.staging = d.newStagingArea()
 	d.handlers = append(d.handleMethods(), d.staging.HandleMethods()...)
 	d.startTask(d.staging.RunSweeps)
-	d.startTask(d.runQueueGuard)
 	failpoint.HandleMethods(config.Endpoint)
 	return d
 }

@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/slotkv/slotkv/internal/base/concurrent"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/migration/protocol"
 	"github.com/slotkv/slotkv/internal/raft/replica"
@@ -25,8 +24,6 @@ type export struct {
 	logger *slog.Logger
 	// estimatedBytes is the stored size of the moving slots when run started.
 	estimatedBytes int64
-	// getInitialCounts may be called by any goroutine. It reads every slot, so the apply loop must not.
-	getInitialCounts func() operationCounts
 	// lifetime ends with the leader term or at Purge.
 	lifetime context.Context
 	cancel   context.CancelFunc
@@ -62,7 +59,6 @@ func newExport(d *Driver, leader *shard.Leader, record protocol.Export) *export 
 	x := &export{
 		driver: d, leader: leader, spec: record.Spec, record: record, logger: d.config.Logger.With("migration", record.Spec.ID),
 	}
-	x.getInitialCounts = sync.OnceValue(func() operationCounts { return d.countOperations(record.Spec.Slots) })
 	x.versions.source = d.shard.GetReplica()
 	x.lifetime, x.cancel = context.WithCancel(leader.Context())
 	return x
@@ -71,8 +67,6 @@ func newExport(d *Driver, leader *shard.Leader, record protocol.Export) *export 
 // run starts the Exporter and returns once no event runs any more.
 func (x *export) run() {
 	defer context.AfterFunc(x.driver.lifetime, x.cancel)()
-	concurrent.Signal(x.driver.guard.signal)
-	x.getInitialCounts()
 	x.estimatedBytes = x.driver.shard.Store().EstimateBytes(x.spec.Slots)
 	x.logger.Info("driving export", "slots", x.spec.Slots, "destination", x.spec.Destination, "estimated_bytes", x.estimatedBytes)
 	x.mutex.Lock()

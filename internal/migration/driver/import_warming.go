@@ -60,11 +60,9 @@ func (w *importWarming) startLastRound(ctx context.Context, d *Driver, epoch api
 	if w.hasLastRoundStarted {
 		return
 	}
-	record, isImporting := w.findImport(d, epoch)
-	if w.hasLastRoundStarted = isImporting; !isImporting {
+	if _, w.hasLastRoundStarted = w.findImport(d, epoch); !w.hasLastRoundStarted {
 		return
 	}
-	d.startTask(func() { d.fetchDemand(ctx, record.Spec) })
 	w.isLastRoundRunning.Store(true)
 	d.startTask(func() {
 		defer w.isLastRoundRunning.Store(false)

@@ -23,7 +23,6 @@ func (d *Driver) handleMethods() transport.Registrations {
 		getSpaceRefusal.Handle(endpoint, d.serveSpaceRefusal),
 		sendSnapshot.Handle(endpoint, d.serveSendSnapshot),
 		stageRange.Handle(endpoint, d.serveStageRange),
-		getSlotDemand.Handle(endpoint, d.serveSlotDemand),
 		getExportOutcome.Handle(endpoint, d.serveExportOutcome),
 		transfer.RequestRate.Handle(endpoint, d.serveRequestRate),
 		endpoint.HandleStream(formatImportStreamName(d.shard.ID()), d.serveImportStream),

@@ -10,15 +10,15 @@ import (
 	"github.com/slotkv/slotkv/internal/raft/replica"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/shard"
+	"github.com/slotkv/slotkv/internal/storage"
 	"github.com/slotkv/slotkv/internal/storage/effects"
-	"github.com/slotkv/slotkv/internal/storage/lsm"
 )
 
 // LoadOwnership implements shard.OwnershipMachine.
 func (d *Driver) LoadOwnership() error {
 	snapshot := d.shard.Store().TakeSnapshot(slot.Set{})
 	defer snapshot.Close()
-	records := snapshot.NewIterator(lsm.MetadataSlot, []byte(recordPrefix), []byte(recordPrefixEnd))
+	records := snapshot.NewIterator(storage.MetadataSlot, []byte(recordPrefix), []byte(recordPrefixEnd))
 	defer records.Close()
 	state, err := protocol.LoadState(&stateStore{driver: d}, func(yield func(string, []byte) bool) {
 		for records.First(); records.Valid() && yield(string(records.Key()[len(recordPrefix):]), bytes.Clone(records.Value())); {
@@ -43,9 +43,6 @@ func (d *Driver) ApplyOwnershipEntry(index uint64, timestamp hlc.Timestamp, payl
 	entry, err := protocol.DecodeEntry(payload)
 	if err != nil {
 		panic(fmt.Errorf("apply index %d: %w", index, err))
-	}
-	if entry.Kind == protocol.KindRestoreTable {
-		return d.applyRestoreTable(entry)
 	}
 	entry.Timestamp = timestamp
 	if entry.Kind == protocol.KindDiscard && d.isSpaceLow() {

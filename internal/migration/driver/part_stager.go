@@ -14,7 +14,6 @@ import (
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/rpc/transfer"
 	"github.com/slotkv/slotkv/internal/storage"
-	"github.com/slotkv/slotkv/internal/storage/lsm"
 )
 
 // maxCachedSnapshotBytes is the size up to which the destination's leader keeps a snapshot in the page cache.
@@ -53,9 +52,6 @@ type stagingError struct {
 
 // openStager takes a snapshot. ctx bounds only the wait for it, and the caller closes the result.
 func (d *Driver) openStager(ctx context.Context, spec *api.MigrationSpec, estimatedBytes int64) (*partStager, error) {
-	if !d.shard.Store().IsVerified() {
-		return nil, lsm.ErrUnverified
-	}
 	s := &partStager{
 		driver: d, spec: spec, snapshot: d.shard.Store().TakeSnapshot(spec.Slots),
 		isCacheable: estimatedBytes <= maxCachedSnapshotBytes, pathBytes: map[protocol.Path]int64{},
@@ -81,7 +77,7 @@ func (s *partStager) close() {
 
 func (s *partStager) readRecord(key string) []byte {
 	lower := formatRecordKey(key)
-	iterator := s.snapshot.NewIterator(lsm.MetadataSlot, lower, append(bytes.Clone(lower), 0))
+	iterator := s.snapshot.NewIterator(storage.MetadataSlot, lower, append(bytes.Clone(lower), 0))
 	defer iterator.Close()
 	if !iterator.First() {
 		return nil

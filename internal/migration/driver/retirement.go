@@ -18,9 +18,8 @@ func (d *Driver) IsRetired() bool {
 }
 
 // RetireShard commits that the shard will never hold a slot again. It is refused while it holds one.
-// archiveVersion is that of the controllers' section catalog.Archive, or 0 if it is unknown.
-func (d *Driver) RetireShard(ctx context.Context, archiveVersion uint64) error {
-	if err := d.checkArchived(archiveVersion); err != nil {
+func (d *Driver) RetireShard(ctx context.Context) error {
+	if err := d.checkArchived(); err != nil {
 		return err
 	}
 	ack, err := d.commitEntry(ctx, &protocol.Entry{Kind: protocol.KindRetire})

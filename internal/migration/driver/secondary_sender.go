@@ -10,7 +10,7 @@ import (
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/rpc/failpoint"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
-	"github.com/slotkv/slotkv/internal/storage/lsm"
+	"github.com/slotkv/slotkv/internal/storage"
 )
 
 // stageRange makes another replica of the source stage a key range from a snapshot of its own. The sender
@@ -20,8 +20,8 @@ const stageRange = transport.Method[rangeRequest, []protocol.Chunk]("export.stag
 type rangeRequest struct {
 	exportRequest
 	stagingTarget
-	Start lsm.Cursor `json:"start"`
-	End   lsm.Cursor `json:"end"`
+	Start storage.Cursor `json:"start"`
+	End   storage.Cursor `json:"end"`
 	// EstimatedBytes is the size of the whole snapshot.
 	EstimatedBytes int64 `json:"estimated_bytes"`
 }

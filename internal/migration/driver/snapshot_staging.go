@@ -12,7 +12,6 @@ import (
 	"github.com/slotkv/slotkv/internal/migration/protocol"
 	"github.com/slotkv/slotkv/internal/rpc/transfer"
 	"github.com/slotkv/slotkv/internal/storage"
-	"github.com/slotkv/slotkv/internal/storage/lsm"
 )
 
 // maxUnacknowledgedParts lets the parts that waited behind a slow one commit together.
@@ -77,7 +76,7 @@ func (t *snapshotTransfer) iterateStagingTasks(yield func(stagingTask) bool) {
 }
 
 // newSecondaryTask counts the task in runningCount until it ends.
-func (t *snapshotTransfer) newSecondaryTask(start, end lsm.Cursor, target stagingTarget, runningCount *atomic.Int32) stagingTask {
+func (t *snapshotTransfer) newSecondaryTask(start, end storage.Cursor, target stagingTarget, runningCount *atomic.Int32) stagingTask {
 	runningCount.Add(1)
 	secondarySender, request := t.route.SecondarySender, rangeRequest{exportRequest{t.spec.Source, t.spec.ID}, target, start, end, t.route.EstimatedBytes}
 	return func(ctx context.Context) ([]protocol.Chunk, error) {

@@ -11,8 +11,8 @@ import (
 	"github.com/slotkv/slotkv/internal/migration/protocol"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/rpc/transfer"
+	"github.com/slotkv/slotkv/internal/storage"
 	"github.com/slotkv/slotkv/internal/storage/effects"
-	"github.com/slotkv/slotkv/internal/storage/lsm"
 )
 
 // snapshotTransfer sends one snapshot of the moving slots, from the destination's key cursor on.
@@ -47,7 +47,7 @@ func (d *Driver) transferSnapshot(ctx context.Context, spec *api.MigrationSpec, 
 	}(time.Now())
 	for !t.sent.IsSnapshotComplete && err == nil {
 		// An abbreviated cursor may repeat keys, which a table must not.
-		if cursor := decodeCursor(t.sent.KeyCursor); cursor.Slot != lsm.ScriptSlot && !cursor.IsAbbreviated() && t.route.ChooseChain(time.Now()) != nil {
+		if cursor := decodeCursor(t.sent.KeyCursor); cursor.Slot != storage.ScriptSlot && !cursor.IsAbbreviated() && t.route.ChooseChain(time.Now()) != nil {
 			err = t.sendParts(ctx)
 		} else {
 			err = t.sendInlineChunk(ctx)
@@ -123,10 +123,10 @@ func (t *snapshotTransfer) readChunk(maxBytes int) protocol.Chunk {
 	cursor, isLast := t.snapshot.ResolveCursor(decodeCursor(t.sent.KeyCursor)), false
 	t.buffer = t.buffer[:0]
 	mayReadSlots := true
-	if cursor.Slot == lsm.ScriptSlot {
+	if cursor.Slot == storage.ScriptSlot {
 		cursor = t.readScripts(cursor.Key, maxBytes)
 		// A cursor inside a stored table would keep that from being copied whole.
-		mayReadSlots = cursor.Slot != lsm.ScriptSlot && t.route.ChooseChain(time.Now()) == nil
+		mayReadSlots = cursor.Slot != storage.ScriptSlot && t.route.ChooseChain(time.Now()) == nil
 	}
 	if mayReadSlots {
 		t.buffer, cursor, isLast = t.snapshot.ReadChunk(t.buffer, t.spec.Slots, cursor, maxBytes-len(t.buffer))
@@ -134,32 +134,32 @@ func (t *snapshotTransfer) readChunk(maxBytes int) protocol.Chunk {
 	return protocol.Chunk{Payload: measureEffects(t.buffer), Snapshot: t.position, NextKey: encodeCursor(cursor), IsLast: isLast}
 }
 
-func (t *snapshotTransfer) readScripts(firstKey []byte, maxBytes int) (next lsm.Cursor) {
-	scripts := t.snapshot.NewIterator(lsm.ScriptSlot, firstKey, nil)
+func (t *snapshotTransfer) readScripts(firstKey []byte, maxBytes int) (next storage.Cursor) {
+	scripts := t.snapshot.NewIterator(storage.ScriptSlot, firstKey, nil)
 	defer scripts.Close()
 	for scripts.First(); scripts.Valid(); scripts.Next() {
 		if len(t.buffer) >= maxBytes {
-			return lsm.Cursor{Slot: lsm.ScriptSlot, Key: bytes.Clone(scripts.Key())}
+			return storage.Cursor{Slot: storage.ScriptSlot, Key: bytes.Clone(scripts.Key())}
 		}
-		t.buffer = effects.AppendPut(t.buffer, lsm.ScriptSlot, scripts.Key(), scripts.Value())
+		t.buffer = effects.AppendPut(t.buffer, storage.ScriptSlot, scripts.Key(), scripts.Value())
 	}
-	return lsm.Cursor{}
+	return storage.Cursor{}
 }
 
-func encodeCursor(cursor lsm.Cursor) []byte {
+func encodeCursor(cursor storage.Cursor) []byte {
 	return append(binary.BigEndian.AppendUint16(nil, uint16(cursor.Slot)), cursor.Abbreviate().Key...)
 }
 
-func decodeCursor(encoded []byte) lsm.Cursor {
+func decodeCursor(encoded []byte) storage.Cursor {
 	if len(encoded) < 2 {
-		return lsm.Cursor{Slot: lsm.ScriptSlot}
+		return storage.Cursor{Slot: storage.ScriptSlot}
 	}
-	return lsm.Cursor{Slot: slot.ID(binary.BigEndian.Uint16(encoded)), Key: encoded[2:]}
+	return storage.Cursor{Slot: slot.ID(binary.BigEndian.Uint16(encoded)), Key: encoded[2:]}
 }
 
 func (x *export) EstimateSnapshotFraction(progress protocol.Progress) float64 {
 	cursor := decodeCursor(progress.KeyCursor)
-	if cursor.Slot == lsm.ScriptSlot {
+	if cursor.Slot == storage.ScriptSlot {
 		return 0
 	}
 	return x.driver.shard.Store().EstimateFractionBefore(x.spec.Slots, cursor, int64(progress.SnapshotBytes))

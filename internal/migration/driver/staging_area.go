@@ -28,9 +28,6 @@ func (d *Driver) listPeers() (addresses []string) {
 }
 
 func (d *Driver) hasImportEnded(id staging.ImportID) bool {
-	if id.Epoch >= restoreEpochBase {
-		return d.hasRestoreEnded(id)
-	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	return d.state.HasImportEnded(id.Epoch, id.FirstSlot)

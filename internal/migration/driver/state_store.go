@@ -8,11 +8,11 @@ import (
 	"github.com/slotkv/slotkv/internal/migration/protocol"
 	"github.com/slotkv/slotkv/internal/migration/staging"
 	"github.com/slotkv/slotkv/internal/rpc/api"
+	"github.com/slotkv/slotkv/internal/storage"
 	"github.com/slotkv/slotkv/internal/storage/effects"
-	"github.com/slotkv/slotkv/internal/storage/lsm"
 )
 
-// The ownership records are the keys of lsm.MetadataSlot in [recordPrefix, recordPrefixEnd).
+// The ownership records are the keys of storage.MetadataSlot in [recordPrefix, recordPrefixEnd).
 const (
 	recordPrefix    = "ownership/"
 	recordPrefixEnd = "ownership0"
@@ -27,18 +27,18 @@ type stateStore struct {
 
 func formatRecordKey(key string) []byte { return []byte(recordPrefix + key) }
 
-// MakeRecordComparable is protocol.MakeRecordComparable for any record of lsm.MetadataSlot.
+// MakeRecordComparable is protocol.MakeRecordComparable for any record of storage.MetadataSlot.
 func MakeRecordComparable(storageKey, value []byte) []byte {
 	return protocol.MakeRecordComparable(strings.TrimPrefix(string(storageKey), recordPrefix), value)
 }
 
 func (s *stateStore) PutRecord(key string, value []byte) {
-	s.effects = effects.AppendPut(s.effects[:0], lsm.MetadataSlot, formatRecordKey(key), value)
+	s.effects = effects.AppendPut(s.effects[:0], storage.MetadataSlot, formatRecordKey(key), value)
 	s.driver.shard.Store().Apply(s.effects)
 }
 
 func (s *stateStore) DeleteRecord(key string) {
-	s.effects = effects.AppendDelete(s.effects[:0], lsm.MetadataSlot, formatRecordKey(key))
+	s.effects = effects.AppendDelete(s.effects[:0], storage.MetadataSlot, formatRecordKey(key))
 	s.driver.shard.Store().Apply(s.effects)
 }
 
@@ -70,7 +70,7 @@ func (s *stateStore) ApplyPayload(entry *protocol.Entry, spec *api.MigrationSpec
 // isScriptLoad reports whether group only adds scripts. A SCRIPT FLUSH does not travel with a
 // migration, because it would remove the scripts of the destination's other slots.
 func isScriptLoad(group effects.Group) bool {
-	if group.Slot != lsm.ScriptSlot {
+	if group.Slot != storage.ScriptSlot {
 		return false
 	}
 	for operation := range group.Effects.IterateOperations() {

@@ -5,16 +5,12 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"time"
 
 	"github.com/slotkv/slotkv/internal/base/catalog"
 	"github.com/slotkv/slotkv/internal/base/hlc"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 )
-
-// maxOutdatedTargetDuration is how long a removed shard tries a target that may have been stopped, or may have lost its credentials.
-const maxOutdatedTargetDuration = time.Hour
 
 var errOtherRun = errors.New("the catalog has another archive run")
 
@@ -26,8 +22,6 @@ type OwnershipChange struct {
 	Slots slot.Set `json:"slots"`
 	// HandoffTimestamp is that of an Activate. The slots that any other entry adds continue no history.
 	HandoffTimestamp hlc.Timestamp `json:"handoff_timestamp,omitzero"`
-	// IsRepair means that the slots that the entry removes were outdated copies.
-	IsRepair bool `json:"is_repair,omitzero"`
 }
 
 // ArchiveState is what any later leader needs to continue the shard's change log. It is empty until a timeline starts.
@@ -43,12 +37,6 @@ func (a *ArchiveState) GetRetainedIndex() uint64 {
 		return math.MaxUint64
 	}
 	return a.Progress.Index
-}
-
-// DelaysRetirement reports whether a removed shard must keep its replicas for the last changes of its former slots.
-// isTargetCurrent is false once the controllers have another archive target than the shard, which no later catalog reaches.
-func (a *ArchiveState) DelaysRetirement(isTargetCurrent bool, now hlc.Timestamp) bool {
-	return len(a.Changes) > 0 && (isTargetCurrent || now.GetDurationSince(a.Changes[len(a.Changes)-1].Timestamp) < maxOutdatedTargetDuration)
 }
 
 // GetArchiveState returns a copy whose Changes must not be modified.
@@ -70,7 +58,7 @@ func (s *State) updateArchiveState(index uint64, entry *Entry, previous slot.Set
 		s.store.DeleteRecord(archiveKey)
 		s.discardChanges(index)
 	case served != previous:
-		change := &OwnershipChange{index, entry.Timestamp, served, entry.HandoffTimestamp, entry.Kind == KindRepairOwnership}
+		change := &OwnershipChange{index, entry.Timestamp, served, entry.HandoffTimestamp}
 		s.archive.Changes = append(s.archive.Changes, change)
 		s.store.PutRecord(formatChangeKey(index), encodeJSON(change))
 	}
@@ -84,12 +72,7 @@ func (s *State) advanceArchive(index uint64, entry *Entry) error {
 	}
 	if entry.Kind == KindStartTimeline {
 		served, now := s.GetOwnedSlots(), entry.Timestamp
-		if previous := &s.archive.Progress; previous.RunID != progress.RunID || previous.Generation != progress.Generation {
-			progress.SlotsSince = now
-		} else if count := len(s.archive.Changes); count > 0 {
-			progress.SlotsSince = s.archive.Changes[count-1].Timestamp
-		}
-		progress.Span = api.Span{SpanID: api.SpanID{Shard: entry.Shard, Start: now}, RunID: progress.RunID, Timeline: now, Slots: served}
+		progress.Span = api.Span{SpanID: api.SpanID{Shard: entry.Shard, Start: now}, Timeline: now, Slots: served}
 		progress.Index, progress.Timestamp, progress.SegmentEnd = index, now, now
 		progress.PendingSlots, progress.UnprotectedSlots, progress.RenewedAt, progress.SegmentBytes = served, served, now, 0
 	}

@@ -94,7 +94,7 @@ func TestEveryLimitEndsTheMigration(t *testing.T) {
 	for expected, configure := range map[string]func(*world){
 		"the retained log has":             func(w *world) { w.limits.MaxLogBytes = 500 * operationBytes },
 		"the lag remains after a throttle": func(w *world) { w.limits.MaxThrottleDuration = time.Second },
-		"10 cutover attempts failed":       func(w *world) { w.shards[0].leader.isDrainStuck = true },
+		"10 cutover attempts failed":       func(w *world) { w.limits.HoldTimeout = time.Microsecond },
 		"the destination made no progress": func(w *world) { w.shards[1].leader.commitTail = w.now.Add(40 * time.Second) },
 	} {
 		t.Run(expected, func(t *testing.T) {

@@ -34,8 +34,6 @@ const (
 	KindRepairOwnership Kind = "repair_ownership"
 	// KindMergeCatalog needs clusterversion.Catalog.
 	KindMergeCatalog Kind = "merge_catalog"
-	// KindRestoreTable needs clusterversion.RestoredTables. It changes no State.
-	KindRestoreTable Kind = "restore_table"
 	// KindStartTimeline and KindAdvanceArchive need clusterversion.CommitTimestamps.
 	KindStartTimeline  Kind = "start_timeline"
 	KindAdvanceArchive Kind = "advance_archive"
@@ -104,8 +102,6 @@ type Entry struct {
 	Timestamp hlc.Timestamp `json:"-"`
 	// Archive: StartTimeline, AdvanceArchive.
 	Archive *api.ArchiveProgress `json:"archive,omitzero"`
-	// Restored: RestoreTable, whose payload is that of a staged ImportChunk.
-	Restored *RestoredBatches `json:"restored,omitzero"`
 	// Limit: SetImportLimit.
 	Limit api.ImportLimit `json:"limit,omitzero"`
 	// Payload: ImportChunk, ImportChanges, Handoff, Activate. Only the Store interprets it.
@@ -154,10 +150,6 @@ func DecodeEntry(data []byte) (*Entry, error) {
 	case KindStartTimeline, KindAdvanceArchive:
 		if entry.Archive == nil {
 			return nil, fmt.Errorf("%s entry has no progress", entry.Kind)
-		}
-	case KindRestoreTable:
-		if entry.Restored == nil {
-			return nil, fmt.Errorf("%s entry has no batches", entry.Kind)
 		}
 	case KindSetImportLimit, KindRetire, KindRepairOwnership, KindMergeCatalog:
 	case KindAdvanceLog, KindHandoff, KindPurge, KindImportChunk, KindImportChanges:

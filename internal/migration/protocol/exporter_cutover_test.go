@@ -34,19 +34,16 @@ func TestLongMultiEntryWriteDelaysOthersBriefly(t *testing.T) {
 func TestCutoverIsRetriedSoonOnSlowLinks(t *testing.T) {
 	w := newWorld(t, 1)
 	// A round is two messages and a commit. Every hold misses its deadline.
-	w.extraDelay, w.limits.HoldTimeout, w.shards[0].leader.isDrainStuck = 50*time.Millisecond, time.Millisecond, true
+	w.extraDelay, w.limits.HoldTimeout = 50*time.Millisecond, time.Millisecond
 	roundDuration := 3 * w.extraDelay
 	migration := w.admitMigration(slot.NewSet(0), 1, api.PolicyThrottle)
 	waitForAttempt := func(attemptCount int) time.Duration {
-		start, heldAt := w.now, w.now
+		start := w.now
 		require.True(t, w.runUntil(time.Minute, func() bool {
 			export := w.shards[0].leader.exports[migration.ID]
-			if export != nil && export.exporter.isHoldTimed() {
-				heldAt = export.exporter.cutover.heldAt
-			}
 			return export != nil && export.exporter.cutover.attemptCount == attemptCount
 		}))
-		return heldAt.Sub(start)
+		return w.now.Sub(start)
 	}
 	require.Greater(t, waitForAttempt(1), 24*roundDuration)
 	for attemptCount := 2; attemptCount < w.limits.MaxHoldAttempts; attemptCount++ {
@@ -54,7 +51,7 @@ func TestCutoverIsRetriedSoonOnSlowLinks(t *testing.T) {
 		require.Greater(t, interval, tickInterval+roundDuration)
 		require.Less(t, interval, 9*roundDuration)
 	}
-	w.extraDelay, w.shards[0].leader.isDrainStuck = 0, false
+	w.extraDelay = 0
 	w.requireOutcome(migration, api.MigrationSucceeded)
 }
 

@@ -64,8 +64,7 @@ func (x *simulatedExport) runEvent(handle func(now time.Time)) {
 		})
 	}
 	if x.exporter.isHoldTimed() {
-		// A commit and a round are four delays.
-		require.Less(x.world.t, x.world.now.Sub(x.heldAt), max(400*time.Millisecond, maxDrainFactor*(4*x.world.extraDelay+5*time.Millisecond)), "an undecided hold outlasts its deadline")
+		require.Less(x.world.t, x.world.now.Sub(x.heldAt), 400*time.Millisecond, "an undecided hold outlasts its deadline")
 	}
 }
 
@@ -250,9 +249,7 @@ func (x *simulatedExport) HoldWrites() {
 		return
 	}
 	x.leader.heldSlots = x.leader.heldSlots.Union(x.record.Spec.Slots)
-	if !x.leader.isDrainStuck {
-		x.leader.propose(func(*simulatedLeader) { postIfCurrent(x.exporter.HandleDrained) })
-	}
+	x.leader.propose(func(*simulatedLeader) { postIfCurrent(x.exporter.HandleDrained) })
 }
 
 // HoldReads has no effect, because the simulated reads are instantaneous.

@@ -44,8 +44,6 @@ type simulatedLeader struct {
 	throttledSlots slot.Set
 	// hasLongTransaction, if set, implements ExportHost.HasLongTransaction.
 	hasLongTransaction func(arrivalLimit time.Time) bool
-	// isDrainStuck makes every hold miss its deadline.
-	isDrainStuck bool
 	// multiEntryWriteEnd is the time until which every hold meets a multi-entry write.
 	multiEntryWriteEnd         time.Time
 	areMultiEntryWritesDelayed bool

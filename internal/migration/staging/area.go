@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 	"github.com/slotkv/slotkv/internal/shard"
@@ -69,8 +70,8 @@ type Area struct {
 	// fetching ends at StopFetching, or with lifetime.
 	fetching     context.Context
 	stopFetching context.CancelFunc
-	// resentAt maps an ImportID to the time.Time at which a peer last fetched one of its tables.
-	resentAt sync.Map
+	// resentAt is when a peer last fetched a table, or nil.
+	resentAt atomic.Pointer[time.Time]
 	// silentPeer is the last peer that stopped answering during a fetch, or nil.
 	silentPeer atomic.Pointer[string]
 	// unverifiedTables holds the paths of the tables that were staged before New, until their entries apply.

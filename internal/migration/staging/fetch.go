@@ -72,9 +72,6 @@ func (a *Area) makeCommittedHeader(id ImportID, table Table) Header {
 	return Header{ImportID: id, Name: table.Name, Destination: a.config.Shard.ID(), Committed: table.Digest}
 }
 
-// HasMissingTables reports whether a table of a committed entry is being fetched.
-func (a *Area) HasMissingTables() bool { return a.missingTableCount.Load() > 0 }
-
 // StopFetching begins a shutdown. If a table is or becomes missing, the replica stops at once, so that neither
 // apply nor a command waits for it. The next start replays its entry and fetches it.
 func (a *Area) StopFetching() { a.stopFetching() }
@@ -163,7 +160,7 @@ func (a *Area) serveResendTable(ctx context.Context, request resendRequest) (api
 	}
 	failpoint.RunHook(StepResend, string(protocol.KindImportChunk))
 	// This order finds a table that arrives meanwhile.
-	mayArrive := !a.config.HasImportEnded(table.ImportID) || a.HasMissingTables()
+	mayArrive := !a.config.HasImportEnded(table.ImportID) || a.missingTableCount.Load() > 0
 	file, err := os.Open(a.getTablePath(table.ImportID, table.Name))
 	if errors.Is(err, fs.ErrNotExist) && !mayArrive {
 		return api.Empty{}, transport.Errorf(codeTableDiscarded, "%s has discarded table %s", a.config.Endpoint.GetAddress(), table.Name)
@@ -171,8 +168,8 @@ func (a *Area) serveResendTable(ctx context.Context, request resendRequest) (api
 		return api.Empty{}, err
 	}
 	defer file.Close()
-	a.resentAt.Store(table.ImportID, time.Now())
-	defer func() { a.resentAt.Store(table.ImportID, time.Now()) }()
+	a.resentAt.Store(new(time.Now()))
+	defer func() { a.resentAt.Store(new(time.Now())) }()
 	flow := a.config.StartResendFlow(ctx, request.Recipient)
 	_, err = a.tables.Send(ctx, flow, []string{request.Recipient}, table, func(writer io.Writer) error {
 		_, err := io.Copy(writer, file)

@@ -71,7 +71,7 @@ func (s *testShard) writeBackupWithPrefix(name, namePrefix string, base api.Back
 	defer snapshot.Close()
 	writer := NewWriter(s.t.Context(), root, api.WriteBackupRequest{Slots: testSlots, NamePrefix: namePrefix, Base: base},
 		func(int) error { return nil }, func(part api.BackupPart) { written.Parts = append(written.Parts, part) })
-	require.NoError(s.t, writer.WriteSnapshot(snapshot, 3))
+	require.NoError(s.t, writer.WriteSnapshot(snapshot))
 	require.Len(s.t, written.Parts, 1)
 	return written
 }

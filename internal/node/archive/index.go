@@ -16,7 +16,7 @@ import (
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/keyspace"
 	"github.com/slotkv/slotkv/internal/rpc/api"
-	"github.com/slotkv/slotkv/internal/storage/lsm"
+	"github.com/slotkv/slotkv/internal/storage"
 )
 
 const (
@@ -28,7 +28,7 @@ const (
 )
 
 // ErrFenced is wrapped by the error for a slot that a restore has written only in part.
-var ErrFenced = errors.New("was read during an incomplete restore or live import, or on a standby, so the backup would lack keys")
+var ErrFenced = errors.New("was read during an incomplete restore or live import, so the backup would lack keys")
 
 // index is the file of a part in format version 2. Its MessagePack arrays follow the order of the fields.
 type index struct {
@@ -119,7 +119,7 @@ func (x *index) validate(part api.BackupPart) error {
 }
 
 func checkSlotOrder(part api.BackupPart, previous, id slot.ID) error {
-	if id < previous || id != lsm.ScriptSlot && !part.Slots.Contains(id) {
+	if id < previous || id != storage.ScriptSlot && !part.Slots.Contains(id) {
 		return fmt.Errorf("slot %d is out of order or not among slots %q of the manifest", id, part.Slots)
 	}
 	return nil

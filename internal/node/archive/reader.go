@@ -16,8 +16,8 @@ import (
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/keyspace"
 	"github.com/slotkv/slotkv/internal/rpc/api"
+	"github.com/slotkv/slotkv/internal/storage"
 	"github.com/slotkv/slotkv/internal/storage/effects"
-	"github.com/slotkv/slotkv/internal/storage/lsm"
 )
 
 const (
@@ -50,7 +50,7 @@ func (s *Selection) HasKey(id slot.ID, key []byte) bool {
 	return isFound && bytes.Compare(key, next.Lower) >= 0
 }
 
-func (s *Selection) hasSlot(id slot.ID) bool { return id == lsm.ScriptSlot || s.Slots.Contains(id) }
+func (s *Selection) hasSlot(id slot.ID) bool { return id == storage.ScriptSlot || s.Slots.Contains(id) }
 
 // ReadPart calls visit with the selected puts of part in order. Each group has passed its checksum, and
 // is valid during the call. If the whole part is selected, its totals are checked after the last one.
@@ -94,22 +94,17 @@ func CheckPart(ctx context.Context, store objectstore.Store, part api.BackupPart
 // MeasureRecords returns the totals of each slot whose ordered puts read visits. Errors name them as partName.
 func MeasureRecords(partName string, onProgress func(recordBytes int), read func(visit func(effects.Group) error) error) (map[slot.ID]api.SlotTotals, error) {
 	totals := map[slot.ID]api.SlotTotals{}
-	estimator := lsm.NewTableSizeEstimator()
+	estimator := storage.NewTableSizeEstimator()
 	err := read(func(group effects.Group) error {
 		total := totals[group.Slot]
 		total.RecordBytes += int64(len(group.Effects))
 		for put := range group.Effects.IterateOperations() {
-			if group.Slot == lsm.ScriptSlot {
-				break // A replay has them in the order of their loads, which the estimator refuses.
-			} else if _, isKeyRecord := keyspace.ParseUserKey(put.Key); isKeyRecord && group.Slot < slot.Count {
+			if _, isKeyRecord := keyspace.ParseUserKey(put.Key); isKeyRecord && group.Slot < slot.Count {
 				total.KeyCount++
 			}
 			if err := estimator.AddRecord(group.Slot, put.Key, put.Value); err != nil {
 				return newDamageError(partName, err)
 			}
-		}
-		if err := AddOpenTransactions(&total.OpenTransactions, group); err != nil {
-			return newDamageError(partName, err)
 		}
 		totals[group.Slot] = total
 		onProgress(len(group.Effects))

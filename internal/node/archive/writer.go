@@ -6,20 +6,28 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/klauspost/compress/s2"
 	"github.com/vmihailenco/msgpack/v5"
+	"github.com/zeebo/xxh3"
+	"golang.org/x/sync/errgroup"
 
-	"github.com/slotkv/slotkv/internal/base/concurrent"
 	"github.com/slotkv/slotkv/internal/base/objectstore"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/storage"
-	"github.com/slotkv/slotkv/internal/storage/lsm"
+	"github.com/slotkv/slotkv/internal/storage/effects"
 )
 
 const (
+	// A chunk has minChunkBytes, and on average as many again. That weighs the size of an index against
+	// the unchanged bytes that are copied with a changed record; see journal/backup-format.md.
+	minChunkBytes = 4 << 10
+	// chunkLimitBytes ends a chunk whose keys avoid every boundary.
+	chunkLimitBytes = 32 * minChunkBytes
+	packTargetBytes = 4 << 20
 	// partTargetBytes is the size after which a part ends at the next slot. A failure repeats one part.
-	partTargetBytes = 32 << 20
-	rangesPerPart   = 2
+	partTargetBytes      = 32 << 20
+	maxConcurrentUploads = 2
 )
 
 // Writer turns the records of a shard into parts. It stores only the chunks that its base lacks.
@@ -27,136 +35,151 @@ type Writer struct {
 	ctx     context.Context
 	store   objectstore.Store
 	request api.WriteBackupRequest
-	base    *baseParts
-	// onChunk paces the Writer, and is called concurrently. onPart receives each part in order, once it is durable.
+	base    baseChunks
+	// onChunk paces the Writer, and onPart receives each part once it is durable.
 	onChunk func(recordBytes int) error
 	onPart  func(api.BackupPart)
 
-	// fail ends ctx. uploadTokens bounds the packs in flight.
-	fail         context.CancelCauseFunc
-	uploadTokens chan struct{}
+	partCount   int
+	part        api.BackupPart
+	index       index
+	packIndexes map[string]int // by path
+	uploads     *errgroup.Group
+	// uploading ends when an upload of the open part has failed.
+	uploading context.Context
 
-	partCount int
-	part      api.BackupPart
-	index     index
-	// pendingSlots are in no finished part.
-	pendingSlots slot.Set
+	openPack      []byte
+	openPackIndex int
+	records       effects.Builder
+	firstKey      []byte
+	compressed    []byte
 }
 
 // NewWriter returns a Writer whose files start with request.NamePrefix.
 func NewWriter(ctx context.Context, store objectstore.Store, request api.WriteBackupRequest, onChunk func(int) error, onPart func(api.BackupPart)) *Writer {
-	w := &Writer{store: store, request: request, base: newBaseParts(store, request.Base), onChunk: onChunk, onPart: onPart, pendingSlots: request.Slots}
-	w.ctx, w.fail = context.WithCancelCause(ctx)
+	w := &Writer{ctx: ctx, store: store, request: request, base: baseChunks{store: store, BackupBase: request.Base}, onChunk: onChunk, onPart: onPart}
+	w.startPart()
 	return w
 }
 
-// WriteSnapshot writes the scripts and the requested slots of snapshot. It reads up to workerCount key ranges at once.
-func (w *Writer) WriteSnapshot(snapshot *storage.Snapshot, workerCount int) error {
-	defer w.fail(nil)
-	w.uploadTokens = make(chan struct{}, workerCount+1)
-	// The scripts come first, so that no finished slot lacks them.
-	if err := w.writeScripts(snapshot); err != nil {
+// WriteSnapshot writes the scripts and the requested slots of snapshot.
+func (w *Writer) WriteSnapshot(snapshot *storage.Snapshot) error {
+	// The scripts come first, so that no finished slot lacks them. Evictable ones are only a cache of EVAL.
+	if err := w.writeSlot(storage.ScriptSlot, snapshot.NewIterator(storage.ScriptSlot, nil, []byte(storage.EvictableScriptPrefix))); err != nil {
 		return err
-	}
-	tasks := func(yield func(concurrent.Task[*rangeWriter]) bool) {
-		rangeCount := 1 // The scripts are the first.
-		for records := range snapshot.IterateRanges(w.request.Slots, lsm.Cursor{}, partTargetBytes/rangesPerPart) {
-			rangeCount++
-			next := w.newRangeWriter(rangeCount, records.End)
-			if !yield(func(context.Context) (*rangeWriter, error) {
-				err := next.writeRecords(records.VisitRecords)
-				if err != nil {
-					w.fail(err)
-				}
-				return next, err
-			}) {
-				return
-			}
-		}
-	}
-	return concurrent.RunOrdered(w.ctx, tasks, func() int { return workerCount }, func(written *rangeWriter) error {
-		if err := w.addRange(written); err != nil {
+	} else if w.part.RecordBytes > 0 {
+		if err := w.finishPart(); err != nil {
 			return err
 		}
-		if end := written.end; end.Slot == slot.Count || len(end.Key) == 0 && w.part.RecordBytes >= partTargetBytes {
-			w.part.Slots = w.pendingSlots.Intersect(slot.NewRangeSet(0, end.Slot-1))
-			w.pendingSlots = w.pendingSlots.Subtract(w.part.Slots)
+	}
+	for id := range w.request.Slots.All() {
+		if w.part.RecordBytes >= partTargetBytes {
 			if err := w.finishPart(); err != nil {
-				w.fail(err) // It also ends the running ranges.
+				return err
 			}
 		}
-		return context.Cause(w.ctx)
-	})
-}
-
-// writeScripts omits the evictable ones, which are only a cache of EVAL.
-func (w *Writer) writeScripts(snapshot *storage.Snapshot) error {
-	scripts, written := snapshot.NewIterator(lsm.ScriptSlot, nil, []byte(lsm.EvictableScriptPrefix)), w.newRangeWriter(1, lsm.Cursor{})
-	defer scripts.Close()
-	err := written.writeRecords(func(visit func(slot.ID, []byte, []byte) error) (err error) {
-		for scripts.First(); scripts.Valid() && err == nil; scripts.Next() {
-			err = visit(lsm.ScriptSlot, scripts.Key(), scripts.Value())
+		w.part.Slots.Add(id)
+		if err := w.writeSlot(id, snapshot.NewIterator(id, nil, nil)); err != nil {
+			return err
 		}
-		return err
-	})
-	if err != nil || written.totals.RecordBytes == 0 {
-		return err
-	} else if err := w.addRange(written); err != nil {
-		return err
 	}
 	return w.finishPart()
 }
 
-// addRange appends written to the open part, once its packs are durable.
-func (w *Writer) addRange(written *rangeWriter) error {
-	if written.uploads.Wait(); w.ctx.Err() != nil {
-		return context.Cause(w.ctx)
+func (w *Writer) startPart() {
+	w.partCount++
+	w.part = api.BackupPart{Name: fmt.Sprintf("%s-%04d", w.request.NamePrefix, w.partCount), Shard: w.request.Shard, Index: w.request.Index}
+	w.index, w.packIndexes = index{}, map[string]int{}
+	w.uploads, w.uploading = errgroup.WithContext(w.ctx)
+	w.uploads.SetLimit(maxConcurrentUploads)
+}
+
+func (w *Writer) writeSlot(id slot.ID, records *storage.Iterator) error {
+	defer records.Close()
+	for records.First(); records.Valid(); records.Next() {
+		key, value := records.Key(), records.Value()
+		if err := countRecord(&w.part, id, key, value); err != nil {
+			return err
+		}
+		if len(w.records.Effects) == 0 {
+			w.firstKey = bytes.Clone(key[:min(len(key), firstKeyBytes)])
+		}
+		w.records.Append(effects.Operation{Slot: id, Kind: effects.OperationPut, Key: key, Value: value})
+		// Boundaries follow the keys, so they soon agree again after an insertion or a deletion.
+		isBoundary := xxh3.Hash(key)%minChunkBytes < uint64(len(key)+len(value))
+		if size := len(w.records.Effects); isBoundary && size >= minChunkBytes || size >= chunkLimitBytes {
+			if err := w.finishChunk(id); err != nil {
+				return err
+			}
+		}
 	}
-	packIndexes := make([]int, len(written.index.Packs))
-	for i, p := range written.index.Packs {
-		packIndexes[i] = w.index.addPack(p)
-		if p.Backup != "" && !slices.Contains(w.part.Dependencies, p.Backup) {
+	return w.finishChunk(id)
+}
+
+func (w *Writer) finishChunk(id slot.ID) error {
+	records := w.records.Effects
+	if len(records) == 0 {
+		return nil
+	} else if err := context.Cause(w.uploading); err != nil {
+		return err
+	}
+	c := chunk{Slot: id, FirstKey: w.firstKey, Hash: hashChunk(records)}
+	if earlierPack, earlier, isFound := w.base.findChunk(w.ctx, id, c.Hash); isFound {
+		c.PackIndex, c.Offset, c.Length = w.addPack(earlierPack), earlier.Offset, earlier.Length
+	} else {
+		if w.openPack == nil {
+			w.openPack = make([]byte, 0, packTargetBytes+chunkLimitBytes)
+			w.openPackIndex = w.addPack(pack{Name: fmt.Sprintf("%s-%04d.pack", w.part.Name, len(w.index.Packs))})
+		}
+		w.compressed = s2.Encode(w.compressed[:cap(w.compressed)], records)
+		c.PackIndex, c.Offset, c.Length = w.openPackIndex, int64(len(w.openPack)), int64(len(w.compressed))
+		if w.openPack = append(w.openPack, w.compressed...); len(w.openPack) >= packTargetBytes {
+			w.uploadPack()
+		}
+	}
+	w.index.Chunks = append(w.index.Chunks, c)
+	w.part.RecordBytes, w.part.FileBytes = w.part.RecordBytes+int64(len(records)), w.part.FileBytes+c.Length
+	w.records = effects.Builder{Effects: records[:0]}
+	return w.onChunk(len(records))
+}
+
+// addPack returns the index of p among the packs of the open part.
+func (w *Writer) addPack(p pack) int {
+	packIndex, isListed := w.packIndexes[p.getPath()]
+	if !isListed {
+		packIndex, w.index.Packs = len(w.index.Packs), append(w.index.Packs, p)
+		if w.packIndexes[p.getPath()] = packIndex; p.Backup != "" && !slices.Contains(w.part.Dependencies, p.Backup) {
 			w.part.Dependencies = append(w.part.Dependencies, p.Backup)
 		}
 	}
-	for _, c := range written.index.Chunks {
-		c.PackIndex = packIndexes[c.PackIndex]
-		w.index.Chunks = append(w.index.Chunks, c)
-	}
-	w.part.KeyCount += written.totals.KeyCount
-	w.part.RecordBytes += written.totals.RecordBytes
-	w.part.FileBytes += written.totals.FileBytes
-	w.part.WrittenBytes += written.totals.WrittenBytes
-	w.base.releasePartsBefore(written.end.Slot)
-	return nil
+	return packIndex
 }
 
-// addPack returns the index of p among the packs of x. The latest packs are the likeliest to recur.
-func (x *index) addPack(p pack) int {
-	for i, listed := range slices.Backward(x.Packs) {
-		if listed.Name == p.Name && listed.Backup == p.Backup {
-			return i
-		}
-	}
-	x.Packs = append(x.Packs, p)
-	return len(x.Packs) - 1
+func (w *Writer) uploadPack() {
+	p, content, ctx := &w.index.Packs[w.openPackIndex], w.openPack, w.uploading
+	p.FileBytes, w.openPack = int64(len(content)), nil
+	w.part.WrittenBytes += p.FileBytes
+	name := p.Name
+	w.uploads.Go(func() error { return w.store.Put(ctx, name, content) })
 }
 
 func (w *Writer) finishPart() error {
+	if w.openPack != nil {
+		w.uploadPack()
+	}
 	var encoded bytes.Buffer
 	encoder := msgpack.NewEncoder(&encoded)
 	encoder.UseCompactInts(true)
 	if err := encoder.Encode(&w.index); err != nil {
 		return err
 	}
-	w.partCount++
 	part := w.part
-	part.Name, part.Shard, part.Index = fmt.Sprintf("%s-%04d%s", w.request.NamePrefix, w.partCount, indexSuffix), w.request.Shard, w.request.Index
-	part.SHA256, part.WrittenBytes = hashFile(encoded.Bytes()), part.WrittenBytes+int64(encoded.Len())
-	if err := w.store.Put(w.ctx, part.Name, encoded.Bytes()); err != nil {
+	part.Name, part.SHA256, part.WrittenBytes = part.Name+indexSuffix, hashFile(encoded.Bytes()), part.WrittenBytes+int64(encoded.Len())
+	w.uploads.Go(func() error { return w.store.Put(w.uploading, part.Name, encoded.Bytes()) })
+	if err := w.uploads.Wait(); err != nil {
 		return err
 	}
 	w.onPart(part)
-	w.part, w.index = api.BackupPart{}, index{}
+	w.startPart()
 	return nil
 }

@@ -53,11 +53,8 @@ func Start(config Config) *Archiver {
 	a.lifetime, a.stop = context.WithCancel(context.Background())
 	a.handlers = transport.Registrations{
 		writeSegment.Handle(a.Endpoint, a.serveWriteSegment),
-		getFirstIndex.Handle(a.Endpoint, a.serveFirstIndex),
 		api.GetArchiveStatus.Handle(a.Endpoint, a.serveStatus),
-		api.ReadLogPage.Handle(a.Endpoint, a.serveLogPage),
-		api.AuditArchive.Handle(a.Endpoint, a.serveAudit),
-		api.GetArchiveCoverage.Handle(a.Endpoint, a.serveCoverage),
+		api.ListRestorableTimes.Handle(a.Endpoint, a.serveRestorableTimes),
 	}
 	a.tasks.Go(a.followAssignment)
 	return a

@@ -25,8 +25,6 @@ const (
 	absentReplicaTimeout = time.Minute
 	// maxOwnershipChanges bounds the replicated state during an outage.
 	maxOwnershipChanges = 4096
-
-	forcedRecoveryCause = "the shard has had a forced recovery"
 )
 
 // coordinator archives a shard during one leader term. Only its own goroutine commits progress.
@@ -37,7 +35,7 @@ type coordinator struct {
 	report statusReport
 	// lastReader shares the cached records of the archive between pruning and status requests.
 	lastReader atomic.Pointer[changelog.Reader]
-	audit      atomic.Pointer[auditResult]
+	loss       atomic.Pointer[segmentLoss]
 
 	progress progress
 	writers  replicaChooser
@@ -82,18 +80,13 @@ func (a *Archiver) runCoordinator(ctx context.Context, current assignment) {
 func (c *coordinator) runStep(ctx context.Context) (hasWorked bool, _ error) {
 	state := c.Driver.GetArchiveState()
 	c.progress = progress{state.Progress}
-	switch audit := c.getAuditResult(&state.Progress); {
+	switch loss := c.loss.Load(); {
 	case c.progress.RunID != c.target.RunID:
-		if err := c.leader.WaitForWritesWithoutEvents(ctx); err != nil {
-			return true, err
-		}
 		return true, c.startTimeline("")
 	case c.progress.Generation != c.Shard.GetReplica().GetStatus().Generation:
-		return true, c.startTimeline(forcedRecoveryCause)
-	case audit.countForgottenGap(&c.progress.ArchiveProgress):
-		return true, c.commitProgress()
-	case !audit.brokenSlots.IsEmpty():
-		return true, c.startTimeline(fmt.Sprintf("the archive lacks a file that slots %s need", audit.brokenSlots))
+		return true, c.startTimeline("the shard has had a forced recovery")
+	case loss != nil && loss.timeline == c.progress.Span.Timeline:
+		return true, c.startTimeline(loss.cause.Error())
 	case len(state.Changes) > maxOwnershipChanges:
 		return true, c.startTimeline(fmt.Sprintf("over %d migrations have ended while the archive was unreachable", maxOwnershipChanges))
 	}
@@ -141,7 +134,7 @@ func (c *coordinator) archiveSegment(ctx context.Context) error {
 		request.ThroughIndex, request.EndsSpan = closed.Index, true
 	}
 	result := segmentResult{Through: closed, SegmentEnd: closed.Timestamp}
-	if !p.Span.Slots.Union(p.Span.Revoked).IsEmpty() {
+	if !p.Span.Slots.IsEmpty() {
 		result, err = c.requestSegment(ctx, request)
 	}
 	if errors.Is(err, errLogLost) {
@@ -155,6 +148,9 @@ func (c *coordinator) archiveSegment(ctx context.Context) error {
 		c.segmentDueAt = time.Time{}
 	} else if p.Index == closed.Index {
 		c.segmentDueAt = startedAt.Add(segmentInterval)
+	}
+	if c.base == nil { // A running base may have read the earlier settings.
+		p.observeCatalog(c.Shard.GetCatalog().SelectBackedUpSections().GetVersion())
 	}
 	p.renewBasesIfDue(c.target.BaseInterval, c.Shard.Store().EstimateBytes(p.Span.Slots))
 	return c.commitProgress()

@@ -17,7 +17,7 @@ const (
 	pruningSlot slot.ID = 0
 )
 
-// readArchive returns a refreshed reader, which the caller copies before it changes it.
+// readArchive returns a refreshed reader of the caller's own.
 func (c *coordinator) readArchive(ctx context.Context) (*changelog.Reader, error) {
 	root, err := c.locations.openRoot(ctx, c.target)
 	if err != nil {
@@ -58,25 +58,14 @@ func (c *coordinator) pruneArchive(ctx context.Context) error {
 	return reader.Prune(ctx, c.Shard.GetClock().ReadPhysicalTime(), c.target.Retention)
 }
 
-func (a *Archiver) serveCoverage(ctx context.Context, request api.ArchiveCoverageRequest) (coverage api.ArchiveCoverage, _ error) {
-	c, err := a.getCoordinator(request.Shard)
+func (a *Archiver) serveRestorableTimes(ctx context.Context, id api.ShardID) ([]api.TimeRange, error) {
+	c, err := a.getCoordinator(id)
 	if err != nil {
-		return coverage, err
+		return nil, err
 	}
-	shared, err := c.readArchive(ctx)
+	reader, err := c.readArchive(ctx)
 	if err != nil {
-		return coverage, err
+		return nil, err
 	}
-	reader := *shared
-	losses, err := reader.FindLosses(ctx, func(id api.ShardID) bool {
-		_, isAudited := request.Losses[id]
-		return !isAudited
-	})
-	for _, audited := range request.Losses {
-		losses = append(losses, audited...)
-	}
-	if err == nil {
-		err = reader.ExcludeLosses(ctx, losses)
-	}
-	return reader.GetCoverage(slot.NewFullSet()), err
+	return reader.ListRestorableTimes(slot.NewFullSet()), nil
 }

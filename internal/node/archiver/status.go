@@ -72,12 +72,10 @@ func (c *coordinator) buildStatus() api.ArchiveStatus {
 	r := &c.report
 	status := api.ArchiveStatus{Shard: c.Shard.ID(), BaseBytes: r.baseBytes.Load(), LagSeconds: time.Since(r.startedAt).Seconds()}
 	if p := c.Driver.GetArchiveState().Progress; p.RunID == c.target.RunID {
-		audit := c.getAuditResult(&p)
-		audit.countForgottenGap(&p)
 		status.RunID, status.ArchivedThrough = p.RunID, p.Timestamp.ToTime()
 		status.LagSeconds = max(c.Shard.GetClock().ReadPhysicalTime().GetDurationSince(p.Timestamp), 0).Seconds()
 		status.BacklogBytes = c.Shard.GetReplica().CountLogBytesAfter(p.Index)
-		status.PendingSlotCount, status.UnprotectedSlotCount = p.PendingSlots.Len(), p.UnprotectedSlots.Union(audit.brokenSlots).Len()
+		status.PendingSlotCount, status.UnprotectedSlotCount = p.PendingSlots.Len(), p.UnprotectedSlots.Len()
 		status.GapCount, status.GapCause = p.GapCount, p.GapCause
 	}
 	r.mutex.Lock()

@@ -12,7 +12,7 @@ import (
 	"github.com/slotkv/slotkv/internal/base/objectstore"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/rpc/api"
-	"github.com/slotkv/slotkv/internal/storage/lsm"
+	"github.com/slotkv/slotkv/internal/storage"
 )
 
 const (
@@ -25,15 +25,14 @@ const (
 	maxConcurrentFetches = 32
 )
 
-// Filter selects the changes of Slots, the loaded scripts if HasScripts, and the catalogs if HasCatalog.
+// Filter selects the changes of Slots, and the loaded scripts if HasScripts.
 type Filter struct {
 	Slots      slot.Set
 	HasScripts bool
-	HasCatalog bool
 }
 
 func (f *Filter) overlapsSlots(first, last slot.ID) bool {
-	if f.HasScripts && first <= lsm.ScriptSlot && last >= lsm.ScriptSlot || f.HasCatalog && last == lsm.MetadataSlot {
+	if f.HasScripts && last == storage.ScriptSlot {
 		return true
 	} else if first == last || first >= slot.Count {
 		return f.Slots.Contains(first)
@@ -86,7 +85,7 @@ func ReadChanges(ctx context.Context, store objectstore.Store, ranges []api.LogR
 		return nil
 	})
 	if errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("%w: %w", ErrIncomplete, err)
+		return fmt.Errorf("the archive is incomplete: %w", err)
 	}
 	return err
 }

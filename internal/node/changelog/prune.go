@@ -61,11 +61,11 @@ func (r *Reader) limitByReservations(ctx context.Context, horizon, now hlc.Times
 // Prune deletes what no restore to the last retention needs. That period ends at now, or at the last restorable time if
 // that is earlier, so an archive that has stopped growing loses nothing.
 func (r *Reader) Prune(ctx context.Context, now hlc.Timestamp, retention time.Duration) error {
-	restorable := r.computeCoverage(slot.NewFullSet(), 0).Restorable
-	if len(restorable) == 0 {
+	intervals := r.listCoveredIntervals(slot.NewFullSet())
+	if len(intervals) == 0 {
 		return nil
 	}
-	horizon, err := r.limitByReservations(ctx, min(now, hlc.ConvertTime(restorable[len(restorable)-1].Last)).AddDuration(-retention), now)
+	horizon, err := r.limitByReservations(ctx, min(now, intervals[len(intervals)-1].last).AddDuration(-retention), now)
 	if err == nil && horizon > r.horizon {
 		err = writeRecord(ctx, r.root, horizonName, horizon)
 	}

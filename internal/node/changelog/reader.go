@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"io/fs"
 	"maps"
 	"path"
@@ -29,7 +28,6 @@ type Reader struct {
 	// spansByName and basesByName cache the immutable records.
 	spansByName map[string]*api.Span
 	basesByName map[string]*baseSummary
-	listedSpans []listedSpan
 	// horizon is the time before which pruning may have deleted data.
 	horizon hlc.Timestamp
 	history
@@ -40,11 +38,10 @@ type baseSummary struct {
 	shard               api.ShardID
 	timeline, timestamp hlc.Timestamp
 	slots               unique.Handle[slot.Set]
-	fileCount           int
 }
 
 func summarizeBase(base *Base) *baseSummary {
-	return &baseSummary{base.Shard, base.Timeline, base.Timestamp, unique.Make(base.Slots), base.FileCount}
+	return &baseSummary{base.Shard, base.Timeline, base.Timestamp, unique.Make(base.Slots)}
 }
 
 func (b *baseSummary) getName() string { return formatName(b.timestamp, b.shard) }
@@ -53,28 +50,12 @@ func (b *baseSummary) getName() string { return formatName(b.timestamp, b.shard)
 func NewReader(root objectstore.Root) *Reader { return &Reader{root: root} }
 
 // Refresh reads the spans and bases that have been added, and the end of each open span.
-// It assumes that their files exist; see AuditFiles.
-func (r *Reader) Refresh(ctx context.Context) error {
-	return r.RefreshShards(ctx, func(api.ShardID) bool { return true })
-}
-
-// listRecords returns the names in directory that belong to the selected shards.
-func (r *Reader) listRecords(ctx context.Context, directory string, isSelected func(api.ShardID) bool) ([]string, error) {
-	names, err := r.root.OpenSubdirectory(directory).List(ctx)
-	return slices.DeleteFunc(names, func(name string) bool {
-		var id api.SpanID
-		_, err := fmt.Sscanf(name, "%d-%d", &id.Start, &id.Shard)
-		return err != nil || !isSelected(id.Shard)
-	}), err
-}
-
-// RefreshShards is Refresh for a reader that ignores the other shards.
-func (r *Reader) RefreshShards(ctx context.Context, isSelected func(api.ShardID) bool) (err error) {
-	spanNames, err := r.listRecords(ctx, spanDirectory, isSelected)
+func (r *Reader) Refresh(ctx context.Context) (err error) {
+	spanNames, err := r.root.OpenSubdirectory(spanDirectory).List(ctx)
 	if err != nil {
 		return err
 	}
-	baseNames, err := r.listRecords(ctx, baseDirectory, isSelected)
+	baseNames, err := r.root.OpenSubdirectory(baseDirectory).List(ctx)
 	if err != nil {
 		return err
 	}
@@ -93,11 +74,12 @@ func (r *Reader) RefreshShards(ctx context.Context, isSelected func(api.ShardID)
 	if err != nil {
 		return err
 	}
-	r.listedSpans, err = r.findSpanEnds(ctx, spanNames)
+	spans, err := r.findSpanEnds(ctx, spanNames)
 	if err != nil {
 		return err
 	}
-	return r.ExcludeLosses(ctx, nil)
+	r.history = linkHistory(spans, slices.Collect(maps.Values(r.basesByName)))
+	return readOptionalRecord(ctx, r.root, horizonName, &r.horizon)
 }
 
 // loadRecords skips a record that is damaged or has just been pruned. The times that need it are then not restorable.
@@ -138,28 +120,27 @@ func runConcurrently[Input any](ctx context.Context, inputs []Input, run func(co
 }
 
 // findSpanEnds takes the listing of spanDirectory.
-func (r *Reader) findSpanEnds(ctx context.Context, names []string) ([]listedSpan, error) {
+func (r *Reader) findSpanEnds(ctx context.Context, names []string) (spans []*linkedSpan, _ error) {
 	ends := map[api.SpanID]hlc.Timestamp{}
 	for _, name := range names {
 		if id, end, isMarker := parseEndMarker(name); isMarker {
 			ends[id] = end
 		}
 	}
-	var open []*listedSpan
-	spans := make([]listedSpan, len(r.spansByName))
-	for i, name := range slices.Sorted(maps.Keys(r.spansByName)) {
-		span := &spans[i]
-		span.Span = r.spansByName[name]
+	var open []*linkedSpan
+	for _, name := range slices.Sorted(maps.Keys(r.spansByName)) {
+		span := &linkedSpan{Span: r.spansByName[name]}
 		span.end, span.hasEnded = ends[span.SpanID]
 		if !span.hasEnded {
 			open = append(open, span)
 		}
+		spans = append(spans, span)
 	}
 	return spans, runConcurrently(ctx, open, r.findOpenEnd)
 }
 
 // findOpenEnd sets span.end to the highest timestamp that the archive has of it.
-func (r *Reader) findOpenEnd(ctx context.Context, span *listedSpan) error {
+func (r *Reader) findOpenEnd(ctx context.Context, span *linkedSpan) error {
 	idle, err := r.readHead(ctx, span.SpanID)
 	if err != nil {
 		return err
@@ -204,7 +185,12 @@ func (r *Reader) listSegments(ctx context.Context, id api.SpanID, hour string) (
 	return segments, err
 }
 
-// GetCoverage returns the times, in ascending order, at which the archive covers all of slots.
-func (r *Reader) GetCoverage(slots slot.Set) api.ArchiveCoverage {
-	return r.computeCoverage(slots, r.horizon)
+// ListRestorableTimes returns the times, in ascending order, at which the archive covers all of slots.
+func (r *Reader) ListRestorableTimes(slots slot.Set) (ranges []api.TimeRange) {
+	for _, covered := range r.listCoveredIntervals(slots) {
+		if covered.last >= r.horizon {
+			ranges = append(ranges, api.TimeRange{First: max(covered.first, r.horizon).ToTime(), Last: covered.last.ToTime()})
+		}
+	}
+	return ranges
 }

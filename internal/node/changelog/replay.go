@@ -21,9 +21,6 @@ var ErrFenced = errors.New("was being loaded by a restore or a live import at th
 
 // ReadPart is archive.ReadPart for a part of a backup or of a Plan. Its memory does not depend on the size of the log.
 func ReadPart(ctx context.Context, store objectstore.Store, part api.BackupPart, selection archive.Selection, visit func(effects.Group) error) error {
-	if len(part.IsCommitted) > 0 {
-		visit = addOutcomes(part.IsCommitted, visit)
-	}
 	replay := part.Replay
 	switch {
 	case replay == nil:

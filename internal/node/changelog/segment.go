@@ -9,12 +9,11 @@ import (
 	"github.com/klauspost/compress/s2"
 	"github.com/zeebo/xxh3"
 
-	"github.com/slotkv/slotkv/internal/base/catalog"
 	"github.com/slotkv/slotkv/internal/base/hlc"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/rpc/api"
+	"github.com/slotkv/slotkv/internal/storage"
 	"github.com/slotkv/slotkv/internal/storage/effects"
-	"github.com/slotkv/slotkv/internal/storage/lsm"
 )
 
 // A segment holds its changes in the order of their slots, and those of one slot in log order.
@@ -83,35 +82,25 @@ func (b *SegmentBuilder) GetEnd() hlc.Timestamp { return b.segment.End }
 func (b *SegmentBuilder) AddEntry(timestamp hlc.Timestamp, entry effects.Effects) {
 	b.segment.End = timestamp
 	for group := range entry.IterateGroups() {
-		if group.Slot == lsm.ScriptSlot {
+		if group.Slot == storage.ScriptSlot {
 			group.Effects = selectScriptLoads(group.Effects)
 			b.segment.HasScripts = b.segment.HasScripts || len(group.Effects) > 0
 		}
-		if group.Slot != lsm.MetadataSlot && len(group.Effects) > 0 {
-			b.addChange(timestamp, group)
+		if group.Slot == storage.MetadataSlot || len(group.Effects) == 0 {
+			continue
 		}
+		b.changes = binary.AppendUvarint(b.changes, uint64(timestamp-b.segment.Start))
+		b.changes = append(binary.AppendUvarint(b.changes, uint64(len(group.Effects))), group.Effects...)
+		b.positions = append(b.positions, uint64(group.Slot)<<32|uint64(len(b.ends)))
+		b.ends = append(b.ends, len(b.changes))
 	}
-}
-
-// AddCatalog follows AddEntry for an entry that merges document into the shard's catalog.
-func (b *SegmentBuilder) AddCatalog(document catalog.Catalog) {
-	if group := EncodeCatalog(document); len(group.Effects) > 0 {
-		b.segment.HasScripts = true
-		b.addChange(b.segment.End, group)
-	}
-}
-
-func (b *SegmentBuilder) addChange(timestamp hlc.Timestamp, group effects.Group) {
-	b.changes = appendChange(b.changes, timestamp-b.segment.Start, group.Effects)
-	b.positions = append(b.positions, uint64(group.Slot)<<32|uint64(len(b.ends)))
-	b.ends = append(b.ends, len(b.changes))
 }
 
 // selectScriptLoads drops the cache of EVAL, and SCRIPT FLUSH, which concerns only one of the shards that a restore combines.
 func selectScriptLoads(scripts effects.Effects) effects.Effects {
 	var loads effects.Builder
 	for operation := range scripts.IterateOperations() {
-		if operation.Kind == effects.OperationPut && string(operation.Key) < lsm.EvictableScriptPrefix {
+		if operation.Kind == effects.OperationPut && string(operation.Key) < storage.EvictableScriptPrefix {
 			loads.Append(operation)
 		}
 	}

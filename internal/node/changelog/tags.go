@@ -38,7 +38,6 @@ type slotTags struct {
 }
 
 // CollectTags passes the result of keyspace.CollectTag for each of tagKeys to emit, in any order. A tag may have no puts.
-// If a pending part that part.IsCommitted lacks would change a tag, the puts are the record of that part instead.
 // The number of passes over part does not depend on the number of tags: one reads the key records, and one their members.
 func CollectTags(
 	ctx context.Context, store objectstore.Store, part api.BackupPart, tagKeys [][]byte, emit func(tagIndex int, puts effects.Effects) error,
@@ -139,9 +138,7 @@ func (s *slotTags) emitCompleteTags(tagKeys [][]byte, emit func(int, effects.Eff
 			}
 			return nil
 		})
-		switch pending, isPending := errors.AsType[*keyspace.PendingPartError](err); {
-		case isPending:
-			err = emit(index, pending.Put)
+		switch {
 		case errors.Is(err, keyspace.ErrTagTooLarge):
 			err = fmt.Errorf("%.100q: %w of %d MiB; restore its whole slot with --slots %d",
 				slot.FindHashTag(tagKeys[index]), err, MaxTagBytes>>20, slot.HashKey(tagKeys[index]))

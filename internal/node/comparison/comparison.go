@@ -5,11 +5,11 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/clock"
-	"github.com/slotkv/slotkv/internal/controller/health"
 	"github.com/slotkv/slotkv/internal/raft/core"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
@@ -17,11 +17,12 @@ import (
 )
 
 const (
-	pollInterval  = 25 * time.Millisecond
-	maxRetryDelay = 2 * time.Second
-	// onlyCopyTimeout lets the peers start, and catch up from the log of another replica.
-	onlyCopyTimeout = 5 * time.Second
-	warningInterval = time.Minute
+	pollInterval = 25 * time.Millisecond
+	// handoverTimeout is the time in which a new leader finds a verified follower, if there is one.
+	handoverTimeout = 250 * time.Millisecond
+	// peerStartTimeout is how long a shard that starts waits for the replica that could decide.
+	peerStartTimeout = 10 * time.Second
+	maxRetryDelay    = 2 * time.Second
 )
 
 // ErrDiverged is the result of a store that differs from a verified one, or from two that agree.
@@ -32,34 +33,60 @@ type Comparer struct {
 	Shard    *shard.Shard
 	Endpoint *transport.Endpoint
 	Logger   *slog.Logger
+
+	// allowsFallback is set if waiting for a verdict would interrupt a serving shard, or would never end.
+	allowsFallback atomic.Bool
 }
 
 // Run returns nil once the store is verified, and otherwise ErrDiverged or the error of ctx.
 func (c *Comparer) Run(ctx context.Context) error {
 	c.Logger.Info("comparing the store of an earlier release with its peers")
-	switch store := c.Shard.Store(); c.repeatRounds(ctx) {
-	case intact:
+	comparing, cancel := context.WithCancel(ctx)
+	var fallback sync.WaitGroup
+	fallback.Go(func() {
+		defer cancel()
+		c.controlFallback(comparing)
+	})
+	result := c.repeatRounds(comparing)
+	cancel()
+	fallback.Wait()
+	switch store := c.Shard.Store(); {
+	case result == intact || store.IsVerified():
 		store.MarkVerified()
-		c.Shard.GetReplica().MarkVerified()
+		c.Shard.GetReplica().SetVerification(core.Verified)
 		c.Logger.Info("the store is verified")
 		return nil
-	case diverged:
+	case result == diverged:
 		return errors.Join(ErrDiverged, store.MarkDiverged())
 	}
 	return ctx.Err()
 }
 
-func (c *Comparer) repeatRounds(ctx context.Context) verdict {
-	onlyCopySince, warnedAt := time.Now(), time.Time{}
-	for delay := pollInterval; clock.Sleep(ctx, delay) == nil; {
-		store, status := c.Shard.Store(), c.Shard.GetReplica().GetStatus()
-		if store.IsVerified() {
-			return intact // A snapshot has replaced the store.
-		} else if status.Role == core.RoleLeader && len(status.Members) == 1 {
-			return intact // The survivor of a forced recovery defines the contents.
+// controlFallback lets a leader serve that could not hand over. It returns early if a snapshot has replaced the store.
+func (c *Comparer) controlFallback(ctx context.Context) {
+	current, leaderSince := core.Unverified, time.Now()
+	for clock.Sleep(ctx, pollInterval) == nil && !c.Shard.Store().IsVerified() {
+		next := core.Unverified
+		if c.Shard.GetReplica().GetStatus().Role != core.RoleLeader {
+			leaderSince = time.Now()
+		} else if c.allowsFallback.Load() && time.Since(leaderSince) >= handoverTimeout {
+			next = core.UnverifiedFallback
 		}
+		if next == current {
+			continue
+		}
+		if current = next; next == core.UnverifiedFallback {
+			c.Logger.Warn("serving from an unverified store, because no verified replica can lead")
+		}
+		c.Shard.GetReplica().SetVerification(next)
+	}
+}
+
+func (c *Comparer) repeatRounds(ctx context.Context) verdict {
+	var firstStart time.Time
+	for delay := pollInterval; clock.Sleep(ctx, delay) == nil; {
+		status := c.Shard.GetReplica().GetStatus()
 		if status.Leader == "" {
-			onlyCopySince = time.Now()
 			continue
 		}
 		addresses := []string{c.Endpoint.GetAddress()}
@@ -68,34 +95,24 @@ func (c *Comparer) repeatRounds(ctx context.Context) verdict {
 				addresses = append(addresses, member.Address)
 			}
 		}
-		if store.MayEndInsideRestore() || !c.isOnlyCopy(ctx, status, addresses[1:]) {
-			onlyCopySince = time.Now()
-		} else if time.Since(onlyCopySince) >= onlyCopyTimeout {
-			c.Logger.Warn("accepting the store without a comparison, because no other replica has one")
-			return intact
+		if len(addresses) == 1 && status.Role == core.RoleLeader {
+			return intact // The survivor of a forced recovery defines the contents.
 		}
 		start := time.Now()
-		marker := c.proposeMarker(ctx, status.Leader)
-		if result := c.runRound(ctx, addresses, marker); result == intact || result == diverged && !store.IsVerified() {
+		if firstStart.IsZero() {
+			firstStart = start
+		}
+		if result := c.runRound(ctx, addresses, c.proposeMarker(ctx, status.Leader)); result != undecided {
 			return result
 		}
-		if delay = min(2*delay, maxRetryDelay); marker != nil {
+		if start.Sub(firstStart) >= peerStartTimeout {
+			c.allowsFallback.Store(true)
+		}
+		if delay = min(2*delay, maxRetryDelay); c.allowsFallback.Load() {
 			delay += time.Since(start) // Clients need the disks too.
-		} else if delay == maxRetryDelay && time.Since(warnedAt) >= warningInterval {
-			warnedAt = time.Now()
-			c.Logger.Warn("no peer confirms the store of an earlier release; start the other replicas, or stop them all and run 'slotkv force-recovery'")
 		}
 	}
 	return undecided
-}
-
-// isOnlyCopy reports whether all peers answer, and each has lost its store or ends before the log of status.
-func (c *Comparer) isOnlyCopy(ctx context.Context, status core.Status, peers []string) bool {
-	answers := health.AskMembers(ctx, c.Endpoint, peers, api.HealthRequest{})
-	return !slices.ContainsFunc(peers, func(address string) bool {
-		peer := answers[address]
-		return peer == nil || peer.DataFault != (core.Status{IsLogOnly: true}).DescribeDataFault() && peer.CommitIndex+1 >= status.FirstIndex
-	})
 }
 
 // proposeMarker returns nil unless the shard serves.
@@ -104,5 +121,6 @@ func (c *Comparer) proposeMarker(ctx context.Context, leader string) *api.Snapsh
 	if err != nil {
 		return nil
 	}
+	c.allowsFallback.Store(true)
 	return &info.SnapshotID
 }

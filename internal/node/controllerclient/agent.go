@@ -53,8 +53,6 @@ type Config struct {
 	Logger          *slog.Logger
 	// DescribeProcess is safe for concurrent use.
 	DescribeProcess func() api.ProcessReport
-	// OnUsers receives api.HeartbeatReply.Users. It must not block.
-	OnUsers func(catalog.Catalog)
 }
 
 // Host holds at most one replica. The agent never calls its methods concurrently, and leaves the
@@ -90,8 +88,6 @@ type Shard interface {
 	ConfirmLeadership(ctx context.Context) error
 	// PrepareFollowers waits, for a limited time, until the follower at peerAddress or else each is warm.
 	PrepareFollowers(ctx context.Context, peerAddress string)
-	// ListLastLogHolders returns those of leaving of which the archive needs one.
-	ListLastLogHolders(ctx context.Context, leaving []string) []string
 	GetOwnership() Ownership
 	// IsFenced reports whether a restore has fenced the slot. It may read from the disk.
 	IsFenced(id slot.ID) bool
@@ -104,7 +100,7 @@ type Ownership interface {
 	GetHighestEpoch() api.Epoch
 	BuildOwnershipReport() api.OwnershipReport
 	IsRetired() bool
-	RetireShard(ctx context.Context, archiveVersion uint64) error
+	RetireShard(ctx context.Context) error
 	NeedsRepair(owners []api.Ownership) bool
 	ListLostHandoffs() []api.Epoch
 	RepairOwnership(ctx context.Context, in protocol.RepairInput) (protocol.RepairPlan, error)
@@ -135,10 +131,6 @@ type agent struct {
 	// outage is nil before the first failure and after each success. outageBegun wakes updateMapDuringOutages.
 	outage      atomic.Pointer[outage]
 	outageBegun chan struct{}
-	// deferral is the result of the last attempt of reconcileMembers, or nil.
-	deferral atomic.Pointer[api.DeferredReplacement]
-	// archiveVersion is that of the last api.HeartbeatReply.
-	archiveVersion atomic.Uint64
 	// reportDue asks for a heartbeat ahead of its schedule.
 	reportDue chan struct{}
 	// repairDue wakes repairOwnership.

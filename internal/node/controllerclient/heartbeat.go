@@ -28,18 +28,10 @@ func (a *agent) sendHeartbeats(ctx context.Context) error {
 	var loggedOutage *outage
 	timer := time.NewTimer(0)
 	defer timer.Stop()
-	for isVoteUnreported := false; ; {
-		var voteCheckDue <-chan time.Time
-		if isVoteUnreported {
-			voteCheckDue = time.After(startupReportInterval)
-		}
+	for {
 		select {
 		case <-ctx.Done():
 			return nil
-		case <-voteCheckDue:
-			if isVoteUnreported = !a.getReplicaStatus().CanVote(); isVoteUnreported {
-				continue
-			}
 		case <-timer.C:
 		case <-a.reportDue:
 		}
@@ -54,7 +46,6 @@ func (a *agent) sendHeartbeats(ctx context.Context) error {
 		if a.isRegistered.Load() {
 			heartbeat := a.buildHeartbeat()
 			interval = selectInterval(heartbeat)
-			isVoteUnreported = heartbeat.Replica != nil && heartbeat.Replica.HasNoVote
 			a.sessions.SubmitHeartbeat(ctx, heartbeat)
 		}
 		timer.Reset(clock.AlignPeriod(interval))
@@ -93,12 +84,6 @@ func (a *agent) recordControllerAnswer(err error) {
 func (a *agent) receiveAnswer(heartbeat api.Heartbeat, reply api.HeartbeatReply, err error) {
 	a.newestVersion.Store(max(a.newestVersion.Load(), reply.MapVersion))
 	a.config.Controllers.AdoptAddresses(reply.Controllers)
-	if err == nil {
-		a.archiveVersion.Store(reply.ArchiveVersion)
-	}
-	if reply.Users != nil {
-		a.config.OnUsers(reply.Users)
-	}
 	a.recordControllerAnswer(err)
 	if report := heartbeat.Replica; err == nil && report != nil && report.Leader == heartbeat.PeerAddress {
 		a.elections.RecordPublication(report.Term)
@@ -143,7 +128,7 @@ func (a *agent) buildHeartbeat() api.Heartbeat {
 		report := &api.ReplicaReport{
 			Shard: shard.assignment.Shard, Leader: status.Leader, Term: status.Term,
 			AppliedIndex: status.AppliedIndex, IsDiskFull: status.IsDiskFull, Detail: status.Detail, LacksProof: status.LacksProof,
-			DataFault: status.DescribeDataFault(), Degradation: status.Degradation, HasNoVote: !status.CanVote(),
+			DataFault: status.DescribeDataFault(), Degradation: status.Degradation,
 		}
 		heartbeat.Replica, heartbeat.Process.Warnings = report, append(heartbeat.Process.Warnings, status.ListVersionWarnings()...)
 		if !shard.IsLeader() || status.Leader != heartbeat.PeerAddress {
@@ -162,7 +147,6 @@ func (a *agent) buildHeartbeat() api.Heartbeat {
 		report.Leadership = describeMembers(status)
 		report.Leadership.HighestEpoch, report.Leadership.OwnsSlots = shard.GetOwnership().GetHighestEpoch(), !shard.GetOwnedSlots().IsEmpty()
 		report.Leadership.FencedSlots = fences.slots.Intersect(shard.GetOwnedSlots())
-		report.Leadership.Deferral = a.deferral.Load()
 		report.Leadership.Load = a.load.update(shard, true, time.Now())
 	})
 	return heartbeat

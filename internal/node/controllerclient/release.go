@@ -126,7 +126,7 @@ func (a *agent) confirmRelease(ctx context.Context, request api.ReleaseRequest) 
 			return transport.Errorf(api.CodeRefused, "node %s is a member of the Raft group of shard %d", request.Node, request.Shard)
 		}
 		release.IsShardRetired = true
-		return shard.GetOwnership().RetireShard(ctx, a.archiveVersion.Load())
+		return shard.GetOwnership().RetireShard(ctx)
 	})
 	return release, err
 }

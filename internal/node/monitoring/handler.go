@@ -45,8 +45,6 @@ type Config struct {
 	Users *auth.Users
 	// StatusPage, if set, is served at the root.
 	StatusPage http.Handler
-	// Logger, if set, replaces the default one for failed logins.
-	Logger *slog.Logger
 }
 
 // NewHandler returns the handler of all endpoints. Only health and readiness are
@@ -63,12 +61,12 @@ func NewHandler(config Config) http.Handler {
 	routes.HandleFunc("GET /readyz", func(w http.ResponseWriter, r *http.Request) {
 		writeProbeResult(w, config.Source.CheckReady(r.Context()))
 	})
-	routes.Handle("GET /metrics", config.Users.RequireRole(auth.RoleMetrics, newMetricsHandler(config.Source)))
+	routes.Handle("GET /metrics", config.Users.RequireRole(auth.RoleReadOnly, newMetricsHandler(config.Source)))
 	routes.Handle("GET /debug/pprof/", config.Users.RequireRole(auth.RoleOperator, profiles))
 	if config.StatusPage != nil {
-		routes.Handle("GET /{$}", config.Users.RequireRole(auth.RoleMetrics, config.StatusPage))
+		routes.Handle("GET /{$}", config.Users.RequireRole(auth.RoleReadOnly, config.StatusPage))
 	}
-	return config.Users.LogFailedLogins(config.Logger, routes)
+	return routes
 }
 
 func writeProbeResult(w http.ResponseWriter, err error) {

@@ -10,9 +10,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/slotkv/slotkv/internal/base/histogram"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/server"
+	"github.com/slotkv/slotkv/internal/server/statistics"
 )
 
 type fixedSource struct {
@@ -40,7 +40,7 @@ func TestUnreadyProcessIsStillHealthy(t *testing.T) {
 
 func TestLatencyHistogramIsCumulative(t *testing.T) {
 	var stats server.Stats
-	stats.Latencies.Counts[0], stats.Latencies.Counts[1], stats.Latencies.Counts[histogram.BucketCount-1] = 3, 4, 5
+	stats.LatencyCounts[0], stats.LatencyCounts[1], stats.LatencyCounts[statistics.LatencyBucketCount-1] = 3, 4, 5
 	text := requestPath(fixedSource{collect: func(set *MetricSet) { set.AddServer(stats, 1) }}, "/metrics").Body.String()
 	require.Contains(t, text, `slotkv_command_duration_seconds_bucket{le="6.4e-05"} 7`)
 	require.Contains(t, text, `slotkv_command_duration_seconds_bucket{le="+Inf"} 12`)

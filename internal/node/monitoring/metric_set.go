@@ -4,8 +4,6 @@ import (
 	"strings"
 
 	"github.com/prometheus/client_golang/prometheus"
-
-	"github.com/slotkv/slotkv/internal/base/histogram"
 )
 
 const metricPrefix = "slotkv_"
@@ -52,17 +50,6 @@ func (s *MetricSet) addCounter(name, help string, value float64, labels ...strin
 // addSummary adds a count and a sum, from which a query derives the mean.
 func (s *MetricSet) addSummary(name, help string, count uint64, sum float64, labels ...string) {
 	s.metrics = append(s.metrics, prometheus.MustNewConstSummary(newDescription(name, help, labels), count, sum, nil))
-}
-
-func (s *MetricSet) addHistogram(name, help string, durations histogram.Durations, labels ...string) {
-	buckets, count := map[float64]uint64{}, uint64(0)
-	for index, bucketCount := range durations.Counts {
-		// The last bucket has no upper bound.
-		if count += uint64(bucketCount); index < histogram.BucketCount-1 {
-			buckets[histogram.GetBound(index).Seconds()] = count
-		}
-	}
-	s.metrics = append(s.metrics, prometheus.MustNewConstHistogram(newDescription(name, help, labels), count, durations.Sum.Seconds(), buckets))
 }
 
 // AddValue adds a metric without labels, which is a counter if its name ends in _total.

@@ -3,6 +3,8 @@ package monitoring
 import (
 	"fmt"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/slotkv/slotkv/internal/raft/core"
 	"github.com/slotkv/slotkv/internal/raft/replica"
 	"github.com/slotkv/slotkv/internal/rpc/api"
@@ -37,7 +39,16 @@ func (s *MetricSet) AddServer(stats server.Stats, memoryBudgetBytes int64) {
 	s.addCounter("overload_refusals_total", "UNAVAILABLE replies to requests that waited too long for their turn.", float64(stats.OverloadRefusals))
 	s.addCounter("unavailable_replies_total", "UNAVAILABLE replies.", float64(stats.UnavailableReplies))
 	s.addCounter("unknown_outcomes_total", "UNKNOWNOUTCOME replies.", float64(stats.UnknownOutcomes))
-	s.addHistogram("command_duration_seconds", "Time from a command's arrival until its reply is ready.", stats.Latencies)
+
+	buckets, count := map[float64]uint64{}, uint64(0)
+	for index, bucketCount := range stats.LatencyCounts {
+		// The last bucket has no upper bound.
+		if count += uint64(bucketCount); index < statistics.LatencyBucketCount-1 {
+			buckets[statistics.GetLatencyBound(index).Seconds()] = count
+		}
+	}
+	description := newDescription("command_duration_seconds", "Time from a command's arrival until its reply is ready.", nil)
+	s.metrics = append(s.metrics, prometheus.MustNewConstHistogram(description, count, stats.LatencySum.Seconds(), buckets))
 }
 
 // AddCommands adds the metrics of each command that has been called.
@@ -50,13 +61,6 @@ func (s *MetricSet) AddCommands(list []statistics.CommandStats) {
 	}
 }
 
-// AddErrors adds the counts of error replies.
-func (s *MetricSet) AddErrors(countsByCode map[string]int64) {
-	for code, count := range countsByCode {
-		s.addCounter("errors_total", "Error replies by their code.", float64(count), "code", code)
-	}
-}
-
 // AddShard adds the metrics of a node's replica, labeled with its shard.
 func (s *MetricSet) AddShard(hosted *shard.Shard) {
 	label := []string{"shard", fmt.Sprint(hosted.ID())}
@@ -66,7 +70,7 @@ func (s *MetricSet) AddShard(hosted *shard.Shard) {
 	s.addFlag("raft_is_leader", "1 if this replica serves its shard.", leader != nil, label...)
 	if leader != nil {
 		commits := leader.CommitStats()
-		s.addHistogram("commit_duration_seconds", "Time to confirm a batch, since this replica became leader.", commits.Latencies, label...)
+		s.addSummary("commit_duration_seconds", "Time to confirm a batch, since this replica became leader.", commits.BatchCount, commits.TotalLatency.Seconds(), label...)
 		s.addGauge("commit_backlog_bytes", "Effects that await their commit.", float64(commits.BacklogBytes), label...)
 	}
 	s.addReplica(hosted.GetReplica().GetStatus(), leader != nil, label)
@@ -90,7 +94,7 @@ func (s *MetricSet) addReplica(status replica.Status, isLeader bool, label []str
 	s.addGauge("raft_commit_index", "The highest committed index.", float64(status.CommitIndex), label...)
 	s.addGauge("raft_applied_index", "The highest applied index.", float64(status.AppliedIndex), label...)
 	s.addGauge("raft_log_bytes", "The size of the retained log.", float64(status.LogBytes), label...)
-	s.addHistogram("raft_fsync_duration_seconds", "Time to write and sync the log.", status.SyncTimes, label...)
+	s.addSummary("raft_fsync_duration_seconds", "Time to write and sync the log.", status.SyncCount, status.SyncTime.Seconds(), label...)
 	for _, cause := range core.ListCauses() {
 		s.addCounter("raft_leader_changes_total", "Elections that this replica has won.", float64(status.ElectionCounts[cause]), append([]string{"cause", string(cause)}, label...)...)
 	}

@@ -18,7 +18,7 @@ import (
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 	"github.com/slotkv/slotkv/internal/shard"
-	"github.com/slotkv/slotkv/internal/storage/lsm"
+	"github.com/slotkv/slotkv/internal/storage"
 )
 
 const (
@@ -29,17 +29,17 @@ const (
 	callTimeout                        = 10 * time.Second
 )
 
-// readChunk is lsm.ChunkSource.
-const readChunk = transport.Method[chunkRequest, lsm.Chunk]("salvage.read_chunk")
+// readChunk is storage.ChunkSource.
+const readChunk = transport.Method[chunkRequest, storage.Chunk]("salvage.read_chunk")
 
 type chunkRequest struct {
 	Group string `json:"group"`
 	// Term has a leader that both replicas follow, so their logs have one history.
-	Term     uint64     `json:"term"`
-	Start    lsm.Cursor `json:"start"`
-	End      lsm.Cursor `json:"end"`
-	MinIndex uint64     `json:"min_index"`
-	MaxIndex uint64     `json:"max_index"`
+	Term     uint64         `json:"term"`
+	Start    storage.Cursor `json:"start"`
+	End      storage.Cursor `json:"end"`
+	MinIndex uint64         `json:"min_index"`
+	MaxIndex uint64         `json:"max_index"`
 }
 
 // Salvager salvages for one replica, and serves its peers.
@@ -48,7 +48,7 @@ type Salvager struct {
 	Endpoint *transport.Endpoint
 	Replica  *replica.Replica
 	// StoreOptions describe the store that was set aside. Logger is set.
-	StoreOptions lsm.Options
+	StoreOptions storage.Options
 	// RepairStagedTables is that of driver.Driver.
 	RepairStagedTables func(ctx context.Context, logEntry []byte) error
 
@@ -57,7 +57,7 @@ type Salvager struct {
 	mutex     sync.RWMutex
 	isStopped bool
 	openMutex sync.Mutex
-	store     *lsm.DamagedStore
+	store     *storage.DamagedStore
 }
 
 // IsSalvaging reports whether a running restore reads the store that was set aside.
@@ -100,7 +100,7 @@ func (s *Salvager) isLeaderLogOnly(ctx context.Context) bool {
 }
 
 // useStore opens the store at its first use. Most repairs never need it.
-func (s *Salvager) useStore(use func(*lsm.DamagedStore) error) (err error) {
+func (s *Salvager) useStore(use func(*storage.DamagedStore) error) (err error) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	if s.isStopped {
@@ -108,7 +108,7 @@ func (s *Salvager) useStore(use func(*lsm.DamagedStore) error) (err error) {
 	}
 	s.openMutex.Lock()
 	if s.store == nil {
-		s.store, err = lsm.OpenDamaged(s.StoreOptions)
+		s.store, err = storage.OpenDamaged(s.StoreOptions)
 	}
 	store := s.store
 	s.openMutex.Unlock()
@@ -133,7 +133,7 @@ func (s *Salvager) salvageStore(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return s.useStore(func(store *lsm.DamagedStore) error {
+	return s.useStore(func(store *storage.DamagedStore) error {
 		s.StoreOptions.Logger.Warn("no replica has an intact store; salvaging the one that was set aside", "index", store.GetIndex())
 		// A store without a checkpoint has index 0, and the genesis entry changes no state.
 		index := max(store.GetIndex(), replica.GenesisIndex)
@@ -147,7 +147,7 @@ func (s *Salvager) salvageStore(ctx context.Context) error {
 		defer tasks.Wait()
 		defer cancel()
 		tasks.Go(func() {
-			writer.CloseWithError(store.WriteSalvaged(writer, func(start, end lsm.Cursor, minIndex, maxIndex uint64) (lsm.Chunk, error) {
+			writer.CloseWithError(store.WriteSalvaged(writer, func(start, end storage.Cursor, minIndex, maxIndex uint64) (storage.Chunk, error) {
 				return s.fetchChunk(ctx, chunkRequest{Group: s.Group, Start: start, End: end, MinIndex: minIndex, MaxIndex: maxIndex})
 			}, maxIndex, maxMetadataIndex))
 		})
@@ -207,7 +207,7 @@ func findOwnershipEnd(readEntries entryReader, index, maxIndex uint64) (uint64, 
 	return index, err
 }
 
-func (s *Salvager) fetchChunk(ctx context.Context, request chunkRequest) (lsm.Chunk, error) {
+func (s *Salvager) fetchChunk(ctx context.Context, request chunkRequest) (storage.Chunk, error) {
 	status := s.Replica.GetStatus()
 	request.Term = status.Term
 	failure := errors.New("no peer has that key range")
@@ -224,10 +224,10 @@ func (s *Salvager) fetchChunk(ctx context.Context, request chunkRequest) (lsm.Ch
 		}
 		failure = fmt.Errorf("%w; %s: %w", failure, member.Address, err)
 	}
-	return lsm.Chunk{}, failure
+	return storage.Chunk{}, failure
 }
 
-func (s *Salvager) serveChunk(_ context.Context, request chunkRequest) (chunk lsm.Chunk, err error) {
+func (s *Salvager) serveChunk(_ context.Context, request chunkRequest) (chunk storage.Chunk, err error) {
 	if leader, term := s.Replica.GetLeader(); request.Group != s.Group || leader == "" || term != request.Term {
 		return chunk, fmt.Errorf("the replica follows no leader of group %s in term %d", request.Group, request.Term)
 	}
@@ -235,7 +235,7 @@ func (s *Salvager) serveChunk(_ context.Context, request chunkRequest) (chunk ls
 	if _, _, err := s.Replica.GetSalvageBounds(); err != nil {
 		return chunk, err
 	}
-	err = s.useStore(func(store *lsm.DamagedStore) (err error) {
+	err = s.useStore(func(store *storage.DamagedStore) (err error) {
 		if index := store.GetIndex(); index < request.MinIndex || index > request.MaxIndex {
 			return fmt.Errorf("its store has index %d, expected %d to %d", index, request.MinIndex, request.MaxIndex)
 		}

@@ -63,7 +63,6 @@ func (b *batchBuilder) addPut(put effects.Operation) error {
 	if isFull {
 		b.closeBatch()
 		b.current.Sequence++
-		b.puts.Effects = make(effects.Effects, 0, batchTargetBytes+batchTargetBytes/16)
 	}
 	b.puts.Append(put)
 	if isFull || b.closedBytes >= batchTargetBytes {

@@ -1,7 +1,6 @@
 package snapshotservice
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -13,7 +12,6 @@ import (
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/rpc/transfer"
-	"github.com/slotkv/slotkv/internal/rpc/transfer/pacing"
 	"github.com/slotkv/slotkv/internal/shard"
 	"github.com/slotkv/slotkv/internal/storage/effects"
 )
@@ -45,8 +43,7 @@ func (s *Service) loadBackup(ctx context.Context, j *job, store objectstore.Stor
 	if request.Part.Slots.IsEmpty() {
 		return l.loadScripts(store)
 	}
-	tables := &tableLoader{loader: l, stager: s.NewRestoreStager(cmp.Or(l.flow, transfer.StartFlow(ctx, pacing.MaxRate)))}
-	builder := newBatchBuilder(request.Slots.Intersect(request.Part.Slots), tables.addBatches)
+	builder := newBatchBuilder(request.Slots.Intersect(request.Part.Slots), l.commitBatches)
 	err := changelog.ReadPart(ctx, store, request.Part, archive.Selection{Slots: request.Slots}, func(group effects.Group) (err error) {
 		for put := range group.Effects.IterateOperations() {
 			if err == nil && request.Slots.Contains(put.Slot) {
@@ -55,10 +52,10 @@ func (s *Service) loadBackup(ctx context.Context, j *job, store objectstore.Stor
 		}
 		return err
 	})
-	if err == nil {
-		err = builder.finish()
+	if err != nil {
+		return err
 	}
-	return cmp.Or(tables.waitForCommit(), err)
+	return builder.finish()
 }
 
 // waitToWrite returns the leader once the disk has space and the flow admits byteCount.

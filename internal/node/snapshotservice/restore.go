@@ -179,7 +179,6 @@ func inspectSlot(c *command.Context, restoreID uint64, inspection *api.RestoreIn
 	if c.CheckFence(false) != nil {
 		inspection.Fenced.Add(id)
 	}
-	inspection.IsStandby = inspection.IsStandby || c.IsStandby()
 	if c.IsImporting() {
 		inspection.Importing.Add(id)
 	}

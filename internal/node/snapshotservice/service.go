@@ -9,7 +9,6 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
-	"github.com/slotkv/slotkv/internal/migration/driver"
 	"github.com/slotkv/slotkv/internal/raft/raftlog"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/rpc/transfer"
@@ -21,8 +20,6 @@ import (
 type Service struct {
 	// MemoryBudgetBytes is the budget of the whole node.
 	MemoryBudgetBytes int64
-	// NewRestoreStager is set before Serve.
-	NewRestoreStager func(*transfer.Flow) *driver.RestoreStager
 
 	endpoint      *transport.Endpoint
 	shard         *shard.Shard
@@ -77,7 +74,6 @@ func (s *Service) Serve() {
 		api.MeasureRestoreDisk.Handle(s.endpoint, s.serveRestoreDisk),
 		api.ReclaimRestoreSpace.Handle(s.endpoint, s.serveReclaimSpace),
 		api.RunRestoreStep.Handle(s.endpoint, s.serveRestoreStep),
-		api.RunStandbyStep.Handle(s.endpoint, s.serveStandbyStep),
 		api.RestoreTag.Handle(s.endpoint, s.serveRestoreTag),
 		api.DigestTag.Handle(s.endpoint, s.serveDigestTag),
 		api.ProbeBackup.Handle(s.endpoint, serveProbe),

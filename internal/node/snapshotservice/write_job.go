@@ -11,7 +11,6 @@ import (
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/rpc/transfer"
 	"github.com/slotkv/slotkv/internal/rpc/transfer/pacing"
-	"github.com/slotkv/slotkv/internal/storage/lsm"
 )
 
 // startFlow paces a job by the clients of this machine and of the leader's, whose commits a follower's work delays.
@@ -27,10 +26,7 @@ func (s *Service) writeBackup(ctx context.Context, j *job, store objectstore.Sto
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	pinErr := s.readPinned(ctx, request.SnapshotID, func(p *pinnedSnapshot) {
-		if !p.isVerified {
-			err = lsm.ErrUnverified
-			return
-		} else if !p.roles.Owned.ContainsAll(request.Slots) {
+		if !p.roles.Owned.ContainsAll(request.Slots) {
 			err = fmt.Errorf("shard %d does not own slots %s at log index %d", request.Shard, request.Slots, request.Index)
 			return
 		}
@@ -52,7 +48,7 @@ func (s *Service) writeBackup(ctx context.Context, j *job, store objectstore.Sto
 		reportPart := func(part api.BackupPart) {
 			j.updateStatus(func(status *api.BackupJobStatus) { status.Parts = append(status.Parts, part) })
 		}
-		err = archive.NewWriter(ctx, store, request, paceChunk, reportPart).WriteSnapshot(p.snapshot, s.getWorkerCount(0))
+		err = archive.NewWriter(ctx, store, request, paceChunk, reportPart).WriteSnapshot(p.snapshot)
 	})
 	return errors.Join(pinErr, err)
 }

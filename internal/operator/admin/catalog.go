@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -13,7 +12,6 @@ import (
 	"github.com/slotkv/slotkv/internal/base/catalog"
 	"github.com/slotkv/slotkv/internal/base/clock"
 	"github.com/slotkv/slotkv/internal/base/clusterversion"
-	"github.com/slotkv/slotkv/internal/base/objectstore"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 )
 
@@ -82,22 +80,12 @@ func (c *Client) ChangeCatalog(ctx context.Context, change catalog.Change, confi
 	status, err := c.waitForCatalog(ctx, confirmationTimeout)
 	switch {
 	case err != nil:
-	case string(status.Catalog[change.Section].Value) != string(objectstore.RedactSecrets(storedValue)):
+	case string(status.Catalog[change.Section].Value) != string(storedValue):
 		err = fmt.Errorf("another change has replaced catalog section %q; repeat the command", change.Section)
 	case len(status.UnconfirmedShards) > 0:
 		err = fmt.Errorf("the change is saved, and reaches these shards once they answer:\n%w", CheckCatalogConfirmed(status))
 	}
 	return status, err
-}
-
-// EndStandbyRole lets clients change the catalog of the standby with standbyID, or of any if that is 0. It waits for no shard.
-func (c *Client) EndStandbyRole(ctx context.Context, standbyID uint64) error {
-	status, err := CallController(ctx, c, api.SyncCatalog, api.Empty{})
-	currentID := status.Catalog.GetStandbyID()
-	if standbyID = cmp.Or(standbyID, currentID); err == nil && standbyID != 0 && (currentID == 0 || currentID == standbyID) {
-		_, err = CallController(ctx, c, api.ChangeCatalog, catalog.Standby.NewChange(status.Catalog, catalog.StandbyRole{ID: standbyID, HasEnded: true}))
-	}
-	return err
 }
 
 // CheckCatalogConfirmed returns an error with one line for each shard that may lack the catalog.

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/catalog"
@@ -41,9 +40,9 @@ type ArchiveReport struct {
 	Directory           string  `json:"directory,omitempty"`
 	RetentionSeconds    float64 `json:"retention_seconds,omitempty"`
 	BaseIntervalSeconds float64 `json:"base_interval_seconds,omitempty"`
-	// ArchiveCoverage is that of the whole cluster.
-	api.ArchiveCoverage
-	Shards []api.ArchiveStatus `json:"shards"`
+	// Restorable are the times to which the whole cluster can be restored.
+	Restorable []api.TimeRange     `json:"restorable"`
+	Shards     []api.ArchiveStatus `json:"shards"`
 	// Problems keep the present from becoming restorable.
 	Problems []string `json:"problems"`
 }
@@ -55,36 +54,15 @@ func StartArchive(ctx context.Context, client *admin.Client, options Options, pe
 	if err != nil {
 		return ArchiveReport{}, err
 	}
-	target, err := s.enableArchive(ctx, periods)
-	if err != nil {
-		return ArchiveReport{}, err
-	}
-	report, err := s.waitUntilArchived(ctx, target, "archiving")
-	if err != nil {
-		return report, fmt.Errorf("archiving has started and continues, but nothing new is restorable yet; see 'slotkv archive status': %w", err)
-	}
-	return report, nil
-}
-
-// EnableArchive is StartArchive without the wait for a base, which a standby takes only after its promotion.
-func EnableArchive(ctx context.Context, client *admin.Client, options Options) error {
-	s, err := newSession(client, options)
-	if err == nil {
-		_, err = s.enableArchive(ctx, ArchivePeriods{})
-	}
-	return err
-}
-
-func (s *session) enableArchive(ctx context.Context, periods ArchivePeriods) (catalog.ArchiveTarget, error) {
 	current, status, err := s.readArchiveTarget(ctx)
 	if err != nil {
-		return catalog.ArchiveTarget{}, err
+		return ArchiveReport{}, err
 	} else if current.RunID != "" && current.Location.Path != s.location.Path {
-		return catalog.ArchiveTarget{}, fmt.Errorf("the cluster archives to %s; run 'slotkv archive stop' first", current.Location.Path)
+		return ArchiveReport{}, fmt.Errorf("the cluster archives to %s; run 'slotkv archive stop' first", current.Location.Path)
 	}
 	last, err := changelog.ReadPeriods(ctx, s.store)
 	if err != nil && periods.Retention == 0 {
-		return catalog.ArchiveTarget{}, err
+		return ArchiveReport{}, err
 	}
 	target := catalog.ArchiveTarget{
 		RunID: current.RunID, Location: s.location, Retention: cmp.Or(periods.Retention, current.Retention, last.Retention, DefaultRetention),
@@ -94,7 +72,7 @@ func (s *session) enableArchive(ctx context.Context, periods ArchivePeriods) (ca
 		target.BaseInterval = min(target.BaseInterval, target.Retention) // The log since the last base cannot be pruned.
 	}
 	if err := catalog.ValidateArchivePeriods(target.Retention, target.BaseInterval); err != nil {
-		return catalog.ArchiveTarget{}, err
+		return ArchiveReport{}, err
 	}
 	target.ArchiveID, err = changelog.CreateArchive(ctx, s.store, status.ClusterID)
 	if err == nil {
@@ -104,11 +82,18 @@ func (s *session) enableArchive(ctx context.Context, periods ArchivePeriods) (ca
 		err = changelog.WritePeriods(ctx, s.store, changelog.Periods{Retention: target.Retention, BaseInterval: target.BaseInterval})
 	}
 	if err != nil {
-		return catalog.ArchiveTarget{}, err
+		return ArchiveReport{}, err
 	} else if target.ArchiveID != current.ArchiveID {
 		target.RunID = rand.Text()
 	}
-	return target, s.replaceArchiveTarget(ctx, current, target)
+	if err := s.replaceArchiveTarget(ctx, current, target); err != nil {
+		return ArchiveReport{}, err
+	}
+	report, err := s.waitUntilArchived(ctx, target, "archiving")
+	if err != nil {
+		return report, fmt.Errorf("archiving has started and continues, but nothing new is restorable yet; see 'slotkv archive status': %w", err)
+	}
+	return report, nil
 }
 
 // StopArchive archives the changes up to the call if it can, and then ends the archiving. It deletes nothing.
@@ -135,9 +120,8 @@ func DescribeArchive(ctx context.Context, client *admin.Client) (ArchiveReport, 
 	if err != nil || target.RunID == "" {
 		return ArchiveReport{}, err
 	}
-	losses := s.auditShards(ctx, status) // It precedes the reports, which include what it finds.
 	report := s.collectShardReports(ctx, target, status)
-	s.addCoverage(ctx, &report, status, losses)
+	s.addRestorableTimes(ctx, &report, status)
 	return report, nil
 }
 
@@ -218,24 +202,8 @@ func (s *session) collectShardReports(ctx context.Context, target catalog.Archiv
 	return report
 }
 
-// auditShards omits the shards whose leaders do not answer.
-func (s *session) auditShards(ctx context.Context, status api.ClusterStatus) map[api.ShardID][]api.ArchiveLoss {
-	var mutex sync.Mutex
-	lossesByShard := map[api.ShardID][]api.ArchiveLoss{}
-	concurrent.Map(status.Shards, maxConcurrentCalls, func(shard api.ShardStatus) error {
-		losses, _, err := admin.CallShardLeader(ctx, s.client, shard, api.AuditArchive, shard.ID)
-		mutex.Lock()
-		defer mutex.Unlock()
-		if err == nil {
-			lossesByShard[shard.ID] = losses
-		}
-		return err
-	})
-	return lossesByShard
-}
-
-// addCoverage asks a node, because only the nodes must see the location. The owner of slot 0 has most of it cached.
-func (s *session) addCoverage(ctx context.Context, report *ArchiveReport, status api.ClusterStatus, losses map[api.ShardID][]api.ArchiveLoss) {
+// addRestorableTimes asks a node, because only the nodes must see the location. The owner of slot 0 has most of it cached.
+func (s *session) addRestorableTimes(ctx context.Context, report *ArchiveReport, status api.ClusterStatus) {
 	const maxAskedShards = 2
 	shards := slices.DeleteFunc(slices.Clone(status.Shards), func(shard api.ShardStatus) bool { return !shard.IsServing })
 	if index := slices.IndexFunc(shards, func(shard api.ShardStatus) bool { return shard.Slots.Contains(0) }); index > 0 {
@@ -243,30 +211,12 @@ func (s *session) addCoverage(ctx context.Context, report *ArchiveReport, status
 	}
 	err := errors.New("no shard is serving")
 	for _, shard := range shards[:min(len(shards), maxAskedShards)] {
-		report.ArchiveCoverage, err = callNode(ctx, s.client, shard.Leader, api.GetArchiveCoverage, api.ArchiveCoverageRequest{Shard: shard.ID, Losses: losses})
+		report.Restorable, err = callNode(ctx, s.client, shard.Leader, api.ListRestorableTimes, shard.ID)
 		if err == nil {
-			report.countGaps(status)
 			return
 		}
 	}
 	report.Problems = append(report.Problems, fmt.Sprintf("the restorable times are unknown; try 'slotkv archive times': %v", err))
-}
-
-// countGaps gives each shard at least the gaps that the location has in its slots, of which it may know nothing.
-func (r *ArchiveReport) countGaps(status api.ClusterStatus) {
-	slotsByShard := map[api.ShardID]slot.Set{}
-	for _, shard := range status.Shards {
-		slotsByShard[shard.ID] = shard.Slots
-	}
-	for i := range r.Shards {
-		shard, count := &r.Shards[i], 0
-		for _, gap := range r.Gaps {
-			if gap.Slots.Overlaps(slotsByShard[shard.Shard]) {
-				count++
-			}
-		}
-		shard.GapCount = max(shard.GapCount, count)
-	}
 }
 
 // waitUntilArchived waits until all slots are restorable to a time after the call, by the clocks of the shards.
@@ -288,7 +238,7 @@ func (s *session) waitUntilArchived(ctx context.Context, target catalog.ArchiveT
 		}
 		requiredTime = cmp.Or(requiredTime, latestTime)
 		if unprotectedCount == 0 {
-			s.addCoverage(ctx, &report, status, s.auditShards(ctx, status))
+			s.addRestorableTimes(ctx, &report, status)
 		}
 		if count := len(report.Restorable); count > 0 && !report.Restorable[count-1].Last.Before(requiredTime) {
 			s.OnProgress(Progress{phase, 1, progress.RecordBytes})

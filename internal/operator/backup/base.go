@@ -20,7 +20,7 @@ func (c *creator) openBase(ctx context.Context) error {
 	} else if c.BaseDirectory == "" {
 		return nil
 	}
-	base, err := openSession(ctx, nil, Options{Directory: c.BaseDirectory, S3: c.S3, EncryptionKey: c.EncryptionKey, StallTimeout: c.StallTimeout})
+	base, err := openSession(ctx, nil, Options{Directory: c.BaseDirectory, S3: c.S3, StallTimeout: c.StallTimeout})
 	if err != nil {
 		return fmt.Errorf("--base: %w", err)
 	} else if parent := path.Dir(base.location.Path); parent != path.Dir(c.location.Path) || parent == "s3:" {
@@ -71,8 +71,8 @@ func (s *session) resolveLink() error {
 	} else if len(s.manifest.ListDependencies()) == 0 {
 		s.location.Path = target
 	}
-	root, rootErr := objectstore.Open(objectstore.Location{Path: target, EncryptionKey: s.EncryptionKey})
-	siblings, siblingsErr := objectstore.Open(objectstore.Location{Path: parent, EncryptionKey: s.EncryptionKey})
+	root, rootErr := objectstore.Open(objectstore.Location{Path: target})
+	siblings, siblingsErr := objectstore.Open(objectstore.Location{Path: parent})
 	s.store = resolvedRoot{root, siblings}
 	return errors.Join(rootErr, siblingsErr)
 }
@@ -105,7 +105,7 @@ func findLinkedChain(ctx context.Context, location objectstore.Location, depende
 	if err != nil {
 		return ""
 	}
-	root, err := objectstore.Open(objectstore.Location{Path: target, EncryptionKey: location.EncryptionKey})
+	root, err := objectstore.Open(objectstore.Location{Path: target})
 	if err != nil {
 		return ""
 	}

@@ -5,7 +5,6 @@ import (
 	"fmt"
 
 	"github.com/slotkv/slotkv/internal/base/catalog"
-	"github.com/slotkv/slotkv/internal/base/clusterversion"
 )
 
 // restoreCatalog sets the sections that the cluster has never set, so that a new cluster protects the keys as the old
@@ -17,20 +16,11 @@ func (r *restorer) restoreCatalog(ctx context.Context) error {
 		}
 		status, err := r.client.SyncCatalog(ctx)
 		if _, isSet := status.Catalog[name]; err == nil && !isSet {
-			_, err = r.client.ChangeCatalog(ctx, catalog.Change{Section: name, Value: revision.Value, StandbyID: status.Catalog.GetStandbyID()}, r.StallTimeout)
+			_, err = r.client.ChangeCatalog(ctx, catalog.Change{Section: name, Value: revision.Value}, r.StallTimeout)
 		}
 		if err != nil {
 			return fmt.Errorf("restore the setting %s: %w", name, err)
 		}
 	}
 	return nil
-}
-
-// endStandbyRole follows the load of slots that may have belonged to a standby.
-func (r *restorer) endStandbyRole(ctx context.Context) error {
-	status, err := r.client.GetStatus(ctx)
-	if err != nil || !status.ControllerClusterVersion.Supports(clusterversion.Catalog) {
-		return err
-	}
-	return r.client.EndStandbyRole(ctx, 0)
 }

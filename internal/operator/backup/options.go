@@ -7,7 +7,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/slotkv/slotkv/internal/base/catalog"
 	"github.com/slotkv/slotkv/internal/base/objectstore"
 	"github.com/slotkv/slotkv/internal/base/slot"
 )
@@ -27,8 +26,6 @@ type Options struct {
 	// Directory is a path or s3://BUCKET/PREFIX, which needs S3.
 	Directory string
 	S3        objectstore.S3Options
-	// EncryptionKey is that of objectstore.Location.
-	EncryptionKey string
 	// BaseDirectory is an earlier backup whose unchanged data Create does not copy again.
 	BaseDirectory string
 	// TrustsBase saves reading the reused data of the base. It is off because the new backup then inherits damaged
@@ -57,8 +54,6 @@ type Options struct {
 	// ReportSuccess, if set, is called by Restore before it records its success in the cluster. Until then a
 	// repetition deletes nothing.
 	ReportSuccess func(Summary) error
-	// AdoptSlots, if set, replaces the release of the slots that Restore has loaded.
-	AdoptSlots func(restoreID uint64, sections catalog.Catalog) error
 	// BeforeFirstChange receives what to do if the restore is killed, before it deletes a key.
 	BeforeFirstChange func(advice string)
 	// OnProgress is not called concurrently.

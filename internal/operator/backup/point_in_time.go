@@ -8,7 +8,6 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/clock"
 	"github.com/slotkv/slotkv/internal/base/hlc"
-	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/node/archive"
 	"github.com/slotkv/slotkv/internal/node/changelog"
 	"github.com/slotkv/slotkv/internal/rpc/api"
@@ -27,30 +26,10 @@ func ListRestorableTimes(ctx context.Context, options Options) ([]api.TimeRange,
 		return nil, err
 	}
 	_, reader, err := s.openArchive(ctx)
-	if err == nil {
-		err = reader.AuditFiles(ctx)
-	}
 	if err != nil {
 		return nil, err
 	}
-	return reader.GetCoverage(s.Slots).Restorable, nil
-}
-
-// FindLastRestorableTime returns the end of the archive in options.Directory.
-func FindLastRestorableTime(ctx context.Context, options Options) (archiveID string, last time.Time, _ error) {
-	s, err := newSession(nil, options)
-	if err != nil {
-		return "", last, err
-	}
-	archiveID, reader, err := s.openArchive(ctx)
-	if err != nil {
-		return "", last, err
-	}
-	restorable := reader.GetCoverage(s.Slots).Restorable
-	if len(restorable) == 0 {
-		return "", last, fmt.Errorf("the archive in %s has no restorable time yet", s.Directory)
-	}
-	return archiveID, restorable[len(restorable)-1].Last, nil
+	return reader.ListRestorableTimes(s.Slots), nil
 }
 
 func (s *session) isArchive() bool { return s.ToTime != nil }
@@ -66,36 +45,32 @@ func (s *session) openArchive(ctx context.Context) (archiveID string, _ *changel
 	return archiveID, reader, reader.Refresh(ctx)
 }
 
-// openArchiveThrough is openArchive that waits for a recent s.ToTime of slots.
-func (s *session) openArchiveThrough(ctx context.Context, slots slot.Set) (archiveID string, _ *changelog.Reader, _ error) {
-	archiveID, reader, err := s.openArchive(ctx)
-	for age := time.Since(*s.ToTime); err == nil && age >= 0 && age <= maxArchivingDelay; age = time.Since(*s.ToTime) {
-		if restorable := reader.GetCoverage(slots).Restorable; len(restorable) > 0 && !restorable[len(restorable)-1].Last.Before(*s.ToTime) {
-			break
-		}
-		err = clock.Sleep(ctx, archivePollInterval)
-		if err == nil {
-			err = reader.Refresh(ctx)
-		}
-	}
-	return archiveID, reader, err
-}
-
 // planManifest describes the selected slots at s.ToTime as if they were a backup.
 func (s *session) planManifest(ctx context.Context) (*archive.Manifest, error) {
-	archiveID, reader, err := s.openArchiveThrough(ctx, s.Slots)
+	archiveID, reader, err := s.openArchive(ctx)
 	if err != nil {
 		return nil, err
 	}
 	toTime := s.ToTime.UTC()
-	plan, err := reader.PlanRestore(ctx, hlc.ConvertTime(toTime), s.Slots)
-	if err != nil {
-		return nil, fmt.Errorf("no key was changed: %w", err)
+	for {
+		plan, err := reader.PlanRestore(ctx, hlc.ConvertTime(toTime), s.Slots)
+		if err == nil {
+			return &archive.Manifest{
+				FormatVersion: archive.FormatVersion, ID: archiveID, ClusterID: changelog.GetClusterID(archiveID),
+				StartedAt: toTime, FinishedAt: toTime, CutAt: toTime, ClusterVersion: plan.ClusterVersion, Parts: plan.Parts, Catalog: plan.Catalog,
+			}, nil
+		}
+		uncovered, isUncovered := errors.AsType[*changelog.UncoveredError](err)
+		if age := time.Since(toTime); !isUncovered || !uncovered.IsAfterEnd() || age < 0 || age > maxArchivingDelay {
+			return nil, fmt.Errorf("no key was changed: %w", err)
+		}
+		if err := clock.Sleep(ctx, archivePollInterval); err != nil {
+			return nil, err
+		}
+		if err := reader.Refresh(ctx); err != nil {
+			return nil, err
+		}
 	}
-	return &archive.Manifest{
-		FormatVersion: archive.FormatVersion, ID: archiveID, ClusterID: changelog.GetClusterID(archiveID),
-		StartedAt: toTime, FinishedAt: toTime, CutAt: toTime, ClusterVersion: plan.ClusterVersion, Parts: plan.Parts, Catalog: plan.Catalog,
-	}, nil
 }
 
 // reserveTime keeps the cluster from pruning what the restore reads. It does nothing for a backup or a dry run.

@@ -88,8 +88,7 @@ func Prune(ctx context.Context, options Options, retention Retention) ([]*Entry,
 		return entries, nil
 	}
 	for _, entry := range newest {
-		checked := Options{Directory: entry.location.Path, S3: options.S3, EncryptionKey: options.EncryptionKey, StallTimeout: options.StallTimeout}
-		if _, err := Check(ctx, checked); err != nil {
+		if _, err := Check(ctx, Options{Directory: entry.location.Path, S3: options.S3, StallTimeout: options.StallTimeout}); err != nil {
 			return nil, fmt.Errorf("nothing was deleted, because the newest backup, %s, fails its check: %w", entry.Name, err)
 		}
 	}

@@ -3,7 +3,6 @@ package backup
 import (
 	"context"
 
-	"github.com/slotkv/slotkv/internal/base/catalog"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/node/archive"
 	"github.com/slotkv/slotkv/internal/node/changelog"
@@ -14,23 +13,11 @@ import (
 // Part holds whole slots, or the scripts of a shard.
 type Part = api.BackupPart
 
-// ReadCatalog returns the settings that a backup holds.
-func ReadCatalog(ctx context.Context, options Options) (catalog.Catalog, error) {
-	s, err := openSession(ctx, nil, options)
-	if err != nil {
-		return nil, err
-	}
-	return s.manifest.Catalog, nil
-}
-
 // ReadParts passes each part of the backup in options.Directory to process, one at a time. read visits
 // the part's records in slot order, and fails if the part is damaged.
 func ReadParts(ctx context.Context, options Options, process func(part Part, read func(visit func(effects.Group) error) error) error) error {
 	options.Concurrency = 1
 	s, err := openSession(ctx, nil, options)
-	if err == nil {
-		err = s.resolveAllTransactions(ctx)
-	}
 	if err != nil {
 		return err
 	}

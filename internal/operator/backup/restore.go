@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -53,10 +52,7 @@ func Restore(ctx context.Context, client *admin.Client, options Options) (Summar
 	if r.IsDryRun {
 		summary := r.summarize()
 		summary.KeyCount, summary.RecordBytes, summary.PresentKeyCount = selected.KeyCount, selected.RecordBytes, inspection.KeyCount
-		if r.Slots != slot.NewFullSet() {
-			err = r.addSplitTrades(ctx, &summary, func(key []byte) bool { return r.Slots.Contains(slot.HashKey(key)) })
-		}
-		return summary, cmp.Or(err, r.checkDiskSpace(ctx))
+		return summary, r.checkDiskSpace(ctx)
 	}
 	// After an interrupted release, loading again would delete the writes to the released slots.
 	if inspection.Loaded != r.Slots || r.Reloads {
@@ -76,15 +72,6 @@ func Restore(ctx context.Context, client *admin.Client, options Options) (Summar
 		return Summary{}, errAlreadyRestored
 	} else if len(r.inspectedIDs) == 1 {
 		r.restoreID = slices.Collect(maps.Keys(r.inspectedIDs))[0] // This command continues that restore.
-	}
-	if r.AdoptSlots != nil {
-		r.needsRepetition = false
-		return r.summarize(), r.AdoptSlots(r.restoreID, r.manifest.Catalog.SelectBackedUpSections())
-	}
-	if inspection.IsStandby || !inspection.Fenced.IsEmpty() {
-		if err := r.endStandbyRole(ctx); err != nil {
-			return Summary{}, fmt.Errorf("all data is loaded, but the slots still refuse commands; repeat the restore, without --reload: %w", err)
-		}
 	}
 	if _, err := r.runStep(ctx, api.RestoreStepRelease); err != nil {
 		return Summary{}, fmt.Errorf("all data is loaded, but some slots may still refuse commands; repeat the restore, without --reload: %w", err)
@@ -151,23 +138,17 @@ func (r *restorer) checkSelection(ctx context.Context) (selected api.SlotTotals,
 		defer mutex.Unlock()
 		for id, total := range totals {
 			selected.KeyCount, selected.RecordBytes = selected.KeyCount+total.KeyCount, selected.RecordBytes+total.RecordBytes
-			selected.Add(total.OpenTransactions)
 			if id < slot.Count {
 				r.slotBytes[id] = total.StoredBytes
 			}
 		}
 		return err
 	})
-	if err == nil {
-		err = r.resolveTransactions(ctx, selected.OpenTransactions, r.Slots)
-	}
 	return selected, err
 }
 
 func (r *restorer) checkEmpty(inspection api.RestoreInspection) error {
 	switch {
-	case inspection.IsStandby && (!r.ReplacesKeys || r.Slots != slot.NewFullSet()):
-		return errors.New("the cluster is a standby; promote it first, or delete all its slots with --replace")
 	case r.ReplacesKeys:
 	case !inspection.Fenced.IsEmpty():
 		return fmt.Errorf("%d slots belong to an incomplete restore or live import; --replace deletes them", inspection.Fenced.Len())

@@ -22,7 +22,7 @@ const (
 	// maxSlotsPerStep keeps a request short on a node that reads each slot from its disk.
 	maxSlotsPerStep = 2048
 	// maxJobsPerShard lets one job read while another commits.
-	maxJobsPerShard = 4
+	maxJobsPerShard = 3
 )
 
 var errAtReserve = errors.New("its free space has reached the reserve")
@@ -88,7 +88,6 @@ func (r *restorer) runStep(ctx context.Context, step api.RestoreStep) (inspectio
 			Slots: pending.Intersect(slot.NewRangeSet(first, min(first+maxSlotsPerStep, slot.Count)-1)),
 		})
 		r.clock.ObserveTimestamp(response.Timestamp)
-		inspection.IsStandby = inspection.IsStandby || response.Inspection.IsStandby
 		inspection.KeyCount += response.Inspection.KeyCount
 		inspection.WithKeys = inspection.WithKeys.Union(response.Inspection.WithKeys.Intersect(response.Committed))
 		inspection.Fenced = inspection.Fenced.Union(response.Inspection.Fenced.Intersect(response.Committed))

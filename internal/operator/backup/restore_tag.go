@@ -85,13 +85,6 @@ func (r *restorer) writeTag(ctx context.Context, request api.RestoreTagRequest) 
 }
 
 func (s *session) readTag(ctx context.Context, tag string, slots slot.Set) (puts effects.Effects, keyCount int, err error) {
-	open, err := s.readOpenTransactions(ctx, slots, keyspace.GetPartRange())
-	if err == nil {
-		err = s.resolveTransactions(ctx, open, slot.Set{})
-	}
-	if err != nil {
-		return nil, 0, err
-	}
 	part := s.manifest.Parts[slices.IndexFunc(s.manifest.Parts, func(part Part) bool { return part.Slots.Overlaps(slots) })]
 	err = changelog.CollectTags(ctx, s.store, part, [][]byte{[]byte(tag)}, func(_ int, collected effects.Effects) error {
 		digests, err := keyspace.DigestKeys(collected)

@@ -20,7 +20,6 @@ import (
 	"golang.org/x/text/transform"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
-	"github.com/slotkv/slotkv/internal/node/archive"
 	"github.com/slotkv/slotkv/internal/node/changelog"
 	"github.com/slotkv/slotkv/internal/operator/admin"
 	"github.com/slotkv/slotkv/internal/redis/keyspace"
@@ -84,12 +83,9 @@ type tagsRestorer struct {
 	tags       []*spooledTag
 	spool      *os.File
 	spoolBytes atomic.Int64
-	// slotTurns holds a semaphore for each slot.ID. A slot has one lease, which concurrent writers would take from each other.
-	slotTurns sync.Map
 
-	// mutex guards summary, and the transactions for whose outcome some tags wait.
+	// mutex guards summary.
 	mutex   sync.Mutex
-	open    api.OpenTransactions
 	summary Summary
 }
 
@@ -127,13 +123,6 @@ func RestoreTags(ctx context.Context, client *admin.Client, tagKeys [][]byte, op
 	if t.IsDryRun {
 		err := t.visitTags(ctx, "comparing", t.compareTag)
 		slices.SortFunc(t.summary.TagChanges, func(a, b TagChange) int { return cmp.Compare(a.Tag, b.Tag) })
-		isSelected := map[string]bool{}
-		for _, key := range tagKeys {
-			isSelected[string(slot.FindHashTag(key))] = true
-		}
-		if err == nil {
-			err = t.addSplitTrades(ctx, &t.summary, func(key []byte) bool { return isSelected[string(slot.FindHashTag(key))] })
-		}
 		return t.summary, err
 	}
 	err = t.writeTags(ctx)
@@ -142,29 +131,9 @@ func RestoreTags(ctx context.Context, client *admin.Client, tagKeys [][]byte, op
 
 func (t *tagsRestorer) collectTags(ctx context.Context) error {
 	meter := newProgressMeter("reading", t.Options)
-	err := t.collectMissingTags(ctx, meter)
-	if err == nil && len(t.open.PendingParts) > 0 {
-		err = t.resolveTransactions(ctx, t.open, slot.Set{})
-		if err == nil {
-			err = t.collectMissingTags(ctx, meter)
-		}
-	}
-	if err != nil {
-		return err
-	}
-	if index := slices.IndexFunc(t.tags, func(tag *spooledTag) bool { return tag.length < 0 }); index >= 0 {
-		return fmt.Errorf("no node has returned hash tag %.100q", t.tags[index].key)
-	}
-	meter.finish()
-	return nil
-}
-
-func (t *tagsRestorer) collectMissingTags(ctx context.Context, meter *progressMeter) error {
 	tagsBySlot := map[slot.ID][]*spooledTag{}
 	for _, tag := range t.tags {
-		if tag.length < 0 {
-			tagsBySlot[slot.HashKey(tag.key)] = append(tagsBySlot[slot.HashKey(tag.key)], tag)
-		}
+		tagsBySlot[slot.HashKey(tag.key)] = append(tagsBySlot[slot.HashKey(tag.key)], tag)
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	t.limitConcurrency(group)
@@ -177,19 +146,14 @@ func (t *tagsRestorer) collectMissingTags(ctx context.Context, meter *progressMe
 			group.Go(func() error { return t.collectPart(ctx, part, tags, meter) })
 		}
 	}
-	return group.Wait()
-}
-
-// addPendingPart reports whether puts are those of a tag that must be collected again, once its transaction is resolved.
-func (t *tagsRestorer) addPendingPart(puts effects.Effects) (isPending bool, err error) {
-	var open api.OpenTransactions
-	for group := range puts.IterateGroups() {
-		err = cmp.Or(err, archive.AddOpenTransactions(&open, group))
+	if err := group.Wait(); err != nil {
+		return err
 	}
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.open.Add(open)
-	return len(open.PendingParts) > 0, err
+	if index := slices.IndexFunc(t.tags, func(tag *spooledTag) bool { return tag.length < 0 }); index >= 0 {
+		return fmt.Errorf("no node has returned hash tag %.100q", t.tags[index].key)
+	}
+	meter.finish()
+	return nil
 }
 
 // collectPart has the shard of the tags read the part, so that the log of a large cluster does not pass through this process.
@@ -199,9 +163,6 @@ func (t *tagsRestorer) collectPart(ctx context.Context, part Part, tags []*spool
 		request.TagKeys = append(request.TagKeys, tag.key)
 	}
 	spoolTag := func(tagIndex int, puts effects.Effects) error {
-		if isPending, err := t.addPendingPart(puts); isPending || err != nil {
-			return err
-		}
 		tag := tags[tagIndex]
 		tag.offset, tag.length = t.spoolBytes.Add(int64(len(puts)))-int64(len(puts)), len(puts)
 		meter.addProgress(1/float64(len(t.tags)), int64(len(puts)))
@@ -233,8 +194,6 @@ func (t *tagsRestorer) visitTags(ctx context.Context, phase string, visit tagVis
 	var writers errgroup.Group
 	visitTag := func(r *restorer, tag *spooledTag) error {
 		r.Slots, r.inspectedIDs = slot.NewSet(slot.HashKey(tag.key)), nil
-		slotTurn, _ := t.slotTurns.LoadOrStore(slot.HashKey(tag.key), make(semaphore, 1))
-		defer slotTurn.(semaphore).acquire()()
 		turns, _ := t.tagTurns.LoadOrStore(r.findFirstOwner(r.Slots).ID, make(semaphore, tagWritersPerShard))
 		defer turns.(semaphore).acquire()()
 		puts := make(effects.Effects, tag.length)

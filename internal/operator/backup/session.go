@@ -48,9 +48,6 @@ type Summary struct {
 	IsDryRun        bool        `json:"is_dry_run,omitempty"`
 	PresentKeyCount int64       `json:"present_key_count,omitempty"`
 	TagChanges      []TagChange `json:"tag_changes,omitempty"`
-	// A dry run of a part of an archive lists the trades that it would revert by half, from CutAt to TradesExaminedThrough.
-	SplitTrades           []SplitTrade `json:"split_trades,omitempty"`
-	TradesExaminedThrough time.Time    `json:"trades_examined_through,omitzero"`
 	// RelayReason says why data has passed through this process, and is empty if none has.
 	RelayReason string `json:"relay_reason,omitempty"`
 }
@@ -75,8 +72,7 @@ type session struct {
 func newSession(client *admin.Client, options Options) (s *session, err error) {
 	s = &session{Options: options.applyDefaults(), client: client}
 	s.localTurns = make(semaphore, s.getLocalConcurrency())
-	s.location = objectstore.Location{Path: options.Directory, S3: options.S3, EncryptionKey: options.EncryptionKey, RetryTimeout: s.StallTimeout}
-	if s.location, err = s.location.Normalize(); err != nil {
+	if s.location, err = (objectstore.Location{Path: options.Directory, S3: options.S3, RetryTimeout: s.StallTimeout}).Normalize(); err != nil {
 		return nil, err
 	}
 	s.store, err = objectstore.Open(s.location)

@@ -3,7 +3,6 @@ package exporter
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,7 +13,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/google/renameio/v2"
 
-	"github.com/slotkv/slotkv/internal/base/catalog"
 	"github.com/slotkv/slotkv/internal/base/fsutil"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/operator/admin"
@@ -24,7 +22,6 @@ import (
 	"github.com/slotkv/slotkv/internal/redis/rdb"
 	"github.com/slotkv/slotkv/internal/storage"
 	"github.com/slotkv/slotkv/internal/storage/effects"
-	"github.com/slotkv/slotkv/internal/storage/lsm"
 	"github.com/slotkv/slotkv/internal/storage/space"
 )
 
@@ -72,9 +69,6 @@ func Export(ctx context.Context, client *admin.Client, options Options) (Summary
 	}
 	defer file.Close()
 	e := &exporter{writer: rdb.NewFileWriter(file, options.Format), slots: options.Slots, storeDirectory: filepath.Join(workDirectory, "store")}
-	if err := e.exportFunctions(ctx, options.Backup); err != nil {
-		return Summary{}, err
-	}
 	err = backup.ReadParts(ctx, options.Backup, func(part backup.Part, read func(func(effects.Group) error) error) error {
 		if !part.Slots.IsEmpty() && !part.Slots.Overlaps(options.Slots) {
 			return nil
@@ -104,24 +98,9 @@ type exporter struct {
 	fileSystem vfs.FS
 }
 
-func (e *exporter) exportFunctions(ctx context.Context, options backup.Options) error {
-	document, err := backup.ReadCatalog(ctx, options)
-	if err != nil {
-		return err
-	}
-	for _, library := range catalog.Functions.DecodeValue(document).Libraries {
-		code, err := library.DecompressCode()
-		if err != nil {
-			return err
-		}
-		e.writer.AddFunctionLibrary(code)
-	}
-	return nil
-}
-
 // exportPart loads a part into a temporary store, because the members of a large value are stored apart from its key.
 func (e *exporter) exportPart(ctx context.Context, read func(func(effects.Group) error) error) (err error) {
-	store, err := storage.Open(lsm.Options{FS: e.fileSystem, Directory: e.storeDirectory, MemoryBudgetBytes: storeMemoryBytes, Logger: slog.New(slog.DiscardHandler)})
+	store, err := storage.Open(storage.Options{FS: e.fileSystem, Directory: e.storeDirectory, MemoryBudgetBytes: storeMemoryBytes, Logger: slog.New(slog.DiscardHandler)})
 	if err != nil {
 		return err
 	}
@@ -129,7 +108,7 @@ func (e *exporter) exportPart(ctx context.Context, read func(func(effects.Group)
 	var loadedSlots slot.Set
 	var uncheckedBytes int
 	err = read(func(group effects.Group) error {
-		if group.Slot == lsm.ScriptSlot {
+		if group.Slot == storage.ScriptSlot {
 			for put := range group.Effects.IterateOperations() {
 				e.writer.AddScript(put.Value)
 			}
@@ -152,7 +131,7 @@ func (e *exporter) exportPart(ctx context.Context, read func(func(effects.Group)
 	}
 	overlay := store.NewOverlay()
 	for id := range loadedSlots.All() {
-		if err := cmp.Or(applySpilledEffects(store, overlay, id), applyCommittedParts(store, overlay, id)); err != nil {
+		if err := applySpilledEffects(store, overlay, id); err != nil {
 			return err
 		}
 		for position, isFirst := uint64(0), true; isFirst || position != 0; isFirst = false {
@@ -176,24 +155,6 @@ func applySpilledEffects(store *storage.Store, overlay *storage.Overlay, id slot
 		}
 		return nil
 	})
-}
-
-// applyCommittedParts completes the transactions across slots that had committed at the time of the backup.
-func applyCommittedParts(store *storage.Store, overlay *storage.Overlay, id slot.ID) error {
-	t := keyspace.Transaction{Txn: &storage.Txn{}, Counters: &keyspace.SlotCounters{}}
-	overlay.Begin(t.Txn, id)
-	defer t.Txn.End()
-	t.Counters.Load(keyspace.ReadCounters(t.Txn))
-	parts, err := t.ReadPreparedParts()
-	for transactionID, part := range parts {
-		if err == nil && part.Outcome == keyspace.OutcomeCommit {
-			overlay.Begin(t.Txn, id)
-			_, err = t.CommitPreparedPart(transactionID)
-			t.Commit(func() { store.Apply(t.Txn.GetEffects()) })
-			store.FinishEntry(store.GetAppliedIndex() + 1)
-		}
-	}
-	return err
 }
 
 func (e *exporter) exportPage(ctx context.Context, overlay *storage.Overlay, id slot.ID, position uint64) (nextPosition uint64) {

@@ -15,7 +15,6 @@ import (
 	"github.com/slotkv/slotkv/internal/redis/rdb"
 	"github.com/slotkv/slotkv/internal/storage"
 	"github.com/slotkv/slotkv/internal/storage/effects"
-	"github.com/slotkv/slotkv/internal/storage/lsm"
 	"github.com/slotkv/slotkv/internal/storage/storagetest"
 )
 
@@ -87,5 +86,5 @@ func TestExportFailsBeforeItsStoreWaitsForDiskSpace(t *testing.T) {
 			}
 		}
 		return errors.New("the store has accepted more than its disk holds")
-	}), lsm.ErrNoSpace)
+	}), storage.ErrNoSpace)
 }

@@ -60,8 +60,6 @@ type applier struct {
 	generationsBySlot map[slot.ID]int64
 	// file resolves the references in units, if they can have any.
 	file *io.SectionReader
-	// omittedSlots are those whose units are dropped. They still take a position each.
-	omittedSlots slot.Set
 	// position is that of the last unit. The caller may advance it.
 	position int64
 	// onSkipped, if set, makes the applier continue after a unit that the destination rejects.
@@ -143,10 +141,6 @@ func deleteMarkers(ctx context.Context, router *bulkRouter, markerName string, s
 
 // addUnit copies commands, whose keys are in the slot of key. It may send a round.
 func (a *applier) addUnit(ctx context.Context, key []byte, commands ...[][]byte) error {
-	if a.omittedSlots.Contains(slot.HashKey(key)) {
-		a.position++
-		return nil
-	}
 	argumentBytes, resolvedBytes := 0, 0
 	for _, args := range commands {
 		for _, argument := range args {

@@ -2,65 +2,45 @@ package importer
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math"
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/slotkv/slotkv/internal/operator/importer/protocol"
+	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/hyperloglog"
 	"github.com/slotkv/slotkv/internal/redis/rdb"
 	"github.com/slotkv/slotkv/internal/redis/resp"
 )
 
 const (
-	pageKeyCount     = 256
+	pageKeyCount     = 512
 	pageElementCount = 1024
-	// maxPageBytes also bounds the values that are dumped at once, and so the delay of the source's clients.
-	maxPageBytes = 1 << 20
+	maxPageBytes     = 1 << 20
 	// maxDumpedBytes is the memory usage above which a value is compared in pages.
-	maxDumpedBytes = 256 << 10
-	// sizeSampleCount bounds the source's work for MEMORY USAGE.
-	sizeSampleCount = "4096"
+	maxDumpedBytes = 64 << 10
 	// concurrentPageCount pages of keys of each source shard are compared at once.
 	concurrentPageCount = 4
-
-	reasonDifferentValue  = "different value"
-	reasonDifferentExpiry = "different expiry time"
 )
 
-// comparer compares the keys, values and expiry times of one source shard with the destination. What has expired by the source's
-// clock counts as absent, because a paused source does not replicate its deletion. Either side may change meanwhile.
+// comparer compares the keys, values and expiry times of both sides. What has expired by the source's
+// clock counts as absent, because a paused source does not replicate its deletion.
 type comparer struct {
 	source, destination *bulkRouter
-	// lacksFieldExpiry is set once the source has rejected HPEXPIRETIME.
-	lacksFieldExpiry *atomic.Bool
-}
+	reporter            *reporter
+	// releasedSlots are not compared, because clients may have written to them.
+	releasedSlots slot.Set
 
-// keyComparison is the comparison of one scope.
-type keyComparison struct {
-	protocol.Scope
-	valueType string
-	// difference has no Reason while the sides are equal.
-	difference protocol.Difference
-}
-
-// recordDifference names the elements that differ. Without any, the expiry time or a counter does.
-func (k *keyComparison) recordDifference(reason string, names ...[]byte) {
-	k.difference.Reason = cmp.Or(k.difference.Reason, reason)
-	if k.difference.Names = append(k.difference.Names, names...); len(k.difference.Names) > protocol.MaxRepairedKeyCount {
-		k.difference.IsWhole, k.difference.Names = true, nil
-	}
-}
-
-func (k *keyComparison) recordWholeDifference(kind protocol.DifferenceKind, reason string) {
-	k.difference = protocol.Difference{Scope: protocol.Scope{IsWhole: true}, Kind: kind, Reason: reason}
+	mutex           sync.Mutex
+	differenceCount int
+	// differingKeys has the first maxRepairedKeyCount keys that differ.
+	differingKeys [][]byte
+	// counterUpdates copy the source's entries-read to the consumer groups that differ in nothing else.
+	counterUpdates []request
 }
 
 // replyPair holds the replies of both sides to the same requests, and the source's time after them.
@@ -69,9 +49,9 @@ type replyPair struct {
 	nowMillis           int64
 }
 
-// hasExpired accepts the negative replies for no expiry time.
+// hasExpired accepts the expiry times of both sides, and the negative replies for none.
 func (p *replyPair) hasExpired(expireAtMillis int64) bool {
-	return expireAtMillis > 0 && expireAtMillis <= p.nowMillis
+	return expireAtMillis > 0 && restoreExpiry(expireAtMillis) <= p.nowMillis
 }
 
 // isPresent accepts a reply to PEXPIRETIME, or an element of one to HPEXPIRETIME.
@@ -80,6 +60,7 @@ func (p *replyPair) isPresent(expiry resp.Value) bool {
 	return expiry.Integer != replyMissing && !p.hasExpired(expiry.Integer)
 }
 
+// askBothSides needs requests that all belong to one source shard.
 func (c *comparer) askBothSides(ctx context.Context, requests []request) (pair replyPair, err error) {
 	if len(requests) == 0 {
 		return pair, nil
@@ -97,158 +78,159 @@ func (c *comparer) askBothSides(ctx context.Context, requests []request) (pair r
 	return pair, err
 }
 
-func (c *comparer) compareConcurrently(ctx context.Context, scopes []protocol.Scope) (differences []protocol.Difference, _ error) {
-	var mutex sync.Mutex
-	pages := slices.Collect(slices.Chunk(scopes, min(len(scopes)/concurrentPageCount+1, pageKeyCount)))
-	err := runConcurrently(ctx, pages, concurrentPageCount, func(ctx context.Context, page []protocol.Scope) error {
-		found, err := c.compareScopes(ctx, page)
-		mutex.Lock()
-		defer mutex.Unlock()
-		differences = append(differences, found...)
-		return err
+func (c *comparer) compareShard(ctx context.Context, primary string, slots slot.Set, onProgress func(fraction float64)) error {
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(concurrentPageCount)
+	scanErr := c.scanSource(groupContext, primary, func(keys [][]byte, fraction float64) {
+		onProgress(fraction)
+		keys = slices.DeleteFunc(keys, func(key []byte) bool { return c.releasedSlots.Contains(slot.HashKey(key)) })
+		c.reporter.addKeys(int64(len(keys)))
+		group.Go(func() error { return c.compareKeys(groupContext, keys) })
 	})
-	return differences, err
+	if err := errors.Join(group.Wait(), scanErr); err != nil {
+		return err
+	}
+	return visitDestinationKeys(ctx, c.destination, slots.Subtract(c.releasedSlots), func(keys []destinationKey) error {
+		requests := make([]request, len(keys))
+		for index, key := range keys {
+			requests[index] = newKeyRequest("EXISTS", key.name)
+		}
+		replies, err := c.source.doAll(ctx, requests)
+		if err != nil {
+			return err
+		}
+		var extraKeys [][]byte
+		for index, reply := range replies {
+			if reply.Integer == 0 {
+				extraKeys = append(extraKeys, keys[index].name)
+			}
+		}
+		return c.compareKeys(ctx, extraKeys)
+	})
 }
 
-// compareScopes returns at most one difference for each scope.
-func (c *comparer) compareScopes(ctx context.Context, scopes []protocol.Scope) (differences []protocol.Difference, _ error) {
-	keys, requests := make([]*keyComparison, len(scopes)), make([]request, 0, 3*len(scopes))
-	for index, scope := range scopes {
-		keys[index] = &keyComparison{Scope: scope}
-		if requests = append(requests, newKeyRequest("TYPE", scope.Key), newKeyRequest("PEXPIRETIME", scope.Key)); scope.IsWhole {
-			requests = append(requests, newKeyRequest("MEMORY USAGE", scope.Key, "SAMPLES", sizeSampleCount))
+// scanSource is not retried, because a cursor is valid only on the process that returned it.
+func (c *comparer) scanSource(ctx context.Context, primary string, visit func(keys [][]byte, fraction float64)) error {
+	call := func(args ...any) (resp.Value, error) {
+		ctx, cancel := context.WithTimeout(ctx, c.reporter.StallTimeout)
+		defer cancel()
+		return c.source.pool.Do(ctx, primary, args...)
+	}
+	size, err := call("DBSIZE")
+	for cursor, keyCount := "0", 0; err == nil; {
+		var reply resp.Value
+		var elements []resp.Value
+		if reply, err = call("SCAN", cursor, "COUNT", pageKeyCount); err != nil {
+			break
+		} else if cursor, elements, err = splitScanReply(reply); err != nil {
+			break
 		}
+		keys := make([][]byte, len(elements))
+		for index, element := range elements {
+			keys[index] = element.Bytes
+		}
+		keyCount += len(keys)
+		if visit(keys, min(float64(keyCount)/float64(size.Integer+1), 0.99)); cursor == "0" {
+			return nil
+		}
+	}
+	return fmt.Errorf("SCAN on source %s: %w", primary, err)
+}
+
+func (c *comparer) compareKeys(ctx context.Context, keys [][]byte) error {
+	var requests, dumps []request
+	for _, key := range keys {
+		requests = append(requests, newKeyRequest("TYPE", key), newKeyRequest("PEXPIRETIME", key), newKeyRequest("MEMORY USAGE", key, "SAMPLES", "0"))
 	}
 	pair, err := c.askBothSides(ctx, requests)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	var dumpedKeys, namedKeys []*keyComparison
-	var dumpedBytes int64
-	for _, key := range keys {
-		source, destination, valueBytes := pair.source, pair.destination, int64(math.MaxInt64)
-		if pair.source, pair.destination = source[2:], destination[2:]; key.IsWhole {
-			pair.source, pair.destination, valueBytes = source[3:], destination[3:], max(source[2].Integer, destination[2].Integer)
-		}
-		sourceType := string(source[0].Bytes)
-		if key.valueType = string(destination[0].Bytes); sourceType != "none" && source[1].Integer != destination[1].Integer {
-			key.recordDifference(reasonDifferentExpiry)
-		}
+	var dumpedKeys [][]byte
+	for index, key := range keys {
+		source, destination := pair.source[3*index:], pair.destination[3*index:]
+		sourceType, destinationType := string(source[0].Bytes), string(destination[0].Bytes)
+		// A hash whose fields have all expired may exist on the destination alone.
+		isComparable := sourceType == destinationType || sourceType == "none" && destinationType == "hash"
 		switch {
-		case key.valueType == "none" && sourceType != "none" && rangeCommandsByType[sourceType] == "":
-			key.recordWholeDifference(protocol.UnsupportedData, "key of type "+sourceType)
-		case sourceType != key.valueType:
-			key.recordWholeDifference(protocol.DifferentData, fmt.Sprintf("type %s at the source and %s at the destination", sourceType, key.valueType))
-		case key.valueType == "none": // A paused source reports the memory usage of an expired key.
-		case key.valueType == "stream":
-			err = c.compareStreams(ctx, key)
-		case !key.IsWhole:
-			namedKeys = append(namedKeys, key)
-		case valueBytes > maxDumpedBytes:
-			err = c.comparePages(ctx, key)
+		case destinationType == "none" && sourceType != "none" && rangeCommandsByType[sourceType] == "":
+			c.reporter.reportSkipped(key, "key of type "+sourceType)
+		case !isComparable:
+			err = c.reportDifference(ctx, key, fmt.Sprintf("type %s at the source and %s at the destination", sourceType, destinationType))
+		case destinationType == "none": // A paused source reports the memory usage of an expired key.
+		case sourceType != "none" && source[1].Integer != restoreExpiry(destination[1].Integer):
+			err = c.reportDifference(ctx, key, "different expiry time")
+		case sourceType != "stream" && max(source[2].Integer, destination[2].Integer) <= maxDumpedBytes:
+			dumps, dumpedKeys = append(dumps, newKeyRequest("DUMP", key)), append(dumpedKeys, key)
 		default:
-			if dumpedKeys, dumpedBytes = append(dumpedKeys, key), dumpedBytes+valueBytes; dumpedBytes >= maxPageBytes {
-				err, dumpedKeys, dumpedBytes = c.compareDumps(ctx, dumpedKeys), nil, 0
+			if err = c.comparePages(ctx, key, destinationType); errors.Is(err, errDifferentValue) {
+				err = c.reportDifference(ctx, key, err.Error())
 			}
 		}
-		if isChangeOfKey(err) {
-			key.recordWholeDifference(protocol.DifferentData, reasonDifferentValue)
-		} else if err != nil {
-			return nil, fmt.Errorf("compare key %.200q: %w", key.Key, err)
-		}
-		err = nil
-	}
-	if err := errors.Join(c.compareDumps(ctx, dumpedKeys), c.compareNamedElements(ctx, namedKeys)); err != nil {
-		return nil, err
-	}
-	return c.collectDifferences(ctx, keys)
-}
-
-// isChangeOfKey reports whether a read has failed because its key or group was deleted or replaced.
-func isChangeOfKey(err error) bool {
-	return isRejectedWith(err, "WRONGTYPE") || isRejectedWith(err, "ERR no such key") || isRejectedWith(err, "NOGROUP")
-}
-
-// collectDifferences ignores a key that has expired on both sides, possibly during its comparison.
-func (c *comparer) collectDifferences(ctx context.Context, keys []*keyComparison) (differences []protocol.Difference, _ error) {
-	keys = slices.DeleteFunc(keys, func(key *keyComparison) bool { return key.difference.Reason == "" })
-	var requests []request
-	for _, key := range keys {
-		requests = append(requests, newKeyRequest("TYPE", key.Key), newKeyRequest("PEXPIRETIME", key.Key))
-	}
-	pair, err := c.askBothSides(ctx, requests)
-	for index := 0; index < len(keys) && err == nil; index++ {
-		key, source, destination := keys[index], pair.source[2*index:], pair.destination[2*index:]
-		isSourceAbsent, isDestinationAbsent := !pair.isPresent(source[1]), !pair.isPresent(destination[1])
-		// One side may delete a hash whose fields have all expired long before the other.
-		if isSourceAbsent && !isDestinationAbsent && string(destination[0].Bytes) == "hash" {
-			isDestinationAbsent, err = hasOnlyExpiredFields(ctx, c.destination, key.Key, &pair)
-		} else if isDestinationAbsent && !isSourceAbsent && string(source[0].Bytes) == "hash" {
-			isSourceAbsent, err = hasOnlyExpiredFields(ctx, c.source, key.Key, &pair)
-		}
-		if key.difference.Key = key.Key; !isSourceAbsent || !isDestinationAbsent {
-			differences = append(differences, key.difference)
+		if err != nil {
+			return fmt.Errorf("compare key %.200q: %w", key, err)
 		}
 	}
-	return differences, err
+	if pair, err = c.askBothSides(ctx, dumps); err != nil {
+		return err
+	}
+	for index, key := range dumpedKeys {
+		source, sourceErr := pair.listElements(pair.source[index])
+		destination, destinationErr := pair.listElements(pair.destination[index])
+		if errors.Is(sourceErr, rdb.ErrUnsupportedType) {
+			c.reporter.reportSkipped(key, sourceErr.Error())
+			continue
+		}
+		if err = errors.Join(sourceErr, destinationErr); err == nil && !slices.EqualFunc(source, destination, isSameElement) && !isSameSketch(pair.source[index], source, destination) {
+			err = c.reportDifference(ctx, key, errDifferentValue.Error())
+		}
+		if err != nil {
+			return fmt.Errorf("compare key %.200q: %w", key, err)
+		}
+	}
+	return nil
 }
 
-func hasOnlyExpiredFields(ctx context.Context, router *bulkRouter, key []byte, pair *replyPair) (bool, error) {
-	errPresent := errors.New("a field has not expired")
-	err := scanNames(ctx, router, "HSCAN", key, func(names []string) error {
+// reportDifference ignores a key that has expired on both sides, possibly during its comparison.
+func (c *comparer) reportDifference(ctx context.Context, key []byte, reason string) error {
+	if isAbsent, err := c.isAbsentOnBothSides(ctx, key); err != nil || isAbsent {
+		return err
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.differenceCount++; c.differenceCount <= maxRepairedKeyCount {
+		c.differingKeys = append(c.differingKeys, bytes.Clone(key))
+	}
+	c.reporter.reportFinding(Finding{Key: string(key), Reason: reason})
+	return nil
+}
+
+// isAbsentOnBothSides includes a hash whose fields have all expired, which one side may delete long before the other.
+func (c *comparer) isAbsentOnBothSides(ctx context.Context, key []byte) (bool, error) {
+	pair, err := c.askBothSides(ctx, []request{newKeyRequest("TYPE", key), newKeyRequest("PEXPIRETIME", key)})
+	if err != nil {
+		return false, err
+	}
+	isSourceAbsent, isDestinationAbsent := !pair.isPresent(pair.source[1]), !pair.isPresent(pair.destination[1])
+	router, valueType := c.source, pair.source[0]
+	if isSourceAbsent {
+		router, valueType = c.destination, pair.destination[0]
+	}
+	if isSourceAbsent == isDestinationAbsent || string(valueType.Bytes) != "hash" {
+		return isSourceAbsent && isDestinationAbsent, nil
+	}
+	err = scanNames(ctx, router, "HSCAN", key, func(names []string) error {
 		replies, err := router.doAll(ctx, []request{newFieldExpiryRequest(key, names)})
 		// A version without HPEXPIRETIME has no field expiry.
 		if isRejectedWith(err, "ERR unknown command") || err == nil && slices.ContainsFunc(replies[0].Elements, pair.isPresent) {
-			return errPresent
+			return errDifferentValue
 		}
 		return err
 	})
-	if errors.Is(err, errPresent) || isChangeOfKey(err) {
+	if errors.Is(err, errDifferentValue) {
 		return false, nil
 	}
 	return err == nil, err
-}
-
-func (c *comparer) compareDumps(ctx context.Context, keys []*keyComparison) error {
-	requests := make([]request, len(keys))
-	for index, key := range keys {
-		requests[index] = newKeyRequest("DUMP", key.Key)
-	}
-	pair, err := c.askBothSides(ctx, requests)
-	for index := 0; index < len(keys) && err == nil; index++ {
-		key := keys[index]
-		source, sourceErr := pair.listElements(pair.source[index])
-		destination, destinationErr := pair.listElements(pair.destination[index])
-		switch {
-		case errors.Is(sourceErr, rdb.ErrUnsupportedType):
-			key.recordWholeDifference(protocol.UnsupportedData, sourceErr.Error())
-		case sourceErr != nil || destinationErr != nil:
-			err = fmt.Errorf("compare key %.200q: %w", key.Key, errors.Join(sourceErr, destinationErr))
-		case slices.EqualFunc(source, destination, isSameElement) || isSameSketch(pair.source[index], source, destination):
-		case key.valueType == "string" || key.valueType == "list":
-			key.recordWholeDifference(protocol.DifferentData, reasonDifferentValue)
-		default:
-			key.recordDifference(reasonDifferentValue, listDifferingNames(source, destination)...)
-		}
-	}
-	return err
-}
-
-// listDifferingNames needs both lists in the order of their names.
-func listDifferingNames(first, second []rdb.Element) (names [][]byte) {
-	for len(first)+len(second) > 0 {
-		if len(first) == 0 || len(second) > 0 && bytes.Compare(second[0].Member, first[0].Member) < 0 {
-			first, second = second, first
-		}
-		hasPair := len(second) > 0 && bytes.Equal(first[0].Member, second[0].Member)
-		if !hasPair || !isSameElement(first[0], second[0]) {
-			names = append(names, first[0].Member)
-		}
-		if first = first[1:]; hasPair {
-			second = second[1:]
-		}
-	}
-	return names
 }
 
 // listElements returns the unexpired elements of a DUMP reply in a canonical order.
@@ -261,7 +243,7 @@ func (p *replyPair) listElements(reply resp.Value) (elements []rdb.Element, err 
 		return nil, err
 	}
 	err = decoder.VisitElements(func(element rdb.Element) error {
-		if !p.hasExpired(element.ExpireAtMillis) {
+		if element.ExpireAtMillis = restoreExpiry(element.ExpireAtMillis); !p.hasExpired(element.ExpireAtMillis) {
 			elements = append(elements, element)
 		}
 		return nil

@@ -1,63 +1,81 @@
 package importer
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"slices"
 	"strconv"
 	"sync/atomic"
 
-	"github.com/slotkv/slotkv/internal/operator/importer/protocol"
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/resp"
 )
 
-var errDifferentValue = errors.New(reasonDifferentValue)
+var errDifferentValue = errors.New("different value")
 
-func isReplyTooLarge(err error) bool { return isRejectedWith(err, command.ErrReplyTooLarge.Error()) }
-
-// rangeCommandsByType has the command that reads a page of each type that can be imported.
-var rangeCommandsByType = map[string]string{"string": "GETRANGE", "list": "LRANGE", "zset": "ZSCAN", "set": "SSCAN", "hash": "HSCAN", "stream": "XRANGE"}
-
-// lookupCommandsByType has the command that reads the named elements of a collection.
-var lookupCommandsByType = map[string]string{"zset": "ZMSCORE", "set": "SMISMEMBER", "hash": "HMGET"}
-
-// comparePages compares the whole value of key, which is no stream.
-func (c *comparer) comparePages(ctx context.Context, key *keyComparison) (err error) {
-	commandName := rangeCommandsByType[key.valueType]
-	if pageLength := map[string]int{"string": maxPieceBytes, "list": pageElementCount}[key.valueType]; pageLength > 0 {
-		if err = c.compareRanges(ctx, commandName, key.Key, pageLength); errors.Is(err, errDifferentValue) {
-			key.recordWholeDifference(protocol.DifferentData, reasonDifferentValue)
-			return nil
-		}
-		return err
-	}
-	// The sides scan in different orders, so each name of either is looked up in both. Ranks would shift with each write.
-	for _, router := range []*bulkRouter{c.source, c.destination} {
-		if err := scanNames(ctx, router, commandName, key.Key, func(names []string) error { return c.compareNamePages(ctx, []namePage{{key, names}}) }); err != nil {
-			return err
-		}
-	}
-	return nil
+func isReplyTooLarge(err error) bool {
+	rejection, isRejected := errors.AsType[*rejectionError](err)
+	return isRejected && rejection.reply == command.ErrReplyTooLarge.Error()
 }
 
-// compareRanges reads concurrentPageCount pages at once. It returns errDifferentValue at the first that differs.
-func (c *comparer) compareRanges(ctx context.Context, commandName string, key []byte, pageLength int) error {
+// rangeCommandsByType has the command that reads a page of each type that can be imported.
+var rangeCommandsByType = map[string]string{"string": "GETRANGE", "list": "LRANGE", "zset": "ZRANGE", "set": "SSCAN", "hash": "HSCAN", "stream": "XRANGE"}
+
+// comparePages returns errDifferentValue if the values of key differ.
+func (c *comparer) comparePages(ctx context.Context, key []byte, valueType string) error {
+	commandName := rangeCommandsByType[valueType]
+	compareNames := func(names []string) error { return c.compareFields(ctx, key, names) }
+	switch valueType {
+	case "set":
+		compareNames = func(names []string) error { return c.compareMembers(ctx, key, names) }
+	case "hash":
+	case "stream":
+		return c.compareStreams(ctx, key)
+	case "string":
+		return c.compareRanges(ctx, commandName, key, maxPieceBytes)
+	case "zset":
+		return c.compareRanges(ctx, commandName, key, pageElementCount, "WITHSCORES")
+	default:
+		return c.compareRanges(ctx, commandName, key, pageElementCount)
+	}
+	// The sides scan in different orders, so each name of either is looked up in both.
+	if err := scanNames(ctx, c.source, commandName, key, compareNames); err != nil {
+		return err
+	}
+	return scanNames(ctx, c.destination, commandName, key, compareNames)
+}
+
+// compareRanges reads concurrentPageCount pages at once, because the source's writes are paused meanwhile.
+func (c *comparer) compareRanges(ctx context.Context, commandName string, key []byte, pageLength int, options ...string) error {
 	var pageCount atomic.Int64
 	return runConcurrently(ctx, make([]struct{}, concurrentPageCount), concurrentPageCount, func(ctx context.Context, _ struct{}) error {
 		for {
 			first := int(pageCount.Add(1)-1) * pageLength
-			page := newKeyRequest(commandName, key, formatInt(first), formatInt(first+pageLength-1))
+			page := newKeyRequest(commandName, key, append([]string{formatInt(first), formatInt(first + pageLength - 1)}, options...)...)
 			pair, err := c.askBothSides(ctx, []request{page})
 			if err != nil {
 				return err
-			} else if source := pair.source[0]; !isSameReply(source, pair.destination[0]) {
+			} else if source := pair.source[0]; !isSamePage(source, pair.destination[0], commandName == "ZRANGE") {
 				return errDifferentValue
 			} else if len(source.Bytes)+len(source.Elements) < pageLength {
 				return nil
 			}
 		}
 	})
+}
+
+func isSamePage(source, destination resp.Value, hasScores bool) bool {
+	if !bytes.Equal(source.Bytes, destination.Bytes) || len(source.Elements) != len(destination.Elements) {
+		return false
+	}
+	for index, element := range source.Elements {
+		other, isScore := destination.Elements[index], hasScores && index%2 == 1
+		if !bytes.Equal(element.Bytes, other.Bytes) && (!isScore || !isSameScore(element.Bytes, other.Bytes)) {
+			return false
+		}
+	}
+	return true
 }
 
 // isSameScore compares numbers, because versions of Redis format them differently.
@@ -67,109 +85,44 @@ func isSameScore(first, second []byte) bool {
 	return firstErr == nil && secondErr == nil && firstScore == secondScore
 }
 
-// namePage is a part of the fields or members of a key.
-type namePage struct {
-	key   *keyComparison
-	names []string
+func (c *comparer) compareMembers(ctx context.Context, key []byte, names []string) error {
+	pair, err := c.askBothSides(ctx, []request{newKeyRequest("SMISMEMBER", key, names...)})
+	if err == nil && !slices.EqualFunc(pair.source[0].Elements, pair.destination[0].Elements, func(a, b resp.Value) bool { return a.Integer == b.Integer }) {
+		return errDifferentValue
+	}
+	return err
 }
 
-// compareNamedElements compares the elements that the scopes of keys name, and the size of each sorted set.
-func (c *comparer) compareNamedElements(ctx context.Context, keys []*keyComparison) error {
-	var pages []namePage
-	nameCount := 0
-	for _, key := range keys {
-		if lookupCommandsByType[key.valueType] == "" {
-			continue
-		} else if key.valueType == "zset" {
-			pages = append(pages, namePage{key: key})
-		}
-		for chunk := range slices.Chunk(key.Names, pageElementCount) {
-			page := namePage{key: key}
-			for _, name := range chunk {
-				page.names = append(page.names, string(name))
-			}
-			if pages, nameCount = append(pages, page), nameCount+len(chunk); nameCount >= pageElementCount {
-				if err := c.compareNamePages(ctx, pages); err != nil {
-					return err
-				}
-				pages, nameCount = nil, 0
-			}
-		}
-	}
-	return c.compareNamePages(ctx, pages)
-}
-
-// compareNamePages compares the size of a sorted set for a page without names.
-func (c *comparer) compareNamePages(ctx context.Context, pages []namePage) error {
-	hasFieldExpiry := !c.lacksFieldExpiry.Load()
-	var requests []request
-	for _, page := range pages {
-		if page.names == nil {
-			requests = append(requests, newKeyRequest("ZCARD", page.key.Key))
-			continue
-		} else if page.key.valueType == "hash" && hasFieldExpiry {
-			// The expiry times are read first, because an expired field may be deleted at any time.
-			requests = append(requests, newFieldExpiryRequest(page.key.Key, page.names))
-		}
-		requests = append(requests, newKeyRequest(lookupCommandsByType[page.key.valueType], page.key.Key, page.names...))
-	}
-	pair, err := c.askBothSides(ctx, requests)
-	switch {
-	case hasFieldExpiry && isRejectedWith(err, "ERR unknown command"):
-		c.lacksFieldExpiry.Store(true)
-		return c.compareNamePages(ctx, pages)
-	case isChangeOfKey(err) && len(pages) == 1:
-		pages[0].key.recordWholeDifference(protocol.DifferentData, reasonDifferentValue)
-		return nil
-	case (isChangeOfKey(err) || isReplyTooLarge(err)) && len(pages) > 1:
-		return errors.Join(c.compareNamePages(ctx, pages[:len(pages)/2]), c.compareNamePages(ctx, pages[len(pages)/2:]))
-	case isReplyTooLarge(err) && len(pages[0].names) > 1:
-		key, names := pages[0].key, pages[0].names
-		return errors.Join(c.compareNamePages(ctx, []namePage{{key, names[:len(names)/2]}}), c.compareNamePages(ctx, []namePage{{key, names[len(names)/2:]}}))
-	case err != nil:
+func (c *comparer) compareFields(ctx context.Context, key []byte, names []string) error {
+	// The destination's expiry times are read first, because the source's deletion of an expired field may reach it at any time.
+	expiryRequests := []request{newFieldExpiryRequest(key, names)}
+	destinationTimes, err := c.destination.doAll(ctx, expiryRequests)
+	if err != nil {
 		return err
 	}
-	for _, page := range pages {
-		replyCount := 1
-		if page.key.valueType == "hash" && hasFieldExpiry {
-			replyCount = 2
+	sourceTimes, err := c.source.doAll(ctx, expiryRequests)
+	if isRejectedWith(err, "ERR unknown command") {
+		sourceTimes, err = destinationTimes, nil // This version has no field expiry.
+	}
+	if err != nil {
+		return err
+	}
+	pair, err := c.askBothSides(ctx, []request{newKeyRequest("HMGET", key, names...)})
+	if isReplyTooLarge(err) {
+		return errDifferentValue // scanNames has bounded the values of the other side.
+	} else if err != nil {
+		return err
+	} else if len(sourceTimes[0].Elements) != len(names) || len(pair.source[0].Elements) != len(names) {
+		return errDifferentValue
+	}
+	for index, source := range pair.source[0].Elements {
+		destination := pair.destination[0].Elements[index]
+		sourceTime, destinationTime := sourceTimes[0].Elements[index].Integer, restoreExpiry(destinationTimes[0].Elements[index].Integer)
+		isSourceAbsent := source.Kind == resp.KindNull || pair.hasExpired(sourceTime)
+		isDestinationAbsent := destination.Kind == resp.KindNull || pair.hasExpired(destinationTime)
+		if isSourceAbsent != isDestinationAbsent || !isSourceAbsent && (sourceTime != destinationTime || !bytes.Equal(source.Bytes, destination.Bytes)) {
+			return errDifferentValue
 		}
-		pair.comparePage(page, pair.source[:replyCount], pair.destination[:replyCount])
-		pair.source, pair.destination = pair.source[replyCount:], pair.destination[replyCount:]
 	}
 	return nil
-}
-
-// comparePage takes each side's reply with the values of page, after that with their expiry times if there is one.
-func (p *replyPair) comparePage(page namePage, source, destination []resp.Value) {
-	if source[0].Integer != destination[0].Integer {
-		page.key.recordDifference(reasonDifferentValue)
-	}
-	for _, reply := range slices.Concat(source, destination) {
-		if len(reply.Elements) != len(page.names) {
-			page.key.recordWholeDifference(protocol.DifferentData, reasonDifferentValue)
-			return
-		}
-	}
-	readElement := func(replies []resp.Value, index int) (value resp.Value, expireAtMillis int64) {
-		if value = replies[len(replies)-1].Elements[index]; len(replies) > 1 {
-			expireAtMillis = replies[0].Elements[index].Integer
-		}
-		if value.Kind == resp.KindNull || p.hasExpired(expireAtMillis) {
-			return resp.Value{}, 0
-		}
-		return value, expireAtMillis
-	}
-	for index, name := range page.names {
-		sourceValue, sourceMillis := readElement(source, index)
-		destinationValue, destinationMillis := readElement(destination, index)
-		isSameValue := isSameReply(sourceValue, destinationValue) || page.key.valueType == "zset" && isSameScore(sourceValue.Bytes, destinationValue.Bytes)
-		if !isSameValue || sourceMillis != destinationMillis {
-			page.key.recordDifference(reasonDifferentValue, []byte(name))
-		}
-	}
-}
-
-func newFieldExpiryRequest(key []byte, names []string) request {
-	return newKeyRequest("HPEXPIRETIME", key, append([]string{"FIELDS", formatInt(len(names))}, names...)...)
 }

@@ -2,7 +2,6 @@ package importer
 
 import (
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -10,7 +9,6 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/operator/admin"
-	"github.com/slotkv/slotkv/internal/operator/importer/protocol"
 	"github.com/slotkv/slotkv/internal/operator/respclient"
 	"github.com/slotkv/slotkv/internal/testutil/mockseed"
 )
@@ -26,8 +24,7 @@ func TestLargeKeyThatHasExpiredOnBothSidesIsEqual(t *testing.T) {
 	var pool respclient.Pool
 	defer pool.Close()
 	shards := []*admin.Shard{{Slots: slot.NewFullSet(), Primary: address}}
-	c := &comparer{source: newBulkRouter(&pool, shards, time.Minute), destination: newBulkRouter(&pool, shards, time.Minute), lacksFieldExpiry: new(atomic.Bool)}
-	differences, err := c.compareScopes(t.Context(), []protocol.Scope{{Key: []byte("session"), IsWhole: true}})
-	require.NoError(t, err)
-	require.Empty(t, differences)
+	c := &comparer{source: newBulkRouter(&pool, shards, time.Minute), destination: newBulkRouter(&pool, shards, time.Minute)}
+	require.NoError(t, c.compareKeys(t.Context(), [][]byte{[]byte("session")}))
+	require.Zero(t, c.differenceCount)
 }

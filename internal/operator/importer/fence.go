@@ -7,12 +7,11 @@ import (
 	"slices"
 
 	"github.com/slotkv/slotkv/internal/base/clock"
-	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/operator/admin"
 	"github.com/slotkv/slotkv/internal/operator/backup"
-	"github.com/slotkv/slotkv/internal/operator/importer/protocol"
 	"github.com/slotkv/slotkv/internal/redis/keyspace"
+	"github.com/slotkv/slotkv/internal/redis/resp"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 )
 
@@ -69,62 +68,82 @@ func (d *destination) inspectSlots(ctx context.Context) (inspection fenceInspect
 	return inspection, nil
 }
 
-func (d *destination) runStep(ctx context.Context, step api.RestoreStep, importID keyspace.ImportID, slots slot.Set) error {
+func (d *destination) runStep(ctx context.Context, step api.RestoreStep, importID keyspace.ImportID, slots slot.Set, acceptsKeys bool) error {
 	if slots.IsEmpty() {
 		return nil
 	}
-	_, err := backup.RunStep(ctx, d.client, step, uint64(importID), backup.Options{StallTimeout: d.reporter.StallTimeout, Slots: slots})
+	_, err := backup.RunStep(ctx, d.client, step, uint64(importID), backup.Options{StallTimeout: d.reporter.StallTimeout, Slots: slots, ReplacesKeys: acceptsKeys})
 	return err
 }
 
-// readClusterID fails unless the cluster keeps the expired keys of fenced slots.
-func (d *destination) readClusterID(ctx context.Context) (string, error) {
-	status, err := d.client.GetStatus(ctx)
-	if err == nil && !status.ControllerClusterVersion.Supports(clusterversion.SuspendedExpiry) {
-		err = fmt.Errorf("a live import needs cluster version %d, which is reached when all nodes and controllers run this release", clusterversion.SuspendedExpiry)
-	}
-	return status.ClusterID, err
-}
-
-// admitCommand is protocol.Plan.Admit on the current fences. It sets releasedSlots.
-func (l *liveImport) admitCommand(ctx context.Context, command protocol.Command) (fences *protocol.Fences, needsFences bool, err error) {
-	plan, err := l.directory.readPlan()
-	if err != nil {
-		return nil, false, err
-	} else if plan.Phase == protocol.PhaseFinished {
-		return nil, false, protocol.ErrEnded
-	}
+// checkDestination fails unless every slot is fenced or released by this import, or can be fenced. It sets
+// releasedSlots, and returns the slots that need a fence and whether they have keys.
+func (l *liveImport) checkDestination(ctx context.Context) (unfenced slot.Set, hasKeys bool, err error) {
 	inspection, err := l.inspectSlots(ctx)
 	if err != nil {
-		return nil, false, err
+		return unfenced, false, err
 	}
-	importID := plan.ImportID.GetLastEpoch()
-	fences = &protocol.Fences{Own: inspection.fencedByImport[importID], Released: inspection.releasedByImport[importID], Any: inspection.Fenced, WithKeys: inspection.WithKeys}
-	if needsFences, err = plan.Admit(command, fences); err != nil {
-		return nil, false, fmt.Errorf("%s: %w", l.directory, err)
+	importID := l.plan.ImportID.GetLastEpoch()
+	l.releasedSlots = inspection.releasedByImport[importID]
+	unfenced = slot.NewFullSet().Subtract(inspection.fencedByImport[importID]).Subtract(l.releasedSlots)
+	withKeys := inspection.WithKeys.Intersect(unfenced)
+	// Release has no source, and may complete whatever another command has begun.
+	mayCompleteRelease := l.source == nil || l.plan.IsCompared && !l.plan.IsComparisonWaived && l.Finishes && !l.Restarts
+	switch foreign := inspection.Fenced.Intersect(unfenced); {
+	case !foreign.IsEmpty():
+		err = fmt.Errorf("%d slots are fenced by a restore, or by an import with another --dir, which 'slotkv import abandon' deletes", foreign.Len())
+	case !l.releasedSlots.IsEmpty() && !mayCompleteRelease:
+		err = fmt.Errorf("%d slots of the import in %s have been released; repeating the command that did so releases any others", l.releasedSlots.Len(), l.Directory)
+	case !unfenced.IsEmpty() && l.plan.IsFenced && !l.Restarts:
+		err = fmt.Errorf("%d slots of the import in %s have been flushed or abandoned; start again with an empty --dir", unfenced.Len(), l.Directory)
+	case !withKeys.IsEmpty():
+		err = l.requireMarkers(ctx, withKeys)
 	}
-	l.releasedSlots = fences.Released
-	return fences, needsFences, nil
+	return unfenced, !withKeys.IsEmpty(), err
 }
 
-// fenceSlots fences every slot with a new epoch, after which no request of an earlier run can change or release it.
+// requireMarkers accepts the keys that an importer without fences has written for this plan.
+func (l *liveImport) requireMarkers(ctx context.Context, slots slot.Set) error {
+	notEmptyErr := fmt.Errorf("a live import requires an empty cluster, but %d slots have keys", slots.Len())
+	if l.plan.ShardSlots == nil {
+		return notEmptyErr
+	}
+	var requests []request
+	for id := range slots.All() {
+		requests = append(requests, newKeyRequest("EXISTS", []byte(slot.MakeKey(id, markerPrefix))))
+	}
+	replies, err := l.router.doAll(ctx, requests)
+	if slices.ContainsFunc(replies, func(reply resp.Value) bool { return reply.Integer == 0 }) {
+		return notEmptyErr
+	}
+	return err
+}
+
+// ensureFenced fences every slot with a new epoch, after which no request of an earlier run can change it.
 // It saves the plan first, so that a later run recognizes the fences of an interrupted one.
-func (l *liveImport) fenceSlots(ctx context.Context, command protocol.Command, fences *protocol.Fences) error {
-	plan, err := l.directory.updatePlan(ctx, func(p *protocol.Plan) error { p.PrepareFences(fences, makeImportID()); return nil })
+func (l *liveImport) ensureFenced(ctx context.Context) error {
+	unfenced, hasKeys, err := l.checkDestination(ctx)
 	if err != nil {
 		return err
-	} else if err := l.runStep(ctx, api.ImportStepFence, plan.ImportID, slot.NewFullSet().Subtract(l.releasedSlots)); err != nil {
+	} else if unfenced.Len() == slot.Count {
+		l.plan.ImportID = makeImportID() // An abandoned import has used its last epoch.
+	}
+	if err := l.plan.advanceEpoch(); err != nil {
+		return err
+	} else if err := l.runStep(ctx, api.ImportStepFence, l.plan.ImportID, slot.NewFullSet().Subtract(l.releasedSlots), hasKeys); err != nil {
 		return fmt.Errorf("%w; some slots may refuse commands until the import or an interrupted 'slotkv import release' is repeated, or 'slotkv import abandon' is run", err)
 	}
-	if plan.Phase == protocol.PhaseReleasing || plan.Phase == protocol.PhaseReleasingUncompared {
+	if l.plan.IsCompared || l.plan.IsComparisonWaived {
 		// A delayed request may have released further slots before the new epoch.
-		if _, _, err := l.admitCommand(ctx, command); err != nil || !l.releasedSlots.IsEmpty() {
+		if _, _, err := l.checkDestination(ctx); err != nil {
 			return err
 		}
 	}
+	if !l.releasedSlots.IsEmpty() {
+		return nil
+	}
 	l.waitUntilFencesAreReported(ctx)
-	_, err = l.directory.applyEvent(ctx, protocol.EventFenced)
-	return err
+	return l.plan.saveChange(func(p *plan) { p.IsFenced, p.IsCompared, p.IsComparisonWaived = true, false, false })
 }
 
 // waitUntilFencesAreReported keeps a partly loaded cluster from looking healthy. The fences do not depend on it.
@@ -163,6 +182,6 @@ func Abandon(ctx context.Context, client *admin.Client) (slot.Set, error) {
 		return slot.Set{}, err
 	}
 	return d.endImports(ctx, func(importID keyspace.ImportID, slots slot.Set) error {
-		return d.runStep(ctx, api.ImportStepAbandon, importID, slots)
+		return d.runStep(ctx, api.ImportStepAbandon, importID, slots, false)
 	})
 }

@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// formatVersion covers the positions that any input yields. A change needs a new stateFormatVersion too.
+	// formatVersion covers the state files of a live import, and the positions that any input yields.
 	formatVersion = 1
 	// markerPrefix starts the names of all temporary keys, after their hash tag.
 	markerPrefix       = keyspace.ImportMarkerName
@@ -40,18 +40,10 @@ func ImportFiles(ctx context.Context, client *admin.Client, paths []string, repl
 		defer file.Close()
 		files = append(files, file)
 	}
-	err = runConcurrently(ctx, files, maxConcurrentFiles, func(ctx context.Context, file *snapshotFile) error { return file.check(ctx) })
+	err = runConcurrently(ctx, files, maxConcurrentFiles, func(ctx context.Context, file *snapshotFile) error { return file.check(ctx, false) })
 	if err != nil {
 		return Summary{}, err
-	}
-	var sets []librarySet
-	for _, file := range files {
-		sets = append(sets, file.libraries)
-	}
-	libraries := mergeLibraries(reporter, sets...)
-	if err := reporter.checkSkipped(); err != nil {
-		return Summary{}, err
-	} else if err := router.loadLibraries(ctx, libraries, replacesKeys); err != nil {
+	} else if err := reporter.checkSkipped(); err != nil {
 		return Summary{}, err
 	} else if err := loadFilesOnce(ctx, router, files, replacesKeys); err != nil {
 		return Summary{}, err

@@ -5,202 +5,218 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
-	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/slotkv/slotkv/internal/base/clock"
-	"github.com/slotkv/slotkv/internal/operator/importer/protocol"
+	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/operator/admin"
+	"github.com/slotkv/slotkv/internal/redis/resp"
 )
 
-// minObservationDuration without a write distinguishes a paused source from one with few writes.
-const minObservationDuration = 3 * time.Second
+// slotsPerRound bounds the pages of keys that are held at once.
+const slotsPerRound = 64
 
 var errPartlyReleased = errors.New("an interrupted command has opened some slots to clients; " +
 	"'slotkv import release' without --dir opens the others as they are, and a complete copy needs FLUSHALL on every shard and a new import")
 
-// finisher runs the steps of protocol.Finish on a fixed set of followers.
-type finisher struct {
-	*liveImport
-	followers []*follower
-	// comparisonStart is the start of the first StepCompare, from which any write of the source is an error.
-	comparisonStart time.Time
+// prepareRelease compares both sides and restores the expiry times. It fails if the source accepts a write before its end.
+func (l *liveImport) prepareRelease(ctx context.Context, scripts *scriptCollector) error {
+	// The deletions of the backlog need no check.
+	if _, err := l.waitForZeroLag(ctx); err != nil {
+		return err
+	}
+	for _, f := range l.followers {
+		f.runLocked(func() { f.checksDeletions = true })
+	}
+	writeCount, err := l.waitForZeroLag(ctx)
+	if err != nil {
+		return err
+	} else if err := l.compareAtZeroLag(ctx, writeCount); err != nil {
+		return err
+	} else if err := scripts.reportGaps(ctx, l.followers); err != nil {
+		return err
+	} else if err := l.prepareFencedSlots(ctx, false); err != nil {
+		return err
+	}
+	return l.requireNoWrites(ctx, writeCount)
 }
 
-// finish returns nil once it has released every slot. It starts again whenever it finds that the source has moved slots.
-func (l *liveImport) finish(ctx context.Context) error {
-	for {
-		f, err := l.loadFinisher(ctx)
-		if err == nil {
-			err = f.followUntilCompared(ctx)
-		}
-		switch {
-		case err == nil:
-			return l.openSlots(ctx, f.followers, protocol.EventCompared)
-		case !errors.Is(err, errResharded):
-			return err
-		case !l.releasedSlots.IsEmpty():
-			return fmt.Errorf("%w, but %w", err, errPartlyReleased)
-		}
-		shards, err := l.source.listVerifiedShards(ctx)
-		for index := 0; index < len(f.followers) && err == nil; index++ {
-			err = l.shrinkAssignment(ctx, f.followers[index], convertShards(shards))
-		}
-		if err != nil {
+// openSlots saves the checkpoints and the change to the plan that a later run needs if only some slots are released.
+func (l *liveImport) openSlots(ctx context.Context, change func(*plan)) error {
+	for _, f := range l.followers {
+		if err := f.saveState(func(*followerState) {}); err != nil {
 			return err
 		}
 	}
+	if err := l.plan.saveChange(change); err != nil {
+		return err
+	}
+	return l.releaseSlots(ctx, l.plan.ImportID, slot.NewFullSet().Subtract(l.releasedSlots))
 }
 
-// loadFinisher also returns the followers with errResharded.
-func (l *liveImport) loadFinisher(ctx context.Context) (*finisher, error) {
-	f := &finisher{liveImport: l}
+// compareAtZeroLag fails if the sides differ, or if the source has accepted a write since waitForZeroLag returned writeCount.
+func (l *liveImport) compareAtZeroLag(ctx context.Context, writeCount int64) error {
+	shards, err := l.checkSourceShards(ctx)
+	if err != nil {
+		return err
+	}
+	c := &comparer{source: newBulkRouter(&l.source.Pool, shards, l.reporter.StallTimeout), destination: l.router, reporter: l.reporter, releasedSlots: l.releasedSlots}
+	compareErr := runConcurrently(ctx, l.followers, len(l.followers), func(ctx context.Context, f *follower) error {
+		f.setPhase("comparing", 0)
+		return c.compareShard(ctx, f.getPrimary(), f.slots, func(fraction float64) { f.setPhase("comparing", fraction) })
+	})
+	if err := l.requireNoWrites(ctx, writeCount); err != nil || compareErr != nil {
+		return cmp.Or(err, compareErr)
+	} else if err := c.sendCounterUpdates(ctx); err != nil {
+		return err
+	}
+	if l.Repairs && c.differenceCount > 0 && c.differenceCount <= maxRepairedKeyCount {
+		if err := c.repairKeys(ctx, &l.plan); err != nil {
+			return err
+		} else if err := l.requireNoWrites(ctx, writeCount); err != nil {
+			return err
+		}
+	}
+	if c.differenceCount > 0 {
+		return fmt.Errorf("the comparison found %d differences; --repair copies up to %d such keys from the source, and --restart takes new snapshots",
+			c.differenceCount, maxRepairedKeyCount)
+	}
+	return l.reporter.checkSkipped()
+}
+
+// checkSourceShards returns the source's shards if they are those of the plan, and hold all of its keys.
+func (l *liveImport) checkSourceShards(ctx context.Context) ([]*admin.Shard, error) {
 	shards, err := l.source.listVerifiedShards(ctx)
 	if err != nil {
 		return nil, err
 	}
-	plan, err := l.assignSlots(ctx, convertShards(shards))
-	if err != nil {
-		return nil, err
-	} else if f.followers, err = l.loadFollowers(&plan); err != nil {
-		return nil, err
-	} else if !plan.ListUnassignedSlots().IsEmpty() {
-		return f, errResharded
-	}
-	return f, f.selectShards(ctx, convertShards(shards))
+	return shards, l.setPrimaries(shards)
 }
 
-// selectShards fails with errResharded unless each follower has the data of the owner of its slots.
-func (f *finisher) selectShards(ctx context.Context, shards []protocol.SourceShard) error {
-	for _, follower := range f.followers {
-		if isCurrent, err := follower.selectShard(ctx, shards); err != nil || !isCurrent {
-			return cmp.Or(err, errResharded)
-		}
+// requireNoWrites fails if waitForZeroLag no longer returns writeCount, or if a node that is not followed may have keys.
+func (l *liveImport) requireNoWrites(ctx context.Context, writeCount int64) error {
+	if _, err := l.checkSourceShards(ctx); err != nil {
+		return err
 	}
-	return nil
+	laterWriteCount, err := l.waitForZeroLag(ctx)
+	if err == nil && laterWriteCount != writeCount {
+		return errors.New("the source accepted writes during the comparison or after it; pause its writes and repeat the command")
+	}
+	return err
 }
 
-// followUntilCompared returns nil once the destination equals the source. All followers have then stopped.
-func (f *finisher) followUntilCompared(ctx context.Context) error {
-	errCompared := errors.New("both sides match")
-	group, ctx := errgroup.WithContext(ctx)
-	for _, follower := range f.followers {
-		group.Go(func() error { return f.runFollower(ctx, follower) })
-	}
-	group.Go(func() error {
-		return repeatPeriodically(ctx, func() error {
-			if shards, err := f.source.listShards(ctx); err == nil { // The known primaries stay while the source has no complete map.
-				return f.selectShards(ctx, convertShards(shards))
+// waitForZeroLag returns the sum of the followers' write counts, once each has applied all that its primary had at the call.
+func (l *liveImport) waitForZeroLag(ctx context.Context) (int64, error) {
+	var writeCount atomic.Int64
+	err := runConcurrently(ctx, l.followers, len(l.followers), func(ctx context.Context, f *follower) error {
+		var targetOffset, targetGeneration int64
+		for {
+			if state := f.getState(); state.Generation != targetGeneration || targetGeneration == 0 {
+				targetOffset, targetGeneration, _ = f.readSourceOffset(ctx) // The progress shows a failure.
+			} else if state.IsSnapshotLoaded && state.AppliedOffset >= targetOffset {
+				f.runLocked(func() { writeCount.Add(f.writeCount) })
+				return nil
+			} else if _, _, err := f.readSourceOffset(ctx); err != nil {
+				targetGeneration = 0 // A new primary may never reach targetOffset.
 			}
-			return nil
-		})
-	})
-	group.Go(func() error {
-		machine := protocol.Finish{Repairs: f.Repairs}
-		for step := protocol.StepCatchUp; step != protocol.StepRelease; {
-			result, err := f.runStep(ctx, step)
-			if err == nil {
-				step, err = machine.Advance(result)
-			}
-			if err != nil {
+			if err := clock.Sleep(ctx, spoolSyncInterval); err != nil {
 				return err
 			}
 		}
-		return errCompared
 	})
-	if err := group.Wait(); !errors.Is(err, errCompared) {
-		return err
+	return writeCount.Load(), err
+}
+
+// destinationKey is an entry of IMPORTSLOT KEYS.
+type destinationKey struct {
+	name                  []byte
+	expireAtMillis        int64
+	mayHaveExpiringFields bool
+}
+
+// visitDestinationKeys passes all keys but the markers to visit. Unlike SCAN, it misses none while slots move.
+func visitDestinationKeys(ctx context.Context, router *bulkRouter, slots slot.Set, visit func([]destinationKey) error) error {
+	makeRequest := func(id slot.ID, cursor int64) request {
+		return newRequest(id, "IMPORTSLOT", "KEYS", slot.MakeKey(id, markerPrefix), formatInt(cursor))
+	}
+	for ids := range slices.Chunk(slices.Collect(slots.All()), slotsPerRound) {
+		var requests []request
+		for _, id := range ids {
+			requests = append(requests, makeRequest(id, 0))
+		}
+		for len(requests) > 0 {
+			replies, err := router.doAll(ctx, requests)
+			if err != nil {
+				return err
+			}
+			var keys []destinationKey
+			var continuations []request
+			for index, reply := range replies {
+				if cursor := reply.Elements[0].Integer; cursor != 0 {
+					continuations = append(continuations, makeRequest(requests[index].slot, cursor))
+				}
+				for fields := range slices.Chunk(reply.Elements[1:], 3) {
+					keys = append(keys, destinationKey{fields[0].Bytes, fields[1].Integer, fields[2].Integer != 0})
+				}
+			}
+			if requests = continuations; len(keys) > 0 {
+				if err := visit(keys); err != nil {
+					return err
+				}
+			}
+		}
 	}
 	return nil
 }
 
-func (f *finisher) runOnFollowers(ctx context.Context, run func(context.Context, *follower) error) error {
-	return runConcurrently(ctx, f.followers, len(f.followers), run)
+func newFieldExpiryRequest(key []byte, names []string) request {
+	return newKeyRequest("HPEXPIRETIME", key, append([]string{"FIELDS", formatInt(len(names))}, names...)...)
 }
 
-func (f *finisher) runStep(ctx context.Context, step protocol.Step) (result protocol.Result, err error) {
-	switch step {
-	case protocol.StepCatchUp:
-		err = f.runOnFollowers(ctx, func(ctx context.Context, f *follower) error {
-			_, err := f.waitForZeroLag(ctx)
-			f.runLocked(func() { f.checksDeletions = true }) // The deletions of the backlog need no check.
-			return err
-		})
-	case protocol.StepObserveSource:
-		result.WriteCount, err = f.observeSource(ctx)
-	case protocol.StepCompare:
-		f.comparisonStart = cmp.Or(f.comparisonStart, time.Now())
-		err = f.runOnFollowers(ctx, func(ctx context.Context, f *follower) error { return f.compareFinally(ctx) })
-		for _, follower := range f.followers {
-			result.DifferenceCount += len(follower.differingKeys)
-		}
+// scanNames passes the fields of HSCAN or the members of SSCAN to visit, in pages that are not empty.
+// The elements of a page, values included, exceed maxPageBytes only if it has one name.
+func scanNames(ctx context.Context, router *bulkRouter, commandName string, key []byte, visit func(names []string) error) error {
+	stride := 1
+	if commandName == "HSCAN" {
+		stride = 2
+	}
+	for cursor := "0"; ; {
+		replies, err := router.doAll(ctx, []request{newKeyRequest(commandName, key, cursor, "COUNT", formatInt(pageElementCount))})
 		if err != nil {
-			// A write or a moved slot explains most failures.
-			if _, observeErr := f.observeSource(ctx); observeErr != nil {
-				err = observeErr
+			return err
+		}
+		var elements []resp.Value
+		if cursor, elements, err = splitScanReply(replies[0]); err != nil {
+			return err
+		}
+		var names []string
+		pageBytes := 0
+		for group := range slices.Chunk(elements, stride) {
+			groupBytes := 0
+			for _, element := range group {
+				groupBytes += len(element.Bytes)
 			}
+			if len(names) > 0 && pageBytes+groupBytes > maxPageBytes {
+				if err := visit(names); err != nil {
+					return err
+				}
+				names, pageBytes = nil, 0
+			}
+			names, pageBytes = append(names, string(group[0].Bytes)), pageBytes+groupBytes
 		}
-	case protocol.StepRepair:
-		err = f.runOnFollowers(ctx, func(ctx context.Context, f *follower) error { return f.repairKeys(ctx) })
-	case protocol.StepPrepareRelease:
-		if err = f.reporter.checkSkipped(); err == nil {
-			err = f.runOnFollowers(ctx, func(ctx context.Context, f *follower) error { return f.copyReadCounts(ctx) })
+		if len(names) > 0 {
+			err = visit(names)
 		}
-		if err == nil {
-			err = f.installLibraries(ctx, f.followers)
-		}
-		if err == nil {
-			err = f.scripts.reportGaps(ctx, f.followers)
-		}
-		if err == nil {
-			err = clock.Sleep(ctx, minObservationDuration-time.Since(f.comparisonStart))
+		if err != nil || cursor == "0" {
+			return err
 		}
 	}
-	return result, err
 }
 
-// observeSource returns the sum of the followers' write counts, once each has applied all that its primary had at the call.
-// It fails if a node or slot that is not followed may have keys.
-func (f *finisher) observeSource(ctx context.Context) (int64, error) {
-	shards, err := f.source.listVerifiedShards(ctx)
-	if err != nil {
-		return 0, err
-	} else if err := f.selectShards(ctx, convertShards(shards)); err != nil {
-		return 0, err
+func splitScanReply(reply resp.Value) (cursor string, elements []resp.Value, err error) {
+	if len(reply.Elements) != 2 {
+		return "", nil, fmt.Errorf("a scan reply has %d elements, expected 2", len(reply.Elements))
 	}
-	var writeCount atomic.Int64
-	err = f.runOnFollowers(ctx, func(ctx context.Context, follower *follower) error {
-		count, err := follower.waitForZeroLag(ctx)
-		writeCount.Add(count)
-		return err
-	})
-	if err == nil {
-		err = f.selectShards(ctx, convertShards(shards)) // The stream may have replaced slots.
-	}
-	if err == nil {
-		err = f.runOnFollowers(ctx, func(ctx context.Context, f *follower) error { return f.requireNoStrandedKeys(ctx) })
-	}
-	return writeCount.Load(), err
-}
-
-// compareFinally sets differingKeys and readCountKeys, and reports the differences. The source must be paused.
-func (f *follower) compareFinally(ctx context.Context) error {
-	if err := f.ensureScanned(ctx); err != nil {
-		return err
-	}
-	differences, err := f.runRound(ctx, true)
-	f.differingKeys, f.readCountKeys = nil, nil
-	for _, difference := range differences {
-		switch {
-		case difference.Kind == protocol.DifferentReadCount:
-			f.readCountKeys = append(f.readCountKeys, difference.Key)
-		case difference.Kind == protocol.UnsupportedData:
-			f.reporter.reportSkipped(difference.Key, difference.Reason)
-		case !f.uncopyableKeys[string(difference.Key)]:
-			f.differingKeys = append(f.differingKeys, difference.Key)
-			f.reporter.reportFinding(Finding{Key: string(difference.Key), Reason: difference.Reason})
-		}
-	}
-	return cmp.Or(err, f.saveComparison())
+	return string(reply.Elements[0].Bytes), reply.Elements[1].Elements, nil
 }

@@ -1,23 +1,33 @@
 package importer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
 	"time"
 
+	"github.com/gofrs/flock"
+	"golang.org/x/sync/errgroup"
+
 	"github.com/slotkv/slotkv/internal/base/clock"
+	"github.com/slotkv/slotkv/internal/base/fsutil"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/operator/admin"
-	"github.com/slotkv/slotkv/internal/operator/importer/protocol"
 	"github.com/slotkv/slotkv/internal/server/auth"
 )
 
-const monitorInterval = 500 * time.Millisecond
-
-// errHandover ends the session of an importer that shares the directory.
-var errHandover = errors.New("an exclusive command needs the directory")
+const (
+	monitorInterval = 500 * time.Millisecond
+	planName        = "import.json"
+	// shardDirectoryName holds the files of the followers.
+	shardDirectoryName = "shards"
+)
 
 // LiveOptions configures ImportLive.
 type LiveOptions struct {
@@ -29,62 +39,57 @@ type LiveOptions struct {
 	FollowsPrimary bool
 	// Finishes completes the import. The source's writes must be paused.
 	Finishes bool
-	// Repairs makes Finishes overwrite or delete the keys that differ.
+	// Repairs makes the comparison overwrite or delete the keys that differ.
 	Repairs bool
-	// ComparesAll makes Finishes discard the comparisons so far.
-	ComparesAll bool
 	// Restarts discards the snapshots and streams so far.
 	Restarts bool
 }
 
-// liveImport is one process of a live import.
 type liveImport struct {
 	LiveOptions
 	destination
-	directory directory
-	// source is nil for Release.
-	source  *source
-	scripts *scriptCollector
+	plan planFile
 	// releasedSlots are those that an interrupted run has opened to clients.
 	releasedSlots slot.Set
+	source        *source
+	followers     []*follower
 }
 
-// ImportLive replicates a source into an empty cluster, together with all other calls that have the same
-// directory. It returns without an error once one of them has finished the import.
+// ImportLive replicates a source into an empty cluster. It returns without an error only if live.Finishes is set.
 func ImportLive(ctx context.Context, client *admin.Client, live LiveOptions, options Options) (Summary, error) {
+	if err := os.MkdirAll(live.Directory, 0o700); err != nil {
+		return Summary{}, err
+	}
 	return runLiveImport(ctx, client, live, options, func(l *liveImport) error {
 		l.source = &source{Client: admin.NewClient(live.Sources[0], live.Sources[1:]...), requiresAllSeeds: live.Finishes}
 		l.source.Credentials = live.Credentials
 		defer l.source.Close()
-		l.scripts = &scriptCollector{source: l.source, router: l.router, reporter: l.reporter, directory: l.directory}
-		if err := l.inspectSource(ctx); err != nil {
-			return err
-		} else if l.Finishes {
-			return l.runExclusively(ctx, protocol.Command{Finishes: true, Restarts: l.Restarts}, l.finish)
-		} else if l.Restarts {
-			if err := l.runExclusively(ctx, protocol.Command{Restarts: true}, func(context.Context) error { return nil }); err != nil {
-				return err
-			}
-		}
-		for {
-			if err := l.runSharedSession(ctx); errors.Is(err, protocol.ErrEnded) {
-				return nil
-			} else if !errors.Is(err, errHandover) {
-				return err
-			}
-		}
+		return l.replicate(ctx)
 	})
 }
 
-// runLiveImport checks that the directory belongs to an unfinished import into the cluster of client, or creates it, and calls run.
-func runLiveImport(ctx context.Context, client *admin.Client, live LiveOptions, options Options, run func(*liveImport) error) (Summary, error) {
+// runLiveImport locks the directory and calls complete, which returns nil once it has released every slot.
+func runLiveImport(ctx context.Context, client *admin.Client, live LiveOptions, options Options, complete func(*liveImport) error) (Summary, error) {
+	lock := flock.New(filepath.Join(live.Directory, "lock"))
+	if isLocked, err := lock.TryLock(); err != nil {
+		return Summary{}, err
+	} else if !isLocked {
+		return Summary{}, fmt.Errorf("another import is using %s; stop it first", live.Directory)
+	}
+	defer lock.Close()
 	d, err := openDestination(ctx, client, options)
 	if err != nil {
 		return Summary{}, err
 	}
-	l := &liveImport{LiveOptions: live, destination: d, directory: directory(live.Directory)}
-	if err = l.preparePlan(ctx); err == nil {
-		err = run(l)
+	l := &liveImport{LiveOptions: live, destination: d, plan: planFile{path: filepath.Join(live.Directory, planName), router: d.router}}
+	if err = l.loadPlan(ctx); err == nil {
+		err = complete(l)
+	}
+	if err == nil {
+		err = l.plan.saveChange(func(p *plan) { p.IsFinished = true })
+	}
+	if err == nil {
+		err = os.RemoveAll(filepath.Join(l.Directory, shardDirectoryName))
 	}
 	if err != nil && ctx.Err() != nil {
 		err = errors.New("the import was interrupted and is not finished; repeating the command resumes it")
@@ -92,161 +97,130 @@ func runLiveImport(ctx context.Context, client *admin.Client, live LiveOptions, 
 	return l.reporter.getSummary(), err
 }
 
-func (l *liveImport) preparePlan(ctx context.Context) error {
-	clusterID, err := l.readClusterID(ctx)
-	if err != nil {
-		return err
-	} else if err := l.directory.create(); err != nil {
-		return err
-	}
-	_, err = l.directory.updatePlan(ctx, func(p *protocol.Plan) error {
-		switch {
-		case p.Phase == "" || p.Phase == protocol.PhaseFencing && uint32(p.ImportID) == 0:
-			*p = protocol.Plan{Phase: protocol.PhaseFencing, DestinationID: clusterID, ImportID: makeImportID()}
-		case p.DestinationID != clusterID:
-			return fmt.Errorf("%s belongs to an import into cluster %s, not %s", l.directory, p.DestinationID, clusterID)
-		case p.Phase == protocol.PhaseFinished:
-			return fmt.Errorf("%s: %w", l.directory, protocol.ErrEnded)
-		}
-		return nil
-	})
-	return err
-}
-
-// inspectSource fails if a new import cannot start from the source. One that has started waits for the end of a slot migration.
-func (l *liveImport) inspectSource(ctx context.Context) error {
-	plan, err := l.directory.readPlan()
+func (l *liveImport) loadPlan(ctx context.Context) error {
+	status, err := l.client.GetStatus(ctx)
 	if err != nil {
 		return err
 	}
-	var shards []*admin.Shard
-	if err = l.source.inspect(ctx); err == nil && plan.LastAssignmentID == 0 {
-		shards, err = l.source.listVerifiedShards(ctx)
-	} else if err == nil {
-		shards, err = l.source.listShards(ctx)
+	err = fsutil.ReadStateFile(l.plan.path, formatVersion, &l.plan.plan)
+	if l.plan.ImportID == 0 {
+		l.plan.ImportID = makeImportID()
 	}
-	if err == nil && !l.FollowsPrimary && !l.Finishes {
-		err = l.source.requireReplicas(ctx, shards)
-	}
-	if err != nil && plan.Phase != protocol.PhaseFencing {
-		return fmt.Errorf("%w; if the source is lost, 'slotkv import release' keeps the imported keys, and 'slotkv import abandon' deletes them", err)
-	} else if err == nil && l.source.isCluster {
-		l.source.AddSeeds(shards)
-	}
-	return err
-}
-
-// runSharedSession follows a share of the assignments. It first waits for the end of any exclusive command.
-func (l *liveImport) runSharedSession(ctx context.Context) error {
-	for isRequested := true; isRequested; {
-		var err error
-		if isRequested, err = l.directory.isLocked(lockHandover); err == nil && isRequested {
-			l.reporter.reportProgress(Progress{Source: "importer", Phase: "waiting for another command", LagBytes: -1})
-			err = clock.Sleep(ctx, retryInterval)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	session := l.directory.newLock(lockSession)
-	defer session.Close()
-	if _, err := session.TryRLockContext(ctx, retryInterval); err != nil {
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		l.plan.DestinationID = status.ClusterID
+	case err != nil:
 		return err
-	}
-	registration, err := l.directory.registerImporter()
-	if err != nil {
-		return err
-	}
-	defer registration.Close()
-	if err := l.startSession(ctx, protocol.Command{}); err != nil {
-		return err
-	}
-	return l.followShare(ctx)
-}
-
-// runExclusively calls run once all other importers have stopped their followers. They continue when it returns.
-func (l *liveImport) runExclusively(ctx context.Context, command protocol.Command, run func(context.Context) error) error {
-	lockContext, cancel := context.WithTimeout(ctx, l.reporter.StallTimeout)
-	defer cancel()
-	for _, name := range []string{lockHandover, lockSession} {
-		lock := l.directory.newLock(name)
-		defer lock.Close()
-		if _, err := lock.TryLockContext(lockContext, lockPollInterval); err != nil {
-			return fmt.Errorf("another import has not released %s within %s; stop it first: %w", l.directory, l.reporter.StallTimeout, err)
-		}
-	}
-	if err := l.startSession(ctx, command); err != nil {
-		return err
-	}
-	return run(ctx)
-}
-
-// startSession returns once every slot is fenced by this import, or is in l.releasedSlots.
-func (l *liveImport) startSession(ctx context.Context, command protocol.Command) error {
-	return l.directory.runLocked(ctx, lockStart, func() error {
-		fences, needsFences, err := l.admitCommand(ctx, command)
-		if err == nil && command.Restarts {
-			err = l.discardAssignments(ctx)
-		}
-		if err == nil && needsFences {
-			err = l.fenceSlots(ctx, command, fences)
-		}
-		if err == nil && l.source != nil {
-			err = l.scripts.loadStatuses()
-		}
-		return err
-	})
-}
-
-func (l *liveImport) discardAssignments(ctx context.Context) error {
-	_, err := l.directory.updatePlan(ctx, func(p *protocol.Plan) error { p.Assignments = nil; return nil })
-	if err != nil {
-		return err
-	}
-	return errors.Join(os.RemoveAll(l.directory.getPath(shardDirectoryName)), l.directory.create())
-}
-
-// assignSlots gives the slots without a follower to the shards that own them.
-func (l *liveImport) assignSlots(ctx context.Context, shards []protocol.SourceShard) (protocol.Plan, error) {
-	return l.directory.updatePlan(ctx, func(p *protocol.Plan) error {
-		p.IsSourceCluster, p.OmitsReadCounts = l.source.isCluster, l.source.omitsReadCounts
-		p.AssignSlots(shards)
-		return nil
-	})
-}
-
-// shrinkAssignment removes the slots that the source has moved from the assignment of f, which has stopped.
-func (l *liveImport) shrinkAssignment(ctx context.Context, f *follower, shards []protocol.SourceShard) error {
-	state, movedSlots := f.getState(), f.slots
-	plan, err := l.directory.updatePlan(ctx, func(p *protocol.Plan) error { p.ShrinkAssignment(f.assignmentID, &state, shards); return nil })
-	if err != nil {
-		return err
-	} else if assignment := plan.FindAssignment(f.assignmentID); assignment != nil {
-		movedSlots = movedSlots.Subtract(assignment.Slots)
-	} else if err := l.directory.removeFollowerFiles(f.assignmentID); err != nil {
-		return err
-	}
-	if !movedSlots.IsEmpty() {
-		l.reporter.reportFinding(Finding{Reason: fmt.Sprintf("the source has moved slots %s, which are copied again", movedSlots)})
+	case l.plan.DestinationID != status.ClusterID:
+		return fmt.Errorf("%s belongs to an import into cluster %s, not %s", l.Directory, l.plan.DestinationID, status.ClusterID)
+	case l.plan.IsFinished:
+		return fmt.Errorf("the import in %s has passed its comparison or was released, and has ended; another import needs an empty --dir", l.Directory)
 	}
 	return nil
 }
 
-// openSlots first saves the checkpoints and the phase that a later run needs if only some slots are released.
-func (l *liveImport) openSlots(ctx context.Context, followers []*follower, event protocol.Event) error {
-	err := runConcurrently(ctx, followers, concurrentNodeCheckCount, func(_ context.Context, f *follower) error {
-		return f.saveState(func(*protocol.FollowerState) {})
-	})
-	if err != nil {
-		return err
-	} else if plan, err := l.directory.applyEvent(ctx, event); err != nil {
-		return err
-	} else if err := l.releaseSlots(ctx, plan.ImportID, slot.NewFullSet().Subtract(l.releasedSlots)); err != nil {
-		return err
-	} else if _, err := l.directory.applyEvent(ctx, protocol.EventReleased); err != nil {
+func (l *liveImport) createFollowers(ctx context.Context) error {
+	var shards []*admin.Shard
+	err := l.source.inspect(ctx)
+	if err == nil {
+		shards, err = l.source.listVerifiedShards(ctx)
+	}
+	if err == nil && !l.FollowsPrimary && !l.Finishes {
+		err = l.source.requireReplicas(ctx, shards)
+	}
+	if err != nil && l.plan.IsFenced {
+		return fmt.Errorf("%w; if the source is lost, 'slotkv import release' keeps the imported keys, and 'slotkv import abandon' deletes them", err)
+	} else if err != nil {
 		return err
 	}
-	return os.RemoveAll(l.directory.getPath(shardDirectoryName))
+	if err := l.ensureFenced(ctx); err != nil {
+		return err
+	} else if l.source.isCluster {
+		l.source.AddSeeds(shards)
+	}
+	shardDirectory := filepath.Join(l.Directory, shardDirectoryName)
+	// The comparison of --finish finds each key that has expired too early.
+	needsSnapshots := l.plan.MayHaveExpiredKeys && !l.Finishes
+	if needsSnapshots {
+		l.reporter.reportFinding(Finding{Reason: reasonRestoredExpiry + ", so new snapshots are needed"})
+	}
+	if l.plan.ShardSlots == nil || l.Restarts || needsSnapshots {
+		if err := errors.Join(os.RemoveAll(shardDirectory), os.Mkdir(shardDirectory, 0o700), fsutil.SyncDirectory(l.Directory)); err != nil {
+			return err
+		}
+		if err := l.plan.saveChange(func(p *plan) {
+			p.ShardSlots, p.MovedSlots, p.MayHaveExpiredKeys = listSlotSets(shards), slot.Set{}, false
+			p.IsSourceCluster, p.OmitsReadCounts = l.source.isCluster, l.source.omitsReadCounts
+		}); err != nil {
+			return err
+		}
+	}
+	if err := l.loadFollowers(); err != nil {
+		return err
+	}
+	return l.setPrimaries(shards)
+}
+
+func (l *liveImport) loadFollowers() error {
+	for index, slots := range l.plan.ShardSlots {
+		f := &follower{
+			source: l.source, router: l.router, reporter: l.reporter, slots: slots, phase: "connecting", isSourcePaused: l.Finishes,
+			plan: &l.plan, releasedSlots: slots.Intersect(l.releasedSlots), checksDeletions: !l.releasedSlots.IsEmpty() && l.source != nil,
+			omitsReadCounts:     l.plan.OmitsReadCounts,
+			isSourceCluster:     l.plan.IsSourceCluster,
+			followsPrimary:      l.FollowsPrimary,
+			skipsRejectedWrites: l.plan.MayHaveExpiredKeys && l.source != nil,
+			reservedBytes:       int64(1+len(l.plan.ShardSlots)) * reservedBytesPerShard,
+			pathPrefix:          filepath.Join(l.Directory, shardDirectoryName, strconv.Itoa(index)), hasReceived: make(chan struct{}, 1),
+		}
+		if err := fsutil.ReadStateFile(f.getStatePath(), formatVersion, &f.state); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		l.followers = append(l.followers, f)
+	}
+	return nil
+}
+
+// replicate returns nil once it has released every slot.
+func (l *liveImport) replicate(ctx context.Context) error {
+	if err := l.createFollowers(ctx); err != nil {
+		return err
+	}
+	scripts := &scriptCollector{source: l.source, router: l.router, reporter: l.reporter, path: filepath.Join(l.Directory, scriptsName)}
+	if err := scripts.loadStatuses(); err != nil {
+		return err
+	}
+	if err := l.followUntilCompared(ctx, scripts); errors.Is(err, errResharded) {
+		return errors.Join(err, runConcurrently(ctx, l.followers, len(l.followers), func(ctx context.Context, f *follower) error { return f.recordMovedSlots(ctx) }))
+	} else if err != nil {
+		return err
+	}
+	return l.openSlots(ctx, func(p *plan) { p.IsCompared = true })
+}
+
+// followUntilCompared returns nil once the destination equals the source, its expiry times included.
+func (l *liveImport) followUntilCompared(ctx context.Context, scripts *scriptCollector) error {
+	errCompared := errors.New("both sides match")
+	group, ctx := errgroup.WithContext(ctx)
+	for _, f := range l.followers {
+		group.Go(func() error { return f.run(ctx) })
+		group.Go(func() error { return scripts.collect(ctx, f) })
+		group.Go(func() error { return repeatPeriodically(ctx, func() error { return f.recordMovedSlots(ctx) }) })
+		group.Go(func() error { return repeatPeriodically(ctx, func() error { return f.pollLag(ctx) }) })
+		group.Go(func() error {
+			return repeatPeriodically(ctx, func() error { f.refreshLinkConflict(ctx); return nil })
+		})
+	}
+	group.Go(func() error { return repeatPeriodically(ctx, func() error { return l.refreshPrimaries(ctx) }) })
+	if l.Finishes {
+		group.Go(func() error {
+			return cmp.Or(l.prepareRelease(ctx, scripts), errCompared)
+		})
+	}
+	if err := group.Wait(); !errors.Is(err, errCompared) {
+		return err
+	}
+	return nil
 }
 
 func repeatPeriodically(ctx context.Context, run func() error) (err error) {
@@ -256,4 +230,75 @@ func repeatPeriodically(ctx context.Context, run func() error) (err error) {
 		}
 	}
 	return err
+}
+
+// refreshPrimaries keeps the known primaries while the source has no complete map.
+func (l *liveImport) refreshPrimaries(ctx context.Context) error {
+	shards, err := l.source.listShards(ctx)
+	if err != nil {
+		return nil
+	}
+	return l.setPrimaries(shards)
+}
+
+func (l *liveImport) setPrimaries(shards []*admin.Shard) error {
+	if !slices.Equal(l.plan.ShardSlots, listSlotSets(shards)) {
+		return errResharded
+	}
+	for index, f := range l.followers {
+		f.runLocked(func() { f.primary, f.replicas = shards[index].Primary, shards[index].Replicas })
+	}
+	return nil
+}
+
+// readSourceOffset returns the end of the primary's stream. It fails unless the follower has that history.
+func (f *follower) readSourceOffset(ctx context.Context) (offset, generation int64, err error) {
+	info, err := f.source.readInfo(ctx, f.getPrimary(), "replication")
+	if err != nil {
+		return 0, 0, err
+	}
+	return f.parseSourceOffset(info)
+}
+
+func (f *follower) parseSourceOffset(info map[string]string) (offset, generation int64, err error) {
+	state := f.getState()
+	if info["role"] != "master" || info["master_replid"] != state.ReplicationID {
+		return 0, 0, fmt.Errorf("source %s is not the primary that is being followed", f.getPrimary())
+	}
+	offset, err = strconv.ParseInt(info["master_repl_offset"], 10, 64)
+	return offset, state.Generation, err
+}
+
+// pollLag reports the lag, and first saves the primary's offset for Release if the importer has not received that much.
+func (f *follower) pollLag(ctx context.Context) (err error) {
+	info, _ := f.source.readInfo(ctx, f.getPrimary(), "replication") // Without info, the lag is unknown.
+	offset, polled := parseOffset(info["master_repl_offset"]), f.getState()
+	if canContinueStream(info, polled, true) && offset != polled.SourceOffset && max(offset, polled.SourceOffset) > polled.ReceivedOffset {
+		err = f.saveState(func(state *followerState) {
+			if state.Generation == polled.Generation {
+				state.SourceOffset = offset
+			}
+		})
+	}
+	f.reportProgress(ctx, info)
+	return err
+}
+
+func (f *follower) reportProgress(ctx context.Context, info map[string]string) {
+	sourceOffset, _, err := f.parseSourceOffset(info)
+	progress := Progress{Source: "slots " + f.slots.String(), LagBytes: -1}
+	f.runLocked(func() {
+		if progress.Phase, progress.Fraction = f.phase, f.fraction; f.linkFailure != nil {
+			progress.Phase += fmt.Sprintf(" (disconnected from %s: %v)", f.primary, f.linkFailure)
+		}
+		if err == nil {
+			progress.LagBytes = max(sourceOffset-f.state.AppliedOffset, 0)
+		}
+		if streamBytes := f.state.AppliedOffset - f.state.SnapshotOffset; f.phase == "following" {
+			progress.Fraction = min(float64(streamBytes+1)/float64(streamBytes+max(progress.LagBytes, 0)+1), 0.99)
+		}
+	})
+	if ctx.Err() == nil {
+		f.reporter.reportProgress(progress)
+	}
 }

@@ -28,8 +28,6 @@ type Progress struct {
 	Fraction float64
 	// LagBytes is the part of the replication stream that is not applied yet, or -1 if that is unknown.
 	LagBytes int64
-	// PendingKeyCount counts the keys that were written or have differed since their last comparison.
-	PendingKeyCount int
 }
 
 // Finding is something that the destination does not hold as the source does.
@@ -43,7 +41,7 @@ type Finding struct {
 
 // Summary is the result of an import.
 type Summary struct {
-	// KeyCount counts the keys that were loaded from files, or the comparisons of a key with a live source.
+	// KeyCount counts the keys that were loaded from files, or compared with a live source.
 	KeyCount int64 `json:"key_count"`
 	// FindingCounts counts the findings of this run by reason.
 	FindingCounts map[string]int64 `json:"finding_counts"`

@@ -13,7 +13,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/slotkv/slotkv/internal/base/clock"
-	"github.com/slotkv/slotkv/internal/operator/importer/protocol"
 )
 
 // spoolSyncInterval spaces the syncs of the spool, and so adds to the lag.
@@ -79,11 +78,11 @@ func (f *follower) setSnapshotLink(l *link) { f.runLocked(func() { f.snapshotLin
 
 // receiveSnapshot starts a generation.
 func (f *follower) receiveSnapshot(ctx context.Context) error {
-	f.setActivity("receiving", 0)
+	f.setPhase("receiving", 0)
 	if err := f.ensureLink(ctx); err != nil {
 		return err
 	}
-	file, err := os.OpenFile(f.pathPrefix+snapshotSuffix, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	file, err := os.OpenFile(f.getSnapshotPath(), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return err
 	}
@@ -91,16 +90,20 @@ func (f *follower) receiveSnapshot(ctx context.Context) error {
 	f.setSnapshotLink(f.link)
 	defer f.setSnapshotLink(nil)
 	output := io.MultiWriter(writerFunc(func([]byte) error { return f.checkFreeSpace() }), file)
-	if err := os.WriteFile(f.pathPrefix+spoolSuffix, nil, 0o600); err != nil {
+	if err := os.WriteFile(f.getSpoolPath(), nil, 0o600); err != nil {
 		return err
-	} else if err := f.link.copySnapshot(output, func(fraction float64) { f.setActivity("receiving", fraction) }); err != nil {
+	} else if err := f.link.copySnapshot(output, func(fraction float64) { f.setPhase("receiving", fraction) }); err != nil {
 		return err
 	} else if err := file.Sync(); err != nil {
 		return err
 	}
 	f.link.hasSnapshot, f.link.streamStartedAt = false, time.Now()
-	return f.saveState(func(state *protocol.FollowerState) {
-		state.RecordSnapshot(f.link.replicationID, f.link.offset, time.Now().UnixMicro())
+	return f.saveState(func(state *followerState) {
+		offset := f.link.offset
+		*state = followerState{
+			Generation: makeGeneration(state.Generation), ReplicationID: f.link.replicationID,
+			SnapshotOffset: offset, ReceivedOffset: offset, AppliedOffset: offset,
+		}
 	})
 }
 
@@ -108,13 +111,13 @@ func (f *follower) receiveSnapshot(ctx context.Context) error {
 func (f *follower) receiveStream(ctx, linkContext context.Context, spool *os.File) error {
 	if spaceErr := f.checkFreeSpace(); spaceErr != nil {
 		// The source's backlog holds the stream while the destination catches up.
-		return cmp.Or[error](f.saveCheckpoint(spool, func(*protocol.FollowerState) {}), linkError{spaceErr})
+		return cmp.Or[error](f.saveCheckpoint(spool, func(*followerState) {}), linkError{spaceErr})
 	} else if err := f.ensureLink(linkContext); err != nil {
 		return err
 	} else if f.link.hasSnapshot {
 		return fmt.Errorf("%s cannot continue from offset %d, so %w", f.link.address, f.getState().ReceivedOffset, errSnapshotNeeded)
 	}
-	var saved protocol.FollowerState
+	var saved followerState
 	err := f.copyStream(ctx, spool, &saved)
 	if _, isLinkError := errors.AsType[linkError](err); !isLinkError && !errors.Is(err, ctx.Err()) {
 		return err // A sync that is repeated after a failure proves nothing.
@@ -123,7 +126,7 @@ func (f *follower) receiveStream(ctx, linkContext context.Context, spool *os.Fil
 	return cmp.Or(f.syncSpool(spool, &saved), err)
 }
 
-func (f *follower) copyStream(ctx context.Context, spool *os.File, saved *protocol.FollowerState) error {
+func (f *follower) copyStream(ctx context.Context, spool *os.File, saved *followerState) error {
 	l, buffer := f.link, make([]byte, linkBufferBytes)
 	for receivedAt := time.Now(); ctx.Err() == nil; {
 		if err := f.syncSpool(spool, saved); err != nil {
@@ -156,13 +159,13 @@ func (f *follower) copyStream(ctx context.Context, spool *os.File, saved *protoc
 }
 
 // syncSpool makes the received bytes durable and available to apply, and frees the disk space of the applied ones.
-func (f *follower) syncSpool(spool *os.File, saved *protocol.FollowerState) error {
+func (f *follower) syncSpool(spool *os.File, saved *followerState) error {
 	if f.link.offset == saved.ReceivedOffset && f.getState() == *saved {
 		return nil
 	} else if err := spool.Sync(); err != nil {
 		return err
 	}
-	err := f.saveCheckpoint(spool, func(state *protocol.FollowerState) {
+	err := f.saveCheckpoint(spool, func(state *followerState) {
 		state.ReplicationID, state.ReceivedOffset = f.link.replicationID, f.link.offset
 		*saved = *state
 	})
@@ -176,12 +179,12 @@ func (f *follower) syncSpool(spool *os.File, saved *protocol.FollowerState) erro
 	return nil
 }
 
-// saveCheckpoint is saveState, and frees the part of the spool that precedes the saved checkpoint and that of the comparison.
-func (f *follower) saveCheckpoint(spool *os.File, change func(*protocol.FollowerState)) error {
+// saveCheckpoint is saveState, and frees the part of the spool that precedes the saved checkpoint.
+func (f *follower) saveCheckpoint(spool *os.File, change func(*followerState)) error {
 	var appliedBytes int64
-	err := f.saveState(func(state *protocol.FollowerState) {
+	err := f.saveState(func(state *followerState) {
 		change(state)
-		appliedBytes = min(state.AppliedOffset, f.retainedOffset) - state.SnapshotOffset
+		appliedBytes = state.AppliedOffset - state.SnapshotOffset
 	})
 	if err == nil && appliedBytes > 0 {
 		// A file system without holes keeps the space until the import ends.

@@ -13,7 +13,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/slotkv/slotkv/internal/base/fsutil"
-	"github.com/slotkv/slotkv/internal/operator/importer/protocol"
 )
 
 func TestReceiverStopsAtTheReserveAndStillSavesCheckpoints(t *testing.T) {
@@ -22,16 +21,16 @@ func TestReceiverStopsAtTheReserveAndStillSavesCheckpoints(t *testing.T) {
 	go func() { _, _ = io.Copy(io.Discard, remote) }()
 	f := &follower{pathPrefix: filepath.Join(t.TempDir(), "0"), reservedBytes: math.MaxInt64}
 	f.link = &link{Conn: local, reader: bufio.NewReader(bytes.NewReader(make([]byte, 4*linkBufferBytes)))}
-	spool, err := os.Create(f.pathPrefix + spoolSuffix)
+	spool, err := os.Create(f.getSpoolPath())
 	require.NoError(t, err)
 	defer spool.Close()
-	require.ErrorContains(t, f.copyStream(t.Context(), spool, new(protocol.FollowerState)), "is full")
+	require.ErrorContains(t, f.copyStream(t.Context(), spool, new(followerState)), "is full")
 	require.EqualValues(t, linkBufferBytes, f.link.offset)
 
 	f.state.AppliedOffset = linkBufferBytes
 	require.ErrorAs(t, f.receiveStream(t.Context(), t.Context(), spool), new(linkError))
 	require.EqualValues(t, linkBufferBytes, f.link.offset)
-	var saved protocol.FollowerState
-	require.NoError(t, fsutil.ReadStateFile(f.pathPrefix+stateSuffix, stateFormatVersion, &saved))
+	var saved followerState
+	require.NoError(t, fsutil.ReadStateFile(f.getStatePath(), formatVersion, &saved))
 	require.EqualValues(t, linkBufferBytes, saved.AppliedOffset)
 }

@@ -47,7 +47,7 @@ type request struct {
 // newKeyRequest returns the command "name key args...".
 func newKeyRequest(name string, key []byte, args ...string) request {
 	r := newRequest(slot.HashKey(key), append(append(strings.Fields(name), string(key)), args...)...)
-	if r.wrapper, r.key = "READ", key; slices.Contains([]string{"DEL", "XGROUP SETID"}, name) {
+	if r.wrapper, r.key = "READ", key; slices.Contains([]string{"DEL", "PEXPIREAT", "HPEXPIREAT", "XGROUP SETID"}, name) {
 		r.wrapper = "WRITE"
 	} else if strings.HasPrefix(name, "IMPORTSLOT ") {
 		r.wrapper = "LOAD"
@@ -95,23 +95,20 @@ func isRejectedWith(err error, replyPrefix string) bool {
 type bulkRouter struct {
 	pool         *respclient.Pool
 	stallTimeout time.Duration
-	routes       *respclient.RouteTable
+	routes       respclient.RouteTable
 	// bypassesFence is set for the destination of a live import.
 	bypassesFence bool
 	// importID is the keyspace.ImportID that each write then carries. A retry has the latest epoch.
-	importID *atomic.Uint64
+	importID atomic.Uint64
 	// shardSlots has one slot of each shard.
 	shardSlots []slot.ID
 	// loadPermits admits the sections that load at once, and so bounds their memory.
 	loadPermits    *semaphore.Weighted
-	largeUnitMutex *sync.Mutex
+	largeUnitMutex sync.Mutex
 }
 
 func newBulkRouter(pool *respclient.Pool, shards []*admin.Shard, stallTimeout time.Duration) *bulkRouter {
-	r := &bulkRouter{
-		pool: pool, stallTimeout: stallTimeout, routes: new(respclient.RouteTable), importID: new(atomic.Uint64), largeUnitMutex: new(sync.Mutex),
-		loadPermits: semaphore.NewWeighted(int64(min(sectionsPerShard*len(shards), runtime.GOMAXPROCS(0)))),
-	}
+	r := &bulkRouter{pool: pool, stallTimeout: stallTimeout, loadPermits: semaphore.NewWeighted(int64(min(sectionsPerShard*len(shards), runtime.GOMAXPROCS(0))))}
 	for _, shard := range shards {
 		r.routes.Seeds = append(append(r.routes.Seeds, shard.Primary), shard.Replicas...)
 		r.shardSlots = append(r.shardSlots, shard.Slots.ListRanges()[0].First)
@@ -120,13 +117,6 @@ func newBulkRouter(pool *respclient.Pool, shards []*admin.Shard, stallTimeout ti
 		}
 	}
 	return r
-}
-
-// withOwnEpoch returns a router that shares everything with r but importID.
-func (r *bulkRouter) withOwnEpoch() *bulkRouter {
-	copied := *r
-	copied.importID = new(atomic.Uint64)
-	return &copied
 }
 
 // doAll returns a reply for each request. The requests of a slot are sent in order, but an earlier one may

@@ -40,10 +40,10 @@ const (
 // scriptCollector copies the cached scripts of a live source. Redis 7 and Valkey neither list, save nor
 // replicate them, so it learns their digests from the commands that clients send.
 type scriptCollector struct {
-	source    *source
-	router    *bulkRouter
-	reporter  *reporter
-	directory directory
+	source   *source
+	router   *bulkRouter
+	reporter *reporter
+	path     string
 
 	mutex            sync.Mutex
 	statusesByDigest map[string]scriptStatus
@@ -51,7 +51,7 @@ type scriptCollector struct {
 
 func (c *scriptCollector) loadStatuses() error {
 	c.statusesByDigest = map[string]scriptStatus{}
-	if err := fsutil.ReadStateFile(c.directory.getPath(scriptsName), stateFormatVersion, &c.statusesByDigest); !errors.Is(err, fs.ErrNotExist) {
+	if err := fsutil.ReadStateFile(c.path, formatVersion, &c.statusesByDigest); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	return nil
@@ -63,25 +63,19 @@ func (c *scriptCollector) getStatuses() map[string]scriptStatus {
 	return maps.Clone(c.statusesByDigest)
 }
 
-// raiseStatuses reports whether any status has changed. It also reads those of the other importers.
-func (c *scriptCollector) raiseStatuses(ctx context.Context, statuses map[string]scriptStatus) (isChanged bool, err error) {
+// raiseStatuses reports whether any status has changed.
+func (c *scriptCollector) raiseStatuses(statuses map[string]scriptStatus) (isChanged bool, err error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if len(statuses) == 0 {
+	for digest, status := range statuses {
+		if status > c.statusesByDigest[digest] && (len(c.statusesByDigest) < maxScriptCount || status != scriptSentWhole) {
+			c.statusesByDigest[digest], isChanged = status, true
+		}
+	}
+	if !isChanged {
 		return false, nil
 	}
-	err = c.directory.runLocked(ctx, lockFiles, func() error {
-		if err := c.loadStatuses(); err != nil {
-			return err
-		}
-		for digest, status := range statuses {
-			if status > c.statusesByDigest[digest] && (len(c.statusesByDigest) < maxScriptCount || status != scriptSentWhole) {
-				c.statusesByDigest[digest], isChanged = status, true
-			}
-		}
-		return fsutil.WriteStateFile(c.directory.getPath(scriptsName), stateFormatVersion, c.statusesByDigest)
-	})
-	return isChanged, err
+	return true, fsutil.WriteStateFile(c.path, formatVersion, c.statusesByDigest)
 }
 
 // collect samples the primary of f for as long as it has scripts that are not imported. It returns at the end of ctx, or if the source refuses.
@@ -94,7 +88,7 @@ func (c *scriptCollector) collect(ctx context.Context, f *follower) error {
 			statuses, err = c.sampleScripts(ctx, address)
 			pause = min(2*pause, maxScriptSamplePause)
 		}
-		if isChanged, saveErr := c.raiseStatuses(ctx, statuses); saveErr != nil {
+		if isChanged, saveErr := c.raiseStatuses(statuses); saveErr != nil {
 			return saveErr
 		} else if refusal, isRefused := errors.AsType[respclient.ReplyError](err); isRefused && isPermanentRefusal(refusal) {
 			c.reporter.reportFinding(Finding{Reason: fmt.Sprintf("scripts are not imported from %s: %.200s", address, refusal)})
@@ -194,10 +188,8 @@ func (c *scriptCollector) reportGaps(ctx context.Context, followers []*follower)
 			}
 		}
 	}
-	for index, f := range followers {
-		if slices.ContainsFunc(followers[:index], func(other *follower) bool { return other.getPrimary() == f.getPrimary() }) {
-			continue
-		} else if count, err := c.countScriptsBelow(ctx, f.getPrimary(), scriptSentWhole); err != nil {
+	for _, f := range followers {
+		if count, err := c.countScriptsBelow(ctx, f.getPrimary(), scriptSentWhole); err != nil {
 			c.reporter.reportFinding(Finding{Reason: fmt.Sprintf("the cached scripts of %s cannot be checked: %v", f.getPrimary(), err)})
 		} else if count > 0 {
 			c.reporter.reportFinding(Finding{Reason: fmt.Sprintf(

@@ -1,7 +1,6 @@
 package importer
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -13,8 +12,6 @@ import (
 	"github.com/slotkv/slotkv/internal/base/clock"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/operator/admin"
-	"github.com/slotkv/slotkv/internal/operator/importer/protocol"
-	"github.com/slotkv/slotkv/internal/redis/command"
 )
 
 const concurrentNodeCheckCount = 16
@@ -176,82 +173,9 @@ func (f *follower) recordMovedSlots(ctx context.Context) error {
 			moved.Add(id)
 		}
 	}
-	moved = moved.Intersect(f.slots)
-	f.runLocked(func() { f.isMovingSlots = !moved.IsEmpty() })
-	err := f.directory.addMovedSlots(ctx, moved)
+	err := f.plan.addMovedSlots(moved)
 	if unverified := f.getState().UnverifiedSlots; err != nil || unverified.IsEmpty() {
 		return err
 	}
-	return f.saveState(func(state *protocol.FollowerState) { state.UnverifiedSlots = f.deletedSincePoll })
-}
-
-func (d directory) addMovedSlots(ctx context.Context, slots slot.Set) (err error) {
-	if !slots.IsEmpty() {
-		_, err = d.updatePlan(ctx, func(p *protocol.Plan) error { p.MovedSlots = p.MovedSlots.Union(slots); return nil })
-	}
-	return err
-}
-
-// selectShard sets the shard that f follows, and reports whether f has the current data of all its slots.
-func (f *follower) selectShard(ctx context.Context, shards []protocol.SourceShard) (isCurrent bool, err error) {
-	assignment, state := protocol.Assignment{Slots: f.slots, Primary: f.getPrimary()}, f.getState()
-	shard := assignment.SelectShard(shards)
-	if shard.Primary != assignment.Primary {
-		_, err = f.directory.updatePlan(ctx, func(p *protocol.Plan) error { p.FindAssignment(f.assignmentID).Primary = shard.Primary; return nil })
-	}
-	f.runLocked(func() { f.primary, f.replicas, f.shardSlots = shard.Primary, shard.Replicas, shard.Slots })
-	return assignment.ListCurrentSlots(&state, shards) == f.slots, err
-}
-
-// requireNoStrandedKeys fails if the primary has keys of a slot that it does not own, as an abandoned migration leaves them.
-func (f *follower) requireNoStrandedKeys(ctx context.Context) error {
-	var slots slot.Set
-	if f.runLocked(func() { slots = f.state.ForeignSlots.Subtract(f.shardSlots) }); slots.IsEmpty() {
-		return nil
-	}
-	var requests []request
-	for id := range slots.All() {
-		requests = append(requests, newRequest(id, "CLUSTER", "COUNTKEYSINSLOT", formatInt(int(id))))
-	}
-	primary := f.getPrimary()
-	replies, err := f.newSourceRouter(primary, slots).doAll(ctx, requests)
-	if err != nil {
-		return fmt.Errorf("CLUSTER COUNTKEYSINSLOT on source %s: %w", primary, err)
-	}
-	for index, reply := range replies {
-		if reply.Integer > 0 {
-			return fmt.Errorf("source %s has %d keys of slot %d, which it does not own; %w", primary, reply.Integer, requests[index].slot, errOpenSlot)
-		}
-	}
-	return nil
-}
-
-// parseReplacedSlots returns the slots whose keys a replicated CLUSTER or TRIMSLOTS command deletes or is about to replace.
-// It returns all for a form that it does not know.
-func parseReplacedSlots(args [][]byte) (slots slot.Set) {
-	hasKeyword := func(index int, keyword string) bool {
-		return index < len(args) && command.IsKeyword(args[index], keyword)
-	}
-	var bounds [][]byte
-	switch {
-	case hasKeyword(0, "trimslots") && hasKeyword(1, "ranges") && len(args) > 3:
-		bounds = args[3:]
-	case hasKeyword(1, "flushslot") && len(args) > 2:
-		bounds = [][]byte{args[2], args[2]}
-	case hasKeyword(1, "syncslots") && hasKeyword(2, "establish"):
-		bounds = args[1+slices.IndexFunc(args, func(argument []byte) bool { return command.IsKeyword(argument, "slotsrange") }):]
-	case hasKeyword(1, "syncslots") || hasKeyword(1, "setslot"):
-		return slots
-	}
-	for pair := range slices.Chunk(bounds, 2) {
-		parsed, err := slot.ParseSet(string(bytes.Join(pair, []byte("-"))))
-		if err != nil || len(pair) != 2 {
-			return slot.NewFullSet()
-		}
-		slots = slots.Union(parsed)
-	}
-	if slots.IsEmpty() {
-		return slot.NewFullSet()
-	}
-	return slots
+	return f.saveState(func(state *followerState) { state.UnverifiedSlots = f.deletedSincePoll })
 }

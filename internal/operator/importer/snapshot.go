@@ -32,10 +32,9 @@ type snapshotFile struct {
 	onProgress func(phase string, fraction float64)
 
 	// check sets these.
-	digest    uint64
-	sections  []*section
-	keyCount  int64
-	libraries librarySet
+	digest   uint64
+	sections []*section
+	keyCount int64
 	// streamDatabase is selected at the start of the stream after the snapshot. A replica sends no SELECT there.
 	streamDatabase int64
 }
@@ -45,8 +44,6 @@ type snapshotFile struct {
 type section struct {
 	start, end int64
 	slots      slot.Set
-	// isOmitted is set by selectSlots.
-	isOmitted bool
 }
 
 func (s *section) getMarkerName(fileMarkerName string) string {
@@ -73,10 +70,10 @@ func openSnapshot(path string, reporter *reporter, onProgress func(phase string,
 func (f *snapshotFile) newReader() *io.SectionReader { return io.NewSectionReader(f, 0, f.info.Size()) }
 
 // check reads the whole file, reports what cannot be imported, and divides the file into sections.
-func (f *snapshotFile) check(ctx context.Context) error {
-	loader, sectionBytes := valueLoader{reporter: f.reporter}, max(minSectionBytes, f.info.Size()/maxSectionCount)
+func (f *snapshotFile) check(ctx context.Context, defersExpiry bool) error {
+	loader, sectionBytes := valueLoader{reporter: f.reporter, defersExpiry: defersExpiry}, max(minSectionBytes, f.info.Size()/maxSectionCount)
 	last := &section{end: f.info.Size()}
-	f.sections, f.libraries = []*section{last}, librarySet{}
+	f.sections = []*section{last}
 	var digest xxh3.Hasher
 	err := f.read(ctx, "checking", io.TeeReader(f.newReader(), &digest), new(atomic.Int64), rdb.FileVisitor{
 		VisitKey: func(entry rdb.Entry, value *rdb.Decoder) error {
@@ -91,9 +88,8 @@ func (f *snapshotFile) check(ctx context.Context) error {
 			}
 			return err
 		},
-		VisitScript:          func([]byte) error { return nil },
-		VisitFunctionLibrary: func(code []byte) error { f.libraries.addLibrary(code); return nil },
-		VisitStreamDatabase:  func(database int64) { f.streamDatabase = database },
+		VisitScript:         func([]byte) error { return nil },
+		VisitStreamDatabase: func(database int64) { f.streamDatabase = database },
 		VisitUnsupported: func(name []byte, reason string) error {
 			f.reporter.reportSkipped(name, reason)
 			return nil
@@ -110,22 +106,12 @@ func (f *snapshotFile) listSlots() (slots slot.Set) {
 	return slots
 }
 
-// selectSlots removes all other slots from the sections. The appliers must drop their units.
-func (f *snapshotFile) selectSlots(slots slot.Set) {
-	for _, s := range f.sections {
-		s.slots, s.isOmitted = s.slots.Intersect(slots), !s.slots.IsEmpty() && !s.slots.Overlaps(slots)
-	}
-}
-
 // load takes the sections in random order, so that those in progress belong to different shards.
 // startSection returns an applier whose markers exist.
 func (f *snapshotFile) load(ctx context.Context, router *bulkRouter, loader valueLoader, startSection func(context.Context, *section) (*applier, error)) error {
 	var readBytes atomic.Int64
 	err := runConcurrently(ctx, rand.Perm(len(f.sections)), maxSectionCount, func(ctx context.Context, index int) error {
-		if f.sections[index].isOmitted {
-			readBytes.Add(f.sections[index].end - f.sections[index].start)
-			return nil
-		} else if err := router.loadPermits.Acquire(ctx, 1); err != nil {
+		if err := router.loadPermits.Acquire(ctx, 1); err != nil {
 			return err
 		}
 		defer router.loadPermits.Release(1)

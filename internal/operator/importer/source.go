@@ -12,13 +12,12 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/operator/admin"
-	"github.com/slotkv/slotkv/internal/operator/importer/protocol"
 	"github.com/slotkv/slotkv/internal/redis/resp"
 )
 
 const sourceCallTimeout = 5 * time.Second
 
-var errResharded = errors.New("the source has moved slots between shards")
+var errResharded = errors.New("the source has moved slots between shards; repeat the command with --restart when it has finished")
 
 // source is a Redis or Valkey cluster, or a standalone primary with its replicas.
 type source struct {
@@ -105,9 +104,9 @@ func (s *source) requireSinglePrimary(ctx context.Context, primary string) error
 	return nil
 }
 
-func convertShards(shards []*admin.Shard) (converted []protocol.SourceShard) {
+func listSlotSets(shards []*admin.Shard) (sets []slot.Set) {
 	for _, shard := range shards {
-		converted = append(converted, protocol.SourceShard{Primary: shard.Primary, Replicas: shard.Replicas, Slots: shard.Slots})
+		sets = append(sets, shard.Slots)
 	}
-	return converted
+	return sets
 }

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/slotkv/slotkv/internal/operator/admin"
-	"github.com/slotkv/slotkv/internal/operator/importer/protocol"
 )
 
 // A primary takes the importer for a replica, but it can never become a primary, and it discards a write that
@@ -82,7 +81,7 @@ func parseOffset(field string) int64 {
 
 // canContinueStream reports whether the node of info can send the writes after state.ReceivedOffset without a snapshot.
 // A link that is streaming does not depend on the backlog.
-func canContinueStream(info map[string]string, state protocol.FollowerState, isStreaming bool) bool {
+func canContinueStream(info map[string]string, state followerState, isStreaming bool) bool {
 	hasHistory := state.ReplicationID != "" && (state.ReplicationID == info["master_replid"] || state.ReplicationID == info["master_replid2"])
 	return hasHistory && (isStreaming || state.ReceivedOffset+1 >= parseOffset(info["repl_backlog_first_byte_offset"]))
 }

@@ -2,7 +2,6 @@ package importer
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,25 +14,24 @@ import (
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/rdb"
+	"github.com/slotkv/slotkv/internal/redis/resp"
 )
 
 // streamPositionBase puts the units of the stream after those of the snapshot. The units of a command or
 // transaction are numbered from its offset on, and are fewer than its bytes.
 const streamPositionBase = 1 << 62
 
-// emptyPayloadBytes is the size of a DUMP payload with only a version and a checksum.
-const emptyPayloadBytes = 10
+// maxCheckpointBytes of the stream are applied between two checkpoints.
+const maxCheckpointBytes = 4 << 20
 
 // applySpool applies the stream from the last checkpoint on, until an error, or until its end if f.hasReceived is closed.
 func (f *follower) applySpool(ctx context.Context, applier *applier, spool *os.File) error {
 	state := f.getState()
-	t := &translator{slots: f.slots, reporter: f.reporter, database: state.Database, lostSlots: state.LostSlots}
+	t := &translator{slots: f.slots, reporter: f.reporter, database: state.Database, onForeignSlot: f.onForeignSlot}
 	t.omitsReadCounts = f.omitsReadCounts
-	t.changeFunctions = func(args [][]byte) error { return f.changeLibraries(t, args) }
 	t.addUnit = func(key []byte, commands ...[][]byte) error {
-		if t.lostSlots.Contains(slot.HashKey(key)) {
-			applier.position++
-			return nil
+		if f.releasedSlots.Contains(slot.HashKey(key)) {
+			return nil // countWrites fails unless the unit is an expiry, which the slot does by itself.
 		}
 		return applier.addUnit(ctx, key, commands...)
 	}
@@ -43,11 +41,18 @@ func (f *follower) applySpool(ctx context.Context, applier *applier, spool *os.F
 		applier.onSkipped = func(key []byte, rejection error) {
 			f.reporter.reportSkipped(key, fmt.Sprintf("command that slotkv rejects with %.200q", rejection))
 		}
+	} else if f.skipsRejectedWrites {
+		applier.onSkipped = func(key []byte, rejection error) {
+			f.reporter.reportFinding(Finding{Key: string(key), Reason: fmt.Sprintf("command that slotkv rejects with %.200q, possibly after the key has expired there", rejection)})
+		}
 	}
-	var written writtenScopes
-	for reader := newSpoolReader(spool, state.SnapshotOffset, state.AppliedOffset); ; {
-		receivedOffset := f.getState().ReceivedOffset
-		if receivedOffset == reader.getReadOffset() {
+	parser := resp.Parser{Limits: resp.Limits{MaxArgumentCount: math.MaxInt, MaxArgumentBytes: math.MaxInt, MaxCommandBytes: math.MaxInt}}
+	// unparsed starts at parsedOffset. Its parsed prefix is never overwritten, because an open transaction refers to it.
+	var unparsed []byte
+	for parsedOffset := state.AppliedOffset; ; {
+		readOffset := parsedOffset + int64(len(unparsed))
+		count := int(min(f.getState().ReceivedOffset-readOffset, maxCheckpointBytes))
+		if count == 0 {
 			select {
 			case _, isOpen := <-f.hasReceived:
 				if !isOpen {
@@ -58,40 +63,41 @@ func (f *follower) applySpool(ctx context.Context, applier *applier, spool *os.F
 				return ctx.Err()
 			}
 		}
-		// The scopes of an open transaction wait for its end.
-		appliedScopeCount := 0
-		err := reader.readCommands(receivedOffset, func(args [][]byte, endOffset int64) error {
-			if !t.isInTransaction {
-				applier.position = streamPositionBase + reader.parsedOffset
+		unparsed = slices.Grow(unparsed, count)[:len(unparsed)+count]
+		if _, err := spool.ReadAt(unparsed[len(unparsed)-count:], readOffset-state.SnapshotOffset); err != nil {
+			return fmt.Errorf("read %s: %w", spool.Name(), err)
+		}
+		for len(unparsed) > 0 {
+			args, consumed, err := parser.Parse(nil, unparsed)
+			if errors.Is(err, resp.ErrIncomplete) {
+				break
+			} else if err != nil || unparsed[0] != '*' || len(args) == 0 {
+				return errors.Join(fmt.Errorf("%s has no command at offset %d; --restart takes a new snapshot", spool.Name(), parsedOffset), err)
 			}
-			written.addCommand(args)
-			if err := t.translateCommand(args); err != nil || t.isInTransaction {
+			if !t.isInTransaction {
+				applier.position = streamPositionBase + parsedOffset
+			}
+			if err := t.translateCommand(args); err != nil {
 				return err
 			}
-			state.AppliedOffset, state.Database, state.LostSlots, appliedScopeCount = endOffset, t.database, t.lostSlots, len(written.scopes)
-			return nil
-		})
-		if errors.Is(err, errSnapshotNeeded) && f.source == nil {
-			return cmp.Or(applier.flush(ctx), err) // A release keeps the writes before the flush.
-		} else if err != nil {
-			return err
-		} else if err := applier.flush(ctx); errors.Is(err, errPartlyReleased) {
+			if unparsed, parsedOffset = unparsed[consumed:], parsedOffset+int64(consumed); !t.isInTransaction {
+				state.AppliedOffset, state.Database = parsedOffset, t.database
+			}
+		}
+		if err := applier.flush(ctx); errors.Is(err, errPartlyReleased) {
 			return err
 		} else if err != nil {
 			return fmt.Errorf("%w; if repeating the command fails too, --skip-unsupported continues after a rejected command, and --restart takes a new snapshot", err)
 		}
 		// The receiver saves the checkpoint. An older one only repeats units that the slots then ignore.
 		f.runLocked(func() {
-			written.recordInto(&f.comparison)
-			f.state.AppliedOffset, f.state.Database, f.state.LostSlots = state.AppliedOffset, state.Database, state.LostSlots
-			f.state.ForeignSlots = f.state.ForeignSlots.Union(t.foreignSlots)
+			f.state.AppliedOffset, f.state.Database = state.AppliedOffset, state.Database
 			if f.isSourceCluster {
-				f.state.UnverifiedSlots = f.state.UnverifiedSlots.Union(t.deletedSlots.Intersect(f.slots))
-				f.deletedSincePoll = f.deletedSincePoll.Union(t.deletedSlots.Intersect(f.slots))
+				f.state.UnverifiedSlots = f.state.UnverifiedSlots.Union(t.deletedSlots)
+				f.deletedSincePoll = f.deletedSincePoll.Union(t.deletedSlots)
 			}
 		})
 		t.deletedSlots = slot.Set{}
-		written = writtenScopes{scopes: slices.Clone(written.scopes[appliedScopeCount:]), changesAllKeys: written.changesAllKeys && t.isInTransaction}
 	}
 }
 
@@ -100,11 +106,9 @@ type translator struct {
 	slots    slot.Set
 	reporter *reporter
 	addUnit  func(key []byte, commands ...[][]byte) error
-	// changeFunctions records a FUNCTION command at once, because no write of the stream depends on it.
-	changeFunctions func(args [][]byte) error
-	// lostSlots and foreignSlots are those of protocol.FollowerState. Their writes are dropped.
-	lostSlots, foreignSlots slot.Set
-	omitsReadCounts         bool
+	// onForeignSlot, if set, receives the slot of each write outside slots, which is then skipped.
+	onForeignSlot   func(slot.ID)
+	omitsReadCounts bool
 	// deletedSlots has the slot of each deleted key. The caller resets it.
 	deletedSlots slot.Set
 
@@ -140,12 +144,7 @@ func (t *translator) translateCommand(args [][]byte) (err error) {
 	case name == "flushall" || name == "flushdb" && t.database == 0:
 		return fmt.Errorf("the source has run %s, so %w", strings.ToUpper(name), errSnapshotNeeded)
 	case name == "cluster" || name == "trimslots":
-		t.lostSlots = t.lostSlots.Union(parseReplacedSlots(args).Intersect(t.slots))
-	case name == "function" && len(args) > 2 && command.IsKeyword(args[1], "restore") && len(args[2]) == emptyPayloadBytes:
-		// Redis 8.4 and later start the import of a slot with it.
-	case name == "function" && len(args) > 1:
-		t.writeCount++
-		err = t.changeFunctions(args)
+		return errResharded
 	default:
 		err = t.translateWrite(name, args)
 	}
@@ -170,10 +169,11 @@ func (t *translator) addPendingUnits() error {
 
 func (t *translator) queueCommands(key []byte, commands ...[][]byte) error {
 	id := slot.HashKey(key)
-	if !t.slots.Contains(id) {
-		if name := commands[0][0]; !command.IsKeyword(name, "del") && !command.IsKeyword(name, "unlink") {
-			t.foreignSlots.Add(id)
-		}
+	if !t.slots.Contains(id) && t.onForeignSlot != nil {
+		t.onForeignSlot(id)
+		return nil
+	} else if !t.slots.Contains(id) {
+		return fmt.Errorf("the shard of slots %s has written key %.200q of slot %d: %w", t.slots, key, id, errResharded)
 	}
 	index, isKnown := t.indexesBySlot[id]
 	if !isKnown {
@@ -193,10 +193,6 @@ func (t *translator) skipCommand(reason string, keys ...[]byte) error {
 	for _, key := range keys {
 		t.reporter.reportSkipped(key, reason)
 	}
-	return t.checkSkipped()
-}
-
-func (t *translator) checkSkipped() error {
 	if err := t.reporter.checkSkipped(); err != nil {
 		return fmt.Errorf("%w, and --restart takes a new snapshot, which has the results of all commands so far", err)
 	}
@@ -240,7 +236,7 @@ func (t *translator) translateWrite(name string, args [][]byte) error {
 	case slices.ContainsFunc(args, func(argument []byte) bool { return len(argument) > command.MaxArgumentBytes }):
 		return t.skipCommand("command with an argument above 32 MB", keys...)
 	}
-	if err := requireAbsoluteExpiry(name, args); err != nil {
+	if err := deferCommandExpiry(name, args); err != nil {
 		return t.skipCommand(err.Error(), keys...)
 	} else if slotErr == nil {
 		return t.queueCommands(keys[0], args)
@@ -269,11 +265,11 @@ func (t *translator) translateRestore(args [][]byte) error {
 	} else if entry.ExpireAtMillis != 0 && !slices.ContainsFunc(args[4:], func(option []byte) bool { return bytes.EqualFold(option, []byte("absttl")) }) {
 		return t.skipCommand(errRelativeExpiry.Error(), entry.Key)
 	}
-	value, err := rdb.NewDecoder(rdb.AddOmittedChecksum(args[3]), math.MaxInt64)
+	value, err := rdb.NewDecoder(args[3], math.MaxInt64)
 	if err != nil {
 		return t.skipCommand("RESTORE "+err.Error(), entry.Key)
 	}
-	loader := valueLoader{reporter: t.reporter, markerName: markerPrefix, replacesKeys: true}
+	loader := valueLoader{reporter: t.reporter, markerName: markerPrefix, replacesKeys: true, defersExpiry: true}
 	loader.addUnit = func(key []byte, commands ...[][]byte) error {
 		if err := t.queueCommands(key, commands...); err != nil || t.isInTransaction {
 			return err

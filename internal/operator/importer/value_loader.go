@@ -25,6 +25,7 @@ type valueLoader struct {
 	// addUnit is nil if values are only checked.
 	addUnit      func(key []byte, commands ...[][]byte) error
 	replacesKeys bool
+	defersExpiry bool
 	// pieceBuffer is reused for each value.
 	pieceBuffer []rdb.Element
 }
@@ -46,14 +47,21 @@ func (l *valueLoader) loadValue(entry rdb.Entry, value *rdb.Decoder) (isLoaded b
 	var pieceBytes int
 	var stagingKey []byte
 	var skipReason string
-	if value.Kind == rdb.Stream {
-		return l.loadStreamValue(entry, value)
+	convertExpiry := func(expireAtMillis *int64) {
+		if l.defersExpiry && isDeferred(*expireAtMillis) {
+			skipReason = reasonReservedExpiry
+		} else if l.defersExpiry {
+			*expireAtMillis = deferExpiry(*expireAtMillis)
+		}
+	}
+	if convertExpiry(&entry.ExpireAtMillis); value.Kind == rdb.Stream {
+		return l.loadStreamValue(entry, value, skipReason)
 	}
 	elementCount := 0
 	err = value.VisitElements(func(element rdb.Element) (err error) {
 		elementCount++
 		memberBytes, valueBytes := rdb.MeasureResolved(element.Member), rdb.MeasureResolved(element.Value)
-		if value.Kind != rdb.String && max(memberBytes, valueBytes) > command.MaxArgumentBytes {
+		if convertExpiry(&element.ExpireAtMillis); value.Kind != rdb.String && max(memberBytes, valueBytes) > command.MaxArgumentBytes {
 			skipReason = "element above 32 MB"
 		}
 		if skipReason != "" || l.addUnit == nil {

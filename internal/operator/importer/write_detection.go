@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/operator/admin"
 	"github.com/slotkv/slotkv/internal/redis/resp"
 )
 
@@ -17,7 +17,7 @@ type deletion struct {
 }
 
 func (t *translator) addDeletion(d deletion) {
-	if t.database == 0 && t.slots.Contains(slot.HashKey(d.key)) {
+	if t.database == 0 {
 		t.deletions = append(t.deletions, d)
 	}
 }
@@ -72,10 +72,10 @@ func (f *follower) deletesUnexpiredData(ctx context.Context, deletions []deletio
 			} else if expiry.Integer == replyNoExpiry {
 				return true, nil
 			}
-			latestExpiryMillis = max(latestExpiryMillis, expiry.Integer)
+			latestExpiryMillis = max(latestExpiryMillis, restoreExpiry(expiry.Integer))
 		}
 	}
-	source := f.newSourceRouter(f.getPrimary(), f.slots)
+	source := newBulkRouter(&f.source.Pool, []*admin.Shard{{Primary: f.getPrimary(), Slots: f.slots}}, f.reporter.StallTimeout)
 	nowMillis, err := source.readLatestTime(ctx, source.shardSlots...)
 	return latestExpiryMillis > nowMillis, err
 }

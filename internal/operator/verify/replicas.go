@@ -9,7 +9,7 @@ import (
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/operator/admin"
 	"github.com/slotkv/slotkv/internal/rpc/api"
-	"github.com/slotkv/slotkv/internal/storage/lsm"
+	"github.com/slotkv/slotkv/internal/storage"
 )
 
 // replicaState is the summary of one replica at the log index of a snapshot.
@@ -195,10 +195,10 @@ func (r *ShardReport) compareReplicas(reference, state *replicaState) {
 	if !differing.IsEmpty() {
 		reportDifference("slots " + differing.String())
 	}
-	if state.slots[lsm.ScriptSlot] != reference.slots[lsm.ScriptSlot] {
+	if state.slots[storage.ScriptSlot] != reference.slots[storage.ScriptSlot] {
 		reportDifference("its scripts")
 	}
-	if hasDifferentOwnership(state.slots[lsm.MetadataSlot], reference.slots[lsm.MetadataSlot]) || state.roles != reference.roles {
+	if hasDifferentOwnership(state.slots[storage.MetadataSlot], reference.slots[storage.MetadataSlot]) || state.roles != reference.roles {
 		reportDifference("its ownership records")
 	}
 }

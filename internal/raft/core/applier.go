@@ -30,7 +30,7 @@ type applierState struct {
 	isIncomplete bool
 	// While isLogOnly, appliedIndex covers only the membership.
 	isLogOnly    bool
-	isUnverified bool
+	verification Verification
 }
 
 // SetIncomplete says whether the state machine still fetches data of applied entries. Meanwhile the

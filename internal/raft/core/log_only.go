@@ -19,7 +19,7 @@ import (
 func (n *Node) IsLogOnly() bool { return n.applier.isLogOnly }
 
 // lacksData reports whether another replica would serve better as the leader.
-func (a *applierState) lacksData() bool { return !a.canRead() || a.isUnverified }
+func (a *applierState) lacksData() bool { return !a.canRead() || a.verification != Verified }
 
 func (a *applierState) canRead() bool { return !a.isLogOnly && !a.isIncomplete }
 

@@ -18,7 +18,7 @@ type SnapshotDescriptor struct {
 
 // DescribeSnapshot describes the state machine. No ApplyBatch may be in progress.
 func (n *Node) DescribeSnapshot() (SnapshotDescriptor, error) {
-	if n.applier.isUnverified {
+	if n.applier.verification == Unverified {
 		return SnapshotDescriptor{}, errors.New("the state machine is unverified")
 	}
 	term, err := n.log.Term(n.applier.appliedIndex)

@@ -3,11 +3,11 @@ package core
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 
 	"github.com/slotkv/slotkv/internal/base/clusterversion"
-	"github.com/slotkv/slotkv/internal/base/histogram"
 	"github.com/slotkv/slotkv/internal/raft/degradation"
 )
 
@@ -54,8 +54,9 @@ type Status struct {
 	Addresses []string `json:"-"`
 	// GroupID is Membership.GroupID.
 	GroupID uint64 `json:"-"`
-	// SyncTimes has the durable writes of entries and votes since the start.
-	SyncTimes histogram.Durations `json:"-"`
+	// SyncCount and SyncTime total the durable writes of entries and votes since the start.
+	SyncCount uint64        `json:"sync_count"`
+	SyncTime  time.Duration `json:"sync_time"`
 	// ElectionCounts counts the elections that this replica has won since the start.
 	ElectionCounts map[Cause]uint64 `json:"election_counts,omitempty"`
 	// IsDiskProven is false until a restarted replica is known to hold all that it has acknowledged.
@@ -67,7 +68,7 @@ type Status struct {
 	IsSuspended bool `json:"-"`
 	// IsIncomplete is true while the state machine fetches data of applied entries.
 	IsIncomplete bool `json:"is_incomplete,omitzero"`
-	// IsUnverified is the argument of Node.SetUnverified.
+	// IsUnverified is true unless the state machine is Verified.
 	IsUnverified bool `json:"is_unverified,omitzero"`
 	// ClusterVersion is zero until the replica has joined.
 	ClusterVersion clusterversion.Version `json:"cluster_version"`
@@ -84,11 +85,6 @@ type Status struct {
 	IsDamaged bool `json:"is_damaged,omitzero"`
 	// Degradation names the degradation.Fault of a replica that is clearly slower than its peers.
 	Degradation string `json:"degradation,omitempty"`
-}
-
-// CanVote reports whether the replica counts for a quorum.
-func (s Status) CanVote() bool {
-	return s.IsDiskProven && (s.Role == RoleLeader || s.Role == RoleFollower)
 }
 
 // DescribeDataFault returns why the replica could not serve all data, as the predicate of a sentence, or "".
@@ -144,14 +140,14 @@ func (n *Node) publishView() {
 	}
 }
 
-// GetStatus leaves LogBytes and SyncTimes to the host.
+// GetStatus leaves LogBytes, SyncCount and SyncTime to the host.
 func (n *Node) GetStatus() Status {
 	base, _ := n.log.GetBounds()
 	status := Status{
 		Role: n.getRole(), Leader: n.view.LeaderAddress, Term: n.state.Term, ClusterVersion: n.view.ClusterVersion, GroupID: n.metadata.Membership.GroupID,
 		FirstIndex: base.Index + 1, LastIndex: n.last.Index, CommitIndex: n.state.Commit, AppliedIndex: n.applier.appliedIndex,
 		ElectionCounts: maps.Clone(n.electionCounts), IsDiskProven: n.isProven(), IsDiskFull: n.isDiskFull, IsIncomplete: n.applier.isIncomplete,
-		IsSuspended: n.leadership.isSuspended, IsUnverified: n.applier.isUnverified,
+		IsSuspended: n.leadership.isSuspended, IsUnverified: n.applier.verification != Verified,
 		Degradation: n.view.Fault.String(),
 	}
 	if status.IsLogOnly = n.applier.isLogOnly; status.IsLogOnly {

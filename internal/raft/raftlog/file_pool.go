@@ -10,7 +10,6 @@ import (
 	"strconv"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -37,8 +36,6 @@ func formatSegmentName(sequence uint64) string {
 // file system's journal out of fdatasync.
 type filePool struct {
 	options Options
-	// isRecyclingSuspended is set during an erasure.
-	isRecyclingSuspended atomic.Bool
 
 	mutex         sync.Mutex
 	recycledNames []string
@@ -175,7 +172,7 @@ func (p *filePool) recycleFile(pacing context.Context, path string) error {
 	hasRoom := int64(len(p.recycledNames)+1)*p.options.MaxSegmentBytes <= p.options.MaxRecycledBytes
 	p.mutex.Unlock()
 	name := fmt.Sprintf("%016x%s", rand.Uint64(), recycledSuffix)
-	if !hasRoom || p.isRecyclingSuspended.Load() || info.Size() < p.options.MaxSegmentBytes/2 || p.options.FS.Rename(path, p.getPath(name)) != nil {
+	if !hasRoom || info.Size() < p.options.MaxSegmentBytes/2 || p.options.FS.Rename(path, p.getPath(name)) != nil {
 		return fsutil.RemoveGradually(pacing, p.options.FS, path)
 	}
 	p.mutex.Lock()

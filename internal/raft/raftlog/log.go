@@ -50,9 +50,6 @@ type Log struct {
 	writer           segmentWriter
 	durabilityMarker *markerFile // nil until StartDurabilityMarker
 
-	// erasedSequence is the first segment whose file is newer than the last StartErasure.
-	erasedSequence atomic.Uint64
-
 	monitorOnce sync.Once
 	// isMarkerCheckDue makes the next batch check that the durability marker exists.
 	isMarkerCheckDue atomic.Bool

@@ -32,7 +32,7 @@ func (r *Replica) drainAppendQueue() {
 		}
 		duration := time.Since(startedAt)
 		r.mutex.Lock()
-		r.syncTimes.Observe(duration)
+		r.syncCount, r.syncTime = r.syncCount+1, r.syncTime+duration
 		r.node.FinishAppend()
 		r.appendFinished.Broadcast()
 	}

@@ -38,8 +38,8 @@ type StateMachine interface {
 	// GetTruncationIndex returns the index up to which entries may be discarded. It is called
 	// concurrently with Apply.
 	GetTruncationIndex() uint64
-	// RequestCheckpoint asks to advance the truncation index. It must not block. It returns false if it has ignored the request.
-	RequestCheckpoint() (isAccepted bool)
+	// RequestCheckpoint asks to advance the truncation index. It must not block.
+	RequestCheckpoint()
 	// TakeSnapshot captures the state after the last Apply. It is written on another goroutine.
 	TakeSnapshot() (Snapshot, error)
 	// Restore replaces the state, atomically and durably, by what a Snapshot wrote. reader is a
@@ -82,7 +82,7 @@ type Config struct {
 	MayBootstrap bool
 	// NeedsSnapshot keeps an empty state machine from replaying a complete log.
 	NeedsSnapshot bool
-	// IsUnverified lasts until Replica.MarkVerified; see core.Node.SetUnverified.
+	// IsUnverified makes the replica start as core.Unverified.
 	IsUnverified bool
 	// ListRegistries, if set, returns the peer addresses of processes that run ServeGenerationRegistry. A replica
 	// that cannot reach the survivor of a forced recovery learns of the recovery from them.

@@ -18,9 +18,9 @@ func (r *Replica) SetIncomplete(isIncomplete bool) {
 	r.runStep(func() { r.node.SetIncomplete(isIncomplete) })
 }
 
-// MarkVerified ends Config.IsUnverified.
-func (r *Replica) MarkVerified() {
-	r.runStep(func() { r.node.SetUnverified(false) })
+// SetVerification is that of core.Node.
+func (r *Replica) SetVerification(verification core.Verification) {
+	r.runStep(func() { r.node.SetVerification(verification) })
 }
 
 // SetStopping excludes this replica from later transfers of leadership.

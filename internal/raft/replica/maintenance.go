@@ -27,7 +27,7 @@ const (
 // maintainer truncates the log and requests checkpoints.
 type maintainer struct {
 	*Replica
-	// requestedIndex is the applied index at the last accepted checkpoint request.
+	// requestedIndex is the applied index at the last checkpoint request.
 	requestedIndex uint64
 	// discardingIndex is the argument of DiscardLog in progress since discardingSince.
 	discardingIndex uint64
@@ -54,7 +54,7 @@ func (r *Replica) runMaintenance() {
 func (m *maintainer) maintainLog() error {
 	m.mutex.Lock()
 	isRunning, appliedIndex, isProofDue := m.node.MayTruncateLog(), m.node.GetAppliedIndex(), m.node.IsProofDue()
-	isLogOnly, mustKeepLog := m.node.IsLogOnly(), m.node.MustKeepLog()
+	isLogOnly := m.node.IsLogOnly()
 	m.mutex.Unlock()
 	if !isRunning {
 		return nil
@@ -64,9 +64,6 @@ func (m *maintainer) maintainLog() error {
 			m.stopFatally(err)
 		}
 		m.runStep(m.node.FinishProof)
-	}
-	if mustKeepLog {
-		return nil
 	}
 	if time.Since(m.cachedSince) >= cacheDuration {
 		m.log.EvictCache(m.cachedIndex)
@@ -100,9 +97,6 @@ func (m *maintainer) maintainLog() error {
 	if err := m.discardRequestedEntries(appliedIndex, truncationIndex, retainedIndex); err != nil {
 		return err
 	}
-	if err := m.advanceErasure(appliedIndex, truncationIndex, retainedIndex); err != nil {
-		return err
-	}
 	if isIdle || checkpointBytes < m.config.CheckpointBytes {
 		return m.log.ReleaseRecycledFiles()
 	}
@@ -132,11 +126,6 @@ func (m *maintainer) discardRequestedEntries(appliedIndex, truncationIndex, reta
 	if !isFound || boundary > appliedIndex {
 		return nil
 	}
-	return m.discardThrough(boundary, appliedIndex, truncationIndex, retainedIndex)
-}
-
-// discardThrough truncates the log at a segment boundary once a checkpoint covers it.
-func (m *maintainer) discardThrough(boundary, appliedIndex, truncationIndex, retainedIndex uint64) error {
 	if boundary > max(truncationIndex, m.requestedIndex) {
 		m.requestCheckpoint(appliedIndex)
 	}
@@ -153,9 +142,8 @@ func (m *maintainer) truncateLog(index uint64, minRetainedBytes int64) error {
 }
 
 func (m *maintainer) requestCheckpoint(appliedIndex uint64) {
-	if m.config.StateMachine.RequestCheckpoint() {
-		m.requestedIndex = appliedIndex
-	}
+	m.requestedIndex = appliedIndex
+	m.config.StateMachine.RequestCheckpoint()
 }
 
 // MeasureRetainedLog returns the size of the entries after index, and the size up to which a leader retains

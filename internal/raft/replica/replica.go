@@ -15,7 +15,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/slotkv/slotkv/internal/base/clusterversion"
-	"github.com/slotkv/slotkv/internal/base/histogram"
 	"github.com/slotkv/slotkv/internal/raft/core"
 	"github.com/slotkv/slotkv/internal/raft/raftlog"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
@@ -43,8 +42,6 @@ type Replica struct {
 	goroutines sync.WaitGroup
 	handlers   transport.Registrations
 	closeOnce  sync.Once
-	// finalFirstIndex is Status.FirstIndex once the log is closed, and 0 before. mutex guards it.
-	finalFirstIndex uint64
 
 	appendSignal, leaderSignal signal
 	taskSignals                [core.TaskCount]signal
@@ -56,8 +53,6 @@ type Replica struct {
 
 	// unretainedIndex is the argument of StopRetainingForInactiveFollowers.
 	unretainedIndex atomic.Uint64
-	// erasure is set while EraseLog waits.
-	erasure atomic.Pointer[logErasure]
 	// catchUpBytes limits the log that is retained for a follower that catches up.
 	catchUpBytes atomic.Int64
 	// networkBytes totals the traffic of the message streams, as of their last TakeSegmentCounts.
@@ -82,7 +77,8 @@ type Replica struct {
 	// changed is closed and replaced when the leader, the membership or a transfer changes.
 	changed        chan struct{}
 	appendFinished sync.Cond
-	syncTimes      histogram.Durations
+	syncCount      uint64
+	syncTime       time.Duration
 
 	leadership, leaderTermContext      context.Context
 	cancelLeadership, cancelLeaderTerm context.CancelFunc
@@ -139,7 +135,7 @@ func Open(config Config) (*Replica, error) {
 		GetResumptionCount: r.resumptionCounts.getCount,
 	}, stored)
 	if config.IsUnverified {
-		r.node.SetUnverified(true)
+		r.node.SetVerification(core.Unverified)
 	}
 	if err := r.finishTransition(start); err != nil {
 		r.stop(err)
@@ -212,9 +208,6 @@ func (r *Replica) Abort() (err error) {
 	r.closeOnce.Do(func() {
 		r.stop(ErrClosed)
 		r.handlers.Remove()
-		r.mutex.Lock()
-		r.finalFirstIndex = r.node.GetStatus().FirstIndex // A closed log looks empty, although the next start replays it.
-		r.mutex.Unlock()
 		r.resumptionCounts.writeMutex.Lock() // A handler may still be writing to the directory.
 		err = r.log.Close()
 		r.resumptionCounts.writeMutex.Unlock()

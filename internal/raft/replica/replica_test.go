@@ -1,7 +1,6 @@
 package replica_test
 
 import (
-	"context"
 	"slices"
 	"strings"
 	"sync"
@@ -40,16 +39,6 @@ func TestSingleReplicaCommitsAndRestarts(t *testing.T) {
 	require.NoError(t, replica.RemoveDurabilityMarkers(g.Nodes[0].Directory))
 	g.Nodes[0].Open()
 	requireReplicated(t, g, values)
-}
-
-func TestClosedReplicaReportsTheStartOfItsStoredLog(t *testing.T) {
-	t.Parallel()
-	g := replicatest.Start(t, replicatest.Options{ReplicaCount: 1})
-	commitValues(t, g, 10, 10)
-	closed := g.Nodes[0].Replica
-	expected := closed.GetStatus().FirstIndex
-	g.Nodes[0].Close()
-	require.Equal(t, expected, closed.GetStatus().FirstIndex)
 }
 
 func TestPipelinedProposalsCommitInOrderWithResults(t *testing.T) {
@@ -236,20 +225,6 @@ func TestDiscardLogTruncatesAnIdleLog(t *testing.T) {
 	g.Nodes[0].Kill()
 	g.Nodes[0].Open()
 	requireReplicated(t, g, values)
-}
-
-func TestErasureOfAnIdleLogRepeatsAnIgnoredCheckpointRequest(t *testing.T) {
-	t.Parallel()
-	g := replicatest.Start(t, replicatest.Options{})
-	requireReplicated(t, g, commitValues(t, g, 5, 100))
-	node := g.WaitForLeader()
-	index := node.Replica.GetStatus().AppliedIndex
-	node.Machine.IgnoredRequestCount.Store(1)
-	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
-	defer cancel()
-	require.NoError(t, node.Replica.EraseLog(ctx, 0))
-	require.Negative(t, node.Machine.IgnoredRequestCount.Load())
-	require.Greater(t, node.Replica.GetStatus().FirstIndex, index)
 }
 
 func TestDiscardedIdleLogSurvivesTheLossOfTheStateMachine(t *testing.T) {

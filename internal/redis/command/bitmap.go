@@ -7,7 +7,6 @@ import (
 	"math/bits"
 
 	"github.com/slotkv/slotkv/internal/redis/keyspace"
-	"github.com/slotkv/slotkv/internal/redis/popcount"
 )
 
 // stepsPerChunk is the work on one chunk of a string, which costs no read if it is all zeros.
@@ -183,12 +182,28 @@ func runBitCount(c *Context) error {
 	if selected.start >= 0 || selected.end >= 0 || selected.start <= selected.end {
 		firstBit, limitBit := selected.resolve(record.Count)
 		c.visitBitRange(&record, firstBit, limitBit, 0, func(_ int64, part []byte) bool {
-			bitCount += popcount.CountBits(part)
+			bitCount += countSetBits(part)
 			return true
 		})
 	}
 	c.Reply.WriteInt(int64(bitCount))
 	return nil
+}
+
+func countSetBits(data []byte) (count int) {
+	countWord := func(word []byte) int { return bits.OnesCount64(binary.LittleEndian.Uint64(word)) }
+	for ; len(data) >= 64; data = data[64:] {
+		line := (*[64]byte)(data)
+		count += countWord(line[:]) + countWord(line[8:]) + countWord(line[16:]) + countWord(line[24:]) +
+			countWord(line[32:]) + countWord(line[40:]) + countWord(line[48:]) + countWord(line[56:])
+	}
+	for ; len(data) >= 8; data = data[8:] {
+		count += countWord(data)
+	}
+	for _, value := range data {
+		count += bits.OnesCount8(value)
+	}
+	return count
 }
 
 func runBitPos(c *Context) error {

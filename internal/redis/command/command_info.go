@@ -123,21 +123,16 @@ func runCommandList(c *Context) error {
 	if err != nil {
 		return err
 	}
-	names := listCommandNames(accepts)
-	c.Reply.WriteArrayHeader(len(names))
-	writeBulkStrings(c.Reply, names...)
-	return nil
-}
-
-func listCommandNames(accepts func(*Command) bool) (names []string) {
+	var names ScanPage
 	for _, container := range listSupported() {
 		for _, command := range append([]*Command{container}, container.Subcommands...) {
 			if accepts(command) {
-				names = append(names, command.FullName)
+				names.Add([]byte(command.FullName))
 			}
 		}
 	}
-	return names
+	names.writeElements(c.Reply)
+	return nil
 }
 
 func runCommandGetKeys(c *Context) error {

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"time"
 
-	"github.com/slotkv/slotkv/internal/base/catalog"
 	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/keyspace"
@@ -56,11 +55,6 @@ type Host interface {
 	StoreEvictableScript(sha string, body []byte) error
 	FlushScripts() error
 
-	// GetFunctions returns the libraries of the shard's catalog.
-	GetFunctions() *FunctionIndex
-	// EditFunctions returns once every shard has the result of edit, which it may call more than once. It is for ScopeShard commands.
-	EditFunctions(edit func(catalog.FunctionSet) (catalog.FunctionSet, error)) error
-
 	// CommitPart commits the effects of c.Txn so far, which clients cannot observe,
 	// as their own log entry, lets other commands of the slot run, and continues
 	// with an empty Txn. From the first call on, no other command changes the keys
@@ -88,8 +82,6 @@ type Context struct {
 	Args  [][]byte
 	Reply *resp.Writer
 	Host  Host
-	// User is nil for the server's own commands.
-	User Authorizer
 	// Publisher is nil in a preload, whose effects are discarded.
 	Publisher Publisher
 	// OnRead, if set, follows each read-only command that succeeds, also inside a script.
@@ -111,8 +103,6 @@ type Context struct {
 	onceArgs [][]byte
 	// storedTokens lists the tokens that ONCE has stored in this transaction.
 	storedTokens []storedToken
-	// deferPublication is set during RunPart.
-	deferPublication func(args [][]byte)
 	// watchGuard is the WriteGuard during EXEC.
 	watchGuard watchGuard
 	// hasSkippedWait is set by a blocking command that replies with null because of IsNested.
@@ -130,33 +120,14 @@ func (c *Context) Reset() {
 
 // Run executes a command that Lookup resolved from args. The text of a returned
 // error is the RESP error; the caller drops the effects and the partial reply.
-// Every command that reaches stored data passes here, so this enforces the rights of c.User.
 func (c *Context) Run(command *Command, args [][]byte) error {
-	if c.User != nil {
-		if err := c.User.Authorize(command, args); err != nil {
-			return err
-		}
-	}
-	if c.deferPublication != nil && command.Has(PubSub) && (command.Name == "publish" || command.Name == "spublish") {
-		c.deferPublication(args)
-		c.Reply.WriteInt(0)
-		return nil
-	}
-	return c.runAuthorized(command, args)
-}
-
-// runAuthorized is Run for a command that only implements another one.
-func (c *Context) runAuthorized(command *Command, args [][]byte) error {
 	outerArgs, outerScratchBytes := c.Args, c.Meter.GetScratchBytes()
 	if !c.Meter.ChargeScratch(argumentOverheadBytes * len(args)) {
 		return membudget.ErrExhausted
 	}
 	c.Args = args
-	firstWrite := c.CountUnnamedWrites()
 	err := c.callHandler(command)
-	if c.Args = outerArgs; err == nil && c.CountUnnamedWrites() > firstWrite {
-		c.addEvents(command, args, firstWrite)
-	}
+	c.Args = outerArgs
 	if refusal := c.Meter.GetError(); refusal != nil {
 		return refusal
 	}

@@ -104,7 +104,7 @@ func (c *Context) setExpiry(record *keyspace.Record, expireAtMillis int64) {
 
 // hasPassed reports whether a requested expiry deletes its target at once.
 func (c *Context) hasPassed(expireAtMillis int64) bool {
-	return expireAtMillis != 0 && expireAtMillis <= c.GetExpiryClockMillis()
+	return expireAtMillis != 0 && expireAtMillis <= c.NowMillis
 }
 
 func newTTLHandler(unit timeUnit) func(*Context) error {

@@ -65,7 +65,7 @@ func runGeoAdd(c *Context) error {
 		}
 		args = append(args, strconv.AppendInt(nil, point.EncodeScore(), 10), triple[2])
 	}
-	return c.runAuthorized(findCommand(args[0]), args)
+	return c.Run(findCommand(args[0]), args)
 }
 
 func runGeoDist(c *Context) (err error) {

@@ -2,6 +2,7 @@ package command
 
 import (
 	"bytes"
+	"strings"
 
 	"github.com/slotkv/slotkv/internal/redis/resp"
 )
@@ -39,21 +40,48 @@ type flagName struct {
 	name string
 }
 
-var flagNames = []flagName{
-	{Write, "write"}, {ReadOnly, "readonly"}, {Admin, "admin"}, {PubSub, "pubsub"}, {NoScript, "noscript"},
-	{Blocking, "blocking"}, {Fast, "fast"}, {NoAuth, "no_auth"}, {NoMulti, "no_multi"},
-}
+var (
+	flagNames = []flagName{
+		{Write, "write"}, {ReadOnly, "readonly"}, {Admin, "admin"}, {PubSub, "pubsub"}, {NoScript, "noscript"},
+		{Blocking, "blocking"}, {Fast, "fast"}, {NoAuth, "no_auth"}, {NoMulti, "no_multi"},
+	}
+	categoryNames = []flagName{
+		{Write, "@write"}, {ReadOnly, "@read"}, {Admin, "@admin"}, {Admin, "@dangerous"}, {Blocking, "@blocking"}, {Fast, "@fast"},
+	}
+)
 
-func (c *Command) listFlagNames() (names []string) {
-	for _, candidate := range flagNames {
+func (c *Command) selectNames(candidates []flagName) (names []string) {
+	for _, candidate := range candidates {
 		if c.Has(candidate.flag) {
 			names = append(names, candidate.name)
 		}
 	}
+	return names
+}
+
+func (c *Command) listFlagNames() []string {
+	names := c.selectNames(flagNames)
 	if c.Keys.isMovable() && !c.Keys.HidesExtra {
 		names = append(names, "movablekeys")
 	}
 	return names
+}
+
+// ListCategories returns the command's ACL categories, such as "@write".
+func (c *Command) ListCategories() []string {
+	categories := c.selectNames(categoryNames)
+	if !c.Has(Fast) {
+		categories = append(categories, "@slow")
+	}
+	switch c.Group {
+	case "", "server", "cluster":
+		return categories
+	case "generic":
+		return append(categories, "@keyspace")
+	case "transactions":
+		return append(categories, "@transaction")
+	}
+	return append(categories, "@"+strings.ReplaceAll(c.Group, "-", ""))
 }
 
 func writeSimpleSet(w *resp.Writer, names []string) {

@@ -1,7 +1,6 @@
 package command_test
 
 import (
-	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -17,11 +16,6 @@ import (
 func BenchmarkLargeCommands(b *testing.B) {
 	executor := commandtest.NewExecutor(b)
 	members := makeMembers(0, largeCount)
-	for index, member := range members {
-		executor.Do("xadd", "{t}stream", strconv.Itoa(index+1), "field", member)
-	}
-	executor.Do("xgroup", "create", "{t}stream", "group", "0")
-	executor.DoRaw("xreadgroup", "group", "group", "consumer", "streams", "{t}stream", ">")
 	fill(executor, "hset", "{t}hash", members)
 	fill(executor, "rpush", "{t}list", members)
 	fill(executor, "sadd", "{t}a", members)
@@ -31,7 +25,6 @@ func BenchmarkLargeCommands(b *testing.B) {
 		for _, commandLine := range []string{
 			"hgetall {t}hash", "hscan {t}hash 0 count 100", "lrange {t}list 0 -1", "lrange {t}list 0 99", "lpos {t}list x",
 			"sintercard 2 {t}a {t}b", "sinter {t}a {t}b", "srandmember {t}a", "get {t}string", "bitcount {t}string", "bitpos {t}string 1",
-			"xpending {t}stream group", "xpending {t}stream group 25000 + 10", "bitop xor {t}result {t}string {t}string",
 		} {
 			args := commandtest.ToArguments(strings.Fields(commandLine)...)
 			b.Run(location+"/"+commandLine, func(b *testing.B) {

@@ -10,7 +10,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/command/commandtest"
 	"github.com/slotkv/slotkv/internal/storage/storagetest"
@@ -63,51 +62,16 @@ func TestLargeReplyIsStreamedFromAFrozenView(t *testing.T) {
 	}
 }
 
-var middleMember = makeMembers(largeCount/2, 1)[0]
-
-// multiEntryWrite is a command that needs several log entries on newLargeCollections after prepare, which may be nil.
-type multiEntryWrite struct {
-	prepare     func(*commandtest.Executor)
-	commandLine string
-	expected    string
-}
-
-// listRebuilds has every cause of a rebuild. Cluster version 5 makes other edits in one entry.
-var listRebuilds = []multiEntryWrite{
-	{useVersion4, "linsert {t}list before " + middleMember + " x", strconv.Itoa(largeCount + 1)},
-	{useVersion4, "lrem {t}list 0 " + middleMember, "1"},
-	{addMaxSegments, "linsert {t}list before " + middleMember + " x", strconv.Itoa(largeCount + maxInsertCount + 1)},
-	{addMaxSegments, "lrem {t}list 0 " + middleMember, "1"},
-	{addDistantMatches, "lrem {t}list 0 distant", "2"},
-}
-
-// maxInsertCount inserts leave a list no room for the two segments of another.
-const maxInsertCount = 127
-
-func useVersion4(executor *commandtest.Executor) { executor.ClusterVersion = clusterversion.Release040 }
-
-func addMaxSegments(executor *commandtest.Executor) {
-	for _, pivot := range makeMembers(largeCount/2-2*maxInsertCount, maxInsertCount) {
-		executor.Do("linsert", "{t}list", "after", pivot, "added")
-	}
-}
-
-func addDistantMatches(executor *commandtest.Executor) {
-	for _, index := range []int{1000, largeCount - 1000} {
-		executor.Do("linsert", "{t}list", "after", makeMembers(index, 1)[0], "distant")
-	}
-}
-
 func TestLargeMultiEntryWriteIsAtomic(t *testing.T) {
-	for _, write := range append([]multiEntryWrite{
-		{nil, "sunionstore {t}hash {t}set", strconv.Itoa(largeCount)},
-		{nil, "copy {t}hash {t}set replace", "1"},
-		{nil, "bitop not {t}string {t}string", strconv.Itoa(40 * largeCount)},
-	}, listRebuilds...) {
-		executor, commandLine, expected := newLargeCollections(t), write.commandLine, write.expected
-		if write.prepare != nil {
-			write.prepare(executor)
-		}
+	pivot := makeMembers(largeCount/2, 1)[0]
+	for commandLine, expected := range map[string]string{
+		"sunionstore {t}hash {t}set":             strconv.Itoa(largeCount),
+		"copy {t}hash {t}set replace":            "1",
+		"bitop not {t}string {t}string":          strconv.Itoa(40 * largeCount),
+		"linsert {t}list before " + pivot + " x": strconv.Itoa(largeCount + 1),
+		"lrem {t}list 0 " + pivot:                "1",
+	} {
+		executor := newLargeCollections(t)
 		readAll := func() string {
 			return string(slices.Concat(executor.DoRaw("hgetall", "{t}hash"), executor.DoRaw("smembers", "{t}set"),
 				executor.DoRaw("lrange", "{t}list", "0", "-1"), executor.DoRaw("get", "{t}string")))
@@ -135,22 +99,12 @@ func TestLargeMultiEntryWriteIsAtomic(t *testing.T) {
 }
 
 func TestRebuiltListKeepsOrderAndExpiry(t *testing.T) {
-	for _, rebuild := range listRebuilds {
-		executor, args, partCount := newLargeCollections(t), strings.Fields(rebuild.commandLine), 0
-		rebuild.prepare(executor)
-		executor.Require("expire {t}list 100", "1")
-		expected := fetchStrings(t, executor, "lrange", "{t}list", "0", "-1")
-		if args[0] == "linsert" {
-			expected = slices.Insert(expected, slices.Index(expected, args[3]), args[4])
-		} else {
-			expected = slices.DeleteFunc(expected, func(element string) bool { return element == args[3] })
-		}
-		executor.OnPartialCommit = func() error { partCount++; return nil }
-		executor.Require(rebuild.commandLine, rebuild.expected)
-		require.Positive(t, partCount, rebuild.commandLine)
-		require.Equal(t, expected, fetchStrings(t, executor, "lrange", "{t}list", "0", "-1"))
-		executor.Require("ttl {t}list", "100")
-	}
+	executor := newLargeCollections(t)
+	members := makeMembers(0, largeCount)
+	executor.Require("expire {t}list 100", "1")
+	executor.Do("linsert", "{t}list", "after", members[largeCount/2], "x")
+	require.Equal(t, slices.Insert(members, largeCount/2+1, "x"), fetchStrings(t, executor, "lrange", "{t}list", "0", "-1"))
+	executor.Require("ttl {t}list", "100")
 }
 
 func TestPoppingMostOfALargeSetPartitionsIt(t *testing.T) {

@@ -29,9 +29,9 @@ func init() {
 		&Command{Name: "ltrim", Arity: 4, Flags: Write | FreesSpace, Keys: FirstKey, Handler: runLTrim, Complexity: "O(1)"},
 		&Command{Name: "lpos", Arity: -3, Flags: ReadOnly, Keys: FirstKey, Handler: runLPos, Complexity: inLength},
 		&Command{Name: "linsert", Arity: 5, Flags: Write, Keys: FirstKey, Handler: runLInsert, Complexity: inLength,
-			Note: "May rewrite the elements between the pivot and the nearer end. " + BuildNote},
+			Note: "Rewrites the elements between the pivot and the nearer end. " + BuildNote},
 		&Command{Name: "lrem", Arity: 4, Flags: Write, Keys: FirstKey, Handler: runLRem, Complexity: inLength,
-			Note: "Rewrites the elements between the matches, and may rewrite those up to the nearer end. " + BuildNote},
+			Note: "Rewrites the elements between the matches and the nearer end. " + BuildNote},
 	)
 }
 
@@ -162,9 +162,7 @@ func (c *Context) findMatches(list *keyspace.List, target []byte, fromTail bool,
 	elements.ReadDirectlyFrom(c.Txn)
 	defer elements.Close()
 	for ; elements.Next(c.Txn); index += step {
-		if !bytes.Equal(elements.GetElement(), target) {
-			index += elements.SkipOtherElements(target)
-		} else if !visit(index) {
+		if bytes.Equal(elements.GetElement(), target) && !visit(index) {
 			return
 		}
 	}

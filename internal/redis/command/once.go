@@ -37,9 +37,6 @@ const (
 	maxStoredReplyBytes = 8 << 20
 )
 
-// ErrOnceWithoutCommand refuses the token of a transaction in any other position.
-const ErrOnceWithoutCommand = Error("ERR ONCE needs a command, unless it is the first command after MULTI")
-
 const errOnceReplyTooLarge = Error("ERR ONCE cannot store a reply above 8 MB; the command was rolled back")
 
 // isValidToken reports whether payload holds exactly one reply, which replayToken sends without parsing it.
@@ -79,7 +76,7 @@ func (c *Command) UnwrapOnce(args [][]byte) (*Command, [][]byte) {
 func lookupWrappedCommand(onceArgs [][]byte) (_ *Command, args [][]byte, _ error) {
 	_, _, args = splitOnceArguments(onceArgs)
 	if len(args) == 0 {
-		return nil, nil, ErrOnceWithoutCommand
+		return nil, nil, Error("ERR ONCE needs a command, unless it is the first command after MULTI")
 	}
 	wrapped, err := Lookup(args)
 	if err == nil && (wrapped.Scope != ScopeSlot || wrapped.Handler == nil || wrapped.Has(NoMulti) || wrapped == onceCommand) {

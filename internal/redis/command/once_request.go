@@ -82,9 +82,6 @@ func (c *Context) parseTransactionToken(t *Transaction) (*onceRequest, error) {
 	if err != nil {
 		return nil, err
 	}
-	if t.Whole != nil {
-		return &request, t.Whole.adoptToken(&request)
-	}
 	request.fingerprint, err = computeTransactionFingerprint(t, request.tokenKey)
 	return &request, err
 }

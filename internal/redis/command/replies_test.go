@@ -110,7 +110,7 @@ var scripts = map[string]string{
 		command getkeys blmpop 0 2 a b left -> [a b]
 		command getkeys once t 1 mset a 1 b 2 -> [t a b]
 		command list filterby pattern object|e* -> [object|encoding]
-		command info move mset -> [nil [mset -3 [write] 1 -1 2 [@write @string @slow] [] ` +
+		command info move mset -> [nil [mset -3 [write] 1 -1 2 [@write @slow @string] [] ` +
 		`[[flags [RW access update] begin_search [type index spec [index 1]] find_keys [type range spec [lastkey -1 keystep 2 limit 0]]]] []]]`,
 }
 

@@ -35,7 +35,11 @@ func (c *Context) writeElementsWithin(writeNext ElementWriter, getBounds func() 
 		c.CountSteps(1)
 		return writeNext(reader, w)
 	}
-	for partBytes := c.chooseFirstPartBytes(); !writePart(writeAndCount, c.Txn, c.Reply, partBytes); {
+	partBytes := firstPartBytes
+	if c.Meter.IsUnderPressure() {
+		partBytes = replyPartBytes
+	}
+	for !writePart(writeAndCount, c.Txn, c.Reply, partBytes) {
 		if c.canStream() {
 			c.Reply.WriteStream(c.newElementStream(c.Txn.Freeze(getBounds()), writeNext))
 			return nil
@@ -45,13 +49,6 @@ func (c *Context) writeElementsWithin(writeNext ElementWriter, getBounds func() 
 		}
 	}
 	return nil
-}
-
-func (c *Context) chooseFirstPartBytes() int {
-	if c.Meter.IsUnderPressure() {
-		return replyPartBytes
-	}
-	return firstPartBytes
 }
 
 func (c *Context) canStream() bool { return !c.IsNested && c.onceArgs == nil }

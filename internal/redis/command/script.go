@@ -11,10 +11,7 @@ import (
 	"github.com/slotkv/slotkv/internal/storage"
 )
 
-const (
-	errNoScript             = Error("NOSCRIPT No matching script.")
-	errWritesInReadOnlyCall = Error("ERR Can not execute a script with write flag using *_ro command.")
-)
+const errNoScript = Error("NOSCRIPT No matching script.")
 
 // compiledScripts is shared by all shards of a process. Host decides whether a script is loaded.
 var compiledScripts script.Cache
@@ -37,7 +34,7 @@ func init() {
 			{Name: "show", Arity: 3, Flags: NoScript, Scope: ScopeShard, Handler: runScriptShow, Complexity: "O(N) in the length of the script"},
 			{Name: "flush", Arity: -2, Flags: NoScript, Scope: ScopeShard, Handler: runScriptFlush, Complexity: "O(1)"},
 			{Name: "kill", Arity: 2, Flags: NoScript, Scope: ScopeConnection, Complexity: "O(1)", Note: "Always answers NOTBUSY: the time limit ends a runaway script.",
-				Handler: runScriptKill},
+				Handler: func(*Context) error { return Error("NOTBUSY No scripts in execution right now.") }},
 		}},
 	)
 }
@@ -91,47 +88,35 @@ func (c *Context) lookupScript(sha []byte) (body []byte, isLoaded bool) {
 func newEvalHandler(findProgram func(*Context, []byte) (*script.Program, error), isReadOnly bool) func(*Context) error {
 	return func(c *Context) error {
 		keyCount, err := ParseInt(c.Args[2])
-		if err == nil {
-			err = checkKeyCount(keyCount, c.Args[3:])
-		}
-		if err != nil {
+		values := c.Args[3:]
+		switch {
+		case err != nil:
 			return err
+		case keyCount < 0:
+			return Error("ERR Number of keys can't be negative")
+		case keyCount > int64(len(values)):
+			return Error("ERR Number of keys can't be greater than number of args")
 		}
 		program, err := findProgram(c, c.Args[1])
 		if err != nil {
 			return err
 		} else if isReadOnly && program.HasShebang && !program.HasNoWritesFlag {
-			return errWritesInReadOnlyCall
+			return Error("ERR Can not execute a script with write flag using *_ro command.")
 		}
-		return c.runProgram(script.Invocation{Program: program}, keyCount, isReadOnly || program.HasNoWritesFlag)
+		host := scriptHostPool.Get().(*scriptHost)
+		*host = scriptHost{context: c, hasKeys: keyCount > 0, isReadOnly: isReadOnly || program.HasNoWritesFlag}
+		limits := script.DefaultLimits
+		limits.Timeout = cmp.Or(c.ScriptTimeLimit, limits.Timeout)
+		if c.Txn != nil {
+			host.deadline = c.Host.GetRunDuration() + limits.Timeout
+			host.Scheduler, c.Txn.Scheduler = c.Txn.Scheduler, host
+		}
+		defer host.release()
+		return script.Run(script.Invocation{
+			Program: program, Keys: values[:keyCount], Arguments: values[keyCount:], Host: host, Scheduler: c.Host, Limits: limits,
+			Meter: c.Meter,
+		}, c.Reply)
 	}
-}
-
-func checkKeyCount(keyCount int64, values [][]byte) error {
-	switch {
-	case keyCount < 0:
-		return Error("ERR Number of keys can't be negative")
-	case keyCount > int64(len(values)):
-		return Error("ERR Number of keys can't be greater than number of args")
-	default:
-		return nil
-	}
-}
-
-// runProgram completes invocation from the arguments of EVAL or FCALL.
-func (c *Context) runProgram(invocation script.Invocation, keyCount int64, isReadOnly bool) error {
-	host := scriptHostPool.Get().(*scriptHost)
-	*host = scriptHost{context: c, hasKeys: keyCount > 0, isReadOnly: isReadOnly}
-	limits := script.DefaultLimits
-	limits.Timeout = cmp.Or(c.ScriptTimeLimit, limits.Timeout)
-	if c.Txn != nil {
-		host.deadline = c.Host.GetRunDuration() + limits.Timeout
-		host.Scheduler, c.Txn.Scheduler = c.Txn.Scheduler, host
-	}
-	defer host.release()
-	invocation.Keys, invocation.Arguments = c.Args[3:3+keyCount], c.Args[3+keyCount:]
-	invocation.Host, invocation.Scheduler, invocation.Limits, invocation.Meter = host, c.Host, limits, c.Meter
-	return script.Run(invocation, c.Reply)
 }
 
 // scriptHost runs the commands of one script inside its transaction.
@@ -177,7 +162,7 @@ func (h *scriptHost) CallCommand(args [][]byte, reply *resp.Writer) error {
 	c.Reply, c.IsNested = reply, true
 	defer func() { c.Reply, c.IsNested = outerReply, wasNested }()
 	if c.Txn == nil {
-		return convertDenial(c.Run(command, args))
+		return c.Run(command, args)
 	}
 	c.CompactWrites()
 	savepoint := c.CreateSavepoint()
@@ -195,23 +180,6 @@ func (h *scriptHost) CallCommand(args [][]byte, reply *resp.Writer) error {
 		return nil
 	}); touchErr != nil {
 		c.RollbackTo(savepoint)
-	}
-	return convertDenial(err)
-}
-
-// IsPermitted implements script.PermissionChecker.
-func (h *scriptHost) IsPermitted(args [][]byte) (bool, error) {
-	command, err := Lookup(args)
-	if err != nil {
-		return false, convertLookupError(args, err)
-	}
-	return h.context.User == nil || h.context.User.Authorize(command, args) == nil, nil
-}
-
-// convertDenial returns the text that a script gets for a Denial, or any other err.
-func convertDenial(err error) error {
-	if denial, isDenial := errors.AsType[Denial](err); isDenial {
-		return Error("ERR ACL failure in script: " + denial.Reason)
 	}
 	return err
 }
@@ -287,5 +255,3 @@ func runScriptFlush(c *Context) error {
 	c.Reply.WriteOK()
 	return c.Host.FlushScripts()
 }
-
-func runScriptKill(*Context) error { return Error("NOTBUSY No scripts in execution right now.") }

@@ -13,18 +13,18 @@ func init() {
 	const (
 		inSlots   = "O(N) in the number of slots"
 		tagNote   = "A pattern with no wildcard before the end of its hash tag reads only the keys of that tag, and each page of them atomically."
-		flushNote = "Covers the slots that this shard owns, or all on a router; atomic per slot."
+		flushNote = "Covers the slots that this shard owns; atomic per slot."
 	)
 	RegisterGroup("generic",
 		&Command{Name: "scan", Arity: -2, Flags: ReadOnly, Scope: ScopeShard, Handler: runScan, Complexity: "O(N) in COUNT",
-			Note: "Covers the slots that this shard owns, or all on a router. A cursor stays valid across restarts and failovers. One iteration returns no key twice, but those of two shards can both return, or both miss, a slot that moves meanwhile. " + tagNote},
+			Note: "Covers the slots that this shard owns. A cursor stays valid across restarts and failovers. One iteration returns no key twice, but those of two shards can both return, or both miss, a slot that moves meanwhile. " + tagNote},
 		&Command{Name: "keys", Arity: 2, Flags: ReadOnly, Scope: ScopeShard, Handler: runKeys, Complexity: "O(N) in the number of keys of the shard",
-			Note: "Covers the slots that this shard owns, or all on a router. Not a snapshot. The reply is limited to 64 MB. " + tagNote},
+			Note: "Covers the slots that this shard owns. Not a snapshot. The reply is limited to 64 MB. " + tagNote},
 		&Command{Name: "randomkey", Arity: 1, Flags: ReadOnly, Scope: ScopeShard, Handler: runRandomKey, Complexity: "O(N) in the number of empty slots and expired keys",
 			Note: "Not uniform: takes the key that follows a random SCAN cursor."},
 	)
 	RegisterGroup("server",
-		&Command{Name: "dbsize", Arity: 1, Flags: ReadOnly, Scope: ScopeShard, Handler: runDBSize, Complexity: inSlots, Note: "Covers the slots that this shard owns, or all on a router."},
+		&Command{Name: "dbsize", Arity: 1, Flags: ReadOnly, Scope: ScopeShard, Handler: runDBSize, Complexity: inSlots, Note: "Covers the slots that this shard owns."},
 		&Command{Name: "flushall", Arity: -1, Flags: Write | FreesSpace, Scope: ScopeShard, Handler: runFlushAll, Complexity: inSlots, Note: flushNote},
 		&Command{Name: "flushdb", Arity: -1, Flags: Write | FreesSpace, Scope: ScopeShard, Handler: runFlushAll, Complexity: inSlots, Note: flushNote},
 	)
@@ -78,7 +78,7 @@ func (c *Context) scanKeys(cursor uint64, options *ScanOptions, visit func(key [
 		slotStart := uint64(id) << keyspace.PositionBits
 		if isDone = slotStart >= limit; isDone {
 			return nil
-		} else if err := c.CheckReadFence(); err != nil {
+		} else if err := c.CheckFence(false); err != nil {
 			return err
 		}
 		if isOneTag && id == slot.HashKey(options.pattern) {
@@ -171,7 +171,7 @@ func (c *Context) findUnexpiredKey(cursor uint64, last slot.ID) (key []byte, isF
 	err = c.Host.VisitSlots(c, slot.ID(cursor>>keyspace.PositionBits), func(id slot.ID) error {
 		slotStart := uint64(id) << keyspace.PositionBits
 		candidate, hasCandidate = c.FindUnexpiredKey(max(cursor, slotStart) - slotStart)
-		return c.CheckReadFence()
+		return c.CheckFence(false)
 	}, func(id slot.ID) (more bool) {
 		key, isFound = candidate, hasCandidate
 		return !isFound && id < last
@@ -200,7 +200,7 @@ func runDBSize(c *Context) error {
 	var keyCount, slotKeyCount int64
 	err := c.Host.VisitSlots(c, 0, func(slot.ID) error {
 		slotKeyCount = c.CountKeys()
-		return c.CheckReadFence()
+		return c.CheckFence(false)
 	}, func(slot.ID) bool {
 		keyCount += slotKeyCount
 		return true
@@ -217,9 +217,6 @@ func runFlushAll(c *Context) error {
 	c.Host.ResolveOwnership(slot.NewFullSet()) // The second call reports the slots that remain unresolved.
 	initialSlots, flushedSlots := c.Host.GetOwnedSlots(), slot.Set{}
 	err := c.Host.VisitSlots(c, 0, func(slot.ID) error {
-		if c.IsStandby() {
-			return keyspace.ErrStandby
-		}
 		c.FlushSlot()
 		return nil
 	}, func(id slot.ID) bool {

@@ -94,9 +94,6 @@ func (c *Context) checkPatternSlot(option string, pattern []byte) error {
 	if !hasFixedTag(pattern) || slot.HashKey(pattern) != c.Txn.GetSlot() {
 		return Errorf("ERR %s option of SORT denied in Cluster mode when keys formed by the pattern may be in different slots.", option)
 	}
-	if c.User != nil && !c.User.MayReadEveryKey() {
-		return Errorf("ERR %s option of SORT denied due to insufficient ACL permissions.", option)
-	}
 	return nil
 }
 

@@ -252,7 +252,7 @@ func runXPending(c *Context) error {
 }
 
 func (c *Context) writePendingSummary(_ *keyspace.Stream, group *keyspace.StreamGroup) error {
-	pendingCount, first, last := group.SelectPending().Summarize()
+	pendingCount := group.SelectPending().CountEntries()
 	c.Reply.WriteArrayHeader(4)
 	if c.Reply.WriteInt(pendingCount); pendingCount == 0 {
 		c.Reply.WriteNull()
@@ -260,6 +260,7 @@ func (c *Context) writePendingSummary(_ *keyspace.Stream, group *keyspace.Stream
 		c.Reply.WriteNullArray()
 		return nil
 	}
+	first, last := group.SelectPending().GetIDRange()
 	writeStreamID(c.Reply, first)
 	writeStreamID(c.Reply, last)
 	page := ScanPage{elements: c.newScratchWriter()}

@@ -73,14 +73,13 @@ func (c *Context) writeStringRange(record *keyspace.Record, offset, count int64)
 	const framingBytes = 64
 	bufferedBytes := count
 	if c.canStream() || count > maxBufferedReplyBytes {
-		bufferedBytes = min(count, int64(c.chooseFirstPartBytes()+keyspace.ChunkBytes))
+		bufferedBytes = min(count, replyPartBytes)
 	}
 	if !c.Reply.Reserve(int(bufferedBytes) + framingBytes) {
 		return membudget.ErrExhausted
 	}
 	c.Reply.WriteRaw(append(strconv.AppendInt(append(c.numberBuffer[:0], '$'), count, 10), '\r', '\n'))
 	parts := keyspace.NewStringReader(record, offset, count)
-	parts.ReadDirectlyFrom(c.Txn)
 	return c.writeElementsWithin(func(reader storage.Reader, w *resp.Writer) bool {
 		if !parts.Next(reader) {
 			w.WriteRaw([]byte("\r\n"))
@@ -157,7 +156,7 @@ func runMGet(c *Context) error {
 
 // storeString overwrites a key, or deletes it if expireAtMillis has passed.
 func (c *Context) storeString(record *keyspace.Record, value []byte, expireAtMillis int64) {
-	if expireAtMillis != 0 && expireAtMillis < c.GetExpiryClockMillis() {
+	if expireAtMillis != 0 && expireAtMillis < c.NowMillis {
 		c.Delete(record)
 		return
 	}
@@ -170,7 +169,7 @@ const minMultiEntryStringBytes = 512 << 10
 
 // storeOnlyString is storeString for a command that changes nothing else.
 func (c *Context) storeOnlyString(record *keyspace.Record, value []byte, expireAtMillis int64) error {
-	if len(value) < minMultiEntryStringBytes || expireAtMillis != 0 && expireAtMillis < c.GetExpiryClockMillis() {
+	if len(value) < minMultiEntryStringBytes || expireAtMillis != 0 && expireAtMillis < c.NowMillis {
 		c.storeString(record, value, expireAtMillis)
 		return nil
 	}

@@ -1,7 +1,6 @@
 package command
 
 import (
-	"bytes"
 	"iter"
 
 	"github.com/slotkv/slotkv/internal/redis/outcome"
@@ -18,17 +17,6 @@ type Transaction struct {
 	IsWatched func(key []byte) bool
 	// HasConflict reports that a watched key may have changed.
 	HasConflict bool
-	// FailsOnErrorReply also rolls back if a script returns its error instead of raising it.
-	FailsOnErrorReply bool
-	// FormatAbort, if set, replaces NewAbortError.
-	FormatAbort func(failedIndex int, cause error) error
-	// Whole is set for the part of a transaction across slots that starts with its ONCE.
-	Whole *WholeTransaction
-	// IsReplayed is the output of a RunTransaction that has replied from its ONCE token.
-	IsReplayed bool
-
-	// runningIndex is that of the queued command that is running.
-	runningIndex int
 }
 
 // RunTransaction executes EXEC for a direct, forwarded or routed request, and writes its reply. After an error the
@@ -41,10 +29,9 @@ func (c *Context) RunTransaction(t *Transaction) error {
 	}
 	// A retry writes nothing, so it gets the stored reply whatever has become of its watches.
 	if once != nil {
-		t.IsReplayed, err = c.replayOrAdmit(once)
-		if err != nil {
+		if isReplayed, err := c.replayOrAdmit(once); err != nil {
 			return c.abortTransaction(t, 0, onceCommand, err)
-		} else if t.IsReplayed {
+		} else if isReplayed {
 			return nil
 		}
 	}
@@ -66,11 +53,7 @@ func (c *Context) RunTransaction(t *Transaction) error {
 		c.Reply.Truncate(mark)
 		c.Reply.WriteNullArray()
 	} else if once != nil {
-		reply, err := t.Whole.composeReply(c.Reply.GetBytesAfter(mark))
-		if err == nil {
-			err = c.storeTransactionToken(once, reply)
-		}
-		if err != nil {
+		if err := c.storeTransactionToken(once, c.Reply.GetBytesAfter(mark)); err != nil {
 			return c.abortTransaction(t, 0, onceCommand, err)
 		}
 	}
@@ -84,9 +67,8 @@ func (c *Context) runQueuedCommands(t *Transaction, hasToken bool) error {
 	index := 0
 	for command, args := range t.Commands {
 		var err error
-		c.IsNested, t.runningIndex = true, index
+		c.IsNested = true
 		c.CompactWrites()
-		mark := c.Reply.GetMark()
 		switch {
 		case index == 0 && hasToken:
 			c.Reply.WriteOK()
@@ -97,11 +79,6 @@ func (c *Context) runQueuedCommands(t *Transaction, hasToken bool) error {
 		}
 		if err == nil {
 			err = c.CheckReplySize()
-		}
-		if err == nil && t.FailsOnErrorReply {
-			if text, isError := bytes.CutPrefix(c.Reply.GetBytesAfter(mark), []byte("-")); isError {
-				err = Error(bytes.TrimSpace(text))
-			}
 		}
 		if err != nil {
 			return c.abortTransaction(t, index, command, err)
@@ -121,14 +98,6 @@ func (c *Context) abortTransaction(t *Transaction, failedIndex int, failed *Comm
 		}
 		index++
 	}
-	if t.FormatAbort != nil {
-		return t.FormatAbort(failedIndex, cause)
-	}
-	return NewAbortError(failedIndex, failed, cause)
-}
-
-// NewAbortError returns the reply to an EXEC whose command at failedIndex has failed.
-func NewAbortError(failedIndex int, failed *Command, cause error) error {
 	reply := Errorf("EXECABORT Transaction rolled back because command %d (%s) failed: %s", failedIndex+1, failed.FullName, cause)
 	return outcome.Error{Kind: outcome.Failed, Cause: outcome.Classify(cause).Cause, Detail: reply.Error()}
 }

@@ -4,6 +4,7 @@ import "strings"
 
 func init() {
 	for _, family := range []struct{ reason, names string }{
+		{"functions are not supported; use EVAL or EVALSHA", "fcall fcall_ro function"},
 		{"modules are not supported", "module"},
 		{"keys move between shards only with their slots; use CLUSTER MIGRATESLOTS", "migrate"},
 		{"a cluster has only database 0", "move swapdb"},

@@ -15,10 +15,9 @@ type collection struct {
 
 	transaction *Transaction
 	valueType   Type
-	// metadata, backlog and segments are stored as the payload of a large collection, unless metadata is 0.
+	// metadata and backlog are stored as the payload of a large collection, unless metadata is 0.
 	metadata         uint64
 	backlog          expiryBacklog
-	segments         []listSegment // of a list; nil unless it has several
 	ownsPayload      bool
 	isRecordDirty    bool
 	isRewriteCharged bool
@@ -38,7 +37,7 @@ func (t *Transaction) newCollection(record Record, valueType Type) collection {
 func (c *collection) StartRebuild(commitPart PartialCommitFunc) {
 	c.Reset(c.valueType)
 	c.metadata, c.backlog, c.ownsPayload, c.isRecordDirty = 0, expiryBacklog{}, false, true
-	c.isRebuilding, c.commitPart, c.segments = true, commitPart, nil
+	c.isRebuilding, c.commitPart = true, commitPart
 }
 
 // StartRewrite is StartRebuild that keeps the expiry.
@@ -66,7 +65,6 @@ func (c *collection) Commit() {
 		c.Payload = nil
 		if c.metadata != 0 {
 			t.payloadBuffer = c.backlog.appendEncoded(binary.BigEndian.AppendUint64(t.payloadBuffer[:0], c.metadata))
-			t.payloadBuffer = appendSegments(t.payloadBuffer, c.segments, c.metadata)
 			c.Payload = t.payloadBuffer
 		}
 		if c.isRebuilding {

@@ -54,15 +54,11 @@ func (b *expiryBacklog) countField(expireAtMillis int64) int64 {
 
 // getNowMillis returns the time against which the fields expire.
 func (t *MemberMap) getNowMillis() int64 {
-	return max(t.transaction.GetExpiryClockMillis(), t.backlog.observedMillis)
+	return max(t.transaction.NowMillis, t.backlog.observedMillis)
 }
 
 func (t *MemberMap) isFieldExpired(expireAtMillis int64) bool {
-	isExpired := expireAtMillis != 0 && expireAtMillis < t.getNowMillis()
-	if !isExpired && t.transaction.TracksExpiry {
-		t.transaction.recordUnexpired(t.Key, expireAtMillis)
-	}
-	return isExpired
+	return expireAtMillis != 0 && expireAtMillis < t.getNowMillis()
 }
 
 // MayHaveExpiringFields reports whether a field may have an expiry.
@@ -93,7 +89,7 @@ func (t *MemberMap) DeleteExpiredFields(commitPart PartialCommitFunc) error {
 // PrepareExpiry precedes the storing of fields that expire at expireAtMillis. After the clock has stepped back,
 // the backlog would cover them too, so it is deleted first. The precondition is that of DeleteExpiredFields.
 func (t *MemberMap) PrepareExpiry(expireAtMillis int64, commitPart PartialCommitFunc) error {
-	if expireAtMillis < t.transaction.GetExpiryClockMillis() || t.backlog.countField(expireAtMillis) == 0 {
+	if expireAtMillis < t.transaction.NowMillis || t.backlog.countField(expireAtMillis) == 0 {
 		return nil
 	}
 	err := t.DeleteExpiredFields(commitPart)
@@ -193,9 +189,6 @@ func (t *MemberMap) countExpiredFields(commitPart PartialCommitFunc) (count int6
 	lower := appendFieldExpiryKey(nil, t.Version, int64(t.metadata), t.backlog.firstName)
 	if count = t.backlog.observedCount; count > 0 {
 		lower = appendFieldExpiryKey(nil, t.Version, t.backlog.observedMillis, nil)
-	}
-	if t.transaction.TracksExpiry {
-		t.transaction.recordUnexpired(t.Key, t.getNowMillis()) // The next field may expire at any time.
 	}
 	steps := yielder{transaction: t.transaction, commitPart: commitPart}
 	for index := NewScanner(lower, appendFieldExpiryKey(nil, t.Version, t.getNowMillis(), nil)); steps.countStep() && index.Next(t.transaction.Txn); {

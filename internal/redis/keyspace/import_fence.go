@@ -32,30 +32,19 @@ func (id ImportID) GetLastEpoch() ImportID { return id | math.MaxUint32 }
 var ErrImporting = outcome.NewRefusal(outcome.Importing)
 
 // IsImporting reports whether a live import has fenced the slot. Its contents are consistent, but
-// may be incomplete, and have the importer's markers.
+// may be incomplete, and have the importer's markers and deferred expiry times.
 func (t *Transaction) IsImporting() bool {
 	_, state := t.getRestoreState()
 	return state == restoreImporting
 }
 
-// GetExpiryClockMillis returns the time against which keys and fields expire. It stays at 0 during a live import, which
-// lags behind its source: the command that extends a key may still be on its way, and the source replicates each expiration.
-func (t *Transaction) GetExpiryClockMillis() int64 {
-	if t.IsExpirySuspended {
-		return 0
-	}
-	return t.NowMillis
-}
-
-// CheckFence returns ErrImporting, ErrStandby or ErrRestoring unless the slot serves the caller.
+// CheckFence returns ErrImporting or ErrRestoring unless the slot serves the caller.
 func (t *Transaction) CheckFence(isImporter bool) error {
 	switch _, state := t.getRestoreState(); {
 	case !isFencedState(state), state == restoreImporting && isImporter:
 		return nil
 	case state == restoreImporting:
 		return ErrImporting
-	case state == restoreStandby:
-		return ErrStandby
 	}
 	return ErrRestoring
 }
@@ -105,9 +94,6 @@ func (t *Transaction) ReleaseImport(importID ImportID) error {
 	return t.endImport(importID, restoreReleased, func() {
 		marker := t.Lookup([]byte(slot.MakeKey(t.Txn.GetSlot(), ImportMarkerName)))
 		t.Delete(&marker)
-		if t.CountKeys() > 0 {
-			t.requestSweep(t.NowMillis)
-		}
 	})
 }
 

@@ -21,13 +21,8 @@ const (
 	cleanupPrefix  = 'g'
 	horizonPrefix  = 'h'
 	recordPrefix   = 'k'
-	eventPrefix    = 'l'
 	memberPrefix   = 'm'
-	messagePrefix  = 'n'
-	decisionPrefix = 'o'
-	partPrefix     = 'p'
 	restorePrefix  = 'r'
-	standbyPrefix  = 's'
 	spillPrefix    = 't'
 	versionPrefix  = 'v'
 )

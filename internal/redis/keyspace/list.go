@@ -2,7 +2,6 @@ package keyspace
 
 import (
 	"bytes"
-	"slices"
 
 	"github.com/slotkv/slotkv/internal/storage"
 )
@@ -15,7 +14,7 @@ const maxMovedBytes = 4 * partialCommitBytes
 
 // List is an open list. A large one stores each element under a consecutive
 // index, and its metadata is the index of the first, so that pushing, popping
-// and indexing touch one member. See listSegment for the exception. Changes take effect at Commit.
+// and indexing touch one member. Changes take effect at Commit.
 type List struct{ collection }
 
 // OpenList opens the list at key, which is empty if the key does not exist.
@@ -25,13 +24,7 @@ func (t *Transaction) OpenList(key []byte) (List, error) {
 }
 
 // NewList opens a record that is a list, does not exist, or will be rebuilt.
-func (t *Transaction) NewList(record Record) List {
-	list := List{t.newCollection(record, TypeList)}
-	if record.hasSegments() {
-		list.segments = decodeSegments(record.Payload[8:], list.metadata)
-	}
-	return list
-}
+func (t *Transaction) NewList(record Record) List { return List{t.newCollection(record, TypeList)} }
 
 // Get returns the element at index, which is valid until the list is modified.
 func (l *List) Get(index int64) []byte {
@@ -61,9 +54,6 @@ func (l *List) Push(element []byte, atHead bool) {
 		l.replacePayloadRange(0, 0, element)
 	case isPacked:
 		l.replacePayloadRange(len(l.Payload), len(l.Payload), element)
-	case l.segments != nil:
-		l.pushToSegments(element, atHead)
-		return
 	case atHead:
 		l.metadata--
 		l.transaction.Txn.Put(l.encodeElementKey(0), element)
@@ -82,10 +72,6 @@ func (l *List) Trim(first, count int64) {
 	if l.IsPacked() {
 		start := l.findOffset(0, first)
 		l.Payload = l.Payload[start:l.findOffset(start, count)]
-	} else if l.segments != nil {
-		l.deleteElements(0, first)
-		l.deleteElements(first+count, l.Count-first-count)
-		l.setSegments(l.selectSegments(first, count))
 	} else {
 		newHead := l.metadata + uint64(first)
 		l.transaction.deleteIndexedMembers(l.Version, l.metadata, newHead)
@@ -98,7 +84,7 @@ func (l *List) Trim(first, count int64) {
 // ListEdit maps one element to the elements that replace it, by calling emit for each.
 type ListEdit func(index int64, element []byte, emit func([]byte))
 
-// Edit applies edit to the elements from index first to last. It adds segments, or moves the
+// Edit applies edit to the elements from index first to last. It moves the
 // elements on the shorter side; if those are too many for one log entry, it
 // rebuilds the list, and calls edit again. The list must not have been modified.
 func (l *List) Edit(first, last int64, commitPart PartialCommitFunc, edit ListEdit) error {
@@ -106,10 +92,6 @@ func (l *List) Edit(first, last int64, commitPart PartialCommitFunc, edit ListEd
 	regionFirst, regionCount := first, l.Count-first
 	if movesHead {
 		regionFirst, regionCount = 0, last+1
-	}
-	isSplit := l.isSplitCheaper(regionCount - (last + 1 - first))
-	if isSplit {
-		regionFirst, regionCount = first, last+1-first
 	}
 	editRange := func(index int64, element []byte, emit func([]byte)) {
 		if first <= index && index <= last {
@@ -140,17 +122,13 @@ func (l *List) Edit(first, last int64, commitPart PartialCommitFunc, edit ListEd
 			return ErrEffectsTooLarge
 		}
 	}
-	if isSplit {
-		l.replaceMiddle(regionFirst, regionCount, region)
-	} else {
-		l.replaceEnd(regionCount, region, movesHead)
-	}
+	l.replaceEnd(regionCount, region, movesHead)
 	return nil
 }
 
 // replaceEnd replaces oldCount elements at the head or the tail by elements.
 func (l *List) replaceEnd(oldCount int64, elements [][]byte, atHead bool) {
-	if !l.IsPacked() && l.segments == nil {
+	if !l.IsPacked() {
 		// Members that will be overwritten need no deletion.
 		reusedCount := min(oldCount, int64(len(elements)))
 		l.Pop(oldCount-reusedCount, atHead)
@@ -207,7 +185,7 @@ func (l *List) staysPacked(element []byte) bool {
 }
 
 func (l *List) encodeElementKey(index int64) []byte {
-	return l.transaction.encodeIndexedMemberKey(l.Version, l.findMemberIndex(index))
+	return l.transaction.encodeIndexedMemberKey(l.Version, l.metadata+uint64(index))
 }
 
 // findOffset returns the payload offset that is elementCount elements after start.
@@ -226,11 +204,8 @@ type ListReader struct {
 	// first and remaining are the range of member indexes that is left to read.
 	first     uint64
 	remaining int64
-	// following are the segments after that range, in the order of reading.
-	following []listSegment
 	isReverse bool
 	element   []byte
-	source    *storage.Txn
 
 	packed      []byte
 	reversed    [][]byte
@@ -251,43 +226,25 @@ func (l *List) NewReader(first, count int64, isReverse bool) ListReader {
 				reader.reversed[index], reader.packed = splitPacked(reader.packed)
 			}
 		}
-	case l.segments != nil:
-		if reader.remaining, reader.following = 0, l.selectSegments(first, count); isReverse {
-			slices.Reverse(reader.following)
-		}
-	default:
-		reader.startSegment(listSegment{reader.first, count})
+	case count > maxPointReads:
+		reader.usesScanner = true
+		reader.scanner = NewScanner(reader.GetBounds())
+		reader.scanner.isReverse = isReverse
+		reader.scanner.ExpectEntries(min(count, 128))
 	}
 	return reader
 }
 
-func (r *ListReader) startSegment(segment listSegment) {
-	r.first, r.remaining = segment.first, segment.count
-	if r.usesScanner = segment.count > maxPointReads; r.usesScanner {
-		r.scanner = NewScanner(appendIndexedMemberKey(nil, r.version, segment.first), appendIndexedMemberKey(nil, r.version, segment.getLimit()))
-		r.scanner.isReverse = r.isReverse
-		r.scanner.ExpectEntries(min(segment.count, 128))
-		r.scanner.ReadDirectlyFrom(r.source)
-	}
-}
-
 // GetBounds returns the range of the storage keys that are left to read.
 func (r *ListReader) GetBounds() (lower, upper []byte) {
-	first, limit := r.first, r.first+uint64(r.remaining)
-	for _, segment := range r.following {
-		first, limit = min(first, segment.first), max(limit, segment.getLimit())
-	}
-	return appendIndexedMemberKey(nil, r.version, first), appendIndexedMemberKey(nil, r.version, limit)
+	return appendIndexedMemberKey(nil, r.version, r.first), appendIndexedMemberKey(nil, r.version, r.first+uint64(r.remaining))
 }
 
 // Next advances to the next element and reports whether there is one.
 func (r *ListReader) Next(reader storage.Reader) bool {
 	if r.remaining == 0 {
-		if r.scanner.closeOnSource(reader); len(r.following) == 0 {
-			return false
-		}
-		r.startSegment(r.following[0])
-		r.following = r.following[1:]
+		r.scanner.closeOnSource(reader)
+		return false
 	}
 	r.remaining--
 	index := r.first + uint64(r.remaining)
@@ -310,22 +267,8 @@ func (r *ListReader) Next(reader storage.Reader) bool {
 	return true
 }
 
-// SkipOtherElements passes some of the next elements that differ from target, and returns their number.
-// It needs ReadDirectlyFrom to pass any, and invalidates the current element.
-func (r *ListReader) SkipOtherElements(target []byte) int64 {
-	if r.scanner.iterator == nil {
-		return 0
-	}
-	count := r.scanner.iterator.SkipOtherValues(target)
-	r.first, r.remaining = r.first+uint64(count), r.remaining-int64(count)
-	return int64(count)
-}
-
 // ReadDirectlyFrom is Scanner.ReadDirectlyFrom.
-func (r *ListReader) ReadDirectlyFrom(txn *storage.Txn) {
-	r.source = txn
-	r.scanner.ReadDirectlyFrom(txn)
-}
+func (r *ListReader) ReadDirectlyFrom(txn *storage.Txn) { r.scanner.ReadDirectlyFrom(txn) }
 
 // Close is Scanner.Close.
 func (r *ListReader) Close() { r.scanner.Close() }

@@ -51,11 +51,10 @@ type Record struct {
 
 // storedState is what Save needs to know about the record that it replaces.
 type storedState struct {
-	valueType   Type
-	version     uint64
-	count       int64
-	metadata    uint64
-	hasSegments bool
+	valueType Type
+	version   uint64
+	count     int64
+	metadata  uint64
 	// removedCount is the number of elements removed from the version so far.
 	removedCount int64
 	// sweepAtMillis is the time of the key's expiry index entry, or 0. It may
@@ -182,7 +181,7 @@ func (r *Record) mustDecode(encoded []byte) {
 
 func (r *Record) rememberStoredState() {
 	r.stored.valueType, r.stored.version, r.stored.count = r.Type, r.Version, r.Count
-	r.stored.metadata, r.stored.hasSegments = r.getMetadata(), r.hasSegments()
+	r.stored.metadata = r.getMetadata()
 }
 
 // getMetadata returns the integer that is the payload of a large list, hash or string, or 0.

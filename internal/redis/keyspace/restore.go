@@ -32,8 +32,6 @@ const (
 	restoreCanceled
 	// restoreImporting is the fence of a live import.
 	restoreImporting
-	// restoreStandby copies the slot of a primary, and serves reads.
-	restoreStandby
 )
 
 // RestoreBatch is a run of storage keys of one slot of a backup.
@@ -87,7 +85,7 @@ func (t *Transaction) ClearForRestore(restoreID uint64) error {
 // RestoreBatch applies batch to a cleared slot, unless it has been applied before.
 func (t *Transaction) RestoreBatch(batch RestoreBatch) error {
 	restoreID, expected := t.getRestoreState()
-	if restoreID != batch.RestoreID || batch.Sequence > expected || expected >= restoreStandby && expected < restoreLoaded {
+	if restoreID != batch.RestoreID || batch.Sequence > expected || expected >= restoreImporting && expected < restoreLoaded {
 		return t.newInterferenceError()
 	} else if batch.Sequence < expected {
 		return nil
@@ -118,7 +116,6 @@ func (t *Transaction) ReleaseRestore(restoreID uint64) error {
 		return t.newInterferenceError()
 	}
 	t.putRestoreState(restoreID, restoreReleased)
-	t.AddEvent(Event{Name: EventReload})
 	t.requestSweep(t.NowMillis)
 	return nil
 }

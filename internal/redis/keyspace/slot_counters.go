@@ -122,7 +122,7 @@ func (t *Transaction) Commit(submit func()) {
 	if t.SweepAtMillis != 0 {
 		counters.RequestSweep(t.SweepAtMillis)
 	}
-	t.changes, t.compactedBytes, t.events.encoded = counterChanges{}, 0, t.events.encoded[:0]
+	t.changes, t.compactedBytes = counterChanges{}, 0
 }
 
 func getCounter(txn *storage.Txn, storageKey []byte) uint64 {

@@ -41,22 +41,12 @@ var slotRecordKinds = []recordKind{
 	{getPrefixRange(horizonPrefix), operationExport},
 	// 'k' position(5) key: a key record, with the type, the expiry, and the packed value or the version.
 	{getPrefixRange(recordPrefix), operationExport},
-	// 'l': the events of the last transaction that had any. Only the log needs them.
-	{getPrefixRange(eventPrefix), 0},
 	// 'm' version(8) suffix: a member of a large value. The suffix depends on the type.
 	{getPrefixRange(memberPrefix), operationExport},
-	// 'n' suffix: the message log, whose positions must never repeat.
-	{getPrefixRange(messagePrefix), operationFlush | operationRestore},
-	// 'o' [transaction(16)]: the decision summary, and each Decision. Other slots depend on them.
-	{getPrefixRange(decisionPrefix), operationFlush | operationRestore},
-	// 'p' [transaction(16)]: the lock summary, and each PreparedPart. A flush and a fence wait until there is none.
-	{getPrefixRange(partPrefix), operationExport},
 	// 'r': the fence and the progress of the last restore or live import.
 	{KeyRange{restoreKey, []byte{restorePrefix, 0}}, operationRestore},
 	// 'r' tag(8): the ID of the last restore of one hash tag.
 	{KeyRange{[]byte{restorePrefix, 0}, []byte{restorePrefix + 1}}, operationExport},
-	// 's' [0|1]: the staged changes of a standby's slot, the cut of the standby, and the primary's catalog at that cut.
-	{getPrefixRange(standbyPrefix), 0},
 	// 't': the spill record of a transaction that is being applied in parts.
 	{getPrefixRange(spillPrefix), operationExport},
 	// 'v': the last allocated version.
@@ -106,9 +96,7 @@ func ReadSlotState(txn *storage.Txn) SlotState {
 	_, restoreState := readRestoreState(txn)
 	isRestoring := isRestoringState(restoreState)
 	// A restore may have written the spill record before its parts.
-	return SlotState{
-		HasUnappliedSpill: hasSpillRecord && !isRestoring, IsFenced: isFencedState(restoreState), IsRestoring: isRestoring && restoreState != restoreStandby,
-	}
+	return SlotState{HasUnappliedSpill: hasSpillRecord && !isRestoring, IsFenced: isFencedState(restoreState), IsRestoring: isRestoring}
 }
 
 func readRestoreState(txn *storage.Txn) (restoreID, state uint64) {

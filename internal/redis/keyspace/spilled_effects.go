@@ -105,7 +105,16 @@ func (t *Transaction) ApplySpilledPart() (isApplied bool) {
 	if !exists {
 		t.Txn.Interrupt(fmt.Errorf("%w: index %d of %d in slot %d", ErrMissingPart, record.NextIndex, record.EndIndex, t.Txn.GetSlot()))
 	}
-	t.applyEffects(part)
+	for operation := range effects.Effects(part).IterateOperations() {
+		switch operation.Kind {
+		case effects.OperationPut:
+			t.Txn.Put(operation.Key, operation.Value)
+		case effects.OperationDelete:
+			t.Txn.Delete(operation.Key)
+		case effects.OperationDeleteRange:
+			t.Txn.DeleteRange(operation.Key, operation.Value)
+		}
+	}
 	t.Txn.Delete(partKey)
 	if record.NextIndex++; record.NextIndex < record.EndIndex {
 		t.putSpillRecord(record)
@@ -118,18 +127,4 @@ func (t *Transaction) ApplySpilledPart() (isApplied bool) {
 func (t *Transaction) putSpillRecord(record spillRecord) {
 	encoded, _ := binary.Append(nil, binary.BigEndian, record) // The type has a fixed size.
 	t.Txn.Put(spillKey, encoded)
-}
-
-// applyEffects adds stored effects to the writes of the transaction.
-func (t *Transaction) applyEffects(stored effects.Effects) {
-	for operation := range stored.IterateOperations() {
-		switch operation.Kind {
-		case effects.OperationPut:
-			t.Txn.Put(operation.Key, operation.Value)
-		case effects.OperationDelete:
-			t.Txn.Delete(operation.Key)
-		case effects.OperationDeleteRange:
-			t.Txn.DeleteRange(operation.Key, operation.Value)
-		}
-	}
 }

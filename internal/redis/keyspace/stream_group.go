@@ -237,13 +237,10 @@ func (l PendingList) findSpan(first, last stream.ID) ranktree.Span {
 // CountEntries returns the length of the list.
 func (l PendingList) CountEntries() int64 { return l.findSpan(stream.ID{}, stream.MaxID).Len() }
 
-// Summarize returns the length of the list, and unless that is 0, its first and last ID.
-func (l PendingList) Summarize() (count int64, first, last stream.ID) {
+// GetIDRange returns the first and last ID of a list that is not empty.
+func (l PendingList) GetIDRange() (first, last stream.ID) {
 	s, span := l.group.stream, l.findSpan(stream.ID{}, stream.MaxID)
-	if span.Len() == 0 {
-		return 0, first, last
-	}
-	return span.Len(), l.decodeID(s.getElement(span.Start)), l.decodeID(s.getElement(span.End - 1))
+	return l.decodeID(s.getElement(span.Start)), l.decodeID(s.getElement(span.End - 1))
 }
 
 func (l PendingList) decodeID(element ranktree.Entry) stream.ID {
@@ -254,15 +251,15 @@ func (l PendingList) decodeID(element ranktree.Entry) stream.ID {
 // Visit visits the entries from first to last until visit returns false. visit may change or remove the
 // entry that it is given, and other sections.
 func (l PendingList) Visit(first, last stream.ID, visit func(*PendingEntry) bool) {
-	const minBatchLength, maxBatchLength = 12, 48
-	for hasMore, batchLength := true, int64(minBatchLength); hasMore; batchLength = min(2*batchLength, maxBatchLength) {
+	const batchLength = 32
+	for hasMore := true; hasMore; {
 		var batch ranktree.Leaf
 		span, rest := l.findSpan(first, last).Split(batchLength, false)
 		l.group.stream.index.Scan(span, false, func(element ranktree.Entry) bool {
 			batch = ranktree.AppendEntry(batch, element)
 			return true
 		})
-		l.group.stream.index.transaction.Txn.CountSteps(int(batchLength))
+		l.group.stream.index.transaction.Txn.CountSteps(batchLength)
 		for element := range batch.All() {
 			var pending PendingEntry
 			if l.prefix == nil {

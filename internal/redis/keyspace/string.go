@@ -180,10 +180,8 @@ type StringReader struct {
 	offset, limit int64
 	part          []byte
 
-	// The chunks from firstScannedIndex on, unless that is 0, come from scanner.
-	firstScannedIndex int64
-	scanner           Scanner
-	source            *storage.Txn
+	usesScanner bool
+	scanner     Scanner
 	// scannedIndex is the index of the scanner's current chunk, which is ahead
 	// of offset while chunks are missing.
 	scannedIndex int64
@@ -199,7 +197,9 @@ func NewStringReader(record *Record, offset, count int64) StringReader {
 	if record.IsPacked() {
 		reader.payload = record.Payload
 	} else if count > maxPointReads*ChunkBytes {
-		reader.firstScannedIndex = offset/reader.chunkBytes + 1 // A search may end in the first chunk.
+		reader.usesScanner = true
+		reader.scanner = NewScanner(reader.GetBounds())
+		reader.scanner.ExpectEntries(1) // a search may end in the first chunk
 	}
 	return reader
 }
@@ -213,7 +213,6 @@ func (r *StringReader) GetBounds() (lower, upper []byte) {
 // multiple of ChunkBytes.
 func (r *StringReader) Next(reader storage.Reader) bool {
 	if r.offset >= r.limit {
-		r.scanner.closeOnSource(reader)
 		return false
 	}
 	start := r.offset % r.chunkBytes
@@ -227,8 +226,8 @@ func (r *StringReader) Next(reader storage.Reader) bool {
 	return true
 }
 
-// ReadDirectlyFrom is Scanner.ReadDirectlyFrom.
-func (r *StringReader) ReadDirectlyFrom(txn *storage.Txn) { r.source = txn }
+// ReadDirectlyFrom is Scanner.ReadDirectlyFrom for a reader that gets only txn.
+func (r *StringReader) ReadDirectlyFrom(txn *storage.Txn) { r.scanner.ReadDirectlyFrom(txn) }
 
 // Close is Scanner.Close.
 func (r *StringReader) Close() { r.scanner.Close() }
@@ -249,19 +248,13 @@ func (r *StringReader) findChunk(reader storage.Reader, index int64) []byte {
 	if r.version == 0 {
 		return r.payload[index*ChunkBytes:]
 	}
-	if r.firstScannedIndex == 0 || index < r.firstScannedIndex {
+	if !r.usesScanner {
 		r.keyBuffer = appendIndexedMemberKey(r.keyBuffer[:0], r.version, uint64(index))
 		chunk, _ := reader.Get(r.keyBuffer)
 		return chunk
 	}
-	if r.scanner.upper == nil {
-		r.scanner = NewScanner(r.GetBounds())
-		r.scanner.ReadDirectlyFrom(r.source)
-	}
 	if r.scannedIndex < index && r.scanner.Next(reader) {
-		if r.scannedIndex = int64(binary.BigEndian.Uint64(r.scanner.Key()[MemberPrefixLength:])); r.scannedIndex > index {
-			r.scanner.value = bytes.Clone(r.scanner.value) // The source may end before the chunk is due.
-		}
+		r.scannedIndex = int64(binary.BigEndian.Uint64(r.scanner.Key()[MemberPrefixLength:]))
 	}
 	if r.scannedIndex != index {
 		return nil

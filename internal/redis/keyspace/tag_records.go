@@ -2,7 +2,6 @@ package keyspace
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -27,14 +26,14 @@ type tagCollector struct {
 	read           RangeReader
 	records        map[string][]byte
 	remainingBytes int
-	// spilled holds what committed transactions had yet to apply to the slot.
+	// spilled holds what a committed transaction had yet to apply to the slot.
 	spilled effects.Effects
 }
 
 // CollectTag returns the key records and then the members of the keys that have the hash tag of tagKey.
 func CollectTag(tagKey []byte, maxBytes int, read RangeReader) (_ effects.Effects, keyCount int, _ error) {
 	c := &tagCollector{read: read, records: map[string][]byte{}, remainingBytes: maxBytes}
-	if err := cmp.Or(c.readSpilledEffects(), c.readCommittedParts(ComputeTag(tagKey))); err != nil {
+	if err := c.readSpilledEffects(); err != nil {
 		return nil, 0, err
 	}
 	err := c.addRecords([]KeyRange{getTagRange(tagKey)}, func(storageKey []byte) bool {

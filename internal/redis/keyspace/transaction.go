@@ -10,7 +10,6 @@ import (
 	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/storage"
-	"github.com/slotkv/slotkv/internal/storage/writeset"
 )
 
 const (
@@ -39,7 +38,7 @@ var (
 
 // minSpilledBytes is the size from which an entry delays other writes for longer than it is worth to
 // replicate the effects twice.
-const minSpilledBytes = writeset.MinSpilledBytes
+const minSpilledBytes = storage.MinSpilledBytes
 
 // Transaction reads and writes the user keys of the slot to which Txn is
 // bound. It is reusable after Reset, and does not allocate in the steady state.
@@ -49,8 +48,6 @@ type Transaction struct {
 	// Locks is nil if no other transaction runs on the slot.
 	Locks     *LockSet
 	NowMillis int64
-	// IsExpirySuspended is set for a slot that a live import has fenced. See GetExpiryClockMillis.
-	IsExpirySuspended bool
 	// ClusterVersion selects the stored formats that the transaction may create.
 	ClusterVersion clusterversion.Version
 	// IsDiskFull makes a deletion work in place, where a rewrite of the remaining elements would be faster.
@@ -61,12 +58,6 @@ type Transaction struct {
 	TokenExtender TokenExtender
 	// WriteGuard may be nil.
 	WriteGuard WriteGuard
-	// RecordsEvents enables AddEvent and NameWrites.
-	RecordsEvents bool
-	// SelectsEvent, if set, restricts the recorded events by their names.
-	SelectsEvent func(name string) bool
-	// TracksExpiry enables NextExpiryMillis until Reset.
-	TracksExpiry bool
 
 	// ModifiedKeys lists the user keys that were changed or expired, possibly
 	// more than once. It is valid until Reset.
@@ -75,8 +66,6 @@ type Transaction struct {
 	ReadyKeys [][]byte
 	// RewrittenKeys lists the user keys whose stored form has changed although their value has not.
 	RewrittenKeys [][]byte
-	// AppendedMessages lists what the transaction has added to the message log.
-	AppendedMessages []AppendedMessage
 	// IsCleanup reports a change of members whose key is unknown, and may be any of the locked tags.
 	IsCleanup bool
 	// IsSlotFlushed reports that every key of the slot was deleted.
@@ -84,16 +73,13 @@ type Transaction struct {
 	// SweepAtMillis is the earliest time at which the transaction's writes need
 	// Sweep, or 0.
 	SweepAtMillis int64
-	// NextExpiryMillis is the last value of NowMillis at which the stored keys and fields that were read are all unexpired, or 0.
-	NextExpiryMillis int64
-	Lookups          LookupCounts
+	Lookups       LookupCounts
 
 	isLastWriteGuarded bool
 	// compactedBytes is the size of the effects after the last CompactWrites that has examined them.
 	compactedBytes int
 
 	changes       counterChanges
-	events        eventBuffer
 	writeCount    int
 	garbageQuotas []garbageQuota
 	expiredKeys   [][]byte
@@ -111,8 +97,7 @@ func (t *Transaction) Reset() {
 	t.ModifiedKeys, t.ReadyKeys, t.expiredKeys = t.ModifiedKeys[:0], t.ReadyKeys[:0], t.expiredKeys[:0]
 	t.IsSlotFlushed, t.SweepAtMillis, t.changes, t.Lookups = false, 0, counterChanges{}, LookupCounts{}
 	t.keyArena, t.RewrittenKeys, t.IsCleanup, t.garbageQuotas = t.keyArena[:0], nil, false, nil
-	t.events.reset()
-	t.compactedBytes, t.AppendedMessages, t.TracksExpiry, t.NextExpiryMillis = 0, nil, false, 0
+	t.compactedBytes = 0
 	if cap(t.keyArena)+cap(t.keyBuffer) > maxRetainedBufferBytes {
 		t.keyArena, t.keyBuffer, t.ModifiedKeys, t.ReadyKeys, t.expiredKeys = nil, nil, nil, nil, nil
 	}
@@ -150,9 +135,7 @@ func (t *Transaction) lookupPrefix(key []byte, byteCount int) Record {
 		t.Lookups.Missed++
 		t.Lookups.Expired++
 		t.Delete(&record)
-		t.markExpiredAs(EventExpired)
-	} else if t.TracksExpiry {
-		t.recordUnexpired(key, record.ExpireAtMillis)
+		t.markExpired()
 	}
 	return record
 }
@@ -168,22 +151,18 @@ func (t *Transaction) LookupTyped(key []byte, valueType Type) (Record, error) {
 
 // Savepoint is a position in the writes of a Transaction.
 type Savepoint struct {
-	writes       storage.Savepoint
-	changes      counterChanges
-	events       eventPosition
-	messageCount int
+	writes  storage.Savepoint
+	changes counterChanges
 }
 
 // CreateSavepoint returns the current position for RollbackTo.
 func (t *Transaction) CreateSavepoint() Savepoint {
-	return Savepoint{t.Txn.CreateSavepoint(), t.changes, t.events.getPosition(), len(t.AppendedMessages)}
+	return Savepoint{t.Txn.CreateSavepoint(), t.changes}
 }
 
 // RollbackTo discards the writes made after savepoint.
 func (t *Transaction) RollbackTo(savepoint Savepoint) {
 	t.Txn.RollbackTo(savepoint.writes)
-	t.events.truncate(savepoint.events)
-	t.AppendedMessages = t.AppendedMessages[:savepoint.messageCount]
 	t.changes, t.compactedBytes = savepoint.changes, min(t.compactedBytes, len(t.Txn.GetEffects()))
 }
 
@@ -227,7 +206,6 @@ func (t *Transaction) SaveWithoutWakeup(record *Record) {
 	}
 	t.putRecord(record)
 	t.addModifiedKey(record.Key)
-	t.describeLastWrite(record.Type, false)
 }
 
 // Delete removes the record's key and members, if it is stored, and leaves a
@@ -239,7 +217,6 @@ func (t *Transaction) Delete(record *Record) {
 		t.Txn.Delete(t.encodeRecordKey(record))
 		t.changes.keyCountDelta--
 		t.MarkModified(record.Key)
-		t.describeLastWrite(record.stored.valueType, true)
 	}
 	record.Reset(TypeNone)
 	record.rememberStoredState()
@@ -277,7 +254,6 @@ func (t *Transaction) markReady() {
 
 func (t *Transaction) addModifiedKey(key []byte) {
 	t.writeCount++
-	defer t.recordWrite()
 	t.CountGuardedWrite(key)
 	if count := len(t.ModifiedKeys); count > 0 && bytes.Equal(t.ModifiedKeys[count-1], key) {
 		return
@@ -290,11 +266,8 @@ func (t *Transaction) addModifiedKey(key []byte) {
 // CountWrites returns a counter that grows with every change except an expiration.
 func (t *Transaction) CountWrites() int { return t.writeCount }
 
-// markExpired reclassifies the last change as an expiration of hash fields.
-func (t *Transaction) markExpired() { t.markExpiredAs(EventFieldsExpired) }
-
-func (t *Transaction) markExpiredAs(eventName string) {
-	t.nameLastExpiration(eventName)
+// markExpired reclassifies the last change as an expiration.
+func (t *Transaction) markExpired() {
 	t.writeCount--
 	t.exemptLastWrite()
 	t.expiredKeys = append(t.expiredKeys, t.ModifiedKeys[len(t.ModifiedKeys)-1])
@@ -303,9 +276,8 @@ func (t *Transaction) markExpiredAs(eventName string) {
 // commitUnmodified calls commit, which stores key without changing its value, so that no watcher is notified.
 func (t *Transaction) commitUnmodified(key []byte, commit func()) {
 	modifiedCount, readyCount, writeCount := len(t.ModifiedKeys), len(t.ReadyKeys), t.writeCount
-	guardedWriteCount, events := t.changes.guardedWriteCount, t.events.getPosition()
+	guardedWriteCount := t.changes.guardedWriteCount
 	commit()
-	t.events.truncate(events)
 	t.changes.guardedWriteCount = guardedWriteCount
 	t.ModifiedKeys, t.ReadyKeys, t.writeCount = t.ModifiedKeys[:modifiedCount], t.ReadyKeys[:readyCount], writeCount
 	t.RewrittenKeys = append(t.RewrittenKeys, bytes.Clone(key))
@@ -317,7 +289,6 @@ func (t *Transaction) FlushSlot() {
 		t.requireWholeSlot()
 		t.deleteSlotRecords(operationFlush)
 		t.IsSlotFlushed = true
-		t.AddEvent(Event{Name: EventFlush})
 	}
 }
 
@@ -341,7 +312,7 @@ func (t *Transaction) CheckEntrySize() error {
 func (t *Transaction) isCleanupLimitReached() bool { return len(t.Txn.GetEffects()) >= maxCleanupBytes }
 
 func (t *Transaction) isExpired(expireAtMillis int64) bool {
-	return expireAtMillis != 0 && expireAtMillis < t.GetExpiryClockMillis()
+	return expireAtMillis != 0 && expireAtMillis < t.NowMillis
 }
 
 func (t *Transaction) encodeRecordKey(record *Record) []byte {
@@ -368,8 +339,6 @@ func (t *Transaction) dropStoredMembers(record *Record) {
 	switch {
 	case stored.valueType == TypeString:
 		t.deleteIndexedMembers(stored.version, 0, uint64(countChunks(stored.count, cmp.Or(int64(stored.metadata), ChunkBytes))))
-	case stored.hasSegments:
-		t.Txn.DeleteRange(GetMemberBounds(stored.version))
 	case stored.valueType == TypeList:
 		t.deleteIndexedMembers(stored.version, stored.metadata, stored.metadata+uint64(stored.count))
 	case stored.count+stored.removedCount > maxPointDeletes || !t.deleteFewMembers(stored.version):

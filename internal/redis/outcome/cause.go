@@ -46,8 +46,6 @@ const (
 	Timeout Cause = 19
 	// OutOfSequence means that an import's write does not follow the slot's last one.
 	OutOfSequence Cause = 20
-	// Locked means that a transaction across slots holds the lock of a key, and that its decision is not available.
-	Locked Cause = 21
 )
 
 // Error codes of replies.
@@ -93,7 +91,6 @@ var causeDefinitions = [...]causeDefinition{
 	Interrupted:    {"interrupted", CodeUnavailable, "the command was interrupted", false},
 	Timeout:        {"timeout", CodeUnavailable, "the request's deadline passed", false},
 	OutOfSequence:  {"out_of_sequence", CodeTryAgain, "the write does not follow the slot's last one", false},
-	Locked:         {"locked", CodeUnavailable, "an undecided transaction across slots has locked the key", false},
 }
 
 func (c Cause) getDefinition() *causeDefinition {

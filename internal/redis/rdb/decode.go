@@ -53,33 +53,16 @@ type Decoder struct {
 	visit    func(Element) error
 }
 
-func verifyFooter(payload []byte) (body []byte, version uint16, _ error) {
-	if len(payload) < footerLength {
-		return nil, 0, ErrChecksum
-	}
-	body, footer := payload[:len(payload)-footerLength], payload[len(payload)-footerLength:]
-	version = binary.LittleEndian.Uint16(footer)
-	if version == 0 || binary.LittleEndian.Uint64(footer[2:]) != computeChecksum(payload[:len(body)+2]) {
-		return nil, 0, ErrChecksum
-	}
-	return body, version, nil
-}
-
-// AddOmittedChecksum replaces a checksum of 0, with which Redis replicates the keys of an atomic slot migration. It may copy payload.
-func AddOmittedChecksum(payload []byte) []byte {
-	checkedLength := len(payload) - 8
-	if len(payload) < footerLength || binary.LittleEndian.Uint64(payload[checkedLength:]) != 0 {
-		return payload
-	}
-	return binary.LittleEndian.AppendUint64(payload[:checkedLength:checkedLength], computeChecksum(payload[:checkedLength]))
-}
-
 // NewDecoder verifies the footer and the type of payload. Compressed strings may
 // expand to maxExpandedBytes in all.
 func NewDecoder(payload []byte, maxExpandedBytes uint64) (*Decoder, error) {
-	body, version, err := verifyFooter(payload)
-	if err != nil {
-		return nil, err
+	if len(payload) < footerLength {
+		return nil, ErrChecksum
+	}
+	body, footer := payload[:len(payload)-footerLength], payload[len(payload)-footerLength:]
+	version := binary.LittleEndian.Uint16(footer)
+	if version == 0 || binary.LittleEndian.Uint64(footer[2:]) != computeChecksum(payload[:len(body)+2]) {
+		return nil, ErrChecksum
 	}
 	in := &input{unread: body, expansionBudget: maxExpandedBytes}
 	typeByte := in.readByte()

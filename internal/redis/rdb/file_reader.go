@@ -11,19 +11,18 @@ import (
 
 // The opcodes that take the position of a type byte in a file.
 const (
-	opcodeFirst            = 240
-	opcodeValkeySlotImport = 243
-	opcodeSlotInfo         = 244
-	opcodeFunction         = 245
-	opcodeModuleData       = 247
-	opcodeIdleTime         = 248
-	opcodeFrequency        = 249
-	opcodeAuxiliary        = 250
-	opcodeResize           = 251
-	opcodeExpiryMillis     = 252
-	opcodeExpirySeconds    = 253
-	opcodeDatabase         = 254
-	opcodeEnd              = 255
+	opcodeFirst         = 240
+	opcodeSlotInfo      = 244
+	opcodeFunction      = 245
+	opcodeModuleData    = 247
+	opcodeIdleTime      = 248
+	opcodeFrequency     = 249
+	opcodeAuxiliary     = 250
+	opcodeResize        = 251
+	opcodeExpiryMillis  = 252
+	opcodeExpirySeconds = 253
+	opcodeDatabase      = 254
+	opcodeEnd           = 255
 
 	headerBytes     = 9
 	scriptFieldName = "lua"
@@ -43,9 +42,7 @@ type FileVisitor struct {
 	// VisitKey receives a key of database 0, and must call value.VisitElements once.
 	VisitKey    func(entry Entry, value *Decoder) error
 	VisitScript func(body []byte) error
-	// VisitFunctionLibrary, if set, receives the argument of FUNCTION LOAD.
-	VisitFunctionLibrary func(code []byte) error
-	// VisitUnsupported receives the key that was skipped, if any.
+	// VisitUnsupported receives what was skipped: a key, or the first line of a function library.
 	VisitUnsupported func(name []byte, reason string) error
 	// VisitStreamDatabase, if set, receives the database that the replication stream has selected at the time of the file.
 	VisitStreamDatabase func(database int64)
@@ -131,9 +128,6 @@ func (r *fileReader) readTrailer() error {
 	return r.err
 }
 
-// ErrSlotImport is the refusal of a file with the partial contents of slots that its server did not own yet.
-var ErrSlotImport = errors.New("the file was saved during a slot migration")
-
 func (r *fileReader) readRecord(opcode byte) error {
 	switch opcode {
 	case opcodeSlotInfo:
@@ -159,17 +153,14 @@ func (r *fileReader) readRecord(opcode byte) error {
 			r.VisitStreamDatabase(database)
 		}
 	case opcodeFunction:
-		if code := r.readString(); r.err == nil && r.VisitFunctionLibrary != nil {
-			return r.VisitFunctionLibrary(code)
-		}
+		firstLine, _, _ := bytes.Cut(r.readString(), []byte("\n"))
+		return r.reportUnsupported(firstLine, "function library")
 	case opcodeModuleData:
 		r.skipModuleData()
 		return r.reportUnsupported(nil, "global data of a module")
 	default:
-		if opcode == opcodeValkeySlotImport && r.version >= valkey9Version {
-			return ErrSlotImport
-		} else if opcode >= opcodeFirst {
-			return fmt.Errorf("the file has the unsupported opcode %d: it is corrupt, or holds hash templates or key metadata of a module", opcode)
+		if opcode >= opcodeFirst {
+			return fmt.Errorf("the file has the unsupported opcode %d: it is corrupt, holds hash templates or key metadata of a module, or was saved during a slot migration", opcode)
 		}
 		return r.readKey(opcode)
 	}

@@ -148,15 +148,3 @@ func parseNestedValue(buffer []byte, depth int) (Value, int, error) {
 	}
 	return value, consumed, nil
 }
-
-// MeasureValue returns the length of the first value in buffer.
-func MeasureValue(buffer []byte) (length int, _ error) {
-	for remainingCount := 1; remainingCount > 0; remainingCount-- {
-		token, consumed, err := ParseToken(buffer[length:])
-		if err != nil {
-			return 0, err
-		}
-		length, remainingCount = length+consumed, remainingCount+token.CountChildren()
-	}
-	return length, nil
-}

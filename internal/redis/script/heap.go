@@ -35,9 +35,6 @@ func (in *interpreter) measureHeap() int {
 	meter.addValue(in.state)
 	meter.addValue(in.keys)
 	meter.addValue(in.arguments)
-	if in.registry.callback != nil {
-		meter.addValue(in.registry.callback)
-	}
 	for _, thread := range in.protectedThreads[:in.protectedDepth] {
 		meter.addValue(thread)
 	}

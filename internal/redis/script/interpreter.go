@@ -11,7 +11,6 @@ import (
 
 	lua "github.com/yuin/gopher-lua"
 
-	"github.com/slotkv/slotkv/internal/base/catalog"
 	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/redis/resp"
 )
@@ -35,26 +34,16 @@ type Host interface {
 	CallCommand(args [][]byte, reply *resp.Writer) error
 }
 
-// PermissionChecker is a Host with a user.
-type PermissionChecker interface {
-	// IsPermitted implements redis.acl_check_cmd. The text of an error is a RESP error.
-	IsPermitted(args [][]byte) (bool, error)
-}
-
 // Invocation is one run of a program.
 type Invocation struct {
 	Program         *Program
 	Keys, Arguments [][]byte
-	// FunctionName selects the function of a Program that is a library.
-	FunctionName []byte
-	Host         Host
-	Limits       Limits
+	Host            Host
+	Limits          Limits
 	// Scheduler, if set, may pause or abort the script.
 	Scheduler Scheduler
 	// Meter, if set, is charged for the interpreter, the script's values and the replies of its commands.
 	Meter *membudget.Meter
-
-	listedFunctions *[]catalog.Function
 }
 
 // interpreter is a reusable Lua state. A script can modify nothing that a later
@@ -85,11 +74,6 @@ type interpreter struct {
 	randomState   uint64 // set by math.randomseed
 	jsonSettings  jsonSettings
 	jsonNull      lua.LValue
-
-	// isRegistering is set while the top level of a library runs.
-	isRegistering bool
-	registry      functionRegistry
-	callbacks     map[callbackKey]lua.LValue
 }
 
 // runningCount is the number of interpreters in use.
@@ -117,7 +101,7 @@ func newSandbox() *interpreter {
 		// PCall replaces this hook, and restores it afterwards. Its own message
 		// handler is no alternative, because that fails when the stack is full.
 		state.Panic = recordAndPanic
-		state.Call(state.GetTop()-1, 1)
+		state.Call(0, 1)
 		return 1
 	})
 	in.installSandbox()
@@ -161,15 +145,12 @@ func (in *interpreter) run(invocation *Invocation, reply *resp.Writer) error {
 	if max(len(invocation.Keys), len(invocation.Arguments)) > maxSequenceLength {
 		return fmt.Errorf("ERR Script has more than %d keys or arguments", maxSequenceLength)
 	}
+	fillSequence(in.keys, invocation.Keys)
+	fillSequence(in.arguments, invocation.Arguments)
 
-	var err error
-	sourceName := chunkName
-	if invocation.Program.isLibrary {
-		err, sourceName = in.runLibrary(invocation), libraryChunkName
-	} else {
-		in.fillSequences(invocation)
-		err = in.callEntryPoint(in.getMainFunction(invocation.Program))
-	}
+	in.state.Push(in.entryPoint)
+	in.state.Push(in.getMainFunction(invocation.Program))
+	err := in.state.PCall(1, 1, nil)
 	if err == nil && in.violation == nil {
 		encoder := replyEncoder{in: in, reply: reply, maxLength: reply.Len() + in.limits.MemoryBytes}
 		encoder.writeValue(in.state.Get(-1), 0)
@@ -178,23 +159,9 @@ func (in *interpreter) run(invocation *Invocation, reply *resp.Writer) error {
 		return in.violation
 	}
 	if err != nil {
-		return in.describeError(in.getErrorValue(err), sourceName)
+		return in.describeError(in.getErrorValue(err))
 	}
 	return nil
-}
-
-func (in *interpreter) fillSequences(invocation *Invocation) {
-	fillSequence(in.keys, invocation.Keys)
-	fillSequence(in.arguments, invocation.Arguments)
-}
-
-// callEntryPoint calls the first of values with the others, and leaves one result on the stack.
-func (in *interpreter) callEntryPoint(values ...lua.LValue) error {
-	in.state.Push(in.entryPoint)
-	for _, value := range values {
-		in.state.Push(value)
-	}
-	return in.state.PCall(len(values), 1, nil)
 }
 
 func (in *interpreter) getMainFunction(program *Program) *lua.LFunction {
@@ -283,7 +250,7 @@ func (in *interpreter) getErrorValue(err error) lua.LValue {
 }
 
 // describeError extends Valkey's text with the failed command and the rollback.
-func (in *interpreter) describeError(value lua.LValue, sourceName string) error {
+func (in *interpreter) describeError(value lua.LValue) error {
 	const maxMessageLength = 4096
 	message, outcome := "ERR "+value.String(), "The script was rolled back."
 	if table, isTable := value.(*lua.LTable); isTable {
@@ -296,5 +263,5 @@ func (in *interpreter) describeError(value lua.LValue, sourceName string) error 
 		}
 	}
 	message = message[:min(len(message), maxMessageLength)]
-	return fmt.Errorf("%s script: on @%s:%d. %s", message, sourceName, max(in.errorLine, 1), outcome)
+	return fmt.Errorf("%s script: on @%s:%d. %s", message, chunkName, max(in.errorLine, 1), outcome)
 }

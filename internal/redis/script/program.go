@@ -62,7 +62,6 @@ type Program struct {
 
 	chunk          compiler.Chunk
 	estimatedBytes int
-	isLibrary      bool
 }
 
 // Compile compiles body. The text of an error is a RESP error reply.

@@ -24,14 +24,12 @@ func (in *interpreter) defineRedisLibrary() library {
 	returnNothing := func(*lua.LState) int { return 0 }
 	return library{
 		functions: map[string]lua.LGFunction{
-			"call":              func(state *lua.LState) int { return in.callCommand(state, true) },
-			"pcall":             func(state *lua.LState) int { return in.callCommand(state, false) },
-			"error_reply":       in.buildErrorReply,
-			"status_reply":      in.buildStatusReply,
-			"sha1hex":           in.computeSHA1,
-			"acl_check_cmd":     in.checkPermission,
-			"register_function": in.registerFunction,
-			"setresp":           in.selectProtocol,
+			"call":         func(state *lua.LState) int { return in.callCommand(state, true) },
+			"pcall":        func(state *lua.LState) int { return in.callCommand(state, false) },
+			"error_reply":  in.buildErrorReply,
+			"status_reply": in.buildStatusReply,
+			"sha1hex":      in.computeSHA1,
+			"setresp":      in.selectProtocol,
 			// Effects are always replicated, and a script must not write to the node's log.
 			"replicate_commands": func(state *lua.LState) int { return returnValues(state, lua.LTrue) },
 			"set_repl":           returnNothing,
@@ -48,9 +46,6 @@ func (in *interpreter) defineRedisLibrary() library {
 }
 
 func (in *interpreter) callCommand(state *lua.LState, raisesErrors bool) int {
-	if in.isRegistering {
-		raiseReplyError(state, "ERR the top level of a library cannot call commands")
-	}
 	err := in.collectCommandArgs(state)
 	if err == nil {
 		in.commandReply.Reset()
@@ -82,17 +77,6 @@ func (in *interpreter) callCommand(state *lua.LState, raisesErrors bool) int {
 		state.Error(failure, 0)
 	}
 	return returnValues(state, failure)
-}
-
-func (in *interpreter) checkPermission(state *lua.LState) int {
-	isPermitted, err := true, in.collectCommandArgs(state)
-	if checker, hasUser := in.host.(PermissionChecker); hasUser && err == nil {
-		isPermitted, err = checker.IsPermitted(in.commandArgs)
-	}
-	if err != nil {
-		raiseReplyError(state, err.Error())
-	}
-	return returnValues(state, lua.LBool(isPermitted))
 }
 
 // collectCommandArgs copies the call's arguments into commandArgs.

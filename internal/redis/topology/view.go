@@ -289,17 +289,6 @@ func (v *View) LocatePeer(id slot.ID) string {
 	return v.locatePrimary(owner.Shard).PeerAddress
 }
 
-// ListOwnerPeers returns the result of LocatePeer, and then the peer addresses of the other replicas of its shard.
-func (v *View) ListOwnerPeers(id slot.ID) (addresses []string) {
-	owner, isKnown := v.GetOwner(id)
-	if shard, isFound := v.GetShard(owner.Shard); isKnown && isFound {
-		for _, node := range shard.listNodes() {
-			addresses = append(addresses, node.PeerAddress)
-		}
-	}
-	return addresses
-}
-
 // LocateShard returns the client address of the shard's primary, or "" if the shard is unknown.
 func (v *View) LocateShard(id api.ShardID) string { return v.locatePrimary(id).ClientAddress }
 

@@ -63,10 +63,8 @@ type RestoreStepRequest struct {
 
 // RestoreInspection is the result of RestoreStepInspect. It is valid for the committed slots.
 type RestoreInspection struct {
-	// IsStandby means that some slot belongs to a standby.
-	IsStandby bool     `json:"is_standby,omitzero"`
-	WithKeys  slot.Set `json:"with_keys"`
-	Fenced    slot.Set `json:"fenced"`
+	WithKeys slot.Set `json:"with_keys"`
+	Fenced   slot.Set `json:"fenced"`
 	// Loaded slots have received all their data from a restore of the same backup.
 	Loaded slot.Set `json:"loaded"`
 	// SlotsByRestoreID groups the slots by their last restore or import. It lacks those that have had none.

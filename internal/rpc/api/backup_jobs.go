@@ -25,26 +25,6 @@ type BackupPart struct {
 	Dependencies []string `json:"dependencies,omitempty"`
 	// Replay is set for a part of an archive at some time, which has no files of its own.
 	Replay *Replay `json:"replay,omitempty"`
-	// IsCommitted holds the outcome of each PendingPart of the slots, by its ID. Only a reader sets it.
-	IsCommitted map[string]bool `json:"is_committed,omitempty"`
-}
-
-// PendingPart is the part of a transaction across slots that a backup has caught between its prepare and its end.
-type PendingPart struct {
-	TransactionID string  `json:"transaction_id"`
-	Slot          slot.ID `json:"slot"`
-	DeciderSlot   slot.ID `json:"decider_slot"`
-}
-
-// OpenTransactions lists the pending parts and the commit decisions of some slots.
-type OpenTransactions struct {
-	PendingParts []PendingPart `json:"pending_parts,omitempty"`
-	CommittedIDs []string      `json:"committed_ids,omitempty"`
-}
-
-// Add appends the lists of other.
-func (t *OpenTransactions) Add(other OpenTransactions) {
-	t.PendingParts, t.CommittedIDs = append(t.PendingParts, other.PendingParts...), append(t.CommittedIDs, other.CommittedIDs...)
 }
 
 // BackupLocation tells a node where a backup is. It holds credentials, so no request with it is logged.
@@ -135,7 +115,6 @@ type SlotTotals struct {
 	RecordBytes int64 `json:"record_bytes"`
 	// StoredBytes estimates their size in a store. The releases before 0.4.0 omit it.
 	StoredBytes int64 `json:"stored_bytes"`
-	OpenTransactions
 }
 
 // BackupJobStatus is what a job has done since the previous poll.

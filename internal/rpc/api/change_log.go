@@ -18,7 +18,6 @@ type SpanID struct {
 // Span is a part of one shard's log during which the shard owns the same slots.
 type Span struct {
 	SpanID
-	RunID string `json:"run_id"`
 	// Timeline is the start of the first span since the shard's last gap.
 	Timeline hlc.Timestamp `json:"timeline"`
 	Slots    slot.Set      `json:"slots"`
@@ -27,16 +26,13 @@ type Span struct {
 	// Imported slots continue the span of another shard that has ended at HandoffTimestamp.
 	Imported         slot.Set      `json:"imported,omitzero"`
 	HandoffTimestamp hlc.Timestamp `json:"handoff_timestamp,omitzero"`
-	// Revoked slots were outdated copies in the shard's span that has ended at Start, after a forced recovery.
-	Revoked slot.Set `json:"revoked,omitzero"`
 }
 
 // Segment names the object that holds all changes of a span in (Start, End].
 type Segment struct {
-	Start hlc.Timestamp `json:"start"`
-	End   hlc.Timestamp `json:"end"`
-	// HasScripts is also set for a change of the catalog.
-	HasScripts bool `json:"has_scripts,omitzero"`
+	Start      hlc.Timestamp `json:"start"`
+	End        hlc.Timestamp `json:"end"`
+	HasScripts bool          `json:"has_scripts,omitzero"`
 }
 
 // LogRange selects the changes of a span in (After, Through].
@@ -63,8 +59,6 @@ type ArchiveProgress struct {
 	// Generation identifies the shard's last forced recovery before the timeline.
 	Generation uint64 `json:"generation,omitzero"`
 	Span       Span   `json:"span"`
-	// SlotsSince is when the shard began to serve exactly Span.Slots, in this run and generation. It may precede a gap.
-	SlotsSince hlc.Timestamp `json:"slots_since"`
 	// The archive holds the log up to the entry with this Index and Timestamp.
 	Index     uint64        `json:"index"`
 	Timestamp hlc.Timestamp `json:"timestamp"`
@@ -76,8 +70,10 @@ type ArchiveProgress struct {
 	// RenewedAt is when all slots last became pending, and SegmentBytes the size of the segments since.
 	RenewedAt    hlc.Timestamp `json:"renewed_at"`
 	SegmentBytes int64         `json:"segment_bytes,omitzero"`
-	GapCount     int           `json:"gap_count,omitzero"`
-	GapCause     string        `json:"gap_cause,omitzero"`
+	// CatalogVersion is that of the backed-up sections at the last request for a base.
+	CatalogVersion uint64 `json:"catalog_version,omitzero"`
+	GapCount       int    `json:"gap_count,omitzero"`
+	GapCause       string `json:"gap_cause,omitzero"`
 }
 
 // ArchiveStatus is a leader's report on the archiving of its shard.
@@ -122,63 +118,9 @@ func (r TimeRange) String() string {
 	return fmt.Sprintf("%s to %s", hlc.ConvertTime(r.First.Add(time.Millisecond-time.Microsecond)), hlc.ConvertTime(r.Last))
 }
 
-// ArchiveLoss is a Base that lacks a file, or the changes of Span in (After, Through] that no segment holds.
-type ArchiveLoss struct {
-	Base    string        `json:"base,omitzero"`
-	Span    SpanID        `json:"span,omitzero"`
-	After   hlc.Timestamp `json:"after,omitzero"`
-	Through hlc.Timestamp `json:"through,omitzero"`
-}
-
-// ArchiveCoverageRequest carries the results of AuditArchive, so that the leaders share the listings.
-type ArchiveCoverageRequest struct {
-	Shard  ShardID                   `json:"shard"`
-	Losses map[ShardID][]ArchiveLoss `json:"losses"`
-}
-
-// ArchiveCoverage says to which times some slots can be restored. Gaps lie between the elements of Restorable.
-type ArchiveCoverage struct {
-	Restorable []TimeRange  `json:"restorable"`
-	Gaps       []ArchiveGap `json:"gaps"`
-}
-
-// ArchiveGap is a time during which some of Slots cannot be restored.
-type ArchiveGap struct {
-	TimeRange
-	Slots slot.Set `json:"slots"`
-	// IsFork means that two shards have archived the same slot, of which one had an outdated copy.
-	IsFork bool `json:"is_fork,omitzero"`
-}
-
-// LogPageRequest asks for the changes of Slots that follow After. If that is 0, the page is empty and ends at the present.
-type LogPageRequest struct {
-	Shard ShardID       `json:"shard"`
-	Slots slot.Set      `json:"slots"`
-	After hlc.Timestamp `json:"after"`
-	// HasEffects selects all effects and the loaded scripts, instead of only the events.
-	HasEffects bool `json:"has_effects,omitzero"`
-	// MaxBytes ends the page at the next timestamp.
-	MaxBytes int `json:"max_bytes"`
-}
-
-// LogPage holds all changes of Slots, which are some of the requested ones, up to Through.
-type LogPage struct {
-	Slots   slot.Set      `json:"slots"`
-	Through hlc.Timestamp `json:"through"`
-	// Gap, unless empty, says why neither the log nor the archive has the changes.
-	Gap  string `json:"gap,omitzero"`
-	Data []byte `json:"data,omitempty"`
-}
-
-// GetAttachment implements transport.AttachmentHolder.
-func (p *LogPage) GetAttachment() *[]byte { return &p.Data }
-
 // The methods of a shard's leader for the change log.
 const (
 	GetArchiveStatus = transport.Method[ShardID, ArchiveStatus]("archive.status")
-	ReadLogPage      = transport.Method[LogPageRequest, LogPage]("archive.read_log_page")
-	// AuditArchive lists the files of the leader's shard.
-	AuditArchive = transport.Method[ShardID, []ArchiveLoss]("archive.audit")
-	// GetArchiveCoverage lists the files of all shards that the request does not cover.
-	GetArchiveCoverage = transport.Method[ArchiveCoverageRequest, ArchiveCoverage]("archive.coverage")
+	// ListRestorableTimes reads the archive, and returns the times to which all slots can be restored.
+	ListRestorableTimes = transport.Method[ShardID, []TimeRange]("archive.restorable_times")
 )

@@ -24,8 +24,6 @@ type ProcessReport struct {
 	Warnings []string `json:"warnings,omitempty"`
 	// UsersDigest is equal for processes that have loaded the same users, and empty without a users file.
 	UsersDigest string `json:"users_digest,omitempty"`
-	// UsersVersion is the version of the published users that the process enforces.
-	UsersVersion uint64 `json:"users_version,omitempty"`
 	// Machine and Zone are the labels of a controller.
 	Machine string `json:"machine,omitempty"`
 	Zone    string `json:"zone,omitempty"`

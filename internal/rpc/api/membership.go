@@ -70,8 +70,6 @@ type ReplicaReport struct {
 	// Detail says what a replica without a leader is waiting for.
 	Detail     string `json:"detail,omitempty"`
 	LacksProof bool   `json:"lacks_proof,omitempty"`
-	// HasNoVote is also true for a member of the voters whose disk is not proven.
-	HasNoVote bool `json:"has_no_vote,omitempty"`
 	// FollowerLoad covers the reads that the replica answers while it does not lead.
 	FollowerLoad Rates `json:"follower_load,omitzero"`
 	// Leadership is set only by a leader that serves requests.
@@ -92,14 +90,6 @@ type LeaderReport struct {
 	OwnsSlots    bool  `json:"owns_slots,omitempty"`
 	// FencedSlots refuse commands because a restore or a live import is incomplete.
 	FencedSlots slot.Set `json:"fenced_slots,omitzero"`
-	// Deferral is nil unless a replacement waits for the archive.
-	Deferral *DeferredReplacement `json:"deferral,omitempty"`
-}
-
-// DeferredReplacement has peer addresses. Spare does not join while only LogHolder has the log entries that the archive lacks.
-type DeferredReplacement struct {
-	LogHolder string `json:"log_holder"`
-	Spare     string `json:"spare"`
 }
 
 // HeartbeatReply is the response to a Heartbeat.
@@ -108,10 +98,6 @@ type HeartbeatReply struct {
 	MapVersion uint64 `json:"map_version"`
 	// Controllers is the result of ListControllers. It is empty until a controller has been replaced.
 	Controllers []string `json:"controllers,omitempty"`
-	// Users is the section catalog.Users if the node lacks it. A spare has no other source.
-	Users catalog.Catalog `json:"users,omitempty"`
-	// ArchiveVersion is that of the section catalog.Archive. Only a node without a shard in the map gets it.
-	ArchiveVersion uint64 `json:"archive_version,omitempty"`
 }
 
 // RouteRequest has the slots that the caller attributes to the callee's shard.

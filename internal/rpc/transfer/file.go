@@ -14,7 +14,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 
-	"github.com/slotkv/slotkv/internal/base/concurrent"
 	"github.com/slotkv/slotkv/internal/base/fsutil"
 )
 
@@ -87,8 +86,7 @@ func (f *incomingFile) verify(checksum uint64, sent Digest) {
 	}
 }
 
-// commit calls reportProgress after each sync, because together they can exceed linkTimeout on a slow disk.
-func (f *incomingFile) commit(reportProgress func()) error {
+func (f *incomingFile) commit() error {
 	if f.err != nil {
 		return f.err
 	}
@@ -106,11 +104,7 @@ func (f *incomingFile) commit(reportProgress func()) error {
 	// The file's directory and its parent may be new too. Syncing a clean one is cheap.
 	directory := filepath.Dir(f.target.Path)
 	parent := filepath.Dir(directory)
-	reportProgress()
-	return errors.Join(concurrent.Map([]string{directory, parent, filepath.Dir(parent)}, -1, func(path string) error {
-		defer reportProgress()
-		return fsutil.SyncDirectory(path)
-	})...)
+	return errors.Join(fsutil.SyncDirectory(directory), fsutil.SyncDirectory(parent), fsutil.SyncDirectory(filepath.Dir(parent)))
 }
 
 // discard closes the file, and removes it unless commit has renamed it.

@@ -6,7 +6,7 @@ import (
 	"slices"
 )
 
-// AttachmentHolder is a request or a response with one large field, which travels as raw bytes after the JSON of
+// AttachmentHolder is a response with one large field, which travels as raw bytes after the JSON of
 // the others and a newline. Decoding it as a JSON string would take ten times as long as sending it.
 type AttachmentHolder interface {
 	GetAttachment() *[]byte
@@ -14,34 +14,25 @@ type AttachmentHolder interface {
 
 var attachmentSeparator = []byte("\n")
 
-// EditJSON returns an encoded request or response with the result of edit in place of its JSON, and the same attachment.
-func EditJSON(encoded []byte, edit func([]byte) []byte) []byte {
-	document, _, _ := bytes.Cut(encoded, attachmentSeparator)
-	if edited := edit(document); !bytes.Equal(edited, document) {
-		return slices.Concat(edited, encoded[len(document):])
-	}
-	return encoded
-}
-
-func encodeBody(body any) ([]byte, error) {
-	holder, hasAttachment := body.(AttachmentHolder)
+func encodeResponse(response any) ([]byte, error) {
+	holder, hasAttachment := response.(AttachmentHolder)
 	if !hasAttachment {
-		return json.Marshal(body)
+		return json.Marshal(response)
 	}
 	attachment := *holder.GetAttachment()
 	*holder.GetAttachment() = nil
-	encoded, err := json.Marshal(body)
+	encoded, err := json.Marshal(response)
 	return slices.Concat(encoded, attachmentSeparator, attachment), err
 }
 
-// decodeBody leaves an attachment aliasing encoded.
-func decodeBody(encoded []byte, body any) error {
-	holder, mayHaveAttachment := body.(AttachmentHolder)
+// decodeResponse leaves an attachment aliasing encoded.
+func decodeResponse(encoded []byte, response any) error {
+	holder, mayHaveAttachment := response.(AttachmentHolder)
 	if !mayHaveAttachment {
-		return json.Unmarshal(encoded, body)
+		return json.Unmarshal(encoded, response)
 	}
 	encoded, attachment, hasAttachment := bytes.Cut(encoded, attachmentSeparator)
-	err := json.Unmarshal(encoded, body)
+	err := json.Unmarshal(encoded, response)
 	if hasAttachment {
 		*holder.GetAttachment() = attachment
 	}

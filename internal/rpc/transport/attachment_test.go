@@ -17,13 +17,13 @@ func (p *page) GetAttachment() *[]byte { return &p.Data }
 func TestAttachmentTravelsAsRawBytes(t *testing.T) {
 	expected := page{Name: "two\nlines", Data: []byte("\n\x00raw\n")}
 	sent := expected
-	encoded, err := encodeBody(&sent)
+	encoded, err := encodeResponse(&sent)
 	require.NoError(t, err)
 	require.True(t, bytes.HasSuffix(encoded, expected.Data))
 	var received page
-	require.NoError(t, decodeBody(encoded, &received))
+	require.NoError(t, decodeResponse(encoded, &received))
 	require.Equal(t, expected, received)
 
-	require.NoError(t, decodeBody([]byte(`{"Data":"YQ=="}`), &received))
+	require.NoError(t, decodeResponse([]byte(`{"Data":"YQ=="}`), &received))
 	require.Equal(t, "a", string(received.Data))
 }

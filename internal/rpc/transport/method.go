@@ -3,6 +3,7 @@ package transport
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -41,14 +42,14 @@ func (m Method[Request, Response]) Name() string { return string(m) }
 func (m Method[Request, Response]) Handle(e *Endpoint, handler func(context.Context, Request) (Response, error)) Registration {
 	e.methods.Store(m.Name(), rawHandler(func(ctx context.Context, encoded []byte) ([]byte, error) {
 		var request Request
-		if err := decodeBody(encoded, &request); err != nil {
+		if err := json.Unmarshal(encoded, &request); err != nil {
 			return nil, fmt.Errorf("invalid request for method %q: %w", m.Name(), err)
 		}
 		response, err := handler(ctx, request)
 		if err != nil {
 			return nil, err
 		}
-		return encodeBody(&response)
+		return encodeResponse(&response)
 	}))
 	return func() { e.methods.Delete(m.Name()) }
 }
@@ -71,14 +72,14 @@ func (m Method[Request, Response]) CallLeader(ctx context.Context, group *Group,
 
 // CallWith encodes request, passes it to send and decodes the response.
 func (m Method[Request, Response]) CallWith(request Request, send func([]byte) ([]byte, error)) (response Response, err error) {
-	encoded, err := encodeBody(&request)
+	encoded, err := json.Marshal(request)
 	if err != nil {
 		return response, err
 	}
 	if encoded, err = send(encoded); err != nil {
 		return response, err
 	}
-	if err := decodeBody(encoded, &response); err != nil {
+	if err := decodeResponse(encoded, &response); err != nil {
 		return response, fmt.Errorf("invalid response of method %q: %w", m.Name(), err)
 	}
 	return response, nil

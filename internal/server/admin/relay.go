@@ -1,10 +1,9 @@
 // Package admin holds the parts of the operators' commands that need no connection: the relay of calls to the
-// controllers, the description of actions for the event log, and the migrations and statistics of slots.
+// controllers, the description of actions for the event log, and the statistics of slots.
 package admin
 
 import (
 	"context"
-	"encoding/json"
 	"slices"
 	"strings"
 	"time"
@@ -31,25 +30,6 @@ var ErrRelayLimit = outcome.NewRefusal(outcome.Overloaded).WithDetailf(
 var reportMethods = []string{
 	api.GetClusterStatus.Name(), api.GetDirectStatus.Name(), api.ListMigrations.Name(), api.CheckStop.Name(), api.GetPlacement.Name(),
 }
-
-// backupMethods are the methods of a node that 'backup' and 'verify' call, besides api.StartBackupJob.
-var backupMethods = []string{
-	api.OpenSnapshot.Name(), api.DescribeSnapshot.Name(), api.ChecksumSnapshot.Name(), api.CloseSnapshot.Name(), api.GetSlotRoles.Name(),
-	api.ProbeBackup.Name(), api.PollBackupJob.Name(), api.CancelBackupJob.Name(),
-	api.PinCut.Name(), api.GetMemberHealth.Name(),
-}
-
-// IsBackupCall reports whether the role backup may make a call on a node. It may not load data.
-func IsBackupCall(method string, request []byte) bool {
-	if method == api.StartBackupJob.Name() {
-		var job api.BackupJobRequest
-		return json.Unmarshal(request, &job) == nil && job.Load == nil
-	}
-	return slices.Contains(backupMethods, method)
-}
-
-// RevealsRawStore reports whether only peers may call method, because its response can hold the catalog in a form that cannot be redacted.
-func RevealsRawStore(method string) bool { return strings.HasPrefix(method, "salvage.") }
 
 // methodErrorCodes are the codes of the RESP errors that a method passes on from the shard.
 var methodErrorCodes = []string{"ERR", "OOM", "UNAVAILABLE", "UNKNOWNOUTCOME", "NOSCRIPT", "WRONGTYPE", "CROSSSLOT"}

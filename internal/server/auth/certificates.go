@@ -17,7 +17,6 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
-	"strings"
 	"time"
 
 	"github.com/google/renameio/v2"
@@ -42,15 +41,14 @@ const (
 	clockSkewAllowance = time.Hour
 )
 
-// hostNamePattern accepts a wildcard for the whole first label, which is the only form that TLS clients match.
-var hostNamePattern = regexp.MustCompile(`^(\*\.)?[A-Za-z0-9]([A-Za-z0-9.-]*[A-Za-z0-9])?$`)
+var hostNamePattern = regexp.MustCompile(`^[A-Za-z0-9]([A-Za-z0-9.-]*[A-Za-z0-9])?$`)
 
-// GetHostDirectory returns where IssueCertificates puts the files of host. A wildcard becomes "_", which a shell does not expand.
+// GetHostDirectory returns where IssueCertificates puts the files of host.
 func GetHostDirectory(directory, host string) string {
-	return filepath.Join(directory, "hosts", strings.Replace(host, "*", "_", 1))
+	return filepath.Join(directory, "hosts", host)
 }
 
-// IssueCertificates issues a certificate for each host, a DNS name, a wildcard name or an IP
+// IssueCertificates issues a certificate for each host, a DNS name or an IP
 // address. It creates the authority in directory unless one is there, so a
 // later call adds hosts or renews their certificates.
 func IssueCertificates(directory string, hosts []string, validity time.Duration) error {
@@ -59,7 +57,7 @@ func IssueCertificates(directory string, hosts []string, validity time.Duration)
 	}
 	for _, host := range hosts {
 		if net.ParseIP(host) == nil && !hostNamePattern.MatchString(host) {
-			return fmt.Errorf("host %q is neither a DNS name nor an IP address; a wildcard must be the whole first label, as in *.example.com", host)
+			return fmt.Errorf("host %q is neither a DNS name nor an IP address", host)
 		}
 	}
 	authority, err := openAuthority(directory)

@@ -2,7 +2,6 @@ package auth
 
 import (
 	"fmt"
-	"log/slog"
 	"net/http"
 )
 
@@ -15,21 +14,10 @@ func (u *Users) RequireRole(required Role, next http.Handler) http.Handler {
 		case role == RoleNone:
 			w.Header().Set("WWW-Authenticate", `Basic realm="slotkv", charset="UTF-8"`)
 			http.Error(w, "authentication required", http.StatusUnauthorized)
-		case !role.Includes(required):
+		case role < required:
 			http.Error(w, fmt.Sprintf("user %q has role %s, expected %s", name, role, required), http.StatusForbidden)
 		default:
 			next.ServeHTTP(w, r)
 		}
-	})
-}
-
-// LogFailedLogins passes every request to next, and first logs those with wrong credentials.
-func (u *Users) LogFailedLogins(logger *slog.Logger, next http.Handler) http.Handler {
-	failures := NewFailureLog(logger)
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if name, password, hasCredentials := r.BasicAuth(); hasCredentials && u.Authenticate(name, password) == RoleNone {
-			failures.RecordFailure(name, u.HasUser(name), r.RemoteAddr)
-		}
-		next.ServeHTTP(w, r)
 	})
 }

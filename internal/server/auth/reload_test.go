@@ -18,8 +18,8 @@ func TestReloadEndsOnlyTheSessionsOfRemovedCredentials(t *testing.T) {
 	require.NoError(t, err)
 	credentials, err := ServerOptions{UsersFile: path}.Load()
 	require.NoError(t, err)
-	adminSession := credentials.Users.OpenSession("admin", adminPassword).Lifetime
-	oldSession := credentials.Users.OpenSession("game", oldPassword).Lifetime
+	_, adminSession := credentials.Users.OpenSession("admin", adminPassword)
+	_, oldSession := credentials.Users.OpenSession("game", oldPassword)
 
 	newPassword, err := StartRotation(path, "game")
 	require.NoError(t, err)
@@ -27,8 +27,8 @@ func TestReloadEndsOnlyTheSessionsOfRemovedCredentials(t *testing.T) {
 	require.ErrorContains(t, err, "already has two passwords")
 	require.Equal(t, RoleNone, credentials.Users.Authenticate("game", newPassword))
 	require.NoError(t, credentials.Reload())
-	newSession := credentials.Users.OpenSession("game", newPassword).Lifetime
-	require.Equal(t, RoleApplication, credentials.Users.Authenticate("game", newPassword))
+	role, newSession := credentials.Users.OpenSession("game", newPassword)
+	require.Equal(t, RoleApplication, role)
 	require.Equal(t, RoleApplication, credentials.Users.Authenticate("game", oldPassword))
 	require.NoError(t, oldSession.Err())
 

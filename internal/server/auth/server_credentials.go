@@ -68,7 +68,7 @@ func (o ServerOptions) Load() (credentials ServerCredentials, err error) {
 // Reload reads the files again, and changes nothing unless all are valid. Established TLS
 // connections stay open. Calls must not be concurrent.
 func (c ServerCredentials) Reload() (err error) {
-	var accounts map[string]*Account
+	var accounts map[string]account
 	if c.Users != nil {
 		if accounts, err = readAccounts(c.options.UsersFile); err != nil {
 			return err

@@ -1,20 +1,37 @@
 package auth
 
 import (
+	"cmp"
+	"context"
 	"crypto/sha256"
 	"crypto/subtle"
+	"encoding/hex"
 	"errors"
 	"fmt"
-	"maps"
+	"regexp"
 	"slices"
-	"sync"
+	"strings"
 	"sync/atomic"
 
-	"github.com/slotkv/slotkv/internal/base/catalog"
+	"github.com/slotkv/slotkv/internal/server/compat"
 )
 
 // DefaultUserName is the user of an AUTH command that gives only a password.
 const DefaultUserName = "default"
+
+var userNamePattern = regexp.MustCompile(`^[A-Za-z0-9._-]{1,64}$`)
+
+type account struct {
+	role Role
+	// passwordHashes has the current and the old password's hash, which are equal outside a rotation.
+	passwordHashes [2][sha256.Size]byte
+	library        string
+}
+
+// String is the input of the digest. Without a library it equals that of 0.4.0, so an upgrade reports no difference between nodes.
+func (a account) String() string {
+	return fmt.Sprintf("{%d %v}%s", a.role, a.passwordHashes, a.library)
+}
 
 // credential is what a session is authenticated with.
 type credential struct {
@@ -23,25 +40,22 @@ type credential struct {
 	passwordHash [sha256.Size]byte
 }
 
+// validity ends when a reload removes its credential.
+type validity struct {
+	context.Context
+	revoke context.CancelFunc
+}
+
 // accountTable is immutable once it is published.
 type accountTable struct {
-	accounts map[string]*Account
-	sessions map[credential]*Session
-	digest   string
+	accounts   map[string]account
+	validities map[credential]validity
+	digest     string
 }
 
 // Users is the current set of accounts, and is safe for concurrent use. A nil *Users disables authentication.
 type Users struct {
 	table atomic.Pointer[accountTable]
-
-	// mutex guards the sources of table.
-	mutex        sync.Mutex
-	fileAccounts map[string]*Account
-	// published holds the section catalog.Users. publishedAccounts is nil while that is empty.
-	published         catalog.Catalog
-	publishedAccounts map[string]*Account
-	// hasFileChanged is set by a change of the file that follows that of published.
-	hasFileChanged bool
 }
 
 // LoadUsers reads the users file at path. An empty path returns nil.
@@ -59,54 +73,29 @@ func LoadUsers(path string) (*Users, error) {
 	return users, nil
 }
 
-// replaceAccounts takes the accounts of the users file.
-func (u *Users) replaceAccounts(accounts map[string]*Account) {
-	u.mutex.Lock()
-	defer u.mutex.Unlock()
-	u.hasFileChanged = u.hasFileChanged || computeDigest(accounts) != computeDigest(u.fileAccounts)
-	u.fileAccounts = accounts
-	u.updateTable()
-}
-
-// updateTable gives each session its user's current account, and revokes the others.
-func (u *Users) updateTable() {
-	previous, next := u.table.Load(), &accountTable{accounts: u.selectAccounts(), sessions: map[credential]*Session{}}
-	for name, account := range next.accounts {
-		if kept := previous.accounts[name]; kept != nil && kept.record == account.record {
-			account, next.accounts[name] = kept, kept
-		} else if account.Validity.Err() != nil {
-			account, _ = parseAccount(account.record) // The record has been parsed before.
-			next.accounts[name] = account
-		}
-		for _, hash := range account.passwordHashes {
-			key := credential{name, account.Role, hash}
-			if next.sessions[key] = previous.sessions[key]; next.sessions[key] == nil {
-				next.sessions[key] = NewSession(account)
+// replaceAccounts revokes the credentials that accounts lacks. Calls must not be concurrent.
+func (u *Users) replaceAccounts(accounts map[string]account) {
+	previous, next := u.table.Load(), &accountTable{accounts: accounts, validities: map[credential]validity{}}
+	for name, account := range accounts {
+		for _, hash := range slices.Compact(account.passwordHashes[:]) {
+			key := credential{name, account.role, hash}
+			v, isKept := previous.validities[key]
+			if !isKept {
+				v.Context, v.revoke = context.WithCancel(context.Background())
 			}
-			next.sessions[key].SetAccount(account)
+			next.validities[key] = v
 		}
 	}
-	next.digest = computeDigest(next.accounts)
+	next.digest = fmt.Sprintf("%.16x", sha256.Sum256(fmt.Append(nil, accounts))) // Package fmt sorts the keys of a map.
 	u.table.Store(next)
-	for key, session := range previous.sessions {
-		if next.sessions[key] == nil {
-			session.revokeRights()
-		}
-	}
-	for name, account := range previous.accounts {
-		if next.accounts[name] != account {
-			account.invalidate()
+	for key, v := range previous.validities {
+		if _, isKept := next.validities[key]; !isKept {
+			v.revoke()
 		}
 	}
 }
 
-func computeDigest(accounts map[string]*Account) string {
-	shared := maps.Clone(accounts)
-	maps.DeleteFunc(shared, func(_ string, account *Account) bool { return account.record.IsLocal })
-	return fmt.Sprintf("%.16x", sha256.Sum256(fmt.Append(nil, shared))) // Package fmt sorts the keys of a map.
-}
-
-// GetDigest returns a hash of all users but the local ones, or "" without authentication.
+// GetDigest returns a hash of the names, roles, passwords and libraries, or "" without authentication.
 func (u *Users) GetDigest() string {
 	if u == nil {
 		return ""
@@ -114,49 +103,38 @@ func (u *Users) GetDigest() string {
 	return u.table.Load().digest
 }
 
-// HasUser reports whether name may be logged.
-func (u *Users) HasUser(name string) bool { return u != nil && u.table.Load().accounts[name] != nil }
+// GetLibrary returns the client library that the named user has declared, or "".
+func (u *Users) GetLibrary(name string) string {
+	if u == nil {
+		return ""
+	}
+	return u.table.Load().accounts[name].library
+}
 
 // Authenticate returns the role of the named user, or RoleNone if the name or
 // the password is wrong. Without authentication everyone is an operator.
 func (u *Users) Authenticate(name, password string) Role {
-	if session := u.OpenSession(name, password); session != nil {
-		return session.GetRole()
-	}
-	return RoleNone
+	role, _ := u.OpenSession(name, password)
+	return role
 }
 
-// OpenSession is Authenticate for a connection that stays open. It returns nil if the name or the password is wrong.
-func (u *Users) OpenSession(name, password string) *Session {
+// OpenSession is Authenticate for a connection that stays open. Unless the role is RoleNone, session
+// ends when a reload removes the user or this password, or changes the role.
+func (u *Users) OpenSession(name, password string) (role Role, session context.Context) {
 	if u == nil {
-		return GetOperatorSession()
+		return RoleOperator, context.Background()
 	}
 	// An unknown name takes the same path, so timing does not reveal which names exist.
 	table := u.table.Load()
 	account := table.accounts[name]
-	if account == nil {
-		account = GetUnauthenticatedSession().GetAccount()
-	}
 	hash := sha256.Sum256([]byte(password))
 	if subtle.ConstantTimeCompare(hash[:], account.passwordHashes[0][:])|subtle.ConstantTimeCompare(hash[:], account.passwordHashes[1][:]) != 1 {
-		return nil
+		return RoleNone, nil
 	}
-	return table.sessions[credential{name, account.Role, hash}]
+	return account.role, table.validities[credential{name, account.role, hash}].Context
 }
 
-// AssumeSession returns the rights of a user that a peer has authenticated. An unknown user has none.
-func (u *Users) AssumeSession(name string) *Session {
-	if u == nil {
-		return GetOperatorSession()
-	}
-	table := u.table.Load()
-	if account := table.accounts[name]; account != nil {
-		return table.sessions[credential{name, account.Role, account.passwordHashes[0]}]
-	}
-	return newPermanentSession(name, RoleNone)
-}
-
-func readAccounts(path string) (map[string]*Account, error) {
+func readAccounts(path string) (map[string]account, error) {
 	file, err := readUsersFile(path)
 	if err != nil {
 		return nil, err
@@ -168,20 +146,37 @@ func readAccounts(path string) (map[string]*Account, error) {
 	return accounts, nil
 }
 
-func buildAccounts(records catalog.UserList) (map[string]*Account, error) {
+func buildAccounts(records []userRecord) (map[string]account, error) {
 	if len(records) == 0 {
 		return nil, errors.New("no user is defined")
 	}
-	accounts := make(map[string]*Account, len(records))
-	for index, record := range records {
-		if slices.ContainsFunc(records[:index], func(earlier catalog.User) bool { return earlier.Name == record.Name }) {
+	accounts := make(map[string]account, len(records))
+	for _, record := range records {
+		if !userNamePattern.MatchString(record.Name) {
+			return nil, fmt.Errorf("user name %q does not match %s", record.Name, userNamePattern)
+		}
+		if _, isDuplicate := accounts[record.Name]; isDuplicate {
 			return nil, fmt.Errorf("user %q is defined twice", record.Name)
 		}
-		account, err := parseAccount(record)
+		role, err := ParseRole(record.Role)
 		if err != nil {
-			return nil, err
+			return nil, fmt.Errorf("user %q: %w", record.Name, err)
 		}
-		accounts[record.Name] = account
+		if libraries := compat.ListLibraries(); record.Library != "" && !slices.Contains(libraries, record.Library) {
+			return nil, fmt.Errorf("user %q: library %q is unknown, expected one of %s",
+				record.Name, record.Library, strings.Join(libraries, ", "))
+		}
+		parsed := account{role: role, library: record.Library}
+		for index, field := range []struct{ key, text string }{
+			{"password_sha256", record.PasswordSHA256}, {"old_password_sha256", cmp.Or(record.OldPasswordSHA256, record.PasswordSHA256)},
+		} {
+			hash, err := hex.DecodeString(field.text)
+			if err != nil || len(hash) != sha256.Size {
+				return nil, fmt.Errorf("user %q: %s is not %d hexadecimal digits", record.Name, field.key, 2*sha256.Size)
+			}
+			parsed.passwordHashes[index] = [sha256.Size]byte(hash)
+		}
+		accounts[record.Name] = parsed
 	}
 	return accounts, nil
 }

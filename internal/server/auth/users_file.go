@@ -11,21 +11,31 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"time"
 
 	"github.com/gofrs/flock"
 	"github.com/google/renameio/v2"
 	"github.com/pelletier/go-toml/v2"
 
-	"github.com/slotkv/slotkv/internal/base/catalog"
 	"github.com/slotkv/slotkv/internal/base/fsutil"
 )
 
 const usersFileVersion = 1
 
 type usersFile struct {
-	Version int              `toml:"version"`
-	Users   catalog.UserList `toml:"users"`
+	Version int          `toml:"version"`
+	Users   []userRecord `toml:"users"`
+}
+
+// userRecord stores a fast hash because 20,000 clients may authenticate at
+// once. That is safe for the random 130-bit passwords that this package generates.
+type userRecord struct {
+	Name           string `toml:"name"`
+	Role           string `toml:"role"`
+	PasswordSHA256 string `toml:"password_sha256"`
+	// OldPasswordSHA256 is also accepted. It is set during a rotation.
+	OldPasswordSHA256 string `toml:"old_password_sha256,omitempty"`
+	// Library stands in for CLIENT SETINFO LIB-NAME, which phpredis does not send.
+	Library string `toml:"library,omitempty"`
 }
 
 // SetUser adds or replaces a user in the file at path, which it creates if
@@ -40,11 +50,10 @@ func SetUser(path, name string, role Role) (password string, err error) {
 		if err != nil {
 			return err
 		}
-		added := catalog.User{Name: name, Role: role.String(), PasswordSHA256: hash}
-		isReplaced := func(record catalog.User) bool { return record.Name == name }
+		added := userRecord{Name: name, Role: role.String(), PasswordSHA256: hash}
+		isReplaced := func(record userRecord) bool { return record.Name == name }
 		if index := slices.IndexFunc(file.Users, isReplaced); index >= 0 {
-			added = file.Users[index]
-			added.Role, added.PasswordSHA256, added.OldPasswordSHA256 = role.String(), hash, ""
+			added.Library = file.Users[index].Library
 		}
 		file.Users = append(slices.DeleteFunc(file.Users, isReplaced), added)
 		return writeUsersFile(path, file)
@@ -80,24 +89,6 @@ func SetLibrary(path, name, library string) error {
 	})
 }
 
-// SetRules replaces the rules of a user. Empty rules leave it all rights of its role.
-func SetRules(path, name, rules string) error {
-	return editUser(path, name, func(file *usersFile, index int) error {
-		file.Users[index].Rules = rules
-		return nil
-	})
-}
-
-// SetRouterTimeout gives a user its own request timeout on routers. A timeout of 0 removes it.
-func SetRouterTimeout(path, name string, timeout time.Duration) error {
-	return editUser(path, name, func(file *usersFile, index int) error {
-		if file.Users[index].RouterTimeout = ""; timeout != 0 {
-			file.Users[index].RouterTimeout = timeout.String()
-		}
-		return nil
-	})
-}
-
 // RemoveUser deletes a user other than the last one.
 func RemoveUser(path, name string) error {
 	return editUser(path, name, func(file *usersFile, index int) error {
@@ -120,7 +111,7 @@ func editUser(path, name string, edit func(file *usersFile, index int) error) er
 		if err != nil {
 			return err
 		}
-		index := slices.IndexFunc(file.Users, func(record catalog.User) bool { return record.Name == name })
+		index := slices.IndexFunc(file.Users, func(record userRecord) bool { return record.Name == name })
 		if index < 0 {
 			return fmt.Errorf("users file %s has no user %q", path, name)
 		}

@@ -47,7 +47,7 @@ func TestLibraryOfAUserOutlastsANewPassword(t *testing.T) {
 	require.NoError(t, err)
 	users, err := LoadUsers(path)
 	require.NoError(t, err)
-	require.Equal(t, "phpredis", users.AssumeSession("game").GetAccount().Library)
+	require.Equal(t, "phpredis", users.GetLibrary("game"))
 }
 
 func TestDigestWithoutALibraryIsThatOfRelease040(t *testing.T) {
@@ -57,5 +57,5 @@ func TestDigestWithoutALibraryIsThatOfRelease040(t *testing.T) {
 	}
 	hashes := [2][sha256.Size]byte{{1}, {2}}
 	expected := fmt.Sprint(map[string]oldAccount{"game": {RoleOperator, hashes}})
-	require.Equal(t, expected, fmt.Sprint(map[string]*Account{"game": {Role: RoleOperator, passwordHashes: hashes}}))
+	require.Equal(t, expected, fmt.Sprint(map[string]account{"game": {role: RoleOperator, passwordHashes: hashes}}))
 }

@@ -19,8 +19,6 @@ const MaxBytes = 256 << 10
 type Request struct {
 	Commands [][][]byte `json:"commands"`
 	Protocol int        `json:"protocol"`
-	// User has been authenticated by the sender. The leader enforces its rights, also inside scripts.
-	User string `json:"user,omitempty"`
 	// IsPlainCommand runs the one command without MULTI.
 	IsPlainCommand bool `json:"is_plain_command,omitempty"`
 	// NeedsWatch lets only a node on which this or another unowned slot is watched name another leader.
@@ -97,7 +95,6 @@ type keylessMessage struct {
 	Arguments [][]byte `json:"arguments"`
 	Protocol  int      `json:"protocol"`
 	Slot      *slot.ID `json:"slot,omitempty"`
-	User      string   `json:"user,omitempty"`
 }
 
 const (
@@ -109,7 +106,7 @@ func sendRequest(ctx context.Context, endpoint *transport.Endpoint, address stri
 	if !request.IsKeyless {
 		return keyedMethod.Call(ctx, endpoint, address, request)
 	}
-	encoded, err := keylessMethod.Call(ctx, endpoint, address, keylessMessage{request.Commands[0], request.Protocol, request.Slot, request.User})
+	encoded, err := keylessMethod.Call(ctx, endpoint, address, keylessMessage{request.Commands[0], request.Protocol, request.Slot})
 	if transport.HasCode(err, transport.CodeFailed) {
 		return NewErrorResult(outcome.Classify(err)), nil
 	}
@@ -122,7 +119,6 @@ func HandleRequests(endpoint *transport.Endpoint, serve func(context.Context, Re
 	keylessMethod.Handle(endpoint, func(ctx context.Context, message keylessMessage) ([]byte, error) {
 		result, err := serve(ctx, Request{
 			Commands: [][][]byte{message.Arguments}, Protocol: message.Protocol, IsPlainCommand: true, IsKeyless: true, Slot: message.Slot,
-			User: message.User,
 		})
 		switch reply := result.DecodeReply(); {
 		case err != nil:

@@ -79,11 +79,11 @@ func (b *Broker) HandleRelayStreams(getShard func() *shard.Shard) {
 	}
 }
 
-// serveFeed runs until the leader term ends, or the cluster becomes a standby.
+// serveFeed runs until the leader term ends.
 func (b *Broker) serveFeed(conn net.Conn, sender string, local *shard.Shard, format streamFormat) {
 	view, leader := b.config.View, local.GetLeader()
 	own, _ := view.GetShard(local.ID())
-	if leader == nil || local.IsStandby() || b.CountFeeds() >= maxFeedCount && !slices.Contains(own.Replicas, sender) || b.lifetime.Err() != nil {
+	if leader == nil || b.CountFeeds() >= maxFeedCount && !slices.Contains(own.Replicas, sender) || b.lifetime.Err() != nil {
 		return
 	}
 	defer context.AfterFunc(b.lifetime, func() { _ = conn.Close() })()
@@ -103,7 +103,7 @@ func (b *Broker) serveFeed(conn net.Conn, sender string, local *shard.Shard, for
 		ownership = view.ListOwnership(local.ID())
 		return writeFrame(frame{Ownership: ownership})
 	}
-	for isOpen := writeHeartbeat(); isOpen && output.Flush() == nil && local.GetLeader() == leader && !local.IsStandby(); {
+	for isOpen := writeHeartbeat(); isOpen && output.Flush() == nil && local.GetLeader() == leader; {
 		select {
 		case <-heartbeats:
 			isOpen = writeHeartbeat()
@@ -112,7 +112,7 @@ func (b *Broker) serveFeed(conn net.Conn, sender string, local *shard.Shard, for
 		case <-f.wakeups:
 			for _, push := range f.queue.TakeAll() {
 				// The subscriptions of a slot that has left and returned end before its next message.
-				if push.Message.Epoch > findChannelEpoch(ownership, push.Message.Channel) {
+				if push.Message.Position.Epoch > uint64(findChannelEpoch(ownership, push.Message.Channel)) {
 					isOpen = isOpen && writeHeartbeat()
 				}
 				isOpen = isOpen && writeFrame(frame{IsMessage: true, Channel: push.Message.Channel, Payload: push.Message.Payload})

@@ -13,6 +13,9 @@ type Push[Event any] struct {
 
 // PushQueue holds what other goroutines hand to one connection. The caller must bound the events. Its zero value is empty.
 type PushQueue[Event any] struct {
+	// IsUnbounded leaves the limit on messages to the caller.
+	IsUnbounded bool
+
 	mutex        sync.Mutex
 	pushes       []Push[Event]
 	messageBytes int
@@ -27,7 +30,7 @@ func (q *PushQueue[Event]) Add(push Push[Event]) (isOverflowing bool) {
 		return false
 	}
 	if push.Message != nil {
-		if q.messageBytes > maxQueuedBytes {
+		if q.messageBytes > maxQueuedBytes && !q.IsUnbounded {
 			return true
 		}
 		q.messageBytes += push.Message.memory.GetBytes()

@@ -5,12 +5,14 @@ import (
 	"time"
 )
 
-// A wakeup and a commit cost far more CPU time than a command. See journal/leader-cpu.md for what these values trade.
+// A wakeup and a commit cost far more CPU time than a command. See journal/event-loop.md for what these values trade.
 const (
-	// pacedPollDelay is the resolution of Go's timers. A longer delay would raise the median latency above that without pacing by over 1 ms.
-	pacedPollDelay = time.Millisecond
-	// These are in commands per second. A paced poll finds three at the first, and workers poll often enough from the second on.
-	minPacedRate, maxPacedRate = 3000, 28_000
+	// pacedCommandCount is the number of commands that a paced poll should find.
+	pacedCommandCount = 28
+	// Go's timers have a resolution of a millisecond.
+	maxPollDelay = 3 * time.Millisecond
+	// minPacedRate, in commands per second, lets a paced poll find three.
+	minPacedRate = 1000
 	// rateWindow is the time over which a rate is measured. One in pacedWindowCount is not paced, and renews the baseline.
 	rateWindow       = 100 * time.Millisecond
 	pacedWindowCount = 50
@@ -75,8 +77,8 @@ func (p *pacer) getPollDelay(now time.Duration, commandCount int64) time.Duratio
 }
 
 func selectPollDelay(rate float64) time.Duration {
-	if rate < minPacedRate || rate > maxPacedRate {
+	if rate < minPacedRate {
 		return 0
 	}
-	return pacedPollDelay
+	return min(time.Duration(pacedCommandCount/rate*float64(time.Second)), maxPollDelay).Truncate(time.Millisecond)
 }

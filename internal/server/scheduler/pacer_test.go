@@ -40,15 +40,9 @@ func simulatePolls(rate float64, clientCount int) (pollCount, commandCount int64
 }
 
 func TestIndependentArrivalsSharePolls(t *testing.T) {
-	for rate, minCommandsPerPoll := range map[float64]int64{4000: 3, 6250: 5, 12_500: 9} {
+	for rate, minCommandsPerPoll := range map[float64]int64{2000: 4, 6250: 12, 12_500: 14} {
 		pollCount, commandCount := simulatePolls(rate, 0)
 		require.GreaterOrEqual(t, commandCount/pollCount, minCommandsPerPoll, "rate %v", rate)
-	}
-}
-
-func TestPacingDelaysAnArrivalByAtMostAMillisecond(t *testing.T) {
-	for rate := 1.0; rate < 1e6; rate *= 1.1 {
-		require.LessOrEqual(t, selectPollDelay(rate), time.Millisecond, "rate %v", rate)
 	}
 }
 
@@ -75,10 +69,10 @@ func TestHigherRateEndsPacing(t *testing.T) {
 	var p pacer
 	now, commandCount := time.Duration(0), int64(0)
 	for ; p.getPollDelay(now, commandCount) == 0; commandCount++ {
-		now += 250 * time.Microsecond
+		now += 500 * time.Microsecond
 	}
 	for start := now; p.getPollDelay(now, commandCount) > 0; commandCount += 12 {
-		now += pacedPollDelay
+		now += maxPollDelay
 		require.Less(t, now-start, 2*rateWindow)
 	}
 }

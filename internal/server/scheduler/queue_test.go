@@ -46,8 +46,6 @@ type pool struct {
 	blockedTime time.Duration
 	// extraRefusalTime is added to refusalTime.
 	extraRefusalTime time.Duration
-	// extraTurnCount turns follow the first one of each request. waits then holds the time until its last.
-	extraTurnCount int
 
 	waits        []time.Duration
 	refusedCount int
@@ -55,9 +53,7 @@ type pool struct {
 
 type simulatedRequest struct {
 	Ticket
-	pool      *pool
-	sentAt    time.Duration
-	turnCount int
+	pool *pool
 }
 
 func (*simulatedRequest) RunTurn(*Turn) {}
@@ -78,7 +74,6 @@ func (s *simulation) runAfter(delay time.Duration, run func()) {
 func (s *simulation) sendRequest(r *simulatedRequest) {
 	s.runAfter(time.Duration(s.random.ExpFloat64()*float64(r.pool.thinkTime)), func() {
 		if s.now < s.end {
-			r.sentAt, r.turnCount = s.now, 0
 			s.queue.add(&r.Ticket, r.pool.chooseClass(s.random), s.now)
 		}
 	})
@@ -101,7 +96,7 @@ func (s *simulation) startRequests() {
 		}
 		r, tag := ticket.Task.(*simulatedRequest), getStartedFlow(s.queue, ticket)
 		duration, blockedTime := refusalTime+r.pool.extraRefusalTime, time.Duration(0)
-		if r.pool.waits = append(r.pool.waits, s.now-r.sentAt); isRefused {
+		if r.pool.waits = append(r.pool.waits, s.now-ticket.queuedAt); isRefused {
 			r.pool.refusedCount++
 		} else {
 			duration, blockedTime = serviceTime, r.pool.blockedTime
@@ -110,11 +105,7 @@ func (s *simulation) startRequests() {
 		s.runAfter(duration, func() { s.freeWorkerCount++ })
 		s.runAfter(duration+blockedTime, func() {
 			s.queue.finish(tag)
-			if r.turnCount++; !isRefused && r.turnCount <= r.pool.extraTurnCount {
-				s.queue.addRest(ticket, ticket.class, s.now)
-			} else {
-				s.sendRequest(r)
-			}
+			s.sendRequest(r)
 		})
 	}
 }
@@ -173,16 +164,6 @@ func TestOverloadKeepsTheGoodputAndSparesOtherSlots(t *testing.T) {
 			})
 		}
 	}
-}
-
-func TestWaitsOfAPipelineDoNotAddUpInOverload(t *testing.T) {
-	hot := &pool{connectionCount: 10_000, thinkTime: time.Millisecond, chooseClass: chooseSlots(0, 3)}
-	pipelines := &pool{connectionCount: 50, thinkTime: time.Millisecond, chooseClass: chooseSlots(0, 3), extraTurnCount: 5}
-	other := newLightPool(chooseSlots(3, 30))
-	simulateLoad(t, 1, hot, pipelines, other)
-	require.Less(t, pipelines.getPercentile(100), MaxWait+100*time.Millisecond)
-	require.Greater(t, len(pipelines.waits)-pipelines.refusedCount, 500)
-	require.Less(t, other.getPercentile(100), 40*time.Millisecond)
 }
 
 // Refusing each connection once takes longer than MaxWait, so a refusal is always due.

@@ -3,12 +3,10 @@ package session
 import (
 	"bytes"
 	"fmt"
-	"math/bits"
 	"slices"
 	"strings"
 
 	"github.com/slotkv/slotkv/internal/redis/command"
-	"github.com/slotkv/slotkv/internal/server/statistics"
 )
 
 // MatchParameters returns the reply to CONFIG GET.
@@ -42,24 +40,4 @@ func FormatSection(title string, fields []Field) string {
 		text = fmt.Appendf(text, "%s:%v\r\n", field[0], field[1])
 	}
 	return string(text)
-}
-
-// DescribeHistograms returns the reply of LATENCY HISTOGRAM for the commands called names, or for all.
-func DescribeHistograms(commands []statistics.CommandStats, names [][]byte) []Field {
-	var histograms []Field
-	for _, stats := range commands {
-		container, _, _ := strings.Cut(stats.Name, "|")
-		if len(names) > 0 && !slices.ContainsFunc(names, func(name []byte) bool { return IsAnyKeyword(name, stats.Name, container) }) {
-			continue
-		}
-		var buckets IntegerMap
-		previousCount := int64(0)
-		for bound, callCount := range stats.IterateBuckets() {
-			if bits.OnesCount64(uint64(bound)) == 1 && callCount > previousCount {
-				buckets, previousCount = append(buckets, [2]int64{bound, callCount}), callCount
-			}
-		}
-		histograms = append(histograms, Field{stats.Name, []Field{{"calls", stats.Calls}, {"histogram_usec", buckets}}})
-	}
-	return histograms
 }

@@ -1,11 +1,11 @@
 package shardservice
 
 import (
-	"cmp"
 	"context"
 	"encoding/binary"
 	"fmt"
 	"net"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -42,8 +42,8 @@ type call struct {
 	request wire.Request
 	frame   []byte
 	arrival time.Time
-	user    *auth.Session
-	// session ends with the revision of the user that the request began with.
+	user    string
+	role    auth.Role
 	session context.Context
 	shard   *shard.Shard
 	// budgetBytes is the call's part of the callBudget.
@@ -57,10 +57,7 @@ type call struct {
 	// largeProgressCount is the last reading of the service's by the stream's goroutine.
 	largeProgressCount int64
 
-	// hasParked is set once a poll has tried to wait, and isParked while it waits.
-	hasParked bool
-
-	isCancelled, isDrained, hasProgress, isParked atomic.Bool
+	isCancelled, isDrained, hasProgress atomic.Bool
 	// The stream's mutex guards these.
 	transfer *transfer
 	waiter   *waiter
@@ -89,14 +86,13 @@ func (st *stream) handleRequest(body []byte, arrival time.Time) error {
 		return err
 	}
 	if c.request.Mode != wire.ModeFence {
-		err = p.renewSession(st.service.config.Host, c.GetRemoteAddress())
+		err = p.renewSession(st.service.config.Host)
 	}
 	if err != nil {
 		c.finish(&wire.Reply{Status: wire.StatusDenied, Err: outcome.Classify(err)})
 		return nil
 	}
-	c.user = cmp.Or(p.session, auth.GetUnauthenticatedSession())
-	c.session = c.user.GetAccount().Validity
+	c.user, c.role, c.session = p.user, p.role, p.session
 	c.admit()
 	return nil
 }
@@ -110,16 +106,13 @@ func (c *call) admit() {
 	switch {
 	case request.Mode == wire.ModePing:
 		service.addRouterReport(c.stream.routerID, request.Payload)
-		c.finish(&wire.Reply{Detail: c.user.GetAccount().EncodeRights()})
+		c.finish(&wire.Reply{Detail: []byte(strings.TrimSpace(c.role.String() + " " + service.config.Host.GetLibrary(c.user)))})
 	case c.stream.isDraining, request.Mode != wire.ModeMap && (c.shard == nil || c.shard.ID() != request.Shard):
 		c.finish(&wire.Reply{Status: wire.StatusNotLeader})
 	case request.Mode == wire.ModeFence:
 		// A refusal would leave the router's write in doubt.
 		c.setBudgetBytes(byteCount)
 		c.queueTurn()
-	case request.IsControlStep():
-		c.setBudgetBytes(byteCount + goroutineBytes)
-		go c.runControlStep()
 	case !service.callBudget.hasRoom(request.Slot, byteCount):
 		c.finishWithError(outcome.NewRefusal(outcome.Overloaded))
 	case request.PayloadBytes > 0:
@@ -161,17 +154,11 @@ func (c *call) mayRunOnFollower() bool {
 		(request.Mode == wire.ModePipeline || request.Mode == wire.ModeTransaction) && !c.shard.IsLeader()
 }
 
-func (c *call) queueTurn() {
-	if turns := c.stream.service.config.Scheduler; c.request.IsContinued {
-		turns.AddContinued(&c.ticket, c.getClass())
-	} else {
-		turns.Add(&c.ticket, c.getClass())
-	}
-}
+func (c *call) queueTurn() { c.stream.service.config.Scheduler.Add(&c.ticket, c.getClass()) }
 
 func (c *call) getClass() scheduler.Class {
 	switch c.request.Mode {
-	case wire.ModeFence, wire.ModeMap, wire.ModeEvents:
+	case wire.ModeFence, wire.ModeMap:
 		return scheduler.Keyless
 	case wire.ModeShard, wire.ModeSlotRange:
 		return scheduler.ShardWide
@@ -203,9 +190,6 @@ func (c *call) RunTurn(turn *scheduler.Turn) {
 		c.startFence(turn)
 	case request.Mode == wire.ModeWait:
 		c.startWait(turn)
-	case request.Mode == wire.ModeEvents:
-		go c.runEventPoll()
-	case request.Mode == wire.ModeSubscribe && c.parkPoll():
 	default:
 		if c.runCommands(turn) {
 			return // The stream has nothing to send before the commit.
@@ -239,12 +223,9 @@ func (c *call) Kill() {
 func (c *call) drain() {
 	if c.request.Mode == wire.ModeWait || c.request.Mode.Listens() {
 		c.isDrained.Store(true)
-		c.Kill()
+		c.killAfterMessages()
 	}
 }
-
-// GetUser implements Origin.
-func (c *call) GetUser() *auth.Session { return c.user }
 
 // GetRemoteAddress implements Origin.
 func (c *call) GetRemoteAddress() net.Addr { return c.stream.conn.RemoteAddr() }

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/slotkv/slotkv/internal/redis/command"
-	"github.com/slotkv/slotkv/internal/redis/keyspace"
 	"github.com/slotkv/slotkv/internal/redis/outcome"
 	"github.com/slotkv/slotkv/internal/redis/resp"
 	"github.com/slotkv/slotkv/internal/server/scheduler"
@@ -135,17 +134,13 @@ func (x *execution) executeOperation(cmd *command.Command, args [][]byte, isRead
 	x.addWatchRenewal()
 	x.isStartPending = true
 	result := x.batch.Execute(op)
-	if errors.Is(result.Err, ErrNeedsSlot) && !op.HasSlot {
-		op.Slot, op.HasSlot, op.Key, op.Flags = c.request.Slot, true, keyspace.MessageLogKey, op.Flags|command.Write
-		result = x.batch.Execute(op)
-	}
 	if errors.Is(result.Err, errNotStarted) {
 		x.addFuture(result.CommitFuture)
 		x.batch.RecordCommand(cmd, args, outcome.NewRefusal(outcome.Timeout))
 		return
 	}
 	blocked, isBlocked := errors.AsType[*command.BlockedError](result.Err)
-	if isBlocked && op.Barrier != nil || errors.Is(result.Err, ErrCountsPending) {
+	if isBlocked && op.Barrier != nil {
 		result.Status = shard.NotLeader
 	}
 	if result.Status != shard.Executed {

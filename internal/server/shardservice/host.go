@@ -1,6 +1,7 @@
 package shardservice
 
 import (
+	"context"
 	"net"
 	"sync/atomic"
 	"time"
@@ -9,16 +10,19 @@ import (
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/resp"
 	"github.com/slotkv/slotkv/internal/server/auth"
+	"github.com/slotkv/slotkv/internal/server/pubsub"
 	"github.com/slotkv/slotkv/internal/server/scheduler"
 	"github.com/slotkv/slotkv/internal/shard"
 )
 
 // Host holds the rules that routed requests share with those of direct clients.
 type Host interface {
-	// OpenSession authenticates a user. An empty name stands for no credentials.
-	OpenSession(user, password string, routerAddress net.Addr) (*auth.Session, error)
-	// CountDenial adds a command that its user may not run to the statistics.
-	CountDenial(cmd *command.Command)
+	// OpenSession returns the role of a user, which lasts until session ends. An empty name stands for no credentials.
+	OpenSession(user, password string) (role auth.Role, session context.Context, err error)
+	// GetLibrary returns the client library that user has declared, or "".
+	GetLibrary(user string) string
+	// CheckRole fails if a user with role may not run cmd.
+	CheckRole(user string, role auth.Role, cmd *command.Command) error
 	// AcquireBatch begins the execution of one request.
 	AcquireBatch(config BatchConfig) Batch
 	// NewWaiter follows the first run of op, which has blocked. wake asks for Waiter.Retry, and must not block.
@@ -47,10 +51,8 @@ type BatchConfig struct {
 
 // Origin is what a Batch needs from its request.
 type Origin interface {
-	// GetUser returns the rights of the request.
-	GetUser() *auth.Session
-	// GetExemption returns shard.Request.IsExempt.
-	GetExemption() func(shard.Watcher) bool
+	// Subscriber receives the cluster-wide messages that the request commits outside wire.ClusterChannelSlot.
+	pubsub.Subscriber
 	// GetInputBytes returns the client memory that the request's payload holds.
 	GetInputBytes() int
 	// CheckStart precedes each run of an operation, under its locks. Its error becomes that of the operation.
@@ -62,7 +64,7 @@ type Origin interface {
 	GetRemoteAddress() net.Addr
 }
 
-// Batch executes the operations of one request in order. Its methods are called in the order of this list, the first six repeatedly.
+// Batch executes the operations of one request in order. Its methods are called in the order of this list, the first four repeatedly.
 type Batch interface {
 	// GetOutput returns the writer of the replies.
 	GetOutput() *resp.Writer
@@ -73,10 +75,6 @@ type Batch interface {
 	RecordCommand(cmd *command.Command, args [][]byte, err error)
 	// IsTurnOver reports whether the batch is full, or has run long while other requests wait.
 	IsTurnOver() bool
-	// HasSpareCapacity reports whether one request may use further processors and memory.
-	HasSpareCapacity() bool
-	// PreloadCommands may overlap the disk reads of the commands in rest, which starts at offset in the payload.
-	PreloadCommands(user *auth.Session, rest []byte, offset int)
 	// EndTurn follows the last Execute.
 	EndTurn()
 	// Resolve follows the outcome of the last operation. It delivers publications, and records the latency.
@@ -108,7 +106,6 @@ type Operation struct {
 	Key       []byte
 	Attempt   *shard.Attempt
 	SlotRange *slot.Range
-	Step      *shard.Step
 	IsDryRun  bool
 }
 

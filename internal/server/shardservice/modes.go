@@ -6,7 +6,6 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/command"
-	"github.com/slotkv/slotkv/internal/redis/keyspace"
 	"github.com/slotkv/slotkv/internal/redis/outcome"
 	"github.com/slotkv/slotkv/internal/redis/resp"
 	"github.com/slotkv/slotkv/internal/shard"
@@ -15,9 +14,6 @@ import (
 
 // maxUnstoredResultBytes of read results may precede a write of their pipeline, which commits them with its own.
 const maxUnstoredResultBytes = 4 << 10
-
-// maxSpareResultBytes applies instead while the node has spare capacity, because the rest of the pipeline would wait for a commit.
-const maxSpareResultBytes = 192 << 10
 
 const errMalformedPayload = command.Error("ERR Protocol error: the request's payload does not hold the announced commands")
 
@@ -32,18 +28,10 @@ func (x *execution) runRequest() {
 		x.runPipeline()
 	case wire.ModeTransaction:
 		err = x.runTransaction()
-	case wire.ModeStep:
-		err = x.runPart()
 	case wire.ModeWatch:
 		err = x.runWatch()
-	case wire.ModeTrack:
+	case wire.ModeTrack, wire.ModeSubscribe:
 		x.runListener()
-	case wire.ModeSubscribe:
-		x.runPoll()
-	case wire.ModeReadOutbox:
-		x.runOutboxRead()
-	case wire.ModeForward:
-		x.runForward()
 	case wire.ModeShard, wire.ModeSlotRange:
 		err = x.runShardCommand()
 	default:
@@ -76,9 +64,7 @@ func (x *execution) prepareCommand(payload []byte) (cmd *command.Command, rest [
 		cmd, err = command.Lookup(x.args)
 	}
 	if err == nil {
-		if err = c.user.Authorize(cmd, x.args); err != nil {
-			c.stream.service.config.Host.CountDenial(cmd)
-		}
+		err = c.stream.service.config.Host.CheckRole(c.user, c.role, cmd)
 	}
 	if err != nil {
 		return nil, rest, err
@@ -101,11 +87,8 @@ func (x *execution) prepareCommand(payload []byte) (cmd *command.Command, rest [
 		x.operation.Key = x.keys[0]
 	} else if cmd.FullName == "cluster|countkeysinslot" || cmd.FullName == "cluster|getkeysinslot" {
 		x.operation.Slot, x.operation.HasSlot = c.request.Slot, true
-	} else if cmd.Has(command.PubSub) && c.request.Mode != wire.ModeShard && (c.request.Slot == wire.ClusterChannelSlot || cmd.Name == "shardnumsub") {
-		x.operation.Slot, x.operation.HasSlot, x.operation.Key = c.request.Slot, true, keyspace.MessageLogKey
-	}
-	if cmd.Name == "publish" || cmd.Name == "spublish" {
-		x.operation.Flags |= command.Write // It commits at least its result.
+	} else if cmd.Has(command.PubSub) && c.request.Mode != wire.ModeShard && c.request.Slot == wire.ClusterChannelSlot {
+		x.operation.Slot, x.operation.HasSlot, x.operation.Key = wire.ClusterChannelSlot, true, []byte{}
 	}
 	return cmd, rest, nil
 }
@@ -121,9 +104,6 @@ func (x *execution) runPipeline() {
 		if index > 0 && (payload == nil || x.reply.Status != wire.StatusOK || x.batch.IsTurnOver() || !x.mayStartCommand()) {
 			return
 		}
-		if index > 0 {
-			x.batch.PreloadCommands(x.call.user, payload, len(x.call.request.Payload)-len(payload))
-		}
 		cmd, rest, err := x.prepareCommand(payload)
 		payload = rest
 		switch {
@@ -131,20 +111,12 @@ func (x *execution) runPipeline() {
 			x.addResult(shard.CommitFuture{}, err)
 		case cmd.Handler == nil || cmd.Scope == command.ScopeShard:
 			x.addResult(shard.CommitFuture{}, newModeError(cmd))
-		case !cmd.Has(command.ReadOnly) && !x.mayStoreResults():
+		case !cmd.Has(command.ReadOnly) && x.resultBytes-x.attempt.GetStoredBytes() > maxUnstoredResultBytes:
 			return
-		case cmd.Has(command.PubSub) && x.operation.HasSlot && x.operation.Flags&command.Write == 0:
-			x.awaitSubscriptions()
-			x.executeOperation(cmd, x.args, false)
 		default:
 			x.executeOperation(cmd, x.args, cmd.Has(command.ReadOnly))
 		}
 	}
-}
-
-func (x *execution) mayStoreResults() bool {
-	byteCount := x.resultBytes - x.attempt.GetStoredBytes()
-	return byteCount <= maxUnstoredResultBytes || byteCount <= maxSpareResultBytes && x.batch.HasSpareCapacity()
 }
 
 func (x *execution) runShardCommand() error {

@@ -51,7 +51,7 @@ func (x *execution) reportReads() {
 			x.reply.Reads = append(x.reply.Reads, wire.Read{Watch: wire.Watch{Key: key, Token: token}, ResultIndex: len(x.attempt.ResultLengths)})
 		}
 		for _, key := range context.ModifiedKeys {
-			if index, isFound := slices.BinarySearchFunc(keys.sortedKeys, key, bytes.Compare); isFound && x.call.request.NoLoopID == 0 {
+			if index, isFound := slices.BinarySearchFunc(keys.sortedKeys, key, bytes.Compare); isFound {
 				x.reply.Reads[firstIndex+index].Token = nil
 			}
 		}

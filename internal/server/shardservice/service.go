@@ -12,6 +12,7 @@ import (
 	"github.com/slotkv/slotkv/internal/redis/resp"
 	"github.com/slotkv/slotkv/internal/redis/topology"
 	"github.com/slotkv/slotkv/internal/rpc/api"
+	"github.com/slotkv/slotkv/internal/server/pubsub"
 	"github.com/slotkv/slotkv/internal/server/scheduler"
 	"github.com/slotkv/slotkv/internal/shard"
 )
@@ -26,6 +27,7 @@ type Config struct {
 	// Shard returns the node's replica, or nil while the node is a spare.
 	Shard     func() *shard.Shard
 	Scheduler *scheduler.Scheduler
+	Broker    *pubsub.Broker
 	// LargeRequests admits the payloads of several frames, which ClientMemory holds like unsent replies.
 	LargeRequests *scheduler.Memory
 	ClientMemory  *membudget.Budget

@@ -1,7 +1,6 @@
 package shardservice
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"net"
@@ -36,8 +35,7 @@ type stream struct {
 	principals map[uint32]*principal
 	// isDraining refuses new requests, and ends the stream after the last reply.
 	isDraining bool
-	// lifetime ends with the stream.
-	lifetime context.Context
+	pushes     streamPushes
 	// hasEnded is set with failure, which is nil after draining.
 	hasEnded bool
 	failure  error
@@ -60,8 +58,6 @@ type stream struct {
 	outputMemory membudget.Reservation
 	// lastOutputBytes sizes the next buffer.
 	lastOutputBytes int
-	// cancelledListeners wait for stopListeners.
-	cancelledListeners []*listener
 	// blockedSenders wait for the output to be taken.
 	blockedSenders []*call
 }
@@ -73,9 +69,7 @@ func (s *Service) ServeStream(conn *clientconn.Conn, id wire.RouterID, input []b
 		service: s, conn: conn, routerID: id, countBytes: countBytes, principals: map[uint32]*principal{0: {}}, calls: map[uint64]*call{},
 		input: append(bytepool.Get(inputBufferBytes), input...), resumed: make(chan struct{}, 1),
 	}
-	lifetime, endLifetime := context.WithCancel(context.Background())
-	defer endLifetime()
-	st.lifetime, st.outputMemory.Budget = lifetime, s.config.ClientMemory
+	st.outputMemory.Budget, st.pushes.queue.IsUnbounded, st.pushes.channelBytes = s.config.ClientMemory, true, map[string]int{}
 	conn.SetAcknowledgementTimeout(wire.AcknowledgementTimeout)
 	conn.Handler = st
 	s.states.addStream(st)
@@ -86,15 +80,16 @@ func (s *Service) ServeStream(conn *clientconn.Conn, id wire.RouterID, input []b
 		s.config.Logger.Debug("a shard stream failed", "router", conn.RemoteAddr(), "error", err)
 	}
 	st.visitCalls((*call).Kill)
-	for st.discardListeners(); st.hasCalls(); st.discardListeners() {
+	for st.discardPushes(); st.hasCalls(); st.discardPushes() {
 		<-conn.GetSignal()
 	}
+	st.pushes.queue.Close()
 	st.outputMemory.Release()
 }
 
-// discardListeners stops the cancelled listeners of a stream that has ended.
-func (st *stream) discardListeners() {
-	for st.stopListeners() {
+// discardPushes stops the cancelled listeners of a stream that has ended.
+func (st *stream) discardPushes() {
+	for st.appendPushes() {
 		st.unlockOutput(st.lockOutput(0)[:0])
 	}
 }
@@ -161,7 +156,7 @@ func (st *stream) runRound() (isIdle bool) {
 	if st.endOnError(st.receiveFrames()); st.hasEnded {
 		return false
 	}
-	hasCancelledListeners := st.stopListeners()
+	hasPushes := st.appendPushes()
 	hasCalls := st.hasCalls()
 	st.endOnError(st.sendOutput())
 	st.hasEnded = st.hasEnded || st.isDraining && !hasCalls && !st.conn.HasUnsent()
@@ -171,7 +166,7 @@ func (st *stream) runRound() (isIdle bool) {
 			st.conn.Wake()
 		})
 	}
-	return !st.hasEnded && !hasCancelledListeners && !st.conn.HasUnsent() && !st.conn.Stream.HasUnreadInput()
+	return !st.hasEnded && !hasPushes && !st.conn.HasUnsent() && !st.conn.Stream.HasUnreadInput()
 }
 
 func (st *stream) receiveFrames() error {

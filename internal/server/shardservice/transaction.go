@@ -37,28 +37,12 @@ func (x *execution) runWatch() error {
 }
 
 func (x *execution) runTransaction() error {
+	request := &x.call.request
 	op, commands, err := x.prepareTransaction()
 	if err != nil {
 		return err
 	}
-	// Two hash tags share a slot only by chance, which must not change what a trade between them does.
-	failsOnErrorReply := op.Flags&command.MayRunScript != 0 && x.hasOtherTag(op.Key, commands)
-	op.Run = func(context *command.Context) error {
-		transaction := x.newTransaction(context, commands)
-		transaction.FailsOnErrorReply = failsOnErrorReply
-		return context.RunTransaction(transaction)
-	}
-	x.operation = op
-	isReadOnly := !slices.ContainsFunc(commands, func(cmd *command.Command) bool { return !cmd.Has(command.ReadOnly) })
-	x.executeOperation(findExecCommand(), [][]byte{[]byte("EXEC")}, isReadOnly)
-	return nil
-}
-
-// newTransaction checks the watches for one run of the commands that prepareTransaction has returned.
-func (x *execution) newTransaction(context *command.Context, commands []*command.Command) *command.Transaction {
-	request := &x.call.request
-	transaction := &command.Transaction{CommandCount: len(commands), HasConflict: hasConflict(context, request.Watches)}
-	transaction.Commands = func(yield func(*command.Command, [][]byte) bool) {
+	transaction := command.Transaction{CommandCount: len(commands), Commands: func(yield func(*command.Command, [][]byte) bool) {
 		payload := request.Payload
 		for _, cmd := range commands {
 			payload, _ = x.parseArguments(payload) // prepareTransaction has checked the payload.
@@ -66,32 +50,26 @@ func (x *execution) newTransaction(context *command.Context, commands []*command
 				return
 			}
 		}
-	}
-	transaction.Run = func(cmd *command.Command, args [][]byte) error {
-		if isUnwatch(cmd) {
-			context.Reply.WriteOK()
-			return nil
-		}
-		return context.Run(cmd, args)
-	}
+	}}
 	if len(request.Watches) > 0 {
+		slices.SortFunc(request.Watches, func(a, b wire.Watch) int { return bytes.Compare(a.Key, b.Key) })
 		transaction.IsWatched = x.isWatched
 	}
-	return transaction
-}
-
-// hasOtherTag reports whether one of the request's commands or watches has a key with another hash tag than key.
-func (x *execution) hasOtherTag(key []byte, commands []*command.Command) bool {
-	isOtherTag := func(other []byte) bool { return !bytes.Equal(slot.FindHashTag(other), slot.FindHashTag(key)) }
-	payload := x.call.request.Payload
-	for _, cmd := range commands {
-		payload, _ = x.parseArguments(payload) // prepareTransaction has checked the payload.
-		x.keys = cmd.AppendKeys(x.keys[:0], x.args)
-		if slices.ContainsFunc(x.keys, isOtherTag) {
-			return true
+	op.Run = func(context *command.Context) error {
+		transaction.HasConflict = hasConflict(context, request.Watches)
+		transaction.Run = func(cmd *command.Command, args [][]byte) error {
+			if isUnwatch(cmd) {
+				context.Reply.WriteOK()
+				return nil
+			}
+			return context.Run(cmd, args)
 		}
+		return context.RunTransaction(&transaction)
 	}
-	return slices.ContainsFunc(x.call.request.Watches, func(watch wire.Watch) bool { return isOtherTag(watch.Key) })
+	x.operation = op
+	isReadOnly := !slices.ContainsFunc(commands, func(cmd *command.Command) bool { return !cmd.Has(command.ReadOnly) })
+	x.executeOperation(findExecCommand(), [][]byte{[]byte("EXEC")}, isReadOnly)
+	return nil
 }
 
 func isUnwatch(cmd *command.Command) bool { return cmd.FullName == "unwatch" }
@@ -117,7 +95,6 @@ func (x *execution) prepareTransaction() (op Operation, commands []*command.Comm
 		}
 		op.Flags, commands, payload = op.Flags.AddCommand(cmd), append(commands, cmd), rest
 	}
-	slices.SortFunc(request.Watches, func(a, b wire.Watch) int { return bytes.Compare(a.Key, b.Key) })
 	for _, watch := range request.Watches {
 		if slot.HashKey(watch.Key) != request.Slot {
 			return op, nil, command.ErrCrossSlot

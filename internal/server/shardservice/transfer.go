@@ -9,6 +9,7 @@ import (
 	"github.com/slotkv/slotkv/internal/base/bytepool"
 	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/redis/outcome"
+	"github.com/slotkv/slotkv/internal/server/pubsub"
 	"github.com/slotkv/slotkv/internal/server/scheduler"
 	"github.com/slotkv/slotkv/internal/shardclient/wire"
 )
@@ -56,11 +57,10 @@ func (c *call) signal() {
 
 func (c *call) signalLocked() {
 	if c.listener != nil && c.isCancelled.Load() {
-		c.stream.cancelledListeners = append(c.stream.cancelledListeners, c.listener)
+		c.stream.pushes.queue.Add(pubsub.Push[pushEvent]{Event: pushEvent{stopped: c.listener}})
 		c.listener = nil
 		c.stream.conn.Wake()
 	}
-	c.resumePoll()
 	if c.waiter != nil {
 		c.waiter.requestTurn()
 	}

@@ -2,11 +2,16 @@
 package statistics
 
 import (
+	"math/bits"
 	"sync/atomic"
 	"time"
-
-	"github.com/slotkv/slotkv/internal/base/histogram"
 )
+
+// LatencyBucketCount is the length of Totals.LatencyCounts.
+const LatencyBucketCount = 18
+
+// firstLatencyBound is the upper bound of the first bucket; each later one doubles it.
+const firstLatencyBound = 32 * time.Microsecond
 
 // Totals is a reading of Counters.
 type Totals struct {
@@ -28,9 +33,15 @@ type Totals struct {
 	// KeyHits and KeyMisses count the lookups of requests that only read.
 	KeyHits, KeyMisses int64
 
-	// Latencies has the time from the arrival of each command until its reply was ready.
-	Latencies histogram.Durations
+	// LatencyCounts counts commands by the time from their arrival until their
+	// reply was ready. Each is in the first bucket whose GetLatencyBound exceeds
+	// that time, or in the last.
+	LatencyCounts [LatencyBucketCount]int64
+	LatencySum    time.Duration
 }
+
+// GetLatencyBound returns the upper bound of a bucket of Totals.LatencyCounts.
+func GetLatencyBound(bucketIndex int) time.Duration { return firstLatencyBound << bucketIndex }
 
 // Counters are the gauges and cumulative counters of a server.
 type Counters struct {
@@ -45,18 +56,17 @@ type Counters struct {
 	UnavailableCount        atomic.Int64
 	UnknownOutcomeCount     atomic.Int64
 	OverloadCount           atomic.Int64
-	// Errors omits the redirects.
-	Errors ErrorCounts
 
 	InputBytes, OutputBytes atomic.Int64
 	hitCount, missCount     atomic.Int64
 	latencySumMicros        atomic.Int64
-	latencyCounts           [histogram.BucketCount]atomic.Int64
+	latencyCounts           [LatencyBucketCount]atomic.Int64
 }
 
 // ObserveBatch counts commands whose replies leave together.
 func (c *Counters) ObserveBatch(commandCount int, latency time.Duration) {
-	c.latencyCounts[histogram.FindBucket(latency)].Add(int64(commandCount))
+	bucketIndex := min(bits.Len64(uint64(latency/firstLatencyBound)), LatencyBucketCount-1)
+	c.latencyCounts[bucketIndex].Add(int64(commandCount))
 	c.latencySumMicros.Add(int64(commandCount) * latency.Microseconds())
 }
 
@@ -92,11 +102,11 @@ func (c *Counters) ReadTotals() Totals {
 		OutputBytes:           c.OutputBytes.Load(),
 		KeyHits:               c.hitCount.Load(),
 		KeyMisses:             c.missCount.Load(),
+		LatencySum:            time.Duration(c.latencySumMicros.Load()) * time.Microsecond,
 	}
-	for index := range totals.Latencies.Counts {
-		totals.Latencies.Counts[index] = c.latencyCounts[index].Load()
-		totals.Commands += totals.Latencies.Counts[index]
+	for index := range totals.LatencyCounts {
+		totals.LatencyCounts[index] = c.latencyCounts[index].Load()
+		totals.Commands += totals.LatencyCounts[index]
 	}
-	totals.Latencies.Sum = time.Duration(c.latencySumMicros.Load()) * time.Microsecond
 	return totals
 }

@@ -8,7 +8,7 @@ import (
 	"slices"
 )
 
-// The table is stored in lsm.MetadataSlot, in [KeyPrefix, KeyPrefixEnd). All numbers of a value are uvarints.
+// The table is stored in storage.MetadataSlot, in [KeyPrefix, KeyPrefixEnd). All numbers of a value are uvarints.
 //
 //	KeyPrefix                           generation basePosition horizon
 //	KeyPrefix routerID:16 cellIndex:u32 sequence routerHeader isFence [firstIndex isTruncated count length* payload]

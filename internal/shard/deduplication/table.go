@@ -1,7 +1,7 @@
 // Package deduplication decides whether an attempt of a routed write may commit, and records its results for a later fence. It has no
 // I/O and no clock.
 //
-// Only a shard's leader has a Table. Each change yields blind effects on lsm.MetadataSlot, which must enter the log in the order
+// Only a shard's leader has a Table. Each change yields blind effects on storage.MetadataSlot, which must enter the log in the order
 // of the calls. So followers, checkpoints and snapshots need no code for it, and the next leader loads the table from its store.
 package deduplication
 
@@ -11,8 +11,8 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/slotkv/slotkv/internal/storage"
 	"github.com/slotkv/slotkv/internal/storage/effects"
-	"github.com/slotkv/slotkv/internal/storage/lsm"
 )
 
 // RouterID identifies one lane of one run of a router.
@@ -194,16 +194,16 @@ func (t *Table) evictRouters() {
 }
 
 func (t *Table) storeHeader() {
-	t.effects.Append(effects.Operation{Slot: lsm.MetadataSlot, Kind: effects.OperationPut, Key: headerKey, Value: t.header.encode()})
+	t.effects.Append(effects.Operation{Slot: storage.MetadataSlot, Kind: effects.OperationPut, Key: headerKey, Value: t.header.encode()})
 }
 
 func (t *Table) deleteRange(lower, upper []byte) {
-	t.effects.Append(effects.Operation{Slot: lsm.MetadataSlot, Kind: effects.OperationDeleteRange, Key: lower, Value: upper})
+	t.effects.Append(effects.Operation{Slot: storage.MetadataSlot, Kind: effects.OperationDeleteRange, Key: lower, Value: upper})
 }
 
 func (t *Table) appendOperation(kind effects.OperationKind, r *router, target cell, value []byte) {
 	t.keyBuffer = appendRowKey(t.keyBuffer[:0], r.id, target.cellIndex)
-	t.effects.Append(effects.Operation{Slot: lsm.MetadataSlot, Kind: kind, Key: t.keyBuffer, Value: value})
+	t.effects.Append(effects.Operation{Slot: storage.MetadataSlot, Kind: kind, Key: t.keyBuffer, Value: value})
 }
 
 // Stats describes the size of a Table.

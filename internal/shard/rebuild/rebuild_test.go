@@ -15,13 +15,12 @@ import (
 	"github.com/slotkv/slotkv/internal/rpc/transport/transporttest"
 	"github.com/slotkv/slotkv/internal/storage"
 	"github.com/slotkv/slotkv/internal/storage/effects"
-	"github.com/slotkv/slotkv/internal/storage/lsm"
 )
 
 const valueBytes = 4096
 
 func openStore(t *testing.T, directory string, fs vfs.FS) *storage.Store {
-	store, err := storage.Open(lsm.Options{Directory: directory, FS: fs, MemoryBudgetBytes: 32 << 20})
+	store, err := storage.Open(storage.Options{Directory: directory, FS: fs, MemoryBudgetBytes: 32 << 20})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, store.Close()) })
 	return store
@@ -39,7 +38,7 @@ func takeSourceSnapshot(t *testing.T, keyCount int) *storage.Snapshot {
 	for number := 0; number < keyCount; number += 10 {
 		store.Apply(effects.AppendDelete(nil, slot.ID(3*number/keyCount), fmt.Appendf(nil, "%06d", number)))
 	}
-	store.Apply(effects.AppendPut(nil, lsm.MetadataSlot, []byte("record"), []byte("value")))
+	store.Apply(effects.AppendPut(nil, storage.MetadataSlot, []byte("record"), []byte("value")))
 	store.FinishEntry(uint64(keyCount + 1))
 	snapshot := store.TakeSnapshot(slot.NewFullSet())
 	t.Cleanup(snapshot.Close)
@@ -124,6 +123,6 @@ func (d smallDisk) GetDiskUsage(directory string) (vfs.DiskUsage, error) {
 
 func TestTableThatDoesNotFitIsReportedAsLackOfSpace(t *testing.T) {
 	source, directory := takeSourceSnapshot(t, 2*minTableBytes/valueBytes), t.TempDir()
-	require.ErrorIs(t, runRebuild(t, source, openStore(t, directory, smallDisk{vfs.Default}), keepStream), lsm.ErrNoSpace)
+	require.ErrorIs(t, runRebuild(t, source, openStore(t, directory, smallDisk{vfs.Default}), keepStream), storage.ErrNoSpace)
 	requireNoIncomingTables(t, directory)
 }

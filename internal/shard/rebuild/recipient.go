@@ -14,7 +14,6 @@ import (
 	"github.com/slotkv/slotkv/internal/rpc/transfer"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 	"github.com/slotkv/slotkv/internal/storage"
-	"github.com/slotkv/slotkv/internal/storage/lsm"
 	"github.com/slotkv/slotkv/internal/storage/space"
 )
 
@@ -29,7 +28,7 @@ func Restore(store *storage.Store, endpoint *transport.Endpoint, index uint64, s
 		return store.Restore(index, buffered) // Its read reports any error.
 	}
 	_, _ = buffered.Discard(len(streamMagic)) // They are buffered.
-	return store.RestoreTables(index, func(directory string) (lsm.ReceivedTables, error) {
+	return store.RestoreTables(index, func(directory string) (storage.ReceivedTables, error) {
 		r := &recipient{store: store, directory: directory}
 		return r.receiveTables(endpoint, buffered)
 	})
@@ -43,7 +42,7 @@ type recipient struct {
 	refusal atomic.Pointer[error]
 }
 
-func (r *recipient) receiveTables(endpoint *transport.Endpoint, stream io.Reader) (received lsm.ReceivedTables, _ error) {
+func (r *recipient) receiveTables(endpoint *transport.Endpoint, stream io.Reader) (received storage.ReceivedTables, _ error) {
 	decoder := json.NewDecoder(stream)
 	var name string
 	if err := decoder.Decode(&name); err != nil {
@@ -58,7 +57,7 @@ func (r *recipient) receiveTables(endpoint *transport.Endpoint, stream io.Reader
 		return received, fmt.Errorf("wait for the tables: %w", err)
 	}
 	failpoint.RunHook(Step, SubjectManifest)
-	received = lsm.ReceivedTables{Slots: sent.Slots, Remainder: io.MultiReader(decoder.Buffered(), stream)}
+	received = storage.ReceivedTables{Slots: sent.Slots, Remainder: io.MultiReader(decoder.Buffered(), stream)}
 	for _, table := range sent.Tables {
 		path := r.getPath(table.tableID)
 		if info, err := os.Stat(path); err != nil || info.Size() != table.FileBytes {

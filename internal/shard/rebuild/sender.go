@@ -17,7 +17,6 @@ import (
 	"github.com/slotkv/slotkv/internal/rpc/transfer/pacing"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 	"github.com/slotkv/slotkv/internal/storage"
-	"github.com/slotkv/slotkv/internal/storage/lsm"
 )
 
 // The stream of a small snapshot is a chunk stream of all slots, as in format version 1. That of a large one is
@@ -131,7 +130,7 @@ func (s Snapshot) sendTables(ctx context.Context, recipient, name string, yieldL
 	defer sender.Close()
 	tasks := func(yield func(concurrent.Task[[]sentTable]) bool) {
 		var partCount uint
-		for part := range s.IterateParts(slot.NewFullSet(), lsm.Cursor{}, partBytes) {
+		for part := range s.IterateParts(slot.NewFullSet(), storage.Cursor{}, partBytes) {
 			number := partCount
 			if partCount++; !yield(func(ctx context.Context) ([]sentTable, error) { return sender.sendPart(ctx, number, part) }) {
 				return

@@ -38,6 +38,7 @@ const (
 	FrameLogin                           // client
 	FrameShardState                      // node
 	FrameSlotsMoved                      // node
+	FrameMessage                         // node
 )
 
 // ErrIncomplete means that the buffer ends before the frame does.

@@ -1,237 +1,69 @@
 package wire
 
-import (
-	"encoding/binary"
-
-	"github.com/slotkv/slotkv/internal/base/slot"
-	"github.com/slotkv/slotkv/internal/redis/outcome"
-)
-
-// Poll is the payload of ModeSubscribe and ModeReadOutbox.
-type Poll struct {
-	// Cursor is the position in the slot's message log after which to read. In ModeSubscribe, 0 stands for its end.
-	Cursor uint64
-	// IsDrained is that of the last MessageBatch of ModeEvents. The poll ends when that changes.
-	IsDrained bool
-	// The remaining fields are for ModeSubscribe. FilterNumber names one of the router's sets of topics, which the leader caches.
-	FilterNumber uint64
-	// Topics holds each topic that has changed between BaseVersion and Version of the set. Version 0 is empty.
-	BaseVersion, Version uint64
-	Topics               []TopicCount
-	// The next fields accompany BaseVersion 0. IsRenewal means that a leader has had the set before.
-	IsRenewal bool
-	// Predecessor is the router that has handed its connections to this one.
-	Predecessor RouterID
-}
-
-// TopicCount is a topic with the number of its clients.
-type TopicCount struct {
-	Topic
-	SubscriberCount int
-	// AdoptedCount clients have left Poll.Predecessor, whose SubscriberCount still includes them.
-	AdoptedCount int
-}
-
-// IsRemoval reports whether the set no longer has the topic.
-func (c TopicCount) IsRemoval() bool { return c.SubscriberCount == 0 && c.AdoptedCount == 0 }
-
-// AppendPayload appends the encoded poll.
-func (p *Poll) AppendPayload(buffer []byte) []byte {
-	buffer = appendUint(appendUint(buffer, 1, p.Cursor), 2, p.FilterNumber)
-	buffer = appendBool(appendUint(appendUint(buffer, 3, p.BaseVersion), 4, p.Version), 6, p.IsDrained)
-	if buffer = appendBool(buffer, 7, p.IsRenewal); p.Predecessor != (RouterID{}) {
-		buffer = appendBytes(buffer, 8, p.Predecessor[:])
-	}
-	for _, topic := range p.Topics {
-		var scratch [128]byte
-		fields := appendUint(topic.appendFields(scratch[:0]), 3, uint64(topic.SubscriberCount))
-		buffer = appendNested(buffer, 5, appendUint(fields, 4, uint64(topic.AdoptedCount)))
-	}
-	return buffer
-}
-
-// Decode replaces p by the poll in payload.
-func (p *Poll) Decode(payload []byte) error {
-	*p = Poll{}
-	fields := fieldReader{rest: payload}
-	for fields.readField() {
-		switch fields.number {
-		case 1:
-			p.Cursor = fields.getUint64()
-		case 2:
-			p.FilterNumber = fields.getUint64()
-		case 3:
-			p.BaseVersion = fields.getUint64()
-		case 4:
-			p.Version = fields.getUint64()
-		case 5:
-			var topic TopicCount
-			nested := fieldReader{rest: fields.getBytes()}
-			for nested.readField() {
-				switch topic.decodeField(&nested); nested.number {
-				case 3:
-					topic.SubscriberCount = nested.getInt()
-				case 4:
-					topic.AdoptedCount = nested.getInt()
-				}
-			}
-			fields.recordError(nested.err)
-			p.Topics = append(p.Topics, topic)
-		case 6:
-			p.IsDrained = fields.getBool()
-		case 7:
-			p.IsRenewal = fields.getBool()
-		case 8:
-			copy(p.Predecessor[:], fields.getBytes())
-		}
-	}
-	return fields.getError("poll")
-}
-
-// Message is a record of the message log of Slot.
+// Message is a part of a published message. A node sends each message once for all calls of ModeSubscribe on its topic that
+// have had StatusListening, and completes it before it starts the next.
 type Message struct {
-	// Slot is set only in ModeForward.
-	Slot             slot.ID
-	Position         uint64
-	Kind             TopicKind
-	Channel, Payload []byte
+	Channel, Chunk []byte
+	IsLast         bool
+	Kind           TopicKind
+	// Pattern names the topic if Kind is ChannelPattern.
+	Pattern  []byte
+	Position Position
+	// CallID, if not 0, restricts a replayed message to one call, before its StatusListening.
+	CallID uint64
+	// NeedsForwarding marks a message that a request of Principal has committed on another slot. The router must publish it.
+	NeedsForwarding bool
+	Principal       uint32
 }
 
-// AppendField appends the message to an encoded MessageBatch.
-func (m *Message) AppendField(buffer []byte) []byte {
-	return append(m.AppendFieldHeader(buffer), m.Payload...)
+// GetTopic returns the topic whose subscribers receive the message.
+func (m *Message) GetTopic() Topic {
+	if m.Kind == ChannelPattern {
+		return Topic{m.Kind, string(m.Pattern)}
+	}
+	return Topic{m.Kind, string(m.Channel)}
 }
 
-// AppendFieldHeader is AppendField without the final Payload.
-func (m *Message) AppendFieldHeader(buffer []byte) []byte {
-	var scratch [128]byte
-	header := appendUint(appendUint(appendUint(scratch[:0], 1, uint64(m.Slot)), 2, m.Position), 3, uint64(m.Kind))
-	header = appendLength(appendBytes(header, 4, m.Channel), 5, len(m.Payload))
-	return append(appendLength(buffer, 1, len(header)+len(m.Payload)), header...)
+// AppendFrame appends the part as a frame.
+func (m *Message) AppendFrame(buffer []byte) []byte {
+	buffer, start := beginFrame(buffer)
+	buffer = appendBytes(buffer, 1, m.Channel)
+	buffer = appendBool(buffer, 2, m.IsLast)
+	buffer = appendBytes(buffer, 3, m.Chunk)
+	buffer = appendUint(buffer, 4, uint64(m.Kind))
+	buffer = appendBytes(buffer, 5, m.Pattern)
+	buffer = appendUint(buffer, 6, m.CallID)
+	buffer = appendBool(buffer, 7, m.NeedsForwarding)
+	buffer = appendUint(buffer, 8, uint64(m.Principal))
+	buffer = m.Position.appendFields(buffer)
+	return endFrame(buffer, start, FrameMessage)
 }
 
-func (m *Message) decodeFields(encoded []byte) error {
-	fields := fieldReader{rest: encoded}
+// Decode replaces m by the part in body, which its byte slices alias.
+func (m *Message) Decode(body []byte) error {
+	*m = Message{}
+	fields := fieldReader{rest: body}
 	for fields.readField() {
 		switch fields.number {
 		case 1:
-			m.Slot = fields.getSlot()
-		case 2:
-			m.Position = fields.getUint64()
-		case 3:
-			m.Kind = TopicKind(fields.getBounded(uint64(ClusterChannel)))
-		case 4:
 			m.Channel = fields.getBytes()
-		case 5:
-			m.Payload = fields.getBytes()
-		}
-	}
-	return fields.err
-}
-
-// TopicError is a topic that a filter does not have, or whose messages the log has dropped.
-type TopicError struct {
-	Topic
-	Err outcome.Error
-}
-
-// MessageBatch is the result of the modes that read or write a message log, and the payload of ModeForward.
-type MessageBatch struct {
-	// Messages holds all that were asked for up to Cursor, in the order of the log.
-	Messages []Message
-	Cursor   uint64
-	// The next fields are for ModeSubscribe. The log holds the positions in (LogStart, LogEnd].
-	LogStart, LogEnd uint64
-	// Refused lists the topics of the poll that the filter lacks. Lost lists those that may have had a message outside the log.
-	Refused []TopicError
-	Lost    []Topic
-	// IsFilterUnknown replaces all other fields if the leader lacks the poll's BaseVersion.
-	IsFilterUnknown bool
-	// HasGap means that ModeEvents may have missed events. LeaseID changes whenever a shard has not recorded all for KeyPrefix.
-	HasGap  bool
-	LeaseID uint64
-	// IsDrained means that the shard has no slot, and no event after Cursor.
-	IsDrained bool
-}
-
-// AppendPayload appends the encoded batch.
-func (b *MessageBatch) AppendPayload(buffer []byte) []byte {
-	for index := range b.Messages {
-		buffer = b.Messages[index].AppendField(buffer)
-	}
-	buffer = appendUint(appendUint(appendUint(buffer, 2, b.Cursor), 3, b.LogStart), 4, b.LogEnd)
-	for _, refused := range b.Refused {
-		buffer = appendNested(buffer, 5, appendNested(refused.appendFields(nil), 3, refused.Err.AppendEncoded(nil)))
-	}
-	for _, topic := range b.Lost {
-		buffer = appendNested(buffer, 6, topic.appendFields(nil))
-	}
-	buffer = appendUint(appendBool(appendBool(buffer, 7, b.IsFilterUnknown), 8, b.HasGap), 9, b.LeaseID)
-	return appendBool(buffer, 10, b.IsDrained)
-}
-
-// Decode replaces b by the batch in payload, which its byte slices alias.
-func (b *MessageBatch) Decode(payload []byte) error {
-	*b = MessageBatch{}
-	fields := fieldReader{rest: payload}
-	for fields.readField() {
-		switch fields.number {
-		case 1:
-			var message Message
-			fields.recordError(message.decodeFields(fields.getBytes()))
-			b.Messages = append(b.Messages, message)
 		case 2:
-			b.Cursor = fields.getUint64()
+			m.IsLast = fields.getBool()
 		case 3:
-			b.LogStart = fields.getUint64()
+			m.Chunk = fields.getBytes()
 		case 4:
-			b.LogEnd = fields.getUint64()
+			m.Kind = TopicKind(fields.getBounded(uint64(ChannelPattern)))
 		case 5:
-			b.Refused = append(b.Refused, decodeTopicError(&fields))
+			m.Pattern = fields.getBytes()
 		case 6:
-			b.Lost = append(b.Lost, decodeTopicError(&fields).Topic)
+			m.CallID = fields.getUint64()
 		case 7:
-			b.IsFilterUnknown = fields.getBool()
+			m.NeedsForwarding = fields.getBool()
 		case 8:
-			b.HasGap = fields.getBool()
-		case 9:
-			b.LeaseID = fields.getUint64()
-		case 10:
-			b.IsDrained = fields.getBool()
+			m.Principal = fields.getUint32()
+		default:
+			m.Position.decodeField(&fields)
 		}
 	}
-	return fields.getError("message batch")
-}
-
-func decodeTopicError(fields *fieldReader) (decoded TopicError) {
-	nested := fieldReader{rest: fields.getBytes()}
-	for nested.readField() {
-		if decoded.decodeField(&nested); nested.number == 3 {
-			var err error
-			decoded.Err, _, err = outcome.Decode(nested.getBytes())
-			nested.recordError(err)
-		}
-	}
-	fields.recordError(nested.err)
-	return decoded
-}
-
-// outboxMarker, which starts no RESP value, and a big-endian position precede the result of a command that has appended outbound
-// messages up to that position. They are part of the stored result, so a fence returns them too.
-const (
-	outboxMarker      = 0
-	outboxPrefixBytes = 1 + 8
-)
-
-// AppendOutboxPrefix starts the result of a command whose last outbound message has position.
-func AppendOutboxPrefix(buffer []byte, position uint64) []byte {
-	return binary.BigEndian.AppendUint64(append(buffer, outboxMarker), position)
-}
-
-// CutOutboxPrefix returns position 0 for a result without the prefix.
-func CutOutboxPrefix(result []byte) (position uint64, rest []byte) {
-	if len(result) < outboxPrefixBytes || result[0] != outboxMarker {
-		return 0, result
-	}
-	return binary.BigEndian.Uint64(result[1:]), result[outboxPrefixBytes:]
+	return fields.getError("message")
 }

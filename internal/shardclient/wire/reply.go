@@ -91,6 +91,8 @@ type Reply struct {
 	HasReads bool
 	// WatchToken, if set, replaces the tokens of a pipeline's Request.Watches.
 	WatchToken []byte
+	// Position precedes all messages that follow the StatusListening of a subscription.
+	Position Position
 	// LastSlot is set in ModeSlotRange.
 	LastSlot slot.ID
 	Moved    *SlotsMoved
@@ -124,7 +126,7 @@ func (r *Reply) AppendFrame(buffer []byte) []byte {
 		buffer = appendNested(buffer, 18, r.Err.AppendEncoded(nil))
 	}
 	buffer = appendBytes(buffer, 24, r.WatchToken)
-	return endFrame(buffer, start, FrameReply)
+	return endFrame(r.Position.appendFields(buffer), start, FrameReply)
 }
 
 // Decode replaces r by the reply in body, which its byte slices alias. It reuses the capacity of r.ResultLengths.
@@ -168,6 +170,8 @@ func (r *Reply) Decode(body []byte) error {
 			fields.recordError(err)
 		case 24:
 			r.WatchToken = fields.getBytes()
+		default:
+			r.Position.decodeField(&fields)
 		}
 	}
 	if fields.err == nil {

@@ -32,28 +32,17 @@ const (
 	// ModeMap asks any node for its routing map. The one result is an api.MapUpdate in JSON. There is no result if
 	// the node's version is not above MapVersion.
 	ModeMap
-	// ModePing is answered by any node at once, with StatusOK or StatusDenied and no result. Reply.Detail is the principal's rights,
-	// as auth.Account.EncodeRights returns them.
+	// ModePing is answered by any node at once, with StatusOK or StatusDenied and no result. Reply.Detail is the principal's role,
+	// and after a space the library that it has declared, if any.
 	ModePing
 	// ModeTrack ends with StatusOK once the key of the request's one Watch may have changed since its token.
 	ModeTrack
-	// ModeSubscribe has a Poll as its payload, and a MessageBatch as its result. It may wait for a message after StatusListening.
+	// ModeSubscribe receives the messages of the channel that the request's one Watch names. It ends with StatusOK once it may miss one.
 	ModeSubscribe
-	// ModeStep runs Request.Step of a transaction across slots. Its one result is a twophase.Result, or the error of a command,
-	// whose index is then in Reply.Detail as a varint.
-	ModeStep
-	// ModeReadOutbox is ModeSubscribe for the principal's outbound messages. It does not wait.
-	ModeReadOutbox
-	// ModeForward publishes the outbound messages of a MessageBatch in ClusterChannelSlot, each at most once. For a message
-	// with position 0, its result holds the last position that it has published of that slot.
-	ModeForward
-	// ModeEvents is ModeSubscribe for the key events of Shard, whose positions are commit timestamps. Its Poll has all its topics, and
-	// the last MessageBatch.LeaseID as its Version. A topic of KeyPrefix makes the changed keys the payloads of the messages.
-	ModeEvents
 )
 
-// Listens reports whether a call of the mode may wait for an event after StatusListening. It has no commands.
-func (m Mode) Listens() bool { return m == ModeTrack || m == ModeSubscribe || m == ModeEvents }
+// Listens reports whether a call of the mode receives events after StatusListening. It has no commands.
+func (m Mode) Listens() bool { return m == ModeTrack || m == ModeSubscribe }
 
 // RequestID identifies one attempt among those that the stream's router has sent to one shard.
 type RequestID struct {
@@ -93,23 +82,20 @@ type Request struct {
 	Watches   []Watch
 	// ReportsReads asks the leader for Reply.Reads.
 	ReportsReads bool
-	// IsContinued marks the rest of a pipeline that has already waited in a long queue.
-	IsContinued bool
-	// NoLoopID, if not 0, names a client. Its writes do not end its calls of ModeTrack, and each of its Reads has a token.
-	NoLoopID uint64
 	// CommandCount is the number of commands in the payload.
 	CommandCount int
 	// Payload holds the commands, each a RESP array of bulk strings.
 	Payload []byte
 	// PayloadBytes, if not 0, announces a payload that follows in Data frames.
 	PayloadBytes int
-	// Step is a twophase.Step, in ModeStep.
-	Step []byte
 	// MapVersion is the version of the client's map, in ModeMap.
 	MapVersion uint64
 	// WaitRank orders the waiters of a key in ModeWait, lowest first: the Unix time in microseconds at which the client blocked.
 	// With 0, the request follows all current waiters.
 	WaitRank uint64
+	// TopicKind and ReplayAfter are for ModeSubscribe. Unless ReplayAfter is zero, the node first sends the later messages that it retains.
+	TopicKind   TopicKind
+	ReplayAfter Position
 }
 
 // AppendFrame appends the request as a frame.
@@ -139,10 +125,8 @@ func (r *Request) AppendFrame(buffer []byte) []byte {
 		buffer = appendNested(buffer, 20, watch.appendFields(scratch[:0]))
 	}
 	buffer = appendBool(buffer, 21, r.ReportsReads)
-	buffer = appendBytes(buffer, 30, r.Step)
-	buffer = appendBool(buffer, 22, r.IsContinued)
-	buffer = appendUint(buffer, 27, r.NoLoopID)
 	buffer = appendUint(buffer, 26, uint64(r.ID.Lane))
+	buffer = r.ReplayAfter.appendFields(appendUint(buffer, 27, uint64(r.TopicKind)))
 	return endFrame(buffer, start, FrameRequest)
 }
 
@@ -197,14 +181,12 @@ func (r *Request) Decode(body []byte) error {
 			r.Watches = append(r.Watches, watch)
 		case 21:
 			r.ReportsReads = fields.getBool()
-		case 30:
-			r.Step = fields.getBytes()
-		case 22:
-			r.IsContinued = fields.getBool()
-		case 27:
-			r.NoLoopID = fields.getUint64()
 		case 26:
 			r.ID.Lane = fields.getUint32()
+		case 27:
+			r.TopicKind = TopicKind(fields.getBounded(uint64(ChannelPattern)))
+		default:
+			r.ReplayAfter.decodeField(&fields)
 		}
 	}
 	return fields.getError("request")
@@ -225,9 +207,4 @@ func (w *Watch) decodeFields(message []byte) error {
 		}
 	}
 	return fields.err
-}
-
-// IsControlStep reports whether r is a step that runs no part.
-func (r *Request) IsControlStep() bool {
-	return r.Mode == ModeStep && r.CommandCount == 0 && len(r.Watches) == 0 && r.PayloadBytes == 0
 }

@@ -1,36 +1,22 @@
 package wire
 
 import (
-	"fmt"
-	"strings"
+	"cmp"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
-	"github.com/slotkv/slotkv/internal/redis/outcome"
 )
-
-// MaxTopicBytes bounds a cluster-wide channel and a pattern, because matching them can take quadratic time.
-const MaxTopicBytes = 1 << 10
 
 // ClusterChannelSlot is the slot of all cluster-wide channels, which gives their messages one order. The empty key is in it.
 const ClusterChannelSlot slot.ID = 0
 
-// The channels of keyspace notifications continue with a key, or with the name of an event. Patterns match their first MaxMatchedBytes.
-const (
-	KeyspaceChannelPrefix = "__keyspace@0__:"
-	KeyeventChannelPrefix = "__keyevent@0__:"
-	MaxMatchedBytes       = 4 * MaxTopicBytes
-)
-
 // TopicKind is the command that subscribes to a Topic.
 type TopicKind uint8
 
-// The kinds of SSUBSCRIBE, SUBSCRIBE and PSUBSCRIBE. The first two equal the keyspace.MessageKind of their messages.
+// The kinds of SSUBSCRIBE, SUBSCRIBE and PSUBSCRIBE.
 const (
 	ShardChannel TopicKind = iota
 	ClusterChannel
 	ChannelPattern
-	// KeyPrefix is the kind of CLIENT TRACKING with BCAST.
-	KeyPrefix
 )
 
 // Topic is a channel, or a pattern of cluster-wide channels.
@@ -39,37 +25,35 @@ type Topic struct {
 	Name string
 }
 
-// GetSlot returns the slot whose message log has the messages of the topic.
-func (t Topic) GetSlot() slot.ID {
+// GetKey returns a key in the slot whose leader serves the topic.
+func (t Topic) GetKey() []byte {
 	if t.Kind == ShardChannel {
-		return slot.HashKey([]byte(t.Name))
+		return []byte(t.Name)
 	}
-	return ClusterChannelSlot
+	return []byte{}
 }
 
-// ReceivesNotifications omits the other patterns that could match one, because their subscribers would have to follow all shards.
-func (t Topic) ReceivesNotifications() bool {
-	return t.Kind != ShardChannel && strings.HasPrefix(t.Name, "__key") || t == Topic{ChannelPattern, "*"}
+// Position orders the messages of a slot across its owners and their leaders.
+type Position struct{ Epoch, Term, Sequence uint64 }
+
+// IsAfter reports whether p is later than other.
+func (p Position) IsAfter(other Position) bool {
+	return cmp.Or(cmp.Compare(p.Epoch, other.Epoch), cmp.Compare(p.Term, other.Term), cmp.Compare(p.Sequence, other.Sequence)) > 0
 }
 
-// CheckName fails for a cluster-wide channel or pattern above MaxTopicBytes.
-func (t Topic) CheckName() error {
-	if t.Kind != ShardChannel && len(t.Name) > MaxTopicBytes {
-		return outcome.NewFailure(fmt.Sprintf("ERR channel or pattern size in bytes is %d, which exceeds the limit of %d", len(t.Name), MaxTopicBytes))
-	}
-	return nil
-}
-
-func (t Topic) appendFields(buffer []byte) []byte {
-	return appendBytes(appendUint(buffer, 1, uint64(t.Kind)), 2, t.Name)
+// appendFields uses numbers that are free in each frame with a position.
+func (p Position) appendFields(buffer []byte) []byte {
+	return appendUint(appendUint(appendUint(buffer, 40, p.Epoch), 41, p.Term), 42, p.Sequence)
 }
 
 // decodeField ignores any other field.
-func (t *Topic) decodeField(fields *fieldReader) {
+func (p *Position) decodeField(fields *fieldReader) {
 	switch fields.number {
-	case 1:
-		t.Kind = TopicKind(fields.getBounded(uint64(KeyPrefix)))
-	case 2:
-		t.Name = fields.getString()
+	case 40:
+		p.Epoch = fields.getUint64()
+	case 41:
+		p.Term = fields.getUint64()
+	case 42:
+		p.Sequence = fields.getUint64()
 	}
 }

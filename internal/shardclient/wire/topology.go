@@ -3,7 +3,6 @@ package wire
 import (
 	"fmt"
 
-	"github.com/slotkv/slotkv/internal/base/hlc"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 )
@@ -84,8 +83,6 @@ type ShardState struct {
 	CommitIndex uint64
 	// IsDegraded asks for no read that another replica can answer.
 	IsDegraded bool
-	// ScriptFlushTimestamp is that of the last SCRIPT FLUSH that the node knows of, or 0.
-	ScriptFlushTimestamp hlc.Timestamp
 }
 
 // AppendFrame appends the state as a frame.
@@ -97,7 +94,6 @@ func (s *ShardState) AppendFrame(buffer []byte) []byte {
 	buffer = appendUint(buffer, 2, s.CommitIndex)
 	buffer = appendBytes(buffer, 3, s.ClusterID)
 	buffer = appendBool(buffer, 4, s.IsDegraded)
-	buffer = appendUint(buffer, 9, uint64(s.ScriptFlushTimestamp))
 	return endFrame(buffer, start, FrameShardState)
 }
 
@@ -116,8 +112,6 @@ func (s *ShardState) Decode(body []byte) error {
 			s.ClusterID = fields.getString()
 		case 4:
 			s.IsDegraded = fields.getBool()
-		case 9:
-			s.ScriptFlushTimestamp = hlc.Timestamp(fields.getUint64())
 		}
 	}
 	return fields.getError("shard state")

@@ -4,6 +4,7 @@ package deviceread
 
 import (
 	"errors"
+	"runtime"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -31,7 +32,6 @@ type Stats struct{ ReadCount, ReadBytes uint64 }
 type Device struct {
 	ReadTracker
 	readCount, readBytes atomic.Uint64
-	wait                 sharedWait
 }
 
 // GetStats returns the current counters.
@@ -75,15 +75,17 @@ func (f *file) ReadAt(data []byte, offset int64) (int, error) {
 	case end <= f.size:
 		start, end := f.widenRange(offset, end)
 		f.pageCache.startLoad(start, end-start)
-		f.device.countRead(min(end, f.size) - start)
-		return f.readLoading(data, offset)
+		f.yieldToDevice(min(end, f.size) - start)
 	}
 	return f.File.ReadAt(data, offset)
 }
 
-func (d *Device) countRead(byteCount int64) {
-	d.readCount.Add(1)
-	d.readBytes.Add(uint64(byteCount))
+// yieldToDevice follows the start of a read. On a busy node the data has arrived by the goroutine's
+// next turn. A blocking read would keep its Go processor until the runtime's monitor notices.
+func (f *file) yieldToDevice(byteCount int64) {
+	f.device.readCount.Add(1)
+	f.device.readBytes.Add(uint64(byteCount))
+	runtime.Gosched()
 }
 
 // Prefetch waits for each request before it starts the next.
@@ -92,8 +94,8 @@ func (f *file) Prefetch(offset, length int64) error {
 	for end := min(offset+length, f.size); offset < end; offset += maxRequestBytes {
 		length = min(end-offset, maxRequestBytes)
 		if f.pageCache.startLoad(offset, length); !f.pageCache.tryRead(lastByte, offset+length-1) {
-			f.device.countRead(length)
-			_, _ = f.readLoading(lastByte, offset+length-1) // The read that needs the data reports an error.
+			f.yieldToDevice(length)
+			_, _ = f.File.ReadAt(lastByte, offset+length-1) // The read that needs the data reports an error.
 		}
 	}
 	return nil

@@ -11,14 +11,13 @@ import (
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/storage"
 	"github.com/slotkv/slotkv/internal/storage/effects"
-	"github.com/slotkv/slotkv/internal/storage/lsm"
 )
 
 // NewStore returns an empty store on an in-memory file system, which is closed
 // when the test ends.
 func NewStore(t testing.TB) *storage.Store {
 	t.Helper()
-	store, err := storage.Open(lsm.Options{Directory: "store", FS: vfs.NewMem()})
+	store, err := storage.Open(storage.Options{Directory: "store", FS: vfs.NewMem()})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, store.Close()) })
 	return store

@@ -101,8 +101,6 @@ func (c *Config) validate() error {
 		return fmt.Errorf("client is %q, expected %s", c.StockClient, stockclient.Name)
 	case c.StockClient != "" && (c.Rate == 0 || c.DurabilityCommand != nil):
 		return fmt.Errorf("client %s needs a rate, and supports no durability command", c.StockClient)
-	case len(c.Routers) == 0 && (c.Workload.NeedsRouter() || c.Workload.TradePercent > 0):
-		return errors.New("trades need a router as the seed")
 	case len(c.Routers) > 0 && c.ReadsFromReplicas:
 		return errors.New("replica reads need a node as the seed; a router chooses the replicas itself")
 	case c.Timeout <= 0:

@@ -30,7 +30,7 @@ type Storm struct {
 	// Subcommand is SLOTS, SHARDS or NODES.
 	Subcommand string
 	// IsAimedAtOneShard connects the clients only to the replicas of the shard that
-	// first owns the moving slots, instead of to every router, or without routers to every node.
+	// first owns the moving slots, instead of to every node.
 	IsAimedAtOneShard bool
 	// SkipsCutovers refreshes without migrating.
 	SkipsCutovers bool
@@ -73,9 +73,6 @@ func (s *Storm) Prepare(ctx context.Context, session *Session) error {
 		if !s.IsAimedAtOneShard || (addresses == nil && shard.Slots.Overlaps(session.Config.MovingSlots)) {
 			addresses = append(append(addresses, shard.Primary), shard.Replicas...)
 		}
-	}
-	if routers := session.Config.Routers; len(routers) > 0 && !s.IsAimedAtOneShard {
-		addresses = routers
 	}
 	s.result = StormResult{ClientCount: s.ClientCount, NodeCount: len(addresses)}
 	session.Logf("connecting %d clients to %d nodes", s.ClientCount, len(addresses))

@@ -14,7 +14,6 @@ import (
 	"github.com/slotkv/slotkv/internal/operator/localcluster"
 	"github.com/slotkv/slotkv/internal/operator/verify"
 	"github.com/slotkv/slotkv/internal/tools/bench"
-	"github.com/slotkv/slotkv/internal/tools/bench/workload"
 	"github.com/slotkv/slotkv/internal/tools/chaos/faulthook"
 	"github.com/slotkv/slotkv/internal/tools/chaos/history"
 	"github.com/slotkv/slotkv/internal/tools/chaos/injector"
@@ -144,9 +143,6 @@ func (r *run) runTraffic(ctx context.Context, client *admin.Client) (err error) 
 		r.historySlots = append(r.historySlots, slices.Collect(group.slots.All())[:historySlotsPerGroup]...)
 	}
 	config.Workload.KeyPrefix, config.Routers = "chaos:", r.routers
-	if len(r.routers) > 0 {
-		config.Workload.TradePercent, config.Workload.AuditsTrades = workload.DefaultTradePercent, true
-	}
 	config.Workload.RecordCount, config.Workload.Seed, config.Workload.ZipfExponent = playerCount, r.config.Seed, 0.8
 	config.MovingSlots, config.Workload.BulkBytes = r.groups[0].slots, bulkBytes
 	config.Rate, config.ConnectionCount, config.Warmup, config.Duration = r.config.Rate, 8, 0, 0

@@ -8,25 +8,16 @@ Common causes:
 
 <!-- Generated by `go test ./test/reference -update`. Do not edit below. -->
 
-- [`archive status` counted no gap after the loss of a whole shard](archive-forgets-gap-of-lost-shard.md)
 - [A restore to a time lacked the required watches set since the last base](archive-lacks-new-watches.md)
-- [The archive listed times that needed a deleted file](archive-lists-times-of-deleted-files.md)
-- [A restore returned the outdated copy of a slot after `--accept-stale-map`](archive-restores-outdated-copy.md)
 - [Overwritten data stayed during a backup until writes got `OOM`](backup-garbage-refuses-writes.md)
 - [An incremental backup broke when the link that named its base moved](base-through-foreign-link.md)
 - [A delayed request of a failed restore reverted later writes, or fenced slots again](delayed-restore-request.md)
 - [A deleted segment left a shard unrestorable for up to a day, without a warning](deleted-segment-unnoticed.md)
-- [A promoted standby accepted the cursors of its running primary](feed-accepts-cursor-of-another-cluster.md)
-- [A feed that began with `$` lacked a change after its first cursor](feed-from-present-skips-a-change.md)
-- [The feed lacked the part of a trade that was prepared before `archive start`](feed-lacks-part-prepared-before-archiving.md)
-- [A consumer silently missed the first changes after a switch](feed-skips-changes-after-switch.md)
 - [A restore from a full bucket fenced its slots for a minute before it loaded them](full-bucket-prolongs-restore-fence.md)
 - [An import that resumed after a failed `--finish` lost keys that the source had extended](import-follows-with-restored-expiry.md)
 - [A link to an incremental backup in another directory stopped pruning](link-to-incremental-backup.md)
 - [No example alert fired for a cluster whose backups had never succeeded](no-alert-before-first-backup.md)
 - [The `backup` command of 0.2.0 labelled later records as format 2](old-command-mislabels-backup.md)
-- [A promotion during a switch left two primaries](promotion-during-switch-leaves-two-primaries.md)
-- [A promotion and a switch lost acknowledged function libraries](promotion-loses-functions.md)
 - [A proxy's own 404 made `backup prune` delete the base of the only backup](proxy-404-taken-for-missing-object.md)
 - [`backup prune` kept a link and deleted the only backup, which the link named](prune-counts-link.md)
 - [`backup prune` deleted the backup of a restore without write access (partly fixed)](prune-deletes-backup-of-read-only-restore.md)
@@ -38,13 +29,10 @@ Common causes:
 - [After one backup under a fast clock, `backup prune` deleted every newer backup](prune-trusts-backup-time.md)
 - [A restore without its marker deleted the keys that an interrupted restore had only fenced](read-only-restore-deletes-fenced-keys.md)
 - [`backup prune` deleted the backup of a restore that had no write access to it (partly fixed)](read-only-restore-is-not-protected.md)
-- [The redaction of credentials changed users' values](redaction-changes-values.md)
 - [`backup`, `restore` and `verify` retried a missing permission](refused-backup-retries.md)
 - [Repeating a restore, as its error advised, deleted acknowledged writes](repeated-restore-deletes-writes.md)
 - [A repeated restore reported success without the scripts of `SCRIPT LOAD`](repeated-restore-omits-scripts.md)
 - [An interrupted repetition of a restore removed the marker of the first attempt](repeated-restore-removes-marker.md)
-- [An interrupted switch could not be repeated after its promotion](repeated-switch-leaves-old-archive.md)
-- [Replacing every replica during an outage of the archive left a gap](replacements-drop-the-unarchived-log.md)
 - [A backup held half of each `RENAME` after its follower had restarted](replayed-backup-marker.md)
 - [A restart of an archive reset its retention to 7 days](restart-resets-retention.md)
 - [A restore accepted a newer backup, a list of tags, or a backup that a prune could delete](restore-accepts-unsafe-input.md)
@@ -62,21 +50,15 @@ Common causes:
 - [A restore of tags with the `--resume` of another time reported success and changed nothing](resume-of-another-time.md)
 - [A running `backup prune` expired the backup of a restore that began meanwhile](running-prune-misses-restore.md)
 - [A backup failed at once if the S3 server was restarting at its start](s3-outage-at-start.md)
-- [Two loaded scripts made a time unrestorable](scripts-make-a-time-unrestorable.md)
 - [A silent follower delayed each part of a restore](silent-follower-delays-restore.md)
 - [One unanswered S3 request blocked a backup far beyond `--stall-timeout`](silent-s3-request.md)
 - [A backup through a slow, buffering S3 gateway always failed](slow-s3-gateway.md)
 - [SLOWLOG kept S3 credentials](slowlog-keeps-s3-credentials.md)
 - [An S3 response that stalled in its body was not retried](stalled-s3-response.md)
-- [A standby did not notice its own forced recovery](standby-ignores-its-forced-recovery.md)
-- [A standby left broadcast caches stale, and subscribers without messages](standby-notifies-no-listener.md)
-- [Two clusters that followed each other nested their staged changes without end](standbys-copy-each-other-without-end.md)
-- [Direct subscribers stayed on the old primary after a switch](switch-keeps-direct-subscribers.md)
 - [`restore --tag` deleted any number of keys in one transaction](tag-restore-deletes-unbounded-keys.md)
 - [`restore --tag` took a node beyond its `--memory`](tag-restore-exceeds-memory.md)
 - [`restore --tag` of many small keys exceeded `--memory`](tag-restore-of-small-keys-exceeds-memory.md)
 - [A restore of many tags found an oversized one only after it had changed others](tags-file-checks-too-late.md)
-- [A restore of several large hash tags in one slot never finished](tags-of-one-slot-livelock.md)
 - [A truncated MANIFEST brought back old values in a store that release 0.2.0 had restored](truncated-manifest-undoes-unmarked-restore.md)
 - [A connection that broke inside the first S3 response was not retried](truncated-region-lookup-is-not-retried.md)
 - [`verify` failed after a machine had returned to an earlier release](verify-after-return-to-old-release.md)

@@ -4,8 +4,8 @@
 
 **How it showed.** A new cluster had no pattern after the restore.
 
-**Cause.** Only bases held the catalog. The first fix renewed a base after each change, which left some seconds without it.
+**Cause.** Only bases hold the catalog.
 
-**Fix.** Segments hold each change of the catalog at its commit timestamp.
+**Fix.** Each shard renews the base of one slot after a change.
 
-**Test.** `TestNewClusterGetsTheRequiredWatchesOfItsTime` in `test/archive`.
+**Test.** `TestNewClusterGetsTheRequiredWatchesThatFollowedTheBase` in `test/archive`.

@@ -30,7 +30,6 @@ Common causes:
 - [A subscriber of go-redis received nothing after a cutover or handover](go-redis-subscriber-silent-after-cutover.md)
 - [After a leader's pause, go-redis's Watch returned nil without running its callback](go-redis-watch-skipped-after-pause.md)
 - [After a leader's restart, go-redis's Watch returned nil without running its callback (partly fixed)](go-redis-watch-skips-callback.md)
-- [A router dropped the requests of a half-closed connection](half-closed-connection-gets-no-replies.md)
 - [An ioredis subscriber received nothing after its shard had lost the quorum](ioredis-drops-refused-subscription.md)
 - [ioredis reordered a pipeline after a leader was killed (partly fixed)](ioredis-reorders-pipeline-after-kill.md)
 - [ioredis sends ONCE to a random shard unless its key is named (open)](ioredis-sends-once-to-random-shard.md)
@@ -85,8 +84,6 @@ Common causes:
 - [A planned stop discarded the replies of forwarded commands](stop-drops-forwarded-replies.md)
 - [A planned stop answered forwarded transactions with UNKNOWNOUTCOME](stop-fails-forwarded-transactions.md)
 - [A busy ioredis applied a write twice at a planned stop](stop-resets-busy-ioredis.md)
-- [socket.io found no sockets on other servers right after a cutover](subscriber-counts-too-low-after-a-move.md)
-- [Counts of subscribers were wrong while a router was replaced](subscriber-counts-wrong-in-a-handover.md)
 - [With TLS, a follower redirected 64 KiB of reads after one had timed out](tls-follower-keeps-redirecting.md)
 - [With ioredis's scaleReads, a transaction behind a write in a pipeline failed (partly fixed)](transaction-after-forwarded-write-fails.md)
 - [A transaction with SPUBLISH was not forwarded](transaction-with-spublish-not-forwarded.md)

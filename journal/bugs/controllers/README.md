@@ -23,11 +23,10 @@ Common causes:
 - [Leaders stayed uneven after a second disturbance](leaders-stay-uneven.md)
 - [`rebalance` and `shard drain` said that a lost plan continues](lost-plan-reported-as-continuing.md)
 - [A mistyped `--shard` survived its correction](mistyped-shard-survives-correction.md)
-- [Writes queue in their client while shards without spare CPU time move a slot (partly fixed)](move-without-spare-cpu-delays-writes.md)
+- [Writes queue in their client while shards without spare CPU time move a slot (open)](move-without-spare-cpu-delays-writes.md)
 - [Plans by bytes missed their tolerance, and moved data to the largest shard](plan-by-bytes-diverges.md)
 - [A plan ignored disk space directly after a controller failover](plan-ignores-disk-space-after-failover.md)
 - [A plan completed although the destination of a move had been removed](plan-with-removed-destination.md)
-- [An election of the controllers made every node probe all shards](probes-at-a-controller-election.md)
 - [`cluster_is_ready` was 1 while a fence refused every command](readiness-metric-ignores-fences.md)
 - [A controller's `/readyz` passed after an immediate error](refused-controller-is-ready.md)
 - [Rebuilt controllers reused the ID of a removed shard](removed-shard-id-reused.md)
@@ -58,4 +57,3 @@ Common causes:
 - [A topology of four equal zones put a whole shard in one zone](topology-shard-in-one-zone.md)
 - [Two stops were permitted during a replacement, and cost the shard its quorum](two-stops-during-replacement.md)
 - [Two calls of `ok-to-stop` passed for two replicas of one shard](unreserved-stop-checks-both-pass.md)
-- [The status listed a replica that could not vote as a follower](waiting-replica-listed-as-follower.md)

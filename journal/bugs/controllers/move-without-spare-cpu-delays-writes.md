@@ -1,4 +1,4 @@
-# Writes queue in their client while shards without spare CPU time move a slot (partly fixed)
+# Writes queue in their client while shards without spare CPU time move a slot (open)
 
 **Found by** the [scheduler's measurements](../../scheduler.md#the-whole-round-against-e6dd6b0) (J15).
 
@@ -14,7 +14,8 @@ So it is no regression now. On one core, at 80% of the closed-loop rate, a write
 
 **Cause.** A move raises the CPU time of a write from 24 to 40 µs. A rate above the remaining capacity queues in the client, behind its 64 connections.
 
-**Fix.** The leader [estimates the queue in the clients](../../client-queue.md), and then applies the divergence policy. The measurements below precede it.
+**No fix was built.** The nodes cannot tell that client from a closed loop with the same connections, whose writes take milliseconds. Refusing the excess would
+give such clients errors in every migration.
 
 **With `import-limit --keys-per-second 50000`** and one cutover, every migration ended, in 36 to 45 s. On the idle machine the longest write during it took 240, 179 and 215 ms; the first of these runs had steal time,
 and a write of 778 ms before the move. On six cores of the shared machine it took 41, 52, 48 and 342 ms, and in two runs at load averages of 41 and 66, 3.0 and 3.4 s. No request took over 235 ms in a node.
@@ -22,4 +23,4 @@ and a write of 778 ms before the move. On six cores of the shared machine it too
 **A slower copy does not avoid it.** At 80% of a core, applying each write again needs about another 50%, so the change stream catches up only if writes queue or are refused. The script with
 `import-limit` at 2 and 6 MB/s had writes of 2.1 and 8.6 s, against 4.5 s without. Each ran once, and other load already caused writes of over a second before those two moves.
 
-**Test.** `TestWritesDoNotQueueInClientsDuringAMigration`, `TestClientQueueIsBoundedByRefusals`.
+**Test.** The known bug `move_without_spare_cpu_delays_writes`.

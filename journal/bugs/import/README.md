@@ -20,13 +20,11 @@ Common causes:
 - [`import files` held many copies of a large element](file-import-memory-with-large-elements.md)
 - [`import files` omitted the scripts of a shard whose lowest slot had moved](file-import-omits-scripts.md)
 - [A repeated `import files` skipped a file whose keys had been flushed](file-import-skips-flushed-file.md)
-- [`--finish` accepted a source that was not paused](finish-beside-a-source-with-few-writes.md)
 - [A repeated `import live --finish` failed while values above 64 KiB expired](finish-fails-on-large-expired-key.md)
 - [`--finish` succeeded against a source whose clients kept deleting keys](finish-ignores-deletions.md)
 - [`--finish` ignored writes that the source accepted while expiry times were restored](finish-misses-writes-after-comparison.md)
 - [A repeated `--finish` succeeded without the source's later writes](finish-trusts-saved-comparison.md)
 - [`--finish` succeeded against a standalone primary that had been replaced](finish-with-superseded-primary.md)
-- [A live import ended with other function libraries than its source](function-libraries-of-several-shards.md)
 - [A consumer group's lag was wrong after an import from Redis 7.2](group-lag-after-import.md)
 - [A repeated `--finish` reported hashes whose fields had all expired as differences](import-compares-expired-hash.md)
 - [One large change under an import limit hid a failover of the destination](import-delay-hides-failover.md)

@@ -8,12 +8,10 @@ Common causes:
 <!-- Generated by `go test ./test/reference -update`. Do not edit below. -->
 
 - [A node died of SIGPIPE after the reader of its log had exited](closed-log-pipe.md)
-- [`cluster up` stopped the machines of a zone that had returned](cluster-up-stopped-a-returned-zone.md)
 - [`cluster up --tls-ca` timed out with `plaintext_clients`](cluster-up-with-plaintext-clients.md)
 - [Concurrent `slotkv users` commands lost a revocation](concurrent-users-edits.md)
 - [A node accepted a controller's directory, and the reverse](directory-of-other-kind.md)
 - [No critical alert fired for a full disk or fenced slots](disk-alert-silent.md)
-- [A renewed certificate was never loaded if its first reload failed](failed-reload-is-not-repeated.md)
 - [Commands failed while their first seed reached no controller](isolated-seed-fails-commands.md)
 - [A command failed when its seed was killed, despite other seeds](killed-seed-fails-command.md)
 - [A paused first seed failed an operator's command, which could run later](paused-seed.md)

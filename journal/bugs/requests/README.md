@@ -23,37 +23,27 @@ Common causes:
 - [A follower that was cut off refused reads without end](isolated-follower-refuses-reads.md)
 - [A burst of `INFO` made a leader refuse writes](keyless-burst-refuses-writes.md)
 - [KEYS and stream reads stalled PING for seconds](keyless-class-stalls-ping.md)
-- [A large message held up all later ones of its slot](large-message-blocks-its-slot.md)
 - [A transaction within the limit of 64 MB got `OOM` at the default memory](largest-transaction-exceeds-default-memory.md)
 - [A request that arrived during the last paced poll waited for the next arrival](last-paced-poll-loses-event.md)
-- [A new subscriber received an old message, and then a gap](late-message-reaches-new-subscriber.md)
 - [After a failover, subscribers on the new leader received each message twice](leader-relays-messages-to-itself.md)
 - [After a leader's restart, reads of node-redis with useReplicas kept failing](leader-stop-breaks-replica-client.md)
 - [Keys with names of megabytes take a node beyond `--memory` (open)](long-key-names-exceed-memory.md)
 - [A channel's messages arrived out of order](messages-out-of-order.md)
-- [Keyspace notifications were lost silently, or had a name that Redis lacks](notifications-lost-or-misnamed.md)
-- [An outage pushed a go-redis pipeline past its timeout, and it applied twice](outage-pushes-pipeline-past-timeout.md)
-- [Messages of scripts were lost without a fault](outbox-drops-unforwarded-messages.md)
 - [With thousands of connections and too little CPU time, refusals come later than 500 ms (open)](overload-delays-replies.md)
 - [node-redis lost its subscriptions when an overloaded slot moved](overload-drops-subscription.md)
 - [Requests without a key waited for as long as an overload of many slots lasted](overload-stalls-keyless-requests.md)
-- [In overload, the waits of one pipeline added up to seconds](pipeline-waits-add-up.md)
 - [With ioredis's scaleReads, a pipeline is reordered when its leader stops (open)](read-overtakes-write-at-leader-stop.md)
 - [A steady reader was disconnected although nothing was overwritten](reader-disconnected-without-overwrites.md)
 - [Refusals of overloaded slots kept all other requests from running](refusals-starve-other-requests.md)
-- [64 large transactions or scripts exceeded `--memory` by a third](refused-transactions-keep-their-buffers.md)
 - [A rejected large command kept its memory claim](rejected-command-keeps-claim.md)
 - [Relayed calls used up the open files of a node or the peer port of its leader](relayed-calls-have-no-bound.md)
-- [Retries grew with an outage and kept a shard from electing a leader](retries-grow-with-an-outage.md)
 - [Failing writes under `pcall` kept unmetered copies of a script's effects](rollbacks-retain-buffers.md)
 - [A routed message preceded its write, or was lost at a cutover](routed-messages-early-or-lost.md)
 - [The timeouts of a routed pipeline added up, and go-redis resent it](routed-pipeline-timeouts-add-up.md)
 - [The pusher's next command overtook a pop that was blocked on a router](routed-pop-is-overtaken.md)
-- [Subscribers of a router lost messages, or got them out of order](routed-subscribers-lose-messages.md)
-- [A router let a refusal and a delay of 1.52 s through a single fault](router-does-not-hide-two-faults.md)
 - [A router failed requests that their shard could serve](router-fails-with-a-serving-shard.md)
 - [A router's restart reordered its blocked clients](router-restart-reorders-blocked-clients.md)
-- [If short scripts overload many slots, accepted requests take seconds](short-scripts-wait-for-seconds.md)
+- [If short scripts overload many slots, accepted requests take seconds (open)](short-scripts-wait-for-seconds.md)
 - [Commands of over 10 ms starved beside 1,000 concurrent `SCAN`s](short-work-starves-long-work.md)
 - [A slow follower held each read of a pipeline in turn](slow-follower-holds-each-read.md)
 - [Large transactions refused each other if one took over 2 s](slow-transaction-loses-lease.md)

@@ -8,7 +8,6 @@ Common causes:
 <!-- Generated by `go test ./test/reference -update`. Do not edit below. -->
 
 - [A script that raised the missing result of a yield crashed the node](coroutine-error-crashes-node.md)
-- [A slot ran a new function, and then did not find it](follower-runs-a-function-before-its-leader.md)
 - [A script that had run for 10 ms blocked its hash tag while it sorted](long-script-sorts-under-tag-lock.md)
 - [Several Lua library functions differed from Lua 5.1 in edge cases](lua-base-functions-differ.md)
 - [A Lua line comment that starts with `--[=` was a syntax error](lua-comment-refused.md)
@@ -30,5 +29,4 @@ Common causes:
 - [A script with slow instructions ran for a multiple of its time limit](script-exceeds-time-limit.md)
 - [A script that only followers ran was evicted as the least recently used](script-in-use-on-follower-is-evicted.md)
 - [An ordered read in a script blocked its hash tag while it sorted](script-sorts-under-tag-lock.md)
-- [A library's top-level settings applied only to some calls](top-level-settings-apply-to-some-calls.md)
 - [`WAIT` in a script crashed a follower](wait-in-script-crashes-follower.md)

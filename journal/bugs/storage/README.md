@@ -13,8 +13,6 @@ Common causes:
 - [One flipped bit in a large field hung its hash tag for minutes](damaged-large-block-hangs.md)
 - [A flipped bit in the MANIFEST went unnoticed or prevented a salvage](damaged-manifest-passes-for-its-end.md)
 - [A new data directory was not synced in its parent](data-directory-entry-not-synced.md)
-- [The erasure of an idle log never ended](erasure-of-idle-log-never-ends.md)
-- [A deleted key's name outlived the erasure period](event-record-outlives-erasure.md)
 - [A file system that reports no size counted as full](file-system-without-size.md)
 - [A shard could not restart while another program kept its disks full](foreign-writer-takes-ballast.md)
 - [An imported table with a damaged footer on every replica stopped its shard](import-is-not-salvaged-after-stores-are-set-aside.md)
@@ -39,5 +37,4 @@ Common causes:
 - [A large `SPOP` used up the disk reserve](spop-exhausts-disk-reserve.md)
 - [A node took up to 22 s to start, and logged nothing](start-waits-for-compactions.md)
 - [A shard without a checkpoint was not salvaged](store-without-checkpoint-is-not-salvaged.md)
-- [An unverified store of an earlier release gave out its data](unverified-store-gives-out-data.md)
 - [A failed or cancelled compaction of deleted data crashed the node](withdrawn-manual-compaction-panics.md)

@@ -15,17 +15,10 @@ Common causes:
 - [Blocked clients got other elements than in Valkey if one request filled several keys](blocked-clients-ignore-push-order.md)
 - [The cluster objects of ioredis, redis-py and phpredis drop a WATCH by themselves (open)](clients-drop-watch-by-themselves.md)
 - [A blocked pop took elements for a TLS client that had closed](closed-tls-client-still-pops.md)
-- [A dead router's commit reached blocked clients and the feed after 5 s](dead-router-delays-blocked-client.md)
-- [EXEC across slots returned a script's error in place of a conflict](error-hides-conflict-across-slots.md)
 - [`EXPIRE` with `GT` shortened a `ONCE` token](expire-gt-shortens-token.md)
 - [`EXPIRE` on a `ONCE` token had no effect after a migration or failover](expire-ignored-on-token.md)
-- [A request across slots saw a key alive, and one with a later deadline expired](expiry-splits-request-across-slots.md)
-- [A request across slots starved if something that it read expired during each attempt](expiry-starves-request-across-slots.md)
-- [A restore failed on a prepared part whose decider it had fenced](fenced-decider-blocks-restore.md)
-- [The retry of a committed trade got OOM from a participant](full-participant-refuses-retry.md)
 - [With reads from followers, a handover and then a cutover dropped a WATCH](handover-before-cutover-drops-watch.md)
 - [Over 128 blocked clients that woke at once got other elements than in Valkey](many-woken-clients-ignore-push-order.md)
-- [The messages of a transaction across slots were reordered](messages-follow-slot-order.md)
 - [ioredis lost a WATCH of over a minute after a cutover (partly fixed)](old-watch-counts-as-abandoned.md)
 - [`ONCE` built 64 MB of a reply that it could not store](once-builds-oversized-reply.md)
 - [`ONCE` of a blocking command inside `MULTI` stored a null reply](once-in-multi-stores-null.md)
@@ -40,7 +33,6 @@ Common causes:
 - [A client's own `XACK` aborted its `WATCH` of the stream](own-xack-aborts-watch.md)
 - [A planned stop closed watching connections, whose clients then committed unwatched](planned-stop-closes-watching-connections.md)
 - [`LPOP` overtook a blocked client while the head of its queue timed out](pop-overtakes-waiter-at-timeout.md)
-- [The feed omitted writes of a part that was prepared before `archive start`](prepared-part-lacks-unselected-events.md)
 - [The recommended client timeouts lost the elements of blocking pops (partly fixed)](recommended-timeouts-lose-elements.md)
 - [A refused WATCH left the next EXEC valid](refused-watch-leaves-exec-valid.md)
 - [The retry of a watched transaction that overload had refused ran unwatched](retried-exec-runs-unwatched.md)
@@ -51,9 +43,7 @@ Common causes:
 - [A batch that was pushed just before the timeouts of thousands of workers stalled its key](timeouts-during-a-batch-stall-key.md)
 - [Thousands of idle workers on one key got their timeouts seconds late](timeouts-of-many-workers-are-late.md)
 - [Deferred timeouts of clients with two keys stalled an empty key too](timeouts-on-two-keys-stall-both.md)
-- [The token of a prepared part expired before its commit](token-of-a-participant-expires-early.md)
 - [Idle client-side caches made WATCH and blocking commands fail with OOM](tracked-keys-take-watch-memory.md)
-- [Trades between two busy players timed out without a fault](trades-on-busy-tags-time-out.md)
 - [`EXEC` returned null when the former expiry of a watched hash's field passed](watch-aborts-at-former-field-expiry.md)
 - [A watch in another slot failed the transaction with CROSSSLOT](watch-in-another-slot.md)
 - [`EXEC` committed although a watched key of another slot had changed](watch-of-another-slot-misses-conflict.md)

@@ -2,6 +2,9 @@
 
 Trigger: 1,500 connections repeat a script of 60,000 additions on keys of all slots, with GOMAXPROCS=2.
 
+Cause: a long script, and each request that waits for its tag's lock, suspends its turn. Further requests then start,
+up to the limits of mayStart in internal/server/scheduler/queue.go. The scriptGate limits only the runs on one slot.
+
 --control uses 10 connections.
 """
 

@@ -3,14 +3,20 @@
 package statuspage
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
 	_ "embed"
 	"encoding/base64"
 	"fmt"
+	"html/template"
 	"net/http"
 	"sync"
 	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/slotkv/slotkv/internal/rpc/api"
 )
 
 const (
@@ -21,6 +27,8 @@ const (
 )
 
 var (
+	//go:embed page.html
+	pageSource string
 	//go:embed page.css
 	styleSheet string
 	//go:embed refresh.js
@@ -32,6 +40,19 @@ var getContentSecurityPolicy = sync.OnceValue(func() string {
 	digest := sha256.Sum256([]byte(refreshScript))
 	return "default-src 'none'; style-src 'unsafe-inline'; connect-src 'self'; frame-ancestors 'none'; script-src 'sha256-" +
 		base64.StdEncoding.EncodeToString(digest[:]) + "'"
+})
+
+var getPageTemplate = sync.OnceValue(func() *template.Template {
+	return template.Must(template.New("page").Funcs(template.FuncMap{
+		"styleSheet":    func() template.CSS { return template.CSS(styleSheet) },
+		"refreshScript": func() template.JS { return template.JS(refreshScript) },
+		"formatAge":     humanize.Time,
+		"formatTime":    func(instant time.Time) string { return instant.UTC().Format(time.DateTime) },
+		"limitRouters":  func(routers []api.RouterReport) []api.RouterReport { return routers[:min(len(routers), maxListedRows)] },
+		"formatRate":    formatRate,
+		"formatBytes":   func(byteCount int64) string { return humanize.Bytes(uint64(max(byteCount, 0))) },
+		"formatMicros":  func(micros int64) string { return fmt.Sprintf("%.1f ms", float64(micros)/1000) },
+	}).Parse(pageSource))
 })
 
 func formatRate(rate float64) string {
@@ -77,11 +98,14 @@ func (h *handler) getView() pageView {
 func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	view := h.getView()
 	view.IsPaused = r.URL.Query().Has("paused")
-	page := pageWriter{pageView: &view}
-	page.writeDocument()
+	var page bytes.Buffer
+	if err := getPageTemplate().Execute(&page, view); err != nil {
+		http.Error(w, err.Error(), http.StatusInternalServerError)
+		return
+	}
 	w.Header().Set("Content-Type", "text/html; charset=utf-8")
 	w.Header().Set("Content-Security-Policy", getContentSecurityPolicy())
 	w.Header().Set("X-Content-Type-Options", "nosniff")
 	w.Header().Set("Cache-Control", "no-store")
-	_, _ = page.output.WriteTo(w) // It fails only if the viewer has left.
+	_, _ = page.WriteTo(w) // It fails only if the viewer has left.
 }

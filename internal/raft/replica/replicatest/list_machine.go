@@ -8,7 +8,6 @@ import (
 	"io"
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	"github.com/slotkv/slotkv/internal/raft/replica"
 )
@@ -16,9 +15,6 @@ import (
 // ListMachine is a state machine that appends the data of each entry to a list. Only its last
 // checkpoint survives Node.Kill. Apply returns the length of the list.
 type ListMachine struct {
-	// IgnoredRequestCount further calls of RequestCheckpoint have no effect, as on a store whose checkpoint is in progress.
-	IgnoredRequestCount atomic.Int64
-
 	mutex               sync.Mutex
 	current, checkpoint listState
 	leaderTerm          *replica.LeaderTerm
@@ -96,14 +92,10 @@ func (m *ListMachine) Apply(index uint64, data []byte) any {
 }
 
 // RequestCheckpoint implements replica.StateMachine.
-func (m *ListMachine) RequestCheckpoint() (isAccepted bool) {
-	if m.IgnoredRequestCount.Add(-1) >= 0 {
-		return false
-	}
+func (m *ListMachine) RequestCheckpoint() {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.checkpoint = m.current
-	return true
 }
 
 // Restore implements replica.StateMachine.

@@ -6,12 +6,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/slotkv/slotkv/internal/storage"
-	"github.com/slotkv/slotkv/internal/storage/lsm"
 )
 
 // NewDiskExecutor is NewExecutor with a store whose files take no heap.
 func NewDiskExecutor(t testing.TB) *Executor {
-	store, err := storage.Open(lsm.Options{Directory: t.TempDir()})
+	store, err := storage.Open(storage.Options{Directory: t.TempDir()})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, store.Close()) })
 	e := NewExecutor(t)

@@ -14,7 +14,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/slotkv/slotkv/internal/base/catalog"
 	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/base/slot"
@@ -36,8 +35,6 @@ type Executor struct {
 	RequiredWatchPattern string
 	// ClusterVersion replaces clusterversion.Latest unless it is 0.
 	ClusterVersion clusterversion.Version
-
-	functions *command.FunctionIndex
 
 	Store   *storage.Store
 	Context *command.Context
@@ -140,7 +137,7 @@ func (e *Executor) RunOnSlot(id slot.ID, run func() error) error {
 
 func (e *Executor) commit() {
 	e.LastEffects = e.LastEffects[:0]
-	if e.Context.WriteEvents(); e.Context.HasEffects() {
+	if e.Context.HasEffects() {
 		e.Context.Commit(func() {
 			e.LastEffects = append(e.LastEffects, e.txn.GetEffects()...)
 			e.MaxEffectBytes = max(e.MaxEffectBytes, len(e.LastEffects))
@@ -306,18 +303,4 @@ func (e *Executor) CommitPart(c *command.Context, _ func() [][]byte) error {
 // RequiresWatch implements command.Host.
 func (e *Executor) RequiresWatch(key []byte) bool {
 	return e.RequiredWatchPattern != "" && command.MatchGlob([]byte(e.RequiredWatchPattern), key)
-}
-
-// GetFunctions implements command.Host.
-func (e *Executor) GetFunctions() *command.FunctionIndex {
-	return cmp.Or(e.functions, &command.FunctionIndex{})
-}
-
-// EditFunctions implements command.Host.
-func (e *Executor) EditFunctions(edit func(catalog.FunctionSet) (catalog.FunctionSet, error)) error {
-	set, err := edit(e.GetFunctions().Set)
-	if err == nil {
-		e.functions = command.NewFunctionIndex(set)
-	}
-	return err
 }

@@ -68,29 +68,6 @@ func (t *Tree) appendChildren(children []child, branch uint64) []child {
 	return children
 }
 
-// childSpan is a span of the ranks within one child.
-type childSpan struct {
-	number uint64
-	span   Span
-}
-
-// appendChildSpans divides span among the children of a branch, and decodes none after its end.
-func (t *Tree) appendChildSpans(parts []childSpan, branch uint64, span Span) []childSpan {
-	page := t.pages.read(makePageID(kindBranch, branch))
-	counts := t.pages.read(makePageID(kindCounts, branch))
-	for base, offset, countOffset := int64(0), 0, 0; offset < len(page) && base < span.End; {
-		var number, count uint64
-		number, offset = decodeUvarint(page, offset)
-		_, offset = Leaf(page).Decode(offset)
-		count, countOffset = decodeUvarint(counts, countOffset)
-		if part := span.clipTo(base, int64(count)); part.Len() > 0 {
-			parts = append(parts, childSpan{number, part})
-		}
-		base += int64(count)
-	}
-	return parts
-}
-
 // readChildren decodes a branch, with room for one more child.
 func (t *Tree) readChildren(branch uint64) []child {
 	return t.appendChildren(make([]child, 0, maxChildren+1), branch)

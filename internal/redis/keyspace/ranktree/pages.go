@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math/bits"
-	"slices"
 )
 
 // Reader reads the pages of a tree. A value must stay valid until the next Flush.
@@ -58,17 +57,7 @@ type pageBuffer struct {
 	pages        []*bufferedPage // the first len(indexes) are in use
 	indexes      map[pageID]int
 	isWriting    bool
-	// recent are the first inner pages read since reset, which each further query of a command reads again. They refer to recentBytes.
-	recent      []recentPage
-	recentBytes []byte
 }
-
-type recentPage struct {
-	id   pageID
-	data []byte
-}
-
-const maxRecentPageCount = 24
 
 // maxRetainedPages and maxRetainedPageBytes bound the memory that an idle buffer keeps.
 const (
@@ -80,7 +69,6 @@ func (b *pageBuffer) open(reader Reader, prefix []byte) {
 	if b.reset(); len(b.pages) > maxRetainedPages {
 		b.pages, b.indexes = nil, nil
 	}
-	b.recentBytes = b.recentBytes[:0]
 	b.reader, b.key, b.prefixLength = reader, append(b.key[:0], prefix...), len(prefix)
 }
 
@@ -91,7 +79,7 @@ func (b *pageBuffer) reset() {
 		}
 	}
 	clear(b.indexes)
-	b.isWriting, b.recent = false, b.recent[:0]
+	b.isWriting = false
 }
 
 // buildKey encodes the page number as its byte length and its big-endian bytes,
@@ -113,30 +101,13 @@ func (b *pageBuffer) fetch(id pageID) []byte {
 	return data
 }
 
-func (b *pageBuffer) fetchRecent(id pageID) []byte {
-	if pageKind(id) == kindLeaf {
-		return b.fetch(id)
-	}
-	for _, page := range b.recent {
-		if page.id == id {
-			return page.data
-		}
-	}
-	data, start := b.fetch(id), len(b.recentBytes)
-	if len(b.recent) < maxRecentPageCount && start+len(data) <= 2*maxRetainedPageBytes {
-		b.recentBytes = append(b.recentBytes, data...)
-		b.recent = append(b.recent, recentPage{id, slices.Clip(b.recentBytes[start:])})
-	}
-	return data
-}
-
 // read returns the current content of a page, valid until that page is edited.
 func (b *pageBuffer) read(id pageID) []byte {
 	if !b.isWriting {
 		if index, isBuffered := b.indexes[id]; isBuffered {
 			return b.pages[index].stored
 		}
-		return b.fetchRecent(id)
+		return b.fetch(id)
 	}
 	page := b.load(id)
 	if page.isEdited {

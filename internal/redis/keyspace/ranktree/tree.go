@@ -149,13 +149,24 @@ func (t *Tree) scanNode(number, level uint64, span Span, isReverse bool, visit f
 	if level == 0 {
 		return t.readLeaf(number).Scan(span, isReverse, visit)
 	}
-	parts := t.appendChildSpans(make([]childSpan, 0, maxChildren), number, span)
+	children := t.appendChildren(make([]child, 0, maxChildren), number)
+	base := int64(0)
 	if isReverse {
-		slices.Reverse(parts)
+		for _, current := range children {
+			base += current.count
+		}
+		slices.Reverse(children)
 	}
-	for _, part := range parts {
-		if !t.scanNode(part.number, level-1, part.span, isReverse, visit) {
+	for _, current := range children {
+		if isReverse {
+			base -= current.count
+		}
+		part := span.clipTo(base, current.count)
+		if part.Len() > 0 && !t.scanNode(current.number, level-1, part, isReverse, visit) {
 			return false
+		}
+		if !isReverse {
+			base += current.count
 		}
 	}
 	return true

@@ -42,12 +42,6 @@ func simulationRandom() uint64 {
 	return x ^ x>>31
 }
 
-func SimulationFillRandom(buffer []byte) {
-	for index := range buffer {
-		buffer[index] = byte(simulationRandom())
-	}
-}
-
 func SimulationGetProcess() uint32 { return getg().process }
 
 func SimulationSetProcess(process uint32) {

@@ -63,7 +63,7 @@ func runOperation(ctx context.Context, client redis.UniversalClient, encodedComm
 	switch {
 	case err != nil:
 		return err
-	case commands[0].Name() == "unwatch" && commands[1].Name() == "watch":
+	case commands[0].Name() == "unwatch":
 		// UNWATCH and WATCH precede the reads. go-redis sends both itself.
 		var keys []string
 		for _, key := range commands[1].Args()[1:] {
@@ -73,9 +73,6 @@ func runOperation(ctx context.Context, client redis.UniversalClient, encodedComm
 			handleReplies(nil)
 			return runWatchedTransaction(ctx, tx, commands[2:], handleReplies)
 		}, keys...)
-	case commands[0].Name() == "unwatch" && commands[1].Name() == "multi":
-		// go-redis leaves no watch on a connection of its pool.
-		return runTransaction(ctx, client.TxPipeline(), "+OK\r\n", commands[1:], handleReplies)
 	case len(commands) == 1:
 		_ = client.Process(ctx, commands[0]) // The command holds the error.
 	default:
@@ -94,17 +91,10 @@ func runWatchedTransaction(ctx context.Context, tx *redis.Tx, reads []*redis.Cmd
 	if err != nil || len(commands) == 0 {
 		return err
 	}
-	return runTransaction(ctx, tx.TxPipeline(), "", commands, handleReplies)
-}
-
-// runTransaction takes the commands from MULTI to EXEC, and puts prefix before their replies.
-func runTransaction(
-	ctx context.Context, pipeline redis.Pipeliner, prefix string, commands []*redis.Cmd, handleReplies traffic.ReplyHandler,
-) error {
 	// go-redis adds MULTI and EXEC itself.
 	queued := commands[1 : len(commands)-1]
-	prefix += "+OK\r\n" + strings.Repeat("+QUEUED\r\n", len(queued))
-	if errors.Is(runPipeline(ctx, pipeline, queued), redis.TxFailedErr) {
+	prefix := "+OK\r\n" + strings.Repeat("+QUEUED\r\n", len(queued))
+	if errors.Is(runPipeline(ctx, tx.TxPipeline(), queued), redis.TxFailedErr) {
 		return passReplies(prefix+"*-1\r\n", nil, handleReplies)
 	}
 	return passReplies(fmt.Sprintf("%s*%d\r\n", prefix, len(queued)), queued, handleReplies)

@@ -178,7 +178,7 @@ func (w *worker) encodePipeline() (hasWrite bool) {
 			w.dropRequest(r)
 		case queueTime > w.engine.config.Timeout:
 			w.failRequest(r, false, ReasonTimeout, "not executed within "+w.engine.config.Timeout.String())
-		case (r.Kind.UsesWatch || r.Kind.EndsWatch) && hasWatch:
+		case r.Kind.UsesWatch && hasWatch:
 			w.pool.push(r)
 		default:
 			hasWatch = hasWatch || r.Kind.UsesWatch

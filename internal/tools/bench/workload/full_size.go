@@ -88,7 +88,6 @@ func buildFullSize(w *Workload) {
 	w.HasLargeRecords, w.manifest = true, newManifest(w.Config)
 	buildLeaderboards(w)
 	buildShop(w)
-	buildTrades(w)
 }
 
 func (p *fullSizePlayers) getInventory(record uint32) inventory {

@@ -24,7 +24,7 @@ var (
 // Source fills in the next operation, or returns false if there is none. It is safe for concurrent use.
 type Source func(operation *Operation, random *rand.Rand) bool
 
-// Kind is a type of operation. All commands of one operation address one slot, except in trades.
+// Kind is a type of operation. All commands of one operation address one slot.
 type Kind struct {
 	Name    string
 	IsWrite bool
@@ -32,8 +32,6 @@ type Kind struct {
 	IsIdempotent bool
 	// UsesWatch marks an operation that owns the WATCH state of its connection until it ends.
 	UsesWatch bool
-	// EndsWatch marks an operation that must not run inside one with UsesWatch.
-	EndsWatch bool
 	// ExtraCost is the number of further operations that a rate limit counts for a large record.
 	ExtraCost int
 

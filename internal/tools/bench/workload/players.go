@@ -79,7 +79,6 @@ func buildPlayers(w *Workload) {
 	})
 	buildLeaderboards(w)
 	buildShop(w)
-	buildTrades(w)
 }
 
 func (p *players) encodeLoad(e *Encoder, o *Operation) {

@@ -35,9 +35,6 @@ type Config struct {
 	ZipfExponent float64 `json:"zipf_exponent"`
 	// Mix maps operation names to weights, and replaces the workload's own mix.
 	Mix map[string]int `json:"mix"`
-	// TradePercent adds trades between slots to the own mix of a workload of players, and AuditsTrades as many reads of both sides.
-	TradePercent int  `json:"-"`
-	AuditsTrades bool `json:"-"`
 	// Slots are the slots that hold the records.
 	Slots slot.Set `json:"slots"`
 	// HotSlots hold further records, which get traffic after SetHotShare.
@@ -122,9 +119,6 @@ func New(config Config) (*Workload, error) {
 	}
 	if len(config.Mix) == 0 {
 		config.Mix = defaults.mix
-		if config.TradePercent > 0 && config.TradePercent <= maxTradePercent && (config.Name == "players" || config.Name == FullSizeName) {
-			config.addTradesToMix()
-		}
 	}
 	if err := config.validate(); err != nil {
 		return nil, err
@@ -166,8 +160,6 @@ func (c *Config) validate() error {
 		return fmt.Errorf("value size is %d, expected %d to %d bytes", c.ValueBytes, MinValueBytes, maxValueBytes)
 	case !(c.ZipfExponent >= 0 && c.ZipfExponent <= maxZipfExponent):
 		return fmt.Errorf("the Zipf exponent is %v, expected 0 to %d", c.ZipfExponent, maxZipfExponent)
-	case c.TradePercent < 0 || c.TradePercent > maxTradePercent:
-		return fmt.Errorf("the share of trades is %d%%, expected 0 to %d", c.TradePercent, maxTradePercent)
 	case strings.ContainsAny(c.KeyPrefix, "{}"):
 		return fmt.Errorf("key prefix %q contains a brace, which would end the hash tag", c.KeyPrefix)
 	case c.BulkBytes == 0:

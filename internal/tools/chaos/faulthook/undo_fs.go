@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strconv"
 	"sync"
 	"syscall"
 
@@ -63,8 +64,7 @@ func (u *undoFS) wrapFile(file vfs.File, err error) (vfs.File, error) {
 	if err := syscall.Fstat(int(file.Fd()), &status); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	// With a fixed width, neither the order of the names nor their length depends on the magnitude of the inode numbers.
-	return &undoFile{File: file, linkPath: filepath.Join(u.directory, fmt.Sprintf("%020d", status.Ino))}, nil
+	return &undoFile{File: file, linkPath: filepath.Join(u.directory, strconv.FormatUint(status.Ino, 10))}, nil
 }
 
 type undoFile struct {

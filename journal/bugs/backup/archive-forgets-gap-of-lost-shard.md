@@ -1,11 +1,0 @@
-# `archive status` counted no gap after the loss of a whole shard
-
-**Found by** a test on real processes.
-
-**How it showed.** It showed 0 gaps beside two ranges of restorable times.
-
-**Cause.** The count was in the shard's own state, which was lost.
-
-**Fix.** The gaps come from the location, and an audit that finds an earlier timeline of the run corrects the count.
-
-**Test.** `TestLossOfAWholeShardCountsAsAGap` in `test/archive`.
