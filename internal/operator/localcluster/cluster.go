@@ -163,15 +163,13 @@ func (c *Cluster) Kill(processes ...*Process) error {
 	return process.Kill(c.listHandles(processes)...)
 }
 
-// Pause sends SIGSTOP.
-func (c *Cluster) Pause(processes ...*Process) { c.sendSignal(syscall.SIGSTOP, processes) }
+// Pause sends SIGSTOP, and returns once the processes have stopped.
+func (c *Cluster) Pause(processes ...*Process) { process.Pause(c.listHandles(processes)...) }
 
 // Resume sends SIGCONT.
-func (c *Cluster) Resume(processes ...*Process) { c.sendSignal(syscall.SIGCONT, processes) }
-
-func (c *Cluster) sendSignal(signal syscall.Signal, processes []*Process) {
+func (c *Cluster) Resume(processes ...*Process) {
 	for _, handle := range c.listHandles(processes) {
-		handle.Signal(signal)
+		handle.Signal(syscall.SIGCONT)
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"runtime"
 	"strings"
 	"sync"
+	"slices"
 	"syscall"
 	"time"
 
@@ -18,6 +19,7 @@ import (
 const (
 	exitPollInterval = 2 * time.Millisecond
 	killTimeout      = 30 * time.Second
+	pauseTimeout     = 5 * time.Second
 	logTailBytes     = 64 << 10
 	startFileSuffix  = ".start"
 )
@@ -203,6 +205,32 @@ func Kill(handles ...Handle) error {
 		return errors.New("a process is still running after SIGKILL")
 	}
 	return nil
+}
+
+// Pause sends SIGSTOP to all handles, and waits until they have stopped. The kernel leaves the signal to one thread,
+// and the others run on until that has had a processor.
+func Pause(handles ...Handle) {
+	for _, handle := range handles {
+		handle.Signal(syscall.SIGSTOP)
+	}
+	deadline := time.Now().Add(pauseTimeout)
+	for _, handle := range handles {
+		for handle.isUnpaused() && time.Now().Before(deadline) {
+			time.Sleep(exitPollInterval)
+		}
+	}
+}
+
+// isUnpaused reports whether a thread of the process has neither stopped nor exited.
+func (h Handle) isUnpaused() bool {
+	if h.startTime == 0 {
+		return false
+	}
+	threads, err := procfs.AllThreads(h.PID)
+	return err == nil && h.IsRunning() && slices.ContainsFunc(threads, func(thread procfs.Proc) bool {
+		stat, err := thread.Stat()
+		return err == nil && !hasExited(stat) && stat.State != "T"
+	})
 }
 
 // Stop sends SIGTERM to all handles, and kills those that still run after timeout.
