@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -58,6 +59,9 @@ func runSchedule(seed uint64, profileName string) {
 // startSchedule returns once the cluster has its initial data.
 func startSchedule(seed uint64, profileName string) *schedule {
 	world := simulator.NewWorld(seed)
+	if resolved, err := filepath.EvalSymlinks(simulator.DirectoryAlias); resolved != simulator.DirectoryAlias {
+		panic(fmt.Sprintf("%s resolves to %q, which differs between runs: %v", simulator.DirectoryAlias, resolved, err))
+	}
 	chosen, profileName := chooseSettings(profileName)
 	world.Logf("seed %d, profile %q: store %d KiB, latency %v, slots %v", seed, profileName, chosen.storeKiB, chosen.networkLatency, chosen.groupSlots)
 	c := startCluster(world, chosen)
@@ -260,8 +264,15 @@ func (s *schedule) checkShardKeys(shard api.ShardStatus, expectedKeys []string) 
 		if err != nil || len(replies) == 0 || replies[0].Kind != resp.KindInteger {
 			return fmt.Errorf("DBSIZE returned %v: %w", replies, err)
 		}
-		if !slices.Equal(slices.DeleteFunc(slices.Clone(keys), s.isFeatureKey), expectedKeys) || int(replies[0].Integer) != len(keys) {
-			s.fail("shard %d has DBSIZE %d and the keys %v, expected %v", shard.ID, replies[0].Integer, keys, expectedKeys)
+		hasExpectedKeys, keyCount := slices.Equal(slices.DeleteFunc(slices.Clone(keys), s.isFeatureKey), expectedKeys), int(replies[0].Integer)
+		if hasExpectedKeys && keyCount < len(keys) {
+			// A key of a feature, such as a token of ONCE, may have expired before DBSIZE. The next attempt compares exactly again.
+			if laterKeys, err := s.checker.listKeys(conn, "*", ""); err != nil || len(laterKeys) <= keyCount {
+				return errors.Join(err, fmt.Errorf("DBSIZE is %d between listings of %d and %d keys", keyCount, len(keys), len(laterKeys)))
+			}
+		}
+		if !hasExpectedKeys || keyCount != len(keys) {
+			s.fail("shard %d has DBSIZE %d and the keys %v, expected %v", shard.ID, keyCount, keys, expectedKeys)
 		}
 		return nil
 	})

@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"bytes"
 	"cmp"
 	"flag"
 	"fmt"
@@ -30,6 +29,7 @@ var (
 	replaySeed     = flag.Uint64("seed", 0, "run only this schedule, and print its trace")
 	firstSeed      = flag.Uint64("first-seed", 1, "the seed of the first schedule")
 	scheduleCount  = flag.Int("schedules", defaultScheduleCount, "the number of schedules")
+	pairCount      = flag.Int("pairs", extended.ChooseCount(8, 40), "the number of schedules that run twice to compare their traces")
 	runDuration    = flag.Duration("duration", 0, "run schedules for this long, instead of -schedules")
 	buildDirectory = flag.String("build-directory", "", "keep the binary here; its arguments are a seed and a profile")
 	profileFlag    = flag.String("profile", "", "give all schedules this profile")
@@ -64,14 +64,18 @@ type scheduleResult struct {
 
 // executeSchedule lets the seed choose the profile if profileName is empty.
 func executeSchedule(binaryPath, profileName string, seed uint64) scheduleResult {
-	// The name has a fixed length, because the addresses of allocations must not vary.
-	directory := fmt.Sprintf("/dev/shm/slotkv-simulation-%010d-%010d", os.Getpid(), directoryCount.Add(1))
-	if err := os.Mkdir(directory, 0o700); err != nil {
+	directory, err := os.MkdirTemp("/dev/shm", "slotkv-simulation-")
+	if err != nil {
 		return scheduleResult{seed: seed, err: err}
 	}
 	defer os.RemoveAll(directory)
 	process := exec.Command(binaryPath, fmt.Sprint(seed), profileName)
-	process.Dir, process.Env = directory, simulator.Environment
+	directoryFile, err := os.Open(directory)
+	if err != nil {
+		return scheduleResult{seed: seed, err: err}
+	}
+	defer directoryFile.Close()
+	process.Dir, process.ExtraFiles, process.Env = directory, []*os.File{directoryFile}, simulator.Environment
 	// A file, unlike a pipe, costs the parent no wakeup for each line.
 	traceFile, err := os.Create(directory + "/trace")
 	if err != nil {
@@ -81,10 +85,8 @@ func executeSchedule(binaryPath, profileName string, seed uint64) scheduleResult
 	process.Stdout, process.Stderr = traceFile, traceFile
 	runErr := process.Run()
 	trace, err := os.ReadFile(traceFile.Name())
-	return scheduleResult{seed, string(bytes.ReplaceAll(trace, []byte(directory), nil)), cmp.Or(runErr, err)}
+	return scheduleResult{seed, string(trace), cmp.Or(runErr, err)}
 }
-
-var directoryCount atomic.Int64
 
 // describeFailure returns the trace from the violation or panic on.
 func (r scheduleResult) describeFailure() string {
@@ -162,11 +164,34 @@ func TestSimulation(t *testing.T) {
 		}
 	})
 	t.Run("deterministic", func(t *testing.T) {
-		runSchedules(binaryPath, "", 8, runtime.GOMAXPROCS(0), func(first scheduleResult) bool {
-			if second := executeSchedule(binaryPath, "", first.seed); first.trace != second.trace {
-				t.Errorf("two runs of seed %d have different traces", first.seed)
-			}
-			return true
-		})
+		firstTraces := map[uint64]string{}
+		for range 2 {
+			runSchedules(binaryPath, *profileFlag, *pairCount, runtime.GOMAXPROCS(0), func(result scheduleResult) bool {
+				if first, hasRun := firstTraces[result.seed]; !hasRun {
+					firstTraces[result.seed] = result.trace
+				} else if first != result.trace {
+					t.Errorf("two runs of seed %d have different traces %s", result.seed, describeDifference(first, result.trace))
+				}
+				return true
+			})
+		}
 	})
+}
+
+// describeDifference returns the lines of two unequal traces around the first line in which they differ.
+func describeDifference(firstTrace, secondTrace string) string {
+	const contextLineCount = 5
+	first, second := strings.Split(firstTrace, "\n"), strings.Split(secondTrace, "\n")
+	index := 0
+	for index < min(len(first), len(second)) && first[index] == second[index] {
+		index++
+	}
+	joinLines := func(lines []string) string { return strings.Join(lines[:min(len(lines), contextLineCount)], "\n") }
+	return fmt.Sprintf("from line %d on\nboth runs:\n%s\nfirst run:\n%s\nsecond run:\n%s",
+		index+1, joinLines(first[max(index-contextLineCount, 0):index]), joinLines(first[index:]), joinLines(second[index:]))
+}
+
+func TestDescribeDifference(t *testing.T) {
+	require.Equal(t, "from line 2 on\nboth runs:\na\nfirst run:\nb\nc\nsecond run:\nd", describeDifference("a\nb\nc", "a\nd"))
+	require.Equal(t, "from line 2 on\nboth runs:\na\nfirst run:\n\nsecond run:\nb", describeDifference("a", "a\nb"))
 }

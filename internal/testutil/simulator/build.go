@@ -25,8 +25,12 @@ const supportedGoVersion = "go1.26"
 // ErrUnsupportedToolchain means that Build cannot patch the installed Go.
 var ErrUnsupportedToolchain = errors.New("the simulator cannot patch this toolchain")
 
-// Environment is what a binary of Build must run with: one thread, and no collector whose timing could differ.
-var Environment = []string{"GOMAXPROCS=1", "GOGC=off", "GODEBUG=memprofilerate=0", "TZ=UTC"}
+// DirectoryAlias is the only name that a process with Environment sees for its working directory, which it must get as descriptor 3.
+const DirectoryAlias = "/dev/fd/3"
+
+// Environment is what a binary of Build must run with: one thread, no collector whose timing could differ, and no
+// directory in which another process with the same seed creates the same temporary names.
+var Environment = []string{"GOMAXPROCS=1", "GOGC=off", "GODEBUG=memprofilerate=0", "TZ=UTC", "PWD=" + DirectoryAlias, "TMPDIR=" + DirectoryAlias}
 
 // Build compiles the tests of the package in the working directory into outputDirectory, with the changes
 // of overlay, the build tags and a deterministic runtime.

@@ -52,6 +52,7 @@ func patchSystemAccess(o mutationtest.Overlay, library string) error {
 	const recordCall = afterCall + "; simulationRecordCall(trap, a1, a2, r1, err)"
 	return errors.Join(
 		o.Prepend(library+"/syscall/syscall_linux.go", "if simulationAnswerCall(trap, a2, a3) { return }", "Syscall", "Syscall6"),
+		o.Prepend(library+"/syscall/syscall_linux.go", "if trap == SYS_MMAP && a1 == 0 { a1 = simulationChooseAddress(a2) }", "Syscall6"),
 		o.Replace(library+"/syscall/syscall_linux.go", "0"+afterCall, "0"+recordCall, "a6"+afterCall, "a6"+recordCall),
 		o.Prepend(library+"/syscall/env_unix.go",
 			"if SimulationGetenv != nil { if value, found = SimulationGetenv(key); found { return } }", "Getenv"),
@@ -65,6 +66,12 @@ func patchSystemAccess(o mutationtest.Overlay, library string) error {
 		o.Prepend(library+"/net/dial.go", "return SimulationListen(address)", "Listen"),
 		o.Prepend(library+"/os/proc.go", "if SimulationExit != nil { SimulationExit(code) }", "Exit"),
 		o.Prepend(library+"/os/exec.go", "return 1", "Getpid"),
+		// The targets of these links contain the real process ID and directory. Their lengths would shift the heap's
+		// addresses, which determine the order of a map with pointer keys.
+		o.Prepend(library+"/os/stat.go", `if name == "/dev/fd" || name == "`+DirectoryAlias+`" { return Stat(name) }`, "Lstat"),
+		// Keys, nonces and the initializers of packages do not use the Reader that NewWorld sets.
+		importRuntime(o, library+"/crypto/internal/sysrand/rand.go", "sysrand"),
+		o.Prepend(library+"/crypto/internal/sysrand/rand.go", "simulation.SimulationFillRandom(b); return", "Read"),
 		o.Prepend(library+"/syscall/zsyscall_linux_"+runtime.GOARCH+".go", "return nil", "Getrusage"),
 		o.Prepend(library+"/os/signal/signal.go", "SimulationNotify(c, sig); return", "Notify"),
 		o.Prepend(library+"/os/signal/signal.go", "SimulationNotify(c, nil); return", "Stop"),

@@ -42,6 +42,12 @@ func simulationRandom() uint64 {
 	return x ^ x>>31
 }
 
+func SimulationFillRandom(buffer []byte) {
+	for index := range buffer {
+		buffer[index] = byte(simulationRandom())
+	}
+}
+
 func SimulationGetProcess() uint32 { return getg().process }
 
 func SimulationSetProcess(process uint32) {

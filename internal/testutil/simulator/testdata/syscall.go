@@ -14,7 +14,7 @@ var (
 	SimulationExec func()
 )
 
-// simulationAnswerCall reports whether it has replaced a system call that waits for the real disk or reports its state.
+// simulationAnswerCall reports whether it has replaced a system call that waits for the real disk, or reports its state or a real clock.
 // An argument may point into the stack, which must therefore not move.
 //
 //go:nosplit
@@ -27,7 +27,20 @@ func simulationAnswerCall(number, second, third uintptr) bool {
 	case SYS_FCNTL:
 		return second == F_SETFL && third == O_DIRECT
 	}
-	return number == SYS_FSYNC || number == SYS_FDATASYNC || number == SYS_SYNC_FILE_RANGE
+	return number == SYS_FSYNC || number == SYS_FDATASYNC || number == SYS_SYNC_FILE_RANGE || number == SYS_CLOCK_GETTIME
+}
+
+var simulationNextAddress uintptr = 0x500000000000
+
+// simulationChooseAddress returns an unused address for a mapping of byteCount bytes. The kernel would choose a random one,
+// and the address is the key of a map in Mmap, whose growth would then differ between runs.
+//
+//go:nosplit
+func simulationChooseAddress(byteCount uintptr) uintptr {
+	const alignment = 2 << 20
+	address := simulationNextAddress
+	simulationNextAddress += (byteCount + alignment - 1) &^ (alignment - 1)
+	return address
 }
 
 func simulationRecordCall(number, first, second, result uintptr, err Errno) {
