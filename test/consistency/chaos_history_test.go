@@ -8,7 +8,6 @@ import (
 	"errors"
 	"flag"
 	"fmt"
-	"maps"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -94,16 +93,17 @@ func readChaosHistory(t *testing.T, path string) *history {
 			h.InitialOwners[id] = m.Source
 		}
 	}
-	// A local cluster assigns each three consecutive ports to one shard, and far higher ones to routers.
+	// A local cluster assigns each three consecutive ports from its base port on to one shard, and far higher ones to routers.
 	const maxNodePortOffset = 1000
-	nodes := slices.Collect(maps.Keys(groupOperations(h.Operations, func(o operation) string { return o.Node })))
-	slices.SortFunc(nodes, func(a, b string) int { return netip.MustParseAddrPort(a).Compare(netip.MustParseAddrPort(b)) })
+	getPort := func(o operation) int { return int(netip.MustParseAddrPort(o.Node).Port()) }
+	lowestPort := getPort(slices.MinFunc(h.Operations, func(a, b operation) int { return getPort(a) - getPort(b) }))
+	basePort := lowestPort - lowestPort%localcluster.PortBlockSize
 	for i, o := range h.Operations {
-		if netip.MustParseAddrPort(o.Node).Port()-netip.MustParseAddrPort(nodes[0]).Port() > maxNodePortOffset {
+		if getPort(o)-basePort > maxNodePortOffset {
 			h.Operations[i].Shard = routerShard
 			continue
 		}
-		h.Operations[i].Shard = slices.Index(nodes, o.Node) / localcluster.ReplicasPerShard
+		h.Operations[i].Shard = (getPort(o) - basePort) / localcluster.ReplicasPerShard
 		// A slot that no migration names belongs to the first shard that serves it, for the whole run.
 		if _, hasOwner := h.InitialOwners[o.Slot]; !hasOwner && o.Outcome == okOutcome {
 			h.InitialOwners[o.Slot] = h.Operations[i].Shard

@@ -94,6 +94,8 @@ func requireCorruptionsAreDetected(t *testing.T, h *history) {
 	found := checkMigrations(&history{Migrations: []migrationRecord{cancelled, unfinished}})
 	requireViolation(t, found, "ignored cancel", "confirmed cancel")
 	requireViolation(t, found, "unfinished migration", "no single result")
+	found = checkMigrations(&history{Operations: []operation{{Outcome: okOutcome, Shard: routerShard}}})
+	requireViolation(t, found, "only routed operations", "no direct operation")
 
 	corrupted := *h
 	largest := slices.MaxFunc(h.Listings, func(a, b shardListing) int { return a.KeyCount - b.KeyCount })

@@ -49,9 +49,13 @@ func checkMigrations(h *history) (v violations) {
 			v.addf("moved after a confirmed cancel: %+v", m)
 		}
 	}
+	isDirect := func(o operation) bool { return o.Outcome == okOutcome && o.Shard != routerShard }
+	if !slices.ContainsFunc(h.Operations, isDirect) {
+		v.addf("no direct operation among %d shows which shard served it", len(h.Operations))
+	}
 	ownerships := h.listOwnerships()
 	for _, o := range h.Operations {
-		if o.Outcome == okOutcome && o.Shard != routerShard && !slices.ContainsFunc(ownerships[o.Slot], func(period ownership) bool {
+		if isDirect(o) && !slices.ContainsFunc(ownerships[o.Slot], func(period ownership) bool {
 			return period.shard == o.Shard && period.start <= o.Return && o.Call <= period.end
 		}) {
 			v.addf("served by a shard that is not the owner: %v", o)

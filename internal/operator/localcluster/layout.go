@@ -133,8 +133,8 @@ func checkPortsAreFree(processes []*Process) error {
 	return nil
 }
 
-// portBlockSize is the unit in which ReserveBasePort divides a span.
-const portBlockSize = 50
+// PortBlockSize is the unit in which ReserveBasePort divides a span. It divides every reserved base port.
+const PortBlockSize = 50
 
 // reservableSpans lie below Linux's ephemeral range, so that no outgoing
 // connection takes the port of a process while that process is down.
@@ -149,10 +149,10 @@ type PortReservation struct {
 
 // ReserveBasePort finds a base port at which a layout with nodeCount nodes is free.
 func ReserveBasePort(nodeCount int) (*PortReservation, error) {
-	blockCount := (nodeCount + portBlockSize - 1) / portBlockSize
+	blockCount := (nodeCount + PortBlockSize - 1) / PortBlockSize
 	var candidates []int
 	for _, span := range reservableSpans {
-		for offset := 0; offset+blockCount*portBlockSize <= maxNodesPerMachine; offset += portBlockSize {
+		for offset := 0; offset+blockCount*PortBlockSize <= maxNodesPerMachine; offset += PortBlockSize {
 			candidates = append(candidates, span+offset)
 		}
 	}
@@ -180,7 +180,7 @@ func ReserveFixedBasePort(basePort, nodeCount int) (*PortReservation, error) {
 
 func (r *PortReservation) acquire(nodeCount, blockCount int) error {
 	for block := 1; block <= blockCount; block++ {
-		guard, err := net.Listen("tcp", joinHostPort(loopbackHost, r.BasePort+controllerPortOffset+block*portBlockSize-1))
+		guard, err := net.Listen("tcp", joinHostPort(loopbackHost, r.BasePort+controllerPortOffset+block*PortBlockSize-1))
 		if err != nil {
 			return err
 		}
