@@ -79,8 +79,8 @@ func TestLargeReplyOutlastsTheFailureOfItsNode(t *testing.T) {
 		client.requireExchange("HELLO 3", "%7...", "SET {b}k "+value, "+OK", "CLIENT TRACKING ON", "+OK")
 		leader := r.cluster.FindLeader(0)
 		client.sendCommands(test.command, "CLIENT TRACKING OFF", "PING")
-		for r.GetMetric("client_memory_bytes") < 3<<19 {
-			time.Sleep(50 * time.Microsecond)
+		for start := time.Now(); r.GetMetric("client_memory_bytes") < 3<<19; time.Sleep(50 * time.Microsecond) {
+			require.Less(t, time.Since(start), clustertest.WaitTimeout, "the router has not received the start of the reply")
 		}
 		r.cluster.Kill(leader)
 		client.requireReplies(test.expected, "+OK", "+PONG")

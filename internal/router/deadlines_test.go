@@ -53,7 +53,7 @@ func TestOutageDoesNotMakeGoRedisResendAPipeline(t *testing.T) {
 		duration, err := runPipeline(3)
 		resume()
 		require.Error(t, err, test.name)
-		require.Less(t, duration-healthyDuration, shardclient.DefaultTimeout*5/4, test.name)
+		requireVirtualDurationBelow(t, duration-healthyDuration, shardclient.DefaultTimeout*5/4, test.name)
 	}
 }
 

@@ -50,7 +50,7 @@ func TestPipelineBeyondTheQueueWaitsForOneTimeout(t *testing.T) {
 		[]string{"SET {c}k 1", "-UNAVAILABLE..."}, padding,
 		[]string{"SET {b}k 2", "-" + router.ErrEarlierRefusal.Error(), "INCR {a}k", ":2"},
 	)...)
-	require.Less(t, time.Since(start), shardclient.DefaultTimeout*5/4)
+	requireVirtualDurationBelow(t, time.Since(start), shardclient.DefaultTimeout*5/4)
 	resume()
 	client.requireExchange("EXISTS {b}k", ":0", "EXISTS {c}k", ":0")
 }
@@ -156,7 +156,7 @@ func TestSlowPipelineEndsAtItsDeadlineWithTrueOutcomes(t *testing.T) {
 				refusedCount++
 			}
 		}
-		require.Less(t, time.Since(start), timeout*5/4)
+		requireVirtualDurationBelow(t, time.Since(start), timeout*5/4)
 	}
 	client.requireExchange("INCRBY {b}k 0", fmt.Sprint(":", confirmedCount))
 }

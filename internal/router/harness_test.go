@@ -14,6 +14,7 @@ import (
 	"github.com/slotkv/slotkv/internal/router"
 	"github.com/slotkv/slotkv/internal/shardclient/wire"
 	"github.com/slotkv/slotkv/internal/testutil/clustertest"
+	"github.com/slotkv/slotkv/internal/testutil/simulator"
 )
 
 // With two shards, shard 0 owns the tags b (slot 3300) and c, and shard 1 the tags a and d.
@@ -53,6 +54,14 @@ func startTestRouter(t *testing.T, cluster *clustertest.Cluster, config router.C
 func (r *testRouter) waitUntil(description string, isMet func() bool) {
 	r.t.Helper()
 	require.Eventually(r.t, isMet, clustertest.WaitTimeout, time.Millisecond, description)
+}
+
+// requireVirtualDurationBelow checks nothing in real time, where a duration includes the wait for a processor.
+func requireVirtualDurationBelow(t *testing.T, duration, limit time.Duration, description ...any) {
+	t.Helper()
+	if simulator.IsActive() {
+		require.Less(t, duration, limit, description...)
+	}
 }
 
 type testClient struct {

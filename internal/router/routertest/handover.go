@@ -11,10 +11,14 @@ import (
 	"github.com/slotkv/slotkv/internal/router"
 )
 
+const readyTimeout = 10 * time.Minute
+
 // HandOver passes the connections of previous to next within one process. It calls startServing once next may accept clients.
 func HandOver(ctx context.Context, previous, next *router.Router, startServing func()) error {
-	for next.CheckReady(ctx) != nil {
-		err := clock.Sleep(ctx, 10*time.Millisecond)
+	readyCtx, cancel := context.WithTimeout(ctx, readyTimeout)
+	defer cancel()
+	for next.CheckReady(readyCtx) != nil {
+		err := clock.Sleep(readyCtx, 10*time.Millisecond)
 		if err != nil {
 			return err
 		}
