@@ -45,7 +45,7 @@ test-units:
 	time $(EXTENDED_TEST) -p $(call divide_cores,6) -parallel 8 $(call list_other_packages,./cmd/... ./internal/...)
 
 test-race:
-	time go test -race -timeout 2h -p $(call divide_cores,8) -parallel 8 $(addsuffix /...,$(wildcard $(RACE_DIRECTORIES:%=./internal/%)))
+	time go test -race -timeout 45m -p $(call divide_cores,8) -parallel 8 $(addsuffix /...,$(wildcard $(RACE_DIRECTORIES:%=./internal/%)))
 
 test-clusters: test/clients/node/node_modules
 	time $(EXTENDED_TEST) -p $(call divide_cores,8) -parallel 4 $(call list_other_packages,./examples/... ./test/...)

@@ -177,7 +177,13 @@ func (s *testShard) findFollowers() (followers []*testNode) {
 // failOver transfers the leadership and returns the new leader.
 func (s *testShard) failOver() *testNode {
 	s.t.Helper()
-	leader, successor := s.findLeader(), s.findFollowers()[0]
+	return s.transferLeadership(s.findFollowers()[0])
+}
+
+// transferLeadership returns successor, which must be a follower, once it leads.
+func (s *testShard) transferLeadership(successor *testNode) *testNode {
+	s.t.Helper()
+	leader := s.findLeader()
 	require.NoError(s.t, leader.shard.GetReplica().TransferLeadership(context.Background(), successor.peerAddress))
 	waitUntil(s.t, "the successor leads", func() bool { return successor.shard.IsLeader() && !leader.shard.IsLeader() })
 	return successor

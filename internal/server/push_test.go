@@ -142,9 +142,8 @@ func TestStalledSubscriberLearnsThatItsSlotWasAway(t *testing.T) {
 	subscriber, publisher, original := s.connect(), s.connect(), s.findLeader()
 	subscriber.requireExchange("SSUBSCRIBE {b}news", "*3 $10 ssubscribe $7 {b}news :1")
 	publisher.requireExchange("SPUBLISH {b}news "+strings.Repeat("m", 24<<20), ":1")
-	for s.failOver(); s.findLeader() != original; {
-		s.failOver()
-	}
+	s.failOver()
+	s.transferLeadership(original)
 	require.Equal(t, "*3 $8 smessage", subscriber.receive()[:14])
 	require.Equal(t, "*3 $12 sunsubscribe $7 {b}news :0", subscriber.call("PING"))
 }

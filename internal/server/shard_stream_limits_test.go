@@ -83,14 +83,23 @@ func TestRoutedRequestsOfOneSlotLeaveMemoryForOthers(t *testing.T) {
 }
 
 func TestWaitersThatNeverPopDelayTheirSuccessorOnlyBriefly(t *testing.T) {
-	const silentCount = 2000
+	const silentCount, batchSize = 2000, 100
 	s := startTestShard(t, Config{})
 	node := s.findLeader()
 	stream := openTestStream(t, node)
-	for range silentCount {
-		stream.sendRequest(wire.Request{Mode: wire.ModeWait}, "BLPOP {b}k 0")
+	// A node refuses a larger burst that has been queued for too long.
+	for waitCount := batchSize; waitCount <= silentCount; waitCount += batchSize {
+		for range batchSize {
+			stream.sendRequest(wire.Request{Mode: wire.ModeWait}, "BLPOP {b}k 0")
+		}
+		for replyCount := 0; replyCount < batchSize; {
+			if stream.receiveFrame().Type == wire.FrameReply {
+				replyCount++
+			}
+		}
+		require.Empty(t, stream.replies, "a command does not wait")
+		waitUntil(t, "all commands wait", func() bool { return int(node.server.GetStats().Routed.Waits) == waitCount })
 	}
-	waitUntil(t, "all commands wait", func() bool { return node.server.GetStats().Routed.Waits == silentCount })
 	last := stream.startWait(node, wire.Request{}, "BLPOP {b}k 0")
 	s.connect().call("RPUSH {b}k v")
 	start := time.Now()
@@ -107,6 +116,10 @@ func TestStreamThatIsBehindEndsOnlyTheSubscriptionsOfItsBusyChannel(t *testing.T
 		stream.requireReply(call, wire.StatusListening, "")
 		delete(stream.replies, call)
 		calls = append(calls, call)
+	}
+	// The timeout also covers a full receive window, and would close the stream while this test does not read it.
+	for _, c := range s.findLeader().server.listClients() {
+		c.socket.SetAcknowledgementTimeout(0)
 	}
 	for range 60 {
 		publisher.call("SPUBLISH {b}busy " + strings.Repeat("x", 1<<20))

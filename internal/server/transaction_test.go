@@ -100,14 +100,21 @@ func TestWatchDetectsConflicts(t *testing.T) {
 	time.Sleep(5 * time.Millisecond)
 	client.requireExchange("WATCH {b}k", "+OK")
 	requireExec("*1 +OK")
-	client.requireExchange("SET {b}k 1 PX 50", "+OK", "WATCH {b}k", "+OK")
+	waitUntil(t, "WATCH precedes the expiry", func() bool {
+		client.requireExchange("UNWATCH", "+OK", "SET {b}k 1 PX 50", "+OK", "WATCH {b}k", "+OK")
+		return client.call("EXISTS {b}k") == ":1"
+	})
 	time.Sleep(60 * time.Millisecond)
 	requireExec("*-1")
 }
 
 func TestWatchDetectsTheExpiryOfAHashField(t *testing.T) {
 	client := startTestShard(t, Config{}).connect()
-	client.requireExchange("HSET {b}h a 1 b 1", ":2", "HPEXPIRE {b}h 100 FIELDS 1 a", "*1 :1", "WATCH {b}h", "+OK")
+	waitUntil(t, "WATCH precedes the expiry", func() bool {
+		client.call("DEL {b}h")
+		client.requireExchange("UNWATCH", "+OK", "HSET {b}h a 1 b 1", ":2", "HPEXPIRE {b}h 100 FIELDS 1 a", "*1 :1", "WATCH {b}h", "+OK")
+		return client.call("HEXISTS {b}h a") == ":1"
+	})
 	time.Sleep(110 * time.Millisecond)
 	client.requireExchange("MULTI", "+OK", "HGET {b}h a", queued, "EXEC", "*-1")
 }
@@ -118,9 +125,7 @@ func TestWatchFailsAfterLeadershipReturns(t *testing.T) {
 	client.requireExchange("WATCH {b}k", "+OK")
 	s.failOver()
 	s.connect().requireExchange("SET {b}k other", "+OK")
-	for s.findLeader() != original {
-		s.failOver()
-	}
+	s.transferLeadership(original)
 	client.requireExchange("MULTI", "+OK", "SET {b}k stale", queued, "EXEC", "*-1", "GET {b}k", "$5 other")
 }
 

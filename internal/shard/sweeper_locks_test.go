@@ -29,7 +29,8 @@ func TestBusyTagDelaysTheExpiryOfOtherSlotsOnlyOnce(t *testing.T) {
 	state := &leader.slots[heldSlot]
 	// delaySweeper locks the tag of a key that is about to expire.
 	delaySweeper := func() (resume func() (Result, string)) {
-		for {
+		for attempt := 0; ; attempt++ {
+			require.Less(t, attempt, 100, "the key always expires before its tag is locked")
 			requireReply(t, s, "SET held 1 PX 100", "+OK\r\n")
 			if resume = pauseRequest(s, true, "GET", "{held}other"); state.counters.GetKeyCount() > 0 {
 				break

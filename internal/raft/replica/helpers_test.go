@@ -31,7 +31,8 @@ func makeValue(byteCount int) string {
 // commitValues commits count distinct values on any leader but excluded, and returns them.
 func commitValues(t testing.TB, g *replicatest.Group, count, byteCount int, excluded ...*replicatest.Node) (values []string) {
 	t.Helper()
-	for len(values) < count {
+	for termCount := 0; len(values) < count; termCount++ {
+		require.Less(t, termCount, 1000, "every leader term ends before %d values have committed", count)
 		_, leaderTerm := g.WaitForLeaderTerm(excluded...)
 		for len(values) < count {
 			value := makeValue(byteCount)

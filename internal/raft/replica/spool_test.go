@@ -82,7 +82,8 @@ func TestSpoolEndsAlthoughTheRecipientKeepsLagging(t *testing.T) {
 	r.Network.SetDelay(replicatest.ListAddresses(r.leader, r.follower), 5*time.Millisecond)
 	close(r.release)
 	replicatest.WaitUntil(t, "the spool is deleted", func() bool {
-		for r.leader.Replica.GetStatus().LastIndex < r.follower.Replica.GetStatus().LastIndex+lagEntryCount {
+		for len(r.listSpoolFiles(t)) > 0 && r.leader.Replica.GetStatus().LastIndex < r.follower.Replica.GetStatus().LastIndex+lagEntryCount {
+			require.Less(t, len(r.values), 2000, "the spool outlasts the writes")
 			r.writeValue()
 		}
 		return len(r.listSpoolFiles(t)) == 0
