@@ -4,15 +4,21 @@ package clients
 
 import (
 	"os/exec"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 )
 
-func installNodePackages(t *testing.T) {
+// runNpmInstall runs once, because parallel tests load modules from its directory.
+var runNpmInstall = sync.OnceValues(func() ([]byte, error) {
 	npm := exec.Command("npm", "install", "--no-save", "--no-audit", "--no-fund")
 	npm.Dir = "node"
-	output, err := npm.CombinedOutput()
+	return npm.CombinedOutput()
+})
+
+func installNodePackages(t *testing.T) {
+	output, err := runNpmInstall()
 	require.NoError(t, err, "%s", output)
 }
 

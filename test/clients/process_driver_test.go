@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -24,6 +25,15 @@ type processDriver struct {
 	input   io.WriteCloser
 	output  *bufio.Reader
 	errors  strings.Builder
+	// hasTimedOut tells a kill by killAfterTimeout from one by the kernel.
+	hasTimedOut atomic.Bool
+}
+
+func (d *processDriver) killAfterTimeout() *time.Timer {
+	return time.AfterFunc(clustertest.WaitTimeout, func() {
+		d.hasTimedOut.Store(true)
+		_ = d.process.Process.Kill()
+	})
 }
 
 func startProcessDriver(t *testing.T, program string, args ...string) *processDriver {
@@ -39,7 +49,7 @@ func startProcessDriver(t *testing.T, program string, args ...string) *processDr
 
 // exchangeLine sends words as one line, and returns the line that answers it.
 func (d *processDriver) exchangeLine(words ...any) string {
-	defer time.AfterFunc(clustertest.WaitTimeout, func() { _ = d.process.Process.Kill() }).Stop()
+	defer d.killAfterTimeout().Stop()
 	_, writeErr := fmt.Fprintln(d.input, words...)
 	line, err := d.output.ReadString('\n')
 	if writeErr != nil || err != nil {
@@ -53,8 +63,10 @@ func (d *processDriver) tolerateFaults() { d.exchangeLine() }
 func (d *processDriver) stop() error {
 	_ = d.input.Close()
 	// A program that waits for a lost job never ends.
-	defer time.AfterFunc(clustertest.WaitTimeout, func() { _ = d.process.Process.Kill() }).Stop()
-	if err := d.process.Wait(); err != nil {
+	defer d.killAfterTimeout().Stop()
+	if err := d.process.Wait(); d.hasTimedOut.Load() {
+		return fmt.Errorf("the client %v hung for %v, and was killed: %s", d.process.Args, clustertest.WaitTimeout, &d.errors)
+	} else if err != nil {
 		return fmt.Errorf("%w: %s", err, &d.errors)
 	}
 	d.t.Log(&d.errors)
