@@ -111,7 +111,7 @@ func (u *upgradeTest) requireOldBinaryRefuses(p *clustertest.Process) {
 	u.Stop(p)
 	output, err := exec.CommandContext(u.t.Context(), u.oldBinary, u.GetArgs(p)...).CombinedOutput()
 	require.Error(u.t, err)
-	require.Regexp(u.t, "unsupported membership version [45]|the group has cluster version [45]", string(output))
+	require.Regexp(u.t, "unsupported membership version [4-6]|the group has cluster version [4-6]", string(output))
 	u.Start(p)
 	u.WaitUntilReady()
 }
