@@ -18,8 +18,9 @@ import (
 const (
 	archiveDirectory = "archive"
 	// maxLogicalLead bounds how far commit timestamps are ahead of the clock, which all simulated processes share.
-	maxLogicalLead    = 100 * time.Microsecond
-	restoredTimeCount = 4
+	maxLogicalLead     = 100 * time.Microsecond
+	restoredTimeCount  = 4
+	maxScriptLoadCount = 8
 	// maxRestoredBytes ends the restores of a schedule. Each byte allocates several hundred, and there is no collector.
 	maxRestoredBytes = 1 << 20
 
@@ -72,10 +73,13 @@ func init() {
 				operator.periods.Retention = 2 * time.Second
 			},
 		},
-		start:       func(s *schedule) { operator.startArchive(s) },
-		stop:        func(*schedule) { operator.stopArchive() },
-		replaceData: func(*schedule) { operator.restoreRandomTimes() },
-		ownsKey:     isSequenceKey,
+		start: func(s *schedule) { operator.startArchive(s) },
+		stop:  func(*schedule) { operator.stopArchive() },
+		replaceData: func(*schedule) {
+			operator.restoreRandomTimes()
+			operator.checkTimeAfterRestores()
+		},
+		ownsKey: isSequenceKey,
 		thresholds: map[string]map[string]string{
 			"node/archiver": {
 				"segmentInterval": "700 * time.Millisecond", "segmentTargetBytes": "16 << 10", "pollInterval": "100 * time.Millisecond",
@@ -107,6 +111,9 @@ func init() {
 			{"the log is truncated before it is archived", "archive outage", wrongArchive, []edit{
 				{"migration/driver/ownership.go", "if d.isArchiveLogReleased.Load() {", "if true {"},
 			}},
+			{"the check of a replay requires ordered scripts", "archive", wrongArchive, []edit{
+				{"node/archive/reader.go", "if group.Slot == storage.ScriptSlot {", "if false {"},
+			}},
 			{"pruning deletes the log between a base and the horizon", "pruned archive", wrongArchive, []edit{
 				{"node/changelog/prune.go", "!isListed || needed.After < after", "!isListed && after == 0"},
 			}},
@@ -134,6 +141,28 @@ func (a *archiveOperator) startArchive(s *schedule) {
 	})
 	a.startedAt = time.Now()
 	go s.writeSequence()
+	go a.loadScripts()
+}
+
+// loadScripts loads scripts whose digests are in random order, some of them repeatedly.
+func (a *archiveOperator) loadScripts() {
+	c := newClient(a.cluster, 0)
+	for count := 0; count < maxScriptLoadCount && !a.workload.isStopping; count++ {
+		c.exchangeOnSlot(simulator.Choose(dataSlots...), []string{"SCRIPT", "LOAD", fmt.Sprint("return ", rand.N(maxScriptLoadCount))})
+		time.Sleep(simulator.ChooseDuration(50*time.Millisecond, 2*time.Second))
+	}
+}
+
+// checkTimeAfterRestores reads a time whose log holds earlier restores, SCRIPT FLUSH and a repeated load.
+func (a *archiveOperator) checkTimeAfterRestores() {
+	if a.periods.Retention < time.Hour || a.events["fault: "+fullDiskFault.name] || a.restoredBytes > maxRestoredBytes {
+		return
+	}
+	a.phase = "reading " + wrongArchive + " after restores"
+	for _, command := range [][]string{{"SCRIPT", "LOAD", "return 0"}, {"SCRIPT", "FLUSH"}, {"SCRIPT", "LOAD", "return 0"}} {
+		a.executeOnSlot(dataSlots[0], command)
+	}
+	a.restoreTime(time.Now().Add(maxLogicalLead), true)
 }
 
 // stopArchive requires the archive to catch up, and to have every time that no exhausted limit or retention excuses.

@@ -91,7 +91,8 @@ func CheckPart(ctx context.Context, store objectstore.Store, part api.BackupPart
 	})
 }
 
-// MeasureRecords returns the totals of each slot whose ordered puts read visits. Errors name them as partName.
+// MeasureRecords returns the totals of each slot whose ordered puts read visits. Scripts may be in any order, and have no StoredBytes.
+// Errors name the records as partName.
 func MeasureRecords(partName string, onProgress func(recordBytes int), read func(visit func(effects.Group) error) error) (map[slot.ID]api.SlotTotals, error) {
 	totals := map[slot.ID]api.SlotTotals{}
 	estimator := storage.NewTableSizeEstimator()
@@ -99,7 +100,9 @@ func MeasureRecords(partName string, onProgress func(recordBytes int), read func
 		total := totals[group.Slot]
 		total.RecordBytes += int64(len(group.Effects))
 		for put := range group.Effects.IterateOperations() {
-			if _, isKeyRecord := keyspace.ParseUserKey(put.Key); isKeyRecord && group.Slot < slot.Count {
+			if group.Slot == storage.ScriptSlot {
+				break // A replay yields scripts in load order and with repetitions, which the estimator refuses.
+			} else if _, isKeyRecord := keyspace.ParseUserKey(put.Key); isKeyRecord && group.Slot < slot.Count {
 				total.KeyCount++
 			}
 			if err := estimator.AddRecord(group.Slot, put.Key, put.Value); err != nil {
