@@ -172,9 +172,13 @@ func TestErrorOfAScriptThatHasWrittenNeverLooksRefused(t *testing.T) {
 func TestPHPRedisWaitsForNothingAfterAnErrorOfExec(t *testing.T) {
 	const rollback = "-EXECABORT Transaction rolled back because command 2 (incr) failed: ERR value is not an integer or out of range"
 	s, leader, _, _ := startForwardingShard(t)
-	leader.requireExchange("PING", "+PONG", "PING", "+PONG") // An earlier pipeline changes nothing.
+	leader.requireExchange("PING", "+PONG", "PING", "+PONG") // RedisCluster sends no pipeline.
 	require.Equal(t, "*2 "+rollback+" "+rollback, leader.runInLockstep("SET {c}k text", "INCR {c}k"))
 	leader.requireExchange("PING", "+PONG")
+	client := s.connect()
+	require.Equal(t, rollback, client.runInLockstep("SET {c}k text", "INCR {c}k"))
+	client.requireClosed()
+
 	client, throttle := s.connect(), &scriptedThrottle{}
 	throttle.refusalCount.Store(1)
 	defer s.findLeader().shard.GetLeader().StartThrottle(slot.NewSet(slotOfB), throttle)()

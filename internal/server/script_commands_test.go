@@ -22,7 +22,7 @@ func TestScriptPublishesOnceAndOnlyIfItCommits(t *testing.T) {
 	require.Contains(t, publisher.call("EVAL "+publishInLua+"error('x') 1 {b}news raised"), "-ERR")
 	require.Contains(t, publisher.call("EVAL_RO "+publishInLua+" 1 {b}news read-only"), "not allowed from read-only scripts")
 	require.Contains(t, publisher.call("EVAL redis.call('spublish','{c}news','x') 1 {b}news"), "do not hash to the same slot")
-	require.Contains(t, publisher.runInLockstep("EVAL "+publishInLua+" 1 {b}news aborted", "INCRBY {b}k x"), "-EXECABORT")
+	require.Contains(t, s.connect().runInLockstep("EVAL "+publishInLua+" 1 {b}news aborted", "INCRBY {b}k x"), "-EXECABORT")
 	// {b} and {k111294} share a slot, so the undeclared key makes the script run again with a second lock.
 	publisher.requireExchange("EVAL "+publishInLua+"return(redis.call('incr','{k111294}')) 1 {b}news 2", ":1")
 	for range 2 {

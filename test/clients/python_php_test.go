@@ -93,9 +93,9 @@ func checkPHPRedisFailures(t *testing.T, isRouted bool, requestsWithoutQuorum []
 	client := startProcessDriver(t, "php", "php/failures.php", server.ClientAddress, counterKeys[0])
 	require.Equal(t, `[[],"next"]`, client.exchangeLine("pipelined long error"))
 	require.Equal(t, "exception EXECABORT", client.exchangeLine("rollback"))
-	require.Equal(t, "[false,false]", client.exchangeLine("cluster rollback"))
+	require.Equal(t, "exception Error", client.exchangeLine("cluster rollback"))
 	require.Equal(t, "exception Error", client.exchangeLine("cluster rollback of mset"))
-	require.Equal(t, "[false,false]", client.exchangeLine("cluster long error"))
+	require.Equal(t, "exception Error", client.exchangeLine("cluster long error"))
 	require.Equal(t, "[1]", client.exchangeLine("transaction"))
 	require.Equal(t, "2", client.exchangeLine("cluster write"))
 	for _, follower := range followers {

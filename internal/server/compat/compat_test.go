@@ -61,7 +61,9 @@ func TestExecErrorLeavesPHPRedisNothingToWaitFor(t *testing.T) {
 	}{
 		{Profile{}, rollback, 2, "-EXECABORT text\r\n", false},
 		{Profile{}, unknown, 2, "-UNKNOWNOUTCOME text\r\n", false},
-		{unnamed, rollback, 2, "*2\r\n-EXECABORT text\r\n-EXECABORT text\r\n", false},
+		{unnamed, rollback, 2, "-EXECABORT text\r\n", true},
+		{declared, rollback, 2, "-EXECABORT text\r\n", true},
+		{DetectProfile("", Handshake{HasPipelined: true}), rollback, 2, "*2\r\n-EXECABORT text\r\n-EXECABORT text\r\n", false},
 		{unnamed, rollback, 0, "-EXECABORT text\r\n", false},
 		{unnamed, unknown, 2, "", true},
 		{pipelined, rollback, 2, "-EXECABORT text\r\n", false},

@@ -29,7 +29,6 @@ func (p Profile) FormatSubscriptionError(err outcome.Error) string {
 
 // Transaction describes the commands from MULTI to EXEC.
 type Transaction struct {
-	HasMSet bool
 	// IsPipelined is set if further input had arrived behind one of them.
 	IsPipelined bool
 }
@@ -39,9 +38,6 @@ func (p Profile) AdaptToTransaction(transaction Transaction) Profile {
 	if transaction.IsPipelined && !p.Has(ReconnectsAfterExecError) {
 		// An unnamed client such as redigo reports an array of errors as a success, and a disconnect would fail its later commands.
 		p.behaviors &^= ExpectsExecArray
-	}
-	if transaction.HasMSet && p.Has(ExpectsExecArray) {
-		p.behaviors |= ExitsAfterErrorArray
 	}
 	return p
 }
@@ -56,7 +52,7 @@ func (p Profile) NeedsDisconnectAsReply(err outcome.Error, queuedCount int) bool
 // the connection after the reply, because the client would wait for further ones until its read timeout.
 //
 // Only a Failed transaction can get an array with the error for each command, which Valkey sends for a runtime error too.
-// The cluster object of phpredis reads that array as missing keys, but throws after a single error.
+// A client that may be the cluster object of phpredis gets none, because that throws only after a single error.
 func (p Profile) WriteExecError(output *resp.Writer, err outcome.Error, queuedCount int) (mustClose bool) {
 	if p.NeedsDisconnectAsReply(err, queuedCount) {
 		return true
@@ -69,7 +65,7 @@ func (p Profile) WriteExecError(output *resp.Writer, err outcome.Error, queuedCo
 		output.WriteError(text)
 		return false
 	}
-	if err.Kind != outcome.Failed || p.Has(ExitsAfterErrorArray) {
+	if err.Kind != outcome.Failed || p.Has(IgnoresErrorsInExecArray) {
 		output.WriteError(text)
 		return true
 	}

@@ -21,8 +21,8 @@ const (
 	ExpectsExecArray
 	// ReadsShortExecError takes the rest of a long error for the reply to its next command.
 	ReadsShortExecError
-	// ExitsAfterErrorArray ends its process if the element of MSET in the reply to EXEC is an error. See AdaptToTransaction.
-	ExitsAfterErrorArray
+	// IgnoresErrorsInExecArray reports any array as a commit, and ends its process if the element of MSET is an error.
+	IgnoresErrorsInExecArray
 	// ReconnectsAfterExecError lets a server end that wait by a disconnect even after the errors that Valkey gives to EXEC too.
 	ReconnectsAfterExecError
 
@@ -63,7 +63,7 @@ const (
 const (
 	execBehaviors = ExpectsExecArray | ReadsShortExecError
 	// unnamedBehaviors are the behaviors of phpredis whose replies mislead no other library.
-	unnamedBehaviors = ReadsErrorsAsFalse | execBehaviors | DropsWatchAfterAnyRedirect
+	unnamedBehaviors = ReadsErrorsAsFalse | execBehaviors | IgnoresErrorsInExecArray | DropsWatchAfterAnyRedirect
 )
 
 // behaviorsByLibrary is indexed by LIB-NAME.

@@ -63,7 +63,7 @@ func (s *State) CheckCommand(cmd *command.Command, args [][]byte) error {
 
 // AddCommand records a command whose reply is QUEUED. A failed transaction need not store it.
 func (s *State) AddCommand(cmd *command.Command, args [][]byte) {
-	s.Flags, s.Form.HasMSet = s.Flags.AddCommand(cmd), s.Form.HasMSet || cmd.FullName == "mset"
+	s.Flags = s.Flags.AddCommand(cmd)
 	if !s.IsFailed {
 		s.HasToken = s.HasToken || s.CommandCount == 0 && cmd.IsTransactionToken(args)
 		s.CommandCount++

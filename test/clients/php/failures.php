@@ -19,9 +19,9 @@ while (($line = fgets(STDIN)) !== false) {
     try {
         echo json_encode(match (trim($line)) {
             "rollback" => $connection->multi()->set($key, "text")->incr($key)->exec(),
-            "cluster rollback" => $cluster->multi()->set($key, "text")->incr($key)->exec(),
+            "cluster rollback" => (new RedisCluster(null, [$seed]))->multi()->set($key, "text")->incr($key)->exec(),
             "cluster rollback of mset" => (new RedisCluster(null, [$seed]))->multi()->mset([$key => "text"])->incr($key)->exec(),
-            "cluster long error" => $cluster->multi()->eval("error(string.rep('x', 9000))", [$key], 1)->get($key)->exec(),
+            "cluster long error" => (new RedisCluster(null, [$seed]))->multi()->eval("error(string.rep('x', 9000))", [$key], 1)->get($key)->exec(),
             "pipelined long error" => $connection->pipeline()->multi()->eval("error(string.rep('x', 900))", [$key], 1)->exec()->echo("next")->exec(),
             "write" => $connection->incr($key),
             "transaction" => $connection->multi()->incr($key)->exec(),
