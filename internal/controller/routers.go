@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/slotkv/slotkv/internal/redis/topology"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 )
 
@@ -32,6 +33,8 @@ func (l *leader) recordRouters(_ context.Context, reports []api.RouterReport) (a
 	defer r.mutex.Unlock()
 	r.removeExpired(now)
 	for _, report := range reports {
+		// The ID authorizes the router's fences. Its hash is the run_id of the router's INFO.
+		report.ID = topology.DeriveNodeID(report.ID)
 		if _, isKnown := r.byID[report.ID]; report.IsFinal {
 			delete(r.byID, report.ID)
 		} else if report.IsValid() && (isKnown || len(r.byID) < api.MaxRouterCount) {

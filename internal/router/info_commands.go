@@ -74,7 +74,7 @@ func handleInfo(c *connection, _ *command.Command, args [][]byte) error {
 	addSection("Server", []session.Field{
 		{"redis_version", session.CompatibleVersion}, {"server_name", "slotkv-router"}, {"redis_mode", "cluster"},
 		{"server_mode", "cluster"},
-		{"process_id", os.Getpid()}, {"run_id", topology.DeriveNodeID(r.shards.GetRouterID().String())}, {"tcp_port", port},
+		{"process_id", os.Getpid()}, {"run_id", r.getRunID()}, {"tcp_port", port},
 		{"uptime_in_seconds", int64(time.Since(r.startTime).Seconds())},
 	})
 	addSection("Clients", []session.Field{{"maxclients", r.config.MaxClients}})
@@ -101,3 +101,6 @@ func handleConfigGet(c *connection, _ *command.Command, args [][]byte) error {
 	}
 	return c.queueReply(matches)
 }
+
+// getRunID returns the public name of this process, a hash of the secret ID that authorizes its fences.
+func (r *Router) getRunID() string { return topology.DeriveNodeID(r.shards.GetRouterID().String()) }

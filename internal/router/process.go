@@ -77,7 +77,7 @@ func Run(ctx context.Context, config ProcessConfig) (err error) {
 		return err
 	}
 	p.router.config.Logger.Info("the router has started",
-		"listen", p.listener.Addr().String(), "router_id", p.router.shards.GetRouterID().String())
+		"listen", p.listener.Addr().String(), "router_id", p.router.getRunID())
 	p.router.running.Go(func() { p.router.sendReports(p.listener.Addr().String()) })
 	successor, err := p.serveListeners(ctx)
 	if successor != nil {

@@ -1,6 +1,7 @@
 package router_test
 
 import (
+	"regexp"
 	"testing"
 	"time"
 
@@ -16,6 +17,10 @@ func TestStatusListsTheRunningRouters(t *testing.T) {
 	(&testRouter{t: t, address: running.ClientAddress}).connectClient().requireExchange("PING", "+PONG")
 	time.Sleep(api.RouterReportInterval + 2*time.Second)
 	require.Regexp(t, `routers: +3 \(connections 1,`, cluster.RunCLI("status"))
+	info := (&testRouter{t: t, address: running.ClientAddress}).connectClient()
+	runID := regexp.MustCompile(`run_id:(\w+)`).FindStringSubmatch(info.callCommand("INFO server"))[1]
+	require.NoError(t, info.conn.Close())
+	require.Contains(t, cluster.RunCLI("status", "--json"), runID, "the status must have the hash of the secret ID")
 	cluster.Stop(stopped)
 	cluster.Kill(killed)
 	time.Sleep(2 * time.Second)

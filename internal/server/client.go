@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/redis/command"
@@ -30,7 +31,8 @@ type client struct {
 
 	role      auth.Role
 	authTimer *time.Timer
-	// stopSessionWatch is nil unless the client has authenticated with a password.
+	// session and stopSessionWatch are nil unless the client has authenticated with a password.
+	session          context.Context
 	stopSessionWatch func() bool
 	// blocked suspends the execution of input while it is set.
 	blocked       *blockedCommand

@@ -18,7 +18,7 @@ import (
 )
 
 // createUsers returns one user for each role, named like the role, and their passwords.
-func createUsers(t *testing.T) (*auth.Users, map[auth.Role]string) {
+func createUsers(t testing.TB) (*auth.Users, map[auth.Role]string) {
 	path, passwords := filepath.Join(t.TempDir(), "users.toml"), map[auth.Role]string{}
 	for role := auth.RoleReadOnly; role <= auth.RoleOperator; role++ {
 		password, err := auth.SetUser(path, role.String(), role)

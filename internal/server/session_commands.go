@@ -58,11 +58,11 @@ func (c *client) grantRole(user string, role auth.Role) {
 	c.updateLibrary()
 }
 
-func (s *Server) openSession(user, password string) (auth.Role, context.Context, error) {
+func (s *Server) openSession(user string, passwordHash auth.PasswordHash) (auth.Role, context.Context, error) {
 	if s.config.Users == nil && user != auth.DefaultUserName {
 		return auth.RoleNone, nil, errWrongPassword
 	}
-	role, lifetime := s.config.Users.OpenSession(user, password)
+	role, lifetime := s.config.Users.OpenHashedSession(user, passwordHash)
 	if role == auth.RoleNone {
 		s.counters.FailedAuthCount.Add(1)
 		return role, nil, errWrongPassword
@@ -71,13 +71,13 @@ func (s *Server) openSession(user, password string) (auth.Role, context.Context,
 }
 
 func authenticate(c *client, user string, password []byte) error {
-	role, lifetime, err := c.server.openSession(user, string(password))
+	role, lifetime, err := c.server.openSession(user, auth.HashPassword(string(password)))
 	if err != nil {
 		return err
 	}
 	c.grantRole(user, role)
 	c.endSession()
-	c.stopSessionWatch = context.AfterFunc(lifetime, c.socket.Kill)
+	c.session, c.stopSessionWatch = lifetime, context.AfterFunc(lifetime, c.socket.Kill)
 	return nil
 }
 
@@ -85,7 +85,7 @@ func authenticate(c *client, user string, password []byte) error {
 func (c *client) endSession() {
 	if c.stopSessionWatch != nil {
 		c.stopSessionWatch()
-		c.stopSessionWatch = nil
+		c.session, c.stopSessionWatch = nil, nil
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/slotkv/slotkv/internal/server/clientconn"
+	"github.com/slotkv/slotkv/internal/server/shardservice"
 	"github.com/slotkv/slotkv/internal/shardclient/wire"
 )
 
@@ -114,7 +115,7 @@ func (s *Server) serveRelayedStream(follower net.Conn, _ string) {
 	}()
 	s.running.Go(func() {
 		if s.poller.Add(conn) == nil {
-			s.shardService.ServeStream(conn, id, nil, s.countStreamBytes)
+			s.shardService.ServeStream(conn, id, shardservice.Opener{}, nil, s.countStreamBytes)
 		}
 		conn.CloseAfterLinger(s.poller, 0)
 	})

@@ -65,7 +65,9 @@ func (c *connection) serveShardStream() {
 		err := c.relayShardStream(input)
 		c.server.config.Logger.Debug("a relayed shard stream has ended", "router", c.socket.RemoteAddr(), "error", err)
 	} else {
-		c.server.shardService.ServeStream(&c.socket, *c.client.routerID, input, c.server.countStreamBytes)
+		opener := shardservice.Opener{Role: c.client.role, Session: c.client.session}
+		c.client.endSession()
+		c.server.shardService.ServeStream(&c.socket, *c.client.routerID, opener, input, c.server.countStreamBytes)
 	}
 	c.close()
 }
@@ -78,12 +80,12 @@ func (s *Server) countStreamBytes(inputBytes, outputBytes int) {
 // streamHost implements shardservice.Host.
 type streamHost struct{ server *Server }
 
-func (h streamHost) OpenSession(user, password string) (auth.Role, context.Context, error) {
+func (h streamHost) OpenSession(user string, passwordHash auth.PasswordHash) (auth.Role, context.Context, error) {
 	switch {
 	case user != "":
-		return h.server.openSession(user, password)
+		return h.server.openSession(user, passwordHash)
 	case h.server.config.Users == nil:
-		return h.server.openSession(auth.DefaultUserName, "")
+		return h.server.openSession(auth.DefaultUserName, passwordHash)
 	default:
 		return auth.RoleNone, nil, session.ErrNoAuth
 	}
@@ -96,5 +98,7 @@ func (h streamHost) CheckRole(user string, role auth.Role, cmd *command.Command)
 	h.server.commandStats.GetCounters(cmd).RejectedCount.Add(1)
 	return session.NewRoleError(user, cmd.FullName)
 }
+
+func (streamHost) CheckTopicName(name []byte) error { return CheckTopicName(name) }
 
 func (h streamHost) GetLibrary(user string) string { return h.server.config.Users.GetLibrary(user) }

@@ -31,8 +31,13 @@ func openTestStream(t testing.TB, node *testNode, handshake ...string) *testStre
 
 func upgradeTestClient(c *testClient, handshake ...string) *testStream {
 	c.t.Helper()
+	return upgradeTestClientWithID(c, wire.RouterID{1}, handshake...)
+}
+
+func upgradeTestClientWithID(c *testClient, id wire.RouterID, handshake ...string) *testStream {
+	c.t.Helper()
 	s := &testStream{testClient: c, input: bufio.NewReader(c.conn), replies: map[uint64]*wire.Reply{}, isWait: map[uint64]bool{}}
-	s.send(append(handshake, "SHARDSTREAM 1 "+wire.RouterID{1}.String())...)
+	s.send(append(handshake, "SHARDSTREAM 1 "+id.String())...)
 	for range len(handshake) + 1 {
 		line, err := s.input.ReadString('\n')
 		require.NoError(c.t, err)

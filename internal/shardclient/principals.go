@@ -10,9 +10,6 @@ import (
 	"github.com/slotkv/slotkv/internal/shardclient/wire"
 )
 
-// maxCredentialBytes bounds a username and its password together.
-const maxCredentialBytes = 16 << 10
-
 // principalTable holds the credentials that a node has accepted.
 type principalTable struct {
 	// interned maps a Principal to its pointer, so that each user needs one Login on a stream.

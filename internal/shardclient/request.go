@@ -14,9 +14,8 @@ import (
 const (
 	// DefaultTimeout is above the duration of a failover, and below the shortest default timeout of a stock client.
 	DefaultTimeout = 1800 * time.Millisecond
-	// MaxWatchBytes bounds the keys and tokens of Request.Watches, with watchOverheadBytes for each.
-	MaxWatchBytes      = 896 << 10
-	watchOverheadBytes = 16
+	// MaxWatchBytes bounds Request.Watches.
+	MaxWatchBytes = wire.MaxWatchBytes
 )
 
 // Principal holds the credentials of a user. Client.Authenticate returns one pointer for equal credentials.

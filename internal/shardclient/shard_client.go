@@ -137,7 +137,9 @@ func (s *shardClient) resolveAttempt(call *Call) {
 func (s *shardClient) abandonCall(call *Call, now time.Time) {
 	request := &call.Request
 	abandoned := &Call{
-		Request:   Request{Mode: request.Mode, Slot: request.Slot, LastSlot: request.LastSlot, ConnectionID: request.ConnectionID},
+		Request: Request{
+			Mode: request.Mode, Slot: request.Slot, LastSlot: request.LastSlot, ConnectionID: request.ConnectionID, Principal: request.Principal,
+		},
 		callState: callState{retry: call.retry, id: call.id, needsLeader: true},
 	}
 	call.attempt.cancelExchange()

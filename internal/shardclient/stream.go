@@ -149,6 +149,7 @@ func (s *shardClient) sendFence(call *Call, st *stream, now time.Time) {
 	}
 	request := wire.Request{
 		CallID: st.openExchange(&call.fence, call, now), Mode: wire.ModeFence, Shard: s.id, Slot: call.Request.Slot, ID: call.id,
+		Principal: st.bindPrincipal(call.Request.Principal),
 	}
 	st.setOutput(request.AppendFrame(st.output))
 	s.sentCalls.pushCall(call)

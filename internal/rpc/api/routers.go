@@ -18,6 +18,7 @@ const (
 
 // RouterReport describes one process of a router.
 type RouterReport struct {
+	// ID is the secret wire.RouterID on the way to the controllers, which keep and publish only its hash.
 	ID string `json:"id"`
 	// Host is the name of its machine, and Address its --listen.
 	Host              string  `json:"host"`

@@ -19,7 +19,16 @@ import (
 // DefaultUserName is the user of an AUTH command that gives only a password.
 const DefaultUserName = "default"
 
-var userNamePattern = regexp.MustCompile(`^[A-Za-z0-9._-]{1,64}$`)
+// MaxUserNameBytes bounds the name of a user.
+const MaxUserNameBytes = 64
+
+var userNamePattern = regexp.MustCompile(fmt.Sprintf(`^[A-Za-z0-9._-]{1,%d}$`, MaxUserNameBytes))
+
+// PasswordHash is the form in which a password is stored and compared.
+type PasswordHash = [sha256.Size]byte
+
+// HashPassword returns the hash of password.
+func HashPassword(password string) PasswordHash { return sha256.Sum256([]byte(password)) }
 
 type account struct {
 	role Role
@@ -121,13 +130,17 @@ func (u *Users) Authenticate(name, password string) Role {
 // OpenSession is Authenticate for a connection that stays open. Unless the role is RoleNone, session
 // ends when a reload removes the user or this password, or changes the role.
 func (u *Users) OpenSession(name, password string) (role Role, session context.Context) {
+	return u.OpenHashedSession(name, HashPassword(password))
+}
+
+// OpenHashedSession is OpenSession for the hash of the password.
+func (u *Users) OpenHashedSession(name string, hash PasswordHash) (role Role, session context.Context) {
 	if u == nil {
 		return RoleOperator, context.Background()
 	}
 	// An unknown name takes the same path, so timing does not reveal which names exist.
 	table := u.table.Load()
 	account := table.accounts[name]
-	hash := sha256.Sum256([]byte(password))
 	if subtle.ConstantTimeCompare(hash[:], account.passwordHashes[0][:])|subtle.ConstantTimeCompare(hash[:], account.passwordHashes[1][:]) != 1 {
 		return RoleNone, nil
 	}

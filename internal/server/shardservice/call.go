@@ -27,6 +27,7 @@ const (
 	callOverheadBytes   = 768
 	goroutineBytes      = 4 << 10
 	minPooledFrameBytes = 512
+	decodedWatchBytes   = 48
 	// maxClassifiedArguments reaches the first key of XREADGROUP with all options.
 	maxClassifiedArguments = 11
 )
@@ -85,22 +86,18 @@ func (st *stream) handleRequest(body []byte, arrival time.Time) error {
 	if err != nil {
 		return err
 	}
-	if c.request.Mode != wire.ModeFence {
-		err = p.renewSession(st.service.config.Host)
+	if refusal := c.checkAccess(p); refusal != nil {
+		c.finish(refusal)
+	} else {
+		c.admit()
 	}
-	if err != nil {
-		c.finish(&wire.Reply{Status: wire.StatusDenied, Err: outcome.Classify(err)})
-		return nil
-	}
-	c.user, c.role, c.session = p.user, p.role, p.session
-	c.admit()
 	return nil
 }
 
 func (c *call) admit() {
-	request, service, byteCount := &c.request, c.stream.service, cap(c.frame)+callOverheadBytes
+	request, service, byteCount := &c.request, c.stream.service, c.measureRequest()+callOverheadBytes
 	c.shard = service.config.Shard()
-	if c.shard != nil {
+	if c.shard != nil && c.mayAdvanceClock() {
 		c.shard.GetClock().ObserveRemote(request.Timestamp)
 	}
 	switch {
@@ -109,6 +106,8 @@ func (c *call) admit() {
 		c.finish(&wire.Reply{Detail: []byte(strings.TrimSpace(c.role.String() + " " + service.config.Host.GetLibrary(c.user)))})
 	case c.stream.isDraining, request.Mode != wire.ModeMap && (c.shard == nil || c.shard.ID() != request.Shard):
 		c.finish(&wire.Reply{Status: wire.StatusNotLeader})
+	case request.Mode == wire.ModeFence && !c.stream.allowFence():
+		c.finishWithError(outcome.NewRefusal(outcome.Overloaded))
 	case request.Mode == wire.ModeFence:
 		// A refusal would leave the router's write in doubt.
 		c.setBudgetBytes(byteCount)
@@ -124,6 +123,9 @@ func (c *call) admit() {
 		c.schedule()
 	}
 }
+
+// measureRequest returns the memory of the frame and of its decoded form.
+func (c *call) measureRequest() int { return cap(c.frame) + cap(c.request.Watches)*decodedWatchBytes }
 
 func (c *call) setBudgetBytes(byteCount int) {
 	c.stream.service.callBudget.addBytes(c.request.Slot, byteCount-c.budgetBytes)

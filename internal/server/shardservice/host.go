@@ -18,11 +18,13 @@ import (
 // Host holds the rules that routed requests share with those of direct clients.
 type Host interface {
 	// OpenSession returns the role of a user, which lasts until session ends. An empty name stands for no credentials.
-	OpenSession(user, password string) (role auth.Role, session context.Context, err error)
+	OpenSession(user string, passwordHash auth.PasswordHash) (role auth.Role, session context.Context, err error)
 	// GetLibrary returns the client library that user has declared, or "".
 	GetLibrary(user string) string
 	// CheckRole fails if a user with role may not run cmd.
 	CheckRole(user string, role auth.Role, cmd *command.Command) error
+	// CheckTopicName fails for the name of a cluster-wide channel or pattern that is too long.
+	CheckTopicName(name []byte) error
 	// AcquireBatch begins the execution of one request.
 	AcquireBatch(config BatchConfig) Batch
 	// NewWaiter follows the first run of op, which has blocked. wake asks for Waiter.Retry, and must not block.

@@ -2,11 +2,9 @@ package shardservice
 
 import (
 	"errors"
-	"fmt"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/command"
-	"github.com/slotkv/slotkv/internal/redis/outcome"
 	"github.com/slotkv/slotkv/internal/redis/resp"
 	"github.com/slotkv/slotkv/internal/shard"
 	"github.com/slotkv/slotkv/internal/shardclient/wire"
@@ -23,7 +21,7 @@ func (x *execution) runRequest() {
 	}
 	x.reply.HasReads = x.call.request.ReportsReads
 	var err error
-	switch mode := x.call.request.Mode; mode {
+	switch x.call.request.Mode {
 	case wire.ModePipeline:
 		x.runPipeline()
 	case wire.ModeTransaction:
@@ -34,8 +32,6 @@ func (x *execution) runRequest() {
 		x.runListener()
 	case wire.ModeShard, wire.ModeSlotRange:
 		err = x.runShardCommand()
-	default:
-		x.setError(outcome.NewFailure(fmt.Sprintf("ERR this node does not support the request mode %d", mode)))
 	}
 	if err != nil {
 		x.addResult(shard.CommitFuture{}, err)

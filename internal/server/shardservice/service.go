@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/redis/resp"
 	"github.com/slotkv/slotkv/internal/redis/topology"
@@ -43,10 +45,13 @@ type Config struct {
 
 // Service serves the streams of one node.
 type Service struct {
-	config     Config
-	callBudget callBudget
-	states     statePublisher
-	encodedMap encodedMap
+	config      Config
+	callBudget  callBudget
+	inputBudget inputBudget
+	// anonymousFences limits the fences of streams without a user who may write.
+	anonymousFences *rate.Limiter
+	states          statePublisher
+	encodedMap      encodedMap
 	// These hold the calls that wait for a read barrier, for the commit of commands, and for that of a fence.
 	barrierGroups, commitGroups, fenceGroups callGroups
 
@@ -59,7 +64,9 @@ type Service struct {
 
 // New returns a service that has no goroutine while it has no stream.
 func New(config Config) *Service {
-	s := &Service{config: config}
+	s := &Service{config: config, anonymousFences: rate.NewLimiter(anonymousFenceRate, anonymousFenceBurst)}
+	s.inputBudget.limitBytes = max(int(config.ClientMemory.LimitBytes/inputBudgetDivisor), minInputBudgetBytes)
+	s.inputBudget.memory.Budget = config.ClientMemory
 	s.callBudget.freeBytes.Store(config.ClientMemory.LimitBytes / callBudgetDivisor)
 	s.states.service = s
 	s.barrierGroups.resumeCalls = func(calls []*call) {

@@ -1,6 +1,9 @@
 package shardservice
 
 import (
+	"bytes"
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"net"
@@ -10,6 +13,7 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/bytepool"
 	"github.com/slotkv/slotkv/internal/base/membudget"
+	"github.com/slotkv/slotkv/internal/server/auth"
 	"github.com/slotkv/slotkv/internal/server/clientconn"
 	"github.com/slotkv/slotkv/internal/shard"
 	"github.com/slotkv/slotkv/internal/shardclient/wire"
@@ -33,6 +37,11 @@ type stream struct {
 	// input is nil unless it holds an incomplete frame.
 	input      []byte
 	principals map[uint32]*principal
+	// inputCharge pays for input and principals.
+	inputCharge inputCharge
+	// session keeps the stream open. writerSession is that of its last user who may write, or nil.
+	session, writerSession context.Context
+	stopSessionWatch       func() bool
 	// isDraining refuses new requests, and ends the stream after the last reply.
 	isDraining bool
 	pushes     streamPushes
@@ -64,17 +73,26 @@ type stream struct {
 
 // ServeStream serves a connection after the reply to wire.UpgradeCommand. input holds the bytes that followed that command. It returns
 // once the connection has failed or was killed, and none of its requests uses the shard any more. The caller owns conn and closes it.
-func (s *Service) ServeStream(conn *clientconn.Conn, id wire.RouterID, input []byte, countBytes func(inputBytes, outputBytes int)) {
+func (s *Service) ServeStream(
+	conn *clientconn.Conn, id wire.RouterID, opener Opener, input []byte, countBytes func(inputBytes, outputBytes int),
+) {
 	st := &stream{
 		service: s, conn: conn, routerID: id, countBytes: countBytes, principals: map[uint32]*principal{0: {}}, calls: map[uint64]*call{},
 		input: append(bytepool.Get(inputBufferBytes), input...), resumed: make(chan struct{}, 1),
 	}
 	st.outputMemory.Budget, st.pushes.queue.IsUnbounded, st.pushes.channelBytes = s.config.ClientMemory, true, map[string]int{}
 	conn.SetAcknowledgementTimeout(wire.AcknowledgementTimeout)
-	conn.Handler = st
+	conn.Handler, st.inputCharge.conn = st, conn
+	if opener.Role >= auth.RoleApplication {
+		st.writerSession = opener.Session
+	}
+	st.watchSession(cmp.Or(opener.Session, context.Background()))
 	s.states.addStream(st)
 	err := st.exchangeFrames()
 	s.states.removeStream(st)
+	st.stopSessionWatch()
+	st.input, st.principals = nil, nil
+	s.inputBudget.setCharge(&st.inputCharge, 0, false)
 	if err != nil {
 		conn.ReadError = err
 		s.config.Logger.Debug("a shard stream failed", "router", conn.RemoteAddr(), "error", err)
@@ -142,7 +160,7 @@ func (st *stream) runRound() (isIdle bool) {
 	if st.conn.IsWriteAborted() {
 		st.endOnError(net.ErrClosed)
 	}
-	if st.hasEnded {
+	if st.endOnError(st.replaceEndedSession()); st.hasEnded {
 		return false
 	}
 	if st.conn.IsKilled() && !st.isDraining {
@@ -173,8 +191,8 @@ func (st *stream) receiveFrames() error {
 	if !st.conn.Stream.HasUnreadInput() {
 		return nil
 	}
-	if st.input == nil {
-		st.input = bytepool.Get(inputBufferBytes)
+	if cap(st.input) < inputBufferBytes {
+		st.input = append(bytepool.Get(inputBufferBytes), st.input...)
 	}
 	byteCount, err := st.conn.Stream.Read(st.input[len(st.input):cap(st.input)])
 	if byteCount == 0 && !errors.Is(err, clientconn.ErrWouldBlock) {
@@ -192,10 +210,7 @@ func (st *stream) handleInput() error {
 	for len(rest) > 0 {
 		frame, frameBytes, err := wire.ParseFrame(rest)
 		if errors.Is(err, wire.ErrIncomplete) {
-			if frameBytes > cap(st.input) {
-				st.input = make([]byte, 0, frameBytes)
-			}
-			st.input = append(st.input[:0], rest...)
+			st.keepInput(rest, frameBytes)
 			return nil
 		}
 		if err == nil {
@@ -206,9 +221,24 @@ func (st *stream) handleInput() error {
 		}
 		rest = rest[frameBytes:]
 	}
-	bytepool.Put(st.input)
-	st.input = nil
+	st.keepInput(nil, 0)
 	return nil
+}
+
+// keepInput replaces the input by rest, which is its end and begins a frame of frameBytes.
+func (st *stream) keepInput(rest []byte, frameBytes int) {
+	buffer := st.input
+	switch {
+	case frameBytes <= unchargedInputBytes/2:
+		st.input = bytes.Clone(rest)
+		bytepool.Put(buffer)
+	case frameBytes > cap(buffer):
+		st.input = append(make([]byte, 0, frameBytes), rest...)
+		bytepool.Put(buffer)
+	default:
+		st.input = append(buffer[:0], rest...)
+	}
+	st.service.inputBudget.setCharge(&st.inputCharge, cap(st.input)+len(st.principals)*principalBytes, len(rest) < len(buffer))
 }
 
 func (st *stream) handleFrame(frame wire.Frame, arrival time.Time) (err error) {
@@ -217,11 +247,7 @@ func (st *stream) handleFrame(frame wire.Frame, arrival time.Time) (err error) {
 	case wire.FrameRequest:
 		return st.handleRequest(frame.Body, arrival)
 	case wire.FrameLogin:
-		var login wire.Login
-		err = login.Decode(frame.Body)
-		if err == nil && login.Index != 0 {
-			st.principals[login.Index] = newPrincipal(login)
-		}
+		return st.handleLogin(frame.Body)
 	case wire.FrameCancel:
 		var cancel wire.Cancel
 		err = cancel.Decode(frame.Body)

@@ -171,7 +171,7 @@ func (x *execution) parseBlockedState(encoded []byte) (*command.BlockedError, er
 // joinQueues otherwise sets the reply's status.
 func (w *waiter) joinQueues(x *execution, condition *command.BlockedError) (hasJoined bool) {
 	c, st := w.call, w.call.stream
-	if !w.memory.TryGrow(waiterOverheadBytes + cap(c.frame) + 2*len(c.request.Payload) + waitKeyBytes*len(condition.Keys)) {
+	if !w.memory.TryGrow(waiterOverheadBytes + c.measureRequest() + 2*len(c.request.Payload) + waitKeyBytes*len(condition.Keys)) {
 		x.setError(errListenerMemory)
 		return false
 	}

@@ -42,7 +42,7 @@ var (
 		FrameData:       &Data{CallID: 1, Chunk: []byte("chunk"), IsLast: true, IsAborted: true},
 		FrameCredit:     &Credit{CallID: 1, ByteCount: 2},
 		FrameCancel:     &Cancel{CallID: 1},
-		FrameLogin:      &Login{Index: 1, Username: "user", Password: "password"},
+		FrameLogin:      &Login{Index: 1, Username: "user", Password: "password", Role: "application"},
 		FrameShardState: &ShardState{ClusterID: "cluster", HasShard: true, IsDegraded: true, Route: exampleRoute, CommitIndex: 1},
 		FrameSlotsMoved: &exampleMove,
 		FrameMessage: &Message{Kind: ChannelPattern, Pattern: []byte("c*"), Position: Position{1, 2, 3}, CallID: 4, NeedsForwarding: true, Principal: 5,
@@ -164,4 +164,12 @@ func BenchmarkCodecOfOneWrite(b *testing.B) {
 			b.Fatal("a frame does not decode")
 		}
 	}
+}
+
+func TestLongErrorIsTruncatedToFitAFrame(t *testing.T) {
+	frame, _, err := ParseFrame((&Reply{Status: StatusError, Err: outcome.NewFailure(string(make([]byte, 2*MaxBodyBytes)))}).AppendFrame(nil))
+	require.NoError(t, err)
+	var reply Reply
+	require.NoError(t, reply.Decode(frame.Body))
+	require.Len(t, reply.Err.Detail, maxErrorBytes)
 }

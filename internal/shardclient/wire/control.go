@@ -1,5 +1,7 @@
 package wire
 
+import "fmt"
+
 // Data continues the payload of a request or a reply.
 type Data struct {
 	CallID uint64
@@ -90,14 +92,20 @@ func (c *Cancel) Decode(body []byte) error {
 	return fields.getError("cancellation")
 }
 
-// MaxPrincipals bounds Login.Index.
-const MaxPrincipals = 1024
+const (
+	// MaxPrincipals bounds Login.Index.
+	MaxPrincipals = 1024
+	// MaxCredentialBytes bounds Login.Username and Login.Password together.
+	MaxCredentialBytes = 16 << 10
+)
 
 // Login binds Index, from 1 to MaxPrincipals, to credentials for the requests that follow it, and replaces an earlier binding.
 // It has no reply: a request gets StatusDenied if its credentials are invalid, or have become so.
 type Login struct {
 	Index              uint32
 	Username, Password string
+	// Role, if set, is the role with which the user has authenticated. The credentials are invalid while the user has another one.
+	Role string
 }
 
 // AppendFrame appends the login as a frame.
@@ -106,6 +114,7 @@ func (l *Login) AppendFrame(buffer []byte) []byte {
 	buffer = appendUint(buffer, 1, uint64(l.Index))
 	buffer = appendBytes(buffer, 2, l.Username)
 	buffer = appendBytes(buffer, 3, l.Password)
+	buffer = appendBytes(buffer, 4, l.Role)
 	return endFrame(buffer, start, FrameLogin)
 }
 
@@ -121,7 +130,12 @@ func (l *Login) Decode(body []byte) error {
 			l.Username = fields.getString()
 		case 3:
 			l.Password = fields.getString()
+		case 4:
+			l.Role = fields.getString()
 		}
+	}
+	if byteCount := len(l.Username) + len(l.Password); byteCount > MaxCredentialBytes {
+		fields.recordError(fmt.Errorf("the username and the password have %d bytes, above the limit of %d", byteCount, MaxCredentialBytes))
 	}
 	return fields.getError("login")
 }

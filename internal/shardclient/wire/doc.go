@@ -29,7 +29,7 @@
 // A client that cannot expect the reply any longer, or gets an unknown outcome, sends ModeFence with the same RequestID to the
 // leader of the same shard. The leader stops the attempt or waits for it, commits that the sequence is fenced, and answers
 // StatusFenced with the stored results. The client sends the remaining commands under a new sequence, to whichever shard owns
-// the slot by then. A fence is subject to no check of ownership, overload, disk space or permissions beyond the stream's AUTH.
+// the slot by then. A fence is subject to no check of ownership, overload, disk space or permissions: the secret RouterID authorizes it.
 //
 // No command takes effect after its sequence is fenced, or is below a LowestUnresolved that the shard has committed. The shard may drop
 // such lower rows. It may also evict all rows of a router, and then raises its eviction horizon to the last log index that changed them.

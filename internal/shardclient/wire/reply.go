@@ -11,6 +11,9 @@ import (
 	"github.com/slotkv/slotkv/internal/redis/outcome"
 )
 
+// maxErrorBytes truncates the text of Reply.Err, which may quote a client's input.
+const maxErrorBytes = 64 << 10
+
 // Status says why a reply has no further result. Except where a status says otherwise, the first command without a
 // result was not executed, and this attempt never will execute it.
 type Status uint8
@@ -122,8 +125,9 @@ func (r *Reply) AppendFrame(buffer []byte) []byte {
 	if r.Moved != nil {
 		buffer = appendNested(buffer, 17, r.Moved.appendFields(nil))
 	}
-	if r.Err.Kind != 0 {
-		buffer = appendNested(buffer, 18, r.Err.AppendEncoded(nil))
+	if err := r.Err; err.Kind != 0 {
+		err.Detail = err.Detail[:min(len(err.Detail), maxErrorBytes)]
+		buffer = appendNested(buffer, 18, err.AppendEncoded(nil))
 	}
 	buffer = appendBytes(buffer, 24, r.WatchToken)
 	return endFrame(r.Position.appendFields(buffer), start, FrameReply)

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/hlc"
@@ -58,6 +59,15 @@ type RequestID struct {
 
 // Watch is a watched key with the token that ModeWatch returned for it. Only nodes interpret a token.
 type Watch struct{ Key, Token []byte }
+
+const (
+	// MaxWatchBytes bounds the sum of Watch.MeasureBytes in a request. It leaves room in a frame for a chunk beside a key.
+	MaxWatchBytes      = 896 << 10
+	watchOverheadBytes = 16
+)
+
+// MeasureBytes returns the watch's part of MaxWatchBytes.
+func (w *Watch) MeasureBytes() int { return len(w.Key) + len(w.Token) + watchOverheadBytes }
 
 // Request starts a call.
 type Request struct {
@@ -136,7 +146,7 @@ const MaxTimeout = 24 * 24 * time.Hour
 // Decode replaces r by the request in body, which its byte slices alias. It reuses the capacity of r.Watches.
 func (r *Request) Decode(body []byte) error {
 	*r = Request{Watches: r.Watches[:0]}
-	fields := fieldReader{rest: body}
+	fields, watchBytes := fieldReader{rest: body}, 0
 	for fields.readField() {
 		switch fields.number {
 		case 1:
@@ -179,6 +189,9 @@ func (r *Request) Decode(body []byte) error {
 			var watch Watch
 			fields.recordError(watch.decodeFields(fields.getBytes()))
 			r.Watches = append(r.Watches, watch)
+			if watchBytes += watch.MeasureBytes(); watchBytes > MaxWatchBytes {
+				fields.recordError(fmt.Errorf("the watches exceed the limit of %d bytes", MaxWatchBytes))
+			}
 		case 21:
 			r.ReportsReads = fields.getBool()
 		case 26:

@@ -19,7 +19,7 @@ const (
 	AcknowledgementTimeout = 2 * time.Second
 )
 
-// RouterID identifies one run of a client. It is random.
+// RouterID identifies one run of a client. It is random and secret, because its holder can fence that client's writes.
 type RouterID [16]byte
 
 // String returns the ID in hexadecimal.
