@@ -14,3 +14,14 @@ func InjectPanic(t *testing.T, name string, panicking func(*Context)) {
 		return err
 	}
 }
+
+// InjectFailure makes the command name fail after its writes, until the test ends.
+func InjectFailure(t *testing.T, name string) {
+	command := findCommand([]byte(name))
+	handler := command.Handler
+	t.Cleanup(func() { command.Handler = handler })
+	command.Handler = func(c *Context) error {
+		_ = handler(c)
+		return Error("ERR injected failure")
+	}
+}

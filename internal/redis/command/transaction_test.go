@@ -161,3 +161,32 @@ func TestRepeatedBitFieldCommandsDoNotExceedTheSizeLimit(t *testing.T) {
 	reply := runTransaction(t, executor, slices.Repeat([]string{"bitfield {t}a incrby u32 0 1"}, 40_000)...)
 	require.True(t, strings.HasSuffix(reply, " [40000]]"), "%.200s", reply)
 }
+
+// Effects that name no key would commit between the parts of a COPY of that key.
+func TestRefusedTransactionCollectsNoGarbage(t *testing.T) {
+	for name, collection := range map[string]struct{ addFormat, removal string }{
+		"sorted set": {"zadd {t}key %[1]d %[1]d", "zremrangebyrank {t}key 0 499"},
+		"stream":     {"xadd {t}key %d-1 field value", "xtrim {t}key maxlen 500"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			executor := commandtest.NewExecutor(t)
+			executor.RequiredWatchPattern = "*wallet"
+			var additions []string
+			for index := range 1064 {
+				additions = append(additions, fmt.Sprintf(collection.addFormat, index))
+			}
+			runTransaction(t, executor, additions[:1000]...)
+			executor.Require(collection.removal, "500")
+			require.Equal(t, "nil", runTransaction(t, executor, append(additions[1000:], "incr {t}wallet")...))
+			require.Empty(t, executor.LastEffects)
+		})
+	}
+}
+
+func TestCaughtFailureOfACommandModifiesNoKey(t *testing.T) {
+	executor := commandtest.NewExecutor(t)
+	command.InjectFailure(t, "lpush")
+	executor.Require("eval redis.call('set',KEYS[1],1);redis.pcall('lpush',KEYS[2],1) 2 {t}kept {t}list", "nil")
+	require.Equal(t, commandtest.ToArguments("{t}kept"), executor.Context.ModifiedKeys)
+	require.Equal(t, commandtest.ToArguments("{t}kept"), executor.Context.ReadyKeys)
+}

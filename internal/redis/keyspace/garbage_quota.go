@@ -1,6 +1,10 @@
 package keyspace
 
-import "github.com/slotkv/slotkv/internal/redis/keyspace/ranktree"
+import (
+	"bytes"
+
+	"github.com/slotkv/slotkv/internal/redis/keyspace/ranktree"
+)
 
 // A transaction frees two detached entries for each one that it has inserted into the same tree, so that
 // writers cannot outrun the Sweeper.
@@ -13,6 +17,7 @@ const (
 
 // garbageQuota is the number of detached entries of a version that a transaction has to free.
 type garbageQuota struct {
+	key        []byte
 	version    uint64
 	entryCount int64
 }
@@ -20,8 +25,16 @@ type garbageQuota struct {
 func (s *SortedSet) recordGarbageQuota(insertCount int64) {
 	stepCount := s.Count/insertsPerCollection - (s.Count-insertCount)/insertsPerCollection
 	if t := s.transaction; stepCount > 0 && s.tree.HasGarbage() {
-		t.garbageQuotas = append(t.garbageQuotas, garbageQuota{s.Version, 2 * insertsPerCollection * stepCount})
+		t.garbageQuotas = append(t.garbageQuotas, garbageQuota{t.cloneQuotaKey(s.Key), s.Version, 2 * insertsPerCollection * stepCount})
 	}
+}
+
+// cloneQuotaKey shares one copy of key between consecutive quotas.
+func (t *Transaction) cloneQuotaKey(key []byte) []byte {
+	if count := len(t.garbageQuotas); count > 0 && bytes.Equal(t.garbageQuotas[count-1].key, key) {
+		return t.garbageQuotas[count-1].key
+	}
+	return bytes.Clone(key)
 }
 
 // CollectGarbageForInserts follows the last command of the transaction, whose limit it must not use up.
@@ -59,5 +72,6 @@ func (t *Transaction) collectGarbageQuota(quota garbageQuota, maxBytes int) (col
 		})
 	}
 	set.tree.Flush(t.Txn)
+	t.RewrittenKeys = append(t.RewrittenKeys, quota.key)
 	return collectedBytes
 }

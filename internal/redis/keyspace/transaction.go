@@ -149,21 +149,32 @@ func (t *Transaction) LookupTyped(key []byte, valueType Type) (Record, error) {
 	return record, nil
 }
 
-// Savepoint is a position in the writes of a Transaction.
+// Savepoint is a position in the writes of a Transaction, and in everything that describes them.
 type Savepoint struct {
 	writes  storage.Savepoint
 	changes counterChanges
+
+	modifiedKeyCount, readyKeyCount, rewrittenKeyCount, garbageQuotaCount int
+	isCleanup, isSlotFlushed                                              bool
 }
 
 // CreateSavepoint returns the current position for RollbackTo.
 func (t *Transaction) CreateSavepoint() Savepoint {
-	return Savepoint{t.Txn.CreateSavepoint(), t.changes}
+	return Savepoint{
+		writes: t.Txn.CreateSavepoint(), changes: t.changes, isCleanup: t.IsCleanup, isSlotFlushed: t.IsSlotFlushed,
+		modifiedKeyCount: len(t.ModifiedKeys), readyKeyCount: len(t.ReadyKeys), rewrittenKeyCount: len(t.RewrittenKeys),
+		garbageQuotaCount: len(t.garbageQuotas),
+	}
 }
 
-// RollbackTo discards the writes made after savepoint.
+// RollbackTo discards the writes made after savepoint, their outputs, and the work that they have left for the commit.
+// It keeps expiredKeys, which ReplayExpirations needs, and SweepAtMillis, which an earlier entry may have set.
 func (t *Transaction) RollbackTo(savepoint Savepoint) {
 	t.Txn.RollbackTo(savepoint.writes)
 	t.changes, t.compactedBytes = savepoint.changes, min(t.compactedBytes, len(t.Txn.GetEffects()))
+	t.ModifiedKeys, t.ReadyKeys = t.ModifiedKeys[:savepoint.modifiedKeyCount], t.ReadyKeys[:savepoint.readyKeyCount]
+	t.RewrittenKeys, t.garbageQuotas = t.RewrittenKeys[:savepoint.rewrittenKeyCount], t.garbageQuotas[:savepoint.garbageQuotaCount]
+	t.IsCleanup, t.IsSlotFlushed = savepoint.isCleanup, savepoint.isSlotFlushed
 }
 
 // ReplayExpirations replaces the effects and outputs of a failed transaction by the deletion of the
@@ -172,8 +183,7 @@ func (t *Transaction) ReplayExpirations() {
 	defer t.attachMeter(t.detachMeter())
 	t.RollbackTo(Savepoint{})
 	expiredKeys := t.expiredKeys
-	t.Lookups = LookupCounts{}
-	t.ModifiedKeys, t.ReadyKeys, t.expiredKeys, t.IsSlotFlushed = t.ModifiedKeys[:0], t.ReadyKeys[:0], t.expiredKeys[:0], false
+	t.Lookups, t.expiredKeys = LookupCounts{}, t.expiredKeys[:0]
 	for _, key := range expiredKeys {
 		savepoint := t.CreateSavepoint()
 		if t.Expire(key); t.CheckEntrySize() != nil {

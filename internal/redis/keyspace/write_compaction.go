@@ -9,8 +9,8 @@ const minCompactedBytes = 1 << 20
 // what a transaction commits. A small change of a value can rewrite kilobytes of it. The call takes amortized constant
 // time for each written byte, and invalidates every Savepoint.
 func (t *Transaction) CompactWrites() {
-	if t.Txn != nil {
-		t.compactWritesAfter(Savepoint{}, &t.compactedBytes)
+	if t.Txn != nil && t.compactWritesAfter(Savepoint{}, &t.compactedBytes) {
+		t.ModifiedKeys, t.ReadyKeys, t.keyArena = cloneDistinctKeys(t.ModifiedKeys), cloneDistinctKeys(t.ReadyKeys), nil
 	}
 }
 
@@ -44,7 +44,6 @@ func (t *Transaction) compactWritesAfter(savepoint Savepoint, compactedBytes *in
 	// Far from the limit, a small gain does not justify the copy.
 	if effectBytes > MaxEffectBytes/2 || t.Txn.MeasureFinalBytes() < effectBytes*3/4 {
 		t.Txn.CompactWrites(savepoint.writes)
-		t.ModifiedKeys, t.ReadyKeys, t.keyArena = cloneDistinctKeys(t.ModifiedKeys), cloneDistinctKeys(t.ReadyKeys), nil
 	}
 	*compactedBytes = len(t.Txn.GetEffects())
 	return true
