@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/slotkv/slotkv/internal/base/invariants"
 	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/command"
@@ -130,6 +131,24 @@ func newBatch() *batch {
 // attachServer prepares an unused batch for replies in protocol.
 func (b *batch) attachServer(server *Server, protocol int) {
 	b.server, b.output.Protocol, b.memory.Budget, b.meter.Budget = server, protocol, &server.bufferBudget, &server.bufferBudget
+}
+
+// detachTurn drops every reference to the turn, the last operation and its input. It precedes the release of that input.
+func (b *batch) detachTurn() {
+	r := &b.request
+	b.client, b.turn, b.operation = nil, nil, operation{}
+	*r = shard.Request{
+		Run: r.Run, BeforeWait: r.BeforeWait, BeforeKeyWait: r.BeforeKeyWait, OnExecuted: r.OnExecuted,
+		Waits: r.Waits, HasProgress: r.HasProgress,
+	}
+}
+
+// resetForPool follows the sending of the output.
+func (b *batch) resetForPool() {
+	b.detachTurn()
+	b.request.Waits, b.request.HasProgress = shard.Waits{}, nil
+	output := b.output.Bytes()
+	invariants.PoisonBuffer(output[:cap(output)])
 }
 
 // markQueued begins a batch whose input has waited in the scheduler.

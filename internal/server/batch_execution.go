@@ -55,7 +55,7 @@ func (b *batch) prepareRequest(op *operation) {
 	b.request.Slot, b.request.Key, b.request.IsWrite = op.route.slot, op.key, op.flags&command.Write != 0
 	b.request.Arrival, b.request.FreesSpace = b.arrival, op.flags&command.FreesSpace != 0
 	b.request.IsScript, b.request.QueueWait = op.flags&command.MayRunScript != 0 && op.route.hasSlot, b.timing.queueWait
-	if b.request.IsScript && op.command != nil && strings.HasPrefix(op.command.Name, "eval") {
+	if b.request.Script = nil; b.request.IsScript && op.command != nil && strings.HasPrefix(op.command.Name, "eval") {
 		b.request.Script = op.args[1]
 	}
 	b.request.IsImporter = op.flags&command.Importer != 0

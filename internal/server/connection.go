@@ -176,7 +176,8 @@ func (c *connection) RunTurn(turn *scheduler.Turn) {
 			c.checkTurn()
 		}
 	}
-	b.client, b.turn, c.client.batch, b.operation, b.request.Key = nil, nil, nil, operation{}, nil
+	b.detachTurn()
+	c.client.batch = nil
 	if c.input.Memory.GetBytes() > 0 {
 		// Stale arguments would keep a large input buffer alive.
 		b.args, b.keys, b.lookaheadArgs = nil, nil, nil

@@ -54,6 +54,7 @@ func (w *replyWriter) flush() {
 // finishBatch sends the replies and releases the batch.
 func (w *replyWriter) finishBatch() {
 	w.sendOutput()
+	w.batch.resetForPool()
 	batchPool.Put(w.batch)
 	w.batch = nil
 }

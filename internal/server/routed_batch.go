@@ -175,7 +175,7 @@ func (r *routedBatch) IsTurnOver() bool { return r.batch.isFull() || r.batch.has
 
 func (r *routedBatch) EndTurn() {
 	b := r.batch
-	b.turn, b.operation, b.request.Key = nil, operation{}, nil
+	b.detachTurn()
 	b.reserveOutputMemory()
 }
 
@@ -197,7 +197,8 @@ func (r *routedBatch) Release() {
 	if r.origin.GetInputBytes() > 0 {
 		b.resetContext() // Stale arguments would keep a large payload alive.
 	}
-	b.trackedSlots, b.request.Waits, b.request.HasProgress = trackedSlots{ids: b.trackedSlots.ids[:0]}, shard.Waits{}, nil
+	b.trackedSlots = trackedSlots{ids: b.trackedSlots.ids[:0]}
+	b.resetForPool()
 	*r = routedBatch{batch: b}
 	routedBatchPool.Put(r)
 }

@@ -63,6 +63,7 @@ type Request struct {
 	Waits Waits
 
 	scriptPermit      scriptPermit
+	scriptClass       scriptClass
 	lockWaitAtStart   time.Duration
 	runsDuringRestore bool
 	// isSweep holds the request where another would wait for a multi-entry write.

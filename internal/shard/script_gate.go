@@ -63,11 +63,14 @@ func getMaxPermitCount() int { return longScriptsPerProcessor * runtime.GOMAXPRO
 
 // enter precedes the locks of r.
 func (g *scriptGate) enter(r *Request) {
-	if r.lockWaitAtStart = r.Waits.Lock; !r.IsScript || g.permitCount.Load() == 0 {
+	if r.lockWaitAtStart = r.Waits.Lock; !r.IsScript {
+		return
+	}
+	if r.scriptClass = classifyScript(r); g.permitCount.Load() == 0 {
 		return
 	}
 	g.mutex.Lock()
-	scripts := g.classes[classifyScript(r)]
+	scripts := g.classes[r.scriptClass]
 	if scripts == nil || scripts.permitCount < getMaxPermitCount() {
 		g.mutex.Unlock()
 		return
@@ -88,7 +91,7 @@ func (g *scriptGate) isExpired(r *Request) bool {
 	}
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	scripts := g.classes[classifyScript(r)]
+	scripts := g.classes[r.scriptClass]
 	return scripts != nil && time.Since(scripts.previousEnd) < wait
 }
 
@@ -102,7 +105,7 @@ func (g *scriptGate) markLong(r *Request) {
 	if g.classes == nil {
 		g.classes = map[scriptClass]*scriptRuns{}
 	}
-	class := classifyScript(r)
+	class := r.scriptClass
 	if g.classes[class] == nil {
 		if len(g.classes) >= maxIdleClassCount+2*int(g.permitCount.Load()) {
 			maps.DeleteFunc(g.classes, func(_ scriptClass, runs *scriptRuns) bool { return runs.permitCount == 0 })
@@ -118,13 +121,12 @@ func (g *scriptGate) markLong(r *Request) {
 
 // leave passes the permit of r to the oldest waiter.
 func (g *scriptGate) leave(r *Request, status Status) {
-	defer func() { r.Script = nil }() // It would keep the input alive.
 	if r.scriptPermit == noPermit {
 		return
 	}
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	scripts := g.classes[classifyScript(r)]
+	scripts := g.classes[r.scriptClass]
 	if r.scriptPermit == longPermit {
 		scripts.previousEnd, scripts.lastEnd = scripts.lastEnd, time.Now()
 	}

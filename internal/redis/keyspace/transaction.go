@@ -8,6 +8,7 @@ import (
 	"math"
 
 	"github.com/slotkv/slotkv/internal/base/clusterversion"
+	"github.com/slotkv/slotkv/internal/base/invariants"
 	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/storage"
 )
@@ -94,6 +95,7 @@ type LookupCounts struct{ Total, Missed, Expired int32 }
 
 // Reset clears the outputs of the previous transaction.
 func (t *Transaction) Reset() {
+	invariants.PoisonBuffer(t.keyArena)
 	t.ModifiedKeys, t.ReadyKeys, t.expiredKeys = t.ModifiedKeys[:0], t.ReadyKeys[:0], t.expiredKeys[:0]
 	t.IsSlotFlushed, t.SweepAtMillis, t.changes, t.Lookups = false, 0, counterChanges{}, LookupCounts{}
 	t.keyArena, t.RewrittenKeys, t.IsCleanup, t.garbageQuotas = t.keyArena[:0], nil, false, nil

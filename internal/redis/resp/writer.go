@@ -6,6 +6,7 @@ import (
 	"strconv"
 
 	"github.com/slotkv/slotkv/internal/base/bytepool"
+	"github.com/slotkv/slotkv/internal/base/invariants"
 	"github.com/slotkv/slotkv/internal/base/membudget"
 )
 
@@ -219,7 +220,10 @@ func (w *Writer) Shrink(maxUnusedBytes int) {
 }
 
 // Reset discards all output and keeps the protocol and the capacity.
-func (w *Writer) Reset() { w.Truncate(Mark{}) }
+func (w *Writer) Reset() {
+	invariants.PoisonBuffer(w.buffer)
+	w.Truncate(Mark{})
+}
 
 // MoveFrom appends the output of source between the marks from and to. Streams
 // in that range pass to w, so the range must not be used again.

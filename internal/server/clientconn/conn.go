@@ -422,7 +422,7 @@ func (c *Conn) CloseAfterLinger(poller *Poller, timeout time.Duration) {
 func (c *Conn) waitForDelivery() {
 	const pollInterval = 5 * time.Millisecond
 	chunk := inputPool.Get().(*[InputBufferBytes]byte)
-	defer inputPool.Put(chunk)
+	defer releaseInputChunk(chunk)
 	for c.ReadError == nil && !c.isWriteAborted.Load() {
 		if byteCount, err := unix.IoctlGetInt(c.Descriptor, unix.SIOCOUTQ); err != nil || byteCount == 0 {
 			return
@@ -446,7 +446,7 @@ func (c *Conn) discardInput(timeout time.Duration) {
 		return
 	}
 	chunk, deadline := inputPool.Get().(*[InputBufferBytes]byte), time.Now().Add(timeout)
-	defer inputPool.Put(chunk)
+	defer releaseInputChunk(chunk)
 	c.isKilled.Store(false)
 	c.WaitUntil(deadline, func() bool {
 		for time.Now().Before(deadline) {

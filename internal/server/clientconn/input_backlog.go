@@ -22,7 +22,7 @@ func (b *inputBacklog) isEmpty() bool { return len(b.chunks) == 0 }
 // empty backlog, which reveals whether there is input.
 func (b *inputBacklog) fillFrom(read func([]byte) (int, error)) (err error) {
 	chunk := inputPool.Get().(*[InputBufferBytes]byte)
-	defer inputPool.Put(chunk)
+	defer releaseInputChunk(chunk)
 	for count := 0; err == nil; {
 		space := chunk[:]
 		if b.memory.Budget.IsUnderPressure() {

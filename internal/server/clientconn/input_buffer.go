@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/slotkv/slotkv/internal/base/bytepool"
+	"github.com/slotkv/slotkv/internal/base/invariants"
 	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/resp"
@@ -26,6 +27,11 @@ var (
 )
 
 var inputPool = sync.Pool{New: func() any { return new([InputBufferBytes]byte) }}
+
+func releaseInputChunk(chunk *[InputBufferBytes]byte) {
+	invariants.PoisonBuffer(chunk[:])
+	inputPool.Put(chunk)
+}
 
 // InputBuffer holds received bytes until they are parsed. It grows with the
 // bytes that arrive, to at most maxGrowthFactor times those, whatever length the client announces.
@@ -58,7 +64,9 @@ func (b *InputBuffer) GetFreeSpace(announcedBytes int) []byte {
 		b.data, b.start = append(b.pooled[:0], b.GetUnparsed()...), 0
 	}
 	if b.start > 0 {
-		b.data, b.start = b.data[:copy(b.data, b.GetUnparsed())], 0
+		unparsedBytes := copy(b.data, b.GetUnparsed())
+		invariants.PoisonBuffer(b.data[unparsedBytes:])
+		b.data, b.start = b.data[:unparsedBytes], 0
 	}
 	if len(b.data) == cap(b.data) {
 		const doublingLimit = 1 << 20
@@ -109,7 +117,7 @@ func (b *InputBuffer) Shrink() {
 
 func (b *InputBuffer) Release() {
 	if b.pooled != nil {
-		inputPool.Put(b.pooled)
+		releaseInputChunk(b.pooled)
 	}
 	bytepool.Put(b.reserved)
 	b.pooled, b.reserved, b.data, b.start = nil, nil, nil, 0

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/slotkv/slotkv/internal/base/invariants"
 	"github.com/slotkv/slotkv/internal/redis/command"
 )
 
@@ -48,6 +49,7 @@ func Acquire() *Queue {
 // Release ends the validity of q and of all its arguments.
 func (q *Queue) Release() {
 	if q.ParsedBytes <= MaxPooledBytes {
+		invariants.PoisonBuffer(q.firstChunk[:])
 		pool.Put(q)
 	}
 }
