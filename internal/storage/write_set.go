@@ -42,6 +42,8 @@ type writeSet struct {
 	hashedCount  int
 	order        *orderedIndex // covers writes[:orderedCount]
 	orderedCount int
+	// replacedBytes is the encoded size of the writes that have isReplaced. It covers writes[:measuredCount].
+	replacedBytes, measuredCount int
 }
 
 // write locates one operation in writeSet.buffer.
@@ -50,6 +52,7 @@ type write struct {
 	keyOffset, valueOffset, end uint32
 	previous                    int32 // the preceding write with the same hash
 	kind                        effects.OperationKind
+	isReplaced                  bool // valid within writes[:measuredCount]
 }
 
 // hashSeed is random, so that clients cannot construct colliding keys.
@@ -171,7 +174,11 @@ func (s *writeSet) findLatest(key []byte, hash uint64) int {
 		return noWrite
 	}
 	s.updateHashIndex()
-	i := s.findLatestWithHash(hash)
+	return s.findInHashChain(s.findLatestWithHash(hash), key)
+}
+
+// findInHashChain returns the last put or delete of key among write i and the earlier ones with its hash, or noWrite.
+func (s *writeSet) findInHashChain(i int32, key []byte) int {
 	for i != noWrite && !bytes.Equal(s.getKey(int(i)), key) {
 		i = s.writes[i].previous
 	}
@@ -249,6 +256,7 @@ func (s *writeSet) resetIndexes() {
 		clear(s.latestByHash)
 	}
 	s.tombstones, s.hashedCount, s.order, s.orderedCount = nil, 0, nil, 0
+	s.replacedBytes, s.measuredCount = 0, 0
 }
 
 // reset empties s for reuse, which invalidates all slices of it.

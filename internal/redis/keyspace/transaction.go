@@ -79,6 +79,9 @@ type Transaction struct {
 	isLastWriteGuarded bool
 	// compactedBytes is the size of the effects after the last CompactWrites that has examined them.
 	compactedBytes int
+	// lastSavepoint is the newest one that may be in use, and shrunkBytes the size after the last shrinkLongCommand.
+	lastSavepoint storage.Savepoint
+	shrunkBytes   int
 
 	changes       counterChanges
 	writeCount    int
@@ -99,7 +102,7 @@ func (t *Transaction) Reset() {
 	t.ModifiedKeys, t.ReadyKeys, t.expiredKeys = t.ModifiedKeys[:0], t.ReadyKeys[:0], t.expiredKeys[:0]
 	t.IsSlotFlushed, t.SweepAtMillis, t.changes, t.Lookups = false, 0, counterChanges{}, LookupCounts{}
 	t.keyArena, t.RewrittenKeys, t.IsCleanup, t.garbageQuotas = t.keyArena[:0], nil, false, nil
-	t.compactedBytes = 0
+	t.compactedBytes, t.lastSavepoint, t.shrunkBytes = 0, 0, 0
 	if cap(t.keyArena)+cap(t.keyBuffer) > maxRetainedBufferBytes {
 		t.keyArena, t.keyBuffer, t.ModifiedKeys, t.ReadyKeys, t.expiredKeys = nil, nil, nil, nil, nil
 	}
@@ -162,8 +165,9 @@ type Savepoint struct {
 
 // CreateSavepoint returns the current position for RollbackTo.
 func (t *Transaction) CreateSavepoint() Savepoint {
+	t.lastSavepoint = t.Txn.CreateSavepoint()
 	return Savepoint{
-		writes: t.Txn.CreateSavepoint(), changes: t.changes, isCleanup: t.IsCleanup, isSlotFlushed: t.IsSlotFlushed,
+		writes: t.lastSavepoint, changes: t.changes, isCleanup: t.IsCleanup, isSlotFlushed: t.IsSlotFlushed,
 		modifiedKeyCount: len(t.ModifiedKeys), readyKeyCount: len(t.ReadyKeys), rewrittenKeyCount: len(t.RewrittenKeys),
 		garbageQuotaCount: len(t.garbageQuotas),
 	}
@@ -304,11 +308,12 @@ func (t *Transaction) FlushSlot() {
 	}
 }
 
-// CheckEffectSize fails with ErrEffectsTooLarge above MaxEffectBytes.
+// CheckEffectSize fails with ErrEffectsTooLarge above MaxEffectBytes. It takes amortized constant time for each write.
 func (t *Transaction) CheckEffectSize() error {
 	if t.exceedsAfterCompaction(MaxEffectBytes) {
 		return ErrEffectsTooLarge
 	}
+	t.shrinkLongCommand()
 	return nil
 }
 

@@ -10,6 +10,7 @@ const minCompactedBytes = 1 << 20
 // time for each written byte, and invalidates every Savepoint.
 func (t *Transaction) CompactWrites() {
 	if t.Txn != nil && t.compactWritesAfter(Savepoint{}, &t.compactedBytes) {
+		t.lastSavepoint, t.shrunkBytes = 0, 0
 		t.ModifiedKeys, t.ReadyKeys, t.keyArena = cloneDistinctKeys(t.ModifiedKeys), cloneDistinctKeys(t.ReadyKeys), nil
 	}
 }
@@ -47,6 +48,14 @@ func (t *Transaction) compactWritesAfter(savepoint Savepoint, compactedBytes *in
 	}
 	*compactedBytes = len(t.Txn.GetEffects())
 	return true
+}
+
+// shrinkLongCommand bounds the buffer of one command that keeps rewriting the same pages.
+func (t *Transaction) shrinkLongCommand() {
+	if len(t.Txn.GetEffects()) > max(t.shrunkBytes, MaxEffectBytes)+MaxEffectBytes/2 {
+		t.Txn.CompactWrites(t.lastSavepoint)
+		t.shrunkBytes = len(t.Txn.GetEffects())
+	}
 }
 
 func (t *Transaction) mayCompact() bool {
