@@ -37,6 +37,8 @@ type writeSet struct {
 	// outgrown lists the earlier buffers, which readers may refer to until reset.
 	outgrown   [][]byte
 	tombstones effects.TombstoneSet // the sequence number of an operation is its index in writes
+	// clippedCapacity is the largest capacity that truncate has hidden. buffer may still keep that allocation alive.
+	clippedCapacity int
 
 	latestByHash map[uint64]int32 // covers writes[:hashedCount]
 	hashedCount  int
@@ -87,6 +89,7 @@ func (s *writeSet) reserveBytes(byteCount int) {
 		}
 		s.buffer = append(bytepool.Get(required), s.buffer...)
 	case required < MinSpilledBytes:
+		s.outgrown = nil // The charge of the writes does not cover them too, so they are left to the collector.
 		s.buffer = membudget.GrowBuffer(s.buffer, max(required, 2*len(s.buffer)))
 	case required <= secondLastBufferBytes:
 		s.buffer = membudget.GrowBuffer(s.buffer, min(max(required, grownBytes), secondLastBufferBytes))
@@ -244,6 +247,7 @@ func (s *writeSet) truncate(count int) {
 	if count > 0 {
 		end = int(s.writes[count-1].end)
 	}
+	s.clippedCapacity = max(s.clippedCapacity, cap(s.buffer))
 	s.buffer, s.writes = s.buffer[:end:end], s.writes[:count]
 	s.resetIndexes()
 	for i := range s.writes {
@@ -264,7 +268,7 @@ func (s *writeSet) reset() {
 	for _, buffer := range s.outgrown {
 		bytepool.Put(buffer)
 	}
-	if s.outgrown = nil; cap(s.buffer) > maxRetainedBufferBytes {
+	if s.outgrown = nil; max(cap(s.buffer), s.clippedCapacity) > maxRetainedBufferBytes {
 		bytepool.Put(s.buffer)
 		*s = writeSet{}
 		return
