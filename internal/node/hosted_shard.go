@@ -8,6 +8,7 @@ import (
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/migration/driver"
 	"github.com/slotkv/slotkv/internal/node/archiver"
+	"github.com/slotkv/slotkv/internal/node/comparison"
 	"github.com/slotkv/slotkv/internal/node/controllerclient"
 	"github.com/slotkv/slotkv/internal/node/salvage"
 	"github.com/slotkv/slotkv/internal/node/snapshotservice"
@@ -25,6 +26,7 @@ type hostedShard struct {
 	inspection snapshotservice.Service
 	archiver   *archiver.Archiver
 	warmer     *warmup.Service
+	comparer   *comparison.Comparer
 	salvager   *salvage.Salvager
 	// damage receives the one call of storage.Options.OnDamage.
 	damage chan error

@@ -11,6 +11,7 @@ import (
 	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/migration/driver"
 	"github.com/slotkv/slotkv/internal/node/archiver"
+	"github.com/slotkv/slotkv/internal/node/comparison"
 	"github.com/slotkv/slotkv/internal/node/controllerclient"
 	"github.com/slotkv/slotkv/internal/raft/replica"
 	"github.com/slotkv/slotkv/internal/redis/topology"
@@ -99,6 +100,7 @@ func (h *shardHost) OpenShard(group string, assignment api.Assignment) (controll
 	})
 	hosted.inspection.MemoryBudgetBytes = h.memoryBytes
 	hosted.inspection.Bind(h.endpoint, hosted.Shard, hosted.driver.GetSlotRoles, h.regulator.NewRateSource)
+	hosted.comparer = comparison.NewComparer(hosted.Shard, h.endpoint, logger)
 	err = hosted.Open(hosted.driver, replica.Config{
 		Directory:      h.getPath(logDirectory),
 		FS:             store.NewLogFS(),
@@ -118,6 +120,8 @@ func (h *shardHost) OpenShard(group string, assignment api.Assignment) (controll
 		MeasureUsage:       h.measureUsage,
 		NeedsSnapshot:      h.needsSnapshot(),
 		IsUnverified:       !store.IsVerified(),
+
+		RunUnverifiedRestore: hosted.comparer.RunUnverifiedRestore,
 	})
 	if err != nil {
 		hosted.driver.Close()

@@ -173,14 +173,11 @@ func (h *shardHost) startRepair(hosted *hostedShard, group string, logger *slog.
 	ctx, cancel := context.WithCancel(context.Background())
 	var repair sync.WaitGroup
 	repair.Go(func() { h.repairStore(ctx, hosted) })
-	if hosted.GetReplica().GetStatus().IsUnverified {
-		repair.Go(func() {
-			comparer := comparison.Comparer{Shard: hosted.Shard, Endpoint: h.endpoint, Logger: logger}
-			if err := comparer.Run(ctx); errors.Is(err, comparison.ErrDiverged) {
-				h.restartForRebuild(err)
-			}
-		})
-	}
+	repair.Go(func() {
+		if err := hosted.comparer.Run(ctx); errors.Is(err, comparison.ErrDiverged) {
+			h.restartForRebuild(err)
+		}
+	})
 	hosted.stopRepair = func() {
 		cancel()
 		repair.Wait()

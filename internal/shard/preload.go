@@ -19,7 +19,7 @@ type preload struct{ followerRead }
 // Preload runs a command of slot id against the applied state and discards its effects, so that its real run finds its
 // data in memory. It returns the time that it has waited for the disk. c must be used for nothing else.
 func (s *Shard) Preload(c *command.Context, id slot.ID, cmd *command.Command, args [][]byte) (diskWait time.Duration) {
-	if s.store.IsReadStalled() || !s.followerReadLock.TryRLock() {
+	if s.store.IsReadStalled() || !s.store.IsVerified() || !s.followerReadLock.TryRLock() {
 		return 0
 	}
 	defer s.followerReadLock.RUnlock()

@@ -15,8 +15,9 @@ import (
 // DamagedStore reads what is intact in a store that was set aside. It changes no file, and damage is an
 // ordinary error. It is safe for concurrent use.
 type DamagedStore struct {
-	database *pebble.DB
-	index    uint64
+	database   *pebble.DB
+	index      uint64
+	isVerified bool
 }
 
 // newReadOnlyDisk returns a disk of which only the options are set.
@@ -58,8 +59,11 @@ func OpenDamaged(options Options) (*DamagedStore, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &DamagedStore{d.database, index}, nil
+	return &DamagedStore{d.database, index, d.hasFile(verifiedFileName)}, nil
 }
+
+// IsVerified is Store.IsVerified at the time when the store was set aside.
+func (s *DamagedStore) IsVerified() bool { return s.isVerified }
 
 // readSalvageIndex returns the index of the last checkpoint. It fails unless the store holds the exact state of that index.
 func readSalvageIndex(options Options) (uint64, error) {
@@ -75,7 +79,7 @@ func readSalvageIndex(options Options) (uint64, error) {
 	if exactIndex != 0 {
 		readErr = fmt.Errorf("the state of an earlier salvage is not exact before index %d", exactIndex)
 	}
-	if err = errors.Join(err, readErr, d.checkRestoreID(), d.checkDivergence()); err != nil {
+	if err = errors.Join(err, readErr, d.checkRestoreID(), d.checkSalvageSource()); err != nil {
 		return 0, errors.Join(d.describeError("open", err), d.database.Close())
 	}
 	return record.index, d.database.Close()

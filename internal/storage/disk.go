@@ -91,6 +91,9 @@ func openDisk(options Options, limits memoryLimits) (*disk, error) {
 		return nil, err
 	}
 	d := &disk{options: options, ballast: ballast.Open(options.FS, options.Directory, options.Logger)}
+	if err := d.recordRelease020(); err != nil {
+		return nil, d.describeError("open", err)
+	}
 	d.closing, d.startClosing = context.WithCancel(context.Background())
 	d.pebbleOptions = d.makePebbleOptions(limits)
 	d.pebbleOptions.AddEventListener(pebble.EventListener{BackgroundError: d.delayRetryDuringOpen})

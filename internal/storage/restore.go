@@ -65,7 +65,9 @@ func (s *Store) RestoreTables(index uint64, receive func(directory string) (Rece
 	s.startGeneration()
 	s.appliedIndex.Store(index)
 	s.durableIndex.Store(index)
-	s.MarkVerified()
+	if !s.isRestoreUnverified.Load() {
+		s.MarkVerified()
+	}
 	return nil
 }
 

@@ -19,6 +19,7 @@ type Snapshot struct {
 	store       *Store
 	index       uint64
 	slots       slot.Set
+	isVerified  bool
 	copiedBytes atomic.Int64
 
 	ready  chan struct{} // closed once memory, disk and tables are set
@@ -38,7 +39,7 @@ type Snapshot struct {
 func (s *Store) TakeSnapshot(slots slot.Set) *Snapshot {
 	s.applyMutex.Lock()
 	defer s.applyMutex.Unlock()
-	snapshot := &Snapshot{store: s, index: s.GetAppliedIndex(), slots: slots, ready: make(chan struct{})}
+	snapshot := &Snapshot{store: s, index: s.GetAppliedIndex(), slots: slots, isVerified: s.IsVerified(), ready: make(chan struct{})}
 	s.mutex.Lock()
 	isCopied := snapshot.startCopy(append(slices.Clone(s.frozen), s.writer.active), s.limits.snapshotCopyBytes-s.snapshotBytes.Load())
 	s.mutex.Unlock()

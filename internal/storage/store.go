@@ -42,6 +42,8 @@ type Store struct {
 	exactIndex uint64
 
 	isVerified atomic.Bool
+	// isRestoreUnverified is true during RunUnverifiedRestore.
+	isRestoreUnverified atomic.Bool
 	// restoreRefusal is nil unless the last Restore failed for lack of space.
 	restoreRefusal atomic.Pointer[restoreRefusal]
 

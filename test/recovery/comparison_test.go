@@ -3,10 +3,14 @@ package recovery
 import (
 	"bytes"
 	"errors"
+	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
+	"github.com/cockroachdb/pebble/v2/record"
 	"github.com/stretchr/testify/require"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
@@ -92,6 +96,15 @@ func TestTwoUnverifiedStoresVerifyEachOther(t *testing.T) {
 	f.requireOnlyRebuilt(nil)
 }
 
+func (f *shardFixture) requireLastingOutage(nodes ...*clustertest.Process) {
+	for range 30 {
+		time.Sleep(time.Second)
+		for _, node := range nodes {
+			require.Error(f.t, f.ConnectNode(node.ClientAddress).Exists(f.t.Context(), "key:0").Err(), "%s answered", node.Name)
+		}
+	}
+}
+
 func TestOnlyStoreServesWithoutAComparison(t *testing.T) {
 	f, nodes, _ := startShardWithTruncatedLogs(t)
 	f.Stop(nodes...)
@@ -99,4 +112,184 @@ func TestOnlyStoreServesWithoutAComparison(t *testing.T) {
 	require.NoError(t, os.WriteFile(filepath.Join(f.GetDataDirectory(nodes[1]), "REBUILD"), nil, 0o600))
 	f.Start(nodes[:2]...)
 	f.requireOnlyRebuilt(nodes[1])
+}
+
+func TestLogOnlyLeaderHandsOverToAnUnverifiedStore(t *testing.T) {
+	f, nodes, _ := startShardWithTruncatedLogs(t)
+	f.stopWithLaggingNode(nodes[0])
+	f.convertToEarlierRelease(nodes...)
+	require.NoError(t, os.RemoveAll(filepath.Join(f.GetDataDirectory(nodes[1]), "store")))
+	f.Start(nodes[:2]...)
+	f.requireAllKeys()
+}
+
+// The only running store lacks a key. Neither its copy nor a backup may preserve that.
+func TestCopyOfAnUnverifiedStoreConfirmsNothing(t *testing.T) {
+	f, nodes, _ := startShardWithTruncatedLogs(t)
+	f.Stop(nodes...)
+	f.loseFirstKey(nodes[0])
+	f.convertToEarlierRelease(nodes[0])
+	require.NoError(t, os.RemoveAll(filepath.Join(f.GetDataDirectory(nodes[1]), "store")))
+	f.Start(nodes[:2]...)
+	f.setKeys("value", "other")
+	clustertest.WaitUntil(t, "the replica without a store has a copy", func() error {
+		_, err := os.Stat(filepath.Join(f.GetDataDirectory(nodes[1]), "store", "UNVERIFIED-COPY"))
+		return err
+	})
+	time.Sleep(15 * time.Second)
+	for _, node := range nodes[:2] {
+		require.NoFileExists(t, f.getVerifiedPath(node))
+	}
+	result := clustertest.RunCommand(t, "backup", "--dir", filepath.Join(t.TempDir(), "backup"), "--seed", nodes[0].ClientAddress)
+	require.NotZero(t, result.ExitCode)
+	require.Contains(t, result.Stderr, storage.ErrUnverified.Error())
+
+	f.Start(nodes[2])
+	clustertest.WaitUntil(t, "both stores are rebuilt", func() error {
+		_, originErr := os.Stat(f.getVerifiedPath(nodes[0]))
+		_, copyErr := os.Stat(f.getVerifiedPath(nodes[1]))
+		return errors.Join(originErr, copyErr)
+	})
+	f.requireAllKeys()
+	require.NoDirExists(t, filepath.Join(f.GetDataDirectory(nodes[2]), "store.damaged"))
+}
+
+func TestOnlyStoreIsAcceptedOnceAllPeersHaveAnswered(t *testing.T) {
+	f, nodes, _ := startShardWithTruncatedLogs(t)
+	f.Stop(nodes...)
+	f.convertToEarlierRelease(nodes...)
+	for _, node := range nodes[1:] {
+		require.NoError(t, os.RemoveAll(filepath.Join(f.GetDataDirectory(node), "store")))
+	}
+	f.Start(nodes[:2]...)
+	f.requireAllKeys()
+	require.NoFileExists(t, f.getVerifiedPath(nodes[0]))
+	f.Start(nodes[2])
+	f.waitUntilHealthy()
+	require.NoDirExists(t, filepath.Join(f.GetDataDirectory(nodes[0]), "store.damaged"))
+}
+
+// Neither the intact store nor a salvage of the others may serve.
+func TestOnlyStoreOfRelease020NeedsAForcedRecovery(t *testing.T) {
+	f, nodes, _ := startShardWithTruncatedLogs(t)
+	f.Stop(nodes...)
+	f.convertToEarlierRelease(nodes...)
+	for _, node := range nodes[1:] {
+		require.NoError(t, os.WriteFile(filepath.Join(f.GetDataDirectory(node), "REBUILD"), nil, 0o600))
+	}
+	for _, node := range nodes {
+		path := f.findStoreFile(node, "OPTIONS-*")
+		options, err := os.ReadFile(path)
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(path, bytes.ReplaceAll(options, []byte(" block_size=4096"), []byte(" block_size=8192")), 0o600))
+	}
+	f.Start(nodes...)
+	f.requireLastingOutage(nodes...)
+	f.Stop(nodes...)
+	f.Start(nodes[0])
+	f.retryCommand("force-recovery", "--seed", nodes[0].ClientAddress, "--accept-data-loss")
+	f.requireAllKeys()
+}
+
+func TestTwoStoresThatDifferWaitForTheThird(t *testing.T) {
+	f := startShard(t, clustertest.Options{})
+	nodes := f.ListShardNodes(0)
+	f.writeKeys(5, 100)
+	f.stopWithLaggingNode(nodes[1])
+	f.loseFirstKey(nodes[0])
+	f.convertToEarlierRelease(nodes...)
+	f.Start(nodes[:2]...)
+	f.requireLastingOutage(nodes[:2]...)
+	f.Start(nodes[2])
+	f.requireOnlyRebuilt(nodes[0])
+}
+
+func (f *shardFixture) findStoreFile(node *clustertest.Process, pattern string) string {
+	paths, err := filepath.Glob(filepath.Join(f.GetDataDirectory(node), "store", pattern))
+	require.NoError(f.t, err)
+	require.NotEmpty(f.t, paths)
+	return paths[len(paths)-1]
+}
+
+// exportTables writes the slots of a stopped node as tables, and the rest of its store as a stream.
+func (f *shardFixture) exportTables(store *storage.Store) (paths []string, received storage.ReceivedTables) {
+	snapshot, directory, remainder := store.TakeSnapshot(slot.NewFullSet()), f.t.TempDir(), new(bytes.Buffer)
+	defer snapshot.Close()
+	for part := range snapshot.IterateParts(slot.NewFullSet(), storage.Cursor{}, 1<<30) {
+		var table bytes.Buffer
+		_, err := part.WriteDelta(&table)
+		paths = append(paths, filepath.Join(directory, fmt.Sprint(len(paths))))
+		require.NoError(f.t, errors.Join(err, os.WriteFile(paths[len(paths)-1], table.Bytes(), 0o600)))
+	}
+	_, err := snapshot.WriteSlots(remainder, slot.Set{})
+	require.NoError(f.t, err)
+	return paths, storage.ReceivedTables{Slots: snapshot.ListStoredSlots(), Remainder: remainder}
+}
+
+// restoreAsRelease020 overwrites all keys, and leaves node stopped after a restore without a marker, whose first ingestion has the old values.
+func (f *shardFixture) restoreAsRelease020(node *clustertest.Process) {
+	stopAndOpenStore := func() *storage.Store {
+		f.waitUntilHealthy()
+		f.Stop(node)
+		store, err := storage.Open(storage.Options{Directory: filepath.Join(f.GetDataDirectory(node), "store")})
+		require.NoError(f.t, err)
+		return store
+	}
+	store := stopAndOpenStore()
+	basePaths, _ := f.exportTables(store)
+	require.NoError(f.t, store.Close())
+	keyCount := len(f.acknowledged)
+	clear(f.acknowledged)
+	f.writeKeys(keyCount, 200)
+
+	store = stopAndOpenStore()
+	deltaPaths, received := f.exportTables(store)
+	received.BasePaths, received.DeltaPaths = basePaths, deltaPaths
+	err := store.RestoreTables(store.GetAppliedIndex(), func(string) (storage.ReceivedTables, error) { return received, nil })
+	require.NoError(f.t, errors.Join(err, store.Close(), os.Remove(f.findStoreFile(node, "marker.restore.*"))))
+	f.convertToEarlierRelease(node)
+}
+
+// truncateManifest reports false if the MANIFEST has no more than lostRecordCount records.
+func (f *shardFixture) truncateManifest(node *clustertest.Process, lostRecordCount int) bool {
+	path := f.findStoreFile(node, "MANIFEST-*")
+	content, err := os.ReadFile(path)
+	require.NoError(f.t, err)
+	var endOffsets []int64
+	records := record.NewReader(bytes.NewReader(content), 0)
+	for next, err := records.Next(); !errors.Is(err, io.EOF); next, err = records.Next() {
+		require.NoError(f.t, err)
+		_, err = io.Copy(io.Discard, next)
+		require.NoError(f.t, err)
+		endOffsets = append(endOffsets, records.Offset())
+	}
+	if lostRecordCount >= len(endOffsets) {
+		return false
+	}
+	require.NoError(f.t, os.Truncate(path, endOffsets[len(endOffsets)-1-lostRecordCount]))
+	return true
+}
+
+func TestLostManifestSuffixNeverUndoesARestoreOfRelease020(t *testing.T) {
+	f := startShard(t, clustertest.Options{})
+	f.writeKeys(20, 100)
+	node, divergedCount := f.ListShardNodes(0)[0], 0
+	damagedDirectory := filepath.Join(f.GetDataDirectory(node), "store.damaged")
+	for lostRecordCount := 0; ; lostRecordCount++ {
+		require.NoError(t, os.RemoveAll(damagedDirectory))
+		clear(f.acknowledged)
+		f.writeKeys(20, 100)
+		if f.restoreAsRelease020(node); !f.truncateManifest(node, lostRecordCount) {
+			break
+		}
+		f.waitUntilHealthy()
+		f.requireRejoined(node)
+		if _, err := os.Stat(filepath.Join(damagedDirectory, "DIVERGED")); err == nil {
+			divergedCount++
+		}
+		if lostRecordCount == 0 {
+			require.NoDirExists(t, damagedDirectory)
+		}
+	}
+	require.Positive(t, divergedCount, "no prefix of the MANIFEST needed the comparison")
 }

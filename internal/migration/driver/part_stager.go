@@ -56,7 +56,10 @@ func (d *Driver) openStager(ctx context.Context, spec *api.MigrationSpec, estima
 		driver: d, spec: spec, snapshot: d.shard.Store().TakeSnapshot(spec.Slots),
 		isCacheable: estimatedBytes <= maxCachedSnapshotBytes, pathBytes: map[protocol.Path]int64{},
 	}
-	err := s.snapshot.WaitUntilReadable(ctx)
+	err := s.snapshot.CheckSource()
+	if err == nil {
+		err = s.snapshot.WaitUntilReadable(ctx)
+	}
 	if err == nil {
 		s.position, err = protocol.ReadSnapshotPosition(spec.ID, s.snapshot.GetIndex(), s.readRecord)
 	}

@@ -21,6 +21,8 @@ const (
 type summary struct {
 	checksum   uint64
 	isVerified bool
+	// isCopy means that a match with an unverified store proves nothing.
+	isCopy bool
 }
 
 // verdict is the result of a round.
@@ -35,9 +37,15 @@ const (
 func decideVerdict(own summary, peers []summary) verdict {
 	result, counts := undecided, map[uint64]int{}
 	for _, peer := range peers {
-		if counts[peer.checksum]++; peer.checksum == own.checksum {
-			return intact
-		} else if peer.isVerified || counts[peer.checksum] > 1 {
+		if !peer.isCopy {
+			counts[peer.checksum]++
+		}
+		isTrusted := peer.isVerified || counts[peer.checksum] > 1
+		if peer.checksum == own.checksum {
+			if isTrusted || !own.isCopy && !peer.isCopy {
+				return intact
+			}
+		} else if isTrusted {
 			result = diverged
 		}
 	}
@@ -45,13 +53,14 @@ func decideVerdict(own summary, peers []summary) verdict {
 }
 
 // runRound compares the stores at addresses, of which the first is this replica's, until it has a verdict. Without
-// a marker it compares their applied states, which are at one index while no leader proposes.
-func (c *Comparer) runRound(ctx context.Context, addresses []string, marker *api.SnapshotID) verdict {
+// a marker it compares their applied states, which are at one index while no leader proposes. It adds the peers with the same checksum to equalPeers.
+func (c *Comparer) runRound(ctx context.Context, addresses []string, marker *api.SnapshotID, equalPeers map[string]bool) verdict {
 	type result struct {
 		summary
-		index uint64
-		isOwn bool
-		err   error
+		address string
+		index   uint64
+		isOwn   bool
+		err     error
 	}
 	var readers sync.WaitGroup
 	defer readers.Wait()
@@ -61,10 +70,11 @@ func (c *Comparer) runRound(ctx context.Context, addresses []string, marker *api
 	for i, address := range addresses {
 		readers.Go(func() {
 			read, index, err := c.readSummary(ctx, address, marker)
-			results <- result{read, index, i == 0, err}
+			results <- result{read, address, index, i == 0, err}
 		})
 	}
 	var own *result
+	var peers []result
 	peersByIndex := map[uint64][]summary{}
 	for range addresses {
 		switch r := <-results; {
@@ -73,6 +83,7 @@ func (c *Comparer) runRound(ctx context.Context, addresses []string, marker *api
 		case r.isOwn:
 			own = &r
 		case r.err == nil:
+			peers = append(peers, r)
 			peersByIndex[r.index] = append(peersByIndex[r.index], r.summary)
 		}
 		if own != nil {
@@ -81,20 +92,25 @@ func (c *Comparer) runRound(ctx context.Context, addresses []string, marker *api
 			}
 		}
 	}
+	for _, peer := range peers {
+		if peer.index == own.index && peer.checksum == own.checksum {
+			equalPeers[peer.address] = true
+		}
+	}
 	return undecided
 }
 
 func (c *Comparer) readSummary(ctx context.Context, address string, marker *api.SnapshotID) (_ summary, index uint64, err error) {
 	var info api.SnapshotInfo
 	if marker == nil {
-		info, err = callWithTimeout(ctx, pinTimeout, api.OpenSnapshot, c.Endpoint, address, api.OpenSnapshotRequest{Shard: c.Shard.ID(), SkipsMarker: true})
+		info, err = callWithTimeout(ctx, pinTimeout, api.OpenSnapshot, c.endpoint, address, api.OpenSnapshotRequest{Shard: c.shard.ID(), SkipsMarker: true})
 	} else {
-		info, err = callWithTimeout(ctx, pageTimeout, api.DescribeSnapshot, c.Endpoint, address, *marker)
+		info, err = callWithTimeout(ctx, pageTimeout, api.DescribeSnapshot, c.endpoint, address, *marker)
 		info.SnapshotID, info.AppliedIndex = *marker, marker.Index
 	}
 	if info.Index != 0 {
 		defer func() {
-			go callWithTimeout(context.WithoutCancel(ctx), pinTimeout, api.CloseSnapshot, c.Endpoint, address, info.SnapshotID) //nolint:errcheck // An unused snapshot expires.
+			go callWithTimeout(context.WithoutCancel(ctx), pinTimeout, api.CloseSnapshot, c.endpoint, address, info.SnapshotID) //nolint:errcheck // An unused snapshot expires.
 		}()
 	}
 	if err != nil {
@@ -102,8 +118,8 @@ func (c *Comparer) readSummary(ctx context.Context, address string, marker *api.
 	} else if info.AppliedIndex == 0 {
 		return summary{}, 0, fmt.Errorf("%s does not report the applied index of its snapshot", address)
 	}
-	checksum, err := ReadChecksum(ctx, c.Endpoint, address, info.SnapshotID)
-	return summary{checksum, info.IsVerified}, info.AppliedIndex, err
+	checksum, err := ReadChecksum(ctx, c.endpoint, address, info.SnapshotID)
+	return summary{checksum, info.IsVerified, info.IsUnverifiedCopy}, info.AppliedIndex, err
 }
 
 // ReadChecksum makes the replica at address read all records of its snapshot id.

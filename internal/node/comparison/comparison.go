@@ -6,10 +6,10 @@ import (
 	"errors"
 	"log/slog"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/clock"
+	"github.com/slotkv/slotkv/internal/controller/health"
 	"github.com/slotkv/slotkv/internal/raft/core"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
@@ -17,79 +17,107 @@ import (
 )
 
 const (
-	pollInterval = 25 * time.Millisecond
-	// handoverTimeout is the time in which a new leader finds a verified follower, if there is one.
-	handoverTimeout = 250 * time.Millisecond
-	// peerStartTimeout is how long a shard that starts waits for the replica that could decide.
+	pollInterval  = 25 * time.Millisecond
+	maxRetryDelay = 2 * time.Second
+	// onlyCopyTimeout lets the peers catch up from the log.
+	onlyCopyTimeout = 5 * time.Second
+	// peerStartTimeout is how long the only running store waits for a replica that does not answer.
 	peerStartTimeout = 10 * time.Second
-	maxRetryDelay    = 2 * time.Second
+	warningInterval  = time.Minute
 )
 
 // ErrDiverged is the result of a store that differs from a verified one, or from two that agree.
 var ErrDiverged = errors.New("the store differs from those of its peers at the same log index")
 
-// Comparer verifies the store of a replica that was opened with replica.Config.IsUnverified.
+// Comparer verifies the store of a replica that was opened with replica.Config.IsUnverified, or has restored a copy of such a store.
 type Comparer struct {
-	Shard    *shard.Shard
-	Endpoint *transport.Endpoint
-	Logger   *slog.Logger
+	shard    *shard.Shard
+	endpoint *transport.Endpoint
+	logger   *slog.Logger
 
-	// allowsFallback is set if waiting for a verdict would interrupt a serving shard, or would never end.
-	allowsFallback atomic.Bool
+	// restoreMutex is held during RunUnverifiedRestore, which then sends to restoreSignal.
+	restoreMutex  sync.Mutex
+	restoreSignal chan struct{}
 }
 
-// Run returns nil once the store is verified, and otherwise ErrDiverged or the error of ctx.
+// NewComparer precedes the opening of hosted.
+func NewComparer(hosted *shard.Shard, endpoint *transport.Endpoint, logger *slog.Logger) *Comparer {
+	return &Comparer{shard: hosted, endpoint: endpoint, logger: logger, restoreSignal: make(chan struct{}, 1)}
+}
+
+// RunUnverifiedRestore implements replica.Config.RunUnverifiedRestore.
+func (c *Comparer) RunUnverifiedRestore(restore func() error) error {
+	c.restoreMutex.Lock()
+	defer c.restoreMutex.Unlock()
+	err := c.shard.Store().RunUnverifiedRestore(restore)
+	select {
+	case c.restoreSignal <- struct{}{}:
+	default:
+	}
+	return err
+}
+
+// Run returns ErrDiverged or the error of ctx.
 func (c *Comparer) Run(ctx context.Context) error {
-	c.Logger.Info("comparing the store of an earlier release with its peers")
-	comparing, cancel := context.WithCancel(ctx)
-	var fallback sync.WaitGroup
-	fallback.Go(func() {
-		defer cancel()
-		c.controlFallback(comparing)
-	})
-	result := c.repeatRounds(comparing)
-	cancel()
-	fallback.Wait()
-	switch store := c.Shard.Store(); {
-	case result == intact || store.IsVerified():
-		store.MarkVerified()
-		c.Shard.GetReplica().SetVerification(core.Verified)
-		c.Logger.Info("the store is verified")
-		return nil
-	case result == diverged:
-		return errors.Join(ErrDiverged, store.MarkDiverged())
+	for ctx.Err() == nil {
+		if len(c.restoreSignal) == 0 && c.shard.GetReplica().GetStatus().IsUnverified {
+			if err := c.recordVerdict(c.compareStore(ctx)); err != nil {
+				return err
+			}
+			continue
+		}
+		select {
+		case <-ctx.Done():
+		case <-c.restoreSignal:
+		}
 	}
 	return ctx.Err()
 }
 
-// controlFallback lets a leader serve that could not hand over. It returns early if a snapshot has replaced the store.
-func (c *Comparer) controlFallback(ctx context.Context) {
-	current, leaderSince := core.Unverified, time.Now()
-	for clock.Sleep(ctx, pollInterval) == nil && !c.Shard.Store().IsVerified() {
-		next := core.Unverified
-		if c.Shard.GetReplica().GetStatus().Role != core.RoleLeader {
-			leaderSince = time.Now()
-		} else if c.allowsFallback.Load() && time.Since(leaderSince) >= handoverTimeout {
-			next = core.UnverifiedFallback
-		}
-		if next == current {
-			continue
-		}
-		if current = next; next == core.UnverifiedFallback {
-			c.Logger.Warn("serving from an unverified store, because no verified replica can lead")
-		}
-		c.Shard.GetReplica().SetVerification(next)
+// recordVerdict ignores a result if an unverified restore has replaced the compared store, or is replacing it.
+func (c *Comparer) recordVerdict(result verdict) error {
+	if !c.restoreMutex.TryLock() {
+		return nil
 	}
+	defer c.restoreMutex.Unlock()
+	switch store := c.shard.Store(); {
+	case len(c.restoreSignal) > 0:
+	case result == intact || store.IsVerified():
+		store.MarkVerified()
+		c.shard.GetReplica().MarkVerified()
+		c.logger.Info("the store is verified")
+	case result == diverged:
+		return errors.Join(ErrDiverged, store.MarkDiverged())
+	}
+	return nil
+}
+
+// compareStore returns undecided if ctx ends, or a snapshot replaces the store.
+func (c *Comparer) compareStore(ctx context.Context) verdict {
+	var watcher sync.WaitGroup
+	defer watcher.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	watcher.Go(func() {
+		defer cancel()
+		for clock.Sleep(ctx, pollInterval) == nil && !c.shard.Store().IsVerified() && len(c.restoreSignal) == 0 {
+		}
+	})
+	c.logger.Info("comparing the store of an earlier release with its peers")
+	return c.repeatRounds(ctx)
 }
 
 func (c *Comparer) repeatRounds(ctx context.Context) verdict {
-	var firstStart time.Time
+	onlyCopySince, warnedAt, equalPeers := time.Now(), time.Time{}, map[string]bool{}
+	var fallbackTerm uint64
+	defer c.shard.GetReplica().SetFallbackTerm(0)
 	for delay := pollInterval; clock.Sleep(ctx, delay) == nil; {
-		status := c.Shard.GetReplica().GetStatus()
+		status := c.shard.GetReplica().GetStatus()
 		if status.Leader == "" {
+			onlyCopySince = time.Now()
 			continue
 		}
-		addresses := []string{c.Endpoint.GetAddress()}
+		addresses := []string{c.endpoint.GetAddress()}
 		for _, member := range status.Members {
 			if member.Address != addresses[0] {
 				addresses = append(addresses, member.Address)
@@ -98,18 +126,33 @@ func (c *Comparer) repeatRounds(ctx context.Context) verdict {
 		if len(addresses) == 1 && status.Role == core.RoleLeader {
 			return intact // The survivor of a forced recovery defines the contents.
 		}
-		start := time.Now()
-		if firstStart.IsZero() {
-			firstStart = start
+		delay = min(2*delay, maxRetryDelay)
+		survey := surveyPeers(status, addresses[1:], health.AskMembers(ctx, c.endpoint, addresses[1:], api.HealthRequest{}), equalPeers)
+		if survey == hasOtherStore || c.shard.Store().MayEndInsideRestore() {
+			onlyCopySince = time.Now()
 		}
-		if result := c.runRound(ctx, addresses, c.proposeMarker(ctx, status.Leader)); result != undecided {
-			return result
+		switch waited := time.Since(onlyCopySince); {
+		case survey == isOnlyStore && waited >= onlyCopyTimeout:
+			c.logger.Warn("accepting the store without a comparison, because no other replica has one of its own")
+			return intact
+		case waited < peerStartTimeout || status.Role != core.RoleLeader:
+			fallbackTerm = 0
+		case fallbackTerm != status.Term:
+			fallbackTerm = status.Term
+			c.logger.Warn("serving from an unverified store, because no other running replica has one of its own")
 		}
-		if start.Sub(firstStart) >= peerStartTimeout {
-			c.allowsFallback.Store(true)
+		c.shard.GetReplica().SetFallbackTerm(fallbackTerm)
+		if survey == hasOtherStore {
+			start, marker := time.Now(), c.proposeMarker(ctx, status.Leader)
+			if result := c.runRound(ctx, addresses, marker, equalPeers); result != undecided {
+				return result
+			} else if marker != nil {
+				delay += time.Since(start) // Clients need the disks too.
+			}
 		}
-		if delay = min(2*delay, maxRetryDelay); c.allowsFallback.Load() {
-			delay += time.Since(start) // Clients need the disks too.
+		if delay >= maxRetryDelay && time.Since(warnedAt) >= warningInterval {
+			warnedAt = time.Now()
+			c.logger.Warn("no peer confirms the store of an earlier release; start the other replicas, or stop them all and run 'slotkv force-recovery'")
 		}
 	}
 	return undecided
@@ -117,10 +160,9 @@ func (c *Comparer) repeatRounds(ctx context.Context) verdict {
 
 // proposeMarker returns nil unless the shard serves.
 func (c *Comparer) proposeMarker(ctx context.Context, leader string) *api.SnapshotID {
-	info, err := callWithTimeout(ctx, pageTimeout, api.OpenSnapshot, c.Endpoint, leader, api.OpenSnapshotRequest{Shard: c.Shard.ID(), IsOnAllReplicas: true})
+	info, err := callWithTimeout(ctx, pageTimeout, api.OpenSnapshot, c.endpoint, leader, api.OpenSnapshotRequest{Shard: c.shard.ID(), IsOnAllReplicas: true})
 	if err != nil {
 		return nil
 	}
-	c.allowsFallback.Store(true)
 	return &info.SnapshotID
 }

@@ -157,7 +157,7 @@ func (s *Salvager) salvageStore(ctx context.Context) error {
 			}
 			reader.CloseWithError(errors.New("the leader has changed"))
 		})
-		return s.Replica.RestoreSalvaged(ctx, index, reader)
+		return s.Replica.RestoreSalvaged(ctx, index, !store.IsVerified(), reader)
 	})
 }
 

@@ -17,7 +17,7 @@ import (
 const checksumPageBytes = 4 << 20
 
 func (s *Service) serveChecksum(ctx context.Context, request api.SnapshotPageRequest) (page api.ChecksumPage, err error) {
-	err = s.readPinned(ctx, request.SnapshotID, func(p *pinnedSnapshot) {
+	err = s.inspectPinned(ctx, request.SnapshotID, func(p *pinnedSnapshot) {
 		page = computeChecksumPage(p.snapshot, p.snapshot.ResolveCursor(storage.Cursor(request.Start)), checksumPageBytes)
 	})
 	return page, err

@@ -38,7 +38,7 @@ var errSnapshotSpaceNeeded = errors.New("the snapshot was released, because the 
 type pinnedSnapshot struct {
 	roles        api.SlotRoles
 	index        uint64
-	isVerified   bool
+	isCopy       bool
 	timestamp    hlc.Timestamp
 	pinnedAt     time.Time
 	idleTimer    *time.Timer
@@ -71,7 +71,7 @@ func (s *Service) ApplyMarker(index uint64, payload []byte) {
 	initialLogEnd := s.initialLogEnd.Load()
 	isAddressed := len(payload) == 0 || slices.Contains(strings.Split(string(payload), markerSeparator), s.endpoint.GetAddress())
 	if initialLogEnd != nil && s.shard.GetReplica().IsAppendedAfter(index, *initialLogEnd) && isAddressed {
-		p = &pinnedSnapshot{index: index, isVerified: s.shard.Store().IsVerified(), roles: s.getSlotRoles(), snapshot: s.shard.Store().TakeSnapshot(slot.NewFullSet())}
+		p = &pinnedSnapshot{index: index, isCopy: s.shard.Store().IsUnverifiedCopy(), roles: s.getSlotRoles(), snapshot: s.shard.Store().TakeSnapshot(slot.NewFullSet())}
 		p.timestamp = s.shard.GetClosedPosition().Timestamp
 	}
 	s.mutex.Lock()
@@ -152,8 +152,19 @@ func (s *Service) waitForMarker(ctx context.Context, id api.SnapshotID) (*pinned
 	return p, nil
 }
 
-// readPinned waits until the replica has applied the marker of id, and calls read with its state.
+// readPinned is inspectPinned for a reader that passes records on. It refuses the state of an unverified store.
 func (s *Service) readPinned(ctx context.Context, id api.SnapshotID, read func(*pinnedSnapshot)) error {
+	var refusal error
+	err := s.inspectPinned(ctx, id, func(p *pinnedSnapshot) {
+		if refusal = p.snapshot.CheckSource(); refusal == nil {
+			read(p)
+		}
+	})
+	return cmp.Or(err, refusal)
+}
+
+// inspectPinned waits until the replica has applied the marker of id, and calls read with its state.
+func (s *Service) inspectPinned(ctx context.Context, id api.SnapshotID, read func(*pinnedSnapshot)) error {
 	p, err := s.waitForMarker(ctx, id)
 	if err != nil {
 		return err
@@ -193,8 +204,8 @@ func (s *Service) pinAppliedState(ctx context.Context, shardID api.ShardID) (api
 	}
 	info := api.SnapshotInfo{SnapshotID: api.SnapshotID{Shard: shardID, Index: rand.Uint64() | unmarkedIndexFlag}}
 	err := s.useStore(shardID, func(store *storage.Store) {
-		p := &pinnedSnapshot{index: info.Index, isVerified: store.IsVerified(), snapshot: store.TakeSnapshot(slot.NewFullSet())}
-		info.AppliedIndex, info.IsVerified = p.snapshot.GetIndex(), p.isVerified
+		p := &pinnedSnapshot{index: info.Index, isCopy: store.IsUnverifiedCopy(), snapshot: store.TakeSnapshot(slot.NewFullSet())}
+		info.AppliedIndex, info.IsVerified, info.IsUnverifiedCopy = p.snapshot.GetIndex(), p.snapshot.CheckSource() == nil, p.isCopy
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		s.addPinned(p)
@@ -226,11 +237,12 @@ func (s *Service) serveOpen(ctx context.Context, request api.OpenSnapshotRequest
 }
 
 func (s *Service) serveDescribe(ctx context.Context, id api.SnapshotID) (info api.SnapshotInfo, err error) {
-	err = s.readPinned(ctx, id, func(p *pinnedSnapshot) {
+	err = s.inspectPinned(ctx, id, func(p *pinnedSnapshot) {
 		info = api.SnapshotInfo{SnapshotID: id, Roles: p.roles, EstimatedBytes: s.shard.Store().EstimateBytes(p.roles.Owned)}
 		info.Timestamp = p.timestamp
 		info.Catalog = s.shard.GetCatalog().SelectBackedUpSections()
-		info.ClusterVersion, info.IsVerified = s.shard.GetReplica().GetClusterVersion(), p.isVerified
+		info.ClusterVersion = s.shard.GetReplica().GetClusterVersion()
+		info.IsVerified, info.IsUnverifiedCopy = p.snapshot.CheckSource() == nil, p.isCopy
 	})
 	return info, err
 }

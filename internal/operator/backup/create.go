@@ -123,7 +123,7 @@ func (c *creator) hasTriedEveryReplica(status api.ClusterStatus) bool {
 func listCopyingReplicas(shard api.ShardStatus) []api.NodeStatus {
 	getRank := func(replica api.NodeStatus) int {
 		switch {
-		case replica.IsDown || replica.IsUnresponsive || replica.Role == api.RoleLearner:
+		case replica.IsDown || replica.IsUnresponsive || replica.Role == api.RoleLearner || replica.DataFault != "":
 			return 2
 		case replica.ClientAddress == shard.Leader:
 			return 1

@@ -30,7 +30,8 @@ type applierState struct {
 	isIncomplete bool
 	// While isLogOnly, appliedIndex covers only the membership.
 	isLogOnly    bool
-	verification Verification
+	isUnverified bool
+	fallbackTerm uint64
 }
 
 // SetIncomplete says whether the state machine still fetches data of applied entries. Meanwhile the

@@ -172,7 +172,7 @@ func runConfirmations(callbacks []func(bool), isConfirmed bool) {
 // beginLeaderTermIfDue returns a new leader term once the leader has applied, and can read, everything proposed before.
 func (n *Node) beginLeaderTermIfDue() *LeaderTerm {
 	l := &n.leadership
-	if l.leaderTerm != nil || n.applier.isLogOnly || n.applier.isIncomplete || n.applier.verification == Unverified || !n.isLeaderReady() || n.isBelowMinVersion() {
+	if l.leaderTerm != nil || n.applier.isLogOnly || n.applier.isIncomplete || n.isAwaitingVerification() || !n.isLeaderReady() || n.isBelowMinVersion() {
 		return nil
 	}
 	n.host.StopTimer(TimerOutcome)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/slotkv/slotkv/internal/raft/raftlog"
@@ -19,14 +20,30 @@ import (
 func (n *Node) IsLogOnly() bool { return n.applier.isLogOnly }
 
 // lacksData reports whether another replica would serve better as the leader.
-func (a *applierState) lacksData() bool { return !a.canRead() || a.verification != Verified }
+func (a *applierState) lacksData() bool { return !a.canRead() || a.isUnverified }
 
 func (a *applierState) canRead() bool { return !a.isLogOnly && !a.isIncomplete }
 
-// transferIfLackingData reports whether it has begun a transfer to a voter that can read all its data.
+// transferIfLackingData reports whether it has begun a transfer to a voter that can read all its data, or else has a state machine.
 func (n *Node) transferIfLackingData() bool {
 	return n.applier.lacksData() &&
-		n.beginTransfer(CauseMissingData, func(l *Link, _ uint64) bool { return l.condition.appliedIndex > 0 })
+		(n.beginTransfer(CauseMissingData, func(l *Link, _ uint64) bool { return l.condition.appliedIndex > 0 }) || n.transferToUnverifiedVoter())
+}
+
+// transferToUnverifiedVoter lets a log-only leader hand over to a voter that has the whole log, but reports no applied index.
+func (n *Node) transferToUnverifiedVoter() bool {
+	if !n.applier.isLogOnly {
+		return false
+	}
+	matchIndexes := map[uint64]uint64{}
+	n.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if n.isMemberActive(id) && progress.Match == n.last.Index {
+			matchIndexes[id] = progress.Match
+		}
+	})
+	return n.beginTransferAmong(matchIndexes, CauseMissingData, func(l *Link, _ uint64) bool {
+		return l.conditionTerm == n.state.Term && l.condition.appliedIndex == 0
+	})
 }
 
 // repairLogOnlyMembers sends the snapshots that the library does not ask for, because the logs match.

@@ -70,6 +70,8 @@ type Link struct {
 	condition   followerCondition
 	// answeredTerm is the term of the last response to an append or a heartbeat.
 	answeredTerm uint64
+	// conditionTerm is the term in which the peer has reported its condition.
+	conditionTerm uint64
 	// isUnverified means that no heartbeat response has arrived since the last JoinRequest.
 	isUnverified bool
 	// deferredAppend has no entries. The next append supersedes it, or the next tick sends it.

@@ -325,6 +325,7 @@ func (n *Node) receiveMessage(message *raftpb.Message) {
 	case raftpb.MsgHeartbeatResp:
 		if condition, l := detachCondition(message), n.findLink(message.GetFrom()); l != nil {
 			l.condition, l.answeredTerm, l.isUnverified = condition, message.GetTerm(), false
+			l.conditionTerm = message.GetTerm()
 		}
 	case raftpb.MsgAppResp:
 		// This answers a message of an earlier term. Raft would take it for an empty log, and send a snapshot.

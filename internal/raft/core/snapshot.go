@@ -18,7 +18,7 @@ type SnapshotDescriptor struct {
 
 // DescribeSnapshot describes the state machine. No ApplyBatch may be in progress.
 func (n *Node) DescribeSnapshot() (SnapshotDescriptor, error) {
-	if n.applier.verification == Unverified {
+	if n.isAwaitingVerification() {
 		return SnapshotDescriptor{}, errors.New("the state machine is unverified")
 	}
 	term, err := n.log.Term(n.applier.appliedIndex)

@@ -68,7 +68,7 @@ type Status struct {
 	IsSuspended bool `json:"-"`
 	// IsIncomplete is true while the state machine fetches data of applied entries.
 	IsIncomplete bool `json:"is_incomplete,omitzero"`
-	// IsUnverified is true unless the state machine is Verified.
+	// IsUnverified is the argument of Node.SetUnverified.
 	IsUnverified bool `json:"is_unverified,omitzero"`
 	// ClusterVersion is zero until the replica has joined.
 	ClusterVersion clusterversion.Version `json:"cluster_version"`
@@ -147,7 +147,7 @@ func (n *Node) GetStatus() Status {
 		Role: n.getRole(), Leader: n.view.LeaderAddress, Term: n.state.Term, ClusterVersion: n.view.ClusterVersion, GroupID: n.metadata.Membership.GroupID,
 		FirstIndex: base.Index + 1, LastIndex: n.last.Index, CommitIndex: n.state.Commit, AppliedIndex: n.applier.appliedIndex,
 		ElectionCounts: maps.Clone(n.electionCounts), IsDiskProven: n.isProven(), IsDiskFull: n.isDiskFull, IsIncomplete: n.applier.isIncomplete,
-		IsSuspended: n.leadership.isSuspended, IsUnverified: n.applier.verification != Verified,
+		IsSuspended: n.leadership.isSuspended, IsUnverified: n.applier.isUnverified,
 		Degradation: n.view.Fault.String(),
 	}
 	if status.IsLogOnly = n.applier.isLogOnly; status.IsLogOnly {

@@ -145,8 +145,11 @@ func (n *Node) transferToBest(cause Cause, isEligible func(l *Link, matchIndex u
 // beginTransfer chooses among the caught-up voters for which isEligible holds. It prefers free disk
 // space, then a member that is not degraded, and then the longest log.
 func (n *Node) beginTransfer(cause Cause, isEligible func(l *Link, matchIndex uint64) bool) (hasBegun bool) {
+	return n.beginTransferAmong(n.listCaughtUpMembers(1), cause, isEligible)
+}
+
+func (n *Node) beginTransferAmong(matchIndexes map[uint64]uint64, cause Cause, isEligible func(l *Link, matchIndex uint64) bool) (hasBegun bool) {
 	var best *Link
-	matchIndexes := n.listCaughtUpMembers(1)
 	for _, l := range n.network.links {
 		matchIndex := matchIndexes[l.Peer.ID]
 		if matchIndex == 0 || !n.metadata.Membership.isVoter(l.Peer.ID) || l.condition.isLogOnly || l.condition.isStopping || !isEligible(l, matchIndex) {

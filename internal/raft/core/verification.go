@@ -1,20 +1,26 @@
 package core
 
-// Verification says whether the contents of the state machine are known to be right.
-type Verification uint8
-
-// A replica that is not Verified votes and applies, but answers no read as a follower, and as the leader hands over to one that is.
-const (
-	Verified Verification = iota
-	// Unverified also begins no leader term and sends no snapshot.
-	Unverified
-	// UnverifiedFallback does both, because no other replica can.
-	UnverifiedFallback
-)
-
-// SetVerification changes what Status.IsUnverified reports. It ends no leader term.
-func (n *Node) SetVerification(verification Verification) {
-	if n.applier.verification = verification; verification != Unverified {
+// SetUnverified marks a state machine whose contents may be wrong. Its replica votes and applies, but answers no read,
+// sends no snapshot, begins no leader term, and as the leader hands over. It ends no leader term.
+func (n *Node) SetUnverified(isUnverified bool) {
+	if n.applier.isUnverified = isUnverified; !isUnverified {
 		n.host.RequestTask(TaskApply) // A leader term may be due.
 	}
+}
+
+// SetFallbackTerm lets the unverified leader of term serve and send snapshots, because no other replica can. Term 0 revokes that.
+func (n *Node) SetFallbackTerm(term uint64) {
+	if term != n.applier.fallbackTerm {
+		n.applier.fallbackTerm = term
+		n.host.RequestTask(TaskApply)
+	}
+}
+
+func (n *Node) isAwaitingVerification() bool {
+	return n.applier.isUnverified && n.applier.fallbackTerm != n.state.Term
+}
+
+// MustKeepLog reports whether only the log can bring a late peer to the index of a comparison. No client extends the log meanwhile.
+func (n *Node) MustKeepLog() bool {
+	return n.isAwaitingVerification() && n.leadership.leaderTerm == nil && (n.isLeader() || n.view.LeaderAddress == "")
 }

@@ -82,8 +82,11 @@ type Config struct {
 	MayBootstrap bool
 	// NeedsSnapshot keeps an empty state machine from replaying a complete log.
 	NeedsSnapshot bool
-	// IsUnverified makes the replica start as core.Unverified.
+	// IsUnverified lasts until Replica.MarkVerified; see core.Node.SetUnverified.
 	IsUnverified bool
+	// RunUnverifiedRestore calls restore, which installs the state of an unverified replica. This replica is unverified
+	// afterwards. It is required if any member of the group can have IsUnverified.
+	RunUnverifiedRestore func(restore func() error) error
 	// ListRegistries, if set, returns the peer addresses of processes that run ServeGenerationRegistry. A replica
 	// that cannot reach the survivor of a forced recovery learns of the recovery from them.
 	ListRegistries func() []string

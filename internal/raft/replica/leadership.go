@@ -18,10 +18,11 @@ func (r *Replica) SetIncomplete(isIncomplete bool) {
 	r.runStep(func() { r.node.SetIncomplete(isIncomplete) })
 }
 
-// SetVerification is that of core.Node.
-func (r *Replica) SetVerification(verification core.Verification) {
-	r.runStep(func() { r.node.SetVerification(verification) })
-}
+// MarkVerified ends Config.IsUnverified.
+func (r *Replica) MarkVerified() { r.runStep(func() { r.node.SetUnverified(false) }) }
+
+// SetFallbackTerm is that of core.Node.
+func (r *Replica) SetFallbackTerm(term uint64) { r.runStep(func() { r.node.SetFallbackTerm(term) }) }
 
 // SetStopping excludes this replica from later transfers of leadership.
 func (r *Replica) SetStopping() { r.runStep(r.node.SetStopping) }

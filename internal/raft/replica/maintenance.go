@@ -54,7 +54,7 @@ func (r *Replica) runMaintenance() {
 func (m *maintainer) maintainLog() error {
 	m.mutex.Lock()
 	isRunning, appliedIndex, isProofDue := m.node.MayTruncateLog(), m.node.GetAppliedIndex(), m.node.IsProofDue()
-	isLogOnly := m.node.IsLogOnly()
+	isLogOnly, mustKeepLog := m.node.IsLogOnly(), m.node.MustKeepLog()
 	m.mutex.Unlock()
 	if !isRunning {
 		return nil
@@ -64,6 +64,10 @@ func (m *maintainer) maintainLog() error {
 			m.stopFatally(err)
 		}
 		m.runStep(m.node.FinishProof)
+	}
+	if mustKeepLog {
+		m.measureDisk()
+		return nil
 	}
 	if time.Since(m.cachedSince) >= cacheDuration {
 		m.log.EvictCache(m.cachedIndex)

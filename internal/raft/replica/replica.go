@@ -135,7 +135,7 @@ func Open(config Config) (*Replica, error) {
 		GetResumptionCount: r.resumptionCounts.getCount,
 	}, stored)
 	if config.IsUnverified {
-		r.node.SetVerification(core.Unverified)
+		r.node.SetUnverified(true)
 	}
 	if err := r.finishTransition(start); err != nil {
 		r.stop(err)

@@ -21,13 +21,13 @@ func (r *Replica) GetSalvageBounds() (minIndex, maxIndex uint64, err error) {
 
 // RestoreSalvaged ends the log-only state without a leader's snapshot. reader holds the replica's own state at
 // index, for StateMachine.Restore.
-func (r *Replica) RestoreSalvaged(ctx context.Context, index uint64, reader io.Reader) error {
+func (r *Replica) RestoreSalvaged(ctx context.Context, index uint64, isUnverified bool, reader io.Reader) error {
 	return r.runOnApplier(ctx, func() (err error) {
 		var metadata []byte
 		r.runStep(func() { metadata, err = r.node.BeginSalvage(index) })
 		if err != nil {
 			return err
 		}
-		return r.restoreStateMachine(metadata, index, false, func() (io.Reader, error) { return reader, nil })
+		return r.restoreStateMachine(metadata, index, false, isUnverified, func() (io.Reader, error) { return reader, nil })
 	})
 }

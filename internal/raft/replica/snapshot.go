@@ -38,6 +38,8 @@ type snapshotOffer struct {
 	Descriptor  core.SnapshotDescriptor `json:"descriptor"`
 	// HasQuorumWithoutRecipient permits the recipient to give up its state if the snapshot needs the space.
 	HasQuorumWithoutRecipient bool `json:"has_quorum_without_recipient,omitzero"`
+	// IsUnverified keeps the recipient unverified. Release 0.5.0 ignores it.
+	IsUnverified bool `json:"is_unverified,omitzero"`
 }
 
 func (h host) SendSnapshot(recipient core.Member) {
@@ -63,6 +65,7 @@ func (r *Replica) sendSnapshot(ctx context.Context, recipientID uint64, address 
 	if err := r.runOnApplier(ctx, func() (err error) {
 		r.runStep(func() {
 			offer.HasQuorumWithoutRecipient = r.node.HasQuorumWithout(recipientID)
+			offer.IsUnverified = r.node.GetStatus().IsUnverified
 			offer.Descriptor, err = r.node.DescribeSnapshot()
 		})
 		if err == nil {
@@ -219,14 +222,14 @@ func (r *Replica) installSnapshot(offer snapshotOffer, frames *frameReader, canc
 	if metadata == nil {
 		return err
 	}
-	return r.restoreStateMachine(metadata, descriptor.Position.Index, offer.HasQuorumWithoutRecipient, func() (io.Reader, error) {
+	return r.restoreStateMachine(metadata, descriptor.Position.Index, offer.HasQuorumWithoutRecipient, offer.IsUnverified, func() (io.Reader, error) {
 		_, err := frames.socket.Write([]byte{answerSendData})
 		return frames, err
 	})
 }
 
 // restoreStateMachine follows BeginRestore or BeginSalvage on the apply goroutine.
-func (r *Replica) restoreStateMachine(metadata []byte, index uint64, mayDiscardState bool, openStream func() (io.Reader, error)) error {
+func (r *Replica) restoreStateMachine(metadata []byte, index uint64, mayDiscardState, isUnverified bool, openStream func() (io.Reader, error)) error {
 	defer r.runStep(r.node.EndRestore)
 	if err := r.log.SaveMetadata(metadata); err != nil {
 		r.stopFatally(err)
@@ -237,7 +240,14 @@ func (r *Replica) restoreStateMachine(metadata []byte, index uint64, mayDiscardS
 		return err
 	}
 	previousIndex := r.config.StateMachine.GetAppliedIndex()
-	err = r.config.StateMachine.Restore(index, stream)
+	if isUnverified {
+		err = r.config.RunUnverifiedRestore(func() error {
+			r.runStep(func() { r.node.SetUnverified(true) })
+			return r.config.StateMachine.Restore(index, stream)
+		})
+	} else {
+		err = r.config.StateMachine.Restore(index, stream)
+	}
 	if err != nil && r.config.StateMachine.GetAppliedIndex() == previousIndex {
 		if mayDiscardState && errors.Is(err, storage.ErrOldStateTooLarge) {
 			r.stopFatally(err)

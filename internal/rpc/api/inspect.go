@@ -24,7 +24,7 @@ type OpenSnapshotRequest struct {
 	// Replica is the peer address of the one replica that pins it instead of the leader. The response then has only the ID.
 	Replica string `json:"replica,omitempty"`
 	// SkipsMarker pins the applied state of any replica, which needs no quorum. The response then has only AppliedIndex,
-	// IsVerified and the ID, whose Index is no log index.
+	// IsVerified, IsUnverifiedCopy and the ID, whose Index is no log index.
 	SkipsMarker bool `json:"skips_marker,omitzero"`
 }
 
@@ -49,6 +49,8 @@ type SnapshotInfo struct {
 	AppliedIndex uint64 `json:"applied_index,omitzero"`
 	// IsVerified is storage.Store.IsVerified when the state was pinned.
 	IsVerified bool `json:"is_verified,omitzero"`
+	// IsUnverifiedCopy is storage.Store.IsUnverifiedCopy at the same time.
+	IsUnverifiedCopy bool `json:"is_unverified_copy,omitzero"`
 }
 
 // SnapshotCursor is the next storage key to read. The zero value is the start.

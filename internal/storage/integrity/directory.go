@@ -55,7 +55,7 @@ func (f strayFilteringFS) List(directory string) ([]string, error) {
 func (f strayFilteringFS) isStray(name string) bool {
 	if strings.HasPrefix(name, "OPTIONS-") {
 		options := pebble.Options{Comparer: pebble.DefaultComparer, Merger: pebble.DefaultMerger}
-		return options.CheckCompatibility(f.directory, string(readFileOrNil(f.FS, f.PathJoin(f.directory, name)))) != nil
+		return options.CheckCompatibility(f.directory, string(ReadFileOrNil(f.FS, f.PathJoin(f.directory, name)))) != nil
 	}
 	return strings.HasPrefix(name, "marker.") && !markerPattern.MatchString(name)
 }
@@ -106,7 +106,7 @@ func findLastManifest(location Location, names []string) (lastName string, _ err
 	if lastName == "" {
 		return "", fmt.Errorf("%w: %s has tables, but no MANIFEST", ErrCorruption, location.Directory)
 	}
-	records := pebblerecord.NewReader(bytes.NewReader(readFileOrNil(location.FS, location.FS.PathJoin(location.Directory, lastName))), 0)
+	records := pebblerecord.NewReader(bytes.NewReader(ReadFileOrNil(location.FS, location.FS.PathJoin(location.Directory, lastName))), 0)
 	for range 2 {
 		record, err := records.Next()
 		if err == nil {

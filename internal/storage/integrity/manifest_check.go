@@ -74,14 +74,14 @@ func readManifest(location Location) (path string, content []byte) {
 	if err != nil || !description.Exists {
 		return "", nil
 	}
-	if content = readFileOrNil(location.FS, description.ManifestFilename); content == nil {
+	if content = ReadFileOrNil(location.FS, description.ManifestFilename); content == nil {
 		return "", nil
 	}
 	return description.ManifestFilename, content
 }
 
-// readFileOrNil returns nil after any error.
-func readFileOrNil(fs vfs.FS, path string) []byte {
+// ReadFileOrNil returns nil after any error.
+func ReadFileOrNil(fs vfs.FS, path string) []byte {
 	file, err := fs.Open(path)
 	if err != nil {
 		return nil

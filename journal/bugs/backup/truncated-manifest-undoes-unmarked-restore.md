@@ -12,7 +12,6 @@
 **What was tried first.** A check for the tables that the lost ingestion leaves behind. It [condemned intact stores](../storage/intact-old-store-is-declared-damaged.md), and its corrected form missed a
 truncation that coincided with a kill during an ingestion. It also missed every store that 0.2.0 or 0.3.0 had opened since, because Pebble deletes those tables. It is removed.
 
-**Limit.** Where no comparison can decide, the shard serves from an unverified store, as every earlier release did: it is the only store, or it differs from the only other one, or the operator has
-restarted the last verified replica without `ok-to-stop`. The alternative is an outage of a shard that is almost certainly intact.
+**Limit.** The only running store of a shard [serves without a comparison](../storage/unverified-leader-serves-beside-other-stores.md) if 0.3.0 or later has opened it.
 
-**Tests.** `TestDivergedStoreIsRebuiltInARollingUpgrade` and `TestDivergedLeaderServesNothingWhenAllStoresAreUnverified`.
+**Tests.** `TestLostManifestSuffixNeverUndoesARestoreOfRelease020`, the other tests of `comparison_test.go`, and the simulation's profile "diverged store".

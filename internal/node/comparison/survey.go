@@ -1,0 +1,41 @@
+package comparison
+
+import (
+	"slices"
+
+	"github.com/slotkv/slotkv/internal/controller/health"
+	"github.com/slotkv/slotkv/internal/raft/core"
+)
+
+// surveyResult says whether another store could confirm or refute the replica's own.
+type surveyResult uint8
+
+const (
+	// isOnlyStore means that every peer has lost its store, needs a snapshot, or has the same contents as a copy.
+	isOnlyStore surveyResult = iota
+	// isOnlyRunningStore means the same, except for peers that are down or cannot read their store.
+	isOnlyRunningStore
+	hasOtherStore
+)
+
+// surveyPeers classifies the answers of peers. equalPeers has those whose checksum has matched without a verdict, and
+// loses each peer that may have changed its store since.
+func surveyPeers(own core.Status, peers []string, answers health.Answers, equalPeers map[string]bool) (result surveyResult) {
+	for _, address := range peers {
+		peer := answers[address]
+		if equalPeers[address] && peer != nil && peer.DataFault == (core.Status{IsUnverified: true}).DescribeDataFault() {
+			continue
+		}
+		delete(equalPeers, address)
+		isActive := func(member core.MemberStatus) bool { return member.Address == address && member.IsActive }
+		switch {
+		case peer == nil && slices.ContainsFunc(own.Members, isActive):
+			result = hasOtherStore // It runs, and its answer is only late.
+		case peer == nil || peer.DataFault == (core.Status{IsDamaged: true}).DescribeDataFault():
+			result = max(result, isOnlyRunningStore)
+		case peer.DataFault != (core.Status{IsLogOnly: true}).DescribeDataFault() && peer.CommitIndex+1 >= own.FirstIndex:
+			result = hasOtherStore
+		}
+	}
+	return result
+}
