@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"math"
 	"slices"
 	"sync"
 	"time"
@@ -13,6 +12,7 @@ import (
 	"github.com/slotkv/slotkv/internal/base/clock"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/controller"
+	"github.com/slotkv/slotkv/internal/controller/health"
 	"github.com/slotkv/slotkv/internal/migration/driver"
 	"github.com/slotkv/slotkv/internal/node/controllerclient"
 	"github.com/slotkv/slotkv/internal/raft/replica"
@@ -31,8 +31,11 @@ var errMapMayBeStale = errors.New("the survivor may have missed a migration, and
 // forceRecovery also relays to controllers, because the CLI reaches only client ports.
 func (h *shardHost) forceRecovery(ctx context.Context, request api.ForceRecoveryRequest) (api.ForceRecoveryResponse, error) {
 	if request.Controller != "" {
-		if controllers := h.controllerList.GetAddresses(); !slices.Contains(controllers, request.Controller) {
+		controllers := h.controllerList.GetAddresses()
+		if !slices.Contains(controllers, request.Controller) {
 			return api.ForceRecoveryResponse{}, fmt.Errorf("%s is not among the controllers %v", request.Controller, controllers)
+		} else if err := h.requireNoLeader(ctx, controllers); err != nil {
+			return api.ForceRecoveryResponse{}, err
 		}
 		status, err := replica.GetForceRecoveryMethod(controller.GroupName).Call(ctx, h.endpoint, request.Controller, struct{}{})
 		return api.ForceRecoveryResponse{Replica: request.Controller, LastIndex: status.LastIndex}, err
@@ -47,8 +50,13 @@ func (h *shardHost) forceRecovery(ctx context.Context, request api.ForceRecovery
 	var status *api.ClusterStatus
 	var confirmations map[api.ShardID]bool
 	refreshes.Go(func() { status = h.refreshPeers(ctx, s) })
-	refreshes.Go(func() { confirmations = h.refreshSlotOwners(ctx, hosted.driver) })
+	var reports []api.NodeReport
+	refreshes.Go(func() { reports, confirmations = h.refreshSlotOwners(ctx, hosted.driver) })
 	refreshes.Wait()
+	replicaAddresses, err := listReportedReplicas(s.ID(), reports)
+	if err != nil {
+		return api.ForceRecoveryResponse{}, err
+	}
 	if !request.AcceptsStaleMap && !h.isMapConfirmed(s.ID(), status, confirmations) {
 		return api.ForceRecoveryResponse{}, errMapMayBeStale
 	}
@@ -61,8 +69,44 @@ func (h *shardHost) forceRecovery(ctx context.Context, request api.ForceRecovery
 	if err := controllerclient.SaveMap(h.config.Directory, h.view); err != nil {
 		return api.ForceRecoveryResponse{}, fmt.Errorf("save the owners of the slots: %w", err)
 	}
-	err := s.GetReplica().ForceRecovery(ctx)
+	err = s.GetReplica().ForceRecovery(ctx, replicaAddresses...)
 	return api.ForceRecoveryResponse{Replica: h.endpoint.GetAddress(), LastIndex: s.GetReplica().GetStatus().LastIndex}, err
+}
+
+func newLeaderFoundError(address string) error {
+	return fmt.Errorf("the group needs no recovery: %s is its leader", address)
+}
+
+// requireNoLeader asks the controllers that this node knows, which a survivor with an old disk may not.
+func (h *shardHost) requireNoLeader(ctx context.Context, controllers []string) error {
+	answers := health.AskMembers(ctx, h.endpoint, controllers, api.HealthRequest{})
+	for _, address := range controllers {
+		if answer := answers[address]; answer != nil && answer.Leader != "" {
+			return newLeaderFoundError(answer.Leader)
+		}
+	}
+	return nil
+}
+
+// listReportedReplicas returns the nodes that any of reports names as replicas of shard id. It fails if one reports as its leader.
+func listReportedReplicas(id api.ShardID, reports []api.NodeReport) (addresses []string, _ error) {
+	for _, report := range reports {
+		if report.Replica != nil && report.Replica.Shard == id {
+			if report.Leadership != nil {
+				return nil, newLeaderFoundError(report.PeerAddress)
+			}
+			addresses = append(append(addresses, report.PeerAddress), report.Replica.Peers...)
+		}
+		if report.Map != nil {
+			for _, record := range report.Map.Shards {
+				if record.ID == id {
+					addresses = append(addresses, record.ListPeers()...)
+				}
+			}
+		}
+	}
+	slices.Sort(addresses)
+	return slices.Compact(addresses), nil
 }
 
 func (h *shardHost) adoptControllerCatalog(ctx context.Context, d *driver.Driver) error {
@@ -89,11 +133,11 @@ func (h *shardHost) fetchMigratingSlots(ctx context.Context, id api.ShardID) (sl
 // refreshSlotOwners merges the maps of all nodes that answer, so that the recovered leader holds the slots
 // that have left its shard from its first command on, even without controllers.
 // confirmations has each owner in those maps, and is true if its leader has reported its slots.
-func (h *shardHost) refreshSlotOwners(ctx context.Context, d *driver.Driver) (confirmations map[api.ShardID]bool) {
+func (h *shardHost) refreshSlotOwners(ctx context.Context, d *driver.Driver) (reports []api.NodeReport, confirmations map[api.ShardID]bool) {
 	ctx, cancel := context.WithTimeout(ctx, routeTimeout)
 	defer cancel()
 	nodes := h.view.Export().Nodes
-	reports := make([]api.NodeReport, len(nodes))
+	reports = make([]api.NodeReport, len(nodes))
 	var calls sync.WaitGroup
 	for index, node := range nodes {
 		calls.Go(func() { reports[index] = h.mergeSlotOwners(ctx, d, node.PeerAddress) })
@@ -108,22 +152,20 @@ func (h *shardHost) refreshSlotOwners(ctx context.Context, d *driver.Driver) (co
 			confirmations[report.Replica.Shard] = true
 		}
 	}
-	return confirmations
+	return reports, confirmations
 }
 
-// mergeSlotOwners also gives d the catalog of the node at address. It returns an empty report unless that node is a leader.
+// mergeSlotOwners also gives d the catalog of the node at address. It returns an empty report unless that node answers.
 func (h *shardHost) mergeSlotOwners(ctx context.Context, d *driver.Driver, address string) api.NodeReport {
-	route, err := api.GetRoute.Call(ctx, h.endpoint, address, api.RouteRequest{Slots: slot.NewFullSet(), IncludesCatalog: true})
+	route, _ := api.GetRoute.Call(ctx, h.endpoint, address, api.RouteRequest{Slots: slot.NewFullSet(), IncludesCatalog: true}) // A spare has no route.
 	d.AdoptCatalog(route.Catalog)
 	h.view.ObserveRanges(route.Slots)
-	if err != nil || route.Leader != address {
+	report, err := api.GetNodeReport.Call(ctx, h.endpoint, address, api.NodeReportRequest{MapVersion: h.view.GetVersion()})
+	if err != nil {
 		return api.NodeReport{}
+	} else if report.Leadership != nil {
+		h.view.ObserveRanges(report.Leadership.Slots)
 	}
-	report, err := api.GetNodeReport.Call(ctx, h.endpoint, address, api.NodeReportRequest{MapVersion: math.MaxUint64})
-	if err != nil || report.Leadership == nil {
-		return api.NodeReport{}
-	}
-	h.view.ObserveRanges(report.Leadership.Slots)
 	return report
 }
 

@@ -391,3 +391,36 @@ func TestForceRecoveryIsRefusedWhileTheControllersReachALeader(t *testing.T) {
 	spare := localcluster.ExcludeProcesses(f.ListNodes(), f.ListShardNodes(0)...)[0]
 	clustertest.RequireFailure(t, "needs no recovery", "force-recovery", "--seed", spare.ClientAddress, "--accept-data-loss", "--controller", f.ListControllers()[0].PeerAddress)
 }
+
+func TestForceRecoveryOfAReplacedReplicaIsRefusedBesideItsSuccessors(t *testing.T) {
+	for _, hasLeader := range []bool{true, false} {
+		t.Run(fmt.Sprintf("hasLeader=%t", hasLeader), func(t *testing.T) {
+			f := startShard(t, clustertest.Options{SpareCount: 3})
+			f.writeKeys(5, 100)
+			f.retryCommand("verify", "--seed", f.GetSeed())
+			nodes := f.ListShardNodes(0)
+			spares := localcluster.ExcludeProcesses(f.ListNodes(), nodes...)
+			f.Stop(nodes[0])
+			for i, spare := range spares {
+				f.retryCommand("replica", "replace", nodes[i].ClientAddress, "--with", spare.ClientAddress, "--seed", nodes[2].ClientAddress)
+			}
+			f.setKeys("new", keptKey)
+			f.Kill(f.ListControllers()...)
+			expected := "is its leader"
+			if !hasLeader {
+				f.Kill(spares[1:]...)
+				expected = "has a later log"
+			}
+			time.Sleep(3 * time.Second)
+			f.Start(nodes[0])
+			clustertest.WaitUntil(t, "the recovery is refused", func() error {
+				result := clustertest.RunCommand(t, "force-recovery", "--seed", nodes[0].ClientAddress, "--accept-data-loss", "--accept-stale-map")
+				require.NotZero(t, result.ExitCode)
+				if !strings.Contains(result.Stderr, expected) {
+					return errors.New(result.Stderr)
+				}
+				return nil
+			})
+		})
+	}
+}

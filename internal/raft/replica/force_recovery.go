@@ -32,18 +32,18 @@ func (r *Replica) serveForceRecovery(ctx context.Context, _ struct{}) (Status, e
 
 // ForceRecovery is the operator's override for a group that has lost its quorum for good. It makes
 // this replica the only voter; the other replicas discard their state and rejoin. Acknowledged
-// writes that this replica lacks are lost. See core.PlanForcedRecovery for the refusals.
-func (r *Replica) ForceRecovery(ctx context.Context) error {
+// writes that this replica lacks are lost. See core.PlanForcedRecovery for the refusals. It probes otherAddresses besides the known peers.
+func (r *Replica) ForceRecovery(ctx context.Context, otherAddresses ...string) error {
 	own, err := r.makeReport(0)
 	if err = cmp.Or(err, r.requireNoLeader()); err != nil {
 		return err
 	}
 	secondProbeAt := time.Now().Add(forcedProbeInterval)
 	records := r.exchangeWithRegistries(ctx, own)
-	plan, hasSilentPeer, err := r.planForcedRecovery(ctx)
+	plan, hasSilentPeer, err := r.planForcedRecovery(ctx, otherAddresses)
 	if err == nil && hasSilentPeer {
 		_ = clock.Sleep(ctx, time.Until(secondProbeAt)) // planForcedRecovery reports the end of ctx.
-		plan, _, err = r.planForcedRecovery(ctx)
+		plan, _, err = r.planForcedRecovery(ctx, otherAddresses)
 	}
 	if err != nil {
 		return err
@@ -58,14 +58,14 @@ func (r *Replica) ForceRecovery(ctx context.Context) error {
 }
 
 // planForcedRecovery also probes through the registries, which may reach a peer that this replica is cut off from.
-func (r *Replica) planForcedRecovery(ctx context.Context) (_ core.ForcedRecovery, hasSilentPeer bool, _ error) {
+func (r *Replica) planForcedRecovery(ctx context.Context, otherAddresses []string) (_ core.ForcedRecovery, hasSilentPeer bool, _ error) {
 	own, err := r.makeReport(0)
 	if err != nil {
 		return core.ForcedRecovery{}, false, err
 	}
 	probeContext, cancel := context.WithTimeout(ctx, forcedProbeTimeout)
 	defer cancel()
-	probe := groupProbe{r.config.Group, own.MakeProbe()}
+	probe := groupProbe{r.config.Group, own.MakeProbe(otherAddresses...)}
 	registries := r.config.ListRegistries()
 	relayed := make([]map[string]core.Report, len(registries))
 	var calls sync.WaitGroup
