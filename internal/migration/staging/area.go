@@ -11,7 +11,6 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 	"github.com/slotkv/slotkv/internal/shard"
@@ -70,8 +69,8 @@ type Area struct {
 	// fetching ends at StopFetching, or with lifetime.
 	fetching     context.Context
 	stopFetching context.CancelFunc
-	// resentAt is when a peer last fetched a table, or nil.
-	resentAt atomic.Pointer[time.Time]
+	// resentAt maps an ImportID to the time.Time at which a peer last fetched one of its tables.
+	resentAt sync.Map
 	// silentPeer is the last peer that stopped answering during a fetch, or nil.
 	silentPeer atomic.Pointer[string]
 	// unverifiedTables holds the paths of the tables that were staged before New, until their entries apply.

@@ -168,8 +168,8 @@ func (a *Area) serveResendTable(ctx context.Context, request resendRequest) (api
 		return api.Empty{}, err
 	}
 	defer file.Close()
-	a.resentAt.Store(new(time.Now()))
-	defer func() { a.resentAt.Store(new(time.Now())) }()
+	a.resentAt.Store(table.ImportID, time.Now())
+	defer func() { a.resentAt.Store(table.ImportID, time.Now()) }()
 	flow := a.config.StartResendFlow(ctx, request.Recipient)
 	_, err = a.tables.Send(ctx, flow, []string{request.Recipient}, table, func(writer io.Writer) error {
 		_, err := io.Copy(writer, file)
