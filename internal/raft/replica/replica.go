@@ -42,6 +42,8 @@ type Replica struct {
 	goroutines sync.WaitGroup
 	handlers   transport.Registrations
 	closeOnce  sync.Once
+	// finalFirstIndex is Status.FirstIndex once the log is closed, and 0 before. mutex guards it.
+	finalFirstIndex uint64
 
 	appendSignal, leaderSignal signal
 	taskSignals                [core.TaskCount]signal
@@ -208,6 +210,9 @@ func (r *Replica) Abort() (err error) {
 	r.closeOnce.Do(func() {
 		r.stop(ErrClosed)
 		r.handlers.Remove()
+		r.mutex.Lock()
+		r.finalFirstIndex = r.node.GetStatus().FirstIndex // A closed log looks empty, although the next start replays it.
+		r.mutex.Unlock()
 		r.resumptionCounts.writeMutex.Lock() // A handler may still be writing to the directory.
 		err = r.log.Close()
 		r.resumptionCounts.writeMutex.Unlock()

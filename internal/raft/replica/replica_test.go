@@ -41,6 +41,16 @@ func TestSingleReplicaCommitsAndRestarts(t *testing.T) {
 	requireReplicated(t, g, values)
 }
 
+func TestClosedReplicaReportsTheStartOfItsStoredLog(t *testing.T) {
+	t.Parallel()
+	g := replicatest.Start(t, replicatest.Options{ReplicaCount: 1})
+	commitValues(t, g, 10, 10)
+	closed := g.Nodes[0].Replica
+	expected := closed.GetStatus().FirstIndex
+	g.Nodes[0].Close()
+	require.Equal(t, expected, closed.GetStatus().FirstIndex)
+}
+
 func TestPipelinedProposalsCommitInOrderWithResults(t *testing.T) {
 	t.Parallel()
 	g := replicatest.Start(t, replicatest.Options{Configure: useSlowTicks})

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -48,6 +49,7 @@ func (r *Replica) GetStatus() Status {
 	defer r.mutex.Unlock()
 	status := r.node.GetStatus()
 	status.LogBytes, status.SyncCount, status.SyncTime = r.log.CountBytesAfter(0), r.syncCount, r.syncTime
+	status.FirstIndex = cmp.Or(r.finalFirstIndex, status.FirstIndex)
 	status.IsDamaged = r.isDamaged.Load()
 	return status
 }
@@ -66,6 +68,9 @@ func (r *Replica) ReadEntries(buffer *raftlog.ReadBuffer, first, last uint64, ma
 	stored, err := r.log.Entries(first, last+1, uint64(max(maxBytes, 0)))
 	if err == nil {
 		stored, err = r.log.LoadInto(buffer, stored)
+	}
+	if err != nil && r.lifetime.Err() != nil {
+		return nil, ErrClosed // The log may have been closed since the check above.
 	}
 	if errors.Is(err, raft.ErrCompacted) || errors.Is(err, raft.ErrUnavailable) {
 		return nil, fmt.Errorf("%w: first is %d", ErrCompacted, first)
