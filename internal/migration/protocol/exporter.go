@@ -45,6 +45,8 @@ type request struct {
 	// digest is what the destination must have computed after an ImportChanges.
 	digest      Digest
 	isTruncated bool
+	// isPipelined means that it was sent behind another.
+	isPipelined bool
 	// cost has the counts of an ImportChanges, of which the import limit has admitted about admittedFraction.
 	cost             Payload
 	admittedFraction float64
@@ -83,6 +85,8 @@ type Exporter struct {
 	progressAt  time.Time
 	lastFailure string
 
+	// advanceLogProposals holds the times of the AdvanceLog entries that have not applied.
+	advanceLogProposals            []time.Time
 	tickAt, reportAt, advanceLogAt time.Time
 	isDestinationDone, isReported  bool
 	// isHandoffSent is the outcome of phaseConcluding, which a revocation changes.
@@ -142,6 +146,10 @@ func (e *Exporter) HandleRecordChange(now time.Time) {
 // HandleApplied receives the result of an entry that the Exporter has proposed.
 func (e *Exporter) HandleApplied(now time.Time, kind Kind, ack Ack) {
 	e.now = now
+	if kind == KindAdvanceLog && len(e.advanceLogProposals) > 0 {
+		updateMean(&e.cutover.meanCommit, now.Sub(e.advanceLogProposals[0]))
+		e.advanceLogProposals = e.advanceLogProposals[1:]
+	}
 	if export := e.host.GetExport(); kind == KindHandoff && export.IsLive() {
 		e.phase = phaseDraining
 		e.abandonHold(ack.Rejection)
@@ -268,7 +276,7 @@ func (e *Exporter) sendMessages() {
 
 func (e *Exporter) sendEntry(entry *Entry, isTruncated bool) {
 	entry.Epoch = e.spec.ID
-	e.inFlight = append(e.inFlight, request{kind: entry.Kind, sentAt: e.now, digest: entry.Digest, isTruncated: isTruncated})
+	e.inFlight = append(e.inFlight, request{kind: entry.Kind, sentAt: e.now, digest: entry.Digest, isTruncated: isTruncated, isPipelined: len(e.inFlight) > 0})
 	e.host.Send(entry)
 }
 

@@ -8,6 +8,10 @@ const (
 	// grows by 1/roundLimitDivisor of the time spent waiting for one, which bounds that wait.
 	initialRoundLimit = 1500 * time.Microsecond
 	roundLimitDivisor = 25
+	// No fixed timeout suffices on slow disks. So a repeated hold may take up to maxDrainFactor times a commit and a round,
+	// but no more than maxHoldFactor times Limits.HoldTimeout.
+	maxDrainFactor = 3
+	maxHoldFactor  = 40
 	// Client writes at the destination queue behind a batch, so batches start at initialBatchBytes
 	// and double with each tick in which the stream has not caught up.
 	initialBatchBytes = 32 << 10
@@ -28,6 +32,9 @@ type cutover struct {
 	caughtUpAt time.Time
 	// holdRound is the duration of the round before the last hold.
 	holdRound time.Duration
+	// meanRound and meanCommit are moving averages of the rounds without their import delay, from which a drain
+	// is exempt, and of the source's commits of AdvanceLog.
+	meanRound, meanCommit time.Duration
 	// attemptCount counts the abandoned holds.
 	attemptCount int
 	// heldAt is zero unless writes are held.
@@ -82,6 +89,9 @@ func (e *Exporter) handleChangesAck(answered request, ack Ack) {
 		return
 	}
 	e.control.hasCaughtUp = true
+	if !answered.isPipelined {
+		updateMean(&e.cutover.meanRound, max(0, e.now.Sub(answered.sentAt)-e.computeImportDelay(&answered)))
+	}
 	if ack.IsWarming {
 		return
 	}
@@ -107,8 +117,15 @@ func (e *Exporter) isAwaitingTransaction() bool {
 	return e.now.Sub(e.cutover.firstCaughtUpAt) < maxTransactionWait && e.host.HasLongTransaction(e.cutover.firstCaughtUpAt)
 }
 
+// updateMean follows a rise faster than a fall, because the attempts may end after a few samples.
+func updateMean(mean *time.Duration, sample time.Duration) {
+	*mean = max(3**mean+sample, *mean+3*sample) / 4
+}
+
 func (e *Exporter) beginHold() {
-	timeout := e.limits.HoldTimeout + e.limits.HoldTimeout*time.Duration(e.cutover.attemptCount)/4
+	attemptCount, expectedDrain := time.Duration(e.cutover.attemptCount), e.cutover.meanCommit+e.cutover.meanRound
+	slowDiskTimeout := min(min(attemptCount, maxDrainFactor)*expectedDrain, maxHoldFactor*e.limits.HoldTimeout)
+	timeout := max(e.limits.HoldTimeout+e.limits.HoldTimeout*attemptCount/4, slowDiskTimeout)
 	e.phase = phaseHolding
 	e.cutover.heldAt, e.cutover.deadline = e.now, e.now.Add(timeout)
 	e.host.HoldWrites()

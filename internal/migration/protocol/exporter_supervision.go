@@ -57,7 +57,7 @@ func (e *Exporter) superviseExport() {
 	}
 	e.controlConvergence(measured)
 	if !e.now.Before(e.advanceLogAt) && e.acknowledged.IsSnapshotComplete && e.acknowledged.Stream.Index > export.RetainedIndex {
-		e.advanceLogAt = e.now.Add(advanceLogInterval)
+		e.advanceLogAt, e.advanceLogProposals = e.now.Add(advanceLogInterval), append(e.advanceLogProposals, e.now)
 		e.host.Propose(&Entry{Kind: KindAdvanceLog, Epoch: e.spec.ID, Index: e.acknowledged.Stream.Index})
 	}
 	if !e.now.Before(e.reportAt) {

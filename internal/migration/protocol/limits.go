@@ -9,7 +9,7 @@ import (
 // Limits bound the time and the resources of one export.
 type Limits struct {
 	// HoldTimeout is how long the first hold may wait for the drain. Each later attempt adds
-	// a quarter of it, so that a slow cluster still completes.
+	// a quarter of it, and maxDrainFactor extends it on slow disks.
 	HoldTimeout time.Duration
 	// MaxHoldAttempts is the number of holds after which the export aborts.
 	MaxHoldAttempts int

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 
+	"github.com/slotkv/slotkv/internal/base/concurrent"
 	"github.com/slotkv/slotkv/internal/base/fsutil"
 )
 
@@ -86,7 +87,8 @@ func (f *incomingFile) verify(checksum uint64, sent Digest) {
 	}
 }
 
-func (f *incomingFile) commit() error {
+// commit calls reportProgress after each sync, because together they can exceed linkTimeout on a slow disk.
+func (f *incomingFile) commit(reportProgress func()) error {
 	if f.err != nil {
 		return f.err
 	}
@@ -104,7 +106,11 @@ func (f *incomingFile) commit() error {
 	// The file's directory and its parent may be new too. Syncing a clean one is cheap.
 	directory := filepath.Dir(f.target.Path)
 	parent := filepath.Dir(directory)
-	return errors.Join(fsutil.SyncDirectory(directory), fsutil.SyncDirectory(parent), fsutil.SyncDirectory(filepath.Dir(parent)))
+	reportProgress()
+	return errors.Join(concurrent.Map([]string{directory, parent, filepath.Dir(parent)}, -1, func(path string) error {
+		defer reportProgress()
+		return fsutil.SyncDirectory(path)
+	})...)
 }
 
 // discard closes the file, and removes it unless commit has renamed it.

@@ -113,7 +113,7 @@ func (s *Service[Header]) receiveFile(predecessor *acceptedConnection, next requ
 	if file.verify(hasher.Sum64(), sent); successor != nil && file.err == nil {
 		successor.endFile(sent)
 	}
-	if err := file.commit(); err != nil {
+	if err := file.commit(predecessor.reportProgress); err != nil {
 		return encodeReply(fmt.Errorf("receive a file on %s: %w", s.pool.endpoint.GetAddress(), err)), nil
 	}
 	if successor == nil {
