@@ -158,7 +158,10 @@ func (c *creator) recordFailure(replica api.NodeStatus, remaining slot.Set, err 
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.failureCounts[replica.ClientAddress]++
-	c.unclaimed, c.lastFailure = c.unclaimed.Union(remaining), err
+	c.unclaimed = c.unclaimed.Union(remaining)
+	if c.lastFailure == nil || !replica.IsDown && !replica.IsUnresponsive {
+		c.lastFailure = err // The refusal of a running replica names the cause.
+	}
 }
 
 // copyReplica returns the slots that it has claimed and not finished.
