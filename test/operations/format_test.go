@@ -20,7 +20,7 @@ import (
 	"github.com/slotkv/slotkv/internal/testutil/clustertest"
 )
 
-// Each release has a fixture: the data directories of a killed cluster of two shards, and a backup of it.
+// Each release has a fixture: the data directories of a killed cluster of two shards, a backup of it, and from 0.5.0 on its archive.
 // Every later release must open it, so it is never regenerated.
 const (
 	fixturePath = "testdata/format-v1.zip"
@@ -33,6 +33,10 @@ const (
 	fixtureScript       = "return redis.call('INCR', KEYS[1])"
 	fixtureBitOffset    = 800_000
 	fixtureExpiry       = 4102444800 // 2100-01-01
+	// fixtureTimeFile has a time after the last write, which the archive covers.
+	fixtureTimeFile = "archive-time"
+	// fixtureRoutedKey is written through a router, so its shard stores a result.
+	fixtureRoutedKey = "{a}routed"
 )
 
 var newFixturePath = flag.String("write-fixture", "", "write a fixture of the current format to this new file")
@@ -47,19 +51,41 @@ func TestFormatVersion1Opens(t *testing.T) { requireFixtureOpens(t, clusterversi
 func TestFormatVersion2Opens(t *testing.T) { requireFixtureOpens(t, clusterversion.Release020) }
 func TestFormatVersion3Opens(t *testing.T) { requireFixtureOpens(t, clusterversion.Release030) }
 func TestFormatVersion4Opens(t *testing.T) { requireFixtureOpens(t, clusterversion.Release040) }
+func TestFormatVersion5Opens(t *testing.T) { requireFixtureOpens(t, clusterversion.Release050) }
 
-func requireFixtureOpens(t *testing.T, version clusterversion.Version) {
-	directory := prepareFixtureDirectory(t)
-	archive, err := zip.OpenReader(fmt.Sprintf(fixturePathFormat, version))
+func TestArchiveOfVersion5Restores(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	extractFixture(t, fmt.Sprintf(fixturePathFormat, clusterversion.Release050), directory)
+	restoreTime, err := os.ReadFile(filepath.Join(directory, fixtureTimeFile))
+	require.NoError(t, err)
+	c := clustertest.Start(t, clustertest.Options{})
+	c.RunCLI("restore", "--dir", filepath.Join(directory, "archive"), "--to-time", string(restoreTime))
+	client := c.NewClient()
+	requireFixtureKeys(t, client)
+	requireLaterKeys(t, client)
+	require.Equal(t, "1", client.Get(t.Context(), fixtureRoutedKey).Val())
+}
+
+func extractFixture(t *testing.T, path, directory string) {
+	archive, err := zip.OpenReader(path)
 	require.NoError(t, err)
 	defer archive.Close()
 	require.NoError(t, os.CopyFS(directory, archive))
+}
+
+func requireFixtureOpens(t *testing.T, version clusterversion.Version) {
+	directory := prepareFixtureDirectory(t)
+	extractFixture(t, fmt.Sprintf(fixturePathFormat, version), directory)
 
 	client := startFixtureCluster(t, directory)
 	requireAllKeys := func() {
 		requireFixtureKeys(t, client)
 		if version > clusterversion.Release010 {
 			requireLaterKeys(t, client)
+		}
+		if version >= clusterversion.Release050 {
+			require.Equal(t, "1", client.Get(t.Context(), fixtureRoutedKey).Val())
 		}
 	}
 	requireAllKeys()
@@ -77,10 +103,7 @@ func requireFixtureOpens(t *testing.T, version clusterversion.Version) {
 func TestBackupFormatVersion2Restores(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()
-	archive, err := zip.OpenReader("testdata/backup-v2.zip")
-	require.NoError(t, err)
-	defer archive.Close()
-	require.NoError(t, os.CopyFS(directory, archive))
+	extractFixture(t, "testdata/backup-v2.zip", directory)
 	c := clustertest.Start(t, clustertest.Options{})
 	require.Contains(t, c.RunCLI("restore", "--dir", filepath.Join(directory, "incremental")), "needs:")
 	client := c.NewClient()
@@ -178,12 +201,22 @@ func requireTagKeys(t *testing.T, client *redis.ClusterClient, tag string) {
 func TestWriteFixture(t *testing.T) {
 	directory := prepareFixtureDirectory(t)
 	client := startFixtureCluster(t, directory)
-	require.NoError(t, client.ScriptLoad(t.Context(), fixtureScript).Err())
 	writeFixtureKeys(t, client, fixtureTags[0])
+	clustertest.RequireSuccess(t, "archive", "start", "--seed", fixtureSeed, "--dir", filepath.Join(directory, "archive"))
+	require.NoError(t, client.ScriptLoad(t.Context(), fixtureScript).Err())
 	writeFixtureKeys(t, client, fixtureTags[1])
 	clustertest.RequireSuccess(t, "migrate", "--seed", fixtureSeed, "--slots", "0-3999", "--to", "1")
 	clustertest.RequireSuccess(t, "cluster", "down", "--dir", filepath.Join(directory, "cluster"))
 	writeFixtureKeys(t, startFixtureCluster(t, directory), fixtureTags[2])
+	cluster, err := localcluster.Open(filepath.Join(directory, "cluster"))
+	require.NoError(t, err)
+	routed := redis.NewClient(&redis.Options{Addr: cluster.ListRouterAddresses()[0]})
+	defer routed.Close()
+	require.NoError(t, routed.Set(t.Context(), fixtureRoutedKey, 1, 0).Err())
+	time.Sleep(time.Second)
+	require.NoError(t, os.WriteFile(filepath.Join(directory, fixtureTimeFile), []byte(time.Now().UTC().Format(time.RFC3339Nano)), 0o644))
+	time.Sleep(time.Second)
+	clustertest.RequireSuccess(t, "archive", "stop", "--seed", fixtureSeed)
 	clustertest.RequireSuccess(t, "backup", "--seed", fixtureSeed, "--dir", filepath.Join(directory, "backup"))
 	killFixtureCluster(t, directory)
 
