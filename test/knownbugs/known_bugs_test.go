@@ -89,13 +89,15 @@ func buildBinaries(t *testing.T) string {
 	}
 	require.NotEmpty(t, os.Getenv("PYTHON"), "PYTHON must name an interpreter that has redis-py")
 	binaryDirectory := t.TempDir()
-	output, err := exec.Command("go", "build", "-o", binaryDirectory, "../../cmd/slotkv", "./testdata/watchcall", "./testdata/replicapipeline").CombinedOutput()
+	output, err := exec.Command("go", "build", "-o", binaryDirectory, "../../cmd/slotkv",
+		"./testdata/watchcall", "./testdata/replicapipeline", "./testdata/replicaread", "./testdata/counterload").CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	return binaryDirectory
 }
 
 func TestKnownBugsFailAsExpected(t *testing.T) {
-	requireFailures(t, slices.Concat(knownBugs, libraryFaults))
+	t.Setenv("SLOTKV_0_4_BINARY", clustertest.BuildRelease(t, "e1a1a4f6"))
+	requireFailures(t, slices.Concat(bugsSinceRelease050, knownBugs, libraryFaults))
 }
 
 func TestLibraryFaultsShowOnValkey(t *testing.T) { requireFailures(t, libraryFaults, "--valkey") }
