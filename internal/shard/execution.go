@@ -243,7 +243,9 @@ func (x *execution) runRequest(c *command.Context) error {
 		return err
 	}
 	c.CompactWrites()
-	c.CollectGarbageForInserts()
+	if err := c.CollectGarbage(); err != nil {
+		return err
+	}
 	c.RestartTokenExpiry(func() int64 { return clock.ToUnixMillis(time.Now()) })
 	return c.CheckEntrySize()
 }

@@ -114,14 +114,15 @@ type sweeper struct {
 	lastWrite      CommitFuture
 	submittedWrite CommitFuture
 	hasWritten     bool
+	// hasFailedOnKey is set if a key of the current slot stays due because its step has failed.
+	hasFailedOnKey bool
 }
 
 func newSweeper(l *Leader, backlog *expiryBacklog) *sweeper {
 	s := &sweeper{leader: l, backlog: backlog, context: command.Context{Reply: &resp.Writer{}}}
 	s.Sweeper = keyspace.NewSweeper(&s.context.Transaction, s.runStep)
-	s.request = Request{IsWrite: true, FreesSpace: true, runsDuringRestore: true, isSweep: true, Run: func(*command.Context) error {
-		s.step()
-		return nil
+	s.request = Request{IsWrite: true, FreesSpace: true, runsDuringRestore: true, isSweep: true, Run: func(c *command.Context) error {
+		return c.RunSweepStep(s.step)
 	}}
 	return s
 }
@@ -143,6 +144,7 @@ func (s *sweeper) runStep(key []byte, step func()) (isCommitted bool) {
 		s.lastWrite = result.CommitFuture
 		s.hasWritten = true
 	}
+	s.hasFailedOnKey = s.hasFailedOnKey || key != nil && result.Err != nil
 	return result.Status == Executed && result.Err == nil
 }
 
@@ -157,14 +159,14 @@ func (s *sweeper) sweepDueSlots(slots slot.Set) time.Duration {
 		if !counters.IsSweepDue(nowMillis) || l.shard.store.IsSlotUnused(id) || l.findExpiryBacklog(id) != s.backlog {
 			continue
 		}
-		s.request.Slot, s.request.Waits, s.hasWritten = id, Waits{}, false
+		s.request.Slot, s.request.Waits, s.hasWritten, s.hasFailedOnKey = id, Waits{}, false, false
 		s.Sweep(counters, maxKeysPerSweep)
 		s.backlog.removeKeys(s.ExpiredCount)
 		if s.isDelayedByBusySlot() {
 			l.startBusySlotSweeper(id)
 		} else if s.ExpiredCount > 0 && (counters.IsSweepDue(nowMillis) || s.context.NowMillis-nowMillis > sweepInterval.Milliseconds()) {
 			delay = 0
-		} else if s.hasWritten && counters.IsSweepDue(s.context.NowMillis) {
+		} else if s.hasWritten && !s.hasFailedOnKey && counters.IsSweepDue(s.context.NowMillis) {
 			delay = min(delay, sweepPause)
 		}
 		if time.Since(sliceStart) > sweepSlice {

@@ -18,18 +18,28 @@ const checksumPageBytes = 4 << 20
 
 func (s *Service) serveChecksum(ctx context.Context, request api.SnapshotPageRequest) (page api.ChecksumPage, err error) {
 	err = s.inspectPinned(ctx, request.SnapshotID, func(p *pinnedSnapshot) {
-		page = computeChecksumPage(p.snapshot, p.snapshot.ResolveCursor(storage.Cursor(request.Start)), checksumPageBytes)
+		page = computeChecksumPage(p.snapshot, p.snapshot.ResolveCursor(storage.Cursor(request.Start)), request.KeyCheck, checksumPageBytes)
 	})
 	return page, err
 }
 
 // computeChecksumPage covers all slots, owned or not, and the pseudo-slots.
-func computeChecksumPage(snapshot *storage.Snapshot, start storage.Cursor, maxBytes int64) (page api.ChecksumPage) {
+func computeChecksumPage(snapshot *storage.Snapshot, start storage.Cursor, keyCheck *api.KeyCheck, maxBytes int64) (page api.ChecksumPage) {
+	if keyCheck != nil {
+		page.KeyCheck = *keyCheck
+	}
 	for id := start.Slot; id < storage.SlotLimit && page.Next == nil; id, start.Key = id+1, nil {
 		sum := api.SlotChecksum{Slot: id}
 		records := snapshot.NewIterator(id, start.Key, nil)
 		for records.First(); records.Valid(); records.Next() {
-			if sum.ByteCount >= maxBytes {
+			isFull := sum.ByteCount >= maxBytes
+			if key, isKeyRecord := keyspace.ParseUserKey(records.Key()); !isFull && keyCheck != nil && isKeyRecord && id < slot.Count {
+				readBytes, isCorrupt := keyspace.CheckKey(snapshot, id, records.Value(), (*keyspace.KeyCheck)(&page.KeyCheck), maxBytes-sum.ByteCount)
+				if maxBytes, isFull = maxBytes-readBytes, page.KeyCheck.NextPage != nil; isCorrupt {
+					page.CorruptKeys = append(page.CorruptKeys, api.CorruptKey{Slot: id, QuotedName: keyspace.QuoteKey(key)})
+				}
+			}
+			if isFull {
 				page.Next = new(api.SnapshotCursor(storage.Cursor{Slot: id, Key: bytes.Clone(records.Key())}.Abbreviate()))
 				break
 			}

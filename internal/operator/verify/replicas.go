@@ -14,9 +14,10 @@ import (
 
 // replicaState is the summary of one replica at the log index of a snapshot.
 type replicaState struct {
-	address string
-	roles   api.SlotRoles
-	slots   map[slot.ID]api.SlotChecksum
+	address     string
+	roles       api.SlotRoles
+	slots       map[slot.ID]api.SlotChecksum
+	corruptKeys []api.CorruptKey
 	// err is set if the replica could not be read.
 	err error
 }
@@ -91,15 +92,16 @@ func (v *verifier) readReplica(ctx context.Context, id api.SnapshotID, state *re
 		return err
 	}
 	state.roles, state.slots = info.Roles, map[slot.ID]api.SlotChecksum{}
+	var keyCheck api.KeyCheck
 	for next := new(api.SnapshotCursor); next != nil; {
-		page, err := admin.CallNode(ctx, v.client, state.address, api.ChecksumSnapshot, api.SnapshotPageRequest{SnapshotID: id, Start: *next})
+		page, err := admin.CallNode(ctx, v.client, state.address, api.ChecksumSnapshot, api.SnapshotPageRequest{SnapshotID: id, Start: *next, KeyCheck: &keyCheck})
 		if err != nil {
 			return err
 		}
 		for _, part := range page.Slots {
 			state.slots[part.Slot] = addChecksums(part, state.slots[part.Slot])
 		}
-		next = page.Next
+		next, keyCheck, state.corruptKeys = page.Next, page.KeyCheck, append(state.corruptKeys, page.CorruptKeys...)
 	}
 	return nil
 }
@@ -171,6 +173,11 @@ func (r *ShardReport) addContents(state *replicaState) {
 	}
 	if !restoring.IsEmpty() {
 		r.addProblem(state, "has an incomplete restore or live import of slots %s; if none is running, repeat the restore with --replace, or finish or abandon the import", restoring)
+	}
+	for _, key := range state.corruptKeys {
+		if state.roles.Owned.Contains(key.Slot) { // An import or a purge may be halfway through any other slot.
+			r.addProblem(state, "stores the corrupt key %s in slot %d; DEL removes it", key.QuotedName, key.Slot)
+		}
 	}
 	if !withForeignKeys.IsEmpty() {
 		r.addProblem(state, "stores keys under slots %s that hash to other slots", withForeignKeys)

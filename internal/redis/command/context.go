@@ -2,6 +2,7 @@ package command
 
 import (
 	"bytes"
+	"errors"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/membudget"
@@ -107,9 +108,8 @@ type Context struct {
 	watchGuard watchGuard
 	// hasSkippedWait is set by a blocking command that replies with null because of IsNested.
 	hasSkippedWait bool
-	// hasFatalPanic keeps the Run of a script from containing a panic that the Run of its command has not.
-	hasFatalPanic bool
-	numberBuffer  [32]byte
+	panicGuard     panicGuard
+	numberBuffer   [32]byte
 }
 
 // Reset clears the outputs of the previous transaction.
@@ -126,9 +126,9 @@ func (c *Context) Run(command *Command, args [][]byte) error {
 		return membudget.ErrExhausted
 	}
 	c.Args = args
-	err := c.callHandler(command)
+	err := c.callHandler(command, args)
 	c.Args = outerArgs
-	if refusal := c.Meter.GetError(); refusal != nil {
+	if refusal := c.Meter.GetError(); refusal != nil && !errors.Is(err, script.ErrInternal) {
 		return refusal
 	}
 	// A streamed reply keeps the command's cursors, and so their charge.

@@ -21,9 +21,10 @@ type elementStream struct {
 	view      *storage.View
 	writeNext ElementWriter
 	// memory accounts for the last part. Without a Budget it admits everything.
-	memory membudget.Reservation
-	spool  *storage.SpoolFile
-	isDone bool
+	memory     membudget.Reservation
+	spool      *storage.SpoolFile
+	isDone     bool
+	panicGuard panicGuard
 }
 
 func (c *Context) newElementStream(view *storage.View, writeNext ElementWriter) *elementStream {
@@ -39,7 +40,7 @@ func (s *elementStream) WriteNext(w *resp.Writer) (done bool) {
 		w.Shrink(maxUnchargedPartBytes)
 		s.memory.Release()
 		s.view.ReadPart(
-			func() { s.isDone = writePart(s.writeNext, s.view, w, replyPartBytes) },
+			func() { s.writeNextPart(w) },
 			func(largestKeyBytes int) { s.retainPart(w, largestKeyBytes) })
 	}
 	if s.spool != nil {
@@ -49,6 +50,17 @@ func (s *elementStream) WriteNext(w *resp.Writer) (done bool) {
 		}
 	}
 	return s.isDone && s.spool == nil
+}
+
+func (s *elementStream) writeNextPart(w *resp.Writer) {
+	err := s.panicGuard.run("streamed reply", nil, nil, func() error {
+		s.isDone = writePart(s.writeNext, s.view, w, replyPartBytes)
+		return nil
+	})
+	if err != nil {
+		s.isDone = true
+		w.FailStream(err)
+	}
 }
 
 // retainPart charges the contents of w, or moves them to s.spool. What must stay in memory may exceed

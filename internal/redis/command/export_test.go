@@ -6,8 +6,8 @@ import "testing"
 func InjectPanic(t *testing.T, name string, panicking func(*Context)) {
 	command := findCommand([]byte(name))
 	handler := command.Handler
-	t.Cleanup(func() { command.Handler, containsPanics = handler, false })
-	containsPanics = true
+	t.Cleanup(func() { command.Handler, ContainsPanics = handler, false })
+	ContainsPanics = true
 	command.Handler = func(c *Context) error {
 		err := handler(c)
 		panicking(c)

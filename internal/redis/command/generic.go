@@ -24,8 +24,7 @@ func init() {
 func runDel(c *Context) error {
 	var deletedCount int64
 	for _, key := range c.Args[1:] {
-		if record := c.Lookup(key); record.Exists() {
-			c.Delete(&record)
+		if c.DeleteKey(key) {
 			deletedCount++
 		}
 	}

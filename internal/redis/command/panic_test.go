@@ -1,9 +1,14 @@
 package command_test
 
 import (
+	"fmt"
+	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
+	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/redis/keyspace"
 	"github.com/stretchr/testify/require"
 
 	"github.com/slotkv/slotkv/internal/redis/command"
@@ -37,4 +42,23 @@ func TestPanicBelowAFrameOfTheStoreIsFatal(t *testing.T) {
 		require.Panics(t, func() { executor.Do(strings.Fields(line)...) }, line)
 		executor.Context.Txn.End()
 	}
+}
+
+func TestMissingPageEndsAStreamedReplyWithAnError(t *testing.T) {
+	command.ContainsPanics = true
+	t.Cleanup(func() { command.ContainsPanics = false })
+	executor := commandtest.NewExecutor(t)
+	for index := range 3000 {
+		executor.Do("zadd", "set", strconv.Itoa(index), fmt.Sprintf("%01000d", index))
+	}
+	c := executor.Context
+	require.NoError(t, executor.RunOnSlot(slot.HashKey([]byte("set")), func() error {
+		prefix := keyspace.AppendMemberPrefix(nil, c.Lookup([]byte("set")).Version)
+		leaves := c.Txn.NewIterator(append(slices.Clip(prefix), 'L'), append(prefix, 'M'))
+		leaves.Last()
+		c.Txn.Delete(leaves.Key())
+		return nil
+	}))
+	require.NoError(t, executor.Execute(commandtest.ToArguments("zrange", "set", "0", "-1")))
+	require.ErrorContains(t, c.Reply.Drain(func([]byte) error { return nil }), "corrupt")
 }

@@ -173,12 +173,17 @@ func (h *scriptHost) CallCommand(args [][]byte, reply *resp.Writer) error {
 	// The script may continue, and may have observed that keys expired. After an abort or at the
 	// deadline it ends instead.
 	c.RollbackTo(savepoint)
-	if touchErr := c.Txn.Run(func() error {
-		for _, key := range command.AppendKeys(nil, args) {
-			c.Expire(key)
-		}
-		return nil
-	}); touchErr != nil {
+	touchErr := c.Txn.Run(func() error {
+		return c.runContained(command.FullName, nil, func() error {
+			for _, key := range command.AppendKeys(nil, args) {
+				c.Expire(key)
+			}
+			return nil
+		})
+	})
+	if errors.Is(touchErr, script.ErrInternal) {
+		return touchErr
+	} else if touchErr != nil {
 		c.RollbackTo(savepoint)
 	}
 	return err

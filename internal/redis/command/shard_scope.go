@@ -74,7 +74,7 @@ func (c *Context) scanKeys(cursor uint64, options *ScanOptions, visit func(key [
 	var position uint64
 	var keyCount int64
 	isDone := false
-	err = c.Host.VisitSlots(c, slot.ID(cursor>>keyspace.PositionBits), func(id slot.ID) error {
+	err = c.visitSlots(slot.ID(cursor>>keyspace.PositionBits), func(id slot.ID) error {
 		slotStart := uint64(id) << keyspace.PositionBits
 		if isDone = slotStart >= limit; isDone {
 			return nil
@@ -168,7 +168,7 @@ func runKeys(c *Context) (err error) {
 func (c *Context) findUnexpiredKey(cursor uint64, last slot.ID) (key []byte, isFound bool, err error) {
 	var candidate []byte
 	var hasCandidate bool
-	err = c.Host.VisitSlots(c, slot.ID(cursor>>keyspace.PositionBits), func(id slot.ID) error {
+	err = c.visitSlots(slot.ID(cursor>>keyspace.PositionBits), func(id slot.ID) error {
 		slotStart := uint64(id) << keyspace.PositionBits
 		candidate, hasCandidate = c.FindUnexpiredKey(max(cursor, slotStart) - slotStart)
 		return c.CheckFence(false)
@@ -198,7 +198,7 @@ func runDBSize(c *Context) error {
 		return err
 	}
 	var keyCount, slotKeyCount int64
-	err := c.Host.VisitSlots(c, 0, func(slot.ID) error {
+	err := c.visitSlots(0, func(slot.ID) error {
 		slotKeyCount = c.CountKeys()
 		return c.CheckFence(false)
 	}, func(slot.ID) bool {
@@ -216,7 +216,7 @@ func runFlushAll(c *Context) error {
 	c.Reply.WriteOK()
 	c.Host.ResolveOwnership(slot.NewFullSet()) // The second call reports the slots that remain unresolved.
 	initialSlots, flushedSlots := c.Host.GetOwnedSlots(), slot.Set{}
-	err := c.Host.VisitSlots(c, 0, func(slot.ID) error {
+	err := c.visitSlots(0, func(slot.ID) error {
 		c.FlushSlot()
 		return nil
 	}, func(id slot.ID) bool {

@@ -45,12 +45,18 @@ func (t *Transaction) CollectGarbageForInserts() {
 	// A member is written twice and deleted once.
 	effectBytes := len(t.Txn.GetEffects())
 	remainingBytes := min(max(effectBytes*3/4, maxCleanupBytes), (MaxEffectBytes-effectBytes)/2)
-	for _, quota := range t.garbageQuotas {
-		if remainingBytes > 0 {
-			remainingBytes -= t.collectGarbageQuota(quota, remainingBytes)
-		}
+	for ; len(t.garbageQuotas) > 0 && remainingBytes > 0; t.garbageQuotas = t.garbageQuotas[1:] {
+		remainingBytes -= t.collectGarbageQuota(t.garbageQuotas[0], remainingBytes)
 	}
 	t.garbageQuotas = nil
+}
+
+// ListCollectedKey returns the key at which CollectGarbageForInserts has panicked, if any.
+func (t *Transaction) ListCollectedKey() (keys [][]byte) {
+	if len(t.garbageQuotas) > 0 {
+		keys = append(keys, t.garbageQuotas[0].key)
+	}
+	return keys
 }
 
 func (t *Transaction) collectGarbageQuota(quota garbageQuota, maxBytes int) (collectedBytes int) {

@@ -175,7 +175,7 @@ func (r *Record) countRemovals() int64 {
 // give a wrong answer.
 func (r *Record) mustDecode(encoded []byte) {
 	if err := r.decode(encoded); err != nil {
-		panic(fmt.Sprintf("keyspace: key %q: %v", r.Key, err))
+		panic(&CorruptRecordError{Key: r.Key, Cause: err})
 	}
 }
 

@@ -113,16 +113,26 @@ func (t *Transaction) Reset() {
 
 // Lookup returns the record of key, with TypeNone if there is none. It deletes
 // an expired key, so that the key cannot reappear under a slower clock.
-func (t *Transaction) Lookup(key []byte) Record { return t.lookupPrefix(key, math.MaxInt) }
+func (t *Transaction) Lookup(key []byte) Record { return t.lookupPrefix(key, math.MaxInt, false) }
 
 // LookupWithoutPayload is Lookup for a caller that is about to replace the value.
 func (t *Transaction) LookupWithoutPayload(key []byte) Record {
-	record := t.lookupPrefix(key, maxMetadataBytes)
+	record := t.lookupPrefix(key, maxMetadataBytes, false)
 	record.Payload = nil
 	return record
 }
 
-func (t *Transaction) lookupPrefix(key []byte, byteCount int) Record {
+// DeleteKey deletes key, even if its record is corrupt, and reports whether it existed.
+func (t *Transaction) DeleteKey(key []byte) (wasPresent bool) {
+	record := t.lookupPrefix(key, math.MaxInt, true)
+	if wasPresent = record.Exists(); wasPresent {
+		t.Delete(&record)
+	}
+	return wasPresent
+}
+
+// lookupPrefix returns a corrupt record as an empty string if toleratesCorruption is set.
+func (t *Transaction) lookupPrefix(key []byte, byteCount int, toleratesCorruption bool) Record {
 	position, tag := computePositionAndTag(key)
 	t.requireTag(tag)
 	record := Record{Key: key, position: position}
@@ -135,7 +145,12 @@ func (t *Transaction) lookupPrefix(key []byte, byteCount int) Record {
 		tagRange := getTagRange(key)
 		return tagRange.Lower, tagRange.Upper
 	})
-	record.mustDecode(encoded)
+	if !toleratesCorruption {
+		record.mustDecode(encoded)
+	} else if record.decode(encoded) != nil {
+		record = Record{Key: key, Type: TypeString, position: position}
+		record.rememberStoredState()
+	}
 	if t.resolveExpiry(&record) {
 		t.Lookups.Missed++
 		t.Lookups.Expired++
@@ -198,6 +213,9 @@ func (t *Transaction) ReplayExpirations() {
 		}
 	}
 }
+
+// ForgetExpirations leaves ReplayExpirations no key.
+func (t *Transaction) ForgetExpirations() { t.expiredKeys = t.expiredKeys[:0] }
 
 // Expire deletes key if it has expired, or else a batch of its expired hash fields.
 func (t *Transaction) Expire(key []byte) {

@@ -46,8 +46,9 @@ type Writer struct {
 	// IsScratch charges the buffer as scratch memory.
 	IsScratch bool
 
-	buffer  []byte
-	streams []positionedStream
+	buffer        []byte
+	streams       []positionedStream
+	streamFailure error
 }
 
 // NewWriter returns a Writer without a Meter that holds capacity bytes before it allocates again.
@@ -266,6 +267,9 @@ func (w *Writer) drainStream(prefix []byte, stream Stream, emit func([]byte) err
 	}
 	for {
 		done := stream.WriteNext(&piece)
+		if piece.streamFailure != nil {
+			return piece.streamFailure
+		}
 		if done || piece.Len() >= streamPieceBytes {
 			if err := piece.Drain(emit); err != nil || done {
 				return err
@@ -273,6 +277,9 @@ func (w *Writer) drainStream(prefix []byte, stream Stream, emit func([]byte) err
 		}
 	}
 }
+
+// FailStream is for a Stream.WriteNext that cannot complete its reply. Drain returns err, and the connection must close.
+func (w *Writer) FailStream(err error) { w.streamFailure = err }
 
 func (w *Writer) takeStream(index int) Stream {
 	stream := w.streams[index].stream

@@ -58,7 +58,7 @@ func (in *interpreter) callCommand(state *lua.LState, raisesErrors bool) int {
 		if errors.Is(err, ErrTimeLimit) {
 			in.failOnTime()
 		} else if errors.Is(err, ErrInternal) {
-			in.violation, in.remainingSteps = ErrInternal, 0
+			in.violation, in.remainingSteps = err, 0
 		}
 	}
 	if err == nil && isResultDiscarded(state) {

@@ -63,12 +63,29 @@ type SnapshotCursor struct {
 type SnapshotPageRequest struct {
 	SnapshotID
 	Start SnapshotCursor `json:"start"`
+	// KeyCheck, if set, also looks for corrupt keys. It is zero at first, and then ChecksumPage.KeyCheck. Releases before 0.6.0 ignore it.
+	KeyCheck *KeyCheck `json:"key_check,omitempty"`
+}
+
+// KeyCheck is the progress of the check of the key at which a page starts.
+type KeyCheck struct {
+	NextPage []byte `json:"next_page,omitempty"`
+	Balance  uint64 `json:"balance,omitempty"`
+}
+
+// CorruptKey is a key whose stored value is inconsistent.
+type CorruptKey struct {
+	Slot       slot.ID `json:"slot"`
+	QuotedName string  `json:"quoted_name"`
 }
 
 // ChecksumPage summarizes one page of a pinned state.
 type ChecksumPage struct {
 	// Slots omits the slots without records. A slot may continue on the next page.
 	Slots []SlotChecksum `json:"slots"`
+	// These answer SnapshotPageRequest.KeyCheck.
+	CorruptKeys []CorruptKey `json:"corrupt_keys,omitempty"`
+	KeyCheck    KeyCheck     `json:"key_check,omitzero"`
 	// Next is nil after the last page.
 	Next *SnapshotCursor `json:"next,omitempty"`
 }

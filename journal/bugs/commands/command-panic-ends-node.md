@@ -8,7 +8,7 @@
 
 **Fix.** `Context.callHandler` recovers a panic if no frame above it belongs to a package of slotkv outside `internal/redis`. It
 logs the stack and fails the request with `ERR internal error`, which a script cannot catch. A panic below a frame of the store,
-the shard or the server stays fatal, because those may hold shared locks. So does one in a command that visits all slots, or in
-the later parts of a streamed reply. Test builds contain no panic, so that one fails the test.
+the shard or the server stays fatal, because those may hold shared locks. [A later fix](corrupt-key-stops-its-shard.md) covers
+the sweeper, visits of all slots and streamed replies. Test builds contain no panic, so that one fails the test.
 
 **Test.** `TestPanicOfAHandlerRollsBackItsRequest` and `TestPanicBelowAFrameOfTheStoreIsFatal`.

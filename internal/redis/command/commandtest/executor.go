@@ -123,7 +123,7 @@ func (e *Executor) RunOnSlot(id slot.ID, run func() error) error {
 	e.usedSlots[id] = struct{}{}
 	err := e.txn.Run(func() (err error) {
 		if err = run(); err == nil {
-			e.Context.CollectGarbageForInserts()
+			err = e.Context.CollectGarbage()
 		}
 		return err
 	})
@@ -194,7 +194,7 @@ func FormatReply(value resp.Value) string {
 func (e *Executor) NewSweeper(id slot.ID) (sweep func(maxKeys int) (nextMillis int64)) {
 	sweeper := keyspace.NewSweeper(&e.Context.Transaction, func(_ []byte, step func()) bool {
 		e.Context.Reset()
-		return e.RunOnSlot(id, func() error { step(); return nil }) == nil
+		return e.RunOnSlot(id, func() error { return e.Context.RunSweepStep(step) }) == nil
 	})
 	return func(maxKeys int) int64 { return sweeper.Sweep(&e.counters, maxKeys) }
 }
