@@ -12,6 +12,7 @@ func TestInspectionCommandsReachTheRightShard(t *testing.T) {
 	r := startTwoShards(t, router.Config{})
 	show := fmt.Sprintf("SCRIPT SHOW %x", sha1.Sum([]byte("return 1")))
 	r.connectClient().requireExchange("MSET {b}1 v {b}2 v", "+OK", "SET {a}1 v", "+OK", "WAIT 1 0", ":1", "WAITAOF 1 1 0", "*2 :1 :1",
+		"MULTI", "+OK", "GET {a}1", "+QUEUED", "WAIT 5 0", "+QUEUED", "EXEC", "*2 $1 v :1", "MULTI", "+OK", "WAIT 5 0", "+QUEUED", "EXEC", "*1 :1",
 		"WAIT 1 -1", "-ERR timeout is negative", "CLUSTER COUNTKEYSINSLOT "+slotOfB, ":2", "CLUSTER GETKEYSINSLOT 15495 5", "*1 $4 {a}1",
 		"CLUSTER GETKEYSINSLOT 0 -1", "-ERR Invalid...", "CLUSTER COUNTKEYSINSLOT 16384", "-ERR...",
 		show, "-NOSCRIPT...", "SCRIPT LOAD return~1", "$40...", show, "$8 return 1")

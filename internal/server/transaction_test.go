@@ -193,3 +193,10 @@ func TestTransactionOfSmallValuesMayWriteAFifthOfClientMemory(t *testing.T) {
 	require.Equal(t, commandCount, strings.Count(reply, "+OK"), "%.200s", reply)
 	client.requireExchange("DBSIZE", fmt.Sprint(":", commandCount))
 }
+
+func TestWaitInsideATransactionReturnsAtOnce(t *testing.T) {
+	startTestShard(t, Config{}).connect().requireExchange(
+		"MULTI", "+OK", "INCR {b}k", queued, "WAIT 5 0", queued, "WAITAOF 1 5 0", queued, "EXEC", "*3 :1 :1 *2 :1 :1",
+		"MULTI", "+OK", "WAIT 5 0", queued, "EXEC", "*1 :1",
+	)
+}

@@ -18,10 +18,10 @@ const (
 )
 
 func init() {
-	const note = "Every acknowledged write is already synced on a majority; this waits for further followers."
+	const note = "Every acknowledged write is already synced on a majority; this waits for further followers. Inside MULTI or a script it returns at once."
 	command.RegisterGroup("generic",
-		allowInScripts(newCommand("wait", 3, stateful, handleWait, note), answerWaitInScript),
-		allowInScripts(newCommand("waitaof", 4, stateful, handleWait, note), answerWaitInScript),
+		allowInScripts(newCommand("wait", 3, 0, handleWait, note), answerWaitInScript),
+		allowInScripts(newCommand("waitaof", 4, 0, handleWait, note), answerWaitInScript),
 	)
 }
 
@@ -66,6 +66,10 @@ func handleWait(c *client, args [][]byte) error {
 	request, err := parseWait(args)
 	if err != nil {
 		return err
+	}
+	if c.transaction.isOpen {
+		request.writeReply(&c.batch.output, shard.CountQuorumFollowers(&c.batch.context))
+		return nil
 	}
 	c.replies.resolvePendingReplies()
 	leader := c.server.getLeader()

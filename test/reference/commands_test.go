@@ -93,7 +93,7 @@ func formatCommandTables() string {
 	for index, rows := range rowsBySection {
 		fmt.Fprintf(&page, "\n## %s\n\n| Command | Access | Complexity | Limits and differences |\n| --- | --- | --- | --- |\n", sections[index].title)
 		for _, row := range rows {
-			fmt.Fprintf(&page, "| %s | %s | %s | %s |\n", formatName(row.FullName), formatAccess(row), escapeCell(row.Complexity), escapeCell(row.Note))
+			fmt.Fprintf(&page, "| %s | %s | %s | %s |\n", formatName(row.FullName), formatAccess(row), escapeCell(row.Complexity), escapeCell(formatLimits(row)))
 		}
 	}
 	page.WriteString("\n## Not supported\n\nThese commands fail with `ERR unsupported command` and the reason.\n\n| Commands | Reason |\n| --- | --- |\n")
@@ -109,6 +109,14 @@ func formatCommandTables() string {
 
 func formatName(fullName string) string {
 	return "`" + strings.ToUpper(strings.ReplaceAll(fullName, "|", " ")) + "`"
+}
+
+func formatLimits(row *command.Command) string {
+	// These run at once, and are never queued.
+	if row.CheckQueueable() == nil || slices.Contains([]string{"exec", "discard", "quit", "reset"}, row.FullName) {
+		return row.Note
+	}
+	return strings.TrimSpace(row.Note + " Refused inside MULTI.")
 }
 
 func formatAccess(row *command.Command) string {
