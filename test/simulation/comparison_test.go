@@ -42,7 +42,7 @@ func init() {
 				{"node/shard_host.go", "!store.IsVerified()", "false"},
 			}},
 			{"a store that differs passes the comparison", "diverged store", wrongAnswer, []edit{
-				{"node/comparison/checksums.go", "peer.checksum == own.checksum", "true"},
+				{"node/comparison/checksums.go", "if peer.checksum == own.checksum", "if true"},
 			}},
 			{"an undecided comparison lets the store serve", "diverged store", wrongAnswer, []edit{
 				{"node/comparison/comparison.go", "survey == hasOtherStore || ", ""},
