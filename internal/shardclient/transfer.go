@@ -70,10 +70,7 @@ func (st *stream) appendChunks(output []byte) []byte {
 
 func (x *exchange) beginDownload(reply *wire.Reply) {
 	x.stream.uploads = slices.DeleteFunc(x.stream.uploads, func(upload *exchange) bool { return upload == x })
-	x.transfer = &transfer{hasReply: true, reply: *reply}
-	kept := &x.transfer.reply
-	kept.Payload, kept.Detail, kept.ResultLengths = bytes.Clone(reply.Payload), bytes.Clone(reply.Detail), slices.Clone(reply.ResultLengths)
-	kept.Reads = wire.CloneReads(reply.Reads)
+	x.transfer = &transfer{hasReply: true, reply: reply.Clone()}
 }
 
 // admitReply closes x if the call's ReplyLimiter has no memory for byteCount bytes of its reply.

@@ -117,3 +117,12 @@ func TestReplyLimiterEndsTheDownloadOfARead(t *testing.T) {
 		f.requirePayload(":1\r\n", 0, f.startRequest(newRequest("INCR a")))
 	})
 }
+
+func TestReplyOfSeveralFramesKeepsItsWatchToken(t *testing.T) {
+	runFixture(t, Config{}, func(f *fixture) {
+		f.applyChange(func() {
+			f.shard.leader.intercept = answerWith(wire.Reply{ResultCount: 1, Payload: repeatDigits(4 * wire.MaxChunkBytes), WatchToken: []byte("token")})
+		})
+		require.Equal(f, "token", string((<-f.startRequest(newRequest("INCR a"))).WatchToken))
+	})
+}

@@ -3,6 +3,7 @@ package wire
 import (
 	"bytes"
 	"fmt"
+	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -100,6 +101,14 @@ type Reply struct {
 	LastSlot slot.ID
 	Moved    *SlotsMoved
 	Err      outcome.Error
+}
+
+// Clone returns a copy that shares no memory with the frame from which r was decoded.
+func (r *Reply) Clone() Reply {
+	cloned := *r
+	cloned.Payload, cloned.Detail, cloned.WatchToken = bytes.Clone(r.Payload), bytes.Clone(r.Detail), bytes.Clone(r.WatchToken)
+	cloned.ResultLengths, cloned.Reads = slices.Clone(r.ResultLengths), CloneReads(r.Reads)
+	return cloned
 }
 
 // AppendFrame appends the reply as a frame.
