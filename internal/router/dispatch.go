@@ -141,6 +141,7 @@ func (c *connection) rejectInvalidCommand(args [][]byte, err error) {
 		c.discardTransaction()
 		err = transaction.NewRejectedExecError(err)
 	}
+	c.observeRejection(args)
 	c.rejectCommand(err)
 }
 

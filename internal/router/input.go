@@ -53,7 +53,8 @@ func (c *connection) processInput() {
 		c.receiveInput()
 	}
 	for c.hasBufferedCommand() && c.acceptsCommand() {
-		args, consumed, err := c.parser.Parse(w.args[:0], c.input.GetUnparsed())
+		unparsed := c.input.GetUnparsed()
+		args, consumed, err := c.parser.Parse(w.args[:0], unparsed)
 		w.args = args
 		c.input.Consume(consumed)
 		c.barriers.ObserveCommandEnd(c.input.ConsumedBytes)
@@ -65,6 +66,8 @@ func (c *connection) processInput() {
 		case errors.Is(err, resp.ErrIncomplete):
 			c.isInputIncomplete = true
 		case err != nil:
+			name, _ := resp.PeekArguments(make([][]byte, 0, 1), unparsed)
+			c.observeRejection(name)
 			c.rejectCommand(err)
 			_, isRecoverable := errors.AsType[*resp.LimitError](err)
 			c.isDraining = !isRecoverable

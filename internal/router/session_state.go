@@ -50,10 +50,10 @@ type blockedState struct {
 }
 
 type watchState struct {
-	Binding                transaction.SlotBinding
-	Tokens                 map[string][]byte
-	IsFailed, NeedsRenewal bool
-	ByteCount              int
+	Binding                            transaction.SlotBinding
+	Tokens                             map[string][]byte
+	IsFailed, IsRejected, NeedsRenewal bool
+	ByteCount                          int
 }
 
 type transactionState struct {
@@ -89,7 +89,7 @@ func (c *connection) exportSession() *sessionState {
 	}
 	s.Input = c.socket.AppendBacklog(append(s.Input, c.input.GetUnparsed()...))
 	if w := c.watches; w != nil {
-		s.Watches = &watchState{w.SlotBinding, w.tokens, w.isFailed, w.needsRenewal, w.memory.GetBytes()}
+		s.Watches = &watchState{w.SlotBinding, w.tokens, w.isFailed, w.isRejected, w.needsRenewal, w.memory.GetBytes()}
 	}
 	if t := c.transaction; t != nil {
 		s.Transaction = &transactionState{
@@ -123,7 +123,7 @@ func (c *connection) restoreSession(s *sessionState) {
 	c.input.SetUnparsed(s.Input)
 	if w := s.Watches; w != nil {
 		c.watches = &watchSet{
-			SlotBinding: w.Binding, tokens: w.Tokens, isFailed: w.IsFailed, needsRenewal: w.NeedsRenewal,
+			SlotBinding: w.Binding, tokens: w.Tokens, isFailed: w.IsFailed, isRejected: w.IsRejected, needsRenewal: w.NeedsRenewal,
 			referenceCount: 1, memory: membudget.Reservation{Budget: &r.memory},
 		}
 		c.watches.memory.Grow(w.ByteCount)

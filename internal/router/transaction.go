@@ -95,7 +95,7 @@ func handleExec(c *connection, _ *command.Command, _ [][]byte) error {
 		return transaction.ErrExecWithoutMulti
 	}
 	defer c.discardTransaction()
-	t.IsFailed = t.IsFailed || c.watches != nil && len(c.watches.tokens) == 0
+	t.IsFailed = t.IsFailed || c.watches != nil && (c.watches.isRejected || len(c.watches.tokens) == 0)
 	err := t.CheckExec()
 	if err != nil {
 		return err

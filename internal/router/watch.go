@@ -26,6 +26,8 @@ type watchSet struct {
 	tokens map[string][]byte
 	// isFailed makes EXEC conflict.
 	isFailed bool
+	// isRejected makes EXEC abort. It is set by a WATCH that has reached no slot.
+	isRejected bool
 	// needsRenewal is set once the client has sent a command that may change the metadata of a watched stream.
 	needsRenewal   bool
 	referenceCount int
@@ -50,15 +52,27 @@ func (w *watchSet) dropReference() {
 	}
 }
 
-func handleWatch(c *connection, cmd *command.Command, args [][]byte) error {
-	id, _, err := cmd.FindSlot(args)
-	if err != nil {
-		return err
-	}
+func (c *connection) openWatchSet() *watchSet {
 	if c.watches == nil {
 		c.watches = &watchSet{tokens: map[string][]byte{}, referenceCount: 1, memory: membudget.Reservation{Budget: &c.router.memory}}
 	}
-	c.watches.BindSlot(id)
+	return c.watches
+}
+
+// observeRejection follows the error of a command that has reached no slot. args may be a prefix of its arguments.
+func (c *connection) observeRejection(args [][]byte) {
+	if transaction.IsWatchCommand(args) {
+		c.openWatchSet().isRejected = true
+	}
+}
+
+func handleWatch(c *connection, cmd *command.Command, args [][]byte) error {
+	id, _, err := cmd.FindSlot(args)
+	if err != nil {
+		c.observeRejection(args)
+		return err
+	}
+	c.openWatchSet().BindSlot(id)
 	err = c.watches.reserveKeys(args[1:])
 	if err != nil {
 		c.watches.isFailed = true

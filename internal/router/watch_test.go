@@ -1,9 +1,11 @@
 package router_test
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/slotkv/slotkv/internal/router"
+	"github.com/slotkv/slotkv/internal/server/clientconn"
 )
 
 func TestOnlyItsOwnGroupCommandsKeepARoutedWatchValid(t *testing.T) {
@@ -27,4 +29,17 @@ func TestOnlyItsOwnGroupCommandsKeepARoutedWatchValid(t *testing.T) {
 		other.callCommand(change)
 		client.requireExchange("MULTI", "+OK", "EXEC", "*-1")
 	}
+}
+
+func TestRejectedWatchAbortsTheNextTransaction(t *testing.T) {
+	r := startTwoShards(t, router.Config{})
+	client := r.connectClient()
+	oversized := "WATCH {b}" + strings.Repeat("k", clientconn.AuthenticatedLimits.MaxArgumentBytes)
+	for _, rejected := range []string{"WATCH {a}k {b}k", "WATCH", oversized} {
+		for _, earlier := range []string{"UNWATCH", "WATCH {b}k"} {
+			client.requireExchange(earlier, "+OK", rejected, "-...", "MULTI", "+OK", "INCR {b}k", "+QUEUED", "EXEC", "-EXECABORT...")
+		}
+	}
+	client.requireExchange("MULTI", "+OK", "INCR {b}k", "+QUEUED", "EXEC", "*1 :1")
+	client.requireExchange("WATCH", "-ERR...", "UNWATCH", "+OK", "MULTI", "+OK", "INCR {b}k", "+QUEUED", "EXEC", "*1 :2")
 }

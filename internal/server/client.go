@@ -35,12 +35,14 @@ type client struct {
 	session          context.Context
 	stopSessionWatch func() bool
 	// blocked suspends the execution of input while it is set.
-	blocked       *blockedCommand
-	transaction   queuedTransaction
-	watches       *watchSet
-	tracking      *trackingState
-	followerReads followerReadState
-	subscriptions map[string]*subscription
+	blocked     *blockedCommand
+	transaction queuedTransaction
+	watches     *watchSet
+	// hasRejectedWatch fails the next transaction. It ends with watches.
+	hasRejectedWatch bool
+	tracking         *trackingState
+	followerReads    followerReadState
+	subscriptions    map[string]*subscription
 	// unsubscribeRepeatedAt is when the repetition of a sunsubscribe push was last scheduled.
 	unsubscribeRepeatedAt time.Time
 
@@ -95,7 +97,7 @@ func (c *client) rejectInvalidCommand(args [][]byte, err error) {
 		c.discardTransaction()
 		err = transaction.NewRejectedExecError(err)
 	}
-	c.rejectCommand(err)
+	c.rejectCommand(args, err)
 }
 
 func (c *client) dispatchCommand(cmd *command.Command, args [][]byte) {
@@ -112,6 +114,7 @@ func (c *client) dispatchCommand(cmd *command.Command, args [][]byte) {
 		c.queueCommand(cmd, args)
 	case entry.handler != nil:
 		if err := entry.handler(c, args); err != nil {
+			c.observeRejection(args)
 			c.failCommand(err)
 		}
 	default:
@@ -155,8 +158,9 @@ func (c *client) newPermissionError(commandName string) error {
 	return session.NewRoleError(c.profile.User.Load(), commandName)
 }
 
-// rejectCommand answers a command that is neither executed nor queued.
-func (c *client) rejectCommand(err error) {
+// rejectCommand answers a command that is neither executed nor queued. args may be a prefix of its arguments.
+func (c *client) rejectCommand(args [][]byte, err error) {
+	c.observeRejection(args)
 	c.replies.writeError(&c.batch.output, route{}, outcome.Classify(err))
 	c.transaction.IsFailed = c.transaction.isOpen
 }

@@ -258,7 +258,8 @@ func (c *connection) sendRepliesAndWait() {
 func (c *connection) executeInput() {
 	b := c.replies.batch
 	for c.isExecuting() && len(c.input.GetUnparsed()) > 0 {
-		args, consumed, err := c.parser.Parse(b.args[:0], c.input.GetUnparsed())
+		unparsed := c.input.GetUnparsed()
+		args, consumed, err := c.parser.Parse(b.args[:0], unparsed)
 		b.args = args
 		c.input.Consume(consumed)
 		if err != nil {
@@ -266,7 +267,8 @@ func (c *connection) executeInput() {
 				return
 			}
 			if _, isRecoverable := errors.AsType[*resp.LimitError](err); isRecoverable {
-				c.client.rejectCommand(err)
+				name, _ := resp.PeekArguments(make([][]byte, 0, 1), unparsed)
+				c.client.rejectCommand(name, err)
 			} else {
 				c.closeWithError(err)
 			}

@@ -42,7 +42,7 @@ type queuedTransaction struct {
 
 func handleMulti(c *client, _ [][]byte) error {
 	c.awaitPendingWatch()
-	c.transaction.isOpen, c.transaction.queue = true, commandqueue.Acquire()
+	c.transaction.isOpen, c.transaction.IsFailed, c.transaction.queue = true, c.hasRejectedWatch, commandqueue.Acquire()
 	return replyOK(c, nil)
 }
 

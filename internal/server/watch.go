@@ -14,6 +14,7 @@ import (
 	"github.com/slotkv/slotkv/internal/redis/outcome"
 	"github.com/slotkv/slotkv/internal/server/compat"
 	"github.com/slotkv/slotkv/internal/server/refusal"
+	"github.com/slotkv/slotkv/internal/server/transaction"
 	"github.com/slotkv/slotkv/internal/shard"
 )
 
@@ -266,7 +267,13 @@ func handleUnwatch(c *client, _ [][]byte) error {
 	return replyOK(c, nil)
 }
 
+// observeRejection follows the error of a command that has reached no slot.
+func (c *client) observeRejection(args [][]byte) {
+	c.hasRejectedWatch = c.hasRejectedWatch || transaction.IsWatchCommand(args)
+}
+
 func (c *client) clearWatches() {
+	c.hasRejectedWatch = false
 	if c.watches != nil {
 		c.watches.keys.removeAll()
 		c.watches.releaseSlots()

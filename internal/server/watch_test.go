@@ -17,8 +17,10 @@ import (
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 	"github.com/slotkv/slotkv/internal/rpc/transport/transporttest"
+	"github.com/slotkv/slotkv/internal/server/clientconn"
 	"github.com/slotkv/slotkv/internal/server/forwarding"
 	"github.com/slotkv/slotkv/internal/server/refusal"
+	"github.com/slotkv/slotkv/internal/server/transaction"
 	"github.com/slotkv/slotkv/internal/shard"
 )
 
@@ -32,6 +34,20 @@ func TestWatchingConnectionIsNotRedirected(t *testing.T) {
 		client.requireExchange(text, "-"+watchingText)
 	}
 	client.requireExchange("MULTI", "+OK", "SET {b}k stale", queued, "EXEC", "*-1", "GET {b}k", moved)
+}
+
+func TestRejectedWatchAbortsTheNextTransaction(t *testing.T) {
+	client := startTestShard(t, Config{}).connect()
+	oversized := "WATCH {b}" + strings.Repeat("k", clientconn.AuthenticatedLimits.MaxArgumentBytes)
+	for _, rejected := range []string{"WATCH {a}k {b}k", "WATCH", oversized} {
+		for _, earlier := range []string{"UNWATCH", "WATCH {b}k"} {
+			client.requireExchange(earlier, "+OK")
+			require.Regexp(t, "^-(CROSSSLOT|ERR) ", client.call(rejected))
+			client.requireExchange("MULTI", "+OK", "INCR {b}k", queued, "EXEC", "-"+transaction.ErrAborted.Error())
+		}
+	}
+	client.requireExchange("MULTI", "+OK", "INCR {b}k", queued, "EXEC", "*1 :1")
+	client.requireExchange("WATCH", "-ERR wrong number of arguments for 'watch' command", "UNWATCH", "+OK", "MULTI", "+OK", "INCR {b}k", queued, "EXEC", "*1 :2")
 }
 
 func TestRefusedWatchAbortsTheNextTransaction(t *testing.T) {

@@ -24,6 +24,10 @@ func NewRejectedExecError(cause error) error {
 	return command.Errorf("EXECABORT Transaction discarded because of: %s", strings.TrimPrefix(cause.Error(), "ERR "))
 }
 
+// IsWatchCommand reports whether args, which may be malformed or a prefix, name WATCH. Some clients ignore its reply. So after a WATCH
+// that was rejected before it could reach a slot, the next transaction starts with State.IsFailed, unless UNWATCH or RESET comes first.
+func IsWatchCommand(args [][]byte) bool { return len(args) > 0 && command.IsKeyword(args[0], "watch") }
+
 // SlotBinding finds the one slot of several commands or watched keys.
 type SlotBinding struct {
 	// Slot is the last one bound.
@@ -40,7 +44,7 @@ func (b *SlotBinding) BindSlot(id slot.ID) {
 // State describes the commands since MULTI. The zero value has none.
 type State struct {
 	SlotBinding
-	// IsFailed is set by a command that could not be queued.
+	// IsFailed is set by a command that could not be queued, and by a rejected WATCH before MULTI.
 	IsFailed bool
 	// HasToken is set if the first command is a ONCE that covers the transaction.
 	HasToken     bool
