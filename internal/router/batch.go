@@ -204,6 +204,9 @@ func (c *connection) applyResult(b *batch) {
 	w, result, e, payload := c.work, &b.call.Result, b.first, b.payload
 	e.Request.watches.renewTokens(b.call.Request.Watches, result.WatchToken)
 	answeredCount := min(result.Count, b.entryCount)
+	if result.IsLong && answeredCount > 0 {
+		c.excuseWait()
+	}
 	for index := range answeredCount {
 		r, length := &e.Request, len(payload)
 		if index < len(b.lengths) {

@@ -10,7 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/slotkv/slotkv/internal/router"
@@ -89,18 +88,31 @@ func TestLargeReplyOutlastsTheFailureOfItsNode(t *testing.T) {
 	}
 }
 
-func TestLargeWritesWaitWhileTheirQueueAdvances(t *testing.T) {
+func TestQueueOfLargeWritesIsAnsweredWithinTheTimeout(t *testing.T) {
 	cluster := clustertest.Start(t, clustertest.Options{ShardCount: 1})
 	timeout := clustertest.WaitTimeout
 	if simulator.IsActive() {
-		timeout = 500 * time.Millisecond
+		timeout = 300 * time.Millisecond
 	}
-	r, command := startTestRouter(t, cluster, router.Config{RequestTimeout: timeout}), "SET {b}k "+strings.Repeat("v", 2<<20)
+	r, value := startTestRouter(t, cluster, router.Config{RequestTimeout: timeout}), strings.Repeat("v", 2<<20)
 	r.connectClient().requireExchange("SET {b}k v", "+OK")
 	var writers sync.WaitGroup
-	for range 48 {
+	replies, durations := make([]string, 48), make([]time.Duration, 48)
+	for index := range replies {
 		client := r.connectClient()
-		writers.Go(func() { assert.Equal(t, "+OK", client.callCommand(command)) })
+		writers.Go(func() {
+			client.sendCommands(fmt.Sprint("SET {b}", index, " ", value))
+			start := time.Now()
+			replies[index] = client.receiveReply()
+			durations[index] = time.Since(start)
+		})
 	}
 	writers.Wait()
+	require.Contains(t, replies, "+OK")
+	client := r.connectClient()
+	for index, reply := range replies {
+		requireVirtualDurationBelow(t, durations[index], timeout+100*time.Millisecond)
+		require.Regexp(t, `^\+OK|the command was not executed$|^-OOM`, reply)
+		client.requireExchange(fmt.Sprint("EXISTS {b}", index), map[bool]string{true: ":1", false: ":0"}[reply == "+OK"])
+	}
 }

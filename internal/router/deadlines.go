@@ -38,7 +38,7 @@ func (c *connection) selectTimeout(id slot.ID) time.Duration {
 	return c.timer.selectTimeout(shard, c.work.now, c.router.config.RequestTimeout)
 }
 
-// computeBatchDeadline restarts the timeout of a request that has waited for its client or for memory.
+// computeBatchDeadline restarts the timeout of a request that has waited for its client, for memory or for a long predecessor.
 func (c *connection) computeBatchDeadline(first *entry) time.Time {
 	if resumedAt := c.work.resumedAt; first.Request.arrival.Before(resumedAt) {
 		return resumedAt.Add(c.selectTimeout(first.Slot))
@@ -48,3 +48,6 @@ func (c *connection) computeBatchDeadline(first *entry) time.Time {
 
 // computeTaskDeadline returns the deadline of the next call of the connection's task, on whose goroutine it runs.
 func (c *connection) computeTaskDeadline() time.Time { return time.Now().Add(c.taskTimeout) }
+
+// excuseWait restarts the timeouts of the unsent requests, after the client's own request has taken long.
+func (c *connection) excuseWait() { c.work.resumedAt, c.timer.waitingSince = c.work.now, time.Time{} }

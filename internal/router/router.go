@@ -125,6 +125,7 @@ func New(config Config) (*Router, error) {
 	}
 	r.lifetime, r.cancel = context.WithCancel(context.Background())
 	config.Shards.OnPublication = r.queuePublication
+	config.Shards.RequestTimeout = config.RequestTimeout
 	r.shards = shardclient.New(config.Shards)
 	return r, nil
 }

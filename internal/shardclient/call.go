@@ -32,8 +32,10 @@ type callState struct {
 	// attempt stays open beside fence, because whichever reply comes first resolves the call.
 	attempt, fence exchange
 	// deadline is zero for a wait without one. The last fenceMargin before it is left to a fence.
-	deadline    time.Time
-	fenceMargin time.Duration
+	deadline     time.Time
+	fenceMargin  time.Duration
+	work         workMeter
+	hasSentChunk bool
 	// retryAt delays the next message unless the shard's leader or the slot's owner changes.
 	retryAt    time.Time
 	retryCount int

@@ -24,8 +24,8 @@ const (
 	tickInterval = 10 * time.Millisecond
 	// maxFenceMargin covers a commit on a busy shard.
 	maxFenceMargin = 150 * time.Millisecond
-	// startMargin lets a command that starts late report its progress before it is given up.
-	startMargin = wire.RunningInterval + 50*time.Millisecond
+	// startMargin lets a command that starts late run and commit before it is given up.
+	startMargin = 300 * time.Millisecond
 )
 
 // Config configures a Client.
@@ -34,6 +34,8 @@ type Config struct {
 	Seeds []string
 	// Zone is preferred for reads.
 	Zone string
+	// RequestTimeout is the usual time from a request's arrival to Request.Deadline. The default is DefaultTimeout.
+	RequestTimeout time.Duration
 	// TLS, if set, secures the streams.
 	TLS *tls.Config
 	// Principal, if set, opens the streams. Otherwise the credentials of the callers do.
@@ -78,6 +80,7 @@ type Client struct {
 // New returns a client with a new router ID. It connects in the background.
 func New(config Config) *Client {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
+	config.RequestTimeout = cmp.Or(config.RequestTimeout, DefaultTimeout)
 	if config.Dial == nil {
 		config.Dial = dialTCP
 	}

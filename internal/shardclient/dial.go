@@ -33,6 +33,8 @@ const (
 	stableStreamAge = time.Second
 
 	maxHandshakeReplyBytes = 1 << 10
+	// maxUnsentSocketBytes bounds the chunks that a ping or a small request finds ahead of it in the kernel.
+	maxUnsentSocketBytes = wire.MaxChunkBytes
 )
 
 // dialState is guarded by the shard's mutex.
@@ -165,7 +167,8 @@ func dialTCP(ctx context.Context, address string) (net.Conn, error) {
 	timeoutMillis := int(wire.AcknowledgementTimeout.Milliseconds())
 	dialer := net.Dialer{Control: func(_, _ string, socket syscall.RawConn) (err error) {
 		controlErr := socket.Control(func(descriptor uintptr) {
-			err = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, timeoutMillis)
+			err = errors.Join(unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, timeoutMillis),
+				unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentSocketBytes))
 		})
 		return errors.Join(controlErr, err)
 	}}

@@ -10,19 +10,8 @@ import (
 	"github.com/slotkv/slotkv/internal/shardclient/wire"
 )
 
-const (
-	// progressTimeout is the least time that a call has after each sign of progress.
-	progressTimeout = 4 * wire.RunningInterval
-	// maxStaleRedirects is the number of redirects without a newer owner after which a call asks for the map.
-	maxStaleRedirects = 3
-)
-
-func (x *exchange) recordProgress(now time.Time) {
-	x.hasProgress = true
-	if x.call != nil {
-		x.call.extendDeadline(now.Add(progressTimeout))
-	}
-}
+// maxStaleRedirects is the number of redirects without a newer owner after which a call asks for the map.
+const maxStaleRedirects = 3
 
 func (st *stream) handleReplyFrame(body []byte, now time.Time) error {
 	reply := &st.reply
@@ -41,7 +30,7 @@ func (st *stream) handleReplyFrame(body []byte, now time.Time) error {
 			return fmt.Errorf("call %d has two replies", reply.CallID)
 		}
 	case reply.Status == wire.StatusRunning:
-		x.recordProgress(now)
+		x.recordProgress(executionProgress, now)
 	case reply.Status == wire.StatusListening:
 		return st.startListening(x)
 	case reply.ResultCount > max(x.call.Request.CommandCount, 1) && !x.call.retry.IsAbandoned:
@@ -49,7 +38,7 @@ func (st *stream) handleReplyFrame(body []byte, now time.Time) error {
 	case reply.HasMore:
 		if x.admitReply(len(reply.Payload), now) {
 			x.beginDownload(reply)
-			x.recordProgress(now)
+			x.recordProgress(downloadProgress, now)
 		}
 	default:
 		st.shard.handleReply(x, reply, now)

@@ -57,7 +57,7 @@ type Request struct {
 	// ConnectionID identifies a sequence of calls. A call is not sent while an earlier one with the same ID and slot,
 	// whose outcome was unknown, can still take effect. Calls with the ID 0 are independent.
 	ConnectionID uint64
-	// Deadline is the time of the answer at the latest, unless a command is running or a large payload is in transit.
+	// Deadline is the time of the answer at the latest, unless the request's own execution or transfer is long.
 	// The default is DefaultTimeout after Submit, and none in wire.ModeWait.
 	Deadline time.Time
 }
@@ -106,6 +106,8 @@ type Result struct {
 	// Err, unless it is the zero value, concerns the commands without a result: with the kind outcome.Unknown all of them,
 	// and otherwise the first, after which none was executed.
 	Err outcome.Error
+	// IsLong means that the request's own execution and transfer have entitled it to outlast its deadline.
+	IsLong bool
 	// IsDenied means that Err rejects the credentials of the principal.
 	IsDenied bool
 }

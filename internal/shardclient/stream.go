@@ -96,12 +96,8 @@ func (s *shardClient) sendAttempt(call *Call, st *stream, now time.Time) {
 		request.MapVersion = s.client.routes.getVersion()
 	}
 	if len(r.Payload) > wire.MaxChunkBytes {
-		// The node extends the deadline while the request waits for other large ones.
-		if r.Mode != wire.ModeWait {
-			request.Timeout = 0
-		}
 		request.Payload, request.PayloadBytes = nil, len(r.Payload)
-		call.attempt.transfer = &transfer{unsent: r.Payload}
+		call.attempt.transfer = &transfer{unsent: r.Payload, isRepeated: call.hasSentChunk}
 	}
 	if !st.shareRead(call) {
 		st.setOutput(request.AppendFrame(st.output))

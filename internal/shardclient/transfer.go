@@ -22,6 +22,8 @@ type transfer struct {
 	// unsent is the rest of the request's payload, of which the node has allowed uploadCredit bytes.
 	unsent       []byte
 	uploadCredit int
+	// isRepeated is set if an earlier attempt of the call has sent a chunk.
+	isRepeated bool
 
 	hasReply bool
 	// reply collects the payload while the node has credit. Until then, its loss is hidden from the caller.
@@ -35,15 +37,18 @@ func (st *stream) handleCreditFrame(body []byte, now time.Time) error {
 	var credit wire.Credit
 	err := credit.Decode(body)
 	x := st.exchanges[credit.CallID]
-	if err != nil || x == nil || x.transfer == nil || len(x.transfer.unsent) == 0 || credit.ByteCount == 0 {
+	if err != nil || x == nil || x.transfer == nil || x.transfer.hasReply {
 		return err
+	}
+	x.recordProgress(uploadProgress, now)
+	if len(x.transfer.unsent) == 0 || credit.ByteCount == 0 {
+		return nil
 	}
 	if x.transfer.uploadCredit == 0 {
 		st.uploads = append(st.uploads, x)
 		sendSignal(st.hasOutput)
 	}
 	x.transfer.uploadCredit += credit.ByteCount
-	x.recordProgress(now)
 	return nil
 }
 
@@ -57,7 +62,8 @@ func (st *stream) appendChunks(output []byte) []byte {
 	byteCount := min(len(t.unsent), t.uploadCredit, wire.MaxChunkBytes)
 	data := wire.Data{CallID: x.callID, Chunk: t.unsent[:byteCount], IsLast: byteCount == len(t.unsent)}
 	t.unsent, t.uploadCredit = t.unsent[byteCount:], t.uploadCredit-byteCount
-	x.recordProgress(time.Now())
+	x.call.hasSentChunk = true
+	x.recordProgress(uploadProgress, time.Now())
 	st.uploads = slices.Delete(st.uploads, 0, 1)
 	if !data.IsLast && t.uploadCredit > 0 {
 		st.uploads = append(st.uploads, x)
@@ -115,7 +121,7 @@ func (st *stream) handleDataFrame(body []byte, now time.Time) error {
 		t.reply.Payload = slices.Grow(t.reply.Payload, len(t.reply.Payload)/2+len(data.Chunk))
 	}
 	t.reply.Payload = append(t.reply.Payload, data.Chunk...)
-	x.recordProgress(now)
+	x.recordProgress(downloadProgress, now)
 	limiter, isLimited := x.call.Handler.(ReplyLimiter)
 	switch uncreditedBytes := len(t.reply.Payload) - t.creditedBytes; {
 	case data.IsLast:

@@ -55,9 +55,6 @@ type call struct {
 	execution *execution
 	fence     *shard.Fence
 
-	// largeProgressCount is the last reading of the service's by the stream's goroutine.
-	largeProgressCount int64
-
 	isCancelled, isDrained, hasProgress atomic.Bool
 	// The stream's mutex guards these.
 	transfer *transfer
@@ -116,7 +113,6 @@ func (c *call) admit() {
 		c.finishWithError(outcome.NewRefusal(outcome.Overloaded))
 	case request.PayloadBytes > 0:
 		c.setBudgetBytes(byteCount + goroutineBytes)
-		c.largeProgressCount = service.largeProgressCount.Load()
 		go c.receivePayload()
 	default:
 		c.setBudgetBytes(byteCount)
@@ -232,19 +228,9 @@ func (c *call) drain() {
 // GetRemoteAddress implements Origin.
 func (c *call) GetRemoteAddress() net.Addr { return c.stream.conn.RemoteAddr() }
 
-// reportProgress extends the router's deadline if the command has worked since the last call. One that only waits is better fenced,
-// except that requests of several frames wait for each other: for memory, for their tag and for the log.
+// reportProgress tells the router if the command has worked since the last call. One that only waits is better fenced.
 func (c *call) reportProgress() {
-	hasProgress := c.hasProgress.Swap(false)
-	if c.request.PayloadBytes > 0 {
-		counter := &c.stream.service.largeProgressCount
-		if hasProgress {
-			counter.Add(1)
-		}
-		count := counter.Load()
-		hasProgress, c.largeProgressCount = count != c.largeProgressCount, count
-	}
-	if !hasProgress {
+	if !c.hasProgress.Swap(false) {
 		return
 	}
 	output := c.stream.lockOutput(0)
@@ -270,9 +256,6 @@ func (c *call) finish(reply *wire.Reply) {
 
 func (c *call) prepareReply(reply *wire.Reply) {
 	reply.CallID = c.request.CallID
-	if c.request.PayloadBytes > 0 && reply.ResultCount > 0 {
-		c.stream.service.largeProgressCount.Add(1)
-	}
 	if c.shard != nil {
 		reply.Timestamp = c.shard.GetClock().GetLatest()
 	}

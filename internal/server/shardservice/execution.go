@@ -32,6 +32,8 @@ type execution struct {
 	reply      wire.Reply
 	// isStartPending is set until the first run of a command.
 	isStartPending bool
+	// hasStarted is set once any command has run.
+	hasStarted bool
 	// readBytes is the size of reply.Reads.
 	readBytes  int
 	listener   *listener
@@ -70,6 +72,8 @@ func (c *call) runCommands(turn *scheduler.Turn) (isWaiting bool) {
 	x := c.beginExecution(turn, c.arrival)
 	c.execution = x
 	x.runRequest()
+	service.startLimit.observeRun(x)
+	c.hasProgress.Store(false) // The wait for the commit is no progress.
 	x.batch.EndTurn()
 	return c.answerAfterCommit(turn)
 }
@@ -92,8 +96,8 @@ func (x *execution) mayStartCommand() bool {
 	switch c := x.call; {
 	case c.isCancelled.Load():
 		x.reply.Status = wire.StatusNotLeader
-	case c.request.Timeout > 0 && time.Since(c.arrival) >= c.request.Timeout:
-		// The router sends the rest of a pipeline again, because each long command has extended its deadline.
+	case c.stream.service.startLimit.isLate(time.Since(c.arrival), c.request.Timeout):
+		// The router sends the rest of a pipeline again, with the time that it has left.
 		if len(x.futures) == 0 {
 			x.setError(outcome.NewRefusal(outcome.Timeout))
 		}
@@ -112,7 +116,7 @@ func (c *call) CheckStart() error {
 	if !x.mayStartCommand() {
 		return errNotStarted
 	}
-	x.isStartPending = false
+	x.isStartPending, x.hasStarted = false, true
 	return nil
 }
 

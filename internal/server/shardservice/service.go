@@ -48,6 +48,7 @@ type Service struct {
 	config      Config
 	callBudget  callBudget
 	inputBudget inputBudget
+	startLimit  startLimit
 	// anonymousFences limits the fences of streams without a user who may write.
 	anonymousFences *rate.Limiter
 	states          statePublisher
@@ -56,8 +57,6 @@ type Service struct {
 	barrierGroups, commitGroups, fenceGroups callGroups
 
 	routerReports routerReports
-	// largeProgressCount rises whenever a request of several frames works or ends.
-	largeProgressCount atomic.Int64
 
 	waiterCount, requestCount, fenceCount, recoveredCount, evictedCount atomic.Int64
 }

@@ -88,14 +88,16 @@ func (c *call) waitUntil(timeout time.Duration, isMet func() bool) bool {
 	return false
 }
 
-func (c *call) claimMemory(byteCount int) (isGranted bool) {
+func (c *call) claimMemory(byteCount int, timeout time.Duration) (isGranted bool) {
 	config, t := &c.stream.service.config, c.getTransfer()
 	t.hasClaim = true
-	return c.waitUntil(config.ClaimTimeout, func() bool { return config.LargeRequests.Request(&t.claim, byteCount) })
+	return c.waitUntil(timeout, func() bool { return config.LargeRequests.Request(&t.claim, byteCount) })
 }
 
 // AwaitLease implements Origin.
-func (c *call) AwaitLease() bool { return c.claimMemory(math.MaxInt) }
+func (c *call) AwaitLease() bool {
+	return c.claimMemory(math.MaxInt, c.stream.service.config.ClaimTimeout)
+}
 
 // GetInputBytes implements Origin.
 func (c *call) GetInputBytes() int { return c.request.PayloadBytes }
@@ -119,9 +121,21 @@ func (c *call) receivePayload() {
 		c.finishWithError(outcome.NewFailure(fmt.Sprintf("ERR request size in bytes is %d, which exceeds the limit of %d", byteCount, limit)))
 		return
 	}
-	if !c.claimMemory(byteCount) || !t.payloadMemory.TryGrow(byteCount) {
+	claimTimeout := config.ClaimTimeout
+	if c.request.Timeout > 0 && c.request.Mode != wire.ModeWait {
+		// Behind a long queue, a request that could wait for its whole timeout would be admitted when it has no time left.
+		claimTimeout = min(claimTimeout, c.request.Timeout/2)
+	}
+	if !c.claimMemory(byteCount, claimTimeout) {
+		c.finishWithError(outcome.NewRefusal(outcome.Overloaded))
+		return
+	}
+	if !t.payloadMemory.TryGrow(byteCount) {
 		c.finishWithError(outcome.NewRefusal(outcome.Memory))
 		return
+	}
+	if c.request.Timeout > 0 {
+		c.request.Timeout = max(c.request.Timeout-time.Since(c.arrival), 1)
 	}
 	buffer := membudget.GrowBuffer(nil, byteCount)
 	output := st.lockOutput(0)
@@ -145,9 +159,10 @@ func (c *call) receivePayload() {
 	c.schedule()
 }
 
+// receiveChunk acknowledges each chunk but the last with an empty credit. On a slow link, the router otherwise has no input.
 func (c *call) receiveChunk(data wire.Data) error {
-	c.stream.mutex.Lock()
-	defer c.stream.mutex.Unlock()
+	output := c.stream.lockOutput(0)
+	defer func() { c.stream.unlockOutput(output) }()
 	t := c.transfer
 	if t == nil || t.upload == nil {
 		return nil
@@ -158,6 +173,8 @@ func (c *call) receiveChunk(data wire.Data) error {
 	t.upload = append(t.upload, data.Chunk...)
 	if len(t.upload) == cap(t.upload) {
 		c.signalLocked()
+	} else {
+		output = (&wire.Credit{CallID: data.CallID}).AppendFrame(output)
 	}
 	return nil
 }

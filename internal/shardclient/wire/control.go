@@ -42,6 +42,7 @@ func (d *Data) Decode(body []byte) error {
 }
 
 // Credit lets the receiver send ByteCount further bytes of a call's payload. It is ignored for a call that has ended.
+// A ByteCount of 0 only acknowledges a chunk.
 type Credit struct {
 	CallID    uint64
 	ByteCount int

@@ -42,7 +42,7 @@ const (
 	// unknown, but it takes no further effect.
 	StatusEvicted
 	// StatusRunning is not final. A leader with a quorum sends it every RunningInterval for a request whose
-	// command has started and is still working, which extends the client's deadline.
+	// command has started and is still working, which can extend the client's deadline.
 	StatusRunning
 	// StatusListening is not final either. It confirms a call of ModeWait, ModeTrack or ModeSubscribe. The last two then have no timeout.
 	StatusListening

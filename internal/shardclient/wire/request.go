@@ -83,8 +83,8 @@ type Request struct {
 	Protocol int
 	// Principal is the Index of an earlier Login, or 0 for a client that has not authenticated.
 	Principal uint32
-	// Timeout is the time after the request's arrival from which the node starts none of its commands. It is
-	// rounded up to milliseconds, and 0 means no limit.
+	// Timeout is the time after the request's arrival from which the node starts none of its commands. The upload of its payload
+	// does not count. It is rounded up to milliseconds, and 0 means no limit.
 	Timeout time.Duration
 	ID      RequestID
 	// Timestamp is the highest Reply.Timestamp that the router has seen. A write commits above it.

@@ -1,0 +1,73 @@
+package shardclient
+
+import (
+	"time"
+
+	"github.com/slotkv/slotkv/internal/shardclient/wire"
+)
+
+const (
+	// longWorkDuration of its own execution and transfer lets a call outlast its deadline. A call cannot know its remaining work, so
+	// this is as long as it can be while a call that has waited in a node's queue still reaches it before its fence.
+	longWorkDuration = DefaultTimeout / 2
+	// progressTimeout is the time that such a call has after each sign of progress.
+	progressTimeout = 4 * wire.RunningInterval
+	// maxChunkDuration bounds the work that one sign of a transfer counts for, because the rest is the wait behind other calls.
+	maxChunkDuration = 100 * time.Millisecond
+)
+
+// progressKind is a sign that a call's own work advances.
+type progressKind uint8
+
+const (
+	uploadProgress progressKind = iota + 1
+	executionProgress
+	downloadProgress
+)
+
+// workMeter sums the time that a call has spent on its own execution and bytes. It has no clock.
+type workMeter struct {
+	duration time.Duration
+	lastKind progressKind
+	lastAt   time.Time
+}
+
+// recordProgress returns the time that the call has from now on at least. The call is long from minLongDuration of work on.
+func (m *workMeter) recordProgress(kind progressKind, now time.Time, minLongDuration time.Duration) time.Duration {
+	switch elapsed := now.Sub(m.lastAt); {
+	case kind != m.lastKind:
+	case kind != executionProgress:
+		m.duration += min(elapsed, maxChunkDuration)
+	case elapsed <= progressTimeout:
+		m.duration += elapsed
+	}
+	m.lastKind, m.lastAt = kind, now
+	switch {
+	case m.duration >= minLongDuration:
+		return progressTimeout
+	case kind == downloadProgress:
+		// The write has committed, and a fence cannot return a large result.
+		return maxChunkDuration + maxFenceMargin
+	default:
+		return 0
+	}
+}
+
+// selectLongWorkDuration lets a call with a short timeout become long before its fence.
+func selectLongWorkDuration(timeout time.Duration) time.Duration {
+	return min(longWorkDuration, max(timeout-longWorkDuration, 0))
+}
+
+// recordProgress ignores a repeated upload, which could otherwise restart without end, and the work of an attempt that is being fenced.
+func (x *exchange) recordProgress(kind progressKind, now time.Time) {
+	x.hasProgress = true
+	call := x.call
+	if kind == uploadProgress && x.transfer.isRepeated || kind != downloadProgress && call.retry.IsStopping {
+		return
+	}
+	extension := call.work.recordProgress(kind, now, selectLongWorkDuration(x.stream.shard.client.config.RequestTimeout))
+	if extension > 0 {
+		call.extendDeadline(now.Add(extension))
+	}
+	call.Result.IsLong = call.work.duration >= longWorkDuration
+}

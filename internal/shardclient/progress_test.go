@@ -1,0 +1,72 @@
+package shardclient
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/redis/outcome"
+	"github.com/slotkv/slotkv/internal/shardclient/wire"
+)
+
+func TestOnlyLongWorkOfItsOwnExtendsADeadline(t *testing.T) {
+	type series struct {
+		kind     progressKind
+		count    int
+		interval time.Duration
+	}
+	for name, test := range map[string]struct {
+		signs    []series
+		expected time.Duration
+	}{
+		"short command":            {[]series{{executionProgress, 4, wire.RunningInterval}}, 0},
+		"long command":             {[]series{{executionProgress, 5, wire.RunningInterval}}, progressTimeout},
+		"parts with slow commits":  {[]series{{executionProgress, 3, 750 * time.Millisecond}}, progressTimeout},
+		"short runs far apart":     {[]series{{executionProgress, 5, 1200 * time.Millisecond}}, 0},
+		"wait after an upload":     {[]series{{uploadProgress, 5, 0}, {executionProgress, 1, time.Second}}, 0},
+		"few chunks behind others": {[]series{{uploadProgress, 5, 300 * time.Millisecond}}, 0},
+		"slow upload":              {[]series{{uploadProgress, 20, 65 * time.Millisecond}}, progressTimeout},
+		"short download":           {[]series{{downloadProgress, 5, time.Millisecond}}, maxChunkDuration + maxFenceMargin},
+		"slow download":            {[]series{{downloadProgress, 20, 65 * time.Millisecond}}, progressTimeout},
+	} {
+		meter, now, extension := workMeter{}, time.Unix(1, 0), time.Duration(0)
+		for _, signs := range test.signs {
+			for range signs.count {
+				now = now.Add(signs.interval)
+				extension = meter.recordProgress(signs.kind, now, selectLongWorkDuration(DefaultTimeout))
+			}
+		}
+		require.Equal(t, test.expected, extension, name)
+	}
+}
+
+func TestShortCommandWithASlowCommitIsAnsweredByItsDeadline(t *testing.T) {
+	runFixture(t, Config{}, func(f *fixture) {
+		f.applyChange(func() {
+			f.shard.leader.intercept = func(stream *fakeStream, request wire.Request) bool {
+				if request.Mode != wire.ModeFence {
+					time.AfterFunc(1500*time.Millisecond, func() {
+						f.applyChange(func() { stream.sendReply(request, wire.Reply{Status: wire.StatusRunning}) })
+					})
+				}
+				return true
+			}
+		})
+		f.requireError(outcome.Unknown, f.startRequest(newRequest("INCR a")))
+	})
+}
+
+func TestRepeatedUploadsDoNotExtendTheDeadline(t *testing.T) {
+	runFixture(t, Config{}, func(f *fixture) {
+		attemptCount := 0
+		f.applyChange(func() {
+			f.shard.leader.intercept = func(stream *fakeStream, request wire.Request) bool {
+				attemptCount++
+				return attemptCount < 100 && answerWith(wire.Reply{Status: wire.StatusNotLeader})(stream, request)
+			}
+		})
+		f.requireError(outcome.NotExecuted, f.startRequest(newRequest("INCR "+strings.Repeat("k", 4*wire.MaxChunkBytes))))
+	})
+}
