@@ -66,6 +66,7 @@ func Run(ctx context.Context, config ProcessConfig) (err error) {
 	if err != nil {
 		return err
 	}
+	config.Shards.ClusterID = restart.GetInheritance()
 	p.router, err = New(config.Config)
 	if err != nil {
 		return err
@@ -103,7 +104,7 @@ func (p *process) openListeners(ctx context.Context) error {
 		}
 		return err
 	}
-	go p.router.waitUntilReady(ctx)
+	go func() { _ = p.router.waitUntilReady(ctx) }() // watchSeeds returns its error.
 	p.listener, err = net.Listen("tcp", p.config.Listen)
 	if err == nil && p.config.HTTPListen != "" {
 		p.httpListener, err = p.credentials.ListenForClients(p.config.HTTPListen)
@@ -111,11 +112,12 @@ func (p *process) openListeners(ctx context.Context) error {
 	return err
 }
 
-// serveListeners returns a successor, or nil after ctx has ended or a listener has failed. It closes the listeners.
+// serveListeners returns a successor, or nil after ctx has ended, a listener has failed or the seeds have disagreed. It closes the listeners.
 func (p *process) serveListeners(ctx context.Context) (*restart.Channel, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return p.router.acceptConnections(ctx, p.listener) })
+	group.Go(func() error { return p.router.watchSeeds(ctx) })
 	if p.httpListener != nil {
 		group.Go(func() error { return p.serveMonitoring(ctx) })
 	}
@@ -173,12 +175,20 @@ func (p *process) serveMonitoring(ctx context.Context) error {
 	return monitoring.Serve(ctx, listener, handler, p.router.config.Logger)
 }
 
+// watchSeeds fails if the seeds name several clusters. Without credentials of its own, a router finds that at its first client.
+func (r *Router) watchSeeds(ctx context.Context) error {
+	for !r.shards.HasMap() && r.shards.CheckSeeds() == nil && ctx.Err() == nil {
+		_ = clock.Sleep(ctx, readinessPollInterval) // The end of ctx is no failure.
+	}
+	return r.shards.CheckSeeds()
+}
+
 // waitUntilReady logs why the router cannot serve yet.
-func (r *Router) waitUntilReady(ctx context.Context) {
+func (r *Router) waitUntilReady(ctx context.Context) error {
 	nextWarning := time.Now().Add(time.Second)
 	for err := r.CheckReady(ctx); err != nil; err = r.CheckReady(ctx) {
-		if clock.Sleep(ctx, readinessPollInterval) != nil {
-			return
+		if failure := cmp.Or(r.shards.CheckSeeds(), clock.Sleep(ctx, readinessPollInterval)); failure != nil {
+			return failure
 		}
 		if time.Now().After(nextWarning) {
 			r.config.Logger.Warn("the router has not reached the cluster", "seeds", r.config.Shards.Seeds, "error", err)
@@ -186,6 +196,7 @@ func (r *Router) waitUntilReady(ctx context.Context) {
 		}
 	}
 	r.config.Logger.Info("the router has reached the cluster")
+	return ctx.Err()
 }
 
 // CheckReady implements monitoring.Source. A router stays ready in a fault of the cluster, because a balancer that

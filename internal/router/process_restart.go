@@ -29,7 +29,7 @@ func (p *process) startSuccessor(ctx context.Context) (*restart.Channel, error) 
 	}
 	ctx, cancel := context.WithTimeout(ctx, successorTimeout)
 	defer cancel()
-	channel, pid, err := restart.StartSuccessor(ctx, []byte(p.config.describePorts()))
+	channel, pid, err := restart.StartSuccessor(ctx, p.router.shards.GetClusterID(), []byte(p.config.describePorts()))
 	if err != nil {
 		return nil, err
 	}
@@ -60,9 +60,9 @@ func (p *process) inheritListeners(ctx context.Context, predecessor *restart.Cha
 	if own := p.config.describePorts(); string(ports) != own {
 		return fmt.Errorf("a handover cannot change the ports from %s to %s; stop and start the router", ports, own)
 	}
-	p.router.waitUntilReady(ctx)
-	if ctx.Err() != nil {
-		return ctx.Err()
+	err = p.router.waitUntilReady(ctx)
+	if err != nil {
+		return err
 	}
 	err = predecessor.Send(nil, NoDescriptor)
 	if err == nil {

@@ -32,6 +32,8 @@ const (
 type Config struct {
 	// Seeds are client addresses of nodes.
 	Seeds []string
+	// ClusterID, if set, excludes the nodes of any other cluster. Otherwise the seeds that answer must agree on one.
+	ClusterID string
 	// Zone is preferred for reads.
 	Zone string
 	// RequestTimeout is the usual time from a request's arrival to Request.Deadline. The default is DefaultTimeout.
@@ -89,6 +91,9 @@ func New(config Config) *Client {
 	c.SetCredentials(config.TLS, config.Principal)
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
 	c.routes.initialize()
+	if config.ClusterID != "" {
+		c.routes.clusterID.Store(&config.ClusterID)
+	}
 	c.anyNode = &shardClient{client: c}
 	c.selectAnyNodes(false)
 	c.running.Go(c.runTicks)

@@ -36,6 +36,8 @@ type routingTable struct {
 	// owners repeats slots for lookups without the mutex.
 	owners    [slot.Count]atomic.Pointer[shardClient]
 	clusterID atomic.Pointer[string]
+	hasMap    atomic.Bool
+	seedError atomic.Pointer[error]
 
 	mutex   sync.Mutex
 	version uint64
@@ -66,7 +68,7 @@ func (c *Client) findShard(request *Request) *shardClient {
 }
 
 // HasMap reports whether the client has received the map of a formed cluster.
-func (c *Client) HasMap() bool { return c.routes.clusterID.Load() != nil }
+func (c *Client) HasMap() bool { return c.routes.hasMap.Load() }
 
 // GetOwner returns the shard that the client takes for the owner of a slot.
 func (c *Client) GetOwner(id slot.ID) (_ api.ShardID, isKnown bool) {
@@ -162,6 +164,7 @@ func (c *Client) mergeMap(update *api.MapUpdate) error {
 		}
 	}
 	t.clusterID.Store(new(update.ClusterID))
+	t.hasMap.Store(true)
 	return nil
 }
 
@@ -189,6 +192,10 @@ func (c *Client) RefreshMap(ctx context.Context) error {
 	err = json.Unmarshal(result.Payload, &update)
 	if err != nil {
 		return fmt.Errorf("decode the map: %w", err)
+	}
+	err = c.compareSeeds(ctx)
+	if err != nil {
+		return err
 	}
 	return c.mergeMap(&update)
 }

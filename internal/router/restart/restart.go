@@ -18,7 +18,9 @@ import (
 
 const (
 	// environmentName marks a process whose first extra descriptor is its Channel.
-	environmentName   = "SLOTKV_HAS_PREDECESSOR"
+	environmentName = "SLOTKV_HAS_PREDECESSOR"
+	// inheritanceName holds what a successor needs before it opens the channel. A release that does not know it ignores it.
+	inheritanceName   = "SLOTKV_PREDECESSOR_STATE"
 	channelDescriptor = 3
 	headerBytes       = 4
 )
@@ -46,9 +48,12 @@ func OpenPredecessor() (_ *Channel, hasPredecessor bool, _ error) {
 	return channel, err == nil, err
 }
 
+// GetInheritance returns the argument of the StartSuccessor that has started this process, or "".
+func GetInheritance() string { return os.Getenv(inheritanceName) }
+
 // StartSuccessor runs the command line of this process again, and sends it greeting. It returns after the successor's first
 // message, and kills it if ctx ends before that.
-func StartSuccessor(ctx context.Context, greeting []byte) (_ *Channel, pid int, _ error) {
+func StartSuccessor(ctx context.Context, inheritance string, greeting []byte) (_ *Channel, pid int, _ error) {
 	ends, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
 		return nil, 0, os.NewSyscallError("socketpair", err)
@@ -61,7 +66,8 @@ func StartSuccessor(ctx context.Context, greeting []byte) (_ *Channel, pid int, 
 	}
 	// os.Executable would follow a symbolic link to the old release.
 	cmd := exec.CommandContext(context.WithoutCancel(ctx), os.Args[0], os.Args[1:]...)
-	cmd.Env, cmd.ExtraFiles, cmd.Stdout, cmd.Stderr = append(os.Environ(), environmentName+"=1"), []*os.File{inherited}, os.Stdout, os.Stderr
+	cmd.Env = append(os.Environ(), environmentName+"=1", inheritanceName+"="+inheritance)
+	cmd.ExtraFiles, cmd.Stdout, cmd.Stderr = []*os.File{inherited}, os.Stdout, os.Stderr
 	err = errors.Join(cmd.Start(), inherited.Close())
 	if err != nil {
 		channel.Close()
