@@ -17,10 +17,6 @@ const (
 	maxBatchBytes        = 32 << 10
 	// maxInlineResultCount results of one read are sent by the stream's reader, which alone would limit a shard to 25,000 a second.
 	maxInlineResultCount = 24
-	// maxMemoryExcessPercent above the limit of client memory, even the large result of a write is dropped.
-	maxMemoryExcessPercent = 25
-	// bufferedReadDivisor gives the part of client memory up to which the result of a read is received whole before it is sent.
-	bufferedReadDivisor = 3
 )
 
 var (
@@ -130,14 +126,8 @@ func (b *batch) HandleResult(call *shardclient.Call) {
 	b.publishResult()
 }
 
-// CanBufferReply implements shardclient.ReplyLimiter. A write may use all client memory, because a node under pressure aborts a
-// result that waits behind others, and that of a write cannot be requested again.
-func (b *batch) CanBufferReply() bool {
-	if b.call.Request.IsWrite {
-		return !b.memory.Budget.IsExceeded()
-	}
-	return b.memory.Budget.GetUsedBytes() < b.memory.Budget.LimitBytes/bufferedReadDivisor
-}
+// CanBufferReply implements shardclient.ReplyLimiter.
+func (b *batch) CanBufferReply() bool { return canBufferReply(b.memory.Budget, b.call.Request.IsWrite) }
 
 func (b *batch) publishResult() {
 	c, w, isInline := b.connection, b.work, b.call.BurstIndex < maxInlineResultCount
@@ -155,12 +145,10 @@ func (b *batch) publishResult() {
 // AdmitReply implements shardclient.ReplyLimiter. It leaves half of client memory to the replies that can be sent at once.
 func (b *batch) AdmitReply(byteCount int) (isAdmitted bool) {
 	switch memory := b.memory.Budget; {
-	case byteCount <= maxUnrefusedBytes && (b.isOldest || b.call.Request.IsWrite), byteCount <= maxPooledRequestBytes:
+	case byteCount <= maxPooledRequestBytes:
 		isAdmitted = true
-	case b.call.Request.IsWrite:
-		isAdmitted = !memory.IsExceededBy(maxMemoryExcessPercent)
-	case b.isOldest:
-		isAdmitted = !memory.IsExceeded()
+	case b.isOldest || b.call.Request.IsWrite:
+		isAdmitted = hasMemoryForReply(memory, b.call.Request.IsWrite, byteCount)
 	default:
 		isAdmitted = b.work.unsentBytes.Load() < maxUnsentReplyBytes && !memory.IsUnderPressure()
 		b.isDeferred = !isAdmitted

@@ -126,7 +126,7 @@ func (c *connection) executeBlocking(ctx context.Context, watches *watchSet, att
 		var result shardclient.Result
 		for _, attempt := range attempts {
 			attempt.Deadline, attempt.Watches = c.computeTaskDeadline(), watches.listRenewableWatches(attempt.Slot)
-			result, _ = r.shards.Execute(ctx, attempt) // The result holds the error too.
+			result = r.executeBuffered(ctx, attempt)
 			watches.renewTokens(attempt.Watches, result.WatchToken)
 			if !result.IsBlocked {
 				return result
@@ -186,7 +186,7 @@ func (r *Router) executeWait(ctx context.Context, request shardclient.Request) s
 		request.Deadline = end.Add(r.config.RequestTimeout)
 	}
 	for {
-		result, _ := r.shards.Execute(ctx, request) // The result holds the error too.
+		result := r.executeBuffered(ctx, request)
 		if ctx.Err() != nil && result.Err.Kind == outcome.NotExecuted {
 			return shardclient.Result{IsBlocked: true}
 		}

@@ -2,11 +2,15 @@ package router_test
 
 import (
 	"fmt"
+	"io"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/slotkv/slotkv/internal/router"
+	"github.com/slotkv/slotkv/internal/testutil/clustertest"
 )
 
 func (r *testRouter) waitUntilBlocked(clientCount int) {
@@ -78,5 +82,23 @@ func TestHandoverKeepsTheOrderOfBlockedClients(t *testing.T) {
 	successor.connectClient().requireExchange("RPUSH a 0 1 2 3 4 5 6 7", ":8")
 	for index, client := range clients {
 		client.requireReplies(fmt.Sprint("*2 $1 a $1 ", index))
+	}
+}
+
+func TestLargeReplyOfABlockingPopOutlastsItsNode(t *testing.T) {
+	r := startTwoShards(t, router.Config{RequestTimeout: clustertest.WaitTimeout})
+	producer, element := r.connectClient(), strings.Repeat("v", 20<<20)
+	arrived, blocked := r.connectClient(), r.connectClient()
+	blocked.sendCommands("BLPOP {b}awaited 0")
+	r.waitUntilBlocked(1)
+	producer.requireExchange("RPUSH {b}awaited "+element, ":1", "RPUSH {b}present "+element, ":1")
+	arrived.sendCommands("BLPOP {b}present 0")
+	for _, client := range []*testClient{arrived, blocked} {
+		_, err := io.ReadFull(client.conn, make([]byte, len("*2\r\n")))
+		require.NoError(t, err)
+	}
+	r.cluster.Kill(r.cluster.FindLeader(0))
+	for _, client := range []*testClient{arrived, blocked} {
+		client.requireReplies("$10 {b}...", fmt.Sprint("$", len(element), " ", element))
 	}
 }

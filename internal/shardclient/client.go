@@ -161,12 +161,23 @@ func (c *Client) Cancel(call *Call) {
 
 // Execute submits a request and waits for the results of all its commands, which the caller may retain. It stops early at
 // Result.Err, which is also the error, at a blocked command, and at a result with a Stream. The end of ctx cancels the call.
-func (c *Client) Execute(ctx context.Context, request Request) (total Result, _ error) {
+func (c *Client) Execute(ctx context.Context, request Request) (Result, error) {
+	return c.ExecuteWithLimiter(ctx, request, nil)
+}
+
+// ExecuteWithLimiter is Execute that receives a large reply whole as far as limiter, which may be nil, allows that.
+func (c *Client) ExecuteWithLimiter(ctx context.Context, request Request, limiter ReplyLimiter) (total Result, _ error) {
 	finished := make(chan struct{}, 1)
 	call := &Call{Request: request, Handler: HandlerFunc(func(call *Call) {
 		total.appendResult(&call.Result)
 		finished <- struct{}{}
 	})}
+	if limiter != nil {
+		call.Handler = struct {
+			Handler
+			ReplyLimiter
+		}{call.Handler, limiter}
+	}
 	for ctx.Err() == nil {
 		c.Submit(call)
 		select {
@@ -196,7 +207,9 @@ func (r *Result) appendResult(next *Result) {
 		earlier.Lengths = append(earlier.Lengths, len(earlier.Payload)-sumLengths(earlier.Lengths))
 	}
 	r.Count += earlier.Count
-	r.Payload = append(earlier.Payload, next.Payload...)
+	if len(earlier.Payload) > 0 || len(next.Payload) <= wire.MaxBodyBytes {
+		r.Payload = append(earlier.Payload, next.Payload...)
+	}
 	r.Lengths = append(earlier.Lengths, next.Lengths...)
 	r.Detail, r.Reads, r.HasReads = bytes.Clone(next.Detail), wire.CloneReads(next.Reads), next.HasReads && earlier.Count == 0
 }

@@ -125,9 +125,7 @@ func (r *replica) isDueForProbe(now time.Time) bool {
 func (s *shardClient) isReplyUnlikely(x *exchange, now time.Time) bool {
 	call, r := x.call, x.stream.replica
 	if call.needsLeader {
-		// A reply that has begun is confirmed, and may be too large to have been stored.
-		isReceiving := x.transfer != nil && x.transfer.hasReply && !x.stream.isUnresponsive
-		return s.leader != nil && s.leader != r && !isReceiving
+		return s.leader != nil && s.leader != r && !x.isReceivingReply()
 	}
 	switch elapsed := now.Sub(x.sentAt); {
 	case x.stream.isUnresponsive && elapsed >= pingTimeout*time.Duration(2*call.retryCount) && slices.ContainsFunc(s.replicas, (*replica).isUsable):

@@ -156,7 +156,7 @@ func (s *shardClient) checkDeadline(call *Call, now time.Time) (hasActed bool) {
 	switch {
 	case s.isClosed():
 		return s.handleEvent(call, retry.DeadlineReached, now)
-	case call.isCancelled.Load() && !call.retry.IsStopping:
+	case call.isCancelled.Load() && !call.retry.IsStopping && (!call.retry.IsWrite || !call.attempt.isReceivingReply()):
 		if call.Request.Mode == wire.ModeWait {
 			call.deadline = now.Add(DefaultTimeout) // It bounds the fence.
 		}

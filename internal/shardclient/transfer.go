@@ -79,6 +79,11 @@ func (x *exchange) beginDownload(reply *wire.Reply) {
 	x.transfer = &transfer{hasReply: true, reply: reply.Clone()}
 }
 
+// isReceivingReply postpones a fence, because a reply that has begun is confirmed, and may be too large to have been stored.
+func (x *exchange) isReceivingReply() bool {
+	return x.transfer != nil && x.transfer.hasReply && !x.stream.isUnresponsive
+}
+
 // admitReply closes x if the call's ReplyLimiter has no memory for byteCount bytes of its reply.
 func (x *exchange) admitReply(byteCount int, now time.Time) (isAdmitted bool) {
 	call, st := x.call, x.stream

@@ -2,6 +2,7 @@ package shardclient
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"io"
 	"strings"
@@ -124,5 +125,25 @@ func TestReplyOfSeveralFramesKeepsItsWatchToken(t *testing.T) {
 			f.shard.leader.intercept = answerWith(wire.Reply{ResultCount: 1, Payload: repeatDigits(4 * wire.MaxChunkBytes), WatchToken: []byte("token")})
 		})
 		require.Equal(f, "token", string((<-f.startRequest(newRequest("INCR a"))).WatchToken))
+	})
+}
+
+func TestCancelledWriteGetsTheReplyThatHasBegun(t *testing.T) {
+	runFixture(t, Config{}, func(f *fixture) {
+		f.applyChange(func() {
+			f.shard.leader.intercept = func(stream *fakeStream, request wire.Request) bool {
+				stream.node.intercept = answerWith(wire.Reply{Status: wire.StatusFenced, Err: errRecordLost})
+				stream.sendReply(request, wire.Reply{ResultCount: 1, Payload: []byte(":"), HasMore: true})
+				time.AfterFunc(100*time.Millisecond, func() {
+					stream.output <- (&wire.Data{CallID: request.CallID, Chunk: []byte("1\r\n"), IsLast: true}).AppendFrame(nil)
+				})
+				return true
+			}
+		})
+		ctx, cancel := context.WithTimeout(f.Context(), 50*time.Millisecond)
+		defer cancel()
+		result, err := f.client.Execute(ctx, newRequest("INCR a"))
+		require.NoError(f, err)
+		require.Equal(f, ":1\r\n", string(result.Payload))
 	})
 }
