@@ -79,6 +79,7 @@ func (c *connection) submitBatch(first *entry) {
 		request.Watches = r.watches.listWatches()
 	}
 	request.IsDeterministic = r.isDeterministic && b.entryCount == 1
+	request.ForwardsOutbox = !c.router.forwarder.replacesOutboxes.Load()
 	b.memory.Budget, w.batches = &c.router.memory, append(w.batches, b)
 	c.router.shards.Submit(&b.call)
 }
@@ -207,6 +208,7 @@ func (c *connection) applyResult(b *batch) {
 		} else {
 			r.reply, payload = append(r.reply, payload[:length]...), payload[length:]
 		}
+		w.holdForOutbox(e)
 		c.observeReply(e, b.detail)
 		c.finishTracking(r, result, index)
 		w.chargeReply(r)

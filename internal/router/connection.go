@@ -104,7 +104,7 @@ func (c *connection) serveEvents() {
 		c.runRound()
 		w := c.work
 		switch {
-		case (c.isAborted || c.isDraining && w.queue.Len() == 0 && !c.socket.HasUnsent()) && len(w.batches) == 0 && w.task == nil:
+		case (c.isAborted || c.isDraining && w.queue.Len() == 0 && !c.socket.HasUnsent()) && len(w.batches)+w.heldCount == 0 && w.task == nil:
 			go c.closeConnection()
 			return
 		case !c.isAborted && c.mustWaitForClient():
@@ -137,6 +137,7 @@ func (c *connection) runRound() {
 	c.isDraining = c.isDraining || c.socket.IsKilled()
 	c.collectResults()
 	c.collectTask()
+	c.advanceForwarding()
 	c.prepareHandover()
 	c.stopPipelineTimer()
 	c.processInput()
@@ -149,7 +150,9 @@ func (c *connection) runRound() {
 		c.abortOnError(c.checkDisconnect())
 	}
 	c.launchTask()
-	if !c.isAborted {
+	if c.isAborted {
+		c.advanceForwarding()
+	} else {
 		c.submitBatches()
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/vmihailenco/msgpack/v5"
 
 	"github.com/slotkv/slotkv/internal/base/clock"
+	"github.com/slotkv/slotkv/internal/shardclient/wire"
 )
 
 const (
@@ -28,6 +29,7 @@ const (
 type SendFunc func(message []byte, descriptor int) error
 
 type handoverMessage struct {
+	RouterID         wire.RouterID
 	LastConnectionID int64
 	// Scripts are the cached ones that no earlier message has held.
 	Scripts []scriptState
@@ -46,9 +48,10 @@ type successor struct {
 }
 
 // HandOver passes each connection to a successor as soon as it has no request in progress. Every call of Serve must have returned.
-// It returns once no connection is left, ctx has ended or send has failed. The caller then calls Close.
+// It returns once no connection is left, ctx has ended or send has failed. The caller then has the successor call EndAdoption,
+// and calls Close. confirm returns after the successor's ConfirmAdoption, or when its context has ended.
 // A TLS connection stays, because crypto/tls cannot export its state.
-func (r *Router) HandOver(ctx context.Context, send SendFunc) {
+func (r *Router) HandOver(ctx context.Context, send SendFunc, confirm func(context.Context)) {
 	next := &successor{send: send}
 	if !r.sendToSuccessor(next, nil, NoDescriptor) {
 		return
@@ -63,6 +66,24 @@ func (r *Router) HandOver(ctx context.Context, send SendFunc) {
 			return
 		}
 	}
+	confirmContext, cancel := context.WithTimeout(ctx, 2*r.config.RequestTimeout)
+	defer cancel()
+	confirm(confirmContext)
+	r.resetHandoverCounts(func(counts *handoverCounts) { counts.departedCount = 0 })
+	waitForRegistration(ctx, r.getPollerVersions(), r.config.RequestTimeout)
+}
+
+// ConfirmAdoption follows the last Adopt, and returns once the leaders count the adopted subscriptions.
+func (r *Router) ConfirmAdoption(ctx context.Context) {
+	r.restoring.Wait()
+	waitForRegistration(ctx, r.getPollerVersions(), r.config.RequestTimeout)
+}
+
+// EndAdoption follows the return of the predecessor's HandOver, or its death.
+func (r *Router) EndAdoption() {
+	r.restoring.Wait()
+	r.resetHandoverCounts(func(counts *handoverCounts) { counts.adoptedCount = 0 })
+	r.isAdopting.Store(false)
 }
 
 func (r *Router) sendToSuccessor(next *successor, state *sessionState, descriptor int) (isSent bool) {
@@ -71,7 +92,9 @@ func (r *Router) sendToSuccessor(next *successor, state *sessionState, descripto
 	r.mutex.Lock()
 	lastID := r.lastConnectionID
 	r.mutex.Unlock()
-	encoded, err := msgpack.Marshal(handoverMessage{LastConnectionID: lastID, Scripts: r.scripts.exportNewScripts(), Session: state})
+	encoded, err := msgpack.Marshal(handoverMessage{
+		RouterID: r.shards.GetRouterID(), LastConnectionID: lastID, Scripts: r.scripts.exportNewScripts(), Session: state,
+	})
 	if err == nil {
 		err = next.send(encoded, descriptor)
 	}
@@ -95,6 +118,9 @@ func (r *Router) Adopt(encoded []byte, descriptor int) error {
 	for _, exported := range message.Scripts {
 		r.scripts.importScript(exported)
 	}
+	r.messagePollers.mutex.Lock()
+	r.messagePollers.predecessor = message.RouterID
+	r.messagePollers.mutex.Unlock()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.lastConnectionID = max(r.lastConnectionID, message.LastConnectionID)
@@ -105,8 +131,10 @@ func (r *Router) Adopt(encoded []byte, descriptor int) error {
 	c.socket.OpenDescriptor(descriptor, net.TCPAddrFromAddrPort(state.LocalAddress), net.TCPAddrFromAddrPort(state.RemoteAddress), &r.memory)
 	c.identity.ID, r.connections[state.ID] = state.ID, c
 	r.running.Add(1)
+	r.restoring.Add(1)
 	go func() {
 		c.restoreSession(state)
+		r.restoring.Done()
 		c.abortOnError(c.getPoller().Add(&c.socket))
 		c.serveEvents()
 	}()
@@ -130,7 +158,8 @@ func (c *connection) prepareHandover() {
 		return
 	}
 	isOrdered := c.barriers.IsEmpty() || w.now.Sub(c.idleSince) >= idleDuration
-	c.isHandingOver = isOrdered && !r.shards.HasAbandonedWrite(uint64(c.identity.ID)) && !c.parser.IsDiscarding()
+	c.isHandingOver = isOrdered && !r.shards.HasAbandonedWrite(uint64(c.identity.ID)) && !c.parser.IsDiscarding() &&
+		(c.isHandingOver || !c.hasUnregisteredSubscription())
 }
 
 // isReadyForHandover ends a round, in which a request may have been refused.
@@ -148,6 +177,11 @@ func (c *connection) handOverConnection() {
 	if next == nil || !c.router.sendToSuccessor(next, c.exportSession(), c.socket.Descriptor) {
 		c.serveEvents()
 		return
+	}
+	for _, s := range c.subscriptions {
+		if s.poller != nil {
+			s.poller.recordDeparture(s)
+		}
 	}
 	c.releaseState()
 	c.socket.Detach(c.getPoller())

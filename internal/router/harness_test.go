@@ -22,6 +22,13 @@ const slotOfB = "3300"
 
 func TestMain(m *testing.M) { clustertest.SimulateTests(m) }
 
+// requireVirtualTime skips a test whose result depends on a timeout of the product, in the run with the race detector.
+func requireVirtualTime(t *testing.T) {
+	if !simulator.IsActive() {
+		t.Skip("in real time, a loaded machine can exceed the timeouts that the test depends on")
+	}
+}
+
 type testRouter struct {
 	*router.Router
 	t       *testing.T

@@ -7,7 +7,7 @@ import (
 )
 
 type counters struct {
-	commands, rejectedConnections, blockedClients, refusals, unknownOutcomes atomic.Int64
+	commands, rejectedConnections, blockedClients, refusals, unknownOutcomes, endedSubscriptions atomic.Int64
 }
 
 func (c *counters) countError(err outcome.Error) {
@@ -39,6 +39,8 @@ var metrics = []struct {
 		func(r *Router) int64 { return r.counters.refusals.Load() }},
 	{"Router", "total_unknown_outcomes", "unknown_outcomes_total", "Requests answered with UNKNOWNOUTCOME.",
 		func(r *Router) int64 { return r.counters.unknownOutcomes.Load() }},
+	{"Router", "total_ended_subscriptions", "ended_subscriptions_total", "Subscriptions that the cluster could not continue, whose clients were disconnected.",
+		func(r *Router) int64 { return r.counters.endedSubscriptions.Load() }},
 	{"Router", "shard_streams", "shard_streams", "Open connections to nodes.",
 		func(r *Router) int64 { return r.shards.GetStats().OpenStreamCount }},
 	{"Router", "total_failed_dials", "failed_dials_total", "Failed attempts to connect to a node.",

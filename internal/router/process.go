@@ -86,7 +86,7 @@ func Run(ctx context.Context, config ProcessConfig) (err error) {
 		go p.serveSignals(ctx, func(context.Context) (*restart.Channel, error) {
 			return nil, errors.New("it has been replaced already")
 		})
-		p.router.HandOver(ctx, successor.Send)
+		p.router.HandOver(ctx, successor.Send, func(ctx context.Context) { requestConfirmation(ctx, successor) })
 	}
 	return err
 }

@@ -74,14 +74,26 @@ func (p *process) inheritListeners(ctx context.Context, predecessor *restart.Cha
 	if err != nil {
 		return err
 	}
-	return p.adoptMessage(predecessor)
+	return p.adoptMessage(ctx, predecessor)
+}
+
+// requestConfirmation sends an empty message, which the successor answers after ConfirmAdoption.
+func requestConfirmation(ctx context.Context, successor *restart.Channel) {
+	defer context.AfterFunc(ctx, successor.Close)()
+	if successor.Send(nil, NoDescriptor) == nil {
+		_, _, _ = successor.Receive() // A successor that has failed has nothing to confirm.
+	}
 }
 
 // adoptMessage fails only with the channel.
-func (p *process) adoptMessage(predecessor *restart.Channel) error {
+func (p *process) adoptMessage(ctx context.Context, predecessor *restart.Channel) error {
 	message, descriptor, err := predecessor.Receive()
 	if err != nil {
 		return err
+	}
+	if len(message) == 0 {
+		p.router.ConfirmAdoption(ctx)
+		return predecessor.Send(nil, NoDescriptor)
 	}
 	err = p.router.Adopt(message, descriptor)
 	if err != nil {
@@ -93,11 +105,11 @@ func (p *process) adoptMessage(predecessor *restart.Channel) error {
 
 func (p *process) adoptConnections(ctx context.Context, predecessor *restart.Channel) {
 	defer predecessor.Close()
-	defer p.router.isAdopting.Store(false)
+	defer p.router.EndAdoption()
 	defer context.AfterFunc(ctx, predecessor.Close)()
 	var err error
 	for err == nil {
-		err = p.adoptMessage(predecessor)
+		err = p.adoptMessage(ctx, predecessor)
 	}
 	if errors.Is(err, io.EOF) {
 		p.router.config.Logger.Info("the previous process has no connections left")

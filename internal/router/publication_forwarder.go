@@ -3,19 +3,63 @@ package router
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/slotkv/slotkv/internal/base/clock"
+	"github.com/slotkv/slotkv/internal/redis/outcome"
 	"github.com/slotkv/slotkv/internal/shardclient"
 	"github.com/slotkv/slotkv/internal/shardclient/wire"
 )
 
+// forwardProbeInterval separates the checks whether the shard of the channels has been upgraded.
+const forwardProbeInterval = time.Second
+
 // publicationForwarder publishes the cluster-wide messages that scripts and transactions have committed on other slots, in their order.
+// It replaces the outboxes during an upgrade, while their shard or that of the channels lacks clusterversion.MessageLogs.
 type publicationForwarder struct {
+	// replacesOutboxes is set while the shard of the channels is known to lack that feature.
+	replacesOutboxes atomic.Bool
+
 	mutex     sync.Mutex
 	requests  []shardclient.Request
 	byteCount int
 	// idle is nil unless a goroutine sends the requests, which closes it at its end.
 	idle chan struct{}
+}
+
+// suspendOutboxes follows an unsupported wire.ModeForward. It moves the messages up to positions to the publicationForwarder,
+// and has the nodes send later ones there.
+func (r *Router) suspendOutboxes(ctx context.Context, principal *shardclient.Principal, positions []outboxPosition) error {
+	if !r.forwarder.replacesOutboxes.Swap(true) {
+		go r.resumeOutboxes(principal)
+	}
+	if err := r.backlogForwarding.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer r.backlogForwarding.Release(1)
+	for _, p := range positions {
+		for page := (outboxPage{}); page.through < p.position; {
+			var err error
+			if page, err = r.readOutbox(ctx, principal, p.slot, wire.Poll{IsClaim: true}, p.position); err != nil {
+				return err
+			}
+			for _, message := range page.messages {
+				r.queuePublication(principal, message.Channel, message.Payload)
+			}
+		}
+	}
+	return nil
+}
+
+// resumeOutboxes waits for the upgrade. A denial ends the wait too, and the next outbox then starts one with its own principal.
+func (r *Router) resumeOutboxes(principal *shardclient.Principal) {
+	defer r.forwarder.replacesOutboxes.Store(false)
+	for clock.Sleep(r.callLifetime, forwardProbeInterval) == nil {
+		if _, err := r.sendForward(r.callLifetime, principal, nil); !wire.ModeForward.IsUnsupportedError(err) && !outcome.IsNotExecuted(err) {
+			return
+		}
+	}
 }
 
 // queuePublication drops a message beyond maxQueuedMessageBytes.

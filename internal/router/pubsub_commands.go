@@ -5,9 +5,15 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
+	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/resp"
+	"github.com/slotkv/slotkv/internal/shardclient/wire"
 )
+
+const maxConcurrentCounts = 64
 
 const errChannelMatchTimeout = command.Error("ERR matching the channels with the pattern exceeded the request timeout")
 
@@ -24,15 +30,30 @@ func handleChannels(c *connection, cmd *command.Command, args [][]byte) error {
 		return command.NewArityError(cmd.FullName)
 	}
 	patterns := append(cloneArguments(args[2:]), []byte("*"))
-	return c.broadcastCommand(args[:2], false, func(_, replies [][]byte) error {
-		return c.startTask(patterns, func(_ context.Context, patterns [][]byte) taskResult {
-			channels, err := matchChannels(replies, patterns[0], c.computeTaskDeadline())
+	if cmd.Name == "channels" {
+		return c.startTask(patterns, func(ctx context.Context, patterns [][]byte) taskResult {
+			request := c.newShardRequest(wire.ModePipeline, wire.AppendCommand(nil, "PUBSUB", "CHANNELS"))
+			request.Slot, request.Deadline = wire.ClusterChannelSlot, c.computeTaskDeadline()
+			result, err := c.router.fetchResult(ctx, request)
 			if err != nil {
 				return failTask(err)
 			}
-			return func() error { return c.queueReply(channels) }
+			return c.listMatches([][]byte{result.Payload}, patterns[0])
+		})
+	}
+	return c.broadcastCommand(args[:2], false, func(_, replies [][]byte) error {
+		return c.startTask(patterns, func(_ context.Context, patterns [][]byte) taskResult {
+			return c.listMatches(replies, patterns[0])
 		})
 	})
+}
+
+func (c *connection) listMatches(replies [][]byte, pattern []byte) taskResult {
+	channels, err := matchChannels(replies, pattern, c.computeTaskDeadline())
+	if err != nil {
+		return failTask(err)
+	}
+	return func() error { return c.queueReply(channels) }
 }
 
 // matchChannels merges the lists of the shards.
@@ -56,22 +77,31 @@ func matchChannels(replies [][]byte, pattern []byte, deadline time.Time) (channe
 	return slices.Compact(channels), nil
 }
 
+// handleShardNumSub asks the slot of each channel.
 func handleShardNumSub(c *connection, _ *command.Command, args [][]byte) error {
-	return c.broadcastCommand(args, false, func(args, replies [][]byte) error {
-		counts := make([]int64, len(args)-2)
-		for _, reply := range replies {
-			value, _, err := resp.ParseValue(reply)
-			if err != nil || len(value.Elements) != 2*len(counts) {
-				return errUnexpectedReply
-			}
-			for index := range counts {
-				counts[index] += value.Elements[2*index+1].Integer
-			}
+	return c.startTask(args, func(ctx context.Context, args [][]byte) taskResult {
+		pairs, deadline := make([]any, 2*len(args[2:])), c.computeTaskDeadline()
+		var group errgroup.Group
+		group.SetLimit(maxConcurrentCounts)
+		for index, channel := range args[2:] {
+			group.Go(func() error {
+				request := c.newShardRequest(wire.ModePipeline, wire.AppendCommand(nil, args[0], args[1], channel))
+				request.Slot, request.Deadline = slot.HashKey(channel), deadline
+				result, err := c.router.fetchResult(ctx, request)
+				if err != nil {
+					return err
+				}
+				value, _, err := resp.ParseValue(result.Payload)
+				if err != nil || len(value.Elements) != 2 {
+					return errUnexpectedReply
+				}
+				pairs[2*index], pairs[2*index+1] = channel, value.Elements[1].Integer
+				return nil
+			})
 		}
-		var pairs []any
-		for index, count := range counts {
-			pairs = append(pairs, args[2+index], count)
+		if err := group.Wait(); err != nil {
+			return failTask(err)
 		}
-		return c.queueReply(pairs)
+		return func() error { return c.queueReply(pairs) }
 	})
 }

@@ -1,12 +1,22 @@
 package router_test
 
 import (
+	"context"
 	"fmt"
+	"net"
+	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/redis/keyspace"
 	"github.com/slotkv/slotkv/internal/router"
+	"github.com/slotkv/slotkv/internal/shardclient"
+	"github.com/slotkv/slotkv/internal/testutil/clustertest"
 )
 
 func TestClusterChannelsSpanRoutersScriptsAndTransactions(t *testing.T) {
@@ -85,4 +95,192 @@ func TestPipelinedPublicationsBetweenWritesKeepTheirOrder(t *testing.T) {
 		publisher.requireReplies(":...", ":1")
 		subscriber.requireReplies(fmt.Sprint("*3 $7 message $1 c $3 ", number))
 	}
+}
+
+// pausableConn delays the output of a router while its mutex is locked.
+type pausableConn struct {
+	net.Conn
+	mutex *sync.RWMutex
+}
+
+func (c pausableConn) Write(data []byte) (int, error) {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	return c.Conn.Write(data)
+}
+
+// startPausableRouter returns a router that sends nothing to the nodes while pause is locked.
+func startPausableRouter(r *testRouter) (_ *testRouter, pause *sync.RWMutex) {
+	pause = new(sync.RWMutex)
+	return startTestRouter(r.t, r.cluster, router.Config{Shards: shardclient.Config{Dial: func(ctx context.Context, address string) (net.Conn, error) {
+		conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+		return pausableConn{conn, pause}, err
+	}}}), pause
+}
+
+func TestRouterThatMissesSeveralMovesDeliversAllChannelsInOrder(t *testing.T) {
+	r := startTwoShards(t, router.Config{})
+	paused, pause := startPausableRouter(r)
+	publisher, subscriber := r.connectClient(), paused.connectClient()
+	subscriber.requireExchange("SUBSCRIBE x", "*3...", "SUBSCRIBE y", "*3...")
+	var expected []string
+	pause.Lock()
+	for _, moveChannels := range []func(){
+		func() { r.cluster.Migrate("0", 1) }, func() { r.cluster.Kill(r.cluster.FindLeader(1)) }, func() { r.cluster.Migrate("0", 0) },
+	} {
+		moveChannels()
+		for _, channel := range []string{"x", "y", "x"} {
+			publisher.requireExchange(fmt.Sprint("PUBLISH ", channel, " ", len(expected)), ":...")
+			expected = append(expected, fmt.Sprint("*3 $7 message $1 ", channel, " $1 ", len(expected)))
+		}
+	}
+	pause.Unlock()
+	subscriber.requireReplies(expected...)
+}
+
+func TestSubscriberWithUnreadOutputLosesNothingAtCutoversAndHandovers(t *testing.T) {
+	t.Parallel() // In real time it mostly sleeps.
+	r := startTwoShards(t, router.Config{})
+	publisher, subscriber, padding := startTestRouter(t, r.cluster, router.Config{}).connectClient(), r.connectClient(), strings.Repeat("x", 100_000)
+	subscriber.requireExchange("SUBSCRIBE c", "*3...")
+	const messageCount = 200
+	for number := range messageCount {
+		publisher.requireExchange(fmt.Sprintf("PUBLISH c %03d%s", number, padding), ":...")
+		if number == messageCount/2 {
+			r.cluster.Migrate("0", 1)
+			time.Sleep(2*keyspace.MessageRetentionMillis*time.Millisecond + 2*time.Second)
+		}
+	}
+	var handover sync.WaitGroup
+	handover.Go(func() { r.replaceRouter() })
+	defer handover.Wait()
+	for number := range 2 * messageCount {
+		publisher.requireExchange(fmt.Sprintf("PUBLISH c %03d%s", messageCount+number, padding), ":...")
+		subscriber.requireReplies(fmt.Sprintf("*3 $7 message $1 c $100003 %03d...", number))
+	}
+}
+
+func TestSubscriberIsDisconnectedOnceItsMessagesHaveExpired(t *testing.T) {
+	t.Parallel() // In real time it mostly sleeps.
+	r := startTwoShards(t, router.Config{})
+	paused, pause := startPausableRouter(r)
+	publisher, lagging, current := r.connectClient(), paused.connectClient(), r.connectClient()
+	lagging.requireExchange("SUBSCRIBE c", "*3...")
+	current.requireExchange("SUBSCRIBE quiet", "*3...")
+	time.Sleep(time.Second)
+	pause.Lock()
+	publisher.requireExchange("PUBLISH c 1", ":1")
+	lagging.requireReplies("*3 $7 message $1 c $1 1")
+	publisher.requireExchange("PUBLISH c 2", ":1")
+	time.Sleep(2*keyspace.MessageRetentionMillis*time.Millisecond + 2*time.Second)
+	r.cluster.Migrate("0", 1)
+	pause.Unlock()
+	lagging.requireClosed()
+	publisher.requireExchange("FLUSHALL", "+OK", "PUBLISH quiet 3", ":...")
+	current.requireReplies("*3 $7 message $5 quiet $1 3")
+}
+
+func TestRouterThatIsBehindByBytesDisconnectsOnlyTheSubscribersOfItsBusyChannel(t *testing.T) {
+	requireVirtualTime(t)
+	const messageBytes = 1 << 20
+	r := startTestRouter(t, clustertest.Start(t, clustertest.Options{ShardCount: 1}), router.Config{})
+	paused, pause := startPausableRouter(r)
+	publisher, busy, quiet := r.connectClient(), paused.connectClient(), paused.connectClient()
+	busy.requireExchange("SUBSCRIBE busy", "*3...")
+	quiet.requireExchange("SUBSCRIBE quiet", "*3...")
+	time.Sleep(time.Second)
+	pause.Lock()
+	publisher.requireExchange("PUBLISH busy first", ":1")
+	busy.requireReplies(formatMessage("busy", "first"))
+	// Only the bytes can have rotated the log within this time.
+	requireDurationBelow(t, time.Second, func() {
+		for range 2*keyspace.MessageRetentionBytes/messageBytes + 1 {
+			publisher.requireExchange("PUBLISH busy "+strings.Repeat("x", messageBytes), ":1")
+		}
+	})
+	publisher.requireExchange("PUBLISH quiet last", ":1")
+	pause.Unlock()
+	busy.requireClosed()
+	quiet.requireReplies(formatMessage("quiet", "last"))
+}
+
+func TestMessagesOfOnePipelineKeepTheirOrderInEveryForm(t *testing.T) {
+	r := startTwoShards(t, router.Config{})
+	publisher, subscriber := r.connectClient(), r.connectClient()
+	subscriber.callCommand("SUBSCRIBE c")
+	const script = "EVAL redis.pcall('publish','c',ARGV[1]) "
+	forms := []string{
+		"MULTI|INCR {a}k|PUBLISH c %d|EXEC", "PUBLISH c %d", script + "1 {b}k %d", script + "1 {a}k %d", script + "1 {b}k %d", script + "0 %d",
+		script + "1 {06S}k %d",
+	}
+	var commands []string
+	for number := 100; number < 300; number++ {
+		commands = append(commands, strings.Split(fmt.Sprintf(forms[number%len(forms)], number), "|")...)
+	}
+	publisher.sendCommands(commands...)
+	for number := 100; number < 300; number++ {
+		subscriber.requireReplies(fmt.Sprint("*3 $7 message $1 c $3 ", number))
+	}
+}
+
+func TestMessageOfAScriptWaitsForEarlierCommandsAndOutlastsItsConnection(t *testing.T) {
+	r := startTwoShards(t, router.Config{})
+	publisher, subscriber, reader := r.connectClient(), r.connectClient(), r.connectClient()
+	subscriber.callCommand("SUBSCRIBE c")
+	publisher.sendCommands(append(slices.Repeat([]string{"MULTI", "INCR b", "EXEC"}, 20), "EVAL redis.call('publish','c','m') 1 a")...)
+	subscriber.requireReplies("*3 $7 message $1 c $1 m")
+	reader.requireExchange("GET b", "$2 20")
+
+	nodes := r.cluster.ListShardNodes(0)
+	r.cluster.Kill(nodes...)
+	reader.requireExchange("EVAL redis.call('publish','c','n');return~redis.call('incr','a') 1 a", ":1")
+	require.NoError(t, reader.conn.Close())
+	r.cluster.Start(nodes...)
+	subscriber.requireReplies("*3 $7 message $1 c $1 n")
+}
+
+func TestOutboxKeepsUnforwardedMessagesBeyondTheRetainedBytes(t *testing.T) {
+	requireVirtualTime(t)
+	r := startTwoShards(t, router.Config{})
+	publisher, subscriber := r.connectClient(), r.connectClient()
+	subscriber.callCommand("SUBSCRIBE c")
+	nodes := r.cluster.ListShardNodes(0)
+	r.cluster.Kill(nodes...)
+	publisher.requireExchange("EVAL redis.call('publish','c','first') 1 a", "$-1")
+	const script = "EVAL for~i=1,34~do~redis.call('publish','bulk',string.rep('x',1e6))~end 1 a"
+	publisher.requireExchange(script, "$-1", script, "$-1", "EVAL redis.call('publish','c','last') 1 a", "$-1")
+	r.cluster.Start(nodes...)
+	subscriber.requireReplies(formatMessage("c", "first"), formatMessage("c", "last"))
+}
+
+func TestTransactionWithAStreamedReplyPublishes(t *testing.T) {
+	r := startTwoShards(t, longTimeout)
+	publisher, subscriber := r.connectClient(), r.connectClient()
+	subscriber.callCommand("SUBSCRIBE c")
+	publisher.requireExchange("EVAL for~i=1,3000~do~redis.call('rpush','a',string.rep('x',1000))~end 1 a", "$-1",
+		"MULTI", "+OK", "LRANGE a 0 -1", "+QUEUED", "PUBLISH c m", "+QUEUED")
+	require.Equal(t, "*2 *3000 "+strings.Repeat("$1000 "+strings.Repeat("x", 1000)+" ", 3000)+":0", publisher.callCommand("EXEC"))
+	subscriber.requireReplies(formatMessage("c", "m"))
+}
+
+func TestSubscriptionInAnOutageClosesItsConnection(t *testing.T) {
+	r := startTwoShards(t, router.Config{})
+	subscriber := r.connectClient()
+	subscriber.requireExchange("SUBSCRIBE "+strings.Repeat("x", 2000), "-ERR channel or pattern size...", "PING", "+PONG")
+	r.cluster.Kill(r.cluster.ListShardNodes(0)...)
+	subscriber.sendCommands("SUBSCRIBE c")
+	subscriber.requireClosed()
+}
+
+func TestSubscriberIsDisconnectedBeforeAnOutboxDropsItsMessage(t *testing.T) {
+	t.Parallel() // In real time it mostly sleeps.
+	r := startTwoShards(t, router.Config{})
+	subscriber := r.connectClient()
+	subscriber.requireExchange("SUBSCRIBE c", "*3...")
+	r.cluster.Kill(r.cluster.ListShardNodes(0)...)
+	requireDurationBelow(t, keyspace.MessageRetentionMillis*time.Millisecond, subscriber.requireClosed)
+}
+
+func formatMessage(channel, payload string) string {
+	return fmt.Sprintf("*3 $7 message $%d %s $%d %s", len(channel), channel, len(payload), payload)
 }

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"slices"
 	"sync"
 
 	"github.com/slotkv/slotkv/internal/base/membudget"
@@ -14,16 +15,18 @@ const (
 	pushOverheadBytes     = 64
 )
 
-// push is an event for a connection from the goroutine of a shard stream. Exactly one of its pointers is set.
+// push is an event for a connection from a shard stream or a messagePoller. Exactly one of its pointers is set.
 type push struct {
 	invalidated *trackedKey
-	// ended has a result, and receiver has the message payload.
+	// ended may miss a message, and receiver has the message payload.
 	ended, receiver *subscription
 	channel         string
 	payload         []byte
 	// sharedBytes is the connection's part of the memory of payload, which all its receivers share.
 	sharedBytes int
-	position    wire.Position
+	// position is in the message log, and pushedPosition replaces it for a pushedSubscription.
+	position       uint64
+	pushedPosition wire.Position
 }
 
 // pushQueue holds the pushes of one connection. It is safe for concurrent use.
@@ -85,6 +88,16 @@ func (q *pushQueue) hasPush() bool {
 	return len(q.pushes) > 0
 }
 
+// listPushes accepts nil.
+func (q *pushQueue) listPushes() []push {
+	if q == nil {
+		return nil
+	}
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return slices.Clone(q.pushes)
+}
+
 // closeQueue accepts nil.
 func (q *pushQueue) closeQueue() {
 	if q != nil {
@@ -106,10 +119,14 @@ func (c *connection) deliverPushes() {
 		switch p := c.pushes.takePush(); {
 		case p.invalidated != nil:
 			c.deliverInvalidation(p.invalidated)
+		case p.ended != nil && p.ended.pushed != nil:
+			c.renewSubscription(p.ended.pushed)
 		case p.ended != nil:
-			c.renewSubscription(p.ended)
+			c.handleEndedSubscription(p.ended)
 		default:
-			p.receiver.deliveredPosition.Store(new(p.position))
+			if pushed := p.receiver.pushed; pushed != nil {
+				pushed.deliveredPosition.Store(new(p.pushedPosition))
+			}
 			c.deliverMessage(p.receiver, p.channel, p.payload)
 		}
 	}

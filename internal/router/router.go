@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/slotkv/slotkv/internal/base/descriptors"
@@ -71,10 +72,15 @@ type Router struct {
 	lifetime   context.Context
 	cancel     context.CancelFunc
 	isStopping atomic.Bool
+	// callLifetime outlasts all connections.
+	callLifetime context.Context
+	cancelCalls  context.CancelFunc
 	// successor is set during HandOver.
 	successor atomic.Pointer[successor]
 	// isAdopting is set while a predecessor may pass further connections.
 	isAdopting atomic.Bool
+	// restoring counts the adopted connections whose subscriptions have not started.
+	restoring sync.WaitGroup
 
 	pollers    []*clientconn.Poller
 	handshakes *clientconn.HandshakeLimiter
@@ -84,8 +90,11 @@ type Router struct {
 	tracker        keyTracker
 	scripts        scriptCache
 	forwarder      publicationForwarder
-	slowLog        statistics.SlowLog
-	counters       counters
+	messagePollers pollerTable
+	// backlogForwarding admits one forwardPage of an outbox that exceeds a page.
+	backlogForwarding *semaphore.Weighted
+	slowLog           statistics.SlowLog
+	counters          counters
 	// anonymousRole is the role of a client without credentials. It is nil until a node has reported it.
 	anonymousRole atomic.Pointer[auth.Role]
 	// declaredLibraries maps the name of each authenticated user to its library, which may be "".
@@ -109,7 +118,7 @@ func New(config Config) (*Router, error) {
 	config.ClientMemoryBytes = cmp.Or(config.ClientMemoryBytes, DefaultClientMemoryBytes)
 	r := &Router{
 		config: config, startTime: time.Now(), commands: buildCommandEntries(), connections: map[int64]*connection{},
-		handshakes: clientconn.NewHandshakeLimiter(config.ClientMemoryBytes),
+		handshakes: clientconn.NewHandshakeLimiter(config.ClientMemoryBytes), backlogForwarding: semaphore.NewWeighted(1),
 	}
 	r.slowLog.Threshold.Store(int64(cmp.Or(config.SlowThreshold, server.DefaultSlowThreshold)))
 	r.memory.LimitBytes = config.ClientMemoryBytes
@@ -124,6 +133,7 @@ func New(config Config) (*Router, error) {
 		go poller.Run()
 	}
 	r.lifetime, r.cancel = context.WithCancel(context.Background())
+	r.callLifetime, r.cancelCalls = context.WithCancel(context.Background())
 	config.Shards.OnPublication = r.queuePublication
 	config.Shards.RequestTimeout = config.RequestTimeout
 	r.shards = shardclient.New(config.Shards)
@@ -211,6 +221,8 @@ func (r *Router) Close() {
 	defer signalAfter(stopGracePeriod+r.config.RequestTimeout+replyDrainTimeout, (*clientconn.Conn).Kill).Stop()
 	r.running.Wait()
 	r.forwarder.waitUntilIdle(r.config.RequestTimeout)
+	waitForRegistration(r.callLifetime, r.getPollerVersions(), unsubscribeTimeout) // Counts would wait for filters that just vanish.
+	r.cancelCalls()
 	r.shards.Close()
 	r.closePollers()
 }

@@ -38,7 +38,9 @@ type sessionState struct {
 }
 
 type subscriptionState struct {
-	Topic       wire.Topic
+	Topic wire.Topic
+	// Position is as in subscription. ReplayAfter replaces it for a pushedSubscription.
+	Position    uint64
 	ReplayAfter *wire.Position
 }
 
@@ -78,9 +80,7 @@ func (c *connection) exportSession() *sessionState {
 		Handshake: c.handshake, Protocol: c.protocol, Principal: c.principal, Role: c.role.String(),
 		Blocked: c.suspendedBlock, StallDuration: c.timer.stallDuration,
 	}
-	for topic, subscribed := range c.subscriptions {
-		s.Subscriptions = append(s.Subscriptions, subscriptionState{topic, subscribed.deliveredPosition.Load()})
-	}
+	s.Subscriptions = c.exportSubscriptions()
 	if library, isDeclared := c.router.declaredLibraries.Load(c.identity.User.Load()); isDeclared {
 		s.DeclaredLibrary = library.(string)
 	}
@@ -144,16 +144,6 @@ func (c *connection) restoreSession(s *sessionState) {
 		}
 	}
 	c.restoreSubscriptions(s.Subscriptions)
-}
-
-func (c *connection) restoreSubscriptions(states []subscriptionState) {
-	for _, state := range states {
-		added, err := c.addSubscriptions(state.Topic.Kind, [][]byte{[]byte(state.Topic.Name)}, state.ReplayAfter)
-		c.isDraining = c.isDraining || err != nil
-		for _, s := range added {
-			c.confirmSubscription(s)
-		}
-	}
 }
 
 // suspendBlock has a blocking command that has had no effect dispatched again, by this router or its successor.

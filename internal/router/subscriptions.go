@@ -7,26 +7,18 @@ import (
 	"io"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/membudget"
-	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/outcome"
 	"github.com/slotkv/slotkv/internal/redis/resp"
-	"github.com/slotkv/slotkv/internal/server"
 	"github.com/slotkv/slotkv/internal/server/session"
-	"github.com/slotkv/slotkv/internal/shardclient"
 	"github.com/slotkv/slotkv/internal/shardclient/wire"
 )
 
-const (
-	// listenerOverheadBytes estimates a subscription or a trackedKey with its call.
-	listenerOverheadBytes = 1 << 10
-	// resubscriptionDelay follows a refusal. After a cutover or a failover there is none.
-	resubscriptionDelay = 100 * time.Millisecond
-)
+// listenerOverheadBytes estimates a subscription or a trackedKey with its call.
+const listenerOverheadBytes = 1 << 10
 
 var errListenerMemory = outcome.NewRefusal(outcome.Memory).WithDetailf("the router's memory for tracked keys and subscriptions is exhausted")
 
@@ -36,7 +28,7 @@ var topicKinds = map[string]wire.TopicKind{
 }
 
 func init() {
-	subscribe, unsubscribe := commandEntry{handler: handleSubscribe, isExclusive: true}, commandEntry{handler: handleUnsubscribe}
+	subscribe, unsubscribe := commandEntry{handler: handleSubscribe, isExclusive: true}, commandEntry{handler: handleUnsubscribe, isExclusive: true}
 	registerCommands(map[string]commandEntry{
 		"ssubscribe": subscribe, "subscribe": subscribe, "psubscribe": subscribe,
 		"sunsubscribe": unsubscribe, "unsubscribe": unsubscribe, "punsubscribe": unsubscribe,
@@ -44,84 +36,71 @@ func init() {
 	})
 }
 
-// subscription is one connection's use of a channel. Its call follows the channel's slot, and the client does not notice.
+type subscriptionPhase uint8
+
+const (
+	subscriptionJoining subscriptionPhase = iota
+	subscriptionActive
+	subscriptionEnded
+)
+
+// subscription is one connection's use of a topic.
 type subscription struct {
 	topic  wire.Topic
 	pushes *pushQueue
-	call   shardclient.Call
-	// started receives the outcome of the first call.
+	// One of poller and pushed is set.
+	poller *messagePoller
+	pushed *pushedSubscription
+	// version is the first of the poller's topics that includes the subscription.
+	version uint64
+	// started receives one outcome, unless the subscription was resumed from a position.
 	started chan outcome.Error
 	memory  membudget.Reservation
-	// deliveredPosition is that of the confirmation, and then of the last message that the client was sent.
-	deliveredPosition atomic.Pointer[wire.Position]
+
+	// The poller's mutex guards the remaining fields until the subscription has ended.
+	state subscriptionPhase
+	// position precedes the first message of the subscription. It is 0 until the leader has confirmed that.
+	position uint64
+	isDenied bool
 }
 
-// HandleSubscribed implements shardclient.Subscriber.
-func (s *subscription) HandleSubscribed() {
-	s.deliveredPosition.CompareAndSwap(nil, new(s.call.Request.ReplayAfter))
-	s.reportStart(outcome.Error{})
-}
-
-// HandleMessage implements shardclient.Subscriber.
-func (s *subscription) HandleMessage(channel string, payload []byte, receiverCount int) {
-	s.pushes.addPush(push{
-		receiver: s, channel: channel, payload: payload, sharedBytes: len(payload) / receiverCount, position: s.call.Request.ReplayAfter,
-	})
-}
-
-// HandleResult implements shardclient.Handler.
-func (s *subscription) HandleResult(call *shardclient.Call) {
-	s.reportStart(call.Result.Err)
-	if call.Result.Err.Kind == 0 {
-		s.pushes.addPush(push{ended: s})
-	} else {
-		time.AfterFunc(resubscriptionDelay, func() { s.pushes.addPush(push{ended: s}) })
-	}
-}
-
-func (s *subscription) reportStart(err outcome.Error) {
-	select {
-	case s.started <- err:
-	default:
-	}
-}
-
-func (c *connection) submitSubscription(s *subscription) {
-	s.call.Handler, s.call.Request = s, shardclient.Request{
-		Mode: wire.ModeSubscribe, Slot: slot.HashKey(s.topic.GetKey()), Watches: []wire.Watch{{Key: []byte(s.topic.Name)}},
-		TopicKind: s.topic.Kind, ReplayAfter: s.call.Request.ReplayAfter, Principal: c.principal, Subscriber: s,
-	}
-	c.router.shards.Submit(&s.call)
-}
-
-func (c *connection) renewSubscription(s *subscription) {
-	switch {
-	case c.subscriptions[s.topic] != s:
-	case s.call.Result.IsDenied:
+// handleEndedSubscription disconnects the client, which has no other way to learn that it misses messages.
+func (c *connection) handleEndedSubscription(s *subscription) {
+	if c.subscriptions[s.topic] == s && s.isDenied {
 		c.handleDenial()
-	case s.call.Result.Err.Kind == outcome.Failed:
-		c.isDraining = true // The node has dropped a message.
-	default:
-		c.submitSubscription(s)
 	}
+	c.isDraining = c.isDraining || c.subscriptions[s.topic] == s
 }
 
-// handleSubscribe subscribes to all channels or to none.
 func handleSubscribe(c *connection, cmd *command.Command, args [][]byte) error {
+	return c.subscribeToTopics(cmd, args, false)
+}
+
+// subscribeToTopics subscribes to all channels or to none. isPushed selects a pushedSubscription for each.
+func (c *connection) subscribeToTopics(cmd *command.Command, args [][]byte, isPushed bool) error {
 	kind := topicKinds[cmd.Name]
-	added, err := c.addSubscriptions(kind, args[1:], nil)
+	var requested []subscriptionState
+	for _, channel := range args[1:] {
+		state := subscriptionState{Topic: wire.Topic{Kind: kind, Name: string(channel)}}
+		if isPushed {
+			state.ReplayAfter = new(wire.Position)
+		}
+		requested = append(requested, state)
+	}
+	added, err := c.addSubscriptions(requested)
+	if err != nil {
+		return err
+	}
 	c.isSubscribing = true
 	return c.startTask(args, func(ctx context.Context, args [][]byte) taskResult {
-		if err == nil {
-			err = waitForSubscriptions(ctx, added)
-		}
+		err := waitForSubscriptions(ctx, added, c.computeTaskDeadline())
 		return func() error {
 			c.isSubscribing = false
 			if err != nil {
 				for _, s := range added {
 					c.cancelSubscription(s)
 				}
-				return err
+				return c.handleSubscriptionError(cmd, args, err)
 			}
 			for _, channel := range args[1:] {
 				if s := added[wire.Topic{Kind: kind, Name: string(channel)}]; s != nil {
@@ -134,40 +113,63 @@ func handleSubscribe(c *connection, cmd *command.Command, args [][]byte) error {
 	})
 }
 
-// addSubscriptions starts a call for each new channel. replayAfter may be nil.
-func (c *connection) addSubscriptions(kind wire.TopicKind, channels [][]byte, replayAfter *wire.Position,
-) (added map[wire.Topic]*subscription, _ error) {
+// handleSubscriptionError closes the connection without a reply in an outage. SUBSCRIBE cannot fail that way in Valkey, so
+// libraries repeat their subscriptions only after a disconnect.
+func (c *connection) handleSubscriptionError(cmd *command.Command, args [][]byte, err error) error {
+	switch cause := outcome.Classify(err); {
+	case wire.ModePoll.IsUnsupportedError(err):
+		return c.subscribeToTopics(cmd, args, true)
+	case cause.Kind == outcome.Failed, cause.Cause == outcome.Memory:
+		return err
+	default:
+		c.router.counters.countError(cause)
+		c.isDraining = true
+		return nil
+	}
+}
+
+// addSubscriptions starts all new subscriptions or none.
+func (c *connection) addSubscriptions(requested []subscriptionState) (added map[wire.Topic]*subscription, err error) {
 	added = map[wire.Topic]*subscription{}
-	for _, channel := range channels {
-		if err := server.CheckTopicName(channel); err != nil && kind != wire.ShardChannel {
-			return added, err
-		}
-		topic := wire.Topic{Kind: kind, Name: string(channel)}
-		if c.subscriptions[topic] != nil || added[topic] != nil {
+	var ordered []*subscription
+	for _, state := range requested {
+		if c.subscriptions[state.Topic] != nil || added[state.Topic] != nil {
 			continue
 		}
-		s := &subscription{topic: topic, pushes: c.acquirePushQueue(), started: make(chan outcome.Error, 1)}
-		s.memory.Budget = &c.router.listenerMemory
-		if !s.memory.TryGrow(listenerOverheadBytes + 3*len(channel)) {
-			return added, errListenerMemory
+		s := &subscription{topic: state.Topic, position: state.Position, pushes: c.acquirePushQueue(), started: make(chan outcome.Error, 1)}
+		if state.ReplayAfter != nil {
+			s.pushed = newPushedSubscription(s, *state.ReplayAfter)
 		}
-		if replayAfter != nil {
-			s.call.Request.ReplayAfter = *replayAfter
-			s.deliveredPosition.Store(replayAfter)
+		s.memory.Budget, added[s.topic], ordered = &c.router.listenerMemory, s, append(ordered, s)
+		if err = s.topic.CheckName(); err == nil && !s.memory.TryGrow(listenerOverheadBytes+3*len(s.topic.Name)) {
+			err = errListenerMemory
 		}
-		added[s.topic] = s
-		c.submitSubscription(s)
+		if err != nil {
+			for _, s := range ordered {
+				s.memory.Release()
+			}
+			return nil, err
+		}
 	}
+	for _, s := range ordered {
+		if s.pushed != nil {
+			c.submitSubscription(s.pushed)
+		}
+	}
+	c.router.startSubscriptions(c.principal, slices.DeleteFunc(ordered, func(s *subscription) bool { return s.pushed != nil }))
 	return added, nil
 }
 
-func waitForSubscriptions(ctx context.Context, added map[wire.Topic]*subscription) error {
+func waitForSubscriptions(ctx context.Context, added map[wire.Topic]*subscription, deadline time.Time) error {
+	timedOut := time.After(time.Until(deadline))
 	for _, s := range added {
 		select {
 		case err := <-s.started:
 			if err.Kind != 0 {
 				return err
 			}
+		case <-timedOut:
+			return outcome.NewRefusal(outcome.Timeout)
 		case <-ctx.Done():
 			return outcome.NewRefusal(outcome.Disconnected)
 		}
@@ -175,8 +177,42 @@ func waitForSubscriptions(ctx context.Context, added map[wire.Topic]*subscriptio
 	return nil
 }
 
+// exportSubscriptions returns for each subscription the position up to which the client has its messages.
+func (c *connection) exportSubscriptions() (states []subscriptionState) {
+	positions := map[*subscription]uint64{}
+	for _, s := range c.subscriptions {
+		if s.pushed != nil {
+			states = append(states, subscriptionState{Topic: s.topic, ReplayAfter: s.pushed.deliveredPosition.Load()})
+		} else {
+			positions[s] = s.poller.getPosition(s)
+		}
+	}
+	// Each message up to those positions has been queued by now.
+	for _, p := range c.pushes.listPushes() {
+		if position, exists := positions[p.receiver]; exists {
+			positions[p.receiver] = min(position, p.position-1)
+		}
+	}
+	for s, position := range positions {
+		states = append(states, subscriptionState{Topic: s.topic, Position: position})
+	}
+	return states
+}
+
+func (c *connection) restoreSubscriptions(states []subscriptionState) {
+	added, err := c.addSubscriptions(states)
+	c.isDraining = c.isDraining || err != nil
+	for _, s := range added {
+		c.confirmSubscription(s)
+	}
+}
+
 func (c *connection) cancelSubscription(s *subscription) {
-	c.router.shards.Cancel(&s.call)
+	if s.pushed != nil {
+		c.router.shards.Cancel(&s.pushed.call)
+	} else {
+		s.poller.removeSubscription(s)
+	}
 	s.memory.Release()
 	if c.subscriptions[s.topic] == s && s.topic.Kind == wire.ShardChannel {
 		c.shardChannelCount--
@@ -209,6 +245,7 @@ func (c *connection) cancelSubscriptions() {
 	}
 }
 
+// handleUnsubscribe replies once the counts of subscribers omit the channels. It does not fail in an outage.
 func handleUnsubscribe(c *connection, cmd *command.Command, args [][]byte) error {
 	kind := topicKinds[cmd.Name]
 	var channels []string
@@ -226,13 +263,23 @@ func handleUnsubscribe(c *connection, cmd *command.Command, args [][]byte) error
 	if len(channels) == 0 {
 		return c.queueReply(session.Push{cmd.Name, nil, c.countSubscriptions(kind)})
 	}
+	versions := pollerVersions{}
 	for _, channel := range channels {
 		if s := c.subscriptions[wire.Topic{Kind: kind, Name: channel}]; s != nil {
-			c.cancelSubscription(s)
+			if c.cancelSubscription(s); s.poller != nil {
+				versions[s.poller] = s.poller.getVersion()
+			}
 		}
 		session.WriteValue(&c.work.scratch, session.Push{cmd.Name, channel, c.countSubscriptions(kind)})
 	}
-	return c.queueScratchReply()
+	reply := c.work.takeScratch(nil)
+	return c.startTask(args, func(ctx context.Context, _ [][]byte) taskResult {
+		waitForRegistration(ctx, versions, unsubscribeTimeout)
+		return func() error {
+			c.work.scratch.WriteRaw(reply)
+			return c.queueScratchReply()
+		}
+	})
 }
 
 func (c *connection) deliverMessage(s *subscription, channel string, payload []byte) {

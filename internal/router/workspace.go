@@ -34,6 +34,8 @@ type request struct {
 	arrival, deadline       time.Time
 	// usesChannels makes the request wait for all earlier ones, so that a subscriber finds the writes that a message announces.
 	usesChannels bool
+	// outboxPosition is that of the last message that the request has left for forwarding, or 0.
+	outboxPosition uint64
 	// watches is the connection's at the arrival, or nil.
 	watches *watchSet
 	// script is set if payload carries its body to the shard.
@@ -69,6 +71,9 @@ type workspace struct {
 	// task suspends the parsing of input, and so does deferredArgs, a command that waits for all earlier replies.
 	task         *task
 	deferredArgs [][]byte
+	// heldCount replies wait for the forwarding of their messages. forwarding is nil unless one is in progress.
+	heldCount  int
+	forwarding *forwarding
 	// unsentRefusal is the last entry of queue that has raised a barrier. No barrier ends before its reply.
 	unsentRefusal *entry
 

@@ -58,6 +58,7 @@ func (b *batch) prepareRequest(op *operation) {
 	if b.request.Script = nil; b.request.IsScript && op.command != nil && strings.HasPrefix(op.command.Name, "eval") {
 		b.request.Script = op.args[1]
 	}
+	b.request.UsesOnlyMessageLog = op.flags&command.PubSub != 0 && (op.command != nil || b.routed != nil && b.routed.current.IsInternal)
 	b.request.IsImporter = op.flags&command.Importer != 0
 }
 

@@ -1,14 +1,16 @@
 package server
 
 import (
+	"slices"
+
+	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/redis/command"
-	"github.com/slotkv/slotkv/internal/server/pubsub"
+	"github.com/slotkv/slotkv/internal/redis/keyspace"
+	"github.com/slotkv/slotkv/internal/redis/resp"
 	"github.com/slotkv/slotkv/internal/server/session"
+	"github.com/slotkv/slotkv/internal/server/shardservice"
 	"github.com/slotkv/slotkv/internal/shardclient/wire"
 )
-
-// MaxTopicBytes bounds a cluster-wide channel and a pattern, because matching them can take quadratic time.
-const MaxTopicBytes = 1 << 10
 
 const (
 	errNeedsRouter = command.Error("ERR cluster-wide channels need a router; on a node, use SPUBLISH and SSUBSCRIBE")
@@ -28,28 +30,31 @@ func registerClusterChannelCommands() {
 
 func requireRouter(*client, [][]byte) error { return errNeedsRouter }
 
-// CheckTopicName fails for the name of a cluster-wide channel or pattern above MaxTopicBytes.
-func CheckTopicName(name []byte) error {
-	if len(name) > MaxTopicBytes {
-		return command.Errorf("ERR channel or pattern size in bytes is %d, which exceeds the limit of %d", len(name), MaxTopicBytes)
-	}
-	return nil
-}
-
 func runClusterPublish(c *command.Context) error {
 	b, isBatch := c.Publisher.(*batch)
 	if !isBatch || b.routed == nil {
 		return errNeedsRouter
 	}
-	err := CheckTopicName(c.Args[1])
+	err := wire.Topic{Kind: wire.ClusterChannel, Name: string(c.Args[1])}.CheckName()
 	if err != nil {
 		return err
 	}
-	var forwarder pubsub.Subscriber
-	if target := b.operation.route; !target.hasSlot || target.slot != wire.ClusterChannelSlot {
-		forwarder = b.routed.origin
+	subscriberCount := 0
+	user, forwardsOutbox := b.routed.origin.GetOutboxUser()
+	hasOutbox := forwardsOutbox && c.ClusterVersion.Supports(clusterversion.MessageLogs)
+	// A script does not wait for the earlier commands of its pipeline, so it needs the outbox in any slot.
+	isScript := b.operation.flags&command.MayRunScript != 0
+	switch target := b.operation.route; {
+	case !target.hasSlot:
+		b.routed.repetitionCause = shardservice.ErrNeedsSlot
+		return shardservice.ErrNeedsSlot
+	case target.slot == wire.ClusterChannelSlot && !(isScript && hasOutbox):
+		subscriberCount, err = b.publishMessage(keyspace.Message{Kind: keyspace.ClusterMessage, Channel: c.Args[1], Payload: c.Args[2]})
+	case hasOutbox:
+		_, err = b.appendMessage(keyspace.Message{Kind: keyspace.OutboundMessage, User: []byte(user), Channel: c.Args[1], Payload: c.Args[2]})
+	default:
+		_, err = b.prepareMessage(wire.ClusterChannel, c.Args[1], c.Args[2], b.routed.origin)
 	}
-	subscriberCount, err := b.prepareMessage(wire.ClusterChannel, c.Args[1], c.Args[2], forwarder)
 	if err == nil {
 		c.Reply.WriteInt(int64(subscriberCount))
 	}
@@ -58,7 +63,7 @@ func runClusterPublish(c *command.Context) error {
 
 // newTopicQuery returns a subcommand of PUBSUB. handleDirect, if set, replaces query for direct clients.
 func newTopicQuery(name string, arity int, handleDirect handler, kind wire.TopicKind,
-	query func(broker *pubsub.Broker, kind wire.TopicKind, names [][]byte) any,
+	query func(server *Server, kind wire.TopicKind, names [][]byte) any,
 ) *command.Command {
 	row := markLinear("the channels", newCommand(name, arity, command.PubSub, handleDirect, ""))
 	if kind != wire.ShardChannel {
@@ -69,25 +74,47 @@ func newTopicQuery(name string, arity int, handleDirect handler, kind wire.Topic
 		if !isBatch {
 			return errNeedsRouter
 		}
-		session.WriteValue(c.Reply, query(b.server.broker, kind, c.Args[2:]))
+		session.WriteValue(c.Reply, query(b.server, kind, c.Args[2:]))
 		return nil
 	}
 	return row
 }
 
+// listTopics returns the names of the topics of kind that have a subscriber on this node, in any order.
+func (s *Server) listTopics(kind wire.TopicKind) []string {
+	names := append(s.config.Shard().GetMessageIndex().ListTopics(kind), s.broker.ListTopics(kind)...)
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
 // listChannels leaves the matching of a pattern to the router.
-func listChannels(broker *pubsub.Broker, kind wire.TopicKind, _ [][]byte) any {
-	return broker.ListTopics(kind)
+func listChannels(server *Server, kind wire.TopicKind, _ [][]byte) any {
+	return server.listTopics(kind)
 }
 
-func countTopics(broker *pubsub.Broker, kind wire.TopicKind, _ [][]byte) any {
-	return len(broker.ListTopics(kind))
+func countTopics(server *Server, kind wire.TopicKind, _ [][]byte) any {
+	return len(server.listTopics(kind))
 }
 
-func countSubscribers(broker *pubsub.Broker, kind wire.TopicKind, names [][]byte) any {
+func countSubscribers(server *Server, kind wire.TopicKind, names [][]byte) any {
 	var counts []any
 	for _, name := range names {
-		counts = append(counts, name, broker.CountSubscribers(wire.Topic{Kind: kind, Name: string(name)}))
+		topic := wire.Topic{Kind: kind, Name: string(name)}
+		counts = append(counts, name, server.config.Shard().GetMessageIndex().CountSubscribers(topic)+server.broker.CountSubscribers(topic))
 	}
 	return counts
+}
+
+// prefixOutboxPosition tells the router of the outbound messages of the operation whose result starts at mark.
+func prefixOutboxPosition(c *command.Context, mark resp.Mark) {
+	for _, message := range slices.Backward(c.AppendedMessages) {
+		if message.Kind == keyspace.OutboundMessage {
+			result := resp.Writer{Protocol: c.Reply.Protocol}
+			result.MoveFrom(c.Reply, mark, c.Reply.GetMark())
+			c.Reply.Truncate(mark)
+			c.Reply.WriteRaw(wire.AppendOutboxPrefix(nil, message.Position))
+			c.Reply.MoveFrom(&result, resp.Mark{}, result.GetMark())
+			return
+		}
+	}
 }

@@ -1,12 +1,14 @@
 package server
 
 import (
+	"encoding/gob"
 	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/slotkv/slotkv/internal/server/pubsub"
+	"github.com/slotkv/slotkv/internal/shard"
 )
 
 func TestFollowerRelaysMessagesUntilACutoverOrFailover(t *testing.T) {
@@ -73,5 +75,47 @@ func TestSubscriptionReceivesOnlyTheMessagesOfItsOwnSource(t *testing.T) {
 	publisher.requireExchange("SPUBLISH {b}news text", ":1")
 	for _, subscriber := range subscribers {
 		subscriber.requireReplies("*3 $8 smessage $7 {b}news $4 text")
+	}
+}
+
+// enqueueConfirmedMessage stands for a publisher that is descheduled between its commit and its broadcast.
+func enqueueConfirmedMessage(t *testing.T, server *Server, payload string, epoch uint64) *pubsub.Message {
+	message, err := server.broker.NewMessage([]byte("{b}news"), []byte(payload))
+	require.NoError(t, err)
+	t.Cleanup(message.Release)
+	message.Position.Epoch = epoch
+	server.broker.EnqueuePublications([]*pubsub.Message{message}, shard.CommitFuture{})
+	return message
+}
+
+func TestNewSubscriberGetsNoMessageThatWasConfirmedEarlier(t *testing.T) {
+	s, publisher, relayedSubscriber, _ := startForwardingShard(t)
+	for _, subscriber := range []*testClient{s.connect(), relayedSubscriber} {
+		enqueueConfirmedMessage(t, s.findLeader().server, "late", 0)
+		subscriber.requireExchange("READONLY", "+OK", "SSUBSCRIBE {b}news", "*3 $10 ssubscribe $7 {b}news :1")
+		publisher.requireExchange("SPUBLISH {b}news text", ":1")
+		subscriber.requireReplies("*3 $8 smessage $7 {b}news $4 text")
+	}
+}
+
+func TestFeedSendsTheOwnershipBeforeAMessageOfANewerEpoch(t *testing.T) {
+	s, _, _, _ := startForwardingShard(t)
+	leader := s.findLeader().server
+	conn, err := s.findFollowers()[0].server.config.Endpoint.DialStream(t.Context(), leader.config.Endpoint.GetAddress(), "server.relay_messages")
+	require.NoError(t, err)
+	defer conn.Close()
+	decoder := gob.NewDecoder(conn)
+	receiveFrame := func() (isMessage bool) {
+		var frame struct{ IsMessage bool }
+		require.NoError(t, decoder.Decode(&frame))
+		return frame.IsMessage
+	}
+	require.False(t, receiveFrame())
+	for range 3 {
+		leader.broker.BroadcastResolved(enqueueConfirmedMessage(t, leader, "text", 1000))
+		require.False(t, receiveFrame(), "the message precedes the heartbeat")
+		for !receiveFrame() {
+			continue
+		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/slotkv/slotkv/internal/base/clock"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/command"
+	"github.com/slotkv/slotkv/internal/redis/keyspace"
 	"github.com/slotkv/slotkv/internal/server/compat"
 	"github.com/slotkv/slotkv/internal/server/pubsub"
 	"github.com/slotkv/slotkv/internal/server/refusal"
@@ -32,7 +33,7 @@ func init() {
 		"Served by the slot's leader, and after READONLY by its followers. They push sunsubscribe after a cutover or failover."))
 	unsubscribe := markLinear("the channels", newCommand("sunsubscribe", -1, command.PubSub|stateful, handleUnsubscribe, ""))
 	publish := markLinear("the subscribers", newCommand("spublish", 3, command.PubSub|command.Fast, handlePublish,
-		"Messages are not stored, and are delivered at most once."))
+		"A direct subscriber gets a message at most once."))
 	subscribe.Keys, unsubscribe.Keys, publish.Keys = command.AllKeys, command.AllKeys, command.FirstKey
 	command.RegisterGroup("pubsub", subscribe, unsubscribe, allowInScripts(publish, runPublish), newContainer("pubsub",
 		newTopicQuery("shardchannels", -2, handleShardChannels, wire.ShardChannel, listChannels),
@@ -250,7 +251,7 @@ func (b *batch) DiscardPublications() { b.cancelCallbacks() }
 // PreparePublication implements command.Publisher. It delivers nothing yet: a client resends a
 // redirected SPUBLISH, and a transaction or script may still run again or roll back.
 func (b *batch) PreparePublication(channel, payload []byte) (subscriberCount int, _ error) {
-	return b.prepareMessage(wire.ShardChannel, channel, payload, nil)
+	return b.publishMessage(keyspace.Message{Kind: keyspace.ShardMessage, Channel: channel, Payload: payload})
 }
 
 // prepareMessage also keeps a message without subscribers, for those that are on their way from another node.
@@ -287,7 +288,7 @@ func handleShardChannels(c *client, args [][]byte) error {
 		return command.NewArityError("pubsub|shardchannels")
 	}
 	if len(args) == 2 {
-		return c.reply(c.server.broker.ListTopics(wire.ShardChannel))
+		return c.reply(c.server.listTopics(wire.ShardChannel))
 	}
 	// Matching can take quadratic time, so it gets one processor and no worker.
 	c.batch.turn.SuspendOutsideClass()
@@ -297,7 +298,7 @@ func handleShardChannels(c *client, args [][]byte) error {
 		return errChannelMatchTimeout
 	}
 	defer c.server.channelMatching.Release(1)
-	channels := slices.DeleteFunc(c.server.broker.ListTopics(wire.ShardChannel), func(channel string) bool {
+	channels := slices.DeleteFunc(c.server.listTopics(wire.ShardChannel), func(channel string) bool {
 		return ctx.Err() != nil || !command.MatchGlobWhile(args[2], []byte(channel), func(int) bool { return ctx.Err() == nil })
 	})
 	if ctx.Err() != nil {

@@ -20,6 +20,8 @@ type routedBatch struct {
 	current *shardservice.Operation
 	// isStreaming is set while origin is in Server.streams.
 	isStreaming bool
+	// repetitionCause is set by a publication whose operation must run again, because a script may ignore the error.
+	repetitionCause error
 }
 
 var routedBatchPool = sync.Pool{New: func() any {
@@ -90,9 +92,6 @@ func (r *routedBatch) submitOperation(op *operation) (result shard.Result) {
 		default:
 			b.turn.Suspend()
 			result = r.shard.ExecuteOnShard(&b.context, &b.request)
-			if result.Status == shard.Executed && result.Err == nil {
-				b.enqueuePublications(result.CommitFuture)
-			}
 		}
 		if result.Status != shard.Executed || result.Err != nil {
 			b.cancelCallbacks()
@@ -115,13 +114,20 @@ func (r *routedBatch) runOperation(context *command.Context) (err error) {
 	if op.ReadKeys != nil {
 		*op.ReadKeys = shardservice.KeySet{}
 	}
+	r.repetitionCause = nil
+	mark := context.Reply.GetMark()
 	if w, isWaiter := op.Waiter.(*queuedWaiter); isWaiter {
 		err = w.runCommand(r.batch, func() error { return op.RunCommand(context) })
 	} else {
 		err = op.RunCommand(context)
 	}
+	if r.repetitionCause != nil {
+		return r.repetitionCause
+	} else if err == nil {
+		prefixOutboxPosition(context, mark)
+	}
 	if op.Attempt != nil {
-		op.Attempt.HasSideEffects = len(r.batch.publications) > 0
+		op.Attempt.HasSideEffects = len(r.batch.publications)+len(context.AppendedMessages) > 0
 	}
 	return err
 }

@@ -44,7 +44,7 @@ func TestOnlyAWriteOfAUserWhoMayWriteAdvancesTheClock(t *testing.T) {
 
 func TestRequestBeyondTheLimitsOfItsModeIsRefused(t *testing.T) {
 	stream := openTestStream(t, startReplicas(t, Config{}, 1, 10).findLeader())
-	longName := []wire.Watch{{Key: make([]byte, MaxTopicBytes+1)}}
+	longName := []wire.Watch{{Key: make([]byte, wire.MaxTopicBytes+1)}}
 	for expected, request := range map[string]wire.Request{
 		"pattern size in bytes is 1025":        {Mode: wire.ModeSubscribe, TopicKind: wire.ChannelPattern, Watches: longName},
 		"exceeds the limit of 1024":            {Mode: wire.ModeSubscribe, TopicKind: wire.ClusterChannel, Watches: longName},

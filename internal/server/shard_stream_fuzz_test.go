@@ -64,6 +64,7 @@ func addStreamSeeds(f *testing.F, principal uint32) {
 		wire.ModePipeline: {"INCR", "{b}k"}, wire.ModeTransaction: {"GET", "{b}k"}, wire.ModeWatch: {"WATCH", "{b}k"},
 		wire.ModeWait: {"BLPOP", "{b}list", "0"}, wire.ModeSlotRange: {"SCAN", "0"}, wire.ModeShard: {"SCRIPT", "EXISTS", "x"},
 		wire.ModeFence: nil, wire.ModeMap: nil, wire.ModePing: nil, wire.ModeTrack: nil, wire.ModeSubscribe: nil,
+		wire.ModePoll: nil, wire.ModeReadOutbox: nil, wire.ModeForward: nil,
 	} {
 		request := wire.Request{
 			CallID: 1, Mode: wire.Mode(mode), Slot: slotOfB, LastSlot: slotOfC, ID: wire.RequestID{Sequence: 1}, CommandCount: 1,
@@ -80,6 +81,9 @@ func addStreamSeeds(f *testing.F, principal uint32) {
 		request.PayloadBytes = 0
 		f.Add(request.AppendFrame(nil))
 	}
+	poll := wire.Poll{Version: 1, Topics: []wire.TopicCount{{Topic: wire.Topic{Kind: wire.ChannelPattern, Name: "*"}, SubscriberCount: 1}}}
+	f.Add((&wire.Request{CallID: 1, Principal: principal, Mode: wire.ModePoll, Payload: poll.AppendPayload(nil)}).AppendFrame(nil))
+	f.Add((&wire.Request{CallID: 1, Principal: principal, Mode: wire.ModeForward, Payload: (&wire.LogMessage{Slot: 1, Position: 1}).AppendField(nil)}).AppendFrame(nil))
 }
 
 // silentTB discards logs, because a fuzz target must not call the methods of its testing.F.

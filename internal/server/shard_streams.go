@@ -99,6 +99,4 @@ func (h streamHost) CheckRole(user string, role auth.Role, cmd *command.Command)
 	return session.NewRoleError(user, cmd.FullName)
 }
 
-func (streamHost) CheckTopicName(name []byte) error { return CheckTopicName(name) }
-
 func (h streamHost) GetLibrary(user string) string { return h.server.config.Users.GetLibrary(user) }

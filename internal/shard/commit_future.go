@@ -87,6 +87,11 @@ func (t CommitFuture) waitUntilApplied(ctx context.Context) (isApplied bool, err
 	return t.batch.isApplied, nil
 }
 
+// IsSuperseded reports whether this replica has begun a later leader term than that of the command.
+func (t CommitFuture) IsSuperseded() bool {
+	return t.batch != nil && t.batch.committer.isSuperseded()
+}
+
 // IsResolved reports whether Wait would return at once.
 func (t CommitFuture) IsResolved() bool {
 	return t.batch == nil || Outcome(t.batch.outcome.Load()) != outcomePending

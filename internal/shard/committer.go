@@ -65,6 +65,8 @@ type CommitStats struct {
 
 // commitHooks connect a committer to its leader term. None may block.
 type commitHooks struct {
+	// isSuperseded reports whether the replica has begun a later leader term.
+	isSuperseded func() bool
 	// isApplicable reports whether the next entry to apply will be accepted.
 	isApplicable func(entry []byte) bool
 	// onApplied runs for each batch whose effects have reached the store, in order.

@@ -31,6 +31,8 @@ type Request struct {
 	AccessesWholeSlot bool
 	// IsImporter admits the request to a slot that a live import has fenced.
 	IsImporter bool
+	// UsesOnlyMessageLog admits the request to any fenced slot. It is never spilled, because a restore may hold the spill record.
+	UsesOnlyMessageLog bool
 	// Arrival is when the request was received. It starts MaxHold.
 	Arrival time.Time
 	// IsScript lets the request end as Overloaded. QueueWait is the time for which it has waited before Execute.

@@ -185,10 +185,13 @@ func (x *execution) runLocked(c *command.Context) Result {
 		result.CommitFuture, result.Status = x.leader.commitRecord(attempt)
 	case !c.HasEffects():
 		result.CommitFuture = x.leader.committer.addRead()
-	case x.locks.isExclusive && x.multiEntryWrite == nil && !r.isMaintenance() && c.ShouldSpill():
+	case x.locks.isExclusive && x.multiEntryWrite == nil && !r.isMaintenance() && !r.UsesOnlyMessageLog && c.ShouldSpill():
 		result.CommitFuture, result.Status = x.commitSpilled(c, attempt)
 	default:
 		result.CommitFuture, result.Status = x.commit(c, attempt)
+	}
+	if result.CommitFuture.hasEffects && len(c.AppendedMessages) > 0 {
+		x.leader.messageIndex.AddMessages(r.Slot, c.AppendedMessages)
 	}
 	if result.Status != Executed {
 		c.Reply.Truncate(mark)
@@ -234,7 +237,7 @@ func (x *execution) runRequest(c *command.Context) error {
 		}
 		state.load(c)
 	}
-	if state.isFenced.Load() && !r.AccessesWholeSlot && !r.runsDuringRestore {
+	if state.isFenced.Load() && !r.AccessesWholeSlot && !r.runsDuringRestore && !r.UsesOnlyMessageLog {
 		if err := c.CheckFence(r.IsImporter); err != nil {
 			return err
 		}

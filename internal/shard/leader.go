@@ -11,6 +11,7 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/raft/replica"
+	"github.com/slotkv/slotkv/internal/shard/messageindex"
 	"github.com/slotkv/slotkv/internal/shard/watchtoken"
 	"github.com/slotkv/slotkv/internal/storage"
 )
@@ -36,6 +37,7 @@ type Leader struct {
 	scripts          scriptCache
 	tokenCommits     tokenCommits
 	attempts         attemptTable
+	messageIndex     messageindex.Index
 	watchTokens      *watchtoken.Table
 	// longTransactions maps an *execution, or during the commit a *longTransaction, to its longTransaction.
 	longTransactions sync.Map
@@ -50,7 +52,9 @@ type Leader struct {
 
 func newLeader(s *Shard, leaderTerm *replica.LeaderTerm) *Leader {
 	l := &Leader{shard: s, LeaderTerm: leaderTerm, ended: leaderTerm.Context().Done(), overlay: s.store.NewOverlay(), isStopped: make(chan struct{})}
+	termNumber := s.leaderTermCount.Add(1)
 	l.committer = newCommitter(l, commitHooks{
+		isSuperseded: func() bool { return s.leaderTermCount.Load() != termNumber },
 		isApplicable: func(entry []byte) bool { return s.checkOwnership(DecodeEffects(entry)) == nil },
 		onApplied:    l.overlay.Release,
 		onConfirmed:  s.config.OnCommit,
@@ -86,6 +90,7 @@ func (l *Leader) end() {
 		for id := range slot.ID(slot.Count) {
 			l.overlay.Invalidate(id)
 			l.slots[id].watches.Load().notifyAll()
+			l.messageIndex.CloseSlot(id)
 		}
 		if last := l.shard.election.Load(); !last.hasRemoteLeader {
 			l.shard.election.CompareAndSwap(last, &election{isIsolated: last.isIsolated, since: time.Now()})

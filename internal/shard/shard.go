@@ -89,6 +89,7 @@ type Shard struct {
 	clock  hlc.Clock
 	closed closedPosition
 
+	leaderTermCount     atomic.Uint64
 	unwatchedWriteCount atomic.Int64
 
 	requestLatencies RequestLatencies

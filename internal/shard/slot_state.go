@@ -55,6 +55,7 @@ func (l *Leader) resetSlot(id slot.ID) {
 	state := &l.slots[id]
 	l.overlay.Invalidate(id)
 	l.watchTokens.InvalidateSlot(id) // IssueWatchToken relies on this order.
+	l.messageIndex.CloseSlot(id)
 	l.setGate(state, gateOpen)
 	state.throttle.Store(nil)
 	state.counters.RequestSweep(0)

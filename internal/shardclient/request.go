@@ -47,6 +47,8 @@ type Request struct {
 	Watches []wire.Watch
 	// ReportsReads asks for Result.Reads, which only the leader has.
 	ReportsReads bool
+	// ForwardsOutbox is as in wire.Request.
+	ForwardsOutbox bool
 	// These are only for wire.ModeSubscribe.
 	Subscriber Subscriber
 	TopicKind  wire.TopicKind

@@ -91,7 +91,7 @@ func (s *shardClient) sendAttempt(call *Call, st *stream, now time.Time) {
 	if r.Mode == wire.ModeWait {
 		call.describeWait(&request, now)
 	}
-	request.TopicKind, request.ReplayAfter = r.TopicKind, r.ReplayAfter
+	request.TopicKind, request.ReplayAfter, request.ForwardsOutbox = r.TopicKind, r.ReplayAfter, r.ForwardsOutbox
 	if r.Mode == wire.ModeMap {
 		request.MapVersion = s.client.routes.getVersion()
 	}

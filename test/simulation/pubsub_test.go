@@ -13,15 +13,23 @@ import (
 const (
 	// channelKey names both a group's channel and the list of its committed messages.
 	channelKey = "a:channel"
-	// publishScript sends a value with its position in that list, from 1.
-	publishScript = `return redis.call('SPUBLISH', KEYS[1], redis.call('RPUSH', KEYS[1], ARGV[1]) .. ' ' .. ARGV[1])`
+	// publishScript sends a value with its position in that list, from 1, and returns the position.
+	publishScript = `local n = redis.call('RPUSH', KEYS[1], ARGV[1]); redis.call('SPUBLISH', KEYS[1], n .. ' ' .. ARGV[1]); return n`
 
 	messageEvent, wrongMessage = "a subscriber receives a message", "a subscriber of"
 )
 
-// subscription is one SSUBSCRIBE, from its confirmation until a sunsubscribe push or a disconnect.
+// messageList is the list of a group in which a script records each message that it publishes.
+type messageList struct {
+	group *group
+	key   string
+	// acknowledgedPosition is the highest one whose publisher has its reply.
+	acknowledgedPosition int
+}
+
+// subscription lasts from its confirmation until a sunsubscribe push or a disconnect.
 type subscription struct {
-	group    *group
+	list     *messageList
 	node     *member
 	messages []channelMessage
 	hasEnded bool
@@ -34,9 +42,18 @@ type channelMessage struct {
 
 var (
 	subscriptions []*subscription
-	// expectsAllMessages is set if nothing but planned moves happens until the faults end.
-	expectsAllMessages bool
+	messageLists  = map[string]*messageList{}
+	// expectsOpenSubscriptions is set if no router fails, so that none may disconnect a subscriber.
+	expectsOpenSubscriptions bool
 )
+
+func getMessageList(g *group, key string) *messageList {
+	storedKey := g.getStoredKey(key)
+	if messageLists[storedKey] == nil {
+		messageLists[storedKey] = &messageList{group: g, key: storedKey}
+	}
+	return messageLists[storedKey]
+}
 
 func init() {
 	registerFeature(feature{
@@ -84,6 +101,13 @@ func (w *workload) publishMessages(c *client, g *group) {
 		if reply.Kind == resp.KindError {
 			c.recordError(&operation{client: c.index, group: g, commands: commands}, string(reply.Bytes))
 		}
+		getMessageList(g, channelKey).recordReply(reply.Value)
+	}
+}
+
+func (l *messageList) recordReply(reply resp.Value) {
+	if reply.Kind == resp.KindInteger {
+		l.acknowledgedPosition = max(l.acknowledgedPosition, int(reply.Integer))
 	}
 }
 
@@ -102,31 +126,32 @@ func (w *workload) runSubscriber(g *group) {
 		if len(replies) == 2 && replies[1].Kind == resp.KindError {
 			c.recordError(&operation{group: g, commands: [][]string{subscribe}}, string(replies[1].Bytes))
 		} else if len(replies) == 2 && !w.isStopping {
-			w.receiveMessages(conn, g)
+			w.receiveMessages(conn, getMessageList(g, channelKey), 0)
 		}
 		c.disconnect(conn)
 	}
 }
 
-// receiveMessages requires consecutive positions: a subscription that may have missed a message must end. Only a router subscribes
-// again by itself, and may then skip positions, unless its slot or leader has moved as planned.
-func (w *workload) receiveMessages(conn *connection, g *group) {
-	s := &subscription{group: g, node: conn.node}
+// receiveMessages requires consecutive positions: a subscription that may have missed a message must end. The first one must
+// exceed earlierPosition, whose publisher had its reply before the client subscribed.
+func (w *workload) receiveMessages(conn *connection, list *messageList, earlierPosition int) {
+	s, g := &subscription{list: list, node: conn.node}, list.group
 	subscriptions = append(subscriptions, s)
 	number, isRouted := len(subscriptions), slices.Contains(routers, conn.node)
-	w.Logf("subscription %d to %s on %s starts", number, g.name, conn.node.Name)
+	w.Logf("subscription %d to %s on %s starts", number, list.key, conn.node.Name)
 	for {
 		push, err := conn.ReadValue()
 		w.Logf("subscription %d receives %s, %v", number, formatReply("", push), err)
 		if err != nil || string(push.Elements[0].Bytes) == "sunsubscribe" {
-			s.hasEnded = true
+			if s.hasEnded = true; isRouted && expectsOpenSubscriptions {
+				w.fail("%s %s on %s was disconnected", wrongMessage, g.name, s.node.Name)
+			}
 			return
 		}
 		var message channelMessage
-		_, err = fmt.Sscan(string(push.Elements[2].Bytes), &message.position, &message.value)
+		_, err = fmt.Sscan(string(push.Elements[len(push.Elements)-1].Bytes), &message.position, &message.value)
 		w.requireNoError(err)
-		maySkip := isRouted && !expectsAllMessages
-		if gap := message.position - s.getLastMessage().position - 1; s.messages != nil && (gap < 0 || gap > 0 && !maySkip) {
+		if message.position <= earlierPosition || s.messages != nil && message.position != s.getLastMessage().position+1 {
 			w.fail("%s %s on %s has received %v after %v", wrongMessage, g.name, s.node.Name, message, s.getLastMessage())
 		}
 		s.messages = append(s.messages, message)
@@ -148,26 +173,26 @@ func (s *subscription) getLastMessage() channelMessage {
 // checkSubscriptions requires that each open subscription still gets messages, and that all received ones have committed.
 func (s *schedule) checkSubscriptions() {
 	const lastValue = "last"
-	committed := map[*group][]resp.Value{}
-	if len(routedCaches) > 0 {
-		time.Sleep(resubscriptionTimeout)
-	}
+	committed := map[*messageList][]resp.Value{}
 	for _, g := range s.workload.groups {
 		s.executeOnSlot(g.slot, makePublication(g, lastValue))
+		if s.hasFeature(clusterChannelFeature) {
+			s.publishThroughRouter(makeClusterPublication(g, lastValue))
+		}
 	}
 	s.waitUntilTrue("every subscriber has the last message", func() bool {
 		return !slices.ContainsFunc(subscriptions, func(open *subscription) bool {
 			return !open.hasEnded && !slices.ContainsFunc(open.messages, func(m channelMessage) bool { return m.value == lastValue })
 		})
 	})
-	for _, g := range s.workload.groups {
-		committed[g] = s.executeCommand("LRANGE", g.getStoredKey(channelKey), "0", "-1").Elements
-	}
 	for _, checked := range subscriptions {
-		values := committed[checked.group]
+		if committed[checked.list] == nil {
+			committed[checked.list] = s.executeCommand("LRANGE", checked.list.key, "0", "-1").Elements
+		}
+		values := committed[checked.list]
 		for _, message := range checked.messages {
 			if message.position > len(values) || string(values[message.position-1].Bytes) != message.value {
-				s.fail("%s %s on %s has received the uncommitted %v", wrongMessage, checked.group.name, checked.node.Name, message)
+				s.fail("%s %s on %s has received the uncommitted %v", wrongMessage, checked.list.group.name, checked.node.Name, message)
 			}
 		}
 	}

@@ -13,11 +13,6 @@ const (
 	routedInvalidationEvent = "a router invalidates a cached key"
 	routedMessageEvent      = "a router delivers a message"
 	currentCaches           = "every cache behind a router is current"
-	// resubscriptionTimeout covers the replacement of a stream that a partition has left silent.
-	resubscriptionTimeout = 6 * time.Second
-	// checksRoutedMessageGaps reproduces an open bug in about 30% of the schedules of "routed messages". Enable it for the fix:
-	// see journal/routed-channels.md.
-	checksRoutedMessageGaps = false
 )
 
 // routedCache is a client's copy of one counter. value is empty while the client has none.
@@ -62,7 +57,7 @@ func init() {
 				useCounters(s, (*workload).sendOperation, (*workload).publishMessages, (*workload).publishMessages)
 				s.enableFeature("sharded pub/sub")
 				s.faults, s.faultInterval = []fault{cutoverFault, transferFault}, 200*time.Millisecond
-				expectsAllMessages = checksRoutedMessageGaps
+				expectsOpenSubscriptions = true
 			},
 			"routed pop": func(s *settings) {
 				useCounters(s, (*workload).sendOperation, (*workload).sendBlockingPop, (*workload).sendBlockingPop)
@@ -93,6 +88,12 @@ func init() {
 				[]edit{{"shard/deduplication/table.go", "max(t.header.horizon, r.maxSincePosition+1)", "0"}}},
 			{"a fence ignores dropped results", "evicted router", wrongAnswer,
 				[]edit{{"shard/deduplication/table.go", " || id.Sequence <= r.droppedThrough", ""}}},
+			{"a router continues at the end of a new leader's message log", "routed messages", wrongMessage,
+				[]edit{{"router/message_poller.go", "p.baseVersion, p.joining = 0, ", "p.cursor, p.baseVersion, p.joining = 0, 0, "}}},
+			{"a filter outlives a cutover", "routed messages", "every subscriber",
+				[]edit{{"shard/slot_state.go", "l.messageIndex.CloseSlot(id)", ""}}},
+			{"a router's handover drops the position of a subscription", "routed messages", wrongMessage,
+				[]edit{{"router/subscriptions.go", "position: state.Position, ", ""}}},
 			{"a tracked key misses a write before its registration", "evicted router", currentCaches,
 				[]edit{{"server/shardservice/listener.go", "!hasConflict(context, request.Watches)", "true"}}},
 		},
@@ -159,9 +160,10 @@ func (w *workload) runRoutedSubscriber(g *group) {
 		if conn == nil {
 			continue
 		}
+		acknowledged := getMessageList(g, channelKey).acknowledgedPosition
 		replies := c.exchange(conn, []string{"SSUBSCRIBE", g.getStoredKey(channelKey)})
 		if len(replies) == 1 && replies[0].Kind != resp.KindError && !w.isStopping {
-			w.receiveMessages(conn, g)
+			w.receiveMessages(conn, getMessageList(g, channelKey), acknowledged)
 		}
 		c.disconnect(conn)
 	}

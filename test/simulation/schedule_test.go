@@ -177,7 +177,6 @@ func (s *schedule) checkMajorityServes() {
 		if victim != nil && (killed == nil || s.spareCount == 0) && simulator.WithProbability(0.5) {
 			s.Logf("%s is killed and stays down", victim.Name)
 			victim.downCount++
-			expectsAllMessages = false
 			victim.Process.Kill()
 			killed = append(killed, victim)
 		}

@@ -23,6 +23,8 @@ const (
 	DegradedMachines = Feature(Release050)
 	// CleanStops are the records with which a rebooted replica resumes beside an absent voter.
 	CleanStops = Feature(Release050)
+	// MessageLogs are the slot records that hold the published messages for routers.
+	MessageLogs = Feature(Release060)
 )
 
 // Supports reports whether a group or a peer of version v understands feature.

@@ -22,6 +22,7 @@ const (
 	horizonPrefix  = 'h'
 	recordPrefix   = 'k'
 	memberPrefix   = 'm'
+	messagePrefix  = 'n'
 	restorePrefix  = 'r'
 	spillPrefix    = 't'
 	versionPrefix  = 'v'

@@ -43,6 +43,8 @@ var slotRecordKinds = []recordKind{
 	{getPrefixRange(recordPrefix), operationExport},
 	// 'm' version(8) suffix: a member of a large value. The suffix depends on the type.
 	{getPrefixRange(memberPrefix), operationExport},
+	// 'n' suffix: the message log, whose positions must never repeat.
+	{getPrefixRange(messagePrefix), operationFlush | operationRestore},
 	// 'r': the fence and the progress of the last restore or live import.
 	{KeyRange{restoreKey, []byte{restorePrefix, 0}}, operationRestore},
 	// 'r' tag(8): the ID of the last restore of one hash tag.

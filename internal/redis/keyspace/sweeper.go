@@ -22,6 +22,8 @@ type Sweeper struct {
 
 	maxKeys  int
 	cleanups []uint64
+	// messagesDueMillis is when the message log needs a rotation, or 0.
+	messagesDueMillis int64
 	// dueEntries are keys of the expiry index, and nextMillis is the time of the entry after them.
 	dueEntries [][]byte
 	nextMillis int64
@@ -60,6 +62,12 @@ func (s *Sweeper) Sweep(counters *SlotCounters, maxKeys int) (nextMillis int64) 
 	if len(s.dueEntries) > 0 {
 		s.deleteDueEntries()
 	}
+	if s.messagesDueMillis != 0 {
+		if s.messagesDueMillis <= s.transaction.NowMillis && s.runStep(MessageLogKey, s.transaction.sweepMessages) {
+			s.messagesDueMillis = s.transaction.NowMillis + MessageRetentionMillis
+		}
+		counters.RequestSweep(s.messagesDueMillis)
+	}
 	if s.nextMillis != 0 {
 		counters.RequestSweep(s.nextMillis)
 	}
@@ -96,6 +104,7 @@ func (s *Sweeper) updateResumeEntry(counters *SlotCounters) {
 func (s *Sweeper) findWork() {
 	t := s.transaction
 	s.cleanups, s.dueEntries, s.nextMillis, s.firstLeftEntry, s.resumedAt = nil, nil, 0, nil, nil
+	s.messagesDueMillis = t.findMessageSweepTime()
 	if t.IsRestoring() {
 		return
 	}

@@ -67,6 +67,8 @@ type Transaction struct {
 	ReadyKeys [][]byte
 	// RewrittenKeys lists the user keys whose stored form has changed although their value has not.
 	RewrittenKeys [][]byte
+	// AppendedMessages lists what the transaction has added to the message log.
+	AppendedMessages []AppendedMessage
 	// IsCleanup reports a change of members whose key is unknown, and may be any of the locked tags.
 	IsCleanup bool
 	// IsSlotFlushed reports that every key of the slot was deleted.
@@ -102,7 +104,7 @@ func (t *Transaction) Reset() {
 	t.ModifiedKeys, t.ReadyKeys, t.expiredKeys = t.ModifiedKeys[:0], t.ReadyKeys[:0], t.expiredKeys[:0]
 	t.IsSlotFlushed, t.SweepAtMillis, t.changes, t.Lookups = false, 0, counterChanges{}, LookupCounts{}
 	t.keyArena, t.RewrittenKeys, t.IsCleanup, t.garbageQuotas = t.keyArena[:0], nil, false, nil
-	t.compactedBytes, t.lastSavepoint, t.shrunkBytes = 0, 0, 0
+	t.compactedBytes, t.lastSavepoint, t.shrunkBytes, t.AppendedMessages = 0, 0, 0, nil
 	if cap(t.keyArena)+cap(t.keyBuffer) > maxRetainedBufferBytes {
 		t.keyArena, t.keyBuffer, t.ModifiedKeys, t.ReadyKeys, t.expiredKeys = nil, nil, nil, nil, nil
 	}
@@ -174,8 +176,8 @@ type Savepoint struct {
 	writes  storage.Savepoint
 	changes counterChanges
 
-	modifiedKeyCount, readyKeyCount, rewrittenKeyCount, garbageQuotaCount int
-	isCleanup, isSlotFlushed                                              bool
+	modifiedKeyCount, readyKeyCount, rewrittenKeyCount, garbageQuotaCount, messageCount int
+	isCleanup, isSlotFlushed                                                            bool
 }
 
 // CreateSavepoint returns the current position for RollbackTo.
@@ -184,7 +186,7 @@ func (t *Transaction) CreateSavepoint() Savepoint {
 	return Savepoint{
 		writes: t.lastSavepoint, changes: t.changes, isCleanup: t.IsCleanup, isSlotFlushed: t.IsSlotFlushed,
 		modifiedKeyCount: len(t.ModifiedKeys), readyKeyCount: len(t.ReadyKeys), rewrittenKeyCount: len(t.RewrittenKeys),
-		garbageQuotaCount: len(t.garbageQuotas),
+		garbageQuotaCount: len(t.garbageQuotas), messageCount: len(t.AppendedMessages),
 	}
 }
 
@@ -192,6 +194,7 @@ func (t *Transaction) CreateSavepoint() Savepoint {
 // It keeps expiredKeys, which ReplayExpirations needs, and SweepAtMillis, which an earlier entry may have set.
 func (t *Transaction) RollbackTo(savepoint Savepoint) {
 	t.Txn.RollbackTo(savepoint.writes)
+	t.AppendedMessages = t.AppendedMessages[:savepoint.messageCount]
 	t.changes, t.compactedBytes = savepoint.changes, min(t.compactedBytes, len(t.Txn.GetEffects()))
 	t.ModifiedKeys, t.ReadyKeys = t.ModifiedKeys[:savepoint.modifiedKeyCount], t.ReadyKeys[:savepoint.readyKeyCount]
 	t.RewrittenKeys, t.garbageQuotas = t.RewrittenKeys[:savepoint.rewrittenKeyCount], t.garbageQuotas[:savepoint.garbageQuotaCount]

@@ -33,6 +33,7 @@ func HandOver(ctx context.Context, previous, next *router.Router, startServing f
 			return err
 		}
 		return next.Adopt(message, descriptor)
-	})
+	}, next.ConfirmAdoption)
+	next.EndAdoption()
 	return ctx.Err()
 }

@@ -46,7 +46,8 @@ func (b *Broker) broadcastConfirmed() {
 			continue
 		}
 		entry.message.isQueued = false
-		if entry.future.Wait() == shard.Confirmed {
+		// A command can outlast its term. The subscriptions of that term have ended, and those of a later one may have newer messages.
+		if entry.future.Wait() == shard.Confirmed && (entry.message.Forwarder != nil || !entry.future.IsSuperseded()) {
 			b.deliverConfirmed(entry.message)
 		}
 		entry.message.Release()

@@ -52,13 +52,17 @@ var modeRules = [...]modeRule{
 	wire.ModePing:      {role: auth.RoleReadOnly, maxPayloadBytes: maxReportBytes, maxFrameBytes: wire.MaxBodyBytes},
 	wire.ModeTrack:     listenerRule,
 	wire.ModeSubscribe: listenerRule,
+	// These need the role of the command that they stand for.
+	wire.ModePoll:       commandRule,
+	wire.ModeReadOutbox: commandRule,
+	wire.ModeForward:    commandRule,
 }
 
 // checkAccess gives the call the rights of p. It returns the reply of a request that must not be admitted, or nil.
 func (c *call) checkAccess(p *principal) *wire.Reply {
 	st, request := c.stream, &c.request
 	if int(request.Mode) >= len(modeRules) {
-		return newErrorReply(fmt.Errorf("ERR this node does not support the request mode %d", request.Mode))
+		return newErrorReply(request.Mode.NewUnsupportedError())
 	}
 	rule := &modeRules[request.Mode]
 	err := p.renewSession(st.service.config.Host)
@@ -94,7 +98,7 @@ func (c *call) checkLimits(rule *modeRule) error {
 	case request.Protocol != 0 && request.Protocol != resp.Protocol2 && request.Protocol != resp.Protocol3:
 		return fmt.Errorf("ERR the request has the protocol version %d, expected 2 or 3", request.Protocol)
 	case request.TopicKind != wire.ShardChannel && len(request.Watches) > 0:
-		return c.stream.service.config.Host.CheckTopicName(request.Watches[0].Key)
+		return wire.Topic{Kind: request.TopicKind, Name: string(request.Watches[0].Key)}.CheckName()
 	}
 	return nil
 }

@@ -55,7 +55,10 @@ type call struct {
 	execution *execution
 	fence     *shard.Fence
 
-	isCancelled, isDrained, hasProgress atomic.Bool
+	// hasParked is set once a poll has tried to wait, and isParked while it waits.
+	hasParked bool
+
+	isCancelled, isDrained, hasProgress, isParked atomic.Bool
 	// The stream's mutex guards these.
 	transfer *transfer
 	waiter   *waiter
@@ -188,6 +191,7 @@ func (c *call) RunTurn(turn *scheduler.Turn) {
 		c.startFence(turn)
 	case request.Mode == wire.ModeWait:
 		c.startWait(turn)
+	case request.Mode == wire.ModePoll && c.parkPoll():
 	default:
 		if c.runCommands(turn) {
 			return // The stream has nothing to send before the commit.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/slotkv/slotkv/internal/redis/command"
+	"github.com/slotkv/slotkv/internal/redis/keyspace"
 	"github.com/slotkv/slotkv/internal/redis/outcome"
 	"github.com/slotkv/slotkv/internal/redis/resp"
 	"github.com/slotkv/slotkv/internal/server/scheduler"
@@ -138,13 +139,17 @@ func (x *execution) executeOperation(cmd *command.Command, args [][]byte, isRead
 	x.addWatchRenewal()
 	x.isStartPending = true
 	result := x.batch.Execute(op)
+	if errors.Is(result.Err, ErrNeedsSlot) && !op.HasSlot {
+		op.Slot, op.HasSlot, op.Key, op.Flags = c.request.Slot, true, keyspace.MessageLogKey, op.Flags|command.Write
+		result = x.batch.Execute(op)
+	}
 	if errors.Is(result.Err, errNotStarted) {
 		x.addFuture(result.CommitFuture)
 		x.batch.RecordCommand(cmd, args, outcome.NewRefusal(outcome.Timeout))
 		return
 	}
 	blocked, isBlocked := errors.AsType[*command.BlockedError](result.Err)
-	if isBlocked && op.Barrier != nil {
+	if isBlocked && op.Barrier != nil || errors.Is(result.Err, ErrCountsPending) {
 		result.Status = shard.NotLeader
 	}
 	if result.Status != shard.Executed {
@@ -167,6 +172,7 @@ func (x *execution) executeOperation(cmd *command.Command, args [][]byte, isRead
 
 // executeInternalOperation runs op, which is no command and has no result. After a failure it sets the reply's status.
 func (x *execution) executeInternalOperation(op Operation) {
+	op.IsInternal = true
 	x.operation = op
 	result := x.batch.Execute(&x.operation)
 	if result.Status != shard.Executed {

@@ -23,8 +23,6 @@ type Host interface {
 	GetLibrary(user string) string
 	// CheckRole fails if a user with role may not run cmd.
 	CheckRole(user string, role auth.Role, cmd *command.Command) error
-	// CheckTopicName fails for the name of a cluster-wide channel or pattern that is too long.
-	CheckTopicName(name []byte) error
 	// AcquireBatch begins the execution of one request.
 	AcquireBatch(config BatchConfig) Batch
 	// NewWaiter follows the first run of op, which has blocked. wake asks for Waiter.Retry, and must not block.
@@ -55,6 +53,8 @@ type BatchConfig struct {
 type Origin interface {
 	// Subscriber receives the cluster-wide messages that the request commits outside wire.ClusterChannelSlot.
 	pubsub.Subscriber
+	// GetOutboxUser returns the request's user and wire.Request.ForwardsOutbox. If that is set, the outbox replaces Subscriber.
+	GetOutboxUser() (user string, forwardsOutbox bool)
 	// GetInputBytes returns the client memory that the request's payload holds.
 	GetInputBytes() int
 	// CheckStart precedes each run of an operation, under its locks. Its error becomes that of the operation.
@@ -102,6 +102,8 @@ type Operation struct {
 	ReadKeys *KeySet
 	// Waiter is set if the operation is the command of that waiter.
 	Waiter Waiter
+	// IsInternal is set if the operation is no command of a client.
+	IsInternal bool
 	// Barrier, if set, runs the operation on a follower.
 	Barrier *shard.ReadBarrier
 	// The remaining fields are as in shard.Request.

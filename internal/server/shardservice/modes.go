@@ -5,6 +5,7 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/command"
+	"github.com/slotkv/slotkv/internal/redis/keyspace"
 	"github.com/slotkv/slotkv/internal/redis/resp"
 	"github.com/slotkv/slotkv/internal/shard"
 	"github.com/slotkv/slotkv/internal/shardclient/wire"
@@ -30,6 +31,12 @@ func (x *execution) runRequest() {
 		err = x.runWatch()
 	case wire.ModeTrack, wire.ModeSubscribe:
 		x.runListener()
+	case wire.ModePoll:
+		x.runPoll()
+	case wire.ModeReadOutbox:
+		x.runOutboxRead()
+	case wire.ModeForward:
+		x.runForward()
 	case wire.ModeShard, wire.ModeSlotRange:
 		err = x.runShardCommand()
 	}
@@ -83,8 +90,11 @@ func (x *execution) prepareCommand(payload []byte) (cmd *command.Command, rest [
 		x.operation.Key = x.keys[0]
 	} else if cmd.FullName == "cluster|countkeysinslot" || cmd.FullName == "cluster|getkeysinslot" {
 		x.operation.Slot, x.operation.HasSlot = c.request.Slot, true
-	} else if cmd.Has(command.PubSub) && c.request.Mode != wire.ModeShard && c.request.Slot == wire.ClusterChannelSlot {
-		x.operation.Slot, x.operation.HasSlot, x.operation.Key = wire.ClusterChannelSlot, true, []byte{}
+	} else if cmd.Has(command.PubSub) && c.request.Mode != wire.ModeShard && (c.request.Slot == wire.ClusterChannelSlot || cmd.Name == "shardnumsub") {
+		x.operation.Slot, x.operation.HasSlot, x.operation.Key = c.request.Slot, true, keyspace.MessageLogKey
+	}
+	if cmd.Name == "publish" || cmd.Name == "spublish" {
+		x.operation.Flags |= command.Write // It commits at least its result.
 	}
 	return cmd, rest, nil
 }
@@ -109,6 +119,9 @@ func (x *execution) runPipeline() {
 			x.addResult(shard.CommitFuture{}, newModeError(cmd))
 		case !cmd.Has(command.ReadOnly) && x.resultBytes-x.attempt.GetStoredBytes() > maxUnstoredResultBytes:
 			return
+		case cmd.Has(command.PubSub) && x.operation.HasSlot && x.operation.Flags&command.Write == 0:
+			x.awaitSubscriptions()
+			x.executeOperation(cmd, x.args, false)
 		default:
 			x.executeOperation(cmd, x.args, cmd.Has(command.ReadOnly))
 		}

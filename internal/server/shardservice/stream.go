@@ -45,6 +45,8 @@ type stream struct {
 	// isDraining refuses new requests, and ends the stream after the last reply.
 	isDraining bool
 	pushes     streamPushes
+	// lifetime ends with the stream.
+	lifetime context.Context
 	// hasEnded is set with failure, which is nil after draining.
 	hasEnded bool
 	failure  error
@@ -81,6 +83,9 @@ func (s *Service) ServeStream(
 		input: append(bytepool.Get(inputBufferBytes), input...), resumed: make(chan struct{}, 1),
 	}
 	st.outputMemory.Budget, st.pushes.queue.IsUnbounded, st.pushes.channelBytes = s.config.ClientMemory, true, map[string]int{}
+	lifetime, endLifetime := context.WithCancel(context.Background())
+	defer endLifetime()
+	st.lifetime = lifetime
 	conn.SetAcknowledgementTimeout(wire.AcknowledgementTimeout)
 	conn.Handler, st.inputCharge.conn = st, conn
 	if opener.Role >= auth.RoleApplication {

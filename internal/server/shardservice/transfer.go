@@ -61,6 +61,7 @@ func (c *call) signalLocked() {
 		c.listener = nil
 		c.stream.conn.Wake()
 	}
+	c.resumePoll()
 	if c.waiter != nil {
 		c.waiter.requestTurn()
 	}

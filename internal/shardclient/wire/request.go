@@ -6,6 +6,7 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/hlc"
 	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/redis/outcome"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 )
 
@@ -39,11 +40,29 @@ const (
 	// ModeTrack ends with StatusOK once the key of the request's one Watch may have changed since its token.
 	ModeTrack
 	// ModeSubscribe receives the messages of the channel that the request's one Watch names. It ends with StatusOK once it may miss one.
+	// It serves routers of release 0.5.0, and shards without clusterversion.MessageLogs.
 	ModeSubscribe
+	// ModePoll has a Poll as its payload, and a MessageBatch as its result. It may wait for a message after StatusListening.
+	ModePoll
+	// ModeReadOutbox is ModePoll for the principal's outbound messages. It does not wait.
+	ModeReadOutbox
+	// ModeForward publishes the outbound messages of a MessageBatch in ClusterChannelSlot, each at most once. For a message
+	// with position 0, its result holds the last position that it has published of that slot.
+	ModeForward
 )
 
+// NewUnsupportedError returns the error of a node that lacks the mode, or whose shard's cluster version does.
+func (m Mode) NewUnsupportedError() outcome.Error {
+	return outcome.NewFailure(fmt.Sprintf("ERR this node does not support the request mode %d", m))
+}
+
+// IsUnsupportedError reports whether err is that of NewUnsupportedError.
+func (m Mode) IsUnsupportedError(err error) bool {
+	return err != nil && err.Error() == m.NewUnsupportedError().Error()
+}
+
 // Listens reports whether a call of the mode receives events after StatusListening. It has no commands.
-func (m Mode) Listens() bool { return m == ModeTrack || m == ModeSubscribe }
+func (m Mode) Listens() bool { return m == ModeTrack || m == ModeSubscribe || m == ModePoll }
 
 // RequestID identifies one attempt among those that the stream's router has sent to one shard.
 type RequestID struct {
@@ -92,6 +111,8 @@ type Request struct {
 	Watches   []Watch
 	// ReportsReads asks the leader for Reply.Reads.
 	ReportsReads bool
+	// ForwardsOutbox promises that the router handles the prefix of AppendOutboxPrefix in each result.
+	ForwardsOutbox bool
 	// CommandCount is the number of commands in the payload.
 	CommandCount int
 	// Payload holds the commands, each a RESP array of bulk strings.
@@ -135,6 +156,7 @@ func (r *Request) AppendFrame(buffer []byte) []byte {
 		buffer = appendNested(buffer, 20, watch.appendFields(scratch[:0]))
 	}
 	buffer = appendBool(buffer, 21, r.ReportsReads)
+	buffer = appendBool(buffer, 31, r.ForwardsOutbox)
 	buffer = appendUint(buffer, 26, uint64(r.ID.Lane))
 	buffer = r.ReplayAfter.appendFields(appendUint(buffer, 27, uint64(r.TopicKind)))
 	return endFrame(buffer, start, FrameRequest)
@@ -194,6 +216,8 @@ func (r *Request) Decode(body []byte) error {
 			}
 		case 21:
 			r.ReportsReads = fields.getBool()
+		case 31:
+			r.ForwardsOutbox = fields.getBool()
 		case 26:
 			r.ID.Lane = fields.getUint32()
 		case 27:

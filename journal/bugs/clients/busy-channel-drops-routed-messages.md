@@ -4,3 +4,5 @@ All channels of a stream shared one queue of 32 MiB, and a message that did not 
 
 A router that was paused for 0.2 s beside a channel with 60 MB delivered 422 of 600 messages of a quiet one. Now a channel may queue only as much as remains for the others,
 and a dropped message ends that channel's subscriptions with an error, on which the router disconnects their clients as a node does.
+
+The [message log](../../routed-channels.md) has since replaced that queue, except for pushed subscriptions. `TestRouterThatIsBehindLosesOnlyTheMessagesOfItsBusyChannel` in `internal/server` keeps the property.

@@ -1,0 +1,51 @@
+package server
+
+import (
+	"time"
+
+	"github.com/slotkv/slotkv/internal/redis/command"
+	"github.com/slotkv/slotkv/internal/redis/keyspace"
+	"github.com/slotkv/slotkv/internal/redis/outcome"
+	"github.com/slotkv/slotkv/internal/server/shardservice"
+	"github.com/slotkv/slotkv/internal/shard"
+	"github.com/slotkv/slotkv/internal/shardclient/wire"
+)
+
+// messageMemoryDivisor derives the largest stored message from client memory. A poll is charged for four copies of it, and may lease three quarters.
+const messageMemoryDivisor = 6
+
+// publishRecoveryTimeout is far below messageindex.RecoveryTimeout, because a slow router would otherwise stall all publishers.
+const publishRecoveryTimeout = 100 * time.Millisecond
+
+// publishMessage addresses the readers of the slot's message log and the subscribers of the broker, and returns their number.
+func (b *batch) publishMessage(message keyspace.Message) (subscriberCount int, _ error) {
+	polledCount, err := b.appendMessage(message)
+	if err != nil {
+		return 0, err
+	}
+	subscriberCount, err = b.prepareMessage(wire.TopicKind(message.Kind), message.Channel, message.Payload, nil)
+	return subscriberCount + polledCount, err
+}
+
+// appendMessage stores message for the subscribers of routers, and returns their number. A slot that has had none stores nothing.
+func (b *batch) appendMessage(message keyspace.Message) (subscriberCount int, _ error) {
+	context := &b.context
+	if message.Kind != keyspace.OutboundMessage && !context.HasMessageLog() {
+		return 0, nil
+	} else if context.IsDiskFull {
+		return 0, outcome.NewRefusal(outcome.DiskFull)
+	}
+	// A message that no poll can read would hold up all later ones of the slot.
+	if byteCount, limit := len(message.Channel)+len(message.Payload), int(b.server.bufferBudget.LimitBytes/messageMemoryDivisor); byteCount > limit {
+		return 0, command.Errorf("ERR message size in bytes is %d, which exceeds the limit of %d for this node's --memory", byteCount, limit)
+	}
+	if b.reportsRoutedCounts() && message.Kind != keyspace.OutboundMessage && shard.AwaitsSubscriptions(context, publishRecoveryTimeout) {
+		b.routed.repetitionCause = shardservice.ErrCountsPending
+		return 0, shardservice.ErrCountsPending
+	}
+	context.AppendMessage(message)
+	return b.operation.shard.GetMessageIndex().CountReceivers(b.operation.route.slot, message.Kind, message.Channel), context.CheckEffectSize()
+}
+
+// reportsRoutedCounts is false for a direct client, which cannot repeat its command, and for forwarded messages, which have no reply.
+func (b *batch) reportsRoutedCounts() bool { return b.routed != nil && !b.routed.current.IsInternal }

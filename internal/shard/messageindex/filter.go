@@ -1,0 +1,269 @@
+package messageindex
+
+import (
+	"context"
+	"slices"
+
+	"github.com/slotkv/slotkv/internal/base/membudget"
+	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/redis/keyspace"
+	"github.com/slotkv/slotkv/internal/redis/outcome"
+	"github.com/slotkv/slotkv/internal/shardclient/wire"
+)
+
+const (
+	// maxMatchCount bounds the index of a filter whose router is behind, which then scans the log.
+	maxMatchCount = 4096
+	// These estimate a filter with its waiting poll, and each of its topics.
+	filterOverheadBytes, topicOverheadBytes = 2 << 10, 512
+)
+
+var errMemory = outcome.NewRefusal(outcome.Memory).WithDetailf("the memory for watched keys and subscriptions is exhausted")
+
+// FilterID is unique in a slot.
+type FilterID struct {
+	Router wire.RouterID
+	User   string
+	Number uint64
+}
+
+// Owner is the origin of a filter.
+type Owner struct {
+	ID     FilterID
+	Memory *membudget.Budget
+	// The end of any of Lifetimes closes the filter.
+	Lifetimes []context.Context
+}
+
+// Filter is the set of topics that the clients of one user of one router subscribe to in one slot.
+type Filter struct {
+	slot    *slotIndex
+	id      FilterID
+	version uint64
+	// predecessor is that of wire.Poll.
+	predecessor wire.RouterID
+	// topics is nil once the filter is closed.
+	topics map[wire.Topic]*subscription
+	// matches lists all positions after indexedAfter whose message has matched a topic, in ascending order.
+	matches      []match
+	indexedAfter uint64
+	// wake is set while a poll waits.
+	wake        func()
+	memory      membudget.Reservation
+	stopWatches []func() bool
+}
+
+type subscription struct {
+	// The counts are those of wire.TopicCount.
+	subscriberCount, adoptedCount int
+	// indexedAfter is the last position that may have matched the topic and is not in Filter.matches, apart from those that the router has.
+	indexedAfter uint64
+}
+
+type match struct {
+	position   uint64
+	subscribed *subscription
+}
+
+// UpdateFilter applies the topics of poll to the filter of owner, under the lock of log. It may be repeated. It returns nil if this
+// leader lacks the version on which poll is based.
+func (x *Index) UpdateFilter(id slot.ID, owner *Owner, poll *wire.Poll, log keyspace.MessageLog) (f *Filter, refused []wire.TopicError) {
+	s := x.lockLoadedSlot(id, log)
+	defer s.mutex.Unlock()
+	f = s.filters[owner.ID]
+	existed := f != nil
+	switch {
+	case f != nil && f.version > poll.Version, poll.BaseVersion != 0 && (f == nil || f.version < poll.BaseVersion):
+		return nil, nil
+	case poll.BaseVersion == 0:
+		if f != nil {
+			f.closeLocked()
+		}
+		f = s.openFilter(owner)
+		f.predecessor = poll.Predecessor
+	}
+	f.version = poll.Version
+	for _, change := range poll.Topics {
+		if !f.setCounts(change) {
+			refused = append(refused, wire.TopicError{Topic: change.Topic, Err: errMemory})
+		}
+	}
+	if len(f.topics) == 0 {
+		if f.closeLocked(); existed {
+			s.expectedCount--
+		}
+	} else if !existed && !poll.IsRenewal {
+		s.expectedCount++ // It must not stand in for a lost filter.
+	}
+	return f, refused
+}
+
+func (s *slotIndex) openFilter(owner *Owner) *Filter {
+	f := &Filter{slot: s, id: owner.ID, topics: map[wire.Topic]*subscription{}, indexedAfter: s.end, memory: membudget.Reservation{Budget: owner.Memory}}
+	f.memory.Grow(filterOverheadBytes)
+	for _, lifetime := range owner.Lifetimes {
+		f.stopWatches = append(f.stopWatches, context.AfterFunc(lifetime, f.Close))
+	}
+	s.filters[f.id] = f
+	return f
+}
+
+// setCounts fails without memory for a further topic.
+func (f *Filter) setCounts(counts wire.TopicCount) (isSet bool) {
+	topic, isRemoval := counts.Topic, counts.IsRemoval()
+	s, subscribed, byteCount := f.slot, f.topics[topic], topicOverheadBytes+2*len(topic.Name)
+	if subscribed == nil && (isRemoval || !f.memory.TryGrow(byteCount)) {
+		return isRemoval
+	}
+	entry := s.topics[topic]
+	if entry == nil {
+		entry = &topicEntry{filters: map[*Filter]*subscription{}}
+		if s.topics[topic] = entry; topic.Kind == wire.ChannelPattern {
+			entry.name, s.patterns[topic] = []byte(topic.Name), entry
+		}
+	}
+	if subscribed == nil {
+		subscribed = &subscription{indexedAfter: s.end}
+		f.topics[topic], entry.filters[f] = subscribed, subscribed
+	}
+	entry.subscriberCount += counts.SubscriberCount - subscribed.subscriberCount
+	entry.adoptedCount += counts.AdoptedCount - subscribed.adoptedCount
+	if subscribed.subscriberCount, subscribed.adoptedCount = counts.SubscriberCount, counts.AdoptedCount; isRemoval {
+		f.memory.Grow(-byteCount)
+		delete(f.topics, topic)
+		delete(entry.filters, f)
+	}
+	if len(entry.filters) == 0 {
+		delete(s.topics, topic)
+		delete(s.patterns, topic)
+	}
+	return true
+}
+
+// Close removes the filter, and wakes its poll.
+func (f *Filter) Close() {
+	f.slot.mutex.Lock()
+	defer f.slot.mutex.Unlock()
+	f.closeLocked()
+}
+
+func (f *Filter) closeLocked() {
+	if f.topics == nil {
+		return
+	}
+	for topic := range f.topics {
+		f.setCounts(wire.TopicCount{Topic: topic})
+	}
+	for _, stopWatch := range f.stopWatches {
+		stopWatch()
+	}
+	delete(f.slot.filters, f.id)
+	f.topics = nil
+	f.memory.Release()
+	f.wakePoll()
+}
+
+func (f *Filter) wakePoll() {
+	if f.wake != nil {
+		f.wake()
+		f.wake = nil
+	}
+}
+
+func (f *Filter) addMatch(added match) {
+	if len(f.matches) == maxMatchCount {
+		for _, dropped := range f.matches[:maxMatchCount/2] {
+			f.indexedAfter, dropped.subscribed.indexedAfter = dropped.position, dropped.position
+		}
+		f.matches = slices.Delete(f.matches, 0, maxMatchCount/2)
+	}
+	f.matches = append(f.matches, added)
+	f.wakePoll()
+}
+
+// dropDeliveredMatches follows a poll with cursor.
+func (f *Filter) dropDeliveredMatches(cursor uint64) {
+	f.indexedAfter = max(f.indexedAfter, cursor)
+	if f.matches = slices.DeleteFunc(f.matches, func(m match) bool { return m.position <= cursor }); len(f.matches) == 0 {
+		f.matches = nil
+	}
+}
+
+// WaitForMessages reports whether poll has nothing to do yet. If so it calls onWait, and later wake, both of which must not block.
+func (x *Index) WaitForMessages(id slot.ID, filterID FilterID, poll *wire.Poll, onWait, wake func()) (isWaiting bool) {
+	s := x.lockSlot(id)
+	if s == nil {
+		return false
+	}
+	defer s.mutex.Unlock()
+	f := s.filters[filterID]
+	if f == nil || f.version != poll.Version || poll.BaseVersion != poll.Version || poll.Cursor < f.indexedAfter || poll.Cursor > s.end {
+		return false
+	}
+	if f.dropDeliveredMatches(poll.Cursor); len(f.matches) > 0 {
+		return false
+	}
+	if poll.Cursor < s.end {
+		s.scheduleRefresh()
+	}
+	f.wakePoll()
+	f.wake = wake
+	onWait()
+	return true
+}
+
+// ListLostTopics returns the topics that may have matched a message after cursor that log does not hold.
+func (f *Filter) ListLostTopics(cursor uint64, log keyspace.MessageLog) (topics []wire.Topic) {
+	if log.Start <= cursor && cursor <= log.End {
+		return nil
+	}
+	f.slot.mutex.Lock()
+	defer f.slot.mutex.Unlock()
+	hasLostMatch := map[*subscription]bool{}
+	for _, m := range f.matches {
+		if cursor < m.position && m.position <= log.Start {
+			hasLostMatch[m.subscribed] = true
+		}
+	}
+	for topic, subscribed := range f.topics {
+		if cursor > log.End || cursor < subscribed.indexedAfter || hasLostMatch[subscribed] {
+			topics = append(topics, topic)
+		}
+	}
+	return topics
+}
+
+// ListPositions returns up to maxCount positions after cursor, in ascending order. No other up to through holds a matching message.
+func (f *Filter) ListPositions(cursor uint64, log keyspace.MessageLog, maxCount int) (positions []uint64, through uint64) {
+	f.slot.mutex.Lock()
+	defer f.slot.mutex.Unlock()
+	f.dropDeliveredMatches(cursor)
+	for through = cursor; through < f.indexedAfter && len(positions) < maxCount; {
+		through++
+		positions = append(positions, through)
+	}
+	for _, m := range f.matches {
+		if m.position > through && len(positions) < maxCount {
+			positions, through = append(positions, m.position), m.position
+		}
+	}
+	if len(positions) < maxCount {
+		through = log.End
+	}
+	return positions, through
+}
+
+// Matches reports whether the filter has a topic of the message.
+func (f *Filter) Matches(message *keyspace.Message) (isMatch bool) {
+	f.slot.mutex.Lock()
+	defer f.slot.mutex.Unlock()
+	f.slot.visitTopics(message.Kind, string(message.Channel), func(entry *topicEntry) { isMatch = isMatch || entry.filters[f] != nil })
+	return isMatch
+}
+
+// IsClosed reports whether the filter's other methods may have missed a message.
+func (f *Filter) IsClosed() bool {
+	f.slot.mutex.Lock()
+	defer f.slot.mutex.Unlock()
+	return f.topics == nil
+}

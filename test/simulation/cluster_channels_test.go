@@ -1,0 +1,219 @@
+package simulation
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/slotkv/slotkv/internal/redis/resp"
+	"github.com/slotkv/slotkv/internal/shardclient/wire"
+	"github.com/slotkv/slotkv/internal/testutil/simulator"
+)
+
+const (
+	clusterChannelFeature = "cluster channels"
+	// clusterChannelKey names the list of a group's committed cluster-wide messages, and with the suffix 0 or 1 their two channels.
+	clusterChannelKey = "a:broadcast"
+	clusterPublishScript = `local n = redis.call('RPUSH', KEYS[1], ARGV[1]); redis.call('PUBLISH', KEYS[1] .. n % 2, n .. ' ' .. ARGV[1]); return n`
+	// A reply within maxForwardedLatency has not been released by the timeout of its forwarding.
+	maxForwardedLatency = time.Second
+	announcementEvent   = "a subscriber receives an announcement"
+)
+
+// announcement is a message on a channel that no list records.
+type announcement struct {
+	sentAt time.Time
+	// acknowledgedAt is zero unless the publisher has had a success within maxForwardedLatency.
+	acknowledgedAt time.Time
+	// predecessor is the index of the announcement that the same pipeline has sent before this plain PUBLISH, or -1.
+	predecessor int
+}
+
+// announcementSubscription holds the indexes of the received announcements.
+type announcementSubscription struct {
+	node        *member
+	confirmedAt time.Time
+	indexes     []int
+	hasEnded    bool
+}
+
+var (
+	announcements             []*announcement
+	announcementSubscriptions []*announcementSubscription
+
+	channelCutoverFault = fault{"cutover of the cluster-wide channels", func(i *injector, m *member) {
+		i.migrator.runMigration(wire.ClusterChannelSlot, m.shard, false)
+	}}
+)
+
+func init() {
+	activities := []activity{(*workload).publishClusterMessages, (*workload).publishAnnouncements}
+	registerFeature(feature{
+		name: clusterChannelFeature, share: 0.15, faults: []fault{channelCutoverFault},
+		activities: []weightedActivity{{4, activities[0]}, {4, activities[1]}},
+		configure: func(s *settings) {
+			s.enableFeature(routerFeature)
+			s.enableFeature("sharded pub/sub")
+		},
+		profiles: map[string]func(*settings){
+			"cluster channels": func(s *settings) { s.activities, routedShare = append(activities, (*workload).sendOperation), 1 },
+			"moving cluster channels": func(s *settings) {
+				s.activities, s.clientCount, s.breakpointShare, routedShare = append(activities, (*workload).sendOperation), 6, 0, 1
+				s.faults, s.faultInterval = []fault{channelCutoverFault, cutoverFault, transferFault, streamResetFault}, 150*time.Millisecond
+				expectsOpenSubscriptions = true
+			},
+		},
+		start: func(s *schedule) {
+			for _, g := range s.workload.groups {
+				go s.workload.runClusterSubscriber(g)
+				go s.workload.runAnnouncementSubscriber()
+			}
+		},
+		stop:           (*schedule).checkAnnouncements,
+		ownsKey:        func(storedKey string) bool { return strings.HasSuffix(storedKey, "}"+clusterChannelKey[2:]) },
+		requiredEvents: []string{announcementEvent},
+		thresholds: map[string]map[string]string{
+			"shard/messageindex":  {"maxMatchCount": "4"},
+			"server/shardservice": {"maxReadMessageCount": "3", "maxMessageBatchBytes": "64"},
+			"router":              {"maxForwardBytes": "200"},
+		},
+		mutants: []mutant{
+			{"a forwarded message is published again", "moving cluster channels", wrongMessage,
+				[]edit{{"server/shardservice/outbox.go", "case message.Position > last:", "default:"}}},
+			{"a router forwards only the messages of its own command", "moving cluster channels", wrongMessage,
+				[]edit{{"router/outbox.go", "Cursor: last.Position}", "Cursor: lastPositions[last.Slot] - 1}"}}},
+			{"a reply does not wait for the forwarding of its messages", "moving cluster channels", wrongMessage,
+				[]edit{{"router/outbox.go", "max(c.computeBatchDeadline(entries[0]).Sub(w.now), minForwardDuration)", "0"}}},
+			{"a filter drops matches without a scan", "moving cluster channels", wrongMessage,
+				[]edit{{"shard/messageindex/filter.go", "f.indexedAfter, dropped.subscribed.indexedAfter = dropped.position, ", "dropped.subscribed.indexedAfter = "}}},
+		},
+	})
+}
+
+func makeClusterPublication(g *group, value string) []string {
+	return []string{"EVAL", clusterPublishScript, "1", g.getStoredKey(clusterChannelKey), value}
+}
+
+func (w *workload) publishClusterMessages(c *client, g *group) {
+	conn := c.connectToNode(simulator.Choose(routers...))
+	if conn == nil {
+		return
+	}
+	var commands [][]string
+	for range simulator.Choose(1, 1, 3) {
+		commands = append(commands, makeClusterPublication(g, "m"+w.makeNumber()))
+	}
+	start := time.Now()
+	for _, reply := range c.exchange(conn, commands...) {
+		if time.Since(start) < maxForwardedLatency {
+			getMessageList(g, clusterChannelKey).recordReply(reply.Value)
+		}
+	}
+}
+
+// runClusterSubscriber receives two channels, whose messages alternate, by their names or by a pattern.
+func (w *workload) runClusterSubscriber(g *group) {
+	list := getMessageList(g, clusterChannelKey)
+	for ; !w.isStopping; time.Sleep(100 * time.Millisecond) {
+		c, conn := w.connectToRouter()
+		if conn == nil {
+			continue
+		}
+		subscribe, acknowledged := simulator.Choose([]string{"SUBSCRIBE", list.key + "0", list.key + "1"}, []string{"PSUBSCRIBE", list.key + "?"}), list.acknowledgedPosition
+		if replies := c.exchange(conn, subscribe); len(replies) == 1 && replies[0].Kind != resp.KindError && !w.isStopping {
+			for range subscribe[2:] {
+				_, _ = conn.ReadValue() // The next read fails too.
+			}
+			w.receiveMessages(conn, list, acknowledged)
+		}
+		c.disconnect(conn)
+	}
+}
+
+// publishAnnouncements pipelines a PUBLISH in any form, and then a plain one.
+func (w *workload) publishAnnouncements(c *client, g *group) {
+	conn := c.connectToNode(simulator.Choose(routers...))
+	if conn == nil {
+		return
+	}
+	index, key := len(announcements), g.getStoredKey(clusterChannelKey)
+	first, second := &announcement{sentAt: time.Now(), predecessor: -1}, &announcement{sentAt: time.Now(), predecessor: index}
+	announcements = append(announcements, first, second)
+	publish := []string{"PUBLISH", "news.first", fmt.Sprint(index)}
+	const script = `return redis.call('PUBLISH', ARGV[1], ARGV[2])`
+	commands := append(simulator.Choose(
+		[][]string{publish}, [][]string{{"MULTI"}, {"LLEN", key}, publish, {"EXEC"}},
+		[][]string{{"EVAL", script, "1", key, publish[1], publish[2]}}, [][]string{{"EVAL", script, "0", publish[1], publish[2]}},
+	), []string{"PUBLISH", "news.second", fmt.Sprint(index + 1)})
+	replies := c.exchange(conn, commands...)
+	hasError := slices.ContainsFunc(replies, func(reply timedReply) bool { return reply.Kind == resp.KindError })
+	if len(replies) == len(commands) && !hasError && time.Since(first.sentAt) < maxForwardedLatency {
+		first.acknowledgedAt, second.acknowledgedAt = time.Now(), time.Now()
+	}
+}
+
+func (w *workload) runAnnouncementSubscriber() {
+	for ; !w.isStopping; time.Sleep(100 * time.Millisecond) {
+		c, conn := w.connectToRouter()
+		if conn == nil {
+			continue
+		}
+		if replies := c.exchange(conn, []string{"PSUBSCRIBE", "news.*"}); len(replies) == 1 && replies[0].Kind != resp.KindError && !w.isStopping {
+			s := &announcementSubscription{node: conn.node, confirmedAt: time.Now()}
+			announcementSubscriptions = append(announcementSubscriptions, s)
+			for push, err := conn.ReadValue(); err == nil; push, err = conn.ReadValue() {
+				var index int
+				_, err = fmt.Sscan(string(push.Elements[3].Bytes), &index)
+				w.requireNoError(err)
+				w.recordEvent(announcementEvent)
+				s.indexes = append(s.indexes, index)
+			}
+			s.hasEnded = true
+		}
+		c.disconnect(conn)
+	}
+}
+
+// publishThroughRouter repeats command until it succeeds within maxForwardedLatency.
+func (s *schedule) publishThroughRouter(command []string) {
+	s.waitUntil("a router publishes", func(context.Context) error {
+		start, conn := time.Now(), s.checker.connectToNode(simulator.Choose(routers...))
+		if conn == nil {
+			return errors.New("no connection")
+		}
+		if replies := s.checker.exchange(conn, command); len(replies) == 0 || replies[0].Kind == resp.KindError || time.Since(start) >= maxForwardedLatency {
+			return fmt.Errorf("%s returned %v after %v", conn.node.Name, replies, time.Since(start))
+		}
+		return nil
+	})
+}
+
+// checkAnnouncements requires that a subscriber gets each one once, and only after all that were acknowledged before it was sent.
+func (s *schedule) checkAnnouncements() {
+	lastIndex := len(announcements)
+	announcements = append(announcements, &announcement{sentAt: time.Now(), predecessor: -1})
+	s.publishThroughRouter([]string{"PUBLISH", "news.last", fmt.Sprint(lastIndex)})
+	s.waitUntilTrue("every subscriber has the last announcement", func() bool {
+		return !slices.ContainsFunc(announcementSubscriptions, func(a *announcementSubscription) bool {
+			return !a.hasEnded && !slices.Contains(a.indexes, lastIndex)
+		})
+	})
+	for _, checked := range announcementSubscriptions {
+		isReceived := map[int]bool{}
+		for _, index := range checked.indexes {
+			if isReceived[index] && index != lastIndex {
+				s.fail("%s the announcements on %s has received %d twice", wrongMessage, checked.node.Name, index)
+			}
+			for earlierIndex, earlier := range announcements {
+				mustPrecede := earlier.acknowledgedAt.Before(announcements[index].sentAt) || announcements[index].predecessor == earlierIndex
+				if mustPrecede && !earlier.acknowledgedAt.IsZero() && earlier.sentAt.After(checked.confirmedAt) && !isReceived[earlierIndex] {
+					s.fail("%s the announcements on %s has received %d without the earlier %d", wrongMessage, checked.node.Name, index, earlierIndex)
+				}
+			}
+			isReceived[index] = true
+		}
+	}
+}
