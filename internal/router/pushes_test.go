@@ -146,3 +146,15 @@ func TestSubscriberThatDoesNotReadIsDisconnectedAlone(t *testing.T) {
 		reader.requireReplies("*3 $8 smessage $1 b $1048576 xxx...")
 	}
 }
+
+func TestCacheIsInvalidatedBehindASilentLeaderWithoutAKnownSuccessor(t *testing.T) {
+	t.Parallel() // In real time it mostly sleeps.
+	r := startTwoShards(t, longTimeout)
+	cache := r.connectCache()
+	cache.requireExchange("GET {b}k", "_")
+	time.Sleep(time.Second)
+	nodes := r.cluster.ListShardNodes(0)
+	r.cluster.Pause(nodes...)
+	defer r.cluster.Resume(nodes...)
+	requireDurationBelow(t, 3*time.Second, func() { cache.requireReplies(invalidation) })
+}

@@ -18,6 +18,8 @@ const (
 	pingInterval = 250 * time.Millisecond
 	// idlePingDelay replaces pingDelay for a stream that has only waits, or may have to announce a new leader.
 	idlePingDelay = time.Second
+	// listenerTimeout without an answer to a ping ends the listeners of a stream, because an unknown node may lead by then.
+	listenerTimeout = time.Second
 	// followerReadTimeout is above the times for which a node queues or holds a request, so overload does not reach it.
 	followerReadTimeout = 600 * time.Millisecond
 	// resultStreamTimeout ends the result streams of an unresponsive node.
@@ -124,6 +126,9 @@ func (r *replica) isDueForProbe(now time.Time) bool {
 // isReplyUnlikely reports whether another replica should answer instead of the one that has the exchange.
 func (s *shardClient) isReplyUnlikely(x *exchange, now time.Time) bool {
 	call, r := x.call, x.stream.replica
+	if call.isListening && x.stream.isUnresponsive && now.Sub(x.stream.firstPingAt) >= listenerTimeout {
+		return true
+	}
 	if call.needsLeader {
 		return s.leader != nil && s.leader != r && !x.isReceivingReply()
 	}
