@@ -153,7 +153,7 @@ func (c *client) executeOnSlot(op *operation) shard.Result {
 		return shard.Result{}
 	}
 	// This follower may be the only replica that has lost the leader.
-	if result.Status == shard.Unavailable && c.mayRunOnFollower(op) && c.server.config.View.HasRemotePrimary(op.shard.ID()) {
+	if result.Status == shard.Unavailable && c.mayRunOnFollower(op) && c.server.config.View.HasRemoteLeader(op.shard.ID()) {
 		result.Status = shard.NotOwner
 	}
 	return result
