@@ -80,7 +80,7 @@ func TestSessionCommands(t *testing.T) {
 	client.requireExchange(
 		"HELLO 4", "-NOPROTO unsupported protocol version",
 		"GET {b}k", "$-1",
-		"HELLO 3 SETNAME shop", "%7 $6 server $5 redis $7 version $5 7.2.4 $5 proto :3 $2 id :1 $4 mode $7 cluster $4 role $6 master $7 modules *0",
+		"HELLO 3 SETNAME shop", "%7 $6 server $5 redis $7 version $5 7.4.0 $5 proto :3 $2 id :1 $4 mode $7 cluster $4 role $6 master $7 modules *0",
 		"GET {b}k", "_",
 		"CLIENT GETNAME", "$4 shop",
 		"CLIENT SETINFO lib-name test", "+OK",

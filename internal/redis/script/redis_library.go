@@ -40,7 +40,7 @@ func (in *interpreter) defineRedisLibrary() library {
 		constants: map[string]lua.LValue{
 			"LOG_DEBUG": lua.LNumber(0), "LOG_VERBOSE": lua.LNumber(1), "LOG_NOTICE": lua.LNumber(2), "LOG_WARNING": lua.LNumber(3),
 			"REPL_NONE": lua.LNumber(0), "REPL_AOF": lua.LNumber(1), "REPL_SLAVE": lua.LNumber(2), "REPL_REPLICA": lua.LNumber(2), "REPL_ALL": lua.LNumber(3),
-			"REDIS_VERSION": lua.LString("7.2.4"), "REDIS_VERSION_NUM": lua.LNumber(0x070204), "SERVER_NAME": lua.LString("slotkv"),
+			"REDIS_VERSION": lua.LString("7.4.0"), "REDIS_VERSION_NUM": lua.LNumber(0x070400), "SERVER_NAME": lua.LString("slotkv"),
 		},
 	}
 }

@@ -9,7 +9,7 @@ import (
 
 // CompatibleVersion is the Redis version that HELLO and INFO report. Clients
 // parse it as three integers and choose their commands by it.
-const CompatibleVersion = "7.2.4"
+const CompatibleVersion = "7.4.0"
 
 // ErrNoAuth answers a connection that must authenticate first.
 const ErrNoAuth = command.Error("NOAUTH Authentication required.")
