@@ -281,6 +281,18 @@ func TestSubscriberIsDisconnectedBeforeAnOutboxDropsItsMessage(t *testing.T) {
 	requireDurationBelow(t, keyspace.MessageRetentionMillis*time.Millisecond, subscriber.requireClosed)
 }
 
+func TestCostlyPatternsHaveOneLimitForAllClients(t *testing.T) {
+	r := startTwoShards(t, longTimeout)
+	first, second := r.connectClient(), startTestRouter(t, r.cluster, longTimeout).connectClient()
+	subscribe := func(index int) string { return fmt.Sprintf("PSUBSCRIBE *[%0998d]", index) }
+	for index := range 65 {
+		first.requireExchange(subscribe(index), "*3...")
+	}
+	second.requireExchange(subscribe(65), "-ERR the subscribed patterns...", subscribe(0), "*3...", "PSUBSCRIBE *"+strings.Repeat("x", 1000), "*3...")
+	first.requireExchange("PUN"+subscribe(1)[1:], "*3...")
+	second.requireExchange(subscribe(65), "*3...")
+}
+
 func formatMessage(channel, payload string) string {
 	return fmt.Sprintf("*3 $7 message $%d %s $%d %s", len(channel), channel, len(payload), payload)
 }

@@ -24,6 +24,15 @@ const patternBytesPerStep = 64
 // *, ?, [set], [^set], [a-z] and backslash escapes.
 func MatchGlob(pattern, text []byte) bool { return matchGlob(pattern, text, func(int) {}) }
 
+// CountBacktrackedBytes returns the size of the part of pattern that MatchGlob may compare at each position of a text.
+func CountBacktrackedBytes(pattern []byte) int {
+	_, rest, _ := bytes.Cut(pattern, []byte("*"))
+	if rest = bytes.TrimLeft(rest, "*"); !bytes.ContainsAny(rest, specialCharacters) {
+		return 0
+	}
+	return len(rest)
+}
+
 // MaxNamePatternBytes bounds the patterns of a command that matches them with each of the server's own names.
 const MaxNamePatternBytes = 4 << 10
 

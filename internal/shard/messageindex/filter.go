@@ -2,10 +2,12 @@ package messageindex
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
 	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/keyspace"
 	"github.com/slotkv/slotkv/internal/redis/outcome"
 	"github.com/slotkv/slotkv/internal/shardclient/wire"
@@ -14,11 +16,16 @@ import (
 const (
 	// maxMatchCount bounds the index of a filter whose router is behind, which then scans the log.
 	maxMatchCount = 4096
+	// maxBacktrackedBytes bounds the work of matching one message, which is up to that times the size of its channel.
+	maxBacktrackedBytes = 64 << 10
 	// These estimate a filter with its waiting poll, and each of its topics.
 	filterOverheadBytes, topicOverheadBytes = 2 << 10, 512
 )
 
 var errMemory = outcome.NewRefusal(outcome.Memory).WithDetailf("the memory for watched keys and subscriptions is exhausted")
+
+var errPatternCost = outcome.NewFailure(fmt.Sprintf(
+	"ERR the subscribed patterns with a wildcard after their first '*' would exceed the limit of %d bytes after it", maxBacktrackedBytes))
 
 // FilterID is unique in a slot.
 type FilterID struct {
@@ -84,8 +91,8 @@ func (x *Index) UpdateFilter(id slot.ID, owner *Owner, poll *wire.Poll, log keys
 	}
 	f.version = poll.Version
 	for _, change := range poll.Topics {
-		if !f.setCounts(change) {
-			refused = append(refused, wire.TopicError{Topic: change.Topic, Err: errMemory})
+		if err := f.setCounts(change); err.Kind != 0 {
+			refused = append(refused, wire.TopicError{Topic: change.Topic, Err: err})
 		}
 	}
 	if len(f.topics) == 0 {
@@ -108,15 +115,29 @@ func (s *slotIndex) openFilter(owner *Owner) *Filter {
 	return f
 }
 
-// setCounts fails without memory for a further topic.
-func (f *Filter) setCounts(counts wire.TopicCount) (isSet bool) {
+func countBacktrackedBytes(topic wire.Topic) int {
+	if topic.Kind != wire.ChannelPattern {
+		return 0
+	}
+	return command.CountBacktrackedBytes([]byte(topic.Name))
+}
+
+// setCounts can fail only for a further topic.
+func (f *Filter) setCounts(counts wire.TopicCount) outcome.Error {
 	topic, isRemoval := counts.Topic, counts.IsRemoval()
 	s, subscribed, byteCount := f.slot, f.topics[topic], topicOverheadBytes+2*len(topic.Name)
-	if subscribed == nil && (isRemoval || !f.memory.TryGrow(byteCount)) {
-		return isRemoval
+	entry, backtrackedBytes := s.topics[topic], countBacktrackedBytes(topic)
+	switch {
+	case subscribed != nil:
+	case isRemoval:
+		return outcome.Error{}
+	case entry == nil && s.backtrackedBytes+backtrackedBytes > maxBacktrackedBytes:
+		return errPatternCost
+	case !f.memory.TryGrow(byteCount):
+		return errMemory
 	}
-	entry := s.topics[topic]
 	if entry == nil {
+		s.backtrackedBytes += backtrackedBytes
 		entry = &topicEntry{filters: map[*Filter]*subscription{}}
 		if s.topics[topic] = entry; topic.Kind == wire.ChannelPattern {
 			entry.name, s.patterns[topic] = []byte(topic.Name), entry
@@ -136,8 +157,9 @@ func (f *Filter) setCounts(counts wire.TopicCount) (isSet bool) {
 	if len(entry.filters) == 0 {
 		delete(s.topics, topic)
 		delete(s.patterns, topic)
+		s.backtrackedBytes -= backtrackedBytes
 	}
-	return true
+	return outcome.Error{}
 }
 
 // Close removes the filter, and wakes its poll.
@@ -152,7 +174,7 @@ func (f *Filter) closeLocked() {
 		return
 	}
 	for topic := range f.topics {
-		f.setCounts(wire.TopicCount{Topic: topic})
+		_ = f.setCounts(wire.TopicCount{Topic: topic}) // A removal cannot fail.
 	}
 	for _, stopWatch := range f.stopWatches {
 		stopWatch()

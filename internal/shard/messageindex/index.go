@@ -30,6 +30,8 @@ type slotIndex struct {
 	filters map[FilterID]*Filter
 	// topics and patterns, which is a subset, have no entry without a filter.
 	topics, patterns map[wire.Topic]*topicEntry
+	// backtrackedBytes is the sum over patterns.
+	backtrackedBytes int
 	// end is that of the log while the slot has a filter.
 	end          uint64
 	isRefreshDue bool
