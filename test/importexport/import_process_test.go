@@ -74,6 +74,15 @@ func (l *liveImport) waitForLog(expected string) {
 	})
 }
 
+func (l *liveImport) waitForShardState(expected string) {
+	clustertest.WaitUntil(l.t, "the state of shard 0 has "+expected, func() error {
+		if state, err := os.ReadFile(filepath.Join(l.getDirectory(), "shards", "0.json")); !strings.Contains(string(state), expected) {
+			return errors.Join(errors.New(string(state)), err)
+		}
+		return nil
+	})
+}
+
 func (l *liveImport) finish(args ...string) clustertest.CommandResult {
 	l.kill()
 	return clustertest.RunCommand(l.t, slices.Concat(l.args, args, []string{"--finish"})...)

@@ -43,7 +43,7 @@ type scriptedSource struct {
 	values      map[string]scriptedValue
 	// stream is the whole replication stream, so its length is the offset.
 	stream []byte
-	// clusterNodes is the reply to CLUSTER NODES, or empty for a standalone server. CLUSTER SLOTS gives this node every slot.
+	// clusterNodes is the reply to CLUSTER NODES, or empty for a standalone server. CLUSTER SLOTS gives every slot to this node, whose line is the first.
 	clusterNodes string
 	// rdbVersion is that of snapshots and DUMP payloads.
 	rdbVersion uint16
@@ -152,7 +152,7 @@ func (s *scriptedSource) executeCommand(connection net.Conn, args []string, w *r
 		if args[1] == "NODES" {
 			w.WriteBulkString(s.clusterNodes)
 		} else {
-			w.WriteRaw(fmt.Appendf(nil, "*1\r\n*3\r\n:0\r\n:%d\r\n*3\r\n+127.0.0.1\r\n:%d\r\n+owner\r\n", slot.Count-1, s.port))
+			w.WriteRaw(fmt.Appendf(nil, "*1\r\n*3\r\n:0\r\n:%d\r\n*3\r\n+127.0.0.1\r\n:%d\r\n+%s\r\n", slot.Count-1, s.port, strings.Fields(s.clusterNodes)[0]))
 		}
 	case "TIME":
 		w.WriteCommand(fmt.Sprint(time.Now().Unix()), "0")

@@ -67,7 +67,7 @@ func TestImportWaitsForTheSourceNodesToAgree(t *testing.T) {
 		source.onCommand = func(args []string) {
 			if args[len(args)-1] != "NODES" {
 				return
-			} else if checkCount++; checkCount == 2 {
+			} else if checkCount++; checkCount == 3 {
 				source.clusterNodes += " 0-16383"
 			}
 		}

@@ -21,6 +21,8 @@ type Shard struct {
 	PrimaryID string
 	Replicas  []string
 	Slots     slot.Set
+	// ConfigEpoch orders the primaries of a Valkey or Redis shard. CLUSTER SLOTS lacks it, so only an import sets it.
+	ConfigEpoch uint64 `json:"-"`
 }
 
 // ReadShards returns the shards in the CLUSTER SLOTS reply of the node at address, in the order of that reply.

@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,9 +22,10 @@ func (r *bulkRouter) loadScript(ctx context.Context, body []byte) error {
 	return nil
 }
 
-// doOnEachShard runs a command without a key on every shard of the destination. It starts again if a migration may have made it miss one.
+// doOnEachShard runs a command without a key on every shard of the destination. It starts again if a migration or a failure may have made it miss one.
 func (r *bulkRouter) doOnEachShard(ctx context.Context, args ...string) (replies []resp.Value, _ error) {
 	var sentSlots []slot.ID
+	var failure error
 	for deadline := time.Now().Add(r.stallTimeout); ; {
 		firstSlots, err := r.readFirstSlots(ctx)
 		switch {
@@ -32,24 +34,48 @@ func (r *bulkRouter) doOnEachShard(ctx context.Context, args ...string) (replies
 		case firstSlots != nil && slices.Equal(firstSlots, sentSlots):
 			return replies, nil
 		case time.Now().After(deadline):
-			return nil, errors.New("the destination's slot map is incomplete or keeps changing")
-		case firstSlots == nil:
+			return nil, cmp.Or(failure, errors.New("the destination's slot map is incomplete or keeps changing"))
+		case firstSlots == nil || failure != nil:
 			if err := clock.Sleep(ctx, retryInterval); err != nil {
 				return nil, err
 			}
 		}
-		// Only a command with a key is redirected, so a read first finds the owner of each slot.
-		var reads, requests []request
-		for _, id := range firstSlots {
-			reads, requests = append(reads, newKeyRequest("EXISTS", []byte(slot.MakeKey(id, markerPrefix)))), append(requests, newRequest(id, args...))
+		replies, failure = r.sendToSlotOwners(ctx, firstSlots, args)
+		if _, isRejected := errors.AsType[*rejectionError](failure); isRejected {
+			return nil, failure
+		} else if sentSlots = firstSlots; failure != nil {
+			sentSlots = nil
 		}
-		if _, err = r.doAll(ctx, reads); err != nil {
-			return nil, err
-		} else if replies, err = r.doAll(ctx, requests); err != nil {
-			return nil, err
-		}
-		sentSlots = firstSlots
 	}
+}
+
+// sendToSlotOwners sends args once for each of ids. Any node accepts a command without a key, so a retry could reach another
+// shard. A read in the same pipeline proves that the node owns the slot.
+func (r *bulkRouter) sendToSlotOwners(ctx context.Context, ids []slot.ID, args []string) ([]resp.Value, error) {
+	var requests []request
+	var indexes []int
+	for _, id := range ids {
+		requests = append(requests, newKeyRequest("EXISTS", []byte(slot.MakeKey(id, markerPrefix))))
+	}
+	if _, err := r.doAll(ctx, requests); err != nil { // It follows the redirects.
+		return nil, err
+	}
+	for index, id := range ids {
+		requests, indexes = append(requests, newRequest(id, args...)), append(indexes, index, len(ids)+index)
+	}
+	replies := make([]resp.Value, len(requests))
+	if err := cmp.Or(r.sendRound(ctx, requests, indexes, replies), ctx.Err()); err != nil {
+		return nil, err
+	}
+	for index, reply := range replies {
+		if reply.Kind != resp.KindError {
+			continue
+		} else if !r.handleErrorReply(requests[index].slot, string(reply.Bytes)) {
+			return nil, &rejectionError{index, string(reply.Bytes)}
+		}
+		return nil, errors.New(string(reply.Bytes))
+	}
+	return replies[len(ids):], nil
 }
 
 // readFirstSlots returns the lowest slot of each shard, or nil if the map lacks a slot.

@@ -61,7 +61,12 @@ func (l *liveImport) compareAtZeroLag(ctx context.Context, writeCount int64) err
 	if err != nil {
 		return err
 	}
-	c := &comparer{source: newBulkRouter(&l.source.Pool, shards, l.reporter.StallTimeout), destination: l.router, reporter: l.reporter, releasedSlots: l.releasedSlots}
+	// A router tries the replicas after a network error, and a standalone replica answers from outdated data.
+	var primaries []*admin.Shard
+	for _, shard := range shards {
+		primaries = append(primaries, &admin.Shard{Primary: shard.Primary, Slots: shard.Slots})
+	}
+	c := &comparer{source: newBulkRouter(&l.source.Pool, primaries, l.reporter.StallTimeout), destination: l.router, reporter: l.reporter, releasedSlots: l.releasedSlots}
 	compareErr := runConcurrently(ctx, l.followers, len(l.followers), func(ctx context.Context, f *follower) error {
 		f.setPhase("comparing", 0)
 		return c.compareShard(ctx, f.getPrimary(), f.slots, func(fraction float64) { f.setPhase("comparing", fraction) })

@@ -32,8 +32,7 @@ type followerState struct {
 	// AppliedOffset is a lower bound for all slots, outside any transaction. Database is the one selected there.
 	AppliedOffset int64 `json:"applied_offset"`
 	Database      int64 `json:"database"`
-	// SourceOffset, if above ReceivedOffset, is the offset of the primary at the last poll.
-	SourceOffset int64 `json:"source_offset,omitempty"`
+	sourcePoll
 	// UnverifiedSlots have had a deletion, which may be a MIGRATE, since the primary last listed its open slots.
 	UnverifiedSlots slot.Set `json:"unverified_slots,omitzero"`
 }
@@ -72,6 +71,10 @@ type follower struct {
 	mutex   sync.Mutex
 	state   followerState
 	primary string
+	// mayBeReplaced is set from the sight of a second standalone primary until only one answers as such.
+	mayBeReplaced bool
+	// mayBeIsolated is set while the primary misses a peer whose failure no majority has confirmed to it.
+	mayBeIsolated bool
 	// replicas are the addresses at which clients may find the primary's replicas.
 	replicas []string
 	// phase and fraction are for Progress. linkFailure is the reason why there is no link.

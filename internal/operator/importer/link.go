@@ -123,7 +123,7 @@ func (l *link) requestStream() (err error) {
 		l.replicationID, l.hasSnapshot, l.isFullSync = words[1], true, true
 		l.offset, err = strconv.ParseInt(words[2], 10, 64)
 		return err
-	case words[0] == "-LOADING" || words[0] == "-NOMASTERLINK" || words[0] == "-BUSY":
+	case words[0] == "-LOADING" || words[0] == "-NOMASTERLINK" || words[0] == "-MASTERDOWN" || words[0] == "-BUSY":
 		return linkError{refusal}
 	case strings.HasPrefix(reply, "-ERR BGSAVE failed"):
 		return linkError{fmt.Errorf("%w: %w", errForkFailed, refusal)}

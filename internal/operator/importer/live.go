@@ -61,7 +61,10 @@ func ImportLive(ctx context.Context, client *admin.Client, live LiveOptions, opt
 		return Summary{}, err
 	}
 	return runLiveImport(ctx, client, live, options, func(l *liveImport) error {
-		l.source = &source{Client: admin.NewClient(live.Sources[0], live.Sources[1:]...), requiresAllSeeds: live.Finishes}
+		l.source = &source{Client: admin.NewClient(live.Sources[0], live.Sources[1:]...)}
+		if live.Finishes {
+			l.source.requiredAddresses = live.Sources
+		}
 		l.source.Credentials = live.Credentials
 		defer l.source.Close()
 		return l.replicate(ctx)
@@ -125,7 +128,7 @@ func (l *liveImport) createFollowers(ctx context.Context) error {
 	if err == nil {
 		shards, err = l.source.listVerifiedShards(ctx)
 	}
-	if err == nil && !l.FollowsPrimary && !l.Finishes {
+	if err == nil && !l.FollowsPrimary && !l.Finishes && l.plan.ShardSlots == nil {
 		err = l.source.requireReplicas(ctx, shards)
 	}
 	if err != nil && l.plan.IsFenced {
@@ -149,6 +152,9 @@ func (l *liveImport) createFollowers(ctx context.Context) error {
 			return err
 		}
 		if err := l.plan.saveChange(func(p *plan) {
+			if l.Restarts || !slices.Equal(p.ShardSlots, listSlotSets(shards)) {
+				p.ShardEpochs = nil
+			}
 			p.ShardSlots, p.MovedSlots, p.MayHaveExpiredKeys = listSlotSets(shards), slot.Set{}, false
 			p.IsSourceCluster, p.OmitsReadCounts = l.source.isCluster, l.source.omitsReadCounts
 		}); err != nil {
@@ -232,23 +238,40 @@ func repeatPeriodically(ctx context.Context, run func() error) (err error) {
 	return err
 }
 
-// refreshPrimaries keeps the known primaries while the source has no complete map.
+// refreshPrimaries keeps the known primaries while the source has no complete map, or only an outdated one.
 func (l *liveImport) refreshPrimaries(ctx context.Context) error {
 	shards, err := l.source.listShards(ctx)
+	if errors.Is(err, errPrimaryReplaced) {
+		l.followers[0].runLocked(func() { l.followers[0].mayBeReplaced = true }) // A standalone source has one follower.
+	}
 	if err != nil {
 		return nil
+	} else if err = l.setPrimaries(shards); !l.Finishes && errors.Is(err, errPrimaryReplaced) {
+		return nil
 	}
-	return l.setPrimaries(shards)
+	return err
 }
 
+// setPrimaries refuses a primary whose successor any run has seen. For --finish it refuses every change, because a successor is not paused.
 func (l *liveImport) setPrimaries(shards []*admin.Shard) error {
 	if !slices.Equal(l.plan.ShardSlots, listSlotSets(shards)) {
 		return errResharded
 	}
-	for index, f := range l.followers {
-		f.runLocked(func() { f.primary, f.replicas = shards[index].Primary, shards[index].Replicas })
+	epochs, err := l.plan.recordEpochs(shards)
+	if err != nil {
+		return err
 	}
-	return nil
+	for index, f := range l.followers {
+		if shard, previous := shards[index], f.getPrimary(); shard.ConfigEpoch < epochs[index] {
+			err = fmt.Errorf("%w: %s has slots %s with config epoch %d, expected at least %d; add its successor to --source, or discard that node's writes with --restart",
+				errPrimaryReplaced, shard.Primary, f.slots, shard.ConfigEpoch, epochs[index])
+		} else if l.Finishes && previous != "" && previous != shard.Primary {
+			err = fmt.Errorf("%w: slots %s have moved from %s to %s; pause the writes there, and repeat the command with it in --source", errPrimaryReplaced, f.slots, previous, shard.Primary)
+		} else {
+			f.runLocked(func() { f.primary, f.replicas, f.mayBeReplaced = shard.Primary, shard.Replicas, false })
+		}
+	}
+	return err
 }
 
 // readSourceOffset returns the end of the primary's stream. It fails unless the follower has that history.
@@ -269,14 +292,16 @@ func (f *follower) parseSourceOffset(info map[string]string) (offset, generation
 	return offset, state.Generation, err
 }
 
-// pollLag reports the lag, and first saves the primary's offset for Release if the importer has not received that much.
+// pollLag reports the lag, and first saves for Release what the primary has that the importer lacks.
 func (f *follower) pollLag(ctx context.Context) (err error) {
+	polled, now := f.getState(), time.Now()
 	info, _ := f.source.readInfo(ctx, f.getPrimary(), "replication") // Without info, the lag is unknown.
-	offset, polled := parseOffset(info["master_repl_offset"]), f.getState()
-	if canContinueStream(info, polled, true) && offset != polled.SourceOffset && max(offset, polled.SourceOffset) > polled.ReceivedOffset {
+	var mayBeReplaced bool
+	f.runLocked(func() { mayBeReplaced = f.mayBeReplaced || f.mayBeIsolated })
+	if poll := evaluatePoll(info, polled, mayBeReplaced, now); poll != polled.sourcePoll {
 		err = f.saveState(func(state *followerState) {
-			if state.Generation == polled.Generation {
-				state.SourceOffset = offset
+			if state.Generation == polled.Generation && state.ReplicationID != "" {
+				state.sourcePoll = poll
 			}
 		})
 	}

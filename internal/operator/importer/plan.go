@@ -3,10 +3,12 @@ package importer
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
 	"sync"
 
 	"github.com/slotkv/slotkv/internal/base/fsutil"
 	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/operator/admin"
 	"github.com/slotkv/slotkv/internal/redis/keyspace"
 )
 
@@ -18,6 +20,8 @@ type plan struct {
 
 	DestinationID string     `json:"destination_id"`
 	ShardSlots    []slot.Set `json:"shard_slots"`
+	// ShardEpochs has the highest config epoch that the primary of each of ShardSlots has had. It may be shorter.
+	ShardEpochs []uint64 `json:"shard_epochs,omitempty"`
 	// MovedSlots are those that the source has started to move between its shards since the snapshots.
 	MovedSlots slot.Set `json:"moved_slots,omitzero"`
 	// ImportID names the fences and has the latest epoch. IsFenced is set once every slot has a fence.
@@ -59,6 +63,22 @@ func (p *planFile) saveChange(change func(*plan)) error {
 // advanceEpoch makes the next write to each slot invalidate all delayed requests for it. It precedes
 // each reset or deletion of markers, without which a slot would apply such a request again.
 func (p *planFile) advanceEpoch() error { return p.saveChange(func(p *plan) { p.ImportID++ }) }
+
+// recordEpochs saves each higher epoch of shards, and returns the highest ones.
+func (p *planFile) recordEpochs(shards []*admin.Shard) ([]uint64, error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	epochs := make([]uint64, len(shards))
+	copy(epochs, p.ShardEpochs)
+	for index, shard := range shards {
+		epochs[index] = max(epochs[index], shard.ConfigEpoch)
+	}
+	if slices.Equal(epochs, p.ShardEpochs) {
+		return epochs, nil
+	}
+	p.ShardEpochs = epochs
+	return epochs, fsutil.WriteStateFile(p.path, formatVersion, p.plan)
+}
 
 func (p *planFile) addMovedSlots(slots slot.Set) error {
 	if slots.IsEmpty() {

@@ -55,10 +55,7 @@ func (l *liveImport) releaseReceivedData(ctx context.Context) error {
 		var foreignSlots slot.Set
 		f.onForeignSlot = func(id slot.ID) { foreignSlots.Add(id) }
 		err := f.applyReceivedData(ctx)
-		if state := f.getState(); state.SourceOffset > state.ReceivedOffset {
-			l.reporter.reportFinding(Finding{Reason: fmt.Sprintf(
-				"slots %s lack at least the last %d bytes of the source's replication stream", f.slots, state.SourceOffset-state.ReceivedOffset)})
-		}
+		f.reportMissingWrites()
 		if unverified := f.getState().UnverifiedSlots; !unverified.IsEmpty() {
 			l.reporter.reportFinding(Finding{Reason: fmt.Sprintf(
 				"slots %s had deletions after the last check for slot migrations, so keys that the source has moved may be missing", unverified)})

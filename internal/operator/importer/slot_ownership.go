@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -25,6 +26,7 @@ type clusterNode struct {
 	id, address, hostname string
 	flags                 []string
 	slots                 slot.Set
+	configEpoch           uint64
 	// openSlots has entries such as "[5->-ID]". A node reports only its own.
 	openSlots []string
 }
@@ -34,7 +36,7 @@ func (n *clusterNode) hasAnyFlag(flags ...string) bool {
 }
 
 func parseClusterNodes(text string) (nodes []clusterNode, err error) {
-	const firstSlotIndex = 8
+	const configEpochIndex, firstSlotIndex = 6, 8
 	for line := range strings.Lines(text) {
 		fields := strings.Fields(line)
 		if len(fields) < firstSlotIndex {
@@ -47,6 +49,9 @@ func parseClusterNodes(text string) (nodes []clusterNode, err error) {
 		node := clusterNode{
 			id: fields[0], address: net.JoinHostPort(address[:max(separatorIndex, 0)], address[separatorIndex+1:]),
 			hostname: endpoint[1], flags: strings.Split(fields[2], ","),
+		}
+		if node.configEpoch, err = strconv.ParseUint(fields[configEpochIndex], 10, 64); err != nil {
+			return nil, err
 		}
 		for _, field := range fields[firstSlotIndex:] {
 			if strings.HasPrefix(field, "[") {
@@ -62,14 +67,21 @@ func parseClusterNodes(text string) (nodes []clusterNode, err error) {
 	return nodes, nil
 }
 
-// readClusterNodes returns the line of the node at address, and those of its peers. It fails if that node has an open slot.
-func (s *source) readClusterNodes(ctx context.Context, address string) (self clusterNode, peers []clusterNode, err error) {
+func (s *source) listClusterNodes(ctx context.Context, address string) (nodes []clusterNode, _ error) {
 	reply, err := s.call(ctx, address, "CLUSTER", "NODES")
 	if err == nil {
-		peers, err = parseClusterNodes(string(reply.Bytes))
+		nodes, err = parseClusterNodes(string(reply.Bytes))
 	}
 	if err != nil {
-		return self, nil, fmt.Errorf("CLUSTER NODES on source %s: %w", address, err)
+		return nil, fmt.Errorf("CLUSTER NODES on source %s: %w", address, err)
+	}
+	return nodes, nil
+}
+
+// readClusterNodes returns the line of the node at address, and those of its peers. It fails if that node has an open slot.
+func (s *source) readClusterNodes(ctx context.Context, address string) (self clusterNode, peers []clusterNode, err error) {
+	if peers, err = s.listClusterNodes(ctx, address); err != nil {
+		return self, nil, err
 	}
 	index := slices.IndexFunc(peers, func(node clusterNode) bool { return node.hasAnyFlag("myself") })
 	if index < 0 {
@@ -99,10 +111,12 @@ func (s *source) listVerifiedShards(ctx context.Context) ([]*admin.Shard, error)
 // checkSlotOwnership fails unless the primaries of shards hold every key of the source. CLUSTER SLOTS does not
 // prove that: it shows no migration in progress, omits a primary without slots, and may be out of date.
 func (s *source) checkSlotOwnership(ctx context.Context, shards []*admin.Shard) error {
-	if !s.isCluster && s.requiresAllSeeds {
+	if !s.isCluster && s.requiredAddresses != nil {
 		return s.requireSinglePrimary(ctx, shards[0].Primary)
 	} else if !s.isCluster {
 		return nil
+	} else if err := requireAgreement(s.readViews(ctx, s.requiredAddresses), shards); err != nil {
+		return err
 	}
 	addressesByShard := make([][]string, len(shards))
 	err := runConcurrently(ctx, shards, concurrentNodeCheckCount, func(ctx context.Context, shard *admin.Shard) error {
@@ -162,10 +176,13 @@ func (f *follower) recordMovedSlots(ctx context.Context) error {
 		return nil
 	}
 	f.runLocked(func() { f.deletedSincePoll = slot.Set{} })
-	self, _, _ := f.source.readClusterNodes(ctx, f.getPrimary()) // self is empty if the primary does not answer.
+	self, peers, _ := f.source.readClusterNodes(ctx, f.getPrimary()) // self is empty if the primary does not answer.
 	if !self.hasAnyFlag("master") {
 		return nil
 	}
+	f.runLocked(func() {
+		f.mayBeIsolated = slices.ContainsFunc(peers, func(peer clusterNode) bool { return peer.hasAnyFlag("fail?") })
+	})
 	moved := f.slots.Subtract(self.slots)
 	for _, openSlot := range self.openSlots {
 		var id slot.ID

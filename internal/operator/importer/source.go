@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -19,14 +18,16 @@ const sourceCallTimeout = 5 * time.Second
 
 var errResharded = errors.New("the source has moved slots between shards; repeat the command with --restart when it has finished")
 
+var errPrimaryReplaced = errors.New("a primary of the source has been replaced")
+
 // source is a Redis or Valkey cluster, or a standalone primary with its replicas.
 type source struct {
 	*admin.Client
 	isCluster bool
 	// omitsReadCounts is set for versions 7.0 and 7.2, which replicate a group's position without its entries-read.
 	omitsReadCounts bool
-	// requiresAllSeeds is set for --finish. A standalone node that does not answer may have been promoted.
-	requiresAllSeeds bool
+	// requiredAddresses is --source for --finish, and otherwise nil. A node that does not answer may have been promoted.
+	requiredAddresses []string
 }
 
 func (s *source) call(ctx context.Context, address string, args ...any) (resp.Value, error) {
@@ -67,14 +68,7 @@ func (s *source) listShards(ctx context.Context) ([]*admin.Shard, error) {
 	if !s.isCluster {
 		return s.findStandalonePrimary(ctx)
 	}
-	shards, err := s.DiscoverShards(ctx)
-	if err != nil {
-		return nil, err
-	}
-	slices.SortFunc(shards, func(a, b *admin.Shard) int {
-		return int(a.Slots.ListRanges()[0].First) - int(b.Slots.ListRanges()[0].First)
-	})
-	return shards, nil
+	return mergeViews(s.readViews(ctx, s.ListSeeds()))
 }
 
 func (s *source) findStandalonePrimary(ctx context.Context) ([]*admin.Shard, error) {
@@ -87,6 +81,9 @@ func (s *source) findStandalonePrimary(ctx context.Context) ([]*admin.Shard, err
 		} else if info["role"] == "slave" {
 			replicas = append(replicas, address)
 		}
+	}
+	if len(primaries) > 1 {
+		failure = errors.Join(failure, errPrimaryReplaced)
 	}
 	if len(primaries) != 1 {
 		return nil, errors.Join(fmt.Errorf("%d of the standalone sources %v are primaries, expected 1", len(primaries), s.ListSeeds()), failure)
