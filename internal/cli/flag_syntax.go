@@ -38,7 +38,7 @@ func correctFlagSyntax(cmd *cobra.Command) {
 }
 
 // targetFlagNames select what a command acts on, so a second value must not silently replace the first.
-var targetFlagNames = []string{"dir", "plan", "shard", "tag", "to", "with"}
+var targetFlagNames = []string{"dir", "plan", "resume", "shard", "tag", "tags-file", "to", "to-time", "with"}
 
 // singleValue refuses a second value that differs from the first.
 type singleValue struct {

@@ -39,7 +39,7 @@ func newRestoreCommand() *cobra.Command {
 	flags.Var((*slotSetValue)(&options.Slots), "slots", "restore only these slots, for example 0-99,200")
 	flags.StringVar(&f.tag, "tag", "", "restore only the keys with this hash tag, or with the tag of this key")
 	flags.StringVar(&f.tagsFile, "tags-file", "", "restore only the hash tags in this `FILE`, which has one tag or key on each line; - is standard input")
-	flags.Uint64Var(&options.ResumedID, "resume", 0, "`ID` from the error of a restore of tags; skips the tags that it has restored")
+	flags.Uint64Var(&options.ResumedID, "resume", 0, "`ID` from the error of a restore of tags; skips the tags that it or a later restore of tags has restored")
 	flags.BoolVar(&options.IsDryRun, "dry-run", false, "check the data and show what would change")
 	flags.BoolVar(&options.Reloads, "reload", false,
 		"load the backup even if its previous restore has loaded all data but not reported success; deletes the writes since")
@@ -73,11 +73,14 @@ func parseRestoreTime(text string) (time.Time, error) {
 
 func (f *restoreFlags) runRestore(cmd *cobra.Command, client *admin.Client, options backup.Options) (backup.Summary, error) {
 	switch {
+	case cmd.Flags().Changed("resume") && options.ResumedID == 0:
+		return backup.Summary{}, errors.New("--resume is 0, expected the ID from the error of a restore of tags")
 	case cmd.Flags().Changed("tags-file"):
-		tagKeys, err := f.readTagsFile(cmd.InOrStdin())
+		tagKeys, lineNumbers, err := f.readTagsFile(cmd.InOrStdin())
 		if err != nil {
 			return backup.Summary{}, fmt.Errorf("--tags-file %s: %w", f.tagsFile, err)
 		}
+		options.TagLineNumbers = lineNumbers
 		return backup.RestoreTags(cmd.Context(), client, tagKeys, options)
 	case cmd.Flags().Changed("tag") && f.tag == "":
 		return backup.Summary{}, errors.New("--tag is empty, expected a hash tag")
@@ -89,20 +92,34 @@ func (f *restoreFlags) runRestore(cmd *cobra.Command, client *admin.Client, opti
 	return backup.Restore(cmd.Context(), client, options)
 }
 
-func (f *restoreFlags) readTagsFile(standardInput io.Reader) ([][]byte, error) {
+func (f *restoreFlags) readTagsFile(standardInput io.Reader) ([][]byte, []int, error) {
 	if f.tagsFile == "-" {
 		return backup.ParseTagsFile(standardInput)
 	}
 	file, err := os.Open(f.tagsFile)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	defer file.Close()
 	return backup.ParseTagsFile(file)
 }
 
+func writeTagWarning(w io.Writer, description string, tags []string) {
+	const maxListedCount = 10
+	if len(tags) > maxListedCount {
+		fmt.Fprintf(w, "warning:\t%s: %.100q and %d others, which --json lists\n", description, tags[:maxListedCount], len(tags)-maxListedCount)
+	} else if len(tags) > 0 {
+		fmt.Fprintf(w, "warning:\t%s: %.100q\n", description, tags)
+	}
+}
+
 // writeRestoreDetails ends the summary of a restore.
 func writeRestoreDetails(w io.Writer, summary backup.Summary) {
+	writeTagWarning(w, "--dir has no keys of these hash tags", summary.EmptyTags)
+	writeTagWarning(w, "these hash tags are skipped, because a later restore has written them", summary.SupersededTags)
+	if summary.Refusal != "" {
+		fmt.Fprintf(w, "would be refused:\t%s\n", summary.Refusal)
+	}
 	if !summary.UndoTime.IsZero() {
 		fmt.Fprintf(w, "undo:\trepeat the command with --to-time %s --replace and no --resume, if the cluster was archiving\n", hlc.ConvertTime(summary.UndoTime))
 	}

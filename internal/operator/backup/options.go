@@ -39,6 +39,8 @@ type Options struct {
 	IsDryRun bool
 	// ResumedID, unless 0, is the ID of a failed RestoreTags, whose finished tags are not restored again.
 	ResumedID uint64
+	// TagLineNumbers, unless nil, is the result of ParseTagsFile for the tags of RestoreTags.
+	TagLineNumbers []int
 	// IsRelayed passes all data through this process, even if the nodes could reach Directory.
 	IsRelayed bool
 	// Concurrency, unless 0, limits the shards that are read, or the parts that are checked or restored, at once.

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -49,17 +50,14 @@ func Restore(ctx context.Context, client *admin.Client, options Options) (Summar
 		return Summary{}, err
 	}
 	r.inspectedIDs = inspection.SlotsByRestoreID
-	if r.IsDryRun {
-		summary := r.summarize()
-		summary.KeyCount, summary.RecordBytes, summary.PresentKeyCount = selected.KeyCount, selected.RecordBytes, inspection.KeyCount
-		return summary, r.checkDiskSpace(ctx)
-	}
 	// After an interrupted release, loading again would delete the writes to the released slots.
-	if inspection.Loaded != r.Slots || r.Reloads {
+	needsLoad := inspection.Loaded != r.Slots || r.Reloads
+	if r.IsDryRun {
+		return r.predictRestore(ctx, selected, inspection, needsLoad)
+	} else if needsLoad {
 		err := r.checkEmpty(inspection)
-		// Slots that a restore has fenced have nothing to lose, and the logs may occupy space that clearing frees.
-		if err == nil && inspection.Fenced.Subtract(inspection.Importing) != r.Slots {
-			err = r.checkDiskSpace(ctx)
+		if err == nil {
+			err = r.checkSpaceForLoad(ctx, inspection)
 		}
 		if err == nil {
 			err = r.loadSlots(ctx, inspection.Fenced.IsEmpty())
@@ -81,6 +79,29 @@ func Restore(ctx context.Context, client *admin.Client, options Options) (Summar
 	summary := r.summarize()
 	summary.KeyCount, summary.RecordBytes, summary.UndoTime = selected.KeyCount, selected.RecordBytes, r.undoTime
 	return summary, r.confirmRestore(ctx, summary)
+}
+
+func (r *restorer) checkSpaceForLoad(ctx context.Context, inspection api.RestoreInspection) error {
+	// Slots that a restore has fenced have nothing to lose, and the logs may occupy space that clearing frees.
+	if inspection.Fenced.Subtract(inspection.Importing) == r.Slots {
+		return nil
+	}
+	return r.checkDiskSpace(ctx)
+}
+
+// predictRestore fails as Restore would, except that it only reports the need for ReplacesKeys.
+func (r *restorer) predictRestore(ctx context.Context, selected api.SlotTotals, inspection api.RestoreInspection, needsLoad bool) (Summary, error) {
+	summary := r.summarize()
+	summary.KeyCount, summary.RecordBytes = selected.KeyCount, selected.RecordBytes
+	if !needsLoad && inspection.Fenced.IsEmpty() {
+		return Summary{}, errAlreadyRestored
+	} else if !needsLoad {
+		return summary, nil
+	} else if err := r.checkEmpty(inspection); err != nil {
+		summary.Refusal = err.Error()
+	}
+	summary.PresentKeyCount = inspection.KeyCount
+	return summary, r.checkSpaceForLoad(ctx, inspection)
 }
 
 // confirmRestore reports summary, and then lets the next restore of this backup run without Reloads.
@@ -172,7 +193,7 @@ func (r *restorer) fenceSlots(ctx context.Context) error {
 
 // getMarkerName is equal for a restore and its repetitions.
 func (r *restorer) getMarkerName() string {
-	return fmt.Sprintf("%s%s-%08x", archive.RestoreMarkerPrefix, r.status.Load().ClusterID, r.restoreID>>32)
+	return fmt.Sprintf("%s%s-%08x", archive.RestoreMarkerPrefix, r.status.Load().ClusterID, cmp.Or(r.markerID, uint32(r.restoreID>>32)))
 }
 
 // reserveBackup keeps Prune from deleting the backup. No failure removes the marker, because an earlier or a

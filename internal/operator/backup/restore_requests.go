@@ -44,6 +44,8 @@ type restorer struct {
 	shardTurns, tagTurns sync.Map
 	// clock orders the commits of each step after those of the earlier ones, on all shards.
 	clock hlc.Clock
+	// markerID distinguishes the marker of a restore of tags, and is otherwise 0.
+	markerID uint32
 	// reservation is the file of reserveTime, or empty.
 	reservation string
 	undoTime    time.Time
@@ -88,6 +90,9 @@ func (r *restorer) runStep(ctx context.Context, step api.RestoreStep) (inspectio
 			Slots: pending.Intersect(slot.NewRangeSet(first, min(first+maxSlotsPerStep, slot.Count)-1)),
 		})
 		r.clock.ObserveTimestamp(response.Timestamp)
+		if r.IsDryRun && response.Inspection.KeyCount == 0 && response.Inspection.WithKeys.Overlaps(response.Committed) {
+			response.Refusal = "its leader cannot count the keys for --dry-run; finish the upgrade first"
+		}
 		inspection.KeyCount += response.Inspection.KeyCount
 		inspection.WithKeys = inspection.WithKeys.Union(response.Inspection.WithKeys.Intersect(response.Committed))
 		inspection.Fenced = inspection.Fenced.Union(response.Inspection.Fenced.Intersect(response.Committed))

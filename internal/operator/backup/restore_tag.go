@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -19,6 +20,11 @@ import (
 	"github.com/slotkv/slotkv/internal/storage/effects"
 )
 
+var (
+	errTagNotInBackup = errors.New("the backup has no key with hash tag")
+	errTagSuperseded  = errors.New("a later restore has written the hash tag")
+)
+
 var tagListPattern = regexp.MustCompile(`(?s)^[^{]*\{[^}]+\}.*\{[^}]+\}`)
 
 // RestoreTag replaces the keys with one hash tag by those of the backup, in one transaction. tag is the
@@ -27,7 +33,7 @@ func RestoreTag(ctx context.Context, client *admin.Client, tag string, options O
 	if tagListPattern.MatchString(tag) {
 		return Summary{}, fmt.Errorf("--tag %q has several hash tags, expected one; list them in a --tags-file", tag)
 	} else if options.ToTime != nil || options.IsDryRun || options.ResumedID != 0 {
-		return RestoreTags(ctx, client, [][]byte{[]byte(tag)}, options)
+		return restoreTagList(ctx, client, &tagsRestorer{requiresKeys: options.ToTime == nil}, [][]byte{[]byte(tag)}, options)
 	}
 	r, err := newRestorer(ctx, client, options)
 	if err != nil {
@@ -38,34 +44,47 @@ func RestoreTag(ctx context.Context, client *admin.Client, tag string, options O
 	if err != nil {
 		return Summary{}, err
 	}
-	r.restoreID, r.Slots = rand.Uint64()|1, slots
+	r.Slots = slots
+	if _, err := r.inspectTag(ctx, []byte(tag), puts); err != nil {
+		return Summary{}, fmt.Errorf("no key was changed: %w", err)
+	}
+	// A random hash, because two commands that start in the same millisecond are two restores.
+	r.restoreID = makeTagRestoreID(rand.Uint64(), r.chooseStartTime())
 	summary := r.summarize()
 	summary.Tag = string(slot.FindHashTag([]byte(tag)))
 	summary.KeyCount, summary.RecordBytes = int64(keyCount), int64(len(puts))
 	return summary, r.writeTag(ctx, api.RestoreTagRequest{
-		RestoreID: r.restoreID, QuotedKey: strconv.Quote(tag), ReplacesKeys: r.ReplacesKeys, Puts: puts, Checksum: xxh3.Hash(puts),
+		RestoreID: r.restoreID, QuotedKey: strconv.Quote(tag), ReplacesKeys: r.ReplacesKeys, Puts: puts, Checksum: xxh3.Hash(puts), Timestamp: r.clock.GetLatest(),
 	})
 }
 
-// writeTag returns only when none of its requests can take effect any more.
+// writeTag returns only when none of its requests can take effect any more. A resumed restore gets errTagSuperseded instead of undoing a later one.
 func (r *restorer) writeTag(ctx context.Context, request api.RestoreTagRequest) error {
 	acquireLease := func(ctx context.Context, shard api.ShardStatus) (api.RestoreResponse, api.ShardStatus, error) {
 		return r.acquireLease(ctx, shard, api.RestoreStepRequest{Shard: shard.ID, RestoreID: r.restoreID, Slots: r.Slots, QuotedKey: request.QuotedKey, TagBytes: len(request.Puts)})
 	}
-	isOutcomeUnknown := false
+	isOutcomeUnknown, isSuperseded := false, false
 	err := r.sendToOwners(ctx, r.Slots, func(shard api.ShardStatus, _ slot.Set) (api.RestoreResponse, error) {
 		lease, leader, err := acquireLease(ctx, shard)
 		if err != nil || lease.Refusal != "" || lease.Committed.IsEmpty() {
 			return api.RestoreResponse{Refusal: lease.Refusal}, err
 		} else if r.inspectedIDs == nil {
 			r.inspectedIDs = maps.Collect(maps.All(lease.Inspection.SlotsByRestoreID))
+			r.clock.ObserveTimestamp(lease.Timestamp)
+		}
+		for id := range lease.Inspection.SlotsByRestoreID {
+			if isSuperseded = r.ResumedID != 0 && isLaterRestore(id, r.restoreID, r.readClusterTime()); isSuperseded {
+				return lease, nil
+			}
 		}
 		request.Shard, request.LeaseID = shard.ID, lease.LeaseID
 		response, _, err := callLeader(ctx, r, leader, api.RestoreTag, request)
 		isOutcomeUnknown = isOutcomeUnknown || response.Refusal == ""
 		return response, err
 	})
-	if err == nil || !isOutcomeUnknown {
+	if err == nil && isSuperseded {
+		return errTagSuperseded
+	} else if err == nil || !isOutcomeUnknown {
 		return err
 	}
 	// A new lease ends those of the requests that are still on their way.
@@ -92,7 +111,7 @@ func (s *session) readTag(ctx context.Context, tag string, slots slot.Set) (puts
 		return err
 	})
 	if err == nil && keyCount == 0 {
-		err = fmt.Errorf("the backup has no key with hash tag %q", slot.FindHashTag([]byte(tag)))
+		err = fmt.Errorf("%w %q", errTagNotInBackup, slot.FindHashTag([]byte(tag)))
 	}
 	return puts, keyCount, err
 }

@@ -1,12 +1,10 @@
 package backup
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"slices"
 	"strconv"
@@ -16,8 +14,6 @@ import (
 
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/node/changelog"
@@ -28,7 +24,6 @@ import (
 )
 
 const (
-	maxTagsFileBytes = 64 << 20
 	// A shard restores a few tags at once, so that they share commits. The total bounds the memory of the command.
 	tagWritersPerShard = 4
 	maxTagWriters      = 64
@@ -44,37 +39,13 @@ type TagChange struct {
 	IsTooLarge      bool `json:"is_too_large,omitempty"`
 }
 
-// ParseTagsFile returns the distinct tags of a file that has one tag or key on each line. It ignores empty lines and the spaces around a line.
-func ParseTagsFile(file io.Reader) (tagKeys [][]byte, _ error) {
-	text, err := io.ReadAll(io.LimitReader(transform.NewReader(file, unicode.BOMOverride(transform.Nop)), maxTagsFileBytes+1))
-	if err != nil {
-		return nil, err
-	} else if len(text) > maxTagsFileBytes {
-		return nil, fmt.Errorf("it has over %d MiB; split it, or restore whole slots", maxTagsFileBytes>>20)
-	}
-	text = bytes.ReplaceAll(bytes.ReplaceAll(text, []byte("\r\n"), []byte("\n")), []byte("\r"), []byte("\n"))
-	isListed, lineNumber := map[string]bool{}, 0
-	for line := range bytes.Lines(text) {
-		lineNumber++
-		key := bytes.Trim(line, " \t\n")
-		if tagListPattern.Match(key) {
-			return nil, fmt.Errorf("line %d, %.100q, has several hash tags, expected one", lineNumber, key)
-		}
-		if tag := string(slot.FindHashTag(key)); tag != "" && !isListed[tag] {
-			isListed[tag], tagKeys = true, append(tagKeys, key)
-		}
-	}
-	if len(tagKeys) == 0 {
-		return nil, errors.New("it has no hash tag")
-	}
-	return tagKeys, nil
-}
-
 // spooledTag locates the puts of a tag in the spool file.
 type spooledTag struct {
-	key    []byte
-	offset int64
-	length int
+	key []byte
+	// lineNumber is 0 without a tags file.
+	lineNumber int
+	offset     int64
+	length     int
 }
 
 // tagsRestorer first reads all tags into a temporary file, so that a damaged archive or an oversized tag changes nothing.
@@ -83,6 +54,10 @@ type tagsRestorer struct {
 	tags       []*spooledTag
 	spool      *os.File
 	spoolBytes atomic.Int64
+	// requiresKeys refuses a tag that the backup lacks.
+	requiresKeys bool
+	// slotTurns holds a semaphore for each slot.ID. A slot has one lease, which concurrent writers would take from each other.
+	slotTurns sync.Map
 
 	// mutex guards summary.
 	mutex   sync.Mutex
@@ -92,20 +67,27 @@ type tagsRestorer struct {
 // RestoreTags replaces the keys of each hash tag by those of a backup or an archive, in one transaction for each tag.
 // It deletes the keys of a tag that had none. tagKeys is a result of ParseTagsFile.
 func RestoreTags(ctx context.Context, client *admin.Client, tagKeys [][]byte, options Options) (Summary, error) {
-	t := &tagsRestorer{}
+	return restoreTagList(ctx, client, &tagsRestorer{}, tagKeys, options)
+}
+
+func restoreTagList(ctx context.Context, client *admin.Client, t *tagsRestorer, tagKeys [][]byte, options Options) (Summary, error) {
 	options.Slots = slot.Set{}
-	for _, key := range tagKeys {
+	var selectionHash uint64
+	for index, key := range tagKeys {
 		options.Slots.Add(slot.HashKey(key))
-		t.tags = append(t.tags, &spooledTag{key: key, length: -1})
+		selectionHash += xxh3.Hash(slot.FindHashTag(key))
+		if t.tags = append(t.tags, &spooledTag{key: key, length: -1}); options.TagLineNumbers != nil {
+			t.tags[index].lineNumber = options.TagLineNumbers[index]
+		}
 	}
 	var err error
 	t.restorer, err = newRestorer(ctx, client, options)
 	if err != nil {
 		return Summary{}, err
 	}
-	t.restoreID = newRestoreID(t.manifest, slot.NewFullSet())
-	if t.ResumedID != 0 && t.ResumedID>>32 != t.restoreID>>32 {
-		return Summary{}, fmt.Errorf("no key was changed: --resume %d belongs to a restore of another backup or time; omit it", t.ResumedID)
+	t.restoreID, t.markerID = newRestoreID(t.manifest, slot.NewFullSet()), uint32(selectionHash)|1
+	if err := checkResumedID(t.ResumedID, t.restoreID); err != nil {
+		return Summary{}, fmt.Errorf("no key was changed: %w", err)
 	}
 	defer t.releaseTime(ctx)
 	if err := t.reserveTime(ctx); err != nil {
@@ -120,13 +102,13 @@ func RestoreTags(ctx context.Context, client *admin.Client, tagKeys [][]byte, op
 		return Summary{}, fmt.Errorf("no key was changed: %w", err)
 	}
 	t.summary = t.summarize()
-	if t.IsDryRun {
-		err := t.visitTags(ctx, "comparing", t.compareTag)
-		slices.SortFunc(t.summary.TagChanges, func(a, b TagChange) int { return cmp.Compare(a.Tag, b.Tag) })
+	if err := t.checkTags(ctx); err != nil {
+		return Summary{}, fmt.Errorf("no key was changed: %w", err)
+	} else if !t.IsDryRun {
+		err := t.writeTags(ctx)
 		return t.summary, err
 	}
-	err = t.writeTags(ctx)
-	return t.summary, err
+	return t.summary, nil
 }
 
 func (t *tagsRestorer) collectTags(ctx context.Context) error {
@@ -184,8 +166,8 @@ func (t *tagsRestorer) collectPart(ctx context.Context, part Part, tags []*spool
 	})
 }
 
-// tagVisitor gets a restorer of its own for the slot of key, and the digests of puts.
-type tagVisitor func(ctx context.Context, r *restorer, key []byte, puts effects.Effects, digests map[uint64]uint64) error
+// tagVisitor gets a restorer of its own for the slot of tag, and the digests of puts.
+type tagVisitor func(ctx context.Context, r *restorer, tag *spooledTag, puts effects.Effects, digests map[uint64]uint64) error
 
 // visitTags starts no further tag after a failure, and lets the running ones end. It adds the finished tags to t.summary.
 func (t *tagsRestorer) visitTags(ctx context.Context, phase string, visit tagVisitor) error {
@@ -194,6 +176,8 @@ func (t *tagsRestorer) visitTags(ctx context.Context, phase string, visit tagVis
 	var writers errgroup.Group
 	visitTag := func(r *restorer, tag *spooledTag) error {
 		r.Slots, r.inspectedIDs = slot.NewSet(slot.HashKey(tag.key)), nil
+		slotTurn, _ := t.slotTurns.LoadOrStore(slot.HashKey(tag.key), make(semaphore, 1))
+		defer slotTurn.(semaphore).acquire()()
 		turns, _ := t.tagTurns.LoadOrStore(r.findFirstOwner(r.Slots).ID, make(semaphore, tagWritersPerShard))
 		defer turns.(semaphore).acquire()()
 		puts := make(effects.Effects, tag.length)
@@ -202,16 +186,18 @@ func (t *tagsRestorer) visitTags(ctx context.Context, phase string, visit tagVis
 		}
 		digests, err := keyspace.DigestKeys(puts)
 		if err == nil {
-			err = visit(ctx, r, tag.key, puts, digests)
+			err = visit(ctx, r, tag, puts, digests)
 		}
-		if err != nil {
+		isSuperseded := errors.Is(err, errTagSuperseded)
+		if err != nil && !isSuperseded {
 			return fmt.Errorf("hash tag %.100q: %w", slot.FindHashTag(tag.key), err)
 		}
 		meter.addProgress(1/float64(len(t.tags)), int64(len(puts)))
-		t.countTag(len(digests), len(puts))
+		t.countTag(string(slot.FindHashTag(tag.key)), len(digests), len(puts), isSuperseded)
 		return nil
 	}
 	t.summary.TagCount, t.summary.EmptyTagCount, t.summary.KeyCount, t.summary.RecordBytes = 0, 0, 0, 0
+	t.summary.EmptyTags, t.summary.SupersededTags = nil, nil
 	for range min(cmp.Or(max(t.Concurrency, 0), maxTagWriters), len(t.tags)) {
 		r := &restorer{session: &session{Options: t.Options, client: t.client, manifest: t.manifest}, restoreID: t.restoreID}
 		r.status.Store(t.status.Load())
@@ -226,112 +212,50 @@ func (t *tagsRestorer) visitTags(ctx context.Context, phase string, visit tagVis
 		})
 	}
 	err := writers.Wait()
+	slices.Sort(t.summary.EmptyTags)
+	slices.Sort(t.summary.SupersededTags)
+	slices.SortFunc(t.summary.TagChanges, func(a, b TagChange) int { return cmp.Compare(a.Tag, b.Tag) })
 	if err == nil {
 		meter.finish()
 	}
 	return err
 }
 
-func (t *tagsRestorer) countTag(keyCount, byteCount int) {
+func (t *tagsRestorer) countTag(tag string, keyCount, byteCount int, isSuperseded bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.summary.TagCount++
+	if t.summary.TagCount++; isSuperseded {
+		t.summary.SupersededTags = append(t.summary.SupersededTags, tag)
+		return
+	}
 	t.summary.KeyCount += int64(keyCount)
 	t.summary.RecordBytes += int64(byteCount)
 	if keyCount == 0 {
-		t.summary.EmptyTagCount++
+		t.summary.EmptyTagCount, t.summary.EmptyTags = t.summary.EmptyTagCount+1, append(t.summary.EmptyTags, tag)
 	}
 }
 
-func (r *restorer) digestPresentTag(ctx context.Context, key []byte) (present api.DigestTagResponse, err error) {
-	err = r.sendToOwners(ctx, r.Slots, func(shard api.ShardStatus, _ slot.Set) (_ api.RestoreResponse, err error) {
-		present, _, err = callLeader(ctx, r, shard, api.DigestTag, api.DigestTagRequest{Shard: shard.ID, TagKey: key})
-		return present.RestoreResponse, err
-	})
-	return present, err
-}
-
-func (t *tagsRestorer) compareTag(ctx context.Context, r *restorer, key []byte, puts effects.Effects, digests map[uint64]uint64) error {
-	if err := r.checkTagSize(ctx, key, puts); err != nil {
-		return err
-	}
-	present, err := r.digestPresentTag(ctx, key)
-	if err != nil {
-		return err
-	}
-	change := TagChange{IsTooLarge: present.IsTooLarge}
-	for keyHash, digest := range digests {
-		if presentDigest, exists := present.Digests[keyHash]; !exists && !present.IsTooLarge {
-			change.CreatedKeyCount++
-		} else if exists && presentDigest != digest {
-			change.ChangedKeyCount++
-		}
-		delete(present.Digests, keyHash)
-	}
-	change.DeletedKeyCount = len(present.Digests)
-	if change != (TagChange{}) {
-		change.Tag = string(slot.FindHashTag(key))
-		t.mutex.Lock()
-		defer t.mutex.Unlock()
-		t.summary.TagChanges = append(t.summary.TagChanges, change)
-	}
-	return nil
-}
-
-// checkTagSize fails if the tag's leader has too little memory for puts.
-func (r *restorer) checkTagSize(ctx context.Context, key []byte, puts effects.Effects) error {
-	request := api.RestoreStepRequest{
-		Step: api.RestoreStepInspect, RestoreID: r.restoreID, Slots: r.Slots, QuotedKey: strconv.Quote(string(key)), TagBytes: len(puts),
-	}
-	for group := range puts.IterateGroups() {
-		request.TagRecordCount += group.OperationCount
-	}
-	return r.sendToOwners(ctx, r.Slots, func(shard api.ShardStatus, _ slot.Set) (api.RestoreResponse, error) {
-		request.Shard = shard.ID
-		return r.sendStep(ctx, shard, request)
-	})
-}
-
-func checkTag(ctx context.Context, r *restorer, key []byte, puts effects.Effects, _ map[uint64]uint64) error {
-	if err := r.checkTagSize(ctx, key, puts); err != nil || r.ReplacesKeys || r.ResumedID != 0 {
-		return err
-	}
-	present, err := r.digestPresentTag(ctx, key)
-	if err == nil && (present.IsTooLarge || len(present.Digests) > 0) {
-		return errors.New("it has keys; --replace deletes them")
-	}
-	return err
-}
-
-// chooseRestoreID puts the milliseconds of the undo time into the low 32 bits, from which a resumed restore recovers that time.
+// chooseRestoreID recovers the undo time of a resumed restore from its ID.
 func (t *tagsRestorer) chooseRestoreID() {
-	t.restoreID, t.summary.UndoTime = cmp.Or(t.ResumedID, t.restoreID), t.chooseUndoTime()
-	switch millis := uint32(t.summary.UndoTime.UnixMilli()); {
-	case t.summary.UndoTime.IsZero():
-	case t.ResumedID == 0:
-		t.restoreID = t.restoreID>>32<<32 | uint64(millis)
-	default:
-		t.summary.UndoTime = t.summary.UndoTime.Add(-time.Duration(millis-uint32(t.ResumedID)) * time.Millisecond)
+	t.summary.UndoTime = t.chooseUndoTime()
+	startTime := t.summary.UndoTime
+	if startTime.IsZero() {
+		startTime = t.chooseStartTime()
+	} else if t.ResumedID != 0 {
+		t.summary.UndoTime = startTime.Add(-time.Duration(measureRestoreAge(t.ResumedID, startTime)) * time.Millisecond)
 	}
+	t.restoreID = cmp.Or(t.ResumedID, makeTagRestoreID(t.restoreID, startTime))
 }
 
 func (t *tagsRestorer) writeTags(ctx context.Context) error {
-	if err := t.visitTags(ctx, "checking", checkTag); err != nil {
-		return fmt.Errorf("no key was changed: %w", err)
-	}
-	// The inspection refuses an outdated shard, and reads the clocks.
-	inspection, err := t.runStep(ctx, api.RestoreStepInspect)
-	if err == nil && !inspection.Fenced.IsEmpty() {
-		err = fmt.Errorf("slots %s belong to an incomplete restore or live import", inspection.Fenced)
-	}
-	if err != nil {
+	if err := t.reserveBackup(ctx); err != nil {
 		return fmt.Errorf("no key was changed: %w", err)
 	}
 	t.chooseRestoreID()
 	t.BeforeFirstChange(fmt.Sprintf("repeat it with --resume %d%s", t.restoreID, describeUndo(t.summary.UndoTime)))
-	err = t.visitTags(ctx, "restoring", func(ctx context.Context, r *restorer, key []byte, puts effects.Effects, _ map[uint64]uint64) error {
+	err := t.visitTags(ctx, "restoring", func(ctx context.Context, r *restorer, tag *spooledTag, puts effects.Effects, _ map[uint64]uint64) error {
 		return r.writeTag(ctx, api.RestoreTagRequest{
-			RestoreID: t.restoreID, QuotedKey: strconv.Quote(string(key)), ReplacesKeys: t.ReplacesKeys,
+			RestoreID: t.restoreID, QuotedKey: strconv.Quote(string(tag.key)), ReplacesKeys: t.ReplacesKeys,
 			Puts: puts, Checksum: xxh3.Hash(puts), Timestamp: t.clock.GetLatest(),
 		})
 	})
@@ -339,6 +263,8 @@ func (t *tagsRestorer) writeTags(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("%d of %d hash tags are restored; repeat the command with --resume %d to restore only the others%s: %w",
 			t.summary.TagCount, len(t.tags), t.restoreID, describeUndo(t.summary.UndoTime), err)
+	} else if !t.isArchive() {
+		t.releaseBackup(ctx)
 	}
 	return nil
 }

@@ -11,13 +11,13 @@ import (
 )
 
 func TestTagsFileReadsAlikeInEveryEncoding(t *testing.T) {
-	for _, text := range []string{"a\nb", "\ufeffa\r\n\r\nb\r\n", "a\rb\r{a}:key", " a\t\nb \n", "\xff\xfea\x00\r\x00\n\x00b\x00"} {
-		tagKeys, err := ParseTagsFile(strings.NewReader(text))
+	for _, text := range []string{"a\nb", "\ufeffa\r\n\ufeffb", "\ufeffa\r\n\r\nb\r\n", "a\rb\r{a}:key", " a\t\nb \n", "\xff\xfea\x00\r\x00\n\x00b\x00"} {
+		tagKeys, _, err := ParseTagsFile(strings.NewReader(text))
 		require.NoError(t, err)
 		require.Equal(t, "[a b]", fmt.Sprintf("%s", tagKeys), "%q", text)
 	}
 	for text, expected := range map[string]string{"\r\n": "no hash tag", "a\r\n{b},{c}": "line 2"} {
-		_, err := ParseTagsFile(strings.NewReader(text))
+		_, _, err := ParseTagsFile(strings.NewReader(text))
 		require.ErrorContains(t, err, expected)
 	}
 }
@@ -25,7 +25,7 @@ func TestTagsFileReadsAlikeInEveryEncoding(t *testing.T) {
 func FuzzParseTagsFile(f *testing.F) {
 	f.Add("\ufeffa\r\n{a}:b\n\xff{}")
 	f.Fuzz(func(t *testing.T, text string) {
-		tagKeys, _ := ParseTagsFile(strings.NewReader(text))
+		tagKeys, _, _ := ParseTagsFile(strings.NewReader(text))
 		tags := map[string]bool{"": true}
 		for _, key := range tagKeys {
 			tags[string(slot.FindHashTag(key))] = true

@@ -41,6 +41,9 @@ type Summary struct {
 	// TagCount counts the tags of RestoreTags, and EmptyTagCount those of them that had no keys.
 	TagCount      int `json:"tag_count,omitempty"`
 	EmptyTagCount int `json:"empty_tag_count,omitempty"`
+	// EmptyTags names the tags of EmptyTagCount, and SupersededTags those that a resumed restore has left to a later one.
+	EmptyTags      []string `json:"empty_tags,omitempty"`
+	SupersededTags []string `json:"superseded_tags,omitempty"`
 	// IsArchive marks a restore to the time CutAt. A restore to UndoTime, if that is set, reverts it.
 	IsArchive bool      `json:"is_archive,omitempty"`
 	UndoTime  time.Time `json:"undo_time,omitzero"`
@@ -48,6 +51,8 @@ type Summary struct {
 	IsDryRun        bool        `json:"is_dry_run,omitempty"`
 	PresentKeyCount int64       `json:"present_key_count,omitempty"`
 	TagChanges      []TagChange `json:"tag_changes,omitempty"`
+	// Refusal says why the restore of a dry run would fail without ReplacesKeys.
+	Refusal string `json:"refusal,omitempty"`
 	// RelayReason says why data has passed through this process, and is empty if none has.
 	RelayReason string `json:"relay_reason,omitempty"`
 }

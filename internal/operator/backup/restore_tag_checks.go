@@ -1,0 +1,114 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+
+	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/rpc/api"
+	"github.com/slotkv/slotkv/internal/storage/effects"
+)
+
+// checkTags is all that precedes the first change, and so the whole of a dry run.
+func (t *tagsRestorer) checkTags(ctx context.Context) error {
+	phase := "checking"
+	if t.IsDryRun {
+		phase = "comparing"
+	}
+	if err := t.visitTags(ctx, phase, t.checkTag); err != nil {
+		return err
+	}
+	// The inspection refuses an outdated shard, and reads the clocks.
+	inspection, err := t.runStep(ctx, api.RestoreStepInspect)
+	if err == nil && !inspection.Fenced.IsEmpty() {
+		err = fmt.Errorf("slots %s belong to an incomplete restore or live import", inspection.Fenced)
+	}
+	return err
+}
+
+func (t *tagsRestorer) checkTag(ctx context.Context, r *restorer, tag *spooledTag, puts effects.Effects, digests map[uint64]uint64) error {
+	if t.requiresKeys && len(digests) == 0 {
+		return fmt.Errorf("%w %q", errTagNotInBackup, slot.FindHashTag(tag.key))
+	}
+	lastID, err := r.inspectTag(ctx, tag.key, puts)
+	if err != nil {
+		return err
+	} else if t.ResumedID != 0 && lastID != 0 && isLaterRestore(lastID, t.ResumedID, r.readClusterTime()) {
+		return errTagSuperseded
+	} else if t.ResumedID != 0 && (lastID == t.ResumedID || !t.IsDryRun) {
+		return nil // The first run has checked the tag.
+	}
+	var artifact string
+	if len(digests) == 0 && tag.lineNumber != 0 && lastID == 0 {
+		artifact = findFormatArtifact(slot.FindHashTag(tag.key))
+	}
+	if t.ReplacesKeys && !t.IsDryRun && artifact == "" {
+		return nil
+	}
+	present, err := r.digestPresentTag(ctx, tag.key)
+	hasKeys := present.IsTooLarge || len(present.Digests) > 0
+	switch {
+	case err != nil:
+		return err
+	case !hasKeys && artifact != "":
+		return fmt.Errorf("line %d of --tags-file has %s, and neither --dir nor the cluster has a key with that tag; "+
+			"save the file as UTF-8 with one unquoted tag on each line, or remove the line", tag.lineNumber, artifact)
+	case t.IsDryRun:
+		t.recordChange(tag.key, digests, present, hasKeys)
+	case hasKeys && !t.ReplacesKeys:
+		return errors.New("it has keys; --replace deletes them")
+	}
+	return nil
+}
+
+// inspectTag returns the ID of the tag's last restore, or 0. It fails if the tag's leader has too little memory for puts.
+func (r *restorer) inspectTag(ctx context.Context, key []byte, puts effects.Effects) (lastID uint64, _ error) {
+	request := api.RestoreStepRequest{
+		Step: api.RestoreStepInspect, RestoreID: r.restoreID, Slots: r.Slots, QuotedKey: strconv.Quote(string(key)), TagBytes: len(puts),
+	}
+	for group := range puts.IterateGroups() {
+		request.TagRecordCount += group.OperationCount
+	}
+	err := r.sendToOwners(ctx, r.Slots, func(shard api.ShardStatus, _ slot.Set) (api.RestoreResponse, error) {
+		request.Shard, lastID = shard.ID, 0
+		response, err := r.sendStep(ctx, shard, request)
+		r.clock.ObserveTimestamp(response.Timestamp)
+		for id := range response.Inspection.SlotsByRestoreID {
+			lastID = id
+		}
+		return response, err
+	})
+	return lastID, err
+}
+
+func (r *restorer) digestPresentTag(ctx context.Context, key []byte) (present api.DigestTagResponse, err error) {
+	err = r.sendToOwners(ctx, r.Slots, func(shard api.ShardStatus, _ slot.Set) (_ api.RestoreResponse, err error) {
+		present, _, err = callLeader(ctx, r, shard, api.DigestTag, api.DigestTagRequest{Shard: shard.ID, TagKey: key})
+		return present.RestoreResponse, err
+	})
+	return present, err
+}
+
+func (t *tagsRestorer) recordChange(key []byte, digests map[uint64]uint64, present api.DigestTagResponse, hasKeys bool) {
+	change := TagChange{IsTooLarge: present.IsTooLarge}
+	for keyHash, digest := range digests {
+		if presentDigest, exists := present.Digests[keyHash]; !exists && !present.IsTooLarge {
+			change.CreatedKeyCount++
+		} else if exists && presentDigest != digest {
+			change.ChangedKeyCount++
+		}
+		delete(present.Digests, keyHash)
+	}
+	change.DeletedKeyCount = len(present.Digests)
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if hasKeys && !t.ReplacesKeys {
+		t.summary.Refusal = "some of the hash tags have keys; --replace deletes them"
+	}
+	if change != (TagChange{}) {
+		change.Tag = string(slot.FindHashTag(key))
+		t.summary.TagChanges = append(t.summary.TagChanges, change)
+	}
+}

@@ -1,0 +1,129 @@
+package archive
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/operator/backup"
+	"github.com/slotkv/slotkv/internal/testutil/clustertest"
+)
+
+// backUpValues sets each of keys to the last element of directory, and takes a backup there.
+func (c *archivedCluster) backUpValues(directory string, keys ...string) string {
+	for _, key := range keys {
+		require.NoError(c.t, c.client.Set(c.t.Context(), key, filepath.Base(directory), 0).Err())
+	}
+	c.RunCLI("backup", "--dir", directory)
+	return directory
+}
+
+func TestInterruptedRestoreOfTagsKeepsItsBackupAndLaterRestores(t *testing.T) {
+	c, parent := startCluster(t, clustertest.Options{ShardCount: 1}), t.TempDir()
+	monday, tuesday := c.backUpValues(filepath.Join(parent, "monday"), "a", "b", "c", "d"), c.backUpValues(filepath.Join(parent, "tuesday"), "a", "b", "c", "d")
+	c.RunCLI("restore", "--dir", tuesday, "--tag", "d", "--replace")
+	tagKeys := [][]byte{[]byte("a"), []byte("b"), []byte("c"), []byte("d")}
+	ctx, interrupt := context.WithCancel(t.Context())
+	options := backup.Options{Directory: monday, ReplacesKeys: true, Concurrency: 1, OnProgress: func(p backup.Progress) {
+		if p.Phase == "restoring" && p.Fraction > 0.3 {
+			interrupt()
+		}
+	}}
+	_, err := backup.RestoreTags(ctx, c.Admin, tagKeys, options)
+	require.ErrorContains(t, err, "2 of 4 hash tags are restored")
+	options.ResumedID, err = strconv.ParseUint(regexp.MustCompile(`--resume (\d+)`).FindStringSubmatch(err.Error())[1], 10, 64)
+	require.NoError(t, err)
+
+	c.RunCLI("restore", "--dir", tuesday, "--tag", "a", "--replace")
+	_, err = backup.RestoreTags(t.Context(), c.Admin, tagKeys[1:2], backup.Options{Directory: monday, ReplacesKeys: true})
+	require.NoError(t, err)
+	require.NoError(t, c.client.Set(t.Context(), "b", "purchased", 0).Err())
+	pruneArgs := []string{"backup", "prune", "--dir", parent, "--keep", "1"}
+	require.Contains(t, clustertest.RequireSuccess(t, pruneArgs...), "restoring")
+
+	for _, options.IsDryRun = range []bool{true, false} {
+		summary, err := backup.RestoreTags(t.Context(), c.Admin, tagKeys, options)
+		require.NoError(t, err)
+		require.Equal(t, []string{"a", "b"}, summary.SupersededTags)
+	}
+	for key, expected := range map[string]string{"a": "tuesday", "b": "purchased", "c": "monday", "d": "monday"} {
+		require.Equal(t, expected, c.client.Get(t.Context(), key).Val())
+	}
+	clustertest.RequireSuccess(t, pruneArgs...)
+	require.NoDirExists(t, monday)
+}
+
+func TestMisreadLineOfATagsFileIsRefused(t *testing.T) {
+	c, path := startCluster(t, clustertest.Options{ShardCount: 1}), filepath.Join(t.TempDir(), "tags")
+	directory := c.backUpValues(filepath.Join(t.TempDir(), "old"), "a", "José", "x, y")
+	require.NoError(t, c.client.Set(t.Context(), "a", "new", 0).Err())
+	require.NoError(t, c.client.Set(t.Context(), "only; here", "new", 0).Err())
+	args := []string{"restore", "--seed", c.GetSeed(), "--dir", directory, "--tags-file", path, "--replace"}
+	for line, cause := range map[string]string{
+		`"José"`: "the quotation mark", "José,7": "the separator", "José\u00a0": "the unprintable character U+00A0", "{Jos\xe9}": "bytes that are not UTF-8",
+	} {
+		require.NoError(t, os.WriteFile(path, []byte("a\n\n"+line), 0o600))
+		clustertest.RequireFailure(t, "line 3 of --tags-file has "+cause, args...)
+		clustertest.RequireFailure(t, "line 3 of --tags-file has "+cause, append(args, "--dry-run")...)
+	}
+	clustertest.RequireFailure(t, "it takes one value", append(args, "--tags-file", path+"2")...)
+	clustertest.RequireFailure(t, "--resume is 0", "restore", "--seed", c.GetSeed(), "--dir", directory, "--replace", "--resume", "0")
+	require.Equal(t, "new", c.client.Get(t.Context(), "a").Val())
+
+	require.NoError(t, os.WriteFile(path, []byte("header\na\nx, y\nonly; here"), 0o600))
+	for range 2 {
+		require.Contains(t, clustertest.RequireSuccess(t, args...), `["header" "only; here"]`)
+	}
+	require.Equal(t, "old", c.client.Get(t.Context(), "a").Val())
+}
+
+func TestDryRunPredictsTheRefusalsOfARestore(t *testing.T) {
+	c := startCluster(t, clustertest.Options{ShardCount: 1})
+	directory := c.backUpValues(filepath.Join(t.TempDir(), "old"), "a")
+	args := []string{"restore", "--seed", c.GetSeed(), "--dir", directory, "--dry-run", "--json"}
+	clustertest.RequireFailure(t, "the backup has no key", append(args, "--tag", "b", "--replace")...)
+	for _, selection := range [][]string{nil, {"--tag", "a"}} {
+		for _, replacesKeys := range []bool{false, true} {
+			var summary backup.Summary
+			output := clustertest.RunCommand(t, append(append(args, selection...), fmt.Sprint("--replace=", replacesKeys))...)
+			require.NoError(t, json.Unmarshal([]byte(output.Stdout), &summary), output.Stderr)
+			require.Equal(t, replacesKeys, summary.Refusal == "", selection)
+		}
+	}
+}
+
+func TestTagsOfOneSlotDoNotEndEachOthersLeases(t *testing.T) {
+	c := startCluster(t, clustertest.Options{ShardCount: 1})
+	var keys []string
+	var tagKeys [][]byte
+	for number := 0; len(keys) < 8; number++ {
+		if key := strconv.Itoa(number); slot.HashKey([]byte(key)) == 0 {
+			keys, tagKeys = append(keys, key), append(tagKeys, []byte(key))
+		}
+	}
+	directory := c.backUpValues(filepath.Join(t.TempDir(), "old"), keys...)
+	require.NoError(t, c.client.Del(t.Context(), keys...).Err())
+	// The first writer reports its progress before it yields the slot.
+	countWrittenKeys := sync.OnceValue(func() int64 {
+		time.Sleep(time.Second)
+		return c.client.Exists(t.Context(), keys...).Val()
+	})
+	summary, err := backup.RestoreTags(t.Context(), c.Admin, tagKeys, backup.Options{Directory: directory, OnProgress: func(p backup.Progress) {
+		if p.Phase == "restoring" {
+			countWrittenKeys()
+		}
+	}})
+	require.NoError(t, err)
+	require.Equal(t, len(keys), summary.TagCount)
+	require.EqualValues(t, 1, countWrittenKeys())
+}
