@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/redis/go-redis/v9"
 	"github.com/stretchr/testify/require"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
@@ -71,6 +72,7 @@ func TestMisreadLineOfATagsFileIsRefused(t *testing.T) {
 	args := []string{"restore", "--seed", c.GetSeed(), "--dir", directory, "--tags-file", path, "--replace"}
 	for line, cause := range map[string]string{
 		`"José"`: "the quotation mark", "José,7": "the separator", "José\u00a0": "the unprintable character U+00A0", "{Jos\xe9}": "bytes that are not UTF-8",
+		"Jose\u0301": "decomposed characters",
 	} {
 		require.NoError(t, os.WriteFile(path, []byte("a\n\n"+line), 0o600))
 		clustertest.RequireFailure(t, "line 3 of --tags-file has "+cause, args...)
@@ -126,4 +128,36 @@ func TestTagsOfOneSlotDoNotEndEachOthersLeases(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, len(keys), summary.TagCount)
 	require.EqualValues(t, 1, countWrittenKeys())
+}
+
+func TestDryRunComparesValuesAsClientsSeeThem(t *testing.T) {
+	c, ctx := startCluster(t, clustertest.Options{ShardCount: 1}), t.Context()
+	runCommands := func(commands ...[]any) {
+		for _, args := range commands {
+			require.NoError(t, c.client.Do(ctx, args...).Err(), args)
+		}
+	}
+	var members []redis.Z
+	for index := range 5000 {
+		members = append(members, redis.Z{Score: float64(index + 10), Member: index})
+	}
+	runCommands([]any{"zadd", "{same}scores", 1, "a"}, []any{"set", "{same}session", 1, "px", 3000},
+		[]any{"rpush", "{other}list", "a", "b"}, []any{"hset", "{other}hash", "a", 1}, []any{"xadd", "{other}stream", "1-1", "a", 1}, []any{"zadd", "{other}scores", 1, "a"})
+	directory := c.backUpValues(filepath.Join(t.TempDir(), "old"), "{other}equal")
+	require.NoError(t, c.client.ZAdd(ctx, "{same}scores", members...).Err())
+	runCommands([]any{"zremrangebyrank", "{same}scores", 1, -1}, []any{"lmove", "{other}list", "{other}list", "left", "right"},
+		[]any{"hexpire", "{other}hash", 3600, "fields", 1, "a"}, []any{"xadd", "{other}stream", "2-1", "a", 1}, []any{"zadd", "{other}scores", 2, "a"})
+	time.Sleep(3 * time.Second)
+	runCommands([]any{"del", "{same}session"})
+
+	err := c.client.Watch(ctx, func(tx *redis.Tx) error {
+		summary, err := backup.RestoreTags(ctx, c.Admin, [][]byte{[]byte("same"), []byte("other")}, backup.Options{Directory: directory, IsDryRun: true})
+		require.NoError(t, err)
+		require.Equal(t, []backup.TagChange{{Tag: "other", ChangedKeyCount: 4}}, summary.TagChanges)
+		_, err = tx.TxPipelined(ctx, func(pipeline redis.Pipeliner) error { return pipeline.Set(ctx, "{other}equal", "new", 0).Err() })
+		return err
+	}, "{other}list")
+	require.NoError(t, err)
+	require.Equal(t, []string{"b", "a"}, c.client.LRange(ctx, "{other}list", 0, -1).Val())
+	c.RunCLI("verify")
 }

@@ -152,3 +152,25 @@ func TestShutdownEndsTheWaitForTheReplyToPsync(t *testing.T) {
 	live.start()
 	requireDisconnection("repl_backlog_first_byte_offset:1000\r\n")
 }
+
+func TestImportOutlastsFailingAndAbsentReplicas(t *testing.T) {
+	t.Parallel()
+	primary, failing, healthy := startScriptedSource(t), startScriptedSource(t), startScriptedSource(t)
+	const replicaInfo = "role:slave\r\nmaster_link_status:up\r\n"
+	primaryInfo := fmt.Sprintf("min_slaves_good_slaves:2\r\nslave0:ip=127.0.0.1,port=%d,state=online\r\nslave1:ip=127.0.0.1,port=%d,state=online\r\n", failing.port, healthy.port)
+	primary.runLocked(func() { primary.extraInfo = primaryInfo })
+	failing.runLocked(func() { failing.extraInfo, failing.failsSnapshots = replicaInfo, true })
+	healthy.runLocked(func() { healthy.extraInfo, healthy.psyncReply = replicaInfo, "-MASTERDOWN Link with MASTER is down\r\n" })
+	healthy.setKey("balance", "100", 0)
+	live := startImport(t, clustertest.Start(t, clustertest.Options{}), primary.address)
+	live.waitForLog("MASTERDOWN")
+	healthy.runLocked(func() { healthy.psyncReply = "" })
+	live.waitForKey("balance")
+	live.waitForShardState("is_snapshot_of_replica")
+
+	live.kill()
+	live.args = slices.DeleteFunc(live.args, func(argument string) bool { return argument == "--follow-primary" })
+	primary.runLocked(func() { primary.extraInfo = "connected_slaves:0\r\n" })
+	live.start()
+	live.waitForLog("none is online")
+}

@@ -56,7 +56,7 @@ func TestImporterNeverConnectsToAServingPrimaryByDefault(t *testing.T) {
 	live.kill()
 	live.args = slices.DeleteFunc(live.args, func(argument string) bool { return argument == "--follow-primary" })
 	primary.waitForText(t, "connected_slaves:0", "info", "replication")
-	clustertest.RequireFailure(t, "has no replica to follow", live.args...)
+	clustertest.RequireFailure(t, "has no replica to follow", live.makeArgsWithNewDirectory()...)
 
 	replica := startServer(t, t.TempDir(), "--replicaof", "127.0.0.1", fmt.Sprint(primary.port))
 	replica.waitForText(t, "master_link_status:up", "info", "replication")

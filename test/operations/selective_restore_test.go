@@ -196,7 +196,7 @@ func TestTagRestoreIsRefusedBeyondTheMemoryOfATransaction(t *testing.T) {
 	}
 	c.RunCLI("backup", "--dir", directory)
 	require.NoError(t, client.Set(t.Context(), "large", "later", 0).Err())
-	clustertest.RequireFailure(t, "needs a --memory of 262 MiB", "restore", "--seed", c.GetSeed(), "--dir", directory, "--tag", "large", "--replace")
+	clustertest.RequireFailure(t, "needs a --memory of 263 MiB", "restore", "--seed", c.GetSeed(), "--dir", directory, "--tag", "large", "--replace")
 	require.Equal(t, "later", client.Get(t.Context(), "large").Val())
 	c.RunCLI("restore", "--dir", directory, "--tag", "fitting", "--replace")
 }

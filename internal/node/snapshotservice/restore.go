@@ -48,7 +48,7 @@ func (s *Service) executeOnSlots(requests []shard.Request) (response api.Restore
 		switch {
 		case result.Status != shard.Executed || result.CommitFuture.Wait() != shard.Confirmed:
 		case errors.Is(result.Err, errLeaseEnded):
-		case result.Err != nil:
+		case result.Err != nil && !errors.Is(result.Err, errDryRun):
 			response.Refusal = result.Err.Error()
 		default:
 			response.Committed.Add(requests[i].Slot)
@@ -200,6 +200,19 @@ func (s *Service) checkTagSize(key string, tagBytes, recordCount int) error {
 	return nil
 }
 
+// checkTagPuts returns the number of keys that the transaction which writes puts may also delete.
+func (s *Service) checkTagPuts(key string, puts effects.Effects) (maxDeletedKeys int, _ error) {
+	if err := puts.Validate(); err != nil {
+		return 0, err
+	}
+	recordCount := 0
+	for range puts.IterateOperations() {
+		recordCount++
+	}
+	spareBytes := s.MemoryBudgetBytes - estimateTagMemory(len(puts), recordCount)
+	return int(min(maxDeletedTagKeys, spareBytes/memoryBytesPerRecord)), s.checkTagSize(key, len(puts), recordCount)
+}
+
 // serveRestoreTag writes as a client's transaction does, so it locks only its tag and notifies watchers.
 func (s *Service) serveRestoreTag(_ context.Context, request api.RestoreTagRequest) (api.RestoreResponse, error) {
 	if _, err := s.getLeader(request.Shard); err != nil {
@@ -211,24 +224,17 @@ func (s *Service) serveRestoreTag(_ context.Context, request api.RestoreTagReque
 	if checksum := xxh3.Hash(request.Puts); checksum != request.Checksum {
 		err = fmt.Errorf("the checksum of the records is %x, expected %x", checksum, request.Checksum)
 	}
-	if err = cmp.Or(err, effects.Effects(request.Puts).Validate()); err != nil {
+	maxDeletedKeys, putsErr := s.checkTagPuts(unquoted, request.Puts)
+	if err = cmp.Or(err, putsErr); err != nil {
 		return api.RestoreResponse{Refusal: err.Error()}, nil
 	}
-	recordCount := 0
-	for range effects.Effects(request.Puts).IterateOperations() {
-		recordCount++
-	}
-	if err := s.checkTagSize(unquoted, len(request.Puts), recordCount); err != nil {
-		return api.RestoreResponse{Refusal: err.Error()}, nil
-	}
-	maxDeletedKeys := min(maxDeletedTagKeys, (s.MemoryBudgetBytes-estimateTagMemory(len(request.Puts), recordCount))/memoryBytesPerRecord)
 	key := []byte(unquoted)
 	s.observeRestoreClock(request.Timestamp)
 	return s.executeOnSlots([]shard.Request{{Slot: slot.HashKey(key), Key: key, IsWrite: true, Run: func(c *command.Context) error {
 		if err := s.checkLease(c, request.LeaseID); err != nil {
 			return err
 		}
-		return c.RestoreTag(key, request.RestoreID, request.Puts, request.ReplacesKeys, int(maxDeletedKeys))
+		return c.RestoreTag(key, request.RestoreID, request.Puts, request.ReplacesKeys, maxDeletedKeys)
 	}}}), nil
 }
 

@@ -25,6 +25,8 @@ func collectTags(ctx context.Context, j *job, store objectstore.Store, request a
 func (s *Service) serveDigestTag(_ context.Context, request api.DigestTagRequest) (response api.DigestTagResponse, _ error) {
 	if _, err := s.getLeader(request.Shard); err != nil {
 		return response, err
+	} else if request.ComparesValues {
+		return s.compareTagValues(request), nil
 	}
 	maxBytes := min(changelog.MaxTagBytes, int(s.MemoryBudgetBytes/memoryBytesPerTagByte))
 	run := func(c *command.Context) (err error) {

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -47,7 +48,7 @@ func (t *tagsRestorer) checkTag(ctx context.Context, r *restorer, tag *spooledTa
 	if t.ReplacesKeys && !t.IsDryRun && artifact == "" {
 		return nil
 	}
-	present, err := r.digestPresentTag(ctx, tag.key)
+	present, err := r.digestPresentTag(ctx, api.DigestTagRequest{TagKey: tag.key})
 	hasKeys := present.IsTooLarge || len(present.Digests) > 0
 	switch {
 	case err != nil:
@@ -55,12 +56,16 @@ func (t *tagsRestorer) checkTag(ctx context.Context, r *restorer, tag *spooledTa
 	case !hasKeys && artifact != "":
 		return fmt.Errorf("line %d of --tags-file has %s, and neither --dir nor the cluster has a key with that tag; "+
 			"save the file as UTF-8 with one unquoted tag on each line, or remove the line", tag.lineNumber, artifact)
-	case t.IsDryRun:
-		t.recordChange(tag.key, digests, present, hasKeys)
-	case hasKeys && !t.ReplacesKeys:
+	case hasKeys && !t.ReplacesKeys && !t.IsDryRun:
 		return errors.New("it has keys; --replace deletes them")
+	case !t.IsDryRun:
+		return nil
+	case hasKeys && !t.ReplacesKeys:
+		t.mutex.Lock()
+		t.summary.Refusal = "some of the hash tags have keys; --replace deletes them"
+		t.mutex.Unlock()
 	}
-	return nil
+	return t.compareTag(ctx, r, tag.key, puts, digests, present)
 }
 
 // inspectTag returns the ID of the tag's last restore, or 0. It fails if the tag's leader has too little memory for puts.
@@ -83,32 +88,31 @@ func (r *restorer) inspectTag(ctx context.Context, key []byte, puts effects.Effe
 	return lastID, err
 }
 
-func (r *restorer) digestPresentTag(ctx context.Context, key []byte) (present api.DigestTagResponse, err error) {
+func (r *restorer) digestPresentTag(ctx context.Context, request api.DigestTagRequest) (present api.DigestTagResponse, err error) {
 	err = r.sendToOwners(ctx, r.Slots, func(shard api.ShardStatus, _ slot.Set) (_ api.RestoreResponse, err error) {
-		present, _, err = callLeader(ctx, r, shard, api.DigestTag, api.DigestTagRequest{Shard: shard.ID, TagKey: key})
+		request.Shard = shard.ID
+		present, _, err = callLeader(ctx, r, shard, api.DigestTag, request)
 		return present.RestoreResponse, err
 	})
 	return present, err
 }
 
-func (t *tagsRestorer) recordChange(key []byte, digests map[uint64]uint64, present api.DigestTagResponse, hasKeys bool) {
+// compareTag has the leader compare the values only if the stored records differ, because that transfers puts.
+func (t *tagsRestorer) compareTag(ctx context.Context, r *restorer, key []byte, puts effects.Effects, digests map[uint64]uint64, present api.DigestTagResponse) error {
 	change := TagChange{IsTooLarge: present.IsTooLarge}
-	for keyHash, digest := range digests {
-		if presentDigest, exists := present.Digests[keyHash]; !exists && !present.IsTooLarge {
-			change.CreatedKeyCount++
-		} else if exists && presentDigest != digest {
-			change.ChangedKeyCount++
+	if counts := api.CountKeyChanges(present.Digests, digests); !present.IsTooLarge && counts != (api.KeyChanges{}) {
+		compared, err := r.digestPresentTag(ctx, api.DigestTagRequest{TagKey: key, ComparesValues: true, Puts: puts})
+		if err != nil {
+			return err
 		}
-		delete(present.Digests, keyHash)
-	}
-	change.DeletedKeyCount = len(present.Digests)
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if hasKeys && !t.ReplacesKeys {
-		t.summary.Refusal = "some of the hash tags have keys; --replace deletes them"
+		counts = *cmp.Or(compared.Change, &counts)
+		change = TagChange{CreatedKeyCount: counts.CreatedCount, ChangedKeyCount: counts.ChangedCount, DeletedKeyCount: counts.DeletedCount}
 	}
 	if change != (TagChange{}) {
 		change.Tag = string(slot.FindHashTag(key))
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
 		t.summary.TagChanges = append(t.summary.TagChanges, change)
 	}
+	return nil
 }

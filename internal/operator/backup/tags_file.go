@@ -11,6 +11,7 @@ import (
 
 	unicodeencoding "golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
+	"golang.org/x/text/unicode/norm"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
 )
@@ -49,6 +50,8 @@ func ParseTagsFile(file io.Reader) (tagKeys [][]byte, lineNumbers []int, _ error
 func findFormatArtifact(tag []byte) string {
 	if !utf8.Valid(tag) {
 		return "bytes that are not UTF-8"
+	} else if !norm.NFC.IsNormal(tag) {
+		return "decomposed characters (not Unicode NFC)"
 	}
 	for _, character := range string(tag) {
 		if !unicode.IsPrint(character) {

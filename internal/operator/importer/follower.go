@@ -26,6 +26,8 @@ type followerState struct {
 	ReplicationID    string `json:"replication_id"`
 	SnapshotOffset   int64  `json:"snapshot_offset"`
 	IsSnapshotLoaded bool   `json:"is_snapshot_loaded"`
+	// IsSnapshotOfReplica means that the snapshot lacks what the source does not replicate.
+	IsSnapshotOfReplica bool `json:"is_snapshot_of_replica,omitempty"`
 	// ReceivedOffset is the durable end of the spool. Nothing beyond it is applied, so a primary that
 	// agrees to continue from it has every write that the destination has.
 	ReceivedOffset int64 `json:"received_offset"`
@@ -207,7 +209,8 @@ func (f *follower) loadSnapshot(ctx context.Context, streamApplier *applier) err
 	} else if err := streamApplier.beginSlots(ctx, f.slots, "FENCED"); err != nil {
 		return err
 	}
-	err = file.load(ctx, f.router, valueLoader{replacesKeys: true, defersExpiry: true}, func(ctx context.Context, s *section) (*applier, error) {
+	loader := valueLoader{replacesKeys: true, defersExpiry: true, discardsReadCounts: f.omitsReadCounts && f.getState().IsSnapshotOfReplica}
+	err = file.load(ctx, f.router, loader, func(ctx context.Context, s *section) (*applier, error) {
 		sectionApplier := newApplier(f.router, s.getMarkerName(markerPrefix), streamApplier.generation)
 		return sectionApplier, sectionApplier.beginSlots(ctx, s.slots, "SHARED")
 	})

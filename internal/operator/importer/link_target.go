@@ -55,8 +55,8 @@ func (s *source) requireReplicas(ctx context.Context, shards []*admin.Shard) err
 	return nil
 }
 
-// selectReplica prefers a replica that needs no new snapshot.
-func (f *follower) selectReplica(ctx context.Context, primary string, primaryInfo map[string]string) (snapshotAddress string, _ error) {
+// selectReplica prefers a replica that needs no new snapshot. After each failed snapshot it selects the next one.
+func (f *follower) selectReplica(ctx context.Context, primary string, primaryInfo map[string]string) (string, error) {
 	addresses := listOnlineReplicas(primaryInfo)
 	if len(addresses) == 0 {
 		return "", errors.New("none is online")
@@ -64,7 +64,7 @@ func (f *follower) selectReplica(ctx context.Context, primary string, primaryInf
 	// Clients may reach a replica at another address than its primary does.
 	f.runLocked(func() { addresses = slices.Concat(f.replicas, addresses) })
 	state := f.getState()
-	var failures []string
+	var failures, snapshotAddresses []string
 	for index, address := range addresses {
 		if address == primary || slices.Index(addresses, address) < index {
 			continue
@@ -83,16 +83,16 @@ func (f *follower) selectReplica(ctx context.Context, primary string, primaryInf
 		}
 		if err != nil {
 			failures = append(failures, fmt.Sprintf("%s: %v", address, err))
-		} else if state.ReplicationID == "" || canContinueStream(info, state, false) {
+		} else if canContinueStream(info, state, false) {
 			return address, nil
 		} else {
-			snapshotAddress = cmp.Or(snapshotAddress, address)
+			snapshotAddresses = append(snapshotAddresses, address)
 		}
 	}
-	if snapshotAddress == "" {
+	if len(snapshotAddresses) == 0 {
 		return "", errors.New(strings.Join(failures, "; "))
 	}
-	return snapshotAddress, nil
+	return snapshotAddresses[f.failedSnapshotCount%len(snapshotAddresses)], nil
 }
 
 // listOnlineReplicas reads the fields "slaveN:ip=...,port=...,state=...,offset=...,lag=...". An importer has port 0.

@@ -102,7 +102,7 @@ func (f *follower) receiveSnapshot(ctx context.Context) error {
 		offset := f.link.offset
 		*state = followerState{
 			Generation: makeGeneration(state.Generation), ReplicationID: f.link.replicationID,
-			SnapshotOffset: offset, ReceivedOffset: offset, AppliedOffset: offset,
+			SnapshotOffset: offset, ReceivedOffset: offset, AppliedOffset: offset, IsSnapshotOfReplica: f.link.address != f.link.primary,
 		}
 	})
 }

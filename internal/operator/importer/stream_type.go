@@ -33,6 +33,10 @@ func (l *valueLoader) loadStreamValue(entry rdb.Entry, value *rdb.Decoder, skipR
 		return err
 	}
 	err = value.VisitElements(func(element rdb.Element) (err error) {
+		if l.discardsReadCounts && element.Item.Kind == stream.ItemGroup {
+			group := *element.Item
+			group.Count, element.Item = stream.Unknown, &group
+		}
 		encoded := element.Item.AppendMeasured(nil, rdb.MeasureResolved)
 		itemBytes := rdb.MeasureResolved(encoded)
 		if itemBytes > command.MaxArgumentBytes {

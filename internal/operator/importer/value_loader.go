@@ -15,6 +15,8 @@ import (
 const (
 	maxPieceBytes        = 256 << 10
 	maxPieceElementCount = 4096
+	// maxUnitBytes leaves room for the rest of a piece in a request of 80 MiB.
+	maxUnitBytes = 79 << 20
 )
 
 // valueLoader turns values into units. A value of one piece becomes a RESTORE. A larger one is built
@@ -26,6 +28,8 @@ type valueLoader struct {
 	addUnit      func(key []byte, commands ...[][]byte) error
 	replacesKeys bool
 	defersExpiry bool
+	// discardsReadCounts makes the entries-read of each consumer group unknown.
+	discardsReadCounts bool
 	// pieceBuffer is reused for each value.
 	pieceBuffer []rdb.Element
 }
@@ -53,6 +57,9 @@ func (l *valueLoader) loadValue(entry rdb.Entry, value *rdb.Decoder) (isLoaded b
 		} else if l.defersExpiry {
 			*expireAtMillis = deferExpiry(*expireAtMillis)
 		}
+	}
+	if len(entry.Key) > command.MaxArgumentBytes {
+		skipReason = "key name above 32 MB"
 	}
 	if convertExpiry(&entry.ExpireAtMillis); value.Kind == rdb.Stream {
 		return l.loadStreamValue(entry, value, skipReason)
@@ -140,7 +147,13 @@ func (l *valueLoader) stagePiece(key, stagingKey []byte, kind rdb.Kind, elements
 			expirations = append(expirations, makeCommand("HPEXPIREAT", stagingKey, appendInt(element.ExpireAtMillis), []byte("FIELDS"), []byte("1"), element.Member))
 		}
 	}
-	if kind != rdb.String {
+	// An expiration repeats the name of its field. Only the last element of a piece can be large.
+	if last := elements[len(elements)-1]; len(expirations) > 0 && 2*rdb.MeasureResolved(last.Member)+rdb.MeasureResolved(last.Value) > maxUnitBytes {
+		if err := l.addUnit(key, append(commands, args)...); err != nil {
+			return nil, err
+		}
+		return stagingKey, l.addUnit(key, expirations...)
+	} else if kind != rdb.String {
 		return stagingKey, l.addUnit(key, append(append(commands, args), expirations...)...)
 	}
 	for part := range slices.Chunk(bytes.Join(args[2:], nil), 2*maxPieceBytes) {

@@ -58,8 +58,9 @@ func makeTagRestoreKey(tagKey []byte) []byte {
 	return binary.BigEndian.AppendUint64([]byte{restorePrefix}, uint64(ComputeTag(tagKey)))
 }
 
-func (t *Transaction) deleteTag(tagKey []byte, replacesKeys bool, maxDeletedKeys int) error {
-	var keys [][]byte
+// ListTagKeys returns the keys with the hash tag of tagKey, expired ones included. It fails for more than maxDeletedKeys.
+func (t *Transaction) ListTagKeys(tagKey []byte, maxDeletedKeys int) (keys [][]byte, _ error) {
+	t.requireTag(ComputeTag(tagKey))
 	bounds := getTagRange(tagKey)
 	for scanner := NewScanner(bounds.Lower, bounds.Upper); scanner.Next(t.Txn); {
 		// Other tags can share the positions.
@@ -67,9 +68,17 @@ func (t *Transaction) deleteTag(tagKey []byte, replacesKeys bool, maxDeletedKeys
 			keys = append(keys, bytes.Clone(key))
 		}
 		if len(keys) > maxDeletedKeys {
-			return fmt.Errorf("the hash tag has more than the %d keys that this restore can delete in one transaction; delete them first, or restore the whole slot with --slots %d",
+			return nil, fmt.Errorf("the hash tag has more than the %d keys that this restore can delete in one transaction; delete them first, or restore the whole slot with --slots %d",
 				maxDeletedKeys, t.Txn.GetSlot())
 		}
+	}
+	return keys, nil
+}
+
+func (t *Transaction) deleteTag(tagKey []byte, replacesKeys bool, maxDeletedKeys int) error {
+	keys, err := t.ListTagKeys(tagKey, maxDeletedKeys)
+	if err != nil {
+		return err
 	}
 	for _, key := range keys {
 		record := t.LookupWithoutPayload(key)

@@ -108,6 +108,29 @@ type RestoreResponse struct {
 type DigestTagRequest struct {
 	Shard  ShardID `json:"shard"`
 	TagKey []byte  `json:"tag_key"`
+	// ComparesValues asks for DigestTagResponse.Change of a restore of Puts. A leader of 0.5.0 ignores it.
+	ComparesValues bool   `json:"compares_values,omitzero"`
+	Puts           []byte `json:"puts,omitempty"`
+}
+
+// KeyChanges counts the keys whose value or expiry time a restore would change, as clients see them.
+type KeyChanges struct {
+	CreatedCount int `json:"created_count"`
+	ChangedCount int `json:"changed_count"`
+	DeletedCount int `json:"deleted_count"`
+}
+
+// CountKeyChanges compares two maps from a key's hash to its digest.
+func CountKeyChanges(present, restored map[uint64]uint64) KeyChanges {
+	changes := KeyChanges{DeletedCount: len(present)}
+	for keyHash, digest := range restored {
+		if presentDigest, exists := present[keyHash]; !exists {
+			changes.CreatedCount++
+		} else if changes.DeletedCount--; presentDigest != digest {
+			changes.ChangedCount++
+		}
+	}
+	return changes
 }
 
 // DigestTagResponse is valid if the tag's slot is committed.
@@ -116,6 +139,8 @@ type DigestTagResponse struct {
 	// Digests is the result of keyspace.DigestKeys, unless IsTooLarge.
 	Digests    map[uint64]uint64 `json:"digests"`
 	IsTooLarge bool              `json:"is_too_large,omitzero"`
+	// Change replaces Digests for ComparesValues.
+	Change *KeyChanges `json:"change,omitempty"`
 }
 
 // RestoreSpaceRequest asks a replica for its space above the reserve after all but KeptSlots have been replaced
