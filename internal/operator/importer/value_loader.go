@@ -15,9 +15,10 @@ import (
 const (
 	maxPieceBytes        = 256 << 10
 	maxPieceElementCount = 4096
-	// maxUnitBytes leaves room for the rest of a piece in a request of 80 MiB.
-	maxUnitBytes = 79 << 20
 )
+
+// maxExpiringFieldBytes leaves room for the rest of a piece in one transaction. The expiry index repeats a field's name.
+const maxExpiringFieldBytes = 63 << 20
 
 // valueLoader turns values into units. A value of one piece becomes a RESTORE. A larger one is built
 // in a staging key and then renamed, so its key never holds a part of it.
@@ -70,6 +71,8 @@ func (l *valueLoader) loadValue(entry rdb.Entry, value *rdb.Decoder) (isLoaded b
 		memberBytes, valueBytes := rdb.MeasureResolved(element.Member), rdb.MeasureResolved(element.Value)
 		if convertExpiry(&element.ExpireAtMillis); value.Kind != rdb.String && max(memberBytes, valueBytes) > command.MaxArgumentBytes {
 			skipReason = "element above 32 MB"
+		} else if element.ExpireAtMillis != 0 && 2*memberBytes+valueBytes > maxExpiringFieldBytes {
+			skipReason = "expiring hash field above 63 MB, with its name counted twice"
 		}
 		if skipReason != "" || l.addUnit == nil {
 			return nil
@@ -147,13 +150,7 @@ func (l *valueLoader) stagePiece(key, stagingKey []byte, kind rdb.Kind, elements
 			expirations = append(expirations, makeCommand("HPEXPIREAT", stagingKey, appendInt(element.ExpireAtMillis), []byte("FIELDS"), []byte("1"), element.Member))
 		}
 	}
-	// An expiration repeats the name of its field. Only the last element of a piece can be large.
-	if last := elements[len(elements)-1]; len(expirations) > 0 && 2*rdb.MeasureResolved(last.Member)+rdb.MeasureResolved(last.Value) > maxUnitBytes {
-		if err := l.addUnit(key, append(commands, args)...); err != nil {
-			return nil, err
-		}
-		return stagingKey, l.addUnit(key, expirations...)
-	} else if kind != rdb.String {
+	if kind != rdb.String {
 		return stagingKey, l.addUnit(key, append(append(commands, args), expirations...)...)
 	}
 	for part := range slices.Chunk(bytes.Join(args[2:], nil), 2*maxPieceBytes) {

@@ -34,11 +34,7 @@ func TestNoUnitExceedsTheLimitsOfARequest(t *testing.T) {
 	require.Zero(t, len(loadElements(t, valueLoader{}, text, rdb.String, 1, rdb.Element{Member: []byte("1")})))
 
 	units := loadElements(t, valueLoader{}, []byte("hash"), rdb.ExpiringHash, 1, rdb.Element{Member: text[:28<<20], Value: text[:28<<20], ExpireAtMillis: 1 << 45})
-	var lastNames []string
-	for _, unit := range units {
-		lastNames = append(lastNames, string(unit[len(unit)-1][0]))
-	}
-	require.Equal(t, []string{"HSET", "HPEXPIREAT", "HDEL"}, lastNames)
+	require.Zero(t, len(units))
 }
 
 func TestReadCountOfAReplicaIsDiscarded(t *testing.T) {

@@ -6,7 +6,7 @@
 
 **Cause.** `HSET` and `HPEXPIREAT` formed one request with two copies of the name, and no check covered the length of a key.
 
-**Fix.** Such an expiration is a request of its own, and a key name above 32 MB is reported as unsupported.
+**Fix.** Both are reported as unsupported before anything is loaded. Sending the expiration separately was tried first, and failed: it alone exceeds the 64 MB of a transaction.
 
 **Cost.** None.
 
