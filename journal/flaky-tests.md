@@ -162,3 +162,55 @@ A seed gives the same schedule only on one commit, so a failure of one seed in t
 `TestRandomFaultsUnderLoad` once reported a lost value in real time. The test reads the values, and then kills the nodes one by one. Its log ends with an election
 1 ms after the first kill, and each new leader proposed once before it looked at the stop. With 500 ms between the kills, 10 of 24 seeds failed that way,
 and none once no proposal follows the stop. An independent reading found the new test as strict. The log of the first failure lacks the value's index, so it is no proof by itself.
+
+## A fifth rejection: two runs of a seed differed
+
+CI refused ca1d9ba3 because two runs of seed 17 had different traces. The product resolves its directories with `filepath.EvalSymlinks`, and a schedule's directory is `/dev/fd/3`, whose
+link leads through `/proc/PID`. The digit count of that PID changed the sizes of a few strings, and so the addresses of later allocations, which order a map with pointer keys.
+In a PID namespace, seed 17 gave one trace each for PIDs of three, four and five digits. So two runs differ only if the machine's PIDs gain a digit or wrap between them, which load makes more likely.
+The output of CI had no trace, so this is the only cause found that fits, not a proof. The test now prints the first differing lines.
+
+`strace` listed the other inputs of a schedule, and a temporary build appended the count of allocations, two fresh addresses and a random number to each trace:
+
+| Input | Seen | Fix |
+| --- | --- | --- |
+| The PID and the real directory | above | `os.Lstat` reports no link for `/dev/fd` and `/dev/fd/3`. Each schedule checks that. |
+| A temporary file in `/tmp`, whose name depends on the seed | probably the 3 of 48 concurrent pairs of seed 17 that diverged at a restore of tags | `TMPDIR` is the schedule's directory. |
+| The random address of a mapping, which is a key of a map in `unix.Mmap` | two more allocations in 1 of 1,600 pairs, with equal traces; the sizes fit that map's growth | The mappings get consecutive addresses. |
+| Inode numbers in the names of the undo log | by reading | a fixed width |
+| The thread's CPU clock, and `getrandom` | in `strace` | 0, and the seed's bytes |
+
+After these fixes, 1,600 of 1,600 pairs were equal in their traces and in those numbers, at a load average of 120 to 250.
+
+Wrong guesses: the collector, `sync.Pool` and finalizers, which a schedule does not have; and that the collision in `/tmp`, which showed first, was the failure of CI, where the two runs are consecutive.
+
+## A replica of Valkey left its shard
+
+`node_redis_fails_commands_at_handover` failed its set-up on Valkey in 7 of 16 attempts, and once in all three attempts of CI. `CLUSTER NODES` showed that its successor had become the primary of a voter's slot:
+Valkey moves a spare replica to a primary that has none. A migration barrier prevents that. The error of a failed set-up now has the reply and the nodes.
+
+## Thirteen causes in 0.5.0
+
+An independent study ran the tests of e90286d8 at a load average of 100, with three to five test processes on two cores. None of its failures was a bug of the product.
+
+| Test | Cause | Change |
+| --- | --- | --- |
+| `TestSpoolEndsAlthoughTheRecipientKeepsLagging` (4 of 6 hung, one at 41 GB) | Its loop ended only at a lag that a slow writer never builds. | It also ends with the spool, and fails after 2,000 values. |
+| `TestStreamThatIsBehindEndsOnlyTheSubscriptionsOfItsBusyChannel` (6 of 6) | `TCP_USER_TIMEOUT` also applies to a full receive window, and closed the unread stream after 2 s. | The test turns that timeout off. `TestNodeClosesAStreamWhosePacketsAreLost` covers it. |
+| `TestWaitersThatNeverPopDelayTheirSuccessorOnlyBriefly` (6 of 6) | The node rightly refused a part of a burst of 2,000 waits. | They arrive in batches of 100, and each must wait. |
+| `TestSimulation/deterministic` (6 of 6 with an archive) | The name of a schedule's directory reached the catalog. | [See above](#a-fifth-rejection-two-runs-of-a-seed-differed). 40 pairs are compared. |
+| The router's tests that pause a shard | A node answered 63 of 900 pings that were sent after `SIGSTOP`. | `Pause` waits until every thread has stopped. |
+| Four tests of the router's durations | Under the race detector a duration includes the wait for a processor. | The unchanged limits are checked on virtual time, in `test-units`. Outcomes and the lower bound are checked in both. |
+| `TestLargeReplyOutlastsTheFailureOfItsNode`, and users of `commitValues`, `HandOver` and `delaySweeper` | Loops without a bound. | Each has one, and `test-race` ends after 45 minutes. |
+| Two tests that return the leadership | They alternated between two nodes, and would never reach the third. | One transfer names the node. |
+| Two tests of `WATCH` and expiry | They assumed that `WATCH` runs within 50 ms. | They repeat until the key still exists after it. |
+| `TestNodeClients` | Parallel tests ran `npm install` in one directory, and a hang was reported as a kill. | One installation, and a message that names the hang. |
+| `TestChaosHistoriesKeepPromises` | A node's shard was derived from the nodes that had been contacted. | It is derived from the port. |
+
+## A lock that waited without end
+
+CI refused 1a72319d because a client of `TestFrameworksRunThroughCutoversAndAFailover` was killed after 90 s. The output lists the rounds of the five other frameworks, so it was rueidislock,
+and the first migration began only after the kill, so no fault was involved.
+
+The library gives each attempt 20 ms. After a timeout it deletes its own keys and waits for an invalidation, which `NOLOOP` suppresses, and which is not due either if the other holder has already left.
+Against one Valkey 9.1 that was paused for 80 ms at a time, it hung in 3 of 3 runs, after 12 to 141 rounds. With a timeout of a minute it completed all 582 rounds, and 2,867 against that build of slotkv.

@@ -3,6 +3,7 @@ package control
 import (
 	"os"
 	"os/exec"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -76,16 +77,27 @@ func applyMutant(overlay mutationtest.Overlay) error {
 
 func init() { simulator.UseRealTime(TestMutants) }
 
+// runWithMutant runs the tests that match pattern with five seeds, because a redundant mechanism can hide a mutant in one schedule.
+func runWithMutant(mutantName, pattern string) (output []byte, err error) {
+	test := exec.Command("go", "test", "-vet=off", "-count=5", "-failfast", "-run", pattern, ".")
+	test.Env = append(os.Environ(), mutantVariable+"="+mutantName)
+	return test.CombinedOutput()
+}
+
 func TestMutants(t *testing.T) {
 	extended.Require(t)
+	var patterns []string
 	for name, mutant := range mutants {
+		patterns = append(patterns, mutant.test)
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			// Each count is another seed, and a redundant mechanism can hide the mutant in one schedule.
-			test := exec.Command("go", "test", "-vet=off", "-count=5", "-failfast", "-run", mutant.test, ".")
-			test.Env = append(os.Environ(), mutantVariable+"="+name)
-			output, _ := test.CombinedOutput()
+			output, _ := runWithMutant(name, mutant.test)
 			require.Contains(t, string(output), "| --- FAIL: "+mutant.test, "expected a failure of the simulated process")
 		})
 	}
+	t.Run("the same seeds pass without a mutant", func(t *testing.T) {
+		t.Parallel()
+		output, err := runWithMutant("", strings.Join(patterns, "|"))
+		require.NoError(t, err, "%s", output)
+	})
 }

@@ -107,23 +107,29 @@ func requireFailures(t *testing.T, bugs []knownBug, flags ...string) {
 	for _, bug := range bugs {
 		t.Run(bug.script, func(t *testing.T) {
 			t.Parallel()
-			var result scriptResult
-			for attempt := range maxAttemptCount {
-				var output string
-				result, output = runScript(t, binaryDirectory, bug.script, flags...)
-				switch {
-				case result == resultBug:
-					require.False(t, *isControl, "the script fails without its trigger\n%s", output)
-					t.Logf("expected failure: %.300s", getLastLine(output))
-					return
-				case result == resultPassed && (bug.dependsOnTiming || *isControl):
-					t.Logf("the bug did not show in this run\n%s", output)
-					return
-				}
-				t.Logf("attempt %d:\n%s", attempt+1, output)
-			}
-			require.NotEqual(t, resultPassed, result, "the bug no longer shows; replace its script by a regression test, and update the README")
-			t.Fatal("the set-up failed")
+			requireFailure(t, binaryDirectory, bug, flags...)
 		})
 	}
+}
+
+// requireFailure returns once the script has shown its bug. A test that depends on a bug which did not show is skipped, so it
+// counts as no evidence.
+func requireFailure(t *testing.T, binaryDirectory string, bug knownBug, flags ...string) {
+	hasPassed := false
+	for attempt := range maxAttemptCount {
+		result, output := runScript(t, binaryDirectory, bug.script, flags...)
+		switch {
+		case result == resultBug:
+			require.False(t, *isControl, "the script fails without its trigger\n%s", output)
+			t.Logf("expected failure: %.300s", getLastLine(output))
+			return
+		case result == resultPassed && *isControl:
+			return
+		}
+		hasPassed = hasPassed || result == resultPassed
+		t.Logf("attempt %d:\n%s", attempt+1, output)
+	}
+	require.True(t, hasPassed, "the set-up failed")
+	require.True(t, bug.dependsOnTiming, "the bug no longer shows; replace its script by a regression test, and update the README")
+	t.Skipf("the bug did not show in %d attempts", maxAttemptCount)
 }

@@ -24,6 +24,8 @@ func TestRequiredWatchPreventsLostUpdates(t *testing.T) {
 			t.Parallel()
 			result, output := runScript(t, binaryDirectory, name, "--require-watch")
 			require.Equal(t, resultPassed, result, output)
+			// That result proves nothing unless the script drops its WATCH on this machine.
+			requireFailure(t, binaryDirectory, knownBug{script: name, dependsOnTiming: true})
 		})
 	}
 }
