@@ -210,23 +210,21 @@ func (h *shardHost) repairStore(ctx context.Context, hosted *hostedShard) {
 // canGroupSpareStore reports whether the other voters are a quorum, and one of them has all its data. If all
 // of them have a damaged table too, no wait helps: the snapshots then fail on that damage, which leads to a salvage.
 func (h *shardHost) canGroupSpareStore(ctx context.Context, status replica.Status) bool {
-	var voterCount, runningCount, intactCount, damagedCount int
-	var peers []string
+	var intactCount, damagedCount int
+	var peers, running []string
 	for _, member := range status.Members {
-		if member.IsVoter {
-			if voterCount++; member.Address != h.endpoint.GetAddress() {
-				peers = append(peers, member.Address)
-			}
+		if member.IsVoter && member.Address != h.endpoint.GetAddress() {
+			peers = append(peers, member.Address)
 		}
 	}
-	for _, peer := range health.AskMembers(ctx, h.endpoint, peers, api.HealthRequest{MinAppliedIndex: status.CommitIndex}) {
+	for address, peer := range health.AskMembers(ctx, h.endpoint, peers, api.HealthRequest{MinAppliedIndex: status.CommitIndex}) {
 		if peer.CanVote && !peer.Process.IsStopping && peer.Leader != "" {
-			if runningCount++; peer.DataFault == "" && peer.AppliedIndex >= status.CommitIndex {
+			if running = append(running, address); peer.DataFault == "" && peer.AppliedIndex >= status.CommitIndex {
 				intactCount++
 			} else if peer.DataFault == (replica.Status{IsDamaged: true}).DescribeDataFault() {
 				damagedCount++
 			}
 		}
 	}
-	return runningCount > voterCount/2 && (intactCount > 0 || damagedCount == len(peers)) && ctx.Err() == nil
+	return status.HasQuorum(running) && (intactCount > 0 || damagedCount == len(peers)) && ctx.Err() == nil
 }

@@ -6,11 +6,9 @@ import "github.com/slotkv/slotkv/internal/redis/command"
 // request, and of all earlier ones, once its commit future is confirmed. It must be called from Request.Run.
 func CountQuorumFollowers(c *command.Context) int64 {
 	c.Host.RequireLeader()
-	var voterCount int64
-	for _, member := range c.Host.(*execution).leader.shard.GetReplica().GetStatus().Members {
-		if member.IsVoter {
-			voterCount++
-		}
+	voterCount := 0
+	for _, voters := range c.Host.(*execution).leader.shard.GetReplica().GetStatus().ListVoterSets() {
+		voterCount = max(voterCount, len(voters))
 	}
-	return voterCount / 2
+	return int64(voterCount / 2)
 }

@@ -25,6 +25,8 @@ const (
 	CleanStops = Feature(Release050)
 	// MessageLogs are the slot records that hold the published messages for routers.
 	MessageLogs = Feature(Release060)
+	// JointChanges are the log entries that promote new replicas and remove the replaced ones in one step.
+	JointChanges = Feature(Release060)
 )
 
 // Supports reports whether a group or a peer of version v understands feature.

@@ -46,6 +46,7 @@ func (m Member) DescribeHealth(ctx context.Context, request api.HealthRequest) (
 	health.DataFault, health.ClusterVersion, health.Degradation = status.DescribeDataFault(), status.ClusterVersion, status.Degradation
 	health.CanVote = status.IsDiskProven && (status.Role == replica.RoleLeader || status.Role == replica.RoleFollower)
 	if status.Role == replica.RoleLeader {
+		health.VoterSets = status.ListVoterSets()
 		for _, member := range status.Members {
 			if member.IsVoter {
 				health.Voters = append(health.Voters, member.Address)

@@ -70,20 +70,36 @@ func (g Group) FindObstacle(ask AskFunc) (obstacle string, isPermanent bool) {
 	}
 	running := slices.DeleteFunc(slices.Clone(remaining), func(address string) bool { return answers[address] == nil })
 	answers = ask(running, api.HealthRequest{MinAppliedIndex: leader.CommitIndex, Peers: running})
+	voterSets := leader.VoterSets
+	if len(voterSets) == 0 {
+		voterSets = [][]string{leader.Voters}
+	}
+	for _, voters := range voterSets {
+		if obstacle := g.findMajorityObstacle(voters, remaining, answers, leader); obstacle != "" {
+			return obstacle, false
+		}
+	}
+	return g.findReplacementObstacle(remaining, answers, leader), false
+}
+
+// findMajorityObstacle checks one set of voters.
+func (g Group) findMajorityObstacle(voters, remaining []string, answers Answers, leader *api.MemberHealth) string {
 	var faults []string
+	healthyCount, requiredCount := 0, max(len(voters), g.Size)/2+1
 	for _, address := range remaining {
 		if fault := g.findFault(address, answers[address], leader); fault != "" {
 			faults = append(faults, g.Names[address]+" "+fault)
+		} else if slices.Contains(voters, address) {
+			healthyCount++
 		}
 	}
-	healthyCount, requiredCount := len(remaining)-len(faults), max(len(leader.Voters), g.Size)/2+1
 	if healthyCount >= requiredCount {
-		return g.findReplacementObstacle(remaining, answers, leader), false
+		return ""
 	}
 	if len(faults) == 0 {
 		faults = []string{"its membership is changing"}
 	}
-	return fmt.Sprintf("%s would keep %d of the %d healthy voters that it needs: %s", g.Name, healthyCount, requiredCount, strings.Join(faults, ", ")), false
+	return fmt.Sprintf("%s would keep %d of the %d healthy voters that it needs: %s", g.Name, healthyCount, requiredCount, strings.Join(faults, ", "))
 }
 
 // findReplacementObstacle checks the membership after a replacement, which may end before the stop. A learner whose stop

@@ -60,3 +60,16 @@ func TestGroupKeepsAMajorityOfHealthyVoters(t *testing.T) {
 		require.Equal(t, name == "majority", isPermanent, name)
 	}
 }
+
+func TestStopDuringAJointChangeKeepsAMajorityOfBothSets(t *testing.T) {
+	for stopping, isPermitted := range map[[2]string]bool{{"a", "d"}: true, {"a", "b"}: false, {"b", "d"}: false, {"b"}: true} {
+		answers, names := Answers{}, map[string]string{}
+		for _, address := range []string{"a", "b", "c", "d"} {
+			answers[address], names[address] = &api.MemberHealth{Leader: "c", Term: 2, CanVote: true}, address
+		}
+		answers["c"].Voters, answers["c"].VoterSets = []string{"a", "b", "c", "d"}, [][]string{{"b", "c", "d"}, {"a", "b", "c"}}
+		group := Group{Name: "shard 0", Size: 3, Names: names, IsStopping: map[string]bool{stopping[0]: true, stopping[1]: true}}
+		obstacle, _ := group.FindObstacle(func([]string, api.HealthRequest) Answers { return answers })
+		require.Equal(t, isPermitted, obstacle == "", "%v: %s", stopping, obstacle)
+	}
+}

@@ -143,7 +143,7 @@ type MembershipUpdate struct {
 	// Metadata must be saved in the log before ApplyMembership.
 	Metadata []byte
 
-	change  *raftpb.ConfChange
+	change  confChange
 	updated metadata
 }
 
@@ -166,7 +166,7 @@ func (n *Node) DecodeMembership(entry *raftpb.Entry) (*MembershipUpdate, error) 
 func (n *Node) ApplyMembership(update *MembershipUpdate) {
 	n.metadata = update.updated
 	n.host.Log(slog.LevelInfo, "the membership changed", "index", n.metadata.Membership.Index, "members", n.metadata.Membership.Members,
-		"cluster_version", n.metadata.Membership.Version)
+		"cluster_version", n.metadata.Membership.Version, "is_joint", n.metadata.Membership.isJoint())
 	if n.raft != nil {
 		n.raft.ApplyConfChange(update.change)
 		// A follower that misses this commit keeps requiring the previous quorum.

@@ -64,7 +64,7 @@ type cleanStopState struct {
 func (n *Node) PlanCleanStop() (voters []Member, request WitnessRequest) {
 	current := &n.metadata.Membership
 	if !n.isProven() || !current.Version.Supports(clusterversion.CleanStops) || !current.isVoter(n.metadata.MemberID) ||
-		len(current.listVoters()) != cleanStopVoterCount {
+		len(current.listVoters()) != cleanStopVoterCount || current.isJoint() {
 		return nil, request
 	}
 	for _, voter := range current.listVoters() {

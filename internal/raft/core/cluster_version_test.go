@@ -1,6 +1,7 @@
 package core
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -117,7 +118,7 @@ func TestNewGroupHasTheLatestVersionAndAdmitsNoEarlierBinary(t *testing.T) {
 	runScenario(t, func(t *testing.T, s scenario) {
 		require.Equal(t, clusterversion.Latest, s.first.process.view.ClusterVersion)
 		_, _, err := s.leader.process.node.PollJoin(&JoinRequest{MemberID: 77, Address: s.first.address, SupportedVersion: clusterversion.MinPeer})
-		require.ErrorContains(t, err, "does not support cluster version 5")
+		require.ErrorContains(t, err, fmt.Sprint("does not support cluster version ", clusterversion.Latest))
 	})
 }
 

@@ -62,16 +62,18 @@ func checkQuorumIsLost(reports []Report) error {
 			continue
 		}
 		var addresses []string
+		isIntact := map[uint64]bool{}
 		command := "slotkv trust-disks"
 		for _, report := range reports {
 			if report.isIntactVoter(candidate.Membership) && (!report.HasTornTail || countsTornLogs) {
+				isIntact[report.MemberID] = true
 				if addresses = append(addresses, report.Address); report.HasTornTail {
 					command = acceptTornLogsCommand
 				}
 			}
 		}
 		// A recovery takes nothing from a quorum of only the own replica.
-		if len(addresses) > len(candidate.Membership.listVoters())/2 && !slices.Equal(addresses, []string{reports[0].Address}) {
+		if candidate.Membership.hasQuorum(func(id uint64) bool { return isIntact[id] }) && !slices.Equal(addresses, []string{reports[0].Address}) {
 			return fmt.Errorf("the group needs no recovery: %v are a quorum of intact voters; wait for their election, "+
 				"or run '%s' if they wait for a lost voter", sortAddresses(addresses), command)
 		}

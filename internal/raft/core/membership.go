@@ -36,6 +36,12 @@ type Membership struct {
 	// Addresses is the sorted list of replicas that should be voters.
 	Addresses []string `json:"addresses"`
 	Members   []Member `json:"members"`
+	// SourceAddresses is the last value of Addresses that listed all voters. It matters only while hasRetiringVoter.
+	SourceAddresses []string `json:"source_addresses,omitempty"`
+	// IncomingIDs and OutgoingIDs are the voters that a joint change adds and removes. While they are set,
+	// a quorum is a majority of the voters without IncomingIDs that is also one of the voters without OutgoingIDs.
+	IncomingIDs []uint64 `json:"incoming_ids,omitempty"`
+	OutgoingIDs []uint64 `json:"outgoing_ids,omitempty"`
 }
 
 func sortAddresses(addresses []string) []string { return slices.Sorted(slices.Values(addresses)) }
@@ -69,7 +75,7 @@ func (m *Membership) validate() error {
 	if len(m.listVoters()) == 0 {
 		return fmt.Errorf("the membership at index %d has no voter", m.Index)
 	}
-	return nil
+	return m.validateJointChange()
 }
 
 func (m *Membership) findMemberBy(matches func(Member) bool) *Member {
@@ -96,11 +102,16 @@ func (m *Membership) listVoters() []Member {
 	return slices.DeleteFunc(slices.Clone(m.Members), func(candidate Member) bool { return !candidate.IsVoter })
 }
 
-// hasQuorum reports whether isCounted holds for a majority of the voters.
+// hasQuorum reports whether isCounted holds for a majority of each set of voters.
 func (m *Membership) hasQuorum(isCounted func(id uint64) bool) bool {
+	return m.hasMajorityWithout(m.OutgoingIDs, isCounted) && (!m.isJoint() || m.hasMajorityWithout(m.IncomingIDs, isCounted))
+}
+
+// hasMajorityWithout reports whether isCounted holds for a majority of the voters that are not in excludedIDs.
+func (m *Membership) hasMajorityWithout(excludedIDs []uint64, isCounted func(id uint64) bool) bool {
 	var voterCount, count int
 	for _, candidate := range m.Members {
-		if candidate.IsVoter {
+		if candidate.IsVoter && !slices.Contains(excludedIDs, candidate.ID) {
 			voterCount++
 			if isCounted(candidate.ID) {
 				count++
@@ -123,11 +134,13 @@ func (m *Membership) isSettled() bool { return m.hasAllVoters() && len(m.Members
 func (m *Membership) makeConfState() *raftpb.ConfState {
 	state := &raftpb.ConfState{AutoLeave: new(false)}
 	for _, current := range m.Members {
-		if current.IsVoter {
-			state.Voters = append(state.Voters, current.ID)
-		} else {
+		if !current.IsVoter {
 			state.Learners = append(state.Learners, current.ID)
 		}
+	}
+	sets := m.listVoterSets()
+	if state.Voters = sets[0]; m.isJoint() {
+		state.VotersOutgoing = sets[1]
 	}
 	return state
 }
@@ -158,10 +171,11 @@ func (q *membershipRequests) dropContradicted(current *Membership, health member
 	})
 }
 
-// membershipChange alters at most one member, so any two consecutive quorums intersect.
+// membershipChange alters at most one member, or begins or ends a joint change. So any two consecutive quorums intersect.
 type membershipChange struct {
 	changeType raftpb.ConfChangeType
-	// memberID is zero if only the other fields of the membership change.
+	// memberID is zero if only the other fields of the membership change, and for a joint change.
+	// The leader's own ID stands for a transfer of leadership.
 	memberID uint64
 	next     Membership
 }
@@ -172,10 +186,14 @@ type memberHealth struct {
 	isActive, isCaughtUp func(id uint64) bool
 	// hasStoppedConverging means that a learner replicates with a lag that no longer shrinks.
 	hasStoppedConverging func(id uint64) bool
+	isLeaderLogOnly      bool
 }
 
 // planMembershipChange returns the next step from current toward the requests.
 func planMembershipChange(current Membership, requests membershipRequests, health memberHealth, leaderID, newGroupID uint64) (membershipChange, bool) {
+	if current.isJoint() {
+		return planJointExit(current, requests, health, leaderID)
+	}
 	next := current
 	next.Members = slices.Clone(current.Members)
 	removeMember := func(id uint64) (membershipChange, bool) {
@@ -187,6 +205,9 @@ func planMembershipChange(current Membership, requests membershipRequests, healt
 		return membershipChange{raftpb.ConfChangeUpdateNode, 0, next}, true
 	}
 	if requests.addresses != nil {
+		if current.Version.Supports(clusterversion.JointChanges) && !current.hasRetiringVoter() {
+			next.SourceAddresses = current.Addresses
+		}
 		next.Addresses = requests.addresses
 		return membershipChange{raftpb.ConfChangeUpdateNode, 0, next}, true
 	}
@@ -205,7 +226,7 @@ func planMembershipChange(current Membership, requests membershipRequests, healt
 	}
 	for i, m := range current.Members {
 		isListed := slices.Contains(current.Addresses, m.Address)
-		if isListed && !m.IsVoter && health.isCaughtUp(m.ID) {
+		if current.mayPromoteAlone(m) && health.isCaughtUp(m.ID) {
 			next.Members[i].IsVoter = true
 			return membershipChange{raftpb.ConfChangeAddNode, m.ID, next}, true
 		}
@@ -217,20 +238,18 @@ func planMembershipChange(current Membership, requests membershipRequests, healt
 		return removeMember(leaderID)
 	}
 	// A learner that will not catch up gets its vote if it replaces no active voter, and no commit has to wait for it.
-	isRetiring := func(m Member) bool { return m.IsVoter && !slices.Contains(current.Addresses, m.Address) }
-	learnerIndex := slices.IndexFunc(current.Members, func(m Member) bool {
-		return !m.IsVoter && slices.Contains(current.Addresses, m.Address) && health.hasStoppedConverging(m.ID)
-	})
-	if learnerIndex >= 0 && current.findMemberBy(func(m Member) bool { return isRetiring(m) && health.isActive(m.ID) }) == nil {
+	learnerIndex := slices.IndexFunc(current.Members, func(m Member) bool { return current.mayPromoteAlone(m) && health.hasStoppedConverging(m.ID) })
+	if learnerIndex >= 0 && (current.needsJointChange() || !current.hasActiveRetiringVoter(health)) {
 		// An inactive voter would enlarge the quorum.
-		if m := current.findMemberBy(isRetiring); m != nil && current.canSpareVoter() && keepsQuorumWithout(current, m.ID, health.isCaughtUp) {
+		if m := current.findMemberBy(current.isRetiring); m != nil && !current.needsJointChange() && current.canSpareVoter() &&
+			keepsQuorumWithout(current, m.ID, health.isCaughtUp) {
 			return removeMember(m.ID)
 		}
 		if next.Members[learnerIndex].IsVoter = true; next.hasQuorum(health.isCaughtUp) {
 			return membershipChange{raftpb.ConfChangeAddNode, next.Members[learnerIndex].ID, next}, true
 		}
 	}
-	return membershipChange{}, false
+	return planJointEntry(current, health)
 }
 
 // canSpareVoter reports whether a quorum would still be a majority of Addresses with one voter fewer.
@@ -243,12 +262,24 @@ func keepsQuorumWithout(current Membership, removedID uint64, isCounted func(id 
 }
 
 // encode puts the whole next membership into the entry, so one entry suffices to recover it.
-func (c membershipChange) encode() *raftpb.ConfChange {
+func (c membershipChange) encode(current *Membership) raftpb.ConfChangeI {
+	if current.isJoint() || c.next.isJoint() {
+		return encodeJointChange(c.next)
+	}
 	return &raftpb.ConfChange{Type: &c.changeType, NodeId: &c.memberID, Context: encodeJSON(c.next)}
 }
 
-func decodeMembershipEntry(entry *raftpb.Entry) (change *raftpb.ConfChange, next Membership, err error) {
-	change = &raftpb.ConfChange{}
+// confChange is a raftpb.ConfChange or a raftpb.ConfChangeV2.
+type confChange interface {
+	raftpb.ConfChangeI
+	proto.Message
+	GetContext() []byte
+}
+
+func decodeMembershipEntry(entry *raftpb.Entry) (change confChange, next Membership, err error) {
+	if change = (&raftpb.ConfChange{}); entry.GetType() == raftpb.EntryConfChangeV2 {
+		change = &raftpb.ConfChangeV2{}
+	}
 	if err = proto.Unmarshal(entry.GetData(), change); err == nil {
 		err = json.Unmarshal(change.GetContext(), &next)
 	}

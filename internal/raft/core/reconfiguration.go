@@ -34,6 +34,7 @@ func (n *Node) reconcileMembership() {
 		},
 		isCaughtUp:           func(id uint64) bool { return id == n.metadata.MemberID || matchIndexes[id] != 0 },
 		hasStoppedConverging: func(id uint64) bool { return l.learnerRounds[id].hasStoppedConverging },
+		isLeaderLogOnly:      n.applier.isLogOnly,
 	}
 	l.requests.dropContradicted(current, health)
 	change, isNeeded := planMembershipChange(*current, l.requests, health, n.metadata.MemberID, n.config.Random.Uint64()|1)
@@ -47,7 +48,7 @@ func (n *Node) reconcileMembership() {
 }
 
 func (n *Node) proposeMembership(change membershipChange) {
-	if l := &n.leadership; n.raft.ProposeConfChange(change.encode()) == nil {
+	if l := &n.leadership; n.raft.ProposeConfChange(change.encode(&n.metadata.Membership)) == nil {
 		l.pendingChangeIndex = n.advanceLastPosition().Index
 		l.lastChangeIndex = l.pendingChangeIndex
 	}

@@ -206,7 +206,6 @@ func (in *recoveryInput) planResumption(newest Membership) recoveryPlan {
 		return planWait("this member has been replaced; waiting for a leader to rejoin")
 	}
 	voters := newest.listVoters()
-	quorumSize := len(voters)/2 + 1
 	if len(voters) == 1 {
 		// The survivor of a forced recovery has promoted the listed replicas by itself, and may have forgotten that.
 		for _, address := range newest.Addresses {
@@ -239,8 +238,17 @@ func (in *recoveryInput) planResumption(newest Membership) recoveryPlan {
 		}
 		plan.term = max(plan.term, peer.Term)
 	}
-	if len(lostIDs) >= quorumSize {
-		return planWait("a majority of the voters has lost its log")
+	for _, voterIDs := range newest.listVoterSets() {
+		lostCount := 0
+		for id := range lostIDs {
+			// A pending voter may belong to either set.
+			if slices.Contains(voterIDs, id) || !newest.isVoter(id) {
+				lostCount++
+			}
+		}
+		if lostCount > len(voterIDs)/2 {
+			return planWait("a majority of the voters has lost its log")
+		}
 	}
 	return plan
 }

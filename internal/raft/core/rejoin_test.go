@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/base/clusterversion"
 )
 
 // requestJoin acts as a process that asks once to replace the member at the address of v, and then exits.
@@ -115,7 +117,12 @@ func TestLearnerWithALargeConstantLagIsPromoted(t *testing.T) {
 }
 
 func TestLaggingLearnerReplacesOnlyASilentVoter(t *testing.T) {
-	runScenario(t, func(t *testing.T, s scenario) {
+	t.Run("joint change", func(t *testing.T) { testLaggingLearner(t, clusterversion.Latest) })
+	t.Run("single changes", func(t *testing.T) { testLaggingLearner(t, clusterversion.Release050) })
+}
+
+func testLaggingLearner(t *testing.T, version clusterversion.Version) {
+	runScenarioAtVersion(t, version, func(t *testing.T, s scenario) {
 		spare, node := s.findServer("d"), s.leader.process.node
 		isSpareVoter := func() bool {
 			member := node.metadata.Membership.findAddress(spare.address)
@@ -128,7 +135,9 @@ func TestLaggingLearnerReplacesOnlyASilentVoter(t *testing.T) {
 		require.Equal(t, 3, s.countVoters())
 		s.second.kill(0)
 		s.waitUntil(time.Minute, "the learner is promoted", isSpareVoter)
-		require.Equal(t, 3, s.countVoters(), "with four voters, commits would wait for the learner")
+		for _, voterIDs := range node.metadata.Membership.listVoterSets() {
+			require.Len(t, voterIDs, 3, "with four voters, commits would wait for the learner")
+		}
 		s.requestInterval, spare.minDiskDelay = TickInterval, 0
 	})
 }

@@ -202,8 +202,12 @@ func runSchedule(t testing.TB, seed uint64, extraFaults ...fault) *simulation {
 
 // runScheduleAtVersion sets server.supportedVersion.
 func runScheduleAtVersion(t testing.TB, seed uint64, version clusterversion.Version, extraFaults []fault) *simulation {
+	return runScheduleWithSpares(t, seed, int(seed/4%2), version, extraFaults)
+}
+
+func runScheduleWithSpares(t testing.TB, seed uint64, spareCount int, version clusterversion.Version, extraFaults []fault) *simulation {
 	voterCount := []int{3, 3, 3, 5}[seed%4]
-	s := newSimulation(t, seed, voterCount, int(seed/4%2))
+	s := newSimulation(t, seed, voterCount, spareCount)
 	s.networkDelay = []time.Duration{100 * time.Microsecond, time.Millisecond, 10 * time.Millisecond}[s.random.IntN(3)]
 	s.requestInterval = []time.Duration{20, 80, 300}[s.random.IntN(3)] * time.Millisecond
 	s.announcesCommits = s.drawChance(25)

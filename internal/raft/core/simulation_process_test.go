@@ -289,6 +289,7 @@ func (p *process) continueApply(batch *ApplyBatch, entries []*raftpb.Entry) {
 	for i, entry := range entries {
 		s.checkApplied(entry)
 		if entry.GetType() != raftpb.EntryNormal {
+			p.checkMembershipStep(entry)
 			update, err := p.node.DecodeMembership(entry)
 			s.require(err == nil, "a membership entry decodes")
 			if update != nil {

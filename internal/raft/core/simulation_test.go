@@ -67,6 +67,7 @@ type simulation struct {
 	counts       eventCounts
 	requestCount int
 	generations  generations
+	placement    placementHistory
 	// stopTokens is the memory of the stop registry, by address.
 	stopTokens              map[string]*StopToken
 	stopRegistrySilentUntil time.Duration

@@ -115,6 +115,35 @@ type MemberStatus struct {
 	IsStopping bool `json:"is_stopping,omitzero"`
 	// IsDegraded is true if another member has reported a Status.Degradation.
 	IsDegraded bool `json:"is_degraded,omitzero"`
+	// IsIncoming and IsOutgoing are true for the voters that a running joint change adds and removes.
+	IsIncoming bool `json:"is_incoming,omitzero"`
+	IsOutgoing bool `json:"is_outgoing,omitzero"`
+}
+
+// ListVoterSets returns the addresses of the voters, or during a joint change those after and those before it.
+// A quorum is a majority of each set.
+func (s Status) ListVoterSets() [][]string {
+	var next, previous []string
+	for _, member := range s.Members {
+		if member.IsVoter && !member.IsOutgoing {
+			next = append(next, member.Address)
+		}
+		if member.IsVoter && !member.IsIncoming {
+			previous = append(previous, member.Address)
+		}
+	}
+	if slices.Equal(next, previous) {
+		return [][]string{next}
+	}
+	return [][]string{next, previous}
+}
+
+// HasQuorum reports whether addresses include a majority of each set of voters.
+func (s Status) HasQuorum(addresses []string) bool {
+	return !slices.ContainsFunc(s.ListVoterSets(), func(voters []string) bool {
+		voterCount := len(voters)
+		return len(slices.DeleteFunc(voters, func(voter string) bool { return !slices.Contains(addresses, voter) })) <= voterCount/2
+	})
 }
 
 func (n *Node) findMemberAddress(id uint64) string {
@@ -165,6 +194,7 @@ func (n *Node) GetStatus() Status {
 		status.Members = append(status.Members, MemberStatus{
 			m.Address, m.IsVoter, n.getMatchIndex(m.ID), n.isLeader() && n.isSelfOrActive(m.ID), n.isLeader() && l != nil && l.condition.isLogOnly,
 			n.isLeader() && l != nil && l.condition.isStopping, l != nil && l.isDegraded(),
+			slices.Contains(n.metadata.Membership.IncomingIDs, m.ID), slices.Contains(n.metadata.Membership.OutgoingIDs, m.ID),
 		})
 	}
 	return status

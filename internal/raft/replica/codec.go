@@ -198,7 +198,7 @@ func decodeEntries(encoded []byte, firstIndex uint64) (entries []*raftpb.Entry, 
 			return nil, errMalformedFrame
 		}
 		entryType, end := raftpb.EntryType(encoded[8]), entryHeaderBytes+int(binary.LittleEndian.Uint32(encoded[9:]))
-		if end > len(encoded) || entryType > raftpb.EntryConfChange {
+		if end > len(encoded) || entryType > raftpb.EntryConfChangeV2 {
 			return nil, errMalformedFrame
 		}
 		position := raftlog.Position{Term: binary.LittleEndian.Uint64(encoded), Index: firstIndex + uint64(len(entries))}

@@ -28,7 +28,7 @@ func makeAppend(dataLengths ...int) *raftpb.Message {
 	}
 	for i, length := range dataLengths {
 		position := raftlog.Position{Term: 3, Index: uint64(6 + i)}
-		message.Entries = append(message.Entries, raftlog.NewEntry(position, raftpb.EntryType(i%2), bytes.Repeat([]byte{byte(i)}, length)))
+		message.Entries = append(message.Entries, raftlog.NewEntry(position, raftpb.EntryType(i%3), bytes.Repeat([]byte{byte(i)}, length)))
 	}
 	return message
 }

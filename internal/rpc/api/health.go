@@ -65,6 +65,8 @@ type MemberHealth struct {
 	Voters          []string `json:"voters,omitempty"`
 	InactiveMembers []string `json:"inactive_members,omitempty"`
 	ActiveLearners  []string `json:"active_learners,omitempty"`
+	// VoterSets divides Voters into the sets of which a quorum needs a majority. Releases before 0.6.0 omit it.
+	VoterSets [][]string `json:"voter_sets,omitempty"`
 	// UnreachablePeers are those of HealthRequest.Peers that did not answer.
 	UnreachablePeers []string `json:"unreachable_peers,omitempty"`
 }
