@@ -48,6 +48,9 @@ var mutants = map[string]struct{ file, original, replacement, test string }{
 	"a silent controller is not named": {
 		"controller/controllers.go", "if controller.IsDown {", "if false {", "TestNodesLeaveTheMap",
 	},
+	"probes start at once": {
+		"node/controllerclient/probe.go", "probeDelay = 4 * time.Second", "probeDelay = 0", "TestElectionOfTheControllersCausesNoProbe",
+	},
 	"no election is broadcast": {
 		"node/controllerclient/broadcast/service.go", "maxReportCount = 4", "maxReportCount = 0", "TestMapsFollowElections",
 	},

@@ -190,6 +190,32 @@ func TestMapsFollowElectionsWithoutControllers(t *testing.T) {
 	c.requireCurrentMaps()
 }
 
+func TestElectionOfTheControllersCausesNoProbe(t *testing.T) {
+	requireVirtualTime(t)
+	c := startZonedCluster(t, 7, 0)
+	countDials := func() (count int) {
+		for _, node := range c.ListNodes() {
+			for _, peer := range c.ListNodes() {
+				count += c.Network.CountDials(node.PeerAddress, peer.PeerAddress)
+			}
+		}
+		return count
+	}
+	time.Sleep(3 * time.Second)
+	for _, node := range c.survivors {
+		require.Positive(t, c.countLostLeaders(node))
+	}
+	previousCount := countDials()
+	others := slices.DeleteFunc(c.ListControllers(), func(p *clustertest.Process) bool { return p == c.lost[0] })
+	c.Pause(others...)
+	c.Kill(c.lost[0])
+	time.Sleep(time.Second)
+	c.Resume(others...)
+	time.Sleep(10 * time.Second)
+	// A node may compare its elections or search for the controllers once, but a probe of every shard needs six dials.
+	require.Less(t, countDials()-previousCount, len(c.survivors))
+}
+
 func TestNodeThatMissedABroadcastFetchesTheElections(t *testing.T) {
 	requireVirtualTime(t)
 	c := startZonedCluster(t, 3, 1)

@@ -15,6 +15,8 @@ const (
 	probeInterval = 100 * time.Millisecond
 	maxProbeCount = 4
 	probeTimeout  = 250 * time.Millisecond
+	// probeDelay outlasts an election of the controllers. Each probe costs a handshake, and a zone's loss leaves no CPU time for those.
+	probeDelay = 4 * time.Second
 )
 
 // updateMapDuringOutages asks other nodes while no controller is reachable.
@@ -35,6 +37,11 @@ func (a *agent) updateMapDuringOutages(ctx context.Context) error {
 
 // probeShards finds the slots that have moved, until a controller answers. It asks only about shards that clients have been told of.
 func (a *agent) probeShards(ctx context.Context) {
+	for range probeDelay / probeInterval {
+		if a.isLeaderReachable.Load() || !sleepWithJitter(ctx, probeInterval) {
+			return
+		}
+	}
 	var listedShards []api.ShardID
 	for !a.isLeaderReachable.Load() {
 		if len(listedShards) == 0 && a.config.View.TakeIsListed() {
