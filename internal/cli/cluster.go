@@ -97,6 +97,7 @@ func runClusterUp(cmd *cobra.Command, options clusterUpOptions) error {
 	if err != nil {
 		return err
 	}
+	isRestart := localcluster.Exists(options.directory)
 	cluster, err := prepareCluster(cmd, options)
 	if err != nil {
 		return err
@@ -113,6 +114,10 @@ func runClusterUp(cmd *cobra.Command, options clusterUpOptions) error {
 	ctx, cancel := context.WithTimeout(cmd.Context(), options.readyTimeout)
 	defer cancel()
 	if err := cluster.WaitUntilReady(ctx, cluster.Processes); err != nil {
+		if isRestart && options.isDetached && errors.Is(err, context.DeadlineExceeded) && ctx.Err() != nil {
+			// An outage elsewhere must not take this machine's replicas from the shards that serve.
+			return errors.Join(fmt.Errorf("%w; its processes keep running", err), cluster.SaveManifest())
+		}
 		return errors.Join(err, cluster.Stop(stopped...))
 	}
 	if err := cluster.SaveManifest(); err != nil {

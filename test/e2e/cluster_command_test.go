@@ -92,6 +92,17 @@ func TestClusterUpCreatesNothingOnBadInput(t *testing.T) {
 	clustertest.RequireFailure(t, "is not empty", "cluster", "up", "--detach", "--dir", directory, "--base-port", strconv.Itoa(basePort))
 }
 
+func TestRestartedMachineKeepsRunningDuringAnOutage(t *testing.T) {
+	t.Parallel()
+	basePort, path := reserveBasePort(t), filepath.Join(t.TempDir(), "topology.toml")
+	topology := fmt.Appendf(nil, "shards = 1\nbase_port = %d\n[[machines]]\nhosts = ['127.0.0.{1..3}']\nnodes = 1\ncontroller = true\n", basePort)
+	require.NoError(t, os.WriteFile(path, topology, 0o600))
+	up := []string{"cluster", "up", "--topology", path, "--machine", "127.0.0.1", "--dir", newClusterDirectory(t), "--detach", "--timeout", "1s"}
+	clustertest.RequireFailure(t, "is not ready", up...) // The first start stops its processes.
+	clustertest.RequireFailure(t, "its processes keep running", up...)
+	clustertest.RequireFailure(t, "is already running", up...)
+}
+
 func TestTopologyStartsEachMachinesShare(t *testing.T) {
 	t.Parallel()
 	basePort, path := reserveBasePort(t), filepath.Join(t.TempDir(), "topology.toml")
