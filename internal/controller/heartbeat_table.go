@@ -111,6 +111,12 @@ func (t *heartbeatTable) getLeaderReport(shard *clusterstate.Shard, now time.Tim
 	return report.Leadership
 }
 
+// hasReportedVote is false without a report. A leader lists a voter whether or not that one can vote.
+func (t *heartbeatTable) hasReportedVote(shard *clusterstate.Shard, peerAddress string) bool {
+	report := t.get(peerAddress).Replica
+	return report != nil && report.Shard == shard.ID && !report.HasNoVote
+}
+
 // isOverdue reports whether a replica of shard has missed a heartbeat.
 func (t *heartbeatTable) isOverdue(shard *clusterstate.Shard, peerAddress string, now time.Time) bool {
 	interval := api.FollowerHeartbeatInterval

@@ -19,8 +19,24 @@ const (
 )
 
 func (l *leader) getStatus(ctx context.Context, _ api.Empty) (api.ClusterStatus, error) {
-	l.waitForReports(ctx)
+	l.waitForAllReplicas(ctx)
 	return queryState(ctx, l, l.newStatusQuery())
+}
+
+// waitForAllReplicas is waitForReports for the followers too.
+func (l *leader) waitForAllReplicas(ctx context.Context) {
+	l.waitForReports(ctx)
+	for isAwaiting := true; isAwaiting && time.Since(l.startedAt) < reportingPeriod && ctx.Err() == nil; {
+		isAwaiting = false
+		l.machine.read(func(state *clusterstate.State) {
+			for address, node := range state.Nodes {
+				isAwaiting = isAwaiting || node.Shard != nil && !node.IsDown && l.heartbeats.get(address).receivedAt.IsZero()
+			}
+		})
+		if isAwaiting {
+			time.Sleep(reportPollInterval)
+		}
+	}
 }
 
 func (l *leader) newStatusQuery() func(*clusterstate.State) (api.ClusterStatus, error) {
@@ -94,7 +110,7 @@ func (l *leader) describeShard(state *clusterstate.State, shard *clusterstate.Sh
 			role, status.Leader = api.RoleLeader, state.Nodes[address].ClientAddress
 		case slices.Contains(shard.Retiring, address):
 			role = api.RoleRetiring
-		case report != nil && !slices.Contains(report.Voters, address):
+		case report != nil && !slices.Contains(report.Voters, address), !state.Nodes[address].IsDown && !l.heartbeats.hasReportedVote(shard, address):
 			role = api.RoleLearner
 		}
 		node := l.describeNode(state.Nodes[address], role)

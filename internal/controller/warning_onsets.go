@@ -41,7 +41,7 @@ func (t *onsetTable) update(warnings warningList, leaderStartedAt, now time.Time
 
 // observeWarnings dates the warnings that begin while nobody requests the status.
 func (l *leader) observeWarnings(ctx context.Context) error {
-	l.waitForReports(ctx)
+	l.waitForAllReplicas(ctx)
 	status, err := readState(l, l.newStatusQuery())
 	if err != nil {
 		return err

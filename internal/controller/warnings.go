@@ -118,10 +118,10 @@ func (w *warningList) addReplica(shard *api.ShardStatus, node api.NodeStatus, he
 		w.addVarying(subject+" has no leader", "%s has no leader: %s", subject, node.Detail)
 	case node.IsUnresponsive:
 		w.add("%s does not answer its leader", subject)
-	case node.Role == api.RoleLearner:
-		w.add("%s is catching up, and has no vote yet", subject)
 	case heartbeat.Replica != nil && heartbeat.Replica.Leader == "" && heartbeat.Replica.Term >= shard.Term:
 		w.add("%s has no leader", subject)
+	case node.Role == api.RoleLearner:
+		w.add("%s is catching up, and has no vote yet", subject)
 	}
 }
 

@@ -71,6 +71,31 @@ func TestAnyTwoMachinesResumeAfterACleanStop(t *testing.T) {
 	}
 }
 
+func TestStatusNeverListsAWaitingReplicaAsAFollower(t *testing.T) {
+	f := startShard(t, clustertest.Options{})
+	followers := f.FindFollowers(0)
+	f.Kill(followers...)
+	f.startAfterReboot(followers[0])
+	time.Sleep(time.Second)
+	for _, controller := range f.ListControllers() {
+		f.Kill(controller)
+		for range 5 {
+			clustertest.WaitUntil(t, "the controllers answer", func() error {
+				status, err := f.Admin.GetStatus(t.Context())
+				for _, shard := range status.Shards {
+					for _, node := range shard.Replicas {
+						require.False(t, node.PeerAddress == followers[0].PeerAddress && node.Role != api.RoleLearner, "%+v", node)
+					}
+				}
+				return err
+			})
+			time.Sleep(500 * time.Millisecond)
+		}
+		f.Start(controller)
+		time.Sleep(2 * time.Second)
+	}
+}
+
 func TestCleanRebootsBesideADeadMachineResumeWithTrustedDisks(t *testing.T) {
 	f := startShard(t, clustertest.Options{})
 	f.writeKeys(50, 100)

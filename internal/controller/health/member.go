@@ -44,7 +44,7 @@ func (m Member) DescribeHealth(ctx context.Context, request api.HealthRequest) (
 	health.CommitIndex, health.AppliedIndex, health.IsDiskFull = status.CommitIndex, status.AppliedIndex, status.IsDiskFull
 	health.Detail, health.LacksProof = status.Detail, status.LacksProof
 	health.DataFault, health.ClusterVersion, health.Degradation = status.DescribeDataFault(), status.ClusterVersion, status.Degradation
-	health.CanVote = status.IsDiskProven && (status.Role == replica.RoleLeader || status.Role == replica.RoleFollower)
+	health.CanVote = status.CanVote()
 	if status.Role == replica.RoleLeader {
 		health.VoterSets = status.ListVoterSets()
 		for _, member := range status.Members {

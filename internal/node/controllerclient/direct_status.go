@@ -103,6 +103,8 @@ func (a *agent) describeShard(id api.ShardID, answers health.Answers) api.ShardS
 			replica.Version, replica.Detail, replica.LacksProof = answer.Process.Version, answer.Detail, answer.LacksProof
 			if answer.IsLeader() && answer.Term > status.Term {
 				replica.Role, status.Leader, status.Term, status.IsServing = api.RoleLeader, node.ClientAddress, answer.Term, true
+			} else if !answer.CanVote {
+				replica.Role = api.RoleLearner
 			}
 		}
 		status.Replicas = append(status.Replicas, replica)

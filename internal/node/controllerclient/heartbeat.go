@@ -28,10 +28,18 @@ func (a *agent) sendHeartbeats(ctx context.Context) error {
 	var loggedOutage *outage
 	timer := time.NewTimer(0)
 	defer timer.Stop()
-	for {
+	for isVoteUnreported := false; ; {
+		var voteCheckDue <-chan time.Time
+		if isVoteUnreported {
+			voteCheckDue = time.After(startupReportInterval)
+		}
 		select {
 		case <-ctx.Done():
 			return nil
+		case <-voteCheckDue:
+			if isVoteUnreported = !a.getReplicaStatus().CanVote(); isVoteUnreported {
+				continue
+			}
 		case <-timer.C:
 		case <-a.reportDue:
 		}
@@ -46,6 +54,7 @@ func (a *agent) sendHeartbeats(ctx context.Context) error {
 		if a.isRegistered.Load() {
 			heartbeat := a.buildHeartbeat()
 			interval = selectInterval(heartbeat)
+			isVoteUnreported = heartbeat.Replica != nil && heartbeat.Replica.HasNoVote
 			a.sessions.SubmitHeartbeat(ctx, heartbeat)
 		}
 		timer.Reset(clock.AlignPeriod(interval))
@@ -128,7 +137,7 @@ func (a *agent) buildHeartbeat() api.Heartbeat {
 		report := &api.ReplicaReport{
 			Shard: shard.assignment.Shard, Leader: status.Leader, Term: status.Term,
 			AppliedIndex: status.AppliedIndex, IsDiskFull: status.IsDiskFull, Detail: status.Detail, LacksProof: status.LacksProof,
-			DataFault: status.DescribeDataFault(), Degradation: status.Degradation,
+			DataFault: status.DescribeDataFault(), Degradation: status.Degradation, HasNoVote: !status.CanVote(),
 		}
 		heartbeat.Replica, heartbeat.Process.Warnings = report, append(heartbeat.Process.Warnings, status.ListVersionWarnings()...)
 		if !shard.IsLeader() || status.Leader != heartbeat.PeerAddress {

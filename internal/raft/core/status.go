@@ -87,6 +87,11 @@ type Status struct {
 	Degradation string `json:"degradation,omitempty"`
 }
 
+// CanVote reports whether the replica counts for a quorum.
+func (s Status) CanVote() bool {
+	return s.IsDiskProven && (s.Role == RoleLeader || s.Role == RoleFollower)
+}
+
 // DescribeDataFault returns why the replica could not serve all data, as the predicate of a sentence, or "".
 func (s Status) DescribeDataFault() string {
 	switch {

@@ -70,6 +70,8 @@ type ReplicaReport struct {
 	// Detail says what a replica without a leader is waiting for.
 	Detail     string `json:"detail,omitempty"`
 	LacksProof bool   `json:"lacks_proof,omitempty"`
+	// HasNoVote is also true for a member of the voters whose disk is not proven.
+	HasNoVote bool `json:"has_no_vote,omitempty"`
 	// FollowerLoad covers the reads that the replica answers while it does not lead.
 	FollowerLoad Rates `json:"follower_load,omitzero"`
 	// Leadership is set only by a leader that serves requests.
