@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"crypto/rand"
 	"fmt"
+	"os"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -51,7 +53,7 @@ func TestReplacementAvoidsASpareThatItsShardCannotReach(t *testing.T) {
 
 // startStuckReplacement replaces a follower by a spare whose disk is too small, beside a usable spare.
 func startStuckReplacement(t *testing.T) (_ *clustertest.Cluster, spareAddress string, killReplaced func()) {
-	cluster := clustertest.Create(t, clustertest.Options{SpareCount: 2})
+	cluster := clustertest.Create(t, clustertest.Options{SpareCount: 2, UsesProxies: true})
 	spares := cluster.ListShardNodes(localcluster.NoShard)
 	spares[0].Environment = []string{faulthook.VolumeVariable + "=" + cluster.GetDataDirectory(spares[0])}
 	cluster.StartAll()
@@ -145,4 +147,37 @@ func TestStopsDuringAReplacementKeepTheNextMajority(t *testing.T) {
 	keptAddress := shard.Replicas[0].ClientAddress // The retiring replica is last.
 	cluster.RunCLI("ok-to-stop", keptAddress, "--timeout", "1m")
 	requireObstacle(t, cluster, spareAddress, "after its replacement has ended")
+}
+
+func TestLeaderWithAnOldMapRevertsNoReplacement(t *testing.T) {
+	t.Parallel()
+	cluster, spareAddress, _ := startStuckReplacement(t)
+	shard, err := cluster.Admin.GetShard(t.Context(), 0)
+	require.NoError(t, err)
+	leader, added := cluster.FindLeader(0), cluster.ListShardNodes(localcluster.NoShard)[1]
+	outdated := cluster.FindFollowers(0)[0]
+	if outdated.ClientAddress == shard.Replicas[len(shard.Replicas)-1].ClientAddress { // The retiring replica is last.
+		outdated = cluster.FindFollowers(0)[1]
+	}
+	time.Sleep(2 * api.FollowerHeartbeatInterval)
+	heal := cluster.Network.Partition([]string{outdated.PeerAddress}, localcluster.ListPeerAddresses(cluster.ListControllers()...))
+	waitForWarning(t, cluster, outdated.ClientAddress+" of shard 0 is down")
+	cluster.RunCLI("replica", "replace", spareAddress, "--with", added.ClientAddress)
+	countLogLines := func(text string) int {
+		log, err := os.ReadFile(cluster.GetLogPath(outdated))
+		require.NoError(t, err)
+		return strings.Count(string(log), text)
+	}
+
+	// Only the outdated replica has the last write, so it wins the election.
+	cluster.Kill(added)
+	clustertest.WaitUntil(t, "the write succeeds", func() error { return cluster.NewNodeClient(leader).Set(t.Context(), "key", "value", 0).Err() })
+	time.Sleep(time.Second)
+	changeCount, electionCount := countLogLines("the membership changed"), countLogLines("became the leader")
+	cluster.Kill(leader)
+	cluster.Start(added)
+	clustertest.WaitUntil(t, "the outdated replica leads", func() error { return expectf(countLogLines("became the leader") > electionCount, "no election") })
+	time.Sleep(3 * time.Second)
+	require.Equal(t, changeCount, countLogLines("the membership changed"))
+	heal()
 }

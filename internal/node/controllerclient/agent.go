@@ -250,7 +250,7 @@ func (a *agent) register(ctx context.Context) (clusterID string, err error) {
 	if err != nil {
 		return "", a.describeRefusal(err)
 	}
-	a.newestVersion.Store(max(a.newestVersion.Load(), registration.MapVersion))
+	a.raiseNewestVersion(registration.MapVersion)
 	return registration.ClusterID, nil
 }
 
@@ -275,6 +275,12 @@ func (a *agent) getReplicaStatus() (status replica.Status) {
 
 // isMapCurrent reports whether the map is as new as the controller's last word.
 func (a *agent) isMapCurrent() bool { return a.config.View.GetVersion() >= a.newestVersion.Load() }
+
+func (a *agent) raiseNewestVersion(version uint64) {
+	for known := a.newestVersion.Load(); known < version && !a.newestVersion.CompareAndSwap(known, version); {
+		known = a.newestVersion.Load()
+	}
+}
 
 func (a *agent) requestReport() { concurrent.Signal(a.reportDue) }
 

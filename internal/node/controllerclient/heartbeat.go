@@ -91,7 +91,7 @@ func (a *agent) recordControllerAnswer(err error) {
 
 // receiveAnswer implements session.Config.OnAnswer.
 func (a *agent) receiveAnswer(heartbeat api.Heartbeat, reply api.HeartbeatReply, err error) {
-	a.newestVersion.Store(max(a.newestVersion.Load(), reply.MapVersion))
+	a.raiseNewestVersion(reply.MapVersion)
 	a.config.Controllers.AdoptAddresses(reply.Controllers)
 	a.recordControllerAnswer(err)
 	if report := heartbeat.Replica; err == nil && report != nil && report.Leader == heartbeat.PeerAddress {

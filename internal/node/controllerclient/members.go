@@ -3,8 +3,10 @@ package controllerclient
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
+	"github.com/slotkv/slotkv/internal/controller/addresslist"
 	"github.com/slotkv/slotkv/internal/raft/replica"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
@@ -19,25 +21,51 @@ const (
 )
 
 // reconcileMembers makes a leader change its Raft membership to the replicas in the map. It idles
-// unless the map shows a replacement in progress, or lacksListedMembers.
+// unless the map shows a replacement in progress, lacksListedMembers or hasRevertedAddresses.
 func (a *agent) reconcileMembers(ctx context.Context) error {
+	// confirmedTerm is the last Raft term in which this leader has asked the controllers for their map version.
+	var confirmedTerm uint64
 	for ctx.Err() == nil {
-		changed := a.config.View.GetMemberChangeSignal()
+		// The record must be read after the version.
+		isMapCurrent, changed := a.isMapCurrent(), a.config.View.GetMemberChangeSignal()
 		_, record, _ := a.config.View.GetAssignment()
-		if record == nil || len(record.Retiring) == 0 && !lacksListedMembers(a.getReplicaStatus(), *record) {
+		status := a.getReplicaStatus()
+		if record == nil || len(record.Retiring) == 0 && !lacksListedMembers(status, *record) && !hasRevertedAddresses(status, *record) {
 			select {
 			case <-ctx.Done():
 			case <-changed:
 			}
 			continue
 		}
-		// The stored map of a restarted node may describe a replacement that has been superseded.
-		if a.newestVersion.Load() > 0 && a.isMapCurrent() {
-			a.useShard(func(shard *openShard) { a.changeMembers(ctx, shard, *record) })
+		switch {
+		case status.Role != replica.RoleLeader || !isMapCurrent:
+		case status.Term == confirmedTerm || addresslist.AreEqual(status.Addresses, record.Replicas):
+			a.useShard(func(shard *openShard) { a.changeMembers(ctx, shard, *record, status.Term) })
+		case a.fetchMapVersion(ctx) == nil:
+			// An earlier leader may have acted on a later map than this node had.
+			confirmedTerm = status.Term
+			continue
 		}
 		sleepWithJitter(ctx, api.HeartbeatInterval/4)
 	}
 	return nil
+}
+
+// fetchMapVersion raises newestVersion to cover every change that the controllers committed before the call. A heartbeat's
+// reply does not, because a deposed leader may send it.
+func (a *agent) fetchMapVersion(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	status, err := api.GetClusterStatus.CallLeader(ctx, a.controllers, api.Empty{})
+	a.raiseNewestVersion(status.MapVersion)
+	return err
+}
+
+// hasRevertedAddresses reports whether the voters are those of record, and the group works toward other addresses.
+// A leader of release 0.5.0 or earlier could commit those from an old map.
+func hasRevertedAddresses(status replica.Status, record api.ShardRecord) bool {
+	return status.Role == replica.RoleLeader && !addresslist.AreEqual(status.Addresses, record.Replicas) &&
+		addresslist.AreEqual(slices.Concat(status.ListVoterSets()...), record.Replicas)
 }
 
 // lacksListedMembers reports whether the leader of a forced recovery, whose log may lack replacements, awaits a replica in record.
@@ -45,8 +73,8 @@ func lacksListedMembers(status replica.Status, record api.ShardRecord) bool {
 	return status.IsRecovered && status.Role == replica.RoleLeader && len(status.Members) < len(record.Replicas)
 }
 
-func (a *agent) changeMembers(ctx context.Context, shard *openShard, record api.ShardRecord) {
-	if shard.assignment.Shard != record.ID || !shard.IsLeader() {
+func (a *agent) changeMembers(ctx context.Context, shard *openShard, record api.ShardRecord, term uint64) {
+	if _, currentTerm := shard.GetReplica().GetLeader(); shard.assignment.Shard != record.ID || !shard.IsLeader() || currentTerm != term {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, membershipStepTimeout)

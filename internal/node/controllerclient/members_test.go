@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/slotkv/slotkv/internal/raft/replica"
 	"github.com/slotkv/slotkv/internal/raft/replica/replicatest"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
@@ -23,4 +24,14 @@ func TestTransferOnADeposedLeaderIsRetryable(t *testing.T) {
 	a := &agent{config: Config{Endpoint: node.Endpoint}, shard: &openShard{Shard: deposedShard{}, replica: node.Replica}}
 	_, err := a.yieldLeadership(t.Context(), api.TransferLeadershipRequest{})
 	require.True(t, transport.HasCode(err, transport.CodeNotLeader), "error: %v", err)
+}
+
+func TestRevertedAddressesAreRestoredOnlyForTheCurrentVoters(t *testing.T) {
+	status := replica.Status{Role: replica.RoleLeader, Addresses: []string{"a", "b", "d"}}
+	for _, address := range []string{"a", "b", "c"} {
+		status.Members = append(status.Members, replica.MemberStatus{Address: address, IsVoter: true})
+	}
+	require.True(t, hasRevertedAddresses(status, api.ShardRecord{Replicas: []string{"c", "a", "b"}}))
+	require.False(t, hasRevertedAddresses(status, api.ShardRecord{Replicas: []string{"d", "a", "b"}}))
+	require.False(t, hasRevertedAddresses(status, api.ShardRecord{Replicas: []string{"e", "a", "b"}}))
 }
