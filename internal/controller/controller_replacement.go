@@ -81,7 +81,13 @@ func (g *controllerGroup) replaceController(ctx context.Context, request api.Rep
 		return api.ControllerReplacement{}, err
 	}
 	g.waitForStandby(ctx, request)
-	standbys, status := g.probeStandbys(ctx), g.replica.GetStatus()
+	if err := g.commitLabels(ctx); err != nil {
+		return api.ControllerReplacement{}, err
+	}
+	standbys := g.probeStandbys(ctx)
+	g.stops.reservationMutex.Lock()
+	defer g.stops.reservationMutex.Unlock()
+	status := g.replica.GetStatus()
 	replacement, err := queryState(ctx, g, func(state *clusterstate.State) (api.ControllerReplacement, error) {
 		return g.planReplacement(state, status, standbys, request)
 	})
@@ -138,7 +144,7 @@ func (g *controllerGroup) planReplacement(
 	if err := cmp.Or(checkOtherControllers(status, request.Controller), g.checkNodeReleases(state)); err != nil {
 		return api.ControllerReplacement{}, err
 	}
-	return state.PlaceController(status.Addresses, standbys, request)
+	return state.PlaceController(status.Addresses, standbys, request, time.Now())
 }
 
 // checkOtherControllers permits one change at a time, and the replacement of a controller without an active vote at any time.

@@ -3,11 +3,14 @@ package controller
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/concurrent"
+	"github.com/slotkv/slotkv/internal/controller/addresslist"
 	"github.com/slotkv/slotkv/internal/controller/clusterstate"
 	"github.com/slotkv/slotkv/internal/controller/health"
 	"github.com/slotkv/slotkv/internal/rpc/api"
@@ -16,25 +19,70 @@ import (
 // controllerGroup observes the Raft group of the controllers, and replaces its members.
 type controllerGroup struct {
 	*term
+	stops *stopCoordinator
 
 	standbyMutex sync.Mutex
 	// announcedAt maps the address of a standby to its last announcement.
 	announcedAt map[string]time.Time
+
+	// observationMutex commits the observations in order.
+	observationMutex sync.Mutex
+	// observedAddresses are those that the last committed observation has asked.
+	observedAddresses atomic.Pointer[[]string]
 
 	// replacementMutex serializes the replacements, and guards replacedAt.
 	replacementMutex sync.Mutex
 	replacedAt       time.Time
 }
 
-// observeControllers does for the controllers what heartbeats do for nodes, and records this leader's election.
+func (g *controllerGroup) listMembersAndStandbys() []string {
+	return addresslist.Merge(listMemberAddresses(g.replica.GetStatus()), g.listStandbys())
+}
+
+// commitLabels returns once this leader has committed the labels of each member and standby that answers.
+func (g *controllerGroup) commitLabels(ctx context.Context) error {
+	isObserved := func() bool {
+		observed := *g.observedAddresses.Load()
+		return !slices.ContainsFunc(g.listMembersAndStandbys(), func(address string) bool { return !slices.Contains(observed, address) })
+	}
+	if isObserved() {
+		return nil
+	}
+	g.observationMutex.Lock()
+	defer g.observationMutex.Unlock()
+	if isObserved() {
+		return nil
+	}
+	return g.commitObservation(ctx)
+}
+
+// observeControllers does for the members and standbys what heartbeats do for nodes, and records this leader's election.
 func (g *controllerGroup) observeControllers(ctx context.Context) error {
-	answers := health.AskMembers(ctx, g.config.Endpoint, listMemberAddresses(g.replica.GetStatus()), api.HealthRequest{})
-	g.controllerHealth.Store(&answers)
+	g.observationMutex.Lock()
+	defer g.observationMutex.Unlock()
+	return g.commitObservation(ctx)
+}
+
+func (g *controllerGroup) commitObservation(ctx context.Context) error {
+	addresses := g.listMembersAndStandbys()
+	answers := health.AskMembers(ctx, g.config.Endpoint, addresses, api.HealthRequest{})
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	members, memberAnswers := listMemberAddresses(g.replica.GetStatus()), maps.Clone(answers)
+	var standbys []api.ControllerStatus
+	for _, address := range addresses {
+		if !slices.Contains(members, address) && answers[address] != nil {
+			standbys = append(standbys, api.ControllerStatus{Address: address})
+			delete(memberAnswers, address)
+		}
+	}
+	g.controllerHealth.Store(&memberAnswers)
 	if g.staleness.Load() != nil {
 		return nil
 	}
 	var observed []clusterstate.Controller
-	for _, status := range g.listControllers() {
+	for _, status := range append(g.listControllers(), standbys...) {
 		controller := clusterstate.Controller{Address: status.Address, IsDown: status.IsDown}
 		if answer := answers[status.Address]; answer != nil {
 			controller.ProcessIdentity = answer.Process.ProcessIdentity
@@ -48,10 +96,13 @@ func (g *controllerGroup) observeControllers(ctx context.Context) error {
 	g.machine.read(func(state *clusterstate.State) {
 		observed = slices.DeleteFunc(observed, func(controller clusterstate.Controller) bool { return !state.IsNewObservation(controller) })
 	})
-	if len(observed) == 0 {
-		return nil
+	if len(observed) > 0 {
+		if err := g.commitIdempotent(ctx, clusterstate.Observe{Controllers: observed}); err != nil {
+			return err
+		}
 	}
-	return g.commitIdempotent(ctx, clusterstate.Observe{Controllers: observed})
+	g.observedAddresses.Store(&addresses)
+	return nil
 }
 
 // listControllers includes a controller that the Raft group has removed while it rejoins, and a member that the configuration omits.

@@ -59,6 +59,9 @@ func (o *machineOperator) commitRequest(
 		}
 	}
 	request.Domains = domains
+	if err := o.group.commitLabels(ctx); err != nil {
+		return nil, err
+	}
 	// The mutex also keeps a spare that was chosen before a drain from being committed after it.
 	o.mover.stops.reservationMutex.Lock()
 	defer o.mover.stops.reservationMutex.Unlock()

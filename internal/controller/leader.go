@@ -47,6 +47,8 @@ func newLeader(c *controller, leaderTerm *replica.LeaderTerm) *leader {
 		catalog:    &catalogDistributor{term: t, catalogExchanges: newCatalogExchanges()},
 	}
 	l.plans, l.leaderships = &planCoordinator{term: t, migrations: l.migrations}, &leadershipMover{term: t}
+	l.group.stops, l.stops.group = l.stops, l.group
+	l.group.observedAddresses.Store(new([]string))
 	l.failures = &failureDetector{term: t, nodes: l.nodes}
 	l.placer = &replicaPlacer{term: t, nodes: l.nodes, stops: l.stops}
 	mover := &replicaMover{replicaPlacer: l.placer}

@@ -21,6 +21,9 @@ func (o *machineOperator) getPlacement(ctx context.Context, _ api.Empty) (api.Pl
 // buildReport describes a shallow copy of the state, whose fields assume may replace for a dry run.
 func (o *machineOperator) buildReport(ctx context.Context, assume func(*clusterstate.State)) (api.PlacementReport, error) {
 	o.waitForReports(ctx)
+	if err := o.group.commitLabels(ctx); err != nil {
+		return api.PlacementReport{}, err
+	}
 	standbys, group := o.group.probeStandbys(ctx), o.replica.GetStatus()
 	var cluster *placement.Cluster
 	report, err := queryState(ctx, o, func(current *clusterstate.State) (report api.PlacementReport, _ error) {
@@ -125,7 +128,7 @@ func describeDrains(state *clusterstate.State, controllers []string) (statuses [
 func (o *machineOperator) forecastControllers(report *api.PlacementReport, state *clusterstate.State, group replica.Status, standbys []api.NodeIdentity) {
 	addresses := group.Addresses
 	for _, request := range listDrainReplacements(state, group) {
-		replacement, err := state.PlaceController(addresses, standbys, request)
+		replacement, err := state.PlaceController(addresses, standbys, request, time.Now())
 		if len(report.PlannedControllers) == 0 {
 			err = cmp.Or(err, checkOtherControllers(group, request.Controller), o.group.checkNodeReleases(state))
 		}

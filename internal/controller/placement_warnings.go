@@ -40,7 +40,7 @@ func (w *warningList) addControllerPlacement(domains *placement.Domains, control
 	for _, controller := range controllers {
 		identities = append(identities, api.NodeIdentity{PeerAddress: controller.Address, Machine: controller.Machine, Zone: controller.Zone})
 	}
-	if risk := domains.AssessRisk(domains.LocateAll(domains.LabelControllers(identities...))); !risk.IsSafe() {
+	if risk := domains.IncludeControllers(identities).AssessRisk(domains.LocateAll(domains.LabelControllers(identities...))); !risk.IsSafe() {
 		w.add("the cluster has %s, whose failure would stop migrations and repairs", risk.Describe("controllers"))
 	}
 }

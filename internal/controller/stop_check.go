@@ -21,7 +21,8 @@ import (
 // stopCoordinator decides whether processes may stop, and reserves their stops.
 type stopCoordinator struct {
 	*term
-	// reservationMutex makes each reservation of a stop count the earlier ones, and orders it with each choice of spares.
+	group *controllerGroup
+	// reservationMutex makes each reservation of a stop count the earlier ones, and orders it with each choice of spares and standbys.
 	reservationMutex sync.Mutex
 	// stopGrantedAt maps a peer address to its last reservation in this term. reservationMutex guards it.
 	stopGrantedAt map[string]time.Time
@@ -36,9 +37,14 @@ func (s *stopCoordinator) findStopObstacles(ctx context.Context, request api.Res
 	if err := s.staleness.Load().newError(); err != nil {
 		return verdict, err
 	}
-	controllers := s.replica.GetStatus()
+	if len(request.Machines) > 0 {
+		if err := s.group.commitLabels(ctx); err != nil {
+			return verdict, err
+		}
+	}
+	controllers, standbys := s.replica.GetStatus(), s.group.listStandbys()
 	groups, err := queryState(ctx, s, func(state *clusterstate.State) ([]health.Group, error) {
-		selected, err := s.selectProcesses(state, listMemberAddresses(controllers), request.StopRequest)
+		selected, err := selectProcesses(state, listMemberAddresses(controllers), standbys, request.StopRequest)
 		verdict.Processes = slices.Sorted(maps.Values(selected))
 		return listAffectedGroups(state, controllers, selected, request, time.Now()), err
 	})
@@ -64,12 +70,12 @@ func (s *stopCoordinator) findStopObstacles(ctx context.Context, request api.Res
 }
 
 // selectProcesses maps the peer address of each process in request to the address that the status shows.
-func (s *stopCoordinator) selectProcesses(state *clusterstate.State, controllers []string, request api.StopRequest) (map[string]string, error) {
-	selected := map[string]string{}
+func selectProcesses(state *clusterstate.State, controllers, standbys []string, request api.StopRequest) (map[string]string, error) {
+	selected, allControllers := map[string]string{}, slices.Concat(controllers, standbys)
 	for _, address := range request.Addresses {
 		if node, err := state.FindNode(address); err == nil {
 			selected[node.PeerAddress] = node.ClientAddress
-		} else if slices.Contains(controllers, address) {
+		} else if slices.Contains(allControllers, address) {
 			selected[address] = address
 		} else {
 			return nil, clusterstate.Refusef("no node or controller has the address %q", address)
@@ -77,8 +83,12 @@ func (s *stopCoordinator) selectProcesses(state *clusterstate.State, controllers
 	}
 	for _, machine := range request.Machines {
 		processes := listMachineProcesses(state, controllers, machine)
-		for address, answer := range *s.controllerHealth.Load() {
-			if answer != nil && answer.Process.Machine != "" && api.NormalizeLabel(answer.Process.Machine) == api.NormalizeLabel(machine) {
+		// A standby does not affect which members belong to the machine.
+		withStandbys := listMachineProcesses(state, allControllers, machine)
+		maps.DeleteFunc(withStandbys, func(address, _ string) bool { return !slices.Contains(standbys, address) })
+		maps.Copy(processes, withStandbys)
+		for _, address := range allControllers {
+			if label := state.GetControllerIdentity(address).Machine; label != "" && api.NormalizeLabel(label) == api.NormalizeLabel(machine) {
 				processes[address] = address
 			}
 		}

@@ -94,3 +94,11 @@ func TestOnlyControllerBelongsToNoneOfTheMachinesOfItsHost(t *testing.T) {
 	require.Contains(t, listMachineProcesses(state, []string{"a:9"}, "a"), "a:9")
 	require.Contains(t, listMachineProcesses(state, []string{"b:9"}, "db3"), "b:9")
 }
+
+func TestMachineIncludesTheControllersWithItsCommittedLabel(t *testing.T) {
+	state := clusterstate.New()
+	state.Controllers = map[string]clusterstate.Controller{"a:9": {Machine: "db1"}, "b:9": {Machine: "db2"}, "d:9": {Machine: "DB1"}}
+	selected, err := selectProcesses(state, []string{"a:9", "b:9", "c:9"}, []string{"d:9"}, api.StopRequest{Machines: []string{"db1"}})
+	require.NoError(t, err)
+	require.Equal(t, map[string]string{"a:9": "a:9", "d:9": "d:9"}, selected)
+}

@@ -22,15 +22,21 @@ func (s *stopCoordinator) reserveStop(ctx context.Context, request api.ReserveSt
 	if request.Duration <= 0 || request.Duration > api.MaxStopReservation {
 		return api.StopVerdict{}, clusterstate.Refusef("the duration of the reservation is %v, expected above 0 and at most %v", request.Duration, api.MaxStopReservation)
 	}
+	// A new leader learns of the standbys from their next announcements.
+	if len(request.Machines) > 0 {
+		if err := clock.Sleep(ctx, announcementInterval+heartbeatMargin-time.Since(s.startedAt)); err != nil {
+			return api.StopVerdict{}, err
+		}
+	}
 	s.reservationMutex.Lock()
 	defer s.reservationMutex.Unlock()
 	verdict, err := s.findStopObstacles(ctx, request)
 	if err != nil || len(verdict.Obstacles) > 0 {
 		return verdict, err
 	}
-	controllers := listMemberAddresses(s.replica.GetStatus())
+	controllers, standbys := listMemberAddresses(s.replica.GetStatus()), s.group.listStandbys()
 	selected, err := readState(s, func(state *clusterstate.State) (map[string]string, error) {
-		return s.selectProcesses(state, controllers, request.StopRequest)
+		return selectProcesses(state, controllers, standbys, request.StopRequest)
 	})
 	if err != nil {
 		return verdict, err

@@ -155,3 +155,17 @@ func TestNewControllerKnowsEarlierForcedRecoveries(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, string(expected), string(copied))
 }
+
+func TestReservedStandbyReplacesNoControllerUntilItsRestart(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, clustertest.Options{})
+	command := []string{"controller", "replace", cluster.ListControllers()[0].PeerAddress}
+	standby := startStandby(t, cluster, "")
+	cluster.RunCLI("ok-to-stop", standby.PeerAddress, "--reserve", "1h")
+	requireRefusal(t, cluster, strings.Join(command, " "), standby.PeerAddress+" is reserved for a stop")
+	cluster.Restart(standby)
+	clustertest.WaitUntil(t, "the controller is replaced", func() error {
+		result := clustertest.RunCommand(t, append(command, "--seed", cluster.GetSeed())...)
+		return expectf(result.ExitCode == 0, "%s", result.Stderr)
+	})
+}

@@ -29,14 +29,14 @@ func (c RetireController) apply(s *State, _ time.Time) ([]uint64, error) {
 	return nil, nil
 }
 
-// GetControllerIdentity returns the address of a controller with the labels that it had when it last answered as a member.
+// GetControllerIdentity returns the address of a controller with the labels that it had when it last answered.
 func (h *History) GetControllerIdentity(address string) api.NodeIdentity {
 	return api.NodeIdentity{PeerAddress: address, Machine: h.Controllers[address].Machine, Zone: h.Controllers[address].Zone}
 }
 
 // PlaceController chooses one of standbys to replace request.Controller in the group at addresses.
 func (s *State) PlaceController(
-	addresses []string, standbys []api.NodeIdentity, request api.ReplaceControllerRequest,
+	addresses []string, standbys []api.NodeIdentity, request api.ReplaceControllerRequest, now time.Time,
 ) (api.ControllerReplacement, error) {
 	planner := s.NewPlanner()
 	candidates := slices.DeleteFunc(slices.Clone(standbys), func(standby api.NodeIdentity) bool {
@@ -53,6 +53,12 @@ func (s *State) PlaceController(
 			"no standby can replace controller %s; on a machine that is not draining, start 'slotkv controller' "+
 				"with an empty directory and --controllers %s,%s",
 			request.Controller, strings.Join(kept, ","), cmp.Or(request.Standby, "ITS-ADDRESS"))
+	}
+	firstCandidate := candidates[0].PeerAddress
+	candidates = slices.DeleteFunc(candidates, func(standby api.NodeIdentity) bool { return s.IsStopReserved(standby.PeerAddress, now) })
+	if len(candidates) == 0 {
+		return api.ControllerReplacement{}, Refusef("standby %s is reserved for a stop, so it can replace controller %s only after its restart",
+			firstCandidate, request.Controller)
 	}
 	var keptIdentities []api.NodeIdentity
 	for _, address := range kept {

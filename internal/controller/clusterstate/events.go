@@ -81,17 +81,26 @@ func isNewProcess(known, observed api.ProcessIdentity) bool {
 	return !observed.StartedAt.IsZero() && !observed.StartedAt.Equal(known.StartedAt)
 }
 
-// IsNewObservation reports whether observed would record an event.
+// hasOtherLabels is also true for a known process, because a leader of release 0.4.0 records it without labels.
+func hasOtherLabels(known, observed Controller) bool {
+	return !observed.StartedAt.IsZero() && (observed.Machine != known.Machine || observed.Zone != known.Zone)
+}
+
+// IsNewObservation reports whether observed would change the history.
 func (h *History) IsNewObservation(observed Controller) bool {
 	known := h.Controllers[observed.Address]
-	return isNewProcess(known.ProcessIdentity, observed.ProcessIdentity) || observed.IsDown != known.IsDown || observed.LeaderTerm > known.LeaderTerm
+	return isNewProcess(known.ProcessIdentity, observed.ProcessIdentity) || observed.IsDown != known.IsDown || observed.LeaderTerm > known.LeaderTerm ||
+		hasOtherLabels(known, observed)
 }
 
 func (h *History) observeController(observed Controller) {
 	known := h.Controllers[observed.Address]
+	if hasOtherLabels(known, observed) {
+		known.Machine, known.Zone = observed.Machine, observed.Zone
+	}
 	switch {
 	case isNewProcess(known.ProcessIdentity, observed.ProcessIdentity):
-		known.ProcessIdentity, known.Machine, known.Zone = observed.ProcessIdentity, observed.Machine, observed.Zone
+		known.ProcessIdentity = observed.ProcessIdentity
 		h.recordEvent(api.EventProcess, nil, "controller %s started with version %s", observed.Address, observed.Version)
 	case observed.IsDown && !known.IsDown:
 		h.recordEvent(api.EventProcess, nil, "controller %s is down", observed.Address)

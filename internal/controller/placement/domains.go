@@ -6,6 +6,7 @@ package placement
 
 import (
 	"cmp"
+	"maps"
 
 	"github.com/slotkv/slotkv/internal/rpc/api"
 )
@@ -73,11 +74,22 @@ func (d *Domains) ContainsProcess(domain api.FailureDomain, process api.NodeIden
 func (d *Domains) CountOnly(nodes []api.NodeIdentity) {
 	clear(d.machines)
 	clear(d.zones)
-	for _, location := range d.LocateAll(nodes) {
+	d.countLocations(nodes)
+}
+
+func (d *Domains) countLocations(processes []api.NodeIdentity) {
+	for _, location := range d.LocateAll(processes) {
 		d.machines[location.Machine], d.zones[location.Zone] = true, true
 	}
 	delete(d.machines, "")
 	delete(d.zones, "")
+}
+
+// IncludeControllers returns the domains for the group of controllers, which may have machines and zones without nodes.
+func (d *Domains) IncludeControllers(controllers []api.NodeIdentity) *Domains {
+	included := &Domains{maps.Clone(d.machines), maps.Clone(d.zones), d.machineByHost, d.zoneByMachine}
+	included.countLocations(controllers)
+	return included
 }
 
 // LocateAll is Locate for each of processes.

@@ -59,7 +59,9 @@ func (p *Planner) ChooseReplacement(kept []api.NodeIdentity, replaced api.NodeId
 
 // ChooseController is ChooseReplacement for controllers.
 func (p *Planner) ChooseController(kept []api.NodeIdentity, replaced api.NodeIdentity, standbys []api.NodeIdentity) Choice {
-	return p.ChooseReplacement(p.LabelControllers(kept...), p.LabelControllers(replaced)[0], p.LabelControllers(standbys...))
+	planner := *p
+	planner.Domains = p.IncludeControllers(append(slices.Clone(kept), replaced))
+	return planner.ChooseReplacement(p.LabelControllers(kept...), p.LabelControllers(replaced)[0], p.LabelControllers(standbys...))
 }
 
 // findBestSpare returns the index of the spare to add to a group that has locations.
