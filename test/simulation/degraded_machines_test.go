@@ -1,16 +1,12 @@
 package simulation
 
 import (
-	"context"
-	"errors"
 	"math/rand/v2"
 	"os"
 	"slices"
 	"time"
 
-	"github.com/slotkv/slotkv/internal/operator/admin"
 	"github.com/slotkv/slotkv/internal/raft/replica"
-	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/testutil/simulator"
 )
 
@@ -74,13 +70,6 @@ func (s *schedule) rebootBesideDeadReplica() {
 	s.injector.isPausing = true
 	dead.downCount--
 	s.waitUntilHealthy()
-	s.waitUntil("the witness may stop", func(ctx context.Context) error {
-		verdict, err := admin.CallController(ctx, s.admin, api.CheckStop, api.StopRequest{Addresses: []string{witness.peerAddress}})
-		if len(verdict.Obstacles) > 0 {
-			return errors.New(verdict.Obstacles[0])
-		}
-		return err
-	})
 	kill(witness)
 	s.requireWrites()
 	kill(dead)
