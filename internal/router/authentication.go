@@ -25,14 +25,29 @@ func (r *Router) fetchAnonymousRole(ctx context.Context) error {
 	if err != nil && !result.IsDenied {
 		return err
 	}
-	r.anonymousRole.Store(&role)
+	if r.anonymousRole.Swap(&role) == nil && role == auth.RoleNone {
+		for _, c := range r.listConnections() {
+			c.socket.Wake()
+		}
+	}
 	return nil
+}
+
+// restrictEarlyConnection gives a connection that has preceded the router's knowledge of users the limits before AUTH.
+func (c *connection) restrictEarlyConnection() {
+	if c.isRoleKnown {
+		return
+	}
+	if role := c.router.anonymousRole.Load(); role != nil && *role == auth.RoleNone {
+		c.resetAuthentication()
+	}
 }
 
 // resetAuthentication gives the connection the rights of a new one, if the router knows them.
 func (c *connection) resetAuthentication() {
 	role := c.router.anonymousRole.Load()
-	c.principal, c.isRoleKnown = nil, role != nil && (*role == auth.RoleNone || c.isOnLoopback())
+	c.dropPrincipal()
+	c.isRoleKnown = role != nil && (*role == auth.RoleNone || c.isOnLoopback())
 	if c.isRoleKnown && *role != auth.RoleNone {
 		c.grantRole(auth.DefaultUserName, *role)
 		return
@@ -78,6 +93,21 @@ func (c *connection) grantRole(user string, role auth.Role) {
 	c.identity.User.Store(user)
 }
 
+// holdPrincipal makes the connection act as the user of credentials, and closes it when a reload revokes them.
+func (c *connection) holdPrincipal(credentials shardclient.Principal, role auth.Role) {
+	c.dropPrincipal()
+	credentials.Role, c.isRoleKnown = role.String(), true
+	c.principal, c.releasePrincipal = c.router.shards.HoldPrincipal(credentials, c.socket.KillAfterReplies)
+	c.grantRole(credentials.Username, role)
+}
+
+func (c *connection) dropPrincipal() {
+	if c.principal != nil {
+		c.releasePrincipal()
+		c.principal, c.releasePrincipal = nil, nil
+	}
+}
+
 func (c *connection) stopAuthTimer() {
 	if c.authTimer != nil {
 		c.authTimer.Stop()
@@ -100,9 +130,8 @@ func (c *connection) authenticateUser(ctx context.Context, user string, password
 		return failTask(command.Errorf("ERR %v; upgrade the router", err))
 	}
 	return func() error {
-		c.principal = principal
 		c.router.declaredLibraries.Store(user, library)
-		c.grantRole(user, role)
+		c.holdPrincipal(*principal, role)
 		return onSuccess()
 	}
 }
@@ -115,10 +144,10 @@ func addRevocationCheck(handle handler) handler {
 			return handle(c, cmd, args)
 		}
 		return c.startTask(args, func(ctx context.Context, args [][]byte) taskResult {
-			result, err := c.router.shards.Execute(ctx, shardclient.Request{Mode: wire.ModePing, Principal: c.principal})
+			isRevoked, err := c.router.shards.IsRevoked(ctx, c.principal)
 			isCancelled := ctx.Err() != nil && err != nil
 			return func() error {
-				if result.IsDenied || isCancelled {
+				if isRevoked || isCancelled {
 					c.handleDenial()
 					return err
 				}
@@ -131,7 +160,7 @@ func addRevocationCheck(handle handler) handler {
 // handleDenial closes a connection whose rights the nodes have revoked, as they close their own.
 func (c *connection) handleDenial() {
 	c.isDraining = true
-	if c.principal == nil {
-		c.router.anonymousRole.Store(nil)
+	if r := c.router; c.principal == nil && r.anonymousRole.Swap(nil) != nil {
+		go func() { _ = r.waitUntilReady(r.lifetime) }() // watchSeeds returns its error.
 	}
 }

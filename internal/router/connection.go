@@ -39,10 +39,11 @@ type connection struct {
 	role     auth.Role
 	// isRoleKnown is false until a node has said whether clients need credentials.
 	isRoleKnown bool
-	// principal is nil unless the client has authenticated.
-	principal *shardclient.Principal
-	authTimer *time.Timer
-	handshake compat.Handshake
+	// principal and releasePrincipal are nil unless the client has authenticated.
+	principal        *shardclient.Principal
+	releasePrincipal func()
+	authTimer        *time.Timer
+	handshake        compat.Handshake
 
 	// These are nil outside MULTI, without WATCH and without CLIENT TRACKING.
 	transaction *queuedTransaction
@@ -138,6 +139,7 @@ func (c *connection) runRound() {
 	c.collectResults()
 	c.collectTask()
 	c.advanceForwarding()
+	c.restrictEarlyConnection()
 	c.prepareHandover()
 	c.stopPipelineTimer()
 	c.processInput()
@@ -187,6 +189,7 @@ func (c *connection) releaseState() {
 	c.resetSession()
 	c.pushes.closeQueue()
 	c.stopAuthTimer()
+	c.dropPrincipal()
 	c.releaseWorkspace()
 	c.input.Release()
 }

@@ -92,9 +92,8 @@ func TestNodesCheckTheUsersOfARouterWithoutCredentials(t *testing.T) {
 	cluster.Restart(cluster.ListNodes()...)
 	cluster.WaitUntilReady()
 	r.waitUntil("the router serves the remaining user", func() bool { return reader.callCommand("GET k") == "$1 1" })
-	game.requireExchange("SET k 3", "-WRONGPASS...")
 	game.requireClosed()
-	former.requireExchange("CLIENT KILL USER reader", "-WRONGPASS...")
+	former.requireClosed()
 }
 
 // A signal needs a real process.

@@ -115,9 +115,8 @@ func (c *connection) restoreSession(s *sessionState) {
 	c.resetAuthentication()
 	role, err := auth.ParseRole(s.Role)
 	if s.Principal != nil && err == nil {
-		c.principal, c.isRoleKnown = r.shards.AdoptPrincipal(s.Principal), true
 		r.declaredLibraries.LoadOrStore(s.Principal.Username, s.DeclaredLibrary)
-		c.grantRole(s.Principal.Username, role)
+		c.holdPrincipal(*s.Principal, role)
 	}
 	c.handshake, c.suspendedBlock, c.timer.stallDuration = s.Handshake, s.Blocked, s.StallDuration
 	c.input.SetUnparsed(s.Input)

@@ -149,7 +149,9 @@ func (s *shardClient) finishDial(r *replica, attempt *dial, connection net.Conn,
 	s.client.config.Logger.Debug("cannot open a shard stream", "address", r.Address, "error", err)
 	denial, isDenied := errors.AsType[deniedError](err)
 	if isDenied && s.client.credentials.Load().principal == nil {
-		s.client.principals.recordDenial(attempt.principal)
+		if s.client.principals.recordDenial(attempt.principal) {
+			r.failureCount = 0 // The next dial has other credentials.
+		}
 		for call := range s.queuedCalls.iterateCalls {
 			if call.Request.Principal == attempt.principal && call.retry.Phase == retry.Unsent {
 				// The next caller may have valid credentials.

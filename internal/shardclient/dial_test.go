@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
+	"strconv"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -66,5 +67,45 @@ func TestRedialResumesTheTLSSession(t *testing.T) {
 			cluster.applyChange(leader.closeStreams)
 		}
 		cluster.applyChange(func() { assert.Equal(t, 2, leader.resumedCount) })
+	})
+}
+
+func TestPrincipalIsDroppedWithItsLastHolder(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client := newFakeCluster().startClient(t, Config{})
+		held, _ := client.HoldPrincipal(Principal{Password: "held", Role: "application"}, func() {})
+		for index := range 100 {
+			_, release := client.HoldPrincipal(Principal{Password: strconv.Itoa(index), Role: "application"}, func() {})
+			release()
+		}
+		require.Len(t, client.principals.entries, 2, "the held principal and the latest")
+		require.Same(t, held, client.principals.entries[*held].principal)
+	})
+}
+
+func TestRevokedPrincipalsDoNotDelayTheDialOfAnother(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster, request := newFakeCluster(), newRequest("INCR a")
+		cluster.password = "secret"
+		client := cluster.startClient(t, Config{})
+		request.Principal, _ = client.HoldPrincipal(Principal{Username: "game", Password: "secret", Role: "application"}, func() { t.Error("revoked") })
+		require.NoError(t, client.RefreshMap(t.Context()))
+		for index := range 100 {
+			client.HoldPrincipal(Principal{Username: strconv.Itoa(index), Password: "removed", Role: "application"}, func() {})
+		}
+		start := time.Now()
+		_, err := client.Execute(t.Context(), request)
+		require.NoError(t, err)
+		require.Less(t, time.Since(start), 100*time.Millisecond)
+	})
+}
+
+// The fake node ignores wire.Login.Role, like one of release 0.5.0.
+func TestChangedRoleRevokesAPrincipal(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client, revoked := newFakeCluster().startClient(t, Config{}), make(chan struct{}, 1)
+		client.HoldPrincipal(Principal{Username: "game", Role: "operator"}, func() { sendSignal(revoked) })
+		time.Sleep(2 * principalCheckInterval)
+		require.Len(t, revoked, 1)
 	})
 }

@@ -20,6 +20,7 @@ var (
 	errRecordLost = outcome.NewUnknown(outcome.Fenced).WithDetailf(
 		"the shard no longer has the record of the request; the command may or may not have been executed")
 
+	errRoleChanged       = outcome.NewFailure("WRONGPASS the role of the user has changed; authenticate again")
 	errResultInterrupted = errors.New("the node has stopped sending the result")
 )
 

@@ -19,7 +19,11 @@ const (
 )
 
 // Principal holds the credentials of a user. Client.Authenticate returns one pointer for equal credentials.
-type Principal struct{ Username, Password string }
+type Principal struct {
+	Username, Password string
+	// Role is as in wire.Login. It is empty until a node has accepted the credentials.
+	Role string
+}
 
 // Request is what a caller asks of one slot or shard.
 type Request struct {

@@ -166,11 +166,15 @@ func (st *stream) bindPrincipal(principal *Principal) (index uint32) {
 	if index, isBound := st.principals[principal]; isBound {
 		return index
 	}
-	if len(st.principals) == wire.MaxPrincipals {
-		clear(st.principals)
+	// Unchecked credentials share the last index, so that neither end keeps those of every AUTH.
+	login := wire.Login{Index: wire.MaxPrincipals, Username: principal.Username, Password: principal.Password, Role: principal.Role}
+	if principal.Role != "" {
+		if len(st.principals) == wire.MaxPrincipals-1 {
+			clear(st.principals)
+		}
+		login.Index = uint32(len(st.principals) + 1)
+		st.principals[principal] = login.Index
 	}
-	login := wire.Login{Index: uint32(len(st.principals) + 1), Username: principal.Username, Password: principal.Password}
-	st.principals[principal] = login.Index
 	st.setOutput(login.AppendFrame(st.output))
 	return login.Index
 }
