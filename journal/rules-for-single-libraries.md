@@ -11,7 +11,7 @@ A router removes their cause, the redirect. The question for each rule was wheth
 | End an old watch by four timers | Errors last until `EXEC` or two further `WATCH` commands. With it, `refusals_end_old_watch` lost a deposit; it now passes. | deleted |
 | `ASK` for phpredis and valkey-go | Forwarding or an error under `WATCH`; `MOVED` from a follower without a leader | deleted |
 | Suspend forwarding for 10 s after a failed call | Each call waits for its timeout | deleted |
-| Wait for node-redis at a stop | Commands stay pending unless `rejectInFlight` is set | deleted |
+| Wait for node-redis at a stop | Commands stay pending unless `rejectInFlight` is set | deleted, and restored after 0.5.0 |
 | No `MOVED` under `WATCH`; drain watches at a stop | A commit without its watch | kept |
 | Forward a follower's read of a moved, watched slot | The same | kept |
 | Refuse a read or write that could overtake a redirected one | `DEL` passes `GET` | kept |

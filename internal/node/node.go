@@ -199,6 +199,7 @@ func Run(ctx context.Context, config Config) error {
 func drainClients(ctx context.Context, clients *server.Server) {
 	ctx, cancel := context.WithTimeout(ctx, watchDrainTimeout)
 	defer cancel()
+	clients.DrainRedirectedClients(ctx)
 	clients.DrainWatches(ctx)
 }
 

@@ -2,8 +2,11 @@ package server
 
 import (
 	"cmp"
+	"context"
+	"slices"
 	"time"
 
+	"github.com/slotkv/slotkv/internal/base/clock"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/server/compat"
@@ -40,6 +43,25 @@ func (c *client) mayBeLastAttemptAtWatch() bool {
 	}
 	arrival := c.replies.batch.arrival
 	return min(arrival.Sub(c.server.startTime), arrival.Sub(c.server.pauses.RecordSample(time.Now()))) < goRedisRetryDuration
+}
+
+// redirectDrainAge is the age of a redirect up to which its client may still be reading the map.
+const redirectDrainAge = 10 * time.Second
+
+// DrainRedirectedClients waits until node-redis has closed its recently redirected connections, or ctx ends. It precedes Close.
+// With useReplicas, node-redis closes its connection to a former leader after the last reply. If the server closes it
+// first, the unanswered commands stay pending forever.
+func (s *Server) DrainRedirectedClients(ctx context.Context) {
+	const pollInterval = 20 * time.Millisecond
+	isLeaving := func(c *client) bool {
+		return compat.DetectProfile(c.profile.LibraryName.Load(), compat.Handshake{}).Has(compat.HangsAfterSimultaneousClose) &&
+			time.Since(time.Unix(c.replies.lastRedirectUnix.Load(), 0)) < redirectDrainAge
+	}
+	for slices.ContainsFunc(s.listClients(), isLeaving) {
+		if clock.Sleep(ctx, pollInterval) != nil {
+			return
+		}
+	}
 }
 
 // updateUnloadedScripts follows EXEC.

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"fmt"
 	"strings"
 	"sync"
@@ -46,6 +47,26 @@ func TestCloseDisconnectsAClientThatDoesNotRead(t *testing.T) {
 		go server.Close()
 		waitUntil(t, "all connections are closed", func() bool { return len(server.listClients()) == 0 })
 	}
+}
+
+func TestStoppingNodeWaitsForARedirectedConnectionOfNodeRedis(t *testing.T) {
+	s := startTestShard(t, Config{})
+	redirected, idle, other := s.connect(), s.connect(), s.connect()
+	idle.requireExchange("CLIENT SETINFO LIB-NAME node-redis", "+OK")
+	other.requireExchange("GET {a}k", formatMoved(15495, foreignAddress))
+	server := s.findLeader().server
+	isDrained := func(timeout time.Duration) bool {
+		ctx, cancel := context.WithTimeout(t.Context(), timeout)
+		defer cancel()
+		server.DrainRedirectedClients(ctx)
+		return ctx.Err() == nil
+	}
+	require.True(t, isDrained(redirectDrainAge/2))
+	redirected.requireExchange("CLIENT SETINFO LIB-NAME node-redis", "+OK", "GET {a}k", formatMoved(15495, foreignAddress))
+	redirected.requireExchange("PING", "+PONG") // The redirect is recorded after its reply.
+	require.False(t, isDrained(50*time.Millisecond))
+	require.NoError(t, redirected.conn.Close())
+	require.True(t, isDrained(redirectDrainAge/2))
 }
 
 func TestCloseAcceptsInputUntilIoredisCloses(t *testing.T) {

@@ -162,6 +162,7 @@ func (w *replyWriter) writeRedirect(output *resp.Writer, target route) (redirect
 		return ""
 	}
 	w.server.counters.RedirectCount.Add(1)
+	w.lastRedirectUnix.Store(time.Now().Unix())
 	if target.kind == refusal.FirstWatch {
 		target.watches.markRedirected()
 	}

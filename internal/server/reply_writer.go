@@ -3,6 +3,7 @@ package server
 import (
 	"maps"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
@@ -33,6 +34,8 @@ type replyWriter struct {
 	isStreaming bool
 	// isClosing ends the connection after the replies written so far.
 	isClosing bool
+	// lastRedirectUnix is 0 before the first redirect. Other goroutines read it.
+	lastRedirectUnix atomic.Int64
 }
 
 func (w *replyWriter) acquireBatch() *batch {

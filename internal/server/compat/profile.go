@@ -58,6 +58,8 @@ const (
 
 	// DropsRepliesAfterFailedWrite resends the commands whose replies it has not read if the server resets the connection.
 	DropsRepliesAfterFailedWrite
+	// HangsAfterSimultaneousClose never rejects the unanswered commands of a connection that both sides close at once.
+	HangsAfterSimultaneousClose
 )
 
 const (
@@ -71,7 +73,7 @@ var behaviorsByLibrary = map[string]Behavior{
 	"go-redis": SkipsWatchCallbackAfterRedirect | IgnoresSubscriptionRedirect | ResubscribesOnlyOnNewConnection,
 	"ioredis": SendsScriptOnce | DropsWatchAfterAnyRedirect | SendsWritesToFollowers | RetriesOnRandomNodes |
 		ResubscribesAfterClusterDown | ReadsMapOnceAfterUnsubscribe | DropsRepliesAfterFailedWrite,
-	"node-redis": RetriesReadOnNextFollower | ResubscribesOnlyAfterRedirect,
+	"node-redis": RetriesReadOnNextFollower | ResubscribesOnlyAfterRedirect | HangsAfterSimultaneousClose,
 	"phpredis":   unnamedBehaviors | NeverResendsAfterClusterDown | ReconnectsAfterExecError,
 	"redis-py":   OmitsUnwatchAfterError,
 	"rueidis":    ResendsWholeTransaction,
