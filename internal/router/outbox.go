@@ -75,11 +75,11 @@ func (c *connection) advanceForwarding() {
 	}
 	w.forwarding = f
 	timer := time.AfterFunc(max(c.computeBatchDeadline(entries[0]).Sub(w.now), minForwardDuration), releaseReplies)
-	go func() {
+	c.router.forwardings.Go(func() {
 		c.router.forwardWithRetries(principal, positions)
 		timer.Stop()
 		releaseReplies()
-	}()
+	})
 }
 
 // forwardWithRetries gives up once the outboxes may have dropped the messages.

@@ -293,6 +293,22 @@ func TestCostlyPatternsHaveOneLimitForAllClients(t *testing.T) {
 	second.requireExchange(subscribe(65), "*3...")
 }
 
+func TestStoppingRouterForwardsTheMessagesOfAcknowledgedScripts(t *testing.T) {
+	requireVirtualTime(t)
+	r := startTwoShards(t, router.Config{})
+	publisher, subscriber := r.connectClient(), startTestRouter(t, r.cluster, router.Config{}).connectClient()
+	subscriber.callCommand("SUBSCRIBE c")
+	nodes := r.cluster.ListShardNodes(0)
+	r.cluster.Kill(nodes...)
+	publisher.requireExchange("EVAL redis.call('publish','c','m') 1 a", "$-1")
+	var stopping sync.WaitGroup
+	defer stopping.Wait()
+	stopping.Go(r.Close)
+	time.Sleep(3 * time.Second)
+	r.cluster.Start(nodes...)
+	subscriber.requireReplies(formatMessage("c", "m"))
+}
+
 func formatMessage(channel, payload string) string {
 	return fmt.Sprintf("*3 $7 message $%d %s $%d %s", len(channel), channel, len(payload), payload)
 }

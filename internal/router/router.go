@@ -91,6 +91,8 @@ type Router struct {
 	scripts        scriptCache
 	forwarder      publicationForwarder
 	messagePollers pollerTable
+	// forwardings may outlast their connections.
+	forwardings sync.WaitGroup
 	// backlogForwarding admits one forwardPage of an outbox that exceeds a page.
 	backlogForwarding *semaphore.Weighted
 	slowLog           statistics.SlowLog
@@ -220,6 +222,7 @@ func (r *Router) Close() {
 	defer signalAfter(stopGracePeriod, (*clientconn.Conn).KillAfterReplies).Stop()
 	defer signalAfter(stopGracePeriod+r.config.RequestTimeout+replyDrainTimeout, (*clientconn.Conn).Kill).Stop()
 	r.running.Wait()
+	r.forwardings.Wait()
 	r.forwarder.waitUntilIdle(r.config.RequestTimeout)
 	waitForRegistration(r.callLifetime, r.getPollerVersions(), unsubscribeTimeout) // Counts would wait for filters that just vanish.
 	r.cancelCalls()
