@@ -48,7 +48,7 @@ func runClusterPublish(c *command.Context) error {
 	case !target.hasSlot:
 		b.routed.repetitionCause = shardservice.ErrNeedsSlot
 		return shardservice.ErrNeedsSlot
-	case target.slot == wire.ClusterChannelSlot && !(isScript && hasOutbox):
+	case target.slot == wire.ClusterChannelSlot && (!isScript || !hasOutbox):
 		subscriberCount, err = b.publishMessage(keyspace.Message{Kind: keyspace.ClusterMessage, Channel: c.Args[1], Payload: c.Args[2]})
 	case hasOutbox:
 		_, err = b.appendMessage(keyspace.Message{Kind: keyspace.OutboundMessage, User: []byte(user), Channel: c.Args[1], Payload: c.Args[2]})

@@ -16,7 +16,7 @@ import (
 const (
 	clusterChannelFeature = "cluster channels"
 	// clusterChannelKey names the list of a group's committed cluster-wide messages, and with the suffix 0 or 1 their two channels.
-	clusterChannelKey = "a:broadcast"
+	clusterChannelKey    = "a:broadcast"
 	clusterPublishScript = `local n = redis.call('RPUSH', KEYS[1], ARGV[1]); redis.call('PUBLISH', KEYS[1] .. n % 2, n .. ' ' .. ARGV[1]); return n`
 	// A reply within maxForwardedLatency has not been released by the timeout of its forwarding.
 	maxForwardedLatency = time.Second
