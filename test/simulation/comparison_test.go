@@ -45,7 +45,7 @@ func init() {
 				{"node/comparison/checksums.go", "if peer.checksum == own.checksum", "if true"},
 			}},
 			{"an undecided comparison lets the store serve", "diverged store", wrongAnswer, []edit{
-				{"node/comparison/comparison.go", "survey == hasOtherStore || ", ""},
+				{"node/comparison/comparison.go", "result != undecided {\n\t\t\t\treturn result", "true {\n\t\t\t\treturn max(result, intact)"},
 			}},
 			{"an unverified follower sends the snapshot of a migration", "diverged store", wrongAnswer, []edit{
 				{"migration/driver/part_stager.go", "err := s.snapshot.CheckSource()", "var err error"},
