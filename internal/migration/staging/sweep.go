@@ -211,6 +211,10 @@ func (a *Area) mayPeerFetchTables(ended endedImport, getPeers func() []api.Membe
 			return true
 		}
 	}
+	// The recipient of a snapshot reports no applied index before the installation.
+	if a.config.Shard.GetReplica().IsSendingSnapshotBefore(ended.LastIndex) {
+		return true
+	}
 	return time.Since(ended.FoundAt) < maxRetainedDuration && slices.ContainsFunc(getPeers(), func(peer api.MemberHealth) bool {
 		// A peer without a store receives a snapshot.
 		return peer.AppliedIndex > 0 && (peer.AppliedIndex < ended.LastIndex || peer.DataFault != "")

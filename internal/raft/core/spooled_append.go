@@ -58,6 +58,9 @@ func (n *Node) PollAcknowledgement(id, index uint64) (isDone bool, err error) {
 	return n.metadata.Membership.findMember(id) == nil || n.getMatchIndex(id) >= index, nil
 }
 
+// GetMatchIndex returns the last entry that member id has stored, or 0 unless this node leads.
+func (n *Node) GetMatchIndex(id uint64) uint64 { return n.getMatchIndex(id) }
+
 // IsReplicatingTo reports whether this leader sends member id the entries of its log, so that a spool would send them twice.
 func (n *Node) IsReplicatingTo(id uint64) bool {
 	return n.isLeader() && n.raft.Status().Progress[id].State == tracker.StateReplicate

@@ -37,21 +37,26 @@ const (
 // spoolSender belongs to one transfer of a snapshot.
 type spoolSender struct {
 	*Replica
-	recipient core.Member
+	recipient     core.Member
+	snapshotIndex uint64
 	// sentIndex is the last entry that the snapshot or the spool holds. The log is retained after it.
-	sentIndex  atomic.Uint64
-	isSpooling atomic.Bool
-	cancel     context.CancelFunc
-	stopped    chan struct{}
+	sentIndex   atomic.Uint64
+	isSpooling  atomic.Bool
+	isInstalled atomic.Bool
+	cancel      context.CancelFunc
+	stopped     chan struct{}
 }
 
 func (r *Replica) startSpoolSender(ctx context.Context, recipient core.Member, snapshotIndex uint64) *spoolSender {
 	ctx, cancel := context.WithCancel(ctx)
-	s := &spoolSender{Replica: r, recipient: recipient, cancel: cancel, stopped: make(chan struct{})}
+	s := &spoolSender{Replica: r, recipient: recipient, snapshotIndex: snapshotIndex, cancel: cancel, stopped: make(chan struct{})}
 	s.sentIndex.Store(snapshotIndex)
 	r.spoolSenders.Store(s, nil)
 	go func() {
 		err := s.sendEntries(ctx)
+		if err == nil {
+			s.followReplication(ctx)
+		}
 		if err != nil && ctx.Err() == nil {
 			r.logger.Warn("cannot spool entries on the recipient of a snapshot", "peer", recipient.Address, "error", err)
 		}
@@ -69,7 +74,7 @@ func (s *spoolSender) stopSending() {
 
 // finishTransfer follows the installation, and returns once the recipient has acknowledged all spooled entries or the spool has failed.
 func (s *spoolSender) finishTransfer() {
-	if s.isSpooling.Load() {
+	if s.isInstalled.Store(true); s.isSpooling.Load() {
 		<-s.stopped
 	}
 }
@@ -125,6 +130,18 @@ func (s *spoolSender) sendEntries(ctx context.Context) error {
 	}
 }
 
+// followReplication keeps yieldLink in effect until the installation, for a log-only recipient whose entries travel through Raft.
+// The snapshot does not wait for a replication that has stalled.
+func (s *spoolSender) followReplication(ctx context.Context) {
+	for advancedAt := time.Now(); !s.isInstalled.Load() && clock.Sleep(ctx, spoolPollInterval) == nil; {
+		if index := queryNode(s.Replica, func() uint64 { return s.node.GetMatchIndex(s.recipient.ID) }); index > s.sentIndex.Load() {
+			s.sentIndex.Store(index)
+			advancedAt = time.Now()
+		}
+		s.isSpooling.Store(time.Since(advancedAt) < maxSnapshotPause)
+	}
+}
+
 // hasEntriesToSpool runs in a step of the node.
 func (s *spoolSender) hasEntriesToSpool() bool {
 	return s.sentIndex.Load() < s.node.GetAppliedIndex() && !s.node.IsReplicatingTo(s.recipient.ID)
@@ -162,4 +179,14 @@ func (r *Replica) findSpooledIndex(maxIndex uint64) uint64 {
 		}
 	}
 	return maxIndex
+}
+
+// IsSendingSnapshotBefore reports whether the recipient of a running transfer will apply the entry at index.
+func (r *Replica) IsSendingSnapshotBefore(index uint64) bool {
+	for sender := range r.spoolSenders.Range {
+		if sender.(*spoolSender).snapshotIndex < index {
+			return true
+		}
+	}
+	return false
 }

@@ -1,8 +1,10 @@
 package replica_test
 
 import (
+	"context"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"strings"
 	"sync/atomic"
@@ -11,8 +13,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/slotkv/slotkv/internal/base/clock"
 	"github.com/slotkv/slotkv/internal/raft/replica"
 	"github.com/slotkv/slotkv/internal/raft/replica/replicatest"
+	"github.com/slotkv/slotkv/internal/testutil/simulator"
 )
 
 // spooledRebuild is a transfer whose recipient has spooled entries that the leader has discarded. Closing release installs the snapshot.
@@ -89,4 +93,89 @@ func TestSpoolEndsAlthoughTheRecipientKeepsLagging(t *testing.T) {
 		return len(r.listSpoolFiles(t)) == 0
 	})
 	requireReplicated(t, r.Group, r.values)
+}
+
+func TestLeaderReportsWhichEntriesARebuildWillApply(t *testing.T) {
+	t.Parallel()
+	r := startSpooledRebuild(t)
+	discardedIndex := r.leader.Replica.GetStatus().FirstIndex - 1
+	require.True(t, r.leader.Replica.IsSendingSnapshotBefore(discardedIndex))
+	require.False(t, r.leader.Replica.IsSendingSnapshotBefore(replica.GenesisIndex))
+	close(r.release)
+	requireReplicated(t, r.Group, r.values)
+	replicatest.WaitUntil(t, "the transfer has ended", func() bool { return !r.leader.Replica.IsSendingSnapshotBefore(discardedIndex) })
+}
+
+// yieldingMachine has snapshots that are sent only after yieldLink has paused one.
+type yieldingMachine struct {
+	replica.StateMachine
+	isMeasuring, hasPaused *atomic.Bool
+}
+
+type yieldingSnapshot struct {
+	replica.Snapshot
+	isMeasuring, hasPaused *atomic.Bool
+}
+
+func (m yieldingMachine) TakeSnapshot() (replica.Snapshot, error) {
+	snapshot, err := m.StateMachine.TakeSnapshot()
+	return yieldingSnapshot{snapshot, m.isMeasuring, m.hasPaused}, err
+}
+
+func (s yieldingSnapshot) SendTo(ctx context.Context, _ string, stream io.Writer, yieldLink func()) (int64, error) {
+	for !s.hasPaused.Load() && clock.Sleep(ctx, time.Millisecond) == nil {
+		start, isMeasuring := time.Now(), s.isMeasuring.Load()
+		if yieldLink(); isMeasuring && time.Since(start) >= 60*time.Millisecond {
+			s.hasPaused.Store(true)
+		}
+	}
+	return s.WriteTo(stream)
+}
+
+func TestSnapshotYieldsToTheEntriesOfALogOnlyRecipient(t *testing.T) {
+	if !simulator.IsActive() {
+		t.Skip("only virtual time ensures that the writes outrun the delayed link")
+	}
+	t.Parallel()
+	var isMeasuring, hasPaused atomic.Bool
+	g := replicatest.Start(t, replicatest.Options{UsesProxies: true, Configure: func(node *replicatest.Node, config *replica.Config) {
+		config.CheckpointBytes, config.TickFactor, config.StateMachine = smallCheckpointBytes, 3, yieldingMachine{node.Machine, &isMeasuring, &hasPaused}
+	}})
+	g.WaitForVoters()
+	values := commitValues(t, g, 5, 100)
+	requireReplicated(t, g, values)
+	leader, leaderTerm := g.WaitForLeaderTerm()
+	follower := g.ListOthers(leader)[0]
+	replicatest.WaitUntil(t, "the follower has discarded its log", func() bool {
+		status := follower.Replica.GetStatus()
+		follower.Replica.DiscardLog(status.AppliedIndex)
+		return status.FirstIndex > replica.GenesisIndex+1
+	})
+	follower.Close()
+	follower.Machine = &replicatest.ListMachine{}
+	follower.Open()
+	require.True(t, follower.Replica.GetStatus().IsLogOnly)
+	writeValue := func() {
+		values = append(values, fmt.Sprint(len(values), strings.Repeat("x", smallCheckpointBytes/4)))
+		_, err := leaderTerm.ProposeAndWait(t.Context(), []byte(values[len(values)-1]))
+		require.NoError(t, err)
+	}
+	replicatest.WaitUntil(t, "the transfer has started", func() bool { return leader.Replica.IsSendingSnapshotBefore(math.MaxUint64) })
+	_, maxBytes := leader.Replica.MeasureRetainedLog(0)
+	g.Network.SetDelay(replicatest.ListAddresses(leader, follower), 100*time.Millisecond)
+	for burst := range 20 {
+		isMeasuring.Store(burst >= 4) // The opening of the spool pauses the snapshot too.
+		// Each burst stays within the retained log, so the recipient needs no second snapshot.
+		for range maxBytes / 2 / (smallCheckpointBytes / 4) {
+			writeValue()
+		}
+		replicatest.WaitUntil(t, "the follower has the entries", func() bool {
+			return follower.Replica.GetStatus().LastIndex >= leader.Replica.GetStatus().LastIndex
+		})
+		if hasPaused.Load() {
+			break
+		}
+	}
+	require.True(t, hasPaused.Load())
+	requireReplicated(t, g, values)
 }
