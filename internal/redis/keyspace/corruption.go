@@ -62,7 +62,7 @@ func CheckKey(snapshot *storage.Snapshot, id slot.ID, value []byte, check *KeyCh
 		readBytes += int64(len(pages.Key()) + len(pages.Value()))
 		isWellFormed = balance.AddPage(pages.Key()[MemberPrefixLength:], pages.Value())
 	}
-	return readBytes, !(isWellFormed && balance.IsComplete()) && !isSlotIncomplete(snapshot, id)
+	return readBytes, (!isWellFormed || !balance.IsComplete()) && !isSlotIncomplete(snapshot, id)
 }
 
 // isSlotIncomplete reports whether a restore or a spilled transaction has written only a part of its records.
