@@ -57,3 +57,37 @@ func TestScriptsThatOverloadASlotAreAnsweredOrRefusedInTime(t *testing.T) {
 		client.requireReplies(fmt.Sprint(":", executedCount.Load()))
 	}
 }
+
+func TestScriptsThatOverloadManySlotsAreAnsweredOrRefusedInTime(t *testing.T) {
+	if !simulator.IsActive() {
+		t.Skip("in real time, the scripts of the test's process can starve its three replicas until the leader changes")
+	}
+	const connectionCount, source = 300, "for index = 1, tonumber(ARGV[1]) do end return redis.call('INCR', KEYS[1])"
+	s := startShardWithDefaultTimeouts(t)
+	var keys []string
+	for number := 0; len(keys) < connectionCount; number++ {
+		if key := fmt.Sprintf("{%d}", number); s.findLeader().shard.OwnsSlot(slot.HashKey([]byte(key))) {
+			keys = append(keys, key)
+		}
+	}
+	var clients sync.WaitGroup
+	var executedCount atomic.Int64
+	for _, key := range keys {
+		client := s.connect().switchToRESP3()
+		clients.Go(func() {
+			time.Sleep(time.Second)
+			for range 2 {
+				start := time.Now()
+				client.sendRaw(fmt.Sprintf("EVAL %q 1 %s 250000\r\n", source, key))
+				if reply := client.receive(); strings.HasPrefix(reply, ":") {
+					executedCount.Add(1)
+				} else {
+					assert.Equal(t, "-"+overloadedText, reply)
+				}
+				assert.Less(t, time.Since(start), 500*time.Millisecond)
+			}
+		})
+	}
+	clients.Wait()
+	require.Greater(t, executedCount.Load(), int64(10))
+}

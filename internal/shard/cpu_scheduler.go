@@ -86,8 +86,8 @@ func (x *execution) Yield() {
 	share, scheduler := &x.cpuShare, &x.leader.shard.cpuScheduler
 	if share.reportCount++; share.reportCount == reportsPerSlice {
 		x.registerLongTransaction()
-		x.leader.shard.scriptGate.markLong(x.request)
 	}
+	x.leader.shard.scriptGates.observeWork(x.request, share.reportCount)
 	isSliceOver, hasWaiters := share.reportCount%reportsPerSlice == 0, scheduler.waiterCount.Load() > 0
 	if share.hasProcessor {
 		if !isSliceOver || !hasWaiters {

@@ -64,8 +64,8 @@ type Request struct {
 	// Waits grows with each execution of the request.
 	Waits Waits
 
-	scriptPermit      scriptPermit
-	scriptClass       scriptClass
+	scriptPermits     [gateLevelCount]scriptPermit
+	scriptHash        uint64
 	lockWaitAtStart   time.Duration
 	runsDuringRestore bool
 	// isSweep holds the request where another would wait for a multi-entry write.
@@ -143,9 +143,9 @@ func (s *Shard) Execute(c *command.Context, r *Request) Result {
 	if leader != nil {
 		leader.prefetchSlot(r.Slot)
 	}
-	s.scriptGate.enter(r)
+	s.scriptGates.enter(r)
 	result := s.executeOrHold(c, r, (*Shard).tryExecute)
-	s.scriptGate.leave(r, result.Status)
+	s.scriptGates.leave(r, result.Status)
 	return result
 }
 

@@ -223,7 +223,7 @@ func (x *execution) checkAdmission() Result {
 		return Result{Status: statusHeld}
 	case r.IsWrite && gate == gateHoldWrites:
 		return Result{Status: statusHeld}
-	case s.scriptGate.isExpired(r):
+	case s.scriptGates.isExpired(r):
 		return Result{Status: Overloaded}
 	}
 	return Result{}

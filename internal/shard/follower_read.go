@@ -71,9 +71,9 @@ func (s *Shard) ExecuteOnFollower(c *command.Context, r *Request, barrier *ReadB
 		}
 		*barrier = ReadBarrier{s, round}
 	}
-	s.scriptGate.enter(r)
-	defer func() { s.scriptGate.leave(r, result.Status) }()
-	if s.scriptGate.isExpired(r) {
+	s.scriptGates.enter(r)
+	defer func() { s.scriptGates.leave(r, result.Status) }()
+	if s.scriptGates.isExpired(r) {
 		return Result{Status: Overloaded}, false
 	}
 	if !s.followerReadLock.TryRLock() {
@@ -243,7 +243,7 @@ func (f *followerRead) Yield() {
 		return
 	}
 	f.request.announceWait()
-	f.shard.scriptGate.markLong(f.request)
+	f.shard.scriptGates.observeWork(f.request, share.reportCount)
 	if share.clock.endInterval(); share.hasProcessor {
 		scheduler.release()
 	}

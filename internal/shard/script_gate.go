@@ -16,7 +16,11 @@ const (
 	maxScriptWait = 400 * time.Millisecond
 	// longScriptsPerProcessor of one scriptClass may share the cpuScheduler. More would only delay each other.
 	longScriptsPerProcessor = 2
-	maxIdleClassCount       = 1024
+	// sharedScriptsPerProcessor applies to the runs of one script on all slots, and is higher, so that one slot cannot reach it.
+	sharedScriptsPerProcessor = 3
+	// maxSharedReports ends a run's part in that limit, so a few runs of seconds do not keep out the cheap ones of other slots.
+	maxSharedReports  = 4 * longWorkReports
+	maxIdleClassCount = 1024
 )
 
 // scriptPermit is a request's part in scriptRuns.permitCount.
@@ -29,8 +33,54 @@ const (
 	longPermit
 )
 
-// scriptGate bounds the wait of scripts whose slot is overloaded by long ones. The scheduler of requests cannot, because such
-// a script leaves its worker to the next request. Other scripts and commands pass. See journal/script-overload.md.
+// The values of gateLevel are in the order in which a script passes the gates.
+const (
+	slotLevel gateLevel = iota
+	shardLevel
+	gateLevelCount
+)
+
+// gateLevel says whether a scriptGate counts the runs on each slot or those on all.
+type gateLevel uint8
+
+// scriptGates bounds the wait of a script whose long runs overload a slot or the shard. The scheduler of requests cannot, because
+// such a run leaves its worker to the next request. Other scripts and commands pass. See journal/script-overload.md.
+type scriptGates [gateLevelCount]scriptGate
+
+// enter precedes the locks of r.
+func (g *scriptGates) enter(r *Request) {
+	if r.lockWaitAtStart = r.Waits.Lock; r.IsScript {
+		r.scriptHash = maphash.Bytes(scriptHashSeed, r.Script)
+		g[slotLevel].enter(r, slotLevel)
+		g[shardLevel].enter(r, shardLevel)
+	}
+}
+
+// isExpired reports whether r has waited too long in a queue of long scripts. A refusal would not shorten the wait for a single one.
+func (g *scriptGates) isExpired(r *Request) bool {
+	wait := r.QueueWait + r.Waits.Lock - r.lockWaitAtStart
+	return r.IsScript && wait >= maxScriptWait && r.scriptPermits[slotLevel] != longPermit &&
+		(g[slotLevel].hasEndedTwoRuns(r, slotLevel, wait) || r.scriptPermits[shardLevel] == grantedPermit && g[shardLevel].hasEndedTwoRuns(r, shardLevel, wait))
+}
+
+// observeWork follows each report of progress of r, which may be nil. It does not wait, because r holds locks.
+func (g *scriptGates) observeWork(r *Request, reportCount int) {
+	switch {
+	case r == nil || !r.IsScript:
+	case reportCount == reportsPerSlice:
+		g[slotLevel].markLong(r, slotLevel)
+		g[shardLevel].markLong(r, shardLevel)
+	case reportCount == maxSharedReports:
+		g[shardLevel].leave(r, shardLevel, Executed)
+	}
+}
+
+func (g *scriptGates) leave(r *Request, status Status) {
+	g[shardLevel].leave(r, shardLevel, status)
+	g[slotLevel].leave(r, slotLevel, status)
+}
+
+// scriptGate limits the long runs of each scriptClass.
 type scriptGate struct {
 	// permitCount is the sum for all slots.
 	permitCount atomic.Int32
@@ -40,7 +90,7 @@ type scriptGate struct {
 	classes map[scriptClass]*scriptRuns
 }
 
-// scriptClass is one script on one slot. The transactions and the ONCE commands of a slot share a class.
+// scriptClass is one script, at slotLevel on one slot. The transactions and the ONCE commands share a class.
 type scriptClass struct {
 	slot       slot.ID
 	scriptHash uint64
@@ -48,8 +98,12 @@ type scriptClass struct {
 
 var scriptHashSeed = maphash.MakeSeed()
 
-func classifyScript(r *Request) scriptClass {
-	return scriptClass{r.Slot, maphash.Bytes(scriptHashSeed, r.Script)}
+func classifyScript(r *Request, level gateLevel) scriptClass {
+	class := scriptClass{scriptHash: r.scriptHash}
+	if level == slotLevel {
+		class.slot = r.Slot
+	}
+	return class
 }
 
 type scriptRuns struct {
@@ -59,19 +113,17 @@ type scriptRuns struct {
 	lastEnd, previousEnd time.Time
 }
 
-func getMaxPermitCount() int { return longScriptsPerProcessor * runtime.GOMAXPROCS(0) }
+func (l gateLevel) getMaxPermitCount() int {
+	return [...]int{slotLevel: longScriptsPerProcessor, shardLevel: sharedScriptsPerProcessor}[l] * runtime.GOMAXPROCS(0)
+}
 
-// enter precedes the locks of r.
-func (g *scriptGate) enter(r *Request) {
-	if r.lockWaitAtStart = r.Waits.Lock; !r.IsScript {
-		return
-	}
-	if r.scriptClass = classifyScript(r); g.permitCount.Load() == 0 {
+func (g *scriptGate) enter(r *Request, level gateLevel) {
+	if g.permitCount.Load() == 0 {
 		return
 	}
 	g.mutex.Lock()
-	scripts := g.classes[r.scriptClass]
-	if scripts == nil || scripts.permitCount < getMaxPermitCount() {
+	scripts := g.classes[classifyScript(r, level)]
+	if scripts == nil || scripts.permitCount < level.getMaxPermitCount() {
 		g.mutex.Unlock()
 		return
 	}
@@ -79,25 +131,19 @@ func (g *scriptGate) enter(r *Request) {
 	scripts.waiters = append(scripts.waiters, granted)
 	g.mutex.Unlock()
 	r.announceWait()
-	r.scriptPermit = <-granted
+	r.scriptPermits[level] = <-granted
 	r.Waits.Lock += time.Since(start)
 }
 
-// isExpired reports whether r has waited too long in a queue of long scripts. A refusal would not shorten the wait for a single one.
-func (g *scriptGate) isExpired(r *Request) bool {
-	wait := r.QueueWait + r.Waits.Lock - r.lockWaitAtStart
-	if !r.IsScript || wait < maxScriptWait || r.scriptPermit == longPermit {
-		return false
-	}
+func (g *scriptGate) hasEndedTwoRuns(r *Request, level gateLevel, duration time.Duration) bool {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	scripts := g.classes[r.scriptClass]
-	return scripts != nil && time.Since(scripts.previousEnd) < wait
+	scripts := g.classes[classifyScript(r, level)]
+	return scripts != nil && time.Since(scripts.previousEnd) < duration
 }
 
-// markLong follows a whole slice of r, which may be nil. It does not wait, because r holds locks.
-func (g *scriptGate) markLong(r *Request) {
-	if r == nil || !r.IsScript || r.scriptPermit == longPermit {
+func (g *scriptGate) markLong(r *Request, level gateLevel) {
+	if r.scriptPermits[level] == longPermit {
 		return
 	}
 	g.mutex.Lock()
@@ -105,40 +151,40 @@ func (g *scriptGate) markLong(r *Request) {
 	if g.classes == nil {
 		g.classes = map[scriptClass]*scriptRuns{}
 	}
-	class := r.scriptClass
+	class := classifyScript(r, level)
 	if g.classes[class] == nil {
 		if len(g.classes) >= maxIdleClassCount+2*int(g.permitCount.Load()) {
 			maps.DeleteFunc(g.classes, func(_ scriptClass, runs *scriptRuns) bool { return runs.permitCount == 0 })
 		}
 		g.classes[class] = new(scriptRuns)
 	}
-	if r.scriptPermit == noPermit {
+	if r.scriptPermits[level] == noPermit {
 		g.classes[class].permitCount++
 		g.permitCount.Add(1)
 	}
-	r.scriptPermit = longPermit
+	r.scriptPermits[level] = longPermit
 }
 
 // leave passes the permit of r to the oldest waiter.
-func (g *scriptGate) leave(r *Request, status Status) {
-	if r.scriptPermit == noPermit {
+func (g *scriptGate) leave(r *Request, level gateLevel, status Status) {
+	if r.scriptPermits[level] == noPermit {
 		return
 	}
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	scripts := g.classes[r.scriptClass]
-	if r.scriptPermit == longPermit {
+	scripts := g.classes[classifyScript(r, level)]
+	if r.scriptPermits[level] == longPermit {
 		scripts.previousEnd, scripts.lastEnd = scripts.lastEnd, time.Now()
 	}
-	if scripts.permitCount > getMaxPermitCount() || !scripts.wakeWaiter(grantedPermit) {
+	if scripts.permitCount > level.getMaxPermitCount() || !scripts.wakeWaiter(grantedPermit) {
 		scripts.permitCount--
 		g.permitCount.Add(-1)
 	}
-	if r.scriptPermit == grantedPermit && status != Overloaded {
+	if r.scriptPermits[level] == grantedPermit && status != Overloaded {
 		// Otherwise short scripts could keep all permits in use for good.
 		scripts.wakeWaiter(noPermit)
 	}
-	r.scriptPermit = noPermit
+	r.scriptPermits[level] = noPermit
 }
 
 func (s *scriptRuns) wakeWaiter(permit scriptPermit) (hasWoken bool) {

@@ -7,11 +7,12 @@ import (
 )
 
 func TestScriptGateReadsTheScriptOnlyAtEntry(t *testing.T) {
-	var gate scriptGate
+	var gates scriptGates
 	request := &Request{IsScript: true, Script: []byte("return 1")}
-	gate.enter(request)
-	gate.markLong(request)
+	gates.enter(request)
+	gates.observeWork(request, reportsPerSlice)
 	clear(request.Script)
-	gate.leave(request, Executed)
-	require.Zero(t, gate.permitCount.Load())
+	gates.leave(request, Executed)
+	require.Zero(t, gates[slotLevel].permitCount.Load())
+	require.Zero(t, gates[shardLevel].permitCount.Load())
 }

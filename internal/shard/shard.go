@@ -77,7 +77,7 @@ type Shard struct {
 	election atomic.Pointer[election]
 	// stateChanged wakes held requests after any change of leader, ownership or hold.
 	stateChanged signal
-	scriptGate   scriptGate
+	scriptGates  scriptGates
 	cpuScheduler cpuScheduler
 	load         loadTracker
 	history      slotHistory

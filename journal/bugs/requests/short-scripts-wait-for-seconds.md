@@ -1,4 +1,4 @@
-# If short scripts overload many slots, accepted requests take seconds (open)
+# If short scripts overload many slots, accepted requests take seconds
 
 **Found by** an independent check of the scheduler. Release 0.3.0 has it too.
 
@@ -34,6 +34,6 @@ An independent check found that it refused requests that cause no overload: over
 Without the limit all of those were served. A refused transaction also left ioredis with a lasting `NOSCRIPT`. A further attempt must rank waiters by tag, postpone a run only once it needs
 a processor, and keep the scripts of a refused transaction.
 
-**Fixed for one slot** by a [gate for each script and slot](../../script-overload.md).
+**Fixed** by a [gate for each script and slot, and a second one for each script](../../script-overload.md).
 
-**Test.** `TestScriptsThatOverloadASlotAreAnsweredOrRefusedInTime`, and for many slots the known-bug script `short_scripts_wait_for_seconds`.
+**Test.** `TestScriptsThatOverloadASlotAreAnsweredOrRefusedInTime`, `TestScriptsThatOverloadManySlotsAreAnsweredOrRefusedInTime` and the script `short_scripts_wait_for_seconds`.
