@@ -119,6 +119,7 @@ func startPausableRouter(r *testRouter) (_ *testRouter, pause *sync.RWMutex) {
 }
 
 func TestRouterThatMissesSeveralMovesDeliversAllChannelsInOrder(t *testing.T) {
+	requireVirtualTime(t)
 	r := startTwoShards(t, router.Config{})
 	paused, pause := startPausableRouter(r)
 	publisher, subscriber := r.connectClient(), paused.connectClient()
@@ -139,7 +140,7 @@ func TestRouterThatMissesSeveralMovesDeliversAllChannelsInOrder(t *testing.T) {
 }
 
 func TestSubscriberWithUnreadOutputLosesNothingAtCutoversAndHandovers(t *testing.T) {
-	t.Parallel() // In real time it mostly sleeps.
+	requireVirtualTime(t)
 	r := startTwoShards(t, router.Config{})
 	publisher, subscriber, padding := startTestRouter(t, r.cluster, router.Config{}).connectClient(), r.connectClient(), strings.Repeat("x", 100_000)
 	subscriber.requireExchange("SUBSCRIBE c", "*3...")
@@ -161,7 +162,7 @@ func TestSubscriberWithUnreadOutputLosesNothingAtCutoversAndHandovers(t *testing
 }
 
 func TestSubscriberIsDisconnectedOnceItsMessagesHaveExpired(t *testing.T) {
-	t.Parallel() // In real time it mostly sleeps.
+	requireVirtualTime(t)
 	r := startTwoShards(t, router.Config{})
 	paused, pause := startPausableRouter(r)
 	publisher, lagging, current := r.connectClient(), paused.connectClient(), r.connectClient()
@@ -205,7 +206,7 @@ func TestRouterThatIsBehindByBytesDisconnectsOnlyTheSubscribersOfItsBusyChannel(
 }
 
 func TestMessagesOfOnePipelineKeepTheirOrderInEveryForm(t *testing.T) {
-	r := startTwoShards(t, router.Config{})
+	r := startTwoShards(t, longTimeout)
 	publisher, subscriber := r.connectClient(), r.connectClient()
 	subscriber.callCommand("SUBSCRIBE c")
 	const script = "EVAL redis.pcall('publish','c',ARGV[1]) "
@@ -224,6 +225,7 @@ func TestMessagesOfOnePipelineKeepTheirOrderInEveryForm(t *testing.T) {
 }
 
 func TestMessageOfAScriptWaitsForEarlierCommandsAndOutlastsItsConnection(t *testing.T) {
+	requireVirtualTime(t)
 	r := startTwoShards(t, router.Config{})
 	publisher, subscriber, reader := r.connectClient(), r.connectClient(), r.connectClient()
 	subscriber.callCommand("SUBSCRIBE c")
@@ -273,7 +275,7 @@ func TestSubscriptionInAnOutageClosesItsConnection(t *testing.T) {
 }
 
 func TestSubscriberIsDisconnectedBeforeAnOutboxDropsItsMessage(t *testing.T) {
-	t.Parallel() // In real time it mostly sleeps.
+	requireVirtualTime(t)
 	r := startTwoShards(t, router.Config{})
 	subscriber := r.connectClient()
 	subscriber.requireExchange("SUBSCRIBE c", "*3...")
