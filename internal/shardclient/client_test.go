@@ -551,3 +551,23 @@ func TestIdenticalReadsShareOnlyAnUnsentRequest(t *testing.T) {
 		}
 	})
 }
+
+func TestOverloadIsRetriedOnlyShortlyAfterAFailover(t *testing.T) {
+	runFixture(t, Config{}, func(f *fixture) {
+		refuseNextRequest := func() {
+			f.shard.leader.intercept = func(stream *fakeStream, request wire.Request) bool {
+				stream.node.intercept = nil
+				stream.sendReply(request, wire.Reply{Status: wire.StatusError, Err: errOverloaded})
+				return true
+			}
+		}
+		<-f.startRequest(newRequest("INCR a"))
+		f.applyChange(func() { f.shard.electLeader(1) })
+		f.requirePayload(":2\r\n", DefaultTimeout, f.startRequest(newRequest("INCR a")))
+		f.applyChange(refuseNextRequest)
+		f.requirePayload(":3\r\n", DefaultTimeout, f.startRequest(newRequest("INCR a")))
+		time.Sleep(DefaultTimeout)
+		f.applyChange(refuseNextRequest)
+		require.Equal(f, errOverloaded, (<-f.startRequest(newRequest("INCR a"))).Err)
+	})
+}

@@ -9,7 +9,7 @@ import (
 const (
 	// relayDelay follows the loss of contact with a leader. It exceeds an election, so a failed leader costs its followers no handshakes.
 	relayDelay = 700 * time.Millisecond
-	// For brokenLinkMemory after a relay has worked, a silent leader of another shard is taken for the same fault.
+	// For brokenLinkMemory after a relay was needed, a silent leader of another shard is taken for the same fault.
 	brokenLinkMemory = 10 * time.Second
 	// maxRelayFailures consecutive failures of a relay select a follower again.
 	maxRelayFailures = 3
@@ -38,6 +38,10 @@ func (s *shardClient) maintainRelay(now time.Time) {
 		})
 		s.relay = nil
 		if len(followers) > 0 {
+			if now.Sub(direct.unreachableSince) >= relayDelay {
+				// The calls may move to another shard before the relay has worked.
+				s.client.relayedAt.Store(new(now))
+			}
 			s.relay, direct.unreachableSince = &replica{Replica: direct.Replica, follower: followers[rand.IntN(len(followers))]}, now
 			s.replicas = append(s.replicas, s.relay)
 		}

@@ -173,6 +173,9 @@ func (s *shardClient) updateLeader(now time.Time) {
 	if latest == nil || s.isAnyNode() || s.leader != nil && s.leader.Address == latest.Leader {
 		return
 	}
+	if s.leader != nil {
+		s.failoverAt = now
+	}
 	s.addMissingReplicas()
 	s.leader = s.addReplica(wire.Replica{Address: latest.Leader})
 	s.leader.unreachableSince = time.Time{}

@@ -90,6 +90,9 @@ func classifyReply(reply *wire.Reply, isFence bool) retry.Event {
 func (s *shardClient) handleReply(x *exchange, reply *wire.Reply, now time.Time) {
 	call, sender, sentAt := x.call, x.stream.replica, x.sentAt
 	event := classifyReply(reply, x == &call.fence)
+	if x == &call.attempt && s.isFailoverBacklog(call, reply, now) {
+		event = retry.AttemptRejected
+	}
 	x.closeExchange()
 	if reply.Moved != nil {
 		s.client.observeMove(reply.Moved)
@@ -118,6 +121,12 @@ func (s *shardClient) handleReply(x *exchange, reply *wire.Reply, now time.Time)
 		}
 	}
 	s.handleEvent(call, event, now)
+}
+
+// isFailoverBacklog reports whether reply refuses call for the queue that a new leader starts with, which a further attempt outlasts.
+func (s *shardClient) isFailoverBacklog(call *Call, reply *wire.Reply, now time.Time) bool {
+	return reply.Status == wire.StatusError && reply.Err.Cause == outcome.Overloaded && reply.Err.Kind == outcome.NotExecuted &&
+		reply.ResultCount == 0 && now.Sub(s.failoverAt) < DefaultTimeout && !call.retry.IsStopping
 }
 
 func (c *Call) setResult(reply *wire.Reply) {

@@ -34,6 +34,8 @@ type shardClient struct {
 	replicas     []*replica
 	// leader is the one that a connected replica has named for the highest term.
 	leader *replica
+	// failoverAt is when leader last replaced another.
+	failoverAt time.Time
 	// relay is a second path to the leader, or nil.
 	relay     *replica
 	sequences retry.Sequences
