@@ -180,6 +180,7 @@ func (s *shardClient) updateLeader(now time.Time) {
 	s.leader = s.addReplica(wire.Replica{Address: latest.Leader})
 	s.leader.unreachableSince = time.Time{}
 	s.leader.resetBackoff(now)
+	s.breaker.Reset()
 	s.dialReplicas(now)
 	for call := range s.queuedCalls.iterateCalls {
 		call.retryAt = time.Time{}

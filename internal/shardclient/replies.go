@@ -94,6 +94,13 @@ func (s *shardClient) handleReply(x *exchange, reply *wire.Reply, now time.Time)
 		event = retry.AttemptRejected
 	}
 	x.closeExchange()
+	switch {
+	case sender != s.leader || !call.needsLeader:
+	case reply.Status == wire.StatusNotLeader && reply.ResultCount == 0:
+		s.breaker.RecordDenial()
+	default:
+		s.breaker.Reset()
+	}
 	if reply.Moved != nil {
 		s.client.observeMove(reply.Moved)
 	}

@@ -40,6 +40,7 @@ type shardClient struct {
 	relay     *replica
 	sequences retry.Sequences
 	lanes     retry.Lanes
+	breaker   retry.Breaker
 	// commitIndex is the last one that a replica has reported.
 	commitIndex uint64
 	// queuedCalls have an attempt or a fence to send. The other two lists expect a reply.
@@ -202,12 +203,27 @@ func (s *shardClient) dispatchCall(call *Call, now time.Time) {
 		target = s.selectReplica(call, now)
 	}
 	switch {
-	case target == nil:
+	case target == nil, call.needsLeader && !call.bypassesBreaker(target) && !s.breaker.AdmitCall(now):
 		s.queueCall(call, now)
 	case isUnsent:
 		s.sendAttempt(call, target.stream, now)
 	default:
 		s.sendFence(call, target.stream, now)
+	}
+}
+
+// bypassesBreaker reports whether the call's next message goes to leader even after a denial.
+func (c *Call) bypassesBreaker(leader *replica) bool {
+	switch {
+	case c.retryCount == 0 && leader.stream.state.Leader == leader.Address:
+		// A node that names itself as the leader may have denied only other calls.
+		return true
+	case c.retry.Phase == retry.InDoubt:
+		// A delayed fence would leave its caller with an unknown outcome. The deadline bounds the number of these.
+		return !c.retry.IsAbandoned
+	default:
+		// The reply to a wait or a listener comes too late to show that the leader serves.
+		return c.Request.Mode == wire.ModeWait || c.Request.Mode.Listens()
 	}
 }
 
