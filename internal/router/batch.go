@@ -3,6 +3,7 @@ package router
 import (
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/redis/outcome"
@@ -34,6 +35,7 @@ type batch struct {
 	entryCount int
 	// isOldest is set if no earlier reply was left when the batch was sent.
 	isOldest bool
+	sentAt   time.Time
 	// index is the position in workspace.batches.
 	index        int
 	nextFinished *batch
@@ -68,7 +70,7 @@ func (c *connection) submitBatches() {
 func (c *connection) submitBatch(first *entry) {
 	w, r, b := c.work, &first.Request, batchPool.Get().(*batch)
 	b.connection, b.work, b.first, b.entryCount, b.isOldest, b.index = c, w, first, 1, w.queue.IsOldest(first), len(w.batches)
-	b.call.Handler, b.call.Request = b, c.newShardRequest(r.mode, r.payload)
+	b.sentAt, b.call.Handler, b.call.Request = w.now, b, c.newShardRequest(r.mode, r.payload)
 	request := &b.call.Request
 	request.Slot, request.CommandCount, request.IsWrite, request.AllowsFollower = first.Slot, r.commandCount, r.isWrite, r.allowsFollower
 	request.Deadline, request.ReportsReads = c.computeBatchDeadline(first), r.tracking != nil
@@ -192,6 +194,7 @@ func (c *connection) collectResults() {
 func (c *connection) applyResult(b *batch) {
 	w, result, e, payload := c.work, &b.call.Result, b.first, b.payload
 	e.Request.watches.renewTokens(b.call.Request.Watches, result.WatchToken)
+	c.clientDeadline.recordBatch(w.now.Sub(b.sentAt), isTimeout(result.Err), c.router.config.RequestTimeout)
 	answeredCount := min(result.Count, b.entryCount)
 	if result.IsLong && answeredCount > 0 {
 		c.excuseWait()

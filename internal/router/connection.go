@@ -32,6 +32,7 @@ type connection struct {
 	barriers               refusal.Barriers
 	barriersAdvancedOffset int64
 	timer                  pipelineTimer
+	clientDeadline         clientDeadline
 	// taskTimeout applies to each call of the current task.
 	taskTimeout time.Duration
 
@@ -135,6 +136,9 @@ func (c *connection) runRound() {
 	c.socket.TakeEvent(clientconn.EventWoken)
 	c.socket.CollectReadiness()
 	c.acquireWorkspace().now = time.Now()
+	if c.clientDeadline.start.IsZero() {
+		c.clientDeadline.start = c.work.now
+	}
 	c.isDraining = c.isDraining || c.socket.IsKilled()
 	c.collectResults()
 	c.collectTask()

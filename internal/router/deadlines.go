@@ -6,6 +6,7 @@ import (
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/outcome"
 	"github.com/slotkv/slotkv/internal/rpc/api"
+	"github.com/slotkv/slotkv/internal/server/compat"
 )
 
 // anyShard stands for the shards of a task in the pipelineTimer.
@@ -40,10 +41,23 @@ func (c *connection) selectTimeout(id slot.ID) time.Duration {
 
 // computeBatchDeadline restarts the timeout of a request that has waited for its client, for memory or for a long predecessor.
 func (c *connection) computeBatchDeadline(first *entry) time.Time {
-	if resumedAt := c.work.resumedAt; first.Request.arrival.Before(resumedAt) {
-		return resumedAt.Add(c.selectTimeout(first.Slot))
+	w, deadline := c.work, first.Request.deadline
+	if first.Request.arrival.Before(w.resumedAt) {
+		deadline = w.resumedAt.Add(c.selectTimeout(first.Slot))
 	}
-	return first.Request.deadline
+	return w.now.Add(c.limitTimeout(deadline.Sub(w.now)))
+}
+
+// limitTimeout applies the clientDeadline to a call that starts now.
+func (c *connection) limitTimeout(remaining time.Duration) time.Duration {
+	w, quarterCount := c.work, deadlineQuarters
+	if w.now.Equal(c.clientDeadline.start) || !c.detectLibrary().Has(compat.HasPipelineTimeout) {
+		return remaining
+	}
+	if compat.HasShortPipelineTimeout(c.identity.LibraryVersion.Load()) {
+		quarterCount = shortDeadlineQuarters
+	}
+	return c.clientDeadline.limitTimeout(remaining, w.now, c.router.config.RequestTimeout, quarterCount)
 }
 
 // computeTaskDeadline returns the deadline of the next call of the connection's task, on whose goroutine it runs.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -75,4 +76,49 @@ func TestCommandBehindALongBlockOutlastsAFailover(t *testing.T) {
 	defer r.cluster.Resume(leader)
 	r.connectClient().requireExchange("RPUSH {a}list v", ":1")
 	client.requireReplies(":1", "*2...", ":2")
+}
+
+func TestOutageDoesNotPushAPipelineBeyondTheDefaultTimeoutOfGoRedis(t *testing.T) {
+	if !simulator.IsActive() {
+		t.Skip("the pipeline's duration is exact only in virtual time")
+	}
+	// The defaults of both timeouts are divided by scale, which saves CPU time.
+	const scale = 2
+	r := startTwoShards(t, router.Config{RequestTimeout: shardclient.DefaultTimeout / scale})
+	client := redis.NewClient(&redis.Options{Addr: r.address, ReadTimeout: 5 * time.Second / scale})
+	defer client.Close()
+	runPipeline := func(name string, commandCount int) (time.Duration, error) {
+		pipeline := client.Pipeline()
+		first := pipeline.Incr(t.Context(), "{a}"+name)
+		for index := range commandCount {
+			// Each script takes 0.2 ms of virtual time.
+			pipeline.Eval(t.Context(), "for index = 1, 10000 do end return redis.call('INCR', KEYS[1])", []string{"{" + string("aaaaaaab"[index%8]) + "}k"})
+		}
+		start := time.Now()
+		_, err := pipeline.Exec(t.Context())
+		require.EqualValues(t, 1, first.Val(), "%s: the pipeline was resent", name)
+		return time.Since(start), err
+	}
+	r.connectClient().requireExchange("SET {a}k 0", "+OK", "SET {b}k 0", "+OK")
+	const sampleCount = 2000
+	sampleDuration, err := runPipeline("sample", sampleCount)
+	require.NoError(t, err)
+	commandCount := int(sampleCount * 4600 * time.Millisecond / scale / sampleDuration)
+	duration, err := runPipeline("healthy", commandCount)
+	require.NoError(t, err)
+	require.Greater(t, duration, 4200*time.Millisecond/scale)
+	for _, outageStart := range []time.Duration{500 * time.Millisecond, 3300 * time.Millisecond} {
+		var outage sync.WaitGroup
+		nodes := append(r.cluster.FindFollowers(0), r.cluster.FindLeader(0))
+		outage.Go(func() {
+			time.Sleep(outageStart / scale)
+			r.cluster.Pause(nodes...)
+			defer r.cluster.Resume(nodes...)
+			time.Sleep(shardclient.DefaultTimeout / 2 / scale)
+		})
+		duration, err = runPipeline(outageStart.String(), commandCount)
+		require.Regexp(t, "^UNAVAILABLE|^UNKNOWNOUTCOME", err, "%v after an outage at %v", duration, outageStart)
+		outage.Wait()
+		time.Sleep(3 * time.Second)
+	}
 }

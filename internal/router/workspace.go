@@ -106,7 +106,9 @@ func (c *connection) acquireWorkspace() *workspace {
 
 func (c *connection) releaseWorkspace() {
 	w := c.work
-	c.work = nil
+	if c.work = nil; c.input.IsEmpty() {
+		c.clientDeadline = clientDeadline{}
+	}
 	w.inputMemory.Release()
 	if w.isOversized || cap(w.args) > maxPooledCount {
 		return

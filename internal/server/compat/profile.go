@@ -5,6 +5,7 @@ package compat
 import (
 	"maps"
 	"slices"
+	"strconv"
 	"strings"
 )
 
@@ -60,6 +61,8 @@ const (
 	DropsRepliesAfterFailedWrite
 	// HangsAfterSimultaneousClose never rejects the unanswered commands of a connection that both sides close at once.
 	HangsAfterSimultaneousClose
+	// HasPipelineTimeout has one timeout for all replies to a pipeline, 5 s by default, and resends the pipeline after it.
+	HasPipelineTimeout
 )
 
 const (
@@ -70,7 +73,7 @@ const (
 
 // behaviorsByLibrary is indexed by LIB-NAME.
 var behaviorsByLibrary = map[string]Behavior{
-	"go-redis": SkipsWatchCallbackAfterRedirect | IgnoresSubscriptionRedirect | ResubscribesOnlyOnNewConnection,
+	"go-redis": SkipsWatchCallbackAfterRedirect | IgnoresSubscriptionRedirect | ResubscribesOnlyOnNewConnection | HasPipelineTimeout,
 	"ioredis": SendsScriptOnce | DropsWatchAfterAnyRedirect | SendsWritesToFollowers | RetriesOnRandomNodes |
 		ResubscribesAfterClusterDown | ReadsMapOnceAfterUnsubscribe | DropsRepliesAfterFailedWrite,
 	"node-redis": RetriesReadOnNextFollower | ResubscribesOnlyAfterRedirect | HangsAfterSimultaneousClose,
@@ -112,6 +115,13 @@ func DetectProfile(libraryName string, handshake Handshake) Profile {
 
 // Has reports whether the client may have behavior.
 func (p Profile) Has(behavior Behavior) bool { return p.behaviors&behavior != 0 }
+
+// HasShortPipelineTimeout reports whether the default of HasPipelineTimeout is 3 s for a LIB-VER of go-redis, as before 9.22.
+func HasShortPipelineTimeout(version string) bool {
+	minorText, _, _ := strings.Cut(strings.TrimPrefix(version, "9."), ".")
+	minor, err := strconv.Atoi(minorText)
+	return err != nil || strings.HasPrefix(version, "9.") && minor < 22
+}
 
 // ListLibraries returns the names that have a profile, sorted.
 func ListLibraries() []string { return slices.Sorted(maps.Keys(behaviorsByLibrary)) }
