@@ -43,3 +43,15 @@ These runs gave every process of a simulated cluster slow syncs:
 | 1.5 s | The migration made no progress: "no acknowledgement within 2s". |
 
 Repeated holds on such a disk may explain the stall. That is a guess, and the failures are open.
+
+## Half-closed connections
+
+A router cannot tell a half-close from the close of a client that has given up, and may have sent its write again elsewhere.
+
+| Option | Result |
+| --- | --- |
+| Drop all requests (0.5.0) | Safe, but `nc -N` got nothing, not even a `PONG`. |
+| Run all requests, as a node does | Not built. A paused router would apply the writes that their clients have repeated elsewhere. |
+| Send a byte of urgent data, which a closed socket answers with a reset | Not built. A balancer swallows it, and a firewall that clears the flag makes it part of the reply. |
+| Run the writes of a connection that is under 250 ms old | Removed again. A client that closed within that time kept a waiting write, which overwrote a later, acknowledged one of another connection in 6 of 6 runs. |
+| **Run reads, and refuse writes** | Chosen. The simulation no longer excuses a lost reply after a half-close. |

@@ -59,10 +59,13 @@ func (c *connection) submitBatches() {
 		if wasDeferred && !first.Request.usesChannels {
 			w.resumedAt = w.now
 		}
-		if w.queue.IsOldest(first) || !first.Request.usesChannels && !c.isReplyMemoryFull() {
-			c.submitBatch(first)
-		} else {
+		switch {
+		case !w.queue.IsOldest(first) && (first.Request.usesChannels || c.isReplyMemoryFull()):
 			w.queue.DeferBatch(first.Slot)
+		case c.isInputClosed && first.Request.isWrite:
+			c.refuseWrite(first)
+		default:
+			c.submitBatch(first)
 		}
 	}
 }
@@ -99,7 +102,8 @@ func (b *batch) addSuccessors() {
 	for e := b.first.GetNextInSlot(); e != nil && b.entryCount < maxBatchCommandCount; e = e.GetNextInSlot() {
 		r := &e.Request
 		last, holdsAllEarlier = e, holdsAllEarlier && last.FindNextUnanswered() == e
-		if r.mode != wire.ModePipeline || len(request.Payload)+len(r.payload) > maxBatchBytes || r.usesChannels && !holdsAllEarlier {
+		if r.mode != wire.ModePipeline || len(request.Payload)+len(r.payload) > maxBatchBytes || r.usesChannels && !holdsAllEarlier ||
+			r.isWrite && b.connection.isInputClosed {
 			break
 		}
 		if b.entryCount == 1 {

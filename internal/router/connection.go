@@ -35,6 +35,8 @@ type connection struct {
 	clientDeadline         clientDeadline
 	// taskTimeout applies to each call of the current task.
 	taskTimeout time.Duration
+	// isTaskWrite is set if the current task may have effects.
+	isTaskWrite bool
 
 	protocol int
 	role     auth.Role
@@ -62,6 +64,8 @@ type connection struct {
 	// idleSince is kept only during a handover.
 	idleSince time.Time
 
+	// isInputClosed is set once an end of file has arrived, even behind unread input. No write starts after that.
+	isInputClosed bool
 	// isDraining ends the connection after the replies to the commands parsed so far.
 	isDraining bool
 	// isAborted ends it without them, once its calls have been cancelled.
@@ -153,7 +157,7 @@ func (c *connection) runRound() {
 	c.isDraining = c.isDraining || c.router.isStopping.Load() && c.isBetweenRequests()
 	// A client that has given up may have sent its requests again on another connection.
 	if (c.work.queue.Len() > 0 || c.work.task != nil) && !c.isAborted && c.socket.Stream.HasUnreadInput() {
-		c.abortOnError(c.checkDisconnect())
+		c.handleReadError(c.checkDisconnect())
 	}
 	c.launchTask()
 	if c.isAborted {

@@ -91,7 +91,8 @@ func (c *connection) receiveInput() {
 		c.input.Extend(count)
 		c.isInputIncomplete = false
 	} else if !errors.Is(err, clientconn.ErrWouldBlock) {
-		c.abortOnError(err)
+		c.handleReadError(err)
+		c.isDraining = true
 	}
 }
 

@@ -41,13 +41,15 @@ func (c *connection) startTask(args [][]byte, run func(ctx context.Context, args
 	return nil
 }
 
-// launchTask follows the check for a disconnect. The context of a closed connection's task has ended, so it sends nothing.
+// launchTask follows the check for a disconnect. A task whose context has ended sends nothing.
 func (c *connection) launchTask() {
 	t := c.work.task
 	if t == nil {
 		return
 	}
-	if (c.isDraining || c.isHandingOver) && t.isBlocking {
+	// A client that has closed its connection would lose the element of a blocking pop.
+	c.isDraining = c.isDraining || c.isInputClosed && t.isBlocking
+	if (c.isDraining || c.isHandingOver) && t.isBlocking || c.isInputClosed && c.isTaskWrite {
 		t.cancel()
 	}
 	if t.run != nil {

@@ -128,18 +128,13 @@ func chooseRouter() *member {
 // not after a later operation of its connection on its slot.
 func (c *client) recordRoutedOutcome(conn *connection, o *operation, result outcome) {
 	duration := time.Since(o.calledAt)
-	// A router drops the requests of a client that has closed its end.
-	isDropped := o.reply == lostReply && conn.closesAfterWrite
-	if result == redirected || expectsHiddenFaults && (result != executed && !isDropped || duration > maxHiddenFaultDuration) {
+	// A router refuses the writes of a client that has closed its end.
+	isRefused := result == refused && conn.closesAfterWrite
+	if result == redirected || expectsHiddenFaults && (result != executed && !isRefused || duration > maxHiddenFaultDuration) {
 		c.fail("%s: %v returned %q after %v", badOperation, o, o.reply, duration)
 	}
 	switch result {
 	case unknown:
-		// A router closes a half-closed connection once its calls are fenced, which is certain before their deadline.
-		if isDropped && !conn.process.HasEnded() && duration < shardclient.DefaultTimeout {
-			o.returnedAt = time.Now()
-			return
-		}
 		o.returnedAt, conn.unknownOperations = time.Time{}, append(conn.unknownOperations, o)
 		if o.reply != lostReply {
 			c.recordEvent("a router answers UNKNOWNOUTCOME")

@@ -62,8 +62,13 @@ func sendAvailable(descriptor int, data []byte) (total int, err error) {
 }
 
 // HasPeerClosed reports an end of file or a reset, whatever input precedes it.
-func HasPeerClosed(descriptor int) bool {
-	request, timeout := unix.PollFd{Fd: int32(descriptor), Events: unix.POLLRDHUP}, unix.Timespec{}
+func HasPeerClosed(descriptor int) bool { return hasPollEvent(descriptor, unix.POLLRDHUP) }
+
+// IsReset reports whether no output can reach the peer any more.
+func IsReset(descriptor int) bool { return hasPollEvent(descriptor, unix.POLLHUP) }
+
+func hasPollEvent(descriptor int, events int16) bool {
+	request, timeout := unix.PollFd{Fd: int32(descriptor), Events: events}, unix.Timespec{}
 	for {
 		count, _, errno := syscall.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&request)), 1, uintptr(unsafe.Pointer(&timeout)), 0, 0, 0)
 		if errno != syscall.EINTR {

@@ -1,0 +1,40 @@
+package router
+
+import (
+	"errors"
+	"io"
+	"net"
+
+	"github.com/slotkv/slotkv/internal/redis/outcome"
+	"github.com/slotkv/slotkv/internal/server/clientconn"
+	"github.com/slotkv/slotkv/internal/shardclient"
+)
+
+// An end of file comes from a client that waits for its replies, or from one that has timed out and may have sent its writes
+// again on another connection. TCP shows no difference, so a write that still waits must not run.
+
+var errInputClosed = outcome.NewRefusal(outcome.Disconnected).WithDetailf(
+	"the client has closed its side of the connection, and may have timed out; the command was not executed")
+
+// handleReadError aborts the connection unless err is nil or an end of file, after which each request still gets a reply.
+func (c *connection) handleReadError(err error) {
+	switch {
+	case !errors.Is(err, io.EOF):
+		c.abortOnError(err)
+	case clientconn.IsReset(c.socket.Descriptor):
+		c.abortOnError(net.ErrClosed)
+	case !c.isInputClosed:
+		c.isInputClosed = true
+		for _, b := range c.work.batches {
+			if b.call.Request.IsWrite {
+				c.router.shards.Cancel(&b.call)
+			}
+		}
+	}
+}
+
+// refuseWrite takes the first request of a batch.
+func (c *connection) refuseWrite(first *entry) {
+	c.refuseSlot(first, 1, &shardclient.Result{Err: errInputClosed})
+	c.socket.Wake() // The round has sent its replies.
+}
