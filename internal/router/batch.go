@@ -8,6 +8,7 @@ import (
 	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/redis/outcome"
 	"github.com/slotkv/slotkv/internal/server/clientconn"
+	"github.com/slotkv/slotkv/internal/server/scheduler"
 	"github.com/slotkv/slotkv/internal/shardclient"
 	"github.com/slotkv/slotkv/internal/shardclient/wire"
 )
@@ -83,7 +84,7 @@ func (c *connection) submitBatch(first *entry) {
 	} else if r.mode == wire.ModeTransaction && r.watches != nil {
 		request.Watches = r.watches.listWatches()
 	}
-	request.IsDeterministic = r.isDeterministic && b.entryCount == 1
+	request.IsContinued, request.IsDeterministic = r.isContinued, r.isDeterministic && b.entryCount == 1
 	request.ForwardsOutbox = !c.router.forwarder.replacesOutboxes.Load()
 	b.memory.Budget, w.batches = &c.router.memory, append(w.batches, b)
 	c.router.shards.Submit(&b.call)
@@ -225,6 +226,11 @@ func (c *connection) applyResult(b *batch) {
 	case b.isDeferred:
 		w.queue.DeferBatch(b.first.Slot)
 	case result.Err.Kind == 0 || answeredCount == b.entryCount:
+		if !b.call.Request.IsContinued && answeredCount < b.entryCount && w.now.Sub(b.sentAt) >= scheduler.MinContinuedWait {
+			for range b.entryCount - answeredCount {
+				e.Request.isContinued, e = true, e.GetNextInSlot()
+			}
+		}
 		w.queue.FinishBatch(b.first.Slot, answeredCount)
 	case result.Err.Kind == outcome.Failed && !result.IsDenied:
 		c.setError(e, result.Err)

@@ -31,7 +31,9 @@ type request struct {
 	commandCount            int
 	isWrite, allowsFollower bool
 	isDeterministic         bool
-	arrival, deadline       time.Time
+	// isContinued is set once a slow batch has ended before the request.
+	isContinued       bool
+	arrival, deadline time.Time
 	// usesChannels makes the request wait for all earlier ones, so that a subscriber finds the writes that a message announces.
 	usesChannels bool
 	// outboxPosition is that of the last message that the request has left for forwarding, or 0.

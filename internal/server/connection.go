@@ -40,6 +40,8 @@ type connection struct {
 	isInputIncomplete bool
 	// isTurnOver leaves the rest of the input to a later turn.
 	isTurnOver bool
+	// hasRest is set if the last turn has left input that had arrived.
+	hasRest bool
 }
 
 func newConnection(server *Server, conn *net.TCPConn) (*connection, error) {
@@ -178,6 +180,7 @@ func (c *connection) RunTurn(turn *scheduler.Turn) {
 	}
 	b.detachTurn()
 	c.client.batch = nil
+	c.hasRest = c.isTurnOver && (!c.input.IsEmpty() || c.mayHaveInput())
 	if c.input.Memory.GetBytes() > 0 {
 		// Stale arguments would keep a large input buffer alive.
 		b.args, b.keys, b.lookaheadArgs = nil, nil, nil

@@ -60,7 +60,11 @@ func (c *connection) queueTurn(class scheduler.Class) {
 			return
 		}
 	}
-	server.scheduler.Add(&c.ticket, class)
+	if c.hasRest {
+		server.scheduler.AddRest(&c.ticket, class)
+	} else {
+		server.scheduler.Add(&c.ticket, class)
+	}
 }
 
 func (g *readGroups) add(turns *scheduler.Scheduler, turn pendingTurn, done <-chan struct{}) {

@@ -53,6 +53,8 @@ type Request struct {
 	ReportsReads bool
 	// ForwardsOutbox is as in wire.Request.
 	ForwardsOutbox bool
+	// IsContinued is as in wire.Request.
+	IsContinued bool
 	// These are only for wire.ModeSubscribe.
 	Subscriber Subscriber
 	TopicKind  wire.TopicKind

@@ -77,6 +77,7 @@ func (s *shardClient) sendAttempt(call *Call, st *stream, now time.Time) {
 		AllowsFollower: !call.needsLeader, Protocol: cmp.Or(r.Protocol, 2), Principal: st.bindPrincipal(r.Principal),
 		ID: call.id, Watches: r.Watches, ReportsReads: r.ReportsReads, CommandCount: r.CommandCount, Payload: r.Payload,
 	}
+	request.IsContinued = r.IsContinued
 	if call.retry.IsWrite {
 		request.Timestamp = s.client.clock.GetLatest()
 	}

@@ -12,6 +12,8 @@ const (
 	// maxUnrefusedCount requests may wait for any time. So few wait long only for a stalled disk or for
 	// a long command, and a refusal would relieve neither.
 	maxUnrefusedCount = 256
+	// From longQueueCount to twice as many requests, MaxWait falls by a quarter.
+	longQueueCount = 3000
 	// maxStartedPerTag leaves most workers to other tags once the queue is sorted.
 	maxStartedPerTag = 16
 	// maxUnsortedWait is how long requests may wait in the order of their arrival, which costs less CPU time.
@@ -24,6 +26,10 @@ const (
 	// requests may cost far more than the others.
 	turnsPerDelayedTurn = 16
 	maxDelayedBurst     = 64
+	// MinContinuedWait in a long queue lets a pipeline continue for up to maxContinuedTurns without queueing again.
+	// Otherwise its waits would add up to seconds.
+	MinContinuedWait  = MaxWait / 8
+	maxContinuedTurns = 16
 )
 
 // Class is what a request contends for.
@@ -51,6 +57,11 @@ func (c Class) hasSlot() bool { return c.Slot < slot.Count }
 // Ticket is the position of a Task in the queue. It may be added again once its Turn has begun.
 type Ticket struct {
 	Task Task
+
+	// continuedTurnCount is the number of further turns that addRest may give the ticket ahead of the flows.
+	continuedTurnCount int
+	// totalWait is the sum for the turns since the ticket was last queued with new input.
+	totalWait time.Duration
 
 	class    Class
 	queuedAt time.Duration
@@ -123,12 +134,17 @@ type queue struct {
 	oldest, newest  *Ticket
 	// unsorted has tickets only while the flows have none. A request that starts from it joins them at Turn.Suspend.
 	unsorted flow
+	// continued is another flow outside the tree. It gets every second turn.
+	continued        flow
+	wasContinuedLast bool
 	// The counts of slots omit the classes without one.
 	slotQueuedCount, slotStartedCount int
 	// servedCount counts the requests that have started in their turn.
 	servedCount uint64
 	// isRefusing is set from a refusal until the oldest ticket is younger than MaxWait.
 	isRefusing bool
+	// peakQueuedCount covers the time for which the oldest ticket has been older than half of MaxWait.
+	peakQueuedCount int
 	// refusalCount counts the refusals since the last turn of takeBetweenRefusals.
 	refusalCount int
 	// delayedDebt grows by turnsPerDelayedTurn for each ticket of takeDelayedWithoutSlot, and falls by one in each turn.
@@ -168,30 +184,69 @@ func (q *queue) getTagFlow(class Class) *flow {
 	return q.getFlow(flowKey{class.Tag, uint32(class.Slot), 1}, q.getFlow(flowKey{slot: uint32(class.Slot)}, &q.root))
 }
 
-func (q *queue) getQueuedCount() int { return q.unsorted.queuedCount + q.root.queuedCount }
+func (q *queue) getQueuedCount() int {
+	return q.unsorted.queuedCount + q.continued.queuedCount + q.root.queuedCount
+}
 
 // mayHaveStartable is false if takeNext would certainly return nil.
-func (q *queue) mayHaveStartable() bool { return q.unsorted.first != nil || q.root.hasListedChildren() }
+func (q *queue) mayHaveStartable() bool {
+	return q.unsorted.first != nil || q.continued.first != nil || q.root.hasListedChildren()
+}
 
 // add queues t. The time now never decreases.
 func (q *queue) add(t *Ticket, class Class, now time.Duration) {
-	t.class, t.queuedAt, t.servedCount, t.tag = class, now, q.servedCount, nil
+	t.class, t.queuedAt, t.servedCount, t.tag, t.continuedTurnCount, t.totalWait = class, now, q.servedCount, nil, 0, 0
 	q.unsorted.pushTicket(t)
 	if q.unsorted.queuedCount++; q.root.queuedCount > 0 || q.unsorted.queuedCount > maxUnrefusedCount {
 		q.sortTickets()
 	}
 }
 
-func (q *queue) popUnsorted() *Ticket {
-	t := q.unsorted.first
-	q.unsorted.first = t.next
-	q.unsorted.queuedCount--
+// addRest is add for the input that the previous turn of t has left.
+func (q *queue) addRest(t *Ticket, class Class, now time.Duration) {
+	if t.continuedTurnCount == 0 {
+		totalWait := t.totalWait
+		q.add(t, class, now)
+		t.totalWait = totalWait
+		return
+	}
+	t.continuedTurnCount--
+	t.class, t.queuedAt, t.servedCount, t.tag = class, now, q.servedCount, nil
+	q.continued.pushTicket(t)
+	q.continued.queuedCount++
+}
+
+// addContinued is addRest for a new ticket whose pipeline has waited for MinContinuedWait.
+func (q *queue) addContinued(t *Ticket, class Class, now time.Duration) {
+	if q.slotQueuedCount > maxUnrefusedCount {
+		t.continuedTurnCount = 1
+	}
+	q.addRest(t, class, now)
+}
+
+// takeContinued passes the continued tickets to the flows while none may start, so that they can be refused.
+func (q *queue) takeContinued(now time.Duration, mayStart bool) *Ticket {
+	for !mayStart && q.continued.first != nil {
+		t := q.continued.popTicket()
+		q.add(t, t.class, now)
+	}
+	if q.wasContinuedLast = q.continued.first != nil && !q.wasContinuedLast; !q.wasContinuedLast {
+		return nil
+	}
+	return q.continued.popTicket()
+}
+
+// popTicket applies to a flow outside the tree.
+func (f *flow) popTicket() *Ticket {
+	t := f.first
+	f.first = t.next
+	f.queuedCount--
 	return t
 }
 
 func (q *queue) sortTickets() {
 	for q.unsorted.first != nil {
-		q.addToFlow(q.popUnsorted())
+		q.addToFlow(q.unsorted.popTicket())
 	}
 }
 
@@ -217,6 +272,26 @@ func (q *queue) addToFlow(t *Ticket) {
 
 // takeTicket returns the request that a worker must run or refuse next, or nil. A surplus worker only refuses.
 func (q *queue) takeTicket(now time.Duration, isPaused, isSurplus bool) (t *Ticket, isRefused bool) {
+	if !isSurplus {
+		if t = q.takeContinued(now, !isPaused && q.slotStartedCount < q.maxStartedCount); t != nil {
+			return t, false
+		}
+	} else if first := q.continued.first; first != nil && now-first.queuedAt >= MinContinuedWait {
+		q.takeContinued(now, false)
+	}
+	if t, isRefused = q.takeFromFlows(now, isPaused, isSurplus); t == nil && !isSurplus && q.continued.first != nil {
+		return q.continued.popTicket(), false
+	}
+	if t == nil {
+		return nil, false
+	}
+	if t.totalWait += now - t.queuedAt; t.totalWait >= MinContinuedWait && q.slotQueuedCount > maxUnrefusedCount {
+		t.totalWait, t.continuedTurnCount = 0, maxContinuedTurns
+	}
+	return t, isRefused
+}
+
+func (q *queue) takeFromFlows(now time.Duration, isPaused, isSurplus bool) (t *Ticket, isRefused bool) {
 	if q.delayedDebt = max(q.delayedDebt-1, 0); !isSurplus && q.delayedDebt < maxDelayedBurst*turnsPerDelayedTurn {
 		if t = q.takeDelayedWithoutSlot(now); t != nil {
 			q.delayedDebt += turnsPerDelayedTurn
@@ -280,17 +355,23 @@ func (q *queue) takeBetweenRefusals() *Ticket {
 // turns has delayed it, and it runs after half of MaxWait. Otherwise it is refused after MaxWait.
 func (q *queue) takeExpired(now time.Duration, isPaused bool) (t *Ticket, isRefused bool) {
 	if t = q.oldest; t == nil || now-t.queuedAt < MaxWait/2 {
-		q.isRefusing = false
+		q.isRefusing, q.peakQueuedCount = false, 0
 		return nil, false
 	}
+	q.peakQueuedCount = max(q.peakQueuedCount, q.slotQueuedCount)
 	isShort := uint64(2*q.slotQueuedCount) < q.servedCount-t.servedCount && q.mayStart(t.tag) && q.mayStart(t.tag.parent)
 	if isShort && !isPaused {
 		return q.startFirst(t.tag), false
 	}
-	if q.isRefusing = !isShort && now-t.queuedAt >= MaxWait && (q.isRefusing || q.slotQueuedCount > maxUnrefusedCount); !q.isRefusing {
+	if q.isRefusing = !isShort && now-t.queuedAt >= q.getMaxWait() && (q.isRefusing || q.slotQueuedCount > maxUnrefusedCount); !q.isRefusing {
 		return nil, false
 	}
 	return q.startFirst(t.tag), true
+}
+
+// getMaxWait leaves more time for the sockets and routers of thousands of requests.
+func (q *queue) getMaxWait() time.Duration {
+	return MaxWait - MaxWait/4*time.Duration(min(max(q.peakQueuedCount-longQueueCount, 0), longQueueCount))/longQueueCount
 }
 
 // takeNext starts the request whose turn it is, if any may start. While isPaused, none of a slot may.
@@ -298,7 +379,7 @@ func (q *queue) takeNext(now time.Duration, isPaused bool) *Ticket {
 	// With so few started requests no flow is at its limit.
 	if first := q.unsorted.first; first != nil && !isPaused && now-first.queuedAt < maxUnsortedWait && q.root.startedCount < maxStartedPerTag {
 		q.servedCount++
-		return q.popUnsorted()
+		return q.unsorted.popTicket()
 	}
 	q.sortTickets()
 	if !isPaused && q.slotStartedCount < q.maxStartedCount {

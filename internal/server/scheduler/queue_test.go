@@ -46,6 +46,8 @@ type pool struct {
 	blockedTime time.Duration
 	// extraRefusalTime is added to refusalTime.
 	extraRefusalTime time.Duration
+	// extraTurnCount turns follow the first one of each request. waits then holds the time until its last.
+	extraTurnCount int
 
 	waits        []time.Duration
 	refusedCount int
@@ -53,7 +55,9 @@ type pool struct {
 
 type simulatedRequest struct {
 	Ticket
-	pool *pool
+	pool      *pool
+	sentAt    time.Duration
+	turnCount int
 }
 
 func (*simulatedRequest) RunTurn(*Turn) {}
@@ -74,6 +78,7 @@ func (s *simulation) runAfter(delay time.Duration, run func()) {
 func (s *simulation) sendRequest(r *simulatedRequest) {
 	s.runAfter(time.Duration(s.random.ExpFloat64()*float64(r.pool.thinkTime)), func() {
 		if s.now < s.end {
+			r.sentAt, r.turnCount = s.now, 0
 			s.queue.add(&r.Ticket, r.pool.chooseClass(s.random), s.now)
 		}
 	})
@@ -96,7 +101,7 @@ func (s *simulation) startRequests() {
 		}
 		r, tag := ticket.Task.(*simulatedRequest), getStartedFlow(s.queue, ticket)
 		duration, blockedTime := refusalTime+r.pool.extraRefusalTime, time.Duration(0)
-		if r.pool.waits = append(r.pool.waits, s.now-ticket.queuedAt); isRefused {
+		if r.pool.waits = append(r.pool.waits, s.now-r.sentAt); isRefused {
 			r.pool.refusedCount++
 		} else {
 			duration, blockedTime = serviceTime, r.pool.blockedTime
@@ -105,7 +110,11 @@ func (s *simulation) startRequests() {
 		s.runAfter(duration, func() { s.freeWorkerCount++ })
 		s.runAfter(duration+blockedTime, func() {
 			s.queue.finish(tag)
-			s.sendRequest(r)
+			if r.turnCount++; !isRefused && r.turnCount <= r.pool.extraTurnCount {
+				s.queue.addRest(ticket, ticket.class, s.now)
+			} else {
+				s.sendRequest(r)
+			}
 		})
 	}
 }
@@ -164,6 +173,16 @@ func TestOverloadKeepsTheGoodputAndSparesOtherSlots(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestWaitsOfAPipelineDoNotAddUpInOverload(t *testing.T) {
+	hot := &pool{connectionCount: 10_000, thinkTime: time.Millisecond, chooseClass: chooseSlots(0, 3)}
+	pipelines := &pool{connectionCount: 50, thinkTime: time.Millisecond, chooseClass: chooseSlots(0, 3), extraTurnCount: 5}
+	other := newLightPool(chooseSlots(3, 30))
+	simulateLoad(t, 1, hot, pipelines, other)
+	require.Less(t, pipelines.getPercentile(100), MaxWait+100*time.Millisecond)
+	require.Greater(t, len(pipelines.waits)-pipelines.refusedCount, 500)
+	require.Less(t, other.getPercentile(100), 40*time.Millisecond)
 }
 
 // Refusing each connection once takes longer than MaxWait, so a refusal is always due.

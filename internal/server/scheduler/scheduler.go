@@ -115,10 +115,22 @@ func (s *Scheduler) Close() {
 }
 
 // Add queues ticket. It does not block.
-func (s *Scheduler) Add(ticket *Ticket, class Class) {
+func (s *Scheduler) Add(ticket *Ticket, class Class) { s.addTicket(ticket, class, (*queue).add) }
+
+// AddRest is Add for the input that the previous turn of ticket has left. After a long wait for that turn, it goes first.
+func (s *Scheduler) AddRest(ticket *Ticket, class Class) {
+	s.addTicket(ticket, class, (*queue).addRest)
+}
+
+// AddContinued is AddRest for a new ticket whose pipeline has waited for MinContinuedWait.
+func (s *Scheduler) AddContinued(ticket *Ticket, class Class) {
+	s.addTicket(ticket, class, (*queue).addContinued)
+}
+
+func (s *Scheduler) addTicket(ticket *Ticket, class Class, add func(*queue, *Ticket, Class, time.Duration)) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.queue.add(ticket, class, time.Since(s.epoch))
+	add(s.queue, ticket, class, time.Since(s.epoch))
 	s.queuedCount.Add(1)
 	s.wakeIfNeeded()
 	if s.queue.slotQueuedCount > maxUnrefusedCount {

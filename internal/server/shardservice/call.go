@@ -155,7 +155,13 @@ func (c *call) mayRunOnFollower() bool {
 		(request.Mode == wire.ModePipeline || request.Mode == wire.ModeTransaction) && !c.shard.IsLeader()
 }
 
-func (c *call) queueTurn() { c.stream.service.config.Scheduler.Add(&c.ticket, c.getClass()) }
+func (c *call) queueTurn() {
+	if turns := c.stream.service.config.Scheduler; c.request.IsContinued {
+		turns.AddContinued(&c.ticket, c.getClass())
+	} else {
+		turns.Add(&c.ticket, c.getClass())
+	}
+}
 
 func (c *call) getClass() scheduler.Class {
 	switch c.request.Mode {

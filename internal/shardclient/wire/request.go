@@ -113,6 +113,8 @@ type Request struct {
 	ReportsReads bool
 	// ForwardsOutbox promises that the router handles the prefix of AppendOutboxPrefix in each result.
 	ForwardsOutbox bool
+	// IsContinued marks the rest of a pipeline that has already waited in a long queue. A node of 0.5.0 ignores it.
+	IsContinued bool
 	// CommandCount is the number of commands in the payload.
 	CommandCount int
 	// Payload holds the commands, each a RESP array of bulk strings.
@@ -157,6 +159,7 @@ func (r *Request) AppendFrame(buffer []byte) []byte {
 	}
 	buffer = appendBool(buffer, 21, r.ReportsReads)
 	buffer = appendBool(buffer, 31, r.ForwardsOutbox)
+	buffer = appendBool(buffer, 22, r.IsContinued)
 	buffer = appendUint(buffer, 26, uint64(r.ID.Lane))
 	buffer = r.ReplayAfter.appendFields(appendUint(buffer, 27, uint64(r.TopicKind)))
 	return endFrame(buffer, start, FrameRequest)
@@ -218,6 +221,8 @@ func (r *Request) Decode(body []byte) error {
 			r.ReportsReads = fields.getBool()
 		case 31:
 			r.ForwardsOutbox = fields.getBool()
+		case 22:
+			r.IsContinued = fields.getBool()
 		case 26:
 			r.ID.Lane = fields.getUint32()
 		case 27:
