@@ -75,8 +75,12 @@ func (c *connection) startBlockingCommand(cmd *command.Command, args [][]byte) e
 	invalidation, watches := c.encodeBlockingInvalidation(cmd, args), c.watches
 	isResumed := c.suspendedBlock != nil
 	start, isResolved := c.resumeBlock(attempts)
+	wait := shardclient.Wait{Start: start.StartedAt, IsResumed: isResumed}
+	if timeout > 0 {
+		wait.End = start.timeoutStart.Add(timeout)
+	}
 	err = c.startTask(args, func(ctx context.Context, args [][]byte) taskResult {
-		result := c.executeBlocking(ctx, watches, attempts, shardclient.Wait{Start: start, IsResumed: isResumed}, isResolved, timeout)
+		result := c.executeBlocking(ctx, watches, attempts, wait, isResolved)
 		isInterrupted := ctx.Err() != nil && (result.IsBlocked || result.Err.Kind == outcome.NotExecuted)
 		return func() error {
 			if isInterrupted && !c.isDraining && !c.isAborted {
@@ -111,14 +115,11 @@ func (c *connection) finishBlockingCommand(attempts []shardclient.Request, resul
 	return result.Err
 }
 
-// executeBlocking runs the attempts in order, and waits if all would block. A timeout of 0 means no limit.
+// executeBlocking runs the attempts in order, and waits if all would block.
 func (c *connection) executeBlocking(ctx context.Context, watches *watchSet, attempts []shardclient.Request,
-	wait shardclient.Wait, isResolved bool, timeout time.Duration,
+	wait shardclient.Wait, isResolved bool,
 ) shardclient.Result {
 	r := c.router
-	if timeout > 0 {
-		wait.End = wait.Start.Add(timeout)
-	}
 	if isResolved {
 		return r.waitOnNodes(ctx, attempts, wait)
 	}

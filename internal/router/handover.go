@@ -11,6 +11,7 @@ import (
 	"github.com/vmihailenco/msgpack/v5"
 
 	"github.com/slotkv/slotkv/internal/base/clock"
+	"github.com/slotkv/slotkv/internal/base/hlc"
 	"github.com/slotkv/slotkv/internal/shardclient/wire"
 )
 
@@ -31,6 +32,8 @@ type SendFunc func(message []byte, descriptor int) error
 type handoverMessage struct {
 	RouterID         wire.RouterID
 	LastConnectionID int64
+	// Timestamp orders the successor's writes after the replies of this router.
+	Timestamp hlc.Timestamp
 	// Scripts are the cached ones that no earlier message has held.
 	Scripts []scriptState
 	Session *sessionState
@@ -94,6 +97,7 @@ func (r *Router) sendToSuccessor(next *successor, state *sessionState, descripto
 	r.mutex.Unlock()
 	encoded, err := msgpack.Marshal(handoverMessage{
 		RouterID: r.shards.GetRouterID(), LastConnectionID: lastID, Scripts: r.scripts.exportNewScripts(), Session: state,
+		Timestamp: r.shards.GetClock().GetLatest(),
 	})
 	if err == nil {
 		err = next.send(encoded, descriptor)
@@ -115,6 +119,7 @@ func (r *Router) Adopt(encoded []byte, descriptor int) error {
 	if (state == nil) != (descriptor == NoDescriptor) {
 		return errors.New("a handover message has only one of a session and its descriptor; check the limit on open files")
 	}
+	r.shards.GetClock().ObserveRemote(message.Timestamp)
 	for _, exported := range message.Scripts {
 		r.scripts.importScript(exported)
 	}

@@ -157,3 +157,13 @@ func TestSignalReplacesTheProcess(t *testing.T) {
 	defer response.Body.Close()
 	require.Equal(t, http.StatusOK, response.StatusCode)
 }
+
+func TestHandoverKeepsAQueuedPublishAndARejectedWatch(t *testing.T) {
+	r := startTwoShards(t, longTimeout)
+	publisher, watcher := r.connectClient(), r.connectClient()
+	publisher.requireExchange("MULTI", "+OK", "PUBLISH news hi", "+QUEUED")
+	watcher.requireExchange("WATCH {b}k", "+OK", "WATCH {a}k {b}k", "-CROSSSLOT...")
+	r.replaceRouter().connectClient().requireExchange("SUBSCRIBE news", "*3...")
+	publisher.requireExchange("EXEC", "*1 :1")
+	watcher.requireExchange("MULTI", "+OK", "INCR {b}k", "+QUEUED", "EXEC", "-EXECABORT...")
+}

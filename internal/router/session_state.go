@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"net"
 	"net/netip"
 	"time"
@@ -46,7 +47,11 @@ type subscriptionState struct {
 
 // blockedState lets a blocking command continue.
 type blockedState struct {
+	// StartedAt gives the command's rank among blocked clients.
 	StartedAt time.Time
+	// Elapsed replaces timeoutStart during a handover, which has no monotonic clock. A router of 0.5.0 sends none.
+	Elapsed      time.Duration
+	timeoutStart time.Time
 	// Payloads are those of its attempts, in which the shard has replaced "$".
 	Payloads [][]byte
 }
@@ -63,6 +68,7 @@ type transactionState struct {
 	Payload               []byte
 	ByteCount             int
 	IsWrite, NeedsLeader  bool
+	UsesChannels          bool
 	ReadKeys, WrittenKeys []string
 	RunsNestedCommands    bool
 }
@@ -81,6 +87,9 @@ func (c *connection) exportSession() *sessionState {
 		Blocked: c.suspendedBlock, StallDuration: c.timer.stallDuration,
 	}
 	s.Subscriptions = c.exportSubscriptions()
+	if b := s.Blocked; b != nil {
+		b.Elapsed = time.Since(b.timeoutStart)
+	}
 	if library, isDeclared := c.router.declaredLibraries.Load(c.identity.User.Load()); isDeclared {
 		s.DeclaredLibrary = library.(string)
 	}
@@ -94,7 +103,7 @@ func (c *connection) exportSession() *sessionState {
 	if t := c.transaction; t != nil {
 		s.Transaction = &transactionState{
 			State: t.State, Payload: t.payload, ByteCount: t.memory.GetBytes(),
-			IsWrite: t.isWrite, NeedsLeader: t.needsLeader,
+			IsWrite: t.isWrite, NeedsLeader: t.needsLeader, UsesChannels: t.usesChannels,
 			ReadKeys: t.keys.read, WrittenKeys: t.keys.written, RunsNestedCommands: t.keys.runsNestedCommands,
 		}
 	}
@@ -119,6 +128,9 @@ func (c *connection) restoreSession(s *sessionState) {
 		c.holdPrincipal(*s.Principal, role)
 	}
 	c.handshake, c.suspendedBlock, c.timer.stallDuration = s.Handshake, s.Blocked, s.StallDuration
+	if b := s.Blocked; b != nil {
+		b.timeoutStart = c.work.now.Add(-cmp.Or(b.Elapsed, time.Since(b.StartedAt)))
+	}
 	c.input.SetUnparsed(s.Input)
 	if w := s.Watches; w != nil {
 		c.watches = &watchSet{
@@ -130,7 +142,7 @@ func (c *connection) restoreSession(s *sessionState) {
 	if t := s.Transaction; t != nil {
 		c.transaction = &queuedTransaction{
 			State: t.State, payload: t.Payload,
-			isWrite: t.IsWrite, needsLeader: t.NeedsLeader,
+			isWrite: t.IsWrite, needsLeader: t.NeedsLeader, usesChannels: t.UsesChannels,
 			keys: accessedKeys{t.ReadKeys, t.WrittenKeys, t.RunsNestedCommands}, memory: membudget.Reservation{Budget: &r.memory},
 		}
 		c.transaction.memory.Grow(t.ByteCount)
@@ -146,8 +158,8 @@ func (c *connection) restoreSession(s *sessionState) {
 }
 
 // suspendBlock has a blocking command that has had no effect dispatched again, by this router or its successor.
-func (c *connection) suspendBlock(args [][]byte, attempts []shardclient.Request, start time.Time) {
-	c.suspendedBlock = &blockedState{StartedAt: start}
+func (c *connection) suspendBlock(args [][]byte, attempts []shardclient.Request, start blockedState) {
+	c.suspendedBlock = &blockedState{StartedAt: start.StartedAt, timeoutStart: start.timeoutStart}
 	for _, attempt := range attempts {
 		c.suspendedBlock.Payloads = append(c.suspendedBlock.Payloads, attempt.Payload)
 	}
@@ -155,15 +167,15 @@ func (c *connection) suspendBlock(args [][]byte, attempts []shardclient.Request,
 }
 
 // resumeBlock undoes suspendBlock, and returns the start of the command. isResolved means that the payload is that of a wait.
-func (c *connection) resumeBlock(attempts []shardclient.Request) (start time.Time, isResolved bool) {
+func (c *connection) resumeBlock(attempts []shardclient.Request) (start blockedState, isResolved bool) {
 	suspended := c.suspendedBlock
 	c.suspendedBlock = nil
 	if suspended == nil {
-		return c.work.now, false
+		return blockedState{StartedAt: c.work.now, timeoutStart: c.work.now}, false
 	}
 	for index := range min(len(attempts), len(suspended.Payloads)) {
 		isResolved = len(suspended.Payloads[index]) > len(attempts[index].Payload)
 		attempts[index].Payload = suspended.Payloads[index]
 	}
-	return suspended.StartedAt, isResolved
+	return *suspended, isResolved
 }

@@ -113,6 +113,9 @@ func (c *Client) Close() {
 // GetRouterID returns the ID under which the shards deduplicate this client's writes.
 func (c *Client) GetRouterID() wire.RouterID { return c.routerID }
 
+// GetClock returns the clock above whose latest timestamp each write commits.
+func (c *Client) GetClock() *hlc.Clock { return &c.clock }
+
 // Submit starts a call and does not block. Calls are independent: a caller that needs an order waits for the earlier result.
 func (c *Client) Submit(call *Call) {
 	request, now := &call.Request, time.Now()

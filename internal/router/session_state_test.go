@@ -1,0 +1,60 @@
+package router
+
+import (
+	"log/slog"
+	"net"
+	"reflect"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"github.com/vmihailenco/msgpack/v5"
+)
+
+// A new field fails this test until it is listed. Before listing it as handed over, add it to exportSession and restoreSession.
+func TestEachFieldOfASessionIsHandedOverOrListedAsLocal(t *testing.T) {
+	for structType, fields := range map[reflect.Type]struct{ handedOver, local string }{
+		reflect.TypeFor[connection](): {
+			"socket identity input timer protocol role isRoleKnown principal handshake transaction watches tracking subscriptions " +
+				"shardChannelCount suspendedBlock",
+			"router work parser isInputIncomplete barriers barriersAdvancedOffset clientDeadline taskTimeout isTaskWrite authTimer pushes " +
+				"isSubscribing isHandingOver idleSince isInputClosed isDraining isAborted",
+		},
+		reflect.TypeFor[queuedTransaction](): {"State payload isWrite needsLeader usesChannels keys memory", ""},
+		reflect.TypeFor[watchSet]():          {"SlotBinding tokens isFailed isRejected needsRenewal memory", "referenceCount"},
+	} {
+		var names []string
+		for index := range structType.NumField() {
+			names = append(names, structType.Field(index).Name)
+		}
+		require.ElementsMatch(t, strings.Fields(fields.handedOver+" "+fields.local), names, "fields of %v", structType)
+	}
+}
+
+func newUnconnectedRouter(t *testing.T) *Router {
+	r, err := New(Config{Logger: slog.New(slog.DiscardHandler)})
+	require.NoError(t, err)
+	t.Cleanup(r.Close)
+	return r
+}
+
+func TestHandoverKeepsTheLogicalClock(t *testing.T) {
+	previous, next := newUnconnectedRouter(t), newUnconnectedRouter(t)
+	timestamp := previous.shards.GetClock().AllocateTimestamp()
+	require.True(t, previous.sendToSuccessor(&successor{send: next.Adopt}, nil, NoDescriptor))
+	require.Equal(t, timestamp, next.shards.GetClock().GetLatest())
+}
+
+func TestRestoredBlockKeepsItsElapsedTimeDespiteAClockStep(t *testing.T) {
+	encoded, err := msgpack.Marshal(sessionState{Protocol: 2, Blocked: &blockedState{StartedAt: time.Now().Add(time.Hour), Elapsed: time.Second}})
+	require.NoError(t, err)
+	var state sessionState
+	require.NoError(t, msgpack.Unmarshal(encoded, &state))
+	c := newConnection(newUnconnectedRouter(t))
+	c.socket.OpenDescriptor(NoDescriptor, &net.TCPAddr{}, &net.TCPAddr{}, &c.router.memory)
+	c.restoreSession(&state)
+	defer c.releaseState()
+	start, _ := c.resumeBlock(nil)
+	require.Equal(t, time.Second, c.work.now.Sub(start.timeoutStart))
+}
