@@ -126,7 +126,7 @@ func (c *Client) Submit(call *Call) {
 	if call.deadline.IsZero() && request.Mode != wire.ModeWait {
 		call.deadline = now.Add(DefaultTimeout)
 	}
-	if call.retry.IsWrite {
+	if call.retry.IsWrite && !call.deadline.IsZero() {
 		call.fenceMargin = min(maxFenceMargin, call.deadline.Sub(now)/4)
 	}
 	if err := request.checkLimits(); err.Kind != 0 {

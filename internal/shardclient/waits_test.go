@@ -1,0 +1,36 @@
+package shardclient
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/redis/outcome"
+	"github.com/slotkv/slotkv/internal/shardclient/wire"
+)
+
+func newWait(command string) Request {
+	request := newRequest(command)
+	request.Mode, request.Wait, request.IsWrite = wire.ModeWait, &Wait{Start: time.Now()}, true
+	return request
+}
+
+func TestCancelledWaitWithoutATimeoutEndsOnASilentShard(t *testing.T) {
+	runFixture(t, Config{}, func(f *fixture) {
+		f.applyChange(func() { f.shard.leader.intercept = func(*fakeStream, wire.Request) bool { return true } })
+		ctx, cancel := context.WithTimeout(f.Context(), time.Second)
+		defer cancel()
+		kinds := make(chan outcome.Kind, 1)
+		go func() {
+			result, _ := f.client.Execute(ctx, newWait("INCR a"))
+			kinds <- result.Err.Kind
+		}()
+		time.Sleep(time.Second + 2*DefaultTimeout)
+		synctest.Wait()
+		require.Len(f, kinds, 1)
+		require.Equal(f, outcome.Unknown, <-kinds)
+	})
+}
