@@ -16,6 +16,8 @@ const (
 	maxRetryInterval = 160 * time.Millisecond
 	// waitCheckInterval replaces tickInterval for the sent waits, which may be many, and which their node ends on time.
 	waitCheckInterval = 250 * time.Millisecond
+	// maxRetainedWaitResultBytes is the part of a shard's deduplication table for each of its 65,536 lanes.
+	maxRetainedWaitResultBytes = 2 << 10
 )
 
 // shardClient holds the streams and the calls of one shard.
@@ -101,7 +103,11 @@ func (s *shardClient) handleEvent(call *Call, event retry.Event, now time.Time) 
 	}
 	action := call.retry.HandleEvent(event)
 	if phase := call.retry.Phase; phase == retry.Unsent || phase == retry.Finished {
+		hasLargeRow := call.id.Lane != 0 && len(call.Result.Payload) > maxRetainedWaitResultBytes
 		s.resolveAttempt(call)
+		if hasLargeRow {
+			s.releaseStoredResult(call, now)
+		}
 	}
 	switch action {
 	case retry.NoAction:
@@ -134,6 +140,18 @@ func (s *shardClient) resolveAttempt(call *Call) {
 		s.sequences.ResolveSequence(call.id.Sequence)
 	}
 	call.id = wire.RequestID{}
+}
+
+// releaseStoredResult fences a further sequence of the lane that call has just released, which deletes the lane's earlier row.
+// Until the lane's next wait, that row would displace results that are still needed.
+func (s *shardClient) releaseStoredResult(call *Call, now time.Time) {
+	s.dispatchCall(&Call{
+		Request: Request{Mode: wire.ModeWait, Slot: call.Request.Slot, Principal: call.Request.Principal},
+		callState: callState{
+			retry: retry.State{Phase: retry.InDoubt, IsWrite: true, IsStopping: true, IsAbandoned: true},
+			id:    s.allocateRequestID(wire.ModeWait), needsLeader: true,
+		},
+	}, now)
 }
 
 // abandonCall returns call to its caller, and leaves the fence to a copy.

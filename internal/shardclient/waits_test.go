@@ -34,3 +34,26 @@ func TestCancelledWaitWithoutATimeoutEndsOnASilentShard(t *testing.T) {
 		require.Equal(f, outcome.Unknown, <-kinds)
 	})
 }
+
+func TestOnlyTheLargeResultOfAWaitIsReleased(t *testing.T) {
+	runFixture(t, Config{}, func(f *fixture) {
+		var requests []wire.Request
+		f.applyChange(func() {
+			f.shard.leader.intercept = func(_ *fakeStream, request wire.Request) bool {
+				requests = append(requests, request)
+				return false
+			}
+		})
+		for _, command := range []string{"REPEAT 100", "REPEAT 10000"} {
+			require.Zero(f, (<-f.startRequest(newWait(command))).Err)
+		}
+		time.Sleep(time.Second)
+		f.applyChange(func() {
+			require.Len(f, requests, 3)
+			wait, release := requests[1], requests[2]
+			require.Equal(f, wire.ModeFence, release.Mode)
+			require.Equal(f, wait.ID.Lane, release.ID.Lane)
+			require.Greater(f, release.ID.LowestUnresolved, wait.ID.Sequence)
+		})
+	})
+}
