@@ -571,3 +571,16 @@ func TestOverloadIsRetriedOnlyShortlyAfterAFailover(t *testing.T) {
 		require.Equal(f, errOverloaded, (<-f.startRequest(newRequest("INCR a"))).Err)
 	})
 }
+
+func TestShardServesAgainAfterAMapHasListedItAsRemoved(t *testing.T) {
+	runFixture(t, Config{}, func(f *fixture) {
+		f.requirePayload(":1\r\n", 0, f.startRequest(newRequest("INCR a")))
+		f.applyChange(func() { f.removed, f.version = append(f.removed, f.shard.id), f.version+1 })
+		require.NoError(f, f.client.RefreshMap(f.Context()))
+		time.Sleep(2 * tickInterval)
+		f.requireError(outcome.NotExecuted, f.startRequest(newRequest("INCR a")))
+		f.applyChange(func() { f.removed, f.version = nil, f.version+1 })
+		require.NoError(f, f.client.RefreshMap(f.Context()))
+		f.requirePayload(":2\r\n", DefaultTimeout, f.startRequest(newRequest("INCR a")))
+	})
+}

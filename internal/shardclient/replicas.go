@@ -230,6 +230,9 @@ func (s *shardClient) maintainReplicas(now time.Time) {
 			r.stream.closeStream(errReplicaRemoved, now)
 		}
 	}
+	if len(s.replicas) == 0 {
+		s.adoptedRoute = nil // A removed shard that returns needs its replicas again.
+	}
 	s.dialReplicas(now)
 	contactCount := 0
 	for _, r := range s.replicas {

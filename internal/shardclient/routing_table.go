@@ -137,6 +137,7 @@ func (c *Client) mergeMap(update *api.MapUpdate) error {
 	if known := t.clusterID.Load(); known != nil && *known != update.ClusterID {
 		return fmt.Errorf("the map is that of cluster %s, expected cluster %s", update.ClusterID, *known)
 	}
+	isCurrent := update.Version >= t.version
 	t.version, t.liveNodes = max(t.version, update.Version), nil
 	nodes := make(map[string]wire.Replica, len(update.Nodes))
 	for _, node := range update.Nodes {
@@ -153,6 +154,10 @@ func (c *Client) mergeMap(update *api.MapUpdate) error {
 			}
 		}
 		c.recordRoute(route)
+		// Recovered controllers can list a shard as removed until they adopt it again.
+		if isCurrent && !slices.Contains(update.RemovedShards, shard.ID) {
+			t.shards[shard.ID].isRemoved.Store(false)
+		}
 	}
 	for _, ownership := range update.Slots {
 		t.recordOwnership(ownership)
