@@ -124,7 +124,7 @@ func (c *Client) Submit(call *Call) {
 	call.retry.IsWrite = request.IsWrite
 	call.isCancelled.Store(false)
 	if call.deadline.IsZero() && request.Mode != wire.ModeWait {
-		call.deadline = now.Add(DefaultTimeout)
+		call.deadline = now.Add(c.config.RequestTimeout)
 	}
 	if call.retry.IsWrite && !call.deadline.IsZero() {
 		call.fenceMargin = min(maxFenceMargin, call.deadline.Sub(now)/4)

@@ -584,3 +584,18 @@ func TestShardServesAgainAfterAMapHasListedItAsRemoved(t *testing.T) {
 		f.requirePayload(":2\r\n", DefaultTimeout, f.startRequest(newRequest("INCR a")))
 	})
 }
+
+func TestCallsWithoutADeadlineHaveTheConfiguredTimeout(t *testing.T) {
+	const timeout = 500 * time.Millisecond
+	runFixture(t, Config{RequestTimeout: timeout}, func(f *fixture) {
+		f.applyChange(func() {
+			for _, node := range f.nodes {
+				node.pauseNode()
+			}
+		})
+		require.InDelta(f, timeout, (<-f.startRequest(Request{Mode: wire.ModePing})).duration, float64(tickInterval))
+		start := time.Now()
+		require.Error(f, f.client.RefreshMap(f.Context()))
+		require.InDelta(f, timeout, time.Since(start), float64(tickInterval))
+	})
+}

@@ -66,7 +66,7 @@ type Request struct {
 	// whose outcome was unknown, can still take effect. Calls with the ID 0 are independent.
 	ConnectionID uint64
 	// Deadline is the time of the answer at the latest, unless the request's own execution or transfer is long.
-	// The default is DefaultTimeout after Submit, and none in wire.ModeWait.
+	// The default is Config.RequestTimeout after Submit, and none in wire.ModeWait.
 	Deadline time.Time
 }
 

@@ -177,8 +177,12 @@ var errNotFormed = errors.New("the cluster has not assigned its slots yet")
 
 // RefreshMap fetches the map from any node. Its error names the reason for which no node could be used.
 func (c *Client) RefreshMap(ctx context.Context) error {
+	return c.refreshMapWithin(ctx, c.config.RequestTimeout)
+}
+
+func (c *Client) refreshMapWithin(ctx context.Context, timeout time.Duration) error {
 	c.counters.mapFetches.Add(1)
-	result, err := c.Execute(ctx, Request{Mode: wire.ModeMap, Principal: c.selectDialPrincipal(nil)})
+	result, err := c.Execute(ctx, Request{Mode: wire.ModeMap, Principal: c.selectDialPrincipal(nil), Deadline: time.Now().Add(timeout)})
 	if err == nil && result.Stream != nil {
 		var rest []byte
 		rest, err = io.ReadAll(result.Stream)
@@ -214,10 +218,10 @@ func (t *routingTable) getVersion() uint64 {
 func (c *Client) runMapRefreshes() {
 	for backoff := minMapInterval; ; {
 		previousVersion := c.routes.getVersion()
-		err := c.RefreshMap(c.lifetime)
+		err := c.refreshMapWithin(c.lifetime, DefaultTimeout)
 		// The node may be cut off from the controllers. The delay lets a newly selected one connect.
 		for count := 1; count < anyNodeCount && err == nil && c.routes.getVersion() == previousVersion; count++ {
-			err = cmp.Or(clock.Sleep(c.lifetime, 2*tickInterval), c.RefreshMap(c.lifetime))
+			err = cmp.Or(clock.Sleep(c.lifetime, 2*tickInterval), c.refreshMapWithin(c.lifetime, DefaultTimeout))
 		}
 		if err != nil {
 			c.config.Logger.Debug("the map is not available", "error", err)
