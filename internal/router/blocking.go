@@ -3,11 +3,13 @@ package router
 import (
 	"context"
 	"slices"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/membudget"
+	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/outcome"
 	"github.com/slotkv/slotkv/internal/server/clientconn"
@@ -23,18 +25,25 @@ func canBlock(cmd *command.Command, args [][]byte) bool {
 	return canBlock
 }
 
-// splitPop turns a pop whose keys span slots into one for each key, in their order. It returns any other command as it is.
+// splitPop turns a pop whose keys span slots into one for each run of keys in a slot, in their order. Each also has the earlier keys of
+// its slot, which may have received an element meanwhile. It returns any other command as it is.
 func splitPop(cmd *command.Command, args [][]byte) (alternatives [][][]byte) {
 	if _, _, err := cmd.FindSlot(args); err == nil || len(args) > maxCrossSlotPopArguments {
 		return [][][]byte{args}
 	}
-	keys := cmd.AppendKeys(nil, args)
-	for _, key := range keys {
-		switch cmd.Name {
+	keys, keysBySlot := cmd.AppendKeys(nil, args), map[slot.ID][][]byte{}
+	for index, key := range keys {
+		id := slot.HashKey(key)
+		keysBySlot[id] = append(keysBySlot[id], key)
+		if index+1 < len(keys) && slot.HashKey(keys[index+1]) == id {
+			continue
+		}
+		switch slotKeys := keysBySlot[id]; cmd.Name {
 		case "blpop", "brpop", "bzpopmin", "bzpopmax":
-			alternatives = append(alternatives, [][]byte{args[0], key, args[len(args)-1]})
+			alternatives = append(alternatives, slices.Concat(args[:1], slotKeys, args[len(args)-1:]))
 		case "blmpop", "bzmpop":
-			alternatives = append(alternatives, slices.Concat(args[:2], [][]byte{[]byte("1"), key}, args[3+len(keys):]))
+			keyCount := []byte(strconv.Itoa(len(slotKeys)))
+			alternatives = append(alternatives, slices.Concat(args[:2], [][]byte{keyCount}, slotKeys, args[3+len(keys):]))
 		default:
 			return [][][]byte{args}
 		}

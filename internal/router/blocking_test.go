@@ -102,3 +102,17 @@ func TestLargeReplyOfABlockingPopOutlastsItsNode(t *testing.T) {
 		client.requireReplies("$10 {b}...", fmt.Sprint("$", len(element), " ", element))
 	}
 }
+
+func TestPopOverSeveralSlotsKeepsThePriorityWithinASlot(t *testing.T) {
+	r := startTwoShards(t, longTimeout)
+	producer, consumer := r.connectClient(), r.connectClient()
+	for round := range 120 {
+		pop := []string{"BLPOP {b}high {b}low {a}other 0", "BLPOP {b}high {a}other {b}low 0", "BLMPOP 0 3 {b}high {a}other {b}low LEFT"}[round%3]
+		consumer.sendCommands(pop)
+		// The offset places the push between any two attempts of the pop.
+		time.Sleep(time.Duration(round) * 20 * time.Microsecond)
+		producer.requireExchange("MULTI", "+OK", "RPUSH {b}high v", "+QUEUED", "RPUSH {b}low v", "+QUEUED", "EXEC", "*2 :1 :1")
+		consumer.requireReplies("*2 $7 {b}high...")
+		consumer.requireExchange(pop, "*2 $6 {b}low...")
+	}
+}

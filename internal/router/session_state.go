@@ -52,7 +52,7 @@ type blockedState struct {
 	// Elapsed replaces timeoutStart during a handover, which has no monotonic clock. A router of 0.5.0 sends none.
 	Elapsed      time.Duration
 	timeoutStart time.Time
-	// Payloads are those of its attempts, in which the shard has replaced "$".
+	// Payloads has that of a single attempt, in which the shard has replaced "$". Releases split a pop over several slots differently.
 	Payloads [][]byte
 }
 
@@ -160,8 +160,8 @@ func (c *connection) restoreSession(s *sessionState) {
 // suspendBlock has a blocking command that has had no effect dispatched again, by this router or its successor.
 func (c *connection) suspendBlock(args [][]byte, attempts []shardclient.Request, start blockedState) {
 	c.suspendedBlock = &blockedState{StartedAt: start.StartedAt, timeoutStart: start.timeoutStart}
-	for _, attempt := range attempts {
-		c.suspendedBlock.Payloads = append(c.suspendedBlock.Payloads, attempt.Payload)
+	if len(attempts) == 1 {
+		c.suspendedBlock.Payloads = [][]byte{attempts[0].Payload}
 	}
 	c.deferCommand(args)
 }
@@ -173,9 +173,9 @@ func (c *connection) resumeBlock(attempts []shardclient.Request) (start blockedS
 	if suspended == nil {
 		return blockedState{StartedAt: c.work.now, timeoutStart: c.work.now}, false
 	}
-	for index := range min(len(attempts), len(suspended.Payloads)) {
-		isResolved = len(suspended.Payloads[index]) > len(attempts[index].Payload)
-		attempts[index].Payload = suspended.Payloads[index]
+	if len(attempts) == 1 && len(suspended.Payloads) == 1 {
+		isResolved = len(suspended.Payloads[0]) > len(attempts[0].Payload)
+		attempts[0].Payload = suspended.Payloads[0]
 	}
 	return *suspended, isResolved
 }

@@ -16,7 +16,7 @@ import (
 func TestEachFieldOfASessionIsHandedOverOrListedAsLocal(t *testing.T) {
 	for structType, fields := range map[reflect.Type]struct{ handedOver, local string }{
 		reflect.TypeFor[connection](): {
-			"socket identity input timer protocol role isRoleKnown principal handshake transaction watches tracking subscriptions " +
+			"socket identity input timer protocol role isRoleKnown principal releasePrincipal handshake transaction watches tracking subscriptions " +
 				"shardChannelCount suspendedBlock",
 			"router work parser isInputIncomplete barriers barriersAdvancedOffset clientDeadline taskTimeout isTaskWrite authTimer pushes " +
 				"isSubscribing isHandingOver idleSince isInputClosed isDraining isAborted",
