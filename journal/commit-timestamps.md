@@ -31,4 +31,5 @@ That doubles the pinned garbage. After three lost cuts a backup completes withou
 
 The first version read the wall clock. One leader that jumped a year ahead would have left its shard, and every shard that it exported to, unrestorable for that year, even if the
 jump came before any archive. Ignoring routers that are 5 s ahead does not help that shard, and a warning comes too late. So the physical time now follows the monotonic clock, and takes a step
-only from the median of up to six nodes. A jump of most clocks still gets through, and causes a warning.
+only from the median of up to six nodes. That still let one clock through at a tie or a start; see
+[one wrong clock](bugs/backup/one-wrong-clock-moves-timestamps.md) and [inexact times](bugs/backup/restore-of-inexact-time.md).

@@ -43,6 +43,8 @@ func newRestoreCommand() *cobra.Command {
 	flags.BoolVar(&options.IsDryRun, "dry-run", false, "check the data and show what would change")
 	flags.BoolVar(&options.Reloads, "reload", false,
 		"load the backup even if its previous restore has loaded all data but not reported success; deletes the writes since")
+	flags.BoolVar(&options.AllowsInexactTime, "allow-inexact-time", false,
+		"accept a --to-time at which wrong clocks have made the commit timestamps inexact, and a restore that they keep from being undone")
 	flags.BoolVar(&options.IsMarkerOptional, "without-marker", false, "restore even if --dir is read-only or full, so that pruning cannot see the restore")
 	cmd.MarkFlagsMutuallyExclusive("slots", "tag", "tags-file")
 	cmd.MarkFlagsMutuallyExclusive("reload", "tag", "tags-file")

@@ -2,8 +2,11 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"maps"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -27,14 +30,22 @@ const (
 	maxClockOffset = 100 * time.Millisecond
 )
 
-const readWallClock = transport.Method[api.Empty, hlc.Timestamp]("node.read_wall_clock")
+type clockMethod = transport.Method[api.Empty, hlc.Timestamp]
+
+const (
+	readWallClock = clockMethod("node.read_wall_clock")
+	// readConfirmedClock fails on release 0.5.0, which then counts as unconfirmed.
+	readConfirmedClock = clockMethod("node.read_confirmed_clock")
+)
 
 // clockMonitor compares the node's wall clock with those of its shard and of the next one. That links all shards at a constant cost for each node.
-// It gives the commit timestamps the time of the majority, so that one wrong clock does not reach them.
+// It gives the commit timestamps the time of the majority of the machines, so that one wrong clock does not reach them.
 type clockMonitor struct {
 	endpoint *transport.Endpoint
 	view     *topology.View
 	physical *hlc.PhysicalClock
+	// initialMembers are the replicas of the shard at its opening. They stand in for a view that lacks the shard.
+	initialMembers atomic.Pointer[[]string]
 	// offsetNanos is positive if this node is ahead.
 	offsetNanos atomic.Int64
 }
@@ -43,78 +54,116 @@ func (m *clockMonitor) getOffset() time.Duration { return time.Duration(m.offset
 
 func (m *clockMonitor) measureOffsets(ctx context.Context) {
 	defer readWallClock.Handle(m.endpoint, func(context.Context, api.Empty) (hlc.Timestamp, error) { return hlc.ReadWallClock(), nil })()
+	defer readConfirmedClock.Handle(m.endpoint, m.serveConfirmedClock)()
 	var checkedOrigin hlc.Timestamp
 	var probeDueAt time.Time
 	delays := backoff.Exponential{Min: stepCheckInterval / 2, Max: clockProbeInterval}
 	for clock.Sleep(ctx, clock.AlignPeriod(stepCheckInterval)) == nil {
 		origin := m.physical.ReadWallOrigin()
-		if origin.GetDurationSince(checkedOrigin).Abs() < minClockStep && time.Now().Before(probeDueAt) {
+		if m.physical.IsConfirmed() && origin.GetDurationSince(checkedOrigin).Abs() < minClockStep && time.Now().Before(probeDueAt) {
 			continue
 		}
 		checkedOrigin, probeDueAt = origin, time.Now().Add(delays.DrawDelay())
-		if m.synchronizeWithPeers(ctx, m.listPeers()) {
+		if m.synchronizeWithPeers(ctx, m.listNodes(), clockProbeTimeout) {
 			probeDueAt = time.Now().Add(clockProbeInterval)
 			delays.Reset()
 		}
 	}
 }
 
-// synchronizeWithPeers leaves the physical clock unchanged unless the answers show which time is right.
-func (m *clockMonitor) synchronizeWithPeers(ctx context.Context, peers []string) (isSynchronized bool) {
-	origin := m.physical.ReadWallOrigin()
-	var offsets []time.Duration
-	for _, offset := range concurrent.Collect(peers, len(peers)+1, func(address string) (time.Duration, error) { return m.probePeer(ctx, address) }) {
-		offsets = append(offsets, *offset)
+func (m *clockMonitor) serveConfirmedClock(context.Context, api.Empty) (hlc.Timestamp, error) {
+	if reading := m.physical.ReadState(); reading.IsConfirmed {
+		return reading.Time, nil
 	}
-	m.offsetNanos.Store(int64(findMedianOffset(offsets)))
-	isTie := len(offsets) == 1 && offsets[0].Abs() > maxClockOffset
-	if len(offsets) == 0 || isTie || m.physical.ReadWallOrigin().GetDurationSince(origin).Abs() >= minClockStep {
+	return 0, errors.New("the clock of this node is unconfirmed")
+}
+
+// synchronizeWithPeers leaves the physical clock unchanged unless the answers of nodes, which may include this one, show which time is right.
+// Without a majority, an unconfirmed clock takes the time of the peers that a majority has confirmed earlier.
+func (m *clockMonitor) synchronizeWithPeers(ctx context.Context, nodes []string, timeout time.Duration) (hasMajority bool) {
+	if len(nodes) == 0 {
 		return false
 	}
-	m.physical.Synchronize(origin.AddDuration(-findMedianOffset(append(offsets, 0))))
-	return true
+	origin, ownAddress := m.physical.ReadWallOrigin(), m.endpoint.GetAddress()
+	peers := slices.DeleteFunc(slices.Clone(nodes), func(address string) bool { return address == ownAddress })
+	var confirmedOffsets map[string]time.Duration
+	var probes sync.WaitGroup
+	if !m.physical.IsConfirmed() {
+		probes.Go(func() { confirmedOffsets = m.probePeers(ctx, readConfirmedClock, peers, timeout) })
+	}
+	offsets := m.probePeers(ctx, readWallClock, peers, timeout)
+	probes.Wait()
+	m.offsetNanos.Store(int64(findMedianOffset(slices.Collect(maps.Values(offsets)))))
+	if m.physical.ReadWallOrigin().GetDurationSince(origin).Abs() >= minClockStep {
+		return false
+	}
+	offsets[ownAddress] = 0
+	offset, hasMajority := m.groupByMachine(offsets, peers).findMajorityOffset()
+	if hasMajority = hasMajority || len(peers) == 0; hasMajority {
+		m.physical.Synchronize(origin.AddDuration(-offset))
+	} else if len(confirmedOffsets) > 0 && !m.physical.IsConfirmed() {
+		m.physical.Synchronize(origin.AddDuration(-findMedianOffset(slices.Collect(maps.Values(confirmedOffsets)))))
+	}
+	return hasMajority
 }
 
-// synchronizeBeforeOpen keeps a replica that starts with a wrong clock from leading with it. A silent peer delays it only briefly.
+// groupByMachine gives each node a vote of its own if all peers are on the machine of this one.
+func (m *clockMonitor) groupByMachine(offsets map[string]time.Duration, peers []string) clockVotes {
+	ownMachine := m.view.GetMachine(m.endpoint.GetAddress())
+	hasOtherMachine := slices.ContainsFunc(peers, func(address string) bool { return m.view.GetMachine(address) != ownMachine })
+	votes := clockVotes{}
+	for voter, offset := range offsets {
+		if hasOtherMachine {
+			voter = m.view.GetMachine(voter)
+		}
+		votes[voter] = append(votes[voter], offset)
+	}
+	return votes
+}
+
+// synchronizeBeforeOpen gives a replica the time of its shard. A silent peer delays it only briefly.
 func (m *clockMonitor) synchronizeBeforeOpen(members []string) {
-	ctx, cancel := context.WithTimeout(context.Background(), openProbeTimeout)
-	defer cancel()
-	m.synchronizeWithPeers(ctx, slices.DeleteFunc(slices.Clone(members), func(address string) bool { return address == m.endpoint.GetAddress() }))
+	m.initialMembers.Store(&members)
+	m.synchronizeWithPeers(context.Background(), members, openProbeTimeout)
 }
 
-func (m *clockMonitor) listPeers() (addresses []string) {
+// confirmBeforeLeading usually spares the archive an inexact interval, because a majority of the shard has just answered.
+func (m *clockMonitor) confirmBeforeLeading() {
+	if !m.physical.IsConfirmed() {
+		m.synchronizeWithPeers(context.Background(), m.listNodes(), openProbeTimeout)
+	}
+}
+
+// listNodes returns the replicas of this node's shard and of the next one.
+func (m *clockMonitor) listNodes() (addresses []string) {
 	self, ids := m.view.GetSelf(), m.view.ListShardIDs()
-	if self.Shard == nil || len(ids) == 0 {
+	if self.Shard == nil || !slices.Contains(ids, *self.Shard) {
+		if members := m.initialMembers.Load(); members != nil && !m.physical.IsConfirmed() {
+			return *members
+		}
 		return nil
 	}
 	slices.Sort(ids)
 	for _, id := range slices.Compact([]api.ShardID{*self.Shard, ids[(slices.Index(ids, *self.Shard)+1)%len(ids)]}) {
 		shard, _ := m.view.GetShard(id)
-		for _, node := range append(shard.Followers, shard.Primary) {
-			if node.PeerAddress != "" && node.PeerAddress != self.PeerAddress {
-				addresses = append(addresses, node.PeerAddress)
-			}
-		}
+		addresses = append(addresses, shard.ListPeers()...)
 	}
 	return addresses
 }
 
-// probePeer returns the smallest offset that explains the answer, so a slow call never causes a warning.
-func (m *clockMonitor) probePeer(ctx context.Context, address string) (time.Duration, error) {
-	ctx, cancel := context.WithTimeout(ctx, clockProbeTimeout)
+// probePeers returns for each answer the smallest offset that explains it, so a slow call never causes a warning.
+func (m *clockMonitor) probePeers(ctx context.Context, method clockMethod, peers []string, timeout time.Duration) map[string]time.Duration {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	sentAt := hlc.ReadWallClock()
-	remote, err := readWallClock.Call(ctx, m.endpoint, address, api.Empty{})
-	return min(max(remote, sentAt), hlc.ReadWallClock()).GetDurationSince(remote), err
-}
-
-// findMedianOffset takes the smaller of two middle values, so that a node is not blamed for the clock of one peer.
-func findMedianOffset(offsets []time.Duration) time.Duration {
-	if len(offsets) == 0 {
-		return 0
+	offsets := map[string]time.Duration{}
+	for address, offset := range concurrent.Collect(peers, len(peers)+1, func(address string) (time.Duration, error) {
+		sentAt := hlc.ReadWallClock()
+		remote, err := method.Call(ctx, m.endpoint, address, api.Empty{})
+		return min(max(remote, sentAt), hlc.ReadWallClock()).GetDurationSince(remote), err
+	}) {
+		offsets[address] = *offset
 	}
-	slices.Sort(offsets)
-	return min(max(0, offsets[(len(offsets)-1)/2]), offsets[len(offsets)/2])
+	return offsets
 }
 
 // describeNode adds the warnings of the clock and the archive to describeProcess.

@@ -100,6 +100,9 @@ func (m stateMachine) Restore(index uint64, reader io.Reader) error {
 }
 
 func (m stateMachine) StartLeaderTerm(leaderTerm *replica.LeaderTerm) {
+	if m.config.ConfirmClock != nil {
+		m.config.ConfirmClock()
+	}
 	leader := newLeader(m.Shard, leaderTerm)
 	var previousStopped <-chan struct{}
 	if previous := m.leader.Load(); previous != nil {

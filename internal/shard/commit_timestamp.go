@@ -3,6 +3,7 @@ package shard
 import (
 	"context"
 	"encoding/binary"
+	"encoding/json"
 	"sync"
 
 	"github.com/slotkv/slotkv/internal/base/hlc"
@@ -12,6 +13,9 @@ import (
 
 // commitTimestampKey, in storage.MetadataSlot, holds the timestamp of the last entry, which the log may have discarded.
 var commitTimestampKey = []byte("commit_timestamp")
+
+// inexactIntervalsKey, in storage.MetadataSlot, holds hlc.InexactIntervals as JSON. Every release applies it like any other put.
+var inexactIntervalsKey = []byte("clock_intervals")
 
 // LogPosition is a committed entry. Its Timestamp is closed: no later write to a slot that the shard owns at Index, on
 // this shard or on a later owner, commits at or below it.
@@ -48,9 +52,39 @@ func (l *Leader) AdvanceClosedPosition(ctx context.Context) (LogPosition, error)
 
 func (s *Shard) setClosedPosition(position LogPosition) {
 	s.clock.ObserveTimestamp(position.Timestamp)
+	if s.clock.Source != nil {
+		s.clock.Source.ObserveCommit(position.Timestamp)
+	}
 	s.closed.mutex.Lock()
 	defer s.closed.mutex.Unlock()
 	s.closed.position = position
+}
+
+// ReadInexactIntervals returns those of the applied log.
+func (s *Shard) ReadInexactIntervals() (intervals hlc.InexactIntervals) {
+	if value, isFound := s.store.Get(storage.MetadataSlot, inexactIntervalsKey); isFound {
+		_ = json.Unmarshal(value, &intervals) // Only encodeInexactIntervals writes it.
+	}
+	return intervals
+}
+
+// HasInexactTimestamps reports whether this replica leads, and its next entry would be in an inexact interval.
+func (s *Shard) HasInexactTimestamps() bool {
+	leader := s.GetLeader()
+	if leader == nil {
+		return false
+	}
+	q := &leader.sequencer
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	intervals, _ := q.inexactIntervals.ObserveReading(s.clock.ReadPhysicalState(), q.lastTimestamp, s.clock.GetLatest())
+	return intervals.IsOpen()
+}
+
+// encodeInexactIntervals returns the log entry that stores intervals.
+func encodeInexactIntervals(intervals hlc.InexactIntervals) []byte {
+	value, _ := json.Marshal(intervals) // It has only integers.
+	return append(appendEntryHeader(nil, kindEffects), effects.AppendPut(nil, storage.MetadataSlot, inexactIntervalsKey, value)...)
 }
 
 // storeTimestamp adds timestamp to the entry that is being applied.

@@ -28,6 +28,9 @@ type sequencer struct {
 	hold *cutHold
 	// nextHoldAt leaves the delayed entries as much time to commit as they were held.
 	nextHoldAt time.Time
+	// lastTimestamp and inexactIntervals are those of the log, including its uncommitted entries.
+	lastTimestamp    hlc.Timestamp
+	inexactIntervals hlc.InexactIntervals
 }
 
 type cutHold struct {
@@ -69,12 +72,26 @@ func (l *Leader) appendAndUnlock(proposals ...proposal) {
 	defer l.sequencer.mutex.Unlock()
 	for _, p := range proposals {
 		if l.shard.Supports(clusterversion.CommitTimestamps) {
-			setEntryTimestamp(p.entry, l.shard.clock.AllocateTimestamp())
+			setEntryTimestamp(p.entry, l.allocateEntryTimestamp())
 		} else {
 			p.entry = removeEntryTimestamp(p.entry)
 		}
 		l.LeaderTerm.ProposeWithCommitNotice(p.entry, p.onCommit, p.done)
 	}
+}
+
+// allocateEntryTimestamp first proposes any change of the inexact intervals, so no entry commits without it. It requires the sequencer's mutex.
+func (l *Leader) allocateEntryTimestamp() hlc.Timestamp {
+	q, clock := &l.sequencer, &l.shard.clock
+	reading := clock.ReadPhysicalState()
+	if intervals, isChanged := q.inexactIntervals.ObserveReading(reading, q.lastTimestamp, clock.GetLatest()); isChanged {
+		q.inexactIntervals = intervals
+		entry := encodeInexactIntervals(intervals)
+		setEntryTimestamp(entry, clock.AllocateTimestampAt(reading.Time))
+		l.LeaderTerm.Propose(entry, func(replica.Outcome, any) {})
+	}
+	q.lastTimestamp = clock.AllocateTimestampAt(reading.Time)
+	return q.lastTimestamp
 }
 
 // HoldForCut delays all proposals, and so all acknowledgements of new writes, until FinishCut or CancelCut, or for
@@ -92,10 +109,14 @@ func (l *Leader) HoldForCut(cutID uint64) (hlc.Timestamp, error) {
 // CancelCut ends the hold of cutID if that still lasts.
 func (l *Leader) CancelCut(cutID uint64) { l.endCutHold(cutID) }
 
-// FinishCut ends the hold of cutID with a marker, as ProposeMarker does. timestamp is at least the result of HoldForCut. After
-// a success, the entries before the marker are exactly those up to timestamp.
+// FinishCut ends the hold of cutID with a marker, as ProposeMarker does. The overlap of the holds makes the cut, whatever the clocks.
+// If they agree, the entries before the marker are exactly those up to timestamp.
 func (l *Leader) FinishCut(ctx context.Context, cutID uint64, timestamp hlc.Timestamp, payload []byte) (index uint64, _ error) {
-	l.shard.clock.ObserveTimestamp(timestamp)
+	if limit := l.shard.clock.GetRemoteLimit(); timestamp <= limit {
+		l.shard.clock.ObserveTimestamp(timestamp)
+	} else {
+		l.shard.config.Logger.Warn("the time of a cut is too far ahead for this shard to follow it; check the clocks", "time", timestamp.String(), "limit", limit.String())
+	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	result, err := replica.WaitForProposal(ctx, func(done func(replica.Outcome, any)) {

@@ -56,6 +56,8 @@ type Config struct {
 	ScriptTimeLimit time.Duration
 	// PhysicalClock, if set, replaces the wall clock in the commit timestamps.
 	PhysicalClock *hlc.PhysicalClock
+	// ConfirmClock, if set, precedes each leader term. It may block briefly while PhysicalClock is unconfirmed.
+	ConfirmClock func()
 	// NewRateSource, if set, paces the rebuild of another replica.
 	NewRateSource func(recipients ...string) transfer.RateSource
 }

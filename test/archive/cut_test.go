@@ -20,12 +20,21 @@ import (
 const clockOffset = 2 * time.Second
 
 // startClusterWithClocks returns two shards, and a function that shifts the clock of a node.
-func startClusterWithClocks(t *testing.T) (*archivedCluster, func(*clustertest.Process, time.Duration)) {
-	directories := []string{t.TempDir(), t.TempDir(), t.TempDir(), t.TempDir(), t.TempDir(), t.TempDir()}
-	cluster := clustertest.Create(t, clustertest.Options{ShardCount: 2})
+func startClusterWithClocks(t *testing.T) (*archivedCluster, clockShifter) {
+	return startClusterOnMachines(t, 2, false)
+}
+
+// startClusterOnMachines puts one replica of each shard on each of three machines if hasMachineLabels, and otherwise all on one.
+func startClusterOnMachines(t *testing.T, shardCount int, hasMachineLabels bool) (*archivedCluster, clockShifter) {
+	cluster := clustertest.Create(t, clustertest.Options{ShardCount: shardCount})
+	var directories []string
 	nodes := cluster.ListNodes()
 	for index, node := range nodes {
+		directories = append(directories, t.TempDir())
 		node.Environment = []string{faulthook.DirectoryVariable + "=" + directories[index]}
+		if hasMachineLabels {
+			node.Machine = fmt.Sprint("machine-", slices.Index(cluster.ListShardNodes(index/3), node))
+		}
 	}
 	cluster.StartAll()
 	cluster.WaitUntilReady()

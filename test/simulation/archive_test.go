@@ -181,7 +181,8 @@ func (a *archiveOperator) stopArchive() {
 			return err
 		})
 	}
-	a.restorable, _ = backup.ListRestorableTimes(context.Background(), backup.Options{Directory: archiveDirectory})
+	// A leader whose clock no peer has confirmed since its restart makes times inexact, but must leave no gap in the log.
+	a.restorable, _ = backup.ListRestorableTimes(context.Background(), backup.Options{Directory: archiveDirectory, AllowsInexactTime: true})
 	mayHaveGap := a.events["fault: "+fullDiskFault.name]
 	for _, shard := range status.Shards {
 		for _, replica := range shard.Replicas { // One that has just restarted reports an earlier index.
@@ -199,6 +200,7 @@ func (a *archiveOperator) stopArchive() {
 			a.fail("%s starts at %v, expected a retention of %v", wrongArchive, first, a.periods.Retention)
 		}
 	}
+	a.restorable, _ = backup.ListRestorableTimes(context.Background(), backup.Options{Directory: archiveDirectory})
 	last := &a.restorable[len(a.restorable)-1]
 	if last.First.Before(stoppedAt) {
 		last.Last = stoppedAt

@@ -45,22 +45,36 @@ type Clock struct {
 }
 
 // ReadPhysicalTime returns the time of Source, or of the wall clock.
-func (c *Clock) ReadPhysicalTime() Timestamp {
+func (c *Clock) ReadPhysicalTime() Timestamp { return c.ReadPhysicalState().Time }
+
+// ReadPhysicalState returns the reading of Source, or of the wall clock, which counts as confirmed.
+func (c *Clock) ReadPhysicalState() Reading {
 	if c.Source == nil {
-		return ReadWallClock()
+		return Reading{Time: ReadWallClock(), IsConfirmed: true}
 	}
-	return c.Source.ReadTime()
+	return c.Source.ReadState()
+}
+
+// GetRemoteLimit returns the highest timestamp of another shard that the clock may follow at the start of a migration or cut.
+func (c *Clock) GetRemoteLimit() Timestamp {
+	reading, latest := c.ReadPhysicalState(), c.GetLatest()
+	if reading.IsExact(latest) {
+		return max(reading.Time.AddDuration(MaxOffset), latest)
+	}
+	return max(reading.Time, latest).AddDuration(MaxOffset)
 }
 
 // GetLatest returns the highest timestamp that the clock has allocated or observed.
 func (c *Clock) GetLatest() Timestamp { return Timestamp(c.latest.Load()) }
 
 // AllocateTimestamp returns a timestamp above GetLatest, and not below the physical time.
-func (c *Clock) AllocateTimestamp() Timestamp {
-	physical := uint64(c.ReadPhysicalTime())
+func (c *Clock) AllocateTimestamp() Timestamp { return c.AllocateTimestampAt(c.ReadPhysicalTime()) }
+
+// AllocateTimestampAt is AllocateTimestamp for a caller that has read the physical time.
+func (c *Clock) AllocateTimestampAt(physical Timestamp) Timestamp {
 	for {
 		latest := c.latest.Load()
-		next := max(latest+1, physical)
+		next := max(latest+1, uint64(physical))
 		if c.latest.CompareAndSwap(latest, next) {
 			return Timestamp(next)
 		}

@@ -176,6 +176,9 @@ func (x *export) receiveAcks(connection context.Context, stream *stream) {
 		}
 		x.runEvent(connection, func(e *protocol.Exporter, now time.Time) {
 			x.versions.observeAck(&ack)
+			if err := x.driver.checkTimestampLimit(ack.TimestampLimit); err != nil {
+				e.HandleSourceFailure(now, err)
+			}
 			e.HandleAck(now, ack.Ack)
 			x.isImportLost.Store(e.IsImportLost())
 		})

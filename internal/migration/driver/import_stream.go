@@ -165,6 +165,7 @@ func (s *importSession) sendAcks(ctx context.Context) {
 				failpoint.RunHook(StepAcknowledge, string(protocol.KindImportChunk))
 			}
 			ack := routedAck{Ack: result.ack, ClusterVersion: s.driver.shard.GetReplica().GetClusterVersion()}
+			ack.TimestampLimit = s.driver.getTimestampLimit()
 			ack.IsWarming = s.warming.isLastRoundRunning.Load()
 			// Without the list of replicas, the source stages no tables.
 			if result.kind == protocol.KindBeginImport || result.isStaged {

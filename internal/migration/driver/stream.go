@@ -11,6 +11,7 @@ import (
 	"slices"
 
 	"github.com/slotkv/slotkv/internal/base/clusterversion"
+	"github.com/slotkv/slotkv/internal/base/hlc"
 	"github.com/slotkv/slotkv/internal/migration/protocol"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/rpc/failpoint"
@@ -42,6 +43,8 @@ type routedAck struct {
 	ClusterVersion clusterversion.Version `json:"cluster_version,omitzero"`
 	Leader         string                 `json:"leader,omitzero"`
 	Followers      []protocol.Follower    `json:"followers,omitzero"`
+	// TimestampLimit, unless 0, is the highest timestamp of a Handoff that leaves those of the destination as exact as they are.
+	TimestampLimit hlc.Timestamp `json:"timestamp_limit,omitzero"`
 }
 
 func formatImportStreamName(destination api.ShardID) string {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/catalog"
 	"github.com/slotkv/slotkv/internal/base/clock"
+	"github.com/slotkv/slotkv/internal/base/hlc"
 	"github.com/slotkv/slotkv/internal/migration/driver"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
@@ -41,6 +42,10 @@ type Archiver struct {
 	tasks    sync.WaitGroup
 	handlers transport.Registrations
 
+	// startedAt is the time of Start, and initialTimestamp the end of the archived log then, or 0.
+	startedAt        time.Time
+	initialTimestamp hlc.Timestamp
+
 	locations locationCache
 	writer    segmentWriter
 	// coordinator is nil unless this replica leads and archiving is on.
@@ -49,7 +54,7 @@ type Archiver struct {
 
 // Start runs an Archiver until Close.
 func Start(config Config) *Archiver {
-	a := &Archiver{Config: config}
+	a := &Archiver{Config: config, startedAt: time.Now(), initialTimestamp: config.Driver.GetArchiveState().Progress.Timestamp}
 	a.lifetime, a.stop = context.WithCancel(context.Background())
 	a.handlers = transport.Registrations{
 		writeSegment.Handle(a.Endpoint, a.serveWriteSegment),

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -41,6 +42,8 @@ type coordinator struct {
 	writers  replicaChooser
 	// segmentDueAt is when the next segment starts, however short the log is.
 	segmentDueAt time.Time
+	// writtenMarkers are those of this term.
+	writtenMarkers []changelog.InexactMarker
 	// compactedSince is zero unless every reachable replica lacks the next entry.
 	compactedSince time.Time
 
@@ -123,6 +126,9 @@ func (c *coordinator) archiveSegment(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := c.writeInexactMarkers(ctx); err != nil {
+		return err
+	}
 	request := &segmentRequest{
 		Target: c.target, Span: p.Span, After: shard.LogPosition{Index: p.Index, Timestamp: p.Timestamp}, SegmentStart: p.SegmentEnd,
 		ThroughIndex: closed.Index, GroupID: status.GroupID, Generation: p.Generation,
@@ -154,6 +160,28 @@ func (c *coordinator) archiveSegment(ctx context.Context) error {
 	}
 	p.renewBasesIfDue(c.target.BaseInterval, c.Shard.Store().EstimateBytes(p.Span.Slots))
 	return c.commitProgress()
+}
+
+// writeInexactMarkers follows the closing of a timestamp, and precedes the segment up to it.
+func (c *coordinator) writeInexactMarkers(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, segmentTimeout)
+	defer cancel()
+	for _, interval := range c.Shard.ReadInexactIntervals() {
+		marker := changelog.InexactMarker{InexactInterval: interval, Shard: c.Shard.ID(), Timeline: c.progress.Span.Timeline}
+		isExpired := interval.Last != 0 && c.progress.Timestamp.GetDurationSince(interval.Last) > c.target.Retention
+		if isExpired || slices.Contains(c.writtenMarkers, marker) {
+			continue
+		}
+		root, err := c.locations.openRoot(ctx, c.target)
+		if err == nil {
+			err = changelog.WriteInexactMarker(ctx, root, marker)
+		}
+		if err != nil {
+			return err
+		}
+		c.writtenMarkers = append(c.writtenMarkers, marker)
+	}
+	return nil
 }
 
 var errLogLost = errors.New("no replica has kept the log that the archive lacks")

@@ -13,6 +13,8 @@ import (
 const (
 	maxPruneInterval   = 10 * time.Minute
 	pruneRetryInterval = 15 * time.Second
+	// For clockCorrectionDelay after a start, pruning does not count the downtime, which may be a step of all clocks instead.
+	clockCorrectionDelay = time.Hour
 	// pruningSlot selects the one leader that prunes the archive, because a slot's history spans shards.
 	pruningSlot slot.ID = 0
 )
@@ -39,7 +41,7 @@ func (c *coordinator) runPruner(ctx context.Context) {
 	// The first run is early, so that frequent changes of leader do not postpone it forever.
 	for delay := min(interval, 2*segmentInterval); clock.Sleep(ctx, delay) == nil; {
 		var err error
-		if c.Shard.OwnsSlot(pruningSlot) {
+		if c.Shard.OwnsSlot(pruningSlot) && c.Shard.GetClock().ReadPhysicalState().IsConfirmed {
 			err = c.pruneArchive(ctx)
 		}
 		c.recordResult(ctx, taskPrune, err)
@@ -55,7 +57,11 @@ func (c *coordinator) pruneArchive(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return reader.Prune(ctx, c.Shard.GetClock().ReadPhysicalTime(), c.target.Retention)
+	now := c.Shard.GetClock().ReadPhysicalTime()
+	if uptime := time.Since(c.startedAt); c.initialTimestamp != 0 && uptime < clockCorrectionDelay {
+		now = min(now, c.initialTimestamp.AddDuration(uptime))
+	}
+	return reader.Prune(ctx, now, c.target.Retention)
 }
 
 func (a *Archiver) serveRestorableTimes(ctx context.Context, id api.ShardID) ([]api.TimeRange, error) {

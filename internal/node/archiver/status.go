@@ -9,7 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/slotkv/slotkv/internal/base/hlc"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 )
@@ -78,6 +77,9 @@ func (c *coordinator) buildStatus() api.ArchiveStatus {
 		status.PendingSlotCount, status.UnprotectedSlotCount = p.PendingSlots.Len(), p.UnprotectedSlots.Len()
 		status.GapCount, status.GapCause = p.GapCount, p.GapCause
 	}
+	if problem := c.describeInexactTimestamps(); problem != "" {
+		status.Errors = append(status.Errors, problem)
+	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	status.Writer = r.writer
@@ -85,6 +87,17 @@ func (c *coordinator) buildStatus() api.ArchiveStatus {
 		status.Errors = append(status.Errors, fmt.Sprintf("%s: %v", t, r.failures[t].err))
 	}
 	return status
+}
+
+// describeInexactTimestamps returns "" if they are exact.
+func (c *coordinator) describeInexactTimestamps() string {
+	switch {
+	case !c.Shard.HasInexactTimestamps():
+		return ""
+	case c.Shard.GetClock().ReadPhysicalState().IsConfirmed:
+		return "wrong clocks have moved the shard's commit timestamps into the future, so the present is not restorable until real time reaches them"
+	}
+	return "no majority of the machines has confirmed the leader's clock, so the present is not restorable; synchronize the clocks"
 }
 
 // GetStatus reports false unless this replica leads and archiving is on.
@@ -109,8 +122,8 @@ func (a *Archiver) ListWarnings() (warnings []string) {
 	if status.HasOpenGap() {
 		warnings = append(warnings, "the archive has a gap, and the new base is incomplete"+advice)
 	}
-	if c.Shard.GetClock().GetLatest().GetDurationSince(c.Shard.GetClock().ReadPhysicalTime()) > hlc.MaxOffset {
-		warnings = append(warnings, "a wrong clock has moved the shard's commit timestamps into the future, so a restore to the present would omit its recent writes")
+	if problem := c.describeInexactTimestamps(); problem != "" {
+		warnings = append(warnings, problem)
 	}
 	c.report.mutex.Lock()
 	defer c.report.mutex.Unlock()

@@ -14,7 +14,8 @@ import (
 // history links the spans of all shards by their slots. It has no I/O.
 type history struct {
 	// spans are ordered by their starts, so each follows its predecessors.
-	spans []*linkedSpan
+	spans          []*linkedSpan
+	inexactMarkers []InexactMarker
 }
 
 type linkedSpan struct {
@@ -51,7 +52,7 @@ func linkHistory(spans []*linkedSpan, bases []*baseSummary) history {
 			spansByEnd[span.end] = append(spansByEnd[span.end], span)
 		}
 	}
-	return history{spans}
+	return history{spans: spans}
 }
 
 // attachBases skips a base whose entry the archive does not have yet.

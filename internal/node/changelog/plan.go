@@ -83,6 +83,12 @@ func (r *Reader) PlanRestore(ctx context.Context, timestamp hlc.Timestamp, slots
 	if !uncovered.IsEmpty() {
 		return nil, &UncoveredError{timestamp, uncovered, r.ListRestorableTimes(slots)}
 	}
+	for _, inexact := range r.listRefusedIntervals(slots) {
+		if inexact.first <= timestamp && timestamp <= inexact.last {
+			return nil, fmt.Errorf("time %s is inexact: wrong or unconfirmed clocks have parted the commit timestamps from real time from %s to %s; "+
+				"choose another time, or use --allow-inexact-time to restore by those timestamps", timestamp, inexact.first, inexact.last)
+		}
+	}
 	logs, manifests := map[api.SpanID]*spanLog{}, map[string]*BaseManifest{}
 	for _, c := range chains {
 		manifests[c.base.getName()] = &BaseManifest{}

@@ -59,13 +59,14 @@ func (r *Reader) limitByReservations(ctx context.Context, horizon, now hlc.Times
 }
 
 // Prune deletes what no restore to the last retention needs. That period ends at now, or at the last restorable time if
-// that is earlier, so an archive that has stopped growing loses nothing.
+// that is earlier, so an archive that has stopped growing loses nothing. Inexact times do not count towards it.
 func (r *Reader) Prune(ctx context.Context, now hlc.Timestamp, retention time.Duration) error {
 	intervals := r.listCoveredIntervals(slot.NewFullSet())
 	if len(intervals) == 0 {
 		return nil
 	}
-	horizon, err := r.limitByReservations(ctx, min(now, intervals[len(intervals)-1].last).AddDuration(-retention), now)
+	end := min(now, intervals[len(intervals)-1].last)
+	horizon, err := r.limitByReservations(ctx, r.subtractExactDuration(end, retention), now)
 	if err == nil && horizon > r.horizon {
 		err = writeRecord(ctx, r.root, horizonName, horizon)
 	}
@@ -96,10 +97,13 @@ func (r *Reader) Prune(ctx context.Context, now hlc.Timestamp, retention time.Du
 		}
 		return r.deleteSpan(ctx, span)
 	})
+	if err == nil {
+		err = r.deleteInexactMarkers(ctx, horizon)
+	}
 	if err != nil {
 		return err
 	}
-	return r.deleteBases(ctx, neededBases, horizon, now)
+	return r.deleteBases(ctx, neededBases, horizon, r.subtractExactDuration(end, maxBaseDuration))
 }
 
 // deleteSegments deletes the segments that end at or before through.
@@ -138,8 +142,8 @@ func (r *Reader) deleteSpan(ctx context.Context, span *linkedSpan) error {
 	return err
 }
 
-// deleteBases deletes the bases before horizon that are not needed, and the files of failed ones.
-func (r *Reader) deleteBases(ctx context.Context, needed map[string]bool, horizon, now hlc.Timestamp) error {
+// deleteBases deletes the bases before horizon that are not needed, and the files of incomplete ones before failedBefore.
+func (r *Reader) deleteBases(ctx context.Context, needed map[string]bool, horizon, failedBefore hlc.Timestamp) error {
 	names, err := r.root.OpenSubdirectory(baseDirectory).List(ctx)
 	if err != nil {
 		return err
@@ -154,7 +158,7 @@ func (r *Reader) deleteBases(ctx context.Context, needed map[string]bool, horizo
 		baseName := formatName(id.Start, id.Shard)
 		_, isComplete := slices.BinarySearch(names, baseName+recordSuffix)
 		isExpired := r.basesByName[name] != nil && id.Start < horizon && !needed[baseName]
-		if isExpired || !isComplete && now.GetDurationSince(id.Start) > maxBaseDuration {
+		if isExpired || !isComplete && id.Start < failedBefore {
 			expired = append(expired, &Base{Shard: id.Shard, Timestamp: id.Start})
 		}
 	}

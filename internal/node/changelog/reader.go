@@ -24,6 +24,9 @@ const maxConcurrentRequests = 16
 
 // Reader knows which slots an archive covers at which times. Only Refresh changes it, and that leaves a copy of it unchanged.
 type Reader struct {
+	// AllowsInexactTimes makes the times restorable at which wrong clocks have parted the timestamps from real time.
+	AllowsInexactTimes bool
+
 	root objectstore.Root
 	// spansByName and basesByName cache the immutable records.
 	spansByName map[string]*api.Span
@@ -79,6 +82,9 @@ func (r *Reader) Refresh(ctx context.Context) (err error) {
 		return err
 	}
 	r.history = linkHistory(spans, slices.Collect(maps.Values(r.basesByName)))
+	if r.inexactMarkers, err = r.listInexactMarkers(ctx); err != nil {
+		return err
+	}
 	return readOptionalRecord(ctx, r.root, horizonName, &r.horizon)
 }
 
@@ -185,9 +191,17 @@ func (r *Reader) listSegments(ctx context.Context, id api.SpanID, hour string) (
 	return segments, err
 }
 
+// listRefusedIntervals returns the covered times of slots that only AllowsInexactTimes admits.
+func (r *Reader) listRefusedIntervals(slots slot.Set) []interval {
+	if r.AllowsInexactTimes {
+		return nil
+	}
+	return r.listInexactIntervals(slots)
+}
+
 // ListRestorableTimes returns the times, in ascending order, at which the archive covers all of slots.
 func (r *Reader) ListRestorableTimes(slots slot.Set) (ranges []api.TimeRange) {
-	for _, covered := range r.listCoveredIntervals(slots) {
+	for _, covered := range subtractIntervals(r.listCoveredIntervals(slots), r.listRefusedIntervals(slots)) {
 		if covered.last >= r.horizon {
 			ranges = append(ranges, api.TimeRange{First: max(covered.first, r.horizon).ToTime(), Last: covered.last.ToTime()})
 		}

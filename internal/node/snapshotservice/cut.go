@@ -1,6 +1,7 @@
 package snapshotservice
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -79,9 +80,7 @@ func (s *Service) servePinCut(ctx context.Context, shards []api.CutShard) (cut a
 		})
 		return cut, fmt.Errorf("hold the shards: %w", err)
 	}
-	for _, p := range participants {
-		cut.Timestamp = max(cut.Timestamp, p.heldAt)
-	}
+	cut.Timestamp = s.chooseCutTimestamp(participants)
 	err = runCutStep(ctx, participants, cutStepTimeout, func(ctx context.Context, p *cutParticipant) (err error) {
 		p.markerIndex, err = finishCut.CallRoute(ctx, s.endpoint, p.route, cutStep{p.Shard, cutID, cut.Timestamp, p.PinningReplicas})
 		return err
@@ -94,6 +93,17 @@ func (s *Service) servePinCut(ctx context.Context, shards []api.CutShard) (cut a
 		cut.Snapshots = append(cut.Snapshots, api.SnapshotID{Shard: p.Shard, Index: p.markerIndex})
 	}
 	return cut, nil
+}
+
+// chooseCutTimestamp returns the highest timestamp of the holds, except for those that wrong clocks have moved into the future.
+func (s *Service) chooseCutTimestamp(participants []*cutParticipant) (timestamp hlc.Timestamp) {
+	reading := s.shard.GetClock().ReadPhysicalState()
+	for _, p := range participants {
+		if !reading.IsConfirmed || reading.IsExact(p.heldAt) {
+			timestamp = max(timestamp, p.heldAt)
+		}
+	}
+	return cmp.Or(timestamp, reading.Time)
 }
 
 // findCutLeader also opens the connection that the hold will use. Release 0.4.0 serves both methods.

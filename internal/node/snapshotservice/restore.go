@@ -54,7 +54,7 @@ func (s *Service) executeOnSlots(requests []shard.Request) (response api.Restore
 			response.Committed.Add(requests[i].Slot)
 		}
 	}
-	response.Timestamp = s.shard.GetClock().AllocateTimestamp()
+	response.Timestamp, response.HasInexactTimestamps = s.shard.GetClock().AllocateTimestamp(), s.shard.HasInexactTimestamps()
 	return response
 }
 
@@ -249,6 +249,7 @@ func (s *Service) isDiskFull() bool {
 }
 
 // observeRestoreClock also follows the undo time on a shard whose timestamps are ahead of its physical time.
+// The response's timestamp shows the command if timestamp was too far ahead.
 func (s *Service) observeRestoreClock(timestamp hlc.Timestamp) {
 	clock := s.shard.GetClock()
 	if timestamp <= max(clock.ReadPhysicalTime(), clock.GetLatest()).AddDuration(hlc.MaxOffset) {

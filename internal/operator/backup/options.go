@@ -35,6 +35,8 @@ type Options struct {
 	Slots slot.Set
 	// ToTime, unless nil, makes Directory an archive, and selects the time that a restore loads.
 	ToTime *time.Time
+	// AllowsInexactTime admits a ToTime at which the commit timestamps were inexact, and a restore that cannot be undone because they are now.
+	AllowsInexactTime bool
 	// IsDryRun makes a restore report what it would change.
 	IsDryRun bool
 	// ResumedID, unless 0, is the ID of a failed RestoreTags, whose finished tags are not restored again.

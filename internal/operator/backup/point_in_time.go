@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -42,6 +43,7 @@ func (s *session) openArchive(ctx context.Context) (archiveID string, _ *changel
 		return "", nil, err
 	}
 	reader := changelog.NewReader(s.store)
+	reader.AllowsInexactTimes = s.AllowsInexactTime
 	return archiveID, reader, reader.Refresh(ctx)
 }
 
@@ -97,10 +99,32 @@ func (r *restorer) releaseTime(ctx context.Context) {
 	}
 }
 
+// promisesUndo is false for a backup, whose cluster may have no archive.
+func (r *restorer) promisesUndo() bool {
+	return r.isArchive() && r.manifest.ClusterID == r.status.Load().ClusterID
+}
+
+// inspectClocks follows a first inspection. Its own shows whether each shard follows the highest timestamp of that one.
+func (r *restorer) inspectClocks(ctx context.Context) error {
+	if !r.promisesUndo() {
+		return nil
+	}
+	_, err := r.runStep(ctx, api.RestoreStepInspect)
+	return cmp.Or(err, r.checkUndoIsExact())
+}
+
+func (r *restorer) checkUndoIsExact() error {
+	if r.promisesUndo() && !r.inexactSlots.IsEmpty() && !r.AllowsInexactTime {
+		return fmt.Errorf("the restore could not be undone, because the commit timestamps of slots %s are inexact or over %s behind those of others; "+
+			"synchronize the clocks and see 'slotkv archive status', or use --allow-inexact-time to restore without an undo", r.inexactSlots, hlc.MaxOffset)
+	}
+	return nil
+}
+
 // chooseUndoTime returns a whole millisecond after all commits that the restore has seen, and before all its further ones.
-// It returns the zero time for a backup, whose cluster may have no archive.
+// It returns the zero time if no such time exists.
 func (r *restorer) chooseUndoTime() time.Time {
-	if !r.isArchive() || r.manifest.ClusterID != r.status.Load().ClusterID {
+	if !r.promisesUndo() || !r.inexactSlots.IsEmpty() {
 		return time.Time{}
 	}
 	undoTime := r.clock.GetLatest().ToTime().Truncate(time.Millisecond).Add(time.Millisecond)

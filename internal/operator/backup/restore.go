@@ -50,6 +50,11 @@ func Restore(ctx context.Context, client *admin.Client, options Options) (Summar
 		return Summary{}, err
 	}
 	r.inspectedIDs = inspection.SlotsByRestoreID
+	if inspection.Fenced.IsEmpty() {
+		if err := r.inspectClocks(ctx); err != nil {
+			return Summary{}, fmt.Errorf("no key was changed: %w", err)
+		}
+	}
 	// After an interrupted release, loading again would delete the writes to the released slots.
 	needsLoad := inspection.Loaded != r.Slots || r.Reloads
 	if r.IsDryRun {
@@ -233,6 +238,9 @@ func (r *restorer) loadSlots(ctx context.Context, areIntact bool) error {
 		return fmt.Errorf("no key was deleted: %w", err)
 	}
 	err := r.fenceSlots(ctx)
+	if err == nil && areIntact {
+		err = r.checkUndoIsExact()
+	}
 	if err != nil {
 		ctx, cancel := r.startCleanup(ctx)
 		defer cancel()

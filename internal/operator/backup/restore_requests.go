@@ -46,6 +46,8 @@ type restorer struct {
 	clock hlc.Clock
 	// markerID distinguishes the marker of a restore of tags, and is otherwise 0.
 	markerID uint32
+	// inexactSlots are on shards whose timestamps are inexact, or too far behind to follow clock.
+	inexactSlots slot.Set
 	// reservation is the file of reserveTime, or empty.
 	reservation string
 	undoTime    time.Time
@@ -85,11 +87,15 @@ func (r *restorer) runStep(ctx context.Context, step api.RestoreStep) (inspectio
 	inspection.SlotsByRestoreID = map[uint64]slot.Set{}
 	err = r.sendToOwners(ctx, r.Slots, func(shard api.ShardStatus, pending slot.Set) (api.RestoreResponse, error) {
 		first, _ := pending.FindNext(0)
+		sentTimestamp := r.clock.GetLatest()
 		response, err := r.sendStep(ctx, shard, api.RestoreStepRequest{
-			Shard: shard.ID, RestoreID: r.restoreID, Step: step, ReplacesKeys: r.ReplacesKeys, Timestamp: r.clock.GetLatest(),
+			Shard: shard.ID, RestoreID: r.restoreID, Step: step, ReplacesKeys: r.ReplacesKeys, Timestamp: sentTimestamp,
 			Slots: pending.Intersect(slot.NewRangeSet(first, min(first+maxSlotsPerStep, slot.Count)-1)),
 		})
 		r.clock.ObserveTimestamp(response.Timestamp)
+		if !response.Committed.IsEmpty() && (response.HasInexactTimestamps || response.Timestamp < sentTimestamp) {
+			r.inexactSlots = r.inexactSlots.Union(response.Committed)
+		}
 		if r.IsDryRun && response.Inspection.KeyCount == 0 && response.Inspection.WithKeys.Overlaps(response.Committed) {
 			response.Refusal = "its leader cannot count the keys for --dry-run; finish the upgrade first"
 		}

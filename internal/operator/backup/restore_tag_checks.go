@@ -25,6 +25,8 @@ func (t *tagsRestorer) checkTags(ctx context.Context) error {
 	inspection, err := t.runStep(ctx, api.RestoreStepInspect)
 	if err == nil && !inspection.Fenced.IsEmpty() {
 		err = fmt.Errorf("slots %s belong to an incomplete restore or live import", inspection.Fenced)
+	} else if err == nil {
+		err = t.inspectClocks(ctx)
 	}
 	return err
 }

@@ -99,6 +99,8 @@ type RestoreResponse struct {
 	Inspection RestoreInspection `json:"survey,omitzero"`
 	// Timestamp is above the commit timestamps of all that the request has read or written.
 	Timestamp hlc.Timestamp `json:"timestamp,omitzero"`
+	// HasInexactTimestamps means that the archive will refuse the present time for this shard.
+	HasInexactTimestamps bool `json:"has_inexact_timestamps,omitzero"`
 	// LeaseID and ClusterVersion answer RestoreStepInspect.
 	LeaseID        uint64                 `json:"lease_id,omitempty"`
 	ClusterVersion clusterversion.Version `json:"cluster_version,omitempty"`

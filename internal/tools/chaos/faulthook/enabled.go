@@ -27,6 +27,7 @@ func InstallHooks(files vfs.FS) vfs.FS {
 	}
 	if directory := os.Getenv(DirectoryVariable); directory != "" {
 		files = NewUndoFS(files, directory)
+		loadClockOffset(directory) // A process may start with a wrong clock.
 		go pollClockOffset(directory)
 	}
 	return files
@@ -34,9 +35,13 @@ func InstallHooks(files vfs.FS) vfs.FS {
 
 func pollClockOffset(directory string) {
 	for range time.Tick(clockPollInterval) {
-		// A missing file means no offset.
-		content, _ := os.ReadFile(filepath.Join(directory, clockOffsetFile))
-		offsetMillis, _ := strconv.ParseInt(string(content), 10, 64)
-		clock.OffsetMillis.Store(offsetMillis)
+		loadClockOffset(directory)
 	}
+}
+
+func loadClockOffset(directory string) {
+	// A missing file means no offset.
+	content, _ := os.ReadFile(filepath.Join(directory, clockOffsetFile))
+	offsetMillis, _ := strconv.ParseInt(string(content), 10, 64)
+	clock.OffsetMillis.Store(offsetMillis)
 }

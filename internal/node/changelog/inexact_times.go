@@ -1,0 +1,141 @@
+package changelog
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math"
+	"path"
+	"slices"
+	"time"
+
+	"github.com/slotkv/slotkv/internal/base/hlc"
+	"github.com/slotkv/slotkv/internal/base/objectstore"
+	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/rpc/api"
+)
+
+const (
+	inexactDirectory    = "inexact"
+	inexactMarkerFormat = "%d-%d.timeline-%d.from-%d-to-%d"
+)
+
+// InexactMarker names an empty file. An open one applies up to the end of Timeline, unless a closed one has its Shard and ID.
+type InexactMarker struct {
+	hlc.InexactInterval
+	Shard    api.ShardID
+	Timeline hlc.Timestamp
+}
+
+func (m InexactMarker) formatName() string {
+	return fmt.Sprintf(inexactMarkerFormat, m.ID, m.Shard, m.Timeline, m.First, m.Last)
+}
+
+func (m InexactMarker) isClosedBy(other InexactMarker) bool {
+	return m.Last == 0 && other.Last != 0 && m.Shard == other.Shard && m.ID == other.ID
+}
+
+// WriteInexactMarker precedes each segment that has entries of the marker's interval.
+func WriteInexactMarker(ctx context.Context, store objectstore.Store, marker InexactMarker) error {
+	return store.Put(ctx, path.Join(inexactDirectory, marker.formatName()), nil)
+}
+
+// listInexactMarkers follows the search for the ends of the spans, so it has the markers of all their segments.
+func (r *Reader) listInexactMarkers(ctx context.Context) (markers []InexactMarker, _ error) {
+	names, err := r.root.OpenSubdirectory(inexactDirectory).List(ctx)
+	for _, name := range names {
+		var m InexactMarker
+		if _, err := fmt.Sscanf(name, inexactMarkerFormat, &m.ID, &m.Shard, &m.Timeline, &m.First, &m.Last); err == nil && name == m.formatName() {
+			markers = append(markers, m)
+		}
+	}
+	return markers, err
+}
+
+// deleteInexactMarkers deletes those that end before horizon, the open ones first.
+func (r *Reader) deleteInexactMarkers(ctx context.Context, horizon hlc.Timestamp) error {
+	expired := slices.DeleteFunc(slices.Clone(r.inexactMarkers), func(m InexactMarker) bool { return m.Last == 0 || m.Last >= horizon })
+	open := slices.DeleteFunc(slices.Clone(r.inexactMarkers), func(m InexactMarker) bool { return !slices.ContainsFunc(expired, m.isClosedBy) })
+	for _, marker := range append(open, expired...) {
+		if err := r.root.Delete(ctx, path.Join(inexactDirectory, marker.formatName())); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// listInexactIntervals returns the disjoint intervals, in ascending order, in which the timestamps of some of slots are inexact.
+func (h history) listInexactIntervals(slots slot.Set) (merged []interval) {
+	var intervals []interval
+	for _, marker := range h.inexactMarkers {
+		if !slices.ContainsFunc(h.inexactMarkers, marker.isClosedBy) {
+			for _, span := range h.spans {
+				intervals = append(intervals, span.listMarkedIntervals(marker, slots)...)
+			}
+		}
+	}
+	slices.SortFunc(intervals, func(a, b interval) int { return cmp.Compare(a.first, b.first) })
+	for _, next := range intervals {
+		if count := len(merged); count > 0 && next.first <= merged[count-1].last+1 {
+			merged[count-1].last = max(merged[count-1].last, next.last)
+		} else {
+			merged = append(merged, next)
+		}
+	}
+	return merged
+}
+
+// listMarkedIntervals returns the times of the span that marker makes inexact for slots. They include those from a handoff to
+// the start of the span, if the timestamp of either is inexact.
+func (s *linkedSpan) listMarkedIntervals(marker InexactMarker, slots slot.Set) (intervals []interval) {
+	addInterval := func(first, last hlc.Timestamp) {
+		if first <= last {
+			intervals = append(intervals, interval{first, last})
+		}
+	}
+	isMarked := func(span *linkedSpan) bool {
+		return span.Shard == marker.Shard && (marker.Last != 0 || span.Timeline <= marker.Timeline)
+	}
+	first, markerLast := s.Start, cmp.Or(marker.Last, math.MaxInt64)
+	for _, link := range s.links {
+		if end := link.predecessor.end; link.slots.Overlaps(slots) {
+			first = min(first, end+1)
+			if isMarked(link.predecessor) && marker.First <= end && end <= markerLast {
+				addInterval(end+1, s.Start)
+			}
+		}
+	}
+	if isMarked(s) && s.Slots.Overlaps(slots) {
+		addInterval(max(first, marker.First), min(s.end, markerLast))
+	}
+	return intervals
+}
+
+// subtractIntervals takes and returns disjoint intervals in ascending order.
+func subtractIntervals(intervals, excluded []interval) (remaining []interval) {
+	for _, rest := range intervals {
+		for _, e := range excluded {
+			if e.first <= rest.last && rest.first <= e.last {
+				if rest.first < e.first {
+					remaining = append(remaining, interval{rest.first, e.first - 1})
+				}
+				rest.first = e.last + 1
+			}
+		}
+		if rest.first <= rest.last {
+			remaining = append(remaining, rest)
+		}
+	}
+	return remaining
+}
+
+// subtractExactDuration returns the time that precedes end by duration, without counting inexact times. So no step of the clocks shortens a period.
+func (h history) subtractExactDuration(end hlc.Timestamp, duration time.Duration) hlc.Timestamp {
+	start := end.AddDuration(-duration)
+	for _, inexact := range slices.Backward(h.listInexactIntervals(slot.NewFullSet())) {
+		if inexact.first < end && inexact.last > start {
+			start -= min(min(inexact.last, end)-inexact.first, start)
+		}
+	}
+	return start
+}
