@@ -130,6 +130,16 @@ func printArchiveReport(cmd *cobra.Command, report backup.ArchiveReport) error {
 		fmt.Fprintf(w, "archiving:\tto %s\n", report.Directory)
 		fmt.Fprintf(w, "retention:\t%s, with a base at least every %s\n", toDuration(report.RetentionSeconds), toDuration(report.BaseIntervalSeconds))
 		writeRestorableTimes(w, report.Restorable)
+		for _, gap := range report.Gaps {
+			kind := "gap"
+			if gap.IsFork {
+				kind = "fork"
+			}
+			fmt.Fprintf(w, "%s:\t%s, in slots %s\n", kind, gap.TimeRange, gap.Slots)
+		}
+		for _, times := range report.Inexact {
+			fmt.Fprintf(w, "inexact:\t%s\n", times)
+		}
 		fmt.Fprintln(w, "\nSHARD\tLAG\tBACKLOG\tSLOTS DUE FOR A BASE\tWRITER\tGAPS\tLAST GAP")
 		for _, shard := range report.Shards {
 			if shard.RunID == "" {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/slotkv/slotkv/internal/operator/backup"
 	"github.com/slotkv/slotkv/internal/testutil/clustertest"
 	"github.com/slotkv/slotkv/internal/tools/chaos/faulthook"
 )
@@ -226,16 +227,19 @@ func TestRestartKeepsTheRetention(t *testing.T) {
 	require.Contains(t, c.RunCLI("archive", "status"), "720h")
 }
 
-func TestNewClusterGetsTheRequiredWatchesThatFollowedTheBase(t *testing.T) {
+func TestNewClusterGetsTheRequiredWatchesOfItsTime(t *testing.T) {
 	c := startArchivedCluster(t)
+	beforeChange := markTime()
 	c.RunCLI("settings", "--require-watch", "*wallet")
-	time.Sleep(7 * time.Second)
-	toTime := markTime()
+	afterChange := markTime()
+	c.RunCLI("settings", "--require-watch", "*inventory")
 	c.waitUntilArchived()
 	c.Kill(c.Processes...)
 	target := startCluster(t, clustertest.Options{ShardCount: 1})
 	target.locationArgs = c.locationArgs
-	target.restoreTime(toTime, "--slots", "0")
+	target.restoreTime(beforeChange, "--slots", "0")
+	require.NotContains(t, target.RunCLI("settings"), "*wallet")
+	target.restoreTime(afterChange, "--slots", "0")
 	require.Contains(t, target.RunCLI("settings"), "*wallet")
 }
 
@@ -246,6 +250,73 @@ func TestDeletedSegmentCausesANewBase(t *testing.T) {
 	segments, _ := filepath.Glob(filepath.Join(c.directory, "log/*-0/*/*.segment"))
 	require.NoError(t, os.Remove(segments[0]))
 	time.Sleep(32 * time.Second)
-	require.Contains(t, c.waitUntilArchived().Shards[0].GapCause, "lacks the segment")
 	c.requireRestoredValues(markTime(), "deleted")
+	require.Contains(t, c.waitUntilArchived().Shards[0].GapCause, "lacks a file")
+}
+
+func TestTimesThatNeedADeletedFileAreNotListed(t *testing.T) {
+	for _, pattern := range []string{"log/*-0/*/*.segment", "bases/*-0/part-*", "spans/*-0.ended-*"} {
+		t.Run(pattern[:3], func(t *testing.T) {
+			c := startArchivedCluster(t)
+			c.writeValues("deleted")
+			c.Migrate("100-199", 1)
+			lostAt := markTime()
+			c.waitUntilArchived()
+			names, _ := filepath.Glob(filepath.Join(c.directory, pattern))
+			require.NoError(t, os.Remove(names[0]))
+			lostTime, _ := time.Parse(time.RFC3339Nano, lostAt)
+			listed, err := backup.ListRestorableTimes(t.Context(), backup.Options{Directory: c.directory})
+			require.NoError(t, err)
+			report := c.waitUntilArchived()
+			for _, r := range slices.Concat(listed, report.Restorable) {
+				require.True(t, lostTime.Before(r.First) || lostTime.After(r.Last), "%s is listed in %s", lostAt, r)
+			}
+			require.Positive(t, report.Shards[0].GapCount)
+			c.requireRefusal("no key was changed", lostAt)
+			c.requireRestoredValues(markTime(), "deleted")
+		})
+	}
+}
+
+func TestLossOfAWholeShardCountsAsAGap(t *testing.T) {
+	c := startArchivedCluster(t)
+	beforeLoss, nodes := c.writeValues("before"), c.ListShardNodes(1)
+	c.waitUntilArchived()
+	c.Kill(nodes...)
+	for _, node := range nodes {
+		require.NoError(t, os.RemoveAll(c.GetDataDirectory(node)))
+	}
+	c.Start(nodes...)
+	time.Sleep(5 * time.Second)
+	clustertest.RequireSuccess(t, "force-recovery", "--seed", nodes[0].ClientAddress, "--accept-data-loss")
+	report := c.waitUntilArchived()
+	require.Equal(t, []int{0, 1, 1}, []int{report.Shards[0].GapCount, report.Shards[1].GapCount, len(report.Gaps)})
+	require.Contains(t, report.Shards[1].GapCause, "which the location lacks")
+	require.Contains(t, c.RunCLI("archive", "status"), "in slots 8192-16383")
+	c.requireRestoredValues(beforeLoss, "before")
+}
+
+func TestOutdatedCopyAfterAStaleMapIsNeverRestored(t *testing.T) {
+	c := startArchivedCluster(t)
+	c.writeValues("outdated")
+	time.Sleep(time.Second)
+	survivor := c.FindFollowers(0)[0]
+	c.Stop(survivor)
+	c.Migrate("0-99", 1)
+	c.writeValues("current")
+	c.waitUntilArchived()
+	c.Kill(slices.DeleteFunc(slices.Clone(c.Processes), func(process *clustertest.Process) bool { return process == survivor })...)
+	c.Start(survivor)
+	time.Sleep(5 * time.Second)
+	clustertest.RequireSuccess(t, "force-recovery", "--seed", survivor.ClientAddress, "--accept-data-loss", "--accept-stale-map")
+	time.Sleep(7 * time.Second)
+	require.Equal(t, "outdated", c.NewNodeClient(survivor).Get(t.Context(), lowKey).Val())
+	duringFork := markTime()
+	time.Sleep(7 * time.Second)
+	c.Start(slices.Concat(c.ListControllers(), c.ListShardNodes(1))...)
+	c.waitUntilArchived()
+	c.client = c.NewClient()
+	require.NoError(t, c.client.Set(t.Context(), lowKey, "later", 0).Err())
+	c.restoreTime(duringFork, "--slots", "5")
+	c.requireValues("current", "current")
 }

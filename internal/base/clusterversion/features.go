@@ -27,6 +27,10 @@ const (
 	MessageLogs = Feature(Release060)
 	// JointChanges are the log entries that promote new replicas and remove the replaced ones in one step.
 	JointChanges = Feature(Release060)
+	// RevokedSpans name the outdated copies of slots that a repair of the ownership has discarded.
+	RevokedSpans = Feature(Release060)
+	// ArchivedCatalogs means that every replica writes the changes of the catalog into its segments.
+	ArchivedCatalogs = Feature(Release060)
 )
 
 // Supports reports whether a group or a peer of version v understands feature.

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/slotkv/slotkv/internal/base/catalog"
+	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/base/hlc"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/rpc/api"
@@ -22,6 +23,8 @@ type OwnershipChange struct {
 	Slots slot.Set `json:"slots"`
 	// HandoffTimestamp is that of an Activate. The slots that any other entry adds continue no history.
 	HandoffTimestamp hlc.Timestamp `json:"handoff_timestamp,omitzero"`
+	// IsRepair means that the slots that the entry removes were outdated copies.
+	IsRepair bool `json:"is_repair,omitzero"`
 }
 
 // ArchiveState is what any later leader needs to continue the shard's change log. It is empty until a timeline starts.
@@ -58,7 +61,8 @@ func (s *State) updateArchiveState(index uint64, entry *Entry, previous slot.Set
 		s.store.DeleteRecord(archiveKey)
 		s.discardChanges(index)
 	case served != previous:
-		change := &OwnershipChange{index, entry.Timestamp, served, entry.HandoffTimestamp}
+		isRepair := entry.Kind == KindRepairOwnership && entry.ClusterVersion.Supports(clusterversion.RevokedSpans)
+		change := &OwnershipChange{index, entry.Timestamp, served, entry.HandoffTimestamp, isRepair}
 		s.archive.Changes = append(s.archive.Changes, change)
 		s.store.PutRecord(formatChangeKey(index), encodeJSON(change))
 	}

@@ -60,6 +60,8 @@ func Start(config Config) *Archiver {
 		writeSegment.Handle(a.Endpoint, a.serveWriteSegment),
 		api.GetArchiveStatus.Handle(a.Endpoint, a.serveStatus),
 		api.ListRestorableTimes.Handle(a.Endpoint, a.serveRestorableTimes),
+		api.AuditArchive.Handle(a.Endpoint, a.serveAudit),
+		api.GetArchiveCoverage.Handle(a.Endpoint, a.serveCoverage),
 	}
 	a.tasks.Go(a.followAssignment)
 	return a

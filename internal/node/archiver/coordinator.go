@@ -11,6 +11,7 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/backoff"
 	"github.com/slotkv/slotkv/internal/base/clock"
+	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/migration/protocol"
 	"github.com/slotkv/slotkv/internal/node/changelog"
@@ -36,7 +37,7 @@ type coordinator struct {
 	report statusReport
 	// lastReader shares the cached records of the archive between pruning and status requests.
 	lastReader atomic.Pointer[changelog.Reader]
-	loss       atomic.Pointer[segmentLoss]
+	audit      atomic.Pointer[auditResult]
 
 	progress progress
 	writers  replicaChooser
@@ -83,13 +84,13 @@ func (a *Archiver) runCoordinator(ctx context.Context, current assignment) {
 func (c *coordinator) runStep(ctx context.Context) (hasWorked bool, _ error) {
 	state := c.Driver.GetArchiveState()
 	c.progress = progress{state.Progress}
-	switch loss := c.loss.Load(); {
+	switch audit := c.getAuditResult(&state.Progress); {
 	case c.progress.RunID != c.target.RunID:
 		return true, c.startTimeline("")
 	case c.progress.Generation != c.Shard.GetReplica().GetStatus().Generation:
 		return true, c.startTimeline("the shard has had a forced recovery")
-	case loss != nil && loss.timeline == c.progress.Span.Timeline:
-		return true, c.startTimeline(loss.cause.Error())
+	case !audit.brokenSlots.IsEmpty():
+		return true, c.startTimeline(fmt.Sprintf("the archive lacks a file that slots %s need", audit.brokenSlots))
 	case len(state.Changes) > maxOwnershipChanges:
 		return true, c.startTimeline(fmt.Sprintf("over %d migrations have ended while the archive was unreachable", maxOwnershipChanges))
 	}
@@ -140,7 +141,7 @@ func (c *coordinator) archiveSegment(ctx context.Context) error {
 		request.ThroughIndex, request.EndsSpan = closed.Index, true
 	}
 	result := segmentResult{Through: closed, SegmentEnd: closed.Timestamp}
-	if !p.Span.Slots.IsEmpty() {
+	if !p.Span.Slots.Union(p.Span.Revoked).IsEmpty() {
 		result, err = c.requestSegment(ctx, request)
 	}
 	if errors.Is(err, errLogLost) {
@@ -155,7 +156,7 @@ func (c *coordinator) archiveSegment(ctx context.Context) error {
 	} else if p.Index == closed.Index {
 		c.segmentDueAt = startedAt.Add(segmentInterval)
 	}
-	if c.base == nil { // A running base may have read the earlier settings.
+	if c.base == nil && !c.Shard.Supports(clusterversion.ArchivedCatalogs) { // A running base may have read the earlier settings.
 		p.observeCatalog(c.Shard.GetCatalog().SelectBackedUpSections().GetVersion())
 	}
 	p.renewBasesIfDue(c.target.BaseInterval, c.Shard.Store().EstimateBytes(p.Span.Slots))

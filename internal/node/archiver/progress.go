@@ -23,10 +23,13 @@ func (p *progress) addSegment(result segmentResult) {
 // startSpan follows the segment that ends at change, and returns the added slots. They need a base even if they continue a
 // history, because this shard knows neither the age of their last one nor whether their source has had a gap since.
 func (p *progress) startSpan(change *protocol.OwnershipChange) (added slot.Set) {
-	added = change.Slots.Subtract(p.Span.Slots)
+	added, removed := change.Slots.Subtract(p.Span.Slots), p.Span.Slots.Subtract(change.Slots)
 	p.Span = api.Span{
 		SpanID: api.SpanID{Shard: p.Span.Shard, Start: change.Timestamp}, Timeline: p.Span.Timeline,
 		Slots: change.Slots, Kept: change.Slots.Subtract(added),
+	}
+	if change.IsRepair && p.Generation != 0 {
+		p.Span.Revoked = removed
 	}
 	p.PendingSlots, p.UnprotectedSlots = p.PendingSlots.Intersect(change.Slots).Union(added), p.UnprotectedSlots.Intersect(change.Slots)
 	if change.HandoffTimestamp != 0 {
@@ -41,7 +44,7 @@ func (p *progress) addBase(slots slot.Set) {
 	p.PendingSlots, p.UnprotectedSlots = p.PendingSlots.Subtract(slots), p.UnprotectedSlots.Subtract(slots)
 }
 
-// observeCatalog requests a base of one slot after a change of the settings, which only bases hold.
+// observeCatalog requests a base of one slot after a change of the settings, which the segments of release 0.5.0 lack.
 func (p *progress) observeCatalog(version uint64) {
 	if first, hasSlots := p.Span.Slots.FindNext(0); hasSlots && version != p.CatalogVersion {
 		p.PendingSlots.Add(first)

@@ -19,7 +19,7 @@ const (
 	pruningSlot slot.ID = 0
 )
 
-// readArchive returns a refreshed reader of the caller's own.
+// readArchive returns a refreshed reader, which the caller copies before it changes it.
 func (c *coordinator) readArchive(ctx context.Context) (*changelog.Reader, error) {
 	root, err := c.locations.openRoot(ctx, c.target)
 	if err != nil {
@@ -65,13 +65,29 @@ func (c *coordinator) pruneArchive(ctx context.Context) error {
 }
 
 func (a *Archiver) serveRestorableTimes(ctx context.Context, id api.ShardID) ([]api.TimeRange, error) {
-	c, err := a.getCoordinator(id)
+	coverage, err := a.serveCoverage(ctx, api.ArchiveCoverageRequest{Shard: id})
+	return coverage.Restorable, err
+}
+
+func (a *Archiver) serveCoverage(ctx context.Context, request api.ArchiveCoverageRequest) (coverage api.ArchiveCoverage, _ error) {
+	c, err := a.getCoordinator(request.Shard)
 	if err != nil {
-		return nil, err
+		return coverage, err
 	}
-	reader, err := c.readArchive(ctx)
+	shared, err := c.readArchive(ctx)
 	if err != nil {
-		return nil, err
+		return coverage, err
 	}
-	return reader.ListRestorableTimes(slot.NewFullSet()), nil
+	reader := *shared
+	losses, err := reader.FindLosses(ctx, func(id api.ShardID) bool {
+		_, isAudited := request.Losses[id]
+		return !isAudited
+	})
+	for _, audited := range request.Losses {
+		losses = append(losses, audited...)
+	}
+	if err == nil {
+		err = reader.ExcludeLosses(ctx, losses)
+	}
+	return reader.GetCoverage(slot.NewFullSet()), err
 }

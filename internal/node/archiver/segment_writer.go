@@ -10,6 +10,7 @@ import (
 	"github.com/slotkv/slotkv/internal/base/catalog"
 	"github.com/slotkv/slotkv/internal/base/clock"
 	"github.com/slotkv/slotkv/internal/base/hlc"
+	"github.com/slotkv/slotkv/internal/migration/protocol"
 	"github.com/slotkv/slotkv/internal/node/changelog"
 	"github.com/slotkv/slotkv/internal/raft/raftlog"
 	"github.com/slotkv/slotkv/internal/raft/replica"
@@ -137,7 +138,24 @@ func (a *Archiver) readLog(ctx context.Context, request *segmentRequest, buffers
 				last.Timestamp = shard.DecodeTimestamp(entry.Data)
 				buffers.builder.AddEntry(last.Timestamp, shard.DecodeEffects(entry.Data))
 			}
+			document, err := decodeCatalog(entry.Index, entry.Data)
+			if err != nil {
+				return last, err
+			}
+			buffers.builder.AddCatalog(document)
 		}
 	}
 	return last, nil
+}
+
+// decodeCatalog returns the revisions that a log entry merges into the shard's catalog.
+func decodeCatalog(index uint64, data []byte) (catalog.Catalog, error) {
+	if !shard.IsOwnershipEntry(data) {
+		return nil, nil
+	}
+	decoded, err := protocol.DecodeEntry(shard.GetOwnershipPayload(data))
+	if err != nil {
+		return nil, fmt.Errorf("read log index %d: %w", index, err)
+	}
+	return decoded.Catalog, nil
 }

@@ -74,7 +74,7 @@ func (c *coordinator) buildStatus() api.ArchiveStatus {
 		status.RunID, status.ArchivedThrough = p.RunID, p.Timestamp.ToTime()
 		status.LagSeconds = max(c.Shard.GetClock().ReadPhysicalTime().GetDurationSince(p.Timestamp), 0).Seconds()
 		status.BacklogBytes = c.Shard.GetReplica().CountLogBytesAfter(p.Index)
-		status.PendingSlotCount, status.UnprotectedSlotCount = p.PendingSlots.Len(), p.UnprotectedSlots.Len()
+		status.PendingSlotCount, status.UnprotectedSlotCount = p.PendingSlots.Len(), p.UnprotectedSlots.Union(c.getAuditResult(&p).brokenSlots).Len()
 		status.GapCount, status.GapCause = p.GapCount, p.GapCause
 	}
 	if problem := c.describeInexactTimestamps(); problem != "" {

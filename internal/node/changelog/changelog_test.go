@@ -3,11 +3,13 @@ package changelog
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -127,7 +129,7 @@ func TestReplayEqualsTheModelAtEveryEntryAndWindowSize(t *testing.T) {
 	root, _ := openTestRoot(t)
 	states, reader := writeRandomArchive(t, root, rand.New(rand.NewPCG(seed, 0))), NewReader(root)
 	require.NoError(t, reader.Refresh(t.Context()))
-	require.Equal(t, []api.TimeRange{{First: makeTimestamp(20).ToTime(), Last: makeTimestamp(90).ToTime()}}, reader.ListRestorableTimes(testSlots))
+	require.Equal(t, []api.TimeRange{{First: makeTimestamp(20).ToTime(), Last: makeTimestamp(90).ToTime()}}, reader.GetCoverage(testSlots).Restorable)
 	for index := 20; index < 90; index++ {
 		windowBytes := []int{1, 8 << 10, maxWindowBytes}[index%3]
 		require.True(t, maps.Equal(states[index], readState(t, reader, makeTimestamp(index), windowBytes)), "at entry %d", index)
@@ -147,18 +149,72 @@ func TestMissingSegmentsAreNoSilentGap(t *testing.T) {
 	require.ErrorContains(t, err, "lacks the segment that follows time 2027-01-09T02:30:00.000Z")
 }
 
+func TestListedTimesAreThoseThatRestoreAfterAnyDeletion(t *testing.T) {
+	seed := rand.Uint64()
+	t.Log("seed", seed)
+	random := rand.New(rand.NewPCG(seed, 0))
+	root, directory := openTestRoot(t)
+	states := writeRandomArchive(t, root, random)
+	segments, _ := filepath.Glob(filepath.Join(directory, logDirectory, "*/*/*"))
+	baseFiles, _ := filepath.Glob(filepath.Join(directory, baseDirectory, "*/[mp]*"))
+	for _, names := range [][]string{segments, baseFiles, segments, segments} {
+		for range len(names) / 4 {
+			require.NoError(t, os.RemoveAll(names[random.IntN(len(names))]))
+		}
+		lister, restorer := NewReader(root), NewReader(root)
+		require.NoError(t, errors.Join(lister.Refresh(t.Context()), lister.AuditFiles(t.Context())))
+		restorable := lister.GetCoverage(testSlots).Restorable
+		for index := 17; index <= 90; index += 2 { // The very time of a base needs no segment, and is not listed inside a gap.
+			toTime := makeTimestamp(index).ToTime()
+			require.NoError(t, restorer.Refresh(t.Context()))
+			if slices.ContainsFunc(restorable, func(r api.TimeRange) bool { return !toTime.Before(r.First) && !toTime.After(r.Last) }) {
+				require.True(t, maps.Equal(states[index], readState(t, restorer, makeTimestamp(index), maxWindowBytes)), "at entry %d", index)
+				continue
+			}
+			_, err := restorer.PlanRestore(t.Context(), makeTimestamp(index), testSlots)
+			uncovered, isUncovered := errors.AsType[*UncoveredError](err)
+			require.True(t, isUncovered, "entry %d has the error %v", index, err)
+			require.Equal(t, restorable, uncovered.Restorable)
+		}
+	}
+}
+
+func makeTimeRange(first, last hlc.Timestamp) api.TimeRange {
+	return api.TimeRange{First: first.ToTime(), Last: last.ToTime()}
+}
+
 func TestRepeatedActivationDoesNotCoverTheLostTimeline(t *testing.T) {
 	slots := slot.NewSet(7)
-	source := &linkedSpan{Span: &api.Span{SpanID: api.SpanID{Start: 10}, Timeline: 10, Slots: slots}, end: 20, hasEnded: true}
-	importAt := func(start, end hlc.Timestamp) *linkedSpan {
-		return &linkedSpan{Span: &api.Span{SpanID: api.SpanID{Shard: 1, Start: start}, Slots: slots, Imported: slots, HandoffTimestamp: 20}, end: end}
+	source := listedSpan{&api.Span{SpanID: api.SpanID{Start: 10}, Timeline: 10, Slots: slots}, 20, true}
+	importAt := func(start, end hlc.Timestamp) listedSpan {
+		return listedSpan{Span: &api.Span{SpanID: api.SpanID{Shard: 1, Start: start}, Slots: slots, Imported: slots, HandoffTimestamp: 20}, end: end}
 	}
-	h := linkHistory([]*linkedSpan{importAt(50, 60), importAt(25, 30), source}, []*baseSummary{summarizeBase(&Base{Timeline: 10, Timestamp: 15, Slots: slots})})
-	require.Equal(t, []interval{{15, 30}}, h.listCoveredIntervals(slots))
+	h := linkHistory([]listedSpan{importAt(50, 60), importAt(25, 30), source}, []*baseSummary{summarizeBase(&Base{Timeline: 10, Timestamp: 15, Slots: slots})}, nil)
+	require.Equal(t, []api.TimeRange{makeTimeRange(15, 30)}, h.computeCoverage(slots, 0).Restorable)
 	for timestamp := range hlc.Timestamp(70) {
 		_, uncovered := h.findChains(timestamp, slots)
 		require.Equal(t, timestamp >= 15 && timestamp <= 30, uncovered.IsEmpty(), "at %d", timestamp)
 	}
+}
+
+func TestForkIsRefusedUntilOneCopyIsRevoked(t *testing.T) {
+	slots := slot.NewSet(7)
+	spans := []listedSpan{
+		{&api.Span{SpanID: api.SpanID{Start: 10}, Timeline: 10, Slots: slots}, 90, false},
+		{&api.Span{SpanID: api.SpanID{Shard: 1, Start: 30}, Timeline: 30, Slots: slots}, 50, true},
+	}
+	bases := []*baseSummary{
+		summarizeBase(&Base{Timeline: 10, Timestamp: 15, Slots: slots}), summarizeBase(&Base{Shard: 1, Timeline: 30, Timestamp: 35, Slots: slots}),
+	}
+	reader := &Reader{history: linkHistory(spans, bases, nil)}
+	require.Equal(t, []api.ArchiveGap{{TimeRange: makeTimeRange(35, 50), Slots: slots, IsFork: true}}, reader.GetCoverage(slots).Gaps)
+	_, err := reader.planFromHistory(t.Context(), 40, slots)
+	require.ErrorContains(t, err, "in a fork")
+
+	repaired := linkHistory(append(spans, listedSpan{&api.Span{SpanID: api.SpanID{Shard: 1, Start: 50}, Timeline: 30, Revoked: slots}, 90, false}), bases, nil)
+	require.Equal(t, []api.TimeRange{makeTimeRange(15, 90)}, repaired.computeCoverage(slots, 0).Restorable)
+	chains, _ := repaired.findChains(40, slots)
+	require.Equal(t, api.ShardID(0), chains[0].base.shard)
 }
 
 type segmentStore struct {

@@ -25,14 +25,15 @@ const (
 	maxConcurrentFetches = 32
 )
 
-// Filter selects the changes of Slots, and the loaded scripts if HasScripts.
+// Filter selects the changes of Slots, the loaded scripts if HasScripts, and the catalogs if HasCatalog.
 type Filter struct {
 	Slots      slot.Set
 	HasScripts bool
+	HasCatalog bool
 }
 
 func (f *Filter) overlapsSlots(first, last slot.ID) bool {
-	if f.HasScripts && last == storage.ScriptSlot {
+	if f.HasScripts && last == storage.ScriptSlot || f.HasCatalog && last == storage.MetadataSlot {
 		return true
 	} else if first == last || first >= slot.Count {
 		return f.Slots.Contains(first)
@@ -85,7 +86,7 @@ func ReadChanges(ctx context.Context, store objectstore.Store, ranges []api.LogR
 		return nil
 	})
 	if errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("the archive is incomplete: %w", err)
+		return fmt.Errorf("%w: %w", ErrIncomplete, err)
 	}
 	return err
 }

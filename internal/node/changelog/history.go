@@ -2,7 +2,6 @@ package changelog
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"sort"
 
@@ -18,14 +17,24 @@ type history struct {
 	inexactMarkers []InexactMarker
 }
 
-type linkedSpan struct {
+// listedSpan is a span as its files describe it.
+type listedSpan struct {
 	*api.Span
 	// end is the last archived timestamp. It is final if hasEnded.
 	end      hlc.Timestamp
 	hasEnded bool
+}
+
+// linkedSpan is a span, or a part of it between missing segments.
+type linkedSpan struct {
+	listedSpan
+	// first is the start of the span, or the end of the missing segments before this part.
+	first hlc.Timestamp
 	// bases are ordered by their timestamps.
 	bases []*baseSummary
 	links []spanLink
+	// outdated slots have no history here, because a repair of the ownership has revoked this copy of them.
+	outdated slot.Set
 	// restorable are the slots that have a base in this span or in their predecessors, and no successor yet.
 	restorable slot.Set
 }
@@ -36,23 +45,59 @@ type spanLink struct {
 	slots       slot.Set
 }
 
-func linkHistory(spans []*linkedSpan, bases []*baseSummary) history {
-	slices.SortFunc(spans, func(a, b *linkedSpan) int {
+// linkHistory takes the losses of a span in ascending order.
+func linkHistory(listed []listedSpan, bases []*baseSummary, losses []api.ArchiveLoss) history {
+	lossesBySpan, isBaseLost := map[api.SpanID][]api.ArchiveLoss{}, map[string]bool{}
+	for _, loss := range losses {
+		lossesBySpan[loss.Span], isBaseLost[loss.Base] = append(lossesBySpan[loss.Span], loss), true
+	}
+	var spans []*linkedSpan
+	for _, span := range listed {
+		spans = append(spans, splitSpan(span, lossesBySpan[span.SpanID])...)
+	}
+	slices.SortStableFunc(spans, func(a, b *linkedSpan) int {
 		return cmp.Or(cmp.Compare(a.Start, b.Start), cmp.Compare(a.Shard, b.Shard))
 	})
-	attachBases(spans, bases)
+	markOutdatedSlots(spans)
+	attachBases(spans, slices.DeleteFunc(bases, func(base *baseSummary) bool { return isBaseLost[base.getName()] }))
 	spansByEnd := map[hlc.Timestamp][]*linkedSpan{}
 	for _, span := range spans {
-		span.linkSlots(span.Kept, spansByEnd[span.Start])
-		span.linkSlots(span.Imported, spansByEnd[span.HandoffTimestamp])
+		if span.first == span.Start {
+			span.linkSlots(span.Kept, spansByEnd[span.Start])
+			span.linkSlots(span.Imported.Subtract(span.outdated), spansByEnd[span.HandoffTimestamp])
+		}
 		for _, base := range span.bases {
-			span.restorable = span.restorable.Union(base.slots.Value())
+			span.restorable = span.restorable.Union(base.slots.Value().Subtract(span.outdated))
 		}
 		if span.hasEnded {
 			spansByEnd[span.end] = append(spansByEnd[span.end], span)
 		}
 	}
 	return history{spans: spans}
+}
+
+func splitSpan(span listedSpan, losses []api.ArchiveLoss) (parts []*linkedSpan) {
+	first := span.Start
+	for _, loss := range losses {
+		if loss.Through <= span.end {
+			parts, first = append(parts, &linkedSpan{listedSpan: listedSpan{Span: span.Span, end: loss.After}, first: first}), loss.Through
+		}
+	}
+	return append(parts, &linkedSpan{listedSpan: span, first: first})
+}
+
+// markOutdatedSlots follows each revoked slot back to its import or to the start of its timeline.
+func markOutdatedSlots(spans []*linkedSpan) {
+	later := map[api.SpanID]*linkedSpan{}
+	for _, span := range slices.Backward(spans) {
+		timeline := api.SpanID{Shard: span.Shard, Start: span.Timeline}
+		if next := later[timeline]; next != nil && next.Span == span.Span {
+			span.outdated = next.outdated
+		} else if next != nil {
+			span.outdated = next.outdated.Intersect(next.Kept).Union(next.Revoked)
+		}
+		later[timeline] = span
+	}
 }
 
 // attachBases skips a base whose entry the archive does not have yet.
@@ -65,7 +110,7 @@ func attachBases(spans []*linkedSpan, bases []*baseSummary) {
 	slices.SortFunc(bases, func(a, b *baseSummary) int { return cmp.Compare(a.timestamp, b.timestamp) })
 	for _, base := range bases {
 		timeline := spansByTimeline[api.SpanID{Shard: base.shard, Start: base.timeline}]
-		count := sort.Search(len(timeline), func(i int) bool { return timeline[i].Start > base.timestamp })
+		count := sort.Search(len(timeline), func(i int) bool { return timeline[i].first > base.timestamp })
 		if count > 0 && base.timestamp <= timeline[count-1].end {
 			timeline[count-1].bases = append(timeline[count-1].bases, base)
 		}
@@ -83,19 +128,21 @@ func (s *linkedSpan) linkSlots(slots slot.Set, predecessors []*linkedSpan) {
 	}
 }
 
-// interval includes both of its ends.
-type interval struct{ first, last hlc.Timestamp }
+// coverageChange starts or ends the restorable times of slots in one span.
+type coverageChange struct {
+	timestamp hlc.Timestamp
+	slots     []slot.Range
+	delta     int
+}
 
-func (h history) listCoveredIntervals(slots slot.Set) (intervals []interval) {
-	// countChanges holds the change of the number of covered slots at each timestamp.
-	countChanges := map[hlc.Timestamp]int{}
+func (h history) listCoverageChanges(slots slot.Set) (changes []coverageChange) {
 	for _, span := range h.spans {
-		uncovered := slots
+		uncovered := slots.Subtract(span.outdated)
 		coverSlots := func(added slot.Set, first hlc.Timestamp) {
-			count := added.Intersect(uncovered).Len()
+			if ranges := added.Intersect(uncovered).ListRanges(); len(ranges) > 0 {
+				changes = append(changes, coverageChange{first, ranges, 1}, coverageChange{span.end + 1, ranges, -1})
+			}
 			uncovered = uncovered.Subtract(added)
-			countChanges[first] += count
-			countChanges[span.end+1] -= count
 		}
 		for _, link := range span.links {
 			coverSlots(link.slots, link.predecessor.end+1)
@@ -104,17 +151,52 @@ func (h history) listCoveredIntervals(slots slot.Set) (intervals []interval) {
 			coverSlots(base.slots.Value(), base.timestamp)
 		}
 	}
-	missingCount := slots.Len()
-	for _, timestamp := range slices.Sorted(maps.Keys(countChanges)) {
-		wasCovered := missingCount <= 0
-		missingCount -= countChanges[timestamp]
-		if isCovered := missingCount <= 0; isCovered && !wasCovered {
-			intervals = append(intervals, interval{first: timestamp})
-		} else if wasCovered && !isCovered {
-			intervals[len(intervals)-1].last = timestamp - 1
+	slices.SortFunc(changes, func(a, b coverageChange) int { return cmp.Compare(a.timestamp, b.timestamp) })
+	return changes
+}
+
+// computeCoverage is the one definition of a restorable time from horizon on: each of slots has exactly one history at it.
+func (h history) computeCoverage(slots slot.Set, horizon hlc.Timestamp) (coverage api.ArchiveCoverage) {
+	changes, historyCounts, unrestorable := h.listCoverageChanges(slots), make([]int, slot.Count), slots
+	var forked slot.Set
+	var gap api.ArchiveGap
+	for i, change := range changes {
+		for _, r := range change.slots {
+			for id := r.First; id <= r.Last; id++ {
+				historyCounts[id] += change.delta
+				setMembership(&unrestorable, id, historyCounts[id] != 1)
+				setMembership(&forked, id, historyCounts[id] > 1)
+			}
 		}
+		if i+1 == len(changes) || changes[i+1].timestamp <= max(change.timestamp, horizon) {
+			continue
+		}
+		times, count := api.TimeRange{First: max(change.timestamp, horizon).ToTime(), Last: (changes[i+1].timestamp - 1).ToTime()}, len(coverage.Restorable)
+		switch {
+		case !unrestorable.IsEmpty():
+			gap = api.ArchiveGap{
+				TimeRange: api.TimeRange{First: cmp.Or(gap.First, times.First), Last: times.Last},
+				Slots:     gap.Slots.Union(unrestorable), IsFork: gap.IsFork || !forked.IsEmpty(),
+			}
+			continue
+		case count == 0:
+			coverage.Restorable = []api.TimeRange{times}
+		case gap.Slots.IsEmpty():
+			coverage.Restorable[count-1].Last = times.Last
+		default:
+			coverage.Restorable, coverage.Gaps = append(coverage.Restorable, times), append(coverage.Gaps, gap)
+		}
+		gap = api.ArchiveGap{}
 	}
-	return intervals
+	return coverage
+}
+
+func setMembership(set *slot.Set, id slot.ID, isMember bool) {
+	if isMember {
+		set.Add(id)
+	} else {
+		set.Remove(id)
+	}
 }
 
 // chain leads slots from a base to some time. Its ranges are in commit order, and have no segments yet.
@@ -131,7 +213,7 @@ func (h history) findChains(timestamp hlc.Timestamp, slots slot.Set) (chains []c
 	var walkBack func(span *linkedSpan, slots slot.Set, through hlc.Timestamp, later []api.LogRange)
 	walkBack = func(span *linkedSpan, slots slot.Set, through hlc.Timestamp, later []api.LogRange) {
 		for _, base := range slices.Backward(span.bases) {
-			if found := slots.Intersect(uncovered).Intersect(base.slots.Value()); base.timestamp <= through && !found.IsEmpty() {
+			if found := slots.Intersect(uncovered).Intersect(base.slots.Value()).Subtract(span.outdated); base.timestamp <= through && !found.IsEmpty() {
 				ranges := append(slices.Clone(later), api.LogRange{Span: span.SpanID, After: base.timestamp, Through: through})
 				slices.Reverse(ranges)
 				chains, uncovered = append(chains, chain{found, base, ranges}), uncovered.Subtract(found)
@@ -147,7 +229,7 @@ func (h history) findChains(timestamp hlc.Timestamp, slots slot.Set) (chains []c
 		}
 	}
 	for _, span := range slices.Backward(h.spans) {
-		if timestamp <= span.end {
+		if timestamp <= span.end { // A part that starts later has neither a base nor a link before timestamp.
 			walkBack(span, span.Slots, timestamp, nil)
 		}
 	}

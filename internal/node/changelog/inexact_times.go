@@ -20,6 +20,9 @@ const (
 	inexactMarkerFormat = "%d-%d.timeline-%d.from-%d-to-%d"
 )
 
+// interval includes both of its ends.
+type interval struct{ first, last hlc.Timestamp }
+
 // InexactMarker names an empty file. An open one applies up to the end of Timeline, unless a closed one has its Shard and ID.
 type InexactMarker struct {
 	hlc.InexactInterval
@@ -96,7 +99,7 @@ func (s *linkedSpan) listMarkedIntervals(marker InexactMarker, slots slot.Set) (
 	isMarked := func(span *linkedSpan) bool {
 		return span.Shard == marker.Shard && (marker.Last != 0 || span.Timeline <= marker.Timeline)
 	}
-	first, markerLast := s.Start, cmp.Or(marker.Last, math.MaxInt64)
+	first, markerLast := s.first, cmp.Or(marker.Last, math.MaxInt64)
 	for _, link := range s.links {
 		if end := link.predecessor.end; link.slots.Overlaps(slots) {
 			first = min(first, end+1)
@@ -105,25 +108,26 @@ func (s *linkedSpan) listMarkedIntervals(marker InexactMarker, slots slot.Set) (
 			}
 		}
 	}
-	if isMarked(s) && s.Slots.Overlaps(slots) {
+	if isMarked(s) && s.Slots.Subtract(s.outdated).Overlaps(slots) {
 		addInterval(max(first, marker.First), min(s.end, markerLast))
 	}
 	return intervals
 }
 
-// subtractIntervals takes and returns disjoint intervals in ascending order.
-func subtractIntervals(intervals, excluded []interval) (remaining []interval) {
-	for _, rest := range intervals {
+// subtractIntervals takes and returns disjoint times in ascending order.
+func subtractIntervals(ranges []api.TimeRange, excluded []interval) (remaining []api.TimeRange) {
+	for _, r := range ranges {
+		first, last := hlc.ConvertTime(r.First), hlc.ConvertTime(r.Last)
 		for _, e := range excluded {
-			if e.first <= rest.last && rest.first <= e.last {
-				if rest.first < e.first {
-					remaining = append(remaining, interval{rest.first, e.first - 1})
+			if e.first <= last && first <= e.last {
+				if first < e.first {
+					remaining = append(remaining, api.TimeRange{First: first.ToTime(), Last: (e.first - 1).ToTime()})
 				}
-				rest.first = e.last + 1
+				first = e.last + 1
 			}
 		}
-		if rest.first <= rest.last {
-			remaining = append(remaining, rest)
+		if first <= last {
+			remaining = append(remaining, api.TimeRange{First: first.ToTime(), Last: r.Last})
 		}
 	}
 	return remaining

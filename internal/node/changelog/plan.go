@@ -1,6 +1,7 @@
 package changelog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,7 +13,6 @@ import (
 	"github.com/slotkv/slotkv/internal/base/catalog"
 	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/base/hlc"
-	"github.com/slotkv/slotkv/internal/base/objectstore"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 )
@@ -37,10 +37,8 @@ type UncoveredError struct {
 	Slots     slot.Set
 	// Restorable are the times of all requested slots.
 	Restorable []api.TimeRange
+	isFork     bool
 }
-
-// IsAfterEnd reports whether a running archive may still reach the time.
-func (e *UncoveredError) IsAfterEnd() bool { return e.countEarlierRanges() == len(e.Restorable) }
 
 func (e *UncoveredError) countEarlierRanges() (count int) {
 	for count < len(e.Restorable) && e.Restorable[count].First.Before(e.Timestamp.ToTime()) {
@@ -56,8 +54,10 @@ func (e *UncoveredError) Error() string {
 	count, position := e.countEarlierRanges(), "in a gap"
 	if count == 0 {
 		position = "before the start"
-	} else if e.IsAfterEnd() {
+	} else if count == len(e.Restorable) {
 		position = "after the end"
+	} else if e.isFork {
+		position = "in a fork, where two shards served the same slots after a forced recovery,"
 	}
 	var nearest []string
 	for _, r := range e.Restorable[max(count-maxListedRanges/2, 0):min(count+maxListedRanges/2, len(e.Restorable))] {
@@ -74,20 +74,48 @@ type spanLog struct {
 	idle     head
 }
 
-// PlanRestore returns the state of slots at timestamp, or an *UncoveredError.
+// PlanRestore returns the state of slots at timestamp, or an *UncoveredError. It lists only the files that it needs, unless
+// that fails: an earlier base may replace an incomplete one, and a refusal names restorable times.
 func (r *Reader) PlanRestore(ctx context.Context, timestamp hlc.Timestamp, slots slot.Set) (*Plan, error) {
-	chains, uncovered := r.findChains(timestamp, slots)
-	if timestamp < r.horizon {
-		uncovered = slots
+	plan, err := r.planFromHistory(ctx, timestamp, slots)
+	isIncomplete := errors.Is(err, ErrIncomplete)
+	if _, isUncovered := errors.AsType[*UncoveredError](err); !isUncovered && !isIncomplete {
+		return plan, err
+	} else if err := r.AuditFiles(ctx); err != nil {
+		return nil, err
 	}
-	if !uncovered.IsEmpty() {
-		return nil, &UncoveredError{timestamp, uncovered, r.ListRestorableTimes(slots)}
+	plan, auditedErr := r.planFromHistory(ctx, timestamp, slots)
+	if auditedErr != nil && isIncomplete {
+		return nil, fmt.Errorf("%w; %w", err, auditedErr)
 	}
+	return plan, auditedErr
+}
+
+func (r *Reader) checkCoverage(timestamp hlc.Timestamp, slots, withoutChain slot.Set) error {
+	coverage, toTime := r.GetCoverage(slots), timestamp.ToTime()
+	containsTime := func(times api.TimeRange) bool { return !toTime.Before(times.First) && !toTime.After(times.Last) }
+	if slices.ContainsFunc(coverage.Restorable, containsTime) {
+		return nil
+	}
+	uncovered := &UncoveredError{Timestamp: timestamp, Slots: cmp.Or(withoutChain, slots), Restorable: coverage.Restorable}
+	for _, gap := range coverage.Gaps {
+		if gap.IsFork && containsTime(gap.TimeRange) {
+			uncovered.Slots, uncovered.isFork = gap.Slots, true
+		}
+	}
+	return uncovered
+}
+
+func (r *Reader) planFromHistory(ctx context.Context, timestamp hlc.Timestamp, slots slot.Set) (*Plan, error) {
 	for _, inexact := range r.listRefusedIntervals(slots) {
 		if inexact.first <= timestamp && timestamp <= inexact.last {
 			return nil, fmt.Errorf("time %s is inexact: wrong or unconfirmed clocks have parted the commit timestamps from real time from %s to %s; "+
 				"choose another time, or use --allow-inexact-time to restore by those timestamps", timestamp, inexact.first, inexact.last)
 		}
+	}
+	chains, uncovered := r.findChains(timestamp, slots)
+	if err := r.checkCoverage(timestamp, slots, uncovered); err != nil {
+		return nil, err
 	}
 	logs, manifests := map[api.SpanID]*spanLog{}, map[string]*BaseManifest{}
 	for _, c := range chains {
@@ -103,6 +131,9 @@ func (r *Reader) PlanRestore(ctx context.Context, timestamp hlc.Timestamp, slots
 		return nil, err
 	}
 	err := runConcurrently(ctx, slices.Sorted(maps.Keys(manifests)), func(ctx context.Context, name string) error {
+		if err := r.checkBaseFiles(ctx, r.basesByName[name+recordSuffix]); err != nil {
+			return err
+		}
 		return readRecord(ctx, r.root, path.Join(baseDirectory, name, manifestName), manifests[name])
 	})
 	if err != nil {
@@ -119,24 +150,21 @@ func (r *Reader) PlanRestore(ctx context.Context, timestamp hlc.Timestamp, slots
 			return nil, err
 		}
 	}
-	return plan, nil
+	return plan, r.mergeCatalogChanges(ctx, plan)
 }
 
-// ErrIncomplete is wrapped by the error for a missing segment.
-var ErrIncomplete = errors.New("the archive is incomplete")
-
-// CheckSegments fails with ErrIncomplete unless root lists segments for all of needed that follows the horizon. It reads none.
-func CheckSegments(ctx context.Context, root objectstore.Root, needed api.LogRange) error {
-	log, horizon := &spanLog{needed: needed}, hlc.Timestamp(0)
-	if err := NewReader(root).listLog(ctx, log); err != nil {
-		return err
+// mergeCatalogChanges adds the changes of the catalog that follow the bases of plan.
+func (r *Reader) mergeCatalogChanges(ctx context.Context, plan *Plan) error {
+	var ranges []api.LogRange
+	for _, part := range plan.Parts {
+		if part.Slots.IsEmpty() {
+			ranges = append(ranges, part.Replay.Ranges...)
+		}
 	}
-	// Pruning writes the horizon first, so this one explains all that the listing lacks because of it.
-	if err := readOptionalRecord(ctx, root, horizonName, &horizon); err != nil {
+	return ReadChanges(ctx, r.root, ranges, &Filter{HasCatalog: true}, func(change Change) (err error) {
+		plan.Catalog, err = mergeCatalog(plan.Catalog, change)
 		return err
-	}
-	needed.After = max(needed.After, horizon)
-	return log.selectSegments(&needed)
+	})
 }
 
 // listLog reads the head first, because a segment may replace it meanwhile.
@@ -147,7 +175,7 @@ func (r *Reader) listLog(ctx context.Context, log *spanLog) (err error) {
 	}
 	hours, err := r.listHours(ctx, log.needed.Span)
 	for _, hour := range hours {
-		isComplete := len(log.segments) > 0 && log.segments[len(log.segments)-1].End >= log.needed.Through
+		isComplete := hour > formatHour(log.needed.Through) && log.selectSegments(new(log.needed)) == nil
 		if err == nil && !isComplete && hour >= formatHour(log.needed.After) {
 			var segments []api.Segment
 			segments, err = r.listSegments(ctx, log.needed.Span, hour)
@@ -159,13 +187,13 @@ func (r *Reader) listLog(ctx context.Context, log *spanLog) (err error) {
 
 // selectSegments sets r.Segments. It fails unless they and the head cover r.
 func (l *spanLog) selectSegments(r *api.LogRange) error {
-	covered := r.After
+	covered := l.idle.skipIdleTime(r.After)
 	for _, segment := range l.segments {
 		if covered < r.Through && segment.Start <= covered && covered < segment.End {
-			r.Segments, covered = append(r.Segments, segment), segment.End
+			r.Segments, covered = append(r.Segments, segment), l.idle.skipIdleTime(segment.End)
 		}
 	}
-	if covered < r.Through && (covered < l.idle.Start || l.idle.End < r.Through) {
+	if covered < r.Through {
 		return fmt.Errorf("%w: directory %s lacks the segment that follows time %s", ErrIncomplete, formatLogPath(r.Span), covered)
 	}
 	return nil

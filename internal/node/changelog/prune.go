@@ -61,11 +61,11 @@ func (r *Reader) limitByReservations(ctx context.Context, horizon, now hlc.Times
 // Prune deletes what no restore to the last retention needs. That period ends at now, or at the last restorable time if
 // that is earlier, so an archive that has stopped growing loses nothing. Inexact times do not count towards it.
 func (r *Reader) Prune(ctx context.Context, now hlc.Timestamp, retention time.Duration) error {
-	intervals := r.listCoveredIntervals(slot.NewFullSet())
-	if len(intervals) == 0 {
+	covered := r.computeCoverage(slot.NewFullSet(), 0).Restorable
+	if len(covered) == 0 {
 		return nil
 	}
-	end := min(now, intervals[len(intervals)-1].last)
+	end := min(now, hlc.ConvertTime(covered[len(covered)-1].Last))
 	horizon, err := r.limitByReservations(ctx, r.subtractExactDuration(end, retention), now)
 	if err == nil && horizon > r.horizon {
 		err = writeRecord(ctx, r.root, horizonName, horizon)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"maps"
 	"path"
@@ -31,6 +32,7 @@ type Reader struct {
 	// spansByName and basesByName cache the immutable records.
 	spansByName map[string]*api.Span
 	basesByName map[string]*baseSummary
+	listedSpans []listedSpan
 	// horizon is the time before which pruning may have deleted data.
 	horizon hlc.Timestamp
 	history
@@ -41,10 +43,11 @@ type baseSummary struct {
 	shard               api.ShardID
 	timeline, timestamp hlc.Timestamp
 	slots               unique.Handle[slot.Set]
+	fileCount           int
 }
 
 func summarizeBase(base *Base) *baseSummary {
-	return &baseSummary{base.Shard, base.Timeline, base.Timestamp, unique.Make(base.Slots)}
+	return &baseSummary{base.Shard, base.Timeline, base.Timestamp, unique.Make(base.Slots), base.FileCount}
 }
 
 func (b *baseSummary) getName() string { return formatName(b.timestamp, b.shard) }
@@ -53,12 +56,28 @@ func (b *baseSummary) getName() string { return formatName(b.timestamp, b.shard)
 func NewReader(root objectstore.Root) *Reader { return &Reader{root: root} }
 
 // Refresh reads the spans and bases that have been added, and the end of each open span.
-func (r *Reader) Refresh(ctx context.Context) (err error) {
-	spanNames, err := r.root.OpenSubdirectory(spanDirectory).List(ctx)
+// It assumes that their files exist; see AuditFiles.
+func (r *Reader) Refresh(ctx context.Context) error {
+	return r.RefreshShards(ctx, func(api.ShardID) bool { return true })
+}
+
+// listRecords returns the names in directory that belong to the selected shards.
+func (r *Reader) listRecords(ctx context.Context, directory string, isSelected func(api.ShardID) bool) ([]string, error) {
+	names, err := r.root.OpenSubdirectory(directory).List(ctx)
+	return slices.DeleteFunc(names, func(name string) bool {
+		var id api.SpanID
+		_, err := fmt.Sscanf(name, "%d-%d", &id.Start, &id.Shard)
+		return err != nil || !isSelected(id.Shard)
+	}), err
+}
+
+// RefreshShards is Refresh for a reader that ignores the other shards.
+func (r *Reader) RefreshShards(ctx context.Context, isSelected func(api.ShardID) bool) (err error) {
+	spanNames, err := r.listRecords(ctx, spanDirectory, isSelected)
 	if err != nil {
 		return err
 	}
-	baseNames, err := r.root.OpenSubdirectory(baseDirectory).List(ctx)
+	baseNames, err := r.listRecords(ctx, baseDirectory, isSelected)
 	if err != nil {
 		return err
 	}
@@ -77,15 +96,14 @@ func (r *Reader) Refresh(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	spans, err := r.findSpanEnds(ctx, spanNames)
+	r.listedSpans, err = r.findSpanEnds(ctx, spanNames)
 	if err != nil {
 		return err
 	}
-	r.history = linkHistory(spans, slices.Collect(maps.Values(r.basesByName)))
 	if r.inexactMarkers, err = r.listInexactMarkers(ctx); err != nil {
 		return err
 	}
-	return readOptionalRecord(ctx, r.root, horizonName, &r.horizon)
+	return r.ExcludeLosses(ctx, nil)
 }
 
 // loadRecords skips a record that is damaged or has just been pruned. The times that need it are then not restorable.
@@ -126,27 +144,28 @@ func runConcurrently[Input any](ctx context.Context, inputs []Input, run func(co
 }
 
 // findSpanEnds takes the listing of spanDirectory.
-func (r *Reader) findSpanEnds(ctx context.Context, names []string) (spans []*linkedSpan, _ error) {
+func (r *Reader) findSpanEnds(ctx context.Context, names []string) ([]listedSpan, error) {
 	ends := map[api.SpanID]hlc.Timestamp{}
 	for _, name := range names {
 		if id, end, isMarker := parseEndMarker(name); isMarker {
 			ends[id] = end
 		}
 	}
-	var open []*linkedSpan
-	for _, name := range slices.Sorted(maps.Keys(r.spansByName)) {
-		span := &linkedSpan{Span: r.spansByName[name]}
+	var open []*listedSpan
+	spans := make([]listedSpan, len(r.spansByName))
+	for i, name := range slices.Sorted(maps.Keys(r.spansByName)) {
+		span := &spans[i]
+		span.Span = r.spansByName[name]
 		span.end, span.hasEnded = ends[span.SpanID]
 		if !span.hasEnded {
 			open = append(open, span)
 		}
-		spans = append(spans, span)
 	}
 	return spans, runConcurrently(ctx, open, r.findOpenEnd)
 }
 
 // findOpenEnd sets span.end to the highest timestamp that the archive has of it.
-func (r *Reader) findOpenEnd(ctx context.Context, span *linkedSpan) error {
+func (r *Reader) findOpenEnd(ctx context.Context, span *listedSpan) error {
 	idle, err := r.readHead(ctx, span.SpanID)
 	if err != nil {
 		return err
@@ -199,12 +218,14 @@ func (r *Reader) listRefusedIntervals(slots slot.Set) []interval {
 	return r.listInexactIntervals(slots)
 }
 
-// ListRestorableTimes returns the times, in ascending order, at which the archive covers all of slots.
-func (r *Reader) ListRestorableTimes(slots slot.Set) (ranges []api.TimeRange) {
-	for _, covered := range subtractIntervals(r.listCoveredIntervals(slots), r.listRefusedIntervals(slots)) {
-		if covered.last >= r.horizon {
-			ranges = append(ranges, api.TimeRange{First: max(covered.first, r.horizon).ToTime(), Last: covered.last.ToTime()})
+// GetCoverage returns the times, in ascending order, at which the archive covers all of slots.
+func (r *Reader) GetCoverage(slots slot.Set) api.ArchiveCoverage {
+	coverage, refused := r.computeCoverage(slots, r.horizon), r.listRefusedIntervals(slots)
+	coverage.Restorable = subtractIntervals(coverage.Restorable, refused)
+	for _, inexact := range refused {
+		if inexact.last >= r.horizon {
+			coverage.Inexact = append(coverage.Inexact, api.TimeRange{First: inexact.first.ToTime(), Last: inexact.last.ToTime()})
 		}
 	}
-	return ranges
+	return coverage
 }

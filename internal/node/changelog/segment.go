@@ -9,6 +9,7 @@ import (
 	"github.com/klauspost/compress/s2"
 	"github.com/zeebo/xxh3"
 
+	"github.com/slotkv/slotkv/internal/base/catalog"
 	"github.com/slotkv/slotkv/internal/base/hlc"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/rpc/api"
@@ -86,14 +87,25 @@ func (b *SegmentBuilder) AddEntry(timestamp hlc.Timestamp, entry effects.Effects
 			group.Effects = selectScriptLoads(group.Effects)
 			b.segment.HasScripts = b.segment.HasScripts || len(group.Effects) > 0
 		}
-		if group.Slot == storage.MetadataSlot || len(group.Effects) == 0 {
-			continue
+		if group.Slot != storage.MetadataSlot && len(group.Effects) > 0 {
+			b.addChange(timestamp, group)
 		}
-		b.changes = binary.AppendUvarint(b.changes, uint64(timestamp-b.segment.Start))
-		b.changes = append(binary.AppendUvarint(b.changes, uint64(len(group.Effects))), group.Effects...)
-		b.positions = append(b.positions, uint64(group.Slot)<<32|uint64(len(b.ends)))
-		b.ends = append(b.ends, len(b.changes))
 	}
+}
+
+// AddCatalog follows AddEntry for an entry that merges document into the shard's catalog.
+func (b *SegmentBuilder) AddCatalog(document catalog.Catalog) {
+	if group := encodeCatalog(document); len(group.Effects) > 0 {
+		b.segment.HasScripts = true
+		b.addChange(b.segment.End, group)
+	}
+}
+
+func (b *SegmentBuilder) addChange(timestamp hlc.Timestamp, group effects.Group) {
+	b.changes = binary.AppendUvarint(b.changes, uint64(timestamp-b.segment.Start))
+	b.changes = append(binary.AppendUvarint(b.changes, uint64(len(group.Effects))), group.Effects...)
+	b.positions = append(b.positions, uint64(group.Slot)<<32|uint64(len(b.ends)))
+	b.ends = append(b.ends, len(b.changes))
 }
 
 // selectScriptLoads drops the cache of EVAL, and SCRIPT FLUSH, which concerns only one of the shards that a restore combines.
@@ -111,7 +123,7 @@ func selectScriptLoads(scripts effects.Effects) effects.Effects {
 func (b *SegmentBuilder) encodeSegment() []byte {
 	slices.Sort(b.positions)
 	// The index is written last, directly before the blocks.
-	indexLimit := computeIndexBytes(len(b.changes)/blockTargetBytes + 1)
+	indexLimit := computeIndexBytes(len(b.changes)/blockTargetBytes + 2)
 	encoded := slices.Grow(b.encoded[:0], indexLimit)[:indexLimit]
 	var blocks []blockHeader
 	var firstSlot slot.ID
@@ -121,8 +133,11 @@ func (b *SegmentBuilder) encodeSegment() []byte {
 			firstSlot = id
 		}
 		b.block = append(b.block, b.changes[b.ends[index-1]:b.ends[index]]...)
-		if i+1 < len(b.positions) && len(b.block) < blockLimitBytes && (len(b.block) < blockTargetBytes || slot.ID(b.positions[i+1]>>32) == id) {
-			continue
+		if i+1 < len(b.positions) && len(b.block) < blockLimitBytes {
+			// Release 0.5.0 skips a block that ends with a catalog, so those have their own.
+			if next := slot.ID(b.positions[i+1] >> 32); next == id || len(b.block) < blockTargetBytes && next != storage.MetadataSlot {
+				continue
+			}
 		}
 		encoded = slices.Grow(encoded, s2.MaxEncodedLen(len(b.block)))
 		// The buffer is large enough, so Encode writes in place.

@@ -20,12 +20,21 @@ type head struct {
 	End   hlc.Timestamp `json:"end"`
 }
 
+func (h head) skipIdleTime(timestamp hlc.Timestamp) hlc.Timestamp {
+	if h.Start <= timestamp {
+		return max(timestamp, h.End)
+	}
+	return timestamp
+}
+
 // Base is the state of some slots at one entry of their shard's log.
 type Base struct {
 	Shard     api.ShardID   `json:"shard"`
 	Timeline  hlc.Timestamp `json:"timeline"`
 	Timestamp hlc.Timestamp `json:"timestamp"`
 	Slots     slot.Set      `json:"slots"`
+	// FileCount lets one listing show that a file is missing. It is 0 in a base of release 0.5.0.
+	FileCount int `json:"file_count"`
 }
 
 // BaseManifest lists the parts of a base, which have the format of a backup's.
@@ -41,11 +50,15 @@ func (b *Base) GetDirectory() string {
 }
 
 // CompleteBase follows the last part of base, and makes it visible.
-func CompleteBase(ctx context.Context, store objectstore.Store, base *Base, manifest *BaseManifest) error {
-	if err := writeRecord(ctx, store, path.Join(base.GetDirectory(), manifestName), manifest); err != nil {
+func CompleteBase(ctx context.Context, root objectstore.Root, base *Base, manifest *BaseManifest) error {
+	err := writeRecord(ctx, root, path.Join(base.GetDirectory(), manifestName), manifest)
+	if err == nil {
+		base.FileCount, err = countBaseFiles(ctx, root.OpenSubdirectory(base.GetDirectory()))
+	}
+	if err != nil {
 		return err
 	}
-	return writeRecord(ctx, store, base.GetDirectory()+recordSuffix, base)
+	return writeRecord(ctx, root, base.GetDirectory()+recordSuffix, base)
 }
 
 // StartSpan precedes the first segment of span.

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/catalog"
@@ -40,9 +41,9 @@ type ArchiveReport struct {
 	Directory           string  `json:"directory,omitempty"`
 	RetentionSeconds    float64 `json:"retention_seconds,omitempty"`
 	BaseIntervalSeconds float64 `json:"base_interval_seconds,omitempty"`
-	// Restorable are the times to which the whole cluster can be restored.
-	Restorable []api.TimeRange     `json:"restorable"`
-	Shards     []api.ArchiveStatus `json:"shards"`
+	// ArchiveCoverage is that of the whole cluster.
+	api.ArchiveCoverage
+	Shards []api.ArchiveStatus `json:"shards"`
 	// Problems keep the present from becoming restorable.
 	Problems []string `json:"problems"`
 }
@@ -120,8 +121,9 @@ func DescribeArchive(ctx context.Context, client *admin.Client) (ArchiveReport, 
 	if err != nil || target.RunID == "" {
 		return ArchiveReport{}, err
 	}
+	losses := s.auditShards(ctx, status) // It precedes the reports, which include what it finds.
 	report := s.collectShardReports(ctx, target, status)
-	s.addRestorableTimes(ctx, &report, status)
+	s.addCoverage(ctx, &report, status, losses)
 	return report, nil
 }
 
@@ -202,8 +204,24 @@ func (s *session) collectShardReports(ctx context.Context, target catalog.Archiv
 	return report
 }
 
-// addRestorableTimes asks a node, because only the nodes must see the location. The owner of slot 0 has most of it cached.
-func (s *session) addRestorableTimes(ctx context.Context, report *ArchiveReport, status api.ClusterStatus) {
+// auditShards omits the shards whose leaders do not answer.
+func (s *session) auditShards(ctx context.Context, status api.ClusterStatus) map[api.ShardID][]api.ArchiveLoss {
+	var mutex sync.Mutex
+	lossesByShard := map[api.ShardID][]api.ArchiveLoss{}
+	concurrent.Map(status.Shards, maxConcurrentCalls, func(shard api.ShardStatus) error {
+		losses, _, err := admin.CallShardLeader(ctx, s.client, shard, api.AuditArchive, shard.ID)
+		mutex.Lock()
+		defer mutex.Unlock()
+		if err == nil {
+			lossesByShard[shard.ID] = losses
+		}
+		return err
+	})
+	return lossesByShard
+}
+
+// addCoverage asks a node, because only the nodes must see the location. The owner of slot 0 has most of it cached.
+func (s *session) addCoverage(ctx context.Context, report *ArchiveReport, status api.ClusterStatus, losses map[api.ShardID][]api.ArchiveLoss) {
 	const maxAskedShards = 2
 	shards := slices.DeleteFunc(slices.Clone(status.Shards), func(shard api.ShardStatus) bool { return !shard.IsServing })
 	if index := slices.IndexFunc(shards, func(shard api.ShardStatus) bool { return shard.Slots.Contains(0) }); index > 0 {
@@ -211,12 +229,37 @@ func (s *session) addRestorableTimes(ctx context.Context, report *ArchiveReport,
 	}
 	err := errors.New("no shard is serving")
 	for _, shard := range shards[:min(len(shards), maxAskedShards)] {
-		report.Restorable, err = callNode(ctx, s.client, shard.Leader, api.ListRestorableTimes, shard.ID)
+		report.ArchiveCoverage, err = callNode(ctx, s.client, shard.Leader, api.GetArchiveCoverage, api.ArchiveCoverageRequest{Shard: shard.ID, Losses: losses})
 		if err == nil {
+			report.countGaps(status)
 			return
+		}
+		if health, healthErr := callNode(ctx, s.client, shard.Leader, api.GetMemberHealth, api.HealthRequest{}); healthErr == nil && health.ClusterVersion < clusterversion.Release060 {
+			if report.Restorable, err = callNode(ctx, s.client, shard.Leader, api.ListRestorableTimes, shard.ID); err == nil {
+				return
+			}
 		}
 	}
 	report.Problems = append(report.Problems, fmt.Sprintf("the restorable times are unknown; try 'slotkv archive times': %v", err))
+}
+
+// countGaps gives each shard at least the gaps that the location has in its slots, of which it may know nothing.
+func (r *ArchiveReport) countGaps(status api.ClusterStatus) {
+	slotsByShard := map[api.ShardID]slot.Set{}
+	for _, shard := range status.Shards {
+		slotsByShard[shard.ID] = shard.Slots
+	}
+	for i := range r.Shards {
+		shard, count := &r.Shards[i], 0
+		for _, gap := range r.Gaps {
+			if gap.Slots.Overlaps(slotsByShard[shard.Shard]) {
+				count++
+				if count > shard.GapCount {
+					shard.GapCount, shard.GapCause = count, fmt.Sprintf("%s, which the location lacks for slots %s", gap.TimeRange, gap.Slots)
+				}
+			}
+		}
+	}
 }
 
 // waitUntilArchived waits until all slots are restorable to a time after the call, by the clocks of the shards.
@@ -238,7 +281,7 @@ func (s *session) waitUntilArchived(ctx context.Context, target catalog.ArchiveT
 		}
 		requiredTime = cmp.Or(requiredTime, latestTime)
 		if unprotectedCount == 0 {
-			s.addRestorableTimes(ctx, &report, status)
+			s.addCoverage(ctx, &report, status, s.auditShards(ctx, status))
 		}
 		if count := len(report.Restorable); count > 0 && !report.Restorable[count-1].Last.Before(requiredTime) {
 			s.OnProgress(Progress{phase, 1, progress.RecordBytes})

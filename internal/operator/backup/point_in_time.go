@@ -27,10 +27,13 @@ func ListRestorableTimes(ctx context.Context, options Options) ([]api.TimeRange,
 		return nil, err
 	}
 	_, reader, err := s.openArchive(ctx)
+	if err == nil {
+		err = reader.AuditFiles(ctx)
+	}
 	if err != nil {
 		return nil, err
 	}
-	return reader.ListRestorableTimes(s.Slots), nil
+	return reader.GetCoverage(s.Slots).Restorable, nil
 }
 
 func (s *session) isArchive() bool { return s.ToTime != nil }
@@ -47,32 +50,36 @@ func (s *session) openArchive(ctx context.Context) (archiveID string, _ *changel
 	return archiveID, reader, reader.Refresh(ctx)
 }
 
+// openArchiveThrough is openArchive that waits for a recent s.ToTime.
+func (s *session) openArchiveThrough(ctx context.Context) (archiveID string, _ *changelog.Reader, _ error) {
+	archiveID, reader, err := s.openArchive(ctx)
+	for age := time.Since(*s.ToTime); err == nil && age >= 0 && age <= maxArchivingDelay; age = time.Since(*s.ToTime) {
+		if restorable := reader.GetCoverage(s.Slots).Restorable; len(restorable) > 0 && !restorable[len(restorable)-1].Last.Before(*s.ToTime) {
+			break
+		}
+		err = clock.Sleep(ctx, archivePollInterval)
+		if err == nil {
+			err = reader.Refresh(ctx)
+		}
+	}
+	return archiveID, reader, err
+}
+
 // planManifest describes the selected slots at s.ToTime as if they were a backup.
 func (s *session) planManifest(ctx context.Context) (*archive.Manifest, error) {
-	archiveID, reader, err := s.openArchive(ctx)
+	archiveID, reader, err := s.openArchiveThrough(ctx)
 	if err != nil {
 		return nil, err
 	}
 	toTime := s.ToTime.UTC()
-	for {
-		plan, err := reader.PlanRestore(ctx, hlc.ConvertTime(toTime), s.Slots)
-		if err == nil {
-			return &archive.Manifest{
-				FormatVersion: archive.FormatVersion, ID: archiveID, ClusterID: changelog.GetClusterID(archiveID),
-				StartedAt: toTime, FinishedAt: toTime, CutAt: toTime, ClusterVersion: plan.ClusterVersion, Parts: plan.Parts, Catalog: plan.Catalog,
-			}, nil
-		}
-		uncovered, isUncovered := errors.AsType[*changelog.UncoveredError](err)
-		if age := time.Since(toTime); !isUncovered || !uncovered.IsAfterEnd() || age < 0 || age > maxArchivingDelay {
-			return nil, fmt.Errorf("no key was changed: %w", err)
-		}
-		if err := clock.Sleep(ctx, archivePollInterval); err != nil {
-			return nil, err
-		}
-		if err := reader.Refresh(ctx); err != nil {
-			return nil, err
-		}
+	plan, err := reader.PlanRestore(ctx, hlc.ConvertTime(toTime), s.Slots)
+	if err != nil {
+		return nil, fmt.Errorf("no key was changed: %w", err)
 	}
+	return &archive.Manifest{
+		FormatVersion: archive.FormatVersion, ID: archiveID, ClusterID: changelog.GetClusterID(archiveID),
+		StartedAt: toTime, FinishedAt: toTime, CutAt: toTime, ClusterVersion: plan.ClusterVersion, Parts: plan.Parts, Catalog: plan.Catalog,
+	}, nil
 }
 
 // reserveTime keeps the cluster from pruning what the restore reads. It does nothing for a backup or a dry run.

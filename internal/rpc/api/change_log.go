@@ -26,13 +26,16 @@ type Span struct {
 	// Imported slots continue the span of another shard that has ended at HandoffTimestamp.
 	Imported         slot.Set      `json:"imported,omitzero"`
 	HandoffTimestamp hlc.Timestamp `json:"handoff_timestamp,omitzero"`
+	// Revoked slots were outdated copies in the shard's span that has ended at Start, after a forced recovery. It needs clusterversion.RevokedSpans.
+	Revoked slot.Set `json:"revoked,omitzero"`
 }
 
 // Segment names the object that holds all changes of a span in (Start, End].
 type Segment struct {
-	Start      hlc.Timestamp `json:"start"`
-	End        hlc.Timestamp `json:"end"`
-	HasScripts bool          `json:"has_scripts,omitzero"`
+	Start hlc.Timestamp `json:"start"`
+	End   hlc.Timestamp `json:"end"`
+	// HasScripts is also set for a change of the catalog.
+	HasScripts bool `json:"has_scripts,omitzero"`
 }
 
 // LogRange selects the changes of a span in (After, Through].
@@ -118,9 +121,43 @@ func (r TimeRange) String() string {
 	return fmt.Sprintf("%s to %s", hlc.ConvertTime(r.First.Add(time.Millisecond-time.Microsecond)), hlc.ConvertTime(r.Last))
 }
 
+// ArchiveLoss is a Base that lacks a file, or the changes of Span in (After, Through] that no segment holds.
+type ArchiveLoss struct {
+	Base    string        `json:"base,omitzero"`
+	Span    SpanID        `json:"span,omitzero"`
+	After   hlc.Timestamp `json:"after,omitzero"`
+	Through hlc.Timestamp `json:"through,omitzero"`
+}
+
+// ArchiveCoverageRequest carries the results of AuditArchive, so that the leaders share the listings.
+type ArchiveCoverageRequest struct {
+	Shard  ShardID                   `json:"shard"`
+	Losses map[ShardID][]ArchiveLoss `json:"losses"`
+}
+
+// ArchiveCoverage says to which times some slots can be restored. Gaps follow its first time, and precede its last.
+type ArchiveCoverage struct {
+	Restorable []TimeRange  `json:"restorable"`
+	Gaps       []ArchiveGap `json:"gaps"`
+	// Inexact are the times at which wrong clocks have parted the commit timestamps from real time.
+	Inexact []TimeRange `json:"inexact,omitempty"`
+}
+
+// ArchiveGap is a time during which some of Slots cannot be restored.
+type ArchiveGap struct {
+	TimeRange
+	Slots slot.Set `json:"slots"`
+	// IsFork means that two shards have archived the same slot, of which one had an outdated copy.
+	IsFork bool `json:"is_fork,omitzero"`
+}
+
 // The methods of a shard's leader for the change log.
 const (
 	GetArchiveStatus = transport.Method[ShardID, ArchiveStatus]("archive.status")
-	// ListRestorableTimes reads the archive, and returns the times to which all slots can be restored.
+	// AuditArchive lists the files of the leader's shard.
+	AuditArchive = transport.Method[ShardID, []ArchiveLoss]("archive.audit")
+	// GetArchiveCoverage lists the files of all shards that the request does not cover.
+	GetArchiveCoverage = transport.Method[ArchiveCoverageRequest, ArchiveCoverage]("archive.coverage")
+	// ListRestorableTimes is the part of GetArchiveCoverage that release 0.5.0 has.
 	ListRestorableTimes = transport.Method[ShardID, []TimeRange]("archive.restorable_times")
 )

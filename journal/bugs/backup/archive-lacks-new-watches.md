@@ -4,8 +4,10 @@
 
 **How it showed.** A new cluster had no pattern after the restore.
 
-**Cause.** Only bases hold the catalog.
+**Cause.** Only bases held the catalog. The first fix renewed a base after each change, which left some seconds without it.
 
-**Fix.** Each shard renews the base of one slot after a change.
+**Fix.** Segments hold each change of the catalog at its commit timestamp.
 
-**Test.** `TestNewClusterGetsTheRequiredWatchesThatFollowedTheBase` in `test/archive`.
+**Cost.** A block of its own in the segment, which 0.5.0 skips.
+
+**Test.** `TestNewClusterGetsTheRequiredWatchesOfItsTime` in `test/archive`.
