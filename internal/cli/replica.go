@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"crypto/rand"
 	"fmt"
 	"io"
@@ -30,7 +31,16 @@ func newReplicaReplaceCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return printSettledShard(cmd, client.WaitForShard, shard.ID)
+		var lastDeferral string
+		printDeferral := func(status api.ShardStatus) {
+			if status.Deferral != "" && status.Deferral != lastDeferral {
+				lastDeferral = status.Deferral
+				fmt.Fprintln(cmd.ErrOrStderr(), status.Deferral)
+			}
+		}
+		return printSettledShard(cmd, func(ctx context.Context, id api.ShardID) (api.ShardStatus, error) {
+			return client.WatchShard(ctx, id, printDeferral)
+		}, shard.ID)
 	})
 }
 

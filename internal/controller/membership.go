@@ -160,10 +160,6 @@ func (p *replicaPlacer) commitShardChange(
 	return p.getShardRecord(api.ShardID(ids[0]))
 }
 
-func (p *replicaPlacer) removeShard(ctx context.Context, request api.ShardRequest) (api.Empty, error) {
-	return api.Empty{}, p.commitIdempotent(ctx, clusterstate.RemoveShard(request))
-}
-
 func (p *replicaPlacer) isImportAbandoned(ctx context.Context, spec api.MigrationSpec) (bool, error) {
 	if err := p.staleness.Load().newError(); err != nil {
 		return false, err

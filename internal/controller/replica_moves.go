@@ -141,6 +141,9 @@ func (p *replicaPlacer) describeCluster(state *clusterstate.State, now time.Time
 		described.HasAbsentMember = slices.ContainsFunc(shard.Replicas, func(address string) bool { return state.IsStopReserved(address, now) })
 		if report := p.heartbeats.getLeaderReport(shard, now); report != nil {
 			described.Voters, described.StoredBytes = report.Voters, report.Load.StoredBytes
+			if report.Deferral != nil {
+				described.DeferredSpare = report.Deferral.Spare
+			}
 			described.HasAbsentMember = described.HasAbsentMember || len(report.InactiveMembers) > 0
 		}
 		cluster.Shards = append(cluster.Shards, described)

@@ -2,6 +2,7 @@ package controller
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -117,6 +118,11 @@ func (l *leader) describeShard(state *clusterstate.State, shard *clusterstate.Sh
 		node.IsUnresponsive = report != nil && slices.Contains(report.InactiveMembers, address)
 		if isLeaderLost || address == shard.Leader && !node.IsDown && l.heartbeats.measureSilence(address, now) > nodeTimeout {
 			node.IsUnresponsive = l.heartbeats.isOverdue(shard, address, now)
+		}
+		if report != nil && report.Deferral != nil && report.Deferral.Spare == address {
+			node.IsDeferred, status.Deferral = true, fmt.Sprintf(
+				"shard %d keeps replica %s, because no other has the changes that the archive lacks; %s joins once they are archived; see 'slotkv archive status'",
+				shard.ID, state.NameNode(report.Deferral.LogHolder), node.ClientAddress)
 		}
 		status.Replicas = append(status.Replicas, node)
 	}

@@ -112,6 +112,8 @@ func (w *warningList) addReplica(shard *api.ShardStatus, node api.NodeStatus, he
 		w.add("%s has missed its heartbeat", subject)
 	case node.IsDiskFull:
 		w.add("the disk of %s is full", subject)
+	case node.IsDeferred:
+		w.add("%s", shard.Deferral)
 	case node.DataFault != "":
 		w.addVarying("data of "+subject, "%s %s", subject, node.DataFault)
 	case node.Detail != "":

@@ -57,6 +57,10 @@ func (s *hostedShard) CountRestoreSteps() uint64 { return s.inspection.CountRest
 
 func (s *hostedShard) GetOwnership() controllerclient.Ownership { return s.driver }
 
+func (s *hostedShard) ListLastLogHolders(ctx context.Context, leaving []string) []string {
+	return s.archiver.ListLastLogHolders(ctx, leaving)
+}
+
 func (s *hostedShard) PrepareFollowers(ctx context.Context, peerAddress string) {
 	s.warmer.PrepareFollowers(ctx, peerAddress)
 }

@@ -116,10 +116,13 @@ func TestRemovedShardArchivesItsLastChanges(t *testing.T) {
 	require.NoError(t, os.Rename(c.directory, c.directory+".unmounted"))
 	toTime := c.writeValues("on both shards")
 	c.RunCLI("shard", "drain", "1")
-	c.RunCLI("shard", "remove", "1")
+	clustertest.RequireFailure(t, "which the archive lacks", "shard", "remove", "1", "--seed", c.GetSeed())
 	c.writeValues("later")
 	time.Sleep(20 * time.Second)
 	require.NoError(t, os.Rename(c.directory+".unmounted", c.directory))
+	time.Sleep(5 * time.Second) // The shard retries at least that often.
+	c.RunCLI("shard", "remove", "1")
+	c.Restart(c.ListShardNodes(1)...)
 	clustertest.WaitUntil(t, "the removed nodes are spares", func() error {
 		status, err := c.Admin.GetStatus(t.Context())
 		if err == nil && (len(status.Spares) != 3 || len(c.waitUntilArchived().Restorable) != 1) {

@@ -30,7 +30,10 @@ const (
 	wrongArchive     = "the archive"
 )
 
-var archiveOutageFault = fault{"outage of the archive", (*injector).unmountArchive}
+var (
+	archiveOutageFault          = fault{"outage of the archive", (*injector).unmountArchive}
+	unarchivedReplacementsFault = fault{"replacements without the archive", (*injector).replaceShardDuringOutage}
+)
 
 // archiveOperator archives throughout the faults, and finally restores random times of them.
 type archiveOperator struct {
@@ -65,6 +68,12 @@ func init() {
 				useMovingSlot(s)
 				s.faults, s.migrates = []fault{archiveOutageFault, simulator.Choose(terminateFault, fullDiskFault, archiveOutageFault)}, simulator.WithProbability(0.7)
 				s.generators, s.largeShare, s.thinkTime = selectGenerators("SET", "MSET", "RPUSH", "INCRBY"), 0.5, 30*time.Millisecond
+				operator.periods.Retention = time.Hour
+			},
+			"replacements without the archive": func(s *settings) {
+				s.enableFeature("spares")
+				s.useOneSlot(movingSlots[0])
+				s.faults, s.faultInterval, s.breakpointShare, s.migrates = []fault{unarchivedReplacementsFault}, 500*time.Millisecond, 0, false
 				operator.periods.Retention = time.Hour
 			},
 			"pruned archive": func(s *settings) {
@@ -111,6 +120,9 @@ func init() {
 			{"the log is truncated before it is archived", "archive outage", wrongArchive, []edit{
 				{"migration/driver/ownership.go", "if d.isArchiveLogReleased.Load() {", "if true {"},
 			}},
+			{"a replacement removes the last replica with unarchived entries", "replacements without the archive", wrongArchive, []edit{
+				{"node/controllerclient/members.go", "!node.IsDown {", "node.IsDown {"},
+			}},
 			{"the check of a replay requires ordered scripts", "archive", wrongArchive, []edit{
 				{"node/archive/reader.go", "if group.Slot == storage.ScriptSlot {", "if false {"},
 			}},
@@ -130,6 +142,18 @@ func (*injector) unmountArchive(*member) {
 	if os.Rename(archiveDirectory, "unmounted") == nil {
 		time.Sleep(simulator.ChooseDuration(500*time.Millisecond, 6*time.Second))
 		_ = os.Rename("unmounted", archiveDirectory) // After a failure, the archive never stops.
+	}
+}
+
+// replaceShardDuringOutage requests the replacement of every replica of the shard of m.
+func (i *injector) replaceShardDuringOutage(m *member) {
+	if os.Rename(archiveDirectory, "unmounted") != nil {
+		return
+	}
+	defer func() { _ = os.Rename("unmounted", archiveDirectory) }()
+	for _, replica := range i.listReplicas(m.shard) {
+		i.replaceReplica(replica)
+		time.Sleep(simulator.ChooseDuration(2*time.Second, 3*time.Second))
 	}
 }
 

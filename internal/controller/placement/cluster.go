@@ -32,6 +32,8 @@ type Shard struct {
 	// Voters is empty unless a leader serves the shard.
 	Voters      []string
 	StoredBytes int64
+	// DeferredSpare is that of an api.DeferredReplacement, or empty.
+	DeferredSpare string
 	// HasAbsentMember is true while a member does not answer the leader, or its stop is reserved. It permits only a repair.
 	HasAbsentMember bool
 	// IsMigrating excludes the shard from balancing.

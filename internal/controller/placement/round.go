@@ -122,7 +122,8 @@ func (r *round) addShard(shard *Shard) {
 		m.replicaCount++
 		m.nodeCount++
 		// A transfer that cannot proceed must not use up the limits.
-		if len(shard.Retiring) > 0 && len(shard.Voters) > 0 && !slices.Contains(shard.Voters, address) && !node.IsDown && !node.IsFailed {
+		canProceed := len(shard.Voters) > 0 && !node.IsDown && !node.IsFailed && address != shard.DeferredSpare
+		if canProceed && len(shard.Retiring) > 0 && !slices.Contains(shard.Voters, address) {
 			r.addTransfer(shard, m, shard.Reason)
 		}
 	}

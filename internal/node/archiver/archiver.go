@@ -58,6 +58,7 @@ func Start(config Config) *Archiver {
 	a.lifetime, a.stop = context.WithCancel(context.Background())
 	a.handlers = transport.Registrations{
 		writeSegment.Handle(a.Endpoint, a.serveWriteSegment),
+		getFirstIndex.Handle(a.Endpoint, a.serveFirstIndex),
 		api.GetArchiveStatus.Handle(a.Endpoint, a.serveStatus),
 		api.ListRestorableTimes.Handle(a.Endpoint, a.serveRestorableTimes),
 		api.AuditArchive.Handle(a.Endpoint, a.serveAudit),

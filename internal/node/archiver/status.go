@@ -75,6 +75,7 @@ func (c *coordinator) buildStatus() api.ArchiveStatus {
 		status.LagSeconds = max(c.Shard.GetClock().ReadPhysicalTime().GetDurationSince(p.Timestamp), 0).Seconds()
 		status.BacklogBytes = c.Shard.GetReplica().CountLogBytesAfter(p.Index)
 		status.PendingSlotCount, status.UnprotectedSlotCount = p.PendingSlots.Len(), p.UnprotectedSlots.Union(c.getAuditResult(&p).brokenSlots).Len()
+		status.HasUnarchivedSpans = len(c.Driver.GetArchiveState().Changes) > 0
 		status.GapCount, status.GapCause = p.GapCount, p.GapCause
 	}
 	if problem := c.describeInexactTimestamps(); problem != "" {

@@ -88,6 +88,8 @@ type Shard interface {
 	ConfirmLeadership(ctx context.Context) error
 	// PrepareFollowers waits, for a limited time, until the follower at peerAddress or else each is warm.
 	PrepareFollowers(ctx context.Context, peerAddress string)
+	// ListLastLogHolders returns those of leaving of which the archive needs one.
+	ListLastLogHolders(ctx context.Context, leaving []string) []string
 	GetOwnership() Ownership
 	// IsFenced reports whether a restore has fenced the slot. It may read from the disk.
 	IsFenced(id slot.ID) bool
@@ -131,6 +133,8 @@ type agent struct {
 	// outage is nil before the first failure and after each success. outageBegun wakes updateMapDuringOutages.
 	outage      atomic.Pointer[outage]
 	outageBegun chan struct{}
+	// deferral is the result of the last attempt of reconcileMembers, or nil.
+	deferral atomic.Pointer[api.DeferredReplacement]
 	// reportDue asks for a heartbeat ahead of its schedule.
 	reportDue chan struct{}
 	// repairDue wakes repairOwnership.

@@ -31,6 +31,7 @@ func (a *agent) reconcileMembers(ctx context.Context) error {
 		_, record, _ := a.config.View.GetAssignment()
 		status := a.getReplicaStatus()
 		if record == nil || len(record.Retiring) == 0 && !lacksListedMembers(status, *record) && !hasRevertedAddresses(status, *record) {
+			a.deferral.Store(nil)
 			select {
 			case <-ctx.Done():
 			case <-changed:
@@ -75,15 +76,44 @@ func lacksListedMembers(status replica.Status, record api.ShardRecord) bool {
 
 func (a *agent) changeMembers(ctx context.Context, shard *openShard, record api.ShardRecord, term uint64) {
 	if _, currentTerm := shard.GetReplica().GetLeader(); shard.assignment.Shard != record.ID || !shard.IsLeader() || currentTerm != term {
+		a.deferral.Store(nil)
 		return
+	}
+	addresses, deferral := slices.Clone(record.Replicas), a.findDeferral(ctx, shard, record)
+	if deferral != nil {
+		addresses[slices.Index(addresses, deferral.Spare)] = deferral.LogHolder
+	}
+	if previous := a.deferral.Swap(deferral); previous == nil && deferral != nil {
+		a.config.Logger.Info("a replacement waits for the archive", "replica", deferral.LogHolder, "spare", deferral.Spare)
 	}
 	ctx, cancel := context.WithTimeout(ctx, membershipStepTimeout)
 	defer cancel()
-	if err := shard.GetReplica().SetMembers(ctx, record.Replicas); err == nil {
+	if err := shard.GetReplica().SetMembers(ctx, addresses); err == nil && deferral == nil {
 		a.requestReport()
-	} else if ctx.Err() == nil {
-		a.config.Logger.Info("membership change interrupted", "replicas", record.Replicas, "error", err)
+	} else if err != nil && ctx.Err() == nil {
+		a.config.Logger.Info("membership change interrupted", "replicas", addresses, "error", err)
 	}
+}
+
+// findDeferral returns nil unless the archive needs the log of a retiring replica. That one then stays instead of the earliest
+// spare, so the group keeps three voters and later repairs proceed. Neither a replica that is down nor a started transfer waits.
+func (a *agent) findDeferral(ctx context.Context, shard *openShard, record api.ShardRecord) *api.DeferredReplacement {
+	listed := shard.GetReplica().GetStatus().Addresses
+	spareIndex := slices.IndexFunc(record.Replicas, func(address string) bool { return !slices.Contains(listed, address) })
+	if spareIndex < 0 {
+		return nil
+	}
+	leaving := slices.DeleteFunc(slices.Clone(record.Retiring), func(address string) bool { return !slices.Contains(listed, address) })
+	holders := shard.ListLastLogHolders(ctx, leaving)
+	for _, holder := range holders {
+		if node, _ := a.config.View.GetNode(holder); !node.IsDown {
+			return &api.DeferredReplacement{LogHolder: holder, Spare: record.Replicas[spareIndex]}
+		}
+	}
+	if len(holders) > 0 {
+		a.config.Logger.Warn("replacing a dead replica whose log the archive may need", "replicas", holders)
+	}
+	return nil
 }
 
 func describeMembers(status replica.Status) *api.LeaderReport {

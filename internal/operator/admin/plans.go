@@ -44,17 +44,22 @@ func (c *Client) WaitForPlan(ctx context.Context, started api.Plan, observe func
 
 // WaitForShard polls until the shard is serving and has finished any replacement, and returns it.
 func (c *Client) WaitForShard(ctx context.Context, id api.ShardID) (api.ShardStatus, error) {
-	return c.pollShard(ctx, id, func(shard api.ShardStatus) bool { return shard.IsServing && len(shard.Replicas) == api.ReplicaCount })
+	return c.WatchShard(ctx, id, nil)
+}
+
+// WatchShard is WaitForShard, and passes each status to observe unless that is nil.
+func (c *Client) WatchShard(ctx context.Context, id api.ShardID, observe func(api.ShardStatus)) (api.ShardStatus, error) {
+	return c.pollShard(ctx, id, observe, func(shard api.ShardStatus) bool { return shard.IsServing && len(shard.Replicas) == api.ReplicaCount })
 }
 
 // WaitForShardLeader polls until the shard is serving, and returns it.
 func (c *Client) WaitForShardLeader(ctx context.Context, id api.ShardID) (api.ShardStatus, error) {
-	return c.pollShard(ctx, id, func(shard api.ShardStatus) bool { return shard.IsServing })
+	return c.pollShard(ctx, id, nil, func(shard api.ShardStatus) bool { return shard.IsServing })
 }
 
-func (c *Client) pollShard(ctx context.Context, id api.ShardID, isDone func(api.ShardStatus) bool) (api.ShardStatus, error) {
+func (c *Client) pollShard(ctx context.Context, id api.ShardID, observe func(api.ShardStatus), isDone func(api.ShardStatus) bool) (api.ShardStatus, error) {
 	read := func(ctx context.Context, c *Client) (api.ShardStatus, error) { return c.GetShard(ctx, id) }
-	return pollController(ctx, c, controllerPollInterval, api.ShardStatus{}, read, nil, isDone)
+	return pollController(ctx, c, controllerPollInterval, api.ShardStatus{}, read, observe, isDone)
 }
 
 // WaitForStatus polls until isDone holds for the status, and returns it.

@@ -90,6 +90,8 @@ type ArchiveStatus struct {
 	BacklogBytes         int64 `json:"backlog_bytes"`
 	PendingSlotCount     int   `json:"pending_slot_count"`
 	UnprotectedSlotCount int   `json:"unprotected_slot_count"`
+	// HasUnarchivedSpans means that the archive lacks the log up to a change of the shard's slots.
+	HasUnarchivedSpans bool `json:"has_unarchived_spans,omitzero"`
 	// BaseBytes counts the records that bases have copied under this leader.
 	BaseBytes int64 `json:"base_bytes"`
 	// GapCount counts the gaps of the run. The last of them had GapCause.

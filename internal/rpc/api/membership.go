@@ -92,6 +92,14 @@ type LeaderReport struct {
 	OwnsSlots    bool  `json:"owns_slots,omitempty"`
 	// FencedSlots refuse commands because a restore or a live import is incomplete.
 	FencedSlots slot.Set `json:"fenced_slots,omitzero"`
+	// Deferral is nil unless a replacement waits for the archive.
+	Deferral *DeferredReplacement `json:"deferral,omitempty"`
+}
+
+// DeferredReplacement has peer addresses. Spare does not join while only LogHolder has the log entries that the archive lacks.
+type DeferredReplacement struct {
+	LogHolder string `json:"log_holder"`
+	Spare     string `json:"spare"`
 }
 
 // HeartbeatReply is the response to a Heartbeat.

@@ -100,6 +100,8 @@ type ShardStatus struct {
 	Load       ShardLoad    `json:"load"`
 	// FencedSlots refuse commands because a restore or a live import is incomplete.
 	FencedSlots slot.Set `json:"fenced_slots,omitzero"`
+	// Deferral is a sentence that says why a replacement waits, or empty.
+	Deferral string `json:"deferral,omitempty"`
 }
 
 // FormatNoLeaderWarning returns the warning for a shard that is not serving.
@@ -142,6 +144,8 @@ type NodeStatus struct {
 	Detail string `json:"detail,omitempty"`
 	// LacksProof is true while the replica waits for a silent peer or for TrustDisks.
 	LacksProof bool `json:"lacks_proof,omitempty"`
+	// IsDeferred is true for the spare of a DeferredReplacement.
+	IsDeferred bool `json:"is_deferred,omitempty"`
 }
 
 // Imbalance holds, for each metric, the largest shard's value over the mean. 1 is perfect balance.
