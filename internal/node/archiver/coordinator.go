@@ -15,6 +15,7 @@ import (
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/migration/protocol"
 	"github.com/slotkv/slotkv/internal/node/changelog"
+	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 	"github.com/slotkv/slotkv/internal/shard"
 )
@@ -43,6 +44,8 @@ type coordinator struct {
 	writers  replicaChooser
 	// segmentDueAt is when the next segment starts, however short the log is.
 	segmentDueAt time.Time
+	// continuousSpan is the last span whose end in the archive this term has found in the log.
+	continuousSpan api.SpanID
 	// writtenMarkers are those of this term.
 	writtenMarkers []changelog.InexactMarker
 	// compactedSince is zero unless every reachable replica lacks the next entry.
@@ -132,7 +135,7 @@ func (c *coordinator) archiveSegment(ctx context.Context) error {
 	}
 	request := &segmentRequest{
 		Target: c.target, Span: p.Span, After: shard.LogPosition{Index: p.Index, Timestamp: p.Timestamp}, SegmentStart: p.SegmentEnd,
-		ThroughIndex: closed.Index, GroupID: status.GroupID, Generation: p.Generation,
+		ThroughIndex: closed.Index, GroupID: status.GroupID, Generation: p.Generation, ChecksContinuity: c.continuousSpan != p.Span.SpanID,
 	}
 	// The state is read after the closed position, so it has every change up to that.
 	changes := c.Driver.GetArchiveState().Changes
@@ -144,10 +147,13 @@ func (c *coordinator) archiveSegment(ctx context.Context) error {
 	if !p.Span.Slots.Union(p.Span.Revoked).IsEmpty() {
 		result, err = c.requestSegment(ctx, request)
 	}
-	if errors.Is(err, errLogLost) {
+	if errors.Is(err, errLogLost) || transport.HasCode(err, codeDiverged) {
 		return c.startTimeline(err.Error())
 	} else if err != nil {
 		return err
+	}
+	if result.IsContinuous {
+		c.continuousSpan = p.Span.SpanID
 	}
 	p.addSegment(result)
 	if p.Index == closed.Index && request.EndsSpan {
@@ -203,6 +209,9 @@ func (c *coordinator) requestSegment(ctx context.Context, request *segmentReques
 			c.writers.recordSuccess(address)
 			c.report.setWriter(address)
 			return result, nil
+		}
+		if transport.HasCode(err, codeDiverged) {
+			return result, err
 		}
 		c.writers.recordFailure(address)
 		if !transport.HasCode(err, codeCompacted) {

@@ -1,6 +1,7 @@
 package archiver
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -29,6 +30,8 @@ const (
 
 	// codeCompacted means that the replica's log no longer has the first entry.
 	codeCompacted transport.Code = "compacted"
+	// codeDiverged means that the archive has an entry of the span that the log never had.
+	codeDiverged transport.Code = "diverged"
 )
 
 // segmentRequest asks for the committed entries of Span that follow After, up to at most ThroughIndex.
@@ -40,6 +43,8 @@ type segmentRequest struct {
 	ThroughIndex uint64                `json:"through_index"`
 	// EndsSpan means that the entry at ThroughIndex starts the next span.
 	EndsSpan bool `json:"ends_span"`
+	// ChecksContinuity asks to compare the end of the span in the archive with the log.
+	ChecksContinuity bool `json:"checks_continuity,omitzero"`
 	// GroupID and Generation keep a replica of another group, or of the time before a forced recovery, from writing its log.
 	GroupID    uint64 `json:"group_id"`
 	Generation uint64 `json:"generation"`
@@ -49,6 +54,8 @@ type segmentResult struct {
 	Through    shard.LogPosition `json:"through"`
 	SegmentEnd hlc.Timestamp     `json:"segment_end"`
 	ByteCount  int               `json:"byte_count"`
+	// IsContinuous answers ChecksContinuity once the segments have reached that end.
+	IsContinuous bool `json:"is_continuous,omitzero"`
 }
 
 const writeSegment = transport.Method[*segmentRequest, segmentResult]("archive.write_segment")
@@ -89,13 +96,12 @@ func (a *Archiver) serveWriteSegment(ctx context.Context, request *segmentReques
 	if err := a.checkGroup(request); err != nil {
 		return result, err
 	}
-	result.Through, err = a.readLog(ctx, request, buffers)
-	if err == nil {
-		err = a.checkGroup(request)
-	}
-	if err != nil {
+	archivedEnd, searchErr := a.findArchivedEnd(ctx, request)
+	result.Through, err = a.readLog(ctx, request, archivedEnd, buffers)
+	if err = cmp.Or(err, searchErr, a.checkGroup(request)); err != nil { // A lost log is a gap during an outage too.
 		return result, err
 	}
+	result.IsContinuous = request.ChecksContinuity && archivedEnd <= result.Through.Timestamp
 	root, err := a.locations.openRoot(ctx, request.Target)
 	if err == nil && request.After.Timestamp == request.Span.Start {
 		err = changelog.StartSpan(ctx, root, &request.Span)
@@ -108,6 +114,18 @@ func (a *Archiver) serveWriteSegment(ctx context.Context, request *segmentReques
 	return result, err
 }
 
+// findArchivedEnd returns 0 unless request.ChecksContinuity.
+func (a *Archiver) findArchivedEnd(ctx context.Context, request *segmentRequest) (hlc.Timestamp, error) {
+	if !request.ChecksContinuity {
+		return 0, nil
+	}
+	root, err := a.locations.openRoot(ctx, request.Target)
+	if err != nil {
+		return 0, err
+	}
+	return changelog.FindSpanEnd(ctx, root, &request.Span)
+}
+
 func (a *Archiver) checkGroup(request *segmentRequest) error {
 	status := a.Shard.GetReplica().GetStatus()
 	if request.Span.Shard != a.Shard.ID() || request.GroupID != status.GroupID || request.Generation != status.Generation {
@@ -116,8 +134,10 @@ func (a *Archiver) checkGroup(request *segmentRequest) error {
 	return nil
 }
 
-// readLog fills buffers.builder, and returns the position of its last entry.
-func (a *Archiver) readLog(ctx context.Context, request *segmentRequest, buffers *segmentBuffers) (last shard.LogPosition, _ error) {
+// readLog fills buffers.builder, and returns the position of its last entry. It fails if the log skips archivedEnd, or ends before it.
+func (a *Archiver) readLog(
+	ctx context.Context, request *segmentRequest, archivedEnd hlc.Timestamp, buffers *segmentBuffers,
+) (last shard.LogPosition, _ error) {
 	buffers.builder.Reset(request.SegmentStart)
 	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
 	defer cancel()
@@ -134,8 +154,13 @@ func (a *Archiver) readLog(ctx context.Context, request *segmentRequest, buffers
 		}
 		for _, entry := range entries {
 			last.Index, byteCount = entry.Index, byteCount+len(entry.Data)
+			timestamp := shard.DecodeTimestamp(entry.Data)
+			skipsEnd := last.Timestamp < archivedEnd && archivedEnd < timestamp
+			if skipsEnd || entry.Index == request.ThroughIndex && timestamp < archivedEnd {
+				return last, transport.Errorf(codeDiverged, "the archive has another history of the shard, up to %s", archivedEnd)
+			}
 			if len(entry.Data) > 0 {
-				last.Timestamp = shard.DecodeTimestamp(entry.Data)
+				last.Timestamp = timestamp
 				buffers.builder.AddEntry(last.Timestamp, shard.DecodeEffects(entry.Data))
 			}
 			document, err := decodeCatalog(entry.Index, entry.Data)

@@ -182,6 +182,13 @@ func (r *Reader) findOpenEnd(ctx context.Context, span *listedSpan) error {
 	return err
 }
 
+// FindSpanEnd returns the highest timestamp that root has of a span, or its start. It is that of an entry of the span's log.
+func FindSpanEnd(ctx context.Context, root objectstore.Root, span *api.Span) (hlc.Timestamp, error) {
+	listed := &listedSpan{Span: span}
+	err := NewReader(root).findOpenEnd(ctx, listed)
+	return listed.end, err
+}
+
 // readHead returns the zero value for a head that is absent or damaged.
 func (r *Reader) readHead(ctx context.Context, id api.SpanID) (idle head, _ error) {
 	err := readOptionalRecord(ctx, r.root, path.Join(formatLogPath(id), headName), &idle)
