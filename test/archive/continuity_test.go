@@ -42,3 +42,17 @@ func TestDisksThatReturnToACopyStartANewTimeline(t *testing.T) {
 	require.Zero(t, c.client.Exists(t.Context(), lowKey+":lost").Val())
 	c.requireRestoredValues(lostAt, "lost")
 }
+
+func TestMigrationToAShardThatWasJustAddedLeavesNoGap(t *testing.T) {
+	const addedShardCount = 3
+	c := startCluster(t, clustertest.Options{SpareCount: 3 * addedShardCount})
+	c.startArchive()
+	for index := range addedShardCount {
+		c.RunCLI("shard", "add")
+		c.Migrate("5", index+1)
+		c.writeValues(fmt.Sprint(index))
+		time.Sleep(300 * time.Millisecond)
+	}
+	c.waitUntilArchived()
+	require.Len(t, c.waitUntilArchived().Restorable, 1)
+}

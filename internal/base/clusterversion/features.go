@@ -29,6 +29,8 @@ const (
 	JointChanges = Feature(Release060)
 	// RevokedSpans name the outdated copies of slots that a repair of the ownership has discarded.
 	RevokedSpans = Feature(Release060)
+	// TimelinesAtActivation lets an Activate start the first timeline of a shard's archive.
+	TimelinesAtActivation = Feature(Release060)
 	// ArchivedCatalogs means that every replica writes the changes of the catalog into its segments.
 	ArchivedCatalogs = Feature(Release060)
 )

@@ -56,6 +56,9 @@ func formatChangeKey(index uint64) string {
 func (s *State) updateArchiveState(index uint64, entry *Entry, previous slot.Set) {
 	switch served := s.GetOwnedSlots(); {
 	case s.archive.Progress.RunID == "":
+		if entry.Kind == KindActivate && served != previous && entry.ClusterVersion.Supports(clusterversion.TimelinesAtActivation) {
+			s.startTimelineAtActivation(index, entry, served.Subtract(previous))
+		}
 	case entry.Catalog != nil && s.archive.Progress.RunID != catalog.Archive.DecodeValue(s.catalog).RunID:
 		s.archive.Progress = api.ArchiveProgress{}
 		s.store.DeleteRecord(archiveKey)
@@ -68,6 +71,26 @@ func (s *State) updateArchiveState(index uint64, entry *Entry, previous slot.Set
 	}
 }
 
+// startTimelineAtActivation continues the history of imported on a shard whose leader has not started a timeline yet.
+func (s *State) startTimelineAtActivation(index uint64, entry *Entry, imported slot.Set) {
+	migration, isFound := s.GetMigration(entry.Epoch)
+	progress := api.ArchiveProgress{RunID: catalog.Archive.DecodeValue(s.catalog).RunID}
+	if progress.RunID == "" || !isFound || entry.HandoffTimestamp == 0 {
+		return
+	}
+	s.startTimeline(&progress, migration.Destination, index, entry.Timestamp)
+	progress.Span.Imported, progress.Span.HandoffTimestamp = imported, entry.HandoffTimestamp
+	progress.UnprotectedSlots = progress.UnprotectedSlots.Subtract(imported)
+	s.storeArchiveProgress(progress)
+}
+
+func (s *State) startTimeline(progress *api.ArchiveProgress, shard api.ShardID, index uint64, now hlc.Timestamp) {
+	served := s.GetOwnedSlots()
+	progress.Span = api.Span{SpanID: api.SpanID{Shard: shard, Start: now}, Timeline: now, Slots: served}
+	progress.Index, progress.Timestamp, progress.SegmentEnd = index, now, now
+	progress.PendingSlots, progress.UnprotectedSlots, progress.RenewedAt, progress.SegmentBytes = served, served, now, 0
+}
+
 // advanceArchive stores the progress of entry. For KindStartTimeline, its position is that of the entry itself.
 func (s *State) advanceArchive(index uint64, entry *Entry) error {
 	progress := *entry.Archive
@@ -75,15 +98,20 @@ func (s *State) advanceArchive(index uint64, entry *Entry) error {
 		return errOtherRun
 	}
 	if entry.Kind == KindStartTimeline {
-		served, now := s.GetOwnedSlots(), entry.Timestamp
-		progress.Span = api.Span{SpanID: api.SpanID{Shard: entry.Shard, Start: now}, Timeline: now, Slots: served}
-		progress.Index, progress.Timestamp, progress.SegmentEnd = index, now, now
-		progress.PendingSlots, progress.UnprotectedSlots, progress.RenewedAt, progress.SegmentBytes = served, served, now, 0
+		isFirstOfRun := progress.GapCount == 0
+		if isFirstOfRun && s.archive.Progress.RunID == progress.RunID && entry.ClusterVersion.Supports(clusterversion.TimelinesAtActivation) {
+			return nil // An Activate has started it meanwhile.
+		}
+		s.startTimeline(&progress, entry.Shard, index, entry.Timestamp)
 	}
+	s.storeArchiveProgress(progress)
+	return nil
+}
+
+func (s *State) storeArchiveProgress(progress api.ArchiveProgress) {
 	s.archive.Progress = progress
 	s.store.PutRecord(archiveKey, encodeJSON(&progress))
 	s.discardChanges(progress.Index)
-	return nil
 }
 
 func (s *State) discardChanges(throughIndex uint64) {
