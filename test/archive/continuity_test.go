@@ -1,6 +1,8 @@
 package archive
 
 import (
+	"crypto/rand"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -11,6 +13,7 @@ import (
 
 	"github.com/slotkv/slotkv/internal/raft/replica"
 	"github.com/slotkv/slotkv/internal/testutil/clustertest"
+	"github.com/slotkv/slotkv/internal/tools/chaos/faulthook"
 )
 
 func TestDisksThatReturnToACopyStartANewTimeline(t *testing.T) {
@@ -55,4 +58,47 @@ func TestMigrationToAShardThatWasJustAddedLeavesNoGap(t *testing.T) {
 	}
 	c.waitUntilArchived()
 	require.Len(t, c.waitUntilArchived().Restorable, 1)
+}
+
+func TestDamagedHorizonBlocksNoRestoreAndIsReplaced(t *testing.T) {
+	c := startArchivedCluster(t, "--retention", "1m")
+	toTime, path := c.writeValues("expected"), filepath.Join(c.directory, "horizon.json")
+	time.Sleep(12 * time.Second)
+	require.FileExists(t, path)
+	require.NoError(t, os.WriteFile(path, []byte("damaged"), 0o600))
+	c.writeValues("later")
+	c.requireRestoredValues(toTime, "expected")
+	time.Sleep(16 * time.Second)
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.Contains(t, string(content), "checksum")
+}
+
+func TestTablesOfImportsCountTowardsTheBacklog(t *testing.T) {
+	const mebibyte = 1 << 20
+	cluster := clustertest.Create(t, clustertest.Options{ShardCount: 2, MemoryBytes: 128 * mebibyte})
+	for _, node := range cluster.ListNodes() {
+		node.Environment = []string{faulthook.VolumeVariable + "=" + cluster.GetDataDirectory(node)}
+	}
+	cluster.StartAll()
+	c := wrapCluster(t, cluster)
+	value := make([]byte, mebibyte/4)
+	for index := range 64 {
+		_, _ = rand.Read(value)
+		require.NoError(t, c.client.Set(t.Context(), fmt.Sprint(lowKey, index), value, 0).Err())
+	}
+	c.startArchive()
+	for _, node := range cluster.ListNodes() {
+		require.NoError(t, faulthook.SetVolumeCapacity(cluster.GetDataDirectory(node), 256*mebibyte))
+	}
+	require.NoError(t, os.Rename(c.directory, c.directory+".unmounted"))
+	for index := range 24 {
+		clustertest.WaitUntil(t, "the slot moves", func() error {
+			time.Sleep(3 * time.Second)
+			if result := clustertest.RunCommand(t, "migrate", "--seed", c.GetSeed(), "--slots", "5", "--to", fmt.Sprint(1-index%2), "--observe", "0s"); result.ExitCode != 0 {
+				return errors.New(result.Stderr)
+			}
+			return nil
+		})
+	}
 }

@@ -75,6 +75,8 @@ type Area struct {
 	silentPeer atomic.Pointer[string]
 	// unverifiedTables holds the paths of the tables that were staged before New, until their entries apply.
 	unverifiedTables sync.Map
+	// endedImports are those of the last sweep, or nil.
+	endedImports atomic.Pointer[[]endedImport]
 }
 
 // NewArea starts to accept tables. The end of lifetime cancels all fetches and sweeps.

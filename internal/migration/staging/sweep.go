@@ -67,6 +67,7 @@ func (a *Area) RunSweeps() {
 		}
 		appliedIndex := a.config.Shard.Store().GetAppliedIndex()
 		endedImports = a.listEndedImports(directories, endedImports)
+		a.endedImports.Store(new(endedImports))
 		a.requestTruncation(endedImports, appliedIndex == previousIndex)
 		a.limitRetainedTables(endedImports)
 		a.removeDiscardedImports(endedImports)
@@ -78,6 +79,18 @@ func (a *Area) RunSweeps() {
 			}
 		}
 	}
+}
+
+// CountTableBytesAfter returns the space of the ended imports that a log which starts after index keeps from being freed.
+func (a *Area) CountTableBytesAfter(index uint64) (byteCount int64) {
+	if endedImports := a.endedImports.Load(); endedImports != nil {
+		for _, ended := range *endedImports {
+			if ended.LastIndex > index {
+				byteCount += ended.unsharedBytes
+			}
+		}
+	}
+	return byteCount
 }
 
 // listEndedImports keeps the importEnd of those in previous, because a full disk may not have stored it.

@@ -104,16 +104,14 @@ func (c *coordinator) startBase(ctx context.Context) {
 		defer cancel(nil)
 		stallTimer := time.AfterFunc(baseStallTimeout, func() { cancel(errBaseStalled) })
 		defer stallTimer.Stop()
-		job.err = c.runOnReplica(ctx, job.address, func(ctx context.Context) error { return c.writeBase(ctx, job, stallTimer) })
+		job.err = c.runOnReplica(ctx, job.address, func(ctx context.Context) error {
+			return c.locations.writeToRoot(ctx, c.target, func(root objectstore.Root) error { return c.writeBase(ctx, root, job, stallTimer) })
+		})
 	})
 }
 
 // writeBase has the replica of job pin its state and write it, as for a backup.
-func (c *coordinator) writeBase(ctx context.Context, job *baseJob, stallTimer *time.Timer) error {
-	root, err := c.locations.openRoot(ctx, c.target)
-	if err != nil {
-		return err
-	}
+func (c *coordinator) writeBase(ctx context.Context, root objectstore.Root, job *baseJob, stallTimer *time.Timer) error {
 	index, err := c.leader.ProposeMarker(ctx, []byte(job.address))
 	if err != nil {
 		return err

@@ -12,6 +12,7 @@ import (
 	"github.com/slotkv/slotkv/internal/base/backoff"
 	"github.com/slotkv/slotkv/internal/base/clock"
 	"github.com/slotkv/slotkv/internal/base/clusterversion"
+	"github.com/slotkv/slotkv/internal/base/objectstore"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/migration/protocol"
 	"github.com/slotkv/slotkv/internal/node/changelog"
@@ -171,18 +172,13 @@ func (c *coordinator) archiveSegment(ctx context.Context) error {
 
 // writeInexactMarkers follows the closing of a timestamp, and precedes the segment up to it.
 func (c *coordinator) writeInexactMarkers(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, segmentTimeout)
-	defer cancel()
 	for _, interval := range c.Shard.ReadInexactIntervals() {
 		marker := changelog.InexactMarker{InexactInterval: interval, Shard: c.Shard.ID(), Timeline: c.progress.Span.Timeline}
 		isExpired := interval.Last != 0 && c.progress.Timestamp.GetDurationSince(interval.Last) > c.target.Retention
 		if isExpired || slices.Contains(c.writtenMarkers, marker) {
 			continue
 		}
-		root, err := c.locations.openRoot(ctx, c.target)
-		if err == nil {
-			err = changelog.WriteInexactMarker(ctx, root, marker)
-		}
+		err := c.locations.writeToRoot(ctx, c.target, func(root objectstore.Root) error { return changelog.WriteInexactMarker(ctx, root, marker) })
 		if err != nil {
 			return err
 		}

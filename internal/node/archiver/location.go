@@ -23,6 +23,18 @@ type openLocation struct {
 // locationCache keeps the connections to the last target.
 type locationCache struct{ last atomic.Pointer[openLocation] }
 
+// writeToRoot also checks the location after write, which would otherwise succeed on the mount point of a directory that has just been unmounted.
+func (c *locationCache) writeToRoot(ctx context.Context, target catalog.ArchiveTarget, write func(objectstore.Root) error) error {
+	root, err := c.openRoot(ctx, target)
+	if err == nil {
+		err = write(root)
+	}
+	if err == nil {
+		_, err = c.openRoot(ctx, target)
+	}
+	return err
+}
+
 // openRoot fails unless the location of target holds its archive.
 func (c *locationCache) openRoot(ctx context.Context, target catalog.ArchiveTarget) (objectstore.Root, error) {
 	last := c.last.Load()
@@ -31,7 +43,7 @@ func (c *locationCache) openRoot(ctx context.Context, target catalog.ArchiveTarg
 		if err != nil {
 			return nil, err
 		}
-		last = &openLocation{target: target, root: root}
+		last = &openLocation{target: target, root: timedRoot{root}}
 		c.last.Store(last)
 	}
 	if target.Location.IsS3() && time.Since(last.checkedAt) < bucketCheckInterval {

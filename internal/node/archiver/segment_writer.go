@@ -11,6 +11,7 @@ import (
 	"github.com/slotkv/slotkv/internal/base/catalog"
 	"github.com/slotkv/slotkv/internal/base/clock"
 	"github.com/slotkv/slotkv/internal/base/hlc"
+	"github.com/slotkv/slotkv/internal/base/objectstore"
 	"github.com/slotkv/slotkv/internal/migration/protocol"
 	"github.com/slotkv/slotkv/internal/node/changelog"
 	"github.com/slotkv/slotkv/internal/raft/raftlog"
@@ -102,15 +103,16 @@ func (a *Archiver) serveWriteSegment(ctx context.Context, request *segmentReques
 		return result, err
 	}
 	result.IsContinuous = request.ChecksContinuity && archivedEnd <= result.Through.Timestamp
-	root, err := a.locations.openRoot(ctx, request.Target)
-	if err == nil && request.After.Timestamp == request.Span.Start {
-		err = changelog.StartSpan(ctx, root, &request.Span)
-	}
-	if err != nil {
-		return result, err
-	}
 	endsSpan := request.EndsSpan && result.Through.Index == request.ThroughIndex
-	result.SegmentEnd, result.ByteCount, err = changelog.WriteSegment(ctx, root, request.Span.SpanID, &buffers.builder, endsSpan)
+	err = a.locations.writeToRoot(ctx, request.Target, func(root objectstore.Root) (err error) {
+		if request.After.Timestamp == request.Span.Start {
+			err = changelog.StartSpan(ctx, root, &request.Span)
+		}
+		if err == nil {
+			result.SegmentEnd, result.ByteCount, err = changelog.WriteSegment(ctx, root, request.Span.SpanID, &buffers.builder, endsSpan)
+		}
+		return err
+	})
 	return result, err
 }
 

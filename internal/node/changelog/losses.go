@@ -105,10 +105,11 @@ func (r *Reader) checkBaseFiles(ctx context.Context, base *baseSummary) error {
 }
 
 // ExcludeLosses takes results of FindLosses, and makes the times that need them unrestorable until the next Refresh.
-func (r *Reader) ExcludeLosses(ctx context.Context, losses []api.ArchiveLoss) error {
+func (r *Reader) ExcludeLosses(ctx context.Context, losses []api.ArchiveLoss) (err error) {
 	r.spans = linkHistory(r.listedSpans, slices.Collect(maps.Values(r.basesByName)), losses).spans
 	// Pruning writes the horizon first, so this one explains all that the listings lack because of it.
-	return readOptionalRecord(ctx, r.root, horizonName, &r.horizon)
+	r.horizon, err = readHorizon(ctx, r.root)
+	return err
 }
 
 // AuditFiles excludes the losses of all shards.

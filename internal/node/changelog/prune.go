@@ -2,6 +2,7 @@ package changelog
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"path"
 	"slices"
@@ -31,10 +32,18 @@ func FormatReservation(timestamp hlc.Timestamp, now time.Time) string {
 	return fmt.Sprintf(reservationFormat, timestamp, hlc.ConvertTime(now))
 }
 
+// readHorizon returns 0 for a file that is absent or damaged. The next Prune replaces it, and until then pruned files count as lost.
+func readHorizon(ctx context.Context, store objectstore.Store) (horizon hlc.Timestamp, _ error) {
+	err := readOptionalRecord(ctx, store, horizonName, &horizon)
+	if errors.Is(err, errDamaged) {
+		return 0, nil
+	}
+	return horizon, err
+}
+
 // CheckHorizon follows the write of a reservation. It fails if pruning may already have passed timestamp.
 func CheckHorizon(ctx context.Context, store objectstore.Store, timestamp hlc.Timestamp) error {
-	var horizon hlc.Timestamp
-	err := readOptionalRecord(ctx, store, horizonName, &horizon)
+	horizon, err := readHorizon(ctx, store)
 	if err == nil && timestamp < horizon {
 		return fmt.Errorf("time %s has just left the retention period, which now starts at %s", timestamp, horizon)
 	}
