@@ -104,3 +104,21 @@ func TestFinishSurvivesTheLossOfItsSeed(t *testing.T) {
 	require.False(t, cluster.IsRunning(seed))
 	require.Equal(t, "100", cluster.NewNodeClient(cluster.FindLeader(0, seed)).Get(t.Context(), "balance").Val())
 }
+
+func TestFinishNoticesASourceWithFewWrites(t *testing.T) {
+	t.Parallel()
+	source, proxy := startScriptedSource(t), startRecordingProxy(t)
+	args := proxy.makeFinishArguments(source)
+	source.setKey("voucher", "valid", 0)
+	// The source writes at each check from then on, so a slow machine cannot move the writes out of the observation.
+	firstWriteTime := time.Now().Add(2500 * time.Millisecond)
+	source.runLocked(func() {
+		source.onCommand = func(args []string) {
+			if args[0] == "INFO" && time.Now().After(firstWriteTime) {
+				source.values["purchase"] = scriptedValue{text: "paid"}
+				source.replicateCommand("SET", "purchase", "paid")
+			}
+		}
+	})
+	clustertest.RequireFailure(t, "the source accepted writes", args...)
+}

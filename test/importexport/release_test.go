@@ -114,3 +114,13 @@ func TestKeyThatExpiresAfterAFailedFinishIsReloadedOrReported(t *testing.T) {
 		})
 	}
 }
+
+func TestReleaseNamesTheSlotsThatDifferedAtAFailedFinish(t *testing.T) {
+	t.Parallel()
+	source, cluster := startScriptedSource(t), clustertest.Start(t, clustertest.Options{})
+	live := startImport(t, cluster, source.address)
+	live.waitForLog("following")
+	source.runLocked(func() { source.values["{b}order"] = scriptedValue{text: "not replicated"} })
+	require.Contains(t, live.finish().Stderr, "found 1 differences")
+	require.Contains(t, cluster.RunCLI("import", "release", "--dir", live.getDirectory(), "--accept-data-loss"), "slots 3300 had keys that differed")
+}

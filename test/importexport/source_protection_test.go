@@ -160,7 +160,9 @@ func TestImportOutlastsFailingAndAbsentReplicas(t *testing.T) {
 	primaryInfo := fmt.Sprintf("min_slaves_good_slaves:2\r\nslave0:ip=127.0.0.1,port=%d,state=online\r\nslave1:ip=127.0.0.1,port=%d,state=online\r\n", failing.port, healthy.port)
 	primary.runLocked(func() { primary.extraInfo = primaryInfo })
 	failing.runLocked(func() { failing.extraInfo, failing.failsSnapshots = replicaInfo, true })
-	healthy.runLocked(func() { healthy.extraInfo, healthy.psyncReply = replicaInfo, "-MASTERDOWN Link with MASTER is down\r\n" })
+	healthy.runLocked(func() {
+		healthy.extraInfo, healthy.psyncReply = replicaInfo, "-MASTERDOWN Link with MASTER is down\r\n"
+	})
 	healthy.setKey("balance", "100", 0)
 	live := startImport(t, clustertest.Start(t, clustertest.Options{}), primary.address)
 	live.waitForLog("MASTERDOWN")

@@ -38,7 +38,8 @@ type comparer struct {
 	mutex           sync.Mutex
 	differenceCount int
 	// differingKeys has the first maxRepairedKeyCount keys that differ.
-	differingKeys [][]byte
+	differingKeys  [][]byte
+	differingSlots slot.Set
 	// counterUpdates copy the source's entries-read to the consumer groups that differ in nothing else.
 	counterUpdates []request
 }
@@ -198,6 +199,7 @@ func (c *comparer) reportDifference(ctx context.Context, key []byte, reason stri
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.differingSlots.Add(slot.HashKey(key))
 	if c.differenceCount++; c.differenceCount <= maxRepairedKeyCount {
 		c.differingKeys = append(c.differingKeys, bytes.Clone(key))
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/slotkv/slotkv/internal/base/clock"
 	"github.com/slotkv/slotkv/internal/base/slot"
@@ -16,6 +17,9 @@ import (
 
 // slotsPerRound bounds the pages of keys that are held at once.
 const slotsPerRound = 64
+
+// minPauseDuration is how long a source must accept no write to count as paused. Redis does not report its pause.
+const minPauseDuration = 3 * time.Second
 
 var errPartlyReleased = errors.New("an interrupted command has opened some slots to clients; " +
 	"'slotkv import release' without --dir opens the others as they are, and a complete copy needs FLUSHALL on every shard and a new import")
@@ -30,11 +34,16 @@ func (l *liveImport) prepareRelease(ctx context.Context, scripts *scriptCollecto
 		f.runLocked(func() { f.checksDeletions = true })
 	}
 	writeCount, err := l.waitForZeroLag(ctx)
+	pausedAt := time.Now()
 	if err != nil {
 		return err
 	} else if err := l.compareAtZeroLag(ctx, writeCount); err != nil {
 		return err
 	} else if err := scripts.reportGaps(ctx, l.followers); err != nil {
+		return err
+	} else if err := clock.Sleep(ctx, minPauseDuration-time.Since(pausedAt)); err != nil {
+		return err
+	} else if err := l.requireNoWrites(ctx, writeCount); err != nil {
 		return err
 	} else if err := l.prepareFencedSlots(ctx, false); err != nil {
 		return err
@@ -73,6 +82,8 @@ func (l *liveImport) compareAtZeroLag(ctx context.Context, writeCount int64) err
 	})
 	if err := l.requireNoWrites(ctx, writeCount); err != nil || compareErr != nil {
 		return cmp.Or(err, compareErr)
+	} else if err := l.saveDifferingSlots(c); err != nil {
+		return err
 	} else if err := c.sendCounterUpdates(ctx); err != nil {
 		return err
 	}
@@ -81,6 +92,8 @@ func (l *liveImport) compareAtZeroLag(ctx context.Context, writeCount int64) err
 			return err
 		} else if err := l.requireNoWrites(ctx, writeCount); err != nil {
 			return err
+		} else if err := l.saveDifferingSlots(c); err != nil {
+			return err
 		}
 	}
 	if c.differenceCount > 0 {
@@ -88,6 +101,10 @@ func (l *liveImport) compareAtZeroLag(ctx context.Context, writeCount int64) err
 			c.differenceCount, maxRepairedKeyCount)
 	}
 	return l.reporter.checkSkipped()
+}
+
+func (l *liveImport) saveDifferingSlots(c *comparer) error {
+	return l.plan.saveChange(func(p *plan) { p.DifferingSlots = c.differingSlots })
 }
 
 // checkSourceShards returns the source's shards if they are those of the plan, and hold all of its keys.

@@ -155,7 +155,7 @@ func (l *liveImport) createFollowers(ctx context.Context) error {
 			if l.Restarts || !slices.Equal(p.ShardSlots, listSlotSets(shards)) {
 				p.ShardEpochs = nil
 			}
-			p.ShardSlots, p.MovedSlots, p.MayHaveExpiredKeys = listSlotSets(shards), slot.Set{}, false
+			p.ShardSlots, p.MovedSlots, p.DifferingSlots, p.MayHaveExpiredKeys = listSlotSets(shards), slot.Set{}, slot.Set{}, false
 			p.IsSourceCluster, p.OmitsReadCounts = l.source.isCluster, l.source.omitsReadCounts
 		}); err != nil {
 			return err

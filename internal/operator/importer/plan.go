@@ -24,6 +24,8 @@ type plan struct {
 	ShardEpochs []uint64 `json:"shard_epochs,omitempty"`
 	// MovedSlots are those that the source has started to move between its shards since the snapshots.
 	MovedSlots slot.Set `json:"moved_slots,omitzero"`
+	// DifferingSlots are those in which the last complete comparison of these snapshots has found a difference.
+	DifferingSlots slot.Set `json:"differing_slots,omitzero"`
 	// ImportID names the fences and has the latest epoch. IsFenced is set once every slot has a fence.
 	ImportID keyspace.ImportID `json:"import_id"`
 	IsFenced bool              `json:"is_fenced"`

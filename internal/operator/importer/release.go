@@ -67,6 +67,9 @@ func (l *liveImport) releaseReceivedData(ctx context.Context) error {
 	} else if moved := l.plan.MovedSlots; !moved.IsEmpty() {
 		l.reporter.reportFinding(Finding{Reason: fmt.Sprintf("slots %s were moved between the source's shards, so their keys are missing or out of date", moved)})
 	}
+	if differing := l.plan.DifferingSlots; !differing.IsEmpty() {
+		l.reporter.reportFinding(Finding{Reason: fmt.Sprintf("slots %s had keys that differed from the source at the last --finish", differing)})
+	}
 	if l.plan.MayHaveExpiredKeys {
 		l.reporter.reportFinding(Finding{Reason: reasonRestoredExpiry + ", so a key with an expiry time that the source has written since may be missing or wrong"})
 	}

@@ -50,7 +50,7 @@ func (c *comparer) repairKeys(ctx context.Context, plan *planFile) error {
 	} else if err := deleteMarkers(ctx, c.destination, applier.markerName, slots); err != nil {
 		return err
 	}
-	c.differingKeys, c.differenceCount = nil, 0
+	c.differingKeys, c.differingSlots, c.differenceCount = nil, slot.Set{}, 0
 	// The source's clock decides what has expired, so one comparison covers one source shard.
 	return runConcurrently(ctx, copiedKeys, concurrentDumpCount, func(ctx context.Context, key []byte) error { return c.compareKeys(ctx, [][]byte{key}) })
 }
