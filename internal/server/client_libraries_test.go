@@ -85,12 +85,6 @@ func TestFollowerWithoutALeaderRedirectsReadsToTheLiveOneOfItsMap(t *testing.T) 
 	record.IsDown = true
 	view.Merge(api.MapUpdate{Version: 2, Nodes: []api.NodeRecord{record.NodeRecord}})
 	client.requireExchange("GET {c}k", "-"+noQuorumText)
-
-	// A former leader's fallback would send the read back.
-	view.ObserveLeader(0, followers[0].peerAddress, 1001)
-	view.ObserveIsolation([]string{followers[1].peerAddress})
-	require.True(t, view.HasRemotePrimary(0))
-	dialTestClient(t, followers[0].address).requireExchange("READONLY", "+OK", "GET {b}k", "-"+noQuorumText)
 }
 
 func TestSunsubscribeIsRepeatedForIoredis(t *testing.T) {

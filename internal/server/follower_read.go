@@ -157,8 +157,13 @@ func (c *client) executeOnSlot(op *operation) shard.Result {
 		return shard.Result{}
 	}
 	// This follower may be the only replica that has lost the leader.
-	if result.Status == shard.Unavailable && c.mayRunOnFollower(op) && c.server.config.View.HasRemoteLeader(op.shard.ID()) {
+	if result.Status == shard.Unavailable && c.mayRunOnFollower(op) && c.server.config.View.HasRemotePrimary(op.shard.ID()) {
 		result.Status = shard.NotOwner
+	}
+	// An isolated leader redirects to a follower, which redirects a read back unless it knows a later leader.
+	if result.Status == shard.NotLeader && c.hasBehavior(compat.FollowsMovedWithoutLimit) && c.mayRunOnFollower(op) &&
+		c.server.config.View.IsLastKnownLeader(op.shard.ID()) {
+		result.Status = shard.Unavailable
 	}
 	return result
 }

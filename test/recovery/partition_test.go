@@ -47,6 +47,19 @@ func TestIsolatedLeaderSendsItsClientsToAFollower(t *testing.T) {
 	require.Regexp(t, `slotkv_raft_leader_changes_total\{cause="(leader_silent|higher_term|quorum_lost)",shard="0"\} [1-9]`, string(metrics))
 }
 
+func TestIsolatedLeaderEndsTheRedirectsOfAReadOfValkeyGo(t *testing.T) {
+	f := startShard(t, clustertest.Options{UsesProxies: true})
+	leader := f.FindLeader(0)
+	f.Isolate(leader)
+	clustertest.WaitUntil(t, "the old leader redirects another library's read", func() error {
+		if reply := connectReadOnly(t, leader).runPipeline("CLIENT SETINFO LIB-NAME ioredis", "GET key"); reply != "OK|MOVED" {
+			return fmt.Errorf("the replies are %s", reply)
+		}
+		return nil
+	})
+	require.Equal(t, "OK|UNAVAILABLE|MOVED", connectReadOnly(t, leader).runPipeline("CLIENT SETINFO LIB-NAME valkey", "GET key", "SET other 1"))
+}
+
 func TestLeaderWhoseFollowersHaveExitedIsUnavailable(t *testing.T) {
 	f := startShard(t, clustertest.Options{})
 	f.writeKeys(10, 100)

@@ -186,17 +186,12 @@ func (v *View) HasRemotePrimary(id api.ShardID) bool {
 	return primary.PeerAddress != "" && primary.PeerAddress != v.self.PeerAddress && !primary.IsDown
 }
 
-// HasRemoteLeader reports whether the shard's last known leader is another node, which is not known to be down.
-// Unlike HasRemotePrimary it ignores fallbacks, so redirects that depend on it follow rising terms and form no cycle.
-func (v *View) HasRemoteLeader(id api.ShardID) bool {
+// IsLastKnownLeader reports whether this node knows no later leader of the shard than itself.
+func (v *View) IsLastKnownLeader(id api.ShardID) bool {
 	v.mutex.RLock()
 	defer v.mutex.RUnlock()
 	entry := v.shards[id]
-	if entry == nil || entry.record.Leader == v.self.PeerAddress {
-		return false
-	}
-	_, isFound := v.findLiveNode([]string{entry.record.Leader})
-	return isFound
+	return entry != nil && entry.record.Leader == v.self.PeerAddress
 }
 
 // publishChange requires the write lock.

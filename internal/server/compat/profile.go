@@ -43,6 +43,8 @@ const (
 	SendsWritesToFollowers
 	// RetriesOnRandomNodes sends each command of a pipeline to another node if a redirect names a dead one.
 	RetriesOnRandomNodes
+	// FollowsMovedWithoutLimit never leaves a loop of MOVED.
+	FollowsMovedWithoutLimit
 	// RetriesReadOnNextFollower ignores the node that the redirect of a read names.
 	RetriesReadOnNextFollower
 
@@ -79,8 +81,8 @@ var behaviorsByLibrary = map[string]Behavior{
 	"node-redis": RetriesReadOnNextFollower | ResubscribesOnlyAfterRedirect | HangsAfterSimultaneousClose,
 	"phpredis":   unnamedBehaviors | NeverResendsAfterClusterDown | ReconnectsAfterExecError,
 	"redis-py":   OmitsUnwatchAfterError,
-	"rueidis":    ResendsWholeTransaction,
-	"valkey":     ResendsWholeTransaction,
+	"rueidis":    ResendsWholeTransaction | FollowsMovedWithoutLimit,
+	"valkey":     ResendsWholeTransaction | FollowsMovedWithoutLimit,
 }
 
 // Handshake is what a connection without a library name has sent so far.

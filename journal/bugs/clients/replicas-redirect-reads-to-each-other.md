@@ -2,10 +2,11 @@
 
 **Found by** an independent test of the client libraries. Release 0.4.0 refused the read.
 
-**Cause.** A replica without a leader redirected a read to the node that its map lists first. On a former leader that is a follower, whose map names the former leader.
+**Cause.** An isolated leader redirects to a follower, and a follower without a leader redirects a read to the leader in its map.
 
-**Fix.** Such a read is redirected only to the last known leader, so the former leader refuses it. That restores the end of the loop without `ASK`.
+**Fix.** The former leader refuses such a read of valkey-go until it knows a successor. Other libraries limit their redirects, and need this one to leave a leader that is cut off.
+A first attempt changed only the follower's rule. Its unit test passed, but the real cluster still looped.
 
-**Cost.** A former leader that has not heard of its successor refuses reads, as in 0.4.0.
+**Cost.** valkey-go gets `UNAVAILABLE` for reads that it sends to an isolated leader, although the other replicas may serve.
 
-**Test.** `TestFollowerWithoutALeaderRedirectsReadsToTheLiveOneOfItsMap` in `internal/server`.
+**Test.** `TestIsolatedLeaderEndsTheRedirectsOfAReadOfValkeyGo` in `test/recovery`.
