@@ -137,8 +137,10 @@ type Server struct {
 	// watchCounts holds the number of connections that watch each slot, also after it has moved.
 	watchCounts [slot.Count]atomic.Int32
 
-	mutex            sync.Mutex
-	connections      map[int64]*client
+	mutex       sync.Mutex
+	connections map[int64]*client
+	// relayCount is the number of shard streams that the node relays, or serves for a follower.
+	relayCount       int
 	lastConnectionID int64
 	running          sync.WaitGroup
 }
@@ -264,7 +266,7 @@ func (s *Server) admitConnection(conn *net.TCPConn) {
 func (s *Server) addConnection(c *connection) (isAdded bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if len(s.connections) >= s.config.MaxClients || s.lifetime.Err() != nil {
+	if s.countClientDescriptors() >= s.config.MaxClients || s.lifetime.Err() != nil {
 		return false
 	}
 	s.lastConnectionID++

@@ -20,7 +20,33 @@ const (
 	// relayedStreamName carries a wire.RouterID, and then the frames of a router that cannot reach the leader's client port.
 	relayedStreamName = "shard.relayed-stream"
 	relayBufferBytes  = 32 << 10
+	// A relayed stream has at most relayDescriptorCount descriptors, and about relayMemoryBytes of buffers, on each of its nodes.
+	relayDescriptorCount = 3
+	relayMemoryBytes     = 3 * relayBufferBytes
 )
+
+// countClientDescriptors returns what Config.MaxClients limits. It requires the mutex.
+func (s *Server) countClientDescriptors() int {
+	return len(s.connections) + s.relayCount*relayDescriptorCount
+}
+
+// admitRelay limits the relayed streams to half of the descriptors of clients, and to the size of a quarter of client memory.
+func (s *Server) admitRelay() (isAdmitted bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	maxCount := min(s.config.MaxClients/2/relayDescriptorCount, int(s.bufferBudget.LimitBytes/4/relayMemoryBytes))
+	isAdmitted = s.relayCount < maxCount && s.countClientDescriptors()+relayDescriptorCount <= s.config.MaxClients
+	if isAdmitted {
+		s.relayCount++
+	}
+	return isAdmitted
+}
+
+func (s *Server) releaseRelay() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.relayCount--
+}
 
 // relayShardStream copies a router's frames to the leader and back, until either connection ends. The leader checks the user of each request.
 func (c *connection) relayShardStream(input []byte) error {
@@ -28,6 +54,10 @@ func (c *connection) relayShardStream(input []byte) error {
 	if local == nil || s.config.Endpoint == nil {
 		return errors.New("the node has no replica")
 	}
+	if !s.admitRelay() {
+		return errors.New("the node has reached its limit of relayed streams")
+	}
+	defer s.releaseRelay()
 	leaderAddress, _ := local.GetReplica().GetLeader()
 	leader, err := s.config.Endpoint.DialStream(s.lifetime, leaderAddress, relayedStreamName)
 	if err != nil {
@@ -92,6 +122,12 @@ func exchangeChunks(conn *clientconn.Conn, pending []byte, requests chan<- []byt
 
 // serveRelayedStream passes a follower's stream through a socket pair, so that it is served like a router's own.
 func (s *Server) serveRelayedStream(follower net.Conn, _ string) {
+	if !s.admitRelay() {
+		return
+	}
+	defer s.releaseRelay()
+	// Any user can have a follower open this stream, so it must not exclude peers.
+	s.config.Endpoint.ExemptStream(follower)
 	var id wire.RouterID
 	_, err := io.ReadFull(follower, id[:])
 	if err != nil || !s.admitPeerRequest() {

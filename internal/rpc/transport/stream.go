@@ -24,6 +24,9 @@ func (e *Endpoint) HandleStream(name string, handler StreamHandler) Registration
 	return func() { e.streams.Delete(name) }
 }
 
+// ExemptStream stops counting an accepted stream toward the limit on connections. Its handler must have a limit of its own.
+func (e *Endpoint) ExemptStream(connection net.Conn) { e.limiter.Release(connection) }
+
 // DialStream opens the stream called name to the process at address. It returns the TCP or TLS
 // connection itself, with nothing buffered. ctx bounds only the handshake.
 func (e *Endpoint) DialStream(ctx context.Context, address, name string) (net.Conn, error) {
