@@ -73,3 +73,13 @@ func TestConnectionThatPrecedesTheFirstContactMustAuthenticate(t *testing.T) {
 	r.connectClient().requireExchange("PING", "-NOAUTH...")
 	early.requireClosed()
 }
+
+func TestRoutedFlushesAreEvents(t *testing.T) {
+	cluster, _, passwords := startClusterWithUsers(t)
+	r := startTestRouter(t, cluster, router.Config{})
+	r.connectClient().requireExchange("AUTH operator "+passwords["operator"], "+OK", "FLUSHALL", "+OK", "SCRIPT FLUSH", "+OK")
+	r.waitUntil("the events name both commands", func() bool {
+		events := cluster.RunCLI("events")
+		return strings.Contains(events, "FLUSHALL") && strings.Contains(events, "SCRIPT FLUSH")
+	})
+}

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"net"
 	"slices"
 	"time"
 
@@ -103,8 +104,21 @@ func addActionRecording(row *command.Command, handle handler) handler {
 }
 
 func (c *client) recordAction(action api.OperatorAction) {
-	action.User, action.ClientAddress = c.profile.User.Load(), c.socket.RemoteAddr().String()
-	if record := c.server.config.OnOperatorAction; record != nil {
+	c.server.recordAction(c.profile.User.Load(), c.socket.RemoteAddr(), action)
+}
+
+// RecordAction implements shardservice.Host. A router sends a flush once for each range of slots, which make one event.
+func (h streamHost) RecordAction(user string, router net.Addr, cmd *command.Command, args [][]byte) {
+	if slices.Contains(actionCommands, cmd.FullName) {
+		action := admin.DescribeCommand(args)
+		action.Operation = action.Request
+		h.server.recordAction(user, router, action)
+	}
+}
+
+func (s *Server) recordAction(user string, address net.Addr, action api.OperatorAction) {
+	action.User, action.ClientAddress = user, address.String()
+	if record := s.config.OnOperatorAction; record != nil {
 		record(action)
 	}
 }

@@ -23,6 +23,8 @@ type Host interface {
 	GetLibrary(user string) string
 	// CheckRole fails if a user with role may not run cmd.
 	CheckRole(user string, role auth.Role, cmd *command.Command) error
+	// RecordAction adds a command that has run to the cluster's events, if it is an operator's action.
+	RecordAction(user string, router net.Addr, cmd *command.Command, args [][]byte)
 	// AcquireBatch begins the execution of one request.
 	AcquireBatch(config BatchConfig) Batch
 	// NewWaiter follows the first run of op, which has blocked. wake asks for Waiter.Retry, and must not block.

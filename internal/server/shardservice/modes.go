@@ -149,6 +149,9 @@ func (x *execution) runShardCommand() error {
 		op.Slot, op.SlotRange = slots.First, &slots
 	}
 	x.executeOperation(cmd, x.args, false)
+	if c := x.call; len(x.attempt.ResultLengths) > 0 {
+		c.stream.service.config.Host.RecordAction(c.user, c.GetRemoteAddress(), cmd, x.args)
+	}
 	x.reply.LastSlot = slots.Last
 	return nil
 }
