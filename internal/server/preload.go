@@ -24,6 +24,8 @@ const (
 	// Each such wait pays for the preload of preloadsPerMiss commands, up to maxPreloadCredit.
 	preloadsPerMiss  = 16
 	maxPreloadCredit = 256
+	// maxPreloadBytes of memory end the preload of a command. It would copy a large reply that the real run streams.
+	maxPreloadBytes = 256 << 10
 )
 
 // pipelinePreload overlaps the disk reads of one connection. While processors are spare, other goroutines run its buffered
@@ -92,18 +94,20 @@ type preloader struct {
 	context command.Context
 	output  resp.Writer
 	meter   membudget.Meter
-	args    [][]byte
+	// budget is separate from client memory, so that a preload causes no refusal.
+	budget membudget.Budget
+	args   [][]byte
 }
 
 var preloaderPool = sync.Pool{New: func() any {
 	p := &preloader{output: resp.Writer{Protocol: resp.Protocol2}}
 	p.context.Reply, p.context.Meter, p.output.Meter = &p.output, &p.meter, &p.meter
+	p.meter.Budget, p.budget.LimitBytes = &p.budget, maxPreloadBytes
 	return p
 }}
 
 func (j *preloadJob) preloadCommands() {
 	p := preloaderPool.Get().(*preloader)
-	p.meter.Budget = j.memory.Budget
 	for j.takeCommand(p) {
 		cmd, err := command.Lookup(p.args)
 		if err != nil || cmd.Handler == nil || cmd.Scope != command.ScopeSlot || cmd.Has(command.PubSub|command.Importer) ||
