@@ -34,6 +34,8 @@ type batch struct {
 	work       *workspace
 	first      *entry
 	entryCount int
+	// isWrite has an element for each entry.
+	isWrite [maxBatchCommandCount]bool
 	// isOldest is set if no earlier reply was left when the batch was sent.
 	isOldest bool
 	sentAt   time.Time
@@ -76,6 +78,7 @@ func (c *connection) submitBatch(first *entry) {
 	b.connection, b.work, b.first, b.entryCount, b.isOldest, b.index = c, w, first, 1, w.queue.IsOldest(first), len(w.batches)
 	b.sentAt, b.call.Handler, b.call.Request = w.now, b, c.newShardRequest(r.mode, r.payload)
 	request := &b.call.Request
+	b.isWrite[0] = r.isWrite
 	request.Slot, request.CommandCount, request.IsWrite, request.AllowsFollower = first.Slot, r.commandCount, r.isWrite, r.allowsFollower
 	request.Deadline, request.ReportsReads = c.computeBatchDeadline(first), r.tracking != nil
 	if r.mode == wire.ModePipeline {
@@ -111,6 +114,7 @@ func (b *batch) addSuccessors() {
 			b.commands = append(b.commands, request.Payload...)
 		}
 		b.commands = append(b.commands, r.payload...)
+		b.isWrite[b.entryCount] = r.isWrite
 		b.entryCount++
 		request.ReportsReads = request.ReportsReads || r.tracking != nil
 		request.Payload, request.CommandCount = b.commands, b.entryCount
@@ -135,7 +139,9 @@ func (b *batch) HandleResult(call *shardclient.Call) {
 }
 
 // CanBufferReply implements shardclient.ReplyLimiter.
-func (b *batch) CanBufferReply() bool { return canBufferReply(b.memory.Budget, b.call.Request.IsWrite) }
+func (b *batch) CanBufferReply(commandIndex int) bool {
+	return canBufferReply(b.memory.Budget, b.isWrite[min(commandIndex, b.entryCount-1)])
+}
 
 func (b *batch) publishResult() {
 	c, w, isInline := b.connection, b.work, b.call.BurstIndex < maxInlineResultCount

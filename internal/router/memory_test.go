@@ -17,7 +17,8 @@ import (
 
 // These tests need the buffers of real sockets.
 func init() {
-	simulator.UseRealTime(TestSlowReaderHoldsBoundedMemoryAndGetsEveryReply, TestPipelineLargerThanSocketBuffersDoesNotDeadlock)
+	simulator.UseRealTime(TestSlowReaderHoldsBoundedMemoryAndGetsEveryReply, TestPipelineLargerThanSocketBuffersDoesNotDeadlock,
+		TestLargeReadBehindAWriteLeavesMemoryForOthers)
 }
 
 func TestSlowReaderHoldsBoundedMemoryAndGetsEveryReply(t *testing.T) {
@@ -83,4 +84,17 @@ func TestLargeResultsOfWritesDoNotWaitOnTheirNode(t *testing.T) {
 	time.Sleep(time.Second)
 	r.cluster.Kill(r.cluster.FindLeader(1))
 	client.requireReplies("-UNAVAILABLE...", "$4000000 "+value)
+}
+
+func TestLargeReadBehindAWriteLeavesMemoryForOthers(t *testing.T) {
+	const memoryBytes, valueBytes = 16 << 20, 30 << 20
+	r := startTwoShards(t, router.Config{RequestTimeout: time.Minute, ClientMemoryBytes: memoryBytes})
+	client := r.connectClient()
+	client.requireExchange(fmt.Sprint("SETRANGE large ", valueBytes-1, " v"), fmt.Sprint(":", valueBytes))
+	client.sendCommands("EXPIRE large 1000", "GET large")
+	_, err := io.ReadFull(client.conn, make([]byte, 100))
+	require.NoError(t, err)
+	require.Less(t, r.GetMetric("client_memory_bytes"), int64(memoryBytes*3/4))
+	_, err = io.CopyN(io.Discard, client.conn, valueBytes-100)
+	require.NoError(t, err)
 }

@@ -50,7 +50,9 @@ func (l *taskReplyLimiter) AdmitReply(byteCount int) bool {
 	return isAdmitted
 }
 
-func (l *taskReplyLimiter) CanBufferReply() bool { return canBufferReply(l.memory.Budget, l.isWrite) }
+func (l *taskReplyLimiter) CanBufferReply(int) bool {
+	return canBufferReply(l.memory.Budget, l.isWrite)
+}
 
 // executeBuffered receives a large reply like that of a batch, so that it outlasts its node. The result holds any error.
 func (r *Router) executeBuffered(ctx context.Context, request shardclient.Request) shardclient.Result {

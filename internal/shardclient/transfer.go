@@ -131,7 +131,7 @@ func (st *stream) handleDataFrame(body []byte, now time.Time) error {
 	switch uncreditedBytes := len(t.reply.Payload) - t.creditedBytes; {
 	case data.IsLast:
 		st.shard.handleReply(x, &t.reply, now)
-	case uncreditedBytes >= creditBatchBytes && isLimited && limiter.CanBufferReply():
+	case uncreditedBytes >= creditBatchBytes && isLimited && limiter.CanBufferReply(max(t.reply.ResultCount-1, 0)):
 		st.setOutput((&wire.Credit{CallID: x.callID, ByteCount: uncreditedBytes}).AppendFrame(st.output))
 		t.creditedBytes += uncreditedBytes
 	case uncreditedBytes > wire.InitialReplyCredit-wire.MaxChunkBytes && len(t.reply.Payload) >= sumLengths(t.reply.ResultLengths):

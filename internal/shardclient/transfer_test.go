@@ -105,7 +105,7 @@ type limitedHandler struct {
 
 func (h limitedHandler) AdmitReply(byteCount int) bool { return byteCount <= h.maxBytes }
 
-func (limitedHandler) CanBufferReply() bool { return false }
+func (limitedHandler) CanBufferReply(int) bool { return false }
 
 func TestReplyLimiterEndsTheDownloadOfARead(t *testing.T) {
 	runFixture(t, Config{}, func(f *fixture) {
