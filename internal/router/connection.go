@@ -75,6 +75,7 @@ type connection struct {
 func newConnection(router *Router) *connection {
 	c := &connection{router: router, protocol: resp.Protocol2}
 	c.socket.Handler, c.input.Memory.Budget = c, &router.memory
+	c.parser.Reserver = c
 	c.identity.Initialize(&c.socket)
 	return c
 }

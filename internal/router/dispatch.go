@@ -32,6 +32,8 @@ type commandEntry struct {
 	// isExclusive makes the command wait for the replies to all earlier ones.
 	isExclusive   bool
 	isNeverQueued bool
+	// isOnlyRouted is set if the router allocates nothing for the command but its encoding.
+	isOnlyRouted bool
 	// isDeterministic is false if two runs on the same data may differ.
 	isDeterministic bool
 }
@@ -53,7 +55,7 @@ func buildCommandEntries() []commandEntry {
 			case row.Handler == nil, row.Scope == command.ScopeShard, row.Has(command.NoMulti):
 				entry.handler = rejectUnsupported
 			case row.Scope == command.ScopeSlot, row.Keys.First != 0:
-				entry.handler = routeCommand
+				entry.handler, entry.isOnlyRouted = routeCommand, !row.Has(command.Blocking)
 			default:
 				entry.handler = runStatelessCommand
 			}
@@ -102,6 +104,9 @@ func (c *connection) dispatchCommand(args [][]byte) {
 	}
 	if err == nil && c.isInSubscriberMode() {
 		err = session.CheckSubscriberCommand(cmd)
+	}
+	if err == nil && !c.router.commands[cmd.ID].isOnlyRouted {
+		err = c.reserveForDispatch(estimateHandlerBytes(cmd, args))
 	}
 	if err != nil {
 		c.rejectInvalidCommand(args, err)

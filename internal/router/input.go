@@ -5,6 +5,8 @@ import (
 	"io"
 
 	"github.com/slotkv/slotkv/internal/base/membudget"
+	"github.com/slotkv/slotkv/internal/redis/command"
+	"github.com/slotkv/slotkv/internal/redis/outcome"
 	"github.com/slotkv/slotkv/internal/redis/resp"
 	"github.com/slotkv/slotkv/internal/server/clientconn"
 )
@@ -14,6 +16,12 @@ const (
 	maxQueuedCount      = 1024
 	maxQueuedInputBytes = 2 << 20
 	maxUnsentReplyBytes = 4 << 20
+)
+
+const (
+	sliceHeaderBytes = 24
+	// handledArgumentBytes estimates the copies of an argument's header, and its entry in a map or a list of keys.
+	handledArgumentBytes = 96
 )
 
 // hasQueueCapacity admits one request whatever the memory, so that every client makes progress.
@@ -48,6 +56,7 @@ func (c *connection) processInput() {
 		w.deferredArgs = nil
 		w.inputMemory.Grow(-measureArguments(args))
 		c.dispatchCommand(args)
+		w.argumentMemory.Release()
 	}
 	if c.acceptsCommand() && !c.hasBufferedCommand() && c.socket.Stream.HasUnreadInput() {
 		c.receiveInput()
@@ -70,13 +79,36 @@ func (c *connection) processInput() {
 			c.observeRejection(name)
 			c.rejectCommand(err)
 			_, isRecoverable := errors.AsType[*resp.LimitError](err)
-			c.isDraining = !isRecoverable
+			c.isDraining = !isRecoverable && !errors.Is(err, membudget.ErrExhausted)
 		}
+		w.argumentMemory.Release()
 	}
 	if c.input.Memory.GetBytes() > 0 {
 		w.args = nil // They would keep a large input buffer alive.
 	}
 	c.input.ReleaseIfEmpty()
+}
+
+// ReserveArguments implements resp.ArgumentReserver.
+func (c *connection) ReserveArguments(count int) error {
+	return c.reserveForDispatch(count * sliceHeaderBytes)
+}
+
+// reserveForDispatch charges byteCount until the current command has been dispatched. A refusal precedes the choice of a slot.
+func (c *connection) reserveForDispatch(byteCount int) error {
+	if byteCount <= maxUnrefusedBytes || c.work.argumentMemory.TryGrow(byteCount) {
+		return nil
+	}
+	c.barriers.Raise(everySlot, outcome.Memory, c.work.now)
+	return membudget.ErrExhausted
+}
+
+// estimateHandlerBytes returns what the router allocates for a command that it does more with than to pass it on.
+func estimateHandlerBytes(cmd *command.Command, args [][]byte) int {
+	if cmd.Has(command.PubSub) {
+		return len(args) * requestOverheadBytes // Each channel may have a reply of its own.
+	}
+	return len(args) * handledArgumentBytes
 }
 
 func (c *connection) receiveInput() {
@@ -115,7 +147,6 @@ func (c *connection) measureArrivedInput() int64 {
 
 // measureArguments estimates the memory of a parsed or encoded command, in the way that a node measures a transaction.
 func measureArguments(args [][]byte) (byteCount int) {
-	const sliceHeaderBytes = 24
 	for _, argument := range args {
 		byteCount += sliceHeaderBytes + len(argument)
 	}

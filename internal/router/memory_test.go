@@ -98,3 +98,12 @@ func TestLargeReadBehindAWriteLeavesMemoryForOthers(t *testing.T) {
 	_, err = io.CopyN(io.Discard, client.conn, valueBytes-100)
 	require.NoError(t, err)
 }
+
+func TestArgumentsAreChargedBeforeTheyAreAllocated(t *testing.T) {
+	r := startTwoShards(t, router.Config{RequestTimeout: time.Minute, ClientMemoryBytes: 4 << 20})
+	for name, count := range map[string]int{"MGET": 200_000, "INFO": 50_000, "COMMAND GETKEYS MGET": 50_000, "UNSUBSCRIBE": 10_000} {
+		client := r.connectClient()
+		client.requireExchange(name+strings.Repeat(" k", count), "-OOM...", "SET k 1", "-...")
+		client.requireExchange("EXISTS"+strings.Repeat(" k", 10_000), ":0")
+	}
+}

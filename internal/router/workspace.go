@@ -80,6 +80,8 @@ type workspace struct {
 	unsentRefusal *entry
 
 	inputMemory, replyMemory membudget.Reservation
+	// argumentMemory is held from the parsing of a command until it has been dispatched.
+	argumentMemory membudget.Reservation
 	// unsentBytes is the size of replyMemory and of the results of finished.
 	unsentBytes atomic.Int64
 
@@ -102,6 +104,7 @@ func (c *connection) acquireWorkspace() *workspace {
 	if c.work == nil {
 		c.work = workspacePool.Get().(*workspace)
 		c.work.inputMemory.Budget, c.work.replyMemory.Budget, c.work.scratch.Protocol = &c.router.memory, &c.router.memory, c.protocol
+		c.work.argumentMemory.Budget = &c.router.memory
 	}
 	return c.work
 }

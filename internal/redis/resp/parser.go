@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 )
 
 // ErrIncomplete means that the buffer ends before the command or reply does.
@@ -41,10 +42,21 @@ const (
 	maxHeaderBytes = 14
 )
 
+// manyArguments is the count from which a command's slice is allocated at once, when the command is complete.
+const manyArguments = 1024
+
+// ArgumentReserver bounds the memory of parsed arguments.
+type ArgumentReserver interface {
+	// ReserveArguments returns an error that becomes that of Parser.Parse, which then has consumed the command.
+	ReserveArguments(count int) error
+}
+
 // Parser splits a byte stream into commands without copying them. Its work is
 // linear in the input however the input is fragmented.
 type Parser struct {
 	Limits Limits
+	// Reserver, if set, pays for the slice of a complete command with many arguments before it is allocated.
+	Reserver ArgumentReserver
 
 	// The progress through an incomplete command. resumeOffset is 0 if there is none.
 	resumeOffset   int
@@ -75,7 +87,8 @@ func (p *Parser) Parse(args [][]byte, buffer []byte) (result [][]byte, consumed 
 	if buffer[0] != '*' {
 		return p.parseInline(args, buffer)
 	}
-	if p.resumeOffset > 0 {
+	isComplete := p.resumeOffset > 0
+	if isComplete {
 		// Only check for completeness: the buffer may move again before then.
 		if _, consumed, err = p.parseArguments(nil, buffer, p.resumeOffset, p.remainingCount, false); err != nil {
 			return args, consumed, err
@@ -88,6 +101,18 @@ func (p *Parser) Parse(args [][]byte, buffer []byte) (result [][]byte, consumed 
 	if count > p.Limits.MaxArgumentCount {
 		p.discardCount = count
 		return args, offset, &LimitError{"argument count", count, p.Limits.MaxArgumentCount}
+	}
+	if count >= manyArguments {
+		if !isComplete {
+			_, consumed, err = p.parseArguments(nil, buffer, offset, count, false)
+		}
+		if err == nil && p.Reserver != nil {
+			err = p.Reserver.ReserveArguments(count)
+		}
+		if err != nil {
+			return args, consumed, err
+		}
+		args = slices.Grow(args, count)
 	}
 	if result, consumed, err = p.parseArguments(args, buffer, offset, count, true); err != nil {
 		return args, consumed, err
