@@ -3,6 +3,7 @@ package controller
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -66,4 +67,17 @@ func (r *routerRegistry) listRouters(now time.Time) (routers []api.RouterReport)
 		return cmp.Or(cmp.Compare(b.ErrorsPerSecond, a.ErrorsPerSecond), cmp.Compare(b.CommandsPerSecond, a.CommandsPerSecond), cmp.Compare(a.ID, b.ID))
 	})
 	return routers
+}
+
+// addRouterWarning adds at most one, because any user can send reports.
+func (r *routerRegistry) addRouterWarning(w *warningList, now time.Time) {
+	routers := slices.DeleteFunc(r.listRouters(now), func(router api.RouterReport) bool { return router.Warning == "" })
+	if len(routers) == 0 {
+		return
+	}
+	first, others := slices.MinFunc(routers, func(a, b api.RouterReport) int { return cmp.Compare(a.ID, b.ID) }), ""
+	if len(routers) > 1 {
+		others = fmt.Sprintf(" ('slotkv status --json' has the warnings of %d more routers)", len(routers)-1)
+	}
+	w.addVarying("routers", "on router %s of %s, %s%s", first.Address, first.Host, first.Warning, others)
 }

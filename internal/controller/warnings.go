@@ -58,6 +58,7 @@ func (l *leader) listWarnings(state *clusterstate.State, status *api.ClusterStat
 	l.migrations.addStuckMigrations(&warnings, state, now)
 	warnings.addSpares(status, l.heartbeats, isExplained)
 	l.addProcessWarnings(&warnings, state)
+	l.routers.addRouterWarning(&warnings, now)
 	l.placer.addPlacementWarnings(&warnings, state, status.Controllers, now)
 	if explanation := l.plans.imbalanceExplanation.Load(); explanation != nil && *explanation != "" {
 		warnings.addVarying("imbalance", "%s", *explanation)

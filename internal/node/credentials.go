@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"fmt"
 	"os"
 	"os/signal"
 	"syscall"
@@ -19,31 +18,38 @@ func (p *process) watchCredentials() (stop func()) {
 	hangups := make(chan os.Signal, 1)
 	signal.Notify(hangups, syscall.SIGHUP)
 	go func() {
-		for ctx.Err() == nil {
-			for _, warning := range p.listCredentialWarnings() {
-				p.config.Logger.Warn(warning)
-			}
+		expiryLog := time.NewTicker(expiryLogInterval)
+		defer expiryLog.Stop()
+		for p.logCredentialWarnings(); ; {
 			select {
 			case <-ctx.Done():
-			case <-time.After(expiryLogInterval):
+				return
+			case <-expiryLog.C:
+				p.logCredentialWarnings()
 			case <-hangups:
-				err := p.credentials.Reload()
-				if p.reloadError.Store(&err); err == nil {
-					p.config.Logger.Info("reloaded the credentials")
-				}
+				p.reloadCredentials()
+				p.logCredentialWarnings()
+			case <-p.reloadStatus.StartRetryTimer():
+				p.reloadCredentials()
 			}
 		}
 	}()
 	return stop
 }
 
-func (p *process) listCredentialWarnings() (warnings []string) {
-	if err := p.reloadError.Load(); err != nil && *err != nil {
-		warnings = append(warnings, fmt.Sprintf("the reload of the credentials failed, and the previous ones are in use: %v", *err))
+func (p *process) reloadCredentials() {
+	err := p.credentials.Reload()
+	if p.reloadStatus.RecordResult(err); err == nil {
+		p.config.Logger.Info("reloaded the credentials")
 	}
-	if expiresAt, isNear := p.credentials.GetExpiry(time.Now()); isNear {
-		// Without the time of day, the certificates of one batch share a warning in the status.
-		warnings = append(warnings, fmt.Sprintf("the TLS certificate or its issuer expires on %s; renew it and send SIGHUP", expiresAt.UTC().Format(time.DateOnly)))
+}
+
+func (p *process) logCredentialWarnings() {
+	for _, warning := range p.listCredentialWarnings() {
+		p.config.Logger.Warn(warning)
 	}
-	return warnings
+}
+
+func (p *process) listCredentialWarnings() []string {
+	return p.reloadStatus.ListWarnings(p.credentials)
 }

@@ -13,7 +13,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -59,9 +58,8 @@ type process struct {
 	httpListener net.Listener
 	lock         *flock.Flock
 	// startupWarnings do not change once the process serves.
-	startupWarnings []string
-	// reloadError is the result of the last reload of credentials, if there was one.
-	reloadError         atomic.Pointer[error]
+	startupWarnings     []string
+	reloadStatus        auth.ReloadStatus
 	stopCredentialWatch func()
 }
 

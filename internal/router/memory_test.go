@@ -103,7 +103,8 @@ func TestArgumentsAreChargedBeforeTheyAreAllocated(t *testing.T) {
 	r := startTwoShards(t, router.Config{RequestTimeout: time.Minute, ClientMemoryBytes: 4 << 20})
 	for name, count := range map[string]int{"MGET": 200_000, "INFO": 50_000, "COMMAND GETKEYS MGET": 50_000, "UNSUBSCRIBE": 10_000} {
 		client := r.connectClient()
-		client.requireExchange(name+strings.Repeat(" k", count), "-OOM...", "SET k 1", "-...")
+		client.requireExchange("HELLO 2", "*14...")
+		client.requireExchange(name+strings.Repeat(" k", count), "-OOM...")
 		client.requireExchange("EXISTS"+strings.Repeat(" k", 10_000), ":0")
 	}
 }

@@ -44,9 +44,10 @@ type ProcessConfig struct {
 
 // process is the state of Run.
 type process struct {
-	config      ProcessConfig
-	credentials auth.ServerCredentials
-	router      *Router
+	config       ProcessConfig
+	credentials  auth.ServerCredentials
+	reloadStatus auth.ReloadStatus
+	router       *Router
 	// httpListener is nil without ProcessConfig.HTTPListen.
 	listener, httpListener net.Listener
 	signals                chan os.Signal
@@ -79,7 +80,7 @@ func Run(ctx context.Context, config ProcessConfig) (err error) {
 	}
 	p.router.config.Logger.Info("the router has started",
 		"listen", p.listener.Addr().String(), "router_id", p.router.getRunID())
-	p.router.running.Go(func() { p.router.sendReports(p.listener.Addr().String()) })
+	p.router.running.Go(func() { p.router.sendReports(p.listener.Addr().String(), p.listCredentialWarnings) })
 	successor, err := p.serveListeners(ctx)
 	if successor != nil {
 		defer successor.Close()
@@ -140,9 +141,14 @@ func (p *process) serveSignals(ctx context.Context, startSuccessor func(context.
 		select {
 		case <-ctx.Done():
 			return nil
+		case <-p.reloadStatus.StartRetryTimer():
+			_ = p.reloadCredentials() // The reports have its error.
+			continue
 		case received := <-p.signals:
 			if received == syscall.SIGHUP {
-				p.reloadCredentials()
+				if err := p.reloadCredentials(); err != nil {
+					p.router.config.Logger.Warn("the reload of the credentials failed, and the previous ones are in use", "error", err)
+				}
 				continue
 			}
 		}
@@ -154,17 +160,21 @@ func (p *process) serveSignals(ctx context.Context, startSuccessor func(context.
 	}
 }
 
-func (p *process) reloadCredentials() {
+func (p *process) reloadCredentials() error {
 	nodeTLS, principal, err := loadNodeCredentials(p.config.NodeCredentials)
 	if err == nil {
 		err = p.credentials.Reload()
 	}
-	if err != nil {
-		p.router.config.Logger.Warn("the reload of the credentials failed, and the previous ones are in use", "error", err)
-		return
+	if p.reloadStatus.RecordResult(err); err != nil {
+		return err
 	}
 	p.router.shards.SetCredentials(nodeTLS, principal)
 	p.router.config.Logger.Info("reloaded the credentials")
+	return nil
+}
+
+func (p *process) listCredentialWarnings() []string {
+	return p.reloadStatus.ListWarnings(p.credentials)
 }
 
 func (p *process) serveMonitoring(ctx context.Context) error {

@@ -15,7 +15,7 @@ import (
 const finalReportTimeout = 200 * time.Millisecond
 
 // sendReports describes the router to the controllers, through any node, until Close. Nothing depends on their delivery.
-func (r *Router) sendReports(address string) {
+func (r *Router) sendReports(address string, listWarnings func() []string) {
 	host, _ := os.Hostname() // The report then has none.
 	report := api.RouterReport{Host: host, Address: address, Zone: r.config.Shards.Zone, Version: buildinfo.Version}
 	sendReport := func(ctx context.Context) {
@@ -27,6 +27,7 @@ func (r *Router) sendReports(address string) {
 	for r.lifetime.Err() == nil {
 		start, commandCount, errorCount := time.Now(), r.counters.commands.Load(), r.counters.sumErrors()
 		report.ConnectionCount, report.IsReplaced = r.countConnections(), r.successor.Load() != nil
+		report.SetWarnings(listWarnings())
 		sendReport(r.lifetime)
 		report.IsFinal = clock.Sleep(r.lifetime, api.RouterReportInterval) != nil
 		seconds := time.Since(start).Seconds()

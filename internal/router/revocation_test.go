@@ -78,8 +78,10 @@ func TestRoutedFlushesAreEvents(t *testing.T) {
 	cluster, _, passwords := startClusterWithUsers(t)
 	r := startTestRouter(t, cluster, router.Config{})
 	r.connectClient().requireExchange("AUTH operator "+passwords["operator"], "+OK", "FLUSHALL", "+OK", "SCRIPT FLUSH", "+OK")
+	passwordFile := filepath.Join(t.TempDir(), "password")
+	require.NoError(t, os.WriteFile(passwordFile, []byte(passwords["admin"]), 0o600))
 	r.waitUntil("the events name both commands", func() bool {
-		events := cluster.RunCLI("events")
+		events := cluster.RunCLI("events", "--user", "admin", "--password-file", passwordFile)
 		return strings.Contains(events, "FLUSHALL") && strings.Contains(events, "SCRIPT FLUSH")
 	})
 }

@@ -154,6 +154,11 @@ func TestStatusWarnsOfAProcessThatMissedAReload(t *testing.T) {
 	waitForWarning(t, cluster, "the users on "+outdated.ClientAddress+" differ")
 
 	require.NoError(t, syscall.Kill(cluster.GetHandle(outdated).PID, syscall.SIGHUP))
+	waitForNoWarning(t, cluster)
+}
+
+func waitForNoWarning(t *testing.T, cluster *clustertest.Cluster) {
+	t.Helper()
 	clustertest.WaitUntil(t, "the status has no warning", func() error {
 		status, err := cluster.Admin.GetStatus(t.Context())
 		if len(status.Warnings) > 0 {
@@ -161,4 +166,23 @@ func TestStatusWarnsOfAProcessThatMissedAReload(t *testing.T) {
 		}
 		return err
 	})
+}
+
+func TestFailedReloadIsReportedAndRepeatedUntilItSucceeds(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	clustertest.RequireSuccess(t, "certs", "--dir", directory, "--hosts", loopbackHost)
+	authorityPath, hostDirectory := filepath.Join(directory, "ca.pem"), auth.GetHostDirectory(directory, loopbackHost)
+	serverArgs := []string{"--tls-dir", hostDirectory, "--plaintext-clients"}
+	cluster := clustertest.Start(t, clustertest.Options{ShardCount: 1, NodeArgs: serverArgs, ControllerArgs: serverArgs})
+	node, router := cluster.ListNodes()[0], cluster.StartRouter("--tls-dir", hostDirectory)
+	require.NoError(t, os.WriteFile(filepath.Join(hostDirectory, "ca.pem"), nil, 0o600))
+	for _, process := range []*clustertest.Process{node, router} {
+		require.NoError(t, syscall.Kill(cluster.GetHandle(process).PID, syscall.SIGHUP))
+	}
+	waitForWarning(t, cluster, "on "+node.ClientAddress+", the reload of the credentials failed")
+	waitForWarning(t, cluster, "on router "+router.ClientAddress)
+
+	require.NoError(t, os.WriteFile(filepath.Join(hostDirectory, "ca.pem"), []byte(readFile(t, authorityPath)), 0o600))
+	waitForNoWarning(t, cluster)
 }

@@ -31,6 +31,8 @@ type RouterReport struct {
 	ErrorsPerSecond float64 `json:"errors_per_second"`
 	// IsReplaced is true while a process that has a successor still serves connections.
 	IsReplaced bool `json:"is_replaced,omitempty"`
+	// Warning describes a failed reload of the credentials, or a certificate that expires soon.
+	Warning string `json:"warning,omitempty"`
 	// IsFinal announces that the process exits.
 	IsFinal bool `json:"is_final,omitempty"`
 }
@@ -38,7 +40,13 @@ type RouterReport struct {
 // IsValid reports whether the texts of r are short and printable.
 func (r *RouterReport) IsValid() bool {
 	text := r.ID + r.Host + r.Address + r.Zone + r.Version
-	return r.ID != "" && len(text) <= maxRouterTextBytes && !strings.ContainsFunc(text, unicode.IsControl)
+	return r.ID != "" && max(len(text), len(r.Warning)) <= maxRouterTextBytes && !strings.ContainsFunc(text+r.Warning, unicode.IsControl)
+}
+
+// SetWarnings joins warnings to a valid Warning.
+func (r *RouterReport) SetWarnings(warnings []string) {
+	text := strings.Join(strings.FieldsFunc(strings.Join(warnings, "; "), unicode.IsControl), " ")
+	r.Warning = strings.ToValidUTF8(text[:min(len(text), maxRouterTextBytes)], "")
 }
 
 // SumRouters returns the total connections and rates of routers.
