@@ -36,6 +36,9 @@ func runSlotInspection(ctx context.Context, c *connection, _ *command.Command, a
 // handleScriptShow finds the scripts that handleScriptExists reports.
 func handleScriptShow(c *connection, _ *command.Command, args [][]byte) error {
 	if cached, isValid := c.router.scripts.findScript(args[2]); isValid {
+		if err := c.reserveForDispatch(len(cached.body)); err != nil {
+			return err
+		}
 		return c.queueReply(cached.body)
 	}
 	return c.broadcastCommand(args, false, func(_, replies [][]byte) error {

@@ -108,3 +108,17 @@ func TestArgumentsAreChargedBeforeTheyAreAllocated(t *testing.T) {
 		client.requireExchange("EXISTS"+strings.Repeat(" k", 10_000), ":0")
 	}
 }
+
+func TestCachedScriptIsChargedBeforeItIsShown(t *testing.T) {
+	r := startTwoShards(t, router.Config{RequestTimeout: time.Minute, ClientMemoryBytes: 1 << 20})
+	holder, client := r.connectClient(), r.connectClient()
+	client.requireExchange("HELLO 2", "*14...")
+	show := "SCRIPT SHOW " + strings.TrimPrefix(client.callCommand("SCRIPT LOAD --"+strings.Repeat("x", 200_000)), "$40 ")
+	holder.requireExchange("MULTI", "+OK")
+	for range 90 {
+		holder.requireExchange("SET k "+strings.Repeat("v", 10<<10), "+QUEUED")
+	}
+	client.requireExchange(show, "-OOM...")
+	holder.requireExchange("DISCARD", "+OK")
+	client.requireExchange(show, "$200002...")
+}

@@ -145,3 +145,18 @@ func TestStreamStaysOpenWhileAnyOfItsLoginsIsValid(t *testing.T) {
 	_, err = io.Copy(io.Discard, stream.input)
 	require.NoError(t, err)
 }
+
+func TestPollHoldsNoUnchargedMemory(t *testing.T) {
+	stream := openTestStream(t, startReplicas(t, Config{ClientMemoryBytes: 8 << 20}, 1, 10).findLeader())
+	sendPoll := func(poll wire.Poll, watches ...wire.Watch) *wire.Reply {
+		return stream.receiveReply(stream.sendRequest(wire.Request{Mode: wire.ModePoll, Payload: poll.AppendPayload(nil), Watches: watches}))
+	}
+	require.Equal(t, outcome.NewRefusal(outcome.Memory), sendPoll(wire.Poll{Version: 1, Topics: make([]wire.TopicCount, 30_000)}).Err)
+
+	var batch wire.MessageBatch
+	topics := []wire.TopicCount{{Topic: wire.Topic{Name: "{b}news"}, SubscriberCount: 1}}
+	require.NoError(t, batch.Decode(sendPoll(wire.Poll{Version: 1, Topics: topics}).Payload))
+	idle := wire.Poll{Cursor: batch.Cursor, BaseVersion: 1, Version: 1}
+	require.Equal(t, wire.StatusOK, sendPoll(idle, wire.Watch{Key: make([]byte, 100_000)}).Status, "a large frame must not wait")
+	require.Equal(t, wire.StatusListening, sendPoll(idle).Status)
+}

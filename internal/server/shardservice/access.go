@@ -5,6 +5,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/redis/outcome"
 	"github.com/slotkv/slotkv/internal/redis/resp"
 	"github.com/slotkv/slotkv/internal/server/auth"
@@ -16,6 +17,10 @@ const (
 	maxReportBytes = 16 << 10
 	// maxFenceBytes bounds the frame of a fence, which no budget refuses.
 	maxFenceBytes = 256
+	// decodedFieldBytes estimates a decoded topic or message, with its refusal in the reply.
+	decodedFieldBytes = 512
+	// maxUnchargedFieldCount lets a usual poll pass while client memory is exhausted.
+	maxUnchargedFieldCount = 32
 
 	// These limit the fences of all streams without a user who may write. Each can add a router to the deduplication table. The burst
 	// is an eighth of that table, and the rate takes over an hour to displace an idle router.
@@ -31,10 +36,15 @@ type modeRule struct {
 	maxPayloadBytes, maxFrameBytes int
 	// acceptsUpload allows wire.Request.PayloadBytes.
 	acceptsUpload bool
+	// hasFields is set if the payload is a list of topics or messages, whose decoded form can be far larger.
+	hasFields bool
 }
 
 var (
-	commandRule  = modeRule{role: auth.RoleReadOnly, maxPayloadBytes: wire.MaxChunkBytes, maxFrameBytes: wire.MaxBodyBytes, acceptsUpload: true}
+	commandRule    = modeRule{role: auth.RoleReadOnly, maxPayloadBytes: wire.MaxChunkBytes, maxFrameBytes: wire.MaxBodyBytes, acceptsUpload: true}
+	messageLogRule = modeRule{
+		role: auth.RoleReadOnly, maxPayloadBytes: wire.MaxChunkBytes, maxFrameBytes: wire.MaxBodyBytes, acceptsUpload: true, hasFields: true,
+	}
 	listenerRule = modeRule{role: auth.RoleReadOnly, maxFrameBytes: wire.MaxBodyBytes}
 )
 
@@ -53,9 +63,9 @@ var modeRules = [...]modeRule{
 	wire.ModeTrack:     listenerRule,
 	wire.ModeSubscribe: listenerRule,
 	// These need the role of the command that they stand for.
-	wire.ModePoll:       commandRule,
-	wire.ModeReadOutbox: commandRule,
-	wire.ModeForward:    commandRule,
+	wire.ModePoll:       messageLogRule,
+	wire.ModeReadOutbox: messageLogRule,
+	wire.ModeForward:    messageLogRule,
 }
 
 // checkAccess gives the call the rights of p. It returns the reply of a request that must not be admitted, or nil.
@@ -105,6 +115,15 @@ func (c *call) checkLimits(rule *modeRule) error {
 
 func newLimitError(subject string, mode wire.Mode, byteCount, limit int) error {
 	return fmt.Errorf("ERR %s size in bytes is %d, which exceeds the limit of %d for the request mode %d", subject, byteCount, limit, mode)
+}
+
+// reserveDecodedPayload precedes the decoding of the payload, and reports whether its result fits memory.
+func (c *call) reserveDecodedPayload(memory *membudget.Reservation) (isReserved bool) {
+	if !modeRules[c.request.Mode].hasFields {
+		return true
+	}
+	count := wire.CountFields(c.request.Payload)
+	return count <= maxUnchargedFieldCount || memory.TryGrow(count*decodedFieldBytes)
 }
 
 // mayAdvanceClock reports whether wire.Request.Timestamp counts. It moves the commit timestamps of all clients.

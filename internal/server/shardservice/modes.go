@@ -3,9 +3,11 @@ package shardservice
 import (
 	"errors"
 
+	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/keyspace"
+	"github.com/slotkv/slotkv/internal/redis/outcome"
 	"github.com/slotkv/slotkv/internal/redis/resp"
 	"github.com/slotkv/slotkv/internal/shard"
 	"github.com/slotkv/slotkv/internal/shardclient/wire"
@@ -20,6 +22,12 @@ func (x *execution) runRequest() {
 	if !x.mayStartCommand() {
 		return
 	}
+	decodedMemory := membudget.Reservation{Budget: x.call.stream.service.config.ClientMemory}
+	if !x.call.reserveDecodedPayload(&decodedMemory) {
+		x.setError(outcome.NewRefusal(outcome.Memory))
+		return
+	}
+	defer decodedMemory.Release()
 	x.reply.HasReads = x.call.request.ReportsReads
 	var err error
 	switch x.call.request.Mode {

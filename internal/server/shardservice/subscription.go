@@ -18,6 +18,8 @@ const (
 	// One read of a message log ends after maxReadMessageCount positions, or with the message that reaches maxMessageBatchBytes.
 	maxReadMessageCount  = 2048
 	maxMessageBatchBytes = 256 << 10
+	// maxParkedRequestBytes is what the memory of a filter includes for its waiting poll.
+	maxParkedRequestBytes = 1 << 10
 	// batchTrailerBytes covers the fields of a usual batch besides its messages.
 	batchTrailerBytes = 256
 )
@@ -45,7 +47,7 @@ func (c *call) getFilterID(poll *wire.Poll) messageindex.FilterID {
 // parkPoll reports whether a call of wire.ModePoll waits for a message. It then gets one further turn.
 func (c *call) parkPoll() (isParked bool) {
 	var poll wire.Poll
-	if c.hasParked || c.request.PayloadBytes > 0 || poll.Decode(c.request.Payload) != nil {
+	if c.hasParked || c.request.PayloadBytes > 0 || c.measureRequest() > maxParkedRequestBytes || poll.Decode(c.request.Payload) != nil {
 		return false
 	}
 	c.hasParked = true

@@ -13,6 +13,14 @@ const maxElementCount = 1 << 20
 
 var errElementCount = fmt.Errorf("the number of topics or messages exceeds the limit of %d", maxElementCount)
 
+// CountFields returns at least the number of topics or messages that the decoding of payload allocates.
+func CountFields(payload []byte) (count int) {
+	for fields := (fieldReader{rest: payload}); fields.readField(); {
+		count++
+	}
+	return count
+}
+
 // Poll is the payload of ModePoll and ModeReadOutbox.
 type Poll struct {
 	// Cursor is the position in the slot's message log after which to read. In ModePoll, 0 stands for its end.
