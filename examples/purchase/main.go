@@ -1,7 +1,7 @@
 // Command purchase buys or sells an item for a player, exactly once however often the
 // request is retried.
 //
-//	slotkv settings --seed 127.0.0.1:10020 --require-watch '{*}:inventory'
+//	slotkv settings --seed 127.0.0.1:10020 --require-watch '{*}:wallet' --require-watch '{*}:inventory'
 //	go run ./examples/purchase -router 127.0.0.1:10020 -player 42 -order a1 -item sword -price 30
 package main
 

@@ -70,7 +70,7 @@ func TestEveryOrderIsChargedOnceThroughMigrationAndFailover(t *testing.T) {
 
 func TestConcurrentSalesSellOneItemOnce(t *testing.T) {
 	cluster := clustertest.Start(t, clustertest.Options{})
-	cluster.RunCLI("settings", "--require-watch", "{*}:inventory")
+	cluster.RunCLI("settings", "--require-watch", "{*}:wallet", "--require-watch", "{*}:inventory")
 	client, ctx := cluster.NewNodeClient(cluster.StartRouter()), t.Context()
 	require.NoError(t, client.HSet(ctx, "{b}:inventory", "sword", 1).Err())
 	var sellers errgroup.Group

@@ -10,12 +10,12 @@ import (
 // ErrMissingItem means that the inventory lacks the item, and that the order has not been executed.
 var ErrMissingItem = errors.New("the inventory does not hold the item")
 
-// SellItem executes order at most once, with WATCH in place of a script. The cluster should require that watch,
-// because other libraries drop it when they reconnect:
+// SellItem executes order at most once, with WATCH in place of a script. The cluster should require those watches,
+// because other libraries drop them when they reconnect:
 //
-//	slotkv settings --seed 127.0.0.1:10020 --require-watch '{*}:inventory'
+//	slotkv settings --seed 127.0.0.1:10020 --require-watch '{*}:wallet' --require-watch '{*}:inventory'
 func SellItem(ctx context.Context, client *redis.Client, order Order) (balance int64, err error) {
-	token, inventory := order.formatKey("order:"+order.ID), order.formatKey("inventory")
+	token, inventory, wallet := order.formatKey("order:"+order.ID), order.formatKey("inventory"), order.formatKey("wallet")
 	return retryOrder(ctx, order, func() (int64, error) {
 		var credit *redis.IntCmd
 		err := client.Watch(ctx, func(tx *redis.Tx) error {
@@ -25,11 +25,11 @@ func SellItem(ctx context.Context, client *redis.Client, order Order) (balance i
 			_, err := tx.TxPipelined(ctx, func(pipeline redis.Pipeliner) error {
 				pipeline.Do(ctx, "ONCE", token, "PXAT", order.Deadline.UnixMilli())
 				pipeline.HIncrBy(ctx, inventory, order.Item, -1)
-				credit = pipeline.IncrBy(ctx, order.formatKey("wallet"), order.Price)
+				credit = pipeline.IncrBy(ctx, wallet, order.Price)
 				return nil
 			})
 			return err
-		}, inventory)
+		}, inventory, wallet)
 		if err != nil {
 			return 0, err
 		}
