@@ -42,6 +42,8 @@ func (c *Client) ResolveRouters(ctx context.Context) {
 		}
 	}
 	if len(routers) == 0 {
+		// A seed that has not answered yet may be a router.
+		c.seeds = append(nodes, silentSeeds...)
 		return
 	}
 	if len(nodes) == 0 {
