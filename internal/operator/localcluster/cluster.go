@@ -131,9 +131,11 @@ func (c *Cluster) Start(processes ...*Process) error {
 	}
 	var handles []process.Handle
 	for _, p := range processes {
+		// The password in the environment is the operator's. A router would log in with it as the default user.
+		environment := []string{auth.PasswordVariable + "=", process.PIDFileVariable + "=" + c.getPIDPath(p)}
 		handle, err := process.Start(process.Spec{
 			Args:        append([]string{c.Binary}, c.GetArgs(p)...),
-			Environment: slices.Concat(c.Environment, p.Environment, []string{process.PIDFileVariable + "=" + c.getPIDPath(p)}),
+			Environment: slices.Concat(environment, c.Environment, p.Environment),
 			LogPath:     c.GetLogPath(p),
 			CPUs:        c.CPUs,
 			IsDetached:  c.IsDetached,
