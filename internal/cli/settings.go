@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
 
@@ -80,9 +81,14 @@ func editSettings(cmd *cobra.Command, client *admin.Client, watchFlags requiredW
 	}
 	settings := current
 	if edit(&settings); settings != current {
-		if _, err := admin.CallController(cmd.Context(), client, api.UpdateSettings, api.UpdateSettingsRequest{Settings: settings, Previous: &current}); err != nil {
+		stored, err := admin.CallController(cmd.Context(), client, api.UpdateSettings, api.UpdateSettingsRequest{Settings: settings, Previous: &current})
+		if err != nil {
 			return err
 		}
+		if settings.IsReplicaBalancingOff != current.IsReplicaBalancingOff && stored.IsReplicaBalancingOff != settings.IsReplicaBalancingOff {
+			return errors.New("--balance-replicas was not stored, because the controllers' leader runs release 0.4.0; repeat it after all controllers are upgraded")
+		}
+		settings = stored
 	}
 	patterns, err := watchFlags.applyFlags(cmd, client)
 	if err != nil {

@@ -119,9 +119,14 @@ func (p *planCoordinator) describeForPlanner(state *clusterstate.State, load api
 			lowestRisk = risk
 		}
 	}
+	var rates []api.Rates
 	for _, measured := range load.Slots {
+		rates = append(rates, measured.Rates)
+	}
+	for index, slotLoad := range api.ListComparableLoads(rates) {
+		measured := load.Slots[index]
 		if s := &cluster.Slots[measured.Slot]; s.Shard == measured.Shard {
-			s.Load, s.Bytes = measured.GetLoad(), measured.StoredBytes
+			s.Load, s.Bytes = slotLoad, measured.StoredBytes
 		}
 	}
 	for _, shard := range state.ListShards() {
@@ -198,6 +203,10 @@ func (p *planCoordinator) updateSettings(ctx context.Context, request api.Update
 	}
 	if err := p.checkMachineOperations(); err != nil && request.IsReplicaBalancingOff {
 		return current, err
+	}
+	// A request that does not change this field keeps it, because the command of release 0.4.0 cannot send it.
+	if request.Previous != nil && request.Previous.IsReplicaBalancingOff == request.IsReplicaBalancingOff {
+		request.Previous.IsReplicaBalancingOff, request.IsReplicaBalancingOff = current.IsReplicaBalancingOff, current.IsReplicaBalancingOff
 	}
 	// A resent request finds its own result.
 	if request.Previous != nil && current != *request.Previous && current != request.Settings {

@@ -97,6 +97,25 @@ func (r *autoRebalancer) cancelOwnPlan(ctx context.Context, observation rebalanc
 	return nil
 }
 
+func (r *autoRebalancer) observeLoads(state *clusterstate.State, observation *rebalance.Observation) {
+	var ids, overloadedIDs []api.ShardID
+	var rates []api.Rates
+	for _, shard := range state.Shards {
+		if report := r.heartbeats.getLeaderReport(shard, observation.Now); report != nil && !shard.IsDraining {
+			ids, rates = append(ids, shard.ID), append(rates, r.heartbeats.sumShardLoad(shard, report, observation.Now).Rates)
+			if report.Load.IsOverloaded() {
+				overloadedIDs = append(overloadedIDs, shard.ID)
+			}
+		}
+	}
+	for index, load := range api.ListComparableLoads(rates) {
+		observation.Loads[ids[index]] = load
+	}
+	for _, id := range overloadedIDs {
+		observation.OverloadedLoad = max(observation.OverloadedLoad, observation.Loads[id])
+	}
+}
+
 func (r *autoRebalancer) observeCluster(now time.Time) rebalance.Observation {
 	observation := rebalance.Observation{Now: now, Loads: map[api.ShardID]float64{}}
 	r.machine.read(func(state *clusterstate.State) {
@@ -106,14 +125,7 @@ func (r *autoRebalancer) observeCluster(now time.Time) rebalance.Observation {
 			summary.Moves = nil
 			observation.Plans = append(observation.Plans, &summary)
 		}
-		for _, shard := range state.Shards {
-			if report := r.heartbeats.getLeaderReport(shard, now); report != nil && !shard.IsDraining {
-				observation.Loads[shard.ID] = r.heartbeats.sumShardLoad(shard, report, now).GetLoad()
-				if report.Load.IsOverloaded() {
-					observation.OverloadedLoad = max(observation.OverloadedLoad, observation.Loads[shard.ID])
-				}
-			}
-		}
+		r.observeLoads(state, &observation)
 		observation.PlanProgressAt = r.findLastProgress(state.GetActivePlan())
 		if plan, conditions := state.GetActivePlan(), r.getLiveConditions(state, now); plan != nil && plan.IsUrgent {
 			observation.IsPlanBlocked = !slices.ContainsFunc(plan.Moves, func(move api.PlannedMove) bool {

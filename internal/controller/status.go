@@ -68,7 +68,8 @@ func (l *leader) describeCluster(state *clusterstate.State, controllers []api.Co
 		LastBackupAt:         state.LastBackupAt,
 	}
 	slotsByShard := state.Slots.GroupByShard()
-	var loads, byteCounts, slotCounts []float64
+	var rates []api.Rates
+	var byteCounts, slotCounts []float64
 	for _, shard := range state.ListShards() {
 		shardStatus := l.describeShard(state, shard, now)
 		if slots := slotsByShard[shard.ID]; slots != nil {
@@ -77,13 +78,13 @@ func (l *leader) describeCluster(state *clusterstate.State, controllers []api.Co
 		status.Shards = append(status.Shards, shardStatus)
 		status.IsReady = status.IsReady && shardStatus.IsServing
 		if !shard.IsDraining {
-			loads = append(loads, shardStatus.Load.GetLoad())
+			rates = append(rates, shardStatus.Load.Rates)
 			byteCounts = append(byteCounts, float64(shardStatus.Load.StoredBytes))
 			slotCounts = append(slotCounts, float64(shardStatus.SlotCount))
 		}
 	}
 	status.Imbalance = api.Imbalance{
-		Load:  rebalance.ComputeImbalance(loads),
+		Load:  rebalance.ComputeImbalance(api.ListComparableLoads(rates)),
 		Bytes: rebalance.ComputeImbalance(byteCounts),
 		Slots: rebalance.ComputeImbalance(slotCounts),
 	}

@@ -27,6 +27,7 @@ const (
 	release020Commit = "e6dd6b0"
 	release030Commit = "6f8b9cf"
 	release040Commit = "e1a1a4f6"
+	release050Commit = "e90286d8"
 
 	// largeWriteScript writes 10 MB to the tag of its key, and largeReadScript lists the generations in them.
 	largeWriteScript = `for i = 1, 100 do redis.call('SET', KEYS[1] .. i, ARGV[1] .. string.rep('x', 100000)) end return 1`
@@ -116,9 +117,12 @@ func (u *upgradeTest) requireOldBinaryRefuses(p *clustertest.Process) {
 	u.WaitUntilReady()
 }
 
-func TestRollingUpgrade(t *testing.T) {
+func TestRollingUpgrade(t *testing.T)               { requireRollingUpgrade(t, release040Commit) }
+func TestRollingUpgradeFromRelease050(t *testing.T) { requireRollingUpgrade(t, release050Commit) }
+
+func requireRollingUpgrade(t *testing.T, commit string) {
 	t.Parallel()
-	u := startOldCluster(t, release040Commit)
+	u := startOldCluster(t, commit)
 	var migrationCount int64
 	runPlayersDuring(t, u.Cluster, func(waitForWrites func()) {
 		moveSlots := func() {

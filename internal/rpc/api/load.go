@@ -52,6 +52,18 @@ type Rates struct {
 // GetLoad returns the figure that plans balance. No operation costs less than a cached read.
 func (r Rates) GetLoad() float64 { return max(r.CostPerSecond, r.OperationsPerSecond) }
 
+// ListComparableLoads returns the load of each of rates in one unit: operations if a busy leader reports no cost.
+func ListComparableLoads(rates []Rates) []float64 {
+	lacksCost := slices.ContainsFunc(rates, func(r Rates) bool { return r.OperationsPerSecond > 0 && r.CostPerSecond == 0 })
+	loads := make([]float64, len(rates))
+	for index, r := range rates {
+		if loads[index] = r.GetLoad(); lacksCost {
+			loads[index] = r.OperationsPerSecond
+		}
+	}
+	return loads
+}
+
 // Add adds other, multiplied by weight, to r.
 func (r *Rates) Add(other Rates, weight float64) {
 	r.OperationsPerSecond += weight * other.OperationsPerSecond
