@@ -25,6 +25,8 @@ type Attempt struct {
 	ResultLengths []int
 	// HasSideEffects, which Request.Run may set, marks a command that takes effect outside the store, such as a publication.
 	HasSideEffects bool
+	// OmitsResult marks a write that has no result and may be repeated. It gets no row, but a fence stops it.
+	OmitsResult bool
 
 	// The first storedCount results, of storedBytes together, are in earlier rows.
 	storedCount, storedBytes int
@@ -60,7 +62,9 @@ func (x *execution) prepareAttempt(c *command.Context, runError error) *Attempt 
 	if r.Attempt == nil || runError != nil || !r.Attempt.HasSideEffects && !c.IsSlotFlushed && (!r.IsWrite || !c.HasEffects()) {
 		return nil
 	}
-	r.Attempt.prepareResults(c.Reply, x.shardRequest == nil)
+	if !r.Attempt.OmitsResult {
+		r.Attempt.prepareResults(c.Reply, x.shardRequest == nil)
+	}
 	return r.Attempt
 }
 
@@ -120,16 +124,24 @@ func (l *Leader) beginRecord(a *Attempt) (record effects.Effects, _ Status) {
 		return nil, Executed
 	}
 	l.attempts.mutex.Lock()
-	record, err := l.attempts.table.Load().RecordResults(a.ID, &a.results, l.shard.store.GetAppliedIndex())
-	if err == nil {
+	table, appliedIndex := l.attempts.table.Load(), l.shard.store.GetAppliedIndex()
+	var err error
+	if a.OmitsResult {
+		// The write holds the locks of its tags, so it also precedes the commands that follow a later fence.
+		err = table.CheckAttempt(a.ID, appliedIndex)
+	} else if record, err = table.RecordResults(a.ID, &a.results, appliedIndex); err == nil {
 		a.storedCount, a.storedBytes = a.storedCount+len(a.results.Lengths), a.storedBytes+len(a.results.Payload)
 		return record, Executed
 	}
 	l.attempts.mutex.Unlock()
-	if errors.Is(err, deduplication.ErrFenced) {
+	switch {
+	case err == nil:
+		return nil, Executed
+	case errors.Is(err, deduplication.ErrFenced):
 		return nil, Fenced
+	default:
+		return nil, Evicted
 	}
-	return nil, Evicted
 }
 
 // submitRecord adds effects and the result of beginRecord to one batch.

@@ -237,7 +237,7 @@ func (x *execution) setBlocked(blocked *command.BlockedError) {
 		x.setError(outcome.NewFailure("ERR the blocking command has too many keys for a router"))
 	} else if blocked.Prepare != nil {
 		// The write has no result, and repeating it changes nothing. The command's next run meets any refusal again.
-		op.Run, op.OnExecuted, op.Attempt = blocked.Prepare, nil, nil
+		op.Run, op.OnExecuted, x.attempt.OmitsResult = blocked.Prepare, nil, true
 		x.addWatchRenewal()
 		x.addFuture(x.batch.Execute(op).CommitFuture)
 	}

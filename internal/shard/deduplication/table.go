@@ -73,15 +73,24 @@ func (t *Table) ComputePosition(appliedIndex uint64) uint64 {
 // RecordResults returns the effects that store results, which are valid until the next call. After an error the attempt
 // must not commit.
 func (t *Table) RecordResults(id AttemptID, results *Results, appliedIndex uint64) (effects.Effects, error) {
+	err := t.CheckAttempt(id, appliedIndex)
+	if err != nil {
+		return nil, err
+	}
+	return t.addRow(t.routers[id.Router], id, results), nil
+}
+
+// CheckAttempt returns nil if the attempt may still take effect.
+func (t *Table) CheckAttempt(id AttemptID, appliedIndex uint64) error {
 	r := t.routers[id.Router]
 	// A position that no leader has reported would raise the horizon above those of all other routers.
 	if t.mayBeEvicted(r, id) || id.SincePosition > t.ComputePosition(appliedIndex) {
-		return nil, ErrEvicted
+		return ErrEvicted
 	}
 	if r != nil && r.isFenced(id.Sequence) {
-		return nil, ErrFenced
+		return ErrFenced
 	}
-	return t.addRow(r, id, results), nil
+	return nil
 }
 
 // Fence keeps an attempt from committing anything further. Once the effects and all earlier ones are applied, rowKeys are the
