@@ -83,13 +83,13 @@ func (c *connection) startBlockingCommand(cmd *command.Command, args [][]byte) e
 	timeout, _ := cmd.FindBlockTimeout(args)
 	invalidation, watches := c.encodeBlockingInvalidation(cmd, args), c.watches
 	isResumed := c.suspendedBlock != nil
-	start, isResolved := c.resumeBlock(attempts)
+	start := c.resumeBlock(attempts)
 	wait := shardclient.Wait{Start: start.StartedAt, IsResumed: isResumed}
 	if timeout > 0 {
 		wait.End = start.timeoutStart.Add(timeout)
 	}
 	err = c.startTask(args, func(ctx context.Context, args [][]byte) taskResult {
-		result := c.executeBlocking(ctx, watches, attempts, wait, isResolved)
+		result := c.executeBlocking(ctx, watches, attempts, wait, &start.HasBlocked)
 		isInterrupted := ctx.Err() != nil && (result.IsBlocked || result.Err.Kind == outcome.NotExecuted)
 		return func() error {
 			if isInterrupted && !c.isDraining && !c.isAborted {
@@ -124,32 +124,26 @@ func (c *connection) finishBlockingCommand(attempts []shardclient.Request, resul
 	return result.Err
 }
 
-// executeBlocking runs the attempts in order, and waits if all would block.
+// executeBlocking runs the attempts in order, and waits if all would block. It then sets hasBlocked, with which it starts at the wait.
 func (c *connection) executeBlocking(ctx context.Context, watches *watchSet, attempts []shardclient.Request,
-	wait shardclient.Wait, isResolved bool,
+	wait shardclient.Wait, hasBlocked *bool,
 ) shardclient.Result {
 	r := c.router
-	if isResolved {
-		return r.waitOnNodes(ctx, attempts, wait)
-	}
-	for {
-		var result shardclient.Result
-		for _, attempt := range attempts {
-			attempt.Deadline, attempt.Watches = c.computeTaskDeadline(), watches.listRenewableWatches(attempt.Slot)
-			result = r.executeBuffered(ctx, attempt)
-			watches.renewTokens(attempt.Watches, result.WatchToken)
-			if !result.IsBlocked {
+	for startsWithWait := *hasBlocked; ; startsWithWait = false {
+		if !startsWithWait {
+			result := c.executeAttempts(ctx, watches, attempts)
+			if !result.IsBlocked || hasEnded(wait) {
 				return result
 			}
-		}
-		if hasEnded(wait) {
-			return result
+			*hasBlocked = true
+			if len(attempts) == 1 {
+				attempts[0].Payload = append(attempts[0].Payload, result.Detail...)
+			}
 		}
 		if len(attempts) == 1 {
-			attempts[0].Payload = append(attempts[0].Payload, result.Detail...)
 			return r.waitOnNodes(ctx, attempts, wait)
 		}
-		result = r.waitOnNodes(ctx, attempts, wait)
+		result := r.waitOnNodes(ctx, attempts, wait)
 		// After a pause of the process, the end of the wait can precede the poller's event.
 		if ctx.Err() != nil || clientconn.HasPeerClosed(c.socket.Descriptor) {
 			return shardclient.Result{IsBlocked: true}
@@ -158,6 +152,19 @@ func (c *connection) executeBlocking(ctx context.Context, watches *watchSet, att
 			return result
 		}
 	}
+}
+
+// executeAttempts returns the first result that does not block, or else the last one.
+func (c *connection) executeAttempts(ctx context.Context, watches *watchSet, attempts []shardclient.Request) (result shardclient.Result) {
+	for _, attempt := range attempts {
+		attempt.Deadline, attempt.Watches = c.computeTaskDeadline(), watches.listRenewableWatches(attempt.Slot)
+		result = c.router.executeBuffered(ctx, attempt)
+		watches.renewTokens(attempt.Watches, result.WatchToken)
+		if !result.IsBlocked {
+			break
+		}
+	}
+	return result
 }
 
 func hasEnded(wait shardclient.Wait) bool { return !wait.End.IsZero() && !time.Now().Before(wait.End) }

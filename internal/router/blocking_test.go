@@ -116,3 +116,25 @@ func TestPopOverSeveralSlotsKeepsThePriorityWithinASlot(t *testing.T) {
 		consumer.requireExchange(pop, "*2 $6 {b}low...")
 	}
 }
+
+func TestValueOfAnotherTypeDoesNotEndAResumedPop(t *testing.T) {
+	r := startTwoShards(t, longTimeout)
+	producer := r.connectClient()
+	commands := []string{"BLPOP {b}list 0", "BLPOP {a}other {b}list 0", "BLMOVE {b}list {b}target LEFT LEFT 0", "BZPOPMIN {b}set 0"}
+	var consumers []*testClient
+	for _, command := range commands {
+		consumers = append(consumers, r.connectClient())
+		consumers[len(consumers)-1].sendCommands(command)
+	}
+	r.waitUntilBlocked(len(commands))
+	producer.requireExchange("MSET {b}list text {b}set text", "+OK")
+	r = r.replaceRouter()
+	r.waitUntilBlocked(len(commands))
+	r.cluster.Kill(r.cluster.FindLeader(0))
+	producer.requireExchange("GET {b}list", "$4 text")
+	time.Sleep(time.Second)
+	producer.requireExchange("DEL {b}list {b}set", ":2", "RPUSH {b}list v v v", ":3", "ZADD {b}set 1 v", ":1")
+	for index, expected := range []string{"*2 $7 {b}list $1 v", "*2 $7 {b}list $1 v", "$1 v", "*3 $6 {b}set $1 v $1 1"} {
+		consumers[index].requireReplies(expected)
+	}
+}

@@ -52,6 +52,8 @@ type blockedState struct {
 	// Elapsed replaces timeoutStart during a handover, which has no monotonic clock. A router of 0.5.0 sends none.
 	Elapsed      time.Duration
 	timeoutStart time.Time
+	// HasBlocked is set once the shards have answered that the command blocks. A router of 0.5.0 leaves it false.
+	HasBlocked bool
 	// Payloads has that of a single attempt, in which the shard has replaced "$". Releases split a pop over several slots differently.
 	Payloads [][]byte
 }
@@ -159,23 +161,23 @@ func (c *connection) restoreSession(s *sessionState) {
 
 // suspendBlock has a blocking command that has had no effect dispatched again, by this router or its successor.
 func (c *connection) suspendBlock(args [][]byte, attempts []shardclient.Request, start blockedState) {
-	c.suspendedBlock = &blockedState{StartedAt: start.StartedAt, timeoutStart: start.timeoutStart}
+	c.suspendedBlock = &blockedState{StartedAt: start.StartedAt, timeoutStart: start.timeoutStart, HasBlocked: start.HasBlocked}
 	if len(attempts) == 1 {
 		c.suspendedBlock.Payloads = [][]byte{attempts[0].Payload}
 	}
 	c.deferCommand(args)
 }
 
-// resumeBlock undoes suspendBlock, and returns the start of the command. isResolved means that the payload is that of a wait.
-func (c *connection) resumeBlock(attempts []shardclient.Request) (start blockedState, isResolved bool) {
+// resumeBlock undoes suspendBlock, and returns the state of the command.
+func (c *connection) resumeBlock(attempts []shardclient.Request) blockedState {
 	suspended := c.suspendedBlock
 	c.suspendedBlock = nil
 	if suspended == nil {
-		return blockedState{StartedAt: c.work.now, timeoutStart: c.work.now}, false
+		return blockedState{StartedAt: c.work.now, timeoutStart: c.work.now}
 	}
 	if len(attempts) == 1 && len(suspended.Payloads) == 1 {
-		isResolved = len(suspended.Payloads[0]) > len(attempts[0].Payload)
+		suspended.HasBlocked = suspended.HasBlocked || len(suspended.Payloads[0]) > len(attempts[0].Payload)
 		attempts[0].Payload = suspended.Payloads[0]
 	}
-	return *suspended, isResolved
+	return *suspended
 }

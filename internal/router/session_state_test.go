@@ -55,6 +55,6 @@ func TestRestoredBlockKeepsItsElapsedTimeDespiteAClockStep(t *testing.T) {
 	c.socket.OpenDescriptor(NoDescriptor, &net.TCPAddr{}, &net.TCPAddr{}, &c.router.memory)
 	c.restoreSession(&state)
 	defer c.releaseState()
-	start, _ := c.resumeBlock(nil)
+	start := c.resumeBlock(nil)
 	require.Equal(t, time.Second, c.work.now.Sub(start.timeoutStart))
 }

@@ -34,6 +34,21 @@ func (e *BlockedError) IsServable(c *Context) bool {
 	return e.Type == keyspace.TypeStream || slices.ContainsFunc(e.Keys, func(key []byte) bool { return c.LookupWithoutPayload(key).Type == e.Type })
 }
 
+// FindPopCondition returns the Keys and the Type for which a blocking pop with valid args waits, or nil for any other command.
+func (c *Command) FindPopCondition(args [][]byte) *BlockedError {
+	c, args = c.UnwrapOnce(args)
+	switch c.Name {
+	case "blpop", "brpop", "blmpop":
+		return &BlockedError{Keys: c.AppendKeys(nil, args), Type: keyspace.TypeList}
+	case "blmove", "brpoplpush":
+		return &BlockedError{Keys: [][]byte{args[1]}, Type: keyspace.TypeList}
+	case "bzpopmin", "bzpopmax", "bzmpop":
+		return &BlockedError{Keys: c.AppendKeys(nil, args), Type: keyspace.TypeSortedSet}
+	default:
+		return nil
+	}
+}
+
 // EncodeState returns what the command needs besides its arguments to resume its wait on another node, or nil.
 func (e *BlockedError) EncodeState() (state [][]byte) {
 	for _, id := range e.previousIDs {

@@ -154,7 +154,14 @@ func (w *waiter) prepareOperation(x *execution) error {
 	op.Run = func(context *command.Context) error {
 		context.Resumed = resumed
 		defer func() { context.Resumed = nil }()
-		return context.Run(cmd, x.args)
+		// The command has blocked before, so a value of another type does not end its wait.
+		condition := cmd.FindPopCondition(x.args)
+		ignoresWrongType := condition != nil && !condition.IsServable(context)
+		err := context.Run(cmd, x.args)
+		if ignoresWrongType && errors.Is(err, command.ErrWrongType) {
+			return condition
+		}
+		return err
 	}
 	return err
 }
