@@ -3,6 +3,7 @@ package shard
 import (
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -41,6 +42,7 @@ func requireSortCount(t *testing.T, readLine string, reportCount, expectedCount 
 	require.Eventually(t, func() bool { return s.store.GetAppliedIndex() >= s.GetReplica().GetStatus().CommitIndex }, time.Minute, time.Millisecond)
 	c, request, _ := prepareCommand(t, s, time.Now(), readLine)
 	run, sortCount := request.Run, 0
+	request.HasProgress = new(atomic.Bool)
 	request.Run = func(c *command.Context) error {
 		x := c.Host.(*execution)
 		x.cpuShare.reportCount += reportCount
@@ -49,6 +51,8 @@ func requireSortCount(t *testing.T, readLine string, reportCount, expectedCount 
 				x.deferredSort = func() {
 					sortCount++
 					requireReply(t, s, "INCR {t}wallet", ":1\r\n")
+					request.HasProgress.Store(false)
+					require.Eventually(t, request.HasProgress.Load, time.Minute, time.Millisecond, "the sort reports progress")
 					sortRecords()
 				}
 			}

@@ -80,6 +80,26 @@ func (r *Request) reportProgress() {
 	}
 }
 
+// runWithProgress reports progress during work, which belongs to the request and makes no reports of its own.
+func (r *Request) runWithProgress(work func()) {
+	const interval = 50 * time.Millisecond
+	if hasProgress := r.HasProgress; hasProgress != nil {
+		done := make(chan struct{})
+		defer close(done)
+		go func() {
+			for {
+				select {
+				case <-done:
+					return
+				case <-time.After(interval):
+					hasProgress.Store(true)
+				}
+			}
+		}()
+	}
+	work()
+}
+
 func (r *Request) announceWait() {
 	if r != nil && r.BeforeWait != nil {
 		r.BeforeWait()

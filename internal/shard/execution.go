@@ -104,7 +104,7 @@ func (x *execution) runOnSlot(c *command.Context, r *Request) Result {
 		if x.deferredSort != nil {
 			x.locks.unlockTags()
 			r.announceWait()
-			x.deferredSort()
+			r.runWithProgress(x.deferredSort)
 			x.deferredSort = nil
 		}
 		deferredKey := x.txn.GetDeferredKey()
