@@ -62,9 +62,11 @@ func TestResultsAndFencesLastUntilAForcedRecovery(t *testing.T) {
 	const key = "{b}counter"
 	requireReply := func(mode wire.Mode, id wire.RequestID, status wire.Status, payload string) wire.Reply {
 		t.Helper()
-		reply := callLeader(t, cluster, wire.Request{
-			Mode: mode, ID: id, Slot: slot.HashKey([]byte(key)), CommandCount: 1, Payload: wire.AppendCommand(nil, "INCR", key),
-		})
+		request := wire.Request{Mode: mode, ID: id, Slot: slot.HashKey([]byte(key))}
+		if mode != wire.ModeFence {
+			request.CommandCount, request.Payload = 1, wire.AppendCommand(nil, "INCR", key)
+		}
+		reply := callLeader(t, cluster, request)
 		require.Equal(t, status, reply.Status)
 		require.Equal(t, payload, string(reply.Payload))
 		return reply
