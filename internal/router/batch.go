@@ -74,6 +74,7 @@ func (c *connection) submitBatches() {
 }
 
 func (c *connection) submitBatch(first *entry) {
+	c.attachScriptBody(first)
 	w, r, b := c.work, &first.Request, batchPool.Get().(*batch)
 	b.connection, b.work, b.first, b.entryCount, b.isOldest, b.index = c, w, first, 1, w.queue.IsOldest(first), len(w.batches)
 	b.sentAt, b.call.Handler, b.call.Request = w.now, b, c.newShardRequest(r.mode, r.payload)
@@ -81,6 +82,7 @@ func (c *connection) submitBatch(first *entry) {
 	b.isWrite[0] = r.isWrite
 	request.Slot, request.CommandCount, request.IsWrite, request.AllowsFollower = first.Slot, r.commandCount, r.isWrite, r.allowsFollower
 	request.Deadline, request.ReportsReads = c.computeBatchDeadline(first), r.tracking != nil
+	request.EndsAtMove = r.script.omitsBody()
 	if r.mode == wire.ModePipeline {
 		b.addSuccessors()
 		request.Watches = r.watches.listRenewableWatches(first.Slot)
@@ -105,6 +107,7 @@ func (b *batch) addSuccessors() {
 	request, last, holdsAllEarlier := &b.call.Request, b.first, b.isOldest
 	for e := b.first.GetNextInSlot(); e != nil && b.entryCount < maxBatchCommandCount; e = e.GetNextInSlot() {
 		r := &e.Request
+		b.connection.attachScriptBody(e)
 		last, holdsAllEarlier = e, holdsAllEarlier && last.FindNextUnanswered() == e
 		if r.mode != wire.ModePipeline || len(request.Payload)+len(r.payload) > maxBatchBytes || r.usesChannels && !holdsAllEarlier ||
 			r.isWrite && b.connection.isInputClosed {
@@ -116,6 +119,7 @@ func (b *batch) addSuccessors() {
 		b.commands = append(b.commands, r.payload...)
 		b.isWrite[b.entryCount] = r.isWrite
 		b.entryCount++
+		request.EndsAtMove = request.EndsAtMove || r.script.omitsBody()
 		request.ReportsReads = request.ReportsReads || r.tracking != nil
 		request.Payload, request.CommandCount = b.commands, b.entryCount
 		request.IsWrite, request.AllowsFollower = request.IsWrite || r.isWrite, request.AllowsFollower && r.allowsFollower
@@ -253,9 +257,9 @@ func (c *connection) observeReply(e *entry, detail []byte) {
 		r.watches.recordToken(r.payload, detail)
 	case r.mode == wire.ModeTransaction && isErrorReply(r.reply):
 		c.adaptExecError(r)
-	case r.script != nil:
+	case r.script.cached != nil && !r.script.omitsBody():
 		shard, _ := c.router.shards.GetOwner(e.Slot)
-		c.router.scripts.recordDelivery(r.script, shard, c.work.now, !isErrorReply(r.reply))
+		c.router.scripts.recordDelivery(r.script.cached, shard, c.work.now, !isErrorReply(r.reply))
 	}
 }
 

@@ -193,7 +193,7 @@ func routeCommand(c *connection, cmd *command.Command, args [][]byte) error {
 	var keys accessedKeys
 	c.collectKeys(&keys, cmd, args)
 	c.prepareTracking(r, keys)
-	args, r.script = c.prepareScript(cmd, args, id)
+	r.script = c.router.scripts.findScriptUse(cmd, args)
 	r.payload = wire.AppendCommand(r.payload, args...)
 	c.queueRequest(e)
 	return nil

@@ -6,10 +6,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/script"
 	"github.com/slotkv/slotkv/internal/rpc/api"
+	"github.com/slotkv/slotkv/internal/shardclient/wire"
 )
 
 const (
@@ -141,30 +141,57 @@ func (s *scriptCache) findScriptOf(cmd *command.Command, args [][]byte) (cached 
 	return cached, evalName
 }
 
-// replaceDigest rewrites evalArgs, which are args or the part of them that ONCE wraps.
-func (s *cachedScript) replaceDigest(evalName string, args, evalArgs [][]byte) [][]byte {
-	return slices.Concat(args[:len(args)-len(evalArgs)], [][]byte{[]byte(evalName), s.body}, evalArgs[2:])
+// scriptUse is the script of a command. The zero value has none.
+type scriptUse struct {
+	cached *cachedScript
+	// evalName is set while the command has only the digest. It replaces the argument at nameIndex, which follows those of ONCE.
+	evalName  string
+	nameIndex int
 }
 
-// prepareScript returns the command to send to slot id, and the script whose body it carries, if any.
-func (c *connection) prepareScript(cmd *command.Command, args [][]byte, id slot.ID) ([][]byte, *cachedScript) {
+func (s *scriptCache) findScriptUse(cmd *command.Command, args [][]byte) scriptUse {
 	eval, evalArgs := cmd.UnwrapOnce(args)
-	cached, evalName := c.router.scripts.findScriptOf(eval, evalArgs)
-	if cached != nil && evalName != "" {
-		if shard, _ := c.router.shards.GetOwner(id); c.router.scripts.isDelivered(cached, shard, c.work.now) {
-			return args, nil
-		}
-		args = cached.replaceDigest(evalName, args, evalArgs)
+	if cached, evalName := s.findScriptOf(eval, evalArgs); cached != nil {
+		return scriptUse{cached, evalName, len(args) - len(evalArgs)}
 	}
-	return args, cached
+	return scriptUse{}
 }
 
-// prepareQueuedScript always sends the body, because some clients do not notice NOSCRIPT inside a transaction.
+func (u scriptUse) omitsBody() bool { return u.evalName != "" }
+
+func (u scriptUse) replaceDigest(args [][]byte) [][]byte {
+	return slices.Concat(args[:u.nameIndex], [][]byte{[]byte(u.evalName), u.cached.body}, args[u.nameIndex+2:])
+}
+
+// attachScriptBody precedes each submission of e, whose slot may have moved since the last one. Large bodies take at most half of
+// client memory, because a flood of small requests would otherwise hold a copy each.
+func (c *connection) attachScriptBody(e *entry) {
+	r := &e.Request
+	if !r.script.omitsBody() || len(r.script.cached.body) > maxUnrefusedBytes && c.router.memory.IsUnderPressure() {
+		return
+	}
+	if shard, _ := c.router.shards.GetOwner(e.Slot); !c.router.scripts.isDelivered(r.script.cached, shard, c.work.now) {
+		r.payload, r.script.evalName = wire.AppendCommand(nil, r.script.replaceDigest(decodeCommand(r.payload))...), ""
+		c.work.inputMemory.Grow(-r.inputBytes)
+		c.work.chargeInput(r)
+	}
+}
+
+// prepareQueuedScript sends the body until the transaction has stored it, because some clients do not notice NOSCRIPT inside one.
+// A read-only script may run on a follower, and one inside ONCE may not run.
 func (c *connection) prepareQueuedScript(cmd *command.Command, args [][]byte) [][]byte {
-	eval, evalArgs := cmd.UnwrapOnce(args)
-	cached, evalName := c.router.scripts.findScriptOf(eval, evalArgs)
-	if cached == nil || evalName == "" {
+	t, use := c.transaction, c.router.scripts.findScriptUse(cmd, args)
+	if use.cached == nil || t.storedScripts[use.cached] {
 		return args
 	}
-	return cached.replaceDigest(evalName, args, evalArgs)
+	if use.nameIndex == 0 && !cmd.Has(command.ReadOnly) {
+		if t.storedScripts == nil {
+			t.storedScripts = map[*cachedScript]bool{}
+		}
+		t.storedScripts[use.cached] = true
+	}
+	if use.omitsBody() {
+		return use.replaceDigest(args)
+	}
+	return args
 }

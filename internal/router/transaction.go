@@ -26,7 +26,9 @@ type queuedTransaction struct {
 	isWrite, needsLeader bool
 	usesChannels         bool
 	keys                 accessedKeys
-	memory               membudget.Reservation
+	// storedScripts are those whose body an earlier command carries.
+	storedScripts map[*cachedScript]bool
+	memory        membudget.Reservation
 }
 
 func handleMulti(c *connection, _ *command.Command, _ [][]byte) error {

@@ -40,8 +40,7 @@ type request struct {
 	outboxPosition uint64
 	// watches is the connection's at the arrival, or nil.
 	watches *watchSet
-	// script is set if payload carries its body to the shard.
-	script *cachedScript
+	script  scriptUse
 	// tracking is set if the client caches the reply, and the node must report its keys. readNumber is then its trackingState.readCount.
 	tracking   *trackingState
 	readNumber uint64

@@ -53,6 +53,8 @@ type Request struct {
 	ReportsReads bool
 	// ForwardsOutbox is as in wire.Request.
 	ForwardsOutbox bool
+	// EndsAtMove returns the call without a result or an error, and not executed, if its slot turns out to be on another shard.
+	EndsAtMove bool
 	// IsContinued is as in wire.Request.
 	IsContinued bool
 	// These are only for wire.ModeSubscribe.
@@ -89,7 +91,7 @@ func (r *Request) SkipCommands(count int) {
 }
 
 // Result holds the results of a prefix of a request's commands. If a pipeline has commands without a result, and neither
-// Err nor IsBlocked is set, then Count is at least 1, the rest was not executed, and the caller submits it again.
+// Err nor IsBlocked is set, then Count is at least 1 (but see Request.EndsAtMove), the rest was not executed, and the caller submits it again.
 type Result struct {
 	// Count is the number of results.
 	Count int

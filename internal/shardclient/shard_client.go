@@ -206,6 +206,10 @@ func (s *shardClient) dispatchCall(call *Call, now time.Time) {
 	}
 	isUnsent := call.retry.Phase == retry.Unsent
 	if isUnsent && s.client.findShard(&call.Request) != s {
+		if call.Request.EndsAtMove {
+			s.handleEvent(call, retry.ResultReceived, now)
+			return
+		}
 		call.retryAt, call.retryCount = time.Time{}, 0
 		s.removeCall(call)
 		return

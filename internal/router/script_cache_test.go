@@ -1,0 +1,62 @@
+package router_test
+
+import (
+	"crypto/sha1"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/router"
+)
+
+// buildScript returns an increment with paddingBytes of comment, and its digest.
+func buildScript(paddingBytes int) (body, digest string) {
+	body = "return(redis.call('INCR',KEYS[1]))--" + strings.Repeat("x", paddingBytes)
+	return body, fmt.Sprintf("%x", sha1.Sum([]byte(body)))
+}
+
+func TestScriptFollowsASlotWhoseMoveTheRouterHasNotSeen(t *testing.T) {
+	r := startTwoShards(t, longTimeout)
+	client := r.connectClient()
+	client.requireExchange("GET {b}k", "$-1")
+	r.cluster.RunCLI("migrate", "--slots", slotOfB, "--to", "1", "--observe", "0s")
+	body, digest := buildScript(0)
+	client.requireExchange("EVAL "+body+" 1 {c}k", ":1")
+	client.requireExchange("INCR {b}k", ":1", "EVALSHA "+digest+" 1 {b}k", ":2", "INCR {b}k", ":3")
+}
+
+func TestTransactionCarriesTheBodyOfAScriptOnce(t *testing.T) {
+	const callCount = 200
+	client := startTwoShards(t, longTimeout).connectClient()
+	body, digest := buildScript(500_000)
+	client.requireExchange("EVAL "+body+" 1 {a}k", ":1", "MULTI", "+OK")
+	client.requireExchange(slices.Repeat([]string{"EVALSHA " + digest + " 1 {b}k", "+QUEUED"}, callCount)...)
+	client.requireExchange("EXEC", fmt.Sprint("*", callCount, " :1 :2..."), "GET {b}k", fmt.Sprint("$3 ", callCount))
+}
+
+func TestCopiesOfAScriptStayWithinClientMemory(t *testing.T) {
+	const memoryBytes, clientCount = 8 << 20, 60
+	r := startTwoShards(t, router.Config{RequestTimeout: time.Minute, ClientMemoryBytes: memoryBytes})
+	body, digest := buildScript(500_000)
+	var clients []*testClient
+	for range clientCount {
+		clients = append(clients, r.connectClient())
+		clients[len(clients)-1].requireExchange("PING", "+PONG")
+	}
+	clients[0].requireExchange("SCRIPT LOAD "+body, "$40 "+digest)
+	time.Sleep(1500 * time.Millisecond)
+	resume, commandCount := r.pauseShard(), r.GetMetric("commands_total")
+	for _, client := range clients {
+		client.sendCommands("EVALSHA " + digest + " 1 {b}k")
+	}
+	r.waitUntil("the commands have arrived", func() bool { return r.GetMetric("commands_total") == commandCount+clientCount })
+	require.Less(t, r.GetMetric("client_memory_bytes"), int64(2*memoryBytes))
+	resume()
+	for _, client := range clients {
+		client.requireReplies(":...")
+	}
+}
