@@ -283,6 +283,7 @@ func (c *connection) refuseSlot(first *entry, sentCount int, result *shardclient
 	if r := &first.Request; isTimeout(result.Err) && r.deadline.After(r.arrival) {
 		shard, _ := c.router.shards.GetOwner(first.Slot)
 		c.timer.recordTimeout(shard, w.now)
+		w.timedOutAt = w.now
 	}
 }
 

@@ -12,6 +12,10 @@ import (
 // anyShard stands for the shards of a task in the pipelineTimer.
 const anyShard = ^api.ShardID(0)
 
+// timeoutGraceDivisor gives the time that a request has left after it has waited for the timeout of an earlier one, as PUBLISH does.
+// By default that is 150 ms, so its answer still precedes a client's timeout of 2 s.
+const timeoutGraceDivisor = 12
+
 func isTimeout(err outcome.Error) bool {
 	return err.Cause == outcome.Timeout || err.Cause == outcome.NoAnswer
 }
@@ -36,6 +40,9 @@ func (c *connection) startPipelineTimer() {
 // selectTimeout returns the time that a command of the current pipeline on slot id has left.
 func (c *connection) selectTimeout(id slot.ID) time.Duration {
 	shard, _ := c.router.shards.GetOwner(id)
+	if c.timer.hasExpiredTimeout(shard, c.work.now, c.router.config.RequestTimeout) {
+		c.timer.renewTimeout(shard, c.work.now, c.router.shards.HasLeader(id))
+	}
 	return c.timer.selectTimeout(shard, c.work.now, c.router.config.RequestTimeout)
 }
 
@@ -44,6 +51,9 @@ func (c *connection) computeBatchDeadline(first *entry) time.Time {
 	w, deadline := c.work, first.Request.deadline
 	if first.Request.arrival.Before(w.resumedAt) {
 		deadline = w.resumedAt.Add(c.selectTimeout(first.Slot))
+	}
+	if arrival := first.Request.arrival; arrival.Before(w.timedOutAt) && deadline.After(arrival) {
+		deadline = deadline.Add(c.router.config.RequestTimeout / timeoutGraceDivisor)
 	}
 	return w.now.Add(c.limitTimeout(deadline.Sub(w.now)))
 }

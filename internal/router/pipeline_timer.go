@@ -61,6 +61,20 @@ func (t *pipelineTimer) recordTimeout(shard api.ShardID, now time.Time) {
 	t.timedOutAt[shard] = now
 }
 
+func (t *pipelineTimer) hasExpiredTimeout(shard api.ShardID, now time.Time, timeout time.Duration) bool {
+	timedOutAt, hasTimedOut := t.timedOutAt[shard]
+	return hasTimedOut && now.Sub(timedOutAt) >= timeout
+}
+
+// renewTimeout follows hasExpiredTimeout. A shard without a leader would stall the pipeline again.
+func (t *pipelineTimer) renewTimeout(shard api.ShardID, now time.Time, hasLeader bool) {
+	if hasLeader {
+		delete(t.timedOutAt, shard)
+	} else {
+		t.timedOutAt[shard] = now
+	}
+}
+
 // endPipeline follows the dispatch of all input that has arrived.
 func (t *pipelineTimer) endPipeline() { *t = pipelineTimer{creditedOffset: t.creditedOffset} }
 

@@ -33,3 +33,16 @@ func TestStallsOfAPipelineShareOneTimeout(t *testing.T) {
 	}
 	require.Equal(t, timeout, selectTimeoutAfter(0))
 }
+
+func TestShardWithoutALeaderStallsAPipelineOnce(t *testing.T) {
+	r := newUnconnectedRouter(t)
+	c, timeout := newConnection(r), r.config.RequestTimeout
+	w := c.acquireWorkspace()
+	w.now = time.Now()
+	c.timer.recordTimeout(0, w.now)
+	w.now = w.now.Add(2 * timeout)
+	require.Zero(t, c.selectTimeout(0))
+
+	c.timer.renewTimeout(0, w.now, true)
+	require.Equal(t, timeout, c.selectTimeout(0))
+}

@@ -75,6 +75,8 @@ type workspace struct {
 	// heldCount replies wait for the forwarding of their messages. forwarding is nil unless one is in progress.
 	heldCount  int
 	forwarding *forwarding
+	// timedOutAt is when a batch last timed out. It precedes all requests of a later connection.
+	timedOutAt time.Time
 	// unsentRefusal is the last entry of queue that has raised a barrier. No barrier ends before its reply.
 	unsentRefusal *entry
 

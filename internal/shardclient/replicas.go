@@ -244,11 +244,14 @@ func (s *shardClient) maintainReplicas(now time.Time) {
 		}
 	}
 	// A minority without a leader may be cut off, and not know that its shard has other replicas or none.
-	hasLeader := s.leader != nil && s.leader.isReachable() && s.leader.stream.state.Leader != ""
-	isMinority := !s.isAnyNode() && !hasLeader && 2*contactCount <= len(s.replicas)
+	isMinority := !s.isAnyNode() && !s.hasLeader() && 2*contactCount <= len(s.replicas)
 	if (contactCount == 0 || isMinority) && s.queuedCalls.length > 0 {
 		sendSignal(s.client.routes.refreshRequested)
 	}
+}
+
+func (s *shardClient) hasLeader() bool {
+	return s.leader != nil && s.leader.isReachable() && s.leader.stream.state.Leader != ""
 }
 
 func (r *replica) isReachable() bool {

@@ -78,6 +78,18 @@ func (c *Client) GetOwner(id slot.ID) (_ api.ShardID, isKnown bool) {
 	return 0, false
 }
 
+// HasLeader reports whether the client has contact with a leader of the shard that it takes for the owner of a slot.
+func (c *Client) HasLeader(id slot.ID) bool {
+	shard := c.routes.owners[id].Load()
+	if shard == nil {
+		return false
+	}
+	shard.mutex.Lock()
+	defer shard.mutex.Unlock()
+	shard.requestTicks() // A tick dials, although the caller may send nothing to the shard.
+	return shard.hasLeader()
+}
+
 // ListShardIDs returns the known shards in increasing order. RefreshMap finds those that were added recently.
 func (c *Client) ListShardIDs() (ids []api.ShardID) {
 	for _, shard := range c.listShardClients() {

@@ -1,0 +1,24 @@
+package router_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/slotkv/slotkv/internal/router"
+	"github.com/slotkv/slotkv/internal/shardclient"
+	"github.com/slotkv/slotkv/internal/testutil/simulator"
+)
+
+func TestPublishBehindAFailedShardRunsWithinTheClientTimeout(t *testing.T) {
+	if !simulator.IsActive() {
+		t.Skip("the commands have 150 ms, which only virtual time guarantees")
+	}
+	r := startTwoShards(t, router.Config{})
+	client := r.connectClient()
+	client.requireExchange("INCR {b}k", ":1")
+	r.cluster.Kill(r.cluster.ListShardNodes(1)...)
+	start := time.Now()
+	client.requireExchange("GET {a}k", "-UNAVAILABLE...", "PUBLISH news hi", ":0",
+		"MULTI", "+OK", "INCR {b}k", "+QUEUED", "PUBLISH news hi", "+QUEUED", "EXEC", "*2 :2 :0", "INCR {b}k", ":3")
+	requireVirtualDurationBelow(t, time.Since(start), shardclient.DefaultTimeout+200*time.Millisecond)
+}
