@@ -87,6 +87,7 @@ lint: test/clients/node/node_modules
 	go mod tidy -diff
 	$(LOW_PRIORITY) go vet ./...
 	time $(LOW_PRIORITY) $(GOLANGCI_LINT) run
+	cd test/clients/frameworks/go && $(LOW_PRIORITY) $(GOLANGCI_LINT) run
 	shellcheck .ci/run test/scale/zone_loss.sh
 	cd test/clients/python && $(PYTHON) -m ruff check --no-cache && $(PYTHON) -m ruff format --no-cache --check && $(PYTHON) -m mypy --cache-dir /dev/null .
 	cd test/knownbugs/testdata && $(PYTHON) -m ruff check --no-cache && $(PYTHON) -m ruff format --no-cache --check
@@ -94,6 +95,7 @@ lint: test/clients/node/node_modules
 	git ls-files '*.php' | xargs -n 1 php -l
 	git ls-files '*.cjs' | xargs -n 1 node --check
 	cd test/clients/node && npm run lint
+	cd test/clients && node/node_modules/.bin/eslint --config node/eslint.config.js frameworks/node
 
 dist:
 	rm -rf $(DIST)/$(RELEASE)
