@@ -35,11 +35,6 @@ func TestStockClientsSendEveryFormOfOnce(t *testing.T) {
 	require.Equal(t, resultPassed, result, output)
 }
 
-func TestScriptsOnManySlotsAreAnsweredOrRefusedInTime(t *testing.T) {
-	result, output := runScript(t, buildBinaries(t), "short_scripts_wait_for_seconds")
-	require.Equal(t, resultPassed, result, output)
-}
-
 func TestRebuildFinishesWhileWritesExceedTheRetainedLog(t *testing.T) {
 	result, output := runScript(t, buildBinaries(t), "rebuild_outlasts_retained_log")
 	require.Equal(t, resultPassed, result, output)

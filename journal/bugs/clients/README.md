@@ -13,6 +13,7 @@ Common causes:
 - [After a leader notice, a large transaction of node-redis was forwarded without its WATCH](announcer-forwards-unwatched-transaction.md)
 - [After an abandoned watch, ASK kept the map of ioredis stale and ended its process](ask-ends-ioredis-process.md)
 - [A busy channel made a router lose the messages of other channels](busy-channel-drops-routed-messages.md)
+- [A client-side cache stayed stale without a limit behind a paused leader](cache-stale-behind-paused-leader.md)
 - [node-redis and redis-py stay on a failed node, and redis-py's WATCH stalls (open)](clients-stay-on-a-failed-node.md)
 - [A resumed node forwarded the transactions of closed connections](closed-connection-is-forwarded.md)
 - [While one shard was down, ioredis stalled on all others](dead-shard-stalls-ioredis.md)
@@ -30,6 +31,7 @@ Common causes:
 - [A subscriber of go-redis received nothing after a cutover or handover](go-redis-subscriber-silent-after-cutover.md)
 - [After a leader's pause, go-redis's Watch returned nil without running its callback](go-redis-watch-skipped-after-pause.md)
 - [After a leader's restart, go-redis's Watch returned nil without running its callback (partly fixed)](go-redis-watch-skips-callback.md)
+- [A router dropped the requests of a half-closed connection](half-closed-connection-gets-no-replies.md)
 - [An ioredis subscriber received nothing after its shard had lost the quorum](ioredis-drops-refused-subscription.md)
 - [ioredis reordered a pipeline after a leader was killed (partly fixed)](ioredis-reorders-pipeline-after-kill.md)
 - [ioredis sends ONCE to a random shard unless its key is named (open)](ioredis-sends-once-to-random-shard.md)
@@ -49,6 +51,7 @@ Common causes:
 - [After one MOVED, a slot's owner redirected a busy connection to itself without end](owner-redirects-busy-connection.md)
 - [A pipeline that pauses can continue after a write that the throttle has refused (open)](paused-pipeline-overtakes-throttled-write.md)
 - [With persistent connections and a password, phpredis read a refusal as a missing key](persistent-phpredis-reads-refusal-as-missing.md)
+- [`RedisCluster::exec()` of phpredis returned a true value for a rollback](phpredis-cluster-misses-rollback.md)
 - [phpredis waited for its read timeout after an error reply to EXEC](phpredis-hangs-after-exec-error.md)
 - [phpredis took an unknown outcome for a conflict, hung after a pipeline, and returned the reply of another command](phpredis-misreads-exec-errors.md)
 - [Every `ONCE` of phpredis fails after a cutover (open)](phpredis-once-fails-after-cutover.md)
@@ -63,15 +66,18 @@ Common causes:
 - [With ioredis's scaleReads, a read overtook a write in a long pipeline (partly fixed)](read-overtakes-write-in-long-pipeline.md)
 - [A redirect under WATCH made clients run EXEC unwatched](redirect-drops-watch.md)
 - [Other shards redirected to the leader on a failed machine for seconds](redirect-to-failed-machine.md)
+- [redis-py's client-side cache refused every connection](redis-py-cache-refuses-version.md)
 - [The manual's WATCH recipe for redis-py committed without its WATCH](redis-py-closes-watching-pipeline.md)
 - [redis-py's `flushall()` kept failing after a migration](redis-py-flushall-keeps-failing.md)
 - [Threads that share a RedisCluster reorder a pipeline at a cutover (open)](redis-py-threads-reorder-pipeline.md)
 - [The transactions of redis-py stay on a paused leader (open)](redis-py-transactions-stay-on-paused-leader.md)
 - [After one refused transaction, ioredis got NOSCRIPT for good](refusal-breaks-ioredis-scripts.md)
+- [A subscriber that reconnected during an outage never got a message again](refused-resubscription-silences-subscriber.md)
 - [After a refused WATCH, a pooled connection of redis-py got no MOVED for that slot](refused-watch-stops-redirects.md)
 - [A relocated transaction of node-redis ended or used another transaction's WATCH](relocated-exec-ends-another-watch.md)
 - [Another transaction used up the guard against a relocated one of node-redis](relocated-transaction-passes-guard.md)
 - [With reads from followers, redis-py and valkey-go reorder a pipeline without any fault (open)](replica-reads-reorder-pipeline.md)
+- [valkey-go followed `MOVED` between two replicas without end](replicas-redirect-reads-to-each-other.md)
 - [A restarted announcer let node-redis commit without its WATCH](restarted-announcer-forgets-imports.md)
 - [One rollback caused lasting NOSCRIPT errors with ioredis](rollback-breaks-ioredis-scripts.md)
 - [A router did not track the undeclared keys of a script](routed-script-reads-untracked.md)
@@ -84,6 +90,8 @@ Common causes:
 - [A planned stop discarded the replies of forwarded commands](stop-drops-forwarded-replies.md)
 - [A planned stop answered forwarded transactions with UNKNOWNOUTCOME](stop-fails-forwarded-transactions.md)
 - [A busy ioredis applied a write twice at a planned stop](stop-resets-busy-ioredis.md)
+- [socket.io found no sockets on other servers right after a cutover](subscriber-counts-too-low-after-a-move.md)
+- [Counts of subscribers were wrong while a router was replaced](subscriber-counts-wrong-in-a-handover.md)
 - [With TLS, a follower redirected 64 KiB of reads after one had timed out](tls-follower-keeps-redirecting.md)
 - [With ioredis's scaleReads, a transaction behind a write in a pipeline failed (partly fixed)](transaction-after-forwarded-write-fails.md)
 - [A transaction with SPUBLISH was not forwarded](transaction-with-spublish-not-forwarded.md)

@@ -10,6 +10,7 @@ Common causes:
 
 - [Long scripts on one hash tag throttled the expiring writes of the whole shard](busy-tag-throttles-expiring-writes.md)
 - [Any panic of a command ended its node, and the resent command ended the next](command-panic-ends-node.md)
+- [One corrupt key stopped its whole shard](corrupt-key-stops-its-shard.md)
 - [A migration looped if each write took the destination over a second](divergence-of-large-writes.md)
 - [A read after a mass expiry of hash fields blocked its hash tag (partly fixed)](expired-fields-block-tag.md)
 - [A failed command that had seen many expired keys corrupted the key count of its slot](failed-command-corrupts-key-count.md)
@@ -26,6 +27,8 @@ Common causes:
 - [A large sorted set stored a score of -0 as 0 (partly fixed)](negative-zero-score.md)
 - [`ZREMRANGEBYRANK` met the limit of 64 MB](range-removal-meets-write-limit.md)
 - [Some scores had other digits than in Valkey](score-digits-differ.md)
+- [One `ZADD` of 6 MB blocked its hash tag for over nine minutes](size-check-is-quadratic.md)
 - [`SORT` with `LIMIT` held a whole sorted set in memory](sort-holds-sorted-set.md)
 - [Expired keys of a very large transaction could stay unswept after a failover](spilled-keys-unswept-after-failover.md)
 - [Keys that expired in the same millisecond took quadratic time to delete](sweep-of-one-millisecond-is-quadratic.md)
+- [`WAIT` aborted a transaction](wait-aborts-a-transaction.md)

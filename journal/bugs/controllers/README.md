@@ -9,11 +9,13 @@ Common causes:
 <!-- Generated by `go test ./test/reference -update`. Do not edit below. -->
 
 - [Concurrent `settings` and `rebalance auto` commands undid each other](concurrent-settings-overwrite-each-other.md)
+- [`controller replace` gave one zone the majority](controllers-lose-third-zone.md)
 - [The automatic mode cancelled a plan that was copying data](copying-plan-cancelled.md)
 - [A replica in a crash loop was never replaced](crash-loop-is-never-repaired.md)
 - [Without the controllers, `status` omitted a full disk](direct-status-omits-full-disk.md)
 - [Two callers could reserve the stop of the same machine](double-stop-reservation.md)
 - [`shard drain` exited with 0 for another plan with the same ID](drain-follows-another-plan.md)
+- [A drain left a controller that had been upgraded from 0.4.0](drain-leaves-upgraded-controller.md)
 - [A drain's report counted on a spare in a crash loop](drain-report-counts-on-crashing-spare.md)
 - [A drain reported success although the shard kept its slots](drain-without-destination.md)
 - [A plan that ended under a fast clock suspended the automatic mode](fast-clock-suspends-automatic-mode.md)
@@ -27,6 +29,7 @@ Common causes:
 - [Plans by bytes missed their tolerance, and moved data to the largest shard](plan-by-bytes-diverges.md)
 - [A plan ignored disk space directly after a controller failover](plan-ignores-disk-space-after-failover.md)
 - [A plan completed although the destination of a move had been removed](plan-with-removed-destination.md)
+- [An election of the controllers made every node probe all shards](probes-at-a-controller-election.md)
 - [`cluster_is_ready` was 1 while a fence refused every command](readiness-metric-ignores-fences.md)
 - [A controller's `/readyz` passed after an immediate error](refused-controller-is-ready.md)
 - [Rebuilt controllers reused the ID of a removed shard](removed-shard-id-reused.md)
@@ -39,6 +42,7 @@ Common causes:
 - [`replica replace` chose a spare that the shard could not reach](replacement-chooses-unreachable-spare.md)
 - [A restore or a retried command flooded the list of events](requests-flood-events.md)
 - [A spare whose stop was reserved could join a shard](reserved-spare-joins-shard.md)
+- [A standby joined the controllers while its stop was permitted](reserved-standby-joins.md)
 - [A shard that reused an ID made the first one delete its stores](reused-shard-id.md)
 - [A leader that became silent during a repair was not replaced for 10 s](silent-leader-during-repair.md)
 - [A repair stayed with a spare whose disk filled during the copy](spare-fills-during-repair.md)
@@ -49,6 +53,7 @@ Common causes:
 - [`status` printed no report after the controllers had lost their directories](status-with-emptied-controllers.md)
 - [`ok-to-stop --machine` omitted the machine's controller](stop-check-omits-controller.md)
 - [`ok-to-stop --machine` refused every machine beside a single controller](stop-check-refuses-every-machine.md)
+- [`ok-to-stop --machine` omitted a controller after an election](stop-omits-controller-after-election.md)
 - [A leader whose clock was ahead ended a reservation of a stop](stop-reservation-clock-skew.md)
 - [A restart before a reservation ended that reservation](stop-reservation-ends-early.md)
 - [`ok-to-stop` and `shard add` could both succeed for the same spares](stop-reservation-races-shard-add.md)
@@ -57,3 +62,4 @@ Common causes:
 - [A topology of four equal zones put a whole shard in one zone](topology-shard-in-one-zone.md)
 - [Two stops were permitted during a replacement, and cost the shard its quorum](two-stops-during-replacement.md)
 - [Two calls of `ok-to-stop` passed for two replicas of one shard](unreserved-stop-checks-both-pass.md)
+- [The status listed a replica that could not vote as a follower](waiting-replica-listed-as-follower.md)

@@ -16,12 +16,15 @@ Common causes:
 - [An export during `import files` wrote a corrupt file](export-includes-staged-stream.md)
 - [An export dropped live keys by the clock of the operator's machine](export-uses-local-clock.md)
 - [A failed fork at the source ended the importer](failed-fork-ends-importer.md)
+- [One replica that could not save stalled an import](failing-replica-stalls-import.md)
 - [`import files` held several copies of a stream entry with many fields](file-import-holds-stream-entry.md)
 - [`import files` held many copies of a large element](file-import-memory-with-large-elements.md)
 - [`import files` omitted the scripts of a shard whose lowest slot had moved](file-import-omits-scripts.md)
 - [A repeated `import files` skipped a file whose keys had been flushed](file-import-skips-flushed-file.md)
+- [`--finish` accepted a source that was not paused](finish-beside-a-source-with-few-writes.md)
 - [A repeated `import live --finish` failed while values above 64 KiB expired](finish-fails-on-large-expired-key.md)
 - [`--finish` succeeded against a source whose clients kept deleting keys](finish-ignores-deletions.md)
+- [`--finish` counted as a replica of a promoted node](finish-links-to-unpaused-successor.md)
 - [`--finish` ignored writes that the source accepted while expiry times were restored](finish-misses-writes-after-comparison.md)
 - [A repeated `--finish` succeeded without the source's later writes](finish-trusts-saved-comparison.md)
 - [`--finish` succeeded against a standalone primary that had been replaced](finish-with-superseded-primary.md)
@@ -38,16 +41,25 @@ Common causes:
 - [An importer that started during a failover of its source exited](importer-starts-during-source-failover.md)
 - [Delayed requests of a live import overwrote or expired clients' writes](importer-writes-after-its-end.md)
 - [One hash with large values made `--finish` fail every time](large-elements-block-finish.md)
+- [A large expiring field or key name stopped an import midway](large-field-or-key-stops-import.md)
+- [A replica's `MASTERDOWN` ended an import](masterdown-ends-import.md)
 - [A replicated `MSETEX ... EXAT` stopped a live import](msetex-exat-stops-import.md)
 - [A negative field expiry in Redis's compact hash encoding was accepted](negative-field-expiry-in-listpack.md)
 - [A paused `--finish` of an abandoned import opened the slots of the next import](old-importer-releases-next-import.md)
+- [An import trusted the slot map of one source node](one-node-hides-failover.md)
 - [A paused follower failed an import of scripts](paused-follower-fails-file-import.md)
 - [Redis 6 exited while it loaded a portable export with a `#!lua` script](portable-export-with-shebang-script.md)
 - [Redis 6 exited while it loaded a portable export with a script that uses `...`](portable-export-with-vararg-script.md)
 - [`import release` omitted the last writes that the importer had received](release-drops-received-writes.md)
+- [`import release` omitted the differences that `--finish` had found](release-omits-known-differences.md)
 - [`import release` did not name writes that the importer knew it lacked](release-omits-known-lag.md)
 - [`import release` opened a moved slot empty without naming it (partly fixed)](release-omits-moved-slot.md)
+- [`import release` named no slot after the source had restarted](release-omits-restarted-source.md)
+- [`--repair` copied the data of an outdated replica](repair-copies-stale-replica.md)
 - [`--finish --repair` stopped at a write to a key that had expired at the destination](repair-stops-at-write-to-expired-key.md)
+- [A consumer group had a wrong lag after `import release`](replica-snapshot-has-old-group-lag.md)
+- [An import could not resume while its replica was down](resume-fails-without-replica.md)
+- [A retried `SCRIPT LOAD` reached another shard](retry-loads-script-on-another-shard.md)
 - [The source's `SHUTDOWN` waited for an importer whose snapshot had not started](source-shutdown-waits-before-snapshot.md)
 - [The source's `SHUTDOWN` waited for the importer's snapshot](source-shutdown-waits-for-snapshot.md)
 - [A live import could not reach a source with null endpoints](source-with-null-endpoints.md)

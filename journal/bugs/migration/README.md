@@ -35,6 +35,7 @@ Common causes:
 - [An import without an export kept the only copy of its slots unserved](orphaned-import-blocks-reclaim.md)
 - [A cutover stalled a job queue for seconds if thousands of workers waited on its key](queue-workers-stall-cutover.md)
 - [A relayed subscription received messages out of order, or after a gap](relayed-subscription-mixes-sources.md)
+- [A relayed subscription had a gap after its slot had left and returned](relayed-subscription-outlives-two-cutovers.md)
 - [A removed destination discarded an import that had been handed off](removed-destination-discards-handoff.md)
 - [A resent `FLUSHALL` succeeds although a moved slot keeps its keys (open)](resent-flushall-hides-moved-slot.md)
 - [The log that a migration retained filled the source's disks](retained-log-fills-source.md)
@@ -42,9 +43,12 @@ Common causes:
 - [A migration that reused an ID made the first one hand off without its keys](reused-migration-id.md)
 - [`SCAN` and `KEYS` on the new owner omitted a slot between `Handoff` and `Activate`](scan-omits-slot-before-activate.md)
 - [Importing scattered slots stopped all writes of the destination](scattered-slots-stall-destination.md)
+- [A shutdown could delete the staged tables of entries that were still in the log](shutdown-deletes-staged-tables.md)
 - [`slotkv migrate` hung while a leader could not reach the controllers](silent-leader-blocks-migration.md)
+- [Migrations failed on disks whose syncs take 200 ms or more](slow-disks-fail-migrations.md)
 - [The sort of one large value blocked the ordered reads of its slot](sort-blocks-ordered-reads-of-slot.md)
 - [`DBSIZE` and `SCAN` failed on a migration's destination while the source elected a leader](source-election-fails-scan.md)
+- [The tables of ended imports filled the disk](staged-tables-accumulate.md)
 - [A migration neither progressed nor rolled back while the source leader's store stalled](stalled-read-keeps-migration-connecting.md)
 - [A scan of one tag ended early if its slot moved and the source restarted](started-tag-scan-ends-after-restart.md)
 - [A starting node reported the slots of its own shard as empty](starting-node-reports-empty-slot.md)

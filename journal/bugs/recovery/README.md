@@ -11,6 +11,7 @@ Common causes:
 - [Copies of the controllers' directories at new addresses disrupted the originals](copied-controllers.md)
 - [An export that resumed after a forced recovery skipped new writes](export-resumes-after-forced-recovery.md)
 - [`force-recovery` overwrote the newer store of a replica whose log was damaged](forced-recovery-discards-newer-store.md)
+- [`force-recovery` succeeded beside a serving leader](forced-recovery-ignores-reported-leader.md)
 - [A shard served without a required watch after a forced recovery](forced-recovery-loses-required-watch.md)
 - [`force-recovery` accepted a replica with an empty directory](forced-recovery-of-empty-replica.md)
 - [`force-recovery` discarded an intact majority](forced-recovery-overrides-majority.md)

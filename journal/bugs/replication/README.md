@@ -19,17 +19,22 @@ Common causes:
 - [Rebooted replicas did not resume while the disk of the third was full](full-peer-blocks-rebooted-replicas.md)
 - [A leader that could not reach the controllers left the other shards' maps](healthy-leader-is-hidden.md)
 - [An idle follower did not detect its stalled reads](idle-follower-misses-stalled-reads.md)
+- [An import during a spooled rebuild cost a second snapshot](import-repeats-spooled-rebuild.md)
 - [A replica that still fetched tables could lead, and its requests hung](incomplete-leader-hangs.md)
 - [A rebooted replica with an intact disk gave up its vote because of one failed link](intact-replica-gives-up-vote.md)
 - [A rebuilt replica that always lagged by over 0.5 s got no vote](lagging-learner-gets-no-vote.md)
 - [`ok-to-stop` said that a replica that was catching up did not answer](learner-does-not-answer.md)
 - [Leftover segments replaced a log that was copied over an older directory](leftover-segments-win.md)
+- [A leader without a store never handed over to an unverified one](log-only-leader-ignores-unverified-store.md)
+- [The rebuild of a log-only replica repeated under writes](log-only-rebuild-repeats.md)
 - [After a clean stop of a group, two intact replicas waited forever for the third](majority-waits-after-clean-stop.md)
 - [A deleted cluster's durability markers stopped another cluster at its paths](marker-of-deleted-cluster.md)
+- [A move gave one zone a quorum, or made the quorum depend on it](move-gives-one-zone-a-quorum.md)
 - [`shard add` hung after restored controllers had reused a shard ID](new-group-inherits-leader.md)
 - [Another group with the same shard ID released the replicas of a new shard](new-replica-released-by-another-group.md)
 - [A node that gained leadership during its stop never handed it over (partly fixed)](node-leads-during-its-stop.md)
 - [A replica with an old disk never found its peers after both had been replaced](old-disk-never-finds-new-peers.md)
+- [A leader with an old map reverted a finished replacement](old-map-reverts-membership.md)
 - [`trust-disks` resumed a log whose last block was overwritten](overwritten-last-block-is-trusted.md)
 - [After a power failure, one failed link kept a shard down](power-failure-with-cut-link.md)
 - [A reboot beside a dead machine stops the group until `trust-disks`, which no protocol can avoid (open)](reboot-beside-dead-machine.md)

@@ -8,51 +8,102 @@ Common causes:
 
 <!-- Generated by `go test ./test/reference -update`. Do not edit below. -->
 
+- [A router did not exit while a client blocked on a shard without a majority](blocked-client-prevents-router-exit.md)
 - [node-redis's cached reads from followers reloaded the map without end](cached-follower-reads-loop.md)
 - [A client-side cache missed its client's own write](cached-read-misses-own-write.md)
 - [Writes to a key with a channel's name delayed messages by seconds](channel-named-like-key.md)
 - [A read-only user could hang a leader with a channel pattern](channel-pattern-hangs-leader.md)
 - [After a flush, a cleanup could drop the parts of a running multi-entry write](cleanup-may-drop-running-write.md)
+- [SUBSCRIBE, SCRIPT and AUTH ignored --request-timeout](commands-ignore-request-timeout.md)
+- [3,000 patterns of 1 KiB stalled the writes of slot 0's leader for seconds](costly-patterns-stall-leader.md)
+- [A pop over several slots took a later key while an earlier one of the same slot had an element](cross-slot-pop-inverts-priority.md)
+- [Delivered results of large pops caused UNKNOWNOUTCOME for other clients](delivered-pops-evict-needed-results.md)
 - [Thousands of TLS handshakes at a round trip of 150 ms delayed new connections by 2 to 3 s](distant-tls-handshakes-queue.md)
+- [A connection that preceded a router's first contact had no limits before AUTH](early-connection-escapes-auth-limits.md)
+- [EVALSHA got NOSCRIPT on a slot that had moved](evalsha-misses-script-after-move.md)
+- [A fenced XREADGROUP created a deleted consumer again](fenced-group-read-creates-consumer.md)
+- [A router refused the first scan after a bulk load](first-scan-after-load-is-refused.md)
 - [A read of a hash with expired fields crashed a follower](follower-read-runs-write-path.md)
 - [`PTTL` on a follower exceeded the TTL that any write had set](follower-ttl-too-high.md)
 - [`PTTL` on a follower was too low after a stall of the leader](follower-ttl-too-low.md)
 - [A half-open link to the leader stopped a follower's reads](half-open-link-stops-follower-reads.md)
+- [After a clock step, a handover changed the timeouts of blocked commands](handover-changes-block-timeout.md)
+- [A handover lost the router's logical clock](handover-loses-logical-clock.md)
+- [A handover sent a queued PUBLISH to the wrong slot](handover-misroutes-queued-publish.md)
 - [A timeout of the TLS handshake counted as an unknown outcome](handshake-timeout-is-unknown-outcome.md)
 - [Idle TLS connections took twice `--memory`](idle-tls-connection-memory.md)
 - [A follower that was cut off refused reads without end](isolated-follower-refuses-reads.md)
 - [A burst of `INFO` made a leader refuse writes](keyless-burst-refuses-writes.md)
 - [KEYS and stream reads stalled PING for seconds](keyless-class-stalls-ping.md)
+- [The message of a script without keys arrived twice](keyless-script-publishes-twice.md)
+- [The large reply of a blocking pop was cut off when its node died](large-blocking-pop-is-cut-off.md)
+- [A large message held up all later ones of its slot](large-message-blocks-its-slot.md)
+- [An overloaded shard refused no request above 64 KiB, so clients resent them](large-requests-outlast-the-timeout.md)
 - [A transaction within the limit of 64 MB got `OOM` at the default memory](largest-transaction-exceeds-default-memory.md)
 - [A request that arrived during the last paced poll waited for the next arrival](last-paced-poll-loses-event.md)
+- [A new subscriber received an old message, and then a gap](late-message-reaches-new-subscriber.md)
 - [After a failover, subscribers on the new leader received each message twice](leader-relays-messages-to-itself.md)
 - [After a leader's restart, reads of node-redis with useReplicas kept failing](leader-stop-breaks-replica-client.md)
 - [Keys with names of megabytes take a node beyond `--memory` (open)](long-key-names-exceed-memory.md)
+- [A long pattern on a shard stream made the leader panic](long-pattern-panics-the-leader.md)
+- [Commands with many arguments took a router to 25 times its budget](many-arguments-exceed-router-memory.md)
 - [A channel's messages arrived out of order](messages-out-of-order.md)
+- [An outage pushed a go-redis pipeline past its timeout, and it applied twice](outage-pushes-pipeline-past-timeout.md)
+- [One shard's outage stalled a long pipeline again and again](outage-stalls-long-pipeline-repeatedly.md)
+- [Messages of scripts were lost without a fault](outbox-drops-unforwarded-messages.md)
 - [With thousands of connections and too little CPU time, refusals come later than 500 ms (open)](overload-delays-replies.md)
 - [node-redis lost its subscriptions when an overloaded slot moved](overload-drops-subscription.md)
 - [Requests without a key waited for as long as an overload of many slots lasted](overload-stalls-keyless-requests.md)
+- [In overload, the waits of one pipeline added up to seconds](pipeline-waits-add-up.md)
+- [A poll could hold memory that no budget counted](poll-holds-uncharged-memory.md)
+- [A pooled request kept the script of a released frame](pooled-request-keeps-script.md)
+- [The preload of large reads took all client memory](preload-exhausts-client-memory.md)
+- [A PUBLISH behind a failed shard was refused, with the rest of its slot](publish-is-refused-behind-failed-shard.md)
+- [A large read behind a write took all client memory of a router](read-behind-write-takes-router-memory.md)
+- [One fence of a read-only user stopped all writes of a router](read-only-user-fences-a-router.md)
 - [With ioredis's scaleReads, a pipeline is reordered when its leader stops (open)](read-overtakes-write-at-leader-stop.md)
 - [A steady reader was disconnected although nothing was overwritten](reader-disconnected-without-overwrites.md)
 - [Refusals of overloaded slots kept all other requests from running](refusals-starve-other-requests.md)
+- [64 large transactions or scripts exceeded `--memory` by a third](refused-transactions-keep-their-buffers.md)
 - [A rejected large command kept its memory claim](rejected-command-keeps-claim.md)
 - [Relayed calls used up the open files of a node or the peer port of its leader](relayed-calls-have-no-bound.md)
+- [Idle relayed streams filled a leader's peer port](relayed-streams-exclude-peers.md)
+- [Removing one user cut the reply of another](removed-user-closes-a-shared-stream.md)
+- [Removing users failed the writes of a remaining user](removed-users-delay-dials.md)
+- [One cutover disconnected thousands of subscribers, silenced others, or stalled slot 0](renewal-of-each-subscription-overloads.md)
+- [A restarted router joined another cluster with all its connections](restarted-router-joins-other-cluster.md)
+- [A restore of slot 0 refused `PUBLISH`, and dropped the messages of scripts](restore-of-slot-0-stops-channels.md)
+- [A blocked pop got WRONGTYPE at a restart or a failover](resumed-pop-gets-wrong-type.md)
+- [Retries grew with an outage and kept a shard from electing a leader](retries-grow-with-an-outage.md)
 - [Failing writes under `pcall` kept unmetered copies of a script's effects](rollbacks-retain-buffers.md)
 - [A routed message preceded its write, or was lost at a cutover](routed-messages-early-or-lost.md)
 - [The timeouts of a routed pipeline added up, and go-redis resent it](routed-pipeline-timeouts-add-up.md)
 - [The pusher's next command overtook a pop that was blocked on a router](routed-pop-is-overtaken.md)
+- [Subscribers of a router lost messages, or got them out of order](routed-subscribers-lose-messages.md)
+- [A router let a refusal and a delay of 1.52 s through a single fault](router-does-not-hide-two-faults.md)
 - [A router failed requests that their shard could serve](router-fails-with-a-serving-shard.md)
+- [A router never used a shard again that a map had listed as removed](router-ignores-readopted-shard.md)
+- [An open connection to a router kept its old role](router-keeps-a-changed-role.md)
+- [A router kept every password that a node had accepted](router-keeps-accepted-passwords.md)
 - [A router's restart reordered its blocked clients](router-restart-reorders-blocked-clients.md)
-- [If short scripts overload many slots, accepted requests take seconds (open)](short-scripts-wait-for-seconds.md)
+- [Copies of a script's body exceeded a router's memory](script-bodies-exceed-router-memory.md)
+- [Copies of a script's body exceeded a transaction's limit](script-bodies-exceed-transaction-limit.md)
+- [A router dropped two thirds of the messages of committed scripts](script-messages-dropped-under-load.md)
+- [The messages of consecutive scripts arrived out of order](script-messages-reordered.md)
+- [A script of under 1 ms extended a router's deadline to 2.6 s](short-script-extends-the-deadline.md)
+- [If short scripts overload many slots, accepted requests take seconds](short-scripts-wait-for-seconds.md)
 - [Commands of over 10 ms starved beside 1,000 concurrent `SCAN`s](short-work-starves-long-work.md)
 - [A slow follower held each read of a pipeline in turn](slow-follower-holds-each-read.md)
 - [Large transactions refused each other if one took over 2 s](slow-transaction-loses-lease.md)
+- [On a slow link, a large write restarted without end](slow-upload-restarts-without-end.md)
 - [After a handover for a stalled disk, the former leader invalidated and redirected nothing (partly fixed)](stalled-former-leader-is-silent.md)
 - [Stalled large TLS handshakes excluded other large ones until the authentication timeout](stalled-large-tls-handshakes.md)
 - [A slow subscriber missed messages without a sunsubscribe](stalled-subscriber-misses-messages.md)
 - [Each stalled upload delayed all large requests by 2 s](stalled-uploads-delay-large-requests.md)
 - [A starting node served an empty slot map](starting-node-serves-empty-map.md)
 - [A planned stop dropped the replies of committed commands](stop-truncates-reply.md)
+- [A router that stopped gave up the messages of acknowledged scripts](stopping-router-drops-outbox.md)
+- [Logins and incomplete frames took a node beyond its memory](stream-input-exceeds-node-memory.md)
 - [A streamed reply outlived its replica](stream-outlives-replica.md)
 - [A large element late in a streamed reply was not charged to client memory](streamed-element-is-not-charged.md)
 - [While refusals were due, the scheduler added workers without a limit, and none ran a request](surplus-workers-only-refuse.md)

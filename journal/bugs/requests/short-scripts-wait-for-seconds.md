@@ -36,4 +36,4 @@ a processor, and keep the scripts of a refused transaction.
 
 **Fixed** by a [gate for each script and slot, and a second one for each script](../../script-overload.md).
 
-**Test.** `TestScriptsThatOverloadASlotAreAnsweredOrRefusedInTime`, `TestScriptsThatOverloadManySlotsAreAnsweredOrRefusedInTime` and the regression script `short_scripts_wait_for_seconds`.
+**Test.** `TestScriptsThatOverloadASlotAreAnsweredOrRefusedInTime` and `TestScriptsThatOverloadManySlotsAreAnsweredOrRefusedInTime`.

@@ -9,6 +9,7 @@ Common causes:
 <!-- Generated by `go test ./test/reference -update`. Do not edit below. -->
 
 - [An unreadable table caused a busy loop while the store opened](busy-loop-on-unreadable-table.md)
+- [The copy of an unverified store counted as verified](copy-confirms-unverified-store.md)
 - [An imported table that was damaged on every replica stopped its shard](damaged-import-is-not-salvaged.md)
 - [One flipped bit in a large field hung its hash tag for minutes](damaged-large-block-hangs.md)
 - [A flipped bit in the MANIFEST went unnoticed or prevented a salvage](damaged-manifest-passes-for-its-end.md)
@@ -37,4 +38,6 @@ Common causes:
 - [A large `SPOP` used up the disk reserve](spop-exhausts-disk-reserve.md)
 - [A node took up to 22 s to start, and logged nothing](start-waits-for-compactions.md)
 - [A shard without a checkpoint was not salvaged](store-without-checkpoint-is-not-salvaged.md)
+- [An unverified leader served although another store could decide](unverified-leader-serves-beside-other-stores.md)
+- [An unverified store of an earlier release gave out its data](unverified-store-gives-out-data.md)
 - [A failed or cancelled compaction of deleted data crashed the node](withdrawn-manual-compaction-panics.md)

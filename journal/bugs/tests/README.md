@@ -11,4 +11,5 @@ Common causes:
 - [Four tests of a replica failed when a stall changed the leader](replica-tests-need-a-stable-leader.md)
 - [The simulation of the Raft core reached a required case only by chance](simulation-covers-rejoin-by-chance.md)
 - [The simulation passed histories that it had not checked](simulation-passes-unchecked-histories.md)
+- [The simulation compared DBSIZE with an outdated listing](token-expires-between-scan-and-dbsize.md)
 - [The fault test of WATCH timed out when its load ended](watch-fault-test-loses-its-load.md)

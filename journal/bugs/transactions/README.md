@@ -15,9 +15,12 @@ Common causes:
 - [Blocked clients got other elements than in Valkey if one request filled several keys](blocked-clients-ignore-push-order.md)
 - [The cluster objects of ioredis, redis-py and phpredis drop a WATCH by themselves (open)](clients-drop-watch-by-themselves.md)
 - [A blocked pop took elements for a TLS client that had closed](closed-tls-client-still-pops.md)
+- [The example's sale never committed under the manual's required watches](example-sale-never-commits.md)
+- [EXEC committed unwatched after WATCH had got CROSSSLOT](exec-commits-after-rejected-watch.md)
 - [`EXPIRE` with `GT` shortened a `ONCE` token](expire-gt-shortens-token.md)
 - [`EXPIRE` on a `ONCE` token had no effect after a migration or failover](expire-ignored-on-token.md)
 - [With reads from followers, a handover and then a cutover dropped a WATCH](handover-before-cutover-drops-watch.md)
+- [After a large reply, a router's EXEC overwrote another client's write](large-reply-loses-watch-token.md)
 - [Over 128 blocked clients that woke at once got other elements than in Valkey](many-woken-clients-ignore-push-order.md)
 - [ioredis lost a WATCH of over a minute after a cutover (partly fixed)](old-watch-counts-as-abandoned.md)
 - [`ONCE` built 64 MB of a reply that it could not store](once-builds-oversized-reply.md)
@@ -34,6 +37,7 @@ Common causes:
 - [A planned stop closed watching connections, whose clients then committed unwatched](planned-stop-closes-watching-connections.md)
 - [`LPOP` overtook a blocked client while the head of its queue timed out](pop-overtakes-waiter-at-timeout.md)
 - [The recommended client timeouts lost the elements of blocking pops (partly fixed)](recommended-timeouts-lose-elements.md)
+- [A refused transaction corrupted a concurrent `COPY`](refused-transaction-corrupts-copy.md)
 - [A refused WATCH left the next EXEC valid](refused-watch-leaves-exec-valid.md)
 - [The retry of a watched transaction that overload had refused ran unwatched](retried-exec-runs-unwatched.md)
 - [The retry of a committed transaction got null, although its ONCE token existed](retry-with-token-gets-null.md)

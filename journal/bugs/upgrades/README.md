@@ -8,7 +8,10 @@ Common causes:
 <!-- Generated by `go test ./test/reference -update`. Do not edit below. -->
 
 - [A membership that release 0.1.0 had forgotten was never repaired](damage-from-older-releases.md)
+- [`settings` reported a change that was not stored](dropped-setting-is-reported.md)
+- [An upgrade started a plan between evenly loaded shards](loads-in-two-units.md)
 - [`ok-to-stop` waited for an hour beside controllers before release 0.3.0](ok-to-stop-waits-for-old-controllers.md)
+- [The command of 0.4.0 could no longer change a setting](old-command-cannot-change-settings.md)
 - [A slot had no owner after old controllers and a forced destination had both missed its migration](old-controllers-leave-slot-unowned.md)
 - [A replica panicked on its return to 0.1.0, although its shard had not switched](return-after-inferred-version.md)
 - [`slotkv settings` took 75 s while a controller of 0.4.0 led](settings-waits-for-old-controllers.md)
