@@ -211,6 +211,7 @@ func (c *connection) applyResult(b *batch) {
 	e.Request.watches.renewTokens(b.call.Request.Watches, result.WatchToken)
 	c.clientDeadline.recordBatch(w.now.Sub(b.sentAt), isTimeout(result.Err), c.router.config.RequestTimeout)
 	answeredCount := min(result.Count, b.entryCount)
+	w.answeredCount += answeredCount
 	if result.IsLong && answeredCount > 0 {
 		c.excuseWait()
 	}

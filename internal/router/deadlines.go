@@ -52,8 +52,13 @@ func (c *connection) computeBatchDeadline(first *entry) time.Time {
 	if first.Request.arrival.Before(w.resumedAt) {
 		deadline = w.resumedAt.Add(c.selectTimeout(first.Slot))
 	}
+	timeout := c.router.config.RequestTimeout
+	if r := &first.Request; r.deadline.After(r.arrival) {
+		credit := time.Duration(w.answeredCount-r.answeredCountAtArrival) * creditPerCommand
+		deadline = creditProgress(deadline, r.arrival, w.now, credit, timeout)
+	}
 	if arrival := first.Request.arrival; arrival.Before(w.timedOutAt) && deadline.After(arrival) {
-		deadline = deadline.Add(c.router.config.RequestTimeout / timeoutGraceDivisor)
+		deadline = deadline.Add(timeout / timeoutGraceDivisor)
 	}
 	return w.now.Add(c.limitTimeout(deadline.Sub(w.now)))
 }

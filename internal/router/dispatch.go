@@ -219,6 +219,7 @@ func (c *connection) hasMemoryFor(byteCount int) bool {
 func (c *connection) queueRequest(e *entry) {
 	w, r := c.work, &e.Request
 	r.arrival, r.deadline, r.watches = w.now, w.now.Add(c.selectTimeout(e.Slot)), c.watches.addReference()
+	r.answeredCountAtArrival = w.answeredCount
 	w.chargeInput(r)
 	err := c.checkBarrier(e.Slot, r.isWrite)
 	if err.Kind != 0 {

@@ -1,6 +1,7 @@
 package router_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -21,4 +22,17 @@ func TestPublishBehindAFailedShardRunsWithinTheClientTimeout(t *testing.T) {
 	client.requireExchange("GET {a}k", "-UNAVAILABLE...", "PUBLISH news hi", ":0",
 		"MULTI", "+OK", "INCR {b}k", "+QUEUED", "PUBLISH news hi", "+QUEUED", "EXEC", "*2 :2 :0", "INCR {b}k", ":3")
 	requireVirtualDurationBelow(t, time.Since(start), shardclient.DefaultTimeout+200*time.Millisecond)
+}
+
+func TestFailedShardCausesNoRefusalsOnAHealthyOne(t *testing.T) {
+	if !simulator.IsActive() {
+		t.Skip("the pipeline's rate is exact only in virtual time")
+	}
+	r := startTwoShards(t, router.Config{})
+	client := r.connectClient()
+	client.requireExchange("SET {b}k 0", "+OK")
+	r.cluster.Kill(r.cluster.ListShardNodes(1)...)
+	// Each script takes 0.5 ms of virtual time.
+	scripts := slices.Repeat([]string{"EVAL for~index=1,25000~do~end~return~redis.call('INCR',KEYS[1]) 1 {b}k", ":..."}, 3*router.MaxQueuedCount)
+	client.requireExchange(slices.Concat([]string{"INCR {a}k", "-UNAVAILABLE..."}, scripts)...)
 }

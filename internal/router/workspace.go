@@ -31,6 +31,8 @@ type request struct {
 	commandCount            int
 	isWrite, allowsFollower bool
 	isDeterministic         bool
+	// answeredCountAtArrival is that of the workspace.
+	answeredCountAtArrival int
 	// isContinued is set once a slow batch has ended before the request.
 	isContinued       bool
 	arrival, deadline time.Time
@@ -75,6 +77,8 @@ type workspace struct {
 	// heldCount replies wait for the forwarding of their messages. forwarding is nil unless one is in progress.
 	heldCount  int
 	forwarding *forwarding
+	// answeredCount counts the requests that shards have run.
+	answeredCount int
 	// timedOutAt is when a batch last timed out. It precedes all requests of a later connection.
 	timedOutAt time.Time
 	// unsentRefusal is the last entry of queue that has raised a barrier. No barrier ends before its reply.
