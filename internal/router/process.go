@@ -48,12 +48,13 @@ type process struct {
 	credentials  auth.ServerCredentials
 	reloadStatus auth.ReloadStatus
 	router       *Router
+	lineage      restart.Lineage
 	// httpListener is nil without ProcessConfig.HTTPListen.
 	listener, httpListener net.Listener
 	signals                chan os.Signal
 }
 
-// Run is `slotkv router`. It returns nil after ctx has ended, or after a handover when no connection is left.
+// Run is `slotkv router`. It returns nil after ctx has ended, or after a handover when no connection or no successor is left.
 func Run(ctx context.Context, config ProcessConfig) (err error) {
 	p := &process{config: config, signals: make(chan os.Signal, 2)}
 	// The handlers are never removed, because the default action would abort a shutdown.
@@ -64,6 +65,10 @@ func Run(ctx context.Context, config ProcessConfig) (err error) {
 	}
 	config.TLS = p.credentials.ClientTLS
 	config.Shards.TLS, config.Shards.Principal, err = loadNodeCredentials(config.NodeCredentials)
+	if err != nil {
+		return err
+	}
+	p.lineage, err = restart.OpenLineage()
 	if err != nil {
 		return err
 	}
@@ -83,11 +88,7 @@ func Run(ctx context.Context, config ProcessConfig) (err error) {
 	p.router.running.Go(func() { p.router.sendReports(p.listener.Addr().String(), p.listCredentialWarnings) })
 	successor, err := p.serveListeners(ctx)
 	if successor != nil {
-		defer successor.Close()
-		go p.serveSignals(ctx, func(context.Context) (*restart.Channel, error) {
-			return nil, errors.New("it has been replaced already")
-		})
-		p.router.HandOver(ctx, successor.Send, func(ctx context.Context) { requestConfirmation(ctx, successor) })
+		p.serveAsReplaced(ctx, successor)
 	}
 	return err
 }
@@ -122,7 +123,7 @@ func (p *process) serveListeners(ctx context.Context) (*restart.Channel, error) 
 	if p.httpListener != nil {
 		group.Go(func() error { return p.serveMonitoring(ctx) })
 	}
-	successor := p.serveSignals(ctx, p.startSuccessor)
+	successor := p.serveSignals(ctx, nil, p.startSuccessor)
 	cancel()
 	return successor, group.Wait()
 }
@@ -135,14 +136,19 @@ func loadNodeCredentials(options auth.ClientOptions) (*tls.Config, *shardclient.
 	return loaded.TLS, &shardclient.Principal{Username: cmp.Or(loaded.User, auth.DefaultUserName), Password: loaded.Password}, nil
 }
 
-// serveSignals returns the first result of startSuccessor, or nil after ctx has ended.
-func (p *process) serveSignals(ctx context.Context, startSuccessor func(context.Context) (*restart.Channel, error)) *restart.Channel {
+// serveSignals returns the first result of startSuccessor, or nil after ctx has ended. reloadTicks may be nil.
+func (p *process) serveSignals(ctx context.Context, reloadTicks <-chan time.Time,
+	startSuccessor func(context.Context) (*restart.Channel, error),
+) *restart.Channel {
 	for {
 		select {
 		case <-ctx.Done():
 			return nil
 		case <-p.reloadStatus.StartRetryTimer():
 			_ = p.reloadCredentials() // The reports have its error.
+			continue
+		case <-reloadTicks:
+			_ = p.readCredentials() // The reports have its error.
 			continue
 		case received := <-p.signals:
 			if received == syscall.SIGHUP {
@@ -161,6 +167,14 @@ func (p *process) serveSignals(ctx context.Context, startSuccessor func(context.
 }
 
 func (p *process) reloadCredentials() error {
+	err := p.readCredentials()
+	if err == nil {
+		p.router.config.Logger.Info("reloaded the credentials")
+	}
+	return err
+}
+
+func (p *process) readCredentials() error {
 	nodeTLS, principal, err := loadNodeCredentials(p.config.NodeCredentials)
 	if err == nil {
 		err = p.credentials.Reload()
@@ -169,7 +183,6 @@ func (p *process) reloadCredentials() error {
 		return err
 	}
 	p.router.shards.SetCredentials(nodeTLS, principal)
-	p.router.config.Logger.Info("reloaded the credentials")
 	return nil
 }
 

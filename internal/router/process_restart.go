@@ -14,8 +14,12 @@ import (
 	"github.com/slotkv/slotkv/internal/router/restart"
 )
 
-// successorTimeout bounds the wait for a new process to reach the cluster.
-const successorTimeout = 10 * time.Second
+const (
+	// successorTimeout bounds the wait for a new process to reach the cluster.
+	successorTimeout = 10 * time.Second
+	// replacedReloadInterval separates the reloads of the credentials by a process that has been replaced.
+	replacedReloadInterval = time.Second
+)
 
 // describePorts lists the settings that inherited sockets cannot follow.
 func (c *ProcessConfig) describePorts() string {
@@ -29,7 +33,7 @@ func (p *process) startSuccessor(ctx context.Context) (*restart.Channel, error) 
 	}
 	ctx, cancel := context.WithTimeout(ctx, successorTimeout)
 	defer cancel()
-	channel, pid, err := restart.StartSuccessor(ctx, p.router.shards.GetClusterID(), []byte(p.config.describePorts()))
+	channel, pid, err := restart.StartSuccessor(ctx, p.lineage, p.router.shards.GetClusterID(), []byte(p.config.describePorts()))
 	if err != nil {
 		return nil, err
 	}
@@ -49,6 +53,23 @@ func (p *process) startSuccessor(ctx context.Context) (*restart.Channel, error) 
 	}
 	p.router.config.Logger.Info("a new process replaces the router", "pid", pid, "connection_count", p.router.countConnections())
 	return channel, nil
+}
+
+// serveAsReplaced hands the connections over, and serves the others. Operators and supervisors address only the newest process.
+// So this one reloads its credentials by itself, and stops with the newest, after which a supervisor starts the service again.
+func (p *process) serveAsReplaced(ctx context.Context, successor *restart.Channel) {
+	defer successor.Close()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		p.lineage.WaitForSuccessors()
+		p.router.config.Logger.Info("the process that replaced the router has ended, so this one stops too")
+		cancel()
+	}()
+	go p.serveSignals(ctx, time.Tick(replacedReloadInterval), func(context.Context) (*restart.Channel, error) {
+		return nil, errors.New("it has been replaced already")
+	})
+	p.router.HandOver(ctx, successor.Send, func(ctx context.Context) { requestConfirmation(ctx, successor) })
 }
 
 // inheritListeners returns after the predecessor's first handover message, when that has stopped accepting.

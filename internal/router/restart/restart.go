@@ -53,7 +53,7 @@ func GetInheritance() string { return os.Getenv(inheritanceName) }
 
 // StartSuccessor runs the command line of this process again, and sends it greeting. It returns after the successor's first
 // message, and kills it if ctx ends before that.
-func StartSuccessor(ctx context.Context, inheritance string, greeting []byte) (_ *Channel, pid int, _ error) {
+func StartSuccessor(ctx context.Context, lineage Lineage, inheritance string, greeting []byte) (_ *Channel, pid int, _ error) {
 	ends, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
 		return nil, 0, os.NewSyscallError("socketpair", err)
@@ -66,8 +66,8 @@ func StartSuccessor(ctx context.Context, inheritance string, greeting []byte) (_
 	}
 	// os.Executable would follow a symbolic link to the old release.
 	cmd := exec.CommandContext(context.WithoutCancel(ctx), os.Args[0], os.Args[1:]...)
-	cmd.Env = append(os.Environ(), environmentName+"=1", inheritanceName+"="+inheritance)
-	cmd.ExtraFiles, cmd.Stdout, cmd.Stderr = []*os.File{inherited}, os.Stdout, os.Stderr
+	cmd.Env = append(os.Environ(), environmentName+"=1", lineageName+"=1", inheritanceName+"="+inheritance)
+	cmd.ExtraFiles, cmd.Stdout, cmd.Stderr = []*os.File{inherited, lineage.reader, lineage.writer}, os.Stdout, os.Stderr
 	err = errors.Join(cmd.Start(), inherited.Close())
 	if err != nil {
 		channel.Close()
