@@ -71,3 +71,13 @@ func TestZoneWithoutReplicasPausesNothing(t *testing.T) {
 	}
 	require.False(t, AssessNodes(nodes).IsMassFailure)
 }
+
+func TestRepairDelayFollowsTheEndOfAnOverriddenPause(t *testing.T) {
+	const repairDelay = time.Minute
+	startedAt := time.Now()
+	tracker, endedAt := NewTracker(Assessment{IsMassFailure: true}, startedAt), startedAt.Add(time.Hour)
+	tracker.OverridePause(startedAt)
+	tracker.RecordAssessment(Assessment{}, endedAt)
+	require.Zero(t, tracker.GetRepairLimit(endedAt.Add(repairDelay-time.Second), repairDelay))
+	require.Positive(t, tracker.GetRepairLimit(endedAt.Add(repairDelay), repairDelay))
+}

@@ -23,6 +23,8 @@ type Tracker struct {
 	Assessment
 	// resumedAt is the end of the last pause, or zero.
 	resumedAt time.Time
+	// failureEndedAt is the end of the last mass failure, or zero. An override does not change it.
+	failureEndedAt time.Time
 	// isOverridden ends with the mass failure.
 	isOverridden bool
 	episodes     []episode
@@ -46,6 +48,9 @@ func NewTracker(inherited Assessment, now time.Time) Tracker {
 // RecordAssessment returns the sentences for the cluster's history. Each outage has one, and its end another.
 func (t *Tracker) RecordAssessment(assessment Assessment, now time.Time) (notices []string) {
 	wasPaused := t.IsPaused()
+	if t.IsMassFailure && !assessment.IsMassFailure {
+		t.failureEndedAt = now
+	}
 	t.Assessment, t.isOverridden = assessment, t.isOverridden && assessment.IsMassFailure
 	switch {
 	case t.IsPaused() && !wasPaused:
@@ -106,7 +111,7 @@ func (t *Tracker) GetRepairLimit(now time.Time, repairDelay time.Duration) int {
 	if t.IsMassFailure {
 		return 0
 	}
-	return computeWorkLimit(now.Sub(t.resumedAt.Add(repairDelay)))
+	return computeWorkLimit(now.Sub(t.failureEndedAt.Add(repairDelay)))
 }
 
 func computeWorkLimit(sinceResumption time.Duration) int {
