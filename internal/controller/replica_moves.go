@@ -138,13 +138,13 @@ func (p *replicaPlacer) describeCluster(state *clusterstate.State, now time.Time
 	migratingShards := state.ListMigratingShards()
 	for _, shard := range state.ListShards() {
 		described := &placement.Shard{ShardRecord: shard.ShardRecord, Reason: shard.ReplacementReason, IsMigrating: migratingShards[shard.ID]}
-		described.HasAbsentMember = slices.ContainsFunc(shard.Replicas, func(address string) bool { return state.IsStopReserved(address, now) })
+		described.AbsentMembers = slices.DeleteFunc(slices.Clone(shard.Replicas), func(address string) bool { return !state.IsStopReserved(address, now) })
 		if report := p.heartbeats.getLeaderReport(shard, now); report != nil {
 			described.Voters, described.StoredBytes = report.Voters, report.Load.StoredBytes
 			if report.Deferral != nil {
 				described.DeferredSpare = report.Deferral.Spare
 			}
-			described.HasAbsentMember = described.HasAbsentMember || len(report.InactiveMembers) > 0
+			described.AbsentMembers = append(described.AbsentMembers, report.InactiveMembers...)
 		}
 		cluster.Shards = append(cluster.Shards, described)
 	}

@@ -34,8 +34,8 @@ type Shard struct {
 	StoredBytes int64
 	// DeferredSpare is that of an api.DeferredReplacement, or empty.
 	DeferredSpare string
-	// HasAbsentMember is true while a member does not answer the leader, or its stop is reserved. It permits only a repair.
-	HasAbsentMember bool
+	// AbsentMembers do not answer the leader, or their stop is reserved. They permit only a repair, and their own drain.
+	AbsentMembers []string
 	// IsMigrating excludes the shard from balancing.
 	IsMigrating bool
 	// IsImprovementDue permits a move for api.ReasonPlacement.
@@ -67,9 +67,13 @@ func (c *Cluster) canJoin(shard *Shard, spare *Node) bool {
 }
 
 // isSettled reports whether shard has three healthy voters and no change in progress.
-func (c *Cluster) isSettled(shard *Shard) bool {
-	return len(shard.Retiring) == 0 && !shard.HasAbsentMember && !slices.ContainsFunc(shard.Replicas, func(address string) bool {
-		return c.Nodes[address].IsDown || c.Nodes[address].IsFailed || !slices.Contains(shard.Voters, address)
+func (c *Cluster) isSettled(shard *Shard) bool { return c.isSettledExcept(shard, "") }
+
+// isSettledExcept is isSettled for any condition of the replica at excludedAddress.
+func (c *Cluster) isSettledExcept(shard *Shard, excludedAddress string) bool {
+	return len(shard.Retiring) == 0 && !slices.ContainsFunc(shard.Replicas, func(address string) bool {
+		isHealthy := !c.Nodes[address].IsDown && !c.Nodes[address].IsFailed && slices.Contains(shard.Voters, address)
+		return address != excludedAddress && (!isHealthy || slices.Contains(shard.AbsentMembers, address))
 	})
 }
 

@@ -16,7 +16,7 @@ func ForecastMoves(cluster *Cluster) (moves []api.ReplicaMove) {
 	cluster.OutageLimit = math.MaxInt
 	shards := map[api.ShardID]*Shard{}
 	for _, shard := range cluster.Shards {
-		shards[shard.ID], shard.HasAbsentMember, shard.IsMigrating = shard, false, false
+		shards[shard.ID], shard.AbsentMembers, shard.IsMigrating = shard, nil, false
 	}
 	for _, node := range cluster.Nodes {
 		node.IsNew = false

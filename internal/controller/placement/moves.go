@@ -9,7 +9,7 @@ import (
 
 // PlanMoves returns the moves that may start now, the most urgent first.
 //
-// No move raises the risk of its shard. A running replica moves only while its shard has three healthy voters and no other
+// No move raises the risk of its shard. A running replica moves only while the other two are healthy voters and its shard has no other
 // change. Each move respects the limits on transfers, of which repairs have their own.
 func PlanMoves(cluster *Cluster) []api.ReplicaMove {
 	r := newRound(cluster)
@@ -58,7 +58,7 @@ func (r *round) planRepair(shard *Shard) {
 func (r *round) planDrain(shard *Shard) {
 	for _, address := range shard.Replicas {
 		replica := r.Nodes[address]
-		isDue := replica.IsDraining && r.isSettled(shard) && r.hasCapacity(api.ReasonDrain)
+		isDue := replica.IsDraining && !replica.IsDown && r.isSettledExcept(shard, address) && r.hasCapacity(api.ReasonDrain)
 		if isDue && r.startMove(r.chooseSpare(shard, replica, api.ReasonDrain)) {
 			return
 		}

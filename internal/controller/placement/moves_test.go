@@ -249,7 +249,7 @@ func TestBalancingSkipsUnsuitableSparesAndShards(t *testing.T) {
 		"avoided":       func(spare *Node, _ *Shard) { spare.IsAvoided = true },
 		"small disk":    func(spare *Node, _ *Shard) { spare.FreeBytes = new(int64(1)) },
 		"migration":     func(_ *Node, shard *Shard) { shard.IsMigrating = true },
-		"absent member": func(_ *Node, shard *Shard) { shard.HasAbsentMember = true },
+		"absent member": func(_ *Node, shard *Shard) { shard.AbsentMembers = shard.Replicas },
 	} {
 		m := newModel(t, nodesPerMachine, 1)
 		for index, spare := range m.addMachines("z0", 1) {
@@ -278,4 +278,20 @@ func BenchmarkThousandShards(b *testing.B) {
 			ForecastMoves(m.Cluster)
 		}
 	})
+}
+
+func TestDrainMovesAFaultyReplicaButNoneBesideIt(t *testing.T) {
+	for name, injectFault := range map[string]func(*Shard){
+		"absent":  func(shard *Shard) { shard.AbsentMembers = shard.Replicas[:1] },
+		"no vote": func(shard *Shard) { shard.Voters = shard.Replicas[1:] },
+	} {
+		for index, expectedCount := range []int{1, 0} {
+			m := newModel(t, 1, 0)
+			m.IsBalancing = false
+			m.addMachines(fmt.Sprint("z", index), 1)
+			injectFault(m.Shards[0])
+			m.changeDomain(m.Nodes[m.Shards[0].Replicas[index]].Machine, drainNode)
+			require.Len(t, PlanMoves(m.Cluster), expectedCount, "%s, replica %d", name, index)
+		}
+	}
 }
