@@ -174,16 +174,51 @@ func (g *controllerGroup) checkNodeReleases(state *clusterstate.State) error {
 	return nil
 }
 
-// replaceDueControllers replaces a controller that a drain covers, or that the configuration of all others omits.
-func (g *controllerGroup) replaceDueControllers(ctx context.Context) error {
-	if len(g.listStandbys()) == 0 {
-		return nil
+// listSilentNewMembers maps each controller that a replacement has chosen, and that neither votes nor answers, to the voter that it replaces.
+func listSilentNewMembers(state *clusterstate.State, group replica.Status) map[string]string {
+	replacedByAddress := map[string]string{}
+	for _, member := range group.Members {
+		// The successor may have been replaced too.
+		successor := member.Address
+		for range len(state.RetiredControllers) {
+			if !slices.Contains(group.Addresses, successor) {
+				successor = state.RetiredControllers[successor]
+			}
+		}
+		isPresent := slices.ContainsFunc(group.Members, func(m replica.MemberStatus) bool { return m.Address == successor && (m.IsVoter || m.IsActive) })
+		if successor != member.Address && member.IsVoter && slices.Contains(group.Addresses, successor) && !isPresent {
+			replacedByAddress[successor] = member.Address
+		}
 	}
+	return replacedByAddress
+}
+
+// listOverdueReplacements returns a request for each of listSilentNewMembers that has been so for the repair delay.
+func (g *controllerGroup) listOverdueReplacements(state *clusterstate.State, group replica.Status, now time.Time) (requests []api.ReplaceControllerRequest) {
+	previous, delay := g.silentSince, state.Settings.RepairDelay
+	g.silentSince = map[string]time.Time{}
+	for _, address := range slices.Sorted(maps.Keys(listSilentNewMembers(state, group))) {
+		g.silentSince[address] = cmp.Or(previous[address], now)
+		if delay > 0 && now.Sub(g.silentSince[address]) > max(delay, nodeTimeout) {
+			requests = append(requests, api.ReplaceControllerRequest{Controller: address})
+		}
+	}
+	return requests
+}
+
+// replaceDueControllers replaces a controller that a drain covers, that the configuration of all others omits, or that blocks a replacement.
+func (g *controllerGroup) replaceDueControllers(ctx context.Context) error {
 	group := g.replica.GetStatus()
 	var requests []api.ReplaceControllerRequest
 	g.machine.read(func(state *clusterstate.State) {
-		requests = append(listConfiguredReplacements(state, group.Addresses, *g.controllerHealth.Load()), listDrainReplacements(state, group)...)
+		requests = slices.Concat(
+			listConfiguredReplacements(state, group.Addresses, *g.controllerHealth.Load()), g.listOverdueReplacements(state, group, time.Now()),
+			listDrainReplacements(state, group),
+		)
 	})
+	if len(g.listStandbys()) == 0 {
+		return nil
+	}
 	for _, request := range requests {
 		// The status or the placement report explains a refusal.
 		if _, err := g.replaceController(ctx, request); !transport.HasCode(err, api.CodeRefused) {

@@ -30,6 +30,9 @@ type controllerGroup struct {
 	// observedAddresses are those that the last committed observation has asked.
 	observedAddresses atomic.Pointer[[]string]
 
+	// silentSince maps each of listSilentNewMembers to the first check that has found it. Only replaceDueControllers uses it.
+	silentSince map[string]time.Time
+
 	// replacementMutex serializes the replacements, and guards replacedAt.
 	replacementMutex sync.Mutex
 	replacedAt       time.Time

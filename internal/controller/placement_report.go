@@ -126,7 +126,19 @@ func describeDrains(state *clusterstate.State, controllers []string) (statuses [
 
 // forecastControllers adds a replacement or an obstacle to report for each controller that a drain covers.
 func (o *machineOperator) forecastControllers(report *api.PlacementReport, state *clusterstate.State, group replica.Status, standbys []api.NodeIdentity) {
-	addresses := group.Addresses
+	addresses, silentMembers := group.Addresses, listSilentNewMembers(state, group)
+	for _, address := range slices.Sorted(maps.Keys(silentMembers)) {
+		if (*o.controllerHealth.Load())[address] != nil || !state.Controllers[address].IsDown {
+			continue // It is about to join.
+		}
+		_, err := state.PlaceController(addresses, standbys, api.ReplaceControllerRequest{Controller: address}, time.Now())
+		if err == nil && state.Settings.RepairDelay == 0 {
+			err = fmt.Errorf("start it, or run 'slotkv controller replace %s'", address)
+		}
+		if err != nil {
+			addControllerObstacle(report, state, silentMembers[address], fmt.Sprintf("the new controller %s is down: %v", address, err))
+		}
+	}
 	for _, request := range listDrainReplacements(state, group) {
 		replacement, err := state.PlaceController(addresses, standbys, request, time.Now())
 		if len(report.PlannedControllers) == 0 {
@@ -136,11 +148,15 @@ func (o *machineOperator) forecastControllers(report *api.PlacementReport, state
 			addresses, report.PlannedControllers = replacement.Addresses, append(report.PlannedControllers, replacement)
 			continue
 		}
-		domains := state.NewDomains()
-		for index := range report.Drains {
-			if drain := &report.Drains[index]; domains.ContainsProcess(drain.FailureDomain, state.GetControllerIdentity(request.Controller)) {
-				drain.BlockedCount, drain.Obstacles = drain.BlockedCount+1, append(drain.Obstacles, err.Error())
-			}
+		addControllerObstacle(report, state, request.Controller, err.Error())
+	}
+}
+
+func addControllerObstacle(report *api.PlacementReport, state *clusterstate.State, address, obstacle string) {
+	domains := state.NewDomains()
+	for index := range report.Drains {
+		if drain := &report.Drains[index]; domains.ContainsProcess(drain.FailureDomain, state.GetControllerIdentity(address)) {
+			drain.BlockedCount, drain.Obstacles = drain.BlockedCount+1, append(drain.Obstacles, obstacle)
 		}
 	}
 }

@@ -67,6 +67,7 @@ func (c *controller) announceStandby(ctx context.Context) (isStandby bool) {
 	isStandby = !slices.Contains(addresses, ownAddress)
 	if isStandby || !addresslist.AreEqual(addresses, c.config.Controllers) {
 		list.AdoptAddresses(addresses)
+		c.replica.SetPeers(addresslist.Merge(addresses, []string{ownAddress}))
 		c.copyRegistries(ctx, addresses)
 	}
 	return isStandby

@@ -169,3 +169,36 @@ func TestReservedStandbyReplacesNoControllerUntilItsRestart(t *testing.T) {
 		return expectf(result.ExitCode == 0, "%s", result.Stderr)
 	})
 }
+
+func TestRestartedStandbyJoinsAfterItsOnlyConfiguredControllerHasRetired(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, clustertest.Options{})
+	former := cluster.ListControllers()
+	first, second := startStandby(t, cluster, ""), startStandby(t, cluster, "")
+	second.Controllers = second.PeerAddress + "," + former[0].PeerAddress
+	cluster.Restart(second)
+	cluster.RunCLI("controller", "replace", former[0].PeerAddress, "--with", first.PeerAddress)
+	time.Sleep(3 * time.Second)
+	cluster.Stop(former[0])
+	cluster.Restart(second)
+	cluster.RunCLI("controller", "replace", former[1].PeerAddress, "--with", second.PeerAddress)
+	waitForControllers(t, cluster, first, second, former[2])
+}
+
+func TestStandbyThatDiesBeforeItsPromotionIsReplaced(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, clustertest.Options{UsesProxies: true})
+	former := cluster.ListControllers()
+	cluster.RunCLI("settings", "--repair-delay", "1s")
+	chosen := startStandby(t, cluster, "")
+	time.Sleep(3 * time.Second) // The leader accepts replacements now.
+	cluster.Network.Block([]string{chosen.PeerAddress}, localcluster.ListPeerAddresses(former...))
+	_, err := admin.CallController(t.Context(), cluster.Admin, api.ReplaceController, api.ReplaceControllerRequest{Controller: former[0].PeerAddress})
+	require.NoError(t, err)
+	cluster.Kill(chosen)
+	waitForWarning(t, cluster, "controller "+chosen.PeerAddress+" is down")
+	second := cluster.AddController()
+	second.Machine, second.Controllers = "", second.PeerAddress+","+former[1].PeerAddress
+	cluster.Start(second)
+	waitForControllers(t, cluster, second, former[1], former[2])
+}
