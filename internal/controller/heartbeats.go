@@ -3,6 +3,7 @@ package controller
 import (
 	"context"
 	"reflect"
+	"slices"
 	"sync"
 	"time"
 
@@ -37,6 +38,9 @@ func (r *nodeRegistry) registerNode(ctx context.Context, request api.RegisterReq
 	if err := r.checkRequestedShard(request); err != nil {
 		return api.Registration{}, err
 	}
+	if err := r.forgetDeadWaitingNodes(ctx, request); err != nil {
+		return api.Registration{}, err
+	}
 	request.MapVersion, request.IsSpareIfFormed = 0, false
 	if err := r.commitIdempotent(ctx, clusterstate.Register(request)); err != nil {
 		return api.Registration{}, err
@@ -63,6 +67,26 @@ func (r *nodeRegistry) forgetOutdatedRequest(ctx context.Context, request api.Re
 		return err
 	}
 	return nil // Its shard has formed meanwhile.
+}
+
+// forgetDeadWaitingNodes keeps an added shard from forming with a node that is down, because its first election needs all
+// replicas. Such a node has no data, and registers again when it returns.
+func (r *nodeRegistry) forgetDeadWaitingNodes(ctx context.Context, request api.RegisterRequest) error {
+	addresses, _ := readState(r, func(state *clusterstate.State) ([]string, error) {
+		if request.Shard == nil || !state.IsFormed() || state.Shards[*request.Shard] != nil {
+			return nil, nil
+		}
+		return slices.DeleteFunc(state.GroupWaitingNodes()[*request.Shard], func(address string) bool {
+			return address == request.PeerAddress || !state.Nodes[address].IsDown
+		}), nil
+	})
+	for _, address := range addresses {
+		// A refusal means that the node has returned meanwhile.
+		if err := r.commitIdempotent(ctx, clusterstate.ForgetNode{Node: address}); err != nil && !transport.HasCode(err, api.CodeRefused) {
+			return err
+		}
+	}
+	return nil
 }
 
 // receiveHeartbeat writes to the log only when a heartbeat changes the map.

@@ -181,3 +181,25 @@ func TestLeaderWithAnOldMapRevertsNoReplacement(t *testing.T) {
 	require.Equal(t, changeCount, countLogLines("the membership changed"))
 	heal()
 }
+
+func TestAddedShardWaitsForANodeThatIsDown(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Create(t, clustertest.Options{SpareCount: 3})
+	added := cluster.ListShardNodes(localcluster.NoShard)
+	cluster.Start(localcluster.ExcludeProcesses(cluster.Processes, added...)...)
+	waitForNoWarning(t, cluster)
+	for _, node := range added {
+		node.Shard = 1
+	}
+	cluster.Start(added[0])
+	waitForStatus(t, cluster, "the first node waits", func(status api.ClusterStatus) bool { return len(status.Spares) == 1 })
+	cluster.Kill(added[0])
+	waitForStatus(t, cluster, "the first node is down", func(status api.ClusterStatus) bool { return status.Spares[0].IsDown })
+	cluster.Start(added[1:]...)
+	status := waitForStatus(t, cluster, "the other nodes have registered", func(status api.ClusterStatus) bool {
+		return len(status.Spares) == 2 && !status.Spares[0].IsDown || len(status.Shards) == 2
+	})
+	require.Len(t, status.Shards, 1)
+	cluster.Start(added[0])
+	waitForStatus(t, cluster, "the shard serves", func(status api.ClusterStatus) bool { return len(status.Shards) == 2 && status.Shards[1].IsServing })
+}
