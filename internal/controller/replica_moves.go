@@ -133,6 +133,8 @@ func (p *replicaPlacer) describeCluster(state *clusterstate.State, now time.Time
 		heartbeat := p.heartbeats.get(address)
 		// A spare has reported its disk space once MapVersion is set.
 		described.IsSpare = heartbeat.MapVersion > 0 && p.isUsableSpare(state, node, now)
+		described.IsCopying = node.Shard != nil && !node.IsDown && !p.heartbeats.hasReportedVote(state.Shards[*node.Shard], address)
+		described.DiskID, described.ReserveBytes = heartbeat.DiskID, heartbeat.DiskReserveBytes
 		described.FreeBytes, cluster.Nodes[address] = heartbeat.DiskFreeBytes, described
 	}
 	migratingShards := state.ListMigratingShards()

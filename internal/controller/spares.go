@@ -103,11 +103,12 @@ func (p *replicaPlacer) lockReservations(faults spareFaults) (unlock func()) {
 	return p.stops.reservationMutex.Unlock
 }
 
-// addDiskFaults marks the spares whose free space is below storedBytes and the part of the reserve that a copy leaves free.
+// addDiskFaults marks the spares whose free space does not suffice for storedBytes.
 func (p *replicaPlacer) addDiskFaults(faults spareFaults, storedBytes int64) {
-	requiredBytes := placement.ComputeRequiredBytes(storedBytes)
 	for address, fault := range faults {
-		if freeBytes := p.heartbeats.get(address).DiskFreeBytes; fault == "" && freeBytes != nil && *freeBytes < requiredBytes {
+		heartbeat := p.heartbeats.get(address)
+		requiredBytes := placement.ComputeRequiredBytes(storedBytes, heartbeat.DiskReserveBytes)
+		if freeBytes := heartbeat.DiskFreeBytes; fault == "" && freeBytes != nil && *freeBytes < requiredBytes {
 			faults[address] = fmt.Sprintf("has %s of free disk space, expected %s", humanize.Bytes(uint64(*freeBytes)), humanize.Bytes(uint64(requiredBytes)))
 		}
 	}

@@ -168,7 +168,8 @@ func Run(ctx context.Context, config Config) error {
 			Host:            host,
 			Logger:          config.Logger,
 
-			DescribeProcess: host.describeNode,
+			DiskReserveBytes: config.DiskReserveBytes,
+			DescribeProcess:  host.describeNode,
 		})
 		host.stopFetching()
 		clients.Close()

@@ -20,8 +20,13 @@ type Node struct {
 	IsAvoided bool
 	// IsNew keeps balancing from taking a spare that an operator may have started for a new shard.
 	IsNew bool
+	// IsCopying is true for a running replica that has not reported a vote, so that FreeBytes may predate its data.
+	IsCopying bool
 	// FreeBytes is nil if it is unknown.
 	FreeBytes *int64
+	// The nodes of a machine that have the same DiskID share FreeBytes, of which ReserveBytes must stay free.
+	DiskID       uint64
+	ReserveBytes int64
 }
 
 // Shard is what PlanMoves knows about a shard.
@@ -53,17 +58,24 @@ type Cluster struct {
 	IsBalancing bool
 	// MayJoin, if set, restricts the spares of each shard.
 	MayJoin func(shard api.ShardID, spareAddress string) bool
+
+	// forecastBytes is the growth of each disk by the moves that completeMove has assumed.
+	forecastBytes map[disk]int64
 }
 
-// ComputeRequiredBytes returns the free space that a spare needs for a shard: its size, and the part of the reserve that a copy leaves free.
-func ComputeRequiredBytes(storedBytes int64) int64 {
+type disk struct {
+	Location
+	id uint64
+}
+
+func (c *Cluster) locateDisk(node *Node) disk {
+	return disk{c.Domains.Locate(node.NodeIdentity), node.DiskID}
+}
+
+// ComputeRequiredBytes returns the free space that a spare needs for copies of storedBytes: those, and its reserve or an eighth more.
+func ComputeRequiredBytes(storedBytes, reserveBytes int64) int64 {
 	const emptyReplicaBytes = 16 << 20
-	return storedBytes + storedBytes/8 + emptyReplicaBytes
-}
-
-func (c *Cluster) canJoin(shard *Shard, spare *Node) bool {
-	hasSpace := spare.FreeBytes == nil || *spare.FreeBytes >= ComputeRequiredBytes(shard.StoredBytes)
-	return hasSpace && (c.MayJoin == nil || c.MayJoin(shard.ID, spare.PeerAddress))
+	return storedBytes + max(storedBytes/8, reserveBytes) + emptyReplicaBytes
 }
 
 // isSettled reports whether shard has three healthy voters and no change in progress.

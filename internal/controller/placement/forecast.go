@@ -19,7 +19,7 @@ func ForecastMoves(cluster *Cluster) (moves []api.ReplicaMove) {
 		shards[shard.ID], shard.AbsentMembers, shard.IsMigrating = shard, nil, false
 	}
 	for _, node := range cluster.Nodes {
-		node.IsNew = false
+		node.IsNew, node.IsCopying = false, false
 	}
 	for {
 		for _, shard := range cluster.Shards {
@@ -45,11 +45,19 @@ func (c *Cluster) startMove(shard *Shard, move api.ReplicaMove) {
 }
 
 func (c *Cluster) completeMove(shard *Shard) {
+	if c.forecastBytes == nil {
+		c.forecastBytes = map[disk]int64{}
+	}
 	for _, address := range shard.Retiring {
 		node := c.Nodes[address]
 		node.IsSpare = !node.IsDown && !node.IsFailed
-		if node.FreeBytes != nil {
-			node.FreeBytes = new(*node.FreeBytes + shard.StoredBytes)
+		if slices.Contains(shard.Voters, address) {
+			c.forecastBytes[c.locateDisk(node)] -= shard.StoredBytes
+		}
+	}
+	for _, address := range shard.Replicas {
+		if len(shard.Retiring) > 0 && !slices.Contains(shard.Voters, address) {
+			c.forecastBytes[c.locateDisk(c.Nodes[address])] += shard.StoredBytes
 		}
 	}
 	shard.Voters, shard.Retiring = shard.Replicas, nil

@@ -295,3 +295,52 @@ func TestDrainMovesAFaultyReplicaButNoneBesideIt(t *testing.T) {
 		}
 	}
 }
+
+func TestTransfersFitOnTheirDiskTogether(t *testing.T) {
+	const gibibyte = 1 << 30
+	for name, test := range map[string]struct {
+		hasOwnDisks   bool
+		reserveBytes  int64
+		expectedCount int
+	}{
+		"shared disk": {false, 0, 2}, "shared disk with a reserve": {false, 6 * gibibyte, 1}, "own disks": {true, 0, 3},
+	} {
+		m := newModel(t, 3, 0)
+		m.IsBalancing = false
+		m.changeDomain("z0", failNode)
+		for index, spare := range m.addMachines("z0", 1) {
+			if spare.FreeBytes, spare.ReserveBytes = new(int64(25*gibibyte)), test.reserveBytes; test.hasOwnDisks {
+				spare.DiskID = uint64(index)
+			}
+		}
+		for _, shard := range m.Shards {
+			shard.StoredBytes = 10 * gibibyte
+		}
+		moves := PlanMoves(m.Cluster)
+		require.Len(t, moves, test.expectedCount, name)
+		m.startMove(m.Shards[moves[0].Shard], moves[0])
+		require.Len(t, PlanMoves(m.Cluster), test.expectedCount-1, "%s, beside a running transfer", name)
+		require.Len(t, ForecastMoves(m.Cluster), test.expectedCount-1, "%s, in a forecast", name)
+	}
+}
+
+func TestFinishedTransferCountsBeforeASpareReportsIt(t *testing.T) {
+	const gibibyte = 1 << 30
+	for name, change := range map[string]func(*Node){
+		"":                        func(*Node) {},
+		"not reported":            func(replica *Node) { replica.IsCopying = true },
+		"reported by the replica": func(replica *Node) { replica.FreeBytes = new(int64(5 * gibibyte)) },
+	} {
+		m := newModel(t, 2, 0)
+		m.IsBalancing = false
+		m.changeDomain("z0", failNode)
+		spares := m.addMachines("z0", 1)
+		for _, spare := range spares {
+			spare.FreeBytes = new(int64(15 * gibibyte))
+		}
+		m.Shards[0].StoredBytes, m.Shards[1].StoredBytes = 10*gibibyte, 10*gibibyte
+		m.Shards[0].Replicas[0], m.Shards[0].Voters[0], spares[0].IsSpare = spares[0].PeerAddress, spares[0].PeerAddress, false
+		change(spares[0])
+		require.Equal(t, name == "", len(PlanMoves(m.Cluster)) > 0, name)
+	}
+}

@@ -72,12 +72,17 @@ type round struct {
 	zones         []*zone
 	machineByNode map[string]*machine
 	total         transferLoad
-	isChanged     map[*Shard]bool
-	moves         []api.ReplicaMove
+	// incomingBytes totals the running and the planned transfers to each disk. It includes what the former have written so far.
+	incomingBytes map[disk]int64
+	// freeBytes has the lowest Node.FreeBytes of each disk, because a spare's report may predate the last transfer.
+	freeBytes map[disk]int64
+	isChanged map[*Shard]bool
+	moves     []api.ReplicaMove
 }
 
 func newRound(cluster *Cluster) *round {
 	r := &round{Cluster: cluster, machineByNode: make(map[string]*machine, len(cluster.Nodes)), isChanged: map[*Shard]bool{}}
+	r.incomingBytes, r.freeBytes = map[disk]int64{}, map[disk]int64{}
 	machines, zones := map[Location]*machine{}, map[string]*zone{}
 	for _, address := range slices.Sorted(maps.Keys(cluster.Nodes)) {
 		node := cluster.Nodes[address]
@@ -92,6 +97,11 @@ func newRound(cluster *Cluster) *round {
 		}
 		r.machineByNode[address] = machines[location]
 		machines[location].addNode(node)
+		if shared := (disk{location, node.DiskID}); node.FreeBytes != nil && !node.IsDown {
+			if known, isKnown := r.freeBytes[shared]; !isKnown || *node.FreeBytes < known {
+				r.freeBytes[shared] = *node.FreeBytes
+			}
+		}
 	}
 	for _, shard := range cluster.Shards {
 		r.addShard(shard)
@@ -124,12 +134,23 @@ func (r *round) addShard(shard *Shard) {
 		// A transfer that cannot proceed must not use up the limits.
 		canProceed := len(shard.Voters) > 0 && !node.IsDown && !node.IsFailed && address != shard.DeferredSpare
 		if canProceed && len(shard.Retiring) > 0 && !slices.Contains(shard.Voters, address) {
-			r.addTransfer(shard, m, shard.Reason)
+			r.addTransfer(shard, node, shard.Reason)
+		} else if node.IsCopying {
+			r.incomingBytes[r.locateDisk(node)] += shard.StoredBytes
 		}
 	}
 }
 
-func (r *round) addTransfer(shard *Shard, target *machine, reason api.MoveReason) {
+func (r *round) canJoin(shard *Shard, spare *Node, target *machine) bool {
+	shared := disk{target.Location, spare.DiskID}
+	hasSpace := spare.FreeBytes == nil ||
+		r.freeBytes[shared]-r.forecastBytes[shared] >= ComputeRequiredBytes(shard.StoredBytes+r.incomingBytes[shared], spare.ReserveBytes)
+	return hasSpace && (r.MayJoin == nil || r.MayJoin(shard.ID, spare.PeerAddress))
+}
+
+func (r *round) addTransfer(shard *Shard, spare *Node, reason api.MoveReason) {
+	target := r.machineByNode[spare.PeerAddress]
+	r.incomingBytes[r.locateDisk(spare)] += shard.StoredBytes
 	r.total.addTransfer(reason)
 	target.addTransfer(reason)
 	if sender := r.machineByNode[shard.Leader]; sender != target {
@@ -178,7 +199,7 @@ func (r *round) chooseSpare(shard *Shard, replaced *Node, reason api.MoveReason)
 			if isOptional && (target.isAvoided || target.computeAdditionCost() >= gain) {
 				continue
 			}
-			index := slices.IndexFunc(target.spares, func(spare *Node) bool { return r.canJoin(shard, spare) && (!isOptional || !spare.IsNew) })
+			index := slices.IndexFunc(target.spares, func(spare *Node) bool { return r.canJoin(shard, spare, target) && (!isOptional || !spare.IsNew) })
 			if index < 0 {
 				continue
 			}
@@ -207,7 +228,7 @@ func (r *round) startMove(move candidate) (isStarted bool) {
 	if target.isBusy(move.reason) || r.machineByNode[move.shard.Leader].isBusy(move.reason) {
 		return false
 	}
-	r.addTransfer(move.shard, target, move.reason)
+	r.addTransfer(move.shard, move.spare, move.reason)
 	target.spares = slices.DeleteFunc(target.spares, func(spare *Node) bool { return spare == move.spare })
 	target.zone.spareCount--
 	target.replicaCount++

@@ -51,6 +51,8 @@ type Config struct {
 	View            *topology.View
 	Host            Host
 	Logger          *slog.Logger
+	// DiskReserveBytes is that of replica.Config.
+	DiskReserveBytes int64
 	// DescribeProcess is safe for concurrent use.
 	DescribeProcess func() api.ProcessReport
 }

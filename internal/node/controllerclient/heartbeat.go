@@ -8,6 +8,7 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/clock"
 	"github.com/slotkv/slotkv/internal/base/concurrent"
+	"github.com/slotkv/slotkv/internal/raft/replica"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 )
@@ -131,6 +132,8 @@ func (a *agent) buildHeartbeat() api.Heartbeat {
 	var fileSystem unix.Statfs_t
 	if unix.Statfs(a.config.Directory, &fileSystem) == nil && fileSystem.Blocks > 0 {
 		heartbeat.DiskFreeBytes = new(int64(fileSystem.Bavail * uint64(fileSystem.Bsize)))
+		heartbeat.DiskID = uint64(uint32(fileSystem.Fsid.Val[0]))<<32 | uint64(uint32(fileSystem.Fsid.Val[1]))
+		heartbeat.DiskReserveBytes = replica.Config{DiskReserveBytes: a.config.DiskReserveBytes}.ComputeDiskReserve(int64(fileSystem.Blocks * uint64(fileSystem.Bsize)))
 	}
 	a.useShard(func(shard *openShard) {
 		status := shard.GetReplica().GetStatus()

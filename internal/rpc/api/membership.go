@@ -48,6 +48,10 @@ type Heartbeat struct {
 	MapVersion  uint64 `json:"map_version"`
 	// Replica is nil for a spare.
 	Replica *ReplicaReport `json:"replica,omitempty"`
+	// DiskID tells the file systems of a machine apart, and DiskReserveBytes is the free space below which the node refuses writes.
+	// Both are 0 if unknown.
+	DiskID           uint64 `json:"disk_id,omitempty"`
+	DiskReserveBytes int64  `json:"disk_reserve_bytes,omitempty"`
 	// DiskFreeBytes is the space available on the file system of the data directory, if known.
 	DiskFreeBytes *int64        `json:"disk_free_bytes,omitempty"`
 	Process       ProcessReport `json:"process,omitzero"`
