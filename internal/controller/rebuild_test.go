@@ -55,7 +55,19 @@ func startControllers(t *testing.T) (*leader, []*pausableMachine) {
 	t.Cleanup(func() {
 		require.NoError(t, replica.RemoveDurabilityMarkers(filepath.Dir(controllers[0].config.Directory)))
 	})
-	l := newLeader(controllers[0], <-controllers[0].machine.leaderTerms)
+	// On a loaded machine, another controller than the first may win the election.
+	var l *leader
+	replicatest.WaitUntil(t, "a controller leads", func() bool {
+		for index, c := range controllers {
+			select {
+			case leaderTerm := <-c.machine.leaderTerms:
+				l, machines[0], machines[index] = newLeader(c, leaderTerm), machines[index], machines[0]
+				return true
+			default:
+			}
+		}
+		return false
+	})
 	require.NoError(t, l.initializeCluster(t.Context()))
 	return l, machines
 }
