@@ -24,10 +24,11 @@ const (
 	// maxRestoredBytes ends the restores of a schedule. Each byte allocates several hundred, and there is no collector.
 	maxRestoredBytes = 1 << 20
 
-	pointInTimeEvent = "an archive is restored to a time during the faults"
-	archiveGapEvent  = "an archive has a gap"
-	prunedEvent      = "an archive is pruned"
-	wrongArchive     = "the archive"
+	pointInTimeEvent  = "an archive is restored to a time during the faults"
+	archiveGapEvent   = "an archive has a gap"
+	backlogLimitEvent = "the log that the archive lacks exceeds its limit, and may be discarded"
+	prunedEvent       = "an archive is pruned"
+	wrongArchive      = "the archive"
 )
 
 var (
@@ -191,7 +192,8 @@ func (a *archiveOperator) checkTimeAfterRestores() {
 
 // stopArchive requires the archive to catch up, and to have every time that no exhausted limit or retention excuses.
 func (a *archiveOperator) stopArchive() {
-	status, stoppedAt := a.waitUntilHealthy(), time.Now()
+	a.waitUntilHealthy()
+	stoppedAt := time.Now()
 	a.waitUntil(wrongArchive+" has the present", func(ctx context.Context) error {
 		report, err := backup.DescribeArchive(ctx, a.admin)
 		if count := len(report.Restorable); err == nil && (count == 0 || report.Restorable[count-1].Last.Before(stoppedAt)) {
@@ -207,12 +209,7 @@ func (a *archiveOperator) stopArchive() {
 	}
 	// A leader whose clock no peer has confirmed since its restart makes times inexact, but must leave no gap in the log.
 	a.restorable, _ = backup.ListRestorableTimes(context.Background(), backup.Options{Directory: archiveDirectory, AllowsInexactTime: true})
-	mayHaveGap := a.events["fault: "+fullDiskFault.name]
-	for _, shard := range status.Shards {
-		for _, replica := range shard.Replicas { // One that has just restarted reports an earlier index.
-			mayHaveGap = mayHaveGap || replica.AppliedIndex > 1500
-		}
-	}
+	mayHaveGap := a.events["fault: "+fullDiskFault.name] || a.events[backlogLimitEvent]
 	if len(a.restorable) == 0 || !mayHaveGap && len(a.restorable) > 1 {
 		a.fail("%s has the times %v, expected one range", wrongArchive, a.restorable)
 	} else if len(a.restorable) > 1 {

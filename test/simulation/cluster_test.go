@@ -258,7 +258,7 @@ func (h traceHandler) Handle(_ context.Context, record slog.Record) error {
 	for attribute := range record.Attrs {
 		line += " " + attribute.String()
 	}
-	if record.Message == snapshotEvent || record.Message == spoolEvent {
+	if record.Message == snapshotEvent || record.Message == spoolEvent || record.Message == backlogLimitEvent {
 		h.cluster.recordEvent(record.Message)
 	}
 	if record.Message == electionMessage && len(routers) > 0 && h.member.shard != noShard {

@@ -117,11 +117,17 @@ func (a *Archiver) waitForChange(current assignment) {
 // limitRetainedLog lets the backlog of an outage, with the tables of its imports, take half of the spare disk space. Beyond that, a gap is better than a refused write.
 func (a *Archiver) limitRetainedLog(ctx context.Context) {
 	store := a.Shard.Store()
+	wasRetained := true
 	for ok := true; ok; ok = clock.Sleep(ctx, clock.AlignPeriod(pollInterval)) == nil {
 		appliedIndex := store.GetAppliedIndex()
 		index := min(a.Driver.GetArchiveState().GetRetainedIndex(), appliedIndex)
 		byteCount := a.Shard.GetReplica().CountLogBytesAfter(index) + a.Driver.GetStagingArea().CountTableBytesAfter(index)
 		hasSpace := byteCount <= minRetainedBytes || byteCount <= store.MeasureSpareBytes(space.BulkImport)
-		a.Driver.SetArchiveRetention(hasSpace && appliedIndex-index <= maxRetainedEntries)
+		isRetained := hasSpace && appliedIndex-index <= maxRetainedEntries
+		if wasRetained && !isRetained {
+			a.Logger.Warn("the log that the archive lacks exceeds its limit, and may be discarded", "entries", appliedIndex-index, "bytes", byteCount)
+		}
+		wasRetained = isRetained
+		a.Driver.SetArchiveRetention(isRetained)
 	}
 }
