@@ -230,6 +230,16 @@ func TestRestartKeepsTheRetention(t *testing.T) {
 	require.Contains(t, c.RunCLI("archive", "status"), "720h")
 }
 
+func TestRestartKeepsAGivenBaseIntervalAndRecomputesTheDefault(t *testing.T) {
+	c := startArchivedCluster(t, "--retention", "1h")
+	c.startArchive("--retention", "720h")
+	require.Equal(t, backup.DefaultBaseInterval.Seconds(), c.waitUntilArchived().BaseIntervalSeconds)
+	c.startArchive("--retention", "1h", "--base-interval", "24h")
+	c.RunCLI("archive", "stop")
+	c.startArchive()
+	require.Equal(t, (24 * time.Hour).Seconds(), c.waitUntilArchived().BaseIntervalSeconds)
+}
+
 func TestNewClusterGetsTheRequiredWatchesOfItsTime(t *testing.T) {
 	c := startArchivedCluster(t)
 	beforeChange := markTime()

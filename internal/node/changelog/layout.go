@@ -74,6 +74,8 @@ func ReadArchiveID(ctx context.Context, store objectstore.Store) (string, error)
 type Periods struct {
 	Retention    time.Duration `json:"retention"`
 	BaseInterval time.Duration `json:"base_interval"`
+	// GivenBaseInterval points to 0 if BaseInterval is the default. It is nil in a file of release 0.5.0.
+	GivenBaseInterval *time.Duration `json:"given_base_interval,omitempty"`
 }
 
 // ReadPeriods returns zero values for a new archive.

@@ -35,6 +35,17 @@ const (
 // ArchivePeriods are those of catalog.ArchiveTarget. Zero keeps the value of the archive's last start, or selects the default.
 type ArchivePeriods struct{ Retention, BaseInterval time.Duration }
 
+// inheritPeriods limits only the default base interval to the retention, because the log since the last base cannot be pruned.
+func (p ArchivePeriods) inheritPeriods(last changelog.Periods) changelog.Periods {
+	retention, given := cmp.Or(p.Retention, last.Retention, DefaultRetention), p.BaseInterval
+	if last.GivenBaseInterval != nil {
+		given = cmp.Or(given, *last.GivenBaseInterval)
+	} else if last.BaseInterval != min(DefaultBaseInterval, last.Retention) {
+		given = cmp.Or(given, last.BaseInterval)
+	}
+	return changelog.Periods{Retention: retention, BaseInterval: cmp.Or(given, min(DefaultBaseInterval, retention)), GivenBaseInterval: &given}
+}
+
 // ArchiveReport describes the archiving of a cluster.
 type ArchiveReport struct {
 	IsRunning           bool    `json:"is_running"`
@@ -65,13 +76,11 @@ func StartArchive(ctx context.Context, client *admin.Client, options Options, pe
 	if err != nil && periods.Retention == 0 {
 		return ArchiveReport{}, err
 	}
-	target := catalog.ArchiveTarget{
-		RunID: current.RunID, Location: s.location, Retention: cmp.Or(periods.Retention, current.Retention, last.Retention, DefaultRetention),
-		BaseInterval: cmp.Or(periods.BaseInterval, current.BaseInterval, last.BaseInterval, DefaultBaseInterval),
+	if current.RunID != "" && (last.Retention != current.Retention || last.BaseInterval != current.BaseInterval) {
+		last = changelog.Periods{Retention: current.Retention, BaseInterval: current.BaseInterval}
 	}
-	if periods.BaseInterval == 0 {
-		target.BaseInterval = min(target.BaseInterval, target.Retention) // The log since the last base cannot be pruned.
-	}
+	next := periods.inheritPeriods(last)
+	target := catalog.ArchiveTarget{RunID: current.RunID, Location: s.location, Retention: next.Retention, BaseInterval: next.BaseInterval}
 	if err := catalog.ValidateArchivePeriods(target.Retention, target.BaseInterval); err != nil {
 		return ArchiveReport{}, err
 	}
@@ -80,7 +89,7 @@ func StartArchive(ctx context.Context, client *admin.Client, options Options, pe
 		err = s.probeArchive(ctx, status, target.ArchiveID)
 	}
 	if err == nil {
-		err = changelog.WritePeriods(ctx, s.store, changelog.Periods{Retention: target.Retention, BaseInterval: target.BaseInterval})
+		err = changelog.WritePeriods(ctx, s.store, next)
 	}
 	if err != nil {
 		return ArchiveReport{}, err
