@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"path"
+	"sync"
 
 	"github.com/slotkv/slotkv/internal/base/objectstore"
 	"github.com/slotkv/slotkv/internal/base/slot"
@@ -44,6 +45,16 @@ func readReplay(
 	m.readChanges = func(filter *Filter, visit func(Change) error) error {
 		return ReadChanges(ctx, store, replay.Ranges, filter, visit)
 	}
+	m.readBaseKeys = sync.OnceValues(func() (keyFilter, error) {
+		filter, slotKey := make(keyFilter, windowBytes/4+1), []byte(nil)
+		return filter, readBase(ctx, store, replay, selection, func(group effects.Group) error {
+			for put := range group.Effects.IterateOperations() {
+				slotKey = appendSlotKey(slotKey[:0], put.Slot, put.Key)
+				filter.addKey(slotKey)
+			}
+			return nil
+		})
+	})
 	if err := readBase(ctx, store, replay, selection, m.mergeBaseGroup); err != nil {
 		return err
 	}

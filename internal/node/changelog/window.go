@@ -1,6 +1,7 @@
 package changelog
 
 import (
+	"bytes"
 	"encoding/binary"
 	"maps"
 	"slices"
@@ -41,7 +42,9 @@ type lastChange struct {
 type window struct {
 	selection   *archive.Selection
 	readChanges func(*Filter, func(Change) error) error
-	maxBytes    int
+	// readBaseKeys returns the same filter at each call.
+	readBaseKeys func() (keyFilter, error)
+	maxBytes     int
 
 	lower, upper string
 	changes      map[string]*lastChange
@@ -94,7 +97,11 @@ func (w *window) applyChange(change Change) error {
 			w.addPointChange(operation)
 		}
 		if w.byteCount > w.maxBytes && len(w.changes) > 1 {
-			w.halveWindow()
+			if err := w.discardDeletedKeys(); err != nil {
+				return err
+			} else if w.byteCount > w.maxBytes*3/4 && len(w.changes) > 1 {
+				w.halveWindow()
+			}
 		}
 	}
 	return nil
@@ -129,6 +136,51 @@ func (w *window) addTombstone(operation effects.Operation) {
 	if string(lower) < w.upper && (len(operation.Value) == 0 || string(upper) > w.lower) {
 		w.tombstones[operation.Slot] = w.tombstones[operation.Slot].Insert(lower[slotPrefixBytes:], upper[slotPrefixBytes:], w.sequence)
 	}
+}
+
+// discardDeletedKeys forgets the keys that the log has created and deleted, such as the elements of a queue.
+func (w *window) discardDeletedKeys() error {
+	deleteCount := 0
+	for slotKey, last := range w.changes {
+		if w.tombstones[getSlot(slotKey)].IsDeletedAfter([]byte(slotKey[slotPrefixBytes:]), last.sequence) {
+			w.discardChange(last)
+		} else if last.sequence == 0 {
+			deleteCount++
+		}
+	}
+	for id, tombstones := range w.tombstones {
+		w.tombstones[id] = mergeTombstones(tombstones)
+	}
+	if deleteCount <= len(w.changes)/4 { // So few do not repay another read of the base.
+		return nil
+	}
+	baseKeys, err := w.readBaseKeys()
+	if err != nil {
+		return err
+	}
+	for slotKey, last := range w.changes {
+		if last.sequence == 0 && !baseKeys.mayContainKey(slotKey) {
+			w.discardChange(last)
+		}
+	}
+	return nil
+}
+
+func (w *window) discardChange(last *lastChange) {
+	w.byteCount -= last.measureMemory()
+	delete(w.changes, last.slotKey)
+}
+
+// mergeTombstones joins the adjacent ones of a set that hides only records of the base.
+func mergeTombstones(tombstones effects.TombstoneSet) (merged effects.TombstoneSet) {
+	for _, tombstone := range tombstones {
+		if count := len(merged); count > 0 && bytes.Equal(merged[count-1].Upper, tombstone.Lower) {
+			merged[count-1].Upper = tombstone.Upper
+		} else {
+			merged = append(merged, effects.Tombstone{Lower: tombstone.Lower, Upper: tombstone.Upper, Sequence: 1})
+		}
+	}
+	return merged
 }
 
 // halveWindow lowers upper, and leaves the changes from there on to a later window.
