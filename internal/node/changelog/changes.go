@@ -7,6 +7,8 @@ import (
 	"io/fs"
 	"sync/atomic"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/slotkv/slotkv/internal/base/concurrent"
 	"github.com/slotkv/slotkv/internal/base/hlc"
 	"github.com/slotkv/slotkv/internal/base/objectstore"
@@ -46,8 +48,14 @@ func (f *Filter) overlapsSlots(first, last slot.ID) bool {
 type fetchedSegment struct {
 	name                  string
 	start, after, through hlc.Timestamp
-	headers               []blockHeader
-	blocks                [][]byte
+	// prefix is the start of the file. starts and ends are the offsets of the blocks of headers.
+	prefix       []byte
+	headers      []blockHeader
+	starts, ends []int64
+	// blocks is nil until fetchBlocks.
+	blocks [][]byte
+	// reservedBytes is the segment's share of the budget.
+	reservedBytes int64
 }
 
 // ReadChanges passes the selected changes of ranges to visit, each once, and those of a slot in commit order.
@@ -55,6 +63,8 @@ type fetchedSegment struct {
 func ReadChanges(ctx context.Context, store objectstore.Store, ranges []api.LogRange, filter *Filter, visit func(Change) error) error {
 	var lastFetchBytes atomic.Int64
 	lastFetchBytes.Store(fetchBudgetBytes)
+	// The last size may be far below the next ones, so a segment that does not fit the budget is fetched only in its turn.
+	budget := semaphore.NewWeighted(2 * fetchBudgetBytes)
 	tasks := func(yield func(concurrent.Task[*fetchedSegment]) bool) {
 		for _, r := range ranges {
 			after := r.After
@@ -62,8 +72,11 @@ func ReadChanges(ctx context.Context, store objectstore.Store, ranges []api.LogR
 				fetched := &fetchedSegment{name: formatSegmentPath(r.Span, segment), start: segment.Start, after: after, through: r.Through}
 				after = max(after, segment.End)
 				if !yield(func(ctx context.Context) (*fetchedSegment, error) {
-					byteCount, err := fetched.fetchBlocks(ctx, store, segment, filter)
+					byteCount, err := fetched.selectBlocks(ctx, store, segment, filter)
 					lastFetchBytes.Store(byteCount)
+					if err == nil && budget.TryAcquire(byteCount) {
+						fetched.reservedBytes, err = byteCount, fetched.fetchBlocks(ctx, store)
+					}
 					return fetched, err
 				}) {
 					return
@@ -74,6 +87,12 @@ func ReadChanges(ctx context.Context, store objectstore.Store, ranges []api.LogR
 	getLimit := func() int { return int(min(fetchBudgetBytes/(lastFetchBytes.Load()+1)+1, maxConcurrentFetches)) }
 	var buffer []byte
 	err := concurrent.RunOrdered(ctx, tasks, getLimit, func(fetched *fetchedSegment) (err error) {
+		defer func() { budget.Release(fetched.reservedBytes) }()
+		if fetched.blocks == nil {
+			if err := fetched.fetchBlocks(ctx, store); err != nil {
+				return err
+			}
+		}
 		for i, compressed := range fetched.blocks {
 			buffer, err = decompressBlock(buffer, compressed, fetched.headers[i])
 			if err != nil {
@@ -136,38 +155,54 @@ func (s *fetchedSegment) readIndex(ctx context.Context, store objectstore.Store,
 	return headers, prefix, newDamageError(s.name, err)
 }
 
-// fetchBlocks reads each run of nearby selected blocks with one request.
-func (s *fetchedSegment) fetchBlocks(ctx context.Context, store objectstore.Store, segment api.Segment, filter *Filter) (byteCount int64, _ error) {
+// selectBlocks reads the index, and returns the number of bytes that fetchBlocks will hold.
+func (s *fetchedSegment) selectBlocks(ctx context.Context, store objectstore.Store, segment api.Segment, filter *Filter) (byteCount int64, _ error) {
 	headers, prefix, err := s.readIndex(ctx, store, segment)
 	if err != nil {
 		return 0, err
 	}
-	var starts, ends []int64
+	s.prefix = prefix
 	offset := int64(computeIndexBytes(len(headers)))
 	for _, header := range headers {
 		if filter.overlapsSlots(header.FirstSlot, header.LastSlot) {
-			s.headers, starts, ends = append(s.headers, header), append(starts, offset), append(ends, offset+int64(header.Length))
+			s.headers, s.starts, s.ends = append(s.headers, header), append(s.starts, offset), append(s.ends, offset+int64(header.Length))
 		}
 		offset += int64(header.Length)
 	}
-	for first, last := 0, 0; first < len(starts); first = last + 1 {
-		for last = first; last+1 < len(starts) && starts[last+1]-ends[last] <= maxSkippedBytes; {
+	for first, last := range s.iterateRuns {
+		byteCount += s.ends[last] - s.starts[first]
+	}
+	return byteCount, nil
+}
+
+// iterateRuns yields the first and last index of each run of nearby selected blocks.
+func (s *fetchedSegment) iterateRuns(yield func(first, last int) bool) {
+	for first, last := 0, 0; first < len(s.starts); first = last + 1 {
+		for last = first; last+1 < len(s.starts) && s.starts[last+1]-s.ends[last] <= maxSkippedBytes; {
 			last++
 		}
-		data, dataOffset := prefix, int64(0)
-		if ends[last] > int64(len(prefix)) {
-			dataOffset = starts[first]
-			data, err = store.Read(ctx, s.name, dataOffset, max(ends[last]-dataOffset, 1))
+		if !yield(first, last) {
+			return
+		}
+	}
+}
+
+// fetchBlocks reads each run with one request.
+func (s *fetchedSegment) fetchBlocks(ctx context.Context, store objectstore.Store) (err error) {
+	for first, last := range s.iterateRuns {
+		data, dataOffset := s.prefix, int64(0)
+		if s.ends[last] > int64(len(s.prefix)) {
+			dataOffset = s.starts[first]
+			data, err = store.Read(ctx, s.name, dataOffset, max(s.ends[last]-dataOffset, 1))
 			if err != nil {
-				return 0, err
-			} else if dataOffset+int64(len(data)) < ends[last] {
-				return 0, newDamageError(s.name, fmt.Errorf("it ends before offset %d", ends[last]))
+				return err
+			} else if dataOffset+int64(len(data)) < s.ends[last] {
+				return newDamageError(s.name, fmt.Errorf("it ends before offset %d", s.ends[last]))
 			}
 		}
 		for i := first; i <= last; i++ {
-			s.blocks = append(s.blocks, data[starts[i]-dataOffset:ends[i]-dataOffset])
+			s.blocks = append(s.blocks, data[s.starts[i]-dataOffset:s.ends[i]-dataOffset])
 		}
-		byteCount += int64(len(data))
 	}
-	return byteCount, nil
+	return nil
 }

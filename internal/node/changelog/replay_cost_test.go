@@ -2,10 +2,12 @@ package changelog
 
 import (
 	"context"
+	"crypto/rand"
 	"encoding/binary"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -70,4 +72,23 @@ func TestReplayReadsTheLogOfACappedListOnce(t *testing.T) {
 		require.Equal(t, pushLength, elementCount)
 		require.EqualValues(t, logBytes, store.byteCount.Load())
 	}
+}
+
+func TestSmallSegmentAdmitsNoMoreThanTheBudgetOfLargeOnes(t *testing.T) {
+	const largeSegmentBytes, largeSegmentCount = 2 << 20, 16
+	root, _ := openTestRoot(t)
+	r, value := api.LogRange{}, make([]byte, largeSegmentBytes)
+	_, _ = rand.Read(value)
+	appendSegment(t, root, &r, effects.AppendPut(nil, 1, []byte("small"), nil))
+	for range largeSegmentCount {
+		appendSegment(t, root, &r, effects.AppendPut(nil, 1, []byte("large"), value))
+	}
+	store, visitedBytes := &countingStore{Store: root}, 0
+	require.NoError(t, ReadChanges(t.Context(), store, []api.LogRange{r}, &Filter{Slots: testSlots}, func(change Change) error {
+		time.Sleep(10 * time.Millisecond) // It lets the started fetches end.
+		require.Less(t, int(store.byteCount.Load())-visitedBytes, 2*fetchBudgetBytes+2*largeSegmentBytes)
+		visitedBytes += len(change.Effects)
+		return nil
+	}))
+	require.Greater(t, visitedBytes, largeSegmentCount*largeSegmentBytes)
 }

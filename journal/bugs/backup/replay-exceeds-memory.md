@@ -1,0 +1,13 @@
+# A replay took a node to twice its memory
+
+**Found by** an independent test of the archive on real processes.
+
+**How it showed.** A dry run took a serving node with `--memory 256MiB` to 469 MiB.
+
+**Cause.** The number of concurrent fetches followed the size of the last one, so a small segment admitted 32 of 8 MiB each.
+
+**Fix.** A fetch reads its index, and reserves its bytes from 8 MiB. One that does not fit waits for its turn.
+
+**Cost.** A segment of over 8 MiB is not fetched ahead.
+
+**Test.** `TestSmallSegmentAdmitsNoMoreThanTheBudgetOfLargeOnes` in `internal/node/changelog`.
