@@ -102,3 +102,17 @@ func TestTablesOfImportsCountTowardsTheBacklog(t *testing.T) {
 		})
 	}
 }
+
+func TestStopWaitsForAShardThatHasGivenAwayItsSlots(t *testing.T) {
+	c := startArchivedCluster(t)
+	// A file in place of the hour's directory fails the segments of shard 0 only.
+	spanDirectories, _ := filepath.Glob(filepath.Join(c.directory, "log/*-0"))
+	obstacle := filepath.Join(spanDirectories[0], time.Now().UTC().Format("2006-01-02T15"))
+	require.NoError(t, os.WriteFile(obstacle, nil, 0o600))
+	toTime := c.writeValues("expected")
+	c.Migrate("0-8191", 1)
+	defer time.AfterFunc(12*time.Second, func() { _ = os.Remove(obstacle) }).Stop()
+	c.RunCLI("archive", "stop")
+	c.writeValues("later")
+	c.requireRestoredValues(toTime, "expected")
+}

@@ -289,7 +289,11 @@ func (s *session) waitUntilArchived(ctx context.Context, target catalog.ArchiveT
 			}
 		}
 		requiredTime = cmp.Or(requiredTime, latestTime)
-		if unprotectedCount == 0 {
+		// The new owners of a shard's former slots make the present restorable, even if it still has a backlog.
+		hasBacklog := func(shard api.ArchiveStatus) bool {
+			return shard.HasUnarchivedSpans && shard.ArchivedThrough.Before(requiredTime)
+		}
+		if unprotectedCount == 0 && !slices.ContainsFunc(report.Shards, hasBacklog) {
 			s.addCoverage(ctx, &report, status, s.auditShards(ctx, status))
 		}
 		if count := len(report.Restorable); count > 0 && !report.Restorable[count-1].Last.Before(requiredTime) {
