@@ -3,6 +3,7 @@ package concurrent
 import (
 	"context"
 	"iter"
+	"slices"
 	"sync"
 )
 
@@ -79,7 +80,7 @@ func (r *orderedRun[Result]) awaitTask(ctx context.Context) error {
 		if err := r.consume(r.unconsumed[0].result); err != nil {
 			return err
 		}
-		r.unconsumed = r.unconsumed[1:]
+		r.unconsumed = slices.Delete(r.unconsumed, 0, 1) // Reslicing would keep the result in memory.
 	}
 	return nil
 }

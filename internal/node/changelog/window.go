@@ -61,7 +61,7 @@ type window struct {
 // advanceWindow loads the changes that follow upper.
 func (w *window) advanceWindow() error {
 	w.lower = max(w.upper, string(appendSlotKey(nil, 0, nil)))
-	w.upper, w.byteCount = string(endOfSlots), 0
+	w.upper, w.byteCount, w.sorted = string(endOfSlots), 0, nil
 	w.changes, w.tombstones = map[string]*lastChange{}, map[slot.ID]effects.TombstoneSet{}
 	filter, slotCount := &Filter{}, 0
 	for id := range w.selection.Slots.Intersect(slot.NewRangeSet(getSlot(w.lower), slot.Count-1)).All() {
