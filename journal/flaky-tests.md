@@ -214,3 +214,10 @@ and the first migration began only after the kill, so no fault was involved.
 
 The library gives each attempt 20 ms. After a timeout it deletes its own keys and waits for an invalidation, which `NOLOOP` suppresses, and which is not due either if the other holder has already left.
 Against one Valkey 9.1 that was paused for 80 ms at a time, it hung in 3 of 3 runs, after 12 to 141 rounds. With a timeout of a minute it completed all 582 rounds, and 2,867 against that build of slotkv.
+
+## Two tests whose workload did not reach their case
+
+`TestSlowReadersOfSmallRepliesCountAgainstTheBudget` failed 4 of 180 runs. Beside two stalled readers a third got `OOM`, the 995 short refusals of its pipeline fit the socket, and it rightly stayed
+connected. The readers now stall one after another, so each must be disconnected for its own charge.
+
+The tests of stock clients under overload require a pipeline that is refused in its middle. Since a [started pipeline keeps its turn](bugs/requests/pipeline-waits-add-up.md) for 16 turns, one of 8 commands never is. They have 24.

@@ -142,12 +142,18 @@ func TestSlowReadersOfSmallRepliesCountAgainstTheBudget(t *testing.T) {
 	s := startTestShard(t, Config{ClientMemoryBytes: 2 * stalledBatchBytes})
 	client, server := s.connect(), s.findLeader().server
 	client.requireExchange("SET {b}k "+strings.Repeat("v", 50_000), "+OK")
+	// One reader at a time stalls. Beside two stalled readers a GET is refused with OOM, and the short refusals of the
+	// remaining pipeline fit the socket, so that its connection rightly stays open.
 	for range 4 {
 		slowReader := s.connect()
 		slowReader.requireExchange("PING", "+PONG")
 		slowReader.sendRaw(strings.Repeat("GET {b}k\n", 1000))
+		waitUntil(t, "the slow reader is disconnected and its memory is released", func() bool {
+			stats := server.GetStats()
+			return stats.ConnectedClients == 1 && stats.ClientMemoryBytes == 0
+		})
 	}
-	waitUntil(t, "the slow readers are disconnected", func() bool { return server.GetStats().ConnectedClients == 1 })
+	require.Zero(t, server.GetStats().UnavailableReplies)
 	client.requireExchange("STRLEN {b}k", ":50000")
 }
 

@@ -24,7 +24,9 @@ const (
 	overloadedTag = "{overloaded}"
 	// overloadConnectionCount scripts of 2 ms on average take about twice the time for which a request may be queued.
 	overloadConnectionCount = 450
-	busyScript              = `
+	// pipelineLength commands, each of which takes a turn, exceed the turns for which a pipeline continues without queueing again.
+	pipelineLength = 24
+	busyScript     = `
 local function get_micros() local now = redis.call('TIME') return now[1] * 1e6 + now[2] end
 local deadline = get_micros() + ARGV[1]
 while get_micros() < deadline do end
@@ -36,7 +38,7 @@ return 1`
 var requestKinds = map[string]struct {
 	keyCount         int
 	expectedPatterns []string
-}{"command": {1, []string{"E", "R"}}, "pipeline": {8, []string{"ER", "R"}}, "transaction": {2, []string{"E", "R"}}}
+}{"command": {1, []string{"E", "R"}}, "pipeline": {pipelineLength, []string{"ER", "R"}}, "transaction": {2, []string{"E", "R"}}}
 
 // incrementFunc increments keys in one request of the given kind, and returns the reply or the error for each.
 type incrementFunc func(kind string, keys []string) []string
