@@ -61,7 +61,7 @@ var mutants = map[string]struct{ file, original, replacement, test string }{
 		"controller/outage/tracker.go", "if t.IsMassFailure {", "if false {", "TestLostZone",
 	},
 	"the last node of a zone is repaired at once": {
-		"controller/outage/tracker.go", "t.resumedAt.Add(repairDelay)", "t.resumedAt", "TestLostZone",
+		"controller/outage/tracker.go", "t.failureEndedAt.Add(repairDelay)", "t.failureEndedAt", "TestLostZone",
 	},
 	"a plan runs during an outage": {
 		"controller/outage/tracker.go", "if t.IsPaused() {\n\t\treturn 0", "if false {\n\t\treturn 0", "TestPlanWaits",
