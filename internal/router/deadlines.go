@@ -41,7 +41,7 @@ func (c *connection) startPipelineTimer() {
 func (c *connection) selectTimeout(id slot.ID) time.Duration {
 	shard, _ := c.router.shards.GetOwner(id)
 	if c.timer.hasExpiredTimeout(shard, c.work.now, c.router.config.RequestTimeout) {
-		c.timer.renewTimeout(shard, c.work.now, c.router.shards.HasLeader(id))
+		c.timer.renewTimeout(shard, c.work.now, c.router.shards.HasLeader(shard))
 	}
 	return c.timer.selectTimeout(shard, c.work.now, c.router.config.RequestTimeout)
 }

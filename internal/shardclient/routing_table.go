@@ -78,12 +78,9 @@ func (c *Client) GetOwner(id slot.ID) (_ api.ShardID, isKnown bool) {
 	return 0, false
 }
 
-// HasLeader reports whether the client has contact with a leader of the shard that it takes for the owner of a slot.
-func (c *Client) HasLeader(id slot.ID) bool {
-	shard := c.routes.owners[id].Load()
-	if shard == nil {
-		return false
-	}
+// HasLeader reports whether the client has contact with a leader of a shard.
+func (c *Client) HasLeader(id api.ShardID) bool {
+	shard := c.findShard(&Request{Mode: wire.ModeShard, Shard: id})
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
 	shard.requestTicks() // A tick dials, although the caller may send nothing to the shard.

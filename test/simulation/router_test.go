@@ -85,7 +85,7 @@ func init() {
 			{"a fence ignores the stored results", "routed failover", wrongAnswer,
 				[]edit{{"shard/attempts.go", "MergeRows(f.sequence, values)", "MergeRows(f.sequence, values[:0])"}}},
 			{"a fenced attempt commits", "late attempt", wrongAnswer,
-				[]edit{{"shard/deduplication/table.go", "\t\treturn nil, ErrFenced\n", ""}}},
+				[]edit{{"shard/deduplication/table.go", "\t\treturn ErrFenced\n", ""}}},
 			{"a router reports an abandoned write as not executed", "routed failover", wrongAnswer,
 				[]edit{{"shardclient/shard_client.go", "retry.Finished, errAbandoned", "retry.Finished, errCancelled"}}},
 			{"a router sends a pipeline's requests on one slot concurrently", "routed failover", wrongAnswer, []edit{
