@@ -34,7 +34,10 @@ type queuedTransaction struct {
 func handleMulti(c *connection, _ *command.Command, _ [][]byte) error {
 	c.transaction = &queuedTransaction{memory: membudget.Reservation{Budget: &c.router.memory}}
 	if c.watches != nil {
-		c.transaction.SlotBinding, c.transaction.needsLeader = c.watches.SlotBinding, true
+		c.transaction.needsLeader = true
+		if !c.watches.isFailed {
+			c.transaction.SlotBinding = c.watches.SlotBinding
+		}
 	}
 	return c.queueStatus("OK")
 }
@@ -80,6 +83,9 @@ func (c *connection) queueInTransaction(cmd *command.Command, args [][]byte) err
 		return membudget.ErrExhausted
 	}
 	if hasKeys {
+		if !t.HasSlot && c.watches != nil {
+			c.moveFailedWatches(id, cmd.AppendKeys(nil, args)[0])
+		}
 		t.BindSlot(id)
 	}
 	t.payload = wire.AppendCommand(t.payload, args...)
@@ -98,6 +104,9 @@ func handleExec(c *connection, _ *command.Command, _ [][]byte) error {
 	}
 	defer c.discardTransaction()
 	t.IsFailed = t.IsFailed || c.watches != nil && (c.watches.isRejected || len(c.watches.tokens) == 0)
+	if !t.HasSlot && c.watches != nil {
+		t.SlotBinding = c.watches.SlotBinding
+	}
 	err := t.CheckExec()
 	if err != nil {
 		return err

@@ -159,6 +159,18 @@ func (w *watchSet) renewTokens(watches []wire.Watch, token []byte) {
 	}
 }
 
+// moveFailedWatches replaces failed watches of other slots by one of key, so that EXEC conflicts on its own slot id. Some clients
+// reuse the connection without UNWATCH, and retry a conflict but no CROSSSLOT.
+func (c *connection) moveFailedWatches(id slot.ID, key []byte) {
+	if w := c.watches; !w.isRejected && (w.IsCrossSlot || w.Slot != id) {
+		c.clearWatches()
+		w = c.openWatchSet()
+		w.BindSlot(id)
+		w.isFailed = true
+		_ = w.reserveKeys([][]byte{key}) // Without a key, EXEC aborts.
+	}
+}
+
 func handleUnwatch(c *connection, _ *command.Command, _ [][]byte) error {
 	c.clearWatches()
 	return c.queueStatus("OK")

@@ -43,3 +43,15 @@ func TestRejectedWatchAbortsTheNextTransaction(t *testing.T) {
 	client.requireExchange("MULTI", "+OK", "INCR {b}k", "+QUEUED", "EXEC", "*1 :1")
 	client.requireExchange("WATCH", "-ERR...", "UNWATCH", "+OK", "MULTI", "+OK", "INCR {b}k", "+QUEUED", "EXEC", "*1 :2")
 }
+
+func TestRefusedWatchMakesATransactionOfAnotherSlotConflict(t *testing.T) {
+	r := startTwoShards(t, router.Config{})
+	client := r.connectClient()
+	client.requireExchange("SET {b}k 0", "+OK")
+	r.cluster.Kill(r.cluster.ListShardNodes(1)...)
+	for _, next := range [][]string{{"WATCH {b}k", "+OK"}, {"PING", "+PONG"}} {
+		client.requireExchange("WATCH {a}k", "-...")
+		client.requireExchange(append(next, "MULTI", "+OK", "INCR {b}k", "+QUEUED", "EXEC", "*-1")...)
+	}
+	client.requireExchange("WATCH {b}k", "+OK", "MULTI", "+OK", "INCR {b}k", "+QUEUED", "EXEC", "*1 :1")
+}
