@@ -209,10 +209,10 @@ func (c *connection) collectResults() {
 func (c *connection) applyResult(b *batch) {
 	w, result, e, payload := c.work, &b.call.Result, b.first, b.payload
 	e.Request.watches.renewTokens(b.call.Request.Watches, result.WatchToken)
-	c.clientDeadline.recordBatch(w.now.Sub(b.sentAt), isTimeout(result.Err), c.router.config.RequestTimeout)
+	c.clientDeadline.recordBatch(w.now.Sub(b.sentAt), result.WorkDuration, isTimeout(result.Err), c.router.config.RequestTimeout)
 	answeredCount := min(result.Count, b.entryCount)
 	w.answeredCount += answeredCount
-	if result.IsLong && answeredCount > 0 {
+	if result.IsLong() && answeredCount > 0 {
 		c.excuseWait()
 	}
 	for index := range answeredCount {

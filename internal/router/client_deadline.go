@@ -1,6 +1,10 @@
 package router
 
-import "time"
+import (
+	"time"
+
+	"github.com/slotkv/slotkv/internal/shardclient/wire"
+)
 
 // These are in quarters of the request timeout, so a longer one also allows for a longer timeout of the client.
 const (
@@ -34,7 +38,8 @@ func (d *clientDeadline) limitTimeout(remaining time.Duration, now time.Time, ti
 	}
 }
 
-// recordBatch takes the time for which a batch was in flight.
-func (d *clientDeadline) recordBatch(duration time.Duration, hasTimedOut bool, timeout time.Duration) {
-	d.isDelayed = d.isDelayed || hasTimedOut || duration >= timeout/minTimeoutDivisor
+// recordBatch takes the time for which a batch was in flight, and its shardclient.Result.WorkDuration. A batch's own work is no delay.
+func (d *clientDeadline) recordBatch(duration, workDuration time.Duration, hasTimedOut bool, timeout time.Duration) {
+	maxWorkDuration := workDuration + 2*min(workDuration, wire.RunningInterval)
+	d.isDelayed = d.isDelayed || hasTimedOut || duration-maxWorkDuration >= timeout/minTimeoutDivisor
 }

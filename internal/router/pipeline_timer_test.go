@@ -46,3 +46,13 @@ func TestShardWithoutALeaderStallsAPipelineOnce(t *testing.T) {
 	c.timer.renewTimeout(0, w.now, true)
 	require.Equal(t, timeout, c.selectTimeout(0))
 }
+
+func TestOwnWorkOfABatchDoesNotCountAsADelayOfItsPipeline(t *testing.T) {
+	const timeout = 1800 * time.Millisecond
+	deadline := clientDeadline{start: time.Unix(1, 0)}
+	now := deadline.start.Add(5 * time.Second)
+	deadline.recordBatch(700*time.Millisecond, 250*time.Millisecond, false, timeout)
+	require.Positive(t, deadline.limitTimeout(timeout, now, timeout, deadlineQuarters))
+	deadline.recordBatch(700*time.Millisecond, 0, false, timeout)
+	require.Zero(t, deadline.limitTimeout(timeout, now, timeout, deadlineQuarters))
+}

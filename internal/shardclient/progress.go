@@ -69,5 +69,5 @@ func (x *exchange) recordProgress(kind progressKind, now time.Time) {
 	if extension > 0 {
 		call.extendDeadline(now.Add(extension))
 	}
-	call.Result.IsLong = call.work.duration >= longWorkDuration
+	call.Result.WorkDuration = call.work.duration
 }

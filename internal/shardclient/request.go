@@ -116,11 +116,14 @@ type Result struct {
 	// Err, unless it is the zero value, concerns the commands without a result: with the kind outcome.Unknown all of them,
 	// and otherwise the first, after which none was executed.
 	Err outcome.Error
-	// IsLong means that the request's own execution and transfer have entitled it to outlast its deadline.
-	IsLong bool
+	// WorkDuration is a lower bound on the request's own execution and transfer, which omits up to two wire.RunningInterval.
+	WorkDuration time.Duration
 	// IsDenied means that Err rejects the credentials of the principal.
 	IsDenied bool
 }
+
+// IsLong reports whether the request's own work has entitled it to outlast its deadline.
+func (r *Result) IsLong() bool { return r.WorkDuration >= longWorkDuration }
 
 // Handler receives the result of a call.
 type Handler interface {
