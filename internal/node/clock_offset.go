@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -26,6 +25,10 @@ const (
 	minClockStep      = time.Millisecond
 	openProbeTimeout  = 100 * time.Millisecond
 	clockProbeTimeout = 2 * time.Second
+	// A probe with a round trip above preciseRoundTrip is repeated up to maxProbeCount times, and above maxRoundTrip it gives no answer.
+	preciseRoundTrip = time.Millisecond
+	maxRoundTrip     = 500 * time.Millisecond
+	maxProbeCount    = 3
 	// maxClockOffset is the offset above which a node warns.
 	maxClockOffset = 100 * time.Millisecond
 )
@@ -86,23 +89,28 @@ func (m *clockMonitor) synchronizeWithPeers(ctx context.Context, nodes []string,
 	}
 	origin, ownAddress := m.physical.ReadWallOrigin(), m.endpoint.GetAddress()
 	peers := slices.DeleteFunc(slices.Clone(nodes), func(address string) bool { return address == ownAddress })
-	var confirmedOffsets map[string]time.Duration
+	var confirmedAnswers clockAnswers
 	var probes sync.WaitGroup
 	if !m.physical.IsConfirmed() {
-		probes.Go(func() { confirmedOffsets = m.probePeers(ctx, readConfirmedClock, peers, timeout) })
+		probes.Go(func() { confirmedAnswers = m.probePeers(ctx, readConfirmedClock, peers, timeout) })
 	}
-	offsets := m.probePeers(ctx, readWallClock, peers, timeout)
+	answers := m.probePeers(ctx, readWallClock, peers, timeout)
 	probes.Wait()
-	m.offsetNanos.Store(int64(findMedianOffset(slices.Collect(maps.Values(offsets)))))
+	m.offsetNanos.Store(int64(answers.findMedianOffset()))
 	if m.physical.ReadWallOrigin().GetDurationSince(origin).Abs() >= minClockStep {
 		return false
 	}
+	var presentOffset time.Duration
+	if m.physical.IsConfirmed() {
+		presentOffset = origin.GetDurationSince(m.physical.GetOrigin())
+	}
+	offsets := answers.selectNearestOffsets(presentOffset) // So the delay of an answer does not move a confirmed clock.
 	offsets[ownAddress] = 0
 	offset, hasMajority := m.groupByMachine(offsets, peers).findMajorityOffset()
 	if hasMajority = hasMajority || len(peers) == 0; hasMajority {
 		m.physical.Synchronize(origin.AddDuration(-offset))
-	} else if len(confirmedOffsets) > 0 && !m.physical.IsConfirmed() {
-		m.physical.Synchronize(origin.AddDuration(-findMedianOffset(slices.Collect(maps.Values(confirmedOffsets)))))
+	} else if len(confirmedAnswers) > 0 && !m.physical.IsConfirmed() {
+		m.physical.Synchronize(origin.AddDuration(-confirmedAnswers.findMedianOffset()))
 	}
 	return hasMajority
 }
@@ -151,19 +159,30 @@ func (m *clockMonitor) listNodes() (addresses []string) {
 	return addresses
 }
 
-// probePeers returns for each answer the smallest offset that explains it, so a slow call never causes a warning.
-func (m *clockMonitor) probePeers(ctx context.Context, method clockMethod, peers []string, timeout time.Duration) map[string]time.Duration {
+func (m *clockMonitor) probePeers(ctx context.Context, method clockMethod, peers []string, timeout time.Duration) clockAnswers {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	offsets := map[string]time.Duration{}
-	for address, offset := range concurrent.Collect(peers, len(peers)+1, func(address string) (time.Duration, error) {
+	return concurrent.Collect(peers, len(peers)+1, func(address string) (offsetRange, error) { return m.probePeer(ctx, method, address) })
+}
+
+// probePeer returns the answer with the shortest round trip.
+func (m *clockMonitor) probePeer(ctx context.Context, method clockMethod, address string) (best offsetRange, _ error) {
+	bestRoundTrip := maxRoundTrip
+	for count := 0; count < maxProbeCount && bestRoundTrip > preciseRoundTrip; count++ {
 		sentAt := hlc.ReadWallClock()
 		remote, err := method.Call(ctx, m.endpoint, address, api.Empty{})
-		return min(max(remote, sentAt), hlc.ReadWallClock()).GetDurationSince(remote), err
-	}) {
-		offsets[address] = *offset
+		if err != nil {
+			break
+		}
+		answer := offsetRange{sentAt.GetDurationSince(remote), hlc.ReadWallClock().GetDurationSince(remote)}
+		if roundTrip := (answer.highest - answer.lowest).Abs(); roundTrip < bestRoundTrip {
+			best, bestRoundTrip = answer, roundTrip
+		}
 	}
-	return offsets
+	if bestRoundTrip == maxRoundTrip {
+		return best, fmt.Errorf("%s did not answer within %s", address, maxRoundTrip)
+	}
+	return best, nil
 }
 
 // describeNode adds the warnings of the clock and the archive to describeProcess.

@@ -8,6 +8,25 @@ import (
 	"github.com/slotkv/slotkv/internal/base/hlc"
 )
 
+// offsetRange holds the offsets of this node's clock that explain an answer, whose delay may have been in either direction.
+type offsetRange struct{ lowest, highest time.Duration }
+
+// clockAnswers has a range for the address of each peer that has answered.
+type clockAnswers map[string]*offsetRange
+
+func (a clockAnswers) selectNearestOffsets(reference time.Duration) map[string]time.Duration {
+	offsets := map[string]time.Duration{}
+	for address, answer := range a {
+		offsets[address] = min(max(reference, answer.lowest), answer.highest)
+	}
+	return offsets
+}
+
+// findMedianOffset takes the smallest offset of each answer, so a slow call never causes a warning.
+func (a clockAnswers) findMedianOffset() time.Duration {
+	return findMedianOffset(slices.Collect(maps.Values(a.selectNearestOffsets(0))))
+}
+
 // clockVotes maps each machine to how far this node's clock is ahead of those of its nodes.
 type clockVotes map[string][]time.Duration
 

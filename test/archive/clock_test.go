@@ -178,3 +178,17 @@ func TestRestoreThatCannotBeUndoneIsRefusedBeforeAnyChange(t *testing.T) {
 	require.Zero(t, c.restoreTime(toTime, "--slots", valueSlots.String(), "--allow-inexact-time").UndoTime)
 	c.requireValues("old", "old")
 }
+
+func TestSlowAnswerToAProbeAdmitsNoPartOfAWrongClock(t *testing.T) {
+	c, shiftClock := startClusterOnMachines(t, 1, true)
+	c.startArchive()
+	follower := c.FindFollowers(0)[0]
+	c.Pause(follower)
+	shiftClock(c.FindLeader(0, follower), 3*time.Second)
+	time.Sleep(1800 * time.Millisecond)
+	c.Resume(follower)
+	time.Sleep(100 * time.Millisecond)
+	toTime := c.writeValues("expected")
+	c.writeValues("later")
+	c.requireRestoredValues(toTime, "expected")
+}

@@ -57,6 +57,9 @@ func (p *PhysicalClock) ReadWallOrigin() Timestamp {
 	return ConvertTime(clock.ToWallTime(now).Add(-now.Sub(p.createdAt)))
 }
 
+// GetOrigin returns the time of the clock's creation according to the clock itself.
+func (p *PhysicalClock) GetOrigin() Timestamp { return p.state.Load().Time }
+
 // Synchronize confirms the clock, and sets the time of its creation to origin.
 func (p *PhysicalClock) Synchronize(origin Timestamp) {
 	p.mutex.Lock()
