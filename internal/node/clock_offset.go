@@ -138,7 +138,7 @@ func (m *clockMonitor) synchronizeBeforeOpen(members []string) {
 // confirmBeforeLeading usually spares the archive an inexact interval, because a majority of the shard has just answered.
 func (m *clockMonitor) confirmBeforeLeading() {
 	if !m.physical.IsConfirmed() {
-		m.synchronizeWithPeers(context.Background(), m.listNodes(), openProbeTimeout)
+		m.synchronizeWithPeers(context.Background(), m.listNodes(), maxRoundTrip)
 	}
 }
 

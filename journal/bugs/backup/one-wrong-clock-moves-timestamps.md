@@ -9,7 +9,7 @@
 **Fix.** Each machine has one vote, and a tie decides nothing. A clock starts unconfirmed. It then takes the time of a confirmed peer, or continues from the last stored timestamp, prunes nothing,
 and records [inexact times](restore-of-inexact-time.md).
 
-**Cost.** A leader whose clock is unconfirmed starts up to 100 ms later. If two restarted replicas differ by over 100 ms and no third machine answers, their times are inexact until one does.
+**Cost.** A leader whose clock is unconfirmed starts up to 500 ms later. If two restarted replicas differ by over 100 ms and no third machine answers, their times are inexact until one does.
 
 **Test.** `TestOneMachineWithAWrongClockBesideADeadOneReachesNoTimestamp`, `TestNodeThatRestartsWithAWrongClockTakesTheConfirmedTimeOfItsOnlyPeer` and
 `TestUnconfirmedLeaderServesPrunesNothingAndRecordsInexactTimes` in `test/archive`; `TestClockVotesCountEachMachineOnce`.
