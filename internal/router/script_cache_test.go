@@ -49,13 +49,14 @@ func TestCopiesOfAScriptStayWithinClientMemory(t *testing.T) {
 	}
 	clients[0].requireExchange("SCRIPT LOAD "+body, "$40 "+digest)
 	time.Sleep(1500 * time.Millisecond)
-	resume, commandCount := r.pauseShard(), r.GetMetric("commands_total")
+	nodes, commandCount := r.cluster.ListShardNodes(0), r.GetMetric("commands_total")
+	r.cluster.Pause(nodes...)
 	for _, client := range clients {
 		client.sendCommands("EVALSHA " + digest + " 1 {b}k")
 	}
 	r.waitUntil("the commands have arrived", func() bool { return r.GetMetric("commands_total") == commandCount+clientCount })
 	require.Less(t, r.GetMetric("client_memory_bytes"), int64(2*memoryBytes))
-	resume()
+	r.cluster.Resume(nodes...)
 	for _, client := range clients {
 		client.requireReplies(":...")
 	}
