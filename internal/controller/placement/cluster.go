@@ -29,6 +29,9 @@ type Node struct {
 	ReserveBytes int64
 }
 
+// isReusable reports whether the node could join another shard once its replica has moved.
+func (n *Node) isReusable() bool { return !n.IsDown && !n.IsFailed && !n.IsDraining }
+
 // Shard is what PlanMoves knows about a shard.
 type Shard struct {
 	api.ShardRecord

@@ -13,7 +13,7 @@ import (
 // change. Each move respects the limits on transfers, of which repairs have their own.
 func PlanMoves(cluster *Cluster) []api.ReplicaMove {
 	r := newRound(cluster)
-	for _, planShard := range []func(*Shard){r.planRepair, r.planDrain, r.planImprovement} {
+	for _, planShard := range []func(*Shard){r.planRepair, r.planSpareExchange, r.planDrain, r.planImprovement} {
 		for _, shard := range cluster.Shards {
 			if len(shard.Voters) > 0 && !r.isChanged[shard] {
 				planShard(shard)

@@ -37,6 +37,8 @@ type machine struct {
 	zone     *zone
 	replicas []replica
 	spares   []*Node
+	// isFreeingSpare means that a running replica leaves the machine, whose node then becomes a spare.
+	isFreeingSpare bool
 	// nodeCount omits the spares that cannot be used.
 	replicaCount, nodeCount int
 	isAvoided               bool
@@ -76,13 +78,15 @@ type round struct {
 	incomingBytes map[disk]int64
 	// freeBytes has the lowest Node.FreeBytes of each disk, because a spare's report may predate the last transfer.
 	freeBytes map[disk]int64
-	isChanged map[*Shard]bool
-	moves     []api.ReplicaMove
+	// isImmovable holds the replicas for which planSpareExchange has found no move.
+	isImmovable map[*Node]bool
+	isChanged   map[*Shard]bool
+	moves       []api.ReplicaMove
 }
 
 func newRound(cluster *Cluster) *round {
 	r := &round{Cluster: cluster, machineByNode: make(map[string]*machine, len(cluster.Nodes)), isChanged: map[*Shard]bool{}}
-	r.incomingBytes, r.freeBytes = map[disk]int64{}, map[disk]int64{}
+	r.incomingBytes, r.freeBytes, r.isImmovable = map[disk]int64{}, map[disk]int64{}, map[*Node]bool{}
 	machines, zones := map[Location]*machine{}, map[string]*zone{}
 	for _, address := range slices.Sorted(maps.Keys(cluster.Nodes)) {
 		node := cluster.Nodes[address]
@@ -122,9 +126,14 @@ func (m *machine) addNode(node *Node) {
 	m.zone.spareCount++
 }
 
+func (m *machine) retireNode(node *Node) {
+	m.isFreeingSpare = m.isFreeingSpare || node.isReusable()
+}
+
 func (r *round) addShard(shard *Shard) {
 	for _, address := range shard.Retiring {
 		r.machineByNode[address].nodeCount += countTrue(!r.Nodes[address].IsDown)
+		r.machineByNode[address].retireNode(r.Nodes[address])
 	}
 	for _, address := range shard.Replicas {
 		node, m := r.Nodes[address], r.machineByNode[address]
@@ -234,6 +243,7 @@ func (r *round) startMove(move candidate) (isStarted bool) {
 	target.replicaCount++
 	source := r.machineByNode[move.replaced.PeerAddress]
 	source.replicaCount--
+	source.retireNode(move.replaced)
 	source.nodeCount -= countTrue(move.replaced.IsDown)
 	r.isChanged[move.shard], r.moves = true, append(r.moves, newMove(move.shard, move.replaced, move.spare, move.reason))
 	return true
