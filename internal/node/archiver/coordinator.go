@@ -47,6 +47,8 @@ type coordinator struct {
 	segmentDueAt time.Time
 	// continuousSpan is the last span whose end in the archive this term has found in the log.
 	continuousSpan api.SpanID
+	// recordedVersion is the last cluster version that this term has recorded in the archive.
+	recordedVersion clusterversion.Version
 	// writtenMarkers are those of this term.
 	writtenMarkers []changelog.InexactMarker
 	// compactedSince is zero unless every reachable replica lacks the next entry.
@@ -138,6 +140,9 @@ func (c *coordinator) archiveSegment(ctx context.Context) error {
 		Target: c.target, Span: p.Span, After: shard.LogPosition{Index: p.Index, Timestamp: p.Timestamp}, SegmentStart: p.SegmentEnd,
 		ThroughIndex: closed.Index, GroupID: status.GroupID, Generation: p.Generation, ChecksContinuity: c.continuousSpan != p.Span.SpanID,
 	}
+	if version := c.Shard.GetReplica().GetClusterVersion(); version != c.recordedVersion {
+		request.NewVersion = version
+	}
 	// The state is read after the closed position, so it has every change up to that.
 	changes := c.Driver.GetArchiveState().Changes
 	if len(changes) > 0 {
@@ -202,6 +207,7 @@ func (c *coordinator) requestSegment(ctx context.Context, request *segmentReques
 		cancel()
 		if err == nil {
 			c.compactedSince = time.Time{}
+			c.recordedVersion = max(c.recordedVersion, request.NewVersion)
 			c.writers.recordSuccess(address)
 			c.report.setWriter(address)
 			return result, nil

@@ -10,6 +10,7 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/catalog"
 	"github.com/slotkv/slotkv/internal/base/clock"
+	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/base/hlc"
 	"github.com/slotkv/slotkv/internal/base/objectstore"
 	"github.com/slotkv/slotkv/internal/migration/protocol"
@@ -46,6 +47,8 @@ type segmentRequest struct {
 	EndsSpan bool `json:"ends_span"`
 	// ChecksContinuity asks to compare the end of the span in the archive with the log.
 	ChecksContinuity bool `json:"checks_continuity,omitzero"`
+	// NewVersion, unless 0, is the cluster version of the entries, which the archive may not know yet.
+	NewVersion clusterversion.Version `json:"new_version,omitzero"`
 	// GroupID and Generation keep a replica of another group, or of the time before a forced recovery, from writing its log.
 	GroupID    uint64 `json:"group_id"`
 	Generation uint64 `json:"generation"`
@@ -105,7 +108,10 @@ func (a *Archiver) serveWriteSegment(ctx context.Context, request *segmentReques
 	result.IsContinuous = request.ChecksContinuity && archivedEnd <= result.Through.Timestamp
 	endsSpan := request.EndsSpan && result.Through.Index == request.ThroughIndex
 	err = a.locations.writeToRoot(ctx, request.Target, func(root objectstore.Root) (err error) {
-		if request.After.Timestamp == request.Span.Start {
+		if request.NewVersion != 0 {
+			err = changelog.RecordLogVersion(ctx, root, request.NewVersion, request.After.Timestamp)
+		}
+		if err == nil && request.After.Timestamp == request.Span.Start {
 			err = changelog.StartSpan(ctx, root, &request.Span)
 		}
 		if err == nil {

@@ -16,6 +16,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/base/hlc"
 	"github.com/slotkv/slotkv/internal/base/objectstore"
 	"github.com/slotkv/slotkv/internal/base/slot"
@@ -283,4 +284,17 @@ func BenchmarkEncodeSegment(b *testing.B) {
 		builder.encodeSegment()
 	}
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N)/transactionCount, "ns/transaction")
+}
+
+func TestPlanNeedsTheVersionOfTheLogAfterItsBase(t *testing.T) {
+	root, _ := openTestRoot(t)
+	writeRandomArchive(t, root, rand.New(rand.NewPCG(1, 0)))
+	require.NoError(t, RecordLogVersion(t.Context(), root, clusterversion.Release060, makeTimestamp(30)))
+	reader := NewReader(root)
+	require.NoError(t, reader.Refresh(t.Context()))
+	for entryIndex, expected := range map[int]clusterversion.Version{30: 0, 31: clusterversion.Release060} {
+		plan, err := reader.PlanRestore(t.Context(), makeTimestamp(entryIndex), testSlots)
+		require.NoError(t, err)
+		require.Equal(t, expected, plan.ClusterVersion)
+	}
 }

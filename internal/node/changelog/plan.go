@@ -140,6 +140,9 @@ func (r *Reader) planFromHistory(ctx context.Context, timestamp hlc.Timestamp, s
 		return nil, err
 	}
 	plan := &Plan{}
+	if plan.ClusterVersion, err = findLogVersion(ctx, r.root, timestamp); err != nil {
+		return nil, err
+	}
 	for _, c := range chains {
 		for i := range c.ranges {
 			if err := logs[c.ranges[i].Span].selectSegments(&c.ranges[i]); err != nil {
