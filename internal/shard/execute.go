@@ -65,6 +65,7 @@ type Request struct {
 	Waits Waits
 
 	scriptPermits     [gateLevelCount]scriptPermit
+	sharedGate        *scriptGate
 	scriptHash        uint64
 	lockWaitAtStart   time.Duration
 	runsDuringRestore bool
@@ -181,6 +182,7 @@ func (s *Shard) executeOrHold(c *command.Context, r *Request, try func(*Shard, *
 		return result
 	}
 	r.announceWait()
+	r.releaseSharedPermit()
 	deadline, hasAwaitedImport, waitStart := r.Arrival.Add(MaxHold), false, time.Now()
 	tryAgain := func() {
 		r.Waits.Hold += time.Since(waitStart)

@@ -79,6 +79,7 @@ func (r *Request) acquireMutex(mutex *sync.RWMutex, isExclusive bool) {
 		return
 	}
 	r.announceWait()
+	r.releaseSharedPermit()
 	start := time.Now()
 	if isExclusive {
 		mutex.Lock()

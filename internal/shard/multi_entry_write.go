@@ -73,6 +73,7 @@ func (x *execution) waitForBlocker() {
 		x.waiter = newMultiEntryWrite(x.lockSet, nil)
 		x.leader.writeQueue.addWaiter(r.Slot, x.waiter)
 	}
+	r.releaseSharedPermit()
 	if r.announceWait(); r.BeforeKeyWait != nil {
 		r.BeforeKeyWait()
 	}

@@ -50,7 +50,7 @@ type scriptGates [gateLevelCount]scriptGate
 // enter precedes the locks of r.
 func (g *scriptGates) enter(r *Request) {
 	if r.lockWaitAtStart = r.Waits.Lock; r.IsScript {
-		r.scriptHash = maphash.Bytes(scriptHashSeed, r.Script)
+		r.scriptHash, r.sharedGate = maphash.Bytes(scriptHashSeed, r.Script), &g[shardLevel]
 		g[slotLevel].enter(r, slotLevel)
 		g[shardLevel].enter(r, shardLevel)
 	}
@@ -78,6 +78,13 @@ func (g *scriptGates) observeWork(r *Request, reportCount int) {
 func (g *scriptGates) leave(r *Request, status Status) {
 	g[shardLevel].leave(r, shardLevel, status)
 	g[slotLevel].leave(r, slotLevel, status)
+}
+
+// releaseSharedPermit precedes a wait for another request. That wait uses no processor, and must not keep out the scripts of other slots.
+func (r *Request) releaseSharedPermit() {
+	if r.scriptPermits[shardLevel] != noPermit {
+		r.sharedGate.leave(r, shardLevel, Executed)
+	}
 }
 
 // scriptGate limits the long runs of each scriptClass.
