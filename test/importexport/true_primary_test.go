@@ -65,6 +65,17 @@ func TestRepairNeverReadsAReplica(t *testing.T) {
 	require.Equal(t, "70", cluster.NewClient().Get(t.Context(), "balance").Val())
 }
 
+func TestFinishFailsIfAListedReplicaFollowsAnotherPrimary(t *testing.T) {
+	t.Parallel()
+	cluster, primary, replica := clustertest.Start(t, clustertest.Options{}), startScriptedSource(t), startScriptedSource(t)
+	replica.runLocked(func() {
+		replica.extraInfo = "role:slave\r\nmaster_replid:promoted\r\nmaster_host:db3\r\nmaster_port:6379\r\n"
+	})
+	primary.setKey("balance", "100", 0)
+	clustertest.RequireFailure(t, "replicates db3:6379",
+		"import", "live", "--finish", "--seed", cluster.GetSeed(), "--source", primary.address+","+replica.address, "--dir", t.TempDir())
+}
+
 func TestFinishNeverConnectsToTheSuccessorOfThePausedPrimary(t *testing.T) {
 	t.Parallel()
 	cluster, primary, replica := clustertest.Start(t, clustertest.Options{}), startScriptedSource(t), startScriptedSource(t)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"strconv"
 	"strings"
 	"time"
@@ -91,11 +92,20 @@ func (s *source) findStandalonePrimary(ctx context.Context) ([]*admin.Shard, err
 	return []*admin.Shard{{Primary: primaries[0], Replicas: replicas, Slots: slot.NewFullSet()}}, nil
 }
 
-// requireSinglePrimary fails unless every standalone source but primary answers as a replica.
+// requireSinglePrimary fails unless every standalone source but primary answers as a replica with its history.
 func (s *source) requireSinglePrimary(ctx context.Context, primary string) error {
+	primaryInfo, err := s.readInfo(ctx, primary, "replication")
+	if err != nil {
+		return err
+	}
 	for _, address := range s.ListSeeds() {
-		if info, err := s.readInfo(ctx, address, "replication"); address != primary && info["role"] != "slave" {
+		switch info, err := s.readInfo(ctx, address, "replication"); {
+		case address == primary:
+		case info["role"] != "slave":
 			return errors.Join(fmt.Errorf("source %s does not answer as a replica, and may have replaced the primary %s; if it has not, remove it from --source", address, primary), err)
+		case info["master_replid"] != primaryInfo["master_replid"]:
+			return fmt.Errorf("source %s replicates %s, which has another replication ID than the primary %s and may have replaced it; add that node to --source, or remove %[1]s",
+				address, net.JoinHostPort(info["master_host"], info["master_port"]), primary)
 		}
 	}
 	return nil
