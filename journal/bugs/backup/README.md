@@ -15,6 +15,7 @@ Common causes:
 - [Overwritten data stayed during a backup until writes got `OOM`](backup-garbage-refuses-writes.md)
 - [An incremental backup broke when the link that named its base moved](base-through-foreign-link.md)
 - [One blocked read ended pruning](blocked-read-stops-pruning.md)
+- [A restore took quadratic time for a capped list](capped-list-stalls-restore.md)
 - [A backup or a migration spread a future timestamp](cut-and-migration-spread-future-timestamps.md)
 - [A damaged `horizon.json` blocked every restore](damaged-horizon-blocks-archive.md)
 - [A delayed request of a failed restore reverted later writes, or fenced slots again](delayed-restore-request.md)
@@ -48,7 +49,10 @@ Common causes:
 - [A repeated restore reported success without the scripts of `SCRIPT LOAD`](repeated-restore-omits-scripts.md)
 - [An interrupted repetition of a restore removed the marker of the first attempt](repeated-restore-removes-marker.md)
 - [Replacing every replica during an outage of the archive left a gap](replacements-drop-the-unarchived-log.md)
+- [A replay took a node to twice its memory](replay-exceeds-memory.md)
+- [A restore into the previous release failed after it had deleted the keys](replay-needs-later-version-than-base.md)
 - [A backup held half of each `RENAME` after its follower had restarted](replayed-backup-marker.md)
+- [A restart of the archive changed its base interval](restart-changes-base-interval.md)
 - [A restart of an archive reset its retention to 7 days](restart-resets-retention.md)
 - [A restore accepted a newer backup, a list of tags, or a backup that a prune could delete](restore-accepts-unsafe-input.md)
 - [During a rolling upgrade, a restore blamed another restore that did not exist](restore-blames-another-after-upgrade.md)
@@ -72,9 +76,11 @@ Common causes:
 - [A second `--tags-file` replaced the first](second-tags-file-replaces-first.md)
 - [A silent follower delayed each part of a restore](silent-follower-delays-restore.md)
 - [One unanswered S3 request blocked a backup far beyond `--stall-timeout`](silent-s3-request.md)
+- [One wrong clock and one slow answer shifted the commit timestamps](slow-probe-shifts-commit-timestamps.md)
 - [A backup through a slow, buffering S3 gateway always failed](slow-s3-gateway.md)
 - [SLOWLOG kept S3 credentials](slowlog-keeps-s3-credentials.md)
 - [An S3 response that stalled in its body was not retried](stalled-s3-response.md)
+- [`archive stop` did not wait for a drained shard](stop-ignores-drained-shard.md)
 - [`restore --tag` deleted any number of keys in one transaction](tag-restore-deletes-unbounded-keys.md)
 - [`restore --tag` took a node beyond its `--memory`](tag-restore-exceeds-memory.md)
 - [`restore --tag` of many small keys exceeded `--memory`](tag-restore-of-small-keys-exceeds-memory.md)

@@ -16,7 +16,9 @@ Common causes:
 - [Two callers could reserve the stop of the same machine](double-stop-reservation.md)
 - [`shard drain` exited with 0 for another plan with the same ID](drain-follows-another-plan.md)
 - [A drain left a controller that had been upgraded from 0.4.0](drain-leaves-upgraded-controller.md)
+- [A drain never moved a replica that ran but was faulty](drain-never-moves-faulty-replica.md)
 - [A drain's report counted on a spare in a crash loop](drain-report-counts-on-crashing-spare.md)
+- [A drain waited forever for a standby that had died](drain-waits-for-dead-standby.md)
 - [A drain reported success although the shard kept its slots](drain-without-destination.md)
 - [A plan that ended under a fast clock suspended the automatic mode](fast-clock-suspends-automatic-mode.md)
 - [One controller of another cluster hid the two healthy ones](foreign-controller-hides-majority.md)
@@ -27,6 +29,7 @@ Common causes:
 - [A mistyped `--shard` survived its correction](mistyped-shard-survives-correction.md)
 - [Writes queue in their client while shards without spare CPU time move a slot (open)](move-without-spare-cpu-delays-writes.md)
 - [Plans by bytes missed their tolerance, and moved data to the largest shard](plan-by-bytes-diverges.md)
+- [A plan during an outage cancelled the repair delay after it](plan-ends-repair-delay.md)
 - [A plan ignored disk space directly after a controller failover](plan-ignores-disk-space-after-failover.md)
 - [A plan completed although the destination of a move had been removed](plan-with-removed-destination.md)
 - [An election of the controllers made every node probe all shards](probes-at-a-controller-election.md)
@@ -37,13 +40,17 @@ Common causes:
 - [A spare of release 0.3.0 was chosen for a shard that it cannot join](repair-chooses-old-spare.md)
 - [An automatic repair chose a spare that accepted no connection](repair-chooses-unreachable-spare.md)
 - [A repair chose a spare that still held the replica of a removed shard](repair-chooses-unreleased-spare.md)
+- [A repair waited forever beside an unused spare](repair-has-no-suitable-spare.md)
 - [An automatic repair put two replicas of a shard on one machine](repair-shares-machine.md)
 - [A repair waited for a commit that needed the replica under repair](repair-waits-for-its-own-quorum.md)
+- [Two repairs overfilled the disk that their spares shared](repairs-fill-shared-disk.md)
 - [`replica replace` chose a spare that the shard could not reach](replacement-chooses-unreachable-spare.md)
 - [A restore or a retried command flooded the list of events](requests-flood-events.md)
 - [A spare whose stop was reserved could join a shard](reserved-spare-joins-shard.md)
 - [A standby joined the controllers while its stop was permitted](reserved-standby-joins.md)
+- [A restarted standby was chosen and never joined](restarted-standby-never-joins.md)
 - [A shard that reused an ID made the first one delete its stores](reused-shard-id.md)
+- [An added shard formed with a node that was down (partly fixed)](shard-forms-with-dead-node.md)
 - [A leader that became silent during a repair was not replaced for 10 s](silent-leader-during-repair.md)
 - [A repair stayed with a spare whose disk filled during the copy](spare-fills-during-repair.md)
 - [`slotkv status` showed nothing while the controllers' leader lost its large packets](status-fails-if-leader-drops-large-packets.md)

@@ -24,6 +24,7 @@ Common causes:
 - [`--finish` accepted a source that was not paused](finish-beside-a-source-with-few-writes.md)
 - [A repeated `import live --finish` failed while values above 64 KiB expired](finish-fails-on-large-expired-key.md)
 - [`--finish` succeeded against a source whose clients kept deleting keys](finish-ignores-deletions.md)
+- [`--finish` ignored a listed replica that followed another primary](finish-ignores-replica-of-new-primary.md)
 - [`--finish` counted as a replica of a promoted node](finish-links-to-unpaused-successor.md)
 - [`--finish` ignored writes that the source accepted while expiry times were restored](finish-misses-writes-after-comparison.md)
 - [A repeated `--finish` succeeded without the source's later writes](finish-trusts-saved-comparison.md)

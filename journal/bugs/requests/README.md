@@ -49,6 +49,7 @@ Common causes:
 - [Commands with many arguments took a router to 25 times its budget](many-arguments-exceed-router-memory.md)
 - [A channel's messages arrived out of order](messages-out-of-order.md)
 - [An outage pushed a go-redis pipeline past its timeout, and it applied twice](outage-pushes-pipeline-past-timeout.md)
+- [One command for a failed shard got a pipeline's commands on a healthy one refused](outage-refuses-pipeline-on-healthy-shard.md)
 - [One shard's outage stalled a long pipeline again and again](outage-stalls-long-pipeline-repeatedly.md)
 - [Messages of scripts were lost without a fault](outbox-drops-unforwarded-messages.md)
 - [With thousands of connections and too little CPU time, refusals come later than 500 ms (open)](overload-delays-replies.md)
@@ -71,6 +72,8 @@ Common causes:
 - [Removing one user cut the reply of another](removed-user-closes-a-shared-stream.md)
 - [Removing users failed the writes of a remaining user](removed-users-delay-dials.md)
 - [One cutover disconnected thousands of subscribers, silenced others, or stalled slot 0](renewal-of-each-subscription-overloads.md)
+- [A replaced router kept its old credentials](replaced-router-keeps-old-credentials.md)
+- [A replaced router outlived its successor](replaced-router-outlives-its-successor.md)
 - [A restarted router joined another cluster with all its connections](restarted-router-joins-other-cluster.md)
 - [A restore of slot 0 refused `PUBLISH`, and dropped the messages of scripts](restore-of-slot-0-stops-channels.md)
 - [A blocked pop got WRONGTYPE at a restart or a failover](resumed-pop-gets-wrong-type.md)
@@ -111,5 +114,6 @@ Common causes:
 - [CLIENT TRACKING missed the keys that a script read](tracking-misses-script-reads.md)
 - [`unavailable_replies_total` missed the replies of a fenced slot](unavailable-replies-are-not-counted.md)
 - [Replies of server commands were not charged to client memory](unmetered-server-commands.md)
+- [Scripts that waited for one long command stopped `ONCE` on every slot](waiting-scripts-keep-shared-permits.md)
 - [Requests that waited filled a class of the scheduler, and stalled unrelated ones](waits-fill-a-scheduler-class.md)
 - [Requests that waited for a multi-entry write could starve](writers-starve-behind-large-writes.md)

@@ -38,6 +38,7 @@ Common causes:
 - [`LPOP` overtook a blocked client while the head of its queue timed out](pop-overtakes-waiter-at-timeout.md)
 - [The recommended client timeouts lost the elements of blocking pops (partly fixed)](recommended-timeouts-lose-elements.md)
 - [A refused transaction corrupted a concurrent `COPY`](refused-transaction-corrupts-copy.md)
+- [After a refused WATCH, a pooled connection's next transaction got CROSSSLOT](refused-watch-causes-cross-slot.md)
 - [A refused WATCH left the next EXEC valid](refused-watch-leaves-exec-valid.md)
 - [The retry of a watched transaction that overload had refused ran unwatched](retried-exec-runs-unwatched.md)
 - [The retry of a committed transaction got null, although its ONCE token existed](retry-with-token-gets-null.md)
