@@ -49,6 +49,9 @@ type batch struct {
 	memory                    membudget.Reservation
 	// isDeferred is set if the result of a read was dropped, because too many replies wait for an earlier one.
 	isDeferred bool
+	// holdTimer is set if lastOutboxPosition is not 0.
+	holdTimer          *time.Timer
+	lastOutboxPosition uint64
 }
 
 // submitBatches sends the next requests of each slot that has none in flight.
@@ -129,6 +132,7 @@ func (b *batch) addSuccessors() {
 // HandleResult implements shardclient.Handler. Another goroutine may own the connection.
 func (b *batch) HandleResult(call *shardclient.Call) {
 	result := &call.Result
+	b.startHoldTimer(result)
 	if !b.AdmitReply(measureResult(result.Payload, result.Stream)) {
 		b.dropResult()
 	}
@@ -227,7 +231,7 @@ func (c *connection) applyResult(b *batch) {
 		} else {
 			r.reply, payload = append(r.reply, payload[:length]...), payload[length:]
 		}
-		w.holdForOutbox(e)
+		w.holdForOutbox(e, b)
 		c.observeReply(e, b.detail)
 		c.finishTracking(r, result, index)
 		w.chargeReply(r)
@@ -294,7 +298,7 @@ func (b *batch) releaseBatch() {
 	b.work.unsentBytes.Add(-int64(b.memory.GetBytes()))
 	b.memory.Release()
 	b.connection, b.work, b.first, b.nextFinished, b.isDeferred = nil, nil, nil, nil, false
-	b.call.Request, b.call.Result = shardclient.Request{}, shardclient.Result{}
+	b.call.Request, b.call.Result, b.holdTimer = shardclient.Request{}, shardclient.Result{}, nil
 	b.commands, b.payload = recycleBuffer(b.commands, maxPooledBufferBytes), recycleBuffer(b.payload, maxPooledRequestBytes)
 	b.detail, b.lengths = b.detail[:0], b.lengths[:0]
 	batchPool.Put(b)

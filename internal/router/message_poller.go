@@ -1,6 +1,8 @@
 package router
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"io"
 	"slices"
@@ -27,6 +29,8 @@ const (
 
 var errMessagesLost = outcome.NewFailure("ERR the message log has dropped messages that the router had not read")
 
+var errMessageTooLarge = outcome.NewFailure("ERR the message of a script exceeds the size limit of the cluster-wide channels")
+
 type pollerKey struct {
 	slot      slot.ID
 	principal *shardclient.Principal
@@ -52,6 +56,8 @@ type messagePoller struct {
 	topics, patterns map[wire.Topic]map[*subscription]struct{}
 	// cursor is the position up to which all active subscriptions have their messages, or 0 before the first result.
 	cursor uint64
+	// logEnd is that of the last result.
+	logEnd uint64
 	// The leader has acknowledged baseVersion of the topics, or nothing if that is 0. changed holds the version of each later change.
 	baseVersion, version uint64
 	changed              map[wire.Topic]uint64
@@ -150,6 +156,38 @@ func (p *messagePoller) getPositionLocked(s *subscription) uint64 {
 		return max(s.position, p.cursor)
 	}
 	return s.position
+}
+
+// requestPoll returns a version of the topics that only a later poll registers.
+func (p *messagePoller) requestPoll(topic wire.Topic) (version uint64) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.recordChange(topic)
+	return p.version
+}
+
+func (p *messagePoller) getProgress() (cursor, logEnd, registeredVersion uint64) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.cursor, p.logEnd, p.registeredVersion
+}
+
+// waitForEarlierMessages returns once each poller, which has the given topic, has queued all messages that were committed before the call.
+// It omits a poller whose leader does not answer within unsubscribeTimeout.
+func waitForEarlierMessages(ctx context.Context, topics map[*messagePoller]wire.Topic) {
+	for logEnds := (map[*messagePoller]uint64{}); len(topics) > 0; {
+		versions := pollerVersions{}
+		for p, topic := range topics {
+			versions[p] = p.requestPoll(topic)
+		}
+		waitForRegistration(ctx, versions, unsubscribeTimeout)
+		for p, version := range versions {
+			cursor, logEnd, registeredVersion := p.getProgress()
+			if logEnds[p] = cmp.Or(logEnds[p], logEnd); registeredVersion < version || cursor >= min(logEnds[p], logEnd) {
+				delete(topics, p)
+			}
+		}
+	}
 }
 
 func (p *messagePoller) runPolls(lifetime context.Context) {
@@ -309,7 +347,7 @@ func (p *messagePoller) applyBatch(poll *wire.Poll, joining []*subscription, bat
 	for index := range batch.Messages {
 		p.deliverMessage(&batch.Messages[index])
 	}
-	p.baseVersion, p.cursor = poll.Version, batch.Cursor
+	p.baseVersion, p.cursor, p.logEnd = poll.Version, batch.Cursor, batch.LogEnd
 	p.recordRegistration(poll.Version)
 	for _, s := range slices.DeleteFunc(joining, func(s *subscription) bool { return s.state == subscriptionEnded }) {
 		s.state, s.position = subscriptionActive, batch.LogEnd
@@ -319,11 +357,20 @@ func (p *messagePoller) applyBatch(poll *wire.Poll, joining []*subscription, bat
 
 func (p *messagePoller) deliverMessage(message *wire.LogMessage) {
 	channel := string(message.Channel)
+	// A queued slice of the poll's reply would retain all its other messages, without a charge.
+	var payload []byte
 	deliverToAll := func(subscriptions map[*subscription]struct{}) {
 		for s := range subscriptions {
-			if s.state == subscriptionActive && message.Position > s.position {
+			switch {
+			case s.state != subscriptionActive || message.Position <= s.position:
+			case message.IsLost:
+				p.endSubscription(s, errMessageTooLarge)
+			default:
+				if payload == nil {
+					payload = bytes.Clone(message.Payload)
+				}
 				s.pushes.addPush(push{
-					receiver: s, channel: channel, payload: message.Payload, sharedBytes: len(message.Payload) / len(subscriptions), position: message.Position,
+					receiver: s, channel: channel, payload: payload, sharedBytes: (len(channel) + len(payload)) / len(subscriptions), position: message.Position,
 				})
 			}
 		}

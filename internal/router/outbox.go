@@ -23,6 +23,8 @@ const (
 	maxForwardBytes = 256 << 10
 	// minForwardDuration is the least time for which a reply waits for its messages.
 	minForwardDuration = 150 * time.Millisecond
+	// maxHoldDuration bounds the wait of a message for the earlier commands of its connection, so that its outbox still has it.
+	maxHoldDuration = keyspace.MessageRetentionMillis * time.Millisecond * 3 / 4
 )
 
 // outboxPosition is the last outbound message of one command.
@@ -37,12 +39,32 @@ type forwarding struct {
 	isReleased atomic.Bool
 }
 
-// holdForOutbox removes the prefix of wire.AppendOutboxPrefix from the reply of e.
-func (w *workspace) holdForOutbox(e *entry) {
+// startHoldTimer forwards the messages of result after maxHoldDuration, unless advanceForwarding has begun that by then.
+// It needs no turn of the connection, which may be waiting for its client.
+func (b *batch) startHoldTimer(result *shardclient.Result) {
+	var last uint64
+	for index, payload := 0, result.Payload; index < result.Count; index++ {
+		length := len(payload)
+		if index < len(result.Lengths) {
+			length = result.Lengths[index]
+		}
+		position, _ := wire.CutOutboxPrefix(payload[:length])
+		last, payload = max(last, position), payload[length:]
+	}
+	if b.lastOutboxPosition = last; last != 0 {
+		r, principal, positions := b.connection.router, b.call.Request.Principal, []outboxPosition{{b.call.Request.Slot, last}}
+		b.holdTimer = time.AfterFunc(maxHoldDuration, func() { r.forwardWithRetries(principal, positions) })
+	}
+}
+
+// holdForOutbox removes the prefix of wire.AppendOutboxPrefix from the reply of e, which is part of b.
+func (w *workspace) holdForOutbox(e *entry, b *batch) {
 	r := &e.Request
 	if r.outboxPosition, r.reply = wire.CutOutboxPrefix(r.reply); r.outboxPosition != 0 {
 		e.IsHeld = true
-		w.heldCount++
+		if w.heldCount++; r.outboxPosition == b.lastOutboxPosition {
+			r.holdTimer = b.holdTimer
+		}
 	}
 }
 
@@ -66,6 +88,9 @@ func (c *connection) advanceForwarding() {
 	positions := make([]outboxPosition, len(entries))
 	for index, e := range entries {
 		positions[index] = outboxPosition{e.Slot, e.Request.outboxPosition}
+		if e.Request.holdTimer != nil {
+			e.Request.holdTimer.Stop()
+		}
 	}
 	f, principal := &forwarding{entries: entries}, c.principal
 	releaseReplies := func() {
@@ -149,7 +174,11 @@ func (r *Router) forwardPage(ctx context.Context, principal *shardclient.Princip
 			return nil, errUnexpectedReply
 		}
 		for ; len(page.messages) > 0 && page.messages[0].Position <= position; page.messages = page.messages[1:] {
-			messages = append(messages, page.messages[0])
+			message := page.messages[0]
+			if len(message.Channel)+len(message.Payload) > forwarded.MaxMessageBytes {
+				message.Payload, message.IsLost = nil, true
+			}
+			messages = append(messages, message)
 		}
 		if page.through < position {
 			break
@@ -176,7 +205,7 @@ func (r *Router) sendForward(ctx context.Context, principal *shardclient.Princip
 	return batch, err
 }
 
-// outboxPage holds the retained outbound messages of a user from a cursor up to the position through.
+// outboxPage holds the retained outbound messages of a slot from a cursor up to the position through.
 type outboxPage struct {
 	messages []wire.LogMessage
 	through  uint64

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"context"
 	"slices"
 	"sync"
 
@@ -18,11 +19,13 @@ const (
 // push is an event for a connection from a shard stream or a messagePoller. Exactly one of its pointers is set.
 type push struct {
 	invalidated *trackedKey
+	// delivered is closed once the earlier pushes have been delivered.
+	delivered chan struct{}
 	// ended may miss a message, and receiver has the message payload.
 	ended, receiver *subscription
 	channel         string
 	payload         []byte
-	// sharedBytes is the connection's part of the memory of payload, which all its receivers share.
+	// sharedBytes is the connection's part of the memory of channel and payload, which all its receivers share.
 	sharedBytes int
 	// position is in the message log, and pushedPosition replaces it for a pushedSubscription.
 	position       uint64
@@ -60,12 +63,25 @@ func (q *pushQueue) addPush(p push) {
 			go q.connection.socket.Kill()
 			return
 		}
-		q.messageBytes += len(p.payload) + pushOverheadBytes
+		q.messageBytes += len(p.channel) + len(p.payload) + pushOverheadBytes
 		q.memory.Grow(p.sharedBytes + pushOverheadBytes)
 	}
 	q.pushes = append(q.pushes, p)
 	if q.connection.socket.Signal(clientconn.EventWoken) {
 		go q.connection.serveEvents()
+	}
+}
+
+// waitForDelivery is for a task with waitsForPushes.
+func (q *pushQueue) waitForDelivery(ctx context.Context) {
+	if !q.hasPush() {
+		return
+	}
+	delivered := make(chan struct{})
+	q.addPush(push{delivered: delivered})
+	select {
+	case <-delivered:
+	case <-ctx.Done():
 	}
 }
 
@@ -76,7 +92,7 @@ func (q *pushQueue) takePush() push {
 	p := q.pushes[0]
 	q.pushes[0], q.pushes = push{}, q.pushes[1:]
 	if p.receiver != nil {
-		q.messageBytes -= len(p.payload) + pushOverheadBytes
+		q.messageBytes -= len(p.channel) + len(p.payload) + pushOverheadBytes
 		q.memory.Grow(-p.sharedBytes - pushOverheadBytes)
 	}
 	return p
@@ -119,6 +135,8 @@ func (c *connection) deliverPushes() {
 		switch p := c.pushes.takePush(); {
 		case p.invalidated != nil:
 			c.deliverInvalidation(p.invalidated)
+		case p.delivered != nil:
+			close(p.delivered)
 		case p.ended != nil && p.ended.pushed != nil:
 			c.renewSubscription(p.ended.pushed)
 		case p.ended != nil:

@@ -245,7 +245,7 @@ func (c *connection) cancelSubscriptions() {
 	}
 }
 
-// handleUnsubscribe replies once the counts of subscribers omit the channels. It does not fail in an outage.
+// handleUnsubscribe first delivers the messages that were published before it. It does not fail in an outage.
 func handleUnsubscribe(c *connection, cmd *command.Command, args [][]byte) error {
 	kind := topicKinds[cmd.Name]
 	var channels []string
@@ -263,7 +263,28 @@ func handleUnsubscribe(c *connection, cmd *command.Command, args [][]byte) error
 	if len(channels) == 0 {
 		return c.queueReply(session.Push{cmd.Name, nil, c.countSubscriptions(kind)})
 	}
-	versions := pollerVersions{}
+	topics := map[*messagePoller]wire.Topic{}
+	for _, channel := range channels {
+		if s := c.subscriptions[wire.Topic{Kind: kind, Name: channel}]; s != nil && s.poller != nil {
+			topics[s.poller] = s.topic
+		}
+	}
+	if len(topics) == 0 {
+		return c.unsubscribeFromChannels(cmd, args, channels)
+	}
+	pushes := c.pushes
+	err := c.startTask(args, func(ctx context.Context, args [][]byte) taskResult {
+		waitForEarlierMessages(ctx, topics)
+		pushes.waitForDelivery(ctx)
+		return func() error { return c.unsubscribeFromChannels(cmd, args, channels) }
+	})
+	c.work.task.waitsForPushes = true
+	return err
+}
+
+// unsubscribeFromChannels replies once the counts of subscribers omit the channels.
+func (c *connection) unsubscribeFromChannels(cmd *command.Command, args [][]byte, channels []string) error {
+	kind, versions := topicKinds[cmd.Name], pollerVersions{}
 	for _, channel := range channels {
 		if s := c.subscriptions[wire.Topic{Kind: kind, Name: channel}]; s != nil {
 			if c.cancelSubscription(s); s.poller != nil {

@@ -15,9 +15,11 @@ type task struct {
 	cancel context.CancelFunc
 	// isBlocking lets a stopping router cancel the task.
 	isBlocking bool
-	inputBytes int
-	isDone     atomic.Bool
-	finish     taskResult
+	// waitsForPushes cancels the task once the connection delivers no more pushes.
+	waitsForPushes bool
+	inputBytes     int
+	isDone         atomic.Bool
+	finish         taskResult
 }
 
 // taskResult runs on the owner of the connection, and has the duties of a handler.
@@ -49,7 +51,7 @@ func (c *connection) launchTask() {
 	}
 	// A client that has closed its connection would lose the element of a blocking pop.
 	c.isDraining = c.isDraining || c.isInputClosed && t.isBlocking
-	if (c.isDraining || c.isHandingOver) && t.isBlocking || c.isInputClosed && c.isTaskWrite {
+	if (c.isDraining || c.isHandingOver) && t.isBlocking || c.isInputClosed && c.isTaskWrite || c.isDraining && t.waitsForPushes {
 		t.cancel()
 	}
 	if t.run != nil {

@@ -40,6 +40,8 @@ type request struct {
 	usesChannels bool
 	// outboxPosition is that of the last message that the request has left for forwarding, or 0.
 	outboxPosition uint64
+	// holdTimer is that of the batch, if the request has its last outbound message.
+	holdTimer *time.Timer
 	// watches is the connection's at the arrival, or nil.
 	watches *watchSet
 	script  scriptUse

@@ -40,8 +40,7 @@ func runClusterPublish(c *command.Context) error {
 		return err
 	}
 	subscriberCount := 0
-	user, forwardsOutbox := b.routed.origin.GetOutboxUser()
-	hasOutbox := forwardsOutbox && c.ClusterVersion.Supports(clusterversion.MessageLogs)
+	hasOutbox := b.routed.origin.ForwardsOutbox() && c.ClusterVersion.Supports(clusterversion.MessageLogs)
 	// A script does not wait for the earlier commands of its pipeline, so it needs the outbox in any slot.
 	isScript := b.operation.flags&command.MayRunScript != 0
 	switch target := b.operation.route; {
@@ -51,7 +50,7 @@ func runClusterPublish(c *command.Context) error {
 	case target.slot == wire.ClusterChannelSlot && (!isScript || !hasOutbox):
 		subscriberCount, err = b.publishMessage(keyspace.Message{Kind: keyspace.ClusterMessage, Channel: c.Args[1], Payload: c.Args[2]})
 	case hasOutbox:
-		_, err = b.appendMessage(keyspace.Message{Kind: keyspace.OutboundMessage, User: []byte(user), Channel: c.Args[1], Payload: c.Args[2]})
+		_, err = b.appendMessage(keyspace.Message{Kind: keyspace.OutboundMessage, Channel: c.Args[1], Payload: c.Args[2]})
 	default:
 		_, err = b.prepareMessage(wire.ClusterChannel, c.Args[1], c.Args[2], b.routed.origin)
 	}
@@ -112,7 +111,7 @@ func prefixOutboxPosition(c *command.Context, mark resp.Mark) {
 			result := resp.Writer{Protocol: c.Reply.Protocol}
 			result.MoveFrom(c.Reply, mark, c.Reply.GetMark())
 			c.Reply.Truncate(mark)
-			c.Reply.WriteRaw(wire.AppendOutboxPrefix(nil, message.Position))
+			c.Reply.WriteRaw(wire.AppendOutboxPrefix(nil, message.OutboxID))
 			c.Reply.MoveFrom(&result, resp.Mark{}, result.GetMark())
 			return
 		}

@@ -11,9 +11,6 @@ import (
 	"github.com/slotkv/slotkv/internal/shardclient/wire"
 )
 
-// messageMemoryDivisor derives the largest stored message from client memory. A poll is charged for four copies of it, and may lease three quarters.
-const messageMemoryDivisor = 6
-
 // publishRecoveryTimeout is far below messageindex.RecoveryTimeout, because a slow router would otherwise stall all publishers.
 const publishRecoveryTimeout = 100 * time.Millisecond
 
@@ -35,8 +32,13 @@ func (b *batch) appendMessage(message keyspace.Message) (subscriberCount int, _ 
 	} else if context.IsDiskFull {
 		return 0, outcome.NewRefusal(outcome.DiskFull)
 	}
+	// admitOperation has checked only writes, and a direct SPUBLISH becomes one here.
+	if op := &b.operation; !b.request.IsWrite && op.shard.IsThrottled(op.route.slot) {
+		op.shard.RecordRefusal(op.route.slot)
+		return 0, outcome.NewRefusal(outcome.Throttled)
+	}
 	// A message that no poll can read would hold up all later ones of the slot.
-	if byteCount, limit := len(message.Channel)+len(message.Payload), int(b.server.bufferBudget.LimitBytes/messageMemoryDivisor); byteCount > limit {
+	if byteCount, limit := len(message.Channel)+len(message.Payload), shardservice.GetMaxMessageBytes(&b.server.bufferBudget); byteCount > limit {
 		return 0, command.Errorf("ERR message size in bytes is %d, which exceeds the limit of %d for this node's --memory", byteCount, limit)
 	}
 	if b.reportsRoutedCounts() && message.Kind != keyspace.OutboundMessage && shard.AwaitsSubscriptions(context, publishRecoveryTimeout) {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/slotkv/slotkv/internal/server/shardservice"
 	"github.com/slotkv/slotkv/internal/shardclient/wire"
 )
 
@@ -39,7 +40,7 @@ func TestPollsPassLargeMessagesWithinClientMemory(t *testing.T) {
 	}
 	var batch wire.MessageBatch
 	require.NoError(t, batch.Decode(sendPoll().Payload))
-	require.Contains(t, publisher.call("SPUBLISH {b}news "+strings.Repeat("x", memoryBytes/messageMemoryDivisor)), "-ERR message size")
+	require.Contains(t, publisher.call("SPUBLISH {b}news "+strings.Repeat("x", shardservice.GetMaxMessageBytes(&s.findLeader().server.bufferBudget))), "-ERR message size")
 	for range 10 {
 		publisher.requireExchange("SPUBLISH {b}other "+strings.Repeat("x", messageBytes), ":0")
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/resp"
 	"github.com/slotkv/slotkv/internal/server/refusal"
+	"github.com/slotkv/slotkv/internal/shardclient/wire"
 )
 
 // scriptedThrottle is exhausted for its next refusalCount checks.
@@ -101,4 +102,19 @@ func TestExpiryIsNotChargedToTheThrottle(t *testing.T) {
 func TestSubscriptionBehindARefusedWriteIsAccepted(t *testing.T) {
 	s, _ := startThrottledShard(t, 1)
 	s.connect().requireExchange("SET {b} 1", "-"+throttledText, "SSUBSCRIBE {b}news", "*3 $10 ssubscribe $7 {b}news :1")
+}
+
+func TestThrottleRefusesAPublicationThatIsStored(t *testing.T) {
+	s, throttle := startThrottledShard(t, 0)
+	client := s.connect().switchToRESP3()
+	throttle.refusalCount.Store(1000)
+	client.requireExchange("SPUBLISH {b} m", ":0")
+	stream := openTestStream(t, s.findLeader())
+	poll := wire.Poll{FilterNumber: 1, Version: 1, Topics: []wire.TopicCount{{Topic: wire.Topic{Name: "{b}"}, SubscriberCount: 1}}}
+	request := wire.Request{Mode: wire.ModePoll, Slot: slotOfB, Payload: poll.AppendPayload(nil)}
+	require.Equal(t, wire.StatusOK, stream.receiveReply(stream.sendRequest(request)).Status)
+	client.requireExchange("SPUBLISH {b} m", "-"+throttledText)
+	s.connect().switchToRESP3().requireExchange("MULTI", "+OK", "SPUBLISH {b} m", "+QUEUED", "EXEC", "-"+throttledText)
+	throttle.refusalCount.Store(0)
+	waitUntil(t, "a retry executes", func() bool { return client.call("SPUBLISH {b} m") == ":1" })
 }

@@ -1,10 +1,6 @@
 package keyspace
 
-import (
-	"encoding/binary"
-
-	"github.com/slotkv/slotkv/internal/base/slot"
-)
+import "encoding/binary"
 
 // A slot's message log holds its latest published messages at consecutive positions. It is ordinary data of the slot, so
 // commits, failovers and migrations keep it. It exists from the first OpenMessageLog on, and the lock of MessageLogKey guards it.
@@ -19,6 +15,8 @@ const (
 	// positionsPerMillisecond derives the first position from the time, so a log that a forced recovery has lost restarts above its old end.
 	positionsPerMillisecond = 1000
 	messageOverheadBytes    = 32
+	// lostMessageFlag is part of the stored kind.
+	lostMessageFlag = 0x80
 )
 
 var (
@@ -37,21 +35,25 @@ const (
 	ShardMessage MessageKind = iota
 	// ClusterMessage is the kind of PUBLISH in the slot of the cluster-wide channels.
 	ClusterMessage
-	// OutboundMessage is the kind of PUBLISH in any other slot, or in a script. A router of its User forwards it.
+	// OutboundMessage is the kind of PUBLISH in any other slot, or in a script. A router forwards it.
 	OutboundMessage
 )
 
 // Message is a record of a message log.
 type Message struct {
-	Kind                   MessageKind
-	User, Channel, Payload []byte
+	Kind             MessageKind
+	Channel, Payload []byte
+	// OutboxID is set by AppendMessage for an OutboundMessage.
+	OutboxID uint64
+	// IsLost replaces a Payload that the slot cannot store. The subscribers of Channel are disconnected.
+	IsLost bool
 }
 
 // AppendedMessage identifies a message that a transaction has appended.
 type AppendedMessage struct {
-	Position uint64
-	Kind     MessageKind
-	Channel  string
+	Position, OutboxID uint64
+	Kind               MessageKind
+	Channel            string
 }
 
 // MessageLog is the header of a log, which holds the positions in (Start, End]. Those up to Boundary form the older generation.
@@ -61,8 +63,8 @@ type MessageLog struct {
 	RotateAtMillis, ByteCount int64
 	// FilterCount tells the next leader how many sets of subscriptions it must expect.
 	FilterCount int64
-	// LastOutbound is the position of the last OutboundMessage, or 0.
-	LastOutbound uint64
+	// These correspond to Start, Boundary and End for the IDs of the outbound messages.
+	OutboxStart, OutboxBoundary, OutboxEnd uint64
 }
 
 func (l *MessageLog) isEmpty() bool { return l.Start == l.End }
@@ -116,21 +118,22 @@ func (t *Transaction) AppendMessage(message Message) {
 	if log.isEmpty() {
 		log.RotateAtMillis = t.NowMillis + MessageRetentionMillis
 		t.requestSweep(log.RotateAtMillis)
-	} else if log.ByteCount >= MessageRetentionBytes && log.LastOutbound <= log.Start {
+	} else if log.ByteCount >= MessageRetentionBytes && log.OutboxStart == log.OutboxEnd {
 		t.rotateMessages(&log)
 	}
 	if log.End++; message.Kind == OutboundMessage {
-		log.LastOutbound = log.End
+		message.OutboxID = t.addToOutbox(&log)
 	}
-	log.ByteCount += int64(len(message.User) + len(message.Channel) + len(message.Payload) + messageOverheadBytes)
+	log.ByteCount += int64(len(message.Channel) + len(message.Payload) + messageOverheadBytes)
 	t.putMessageLog(&log)
-	t.valueBuffer = append(t.valueBuffer[:0], byte(message.Kind))
-	for _, field := range [...][]byte{message.User, message.Channel} {
-		t.valueBuffer = append(binary.AppendUvarint(t.valueBuffer, uint64(len(field))), field...)
+	if t.valueBuffer = append(t.valueBuffer[:0], byte(message.Kind)); message.IsLost {
+		t.valueBuffer[0] |= lostMessageFlag
 	}
+	t.valueBuffer = binary.AppendUvarint(t.valueBuffer, message.OutboxID)
+	t.valueBuffer = append(binary.AppendUvarint(t.valueBuffer, uint64(len(message.Channel))), message.Channel...)
 	t.keyBuffer = appendMessageKey(t.keyBuffer[:0], log.End)
 	t.Txn.PutParts(t.keyBuffer, t.valueBuffer, message.Payload)
-	t.AppendedMessages = append(t.AppendedMessages, AppendedMessage{log.End, message.Kind, string(message.Channel)})
+	t.AppendedMessages = append(t.AppendedMessages, AppendedMessage{log.End, message.OutboxID, message.Kind, string(message.Channel)})
 }
 
 // ReadMessage follows OpenMessageLog. The result is valid until the next use of the transaction.
@@ -140,12 +143,13 @@ func (t *Transaction) ReadMessage(position uint64) (message Message, exists bool
 	if !exists {
 		return message, false
 	}
-	message.Kind, encoded = MessageKind(encoded[0]), encoded[1:]
-	for _, field := range [...]*[]byte{&message.User, &message.Channel} {
-		length, lengthBytes := binary.Uvarint(encoded)
-		*field, encoded = encoded[lengthBytes:][:length], encoded[lengthBytes:][length:]
+	message.Kind, message.IsLost, encoded = MessageKind(encoded[0]&^lostMessageFlag), encoded[0]&lostMessageFlag != 0, encoded[1:]
+	var channelBytes uint64
+	for _, field := range [...]*uint64{&message.OutboxID, &channelBytes} {
+		value, valueBytes := binary.Uvarint(encoded)
+		*field, encoded = value, encoded[valueBytes:]
 	}
-	message.Payload = encoded
+	message.Channel, message.Payload = encoded[:channelBytes], encoded[channelBytes:]
 	return message, true
 }
 
@@ -162,6 +166,7 @@ func (t *Transaction) rotateMessages(log *MessageLog) {
 			t.Txn.Delete(appendMessageKey(t.keyBuffer[:0], position))
 		}
 	}
+	t.rotateOutbox(log)
 	log.Start, log.Boundary, log.RotateAtMillis, log.ByteCount = log.Boundary, log.End, t.NowMillis+MessageRetentionMillis, 0
 }
 
@@ -178,19 +183,4 @@ func (t *Transaction) sweepMessages() {
 		t.rotateMessages(&log)
 		t.putMessageLog(&log)
 	}
-}
-
-// GetForwardedPosition returns the position in slot source of the last OutboundMessage of user that this slot has received, or 0.
-func (t *Transaction) GetForwardedPosition(source slot.ID, user string) uint64 {
-	t.requireTag(messageLogTag)
-	return getCounter(t.Txn, encodeForwardedKey(source, user))
-}
-
-// SetForwardedPosition follows GetForwardedPosition.
-func (t *Transaction) SetForwardedPosition(source slot.ID, user string, position uint64) {
-	t.putCounter(encodeForwardedKey(source, user), position)
-}
-
-func encodeForwardedKey(source slot.ID, user string) []byte {
-	return append(binary.BigEndian.AppendUint16([]byte{messagePrefix, 'f'}, uint16(source)), user...)
 }

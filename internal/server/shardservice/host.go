@@ -55,8 +55,8 @@ type BatchConfig struct {
 type Origin interface {
 	// Subscriber receives the cluster-wide messages that the request commits outside wire.ClusterChannelSlot.
 	pubsub.Subscriber
-	// GetOutboxUser returns the request's user and wire.Request.ForwardsOutbox. If that is set, the outbox replaces Subscriber.
-	GetOutboxUser() (user string, forwardsOutbox bool)
+	// ForwardsOutbox returns wire.Request.ForwardsOutbox. If that is set, the outbox replaces Subscriber.
+	ForwardsOutbox() bool
 	// GetInputBytes returns the client memory that the request's payload holds.
 	GetInputBytes() int
 	// CheckStart precedes each run of an operation, under its locks. Its error becomes that of the operation.

@@ -1,6 +1,7 @@
 package shardservice
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -96,7 +97,9 @@ func writeMessages(context *command.Context, positions []uint64, through uint64,
 		message, exists := context.ReadMessage(position)
 		if exists && isSelected(&message) {
 			kind := min(wire.TopicKind(message.Kind), wire.ClusterChannel)
-			header = (&wire.LogMessage{Position: position, Kind: kind, Channel: message.Channel, Payload: message.Payload}).AppendFieldHeader(header[:0])
+			header = (&wire.LogMessage{
+				Position: cmp.Or(message.OutboxID, position), Kind: kind, Channel: message.Channel, Payload: message.Payload, IsLost: message.IsLost,
+			}).AppendFieldHeader(header[:0])
 			// The rest of the batch must not make the reply copy a large payload.
 			context.Reply.Reserve(len(header) + len(message.Payload) + batchTrailerBytes)
 			context.Reply.WriteRaw(header)

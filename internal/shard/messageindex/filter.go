@@ -18,8 +18,13 @@ const (
 	maxMatchCount = 4096
 	// maxBacktrackedBytes bounds the work of matching one message, which is up to that times the size of its channel.
 	maxBacktrackedBytes = 64 << 10
-	// These estimate a filter with its waiting poll, and each of its topics.
+	// These estimate a filter with its waiting poll and maxUnchargedMatchCount matches, and each of its topics.
 	filterOverheadBytes, topicOverheadBytes = 2 << 10, 512
+	maxUnchargedMatchCount                  = 16
+	// matchBytes includes the unused capacity of Filter.matches.
+	matchBytes = 32
+	// maxAdoptedExcessPercent above the limit of memory holds the topics that both routers of a handover have.
+	maxAdoptedExcessPercent = 100
 )
 
 var errMemory = outcome.NewRefusal(outcome.Memory).WithDetailf("the memory for watched keys and subscriptions is exhausted")
@@ -54,6 +59,8 @@ type Filter struct {
 	// matches lists all positions after indexedAfter whose message has matched a topic, in ascending order.
 	matches      []match
 	indexedAfter uint64
+	// chargedMatchCount matches are part of memory.
+	chargedMatchCount int
 	// wake is set while a poll waits.
 	wake        func()
 	memory      membudget.Reservation
@@ -133,6 +140,8 @@ func (f *Filter) setCounts(counts wire.TopicCount) outcome.Error {
 		return outcome.Error{}
 	case entry == nil && s.backtrackedBytes+backtrackedBytes > maxBacktrackedBytes:
 		return errPatternCost
+	case counts.AdoptedCount > 0 && !f.memory.Budget.IsExceededBy(maxAdoptedExcessPercent):
+		f.memory.Grow(byteCount)
 	case !f.memory.TryGrow(byteCount):
 		return errMemory
 	}
@@ -180,7 +189,7 @@ func (f *Filter) closeLocked() {
 		stopWatch()
 	}
 	delete(f.slot.filters, f.id)
-	f.topics = nil
+	f.topics, f.matches, f.chargedMatchCount = nil, nil, 0
 	f.memory.Release()
 	f.wakePoll()
 }
@@ -192,12 +201,18 @@ func (f *Filter) wakePoll() {
 	}
 }
 
+// addMatch drops the older half of the matches at maxMatchCount, or if more would use memory that subscriptions and watches may need.
 func (f *Filter) addMatch(added match) {
-	if len(f.matches) == maxMatchCount {
-		for _, dropped := range f.matches[:maxMatchCount/2] {
+	needsMemory := len(f.matches) == maxUnchargedMatchCount+f.chargedMatchCount
+	if len(f.matches) == maxMatchCount || needsMemory && f.memory.Budget.IsUnderPressure() {
+		droppedCount := len(f.matches) / 2
+		for _, dropped := range f.matches[:droppedCount] {
 			f.indexedAfter, dropped.subscribed.indexedAfter = dropped.position, dropped.position
 		}
-		f.matches = slices.Delete(f.matches, 0, maxMatchCount/2)
+		f.matches = slices.Delete(f.matches, 0, droppedCount)
+	} else if needsMemory {
+		f.memory.Grow(matchBytes)
+		f.chargedMatchCount++
 	}
 	f.matches = append(f.matches, added)
 	f.wakePoll()
@@ -206,8 +221,9 @@ func (f *Filter) addMatch(added match) {
 // dropDeliveredMatches follows a poll with cursor.
 func (f *Filter) dropDeliveredMatches(cursor uint64) {
 	f.indexedAfter = max(f.indexedAfter, cursor)
-	if f.matches = slices.DeleteFunc(f.matches, func(m match) bool { return m.position <= cursor }); len(f.matches) == 0 {
-		f.matches = nil
+	if f.matches = slices.DeleteFunc(f.matches, func(m match) bool { return m.position <= cursor }); len(f.matches) <= maxUnchargedMatchCount {
+		f.memory.Grow(-f.chargedMatchCount * matchBytes)
+		f.matches, f.chargedMatchCount = append([]match(nil), f.matches...), 0
 	}
 }
 

@@ -3,6 +3,7 @@ package wire
 import (
 	"encoding/binary"
 	"fmt"
+	"math"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/outcome"
@@ -108,10 +109,13 @@ func (p *Poll) Decode(payload []byte) error {
 // LogMessage is a record of the message log of Slot.
 type LogMessage struct {
 	// Slot is set only in ModeForward.
-	Slot             slot.ID
+	Slot slot.ID
+	// Position, like each cursor, is the ID of an outbound message in ModeReadOutbox and ModeForward.
 	Position         uint64
 	Kind             TopicKind
 	Channel, Payload []byte
+	// IsLost replaces a Payload that is too large for ClusterChannelSlot.
+	IsLost bool
 }
 
 // AppendField appends the message to an encoded MessageBatch.
@@ -123,7 +127,7 @@ func (m *LogMessage) AppendField(buffer []byte) []byte {
 func (m *LogMessage) AppendFieldHeader(buffer []byte) []byte {
 	var scratch [128]byte
 	header := appendUint(appendUint(appendUint(scratch[:0], 1, uint64(m.Slot)), 2, m.Position), 3, uint64(m.Kind))
-	header = appendLength(appendBytes(header, 4, m.Channel), 5, len(m.Payload))
+	header = appendLength(appendBytes(appendBool(header, 6, m.IsLost), 4, m.Channel), 5, len(m.Payload))
 	return append(appendLength(buffer, 1, len(header)+len(m.Payload)), header...)
 }
 
@@ -141,6 +145,8 @@ func (m *LogMessage) decodeFields(encoded []byte) error {
 			m.Channel = fields.getBytes()
 		case 5:
 			m.Payload = fields.getBytes()
+		case 6:
+			m.IsLost = fields.getBool()
 		}
 	}
 	return fields.err
@@ -164,6 +170,8 @@ type MessageBatch struct {
 	Lost    []Topic
 	// IsFilterUnknown replaces all other fields if the leader lacks the poll's BaseVersion.
 	IsFilterUnknown bool
+	// MaxMessageBytes, in the result of ModeForward, is the limit of the channel and payload of a message.
+	MaxMessageBytes int
 }
 
 // AppendPayload appends the encoded batch.
@@ -178,7 +186,7 @@ func (b *MessageBatch) AppendPayload(buffer []byte) []byte {
 	for _, topic := range b.Lost {
 		buffer = appendNested(buffer, 6, topic.appendFields(nil))
 	}
-	return appendBool(buffer, 7, b.IsFilterUnknown)
+	return appendUint(appendBool(buffer, 7, b.IsFilterUnknown), 8, uint64(b.MaxMessageBytes))
 }
 
 // Decode replaces b by the batch in payload, which its byte slices alias.
@@ -205,6 +213,8 @@ func (b *MessageBatch) Decode(payload []byte) error {
 			b.Lost = append(b.Lost, decodeTopicError(&fields).Topic)
 		case 7:
 			b.IsFilterUnknown = fields.getBool()
+		case 8:
+			b.MaxMessageBytes = int(min(fields.getUint64(), math.MaxInt))
 		}
 	}
 	return fields.getError("message batch")
@@ -223,8 +233,8 @@ func decodeTopicError(fields *fieldReader) (decoded TopicError) {
 	return decoded
 }
 
-// outboxMarker, which starts no RESP value, and a big-endian position precede the result of a command that has appended outbound
-// messages up to that position. They are part of the stored result, so a fence returns them too.
+// outboxMarker, which starts no RESP value, and a big-endian ID precede the result of a command that has appended outbound
+// messages up to that ID. They are part of the stored result, so a fence returns them too.
 const (
 	outboxMarker      = 0
 	outboxPrefixBytes = 1 + 8

@@ -44,7 +44,7 @@ const (
 	ModeSubscribe
 	// ModePoll has a Poll as its payload, and a MessageBatch as its result. It may wait for a message after StatusListening.
 	ModePoll
-	// ModeReadOutbox is ModePoll for the principal's outbound messages. It does not wait.
+	// ModeReadOutbox is ModePoll for the slot's outbound messages. It does not wait.
 	ModeReadOutbox
 	// ModeForward publishes the outbound messages of a MessageBatch in ClusterChannelSlot, each at most once. For a message
 	// with position 0, its result holds the last position that it has published of that slot.

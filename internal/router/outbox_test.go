@@ -1,0 +1,124 @@
+package router_test
+
+import (
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/redis/keyspace"
+	"github.com/slotkv/slotkv/internal/router"
+	"github.com/slotkv/slotkv/internal/server/auth"
+	"github.com/slotkv/slotkv/internal/testutil/clustertest"
+)
+
+// publishCounter publishes and returns the next value of the key a.
+const publishCounter = "EVAL local~n=redis.call('incr','a');redis.call('publish','c',n);return~n 1 a"
+
+func TestMessageOfAScriptDoesNotExpireBehindUnreadReplies(t *testing.T) {
+	requireVirtualTime(t)
+	const readCount = 30
+	r := startTwoShards(t, router.Config{})
+	publisher, subscriber := r.connectClient(), r.connectClient()
+	subscriber.callCommand("SUBSCRIBE c")
+	publisher.requireExchange("SET b "+strings.Repeat("x", 2<<20), "+OK")
+	publisher.sendCommands(append(slices.Repeat([]string{"GET b"}, readCount), publishCounter)...)
+	for range readCount {
+		time.Sleep(3 * keyspace.MessageRetentionMillis * time.Millisecond / readCount)
+		publisher.requireReplies("$2097152...")
+	}
+	publisher.requireReplies(":1")
+	publisher.requireExchange("PUBLISH c last", ":1")
+	subscriber.requireReplies(formatMessage("c", "1"), formatMessage("c", "last"))
+}
+
+func TestOversizedMessageOfAScriptDisconnectsOnlyItsSubscribers(t *testing.T) {
+	requireVirtualTime(t)
+	cluster := clustertest.Start(t, clustertest.Options{ShardCount: 2, MemoryBytes: 256 << 20})
+	cluster.MemoryBytes = 1 << 30
+	cluster.Restart(cluster.ListShardNodes(1)...)
+	cluster.WaitUntilReady()
+	r := startTestRouter(t, cluster, router.Config{})
+	publisher, affected, unaffected := r.connectClient(), r.connectClient(), r.connectClient()
+	affected.callCommand("SUBSCRIBE large")
+	unaffected.callCommand("SUBSCRIBE c")
+	publisher.requireExchange("EVAL redis.call('publish','large',string.rep('x',12*2^20)) 1 a", "$-1", publishCounter, ":1", "PUBLISH c last", ":1")
+	unaffected.requireReplies(formatMessage("c", "1"), formatMessage("c", "last"))
+	affected.requireClosed()
+}
+
+func TestScriptsPublishAfterAForcedRecoveryOfTheirShard(t *testing.T) {
+	requireVirtualTime(t)
+	r := startTwoShards(t, router.Config{})
+	publisher, subscriber := r.connectClient(), r.connectClient()
+	subscriber.callCommand("SUBSCRIBE c")
+	publisher.requireExchange(publishCounter, ":1")
+	time.Sleep(time.Second)
+	survivor := r.cluster.FindFollowers(1)[0]
+	r.cluster.Stop(survivor)
+	publisher.requireExchange(publishCounter, ":2", publishCounter, ":3")
+	r.cluster.Kill(slices.DeleteFunc(r.cluster.ListShardNodes(1), func(node *clustertest.Process) bool { return node == survivor })...)
+	r.cluster.Start(survivor)
+	time.Sleep(5 * time.Second)
+	clustertest.RequireSuccess(t, "force-recovery", "--seed", survivor.ClientAddress, "--accept-data-loss")
+	r.waitUntil("the survivor serves", func() bool { return r.connectClient().callCommand("GET a") == "$1 1" })
+	publisher.requireExchange(publishCounter, ":2", "PUBLISH c last", ":1")
+	for _, payload := range []string{"1", "2", "3", "2", "last"} {
+		subscriber.requireReplies(formatMessage("c", payload))
+	}
+}
+
+func TestScriptsOfTwoUsersPublishInTheOrderOfTheirCommits(t *testing.T) {
+	requireVirtualTime(t)
+	directory := t.TempDir()
+	require.NoError(t, auth.IssueCertificates(directory, []string{"127.0.0.1"}, 24*time.Hour))
+	usersFile, passwords := filepath.Join(directory, "users"), map[string]string{}
+	for name, role := range map[string]auth.Role{"admin": auth.RoleOperator, "game": auth.RoleApplication, "shop": auth.RoleApplication} {
+		password, err := auth.SetUser(usersFile, name, role)
+		require.NoError(t, err)
+		passwords[name] = password
+	}
+	args := []string{"--users-file", usersFile, "--tls-dir", auth.GetHostDirectory(directory, "127.0.0.1"), "--plaintext-clients"}
+	credentials := auth.ClientCredentials{User: "admin", Password: passwords["admin"]}
+	cluster := clustertest.Start(t, clustertest.Options{ShardCount: 2, NodeArgs: args, ControllerArgs: args[:4], Credentials: credentials})
+	r := startTestRouter(t, cluster, router.Config{})
+	connectAs := func(user string) *testClient {
+		client := r.connectClient()
+		client.requireExchange("AUTH "+user+" "+passwords[user], "+OK")
+		return client
+	}
+	game, shop, subscriber := connectAs("game"), connectAs("shop"), connectAs("game")
+	subscriber.callCommand("SUBSCRIBE c")
+	// The transactions delay the forwarding of the first message.
+	game.sendCommands(append(slices.Repeat([]string{"MULTI", "INCR b", "EXEC"}, 100), publishCounter)...)
+	r.waitUntil("the first script has committed", func() bool { return shop.callCommand("GET a") == "$1 1" })
+	shop.requireExchange(publishCounter, ":2")
+	subscriber.requireReplies(formatMessage("c", "1"), formatMessage("c", "2"))
+}
+
+func TestUnsubscribeFollowsTheMessagesThatWerePublishedBeforeIt(t *testing.T) {
+	requireVirtualTime(t)
+	r := startTwoShards(t, router.Config{})
+	paused, pause := startPausableRouter(r)
+	publisher, subscriber := r.connectClient(), paused.connectClient()
+	// The large messages need several polls, and exceed what the subscriber's socket accepts.
+	for _, padding := range []string{"", strings.Repeat("x", 300_000)} {
+		const messageCount = 40
+		subscriber.requireExchange("SUBSCRIBE c", "*3 $9 subscribe...")
+		pause.Lock()
+		for number := range messageCount {
+			publisher.requireExchange(fmt.Sprint("PUBLISH c ", number, padding), ":1")
+		}
+		subscriber.sendCommands("UNSUBSCRIBE c")
+		pause.Unlock()
+		time.Sleep(5 * time.Second)
+		for number := range messageCount {
+			subscriber.requireReplies(formatMessage("c", fmt.Sprint(number, padding)))
+		}
+		subscriber.requireReplies("*3 $11 unsubscribe $1 c :0")
+	}
+}
