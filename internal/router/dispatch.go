@@ -114,6 +114,7 @@ func (c *connection) dispatchCommand(args [][]byte) {
 	}
 	c.identity.ObserveCommand(cmd, c.work.now)
 	c.isTaskWrite = cmd.Has(command.Write|command.Admin) || cmd.Group == "scripting"
+	c.handshake.ObserveCommand(cmd.FullName, args)
 	c.handshake.HasPipelined = c.handshake.HasPipelined || !c.input.IsEmpty() && cmd.FullName != "auth"
 	switch entry := &c.router.commands[cmd.ID]; {
 	case c.transaction != nil && !entry.isNeverQueued:

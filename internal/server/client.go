@@ -101,6 +101,9 @@ func (c *client) rejectInvalidCommand(args [][]byte, err error) {
 }
 
 func (c *client) dispatchCommand(cmd *command.Command, args [][]byte) {
+	if c.handshake.ObserveCommand(cmd.FullName, args) {
+		c.updateLibrary()
+	}
 	b := c.batch
 	if err := c.checkPermitted(cmd); err != nil {
 		c.server.commandStats.GetCounters(cmd).RejectedCount.Add(1)

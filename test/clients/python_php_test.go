@@ -95,6 +95,7 @@ func checkPHPRedisFailures(t *testing.T, isRouted bool, requestsWithoutQuorum []
 	require.Equal(t, "exception EXECABORT", client.exchangeLine("rollback"))
 	require.Equal(t, "exception Error", client.exchangeLine("cluster rollback"))
 	require.Equal(t, "exception Error", client.exchangeLine("cluster rollback of mset"))
+	require.Equal(t, "exception Error", client.exchangeLine("pooled cluster rollback"))
 	require.Equal(t, "exception Error", client.exchangeLine("cluster long error"))
 	require.Equal(t, "[1]", client.exchangeLine("transaction"))
 	require.Equal(t, "2", client.exchangeLine("cluster write"))

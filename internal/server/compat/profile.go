@@ -3,6 +3,7 @@
 package compat
 
 import (
+	"bytes"
 	"maps"
 	"slices"
 	"strconv"
@@ -90,6 +91,16 @@ type Handshake struct {
 	HasSentHello bool
 	// HasPipelined is set once input has followed an unanswered command other than AUTH, which phpredis sends together with ECHO.
 	HasPipelined bool
+}
+
+// ObserveCommand clears HasPipelined at the ECHO with which phpredis takes a connection from its pool, because both of its
+// classes share that pool. It reports whether h has changed.
+func (h *Handshake) ObserveCommand(name string, args [][]byte) (hasChanged bool) {
+	if !h.HasPipelined || name != "echo" || !bytes.HasPrefix(args[1], []byte("phpredis:")) {
+		return false
+	}
+	h.HasPipelined = false
+	return true
 }
 
 // Profile is the set of behaviors of one connection. The zero value has none.

@@ -15,12 +15,23 @@ $connection->connect($host, (int) $port);
 $connection->pipeline()->exists($key)->exists($key)->exec();
 $cluster = new RedisCluster(null, [$seed]);
 $cluster->rawCommand($key, "CLIENT", "SETINFO", "LIB-NAME", "phpredis");
+
+function createClusterOnPooledConnection(string $host, int $port, string $key): RedisCluster
+{
+    $plain = new Redis();
+    $plain->pconnect($host, $port);
+    $plain->pipeline()->exists($key)->exists($key)->exec();
+    unset($plain);
+    return new RedisCluster(null, ["$host:$port"], 0, 0, true);
+}
+
 while (($line = fgets(STDIN)) !== false) {
     try {
         echo json_encode(match (trim($line)) {
             "rollback" => $connection->multi()->set($key, "text")->incr($key)->exec(),
             "cluster rollback" => (new RedisCluster(null, [$seed]))->multi()->set($key, "text")->incr($key)->exec(),
             "cluster rollback of mset" => (new RedisCluster(null, [$seed]))->multi()->mset([$key => "text"])->incr($key)->exec(),
+            "pooled cluster rollback" => createClusterOnPooledConnection($host, (int) $port, $key)->multi()->set($key, "text")->incr($key)->exec(),
             "cluster long error" => (new RedisCluster(null, [$seed]))->multi()->eval("error(string.rep('x', 9000))", [$key], 1)->get($key)->exec(),
             "pipelined long error" => $connection->pipeline()->multi()->eval("error(string.rep('x', 900))", [$key], 1)->exec()->echo("next")->exec(),
             "write" => $connection->incr($key),
