@@ -114,7 +114,8 @@ func TestThrottleRefusesAPublicationThatIsStored(t *testing.T) {
 	request := wire.Request{Mode: wire.ModePoll, Slot: slotOfB, Payload: poll.AppendPayload(nil)}
 	require.Equal(t, wire.StatusOK, stream.receiveReply(stream.sendRequest(request)).Status)
 	client.requireExchange("SPUBLISH {b} m", "-"+throttledText)
-	s.connect().switchToRESP3().requireExchange("MULTI", "+OK", "SPUBLISH {b} m", "+QUEUED", "EXEC", "-"+throttledText)
+	s.connect().switchToRESP3().requireExchange("MULTI", "+OK", "SPUBLISH {b} m", "+QUEUED",
+		"EXEC", "-EXECABORT Transaction rolled back because command 1 (spublish) failed: "+throttledText)
 	throttle.refusalCount.Store(0)
 	waitUntil(t, "a retry executes", func() bool { return client.call("SPUBLISH {b} m") == ":1" })
 }
