@@ -2,6 +2,7 @@ package archive
 
 import (
 	"errors"
+	"fmt"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -191,4 +192,34 @@ func TestSlowAnswerToAProbeAdmitsNoPartOfAWrongClock(t *testing.T) {
 	toTime := c.writeValues("expected")
 	c.writeValues("later")
 	c.requireRestoredValues(toTime, "expected")
+}
+
+func TestUnconfirmedSurvivorLeavesItsLostWritesRestorable(t *testing.T) {
+	c, _ := startClusterOnMachines(t, 1, true)
+	c.startArchive()
+	c.writeValues("kept")
+	c.waitUntilArchived()
+	survivor := c.FindFollowers(0)[0]
+	lostNodes := slices.DeleteFunc(c.ListShardNodes(0), func(node *clustertest.Process) bool { return node == survivor })
+	c.Kill(survivor)
+	time.Sleep(10 * time.Second)
+	lostAt := c.writeValues("lost")
+	c.waitUntilArchived()
+	c.Kill(lostNodes...)
+	c.Start(survivor)
+	time.Sleep(5 * time.Second)
+	clustertest.RequireSuccess(t, "force-recovery", "--seed", survivor.ClientAddress, "--accept-data-loss")
+	c.client = c.NewClient()
+	unconfirmedAt := c.writeValues("unconfirmed")
+	time.Sleep(30 * time.Second) // The survivor's timestamps pass lostAt.
+	c.Start(lostNodes...)
+	clustertest.WaitUntil(t, "the clock is confirmed", func() error {
+		report, err := backup.DescribeArchive(t.Context(), c.Admin)
+		if err == nil && len(report.Restorable) < 2 {
+			return fmt.Errorf("the report is %+v", report)
+		}
+		return err
+	})
+	c.requireRefusal("is inexact", unconfirmedAt)
+	c.requireRestoredValues(lostAt, "lost")
 }

@@ -92,13 +92,13 @@ func (c *coordinator) runStep(ctx context.Context) (hasWorked bool, _ error) {
 	c.progress = progress{state.Progress}
 	switch audit := c.getAuditResult(&state.Progress); {
 	case c.progress.RunID != c.target.RunID:
-		return true, c.startTimeline("")
+		return true, c.startTimeline(ctx, "")
 	case c.progress.Generation != c.Shard.GetReplica().GetStatus().Generation:
-		return true, c.startTimeline("the shard has had a forced recovery")
+		return true, c.startTimeline(ctx, "the shard has had a forced recovery")
 	case !audit.brokenSlots.IsEmpty():
-		return true, c.startTimeline(fmt.Sprintf("the archive lacks a file that slots %s need", audit.brokenSlots))
+		return true, c.startTimeline(ctx, fmt.Sprintf("the archive lacks a file that slots %s need", audit.brokenSlots))
 	case len(state.Changes) > maxOwnershipChanges:
-		return true, c.startTimeline(fmt.Sprintf("over %d migrations have ended while the archive was unreachable", maxOwnershipChanges))
+		return true, c.startTimeline(ctx, fmt.Sprintf("over %d migrations have ended while the archive was unreachable", maxOwnershipChanges))
 	}
 	if err := c.advanceBase(ctx); err != nil {
 		return true, err
@@ -111,7 +111,10 @@ func (c *coordinator) runStep(ctx context.Context) (hasWorked bool, _ error) {
 }
 
 // startTimeline gives up the log that the archive lacks. gapCause is empty for the first timeline of a run.
-func (c *coordinator) startTimeline(gapCause string) error {
+func (c *coordinator) startTimeline(ctx context.Context, gapCause string) error {
+	if err := c.observeArchivedEnd(ctx); err != nil {
+		return err
+	}
 	p := &c.progress
 	p.RunID, p.Generation = c.target.RunID, c.Shard.GetReplica().GetStatus().Generation
 	if gapCause != "" {
@@ -120,6 +123,23 @@ func (c *coordinator) startTimeline(gapCause string) error {
 	}
 	c.compactedSince, c.segmentDueAt = time.Time{}, time.Time{}
 	return c.Driver.CommitArchiveProgress(c.leader, protocol.KindStartTimeline, &p.ArchiveProgress)
+}
+
+// observeArchivedEnd keeps a new timeline from overlapping the earlier ones. An unconfirmed clock continues from the
+// last entry of the log, which precedes the end of the archive if the shard has lost entries.
+func (c *coordinator) observeArchivedEnd(ctx context.Context) error {
+	if c.Shard.GetClock().ReadPhysicalState().IsConfirmed {
+		return nil
+	}
+	root, err := c.locations.openRoot(ctx, c.target)
+	if err != nil {
+		return err
+	}
+	end, err := changelog.FindShardEnd(ctx, root, c.Shard.ID())
+	if err == nil {
+		c.Shard.GetClock().ObserveTimestamp(end)
+	}
+	return err
 }
 
 func (c *coordinator) commitProgress() error {
@@ -154,7 +174,7 @@ func (c *coordinator) archiveSegment(ctx context.Context) error {
 		result, err = c.requestSegment(ctx, request)
 	}
 	if errors.Is(err, errLogLost) || transport.HasCode(err, codeDiverged) {
-		return c.startTimeline(err.Error())
+		return c.startTimeline(ctx, err.Error())
 	} else if err != nil {
 		return err
 	}

@@ -72,8 +72,9 @@ func (h history) listInexactIntervals(slots slot.Set) (merged []interval) {
 	var intervals []interval
 	for _, marker := range h.inexactMarkers {
 		if !slices.ContainsFunc(h.inexactMarkers, marker.isClosedBy) {
+			isMarked := h.selectMarkedSpans(marker)
 			for _, span := range h.spans {
-				intervals = append(intervals, span.listMarkedIntervals(marker, slots)...)
+				intervals = append(intervals, span.listMarkedIntervals(marker, isMarked, slots)...)
 			}
 		}
 	}
@@ -88,16 +89,27 @@ func (h history) listInexactIntervals(slots slot.Set) (merged []interval) {
 	return merged
 }
 
+// selectMarkedSpans returns a predicate for the spans to which marker applies. A timeline with entries of the interval has its own
+// marker of that ID. Any other may hold entries that the shard has lost, and counts only if the interval covers times before its ID.
+func (h history) selectMarkedSpans(marker InexactMarker) func(*linkedSpan) bool {
+	hasMarker := map[hlc.Timestamp]bool{}
+	for _, other := range h.inexactMarkers {
+		if other.Shard == marker.Shard && other.ID == marker.ID {
+			hasMarker[other.Timeline] = true
+		}
+	}
+	return func(span *linkedSpan) bool {
+		return span.Shard == marker.Shard && (marker.Last != 0 || span.Timeline <= marker.Timeline) && (hasMarker[span.Timeline] || marker.First < marker.ID)
+	}
+}
+
 // listMarkedIntervals returns the times of the span that marker makes inexact for slots. They include those from a handoff to
 // the start of the span, if the timestamp of either is inexact.
-func (s *linkedSpan) listMarkedIntervals(marker InexactMarker, slots slot.Set) (intervals []interval) {
+func (s *linkedSpan) listMarkedIntervals(marker InexactMarker, isMarked func(*linkedSpan) bool, slots slot.Set) (intervals []interval) {
 	addInterval := func(first, last hlc.Timestamp) {
 		if first <= last {
 			intervals = append(intervals, interval{first, last})
 		}
-	}
-	isMarked := func(span *linkedSpan) bool {
-		return span.Shard == marker.Shard && (marker.Last != 0 || span.Timeline <= marker.Timeline)
 	}
 	first, markerLast := s.first, cmp.Or(marker.Last, math.MaxInt64)
 	for _, link := range s.links {

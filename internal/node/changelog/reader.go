@@ -189,6 +189,16 @@ func FindSpanEnd(ctx context.Context, root objectstore.Root, span *api.Span) (hl
 	return listed.end, err
 }
 
+// FindShardEnd returns the highest timestamp that root has of any span of shard, or 0.
+func FindShardEnd(ctx context.Context, root objectstore.Root, shard api.ShardID) (end hlc.Timestamp, _ error) {
+	reader := NewReader(root)
+	err := reader.RefreshShards(ctx, func(id api.ShardID) bool { return id == shard })
+	for _, span := range reader.listedSpans {
+		end = max(end, span.end)
+	}
+	return end, err
+}
+
 // readHead returns the zero value for a head that is absent or damaged.
 func (r *Reader) readHead(ctx context.Context, id api.SpanID) (idle head, _ error) {
 	err := readOptionalRecord(ctx, r.root, path.Join(formatLogPath(id), headName), &idle)
