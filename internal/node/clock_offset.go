@@ -39,6 +39,8 @@ const (
 	readWallClock = clockMethod("node.read_wall_clock")
 	// readConfirmedClock fails on release 0.5.0, which then counts as unconfirmed.
 	readConfirmedClock = clockMethod("node.read_confirmed_clock")
+	// reportClockStep makes the receiver probe within stepCheckInterval.
+	reportClockStep = transport.Method[api.Empty, api.Empty]("node.report_clock_step")
 )
 
 // clockMonitor compares the node's wall clock with those of its shard and of the next one. That links all shards at a constant cost for each node.
@@ -51,6 +53,8 @@ type clockMonitor struct {
 	initialMembers atomic.Pointer[[]string]
 	// offsetNanos is positive if this node is ahead.
 	offsetNanos atomic.Int64
+	// hasPeerStepped is set by reportClockStep, and cleared by the next probe.
+	hasPeerStepped atomic.Bool
 }
 
 func (m *clockMonitor) getOffset() time.Duration { return time.Duration(m.offsetNanos.Load()) }
@@ -58,12 +62,21 @@ func (m *clockMonitor) getOffset() time.Duration { return time.Duration(m.offset
 func (m *clockMonitor) measureOffsets(ctx context.Context) {
 	defer readWallClock.Handle(m.endpoint, func(context.Context, api.Empty) (hlc.Timestamp, error) { return hlc.ReadWallClock(), nil })()
 	defer readConfirmedClock.Handle(m.endpoint, m.serveConfirmedClock)()
-	var checkedOrigin hlc.Timestamp
+	defer reportClockStep.Handle(m.endpoint, func(context.Context, api.Empty) (api.Empty, error) {
+		m.hasPeerStepped.Store(true)
+		return api.Empty{}, nil
+	})()
+	var reports sync.WaitGroup
+	defer reports.Wait()
+	checkedOrigin := m.physical.ReadWallOrigin()
 	var probeDueAt time.Time
 	delays := backoff.Exponential{Min: stepCheckInterval / 2, Max: clockProbeInterval}
 	for clock.Sleep(ctx, clock.AlignPeriod(stepCheckInterval)) == nil {
 		origin := m.physical.ReadWallOrigin()
-		if m.physical.IsConfirmed() && origin.GetDurationSince(checkedOrigin).Abs() < minClockStep && time.Now().Before(probeDueAt) {
+		hasStepped, hasPeerStepped := origin.GetDurationSince(checkedOrigin).Abs() >= minClockStep, m.hasPeerStepped.Swap(false)
+		if hasStepped {
+			reports.Go(func() { m.reportStep(ctx) })
+		} else if m.physical.IsConfirmed() && !hasPeerStepped && time.Now().Before(probeDueAt) {
 			continue
 		}
 		checkedOrigin, probeDueAt = origin, time.Now().Add(delays.DrawDelay())
@@ -72,6 +85,20 @@ func (m *clockMonitor) measureOffsets(ctx context.Context) {
 			delays.Reset()
 		}
 	}
+}
+
+// reportStep calls the nodes that probe this one, because its step may have changed their majority. A lost call delays that by clockProbeInterval.
+func (m *clockMonitor) reportStep(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, clockProbeTimeout)
+	defer cancel()
+	peers := m.excludeSelf(m.listReplicas(-1))
+	concurrent.Collect(peers, len(peers)+1, func(address string) (api.Empty, error) {
+		return reportClockStep.Call(ctx, m.endpoint, address, api.Empty{})
+	})
+}
+
+func (m *clockMonitor) excludeSelf(nodes []string) []string {
+	return slices.DeleteFunc(slices.Clone(nodes), func(address string) bool { return address == m.endpoint.GetAddress() })
 }
 
 func (m *clockMonitor) serveConfirmedClock(context.Context, api.Empty) (hlc.Timestamp, error) {
@@ -88,7 +115,7 @@ func (m *clockMonitor) synchronizeWithPeers(ctx context.Context, nodes []string,
 		return false
 	}
 	origin, ownAddress := m.physical.ReadWallOrigin(), m.endpoint.GetAddress()
-	peers := slices.DeleteFunc(slices.Clone(nodes), func(address string) bool { return address == ownAddress })
+	peers := m.excludeSelf(nodes)
 	var confirmedAnswers clockAnswers
 	var probes sync.WaitGroup
 	if !m.physical.IsConfirmed() {
@@ -143,7 +170,10 @@ func (m *clockMonitor) confirmBeforeLeading() {
 }
 
 // listNodes returns the replicas of this node's shard and of the next one.
-func (m *clockMonitor) listNodes() (addresses []string) {
+func (m *clockMonitor) listNodes() []string { return m.listReplicas(1) }
+
+// listReplicas returns those of this node's shard and of the next one if direction is 1, or of the previous one if it is -1.
+func (m *clockMonitor) listReplicas(direction int) (addresses []string) {
 	self, ids := m.view.GetSelf(), m.view.ListShardIDs()
 	if self.Shard == nil || !slices.Contains(ids, *self.Shard) {
 		if members := m.initialMembers.Load(); members != nil && !m.physical.IsConfirmed() {
@@ -152,7 +182,7 @@ func (m *clockMonitor) listNodes() (addresses []string) {
 		return nil
 	}
 	slices.Sort(ids)
-	for _, id := range slices.Compact([]api.ShardID{*self.Shard, ids[(slices.Index(ids, *self.Shard)+1)%len(ids)]}) {
+	for _, id := range slices.Compact([]api.ShardID{*self.Shard, ids[(slices.Index(ids, *self.Shard)+len(ids)+direction)%len(ids)]}) {
 		shard, _ := m.view.GetShard(id)
 		addresses = append(addresses, shard.ListPeers()...)
 	}

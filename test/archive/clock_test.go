@@ -223,3 +223,22 @@ func TestUnconfirmedSurvivorLeavesItsLostWritesRestorable(t *testing.T) {
 	c.requireRefusal("is inexact", unconfirmedAt)
 	c.requireRestoredValues(lostAt, "lost")
 }
+
+func TestLeaderFollowsAStepOfTheOtherClocks(t *testing.T) {
+	const offset = 4 * time.Second
+	for name, isLeaderCorrected := range map[string]bool{"after its own": true, "without its own": false} {
+		t.Run(name, func(t *testing.T) {
+			c, shiftClock := startClusterOnMachines(t, 1, true)
+			c.startArchive()
+			shiftClock.stepClocks(c.ListNodes(), offset)
+			if isLeaderCorrected {
+				shiftClock.stepClocks([]*clustertest.Process{c.FindLeader(0)}, 0)
+			}
+			shiftClock.stepClocks(c.FindFollowers(0), 0)
+			time.Sleep(2 * offset)
+			toTime := c.writeValues("expected")
+			c.writeValues("later")
+			c.requireRestoredValues(toTime, "expected")
+		})
+	}
+}
