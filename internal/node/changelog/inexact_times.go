@@ -20,10 +20,13 @@ const (
 	inexactMarkerFormat = "%d-%d.timeline-%d.from-%d-to-%d"
 )
 
+// markerDirectories each hold every marker, because no other file shows that one is missing. Without spanDirectory no time is restorable.
+var markerDirectories = []string{spanDirectory, inexactDirectory}
+
 // interval includes both of its ends.
 type interval struct{ first, last hlc.Timestamp }
 
-// InexactMarker names an empty file. An open one applies up to the end of Timeline, unless a closed one has its Shard and ID.
+// InexactMarker names a file in each of markerDirectories. An open one applies up to the end of Timeline, unless a closed one has its Shard and ID.
 type InexactMarker struct {
 	hlc.InexactInterval
 	Shard    api.ShardID
@@ -40,19 +43,33 @@ func (m InexactMarker) isClosedBy(other InexactMarker) bool {
 
 // WriteInexactMarker precedes each segment that has entries of the marker's interval.
 func WriteInexactMarker(ctx context.Context, store objectstore.Store, marker InexactMarker) error {
-	return store.Put(ctx, path.Join(inexactDirectory, marker.formatName()), nil)
+	for _, directory := range markerDirectories {
+		// Some programs skip or delete empty files.
+		if err := store.Put(ctx, path.Join(directory, marker.formatName()), []byte("\n")); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // listInexactMarkers follows the search for the ends of the spans, so it has the markers of all their segments.
 func (r *Reader) listInexactMarkers(ctx context.Context) (markers []InexactMarker, _ error) {
-	names, err := r.root.OpenSubdirectory(inexactDirectory).List(ctx)
-	for _, name := range names {
+	var names []string
+	for _, directory := range markerDirectories {
+		listed, err := r.root.OpenSubdirectory(directory).List(ctx)
+		if err != nil {
+			return nil, err
+		}
+		names = append(names, listed...)
+	}
+	slices.Sort(names)
+	for _, name := range slices.Compact(names) {
 		var m InexactMarker
 		if _, err := fmt.Sscanf(name, inexactMarkerFormat, &m.ID, &m.Shard, &m.Timeline, &m.First, &m.Last); err == nil && name == m.formatName() {
 			markers = append(markers, m)
 		}
 	}
-	return markers, err
+	return markers, nil
 }
 
 // deleteInexactMarkers deletes those that end before horizon, the open ones first.
@@ -60,8 +77,10 @@ func (r *Reader) deleteInexactMarkers(ctx context.Context, horizon hlc.Timestamp
 	expired := slices.DeleteFunc(slices.Clone(r.inexactMarkers), func(m InexactMarker) bool { return m.Last == 0 || m.Last >= horizon })
 	open := slices.DeleteFunc(slices.Clone(r.inexactMarkers), func(m InexactMarker) bool { return !slices.ContainsFunc(expired, m.isClosedBy) })
 	for _, marker := range append(open, expired...) {
-		if err := r.root.Delete(ctx, path.Join(inexactDirectory, marker.formatName())); err != nil {
-			return err
+		for _, directory := range markerDirectories {
+			if err := r.root.Delete(ctx, path.Join(directory, marker.formatName())); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
