@@ -40,7 +40,7 @@ func init() {
 				{"node/controllerclient/assignment.go", "return a.config.Host.DestroyShard()", "return nil"},
 			}},
 			{"a retiring leader stays in its group", "replacement", outage, []edit{
-				{"raft/core/membership.go", "return removeMember(leaderID)", ""},
+				{"raft/core/joint_change.go", "return membershipChange{memberID: leaderID}, true", "return membershipChange{}, false"},
 			}},
 		},
 	})
