@@ -51,6 +51,7 @@ def main() -> int:
     parser.add_argument("--slotkv", required=True, help="the binary")
     parser.add_argument("--dir", required=True, type=Path, help="data directory on a disk, which needs 25 GB")
     parser.add_argument("--port", type=int, default=7000)
+    parser.add_argument("--players", type=int, default=0, help="players in all; 0 fills four slots")
     parser.add_argument("--cutovers", type=int, default=100)
     parser.add_argument("--kill-interval", type=float, default=15, help="mean seconds between kills")
     options = parser.parse_args()
@@ -59,6 +60,7 @@ def main() -> int:
     command = (
         f"{options.slotkv} bench {seed} --client go-redis --workload full-size --rate 3000 --load-rate 0 "
         f"--moving-slots 0 --cutovers {options.cutovers} --cutover-interval 100ms --cancel-every 10 --tolerate-faults"
+        + (f" --players {options.players}" if options.players else "")
     )
     try:
         nodes = start_cluster(options)
