@@ -192,14 +192,15 @@ func (n *stubNode) CollectLoad() api.LoadSample {
 	return api.LoadSample{Slots: []api.SlotCounters{{Slot: id, Operations: count, WriteBytes: count, CPUMicros: count}}, LatencyMicros: rand.Float64()}
 }
 
-func (n *stubNode) GetOwnedSlots() slot.Set                  { return n.ownedSlots }
-func (n *stubNode) GetOwnership() controllerclient.Ownership { return n }
-func (*stubNode) SetPeers([]string)                          {}
-func (*stubNode) EstimateBytes(slot.Set) int64               { return 0 }
-func (*stubNode) IsFenced(slot.ID) bool                      { return false }
-func (*stubNode) CountRestoreSteps() uint64                  { return 0 }
-func (*stubNode) GetHighestEpoch() api.Epoch                 { return api.InitialEpoch }
-func (*stubNode) NeedsRepair([]api.Ownership) bool           { return false }
-func (*stubNode) GetCatalog() catalog.Catalog                { return nil }
-func (*stubNode) ListLostHandoffs() []api.Epoch              { return nil }
-func (*stubNode) ListImports() []api.MigrationSpec           { return nil }
+func (n *stubNode) GetOwnedSlots() slot.Set                               { return n.ownedSlots }
+func (n *stubNode) GetOwnership() controllerclient.Ownership              { return n }
+func (n *stubNode) ListLastLogHolders(context.Context, []string) []string { return nil }
+func (*stubNode) SetPeers([]string)                                       {}
+func (*stubNode) EstimateBytes(slot.Set) int64                            { return 0 }
+func (*stubNode) IsFenced(slot.ID) bool                                   { return false }
+func (*stubNode) CountRestoreSteps() uint64                               { return 0 }
+func (*stubNode) GetHighestEpoch() api.Epoch                              { return api.InitialEpoch }
+func (*stubNode) NeedsRepair([]api.Ownership) bool                        { return false }
+func (*stubNode) GetCatalog() catalog.Catalog                             { return nil }
+func (*stubNode) ListLostHandoffs() []api.Epoch                           { return nil }
+func (*stubNode) ListImports() []api.MigrationSpec                        { return nil }
