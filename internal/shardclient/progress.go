@@ -46,7 +46,6 @@ func (m *workMeter) recordProgress(kind progressKind, now time.Time, minLongDura
 	case m.duration >= minLongDuration:
 		return progressTimeout
 	case kind == downloadProgress:
-		// The write has committed, and a fence cannot return a large result.
 		return maxChunkDuration + maxFenceMargin
 	default:
 		return 0
@@ -65,8 +64,13 @@ func (x *exchange) recordProgress(kind progressKind, now time.Time) {
 	if kind == uploadProgress && x.transfer.isRepeated || kind != downloadProgress && call.retry.IsStopping {
 		return
 	}
+	// The wait behind other replies does not extend the deadline of a write, which checkDeadline never ends while its reply arrives.
+	isWriteReply := kind == downloadProgress && call.retry.IsWrite
+	if isWriteReply && x.stream.lastChunkAt.After(call.work.lastAt) {
+		call.work.lastAt = x.stream.lastChunkAt
+	}
 	extension := call.work.recordProgress(kind, now, selectLongWorkDuration(x.stream.shard.client.config.RequestTimeout))
-	if extension > 0 {
+	if extension == progressTimeout || extension > 0 && !isWriteReply {
 		call.extendDeadline(now.Add(extension))
 	}
 	call.Result.WorkDuration = call.work.duration

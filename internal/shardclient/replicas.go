@@ -130,7 +130,7 @@ func (s *shardClient) isReplyUnlikely(x *exchange, now time.Time) bool {
 		return true
 	}
 	if call.needsLeader {
-		return s.leader != nil && s.leader != r && !x.isReceivingReply()
+		return s.leader != nil && s.leader != r && !x.isReceivingReply(now)
 	}
 	switch elapsed := now.Sub(x.sentAt); {
 	case x.stream.isUnresponsive && elapsed >= pingTimeout*time.Duration(2*call.retryCount) && slices.ContainsFunc(s.replicas, (*replica).isUsable):

@@ -93,6 +93,10 @@ func (s *shardClient) handleReply(x *exchange, reply *wire.Reply, now time.Time)
 	if x == &call.attempt && s.isFailoverBacklog(call, reply, now) {
 		event = retry.AttemptRejected
 	}
+	if x == &call.fence && (event == retry.RecordLost || reply.Err.Kind != 0) && call.attempt.isReceivingReply(now) {
+		// The fence lacks the result that is arriving. dispatchCall repeats the fence only if the attempt's reply is lost.
+		event = retry.ReplyLost
+	}
 	x.closeExchange()
 	switch {
 	case sender != s.leader || !call.needsLeader:

@@ -177,7 +177,11 @@ func (s *shardClient) checkDeadline(call *Call, now time.Time) (hasActed bool) {
 	switch {
 	case s.isClosed():
 		return s.handleEvent(call, retry.DeadlineReached, now)
-	case call.isCancelled.Load() && !call.retry.IsStopping && (!call.retry.IsWrite || !call.attempt.isReceivingReply()):
+	case call.retry.IsWrite && call.attempt.isReceivingReply(now):
+		return call.attempt.streamLateReply(now)
+	case call.retry.IsWrite && call.fence.isReceivingReply(now) && !call.retry.IsAbandoned:
+		return call.fence.streamLateReply(now)
+	case call.isCancelled.Load() && !call.retry.IsStopping:
 		if call.Request.Mode == wire.ModeWait {
 			call.deadline = now.Add(DefaultTimeout) // It bounds the fence.
 		}
@@ -225,7 +229,7 @@ func (s *shardClient) dispatchCall(call *Call, now time.Time) {
 		target = s.selectReplica(call, now)
 	}
 	switch {
-	case target == nil, call.needsLeader && !call.bypassesBreaker(target) && !s.breaker.AdmitCall(now):
+	case target == nil, call.attempt.isReceivingReply(now), call.needsLeader && !call.bypassesBreaker(target) && !s.breaker.AdmitCall(now):
 		s.queueCall(call, now)
 	case isUnsent:
 		s.sendAttempt(call, target.stream, now)

@@ -39,6 +39,8 @@ type stream struct {
 	hasOutput chan struct{}
 	// uploads are the exchanges that have credit for a further chunk.
 	uploads []*exchange
+	// lastChunkAt is when the latest chunk of any reply has arrived.
+	lastChunkAt time.Time
 
 	sharedReads sharedReads
 	lastCallID  uint64

@@ -14,8 +14,12 @@ import (
 	"github.com/slotkv/slotkv/internal/shardclient/wire"
 )
 
-// creditBatchBytes are read from a result stream before the node gets credit for them.
-const creditBatchBytes = wire.InitialReplyCredit / 4
+const (
+	// creditBatchBytes are read from a result stream before the node gets credit for them.
+	creditBatchBytes = wire.InitialReplyCredit / 4
+	// maxReplySilence without input on its stream ends the wait for a reply that has begun. It allows for a retransmission of TCP.
+	maxReplySilence = 300 * time.Millisecond
+)
 
 // transfer is the state of an exchange whose request or reply takes several frames.
 type transfer struct {
@@ -80,8 +84,24 @@ func (x *exchange) beginDownload(reply *wire.Reply) {
 }
 
 // isReceivingReply postpones a fence, because a reply that has begun is confirmed, and may be too large to have been stored.
-func (x *exchange) isReceivingReply() bool {
-	return x.transfer != nil && x.transfer.hasReply && !x.stream.isUnresponsive
+// Its chunks may be seconds apart, because the replies of a stream share its bandwidth.
+func (x *exchange) isReceivingReply(now time.Time) bool {
+	return x.transfer != nil && x.transfer.hasReply && now.Sub(x.call.work.lastAt) < resultStreamTimeout &&
+		(!x.stream.isUnresponsive || now.Sub(x.stream.silentSince) < maxReplySilence)
+}
+
+// streamLateReply finishes a write whose reply is incomplete at its deadline. The caller can then forward the first bytes before
+// its own client times out and resends the write. Without memory for a result stream, the reply is received whole.
+func (x *exchange) streamLateReply(now time.Time) (hasFinished bool) {
+	call, reply := x.call, &x.transfer.reply
+	limiter, isLimited := call.Handler.(ReplyLimiter)
+	if !isLimited || call.Request.Mode == wire.ModeWait || call.deadline.Sub(now) > call.fenceMargin ||
+		len(reply.Payload) <= sumLengths(reply.ResultLengths) ||
+		!limiter.CanBufferReply(max(reply.ResultCount-1, 0)) || !limiter.AdmitReply(len(reply.Payload)+wire.InitialReplyCredit) {
+		return false
+	}
+	x.stream.beginResultStream(x, now)
+	return true
 }
 
 // admitReply closes x if the call's ReplyLimiter has no memory for byteCount bytes of its reply.
@@ -104,6 +124,7 @@ func (st *stream) handleDataFrame(body []byte, now time.Time) error {
 	var data wire.Data
 	err := data.Decode(body)
 	x := st.exchanges[data.CallID]
+	defer func() { st.lastChunkAt = now }()
 	if err != nil || x == nil {
 		return err
 	}
@@ -150,6 +171,9 @@ func sumLengths(lengths []int) (byteCount int) {
 // beginResultStream finishes the call of x, and leaves the rest of its reply to an exchange without a call.
 func (st *stream) beginResultStream(x *exchange, now time.Time) {
 	call, callID, reply := x.call, x.callID, &x.transfer.reply
+	if x == &call.fence {
+		call.attempt.cancelExchange()
+	}
 	if classifyReply(reply, x == &call.fence) != retry.ResultReceived || call.retry.IsAbandoned {
 		st.setOutput((&wire.Cancel{CallID: callID}).AppendFrame(st.output))
 		st.shard.handleReply(x, reply, now)

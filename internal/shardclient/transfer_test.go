@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -125,6 +126,85 @@ func TestReplyOfSeveralFramesKeepsItsWatchToken(t *testing.T) {
 			f.shard.leader.intercept = answerWith(wire.Reply{ResultCount: 1, Payload: repeatDigits(4 * wire.MaxChunkBytes), WatchToken: []byte("token")})
 		})
 		require.Equal(f, "token", string((<-f.startRequest(newRequest("INCR a"))).WatchToken))
+	})
+}
+
+// sendSlowReply answers with digits: one chunk at each of the offsets. A fence gets StatusEvicted.
+func sendSlowReply(f *fixture, start time.Duration, offsets ...time.Duration) {
+	f.applyChange(func() {
+		f.shard.leader.intercept = func(stream *fakeStream, request wire.Request) bool {
+			if request.Mode == wire.ModePing {
+				return false
+			}
+			if request.Mode == wire.ModeFence {
+				time.AfterFunc(50*time.Millisecond, func() {
+					f.applyChange(func() { stream.sendReply(request, wire.Reply{Status: wire.StatusEvicted}) })
+				})
+				return true
+			}
+			time.AfterFunc(start, func() {
+				stream.output <- (&wire.Reply{CallID: request.CallID, ResultCount: 1, HasMore: true}).AppendFrame(nil)
+			})
+			for index, offset := range offsets {
+				data := wire.Data{CallID: request.CallID, Chunk: []byte{byte('0' + index%10)}, IsLast: index == len(offsets)-1}
+				time.AfterFunc(start+offset, func() { stream.output <- data.AppendFrame(nil) })
+			}
+			return true
+		}
+	})
+}
+
+func TestWriteGetsAReplyThatArrivesBeyondItsDeadline(t *testing.T) {
+	for name, start := range map[string]time.Duration{"before the fence": 0, "before the reply to the fence": DefaultTimeout - 120*time.Millisecond} {
+		t.Run(name, func(t *testing.T) {
+			runFixture(t, Config{}, func(f *fixture) {
+				sendSlowReply(f, start, time.Second, 2*time.Second, 3*time.Second)
+				result := <-f.startRequest(newRequest("INCR a"))
+				require.Zero(f, result.Err)
+				require.Equal(f, "012", string(result.Payload))
+			})
+		})
+	}
+}
+
+func TestWriteWhoseReplyStallsIsFenced(t *testing.T) {
+	runFixture(t, Config{}, func(f *fixture) {
+		sendSlowReply(f, 0)
+		require.Equal(f, outcome.Unknown, (<-f.startRequest(newRequest("INCR a"))).Err.Kind)
+	})
+}
+
+// bufferingLimiter has memory for any reply.
+type bufferingLimiter struct{}
+
+func (bufferingLimiter) AdmitReply(int) bool { return true }
+
+func (bufferingLimiter) CanBufferReply(int) bool { return true }
+
+func TestReplyBehindOtherRepliesIsStreamedFromTheDeadline(t *testing.T) {
+	runFixture(t, Config{}, func(f *fixture) {
+		const callCount, chunkCount, chunkInterval = 4, 30, 20 * time.Millisecond
+		var calls sync.WaitGroup
+		for callIndex := range callCount {
+			var offsets []time.Duration
+			for index := range chunkCount {
+				offsets = append(offsets, time.Duration((index+1)*callCount+callIndex)*chunkInterval)
+			}
+			sendSlowReply(f, 0, offsets...)
+			calls.Go(func() {
+				start := time.Now()
+				result, err := f.client.ExecuteWithLimiter(f.Context(), newRequest("INCR a"), bufferingLimiter{})
+				assert.NoError(f, err)
+				assert.LessOrEqual(f, time.Since(start), DefaultTimeout)
+				if assert.NotNil(f, result.Stream) {
+					rest, err := io.ReadAll(result.Stream)
+					assert.NoError(f, err)
+					assert.Equal(f, strings.Repeat("0123456789", chunkCount/10), string(result.Payload)+string(rest))
+				}
+			})
+			synctest.Wait()
+		}
+		calls.Wait()
 	})
 }
 
