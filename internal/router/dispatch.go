@@ -193,7 +193,7 @@ func routeCommand(c *connection, cmd *command.Command, args [][]byte) error {
 	r.usesChannels = !hasKeys && cmd.Has(command.PubSub)
 	var keys accessedKeys
 	c.collectKeys(&keys, cmd, args)
-	c.prepareTracking(r, keys)
+	c.prepareTracking(r, id, keys)
 	r.script = c.router.scripts.findScriptUse(cmd, args)
 	r.payload = wire.AppendCommand(r.payload, args...)
 	c.queueRequest(e)

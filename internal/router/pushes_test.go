@@ -48,6 +48,33 @@ func TestCachedKeyIsInvalidatedExactlyWhenItMayHaveChanged(t *testing.T) {
 	}
 }
 
+func TestWatchInvalidatesItsKeysBeforeItsReply(t *testing.T) {
+	t.Parallel()
+	r := startTwoShards(t, router.Config{})
+	cache := r.connectCache()
+	cache.requireExchange("GET {b}k", "_")
+	cache.sendCommands("WATCH {b}k")
+	cache.requireReplies(invalidation, "+OK")
+
+	// The next read is tracked again.
+	cache.requireExchange("GET {b}k", "_")
+	r.connectClient().requireExchange("SET {b}k new", "+OK")
+	cache.requireReplies(invalidation)
+}
+
+func TestScriptInvalidatesUndeclaredKeysWithItsReply(t *testing.T) {
+	t.Parallel()
+	const script = "EVAL return(redis.call('INCR',KEYS[1]..'k')) 1 {b}"
+	cache := startTwoShards(t, router.Config{}).connectCache()
+	cache.requireExchange("GET {b}k", "_", "GET {a}k", "_")
+	cache.sendCommands(script, "PING")
+	cache.requireReplies(":1", ">2 $10 invalidate *2 $3 {b} $4 {b}k", "+PONG")
+
+	// A read that is unanswered when the script arrives is invalidated too.
+	cache.sendCommands("GET {b}k", script)
+	cache.requireReplies("$1 1", invalidation, ":2")
+}
+
 func TestInvalidationFollowsItsReadAndLeavesWithTheClientsOwnWrite(t *testing.T) {
 	t.Parallel()
 	r := startTwoShards(t, router.Config{})

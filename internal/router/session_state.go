@@ -145,7 +145,7 @@ func (c *connection) restoreSession(s *sessionState) {
 		c.transaction = &queuedTransaction{
 			State: t.State, payload: t.Payload,
 			isWrite: t.IsWrite, needsLeader: t.NeedsLeader, usesChannels: t.UsesChannels,
-			keys: accessedKeys{t.ReadKeys, t.WrittenKeys, t.RunsNestedCommands}, memory: membudget.Reservation{Budget: &r.memory},
+			keys: accessedKeys{t.ReadKeys, t.WrittenKeys, t.RunsNestedCommands, t.IsWrite}, memory: membudget.Reservation{Budget: &r.memory},
 		}
 		c.transaction.memory.Grow(t.ByteCount)
 	}

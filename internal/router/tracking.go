@@ -1,17 +1,19 @@
 package router
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/slotkv/slotkv/internal/base/membudget"
+	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/resp"
 	"github.com/slotkv/slotkv/internal/server/session"
 	"github.com/slotkv/slotkv/internal/shardclient"
 )
 
-// trackedKeyOverheadBytes estimates the two map entries that join a connection and a trackedKey.
-const trackedKeyOverheadBytes = 96
+// trackedKeyOverheadBytes estimates the map entries that join a connection and a trackedKey.
+const trackedKeyOverheadBytes = 192
 
 func init() {
 	registerCommands(map[string]commandEntry{
@@ -27,10 +29,13 @@ type trackingState struct {
 	overrideCount int
 	keys          map[string]cachedKey
 	shrinker      membudget.MapShrinker
+	keysBySlot    map[slot.ID]map[string]struct{}
 	memory        membudget.Reservation
 	// pendingReadCount counts the unanswered requests that ask for a token.
 	pendingReadCount int
 	readCount        uint64
+	// lastScriptNumber is the readCount of the latest request that may write undeclared keys.
+	lastScriptNumber uint64
 }
 
 func handleClientTracking(c *connection, _ *command.Command, args [][]byte) error {
@@ -54,7 +59,10 @@ func handleClientTracking(c *connection, _ *command.Command, args [][]byte) erro
 
 func (c *connection) startTracking(mode session.TrackingMode) {
 	c.acquirePushQueue()
-	c.tracking = &trackingState{mode: mode, keys: map[string]cachedKey{}, memory: membudget.Reservation{Budget: &c.router.listenerMemory}}
+	c.tracking = &trackingState{
+		mode: mode, keys: map[string]cachedKey{}, keysBySlot: map[slot.ID]map[string]struct{}{},
+		memory: membudget.Reservation{Budget: &c.router.listenerMemory},
+	}
 }
 
 func handleClientCaching(c *connection, _ *command.Command, args [][]byte) error {
@@ -81,6 +89,8 @@ type accessedKeys struct {
 	read, written []string
 	// runsNestedCommands marks a cached request whose reads only the node knows.
 	runsNestedCommands bool
+	// writesUndeclaredKeys marks a request that may write any key of its slot.
+	writesUndeclaredKeys bool
 }
 
 // collectKeys adds the keys of the current command, unless the connection has no cache.
@@ -90,13 +100,15 @@ func (c *connection) collectKeys(keys *accessedKeys, cmd *command.Command, args 
 		return
 	}
 	isCached := (t.mode == session.TrackOptIn) == (t.overrideCount > 0)
-	if isCached && (isScriptCommand(cmd) || cmd.Name == "once") {
+	isNesting := isScriptCommand(cmd) || cmd.Name == "once"
+	if isCached && isNesting {
 		keys.runsNestedCommands = true
 	} else if isCached && cmd.Has(command.ReadOnly) {
 		keys.read = appendDeclaredKeys(keys.read, cmd, args)
 	}
 	if cmd.Has(command.Write) {
 		keys.written = appendDeclaredKeys(keys.written, cmd, args)
+		keys.writesUndeclaredKeys = keys.writesUndeclaredKeys || isNesting
 	}
 }
 
@@ -107,8 +119,8 @@ func appendDeclaredKeys(keys []string, cmd *command.Command, args [][]byte) []st
 	return keys
 }
 
-// prepareTracking directly precedes the queuing of r.
-func (c *connection) prepareTracking(r *request, keys accessedKeys) {
+// prepareTracking directly precedes the queuing of r on slot id.
+func (c *connection) prepareTracking(r *request, id slot.ID, keys accessedKeys) {
 	t := c.tracking
 	if t == nil {
 		return
@@ -129,6 +141,13 @@ func (c *connection) prepareTracking(r *request, keys accessedKeys) {
 	var invalidated []string
 	for _, key := range keys.written {
 		if t.hasKey(key) || t.pendingReadCount > 0 {
+			invalidated = append(invalidated, key)
+			c.forgetKey(key)
+		}
+	}
+	if keys.writesUndeclaredKeys {
+		t.lastScriptNumber = t.readCount
+		for _, key := range slices.Sorted(maps.Keys(t.keysBySlot[id])) {
 			invalidated = append(invalidated, key)
 			c.forgetKey(key)
 		}
@@ -154,7 +173,7 @@ func (c *connection) finishTracking(r *request, result *shardclient.Result, resu
 		}
 		switch cached, isCached := t.keys[string(read.Key)]; {
 		case isCached && cached.firstReadNumber <= r.readNumber:
-		case isCached || len(read.Token) == 0 || c.router.listenerMemory.IsUnderPressure():
+		case isCached || r.readNumber < t.lastScriptNumber || len(read.Token) == 0 || c.router.listenerMemory.IsUnderPressure():
 			invalidated = append(invalidated, string(read.Key))
 		default:
 			t.addKey(c.startTrackedKey(read.Watch), r.readNumber)
@@ -178,6 +197,11 @@ func (t *trackingState) addKey(tracked *trackedKey, firstReadNumber uint64) {
 	if tracked != nil {
 		t.keys[tracked.key] = cachedKey{tracked, firstReadNumber}
 		t.memory.Grow(trackedKeyOverheadBytes)
+		id := slot.HashKey([]byte(tracked.key))
+		if t.keysBySlot[id] == nil {
+			t.keysBySlot[id] = map[string]struct{}{}
+		}
+		t.keysBySlot[id][tracked.key] = struct{}{}
 	}
 }
 
@@ -186,6 +210,11 @@ func (c *connection) forgetKey(key string) {
 		t.keys[key].removeReader(c.pushes)
 		t.keys = membudget.DeleteAndShrink(&t.shrinker, t.keys, key)
 		t.memory.Grow(-trackedKeyOverheadBytes)
+		id := slot.HashKey([]byte(key))
+		delete(t.keysBySlot[id], key)
+		if len(t.keysBySlot[id]) == 0 {
+			delete(t.keysBySlot, id)
+		}
 	}
 }
 
@@ -195,6 +224,21 @@ func (c *connection) deliverInvalidation(tracked *trackedKey) {
 		c.work.scratch.WriteRaw(c.encodeInvalidation([]string{tracked.key}))
 		_ = c.queueScratchReply() // It cannot fail.
 	}
+}
+
+// invalidateWatchedKeys precedes the reply to WATCH, which could pass the invalidation of an earlier write. The client would then
+// read its cached value, and EXEC would see no conflict. It covers untracked keys too, because a pool's connections may share a cache.
+func (c *connection) invalidateWatchedKeys(args [][]byte) {
+	if c.tracking == nil {
+		return
+	}
+	keys := make([]string, len(args))
+	for index, key := range args {
+		keys[index] = string(key)
+		c.forgetKey(keys[index])
+	}
+	c.work.scratch.WriteRaw(c.encodeInvalidation(keys))
+	_ = c.queueScratchReply() // It cannot fail.
 }
 
 // invalidateAllKeys follows the client's own flush.

@@ -119,7 +119,7 @@ func handleExec(c *connection, _ *command.Command, _ [][]byte) error {
 	r.mode, r.payload, r.commandCount = wire.ModeTransaction, t.payload, t.CommandCount
 	t.ObserveInput(&c.input)
 	r.isWrite, r.allowsFollower, r.form, r.usesChannels = t.isWrite, !t.needsLeader, t.Form, t.usesChannels
-	c.prepareTracking(r, t.keys)
+	c.prepareTracking(r, t.Slot, t.keys)
 	c.queueRequest(e)
 	return nil
 }

@@ -78,6 +78,7 @@ func handleWatch(c *connection, cmd *command.Command, args [][]byte) error {
 		c.watches.isFailed = true
 		return err
 	}
+	c.invalidateWatchedKeys(args[1:])
 	e := entryPool.Get().(*entry)
 	e.Slot, e.Request.mode, e.Request.commandCount = id, wire.ModeWatch, 1
 	e.Request.payload = wire.AppendCommand(e.Request.payload, args...)
