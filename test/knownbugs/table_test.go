@@ -34,6 +34,8 @@ var knownBugs = []knownBug{
 	{script: "abandoned_watch_reorders_pipeline", dependsOnTiming: true},
 	{script: "paused_pipeline_overtakes_throttled_write", dependsOnTiming: true},
 	{script: "phpredis_reads_unknown_outcome_as_result", dependsOnTiming: true},
+	{script: "failed_watch_fails_next_transaction"},
+	{script: "lock_reply_passes_invalidation", dependsOnTiming: true},
 
 	// Outages.
 	{script: "phpredis_once_fails_after_cutover", dependsOnTiming: true},
@@ -46,11 +48,13 @@ var knownBugs = []knownBug{
 	{script: "request_waits_for_stalled_disk", dependsOnTiming: true},
 	{script: "slow_command_under_watch_times_out", dependsOnTiming: true},
 	{script: "abandoned_watch_refuses_commands", dependsOnTiming: true},
+	{script: "long_go_redis_pipeline_is_refused", dependsOnTiming: true},
 
 	// Exceeded limits.
 	{script: "long_key_names_exceed_memory", dependsOnTiming: true},
 	{script: "expired_fields_block_tag_in_transaction", dependsOnTiming: true},
 	{script: "overload_delays_replies", dependsOnTiming: true},
+	{script: "queued_replies_end_after_timeout", dependsOnTiming: true},
 	{script: "scattered_load_slows_sorted_set", dependsOnTiming: true},
 	{script: "move_without_spare_cpu_delays_writes", dependsOnTiming: true},
 }
