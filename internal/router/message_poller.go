@@ -359,6 +359,7 @@ func (p *messagePoller) deliverMessage(message *wire.LogMessage) {
 	channel := string(message.Channel)
 	// A queued slice of the poll's reply would retain all its other messages, without a charge.
 	var payload []byte
+	var charge *messageCharge
 	deliverToAll := func(subscriptions map[*subscription]struct{}) {
 		for s := range subscriptions {
 			switch {
@@ -366,12 +367,10 @@ func (p *messagePoller) deliverMessage(message *wire.LogMessage) {
 			case message.IsLost:
 				p.endSubscription(s, errMessageTooLarge)
 			default:
-				if payload == nil {
-					payload = bytes.Clone(message.Payload)
+				if charge == nil {
+					payload, charge = bytes.Clone(message.Payload), newMessageCharge(s.pushes.memory.Budget, len(channel)+len(message.Payload))
 				}
-				s.pushes.addPush(push{
-					receiver: s, channel: channel, payload: payload, sharedBytes: (len(channel) + len(payload)) / len(subscriptions), position: message.Position,
-				})
+				s.pushes.addPush(push{receiver: s, channel: channel, payload: payload, charge: charge, position: message.Position})
 			}
 		}
 	}
@@ -383,6 +382,7 @@ func (p *messagePoller) deliverMessage(message *wire.LogMessage) {
 			}
 		}
 	}
+	charge.dropReference()
 }
 
 func (p *messagePoller) endSubscriptions(topic wire.Topic, cause outcome.Error, isAffected func(*subscription) bool) {

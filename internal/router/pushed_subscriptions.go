@@ -35,9 +35,9 @@ func (s *pushedSubscription) HandleSubscribed() {
 
 // HandleMessage implements shardclient.Subscriber.
 func (s *pushedSubscription) HandleMessage(channel string, payload []byte, receiverCount int) {
-	s.pushes.addPush(push{
-		receiver: s.subscription, channel: channel, payload: payload, sharedBytes: len(payload) / receiverCount, pushedPosition: s.call.Request.ReplayAfter,
-	})
+	charge := newMessageCharge(s.pushes.memory.Budget, len(payload)/receiverCount)
+	defer charge.dropReference()
+	s.pushes.addPush(push{receiver: s.subscription, channel: channel, payload: payload, charge: charge, pushedPosition: s.call.Request.ReplayAfter})
 }
 
 // HandleResult implements shardclient.Handler.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/server/clientconn"
@@ -25,11 +26,34 @@ type push struct {
 	ended, receiver *subscription
 	channel         string
 	payload         []byte
-	// sharedBytes is the connection's part of the memory of channel and payload, which all its receivers share.
-	sharedBytes int
+	// charge is set with receiver. A push in a queue holds a reference to it.
+	charge *messageCharge
 	// position is in the message log, and pushedPosition replaces it for a pushedSubscription.
 	position       uint64
 	pushedPosition wire.Position
+}
+
+// messageCharge reserves the memory of a message that several receivers share, until the slowest of them has released it.
+type messageCharge struct {
+	memory         membudget.Reservation
+	referenceCount atomic.Int32
+}
+
+// newMessageCharge returns a charge with one reference.
+func newMessageCharge(budget *membudget.Budget, byteCount int) *messageCharge {
+	charge := &messageCharge{memory: membudget.Reservation{Budget: budget}}
+	charge.memory.Grow(byteCount)
+	charge.addReference()
+	return charge
+}
+
+func (m *messageCharge) addReference() { m.referenceCount.Add(1) }
+
+// dropReference accepts nil.
+func (m *messageCharge) dropReference() {
+	if m != nil && m.referenceCount.Add(-1) == 0 {
+		m.memory.Release()
+	}
 }
 
 // pushQueue holds the pushes of one connection. It is safe for concurrent use.
@@ -64,7 +88,8 @@ func (q *pushQueue) addPush(p push) {
 			return
 		}
 		q.messageBytes += len(p.channel) + len(p.payload) + pushOverheadBytes
-		q.memory.Grow(p.sharedBytes + pushOverheadBytes)
+		q.memory.Grow(pushOverheadBytes)
+		p.charge.addReference()
 	}
 	q.pushes = append(q.pushes, p)
 	if q.connection.socket.Signal(clientconn.EventWoken) {
@@ -85,7 +110,7 @@ func (q *pushQueue) waitForDelivery(ctx context.Context) {
 	}
 }
 
-// takePush requires a push.
+// takePush requires a push. The caller takes over its reference to the charge.
 func (q *pushQueue) takePush() push {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
@@ -93,7 +118,7 @@ func (q *pushQueue) takePush() push {
 	q.pushes[0], q.pushes = push{}, q.pushes[1:]
 	if p.receiver != nil {
 		q.messageBytes -= len(p.channel) + len(p.payload) + pushOverheadBytes
-		q.memory.Grow(-p.sharedBytes - pushOverheadBytes)
+		q.memory.Grow(-pushOverheadBytes)
 	}
 	return p
 }
@@ -119,6 +144,9 @@ func (q *pushQueue) closeQueue() {
 	if q != nil {
 		q.mutex.Lock()
 		defer q.mutex.Unlock()
+		for _, p := range q.pushes {
+			p.charge.dropReference()
+		}
 		q.isClosed, q.pushes = true, nil
 		q.memory.Release()
 	}
@@ -145,7 +173,8 @@ func (c *connection) deliverPushes() {
 			if pushed := p.receiver.pushed; pushed != nil {
 				pushed.deliveredPosition.Store(new(p.pushedPosition))
 			}
-			c.deliverMessage(p.receiver, p.channel, p.payload)
+			c.deliverMessage(p.receiver, p.channel, p.payload, p.charge)
+			p.charge.dropReference()
 		}
 	}
 }

@@ -185,3 +185,26 @@ func TestCacheIsInvalidatedBehindASilentLeaderWithoutAKnownSuccessor(t *testing.
 	defer r.cluster.Resume(nodes...)
 	requireDurationBelow(t, 3*time.Second, func() { cache.requireReplies(invalidation) })
 }
+
+func TestSharedMessageIsChargedUntilItsSlowestSubscriberHasLeft(t *testing.T) {
+	requireVirtualTime(t)
+	const readerCount, messageCount, messageBytes = 7, 6, 4 << 20
+	r := startTwoShards(t, router.Config{})
+	publisher, slowClient, readers := r.connectClient(), r.connectClient(), []*testClient{}
+	slowClient.requireExchange("SSUBSCRIBE b", "*3...")
+	for index := range readerCount {
+		readers = append(readers, r.connectClient())
+		readers[index].requireExchange("SSUBSCRIBE b", "*3...")
+	}
+	for range messageCount {
+		publisher.requireExchange("SPUBLISH b "+strings.Repeat("x", messageBytes), fmt.Sprint(":", readerCount+1))
+		for _, reader := range readers {
+			reader.requireReplies("*3 $8 smessage...")
+		}
+	}
+	time.Sleep(time.Second)
+	require.GreaterOrEqual(t, r.GetMetric("client_memory_bytes"), int64(messageCount*messageBytes))
+	require.Less(t, r.GetMetric("client_memory_bytes"), int64((messageCount+1)*messageBytes))
+	require.NoError(t, slowClient.conn.Close())
+	r.waitUntil("the messages are released", func() bool { return r.GetMetric("client_memory_bytes") < messageBytes })
+}

@@ -303,7 +303,7 @@ func (c *connection) unsubscribeFromChannels(cmd *command.Command, args [][]byte
 	})
 }
 
-func (c *connection) deliverMessage(s *subscription, channel string, payload []byte) {
+func (c *connection) deliverMessage(s *subscription, channel string, payload []byte, charge *messageCharge) {
 	if c.subscriptions[s.topic] != s {
 		return
 	}
@@ -326,6 +326,8 @@ func (c *connection) deliverMessage(s *subscription, channel string, payload []b
 	} else {
 		scratch.WriteRaw(fmt.Appendf(nil, "$%d\r\n", len(payload)))
 		e.Request.stream = io.NopCloser(io.MultiReader(bytes.NewReader(payload), strings.NewReader("\r\n")))
+		e.Request.messageCharge = charge
+		charge.addReference()
 	}
 	c.work.chargeInput(&e.Request)
 	c.moveScratchReply(e)

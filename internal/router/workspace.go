@@ -42,6 +42,8 @@ type request struct {
 	outboxPosition uint64
 	// holdTimer is that of the batch, if the request has its last outbound message.
 	holdTimer *time.Timer
+	// messageCharge is set if stream reads the payload of a message.
+	messageCharge *messageCharge
 	// watches is the connection's at the arrival, or nil.
 	watches *watchSet
 	script  scriptUse
@@ -167,6 +169,7 @@ func (c *connection) releaseRequest(e *entry) {
 	w.replyMemory.Grow(-r.replyBytes)
 	w.unsentBytes.Add(-int64(r.replyBytes))
 	r.watches.dropReference()
+	r.messageCharge.dropReference()
 	if r.tracking != nil {
 		r.tracking.pendingReadCount--
 	}
