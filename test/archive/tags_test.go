@@ -29,24 +29,32 @@ func (c *archivedCluster) backUpValues(directory string, keys ...string) string 
 	return directory
 }
 
-func TestInterruptedRestoreOfTagsKeepsItsBackupAndLaterRestores(t *testing.T) {
-	c, parent := startCluster(t, clustertest.Options{ShardCount: 1}), t.TempDir()
-	monday, tuesday := c.backUpValues(filepath.Join(parent, "monday"), "a", "b", "c", "d"), c.backUpValues(filepath.Join(parent, "tuesday"), "a", "b", "c", "d")
-	c.RunCLI("restore", "--dir", tuesday, "--tag", "d", "--replace")
-	tagKeys := [][]byte{[]byte("a"), []byte("b"), []byte("c"), []byte("d")}
-	ctx, interrupt := context.WithCancel(t.Context())
-	options := backup.Options{Directory: monday, ReplacesKeys: true, Concurrency: 1, OnProgress: func(p backup.Progress) {
+// interruptTagRestore restores the first two of four tags, and returns the arguments that resume the restore.
+func interruptTagRestore(c *archivedCluster, directory string, tags []string) (tagKeys [][]byte, options backup.Options) {
+	for _, tag := range tags {
+		tagKeys = append(tagKeys, []byte(tag))
+	}
+	ctx, interrupt := context.WithCancel(c.t.Context())
+	options = backup.Options{Directory: directory, ReplacesKeys: true, Concurrency: 1, OnProgress: func(p backup.Progress) {
 		if p.Phase == "restoring" && p.Fraction > 0.3 {
 			interrupt()
 		}
 	}}
 	_, err := backup.RestoreTags(ctx, c.Admin, tagKeys, options)
-	require.ErrorContains(t, err, "2 of 4 hash tags are restored")
+	require.ErrorContains(c.t, err, "2 of 4 hash tags are restored")
 	options.ResumedID, err = strconv.ParseUint(regexp.MustCompile(`--resume (\d+)`).FindStringSubmatch(err.Error())[1], 10, 64)
-	require.NoError(t, err)
+	require.NoError(c.t, err)
+	return tagKeys, options
+}
+
+func TestInterruptedRestoreOfTagsKeepsItsBackupAndLaterRestores(t *testing.T) {
+	c, parent := startCluster(t, clustertest.Options{ShardCount: 1}), t.TempDir()
+	monday, tuesday := c.backUpValues(filepath.Join(parent, "monday"), "a", "b", "c", "d"), c.backUpValues(filepath.Join(parent, "tuesday"), "a", "b", "c", "d")
+	c.RunCLI("restore", "--dir", tuesday, "--tag", "d", "--replace")
+	tagKeys, options := interruptTagRestore(c, monday, []string{"a", "b", "c", "d"})
 
 	c.RunCLI("restore", "--dir", tuesday, "--tag", "a", "--replace")
-	_, err = backup.RestoreTags(t.Context(), c.Admin, tagKeys[1:2], backup.Options{Directory: monday, ReplacesKeys: true})
+	_, err := backup.RestoreTags(t.Context(), c.Admin, tagKeys[1:2], backup.Options{Directory: monday, ReplacesKeys: true})
 	require.NoError(t, err)
 	require.NoError(t, c.client.Set(t.Context(), "b", "purchased", 0).Err())
 	pruneArgs := []string{"backup", "prune", "--dir", parent, "--keep", "1"}
@@ -62,6 +70,27 @@ func TestInterruptedRestoreOfTagsKeepsItsBackupAndLaterRestores(t *testing.T) {
 	}
 	clustertest.RequireSuccess(t, pruneArgs...)
 	require.NoDirExists(t, monday)
+}
+
+func TestResumedRestoreOfTagsKeepsALaterRestoreOfSlots(t *testing.T) {
+	c, parent, tags := startCluster(t, clustertest.Options{ShardCount: 1}), t.TempDir(), []string{"a", "b", "c", "d"}
+	monday, tuesday := c.backUpValues(filepath.Join(parent, "monday"), tags...), c.backUpValues(filepath.Join(parent, "tuesday"), tags...)
+	restoreSlot := func(tag string) {
+		c.RunCLI("restore", "--dir", tuesday, "--slots", fmt.Sprint(slot.HashKey([]byte(tag))), "--replace")
+	}
+	restoreSlot("d")
+	tagKeys, options := interruptTagRestore(c, monday, tags)
+	restoreSlot("a")
+	restoreSlot("c")
+	require.NoError(t, c.client.Set(t.Context(), "a", "purchased", 0).Err())
+	for _, options.IsDryRun = range []bool{true, false} {
+		summary, err := backup.RestoreTags(t.Context(), c.Admin, tagKeys, options)
+		require.NoError(t, err)
+		require.Equal(t, []string{"a", "c"}, summary.SupersededTags)
+	}
+	for key, expected := range map[string]string{"a": "purchased", "b": "monday", "c": "tuesday", "d": "monday"} {
+		require.Equal(t, expected, c.client.Get(t.Context(), key).Val())
+	}
 }
 
 func TestMisreadLineOfATagsFileIsRefused(t *testing.T) {

@@ -33,6 +33,8 @@ const (
 	TimelinesAtActivation = Feature(Release060)
 	// ArchivedCatalogs means that every replica writes the changes of the catalog into its segments.
 	ArchivedCatalogs = Feature(Release060)
+	// RestoreTimestamps extend the restore record of a slot by the time at which a restore last cleared it.
+	RestoreTimestamps = Feature(Release060)
 )
 
 // Supports reports whether a group or a peer of version v understands feature.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/base/hlc"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/command"
@@ -83,7 +84,11 @@ func (s *Service) serveRestoreStep(_ context.Context, request api.RestoreStepReq
 		case api.RestoreStepConfirm:
 			c.ConfirmRestore(request.RestoreID)
 		case api.RestoreStepClear:
-			return c.ClearForRestore(request.RestoreID)
+			err := c.ClearForRestore(request.RestoreID)
+			if err == nil && s.shard.Supports(clusterversion.RestoreTimestamps) {
+				c.SetRestoreTimestamp(s.shard.GetClock().AllocateTimestamp())
+			}
+			return err
 		case api.RestoreStepRelease:
 			return c.ReleaseRestore(request.RestoreID)
 		case api.ImportStepFence:
@@ -143,7 +148,7 @@ func (s *Service) inspectSlots(request api.RestoreStepRequest) api.RestoreRespon
 	run := func(c *command.Context) error {
 		id := c.Txn.GetSlot()
 		if tagKey != nil {
-			restoreIDs[id] = c.GetTagRestoreID(tagKey)
+			restoreIDs[id], inspection.SlotRestoredAt = c.GetTagRestoreID(tagKey), c.GetRestoreTimestamp()
 		} else {
 			restoreIDs[id], keyCounts[id] = c.GetRestoreID(), c.CountKeys()
 			inspectSlot(c, request.RestoreID, &inspection)

@@ -72,10 +72,8 @@ func (r *restorer) writeTag(ctx context.Context, request api.RestoreTagRequest) 
 			r.inspectedIDs = maps.Collect(maps.All(lease.Inspection.SlotsByRestoreID))
 			r.clock.ObserveTimestamp(lease.Timestamp)
 		}
-		for id := range lease.Inspection.SlotsByRestoreID {
-			if isSuperseded = r.ResumedID != 0 && isLaterRestore(id, r.restoreID, r.readClusterTime()); isSuperseded {
-				return lease, nil
-			}
+		if isSuperseded = r.isTagSuperseded(lease.Inspection); isSuperseded {
+			return lease, nil
 		}
 		request.Shard, request.LeaseID = shard.ID, lease.LeaseID
 		response, _, err := callLeader(ctx, r, leader, api.RestoreTag, request)

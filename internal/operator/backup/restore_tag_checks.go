@@ -35,16 +35,17 @@ func (t *tagsRestorer) checkTag(ctx context.Context, r *restorer, tag *spooledTa
 	if t.requiresKeys && len(digests) == 0 {
 		return fmt.Errorf("%w %q", errTagNotInBackup, slot.FindHashTag(tag.key))
 	}
-	lastID, err := r.inspectTag(ctx, tag.key, puts)
+	inspection, err := r.inspectTag(ctx, tag.key, puts)
+	_, isWritten := inspection.SlotsByRestoreID[t.ResumedID]
 	if err != nil {
 		return err
-	} else if t.ResumedID != 0 && lastID != 0 && isLaterRestore(lastID, t.ResumedID, r.readClusterTime()) {
+	} else if r.isTagSuperseded(inspection) {
 		return errTagSuperseded
-	} else if t.ResumedID != 0 && (lastID == t.ResumedID || !t.IsDryRun) {
+	} else if t.ResumedID != 0 && (isWritten || !t.IsDryRun) {
 		return nil // The first run has checked the tag.
 	}
 	var artifact string
-	if len(digests) == 0 && tag.lineNumber != 0 && lastID == 0 {
+	if len(digests) == 0 && tag.lineNumber != 0 && len(inspection.SlotsByRestoreID) == 0 {
 		artifact = findFormatArtifact(slot.FindHashTag(tag.key))
 	}
 	if t.ReplacesKeys && !t.IsDryRun && artifact == "" {
@@ -70,8 +71,8 @@ func (t *tagsRestorer) checkTag(ctx context.Context, r *restorer, tag *spooledTa
 	return t.compareTag(ctx, r, tag.key, puts, digests, present)
 }
 
-// inspectTag returns the ID of the tag's last restore, or 0. It fails if the tag's leader has too little memory for puts.
-func (r *restorer) inspectTag(ctx context.Context, key []byte, puts effects.Effects) (lastID uint64, _ error) {
+// inspectTag returns the last restores of the tag and of its slot. It fails if the tag's leader has too little memory for puts.
+func (r *restorer) inspectTag(ctx context.Context, key []byte, puts effects.Effects) (inspection api.RestoreInspection, _ error) {
 	request := api.RestoreStepRequest{
 		Step: api.RestoreStepInspect, RestoreID: r.restoreID, Slots: r.Slots, QuotedKey: strconv.Quote(string(key)), TagBytes: len(puts),
 	}
@@ -79,15 +80,13 @@ func (r *restorer) inspectTag(ctx context.Context, key []byte, puts effects.Effe
 		request.TagRecordCount += group.OperationCount
 	}
 	err := r.sendToOwners(ctx, r.Slots, func(shard api.ShardStatus, _ slot.Set) (api.RestoreResponse, error) {
-		request.Shard, lastID = shard.ID, 0
+		request.Shard = shard.ID
 		response, err := r.sendStep(ctx, shard, request)
 		r.clock.ObserveTimestamp(response.Timestamp)
-		for id := range response.Inspection.SlotsByRestoreID {
-			lastID = id
-		}
+		inspection = response.Inspection
 		return response, err
 	})
-	return lastID, err
+	return inspection, err
 }
 
 func (r *restorer) digestPresentTag(ctx context.Context, request api.DigestTagRequest) (present api.DigestTagResponse, err error) {

@@ -2,9 +2,12 @@ package backup
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/hlc"
+	"github.com/slotkv/slotkv/internal/rpc/api"
 )
 
 // A tag keeps the ID of its last restore. The low startTimeBits of that ID are the Unix milliseconds of the restore's
@@ -37,6 +40,15 @@ func measureRestoreAge(id uint64, now time.Time) int64 {
 func isLaterRestore(otherID, id uint64, now time.Time) bool {
 	now = now.Add(hlc.MaxOffset)
 	return measureRestoreAge(otherID, now) < measureRestoreAge(id, now)
+}
+
+// isTagSuperseded reports whether another restore has written the tag of inspection, or its slot, since the resumed one started.
+func (r *restorer) isTagSuperseded(inspection api.RestoreInspection) bool {
+	ids := slices.Collect(maps.Keys(inspection.SlotsByRestoreID))
+	if inspection.SlotRestoredAt != 0 {
+		ids = append(ids, makeTagRestoreID(0, inspection.SlotRestoredAt.ToTime()))
+	}
+	return r.ResumedID != 0 && slices.ContainsFunc(ids, func(id uint64) bool { return isLaterRestore(id, r.ResumedID, r.readClusterTime()) })
 }
 
 // readClusterTime returns the latest timestamp that r has seen. Nodes of 0.4.0 send none.

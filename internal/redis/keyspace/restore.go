@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 
+	"github.com/slotkv/slotkv/internal/base/hlc"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/outcome"
 	"github.com/slotkv/slotkv/internal/storage"
@@ -16,8 +17,10 @@ import (
 var ErrRestoring = outcome.NewRefusal(outcome.Restoring)
 
 // The restore record holds the ID of the last restore or live import of the slot and its state. It makes a repeated
-// step or batch a no-op.
+// step or batch a no-op. The result of GetRestoreTimestamp may follow its first restoreRecordBytes.
 var restoreKey = []byte{restorePrefix}
+
+const restoreRecordBytes = 16
 
 // A state is one of these, or else the sequence number of the batch that the slot expects next.
 const (
@@ -141,6 +144,21 @@ func (t *Transaction) GetRestoreID() uint64 {
 	return restoreID
 }
 
+// SetRestoreTimestamp follows ClearForRestore. It needs clusterversion.RestoreTimestamps.
+func (t *Transaction) SetRestoreTimestamp(timestamp hlc.Timestamp) {
+	if restoreID, state := t.getRestoreState(); state == 0 {
+		t.putRestoreRecord(restoreID, state, timestamp)
+	}
+}
+
+// GetRestoreTimestamp returns when a restore last cleared the slot, or 0.
+func (t *Transaction) GetRestoreTimestamp() hlc.Timestamp {
+	if record, _ := t.Txn.Get(restoreKey); len(record) > restoreRecordBytes {
+		return hlc.Timestamp(binary.BigEndian.Uint64(record[restoreRecordBytes:]))
+	}
+	return 0
+}
+
 // HasLoadedBackup reports whether the slot's last restore has written all its data, and was of the
 // same backup as restoreID. The high 32 bits of a restore ID identify the backup.
 func (t *Transaction) HasLoadedBackup(restoreID uint64) bool {
@@ -161,7 +179,7 @@ func IsRestoreKey(storageKey []byte) bool { return bytes.Equal(storageKey, resto
 
 // IsRestoreFence reports whether a stored record marks its slot as fenced by a restore or a live import.
 func IsRestoreFence(storageKey, value []byte) bool {
-	return bytes.Equal(storageKey, restoreKey) && len(value) == 16 && isFencedState(binary.BigEndian.Uint64(value[8:]))
+	return bytes.Equal(storageKey, restoreKey) && len(value) >= restoreRecordBytes && isFencedState(binary.BigEndian.Uint64(value[8:]))
 }
 
 // IsFenceOfIntactSlot is IsRestoreFence for a restore that has not cleared the slot yet.
@@ -184,5 +202,13 @@ func (t *Transaction) newInterferenceError() error {
 func (t *Transaction) getRestoreState() (restoreID, state uint64) { return readRestoreState(t.Txn) }
 
 func (t *Transaction) putRestoreState(restoreID, state uint64) {
-	t.Txn.Put(restoreKey, binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, restoreID), state))
+	t.putRestoreRecord(restoreID, state, t.GetRestoreTimestamp())
+}
+
+func (t *Transaction) putRestoreRecord(restoreID, state uint64, timestamp hlc.Timestamp) {
+	record := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, restoreID), state)
+	if timestamp != 0 {
+		record = binary.BigEndian.AppendUint64(record, uint64(timestamp))
+	}
+	t.Txn.Put(restoreKey, record)
 }

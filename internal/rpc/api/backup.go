@@ -53,7 +53,7 @@ type RestoreStepRequest struct {
 	// Timestamp is below the commit timestamps of the step.
 	Timestamp hlc.Timestamp `json:"timestamp,omitzero"`
 	// AcquiresLease and QuotedKey belong to RestoreStepInspect. With the key of a RestoreTagRequest, it reports
-	// only SlotsByRestoreID, for that tag.
+	// only SlotsByRestoreID and SlotRestoredAt, for that tag.
 	AcquiresLease bool   `json:"acquires_lease,omitempty"`
 	QuotedKey     string `json:"key,omitempty"`
 	// TagBytes announces the size of the Puts of that request, so that a node refuses them before it holds them.
@@ -73,6 +73,8 @@ type RestoreInspection struct {
 	KeyCount int64 `json:"key_count,omitzero"`
 	// Importing slots are those of Fenced that a live import has fenced.
 	Importing slot.Set `json:"importing,omitzero"`
+	// SlotRestoredAt is when a restore of slots last cleared the slot of QuotedKey, or 0.
+	SlotRestoredAt hlc.Timestamp `json:"slot_restored_at,omitzero"`
 }
 
 // RestoreTagRequest replaces the keys of one hash tag. A repetition with the same RestoreID changes nothing.
