@@ -12,8 +12,17 @@ import (
 	"github.com/slotkv/slotkv/internal/raft/replica"
 )
 
-// MaxCutHold is the time after which a leader ends the hold of a cut by itself.
-const MaxCutHold = 150 * time.Millisecond
+const (
+	// MaxCutHold is the time after which a leader ends the hold of a cut by itself, unless the coordinator asks for longer.
+	MaxCutHold = 150 * time.Millisecond
+	// maxExtendedCutHold bounds the holds of a cluster with long round trips.
+	maxExtendedCutHold = time.Second
+)
+
+// LimitCutHold returns the time for which a leader holds its log if the coordinator requests timeout.
+func LimitCutHold(timeout time.Duration) time.Duration {
+	return min(max(timeout, MaxCutHold), maxExtendedCutHold)
+}
 
 var (
 	errOtherCut     = errors.New("the shard holds its log for another cut, or has just done so")
@@ -95,14 +104,14 @@ func (l *Leader) allocateEntryTimestamp() hlc.Timestamp {
 }
 
 // HoldForCut delays all proposals, and so all acknowledgements of new writes, until FinishCut or CancelCut, or for
-// MaxCutHold. It returns a timestamp above those of all entries in the log.
-func (l *Leader) HoldForCut(cutID uint64) (hlc.Timestamp, error) {
+// LimitCutHold(timeout). It returns a timestamp above those of all entries in the log.
+func (l *Leader) HoldForCut(cutID uint64, timeout time.Duration) (hlc.Timestamp, error) {
 	l.sequencer.mutex.Lock()
 	defer l.sequencer.mutex.Unlock()
 	if l.sequencer.hold != nil || time.Now().Before(l.sequencer.nextHoldAt) {
 		return 0, errOtherCut
 	}
-	l.sequencer.hold = &cutHold{cutID: cutID, startedAt: time.Now(), timer: time.AfterFunc(MaxCutHold, func() { l.CancelCut(cutID) })}
+	l.sequencer.hold = &cutHold{cutID: cutID, startedAt: time.Now(), timer: time.AfterFunc(LimitCutHold(timeout), func() { l.CancelCut(cutID) })}
 	return l.shard.clock.AllocateTimestamp(), nil
 }
 
@@ -139,7 +148,7 @@ func (l *Leader) endCutHold(cutID uint64, first ...proposal) (wasHeld bool) {
 		return false
 	}
 	hold.timer.Stop()
-	l.sequencer.hold, l.sequencer.nextHoldAt = nil, time.Now().Add(min(time.Since(hold.startedAt), MaxCutHold))
+	l.sequencer.hold, l.sequencer.nextHoldAt = nil, time.Now().Add(min(time.Since(hold.startedAt), maxExtendedCutHold))
 	l.appendAndUnlock(append(first, hold.delayed...)...)
 	return true
 }

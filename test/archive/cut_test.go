@@ -14,6 +14,7 @@ import (
 
 	"github.com/slotkv/slotkv/internal/operator/backup"
 	"github.com/slotkv/slotkv/internal/testutil/clustertest"
+	"github.com/slotkv/slotkv/internal/testutil/simulator"
 	"github.com/slotkv/slotkv/internal/tools/chaos/faulthook"
 )
 
@@ -87,6 +88,24 @@ func TestBackupIsOneCutWhateverTheClocksAndFailures(t *testing.T) {
 		c.restoreBackup(backup.Options{Directory: filepath.Join(c.directory, name)})
 		c.requireSequencePrefix()
 	}
+}
+
+func TestBackupIsOneCutOverLongRoundTrips(t *testing.T) {
+	if !simulator.IsActive() {
+		t.Skip("the latency is that of the simulated network")
+	}
+	c := startCluster(t, clustertest.Options{ShardCount: 2})
+	c.writeValues("expected")
+	network := simulator.GetWorld()
+	previousLatency := network.Latency
+	network.Latency = 150 * time.Millisecond // No round trip is below shard.MaxCutHold.
+	summary, err := backup.Create(t.Context(), c.Admin, backup.Options{Directory: c.directory})
+	network.Latency = previousLatency
+	require.NoError(t, err)
+	require.NotZero(t, summary.CutAt, summary.NoCutReason)
+	c.writeValues("later")
+	c.restoreBackup(backup.Options{Directory: c.directory})
+	c.requireValues("expected", "expected")
 }
 
 func TestAbandonedHoldsDelayNoWriteForLong(t *testing.T) {

@@ -17,8 +17,6 @@ var bugsSinceRelease050 = []knownBug{
 	{script: "reboot_after_controller_failover_stops_shard"},
 	{script: "router_refuses_pipelined_transactions"},
 	{script: "fragmented_map_times_out_keyspace_commands"},
-	{script: "backup_fails_with_long_round_trip"},
-	{script: "full_location_costs_backup_its_cut"},
 	{script: "topology_machine_cannot_return_to_0_4"},
 	{script: "exchanged_client_addresses_stop_shard"},
 	{script: "overload_collapses_starved_shards", dependsOnTiming: true},

@@ -61,6 +61,20 @@ func TestBackupCommandsRetryTransientS3Errors(t *testing.T) {
 	require.ErrorContains(t, err, "AccessDenied")
 }
 
+func TestBackupKeepsACutWhileItsLocationRefusesWrites(t *testing.T) {
+	t.Parallel()
+	const attemptsPerCut, maxLostCutCount = 4, 3
+	c, bucket := clustertest.Start(t, clustertest.Options{}), startMockS3(t)
+	require.NoError(t, c.NewClient().Set(t.Context(), "key", "value", 0).Err())
+	bucket.interceptRequests(t, ".pack", attemptsPerCut*maxLostCutCount+1, func(w http.ResponseWriter) bool {
+		writeS3Error(w, http.StatusForbidden, "AccessDenied")
+		return true
+	})
+	summary, err := backup.Create(t.Context(), c.Admin, backup.Options{Directory: "s3://bucket/backup", S3: bucket.options})
+	require.NoError(t, err)
+	require.NotZero(t, summary.CutAt, summary.NoCutReason)
+}
+
 func TestBackupAndRestoreRetryTheirFirstStatusRequest(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{})

@@ -21,12 +21,15 @@ import (
 // cutStepTimeout bounds the search for the leaders, and the commit of the markers. No shard is held during either.
 const cutStepTimeout = 4 * time.Second
 
-// cutStep is a request to one leader. The last two fields belong to finishCut.
+const maxRoundTripSamples = 3
+
+// cutStep is a request to one leader. Timestamp and PinningReplicas belong to finishCut, and HoldTimeout to holdForCut.
 type cutStep struct {
 	Shard           api.ShardID   `json:"shard"`
 	CutID           uint64        `json:"cut_id"`
 	Timestamp       hlc.Timestamp `json:"timestamp"`
 	PinningReplicas []string      `json:"pinning_replicas"`
+	HoldTimeout     time.Duration `json:"hold_timeout,omitzero"`
 }
 
 const (
@@ -40,6 +43,7 @@ type cutParticipant struct {
 	api.CutShard
 	route       transport.Route
 	version     clusterversion.Version
+	roundTrip   time.Duration
 	heldAt      hlc.Timestamp
 	markerIndex uint64
 }
@@ -69,12 +73,16 @@ func (s *Service) servePinCut(ctx context.Context, shards []api.CutShard) (cut a
 	}
 	// The holds end sooner if the caller's failure does not stop the steps.
 	ctx, cutID := context.WithoutCancel(ctx), rand.Uint64()
-	err = runCutStep(ctx, participants, shard.MaxCutHold, func(ctx context.Context, p *cutParticipant) (err error) {
-		p.heldAt, err = holdForCut.CallRoute(ctx, s.endpoint, p.route, cutStep{Shard: p.Shard, CutID: cutID})
+	holdTimeout := shard.MaxCutHold
+	for _, p := range participants {
+		holdTimeout = max(holdTimeout, shard.LimitCutHold(2*p.roundTrip)) // Every hold lasts for the longest round trip.
+	}
+	err = runCutStep(ctx, participants, holdTimeout, func(ctx context.Context, p *cutParticipant) (err error) {
+		p.heldAt, err = holdForCut.CallRoute(ctx, s.endpoint, p.route, cutStep{Shard: p.Shard, CutID: cutID, HoldTimeout: holdTimeout})
 		return err
 	})
 	if err != nil {
-		_ = runCutStep(ctx, participants, shard.MaxCutHold, func(ctx context.Context, p *cutParticipant) error {
+		_ = runCutStep(ctx, participants, holdTimeout, func(ctx context.Context, p *cutParticipant) error {
 			_, err := cancelCut.CallRoute(ctx, s.endpoint, p.route, cutStep{Shard: p.Shard, CutID: cutID})
 			return err // The leader's timer ends the hold otherwise.
 		})
@@ -82,7 +90,7 @@ func (s *Service) servePinCut(ctx context.Context, shards []api.CutShard) (cut a
 	}
 	cut.Timestamp = s.chooseCutTimestamp(participants)
 	err = runCutStep(ctx, participants, cutStepTimeout, func(ctx context.Context, p *cutParticipant) (err error) {
-		p.markerIndex, err = finishCut.CallRoute(ctx, s.endpoint, p.route, cutStep{p.Shard, cutID, cut.Timestamp, p.PinningReplicas})
+		p.markerIndex, err = finishCut.CallRoute(ctx, s.endpoint, p.route, cutStep{Shard: p.Shard, CutID: cutID, Timestamp: cut.Timestamp, PinningReplicas: p.PinningReplicas})
 		return err
 	})
 	if err != nil {
@@ -115,12 +123,20 @@ func (s *Service) findCutLeader(ctx context.Context, p *cutParticipant) (err err
 	if err != nil {
 		return err
 	}
-	health, err := api.GetMemberHealth.CallRoute(ctx, s.endpoint, p.route, api.HealthRequest{})
-	p.version = health.ClusterVersion
-	if err == nil && p.version == 0 {
+	// A slow call is repeated, so that one stall of a leader does not extend the holds.
+	p.roundTrip = cutStepTimeout
+	for count := 0; count < maxRoundTripSamples && 2*p.roundTrip > shard.MaxCutHold; count++ {
+		sentAt := time.Now()
+		health, err := api.GetMemberHealth.CallRoute(ctx, s.endpoint, p.route, api.HealthRequest{})
+		if err != nil {
+			return err
+		}
+		p.version, p.roundTrip = health.ClusterVersion, min(p.roundTrip, time.Since(sentAt))
+	}
+	if p.version == 0 {
 		return fmt.Errorf("%s has not joined its group", p.route.Address)
 	}
-	return err
+	return nil
 }
 
 func (s *Service) closeCutSnapshots(ctx context.Context, p *cutParticipant) (err error) {
@@ -139,7 +155,7 @@ func (s *Service) serveHoldForCut(_ context.Context, step cutStep) (hlc.Timestam
 	if err != nil {
 		return 0, err
 	}
-	return leader.HoldForCut(step.CutID)
+	return leader.HoldForCut(step.CutID, step.HoldTimeout)
 }
 
 func (s *Service) serveFinishCut(ctx context.Context, step cutStep) (markerIndex uint64, _ error) {

@@ -33,6 +33,9 @@ const (
 
 var errNoTimestamps = fmt.Errorf("a shard is below cluster version %d", clusterversion.CommitTimestamps)
 
+// errCutNotWritten is a failure of the jobs of a cut that is still pinned. A backup without a cut would not avoid it.
+var errCutNotWritten = errors.New("the replicas cannot write the backup")
+
 // pinnedShard is the state of a shard at a cut.
 type pinnedShard struct {
 	replicas []api.NodeStatus
@@ -43,7 +46,10 @@ type pinnedShard struct {
 
 // copyAtOneCut sets either manifest.CutAt or noCutReason. In the second case, c.unclaimed holds the slots that remain.
 func (c *creator) copyAtOneCut(ctx context.Context, status *api.ClusterStatus) error {
-	for cutCount := 1; ; cutCount++ {
+	var lostCount, unwrittenCount int
+	var deadline time.Time
+	delays := backoff.Exponential{Min: retryInterval, Max: maxPinDelay}
+	for {
 		err := c.tryCut(ctx, status)
 		switch {
 		case errors.Is(err, errNoTimestamps):
@@ -51,8 +57,19 @@ func (c *creator) copyAtOneCut(ctx context.Context, status *api.ClusterStatus) e
 			return nil
 		case !isNodeError(err) || ctx.Err() != nil:
 			return err
-		case cutCount == maxCutCount:
-			c.noCutReason, c.lastFailure = fmt.Sprintf("%d cuts were lost, the last one as follows: %v", cutCount, err), err
+		case errors.Is(err, errCutNotWritten):
+			if unwrittenCount++; unwrittenCount == 1 {
+				deadline = time.Now().Add(c.StallTimeout)
+			} else if unwrittenCount >= maxCutCount && time.Now().After(deadline) {
+				return err
+			}
+			if err := clock.Sleep(ctx, delays.DrawDelay()); err != nil {
+				return err
+			}
+		case lostCount+1 < maxCutCount:
+			lostCount++
+		default:
+			c.noCutReason, c.lastFailure = fmt.Sprintf("%d cuts were lost, the last one as follows: %v", maxCutCount, err), err
 			c.unclaimed = slot.NewFullSet()
 			for _, part := range c.parts {
 				c.unclaimed = c.unclaimed.Subtract(part.Slots)
@@ -209,6 +226,11 @@ func (c *creator) copyPinnedShard(ctx context.Context, shard *pinnedShard) error
 			failureCount = 1
 		}
 		isLost := failureCount == 2*len(shard.replicas) || failureCount >= len(shard.replicas) && errors.Is(err, errStalled)
+		if _, isJobError := errors.AsType[jobError](err); isLost && isJobError {
+			if _, pinErr := callNode(ctx, c.client, replica.ClientAddress, api.DescribeSnapshot, shard.info.SnapshotID); pinErr == nil {
+				return fmt.Errorf("%w: %w", errCutNotWritten, err)
+			}
+		}
 		if isLost || clock.Sleep(ctx, retryInterval) != nil {
 			return err
 		}

@@ -28,6 +28,9 @@ func isNodeError(err error) bool {
 	return isNodeError && !admin.IsPermissionDenied(err)
 }
 
+// jobError is a failure that a node has reported for its job.
+type jobError struct{ error }
+
 var errStalled = errors.New("has made no progress")
 
 func callNode[Request, Response any](
@@ -106,7 +109,7 @@ func (s *session) runJobWith(
 		case status.IsPermanent:
 			return errors.New(status.Error)
 		case status.Error != "":
-			return nodeError{fmt.Errorf("node %s: %s", address, status.Error)}
+			return nodeError{jobError{fmt.Errorf("node %s: %s", address, status.Error)}}
 		case status.IsDone:
 			return nil
 		case status.Operation != nil:
