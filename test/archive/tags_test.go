@@ -93,6 +93,27 @@ func TestResumedRestoreOfTagsKeepsALaterRestoreOfSlots(t *testing.T) {
 	}
 }
 
+func TestTagWithTooManyKeysIsRefusedBeforeAnyChange(t *testing.T) {
+	const memoryBytes, bytesPerDeletedKey, batchSize = 64 << 20, 512, 4096
+	c := startCluster(t, clustertest.Options{ShardCount: 1, MemoryBytes: memoryBytes})
+	directory := c.backUpValues(filepath.Join(t.TempDir(), "old"), "small", "large")
+	require.NoError(t, c.client.Set(t.Context(), "small", "new", 0).Err())
+	for batch := range memoryBytes / bytesPerDeletedKey / batchSize {
+		var pairs []any
+		for index := range batchSize {
+			pairs = append(pairs, fmt.Sprintf("{large}:%d:%d", batch, index), "sixteen bytes ..")
+		}
+		require.NoError(t, c.client.MSet(t.Context(), pairs...).Err())
+	}
+	for _, isDryRun := range []bool{true, false} {
+		options := backup.Options{Directory: directory, ReplacesKeys: true, Concurrency: 1, IsDryRun: isDryRun}
+		_, err := backup.RestoreTags(t.Context(), c.Admin, [][]byte{[]byte("small"), []byte("large")}, options)
+		require.ErrorContains(t, err, "that this restore can delete")
+		require.ErrorContains(t, err, "no key was changed")
+	}
+	require.Equal(t, "new", c.client.Get(t.Context(), "small").Val())
+}
+
 func TestMisreadLineOfATagsFileIsRefused(t *testing.T) {
 	c, path := startCluster(t, clustertest.Options{ShardCount: 1}), filepath.Join(t.TempDir(), "tags")
 	directory := c.backUpValues(filepath.Join(t.TempDir(), "old"), "a", "José", "x, y")

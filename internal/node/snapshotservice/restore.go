@@ -149,6 +149,11 @@ func (s *Service) inspectSlots(request api.RestoreStepRequest) api.RestoreRespon
 		id := c.Txn.GetSlot()
 		if tagKey != nil {
 			restoreIDs[id], inspection.SlotRestoredAt = c.GetTagRestoreID(tagKey), c.GetRestoreTimestamp()
+			if !request.AcquiresLease { // The write that follows a lease counts the keys itself.
+				if _, err := c.ListTagKeys(tagKey, s.computeMaxDeletedKeys(request.TagBytes, request.TagRecordCount)); err != nil {
+					inspection.TagRefusal = err.Error()
+				}
+			}
 		} else {
 			restoreIDs[id], keyCounts[id] = c.GetRestoreID(), c.CountKeys()
 			inspectSlot(c, request.RestoreID, &inspection)
@@ -214,8 +219,12 @@ func (s *Service) checkTagPuts(key string, puts effects.Effects) (maxDeletedKeys
 	for range puts.IterateOperations() {
 		recordCount++
 	}
-	spareBytes := s.MemoryBudgetBytes - estimateTagMemory(len(puts), recordCount)
-	return int(min(maxDeletedTagKeys, spareBytes/memoryBytesPerRecord)), s.checkTagSize(key, len(puts), recordCount)
+	return s.computeMaxDeletedKeys(len(puts), recordCount), s.checkTagSize(key, len(puts), recordCount)
+}
+
+func (s *Service) computeMaxDeletedKeys(tagBytes, recordCount int) int {
+	spareBytes := s.MemoryBudgetBytes - estimateTagMemory(tagBytes, recordCount)
+	return int(min(maxDeletedTagKeys, spareBytes/memoryBytesPerRecord))
 }
 
 // serveRestoreTag writes as a client's transaction does, so it locks only its tag and notifies watchers.

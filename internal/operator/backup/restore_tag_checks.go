@@ -41,6 +41,8 @@ func (t *tagsRestorer) checkTag(ctx context.Context, r *restorer, tag *spooledTa
 		return err
 	} else if r.isTagSuperseded(inspection) {
 		return errTagSuperseded
+	} else if inspection.TagRefusal != "" && !isWritten {
+		return errors.New(inspection.TagRefusal)
 	} else if t.ResumedID != 0 && (isWritten || !t.IsDryRun) {
 		return nil // The first run has checked the tag.
 	}

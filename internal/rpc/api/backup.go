@@ -53,7 +53,7 @@ type RestoreStepRequest struct {
 	// Timestamp is below the commit timestamps of the step.
 	Timestamp hlc.Timestamp `json:"timestamp,omitzero"`
 	// AcquiresLease and QuotedKey belong to RestoreStepInspect. With the key of a RestoreTagRequest, it reports
-	// only SlotsByRestoreID and SlotRestoredAt, for that tag.
+	// only SlotsByRestoreID, SlotRestoredAt and TagRefusal, for that tag.
 	AcquiresLease bool   `json:"acquires_lease,omitempty"`
 	QuotedKey     string `json:"key,omitempty"`
 	// TagBytes announces the size of the Puts of that request, so that a node refuses them before it holds them.
@@ -75,6 +75,8 @@ type RestoreInspection struct {
 	Importing slot.Set `json:"importing,omitzero"`
 	// SlotRestoredAt is when a restore of slots last cleared the slot of QuotedKey, or 0.
 	SlotRestoredAt hlc.Timestamp `json:"slot_restored_at,omitzero"`
+	// TagRefusal is set if the tag has more keys than its restore can delete. An inspection with a lease omits it.
+	TagRefusal string `json:"tag_refusal,omitzero"`
 }
 
 // RestoreTagRequest replaces the keys of one hash tag. A repetition with the same RestoreID changes nothing.
