@@ -57,7 +57,13 @@ func (m *Membership) needsJointChange() bool {
 // mayPromoteAlone reports whether member is a listed learner that can get its vote without a joint change.
 func (m *Membership) mayPromoteAlone(member Member) bool {
 	return !member.IsVoter && slices.Contains(m.Addresses, member.Address) &&
-		(!m.needsJointChange() || slices.Contains(m.SourceAddresses, member.Address))
+		(!m.needsJointChange() || slices.Contains(m.SourceAddresses, member.Address) || m.isRegainingVoters())
+}
+
+// isRegainingVoters reports whether a move started from the survivor of a forced recovery, which has no safe placement
+// to preserve, and the group still has fewer voters than Addresses.
+func (m *Membership) isRegainingVoters() bool {
+	return m.Generation > 0 && len(m.SourceAddresses) == 0 && len(m.listVoters()) < len(m.Addresses)
 }
 
 // planJointEntry replaces all retiring voters, once every listed replica votes or is ready to.

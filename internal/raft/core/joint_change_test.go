@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/raft/raftlog"
 )
 
@@ -154,4 +155,26 @@ func TestInvalidJointChangeIsRefused(t *testing.T) {
 		require.ErrorContains(t, invalid.validateJointChange(), "invalid joint change", ids)
 	}
 	require.NoError(t, jointMembership.validateJointChange())
+}
+
+// The survivor "a" was being replaced by "d", which is dead. "e" and "f" replace the other dead replicas.
+func TestSurvivorOfAForcedRecoveryPromotesSparesBesideItsOwnMove(t *testing.T) {
+	current := Membership{
+		Version: clusterversion.Latest, GroupID: 1, Generation: 1, Addresses: []string{"a", "b", "c", "d"}, Members: []Member{{1, "a", true}},
+	}
+	isRunning := func(uint64) bool { return true }
+	health := memberHealth{isActive: isRunning, isCaughtUp: isRunning, hasStoppedConverging: func(uint64) bool { return false }}
+	applyNextChange := func(requests membershipRequests) {
+		change, isNeeded := planMembershipChange(current, requests, health, 1, 1)
+		require.True(t, isNeeded, "%+v", current)
+		current = change.next
+	}
+	applyNextChange(membershipRequests{addresses: []string{"b", "c", "d"}})
+	applyNextChange(membershipRequests{addresses: []string{"d", "e", "f"}})
+	for index, address := range []string{"e", "f", "d"} {
+		applyNextChange(membershipRequests{joins: map[string]uint64{address: uint64(index + 2)}})
+		applyNextChange(membershipRequests{})
+		require.True(t, current.findAddress(address).IsVoter, address)
+		require.Equal(t, address == "d", current.isJoint(), address)
+	}
 }

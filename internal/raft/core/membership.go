@@ -37,6 +37,7 @@ type Membership struct {
 	Addresses []string `json:"addresses"`
 	Members   []Member `json:"members"`
 	// SourceAddresses is the last value of Addresses that listed all voters. It matters only while hasRetiringVoter.
+	// It is empty if a forced recovery had left no majority of that list with a vote.
 	SourceAddresses []string `json:"source_addresses,omitempty"`
 	// IncomingIDs and OutgoingIDs are the voters that a joint change adds and removes. While they are set,
 	// a quorum is a majority of the voters without IncomingIDs that is also one of the voters without OutgoingIDs.
@@ -207,6 +208,9 @@ func planMembershipChange(current Membership, requests membershipRequests, healt
 	if requests.addresses != nil {
 		if current.Version.Supports(clusterversion.JointChanges) && !current.hasRetiringVoter() {
 			next.SourceAddresses = current.Addresses
+			if current.Generation > 0 && len(current.listVoters()) <= len(current.Addresses)/2 {
+				next.SourceAddresses = nil
+			}
 		}
 		next.Addresses = requests.addresses
 		return membershipChange{raftpb.ConfChangeUpdateNode, 0, next}, true
