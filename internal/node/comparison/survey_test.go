@@ -28,7 +28,7 @@ func TestFallbackRequiresThatNoRunningPeerHasAStoreOfItsOwn(t *testing.T) {
 		"down":                 {expected: isOnlyRunningStore},
 		"active but not heard": {isActive: true, expected: hasOtherStore},
 	} {
-		own := core.Status{FirstIndex: 100, Members: []core.MemberStatus{{Address: "peer", IsActive: test.isActive}}}
+		own := core.Status{FirstIndex: 100, Addresses: []string{"peer"}, Members: []core.MemberStatus{{Address: "peer", IsActive: test.isActive}}}
 		result := surveyPeers(own, []string{"peer"}, health.Answers{"peer": test.answer}, map[string]bool{"peer": test.isEqual})
 		require.Equal(t, test.expected, result, name)
 	}
@@ -42,4 +42,25 @@ func TestCopiesDecideNoComparison(t *testing.T) {
 	require.Equal(t, undecided, decideVerdict(summary{checksum: 2}, []summary{original, copied}))
 	require.Equal(t, intact, decideVerdict(copied, []summary{{checksum: 1, isVerified: true}}))
 	require.Equal(t, diverged, decideVerdict(copied, []summary{{checksum: 2, isVerified: true}}))
+}
+
+func TestDeadPeerCountsUntilItsSuccessorHasACopy(t *testing.T) {
+	unverified := &api.MemberHealth{DataFault: core.Status{IsUnverified: true}.DescribeDataFault()}
+	for name, test := range map[string]struct {
+		listedAddress string
+		hasCopy       bool
+		expected      surveyResult
+	}{
+		"not replaced":           {"dead", true, isOnlyRunningStore},
+		"successor is no member": {"other", true, isOnlyRunningStore},
+		"successor has no copy":  {"spare", false, isOnlyRunningStore},
+		"successor has a copy":   {"spare", true, isOnlyStore},
+	} {
+		own := core.Status{
+			FirstIndex: 100, Addresses: []string{"own", test.listedAddress},
+			Members: []core.MemberStatus{{Address: "own"}, {Address: "dead"}, {Address: "spare"}},
+		}
+		result := surveyPeers(own, []string{"dead", "spare"}, health.Answers{"spare": unverified}, map[string]bool{"spare": test.hasCopy})
+		require.Equal(t, test.expected, result, name)
+	}
 }
