@@ -90,6 +90,30 @@ func TestRepairLeavesASpareWhoseDiskIsFull(t *testing.T) {
 	require.Contains(t, cluster.RunCLI("verify"), "OK: 20 keys")
 }
 
+func TestStuckReplacementBlocksNoRepair(t *testing.T) {
+	t.Parallel()
+	cluster, _, killReplaced := startStuckReplacement(t)
+	shard, err := cluster.Admin.GetShard(t.Context(), 0)
+	require.NoError(t, err)
+	followers, intactSpare := cluster.FindFollowers(0), cluster.ListShardNodes(localcluster.NoShard)[1]
+	dead := followers[0]
+	if dead.ClientAddress == shard.Replicas[len(shard.Replicas)-1].ClientAddress { // The retiring replica is last.
+		dead = followers[1]
+	}
+	cluster.RunCLI("settings", "--repair-delay", "10s")
+	cluster.Kill(dead)
+	clustertest.WaitUntil(t, "the intact spare votes", func() error {
+		shard, err := cluster.Admin.GetShard(t.Context(), 0)
+		return cmp.Or(err, expectf(slices.ContainsFunc(shard.Replicas, func(replica api.NodeStatus) bool {
+			return replica.ClientAddress == intactSpare.ClientAddress && replica.Role == "follower"
+		}), "the replicas are %+v", shard.Replicas))
+	})
+	time.Sleep(3 * time.Second)
+	killReplaced()
+	client := cluster.NewClient()
+	clustertest.WaitUntil(t, "the write succeeds", func() error { return client.Set(t.Context(), "key", "value", 0).Err() })
+}
+
 func TestStuckReplacementBlocksNeitherATransferNorAnotherSpare(t *testing.T) {
 	t.Parallel()
 	cluster, spareAddress, _ := startStuckReplacement(t)

@@ -82,13 +82,18 @@ func (a *agent) changeMembers(ctx context.Context, shard *openShard, record api.
 	addresses, deferral := slices.Clone(record.Replicas), a.findDeferral(ctx, shard, record)
 	if deferral != nil {
 		addresses[slices.Index(addresses, deferral.Spare)] = deferral.LogHolder
+	} else {
+		addresses = listNextAddresses(shard.GetReplica().GetStatus(), record, func(address string) api.NodeRecord {
+			node, _ := a.config.View.GetNode(address)
+			return node.NodeRecord
+		})
 	}
 	if previous := a.deferral.Swap(deferral); previous == nil && deferral != nil {
 		a.config.Logger.Info("a replacement waits for the archive", "replica", deferral.LogHolder, "spare", deferral.Spare)
 	}
 	ctx, cancel := context.WithTimeout(ctx, membershipStepTimeout)
 	defer cancel()
-	if err := shard.GetReplica().SetMembers(ctx, addresses); err == nil && deferral == nil {
+	if err := shard.GetReplica().SetMembers(ctx, addresses); err == nil && slices.Equal(addresses, record.Replicas) {
 		a.requestReport()
 	} else if err != nil && ctx.Err() == nil {
 		a.config.Logger.Info("membership change interrupted", "replicas", addresses, "error", err)

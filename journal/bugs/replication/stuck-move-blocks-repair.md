@@ -1,0 +1,15 @@
+# A move that could not end kept a repair from ending
+
+**Found by** an independent test of replication and disks.
+
+**Symptom.** B was moving to a spare with a full disk when C died. The spare that replaced C got all data but no vote, so the shard stopped when B failed too.
+
+**Cause.** One joint change replaces all retiring voters, and waits for every spare.
+
+**Fix.** Once the repair's spare is ahead, the shard's leader lists B again instead of its spare, until C is removed.
+
+**Cost.** The move's transfer starts over.
+
+**Limit.** The repair still waits if its spare shares a machine or zone with B, which would then have a quorum. Replacing the stuck spare ends the wait.
+
+**Tests.** `TestStuckReplacementBlocksNoRepair`, `TestRepairPrecedesASlowerMoveIfThePlacementIsSafe`.
