@@ -165,7 +165,7 @@ func (n *stubNode) GetStatus() replica.Status {
 	self, shard, _ := n.view.GetAssignment()
 	status := replica.Status{
 		Role: replica.RoleFollower, Leader: shard.Leader, Term: shard.Term, GroupID: 1, AppliedIndex: n.index.Add(1),
-		IsDiskProven: true, ClusterVersion: clusterversion.Latest,
+		IsDiskProven: true, ClusterVersion: clusterversion.Latest, Addresses: slices.Sorted(slices.Values(shard.Replicas)),
 	}
 	if shard.Leader == self.PeerAddress {
 		status.Role = replica.RoleLeader
