@@ -23,8 +23,11 @@ Common causes:
 - [A dry run listed tags that a restore would not change](dry-run-lists-unchanged-tags.md)
 - [A dry run passed what the restore refused](dry-run-passes-refused-restore.md)
 - [A restore from a full bucket fenced its slots for a minute before it loaded them](full-bucket-prolongs-restore-fence.md)
+- [A location that was briefly full cost a backup its cut](full-location-costs-backup-its-cut.md)
 - [An import that resumed after a failed `--finish` lost keys that the source had extended](import-follows-with-restored-expiry.md)
 - [A link to an incremental backup in another directory stopped pruning](link-to-incremental-backup.md)
+- [Every backup failed over a round trip of more than 150 ms](long-round-trip-fails-every-backup.md)
+- [A restore accepted an inexact time whose marker had been deleted](missing-inexact-marker-yields-wrong-state.md)
 - [A migration to a new shard left a gap](new-shard-leaves-gap.md)
 - [No example alert fired for a cluster whose backups had never succeeded](no-alert-before-first-backup.md)
 - [The `backup` command of 0.2.0 labelled later records as format 2](old-command-mislabels-backup.md)
@@ -68,6 +71,7 @@ Common causes:
 - [A silent leader kept a restore's slots fenced for minutes](restore-waits-for-silent-leader.md)
 - [A restore deleted all keys, and its nodes could not read the base of the backup](restore-with-unreadable-base.md)
 - [A restore of tags with the `--resume` of another time reported success and changed nothing](resume-of-another-time.md)
+- [A resumed restore of tags reverted a later restore of slots](resume-reverts-later-restore-of-slots.md)
 - [`--resume` reverted a tag that a later restore had written](resume-reverts-later-restore.md)
 - [A restore mixed two histories after the disks had returned to a copy](returned-disks-mix-two-histories.md)
 - [A running `backup prune` expired the backup of a restore that began meanwhile](running-prune-misses-restore.md)
@@ -79,16 +83,19 @@ Common causes:
 - [One wrong clock and one slow answer shifted the commit timestamps](slow-probe-shifts-commit-timestamps.md)
 - [A backup through a slow, buffering S3 gateway always failed](slow-s3-gateway.md)
 - [SLOWLOG kept S3 credentials](slowlog-keeps-s3-credentials.md)
+- [A leader kept the old time for 30 s after the other clocks had stepped](staggered-clock-steps-shift-commit-times.md)
 - [An S3 response that stalled in its body was not retried](stalled-s3-response.md)
 - [`archive stop` did not wait for a drained shard](stop-ignores-drained-shard.md)
 - [`restore --tag` deleted any number of keys in one transaction](tag-restore-deletes-unbounded-keys.md)
 - [`restore --tag` took a node beyond its `--memory`](tag-restore-exceeds-memory.md)
 - [`restore --tag` of many small keys exceeded `--memory`](tag-restore-of-small-keys-exceeds-memory.md)
+- [A tag with too many keys passed the dry run, and stopped a restore halfway](tag-with-many-keys-is-refused-late.md)
 - [A restore of many tags found an oversized one only after it had changed others](tags-file-checks-too-late.md)
 - [`--tags-file` succeeded without restoring misread tags](tags-file-skips-misread-lines.md)
 - [A restore of several large hash tags in one slot never finished](tags-of-one-slot-livelock.md)
 - [A truncated MANIFEST brought back old values in a store that release 0.2.0 had restored](truncated-manifest-undoes-unmarked-restore.md)
 - [A connection that broke inside the first S3 response was not retried](truncated-region-lookup-is-not-retried.md)
+- [A forced recovery with an unconfirmed clock made the lost writes unrestorable](unconfirmed-survivor-hides-archived-writes.md)
 - [The undo of a restore returned only some shards](undo-returns-only-some-shards.md)
 - [A segment went to the bare mount point](unmount-loses-segment.md)
 - [`verify` failed after a machine had returned to an earlier release](verify-after-return-to-old-release.md)

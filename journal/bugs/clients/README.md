@@ -61,6 +61,7 @@ Common causes:
 - [With reads from followers, phpredis committed without its WATCH after an earlier handover (partly fixed)](phpredis-watches-on-new-leader.md)
 - [With ioredis's scaleReads, a pipeline's read overtook its write](pipeline-read-overtakes-write.md)
 - [The commands of one pipeline could be redirected to two nodes](pipeline-redirected-to-two-nodes.md)
+- [`RedisCluster::exec()` returned a true value for a rollback on a pooled connection](pooled-phpredis-cluster-misses-rollback.md)
 - [A write that waited to be forwarded overwrote a later write of its client](queued-forward-outlives-its-client.md)
 - [With ioredis's scaleReads, a write overtook a read behind another pipeline's transaction](read-behind-redirected-transaction.md)
 - [With ioredis's scaleReads, a read overtook a write in a long pipeline (partly fixed)](read-overtakes-write-in-long-pipeline.md)

@@ -16,6 +16,7 @@ Common causes:
 - [A second process with a node's peer address made its shard unreachable](duplicate-peer-address.md)
 - [A transfer in a leader's first second went to a follower with an apply backlog](early-transfer-to-apply-backlog.md)
 - [A follower stopped applying before a large entry](follower-stops-applying-before-large-entry.md)
+- [The survivor of a forced recovery stayed the only voter during its own move](forced-survivor-of-a-move-stays-only-voter.md)
 - [Rebooted replicas did not resume while the disk of the third was full](full-peer-blocks-rebooted-replicas.md)
 - [A leader that could not reach the controllers left the other shards' maps](healthy-leader-is-hidden.md)
 - [An idle follower did not detect its stalled reads](idle-follower-misses-stalled-reads.md)
@@ -49,6 +50,7 @@ Common causes:
 - [A leader whose disk stalled never handed over if reads took its workers first](stalled-reads-keep-leader.md)
 - [`status` had no warning for a replica whose link dropped large packets](stalled-replica-looks-healthy.md)
 - [A stopping node got its leadership back, and ioredis lost updates](stopping-node-regains-leadership.md)
+- [A move that could not end kept a repair from ending](stuck-move-blocks-repair.md)
 - [`shard transfer-leadership` failed although it had moved the leadership](successful-transfer-reports-failure.md)
 - [A replica that was killed in its rebuild after `force-recovery` kept its old store and voted](superseded-store-passes-for-snapshot.md)
 - [The leader kept every imported table while a follower was down](tables-kept-for-dead-follower.md)

@@ -9,6 +9,7 @@ Common causes:
 <!-- Generated by `go test ./test/reference -update`. Do not edit below. -->
 
 - [A router did not exit while a client blocked on a shard without a majority](blocked-client-prevents-router-exit.md)
+- [A cache returned the old value after its client's own script](cache-misses-own-script-write.md)
 - [node-redis's cached reads from followers reloaded the map without end](cached-follower-reads-loop.md)
 - [A client-side cache missed its client's own write](cached-read-misses-own-write.md)
 - [Writes to a key with a channel's name delayed messages by seconds](channel-named-like-key.md)
@@ -21,13 +22,17 @@ Common causes:
 - [Thousands of TLS handshakes at a round trip of 150 ms delayed new connections by 2 to 3 s](distant-tls-handshakes-queue.md)
 - [A connection that preceded a router's first contact had no limits before AUTH](early-connection-escapes-auth-limits.md)
 - [EVALSHA got NOSCRIPT on a slot that had moved](evalsha-misses-script-after-move.md)
+- [A router fenced a write whose reply was arriving](fence-discards-arriving-reply.md)
 - [A fenced XREADGROUP created a deleted consumer again](fenced-group-read-creates-consumer.md)
+- [Filters that never polled took a leader beyond its memory](filter-matches-exceed-node-memory.md)
 - [A router refused the first scan after a bulk load](first-scan-after-load-is-refused.md)
 - [A read of a hash with expired fields crashed a follower](follower-read-runs-write-path.md)
 - [`PTTL` on a follower exceeded the TTL that any write had set](follower-ttl-too-high.md)
 - [`PTTL` on a follower was too low after a stall of the leader](follower-ttl-too-low.md)
+- [After a forced recovery, the messages of new scripts were dropped](forced-recovery-drops-script-messages.md)
 - [A half-open link to the leader stopped a follower's reads](half-open-link-stops-follower-reads.md)
 - [After a clock step, a handover changed the timeouts of blocked commands](handover-changes-block-timeout.md)
+- [`SIGUSR2` disconnected subscribers that used over half of a node's watch memory](handover-exhausts-subscription-memory.md)
 - [A handover lost the router's logical clock](handover-loses-logical-clock.md)
 - [A handover sent a queued PUBLISH to the wrong slot](handover-misroutes-queued-publish.md)
 - [A timeout of the TLS handshake counted as an unknown outcome](handshake-timeout-is-unknown-outcome.md)
@@ -52,14 +57,19 @@ Common causes:
 - [One command for a failed shard got a pipeline's commands on a healthy one refused](outage-refuses-pipeline-on-healthy-shard.md)
 - [One shard's outage stalled a long pipeline again and again](outage-stalls-long-pipeline-repeatedly.md)
 - [Messages of scripts were lost without a fault](outbox-drops-unforwarded-messages.md)
+- [A busy shard channel delayed a script's message beyond its reply](outbox-scan-outlasts-reply.md)
 - [With thousands of connections and too little CPU time, refusals come later than 500 ms (open)](overload-delays-replies.md)
 - [node-redis lost its subscriptions when an overloaded slot moved](overload-drops-subscription.md)
 - [Requests without a key waited for as long as an overload of many slots lasted](overload-stalls-keyless-requests.md)
+- [A script's message that slot 0 refused lost the later ones of its slot](oversized-script-message-blocks-outbox.md)
 - [In overload, the waits of one pipeline added up to seconds](pipeline-waits-add-up.md)
 - [A poll could hold memory that no budget counted](poll-holds-uncharged-memory.md)
 - [A pooled request kept the script of a released frame](pooled-request-keeps-script.md)
 - [The preload of large reads took all client memory](preload-exhausts-client-memory.md)
+- [A direct `SPUBLISH` starved the writes of a moving slot, and failed its move](publications-escape-migration-throttle.md)
 - [A PUBLISH behind a failed shard was refused, with the rest of its slot](publish-is-refused-behind-failed-shard.md)
+- [A slow subscriber took a router to 20 times its client memory](queued-message-retains-poll-reply.md)
+- [A queue of large replies made clients resend their writes](queued-replies-apply-writes-twice.md)
 - [A large read behind a write took all client memory of a router](read-behind-write-takes-router-memory.md)
 - [One fence of a read-only user stopped all writes of a router](read-only-user-fences-a-router.md)
 - [With ioredis's scaleReads, a pipeline is reordered when its leader stops (open)](read-overtakes-write-at-leader-stop.md)
@@ -92,11 +102,14 @@ Common causes:
 - [Copies of a script's body exceeded a router's memory](script-bodies-exceed-router-memory.md)
 - [Copies of a script's body exceeded a transaction's limit](script-bodies-exceed-transaction-limit.md)
 - [A router dropped two thirds of the messages of committed scripts](script-messages-dropped-under-load.md)
+- [Scripts of two users on one key published out of commit order](script-messages-of-two-users-reordered.md)
 - [The messages of consecutive scripts arrived out of order](script-messages-reordered.md)
+- [Slow subscribers of shared channels took a router to 11 times its client memory](shared-message-outlasts-its-charge.md)
 - [A script of under 1 ms extended a router's deadline to 2.6 s](short-script-extends-the-deadline.md)
 - [If short scripts overload many slots, accepted requests take seconds](short-scripts-wait-for-seconds.md)
 - [Commands of over 10 ms starved beside 1,000 concurrent `SCAN`s](short-work-starves-long-work.md)
 - [A slow follower held each read of a pipeline in turn](slow-follower-holds-each-read.md)
+- [A client that read its pipeline slowly lost the message of its script](slow-pipeline-loses-script-message.md)
 - [Large transactions refused each other if one took over 2 s](slow-transaction-loses-lease.md)
 - [On a slow link, a large write restarted without end](slow-upload-restarts-without-end.md)
 - [After a handover for a stalled disk, the former leader invalidated and redirected nothing (partly fixed)](stalled-former-leader-is-silent.md)
@@ -114,6 +127,7 @@ Common causes:
 - [CLIENT TRACKING missed the keys that a script read](tracking-misses-script-reads.md)
 - [`unavailable_replies_total` missed the replies of a fenced slot](unavailable-replies-are-not-counted.md)
 - [Replies of server commands were not charged to client memory](unmetered-server-commands.md)
+- [`UNSUBSCRIBE` discarded messages whose `PUBLISH` had counted the client](unsubscribe-drops-earlier-messages.md)
 - [Scripts that waited for one long command stopped `ONCE` on every slot](waiting-scripts-keep-shared-permits.md)
 - [Requests that waited filled a class of the scheduler, and stalled unrelated ones](waits-fill-a-scheduler-class.md)
 - [Requests that waited for a multi-entry write could starve](writers-starve-behind-large-writes.md)

@@ -39,5 +39,6 @@ Common causes:
 - [A node took up to 22 s to start, and logged nothing](start-waits-for-compactions.md)
 - [A shard without a checkpoint was not salvaged](store-without-checkpoint-is-not-salvaged.md)
 - [An unverified leader served although another store could decide](unverified-leader-serves-beside-other-stores.md)
+- [A shard that served from an unverified store never replaced its dead replica](unverified-shard-is-never-repaired.md)
 - [An unverified store of an earlier release gave out its data](unverified-store-gives-out-data.md)
 - [A failed or cancelled compaction of deleted data crashed the node](withdrawn-manual-compaction-panics.md)

@@ -13,6 +13,7 @@ Common causes:
 - [A later command took the element of a blocked client after 225 ms](blocked-client-is-overtaken.md)
 - [At a cutover, commands with several keys waited for the redirects of all clients blocked on their tag](blocked-clients-delay-cutover.md)
 - [Blocked clients got other elements than in Valkey if one request filled several keys](blocked-clients-ignore-push-order.md)
+- [With a client-side cache, WATCH through a router lost updates](cached-read-under-watch-loses-update.md)
 - [The cluster objects of ioredis, redis-py and phpredis drop a WATCH by themselves (open)](clients-drop-watch-by-themselves.md)
 - [A blocked pop took elements for a TLS client that had closed](closed-tls-client-still-pops.md)
 - [The example's sale never committed under the manual's required watches](example-sale-never-commits.md)
