@@ -42,6 +42,7 @@ var knownBugs = []knownBug{
 	{script: "phpredis_once_fails_after_cutover", dependsOnTiming: true},
 	{script: "once_waits_for_another_shard", dependsOnTiming: true},
 	{script: "reboot_beside_dead_machine_stops_shard"},
+	{script: "stuck_move_blocks_repair_on_its_machine", dependsOnTiming: true},
 	{script: "damaged_manifest_is_not_salvaged", dependsOnTiming: true},
 	{script: "damaged_checkpoint_record_is_not_salvaged", dependsOnTiming: true},
 	{script: "node_redis_hangs_after_long_stall", dependsOnTiming: true},

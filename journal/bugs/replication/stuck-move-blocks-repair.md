@@ -11,5 +11,6 @@
 **Cost.** The move's transfer starts over.
 
 **Limit.** The repair still waits if its spare shares a machine or zone with B, which would then have a quorum. Replacing the stuck spare ends the wait.
+`stuck_move_blocks_repair_on_its_machine.py` is the expected failure. The group of controllers has no such reordering.
 
 **Tests.** `TestStuckReplacementBlocksNoRepair`, `TestRepairPrecedesASlowerMoveIfThePlacementIsSafe`.
