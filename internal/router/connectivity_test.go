@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/slotkv/slotkv/internal/router"
@@ -86,6 +87,19 @@ func TestLargeReplyOutlastsTheFailureOfItsNode(t *testing.T) {
 		r.cluster.Start(leader)
 		r.cluster.WaitUntilReady()
 	}
+}
+
+func TestQueueOfLargeWritesSucceedsWithinALongTimeout(t *testing.T) {
+	requireVirtualTime(t)
+	r := startTestRouter(t, clustertest.Start(t, clustertest.Options{ShardCount: 1}), longTimeout)
+	command := "SET {b}k " + strings.Repeat("v", 2<<20)
+	r.connectClient().requireExchange("SET {b}k v", "+OK")
+	var writers sync.WaitGroup
+	for range 48 {
+		client := r.connectClient()
+		writers.Go(func() { assert.Equal(t, "+OK", client.callCommand(command)) })
+	}
+	writers.Wait()
 }
 
 func TestQueueOfLargeWritesIsAnsweredWithinTheTimeout(t *testing.T) {

@@ -2,6 +2,7 @@ package router_test
 
 import (
 	"crypto/tls"
+	"io"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -92,8 +93,18 @@ func TestNodesCheckTheUsersOfARouterWithoutCredentials(t *testing.T) {
 	cluster.Restart(cluster.ListNodes()...)
 	cluster.WaitUntilReady()
 	r.waitUntil("the router serves the remaining user", func() bool { return reader.callCommand("GET k") == "$1 1" })
-	game.requireClosed()
-	former.requireClosed()
+	// The router may have closed these connections already, so a command is either refused or unanswered.
+	for client, command := range map[*testClient]string{game: "SET k 3", former: "CLIENT KILL USER reader"} {
+		_, _ = io.WriteString(client.conn, command+"\r\n")
+		reply, err := client.reader.ReadRaw()
+		if err == nil {
+			require.Regexp(t, "^-WRONGPASS", string(reply))
+			_, err = client.reader.ReadRaw()
+		}
+		require.Error(t, err, command)
+		require.NotErrorIs(t, err, os.ErrDeadlineExceeded, command)
+	}
+	reader.requireExchange("GET k", "$1 1")
 }
 
 // A signal needs a real process.

@@ -122,7 +122,6 @@ func TestRemovedShardArchivesItsLastChanges(t *testing.T) {
 	require.NoError(t, os.Rename(c.directory+".unmounted", c.directory))
 	time.Sleep(5 * time.Second) // The shard retries at least that often.
 	c.RunCLI("shard", "remove", "1")
-	c.Restart(c.ListShardNodes(1)...)
 	clustertest.WaitUntil(t, "the removed nodes are spares", func() error {
 		status, err := c.Admin.GetStatus(t.Context())
 		if err == nil && (len(status.Spares) != 3 || len(c.waitUntilArchived().Restorable) != 1) {
@@ -130,6 +129,7 @@ func TestRemovedShardArchivesItsLastChanges(t *testing.T) {
 		}
 		return err
 	})
+	c.Restart(c.ListShardNodes(1)...)
 	c.requireRestoredValues(toTime, "on both shards")
 }
 

@@ -221,7 +221,12 @@ func (a *archiveOperator) stopArchive() {
 			a.fail("%s starts at %v, expected a retention of %v", wrongArchive, first, a.periods.Retention)
 		}
 	}
+	logged := a.restorable
 	a.restorable, _ = backup.ListRestorableTimes(context.Background(), backup.Options{Directory: archiveDirectory})
+	mayBeInexact := a.hasEndedProcess || a.hasFeature("spares")
+	if !mayBeInexact && !slices.EqualFunc(logged, a.restorable, func(x, y api.TimeRange) bool { return x.First.Equal(y.First) }) {
+		a.fail("%s has the exact times %v without a restart, expected %v", wrongArchive, a.restorable, logged)
+	}
 	last := &a.restorable[len(a.restorable)-1]
 	if last.First.Before(stoppedAt) {
 		last.Last = stoppedAt

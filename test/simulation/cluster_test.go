@@ -41,6 +41,8 @@ type cluster struct {
 	lastLeader *member
 	lastSlot   slot.ID
 	events     map[string]bool
+	// hasEndedProcess is set once any process has exited or been killed.
+	hasEndedProcess bool
 	// phase, if set, is a part of each failure.
 	phase string
 }
@@ -168,6 +170,7 @@ func (c *cluster) supervise(m *member) {
 		m.terminate = terminate
 		<-process.Ended
 		c.Logf("%s has ended: %v", m.Name, process.Err)
+		c.hasEndedProcess = true
 		if process.Err != nil {
 			c.recordEvent("a process fails")
 			// A replica that needs a table which its peers have deleted restarts, and gets a snapshot.

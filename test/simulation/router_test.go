@@ -135,6 +135,11 @@ func (c *client) recordRoutedOutcome(conn *connection, o *operation, result outc
 	}
 	switch result {
 	case unknown:
+		// A router closes a half-closed connection only once its calls are fenced, which is certain before their deadline.
+		if o.reply == lostReply && conn.closesAfterWrite && !conn.process.HasEnded() && duration < shardclient.DefaultTimeout {
+			o.returnedAt = time.Now()
+			return
+		}
 		o.returnedAt, conn.unknownOperations = time.Time{}, append(conn.unknownOperations, o)
 		if o.reply != lostReply {
 			c.recordEvent("a router answers UNKNOWNOUTCOME")

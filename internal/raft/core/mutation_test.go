@@ -92,6 +92,7 @@ var mutations = map[string]mutation{
 	"a move overtakes a rebuild":            {"joint_change.go", "next.hasAllVoters() &&", "len(next.IncomingIDs) > 0 &&", "TestMoveWaitsForARebuildThatDoesNotWaitForIt"},
 	"a rebuild waits for a move":            {"membership.go", "next.SourceAddresses = current.Addresses", "", "TestMoveWaitsForARebuildThatDoesNotWaitForIt"},
 	"an upgrade has joint changes":          {"joint_change.go", "m.Version.Supports(clusterversion.JointChanges) &&", "m.Version <= clusterversion.Latest &&", "TestSimulationWithSingleChanges"},
+	"a retiring leader stays in an upgrade": {"membership.go", "return removeMember(leaderID)", "", "TestSimulationWithSingleChanges"},
 	"a restart forgets the outgoing voters": {"membership.go", "state.VotersOutgoing = sets[1]", "", "TestSimulationWithJointChanges"},
 	"a quorum ignores the outgoing voters":  {"membership.go", "!m.isJoint() ||", "true ||", "TestQuorumOfAJointChangeIsAMajorityOfBothSets"},
 	"only a leader relays probes":           {"probe.go", "n.isLeader() && !n.isMemberActive", "!n.isLeader() || !n.isMemberActive", "TestGroupResumesAfterAPowerFailureWithOneFailedLink"},
