@@ -71,7 +71,10 @@ func TestEveryOrderIsChargedOnceThroughMigrationAndFailover(t *testing.T) {
 func TestConcurrentSalesSellOneItemOnce(t *testing.T) {
 	cluster := clustertest.Start(t, clustertest.Options{})
 	cluster.RunCLI("settings", "--require-watch", "{*}:wallet", "--require-watch", "{*}:inventory")
-	client, ctx := cluster.NewNodeClient(cluster.StartRouter()), t.Context()
+	client := cluster.NewNodeClient(cluster.StartRouter())
+	// SellItem retries a conflict until ctx ends.
+	ctx, cancel := context.WithTimeout(t.Context(), clustertest.WaitTimeout)
+	defer cancel()
 	require.NoError(t, client.HSet(ctx, "{b}:inventory", "sword", 1).Err())
 	var sellers errgroup.Group
 	for index := range 8 {

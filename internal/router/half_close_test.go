@@ -48,6 +48,7 @@ func TestHalfCloseEndsAWaitingWriteWithItsTrueOutcome(t *testing.T) {
 	r := startTwoShards(t, longTimeout)
 	writing, blocked := r.connectClient(), r.connectClient()
 	blocked.sendCommands("BLPOP {a}list 0", "INCR {a}k")
+	r.waitUntilBlocked(1)
 	nodes := r.cluster.ListShardNodes(0)
 	r.cluster.Kill(nodes...)
 	time.Sleep(time.Second)

@@ -29,7 +29,7 @@ func init() { simulator.UseRealTime(TestSignalReplacesTheProcess) }
 
 // replaceRouter returns once r has handed over all its connections and has stopped.
 func (r *testRouter) replaceRouter() *testRouter {
-	next := startTestRouter(r.t, r.cluster, router.Config{})
+	next := startTestRouter(r.t, r.cluster, router.Config{RequestTimeout: r.requestTimeout})
 	require.NoError(r.t, routertest.HandOver(r.t.Context(), r.Router, next.Router, func() {}))
 	r.stop()
 	return next

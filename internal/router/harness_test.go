@@ -34,6 +34,8 @@ type testRouter struct {
 	t       *testing.T
 	cluster *clustertest.Cluster
 	address string
+	// requestTimeout is that of the router's Config.
+	requestTimeout time.Duration
 	// stop closes the router, and requires that its connections have returned all memory.
 	stop func()
 }
@@ -55,7 +57,7 @@ func startTestRouter(t *testing.T, cluster *clustertest.Cluster, config router.C
 		require.Eventually(t, func() bool { return r.GetMetric("listener_memory_bytes") == 0 }, clustertest.WaitTimeout, time.Millisecond)
 	})
 	t.Cleanup(stop)
-	return &testRouter{Router: r, t: t, cluster: cluster, address: listener.Addr().String(), stop: stop}
+	return &testRouter{Router: r, t: t, cluster: cluster, address: listener.Addr().String(), requestTimeout: config.RequestTimeout, stop: stop}
 }
 
 func (r *testRouter) waitUntil(description string, isMet func() bool) {

@@ -17,6 +17,7 @@ import (
 	"github.com/slotkv/slotkv/internal/router"
 	"github.com/slotkv/slotkv/internal/shardclient"
 	"github.com/slotkv/slotkv/internal/testutil/clustertest"
+	"github.com/slotkv/slotkv/internal/testutil/simulator"
 )
 
 func TestClusterChannelsSpanRoutersScriptsAndTransactions(t *testing.T) {
@@ -292,6 +293,10 @@ func TestCostlyPatternsHaveOneLimitForAllClients(t *testing.T) {
 	}
 	second.requireExchange(subscribe(65), "-ERR the subscribed patterns...", subscribe(0), "*3...", "PSUBSCRIBE *"+strings.Repeat("x", 1000), "*3...")
 	first.requireExchange("PUN"+subscribe(1)[1:], "*3...")
+	if !simulator.IsActive() { // The reply waits only briefly for the shard's confirmation.
+		observer := r.connectClient()
+		r.waitUntil("the shard has removed the pattern", func() bool { return observer.callCommand("PUBSUB NUMPAT") == ":65" })
+	}
 	second.requireExchange(subscribe(65), "*3...")
 }
 

@@ -50,7 +50,7 @@ func TestCachedKeyIsInvalidatedExactlyWhenItMayHaveChanged(t *testing.T) {
 
 func TestWatchInvalidatesItsKeysBeforeItsReply(t *testing.T) {
 	t.Parallel()
-	r := startTwoShards(t, router.Config{})
+	r := startTwoShards(t, longTimeout)
 	cache := r.connectCache()
 	cache.requireExchange("GET {b}k", "_")
 	cache.sendCommands("WATCH {b}k")
@@ -65,7 +65,7 @@ func TestWatchInvalidatesItsKeysBeforeItsReply(t *testing.T) {
 func TestScriptInvalidatesUndeclaredKeysWithItsReply(t *testing.T) {
 	t.Parallel()
 	const script = "EVAL return(redis.call('INCR',KEYS[1]..'k')) 1 {b}"
-	cache := startTwoShards(t, router.Config{}).connectCache()
+	cache := startTwoShards(t, longTimeout).connectCache()
 	cache.requireExchange("GET {b}k", "_", "GET {a}k", "_")
 	cache.sendCommands(script, "PING")
 	cache.requireReplies(":1", ">2 $10 invalidate *2 $3 {b} $4 {b}k", "+PONG")

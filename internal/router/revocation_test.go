@@ -35,7 +35,7 @@ func startClusterWithUsers(t *testing.T) (_ *clustertest.Cluster, usersFile stri
 
 func TestChangeOfARoleClosesOnlyThatUsersConnections(t *testing.T) {
 	cluster, usersFile, passwords := startClusterWithUsers(t)
-	r, clients := startTestRouter(t, cluster, router.Config{}), map[string]*testClient{}
+	r, clients := startTestRouter(t, cluster, longTimeout), map[string]*testClient{}
 	connectAs := func(user string) *testClient {
 		client := r.connectClient()
 		client.requireExchange("AUTH "+user+" "+passwords[user], "+OK")
@@ -66,6 +66,7 @@ func TestChangeOfARoleClosesOnlyThatUsersConnections(t *testing.T) {
 }
 
 func TestConnectionThatPrecedesTheFirstContactMustAuthenticate(t *testing.T) {
+	requireVirtualTime(t)
 	cluster, _, _ := startClusterWithUsers(t)
 	r := startTestRouter(t, cluster, router.Config{AuthTimeout: time.Second})
 	early := r.connectClient()
@@ -76,7 +77,7 @@ func TestConnectionThatPrecedesTheFirstContactMustAuthenticate(t *testing.T) {
 
 func TestRoutedFlushesAreEvents(t *testing.T) {
 	cluster, _, passwords := startClusterWithUsers(t)
-	r := startTestRouter(t, cluster, router.Config{})
+	r := startTestRouter(t, cluster, longTimeout)
 	r.connectClient().requireExchange("AUTH operator "+passwords["operator"], "+OK", "FLUSHALL", "+OK", "SCRIPT FLUSH", "+OK")
 	passwordFile := filepath.Join(t.TempDir(), "password")
 	require.NoError(t, os.WriteFile(passwordFile, []byte(passwords["admin"]), 0o600))

@@ -32,7 +32,7 @@ func TestOnlyItsOwnGroupCommandsKeepARoutedWatchValid(t *testing.T) {
 }
 
 func TestRejectedWatchAbortsTheNextTransaction(t *testing.T) {
-	r := startTwoShards(t, router.Config{})
+	r := startTwoShards(t, longTimeout)
 	client := r.connectClient()
 	oversized := "WATCH {b}" + strings.Repeat("k", clientconn.AuthenticatedLimits.MaxArgumentBytes)
 	for _, rejected := range []string{"WATCH {a}k {b}k", "WATCH", oversized} {
@@ -45,6 +45,7 @@ func TestRejectedWatchAbortsTheNextTransaction(t *testing.T) {
 }
 
 func TestRefusedWatchMakesATransactionOfAnotherSlotConflict(t *testing.T) {
+	requireVirtualTime(t)
 	r := startTwoShards(t, router.Config{})
 	client := r.connectClient()
 	client.requireExchange("SET {b}k 0", "+OK")

@@ -4,6 +4,7 @@ import (
 	"encoding/gob"
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -104,6 +105,7 @@ func TestFeedSendsTheOwnershipBeforeAMessageOfANewerEpoch(t *testing.T) {
 	conn, err := s.findFollowers()[0].server.config.Endpoint.DialStream(t.Context(), leader.config.Endpoint.GetAddress(), "server.relay_messages")
 	require.NoError(t, err)
 	defer conn.Close()
+	require.NoError(t, conn.SetReadDeadline(time.Now().Add(testTimeout)))
 	decoder := gob.NewDecoder(conn)
 	receiveFrame := func() (isMessage bool) {
 		var frame struct{ IsMessage bool }

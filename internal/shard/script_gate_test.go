@@ -34,7 +34,12 @@ func TestScriptThatWaitsForAMultiEntryWriteHasNoSharedPermit(t *testing.T) {
 		return nil
 	}
 	go func() { result <- s.Execute(&command.Context{Reply: &resp.Writer{}}, request) }()
-	<-isWaiting
+	select {
+	case <-isWaiting:
+	case early := <-result:
+		finish()
+		t.Fatalf("the script has not waited for its key, and has the result %+v", early)
+	}
 	slotPermitCount, sharedPermitCount := s.scriptGates[slotLevel].permitCount.Load(), s.scriptGates[shardLevel].permitCount.Load()
 	finish()
 	require.Equal(t, Executed, (<-result).Status)

@@ -110,11 +110,21 @@ func TestFinishNoticesASourceWithFewWrites(t *testing.T) {
 	source, proxy := startScriptedSource(t), startRecordingProxy(t)
 	args := proxy.makeFinishArguments(source)
 	source.setKey("voucher", "valid", 0)
-	// The source writes at each check from then on, so a slow machine cannot move the writes out of the observation.
-	firstWriteTime := time.Now().Add(2500 * time.Millisecond)
+	// The observation of 3 s starts after the last IMPORTSLOT BEGIN. From 2.9 s after that command on, the source writes at each
+	// check, so a slow machine cannot move the writes out of the observation.
+	var firstWriteTime time.Time
+	isComparing := false
+	proxy.setFilter(func(args []string) bool {
+		source.runLocked(func() {
+			if !isComparing && slices.Contains(args, "BEGIN") {
+				firstWriteTime = time.Now().Add(2900 * time.Millisecond)
+			}
+		})
+		return false
+	})
 	source.runLocked(func() {
 		source.onCommand = func(args []string) {
-			if args[0] == "INFO" && time.Now().After(firstWriteTime) {
+			if isComparing = isComparing || args[0] == "SCAN"; isComparing && args[0] == "INFO" && time.Now().After(firstWriteTime) {
 				source.values["purchase"] = scriptedValue{text: "paid"}
 				source.replicateCommand("SET", "purchase", "paid")
 			}
