@@ -1,0 +1,41 @@
+# Check of the tests that changed for 0.6.0
+
+An independent checker, who wrote none of the changes, read every change to an existing test, checker, mutant and simulator file since e90286d8.
+
+## Changes that accepted more
+
+| Test | What it had lost | Result |
+| --- | --- | --- |
+| Simulation, a router's outcomes | A write whose reply was lost on a half-closed connection could take effect at any later time. | Restored: it must precede the close. |
+| Simulation, the archive | Any time could be inexact. | Restored for schedules without spares in which no process ends. **Weaker** in the others, where a clock may be unconfirmed for an unchecked time. |
+| Mutant "a retiring leader stays in its group" | It moved to the joint change, and left the single change of an upgrade without a mutant. | Restored in the Raft core. |
+| `TestLargeWritesWaitWhileTheirQueueAdvances` | Its replacement passes if one of 48 writes succeeds. | `TestQueueOfLargeWritesSucceedsWithinALongTimeout` requires all. The old timeout of 500 ms required the bug. |
+| `TestNodesCheckTheUsersOfARouterWithoutCredentials` | The removed users sent no command. | Restored: each is refused or unanswered, and changes nothing. |
+| `TestRemovedShardArchivesItsLastChanges` | The nodes restarted before they had to be spares. | Restored: the restart follows. |
+| `TestPHPRedisReportsFailedTransactionsAndUnknownOutcomes` | No `RedisCluster` object is used again after its rollback, which now closes its connection. | **Weaker.** |
+| `TestSlowReadersOfSmallRepliesCountAgainstTheBudget` | Its readers stall one at a time. | **Weaker**, with need: concurrent readers may rightly get `OOM`. |
+| Four limits of the router's durations | They apply only on virtual time, with the same values. | **Weaker** in real time, with need. |
+| `short_scripts_wait_for_seconds.py` | Its bug is fixed, and its regression test has 300 connections on virtual time instead of 1,500 real ones. | No test has the real load. |
+
+## Changes that are as strict or stricter
+
+| Change | Reason |
+| --- | --- |
+| Simulation: gaps of messages and of the archive, clean reboot, 40 compared pairs | Excuses and waits are gone. |
+| Simulation: a repeated `DBSIZE` | Only a key that has expired meanwhile causes a repetition, and the last comparison is exact. |
+| `TestLaggingLearnerReplacesOnlyASilentVoter` | Its run at version 5 has the old assertion. |
+| Fences without a payload, pipelines of 24, waits in batches, expiry after `WATCH`, named successors, any first controller | The set-up reaches the same case, and the assertions are unchanged. |
+| Expected failures, mutants of the control plane, the chaos checker | Each now needs evidence that it can fail. |
+| Versions, texts, 263 MiB, renamed fields, the importer's scripted source, the simulator's patches | They follow the product, or remove the machine's state. |
+
+## New tests
+
+Thirteen were run with their fix undone. Twelve failed. `TestFinishNoticesASourceWithFewWrites` passed on a loaded machine, because it counted from the command's start.
+It now counts from the start of the snapshot, and failed 3 of 3 runs without the fix.
+
+| Risk in real time | Change |
+| --- | --- |
+| Tests of handovers, revocation, `WATCH` and invalidations depended on the router's timeout of 1.8 s. | They have a long timeout, which the successor of a handover inherits. |
+| Three tests need a timeout of the product, or took 23 of their 60 s under the race detector. | They run on virtual time only. |
+| Two tests assumed that a pop had blocked, or that a pattern was removed. | They wait for it. |
+| `TestConcurrentSalesSellOneItemOnce` and three others could wait without end. | Each has a bound. |
