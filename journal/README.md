@@ -167,7 +167,7 @@ the [design pages](../docs/design/README.md) describe today's.
 - [baseline](baseline.md): The figures of the first complete version.
 - [final-comparison](final-comparison.md): The comparison of 65da509 with the baseline and the peers.
 - [figures-of-0.2.0](figures-of-0.2.0.md): The manual's figures at e6dd6b0, with their conditions.
-- [cost-of-fixes](cost-of-fixes.md): 0.4.0 beside 0.3.0.
+- [cost-of-fixes](cost-of-fixes.md): 0.4.0 beside 0.3.0, and 0.6.0 beside 0.5.0.
 - [figures-by-commit](figures-by-commit.md): Earlier figures, each with its commit.
 - [removed-optimizations](removed-optimizations.md): Optimizations that showed no gain, and where their code is.
 

@@ -53,3 +53,22 @@ The longest write of a move was 8 to 22 ms worse in all three pairs, each time i
 | Hot slot: longest write | 10.1 s in each run; 841,000 to 850,000 operations failed | 14.6; 17.3; 30.7 ms; 1.66 million refused unexecuted, each within 15 ms |
 
 The longest write was again worse in all three pairs, by 11 to 20 ms. The throughput was lower in two; the host was busy during the slowest run.
+
+# What the fixes of 0.6.0 cost
+
+e90286d8 and 0fb00f59 ran alternately, three times each, on an otherwise idle virtual machine of 32 cores (AMD EPYC), with two shards on loopback:
+
+```sh
+slotkv bench --seed $NODE --duration 6s --skip-read-back      # and the same with --seed $ROUTER
+slotkv bench --seed $NODE --duration 1s --bulk 500MB --cutovers 3 --skip-read-back
+```
+
+| Figure | e90286d8 | 0fb00f59 |
+| --- | --- | --- |
+| Direct operations in the steady 6 s | 346,463; 362,585; 353,063 | 191,189; 385,382; 383,075 |
+| Routed operations in the steady 6 s | 166,920; 211,424; 204,163 | 116,847; 236,542; 213,230 |
+| Migration rate, mean of three moves | 134; 195; 253 MB/s | 233; 240; 223 MB/s |
+| Longest write during three moves | 135; 96; 74 ms | 94; 93; 98 ms |
+| Time for which the processors waited for the host | 51; 23; 3 s | 98; 1; 3 s |
+
+The host disturbed the first pair, and the others show no cost. This load publishes nothing. The cost of the [message log](routed-channels.md), about two thirds of the rate of scripts that publish, was not measured again.
