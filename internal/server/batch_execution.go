@@ -9,7 +9,7 @@ import (
 	"github.com/slotkv/slotkv/internal/shard"
 )
 
-// errEarlierFailure stops an operation whose predecessor turned out not to be confirmed.
+// errEarlierFailure stops an operation that could overtake a dropped predecessor.
 var errEarlierFailure = errors.New("an earlier command of the connection failed")
 
 // requester is the origin of a batch's operations: a client or a routedBatch. The rules that both follow are methods of batch.
@@ -67,12 +67,8 @@ func (b *batch) runRequest(context *command.Context) error {
 	b.request.ExemptWatcher = nil
 	// An earlier run of the operation may have prepared publications.
 	b.cancelCallbacks()
-	// The commit futures of a leadership resolve before the next one executes anything,
-	// so this check keeps a command from overtaking a dropped predecessor.
-	if count := len(b.pending); count > 0 {
-		if future := b.pending[count-1].future; future.IsResolved() && future.Wait() != shard.Confirmed {
-			return errEarlierFailure
-		}
+	if count := len(b.pending); count > 0 && b.pending[count-1].future.BlocksSuccessor() {
+		return errEarlierFailure
 	}
 	if b.mustYield(&b.operation) {
 		return errWaiterReady

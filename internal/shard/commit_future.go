@@ -92,6 +92,15 @@ func (t CommitFuture) IsSuperseded() bool {
 	return t.batch != nil && t.batch.committer.isSuperseded()
 }
 
+// BlocksSuccessor reports whether a command that executes now could take effect although that of t does not.
+// Within a leader term they fail together, but a future can stay pending into the next term.
+func (t CommitFuture) BlocksSuccessor() bool {
+	if t.IsResolved() {
+		return t.Wait() != Confirmed
+	}
+	return t.IsSuperseded()
+}
+
 // IsResolved reports whether Wait would return at once.
 func (t CommitFuture) IsResolved() bool {
 	return t.batch == nil || Outcome(t.batch.outcome.Load()) != outcomePending

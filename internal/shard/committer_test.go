@@ -49,6 +49,20 @@ func submitRead(c *committer) CommitFuture {
 	return future
 }
 
+func TestPendingFutureOfAnEarlierLeaderTermBlocksItsSuccessor(t *testing.T) {
+	for outcome, expected := range map[replica.Outcome]bool{replica.Committed: false, replica.Dropped: true} {
+		c, p := newTestCommitter()
+		isSuperseded := false
+		c.isSuperseded = func() bool { return isSuperseded }
+		write := submitWrite(c, "first")
+		require.False(t, write.BlocksSuccessor())
+		isSuperseded = true
+		require.True(t, write.BlocksSuccessor())
+		p.proposals[0](outcome, nil)
+		require.Equal(t, expected, write.BlocksSuccessor())
+	}
+}
+
 func TestCommandsAccumulateWhileBatchesAreInFlight(t *testing.T) {
 	c, p := newTestCommitter()
 	submitWrite(c, "first")

@@ -62,6 +62,7 @@ Common causes:
 - [node-redis lost its subscriptions when an overloaded slot moved](overload-drops-subscription.md)
 - [Requests without a key waited for as long as an overload of many slots lasted](overload-stalls-keyless-requests.md)
 - [A script's message that slot 0 refused lost the later ones of its slot](oversized-script-message-blocks-outbox.md)
+- [A pipeline continued behind a write that an earlier leader term had dropped](pipeline-passes-write-of-earlier-term.md)
 - [In overload, the waits of one pipeline added up to seconds](pipeline-waits-add-up.md)
 - [A poll could hold memory that no budget counted](poll-holds-uncharged-memory.md)
 - [A pooled request kept the script of a released frame](pooled-request-keeps-script.md)
