@@ -156,6 +156,7 @@ the [design pages](../docs/design/README.md) describe today's.
 - [check-of-changed-tests-clients](check-of-changed-tests-clients.md): Deleting the rules for single libraries also removed three checks that still apply.
 - [check-of-reproductions-for-0.5.0](check-of-reproductions-for-0.5.0.md): Of 203 reproductions, one shows a regression, which was deliberate, and five changed tests accept more than before.
 - [check-of-changed-tests-0.6.0](check-of-changed-tests-0.6.0.md): Ten changed tests accepted more than before, six were restored wholly or partly, and one new test passed without its fix.
+- [check-of-0.6.0-fixes](check-of-0.6.0-fixes.md): Independent tests of the fixes after 0.5.0, and their open leads.
 - [withdrawn-work](withdrawn-work.md): The unreleased features after 0.5.0, and which of their fixes were ported.
 
 ## Measurements

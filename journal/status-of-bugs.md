@@ -106,3 +106,16 @@ These entries state a case that their fix does not cover. None has a script, and
 | Memory and crashes | [`OOM` for millions of computed elements](bugs/requests/largest-transaction-exceeds-default-memory.md); [`CLIENT LIST` and `SLOWLOG GET` are not charged](bugs/requests/unmetered-server-commands.md); [a panic below the store is fatal](bugs/commands/command-panic-ends-node.md) |
 | Delays and refusals | [a silent change stream](bugs/import/import-delay-hides-failover.md); [a silent leader during a repair](bugs/controllers/silent-leader-during-repair.md); [a shard that reaches no controller](bugs/migration/silent-leader-blocks-migration.md); [a transaction of over 60 s at a cutover](bugs/migration/migrations-starve-long-transaction.md); [the tags beside a throttled large write](bugs/migration/large-write-throttles-all-slots.md); [scripts behind woken commands](bugs/transactions/woken-commands-stall-other-keys.md); [commands behind thousands of served waiters](bugs/transactions/timeouts-during-a-batch-stall-key.md); [slow TLS handshakes](bugs/requests/stalled-large-tls-handshakes.md); [go-redis subscribers beyond 16 streams](bugs/clients/go-redis-subscriber-silent-after-cutover.md); [one needless rebuild of the controllers](bugs/recovery/forced-recovery-rebuilds-controllers.md) |
 | Reports | [phpredis returns `false` for a refused `ONCE`](bugs/clients/phpredis-returns-false-for-refused-write.md); [a bad link of an idle shard](bugs/replication/stalled-replica-looks-healthy.md); [errors inside `EXEC` are not counted](bugs/requests/unavailable-replies-are-not-counted.md); [`SPUBLISH` counts a subscription that is ending](bugs/migration/relayed-subscription-mixes-sources.md) |
+
+# The state of the bugs of 0.5.0
+
+The IDs are those of the list that testers made for e90286d8. The README describes what remains.
+
+| State | Rows |
+| --- | --- |
+| Fixed | DA1 to DA6, DA8 to DA10; RT1 to RT6, RT10, RT12 to RT17; SE1 to SE11; AR1 to AR16; PS1 to PS10; OP1 to OP4, OP6, OP8; RF3, RF4, RF6; K26, K27, K41, K55 |
+| Partly fixed | DA12 (`WAIT` runs), RT7 (within one slot), RT8 (not the order at a cutover), RT9 (not an added shard), RT11 (not pipelined transactions), RT19 (not the limit of `WATCH`), OP5 (not the return to 0.4.0), OP7 (not a death during the formation), OP10 (not the exchanged addresses), OP11 (only the example); K12, K13, K22, K43, K45, K56, K61, K70, K76, K86, K95 |
+| Explained | RF5: [a client library's timeout](flaky-tests.md#a-lock-that-waited-without-end). RF7: [one of four](withdrawn-work.md#its-failures). |
+| Not attempted since 0.5.0 | DA7, DA11, RT18, OP9, OP12, OV1 to OV3, RF1, RF2, and the other K rows |
+
+"Fixed" means that the row's scripts pass. The entries state narrower limits that remain, as for DA5 below cluster version 6, AR10 for keys that stay, and AR12 above a round trip of 1 s.
