@@ -113,7 +113,7 @@ The IDs are those of the list that testers made for e90286d8. The README describ
 
 | State | Rows |
 | --- | --- |
-| Fixed | DA1 to DA6, DA8 to DA10; RT1 to RT6, RT10, RT12 to RT17; SE1 to SE11; AR1 to AR16; PS1 to PS10; OP1 to OP4, OP6, OP8; RF3, RF4, RF6; K26, K27, K41, K55 |
+| Fixed | DA1 to DA6, DA8 to DA10; RT1 to RT6 (but see the queued replies in the README), RT10, RT12 to RT17; SE1 to SE11; AR1 to AR16; PS1 to PS10; OP1 to OP4, OP6, OP8; RF3, RF4, RF6; K26, K27, K41, K55 |
 | Partly fixed | DA12 (`WAIT` runs), RT7 (within one slot), RT8 (not the order at a cutover), RT9 (not an added shard), RT11 (not pipelined transactions), RT19 (not the limit of `WATCH`), OP5 (not the return to 0.4.0), OP7 (not a death during the formation), OP10 (not the exchanged addresses), OP11 (only the example); K12, K13, K22, K43, K45, K56, K61, K70, K76, K86, K95 |
 | Explained | RF5: [a client library's timeout](flaky-tests.md#a-lock-that-waited-without-end). RF7: [one of four](withdrawn-work.md#its-failures). |
 | Not attempted since 0.5.0 | DA7, DA11, RT18, OP9, OP12, OV1 to OV3, RF1, RF2, and the other K rows |
