@@ -139,7 +139,7 @@ type ReplyLimiter interface {
 	// with the cause outcome.Memory, and a write gets the outcome that its shard has stored.
 	AdmitReply(byteCount int) bool
 	// CanBufferReply follows AdmitReply. After false, the rest of the reply may become Result.Stream, whose loss cannot be hidden.
-	// That rest belongs to the command at commandIndex of the request. The rest of a write's reply also becomes one at the deadline.
+	// That rest belongs to the command at commandIndex of the request.
 	CanBufferReply(commandIndex int) bool
 }
 

@@ -177,10 +177,8 @@ func (s *shardClient) checkDeadline(call *Call, now time.Time) (hasActed bool) {
 	switch {
 	case s.isClosed():
 		return s.handleEvent(call, retry.DeadlineReached, now)
-	case call.retry.IsWrite && call.attempt.isReceivingReply(now):
-		return call.attempt.streamLateReply(now)
-	case call.retry.IsWrite && call.fence.isReceivingReply(now) && !call.retry.IsAbandoned:
-		return call.fence.streamLateReply(now)
+	case call.retry.IsWrite && (call.attempt.isReceivingReply(now) || call.fence.isReceivingReply(now) && !call.retry.IsAbandoned):
+		return false
 	case call.isCancelled.Load() && !call.retry.IsStopping:
 		if call.Request.Mode == wire.ModeWait {
 			call.deadline = now.Add(DefaultTimeout) // It bounds the fence.

@@ -90,20 +90,6 @@ func (x *exchange) isReceivingReply(now time.Time) bool {
 		(!x.stream.isUnresponsive || now.Sub(x.stream.silentSince) < maxReplySilence)
 }
 
-// streamLateReply finishes a write whose reply is incomplete at its deadline. The caller can then forward the first bytes before
-// its own client times out and resends the write. Without memory for a result stream, the reply is received whole.
-func (x *exchange) streamLateReply(now time.Time) (hasFinished bool) {
-	call, reply := x.call, &x.transfer.reply
-	limiter, isLimited := call.Handler.(ReplyLimiter)
-	if !isLimited || call.Request.Mode == wire.ModeWait || call.deadline.Sub(now) > call.fenceMargin ||
-		len(reply.Payload) <= sumLengths(reply.ResultLengths) ||
-		!limiter.CanBufferReply(max(reply.ResultCount-1, 0)) || !limiter.AdmitReply(len(reply.Payload)+wire.InitialReplyCredit) {
-		return false
-	}
-	x.stream.beginResultStream(x, now)
-	return true
-}
-
 // admitReply closes x if the call's ReplyLimiter has no memory for byteCount bytes of its reply.
 func (x *exchange) admitReply(byteCount int, now time.Time) (isAdmitted bool) {
 	call, st := x.call, x.stream

@@ -181,7 +181,8 @@ func (bufferingLimiter) AdmitReply(int) bool { return true }
 
 func (bufferingLimiter) CanBufferReply(int) bool { return true }
 
-func TestReplyBehindOtherRepliesIsStreamedFromTheDeadline(t *testing.T) {
+// The failure of a node could not be hidden after a part of its reply had been forwarded.
+func TestLateReplyOfAWriteIsReceivedWhole(t *testing.T) {
 	runFixture(t, Config{}, func(f *fixture) {
 		const callCount, chunkCount, chunkInterval = 4, 30, 20 * time.Millisecond
 		var calls sync.WaitGroup
@@ -192,15 +193,10 @@ func TestReplyBehindOtherRepliesIsStreamedFromTheDeadline(t *testing.T) {
 			}
 			sendSlowReply(f, 0, offsets...)
 			calls.Go(func() {
-				start := time.Now()
 				result, err := f.client.ExecuteWithLimiter(f.Context(), newRequest("INCR a"), bufferingLimiter{})
 				assert.NoError(f, err)
-				assert.LessOrEqual(f, time.Since(start), DefaultTimeout)
-				if assert.NotNil(f, result.Stream) {
-					rest, err := io.ReadAll(result.Stream)
-					assert.NoError(f, err)
-					assert.Equal(f, strings.Repeat("0123456789", chunkCount/10), string(result.Payload)+string(rest))
-				}
+				assert.Nil(f, result.Stream)
+				assert.Equal(f, strings.Repeat("0123456789", chunkCount/10), string(result.Payload))
 			})
 			synctest.Wait()
 		}

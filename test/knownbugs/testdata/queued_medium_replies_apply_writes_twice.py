@@ -2,10 +2,9 @@
 
 Trigger: 300 clients each increment a counter and read 300 KB in one transaction, and tc limits the nodes' replies to
 the router to 200 Mbit/s.
-Cause: the router neither fences nor ends a write whose reply has begun. It can forward that reply only after its first
-chunk, which may arrive seconds after its header.
+Cause: a node refuses no request for its queue of unsent replies, and the router waits for a reply that has begun.
 
---control has the same link, and 30 clients that read 2 MB each.
+--control has the same link, and 30 clients.
 """
 
 import subprocess
@@ -16,7 +15,7 @@ import redis
 from clients_support import start_router
 from harness import BASE_PORT, IS_CONTROL, ROUTER_PORT, require_setup, run_reproduction
 
-VALUE_BYTES, CLIENT_COUNT = (2_000_000, 30) if IS_CONTROL else (300_000, 300)
+VALUE_BYTES, CLIENT_COUNT = 300_000, 30 if IS_CONTROL else 300
 CLIENT_TIMEOUT_SECONDS = 2
 
 
