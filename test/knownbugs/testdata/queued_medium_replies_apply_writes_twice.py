@@ -12,6 +12,7 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import redis
+
 from clients_support import start_router
 from harness import BASE_PORT, IS_CONTROL, ROUTER_PORT, require_setup, run_reproduction
 
