@@ -210,6 +210,6 @@ func (s *Store) writeCheckpoint(layers []*layer, index uint64, pacer *checkpoint
 			emptied.Add(dirty.slot)
 		}
 	}
-	s.reclaimEmptiedSlots(emptied)
+	s.reclaimEmptiedSlots(emptied, 4)
 	return nil
 }

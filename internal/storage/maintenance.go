@@ -93,7 +93,7 @@ func (s *Store) reclaimSpace() {
 	hasEmptiedSlots := s.hasEmptiedSlots.Swap(false)
 	if hasEmptiedSlots {
 		// Pebble's own estimate can miss most of it.
-		rangeBytes = max(rangeBytes, s.estimateEmptySlotBytes())
+		rangeBytes = max(rangeBytes, s.disk.estimateSlotBytes(s.listEmptySlots()))
 	}
 	if int64(garbage.PointDeletionsBytesEstimate)+rangeBytes >= minCompactionBytes {
 		if isComplete := s.compactGarbage(storedBytes, false); !isComplete && hasEmptiedSlots {
@@ -102,13 +102,13 @@ func (s *Store) reclaimSpace() {
 	}
 }
 
-// reclaimEmptiedSlots drops the tables of the large ranges of emptied, which a checkpoint has just
+// reclaimEmptiedSlots drops the tables of the large ranges of emptied, which checkpoints have
 // deleted. Compactions would otherwise go on rewriting them. A small range is left to compaction,
 // because a table that is partly excised keeps its whole file. The caller holds ingestMutex.
-func (s *Store) reclaimEmptiedSlots(emptied slot.Set) {
+func (s *Store) reclaimEmptiedSlots(emptied slot.Set, minTableCount int64) {
 	var large slot.Set
 	for _, r := range emptied.ListRanges() {
-		if span := getDiskSpan(r); s.disk.estimateBytes(span.Start, span.End) >= 4*s.limits.tableBytes {
+		if span := getDiskSpan(r); s.disk.estimateBytes(span.Start, span.End) >= minTableCount*s.limits.tableBytes {
 			large = large.Union(slot.NewRangeSet(r.First, r.Last))
 		}
 	}
@@ -140,22 +140,26 @@ func (s *Store) estimateDeletedBytes() (total int64) {
 	return total
 }
 
-// estimateEmptySlotBytes returns the disk space of the slots that have no keys on disk.
-func (s *Store) estimateEmptySlotBytes() int64 {
-	var empty slot.Set
+// listEmptySlots returns the slots that have no keys on disk.
+func (s *Store) listEmptySlots() (empty slot.Set) {
 	for id := range slot.ID(slot.Count) {
 		if !s.slotsOnDisk.contains(id) {
 			empty.Add(id)
 		}
 	}
-	return s.disk.estimateSlotBytes(empty)
+	return empty
 }
 
 // CompactDeletedData frees the space of all keys that were deleted before the call.
 func (s *Store) CompactDeletedData(ctx context.Context) {
-	if s.Flush(ctx) == nil {
-		s.compactAll(ctx, s.GetStats().DiskBytes)
+	if s.Flush(ctx) != nil {
+		return
 	}
+	// Pebble repeats a compaction of its own that does not fit before any manual one, so the space must come without one.
+	s.ingestMutex.Lock()
+	s.reclaimEmptiedSlots(s.listEmptySlots(), 1)
+	s.ingestMutex.Unlock()
+	s.compactAll(ctx, s.GetStats().DiskBytes)
 }
 
 // splitForCompaction yields the key ranges in which a store of storedBytes is compacted, until it closes.

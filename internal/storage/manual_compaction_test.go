@@ -56,3 +56,26 @@ func TestCancelledManualCompactionDoesNotPanic(t *testing.T) {
 		return store.GetStats().DiskBytes < 4*valueBytes
 	}, 3*testTimeout, 10*pollInterval)
 }
+
+func TestSlotsThatSeveralCheckpointsHaveEmptiedAreFreedWithoutACompaction(t *testing.T) {
+	const slotCount, valueBytes = 32, 100 << 10
+	store := openTestStore(t, vfs.NewMem(), 4<<20)
+	store.disk.pebbleOptions.Experimental.CompactionScheduler.(*gatedScheduler).isEnabled.Store(false)
+	putNumberedKeys(store, slotCount, slotCount, valueBytes)
+	applyEntry(store, effects.AppendPut(nil, slotCount, []byte("kept"), []byte("value")))
+	require.NoError(t, store.Flush(t.Context()))
+	for firstSlot := range slot.ID(2) {
+		for id := firstSlot; id < slotCount; id += 2 {
+			applyEntry(store, effects.AppendDeleteRange(nil, id, nil, nil))
+		}
+		require.NoError(t, store.Flush(t.Context()))
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	var caller sync.WaitGroup
+	defer caller.Wait()
+	defer cancel()
+	caller.Go(func() { store.CompactDeletedData(ctx) })
+	require.Eventually(t, func() bool { return store.GetStats().DiskBytes < slotCount*valueBytes/2 }, testTimeout, pollInterval)
+	value, _ := store.Get(slotCount, []byte("kept"))
+	require.Equal(t, "value", string(value))
+}
