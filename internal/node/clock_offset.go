@@ -44,7 +44,7 @@ const (
 )
 
 // clockMonitor compares the node's wall clock with those of its shard and of the next one. That links all shards at a constant cost for each node.
-// It gives the commit timestamps the time of the majority of the machines, so that one wrong clock does not reach them.
+// It gives the commit timestamps and expiry the time of the majority of the machines, so that one wrong clock does not reach them.
 type clockMonitor struct {
 	endpoint *transport.Endpoint
 	view     *topology.View
@@ -220,7 +220,7 @@ func (h *shardHost) describeNode() api.ProcessReport {
 	report := h.describeProcess()
 	if h.clocks.getOffset().Abs() > maxClockOffset {
 		report.Warnings = append(report.Warnings, fmt.Sprintf(
-			"the clock differs from those of other nodes by over %s, so expiry and restores to a time are inexact; synchronize it", maxClockOffset))
+			"the clock differs from those of other nodes by over %s, so expiry and restores to a time depend on the other clocks; synchronize it", maxClockOffset))
 	}
 	if hosted := h.current.Load(); hosted != nil {
 		report.Warnings = append(report.Warnings, hosted.archiver.ListWarnings()...)

@@ -173,6 +173,9 @@ func writeEcho(c *command.Context) error {
 
 func writeTime(c *command.Context) error {
 	now := time.Now()
+	if c.IsNested && c.Clock != nil {
+		now = c.Clock.CorrectTime(now) // A script may derive an expiry from it.
+	}
 	c.Reply.WriteArrayHeader(2)
 	c.Reply.WriteBulkInt(now.Unix())
 	c.Reply.WriteBulkInt(int64(now.Nanosecond() / 1000))

@@ -109,7 +109,7 @@ func (m stateMachine) StartLeaderTerm(leaderTerm *replica.LeaderTerm) {
 		previousStopped = previous.isStopped
 		previous.end()
 	}
-	leader.tokenCommits.recordTakeover(m.GetOwnedSlots())
+	leader.tokenCommits.recordTakeover(m.GetOwnedSlots(), m.readExpiryMillis())
 	m.ownership.StartLeading(leader) // It may hold slots, so it precedes the first command.
 	m.leader.Store(leader)
 	go leader.run(previousStopped)

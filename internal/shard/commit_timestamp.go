@@ -5,7 +5,9 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"sync"
+	"time"
 
+	"github.com/slotkv/slotkv/internal/base/clock"
 	"github.com/slotkv/slotkv/internal/base/hlc"
 	"github.com/slotkv/slotkv/internal/storage"
 	"github.com/slotkv/slotkv/internal/storage/effects"
@@ -33,6 +35,11 @@ type closedPosition struct {
 
 // GetClock returns the clock of the shard's commit timestamps. It has observed every entry that a read on this replica can see.
 func (s *Shard) GetClock() *hlc.Clock { return &s.clock }
+
+// toExpiryMillis converts a result of time.Now to the Unix time that decides expiry, which is that of most machines.
+func (s *Shard) toExpiryMillis(t time.Time) int64 { return clock.ToUnixMillis(s.clock.CorrectTime(t)) }
+
+func (s *Shard) readExpiryMillis() int64 { return s.toExpiryMillis(time.Now()) }
 
 // GetClosedPosition returns the last entry with a timestamp that this replica has applied, or is applying.
 func (s *Shard) GetClosedPosition() LogPosition {

@@ -8,7 +8,6 @@ import (
 
 	"golang.org/x/sys/cpu"
 
-	"github.com/slotkv/slotkv/internal/base/clock"
 	"github.com/slotkv/slotkv/internal/raft/replica"
 	"github.com/slotkv/slotkv/internal/storage/effects"
 )
@@ -72,7 +71,8 @@ type commitHooks struct {
 	// onApplied runs for each batch whose effects have reached the store, in order.
 	onApplied func(sequence uint64)
 	// onConfirmed, if set, runs before the waiters of a confirmed batch wake.
-	onConfirmed func(latency time.Duration)
+	onConfirmed      func(latency time.Duration)
+	readExpiryMillis func() int64
 }
 
 // committer groups the commands of one leader term into batches and resolves them in order.
@@ -344,7 +344,7 @@ func (c *committer) resolve(b *batch) {
 		c.hasFailed = true
 	}
 	c.backlogBytes.Add(-int64(b.effectBytes))
-	b.resolvedAtMillis = clock.ToUnixMillis(time.Now())
+	b.resolvedAtMillis = c.readExpiryMillis()
 	b.outcome.Store(int32(outcome))
 	close(b.resolved)
 }

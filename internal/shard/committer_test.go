@@ -31,6 +31,7 @@ func newTestCommitter() (*committer, *recordingProposer) {
 	p := &recordingProposer{}
 	c := newCommitter(p, commitHooks{
 		isApplicable: func([]byte) bool { return true }, onApplied: func(uint64) {}, onConfirmed: func(time.Duration) {},
+		readExpiryMillis: new(Shard).readExpiryMillis,
 	})
 	// Otherwise a pause of the test would let batches overlap.
 	c.schedule.meanLatency = time.Hour

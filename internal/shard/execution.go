@@ -4,7 +4,6 @@ import (
 	"errors"
 	"time"
 
-	"github.com/slotkv/slotkv/internal/base/clock"
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/keyspace"
 	"github.com/slotkv/slotkv/internal/storage"
@@ -63,6 +62,7 @@ func beginExecution(c *command.Context, leader *Leader) *execution {
 	x.leader, x.hasVisitedWithEffects, x.isScriptLoadHeld, x.cpuShare = leader, false, false, cpuShare{}
 	c.Reset()
 	config := &leader.shard.config
+	c.Clock = &leader.shard.clock
 	c.Txn, c.Locks, x.txn.Meter, c.ScriptTimeLimit = nil, &x.lockSet, c.Meter, config.ScriptTimeLimit
 	return x
 }
@@ -156,8 +156,8 @@ func (x *execution) runLocked(c *command.Context) Result {
 		return result
 	}
 	// The clock is read under the lock, after every wait, so time follows the order of execution.
-	c.NowMillis, c.ClusterVersion = clock.ToUnixMillis(time.Now()), x.leader.shard.GetReplica().GetClusterVersion()
-	c.ArrivalMillis, c.IsDiskFull = clock.ToUnixMillis(r.Arrival), x.leader.shard.IsDiskFull()
+	c.NowMillis, c.ClusterVersion = x.leader.shard.readExpiryMillis(), x.leader.shard.GetReplica().GetClusterVersion()
+	c.ArrivalMillis, c.IsDiskFull = x.leader.shard.toExpiryMillis(r.Arrival), x.leader.shard.IsDiskFull()
 	// A write command that changes nothing, such as the retry of a ONCE, is answered on a full disk.
 	x.txn.IsReadOnly = r.IsDryRun || r.IsWrite && !r.FreesSpace && c.IsDiskFull
 	mark := c.Reply.GetMark()
@@ -249,7 +249,7 @@ func (x *execution) runRequest(c *command.Context) error {
 	if err := c.CollectGarbage(); err != nil {
 		return err
 	}
-	c.RestartTokenExpiry(func() int64 { return clock.ToUnixMillis(time.Now()) })
+	c.RestartTokenExpiry(x.leader.shard.readExpiryMillis)
 	return c.CheckEntrySize()
 }
 

@@ -5,7 +5,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/slotkv/slotkv/internal/base/clock"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/raft/replica"
 	"github.com/slotkv/slotkv/internal/redis/command"
@@ -84,7 +83,7 @@ func (s *Shard) ExecuteOnFollower(c *command.Context, r *Request, barrier *ReadB
 	f, leaderHost := followerReadPool.Get().(*followerRead), c.Host
 	f.shard, f.request, f.txn.Scheduler, f.txn.Meter, f.txn.IsReadOnly = s, r, f, c.Meter, true
 	c.Host, c.Txn, c.Counters, c.Locks, c.ScriptTimeLimit = f, &f.txn, &f.counters, nil, s.config.ScriptTimeLimit
-	f.round, f.usesLeaderTime = barrier.round, false
+	f.round, f.usesLeaderTime, c.Clock = barrier.round, false, &s.clock
 	for attempt := 1; ; attempt++ {
 		if result = f.runOnce(c); result.Status != statusRestart {
 			break
@@ -126,7 +125,7 @@ func (f *followerRead) runOnce(c *command.Context) Result {
 	if index < round.Index || !s.OwnsSlot(r.Slot) {
 		return Result{Status: NotOwner}
 	}
-	c.NowMillis, c.ClusterVersion = clock.ToUnixMillis(time.Now())+round.ClockOffsetMillis, s.GetReplica().GetClusterVersion()
+	c.NowMillis, c.ClusterVersion = s.readExpiryMillis()+round.ClockOffsetMillis, s.GetReplica().GetClusterVersion()
 	if f.usesLeaderTime {
 		f.txn.RequireUnchangedSince(round.Index)
 	}

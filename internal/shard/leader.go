@@ -55,10 +55,11 @@ func newLeader(s *Shard, leaderTerm *replica.LeaderTerm) *Leader {
 	termNumber := s.leaderTermCount.Add(1)
 	l.sequencer.lastTimestamp, l.sequencer.inexactIntervals = s.GetClosedPosition().Timestamp, s.ReadInexactIntervals()
 	l.committer = newCommitter(l, commitHooks{
-		isSuperseded: func() bool { return s.leaderTermCount.Load() != termNumber },
-		isApplicable: func(entry []byte) bool { return s.checkOwnership(DecodeEffects(entry)) == nil },
-		onApplied:    l.overlay.Release,
-		onConfirmed:  s.config.OnCommit,
+		isSuperseded:     func() bool { return s.leaderTermCount.Load() != termNumber },
+		isApplicable:     func(entry []byte) bool { return s.checkOwnership(DecodeEffects(entry)) == nil },
+		onApplied:        l.overlay.Release,
+		onConfirmed:      s.config.OnCommit,
+		readExpiryMillis: s.readExpiryMillis,
 	})
 	// A random ID also tells apart the leaders that a forced recovery gives the same term.
 	l.watchTokens = watchtoken.NewTable(rand.Uint64(), watchtoken.DefaultCapacity)

@@ -58,7 +58,7 @@ func (s *Shard) ConfirmForeignSlot(r *Request) bool {
 func (s *Shard) SetSlots(owned, importing slot.Set) {
 	if leader := s.leader.Load(); leader != nil {
 		leader.waitForWatchNotifications(owned)
-		leader.tokenCommits.recordTakeover(owned.Subtract(s.GetOwnedSlots()))
+		leader.tokenCommits.recordTakeover(owned.Subtract(s.GetOwnedSlots()), s.readExpiryMillis())
 	}
 	s.history.recordLoss(s.GetOwnedSlots().Subtract(owned))
 	previous := s.slots.Swap(&slotRoles{owned, importing})

@@ -3,7 +3,6 @@ package shard
 import (
 	"time"
 
-	"github.com/slotkv/slotkv/internal/base/clock"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/keyspace"
@@ -30,7 +29,7 @@ func (s *Shard) Preload(c *command.Context, id slot.ID, cmd *command.Command, ar
 	}
 	p.shard, p.cpuShare = s, cpuShare{}
 	c.Reset()
-	c.IsNested, c.NowMillis, c.ClusterVersion = true, clock.ToUnixMillis(time.Now()), s.GetReplica().GetClusterVersion()
+	c.IsNested, c.NowMillis, c.ClusterVersion = true, s.readExpiryMillis(), s.GetReplica().GetClusterVersion()
 	s.store.BeginIsolated(&p.txn, id)
 	defer p.txn.End()
 	_ = p.txn.Run(func() error { // The real run meets any error again.

@@ -54,7 +54,7 @@ type Config struct {
 	ClientMemory *membudget.Budget
 	// ScriptTimeLimit replaces the default unless it is 0.
 	ScriptTimeLimit time.Duration
-	// PhysicalClock, if set, replaces the wall clock in the commit timestamps.
+	// PhysicalClock, if set, replaces the wall clock in the commit timestamps, and once it is confirmed in expiry.
 	PhysicalClock *hlc.PhysicalClock
 	// ConfirmClock, if set, precedes each leader term. It may block briefly while PhysicalClock is unconfirmed.
 	ConfirmClock func()
@@ -119,14 +119,14 @@ func New(config Config) *Shard {
 	return s
 }
 
-// Open loads the ownership state and starts the replica. It sets replicaConfig.StateMachine.
+// Open loads the ownership state and starts the replica. It sets StateMachine and ReadClock of replicaConfig.
 func (s *Shard) Open(ownership OwnershipMachine, replicaConfig replica.Config) (err error) {
 	s.ownership = ownership
 	if err := ownership.LoadOwnership(); err != nil {
 		return err
 	}
 	s.loadClosedPosition()
-	replicaConfig.StateMachine = stateMachine{s}
+	replicaConfig.StateMachine, replicaConfig.ReadClock = stateMachine{s}, s.readExpiryMillis
 	if s.replica, err = replica.Open(replicaConfig); err != nil {
 		return err
 	}

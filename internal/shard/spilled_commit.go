@@ -4,7 +4,6 @@ import (
 	"errors"
 	"time"
 
-	"github.com/slotkv/slotkv/internal/base/clock"
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/keyspace"
 	"github.com/slotkv/slotkv/internal/storage"
@@ -107,7 +106,7 @@ func (s *spilledCommit) extendTokens(c *command.Context) {
 	s.ClusterVersion = c.ClusterVersion
 	// Only the end of the leader term fails it, and the tokens then keep their committed expiry.
 	_ = s.txn.Run(func() error {
-		for effectBytes := range c.ExtendTokens(&s.Transaction, func() int64 { return clock.ToUnixMillis(time.Now()) }) {
+		for effectBytes := range c.ExtendTokens(&s.Transaction, s.execution.leader.shard.readExpiryMillis) {
 			if effectBytes < minLargeEntryBytes {
 				continue
 			}

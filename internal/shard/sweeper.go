@@ -152,7 +152,7 @@ func (s *sweeper) runStep(key []byte, step func()) (isCommitted bool) {
 // left, or the pass has taken longer than sweepInterval.
 func (s *sweeper) sweepDueSlots(slots slot.Set) time.Duration {
 	l, sliceStart, delay := s.leader, time.Now(), sweepInterval
-	nowMillis := clock.ToUnixMillis(sliceStart)
+	nowMillis := l.shard.toExpiryMillis(sliceStart)
 	for id := range slots.All() {
 		counters := &l.slots[id].counters
 		// An unused slot stays due, and its state in the leader and the store stays out of memory.

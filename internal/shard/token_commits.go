@@ -3,11 +3,9 @@ package shard
 import (
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/slotkv/slotkv/internal/base/clock"
 	"github.com/slotkv/slotkv/internal/base/slot"
 )
 
@@ -47,8 +45,7 @@ type tokenCommits struct {
 }
 
 // recordTakeover precedes the first command on slots. The commits of their earlier leaders have ended by now.
-func (t *tokenCommits) recordTakeover(slots slot.Set) {
-	nowMillis := clock.ToUnixMillis(time.Now())
+func (t *tokenCommits) recordTakeover(slots slot.Set, nowMillis int64) {
 	for id := range slots.All() {
 		t.takeoverMillis[id].Store(nowMillis)
 	}

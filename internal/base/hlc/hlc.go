@@ -1,5 +1,5 @@
-// Package hlc is the hybrid logical clock that gives each log entry its commit timestamp. No safety property of
-// serving depends on it. See docs/design/change-log.md.
+// Package hlc is the hybrid logical clock that gives each log entry its commit timestamp. Of serving, only
+// expiry depends on it. See docs/design/change-log.md.
 package hlc
 
 import (
@@ -53,6 +53,15 @@ func (c *Clock) ReadPhysicalState() Reading {
 		return Reading{Time: ReadWallClock(), IsConfirmed: true}
 	}
 	return c.Source.ReadState()
+}
+
+// CorrectTime shifts t, a result of time.Now, by the error of this process's wall clock. That is 0 until Source is confirmed.
+func (c *Clock) CorrectTime(t time.Time) time.Time {
+	if c.Source == nil || !c.Source.IsConfirmed() {
+		return t
+	}
+	confirmed := c.Source.GetOrigin().ToTime().Add(t.Sub(c.Source.createdAt))
+	return t.Add(confirmed.Sub(clock.ToWallTime(t)))
 }
 
 // GetRemoteLimit returns the highest timestamp of another shard that the clock may follow at the start of a migration or cut.

@@ -103,6 +103,8 @@ type Config struct {
 	// only for a group with few writes whose followers publish their state.
 	AnnouncesCommits bool
 
+	// ReadClock is that of core.Config. It defaults to the wall clock.
+	ReadClock func() int64
 	// FS defaults to the operating system's file system.
 	FS vfs.FS
 	// TickFactor multiplies the tick interval, and so the timeouts after which a slow leader is

@@ -131,7 +131,7 @@ func Open(config Config) (*Replica, error) {
 		Group: config.Group, Address: config.Endpoint.GetAddress(), Peers: config.Peers, MayBootstrap: config.MayBootstrap,
 		AnnouncesCommits: config.AnnouncesCommits, Log: r.log, Host: host{r}, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		Incarnation: rand.Uint64() | 1, MinVersion: clusterversion.MinPeer,
-		ReadClock: func() int64 { return time.Now().UnixMilli() }, ReadUptime: func() time.Duration { return time.Since(openedAt) },
+		ReadClock: config.ReadClock, ReadUptime: func() time.Duration { return time.Since(openedAt) },
 		MeasureUsage: r.newUsageMeter(),
 
 		GetResumptionCount: r.resumptionCounts.getCount,
@@ -171,6 +171,9 @@ func completeConfig(config *Config) error {
 	}
 	if config.ListRegistries == nil {
 		config.ListRegistries = func() []string { return nil }
+	}
+	if config.ReadClock == nil {
+		config.ReadClock = func() int64 { return time.Now().UnixMilli() }
 	}
 	if config.FS == nil {
 		config.FS = vfs.Default

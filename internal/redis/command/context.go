@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/membudget"
+	"github.com/slotkv/slotkv/internal/base/hlc"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/keyspace"
 	"github.com/slotkv/slotkv/internal/redis/resp"
@@ -89,6 +90,8 @@ type Context struct {
 	OnRead func(command *Command, args [][]byte)
 	// ScriptTimeLimit replaces the default unless it is 0.
 	ScriptTimeLimit time.Duration
+	// Clock is the source of NowMillis. It is nil outside a shard.
+	Clock *hlc.Clock
 	// ArrivalMillis is when the request was received, or 0.
 	ArrivalMillis int64
 	// IsNested is set inside MULTI or a script, where a command can neither
