@@ -80,6 +80,7 @@ func newExpireHandler(unit timeUnit, name string) func(*Context) error {
 			return err
 		}
 		record := c.Lookup(c.Args[1])
+		condition.ifGreater = condition.ifGreater || record.HasDeadline()
 		isAllowed := record.Exists() && condition.allows(record.ExpireAtMillis, expireAtMillis)
 		if c.WriteFlag(isAllowed); isAllowed && condition.ifGreater && record.Type == keyspace.TypeOnceToken {
 			// GT must not shorten a token, so a slow commit still extends it.
@@ -110,6 +111,10 @@ func (c *Context) hasPassed(expireAtMillis int64) bool {
 func newTTLHandler(unit timeUnit) func(*Context) error {
 	return func(c *Context) error {
 		record := c.Lookup(c.Args[1])
+		if record.IsExtensible() {
+			c.Host.RequireLeader()
+			c.ExtendToken(&record)
+		}
 		c.writeExpiry(unit, record.Exists(), record.ExpireAtMillis)
 		return nil
 	}

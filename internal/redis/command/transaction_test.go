@@ -101,6 +101,27 @@ func TestOnceWithADeadlineNeverAppliesTwice(t *testing.T) {
 	}
 }
 
+func TestExpiryOfAClientOnlyLengthensATokenWithADeadline(t *testing.T) {
+	const deadlineMillis = commandtest.StartMillis + 5000
+	request := fmt.Sprint("once {t}token pxat ", deadlineMillis, " incr {t}count")
+	for _, changes := range []string{
+		"expire {t}token 1 -> 0", "pexpire {t}token 0 -> 0", "expire {t}token 1 lt -> 0", "expire {t}token 100 -> 1",
+		"persist {t}token -> 1\nexpire {t}token 1 -> 0",
+	} {
+		executor := commandtest.NewExecutor(t)
+		executor.Require(request, "1")
+		runScript(executor, changes)
+		executor.Context.NowMillis = deadlineMillis
+		executor.Require(request, "1")
+
+		executor.Context.NowMillis += 200_000
+		executor.Sweep("{t}", 10)
+		executor.Context.NowMillis = commandtest.StartMillis
+		executor.Do(strings.Fields(request)...)
+		executor.Require("get {t}count", "1")
+	}
+}
+
 func TestOnceRefusesAnInvalidDeadline(t *testing.T) {
 	executor := commandtest.NewExecutor(t)
 	for arguments, expected := range map[string]string{

@@ -31,8 +31,24 @@ const (
 // SetExplicitExpiry sets the expiry that a client has requested for record, which may have any type.
 func (t *Transaction) SetExplicitExpiry(record *Record, expireAtMillis int64) {
 	record.ExpireAtMillis = expireAtMillis
-	if record.Type == TypeOnceToken {
+	if record.Type == TypeOnceToken && !record.HasDeadline() {
 		record.lifetime = explicitLifetime
+	}
+}
+
+// HasDeadline reports whether r is a token of SetTokenDeadline, whose expiry must never be lowered.
+func (r *Record) HasDeadline() bool { return r.Type == TypeOnceToken && r.lifetime == deadlineLifetime }
+
+// IsExtensible reports whether r is a token that a TokenExtender may keep beyond r.ExpireAtMillis.
+func (r *Record) IsExtensible() bool {
+	return r.Type == TypeOnceToken && r.ExpireAtMillis != 0 && r.lifetime != explicitLifetime && r.lifetime != deadlineLifetime
+}
+
+// ExtendToken applies to token, for which IsExtensible holds, the extensions that are known so far. It stores nothing.
+func (t *Transaction) ExtendToken(token *Record) {
+	if t.TokenExtender != nil {
+		token.ExpireAtMillis = t.TokenExtender.ExtendExpiry(token.Key, token.ExpireAtMillis, t.NowMillis)
+		token.extendAfterTakeover(t.TokenExtender.GetTakeoverMillis(token.Key))
 	}
 }
 
@@ -71,12 +87,11 @@ func (r *Record) extendAfterTakeover(takeoverMillis int64) {
 // resolveExpiry reports whether record has expired. It first extends the expiry of a token whose commit may have been slow.
 func (t *Transaction) resolveExpiry(record *Record) (isExpired bool) {
 	switch {
-	case record.Type != TypeOnceToken || record.lifetime == explicitLifetime || !t.isExpired(record.ExpireAtMillis):
-	case record.lifetime == deadlineLifetime:
+	case !t.isExpired(record.ExpireAtMillis):
+	case record.HasDeadline():
 		t.changes.passedDeadlineMillis = max(t.changes.passedDeadlineMillis, record.ExpireAtMillis-deadlineRetentionMillis)
-	case t.TokenExtender != nil:
-		record.ExpireAtMillis = t.TokenExtender.ExtendExpiry(record.Key, record.ExpireAtMillis, t.NowMillis)
-		record.extendAfterTakeover(t.TokenExtender.GetTakeoverMillis(record.Key))
+	case record.IsExtensible():
+		t.ExtendToken(record)
 	}
 	return t.isExpired(record.ExpireAtMillis)
 }

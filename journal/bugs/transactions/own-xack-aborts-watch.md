@@ -10,3 +10,5 @@
 they may have read the group's state.
 
 **Test.** `TestOnlyItsOwnGroupCommandsKeepAWatchValid`, `TestSessionsMatchValkey`.
+
+**Another client's `XACK`** must keep aborting. The manual promises that `WATCH` guards a read of `XPENDING`. Client A watches, finds an entry pending, and queues its payment and `XACK`. If B pays and acknowledges it meanwhile, Valkey's rule pays twice. The shard cannot know whether A has read the group, because it may have done so on another connection. A null reply is always safe, and clients retry it.
