@@ -5,6 +5,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/slotkv/slotkv/internal/base/clock"
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/resp"
 	"github.com/slotkv/slotkv/internal/server/auth"
@@ -174,7 +175,7 @@ func writeEcho(c *command.Context) error {
 func writeTime(c *command.Context) error {
 	now := time.Now()
 	if c.IsNested && c.Clock != nil {
-		now = c.Clock.CorrectTime(now) // A script may derive an expiry from it.
+		now = clock.ToWallTime(c.Clock.CorrectTime(now)) // A script may derive an expiry from it.
 	}
 	c.Reply.WriteArrayHeader(2)
 	c.Reply.WriteBulkInt(now.Unix())
