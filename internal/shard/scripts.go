@@ -113,7 +113,7 @@ func (x *execution) LookupScript(sha string) (body []byte, isFound bool) {
 	return nil, false
 }
 
-// checkScriptHold makes a new script wait while any slot is held, because the last changes that a
+// checkScriptHold makes a change of the scripts wait while any slot is held, because the last changes that a
 // migration sends precede its hold.
 func (x *execution) checkScriptHold(*storage.Txn) error {
 	if x.leader.heldSlotCount.Load() > 0 {
@@ -149,7 +149,7 @@ func (x *execution) StoreScript(sha string, body []byte) error {
 }
 
 // StoreEvictableScript implements command.Host. The eviction is a separate transaction, because a
-// migration carries only transactions that add scripts.
+// migration below clusterversion.StagedScripts carries only transactions that add scripts.
 func (x *execution) StoreEvictableScript(sha string, body []byte) error {
 	if x.leader.findScript(sha) != nil {
 		return nil
@@ -239,7 +239,7 @@ func (c *scriptCache) scanEvictableScripts(txn *storage.Txn) {
 // FlushScripts implements command.Host.
 func (x *execution) FlushScripts() error {
 	cache := &x.leader.scripts
-	return x.leader.accessScripts(func(txn *storage.Txn) error {
+	return x.leader.accessScripts(x.checkScriptHold, func(txn *storage.Txn) error {
 		cache.entries.Clear()
 		clear(cache.evictableBytes)
 		cache.storedBytes = 0

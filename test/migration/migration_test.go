@@ -25,6 +25,7 @@ func TestMigration(t *testing.T) {
 		"three shards import and export at once":    testRotation,
 		"scripts travel":                            testScripts,
 		"scripts loaded up to the cutover travel":   testScriptsAtCutover,
+		"a flush removes the scripts of its shard":  testScriptFlush,
 		"a TTL extended during the snapshot holds":  testExtendedTTL,
 		"a cancel that precedes Handoff rolls back": testCancelWins,
 		"a cancel that follows Handoff is refused":  testCancelLoses,
@@ -105,6 +106,24 @@ func testScripts(t *testing.T, cluster *clustertest.Cluster) {
 		require.NoError(t, err)
 		require.Equal(t, expected, reply)
 	}
+}
+
+func testScriptFlush(t *testing.T, cluster *clustertest.Cluster) {
+	ctx, source := t.Context(), cluster.FindLeader(0)
+	sourceClient, destinationClient := cluster.NewNodeClient(source), cluster.NewNodeClient(cluster.FindLeader(1))
+	inSnapshot := sourceClient.ScriptLoad(ctx, "return 'flushed from the snapshot'").Val()
+	point := enableFailpoint(t, cluster, source, driver.StepSend, protocol.KindImportChunk)
+	started := cluster.StartMigration("700", 1)
+	point.waitUntilReached()
+	inStream := sourceClient.ScriptLoad(ctx, "return 'flushed from the stream'").Val()
+	sourceClient.ScriptLoad(ctx, "return 'loaded on both'")
+	require.NoError(t, destinationClient.ScriptFlush(ctx).Err())
+	require.NoError(t, sourceClient.ScriptFlush(ctx).Err())
+	onDestination := destinationClient.ScriptLoad(ctx, "return 'loaded on both'").Val()
+	afterFlush := sourceClient.ScriptLoad(ctx, "return 'after the flush'").Val()
+	point.disable()
+	require.Equal(t, api.MigrationSucceeded, cluster.WaitForMigration(started).State)
+	require.Equal(t, []bool{false, false, true, true}, destinationClient.ScriptExists(ctx, inSnapshot, inStream, onDestination, afterFlush).Val())
 }
 
 // testScriptsAtCutover requires each script whose load preceded a read that the source served.

@@ -35,6 +35,8 @@ const (
 	ArchivedCatalogs = Feature(Release060)
 	// RestoreTimestamps extend the restore record of a slot by the time at which a restore last cleared it.
 	RestoreTimestamps = Feature(Release060)
+	// StagedScripts keep the scripts of an import apart until its activation, and let their deletions travel.
+	StagedScripts = Feature(Release060)
 )
 
 // Supports reports whether a group or a peer of version v understands feature.

@@ -6,6 +6,7 @@ import (
 	"github.com/slotkv/slotkv/internal/raft/raftlog"
 	"github.com/slotkv/slotkv/internal/raft/replica"
 	"github.com/slotkv/slotkv/internal/shard"
+	"github.com/slotkv/slotkv/internal/storage"
 	"github.com/slotkv/slotkv/internal/storage/effects"
 )
 
@@ -23,13 +24,15 @@ type logReader interface {
 
 // changeReader turns the committed log into the change stream of a set of slots.
 type changeReader struct {
-	selected effects.Effects
+	// includesScriptDeletions is set once the destination is known to accept them.
+	includesScriptDeletions bool
+	selected                effects.Effects
 	// buffer is reused, because catching up reads the whole log since the snapshot. As garbage, that
 	// started more than ten collections a second on the leader.
 	buffer raftlog.ReadBuffer
 }
 
-// readChanges returns the effects on slots, and the loaded scripts, of the entries after start, up
+// readChanges returns the effects on slots, and on the scripts, of the entries after start, up
 // to lastIndex or the entry that reaches maxBytes.
 func (r *changeReader) readChanges(log logReader, slots *slot.Set, start protocol.Position, lastIndex uint64, maxBytes int) (protocol.Changes, error) {
 	end, scannedBytes := start, 0
@@ -59,7 +62,7 @@ func (r *changeReader) selectEffects(effects effects.Effects, slots *slot.Set, p
 		if slots.Contains(group.Slot) {
 			position.WriteCount++
 			position.ByteCount += uint64(len(group.Effects))
-		} else if !isScriptLoad(group) {
+		} else if group.Slot != storage.ScriptSlot || !r.includesScriptDeletions && !isScriptLoad(group) {
 			continue
 		}
 		r.selected = append(r.selected, group.Effects...)

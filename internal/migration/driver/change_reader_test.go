@@ -65,7 +65,6 @@ func TestPayloadsOutsideTheImportAreRejected(t *testing.T) {
 	spec := &api.MigrationSpec{ID: 2, Slots: slot.NewSet(1)}
 	for expected, entry := range map[string]*protocol.Entry{
 		"changes slot 2":     {Payload: encodePut(2, "key", "value")},
-		"changes slot 16384": {Payload: effects.AppendDeleteRange(nil, storage.ScriptSlot, nil, nil)},
 		"changes slot 16385": {Payload: encodePut(storage.MetadataSlot, "key", "value")},
 		"truncated":          {Payload: []byte("short")},
 		"invalid table name": {IsStaged: true, Payload: []byte(`{"name":"../store/CURRENT"}`)},

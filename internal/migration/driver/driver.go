@@ -82,7 +82,7 @@ type Driver struct {
 
 	mutex sync.Mutex
 	state *protocol.State
-	// lastScriptLoadIndex is the last entry that loaded a script during an export. It is not
+	// lastScriptLoadIndex is the last entry that changed the scripts during an export. It is not
 	// replicated: an exporter sends all entries that precede this process before it holds writes.
 	lastScriptLoadIndex uint64
 	// leader is the latest leader term, which may have ended, and exports holds its drivers.
@@ -185,7 +185,7 @@ func (d *Driver) getLeader() (*shard.Leader, error) {
 	return nil, transport.NewNotLeaderError(address)
 }
 
-// getExport extends Changes.Index to the last script load, so that the drain includes it.
+// getExport extends Changes.Index to the last change of the scripts, so that the drain includes it.
 func (d *Driver) getExport(epoch api.Epoch) (protocol.Export, bool) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()

@@ -18,9 +18,13 @@ import (
 func (d *Driver) LoadOwnership() error {
 	snapshot := d.shard.Store().TakeSnapshot(slot.Set{})
 	defer snapshot.Close()
+	scripts, err := loadStagedScripts(snapshot)
+	if err != nil {
+		return err
+	}
 	records := snapshot.NewIterator(storage.MetadataSlot, []byte(recordPrefix), []byte(recordPrefixEnd))
 	defer records.Close()
-	state, err := protocol.LoadState(&stateStore{driver: d}, func(yield func(string, []byte) bool) {
+	state, err := protocol.LoadState(&stateStore{driver: d, stagedScripts: scripts}, func(yield func(string, []byte) bool) {
 		for records.First(); records.Valid() && yield(string(records.Key()[len(recordPrefix):]), bytes.Clone(records.Value())); {
 			records.Next()
 		}
@@ -85,7 +89,7 @@ func (d *Driver) ObserveEffects(index uint64, effects effects.Effects) {
 				if driver != nil {
 					driver.slotWriteCounts[group.Slot]++
 				}
-			} else if isScriptLoad(group) {
+			} else if group.Slot == storage.ScriptSlot {
 				d.lastScriptLoadIndex = index
 			}
 		}

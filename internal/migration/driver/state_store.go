@@ -23,6 +23,8 @@ const (
 type stateStore struct {
 	driver  *Driver
 	effects effects.Effects
+	// stagedScripts repeats the stored ones, because an entry cannot read the store while it applies.
+	stagedScripts map[api.Epoch]stagedScripts
 }
 
 func formatRecordKey(key string) []byte { return []byte(recordPrefix + key) }
@@ -50,7 +52,7 @@ func (s *stateStore) InspectPayload(entry *protocol.Entry, spec *api.MigrationSp
 		return payload, err
 	}
 	for group := range effects.Effects(entry.Payload).IterateGroups() {
-		if !spec.Slots.Contains(group.Slot) && !isScriptLoad(group) {
+		if !spec.Slots.Contains(group.Slot) && group.Slot != storage.ScriptSlot {
 			return protocol.Payload{}, fmt.Errorf("the payload changes slot %d, which the import does not cover", group.Slot)
 		}
 	}
@@ -59,7 +61,13 @@ func (s *stateStore) InspectPayload(entry *protocol.Entry, spec *api.MigrationSp
 
 func (s *stateStore) ApplyPayload(entry *protocol.Entry, spec *api.MigrationSpec) {
 	if !entry.IsStaged {
-		s.driver.shard.Store().Apply(entry.Payload)
+		for group := range effects.Effects(entry.Payload).IterateGroups() {
+			if group.Slot == storage.ScriptSlot {
+				s.importScripts(spec.ID, group.Effects)
+			} else {
+				s.driver.shard.Store().Apply(group.Effects)
+			}
+		}
 		return
 	}
 	part, _ := staging.DecodePart(entry) // InspectPayload has accepted it.
@@ -67,8 +75,7 @@ func (s *stateStore) ApplyPayload(entry *protocol.Entry, spec *api.MigrationSpec
 	s.driver.staging.IngestPart(part, spec.Slots, span)
 }
 
-// isScriptLoad reports whether group only adds scripts. A SCRIPT FLUSH does not travel with a
-// migration, because it would remove the scripts of the destination's other slots.
+// isScriptLoad reports whether group only adds scripts. A destination without clusterversion.StagedScripts rejects any other change of them.
 func isScriptLoad(group effects.Group) bool {
 	if group.Slot != storage.ScriptSlot {
 		return false

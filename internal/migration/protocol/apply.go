@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 )
@@ -240,6 +241,9 @@ func (s *State) beginImport(entry *Entry) error {
 	}
 	s.raiseEpochs(entry)
 	s.store.ClearSlots(spec.Slots)
+	if entry.ClusterVersion.Supports(clusterversion.StagedScripts) {
+		s.store.StageScripts(spec.ID)
+	}
 	s.imports[spec.ID] = &Import{Spec: spec}
 	s.store.PutRecord(formatRecordKey(importPrefix, spec.ID), encodeJSON(spec))
 	return nil
@@ -289,6 +293,7 @@ func (s *State) activateImport(entry *Entry) error {
 		}
 	}
 	s.mergeCatalog(entry)
+	s.store.EndScriptStaging(record.Spec.ID, true)
 	s.closeImport(record, entry.Outcome)
 	s.setOwnedSlots(s.owned.Union(record.Spec.Slots))
 	s.resetActivatedEpochs(entry)
@@ -323,6 +328,7 @@ func (s *State) discardImport(entry *Entry) {
 
 func (s *State) rollBackImport(record *Import, outcome Outcome) {
 	s.store.ClearSlots(record.Spec.Slots)
+	s.store.EndScriptStaging(record.Spec.ID, false)
 	s.closeImport(record, outcome)
 }
 

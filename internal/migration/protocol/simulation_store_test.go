@@ -117,6 +117,11 @@ func (m *memoryStore) ApplyPayload(entry *Entry, _ *api.MigrationSpec) {
 	}
 }
 
+// StageScripts and EndScriptStaging do nothing, because a dataset has no scripts.
+func (*memoryStore) StageScripts(api.Epoch) {}
+
+func (*memoryStore) EndScriptStaging(api.Epoch, bool) {}
+
 // recoverState returns a copy of the store, and the state that a restart loads from it.
 func (m *memoryStore) recoverState() (*memoryStore, *State, error) {
 	recovered := &memoryStore{maps.Clone(m.records), maps.Clone(m.data)}

@@ -28,6 +28,9 @@ type Store interface {
 	// that spec does not move.
 	InspectPayload(entry *Entry, spec *api.MigrationSpec) (Payload, error)
 	ApplyPayload(entry *Entry, spec *api.MigrationSpec)
+	// StageScripts keeps the scripts in the payloads of epoch from the shard's own, to which EndScriptStaging adds them if isActivated.
+	StageScripts(epoch api.Epoch)
+	EndScriptStaging(epoch api.Epoch, isActivated bool)
 }
 
 // Outcome is the source's decision. Its zero value means that the migration is live.
