@@ -78,26 +78,6 @@ func (r *Router) appendStream(payload []byte, stream io.Reader) ([]byte, error) 
 	return nil, membudget.ErrExhausted
 }
 
-// visitSlots runs a command on each part of slots that one shard owns, in order, until visit is done. Each part has its own deadline.
-func (c *connection) visitSlots(ctx context.Context, cmd *command.Command, args [][]byte, slots slot.Range,
-	visit func(reply []byte) (isDone bool, err error),
-) error {
-	request := c.newShardRequest(wire.ModeSlotRange, wire.AppendCommand(nil, args...))
-	request.Slot, request.LastSlot, request.IsWrite = slots.First, slots.Last, isWrite(cmd)
-	for {
-		request.Deadline = c.computeTaskDeadline()
-		result, err := c.router.fetchResult(ctx, request)
-		if err != nil {
-			return err
-		}
-		isDone, err := visit(result.Payload)
-		if isDone || err != nil || result.LastSlot >= slots.Last {
-			return err
-		}
-		request.Slot = result.LastSlot + 1
-	}
-}
-
 // cutHeader returns the number in the first line of a reply, which is an integer or an array.
 func cutHeader(reply []byte) (number int, rest []byte, _ error) {
 	header, rest, _ := bytes.Cut(reply, []byte("\r\n"))
@@ -110,7 +90,7 @@ func cutHeader(reply []byte) (number int, rest []byte, _ error) {
 
 func runDBSize(ctx context.Context, c *connection, cmd *command.Command, args [][]byte) taskResult {
 	keyCount := 0
-	err := c.visitSlots(ctx, cmd, args, allSlots, func(reply []byte) (bool, error) {
+	err := c.visitSlots(ctx, cmd, args, allSlots, func(_ slot.Range, reply []byte) (bool, error) {
 		count, _, err := cutHeader(reply)
 		keyCount += count
 		return false, err
@@ -124,7 +104,7 @@ func runDBSize(ctx context.Context, c *connection, cmd *command.Command, args []
 func runKeys(ctx context.Context, c *connection, cmd *command.Command, args [][]byte) taskResult {
 	var elements []byte
 	keyCount, memory := 0, membudget.Reservation{Budget: &c.router.memory}
-	err := c.visitSlots(ctx, cmd, args, allSlots, func(reply []byte) (bool, error) {
+	err := c.visitSlots(ctx, cmd, args, allSlots, func(_ slot.Range, reply []byte) (bool, error) {
 		count, encoded, err := cutHeader(reply)
 		switch {
 		case len(elements)+len(encoded) > maxKeysReplyBytes:
@@ -179,7 +159,7 @@ func runScan(ctx context.Context, c *connection, cmd *command.Command, args [][]
 
 func runRandomKey(ctx context.Context, c *connection, cmd *command.Command, args [][]byte) taskResult {
 	var key any
-	acceptKey := func(reply []byte) (bool, error) {
+	acceptKey := func(_ slot.Range, reply []byte) (bool, error) {
 		value, _, err := resp.ParseValue(reply)
 		if err == nil && value.Kind == resp.KindBulk {
 			key = value.Bytes
@@ -199,7 +179,7 @@ func runRandomKey(ctx context.Context, c *connection, cmd *command.Command, args
 
 func runFlushAll(ctx context.Context, c *connection, cmd *command.Command, args [][]byte) taskResult {
 	hasFlushed := false
-	err := c.visitSlots(ctx, cmd, args, allSlots, func([]byte) (bool, error) {
+	err := c.visitSlots(ctx, cmd, args, allSlots, func(slot.Range, []byte) (bool, error) {
 		hasFlushed = true
 		return false, nil
 	})

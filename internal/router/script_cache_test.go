@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/slotkv/slotkv/internal/router"
+	"github.com/slotkv/slotkv/internal/testutil/clustertest"
 )
 
 // buildScript returns an increment with paddingBytes of comment, and its digest.
@@ -60,4 +61,24 @@ func TestCopiesOfAScriptStayWithinClientMemory(t *testing.T) {
 	for _, client := range clients {
 		client.requireReplies(":...")
 	}
+}
+
+func TestScriptFlushReachesAShardThatGainsASlotMeanwhile(t *testing.T) {
+	r := startTestRouter(t, clustertest.Start(t, clustertest.Options{ShardCount: 3}), longTimeout)
+	client, ctx := r.connectClient(), t.Context()
+	source, destination := r.cluster.NewNodeClient(r.cluster.FindLeader(0)), r.cluster.NewNodeClient(r.cluster.FindLeader(1))
+	body, digest := buildScript(0)
+	client.requireExchange("SCRIPT LOAD "+body, "$40 "+digest)
+	// Without its quorum, shard 2 keeps the command from ending.
+	r.cluster.Pause(r.cluster.FindFollowers(2)...)
+	client.sendCommands("SCRIPT FLUSH")
+	r.waitUntil("shards 0 and 1 are flushed", func() bool {
+		return slices.Equal(slices.Concat(source.ScriptExists(ctx, digest).Val(), destination.ScriptExists(ctx, digest).Val()), []bool{false, false})
+	})
+	// This stands for a source that the flush has not reached yet.
+	require.NoError(t, source.ScriptLoad(ctx, body).Err())
+	r.cluster.Migrate(slotOfB, 1)
+	r.cluster.Resume(r.cluster.ListShardNodes(2)...)
+	client.requireReplies("+OK")
+	require.Equal(t, []bool{false}, destination.ScriptExists(ctx, digest).Val())
 }
