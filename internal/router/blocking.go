@@ -1,6 +1,7 @@
 package router
 
 import (
+	"bytes"
 	"context"
 	"slices"
 	"strconv"
@@ -132,7 +133,9 @@ func (c *connection) executeBlocking(ctx context.Context, watches *watchSet, att
 	for startsWithWait := *hasBlocked; ; startsWithWait = false {
 		if !startsWithWait {
 			result := c.executeAttempts(ctx, watches, attempts)
-			if !result.IsBlocked || hasEnded(wait) {
+			if *hasBlocked && hasEnded(wait) && isWrongType(result) {
+				return shardclient.Result{IsBlocked: true} // A value of another type does not end a wait.
+			} else if !result.IsBlocked || hasEnded(wait) {
 				return result
 			}
 			*hasBlocked = true
@@ -154,17 +157,48 @@ func (c *connection) executeBlocking(ctx context.Context, watches *watchSet, att
 	}
 }
 
-// executeAttempts returns the first result that does not block, or else the last one.
-func (c *connection) executeAttempts(ctx context.Context, watches *watchSet, attempts []shardclient.Request) (result shardclient.Result) {
-	for _, attempt := range attempts {
-		attempt.Deadline, attempt.Watches = c.computeTaskDeadline(), watches.listRenewableWatches(attempt.Slot)
-		result = c.router.executeBuffered(ctx, attempt)
-		watches.renewTokens(attempt.Watches, result.WatchToken)
-		if !result.IsBlocked {
+// executeAttempts returns a result that does not block, or else one that does. A later attempt runs only if all earlier ones were found
+// empty after it was found filled, so a client that pushes to them in their order cannot invert their priority.
+func (c *connection) executeAttempts(ctx context.Context, watches *watchSet, attempts []shardclient.Request) shardclient.Result {
+	result := c.executeAttempt(ctx, watches, attempts[0])
+	for result.IsBlocked {
+		firstFilled := 0
+		for index := len(attempts) - 1; index > 0; index-- {
+			check := c.countKeys(ctx, attempts[index])
+			if check.Err.Kind != 0 || isErrorReply(check.Payload) {
+				return check
+			} else if string(check.Payload) != ":0\r\n" {
+				firstFilled = index
+			}
+		}
+		if firstFilled == 0 {
 			break
+		}
+		if result = c.executeAttempt(ctx, watches, attempts[0]); result.IsBlocked {
+			result = c.executeAttempt(ctx, watches, attempts[firstFilled])
 		}
 	}
 	return result
+}
+
+func (c *connection) executeAttempt(ctx context.Context, watches *watchSet, attempt shardclient.Request) shardclient.Result {
+	attempt.Deadline, attempt.Watches = c.computeTaskDeadline(), watches.listRenewableWatches(attempt.Slot)
+	result := c.router.executeBuffered(ctx, attempt)
+	watches.renewTokens(attempt.Watches, result.WatchToken)
+	return result
+}
+
+// countKeys runs EXISTS on the keys of attempt.
+func (c *connection) countKeys(ctx context.Context, attempt shardclient.Request) shardclient.Result {
+	args := decodeCommand(attempt.Payload)
+	cmd, _ := command.Lookup(args) // The dispatch has found it.
+	attempt.Payload = wire.AppendCommand(nil, cmd.AppendKeys([][]byte{[]byte("exists")}, args)...)
+	attempt.IsWrite, attempt.Deadline = false, c.computeTaskDeadline()
+	return c.router.executeBuffered(ctx, attempt)
+}
+
+func isWrongType(result shardclient.Result) bool {
+	return bytes.HasPrefix(result.Payload, []byte("-"+command.ErrWrongType.Error()))
 }
 
 func hasEnded(wait shardclient.Wait) bool { return !wait.End.IsZero() && !time.Now().Before(wait.End) }

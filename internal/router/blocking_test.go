@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -136,5 +137,66 @@ func TestValueOfAnotherTypeDoesNotEndAResumedPop(t *testing.T) {
 	producer.requireExchange("DEL {b}list {b}set", ":2", "RPUSH {b}list v v v", ":3", "ZADD {b}set 1 v", ":1")
 	for index, expected := range []string{"*2 $7 {b}list $1 v", "*2 $7 {b}list $1 v", "$1 v", "*3 $6 {b}set $1 v $1 1"} {
 		consumers[index].requireReplies(expected)
+	}
+}
+
+func TestPopOverSeveralSlotsKeepsThePriorityOfItsSlots(t *testing.T) {
+	r := startTwoShards(t, longTimeout)
+	producer, consumer := r.connectClient(), r.connectClient()
+	emptyKeys := ""
+	for index := range 100 {
+		emptyKeys += fmt.Sprint(" empty", index)
+	}
+	for round := range 40 {
+		pop := []string{"BLPOP {b}high" + emptyKeys + " {a}low 0", "BLPOP first {b}high" + emptyKeys + " {a}low 0"}[round%2]
+		consumer.sendCommands(pop)
+		// The offset places both pushes between two attempts of the pop.
+		time.Sleep(time.Duration(round) * 200 * time.Microsecond)
+		producer.requireExchange("RPUSH {b}high v", ":1")
+		producer.requireExchange("RPUSH {a}low v", ":1")
+		consumer.requireReplies("*2 $7 {b}high...")
+		consumer.requireExchange(pop, "*2 $6 {a}low...")
+	}
+}
+
+func TestPopOverSeveralSlotsTimesOutBesideAValueOfAnotherType(t *testing.T) {
+	requireVirtualTime(t)
+	r := startTwoShards(t, longTimeout)
+	consumers := r.blockClients("BLPOP {a}list {b}other 2", "BLPOP {b}other {a}list 2")
+	r.connectClient().requireExchange("SET {a}list text", "+OK")
+	for _, consumer := range consumers {
+		consumer.requireReplies("*-1")
+	}
+}
+
+func TestPushDuringAMoveOfItsSlotServesTheBlockedClientsFirst(t *testing.T) {
+	requireVirtualTime(t)
+	const keyCount = 60
+	r := startTwoShards(t, router.Config{})
+	producer := r.connectClient()
+	for round := range 6 {
+		var pops []string
+		for index := range 2 * keyCount {
+			pops = append(pops, fmt.Sprintf("BLPOP {b}%d 0", index%keyCount))
+		}
+		consumers := r.blockClients(pops...)
+		args := []string{"migrate", "--slots", slotOfB, "--to", fmt.Sprint(1 - round%2), "--observe", "0s"}
+		if round >= 4 {
+			args = []string{"shard", "transfer-leadership", "0"}
+		}
+		var mover sync.WaitGroup
+		redirectCount := r.GetMetric("hidden_redirects_total")
+		mover.Go(func() { r.cluster.RunCLI(args...) })
+		require.Eventually(t, func() bool { return r.GetMetric("hidden_redirects_total") > redirectCount }, clustertest.WaitTimeout, 20*time.Microsecond)
+		for index := keyCount - 1; index >= 0; index-- {
+			producer.sendCommands(fmt.Sprintf("RPUSH {b}%d 0 1", index), fmt.Sprint("LPOP {b}", index))
+		}
+		for range keyCount {
+			producer.requireReplies(":2", "$-1")
+		}
+		for index, consumer := range consumers {
+			require.True(t, strings.HasSuffix(consumer.receiveReply(), fmt.Sprint("$1 ", index/keyCount)), "client %d", index)
+		}
+		mover.Wait()
 	}
 }

@@ -49,6 +49,8 @@ type callState struct {
 	leaderChangedAt time.Time
 	// waitRank is set once a wait has been sent.
 	waitRank uint64
+	// isInWaitOrder is set while Client.waitOrder holds the call.
+	isInWaitOrder bool
 
 	list           *callList
 	previous, next *Call

@@ -69,6 +69,7 @@ type Client struct {
 	anyNode    *shardClient
 	principals principalTable
 	barriers   barrierTable
+	waitOrder  waitOrder
 	counters   counters
 	// clock orders each write after the replies that preceded it, on whichever shard.
 	clock hlc.Clock
@@ -133,6 +134,9 @@ func (c *Client) Submit(call *Call) {
 		call.Result.Err = err
 		go call.Handler.HandleResult(call)
 		return
+	}
+	if request.Mode == wire.ModeWait && request.Wait.IsResumed {
+		c.waitOrder.recordNode(call, "")
 	}
 	c.routeCall(call, now)
 }

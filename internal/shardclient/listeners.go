@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/slotkv/slotkv/internal/shardclient/retry"
 	"github.com/slotkv/slotkv/internal/shardclient/wire"
 )
 
@@ -25,6 +26,9 @@ func (st *stream) startListening(x *exchange) error {
 	if call.Request.Mode == wire.ModeWait {
 		if onQueued := call.Request.Wait.OnQueued; onQueued != nil {
 			onQueued()
+		}
+		if call.retry.Phase == retry.Sent && !call.retry.IsStopping && st.shard.client.waitOrder.recordNode(call, st.replica.Address) {
+			st.shard.dispatchQueuedCalls(time.Now())
 		}
 		return nil
 	}

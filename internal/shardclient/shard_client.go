@@ -102,6 +102,7 @@ func (s *shardClient) handleEvent(call *Call, event retry.Event, now time.Time) 
 		event = retry.ResultReceived
 	}
 	action := call.retry.HandleEvent(event)
+	s.updateWaitOrder(call)
 	if phase := call.retry.Phase; phase == retry.Unsent || phase == retry.Finished {
 		hasLargeRow := call.id.Lane != 0 && len(call.Result.Payload) > maxRetainedWaitResultBytes
 		s.resolveAttempt(call)
@@ -227,7 +228,8 @@ func (s *shardClient) dispatchCall(call *Call, now time.Time) {
 		target = s.selectReplica(call, now)
 	}
 	switch {
-	case target == nil, call.attempt.isReceivingReply(now), call.needsLeader && !call.bypassesBreaker(target) && !s.breaker.AdmitCall(now):
+	case target == nil, call.attempt.isReceivingReply(now), isUnsent && s.client.waitOrder.delaysRequest(&call.Request, target.Address, now),
+		call.needsLeader && !call.bypassesBreaker(target) && !s.breaker.AdmitCall(now):
 		s.queueCall(call, now)
 	case isUnsent:
 		s.sendAttempt(call, target.stream, now)

@@ -5,9 +5,6 @@ package knownbugs
 // bugsSinceRelease050 were shown on release 0.5.0 or later. The docstring of each script has its promise and cause.
 var bugsSinceRelease050 = []knownBug{
 	// Wrong answers.
-	{script: "migration_reverts_script_flush"},
-	{script: "cutover_lets_command_pass_blocked_pop"},
-	{script: "script_load_misses_added_shard"},
 	{script: "load_omits_streamed_replies"},
 	{script: "periodic_load_starts_no_plan"},
 
@@ -16,7 +13,6 @@ var bugsSinceRelease050 = []knownBug{
 	{script: "crash_after_clean_stop_stops_shard"},
 	{script: "reboot_after_controller_failover_stops_shard"},
 	{script: "router_refuses_pipelined_transactions"},
-	{script: "fragmented_map_times_out_keyspace_commands"},
 	{script: "topology_machine_cannot_return_to_0_4"},
 	{script: "exchanged_client_addresses_stop_shard"},
 	{script: "overload_collapses_starved_shards", dependsOnTiming: true},
