@@ -125,6 +125,7 @@ func (r *routedBatch) runOperation(context *command.Context) (err error) {
 		return r.repetitionCause
 	} else if err == nil {
 		prefixOutboxPosition(context, mark)
+		err = r.origin.CheckReply(context.Reply)
 	}
 	if op.Attempt != nil {
 		op.Attempt.HasSideEffects = len(r.batch.publications)+len(context.AppendedMessages) > 0

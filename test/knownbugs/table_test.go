@@ -56,8 +56,6 @@ var knownBugs = []knownBug{
 	{script: "long_key_names_exceed_memory", dependsOnTiming: true},
 	{script: "expired_fields_block_tag_in_transaction", dependsOnTiming: true},
 	{script: "overload_delays_replies", dependsOnTiming: true},
-	{script: "queued_replies_end_after_timeout", dependsOnTiming: true},
-	{script: "queued_medium_replies_apply_writes_twice", dependsOnTiming: true},
 	{script: "scattered_load_slows_sorted_set", dependsOnTiming: true},
 	{script: "move_without_spare_cpu_delays_writes", dependsOnTiming: true},
 }

@@ -258,6 +258,7 @@ func (c *call) finishWithError(err outcome.Error) {
 func (c *call) finish(reply *wire.Reply) {
 	c.prepareReply(reply)
 	c.releaseMemory()
+	c.releaseReplyShare()
 	output := c.stream.lockOutput(len(reply.Payload))
 	c.hasReply = true
 	delete(c.stream.calls, c.request.CallID)

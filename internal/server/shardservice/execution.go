@@ -22,6 +22,7 @@ const maxPooledArgumentCount = 64
 type execution struct {
 	call      *call
 	batch     Batch
+	turn      *scheduler.Turn
 	output    *resp.Writer
 	operation Operation
 	// attempt also holds the lengths of the results of a call without a sequence number.
@@ -35,6 +36,8 @@ type execution struct {
 	isStartPending bool
 	// hasStarted is set once any command has run.
 	hasStarted bool
+	// startedAt is when the current command first ran.
+	startedAt time.Time
 	// readBytes is the size of reply.Reads.
 	readBytes  int
 	listener   *listener
@@ -50,7 +53,7 @@ func (c *call) beginExecution(turn *scheduler.Turn, arrival time.Time) *executio
 	x.batch = c.stream.service.config.Host.AcquireBatch(BatchConfig{
 		Origin: c, Shard: c.shard, Turn: turn, Protocol: c.request.Protocol, Arrival: arrival, HasProgress: &c.hasProgress,
 	})
-	x.call, x.output = c, x.batch.GetOutput()
+	x.call, x.turn, x.output = c, turn, x.batch.GetOutput()
 	x.attempt.Reset(c.getAttemptID())
 	return x
 }
@@ -117,7 +120,7 @@ func (c *call) CheckStart() error {
 	if !x.mayStartCommand() {
 		return errNotStarted
 	}
-	x.isStartPending, x.hasStarted = false, true
+	x.isStartPending, x.hasStarted, x.startedAt = false, true, time.Now()
 	return nil
 }
 
@@ -138,10 +141,18 @@ func (x *execution) executeOperation(cmd *command.Command, args [][]byte, isRead
 	}
 	x.addWatchRenewal()
 	x.isStartPending = true
-	result := x.batch.Execute(op)
+	result := x.executeWithinReplyWindow(op)
 	if errors.Is(result.Err, ErrNeedsSlot) && !op.HasSlot {
 		op.Slot, op.HasSlot, op.Key, op.Flags = c.request.Slot, true, keyspace.MessageLogKey, op.Flags|command.Write
-		result = x.batch.Execute(op)
+		result = x.executeWithinReplyWindow(op)
+	}
+	if errors.Is(result.Err, errReplyWindowFull) {
+		if len(x.attempt.ResultLengths) == 0 {
+			x.setError(outcome.NewRefusal(outcome.Overloaded))
+		}
+		x.addFuture(result.CommitFuture)
+		x.batch.RecordCommand(cmd, args, outcome.NewRefusal(outcome.Overloaded))
+		return
 	}
 	if errors.Is(result.Err, errNotStarted) {
 		x.addFuture(result.CommitFuture)
@@ -255,7 +266,8 @@ func (c *call) answerCommands() {
 	}
 	lengths := x.attempt.ResultLengths
 	x.reply.ResultCount, x.reply.ResultLengths = len(lengths), lengths[:max(len(lengths)-1, 0)]
-	if x.output.HasStreams() || x.output.Len() > wire.MaxChunkBytes {
+	if isChunked(x.output) {
+		c.getTransfer().hasStreams = x.output.HasStreams()
 		go c.sendChunkedReply(&x.reply, func(emit func([]byte) error) error {
 			defer x.release()
 			return x.output.Drain(emit)

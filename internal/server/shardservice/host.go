@@ -61,6 +61,8 @@ type Origin interface {
 	GetInputBytes() int
 	// CheckStart precedes each run of an operation, under its locks. Its error becomes that of the operation.
 	CheckStart() error
+	// CheckReply follows each successful run, under the same locks. Its error rolls the operation back.
+	CheckReply(output *resp.Writer) error
 	// AwaitLease waits for the lease of scheduler.Memory.
 	AwaitLease() (isGranted bool)
 	// Kill ends a streamed reply soon.

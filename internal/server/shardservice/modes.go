@@ -115,7 +115,8 @@ func newModeError(cmd *command.Command) error {
 func (x *execution) runPipeline() {
 	payload := x.call.request.Payload
 	for index := range min(x.call.request.CommandCount, wire.MaxPipelineCommands) {
-		if index > 0 && (payload == nil || x.reply.Status != wire.StatusOK || x.batch.IsTurnOver() || !x.mayStartCommand()) {
+		if index > len(x.attempt.ResultLengths) ||
+			index > 0 && (payload == nil || x.reply.Status != wire.StatusOK || x.batch.IsTurnOver() || !x.mayStartCommand()) {
 			return
 		}
 		cmd, rest, err := x.prepareCommand(payload)

@@ -71,6 +71,9 @@ type stream struct {
 	lastOutputBytes int
 	// blockedSenders wait for the output to be taken.
 	blockedSenders []*call
+	// readTurnCount counts the times that one of them, which sends the reply of a read, has been resumed.
+	readTurnCount int
+	replyWindow   replyWindow
 }
 
 // ServeStream serves a connection after the reply to wire.UpgradeCommand. input holds the bytes that followed that command. It returns
@@ -330,10 +333,8 @@ func (st *stream) unlockOutput(output []byte) {
 func (st *stream) sendOutput() (err error) {
 	st.mutex.Lock()
 	output := st.output
-	for _, c := range st.blockedSenders {
-		c.signalLocked()
-	}
-	st.output, st.blockedSenders = nil, nil
+	st.resumeSenders()
+	st.output = nil
 	st.mutex.Unlock()
 	if len(output) > 0 {
 		_, err = st.conn.Stream.Write(output)

@@ -1,9 +1,11 @@
 package shardservice
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/bytepool"
@@ -22,6 +24,8 @@ const (
 	creditCheckInterval = time.Second
 	// framingFactor allows for the RESP headers of a payload within resp.Limits.MaxCommandBytes.
 	framingFactor = 2
+	// roundRobinInterval gives the part of the reads' bandwidth that does not go to the shortest reply.
+	roundRobinInterval = 8
 )
 
 var errReplyAborted = errors.New("the reply was cancelled, or has had no credit for too long")
@@ -34,9 +38,15 @@ type transfer struct {
 	claim         scheduler.Claim
 	hasClaim      bool
 	payloadMemory membudget.Reservation
+	// hasStreams is set if the size of the reply is unknown.
+	hasStreams bool
 	// The stream's mutex guards these. upload is nil unless the call accepts chunks.
 	upload      []byte
 	replyCredit int
+	replyShare  replyShare
+	// isBlocked is set while the call is one of the stream's blockedSenders, with unsentBytes of its reply.
+	isBlocked   bool
+	unsentBytes int
 }
 
 func (c *call) getTransfer() *transfer {
@@ -208,8 +218,14 @@ func (c *call) sendChunkedReply(reply *wire.Reply, producePayload func(emit func
 	output := st.lockOutput(0)
 	c.hasReply = true
 	st.unlockOutput(reply.AppendFrame(output))
+	t, start := c.getTransfer(), time.Now()
 	err := producePayload(c.sendChunks)
 	output = st.lockOutput(0)
+	if err == nil {
+		st.replyWindow.recordTransfer(&t.replyShare, time.Since(start))
+	}
+	st.replyWindow.setHeldBytes(&t.replyShare, 0)
+	st.unblockSender(c)
 	delete(st.calls, c.request.CallID)
 	st.unlockOutput((&wire.Data{CallID: c.request.CallID, IsLast: err == nil, IsAborted: err != nil}).AppendFrame(output))
 	st.conn.Wake()
@@ -220,8 +236,11 @@ func (c *call) sendChunks(payload []byte) error {
 	trySendChunk := func() (isSent bool) {
 		output := st.lockOutput(min(len(payload), wire.MaxChunkBytes))
 		byteCount := min(len(payload), t.replyCredit, wire.MaxChunkBytes)
-		if len(output) >= maxOutputBeforeChunk {
-			byteCount, st.blockedSenders = 0, append(st.blockedSenders, c)
+		// A reply without credit waits for its client, and not for the link.
+		st.replyWindow.setHeldBytes(&t.replyShare, min(byteCount, 1)*t.replyShare.requestedBytes)
+		if len(output) >= maxOutputBeforeChunk && byteCount > 0 {
+			byteCount = 0
+			st.blockSender(c, len(payload))
 		} else if byteCount > 0 {
 			output = (&wire.Data{CallID: c.request.CallID, Chunk: payload[:byteCount]}).AppendFrame(output)
 		}
@@ -239,4 +258,44 @@ func (c *call) sendChunks(payload []byte) error {
 		}
 	}
 	return nil
+}
+
+// blockSender requires the mutex, like the next two methods.
+func (st *stream) blockSender(c *call, unsentBytes int) {
+	t := c.transfer
+	if !t.isBlocked {
+		st.blockedSenders = append(st.blockedSenders, c)
+	}
+	t.isBlocked, t.unsentBytes = true, unsentBytes
+	if t.hasStreams {
+		t.unsentBytes = math.MaxInt
+	}
+}
+
+func (st *stream) unblockSender(c *call) {
+	if c.transfer.isBlocked {
+		c.transfer.isBlocked = false
+		st.blockedSenders = slices.DeleteFunc(st.blockedSenders, func(blocked *call) bool { return blocked == c })
+	}
+}
+
+// resumeSenders resumes all writes and one read, whose attempt to send causes the next call. Reads mostly follow each other, shortest
+// first. With equal shares of a slow link, they would delay the writes, and all end after their deadline.
+func (st *stream) resumeSenders() {
+	st.blockedSenders = slices.DeleteFunc(st.blockedSenders, func(c *call) bool {
+		if c.request.ID.Sequence != 0 {
+			c.transfer.isBlocked = false
+			c.signalLocked()
+		}
+		return !c.transfer.isBlocked
+	})
+	if len(st.blockedSenders) == 0 {
+		return
+	}
+	read := st.blockedSenders[0]
+	if st.readTurnCount++; st.readTurnCount%roundRobinInterval != 0 {
+		read = slices.MinFunc(st.blockedSenders, func(a, b *call) int { return cmp.Compare(a.transfer.unsentBytes, b.transfer.unsentBytes) })
+	}
+	st.unblockSender(read)
+	read.signalLocked()
 }

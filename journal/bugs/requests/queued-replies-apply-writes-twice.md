@@ -9,6 +9,14 @@
 - With 300 replies of 300 KB, the first chunk itself came too late: 38 to 131 transactions applied twice, against 82 to 94 in 0.5.0.
 - If the leader stopped meanwhile, the router could only close the connection, and redis-py with default options resent: about 210 of 260 applied twice, against none in 0.5.0.
 
-That was undone. **The bug is open.** Left to try: a node refuses requests by its unsent replies, and sends replies one after another; or the router resumes a forwarded reply from the stored result.
+That was undone. `UNKNOWNOUTCOME` at the deadline was not built, because it [loses the results of `GETDEL`](fence-discards-arriving-reply.md). After the commit, no answer is both timely and whole.
 
-**Test.** `TestLateReplyOfAWriteIsReceivedWhole` keeps the attempt out. `queued_medium_replies_apply_writes_twice.py` and `queued_replies_end_after_timeout.py` show the bug.
+**Fix.** The node decides before the commit, when it knows the reply's size. A write whose reply does not fit the stream's `replyWindow` is rolled back, waits for room, and is refused after half of its timeout.
+A check before the run would have delayed small writes, and missed those that run at the same time. Reads are sent one after another, so they delay no write, and the router refuses those that miss their deadline.
+
+**Cost.** Such a burst gets `UNAVAILABLE` even if its clients have no timeout: 85 of the 300 transactions succeed. A write that waits runs twice.
+
+**What remains.** The window is that of one stream. A reply can still be late if the link slows down after the commit, if over about a dozen routers fill their windows on 200 Mbit/s,
+or behind a flood of replies below 64 KiB. Blocked pops, and commands that have run for 250 ms, are exempt.
+
+**Test.** `internal/server/shard_stream_replies_test.go`. `TestLateReplyOfAWriteIsReceivedWhole` keeps the first attempt out.

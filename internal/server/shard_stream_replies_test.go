@@ -1,0 +1,115 @@
+package server
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/redis/outcome"
+	"github.com/slotkv/slotkv/internal/shardclient/wire"
+	"github.com/slotkv/slotkv/internal/testutil/simulator"
+)
+
+const (
+	queuedReplyCount = 60
+	// slowChunkDuration makes queuedReplyCount replies take 3 s.
+	slowChunkDuration = 10 * time.Millisecond
+)
+
+// openStreamWithLargeValues stores 300 KB under each key from {b}0 on.
+func openStreamWithLargeValues(t *testing.T) (*testStream, *testClient) {
+	if !simulator.IsActive() {
+		t.Skip("the rate of the link is exact only in virtual time")
+	}
+	leader := startTestShard(t, Config{}).findLeader()
+	client := dialTestClient(t, leader.address)
+	for index := range queuedReplyCount {
+		client.requireExchange(fmt.Sprintf("SET {b}%d %s", index, strings.Repeat("v", 300_000)), "+OK")
+	}
+	return openTestStream(t, leader), client
+}
+
+// measureReplyEnds reads one chunk for each chunkDuration, and returns when the reply to each call so far has ended.
+func (s *testStream) measureReplyEnds(chunkDuration time.Duration) map[uint64]time.Duration {
+	ends := map[uint64]time.Duration{}
+	for start := time.Now(); len(ends) < int(s.lastCallID); {
+		var data wire.Data
+		if frame := s.receiveFrame(); frame.Type == wire.FrameData {
+			require.NoError(s.t, data.Decode(frame.Body))
+			require.False(s.t, data.IsAborted)
+			time.Sleep(chunkDuration * time.Duration(len(data.Chunk)) / wire.MaxChunkBytes)
+		}
+		for callID, reply := range s.replies {
+			if _, hasEnded := ends[callID]; !hasEnded && (!reply.HasMore || data.IsLast && data.CallID == callID) {
+				ends[callID] = time.Since(start)
+			}
+		}
+	}
+	return ends
+}
+
+func (s *testStream) sendWriteWithTimeout(mode wire.Mode, commands ...string) (callID uint64) {
+	request := newWrite(s.lastCallID + 1)
+	request.Mode, request.Timeout = mode, 1350*time.Millisecond
+	return s.sendRequest(request, commands...)
+}
+
+func TestWriteWhoseReplyWouldQueueBeyondItsTimeoutIsNotExecuted(t *testing.T) {
+	for name, chunkDuration := range map[string]time.Duration{"slow link": slowChunkDuration, "fast link": 0} {
+		t.Run(name, func(t *testing.T) {
+			stream, client := openStreamWithLargeValues(t)
+			for index := range queuedReplyCount {
+				stream.sendWriteWithTimeout(wire.ModeTransaction, fmt.Sprint("GETDEL {b}", index))
+			}
+			small := stream.sendWriteWithTimeout(wire.ModePipeline, "INCR {b}small")
+			ends, refusedCount := stream.measureReplyEnds(chunkDuration), 0
+			for index := range queuedReplyCount {
+				callID, remainingCount := uint64(index+1), 0
+				require.Less(t, ends[callID], 1500*time.Millisecond)
+				if reply := stream.replies[callID]; reply.Status != wire.StatusOK {
+					require.Equal(t, outcome.NewRefusal(outcome.Overloaded), reply.Err)
+					refusedCount, remainingCount = refusedCount+1, 1
+				}
+				client.requireExchange(fmt.Sprint("EXISTS {b}", index), fmt.Sprint(":", remainingCount))
+			}
+			require.Equal(t, chunkDuration > 0, refusedCount > 0)
+			require.Less(t, refusedCount, queuedReplyCount*3/4)
+			stream.requireReply(small, wire.StatusOK, ":1")
+		})
+	}
+}
+
+func TestPipelineEndsBeforeACommandWhoseReplyWouldQueue(t *testing.T) {
+	stream, client := openStreamWithLargeValues(t)
+	for index := range queuedReplyCount {
+		stream.sendWriteWithTimeout(wire.ModePipeline, "INCR {b}first", fmt.Sprint("GETDEL {b}", index), "INCR {b}last")
+	}
+	stream.measureReplyEnds(slowChunkDuration)
+	wholeCount := 0
+	for callID, reply := range stream.replies {
+		require.Equal(t, wire.StatusOK, reply.Status)
+		client.requireExchange(fmt.Sprint("EXISTS {b}", callID-1), fmt.Sprint(":", 2-reply.ResultCount))
+		wholeCount += reply.ResultCount - 1
+	}
+	require.Less(t, wholeCount, queuedReplyCount/2)
+	client.requireExchange("EXISTS {b}last", ":0")
+}
+
+func TestQueuedRepliesOfReadsFollowEachOtherAndDelayNoWrite(t *testing.T) {
+	stream, _ := openStreamWithLargeValues(t)
+	for index := 1; index < queuedReplyCount; index++ {
+		stream.sendRequest(wire.Request{}, fmt.Sprint("GET {b}", index))
+	}
+	write := stream.sendWriteWithTimeout(wire.ModePipeline, "GETDEL {b}0")
+	ends, earlyCount := stream.measureReplyEnds(slowChunkDuration), 0
+	require.Less(t, ends[write], 500*time.Millisecond)
+	for _, end := range ends {
+		if end < 1500*time.Millisecond {
+			earlyCount++
+		}
+	}
+	require.Greater(t, earlyCount, queuedReplyCount/3)
+}

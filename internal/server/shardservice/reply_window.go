@@ -1,0 +1,136 @@
+package shardservice
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/slotkv/slotkv/internal/redis/resp"
+	"github.com/slotkv/slotkv/internal/shard"
+	"github.com/slotkv/slotkv/internal/shardclient/wire"
+)
+
+const (
+	// minReplyWindowBytes take 84 ms at 200 Mbit/s.
+	minReplyWindowBytes = 2 << 20
+	// minReplyWindowCount replies of any size fit the window, so a single long one refuses no other.
+	minReplyWindowCount = 2
+	// A reply whose transfer is shorter than fastReplyDuration enlarges the window, and one above slowReplyDuration reduces it.
+	fastReplyDuration = 50 * time.Millisecond
+	slowReplyDuration = 200 * time.Millisecond
+)
+
+var errReplyWindowFull = errors.New("the stream has no room for the reply of the write")
+
+// replyWindow bounds the chunked replies of writes that a stream has yet to send. A router must wait for such a reply even beyond its
+// deadline, because the write has committed, so a write whose reply would queue for long must not commit. The stream's mutex guards it.
+type replyWindow struct {
+	usedBytes, holderCount int
+	// extraBytes are added to minReplyWindowBytes while the link is faster than the commits.
+	extraBytes int
+	waiters    []*replyShare
+}
+
+// replyShare is a call's part of the replyWindow.
+type replyShare struct {
+	heldBytes int
+	// requestedBytes is the size of the reply in the last run of its command.
+	requestedBytes int
+	// onGranted is set while the share waits.
+	onGranted func()
+}
+
+func (w *replyWindow) hasRoom() bool {
+	return w.holderCount < minReplyWindowCount || w.usedBytes < minReplyWindowBytes+w.extraBytes
+}
+
+// setHeldBytes changes share regardless of the limit, and grants the room that remains in the order of the waiters.
+func (w *replyWindow) setHeldBytes(share *replyShare, byteCount int) {
+	w.replaceBytes(share, byteCount)
+	for len(w.waiters) > 0 && w.hasRoom() {
+		first := w.waiters[0]
+		w.waiters = slices.Delete(w.waiters, 0, 1)
+		w.replaceBytes(first, first.requestedBytes)
+		first.onGranted()
+	}
+	if w.holderCount == 0 {
+		w.extraBytes = 0
+	}
+}
+
+func (w *replyWindow) replaceBytes(share *replyShare, byteCount int) {
+	w.holderCount += min(byteCount, 1) - min(share.heldBytes, 1)
+	w.usedBytes, share.heldBytes = w.usedBytes+byteCount-share.heldBytes, byteCount
+}
+
+// recordTransfer precedes the release of a share whose reply has been sent within duration.
+func (w *replyWindow) recordTransfer(share *replyShare, duration time.Duration) {
+	if duration < fastReplyDuration && len(w.waiters) > 0 {
+		w.extraBytes += share.heldBytes
+	} else if duration > slowReplyDuration {
+		w.extraBytes = max(w.extraBytes-share.heldBytes, 0)
+	}
+}
+
+// CheckReply implements Origin. A command that has run for long is exempt, because its work would be lost.
+func (c *call) CheckReply(output *resp.Writer) error {
+	if !isChunked(output) || c.request.ID.Sequence == 0 || c.request.Timeout == 0 ||
+		c.request.Mode != wire.ModePipeline && c.request.Mode != wire.ModeTransaction {
+		return nil
+	}
+	st, share := c.stream, &c.getTransfer().replyShare
+	st.mutex.Lock()
+	defer st.mutex.Unlock()
+	share.requestedBytes = output.Len()
+	if output.HasStreams() {
+		share.requestedBytes = max(share.requestedBytes, minReplyWindowBytes)
+	}
+	if share.heldBytes == 0 && !st.replyWindow.hasRoom() && time.Since(c.execution.startedAt) < wire.RunningInterval {
+		return errReplyWindowFull
+	}
+	st.replyWindow.setHeldBytes(share, share.requestedBytes)
+	return nil
+}
+
+func isChunked(output *resp.Writer) bool {
+	return output.HasStreams() || output.Len() > wire.MaxChunkBytes
+}
+
+// executeWithinReplyWindow runs op again once the window has room. It leaves half of the request's timeout to the commit and the
+// transfer. Only the first command of a request waits, because the router sends the rest of a pipeline again.
+func (x *execution) executeWithinReplyWindow(op *Operation) shard.Result {
+	result := x.batch.Execute(op)
+	if !errors.Is(result.Err, errReplyWindowFull) || len(x.attempt.ResultLengths) > 0 {
+		return result
+	}
+	c := x.call
+	st, share := c.stream, &c.transfer.replyShare
+	x.turn.SuspendOutsideClass()
+	st.mutex.Lock()
+	share.onGranted, st.replyWindow.waiters = c.signalLocked, append(st.replyWindow.waiters, share)
+	st.replyWindow.setHeldBytes(share, 0)
+	st.mutex.Unlock()
+	isGranted := c.waitUntil(c.request.Timeout/2-time.Since(c.arrival), func() bool {
+		st.mutex.Lock()
+		defer st.mutex.Unlock()
+		return share.heldBytes > 0
+	})
+	if !isGranted {
+		c.releaseReplyShare()
+		return result
+	}
+	x.isStartPending = true
+	return x.batch.Execute(op)
+}
+
+// releaseReplyShare also ends the wait for one.
+func (c *call) releaseReplyShare() {
+	if c.transfer == nil {
+		return
+	}
+	w, share := &c.stream.replyWindow, &c.transfer.replyShare
+	c.stream.mutex.Lock()
+	defer c.stream.mutex.Unlock()
+	w.waiters = slices.DeleteFunc(w.waiters, func(waiter *replyShare) bool { return waiter == share })
+	w.setHeldBytes(share, 0)
+}
