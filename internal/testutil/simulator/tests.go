@@ -61,6 +61,8 @@ func RunTests(m *testing.M, patchSource ...func(mutationtest.Overlay) error) {
 	if flag.Parse(); IsActive() {
 		topLevelName, _, _ := strings.Cut(os.Getenv(testVariable), "/")
 		*tests = slices.DeleteFunc(*tests, func(test testing.InternalTest) bool { return test.Name != topLevelName })
+		// The parent process runs the seeds of the fuzz targets once.
+		*(*[]testing.InternalFuzzTarget)(reflect.ValueOf(m).Elem().FieldByName("fuzzTargets").Addr().UnsafePointer()) = nil
 		startTestWorld()
 	} else if !*usesRealTime && !hasRaceDetector {
 		runner := newTestRunner(patchSource)
