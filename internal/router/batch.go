@@ -19,6 +19,8 @@ const (
 	maxBatchBytes        = 32 << 10
 	// maxInlineResultCount results of one read are sent by the stream's reader, which alone would limit a shard to 25,000 a second.
 	maxInlineResultCount = 24
+	// unsupportedModeInterval after a node of 0.5.0 has refused wire.ModeMixedPipeline, the router tries it again.
+	unsupportedModeInterval = time.Minute
 )
 
 var (
@@ -86,7 +88,7 @@ func (c *connection) submitBatch(first *entry) {
 	request.Slot, request.CommandCount, request.IsWrite, request.AllowsFollower = first.Slot, r.commandCount, r.isWrite, r.allowsFollower
 	request.Deadline, request.ReportsReads = c.computeBatchDeadline(first), r.tracking != nil
 	request.EndsAtMove = r.script.omitsBody()
-	if r.mode == wire.ModePipeline {
+	if c.canJoinPipeline(r) {
 		b.addSuccessors()
 		request.Watches = r.watches.listRenewableWatches(first.Slot)
 	} else if r.mode == wire.ModeTransaction && r.watches != nil {
@@ -105,21 +107,37 @@ func (c *connection) newShardRequest(mode wire.Mode, payload []byte) shardclient
 	}
 }
 
-// addSuccessors extends a pipeline by the following commands of its slot.
+// canJoinPipeline reports whether r may share a batch. A transaction with watches needs the results of its predecessors.
+func (c *connection) canJoinPipeline(r *request) bool {
+	if r.mode != wire.ModeTransaction || r.watches != nil {
+		return r.mode == wire.ModePipeline
+	}
+	disabledUntil := c.router.mixedPipelinesDisabledUntil.Load()
+	return disabledUntil == nil || c.work.now.After(*disabledUntil)
+}
+
+func (b *batch) appendToPipeline(r *request) {
+	if request := &b.call.Request; r.mode == wire.ModeTransaction {
+		b.commands, request.Mode = wire.AppendTransactionHeader(b.commands, r.commandCount), wire.ModeMixedPipeline
+	}
+	b.commands = append(b.commands, r.payload...)
+}
+
+// addSuccessors extends a batch by the following commands and transactions of its slot.
 func (b *batch) addSuccessors() {
 	request, last, holdsAllEarlier := &b.call.Request, b.first, b.isOldest
 	for e := b.first.GetNextInSlot(); e != nil && b.entryCount < maxBatchCommandCount; e = e.GetNextInSlot() {
 		r := &e.Request
 		b.connection.attachScriptBody(e)
 		last, holdsAllEarlier = e, holdsAllEarlier && last.FindNextUnanswered() == e
-		if r.mode != wire.ModePipeline || len(request.Payload)+len(r.payload) > maxBatchBytes || r.usesChannels && !holdsAllEarlier ||
+		if !b.connection.canJoinPipeline(r) || len(request.Payload)+len(r.payload) > maxBatchBytes || r.usesChannels && !holdsAllEarlier ||
 			r.isWrite && b.connection.isInputClosed {
 			break
 		}
 		if b.entryCount == 1 {
-			b.commands = append(b.commands, request.Payload...)
+			b.appendToPipeline(&b.first.Request)
 		}
-		b.commands = append(b.commands, r.payload...)
+		b.appendToPipeline(r)
 		b.isWrite[b.entryCount] = r.isWrite
 		b.entryCount++
 		request.EndsAtMove = request.EndsAtMove || r.script.omitsBody()
@@ -247,6 +265,9 @@ func (c *connection) applyResult(b *batch) {
 			}
 		}
 		w.queue.FinishBatch(b.first.Slot, answeredCount)
+	case b.call.Request.Mode == wire.ModeMixedPipeline && wire.ModeMixedPipeline.IsUnsupportedError(result.Err):
+		c.router.mixedPipelinesDisabledUntil.Store(new(w.now.Add(unsupportedModeInterval)))
+		w.queue.FinishBatch(b.first.Slot, 0)
 	case result.Err.Kind == outcome.Failed && !result.IsDenied:
 		c.setError(e, result.Err)
 		w.queue.FinishBatch(b.first.Slot, answeredCount+1)

@@ -101,6 +101,8 @@ type Router struct {
 	anonymousRole atomic.Pointer[auth.Role]
 	// declaredLibraries maps the name of each authenticated user to its library, which may be "".
 	declaredLibraries sync.Map
+	// mixedPipelinesDisabledUntil is nil unless a node has lacked wire.ModeMixedPipeline.
+	mixedPipelinesDisabledUntil atomic.Pointer[time.Time]
 	// clusterView is the map for the address that was last asked for one.
 	clusterView atomic.Pointer[topology.View]
 

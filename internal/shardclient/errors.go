@@ -40,7 +40,7 @@ func (r *Request) checkLimits() outcome.Error {
 	case r.Principal != nil && len(r.Principal.Username)+len(r.Principal.Password) > wire.MaxCredentialBytes:
 		return outcome.NewFailure(fmt.Sprintf("WRONGPASS the username and the password exceed the limit of %d bytes", wire.MaxCredentialBytes))
 	case r.Mode == wire.ModeFence, r.Slot >= slot.Count, r.LastSlot >= slot.Count, r.Mode.Listens() && r.Mode != wire.ModePoll && len(r.Watches) != 1,
-		r.Mode == wire.ModePipeline && (r.CommandCount < 1 || r.CommandCount > wire.MaxPipelineCommands):
+		r.Mode.IsPipeline() && (r.CommandCount < 1 || r.CommandCount > wire.MaxPipelineCommands):
 		return outcome.NewFailure(fmt.Sprintf("ERR invalid request: mode %d, slots %d to %d, %d commands", r.Mode, r.Slot, r.LastSlot, r.CommandCount))
 	default:
 		return outcome.Error{}

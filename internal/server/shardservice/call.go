@@ -55,6 +55,8 @@ type call struct {
 	execution *execution
 	fence     *shard.Fence
 
+	// hasTransactions marks a request of wire.ModeMixedPipeline, whose Mode has become wire.ModePipeline.
+	hasTransactions bool
 	// hasParked is set once a poll has tried to wait, and isParked while it waits.
 	hasParked bool
 
@@ -77,6 +79,9 @@ func (st *stream) handleRequest(body []byte, arrival time.Time) error {
 	err := c.request.Decode(c.frame)
 	if err != nil {
 		return err
+	}
+	if c.request.Mode == wire.ModeMixedPipeline {
+		c.request.Mode, c.hasTransactions = wire.ModePipeline, true
 	}
 	p := st.principals[c.request.Principal]
 	if p == nil {
@@ -171,7 +176,11 @@ func (c *call) getClass() scheduler.Class {
 		return scheduler.ShardWide
 	}
 	var buffer [maxClassifiedArguments][]byte
-	args, _ := resp.PeekArguments(buffer[:0], c.request.Payload)
+	payload := c.request.Payload
+	if c.hasTransactions {
+		_, payload, _ = wire.CutTransactionHeader(payload)
+	}
+	args, _ := resp.PeekArguments(buffer[:0], payload)
 	key := command.GuessFirstKey(args)
 	if key == nil && len(c.request.Watches) > 0 {
 		key = c.request.Watches[0].Key

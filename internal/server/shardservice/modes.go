@@ -34,7 +34,8 @@ func (x *execution) runRequest() {
 	case wire.ModePipeline:
 		x.runPipeline()
 	case wire.ModeTransaction:
-		err = x.runTransaction()
+		request := &x.call.request
+		err = x.runTransaction(request.Payload, request.CommandCount, request.Watches)
 	case wire.ModeWatch:
 		err = x.runWatch()
 	case wire.ModeTrack, wire.ModeSubscribe:
@@ -119,6 +120,12 @@ func (x *execution) runPipeline() {
 			index > 0 && (payload == nil || x.reply.Status != wire.StatusOK || x.batch.IsTurnOver() || !x.mayStartCommand()) {
 			return
 		}
+		if x.call.hasTransactions {
+			if count, commands, hasHeader := wire.CutTransactionHeader(payload); hasHeader {
+				payload = x.runPipelinedTransaction(commands, count)
+				continue
+			}
+		}
 		cmd, rest, err := x.prepareCommand(payload)
 		payload = rest
 		switch {
@@ -126,7 +133,7 @@ func (x *execution) runPipeline() {
 			x.addResult(shard.CommitFuture{}, err)
 		case cmd.Handler == nil || cmd.Scope == command.ScopeShard:
 			x.addResult(shard.CommitFuture{}, newModeError(cmd))
-		case !cmd.Has(command.ReadOnly) && x.resultBytes-x.attempt.GetStoredBytes() > maxUnstoredResultBytes:
+		case !cmd.Has(command.ReadOnly) && x.hasTooManyUnstoredBytes():
 			return
 		case cmd.Has(command.PubSub) && x.operation.HasSlot && x.operation.Flags&command.Write == 0:
 			x.awaitSubscriptions()
@@ -135,6 +142,23 @@ func (x *execution) runPipeline() {
 			x.executeOperation(cmd, x.args, cmd.Has(command.ReadOnly))
 		}
 	}
+}
+
+func (x *execution) hasTooManyUnstoredBytes() bool {
+	return x.resultBytes-x.attempt.GetStoredBytes() > maxUnstoredResultBytes
+}
+
+// runPipelinedTransaction takes the first commandCount commands of payload. rest is nil if the following ones cannot be found.
+func (x *execution) runPipelinedTransaction(payload []byte, commandCount int) (rest []byte) {
+	rest = payload
+	for index := 0; index < commandCount && rest != nil; index++ {
+		_, rest = resp.PeekArguments(nil, rest)
+	}
+	err := x.runTransaction(payload, commandCount, nil)
+	if err != nil {
+		x.addResult(shard.CommitFuture{}, err)
+	}
+	return rest
 }
 
 func (x *execution) runShardCommand() error {

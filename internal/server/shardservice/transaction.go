@@ -36,27 +36,31 @@ func (x *execution) runWatch() error {
 	return nil
 }
 
-func (x *execution) runTransaction() error {
-	request := &x.call.request
-	op, commands, err := x.prepareTransaction()
+// runTransaction adds no result if it must be the first of a further request. watches are those of the request, or nil.
+func (x *execution) runTransaction(payload []byte, commandCount int, watches []wire.Watch) error {
+	op, commands, err := x.prepareTransaction(payload, commandCount, watches)
 	if err != nil {
 		return err
 	}
+	isReadOnly := !slices.ContainsFunc(commands, func(cmd *command.Command) bool { return !cmd.Has(command.ReadOnly) })
+	if !isReadOnly && x.hasTooManyUnstoredBytes() {
+		return nil
+	}
 	transaction := command.Transaction{CommandCount: len(commands), Commands: func(yield func(*command.Command, [][]byte) bool) {
-		payload := request.Payload
+		rest := payload
 		for _, cmd := range commands {
-			payload, _ = x.parseArguments(payload) // prepareTransaction has checked the payload.
+			rest, _ = x.parseArguments(rest) // prepareTransaction has checked the payload.
 			if !yield(cmd, x.args) {
 				return
 			}
 		}
 	}}
-	if len(request.Watches) > 0 {
-		slices.SortFunc(request.Watches, func(a, b wire.Watch) int { return bytes.Compare(a.Key, b.Key) })
+	if len(watches) > 0 {
+		slices.SortFunc(watches, func(a, b wire.Watch) int { return bytes.Compare(a.Key, b.Key) })
 		transaction.IsWatched = x.isWatched
 	}
 	op.Run = func(context *command.Context) error {
-		transaction.HasConflict = hasConflict(context, request.Watches)
+		transaction.HasConflict = hasConflict(context, watches)
 		transaction.Run = func(cmd *command.Command, args [][]byte) error {
 			if isUnwatch(cmd) {
 				context.Reply.WriteOK()
@@ -67,19 +71,17 @@ func (x *execution) runTransaction() error {
 		return context.RunTransaction(&transaction)
 	}
 	x.operation = op
-	isReadOnly := !slices.ContainsFunc(commands, func(cmd *command.Command) bool { return !cmd.Has(command.ReadOnly) })
 	x.executeOperation(findExecCommand(), [][]byte{[]byte("EXEC")}, isReadOnly)
 	return nil
 }
 
 func isUnwatch(cmd *command.Command) bool { return cmd.FullName == "unwatch" }
 
-// prepareTransaction checks the commands and watches of the request, and returns its operation without Run.
-func (x *execution) prepareTransaction() (op Operation, commands []*command.Command, _ error) {
+// prepareTransaction checks the commands and watches of a transaction, and returns its operation without Run.
+func (x *execution) prepareTransaction(payload []byte, commandCount int, watches []wire.Watch) (op Operation, commands []*command.Command, _ error) {
 	request := &x.call.request
 	op.Slot = request.Slot
-	payload := request.Payload
-	for range request.CommandCount {
+	for range commandCount {
 		cmd, rest, err := x.prepareCommand(payload)
 		if err == nil {
 			err = cmd.CheckQueueable()
@@ -95,7 +97,7 @@ func (x *execution) prepareTransaction() (op Operation, commands []*command.Comm
 		}
 		op.Flags, commands, payload = op.Flags.AddCommand(cmd), append(commands, cmd), rest
 	}
-	for _, watch := range request.Watches {
+	for _, watch := range watches {
 		if slot.HashKey(watch.Key) != request.Slot {
 			return op, nil, command.ErrCrossSlot
 		}

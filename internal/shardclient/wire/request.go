@@ -2,11 +2,13 @@ package wire
 
 import (
 	"fmt"
+	"strconv"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/hlc"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/outcome"
+	"github.com/slotkv/slotkv/internal/redis/resp"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 )
 
@@ -49,7 +51,32 @@ const (
 	// ModeForward publishes the outbound messages of a MessageBatch in ClusterChannelSlot, each at most once. For a message
 	// with position 0, its result holds the last position that it has published of that slot.
 	ModeForward
+	// ModeMixedPipeline is ModePipeline in which each header of AppendTransactionHeader begins a transaction without watches.
+	// That counts as one command, and has one result. A node of 0.5.0 lacks the mode.
+	ModeMixedPipeline
 )
+
+// IsPipeline reports whether each command of the mode has its own result.
+func (m Mode) IsPipeline() bool { return m == ModePipeline || m == ModeMixedPipeline }
+
+// AppendTransactionHeader precedes the commandCount commands of a transaction in ModeMixedPipeline.
+func AppendTransactionHeader(payload []byte, commandCount int) []byte {
+	return AppendCommand(payload, "MULTI", strconv.Itoa(commandCount))
+}
+
+// CutTransactionHeader returns the payload after a header of AppendTransactionHeader, or the whole payload if it starts with none.
+func CutTransactionHeader(payload []byte) (commandCount int, rest []byte, hasHeader bool) {
+	var buffer [2][]byte
+	args, rest := resp.PeekArguments(buffer[:0], payload)
+	if len(args) != len(buffer) || string(args[0]) != "MULTI" {
+		return 0, payload, false
+	}
+	commandCount, err := strconv.Atoi(string(args[1]))
+	if err != nil {
+		return 0, payload, false
+	}
+	return commandCount, rest, true
+}
 
 // NewUnsupportedError returns the error of a node that lacks the mode, or whose shard's cluster version does.
 func (m Mode) NewUnsupportedError() outcome.Error {

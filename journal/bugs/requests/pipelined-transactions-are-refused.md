@@ -1,0 +1,14 @@
+# A router refused most of a pipeline of transactions on one slot
+
+**Found by** an independent test of everyday use. Three quarters of 1,000 small transactions got `UNAVAILABLE` on an idle cluster with a round trip of 4 ms.
+
+**Cause.** A batch held only plain commands, and a slot has one batch in flight. Each transaction cost a round trip and a commit, while the deadlines of the queued ones ran.
+
+**Fix.** Transactions without watches join the batch of their slot, as `wire.ModeMixedPipeline`. The pipeline takes 0.11 s. It is a new mode because a node of 0.5.0 would run the commands of an unknown header one by one.
+
+**What remains.** A pipeline that is slow for another reason is still refused (`router_refuses_slow_pipeline.py`). Restarting the deadline at each answer [made go-redis resend it](../../router-connections.md#deadlines).
+redis-py would do so too, because its timeout covers the whole `sendall` of a pipeline that exceeds the socket buffers.
+
+**Cost.** One fault can leave up to 256 transactions of a connection with `UNKNOWNOUTCOME`, as it does plain commands.
+
+**Test.** `internal/router/transaction_pipeline_test.go`, and `TestNewRouterSendsPipelinedTransactionsToOldNodes` in `test/e2e`.
