@@ -8,7 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/outcome"
+	"github.com/slotkv/slotkv/internal/redis/resp"
 	"github.com/slotkv/slotkv/internal/shardclient/wire"
 	"github.com/slotkv/slotkv/internal/testutil/simulator"
 )
@@ -112,4 +114,36 @@ func TestQueuedRepliesOfReadsFollowEachOtherAndDelayNoWrite(t *testing.T) {
 		}
 	}
 	require.Greater(t, earlyCount, queuedReplyCount/3)
+}
+
+// slowStream needs a second for each part but its first.
+type slowStream struct{ partCount int }
+
+func (s *slowStream) WriteNext(w *resp.Writer) (done bool) {
+	time.Sleep(time.Duration(s.partCount) * time.Second)
+	w.WriteBulk(make([]byte, wire.MaxChunkBytes))
+	s.partCount++
+	return s.partCount == 2
+}
+
+func (*slowStream) Close() {}
+
+func TestNodeReportsProgressWhileItComputesAPartOfAReply(t *testing.T) {
+	if !simulator.IsActive() {
+		t.Skip("the test registers a command, so it needs a process of its own")
+	}
+	command.Register(&command.Command{Name: "slowstream", Arity: 2, Flags: command.ReadOnly, Keys: command.FirstKey, Handler: func(c *command.Context) error {
+		c.Reply.WriteArrayHeader(2)
+		c.Reply.WriteStream(new(slowStream))
+		return nil
+	}})
+	stream := openTestStream(t, startTestShard(t, Config{}).findLeader())
+	stream.receiveReply(stream.sendRequest(wire.Request{}, "SLOWSTREAM {b}k"))
+	for data, previous := (wire.Data{}), time.Now(); !data.IsLast; {
+		if frame := stream.receiveFrame(); frame.Type == wire.FrameData {
+			require.NoError(t, data.Decode(frame.Body))
+			require.Less(t, time.Since(previous), 2*wire.RunningInterval)
+			previous = time.Now()
+		}
+	}
 }

@@ -23,7 +23,11 @@ const (
 	uploadProgress progressKind = iota + 1
 	executionProgress
 	downloadProgress
+	// productionProgress is execution between the chunks of a reply.
+	productionProgress
 )
+
+func (k progressKind) followsReply() bool { return k >= downloadProgress }
 
 // workMeter sums the time that a call has spent on its own execution and bytes. It has no clock.
 type workMeter struct {
@@ -35,7 +39,9 @@ type workMeter struct {
 // recordProgress returns the time that the call has from now on at least. The call is long from minLongDuration of work on.
 func (m *workMeter) recordProgress(kind progressKind, now time.Time, minLongDuration time.Duration) time.Duration {
 	switch elapsed := now.Sub(m.lastAt); {
-	case kind != m.lastKind:
+	case kind != m.lastKind && (!kind.followsReply() || !m.lastKind.followsReply()):
+	case kind == productionProgress:
+		m.duration += min(elapsed, wire.RunningInterval)
 	case kind != executionProgress:
 		m.duration += min(elapsed, maxChunkDuration)
 	case elapsed <= progressTimeout:
@@ -45,7 +51,7 @@ func (m *workMeter) recordProgress(kind progressKind, now time.Time, minLongDura
 	switch {
 	case m.duration >= minLongDuration:
 		return progressTimeout
-	case kind == downloadProgress:
+	case kind.followsReply():
 		return maxChunkDuration + maxFenceMargin
 	default:
 		return 0
@@ -61,11 +67,11 @@ func selectLongWorkDuration(timeout time.Duration) time.Duration {
 func (x *exchange) recordProgress(kind progressKind, now time.Time) {
 	x.hasProgress = true
 	call := x.call
-	if kind == uploadProgress && x.transfer.isRepeated || kind != downloadProgress && call.retry.IsStopping {
+	if kind == uploadProgress && x.transfer.isRepeated || !kind.followsReply() && call.retry.IsStopping {
 		return
 	}
 	// The wait behind other replies does not extend the deadline of a write, which checkDeadline never ends while its reply arrives.
-	isWriteReply := kind == downloadProgress && call.retry.IsWrite
+	isWriteReply := kind.followsReply() && call.retry.IsWrite
 	if isWriteReply && x.stream.lastChunkAt.After(call.work.lastAt) {
 		call.work.lastAt = x.stream.lastChunkAt
 	}

@@ -29,7 +29,10 @@ func TestOnlyLongWorkOfItsOwnExtendsADeadline(t *testing.T) {
 		"few chunks behind others": {[]series{{uploadProgress, 5, 300 * time.Millisecond}}, 0},
 		"slow upload":              {[]series{{uploadProgress, 20, 65 * time.Millisecond}}, progressTimeout},
 		"short download":           {[]series{{downloadProgress, 5, time.Millisecond}}, maxChunkDuration + maxFenceMargin},
-		"slow download":            {[]series{{downloadProgress, 20, 65 * time.Millisecond}}, progressTimeout},
+		"slowly computed parts": {[]series{
+			{downloadProgress, 1, 0}, {productionProgress, 2, wire.RunningInterval}, {downloadProgress, 2, 0}, {productionProgress, 2, wire.RunningInterval},
+		}, progressTimeout},
+		"slow download": {[]series{{downloadProgress, 20, 65 * time.Millisecond}}, progressTimeout},
 	} {
 		meter, now, extension := workMeter{}, time.Unix(1, 0), time.Duration(0)
 		for _, signs := range test.signs {

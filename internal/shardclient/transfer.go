@@ -133,7 +133,11 @@ func (st *stream) handleDataFrame(body []byte, now time.Time) error {
 		t.reply.Payload = slices.Grow(t.reply.Payload, len(t.reply.Payload)/2+len(data.Chunk))
 	}
 	t.reply.Payload = append(t.reply.Payload, data.Chunk...)
-	x.recordProgress(downloadProgress, now)
+	if len(data.Chunk) == 0 && !data.IsLast {
+		x.recordProgress(productionProgress, now)
+	} else {
+		x.recordProgress(downloadProgress, now)
+	}
 	limiter, isLimited := x.call.Handler.(ReplyLimiter)
 	switch uncreditedBytes := len(t.reply.Payload) - t.creditedBytes; {
 	case data.IsLast:

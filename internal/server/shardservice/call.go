@@ -61,6 +61,8 @@ type call struct {
 	hasParked bool
 
 	isCancelled, isDrained, hasProgress, isParked atomic.Bool
+	// isProducing is set while the call computes the next part of a reply that has begun.
+	isProducing atomic.Bool
 	// The stream's mutex guards these.
 	transfer *transfer
 	waiter   *waiter
@@ -249,12 +251,14 @@ func (c *call) GetRemoteAddress() net.Addr { return c.stream.conn.RemoteAddr() }
 
 // reportProgress tells the router if the command has worked since the last call. One that only waits is better fenced.
 func (c *call) reportProgress() {
-	if !c.hasProgress.Swap(false) {
+	if !c.hasProgress.Swap(false) && !c.isProducing.Load() {
 		return
 	}
 	output := c.stream.lockOutput(0)
 	if !c.hasReply {
 		output = (&wire.Reply{CallID: c.request.CallID, Status: wire.StatusRunning}).AppendFrame(output)
+	} else if c.isProducing.Load() {
+		output = (&wire.Data{CallID: c.request.CallID}).AppendFrame(output)
 	}
 	c.stream.unlockOutput(output)
 }

@@ -219,7 +219,12 @@ func (c *call) sendChunkedReply(reply *wire.Reply, producePayload func(emit func
 	c.hasReply = true
 	st.unlockOutput(reply.AppendFrame(output))
 	t, start := c.getTransfer(), time.Now()
-	err := producePayload(c.sendChunks)
+	err := producePayload(func(part []byte) error {
+		c.isProducing.Store(false)
+		defer c.isProducing.Store(t.hasStreams)
+		return c.sendChunks(part)
+	})
+	c.isProducing.Store(false)
 	output = st.lockOutput(0)
 	if err == nil {
 		st.replyWindow.recordTransfer(&t.replyShare, time.Since(start))

@@ -43,7 +43,8 @@
 // refuses with a Reply. The client then sends Data frames as far as its credit reaches.
 //
 // A larger reply is a Reply with HasMore, followed by Data frames. The node may send InitialReplyCredit bytes of a call's payload,
-// and more as Credit frames arrive. Only the last result may extend beyond InitialReplyCredit.
+// and more as Credit frames arrive. Only the last result may extend beyond InitialReplyCredit. An empty Data frame before the last one
+// reports that the node is computing the next part.
 //
 // Both ends always read. A node without memory for a request refuses it.
 package wire
