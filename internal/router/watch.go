@@ -6,6 +6,7 @@ import (
 	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/command"
+	"github.com/slotkv/slotkv/internal/server/compat"
 	"github.com/slotkv/slotkv/internal/server/transaction"
 	"github.com/slotkv/slotkv/internal/shardclient"
 	"github.com/slotkv/slotkv/internal/shardclient/wire"
@@ -72,6 +73,7 @@ func handleWatch(c *connection, cmd *command.Command, args [][]byte) error {
 		c.observeRejection(args)
 		return err
 	}
+	c.dropAbandonedWatches(id)
 	c.openWatchSet().BindSlot(id)
 	err = c.watches.reserveKeys(args[1:])
 	if err != nil {
@@ -160,10 +162,26 @@ func (w *watchSet) renewTokens(watches []wire.Watch, token []byte) {
 	}
 }
 
+// dropAbandonedWatches precedes a WATCH or a transaction on slot id. A library with compat.OmitsUnwatchAfterError has raised the error
+// of its first WATCH, and returned the connection to its pool. That watch cannot have been meant for another slot, which gets CROSSSLOT.
+func (c *connection) dropAbandonedWatches(id slot.ID) {
+	w := c.watches
+	if w == nil || !w.isFailed || w.isRejected || w.IsCrossSlot || w.Slot == id || !c.detectLibrary().Has(compat.OmitsUnwatchAfterError) {
+		return
+	}
+	for _, token := range w.tokens {
+		if token != nil {
+			return
+		}
+	}
+	c.clearWatches()
+}
+
 // moveFailedWatches replaces failed watches of other slots by one of key, so that EXEC conflicts on its own slot id. Some clients
 // reuse the connection without UNWATCH, and retry a conflict but no CROSSSLOT.
 func (c *connection) moveFailedWatches(id slot.ID, key []byte) {
-	if w := c.watches; !w.isRejected && (w.IsCrossSlot || w.Slot != id) {
+	c.dropAbandonedWatches(id)
+	if w := c.watches; w != nil && !w.isRejected && (w.IsCrossSlot || w.Slot != id) {
 		c.clearWatches()
 		w = c.openWatchSet()
 		w.BindSlot(id)

@@ -56,3 +56,24 @@ func TestRefusedWatchMakesATransactionOfAnotherSlotConflict(t *testing.T) {
 	}
 	client.requireExchange("WATCH {b}k", "+OK", "MULTI", "+OK", "INCR {b}k", "+QUEUED", "EXEC", "*1 :1")
 }
+
+func TestRefusedWatchOfAPooledConnectionFailsOnlyATransactionOfItsSlot(t *testing.T) {
+	requireVirtualTime(t)
+	r := startTwoShards(t, router.Config{})
+	resume := r.pauseShard()
+	var clients []*testClient
+	for _, library := range []string{"redis-py", "go-redis"} {
+		client := r.connectClient()
+		client.requireExchange("CLIENT SETINFO LIB-NAME "+library, "+OK")
+		for _, next := range [][]string{{"WATCH {a}k", "+OK"}, {"PING", "+PONG"}} {
+			client.requireExchange("WATCH {b}k", "-UNAVAILABLE...")
+			client.requireExchange(append(next, "MULTI", "+OK", "INCR {a}k", "+QUEUED", "EXEC", "*1...")...)
+		}
+		client.requireExchange("WATCH {b}k", "-UNAVAILABLE...")
+		clients = append(clients, client)
+	}
+	resume()
+	for _, client := range clients {
+		client.requireExchange("MULTI", "+OK", "INCR {b}k", "+QUEUED", "EXEC", "*-1")
+	}
+}

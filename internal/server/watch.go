@@ -68,7 +68,7 @@ func (w *watchSet) abort() {
 }
 
 // abortAfterRefusal follows an error for a command of the given kind. It accepts a nil set.
-// redis-py sends no UNWATCH after its first WATCH has failed, so that watch must not suppress redirects.
+// redis-py and go-redis send no UNWATCH after their first WATCH has failed, so that watch must not suppress redirects.
 func (w *watchSet) abortAfterRefusal(kind refusal.RequestKind) {
 	w.abort()
 	if kind == refusal.FirstWatch && w.client.hasBehavior(compat.OmitsUnwatchAfterError) {

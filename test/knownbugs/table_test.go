@@ -35,7 +35,6 @@ var knownBugs = []knownBug{
 	{script: "abandoned_watch_reorders_pipeline", dependsOnTiming: true},
 	{script: "paused_pipeline_overtakes_throttled_write", dependsOnTiming: true},
 	{script: "phpredis_reads_unknown_outcome_as_result", dependsOnTiming: true},
-	{script: "failed_watch_fails_next_transaction"},
 	{script: "lock_reply_passes_invalidation", dependsOnTiming: true},
 
 	// Outages.
