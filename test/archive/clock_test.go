@@ -3,6 +3,7 @@ package archive
 import (
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -91,6 +92,30 @@ func TestUnconfirmedLeaderServesPrunesNothingAndRecordsInexactTimes(t *testing.T
 	c.requireRefusal("is inexact", unconfirmedAt)
 	c.requireRestoredValues(beforeRestart, "before")
 	c.requireRestoredValues(confirmedAt, "confirmed")
+}
+
+func TestInexactTimeStaysRefusedWithoutItsMarkerFiles(t *testing.T) {
+	c, shiftClock := startClusterOnMachines(t, 1, true)
+	c.startArchive()
+	before := c.writeValues("before")
+	c.waitUntilArchived()
+	shiftClock.stepClocks(c.ListNodes(), 20*time.Second)
+	whileAhead := c.writeValues("ahead")
+	shiftClock.stepClocks(c.ListNodes(), 0)
+	time.Sleep(20 * time.Second)
+	exact := c.writeValues("exact")
+	c.waitUntilArchived()
+
+	markers, err := filepath.Glob(filepath.Join(c.directory, "*", "*.timeline-*"))
+	require.NoError(t, err)
+	require.NotEmpty(t, markers)
+	for _, marker := range markers {
+		require.NoError(t, os.Remove(marker))
+	}
+	c.requireRefusal("is inexact", whileAhead)
+	require.Len(t, c.waitUntilArchived().Restorable, 2)
+	c.requireRestoredValues(before, "before")
+	c.requireRestoredValues(exact, "exact")
 }
 
 func TestTimesAfterAJumpOfAllClocksAreRefusedUntilRealTimeCatchesUp(t *testing.T) {

@@ -25,7 +25,6 @@ var knownBugs = []knownBug{
 
 	// Wrong answers.
 	{script: "resent_flush_hides_moved_slot"},
-	{script: "missing_inexact_marker_yields_wrong_state", dependsOnTiming: true},
 	{script: "ioredis_reorders_pipeline_after_kill", dependsOnTiming: true},
 	{script: "replies_differ_from_valkey"},
 	{script: "other_connection_forwards_script_message_early", dependsOnTiming: true},

@@ -153,12 +153,14 @@ func (c *coordinator) archiveSegment(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := c.writeInexactMarkers(ctx); err != nil {
+	markers, err := c.writeInexactMarkers(ctx)
+	if err != nil {
 		return err
 	}
 	request := &segmentRequest{
 		Target: c.target, Span: p.Span, After: shard.LogPosition{Index: p.Index, Timestamp: p.Timestamp}, SegmentStart: p.SegmentEnd,
 		ThroughIndex: closed.Index, GroupID: status.GroupID, Generation: p.Generation, ChecksContinuity: c.continuousSpan != p.Span.SpanID,
+		InexactMarkers: markers,
 	}
 	if version := c.Shard.GetReplica().GetClusterVersion(); version != c.recordedVersion {
 		request.NewVersion = version
@@ -195,21 +197,23 @@ func (c *coordinator) archiveSegment(ctx context.Context) error {
 	return c.commitProgress()
 }
 
-// writeInexactMarkers follows the closing of a timestamp, and precedes the segment up to it.
-func (c *coordinator) writeInexactMarkers(ctx context.Context) error {
+// writeInexactMarkers follows the closing of a timestamp, and precedes the segment up to it. It returns all that have not expired.
+func (c *coordinator) writeInexactMarkers(ctx context.Context) (markers []changelog.InexactMarker, _ error) {
 	for _, interval := range c.Shard.ReadInexactIntervals() {
 		marker := changelog.InexactMarker{InexactInterval: interval, Shard: c.Shard.ID(), Timeline: c.progress.Span.Timeline}
 		isExpired := interval.Last != 0 && c.progress.Timestamp.GetDurationSince(interval.Last) > c.target.Retention
-		if isExpired || slices.Contains(c.writtenMarkers, marker) {
+		if isExpired {
+			continue
+		} else if markers = append(markers, marker); slices.Contains(c.writtenMarkers, marker) {
 			continue
 		}
 		err := c.locations.writeToRoot(ctx, c.target, func(root objectstore.Root) error { return changelog.WriteInexactMarker(ctx, root, marker) })
 		if err != nil {
-			return err
+			return nil, err
 		}
 		c.writtenMarkers = append(c.writtenMarkers, marker)
 	}
-	return nil
+	return markers, nil
 }
 
 var errLogLost = errors.New("no replica has kept the log that the archive lacks")

@@ -49,6 +49,8 @@ type segmentRequest struct {
 	ChecksContinuity bool `json:"checks_continuity,omitzero"`
 	// NewVersion, unless 0, is the cluster version of the entries, which the archive may not know yet.
 	NewVersion clusterversion.Version `json:"new_version,omitzero"`
+	// InexactMarkers are those of the log up to ThroughIndex that the retention covers.
+	InexactMarkers []changelog.InexactMarker `json:"inexact_markers,omitempty"`
 	// GroupID and Generation keep a replica of another group, or of the time before a forced recovery, from writing its log.
 	GroupID    uint64 `json:"group_id"`
 	Generation uint64 `json:"generation"`
@@ -147,6 +149,7 @@ func (a *Archiver) readLog(
 	ctx context.Context, request *segmentRequest, archivedEnd hlc.Timestamp, buffers *segmentBuffers,
 ) (last shard.LogPosition, _ error) {
 	buffers.builder.Reset(request.SegmentStart)
+	buffers.builder.SetInexactMarkers(request.InexactMarkers)
 	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
 	defer cancel()
 	last = request.After

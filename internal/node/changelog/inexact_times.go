@@ -20,7 +20,7 @@ const (
 	inexactMarkerFormat = "%d-%d.timeline-%d.from-%d-to-%d"
 )
 
-// markerDirectories each hold every marker, because no other file shows that one is missing. Without spanDirectory no time is restorable.
+// markerDirectories each hold every marker. Without spanDirectory no time is restorable.
 var markerDirectories = []string{spanDirectory, inexactDirectory}
 
 // interval includes both of its ends.
@@ -62,6 +62,11 @@ func (r *Reader) listInexactMarkers(ctx context.Context) (markers []InexactMarke
 		}
 		names = append(names, listed...)
 	}
+	embedded, err := r.listEmbeddedMarkers(ctx)
+	if err != nil {
+		return nil, err
+	}
+	names = append(names, embedded...)
 	slices.Sort(names)
 	for _, name := range slices.Compact(names) {
 		var m InexactMarker

@@ -65,11 +65,13 @@ type SegmentBuilder struct {
 	ends      []int
 	block     []byte
 	encoded   []byte
+	// markerNames are those of SetInexactMarkers.
+	markerNames []string
 }
 
 // Reset starts a segment after start, and keeps the buffers.
 func (b *SegmentBuilder) Reset(start hlc.Timestamp) {
-	b.segment = api.Segment{Start: start, End: start}
+	b.segment, b.markerNames = api.Segment{Start: start, End: start}, nil
 	b.changes, b.positions, b.ends = b.changes[:0], b.positions[:0], append(b.ends[:0], 0)
 }
 
@@ -121,6 +123,7 @@ func selectScriptLoads(scripts effects.Effects) effects.Effects {
 
 // encodeSegment returns a part of b.encoded.
 func (b *SegmentBuilder) encodeSegment() []byte {
+	b.embedMarkers()
 	slices.Sort(b.positions)
 	// The index is written last, directly before the blocks.
 	indexLimit := computeIndexBytes(len(b.changes)/blockTargetBytes + 2)

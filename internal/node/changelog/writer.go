@@ -18,6 +18,8 @@ import (
 type head struct {
 	Start hlc.Timestamp `json:"start"`
 	End   hlc.Timestamp `json:"end"`
+	// MarkerNames are the shard's inexact markers at End.
+	MarkerNames []string `json:"inexact_markers,omitempty"`
 }
 
 func (h head) skipIdleTime(timestamp hlc.Timestamp) hlc.Timestamp {
@@ -73,7 +75,7 @@ func WriteSegment(
 ) (nextStart hlc.Timestamp, byteCount int, _ error) {
 	segment := builder.segment
 	if builder.GetSize() == 0 && !endsSpan {
-		return segment.Start, 0, writeRecord(ctx, store, path.Join(formatLogPath(id), headName), head{segment.Start, segment.End})
+		return segment.Start, 0, writeRecord(ctx, store, path.Join(formatLogPath(id), headName), head{segment.Start, segment.End, builder.markerNames})
 	}
 	encoded := builder.encodeSegment()
 	err := store.Put(ctx, formatSegmentPath(id, segment), encoded)

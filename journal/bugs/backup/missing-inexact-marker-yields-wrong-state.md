@@ -4,10 +4,11 @@
 
 **How it showed.** After another program had deleted the empty files in `inexact/`, a restore succeeded with a write that was sent 2 s after its time.
 
-**Cause.** No other file refers to a marker, so no reader notices its absence. The segments cannot hold every interval, because a step back marks times that are already archived.
+**Cause.** No other file referred to a marker, so no reader noticed its absence.
 
-**Fix.** Partial. A marker is no longer empty, and has a copy in `spans/`, without which no time is restorable. A restore is still wrong if both copies are deleted.
+**Fix.** A second copy in `spans/` left the bug to whoever deleted both. Now each segment and head also repeats its shard's markers, and a reader takes those of each timeline's last intact file.
+That covers a step back too, which marks times that are already archived. Without its markers and all later files, the archive equals one that ended before the step was known.
 
-**Cost.** One more write for each marker, and one more listing of `spans/` for each refresh of a reader.
+**Cost.** About 80 bytes in each segment for each interval within the retention, and four more requests for each timeline at a reader's refresh. A replica of 0.5.0 writes no such copy, and its reader skips it.
 
-**Test.** `TestInexactTimeStaysRefusedWithoutTheMarkersOfOneDirectory` in `internal/node/changelog`. `missing_inexact_marker_yields_wrong_state` in `test/knownbugs` deletes both copies.
+**Test.** `TestInexactTimeStaysRefusedWithoutItsMarkerFiles` in `test/archive`, and `TestLatestIntactFileOfATimelineHasItsInexactMarkers` in `internal/node/changelog`.
