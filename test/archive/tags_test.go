@@ -17,6 +17,7 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/operator/backup"
+	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/testutil/clustertest"
 )
 
@@ -91,6 +92,29 @@ func TestResumedRestoreOfTagsKeepsALaterRestoreOfSlots(t *testing.T) {
 	for key, expected := range map[string]string{"a": "purchased", "b": "monday", "c": "tuesday", "d": "monday"} {
 		require.Equal(t, expected, c.client.Get(t.Context(), key).Val())
 	}
+}
+
+func TestResumedRestoreOfTagsKeepsTheWritesAfterAFlushOrImport(t *testing.T) {
+	c, parent, tags := startCluster(t, clustertest.Options{ShardCount: 1}), t.TempDir(), []string{"a", "b", "c", "d"}
+	directory := c.backUpValues(filepath.Join(parent, "monday"), tags...)
+	tagKeys, options := interruptTagRestore(c, directory, tags)
+	c.RunCLI("restore", "--dir", directory, "--slots", fmt.Sprint(slot.HashKey([]byte("b"))), "--replace")
+	require.NoError(t, c.client.FlushAll(t.Context()).Err())
+	for _, step := range []api.RestoreStep{api.ImportStepFence, api.ImportStepRelease} {
+		_, err := backup.RunStep(t.Context(), c.Admin, step, 1<<32, backup.Options{Slots: slot.NewSet(slot.HashKey([]byte("c")))})
+		require.NoError(t, err)
+	}
+	for _, tag := range tags[:3] {
+		require.NoError(t, c.client.Set(t.Context(), tag, "later", 0).Err())
+	}
+	summary, err := backup.RestoreTags(t.Context(), c.Admin, tagKeys, options)
+	require.NoError(t, err)
+	var values []string
+	for _, tag := range tags {
+		values = append(values, c.client.Get(t.Context(), tag).Val())
+	}
+	require.Equal(t, []string{"later", "later", "later", "monday"}, values)
+	require.Equal(t, []string{"b", "c"}, summary.SupersededTags)
 }
 
 func TestTagWithTooManyKeysIsRefusedBeforeAnyChange(t *testing.T) {

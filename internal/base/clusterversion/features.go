@@ -33,7 +33,7 @@ const (
 	TimelinesAtActivation = Feature(Release060)
 	// ArchivedCatalogs means that every replica writes the changes of the catalog into its segments.
 	ArchivedCatalogs = Feature(Release060)
-	// RestoreTimestamps extend the restore record of a slot by the time at which a restore last cleared it.
+	// RestoreTimestamps extend the restore record of a slot by the time at which a restore last cleared it, or a live import fenced it.
 	RestoreTimestamps = Feature(Release060)
 	// StagedScripts keep the scripts of an import apart until its activation, and let their deletions travel.
 	StagedScripts = Feature(Release060)

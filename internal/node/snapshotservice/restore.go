@@ -84,15 +84,17 @@ func (s *Service) serveRestoreStep(_ context.Context, request api.RestoreStepReq
 		case api.RestoreStepConfirm:
 			c.ConfirmRestore(request.RestoreID)
 		case api.RestoreStepClear:
-			err := c.ClearForRestore(request.RestoreID)
-			if err == nil && s.shard.Supports(clusterversion.RestoreTimestamps) {
-				c.SetRestoreTimestamp(s.shard.GetClock().AllocateTimestamp())
+			if err := c.ClearForRestore(request.RestoreID); err != nil {
+				return err
 			}
-			return err
+			s.recordRestoreTimestamp(c)
 		case api.RestoreStepRelease:
 			return c.ReleaseRestore(request.RestoreID)
 		case api.ImportStepFence:
-			return c.FenceForImport(keyspace.ImportID(request.RestoreID), request.ReplacesKeys)
+			if err := c.FenceForImport(keyspace.ImportID(request.RestoreID), request.ReplacesKeys); err != nil {
+				return err
+			}
+			s.recordRestoreTimestamp(c)
 		case api.ImportStepRelease:
 			s.leases.revokeLease(c.Txn.GetSlot()) // FLUSHALL may delete the record that stops a delayed fence.
 			return c.ReleaseImport(keyspace.ImportID(request.RestoreID))
@@ -112,6 +114,12 @@ func (s *Service) serveRestoreStep(_ context.Context, request api.RestoreStepReq
 	response := s.executeOnSlots(requests)
 	s.restoreStepCount.Add(1)
 	return response, nil
+}
+
+func (s *Service) recordRestoreTimestamp(c *command.Context) {
+	if s.shard.Supports(clusterversion.RestoreTimestamps) {
+		c.SetRestoreTimestamp(s.shard.GetClock().AllocateTimestamp())
+	}
 }
 
 // CountRestoreSteps returns the number of steps that this replica has run as the leader.

@@ -144,14 +144,14 @@ func (t *Transaction) GetRestoreID() uint64 {
 	return restoreID
 }
 
-// SetRestoreTimestamp follows ClearForRestore. It needs clusterversion.RestoreTimestamps.
+// SetRestoreTimestamp follows ClearForRestore or FenceForImport. It needs clusterversion.RestoreTimestamps.
 func (t *Transaction) SetRestoreTimestamp(timestamp hlc.Timestamp) {
-	if restoreID, state := t.getRestoreState(); state == 0 {
+	if restoreID, state := t.getRestoreState(); state == 0 || state == restoreImporting {
 		t.putRestoreRecord(restoreID, state, timestamp)
 	}
 }
 
-// GetRestoreTimestamp returns when a restore last cleared the slot, or 0.
+// GetRestoreTimestamp returns when a restore last cleared the slot or a live import fenced it, or 0. A flush keeps it.
 func (t *Transaction) GetRestoreTimestamp() hlc.Timestamp {
 	if record, _ := t.Txn.Get(restoreKey); len(record) > restoreRecordBytes {
 		return hlc.Timestamp(binary.BigEndian.Uint64(record[restoreRecordBytes:]))

@@ -47,8 +47,8 @@ var slotRecordKinds = []recordKind{
 	{getPrefixRange(messagePrefix), operationFlush | operationRestore},
 	// 'r': the fence and the progress of the last restore or live import.
 	{KeyRange{restoreKey, []byte{restorePrefix, 0}}, operationRestore},
-	// 'r' tag(8): the ID of the last restore of one hash tag.
-	{KeyRange{[]byte{restorePrefix, 0}, []byte{restorePrefix + 1}}, operationExport},
+	// 'r' tag(8): the ID of the last restore of one hash tag. A repetition after a flush must not delete the writes since.
+	{KeyRange{[]byte{restorePrefix, 0}, []byte{restorePrefix + 1}}, operationFlush | operationExport},
 	// 't': the spill record of a transaction that is being applied in parts.
 	{getPrefixRange(spillPrefix), operationExport},
 	// 'v': the last allocated version.

@@ -324,7 +324,10 @@ func (t *Transaction) commitUnmodified(key []byte, commit func()) {
 func (t *Transaction) FlushSlot() {
 	if t.CountKeys() > 0 || t.CheckFence(false) != nil {
 		t.requireWholeSlot()
-		t.deleteSlotRecords(operationFlush)
+		restoredAt := t.GetRestoreTimestamp()
+		if t.deleteSlotRecords(operationFlush); restoredAt != 0 {
+			t.putRestoreRecord(0, restoreReleased, restoredAt)
+		}
 		t.IsSlotFlushed = true
 	}
 }

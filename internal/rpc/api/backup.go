@@ -73,7 +73,7 @@ type RestoreInspection struct {
 	KeyCount int64 `json:"key_count,omitzero"`
 	// Importing slots are those of Fenced that a live import has fenced.
 	Importing slot.Set `json:"importing,omitzero"`
-	// SlotRestoredAt is when a restore of slots last cleared the slot of QuotedKey, or 0.
+	// SlotRestoredAt is when a restore of slots last cleared the slot of QuotedKey or a live import fenced it, or 0.
 	SlotRestoredAt hlc.Timestamp `json:"slot_restored_at,omitzero"`
 	// TagRefusal is set if the tag has more keys than its restore can delete. An inspection with a lease omits it.
 	TagRefusal string `json:"tag_refusal,omitzero"`
