@@ -29,6 +29,7 @@ func newBackupCommand() *cobra.Command {
 	addTransferFlags(cmd, options)
 	cmd.Flags().StringVar(&options.BaseDirectory, "base", "", "earlier backup beside --dir whose unchanged data is not copied again; the new backup needs it")
 	cmd.Flags().BoolVar(&options.TrustsBase, "trust-base", false, "do not read the data that is reused from --base; the new backup inherits any damage in it")
+	cmd.Flags().BoolVar(&options.IsCutOptional, "without-cut", false, "if no cut succeeds, copy each shard at its own instant instead of failing")
 	cmd.AddCommand(newBackupCheckCommand(), newBackupPruneCommand())
 	return bindClusterAction(cmd, func(cmd *cobra.Command, client *admin.Client, _ []string) error {
 		err := runBackupAction(cmd, options, "copied", func() (backup.Summary, error) { return backup.Create(cmd.Context(), client, *options) })

@@ -100,7 +100,8 @@ func TestShardsWithReplicasOfRelease040KeepBackupsAndRestores(t *testing.T) {
 	expected := u.readReplies(reads)
 	u.upgrade(u.ListShardNodes(0)[0])
 	u.makeLeader(u.ListShardNodes(0)[0])
-	u.RunCLI("backup", "--dir", directory)
+	clustertest.RequireFailure(t, "--without-cut", "backup", "--seed", u.GetSeed(), "--dir", t.TempDir())
+	u.RunCLI("backup", "--dir", directory, "--without-cut")
 	restore := []string{"restore", "--dir", directory, "--replace"}
 	for _, runRestore := range []func(){
 		func() { u.RunCLI(restore...) },

@@ -19,7 +19,7 @@ func TestRestoreContinuesOnAnUpgradedLeader(t *testing.T) {
 	u, ctx := startOldCluster(t, release040Commit), t.Context()
 	options := backup.Options{Directory: t.TempDir(), Slots: slot.NewSet(slot.HashKey([]byte(upgradeKey))), ReplacesKeys: true, Reloads: true}
 	require.NoError(t, u.client.Set(ctx, upgradeKey, "saved", 0).Err())
-	u.RunCLI("backup", "--dir", options.Directory)
+	u.RunCLI("backup", "--dir", options.Directory, "--without-cut")
 	_, err := backup.Restore(ctx, u.Admin, options)
 	require.NoError(t, err)
 
@@ -46,7 +46,7 @@ func TestRestoreRefusesShardsBeforeRelease040(t *testing.T) {
 	t.Parallel()
 	source, destination, directory := startOldCluster(t, release040Commit), startOldCluster(t, release020Commit), t.TempDir()
 	require.NoError(t, source.client.SetBit(t.Context(), upgradeKey, 80_000, 1).Err())
-	source.RunCLI("backup", "--dir", directory)
+	source.RunCLI("backup", "--dir", directory, "--without-cut")
 	arguments := []string{"restore", "--seed", destination.GetSeed(), "--dir", directory}
 	clustertest.RequireFailure(t, "finish the upgrade first", append(arguments, "--tag", upgradeKey)...)
 	clustertest.RequireFailure(t, "finish the upgrade first", arguments...)

@@ -75,6 +75,34 @@ func TestBackupKeepsACutWhileItsLocationRefusesWrites(t *testing.T) {
 	require.NotZero(t, summary.CutAt, summary.NoCutReason)
 }
 
+func TestBackupNeverSucceedsWithoutACutByDefault(t *testing.T) {
+	t.Parallel()
+	const maxLostCutCount = 3
+	c := clustertest.Start(t, clustertest.Options{})
+	require.NoError(t, c.NewClient().Set(t.Context(), "key", "value", 0).Err())
+	createBackup := func(isCutOptional bool) (backup.Summary, error) {
+		bucket := startMockS3(t)
+		// The replica waits for the answer, so it has written no slot when it loses its pinned state.
+		bucket.interceptRequests(t, ".pack", maxLostCutCount, func(w http.ResponseWriter) bool {
+			c.Kill(c.ListShardNodes(0)...)
+			c.Start(c.ListShardNodes(0)...)
+			return true
+		})
+		return backup.Create(t.Context(), c.Admin, backup.Options{
+			Directory: "s3://bucket/backup", S3: bucket.options, StallTimeout: 10 * time.Second, IsCutOptional: isCutOptional,
+		})
+	}
+	summary, err := createBackup(false)
+	if err == nil {
+		require.NotZero(t, summary.CutAt, summary.NoCutReason)
+	} else {
+		require.ErrorContains(t, err, "--without-cut")
+	}
+	summary, err = createBackup(true)
+	require.NoError(t, err)
+	require.Contains(t, summary.NoCutReason, "3 cuts were lost")
+}
+
 func TestBackupAndRestoreRetryTheirFirstStatusRequest(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{})

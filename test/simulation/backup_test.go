@@ -102,7 +102,7 @@ func (b *backupOperator) takeBackup(ctx context.Context) error {
 		options.BaseDirectory = simulator.Choose(b.backups...).directory
 	}
 	b.Logf("%s starts with the base %q", options.Directory, options.BaseDirectory)
-	options.Concurrency = simulator.Choose(0, 1)
+	options.Concurrency, options.IsCutOptional = simulator.Choose(0, 1), true
 	summary, err := backup.Create(ctx, b.admin, options)
 	b.Logf("%s has ended: %v", options.Directory, err)
 	if err == nil {

@@ -20,7 +20,7 @@ import (
 	"github.com/slotkv/slotkv/internal/rpc/api"
 )
 
-// creator copies all shards at one cut. If it cannot, it works in rounds. In each, a replica of a shard pins its state and writes those
+// creator copies all shards at one cut. If it cannot and IsCutOptional is set, it works in rounds. In each, a replica of a shard pins its state and writes those
 // of its slots that no other shard has claimed. Slots that moved or failed remain for the next round.
 type creator struct {
 	*session

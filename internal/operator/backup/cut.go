@@ -22,7 +22,7 @@ import (
 const (
 	// pinningReplicaCount lets a backup keep its cut through the failure of one replica of each shard.
 	pinningReplicaCount = 2
-	// maxCutCount is the number of lost cuts after which a backup completes without one.
+	// maxCutCount is the number of lost cuts after which a backup may fail, or complete without one.
 	maxCutCount = 3
 	// pinRenewalInterval is well below the idle timeout of a pinned state.
 	pinRenewalInterval = 15 * time.Second
@@ -30,6 +30,8 @@ const (
 	maxPinDelay             = 2 * time.Second
 	coordinatorProbeTimeout = time.Second
 )
+
+const withoutCutAdvice = "use 'slotkv backup --without-cut' to copy each shard at its own instant"
 
 var errNoTimestamps = fmt.Errorf("a shard is below cluster version %d", clusterversion.CommitTimestamps)
 
@@ -46,21 +48,26 @@ type pinnedShard struct {
 
 // copyAtOneCut sets either manifest.CutAt or noCutReason. In the second case, c.unclaimed holds the slots that remain.
 func (c *creator) copyAtOneCut(ctx context.Context, status *api.ClusterStatus) error {
-	var lostCount, unwrittenCount int
+	var lostCount, failedCount int
 	var deadline time.Time
 	delays := backoff.Exponential{Min: retryInterval, Max: maxPinDelay}
 	for {
 		err := c.tryCut(ctx, status)
 		switch {
+		case errors.Is(err, errNoTimestamps) && !c.IsCutOptional:
+			return fmt.Errorf("%w, so no backup can be one instant; finish the upgrade, or %s", err, withoutCutAdvice)
 		case errors.Is(err, errNoTimestamps):
 			c.noCutReason = err.Error()
 			return nil
 		case !isNodeError(err) || ctx.Err() != nil:
 			return err
-		case errors.Is(err, errCutNotWritten):
-			if unwrittenCount++; unwrittenCount == 1 {
+		case errors.Is(err, errCutNotWritten) || !c.IsCutOptional:
+			if failedCount++; failedCount == 1 {
 				deadline = time.Now().Add(c.StallTimeout)
-			} else if unwrittenCount >= maxCutCount && time.Now().After(deadline) {
+			} else if failedCount >= maxCutCount && time.Now().After(deadline) {
+				if !errors.Is(err, errCutNotWritten) {
+					err = fmt.Errorf("%d cuts were lost; repeat the backup once the replicas stay up, or %s: %w", failedCount, withoutCutAdvice, err)
+				}
 				return err
 			}
 			if err := clock.Sleep(ctx, delays.DrawDelay()); err != nil {

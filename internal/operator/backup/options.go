@@ -31,6 +31,8 @@ type Options struct {
 	// TrustsBase saves reading the reused data of the base. It is off because the new backup then inherits damaged
 	// contents, and suits a store that verifies its own checksums; see journal/backup-format.md.
 	TrustsBase bool
+	// IsCutOptional lets Create copy each shard at its own instant if it cannot take a cut.
+	IsCutOptional bool
 	// Slots selects what Restore loads. The empty set means all.
 	Slots slot.Set
 	// ToTime, unless nil, makes Directory an archive, and selects the time that a restore loads.
