@@ -2,6 +2,7 @@ package operations
 
 import (
 	"context"
+	"net/http"
 	"os"
 	"path/filepath"
 	"sync"
@@ -198,4 +199,34 @@ func TestRestoreMarkerNeedsNoDiskBlock(t *testing.T) {
 	content, err := os.ReadFile(markers[0])
 	require.NoError(t, err)
 	require.Empty(t, content)
+}
+
+func TestDryRunFailsIfTheRestoreCannotWriteItsMarker(t *testing.T) {
+	t.Parallel()
+	c, bucket, ctx := clustertest.Start(t, clustertest.Options{}), startMockS3(t), t.Context()
+	require.NoError(t, c.NewClient().Set(ctx, "key", "value", 0).Err())
+	options := backup.Options{Directory: "s3://bucket/backup", S3: bucket.options, ReplacesKeys: true}
+	_, err := backup.Create(ctx, c.Admin, options)
+	require.NoError(t, err)
+	bucket.interceptor.Store(new(func(w http.ResponseWriter, r *http.Request) bool {
+		if r.Method == http.MethodPut {
+			writeS3Error(w, http.StatusForbidden, "AccessDenied")
+		}
+		return r.Method == http.MethodPut
+	}))
+	for _, options.IsDryRun = range []bool{true, false} {
+		for _, options.IsMarkerOptional = range []bool{false, true} {
+			_, slotsErr := backup.Restore(ctx, c.Admin, options)
+			_, tagsErr := backup.RestoreTags(ctx, c.Admin, [][]byte{[]byte("key")}, options)
+			for _, err := range []error{slotsErr, tagsErr} {
+				if options.IsMarkerOptional {
+					require.NoError(t, err)
+				} else {
+					require.ErrorContains(t, err, "--without-marker")
+				}
+			}
+			_, err = backup.RestoreTag(ctx, c.Admin, "key", options)
+			require.NoError(t, err)
+		}
+	}
 }

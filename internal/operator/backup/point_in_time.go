@@ -82,15 +82,13 @@ func (s *session) planManifest(ctx context.Context) (*archive.Manifest, error) {
 	}, nil
 }
 
-// reserveTime keeps the cluster from pruning what the restore reads. It does nothing for a backup or a dry run.
+// reserveTime keeps the cluster from pruning what the restore reads. It does nothing for a backup.
 func (r *restorer) reserveTime(ctx context.Context) error {
-	if !r.isArchive() || r.IsDryRun {
+	if !r.isArchive() {
 		return nil
 	}
 	r.reservation = changelog.FormatReservation(hlc.ConvertTime(*r.ToTime), time.Now())
-	putContext, cancel := context.WithTimeout(ctx, markerTimeout)
-	defer cancel()
-	if err := r.store.Put(putContext, r.reservation, nil); err != nil && !r.IsMarkerOptional {
+	if err := r.writeMarker(ctx, r.reservation); err != nil {
 		return fmt.Errorf("cannot write the file that keeps the cluster from pruning %s during the restore: %w; "+
 			"allow the write, or use --without-marker", r.Directory, err)
 	}
@@ -99,7 +97,7 @@ func (r *restorer) reserveTime(ctx context.Context) error {
 
 // releaseTime keeps the reservation of a restore that has to be repeated.
 func (r *restorer) releaseTime(ctx context.Context) {
-	if r.reservation != "" && !r.needsRepetition {
+	if r.reservation != "" && !r.needsRepetition && !r.IsDryRun {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), measureTimeout)
 		defer cancel()
 		_ = r.store.Delete(ctx, r.reservation) // A reservation that remains expires.

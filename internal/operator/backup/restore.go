@@ -26,6 +26,9 @@ const cancelTimeout = api.RestoreLeaseDuration + 5*time.Second
 // markerTimeout bounds the retries of writing the restore marker, which a full bucket refuses with a transient error.
 const markerTimeout = 15 * time.Second
 
+// probeName protects nothing, so one that a killed dry run leaves does not stop pruning.
+const probeName = "dry-run"
+
 var errAlreadyRestored = errors.New("nothing was changed, because the previous restore of this backup is complete and its slots serve commands; " +
 	"only to load it again, which deletes all writes since, use --replace --reload")
 
@@ -106,7 +109,10 @@ func (r *restorer) predictRestore(ctx context.Context, selected api.SlotTotals, 
 		summary.Refusal = err.Error()
 	}
 	summary.PresentKeyCount = inspection.KeyCount
-	return summary, r.checkSpaceForLoad(ctx, inspection)
+	if err := r.checkSpaceForLoad(ctx, inspection); err != nil {
+		return summary, err
+	}
+	return summary, r.reserveBackup(ctx)
 }
 
 // confirmRestore reports summary, and then lets the next restore of this backup run without Reloads.
@@ -207,14 +213,28 @@ func (r *restorer) reserveBackup(ctx context.Context) error {
 	if r.isArchive() {
 		return nil
 	}
-	putContext, cancel := context.WithTimeout(ctx, markerTimeout)
-	defer cancel()
-	err := r.store.Put(putContext, r.getMarkerName(), nil) // Like the marker of Prune, it needs no block of a full disk.
-	if err != nil && !r.IsMarkerOptional {
+	if err := r.writeMarker(ctx, r.getMarkerName()); err != nil {
 		return fmt.Errorf("cannot write the file that keeps 'slotkv backup prune' from deleting %s during the restore: %w; "+
 			"allow the write, or suspend pruning until the restore has succeeded and use --without-marker", r.Directory, err)
 	}
 	return archive.CheckNotExpiring(ctx, r.store, r.Directory, r.manifest.ID)
+}
+
+// writeMarker writes an empty file, which needs no block of a full disk. A dry run writes and deletes probeName instead.
+func (r *restorer) writeMarker(ctx context.Context, name string) (err error) {
+	ctx, cancel := context.WithTimeout(ctx, markerTimeout)
+	defer cancel()
+	if !r.IsDryRun {
+		err = r.store.Put(ctx, name, nil)
+	} else if !r.IsMarkerOptional {
+		if err = r.store.Put(ctx, probeName, nil); err == nil {
+			_ = r.store.Delete(ctx, probeName) // A restore does not need to delete its marker either.
+		}
+	}
+	if r.IsMarkerOptional {
+		return nil
+	}
+	return err
 }
 
 func (r *restorer) releaseBackup(ctx context.Context) {

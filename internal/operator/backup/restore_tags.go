@@ -107,8 +107,10 @@ func restoreTagList(ctx context.Context, client *admin.Client, t *tagsRestorer, 
 	} else if !t.IsDryRun {
 		err := t.writeTags(ctx)
 		return t.summary, err
+	} else if t.requiresKeys && t.ResumedID == 0 {
+		return t.summary, nil // RestoreTag reads all of its one tag first, and writes no marker.
 	}
-	return t.summary, nil
+	return t.summary, t.reserveBackup(ctx)
 }
 
 func (t *tagsRestorer) collectTags(ctx context.Context) error {
