@@ -97,3 +97,14 @@ func TestRestoreSetsOnlyTheRequiredWatchesThatWereNeverSet(t *testing.T) {
 	source.RunCLI("restore", "--dir", directory)
 	require.Error(t, checkWatchIsRequired(t, source, 0, "wallet"))
 }
+
+func TestRestoreAddsItsRequiredWatchesToThoseOfAnotherCluster(t *testing.T) {
+	t.Parallel()
+	source, target, directory := clustertest.Start(t, clustertest.Options{}), clustertest.Start(t, clustertest.Options{}), t.TempDir()
+	source.RunCLI("settings", "--require-watch", "*wallet")
+	source.RunCLI("backup", "--dir", directory)
+	target.RunCLI("settings", "--require-watch", "*bag")
+	target.RunCLI("restore", "--dir", directory)
+	require.NoError(t, checkWatchIsRequired(t, target, 0, "wallet"))
+	require.NoError(t, checkWatchIsRequired(t, target, 0, "bag"))
+}

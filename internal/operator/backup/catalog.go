@@ -3,24 +3,32 @@ package backup
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/slotkv/slotkv/internal/base/catalog"
 )
 
-// restoreCatalog sets the sections that the cluster has never set, so that a new cluster protects the keys as the old
-// one did. A restore never reverts a change of the catalog.
-func (r *restorer) restoreCatalog(ctx context.Context) error {
-	for name, revision := range r.manifest.Catalog.SelectBackedUpSections() {
-		if err := r.client.CheckCatalogSupport(ctx); err != nil {
-			return fmt.Errorf("restore the setting %s: %w", name, err)
-		}
-		status, err := r.client.SyncCatalog(ctx)
-		if _, isSet := status.Catalog[name]; err == nil && !isSet {
-			_, err = r.client.ChangeCatalog(ctx, catalog.Change{Section: name, Value: revision.Value}, r.StallTimeout)
-		}
-		if err != nil {
-			return fmt.Errorf("restore the setting %s: %w", name, err)
-		}
+// restoreRequiredWatches adds the backup's patterns, so that the cluster protects the keys as their old one did.
+// The backup's own cluster keeps a later change of them.
+func (r *restorer) restoreRequiredWatches(ctx context.Context) error {
+	restored := catalog.RequiredWatches.DecodeValue(r.manifest.Catalog)
+	if len(restored) == 0 {
+		return nil
+	} else if err := r.client.CheckCatalogSupport(ctx); err != nil {
+		return err
 	}
-	return nil
+	status, err := r.client.SyncCatalog(ctx)
+	if err != nil {
+		return err
+	}
+	current := catalog.RequiredWatches.DecodeValue(status.Catalog)
+	patterns := catalog.KeyPatterns(slices.Compact(slices.Sorted(slices.Values(slices.Concat(current, restored)))))
+	change := catalog.RequiredWatches.NewChange(status.Catalog, patterns)
+	if len(patterns) == len(current) || change.PreviousVersion != 0 && r.manifest.ClusterID == r.status.Load().ClusterID {
+		return nil
+	} else if err := patterns.Validate(); err != nil {
+		return fmt.Errorf("with those of the cluster, %w", err)
+	}
+	_, err = r.client.ChangeCatalog(ctx, change, r.StallTimeout)
+	return err
 }

@@ -254,8 +254,8 @@ func (r *restorer) loadSlots(ctx context.Context, areIntact bool) error {
 	if err := r.reserveBackup(ctx); err != nil {
 		return fmt.Errorf("no key was deleted: %w", err)
 	}
-	if err := r.restoreCatalog(ctx); err != nil {
-		return fmt.Errorf("no key was deleted: %w", err)
+	if err := r.restoreRequiredWatches(ctx); err != nil {
+		return fmt.Errorf("no key was deleted: restore the patterns of --require-watch: %w", err)
 	}
 	err := r.fenceSlots(ctx)
 	if err == nil && areIntact {
