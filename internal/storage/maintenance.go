@@ -3,6 +3,7 @@ package storage
 import (
 	"context"
 	"iter"
+	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -21,6 +22,8 @@ const (
 	// reclaimPartCount is the number of steps in which the whole store is
 	// compacted, which bounds the temporary disk space.
 	reclaimPartCount = 64
+	// maxFailedCompactionCount failures in a row show that a manual compaction will not start.
+	maxFailedCompactionCount = 5
 )
 
 // runSampler keeps the inputs of pacing and of IsDiskFull current.
@@ -150,7 +153,7 @@ func (s *Store) listEmptySlots() (empty slot.Set) {
 	return empty
 }
 
-// CompactDeletedData frees the space of all keys that were deleted before the call.
+// CompactDeletedData frees the space of all keys that were deleted before the call. It gives up while compactions keep failing.
 func (s *Store) CompactDeletedData(ctx context.Context) {
 	if s.Flush(ctx) != nil {
 		return
@@ -159,7 +162,27 @@ func (s *Store) CompactDeletedData(ctx context.Context) {
 	s.ingestMutex.Lock()
 	s.reclaimEmptiedSlots(s.listEmptySlots(), 1)
 	s.ingestMutex.Unlock()
-	s.compactAll(ctx, s.GetStats().DiskBytes)
+	for part := range s.splitForCompaction(s.GetStats().DiskBytes) {
+		if isStarved := s.compactPartUnlessStarved(ctx, part); isStarved {
+			return
+		}
+	}
+}
+
+func (s *Store) compactPartUnlessStarved(ctx context.Context, part pebble.KeyRange) (isStarved bool) {
+	ctx, cancel := context.WithCancel(ctx)
+	var monitor sync.WaitGroup
+	s.disk.failedCompactionCount.Store(0)
+	monitor.Go(func() {
+		for !isStarved && clock.Sleep(ctx, busySampleInterval) == nil {
+			isStarved = s.disk.failedCompactionCount.Load() >= maxFailedCompactionCount
+		}
+		cancel()
+	})
+	s.compactPart(ctx, part)
+	cancel()
+	monitor.Wait()
+	return isStarved
 }
 
 // splitForCompaction yields the key ranges in which a store of storedBytes is compacted, until it closes.
@@ -196,11 +219,5 @@ func (s *Store) compactPart(ctx context.Context, part pebble.KeyRange) {
 	select {
 	case <-done:
 	case <-ctx.Done():
-	}
-}
-
-func (s *Store) compactAll(ctx context.Context, storedBytes int64) {
-	for part := range s.splitForCompaction(storedBytes) {
-		s.compactPart(ctx, part)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -78,4 +79,29 @@ func TestSlotsThatSeveralCheckpointsHaveEmptiedAreFreedWithoutACompaction(t *tes
 	require.Eventually(t, func() bool { return store.GetStats().DiskBytes < slotCount*valueBytes/2 }, testTimeout, pollInterval)
 	value, _ := store.Get(slotCount, []byte("kept"))
 	require.Equal(t, "value", string(value))
+}
+
+func (s *Store) compactAll(ctx context.Context, storedBytes int64) {
+	for part := range s.splitForCompaction(storedBytes) {
+		s.compactPart(ctx, part)
+	}
+}
+
+func TestCompactionOfDeletedDataEndsWhileAnotherKeepsFailing(t *testing.T) {
+	t.Parallel()
+	var failureCount atomic.Int32
+	store := openTestStore(t, &compactionHookFS{vfs.NewMem(), func() error {
+		failureCount.Add(1)
+		return syscall.ENOSPC
+	}}, 4<<20)
+	for range level0CompactionSublevels + 2 {
+		putNumberedKeys(store, 4, 16, 1<<10)
+		require.NoError(t, store.Flush(t.Context()))
+	}
+	require.Eventually(t, func() bool { return failureCount.Load() > 1 }, testTimeout, pollInterval)
+	applyEntry(store, effects.AppendDeleteRange(nil, 1, nil, nil))
+	ctx, cancel := context.WithTimeout(t.Context(), 3*testTimeout)
+	defer cancel()
+	store.CompactDeletedData(ctx)
+	require.NoError(t, ctx.Err())
 }

@@ -72,9 +72,13 @@ func (d *disk) makePebbleOptions(limits memoryLimits) *pebble.Options {
 			BackgroundError: d.handleBackgroundError,
 			TableIngested:   func(pebble.TableIngestInfo) { d.pointReader.Invalidate() },
 			CompactionBegin: func(pebble.CompactionInfo) { d.compactionCount.Add(1) },
-			CompactionEnd: func(pebble.CompactionInfo) {
+			CompactionEnd: func(info pebble.CompactionInfo) {
 				d.hasCompacted.Store(true)
-				d.compactionCount.Add(-1)
+				if runningCount := d.compactionCount.Add(-1); info.Err == nil {
+					d.failedCompactionCount.Store(0)
+				} else if runningCount == 0 {
+					d.failedCompactionCount.Add(1)
+				}
 			},
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
 				d.handleBackgroundError(fmt.Errorf("%w: %w", ErrCorruption, info.Details))
