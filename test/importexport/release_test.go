@@ -5,6 +5,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -123,4 +124,21 @@ func TestReleaseNamesTheSlotsThatDifferedAtAFailedFinish(t *testing.T) {
 	source.runLocked(func() { source.values["{b}order"] = scriptedValue{text: "not replicated"} })
 	require.Contains(t, live.finish().Stderr, "found 1 differences")
 	require.Contains(t, cluster.RunCLI("import", "release", "--dir", live.getDirectory(), "--accept-data-loss"), "slots 3300 had keys that differed")
+}
+
+func TestReleaseNamesTheSlotsOfWritesThatAnEarlierRunHasSkipped(t *testing.T) {
+	t.Parallel()
+	source, cluster := startScriptedSource(t), clustertest.Start(t, clustertest.Options{})
+	source.setKey("{a}name", "text", 0)
+	live := startImport(t, cluster, source.address)
+	live.waitForKey("{a}name")
+	live.kill()
+	live.args = slices.Insert(live.args, len(live.args)-2, "--skip-unsupported")
+	live.start()
+	source.runLocked(func() { source.replicateCommands([]string{"UNKNOWN", "{b}order"}, []string{"INCR", "{a}name"}) })
+	source.setKey("last", "value", 0)
+	live.waitForKey("last")
+	live.kill()
+	output := cluster.RunCLI("import", "release", "--dir", live.getDirectory(), "--accept-data-loss", "--skip-unsupported")
+	require.Contains(t, output, "slots 3300,15495 may lack keys or writes")
 }

@@ -64,6 +64,8 @@ type applier struct {
 	position int64
 	// onSkipped, if set, makes the applier continue after a unit that the destination rejects.
 	onSkipped func(key []byte, rejection error)
+	// beforeSkip, if set, runs before a slot's marker passes a rejected unit.
+	beforeSkip func(key []byte) error
 	// beforeRound, if set, runs when all units but those of the next round are applied.
 	beforeRound func(context.Context) error
 
@@ -263,6 +265,11 @@ func (a *applier) sendRound(ctx context.Context, r *round) error {
 			case a.onSkipped == nil || b.rejection != nil:
 				return fmt.Errorf("the destination rejected key %.200q: %w", key, err)
 			default:
+				if a.beforeSkip != nil {
+					if err := a.beforeSkip(key); err != nil {
+						return err
+					}
+				}
 				b.rejection, remaining = err, append(remaining, b)
 			}
 		}

@@ -85,6 +85,9 @@ func runLiveImport(ctx context.Context, client *admin.Client, live LiveOptions, 
 		return Summary{}, err
 	}
 	l := &liveImport{LiveOptions: live, destination: d, plan: planFile{path: filepath.Join(live.Directory, planName), router: d.router}}
+	if options.SkipsUnsupported {
+		l.reporter.saveSkippedKey = l.plan.addSkippedKey
+	}
 	if err = l.loadPlan(ctx); err == nil {
 		err = complete(l)
 	}
@@ -156,6 +159,7 @@ func (l *liveImport) createFollowers(ctx context.Context) error {
 				p.ShardEpochs = nil
 			}
 			p.ShardSlots, p.MovedSlots, p.DifferingSlots, p.MayHaveExpiredKeys = listSlotSets(shards), slot.Set{}, slot.Set{}, false
+			p.SkippedSlots = slot.Set{}
 			p.IsSourceCluster, p.OmitsReadCounts = l.source.isCluster, l.source.omitsReadCounts
 		}); err != nil {
 			return err

@@ -3,6 +3,7 @@
 package importer
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"sync"
@@ -57,6 +58,9 @@ type reporter struct {
 	summary        Summary
 	skippedCount   int64
 	recentFindings map[Finding]bool
+	// saveSkippedKey, if set, receives each key of reportSkipped. checkSkipped returns its first failure.
+	saveSkippedKey func(key []byte) error
+	saveErr        error
 }
 
 func newReporter(options Options) *reporter {
@@ -86,6 +90,12 @@ func (r *reporter) reportFinding(finding Finding) {
 
 func (r *reporter) reportSkipped(key []byte, reason string) {
 	r.reportFinding(Finding{Key: string(key), Reason: reason, IsSkipped: true})
+	if r.saveSkippedKey != nil {
+		err := r.saveSkippedKey(key)
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		r.saveErr = cmp.Or(r.saveErr, err)
+	}
 }
 
 // checkSkipped fails if anything was skipped without permission.
@@ -93,7 +103,7 @@ func (r *reporter) checkSkipped() error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.skippedCount == 0 || r.SkipsUnsupported {
-		return nil
+		return r.saveErr
 	}
 	return fmt.Errorf("slotkv cannot represent %d of the reported items; --skip-unsupported imports the rest without them", r.skippedCount)
 }

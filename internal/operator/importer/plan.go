@@ -26,6 +26,8 @@ type plan struct {
 	MovedSlots slot.Set `json:"moved_slots,omitzero"`
 	// DifferingSlots are those in which the last complete comparison of these snapshots has found a difference.
 	DifferingSlots slot.Set `json:"differing_slots,omitzero"`
+	// SkippedSlots are those in which --skip-unsupported has skipped a key or a write since the snapshots.
+	SkippedSlots slot.Set `json:"skipped_slots,omitzero"`
 	// ImportID names the fences and has the latest epoch. IsFenced is set once every slot has a fence.
 	ImportID keyspace.ImportID `json:"import_id"`
 	IsFenced bool              `json:"is_fenced"`
@@ -87,4 +89,23 @@ func (p *planFile) addMovedSlots(slots slot.Set) error {
 		return nil
 	}
 	return p.saveChange(func(p *plan) { p.MovedSlots = p.MovedSlots.Union(slots) })
+}
+
+// addSkippedKey adds all slots for a command without a key. It writes the plan once for each slot.
+func (p *planFile) addSkippedKey(key []byte) error {
+	slots := slot.NewFullSet()
+	if key != nil {
+		slots = slot.NewSet(slot.HashKey(key))
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	changed := p.plan
+	if changed.SkippedSlots = p.SkippedSlots.Union(slots); changed.SkippedSlots == p.SkippedSlots {
+		return nil
+	}
+	err := fsutil.WriteStateFile(p.path, formatVersion, changed)
+	if err == nil {
+		p.SkippedSlots = changed.SkippedSlots
+	}
+	return err
 }

@@ -70,6 +70,9 @@ func (l *liveImport) releaseReceivedData(ctx context.Context) error {
 	if differing := l.plan.DifferingSlots; !differing.IsEmpty() {
 		l.reporter.reportFinding(Finding{Reason: fmt.Sprintf("slots %s had keys that differed from the source at the last --finish", differing)})
 	}
+	if skipped := l.plan.SkippedSlots; !skipped.IsEmpty() {
+		l.reporter.reportFinding(Finding{Reason: fmt.Sprintf("slots %s may lack keys or writes that --skip-unsupported has skipped", skipped)})
+	}
 	if l.plan.MayHaveExpiredKeys {
 		l.reporter.reportFinding(Finding{Reason: reasonRestoredExpiry + ", so a key with an expiry time that the source has written since may be missing or wrong"})
 	}

@@ -37,6 +37,7 @@ func (f *follower) applySpool(ctx context.Context, applier *applier, spool *os.F
 	}
 	applier.beforeRound = func(ctx context.Context) error { return f.countWrites(ctx, t) }
 	if f.reporter.SkipsUnsupported {
+		applier.beforeSkip = f.reporter.saveSkippedKey
 		// After a skipped command the sides differ, so the destination may reject any later one. --repair copies such keys.
 		applier.onSkipped = func(key []byte, rejection error) {
 			f.reporter.reportSkipped(key, fmt.Sprintf("command that slotkv rejects with %.200q", rejection))
