@@ -142,3 +142,26 @@ func TestReleaseNamesTheSlotsOfWritesThatAnEarlierRunHasSkipped(t *testing.T) {
 	output := cluster.RunCLI("import", "release", "--dir", live.getDirectory(), "--accept-data-loss", "--skip-unsupported")
 	require.Contains(t, output, "slots 3300,15495 may lack keys or writes")
 }
+
+func TestReleaseContinuesAfterAWriteToAKeyThatExpiredAtTheDestination(t *testing.T) {
+	t.Parallel()
+	source, proxy := startScriptedSource(t), startRecordingProxy(t)
+	source.setKey("cart", "sword", time.Now().Add(time.Hour).UnixMilli())
+	live := startImport(t, proxy.cluster, source.address)
+	live.waitForKey("cart")
+	live.kill()
+	finish := []string{"import", "live", "--finish", "--seed", proxy.seed, "--source", source.address, "--dir", live.getDirectory()}
+	proxy.setFilter(func(args []string) bool { return slices.Contains(args, "PEXPIREAT") })
+	clustertest.RequireFailure(t, "REJECTED", finish...)
+	require.NoError(t, live.runImportSlot("write", "cart", live.readImportID("cart"), "del", "cart").Err())
+
+	// The next --finish receives the writes, and applies none.
+	source.runLocked(func() {
+		source.replicateCommands([]string{"RENAME", "cart", "{cart}old"}, []string{"SET", "{cart}new", "shield"})
+	})
+	proxy.setFilter(func(args []string) bool { return slices.Contains(args, "APPLY") })
+	clustertest.RequireFailure(t, "REJECTED", finish...)
+	output := proxy.cluster.RunCLI("import", "release", "--dir", live.getDirectory(), "--accept-data-loss")
+	require.Contains(t, output, "possibly after the key has expired")
+	require.Equal(t, "shield", live.destination.Get(t.Context(), "{cart}new").Val())
+}

@@ -63,7 +63,7 @@ type follower struct {
 	followsPrimary bool
 	// isSourcePaused is set for --finish.
 	isSourcePaused bool
-	// skipsRejectedWrites is set if a write's key may have expired only at the destination, and a comparison follows.
+	// skipsRejectedWrites is set if a write's key may have expired only at the destination. The comparison finds that key, and a release names it.
 	skipsRejectedWrites bool
 	// isSourceCluster and omitsReadCounts are those of the plan.
 	isSourceCluster, omitsReadCounts bool

@@ -179,7 +179,7 @@ func (l *liveImport) loadFollowers() error {
 			omitsReadCounts:     l.plan.OmitsReadCounts,
 			isSourceCluster:     l.plan.IsSourceCluster,
 			followsPrimary:      l.FollowsPrimary,
-			skipsRejectedWrites: l.plan.MayHaveExpiredKeys && l.source != nil,
+			skipsRejectedWrites: l.plan.MayHaveExpiredKeys,
 			reservedBytes:       int64(1+len(l.plan.ShardSlots)) * reservedBytesPerShard,
 			pathPrefix:          filepath.Join(l.Directory, shardDirectoryName, strconv.Itoa(index)), hasReceived: make(chan struct{}, 1),
 		}

@@ -6,6 +6,6 @@
 
 **Cause.** Only `--skip-unsupported` continued after a rejected command.
 
-**Fix.** Once keys may have expired at the destination, `--finish` reports a rejected command and continues. Its comparison finds the key. `import release` compares nothing, so it still stops.
+**Fix.** Once keys may have expired at the destination, `--finish` reports a rejected command and continues. Its comparison finds the key. `import release` names the key and continues too, so that the later writes to all other keys are applied.
 
-**Test.** `TestRepairCopiesAKeyThatWasWrittenAfterItExpiredAtTheDestination`.
+**Test.** `TestRepairCopiesAKeyThatWasWrittenAfterItExpiredAtTheDestination` and `TestReleaseContinuesAfterAWriteToAKeyThatExpiredAtTheDestination`.
