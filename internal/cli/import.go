@@ -29,6 +29,7 @@ func newImportFilesCommand() *cobra.Command {
 		Args: cobra.MinimumNArgs(1),
 	}
 	options := addImportFlags(cmd)
+	cmd.Flags().BoolVar(&options.IsChecksumOptional, "without-checksum", false, "load files that were saved with 'rdbchecksum no', whose values cannot be checked")
 	replacesKeys := cmd.Flags().Bool("replace", false, "overwrite keys that exist; without it, such a key ends the import")
 	return bindClusterAction(cmd, func(cmd *cobra.Command, client *admin.Client, paths []string) error {
 		return runImportAction(cmd, options, "imported", func() (importer.Summary, error) {

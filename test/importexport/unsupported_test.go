@@ -61,3 +61,19 @@ func TestRejectedCommandsAreSkippedAndRepaired(t *testing.T) {
 	require.Equal(t, []any{"2", "3"}, live.destination.MGet(t.Context(), "{a}name", "{a}count").Val())
 	require.Equal(t, "old", live.destination.Get(t.Context(), "{b}name").Val())
 }
+
+func TestFileWithoutAChecksumIsRefusedByDefault(t *testing.T) {
+	t.Parallel()
+	source, cluster, path := startScriptedSource(t), clustertest.Start(t, clustertest.Options{}), filepath.Join(t.TempDir(), "dump.rdb")
+	source.setKey("key", "value", 0)
+	source.runLocked(func() {
+		snapshot := source.encodeSnapshot()
+		clear(snapshot[len(snapshot)-8:])
+		require.NoError(t, os.WriteFile(path, snapshot, 0o600))
+	})
+	clustertest.RequireFailure(t, "--without-checksum", "import", "files", "--seed", cluster.GetSeed(), path)
+	client := cluster.NewClient()
+	require.Zero(t, client.Exists(t.Context(), "key").Val())
+	cluster.RunCLI("import", "files", "--without-checksum", path)
+	require.Equal(t, "value", client.Get(t.Context(), "key").Val())
+}

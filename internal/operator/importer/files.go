@@ -3,6 +3,7 @@ package importer
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"sync/atomic"
 
@@ -38,10 +39,13 @@ func ImportFiles(ctx context.Context, client *admin.Client, paths []string, repl
 			return Summary{}, err
 		}
 		defer file.Close()
+		file.requiresChecksum = !options.IsChecksumOptional
 		files = append(files, file)
 	}
 	err = runConcurrently(ctx, files, maxConcurrentFiles, func(ctx context.Context, file *snapshotFile) error { return file.check(ctx, false) })
-	if err != nil {
+	if errors.Is(err, rdb.ErrNoChecksum) {
+		return Summary{}, fmt.Errorf("%w; save it with 'rdbchecksum yes', or use --without-checksum", err)
+	} else if err != nil {
 		return Summary{}, err
 	} else if err := reporter.checkSkipped(); err != nil {
 		return Summary{}, err

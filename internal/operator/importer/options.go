@@ -14,6 +14,8 @@ import (
 type Options struct {
 	// SkipsUnsupported continues after a Finding with IsSkipped.
 	SkipsUnsupported bool
+	// IsChecksumOptional lets ImportFiles load a file that was saved without a checksum.
+	IsChecksumOptional bool
 	// StallTimeout is how long requests are retried without any progress.
 	StallTimeout time.Duration
 	// OnProgress and OnFinding are required, and are not called concurrently.

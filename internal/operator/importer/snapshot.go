@@ -30,6 +30,8 @@ type snapshotFile struct {
 	reporter *reporter
 	// onProgress receives the fraction of the file that has been read. Its calls may be concurrent.
 	onProgress func(phase string, fraction float64)
+	// requiresChecksum is false for the snapshot of a live import, which ends with a comparison.
+	requiresChecksum bool
 
 	// check sets these.
 	digest   uint64
@@ -76,6 +78,7 @@ func (f *snapshotFile) check(ctx context.Context, defersExpiry bool) error {
 	f.sections = []*section{last}
 	var digest xxh3.Hasher
 	err := f.read(ctx, "checking", io.TeeReader(f.newReader(), &digest), new(atomic.Int64), rdb.FileVisitor{
+		RequiresChecksum: f.requiresChecksum,
 		VisitKey: func(entry rdb.Entry, value *rdb.Decoder) error {
 			last.slots.Add(slot.HashKey(entry.Key))
 			isLoaded, err := loader.loadValue(entry, value)

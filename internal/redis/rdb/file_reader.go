@@ -30,6 +30,9 @@ const (
 	portableScriptFieldName = "slotkv-lua"
 )
 
+// ErrNoChecksum is the result of FileVisitor.RequiresChecksum.
+var ErrNoChecksum = errors.New("the file has no checksum, so damaged values would go unnoticed")
+
 // Entry is a key of a file.
 type Entry struct {
 	Key []byte
@@ -48,6 +51,8 @@ type FileVisitor struct {
 	VisitStreamDatabase func(database int64)
 	// UsesReferences replaces each large string of a collection by a reference for MeasureResolved and WriteResolved.
 	UsesReferences bool
+	// RequiresChecksum makes ReadFile return ErrNoChecksum for a file without one.
+	RequiresChecksum bool
 	// SectionStart is the start that OpenSection got, if it has returned the source.
 	SectionStart int64
 }
@@ -124,6 +129,8 @@ func (r *fileReader) readTrailer() error {
 		return fmt.Errorf("the file is corrupt: its checksum is %016x, expected %016x", computed, stored)
 	} else if r.err == nil && r.fill(1) {
 		return errors.New("the file has data after its checksum; an append-only file cannot be imported")
+	} else if r.err == nil && stored == 0 && r.RequiresChecksum {
+		return ErrNoChecksum
 	}
 	return r.err
 }
