@@ -3,9 +3,12 @@
 package importexport
 
 import (
+	"fmt"
 	"os"
 	"testing"
+	"time"
 
+	"github.com/redis/go-redis/v9"
 	"github.com/stretchr/testify/require"
 
 	"github.com/slotkv/slotkv/internal/testutil/clustertest"
@@ -65,4 +68,31 @@ func TestFinishCopiesTheReadCounterOfAGroup(t *testing.T) {
 	groups, err := live.destination.XInfoGroups(t.Context(), "orders").Result()
 	require.NoError(t, err)
 	require.EqualValues(t, 1, groups[0].Lag)
+}
+
+func TestFinishCopiesTheDeliveriesThatTheSourceDoesNotReplicate(t *testing.T) {
+	t.Parallel()
+	ctx, source := t.Context(), startServer(t, t.TempDir())
+	live := startImport(t, clustertest.Start(t, clustertest.Options{}), source.address)
+	live.waitForLog("following")
+	for _, key := range []string{"orders", "trimmed"} {
+		for _, line := range []string{
+			"xadd %s 1-1 a 1", "xadd %s 2-1 a 2", "xgroup create %s billing 0", "xreadgroup group billing first streams %s >",
+			"xclaim %s billing first 0 1-1 2-1 idle 3600000 justid", "xreadgroup group billing first count 1 streams %s 0", "xreadgroup group billing idle streams %s 0",
+		} {
+			source.run(t, toArguments(fmt.Sprintf(line, key))...)
+		}
+	}
+	source.run(t, "xdel", "trimmed", "1-1")
+	live.waitForWrites(source.Client)
+	require.Contains(t, live.finish().Stderr, "found 1 differences")
+	live.requireFinish("--repair")
+	for _, key := range []string{"orders", "trimmed"} {
+		pending, err := live.destination.XPendingExt(ctx, &redis.XPendingExtArgs{Stream: key, Group: "billing", Start: "-", End: "+", Count: 10}).Result()
+		require.NoError(t, err)
+		require.Len(t, pending, 2)
+		require.Equal(t, []int64{2, 1}, []int64{pending[0].RetryCount, pending[1].RetryCount}, key)
+		require.Greater(t, pending[1].Idle-pending[0].Idle, 30*time.Minute, key)
+		require.Len(t, live.destination.XInfoConsumers(ctx, key, "billing").Val(), 2, key)
+	}
 }

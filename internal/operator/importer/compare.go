@@ -40,7 +40,7 @@ type comparer struct {
 	// differingKeys has the first maxRepairedKeyCount keys that differ.
 	differingKeys  [][]byte
 	differingSlots slot.Set
-	// counterUpdates copy the source's entries-read to the consumer groups that differ in nothing else.
+	// counterUpdates copy the source's entries-read, consumers and deliveries to the consumer groups that differ in nothing else.
 	counterUpdates []request
 }
 

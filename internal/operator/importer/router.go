@@ -47,7 +47,7 @@ type request struct {
 // newKeyRequest returns the command "name key args...".
 func newKeyRequest(name string, key []byte, args ...string) request {
 	r := newRequest(slot.HashKey(key), append(append(strings.Fields(name), string(key)), args...)...)
-	if r.wrapper, r.key = "READ", key; slices.Contains([]string{"DEL", "PEXPIREAT", "HPEXPIREAT", "XGROUP SETID"}, name) {
+	if r.wrapper, r.key = "READ", key; slices.Contains([]string{"DEL", "PEXPIREAT", "HPEXPIREAT", "XGROUP SETID", "XGROUP CREATECONSUMER", "XCLAIM"}, name) {
 		r.wrapper = "WRITE"
 	} else if strings.HasPrefix(name, "IMPORTSLOT ") {
 		r.wrapper = "LOAD"

@@ -2,7 +2,6 @@ package importer
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -10,7 +9,6 @@ import (
 
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/rdb"
-	"github.com/slotkv/slotkv/internal/redis/resp"
 	"github.com/slotkv/slotkv/internal/redis/stream"
 )
 
@@ -150,113 +148,4 @@ func invalidateReadCounts(commands [][][]byte) (extended [][][]byte) {
 		}
 	}
 	return extended
-}
-
-// compareStreams returns errDifferentValue if the entries, counters, group positions or owners of pending
-// entries differ. The source does not replicate every change of its consumers, delivery times and counts.
-func (c *comparer) compareStreams(ctx context.Context, key []byte) error {
-	pair, err := c.askBothSides(ctx, []request{newKeyRequest("XINFO STREAM", key), newKeyRequest("XINFO GROUPS", key)})
-	if rejection, isRejected := errors.AsType[*rejectionError](err); isRejected && rejection.reply == command.ErrNoSuchKey.Error() {
-		return errDifferentValue // The key may have expired.
-	} else if err != nil {
-		return err
-	}
-	groups := pair.source[1].Elements
-	hasSameGroups := slices.EqualFunc(groups, pair.destination[1].Elements, func(a, b resp.Value) bool {
-		return haveSameFields(a, b, "name", "pending", "last-delivered-id")
-	})
-	if !hasSameGroups || !haveSameFields(pair.source[0], pair.destination[0], "length", "last-generated-id", "max-deleted-entry-id", "entries-added") {
-		return errDifferentValue
-	}
-	err = c.compareIDPages(ctx, func(start, count string) request { return newKeyRequest("XRANGE", key, start, "+", "COUNT", count) })
-	for index := 0; index < len(groups) && err == nil; index++ {
-		name := string(findField(groups[index], "name").Bytes)
-		err = c.compareIDPages(ctx, func(start, count string) request { return newKeyRequest("XPENDING", key, name, start, "+", count) })
-	}
-	if err == nil {
-		c.queueCounterUpdates(key, groups, pair.destination[1].Elements)
-	}
-	return err
-}
-
-// queueCounterUpdates is for Redis 7.0 and 7.2, which replicate a group's position without its entries-read.
-func (c *comparer) queueCounterUpdates(key []byte, sourceGroups, destinationGroups []resp.Value) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	for index, group := range sourceGroups {
-		if haveSameFields(group, destinationGroups[index], "entries-read") {
-			continue
-		}
-		readCount := findField(group, "entries-read")
-		if readCount.Kind == resp.KindNull {
-			readCount.Integer = stream.Unknown
-		}
-		c.counterUpdates = append(c.counterUpdates, newKeyRequest("XGROUP SETID", key,
-			string(findField(group, "name").Bytes), string(findField(group, "last-delivered-id").Bytes), "ENTRIESREAD", formatInt(readCount.Integer)))
-	}
-}
-
-// sendCounterUpdates skips the streams that have expired since their comparison.
-func (c *comparer) sendCounterUpdates(ctx context.Context) error {
-	const missingKeyPrefix = "ERR The XGROUP subcommand requires the key to exist"
-	for updates := c.counterUpdates; ; {
-		replies, err := c.destination.doAll(ctx, updates)
-		if !isRejectedWith(err, missingKeyPrefix) {
-			return err
-		}
-		var remaining []request
-		for index, reply := range replies {
-			if text := string(reply.Bytes); text != "OK" && !strings.HasPrefix(text, missingKeyPrefix) {
-				remaining = append(remaining, updates[index])
-			}
-		}
-		updates = remaining
-	}
-}
-
-// compareIDPages compares lists of arrays by their first two elements, of which the first is an ID.
-func (c *comparer) compareIDPages(ctx context.Context, newPageRequest func(start, count string) request) error {
-	for start, pageLength := "-", pageElementCount; ; {
-		pair, err := c.askBothSides(ctx, []request{newPageRequest(start, formatInt(pageLength))})
-		if isReplyTooLarge(err) && pageLength > 1 {
-			pageLength /= 2
-			continue
-		} else if isRejectedWith(err, "NOGROUP") {
-			return errDifferentValue // The key may have expired.
-		} else if err != nil {
-			return err
-		}
-		page := pair.source[0].Elements
-		if !slices.EqualFunc(page, pair.destination[0].Elements, func(a, b resp.Value) bool {
-			return len(a.Elements) >= 2 && len(b.Elements) >= 2 && slices.EqualFunc(a.Elements[:2], b.Elements[:2], isSameReply)
-		}) {
-			return errDifferentValue
-		} else if len(page) < pageLength {
-			return nil
-		}
-		lastID, _ := stream.ParseID(page[len(page)-1].Elements[0].Bytes, 0)
-		nextID, exists := lastID.Increment()
-		if !exists {
-			return nil
-		}
-		start = string(nextID.AppendText(nil))
-	}
-}
-
-// findField returns the value of name in a reply that alternates names and values.
-func findField(reply resp.Value, name string) resp.Value {
-	for index := 0; index+1 < len(reply.Elements); index += 2 {
-		if string(reply.Elements[index].Bytes) == name {
-			return reply.Elements[index+1]
-		}
-	}
-	return resp.Value{}
-}
-
-func haveSameFields(first, second resp.Value, names ...string) bool {
-	return !slices.ContainsFunc(names, func(name string) bool { return !isSameReply(findField(first, name), findField(second, name)) })
-}
-
-func isSameReply(a, b resp.Value) bool {
-	return a.Kind == b.Kind && a.Integer == b.Integer && bytes.Equal(a.Bytes, b.Bytes) && slices.EqualFunc(a.Elements, b.Elements, isSameReply)
 }

@@ -247,7 +247,7 @@ func runImportLoad(c *Context) error {
 
 // runImportWrite handles WRITE key import-id command [argument ...]. It accepts only idempotent commands, because it has no position.
 func runImportWrite(c *Context) error {
-	return c.runUnderImportFence("del", "pexpireat", "hpexpireat", "xgroup|setid")
+	return c.runUnderImportFence("del", "pexpireat", "hpexpireat", "xgroup|setid", "xgroup|createconsumer", "xclaim")
 }
 
 func (c *Context) runUnderImportFence(allowedNames ...string) error {
