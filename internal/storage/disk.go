@@ -64,12 +64,11 @@ type disk struct {
 	level0Sublevels     atomic.Int32
 	compactionCount     atomic.Int32 // in progress
 	hasCompactionFailed atomic.Bool
-	// failedCompactionCount counts the compactions that have failed while no other ran, since the last success.
-	failedCompactionCount atomic.Int64
-	reserveBytes          atomic.Int64
-	ballast               *ballast.Files
-	policy                spacePolicy
-	isFull, lacksInodes   atomic.Bool
+	compactionFailures  compactionFailures
+	reserveBytes        atomic.Int64
+	ballast             *ballast.Files
+	policy              spacePolicy
+	isFull, lacksInodes atomic.Bool
 	// blockedWriteCount counts the writes that wait in retryWhileDiskFull.
 	blockedWriteCount atomic.Int32
 	// pinTimes maps the *diskVersion of each reader to the time.Time of its creation.

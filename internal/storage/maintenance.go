@@ -22,8 +22,6 @@ const (
 	// reclaimPartCount is the number of steps in which the whole store is
 	// compacted, which bounds the temporary disk space.
 	reclaimPartCount = 64
-	// maxFailedCompactionCount failures in a row show that a manual compaction will not start.
-	maxFailedCompactionCount = 5
 )
 
 // runSampler keeps the inputs of pacing and of IsDiskFull current.
@@ -172,10 +170,10 @@ func (s *Store) CompactDeletedData(ctx context.Context) {
 func (s *Store) compactPartUnlessStarved(ctx context.Context, part pebble.KeyRange) (isStarved bool) {
 	ctx, cancel := context.WithCancel(ctx)
 	var monitor sync.WaitGroup
-	s.disk.failedCompactionCount.Store(0)
+	s.disk.compactionFailures.resetCount()
 	monitor.Go(func() {
 		for !isStarved && clock.Sleep(ctx, busySampleInterval) == nil {
-			isStarved = s.disk.failedCompactionCount.Load() >= maxFailedCompactionCount
+			isStarved = s.disk.compactionFailures.isLooping()
 		}
 		cancel()
 	})

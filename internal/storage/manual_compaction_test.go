@@ -87,18 +87,45 @@ func (s *Store) compactAll(ctx context.Context, storedBytes int64) {
 	}
 }
 
+// smallCompactionsFS has no space for an output of a compaction above 8 KiB.
+type smallCompactionsFS struct {
+	vfs.FS
+	failureCount atomic.Int32
+}
+
+type smallOutputFile struct {
+	vfs.File
+	fs        *smallCompactionsFS
+	byteCount int
+}
+
+func (fs *smallCompactionsFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := fs.FS.Create(name, category)
+	if err == nil && category == compactionWriteCategory {
+		file = &smallOutputFile{File: file, fs: fs}
+	}
+	return file, err
+}
+
+func (f *smallOutputFile) Write(data []byte) (int, error) {
+	if f.byteCount += len(data); f.byteCount > 8<<10 {
+		f.fs.failureCount.Add(1)
+		return 0, syscall.ENOSPC
+	}
+	return f.File.Write(data)
+}
+
 func TestCompactionOfDeletedDataEndsWhileAnotherKeepsFailing(t *testing.T) {
 	t.Parallel()
-	var failureCount atomic.Int32
-	store := openTestStore(t, &compactionHookFS{vfs.NewMem(), func() error {
-		failureCount.Add(1)
-		return syscall.ENOSPC
-	}}, 4<<20)
-	for range level0CompactionSublevels + 2 {
-		putNumberedKeys(store, 4, 16, 1<<10)
+	fs := &smallCompactionsFS{FS: vfs.NewMem()}
+	store := openTestStore(t, fs, 4<<20)
+	// Pebble avoids the tables of a failed compaction for 30 s, so it takes many due compactions to exclude a manual one.
+	const slotCount = 64
+	for number := range slotCount * (level0CompactionSublevels/2 + 2) {
+		applyEntry(store, effects.AppendPut(nil, slot.ID(number%slotCount), makeNumberedKey(0), makeNumberedValue(number, 16<<10)))
 		require.NoError(t, store.Flush(t.Context()))
 	}
-	require.Eventually(t, func() bool { return failureCount.Load() > 1 }, testTimeout, pollInterval)
+	require.Eventually(t, func() bool { return fs.failureCount.Load() > 2 }, testTimeout, pollInterval)
 	applyEntry(store, effects.AppendDeleteRange(nil, 1, nil, nil))
 	ctx, cancel := context.WithTimeout(t.Context(), 3*testTimeout)
 	defer cancel()

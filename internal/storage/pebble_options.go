@@ -71,14 +71,14 @@ func (d *disk) makePebbleOptions(limits memoryLimits) *pebble.Options {
 		EventListener: &pebble.EventListener{
 			BackgroundError: d.handleBackgroundError,
 			TableIngested:   func(pebble.TableIngestInfo) { d.pointReader.Invalidate() },
-			CompactionBegin: func(pebble.CompactionInfo) { d.compactionCount.Add(1) },
+			CompactionBegin: func(info pebble.CompactionInfo) {
+				d.compactionCount.Add(1)
+				d.compactionFailures.recordBegin(info.JobID)
+			},
 			CompactionEnd: func(info pebble.CompactionInfo) {
 				d.hasCompacted.Store(true)
-				if runningCount := d.compactionCount.Add(-1); info.Err == nil {
-					d.failedCompactionCount.Store(0)
-				} else if runningCount == 0 {
-					d.failedCompactionCount.Add(1)
-				}
+				d.compactionCount.Add(-1)
+				d.compactionFailures.recordEnd(info.JobID, info.Err)
 			},
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
 				d.handleBackgroundError(fmt.Errorf("%w: %w", ErrCorruption, info.Details))

@@ -6,7 +6,7 @@
 A checkpoint excises the slots that it empties, but only large ranges, and this restore's ranges were emptied by several checkpoints.
 
 **Fix.** Before that compaction, the store excises all ranges of empty slots that fill a table. That needs no space, and cancels the compactions that overlap them.
-That does not cover scattered slots, or a slot that keeps its fence. So the wait also ends after five compactions in a row have failed while no other ran.
+That does not cover scattered slots, or a slot that keeps its fence. So the wait also ends after five compactions in a row have failed, unless a running one has outlasted them.
 The restore then loads, or fails after `--stall-timeout` with the error of a full disk.
 
 **Test.** `TestSlotsThatSeveralCheckpointsHaveEmptiedAreFreedWithoutACompaction` and `TestCompactionOfDeletedDataEndsWhileAnotherKeepsFailing`.
