@@ -7,7 +7,7 @@ An independent checker, who wrote none of the changes, read every change to an e
 | Test | What it had lost | Result |
 | --- | --- | --- |
 | Simulation, a router's outcomes | A write whose reply was lost on a half-closed connection could take effect at any later time. | Restored: it must precede the close. |
-| Simulation, the archive | Any time could be inexact. | Restored for schedules without spares in which no process ends. **Weaker** in the others, where a clock may be unconfirmed for an unchecked time. |
+| Simulation, the archive | Any time could be inexact. | Restored: in every schedule, each inexact range needs a leader that logged an unconfirmed clock in it, and must end within 5 s of the faults. None of 230 schedules had such a range. A mutant adds one. |
 | Mutant "a retiring leader stays in its group" | It moved to the joint change, and left the single change of an upgrade without a mutant. | Restored in the Raft core. |
 | `TestLargeWritesWaitWhileTheirQueueAdvances` | Its replacement passes if one of 48 writes succeeds. | `TestQueueOfLargeWritesSucceedsWithinALongTimeout` requires all. The old timeout of 500 ms required the bug. |
 | `TestNodesCheckTheUsersOfARouterWithoutCredentials` | The removed users sent no command. | Restored: each is refused or unanswered, and changes nothing. |

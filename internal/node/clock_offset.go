@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -163,9 +164,12 @@ func (m *clockMonitor) synchronizeBeforeOpen(members []string) {
 }
 
 // confirmBeforeLeading usually spares the archive an inexact interval, because a majority of the shard has just answered.
-func (m *clockMonitor) confirmBeforeLeading() {
+func (m *clockMonitor) confirmBeforeLeading(logger *slog.Logger) {
 	if !m.physical.IsConfirmed() {
 		m.synchronizeWithPeers(context.Background(), m.listNodes(), maxRoundTrip)
+	}
+	if !m.physical.IsConfirmed() {
+		logger.Warn("leading with a clock that no majority has confirmed")
 	}
 }
 

@@ -80,7 +80,7 @@ func (h *shardHost) OpenShard(group string, assignment api.Assignment) (controll
 
 		ScriptTimeLimit: h.scriptTimeLimit,
 		PhysicalClock:   h.clocks.physical,
-		ConfirmClock:    h.clocks.confirmBeforeLeading,
+		ConfirmClock:    func() { h.clocks.confirmBeforeLeading(logger) },
 
 		LocateOwner:      h.view.LocatePeer,
 		OnIsolation:      h.view.ObserveIsolation,

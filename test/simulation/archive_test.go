@@ -18,17 +18,20 @@ import (
 const (
 	archiveDirectory = "archive"
 	// maxLogicalLead bounds how far commit timestamps are ahead of the clock, which all simulated processes share.
-	maxLogicalLead     = 100 * time.Microsecond
-	restoredTimeCount  = 4
-	maxScriptLoadCount = 8
+	maxLogicalLead = 100 * time.Microsecond
+	// maxConfirmationDelay covers a failed probe of the clocks and the next one.
+	maxConfirmationDelay = 5 * time.Second
+	restoredTimeCount    = 4
+	maxScriptLoadCount   = 8
 	// maxRestoredBytes ends the restores of a schedule. Each byte allocates several hundred, and there is no collector.
 	maxRestoredBytes = 1 << 20
 
-	pointInTimeEvent  = "an archive is restored to a time during the faults"
-	archiveGapEvent   = "an archive has a gap"
-	backlogLimitEvent = "the log that the archive lacks exceeds its limit, and may be discarded"
-	prunedEvent       = "an archive is pruned"
-	wrongArchive      = "the archive"
+	pointInTimeEvent        = "an archive is restored to a time during the faults"
+	archiveGapEvent         = "an archive has a gap"
+	backlogLimitEvent       = "the log that the archive lacks exceeds its limit, and may be discarded"
+	unconfirmedClockMessage = "leading with a clock that no majority has confirmed"
+	prunedEvent             = "an archive is pruned"
+	wrongArchive            = "the archive"
 )
 
 var (
@@ -127,6 +130,10 @@ func init() {
 			{"the check of a replay requires ordered scripts", "archive", wrongArchive, []edit{
 				{"node/archive/reader.go", "if group.Slot == storage.ScriptSlot {", "if false {"},
 			}},
+			{"a pause of the log makes its times inexact", "archive", wrongArchive, []edit{
+				{"shard/sequencer.go", "\treading := clock.ReadPhysicalState()\n", "\treading := clock.ReadPhysicalState()\n" +
+					"\treading.IsConfirmed = reading.IsConfirmed && reading.Time.GetDurationSince(q.lastTimestamp) < time.Second\n"},
+			}},
 			{"pruning deletes the log between a base and the horizon", "pruned archive", wrongArchive, []edit{
 				{"node/changelog/prune.go", "!isListed || needed.After < after", "!isListed && after == 0"},
 			}},
@@ -223,13 +230,30 @@ func (a *archiveOperator) stopArchive() {
 	}
 	logged := a.restorable
 	a.restorable, _ = backup.ListRestorableTimes(context.Background(), backup.Options{Directory: archiveDirectory})
-	mayBeInexact := a.hasEndedProcess || a.hasFeature("spares")
-	if !mayBeInexact && !slices.EqualFunc(logged, a.restorable, func(x, y api.TimeRange) bool { return x.First.Equal(y.First) }) {
-		a.fail("%s has the exact times %v without a restart, expected %v", wrongArchive, a.restorable, logged)
+	for _, r := range logged {
+		a.checkInexactTimes(r, stoppedAt)
 	}
 	last := &a.restorable[len(a.restorable)-1]
 	if last.First.Before(stoppedAt) {
 		last.Last = stoppedAt
+	}
+}
+
+// checkInexactTimes requires each part of logged that a.restorable lacks to have a leader term with an unconfirmed clock, and to
+// end soon after healthyAt. The term may precede a part that pruning or a gap has shortened.
+func (a *archiveOperator) checkInexactTimes(logged api.TimeRange, healthyAt time.Time) {
+	first := logged.First
+	for _, exact := range a.restorable {
+		if exact.Last.Before(first) || first.After(logged.Last) {
+			continue
+		}
+		isExplained := slices.ContainsFunc(a.unconfirmedTermStarts, func(start time.Time) bool {
+			return start.Before(exact.First) && (first.Equal(logged.First) || start.Add(maxConfirmationDelay).After(first))
+		})
+		if exact.First.After(first) && (!isExplained || exact.First.After(healthyAt.Add(maxConfirmationDelay))) {
+			a.fail("%s has inexact times from %v to %v; leaders with an unconfirmed clock started at %v", wrongArchive, first, exact.First, a.unconfirmedTermStarts)
+		}
+		first = exact.Last.Add(time.Microsecond)
 	}
 }
 

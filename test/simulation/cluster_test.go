@@ -41,8 +41,8 @@ type cluster struct {
 	lastLeader *member
 	lastSlot   slot.ID
 	events     map[string]bool
-	// hasEndedProcess is set once any process has exited or been killed.
-	hasEndedProcess bool
+	// unconfirmedTermStarts are the times at which a node began to lead with an unconfirmed clock.
+	unconfirmedTermStarts []time.Time
 	// phase, if set, is a part of each failure.
 	phase string
 }
@@ -170,7 +170,6 @@ func (c *cluster) supervise(m *member) {
 		m.terminate = terminate
 		<-process.Ended
 		c.Logf("%s has ended: %v", m.Name, process.Err)
-		c.hasEndedProcess = true
 		if process.Err != nil {
 			c.recordEvent("a process fails")
 			// A replica that needs a table which its peers have deleted restarts, and gets a snapshot.
@@ -263,6 +262,9 @@ func (h traceHandler) Handle(_ context.Context, record slog.Record) error {
 	}
 	if record.Message == snapshotEvent || record.Message == spoolEvent || record.Message == backlogLimitEvent {
 		h.cluster.recordEvent(record.Message)
+	}
+	if record.Message == unconfirmedClockMessage {
+		h.cluster.unconfirmedTermStarts = append(h.cluster.unconfirmedTermStarts, time.Now())
 	}
 	if record.Message == electionMessage && len(routers) > 0 && h.member.shard != noShard {
 		h.cluster.leaders[h.member.shard] = h.member
