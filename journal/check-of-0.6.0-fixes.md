@@ -9,7 +9,7 @@ Testers who had written none of the code read the changes and ran real processes
 | The operator's tools | 7, among them three losses | 419 of 422 restored times matched a model; the three others fit one of the finds. Three rolling upgrades lost none of 19,807 writes. |
 | Messages and access | 11, 8 of them in the new message log | 108,254 messages through 52 faults had no gap, duplicate or inversion. Roles held through 6,000 logins and reloads. |
 | Joint changes, stores and rollbacks | 2 regressions, both outages | About 230 moves, 184 of them interrupted in the joint state, lost no write. 110 migrations completed under 58 faults. |
-| The fixes of those finds | 2 repeated writes on a saturated link; the [fix that caused one](bugs/requests/queued-replies-apply-writes-twice.md) was undone | 336,721 commands under 21 faults left no stale cache entry. 25 cuts were consistent. 27 of 28 restores after `force-recovery` matched; the other, untraced, seemed to lack a write that the recovery had discarded. |
+| The fixes of those finds | 2 repeated writes on a saturated link; the [fix that caused one](bugs/requests/queued-replies-apply-writes-twice.md) was undone | 336,721 commands under 21 faults left no stale cache entry. 25 cuts were consistent. 27 of 28 restores after `force-recovery` matched; the other seemed to lack a write that the recovery had discarded, and [was not reproduced](bugs/backup/restore-after-forced-recovery-differs.md). |
 
 The main job ran at 77499a4e: `test/fullsize/cutovers_and_kills.py --players 800 --kill-interval 10`, which is 238 MB at 3,000 operations a second through a router.
 It had 100 cutovers, 9 cancels and 8 killed leaders. No operation failed, was wrong or took over 177 ms, and the replicas agreed.
