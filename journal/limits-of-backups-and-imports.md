@@ -1,6 +1,6 @@
 # Limits of backups and imports that no change removes
 
-Each has two situations that the program cannot tell apart, and that need different answers.
+Each follows from two situations that the program cannot tell apart, or from two promises that exclude each other.
 
 | Limit | Counterexample | What the product does |
 | --- | --- | --- |
@@ -13,4 +13,5 @@ Each has two situations that the program cannot tell apart, and that need differ
 | Separate quotas on one file system count as shared space. | Two directories report the same file system and the same free bytes, with equal quotas or with none. | The restore is refused before any change, and `--slots` restores one shard at a time. |
 | An outage of the archive leaves a gap. | A full disk must either discard the log that the archive lacks, or refuse writes. After `force-recovery` that log is lost. | The gap is counted, and its times are refused. |
 
-A step of most clocks by under 5 s is not in this class: the nodes can see it. Marking it would make every correction by a time service inexact, and after a step back all times since the previous one.
+The nodes can see a step of most clocks by under 5 s, but not whether the clocks were right before it or after it. After a step back they show some times twice, and a restore returns the state at the first.
+Refusing every time that such a step puts in doubt would refuse all since the previous step, at each correction by a time service.
