@@ -12,10 +12,6 @@ import (
 // anyShard stands for the shards of a task in the pipelineTimer.
 const anyShard = ^api.ShardID(0)
 
-// timeoutGraceDivisor gives the time that a request has left after it has waited for the timeout of an earlier one, as PUBLISH does.
-// By default that is 150 ms, so its answer still precedes a client's timeout of 2 s.
-const timeoutGraceDivisor = 12
-
 func isTimeout(err outcome.Error) bool {
 	return err.Cause == outcome.Timeout || err.Cause == outcome.NoAnswer
 }
@@ -46,33 +42,32 @@ func (c *connection) selectTimeout(id slot.ID) time.Duration {
 	return c.timer.selectTimeout(shard, c.work.now, c.router.config.RequestTimeout)
 }
 
-// computeBatchDeadline restarts the timeout of a request that has waited for its client, for memory or for a long predecessor.
 func (c *connection) computeBatchDeadline(first *entry) time.Time {
-	w, deadline := c.work, first.Request.deadline
-	if first.Request.arrival.Before(w.resumedAt) {
-		deadline = w.resumedAt.Add(c.selectTimeout(first.Slot))
+	w, r := c.work, &first.Request
+	in := c.newDeadlineInput(r.arrival, r.deadline.Sub(r.arrival))
+	in.answeredCount, in.followsTimeout = w.answeredCount-r.answeredCountAtArrival, r.arrival.Before(w.timedOutAt)
+	if r.arrival.Before(w.resumedAt) {
+		in.resumedAt, in.resumedTimeout = w.resumedAt, c.selectTimeout(first.Slot)
 	}
-	timeout := c.router.config.RequestTimeout
-	if r := &first.Request; r.deadline.After(r.arrival) {
-		credit := time.Duration(w.answeredCount-r.answeredCountAtArrival) * creditPerCommand
-		deadline = creditProgress(deadline, r.arrival, w.now, credit, timeout)
-	}
-	if arrival := first.Request.arrival; arrival.Before(w.timedOutAt) && deadline.After(arrival) {
-		deadline = deadline.Add(timeout / timeoutGraceDivisor)
-	}
-	return w.now.Add(c.limitTimeout(deadline.Sub(w.now)))
+	return computeDeadline(&in)
 }
 
-// limitTimeout applies the clientDeadline to a call that starts now.
-func (c *connection) limitTimeout(remaining time.Duration) time.Duration {
-	w, quarterCount := c.work, deadlineQuarters
-	if w.now.Equal(c.clientDeadline.start) || !c.detectLibrary().Has(compat.HasPipelineTimeout) {
-		return remaining
+// selectTaskTimeout returns the timeout of each call of a task that starts now.
+func (c *connection) selectTaskTimeout() time.Duration {
+	now := c.work.now
+	in := c.newDeadlineInput(now, c.timer.selectTimeout(anyShard, now, c.router.config.RequestTimeout))
+	return computeDeadline(&in).Sub(now)
+}
+
+func (c *connection) newDeadlineInput(arrival time.Time, timeout time.Duration) deadlineInput {
+	in := deadlineInput{now: c.work.now, requestTimeout: c.router.config.RequestTimeout, arrival: arrival, timeout: timeout, client: c.clientDeadline}
+	if !in.now.Equal(c.clientDeadline.start) && c.detectLibrary().Has(compat.HasPipelineTimeout) {
+		in.clientQuarterCount = deadlineQuarters
+		if compat.HasShortPipelineTimeout(c.identity.LibraryVersion.Load()) {
+			in.clientQuarterCount = shortDeadlineQuarters
+		}
 	}
-	if compat.HasShortPipelineTimeout(c.identity.LibraryVersion.Load()) {
-		quarterCount = shortDeadlineQuarters
-	}
-	return c.clientDeadline.limitTimeout(remaining, w.now, c.router.config.RequestTimeout, quarterCount)
+	return in
 }
 
 // computeTaskDeadline returns the deadline of the next call of the connection's task, on whose goroutine it runs.

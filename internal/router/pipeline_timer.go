@@ -75,13 +75,6 @@ func (t *pipelineTimer) renewTimeout(shard api.ShardID, now time.Time, hasLeader
 	}
 }
 
-// creditProgress returns the deadline of a request whose timeout a stall has reduced, and whose predecessors have since earned credit
-// by their answers. The request gets no more than its whole timeout, and its batch no more than what is left after any stall.
-func creditProgress(deadline, arrival, now time.Time, credit, timeout time.Duration) time.Time {
-	extension := min(credit, arrival.Add(timeout).Sub(deadline), now.Add(timeout/minTimeoutDivisor).Sub(deadline))
-	return deadline.Add(max(extension, 0))
-}
-
 // endPipeline follows the dispatch of all input that has arrived.
 func (t *pipelineTimer) endPipeline() { *t = pipelineTimer{creditedOffset: t.creditedOffset} }
 

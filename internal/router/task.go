@@ -33,7 +33,7 @@ func (c *connection) startTask(args [][]byte, run func(ctx context.Context, args
 	t := &task{cancel: cancel, inputBytes: 2 * measureArguments(args)}
 	c.work.task, args = t, cloneArguments(args)
 	c.work.inputMemory.Grow(t.inputBytes)
-	c.taskTimeout = c.limitTimeout(c.timer.selectTimeout(anyShard, c.work.now, c.router.config.RequestTimeout))
+	c.taskTimeout = c.selectTaskTimeout()
 	t.run = func() {
 		defer cancel()
 		t.finish = run(ctx, args)
