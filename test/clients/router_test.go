@@ -27,6 +27,7 @@ import (
 var (
 	routerFaultCount = flag.Int("router-faults", 5, "leader faults in the test of a router, each of which follows two cutovers")
 	routerTimeout    = flag.String("router-timeout", "30s", "--request-timeout of that router; the default asserts no timing")
+	clientTimeout    = flag.Duration("client-timeout", 0, "the timeout of that router's clients; 0 keeps each library's default")
 )
 
 const (
@@ -36,7 +37,7 @@ const (
 	pooledCallerCount = 4
 )
 
-// routedClient is one library on default options. It runs these operations, and returns their results as text:
+// routedClient is one library on default options, except for clientTimeout. It runs these operations, and returns their results as text:
 //
 //   - increment: INCR of its own counter.
 //   - pipeline: LLEN, RPUSH, LLEN and RPUSH of its own list, without waiting for a reply.
@@ -159,6 +160,7 @@ func startRoutedClients(t *testing.T, address, authorityFile string) (clients []
 			case "go-redis":
 				client := redis.NewUniversalClient(&redis.UniversalOptions{
 					Addrs: []string{address}, IsClusterMode: mode == "cluster", TLSConfig: credentials.TLS,
+					ReadTimeout: *clientTimeout, WriteTimeout: *clientTimeout,
 				})
 				t.Cleanup(func() { client.Close() })
 				bindKeys = func(ownTag, sharedTag string) func(string) string {
@@ -166,7 +168,7 @@ func startRoutedClients(t *testing.T, address, authorityFile string) (clients []
 				}
 			case "valkey-go":
 				client, err := valkey.NewClient(valkey.ClientOption{
-					InitAddress: []string{address}, ForceSingleClient: mode != "cluster", TLSConfig: credentials.TLS,
+					InitAddress: []string{address}, ForceSingleClient: mode != "cluster", TLSConfig: credentials.TLS, ConnWriteTimeout: *clientTimeout,
 				})
 				require.NoError(t, err)
 				t.Cleanup(client.Close)
@@ -175,7 +177,8 @@ func startRoutedClients(t *testing.T, address, authorityFile string) (clients []
 				}
 			default:
 				callerCount, bindKeys = 1, func(ownTag, sharedTag string) func(string) string {
-					d := startProcessDriver(t, programs[library][0], append(programs[library][1:], mode, address, ownTag, sharedTag, authorityFile)...)
+					args := []string{mode, address, ownTag, sharedTag, authorityFile, fmt.Sprint(clientTimeout.Seconds())}
+					d := startProcessDriver(t, programs[library][0], append(programs[library][1:], args...)...)
 					t.Cleanup(func() { _ = d.process.Wait() }) // The end of the test's context has killed it.
 					return func(name string) string { return d.exchangeLine(name) }
 				}

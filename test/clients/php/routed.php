@@ -1,20 +1,20 @@
 <?php
 
-// Usage: php routed.php standalone|cluster HOST:PORT OWN_TAG SHARED_TAG CA_FILE
+// Usage: php routed.php standalone|cluster HOST:PORT OWN_TAG SHARED_TAG CA_FILE TIMEOUT_SECONDS
 //
 // Runs the operations of router_test.go with phpredis, as node/routed.js does.
 
 declare(strict_types=1);
 
-[, $mode, $address, $ownTag, $sharedTag, $authorityFile] = $argv;
+[, $mode, $address, $ownTag, $sharedTag, $authorityFile, $timeoutSeconds] = $argv;
 $tls = $authorityFile === "" ? null : ["cafile" => $authorityFile];
 [$host, $port] = explode(":", $address);
 [$list, $balance] = ["{$ownTag}list", "{$sharedTag}balance"];
 if ($mode === "cluster") {
-    $client = new RedisCluster(null, [$address], 0, 0, false, null, $tls);
+    $client = new RedisCluster(null, [$address], 0, (float) $timeoutSeconds, false, null, $tls);
 } else {
     $client = new Redis();
-    $client->connect($tls ? "tls://$host" : $host, (int) $port, 0, null, 0, 0, $tls ? ["stream" => $tls] : []);
+    $client->connect($tls ? "tls://$host" : $host, (int) $port, 0, null, 0, (float) $timeoutSeconds, $tls ? ["stream" => $tls] : []);
 }
 while (($line = fgets(STDIN)) !== false) {
     try {

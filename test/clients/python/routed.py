@@ -1,4 +1,4 @@
-"""Usage: python routed.py standalone|cluster HOST:PORT OWN_TAG SHARED_TAG CA_FILE
+"""Usage: python routed.py standalone|cluster HOST:PORT OWN_TAG SHARED_TAG CA_FILE TIMEOUT_SECONDS
 
 Runs the operations of router_test.go with redis-py, as node/routed.js does.
 """
@@ -29,9 +29,10 @@ def run_operation(client: Redis | RedisCluster, name: str, own_tag: str, shared_
 
 
 def main() -> None:
-    mode, address, own_tag, shared_tag, authority_file = sys.argv[1:]
+    mode, address, own_tag, shared_tag, authority_file, timeout_seconds = sys.argv[1:]
     url = f"rediss://{address}?ssl_ca_certs={authority_file}" if authority_file else f"redis://{address}"
-    client = RedisCluster.from_url(url) if mode == "cluster" else Redis.from_url(url)
+    options: dict[str, Any] = {"socket_timeout": float(timeout_seconds)} if float(timeout_seconds) else {}
+    client = RedisCluster.from_url(url, **options) if mode == "cluster" else Redis.from_url(url, **options)
     for line in sys.stdin:
         try:
             print(run_operation(client, line.strip(), own_tag, shared_tag), flush=True)
