@@ -2,6 +2,8 @@ package server
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -42,6 +44,7 @@ func (s *testStream) measureReplyEnds(chunkDuration time.Duration) map[uint64]ti
 		if frame := s.receiveFrame(); frame.Type == wire.FrameData {
 			require.NoError(s.t, data.Decode(frame.Body))
 			require.False(s.t, data.IsAborted)
+			s.sendFrame(&wire.Credit{CallID: data.CallID, ByteCount: len(data.Chunk)})
 			time.Sleep(chunkDuration * time.Duration(len(data.Chunk)) / wire.MaxChunkBytes)
 		}
 		for callID, reply := range s.replies {
@@ -101,19 +104,23 @@ func TestPipelineEndsBeforeACommandWhoseReplyWouldQueue(t *testing.T) {
 }
 
 func TestQueuedRepliesOfReadsFollowEachOtherAndDelayNoWrite(t *testing.T) {
-	stream, _ := openStreamWithLargeValues(t)
-	for index := 1; index < queuedReplyCount; index++ {
-		stream.sendRequest(wire.Request{}, fmt.Sprint("GET {b}", index))
+	for name, test := range map[string]struct {
+		read  string
+		count int
+	}{"buffered": {"GET {b}1", queuedReplyCount}, "streamed": {"GET {b}streamed", queuedReplyCount / 3}} {
+		t.Run(name, func(t *testing.T) {
+			stream, client := openStreamWithLargeValues(t)
+			client.requireExchange("SETRANGE {b}streamed 1999999 v", ":2000000")
+			for range test.count {
+				stream.sendRequest(wire.Request{}, test.read)
+			}
+			write := stream.sendWriteWithTimeout(wire.ModePipeline, "GETDEL {b}0")
+			ends := stream.measureReplyEnds(slowChunkDuration)
+			require.Less(t, ends[write], 500*time.Millisecond)
+			sortedEnds := slices.Sorted(maps.Values(ends))
+			require.Less(t, sortedEnds[test.count/3], sortedEnds[test.count]*2/3)
+		})
 	}
-	write := stream.sendWriteWithTimeout(wire.ModePipeline, "GETDEL {b}0")
-	ends, earlyCount := stream.measureReplyEnds(slowChunkDuration), 0
-	require.Less(t, ends[write], 500*time.Millisecond)
-	for _, end := range ends {
-		if end < 1500*time.Millisecond {
-			earlyCount++
-		}
-	}
-	require.Greater(t, earlyCount, queuedReplyCount/3)
 }
 
 // slowStream needs a second for each part but its first.

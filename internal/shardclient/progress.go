@@ -71,12 +71,13 @@ func (x *exchange) recordProgress(kind progressKind, now time.Time) {
 		return
 	}
 	// The wait behind other replies does not extend the deadline of a write, which checkDeadline never ends while its reply arrives.
-	isWriteReply := kind.followsReply() && call.retry.IsWrite
-	if isWriteReply && x.stream.lastChunkAt.After(call.work.lastAt) {
+	// Nor does it extend that of a client's read, whose delay would make the client resend the writes of its pipeline.
+	hasClientDeadline := kind.followsReply() && (call.retry.IsWrite || call.Request.Mode.RunsClientCommands())
+	if hasClientDeadline && kind == downloadProgress && x.stream.lastChunkAt.After(call.work.lastAt) {
 		call.work.lastAt = x.stream.lastChunkAt
 	}
 	extension := call.work.recordProgress(kind, now, selectLongWorkDuration(x.stream.shard.client.config.RequestTimeout))
-	if extension == progressTimeout || extension > 0 && !isWriteReply {
+	if extension == progressTimeout || extension > 0 && !hasClientDeadline {
 		call.extendDeadline(now.Add(extension))
 	}
 	call.Result.WorkDuration = call.work.duration

@@ -73,3 +73,24 @@ func TestRepeatedUploadsDoNotExtendTheDeadline(t *testing.T) {
 		f.requireError(outcome.NotExecuted, f.startRequest(newRequest("INCR "+strings.Repeat("k", 4*wire.MaxChunkBytes))))
 	})
 }
+
+func TestReadBehindOtherRepliesEndsAtItsDeadline(t *testing.T) {
+	runFixture(t, Config{}, func(f *fixture) {
+		const callCount, chunkCount, chunkInterval = 4, 30, 20 * time.Millisecond
+		var results []<-chan timedResult
+		for callIndex := range callCount {
+			var offsets []time.Duration
+			for index := range chunkCount {
+				offsets = append(offsets, time.Duration((index+1)*callCount+callIndex)*chunkInterval)
+			}
+			sendSlowReply(f, 0, offsets...)
+			request := newRequest("GET a")
+			request.AllowsFollower = false
+			results = append(results, f.startRequest(request))
+		}
+		for _, result := range results {
+			require.Equal(f, outcome.Timeout, (<-result).Err.Cause)
+		}
+		time.Sleep(DefaultTimeout) // The node sends the remaining chunks.
+	})
+}

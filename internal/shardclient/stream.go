@@ -87,7 +87,7 @@ func (s *shardClient) sendAttempt(call *Call, st *stream, now time.Time) {
 		// A command that starts just before it is given up runs in vain, and behind a long queue every command would.
 		remaining := call.deadline.Sub(now) - call.fenceMargin
 		request.Timeout = remaining
-		if r.Mode.IsPipeline() || r.Mode == wire.ModeTransaction {
+		if r.Mode.RunsClientCommands() {
 			request.Timeout -= min(remaining/2, startMargin)
 		}
 	}

@@ -74,8 +74,7 @@ func (w *replyWindow) recordTransfer(share *replyShare, duration time.Duration) 
 
 // CheckReply implements Origin. A command that has run for long is exempt, because its work would be lost.
 func (c *call) CheckReply(output *resp.Writer) error {
-	if !isChunked(output) || c.request.ID.Sequence == 0 || c.request.Timeout == 0 ||
-		c.request.Mode != wire.ModePipeline && c.request.Mode != wire.ModeTransaction {
+	if !isChunked(output) || c.request.ID.Sequence == 0 || c.request.Timeout == 0 || !c.request.Mode.RunsClientCommands() {
 		return nil
 	}
 	st, share := c.stream, &c.getTransfer().replyShare

@@ -299,7 +299,9 @@ func (st *stream) resumeSenders() {
 	}
 	read := st.blockedSenders[0]
 	if st.readTurnCount++; st.readTurnCount%roundRobinInterval != 0 {
-		read = slices.MinFunc(st.blockedSenders, func(a, b *call) int { return cmp.Compare(a.transfer.unsentBytes, b.transfer.unsentBytes) })
+		read = slices.MinFunc(st.blockedSenders, func(a, b *call) int {
+			return cmp.Or(cmp.Compare(a.transfer.unsentBytes, b.transfer.unsentBytes), cmp.Compare(a.request.CallID, b.request.CallID))
+		})
 	}
 	st.unblockSender(read)
 	read.signalLocked()

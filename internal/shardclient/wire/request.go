@@ -59,6 +59,9 @@ const (
 // IsPipeline reports whether each command of the mode has its own result.
 func (m Mode) IsPipeline() bool { return m == ModePipeline || m == ModeMixedPipeline }
 
+// RunsClientCommands reports whether the mode is a pipeline or a transaction.
+func (m Mode) RunsClientCommands() bool { return m.IsPipeline() || m == ModeTransaction }
+
 // AppendTransactionHeader precedes the commandCount commands of a transaction in ModeMixedPipeline.
 func AppendTransactionHeader(payload []byte, commandCount int) []byte {
 	return AppendCommand(payload, "MULTI", strconv.Itoa(commandCount))
