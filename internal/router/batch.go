@@ -95,6 +95,7 @@ func (c *connection) submitBatch(first *entry) {
 		request.Watches = r.watches.listWatches()
 	}
 	request.IsContinued, request.IsDeterministic = r.isContinued, r.isDeterministic && b.entryCount == 1
+	request.ScriptCopies = c.listScriptCopies(first, b.entryCount)
 	request.ForwardsOutbox = !c.router.forwarder.replacesOutboxes.Load()
 	b.memory.Budget, w.batches = &c.router.memory, append(w.batches, b)
 	c.router.shards.Submit(&b.call)
@@ -278,6 +279,7 @@ func (c *connection) applyResult(b *batch) {
 
 // observeReply follows the result of a request that a shard has run.
 func (c *connection) observeReply(e *entry, detail []byte) {
+	c.router.scripts.removeRefusedCopies(&e.Request)
 	switch r := &e.Request; {
 	case r.mode == wire.ModeWatch:
 		r.watches.recordToken(r.payload, detail)

@@ -3,13 +3,14 @@ package router
 import (
 	"context"
 
+	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/server/admin"
 	"github.com/slotkv/slotkv/internal/shardclient/wire"
 )
 
 func init() {
-	wait, inspection := commandEntry{handler: routeCommand, isExclusive: true}, newKeyspaceCommand(runSlotInspection)
+	wait, inspection := commandEntry{handler: handleWait, isExclusive: true}, newKeyspaceCommand(runSlotInspection)
 	registerCommands(map[string]commandEntry{
 		"wait": wait, "waitaof": wait, "cluster|countkeysinslot": inspection, "cluster|getkeysinslot": inspection,
 		"script|show": {handler: handleScriptShow, isExclusive: true},
@@ -35,14 +36,22 @@ func runSlotInspection(ctx context.Context, c *connection, _ *command.Command, a
 
 // handleScriptShow finds the scripts that handleScriptExists reports.
 func handleScriptShow(c *connection, _ *command.Command, args [][]byte) error {
-	if cached, isValid := c.router.scripts.findScript(args[2]); isValid {
-		if err := c.reserveForDispatch(len(cached.body)); err != nil {
-			return err
+	return c.startTask(args, func(ctx context.Context, args [][]byte) taskResult {
+		if cached := c.findCurrentScripts(ctx, args[2:])[0]; cached != nil {
+			return func() error {
+				if !c.hasMemoryFor(2 * len(cached.body)) {
+					return membudget.ErrExhausted
+				}
+				return c.queueReply(cached.body)
+			}
 		}
-		return c.queueReply(cached.body)
-	}
-	return c.broadcastCommand(args, false, func(_, replies [][]byte) error {
-		c.work.scratch.WriteRaw(replies[0])
-		return c.queueScratchReply()
+		replies, err := c.runOnAllShards(ctx, args)
+		if err != nil {
+			return failTask(err)
+		}
+		return func() error {
+			c.work.scratch.WriteRaw(replies[0])
+			return c.queueScratchReply()
+		}
 	})
 }

@@ -4,6 +4,9 @@ import (
 	"crypto/sha1"
 	"fmt"
 	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"github.com/slotkv/slotkv/internal/router"
 )
@@ -17,4 +20,18 @@ func TestInspectionCommandsReachTheRightShard(t *testing.T) {
 		"CLUSTER GETKEYSINSLOT 0 -1", "-ERR Invalid...", "CLUSTER COUNTKEYSINSLOT 16384", "-ERR...",
 		show, "-NOSCRIPT...", "SCRIPT LOAD return~1", "$40...", show, "$8 return 1")
 	startTestRouter(t, r.cluster, router.Config{}).connectClient().requireExchange(show, "$8 return 1")
+}
+
+func TestWaitCountsTheFollowersOfAllShards(t *testing.T) {
+	r := startTwoShards(t, longTimeout)
+	client, follower := r.connectClient(), r.cluster.FindFollowers(1)[0]
+	client.requireExchange("SET {a}k 1", "+OK", "SET {b}k 1", "+OK", "WAIT 2 0", ":2", "WAITAOF 1 2 0", "*2 :1 :2", "WAIT 3 50", ":...")
+	r.cluster.Pause(follower)
+	start := time.Now()
+	client.requireExchange("SET {a}k 2", "+OK", "WAIT 2 1500", ":1")
+	require.Greater(t, time.Since(start), 1400*time.Millisecond)
+	client.sendCommands("WAIT 2 0")
+	time.Sleep(2 * time.Second)
+	r.cluster.Resume(follower)
+	client.requireReplies(":2")
 }

@@ -31,9 +31,12 @@ type scriptCache struct {
 	hasNewScripts bool
 }
 
-// cachedScript is guarded by the mutex of its cache, except for body.
+// cachedScript is guarded by the mutex of its cache, except for digest and body.
 type cachedScript struct {
-	body        []byte
+	digest script.Digest
+	body   []byte
+	// receivedAt is when a client last sent the body.
+	receivedAt  time.Time
 	deliveredAt map[api.ShardID]time.Time
 	// isValid is set once a shard has compiled the script.
 	isValid    bool
@@ -49,6 +52,7 @@ func (s *scriptCache) addScript(body []byte) *cachedScript {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if cached := s.scripts[digest]; cached != nil {
+		cached.receivedAt = time.Now()
 		return cached
 	}
 	if s.scripts == nil {
@@ -56,15 +60,21 @@ func (s *scriptCache) addScript(body []byte) *cachedScript {
 	}
 	s.hasNewScripts = true
 	s.byteCount += len(body) + scriptOverheadBytes
-	for evictedDigest, evicted := range s.scripts {
+	for _, evicted := range s.scripts {
 		if s.byteCount <= maxScriptCacheBytes {
 			break
 		}
-		delete(s.scripts, evictedDigest)
-		s.byteCount -= len(evicted.body) + scriptOverheadBytes
+		s.removeScriptLocked(evicted)
 	}
-	s.scripts[digest] = &cachedScript{body: bytes.Clone(body), deliveredAt: map[api.ShardID]time.Time{}}
+	s.scripts[digest] = &cachedScript{digest: digest, body: bytes.Clone(body), receivedAt: time.Now(), deliveredAt: map[api.ShardID]time.Time{}}
 	return s.scripts[digest]
+}
+
+func (s *scriptCache) removeScriptLocked(cached *cachedScript) {
+	if s.scripts[cached.digest] == cached {
+		delete(s.scripts, cached.digest)
+		s.byteCount -= len(cached.body) + scriptOverheadBytes
+	}
 }
 
 // exportNewScripts returns each script once.
@@ -147,12 +157,14 @@ type scriptUse struct {
 	// evalName is set while the command has only the digest. It replaces the argument at nameIndex, which follows those of ONCE.
 	evalName  string
 	nameIndex int
+	// isCopy is set if the client has sent only the digest.
+	isCopy bool
 }
 
 func (s *scriptCache) findScriptUse(cmd *command.Command, args [][]byte) scriptUse {
 	eval, evalArgs := cmd.UnwrapOnce(args)
 	if cached, evalName := s.findScriptOf(eval, evalArgs); cached != nil {
-		return scriptUse{cached, evalName, len(args) - len(evalArgs)}
+		return scriptUse{cached, evalName, len(args) - len(evalArgs), evalName != ""}
 	}
 	return scriptUse{}
 }
@@ -181,6 +193,7 @@ func (c *connection) attachScriptBody(e *entry) {
 // A read-only script may run on a follower, and one inside ONCE may not run.
 func (c *connection) prepareQueuedScript(cmd *command.Command, args [][]byte) [][]byte {
 	t, use := c.transaction, c.router.scripts.findScriptUse(cmd, args)
+	t.scripts = t.scripts.addUse(use)
 	if use.cached == nil || t.storedScripts[use.cached] {
 		return args
 	}

@@ -82,3 +82,25 @@ func TestScriptFlushReachesAShardThatGainsASlotMeanwhile(t *testing.T) {
 	client.requireReplies("+OK")
 	require.Equal(t, []bool{false}, destination.ScriptExists(ctx, digest).Val())
 }
+
+func TestScriptFlushCoversTheCacheOfAnotherRouter(t *testing.T) {
+	r := startTwoShards(t, longTimeout)
+	client, flusher := r.connectClient(), startTestRouter(t, r.cluster, longTimeout).connectClient()
+	body, digest := buildScript(0)
+	for _, exchange := range [][]string{
+		{"EVALSHA " + digest + " 1 {b}k", "-NOSCRIPT..."},
+		{"EVALSHA_RO " + digest + " 1 {b}k", "-NOSCRIPT..."},
+		{"ONCE {b}token 10 EVALSHA " + digest + " 1 {b}k", "-NOSCRIPT..."},
+		{"MULTI", "+OK", "EVALSHA " + digest + " 1 {b}k", "+QUEUED", "EXEC", "-EXECABORT..."},
+		{"SCRIPT EXISTS " + digest, "*1 :0"},
+		{"SCRIPT SHOW " + digest, "-NOSCRIPT..."},
+	} {
+		client.requireExchange("EVAL "+body+" 1 {a}k", ":...")
+		client.requireExchange("SCRIPT EXISTS "+digest, "*1 :1")
+		time.Sleep(100 * time.Millisecond)
+		flusher.requireExchange("SCRIPT FLUSH", "+OK")
+		client.requireExchange(exchange...)
+	}
+	client.requireExchange("EVAL "+body+" 1 {a}k", ":...")
+	client.requireExchange("EVALSHA "+digest+" 1 {b}k", ":1")
+}

@@ -2,23 +2,16 @@ package router
 
 import (
 	"context"
-	"maps"
 	"slices"
+	"time"
 
-	"golang.org/x/sync/errgroup"
-
-	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/command"
-	"github.com/slotkv/slotkv/internal/redis/outcome"
 	"github.com/slotkv/slotkv/internal/redis/resp"
-	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/shardclient/wire"
 )
 
-const maxOwnerCheckCount = 8
-
-// ownerProbeArguments is a command that only the owner of a slot range answers, and that reads none of its keys.
-var ownerProbeArguments = [][]byte{[]byte("script"), []byte("exists"), {}}
+// scriptCheckTimeoutDivisor gives the part of the request timeout after which SCRIPT EXISTS relies on the cache.
+const scriptCheckTimeoutDivisor = 12
 
 func init() {
 	registerCommands(map[string]commandEntry{
@@ -26,85 +19,6 @@ func init() {
 		"script|exists": {handler: handleScriptExists, isExclusive: true},
 		"script|flush":  {handler: handleScriptFlush, isExclusive: true},
 	})
-}
-
-// broadcastCommand starts a task that runs args on every shard, and passes their replies to finish unless one is an error.
-func (c *connection) broadcastCommand(args [][]byte, isChange bool, finish func(args, replies [][]byte) error) error {
-	return c.startTask(args, func(ctx context.Context, args [][]byte) taskResult {
-		err := c.router.shards.RefreshMap(ctx)
-		if err != nil {
-			return failTask(outcome.NewRefusal(outcome.NoOwner).WithDetailf("%v", err))
-		}
-		var owners []api.ShardID
-		if isChange {
-			owners = c.router.listOwners()
-		}
-		replies, err := c.runOnShards(ctx, args, c.router.shards.ListShardIDs())
-		if isChange && err == nil {
-			err = c.repeatOnNewOwners(ctx, args, owners)
-		}
-		if isChange && outcome.IsNotExecuted(err) {
-			err = newInterruption(err)
-		}
-		if err != nil {
-			return failTask(err)
-		}
-		return func() error { return finish(args, replies) }
-	})
-}
-
-func (c *connection) runOnShards(ctx context.Context, args [][]byte, shards []api.ShardID) (replies [][]byte, _ error) {
-	request := c.newShardRequest(wire.ModeShard, wire.AppendCommand(nil, args...))
-	request.Deadline, replies = c.computeTaskDeadline(), make([][]byte, len(shards))
-	var group errgroup.Group
-	for index, shard := range shards {
-		shardRequest := request
-		shardRequest.Shard = shard
-		group.Go(func() error {
-			result, err := c.router.fetchResult(ctx, shardRequest)
-			replies[index] = result.Payload
-			return err
-		})
-	}
-	return replies, group.Wait()
-}
-
-// listOwners returns the shard that the router takes for the owner of each slot.
-func (r *Router) listOwners() []api.ShardID {
-	owners := make([]api.ShardID, slot.Count)
-	for id := range owners {
-		owners[id], _ = r.shards.GetOwner(slot.ID(id))
-	}
-	return owners
-}
-
-// repeatOnNewOwners runs args again on each shard that serves a slot which owners gives to another. The map may have lacked that shard,
-// or the slot may have brought the scripts of a source on which args had not run yet.
-func (c *connection) repeatOnNewOwners(ctx context.Context, args [][]byte, owners []api.ShardID) error {
-	probe, err := command.Lookup(ownerProbeArguments)
-	if err != nil {
-		return err
-	}
-	for range maxOwnerCheckCount {
-		newOwners := map[api.ShardID]bool{}
-		err = c.visitSlots(ctx, probe, ownerProbeArguments, allSlots, func(covered slot.Range, _ []byte) (bool, error) {
-			owner, _ := c.router.shards.GetOwner(covered.First)
-			for id := covered.First; id <= covered.Last; id++ {
-				if owners[id] != owner {
-					owners[id], newOwners[owner] = owner, true
-				}
-			}
-			return false, nil
-		})
-		if err != nil || len(newOwners) == 0 {
-			return err
-		}
-		_, err = c.runOnShards(ctx, args, slices.Sorted(maps.Keys(newOwners)))
-		if err != nil {
-			return err
-		}
-	}
-	return outcome.NewRefusal(outcome.NoOwner).WithDetailf("slots have moved during each of %d attempts", maxOwnerCheckCount)
 }
 
 func handleScriptLoad(c *connection, _ *command.Command, args [][]byte) error {
@@ -118,33 +32,72 @@ func handleScriptLoad(c *connection, _ *command.Command, args [][]byte) error {
 	})
 }
 
-// handleScriptExists reports a script that EVALSHA finds on any key: this router or every shard has it.
-func handleScriptExists(c *connection, _ *command.Command, args [][]byte) error {
-	flags := make([]any, len(args)-2)
-	for index, sha := range args[2:] {
-		flags[index] = 0
-		if _, isValid := c.router.scripts.findScript(sha); isValid {
-			flags[index] = 1
+// findCurrentScripts returns the cached script of each element of shas, or nil if it is unknown or has been flushed. One shard decides
+// the latter. If none answers, the cache does, so that the outage of a shard fails only its own scripts.
+func (c *connection) findCurrentScripts(ctx context.Context, shas [][]byte) []*cachedScript {
+	scripts, origins := make([]*cachedScript, len(shas)), scriptOrigins{}
+	for index, sha := range shas {
+		if cached, isValid := c.router.scripts.findScript(sha); isValid {
+			scripts[index], origins[cached] = cached, true
 		}
 	}
-	if !slices.Contains(flags, 0) {
-		return c.queueReply(flags)
+	copies, shards := c.router.scripts.listCopies(origins), c.router.shards.ListShardIDs()
+	if len(copies) == 0 || len(shards) == 0 {
+		return scripts
 	}
-	return c.broadcastCommand(args, false, func(_, replies [][]byte) error {
-		shardCounts := make([]int, len(flags))
+	start := int(uint64(c.identity.ID) % uint64(len(shards)))
+	shards = slices.Concat(shards[start:], shards[:start])
+	args := [][]byte{[]byte("script"), []byte("exists")}
+	for _, script := range copies {
+		args = append(args, script.SHA)
+	}
+	request := c.newShardRequest(wire.ModeShard, wire.AppendCommand(nil, args...))
+	request.Shard, request.ScriptCopies = shards[max(slices.IndexFunc(shards, c.router.shards.HasLeader), 0)], copies
+	request.Deadline = time.Now().Add(time.Until(c.computeTaskDeadline()) / scriptCheckTimeoutDivisor)
+	result, err := c.router.fetchResult(ctx, request)
+	if err != nil {
+		return scripts
+	}
+	flags, _, _ := resp.ParseValue(result.Payload) // A malformed reply has no elements.
+	isFlushed := map[string]bool{}
+	for index, flag := range flags.Elements[:min(len(flags.Elements), len(copies))] {
+		isFlushed[string(copies[index].SHA)] = flag.Integer == 0
+	}
+	for index, cached := range scripts {
+		if cached != nil && isFlushed[string(cached.digest[:])] {
+			scripts[index] = nil
+		}
+	}
+	return scripts
+}
+
+// handleScriptExists reports a script that EVALSHA finds on any key: this router or every shard has it.
+func handleScriptExists(c *connection, _ *command.Command, args [][]byte) error {
+	return c.startTask(args, func(ctx context.Context, args [][]byte) taskResult {
+		scripts := c.findCurrentScripts(ctx, args[2:])
+		var replies [][]byte
+		if slices.Contains(scripts, nil) {
+			var err error
+			if replies, err = c.runOnAllShards(ctx, args); err != nil {
+				return failTask(err)
+			}
+		}
+		shardCounts, flags := make([]int, len(scripts)), make([]any, len(scripts))
 		for _, reply := range replies {
 			value, _, err := resp.ParseValue(reply)
-			if err != nil || len(value.Elements) != len(flags) {
-				return errUnexpectedReply
+			if err != nil || len(value.Elements) != len(scripts) {
+				return failTask(errUnexpectedReply)
 			}
 			for index, element := range value.Elements {
 				shardCounts[index] += int(element.Integer)
-				if shardCounts[index] == len(replies) {
-					flags[index] = 1
-				}
 			}
 		}
-		return c.queueReply(flags)
+		for index, cached := range scripts {
+			if flags[index] = 0; cached != nil || shardCounts[index] == len(replies) {
+				flags[index] = 1
+			}
+		}
+		return func() error { return c.queueReply(flags) }
 	})
 }
 

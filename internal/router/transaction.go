@@ -28,6 +28,7 @@ type queuedTransaction struct {
 	keys                 accessedKeys
 	// storedScripts are those whose body an earlier command carries.
 	storedScripts map[*cachedScript]bool
+	scripts       scriptOrigins
 	memory        membudget.Reservation
 }
 
@@ -119,6 +120,7 @@ func handleExec(c *connection, _ *command.Command, _ [][]byte) error {
 	r.mode, r.payload, r.commandCount = wire.ModeTransaction, t.payload, t.CommandCount
 	t.ObserveInput(&c.input)
 	r.isWrite, r.allowsFollower, r.form, r.usesChannels = t.isWrite, !t.needsLeader, t.Form, t.usesChannels
+	r.transactionScripts = t.scripts
 	c.prepareTracking(r, t.Slot, t.keys)
 	c.queueRequest(e)
 	return nil

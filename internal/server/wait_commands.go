@@ -3,7 +3,6 @@ package server
 import (
 	"time"
 
-	"github.com/slotkv/slotkv/internal/raft/replica"
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/resp"
 	"github.com/slotkv/slotkv/internal/shard"
@@ -25,26 +24,31 @@ func init() {
 	)
 }
 
-// waitRequest holds the arguments of WAIT or WAITAOF.
-type waitRequest struct {
-	isAOF                        bool
-	requiredCount, timeoutMillis int64
+// WaitRequest holds the arguments of WAIT or WAITAOF.
+type WaitRequest struct {
+	isAOF         bool
+	RequiredCount int64
+	// Timeout is 0 for none.
+	Timeout time.Duration
 }
 
-func parseWait(args [][]byte) (request waitRequest, err error) {
+// ParseWait checks the arguments of WAIT or WAITAOF.
+func ParseWait(args [][]byte) (request WaitRequest, err error) {
 	if request.isAOF = command.IsKeyword(args[0], "waitaof"); request.isAOF {
 		if localCount, err := command.ParseInt(args[1]); err != nil || localCount < 0 || localCount > 1 {
 			return request, command.Error("ERR value is out of range, value must between 0 and 1")
 		}
 	}
-	request.requiredCount, request.timeoutMillis, err = command.ParseIntPair(args[len(args)-2], args[len(args)-1])
-	if err == nil && request.timeoutMillis < 0 {
+	requiredCount, timeoutMillis, err := command.ParseIntPair(args[len(args)-2], args[len(args)-1])
+	request.RequiredCount, request.Timeout = requiredCount, time.Duration(min(timeoutMillis, maxWaitMillis))*time.Millisecond
+	if err == nil && timeoutMillis < 0 {
 		err = command.Error("ERR timeout is negative")
 	}
 	return request, err
 }
 
-func (r waitRequest) writeReply(output *resp.Writer, followerCount int64) {
+// WriteReply writes the form of the command that r was parsed from.
+func (r WaitRequest) WriteReply(output *resp.Writer, followerCount int64) {
 	if r.isAOF {
 		// A write is applied, and so acknowledged, only after the leader has synced it.
 		output.WriteArrayHeader(2)
@@ -55,20 +59,20 @@ func (r waitRequest) writeReply(output *resp.Writer, followerCount int64) {
 
 // answerWaitInScript cannot block, so it counts the followers that the script's own reply waits for.
 func answerWaitInScript(c *command.Context) error {
-	request, err := parseWait(c.Args)
+	request, err := ParseWait(c.Args)
 	if err == nil {
-		request.writeReply(c.Reply, shard.CountQuorumFollowers(c))
+		request.WriteReply(c.Reply, shard.CountQuorumFollowers(c))
 	}
 	return err
 }
 
 func handleWait(c *client, args [][]byte) error {
-	request, err := parseWait(args)
+	request, err := ParseWait(args)
 	if err != nil {
 		return err
 	}
 	if c.transaction.isOpen {
-		request.writeReply(&c.batch.output, shard.CountQuorumFollowers(&c.batch.context))
+		request.WriteReply(&c.batch.output, shard.CountQuorumFollowers(&c.batch.context))
 		return nil
 	}
 	c.replies.resolvePendingReplies()
@@ -77,20 +81,18 @@ func handleWait(c *client, args [][]byte) error {
 		return command.Error("ERR WAIT cannot be used with replica instances")
 	}
 	local := c.server.config.Shard()
-	status := local.GetReplica().GetStatus()
-	// The applied index covers every acknowledged write; Status may publish it late.
-	targetIndex := max(status.CommitIndex, local.Store().GetAppliedIndex())
+	targetIndex := local.GetAcknowledgedIndex()
 	followerCount, interval := int64(0), minReplicationPollInterval
 	pollTimer := time.AfterFunc(interval, c.socket.Wake)
 	retry := func(hasTimedOut bool) bool {
 		// After a failover the count stays at what this leadership knew.
-		status := local.GetReplica().GetStatus()
+		count := local.CountFollowersAt(targetIndex)
 		hasEnded := local.GetLeader() != leader
 		if !hasEnded {
-			followerCount = countFollowersAt(status, targetIndex)
+			followerCount = count
 		}
-		if followerCount >= request.requiredCount || hasTimedOut || hasEnded {
-			request.writeReply(&c.batch.output, followerCount)
+		if followerCount >= request.RequiredCount || hasTimedOut || hasEnded {
+			request.WriteReply(&c.batch.output, followerCount)
 			return true
 		}
 		interval = min(2*interval, maxReplicationPollInterval)
@@ -101,17 +103,8 @@ func handleWait(c *client, args [][]byte) error {
 		pollTimer.Stop()
 		return nil
 	}
-	c.block(time.Duration(min(request.timeoutMillis, maxWaitMillis))*time.Millisecond, &blockedCommand{retry: retry, release: func() { pollTimer.Stop() }})
+	c.block(request.Timeout, &blockedCommand{retry: retry, release: func() { pollTimer.Stop() }})
 	return nil
-}
-
-func countFollowersAt(status replica.Status, index uint64) (count int64) {
-	for _, member := range status.Members {
-		if member.Address != status.Leader && member.MatchIndex >= index {
-			count++
-		}
-	}
-	return count
 }
 
 // getLeader returns this node's current leadership of its shard, or nil.

@@ -238,6 +238,9 @@ func (c *scriptCache) scanEvictableScripts(txn *storage.Txn) {
 
 // FlushScripts implements command.Host.
 func (x *execution) FlushScripts() error {
+	if x.commitScriptFlushTime() != nil {
+		return errHeld // The leader term has ended.
+	}
 	cache := &x.leader.scripts
 	return x.leader.accessScripts(x.checkScriptHold, func(txn *storage.Txn) error {
 		cache.entries.Clear()

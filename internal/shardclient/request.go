@@ -57,6 +57,8 @@ type Request struct {
 	EndsAtMove bool
 	// IsContinued is as in wire.Request.
 	IsContinued bool
+	// ScriptCopies has at most wire.MaxScriptCopyCount elements.
+	ScriptCopies []ScriptCopy
 	// These are only for wire.ModeSubscribe.
 	Subscriber Subscriber
 	TopicKind  wire.TopicKind
@@ -70,6 +72,12 @@ type Request struct {
 	// Deadline is the time of the answer at the latest, unless the request's own execution or transfer is long.
 	// The default is Config.RequestTimeout after Submit, and none in wire.ModeWait.
 	Deadline time.Time
+}
+
+// ScriptCopy is wire.ScriptCopy with the time from which each attempt computes its age.
+type ScriptCopy struct {
+	SHA        []byte
+	ReceivedAt time.Time
 }
 
 // Wait describes a blocked command. The requests for several slots may share one.

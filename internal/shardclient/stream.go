@@ -80,6 +80,9 @@ func (s *shardClient) sendAttempt(call *Call, st *stream, now time.Time) {
 		ID: call.id, Watches: r.Watches, ReportsReads: r.ReportsReads, CommandCount: r.CommandCount, Payload: r.Payload,
 	}
 	request.IsContinued = r.IsContinued
+	for _, script := range r.ScriptCopies {
+		request.ScriptCopies = append(request.ScriptCopies, wire.ScriptCopy{SHA: script.SHA, Age: max(now.Sub(script.ReceivedAt), 0)})
+	}
 	if call.retry.IsWrite {
 		request.Timestamp = s.client.clock.GetLatest()
 	}

@@ -5,8 +5,8 @@ import (
 	"errors"
 	"time"
 
-	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/base/hlc"
+	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/keyspace"
 	"github.com/slotkv/slotkv/internal/redis/resp"
@@ -92,6 +92,8 @@ type Context struct {
 	ScriptTimeLimit time.Duration
 	// Clock is the source of NowMillis. It is nil outside a shard.
 	Clock *hlc.Clock
+	// ScriptCopies has the SHA-1 of each script whose body a router has supplied for EVALSHA. The value is false if it predates SCRIPT FLUSH.
+	ScriptCopies map[string]bool
 	// ArrivalMillis is when the request was received, or 0.
 	ArrivalMillis int64
 	// IsNested is set inside MULTI or a script, where a command can neither

@@ -60,6 +60,9 @@ func findProgramByBody(c *Context, body []byte) (*script.Program, error) {
 	if err != nil {
 		return nil, err
 	}
+	if isCurrent, isCopy := c.ScriptCopies[program.SHA]; isCopy && !isCurrent {
+		return findProgramByDigest(c, []byte(program.SHA))
+	}
 	return program, c.Host.StoreEvictableScript(program.SHA, body)
 }
 
@@ -239,7 +242,7 @@ func runScriptExists(c *Context) error {
 	c.Reply.WriteArrayHeader(len(c.Args) - 2)
 	for _, sha := range c.Args[2:] {
 		_, isLoaded := c.lookupScript(sha)
-		c.WriteFlag(isLoaded)
+		c.WriteFlag(isLoaded || c.ScriptCopies[string(sha)])
 	}
 	return nil
 }

@@ -131,7 +131,9 @@ func (c *call) admit() {
 }
 
 // measureRequest returns the memory of the frame and of its decoded form.
-func (c *call) measureRequest() int { return cap(c.frame) + cap(c.request.Watches)*decodedWatchBytes }
+func (c *call) measureRequest() int {
+	return cap(c.frame) + cap(c.request.Watches)*decodedWatchBytes + cap(c.request.ScriptCopies)*decodedScriptCopyBytes
+}
 
 func (c *call) setBudgetBytes(byteCount int) {
 	c.stream.service.callBudget.addBytes(c.request.Slot, byteCount-c.budgetBytes)

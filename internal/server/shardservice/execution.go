@@ -140,6 +140,7 @@ func (x *execution) executeOperation(cmd *command.Command, args [][]byte, isRead
 		x.reportReads()
 	}
 	x.addWatchRenewal()
+	x.addScriptCopies()
 	x.isStartPending = true
 	result := x.executeWithinReplyWindow(op)
 	if errors.Is(result.Err, ErrNeedsSlot) && !op.HasSlot {
@@ -250,6 +251,7 @@ func (x *execution) setBlocked(blocked *command.BlockedError) {
 		// The write has no result, and repeating it changes nothing. The command's next run meets any refusal again.
 		op.Run, op.OnExecuted, x.attempt.OmitsResult = blocked.Prepare, nil, true
 		x.addWatchRenewal()
+		x.addScriptCopies()
 		x.addFuture(x.batch.Execute(op).CommitFuture)
 	}
 }

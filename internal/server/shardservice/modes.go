@@ -2,6 +2,7 @@ package shardservice
 
 import (
 	"errors"
+	"time"
 
 	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/base/slot"
@@ -175,6 +176,8 @@ func (x *execution) runShardCommand() error {
 		// Only a flush of a range can be fenced.
 		if cmd.Scope == command.ScopeShard && cmd.Has(command.Write) {
 			return newModeError(cmd)
+		} else if cmd.FullName == "wait" {
+			op.Run = x.runFollowerWait
 		}
 	case slots.First > slots.Last:
 		return command.Errorf("ERR first slot %d is above last slot %d", slots.First, slots.Last)
@@ -187,4 +190,13 @@ func (x *execution) runShardCommand() error {
 	}
 	x.reply.LastSlot = slots.Last
 	return nil
+}
+
+// runFollowerWait runs WAIT in wire.ModeShard, which may answer before its timeout. In other modes it counts only a majority.
+func (x *execution) runFollowerWait(context *command.Context) error {
+	requiredCount, timeoutMillis, err := command.ParseIntPair(x.args[1], x.args[2])
+	if err == nil {
+		context.Reply.WriteInt(shard.WaitForFollowers(context, requiredCount, time.Duration(timeoutMillis)*time.Millisecond))
+	}
+	return err
 }

@@ -27,7 +27,8 @@ var (
 		FrameRequest: &Request{
 			Timestamp:    1_800_000_000_000_001,
 			ReportsReads: true, ForwardsOutbox: true, IsContinued: true,
-			CallID: 1, Mode: ModeTransaction, Shard: 2, Slot: 3, LastSlot: 4, AllowsFollower: true, Protocol: 3, Principal: 5,
+			ScriptCopies: []ScriptCopy{{SHA: []byte("sha"), Age: time.Second}},
+			CallID:       1, Mode: ModeTransaction, Shard: 2, Slot: 3, LastSlot: 4, AllowsFollower: true, Protocol: 3, Principal: 5,
 			Timeout: time.Second, ID: RequestID{8, 7, 6, 9}, Watches: []Watch{{[]byte("key"), []byte("token")}, {}},
 			CommandCount: 9, Payload: []byte("commands"), PayloadBytes: 10, MapVersion: 11, TopicKind: ClusterChannel,
 			ReplayAfter: Position{1, 2, 3}, WaitRank: 12,

@@ -145,6 +145,8 @@ type Request struct {
 	ForwardsOutbox bool
 	// IsContinued marks the rest of a pipeline that has already waited in a long queue. A node of 0.5.0 ignores it.
 	IsContinued bool
+	// ScriptCopies is ignored by a node of 0.5.0.
+	ScriptCopies []ScriptCopy
 	// CommandCount is the number of commands in the payload.
 	CommandCount int
 	// Payload holds the commands, each a RESP array of bulk strings.
@@ -186,6 +188,10 @@ func (r *Request) AppendFrame(buffer []byte) []byte {
 	for _, watch := range r.Watches {
 		var scratch [128]byte
 		buffer = appendNested(buffer, 20, watch.appendFields(scratch[:0]))
+	}
+	for _, script := range r.ScriptCopies {
+		var scratch [64]byte
+		buffer = appendNested(buffer, 50, script.appendFields(scratch[:0]))
 	}
 	buffer = appendBool(buffer, 21, r.ReportsReads)
 	buffer = appendBool(buffer, 31, r.ForwardsOutbox)
@@ -251,6 +257,8 @@ func (r *Request) Decode(body []byte) error {
 			r.ReportsReads = fields.getBool()
 		case 31:
 			r.ForwardsOutbox = fields.getBool()
+		case 50:
+			fields.recordError(r.decodeScriptCopy(fields.getBytes()))
 		case 22:
 			r.IsContinued = fields.getBool()
 		case 26:

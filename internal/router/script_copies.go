@@ -1,0 +1,70 @@
+package router
+
+import (
+	"bytes"
+
+	"github.com/slotkv/slotkv/internal/shardclient"
+	"github.com/slotkv/slotkv/internal/shardclient/wire"
+)
+
+// scriptOrigins has true for each script of a request whose body comes only from the cache, and false if a client's command has it.
+// A shard refuses such a copy if it predates SCRIPT FLUSH, which another router may have sent.
+type scriptOrigins map[*cachedScript]bool
+
+// addUse accepts nil, and returns the changed map.
+func (o scriptOrigins) addUse(use scriptUse) scriptOrigins {
+	if use.cached == nil {
+		return o
+	} else if o == nil {
+		o = scriptOrigins{}
+	}
+	isCopy, isListed := o[use.cached]
+	o[use.cached] = use.isCopy && (isCopy || !isListed)
+	return o
+}
+
+// listCopies omits those beyond wire.MaxScriptCopyCount, which a shard then accepts as it would from a client.
+func (s *scriptCache) listCopies(origins scriptOrigins) (copies []shardclient.ScriptCopy) {
+	if len(origins) == 0 {
+		return nil
+	}
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	for cached, isCopy := range origins {
+		if isCopy && len(copies) < wire.MaxScriptCopyCount {
+			copies = append(copies, shardclient.ScriptCopy{SHA: cached.digest[:], ReceivedAt: cached.receivedAt})
+		}
+	}
+	return copies
+}
+
+// listScriptCopies returns the ScriptCopies of the call for entryCount requests of a slot, from first on.
+func (c *connection) listScriptCopies(first *entry, entryCount int) []shardclient.ScriptCopy {
+	var origins scriptOrigins
+	for e := first; entryCount > 0; e, entryCount = e.GetNextInSlot(), entryCount-1 {
+		if r := &e.Request; !r.script.omitsBody() {
+			origins = origins.addUse(r.script)
+		}
+		for cached, isCopy := range e.Request.transactionScripts {
+			origins = origins.addUse(scriptUse{cached: cached, isCopy: isCopy})
+		}
+	}
+	return c.router.scripts.listCopies(origins)
+}
+
+// removeRefusedCopies follows the reply to r. SCRIPT EXISTS then reports that the client must send the script again.
+func (s *scriptCache) removeRefusedCopies(r *request) {
+	if !isErrorReply(r.reply) || !bytes.Contains(r.reply, []byte("NOSCRIPT")) {
+		return
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if r.script.isCopy && !r.script.omitsBody() {
+		s.removeScriptLocked(r.script.cached)
+	}
+	for cached, isCopy := range r.transactionScripts {
+		if isCopy {
+			s.removeScriptLocked(cached)
+		}
+	}
+}
