@@ -5,6 +5,10 @@ package knownbugs
 // bugsSinceRelease050 were shown on release 0.5.0 or later. The docstring of each script has its promise and cause.
 var bugsSinceRelease050 = []knownBug{
 	// Wrong answers.
+	{script: "once_applies_after_its_ttl"},
+	{script: "unconfirmed_leader_expires_keys_early"},
+	{script: "command_passes_pop_on_several_slots"},
+	{script: "push_passes_waits_of_another_router"},
 	{script: "load_omits_streamed_replies"},
 	{script: "periodic_load_starts_no_plan"},
 
