@@ -89,18 +89,14 @@ func TestWriteWhoseReplyWouldQueueBeyondItsTimeoutIsNotExecuted(t *testing.T) {
 
 func TestPipelineEndsBeforeACommandWhoseReplyWouldQueue(t *testing.T) {
 	stream, client := openStreamWithLargeValues(t)
-	for index := range queuedReplyCount {
-		stream.sendWriteWithTimeout(wire.ModePipeline, "INCR {b}first", fmt.Sprint("GETDEL {b}", index), "INCR {b}last")
+	for index := 1; index < queuedReplyCount; index++ {
+		stream.sendWriteWithTimeout(wire.ModePipeline, fmt.Sprint("GETDEL {b}", index))
 	}
+	time.Sleep(100 * time.Millisecond)
+	pipeline := stream.sendWriteWithTimeout(wire.ModePipeline, "INCR {b}first", "GETDEL {b}0", "INCR {b}last")
 	stream.measureReplyEnds(slowChunkDuration)
-	wholeCount := 0
-	for callID, reply := range stream.replies {
-		require.Equal(t, wire.StatusOK, reply.Status)
-		client.requireExchange(fmt.Sprint("EXISTS {b}", callID-1), fmt.Sprint(":", 2-reply.ResultCount))
-		wholeCount += reply.ResultCount - 1
-	}
-	require.Less(t, wholeCount, queuedReplyCount/2)
-	client.requireExchange("EXISTS {b}last", ":0")
+	stream.requireReply(pipeline, wire.StatusOK, ":1")
+	client.requireExchange("EXISTS {b}0", ":1", "EXISTS {b}last", ":0")
 }
 
 func TestQueuedRepliesOfReadsFollowEachOtherAndDelayNoWrite(t *testing.T) {

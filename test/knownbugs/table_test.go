@@ -11,6 +11,7 @@ type knownBug struct {
 
 var knownBugs = []knownBug{
 	// Lost writes.
+	{script: "large_result_is_lost_with_its_leader", dependsOnTiming: true},
 	{script: "prune_deletes_backup_without_marker", dependsOnTiming: true},
 	{script: "importer_counts_after_config_set", dependsOnTiming: true},
 	{script: "isolated_survivor_serves_moved_slot", dependsOnTiming: true},
@@ -24,6 +25,8 @@ var knownBugs = []knownBug{
 	{script: "watch_lost_after_two_leader_changes", dependsOnTiming: true},
 
 	// Wrong answers.
+	{script: "resent_watched_transaction_gets_null"},
+	{script: "routed_pipeline_reorders_slots", dependsOnTiming: true},
 	{script: "resent_flush_hides_moved_slot"},
 	{script: "ioredis_reorders_pipeline_after_kill", dependsOnTiming: true},
 	{script: "replies_differ_from_valkey"},
