@@ -23,7 +23,7 @@ func newForceRecoveryCommand() *cobra.Command {
 	}
 	controller := cmd.Flags().String("controller", "", "recover the controllers from the one at this address")
 	isAccepted := cmd.Flags().Bool("accept-data-loss", false, "confirm that acknowledged writes may be lost")
-	acceptsStaleMap := cmd.Flags().Bool("accept-stale-map", false, "recover a shard that cannot confirm its slots; it may serve moved ones")
+	acceptsStaleMap := cmd.Flags().Bool("accept-stale-map", false, "recover a shard without the controllers or another shard's leader; it may serve moved slots")
 	return bindClusterAction(cmd, func(cmd *cobra.Command, client *admin.Client, _ []string) error {
 		if !*isAccepted {
 			return errors.New("a forced recovery can lose acknowledged writes; confirm it with --accept-data-loss")

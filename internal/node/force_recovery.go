@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -24,8 +23,8 @@ const controllerStatusTimeout, routeTimeout = 2 * time.Second, 2 * time.Second
 
 const mapPollInterval = 20 * time.Millisecond
 
-var errMapMayBeStale = errors.New("the survivor may have missed a migration, and not every other shard has a leader that has " +
-	"confirmed its slots to the survivor or to the controllers; recover the controllers and start the other shards first, " +
+var errMapMayBeStale = errors.New("the survivor may have missed a migration or another forced recovery, which only the controllers " +
+	"and a leader of every other shard can rule out; recover the controllers and start the other shards first, " +
 	"or use --accept-stale-map, which may serve moved slots")
 
 // forceRecovery also relays to controllers, because the CLI reaches only client ports.
@@ -46,7 +45,8 @@ func (h *shardHost) forceRecovery(ctx context.Context, request api.ForceRecovery
 	}
 	s := hosted.Shard
 	var refreshes sync.WaitGroup
-	refreshes.Go(func() { hosted.driver.SetMigratingSlots(h.fetchMigratingSlots(ctx, s.ID())) })
+	var migratingSlots slot.Set
+	refreshes.Go(func() { migratingSlots = h.fetchMigratingSlots(ctx, s.ID()) })
 	var status *api.ClusterStatus
 	var confirmations map[api.ShardID]bool
 	refreshes.Go(func() { status = h.refreshPeers(ctx, s) })
@@ -57,7 +57,7 @@ func (h *shardHost) forceRecovery(ctx context.Context, request api.ForceRecovery
 	if err != nil {
 		return api.ForceRecoveryResponse{}, err
 	}
-	if !request.AcceptsStaleMap && !h.isMapConfirmed(s.ID(), status, confirmations) {
+	if !request.AcceptsStaleMap && !isMapConfirmed(s.ID(), status, confirmations) {
 		return api.ForceRecoveryResponse{}, errMapMayBeStale
 	}
 	if status != nil && status.CatalogVersion > s.GetCatalog().GetVersion() {
@@ -68,6 +68,9 @@ func (h *shardHost) forceRecovery(ctx context.Context, request api.ForceRecovery
 	}
 	if err := controllerclient.SaveMap(h.config.Directory, h.view); err != nil {
 		return api.ForceRecoveryResponse{}, fmt.Errorf("save the owners of the slots: %w", err)
+	}
+	if err := h.saveRecoveryEvidence(hosted.driver, recoveryEvidence{s.GetCatalog(), migratingSlots}); err != nil {
+		return api.ForceRecoveryResponse{}, fmt.Errorf("save the required watches and the migrating slots: %w", err)
 	}
 	err = s.GetReplica().ForceRecovery(ctx, replicaAddresses...)
 	return api.ForceRecoveryResponse{Replica: h.endpoint.GetAddress(), LastIndex: s.GetReplica().GetStatus().LastIndex}, err
@@ -132,7 +135,7 @@ func (h *shardHost) fetchMigratingSlots(ctx context.Context, id api.ShardID) (sl
 
 // refreshSlotOwners merges the maps of all nodes that answer, so that the recovered leader holds the slots
 // that have left its shard from its first command on, even without controllers.
-// confirmations has each owner in those maps, and is true if its leader has reported its slots.
+// confirmations has each shard whose leader has reported its slots.
 func (h *shardHost) refreshSlotOwners(ctx context.Context, d *driver.Driver) (reports []api.NodeReport, confirmations map[api.ShardID]bool) {
 	ctx, cancel := context.WithTimeout(ctx, routeTimeout)
 	defer cancel()
@@ -144,9 +147,6 @@ func (h *shardHost) refreshSlotOwners(ctx context.Context, d *driver.Driver) (re
 	}
 	calls.Wait()
 	confirmations = map[api.ShardID]bool{}
-	for _, owner := range h.view.Export().Slots {
-		confirmations[owner.Shard] = false
-	}
 	for _, report := range reports {
 		if report.Leadership != nil {
 			confirmations[report.Replica.Shard] = true
@@ -169,16 +169,10 @@ func (h *shardHost) mergeSlotOwners(ctx context.Context, d *driver.Driver, addre
 	return report
 }
 
-// isMapConfirmed requires a report from the leader of each shard but ownID, to this node or to the controllers' leader.
-// Any map alone may be old: a node saves its own lazily, and the controllers may have had a forced recovery too.
-func (h *shardHost) isMapConfirmed(ownID api.ShardID, status *api.ClusterStatus, confirmations map[api.ShardID]bool) bool {
-	isUnconfirmed := func(id api.ShardID) bool { return id != ownID && !confirmations[id] }
-	if status != nil {
-		return !slices.ContainsFunc(status.UnconfirmedShards, isUnconfirmed)
-	}
-	// Without another shard, no node could tell of one that was added.
-	ids := h.view.ListShardIDs()
-	return len(ids) > 1 && !slices.ContainsFunc(slices.Concat(ids, slices.Collect(maps.Keys(confirmations))), isUnconfirmed)
+// isMapConfirmed requires the controllers, because no node need know of an added shard or of another survivor. It also requires a report
+// from the leader of each shard but ownID, to this node or to the controllers' leader, because they may have had a forced recovery too.
+func isMapConfirmed(ownID api.ShardID, status *api.ClusterStatus, confirmations map[api.ShardID]bool) bool {
+	return status != nil && !slices.ContainsFunc(status.UnconfirmedShards, func(id api.ShardID) bool { return id != ownID && !confirmations[id] })
 }
 
 // refreshPeers asks the controllers, if they answer, because a node that has just started from an old disk has an old map.

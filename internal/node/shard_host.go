@@ -99,6 +99,7 @@ func (h *shardHost) OpenShard(group string, assignment api.Assignment) (controll
 		Logger:       logger,
 		OnFatal:      h.restartForRebuild,
 	})
+	h.loadRecoveryEvidence(hosted.driver)
 	hosted.inspection.MemoryBudgetBytes = h.memoryBytes
 	hosted.inspection.Bind(h.endpoint, hosted.Shard, hosted.driver.GetSlotRoles, h.regulator.NewRateSource)
 	hosted.comparer = comparison.NewComparer(hosted.Shard, h.endpoint, logger)
@@ -146,7 +147,7 @@ func (h *shardHost) DestroyShard() error {
 		return err
 	}
 	err := replica.Destroy(h.getPath(logDirectory), h.endpoint)
-	for _, name := range []string{storeDirectory, damagedStoreDirectory, stagingDirectory, rebuildMarker, repairMarker} {
+	for _, name := range []string{storeDirectory, damagedStoreDirectory, stagingDirectory, rebuildMarker, repairMarker, recoveryEvidenceFile} {
 		err = errors.Join(err, os.RemoveAll(h.getPath(name)))
 	}
 	return err

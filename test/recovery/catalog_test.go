@@ -2,7 +2,10 @@ package recovery
 
 import (
 	"errors"
+	"os"
+	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/redis/go-redis/v9"
@@ -82,10 +85,34 @@ func TestSurvivorWithoutControllersCommitsTheCatalogOfAnotherShard(t *testing.T)
 	f := startShard(t, clustertest.Options{ShardCount: 2})
 	survivor := f.changeCatalogWithoutQuorum()
 	f.Kill(f.ListControllers()...)
-	f.retryCommand("force-recovery", "--seed", survivor.ClientAddress, "--accept-data-loss")
+	f.overrideStaleMapRefusal(survivor)
 	f.requireWatchIsEnforced(survivor, keptKey)
 	require.NoError(t, f.NewNodeClient(survivor).Incr(t.Context(), keptKey).Err())
 	f.Kill(survivor)
 	f.Start(survivor)
+	f.requireWatchIsEnforced(survivor, keptKey)
+}
+
+func TestSurvivorKeepsTheAdoptedCatalogAcrossARestartBeforeItsFirstCommit(t *testing.T) {
+	f := startShard(t, clustertest.Options{})
+	survivor := f.changeCatalogWithoutQuorum()
+	var command sync.WaitGroup
+	command.Go(func() {
+		clustertest.RunCommand(t, "force-recovery", "--seed", survivor.ClientAddress, "--accept-data-loss")
+	})
+	clustertest.WaitUntil(t, "the survivor has asked the controllers", func() error {
+		_, err := os.Stat(filepath.Join(f.GetDataDirectory(survivor), "forced-recovery.json"))
+		return err
+	})
+	f.Kill(append(f.ListControllers(), survivor)...)
+	command.Wait()
+	f.Start(survivor)
+	clustertest.WaitUntil(t, "the survivor is forced", func() error {
+		result := clustertest.RunCommand(t, "force-recovery", "--seed", survivor.ClientAddress, "--accept-data-loss", "--accept-stale-map")
+		if result.ExitCode != 0 && !strings.Contains(result.Stderr, "is its leader") {
+			return errors.New(result.Stderr)
+		}
+		return nil
+	})
 	f.requireWatchIsEnforced(survivor, keptKey)
 }

@@ -141,7 +141,8 @@ func TestSurvivorWithoutControllersServesNoExportedSlot(t *testing.T) {
 	f.Kill(localcluster.ExcludeProcesses(f.ListShardNodes(0), survivor)...)
 	f.Kill(formerLeader)
 	f.Start(survivor)
-	f.retryCommand("force-recovery", "--seed", survivor.ClientAddress, "--accept-data-loss")
+	f.FindLeader(1)
+	f.overrideStaleMapRefusal(survivor)
 	client := f.NewNodeClient(survivor)
 	clustertest.WaitUntil(t, "the survivor leads and redirects the exported key", func() error {
 		keptErr := client.Set(t.Context(), keptKey, "new", 0).Err()
@@ -182,6 +183,19 @@ func (f *shardFixture) overrideStaleMapRefusal(survivor *clustertest.Process) {
 func TestSurvivorThatCannotConfirmItsMapIsRefused(t *testing.T) {
 	f := startShard(t, clustertest.Options{ShardCount: 2})
 	f.overrideStaleMapRefusal(f.killClusterAfterMissedMigration())
+}
+
+func TestSecondSurvivorIsRefusedWhileTheControllersAreDown(t *testing.T) {
+	f := startShard(t, clustertest.Options{ShardCount: 2})
+	f.setKeys("original", keptKey)
+	f.retryCommand("verify", "--seed", f.GetSeed())
+	nodes := f.ListShardNodes(0)
+	f.Kill(nodes[1:]...)
+	f.retryCommand("force-recovery", "--seed", nodes[0].ClientAddress, "--accept-data-loss")
+	f.setKeys("new", keptKey)
+	f.Kill(append(f.ListControllers(), nodes[0])...)
+	f.Start(nodes[1])
+	f.overrideStaleMapRefusal(nodes[1])
 }
 
 func TestRebootedReplicasWithoutALeaderConfirmNoMap(t *testing.T) {

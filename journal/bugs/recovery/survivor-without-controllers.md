@@ -16,7 +16,7 @@ A survivor that reaches nobody who knows of the migration still serves the slot 
 **Test.** `TestSurvivorWithoutControllersServesNoExportedSlot`.
 
 **Later change.** The command now refuses unless the controllers or a majority of every other shard has answered; `--accept-stale-map` overrides that.
-Elections are unchanged. Without the controllers, a move to a shard that no answering node knows of is still missed.
+Elections are unchanged. Without the controllers, a move to a shard that no answering node knows of was still missed, so it [now needs them](survivor-misses-added-shard.md).
 `TestSurvivorThatCannotConfirmItsMapIsRefused` replaces the script. Its adapted copy accepts the refusal, and still requires that no stale value is read.
 
 **A map is no proof.** An independent test got a stale read and an acknowledged write past that refusal in two ways. Two rebooted replicas of the destination
