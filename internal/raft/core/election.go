@@ -2,6 +2,7 @@ package core
 
 import (
 	"log/slog"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -29,7 +30,7 @@ const (
 	bootstrapDelay = 2 * time.Second
 
 	// For its first preferenceAttempts a campaign defers to a better candidate: one with a lower
-	// member ID, with all its data, without a fault, or without a backlog of maxApplyBacklog entries.
+	// member ID, with all its data, without a fault, that no joint change removes, or without a backlog of maxApplyBacklog entries.
 	preferenceAttempts = 4
 	maxApplyBacklog    = 4096
 )
@@ -130,7 +131,8 @@ func (n *Node) beginCampaign() {
 	e.attemptCount++
 	e.isAwaitingVotes, e.hasYielded = false, false
 	hasBacklog := n.state.Commit-n.applier.appliedIndex > maxApplyBacklog
-	if n.canLead() && (!hasBacklog && !n.applier.lacksData() && !n.isDegraded() || e.attemptCount > preferenceAttempts) {
+	isOutgoing := slices.Contains(n.metadata.Membership.OutgoingIDs, n.metadata.MemberID)
+	if n.canLead() && (!isOutgoing && !hasBacklog && !n.applier.lacksData() && !n.isDegraded() || e.attemptCount > preferenceAttempts) {
 		_ = n.raft.Campaign() // It cannot fail.
 	}
 }
