@@ -250,3 +250,22 @@ func testLostActivate(t *testing.T, cluster *clustertest.Cluster) {
 	beforeActivate.disable()
 	require.Equal(t, api.MigrationSucceeded, cluster.WaitForMigration(started).State)
 }
+
+func TestMigrationRollsBackIfTheSourcesReadsStall(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, clustertest.Options{ShardCount: 2})
+	var points []*enabledFailpoint
+	for _, node := range cluster.ListShardNodes(sourceShard) {
+		points = append(points, enableFailpoint(t, cluster, node, driver.StepEstimate, protocol.KindBeginExport))
+	}
+	started := cluster.StartMigration("110", destinationShard)
+	waitUntilAnyIsReached(t, points)
+	time.Sleep(protocol.NewDefaultLimits().StallTimeout)
+	final := cluster.WaitForMigration(started)
+	require.Equal(t, api.MigrationFailed, final.State)
+	require.Contains(t, final.Message, "has not returned")
+	for _, point := range points {
+		point.disable()
+	}
+	require.Equal(t, api.MigrationSucceeded, cluster.Migrate("110", destinationShard).State)
+}

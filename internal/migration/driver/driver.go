@@ -29,6 +29,8 @@ import (
 const (
 	// StepPropose precedes a proposal of the source's leader.
 	StepPropose = "propose"
+	// StepEstimate precedes an estimate of the stored bytes; its subject is protocol.KindBeginExport.
+	StepEstimate = "estimate"
 	// StepSend precedes a message to the destination.
 	StepSend = "send"
 	// StepStageRange precedes the staging of a key range by the secondary sender; its subject is protocol.KindImportChunk.

@@ -2,6 +2,7 @@ package driver
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -46,6 +47,8 @@ type export struct {
 	changes  changeReader
 	throttle *writeThrottle
 	versions versionGuard
+	// hasEstimateTimedOut ends the estimates of the progress, which delay all events.
+	hasEstimateTimedOut bool
 	// snapshotCount counts the transfers that were started.
 	snapshotCount int
 	// Cancelling one of these activities suppresses its events.
@@ -68,18 +71,40 @@ func newExport(d *Driver, leader *shard.Leader, record protocol.Export) *export 
 // run starts the Exporter and returns once no event runs any more.
 func (x *export) run() {
 	defer context.AfterFunc(x.driver.lifetime, x.cancel)()
-	x.estimatedBytes = x.driver.shard.Store().EstimateBytes(x.spec.Slots)
+	limits := protocol.NewDefaultLimits()
+	estimatedBytes, err := readWithTimeout(x, limits.StallTimeout, func() int64 { return x.driver.shard.Store().EstimateBytes(x.spec.Slots) })
+	x.estimatedBytes = estimatedBytes
 	x.logger.Info("driving export", "slots", x.spec.Slots, "destination", x.spec.Destination, "estimated_bytes", x.estimatedBytes)
 	x.mutex.Lock()
-	x.exporter = protocol.StartExporter(time.Now(), x, protocol.NewDefaultLimits(), x.estimatedBytes)
+	x.exporter = protocol.StartExporter(time.Now(), x, limits, x.estimatedBytes)
 	x.timer = time.AfterFunc(time.Until(x.exporter.NextDeadline()), func() { x.runEvent(x.lifetime, (*protocol.Exporter).HandleDeadline) })
 	x.mutex.Unlock()
+	if err != nil {
+		x.runEvent(x.lifetime, func(e *protocol.Exporter, now time.Time) { e.HandleSourceFailure(now, err) })
+	}
 
 	x.driver.startTask(x.watchLogSpace)
 	x.watchDestination()
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	x.timer.Stop()
+}
+
+// readWithTimeout runs read, which may wait for a stalled disk, so that the Exporter can still end the export.
+func readWithTimeout[T any](x *export, timeout time.Duration, read func() T) (value T, _ error) {
+	result := make(chan T, 1)
+	x.driver.startTask(func() {
+		failpoint.RunHook(StepEstimate, string(protocol.KindBeginExport))
+		result <- read()
+	})
+	select {
+	case value = <-result:
+		return value, nil
+	case <-x.lifetime.Done():
+		return value, context.Cause(x.lifetime)
+	case <-time.After(timeout):
+		return value, fmt.Errorf("a read of the store of the source's leader %s has not returned within %v", x.driver.config.Endpoint.GetAddress(), timeout)
+	}
 }
 
 // runEvent passes an event to the Exporter, unless activity has ended. An Exporter that has not

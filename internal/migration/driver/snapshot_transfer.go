@@ -157,12 +157,18 @@ func decodeCursor(encoded []byte) storage.Cursor {
 	return storage.Cursor{Slot: slot.ID(binary.BigEndian.Uint16(encoded)), Key: encoded[2:]}
 }
 
+const progressEstimateTimeout = 5 * time.Second
+
 func (x *export) EstimateSnapshotFraction(progress protocol.Progress) float64 {
 	cursor := decodeCursor(progress.KeyCursor)
-	if cursor.Slot == storage.ScriptSlot {
+	if cursor.Slot == storage.ScriptSlot || x.hasEstimateTimedOut {
 		return 0
 	}
-	return x.driver.shard.Store().EstimateFractionBefore(x.spec.Slots, cursor, int64(progress.SnapshotBytes))
+	fraction, err := readWithTimeout(x, progressEstimateTimeout, func() float64 {
+		return x.driver.shard.Store().EstimateFractionBefore(x.spec.Slots, cursor, int64(progress.SnapshotBytes))
+	})
+	x.hasEstimateTimedOut = err != nil
+	return fraction
 }
 
 // decodeCursorSlot returns the first slot that the snapshot has not completed at a key cursor.

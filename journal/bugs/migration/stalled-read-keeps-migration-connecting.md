@@ -6,6 +6,6 @@
 
 **Cause.** An export estimates the size of its slots, which reads tables, before it starts its timer. The leader did not hand over for a stalled read.
 
-**Fix.** Such a leader now hands over, and its successor drives the export. The same migration succeeded after 9 s. The estimate still has no timeout, which matters only if no follower can take over.
+**Fix.** Such a leader now hands over, and its successor drives the export. The same migration succeeded after 9 s. The estimate [has a timeout](stalled-estimate-blocks-rollback.md) too.
 
 **Test.** `TestIdleLeaderWithAStalledReadHandsOver` covers the handover.
