@@ -40,6 +40,8 @@ type chunkRequest struct {
 	End      storage.Cursor `json:"end"`
 	MinIndex uint64         `json:"min_index"`
 	MaxIndex uint64         `json:"max_index"`
+	// RequiresVerified excludes a store that was never compared with its peers. Release 0.5.0 ignores it.
+	RequiresVerified bool `json:"requires_verified,omitempty"`
 }
 
 // Salvager salvages for one replica, and serves its peers.
@@ -210,19 +212,39 @@ func findOwnershipEnd(readEntries entryReader, index, maxIndex uint64) (uint64, 
 func (s *Salvager) fetchChunk(ctx context.Context, request chunkRequest) (storage.Chunk, error) {
 	status := s.Replica.GetStatus()
 	request.Term = status.Term
-	failure := errors.New("no peer has that key range")
+	var addresses []string
 	for _, member := range status.Members {
-		if member.Address == s.Endpoint.GetAddress() {
-			continue
+		if member.Address != s.Endpoint.GetAddress() {
+			addresses = append(addresses, member.Address)
 		}
-		callContext, cancel := context.WithTimeout(ctx, callTimeout)
-		chunk, err := readChunk.Call(callContext, s.Endpoint, member.Address, request)
-		cancel()
+	}
+	return fetchFromPeers(addresses, request, func(address string, request chunkRequest) (storage.Chunk, error) {
+		ctx, cancel := context.WithTimeout(ctx, callTimeout)
+		defer cancel()
+		chunk, err := readChunk.Call(ctx, s.Endpoint, address, request)
 		if err == nil {
-			s.StoreOptions.Logger.Info("took a damaged key range from a peer", "peer", member.Address, "slot", request.Start.Slot, "bytes", len(chunk.Effects))
-			return chunk, nil
+			s.StoreOptions.Logger.Info("took a damaged key range from a peer", "peer", address, "slot", request.Start.Slot, "bytes", len(chunk.Effects))
 		}
-		failure = fmt.Errorf("%w; %s: %w", failure, member.Address, err)
+		return chunk, err
+	})
+}
+
+// fetchFromPeers uses an unverified store only if no other has the key range, because it may hold overwritten values.
+func fetchFromPeers(addresses []string, request chunkRequest, call func(string, chunkRequest) (storage.Chunk, error)) (storage.Chunk, error) {
+	failure := errors.New("no peer has that key range")
+	for _, request.RequiresVerified = range []bool{true, false} {
+		var unverifiedAddresses []string
+		for _, address := range addresses {
+			switch chunk, err := call(address, request); {
+			case err == nil:
+				return chunk, nil
+			case transport.HasCode(err, api.CodeRefused):
+				unverifiedAddresses = append(unverifiedAddresses, address)
+			default:
+				failure = fmt.Errorf("%w; %s: %w", failure, address, err)
+			}
+		}
+		addresses = unverifiedAddresses
 	}
 	return storage.Chunk{}, failure
 }
@@ -238,6 +260,9 @@ func (s *Salvager) serveChunk(_ context.Context, request chunkRequest) (chunk st
 	err = s.useStore(func(store *storage.DamagedStore) (err error) {
 		if index := store.GetIndex(); index < request.MinIndex || index > request.MaxIndex {
 			return fmt.Errorf("its store has index %d, expected %d to %d", index, request.MinIndex, request.MaxIndex)
+		}
+		if request.RequiresVerified && !store.IsVerified() {
+			return transport.Errorf(api.CodeRefused, "its store is unverified")
 		}
 		chunk, err = store.ReadChunk(request.Start, request.End)
 		return err

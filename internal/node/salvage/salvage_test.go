@@ -1,13 +1,17 @@
 package salvage
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/slotkv/slotkv/internal/raft/raftlog"
 	"github.com/slotkv/slotkv/internal/raft/replica"
+	"github.com/slotkv/slotkv/internal/rpc/api"
+	"github.com/slotkv/slotkv/internal/rpc/transport"
 	"github.com/slotkv/slotkv/internal/shard"
+	"github.com/slotkv/slotkv/internal/storage"
 )
 
 func TestOwnershipEndsBeforeTheNextOwnershipEntry(t *testing.T) {
@@ -25,5 +29,20 @@ func TestOwnershipEndsBeforeTheNextOwnershipEntry(t *testing.T) {
 		actual, err := findOwnershipEnd(readEntries, index, maxIndex)
 		require.NoError(t, err)
 		require.Equal(t, expected, actual, "index %d", index)
+	}
+}
+
+func TestUnverifiedPeerGivesOnlyARangeThatNoVerifiedOneHas(t *testing.T) {
+	for isVerifiedPeerDamaged, expected := range map[bool]string{false: "verified", true: "unverified"} {
+		chunk, err := fetchFromPeers([]string{"unverified", "verified"}, chunkRequest{}, func(address string, request chunkRequest) (storage.Chunk, error) {
+			if address == "unverified" && request.RequiresVerified {
+				return storage.Chunk{}, transport.Errorf(api.CodeRefused, "its store is unverified")
+			} else if address == "verified" && isVerifiedPeerDamaged {
+				return storage.Chunk{}, errors.New("the block is damaged")
+			}
+			return storage.Chunk{Effects: []byte(address)}, nil
+		})
+		require.NoError(t, err)
+		require.Equal(t, expected, string(chunk.Effects))
 	}
 }

@@ -11,6 +11,7 @@ Meanwhile it keeps its log, or the replica that could decide would need a snapsh
 
 **Cost.** Two stores that differ wait for the third replica or for `force-recovery`. The only running store waits 10 s even if the shard was serving.
 
-**Limit.** The only running store still serves, as 0.4.0 did, because the shard promises service with a quorum of logs and one store. No local check can tell whether it is intact once 0.3.0 or later has opened it.
+**Limit.** The only running store still serves, as 0.4.0 did, because the shard promises service with a quorum of logs and one store. No local check can tell whether it is intact once 0.3.0 or later has opened it:
+a store that has lost an overwrite equals one whose key was never overwritten, and the log no longer has that entry. If a differing unverified store returns, either may be the wrong one, so stepping down would not help.
 
 **Tests.** `TestTwoStoresThatDifferWaitForTheThird`, `TestOnlyStoreOfRelease020NeedsAForcedRecovery`, and the mutant "an undecided comparison lets the store serve".
