@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/controller/clusterstate"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
@@ -42,6 +43,7 @@ func (r *nodeRegistry) registerNode(ctx context.Context, request api.RegisterReq
 		return api.Registration{}, err
 	}
 	request.MapVersion, request.IsSpareIfFormed = 0, false
+	request.MayExchangeAddress = r.replica.GetClusterVersion().Supports(clusterversion.ExchangedClientAddresses)
 	if err := r.commitIdempotent(ctx, clusterstate.Register(request)); err != nil {
 		return api.Registration{}, err
 	}

@@ -27,6 +27,8 @@ const (
 	MessageLogs = Feature(Release060)
 	// JointChanges are the log entries that promote new replicas and remove the replaced ones in one step.
 	JointChanges = Feature(Release060)
+	// ExchangedClientAddresses lets a known node register with the client address of one that is down.
+	ExchangedClientAddresses = Feature(Release060)
 	// RevokedSpans name the outdated copies of slots that a repair of the ownership has discarded.
 	RevokedSpans = Feature(Release060)
 	// TimelinesAtActivation lets an Activate start the first timeline of a shard's archive.

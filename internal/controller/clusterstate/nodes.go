@@ -47,7 +47,7 @@ func (c Initialize) apply(s *State, _ time.Time) ([]uint64, error) {
 // registered, and the initial shards form together.
 type Register api.RegisterRequest
 
-func (c Register) apply(s *State, _ time.Time) ([]uint64, error) {
+func (c Register) apply(s *State, now time.Time) ([]uint64, error) {
 	if err := c.validate(s); err != nil {
 		return nil, err
 	}
@@ -55,6 +55,8 @@ func (c Register) apply(s *State, _ time.Time) ([]uint64, error) {
 	if node == nil {
 		node = &Node{RequestedShard: c.Shard}
 		s.Nodes[c.PeerAddress] = node
+	} else if node.ClientAddress != c.ClientAddress {
+		s.vacateClientAddress(c.ClientAddress, node.ClientAddress, now)
 	}
 	wasDown := node.IsDown
 	// A restart of the whole cluster must not send every node's record to every node.
@@ -77,6 +79,18 @@ func (c Register) apply(s *State, _ time.Time) ([]uint64, error) {
 	return nil, nil
 }
 
+// vacateClientAddress gives the node with address, which is down, freeAddress until it registers. Client addresses name nodes, so they stay unique.
+func (s *State) vacateClientAddress(address, freeAddress string, now time.Time) {
+	for _, node := range s.Nodes {
+		if node.ClientAddress == address {
+			s.recordNodeEvent(node, "is listed as "+freeAddress+" until it returns, because another node has its client address")
+			// A process that still runs must register again, or its next heartbeat would mark this record as up.
+			node.ClientAddress, node.Process.StartedAt = freeAddress, now
+			s.publishNode(node)
+		}
+	}
+}
+
 func (c Register) validate(s *State) error {
 	for _, address := range []string{c.PeerAddress, c.ClientAddress} {
 		host, portText, err := net.SplitHostPort(address)
@@ -87,7 +101,8 @@ func (c Register) validate(s *State) error {
 	}
 	waitingCount := 0
 	for _, node := range s.Nodes {
-		if node.ClientAddress == c.ClientAddress && node.PeerAddress != c.PeerAddress {
+		mayExchange := c.MayExchangeAddress && node.IsDown && s.Nodes[c.PeerAddress] != nil
+		if node.ClientAddress == c.ClientAddress && node.PeerAddress != c.PeerAddress && !mayExchange {
 			return Refusef("client address %s belongs to the node with peer address %s", c.ClientAddress, node.PeerAddress)
 		}
 		if c.Shard != nil && node.RequestedShard != nil && *node.RequestedShard == *c.Shard {

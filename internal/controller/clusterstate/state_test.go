@@ -162,6 +162,24 @@ func TestRegistrationRefusesUnusableAddresses(t *testing.T) {
 	f.requireRefusal(registration, "belongs to the node")
 }
 
+func TestKnownNodesExchangeTheirClientAddresses(t *testing.T) {
+	f := newFormedFixture(t, 1)
+	first, second, unknown := newRegistration(0, 0, nil), newRegistration(1, 1, nil), newRegistration(9, 0, nil)
+	first.ClientAddress, second.ClientAddress, unknown.ClientAddress = second.ClientAddress, first.ClientAddress, second.ClientAddress
+	first.MayExchangeAddress, unknown.MayExchangeAddress = true, true
+	f.requireRefusal(first, "belongs to the node")
+	f.commit(Observe{DownNodes: []string{second.PeerAddress}})
+	f.requireRefusal(unknown, "belongs to the node")
+	belowVersion6 := first
+	belowVersion6.MayExchangeAddress = false
+	f.requireRefusal(belowVersion6, "belongs to the node")
+	for _, registration := range []Register{first, second} {
+		f.commit(registration)
+		require.Equal(t, first.ClientAddress, f.Nodes[first.PeerAddress].ClientAddress)
+		require.Equal(t, second.ClientAddress, f.Nodes[second.PeerAddress].ClientAddress)
+	}
+}
+
 func TestLeaderOfHighestTermWins(t *testing.T) {
 	f := newFormedFixture(t, 2)
 	f.commit(Observe{Leaderships: []Leadership{{0, getPeerAddress(1), 5}, {0, getPeerAddress(2), 4}, {0, getPeerAddress(3), 9}}})

@@ -33,6 +33,8 @@ type RegisterRequest struct {
 	// MapVersion is that of the node's map. It shows the controller whether it is behind, and is not stored.
 	MapVersion uint64          `json:"map_version,omitempty"`
 	Process    ProcessIdentity `json:"process,omitzero"`
+	// MayExchangeAddress is set by the controllers' leader, from clusterversion.ExchangedClientAddresses on.
+	MayExchangeAddress bool `json:"may_exchange_address,omitempty"`
 }
 
 // Registration is the response to a RegisterRequest.
