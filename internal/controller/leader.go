@@ -68,6 +68,7 @@ func newLeader(c *controller, leaderTerm *replica.LeaderTerm) *leader {
 		{name: "start moves", interval: reactionInterval, committed: make(chan struct{}, 1), run: l.plans.startMoves},
 		{name: "rebalance automatically", interval: reactionInterval, run: (&autoRebalancer{planCoordinator: l.plans}).runOnce},
 		{name: "move replicas", interval: moveInterval, run: mover.startMoves},
+		{name: "replace unformed shards", interval: moveInterval, run: l.placer.replaceUnformedShards},
 		{name: "distribute the catalog", interval: catalogRoundInterval, run: l.catalog.distributeCatalog},
 		{name: "expire stop reservations", interval: time.Second, run: l.stops.expireStopReservations},
 		{name: "drain leaders", interval: moveInterval, run: l.leaderships.drainLeaders},

@@ -227,3 +227,27 @@ func TestAddedShardWaitsForANodeThatIsDown(t *testing.T) {
 	cluster.Start(added[0])
 	waitForStatus(t, cluster, "the shard serves", func(status api.ClusterStatus) bool { return len(status.Shards) == 2 && status.Shards[1].IsServing })
 }
+
+func TestAddedShardWhoseNodeDiesBeforeItsFirstElectionIsReplaced(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Create(t, clustertest.Options{SpareCount: 4})
+	spares := cluster.ListShardNodes(localcluster.NoShard)
+	added := spares[:3]
+	cluster.Start(localcluster.ExcludeProcesses(cluster.Processes, added...)...)
+	waitForNoWarning(t, cluster)
+	cluster.RunCLI("settings", "--repair-delay", "2s")
+	for _, node := range added {
+		node.Shard = 1
+	}
+	cluster.Start(added[0])
+	waitForStatus(t, cluster, "the first node waits", func(status api.ClusterStatus) bool { return len(status.Spares) == 2 })
+	cluster.Kill(added[0])
+	cluster.Start(added[1:]...)
+	status := waitForStatus(t, cluster, "a second shard serves", func(status api.ClusterStatus) bool {
+		return len(status.Shards) == 2 && status.Shards[1].IsServing
+	})
+	require.Equal(t, api.ShardID(2), status.Shards[1].ID)
+	require.Equal(t, api.MigrationSucceeded, cluster.Migrate("0-9", 2).State)
+	cluster.Start(added[0])
+	waitForNoWarning(t, cluster)
+}

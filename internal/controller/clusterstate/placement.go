@@ -145,13 +145,22 @@ func (c ReplaceReplica) Place(s *State, allowsUnsafe bool) (Command, error) {
 	if err != nil {
 		return nil, err
 	}
-	candidates, err := s.listCandidates(c.listRequestedSpares(), c.UnusableSpares, 1)
+	c.Spare, err = s.chooseReplacement(kept, node, c.listRequestedSpares(), c.UnusableSpares, allowsUnsafe)
+	return c, err
+}
+
+// ChooseSpare returns the peer address of a spare that safely replaces node beside the replicas in kept.
+func (s *State) ChooseSpare(kept []string, node *Node, unusable []string) (string, error) {
+	return s.chooseReplacement(kept, node, nil, unusable, false)
+}
+
+func (s *State) chooseReplacement(kept []string, node *Node, requested, unusable []string, allowsUnsafe bool) (string, error) {
+	candidates, err := s.listCandidates(requested, unusable, 1)
 	if err != nil {
-		return nil, err
+		return "", err
 	}
 	choice := s.NewPlanner().ChooseReplacement(s.ListIdentities(kept), node.NodeIdentity, candidates)
-	c.Spare = choice.Spares[0].PeerAddress
-	return c, checkChoice(choice, allowsUnsafe)
+	return choice.Spares[0].PeerAddress, checkChoice(choice, allowsUnsafe)
 }
 
 // PlaceShards returns the replicas of count new shards, each of which is placed like template.

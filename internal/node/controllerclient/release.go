@@ -37,7 +37,9 @@ func (a *agent) requestRelease(ctx context.Context) (_ api.Release, groupID uint
 	var logErr error
 	a.useShard(func(shard *openShard) {
 		status := shard.GetReplica().GetStatus()
-		isEmpty = status.LastIndex == 0 && status.AppliedIndex == 0
+		// A removed shard that has never had a leader has none to confirm the release either.
+		lastIndex := max(status.LastIndex, status.AppliedIndex)
+		isEmpty = lastIndex == 0 || !isInMap && lastIndex == replica.GenesisIndex
 		request.GroupID, logErr = shard.GetReplica().FindGroupID()
 		for _, member := range status.Members {
 			peers = append(peers, member.Address)

@@ -1,4 +1,4 @@
-# An added shard formed with a node that was down (partly fixed)
+# An added shard formed with a node that was down
 
 **Found by** an independent test of the operator's tools.
 
@@ -8,7 +8,6 @@
 
 **Fix.** The registration of a node forgets the dead ones that wait for the same shard. They register again when they return, and a substitute can take their position.
 
-**Open.** A node that dies within seconds of the last registration still leaves a shard without a first leader, which needs `shard remove`. Replacing one of its members safely needs
-a proof that the group has never formed.
+A node that dies within seconds of the last registration [is repaired](node-dies-before-first-election.md).
 
 **Test.** `TestAddedShardWaitsForANodeThatIsDown`.
