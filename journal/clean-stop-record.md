@@ -24,7 +24,7 @@ So **every safe record makes some start wait that worked before.** The design on
 | A marker suffices once the controllers say that they have no record | Unsafe. A copy on another host has used it, and recovered controllers have forgotten that (`MARKER_SKIPS_LOST_RECORD`). |
 | `trust-disks` needs nobody | The bug of 0.3.0 (`TRUST_SKIPS_CONTROLLERS`). |
 | A record only after a special signal, which also deletes the marker | No start by a marker would wait, but a reboot sends SIGTERM. Not built. |
-| **Tokens in the memory of one voter and of the controllers' leader, only beside a failed voter** | Chosen. No violation in 35.8 million states with four runs; the test checks three. |
+| **Tokens in the memory of one voter and of the controllers' leader, only beside a failed voter** | Chosen. The first model had no violation in 35.8 million states with four runs; the test checks three. |
 
 The holders draw the tokens, and the disk is written last. So a failed or delayed request leaves nothing to clean up.
 
@@ -41,7 +41,6 @@ A voter that has stopped as planned gives no record. Otherwise stopping a whole 
 
 - `trust-disks` is still needed after a power failure, if the voter fails only after the stop, if the witness restarts meanwhile, or if the controllers elect. So a machine whose
   controller is needed for their majority still cannot reboot during a zone's outage.
-- The model takes the write of the record and of its marker as one step. A crash between the two, followed by restores of two different copies, is outside it.
 - Beside a silent voter, a start waits for two rounds of probes, about 4 s.
 
 ## Evidence

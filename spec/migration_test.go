@@ -67,7 +67,7 @@ func TestEveryVariantViolatesAProperty(t *testing.T) {
 	checkVariants(t, migrationModel, 17)
 	checkVariants(t, followerReadModel, 8)
 	checkVariants(t, stagingModel, 5)
-	checkVariants(t, cleanStopModel, 5)
+	checkVariants(t, cleanStopModel, 8)
 	checkVariants(t, rebuildModel, 5)
 	checkVariants(t, retryModel, 12)
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/slotkv/slotkv/internal/controller/clusterstate"
 	"github.com/slotkv/slotkv/internal/raft/core"
 	"github.com/slotkv/slotkv/internal/rpc/api"
+	"github.com/slotkv/slotkv/internal/rpc/transport"
 )
 
 // stopTokenRegistry serves replica.StopRegistry. The tokens must not be in the replicated state, because restored
@@ -27,21 +28,25 @@ func newStopTokenRegistry(t *term) *stopTokenRegistry {
 func (r *stopTokenRegistry) issueToken(ctx context.Context, request api.StopTokenRequest) (uint64, error) {
 	return queryState(ctx, r, func(state *clusterstate.State) (uint64, error) {
 		absent := state.Nodes[request.AbsentAddress]
-		if absent == nil || state.Nodes[request.PeerAddress] == nil || r.mayHaveStoppedAsPlanned(absent) {
+		if absent == nil || state.Nodes[request.PeerAddress] == nil {
 			return 0, nil
+		} else if isPlanned, err := r.hasStoppedAsPlanned(absent); isPlanned || err != nil {
+			return 0, err
 		}
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
-		r.tokens[request.PeerAddress] = &core.StopToken{Value: rand.Uint64() | 1}
+		r.tokens[request.PeerAddress] = new(core.NewStopToken(rand.Uint64()))
 		return r.tokens[request.PeerAddress].Value, nil
 	})
 }
 
-func (r *stopTokenRegistry) mayHaveStoppedAsPlanned(node *clusterstate.Node) bool {
+func (r *stopTokenRegistry) hasStoppedAsPlanned(node *clusterstate.Node) (bool, error) {
 	if heartbeat := r.heartbeats.get(node.PeerAddress); heartbeat.PeerAddress != "" {
-		return heartbeat.IsFinal
+		return heartbeat.IsFinal, nil
+	} else if !node.IsDown {
+		return false, transport.Errorf(api.CodeFailureUndecided, "the controllers' leader has not heard from %s, and has not marked it down yet", node.PeerAddress)
 	}
-	return !node.IsDown || node.IsStopPlanned
+	return node.IsStopPlanned, nil
 }
 
 // claimToken needs the confirmation of queryState: a process may have started because a later leader has refused it the token.

@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -239,6 +240,51 @@ func TestNodesRebootInTurnBesideAFailedOne(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestNodeResumesAfterItsFirstProcessSinceACleanRebootHasEnded(t *testing.T) {
+	for name, restart := range map[string]func(*shardFixture, *clustertest.Process){
+		"crash":  func(f *shardFixture, p *clustertest.Process) { f.Kill(p); f.Start(p) },
+		"reboot": func(f *shardFixture, p *clustertest.Process) { f.Stop(p); f.startAfterReboot(p) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startShard(t, clustertest.Options{})
+			f.waitUntilHealthy()
+			nodes := f.ListShardNodes(0)
+			f.Pause(nodes[0])
+			f.FindLeader(0, nodes[0])
+			f.Stop(nodes[1])
+			f.startAfterReboot(nodes[1])
+			time.Sleep(1500 * time.Millisecond) // The process has claimed both tokens, and still probes the paused voter.
+			restart(f, nodes[1])
+			f.FindOwner(0, nodes[0])
+		})
+	}
+}
+
+func (f *shardFixture) findControllerLeader() (leader *clustertest.Process) {
+	clustertest.WaitUntil(f.t, "a controller leads", func() error {
+		status, err := f.Admin.GetStatus(f.t.Context())
+		for _, controller := range status.Controllers {
+			if controller.IsLeader {
+				leader = f.FindProcess(controller.Address)
+				return nil
+			}
+		}
+		return errors.Join(errors.New("the status names no leader"), err)
+	})
+	return leader
+}
+
+func TestNodeRebootsBesideAVoterThatFailedWithTheControllersLeader(t *testing.T) {
+	f := startShard(t, clustertest.Options{})
+	f.waitUntilHealthy()
+	followers := f.FindFollowers(0)
+	f.Kill(followers[0], f.findControllerLeader())
+	f.findControllerLeader()
+	f.Stop(followers[1])
+	f.startAfterReboot(followers[1])
+	f.FindOwner(0, followers[0])
 }
 
 func TestRestoredControllersDoNotGrantAUsedStopToken(t *testing.T) {

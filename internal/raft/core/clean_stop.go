@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"log/slog"
 
 	"github.com/slotkv/slotkv/internal/base/clusterversion"
@@ -8,10 +9,15 @@ import (
 
 // A member of three that stops beside an absent voter writes two tokens as the last batch of its log. One is from the
 // remaining voter, the witness, and one from the stop registry. Both exist only in memory, so no restore brings them back, and each
-// serves one process. Every copy of the stopped disk has the tokens too, so no process starts Raft from such a disk before it
-// has used up one of them. A process that gets both therefore knows that its disk is current. spec/clean_stop.pml models this.
+// serves one incarnation. Every copy of the stopped disk has the tokens too, so no process starts Raft from such a disk before it
+// has used up one of them. A process that gets both therefore knows that its disk is current. The processes on one host share
+// an incarnation until one of them starts Raft, so a crash uses up no token. spec/clean_stop.pml models this.
 
-const cleanStopVoterCount = 3
+const (
+	cleanStopVoterCount = 3
+	// unprovenWitnessToken is no result of NewStopToken.
+	unprovenWitnessToken = 1
+)
 
 // CleanStop is the record on the disk.
 type CleanStop struct {
@@ -23,16 +29,34 @@ type CleanStop struct {
 // StopToken is what the witness or the registry holds. The holder draws Value, so a delayed request cannot restore a used token.
 type StopToken struct {
 	Value uint64 `json:"value"`
-	// ClaimedBy is the incarnation of the first process that has asked for it, or 0.
+	// ClaimedBy is the first incarnation that has asked for it, or 0.
 	ClaimedBy uint64 `json:"claimed_by,omitempty"`
+	// IsContested means that another incarnation has asked since, and may have started Raft.
+	IsContested bool `json:"is_contested,omitempty"`
 }
+
+// NewStopToken takes a random number. Its Value is even, unlike those of release 0.5.0, which never sets IsContested.
+func NewStopToken(random uint64) StopToken { return StopToken{Value: random&^1 | 2} }
 
 // Claim reports whether the token is value and belongs to incarnation.
 func (t *StopToken) Claim(value, incarnation uint64) bool {
-	if t.Value == value && t.ClaimedBy == 0 {
-		t.ClaimedBy = incarnation
+	if t.Value == value {
+		t.ClaimedBy = cmp.Or(t.ClaimedBy, incarnation)
+		t.IsContested = t.IsContested || t.ClaimedBy != incarnation
 	}
-	return *t == StopToken{value, incarnation}
+	return t.isGranted(value, incarnation)
+}
+
+func (t StopToken) isGranted(value, incarnation uint64) bool {
+	return t == StopToken{Value: value, ClaimedBy: incarnation}
+}
+
+// ChooseIncarnation returns Config.Incarnation. It is drawn, unless an earlier process may have claimed the tokens of the same record.
+func (s StoredState) ChooseIncarnation(log DurableLog, drawn uint64) uint64 {
+	if record := s.metadata.CleanStop; record == nil || (record.WitnessToken|record.RegistryToken)&1 != 0 {
+		return drawn
+	}
+	return log.KeepIncarnation(drawn)
 }
 
 // WitnessRequest announces the stop of a process.
@@ -44,7 +68,7 @@ type WitnessRequest struct {
 // StopClaim is the registry's answer to a process that has asked for its token.
 type StopClaim int
 
-// Answers of the registry. After each but ClaimUnanswered, no later process gets the token.
+// Answers of the registry. After each but ClaimUnanswered, no other incarnation gets the token.
 const (
 	ClaimUnanswered StopClaim = iota
 	ClaimRefused
@@ -59,6 +83,9 @@ type cleanStopState struct {
 	reachesMarker bool
 	claim         StopClaim
 }
+
+// IsClaimingStop reports whether the node may have used up the tokens of its record, and is about to start Raft.
+func (n *Node) IsClaimingStop() bool { return n.metadata.CleanStop != nil && n.recovery.detail == "" }
 
 // PlanCleanStop returns the voters that are to get request, or none if the node needs no record.
 func (n *Node) PlanCleanStop() (voters []Member, request WitnessRequest) {
@@ -77,7 +104,7 @@ func (n *Node) PlanCleanStop() (voters []Member, request WitnessRequest) {
 
 // WitnessStop returns a new token, which replaces the previous one.
 func (n *Node) WitnessStop(request WitnessRequest) uint64 {
-	n.cleanStop.witnessed, n.cleanStop.token = request, StopToken{Value: n.config.Random.Uint64() | 1}
+	n.cleanStop.witnessed, n.cleanStop.token = request, NewStopToken(n.config.Random.Uint64())
 	return n.cleanStop.token.Value
 }
 
@@ -101,6 +128,11 @@ func (n *Node) MakeCleanStopTransition(request WitnessRequest, record CleanStop)
 		isValid: func() bool { return n.isProven() && n.metadata.MemberID == request.MemberID },
 		write: func(d *disk) error {
 			updated := d.metadata
+			// The durability marker accepts a log without its last batch. Such a copy must use up a token too, so the record first lacks its proof.
+			updated.CleanStop = &CleanStop{Witness: record.Witness, WitnessToken: unprovenWitnessToken, RegistryToken: record.RegistryToken}
+			if err := d.saveMetadata(updated); err != nil {
+				return err
+			}
 			updated.CleanStop = &record
 			return d.saveMetadata(updated)
 		},
@@ -127,9 +159,9 @@ func (n *Node) SetStopClaim(claim StopClaim) { n.cleanStop.claim = claim }
 type stopEvidence struct {
 	// provesDisk means that this process has both tokens.
 	provesDisk bool
-	// allowsMarker means that no other process has had both, or can get them.
+	// allowsMarker means that no other incarnation has had both, or can get them.
 	allowsMarker bool
-	// allowsTrust means that no later process can get both.
+	// allowsTrust means that no other incarnation can get both.
 	allowsTrust bool
 }
 
@@ -143,7 +175,7 @@ func (n *Node) evaluateCleanStop(attempt *RecoveryAttempt, peers map[string]Repo
 	isClaimedByOther := witness.StopToken.Value != 0 && witness.StopToken.ClaimedBy != n.config.Incarnation
 	hasCopyResumed := max(findKnownResumptionCount(&attempt.Own, peers), n.config.GetResumptionCount(n.metadata.MemberID)) > n.metadata.ResumptionCount
 	return stopEvidence{
-		provesDisk:   s.claim == ClaimGranted && witness.StopToken == StopToken{record.WitnessToken, n.config.Incarnation} && !attempt.Own.HasTornTail,
+		provesDisk:   s.claim == ClaimGranted && witness.StopToken.isGranted(record.WitnessToken, n.config.Incarnation) && !attempt.Own.HasTornTail,
 		allowsMarker: s.reachesMarker && n.metadata.SupersededBy == 0 && !hasCopyResumed && (s.claim == ClaimGranted || isIntact && !isClaimedByOther),
 		allowsTrust:  hasAnswered || s.claim != ClaimUnanswered,
 	}

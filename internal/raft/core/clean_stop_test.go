@@ -20,7 +20,7 @@ func (v *server) stopWithRecord(witness *server) {
 	if s, p := v.simulation, v.process; p != nil && witness.process != nil {
 		voters, request := p.node.PlanCleanStop()
 		if index := slices.IndexFunc(voters, func(m Member) bool { return m.Address == witness.address }); index >= 0 {
-			s.stopTokens[v.address] = &StopToken{Value: s.random.Uint64() | 1}
+			s.stopTokens[v.address] = new(NewStopToken(s.random.Uint64()))
 			record := CleanStop{voters[index], witness.process.node.WitnessStop(request), s.stopTokens[v.address].Value}
 			p.queueJob(func() { p.runTransition(p.node.MakeCleanStopTransition(request, record), func() {}) })
 			s.runUntil(time.Second, func() bool { return p.node.isClosed })
@@ -141,6 +141,77 @@ func TestOldDiskWithARecordedStopNeverVotes(t *testing.T) {
 		}
 	}
 	require.Len(t, resumedKinds, 10)
+}
+
+// crashAfterClaims starts v, and kills it once witness has given it the token.
+func (s *simulation) crashAfterClaims(v, witness *server) {
+	v.start()
+	s.require(s.runUntil(startTimeout, func() bool { return witness.process.node.cleanStop.token.ClaimedBy != 0 }), "the token is claimed")
+	s.require(v.process.node.IsClaimingStop(), "the node has not started Raft")
+	v.kill(0)
+}
+
+func TestCrashesAfterTheClaimsUseUpNoToken(t *testing.T) {
+	runScenario(t, func(_ *testing.T, s scenario) {
+		s.second.kill(0)
+		s.isolate(s.second, time.Minute)
+		for _, hasMarker := range []bool{false, true} {
+			s.first.stopWithRecord(s.leader)
+			if s.first.hasMarker = hasMarker; hasMarker {
+				s.stopRegistrySilentUntil = forever
+			}
+			s.crashAfterClaims(s.first, s.leader)
+			s.first.start()
+			s.waitForCommit()
+		}
+	})
+}
+
+// A process on one host claims both tokens and crashes. The disk then runs on another host, and the first one starts again.
+func TestKeptIncarnationProvesNothingAfterARunOnAnotherHost(t *testing.T) {
+	for name, isOldRegistry := range map[string]bool{"current registry": false, "registry of release 0.5.0": true} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(t *testing.T, s scenario) {
+				v, witness, other := s.first, s.leader, s.second
+				other.kill(0)
+				v.stopWithRecord(witness)
+				registered := s.stopTokens[v.address]
+				if isOldRegistry {
+					stored, err := decodeMetadata(v.disk.metadata, "group")
+					require.NoError(t, err)
+					registered.Value |= 1
+					stored.CleanStop.RegistryToken = registered.Value
+					v.disk.metadata = stored.encode()
+				}
+				v.hasMarker = false
+				s.crashAfterClaims(v, witness)
+				copied, keptIncarnation := v.disk, v.keptIncarnation
+				v.keptIncarnation = 0
+				require.True(t, s.startBesideOneVoter(v, witness, other, startKind{isTrusted: true, registry: "intact"}))
+				v.kill(0)
+				registered.IsContested = registered.IsContested && !isOldRegistry
+				v.disk, v.keptIncarnation = copied, keptIncarnation
+				require.False(t, s.startBesideOneVoter(v, witness, other, startKind{reachesWitness: true, registry: "intact"}))
+				other.dropsCalls = false
+			})
+		})
+	}
+}
+
+// A crash follows the last write of the record, and precedes the update of the marker. Copies from before and after that write are restored in turn.
+func TestCopyWithoutTheLastWriteOfARecordUsesUpAToken(t *testing.T) {
+	runScenario(t, func(t *testing.T, s scenario) {
+		v, witness, other := s.first, s.leader, s.second
+		other.kill(0)
+		v.stopWithRecord(witness)
+		recorded := v.disk
+		v.disk, v.markedVersion = v.previousDisk, v.previousDisk.version
+		require.True(t, s.startBesideOneVoter(v, witness, other, startKind{hasMarker: true, registry: "intact"}))
+		v.kill(0)
+		v.disk = recorded
+		require.False(t, s.startBesideOneVoter(v, witness, other, startKind{reachesWitness: true, registry: "intact"}))
+		other.dropsCalls = false
+	})
 }
 
 // restartWithRecord stops v beside a dead voter, and then loses the witness, the registry, both or neither.

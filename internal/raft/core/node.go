@@ -101,7 +101,7 @@ type Config struct {
 	Peers            []string
 	MayBootstrap     bool
 	AnnouncesCommits bool
-	// Incarnation is not zero, and differs for every Node at Address.
+	// Incarnation is not zero, and differs from that of every Node at Address that has started Raft. See StoredState.ChooseIncarnation.
 	Incarnation uint64
 
 	Log    Log

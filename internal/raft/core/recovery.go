@@ -214,6 +214,10 @@ func (n *Node) PlanRecovery(attempt *RecoveryAttempt, peers map[string]Report) (
 		holdsEntry: n.holdsEntry, awaitsAnswers: n.recovery.lackingTicks < rejoinAfterTicks,
 		isTrusted: stop.provesDisk || n.recovery.isTrusted && stop.allowsTrust,
 	})
+	if stop.provesDisk {
+		// With a floor, the node would have neither a record nor a durability marker until a leader has caught it up.
+		plan.voteFloor = attempt.Own.Last
+	}
 	if plan.lacksProof && !stop.allowsTrust {
 		plan.detail += "; that voter has witnessed the last stop, so 'slotkv trust-disks' takes effect once the controllers have a leader"
 	}

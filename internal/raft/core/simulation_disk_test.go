@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -123,6 +124,16 @@ func (l *simulatedLog) StartDurabilityMarker() error {
 	return nil
 }
 
+func (l *simulatedLog) KeepIncarnation(incarnation uint64) uint64 {
+	l.keptIncarnation = cmp.Or(l.keptIncarnation, incarnation)
+	return l.keptIncarnation
+}
+
+func (l *simulatedLog) DeleteIncarnation() error {
+	l.keptIncarnation = 0
+	return nil
+}
+
 // write stores updated atomically. A write that fails may have been stored or not.
 func (l *simulatedLog) write(updated diskContent) (err error) {
 	if l.writesUntilFailure--; l.writesUntilFailure == 0 {
@@ -131,6 +142,7 @@ func (l *simulatedLog) write(updated diskContent) (err error) {
 		}
 	}
 	l.simulation.eventCount++
+	l.previousDisk = l.disk
 	l.disk, l.disk.version, l.disk.hasTornTail = updated, l.simulation.eventCount, false
 	if l.updatesMarker {
 		l.markedVersion = l.disk.version

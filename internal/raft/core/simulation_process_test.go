@@ -31,6 +31,10 @@ type server struct {
 	// The durability marker lasts until a reboot.
 	hasMarker     bool
 	markedVersion uint64
+	// previousDisk is disk before its last write.
+	previousDisk diskContent
+	// keptIncarnation is 0 unless the host has one.
+	keptIncarnation uint64
 	// formerCopyID is the member ID in the directory that returnToFormerHost has last started.
 	formerCopyID uint64
 	// shutdownCopies are the disks after the clean shutdowns.
@@ -101,7 +105,7 @@ func (v *server) start() {
 		MinVersion: min(clusterversion.MinPeer, cmp.Or(v.supportedVersion, clusterversion.Latest)),
 
 		Group: "group", Address: v.address, Peers: peers, MayBootstrap: mayBootstrap,
-		AnnouncesCommits: s.announcesCommits, Log: p.log, Host: p, Random: s.random, Incarnation: s.startCount, ReadClock: v.readClock,
+		AnnouncesCommits: s.announcesCommits, Log: p.log, Host: p, Random: s.random, Incarnation: stored.ChooseIncarnation(p.log, s.startCount), ReadClock: v.readClock,
 		GetResumptionCount: v.getResumptionCount, ReadUptime: func() time.Duration { return s.now }, MeasureUsage: v.measureUsage,
 	}, stored)
 	v.process = p
@@ -131,7 +135,7 @@ func (v *server) kill(closeDelay time.Duration) {
 
 func (v *server) losePower() {
 	v.kill(v.simulation.drawDuration(time.Second))
-	v.hasMarker = false
+	v.hasMarker, v.keptIncarnation = false, 0
 }
 
 func (p *process) isRunning() bool { return p.process == p }

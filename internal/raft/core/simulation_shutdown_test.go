@@ -14,7 +14,7 @@ func (v *server) stopCleanly() {
 
 func startAfterReboot(servers ...*server) {
 	for _, v := range servers {
-		v.hasMarker = false
+		v.hasMarker, v.keptIncarnation = false, 0
 		v.start()
 	}
 }

@@ -40,6 +40,8 @@ type DurableLog interface {
 	SaveMetadata(metadata []byte) error
 	Reset(base raftlog.Position, state raftlog.State, metadata []byte) error
 	StartDurabilityMarker() error
+	KeepIncarnation(incarnation uint64) uint64
+	DeleteIncarnation() error
 }
 
 // Machine is the part of replica.StateMachine that those functions use.

@@ -101,9 +101,11 @@ func (d *disk) startWithVoteFloor(voteFloor raftlog.Position) error {
 		d.appliedIndex = genesis.Index
 	}
 	d.startsRaft, d.voteFloor, d.metadata.CleanStop = true, voteFloor, nil
-	if bytes.Equal(d.log.GetMetadata(), d.metadata.encode()) {
-		return nil
+	if !bytes.Equal(d.log.GetMetadata(), d.metadata.encode()) {
+		// The membership is from a peer or from an entry that the apply will skip and the log will discard.
+		if err := d.saveMetadata(d.metadata); err != nil {
+			return err
+		}
 	}
-	// The membership is from a peer or from an entry that the apply will skip and the log will discard.
-	return d.saveMetadata(d.metadata)
+	return d.log.DeleteIncarnation()
 }

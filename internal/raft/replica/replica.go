@@ -130,7 +130,7 @@ func Open(config Config) (*Replica, error) {
 	r.node, start = core.NewNode(core.Config{
 		Group: config.Group, Address: config.Endpoint.GetAddress(), Peers: config.Peers, MayBootstrap: config.MayBootstrap,
 		AnnouncesCommits: config.AnnouncesCommits, Log: r.log, Host: host{r}, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
-		Incarnation: rand.Uint64() | 1, MinVersion: clusterversion.MinPeer,
+		Incarnation: stored.ChooseIncarnation(r.log, rand.Uint64()|1), MinVersion: clusterversion.MinPeer,
 		ReadClock: config.ReadClock, ReadUptime: func() time.Duration { return time.Since(openedAt) },
 		MeasureUsage: r.newUsageMeter(),
 

@@ -15,6 +15,9 @@ type StopTokenClaim struct {
 	Incarnation uint64 `json:"incarnation"`
 }
 
+// CodeFailureUndecided answers IssueStopToken while the controllers' leader has neither heard from the absent node nor marked it down.
+const CodeFailureUndecided transport.Code = "failure_undecided"
+
 // Methods of the controllers' leader, which replica.StopRegistry describes.
 const (
 	IssueStopToken = transport.Method[StopTokenRequest, uint64]("node.issue_stop_token")
