@@ -13,12 +13,8 @@ var bugsSinceRelease050 = []knownBug{
 	{script: "periodic_load_starts_no_plan"},
 
 	// Outages.
-	{script: "restart_after_clean_reboot_stops_shard"},
-	{script: "crash_after_clean_stop_stops_shard"},
-	{script: "reboot_after_controller_failover_stops_shard"},
 	{script: "router_refuses_slow_pipeline"},
 	{script: "topology_machine_cannot_return_to_0_4"},
-	{script: "exchanged_client_addresses_stop_shard"},
 	{script: "overload_collapses_starved_shards", dependsOnTiming: true},
 
 	// Other broken promises.

@@ -15,6 +15,9 @@ var knownBugs = []knownBug{
 	{script: "prune_deletes_backup_without_marker", dependsOnTiming: true},
 	{script: "importer_counts_after_config_set", dependsOnTiming: true},
 	{script: "isolated_survivor_serves_moved_slot", dependsOnTiming: true},
+	{script: "two_isolated_survivors_lose_writes"},
+	{script: "restored_marker_proves_old_disk"},
+	{script: "required_watch_omits_other_keys"},
 	{script: "former_directory_counts_after_trust_disks"},
 	{script: "old_majority_serves_after_force_recovery", dependsOnTiming: true},
 	// Without --require-watch.

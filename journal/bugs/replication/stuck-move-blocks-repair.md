@@ -11,6 +11,8 @@
 **Cost.** The move's transfer starts over.
 
 **Limit.** The repair still waits if its spare shares a machine or zone with B, which would then have a quorum. Replacing the stuck spare ends the wait.
+No order of changes helps without such a spare. Only two machines then hold the data, so three working voters give one machine a quorum, whose loss would lose acknowledged writes.
+Exchanging B for the repair's spare leaves two working voters on the same two machines.
 `stuck_move_blocks_repair_on_its_machine.py` is the expected failure. The group of controllers has no such reordering.
 
 **Tests.** `TestStuckReplacementBlocksNoRepair`, `TestRepairPrecedesASlowerMoveIfThePlacementIsSafe`.
