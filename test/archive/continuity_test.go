@@ -60,6 +60,37 @@ func TestMigrationToAShardThatWasJustAddedLeavesNoGap(t *testing.T) {
 	require.Len(t, c.waitUntilArchived().Restorable, 1)
 }
 
+func TestEarlierBaseReplacesADamagedOne(t *testing.T) {
+	for _, pattern := range []string{"part-*.pack", "manifest.json"} {
+		t.Run(pattern[:4], func(t *testing.T) {
+			c := startCluster(t, clustertest.Options{ShardCount: 1})
+			c.writeValues("first")
+			c.startArchive("--base-interval", "1m")
+			time.Sleep(90 * time.Second)
+			toTime := c.writeValues("expected")
+			c.writeValues("later")
+			c.waitUntilArchived()
+			bases, _ := filepath.Glob(filepath.Join(c.directory, "bases", "*-0"))
+			require.Greater(t, len(bases), 1)
+			damageBase := func(base string) {
+				files, _ := filepath.Glob(filepath.Join(base, pattern))
+				require.NotEmpty(t, files)
+				require.NoError(t, os.Truncate(files[0], 1))
+			}
+			for _, base := range bases[1:] {
+				damageBase(base)
+			}
+			c.restoreTime(toTime, "--tag", lowKey)
+			c.requireValues("expected", "later")
+			c.requireRestoredValues(toTime, "expected")
+			damageBase(bases[0])
+			c.requireRefusal("is damaged", toTime)
+			reservations, _ := filepath.Glob(filepath.Join(c.directory, "restoring-*"))
+			require.Empty(t, reservations)
+		})
+	}
+}
+
 func TestDamagedHorizonBlocksNoRestoreAndIsReplaced(t *testing.T) {
 	c := startArchivedCluster(t, "--retention", "1m")
 	toTime, path := c.writeValues("expected"), filepath.Join(c.directory, "horizon.json")

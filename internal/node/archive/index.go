@@ -133,8 +133,11 @@ func readObject(ctx context.Context, store objectstore.Store, name string, offse
 	return data, err
 }
 
+// ErrDamaged is wrapped by the error for a file whose contents are wrong.
+var ErrDamaged = errors.New("is damaged")
+
 func newDamageError(name string, err error) error {
-	return fmt.Errorf("file %s of the backup is damaged: %w", name, err)
+	return fmt.Errorf("file %s of the backup %w: %w", name, ErrDamaged, err)
 }
 
 // countRecord adds a stored record to the key count of part. It fails for the fence of a restore or a live import.

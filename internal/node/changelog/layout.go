@@ -17,6 +17,7 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/hlc"
 	"github.com/slotkv/slotkv/internal/base/objectstore"
+	"github.com/slotkv/slotkv/internal/node/archive"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 )
 
@@ -196,7 +197,7 @@ func readOptionalRecord(ctx context.Context, store objectstore.Store, name strin
 }
 
 var (
-	errDamaged  = errors.New("is damaged")
+	errDamaged  = archive.ErrDamaged
 	errChecksum = errors.New("it fails its checksum")
 )
 

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/slotkv/slotkv/internal/base/hlc"
 	"github.com/slotkv/slotkv/internal/base/objectstore"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/node/archive"
@@ -19,6 +20,25 @@ import (
 
 // ErrIncomplete is wrapped by the error for a missing file.
 var ErrIncomplete = errors.New("the archive is incomplete")
+
+// DamagedBaseError names a base that an earlier one may replace; see Reader.DamagedBases.
+type DamagedBaseError struct {
+	error
+	Name      string
+	Timestamp hlc.Timestamp
+}
+
+func (e *DamagedBaseError) Unwrap() error { return e.error }
+
+// wrapBaseDamage returns any other result of reading a base unchanged.
+func wrapBaseDamage(name string, err error) error {
+	if !errors.Is(err, errDamaged) {
+		return err
+	}
+	damage := &DamagedBaseError{error: err, Name: name}
+	_, _ = fmt.Sscanf(name, "%d-", &damage.Timestamp) // formatName has made it.
+	return damage
+}
 
 // FindLosses lists all files of the shards for which isSelected is true, and returns what is missing, also because of pruning.
 func (r *Reader) FindLosses(ctx context.Context, isSelected func(api.ShardID) bool) (losses []api.ArchiveLoss, _ error) {
@@ -106,6 +126,10 @@ func (r *Reader) checkBaseFiles(ctx context.Context, base *baseSummary) error {
 
 // ExcludeLosses takes results of FindLosses, and makes the times that need them unrestorable until the next Refresh.
 func (r *Reader) ExcludeLosses(ctx context.Context, losses []api.ArchiveLoss) (err error) {
+	losses = slices.Clone(losses)
+	for _, name := range r.DamagedBases {
+		losses = append(losses, api.ArchiveLoss{Base: name})
+	}
 	r.spans = linkHistory(r.listedSpans, slices.Collect(maps.Values(r.basesByName)), losses).spans
 	// Pruning writes the horizon first, so this one explains all that the listings lack because of it.
 	r.horizon, err = readHorizon(ctx, r.root)

@@ -134,7 +134,7 @@ func (r *Reader) planFromHistory(ctx context.Context, timestamp hlc.Timestamp, s
 		if err := r.checkBaseFiles(ctx, r.basesByName[name+recordSuffix]); err != nil {
 			return err
 		}
-		return readRecord(ctx, r.root, path.Join(baseDirectory, name, manifestName), manifests[name])
+		return wrapBaseDamage(name, readRecord(ctx, r.root, path.Join(baseDirectory, name, manifestName), manifests[name]))
 	})
 	if err != nil {
 		return nil, err

@@ -27,6 +27,8 @@ const maxConcurrentRequests = 16
 type Reader struct {
 	// AllowsInexactTimes makes the times restorable at which wrong clocks have parted the timestamps from real time.
 	AllowsInexactTimes bool
+	// DamagedBases are names from a DamagedBaseError, which Refresh treats as lost.
+	DamagedBases []string
 
 	root objectstore.Root
 	// spansByName and basesByName cache the immutable records.

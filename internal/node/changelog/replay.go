@@ -87,7 +87,15 @@ func readBase(ctx context.Context, store objectstore.Store, replay *api.Replay, 
 		if !part.Slots.IsEmpty() && !part.Slots.Overlaps(selection.Slots) {
 			continue
 		}
-		if err := archive.ReadPart(ctx, baseStore{store, directory}, part, selection, visit); err != nil {
+		var visitErr error // It may be the damage of a segment.
+		err := archive.ReadPart(ctx, baseStore{store, directory}, part, selection, func(group effects.Group) error {
+			visitErr = visit(group)
+			return visitErr
+		})
+		if visitErr == nil {
+			err = wrapBaseDamage(replay.Base, err)
+		}
+		if err != nil {
 			return fmt.Errorf("replay the log on %s: %w", directory, err)
 		}
 	}

@@ -47,6 +47,9 @@ func (s *session) openArchive(ctx context.Context) (archiveID string, _ *changel
 	}
 	reader := changelog.NewReader(s.store)
 	reader.AllowsInexactTimes = s.AllowsInexactTime
+	for _, damage := range s.damagedBases {
+		reader.DamagedBases = append(reader.DamagedBases, damage.Name)
+	}
 	return archiveID, reader, reader.Refresh(ctx)
 }
 
@@ -73,7 +76,12 @@ func (s *session) planManifest(ctx context.Context) (*archive.Manifest, error) {
 	}
 	toTime := s.ToTime.UTC()
 	plan, err := reader.PlanRestore(ctx, hlc.ConvertTime(toTime), s.Slots)
-	if err != nil {
+	if s.excludeDamagedBase(err) {
+		return s.planManifest(ctx)
+	} else if err != nil {
+		for _, damage := range s.damagedBases {
+			err = fmt.Errorf("%w; %w", damage.Unwrap(), err)
+		}
 		return nil, fmt.Errorf("no key was changed: %w", err)
 	}
 	return &archive.Manifest{
@@ -82,17 +90,49 @@ func (s *session) planManifest(ctx context.Context) (*archive.Manifest, error) {
 	}, nil
 }
 
+// excludeDamagedBase reports whether err is the damage of a base, which the next plan then avoids.
+func (s *session) excludeDamagedBase(err error) bool {
+	damage, isDamage := errors.AsType[*changelog.DamagedBaseError](err)
+	if isDamage {
+		s.damagedBases = append(s.damagedBases, damage)
+	}
+	return isDamage
+}
+
+// readWithIntactBases repeats read, which changes no key, with an earlier base in place of each damaged one.
+func (r *restorer) readWithIntactBases(ctx context.Context, read func() error) error {
+	for {
+		err := r.reserveTime(ctx)
+		if err == nil {
+			err = read()
+		}
+		if !r.excludeDamagedBase(err) {
+			return err
+		}
+		manifest, err := r.planManifest(ctx)
+		if err != nil {
+			return err
+		}
+		r.releaseTime(ctx)
+		r.manifest = manifest
+	}
+}
+
 // reserveTime keeps the cluster from pruning what the restore reads. It does nothing for a backup.
 func (r *restorer) reserveTime(ctx context.Context) error {
 	if !r.isArchive() {
 		return nil
 	}
-	r.reservation = changelog.FormatReservation(hlc.ConvertTime(*r.ToTime), time.Now())
+	reserved := hlc.ConvertTime(*r.ToTime)
+	for _, damage := range r.damagedBases {
+		reserved = min(reserved, damage.Timestamp-1) // Pruning past a base deletes the earlier ones.
+	}
+	r.reservation = changelog.FormatReservation(reserved, time.Now())
 	if err := r.writeMarker(ctx, r.reservation); err != nil {
 		return fmt.Errorf("cannot write the file that keeps the cluster from pruning %s during the restore: %w; "+
 			"allow the write, or use --without-marker", r.Directory, err)
 	}
-	return changelog.CheckHorizon(ctx, r.store, hlc.ConvertTime(*r.ToTime))
+	return changelog.CheckHorizon(ctx, r.store, reserved)
 }
 
 // releaseTime keeps the reservation of a restore that has to be repeated.

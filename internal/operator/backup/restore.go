@@ -41,10 +41,11 @@ func Restore(ctx context.Context, client *admin.Client, options Options) (Summar
 		return Summary{}, err
 	}
 	defer r.releaseTime(ctx)
-	if err := r.reserveTime(ctx); err != nil {
-		return Summary{}, err
-	}
-	selected, err := r.checkSelection(ctx)
+	var selected api.SlotTotals
+	err = r.readWithIntactBases(ctx, func() (err error) {
+		selected, err = r.checkSelection(ctx)
+		return err
+	})
 	if err != nil {
 		return Summary{}, err
 	}

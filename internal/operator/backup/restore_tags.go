@@ -90,16 +90,22 @@ func restoreTagList(ctx context.Context, client *admin.Client, t *tagsRestorer, 
 		return Summary{}, fmt.Errorf("no key was changed: %w", err)
 	}
 	defer t.releaseTime(ctx)
-	if err := t.reserveTime(ctx); err != nil {
-		return Summary{}, err
-	}
 	t.spool, err = os.CreateTemp("", "slotkv-restore-")
 	if err != nil {
 		return Summary{}, err
 	}
 	defer t.spool.Close()
-	if err := cmp.Or(os.Remove(t.spool.Name()), t.collectTags(ctx)); err != nil {
-		return Summary{}, fmt.Errorf("no key was changed: %w", err)
+	if err := os.Remove(t.spool.Name()); err != nil {
+		return Summary{}, err
+	}
+	err = t.readWithIntactBases(ctx, func() error {
+		if err := t.collectTags(ctx); err != nil {
+			return fmt.Errorf("no key was changed: %w", err)
+		}
+		return nil
+	})
+	if err != nil {
+		return Summary{}, err
 	}
 	t.summary = t.summarize()
 	if err := t.checkTags(ctx); err != nil {

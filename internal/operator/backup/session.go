@@ -65,6 +65,8 @@ type session struct {
 	location objectstore.Location
 	store    objectstore.Root
 	manifest *archive.Manifest
+	// damagedBases are those of an archive that the plan avoids.
+	damagedBases []*changelog.DamagedBaseError
 	// localTurns bounds the work whose data passes through this process.
 	localTurns semaphore
 
