@@ -13,6 +13,9 @@ var knownBugs = []knownBug{
 	// Lost writes.
 	{script: "large_result_is_lost_with_its_leader", dependsOnTiming: true},
 	{script: "prune_deletes_backup_without_marker", dependsOnTiming: true},
+	{script: "damaged_segment_stays_listed"},
+	{script: "trusted_base_damages_next_backup"},
+	{script: "restore_follows_wrong_clocks"},
 	{script: "importer_counts_after_config_set", dependsOnTiming: true},
 	{script: "isolated_survivor_serves_moved_slot", dependsOnTiming: true},
 	{script: "two_isolated_survivors_lose_writes"},
