@@ -31,7 +31,8 @@ Pauses were a wrong guess at their cause: without them, 9 of 30 failed.
 | The router republishes a pushed frame | Built and removed. It had no order with the reply or between routers. |
 | The script waits until it is the oldest of its pipeline | Not built. A library that pipelines all its scripts would get one for every four commits. |
 | The source's leader forwards | Not built. It does not know the order of a pipeline across slots. |
-| **An outbox in the slot, which routers forward** | Exactly once and in order, for three further round trips that a pipeline shares. |
+| An outbox in the slot, which routers copy | Built and changed. A user could [forge the copy](bugs/requests/forged-frame-stops-script-messages.md), and a [dead router lost it](bugs/requests/script-message-lost-with-its-router.md). |
+| **An outbox, which slot 0 reads at a router's request** | Exactly once and in order, for further round trips that a pipeline shares. |
 
 | Cluster-wide channels | Result |
 | --- | --- |

@@ -12,7 +12,6 @@ import (
 	"github.com/slotkv/slotkv/internal/base/clock"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/command"
-	"github.com/slotkv/slotkv/internal/redis/keyspace"
 	"github.com/slotkv/slotkv/internal/redis/outcome"
 	"github.com/slotkv/slotkv/internal/shardclient"
 	"github.com/slotkv/slotkv/internal/shardclient/wire"
@@ -21,10 +20,6 @@ import (
 const (
 	// messageRetryDelay follows a refusal. After a cutover or a failover there is none.
 	messageRetryDelay = 100 * time.Millisecond
-	// maxChannelOutage ends the cluster-wide subscriptions before any outbox can have dropped a message for them.
-	maxChannelOutage = keyspace.MessageRetentionMillis * time.Millisecond * 3 / 4
-	// Refusals that are more than maxRefusalInterval apart belong to different outages.
-	maxRefusalInterval = 2 * shardclient.DefaultTimeout
 )
 
 var errMessagesLost = outcome.NewFailure("ERR the message log has dropped messages that the router had not read")
@@ -67,8 +62,6 @@ type messagePoller struct {
 	unregisteredSince time.Time
 	// handoverCounts has no zero element.
 	handoverCounts map[wire.Topic]handoverCounts
-	// No poll has succeeded from firstRefusalAt to lastRefusalAt, which is zero after a success.
-	firstRefusalAt, lastRefusalAt time.Time
 	// joining are the subscriptions that no request has included yet.
 	joining []*subscription
 	// interruptPoll is set during a request without changes, which may wait for a message.
@@ -290,9 +283,7 @@ func (p *messagePoller) activateResumed(joining []*subscription) (created []*sub
 func (p *messagePoller) finishPoll(poll *wire.Poll, joining []*subscription, batch *wire.MessageBatch, isDenied bool, err error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.interruptPoll = nil; err == nil {
-		p.lastRefusalAt = time.Time{}
-	}
+	p.interruptPoll = nil
 	switch {
 	case err != nil && (isDenied || outcome.Classify(err).Kind == outcome.Failed):
 		for topic := range p.topics {
@@ -304,23 +295,10 @@ func (p *messagePoller) finishPoll(poll *wire.Poll, joining []*subscription, bat
 		for _, s := range joining {
 			p.endSubscription(s, outcome.Classify(err))
 		}
-		p.recordRefusal(outcome.Classify(err))
 	case batch == nil:
 		p.joining = append(joining, p.joining...)
 	default:
 		p.applyBatch(poll, joining, batch)
-	}
-}
-
-func (p *messagePoller) recordRefusal(cause outcome.Error) {
-	now := time.Now()
-	if now.Sub(p.lastRefusalAt) > maxRefusalInterval {
-		p.firstRefusalAt = now
-	}
-	if p.lastRefusalAt = now; now.Sub(p.firstRefusalAt) >= maxChannelOutage {
-		for topic := range p.topics {
-			p.endSubscriptions(topic, cause, func(*subscription) bool { return topic.Kind != wire.ShardChannel })
-		}
 	}
 }
 

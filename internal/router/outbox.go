@@ -2,11 +2,8 @@ package router
 
 import (
 	"context"
-	"math"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/slotkv/slotkv/internal/base/clock"
 	"github.com/slotkv/slotkv/internal/base/slot"
@@ -17,13 +14,12 @@ import (
 )
 
 // A script or transaction commits the messages of its PUBLISH in the message log of its own slot, which serves as an outbox.
-// The router holds its reply until it has forwarded them to wire.ClusterChannelSlot.
+// The router holds its reply until wire.ClusterChannelSlot has fetched them at its request.
 
 const (
-	maxForwardBytes = 256 << 10
 	// minForwardDuration is the least time for which a reply waits for its messages.
 	minForwardDuration = 150 * time.Millisecond
-	// maxHoldDuration bounds the wait of a message for the earlier commands of its connection, so that its outbox still has it.
+	// maxHoldDuration bounds the wait of a message for the earlier commands of its connection. Soon after, its slot would forward it.
 	maxHoldDuration = keyspace.MessageRetentionMillis * time.Millisecond * 3 / 4
 )
 
@@ -107,7 +103,7 @@ func (c *connection) advanceForwarding() {
 	})
 }
 
-// forwardWithRetries gives up once the outboxes may have dropped the messages.
+// forwardWithRetries gives up once the slots of the outboxes take over.
 func (r *Router) forwardWithRetries(principal *shardclient.Principal, positions []outboxPosition) {
 	ctx, cancel := context.WithTimeout(r.callLifetime, keyspace.MessageRetentionMillis*time.Millisecond)
 	defer cancel()
@@ -120,114 +116,36 @@ func (r *Router) forwardWithRetries(principal *shardclient.Principal, positions 
 			return
 		}
 		if outcome.Classify(err).Kind == outcome.Failed || clock.Sleep(ctx, messageRetryDelay) != nil {
-			r.config.Logger.Warn("messages of scripts or transactions were not forwarded", "command_count", len(positions), "error", err)
+			r.config.Logger.Warn("messages of scripts or transactions are delayed", "command_count", len(positions), "error", err)
 			return
 		}
 	}
 }
 
-// forwardMessages also forwards the earlier messages of each slot that other routers have not, so a slot's messages keep their order.
-// It may be repeated.
+// forwardMessages may be repeated.
 func (r *Router) forwardMessages(ctx context.Context, principal *shardclient.Principal, positions []outboxPosition) error {
-	positions, err := r.forwardPage(ctx, principal, positions)
-	for err == nil && len(positions) > 0 {
-		// Connections that share a backlog would otherwise each send all of it.
-		if err = r.backlogForwarding.Acquire(ctx, 1); err == nil {
-			positions, err = r.forwardPage(ctx, principal, positions)
-			r.backlogForwarding.Release(1)
-		}
-	}
-	return err
-}
-
-// forwardPage reads once from each outbox, and returns the positions from the first on that it has not reached.
-func (r *Router) forwardPage(ctx context.Context, principal *shardclient.Principal, positions []outboxPosition) (remaining []outboxPosition, _ error) {
-	lastPositions := map[slot.ID]uint64{}
-	var queries []wire.LogMessage
-	for _, p := range positions {
-		if lastPositions[p.slot] == 0 {
-			queries = append(queries, wire.LogMessage{Slot: p.slot})
-		}
-		lastPositions[p.slot] = max(lastPositions[p.slot], p.position)
-	}
-	forwarded, err := r.sendForward(ctx, principal, queries)
-	if err != nil {
-		return nil, err
-	}
-	pages := map[slot.ID]*outboxPage{}
-	var reads errgroup.Group
-	for _, last := range forwarded.Messages {
-		page := new(outboxPage)
-		pages[last.Slot] = page
-		reads.Go(func() (err error) {
-			*page, err = r.readOutbox(ctx, principal, last.Slot, wire.Poll{Cursor: last.Position}, lastPositions[last.Slot])
-			return err
-		})
-	}
-	if err = reads.Wait(); err != nil {
-		return nil, err
-	}
-	var messages []wire.LogMessage
-	for remaining = positions; len(remaining) > 0; remaining = remaining[1:] {
-		page, position := pages[remaining[0].slot], remaining[0].position
-		if page == nil {
-			return nil, errUnexpectedReply
-		}
-		for ; len(page.messages) > 0 && page.messages[0].Position <= position; page.messages = page.messages[1:] {
-			message := page.messages[0]
-			if len(message.Channel)+len(message.Payload) > forwarded.MaxMessageBytes {
-				message.Payload, message.IsLost = nil, true
-			}
-			messages = append(messages, message)
-		}
-		if page.through < position {
-			break
-		}
-	}
-	for len(messages) > 0 && err == nil {
-		count := 0
-		for byteCount := 0; count < len(messages) && byteCount < maxForwardBytes; count++ {
-			byteCount += len(messages[count].Channel) + len(messages[count].Payload) + pushOverheadBytes
-		}
-		_, err = r.sendForward(ctx, principal, messages[:count])
-		messages = messages[count:]
-	}
-	return remaining, err
-}
-
-func (r *Router) sendForward(ctx context.Context, principal *shardclient.Principal, messages []wire.LogMessage) (*wire.MessageBatch, error) {
-	batch, _, err := r.exchangeMessages(ctx, shardclient.Request{
-		Mode: wire.ModeForward, Slot: wire.ClusterChannelSlot, Principal: principal, Payload: (&wire.MessageBatch{Messages: messages}).AppendPayload(nil),
-	})
-	if err == nil && batch == nil {
-		err = errUnexpectedReply
-	}
-	return batch, err
-}
-
-// outboxPage holds the retained outbound messages of a slot from a cursor up to the position through.
-type outboxPage struct {
-	messages []wire.LogMessage
-	through  uint64
-}
-
-// readOutbox reads after poll.Cursor until it has a message, or has reached last.
-func (r *Router) readOutbox(ctx context.Context, principal *shardclient.Principal, id slot.ID, poll wire.Poll, last uint64) (page outboxPage, _ error) {
-	for page.through = poll.Cursor; page.through < last && len(page.messages) == 0; poll.Cursor = page.through {
-		batch, _, err := r.exchangeMessages(ctx, shardclient.Request{
-			Mode: wire.ModeReadOutbox, Slot: id, Principal: principal, Payload: poll.AppendPayload(nil),
-		})
+	for len(positions) > 0 {
+		count, err := r.sendForward(ctx, principal, positions[:min(len(positions), wire.MaxForwardedPositionCount)])
 		if err != nil {
-			return page, err
-		} else if batch == nil {
-			return page, errUnexpectedReply
+			return err
 		}
-		for index := range batch.Messages {
-			batch.Messages[index].Slot = id
-		}
-		if page.messages, page.through = batch.Messages, batch.Cursor; batch.Cursor >= batch.LogEnd {
-			page.through = math.MaxUint64
-		}
+		positions = positions[count:]
 	}
-	return page, nil
+	return nil
+}
+
+func (r *Router) sendForward(ctx context.Context, principal *shardclient.Principal, positions []outboxPosition) (completedCount int, _ error) {
+	var request wire.MessageBatch
+	for _, p := range positions {
+		request.Messages = append(request.Messages, wire.LogMessage{Slot: p.slot, Position: p.position})
+	}
+	result, _, err := r.exchangeMessages(ctx, shardclient.Request{
+		Mode: wire.ModeForward, Slot: wire.ClusterChannelSlot, Principal: principal, Payload: request.AppendPayload(nil),
+	})
+	if err != nil {
+		return 0, err
+	} else if result == nil || result.Cursor > uint64(len(positions)) {
+		return 0, errUnexpectedReply
+	}
+	return int(result.Cursor), nil
 }

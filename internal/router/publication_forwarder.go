@@ -39,14 +39,17 @@ func (r *Router) suspendOutboxes(ctx context.Context, principal *shardclient.Pri
 	}
 	defer r.backlogForwarding.Release(1)
 	for _, p := range positions {
-		for page := (outboxPage{}); page.through < p.position; {
-			var err error
-			if page, err = r.readOutbox(ctx, principal, p.slot, wire.Poll{IsClaim: true}, p.position); err != nil {
+		for isClaimed := false; !isClaimed; {
+			batch, _, err := r.exchangeMessages(ctx, shardclient.Request{Mode: wire.ModeClaimOutbox, Slot: p.slot, Principal: principal})
+			if err != nil {
 				return err
+			} else if batch == nil {
+				return errUnexpectedReply
 			}
-			for _, message := range page.messages {
+			for _, message := range batch.Messages {
 				r.queuePublication(principal, message.Channel, message.Payload)
 			}
+			isClaimed = batch.Cursor >= min(p.position, batch.LogEnd)
 		}
 	}
 	return nil

@@ -275,13 +275,40 @@ func TestSubscriptionInAnOutageClosesItsConnection(t *testing.T) {
 	subscriber.requireClosed()
 }
 
-func TestSubscriberIsDisconnectedBeforeAnOutboxDropsItsMessage(t *testing.T) {
+func TestMessageOfAScriptOutlastsALongOutageOfSlot0(t *testing.T) {
 	requireVirtualTime(t)
 	r := startTwoShards(t, router.Config{})
-	subscriber := r.connectClient()
+	subscriber, nodes := r.connectClient(), r.cluster.ListShardNodes(0)
 	subscriber.requireExchange("SUBSCRIBE c", "*3...")
-	r.cluster.Kill(r.cluster.ListShardNodes(0)...)
-	requireDurationBelow(t, keyspace.MessageRetentionMillis*time.Millisecond, subscriber.requireClosed)
+	r.cluster.Kill(nodes...)
+	r.connectClient().requireExchange("EVAL redis.call('publish','c','m') 1 a", "$-1")
+	time.Sleep(2*keyspace.MessageRetentionMillis*time.Millisecond + 5*time.Second)
+	r.cluster.Start(nodes...)
+	subscriber.requireReplies(formatMessage("c", "m"))
+}
+
+func TestMessageOfAScriptOutlastsItsRouterAndItsLeader(t *testing.T) {
+	requireVirtualTime(t)
+	r := startTwoShards(t, router.Config{})
+	subscriber, nodes, killed := r.connectClient(), r.cluster.ListShardNodes(0), r.cluster.StartRouter()
+	subscriber.requireExchange("SUBSCRIBE c", "*3...")
+	r.cluster.Kill(nodes...)
+	(&testRouter{t: t, address: killed.ClientAddress}).connectClient().requireExchange("EVAL redis.call('publish','c','m') 1 a", "$-1")
+	r.cluster.Kill(killed, r.cluster.FindLeader(1))
+	r.cluster.Start(nodes...)
+	time.Sleep(4 * keyspace.MessageRetentionMillis * time.Millisecond)
+	r.connectClient().requireExchange("PUBLISH c last", ":1")
+	subscriber.requireReplies(formatMessage("c", "m"), formatMessage("c", "last"))
+}
+
+func TestLargestMessageOfAScriptIsForwarded(t *testing.T) {
+	requireVirtualTime(t)
+	const memoryBytes, messageBytes = 256 << 20, 10 << 20
+	r := startTestRouter(t, clustertest.Start(t, clustertest.Options{ShardCount: 2, MemoryBytes: memoryBytes}), router.Config{})
+	publisher, subscriber := r.connectClient(), r.connectClient()
+	subscriber.callCommand("SUBSCRIBE c")
+	publisher.requireExchange(fmt.Sprintf("EVAL redis.call('publish','c',string.rep('x',%d)) 1 a", messageBytes), "$-1")
+	subscriber.requireReplies(fmt.Sprintf("*3 $7 message $1 c $%d x...", messageBytes))
 }
 
 func TestCostlyPatternsHaveOneLimitForAllClients(t *testing.T) {

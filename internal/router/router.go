@@ -93,7 +93,7 @@ type Router struct {
 	messagePollers pollerTable
 	// forwardings may outlast their connections.
 	forwardings sync.WaitGroup
-	// backlogForwarding admits one forwardPage of an outbox that exceeds a page.
+	// backlogForwarding admits one claim of outboxes, so that their messages are queued in order.
 	backlogForwarding *semaphore.Weighted
 	slowLog           statistics.SlowLog
 	counters          counters

@@ -14,6 +14,8 @@ import (
 // publishRecoveryTimeout is far below messageindex.RecoveryTimeout, because a slow router would otherwise stall all publishers.
 const publishRecoveryTimeout = 100 * time.Millisecond
 
+var errOutboxCongested = outcome.NewRefusal(outcome.Overloaded).WithDetailf("the slot's message log is full until slot 0 accepts the messages of its scripts")
+
 // publishMessage addresses the readers of the slot's message log and the subscribers of the broker, and returns their number.
 func (b *batch) publishMessage(message keyspace.Message) (subscriberCount int, _ error) {
 	polledCount, err := b.appendMessage(message)
@@ -31,6 +33,10 @@ func (b *batch) appendMessage(message keyspace.Message) (subscriberCount int, _ 
 		return 0, nil
 	} else if context.IsDiskFull {
 		return 0, outcome.NewRefusal(outcome.DiskFull)
+	}
+	// Forwarded messages are exempt, because slot 0 has an outbox too.
+	if (b.routed == nil || !b.routed.current.IsInternal) && context.IsOutboxCongested(b.operation.route.slot) {
+		return 0, errOutboxCongested
 	}
 	// admitOperation has checked only writes, and a direct SPUBLISH becomes one here.
 	if op := &b.operation; !b.request.IsWrite && op.shard.IsThrottled(op.route.slot) {

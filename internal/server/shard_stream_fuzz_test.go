@@ -64,7 +64,7 @@ func addStreamSeeds(f *testing.F, principal uint32) {
 		wire.ModePipeline: {"INCR", "{b}k"}, wire.ModeTransaction: {"GET", "{b}k"}, wire.ModeWatch: {"WATCH", "{b}k"},
 		wire.ModeWait: {"BLPOP", "{b}list", "0"}, wire.ModeSlotRange: {"SCAN", "0"}, wire.ModeShard: {"SCRIPT", "EXISTS", "x"},
 		wire.ModeFence: nil, wire.ModeMap: nil, wire.ModePing: nil, wire.ModeTrack: nil, wire.ModeSubscribe: nil,
-		wire.ModePoll: nil, wire.ModeReadOutbox: nil, wire.ModeForward: nil, wire.ModeMixedPipeline: {"MULTI", "1"},
+		wire.ModePoll: nil, wire.ModeClaimOutbox: nil, wire.ModeForward: nil, wire.ModeMixedPipeline: {"MULTI", "1"},
 	} {
 		request := wire.Request{
 			CallID: 1, Mode: wire.Mode(mode), Slot: slotOfB, LastSlot: slotOfC, ID: wire.RequestID{Sequence: 1}, CommandCount: 1,

@@ -25,6 +25,7 @@ func init() {
 
 func newShardService(s *Server) *shardservice.Service {
 	return shardservice.New(shardservice.Config{
+		Lifetime: s.lifetime, Endpoint: s.config.Endpoint,
 		Host: streamHost{s}, View: s.config.View, Shard: s.config.Shard, Scheduler: s.scheduler, LargeRequests: s.memory,
 		ClientMemory: &s.bufferBudget, WatchMemory: &s.watchBudget, ClaimTimeout: scheduler.MaxLeaseFactor * s.config.MemoryLease,
 		CommandLimits: clientconn.AuthenticatedLimits, Broker: s.broker, Logger: s.config.Logger, ReportRouters: s.reportRouters,
@@ -100,3 +101,7 @@ func (h streamHost) CheckRole(user string, role auth.Role, cmd *command.Command)
 }
 
 func (h streamHost) GetLibrary(user string) string { return h.server.config.Users.GetLibrary(user) }
+
+func (h streamHost) BeginPeerRequest() (isAdmitted bool) { return h.server.admitPeerRequest() }
+
+func (h streamHost) EndPeerRequest() { h.server.running.Done() }

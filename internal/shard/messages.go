@@ -3,6 +3,7 @@ package shard
 import (
 	"time"
 
+	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/keyspace"
 	"github.com/slotkv/slotkv/internal/shard/messageindex"
@@ -17,6 +18,22 @@ func (s *Shard) GetMessageIndex() *messageindex.Index {
 		}
 	}
 	return new(messageindex.Index)
+}
+
+// TakeOverdueOutboxes returns for each slot the last outbound message that delays the rotation of its log, as the sweeper has
+// reported since the last call. s may be nil.
+func (s *Shard) TakeOverdueOutboxes() map[slot.ID]uint64 {
+	lastIDs := map[slot.ID]uint64{}
+	if s == nil {
+		return lastIDs
+	}
+	if leader := s.GetLeader(); leader != nil {
+		for id, lastID := range leader.overdueOutboxes.Range {
+			leader.overdueOutboxes.Delete(id)
+			lastIDs[id.(slot.ID)] = lastID.(uint64)
+		}
+	}
+	return lastIDs
 }
 
 // UpdateMessageFilter is messageindex.Index.UpdateFilter for Request.Run. The filter closes at the loss of the slot or of leadership.

@@ -160,7 +160,10 @@ func (s *sweeper) sweepDueSlots(slots slot.Set) time.Duration {
 			continue
 		}
 		s.request.Slot, s.request.Waits, s.hasWritten, s.hasFailedOnKey = id, Waits{}, false, false
-		s.Sweep(counters, maxKeysPerSweep)
+		s.Slot = id
+		if s.Sweep(counters, maxKeysPerSweep); s.OverdueOutboxID != 0 {
+			l.overdueOutboxes.Store(id, s.OverdueOutboxID)
+		}
 		s.backlog.removeKeys(s.ExpiredCount)
 		if s.isDelayedByBusySlot() {
 			l.startBusySlotSweeper(id)

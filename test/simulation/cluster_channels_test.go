@@ -82,9 +82,9 @@ func init() {
 		},
 		mutants: []mutant{
 			{"a forwarded message is published again", "moving cluster channels", wrongMessage,
-				[]edit{{"server/shardservice/outbox.go", "case message.Position > last:", "default:"}}},
+				[]edit{{"server/shardservice/outbox_forwarding.go", "message.Position > context.GetForwardedID(message.Slot)", "true"}}},
 			{"a router forwards only the messages of its own command", "moving cluster channels", wrongMessage,
-				[]edit{{"router/outbox.go", "Cursor: last.Position}", "Cursor: lastPositions[last.Slot] - 1}"}}},
+				[]edit{{"server/shardservice/outbox_forwarding.go", "query.AfterID = context.GetForwardedID(query.Slot)", "query.AfterID = query.LastID - 1"}}},
 			{"a reply does not wait for the forwarding of its messages", "moving cluster channels", wrongMessage,
 				[]edit{{"router/outbox.go", "max(c.computeBatchDeadline(entries[0]).Sub(w.now), minForwardDuration)", "0"}}},
 			{"a filter drops matches without a scan", "moving cluster channels", wrongMessage,

@@ -1,6 +1,10 @@
 package keyspace
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+
+	"github.com/slotkv/slotkv/internal/base/slot"
+)
 
 // A slot's message log holds its latest published messages at consecutive positions. It is ordinary data of the slot, so
 // commits, failovers and migrations keep it. It exists from the first OpenMessageLog on, and the lock of MessageLogKey guards it.
@@ -8,12 +12,14 @@ import "encoding/binary"
 const (
 	// The log has two generations. The newer one replaces the older one at either limit, so a message is retained for at least
 	// MessageRetentionMillis, or until MessageRetentionBytes have followed it. Only time rotates a log with an OutboundMessage,
-	// because no subscriber could learn of its loss.
+	// and only once that is confirmed, because no subscriber could learn of its loss.
 	MessageRetentionMillis = 20_000
 	MessageRetentionBytes  = 32 << 20
 
 	// positionsPerMillisecond derives the first position from the time, so a log that a forced recovery has lost restarts above its old end.
 	positionsPerMillisecond = 1000
+	// confirmationCheckMillis separates the sweeps of a log whose rotation waits for a confirmation.
+	confirmationCheckMillis = 1000
 	messageOverheadBytes    = 32
 	// lostMessageFlag is part of the stored kind.
 	lostMessageFlag = 0x80
@@ -178,9 +184,16 @@ func (t *Transaction) findMessageSweepTime() (atMillis int64) {
 	return 0
 }
 
-func (t *Transaction) sweepMessages() {
-	if log := t.OpenMessageLog(); !log.isEmpty() && log.RotateAtMillis <= t.NowMillis {
+// sweepMessages rotates the log of slot id if that is due. It returns the last ID of the outbound messages that prevent it, or 0.
+func (t *Transaction) sweepMessages(id slot.ID) (overdueID uint64) {
+	log := t.OpenMessageLog()
+	switch {
+	case log.isEmpty() || log.RotateAtMillis > t.NowMillis:
+	case t.hasUnconfirmedGeneration(id, &log):
+		return log.OutboxBoundary
+	default:
 		t.rotateMessages(&log)
 		t.putMessageLog(&log)
 	}
+	return 0
 }

@@ -46,7 +46,19 @@ func (t *Transaction) rotateOutbox(log *MessageLog) {
 	log.OutboxStart, log.OutboxBoundary = log.OutboxBoundary, log.OutboxEnd
 }
 
+// hasUnconfirmedGeneration reports whether a rotation of log, which is that of slot id, could lose an OutboundMessage.
+func (t *Transaction) hasUnconfirmedGeneration(id slot.ID, log *MessageLog) bool {
+	return log.OutboxBoundary > log.OutboxStart && log.OutboxBoundary > t.GetForwardedID(id)
+}
+
+// IsOutboxCongested reports whether the log of slot id is full, and has waited for a confirmation for MessageRetentionMillis.
+func (t *Transaction) IsOutboxCongested(id slot.ID) bool {
+	log := t.OpenMessageLog()
+	return log.ByteCount >= MessageRetentionBytes && t.NowMillis >= log.RotateAtMillis+MessageRetentionMillis && t.hasUnconfirmedGeneration(id, &log)
+}
+
 // GetForwardedID returns the ID of the last OutboundMessage of slot source that this slot has received, or 0.
+// For this slot itself, it is the last one that is confirmed: the slot of the channels has received it, or a router has claimed it.
 func (t *Transaction) GetForwardedID(source slot.ID) uint64 {
 	t.requireTag(messageLogTag)
 	return getCounter(t.Txn, encodeForwardedKey(source))

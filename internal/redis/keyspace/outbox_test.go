@@ -23,8 +23,27 @@ func TestOutboxListsOnlyTheRetainedOutboundMessages(t *testing.T) {
 			}
 			require.Len(t, listPositions(), (index+1)*outboundCount)
 			transaction.NowMillis += MessageRetentionMillis
-			transaction.sweepMessages()
+			if index > 0 {
+				overdueID := transaction.sweepMessages(1)
+				require.NotZero(t, overdueID)
+				require.Len(t, listPositions(), 2*outboundCount, "before the confirmation")
+				transaction.SetForwardedID(1, overdueID)
+			}
+			require.Zero(t, transaction.sweepMessages(1))
 			require.Equal(t, generations[index], listPositions())
 		}
 	}
+}
+
+func TestOutboxIsCongestedOnlyWhileAFullLogAwaitsAConfirmation(t *testing.T) {
+	transaction := beginTestTransaction(t)
+	transaction.AppendMessage(Message{Kind: OutboundMessage})
+	transaction.NowMillis += MessageRetentionMillis
+	transaction.sweepMessages(1)
+	transaction.AppendMessage(Message{Kind: ShardMessage, Payload: make([]byte, MessageRetentionBytes)})
+	require.False(t, transaction.IsOutboxCongested(1))
+	transaction.NowMillis += 2 * MessageRetentionMillis
+	require.True(t, transaction.IsOutboxCongested(1))
+	transaction.SetForwardedID(1, transaction.sweepMessages(1))
+	require.False(t, transaction.IsOutboxCongested(1))
 }

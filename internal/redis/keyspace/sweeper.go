@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math"
+
+	"github.com/slotkv/slotkv/internal/base/slot"
 )
 
 // maxEntriesPerStep bounds the time for which the Sweeper locks a tag.
@@ -14,6 +16,9 @@ const maxEntriesPerStep = 64
 type Sweeper struct {
 	// ExpiredCount is the number of index entries and hash fields that the last Sweep has handled.
 	ExpiredCount int
+	// Slot is that of the next Sweep. OverdueOutboxID is the result of sweepMessages in the last one.
+	Slot            slot.ID
+	OverdueOutboxID uint64
 
 	transaction *Transaction
 	runStep     StepFunc
@@ -53,7 +58,7 @@ func NewSweeper(t *Transaction, runStep StepFunc) *Sweeper {
 func (s *Sweeper) Sweep(counters *SlotCounters, maxKeys int) (nextMillis int64) {
 	// A transaction whose index entry the listing misses commits later, and lowers this again.
 	counters.sweepAtMillis.Store(math.MaxInt64)
-	s.maxKeys, s.ExpiredCount = maxKeys, 0
+	s.maxKeys, s.ExpiredCount, s.OverdueOutboxID = maxKeys, 0, 0
 	if !s.runStep(nil, s.listWork) {
 		counters.RequestSweep(0)
 		return s.transaction.NowMillis
@@ -63,8 +68,11 @@ func (s *Sweeper) Sweep(counters *SlotCounters, maxKeys int) (nextMillis int64) 
 		s.deleteDueEntries()
 	}
 	if s.messagesDueMillis != 0 {
-		if s.messagesDueMillis <= s.transaction.NowMillis && s.runStep(MessageLogKey, s.transaction.sweepMessages) {
+		if s.messagesDueMillis <= s.transaction.NowMillis && s.runStep(MessageLogKey, s.sweepMessages) {
 			s.messagesDueMillis = s.transaction.NowMillis + MessageRetentionMillis
+			if s.OverdueOutboxID != 0 {
+				s.messagesDueMillis = s.transaction.NowMillis + confirmationCheckMillis
+			}
 		}
 		counters.RequestSweep(s.messagesDueMillis)
 	}
@@ -100,6 +108,8 @@ func (s *Sweeper) updateResumeEntry(counters *SlotCounters) {
 		s.resumeEntries[counters] = bytes.Clone(resumeEntry[:min(len(resumeEntry), expiryKeyHeaderLength+maxResumeNameBytes)])
 	}
 }
+
+func (s *Sweeper) sweepMessages() { s.OverdueOutboxID = s.transaction.sweepMessages(s.Slot) }
 
 func (s *Sweeper) findWork() {
 	t := s.transaction

@@ -63,9 +63,9 @@ var modeRules = [...]modeRule{
 	wire.ModeTrack:     listenerRule,
 	wire.ModeSubscribe: listenerRule,
 	// These need the role of the command that they stand for.
-	wire.ModePoll:       messageLogRule,
-	wire.ModeReadOutbox: messageLogRule,
-	wire.ModeForward:    messageLogRule,
+	wire.ModePoll:        messageLogRule,
+	wire.ModeClaimOutbox: messageLogRule,
+	wire.ModeForward:     messageLogRule,
 }
 
 // checkAccess gives the call the rights of p. It returns the reply of a request that must not be admitted, or nil.

@@ -211,6 +211,9 @@ func (c *call) RunTurn(turn *scheduler.Turn) {
 	case request.Mode == wire.ModeWait:
 		c.startWait(turn)
 	case request.Mode == wire.ModePoll && c.parkPoll():
+	case request.Mode == wire.ModeForward, request.Mode == wire.ModeClaimOutbox:
+		turn.SuspendOutsideClass() // Both wait for other shards.
+		fallthrough
 	default:
 		if c.runCommands(turn) {
 			return // The stream has nothing to send before the commit.

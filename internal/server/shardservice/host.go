@@ -25,6 +25,9 @@ type Host interface {
 	CheckRole(user string, role auth.Role, cmd *command.Command) error
 	// RecordAction adds a command that has run to the cluster's events, if it is an operator's action.
 	RecordAction(user string, router net.Addr, cmd *command.Command, args [][]byte)
+	// BeginPeerRequest keeps the shard open until EndPeerRequest, for a batch outside a stream. It fails once the node stops.
+	BeginPeerRequest() (isAdmitted bool)
+	EndPeerRequest()
 	// AcquireBatch begins the execution of one request.
 	AcquireBatch(config BatchConfig) Batch
 	// NewWaiter follows the first run of op, which has blocked. wake asks for Waiter.Retry, and must not block.

@@ -43,8 +43,8 @@ func (x *execution) runRequest() {
 		x.runListener()
 	case wire.ModePoll:
 		x.runPoll()
-	case wire.ModeReadOutbox:
-		x.runOutboxRead()
+	case wire.ModeClaimOutbox:
+		x.runOutboxClaim()
 	case wire.ModeForward:
 		x.runForward()
 	case wire.ModeShard, wire.ModeSlotRange:

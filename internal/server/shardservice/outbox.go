@@ -1,102 +1,150 @@
 package shardservice
 
 import (
+	"bytes"
+	"context"
 	"errors"
-	"slices"
+	"math"
+	"time"
 
+	"github.com/slotkv/slotkv/internal/base/clock"
 	"github.com/slotkv/slotkv/internal/base/membudget"
+	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/keyspace"
 	"github.com/slotkv/slotkv/internal/redis/outcome"
+	"github.com/slotkv/slotkv/internal/rpc/transport"
 	"github.com/slotkv/slotkv/internal/shardclient/wire"
+)
+
+// This file is the side of the slot that has the outbox. outbox_forwarding.go is that of wire.ClusterChannelSlot.
+
+const (
+	// messageMemoryDivisor derives the largest stored message from client memory. A poll is charged for four copies of it, and may lease three quarters.
+	messageMemoryDivisor = 6
+	// outboundOverheadBytes estimates an outbound message besides its channel and payload.
+	outboundOverheadBytes = 64
+	// overdueCheckInterval separates the attempts to forward the messages that delay the rotation of their log.
+	overdueCheckInterval = time.Second
+
+	readOutboxMethod = transport.Method[outboxQuery, outboxPage]("shard.read_outbox")
 )
 
 // ErrNeedsSlot ends an operation without keys that publishes. It runs again on the slot of its request, whose message log it needs.
 var ErrNeedsSlot = errors.New("ERR PUBLISH needs a slot")
 
-// messageMemoryDivisor derives the largest stored message from client memory. A poll is charged for four copies of it, and may lease three quarters.
-const messageMemoryDivisor = 6
+var errNeedlessClaim = outcome.NewRefusal(outcome.NoLeader).WithDetailf("an outbox can be claimed only while slot 0 lacks cluster version 6")
 
 // GetMaxMessageBytes returns the limit of the channel and payload of a stored message.
 func GetMaxMessageBytes(clientMemory *membudget.Budget) int {
 	return int(clientMemory.LimitBytes / messageMemoryDivisor)
 }
 
-// runOutboxRead returns the outbound messages of all users after a cursor.
-func (x *execution) runOutboxRead() {
-	var poll wire.Poll
-	if err := poll.Decode(x.call.request.Payload); err != nil {
-		x.setError(outcome.NewFailure("ERR " + err.Error()))
+// outboxQuery asks for the outbound messages of Slot with an ID in (AfterID, LastID].
+type outboxQuery struct {
+	Slot    slot.ID `json:"slot"`
+	AfterID uint64  `json:"after_id"`
+	LastID  uint64  `json:"last_id"`
+	// MaxPageBytes ends the page before a further message. NeedsMessage exempts the first one.
+	MaxPageBytes int  `json:"max_page_bytes"`
+	NeedsMessage bool `json:"needs_message"`
+	// A message above MaxMessageBytes is returned with IsLost.
+	MaxMessageBytes int `json:"max_message_bytes"`
+}
+
+// outboxPage holds all messages of an outboxQuery up to ThroughID.
+type outboxPage struct {
+	Messages  []wire.LogMessage `json:"messages"`
+	ThroughID uint64            `json:"through_id"`
+	ByteCount int               `json:"byte_count"`
+}
+
+// readOutboxPage omits the messages that have been claimed or confirmed.
+func readOutboxPage(context *command.Context, log keyspace.MessageLog, query outboxQuery) outboxPage {
+	page := outboxPage{ThroughID: max(query.AfterID, log.OutboxStart, context.GetForwardedID(query.Slot))}
+	maxCount := min(query.MaxPageBytes/outboundOverheadBytes+1, maxReadMessageCount)
+	ids, positions := context.ListOutbox(page.ThroughID, min(query.LastID, log.OutboxEnd), maxCount)
+	for index, position := range positions {
+		stored, _ := context.ReadMessage(position) // A rotation deletes a message with its ID.
+		isLost := len(stored.Channel)+len(stored.Payload) > query.MaxMessageBytes
+		if isLost {
+			stored.Payload = nil
+		}
+		byteCount := page.ByteCount + len(stored.Channel) + len(stored.Payload) + outboundOverheadBytes
+		if byteCount > query.MaxPageBytes && (index > 0 || !query.NeedsMessage) {
+			return page
+		}
+		page.ThroughID, page.ByteCount = ids[index], byteCount
+		page.Messages = append(page.Messages, wire.LogMessage{
+			Slot: query.Slot, Position: ids[index], Kind: wire.ClusterChannel,
+			Channel: bytes.Clone(stored.Channel), Payload: bytes.Clone(stored.Payload), IsLost: isLost,
+		})
+	}
+	if len(ids) < maxCount {
+		page.ThroughID = max(page.ThroughID, query.LastID)
+	}
+	return page
+}
+
+// readLocalOutbox serves readOutboxMethod.
+func (s *Service) readLocalOutbox(_ context.Context, query outboxQuery) (page outboxPage, _ error) {
+	err := s.commitOnMessageLog(query.Slot, 0, func(context *command.Context, log keyspace.MessageLog) error {
+		page = readOutboxPage(context, log, query)
+		return nil
+	})
+	return page, s.convertToPeerError(query.Slot, err)
+}
+
+// runOutboxClaim returns the next outbound messages of a slot, which the router then publishes itself.
+func (x *execution) runOutboxClaim() {
+	c, s := x.call, x.call.stream.service
+	if err := c.authorizeCommand("publish"); err != nil {
+		x.setError(outcome.Classify(err))
 		return
 	}
-	if err := x.call.authorizeCommand("publish"); err != nil {
-		x.setError(outcome.Classify(err))
+	// Otherwise a user could withhold the messages of others.
+	if _, err := s.requestForwarding(nil); !transport.HasCode(err, codeUnsupported) {
+		x.setError(errNeedlessClaim)
 		return
 	}
 	x.executeOnMessageLog(0, func(context *command.Context, log keyspace.MessageLog) (wire.MessageBatch, error) {
-		// A slot stores its claimed ID as the one that it has forwarded to itself.
-		source := x.call.request.Slot
-		cursor := max(poll.Cursor, log.OutboxStart, context.GetForwardedID(source))
-		if ids, positions := context.ListOutbox(cursor, log.OutboxEnd, maxReadMessageCount); len(ids) > 0 {
-			last := writeMessages(context, positions, positions[len(positions)-1], func(*keyspace.Message) bool { return true })
-			cursor = ids[slices.Index(positions, last)]
-		} else {
-			cursor = max(cursor, log.OutboxEnd)
-		}
-		if poll.IsClaim {
-			context.SetForwardedID(source, cursor)
-		}
-		return wire.MessageBatch{LogEnd: log.OutboxEnd, Cursor: cursor}, nil
+		page := readOutboxPage(context, log, outboxQuery{
+			Slot: c.request.Slot, LastID: log.OutboxEnd, MaxPageBytes: maxMessageBatchBytes, NeedsMessage: true, MaxMessageBytes: math.MaxInt,
+		})
+		context.SetForwardedID(c.request.Slot, page.ThroughID)
+		return wire.MessageBatch{Messages: page.Messages, Cursor: page.ThroughID, LogEnd: log.OutboxEnd}, nil
 	})
 }
 
-func (c *call) checkForwarding() error {
-	if c.request.Slot != wire.ClusterChannelSlot {
-		return command.ErrCrossSlot
-	}
-	return c.authorizeCommand("publish")
-}
-
-// runForward publishes each outbound message that is newer than the last one of its slot, so a repetition has no effect.
-func (x *execution) runForward() {
-	c, forwarded := x.call, new(wire.MessageBatch)
-	err := forwarded.Decode(c.request.Payload)
-	if err == nil {
-		err = c.checkForwarding()
-	}
-	if err != nil {
-		x.setError(outcome.Classify(err))
-		return
-	}
-	x.executeOnMessageLog(command.Write, func(context *command.Context, _ keyspace.MessageLog) (result wire.MessageBatch, _ error) {
-		result.MaxMessageBytes = GetMaxMessageBytes(c.stream.service.config.ClientMemory)
-		for _, message := range forwarded.Messages {
-			switch last := context.GetForwardedID(message.Slot); {
-			case message.Position == 0:
-				result.Messages = append(result.Messages, wire.LogMessage{Slot: message.Slot, Position: last})
-			case message.Position > last:
-				context.SetForwardedID(message.Slot, message.Position)
-				if err := publishForwarded(context, &message); err != nil {
-					return result, err
-				}
+// forwardOverdueOutboxes has the messages forwarded that no router has, and then confirms them, so that their logs can rotate.
+func (s *Service) forwardOverdueOutboxes() {
+	for clock.Sleep(s.config.Lifetime, clock.AlignPeriod(overdueCheckInterval)) == nil {
+		var positions []outboxPosition
+		for id, lastID := range s.config.Shard().TakeOverdueOutboxes() {
+			positions = append(positions, outboxPosition{id, lastID})
+		}
+		// After a failure, the sweeper reports the remaining slots again.
+		for len(positions) > 0 {
+			count, err := s.requestForwarding(positions[:min(len(positions), wire.MaxForwardedPositionCount)])
+			if err != nil {
+				s.config.Logger.Debug("cannot forward the messages of scripts", "slot_count", len(positions), "error", err)
+				break
 			}
+			s.confirmOutboxes(positions[:count])
+			positions = positions[count:]
 		}
-		return result, nil
-	})
+	}
 }
 
-// publishForwarded runs PUBLISH without a reply.
-func publishForwarded(context *command.Context, message *wire.LogMessage) error {
-	if message.IsLost {
-		err := wire.Topic{Kind: wire.ClusterChannel, Name: string(message.Channel)}.CheckName()
-		if err == nil {
-			context.AppendMessage(keyspace.Message{Kind: keyspace.ClusterMessage, Channel: message.Channel, IsLost: true})
-		}
-		return err
-	}
-	defer context.Reply.Truncate(context.Reply.GetMark())
-	args := [][]byte{[]byte("publish"), message.Channel, message.Payload}
-	return context.Run(command.FindByFullName(args[0]), args)
+func (s *Service) confirmOutboxes(positions []outboxPosition) {
+	runConcurrently(len(positions), func(index int) {
+		p := positions[index]
+		// After a failure, the sweeper reports the slot again.
+		_ = s.commitOnMessageLog(p.Slot, command.FreesSpace, func(context *command.Context, _ keyspace.MessageLog) error {
+			context.SetForwardedID(p.Slot, max(context.GetForwardedID(p.Slot), p.ID))
+			return nil
+		})
+	})
 }
 
 // ForwardsOutbox implements Origin.

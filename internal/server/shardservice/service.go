@@ -4,16 +4,19 @@
 package shardservice
 
 import (
+	"context"
 	"log/slog"
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/redis/resp"
 	"github.com/slotkv/slotkv/internal/redis/topology"
 	"github.com/slotkv/slotkv/internal/rpc/api"
+	"github.com/slotkv/slotkv/internal/rpc/transport"
 	"github.com/slotkv/slotkv/internal/server/pubsub"
 	"github.com/slotkv/slotkv/internal/server/scheduler"
 	"github.com/slotkv/slotkv/internal/shard"
@@ -26,6 +29,9 @@ const callBudgetDivisor = 4
 type Config struct {
 	Host Host
 	View *topology.View
+	// Lifetime ends the forwarding of outboxes, for which Endpoint reaches other shards. Endpoint may be nil.
+	Lifetime context.Context
+	Endpoint *transport.Endpoint
 	// Shard returns the node's replica, or nil while the node is a spare.
 	Shard     func() *shard.Shard
 	Scheduler *scheduler.Scheduler
@@ -56,12 +62,13 @@ type Service struct {
 	// These hold the calls that wait for a read barrier, for the commit of commands, and for that of a fence.
 	barrierGroups, commitGroups, fenceGroups callGroups
 
-	routerReports routerReports
+	routerReports     routerReports
+	forwardingPermits forwardingPermits
 
 	waiterCount, requestCount, fenceCount, recoveredCount, evictedCount atomic.Int64
 }
 
-// New returns a service that has no goroutine while it has no stream.
+// New returns a service whose background work lasts for Config.Lifetime.
 func New(config Config) *Service {
 	s := &Service{config: config, anonymousFences: rate.NewLimiter(anonymousFenceRate, anonymousFenceBurst)}
 	s.inputBudget.limitBytes = max(int(config.ClientMemory.LimitBytes/inputBudgetDivisor), minInputBudgetBytes)
@@ -78,6 +85,12 @@ func New(config Config) *Service {
 		answerCalls(calls, (*call).answerCommands)
 	}
 	s.fenceGroups.resumeCalls = func(calls []*call) { answerCalls(calls, (*call).answerFence) }
+	s.forwardingPermits.backlog, s.forwardingPermits.reads = semaphore.NewWeighted(1), semaphore.NewWeighted(maxTotalReadCount)
+	if config.Endpoint != nil {
+		readOutboxMethod.Handle(config.Endpoint, s.readLocalOutbox)
+		forwardMethod.Handle(config.Endpoint, s.serveForwarding)
+	}
+	go s.forwardOverdueOutboxes()
 	return s
 }
 

@@ -1,7 +1,6 @@
 package shardservice
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -96,9 +95,8 @@ func writeMessages(context *command.Context, positions []uint64, through uint64,
 	for _, position := range positions {
 		message, exists := context.ReadMessage(position)
 		if exists && isSelected(&message) {
-			kind := min(wire.TopicKind(message.Kind), wire.ClusterChannel)
 			header = (&wire.LogMessage{
-				Position: cmp.Or(message.OutboxID, position), Kind: kind, Channel: message.Channel, Payload: message.Payload, IsLost: message.IsLost,
+				Position: position, Kind: wire.TopicKind(message.Kind), Channel: message.Channel, Payload: message.Payload, IsLost: message.IsLost,
 			}).AppendFieldHeader(header[:0])
 			// The rest of the batch must not make the reply copy a large payload.
 			context.Reply.Reserve(len(header) + len(message.Payload) + batchTrailerBytes)

@@ -3,7 +3,6 @@ package wire
 import (
 	"encoding/binary"
 	"fmt"
-	"math"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/outcome"
@@ -11,6 +10,9 @@ import (
 
 // maxElementCount bounds the topics or messages of a payload, each of which can need 40 times its encoded size.
 const maxElementCount = 1 << 20
+
+// MaxForwardedPositionCount bounds the positions that one request of ModeForward completes.
+const MaxForwardedPositionCount = 1024
 
 var errElementCount = fmt.Errorf("the number of topics or messages exceeds the limit of %d", maxElementCount)
 
@@ -22,13 +24,11 @@ func CountFields(payload []byte) (count int) {
 	return count
 }
 
-// Poll is the payload of ModePoll and ModeReadOutbox.
+// Poll is the payload of ModePoll.
 type Poll struct {
-	// Cursor is the position in the slot's message log after which to read. In ModePoll, 0 stands for its end.
+	// Cursor is the position in the slot's message log after which to read. 0 stands for its end.
 	Cursor uint64
-	// IsClaim makes ModeReadOutbox omit the messages of its result from all later ones.
-	IsClaim bool
-	// The remaining fields are for ModePoll. FilterNumber names one of the router's sets of topics, which the leader caches.
+	// FilterNumber names one of the router's sets of topics, which the leader caches.
 	FilterNumber uint64
 	// Topics holds each topic that has changed between BaseVersion and Version of the set. Version 0 is empty.
 	BaseVersion, Version uint64
@@ -54,7 +54,6 @@ func (c TopicCount) IsRemoval() bool { return c.SubscriberCount == 0 && c.Adopte
 func (p *Poll) AppendPayload(buffer []byte) []byte {
 	buffer = appendUint(appendUint(buffer, 1, p.Cursor), 2, p.FilterNumber)
 	buffer = appendUint(appendUint(buffer, 3, p.BaseVersion), 4, p.Version)
-	buffer = appendBool(buffer, 6, p.IsClaim)
 	if buffer = appendBool(buffer, 7, p.IsRenewal); p.Predecessor != (RouterID{}) {
 		buffer = appendBytes(buffer, 8, p.Predecessor[:])
 	}
@@ -95,8 +94,6 @@ func (p *Poll) Decode(payload []byte) error {
 			if p.Topics = append(p.Topics, topic); len(p.Topics) > maxElementCount {
 				return errElementCount
 			}
-		case 6:
-			p.IsClaim = fields.getBool()
 		case 7:
 			p.IsRenewal = fields.getBool()
 		case 8:
@@ -110,7 +107,7 @@ func (p *Poll) Decode(payload []byte) error {
 type LogMessage struct {
 	// Slot is set only in ModeForward.
 	Slot slot.ID
-	// Position, like each cursor, is the ID of an outbound message in ModeReadOutbox and ModeForward.
+	// Position, like each cursor, is the ID of an outbound message in ModeClaimOutbox and ModeForward.
 	Position         uint64
 	Kind             TopicKind
 	Channel, Payload []byte
@@ -170,8 +167,6 @@ type MessageBatch struct {
 	Lost    []Topic
 	// IsFilterUnknown replaces all other fields if the leader lacks the poll's BaseVersion.
 	IsFilterUnknown bool
-	// MaxMessageBytes, in the result of ModeForward, is the limit of the channel and payload of a message.
-	MaxMessageBytes int
 }
 
 // AppendPayload appends the encoded batch.
@@ -186,7 +181,7 @@ func (b *MessageBatch) AppendPayload(buffer []byte) []byte {
 	for _, topic := range b.Lost {
 		buffer = appendNested(buffer, 6, topic.appendFields(nil))
 	}
-	return appendUint(appendBool(buffer, 7, b.IsFilterUnknown), 8, uint64(b.MaxMessageBytes))
+	return appendBool(buffer, 7, b.IsFilterUnknown)
 }
 
 // Decode replaces b by the batch in payload, which its byte slices alias.
@@ -213,8 +208,6 @@ func (b *MessageBatch) Decode(payload []byte) error {
 			b.Lost = append(b.Lost, decodeTopicError(&fields).Topic)
 		case 7:
 			b.IsFilterUnknown = fields.getBool()
-		case 8:
-			b.MaxMessageBytes = int(min(fields.getUint64(), math.MaxInt))
 		}
 	}
 	return fields.getError("message batch")

@@ -11,11 +11,11 @@ import (
 var (
 	exampleTopic = Topic{ChannelPattern, "c*"}
 	examplePoll  = Poll{
-		IsClaim: true, Cursor: 1, FilterNumber: 2, BaseVersion: 3, Version: 4, Topics: []TopicCount{{exampleTopic, 5, 6}, {}}, IsRenewal: true, Predecessor: RouterID{7},
+		Cursor: 1, FilterNumber: 2, BaseVersion: 3, Version: 4, Topics: []TopicCount{{exampleTopic, 5, 6}, {}}, IsRenewal: true, Predecessor: RouterID{7},
 	}
 	exampleBatch = MessageBatch{
 		Messages: []LogMessage{{1, 2, ClusterChannel, []byte("channel"), []byte("payload"), true}, {}}, Cursor: 3, LogStart: 4, LogEnd: 5,
-		Refused: []TopicError{{exampleTopic, outcome.NewRefusal(outcome.Memory)}}, Lost: []Topic{exampleTopic, {}}, IsFilterUnknown: true, MaxMessageBytes: 6,
+		Refused: []TopicError{{exampleTopic, outcome.NewRefusal(outcome.Memory)}}, Lost: []Topic{exampleTopic, {}}, IsFilterUnknown: true,
 	}
 )
 

@@ -46,10 +46,11 @@ const (
 	ModeSubscribe
 	// ModePoll has a Poll as its payload, and a MessageBatch as its result. It may wait for a message after StatusListening.
 	ModePoll
-	// ModeReadOutbox is ModePoll for the slot's outbound messages. It does not wait.
-	ModeReadOutbox
-	// ModeForward publishes the outbound messages of a MessageBatch in ClusterChannelSlot, each at most once. For a message
-	// with position 0, its result holds the last position that it has published of that slot.
+	// ModeClaimOutbox returns the slot's next outbound messages as a MessageBatch, and omits them from all later requests.
+	// It is refused unless ModeForward is unsupported.
+	ModeClaimOutbox
+	// ModeForward has ClusterChannelSlot publish the outbound messages up to each Slot and Position of a MessageBatch, in that order and
+	// at most once. The Cursor of its result counts the positions that are complete.
 	ModeForward
 	// ModeMixedPipeline is ModePipeline in which each header of AppendTransactionHeader begins a transaction without watches.
 	// That counts as one command, and has one result. A node of 0.5.0 lacks the mode.

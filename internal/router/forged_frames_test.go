@@ -1,0 +1,30 @@
+package router_test
+
+import (
+	"math"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/router"
+	"github.com/slotkv/slotkv/internal/shardclient"
+	"github.com/slotkv/slotkv/internal/shardclient/wire"
+)
+
+func TestForgedFramesWithholdNoMessageOfAScript(t *testing.T) {
+	requireVirtualTime(t)
+	r := startTwoShards(t, router.Config{})
+	publisher, subscriber, source := r.connectClient(), r.connectClient(), slot.HashKey([]byte("a"))
+	subscriber.callCommand("SUBSCRIBE c")
+	forger := shardclient.New(shardclient.Config{Seeds: []string{r.cluster.FindLeader(0).ClientAddress}})
+	defer forger.Close()
+	forged := wire.LogMessage{Slot: source, Position: math.MaxUint64, Channel: []byte("other")}
+	_, err := forger.Execute(t.Context(), shardclient.Request{Mode: wire.ModeForward, Payload: forged.AppendField(nil)})
+	require.NoError(t, err)
+	publisher.requireExchange(publishCounter, ":1", "PUBLISH c last", ":1")
+	subscriber.requireReplies(formatMessage("c", "1"), formatMessage("c", "last"))
+
+	_, err = forger.Execute(t.Context(), shardclient.Request{Mode: wire.ModeClaimOutbox, Slot: source})
+	require.ErrorContains(t, err, "an outbox can be claimed only while")
+}
