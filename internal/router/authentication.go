@@ -56,8 +56,8 @@ func (c *connection) resetAuthentication() {
 	c.identity.User.Store("")
 	if role == nil && c.isOnLoopback() {
 		c.parser.Limits = clientconn.AuthenticatedLimits // The client may turn out to need no credentials.
-	} else if c.authTimer == nil {
-		c.authTimer = time.AfterFunc(c.router.config.AuthTimeout, c.socket.Kill)
+	} else {
+		c.router.unauthenticated.Add(&c.socket, c.router.config.AuthTimeout)
 	}
 }
 
@@ -88,7 +88,7 @@ func (c *connection) resolveAnonymousRole(args [][]byte) (isKnown bool) {
 }
 
 func (c *connection) grantRole(user string, role auth.Role) {
-	c.stopAuthTimer()
+	c.router.unauthenticated.Remove(&c.socket)
 	c.role, c.parser.Limits, c.socket.MayReadAhead = role, clientconn.AuthenticatedLimits, true
 	c.identity.User.Store(user)
 }
@@ -105,13 +105,6 @@ func (c *connection) dropPrincipal() {
 	if c.principal != nil {
 		c.releasePrincipal()
 		c.principal, c.releasePrincipal = nil, nil
-	}
-}
-
-func (c *connection) stopAuthTimer() {
-	if c.authTimer != nil {
-		c.authTimer.Stop()
-		c.authTimer = nil
 	}
 }
 

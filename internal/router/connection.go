@@ -45,7 +45,6 @@ type connection struct {
 	// principal and releasePrincipal are nil unless the client has authenticated.
 	principal        *shardclient.Principal
 	releasePrincipal func()
-	authTimer        *time.Timer
 	handshake        compat.Handshake
 
 	// These are nil outside MULTI, without WATCH and without CLIENT TRACKING.
@@ -197,7 +196,7 @@ func (c *connection) releaseState() {
 	c.work.queue.Clear(c.releaseRequest)
 	c.resetSession()
 	c.pushes.closeQueue()
-	c.stopAuthTimer()
+	c.router.unauthenticated.Remove(&c.socket)
 	c.dropPrincipal()
 	c.releaseWorkspace()
 	c.input.Release()

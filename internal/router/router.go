@@ -82,9 +82,10 @@ type Router struct {
 	// restoring counts the adopted connections whose subscriptions have not started.
 	restoring sync.WaitGroup
 
-	pollers    []*clientconn.Poller
-	handshakes *clientconn.HandshakeLimiter
-	memory     membudget.Budget
+	pollers         []*clientconn.Poller
+	handshakes      *clientconn.HandshakeLimiter
+	unauthenticated clientconn.UnauthenticatedSet
+	memory          membudget.Budget
 	// listenerMemory bounds the tracked keys and the subscriptions.
 	listenerMemory membudget.Budget
 	tracker        keyTracker
@@ -185,7 +186,7 @@ func (r *Router) admitConnection(accepted *net.TCPConn) {
 func (r *Router) addConnection(c *connection) (isAdded bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if len(r.connections) >= r.config.MaxClients || r.lifetime.Err() != nil {
+	if r.lifetime.Err() != nil || !r.unauthenticated.AdmitOrEvict(&c.socket, len(r.connections), r.config.MaxClients) {
 		return false
 	}
 	r.lastConnectionID++

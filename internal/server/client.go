@@ -29,8 +29,7 @@ type client struct {
 	// batch is nil unless commands are executing.
 	batch *batch
 
-	role      auth.Role
-	authTimer *time.Timer
+	role auth.Role
 	// session and stopSessionWatch are nil unless the client has authenticated with a password.
 	session          context.Context
 	stopSessionWatch func() bool
@@ -63,9 +62,7 @@ type client struct {
 
 func (c *client) close() {
 	c.endSession()
-	if c.authTimer != nil {
-		c.authTimer.Stop()
-	}
+	c.server.unauthenticated.Remove(c.socket)
 	c.unblock()
 	c.releaseClaim()
 	c.resetSession()

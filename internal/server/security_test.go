@@ -88,6 +88,20 @@ func TestUnauthenticatedConnectionIsLimited(t *testing.T) {
 	startTestShard(t, Config{Users: users, AuthTimeout: time.Millisecond}).connect().requireClosed()
 }
 
+func TestUnauthenticatedConnectionsExcludeNoClient(t *testing.T) {
+	const maxClients = 4
+	users, passwords := createUsers(t)
+	s := startTestShard(t, Config{Users: users, MaxClients: maxClients, AuthTimeout: time.Hour})
+	var idle [maxClients]*testClient
+	for index := range idle {
+		idle[index] = s.connect()
+		idle[index].requireExchange("PING", "-NOAUTH Authentication required.")
+	}
+	time.Sleep(3 * time.Second)
+	dialTestClient(t, idle[0].conn.RemoteAddr().String()).requireExchange("AUTH operator "+passwords[auth.RoleOperator], "+OK")
+	idle[0].requireClosed()
+}
+
 func createCertificates(t testing.TB) (serverTLS, clientTLS *tls.Config) {
 	directory := t.TempDir()
 	require.NoError(t, auth.IssueCertificates(directory, []string{"127.0.0.1"}, time.Hour))

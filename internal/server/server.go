@@ -121,6 +121,7 @@ type Server struct {
 	waiters         *blocking.Queues
 	broker          *pubsub.Broker
 	handshakes      *clientconn.HandshakeLimiter
+	unauthenticated clientconn.UnauthenticatedSet
 	controllerRelay *admin.ControllerRelay
 	forwarder       *forwarding.Client
 	pinger          leaderping.Pinger
@@ -266,7 +267,7 @@ func (s *Server) admitConnection(conn *net.TCPConn) {
 func (s *Server) addConnection(c *connection) (isAdded bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.countClientDescriptors() >= s.config.MaxClients || s.lifetime.Err() != nil {
+	if s.lifetime.Err() != nil || !s.unauthenticated.AdmitOrEvict(&c.socket, s.countClientDescriptors(), s.config.MaxClients) {
 		return false
 	}
 	s.lastConnectionID++

@@ -41,19 +41,13 @@ func (c *client) resetAuthentication() {
 		c.grantRole(auth.DefaultUserName, auth.RoleOperator)
 		return
 	}
-	// RESET does not extend the time of a connection that has not authenticated.
-	if c.authTimer == nil {
-		c.authTimer = time.AfterFunc(c.server.config.AuthTimeout, c.socket.Kill)
-	}
+	c.server.unauthenticated.Add(c.socket, c.server.config.AuthTimeout)
 	c.role, *c.inputLimits, c.socket.MayReadAhead = auth.RoleNone, clientconn.UnauthenticatedLimits, false
 	c.profile.User.Store("")
 }
 
 func (c *client) grantRole(user string, role auth.Role) {
-	if c.authTimer != nil {
-		c.authTimer.Stop()
-		c.authTimer = nil
-	}
+	c.server.unauthenticated.Remove(c.socket)
 	c.role, *c.inputLimits, c.socket.MayReadAhead = role, clientconn.AuthenticatedLimits, true
 	c.profile.User.Store(user)
 	c.updateLibrary()

@@ -101,6 +101,8 @@ type Conn struct {
 
 	// isKilled makes a wait fail, except that of a write, which isWriteAborted ends.
 	isKilled, isWriteAborted atomic.Bool
+	// isEvicted closes the connection without a linger, because another one needs its descriptor.
+	isEvicted atomic.Bool
 }
 
 // Open makes its caller the owner of a duplicate of conn, which the caller then closes.
@@ -442,7 +444,7 @@ const LingerTimeout = 250 * time.Millisecond
 func (c *Conn) discardInput(timeout time.Duration) {
 	c.backlog.release()
 	c.memory.Release()
-	if c.ReadError != nil || unix.Shutdown(c.Descriptor, unix.SHUT_WR) != nil {
+	if c.ReadError != nil || c.isEvicted.Load() || unix.Shutdown(c.Descriptor, unix.SHUT_WR) != nil {
 		return
 	}
 	chunk, deadline := inputPool.Get().(*[InputBufferBytes]byte), time.Now().Add(timeout)

@@ -25,7 +25,7 @@ const (
 	maxSmallHandshakeInputBytes = 8 << 10
 	// handshakesPerLargeHandshake divides the memory between the two.
 	handshakesPerLargeHandshake = 16
-	// handshakeStallTimeout ends the wait for a client while all handshakes are in use and none completes.
+	// handshakeStallTimeout of waits for a client ends its handshake while all handshakes are in use and none completes.
 	handshakeStallTimeout = 2 * time.Second
 	// repeatedStallTimeout replaces it from then on, until one completes.
 	repeatedStallTimeout = 100 * time.Millisecond
@@ -82,15 +82,17 @@ type tlsSocket struct {
 	deadline time.Time
 	// isLarge is set once the handshake holds limiter.large.
 	isLarge bool
+	// waitedDuration sums the waits for the client since the limiter had completedCount, so that single bytes do not restart a stall.
+	waitedDuration time.Duration
+	completedCount int64
 }
 
 // PerformHandshake makes Stream a TLS connection. It blocks for up to timeout.
 func (c *Conn) PerformHandshake(config *tls.Config, limiter *HandshakeLimiter, timeout time.Duration) error {
 	s := &tlsSocket{Conn: c, limiter: limiter, deadline: time.Now().Add(timeout)}
-	if !s.WaitUntil(s.deadline, s.hasRecordOrClosed) {
+	if !s.WaitUntil(s.deadline, s.hasRecordOrClosed) || !s.acquireHandshake() {
 		return os.ErrDeadlineExceeded
 	}
-	limiter.started <- struct{}{}
 	limiter.acquireProcessor()
 	defer func() {
 		s.limiter = nil
@@ -112,6 +114,18 @@ func (c *Conn) PerformHandshake(config *tls.Config, limiter *HandshakeLimiter, t
 		limiter.isStalled.Store(false)
 	}
 	return err
+}
+
+// acquireHandshake fails once the connection is killed.
+func (s *tlsSocket) acquireHandshake() (isAcquired bool) {
+	for !s.isKilled.Load() {
+		select {
+		case s.limiter.started <- struct{}{}:
+			return true
+		case <-s.signaled:
+		}
+	}
+	return false
 }
 
 // hasRecordOrClosed also accepts input that cannot be a handshake, whose error follows at once.
@@ -168,19 +182,23 @@ func (s *tlsSocket) waitForHandshakeInput() (shouldContinue bool) {
 	l := s.limiter
 	l.releaseProcessor()
 	defer l.acquireProcessor()
-	completedCount := l.completedCount.Load()
-	timeout := handshakeStallTimeout
+	if s.waitedDuration == 0 {
+		s.completedCount = l.completedCount.Load()
+	}
+	start, timeout := time.Now(), handshakeStallTimeout
 	if l.isStalled.Load() {
 		timeout = repeatedStallTimeout
 	}
-	stallDeadline := time.Now().Add(min(timeout, time.Until(s.deadline)))
+	stallDeadline := start.Add(min(timeout-s.waitedDuration, time.Until(s.deadline)))
 	if s.SendUnsent(func() bool { return time.Now().After(stallDeadline) }) != nil {
 		return false
 	}
-	if s.WaitUntil(stallDeadline, s.HasUnreadInput) {
+	hasInput := s.WaitUntil(stallDeadline, s.HasUnreadInput)
+	if s.waitedDuration += time.Since(start); hasInput && s.waitedDuration < timeout {
 		return time.Now().Before(s.deadline)
 	}
-	excludesOthers := len(l.started) == cap(l.started) && l.completedCount.Load() == completedCount
+	s.waitedDuration = 0
+	excludesOthers := len(l.started) == cap(l.started) && l.completedCount.Load() == s.completedCount
 	if excludesOthers {
 		l.isStalled.Store(true)
 	}

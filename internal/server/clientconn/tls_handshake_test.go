@@ -41,6 +41,19 @@ func TestStalledLargeHandshakeExcludesNoLargeHandshake(t *testing.T) {
 	}, testTimeout, time.Millisecond)
 }
 
+func TestHandshakeThatSendsSingleBytesExcludesNoOther(t *testing.T) {
+	server := startEchoServer(t, 1)
+	require.Equal(t, 1, cap(server.limiter.started))
+	// The first record starts a ClientHello of 4 KiB, and the second one never completes.
+	slow := server.dialTCP()
+	_, err := io.WriteString(slow, "\x16\x03\x01\x00\x04\x01\x00\x10\x00\x16\x03\x01\x10\x00")
+	for start := time.Now(); err == nil; time.Sleep(50 * time.Millisecond) {
+		require.Less(t, time.Since(start), testTimeout/2, "the handshake keeps its permit")
+		_, err = io.WriteString(slow, "x")
+	}
+	requireEcho(t, tls.Client(server.dialTCP(), server.clientTLS), "text")
+}
+
 func TestHandshakeWaitsForAProcessor(t *testing.T) {
 	server := startEchoServer(t, defaultMemoryBytes)
 	established, limiter := tls.Client(server.dialTCP(), server.clientTLS), server.limiter

@@ -5,7 +5,6 @@
 **Cause.** Handshakes with over 8 KiB of input have a limit of their own, a sixteenth of that of all handshakes. A silent one was
 closed only while the overall limit was reached.
 
-**Fix.** A large handshake that is silent for 2 s is also closed while the limit of large ones is reached. A client that keeps sending
-single bytes still has the whole authentication timeout, as with a small handshake.
+**Fix.** A large handshake that is silent for 2 s is also closed while the limit of large ones is reached.
 
 **Test.** `TestStalledLargeHandshakeExcludesNoLargeHandshake`.
