@@ -33,6 +33,7 @@ type client struct {
 	// session and stopSessionWatch are nil unless the client has authenticated with a password.
 	session          context.Context
 	stopSessionWatch func() bool
+	passwordHash     auth.PasswordHash
 	// blocked suspends the execution of input while it is set.
 	blocked     *blockedCommand
 	transaction queuedTransaction

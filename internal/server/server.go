@@ -20,6 +20,7 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/clock"
 	"github.com/slotkv/slotkv/internal/base/descriptors"
+	"github.com/slotkv/slotkv/internal/base/fairshare"
 	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/topology"
@@ -141,7 +142,9 @@ type Server struct {
 	mutex       sync.Mutex
 	connections map[int64]*client
 	// relayCount is the number of shard streams that the node relays, or serves for a follower.
-	relayCount       int
+	relayCount int
+	// relaysByUser omits those that have been evicted.
+	relaysByUser     fairshare.Table[*relay]
 	lastConnectionID int64
 	running          sync.WaitGroup
 }
@@ -204,7 +207,8 @@ func New(config Config) (*Server, error) {
 	go s.pauses.RunSampling(s.lifetime)
 	if config.Endpoint != nil {
 		forwarding.HandleRequests(config.Endpoint, s.serveForwardedRequest)
-		config.Endpoint.HandleStream(relayedStreamName, s.serveRelayedStream)
+		config.Endpoint.HandleStream(relayedStreamName, func(follower net.Conn, _ string) { s.serveRelayedStream(follower, false) })
+		config.Endpoint.HandleStream(relayedUserStreamName, func(follower net.Conn, _ string) { s.serveRelayedStream(follower, true) })
 		s.broker.HandleRelayStreams(config.Shard)
 	}
 	return s, nil

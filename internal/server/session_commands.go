@@ -66,13 +66,14 @@ func (s *Server) openSession(user string, passwordHash auth.PasswordHash) (auth.
 }
 
 func authenticate(c *client, user string, password []byte) error {
-	role, lifetime, err := c.server.openSession(user, auth.HashPassword(string(password)))
+	passwordHash := auth.HashPassword(string(password))
+	role, lifetime, err := c.server.openSession(user, passwordHash)
 	if err != nil {
 		return err
 	}
 	c.grantRole(user, role)
 	c.endSession()
-	c.session, c.stopSessionWatch = lifetime, context.AfterFunc(lifetime, c.socket.Kill)
+	c.session, c.stopSessionWatch, c.passwordHash = lifetime, context.AfterFunc(lifetime, c.socket.Kill), passwordHash
 	return nil
 }
 

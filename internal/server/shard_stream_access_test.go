@@ -11,6 +11,7 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/hlc"
 	"github.com/slotkv/slotkv/internal/redis/outcome"
+	"github.com/slotkv/slotkv/internal/rpc/transport"
 	"github.com/slotkv/slotkv/internal/server/auth"
 	"github.com/slotkv/slotkv/internal/shardclient/wire"
 )
@@ -119,6 +120,11 @@ func TestFencesWithoutAUserWhoMayWriteCannotEvictARouter(t *testing.T) {
 }
 
 func TestStreamStaysOpenWhileAnyOfItsLoginsIsValid(t *testing.T) {
+	t.Run("direct", func(t *testing.T) { testRevocationOfTheOpener(t, false) })
+	t.Run("relayed", func(t *testing.T) { testRevocationOfTheOpener(t, true) })
+}
+
+func testRevocationOfTheOpener(t *testing.T, isRelayed bool) {
 	path, passwords := filepath.Join(t.TempDir(), "users.toml"), map[auth.Role]string{}
 	for role := auth.RoleReadOnly; role <= auth.RoleOperator; role++ {
 		password, err := auth.SetUser(path, role.String(), role)
@@ -127,8 +133,14 @@ func TestStreamStaysOpenWhileAnyOfItsLoginsIsValid(t *testing.T) {
 	}
 	credentials, err := auth.ServerOptions{UsersFile: path}.Load()
 	require.NoError(t, err)
-	node := startReplicas(t, Config{Users: credentials.Users}, 1, 10).findLeader()
-	stream := openStreamAs(t, node, wire.RouterID{1}, auth.RoleReadOnly, passwords)
+	s := startTestShard(t, Config{Users: credentials.Users, Endpoint: &transport.Endpoint{}})
+	stream := openStreamAs(t, s.findLeader(), wire.RouterID{1}, auth.RoleReadOnly, passwords)
+	if isRelayed {
+		waitUntil(t, "the follower relays", func() bool {
+			stream = openRelayedStreamAs(t, findUpgradedFollower(s, 0), auth.RoleReadOnly, passwords)
+			return stream != nil
+		})
+	}
 	stream.sendFrame(&wire.Login{Index: 2, Username: "application", Password: passwords[auth.RoleApplication]})
 	stream.sendFrame(&wire.Login{Index: 3, Username: "application", Password: passwords[auth.RoleApplication], Role: "operator"})
 	reply := stream.requireReply(stream.sendRequest(wire.Request{Mode: wire.ModePing, Principal: 3}), wire.StatusDenied, "")

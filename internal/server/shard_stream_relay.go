@@ -3,14 +3,19 @@ package server
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"io"
 	"net"
 	"os"
+	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/slotkv/slotkv/internal/base/clusterversion"
+	"github.com/slotkv/slotkv/internal/server/auth"
 	"github.com/slotkv/slotkv/internal/server/clientconn"
 	"github.com/slotkv/slotkv/internal/server/shardservice"
 	"github.com/slotkv/slotkv/internal/shardclient/wire"
@@ -19,7 +24,11 @@ import (
 const (
 	// relayedStreamName carries a wire.RouterID, and then the frames of a router that cannot reach the leader's client port.
 	relayedStreamName = "shard.relayed-stream"
-	relayBufferBytes  = 32 << 10
+	// relayedUserStreamName has a relayOpener before those. It needs clusterversion.RelayOpeners.
+	relayedUserStreamName = "shard.relayed-user-stream"
+	// maxEvictedRelayCount streams above the limit stand for evicted ones that are closing.
+	maxEvictedRelayCount = 4
+	relayBufferBytes     = 32 << 10
 	// A relayed stream has at most relayDescriptorCount descriptors, and about relayMemoryBytes of buffers, on each of its nodes.
 	relayDescriptorCount = 3
 	relayMemoryBytes     = 3 * relayBufferBytes
@@ -30,21 +39,40 @@ func (s *Server) countClientDescriptors() int {
 	return len(s.connections) + s.relayCount*relayDescriptorCount
 }
 
+// relayOpener holds the credentials with which a router has opened its stream to the follower.
+type relayOpener struct {
+	// User is padded with zeros.
+	User         [auth.MaxUserNameBytes]byte
+	PasswordHash auth.PasswordHash
+}
+
+// relay is an admitted stream. stop ends it soon, and must not block.
+type relay struct{ stop func() }
+
 // admitRelay limits the relayed streams to half of the descriptors of clients, and to the size of a quarter of client memory.
-func (s *Server) admitRelay() (isAdmitted bool) {
+// At that limit it evicts one of a user who has more than its share. It returns nil if it refuses the stream.
+func (s *Server) admitRelay(user string, stop func()) *relay {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	maxCount := min(s.config.MaxClients/2/relayDescriptorCount, int(s.bufferBudget.LimitBytes/4/relayMemoryBytes))
-	isAdmitted = s.relayCount < maxCount && s.countClientDescriptors()+relayDescriptorCount <= s.config.MaxClients
-	if isAdmitted {
-		s.relayCount++
+	if s.relayCount >= maxCount || s.countClientDescriptors()+relayDescriptorCount > s.config.MaxClients {
+		evicted, isFair := s.relaysByUser.FindEvictable(user)
+		if !isFair || s.relayCount >= maxCount+maxEvictedRelayCount {
+			return nil
+		}
+		s.relaysByUser.Remove(evicted)
+		evicted.stop()
 	}
-	return isAdmitted
+	admitted := &relay{stop}
+	s.relaysByUser.Add(user, admitted)
+	s.relayCount++
+	return admitted
 }
 
-func (s *Server) releaseRelay() {
+func (s *Server) releaseRelay(admitted *relay) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.relaysByUser.Remove(admitted)
 	s.relayCount--
 }
 
@@ -54,12 +82,21 @@ func (c *connection) relayShardStream(input []byte) error {
 	if local == nil || s.config.Endpoint == nil {
 		return errors.New("the node has no replica")
 	}
-	if !s.admitRelay() {
+	user := c.client.profile.User.Load()
+	admitted := s.admitRelay(user, func() { go c.socket.Kill() })
+	if admitted == nil {
 		return errors.New("the node has reached its limit of relayed streams")
 	}
-	defer s.releaseRelay()
+	defer s.releaseRelay(admitted)
+	streamName, header := relayedStreamName, []byte(nil)
+	if local.Supports(clusterversion.RelayOpeners) {
+		opener := relayOpener{PasswordHash: c.client.passwordHash}
+		copy(opener.User[:], user)
+		streamName, header = relayedUserStreamName, slices.Concat(opener.User[:], opener.PasswordHash[:])
+		c.client.endSession() // The leader ends the stream once none of its users is valid.
+	}
 	leaderAddress, _ := local.GetReplica().GetLeader()
-	leader, err := s.config.Endpoint.DialStream(s.lifetime, leaderAddress, relayedStreamName)
+	leader, err := s.config.Endpoint.DialStream(s.lifetime, leaderAddress, streamName)
 	if err != nil {
 		return err
 	}
@@ -81,7 +118,7 @@ func (c *connection) relayShardStream(input []byte) error {
 		}
 	}()
 	c.socket.SetAcknowledgementTimeout(wire.AcknowledgementTimeout)
-	return exchangeChunks(&c.socket, append(c.client.routerID[:], input...), requests, replies)
+	return exchangeChunks(&c.socket, slices.Concat(header, c.client.routerID[:], input), requests, replies)
 }
 
 type channelWriter chan<- []byte
@@ -120,16 +157,34 @@ func exchangeChunks(conn *clientconn.Conn, pending []byte, requests chan<- []byt
 	return nil
 }
 
+// readRelayOpener checks the credentials of a relayOpener.
+func (s *Server) readRelayOpener(follower io.Reader) (user string, opener shardservice.Opener, _ error) {
+	var credentials relayOpener
+	err := binary.Read(follower, binary.BigEndian, &credentials)
+	if user = strings.TrimRight(string(credentials.User[:]), "\x00"); err == nil {
+		opener.Role, opener.Session, err = s.openSession(user, credentials.PasswordHash)
+	}
+	return user, opener, err
+}
+
 // serveRelayedStream passes a follower's stream through a socket pair, so that it is served like a router's own.
-func (s *Server) serveRelayedStream(follower net.Conn, _ string) {
-	if !s.admitRelay() {
+func (s *Server) serveRelayedStream(follower net.Conn, hasOpener bool) {
+	user, opener, err := "", shardservice.Opener{}, error(nil)
+	if hasOpener {
+		if user, opener, err = s.readRelayOpener(follower); err != nil {
+			return
+		}
+	}
+	// The deadline fails only after the end of the stream.
+	admitted := s.admitRelay(user, func() { _ = follower.SetDeadline(time.Now()) })
+	if admitted == nil {
 		return
 	}
-	defer s.releaseRelay()
+	defer s.releaseRelay(admitted)
 	// Any user can have a follower open this stream, so it must not exclude peers.
 	s.config.Endpoint.ExemptStream(follower)
 	var id wire.RouterID
-	_, err := io.ReadFull(follower, id[:])
+	_, err = io.ReadFull(follower, id[:])
 	if err != nil || !s.admitPeerRequest() {
 		return
 	}
@@ -151,7 +206,7 @@ func (s *Server) serveRelayedStream(follower net.Conn, _ string) {
 	}()
 	s.running.Go(func() {
 		if s.poller.Add(conn) == nil {
-			s.shardService.ServeStream(conn, id, shardservice.Opener{}, nil, s.countStreamBytes)
+			s.shardService.ServeStream(conn, id, opener, nil, s.countStreamBytes)
 		}
 		conn.CloseAfterLinger(s.poller, 0)
 	})

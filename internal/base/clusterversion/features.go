@@ -25,6 +25,8 @@ const (
 	CleanStops = Feature(Release050)
 	// MessageLogs are the slot records that hold the published messages for routers.
 	MessageLogs = Feature(Release060)
+	// RelayOpeners tell the leader which user has opened a relayed stream.
+	RelayOpeners = Feature(Release060)
 	// JointChanges are the log entries that promote new replicas and remove the replaced ones in one step.
 	JointChanges = Feature(Release060)
 	// ExchangedClientAddresses lets a known node register with the client address of one that is down.

@@ -8,6 +8,6 @@ A read-only user opened 1,100 streams with `RELAY` to a follower. `ok-to-stop` a
 
 **Fix.** A relayed stream leaves the peer limit once it is accepted, and counts toward the limit of clients on both nodes.
 
-**Cost.** A node serves one relayed stream for each 1.5 MiB of `--memory`. A user can still occupy those, as it can the client port.
+**Cost.** A node serves one relayed stream for each 1.5 MiB of `--memory`.
 
 **Test.** `TestRelayedStreamsDoNotCountAsPeers`, `TestRelayedStreamsLeaveRoomForClients`.
