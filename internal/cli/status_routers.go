@@ -22,7 +22,7 @@ func writeRouters(w io.Writer, routers []api.RouterReport) {
 		if router.IsReplaced {
 			name += ", replaced"
 		}
-		fmt.Fprintf(w, "\t%s (%s, %s)\n", name, router.Version, formatRouterLoad(router))
+		fmt.Fprintf(w, "\t%s (%s, %s)%s\n", name, router.Version, formatRouterLoad(router), router.FormatReporter())
 	}
 }
 

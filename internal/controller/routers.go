@@ -4,11 +4,11 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/slotkv/slotkv/internal/base/fairshare"
 	"github.com/slotkv/slotkv/internal/redis/topology"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 )
@@ -18,9 +18,10 @@ const routerExpiry = 3*api.RouterReportInterval + 5*time.Second
 
 // routerRegistry holds the latest report of each router. It is not replicated, so a new leader lists them after their next one.
 type routerRegistry struct {
-	mutex    sync.Mutex
-	byID     map[string]receivedRouterReport
-	prunedAt time.Time
+	mutex      sync.Mutex
+	byID       map[string]receivedRouterReport
+	byReporter fairshare.Table[string]
+	prunedAt   time.Time
 }
 
 type receivedRouterReport struct {
@@ -36,13 +37,31 @@ func (l *leader) recordRouters(_ context.Context, reports []api.RouterReport) (a
 	for _, report := range reports {
 		// The ID authorizes the router's fences. Its hash is the run_id of the router's INFO.
 		report.ID = topology.DeriveNodeID(report.ID)
-		if _, isKnown := r.byID[report.ID]; report.IsFinal {
-			delete(r.byID, report.ID)
-		} else if report.IsValid() && (isKnown || len(r.byID) < api.MaxRouterCount) {
+		if report.IsFinal {
+			r.removeRouter(report.ID)
+		} else if report.IsValid() && r.admitRouter(&report) {
 			r.byID[report.ID] = receivedRouterReport{report, now}
 		}
 	}
 	return api.Empty{}, nil
+}
+
+// admitRouter keeps one reporter from filling the registry.
+func (r *routerRegistry) admitRouter(report *api.RouterReport) (isAdmitted bool) {
+	if _, isKnown := r.byID[report.ID]; !isKnown && len(r.byID) >= api.MaxRouterCount {
+		evicted, isFair := r.byReporter.FindEvictable(report.Reporter)
+		if !isFair {
+			return false
+		}
+		r.removeRouter(evicted)
+	}
+	r.byReporter.Add(report.Reporter, report.ID)
+	return true
+}
+
+func (r *routerRegistry) removeRouter(id string) {
+	delete(r.byID, id)
+	r.byReporter.Remove(id)
 }
 
 func (r *routerRegistry) removeExpired(now time.Time) {
@@ -51,7 +70,11 @@ func (r *routerRegistry) removeExpired(now time.Time) {
 	}
 	if now.Sub(r.prunedAt) >= time.Second {
 		r.prunedAt = now
-		maps.DeleteFunc(r.byID, func(_ string, report receivedRouterReport) bool { return now.Sub(report.receivedAt) > routerExpiry })
+		for id, report := range r.byID {
+			if now.Sub(report.receivedAt) > routerExpiry {
+				r.removeRouter(id)
+			}
+		}
 	}
 }
 
@@ -79,5 +102,5 @@ func (r *routerRegistry) addRouterWarning(w *warningList, now time.Time) {
 	if len(routers) > 1 {
 		others = fmt.Sprintf(" ('slotkv status --json' has the warnings of %d more routers)", len(routers)-1)
 	}
-	w.addVarying("routers", "on router %s of %s, %s%s", first.Address, first.Host, first.Warning, others)
+	w.addVarying("routers", "on router %s of %s%s, %s%s", first.Address, first.Host, first.FormatReporter(), first.Warning, others)
 }

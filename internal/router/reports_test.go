@@ -26,5 +26,5 @@ func TestStatusListsTheRunningRouters(t *testing.T) {
 	time.Sleep(2 * time.Second)
 	require.Regexp(t, `routers: +2 `, cluster.RunCLI("status"))
 	time.Sleep(4 * api.RouterReportInterval)
-	require.Regexp(t, `routers: +1 .*\n +`+running.ClientAddress+` .* east `, cluster.RunCLI("status"))
+	require.Regexp(t, `routers: +1 .*\n +`+running.ClientAddress+` .* east .*reported by default@127`, cluster.RunCLI("status"))
 }

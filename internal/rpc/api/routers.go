@@ -20,6 +20,8 @@ const (
 type RouterReport struct {
 	// ID is the secret wire.RouterID on the way to the controllers, which keep and publish only its hash.
 	ID string `json:"id"`
+	// Reporter is "user@host" as the receiving node has verified it. The router is the only source of the other fields.
+	Reporter string `json:"reporter,omitempty"`
 	// Host is the name of its machine, and Address its --listen.
 	Host              string  `json:"host"`
 	Address           string  `json:"address"`
@@ -39,7 +41,7 @@ type RouterReport struct {
 
 // IsValid reports whether the texts of r are short and printable.
 func (r *RouterReport) IsValid() bool {
-	text := r.ID + r.Host + r.Address + r.Zone + r.Version
+	text := r.ID + r.Reporter + r.Host + r.Address + r.Zone + r.Version
 	return r.ID != "" && max(len(text), len(r.Warning)) <= maxRouterTextBytes && !strings.ContainsFunc(text+r.Warning, unicode.IsControl)
 }
 
@@ -47,6 +49,14 @@ func (r *RouterReport) IsValid() bool {
 func (r *RouterReport) SetWarnings(warnings []string) {
 	text := strings.Join(strings.FieldsFunc(strings.Join(warnings, "; "), unicode.IsControl), " ")
 	r.Warning = strings.ToValidUTF8(text[:min(len(text), maxRouterTextBytes)], "")
+}
+
+// FormatReporter returns the words that follow the name of the router, or "" if a node of release 0.5.0 has passed on the report.
+func (r *RouterReport) FormatReporter() string {
+	if r.Reporter == "" {
+		return ""
+	}
+	return " (reported by " + r.Reporter + ")"
 }
 
 // SumRouters returns the total connections and rates of routers.

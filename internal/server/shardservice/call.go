@@ -109,7 +109,7 @@ func (c *call) admit() {
 	}
 	switch {
 	case request.Mode == wire.ModePing:
-		service.addRouterReport(c.stream.routerID, request.Payload)
+		service.addRouterReport(c)
 		c.finish(&wire.Reply{Detail: []byte(strings.TrimSpace(c.role.String() + " " + service.config.Host.GetLibrary(c.user)))})
 	case c.stream.isDraining, request.Mode != wire.ModeMap && (c.shard == nil || c.shard.ID() != request.Shard):
 		c.finish(&wire.Reply{Status: wire.StatusNotLeader})
