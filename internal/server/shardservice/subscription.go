@@ -140,7 +140,8 @@ func (x *execution) runPoll() {
 		}
 	}
 	owner := &messageindex.Owner{
-		ID: c.getFilterID(poll), Memory: c.stream.service.config.WatchMemory, Lifetimes: []context.Context{c.session, c.stream.lifetime},
+		ID: c.getFilterID(poll), Memory: c.stream.service.config.WatchMemory, ExcessMemory: c.stream.service.config.ClientMemory,
+		Lifetimes: []context.Context{c.session, c.stream.lifetime},
 	}
 	x.executeOnMessageLog(0, func(context *command.Context, log keyspace.MessageLog) (wire.MessageBatch, error) {
 		filter, refused := shard.UpdateMessageFilter(context, owner, poll, log)

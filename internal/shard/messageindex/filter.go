@@ -43,6 +43,8 @@ type FilterID struct {
 type Owner struct {
 	ID     FilterID
 	Memory *membudget.Budget
+	// ExcessMemory pays for the adopted topics that do not fit Memory.
+	ExcessMemory *membudget.Budget
 	// The end of any of Lifetimes closes the filter.
 	Lifetimes []context.Context
 }
@@ -62,9 +64,11 @@ type Filter struct {
 	// chargedMatchCount matches are part of memory.
 	chargedMatchCount int
 	// wake is set while a poll waits.
-	wake        func()
-	memory      membudget.Reservation
-	stopWatches []func() bool
+	wake   func()
+	memory membudget.Reservation
+	// excessMemory is the part of memory that has been admitted above its limit.
+	excessMemory membudget.Reservation
+	stopWatches  []func() bool
 }
 
 type subscription struct {
@@ -102,7 +106,7 @@ func (x *Index) UpdateFilter(id slot.ID, owner *Owner, poll *wire.Poll, log keys
 			refused = append(refused, wire.TopicError{Topic: change.Topic, Err: err})
 		}
 	}
-	if len(f.topics) == 0 {
+	if f.releaseExcess(); len(f.topics) == 0 {
 		if f.closeLocked(); existed {
 			s.expectedCount--
 		}
@@ -115,6 +119,7 @@ func (x *Index) UpdateFilter(id slot.ID, owner *Owner, poll *wire.Poll, log keys
 func (s *slotIndex) openFilter(owner *Owner) *Filter {
 	f := &Filter{slot: s, id: owner.ID, topics: map[wire.Topic]*subscription{}, indexedAfter: s.end, memory: membudget.Reservation{Budget: owner.Memory}}
 	f.memory.Grow(filterOverheadBytes)
+	f.excessMemory.Budget = owner.ExcessMemory
 	for _, lifetime := range owner.Lifetimes {
 		f.stopWatches = append(f.stopWatches, context.AfterFunc(lifetime, f.Close))
 	}
@@ -140,9 +145,7 @@ func (f *Filter) setCounts(counts wire.TopicCount) outcome.Error {
 		return outcome.Error{}
 	case entry == nil && s.backtrackedBytes+backtrackedBytes > maxBacktrackedBytes:
 		return errPatternCost
-	case counts.AdoptedCount > 0 && !f.memory.Budget.IsExceededBy(maxAdoptedExcessPercent):
-		f.memory.Grow(byteCount)
-	case !f.memory.TryGrow(byteCount):
+	case !f.memory.TryGrow(byteCount) && (counts.AdoptedCount == 0 || !f.reserveExcess(byteCount)):
 		return errMemory
 	}
 	if entry == nil {
@@ -171,6 +174,29 @@ func (f *Filter) setCounts(counts wire.TopicCount) outcome.Error {
 	return outcome.Error{}
 }
 
+// reserveExcess admits an adopted topic above the limit of f.memory. Any user can claim an adoption, so another budget pays for it.
+func (f *Filter) reserveExcess(byteCount int) (isReserved bool) {
+	excessBytes := byteCount
+	if len(f.topics) == 0 {
+		excessBytes += filterOverheadBytes
+	}
+	if isReserved = !f.memory.Budget.IsExceededBy(maxAdoptedExcessPercent) && f.excessMemory.TryGrow(excessBytes); isReserved {
+		f.memory.Grow(byteCount)
+	}
+	return isReserved
+}
+
+// releaseExcess follows the removal of topics, or of the predecessor's filter.
+func (f *Filter) releaseExcess() {
+	keptBytes := min(f.excessMemory.GetBytes(), f.memory.GetBytes())
+	if !f.memory.Budget.IsExceeded() {
+		keptBytes = 0
+	}
+	if keptBytes < f.excessMemory.GetBytes() {
+		f.excessMemory.Grow(keptBytes - f.excessMemory.GetBytes())
+	}
+}
+
 // Close removes the filter, and wakes its poll.
 func (f *Filter) Close() {
 	f.slot.mutex.Lock()
@@ -191,6 +217,7 @@ func (f *Filter) closeLocked() {
 	delete(f.slot.filters, f.id)
 	f.topics, f.matches, f.chargedMatchCount = nil, nil, 0
 	f.memory.Release()
+	f.releaseExcess()
 	f.wakePoll()
 }
 

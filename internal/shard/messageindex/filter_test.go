@@ -12,7 +12,8 @@ import (
 )
 
 func openTestFilter(index *Index, memory *membudget.Budget, number uint64, topics ...wire.TopicCount) (*Filter, []wire.TopicError) {
-	return index.UpdateFilter(0, &Owner{ID: FilterID{Number: number}, Memory: memory}, &wire.Poll{Version: 1, Topics: topics}, keyspace.MessageLog{})
+	owner := &Owner{ID: FilterID{Number: number}, Memory: memory, ExcessMemory: &membudget.Budget{LimitBytes: 1 << 30}}
+	return index.UpdateFilter(0, owner, &wire.Poll{Version: 1, Topics: topics}, keyspace.MessageLog{})
 }
 
 func TestMatchesOfIdleFiltersStayWithinTheirMemory(t *testing.T) {
@@ -64,4 +65,21 @@ func TestSuccessorAdoptsTheTopicsThatFillTheMemory(t *testing.T) {
 	}
 	require.False(t, isRefused(3), "adopted subscriptions")
 	require.True(t, isRefused(4), "adopted subscriptions beyond twice the limit")
+}
+
+func TestAdoptedTopicsAboveTheLimitAreChargedToAnotherBudget(t *testing.T) {
+	index, memory, excess := new(Index), &membudget.Budget{LimitBytes: 64 << 10}, &membudget.Budget{LimitBytes: 16 << 10}
+	var filters []*Filter
+	for number := range uint64(100) {
+		poll := &wire.Poll{Version: 1, Topics: []wire.TopicCount{{Topic: wire.Topic{Name: "c"}, AdoptedCount: 1}}}
+		filter, _ := index.UpdateFilter(0, &Owner{ID: FilterID{Number: number}, Memory: memory, ExcessMemory: excess}, poll, keyspace.MessageLog{})
+		filters = append(filters, filter)
+	}
+	require.True(t, memory.IsExceeded())
+	require.LessOrEqual(t, memory.GetUsedBytes(), memory.LimitBytes+excess.GetUsedBytes())
+	require.False(t, excess.IsExceeded())
+	for _, filter := range filters {
+		filter.Close()
+	}
+	require.Zero(t, memory.GetUsedBytes()+excess.GetUsedBytes())
 }
