@@ -5,6 +5,9 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/storage/effects"
+	"github.com/slotkv/slotkv/internal/storage/storagetest"
 )
 
 func TestOutboxListsOnlyTheRetainedOutboundMessages(t *testing.T) {
@@ -46,4 +49,36 @@ func TestOutboxIsCongestedOnlyWhileAFullLogAwaitsAConfirmation(t *testing.T) {
 	require.True(t, transaction.IsOutboxCongested(1))
 	transaction.SetForwardedID(1, transaction.sweepMessages(1))
 	require.False(t, transaction.IsOutboxCongested(1))
+}
+
+func TestRestoredSpillLeavesTheMessageLogAlone(t *testing.T) {
+	store, counters := storagetest.NewStore(t), &SlotCounters{}
+	begin := func() *Transaction {
+		return &Transaction{Txn: storagetest.Begin(store, 0), Counters: counters, NowMillis: 1}
+	}
+	source, spiller := begin(), begin()
+	source.AppendMessage(Message{Payload: []byte("old")})
+	require.NoError(t, spiller.SpillEffects(source, nil))
+	source.Txn.End()
+	storagetest.Commit(store, spiller.Txn)
+
+	transaction := begin()
+	defer transaction.Txn.End()
+	var backup effects.Effects
+	for scanner := NewScanner(nil, []byte{0xff}); scanner.Next(transaction.Txn); {
+		if kind, _ := findRecordKind(scanner.Key()); kind.survives&operationExport != 0 {
+			backup = effects.AppendPut(backup, 0, scanner.Key(), scanner.Value())
+		}
+	}
+	require.True(t, transaction.ApplySpilledPart())
+	require.True(t, transaction.HasMessageLog())
+	transaction.AppendMessage(Message{Payload: []byte("new")})
+	expected := transaction.OpenMessageLog()
+
+	require.NoError(t, transaction.FenceForRestore(7, false))
+	require.NoError(t, transaction.ClearForRestore(7))
+	require.NoError(t, transaction.RestoreBatch(RestoreBatch{RestoreID: 7, IsLast: true, Puts: backup}))
+	require.NoError(t, transaction.ReleaseRestore(7))
+	require.True(t, transaction.ApplySpilledPart())
+	require.Equal(t, expected, transaction.OpenMessageLog())
 }

@@ -23,6 +23,13 @@ var ErrMissingPart = errors.New("a part of a committed transaction is missing")
 // The spill record holds the version of the parts, and the indexes of the next one and of the end.
 var spillKey = []byte{spillPrefix}
 
+// spilledMessagesKey accompanies a spill record whose parts change the message log. A backup omits it, like the log.
+var spilledMessagesKey = []byte{messagePrefix, 's'}
+
+func isMessageLogOperation(operation effects.Operation) bool {
+	return len(operation.Key) > 0 && operation.Key[0] == messagePrefix
+}
+
 type spillRecord struct{ Version, NextIndex, EndIndex uint64 }
 
 // ShouldSpill reports whether the effects are large, and parts of them would be much smaller.
@@ -50,7 +57,9 @@ func (t *Transaction) SpillEffects(source *Transaction, commitPart PartialCommit
 	}
 	// ScanKeys locks no tag, so a key record must change only once: a scan would miss a key between its
 	// deletion and its recreation.
+	hasMessages := false
 	for operation := range source.Txn.IterateFinalOperations() {
+		hasMessages = hasMessages || isMessageLogOperation(operation)
 		if len(part.Effects) >= partialCommitBytes {
 			storePart()
 			if err := multiEntryWrite.CommitPartIfNeeded(); err != nil {
@@ -61,7 +70,9 @@ func (t *Transaction) SpillEffects(source *Transaction, commitPart PartialCommit
 	}
 	storePart()
 	multiEntryWrite.Finish()
-	t.putSpillRecord(record)
+	if t.putSpillRecord(record); hasMessages {
+		t.Txn.Put(spilledMessagesKey, nil)
+	}
 	t.changes.keyCountDelta, t.SweepAtMillis = source.changes.keyCountDelta, source.SweepAtMillis
 	t.changes.passedDeadlineMillis = source.changes.passedDeadlineMillis
 	return nil
@@ -99,6 +110,7 @@ func (t *Transaction) ApplySpilledPart() (isApplied bool) {
 	if _, err := binary.Decode(encoded, binary.BigEndian, &record); err != nil {
 		panic(err)
 	}
+	_, hasMessages := t.Txn.Get(spilledMessagesKey)
 	partKey := t.encodeIndexedMemberKey(record.Version, record.NextIndex)
 	// The limit keeps the part out of the record cache.
 	part, exists := t.Txn.GetPrefix(partKey, math.MaxInt32)
@@ -106,6 +118,10 @@ func (t *Transaction) ApplySpilledPart() (isApplied bool) {
 		t.Txn.Interrupt(fmt.Errorf("%w: index %d of %d in slot %d", ErrMissingPart, record.NextIndex, record.EndIndex, t.Txn.GetSlot()))
 	}
 	for operation := range effects.Effects(part).IterateOperations() {
+		// The parts of a restored transaction would rewind the log.
+		if !hasMessages && isMessageLogOperation(operation) {
+			continue
+		}
 		switch operation.Kind {
 		case effects.OperationPut:
 			t.Txn.Put(operation.Key, operation.Value)
@@ -118,8 +134,8 @@ func (t *Transaction) ApplySpilledPart() (isApplied bool) {
 	t.Txn.Delete(partKey)
 	if record.NextIndex++; record.NextIndex < record.EndIndex {
 		t.putSpillRecord(record)
-	} else {
-		t.Txn.Delete(spillKey)
+	} else if t.Txn.Delete(spillKey); hasMessages {
+		t.Txn.Delete(spilledMessagesKey)
 	}
 	return true
 }
