@@ -35,7 +35,7 @@ func (b *batch) appendMessage(message keyspace.Message) (subscriberCount int, _ 
 		return 0, outcome.NewRefusal(outcome.DiskFull)
 	}
 	// Forwarded messages are exempt, because slot 0 has an outbox too.
-	if (b.routed == nil || !b.routed.current.IsInternal) && context.IsOutboxCongested(b.operation.route.slot) {
+	if (b.routed == nil || !b.routed.current.IsInternal) && context.IsOutboxCongested() {
 		return 0, errOutboxCongested
 	}
 	// admitOperation has checked only writes, and a direct SPUBLISH becomes one here.

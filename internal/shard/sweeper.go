@@ -160,7 +160,6 @@ func (s *sweeper) sweepDueSlots(slots slot.Set) time.Duration {
 			continue
 		}
 		s.request.Slot, s.request.Waits, s.hasWritten, s.hasFailedOnKey = id, Waits{}, false, false
-		s.Slot = id
 		if s.Sweep(counters, maxKeysPerSweep); s.OverdueOutboxID != 0 {
 			l.overdueOutboxes.Store(id, s.OverdueOutboxID)
 		}

@@ -1,10 +1,6 @@
 package keyspace
 
-import (
-	"encoding/binary"
-
-	"github.com/slotkv/slotkv/internal/base/slot"
-)
+import "encoding/binary"
 
 // A slot's message log holds its latest published messages at consecutive positions. It is ordinary data of the slot, so
 // commits, failovers and migrations keep it. It exists from the first OpenMessageLog on, and the lock of MessageLogKey guards it.
@@ -184,12 +180,12 @@ func (t *Transaction) findMessageSweepTime() (atMillis int64) {
 	return 0
 }
 
-// sweepMessages rotates the log of slot id if that is due. It returns the last ID of the outbound messages that prevent it, or 0.
-func (t *Transaction) sweepMessages(id slot.ID) (overdueID uint64) {
+// sweepMessages rotates the log if that is due. It returns the last ID of the outbound messages that prevent it, or 0.
+func (t *Transaction) sweepMessages() (overdueID uint64) {
 	log := t.OpenMessageLog()
 	switch {
 	case log.isEmpty() || log.RotateAtMillis > t.NowMillis:
-	case t.hasUnconfirmedGeneration(id, &log):
+	case t.hasUnconfirmedGeneration(&log):
 		return log.OutboxBoundary
 	default:
 		t.rotateMessages(&log)

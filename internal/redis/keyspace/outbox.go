@@ -46,15 +46,15 @@ func (t *Transaction) rotateOutbox(log *MessageLog) {
 	log.OutboxStart, log.OutboxBoundary = log.OutboxBoundary, log.OutboxEnd
 }
 
-// hasUnconfirmedGeneration reports whether a rotation of log, which is that of slot id, could lose an OutboundMessage.
-func (t *Transaction) hasUnconfirmedGeneration(id slot.ID, log *MessageLog) bool {
-	return log.OutboxBoundary > log.OutboxStart && log.OutboxBoundary > t.GetForwardedID(id)
+// hasUnconfirmedGeneration reports whether a rotation of log could lose an OutboundMessage.
+func (t *Transaction) hasUnconfirmedGeneration(log *MessageLog) bool {
+	return log.OutboxBoundary > log.OutboxStart && log.OutboxBoundary > t.GetForwardedID(t.Txn.GetSlot())
 }
 
-// IsOutboxCongested reports whether the log of slot id is full, and has waited for a confirmation for MessageRetentionMillis.
-func (t *Transaction) IsOutboxCongested(id slot.ID) bool {
+// IsOutboxCongested reports whether the log is full, and has waited for a confirmation for MessageRetentionMillis.
+func (t *Transaction) IsOutboxCongested() bool {
 	log := t.OpenMessageLog()
-	return log.ByteCount >= MessageRetentionBytes && t.NowMillis >= log.RotateAtMillis+MessageRetentionMillis && t.hasUnconfirmedGeneration(id, &log)
+	return log.ByteCount >= MessageRetentionBytes && t.NowMillis >= log.RotateAtMillis+MessageRetentionMillis && t.hasUnconfirmedGeneration(&log)
 }
 
 // GetForwardedID returns the ID of the last OutboundMessage of slot source that this slot has received, or 0.

@@ -27,12 +27,12 @@ func TestOutboxListsOnlyTheRetainedOutboundMessages(t *testing.T) {
 			require.Len(t, listPositions(), (index+1)*outboundCount)
 			transaction.NowMillis += MessageRetentionMillis
 			if index > 0 {
-				overdueID := transaction.sweepMessages(1)
+				overdueID := transaction.sweepMessages()
 				require.NotZero(t, overdueID)
 				require.Len(t, listPositions(), 2*outboundCount, "before the confirmation")
-				transaction.SetForwardedID(1, overdueID)
+				transaction.SetForwardedID(0, overdueID)
 			}
-			require.Zero(t, transaction.sweepMessages(1))
+			require.Zero(t, transaction.sweepMessages())
 			require.Equal(t, generations[index], listPositions())
 		}
 	}
@@ -42,13 +42,13 @@ func TestOutboxIsCongestedOnlyWhileAFullLogAwaitsAConfirmation(t *testing.T) {
 	transaction := beginTestTransaction(t)
 	transaction.AppendMessage(Message{Kind: OutboundMessage})
 	transaction.NowMillis += MessageRetentionMillis
-	transaction.sweepMessages(1)
+	transaction.sweepMessages()
 	transaction.AppendMessage(Message{Kind: ShardMessage, Payload: make([]byte, MessageRetentionBytes)})
-	require.False(t, transaction.IsOutboxCongested(1))
+	require.False(t, transaction.IsOutboxCongested())
 	transaction.NowMillis += 2 * MessageRetentionMillis
-	require.True(t, transaction.IsOutboxCongested(1))
-	transaction.SetForwardedID(1, transaction.sweepMessages(1))
-	require.False(t, transaction.IsOutboxCongested(1))
+	require.True(t, transaction.IsOutboxCongested())
+	transaction.SetForwardedID(0, transaction.sweepMessages())
+	require.False(t, transaction.IsOutboxCongested())
 }
 
 func TestRestoredSpillLeavesTheMessageLogAlone(t *testing.T) {

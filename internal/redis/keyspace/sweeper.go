@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math"
-
-	"github.com/slotkv/slotkv/internal/base/slot"
 )
 
 // maxEntriesPerStep bounds the time for which the Sweeper locks a tag.
@@ -16,8 +14,7 @@ const maxEntriesPerStep = 64
 type Sweeper struct {
 	// ExpiredCount is the number of index entries and hash fields that the last Sweep has handled.
 	ExpiredCount int
-	// Slot is that of the next Sweep. OverdueOutboxID is the result of sweepMessages in the last one.
-	Slot            slot.ID
+	// OverdueOutboxID is the result of sweepMessages in the last Sweep.
 	OverdueOutboxID uint64
 
 	transaction *Transaction
@@ -109,7 +106,7 @@ func (s *Sweeper) updateResumeEntry(counters *SlotCounters) {
 	}
 }
 
-func (s *Sweeper) sweepMessages() { s.OverdueOutboxID = s.transaction.sweepMessages(s.Slot) }
+func (s *Sweeper) sweepMessages() { s.OverdueOutboxID = s.transaction.sweepMessages() }
 
 func (s *Sweeper) findWork() {
 	t := s.transaction
