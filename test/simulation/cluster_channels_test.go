@@ -77,8 +77,7 @@ func init() {
 		requiredEvents: []string{announcementEvent},
 		thresholds: map[string]map[string]string{
 			"shard/messageindex":  {"maxMatchCount": "4"},
-			"server/shardservice": {"maxReadMessageCount": "3", "maxMessageBatchBytes": "64"},
-			"router":              {"maxForwardBytes": "200"},
+			"server/shardservice": {"usualPageBytes": "200", "backlogPageBytes": "800", "maxReadMessageCount": "3", "maxMessageBatchBytes": "64"},
 		},
 		mutants: []mutant{
 			{"a forwarded message is published again", "moving cluster channels", wrongMessage,

@@ -25,6 +25,8 @@ import (
 const (
 	// These bound the peer connections of the reads. A shard that is down holds only its own permits.
 	maxReadCountPerShard, maxTotalReadCount = 16, 256
+	usualPageBytes                          = 256 << 10
+	backlogPageBytes                        = 1 << 20
 	// maxForwardedMessageBytes fits transport.MaxMessageBytes in base64.
 	maxForwardedMessageBytes = transport.MaxMessageBytes * 2 / 3
 
@@ -47,8 +49,8 @@ type pageLimits struct {
 }
 
 var (
-	usualPageLimits   = pageLimits{slotCount: 64, byteCount: 256 << 10, timeout: time.Second}
-	backlogPageLimits = pageLimits{slotCount: 16, byteCount: 1 << 20, timeout: 10 * time.Second, needsMessage: true}
+	usualPageLimits   = pageLimits{slotCount: 64, byteCount: usualPageBytes, timeout: time.Second}
+	backlogPageLimits = pageLimits{slotCount: 16, byteCount: backlogPageBytes, timeout: 10 * time.Second, needsMessage: true}
 )
 
 // forwardingPermits limits the concurrent work of forwardOutboxes.
