@@ -36,7 +36,7 @@ func TestSetUserReplacesPasswordAndStoresOnlyItsHash(t *testing.T) {
 func TestLoadUsersRejectsInvalidFilesWithoutQuotingSecrets(t *testing.T) {
 	const header = "version = 1\n[[users]]\nname = 'a'\n"
 	for content, expected := range map[string]string{
-		"version = 2":                     "has version 2, expected 1",
+		"version = 3":                     "has version 3, expected 1 or 2",
 		"\uFEFFversion = 1\r\n":           "no user is defined",
 		"version = 1":                     "no user is defined",
 		header + "password = 'hunter2'":   "line 4",

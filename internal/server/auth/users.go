@@ -24,17 +24,32 @@ const MaxUserNameBytes = 64
 
 var userNamePattern = regexp.MustCompile(fmt.Sprintf(`^[A-Za-z0-9._-]{1,%d}$`, MaxUserNameBytes))
 
-// PasswordHash is the form in which a password is stored and compared.
+// PasswordHash is the form in which a process keeps a password. The users file has it with a salt.
 type PasswordHash = [sha256.Size]byte
 
 // HashPassword returns the hash of password.
 func HashPassword(password string) PasswordHash { return sha256.Sum256([]byte(password)) }
 
+// saltSeparator follows the salt of a hash in the users file.
+const saltSeparator = ":"
+
+// addSalt returns the stored form of hash.
+func addSalt(salt string, hash PasswordHash) [sha256.Size]byte {
+	// An unknown user has no salt, and must take as long.
+	salted := sha256.Sum256(hex.AppendEncode([]byte(salt), hash[:]))
+	if salt == "" {
+		return hash
+	}
+	return salted
+}
+
 type account struct {
 	role Role
 	// passwordHashes has the current and the old password's hash, which are equal outside a rotation.
 	passwordHashes [2][sha256.Size]byte
-	library        string
+	// salts has the salt of each hash, or "".
+	salts   [2]string
+	library string
 }
 
 // String is the input of the digest. Without a library it equals that of 0.4.0, so an upgrade reports no difference between nodes.
@@ -141,10 +156,12 @@ func (u *Users) OpenHashedSession(name string, hash PasswordHash) (role Role, se
 	// An unknown name takes the same path, so timing does not reveal which names exist.
 	table := u.table.Load()
 	account := table.accounts[name]
-	if subtle.ConstantTimeCompare(hash[:], account.passwordHashes[0][:])|subtle.ConstantTimeCompare(hash[:], account.passwordHashes[1][:]) != 1 {
-		return RoleNone, nil
+	for index, salt := range account.salts {
+		if stored := addSalt(salt, hash); subtle.ConstantTimeCompare(stored[:], account.passwordHashes[index][:]) == 1 {
+			return account.role, table.validities[credential{name, account.role, stored}].Context
+		}
 	}
-	return account.role, table.validities[credential{name, account.role, hash}].Context
+	return RoleNone, nil
 }
 
 func readAccounts(path string) (map[string]account, error) {
@@ -183,6 +200,9 @@ func buildAccounts(records []userRecord) (map[string]account, error) {
 		for index, field := range []struct{ key, text string }{
 			{"password_sha256", record.PasswordSHA256}, {"old_password_sha256", cmp.Or(record.OldPasswordSHA256, record.PasswordSHA256)},
 		} {
+			if salt, digits, isSalted := strings.Cut(field.text, saltSeparator); isSalted {
+				parsed.salts[index], field.text = salt, digits
+			}
 			hash, err := hex.DecodeString(field.text)
 			if err != nil || len(hash) != sha256.Size {
 				return nil, fmt.Errorf("user %q: %s is not %d hexadecimal digits", record.Name, field.key, 2*sha256.Size)

@@ -3,7 +3,6 @@ package auth
 import (
 	"bytes"
 	"crypto/rand"
-	"crypto/sha256"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -19,7 +18,11 @@ import (
 	"github.com/slotkv/slotkv/internal/base/fsutil"
 )
 
-const usersFileVersion = 1
+const (
+	// unsaltedFileVersion gets no salts when it is edited, because release 0.5.0 must still read it.
+	unsaltedFileVersion = 1
+	usersFileVersion    = 2
+)
 
 type usersFile struct {
 	Version int          `toml:"version"`
@@ -41,7 +44,7 @@ type userRecord struct {
 // SetUser adds or replaces a user in the file at path, which it creates if
 // necessary, and returns the user's newly generated password.
 func SetUser(path, name string, role Role) (password string, err error) {
-	password, hash := generatePassword()
+	password = rand.Text()
 	return password, runWithFileLock(path, func() error {
 		file, err := readUsersFile(path)
 		if errors.Is(err, fs.ErrNotExist) {
@@ -50,7 +53,7 @@ func SetUser(path, name string, role Role) (password string, err error) {
 		if err != nil {
 			return err
 		}
-		added := userRecord{Name: name, Role: role.String(), PasswordSHA256: hash}
+		added := userRecord{Name: name, Role: role.String(), PasswordSHA256: file.encodePassword(password)}
 		isReplaced := func(record userRecord) bool { return record.Name == name }
 		if index := slices.IndexFunc(file.Users, isReplaced); index >= 0 {
 			added.Library = file.Users[index].Library
@@ -62,13 +65,13 @@ func SetUser(path, name string, role Role) (password string, err error) {
 
 // StartRotation gives a user a second, newly generated password, and returns it.
 func StartRotation(path, name string) (password string, err error) {
-	password, hash := generatePassword()
+	password = rand.Text()
 	return password, editUser(path, name, func(file *usersFile, index int) error {
 		record := &file.Users[index]
 		if record.OldPasswordSHA256 != "" {
 			return fmt.Errorf("user %q already has two passwords; run 'slotkv users finish-rotation' first", name)
 		}
-		record.PasswordSHA256, record.OldPasswordSHA256 = hash, record.PasswordSHA256
+		record.PasswordSHA256, record.OldPasswordSHA256 = file.encodePassword(password), record.PasswordSHA256
 		return nil
 	})
 }
@@ -99,10 +102,14 @@ func RemoveUser(path, name string) error {
 	})
 }
 
-func generatePassword() (password, hexHash string) {
-	password = rand.Text()
-	hash := sha256.Sum256([]byte(password))
-	return password, hex.EncodeToString(hash[:])
+func (f *usersFile) encodePassword(password string) string {
+	salt, prefix := "", ""
+	if f.Version != unsaltedFileVersion {
+		salt = rand.Text()
+		prefix = salt + saltSeparator
+	}
+	hash := addSalt(salt, HashPassword(password))
+	return prefix + hex.EncodeToString(hash[:])
 }
 
 func editUser(path, name string, edit func(file *usersFile, index int) error) error {
@@ -160,8 +167,8 @@ func readUsersFile(path string) (file usersFile, err error) {
 	if err != nil {
 		return file, fmt.Errorf("users file %s: a value has the wrong type or a key is repeated", path)
 	}
-	if file.Version != usersFileVersion {
-		return file, fmt.Errorf("users file %s has version %d, expected %d", path, file.Version, usersFileVersion)
+	if file.Version != unsaltedFileVersion && file.Version != usersFileVersion {
+		return file, fmt.Errorf("users file %s has version %d, expected %d or %d", path, file.Version, unsaltedFileVersion, usersFileVersion)
 	}
 	return file, nil
 }
