@@ -10,6 +10,7 @@ import (
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/outcome"
 	"github.com/slotkv/slotkv/internal/shardclient/wire"
+	"github.com/slotkv/slotkv/internal/testutil/simulator"
 )
 
 func TestFenceReturnsThePipelineUpToItsLastWriteAfterAFailoverAndAHandoff(t *testing.T) {
@@ -311,4 +312,16 @@ func TestInvalidRoutedRequestsGetErrors(t *testing.T) {
 		require.Contains(t, string(reply.Payload)+reply.Err.Detail, test.expected)
 	}
 	stream.requireReply(stream.sendRequest(wire.Request{Shard: 1}, "GET {b}k"), wire.StatusNotLeader, "")
+}
+
+func TestStoredResultOfAnIdleRouterExpires(t *testing.T) {
+	if !simulator.IsActive() {
+		t.Skip("the expiry takes 10 minutes")
+	}
+	node := startReplicas(t, Config{}, 1, 10).findLeader()
+	stream := openTestStream(t, node)
+	stream.requireReply(stream.sendRequest(newWrite(1), "SET {b}k secret", "GETDEL {b}k"), wire.StatusOK, "+OK $6 secret")
+	time.Sleep(11 * time.Minute)
+	stream = openTestStream(t, node)
+	stream.requireReply(stream.sendFence(1), wire.StatusEvicted, "")
 }

@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/resp"
@@ -16,6 +18,12 @@ import (
 
 // maxStoredResultBytes bounds the results of one row. A larger result is only sent.
 const maxStoredResultBytes = 1 << 20
+
+const (
+	// resultExpiryInterval is far above the time for which a router waits for a result.
+	resultExpiryInterval   = 5 * time.Minute
+	routersPerExpiryCommit = 64
+)
 
 // Attempt is one request of a router, whose commands run as consecutive Requests with one reply writer. Each command that takes
 // effect commits its result in the same entry. The shard must support clusterversion.RequestDeduplication.
@@ -105,6 +113,27 @@ func (l *Leader) loadAttemptTable(r *Request) *deduplication.Table {
 	l.attempts.table.Store(table)
 	l.shard.stateChanged.broadcast()
 	return table
+}
+
+// runResultExpiry deletes the stored results of routers until the leader term ends.
+func (l *Leader) runResultExpiry() {
+	for l.sleep(resultExpiryInterval) {
+		table := l.attempts.table.Load()
+		l.attempts.mutex.Lock()
+		ids := table.ListRouters()
+		l.attempts.mutex.Unlock()
+		for chunk := range slices.Chunk(ids, routersPerExpiryCommit) {
+			var future CommitFuture
+			for _, id := range chunk {
+				l.attempts.mutex.Lock()
+				if record := table.ExpireResults(id); len(record) > 0 {
+					future = l.committer.addEffects(nil, record, 0)
+				}
+				l.attempts.mutex.Unlock()
+			}
+			future.Wait()
+		}
+	}
 }
 
 // GetAttemptPosition returns a value for deduplication.AttemptID.SincePosition. It is 0 unless this replica leads and has loaded its table.

@@ -74,9 +74,13 @@ func (l *Leader) run(previousStopped <-chan struct{}) {
 	defer close(l.isStopped)
 	// The sweeper may be waiting for a lock, so the end of the leader term must not wait for it.
 	context.AfterFunc(l.Context(), l.end)
-	l.loadAttemptTable(nil)
+	var resultExpiry sync.WaitGroup
+	if l.loadAttemptTable(nil) != nil {
+		resultExpiry.Go(l.runResultExpiry)
+	}
 	l.runSweeper()
 	l.end()
+	resultExpiry.Wait()
 	for id := range l.slots {
 		l.slots[id].waitForTransactions()
 	}

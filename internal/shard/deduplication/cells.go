@@ -2,7 +2,7 @@ package deduplication
 
 import "github.com/slotkv/slotkv/internal/storage/effects"
 
-// A resolved row stays stored until a later row of its router overwrites it. So a write costs one put and no delete, and the record
+// A resolved row stays stored until a later row of its router overwrites it, or ExpireResults. So a write costs one put and no delete, and the record
 // cache coalesces the puts of a checkpoint. See journal/request-deduplication.md.
 const (
 	// maxFreeCellCount free cells of a router remain after a burst. Each row deletes one of the others.

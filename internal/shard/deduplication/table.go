@@ -140,18 +140,22 @@ func (t *Table) addRow(r *router, id AttemptID, results *Results) effects.Effect
 	t.recency.MoveToBack(r.element)
 	r.lowestUnresolved = max(r.lowestUnresolved, min(id.LowestUnresolved, id.Sequence))
 	r.maxSincePosition = max(r.maxSincePosition, id.SincePosition, r.minSincePosition)
+	r.isIdle = false
 	t.releaseOldRows(r)
+	t.storeRow(r, id.Sequence, results)
+	t.evictRouters()
+	return t.effects.Effects
+}
 
-	t.valueBuffer = appendRow(t.valueBuffer[:0], id.Sequence, r.routerHeader, results)
-	added := row{sequence: id.Sequence, cell: t.allocateCell(r, len(t.valueBuffer))}
+func (t *Table) storeRow(r *router, sequence uint64, results *Results) {
+	t.valueBuffer = appendRow(t.valueBuffer[:0], sequence, r.routerHeader, results)
+	added := row{sequence: sequence, cell: t.allocateCell(r, len(t.valueBuffer))}
 	t.appendOperation(effects.OperationPut, r, added.cell, t.valueBuffer)
 	if results == nil {
 		r.fences = insertRow(r.fences, added)
 	} else {
 		r.results = insertRow(r.results, added)
 	}
-	t.evictRouters()
-	return t.effects.Effects
 }
 
 func (t *Table) beginEffects() {
@@ -229,6 +233,8 @@ type router struct {
 	element *list.Element
 	// results and fences are sorted by sequence.
 	results, fences []row
+	// isIdle is set from ExpireResults until the next row.
+	isIdle bool
 }
 
 // row locates the results of one command and its predecessors, or a fence.
