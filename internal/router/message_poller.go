@@ -166,21 +166,25 @@ func (p *messagePoller) getProgress() (cursor, logEnd, registeredVersion uint64)
 }
 
 // waitForEarlierMessages returns once each poller, which has the given topic, has queued all messages that were committed before the call.
-// It omits a poller whose leader does not answer within unsubscribeTimeout.
-func waitForEarlierMessages(ctx context.Context, topics map[*messagePoller]wire.Topic) {
+// It fails if a leader does not answer within timeout.
+func waitForEarlierMessages(ctx context.Context, topics map[*messagePoller]wire.Topic, timeout time.Duration) (isComplete bool) {
 	for logEnds := (map[*messagePoller]uint64{}); len(topics) > 0; {
 		versions := pollerVersions{}
 		for p, topic := range topics {
 			versions[p] = p.requestPoll(topic)
 		}
-		waitForRegistration(ctx, versions, unsubscribeTimeout)
+		waitForRegistration(ctx, versions, timeout)
 		for p, version := range versions {
 			cursor, logEnd, registeredVersion := p.getProgress()
-			if logEnds[p] = cmp.Or(logEnds[p], logEnd); registeredVersion < version || cursor >= min(logEnds[p], logEnd) {
+			if registeredVersion < version {
+				return false
+			}
+			if logEnds[p] = cmp.Or(logEnds[p], logEnd); cursor >= min(logEnds[p], logEnd) {
 				delete(topics, p)
 			}
 		}
 	}
+	return true
 }
 
 func (p *messagePoller) runPolls(lifetime context.Context) {

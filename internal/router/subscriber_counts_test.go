@@ -12,6 +12,7 @@ import (
 
 	"github.com/slotkv/slotkv/internal/router"
 	"github.com/slotkv/slotkv/internal/router/routertest"
+	"github.com/slotkv/slotkv/internal/shardclient"
 )
 
 func TestCountsWaitForTheSubscriptionsOfARouterThatFollowsAMove(t *testing.T) {
@@ -68,16 +69,32 @@ func TestCountsOmitASubscriptionOnceUnsubscribeHasReturned(t *testing.T) {
 	}
 }
 
-func TestOutageDelaysAPipelineOfUnsubscriptionsOnlyOnce(t *testing.T) {
+func TestOutageClosesAPipelineOfUnsubscriptionsAfterOneTimeout(t *testing.T) {
 	requireVirtualTime(t)
 	r := startTwoShards(t, router.Config{})
 	subscriber := r.connectClient()
 	subscriber.requireExchange("SUBSCRIBE x", "*3...", "SUBSCRIBE y", "*3...", "SUBSCRIBE z", "*3...")
 	r.cluster.Kill(r.cluster.ListShardNodes(0)...)
-	requireDurationBelow(t, 250*time.Millisecond, func() {
-		subscriber.requireExchange("UNSUBSCRIBE x", "*3 $11 unsubscribe $1 x :2", "UNSUBSCRIBE y", "*3 $11 unsubscribe $1 y :1",
-			"UNSUBSCRIBE z", "*3 $11 unsubscribe $1 z :0")
-	})
+	subscriber.sendCommands("UNSUBSCRIBE x", "UNSUBSCRIBE y", "UNSUBSCRIBE z")
+	requireDurationBelow(t, shardclient.DefaultTimeout+50*time.Millisecond, subscriber.requireClosed)
+}
+
+func TestUnsubscribeWaitsForTheMessagesOfASilentLeader(t *testing.T) {
+	requireVirtualTime(t)
+	r := startTwoShards(t, router.Config{})
+	paused, pause := startPausableRouter(r)
+	publisher, subscriber := r.connectClient(), paused.connectClient()
+	subscriber.requireExchange("SUBSCRIBE c", "*3...")
+	time.Sleep(time.Second)
+	pause.Lock()
+	// The first message ends the waiting poll, and the router cannot send another.
+	publisher.requireExchange("PUBLISH c 1", ":1")
+	subscriber.requireReplies(formatMessage("c", "1"))
+	publisher.requireExchange("PUBLISH c 2", ":1")
+	subscriber.sendCommands("UNSUBSCRIBE c")
+	time.Sleep(time.Second)
+	pause.Unlock()
+	subscriber.requireReplies(formatMessage("c", "2"), "*3 $11 unsubscribe $1 c :0")
 }
 
 // requireCountsDuring repeats exchange, as in requireExchange, at growing intervals until runStep has returned.

@@ -245,7 +245,7 @@ func (c *connection) cancelSubscriptions() {
 	}
 }
 
-// handleUnsubscribe first delivers the messages that were published before it. It does not fail in an outage.
+// handleUnsubscribe first delivers the messages that were published before it. If an outage prevents that, it disconnects the client.
 func handleUnsubscribe(c *connection, cmd *command.Command, args [][]byte) error {
 	kind := topicKinds[cmd.Name]
 	var channels []string
@@ -274,9 +274,15 @@ func handleUnsubscribe(c *connection, cmd *command.Command, args [][]byte) error
 	}
 	pushes := c.pushes
 	err := c.startTask(args, func(ctx context.Context, args [][]byte) taskResult {
-		waitForEarlierMessages(ctx, topics)
+		isComplete := waitForEarlierMessages(ctx, topics, c.router.config.RequestTimeout)
 		pushes.waitForDelivery(ctx)
-		return func() error { return c.unsubscribeFromChannels(cmd, args, channels) }
+		return func() error {
+			if !isComplete {
+				c.isDraining = true
+				return nil
+			}
+			return c.unsubscribeFromChannels(cmd, args, channels)
+		}
 	})
 	c.work.task.waitsForPushes = true
 	return err

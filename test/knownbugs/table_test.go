@@ -37,7 +37,6 @@ var knownBugs = []knownBug{
 	{script: "ioredis_reorders_pipeline_after_kill", dependsOnTiming: true},
 	{script: "replies_differ_from_valkey"},
 	{script: "other_connection_forwards_script_message_early", dependsOnTiming: true},
-	{script: "unsubscribe_drops_messages_of_silent_leader", dependsOnTiming: true},
 	{script: "read_overtakes_write_after_cutover", dependsOnTiming: true},
 	{script: "read_overtakes_write_at_leader_stop", dependsOnTiming: true},
 	{script: "abandoned_watch_reorders_pipeline", dependsOnTiming: true},

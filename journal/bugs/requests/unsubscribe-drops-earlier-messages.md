@@ -4,7 +4,7 @@
 
 **Cause.** The subscription ended at once, while those messages were still in the log or in the connection's queue.
 
-**Fix.** The router first polls to the end of the log, and delivers the queue. It gives up on a leader that is silent for 200 ms.
+**Fix.** The router first polls to the end of the log, and delivers the queue.
 
 **Cost.** One further round trip for `UNSUBSCRIBE`.
 
