@@ -68,11 +68,24 @@ func TestScriptInvalidatesUndeclaredKeysWithItsReply(t *testing.T) {
 	cache := startTwoShards(t, longTimeout).connectCache()
 	cache.requireExchange("GET {b}k", "_", "GET {a}k", "_")
 	cache.sendCommands(script, "PING")
-	cache.requireReplies(":1", ">2 $10 invalidate *2 $3 {b} $4 {b}k", "+PONG")
+	cache.requireReplies(invalidation, ":1", "+PONG")
 
 	// A read that is unanswered when the script arrives is invalidated too.
 	cache.sendCommands("GET {b}k", script)
 	cache.requireReplies("$1 1", invalidation, ":2")
+}
+
+func TestReplyThatGrantsALockFollowsTheInvalidationsOfItsSlot(t *testing.T) {
+	t.Parallel()
+	r := startTwoShards(t, longTimeout)
+	cache := r.connectCache()
+	r.connectClient().requireExchange("RPUSH {b}queue x", ":1")
+	for _, lock := range [][]string{{"SET {b}lock 1 NX", "+OK"}, {"BLPOP {b}queue 0", "*2 $8 {b}queue $1 x"}} {
+		cache.requireExchange("GET {b}k", "_", "GET {a}k", "_")
+		cache.sendCommands(lock[0])
+		cache.requireReplies(invalidation, lock[1])
+		cache.requireExchange("PING", "+PONG")
+	}
 }
 
 func TestInvalidationFollowsItsReadAndLeavesWithTheClientsOwnWrite(t *testing.T) {

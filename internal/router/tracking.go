@@ -34,8 +34,8 @@ type trackingState struct {
 	// pendingReadCount counts the unanswered requests that ask for a token.
 	pendingReadCount int
 	readCount        uint64
-	// lastScriptNumber is the readCount of the latest request that may write undeclared keys.
-	lastScriptNumber uint64
+	// lastWriteNumbers holds for each slot the readCount of the latest write that has followed a pending read.
+	lastWriteNumbers map[slot.ID]uint64
 }
 
 func handleClientTracking(c *connection, _ *command.Command, args [][]byte) error {
@@ -61,7 +61,7 @@ func (c *connection) startTracking(mode session.TrackingMode) {
 	c.acquirePushQueue()
 	c.tracking = &trackingState{
 		mode: mode, keys: map[string]cachedKey{}, keysBySlot: map[slot.ID]map[string]struct{}{},
-		memory: membudget.Reservation{Budget: &c.router.listenerMemory},
+		lastWriteNumbers: map[slot.ID]uint64{}, memory: membudget.Reservation{Budget: &c.router.listenerMemory},
 	}
 }
 
@@ -145,14 +145,33 @@ func (c *connection) prepareTracking(r *request, id slot.ID, keys accessedKeys) 
 			c.forgetKey(key)
 		}
 	}
-	if keys.writesUndeclaredKeys {
-		t.lastScriptNumber = t.readCount
-		for _, key := range slices.Sorted(maps.Keys(t.keysBySlot[id])) {
-			invalidated = append(invalidated, key)
-			c.forgetKey(key)
-		}
+	if len(keys.written) > 0 || keys.writesUndeclaredKeys {
+		c.invalidateSlotBeforeWrite(id)
 	}
 	r.invalidation = c.encodeInvalidation(invalidated)
+}
+
+// invalidateSlotBeforeWrite precedes the reply to a write on slot id. That may grant a lock, and pass the invalidations of what the
+// lock's last holder has written.
+func (c *connection) invalidateSlotBeforeWrite(id slot.ID) {
+	t := c.tracking
+	if t.pendingReadCount > 0 {
+		t.lastWriteNumbers[id] = t.readCount
+	} else {
+		clear(t.lastWriteNumbers)
+	}
+	if keys := slices.Sorted(maps.Keys(t.keysBySlot[id])); len(keys) > 0 {
+		c.queueInvalidation(keys)
+	}
+}
+
+// queueInvalidation forgets keys, and tells the client after the replies that are due.
+func (c *connection) queueInvalidation(keys []string) {
+	for _, key := range keys {
+		c.forgetKey(key)
+	}
+	c.work.scratch.WriteRaw(c.encodeInvalidation(keys))
+	_ = c.queueScratchReply() // It cannot fail.
 }
 
 // finishTracking follows the result of r, which has resultIndex. A key that cannot be tracked is invalidated right after the reply.
@@ -173,7 +192,7 @@ func (c *connection) finishTracking(r *request, result *shardclient.Result, resu
 		}
 		switch cached, isCached := t.keys[string(read.Key)]; {
 		case isCached && cached.firstReadNumber <= r.readNumber:
-		case isCached || r.readNumber < t.lastScriptNumber || len(read.Token) == 0 || c.router.listenerMemory.IsUnderPressure():
+		case isCached || r.readNumber < t.lastWriteNumbers[slot.HashKey(read.Key)] || len(read.Token) == 0 || c.router.listenerMemory.IsUnderPressure():
 			invalidated = append(invalidated, string(read.Key))
 		default:
 			t.addKey(c.startTrackedKey(read.Watch), r.readNumber)
@@ -183,10 +202,20 @@ func (c *connection) finishTracking(r *request, result *shardclient.Result, resu
 }
 
 // encodeBlockingInvalidation returns the push that follows the reply of a blocking command, whose keys are not tracked.
+// It queues the one that precedes it.
 func (c *connection) encodeBlockingInvalidation(cmd *command.Command, args [][]byte) []byte {
 	var keys accessedKeys
 	c.collectKeys(&keys, cmd, args)
-	cachedKeys := slices.DeleteFunc(keys.written, func(key string) bool { return !keys.runsNestedCommands && !c.tracking.hasKey(key) })
+	var cachedKeys []string
+	for _, key := range keys.written {
+		if keys.runsNestedCommands || c.tracking.hasKey(key) {
+			cachedKeys = append(cachedKeys, key)
+			c.forgetKey(key)
+		}
+	}
+	for _, key := range keys.written {
+		c.invalidateSlotBeforeWrite(slot.HashKey([]byte(key)))
+	}
 	return c.encodeInvalidation(append(keys.read, cachedKeys...))
 }
 
@@ -220,9 +249,7 @@ func (c *connection) forgetKey(key string) {
 
 func (c *connection) deliverInvalidation(tracked *trackedKey) {
 	if c.tracking != nil && c.tracking.keys[tracked.key].trackedKey == tracked {
-		c.forgetKey(tracked.key)
-		c.work.scratch.WriteRaw(c.encodeInvalidation([]string{tracked.key}))
-		_ = c.queueScratchReply() // It cannot fail.
+		c.queueInvalidation([]string{tracked.key})
 	}
 }
 
@@ -235,10 +262,8 @@ func (c *connection) invalidateWatchedKeys(args [][]byte) {
 	keys := make([]string, len(args))
 	for index, key := range args {
 		keys[index] = string(key)
-		c.forgetKey(keys[index])
 	}
-	c.work.scratch.WriteRaw(c.encodeInvalidation(keys))
-	_ = c.queueScratchReply() // It cannot fail.
+	c.queueInvalidation(keys)
 }
 
 // invalidateAllKeys follows the client's own flush.

@@ -2,8 +2,9 @@
 
 The lock's holder then reads an outdated value from its client-side cache. Valkey sends the invalidation first.
 Cause: an invalidation travels in a call of its own, and is queued behind the replies that are due.
+The router compensates for that only in the slot of the lock.
 
---control sends WATCH in place of the lock's SET.
+--control puts the lock in the slot of the key.
 """
 
 import time
@@ -12,7 +13,7 @@ from clients_support import start_router
 from harness import IS_CONTROL, ROUTER_PORT, Connection, encode_command, require_setup, run_reproduction
 
 RUN_SECONDS = 20
-KEY, LOCK = "{player}:wallet", "{player}:lock"
+KEY, LOCK = "{player}:wallet", "{player}:lock" if IS_CONTROL else "lock"
 
 
 def reproduce(cluster):
@@ -25,7 +26,7 @@ def reproduce(cluster):
     while time.monotonic() < end_time:
         cache.run_command("GET", KEY)
         require_setup(isinstance(writer.run_command("INCR", KEY), int), "INCR failed")
-        cache.socket.sendall(encode_command("WATCH", KEY) if IS_CONTROL else encode_command("SET", LOCK, 1))
+        cache.socket.sendall(encode_command("SET", LOCK, 1))
         if cache.read_reply() == "OK":
             return ["the reply preceded the invalidation of an acknowledged write"]
         while cache.read_reply() != "OK":
