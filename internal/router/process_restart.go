@@ -11,6 +11,7 @@ import (
 	"github.com/coreos/go-systemd/v22/daemon"
 	"golang.org/x/sys/unix"
 
+	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/router/restart"
 )
 
@@ -33,7 +34,7 @@ func (p *process) startSuccessor(ctx context.Context) (*restart.Channel, error) 
 	}
 	ctx, cancel := context.WithTimeout(ctx, successorTimeout)
 	defer cancel()
-	channel, pid, err := restart.StartSuccessor(ctx, p.lineage, p.router.shards.GetClusterID(), []byte(p.config.describePorts()))
+	channel, pid, answer, err := restart.StartSuccessor(ctx, p.lineage, p.router.shards.GetClusterID(), []byte(p.config.describePorts()))
 	if err != nil {
 		return nil, err
 	}
@@ -51,6 +52,8 @@ func (p *process) startSuccessor(ctx context.Context) (*restart.Channel, error) 
 		channel.Close()
 		return nil, err
 	}
+	// The answer is the successor's cluster version. Release 0.5.0 sends none.
+	p.router.isSuccessorOld.Store(len(answer) == 0 || !clusterversion.Version(answer[0]).Supports(clusterversion.MessageLogs))
 	p.router.config.Logger.Info("a new process replaces the router", "pid", pid, "connection_count", p.router.countConnections())
 	return channel, nil
 }
@@ -85,7 +88,7 @@ func (p *process) inheritListeners(ctx context.Context, predecessor *restart.Cha
 	if err != nil {
 		return err
 	}
-	err = predecessor.Send(nil, NoDescriptor)
+	err = predecessor.Send([]byte{byte(clusterversion.Latest)}, NoDescriptor)
 	if err == nil {
 		p.listener, err = predecessor.ReceiveListener()
 	}

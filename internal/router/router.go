@@ -77,6 +77,8 @@ type Router struct {
 	cancelCalls  context.CancelFunc
 	// successor is set during HandOver.
 	successor atomic.Pointer[successor]
+	// isSuccessorOld is set if the successor cannot continue a subscription from a position of the message log.
+	isSuccessorOld atomic.Bool
 	// isAdopting is set while a predecessor may pass further connections.
 	isAdopting atomic.Bool
 	// restoring counts the adopted connections whose subscriptions have not started.

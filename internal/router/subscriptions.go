@@ -177,6 +177,15 @@ func waitForSubscriptions(ctx context.Context, added map[wire.Topic]*subscriptio
 	return nil
 }
 
+func (c *connection) hasPolledSubscription() bool {
+	for _, s := range c.subscriptions {
+		if s.poller != nil {
+			return true
+		}
+	}
+	return false
+}
+
 // exportSubscriptions returns for each subscription the position up to which the client has its messages.
 func (c *connection) exportSubscriptions() (states []subscriptionState) {
 	positions := map[*subscription]uint64{}

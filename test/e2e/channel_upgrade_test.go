@@ -5,6 +5,7 @@ package e2e
 import (
 	"context"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"testing"
@@ -68,4 +69,10 @@ func TestChannelsSpanRoutersAndShardsOfBothReleases(t *testing.T) {
 	installBinary(t, newBinary, routerBinary)
 	u.ReplaceRouter(oldRouter)
 	checkDelivery()
+
+	// The old release cannot continue the last subscription of that router, which reads the message log.
+	installBinary(t, u.oldBinary, routerBinary)
+	u.ReplaceRouter(oldRouter)
+	_, err := subscribers[len(subscribers)-len(publishers)].ReceiveTimeout(ctx, clustertest.WaitTimeout)
+	require.ErrorIs(t, err, io.EOF)
 }

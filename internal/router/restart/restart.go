@@ -51,18 +51,18 @@ func OpenPredecessor() (_ *Channel, hasPredecessor bool, _ error) {
 // GetInheritance returns the argument of the StartSuccessor that has started this process, or "".
 func GetInheritance() string { return os.Getenv(inheritanceName) }
 
-// StartSuccessor runs the command line of this process again, and sends it greeting. It returns after the successor's first
-// message, and kills it if ctx ends before that.
-func StartSuccessor(ctx context.Context, lineage Lineage, inheritance string, greeting []byte) (_ *Channel, pid int, _ error) {
+// StartSuccessor runs the command line of this process again, and sends it greeting. It returns the successor's first
+// message as answer, and kills it if ctx ends before that.
+func StartSuccessor(ctx context.Context, lineage Lineage, inheritance string, greeting []byte) (_ *Channel, pid int, answer []byte, _ error) {
 	ends, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
-		return nil, 0, os.NewSyscallError("socketpair", err)
+		return nil, 0, nil, os.NewSyscallError("socketpair", err)
 	}
 	inherited := os.NewFile(uintptr(ends[1]), "handover channel")
 	defer inherited.Close()
 	channel, err := openChannel(ends[0])
 	if err != nil {
-		return nil, 0, err
+		return nil, 0, nil, err
 	}
 	// os.Executable would follow a symbolic link to the old release.
 	cmd := exec.CommandContext(context.WithoutCancel(ctx), os.Args[0], os.Args[1:]...)
@@ -71,21 +71,21 @@ func StartSuccessor(ctx context.Context, lineage Lineage, inheritance string, gr
 	err = errors.Join(cmd.Start(), inherited.Close())
 	if err != nil {
 		channel.Close()
-		return nil, 0, err
+		return nil, 0, nil, err
 	}
 	stopClosing := context.AfterFunc(ctx, channel.Close)
 	err = channel.Send(greeting, -1)
 	if err == nil {
-		_, _, err = channel.Receive()
+		answer, _, err = channel.Receive()
 	}
 	if !stopClosing() || err != nil {
 		channel.Close()
 		// A process that has failed needs time to log why.
 		defer time.AfterFunc(time.Second, func() { _ = cmd.Process.Kill() }).Stop()
-		return nil, 0, errors.Join(errors.New("the new process did not become ready"), ctx.Err(), cmd.Wait())
+		return nil, 0, nil, errors.Join(errors.New("the new process did not become ready"), ctx.Err(), cmd.Wait())
 	}
 	go func() { _ = cmd.Wait() }() // It only removes the zombie of a successor that ends first.
-	return channel, cmd.Process.Pid, nil
+	return channel, cmd.Process.Pid, answer, nil
 }
 
 // Close makes the other end's Receive return io.EOF after the last message.
