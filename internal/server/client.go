@@ -41,6 +41,7 @@ type client struct {
 	// hasRejectedWatch fails the next transaction. It ends with watches.
 	hasRejectedWatch bool
 	tracking         *trackingState
+	invalidations    invalidationCounters
 	followerReads    followerReadState
 	subscriptions    map[string]*subscription
 	// unsubscribeRepeatedAt is when the repetition of a sunsubscribe push was last scheduled.

@@ -168,3 +168,25 @@ func TestCostlyPatternsAreRefused(t *testing.T) {
 	require.Contains(t, client.call("CONFIG GET "+pattern), "exceeds the limit")
 	require.Contains(t, client.call("COMMAND LIST FILTERBY PATTERN "+pattern), "exceeds the limit")
 }
+
+func TestStalledStoreDisconnectsOnlyACacheThatGetsNoInvalidation(t *testing.T) {
+	s := startTestShard(t, Config{})
+	node := s.findLeader()
+	connectCache := func() *testClient {
+		cache := s.connect().switchToRESP3()
+		cache.requireExchange("CLIENT TRACKING ON", "+OK", "GET {b}k", "_")
+		return cache
+	}
+	stalled := connectCache()
+	// The test owns the connection, as a worker does that waits for the disk.
+	socket := node.server.listClients()[0].socket
+	waitUntil(t, "the connection is idle", func() bool { return socket.Signal(0) })
+	defer socket.Handler.HandleWake()
+	responsive := connectCache()
+	s.connect().requireExchange("SET {b}k v", "+OK")
+	responsive.requireReplies(">2 $10 invalidate *1 $4 {b}k")
+	node.server.SetStoreStalled(true)
+	node.server.SetStoreStalled(true)
+	stalled.requireClosed()
+	responsive.requireExchange("PING", "+PONG")
+}

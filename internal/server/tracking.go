@@ -1,6 +1,8 @@
 package server
 
 import (
+	"sync/atomic"
+
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/resp"
 	"github.com/slotkv/slotkv/internal/server/session"
@@ -22,8 +24,25 @@ type invalidation struct {
 	key      string
 }
 
+// invalidationCounters reveal a connection that delivers no invalidations.
+type invalidationCounters struct {
+	queuedCount, takenCount atomic.Uint64
+	// checkedCount is the queuedCount of the last disconnectStaleCaches.
+	checkedCount atomic.Uint64
+}
+
+// disconnectStaleCaches disconnects the clients with an invalidation that has waited since the last call, so that they drop their caches.
+func (s *Server) disconnectStaleCaches() {
+	for _, c := range s.listClients() {
+		if counters := &c.invalidations; counters.checkedCount.Swap(counters.queuedCount.Load()) > counters.takenCount.Load() {
+			c.socket.Disconnect()
+		}
+	}
+}
+
 // Notify implements shard.Watcher.
 func (t *trackingState) Notify(key []byte) {
+	t.client.invalidations.queuedCount.Add(1)
 	t.client.enqueueEvent(pushEvent{invalidation: &invalidation{tracking: t, key: string(key)}})
 }
 
@@ -62,7 +81,7 @@ func (b *batch) trackKeys(cmd *command.Command, args [][]byte) {
 // writeInvalidation forgets the key at the same position in the output as the
 // client does, so a later read registers it again.
 func (c *client) writeInvalidation(item *invalidation) {
-	if item.tracking != c.tracking {
+	if c.invalidations.takenCount.Add(1); item.tracking != c.tracking {
 		return
 	}
 	c.tracking.keys.remove(item.key)

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -103,6 +104,9 @@ type Conn struct {
 	isKilled, isWriteAborted atomic.Bool
 	// isEvicted closes the connection without a linger, because another one needs its descriptor.
 	isEvicted atomic.Bool
+	// closeMutex guards isClosed, so that Disconnect never meets a reused descriptor.
+	closeMutex sync.Mutex
+	isClosed   bool
 }
 
 // Open makes its caller the owner of a duplicate of conn, which the caller then closes.
@@ -133,7 +137,24 @@ func (c *Conn) RemoteAddr() net.Addr             { return c.remoteAddress }
 func (c *Conn) SetDeadline(time.Time) error      { return nil }
 func (c *Conn) SetReadDeadline(time.Time) error  { return nil }
 func (c *Conn) SetWriteDeadline(time.Time) error { return nil }
-func (c *Conn) Close() error                     { return unix.Close(c.Descriptor) }
+
+// Close implements net.Conn.
+func (c *Conn) Close() error {
+	c.closeMutex.Lock()
+	defer c.closeMutex.Unlock()
+	c.isClosed = true
+	return unix.Close(c.Descriptor)
+}
+
+// Disconnect is Kill, except that the client notices it at once, even while the owner is blocked. Any goroutine may call it.
+func (c *Conn) Disconnect() {
+	c.closeMutex.Lock()
+	if !c.isClosed {
+		_ = unix.Shutdown(c.Descriptor, unix.SHUT_RDWR) // It fails only if the connection has ended.
+	}
+	c.closeMutex.Unlock()
+	c.Kill()
+}
 
 // Signal records an event, and reports whether its caller has become the owner.
 func (c *Conn) Signal(event uint32) (isOwner bool) {
