@@ -19,8 +19,6 @@ It had 100 cutovers, 9 cancels and 8 killed leaders. No operation failed, was wr
 - A script of 0.7 to 0.8 s gets `UNAVAILABLE` at one paused leader (3 of 3). A routed `ZRANDMEMBER key 100000` does on an idle cluster (4 of 10, as in 0.5.0).
 - A `BLPOP` over several slots got `WRONGTYPE` at its timeout, after its key had changed type. `NOSCRIPT` appears above 500 new scripts a second.
 - 35 errors of a router in two recorded runs, one overloaded and one just after a shard's power loss. One `UNKNOWNOUTCOME` of a publishing script at a handover.
-- A router that returned to 0.5.0 after the switch dropped messages silently (once).
-- By reading: a backup during a publishing transaction above 4 MiB could rewind the slot's message log at its restore, and `SIGUSR2` may reset a subscription's outage timer.
 - The tests of `internal/controller` hung once under load. The likely wait is now bounded, and 184 runs did not repeat it.
 
 Not examined: TLS and users with stock clients, CPU overload, partitions in the joint state, drains and `ok-to-stop`, S3, and full disks beside the message log.
