@@ -68,7 +68,7 @@ func TestScriptInvalidatesUndeclaredKeysWithItsReply(t *testing.T) {
 	cache := startTwoShards(t, longTimeout).connectCache()
 	cache.requireExchange("GET {b}k", "_", "GET {a}k", "_")
 	cache.sendCommands(script, "PING")
-	cache.requireReplies(invalidation, ":1", "+PONG")
+	cache.requireReplies(invalidation, ":1", ">2 $10 invalidate *1 $3 {b}", "+PONG")
 
 	// A read that is unanswered when the script arrives is invalidated too.
 	cache.sendCommands("GET {b}k", script)
@@ -121,7 +121,8 @@ func TestNodeReportsTheKeysThatNestedCommandsRead(t *testing.T) {
 	cache.requireExchange("EVAL_RO return~redis.call('EXISTS',KEYS[1]..'k') 1 {b}", ":0", "PING", "+PONG")
 	writer.requireExchange("SET {b}k 1", "+OK")
 	cache.requireReplies(invalidation)
-	cache.requireExchange("ONCE {b}t 60 EXISTS {b}k", ":1")
+	cache.sendCommands("ONCE {b}t 60 EXISTS {b}k")
+	cache.requireReplies(">2 $10 invalidate *1 $3 {b}", ":1")
 	require.Contains(t, cache.receiveReply(), "{b}k")
 	cache.requireExchange("EVAL_RO for~i=1,10000~do~redis.call('EXISTS',KEYS[1]..i)~end 1 {b}", "_")
 	cache.requireReplies(">2 $10 invalidate _")
