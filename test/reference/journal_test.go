@@ -5,9 +5,11 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -49,4 +51,41 @@ func checkIndex(t *testing.T, directory, pattern string) {
 		return
 	}
 	require.Equal(t, string(expected), string(index), "run go test ./test/reference -update")
+}
+
+var (
+	testDeclarationPattern = regexp.MustCompile(`(?m)^func (Test\w+)`)
+	testReferencePattern   = regexp.MustCompile("`(Test[A-Z]\\w+)[^`]*`( \\(removed in [0-9a-f]{8}\\))?")
+)
+
+func listDeclaredTests(t *testing.T) map[string]bool {
+	isDeclared := map[string]bool{}
+	require.NoError(t, filepath.WalkDir("../..", func(path string, _ fs.DirEntry, err error) error {
+		if name := filepath.Base(path); name == "node_modules" || name == ".git" {
+			return fs.SkipDir // Other stages of CI write there.
+		}
+		if err != nil || !strings.HasSuffix(path, "_test.go") {
+			return err
+		}
+		source, err := os.ReadFile(path)
+		for _, match := range testDeclarationPattern.FindAllSubmatch(source, -1) {
+			isDeclared[string(match[1])] = true
+		}
+		return err
+	}))
+	return isDeclared
+}
+
+func TestBugEntriesNameExistingTests(t *testing.T) {
+	isDeclared := listDeclaredTests(t)
+	entryPaths, err := filepath.Glob(filepath.Join(journalDirectory, "bugs", "*", "*.md"))
+	require.NoError(t, err)
+	require.NotEmpty(t, entryPaths)
+	for _, path := range entryPaths {
+		entry, err := os.ReadFile(path)
+		require.NoError(t, err)
+		for _, match := range testReferencePattern.FindAllStringSubmatch(string(entry), -1) {
+			assert.True(t, isDeclared[match[1]] || match[2] != "", `%s names %s, which does not exist; append "(removed in COMMIT)"`, path, match[1])
+		}
+	}
 }

@@ -9,4 +9,4 @@
 **Fix.** A shard from cluster version 3 on refuses a job whose file names lack the backup ID, as only those of 0.2.0 do. A new request field would also have
 refused the command of 0.3.0.
 
-**Test.** `TestRelease020NeitherLoadsNorLabelsLaterRecords`.
+**Test.** `TestRelease020NeitherLoadsNorLabelsLaterRecords` (removed in 89e9f385).

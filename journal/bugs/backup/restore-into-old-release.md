@@ -9,4 +9,4 @@
 **Fix.** Before each fence or tag write, the command refuses a leader of a release before 0.3.0. As 0.3.0 reports no cluster version to the command, it is
 recognized by a method that it introduced. Cost: a cluster of 0.2.0 needs its own command for a restore.
 
-**Test.** `TestRelease020NeitherLoadsNorLabelsLaterRecords`.
+**Test.** `TestRelease020NeitherLoadsNorLabelsLaterRecords` (removed in 89e9f385).

@@ -6,4 +6,4 @@
 
 **Fix.** No transaction of node-redis is forwarded, nor one of another client that takes leader notices, except redis-py.
 
-**Test.** `TestTransactionOfAClientWithLeaderNoticesIsNotForwarded` in `internal/server`.
+**Test.** `TestTransactionOfAClientWithLeaderNoticesIsNotForwarded` (removed in 63e59472) in `internal/server`.

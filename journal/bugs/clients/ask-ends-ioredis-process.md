@@ -8,5 +8,5 @@
 and an error precedes the `MOVED` for a long pipeline. An older one is forwarded for up to 10 s, and then gets `MOVED`.
 Cost: a busy connection whose watch was abandoned in the minute before a cutover can get one `UNAVAILABLE`. The cluster object of ioredis loses a watch if it ignores that error, or if the watch is older. [A later fix](forwarding-waits-for-each-commit.md) made that error rarer.
 
-**Test.** `TestIoredisGetsNoAsk` and `TestRepeatedWatchesWithoutExecGetARedirect` in `internal/server`.
+**Test.** `TestIoredisGetsNoAsk` (removed in 95bd76b0) and `TestRepeatedWatchesWithoutExecGetARedirect` (removed in 95bd76b0) in `internal/server`.
 Later fixes replaced the limits on [age](../transactions/old-watch-counts-as-abandoned.md) and [backlog](../transactions/backlog-drops-watch.md).

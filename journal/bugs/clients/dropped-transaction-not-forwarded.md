@@ -6,4 +6,4 @@
 
 **Fix.** The pending reply keeps the commands, and both kinds of refusal take one path.
 
-**Test.** `TestRequestsThatAHandoverDropsAreForwarded` in `internal/server`.
+**Test.** `TestRequestsThatAHandoverDropsAreForwarded` (removed in 95bd76b0) in `internal/server`.

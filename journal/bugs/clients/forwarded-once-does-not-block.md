@@ -8,4 +8,4 @@
 
 **Fix.** It tests the wrapped command.
 
-**Test.** `TestBlockingCommandUnderOnceIsNotGrouped`.
+**Test.** `TestBlockingCommandUnderOnceIsNotGrouped` (removed in 95bd76b0).

@@ -8,6 +8,6 @@
 
 **Fix.** The leader refuses such a group if a pop is blocked on one of its keys, and the commands run one at a time. The request has one new field. A leader of 0.3.0 ignores it, so the bug can show during a rolling upgrade.
 
-**Test.** `TestForwardedPipelineOvertakesNoBlockedClient`.
+**Test.** `TestForwardedPipelineOvertakesNoBlockedClient` (removed in 95bd76b0).
 
 **Still open.** The known bug `pipeline_overtakes_blocked_client_during_upgrade` shows it with upgraded followers and a leader of 0.3.0.

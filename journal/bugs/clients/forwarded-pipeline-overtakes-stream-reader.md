@@ -8,4 +8,4 @@
 
 **Fix.** After the group has run, and under its locks, the leader rolls it back if any client is blocked on a modified key. The commands then run one at a time.
 
-**Test.** `TestForwardedPipelineOvertakesNoStreamReader`.
+**Test.** `TestForwardedPipelineOvertakesNoStreamReader` (removed in 95bd76b0).

@@ -8,4 +8,4 @@
 
 **Fix.** A script counts as 32 of a group's 256 commands. Scripts of over 200 ms can still exceed the timeout together.
 
-**Test.** `TestScriptsCountAsManyForwardedCommands` checks only the weights; the test on real processes passes too.
+**Test.** `TestScriptsCountAsManyForwardedCommands` (removed in 95bd76b0) checks only the weights; the test on real processes passes too.

@@ -10,4 +10,4 @@ Only a lasting backlog counts toward the limit of forwarding. All three cases th
 With random slots on a saturated machine, 288 commands still exceeded a timeout of 1 s in four changes of leader, where 5,554 had failed before.
 Cost: a failed call leaves the outcome of all its commands unknown.
 
-**Test.** `TestPipelineUnderWatchIsForwardedInFewCalls` and `TestFailedCommandOfAForwardedPipelineAffectsNoOther` in `internal/server`. [A longer backlog](../transactions/backlog-drops-watch.md) needed a further fix.
+**Test.** `TestPipelineUnderWatchIsForwardedInFewCalls` (removed in 95bd76b0) and `TestFailedCommandOfAForwardedPipelineAffectsNoOther` (removed in 95bd76b0) in `internal/server`. [A longer backlog](../transactions/backlog-drops-watch.md) needed a further fix.

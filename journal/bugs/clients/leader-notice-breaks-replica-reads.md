@@ -9,6 +9,6 @@ That one is sent only if the pings time out. For a killed leader it hung the cli
 A planned stop [needed another fix](../requests/leader-stop-breaks-replica-client.md).
 Cost: a paused leader is announced 250 ms later. By its source, a client with `useReplicas` that has an unwritten command for the paused leader at that instant [still waits for it](leader-notice-drops-watch.md).
 
-**Test.** `TestNodeClients` in `test/clients`, and `TestSilentFormerLeaderLeavesTheMapBeforeItsNotice` in `internal/server`.
+**Test.** `TestNodeClients` in `test/clients`, and `TestSilentFormerLeaderLeavesTheMapBeforeItsNotice` (removed in 63e59472) in `internal/server`.
 
 **Later.** [The notices were removed](../../leader-notices-removed.md), with their guard and its tests.

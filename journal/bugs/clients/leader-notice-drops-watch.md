@@ -7,4 +7,4 @@
 **Fix.** The notice names its sender as a last destination, for a slot that it owns anyway. The sender answers such a transaction with `MOVED`, which fails it.
 Naming only the sender failed: in 2 of 48 runs the client hung. A trace of another such run showed a relocated command, after whose `MOVED` node-redis asks the paused node for the map. An independent check also found that its `SCAN` then omitted the shard. Without any notice it would never leave a paused leader.
 
-**Test.** `TestLeaderNoticeKeepsTheWatchOfNodeRedis` in `test/clients`.
+**Test.** `TestLeaderNoticeKeepsTheWatchOfNodeRedis` (removed in 63e59472) in `test/clients`.

@@ -7,7 +7,7 @@
 **Fix.** After a notice, the announcer refuses that connection's commands on the whole shard with `UNAVAILABLE`: reads for 7 s, and writes for 30 s. The client relocates within 5 s, unless it is stalled itself.
 Cost: its other such commands fail for that time too, because a node cannot tell them apart.
 
-**Test.** `TestShardWideCommandsOfNodeRedisAreRefusedAfterANotice` in `internal/server`.
+**Test.** `TestShardWideCommandsOfNodeRedisAreRefusedAfterANotice` (removed in 63e59472) in `internal/server`.
 
 **Still open.** A client whose event loop blocked for 31 s after the notice, and which then called `flushAll()`, emptied the announcer's shard. No fix was tried.
 The known bug `stalled_node_redis_flushes_another_shard` shows it.

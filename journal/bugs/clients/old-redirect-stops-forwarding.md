@@ -6,7 +6,7 @@
 
 **Fix.** It also ends after 10 s. Cost: a transaction can overtake a redirected command if their pipeline pauses for longer.
 
-**Test.** `TestRedirectsOfAPipelineNameOneNodeAndExpire` in `internal/server`.
+**Test.** `TestRedirectsOfAPipelineNameOneNodeAndExpire` (removed in 5e55091f) in `internal/server`.
 
 The known bug `transaction_overtakes_redirected_write` shows the cost, on a plain connection that names itself redis-py.
 

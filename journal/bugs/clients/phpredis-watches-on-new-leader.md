@@ -14,6 +14,6 @@ Cost: meanwhile, other clients' transactions on that slot are redirected too.
 - The leader redirected the first such `WATCH` to itself. phpredis then reads the map, which drops its watches on other shards. With `FAILOVER_DISTRIBUTE`, a watch on two shards and one handover,
   60 of 60 purchases overwrote a deposit, against 43 of 60 [without the change](../transactions/clients-drop-watch-by-themselves.md).
 
-**Test.** `TestForwardedTransactionBypassesNoWatchOfPHPRedisOnTheLeader` in `internal/server`. `phpredis_loses_watch_between_handovers` in `test/knownbugs` shows the open case, and `phpredis_follower_watch_lost_at_cutover` the same with a cutover, which an independent check of the fix found.
+**Test.** `TestForwardedTransactionBypassesNoWatchOfPHPRedisOnTheLeader` (removed in 95bd76b0) in `internal/server`. `phpredis_loses_watch_between_handovers` in `test/knownbugs` shows the open case, and `phpredis_follower_watch_lost_at_cutover` the same with a cutover, which an independent check of the fix found.
 
 **Later.** A [required watch](../../catalog.md) prevents the remaining lost update, and `TestRequiredWatchPreventsLostUpdates` runs the script with one.

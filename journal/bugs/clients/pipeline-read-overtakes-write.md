@@ -6,4 +6,4 @@
 
 **Fix.** A follower forwards the writes of ioredis to its leader. Forwarding all of them, one commit at a time, made a pipeline of 2,000 writes time out in an independent check. [Long pipelines](read-overtakes-write-in-long-pipeline.md) needed another fix.
 
-**Test.** `TestFollowerForwardsTheWritesInAPipelineOfIoredis` in `internal/server`.
+**Test.** `TestFollowerForwardsTheWritesInAPipelineOfIoredis` (removed in 95bd76b0) in `internal/server`.

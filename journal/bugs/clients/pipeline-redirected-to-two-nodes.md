@@ -6,4 +6,4 @@
 
 **Fix.** All commands that had arrived for the slot get the address of the first redirect.
 
-**Test.** `TestRedirectsOfAPipelineNameOneNodeAndExpire` in `internal/server`.
+**Test.** `TestRedirectsOfAPipelineNameOneNodeAndExpire` (removed in 5e55091f) in `internal/server`.

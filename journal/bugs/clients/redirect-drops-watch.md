@@ -11,4 +11,4 @@ An independent check found three faults in the first version. An abandoned watch
 A large read of another slot never learned the map, so it is redirected while the watched slots stay. A repeated `WATCH` forgot its conflict.
 Cost: a copy of each command under `WATCH`, and up to 10 s of `UNAVAILABLE` for commands that cannot be forwarded on a connection with an abandoned watch.
 
-**Test.** `TestWatchingConnectionIsNotRedirected`, `TestRepeatedWatchKeepsItsConflict`, `TestAnotherSlotIsRedirectedWhileTheWatchedOnesStay`, `TestForwardingUnderAnAbandonedWatchEnds` and `TestAbandonedWatchStopsSuppressingRedirects` in `internal/server`.
+**Test.** `TestWatchingConnectionIsNotRedirected`, `TestRepeatedWatchKeepsItsConflict`, `TestAnotherSlotIsRedirectedWhileTheWatchedOnesStay` (removed in 95bd76b0), `TestForwardingUnderAnAbandonedWatchEnds` (removed in 95bd76b0) and `TestAbandonedWatchStopsSuppressingRedirects` (removed in 95bd76b0) in `internal/server`.

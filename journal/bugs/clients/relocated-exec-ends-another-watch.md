@@ -13,7 +13,7 @@ Now those slots stay guarded without a timeout, and the next watched transaction
 
 **Remainder** (shown in two runs of two; no script). The guard covers only the slot of the transaction's own keys. It misses an ended watch of another slot.
 
-**Tests.** `TestTransactionIsRedirectedIfARelocatedCommandHasEndedItsWatch`, `TestAnotherWatchLetsNoRelocatedTransactionRun`, `TestSecondWatchHidesNoWatchThatARelocatedCommandHasEnded`
-and `TestOnlyTheGuardOfAnEndedWatchOutlastsTheRelocationTimeout` in `internal/server`.
+**Tests.** `TestTransactionIsRedirectedIfARelocatedCommandHasEndedItsWatch` (removed in 63e59472), `TestAnotherWatchLetsNoRelocatedTransactionRun` (removed in 63e59472), `TestSecondWatchHidesNoWatchThatARelocatedCommandHasEnded` (removed in 63e59472)
+and `TestOnlyTheGuardOfAnEndedWatchOutlastsTheRelocationTimeout` (removed in 63e59472) in `internal/server`.
 
 **Later.** [The notices were removed](../../leader-notices-removed.md), with their guard and its tests.

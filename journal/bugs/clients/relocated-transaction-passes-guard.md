@@ -11,7 +11,7 @@ Leaving one slot with the former leader would prevent the relocation. It was not
 Cost: for 7 s after a notice, each such transaction makes the client read the map. One on a node client fails with `MOVED` instead, and so does a pipeline on the slot that is buffered behind a redirect. With 20, 500 and 3,000 transactions per second on one slot, none failed, and the slowest took 36, 117 and 394 ms.
 The guard does not cover a watch that has lasted for 10 minutes since the import, nor a watched transaction that equals a redirected one byte for byte.
 
-**Test.** `TestFirstTransactionOnAGainedSlotIsRedirectedAfterANotice` and `TestLateOrUnrecordedRedirectEndsTheGuardOfItsSlot` in `internal/server`.
+**Test.** `TestFirstTransactionOnAGainedSlotIsRedirectedAfterANotice` (removed in 63e59472) and `TestLateOrUnrecordedRedirectEndsTheGuardOfItsSlot` (removed in 63e59472) in `internal/server`.
 [A restart of the announcer](restarted-announcer-forgets-imports.md) was a separate cause.
 
 **Still open.** The known bugs `equal_transaction_passes_relocation_guard` and `leader_notice_fails_node_client_transaction` show the equal transaction and the cost.

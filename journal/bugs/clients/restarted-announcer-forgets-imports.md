@@ -6,4 +6,4 @@
 
 **Fix.** It also covers the imports of the last 10 minutes in the shard's stored history. The same case then lost nothing in six runs.
 
-**Test.** `TestRestartedAnnouncerRedirectsATransactionOnAnImportedSlot` in `test/clients`.
+**Test.** `TestRestartedAnnouncerRedirectsATransactionOnAnImportedSlot` (removed in 63e59472) in `test/clients`.

@@ -8,4 +8,4 @@
 
 **Fix.** Without a shard, no further slot is forwarded.
 
-**Test.** `TestNodeWithoutAShardForwardsNoFurtherSlot`.
+**Test.** `TestNodeWithoutAShardForwardsNoFurtherSlot` (removed in 95bd76b0).

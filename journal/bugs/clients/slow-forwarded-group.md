@@ -8,6 +8,6 @@
 
 **Fix.** The leader rolls back a group that has run for 225 ms and has commands left, and they run one at a time. That work is done twice. A list of cheap commands was rejected: without `HGETALL` and scripts, a backlog under `WATCH` would reach its limit of rounds much sooner. One command of over 1.8 s still gets `UNKNOWNOUTCOME`.
 
-**Test.** `TestSlowForwardedGroupIsRolledBack`.
+**Test.** `TestSlowForwardedGroupIsRolledBack` (removed in 95bd76b0).
 
 [A later fix](slow-forwarded-command-times-out.md) covers the single slow command.

@@ -8,4 +8,4 @@
 
 **Fix.** After a timeout the node pings the leader, and suspends forwarding only without an answer in 100 ms.
 
-**Test.** `TestTimeoutOfAResponsiveLeaderSuspendsNoForwarding`.
+**Test.** `TestTimeoutOfAResponsiveLeaderSuspendsNoForwarding` (removed in 95bd76b0).

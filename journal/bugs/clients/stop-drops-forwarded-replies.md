@@ -8,4 +8,4 @@
 
 **Fix.** A kill takes effect after the last stored reply. That covers `CLIENT KILL` and a password reload too; up to 255 buffered commands between the stored replies still run.
 
-**Test.** `TestKilledConnectionGetsTheRepliesOfItsForwardedPipeline`.
+**Test.** `TestKilledConnectionGetsTheRepliesOfItsForwardedPipeline` (removed in 95bd76b0).

@@ -6,4 +6,4 @@
 
 **Fix.** It waits for them, for at most their timeout of 1.8 s.
 
-**Test.** `TestStoppingNodeFinishesItsForwardedTransactions` in `internal/server`.
+**Test.** `TestStoppingNodeFinishesItsForwardedTransactions` (removed in 95bd76b0) in `internal/server`.

@@ -8,4 +8,4 @@
 
 **Fix.** Both are lowered to the arrived input between turns, like those of redirects and throttled writes.
 
-**Test.** `TestFollowerServesReadsWithTLSAfterOneHasTimedOut`, and `TestFollowerRedirectsALongPipelineWithTLSAfterAForwardedWrite` for the second offset, which is an estimate only while client memory is under pressure.
+**Test.** `TestFollowerServesReadsWithTLSAfterOneHasTimedOut`, and `TestFollowerRedirectsALongPipelineWithTLSAfterAForwardedWrite` (removed in 95bd76b0) for the second offset, which is an estimate only while client memory is under pressure.

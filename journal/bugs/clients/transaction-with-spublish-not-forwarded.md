@@ -6,4 +6,4 @@
 
 **Fix.** It is forwarded from cluster version 4 on. An earlier leader would refuse it.
 
-**Test.** `TestForwardedTransactionPublishes` in `internal/server`.
+**Test.** `TestForwardedTransactionPublishes` (removed in 95bd76b0) in `internal/server`.

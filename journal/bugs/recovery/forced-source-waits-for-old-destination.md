@@ -8,4 +8,4 @@
 
 **Fix.** The source sends the Discard, once the destination has listed the import and a confirmed leader has no record of the export.
 
-**Test.** `TestForcedSourceEndsItsMigrationToRelease030`.
+**Test.** `TestForcedSourceEndsItsMigrationToRelease030` (removed in 89e9f385).

@@ -8,4 +8,4 @@
 
 **Fix.** A forced generation starts at the version of the survivor's binary. The cost is that the other members must be upgraded before they rejoin.
 
-**Test.** `TestForcedRecoveryStartsAtTheLatestVersion` replaces `TestForcedRecoveryKeepsTheCommittedVersion`, which pinned the cause.
+**Test.** `TestForcedRecoveryStartsAtTheLatestVersion` replaces `TestForcedRecoveryKeepsTheCommittedVersion` (removed in 336d85cd), which pinned the cause.

@@ -6,4 +6,4 @@
 
 **Fix.** At each new term, the shard's own nodes send such a client an empty notice with the same sequence number, so it drops the later one. A client without replicas has no `READONLY` connection, and still acts on the notice.
 
-**Test.** `TestReplicaClientGetsAnEmptyNoticeForItsOwnShard` in `internal/server`. The reproduction passed three runs of four restarts.
+**Test.** `TestReplicaClientGetsAnEmptyNoticeForItsOwnShard` (removed in 63e59472) in `internal/server`. The reproduction passed three runs of four restarts.

@@ -14,5 +14,5 @@ The majority is wrong if two copies are damaged at one position, and does not ex
 each run of sectors in which they differ. The digest of 64 bits decides among at most 64 combinations. A run that is damaged in all copies and has no
 right majority still needs a backup, as does damage that needs more combinations: four runs with three copies, or seven with two, can exceed them.
 
-**Test.** `TestTableThatIsDamagedOnEveryReplicaIsSalvaged` and `TestTableIsAssembledOnlyWithItsDigest`. The latter replaces `TestWrongMajorityIsNotStaged`,
+**Test.** `TestTableThatIsDamagedOnEveryReplicaIsSalvaged` and `TestTableIsAssembledOnlyWithItsDigest`. The latter replaces `TestWrongMajorityIsNotStaged` (removed in f405d092),
 whose input is now salvaged, and keeps its check that a failure leaves no file.

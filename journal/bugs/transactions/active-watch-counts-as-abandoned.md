@@ -9,4 +9,4 @@ redis-py drops its watch after `ASK` too, so its watched slot is forwarded witho
 Only phpredis still gets `ASK`, because [it ended the process of ioredis](../clients/ask-ends-ioredis-process.md).
 Cost: the promise that `ASK` is never sent has changed. A connection with an abandoned watch pays a second hop until its next `EXEC`, or until something else corrects the client's map.
 
-**Test.** `TestClusterClientsKeepWatchUnderContinuousFaults` in `test/clients`, which failed three of three runs without the fix. In `internal/server`: `TestForwardingUnderAnAbandonedWatchEnds`, `TestCommandAfterAskingGetsNoMoved`, `TestWatchedSlotOfRedisPyIsNeverRedirected` and `TestRepeatedWatchAfterAnErrorIsNotRedirected`.
+**Test.** `TestClusterClientsKeepWatchUnderContinuousFaults` in `test/clients`, which failed three of three runs without the fix. In `internal/server`: `TestForwardingUnderAnAbandonedWatchEnds` (removed in 95bd76b0), `TestCommandAfterAskingGetsNoMoved` (removed in 95bd76b0), `TestWatchedSlotOfRedisPyIsNeverRedirected` (removed in 95bd76b0) and `TestRepeatedWatchAfterAnErrorIsNotRedirected` (removed in 95bd76b0).

@@ -7,7 +7,7 @@
 **Fix.** Age alone ends no watch. Commands are forwarded without a time limit, also after the node has left its shard. A later `WATCH` gets `MOVED` only after one has got `UNAVAILABLE`.
 Cost: a connection with an abandoned watch pays a second hop until its next `EXEC`, or until something else corrects the client's map.
 
-**Test.** `TestOldWatchOfIoredisIsNotDropped`, `TestShortBacklogsAddUpUnderAnOldWatch`, `TestOnlyADelayedBacklogEndsTheForwardingUnderAnOldWatch` and `TestWatchIsForwardedByANodeThatHasLeftItsShard` in `internal/server`.
+**Test.** `TestOldWatchOfIoredisIsNotDropped` (removed in 95bd76b0), `TestShortBacklogsAddUpUnderAnOldWatch` (removed in 95bd76b0), `TestOnlyADelayedBacklogEndsTheForwardingUnderAnOldWatch` (removed in 95bd76b0) and `TestWatchIsForwardedByANodeThatHasLeftItsShard` in `internal/server`.
 
 **Still open.** A watch of over a minute still ends 10 s after the first command that cannot be forwarded, or once commands have waited behind forwarded ones for 5 s in total. An independent check showed that a limit for each command left a busy client at a third of its throughput for good. `refusals_end_old_watch` in `test/knownbugs` shows that.
 The node receives the same bytes from a client that has abandoned its watch, whose large reads and blocking pops would otherwise fail for good, as would all its commands on a node that is cut off.

@@ -9,4 +9,4 @@
 **Fix.** Version 2 is inferred only if a member has really run 0.2.0. Cost: a group from 0.1.0 keeps version 1 until all members answer with the new release. A
 node that went from 0.1.0 through 0.3.0 to 0.4.0 without a switch looks like one from 0.2.0.
 
-**Test.** `TestStoppedMemberMayReturnToTheFirstRelease`. `TestVersionWaitsForAReplacementThatHasNotJoined` had pinned the wrong inference.
+**Test.** `TestStoppedMemberMayReturnToTheFirstRelease` (removed in 89e9f385). `TestVersionWaitsForAReplacementThatHasNotJoined` had pinned the wrong inference.

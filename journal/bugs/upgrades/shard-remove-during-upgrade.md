@@ -7,4 +7,4 @@
 **Fix.** The command refuses a shard with a running node of 0.1.0. The check is in the command line, because the controllers' leader may run 0.1.0 too, so an earlier command line lacks it.
 Refusing only mixed shards failed: a node that is still starting looks like one of 0.1.0.
 
-**Test.** `TestShardIsNotRemovedDuringItsUpgradeFromRelease010`.
+**Test.** `TestShardIsNotRemovedDuringItsUpgradeFromRelease010` (removed in 89e9f385).

@@ -10,4 +10,4 @@
 silent members, as that release did. A member that reports 0.1.0 still lowers the version. A store without that file, as on a full disk, keeps the earlier
 assumption.
 
-**Test.** `TestUpgradeFromRelease020KeepsStreamsBesideADeadReplica` and `TestMemberThatHasRunRelease020KeepsItsVersionBesideASilentOne`.
+**Test.** `TestUpgradeFromRelease020KeepsStreamsBesideADeadReplica` and `TestMemberThatHasRunRelease020KeepsItsVersionBesideASilentOne` (removed in 89e9f385).
