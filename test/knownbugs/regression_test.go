@@ -18,6 +18,7 @@ var droppedWatchScripts = []string{
 }
 
 func TestRequiredWatchPreventsLostUpdates(t *testing.T) {
+	t.Parallel()
 	binaryDirectory := buildBinaries(t)
 	for _, name := range droppedWatchScripts {
 		t.Run(name, func(t *testing.T) {
@@ -31,10 +32,12 @@ func TestRequiredWatchPreventsLostUpdates(t *testing.T) {
 }
 
 func TestStockClientsSendEveryFormOfOnce(t *testing.T) {
+	t.Parallel()
 	result, output := runScript(t, buildBinaries(t), "once_forms_from_stock_clients")
 	require.Equal(t, resultPassed, result, output)
 }
 
+// It overloads a shard, so it runs alone.
 func TestRebuildFinishesWhileWritesExceedTheRetainedLog(t *testing.T) {
 	result, output := runScript(t, buildBinaries(t), "rebuild_outlasts_retained_log")
 	require.Equal(t, resultPassed, result, output)
@@ -58,6 +61,7 @@ var directConnectionScripts = []string{
 }
 
 func TestRouterHidesTheFaultsOfDirectConnections(t *testing.T) {
+	t.Parallel()
 	binaryDirectory := buildBinaries(t)
 	for _, name := range directConnectionScripts {
 		t.Run(name, func(t *testing.T) {
@@ -69,6 +73,7 @@ func TestRouterHidesTheFaultsOfDirectConnections(t *testing.T) {
 }
 
 func TestNodeNeitherEndsNorBypassesAWatch(t *testing.T) {
+	t.Parallel()
 	binaryDirectory := buildBinaries(t)
 	for _, name := range []string{"refusals_end_old_watch", "redis_py_closes_watching_pipeline"} {
 		t.Run(name, func(t *testing.T) {

@@ -23,12 +23,7 @@ var knownBugs = []knownBug{
 	{script: "required_watch_omits_other_keys"},
 	{script: "former_directory_counts_after_trust_disks"},
 	{script: "old_majority_serves_after_force_recovery", dependsOnTiming: true},
-	// Without --require-watch.
-	{script: "phpredis_follower_watch_lost_at_cutover", dependsOnTiming: true},
-	{script: "phpredis_loses_watch_between_handovers", dependsOnTiming: true},
-	{script: "watch_lost_after_follower_redirect", dependsOnTiming: true},
-	{script: "watch_lost_after_leader_stop", dependsOnTiming: true},
-	{script: "watch_lost_after_two_leader_changes", dependsOnTiming: true},
+	// TestRequiredWatchPreventsLostUpdates expects the failures of droppedWatchScripts.
 
 	// Wrong answers.
 	{script: "resent_watched_transaction_gets_null"},
