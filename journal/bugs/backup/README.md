@@ -13,14 +13,17 @@ Common causes:
 - [The archive listed times that needed a deleted file](archive-lists-times-of-deleted-files.md)
 - [A restore returned the outdated copy of a slot after `--accept-stale-map`](archive-restores-outdated-copy.md)
 - [Overwritten data stayed during a backup until writes got `OOM`](backup-garbage-refuses-writes.md)
+- [A backup succeeded although it was not one instant](backup-succeeds-without-cut.md)
 - [An incremental backup broke when the link that named its base moved](base-through-foreign-link.md)
 - [One blocked read ended pruning](blocked-read-stops-pruning.md)
 - [A restore took quadratic time for a capped list](capped-list-stalls-restore.md)
 - [A backup or a migration spread a future timestamp](cut-and-migration-spread-future-timestamps.md)
+- [A damaged base made listed times unrestorable although an earlier base covered them (partly fixed)](damaged-base-blocks-its-times.md)
 - [A damaged `horizon.json` blocked every restore](damaged-horizon-blocks-archive.md)
 - [A delayed request of a failed restore reverted later writes, or fenced slots again](delayed-restore-request.md)
 - [A deleted segment left a shard unrestorable for up to a day, without a warning](deleted-segment-unnoticed.md)
 - [A dry run listed tags that a restore would not change](dry-run-lists-unchanged-tags.md)
+- [A dry run passed where the restore needed `--without-marker`](dry-run-passes-read-only-location.md)
 - [A dry run passed what the restore refused](dry-run-passes-refused-restore.md)
 - [A restore from a full bucket fenced its slots for a minute before it loaded them](full-bucket-prolongs-restore-fence.md)
 - [A location that was briefly full cost a backup its cut](full-location-costs-backup-its-cut.md)
@@ -58,6 +61,7 @@ Common causes:
 - [A restart of the archive changed its base interval](restart-changes-base-interval.md)
 - [A restart of an archive reset its retention to 7 days](restart-resets-retention.md)
 - [A restore accepted a newer backup, a list of tags, or a backup that a prune could delete](restore-accepts-unsafe-input.md)
+- [One of 28 restores after `force-recovery` differed from a model (not reproduced)](restore-after-forced-recovery-differs.md)
 - [During a rolling upgrade, a restore blamed another restore that did not exist](restore-blames-another-after-upgrade.md)
 - [An interrupted restore left slots fenced although it reported their release](restore-cancel-overtakes-fence.md)
 - [A restore through a link deleted the keys and then failed if the link was repointed](restore-follows-repointed-link.md)
@@ -65,6 +69,7 @@ Common causes:
 - [The space check of a restore did not add up the subvolumes of one pool](restore-ignores-shared-pool.md)
 - [A backup of format 3 was loaded into nodes of 0.2.0, which then returned wrong values](restore-into-old-release.md)
 - [A restore omitted writes after most clocks had jumped](restore-of-inexact-time.md)
+- [A restore left its keys without their required watches](restore-omits-required-watches.md)
 - [`RESTORE` refused slotkv's own `DUMP` of a stream with 2^63 added entries](restore-refuses-wrapped-stream-counter.md)
 - [A restore passed its space check, deleted all keys, and stopped at a full disk](restore-space-estimate.md)
 - [A restore passed its space check on a shared disk, deleted all keys and stopped](restore-space-omits-ballast.md)
@@ -74,6 +79,7 @@ Common causes:
 - [A restore of tags with the `--resume` of another time reported success and changed nothing](resume-of-another-time.md)
 - [A resumed restore of tags reverted a later restore of slots](resume-reverts-later-restore-of-slots.md)
 - [`--resume` reverted a tag that a later restore had written](resume-reverts-later-restore.md)
+- [A resumed restore of tags deleted the writes after a flush or a live import](resume-reverts-writes-after-flush-or-import.md)
 - [A restore mixed two histories after the disks had returned to a copy](returned-disks-mix-two-histories.md)
 - [A running `backup prune` expired the backup of a restore that began meanwhile](running-prune-misses-restore.md)
 - [A backup failed at once if the S3 server was restarting at its start](s3-outage-at-start.md)

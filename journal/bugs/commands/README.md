@@ -32,3 +32,4 @@ Common causes:
 - [Expired keys of a very large transaction could stay unswept after a failover](spilled-keys-unswept-after-failover.md)
 - [Keys that expired in the same millisecond took quadratic time to delete](sweep-of-one-millisecond-is-quadratic.md)
 - [`WAIT` aborted a transaction](wait-aborts-a-transaction.md)
+- [One wrong clock expired keys early, for good](wrong-leader-clock-expires-keys.md)

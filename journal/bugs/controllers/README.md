@@ -20,6 +20,7 @@ Common causes:
 - [A drain's report counted on a spare in a crash loop](drain-report-counts-on-crashing-spare.md)
 - [A drain waited forever for a standby that had died](drain-waits-for-dead-standby.md)
 - [A drain reported success although the shard kept its slots](drain-without-destination.md)
+- [Two nodes that had exchanged their client addresses could not start](exchanged-client-addresses.md)
 - [A plan that ended under a fast clock suspended the automatic mode](fast-clock-suspends-automatic-mode.md)
 - [One controller of another cluster hid the two healthy ones](foreign-controller-hides-majority.md)
 - [A repair chose a spare whose disk was too small, and could not leave it](full-spare-blocks-repair.md)
@@ -28,6 +29,8 @@ Common causes:
 - [`rebalance` and `shard drain` said that a lost plan continues](lost-plan-reported-as-continuing.md)
 - [A mistyped `--shard` survived its correction](mistyped-shard-survives-correction.md)
 - [Writes queue in their client while shards without spare CPU time move a slot (open)](move-without-spare-cpu-delays-writes.md)
+- [A clean reboot just after an election of the controllers left no record](new-leader-issues-no-stop-token.md)
+- [A shard whose node died before its first election was never repaired](node-dies-before-first-election.md)
 - [Plans by bytes missed their tolerance, and moved data to the largest shard](plan-by-bytes-diverges.md)
 - [A plan during an outage cancelled the repair delay after it](plan-ends-repair-delay.md)
 - [A plan ignored disk space directly after a controller failover](plan-ignores-disk-space-after-failover.md)
@@ -50,7 +53,7 @@ Common causes:
 - [A standby joined the controllers while its stop was permitted](reserved-standby-joins.md)
 - [A restarted standby was chosen and never joined](restarted-standby-never-joins.md)
 - [A shard that reused an ID made the first one delete its stores](reused-shard-id.md)
-- [An added shard formed with a node that was down (partly fixed)](shard-forms-with-dead-node.md)
+- [An added shard formed with a node that was down](shard-forms-with-dead-node.md)
 - [A leader that became silent during a repair was not replaced for 10 s](silent-leader-during-repair.md)
 - [A repair stayed with a spare whose disk filled during the copy](spare-fills-during-repair.md)
 - [`slotkv status` showed nothing while the controllers' leader lost its large packets](status-fails-if-leader-drops-large-packets.md)

@@ -21,10 +21,12 @@ Common causes:
 - [`import files` held many copies of a large element](file-import-memory-with-large-elements.md)
 - [`import files` omitted the scripts of a shard whose lowest slot had moved](file-import-omits-scripts.md)
 - [A repeated `import files` skipped a file whose keys had been flushed](file-import-skips-flushed-file.md)
+- [`import files` loaded a file that it could not check](file-without-checksum-is-trusted.md)
 - [`--finish` accepted a source that was not paused](finish-beside-a-source-with-few-writes.md)
 - [A repeated `import live --finish` failed while values above 64 KiB expired](finish-fails-on-large-expired-key.md)
 - [`--finish` succeeded against a source whose clients kept deleting keys](finish-ignores-deletions.md)
 - [`--finish` ignored a listed replica that followed another primary](finish-ignores-replica-of-new-primary.md)
+- [An import finished with outdated delivery counts and missing consumers](finish-keeps-outdated-deliveries.md)
 - [`--finish` counted as a replica of a promoted node](finish-links-to-unpaused-successor.md)
 - [`--finish` ignored writes that the source accepted while expiry times were restored](finish-misses-writes-after-comparison.md)
 - [A repeated `--finish` succeeded without the source's later writes](finish-trusts-saved-comparison.md)
@@ -56,6 +58,7 @@ Common causes:
 - [`import release` did not name writes that the importer knew it lacked](release-omits-known-lag.md)
 - [`import release` opened a moved slot empty without naming it (partly fixed)](release-omits-moved-slot.md)
 - [`import release` named no slot after the source had restarted](release-omits-restarted-source.md)
+- [`import release` did not name the writes that an earlier run had skipped](release-omits-skipped-writes.md)
 - [`--repair` copied the data of an outdated replica](repair-copies-stale-replica.md)
 - [`--finish --repair` stopped at a write to a key that had expired at the destination](repair-stops-at-write-to-expired-key.md)
 - [A consumer group had a wrong lag after `import release`](replica-snapshot-has-old-group-lag.md)

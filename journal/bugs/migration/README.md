@@ -49,6 +49,7 @@ Common causes:
 - [The sort of one large value blocked the ordered reads of its slot](sort-blocks-ordered-reads-of-slot.md)
 - [`DBSIZE` and `SCAN` failed on a migration's destination while the source elected a leader](source-election-fails-scan.md)
 - [The tables of ended imports filled the disk](staged-tables-accumulate.md)
+- [A migration did not roll back if the source's reads stalled and no follower could take over](stalled-estimate-blocks-rollback.md)
 - [A migration neither progressed nor rolled back while the source leader's store stalled](stalled-read-keeps-migration-connecting.md)
 - [A scan of one tag ended early if its slot moved and the source restarted](started-tag-scan-ends-after-restart.md)
 - [A starting node reported the slots of its own shard as empty](starting-node-reports-empty-slot.md)

@@ -33,8 +33,10 @@ Common causes:
 - [A recovery that was forced during an upgrade served an old copy, and then deleted its writes](recovery-during-upgrade-deletes-writes.md)
 - [A replaced member blocked a forced recovery](replaced-member-blocks-forced-recovery.md)
 - [A shard kept one replica after a forced recovery on a replaced node](replaced-survivor-stays-alone.md)
+- [A forced survivor forgot the required watches if it restarted before its first commit](survivor-forgets-catalog-at-restart.md)
 - [A restarted survivor forgot that slots had left its shard](survivor-forgets-learned-owners.md)
 - [A forced survivor kept the partial copy of a cancelled migration](survivor-keeps-cancelled-import.md)
+- [Without the controllers, a survivor could miss an added shard or another survivor](survivor-misses-added-shard.md)
 - [A forced survivor served exported slots until their repair, which then made it panic](survivor-serves-exported-slots.md)
 - [A shard that was forced before the controllers served slots that had left it (partly fixed)](survivor-without-controllers.md)
 - [Two forced survivors deleted both copies of their slots](survivors-release-slots-to-each-other.md)

@@ -9,6 +9,8 @@ Common causes:
 <!-- Generated by `go test ./test/reference -update`. Do not edit below. -->
 
 - [A follower with an apply backlog won a failover, and the shard served nothing for 15 s](apply-backlog-delays-failover.md)
+- [A crash during the record of a clean stop let two copies of the disk resume in turn](crash-between-record-and-marker.md)
+- [A crash in the first seconds after a clean stop stopped the shard](crash-uses-up-stop-tokens.md)
 - [`trust-disks` resumed a log that a flipped bit had shortened](damage-passes-for-torn-tail.md)
 - [A leader with a slow disk or a lossy link kept leading](degraded-leader-keeps-leading.md)
 - [`trust-disks` resumed a log whose last segment was deleted or emptied](deleted-last-segment-is-trusted.md)
@@ -35,7 +37,9 @@ Common causes:
 - [Another group with the same shard ID released the replicas of a new shard](new-replica-released-by-another-group.md)
 - [A node that gained leadership during its stop never handed it over (partly fixed)](node-leads-during-its-stop.md)
 - [A replica with an old disk never found its peers after both had been replaced](old-disk-never-finds-new-peers.md)
+- [Two kinds of old disk cannot be detected (open)](old-disks-that-leave-no-trace.md)
 - [A leader with an old map reverted a finished replacement](old-map-reverts-membership.md)
+- [With slow syncs, a leader that was being moved won the elections of its own transfers](outgoing-leader-is-elected-again.md)
 - [`trust-disks` resumed a log whose last block was overwritten](overwritten-last-block-is-trusted.md)
 - [After a power failure, one failed link kept a shard down](power-failure-with-cut-link.md)
 - [A reboot beside a dead machine stops the group until `trust-disks`, which no protocol can avoid (open)](reboot-beside-dead-machine.md)
@@ -44,6 +48,7 @@ Common causes:
 - [After `trust-disks`, a copy of a disk could reuse the proof of a clean shutdown](reused-shutdown-proof.md)
 - [A second power failure made a replica forget that its log was torn](second-power-failure-forgets-torn-tail.md)
 - [A second process with a member's address kept evicting that member](second-process-evicts-member.md)
+- [A second clean stop in the first seconds after a reboot left no record](second-stop-leaves-no-record.md)
 - [A replica whose disk had been full waited a minute for its snapshot](snapshot-waits-after-full-disk.md)
 - [A spool kept sending the entries that Raft sent too](spool-duplicates-replication.md)
 - [A follower whose disk hung stayed ready and raised no warning](stalled-follower-looks-healthy.md)

@@ -18,6 +18,8 @@ Common causes:
 - [SUBSCRIBE, SCRIPT and AUTH ignored --request-timeout](commands-ignore-request-timeout.md)
 - [3,000 patterns of 1 KiB stalled the writes of slot 0's leader for seconds](costly-patterns-stall-leader.md)
 - [A pop over several slots took a later key while an earlier one of the same slot had an element](cross-slot-pop-inverts-priority.md)
+- [A pop over several slots took a later key's element first](cross-slot-pop-inverts-slots.md)
+- [A pop over several slots got `WRONGTYPE` at its timeout](cross-slot-pop-wrong-type-at-timeout.md)
 - [Delivered results of large pops caused UNKNOWNOUTCOME for other clients](delivered-pops-evict-needed-results.md)
 - [Thousands of TLS handshakes at a round trip of 150 ms delayed new connections by 2 to 3 s](distant-tls-handshakes-queue.md)
 - [A connection that preceded a router's first contact had no limits before AUTH](early-connection-escapes-auth-limits.md)
@@ -30,6 +32,7 @@ Common causes:
 - [`PTTL` on a follower exceeded the TTL that any write had set](follower-ttl-too-high.md)
 - [`PTTL` on a follower was too low after a stall of the leader](follower-ttl-too-low.md)
 - [After a forced recovery, the messages of new scripts were dropped](forced-recovery-drops-script-messages.md)
+- [With thousands of slot ranges, `FLUSHALL` outlasted every retry](fragmented-map-delays-keyspace-commands.md)
 - [A half-open link to the leader stopped a follower's reads](half-open-link-stops-follower-reads.md)
 - [After a clock step, a handover changed the timeouts of blocked commands](handover-changes-block-timeout.md)
 - [`SIGUSR2` disconnected subscribers that used over half of a node's watch memory](handover-exhausts-subscription-memory.md)
@@ -44,11 +47,13 @@ Common causes:
 - [The large reply of a blocking pop was cut off when its node died](large-blocking-pop-is-cut-off.md)
 - [A large message held up all later ones of its slot](large-message-blocks-its-slot.md)
 - [An overloaded shard refused no request above 64 KiB, so clients resent them](large-requests-outlast-the-timeout.md)
+- [The large result of a destructive read is lost with its leader (open)](large-result-is-lost-with-its-leader.md)
 - [A transaction within the limit of 64 MB got `OOM` at the default memory](largest-transaction-exceeds-default-memory.md)
 - [A request that arrived during the last paced poll waited for the next arrival](last-paced-poll-loses-event.md)
 - [A new subscriber received an old message, and then a gap](late-message-reaches-new-subscriber.md)
 - [After a failover, subscribers on the new leader received each message twice](leader-relays-messages-to-itself.md)
 - [After a leader's restart, reads of node-redis with useReplicas kept failing](leader-stop-breaks-replica-client.md)
+- [A router refuses the rest of a long go-redis pipeline after a failover (open)](long-go-redis-pipeline-is-refused.md)
 - [Keys with names of megabytes take a node beyond `--memory` (open)](long-key-names-exceed-memory.md)
 - [A long pattern on a shard stream made the leader panic](long-pattern-panics-the-leader.md)
 - [Commands with many arguments took a router to 25 times its budget](many-arguments-exceed-router-memory.md)
@@ -64,11 +69,13 @@ Common causes:
 - [A script's message that slot 0 refused lost the later ones of its slot](oversized-script-message-blocks-outbox.md)
 - [A pipeline continued behind a write that an earlier leader term had dropped](pipeline-passes-write-of-earlier-term.md)
 - [In overload, the waits of one pipeline added up to seconds](pipeline-waits-add-up.md)
+- [A router refused most of a pipeline of transactions on one slot](pipelined-transactions-are-refused.md)
 - [A poll could hold memory that no budget counted](poll-holds-uncharged-memory.md)
 - [A pooled request kept the script of a released frame](pooled-request-keeps-script.md)
 - [The preload of large reads took all client memory](preload-exhausts-client-memory.md)
 - [A direct `SPUBLISH` starved the writes of a moving slot, and failed its move](publications-escape-migration-throttle.md)
 - [A PUBLISH behind a failed shard was refused, with the rest of its slot](publish-is-refused-behind-failed-shard.md)
+- [At a cutover or handover, a push passed the blocked clients](push-passes-waits-at-cutover.md)
 - [A slow subscriber took a router to 20 times its client memory](queued-message-retains-poll-reply.md)
 - [A queue of large replies made clients resend their writes](queued-replies-apply-writes-twice.md)
 - [A large read behind a write took all client memory of a router](read-behind-write-takes-router-memory.md)
@@ -91,9 +98,11 @@ Common causes:
 - [Retries grew with an outage and kept a shard from electing a leader](retries-grow-with-an-outage.md)
 - [Failing writes under `pcall` kept unmetered copies of a script's effects](rollbacks-retain-buffers.md)
 - [A routed message preceded its write, or was lost at a cutover](routed-messages-early-or-lost.md)
+- [Through a router, a pipeline's commands on different slots run in any order (open)](routed-pipeline-reorders-slots.md)
 - [The timeouts of a routed pipeline added up, and go-redis resent it](routed-pipeline-timeouts-add-up.md)
 - [The pusher's next command overtook a pop that was blocked on a router](routed-pop-is-overtaken.md)
 - [Subscribers of a router lost messages, or got them out of order](routed-subscribers-lose-messages.md)
+- [A routed `WAIT 2` returned 1 at once](routed-wait-counts-majority.md)
 - [A router let a refusal and a delay of 1.52 s through a single fault](router-does-not-hide-two-faults.md)
 - [A router failed requests that their shard could serve](router-fails-with-a-serving-shard.md)
 - [A router never used a shard again that a map had listed as removed](router-ignores-readopted-shard.md)
@@ -102,6 +111,7 @@ Common causes:
 - [A router's restart reordered its blocked clients](router-restart-reorders-blocked-clients.md)
 - [Copies of a script's body exceeded a router's memory](script-bodies-exceed-router-memory.md)
 - [Copies of a script's body exceeded a transaction's limit](script-bodies-exceed-transaction-limit.md)
+- [A script of 0.7 s or more can be refused at a failover (open)](script-is-refused-at-a-failover.md)
 - [A router dropped two thirds of the messages of committed scripts](script-messages-dropped-under-load.md)
 - [Scripts of two users on one key published out of commit order](script-messages-of-two-users-reordered.md)
 - [The messages of consecutive scripts arrived out of order](script-messages-reordered.md)
@@ -113,6 +123,7 @@ Common causes:
 - [A client that read its pipeline slowly lost the message of its script](slow-pipeline-loses-script-message.md)
 - [Large transactions refused each other if one took over 2 s](slow-transaction-loses-lease.md)
 - [On a slow link, a large write restarted without end](slow-upload-restarts-without-end.md)
+- [A router refused a read whose reply the node was still computing](slowly-streamed-read-is-refused.md)
 - [After a handover for a stalled disk, the former leader invalidated and redirected nothing (partly fixed)](stalled-former-leader-is-silent.md)
 - [Stalled large TLS handshakes excluded other large ones until the authentication timeout](stalled-large-tls-handshakes.md)
 - [A slow subscriber missed messages without a sunsubscribe](stalled-subscriber-misses-messages.md)

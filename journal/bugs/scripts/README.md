@@ -8,6 +8,7 @@ Common causes:
 <!-- Generated by `go test ./test/reference -update`. Do not edit below. -->
 
 - [A script that raised the missing result of a yield crashed the node](coroutine-error-crashes-node.md)
+- [A script survived `SCRIPT FLUSH` in other routers](flush-misses-other-routers.md)
 - [A script that had run for 10 ms blocked its hash tag while it sorted](long-script-sorts-under-tag-lock.md)
 - [Several Lua library functions differed from Lua 5.1 in edge cases](lua-base-functions-differ.md)
 - [A Lua line comment that starts with `--[=` was a syntax error](lua-comment-refused.md)
@@ -22,11 +23,13 @@ Common causes:
 - [Scripts that stored nil in new fields exceeded `--memory`](lua-nil-fields-exceed-memory.md)
 - [A script that drained a list with a named field exceeded its time limit](lua-queue-with-named-field-times-out.md)
 - [`table.sort` ordered equal elements differently from Valkey](lua-sort-orders-ties-differently.md)
+- [A running migration undid `SCRIPT FLUSH`](migration-reverts-script-flush.md)
 - [One library call escaped a script's time limit](number-conversion-escapes-time-limit.md)
 - [A pause of the node during a disk read failed a short script](pause-counts-against-script-time-limit.md)
 - [A read-only script could change the results of later scripts, and write through them](script-corrupts-pooled-interpreter.md)
 - [A script could hold a gigabyte of error messages](script-exceeds-memory-limit.md)
 - [A script with slow instructions ran for a multiple of its time limit](script-exceeds-time-limit.md)
 - [A script that only followers ran was evicted as the least recently used](script-in-use-on-follower-is-evicted.md)
+- [`SCRIPT LOAD` through a router missed an added shard](script-load-misses-added-shard.md)
 - [An ordered read in a script blocked its hash tag while it sorted](script-sorts-under-tag-lock.md)
 - [`WAIT` in a script crashed a follower](wait-in-script-crashes-follower.md)

@@ -29,6 +29,7 @@ Common causes:
 - [A repair on disks over half full deleted the last readable copies of a key](repair-deletes-last-readable-copies.md)
 - [After forced recoveries of both shards of a migration, the repair deleted the only copy of the keys](repair-deletes-only-copy.md)
 - [A salvage retried forever if the ownership records, the checkpoint record or the MANIFEST were damaged (partly fixed)](salvage-of-damaged-records.md)
+- [A salvage could take a key range from an unverified store although a verified one had it](salvage-prefers-unverified-peer.md)
 - [Damage that the scrubber found on all three replicas was never repaired](scrubbed-damage-on-all-replicas.md)
 - [Overlapping replies of a few seconds kept the space of deleted keys](short-readers-keep-deleted-keys.md)
 - [Overlapping replies of under 1 s slowed the compaction of overwritten values](short-readers-slow-garbage-compaction.md)

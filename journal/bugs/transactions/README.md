@@ -18,8 +18,10 @@ Common causes:
 - [A blocked pop took elements for a TLS client that had closed](closed-tls-client-still-pops.md)
 - [The example's sale never committed under the manual's required watches](example-sale-never-commits.md)
 - [EXEC committed unwatched after WATCH had got CROSSSLOT](exec-commits-after-rejected-watch.md)
+- [`EXPIRE` let a `ONCE` with a deadline apply twice](expire-ends-token-before-deadline.md)
 - [`EXPIRE` with `GT` shortened a `ONCE` token](expire-gt-shortens-token.md)
 - [`EXPIRE` on a `ONCE` token had no effect after a migration or failover](expire-ignored-on-token.md)
+- [A required watch has three gaps that no node can close (open)](gaps-of-a-required-watch.md)
 - [With reads from followers, a handover and then a cutover dropped a WATCH](handover-before-cutover-drops-watch.md)
 - [After a large reply, a router's EXEC overwrote another client's write](large-reply-loses-watch-token.md)
 - [Over 128 blocked clients that woke at once got other elements than in Valkey](many-woken-clients-ignore-push-order.md)
@@ -40,7 +42,9 @@ Common causes:
 - [The recommended client timeouts lost the elements of blocking pops (partly fixed)](recommended-timeouts-lose-elements.md)
 - [A refused transaction corrupted a concurrent `COPY`](refused-transaction-corrupts-copy.md)
 - [After a refused WATCH, a pooled connection's next transaction got CROSSSLOT](refused-watch-causes-cross-slot.md)
+- [A refused WATCH failed the pooled connection's next transaction on a healthy shard](refused-watch-fails-unrelated-transaction.md)
 - [A refused WATCH left the next EXEC valid](refused-watch-leaves-exec-valid.md)
+- [A committed transaction that is resent under a required watch gets null (open)](resent-watched-transaction-gets-null.md)
 - [The retry of a watched transaction that overload had refused ran unwatched](retried-exec-runs-unwatched.md)
 - [The retry of a committed transaction got null, although its ONCE token existed](retry-with-token-gets-null.md)
 - [The second WATCH of a transaction got MOVED, and ioredis dropped the first](second-watch-drops-first.md)
@@ -50,6 +54,7 @@ Common causes:
 - [Thousands of idle workers on one key got their timeouts seconds late](timeouts-of-many-workers-are-late.md)
 - [Deferred timeouts of clients with two keys stalled an empty key too](timeouts-on-two-keys-stall-both.md)
 - [Idle client-side caches made WATCH and blocking commands fail with OOM](tracked-keys-take-watch-memory.md)
+- [`TTL` omitted the extension of a `ONCE` token](ttl-omits-token-extension.md)
 - [`EXEC` returned null when the former expiry of a watched hash's field passed](watch-aborts-at-former-field-expiry.md)
 - [A watch in another slot failed the transaction with CROSSSLOT](watch-in-another-slot.md)
 - [`EXEC` committed although a watched key of another slot had changed](watch-of-another-slot-misses-conflict.md)
