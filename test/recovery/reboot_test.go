@@ -254,6 +254,7 @@ func TestNodeResumesAfterItsFirstProcessSinceACleanRebootHasEnded(t *testing.T) 
 			f.Pause(nodes[0])
 			f.FindLeader(0, nodes[0])
 			f.Stop(nodes[1])
+			time.Sleep(2 * time.Second) // A witness that still leads would end each probe at once.
 			f.startAfterReboot(nodes[1])
 			time.Sleep(1500 * time.Millisecond) // The process has claimed both tokens, and still probes the paused voter.
 			restart(f, nodes[1])
