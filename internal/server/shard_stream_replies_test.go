@@ -41,12 +41,13 @@ func (s *testStream) measureReplyEnds(chunkDuration time.Duration) map[uint64]ti
 	ends := map[uint64]time.Duration{}
 	for start := time.Now(); len(ends) < int(s.lastCallID); {
 		var data wire.Data
-		if frame := s.receiveFrame(); frame.Type == wire.FrameData {
+		frame := s.receiveFrame()
+		if frame.Type == wire.FrameData {
 			require.NoError(s.t, data.Decode(frame.Body))
 			require.False(s.t, data.IsAborted)
 			s.sendFrame(&wire.Credit{CallID: data.CallID, ByteCount: len(data.Chunk)})
-			time.Sleep(chunkDuration * time.Duration(len(data.Chunk)) / wire.MaxChunkBytes)
 		}
+		time.Sleep(chunkDuration * time.Duration(len(frame.Body)) / wire.MaxChunkBytes)
 		for callID, reply := range s.replies {
 			if _, hasEnded := ends[callID]; !hasEnded && (!reply.HasMore || data.IsLast && data.CallID == callID) {
 				ends[callID] = time.Since(start)
@@ -85,6 +86,21 @@ func TestWriteWhoseReplyWouldQueueBeyondItsTimeoutIsNotExecuted(t *testing.T) {
 			stream.requireReply(small, wire.StatusOK, ":1")
 		})
 	}
+}
+
+func TestRepliesOfOneFrameFillTheReplyWindowToo(t *testing.T) {
+	const writeCount = 300
+	stream, client := openStreamWithLargeValues(t)
+	for range writeCount {
+		stream.sendWriteWithTimeout(wire.ModeTransaction, "INCR {b}k", "GETRANGE {b}0 1 60000")
+	}
+	executedCount := 0
+	for callID, end := range stream.measureReplyEnds(slowChunkDuration) {
+		require.Less(t, end, 1650*time.Millisecond)
+		executedCount += stream.replies[callID].ResultCount
+	}
+	require.Greater(t, executedCount, writeCount/4)
+	client.requireExchange("INCRBY {b}k 0", fmt.Sprint(":", executedCount))
 }
 
 func TestPipelineEndsBeforeACommandWhoseReplyWouldQueue(t *testing.T) {

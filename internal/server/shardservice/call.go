@@ -276,8 +276,10 @@ func (c *call) finishWithError(err outcome.Error) {
 func (c *call) finish(reply *wire.Reply) {
 	c.prepareReply(reply)
 	c.releaseMemory()
-	c.releaseReplyShare()
 	output := c.stream.lockOutput(len(reply.Payload))
+	if t := c.transfer; t != nil && t.replyShare.heldBytes > 0 {
+		t.replyShare.readyAt, c.stream.outputShares = time.Now(), append(c.stream.outputShares, &t.replyShare)
+	}
 	c.hasReply = true
 	delete(c.stream.calls, c.request.CallID)
 	c.stream.unlockOutput(reply.AppendFrame(output))

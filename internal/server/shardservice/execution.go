@@ -268,7 +268,7 @@ func (c *call) answerCommands() {
 	}
 	lengths := x.attempt.ResultLengths
 	x.reply.ResultCount, x.reply.ResultLengths = len(lengths), lengths[:max(len(lengths)-1, 0)]
-	if isChunked(x.output) {
+	if x.output.HasStreams() || x.output.Len() > wire.MaxChunkBytes {
 		c.getTransfer().hasStreams = x.output.HasStreams()
 		go c.sendChunkedReply(&x.reply, func(emit func([]byte) error) error {
 			defer x.release()

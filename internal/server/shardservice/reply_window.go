@@ -11,6 +11,8 @@ import (
 )
 
 const (
+	// maxUncountedReplyBytes pass the window. Thousands of such replies are needed to fill a link for a second.
+	maxUncountedReplyBytes = 8 << 10
 	// minReplyWindowBytes take 84 ms at 200 Mbit/s.
 	minReplyWindowBytes = 2 << 20
 	// minReplyWindowCount replies of any size fit the window, so a single long one refuses no other.
@@ -22,8 +24,8 @@ const (
 
 var errReplyWindowFull = errors.New("the stream has no room for the reply of the write")
 
-// replyWindow bounds the chunked replies of writes that a stream has yet to send. A router must wait for such a reply even beyond its
-// deadline, because the write has committed, so a write whose reply would queue for long must not commit. The stream's mutex guards it.
+// replyWindow bounds the large replies of writes that a stream has yet to send. A late reply is either lost or makes its client resend
+// the write, so a write whose reply would queue for long must not commit. The stream's mutex guards it.
 type replyWindow struct {
 	usedBytes, holderCount int
 	// extraBytes are added to minReplyWindowBytes while the link is faster than the commits.
@@ -36,6 +38,8 @@ type replyShare struct {
 	heldBytes int
 	// requestedBytes is the size of the reply in the last run of its command.
 	requestedBytes int
+	// readyAt is when the write had committed.
+	readyAt time.Time
 	// onGranted is set while the share waits.
 	onGranted func()
 }
@@ -63,9 +67,9 @@ func (w *replyWindow) replaceBytes(share *replyShare, byteCount int) {
 	w.usedBytes, share.heldBytes = w.usedBytes+byteCount-share.heldBytes, byteCount
 }
 
-// recordTransfer precedes the release of a share whose reply has been sent within duration.
-func (w *replyWindow) recordTransfer(share *replyShare, duration time.Duration) {
-	if duration < fastReplyDuration && len(w.waiters) > 0 {
+// recordTransfer precedes the release of a share whose reply has been sent at now.
+func (w *replyWindow) recordTransfer(share *replyShare, now time.Time) {
+	if duration := now.Sub(share.readyAt); duration < fastReplyDuration && len(w.waiters) > 0 {
 		w.extraBytes += share.heldBytes
 	} else if duration > slowReplyDuration {
 		w.extraBytes = max(w.extraBytes-share.heldBytes, 0)
@@ -74,7 +78,8 @@ func (w *replyWindow) recordTransfer(share *replyShare, duration time.Duration) 
 
 // CheckReply implements Origin. A command that has run for long is exempt, because its work would be lost.
 func (c *call) CheckReply(output *resp.Writer) error {
-	if !isChunked(output) || c.request.ID.Sequence == 0 || c.request.Timeout == 0 || !c.request.Mode.RunsClientCommands() {
+	if output.Len() <= maxUncountedReplyBytes && !output.HasStreams() ||
+		c.request.ID.Sequence == 0 || c.request.Timeout == 0 || !c.request.Mode.RunsClientCommands() {
 		return nil
 	}
 	st, share := c.stream, &c.getTransfer().replyShare
@@ -89,10 +94,6 @@ func (c *call) CheckReply(output *resp.Writer) error {
 	}
 	st.replyWindow.setHeldBytes(share, share.requestedBytes)
 	return nil
-}
-
-func isChunked(output *resp.Writer) bool {
-	return output.HasStreams() || output.Len() > wire.MaxChunkBytes
 }
 
 // executeWithinReplyWindow runs op again once the window has room. It leaves half of the request's timeout to the commit and the
@@ -115,18 +116,15 @@ func (x *execution) executeWithinReplyWindow(op *Operation) shard.Result {
 		return share.heldBytes > 0
 	})
 	if !isGranted {
-		c.releaseReplyShare()
+		c.cancelReplyShare()
 		return result
 	}
 	x.isStartPending = true
 	return x.batch.Execute(op)
 }
 
-// releaseReplyShare also ends the wait for one.
-func (c *call) releaseReplyShare() {
-	if c.transfer == nil {
-		return
-	}
+// cancelReplyShare ends the wait for a share, which may just have been granted.
+func (c *call) cancelReplyShare() {
 	w, share := &c.stream.replyWindow, &c.transfer.replyShare
 	c.stream.mutex.Lock()
 	defer c.stream.mutex.Unlock()

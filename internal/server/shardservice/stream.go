@@ -74,6 +74,8 @@ type stream struct {
 	// readTurnCount counts the times that one of them, which sends the reply of a read, has been resumed.
 	readTurnCount int
 	replyWindow   replyWindow
+	// outputShares belong to the replies in output that have one frame.
+	outputShares []*replyShare
 }
 
 // ServeStream serves a connection after the reply to wire.UpgradeCommand. input holds the bytes that followed that command. It returns
@@ -332,15 +334,19 @@ func (st *stream) unlockOutput(output []byte) {
 // sendOutput blocks while the router does not read, and so starts no further request meanwhile.
 func (st *stream) sendOutput() (err error) {
 	st.mutex.Lock()
-	output := st.output
+	output, shares := st.output, st.outputShares
 	st.resumeSenders()
-	st.output = nil
+	st.output, st.outputShares = nil, nil
 	st.mutex.Unlock()
 	if len(output) > 0 {
 		_, err = st.conn.Stream.Write(output)
 		st.countBytes(0, len(output))
 		st.mutex.Lock()
 		st.outputMemory.Grow(-len(output))
+		for _, share := range shares {
+			st.replyWindow.recordTransfer(share, time.Now())
+			st.replyWindow.setHeldBytes(share, 0)
+		}
 		st.lastOutputBytes = min(len(output), bytepool.MaxBytes)
 		st.mutex.Unlock()
 	}

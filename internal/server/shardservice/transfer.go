@@ -218,7 +218,8 @@ func (c *call) sendChunkedReply(reply *wire.Reply, producePayload func(emit func
 	output := st.lockOutput(0)
 	c.hasReply = true
 	st.unlockOutput(reply.AppendFrame(output))
-	t, start := c.getTransfer(), time.Now()
+	t := c.getTransfer()
+	t.replyShare.readyAt = time.Now()
 	err := producePayload(func(part []byte) error {
 		c.isProducing.Store(false)
 		defer c.isProducing.Store(t.hasStreams)
@@ -227,7 +228,7 @@ func (c *call) sendChunkedReply(reply *wire.Reply, producePayload func(emit func
 	c.isProducing.Store(false)
 	output = st.lockOutput(0)
 	if err == nil {
-		st.replyWindow.recordTransfer(&t.replyShare, time.Since(start))
+		st.replyWindow.recordTransfer(&t.replyShare, time.Now())
 	}
 	st.replyWindow.setHeldBytes(&t.replyShare, 0)
 	st.unblockSender(c)

@@ -15,9 +15,11 @@ That was undone. `UNKNOWNOUTCOME` at the deadline was not built, because it [los
 A check before the run would have delayed small writes, and missed those that run at the same time. Reads are sent one after another, so they delay no write, and the router refuses those that miss their deadline.
 With equal shares for streamed reads, and 250 ms more for each chunk, 31 of 50 plain pipelines of `INCR` and a `GET` of 2 MB were still resent.
 
+The window first counted only replies of several frames. Of 1,500 `GETDEL` of 60 KB, 750 then still lost their value to `UNKNOWNOUTCOME`, as before.
+
 **Cost.** Such a burst gets `UNAVAILABLE` even if its clients have no timeout: 85 of the 300 transactions succeed. A write that waits runs twice.
 
 **What remains.** The window is that of one stream. A reply can still be late if the link slows down after the commit, if over about a dozen routers fill their windows on 200 Mbit/s,
-or behind a flood of replies below 64 KiB. Blocked pops, and commands that have run for 250 ms, are exempt.
+or behind a flood of replies of one frame that the window does not count: those of reads, and those below 8 KiB. Blocked pops, and commands that have run for 250 ms, are exempt.
 
 **Test.** `internal/server/shard_stream_replies_test.go`, `TestReadBehindOtherRepliesEndsAtItsDeadline`. `TestLateReplyOfAWriteIsReceivedWhole` keeps the first attempt out.
