@@ -261,7 +261,7 @@ func (s *Salvager) serveChunk(_ context.Context, request chunkRequest) (chunk st
 		if index := store.GetIndex(); index < request.MinIndex || index > request.MaxIndex {
 			return fmt.Errorf("its store has index %d, expected %d to %d", index, request.MinIndex, request.MaxIndex)
 		}
-		if request.RequiresVerified && !store.IsVerified() {
+		if isVerified := store.IsVerified(); request.RequiresVerified && !isVerified {
 			return transport.Errorf(api.CodeRefused, "its store is unverified")
 		}
 		chunk, err = store.ReadChunk(request.Start, request.End)
