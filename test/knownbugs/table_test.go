@@ -32,6 +32,7 @@ var knownBugs = []knownBug{
 	{script: "ioredis_reorders_pipeline_after_kill", dependsOnTiming: true},
 	{script: "replies_differ_from_valkey"},
 	{script: "other_connection_forwards_script_message_early", dependsOnTiming: true},
+	{script: "direct_subscriber_misses_messages_at_cutover"},
 	{script: "read_overtakes_write_after_cutover", dependsOnTiming: true},
 	{script: "read_overtakes_write_at_leader_stop", dependsOnTiming: true},
 	{script: "abandoned_watch_reorders_pipeline", dependsOnTiming: true},

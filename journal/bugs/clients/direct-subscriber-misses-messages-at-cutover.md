@@ -9,4 +9,4 @@ one has received 1 from the old owner, and the other is new. Their requests are 
 
 **Not built.** The old node could keep the subscription and read the slot's message log like a router. That makes each direct `SPUBLISH` a stored write, and still ends with that node. A router already does it.
 
-**Test.** None. `TestGoRedisSubscribersFollowCutoversAndHandovers` in `test/clients` shows that the subscription resumes.
+**Test.** `direct_subscriber_misses_messages_at_cutover` in `test/knownbugs`.
