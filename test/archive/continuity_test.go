@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -89,6 +90,24 @@ func TestEarlierBaseReplacesADamagedOne(t *testing.T) {
 			require.Empty(t, reservations)
 		})
 	}
+}
+
+func TestPruningKeepsTheBaseThatReplacesAnIncompleteOne(t *testing.T) {
+	c := startCluster(t, clustertest.Options{ShardCount: 1})
+	c.writeValues("first")
+	c.startArchive("--retention", "2m", "--base-interval", "2m")
+	var records []string
+	for waited := 0; len(records) < 2; waited++ {
+		require.Less(t, waited, 300, "there is no second base")
+		time.Sleep(time.Second)
+		records, _ = filepath.Glob(filepath.Join(c.directory, "bases", "*.json"))
+	}
+	require.NoError(t, os.Remove(filepath.Join(strings.TrimSuffix(records[1], ".json"), "manifest.json")))
+	time.Sleep(50 * time.Second)
+	toTime := c.writeValues("expected")
+	c.writeValues("later")
+	time.Sleep(110 * time.Second) // The pruner runs every 30 s, so its horizon is then between the second base and toTime.
+	c.requireRestoredValues(toTime, "expected")
 }
 
 func TestDamagedHorizonBlocksNoRestoreAndIsReplaced(t *testing.T) {

@@ -60,16 +60,25 @@ func (r *Reader) FindLosses(ctx context.Context, isSelected func(api.ShardID) bo
 		return nil, err
 	}
 	bases := slices.DeleteFunc(slices.Collect(maps.Values(r.basesByName)), func(base *baseSummary) bool { return !isSelected(base.shard) })
-	err = runConcurrently(ctx, bases, func(ctx context.Context, base *baseSummary) error {
-		err := r.checkBaseFiles(ctx, base)
-		if errors.Is(err, ErrIncomplete) {
-			addLoss(api.ArchiveLoss{Base: base.getName()})
-			return nil
-		}
-		return err
-	})
+	lostBases, err := r.findIncompleteBases(ctx, bases)
+	losses = append(losses, lostBases...)
 	slices.SortFunc(losses, func(a, b api.ArchiveLoss) int {
 		return cmp.Or(cmp.Compare(a.After, b.After), cmp.Compare(a.Base, b.Base))
+	})
+	return losses, err
+}
+
+func (r *Reader) findIncompleteBases(ctx context.Context, bases []*baseSummary) (losses []api.ArchiveLoss, _ error) {
+	var mutex sync.Mutex
+	err := runConcurrently(ctx, bases, func(ctx context.Context, base *baseSummary) error {
+		err := r.checkBaseFiles(ctx, base)
+		if !errors.Is(err, ErrIncomplete) {
+			return err
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		losses = append(losses, api.ArchiveLoss{Base: base.getName()})
+		return nil
 	})
 	return losses, err
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"path"
 	"slices"
 	"strings"
@@ -85,7 +86,10 @@ func (r *Reader) Prune(ctx context.Context, now hlc.Timestamp, retention time.Du
 	if err != nil {
 		return err
 	}
-	chains, _ := r.findChains(horizon, slot.NewFullSet())
+	chains, err := r.findChainsToKeep(ctx, horizon)
+	if err != nil {
+		return err
+	}
 	neededBases, neededAfter := map[string]bool{}, map[api.SpanID]hlc.Timestamp{}
 	for _, span := range r.spans {
 		if span.end >= horizon {
@@ -113,6 +117,24 @@ func (r *Reader) Prune(ctx context.Context, now hlc.Timestamp, retention time.Du
 		return err
 	}
 	return r.deleteBases(ctx, neededBases, horizon, r.subtractExactDuration(end, maxBaseDuration))
+}
+
+// findChainsToKeep adds the chains that a restore takes in place of an incomplete base. It keeps that base too, in case its listing was wrong.
+func (r *Reader) findChainsToKeep(ctx context.Context, horizon hlc.Timestamp) (kept []chain, _ error) {
+	var losses []api.ArchiveLoss
+	for remaining := r.history; ; {
+		chains, _ := remaining.findChains(horizon, slot.NewFullSet())
+		bases := map[*baseSummary]bool{}
+		for _, c := range chains {
+			bases[c.base] = true
+		}
+		found, err := r.findIncompleteBases(ctx, slices.Collect(maps.Keys(bases)))
+		if kept = append(kept, chains...); err != nil || len(found) == 0 {
+			return kept, err
+		}
+		losses = append(losses, found...)
+		remaining = linkHistory(r.listedSpans, slices.Collect(maps.Values(r.basesByName)), losses)
+	}
 }
 
 // deleteSegments deletes the segments that end at or before through.
