@@ -154,3 +154,21 @@ func TestSourceWithNullEndpointsIsImported(t *testing.T) {
 	address := fmt.Sprint("127.0.0.2:", primaries[0].port)
 	require.Contains(t, clustertest.Start(t, clustertest.Options{}).RunCLI("import", "live", "--source", address, "--dir", t.TempDir(), "--finish"), "2 keys")
 }
+
+func TestFinishRefusesASourceThatSentinelMonitors(t *testing.T) {
+	t.Parallel()
+	source := startServer(t, t.TempDir())
+	live := startImport(t, clustertest.Start(t, clustertest.Options{}), source.address)
+	live.waitForLog("following")
+	subscription := source.Subscribe(t.Context(), "__sentinel__:hello", "news")
+	defer subscription.Close()
+	_, err := subscription.Receive(t.Context())
+	require.NoError(t, err)
+	require.Contains(t, live.finish().Stderr, "SENTINEL REMOVE")
+	require.NoError(t, subscription.Unsubscribe(t.Context(), "__sentinel__:hello"))
+	for range 2 {
+		_, err = subscription.Receive(t.Context())
+		require.NoError(t, err)
+	}
+	live.requireFinish()
+}

@@ -113,6 +113,9 @@ func (l *liveImport) checkSourceShards(ctx context.Context) ([]*admin.Shard, err
 	if err != nil {
 		return nil, err
 	}
+	if err := l.source.requireNoSentinel(ctx, shards); err != nil {
+		return nil, err
+	}
 	return shards, l.setPrimaries(shards)
 }
 

@@ -111,6 +111,31 @@ func (s *source) requireSinglePrimary(ctx context.Context, primary string) error
 	return nil
 }
 
+// requireNoSentinel fails while a Sentinel monitors a standalone source. The pause holds its messages, so it would promote
+// a replica, which is not paused.
+func (s *source) requireNoSentinel(ctx context.Context, shards []*admin.Shard) error {
+	const sentinelChannel = "__sentinel__:hello"
+	if s.isCluster {
+		return nil
+	}
+	for _, address := range append([]string{shards[0].Primary}, shards[0].Replicas...) {
+		info, err := s.readInfo(ctx, address, "stats")
+		if err != nil {
+			return err
+		} else if channelCount, _ := strconv.Atoi(info["pubsub_channels"]); channelCount == 0 {
+			continue // The user then needs no permission for PUBSUB.
+		}
+		reply, err := s.call(ctx, address, "PUBSUB", "NUMSUB", sentinelChannel)
+		if err != nil {
+			return fmt.Errorf("check whether Sentinel monitors source %s: %w", address, err)
+		} else if len(reply.Elements) != 2 || reply.Elements[1].Integer != 0 {
+			return fmt.Errorf("source %s is monitored by Sentinel, which takes the pause for a failure and promotes a replica that accepts writes; "+
+				"run SENTINEL REMOVE on every Sentinel, check that the primary is still paused, and repeat the command", address)
+		}
+	}
+	return nil
+}
+
 func listSlotSets(shards []*admin.Shard) (sets []slot.Set) {
 	for _, shard := range shards {
 		sets = append(sets, shard.Slots)
