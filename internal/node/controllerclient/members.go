@@ -83,10 +83,7 @@ func (a *agent) changeMembers(ctx context.Context, shard *openShard, record api.
 	if deferral != nil {
 		addresses[slices.Index(addresses, deferral.Spare)] = deferral.LogHolder
 	} else {
-		addresses = listNextAddresses(shard.GetReplica().GetStatus(), record, func(address string) api.NodeRecord {
-			node, _ := a.config.View.GetNode(address)
-			return node.NodeRecord
-		})
+		addresses = listNextAddresses(shard.GetReplica().GetStatus(), record, a.getNodeRecord)
 	}
 	if previous := a.deferral.Swap(deferral); previous == nil && deferral != nil {
 		a.config.Logger.Info("a replacement waits for the archive", "replica", deferral.LogHolder, "spare", deferral.Spare)
@@ -100,19 +97,24 @@ func (a *agent) changeMembers(ctx context.Context, shard *openShard, record api.
 	}
 }
 
-// findDeferral returns nil unless the archive needs the log of a retiring replica. That one then stays instead of the earliest
+func (a *agent) getNodeRecord(address string) api.NodeRecord {
+	node, _ := a.config.View.GetNode(address)
+	return node.NodeRecord
+}
+
+// findDeferral returns nil unless the archive needs the log of a retiring replica. That one then stays instead of a
 // spare, so the group keeps three voters and later repairs proceed. Neither a replica that is down nor a started transfer waits.
 func (a *agent) findDeferral(ctx context.Context, shard *openShard, record api.ShardRecord) *api.DeferredReplacement {
 	listed := shard.GetReplica().GetStatus().Addresses
-	spareIndex := slices.IndexFunc(record.Replicas, func(address string) bool { return !slices.Contains(listed, address) })
-	if spareIndex < 0 {
+	spares := slices.DeleteFunc(slices.Clone(record.Replicas), func(address string) bool { return slices.Contains(listed, address) })
+	if len(spares) == 0 {
 		return nil
 	}
 	leaving := slices.DeleteFunc(slices.Clone(record.Retiring), func(address string) bool { return !slices.Contains(listed, address) })
 	holders := shard.ListLastLogHolders(ctx, leaving)
 	for _, holder := range holders {
 		if node, _ := a.config.View.GetNode(holder); !node.IsDown {
-			return &api.DeferredReplacement{LogHolder: holder, Spare: record.Replicas[spareIndex]}
+			return &api.DeferredReplacement{LogHolder: holder, Spare: chooseDeferredSpare(record, holder, spares, a.getNodeRecord)}
 		}
 	}
 	if len(holders) > 0 {

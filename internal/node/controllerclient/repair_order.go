@@ -36,6 +36,31 @@ func listNextAddresses(status replica.Status, record api.ShardRecord, getNode fu
 	if !isRepairing || !isRepairAhead && !addresslist.AreEqual(status.Addresses, addresses) {
 		return record.Replicas
 	}
+	if isRiskier(record, addresses, record.Replicas, getNode) {
+		return record.Replicas
+	}
+	return addresses
+}
+
+// chooseDeferredSpare returns the earliest of spares that holder can stand in for with the lowest risk. The controllers
+// place a later spare beside record.Replicas only, so it may share the zone or the machine of holder.
+func chooseDeferredSpare(record api.ShardRecord, holder string, spares []string, getNode func(address string) api.NodeRecord) string {
+	replaceSpare := func(spare string) []string {
+		addresses := slices.Clone(record.Replicas)
+		addresses[slices.Index(addresses, spare)] = holder
+		return addresses
+	}
+	chosen := spares[0]
+	for _, spare := range spares[1:] {
+		if isRiskier(record, replaceSpare(chosen), replaceSpare(spare), getNode) {
+			chosen = spare
+		}
+	}
+	return chosen
+}
+
+// isRiskier compares two memberships of the peers of record.
+func isRiskier(record api.ShardRecord, addresses, others []string, getNode func(address string) api.NodeRecord) bool {
 	listIdentities := func(addresses []string) (identities []api.NodeIdentity) {
 		for _, address := range addresses {
 			identities = append(identities, getNode(address).NodeIdentity)
@@ -43,8 +68,5 @@ func listNextAddresses(status replica.Status, record api.ShardRecord, getNode fu
 		return identities
 	}
 	domains := placement.NewDomains(listIdentities(record.ListPeers()))
-	if domains.AssessRisk(domains.LocateAll(listIdentities(addresses))).Exceeds(domains.AssessRisk(domains.LocateAll(listIdentities(record.Replicas)))) {
-		return record.Replicas
-	}
-	return addresses
+	return domains.AssessRisk(domains.LocateAll(listIdentities(addresses))).Exceeds(domains.AssessRisk(domains.LocateAll(listIdentities(others))))
 }

@@ -40,3 +40,20 @@ func TestRepairPrecedesASlowerMoveIfThePlacementIsSafe(t *testing.T) {
 		require.Equal(t, test.expected, listNextAddresses(status, record, getNode), name)
 	}
 }
+
+// "holder" waits to move to "moved", and "repair" replaces "dead".
+func TestLogHolderStandsInForTheSpareOfItsOwnZoneOrMachine(t *testing.T) {
+	record := api.ShardRecord{Replicas: []string{"kept", "moved", "repair"}, Retiring: []string{"holder", "dead"}}
+	for _, test := range []struct{ repairZone, repairMachine, expected string }{
+		{"repair", "repair", "moved"}, {"holder", "repair", "repair"}, {"holder", "holder", "repair"},
+	} {
+		getNode := func(address string) api.NodeRecord {
+			node := api.NodeRecord{NodeIdentity: api.NodeIdentity{PeerAddress: address, Machine: address, Zone: address}}
+			if address == "repair" {
+				node.Zone, node.Machine = test.repairZone, test.repairMachine
+			}
+			return node
+		}
+		require.Equal(t, test.expected, chooseDeferredSpare(record, "holder", []string{"moved", "repair"}, getNode), "%+v", test)
+	}
+}
