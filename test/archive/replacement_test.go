@@ -97,6 +97,14 @@ func TestDeadReplicaWithUnarchivedChangesIsReplacedAtOnce(t *testing.T) {
 	require.Less(t, time.Since(killedAt), 20*time.Second)
 }
 
+func TestStopOfTheLastReplicaWithUnarchivedChangesIsRefused(t *testing.T) {
+	c, holder, toTime := deferReplacement(t)
+	result := clustertest.RunCommand(t, "ok-to-stop", holder.ClientAddress, "--seed", c.GetSeed(), "--timeout", "2s")
+	require.NotZero(t, result.ExitCode)
+	require.Contains(t, result.Stdout+result.Stderr, "would lose the changes that the archive lacks")
+	c.requireOutageLeftNoGap(toTime)
+}
+
 func TestStopOfTheArchiveEndsTheWaitOfAReplacement(t *testing.T) {
 	c, _, _ := deferReplacement(t)
 	clustertest.RunCommand(t, "archive", "stop", "--seed", c.GetSeed()) // It reports the changes that it has given up.

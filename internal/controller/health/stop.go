@@ -79,6 +79,9 @@ func (g Group) FindObstacle(ask AskFunc) (obstacle string, isPermanent bool) {
 			return obstacle, false
 		}
 	}
+	if leader.LogHolder != "" && g.IsStopping[leader.LogHolder] { // Its replacement would end at once.
+		return fmt.Sprintf("%s would lose the changes that the archive lacks, which only %s has; see 'slotkv archive status'", g.Name, g.Names[leader.LogHolder]), false
+	}
 	return g.findReplacementObstacle(remaining, answers, leader), false
 }
 

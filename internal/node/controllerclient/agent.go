@@ -177,7 +177,13 @@ func Run(ctx context.Context, config Config) error {
 	})
 	if err == nil {
 		member := health.Member{Endpoint: config.Endpoint, GetStatus: a.getReplicaStatus, DescribeProcess: config.DescribeProcess}
-		api.GetMemberHealth.Handle(config.Endpoint, member.DescribeHealth)
+		api.GetMemberHealth.Handle(config.Endpoint, func(ctx context.Context, request api.HealthRequest) (api.MemberHealth, error) {
+			described, err := member.DescribeHealth(ctx, request)
+			if deferral := a.deferral.Load(); deferral != nil {
+				described.LogHolder = deferral.LogHolder
+			}
+			return described, err
+		})
 		api.GetDirectStatus.Handle(config.Endpoint, a.getDirectStatus)
 		api.TrustDisks.Handle(config.Endpoint, a.trustDisks)
 		api.TrustOwnDisk.Handle(config.Endpoint, a.trustOwnDisk)

@@ -67,6 +67,8 @@ type MemberHealth struct {
 	ActiveLearners  []string `json:"active_learners,omitempty"`
 	// VoterSets divides Voters into the sets of which a quorum needs a majority. Releases before 0.6.0 omit it.
 	VoterSets [][]string `json:"voter_sets,omitempty"`
+	// LogHolder is that of the leader's DeferredReplacement, or empty.
+	LogHolder string `json:"log_holder,omitempty"`
 	// UnreachablePeers are those of HealthRequest.Peers that did not answer.
 	UnreachablePeers []string `json:"unreachable_peers,omitempty"`
 }
