@@ -114,7 +114,7 @@ func (r *routedBatch) runOperation(context *command.Context) (err error) {
 	if op.ReadKeys != nil {
 		*op.ReadKeys = shardservice.KeySet{}
 	}
-	r.repetitionCause = nil
+	r.repetitionCause, context.StoresReply = nil, op.Attempt != nil && r.batch.request.IsWrite
 	mark := context.Reply.GetMark()
 	if w, isWaiter := op.Waiter.(*queuedWaiter); isWaiter {
 		err = w.runCommand(r.batch, func() error { return op.RunCommand(context) })

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/outcome"
 	"github.com/slotkv/slotkv/internal/redis/resp"
@@ -165,4 +166,19 @@ func TestNodeReportsProgressWhileItComputesAPartOfAReply(t *testing.T) {
 			previous = time.Now()
 		}
 	}
+}
+
+func TestResultOfAWriteIsStoredUnderMemoryPressure(t *testing.T) {
+	const limitBytes = 64 << 20
+	s, value := startTestShard(t, Config{ClientMemoryBytes: limitBytes}), strings.Repeat("v", 1000)
+	node := s.findLeader()
+	s.connect().requireExchange("RPUSH {b}list"+strings.Repeat(" "+value, 300), ":300")
+	pressure := membudget.Reservation{Budget: &node.server.bufferBudget}
+	pressure.Grow(limitBytes / 2)
+	defer pressure.Release()
+	stream := openTestStream(t, node)
+	stream.receiveReply(stream.sendRequest(newWrite(1), "LPOP {b}list 300"))
+	fence := stream.receiveReply(stream.sendFence(1))
+	require.Zero(t, fence.Err)
+	require.Equal(t, 1, fence.ResultCount)
 }

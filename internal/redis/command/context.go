@@ -99,6 +99,8 @@ type Context struct {
 	// IsNested is set inside MULTI or a script, where a command can neither
 	// block, commit a part nor stream its reply.
 	IsNested bool
+	// StoresReply is set if the reply commits with the effects. A streamed one cannot, so memory pressure streams none earlier.
+	StoresReply bool
 	// Resumed is set while a blocked command runs again, to the error of its first run.
 	Resumed *BlockedError
 	// LacksRequiredWatch is the output of a RunTransaction that has replied with null for that reason.

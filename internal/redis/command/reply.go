@@ -36,7 +36,7 @@ func (c *Context) writeElementsWithin(writeNext ElementWriter, getBounds func() 
 		return writeNext(reader, w)
 	}
 	partBytes := firstPartBytes
-	if c.Meter.IsUnderPressure() {
+	if c.Meter.IsUnderPressure() && !c.StoresReply {
 		partBytes = replyPartBytes
 	}
 	for !writePart(writeAndCount, c.Txn, c.Reply, partBytes) {
