@@ -269,7 +269,7 @@ func (c *connection) applyResult(b *batch) {
 	case b.call.Request.Mode == wire.ModeMixedPipeline && wire.ModeMixedPipeline.IsUnsupportedError(result.Err):
 		c.router.mixedPipelinesDisabledUntil.Store(new(w.now.Add(unsupportedModeInterval)))
 		w.queue.FinishBatch(b.first.Slot, 0)
-	case result.Err.Kind == outcome.Failed && !result.IsDenied:
+	case result.Err.Kind == outcome.Failed && !result.Err.IsRefusal() && !result.IsDenied:
 		c.setError(e, result.Err)
 		w.queue.FinishBatch(b.first.Slot, answeredCount+1)
 	default:

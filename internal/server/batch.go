@@ -65,6 +65,8 @@ type batch struct {
 	callbacks   []outcomeCallback
 	// publications are those of the running operation.
 	publications []*pubsub.Message
+	// publicationRefusal is set if the current run has had one refused.
+	publicationRefusal error
 	// queuedEnd is the end of the last queuedCount consecutive QUEUED replies, or zero.
 	queuedEnd   resp.Mark
 	queuedCount int

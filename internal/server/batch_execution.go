@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/slotkv/slotkv/internal/redis/command"
+	"github.com/slotkv/slotkv/internal/redis/outcome"
 	"github.com/slotkv/slotkv/internal/server/refusal"
 	"github.com/slotkv/slotkv/internal/shard"
 )
@@ -76,8 +77,12 @@ func (b *batch) runRequest(context *command.Context) error {
 	context.IsNested = false
 	b.meter.Start()
 	defer b.meter.Stop()
+	b.publicationRefusal = nil
 	err := b.getRequester().runOperation(context)
-	if err != nil {
+	if err != nil && b.publicationRefusal != nil && !outcome.Classify(err).IsRefusal() {
+		// A script turns the refusal into an ordinary error, behind which the pipeline would continue.
+		return b.publicationRefusal
+	} else if err != nil {
 		return err
 	}
 	if b.output.HasStreams() {

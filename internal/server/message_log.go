@@ -32,16 +32,16 @@ func (b *batch) appendMessage(message keyspace.Message) (subscriberCount int, _ 
 	if message.Kind != keyspace.OutboundMessage && !context.HasMessageLog() {
 		return 0, nil
 	} else if context.IsDiskFull {
-		return 0, outcome.NewRefusal(outcome.DiskFull)
+		return 0, b.refusePublication(outcome.NewRefusal(outcome.DiskFull))
 	}
 	// Forwarded messages are exempt, because slot 0 has an outbox too.
 	if (b.routed == nil || !b.routed.current.IsInternal) && context.IsOutboxCongested() {
-		return 0, errOutboxCongested
+		return 0, b.refusePublication(errOutboxCongested)
 	}
 	// admitOperation has checked only writes, and a direct SPUBLISH becomes one here.
 	if op := &b.operation; !b.request.IsWrite && op.shard.IsThrottled(op.route.slot) {
 		op.shard.RecordRefusal(op.route.slot)
-		return 0, outcome.NewRefusal(outcome.Throttled)
+		return 0, b.refusePublication(outcome.NewRefusal(outcome.Throttled))
 	}
 	// A message that no poll can read would hold up all later ones of the slot.
 	if byteCount, limit := len(message.Channel)+len(message.Payload), shardservice.GetMaxMessageBytes(&b.server.bufferBudget); byteCount > limit {
@@ -53,6 +53,11 @@ func (b *batch) appendMessage(message keyspace.Message) (subscriberCount int, _ 
 	}
 	context.AppendMessage(message)
 	return b.operation.shard.GetMessageIndex().CountReceivers(b.operation.route.slot, message.Kind, message.Channel), context.CheckEffectSize()
+}
+
+func (b *batch) refusePublication(refusal error) error {
+	b.publicationRefusal = refusal
+	return refusal
 }
 
 // reportsRoutedCounts is false for a direct client, which cannot repeat its command, and for forwarded messages, which have no reply.

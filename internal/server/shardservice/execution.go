@@ -173,7 +173,7 @@ func (x *execution) executeOperation(cmd *command.Command, args [][]byte, isRead
 		x.addFuture(result.CommitFuture)
 		x.setBlocked(blocked)
 		result.Err = nil
-	case result.Err != nil && outcome.IsNotExecuted(result.Err):
+	case result.Err != nil && outcome.Classify(result.Err).IsRefusal():
 		x.addFuture(result.CommitFuture)
 		x.setError(outcome.Classify(result.Err))
 	default:
