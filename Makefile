@@ -24,7 +24,7 @@ RACE_DIRECTORIES = server raft/replica storage shard shardclient router rpc raft
 	redis/topology tools/peerproxy
 
 .PHONY: build test check check-real-time check-packages lint dist clean test-units test-race test-benchmarks test-clusters \
-	test-real-time test-known-bugs test-simulated-clusters test-simulation test-mutants test-models
+	test-real-time test-client-timeouts test-known-bugs test-simulated-clusters test-simulation test-mutants test-models
 
 build:
 	$(GO_BUILD) -o bin/slotkv ./cmd/slotkv
@@ -36,6 +36,7 @@ test:
 check: check-real-time test-mutants lint test-models test-simulation test-simulated-clusters
 
 check-real-time: test-clusters check-packages
+	$(MAKE) test-client-timeouts
 	$(MAKE) test-known-bugs
 
 check-packages:
@@ -49,6 +50,10 @@ test-race:
 
 test-clusters: test/clients/node/node_modules
 	time $(EXTENDED_TEST) -p $(call divide_cores,8) -parallel 4 $(call list_other_packages,./examples/... ./test/...)
+
+# At the router's default timeout and the shortest safe one of clients. It accepts no error, so it follows the other tests that run in real time.
+test-client-timeouts: test/clients/node/node_modules
+	time $(EXTENDED_TEST) -count 1 -run TestStockClientsSeeNoFaultThroughARouter ./test/clients -router-timeout 1.8s -client-timeout 2s
 
 # The limits bound the disk space, because a test may write gigabytes.
 test-simulated-clusters:
