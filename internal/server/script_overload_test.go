@@ -64,12 +64,7 @@ func TestScriptsThatOverloadManySlotsAreAnsweredOrRefusedInTime(t *testing.T) {
 	}
 	const connectionCount, source = 300, "for index = 1, tonumber(ARGV[1]) do end return redis.call('INCR', KEYS[1])"
 	s := startShardWithDefaultTimeouts(t)
-	var keys []string
-	for number := 0; len(keys) < connectionCount; number++ {
-		if key := fmt.Sprintf("{%d}", number); s.findLeader().shard.OwnsSlot(slot.HashKey([]byte(key))) {
-			keys = append(keys, key)
-		}
-	}
+	keys := s.listOwnedTags(connectionCount)
 	var clients sync.WaitGroup
 	var executedCount atomic.Int64
 	for _, key := range keys {
@@ -90,4 +85,47 @@ func TestScriptsThatOverloadManySlotsAreAnsweredOrRefusedInTime(t *testing.T) {
 	}
 	clients.Wait()
 	require.Greater(t, executedCount.Load(), int64(10))
+}
+
+func (s *testShard) listOwnedTags(count int) (tags []string) {
+	for number := 0; len(tags) < count; number++ {
+		if tag := fmt.Sprintf("{%d}", number); s.findLeader().shard.OwnsSlot(slot.HashKey([]byte(tag))) {
+			tags = append(tags, tag)
+		}
+	}
+	return tags
+}
+
+func TestLongScriptsUnderOnceOrInTransactionsDelayNoOtherSuchRequest(t *testing.T) {
+	if !simulator.IsActive() {
+		t.Skip("in real time, the scripts of the test's process can starve its three replicas until the leader changes")
+	}
+	const connectionCount, longScript = 300, `"for index = 1, 250000 do end"`
+	// Each format takes a hash tag and a command, whose reply is on the last line.
+	for format, lineCount := range map[string]int{"ONCE %stoken 60 %s\r\n": 1, "MULTI\r\nONCE %stoken 60\r\n%s\r\nEXEC\r\n": 4} {
+		s := startShardWithDefaultTimeouts(t)
+		tags := s.listOwnedTags(connectionCount + 2)
+		exchange := func(client *testClient, tag, command string) (reply string) {
+			client.sendRaw(fmt.Sprintf(format, tag, command+" "+tag))
+			for range lineCount {
+				reply = client.receive()
+			}
+			return reply
+		}
+		var clients sync.WaitGroup
+		for _, tag := range tags[2:] {
+			client := s.connect().switchToRESP3()
+			clients.Go(func() {
+				time.Sleep(time.Second)
+				exchange(client, tag, "EVAL "+longScript+" 1")
+			})
+		}
+		time.Sleep(time.Second + 100*time.Millisecond)
+		for index, command := range []string{"INCR", "EVAL return(1) 1"} {
+			start := time.Now()
+			assert.Contains(t, exchange(s.connect().switchToRESP3(), tags[index], command), ":1", format)
+			assert.Less(t, time.Since(start), 100*time.Millisecond, "%q with %s", format, command)
+		}
+		clients.Wait()
+	}
 }

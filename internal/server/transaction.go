@@ -32,8 +32,8 @@ type queuedTransaction struct {
 	isOpen bool
 	hasRun bool
 	// redirect is the MOVED error of the first command with a key, which all later ones repeat.
-	redirect string
-	firstKey []byte
+	redirect              string
+	firstKey, firstScript []byte
 	// hasWriteOnReplica makes a redirect keep the order of the later reads and writes of a key.
 	hasWriteOnReplica bool
 	queue             *commandqueue.Queue
@@ -113,13 +113,16 @@ func (c *client) pushCommand(cmd *command.Command, args [][]byte, hasKeys bool) 
 		if hasKeys && t.firstKey == nil {
 			t.firstKey = c.batch.findFirstKey(cmd, copied)
 		}
+		if t.firstScript == nil {
+			t.firstScript = cmd.FindScript(copied)
+		}
 	}
 }
 
 func (t *queuedTransaction) getRoute() route { return route{slot: t.Slot, hasSlot: t.HasSlot} }
 
 func (t *queuedTransaction) buildOperation() operation {
-	return operation{route: t.getRoute(), flags: t.Flags, key: t.firstKey, run: runTransaction}
+	return operation{route: t.getRoute(), flags: t.Flags, key: t.firstKey, firstScript: t.firstScript, run: runTransaction}
 }
 
 func (t *queuedTransaction) admitCommand(cmd *command.Command, args [][]byte) error {

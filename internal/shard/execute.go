@@ -38,7 +38,7 @@ type Request struct {
 	// IsScript lets the request end as Overloaded. QueueWait is the time for which it has waited before Execute.
 	IsScript  bool
 	QueueWait time.Duration
-	// Script is the body or digest of EVAL or EVALSHA.
+	// Script is the body or digest of the first script that the request runs.
 	Script []byte
 	// Run executes the request. It may run several times, with all but the last reply and effects discarded.
 	// If it returns an error, its reply and effects are discarded too.

@@ -97,7 +97,7 @@ type scriptGate struct {
 	classes map[scriptClass]*scriptRuns
 }
 
-// scriptClass is one script, at slotLevel on one slot. The transactions and the ONCE commands share a class.
+// scriptClass is one script, at slotLevel on one slot. A transaction has the class of its first script.
 type scriptClass struct {
 	slot       slot.ID
 	scriptHash uint64

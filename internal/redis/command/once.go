@@ -73,6 +73,17 @@ func (c *Command) UnwrapOnce(args [][]byte) (*Command, [][]byte) {
 	return c, args
 }
 
+// FindScript returns the body or digest of the script that the command, or the one that ONCE wraps in args, runs. Otherwise it returns nil.
+func (c *Command) FindScript(args [][]byte) []byte {
+	if !c.Has(MayRunScript) {
+		return nil
+	}
+	if wrapped, wrappedArgs := c.UnwrapOnce(args); wrapped != onceCommand && wrapped.Has(MayRunScript) {
+		return wrappedArgs[1]
+	}
+	return nil
+}
+
 func lookupWrappedCommand(onceArgs [][]byte) (_ *Command, args [][]byte, _ error) {
 	_, _, args = splitOnceArguments(onceArgs)
 	if len(args) == 0 {
