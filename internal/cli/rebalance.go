@@ -39,7 +39,7 @@ command leaves it running. The exit code is non-zero unless the plan completes.`
 func addPlanFlags(cmd *cobra.Command, defaultMetric api.Metric) func(client *admin.Client, drain []api.ShardID) error {
 	var request api.PlanRequest
 	flags := cmd.Flags()
-	flags.StringVar((*string)(&request.Metric), "by", string(defaultMetric), "what to balance: load (operations per second), bytes or slots")
+	flags.StringVar((*string)(&request.Metric), "by", string(defaultMetric), "what to balance: load (the cost of the requests), bytes or slots")
 	flags.Float64Var(&request.Tolerance, "tolerance", 0, "accepted deviation from the mean (default 0.05 by load, 0.03 by bytes, one slot by slots)")
 	flags.BoolVar(&request.IsDryRun, "dry-run", false, "show the plan and change nothing")
 	isDetached := flags.Bool("detach", false, "return once the plan has started")

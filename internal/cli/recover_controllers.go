@@ -16,7 +16,7 @@ func newRecoverControllersCommand() *cobra.Command {
 		Short: "Rebuild the controllers' state from the nodes after all controller directories are lost",
 		Long: "Start the controllers with empty directories, and then run this command. The controllers join the cluster of " +
 			"the first seed that answers, and rebuild its shards, slot map and migrations from the nodes. No key is changed. " +
-			"Settings return to their defaults. Controllers that hold the state of another cluster refuse.",
+			"Settings return to their defaults, except for --require-watch. Controllers that hold the state of another cluster refuse.",
 	}
 	return bindClusterAction(cmd, func(cmd *cobra.Command, client *admin.Client, _ []string) error {
 		if _, err := admin.CallSeed(cmd.Context(), client, api.RecoverControllers, api.Empty{}); err != nil {
