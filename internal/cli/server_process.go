@@ -23,7 +23,7 @@ func bindProcessFlags(cmd *cobra.Command, config *node.ProcessConfig) {
 	flags.StringVar(&config.Directory, "dir", "", "data directory")
 	flags.StringSliceVar(&config.Controllers, "controllers", nil, "advertised addresses of all controllers")
 	flags.StringVar(&config.ClusterName, "cluster-name", "slotkv", "name that all processes of the cluster share")
-	flags.StringVar(&config.Machine, "machine", "", "name of the machine, which gets no majority of a shard (default: the advertised host)")
+	flags.StringVar(&config.Machine, "machine", "", "name of the machine, which gets no majority of a shard if there are three (default: the advertised host)")
 	flags.StringVar(&config.Zone, "zone", "", "name of the zone, which gets no majority of a shard if there are three")
 	flags.StringVar(&config.HTTPListen, "http-listen", "", "address of the monitoring endpoints (default none)")
 	flags.StringVar(&config.Credentials.UsersFile, "users-file", "", "file written by 'slotkv users set'; clients must then authenticate")

@@ -194,6 +194,7 @@ func (c *connection) attachScriptBody(e *entry) {
 func (c *connection) prepareQueuedScript(cmd *command.Command, args [][]byte) [][]byte {
 	t, use := c.transaction, c.router.scripts.findScriptUse(cmd, args)
 	t.scripts = t.scripts.addUse(use)
+	t.hasUncachedScript = t.hasUncachedScript || use.cached == nil && cmd.FindScript(args) != nil
 	if use.cached == nil || t.storedScripts[use.cached] {
 		return args
 	}

@@ -104,3 +104,26 @@ func TestScriptFlushCoversTheCacheOfAnotherRouter(t *testing.T) {
 	client.requireExchange("EVAL "+body+" 1 {a}k", ":...")
 	client.requireExchange("EVALSHA "+digest+" 1 {b}k", ":1")
 }
+
+func TestUnknownDigestInATransactionRemovesNoOtherScript(t *testing.T) {
+	client := startTwoShards(t, longTimeout).connectClient()
+	body, digest := buildScript(0)
+	_, unknownDigest := buildScript(1)
+	client.requireExchange("EVAL "+body+" 1 {a}k", ":1")
+	client.requireExchange("MULTI", "+OK", "EVALSHA "+digest+" 1 {a}k", "+QUEUED", "EVALSHA "+unknownDigest+" 1 {a}k", "+QUEUED", "EXEC", "-EXECABORT...")
+	client.requireExchange("EVALSHA "+digest+" 1 {b}k", ":1")
+}
+
+func TestFlushedScriptThatOneShardHasAgainDoesNotExist(t *testing.T) {
+	r := startTwoShards(t, longTimeout)
+	flusher := startTestRouter(t, r.cluster, longTimeout).connectClient()
+	body, digest := buildScript(0)
+	r.connectClient().requireExchange("EVAL "+body+" 1 {a}k", ":1")
+	time.Sleep(100 * time.Millisecond)
+	flusher.requireExchange("SCRIPT FLUSH", "+OK")
+	flusher.requireExchange("EVAL "+body+" 1 {a}k", ":2")
+	// Successive connections ask different shards.
+	for range 4 {
+		r.connectClient().requireExchange("SCRIPT EXISTS "+digest, "*1 :0")
+	}
+}

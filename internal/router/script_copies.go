@@ -53,8 +53,9 @@ func (c *connection) listScriptCopies(first *entry, entryCount int) []shardclien
 }
 
 // removeRefusedCopies follows the reply to r. SCRIPT EXISTS then reports that the client must send the script again.
+// The error names no script, so an uncached one counts as its cause.
 func (s *scriptCache) removeRefusedCopies(r *request) {
-	if !isErrorReply(r.reply) || !bytes.Contains(r.reply, []byte("NOSCRIPT")) {
+	if r.hasUncachedScript || !isErrorReply(r.reply) || !bytes.Contains(r.reply, []byte("NOSCRIPT")) {
 		return
 	}
 	s.mutex.Lock()

@@ -29,7 +29,9 @@ type queuedTransaction struct {
 	// storedScripts are those whose body an earlier command carries.
 	storedScripts map[*cachedScript]bool
 	scripts       scriptOrigins
-	memory        membudget.Reservation
+	// hasUncachedScript is set if a command runs a script that the router's cache lacks.
+	hasUncachedScript bool
+	memory            membudget.Reservation
 }
 
 func handleMulti(c *connection, _ *command.Command, _ [][]byte) error {
@@ -120,7 +122,7 @@ func handleExec(c *connection, _ *command.Command, _ [][]byte) error {
 	r.mode, r.payload, r.commandCount = wire.ModeTransaction, t.payload, t.CommandCount
 	t.ObserveInput(&c.input)
 	r.isWrite, r.allowsFollower, r.form, r.usesChannels = t.isWrite, !t.needsLeader, t.Form, t.usesChannels
-	r.transactionScripts = t.scripts
+	r.transactionScripts, r.hasUncachedScript = t.scripts, t.hasUncachedScript
 	c.prepareTracking(r, t.Slot, t.keys)
 	c.queueRequest(e)
 	return nil

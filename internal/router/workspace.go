@@ -47,8 +47,9 @@ type request struct {
 	// watches is the connection's at the arrival, or nil.
 	watches *watchSet
 	script  scriptUse
-	// transactionScripts is only for wire.ModeTransaction.
+	// These are only for wire.ModeTransaction.
 	transactionScripts scriptOrigins
+	hasUncachedScript  bool
 	// tracking is set if the client caches the reply, and the node must report its keys. readNumber is then its trackingState.readCount.
 	tracking   *trackingState
 	readNumber uint64

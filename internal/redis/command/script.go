@@ -241,8 +241,12 @@ func runScriptLoad(c *Context) error {
 func runScriptExists(c *Context) error {
 	c.Reply.WriteArrayHeader(len(c.Args) - 2)
 	for _, sha := range c.Args[2:] {
-		_, isLoaded := c.lookupScript(sha)
-		c.WriteFlag(isLoaded || c.ScriptCopies[string(sha)])
+		// A router asks one shard for all, so that shard's own script says nothing about the router's copy.
+		isPresent, isCopy := c.ScriptCopies[string(sha)]
+		if !isCopy {
+			_, isPresent = c.lookupScript(sha)
+		}
+		c.WriteFlag(isPresent)
 	}
 	return nil
 }
