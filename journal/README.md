@@ -37,6 +37,7 @@ the [design pages](../docs/design/README.md) describe today's.
 - [leader-notices-removed](leader-notices-removed.md): Nodes no longer send `SMIGRATED`, because node-redis answered it by running queued commands on another shard.
 - [once-deadlines](once-deadlines.md): The expiry of a token commits together with its deadline, so a later leader refuses the retry even if its clock is slower.
 - [refusal-barrier](refusal-barrier.md): A connection's commands on a slot never pass a refused one, by one rule that takes the cause as a typed value.
+- [once-without-token](once-without-token.md): Why a retry of `ONCE` applies once its token is gone.
 
 ## The router
 
@@ -49,6 +50,8 @@ the [design pages](../docs/design/README.md) describe today's.
 - [watch-tokens](watch-tokens.md): The leader remembers which keys are watched and unchanged, not which keys were written, so a write never causes a false conflict on another key.
 - [routed-channels](routed-channels.md): Nodes replay recent messages to a subscription that has moved, and all cluster-wide channels live in slot 0.
 - [routed-blocking-commands](routed-blocking-commands.md): The node pops for a routed client at the push, in the queue of direct clients, under a sequence number in a lane of its own.
+- [blocked-order-across-processes](blocked-order-across-processes.md): Two orders of blocked clients that a node cannot keep.
+- [limits-of-routed-transactions](limits-of-routed-transactions.md): Why some commands abort a `MULTI`, and `WATCH` has a limit.
 
 ## Data types and scripts
 
@@ -134,6 +137,7 @@ the [design pages](../docs/design/README.md) describe today's.
 - [operational-checks](operational-checks.md): Reserved stops, and checks of users, backups and memory limits.
 - [slow-requests](slow-requests.md): `SLOWLOG` reports the client's whole wait, by cause.
 - [status-page-incidents](status-page-incidents.md): What the status page shows during an incident.
+- [limits-of-backups-and-imports](limits-of-backups-and-imports.md): What no change of a backup or an import can guarantee.
 
 ## Testing
 
@@ -158,6 +162,7 @@ the [design pages](../docs/design/README.md) describe today's.
 - [check-of-changed-tests-0.6.0](check-of-changed-tests-0.6.0.md): Ten changed tests accepted more than before, six were restored wholly or partly, and one new test passed without its fix.
 - [check-of-0.6.0-fixes](check-of-0.6.0-fixes.md): Independent tests of the fixes after 0.5.0, and their open leads.
 - [withdrawn-work](withdrawn-work.md): The unreleased features after 0.5.0, and which of their fixes were ported.
+- [contradictions-of-0.5.0](contradictions-of-0.5.0.md): How 25 contradictions in the documents were resolved.
 
 ## Measurements
 
@@ -171,6 +176,7 @@ the [design pages](../docs/design/README.md) describe today's.
 - [cost-of-fixes](cost-of-fixes.md): 0.4.0 beside 0.3.0, and 0.6.0 beside 0.5.0.
 - [figures-by-commit](figures-by-commit.md): Earlier figures, each with its commit.
 - [removed-optimizations](removed-optimizations.md): Optimizations that showed no gain, and where their code is.
+- [where-the-time-goes](where-the-time-goes.md): The phases of the main job with 240 shards, beside their limits.
 
 ## Bugs
 

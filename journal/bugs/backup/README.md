@@ -8,6 +8,7 @@ Common causes:
 
 <!-- Generated by `go test ./test/reference -update`. Do not edit below. -->
 
+- [`ok-to-stop` approved a restart that discarded the archive's backlog](approved-stop-discards-unarchived-log.md)
 - [`archive status` counted no gap after the loss of a whole shard](archive-forgets-gap-of-lost-shard.md)
 - [A restore to a time lacked the required watches set since the last base](archive-lacks-new-watches.md)
 - [The archive listed times that needed a deleted file](archive-lists-times-of-deleted-files.md)
@@ -46,11 +47,13 @@ Common causes:
 - [An interrupted prune failed forever if a repeated DELETE got 404](prune-fails-after-404.md)
 - [`backup prune` could not free a full backup disk](prune-fails-on-full-disk.md)
 - [After one backup under a fast clock, `backup prune` deleted every newer backup](prune-trusts-backup-time.md)
+- [Pruning deleted the only complete base](pruner-deletes-only-complete-base.md)
 - [A restore without its marker deleted the keys that an interrupted restore had only fenced](read-only-restore-deletes-fenced-keys.md)
 - [`backup prune` deleted the backup of a restore that had no write access to it (partly fixed)](read-only-restore-is-not-protected.md)
 - [A read-only user's ping moved the commit timestamps](read-only-user-shifts-commit-times.md)
 - [`backup`, `restore` and `verify` retried a missing permission](refused-backup-retries.md)
 - [The machines of a removed shard took the unarchived log](removed-shard-takes-unarchived-log.md)
+- [A repair beside a move that waited for the archive gave one zone two voters](repair-beside-waiting-move-gives-zone-majority.md)
 - [Repeating a restore, as its error advised, deleted acknowledged writes](repeated-restore-deletes-writes.md)
 - [A repeated restore reported success without the scripts of `SCRIPT LOAD`](repeated-restore-omits-scripts.md)
 - [An interrupted repetition of a restore removed the marker of the first attempt](repeated-restore-removes-marker.md)
@@ -76,6 +79,7 @@ Common causes:
 - [A silent leader kept a restore's slots fenced for minutes](restore-waits-for-silent-leader.md)
 - [A repeated restore on a full disk never ended](restore-waits-for-starved-compaction.md)
 - [A restore deleted all keys, and its nodes could not read the base of the backup](restore-with-unreadable-base.md)
+- [A restore could rewind the message log of a slot](restored-spill-rewinds-message-log.md)
 - [A restore of tags with the `--resume` of another time reported success and changed nothing](resume-of-another-time.md)
 - [A resumed restore of tags reverted a later restore of slots](resume-reverts-later-restore-of-slots.md)
 - [`--resume` reverted a tag that a later restore had written](resume-reverts-later-restore.md)

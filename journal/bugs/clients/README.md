@@ -17,6 +17,7 @@ Common causes:
 - [node-redis and redis-py stay on a failed node, and redis-py's WATCH stalls (open)](clients-stay-on-a-failed-node.md)
 - [A resumed node forwarded the transactions of closed connections](closed-connection-is-forwarded.md)
 - [While one shard was down, ioredis stalled on all others](dead-shard-stalls-ioredis.md)
+- [A direct subscriber misses the messages between a cutover and its next subscription (open)](direct-subscriber-misses-messages-at-cutover.md)
 - [A transaction that a handover dropped was redirected instead of forwarded](dropped-transaction-not-forwarded.md)
 - [A follower's redirect of a read made phpredis drop its WATCH (partly fixed)](follower-redirect-drops-watch.md)
 - [A follower redirected a large transaction that read the TTL of a key being written](follower-redirects-large-read-with-ttl.md)

@@ -50,6 +50,7 @@ Common causes:
 - [A negative field expiry in Redis's compact hash encoding was accepted](negative-field-expiry-in-listpack.md)
 - [A paused `--finish` of an abandoned import opened the slots of the next import](old-importer-releases-next-import.md)
 - [An import trusted the slot map of one source node](one-node-hides-failover.md)
+- [The pause of an import made Sentinel promote a replica that accepted writes](pause-causes-sentinel-failover.md)
 - [A paused follower failed an import of scripts](paused-follower-fails-file-import.md)
 - [Redis 6 exited while it loaded a portable export with a `#!lua` script](portable-export-with-shebang-script.md)
 - [Redis 6 exited while it loaded a portable export with a script that uses `...`](portable-export-with-vararg-script.md)

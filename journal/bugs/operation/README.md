@@ -14,6 +14,7 @@ Common causes:
 - [A node accepted a controller's directory, and the reverse](directory-of-other-kind.md)
 - [No critical alert fired for a full disk or fenced slots](disk-alert-silent.md)
 - [A renewed certificate was never loaded if its first reload failed](failed-reload-is-not-repeated.md)
+- [Any user could add anonymous routers to `status`, and keep real ones out of it](false-routers-in-status.md)
 - [Commands failed while their first seed reached no controller](isolated-seed-fails-commands.md)
 - [A command failed when its seed was killed, despite other seeds](killed-seed-fails-command.md)
 - [A paused first seed failed an operator's command, which could run later](paused-seed.md)
@@ -28,4 +29,5 @@ Common causes:
 - [A full log pipe hung migrations without a rollback](stalled-log-pipe.md)
 - [The status omitted a router's failed reload](status-omits-reload-of-router.md)
 - [A reload accepted a `ca.pem` whose second certificate was truncated](truncated-authority-accepted.md)
+- [The users file held passwords as plain SHA-256](unsalted-password-hashes.md)
 - [A wait with a deadline stayed on a paused seed](wait-stays-on-paused-seed.md)

@@ -8,8 +8,10 @@ Common causes:
 
 <!-- Generated by `go test ./test/reference -update`. Do not edit below. -->
 
+- [A read-only user could take a node's watch memory to twice its limit](adopted-topics-exceed-memory.md)
 - [A router did not exit while a client blocked on a shard without a majority](blocked-client-prevents-router-exit.md)
 - [A cache returned the old value after its client's own script](cache-misses-own-script-write.md)
+- [A direct client's cache stayed stale while its own request waited for a stalled disk](cache-stale-behind-stalled-request.md)
 - [node-redis's cached reads from followers reloaded the map without end](cached-follower-reads-loop.md)
 - [A client-side cache missed its client's own write](cached-read-misses-own-write.md)
 - [Writes to a key with a channel's name delayed messages by seconds](channel-named-like-key.md)
@@ -32,6 +34,7 @@ Common causes:
 - [`PTTL` on a follower exceeded the TTL that any write had set](follower-ttl-too-high.md)
 - [`PTTL` on a follower was too low after a stall of the leader](follower-ttl-too-low.md)
 - [After a forced recovery, the messages of new scripts were dropped](forced-recovery-drops-script-messages.md)
+- [A user who may write could stop the messages of a slot's scripts for good](forged-frame-stops-script-messages.md)
 - [With thousands of slot ranges, `FLUSHALL` outlasted every retry](fragmented-map-delays-keyspace-commands.md)
 - [A half-open link to the leader stopped a follower's reads](half-open-link-stops-follower-reads.md)
 - [After a clock step, a handover changed the timeouts of blocked commands](handover-changes-block-timeout.md)
@@ -53,11 +56,15 @@ Common causes:
 - [A new subscriber received an old message, and then a gap](late-message-reaches-new-subscriber.md)
 - [After a failover, subscribers on the new leader received each message twice](leader-relays-messages-to-itself.md)
 - [After a leader's restart, reads of node-redis with useReplicas kept failing](leader-stop-breaks-replica-client.md)
+- [The reply that granted a lock passed the invalidation of an earlier write (partly fixed)](lock-reply-passes-invalidation.md)
 - [A router refuses the rest of a long go-redis pipeline after a failover (open)](long-go-redis-pipeline-is-refused.md)
 - [Keys with names of megabytes take a node beyond `--memory` (open)](long-key-names-exceed-memory.md)
 - [A long pattern on a shard stream made the leader panic](long-pattern-panics-the-leader.md)
 - [Commands with many arguments took a router to 25 times its budget](many-arguments-exceed-router-memory.md)
+- [Under memory pressure, a routed pop of 300 KB lost its result at a failover](memory-pressure-loses-stored-result.md)
 - [A channel's messages arrived out of order](messages-out-of-order.md)
+- [Long scripts under `ONCE` got every `ONCE` of the shard refused](once-shares-one-script-gate.md)
+- [One user could take all relayed streams of a node](one-user-occupies-relayed-streams.md)
 - [An outage pushed a go-redis pipeline past its timeout, and it applied twice](outage-pushes-pipeline-past-timeout.md)
 - [One command for a failed shard got a pipeline's commands on a healthy one refused](outage-refuses-pipeline-on-healthy-shard.md)
 - [One shard's outage stalled a long pipeline again and again](outage-stalls-long-pipeline-repeatedly.md)
@@ -67,6 +74,7 @@ Common causes:
 - [node-redis lost its subscriptions when an overloaded slot moved](overload-drops-subscription.md)
 - [Requests without a key waited for as long as an overload of many slots lasted](overload-stalls-keyless-requests.md)
 - [A script's message that slot 0 refused lost the later ones of its slot](oversized-script-message-blocks-outbox.md)
+- [A pipeline continued behind a transaction or script whose publication was refused](pipeline-passes-refused-publication.md)
 - [A pipeline continued behind a write that an earlier leader term had dropped](pipeline-passes-write-of-earlier-term.md)
 - [In overload, the waits of one pipeline added up to seconds](pipeline-waits-add-up.md)
 - [A router refused most of a pipeline of transactions on one slot](pipelined-transactions-are-refused.md)
@@ -86,6 +94,7 @@ Common causes:
 - [64 large transactions or scripts exceeded `--memory` by a third](refused-transactions-keep-their-buffers.md)
 - [A rejected large command kept its memory claim](rejected-command-keeps-claim.md)
 - [Relayed calls used up the open files of a node or the peer port of its leader](relayed-calls-have-no-bound.md)
+- [The removal of a user closed a relayed stream that other users shared](relayed-stream-ends-with-its-opener.md)
 - [Idle relayed streams filled a leader's peer port](relayed-streams-exclude-peers.md)
 - [Removing one user cut the reply of another](removed-user-closes-a-shared-stream.md)
 - [Removing users failed the writes of a remaining user](removed-users-delay-dials.md)
@@ -101,6 +110,7 @@ Common causes:
 - [Through a router, a pipeline's commands on different slots run in any order (open)](routed-pipeline-reorders-slots.md)
 - [The timeouts of a routed pipeline added up, and go-redis resent it](routed-pipeline-timeouts-add-up.md)
 - [The pusher's next command overtook a pop that was blocked on a router](routed-pop-is-overtaken.md)
+- [The results of routed writes stayed stored after their keys were deleted](routed-results-outlive-their-keys.md)
 - [Subscribers of a router lost messages, or got them out of order](routed-subscribers-lose-messages.md)
 - [A routed `WAIT 2` returned 1 at once](routed-wait-counts-majority.md)
 - [A router let a refusal and a delay of 1.52 s through a single fault](router-does-not-hide-two-faults.md)
@@ -112,6 +122,8 @@ Common causes:
 - [Copies of a script's body exceeded a router's memory](script-bodies-exceed-router-memory.md)
 - [Copies of a script's body exceeded a transaction's limit](script-bodies-exceed-transaction-limit.md)
 - [A script of 0.7 s or more can be refused at a failover (open)](script-is-refused-at-a-failover.md)
+- [The message of a script was lost without notice when no router forwarded it](script-message-lost-with-its-router.md)
+- [Another connection forwards a script's message before the earlier ones of its pipeline (open)](script-message-passes-its-pipeline.md)
 - [A router dropped two thirds of the messages of committed scripts](script-messages-dropped-under-load.md)
 - [Scripts of two users on one key published out of commit order](script-messages-of-two-users-reordered.md)
 - [The messages of consecutive scripts arrived out of order](script-messages-reordered.md)
@@ -137,9 +149,12 @@ Common causes:
 - [While refusals were due, the scheduler added workers without a limit, and none ran a request](surplus-workers-only-refuse.md)
 - [Unauthenticated TLS handshakes took four times --memory](tls-handshake-memory.md)
 - [CLIENT TRACKING missed the keys that a script read](tracking-misses-script-reads.md)
+- [A TLS handshake that sent single bytes kept its permit for 10 s](trickling-tls-handshakes.md)
+- [Connections that never authenticated kept clients from nodes and routers](unauthenticated-connections-exclude-clients.md)
 - [`unavailable_replies_total` missed the replies of a fenced slot](unavailable-replies-are-not-counted.md)
 - [Replies of server commands were not charged to client memory](unmetered-server-commands.md)
 - [`UNSUBSCRIBE` discarded messages whose `PUBLISH` had counted the client](unsubscribe-drops-earlier-messages.md)
+- [`UNSUBSCRIBE` discarded acknowledged messages if their leader was silent for 200 ms](unsubscribe-drops-messages-of-silent-leader.md)
 - [Scripts that waited for one long command stopped `ONCE` on every slot](waiting-scripts-keep-shared-permits.md)
 - [Requests that waited filled a class of the scheduler, and stalled unrelated ones](waits-fill-a-scheduler-class.md)
 - [Requests that waited for a multi-entry write could starve](writers-starve-behind-large-writes.md)

@@ -29,7 +29,9 @@ Common causes:
 - [A read-only script could change the results of later scripts, and write through them](script-corrupts-pooled-interpreter.md)
 - [A script could hold a gigabyte of error messages](script-exceeds-memory-limit.md)
 - [A script with slow instructions ran for a multiple of its time limit](script-exceeds-time-limit.md)
+- [A routed `SCRIPT EXISTS` reported a script that `EVALSHA` did not find](script-exists-reports-flushed-copy.md)
 - [A script that only followers ran was evicted as the least recently used](script-in-use-on-follower-is-evicted.md)
 - [`SCRIPT LOAD` through a router missed an added shard](script-load-misses-added-shard.md)
 - [An ordered read in a script blocked its hash tag while it sorted](script-sorts-under-tag-lock.md)
+- [An unknown digest in a transaction made a router forget its other scripts](unknown-digest-removes-other-scripts.md)
 - [`WAIT` in a script crashed a follower](wait-in-script-crashes-follower.md)

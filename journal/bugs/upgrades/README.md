@@ -14,6 +14,7 @@ Common causes:
 - [The command of 0.4.0 could no longer change a setting](old-command-cannot-change-settings.md)
 - [A slot had no owner after old controllers and a forced destination had both missed its migration](old-controllers-leave-slot-unowned.md)
 - [A replica panicked on its return to 0.1.0, although its shard had not switched](return-after-inferred-version.md)
+- [A router that returned to 0.5.0 with `SIGUSR2` dropped messages without notice](return-of-router-drops-messages.md)
 - [`slotkv settings` took 75 s while a controller of 0.4.0 led](settings-waits-for-old-controllers.md)
 - [`shard remove` during an upgrade from 0.1.0 left an unusable spare](shard-remove-during-upgrade.md)
 - [`status` did not warn of a whole shard on the old release](status-omits-old-shard.md)
