@@ -33,6 +33,8 @@ type connection struct {
 	barriersAdvancedOffset int64
 	timer                  pipelineTimer
 	clientDeadline         clientDeadline
+	// overdueForwarding is the last one that has delayed its replies until their deadline, or nil.
+	overdueForwarding *forwarding
 	// taskTimeout applies to each call of the current task.
 	taskTimeout time.Duration
 	// isTaskWrite is set if the current task may have effects.

@@ -31,8 +31,10 @@ type outboxPosition struct {
 
 // forwarding is a run of forwardMessages, for which the replies of entries wait.
 type forwarding struct {
-	entries    []*entry
-	isReleased atomic.Bool
+	entries                []*entry
+	isReleased, isFinished atomic.Bool
+	// pipelineStart is the clientDeadline.start of entries.
+	pipelineStart time.Time
 }
 
 // startHoldTimer forwards the messages of result after maxHoldDuration, unless advanceForwarding has begun that by then.
@@ -72,6 +74,9 @@ func (c *connection) advanceForwarding() {
 			e.IsHeld = false
 		}
 		w.forwarding, w.heldCount = nil, w.heldCount-len(f.entries)
+		if !f.isFinished.Load() {
+			c.recordOverdueForwarding(f)
+		}
 	}
 	if w.forwarding != nil || w.heldCount == 0 {
 		return
@@ -88,19 +93,42 @@ func (c *connection) advanceForwarding() {
 			e.Request.holdTimer.Stop()
 		}
 	}
-	f, principal := &forwarding{entries: entries}, c.principal
+	f, principal := &forwarding{entries: entries, pipelineStart: c.clientDeadline.start}, c.principal
 	releaseReplies := func() {
 		if !f.isReleased.Swap(true) {
 			c.socket.Wake()
 		}
 	}
 	w.forwarding = f
-	timer := time.AfterFunc(max(c.computeBatchDeadline(entries[0]).Sub(w.now), minForwardDuration), releaseReplies)
+	holdDuration := max(c.computeBatchDeadline(entries[0]).Sub(w.now), minForwardDuration)
+	if c.hasOverdueForwarding() {
+		holdDuration = 0
+	}
+	timer := time.AfterFunc(holdDuration, releaseReplies)
 	c.router.forwardings.Go(func() {
 		c.router.forwardWithRetries(principal, positions)
+		f.isFinished.Store(true)
 		timer.Stop()
 		releaseReplies()
 	})
+}
+
+// hasOverdueForwarding reports whether the pipeline has waited in vain for messages that are still not forwarded.
+// Its further replies then leave at once, so that the waits of an outage do not add up.
+func (c *connection) hasOverdueForwarding() bool {
+	f := c.overdueForwarding
+	return f != nil && !f.isFinished.Load() && f.pipelineStart.Equal(c.clientDeadline.start)
+}
+
+// recordOverdueForwarding accounts for the wait like a timeout of slot 0. The requests behind it on other shards get their time back.
+func (c *connection) recordOverdueForwarding(f *forwarding) {
+	if f.entries = nil; c.hasOverdueForwarding() {
+		return
+	}
+	c.overdueForwarding, c.clientDeadline.isDelayed, c.work.resumedAt = f, true, c.work.now
+	if shard, _ := c.router.shards.GetOwner(wire.ClusterChannelSlot); !c.router.shards.HasLeader(shard) {
+		c.timer.recordTimeout(shard, c.work.now)
+	}
 }
 
 // forwardWithRetries gives up once the slots of the outboxes take over.

@@ -311,6 +311,28 @@ func TestLargestMessageOfAScriptIsForwarded(t *testing.T) {
 	subscriber.requireReplies(fmt.Sprintf("*3 $7 message $1 c $%d x...", messageBytes))
 }
 
+func TestOutageOfSlot0DelaysAPipelineThatPublishesOnlyOnce(t *testing.T) {
+	requireVirtualTime(t)
+	r := startTwoShards(t, router.Config{})
+	r.connectClient().requireExchange("PUBLISH c m", ":0")
+	r.cluster.Kill(r.cluster.ListShardNodes(0)...)
+	for _, test := range []struct {
+		count             int
+		commands, replies []string
+	}{
+		{8 * router.MaxQueuedCount, []string{"EVAL return~redis.call('publish','c','m') 1 a"}, []string{":0"}},
+		{20, []string{"MULTI", "SET a 1", "PUBLISH c m", "EXEC"}, []string{"+OK", "+QUEUED", "+QUEUED", "*2 +OK :0"}},
+	} {
+		publisher := r.connectClient()
+		requireDurationBelow(t, shardclient.DefaultTimeout+time.Second, func() {
+			var sending sync.WaitGroup
+			defer sending.Wait()
+			sending.Go(func() { publisher.sendCommands(slices.Repeat(test.commands, test.count)...) })
+			publisher.requireReplies(slices.Repeat(test.replies, test.count)...)
+		})
+	}
+}
+
 func TestCostlyPatternsHaveOneLimitForAllClients(t *testing.T) {
 	r := startTwoShards(t, longTimeout)
 	first, second := r.connectClient(), startTestRouter(t, r.cluster, longTimeout).connectClient()
