@@ -130,7 +130,7 @@ func (b *batch) addSuccessors() {
 	for e := b.first.GetNextInSlot(); e != nil && b.entryCount < maxBatchCommandCount; e = e.GetNextInSlot() {
 		r := &e.Request
 		b.connection.attachScriptBody(e)
-		last, holdsAllEarlier = e, holdsAllEarlier && last.FindNextUnanswered() == e
+		last, holdsAllEarlier = e, holdsAllEarlier && (!last.Request.mayUseOutbox || e.Slot != wire.ClusterChannelSlot) && last.FindNextUnanswered() == e
 		if !b.connection.canJoinPipeline(r) || len(request.Payload)+len(r.payload) > maxBatchBytes || r.usesChannels && !holdsAllEarlier ||
 			r.isWrite && b.connection.isInputClosed {
 			break

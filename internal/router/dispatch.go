@@ -190,7 +190,7 @@ func routeCommand(c *connection, cmd *command.Command, args [][]byte) error {
 	r := &e.Request
 	r.mode, r.commandCount, r.isWrite, r.allowsFollower = wire.ModePipeline, 1, isWrite(cmd), cmd.Has(command.ReadOnly)
 	r.isDeterministic = c.router.commands[cmd.ID].isDeterministic
-	r.usesChannels = !hasKeys && cmd.Has(command.PubSub)
+	r.usesChannels, r.mayUseOutbox = !hasKeys && cmd.Has(command.PubSub), cmd.Has(command.MayRunScript)
 	var keys accessedKeys
 	c.collectKeys(&keys, cmd, args)
 	c.prepareTracking(r, id, keys)

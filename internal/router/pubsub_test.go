@@ -333,6 +333,17 @@ func TestOutageOfSlot0DelaysAPipelineThatPublishesOnlyOnce(t *testing.T) {
 	}
 }
 
+func TestPublicationFollowsTheMessageOfAScriptOnSlot0(t *testing.T) {
+	r := startTwoShards(t, longTimeout)
+	subscriber := r.connectClient()
+	subscriber.callCommand("SUBSCRIBE c")
+	const script = "EVAL redis.call('publish','c','first') 1 {06S}k"
+	for _, commands := range [][]string{{script}, {"MULTI", script, "EXEC"}, {"ONCE {06S}token 60 " + script}} {
+		r.connectClient().sendCommands(append(commands, "GET {06S}k", "PUBLISH c second")...)
+		subscriber.requireReplies(formatMessage("c", "first"), formatMessage("c", "second"))
+	}
+}
+
 func TestCostlyPatternsHaveOneLimitForAllClients(t *testing.T) {
 	r := startTwoShards(t, longTimeout)
 	first, second := r.connectClient(), startTestRouter(t, r.cluster, longTimeout).connectClient()

@@ -38,6 +38,8 @@ type request struct {
 	arrival, deadline time.Time
 	// usesChannels makes the request wait for all earlier ones, so that a subscriber finds the writes that a message announces.
 	usesChannels bool
+	// mayUseOutbox is set if the request may leave a message for forwarding even on the slot of the channels.
+	mayUseOutbox bool
 	// outboxPosition is that of the last message that the request has left for forwarding, or 0.
 	outboxPosition uint64
 	// holdTimer is that of the batch, if the request has its last outbound message.
