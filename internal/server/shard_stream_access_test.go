@@ -145,6 +145,12 @@ func testRevocationOfTheOpener(t *testing.T, isRelayed bool) {
 	stream.sendFrame(&wire.Login{Index: 3, Username: "application", Password: passwords[auth.RoleApplication], Role: "operator"})
 	reply := stream.requireReply(stream.sendRequest(wire.Request{Mode: wire.ModePing, Principal: 3}), wire.StatusDenied, "")
 	require.Contains(t, reply.Err.Detail, "has changed from operator to application")
+	stream.sendFrame(&wire.Login{Index: 4, Username: "application", Password: passwords[auth.RoleApplication], Role: "read-only"})
+	for principal, expected := range map[uint32]string{3: ":0", 4: "-NOPERM User application has no permissions to run the 'del' command"} {
+		request := newWrite(uint64(principal))
+		request.Principal = principal
+		stream.requireReply(stream.sendRequest(request, "DEL {b}k"), wire.StatusOK, expected)
+	}
 
 	require.NoError(t, auth.RemoveUser(path, "read-only"))
 	require.NoError(t, credentials.Reload())

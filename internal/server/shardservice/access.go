@@ -77,7 +77,10 @@ func (c *call) checkAccess(p *principal) *wire.Reply {
 	rule := &modeRules[request.Mode]
 	err := p.renewSession(st.service.config.Host)
 	if err == nil {
-		c.user, c.role, c.session = p.user, p.role, p.session
+		c.role, err = p.selectRole(request.Mode)
+	}
+	if err == nil {
+		c.user, c.session = p.user, p.session
 	}
 	if c.role < rule.role {
 		return &wire.Reply{Status: wire.StatusDenied, Err: outcome.Classify(err)}

@@ -51,10 +51,20 @@ func (p *principal) renewSession(host Host) (err error) {
 	if p.session == nil || p.session.Err() != nil {
 		p.role, p.session, err = host.OpenSession(p.user, p.passwordHash)
 	}
-	if err == nil && p.expectedRole != auth.RoleNone && p.role != p.expectedRole {
-		return fmt.Errorf("WRONGPASS the role of the user %s has changed from %s to %s; authenticate again", p.user, p.expectedRole, p.role)
-	}
 	return err
+}
+
+// selectRole returns the lower of the user's role and that of the login, because nodes disagree while a change is rolled out.
+// A ping fails instead, so that the router closes the user's connections.
+func (p *principal) selectRole(mode wire.Mode) (auth.Role, error) {
+	switch {
+	case p.expectedRole == auth.RoleNone || p.expectedRole == p.role:
+		return p.role, nil
+	case mode == wire.ModePing:
+		return auth.RoleNone, fmt.Errorf("WRONGPASS the role of the user %s has changed from %s to %s; authenticate again", p.user, p.expectedRole, p.role)
+	default:
+		return min(p.role, p.expectedRole), nil
+	}
 }
 
 // watchSession makes session the one that keeps the stream open.

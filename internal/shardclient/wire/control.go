@@ -105,7 +105,7 @@ const (
 type Login struct {
 	Index              uint32
 	Username, Password string
-	// Role, if set, is the role with which the user has authenticated. The credentials are invalid while the user has another one.
+	// Role, if set, is the role with which the user has authenticated. While the user has another one, a ping is denied, and other requests get the lower.
 	Role string
 }
 
