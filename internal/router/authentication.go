@@ -124,7 +124,10 @@ func (c *connection) authenticateUser(ctx context.Context, user string, password
 	}
 	return func() error {
 		c.router.declaredLibraries.Store(user, library)
-		c.holdPrincipal(*principal, role)
+		previous := c.principal
+		if c.holdPrincipal(*principal, role); c.principal != previous && len(c.subscriptions) > 0 {
+			c.restartSubscriptions()
+		}
 		return onSuccess()
 	}
 }

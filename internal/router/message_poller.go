@@ -101,7 +101,7 @@ func (p *messagePoller) addSubscription(s *subscription) {
 	}
 	s.poller, p.topics[s.topic][s], p.joining = p, struct{}{}, append(p.joining, s)
 	p.recordChange(s.topic)
-	if s.version = p.version; s.position != 0 {
+	if s.version = p.version; s.isAdopted {
 		counts := p.handoverCounts[s.topic]
 		counts.adoptedCount++
 		p.handoverCounts[s.topic] = counts

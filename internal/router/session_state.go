@@ -156,7 +156,7 @@ func (c *connection) restoreSession(s *sessionState) {
 			_ = c.queueReply(session.Push{"invalidate", nil}) // It cannot fail.
 		}
 	}
-	c.restoreSubscriptions(s.Subscriptions)
+	c.restoreSubscriptions(s.Subscriptions, true)
 }
 
 // suspendBlock has a blocking command that has had no effect dispatched again, by this router or its successor.

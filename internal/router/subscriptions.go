@@ -53,6 +53,8 @@ type subscription struct {
 	pushed *pushedSubscription
 	// version is the first of the poller's topics that includes the subscription.
 	version uint64
+	// isAdopted is set if the router's predecessor counts the subscription too.
+	isAdopted bool
 	// started receives one outcome, unless the subscription was resumed from a position.
 	started chan outcome.Error
 	memory  membudget.Reservation
@@ -87,7 +89,7 @@ func (c *connection) subscribeToTopics(cmd *command.Command, args [][]byte, isPu
 		}
 		requested = append(requested, state)
 	}
-	added, err := c.addSubscriptions(requested)
+	added, err := c.addSubscriptions(requested, false)
 	if err != nil {
 		return err
 	}
@@ -129,7 +131,7 @@ func (c *connection) handleSubscriptionError(cmd *command.Command, args [][]byte
 }
 
 // addSubscriptions starts all new subscriptions or none.
-func (c *connection) addSubscriptions(requested []subscriptionState) (added map[wire.Topic]*subscription, err error) {
+func (c *connection) addSubscriptions(requested []subscriptionState, isAdopted bool) (added map[wire.Topic]*subscription, err error) {
 	added = map[wire.Topic]*subscription{}
 	var ordered []*subscription
 	for _, state := range requested {
@@ -137,7 +139,7 @@ func (c *connection) addSubscriptions(requested []subscriptionState) (added map[
 			continue
 		}
 		s := &subscription{topic: state.Topic, position: state.Position, pushes: c.acquirePushQueue(), started: make(chan outcome.Error, 1)}
-		if state.ReplayAfter != nil {
+		if s.isAdopted = isAdopted; state.ReplayAfter != nil {
 			s.pushed = newPushedSubscription(s, *state.ReplayAfter)
 		}
 		s.memory.Budget, added[s.topic], ordered = &c.router.listenerMemory, s, append(ordered, s)
@@ -208,12 +210,29 @@ func (c *connection) exportSubscriptions() (states []subscriptionState) {
 	return states
 }
 
-func (c *connection) restoreSubscriptions(states []subscriptionState) {
-	added, err := c.addSubscriptions(states)
+func (c *connection) restoreSubscriptions(states []subscriptionState, isAdopted bool) {
+	added, err := c.addSubscriptions(states, isAdopted)
 	c.isDraining = c.isDraining || err != nil
 	for _, s := range added {
 		c.confirmSubscription(s)
 	}
+}
+
+// restartSubscriptions continues the subscriptions at their positions, with the connection's current principal.
+func (c *connection) restartSubscriptions() {
+	for _, s := range c.subscriptions {
+		if s.poller != nil {
+			s.poller.removeSubscription(s)
+		}
+	}
+	for _, p := range c.pushes.listPushes() {
+		if p.ended != nil && p.ended.poller != nil {
+			c.handleEndedSubscription(p.ended)
+		}
+	}
+	states := c.exportSubscriptions()
+	c.cancelSubscriptions()
+	c.restoreSubscriptions(states, false)
 }
 
 func (c *connection) cancelSubscription(s *subscription) {
