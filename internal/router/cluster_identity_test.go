@@ -3,16 +3,21 @@ package router_test
 import (
 	"context"
 	"os/exec"
+	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/slotkv/slotkv/internal/operator/process"
 	"github.com/slotkv/slotkv/internal/testutil/clustertest"
 	"github.com/slotkv/slotkv/internal/testutil/simulator"
 )
 
-// This test starts programs.
-func init() { simulator.UseRealTime(TestReplacedProcessKeepsItsCluster) }
+// These tests start programs.
+func init() {
+	simulator.UseRealTime(TestReplacedProcessKeepsItsCluster, TestRouterWithoutAUserHandsOverOnlyWithinItsCluster)
+}
 
 func TestReplacedProcessKeepsItsCluster(t *testing.T) {
 	own, other := clustertest.Start(t, clustertest.Options{ShardCount: 1}), clustertest.Start(t, clustertest.Options{ShardCount: 1})
@@ -37,5 +42,26 @@ func TestReplacedProcessKeepsItsCluster(t *testing.T) {
 			require.Contains(t, string(output), "the seeds belong to different clusters")
 		}
 		return ctx.Err()
+	})
+}
+
+func TestRouterWithoutAUserHandsOverOnlyWithinItsCluster(t *testing.T) {
+	own, _, password := startClusterWithUser(t)
+	other, _, _ := startClusterWithUser(t)
+	otherSeed := other.ListNodes()[0]
+	other.Kill(otherSeed)
+	running := own.StartRouter("--seed", otherSeed.ClientAddress, "--request-timeout", "1m")
+	r := &testRouter{t: t, address: running.ClientAddress}
+	client := r.connectClient()
+	client.requireExchange("AUTH admin "+password, "+OK", "INCR k", ":1")
+	own.ReplaceRouter(running)
+	client.requireExchange("INCR k", ":2")
+
+	// Only the other cluster answers the next process.
+	other.Start(otherSeed)
+	own.Kill(own.ListNodes()...)
+	require.NoError(t, syscall.Kill(own.GetHandle(running).PID, syscall.SIGUSR2))
+	r.waitUntil("the restart has failed", func() bool {
+		return strings.Contains(process.ReadLogTail(own.GetLogPath(running), 50), "did not reach the same cluster")
 	})
 }

@@ -9,15 +9,19 @@ import (
 	"time"
 
 	"github.com/coreos/go-systemd/v22/daemon"
+	"github.com/vmihailenco/msgpack/v5"
 	"golang.org/x/sys/unix"
 
 	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/router/restart"
+	"github.com/slotkv/slotkv/internal/shardclient"
 )
 
 const (
 	// successorTimeout bounds the wait for a new process to reach the cluster.
 	successorTimeout = 10 * time.Second
+	// credentialsRequest follows the version in the answer of a new process that cannot check its cluster without a user.
+	credentialsRequest = 1
 	// replacedReloadInterval separates the reloads of the credentials by a process that has been replaced.
 	replacedReloadInterval = time.Second
 )
@@ -38,7 +42,12 @@ func (p *process) startSuccessor(ctx context.Context) (*restart.Channel, error) 
 	if err != nil {
 		return nil, err
 	}
-	err = channel.SendListener(p.listener)
+	if len(answer) > 1 && answer[1] == credentialsRequest {
+		err = p.lendCredentials(ctx, channel)
+	}
+	if err == nil {
+		err = channel.SendListener(p.listener)
+	}
 	if err == nil && p.httpListener != nil {
 		err = channel.SendListener(p.httpListener)
 	}
@@ -52,7 +61,7 @@ func (p *process) startSuccessor(ctx context.Context) (*restart.Channel, error) 
 		channel.Close()
 		return nil, err
 	}
-	// The answer is the successor's cluster version. Release 0.5.0 sends none.
+	// The answer starts with the successor's cluster version. Release 0.5.0 sends none.
 	p.router.isSuccessorOld.Store(len(answer) == 0 || !clusterversion.Version(answer[0]).Supports(clusterversion.MessageLogs))
 	p.router.config.Logger.Info("a new process replaces the router", "pid", pid, "connection_count", p.router.countConnections())
 	return channel, nil
@@ -88,7 +97,7 @@ func (p *process) inheritListeners(ctx context.Context, predecessor *restart.Cha
 	if err != nil {
 		return err
 	}
-	err = predecessor.Send([]byte{byte(clusterversion.Latest)}, NoDescriptor)
+	err = p.announceReadiness(ctx, predecessor)
 	if err == nil {
 		p.listener, err = predecessor.ReceiveListener()
 	}
@@ -99,6 +108,46 @@ func (p *process) inheritListeners(ctx context.Context, predecessor *restart.Cha
 		return err
 	}
 	return p.adoptMessage(ctx, predecessor)
+}
+
+// announceReadiness first checks the cluster with a user of the predecessor, if the nodes have only answered NOAUTH.
+func (p *process) announceReadiness(ctx context.Context, predecessor *restart.Channel) error {
+	shards := p.router.shards
+	if shards.GetClusterID() == "" || shards.HasMap() {
+		return predecessor.Send([]byte{byte(clusterversion.Latest)}, NoDescriptor)
+	}
+	err := predecessor.Send([]byte{byte(clusterversion.Latest), credentialsRequest}, NoDescriptor)
+	if err != nil {
+		return err
+	}
+	var principal *shardclient.Principal
+	encoded, _, err := predecessor.Receive()
+	if err == nil {
+		err = msgpack.Unmarshal(encoded, &principal)
+	}
+	if err == nil && principal != nil {
+		_, _, err = shards.Authenticate(ctx, principal.Username, principal.Password)
+	}
+	if err != nil {
+		return fmt.Errorf("check that the seeds belong to cluster %s: %w", shards.GetClusterID(), err)
+	}
+	return predecessor.Send(nil, NoDescriptor)
+}
+
+// lendCredentials answers a credentialsRequest, and returns once the successor has reached the same cluster.
+func (p *process) lendCredentials(ctx context.Context, successor *restart.Channel) error {
+	stopClosing := context.AfterFunc(ctx, successor.Close)
+	encoded, err := msgpack.Marshal(p.router.shards.GetAcceptedPrincipal())
+	if err == nil {
+		err = successor.Send(encoded, NoDescriptor)
+	}
+	if err == nil {
+		_, _, err = successor.Receive()
+	}
+	if !stopClosing() || err != nil {
+		return errors.Join(errors.New("the new process did not reach the same cluster"), ctx.Err(), err)
+	}
+	return nil
 }
 
 // requestConfirmation sends an empty message, which the successor answers after ConfirmAdoption.

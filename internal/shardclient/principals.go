@@ -192,6 +192,9 @@ func (c *Client) SetCredentials(config *tls.Config, principal *Principal) {
 	c.credentials.Store(&dialCredentials{config, principal})
 }
 
+// GetAcceptedPrincipal returns credentials that open a stream, or nil.
+func (c *Client) GetAcceptedPrincipal() *Principal { return c.selectDialPrincipal(nil) }
+
 // selectDialPrincipal returns the credentials that open a stream for a call of caller.
 func (c *Client) selectDialPrincipal(caller *Principal) *Principal {
 	if configured := c.credentials.Load().principal; configured != nil {
