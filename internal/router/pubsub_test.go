@@ -314,23 +314,22 @@ func TestLargestMessageOfAScriptIsForwarded(t *testing.T) {
 func TestOutageOfSlot0DelaysAPipelineThatPublishesOnlyOnce(t *testing.T) {
 	requireVirtualTime(t)
 	r := startTwoShards(t, router.Config{})
-	r.connectClient().requireExchange("PUBLISH c m", ":0")
-	r.cluster.Kill(r.cluster.ListShardNodes(0)...)
-	for _, test := range []struct {
-		count             int
-		commands, replies []string
-	}{
-		{8 * router.MaxQueuedCount, []string{"EVAL return~redis.call('publish','c','m') 1 a"}, []string{":0"}},
-		{20, []string{"MULTI", "SET a 1", "PUBLISH c m", "EXEC"}, []string{"+OK", "+QUEUED", "+QUEUED", "*2 +OK :0"}},
-	} {
-		publisher := r.connectClient()
-		requireDurationBelow(t, shardclient.DefaultTimeout+time.Second, func() {
-			var sending sync.WaitGroup
-			defer sending.Wait()
-			sending.Go(func() { publisher.sendCommands(slices.Repeat(test.commands, test.count)...) })
-			publisher.requireReplies(slices.Repeat(test.replies, test.count)...)
-		})
+	runPipeline := func(count int, commands, replies []string) time.Duration {
+		publisher, start := r.connectClient(), time.Now()
+		var sending sync.WaitGroup
+		defer sending.Wait()
+		sending.Go(func() { publisher.sendCommands(slices.Repeat(commands, count)...) })
+		publisher.requireReplies(slices.Repeat(replies, count)...)
+		return time.Since(start)
 	}
+	runScripts := func() time.Duration {
+		return runPipeline(8*router.MaxQueuedCount, []string{"EVAL return~redis.call('publish','c','m') 1 a"}, []string{":0"})
+	}
+	healthyDuration := runScripts()
+	r.cluster.Kill(r.cluster.ListShardNodes(0)...)
+	require.Less(t, runScripts(), healthyDuration+shardclient.DefaultTimeout)
+	transaction, replies := []string{"MULTI", "SET a 1", "PUBLISH c m", "EXEC"}, []string{"+OK", "+QUEUED", "+QUEUED", "*2 +OK :0"}
+	require.Less(t, runPipeline(20, transaction, replies), shardclient.DefaultTimeout*5/4)
 }
 
 func TestPublicationFollowsTheMessageOfAScriptOnSlot0(t *testing.T) {
