@@ -96,7 +96,7 @@ func (c *connection) submitBatch(first *entry) {
 	}
 	request.IsContinued, request.IsDeterministic = r.isContinued, r.isDeterministic && b.entryCount == 1
 	request.ScriptCopies = c.listScriptCopies(first, b.entryCount)
-	request.ForwardsOutbox = !c.router.forwarder.replacesOutboxes.Load()
+	request.ForwardsOutbox, request.HasOutboxBacklog = !c.router.forwarder.replacesOutboxes.Load(), c.router.slowForwardingCount.Load() > 0
 	b.memory.Budget, w.batches = &c.router.memory, append(w.batches, b)
 	c.router.shards.Submit(&b.call)
 }

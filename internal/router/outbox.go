@@ -2,6 +2,7 @@ package router
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -19,6 +20,8 @@ import (
 const (
 	// minForwardDuration is the least time for which a reply waits for its messages.
 	minForwardDuration = 150 * time.Millisecond
+	// maxForwardingDelay of one message makes the router refuse further ones, unless an outage explains it.
+	maxForwardingDelay = 5 * time.Second
 	// maxHoldDuration bounds the wait of a message for the earlier commands of its connection. Soon after, its slot would forward it.
 	maxHoldDuration = keyspace.MessageRetentionMillis * time.Millisecond * 3 / 4
 )
@@ -131,10 +134,21 @@ func (c *connection) recordOverdueForwarding(f *forwarding) {
 	}
 }
 
+func (r *Router) hasSlotLeader(id slot.ID) bool {
+	shard, _ := r.shards.GetOwner(id)
+	return r.shards.HasLeader(shard)
+}
+
 // forwardWithRetries gives up once the slots of the outboxes take over.
 func (r *Router) forwardWithRetries(principal *shardclient.Principal, positions []outboxPosition) {
 	ctx, cancel := context.WithTimeout(r.callLifetime, keyspace.MessageRetentionMillis*time.Millisecond)
 	defer cancel()
+	defer time.AfterFunc(maxForwardingDelay, func() {
+		if r.hasSlotLeader(wire.ClusterChannelSlot) && !slices.ContainsFunc(positions, func(p outboxPosition) bool { return !r.hasSlotLeader(p.slot) }) {
+			r.slowForwardingCount.Add(1)
+			context.AfterFunc(ctx, func() { r.slowForwardingCount.Add(-1) })
+		}
+	}).Stop()
 	for {
 		err := r.forwardMessages(ctx, principal, positions)
 		if wire.ModeForward.IsUnsupportedError(err) {

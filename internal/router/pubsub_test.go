@@ -16,6 +16,7 @@ import (
 	"github.com/slotkv/slotkv/internal/redis/keyspace"
 	"github.com/slotkv/slotkv/internal/router"
 	"github.com/slotkv/slotkv/internal/shardclient"
+	"github.com/slotkv/slotkv/internal/shardclient/wire"
 	"github.com/slotkv/slotkv/internal/testutil/clustertest"
 	"github.com/slotkv/slotkv/internal/testutil/simulator"
 )
@@ -341,6 +342,60 @@ func TestPublicationFollowsTheMessageOfAScriptOnSlot0(t *testing.T) {
 		r.connectClient().sendCommands(append(commands, "GET {06S}k", "PUBLISH c second")...)
 		subscriber.requireReplies(formatMessage("c", "first"), formatMessage("c", "second"))
 	}
+}
+
+func TestBacklogOfMessagesRefusesOnlyScriptsThatPublish(t *testing.T) {
+	requireVirtualTime(t)
+	cluster := clustertest.Start(t, clustertest.Options{ShardCount: 2})
+	var channelAddresses []string
+	for _, node := range cluster.ListShardNodes(0) {
+		channelAddresses = append(channelAddresses, node.ClientAddress)
+	}
+	var isRefusing atomic.Bool
+	r := startTestRouter(t, cluster, router.Config{Shards: shardclient.Config{Dial: func(ctx context.Context, address string) (net.Conn, error) {
+		conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+		if slices.Contains(channelAddresses, address) {
+			conn = forwardDroppingConn{conn, &isRefusing}
+		}
+		return conn, err
+	}}})
+	publisher, subscriber := r.connectClient(), r.connectClient()
+	subscriber.callCommand("SUBSCRIBE c")
+	isRefusing.Store(true)
+	publisher.requireExchange(publishCounter, ":1")
+	time.Sleep(4 * time.Second)
+	r.connectClient().requireExchange(publishCounter, "-...")
+	publisher.requireExchange("EVAL return~redis.call('get','a') 1 a", "$1 1")
+	isRefusing.Store(false)
+	subscriber.requireReplies(formatMessage("c", "1"))
+	time.Sleep(time.Second)
+	publisher.requireExchange(publishCounter, ":2")
+}
+
+// forwardDroppingConn stands for an overloaded slot 0, which answers pings but no request of wire.ModeForward.
+type forwardDroppingConn struct {
+	net.Conn
+	isDropping *atomic.Bool
+}
+
+func (c forwardDroppingConn) Write(data []byte) (int, error) {
+	if !c.isDropping.Load() {
+		return c.Conn.Write(data)
+	}
+	for rest := data; len(rest) > 0; {
+		frame, frameBytes, err := wire.ParseFrame(rest)
+		if err != nil {
+			return 0, err
+		}
+		var request wire.Request
+		if frame.Type != wire.FrameRequest || request.Decode(frame.Body) != nil || request.Mode != wire.ModeForward {
+			if _, err = c.Conn.Write(rest[:frameBytes]); err != nil {
+				return 0, err
+			}
+		}
+		rest = rest[frameBytes:]
+	}
+	return len(data), nil
 }
 
 func TestCostlyPatternsHaveOneLimitForAllClients(t *testing.T) {

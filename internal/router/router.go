@@ -96,6 +96,8 @@ type Router struct {
 	messagePollers pollerTable
 	// forwardings may outlast their connections.
 	forwardings sync.WaitGroup
+	// slowForwardingCount of them have lasted for maxForwardingDelay without an outage.
+	slowForwardingCount atomic.Int32
 	// backlogForwarding admits one claim of outboxes, so that their messages are queued in order.
 	backlogForwarding *semaphore.Weighted
 	slowLog           statistics.SlowLog

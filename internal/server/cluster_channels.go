@@ -49,6 +49,8 @@ func runClusterPublish(c *command.Context) error {
 		return shardservice.ErrNeedsSlot
 	case target.slot == wire.ClusterChannelSlot && (!isScript || !hasOutbox):
 		subscriberCount, err = b.publishMessage(keyspace.Message{Kind: keyspace.ClusterMessage, Channel: c.Args[1], Payload: c.Args[2]})
+	case hasOutbox && b.routed.origin.HasOutboxBacklog():
+		return b.refusePublication(errOutboxBacklog)
 	case hasOutbox:
 		_, err = b.appendMessage(keyspace.Message{Kind: keyspace.OutboundMessage, Channel: c.Args[1], Payload: c.Args[2]})
 	default:

@@ -16,6 +16,8 @@ const publishRecoveryTimeout = 100 * time.Millisecond
 
 var errOutboxCongested = outcome.NewRefusal(outcome.Overloaded).WithDetailf("the slot's message log is full until slot 0 accepts the messages of its scripts")
 
+var errOutboxBacklog = outcome.NewRefusal(outcome.Overloaded).WithDetailf("slot 0 is behind with the messages of earlier scripts and transactions")
+
 // publishMessage addresses the readers of the slot's message log and the subscribers of the broker, and returns their number.
 func (b *batch) publishMessage(message keyspace.Message) (subscriberCount int, _ error) {
 	polledCount, err := b.appendMessage(message)

@@ -51,8 +51,8 @@ type Request struct {
 	Watches []wire.Watch
 	// ReportsReads asks for Result.Reads, which only the leader has.
 	ReportsReads bool
-	// ForwardsOutbox is as in wire.Request.
-	ForwardsOutbox bool
+	// ForwardsOutbox and HasOutboxBacklog are as in wire.Request.
+	ForwardsOutbox, HasOutboxBacklog bool
 	// EndsAtMove returns the call without a result or an error, and not executed, if its slot turns out to be on another shard.
 	EndsAtMove bool
 	// IsContinued is as in wire.Request.

@@ -98,6 +98,7 @@ func (s *shardClient) sendAttempt(call *Call, st *stream, now time.Time) {
 		call.describeWait(&request, now)
 	}
 	request.TopicKind, request.ReplayAfter, request.ForwardsOutbox = r.TopicKind, r.ReplayAfter, r.ForwardsOutbox
+	request.HasOutboxBacklog = r.HasOutboxBacklog
 	if r.Mode == wire.ModeMap {
 		request.MapVersion = s.client.routes.getVersion()
 	}

@@ -60,6 +60,8 @@ type Origin interface {
 	pubsub.Subscriber
 	// ForwardsOutbox returns wire.Request.ForwardsOutbox. If that is set, the outbox replaces Subscriber.
 	ForwardsOutbox() bool
+	// HasOutboxBacklog returns wire.Request.HasOutboxBacklog.
+	HasOutboxBacklog() bool
 	// GetInputBytes returns the client memory that the request's payload holds.
 	GetInputBytes() int
 	// CheckStart precedes each run of an operation, under its locks. Its error becomes that of the operation.

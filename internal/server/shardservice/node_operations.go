@@ -38,6 +38,7 @@ type nodeOrigin struct{}
 
 func (nodeOrigin) EnqueueMessage(*pubsub.Message) {}
 func (nodeOrigin) ForwardsOutbox() bool           { return true }
+func (nodeOrigin) HasOutboxBacklog() bool         { return false }
 func (nodeOrigin) GetInputBytes() int             { return 0 }
 func (nodeOrigin) CheckStart() error              { return nil }
 func (nodeOrigin) CheckReply(*resp.Writer) error  { return nil }

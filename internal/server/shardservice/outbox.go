@@ -149,3 +149,6 @@ func (s *Service) confirmOutboxes(positions []outboxPosition) {
 
 // ForwardsOutbox implements Origin.
 func (c *call) ForwardsOutbox() bool { return c.request.ForwardsOutbox }
+
+// HasOutboxBacklog implements Origin.
+func (c *call) HasOutboxBacklog() bool { return c.request.HasOutboxBacklog }

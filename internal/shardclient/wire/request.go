@@ -144,6 +144,8 @@ type Request struct {
 	ReportsReads bool
 	// ForwardsOutbox promises that the router handles the prefix of AppendOutboxPrefix in each result.
 	ForwardsOutbox bool
+	// HasOutboxBacklog refuses a command that would add an outbound message, because the router is behind with earlier ones.
+	HasOutboxBacklog bool
 	// IsContinued marks the rest of a pipeline that has already waited in a long queue. A node of 0.5.0 ignores it.
 	IsContinued bool
 	// ScriptCopies is ignored by a node of 0.5.0.
@@ -195,7 +197,7 @@ func (r *Request) AppendFrame(buffer []byte) []byte {
 		buffer = appendNested(buffer, 50, script.appendFields(scratch[:0]))
 	}
 	buffer = appendBool(buffer, 21, r.ReportsReads)
-	buffer = appendBool(buffer, 31, r.ForwardsOutbox)
+	buffer = appendBool(appendBool(buffer, 31, r.ForwardsOutbox), 51, r.HasOutboxBacklog)
 	buffer = appendBool(buffer, 22, r.IsContinued)
 	buffer = appendUint(buffer, 26, uint64(r.ID.Lane))
 	buffer = r.ReplayAfter.appendFields(appendUint(buffer, 27, uint64(r.TopicKind)))
@@ -258,6 +260,8 @@ func (r *Request) Decode(body []byte) error {
 			r.ReportsReads = fields.getBool()
 		case 31:
 			r.ForwardsOutbox = fields.getBool()
+		case 51:
+			r.HasOutboxBacklog = fields.getBool()
 		case 50:
 			fields.recordError(r.decodeScriptCopy(fields.getBytes()))
 		case 22:
