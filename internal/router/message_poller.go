@@ -20,6 +20,9 @@ import (
 const (
 	// messageRetryDelay follows a refusal. After a cutover or a failover there is none.
 	messageRetryDelay = 100 * time.Millisecond
+	// maxPushesPerPoll ends the delivery of a batch, whose rest the next poll returns again. Connections wait for the poller's mutex,
+	// and new subscriptions for the next poll.
+	maxPushesPerPoll = 16 << 10
 )
 
 var errMessagesLost = outcome.NewFailure("ERR the message log has dropped messages that the router had not read")
@@ -326,8 +329,13 @@ func (p *messagePoller) applyBatch(poll *wire.Poll, joining []*subscription, bat
 			return s.state == subscriptionActive && (position < batch.LogStart || position > batch.LogEnd)
 		})
 	}
+	pushCount := 0
 	for index := range batch.Messages {
-		p.deliverMessage(&batch.Messages[index])
+		if pushCount >= maxPushesPerPoll {
+			batch.Cursor = batch.Messages[index-1].Position
+			break
+		}
+		pushCount += p.deliverMessage(&batch.Messages[index])
 	}
 	p.baseVersion, p.cursor, p.logEnd = poll.Version, batch.Cursor, batch.LogEnd
 	p.recordRegistration(poll.Version)
@@ -337,12 +345,13 @@ func (p *messagePoller) applyBatch(poll *wire.Poll, joining []*subscription, bat
 	}
 }
 
-func (p *messagePoller) deliverMessage(message *wire.LogMessage) {
+func (p *messagePoller) deliverMessage(message *wire.LogMessage) (pushCount int) {
 	channel := string(message.Channel)
 	// A queued slice of the poll's reply would retain all its other messages, without a charge.
 	var payload []byte
 	var charge *messageCharge
 	deliverToAll := func(subscriptions map[*subscription]struct{}) {
+		pushCount += len(subscriptions)
 		for s := range subscriptions {
 			switch {
 			case s.state != subscriptionActive || message.Position <= s.position:
@@ -365,6 +374,7 @@ func (p *messagePoller) deliverMessage(message *wire.LogMessage) {
 		}
 	}
 	charge.dropReference()
+	return pushCount
 }
 
 func (p *messagePoller) endSubscriptions(topic wire.Topic, cause outcome.Error, isAffected func(*subscription) bool) {

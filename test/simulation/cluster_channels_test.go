@@ -76,6 +76,7 @@ func init() {
 		ownsKey:        func(storedKey string) bool { return strings.HasSuffix(storedKey, "}"+clusterChannelKey[2:]) },
 		requiredEvents: []string{announcementEvent},
 		thresholds: map[string]map[string]string{
+			"router":              {"maxPushesPerPoll": "2"},
 			"shard/messageindex":  {"maxMatchCount": "4"},
 			"server/shardservice": {"usualPageBytes": "200", "backlogPageBytes": "800", "maxReadMessageCount": "3", "maxMessageBatchBytes": "64"},
 		},
