@@ -1,6 +1,7 @@
 package control
 
 import (
+	"errors"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -14,6 +15,7 @@ import (
 	"github.com/slotkv/slotkv/internal/operator/admin"
 	"github.com/slotkv/slotkv/internal/operator/localcluster"
 	"github.com/slotkv/slotkv/internal/operator/process"
+	"github.com/slotkv/slotkv/internal/raft/replica"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/testutil/clustertest"
 )
@@ -68,6 +70,37 @@ func TestAllProcessesFollowTheReplacementOfEveryController(t *testing.T) {
 	waitForNoWarning(t, cluster)
 	cluster.Migrate("0-9", 1)
 	cluster.RunCLI("ok-to-stop", standbys[0].PeerAddress)
+}
+
+func TestSeedWithAnOutdatedListResumesTheNewController(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, clustertest.Options{SpareCount: 1})
+	waitForNoWarning(t, cluster)
+	seed, controllers := cluster.ListShardNodes(localcluster.NoShard)[0], cluster.ListControllers()
+	cluster.Stop(seed)
+	standby := startStandby(t, cluster, "")
+	cluster.RunCLI("controller", "replace", controllers[2].PeerAddress)
+	cluster.Kill(controllers[2])
+	waitForControllers(t, cluster, controllers[0], controllers[1], standby)
+	time.Sleep(2 * api.FollowerHeartbeatInterval)
+	cluster.Kill(controllers[0], controllers[1], standby)
+	for _, controller := range []*clustertest.Process{controllers[1], standby} {
+		require.NoError(t, replica.RemoveDurabilityMarkers(cluster.GetDataDirectory(controller)))
+	}
+	cluster.Start(controllers[1], standby, seed)
+	waitForOutput := func(expected string, args ...string) (output string) {
+		clustertest.WaitUntil(t, args[0]+" prints "+expected, func() error {
+			if output = clustertest.RunCommand(t, append(args, "--seed", seed.ClientAddress)...).Stdout; !strings.Contains(output, expected) {
+				return errors.New(output)
+			}
+			return nil
+		})
+		return output
+	}
+	require.NotContains(t, waitForOutput("controller "+standby.PeerAddress+" has no leader", "status"), controllers[2].PeerAddress)
+	waitForOutput("controller "+controllers[1].PeerAddress+" has no leader", "status")
+	require.Regexp(t, "resumed:.*"+standby.PeerAddress, waitForOutput("resumed:", "trust-disks", "--no-disk-was-restored"))
+	waitForStatus(t, cluster, "the controllers have a leader", func(status api.ClusterStatus) bool { return status.HasControllerLeader() })
 }
 
 func TestControllerReplacementChecksItsRequest(t *testing.T) {

@@ -45,6 +45,9 @@ func (m Member) DescribeHealth(ctx context.Context, request api.HealthRequest) (
 	health.Detail, health.LacksProof = status.Detail, status.LacksProof
 	health.DataFault, health.ClusterVersion, health.Degradation = status.DescribeDataFault(), status.ClusterVersion, status.Degradation
 	health.CanVote = status.CanVote()
+	for _, member := range status.Members {
+		health.Members = append(health.Members, member.Address)
+	}
 	if status.Role == replica.RoleLeader {
 		health.VoterSets = status.ListVoterSets()
 		for _, member := range status.Members {

@@ -1,12 +1,15 @@
 package controllerclient
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/concurrent"
+	"github.com/slotkv/slotkv/internal/controller/addresslist"
 	"github.com/slotkv/slotkv/internal/controller/health"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 )
@@ -17,9 +20,9 @@ const (
 	maxConcurrentCalls = 128
 )
 
-// listProcesses returns the peer addresses of the controllers and of the nodes in the map.
-func (a *agent) listProcesses() []string {
-	addresses := slices.Clone(a.config.Controllers.GetAddresses())
+// listProcesses returns controllers and the peer addresses of the nodes in the map.
+func (a *agent) listProcesses(controllers []string) []string {
+	addresses := slices.Clone(controllers)
 	for _, node := range a.config.View.Export().Nodes {
 		addresses = append(addresses, node.PeerAddress)
 	}
@@ -33,13 +36,41 @@ func (a *agent) askProcesses(ctx context.Context, addresses []string) health.Ans
 	})
 }
 
+// discoverControllers follows the memberships that the controllers report, because this node's list changes only with a
+// leader. answers has those of the listed controllers, and gains the others. It returns the newest membership, and every address found.
+func (a *agent) discoverControllers(ctx context.Context, listed []string, answers health.Answers) (members, found []string) {
+	members, found = listed, listed
+	var newest *api.MemberHealth
+	for asked := listed; len(asked) > 0; {
+		var reported []string
+		for _, address := range asked {
+			if answer := answers[address]; answer != nil && len(answer.Members) > 0 {
+				reported = addresslist.Merge(reported, answer.Members)
+				if newest == nil || cmp.Or(cmp.Compare(answer.Term, newest.Term), cmp.Compare(answer.CommitIndex, newest.CommitIndex)) > 0 {
+					newest = answer
+				}
+			}
+		}
+		asked = slices.DeleteFunc(reported, func(address string) bool { return slices.Contains(found, address) })
+		maps.Copy(answers, a.askProcesses(ctx, asked))
+		found = addresslist.Merge(found, asked)
+	}
+	// A group that is forming or rejoining can report a part of its members.
+	if newest != nil && len(newest.Members) >= len(listed) && !addresslist.AreEqual(newest.Members, listed) {
+		members = newest.Members
+	}
+	return members, found
+}
+
 // getDirectStatus asks every process about itself, and takes the layout from this node's map.
 func (a *agent) getDirectStatus(ctx context.Context, _ api.Empty) (api.ClusterStatus, error) {
 	view := a.config.View
 	if view.GetVersion() == 0 {
 		return api.ClusterStatus{}, fmt.Errorf("node %s has no cluster map yet", a.config.Endpoint.GetAddress())
 	}
-	answers := a.askProcesses(ctx, a.listProcesses())
+	listed := a.config.Controllers.GetAddresses()
+	answers := a.askProcesses(ctx, a.listProcesses(listed))
+	controllers, _ := a.discoverControllers(ctx, listed, answers)
 	status := api.ClusterStatus{ClusterID: a.clusterID, MapVersion: view.GetVersion(), IsFormed: true, IsReady: true, IsDirect: true, Spares: []api.NodeStatus{}}
 	var memberWarnings []string
 	unprovenCount := 0
@@ -61,7 +92,7 @@ func (a *agent) getDirectStatus(ctx context.Context, _ api.Empty) (api.ClusterSt
 			unprovenCount++
 		}
 	}
-	for _, address := range a.config.Controllers.GetAddresses() {
+	for _, address := range controllers {
 		controller := api.ControllerStatus{Address: address, IsVoter: true, IsDown: true}
 		if answer := answers[address]; answer != nil {
 			controller.IsDown, controller.IsLeader, controller.Version = false, answer.IsLeader(), answer.Process.Version
@@ -114,7 +145,9 @@ func (a *agent) describeShard(id api.ShardID, answers health.Answers) api.ShardS
 
 // trustDisks relays an operator's word to every process, because the CLI reaches only client ports.
 func (a *agent) trustDisks(ctx context.Context, request api.TrustRequest) (api.TrustedDisks, error) {
-	addresses, result := a.listProcesses(), api.TrustedDisks{Trusted: []string{}, Unreachable: []string{}, WaitReasons: map[string]string{}}
+	listed := a.config.Controllers.GetAddresses()
+	_, controllers := a.discoverControllers(ctx, listed, a.askProcesses(ctx, listed))
+	addresses, result := a.listProcesses(controllers), api.TrustedDisks{Trusted: []string{}, Unreachable: []string{}, WaitReasons: map[string]string{}}
 	answers := concurrent.Collect(addresses, maxConcurrentCalls, func(address string) (bool, error) {
 		ctx, cancel := context.WithTimeout(ctx, trustTimeout)
 		defer cancel()

@@ -61,6 +61,8 @@ type MemberHealth struct {
 	Degradation string `json:"degradation,omitempty"`
 	// DataFault says why the replica could not serve all data.
 	DataFault string `json:"data_fault,omitempty"`
+	// Members are the peer addresses of the group, as this member knows it. Releases before 0.6.0 omit them.
+	Members []string `json:"members,omitempty"`
 	// Voters, InactiveMembers and ActiveLearners are peer addresses, and are set only by a leader.
 	Voters          []string `json:"voters,omitempty"`
 	InactiveMembers []string `json:"inactive_members,omitempty"`
