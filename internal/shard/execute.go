@@ -272,13 +272,14 @@ func (s *Shard) tryExecute(c *command.Context, r *Request) Result {
 	}
 	x := beginExecution(c, leader)
 	defer x.end()
-	sampleStart, replyStart, diskWait := startSample(), c.Reply.Len(), r.Waits.Disk
+	sample, replyStart, diskWait := s.load.observeOperation(c, r.Slot), c.Reply.Len(), r.Waits.Disk
+	defer stopObserving(c)
 	result := x.runOnSlot(c, r)
 	if result.Status == Overloaded {
 		s.RecordRefusal(r.Slot)
 	}
 	if result.Status == Executed {
-		s.load.recordOperation(r, requestWork{x.cpuShare.reportCount, c.Reply.Len() - replyStart, r.Waits.Disk > diskWait}, sampleStart)
+		s.load.recordOperation(r, requestWork{x.cpuShare.reportCount, c.Reply.Len() - replyStart, r.Waits.Disk > diskWait}, sample)
 		if future := result.CommitFuture; x.isLongTransaction && future.hasEffects && !future.IsResolved() {
 			leader.registerLongCommit(r, future)
 		}

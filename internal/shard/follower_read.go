@@ -129,7 +129,8 @@ func (f *followerRead) runOnce(c *command.Context) Result {
 	if f.usesLeaderTime {
 		f.txn.RequireUnchangedSince(round.Index)
 	}
-	mark, replyStart, sampleStart := c.Reply.GetMark(), c.Reply.Len(), startSample()
+	mark, replyStart, sample := c.Reply.GetMark(), c.Reply.Len(), s.load.observeOperation(c, r.Slot)
+	defer stopObserving(c)
 	err := f.txn.Run(func() error {
 		// A spilled transaction is committed before its parts apply.
 		if state := keyspace.ReadSlotState(c.Txn); state.HasUnappliedSpill || state.IsFenced {
@@ -151,7 +152,7 @@ func (f *followerRead) runOnce(c *command.Context) Result {
 	case f.txn.IsAborted():
 		status = statusRestart
 	default:
-		s.load.recordOperation(r, requestWork{f.cpuShare.reportCount, c.Reply.Len() - replyStart, f.txn.GetDiskWait() > 0}, sampleStart)
+		s.load.recordOperation(r, requestWork{f.cpuShare.reportCount, c.Reply.Len() - replyStart, f.txn.GetDiskWait() > 0}, sample)
 		return Result{Err: err}
 	}
 	c.Reply.Truncate(mark)

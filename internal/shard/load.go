@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 )
 
@@ -30,6 +31,8 @@ const (
 	diskReadCost    = 45_000
 	writtenByteCost = 64
 	replyByteCost   = 2
+	// streamedElementCost is one of the 1,024 steps of a progress report, as for an element of a buffered reply.
+	streamedElementCost = progressCost / 1024
 )
 
 type slotCounters struct{ operationCount, writeBytes, cpuNanos, additionalCost atomic.Uint64 }
@@ -48,6 +51,11 @@ func (w requestWork) computeCost() uint64 {
 	return uint64(cost)
 }
 
+// RecordStreamedPart implements command.StreamObserver.
+func (c *slotCounters) RecordStreamedPart(byteCount, elementCount int) {
+	c.additionalCost.Add(requestWork{replyBytes: byteCount}.computeCost() + uint64(elementCount)*streamedElementCost)
+}
+
 // sumVariableCost omits the operationCost of each operation.
 func (c *slotCounters) sumVariableCost() uint64 {
 	return c.additionalCost.Load() + c.writeBytes.Load()*writtenByteCost
@@ -64,23 +72,48 @@ type loadTracker struct {
 	keyCounts map[string]uint64
 }
 
-// startSample returns the current time for one operation in samplePeriod, and otherwise zero.
-func startSample() time.Time {
-	if rand.Uint32()%samplePeriod != 0 {
-		return time.Time{}
-	}
-	return time.Now()
+// operationSample describes one operation in samplePeriod.
+type operationSample struct {
+	startedAt time.Time
+	// key is the first key of a command other than ONCE, cut after maxHotKeyLength+1 bytes.
+	key string
 }
 
-func (t *loadTracker) recordOperation(r *Request, work requestWork, sampleStart time.Time) {
-	t.slots[r.Slot].operationCount.Add(1)
-	t.slots[r.Slot].additionalCost.Add(work.computeCost())
-	if sampleStart.IsZero() {
+func (s *operationSample) recordCommand(cmd *command.Command, args [][]byte) {
+	if s.key != "" || cmd.IsOnce() {
 		return
 	}
-	t.slots[r.Slot].cpuNanos.Add(uint64(min(time.Since(sampleStart), maxSampleDuration)) * samplePeriod)
-	if len(r.Key) > 0 && len(r.Key) <= maxHotKeyLength {
-		t.countKey(string(r.Key))
+	if keys := cmd.AppendKeys(nil, args); len(keys) > 0 {
+		s.key = string(keys[0][:min(len(keys[0]), maxHotKeyLength+1)])
+	}
+}
+
+// observeOperation attaches the tracker to c until stopObserving. It returns nil unless the operation is sampled.
+func (t *loadTracker) observeOperation(c *command.Context, id slot.ID) *operationSample {
+	c.StreamObserver = &t.slots[id]
+	if rand.Uint32()%samplePeriod != 0 {
+		return nil
+	}
+	sample := &operationSample{startedAt: time.Now()}
+	c.OnRun = sample.recordCommand
+	return sample
+}
+
+// stopObserving keeps an idle connection from retaining the shard.
+func stopObserving(c *command.Context) { c.StreamObserver, c.OnRun = nil, nil }
+
+func (t *loadTracker) recordOperation(r *Request, work requestWork, sample *operationSample) {
+	t.slots[r.Slot].operationCount.Add(1)
+	t.slots[r.Slot].additionalCost.Add(work.computeCost())
+	if sample == nil {
+		return
+	}
+	t.slots[r.Slot].cpuNanos.Add(uint64(min(time.Since(sample.startedAt), maxSampleDuration)) * samplePeriod)
+	if sample.key == "" && len(r.Key) <= maxHotKeyLength {
+		sample.key = string(r.Key)
+	}
+	if sample.key != "" && len(sample.key) <= maxHotKeyLength {
+		t.countKey(sample.key)
 	}
 }
 

@@ -88,6 +88,10 @@ type Context struct {
 	Publisher Publisher
 	// OnRead, if set, follows each read-only command that succeeds, also inside a script.
 	OnRead func(command *Command, args [][]byte)
+	// OnRun, if set, precedes each command, also one that ONCE wraps.
+	OnRun func(command *Command, args [][]byte)
+	// StreamObserver, if set, is retained by the streams of the reply.
+	StreamObserver StreamObserver
 	// ScriptTimeLimit replaces the default unless it is 0.
 	ScriptTimeLimit time.Duration
 	// Clock is the source of NowMillis. It is nil outside a shard.
@@ -131,6 +135,9 @@ func (c *Context) Run(command *Command, args [][]byte) error {
 	outerArgs, outerScratchBytes := c.Args, c.Meter.GetScratchBytes()
 	if !c.Meter.ChargeScratch(argumentOverheadBytes * len(args)) {
 		return membudget.ErrExhausted
+	}
+	if c.OnRun != nil {
+		c.OnRun(command, args)
 	}
 	c.Args = args
 	err := c.callHandler(command, args)

@@ -15,11 +15,17 @@ const (
 	retainedKeyCopyCount = 2
 )
 
+// StreamObserver accounts for the parts of a reply that are produced after its command has ended. It is safe for concurrent use.
+type StreamObserver interface {
+	RecordStreamedPart(byteCount, elementCount int)
+}
+
 // elementStream is the resp.Stream of an ElementWriter. A part holds at least one whole element, and the
 // reply can no longer be refused. So a part that does not fit client memory waits for its client in a file.
 type elementStream struct {
 	view      *storage.View
 	writeNext ElementWriter
+	observer  StreamObserver
 	// memory accounts for the last part. Without a Budget it admits everything.
 	memory     membudget.Reservation
 	spool      *storage.SpoolFile
@@ -28,7 +34,7 @@ type elementStream struct {
 }
 
 func (c *Context) newElementStream(view *storage.View, writeNext ElementWriter) *elementStream {
-	stream := &elementStream{view: view, writeNext: writeNext}
+	stream := &elementStream{view: view, writeNext: writeNext, observer: c.StreamObserver}
 	if c.Meter != nil {
 		stream.memory.Budget = c.Meter.Budget
 	}
@@ -53,10 +59,18 @@ func (s *elementStream) WriteNext(w *resp.Writer) (done bool) {
 }
 
 func (s *elementStream) writeNextPart(w *resp.Writer) {
+	partStart, elementCount := w.Len(), 0
+	writeAndCount := func(reader storage.Reader, w *resp.Writer) bool {
+		elementCount++
+		return s.writeNext(reader, w)
+	}
 	err := s.panicGuard.run("streamed reply", nil, nil, func() error {
-		s.isDone = writePart(s.writeNext, s.view, w, replyPartBytes)
+		s.isDone = writePart(writeAndCount, s.view, w, replyPartBytes)
 		return nil
 	})
+	if s.observer != nil {
+		s.observer.RecordStreamedPart(w.Len()-partStart, elementCount)
+	}
 	if err != nil {
 		s.isDone = true
 		w.FailStream(err)

@@ -63,6 +63,9 @@ func (c *Context) readTokenPayload(token *keyspace.Record) ([]byte, error) {
 	return payload, nil
 }
 
+// IsOnce reports whether c is ONCE, whose first key is its token.
+func (c *Command) IsOnce() bool { return c == onceCommand }
+
 // UnwrapOnce returns the command that a valid ONCE wraps, whose arguments are a suffix of args. It returns any other command as it is.
 func (c *Command) UnwrapOnce(args [][]byte) (*Command, [][]byte) {
 	if c == onceCommand {
