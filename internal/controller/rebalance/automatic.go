@@ -123,7 +123,7 @@ func (t *Trigger) detectEvent(o Observation) bool {
 
 // hasEventLasted does not wait in an overload, whose shard has already outwaited a burst.
 func (t *Trigger) hasEventLasted(o Observation) bool {
-	return o.isHotShardOverloaded() || t.hotShards.measureLongestEvent(o.Now) >= eventDelay
+	return o.isHotShardOverloaded() || t.hotShards.hasLastingEvent(o.Now)
 }
 
 // measureAge returns the distance to at, which a leader with a fast clock may have recorded in the future.

@@ -110,9 +110,11 @@ func TestOnlyALoadThatLastsOnOneShardIsAnEvent(t *testing.T) {
 		isBusy   func(shard, second int) bool
 		expected Action
 	}{
-		"one burst of 4 s":          {func(shard, second int) bool { return shard == 0 && second < 4 }, ActionNone},
-		"bursts of 4 s in rotation": {func(shard, second int) bool { return second/4%3 == shard }, ActionNone},
-		"a lasting load":            {func(shard, _ int) bool { return shard == 0 }, ActionPlanEvent},
+		"one burst of 4 s":            {func(shard, second int) bool { return shard == 0 && second < 4 }, ActionNone},
+		"bursts of 4 s in rotation":   {func(shard, second int) bool { return second/4%3 == shard }, ActionNone},
+		"a load with a period of 3 s": {func(shard, second int) bool { return shard == 0 && second%3 == 0 }, ActionPlanEvent},
+		"a load with a period of 4 s": {func(shard, second int) bool { return shard == 0 && second%4 == 0 }, ActionPlanEvent},
+		"a lasting load":              {func(shard, _ int) bool { return shard == 0 }, ActionPlanEvent},
 	} {
 		var trigger Trigger
 		o, action := newObservation(nil), ActionNone
@@ -129,6 +131,19 @@ func TestOnlyALoadThatLastsOnOneShardIsAnEvent(t *testing.T) {
 		}
 		require.Equal(t, test.expected, action, name)
 	}
+}
+
+func TestTicksOnTopOfAMildImbalanceStartAPlan(t *testing.T) {
+	var trigger Trigger
+	o, action := newObservation(nil), ActionNone
+	for second := 0; second <= int(unsteadyEventDelay.Seconds()) && action == ActionNone; second++ {
+		o.Now, o.Loads = o.Now.Add(time.Second), newLoads(2000, 2000, 9000)
+		if second%8 >= 5 {
+			o.Loads[2] = 2600
+		}
+		action = trigger.Decide(o)
+	}
+	require.Equal(t, ActionPlanEvent, action)
 }
 
 func TestRepeatedEventsBackOff(t *testing.T) {
