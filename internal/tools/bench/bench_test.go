@@ -80,6 +80,18 @@ func TestCorrectServerPassesEveryWorkload(t *testing.T) {
 	}
 }
 
+func TestPurchasesWatchTheirKeysAndReportWhenAbandoned(t *testing.T) {
+	for suffix, isAbandoned := range map[string]bool{":inventory": false, ":receipts": false, ":unwatched": true} {
+		server := startFakeServer(t)
+		server.update(func() { server.requiredWatchSuffix = suffix })
+		config := newConfig(server, "players", nil)
+		config.ConnectionCount, config.PipelineDepth = 1, 1
+		var text strings.Builder
+		runBench(t, server, config).WriteText(&text)
+		require.Equal(t, isAbandoned, strings.Contains(text.String(), "abandoned:"), suffix)
+	}
+}
+
 func replyWith(reply string) behavior {
 	return func(*fakeServer, []string) []byte { return []byte(reply) }
 }

@@ -28,6 +28,8 @@ type fakeServer struct {
 	behavior     behavior
 	ignoresWatch bool
 	refusesPing  bool
+	// requiredWatchSuffix makes EXEC return null unless a key with that suffix is watched.
+	requiredWatchSuffix string
 	// isInExec is set while the commands of a transaction run.
 	isInExec bool
 }
@@ -59,6 +61,7 @@ func (s *fakeServer) update(change func()) {
 
 // transaction is the MULTI and WATCH state of a connection. A watched wallet only decreases, so its value serves as its version.
 type transaction struct {
+	lacksRequiredWatch       bool
 	isOpen                   bool
 	queue                    [][]string
 	watchedKey, watchedValue string
@@ -101,12 +104,13 @@ func (s *fakeServer) answerCommand(state *transaction, args []string) []byte {
 		*state = transaction{}
 	case "WATCH":
 		state.watchedKey, state.watchedValue = args[1], string(s.execute("GET", args[1]))
+		state.lacksRequiredWatch = !slices.ContainsFunc(args[1:], func(key string) bool { return strings.HasSuffix(key, s.requiredWatchSuffix) })
 	case "MULTI":
 		state.isOpen = true
 	case "EXEC":
 		s.isInExec = true
 		defer func() { *state, s.isInExec = transaction{}, false }()
-		if state.watchedKey != "" && !s.ignoresWatch && state.watchedValue != string(s.execute("GET", state.watchedKey)) {
+		if state.lacksRequiredWatch || state.watchedKey != "" && !s.ignoresWatch && state.watchedValue != string(s.execute("GET", state.watchedKey)) {
 			return []byte("*-1\r\n")
 		}
 		reply := fmt.Appendf(nil, "*%d\r\n", len(state.queue))

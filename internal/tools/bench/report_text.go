@@ -59,6 +59,9 @@ func (r *Report) WriteText(w io.Writer) {
 	if r.ThrottledCount > 0 {
 		fmt.Fprintf(w, "throttled:\t%d operations refused and dropped, the slowest after %.1f ms\n", r.ThrottledCount, r.MaxThrottledMillis)
 	}
+	if r.ConflictCount > 0 {
+		fmt.Fprintf(w, "abandoned:\t%d transactions, whose EXEC returned null in every attempt\n", r.ConflictCount)
+	}
 	if len(r.Retries) > 0 {
 		fmt.Fprintf(w, "retries:\t%s; at most %d redirects for one operation\n", FormatCounts(r.Retries), r.MaxRedirectCount)
 	}

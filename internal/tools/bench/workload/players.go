@@ -189,7 +189,10 @@ func (p *players) encodeWatchPurchase(e *Encoder, o *Operation) {
 	if !o.isWatching {
 		// An earlier transaction on this connection may have been redirected after its WATCH.
 		e.beginCommand("UNWATCH", 0)
-		e.beginKeyCommand("WATCH", p.records, o.record, walletSuffix, 0)
+		// Any written key may require a watch.
+		e.beginKeyCommand("WATCH", p.records, o.record, walletSuffix, 2)
+		e.writeKey(p.records, o.record, inventorySuffix)
+		e.writeKey(p.records, o.record, receiptsSuffix)
 		p.encodeGetWallet(e, o)
 		return
 	}
