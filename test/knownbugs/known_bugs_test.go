@@ -95,8 +95,10 @@ func buildBinaries(t *testing.T) string {
 	return binaryDirectory
 }
 
+const release040Commit = "e1a1a4f6"
+
 func TestKnownBugsFailAsExpected(t *testing.T) {
-	t.Setenv("SLOTKV_0_4_BINARY", clustertest.BuildRelease(t, "e1a1a4f6"))
+	t.Setenv("SLOTKV_0_4_BINARY", clustertest.BuildRelease(t, release040Commit))
 	requireFailures(t, slices.Concat(bugsSinceRelease050, knownBugs, libraryFaults))
 }
 

@@ -9,18 +9,13 @@ var bugsSinceRelease050 = []knownBug{
 	{script: "unconfirmed_leader_expires_keys_early"},
 	{script: "command_passes_pop_on_several_slots"},
 	{script: "push_passes_waits_of_another_router"},
-	{script: "load_omits_streamed_replies"},
-	{script: "periodic_load_starts_no_plan"},
 
 	// Outages.
 	{script: "router_refuses_slow_pipeline"},
-	{script: "topology_machine_cannot_return_to_0_4"},
 	{script: "overload_collapses_starved_shards", dependsOnTiming: true},
 
 	// Other broken promises.
 	{script: "transaction_refuses_unlisted_commands"},
 	{script: "router_limits_watched_keys"},
-	{script: "bench_hides_abandoned_transactions"},
-	{script: "top_omits_key_under_once"},
 	{script: "overload_causes_handovers", dependsOnTiming: true},
 }

@@ -1,6 +1,7 @@
 package localcluster
 
 import (
+	"encoding/json"
 	"os"
 	"path/filepath"
 	"strings"
@@ -27,4 +28,29 @@ func TestRouterDoesNotInheritTheOperatorsPassword(t *testing.T) {
 		return strings.HasSuffix(string(log), "\n")
 	}, time.Minute, 10*time.Millisecond)
 	require.Equal(t, "password=.\n", string(log))
+}
+
+func TestStoredProcessesOmitRouters(t *testing.T) {
+	cluster, err := CreateTemporary(t.TempDir(), Layout{ShardCount: 1, RouterCount: 2})
+	require.NoError(t, err)
+	defer func() { require.NoError(t, cluster.Destroy()) }()
+	requireManifest := func() {
+		manifest, err := readManifest(cluster.Directory)
+		require.NoError(t, err)
+		require.Equal(t, cluster.Manifest, manifest)
+	}
+	requireManifest()
+
+	path := filepath.Join(cluster.Directory, manifestFileName)
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	var earlierView Manifest
+	require.NoError(t, json.Unmarshal(content, &earlierView))
+	require.Empty(t, earlierView.ListRouters(), "release 0.4.0 compares these processes with its topology")
+	require.Empty(t, earlierView.RouterSeeds)
+
+	release050Content, err := json.Marshal(cluster.Manifest)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(path, release050Content, 0o600))
+	requireManifest()
 }

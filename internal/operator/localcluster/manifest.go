@@ -189,24 +189,39 @@ func (m *Manifest) buildArgs(p *Process, dataDirectory string) []string {
 
 func nameProcess(kind Kind, port int) string { return fmt.Sprintf("%s-%d", kind, port) }
 
+// storedManifest keeps the routers out of Manifest, because release 0.4.0 refuses a directory that lists any.
+// Release 0.5.0 stored them in Manifest, and adds its default routers to one without seeds.
+type storedManifest struct {
+	Manifest
+	Routers struct {
+		Seeds     []string   `json:"seeds,omitempty"`
+		Processes []*Process `json:"processes,omitempty"`
+	} `json:"routers"`
+}
+
 func readManifest(directory string) (*Manifest, error) {
 	path := filepath.Join(directory, manifestFileName)
 	content, err := fsutil.ReadTextFile(path)
 	if err != nil {
 		return nil, fmt.Errorf("directory %s holds no cluster: %w", directory, err)
 	}
-	var manifest Manifest
+	var manifest storedManifest
 	if err := json.Unmarshal(content, &manifest); err != nil {
 		return nil, fmt.Errorf("parse %s: %w", path, err)
 	}
 	if manifest.Version != manifestVersion {
 		return nil, fmt.Errorf("%s has version %d, expected %d", path, manifest.Version, manifestVersion)
 	}
-	return &manifest, nil
+	manifest.Processes = append(manifest.Processes, manifest.Routers.Processes...)
+	manifest.RouterSeeds = append(manifest.RouterSeeds, manifest.Routers.Seeds...)
+	return &manifest.Manifest, nil
 }
 
 func writeManifest(directory string, manifest *Manifest) error {
-	content, err := json.MarshalIndent(manifest, "", "  ")
+	stored := storedManifest{Manifest: *manifest}
+	stored.Routers.Seeds, stored.Routers.Processes = manifest.RouterSeeds, manifest.ListRouters()
+	stored.RouterSeeds, stored.Processes = nil, ExcludeProcesses(manifest.Processes, stored.Routers.Processes...)
+	content, err := json.MarshalIndent(stored, "", "  ")
 	if err != nil {
 		return err
 	}
