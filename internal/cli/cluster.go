@@ -139,7 +139,7 @@ func runClusterUp(cmd *cobra.Command, options clusterUpOptions) error {
 	for slices.ContainsFunc(cluster.Processes, cluster.IsRunning) {
 		select {
 		case <-cmd.Context().Done():
-			return cluster.Stop(cluster.Processes...)
+			return cluster.StopAll()
 		case <-time.After(exitPollInterval):
 		}
 	}
@@ -282,7 +282,7 @@ func newClusterDownCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "down --dir DIR", Short: "Stop every process and keep the data"}
 	return bindDirectoryAction(cmd, func(_ context.Context, cluster *localcluster.Cluster) (string, error) {
 		running := cluster.ListRunning()
-		return fmt.Sprintf("stopped %d processes", len(running)), cluster.Stop(running...)
+		return fmt.Sprintf("stopped %d processes", len(running)), cluster.StopAll()
 	})
 }
 

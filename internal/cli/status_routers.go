@@ -24,6 +24,9 @@ func writeRouters(w io.Writer, routers []api.RouterReport) {
 		}
 		fmt.Fprintf(w, "\t%s (%s, %s)%s\n", name, router.Version, formatRouterLoad(router), router.FormatReporter())
 	}
+	if len(routers) > maxListedRouters {
+		fmt.Fprintf(w, "\tand %d more, which --json lists\n", len(routers)-maxListedRouters)
+	}
 }
 
 func formatRouterLoad(r api.RouterReport) string {

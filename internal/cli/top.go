@@ -22,7 +22,7 @@ func newTopCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if err := printReport(cmd, report, func(w io.Writer) { writeLoad(w, report) }); err != nil {
+		if err := printReport(cmd, report, func(w io.Writer) { writeLoad(w, report, int(*limit)) }); err != nil {
 			return err
 		}
 		if len(report.UnreachableShards) > 0 {
@@ -32,7 +32,7 @@ func newTopCommand() *cobra.Command {
 	})
 }
 
-func writeLoad(w io.Writer, report api.LoadReport) {
+func writeLoad(w io.Writer, report api.LoadReport, limit int) {
 	fmt.Fprintln(w, "SLOT\tSHARD\tOPS/S\tWRITTEN/S\tCPU\tSTORED\tLOAD")
 	for _, load := range report.Slots {
 		fmt.Fprintf(w, "%d\t%d\t%.0f\t%s\t%.1f%%\t%s\t%.0f\n", load.Slot, load.Shard, load.OperationsPerSecond,
@@ -43,5 +43,8 @@ func writeLoad(w io.Writer, report api.LoadReport) {
 	}
 	for _, load := range report.Keys {
 		fmt.Fprintf(w, "%d\t%d\t%.0f\t%.80q\n", load.Slot, load.Shard, load.OperationsPerSecond, load.Key)
+	}
+	if limit > 0 && max(len(report.Slots), len(report.Keys)) >= limit {
+		fmt.Fprintf(w, "\neach list ends after %d rows; --limit 0 shows all\n", limit)
 	}
 }

@@ -92,8 +92,12 @@ func (d *catalogDistributor) addCatalogWarning(w *warningList, state *clustersta
 		}
 	}
 	if ids := slices.Sorted(maps.Keys(failures)); len(ids) > 0 {
-		w.addVarying("catalog", "shards %v have not confirmed the patterns of --require-watch, and may not enforce them; shard %d: %v",
-			ids, ids[0], failures[ids[0]])
+		settings := "the cluster's settings"
+		if len(catalog.RequiredWatches.DecodeValue(state.Catalog)) > 0 {
+			settings = "the patterns of --require-watch"
+		}
+		w.addVarying("catalog", "shards %v have not confirmed %s, and may not enforce them; shard %d: %v",
+			ids, settings, ids[0], failures[ids[0]])
 	}
 }
 

@@ -26,12 +26,14 @@ type heartbeatTable struct {
 	clock  liveness.Clock
 	// sessionTimes has the reading of clock at the last heartbeat that each node has sent on its own session with this controller.
 	sessionTimes map[string]time.Duration
+	// quorumTimes has the reading of clock at the last heartbeat that has shown a quorum of each shard.
+	quorumTimes map[api.ShardID]time.Duration
 }
 
 func newHeartbeatTable(now time.Time) *heartbeatTable {
 	return &heartbeatTable{
 		latest: map[string]receivedHeartbeat{}, runs: map[string]runHistory{}, clock: liveness.NewClock(now),
-		sessionTimes: map[string]time.Duration{},
+		sessionTimes: map[string]time.Duration{}, quorumTimes: map[api.ShardID]time.Duration{},
 	}
 }
 
@@ -49,7 +51,35 @@ func (t *heartbeatTable) record(heartbeat api.Heartbeat, now time.Time) (isCurre
 		received.flaps = latest.flaps
 	}
 	t.latest[heartbeat.PeerAddress] = received
+	if showsQuorum(heartbeat) {
+		t.quorumTimes[heartbeat.Replica.Shard] = received.clockTime
+	}
 	return true
+}
+
+// showsQuorum reports whether the sender follows a leader, or leads with a majority of active voters.
+func showsQuorum(heartbeat api.Heartbeat) bool {
+	report := heartbeat.Replica
+	if report == nil || report.Leadership == nil {
+		return report != nil && report.Leader != "" && report.Leader != heartbeat.PeerAddress
+	}
+	activeCount := 0
+	for _, voter := range report.Leadership.Voters {
+		if !slices.Contains(report.Leadership.InactiveMembers, voter) {
+			activeCount++
+		}
+	}
+	return 2*activeCount > len(report.Leadership.Voters)
+}
+
+// measureTimeWithoutQuorum returns how long this leader has listened since showsQuorum last held for a shard, or 0 if it never has.
+func (t *heartbeatTable) measureTimeWithoutQuorum(id api.ShardID, now time.Time) time.Duration {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if shownAt, isKnown := t.quorumTimes[id]; isKnown {
+		return t.clock.ReadTime(now) - shownAt
+	}
+	return 0
 }
 
 func (t *heartbeatTable) recordSessionUse(peerAddress string, now time.Time) {

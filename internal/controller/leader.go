@@ -6,7 +6,6 @@ import (
 
 	"github.com/slotkv/slotkv/internal/controller/clusterstate"
 	"github.com/slotkv/slotkv/internal/controller/health"
-	"github.com/slotkv/slotkv/internal/controller/outage"
 	"github.com/slotkv/slotkv/internal/raft/replica"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 )
@@ -55,7 +54,7 @@ func newLeader(c *controller, leaderTerm *replica.LeaderTerm) *leader {
 	l.machines = &machineOperator{term: t, mover: mover, group: l.group}
 	c.machine.read(func(state *clusterstate.State) {
 		l.outages.inheritState(state, l.startedAt)
-		l.failures.availability = outage.NewAvailability(state.Events)
+		l.failures.availability = inheritAvailability(state)
 	})
 	l.periodicTasks = []periodicTask{
 		{name: "announce the leadership", interval: failureCheckInterval, run: l.group.announceLeadership},

@@ -80,6 +80,22 @@ func (d *failureDetector) addOutageWarnings(w *warningList, now time.Time) (isEx
 	return func(node api.NodeStatus) bool { return tracker.Explains(newOutageNode(node.NodeIdentity, node.IsDown)) }
 }
 
+// inheritAvailability continues the periods of earlier leaders, also of a shard whose majority has stopped just before the last of them.
+func inheritAvailability(state *clusterstate.State) outage.Availability {
+	availability := outage.NewAvailability(state.Events)
+	for _, event := range slices.Backward(state.Events) {
+		if event.Kind != api.EventProcess || len(event.Shards) != 1 || state.Shards[event.Shards[0]] == nil {
+			continue
+		}
+		shard := state.Shards[event.Shards[0]]
+		running := slices.DeleteFunc(slices.Clone(shard.ListPeers()), func(address string) bool { return state.Nodes[address].IsDown })
+		if shard.Leader != "" && len(running) <= api.ReplicaCount/2 {
+			availability.BeginPeriod(shard.ID, event.Time)
+		}
+	}
+	return availability
+}
+
 func (d *failureDetector) recordAvailability(state *clusterstate.State, now time.Time) []api.Event {
 	getTerm := func(id api.ShardID) uint64 {
 		if shard := state.Shards[id]; shard != nil {
@@ -103,7 +119,7 @@ func (d *failureDetector) listUnavailableShards(state *clusterstate.State, now t
 		isAwaited := receivedAt.IsZero() && d.heartbeats.measureSilence(shard.Leader, now) <= nodeTimeout && !d.availability.IsUnavailable(id)
 		isFollowed := slices.ContainsFunc(shard.Replicas, func(address string) bool { return d.heartbeats.isFollowing(shard, address, now) })
 		if !isAwaited && !isFollowed {
-			lastReportTimes[id] = now.Add(-d.heartbeats.measureSilence(shard.Leader, now))
+			lastReportTimes[id] = now.Add(-max(d.heartbeats.measureSilence(shard.Leader, now), d.heartbeats.measureTimeWithoutQuorum(id, now)))
 		}
 	}
 	return lastReportTimes

@@ -26,7 +26,14 @@ type routerRegistry struct {
 
 type receivedRouterReport struct {
 	api.RouterReport
-	receivedAt time.Time
+	firstReceivedAt, receivedAt time.Time
+}
+
+// routerLocation is shared by successive processes of a router.
+type routerLocation struct{ reporter, host, address string }
+
+func (r receivedRouterReport) getLocation() routerLocation {
+	return routerLocation{r.Reporter, r.Host, r.Address}
 }
 
 func (l *leader) recordRouters(_ context.Context, reports []api.RouterReport) (api.Empty, error) {
@@ -40,7 +47,7 @@ func (l *leader) recordRouters(_ context.Context, reports []api.RouterReport) (a
 		if report.IsFinal {
 			r.removeRouter(report.ID)
 		} else if report.IsValid() && r.admitRouter(&report) {
-			r.byID[report.ID] = receivedRouterReport{report, now}
+			r.byID[report.ID] = receivedRouterReport{report, cmp.Or(r.byID[report.ID].firstReceivedAt, now), now}
 		}
 	}
 	return api.Empty{}, nil
@@ -78,13 +85,22 @@ func (r *routerRegistry) removeExpired(now time.Time) {
 	}
 }
 
-// listRouters returns those with the most errors first, and then the busiest.
+// listRouters returns those with the most errors first, and then the busiest. It omits a process that has not reported since
+// another appeared in its location, unless it has announced that successor.
 func (r *routerRegistry) listRouters(now time.Time) (routers []api.RouterReport) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.removeExpired(now)
+	lastStartTimes := map[routerLocation]time.Time{}
 	for _, report := range r.byID {
-		routers = append(routers, report.RouterReport)
+		if location := report.getLocation(); report.firstReceivedAt.After(lastStartTimes[location]) {
+			lastStartTimes[location] = report.firstReceivedAt
+		}
+	}
+	for _, report := range r.byID {
+		if report.IsReplaced || !report.receivedAt.Before(lastStartTimes[report.getLocation()]) {
+			routers = append(routers, report.RouterReport)
+		}
 	}
 	slices.SortFunc(routers, func(a, b api.RouterReport) int {
 		return cmp.Or(cmp.Compare(b.ErrorsPerSecond, a.ErrorsPerSecond), cmp.Compare(b.CommandsPerSecond, a.CommandsPerSecond), cmp.Compare(a.ID, b.ID))

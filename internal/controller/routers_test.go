@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -22,4 +23,23 @@ func TestReporterThatFillsTheRegistryHidesNoRouter(t *testing.T) {
 	routers := l.routers.listRouters(time.Time{})
 	require.Len(t, routers, api.MaxRouterCount)
 	require.True(t, slices.ContainsFunc(routers, func(router api.RouterReport) bool { return router.Host == "real" }))
+}
+
+func TestRestartedRouterIsListedOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := new(leader)
+		sendReport := func(version, address string) (listed []string) {
+			time.Sleep(time.Second)
+			_, err := l.recordRouters(t.Context(), []api.RouterReport{{ID: version, Version: version, Host: "host", Address: address}})
+			require.NoError(t, err)
+			for _, router := range l.routers.listRouters(time.Now()) {
+				listed = append(listed, router.Version)
+			}
+			return listed
+		}
+		sendReport("other", ":2")
+		sendReport("former", ":1")
+		require.ElementsMatch(t, []string{"other", "restarted"}, sendReport("restarted", ":1"))
+		require.Len(t, sendReport("former", ":1"), 3, "a process that still reports is listed")
+	})
 }

@@ -117,7 +117,7 @@ func (l *leader) describeShard(state *clusterstate.State, shard *clusterstate.Sh
 		}
 		node := l.describeNode(state.Nodes[address], role)
 		node.IsUnresponsive = report != nil && slices.Contains(report.InactiveMembers, address)
-		if isLeaderLost || address == shard.Leader && !node.IsDown && l.heartbeats.measureSilence(address, now) > nodeTimeout {
+		if report == nil && !node.IsDown || isLeaderLost || address == shard.Leader && !node.IsDown && l.heartbeats.measureSilence(address, now) > nodeTimeout {
 			node.IsUnresponsive = l.heartbeats.isOverdue(shard, address, now)
 		}
 		if report != nil && report.Deferral != nil && report.Deferral.Spare == address {

@@ -63,3 +63,35 @@ func TestHistoryContinuesAfterTheControllersLoseTheirQuorum(t *testing.T) {
 	require.Len(t, c.listEvents(api.EventOutage, "the controllers had no leader for about 15s"), 1)
 	require.Len(t, c.listEvents(api.EventOutage, "the slots of shard 1 are available again after about 2"), 1)
 }
+
+func TestHistoryShowsAShortLossOfBothFollowers(t *testing.T) {
+	requireVirtualTime(t)
+	c := startZonedCluster(t, 2, 0)
+	for index := range 4 {
+		time.Sleep(5*time.Second + 300*time.Millisecond)
+		followers := c.FindFollowers(1)
+		c.Kill(followers...)
+		time.Sleep(3400 * time.Millisecond)
+		status, err := c.Admin.GetStatus(t.Context())
+		require.NoError(t, err)
+		for _, node := range status.Shards[1].Replicas {
+			isKilled := slices.Contains(followers, c.FindProcess(node.PeerAddress))
+			require.Equal(t, isKilled, node.IsDown || node.IsUnresponsive, node.PeerAddress)
+		}
+		c.Start(followers...)
+		time.Sleep(5 * time.Second)
+		require.Len(t, c.listEvents(api.EventOutage, "the slots of shard 1 are available again"), index+1)
+	}
+}
+
+func TestHistoryShowsAStopOfTheWholeCluster(t *testing.T) {
+	requireVirtualTime(t)
+	c := startZonedCluster(t, 2, 0)
+	require.NoError(t, c.StopAll())
+	time.Sleep(15 * time.Second)
+	c.StartAll()
+	time.Sleep(5 * time.Second)
+	require.Empty(t, c.listEvents(api.EventProcess, "crashed"))
+	require.Len(t, c.listEvents(api.EventProcess, "stopped as planned"), len(c.ListNodes()))
+	require.Len(t, c.listEvents(api.EventOutage, "are available again after about 1"), 2)
+}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -32,6 +33,20 @@ func TestMetricsReportAFence(t *testing.T) {
 			return nil
 		})
 		require.NotContains(t, waitForResponse(t, leader, "/metrics", http.StatusOK, "\nslotkv_unavailable_replies_total "), "\nslotkv_unavailable_replies_total 0\n")
+	})
+	t.Run("transactions", func(t *testing.T) {
+		client := cluster.NewNodeClient(cluster.FindLeader(0))
+		getCount := func() int {
+			count, err := strconv.Atoi(client.InfoMap(t.Context(), "stats").Item("Stats", "total_unavailable_replies"))
+			require.NoError(t, err)
+			return count
+		}
+		initialCount, transaction := getCount(), client.TxPipeline()
+		transaction.Set(t.Context(), "key", 1, 0)
+		transaction.Get(t.Context(), "key")
+		_, err := transaction.Exec(t.Context())
+		require.ErrorContains(t, err, "UNAVAILABLE")
+		require.Equal(t, initialCount+1, getCount())
 	})
 	t.Run("readiness", func(t *testing.T) {
 		clustertest.WaitUntil(t, "the shard serves, and the cluster is not ready", func() error {

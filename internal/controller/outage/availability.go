@@ -43,10 +43,17 @@ func NewAvailability(history []api.Event) Availability {
 	return Availability{periods}
 }
 
+// BeginPeriod records that a shard has not been serving since startedAt, unless it has a period already. It follows NewAvailability.
+func (a *Availability) BeginPeriod(id api.ShardID, startedAt time.Time) {
+	if a.periods[id] == nil {
+		a.periods[id] = &unavailablePeriod{startedAt: startedAt}
+	}
+}
+
 // IsUnavailable reports whether the shard was not serving at the last RecordShards.
 func (a *Availability) IsUnavailable(id api.ShardID) bool { return a.periods[id] != nil }
 
-// RecordShards takes each shard that is not serving, with the time of its leader's last report. getTerm returns 0 for a removed one.
+// RecordShards takes each shard that is not serving, with the time at which it was last known to. getTerm returns 0 for a removed one.
 // It returns the events of the periods that have begun or ended.
 func (a *Availability) RecordShards(
 	lastReportTimes map[api.ShardID]time.Time, getTerm func(api.ShardID) uint64, now time.Time,
@@ -70,7 +77,7 @@ func (a *Availability) RecordShards(
 	}
 	for _, id := range slices.Sorted(maps.Keys(previous)) {
 		switch period := previous[id]; {
-		case a.periods[id] != nil || !period.isAnnounced || getTerm(id) == 0:
+		case a.periods[id] != nil || !period.isAnnounced && now.Sub(period.startedAt) < minUnavailableTime || getTerm(id) == 0:
 		case getTerm(id) == period.term:
 			addEvent(id, "shard %d reports again after about %v in the same term, so it may have served throughout", period)
 		default:

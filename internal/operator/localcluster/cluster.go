@@ -160,6 +160,12 @@ func (c *Cluster) Stop(processes ...*Process) error {
 	)
 }
 
+// StopAll stops the controllers last, so that they record the stops of the nodes as planned.
+func (c *Cluster) StopAll() error {
+	controllers := c.ListControllers()
+	return errors.Join(c.Stop(ExcludeProcesses(c.Processes, controllers...)...), c.Stop(controllers...))
+}
+
 // Kill sends SIGKILL and waits until the processes have exited.
 func (c *Cluster) Kill(processes ...*Process) error {
 	return process.Kill(c.listHandles(processes)...)

@@ -126,6 +126,28 @@ func TestBrowserUpdatesInPlace(t *testing.T) {
 	}
 }
 
+// focusScript focuses the link of the first listed shard, and writes into the title where the focus and that row are after an update.
+const focusScript = `
+const link = document.querySelector("#listed-171 a");
+link.focus();
+setTimeout(() => { document.title = ["focus", document.activeElement === link, "row", document.getElementById("listed-171").rowIndex].join(" "); }, 3000);`
+
+func TestBrowserKeepsTheFocusWhenRowsReorder(t *testing.T) {
+	first, second := buildEventSnapshot(), buildEventSnapshot()
+	second.Status.Shards[20].IsServing, second.Status.Shards[20].Load.OperationsPerSecond = false, 1e6
+	var requestCount atomic.Int32
+	mux := http.NewServeMux()
+	mux.HandleFunc("/{$}", func(w http.ResponseWriter, _ *http.Request) {
+		if requestCount.Add(1) == 1 {
+			_, _ = io.WriteString(w, renderPage(t, newFixedHandler("example", first), "/")+"<script>"+focusScript+"</script>")
+		} else {
+			_, _ = io.WriteString(w, renderPage(t, newFixedHandler("example", second), "/"))
+		}
+	})
+	document := runChromium(t, mux, "/", "--virtual-time-budget=3500", "--dump-dom")
+	require.Contains(t, document[:min(len(document), 12000)], "<title>focus true row 2</title>")
+}
+
 // layoutScript writes into the title the properties of the framed page's layout.
 const layoutScript = `onload = () => {
   const page = frames[0].document, list = (selector) => [...page.querySelectorAll(selector)];

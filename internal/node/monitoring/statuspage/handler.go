@@ -15,8 +15,6 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize"
-
-	"github.com/slotkv/slotkv/internal/rpc/api"
 )
 
 const (
@@ -48,7 +46,6 @@ var getPageTemplate = sync.OnceValue(func() *template.Template {
 		"refreshScript": func() template.JS { return template.JS(refreshScript) },
 		"formatAge":     humanize.Time,
 		"formatTime":    func(instant time.Time) string { return instant.UTC().Format(time.DateTime) },
-		"limitRouters":  func(routers []api.RouterReport) []api.RouterReport { return routers[:min(len(routers), maxListedRows)] },
 		"formatRate":    formatRate,
 		"formatBytes":   func(byteCount int64) string { return humanize.Bytes(uint64(max(byteCount, 0))) },
 		"formatMicros":  func(micros int64) string { return fmt.Sprintf("%.1f ms", float64(micros)/1000) },

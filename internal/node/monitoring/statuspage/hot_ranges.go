@@ -25,13 +25,14 @@ type busyRange struct {
 	Slots                   slot.Range
 	Shard                   api.ShardID
 	Rate, PeakRate, Percent float64
+	OperationsPerSecond     float64
 	StoredBytes             int64
 	// Level is that of PeakRate, and at least hotLevel if IsHot.
 	Level int
 	IsHot bool
 }
 
-func (l slotLoads) getRate(id slot.ID) float64 { return l.bySlot[id].OperationsPerSecond }
+func (l slotLoads) getRate(id slot.ID) float64 { return l.bySlot[id].rate }
 
 // findHotSlots returns the slots that are hot alone, and those in a range of one shard that is hot by its total load.
 // A slot's contribution is capped, so that a few hot slots do not make the slots between them hot.
@@ -82,7 +83,7 @@ func (l slotLoads) splitRange(slots slot.Range) (parts []slot.Range) {
 		}
 		if len(parts) > 0 {
 			last := &parts[len(parts)-1]
-			if previous := l.bySlot[last.Last]; previous.Shard == load.Shard && max(previous.OperationsPerSecond, load.OperationsPerSecond) <= outlierRate {
+			if previous := l.bySlot[last.Last]; previous.Shard == load.Shard && max(previous.rate, load.rate) <= outlierRate {
 				last.Last = id
 				continue
 			}
@@ -105,6 +106,7 @@ func (l slotLoads) describeRange(slots slot.Range) busyRange {
 	row := busyRange{Slots: slots, Shard: l.bySlot[slots.First].Shard}
 	for id := slots.First; id <= slots.Last; id++ {
 		row.Rate, row.PeakRate = row.Rate+l.getRate(id), max(row.PeakRate, l.getRate(id))
+		row.OperationsPerSecond += l.bySlot[id].OperationsPerSecond
 		row.StoredBytes += l.bySlot[id].StoredBytes
 	}
 	row.Percent, row.Level = 100*row.Rate/l.totalRate, l.findLevel(row.PeakRate)
@@ -123,7 +125,7 @@ func (v *pageView) addBusiestRanges(loads slotLoads, sortedLoads []api.SlotLoad)
 		return
 	}
 	for _, load := range takeFirst(sortedLoads, maxListedRows) {
-		if load.OperationsPerSecond > 0 {
+		if load.GetLoad() > 0 {
 			v.BusiestRanges = append(v.BusiestRanges, loads.describeRange(slot.Range{First: load.Slot, Last: load.Slot}))
 		}
 	}

@@ -131,7 +131,7 @@ func TestShardWithoutLeaderShowsNoLeaderAndNoSize(t *testing.T) {
 	require.Len(t, view.CollapsedAlerts, 4)
 	require.Equal(t, buildFillPath(snapshot.Status.Shards[171].Slots), view.UnknownPath)
 	require.Contains(t, renderPage(t, newFixedHandler("test", snapshot), "/"),
-		`not serving</span></td><td data-label="Ops/s" class="number">unknown</td><td data-label="Stored" class="number">unknown</td><td data-label="Leader">none</td>`)
+		`not serving</span></td><td data-label="Load" class="number">unknown</td><td data-label="Ops/s" class="number">unknown</td><td data-label="Stored" class="number">unknown</td><td data-label="Leader">none</td>`)
 }
 
 func TestPageShowsEventsOnsetsAndLiveSpares(t *testing.T) {
@@ -157,6 +157,53 @@ func TestPageCountsTheRowsThatItOmits(t *testing.T) {
 	page := renderPage(t, newFixedHandler("test", snapshot), "/")
 	require.Contains(t, page, ">7 more are in <code>slotkv events")
 	require.Contains(t, page, fmt.Sprint(">", testShardCount-maxListedRows, " more are unhealthy"))
+}
+
+func TestPageCountsOmittedRoutersKeysAndMigrations(t *testing.T) {
+	snapshot := buildEventSnapshot()
+	snapshot.Status.Routers, snapshot.Load.Keys = make([]api.RouterReport, maxListedRows+2), make([]api.KeyLoad, maxListedRows+3)
+	snapshot.Migrations = slices.Repeat([]api.Migration{{State: api.MigrationSucceeded}}, maxEndedRows+4)
+	page := renderPage(t, newFixedHandler("test", snapshot), "/")
+	for _, text := range []string{">2 more are in <code>slotkv status", ">3 more are in <code>slotkv top", ">4 more are in <code>slotkv migrations", "8 of 240"} {
+		require.Contains(t, page, text)
+	}
+}
+
+func TestPageCountsNoRoutersAndLabelsTheirFigures(t *testing.T) {
+	snapshot := buildEventSnapshot()
+	require.Contains(t, renderPage(t, newFixedHandler("test", snapshot), "/"), `<a href="#routers">0</a>`)
+	snapshot.Status.Routers = []api.RouterReport{{ConnectionCount: 17}}
+	page := renderPage(t, newFixedHandler("test", snapshot), "/")
+	for _, text := range []string{`data-label="Connections" class="number">17<`, `data-label="Commands/s"`, `data-label="Errors/s"`} {
+		require.Contains(t, page, text)
+	}
+}
+
+func TestCopiedBytesKeepTheirUnitWhenAMigrationEnds(t *testing.T) {
+	snapshot := buildEventSnapshot()
+	snapshot.Migrations = []api.Migration{{State: api.MigrationSucceeded, Progress: api.MigrationProgress{EstimatedBytes: 1.1e6, SnapshotBytes: 16e6}}}
+	require.Contains(t, renderPage(t, newFixedHandler("test", snapshot), "/"), `data-label="Copied" class="number">1.1 MB<`)
+}
+
+func TestSlotsAreRankedByTheirCost(t *testing.T) {
+	const scriptSlot = 1000
+	snapshot := Snapshot{Load: api.LoadReport{Slots: []api.SlotLoad{{Slot: scriptSlot, Rates: api.Rates{OperationsPerSecond: 7, CostPerSecond: 7200}}}}}
+	for index := range slot.ID(9) {
+		snapshot.Load.Slots = append(snapshot.Load.Slots, api.SlotLoad{Slot: 100 * index, Rates: api.Rates{OperationsPerSecond: 200, CostPerSecond: 200}})
+	}
+	first := buildPageView("test", snapshot, time.Now()).BusiestRanges[0]
+	require.EqualValues(t, scriptSlot, first.Slots.First)
+	require.InDelta(t, 80, first.Percent, 0.01)
+	require.InDelta(t, 7, first.OperationsPerSecond, 0.01)
+}
+
+func TestProbeCountsTheReplicasOfAShardThatHasStoppedServing(t *testing.T) {
+	snapshot := Snapshot{Status: api.ClusterStatus{Shards: make([]api.ShardStatus, 1)}, Load: api.LoadReport{UnreachableShards: []api.ShardID{0}}}
+	for _, address := range []string{"a", "b", "c"} {
+		snapshot.Status.Shards[0].Replicas = append(snapshot.Status.Shards[0].Replicas, api.NodeStatus{NodeIdentity: api.NodeIdentity{PeerAddress: address}})
+	}
+	snapshot.probeUnreachableShards(func([]string) health.Answers { return health.Answers{"a": {}} })
+	require.Equal(t, 1, buildPageView("test", snapshot, time.Now()).UpNodeCount)
 }
 
 func TestOwnerColorsAreNotWarm(t *testing.T) {

@@ -35,7 +35,8 @@ function patchNode(current, next) {
     let match = cursor;
     while (child.id && match && !isSameNode(match, child)) match = match.nextSibling;
     if (match && isSameNode(match, child)) {
-      while (cursor !== match) cursor = removeNode(cursor);
+      // The nodes before match may follow it in next. Moving one drops its focus, which refreshPage restores.
+      if (match !== cursor) moveBehind(cursor, match);
       patchNode(match, child);
       cursor = match.nextSibling;
     } else {
@@ -43,6 +44,15 @@ function patchNode(current, next) {
     }
   }
   while (cursor) cursor = removeNode(cursor);
+}
+
+// Moves the siblings from first up to match to the end of their parent.
+function moveBehind(first, match) {
+  while (first !== match) {
+    const sibling = first.nextSibling;
+    match.parentNode.append(first);
+    first = sibling;
+  }
 }
 
 // Returns the next sibling of node.
@@ -58,7 +68,9 @@ async function refreshPage() {
     const response = await fetch(location.origin + location.pathname, { signal: AbortSignal.timeout(requestTimeoutMillis) });
     if (!response.ok) throw new Error(`HTTP status ${response.status}`);
     const next = new DOMParser().parseFromString(await response.text(), "text/html");
+    const focused = document.activeElement;
     patchNode(document.body, next.body);
+    if (focused !== document.activeElement) focused.focus({ preventScroll: true });
   } catch (error) {
     const badge = document.getElementById("health");
     badge.className = "badge down";

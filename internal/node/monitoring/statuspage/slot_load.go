@@ -21,20 +21,30 @@ const (
 // loadThresholds separate the load levels, as multiples of slotLoads.referenceRate.
 var loadThresholds = []float64{0, 0.5, hotThreshold, 3, 6, 12, 25}
 
-// slotLoads indexes a load report by slot. Rates are in operations per second.
+// slotLoads indexes a load report by slot. Rates are those of api.ListComparableLoads, which plans balance.
 type slotLoads struct {
-	bySlot                                 map[slot.ID]api.SlotLoad
+	bySlot                                 map[slot.ID]ratedSlot
 	totalRate, meanSlotRate, meanShardRate float64
 	referenceRate, hotRate                 float64
 }
 
+type ratedSlot struct {
+	api.SlotLoad
+	rate float64
+}
+
 func indexSlotLoads(loads []api.SlotLoad) slotLoads {
-	index, shards := slotLoads{bySlot: map[slot.ID]api.SlotLoad{}}, map[api.ShardID]bool{}
-	for _, load := range loads {
+	index, shards := slotLoads{bySlot: map[slot.ID]ratedSlot{}}, map[api.ShardID]bool{}
+	rates := make([]api.Rates, len(loads))
+	for position, load := range loads {
+		rates[position] = load.Rates
+	}
+	for position, rate := range api.ListComparableLoads(rates) {
+		load := ratedSlot{loads[position], rate}
 		// During a cutover, both shards can report a slot.
-		if previous, isFound := index.bySlot[load.Slot]; load.Slot < slot.Count && (!isFound || load.OperationsPerSecond > previous.OperationsPerSecond) {
+		if previous, isFound := index.bySlot[load.Slot]; load.Slot < slot.Count && (!isFound || load.rate > previous.rate) {
 			index.bySlot[load.Slot], shards[load.Shard] = load, true
-			index.totalRate += load.OperationsPerSecond - previous.OperationsPerSecond
+			index.totalRate += load.rate - previous.rate
 		}
 	}
 	index.meanSlotRate, index.meanShardRate = index.totalRate/float64(max(len(index.bySlot), 1)), index.totalRate/float64(max(len(shards), 1))
@@ -50,7 +60,7 @@ func (l slotLoads) findLevel(rate float64) int {
 
 // loadLevel is one color of the load map.
 type loadLevel struct {
-	// MinRate is the lower bound in operations per second.
+	// MinRate is the lower bound of the load.
 	MinRate float64
 	Path    string
 }
@@ -59,7 +69,7 @@ type loadLevel struct {
 func (l slotLoads) buildLevels(hotSlots slot.Set) []loadLevel {
 	slotsByLevel := make([]slot.Set, len(loadThresholds))
 	for id, load := range l.bySlot {
-		level := l.findLevel(load.OperationsPerSecond)
+		level := l.findLevel(load.rate)
 		if hotSlots.Contains(id) {
 			level = max(level, hotLevel)
 		}

@@ -36,13 +36,13 @@ func (s *Snapshot) addShardLoad(shard *api.ShardStatus, report *api.LoadReport) 
 	}
 }
 
-// probeUnreachableShards corrects Status for the shards that count as serving but reported no load.
+// probeUnreachableShards corrects Status for the shards that reported no load.
 // Status rests on heartbeats, which outlast a crashed leader by seconds, so askMembers queries the replicas.
 func (s *Snapshot) probeUnreachableShards(askMembers func(peerAddresses []string) health.Answers) {
 	var shards []*api.ShardStatus
 	var addresses []string
 	for index := range s.Status.Shards {
-		if shard := &s.Status.Shards[index]; shard.IsServing && slices.Contains(s.Load.UnreachableShards, shard.ID) {
+		if shard := &s.Status.Shards[index]; slices.Contains(s.Load.UnreachableShards, shard.ID) {
 			shards = append(shards, shard)
 			for _, node := range shard.Replicas {
 				addresses = append(addresses, node.PeerAddress)
@@ -56,7 +56,7 @@ func (s *Snapshot) probeUnreachableShards(askMembers func(peerAddresses []string
 	}
 }
 
-// applyAnswers counts shard as serving if a replica leads it and a majority answers.
+// applyAnswers keeps shard serving only if a replica leads it and a majority answers.
 func applyAnswers(shard *api.ShardStatus, answers health.Answers) {
 	answerCount, leader := 0, ""
 	for index := range shard.Replicas {
@@ -69,5 +69,5 @@ func applyAnswers(shard *api.ShardStatus, answers health.Answers) {
 			leader, shard.Term = node.ClientAddress, answer.Term
 		}
 	}
-	shard.Leader, shard.IsServing = leader, leader != "" && answerCount > api.ReplicaCount/2
+	shard.Leader, shard.IsServing = leader, shard.IsServing && leader != "" && answerCount > api.ReplicaCount/2
 }

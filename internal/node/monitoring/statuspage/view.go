@@ -69,13 +69,15 @@ type pageView struct {
 
 	ServingCount, NodeCount, UpNodeCount, UpSpareCount, UpControllerCount int
 
-	Shards, ListedShards                        []shardView
-	RunningMigrations, EndedMigrations          []migrationView
-	BusiestRanges                               []busyRange
-	Keys                                        []api.KeyLoad
-	HotSlots                                    slot.Set
-	OmittedHotRangeCount, OmittedUnhealthyCount int
-	HotPercent                                  float64
+	Shards, ListedShards                                       []shardView
+	RunningMigrations, EndedMigrations                         []migrationView
+	BusiestRanges                                              []busyRange
+	Keys                                                       []api.KeyLoad
+	HotSlots                                                   slot.Set
+	OmittedHotRangeCount, OmittedUnhealthyCount                int
+	OmittedKeyCount, OmittedMigrationCount, OmittedRouterCount int
+	Routers                                                    []api.RouterReport
+	HotPercent                                                 float64
 
 	Bands                                        []bandLabel
 	LoadLevels                                   []loadLevel
@@ -102,6 +104,9 @@ func buildPageView(clusterName string, snapshot Snapshot, now time.Time) *pageVi
 		key.Key = formatKey(key.Key)
 		view.Keys = append(view.Keys, key)
 	}
+	view.OmittedKeyCount = len(snapshot.Load.Keys) - len(view.Keys)
+	view.Routers = takeFirst(snapshot.Status.Routers, maxListedRows)
+	view.OmittedRouterCount = len(snapshot.Status.Routers) - len(view.Routers)
 	view.addShards(snapshot.Status.Shards)
 	view.countProcesses(snapshot.Status)
 	view.addAlerts(snapshot)
@@ -138,7 +143,7 @@ func formatKey(key string) string {
 
 func (v *pageView) addShards(shards []api.ShardStatus) {
 	highestRate := 1.0
-	var rates []float64
+	var rates []api.Rates
 	for _, shard := range shards {
 		if !shard.IsServing {
 			continue
@@ -147,10 +152,10 @@ func (v *pageView) addShards(shards []api.ShardStatus) {
 		v.ServingCount++
 		v.Total.Add(shard.Load.Rates, 1)
 		if v.Total.StoredBytes += shard.Load.StoredBytes; !shard.IsDraining {
-			rates = append(rates, shard.Load.GetLoad())
+			rates = append(rates, shard.Load.Rates)
 		}
 	}
-	v.LoadImbalance = rebalance.ComputeImbalance(rates)
+	v.LoadImbalance = rebalance.ComputeImbalance(api.ListComparableLoads(rates))
 	for _, shard := range shards {
 		view := shardView{
 			ShardStatus: shard, Health: assessShard(shard), Color: computeOwnerColor(shard.ID), Path: buildFillPath(shard.Slots), Labels: locateLabels(shard),
@@ -247,4 +252,5 @@ func (v *pageView) addMigrations(migrations []api.Migration) {
 			})
 		}
 	}
+	v.OmittedMigrationCount = len(ended) - len(v.EndedMigrations)
 }
