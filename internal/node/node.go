@@ -130,6 +130,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	host.clientMemory, host.closeStreams, host.countClientBytes = clients.GetClientMemory(), clients.CloseStreams, clients.CountTransferredBytes
+	host.takePeakQueuedCount = clients.TakePeakQueuedCount
 	host.regulator.Endpoint, host.regulator.ListLeaders = p.endpoint, host.view.ListLeadersOnMachines
 	host.regulator.ReadCounts = func() pacing.Counts { return latencyMeter.GetCounts(clients.GetStats().Commands) }
 

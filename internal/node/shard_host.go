@@ -32,16 +32,17 @@ const (
 // shardHost implements controllerclient.Host: it opens and destroys the node's replica.
 type shardHost struct {
 	*process
-	closeStreams     func()
-	countClientBytes func() int64
-	clientMemory     *membudget.Budget
-	memoryBytes      int64
-	diskReserveBytes int64
-	scriptTimeLimit  time.Duration
-	view             *topology.View
-	controllers      *transport.Group
-	regulator        transfer.Regulator
-	clocks           clockMonitor
+	closeStreams        func()
+	countClientBytes    func() int64
+	takePeakQueuedCount func() int
+	clientMemory        *membudget.Budget
+	memoryBytes         int64
+	diskReserveBytes    int64
+	scriptTimeLimit     time.Duration
+	view                *topology.View
+	controllers         *transport.Group
+	regulator           transfer.Regulator
+	clocks              clockMonitor
 	// current is nil on a spare.
 	current atomic.Pointer[hostedShard]
 	// leaderChangedAt is nil until the replica has reported a leader or a term.
@@ -118,7 +119,7 @@ func (h *shardHost) OpenShard(group string, assignment api.Assignment) (controll
 		DiskReserveBytes:   h.diskReserveBytes,
 		IsStateMachineFull: store.IsDiskFull,
 		PollSlowRead:       store.PollSlowRead,
-		MeasureLoad:        new(loadMeter).measureLoad,
+		MeasureLoad:        (&loadMeter{takePeakQueuedCount: h.takePeakQueuedCount}).measureLoad,
 		MeasureUsage:       h.measureUsage,
 		NeedsSnapshot:      h.needsSnapshot(),
 		IsUnverified:       !store.IsVerified(),

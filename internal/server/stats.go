@@ -62,6 +62,9 @@ func (s *Server) CountTransferredBytes() int64 {
 	return s.counters.InputBytes.Load() + s.counters.OutputBytes.Load()
 }
 
+// TakePeakQueuedCount returns the most requests that have waited for their turn at once since its previous call. It takes no lock.
+func (s *Server) TakePeakQueuedCount() int { return s.scheduler.TakePeakQueuedCount() }
+
 // ListCommandStats returns the statistics of the commands that have been called.
 func (s *Server) ListCommandStats() []statistics.CommandStats { return s.commandStats.ListStats() }
 

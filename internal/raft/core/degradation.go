@@ -27,6 +27,10 @@ type degradationState struct {
 
 func (n *Node) isDegraded() bool { return n.degradation.monitor.GetFault() != degradation.NoFault }
 
+func (n *Node) mayBeOverloaded() bool {
+	return n.degradation.isSampling && n.degradation.monitor.MayBeOverloaded(n.config.ReadUptime())
+}
+
 func (l *Link) isDegraded() bool { return l.measurements.GetFault() != degradation.NoFault }
 
 // recordRequest follows each request that the leader serves.

@@ -158,6 +158,28 @@ func TestOnlyAHigherLoadExplainsASevereDelay(t *testing.T) {
 	})
 }
 
+func TestBacklogOnASharedCoreExplainsDelaysOnlyWithHigherCPUUsage(t *testing.T) {
+	const initialCPUMicros, overloadDuration = 20_000, 20 * time.Second
+	for name, injectDelay := range map[string]func(s scenario){
+		"late ticks":   func(s scenario) { s.starve(s.leader, overloadDuration) },
+		"late samples": func(s scenario) { degradations[CauseSlowCPU](s.leader, overloadDuration) },
+	} {
+		runOverload := func(t *testing.T, caseName string, cpuMicros int64, check func(s scenario)) {
+			t.Run(name+"/"+caseName, func(t *testing.T) {
+				runScenario(t, func(_ *testing.T, s scenario) {
+					s.requestInterval, s.leader.usagePerSecond.CPUMicros = 10*time.Millisecond, initialCPUMicros
+					s.runFor(10 * time.Second)
+					s.leader.ownLoad.HasRequestBacklog, s.leader.usagePerSecond.CPUMicros = true, cpuMicros
+					injectDelay(s)
+					check(s)
+				})
+			})
+		}
+		runOverload(t, "higher usage", 3*initialCPUMicros, func(s scenario) { s.requireNoElection(overloadDuration) })
+		runOverload(t, "equal usage", initialCPUMicros, func(s scenario) { s.waitForSuccessor(detectionTimeout, CauseSlowCPU) })
+	}
+}
+
 func TestLoadThatItsPeersShareDoesNotExplainTheDelayOfAFollower(t *testing.T) {
 	runScenario(t, func(t *testing.T, s scenario) {
 		s.first.usagePerSecond = makeUsage(1)

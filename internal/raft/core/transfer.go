@@ -99,7 +99,7 @@ func (n *Node) transferIfImpaired() {
 		})
 	case n.isDiskFull && n.hasQuorumWithSpace():
 		n.transferToBest(CauseDiskFull, func(l *Link, _ uint64) bool { return !l.condition.isDiskFull })
-	case bits.OnesCount32(n.ticker.cpu.lateTicks) >= starvedTickCount:
+	case bits.OnesCount32(n.ticker.cpu.lateTicks) >= starvedTickCount && !n.mayBeOverloaded():
 		if n.transferToBest(CauseSlowCPU, func(l *Link, _ uint64) bool { return l.condition.isPunctual && l.rankImpairment() == 0 }) {
 			n.ticker.cpu = cpuHistory{backoffTicks: cpuBackoffTicks}
 		}
@@ -123,6 +123,8 @@ type OwnLoad struct {
 	IsSaturated bool
 	// HasLongRunQueue means the former.
 	HasLongRunQueue bool
+	// HasRequestBacklog means that many requests of clients have queued at once, whatever CPU time the process gets.
+	HasRequestBacklog bool
 }
 
 // HasLeaderWork reports whether the node leads a group that was not idle at the last tick.
@@ -132,6 +134,9 @@ func (n *Node) HasLeaderWork() bool { return n.isLeader() && !n.ticker.isLeaderI
 func (n *Node) SetOwnLoad(load OwnLoad) {
 	if n.ticker.ownLoad = load; load.HasLongRunQueue {
 		n.degradation.monitor.RecordLongRunQueue()
+	}
+	if load.HasRequestBacklog && n.degradation.isSampling {
+		n.degradation.monitor.RecordRequestBacklog(n.config.ReadUptime())
 	}
 }
 

@@ -34,6 +34,8 @@ type window struct {
 	isLeader bool
 	// hasLongRunQueue means that the replica's own goroutines have queued, which delays every measurement.
 	hasLongRunQueue bool
+	// hasRequestBacklog means that many requests of clients have queued at once.
+	hasRequestBacklog bool
 }
 
 // baseline is the moving average of the usage in the windows without an outlier.
@@ -55,6 +57,8 @@ type detector struct {
 	leaderBaseline, followerBaseline baseline
 	// While exemptWindowCount is positive, a fault has followed the leadership from another member.
 	exemptWindowCount int
+	// hasUnexplainedBacklog means that the last window had a request backlog without a rise of the CPU usage.
+	hasUnexplainedBacklog bool
 }
 
 // computeThreshold returns the least level of an outlier, and the number of peers that it is based on.
@@ -89,7 +93,16 @@ func (d *detector) getBaseline(w *window) *baseline {
 	return &d.followerBaseline
 }
 
+// isOverloaded reports whether requests queue although the process gets more CPU time than before. That may be far below
+// busyUsage if many overloaded processes share a core.
+func (d *detector) isOverloaded(w *window) bool {
+	return w.hasRequestBacklog && w.usage.CPUMicros > d.getBaseline(w).usage.CPUMicros*severeUsagePercent/100
+}
+
 func (d *detector) isDueToLoad(w *window, fault Fault) bool {
+	if d.isOverloaded(w) && w.levels[SlowCPU] >= margins[SlowCPU] {
+		return true
+	}
 	percent := int64(mildUsagePercent)
 	isBusy := func(resource Fault) bool {
 		return w.usage.getAmount(resource) >= max(busyUsage.getAmount(resource), d.getBaseline(w).usage.getAmount(resource)*percent/100)
@@ -125,7 +138,10 @@ func (d *detector) findFault(w *window) (found Fault, hasOutlier bool) {
 
 func (d *detector) addWindow(w *window) {
 	found, hasOutlier := d.findFault(w)
-	if d.exemptWindowCount = max(d.exemptWindowCount-1, 0); !hasOutlier {
+	d.hasUnexplainedBacklog = w.hasRequestBacklog && !d.isOverloaded(w)
+	// An overload of a shared core also delays the peers, so it causes outliers only in some windows.
+	sharesOverloadedCore := w.hasRequestBacklog && w.usage.CPUMicros < busyUsage.CPUMicros
+	if d.exemptWindowCount = max(d.exemptWindowCount-1, 0); !hasOutlier && !sharesOverloadedCore {
 		d.getBaseline(w).addUsage(w.usage)
 	}
 	switch {

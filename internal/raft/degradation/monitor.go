@@ -10,7 +10,7 @@ const (
 	SampleInterval = 150 * time.Millisecond
 	// A window ends with the first sample after minWindowDuration.
 	minWindowDuration = 900 * time.Millisecond
-	// A ping, and a request of a client, count for maxAge.
+	// A ping, a request of a client and a request backlog count for maxAge.
 	maxAge = 3 * time.Second
 	// burstLength pings for each sample measure a loss of 1% in two windows.
 	burstLength = 16
@@ -63,6 +63,8 @@ type Monitor struct {
 	hasRequest       bool
 	requestExpiresAt time.Duration
 	isLeader         bool
+	// The last request backlog counts before backlogExpiresAt.
+	backlogExpiresAt time.Duration
 	// hasLossyLink is the result of the last window. isBursting includes the peers' requests.
 	hasLossyLink, isBursting bool
 	// While isSyncing, a log write has been running since syncStartedAt.
@@ -111,6 +113,14 @@ func (m *Monitor) RecordRequest() { m.hasRequest = true }
 
 // RecordLongRunQueue notes that the goroutines of the process queue for its processors.
 func (m *Monitor) RecordLongRunQueue() { m.open.hasLongRunQueue = true }
+
+// RecordRequestBacklog notes that many requests of clients have queued at once.
+func (m *Monitor) RecordRequestBacklog(now time.Duration) { m.backlogExpiresAt = now + maxAge }
+
+// MayBeOverloaded reports whether a request backlog explains late timers. It does until a window has shown no rise of the CPU usage.
+func (m *Monitor) MayBeOverloaded(now time.Duration) bool {
+	return now < m.backlogExpiresAt && !m.detector.hasUnexplainedBacklog
+}
 
 // RecordElection notes why this replica has become the leader. cause may be the name of its predecessor's Fault.
 func (m *Monitor) RecordElection(cause string) {
@@ -191,7 +201,7 @@ func (m *Monitor) AddSample(sample Sample) (needsSample, needsSync bool) {
 
 func (m *Monitor) finishWindow(sample Sample) {
 	open, now, usage := &m.open, sample.Now, sample.MeasureUsage()
-	w := window{levels: unknownLevels, isLeader: m.isLeader, hasLongRunQueue: open.hasLongRunQueue}
+	w := window{levels: unknownLevels, isLeader: m.isLeader, hasLongRunQueue: open.hasLongRunQueue, hasRequestBacklog: open.startedAt < m.backlogExpiresAt}
 	w.usage = usage.combineWith(open.initialUsage, func(last, first int64) int64 { return int64(float64(last-first) / (now - open.startedAt).Seconds()) })
 	w.levels[SlowCPU] = open.totalLateness.Microseconds() / open.sampleCount
 	if m.isSyncing {

@@ -54,6 +54,8 @@ type Scheduler struct {
 	pacer       pacer
 	pollDelay   atomic.Int64
 	queuedCount atomic.Int32
+	// peakQueuedCount is the maximum of queuedCount since TakePeakQueuedCount.
+	peakQueuedCount atomic.Int32
 	// runningCount counts the polls, and the turns that are not suspended.
 	runningCount atomic.Int32
 	goroutines   sync.WaitGroup
@@ -131,7 +133,9 @@ func (s *Scheduler) addTicket(ticket *Ticket, class Class, add func(*queue, *Tic
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	add(s.queue, ticket, class, time.Since(s.epoch))
-	s.queuedCount.Add(1)
+	if count := s.queuedCount.Add(1); count > s.peakQueuedCount.Load() {
+		s.peakQueuedCount.Store(count)
+	}
 	s.wakeIfNeeded()
 	if s.queue.slotQueuedCount > maxUnrefusedCount {
 		s.scheduleCheck()
@@ -159,6 +163,11 @@ func (s *Scheduler) SetStalled(isStalled bool) {
 
 // GetQueuedCount returns the number of tickets that wait.
 func (s *Scheduler) GetQueuedCount() int { return int(s.queuedCount.Load()) }
+
+// TakePeakQueuedCount returns the most tickets that have waited at once since its previous call.
+func (s *Scheduler) TakePeakQueuedCount() int {
+	return int(s.peakQueuedCount.Swap(s.queuedCount.Load()))
+}
 
 // HasSpareProcessors reports whether the running and queued tasks leave processors idle while they wait for the disk.
 func (s *Scheduler) HasSpareProcessors() bool {

@@ -1,0 +1,12 @@
+# Overloaded leaders that shared a core handed over to followers on the same core
+
+**Found by** an independent test of load and overload. Twelve shards on one core began 17 to 22 handovers in 25 s, and each fenced the writes in flight.
+
+**Cause.** Both rules for `slow_cpu` excused a delay only if the process used a quarter of a core. No leader gets that once more than four are busy on one.
+
+**Fix.** A delay also counts as the leader's own if 32 requests have queued at once and its CPU usage is a quarter above its baseline. A starved machine queues requests too, but gives the
+process no more CPU time than before. The rule for late ticks waits for one window of that comparison. Such windows do not raise the baseline, which would otherwise reach the overload's usage within seconds.
+
+**Cost.** A starved leader with a backlog hands over up to 1 s later. One whose machine becomes slow during an overload stays while it gets more CPU time than it used before that overload.
+
+**Test.** `TestBacklogOnASharedCoreExplainsDelaysOnlyWithHigherCPUUsage` in `internal/raft/core`. On a shared machine, the finder's script showed 9 handovers before the fix and none after it.
