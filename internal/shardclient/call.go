@@ -39,6 +39,8 @@ type callState struct {
 	// retryAt delays the next message unless the shard's leader or the slot's owner changes.
 	retryAt    time.Time
 	retryCount int
+	// excludedAt is when a congested stream first delayed the next attempt, or zero.
+	excludedAt time.Time
 	// needsLeader is also set once a follower has refused a read.
 	needsLeader bool
 	// needsOwnRequest is set once a shared request has not answered the call.
@@ -64,6 +66,8 @@ type exchange struct {
 	callID uint64
 	sentAt time.Time
 	isWait bool
+	// isInWindow is set if the exchange counts toward the window of its stream.
+	isInWindow bool
 	// topic is set for a subscription.
 	topic wire.Topic
 	// hasProgress is set once the node has reported that the command runs, or has exchanged a chunk.

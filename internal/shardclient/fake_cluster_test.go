@@ -14,6 +14,7 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/outcome"
@@ -60,6 +61,8 @@ type fakeNode struct {
 	// resumed is set while the node is paused.
 	resumed chan struct{}
 	streams []*fakeStream
+	// frameDuration precedes the handling of each request or ping, and handshakeDuration that of each connection.
+	frameDuration, handshakeDuration time.Duration
 	// intercept, if set, may handle a request instead of the node.
 	intercept                             func(*fakeStream, wire.Request) (isHandled bool)
 	upgradeReply                          string
@@ -213,6 +216,13 @@ func (n *fakeNode) lockWhenRunning() {
 	}
 }
 
+// sleepFor takes a field of the node.
+func (n *fakeNode) sleepFor(field *time.Duration) {
+	var duration time.Duration
+	n.cluster.applyChange(func() { duration = *field })
+	time.Sleep(duration)
+}
+
 func (n *fakeNode) acceptUpgrade(connection net.Conn) bool {
 	reader, isAuthenticated := resp.NewReplyReader(connection), false
 	for {
@@ -242,7 +252,7 @@ func (n *fakeNode) serveConnection(connection net.Conn) {
 	if n.cluster.tls != nil {
 		connection = tls.Server(bufferConnection(connection), n.cluster.tls)
 	}
-	if !n.acceptUpgrade(connection) {
+	if n.sleepFor(&n.handshakeDuration); !n.acceptUpgrade(connection) {
 		return
 	}
 	stream := &fakeStream{
@@ -272,7 +282,9 @@ func (n *fakeNode) serveConnection(connection net.Conn) {
 			input = append(input, buffer[:byteCount]...)
 			continue
 		}
-		input = input[frameBytes:]
+		if input = input[frameBytes:]; frame.Type == wire.FrameRequest {
+			n.sleepFor(&n.frameDuration)
+		}
 		n.lockWhenRunning()
 		stream.handleFrame(frame)
 		n.cluster.mutex.Unlock()

@@ -11,6 +11,8 @@ const (
 	relayDelay = 700 * time.Millisecond
 	// For brokenLinkMemory after a relay was needed, a silent leader of another shard is taken for the same fault.
 	brokenLinkMemory = 10 * time.Second
+	// For slowLeaderMemory after a relay was needless, a silent leader is taken for slow, and not for unreachable.
+	slowLeaderMemory = 5 * time.Second
 	// maxRelayFailures consecutive failures of a relay select a follower again.
 	maxRelayFailures = 3
 )
@@ -24,6 +26,9 @@ func (s *shardClient) maintainRelay(now time.Time) {
 	s.leader = direct
 	switch {
 	case direct.stream != nil && !direct.stream.isUnresponsive:
+		if s.relay != nil && !s.relay.isReachable() || !direct.unreachableSince.IsZero() && s.hasSlowLeader(now) {
+			s.slowLeaderAt = now
+		}
 		s.relay, direct.unreachableSince = nil, time.Time{}
 	case direct.unreachableSince.IsZero():
 		s.relay, direct.unreachableSince = nil, now
@@ -32,6 +37,8 @@ func (s *shardClient) maintainRelay(now time.Time) {
 			s.leader, s.relay.failureCount = s.relay, 0
 			s.client.relayedAt.Store(new(now))
 		}
+	case direct.stream != nil && s.hasSlowLeader(now):
+		// The handshakes of relays would keep a starved leader overloaded. A broken link closes the stream.
 	case now.Sub(direct.unreachableSince) >= s.selectRelayDelay(now):
 		followers := slices.DeleteFunc(slices.Clone(s.replicas), func(r *replica) bool {
 			return !r.isFollowing(direct) || s.relay != nil && r == s.relay.follower
@@ -46,6 +53,10 @@ func (s *shardClient) maintainRelay(now time.Time) {
 			s.replicas = append(s.replicas, s.relay)
 		}
 	}
+}
+
+func (s *shardClient) hasSlowLeader(now time.Time) bool {
+	return now.Sub(s.slowLeaderAt) < slowLeaderMemory
 }
 
 // selectRelayDelay keeps a call that is redirected to a second unreachable leader from waiting twice.

@@ -237,6 +237,7 @@ func (s *shardClient) maintainReplicas(now time.Time) {
 	contactCount := 0
 	for _, r := range s.replicas {
 		if r.stream != nil {
+			r.stream.updateWindow(now)
 			r.stream.checkResponsiveness(now, s.leader == nil || !s.leader.isReachable() || s.queuedCalls.length > 0)
 		}
 		if r.isReachable() || r.isDialing() && r.failureCount == 0 && now.Sub(r.dialedAt) < pingTimeout {

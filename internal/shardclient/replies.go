@@ -24,6 +24,8 @@ func (st *stream) handleReplyFrame(body []byte, now time.Time) error {
 	st.answerSharers(reply, now)
 	x := st.exchanges[reply.CallID]
 	switch {
+	case reply.CallID == st.congestion.timedPingID:
+		st.congestion.recordPingReply(now)
 	case x == nil:
 	case x.transfer != nil && x.transfer.hasReply:
 		if reply.Status != wire.StatusRunning {
@@ -97,6 +99,7 @@ func (s *shardClient) handleReply(x *exchange, reply *wire.Reply, now time.Time)
 		// The fence lacks the result that is arriving. dispatchCall repeats the fence only if the attempt's reply is lost.
 		event = retry.ReplyLost
 	}
+	x.recordReply(now)
 	x.closeExchange()
 	switch {
 	case sender != s.leader || !call.needsLeader:

@@ -39,10 +39,12 @@ type shardClient struct {
 	// failoverAt is when leader last replaced another.
 	failoverAt time.Time
 	// relay is a second path to the leader, or nil.
-	relay     *replica
-	sequences retry.Sequences
-	lanes     retry.Lanes
-	breaker   retry.Breaker
+	relay *replica
+	// slowLeaderAt is when the leader's own stream last had input before a relay could replace it.
+	slowLeaderAt time.Time
+	sequences    retry.Sequences
+	lanes        retry.Lanes
+	breaker      retry.Breaker
 	// commitIndex is the last one that a replica has reported.
 	commitIndex uint64
 	// queuedCalls have an attempt or a fence to send. The other two lists expect a reply.
@@ -165,6 +167,12 @@ func (s *shardClient) abandonCall(call *Call, now time.Time) {
 		callState: callState{retry: call.retry, id: call.id, needsLeader: true},
 	}
 	call.attempt.cancelExchange()
+	if st := call.fence.stream; st != nil && call.fence.transfer == nil {
+		// A second fence would only double the load of a shard that is late with the first.
+		abandoned.fence, call.fence = call.fence, exchange{}
+		abandoned.fence.call, st.exchanges[abandoned.fence.callID] = abandoned, &abandoned.fence
+		s.sentCalls.pushCall(abandoned)
+	}
 	call.fence.cancelExchange()
 	call.retry.Phase, call.Result.Err = retry.Finished, errAbandoned
 	s.removeCall(call)
@@ -231,6 +239,8 @@ func (s *shardClient) dispatchCall(call *Call, now time.Time) {
 	case target == nil, call.attempt.isReceivingReply(now), isUnsent && s.client.waitOrder.delaysRequest(&call.Request, target.Address, now),
 		call.needsLeader && !call.bypassesBreaker(target) && !s.breaker.AdmitCall(now):
 		s.queueCall(call, now)
+	case target.stream.excludesCall(call, now):
+		s.delayExcludedCall(call, target.stream, now)
 	case isUnsent:
 		s.sendAttempt(call, target.stream, now)
 	default:
@@ -297,6 +307,7 @@ func (s *shardClient) handleTick() (isIdle bool) {
 
 func (s *shardClient) checkSentCalls(calls *callList, now time.Time) {
 	for call := range calls.iterateCalls {
+		call.attempt.checkLateness(now)
 		if s.checkDeadline(call, now) {
 			continue
 		}

@@ -48,6 +48,7 @@ type stream struct {
 	// busyCount counts the exchanges that are no waits.
 	busyCount  int
 	principals map[*Principal]uint32
+	congestion congestion
 
 	// silentSince is the time of the last input, or of the request that has raised busyCount from 0.
 	silentSince time.Time
@@ -71,6 +72,7 @@ func newStream(shard *shardClient, r *replica, connection net.Conn, now time.Tim
 
 func (s *shardClient) sendAttempt(call *Call, st *stream, now time.Time) {
 	r := &call.Request
+	call.excludedAt = time.Time{}
 	if call.retry.IsWrite {
 		call.id = s.allocateRequestID(r.Mode)
 	}
@@ -190,6 +192,9 @@ func (st *stream) openExchange(x *exchange, call *Call, now time.Time) (callID u
 	st.lastCallID++
 	*x = exchange{call: call, stream: st, callID: st.lastCallID, sentAt: now, isWait: call.Request.Mode == wire.ModeWait}
 	st.exchanges[x.callID] = x
+	if x.isInWindow = call.usesWindow(); x.isInWindow {
+		st.congestion.window.AddOpenCount(1)
+	}
 	if !x.isWait {
 		if st.busyCount == 0 && st.firstPingAt.IsZero() {
 			st.silentSince = now
@@ -203,6 +208,9 @@ func (st *stream) openExchange(x *exchange, call *Call, now time.Time) (callID u
 func (x *exchange) closeExchange() {
 	st := x.stream
 	delete(st.exchanges, x.callID)
+	if x.isInWindow {
+		st.congestion.window.AddOpenCount(-1)
+	}
 	if x.isWait {
 		st.removeSubscription(x)
 	} else {
@@ -250,6 +258,7 @@ func (st *stream) checkResponsiveness(now time.Time, expectsState bool) {
 func (st *stream) sendPing(now time.Time) {
 	st.lastCallID++
 	st.lastPingAt = now
+	st.congestion.recordPing(st.lastCallID, now)
 	st.setOutput((&wire.Request{CallID: st.lastCallID, Mode: wire.ModePing}).AppendFrame(st.output))
 }
 
@@ -354,6 +363,8 @@ func (st *stream) handleInput(input []byte, now time.Time) (rest []byte, neededB
 		if errors.Is(err, wire.ErrIncomplete) {
 			if wasUnresponsive {
 				st.shard.dispatchQueuedCalls(now)
+			} else if st.congestion.window.IsLimited() {
+				st.fillWindow(now)
 			}
 			return input, frameBytes, nil
 		}

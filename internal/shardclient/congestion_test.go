@@ -1,0 +1,136 @@
+package shardclient
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/redis/outcome"
+	"github.com/slotkv/slotkv/internal/shardclient/wire"
+)
+
+// outcomeCounts counts the writes that began after a warm-up.
+type outcomeCounts struct{ successCount, overloadCount, unknownCount, otherCount int }
+
+// runWriters increments a counter on connectionCount connections for duration, each of which waits after an error.
+func (f *fixture) runWriters(connectionCount int, warmUpDuration, duration time.Duration) (counts outcomeCounts) {
+	var writers sync.WaitGroup
+	start := time.Now()
+	for index := range uint64(connectionCount) {
+		writers.Go(func() {
+			request := newRequest("INCR a")
+			request.ConnectionID = index + 1
+			for age := time.Duration(0); age < warmUpDuration+duration; age = time.Since(start) {
+				result, _ := f.client.Execute(context.Background(), request)
+				f.applyChange(func() {
+					switch {
+					case age < warmUpDuration:
+					case result.Err.Kind == 0:
+						counts.successCount++
+					case result.Err.Kind == outcome.Unknown:
+						counts.unknownCount++
+					case result.Err.Cause == outcome.Overloaded:
+						counts.overloadCount++
+					default:
+						counts.otherCount++
+					}
+				})
+				time.Sleep(100 * time.Millisecond)
+			}
+		})
+	}
+	writers.Wait()
+	return counts
+}
+
+// The delay is that of a starved node before it reads a frame, or of a starved router before it reads the reply.
+func TestCongestedStreamRefusesTheExcessAndRecovers(t *testing.T) {
+	const frameDuration, measuredDuration = 10 * time.Millisecond, 10 * time.Second
+	runFixture(t, Config{}, func(f *fixture) {
+		f.requirePayload(":1\r\n", 0, f.startRequest(newRequest("INCR a")))
+		f.applyChange(func() { f.shard.leader.frameDuration = frameDuration })
+		counts := f.runWriters(300, 12*time.Second, measuredDuration)
+		f.Logf("%+v, %+v", counts, f.client.GetStats())
+		require.Zero(f, counts.unknownCount)
+		require.Greater(f, counts.overloadCount, 10*counts.otherCount)
+		require.Greater(f, counts.successCount, int(measuredDuration/frameDuration)*3/4)
+		require.LessOrEqual(f, f.client.GetStats().FenceCount, int64(300))
+
+		f.applyChange(func() { f.shard.leader.frameDuration = 0 })
+		counts = f.runWriters(300, 0, time.Second)
+		require.Equal(f, outcomeCounts{successCount: counts.successCount}, counts)
+	})
+}
+
+func TestSlowCommitsLimitNoStreamThatAnswersPings(t *testing.T) {
+	runFixture(t, Config{}, func(f *fixture) {
+		f.applyChange(func() {
+			f.shard.leader.intercept = func(stream *fakeStream, request wire.Request) bool {
+				reply := stream.executeRequest(request)
+				time.AfterFunc(1200*time.Millisecond, func() { f.applyChange(func() { stream.sendReply(request, reply) }) })
+				return true
+			}
+		})
+		counts := f.runWriters(300, 0, 10*time.Second)
+		require.Equal(f, outcomeCounts{successCount: 8 * 300}, counts)
+	})
+}
+
+func TestWriteThatCannotFinishOnACongestedStreamIsNotSent(t *testing.T) {
+	runFixture(t, Config{}, func(f *fixture) {
+		f.requirePayload(":1\r\n", 0, f.startRequest(newRequest("INCR a")))
+		f.applyChange(func() { f.shard.leader.frameDuration = 700 * time.Millisecond })
+		f.requirePayload(":2\r\n", DefaultTimeout, f.startRequest(newRequest("INCR a")))
+		request := newRequest("INCR a")
+		request.Deadline = time.Now().Add(600 * time.Millisecond)
+		f.requireError(outcome.NotExecuted, f.startRequest(request))
+		require.Zero(f, f.client.GetStats().FenceCount)
+		f.applyChange(func() { f.shard.leader.frameDuration = 0 })
+		time.Sleep(time.Second)
+	})
+}
+
+func TestAbandonedWriteKeepsItsFence(t *testing.T) {
+	runFixture(t, Config{}, func(f *fixture) {
+		var answerFence func()
+		f.applyChange(func() {
+			f.shard.leader.intercept = func(stream *fakeStream, request wire.Request) bool {
+				if request.Mode == wire.ModeFence && answerFence == nil {
+					answerFence = func() { stream.sendReply(request, stream.executeRequest(request)) }
+				}
+				return true
+			}
+		})
+		f.requireError(outcome.Unknown, f.startRequest(newRequest("INCR a")))
+		time.Sleep(time.Second)
+		require.True(f, f.client.HasAbandonedWrite(1))
+		f.applyChange(func() { answerFence() })
+		time.Sleep(tickInterval)
+		require.False(f, f.client.HasAbandonedWrite(1))
+		require.EqualValues(f, 1, f.client.GetStats().FenceCount)
+	})
+}
+
+func TestLeaderThatAnswersLateCausesOneRelay(t *testing.T) {
+	runFixture(t, Config{}, func(f *fixture) {
+		f.requirePayload(":1\r\n", 0, f.startRequest(newRequest("INCR a")))
+		// The handshake of a relay is as slow as the leader.
+		f.applyChange(func() {
+			f.shard.nodes[1].handshakeDuration, f.shard.nodes[2].handshakeDuration = time.Second, time.Second
+		})
+		initialDialCount := f.client.GetStats().DialCount
+		for range 10 {
+			f.applyChange(f.shard.leader.pauseNode)
+			result := f.startRequest(newRequest("INCR a"))
+			time.Sleep(time.Second)
+			f.applyChange(f.shard.leader.resumeNode)
+			require.Zero(f, (<-result).Err)
+			time.Sleep(2 * tickInterval)
+		}
+		require.EqualValues(f, 1, f.client.GetStats().DialCount-initialDialCount)
+		time.Sleep(time.Second)
+	})
+}
