@@ -12,7 +12,6 @@ var bugsSinceRelease050 = []knownBug{
 
 	// Outages.
 	{script: "router_refuses_slow_pipeline"},
-	{script: "overload_collapses_starved_shards", dependsOnTiming: true},
 
 	// Other broken promises.
 	{script: "transaction_refuses_unlisted_commands"},

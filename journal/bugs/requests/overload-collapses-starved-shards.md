@@ -15,7 +15,8 @@ It sends no write that lacks the time for a round trip. An abandoned write keeps
 | Growth with each reply within 600 ms | It doubled the latency to 1.2 s, and 2 of 10 runs of the test had unknown outcomes. |
 | Two round trips left for a write | After a pause of 1 s it refused a write that had its whole timeout. |
 
-**Result.** RESULTS1
+**Result.** The finder's script served 15 and 91 operations a second at the end of its overload before the fix, and failed requests for over 23 s after it. With the fix it served 10,301 and 7,863, and recovered within 2 s.
+Other work loaded the machine unevenly. `UNKNOWNOUTCOME` fell from 24 and 28% of the errors to 7 and 14%.
 
 **Cost.** A ping every 50 ms at most on a stream with late replies. After a pause of over 600 ms, the limit needs a few round trips to grow.
 
