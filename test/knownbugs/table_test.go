@@ -55,7 +55,7 @@ var knownBugs = []knownBug{
 	{script: "long_go_redis_pipeline_is_refused", dependsOnTiming: true},
 
 	// Exceeded limits.
-	{script: "long_key_names_exceed_memory", dependsOnTiming: true},
+	{script: "long_members_exceed_memory", dependsOnTiming: true},
 	{script: "expired_fields_block_tag_in_transaction", dependsOnTiming: true},
 	{script: "overload_delays_replies", dependsOnTiming: true},
 	{script: "scattered_load_slows_sorted_set", dependsOnTiming: true},

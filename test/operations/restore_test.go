@@ -129,8 +129,11 @@ func TestLongKeyNamesMigrateVerifyAndRestore(t *testing.T) {
 	connectOwner := func() *redis.Client { return c.NewNodeClient(c.FindOwner(id)) }
 	prefix, node := "{b}"+strings.Repeat("k", 26_000_000), connectOwner()
 	const keyCount = 3
+	// Only an import can create such names.
+	marker, err := node.Do(ctx, "IMPORTSLOT", "OPEN", "{b}marker").Int64Slice()
+	require.NoError(t, err)
 	for index := range keyCount {
-		require.NoError(t, node.Set(ctx, fmt.Sprint(prefix, index), index, 0).Err())
+		require.NoError(t, node.Do(ctx, "IMPORTSLOT", "APPLY", "{b}marker", marker[0], index, index+1, 3, "SET", fmt.Sprint(prefix, index), index).Err())
 	}
 	c.Migrate(fmt.Sprint(id), 1)
 	directory := t.TempDir()

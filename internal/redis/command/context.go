@@ -2,6 +2,7 @@ package command
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"time"
 
@@ -154,7 +155,7 @@ func (c *Context) Run(command *Command, args [][]byte) error {
 	}
 	if err == nil && command.Has(Write) && command.Scope == ScopeSlot && c.Txn != nil {
 		c.guardWrittenKeys(command, args)
-		return c.CheckEffectSize()
+		return cmp.Or(c.CheckNewKeys(), c.CheckEffectSize())
 	}
 	return err
 }

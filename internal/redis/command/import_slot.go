@@ -195,7 +195,8 @@ func runImportApply(c *Context) error {
 	case marker.position < previousPosition:
 		return outcome.NewRefusal(outcome.OutOfSequence).WithDetailf("the slot has applied position %d, expected %d", marker.position, previousPosition)
 	}
-	defer func(wasNested bool) { c.IsNested = wasNested }(c.IsNested)
+	defer func(wasNested, allowedLongKeys bool) { c.IsNested, c.AllowsLongKeys = wasNested, allowedLongKeys }(c.IsNested, c.AllowsLongKeys)
+	c.AllowsLongKeys = true
 	appliedPosition, reply := marker.position, resp.Writer{Protocol: resp.Protocol2}
 	err = visitImportedCommands(c.Args[importBatchIndex:], func(position int64, command *Command, args [][]byte, isOnly bool) error {
 		if position <= appliedPosition {

@@ -229,7 +229,7 @@ func TestScanWithAFixedTagReadsOnlyThatTag(t *testing.T) {
 }
 
 func TestHugeNamesAreStoredAndDeleted(t *testing.T) {
-	executor := commandtest.NewExecutor(t)
+	executor := newLongKeyExecutor(t)
 	name := strings.Repeat("n", 12<<20)
 	for index := range 6 {
 		require.Equal(t, "1", executor.Do("sadd", name, name+strconv.Itoa(index)))

@@ -36,7 +36,7 @@ func TestFieldWrittenAfterTheClockStepsBackIsReadable(t *testing.T) {
 }
 
 func TestFailedCommandWithManyExpiredKeysKeepsTheKeyCount(t *testing.T) {
-	executor := commandtest.NewExecutor(t)
+	executor := newLongKeyExecutor(t)
 	executor.Require("set {t}kept 1", "OK")
 	deletion := []string{"del"}
 	for index := range 40 {

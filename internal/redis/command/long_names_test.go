@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/slotkv/slotkv/internal/redis/command/commandtest"
+	"github.com/slotkv/slotkv/internal/redis/keyspace"
 )
 
 // maxEntryBytes is below the limits of a log entry and of a migration's frame.
@@ -15,6 +16,13 @@ const maxEntryBytes = 70 << 20
 
 func makeLongName(index, length int) string {
 	return "{a}" + strings.Repeat("k", length) + fmt.Sprint(index)
+}
+
+// newLongKeyExecutor returns an executor that stores names as releases without keyspace.MaxKeyBytes did.
+func newLongKeyExecutor(t *testing.T) *commandtest.Executor {
+	e := commandtest.NewExecutor(t)
+	e.Context.AllowsLongKeys = true
+	return e
 }
 
 // sweepAt sweeps the slot of {a} at elapsedMillis until nothing is due, and checks the size of each entry.
@@ -36,7 +44,7 @@ func requireNoKeyRecords(t *testing.T, e *commandtest.Executor) {
 }
 
 func TestManyLongKeysExpireTogether(t *testing.T) {
-	e := commandtest.NewExecutor(t)
+	e := newLongKeyExecutor(t)
 	for index := range 64 {
 		require.Equal(t, "OK", e.Do("SET", makeLongName(index, 700_000), "v", "PX", "10"))
 	}
@@ -55,7 +63,7 @@ func TestManyLongFieldsExpireTogether(t *testing.T) {
 }
 
 func TestLongKeyWithAnExtendedExpiryIsIndexedAgain(t *testing.T) {
-	e, key := commandtest.NewExecutor(t), makeLongName(0, 25<<20)
+	e, key := newLongKeyExecutor(t), makeLongName(0, 25<<20)
 	require.Equal(t, "OK", e.Do("SET", key, "v", "PX", "10"))
 	require.Equal(t, "1", e.Do("PEXPIRE", key, "100"))
 	sweepAt(t, e, 20)
@@ -66,7 +74,7 @@ func TestLongKeyWithAnExtendedExpiryIsIndexedAgain(t *testing.T) {
 }
 
 func TestLongFieldOfALongKeyExpires(t *testing.T) {
-	e, name := commandtest.NewExecutor(t), makeLongName(0, 25<<20)
+	e, name := newLongKeyExecutor(t), makeLongName(0, 25<<20)
 	e.Do("HSET", "{a}", name, "v")
 	require.Equal(t, "[1]", e.Do("HPEXPIRE", "{a}", "10", "FIELDS", "1", name))
 	require.Equal(t, "OK", e.Do("RENAME", "{a}", name))
@@ -90,7 +98,7 @@ func TestRemovedLongMembersAreCollected(t *testing.T) {
 }
 
 func TestFailedCommandLogsOnlyTheExpirationsThatFit(t *testing.T) {
-	e, arguments := commandtest.NewExecutor(t), []string{"SINTER"}
+	e, arguments := newLongKeyExecutor(t), []string{"SINTER"}
 	for index := range 4 {
 		arguments = append(arguments, makeLongName(index, 10<<20))
 		require.Equal(t, "OK", e.Do("SET", arguments[index+1], "v", "PX", "10"))
@@ -102,4 +110,32 @@ func TestFailedCommandLogsOnlyTheExpirationsThatFit(t *testing.T) {
 	e.Require("DEL {a}", "1")
 	sweepAt(t, e, 20)
 	requireNoKeyRecords(t, e)
+}
+
+func TestNoCommandCreatesAKeyWithALongName(t *testing.T) {
+	e, key := commandtest.NewExecutor(t), makeLongName(0, keyspace.MaxKeyBytes-3)
+	e.Require("RPUSH {a} 1 2", "2")
+	for _, arguments := range [][]string{
+		{"SET", key, "v"}, {"SET", key, strings.Repeat("v", 2<<20)}, {"MSET", "{a}short", "v", key, "v"}, {"HSET", key, "f", "v"},
+		{"SADD", key, "m"}, {"ZADD", key, "1", "m"}, {"XADD", key, "*", "f", "v"}, {"RENAME", "{a}", key}, {"COPY", "{a}", key},
+		{"LMOVE", "{a}", key, "LEFT", "LEFT"}, {"SORT", "{a}", "STORE", key}, {"ONCE", key, "10", "LPOP", "{a}"},
+		{"EVAL", "return redis.call('SET', ARGV[1], 1)", "1", "{a}", key},
+	} {
+		require.Contains(t, e.Do(arguments...), keyspace.ErrKeyTooLong.Error(), arguments[0])
+		e.Require("DBSIZE", "1")
+		e.Require("LLEN {a}", "2")
+	}
+	require.Equal(t, "1", e.Do("EVAL", "redis.pcall('SET', ARGV[1], 1) return redis.call('DEL', KEYS[1])", "1", "{a}", key))
+	require.Equal(t, "0", e.Do("DEL", key))
+	require.Equal(t, "OK", e.Do("SET", key[:keyspace.MaxKeyBytes], "v"))
+}
+
+func TestStoredKeyWithALongNameStaysUsable(t *testing.T) {
+	e, key := newLongKeyExecutor(t), makeLongName(0, 1<<20)
+	require.Equal(t, "1", e.Do("INCR", key))
+	e.Context.AllowsLongKeys = false
+	require.Equal(t, "2", e.Do("INCR", key))
+	require.Equal(t, "OK", e.Do("SET", key, "3"))
+	require.Equal(t, "3", e.Do("GET", key))
+	require.Equal(t, "1", e.Do("DEL", key))
 }

@@ -17,6 +17,9 @@ const (
 	// MaxEffectBytes bounds the effects of one transaction, which share one log entry.
 	MaxEffectBytes = 64 << 20
 
+	// MaxKeyBytes bounds the name of a new key. The store keeps the first and last key of each table in memory.
+	MaxKeyBytes = 64 << 10
+
 	// Expiry and cleanup start no further deletion once the effects have maxCleanupBytes. One deletion
 	// is at most as large as a transaction, so they stay below maxEntryEffectBytes, which fits a log
 	// entry and a frame of a migration.
@@ -35,6 +38,7 @@ const (
 var (
 	ErrWrongType       = errors.New("WRONGTYPE Operation against a key holding the wrong kind of value")
 	ErrEffectsTooLarge = errors.New("ERR transaction writes more than 64 MB")
+	ErrKeyTooLong      = errors.New("ERR the name of a new key exceeds the limit of 65536 bytes")
 )
 
 // minSpilledBytes is the size from which an entry delays other writes for longer than it is worth to
@@ -53,6 +57,8 @@ type Transaction struct {
 	ClusterVersion clusterversion.Version
 	// IsDiskFull makes a deletion work in place, where a rewrite of the remaining elements would be faster.
 	IsDiskFull bool
+	// AllowsLongKeys lifts MaxKeyBytes, for data that already exists elsewhere.
+	AllowsLongKeys bool
 	// Meter, if set, is charged for the memory of the request. It is also that of Txn.
 	Meter *membudget.Meter
 	// TokenExtender, if set, may keep a ONCE token beyond its stored expiry.
@@ -238,6 +244,7 @@ func (t *Transaction) Save(record *Record) {
 func (t *Transaction) SaveWithoutWakeup(record *Record) {
 	if record.stored.valueType == TypeNone {
 		t.changes.keyCountDelta++
+		t.changes.hasNewLongKey = t.changes.hasNewLongKey || len(record.Key) > MaxKeyBytes && !t.AllowsLongKeys
 	} else if record.stored.version != record.Version {
 		t.dropStoredMembers(record)
 	}
@@ -338,6 +345,14 @@ func (t *Transaction) CheckEffectSize() error {
 		return ErrEffectsTooLarge
 	}
 	t.shrinkLongCommand()
+	return nil
+}
+
+// CheckNewKeys fails with ErrKeyTooLong if the transaction has created a key above MaxKeyBytes. The caller rolls that back.
+func (t *Transaction) CheckNewKeys() error {
+	if t.changes.hasNewLongKey {
+		return ErrKeyTooLong
+	}
 	return nil
 }
 

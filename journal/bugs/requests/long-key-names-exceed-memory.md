@@ -1,4 +1,4 @@
-# Keys with names of megabytes take a node beyond `--memory` (open)
+# Keys with names of megabytes took a node beyond `--memory` (partly fixed)
 
 **Found by** an independent test of migrations.
 
@@ -12,7 +12,12 @@ on a shard that held one long member at a time, and an import that failed midway
 A later heap profile after 60 and 120 such keys had 164 and 279 MB in Pebble's own table metadata, and 141 and 279 MB in the point reader's copy of each largest key. Removing
 that copy would halve the growth but not bound it, so it was left.
 
-A limit on names would break programs that follow the manual of 0.3.0, which allows 32 MB for any argument.
-Storing a long name under its hash would change the stored format, and needs a conversion of existing keys.
+**Fix.** No command creates a key with a name above 64 KiB. The check follows the command, so it covers every way to create a key, and a stored longer name can still be read, changed and deleted.
+Migrations, restores and imports keep such names. Storing a long name under its hash would change the stored format, and needs a conversion of existing keys.
 
-**Test.** The known-bug script `long_key_names_exceed_memory`.
+**Cost.** A program that creates longer names gets an error.
+
+**Test.** `TestNoCommandCreatesAKeyWithALongName` and `TestStoredKeyWithALongNameStaysUsable`.
+
+**Still open.** The fields and members of large collections are part of storage keys too. They have no such limit, because job queues keep whole payloads as members of sorted sets.
+The known bug `long_members_exceed_memory` shows that.

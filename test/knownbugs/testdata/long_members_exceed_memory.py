@@ -1,6 +1,6 @@
-"""Keys with names of megabytes take a node beyond --memory.
+"""Members of megabytes take a node beyond --memory.
 
-Cause (inferred): the name is part of the storage key, and Pebble keeps the smallest and largest key of each table in
+Cause: a member is part of its storage key, and Pebble keeps the smallest and largest key of each table in
 memory and in its MANIFEST. No budget covers them.
 
 --control stores the same bytes as hash values.
@@ -10,14 +10,14 @@ import os
 
 from harness import IS_CONTROL, require_setup, run_reproduction, wait_until
 
-KEY_COUNT, NAME_BYTES = 60, 4_000_000
+KEY_COUNT, MEMBER_BYTES = 60, 4_000_000
 
 
 def write_random_key(cluster):
-    text = os.urandom(NAME_BYTES)
-    command = ["HSET", text[:16], "field", text] if IS_CONTROL else ["SET", text, 1]
+    text = os.urandom(MEMBER_BYTES)
+    command = ["HSET", text[:16], "field", text] if IS_CONTROL else ["SADD", text[:16], text]
     require_setup(
-        wait_until(lambda: cluster.require_leader().run_command(*command) in ("OK", 0, 1), 60), "a write failed"
+        wait_until(lambda: cluster.require_leader().run_command(*command) in (0, 1), 60), "a write failed"
     )
 
 
