@@ -13,22 +13,28 @@ import (
 type slotHistory struct {
 	mutex  sync.Mutex
 	lostAt map[slot.ID]time.Time
+	// lastFlushAt is the time of this replica's last flush, or nil.
+	lastFlushAt atomic.Pointer[time.Time]
 	// completeFlushAt is the time of this replica's last flush that has left no missed slot to report, or nil.
 	completeFlushAt atomic.Pointer[time.Time]
-	// The last reportCount flushes have missed reportedSlots.
+	// The last reportCount flushes have missed reportedSlots, and the last of them ended at reportedAt.
 	reportedSlots slot.Set
+	reportedAt    time.Time
 	reportCount   int
 }
 
 // recordMissedSlots returns the number of consecutive flushes that have missed all of missed.
-// The count restarts after maxMissedSlotReports.
-func (h *slotHistory) recordMissedSlots(missed slot.Set) (reportCount int) {
+// The count restarts after maxMissedSlotReports. A flush whose arrival precedes the last report cannot be its retry, and counts as 0.
+func (h *slotHistory) recordMissedSlots(missed slot.Set, arrival time.Time) (reportCount int) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
+	if arrival.Before(h.reportedAt) {
+		return 0
+	}
 	if h.reportCount == maxMissedSlotReports || !h.reportedSlots.ContainsAll(missed) {
 		h.reportCount = 0
 	}
-	h.reportedSlots = missed
+	h.reportedSlots, h.reportedAt = missed, time.Now()
 	h.reportCount++
 	return h.reportCount
 }

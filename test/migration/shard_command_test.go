@@ -3,8 +3,10 @@ package migration
 import (
 	"context"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/redis/go-redis/v9"
 	"github.com/stretchr/testify/require"
@@ -14,6 +16,7 @@ import (
 	"github.com/slotkv/slotkv/internal/migration/protocol"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/testutil/clustertest"
+	"github.com/slotkv/slotkv/internal/testutil/simulator"
 )
 
 func TestFlushAllReportsASlotThatMovedBetweenTheCallsToTwoShards(t *testing.T) {
@@ -157,4 +160,43 @@ func TestShardCommandsFailIfTheSourceOfACopiedSlotIsDown(t *testing.T) {
 	require.ErrorContains(t, destination.DBSize(ctx).Err(), "UNAVAILABLE the owner of slots 7 is unknown")
 	require.ErrorContains(t, destination.FlushAll(ctx).Err(), "UNKNOWNOUTCOME slots 7 ")
 	require.NoError(t, destination.Keys(ctx, slot.MakeKey(16000, "*")).Err(), "the pattern excludes slot 7")
+}
+
+func TestFlushAllReportsAMovedSlotLongAfterTheFlushOfItsOwner(t *testing.T) {
+	if !simulator.IsActive() {
+		t.Skip("it waits for 12 minutes")
+	}
+	cluster, ctx := clustertest.Start(t, clustertest.Options{ShardCount: 2}), t.Context()
+	flushShard := func(shard int) error { return cluster.NewNodeClient(cluster.FindLeader(shard)).FlushAll(ctx).Err() }
+	require.NoError(t, flushShard(destinationShard))
+	cluster.Migrate("7", destinationShard)
+	time.Sleep(6 * time.Minute)
+	require.ErrorContains(t, flushShard(sourceShard), "UNKNOWNOUTCOME slots 7 moved")
+	require.ErrorContains(t, flushShard(sourceShard), "UNKNOWNOUTCOME slots 7 moved", "the first reply may have been lost")
+	require.NoError(t, flushShard(destinationShard))
+	require.NoError(t, flushShard(sourceShard))
+
+	require.NoError(t, flushShard(destinationShard))
+	cluster.Migrate("8", destinationShard)
+	time.Sleep(6 * time.Minute)
+	require.NoError(t, flushShard(sourceShard), "the flush of the destination belongs to the previous one of the source")
+}
+
+func TestConcurrentFlushesAllReportAMovedSlot(t *testing.T) {
+	if !simulator.IsActive() {
+		t.Skip("the calls must overlap")
+	}
+	cluster, ctx := clustertest.Start(t, clustertest.Options{ShardCount: 2}), t.Context()
+	require.NoError(t, cluster.NewNodeClient(cluster.FindLeader(destinationShard)).FlushAll(ctx).Err())
+	cluster.Migrate("7", destinationShard)
+	source := cluster.NewNodeClient(cluster.FindLeader(sourceShard))
+	errs := make([]error, 6)
+	var group sync.WaitGroup
+	for index := range errs {
+		group.Go(func() { errs[index] = source.FlushAll(ctx).Err() })
+	}
+	group.Wait()
+	for _, err := range append(errs, source.FlushAll(ctx).Err()) {
+		require.ErrorContains(t, err, "UNKNOWNOUTCOME slots 7 moved")
+	}
 }

@@ -8,7 +8,8 @@ and the keys remained. A second client that flushes at the same time has the sam
 **Cause.** The source looks for slots that it has lost since its previous flush, even if that flush has missed slots. So only one call reports them.
 
 **Tried.** Reporting a slot until its owner has flushed it [made redis-py fail for 5 minutes](../clients/redis-py-flushall-keeps-failing.md).
-The source now reports it three times, so the bug takes three lost replies in a row, or four clients that flush at once.
+The source now reports it three times, so the bug takes three lost replies in a row, or four clients that flush one after another.
+A call that arrives before the previous report is no retry of it, and [does not count](concurrent-flushall-hides-moved-slot.md).
 
 **No reply is right for both clients.** The source sees the same history from a client that resends after lost replies and from a program that is run again after each error:
 a flush of the destination, the move, and then calls on new connections. The first needs an error every time. The second reaches the destination only after an `OK`.
