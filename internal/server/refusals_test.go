@@ -172,9 +172,9 @@ func TestErrorOfAScriptThatHasWrittenNeverLooksRefused(t *testing.T) {
 func TestPHPRedisWaitsForNothingAfterAnErrorOfExec(t *testing.T) {
 	const rollback = "-EXECABORT Transaction rolled back because command 2 (incr) failed: ERR value is not an integer or out of range"
 	s, leader, _, _ := startForwardingShard(t)
-	leader.requireExchange("PING", "+PONG", "PING", "+PONG") // RedisCluster sends no pipeline.
-	require.Equal(t, "*2 "+rollback+" "+rollback, leader.runInLockstep("SET {c}k text", "INCR {c}k"))
-	leader.requireExchange("PING", "+PONG")
+	leader.requireExchange("PING", "+PONG", "PING", "+PONG") // RedisCluster can inherit a pooled connection that has sent a pipeline.
+	require.Equal(t, rollback, leader.runInLockstep("SET {c}k text", "INCR {c}k"))
+	leader.requireClosed()
 	client := s.connect()
 	require.Equal(t, rollback, client.runInLockstep("SET {c}k text", "INCR {c}k"))
 	client.requireClosed()

@@ -92,7 +92,7 @@ func checkPHPRedisFailures(t *testing.T, isRouted bool, requestsWithoutQuorum []
 	}
 	client := startProcessDriver(t, "php", "php/failures.php", server.ClientAddress, counterKeys[0])
 	require.Equal(t, `[[],"next"]`, client.exchangeLine("pipelined long error"))
-	require.Equal(t, "exception EXECABORT", client.exchangeLine("rollback"))
+	require.Equal(t, "exception Connection", client.exchangeLine("rollback"))
 	require.Equal(t, "exception Error", client.exchangeLine("cluster rollback"))
 	require.Equal(t, "exception Error", client.exchangeLine("cluster rollback of mset"))
 	require.Equal(t, "exception Error", client.exchangeLine("pooled cluster rollback"))

@@ -63,7 +63,7 @@ func TestExecErrorLeavesPHPRedisNothingToWaitFor(t *testing.T) {
 		{Profile{}, unknown, 2, "-UNKNOWNOUTCOME text\r\n", false},
 		{unnamed, rollback, 2, "-EXECABORT text\r\n", true},
 		{declared, rollback, 2, "-EXECABORT text\r\n", true},
-		{DetectProfile("", Handshake{HasPipelined: true}), rollback, 2, "*2\r\n-EXECABORT text\r\n-EXECABORT text\r\n", false},
+		{DetectProfile("", Handshake{HasPipelined: true}), rollback, 2, "-EXECABORT text\r\n", true},
 		{unnamed, rollback, 0, "-EXECABORT text\r\n", false},
 		{unnamed, unknown, 2, "", true},
 		{pipelined, rollback, 2, "-EXECABORT text\r\n", false},

@@ -36,7 +36,7 @@ type Transaction struct {
 // AdaptToTransaction returns the profile for the reply to the EXEC of transaction.
 func (p Profile) AdaptToTransaction(transaction Transaction) Profile {
 	if transaction.IsPipelined && !p.Has(ReconnectsAfterExecError) {
-		// An unnamed client such as redigo reports an array of errors as a success, and a disconnect would fail its later commands.
+		// A disconnect would fail the later commands of an unnamed client such as redigo.
 		p.behaviors &^= ExpectsExecArray
 	}
 	return p
@@ -51,8 +51,7 @@ func (p Profile) NeedsDisconnectAsReply(err outcome.Error, queuedCount int) bool
 // WriteExecError answers an EXEC that follows queuedCount replies QUEUED. If mustClose is true, the caller must close
 // the connection after the reply, because the client would wait for further ones until its read timeout.
 //
-// Only a Failed transaction can get an array with the error for each command, which Valkey sends for a runtime error too.
-// A client that may be the cluster object of phpredis gets none, because that throws only after a single error.
+// The reply is never an array of errors, which the cluster object of phpredis reports as a commit.
 func (p Profile) WriteExecError(output *resp.Writer, err outcome.Error, queuedCount int) (mustClose bool) {
 	if p.NeedsDisconnectAsReply(err, queuedCount) {
 		return true
@@ -61,17 +60,6 @@ func (p Profile) WriteExecError(output *resp.Writer, err outcome.Error, queuedCo
 	if p.Has(ReadsShortExecError) {
 		text = strings.ToValidUTF8(text[:min(len(text), maxExecErrorBytes)], "")
 	}
-	if !p.Has(ExpectsExecArray) || queuedCount == 0 {
-		output.WriteError(text)
-		return false
-	}
-	if err.Kind != outcome.Failed || p.Has(IgnoresErrorsInExecArray) {
-		output.WriteError(text)
-		return true
-	}
-	output.WriteArrayHeader(queuedCount)
-	for range queuedCount {
-		output.WriteError(text)
-	}
-	return false
+	output.WriteError(text)
+	return p.Has(ExpectsExecArray) && queuedCount > 0
 }

@@ -23,8 +23,6 @@ const (
 	ExpectsExecArray
 	// ReadsShortExecError takes the rest of a long error for the reply to its next command.
 	ReadsShortExecError
-	// IgnoresErrorsInExecArray reports any array as a commit, and ends its process if the element of MSET is an error.
-	IgnoresErrorsInExecArray
 	// ReconnectsAfterExecError lets a server end that wait by a disconnect even after the errors that Valkey gives to EXEC too.
 	ReconnectsAfterExecError
 
@@ -71,7 +69,7 @@ const (
 const (
 	execBehaviors = ExpectsExecArray | ReadsShortExecError
 	// unnamedBehaviors are the behaviors of phpredis whose replies mislead no other library.
-	unnamedBehaviors = ReadsErrorsAsFalse | execBehaviors | IgnoresErrorsInExecArray | DropsWatchAfterAnyRedirect
+	unnamedBehaviors = ReadsErrorsAsFalse | execBehaviors | DropsWatchAfterAnyRedirect
 )
 
 // behaviorsByLibrary is indexed by LIB-NAME.

@@ -6,7 +6,7 @@
 `RedisCluster` turns each error into `false`, and `[false, false]` is true in PHP.
 
 **Fix.** Such a connection gets one error and is closed, on a node and on a router, since both classes run on both and send the same bytes.
-Only a connection that has sent a pipeline, which `RedisCluster` cannot, still gets the array. The special case for `MSET` is gone.
+A connection that had sent a pipeline kept the array [until a later fix](pooled-phpredis-cluster-misses-rollback.md). The special case for `MSET` is gone.
 
 **Cost.** After a rollback, a plain `Redis` without an earlier pipeline throws without the error's text and must connect again. So must any other client that sends no `HELLO`, name or pipeline.
 

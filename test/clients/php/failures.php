@@ -9,12 +9,19 @@ declare(strict_types=1);
 
 [, $seed, $key] = $argv;
 ini_set("default_socket_timeout", "-1");
+ini_set("redis.pconnect.echo_check_liveness", "0");
 [$host, $port] = explode(":", $seed);
-$connection = new Redis();
-$connection->connect($host, (int) $port);
-$connection->pipeline()->exists($key)->exists($key)->exec();
+$connection = connectAndSendPipeline($host, (int) $port, $key);
 $cluster = new RedisCluster(null, [$seed]);
 $cluster->rawCommand($key, "CLIENT", "SETINFO", "LIB-NAME", "phpredis");
+
+function connectAndSendPipeline(string $host, int $port, string $key): Redis
+{
+    $connection = new Redis();
+    $connection->connect($host, $port);
+    $connection->pipeline()->exists($key)->exists($key)->exec();
+    return $connection;
+}
 
 function createClusterOnPooledConnection(string $host, int $port, string $key): RedisCluster
 {
@@ -28,7 +35,7 @@ function createClusterOnPooledConnection(string $host, int $port, string $key): 
 while (($line = fgets(STDIN)) !== false) {
     try {
         echo json_encode(match (trim($line)) {
-            "rollback" => $connection->multi()->set($key, "text")->incr($key)->exec(),
+            "rollback" => connectAndSendPipeline($host, (int) $port, $key)->multi()->set($key, "text")->incr($key)->exec(),
             "cluster rollback" => (new RedisCluster(null, [$seed]))->multi()->set($key, "text")->incr($key)->exec(),
             "cluster rollback of mset" => (new RedisCluster(null, [$seed]))->multi()->mset([$key => "text"])->incr($key)->exec(),
             "pooled cluster rollback" => createClusterOnPooledConnection($host, (int) $port, $key)->multi()->set($key, "text")->incr($key)->exec(),
