@@ -29,6 +29,7 @@ var (
 	// meteredCommands change nothing, and have replies that grow with their arguments or with the node's state.
 	meteredCommands = []string{
 		"command", "command|info", "command|docs", "command|getkeys", "echo", "latency|histogram", "pubsub|shardchannels", "pubsub|shardnumsub",
+		"client|list", "slowlog|get",
 	}
 )
 

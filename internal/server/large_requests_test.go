@@ -163,3 +163,13 @@ func TestWokenBlockingCommandDoesNotOutwaitABusyLessee(t *testing.T) {
 	require.Contains(t, client.receive(), membudget.ErrExhausted.Error())
 	require.False(t, server.memory.Request(&scheduler.Claim{Wake: func() {}}, limitBytes), "the first lessee still has the lease")
 }
+
+func TestClientListIsChargedToClientMemory(t *testing.T) {
+	s := startTestShard(t, Config{ClientMemoryBytes: 128 << 10})
+	operator := s.connect()
+	require.Contains(t, operator.call("CLIENT LIST"), "addr=")
+	for range 100 {
+		s.connect().requireExchange("CLIENT SETNAME "+strings.Repeat("n", 1000), "+OK")
+	}
+	require.Contains(t, operator.call("CLIENT LIST"), membudget.ErrExhausted.Error())
+}

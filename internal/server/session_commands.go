@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/clock"
+	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/resp"
 	"github.com/slotkv/slotkv/internal/server/auth"
@@ -238,7 +239,11 @@ func (s *Server) listIdentities() (identities []*session.Identity) {
 }
 
 func handleClientList(c *client, _ [][]byte) error {
-	return c.reply(session.DescribeClients(c.server.listIdentities()...))
+	identities := c.server.listIdentities()
+	if !c.batch.meter.ChargeScratch(session.EstimateDescriptionMemory(identities)) {
+		return membudget.ErrExhausted
+	}
+	return c.reply(session.DescribeClients(identities...))
 }
 
 func handleClientKill(c *client, args [][]byte) error {

@@ -120,7 +120,9 @@ func (w *Writer) WriteDouble(value float64) {
 // WriteVerbatim appends text in the format "txt", which is a bulk string in RESP2.
 func (w *Writer) WriteVerbatim(text string) {
 	w.WriteVerbatimHeader(len(text))
-	w.buffer = append(append(w.buffer, text...), '\r', '\n')
+	if w.Reserve(len(text) + len("\r\n")) {
+		w.buffer = append(append(w.buffer, text...), '\r', '\n')
+	}
 }
 
 // WriteVerbatimHeader starts a verbatim string; length bytes and CRLF must follow.

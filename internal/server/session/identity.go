@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -98,19 +99,29 @@ func validateClientText(subject string, text []byte) error {
 // DescribeClients returns the reply to CLIENT LIST. It sorts identities.
 func DescribeClients(identities ...*Identity) Verbatim {
 	slices.SortFunc(identities, func(first, second *Identity) int { return cmp.Compare(first.ID, second.ID) })
-	var text []byte
+	var text strings.Builder
+	text.Grow(EstimateDescriptionMemory(identities))
 	now := time.Now()
 	for _, i := range identities {
 		commandName := "NULL"
 		if cmd := i.lastCommand.Load(); cmd != nil {
 			commandName = cmd.FullName
 		}
-		text = fmt.Appendf(text, "id=%d addr=%s laddr=%s fd=%d name=%s age=%d idle=%d db=0 cmd=%s user=%s resp=%d lib-name=%s lib-ver=%s\n",
+		fmt.Fprintf(&text, "id=%d addr=%s laddr=%s fd=%d name=%s age=%d idle=%d db=0 cmd=%s user=%s resp=%d lib-name=%s lib-ver=%s\n",
 			i.ID, i.conn.RemoteAddr(), i.conn.LocalAddr(), i.conn.Descriptor, i.Name.Load(), now.Sub(i.createdAt)/time.Second,
 			now.Unix()-i.lastActiveUnix.Load(), commandName, i.User.Load(), i.Protocol.Load(), i.LibraryName.Load(),
 			i.LibraryVersion.Load())
 	}
-	return Verbatim(text)
+	return Verbatim(text.String())
+}
+
+// EstimateDescriptionMemory returns the size of the result of DescribeClients.
+func EstimateDescriptionMemory(identities []*Identity) (byteCount int) {
+	const fixedLineBytes = 256
+	for _, i := range identities {
+		byteCount += fixedLineBytes + len(i.Name.Load()) + len(i.User.Load()) + len(i.LibraryName.Load()) + len(i.LibraryVersion.Load())
+	}
+	return byteCount
 }
 
 // KillOthers implements CLIENT KILL with one filter.
