@@ -16,6 +16,7 @@ import (
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/server/forwarding"
 	"github.com/slotkv/slotkv/internal/shard"
+	"github.com/slotkv/slotkv/internal/testutil/simulator"
 )
 
 const (
@@ -198,4 +199,19 @@ func TestNoCommandPassesATransactionThatWasRefusedMemory(t *testing.T) {
 	client.requireReplies("+OK", queued)
 	require.Regexp(t, "^-EXECABORT .* OOM ", client.receive())
 	client.requireReplies("-" + barrierText)
+}
+
+func TestReadIsNotRefusedIfALaterWriteOfItsPipelineMayCommit(t *testing.T) {
+	s := startShardWithDefaultTimeouts(t)
+	client := s.connect().switchToRESP3()
+	client.requireExchange("SET {b}k 1", "+OK")
+	for _, follower := range s.findFollowers() {
+		follower.stop()
+	}
+	client.send("GET {b}k", "DEL {b}k")
+	read, write := client.receive(), client.receive()
+	// On a loaded machine, the term may end before the write is proposed.
+	if strings.HasPrefix(write, "-UNKNOWNOUTCOME ") || simulator.IsActive() {
+		require.Regexp(t, "^-UNKNOWNOUTCOME ", read)
+	}
 }

@@ -144,13 +144,19 @@ func (w *replyWriter) replaceFailedReplies() {
 		copiedEnd = reply.end
 		if commitOutcome == shard.Unknown && reply.route.library.NeedsDisconnectAsReply(errUnknownOutcome, reply.route.execLength) {
 			w.server.countError(errUnknownOutcome)
+		// The command has run before one that may commit. A refusal would promise that no later command has passed it.
+		isPassed := reply.route.hasSlot && index < lastExecutedIndexes[reply.route.slot] && commitOutcome == shard.NotExecuted
+		if isPassed && reply.route.kind != refusal.Subscription {
+			reply.route.watches.markConflict()
+			commitOutcome = shard.Unknown
+		}
 			copiedEnd, w.isClosing = b.output.GetMark(), true
 			break
 		}
 		switch {
 		case commitOutcome == shard.Unknown:
 			w.writeError(&replaced, reply.route, errUnknownOutcome)
-		case reply.route.hasSlot && index < lastExecutedIndexes[reply.route.slot]:
+		case isPassed:
 			reply.route.watches.markConflict()
 			w.writeError(&replaced, reply.route, errReordered)
 		default:
