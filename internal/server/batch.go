@@ -126,6 +126,7 @@ func newBatch() *batch {
 			b.client.markClaimIdle()
 		}
 	}
+	b.request.MayCommit = b.mayCommit
 	b.request.OnExecuted = b.enqueuePublications
 	return b
 }
@@ -141,7 +142,7 @@ func (b *batch) detachTurn() {
 	b.client, b.turn, b.operation = nil, nil, operation{}
 	*r = shard.Request{
 		Run: r.Run, BeforeWait: r.BeforeWait, BeforeKeyWait: r.BeforeKeyWait, OnExecuted: r.OnExecuted,
-		Waits: r.Waits, HasProgress: r.HasProgress,
+		MayCommit: r.MayCommit, Waits: r.Waits, HasProgress: r.HasProgress,
 	}
 }
 

@@ -94,12 +94,13 @@ func (c *client) submitOnce(op *operation) (pendingReply, shard.Result) {
 		b.prepareRequest(op)
 		var result shard.Result
 		if op.route.hasSlot {
-			result = c.executeOnSlot(op)
+			result = c.executeCancellably(op)
 		} else {
 			b.turn.Suspend()
 			c.followerReads.clearBarrier()
 			result = op.shard.ExecuteOnShard(&b.context, &b.request)
 		}
+		c.replies.hasUnsentWrite = c.replies.hasUnsentWrite || op.mayHaveEffects()
 		if result.Status != shard.Executed || result.Err != nil {
 			b.cancelCallbacks()
 		}

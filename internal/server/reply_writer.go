@@ -32,6 +32,8 @@ type replyWriter struct {
 	pingedArrival time.Time
 	// isStreaming is set while the socket is in Server.streams.
 	isStreaming bool
+	// hasUnsentWrite is set while the output may hold the reply to a command with effects.
+	hasUnsentWrite bool
 	// isClosing ends the connection after the replies written so far.
 	isClosing bool
 	// lastRedirectUnix is 0 before the first redirect. Other goroutines read it.
@@ -81,7 +83,7 @@ func (w *replyWriter) sendOutput() {
 	}
 	w.socket.StallBytes = 0
 	b.releaseOutputMemory()
-	b.queuedEnd = resp.Mark{}
+	b.queuedEnd, w.hasUnsentWrite = resp.Mark{}, false
 }
 
 func (w *replyWriter) sendBytes(data []byte) error {
@@ -142,14 +144,14 @@ func (w *replyWriter) replaceFailedReplies() {
 		}
 		replaced.MoveFrom(&b.output, copiedEnd, reply.start)
 		copiedEnd = reply.end
-		if commitOutcome == shard.Unknown && reply.route.library.NeedsDisconnectAsReply(errUnknownOutcome, reply.route.execLength) {
-			w.server.countError(errUnknownOutcome)
 		// The command has run before one that may commit. A refusal would promise that no later command has passed it.
 		isPassed := reply.route.hasSlot && index < lastExecutedIndexes[reply.route.slot] && commitOutcome == shard.NotExecuted
 		if isPassed && reply.route.kind != refusal.Subscription {
 			reply.route.watches.markConflict()
 			commitOutcome = shard.Unknown
 		}
+		if commitOutcome == shard.Unknown && reply.route.library.NeedsDisconnectAsReply(errUnknownOutcome, reply.route.execLength) {
+			w.server.countError(errUnknownOutcome)
 			copiedEnd, w.isClosing = b.output.GetMark(), true
 			break
 		}
