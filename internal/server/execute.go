@@ -49,7 +49,7 @@ func (c *client) executeCommand(cmd *command.Command, args [][]byte) {
 		c.batch.output.Truncate(reply.start)
 		c.forwardToLeader(&op, movedSlot)
 	} else {
-		if hasKeys && c.shouldForwardCommand(cmd, args) {
+		if hasKeys && c.shouldForwardCommand(op.route, cmd, args) {
 			reply.forwardable = copyForwardableCommand(cmd, args)
 		}
 		c.recordResult(reply, result)
