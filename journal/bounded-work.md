@@ -56,7 +56,7 @@ session's write although that adds nothing to the backlog.
 - A command that names its fields and adds none now deletes only those of them that have expired. One that counts, lists or
   adds fields still deletes all expired fields first: whether the key, with its own expiry, still exists depends on all of them.
 - A script that is stopped for memory reached up to 145 MB of resident growth, because garbage and Go stacks that double
-  are not counted.
+  are not counted. [A later fix](bugs/requests/script-garbage-exceeds-memory.md) bounds the garbage.
 
 ## Space after a mass deletion
 

@@ -78,6 +78,7 @@ type limiter struct {
 	// builtins is here because an instruction can reach only the context of its thread.
 	builtins      []lua.LValue
 	layoutBudget  layoutBudget
+	garbage       garbagePacer
 	limits        Limits
 	measureHeap   func() int
 	scheduler     Scheduler // or nil
@@ -103,7 +104,7 @@ type limiter struct {
 }
 
 func (l *limiter) start(limits Limits, meter *membudget.Meter, scheduler Scheduler) {
-	l.layoutBudget = layoutBudget{}
+	l.layoutBudget, l.garbage = layoutBudget{}, garbagePacer{}
 	if l.scheduler, l.checkCount = scheduler, 0; scheduler != nil {
 		l.startDuration = scheduler.GetRunDuration()
 	} else {
@@ -176,6 +177,7 @@ func (l *limiter) getLayoutBudget() *layoutBudget { return &l.layoutBudget }
 // reserveBytes is called before allocating, or working through, byteCount bytes.
 func (l *limiter) reserveBytes(state *lua.LState, byteCount int) {
 	l.unmeasuredBytes += byteCount
+	l.garbage.recordAllocation(byteCount)
 	l.accountBytes(byteCount, byteCount)
 	if l.chargeMemory(min(l.unmeasuredBytes, l.computeUnmeasuredBytes())); l.violation != nil {
 		l.raiseViolation(state)

@@ -1,0 +1,40 @@
+package script
+
+import (
+	"runtime"
+	"runtime/metrics"
+)
+
+const (
+	// heapCheckBytes is the allocation of a script between two checks of the process's heap.
+	heapCheckBytes = 4 << 20
+	// maxIneffectiveCollectionCount bounds the delay of a script while live data exceeds the limit.
+	maxIneffectiveCollectionCount = 4
+)
+
+// garbagePacer makes one run of a script wait for the garbage collector. The runtime's memory limit is
+// soft, and copies of long strings outpace a concurrent collection.
+type garbagePacer struct {
+	uncheckedBytes, ineffectiveCount int
+}
+
+// recordAllocation precedes the allocation of byteCount bytes, and may block for a collection.
+func (p *garbagePacer) recordAllocation(byteCount int) {
+	if p.uncheckedBytes += byteCount; p.uncheckedBytes < heapCheckBytes || p.ineffectiveCount == maxIneffectiveCollectionCount {
+		return
+	}
+	if p.uncheckedBytes = 0; !isHeapAboveLimit() {
+		return
+	}
+	if runtime.GC(); isHeapAboveLimit() {
+		p.ineffectiveCount++
+	} else {
+		p.ineffectiveCount = 0
+	}
+}
+
+func isHeapAboveLimit() bool {
+	sample := [...]metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/gomemlimit:bytes"}}
+	metrics.Read(sample[:])
+	return sample[0].Value.Uint64() > sample[1].Value.Uint64()
+}
