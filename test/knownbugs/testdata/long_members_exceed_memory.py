@@ -16,9 +16,7 @@ KEY_COUNT, MEMBER_BYTES = 60, 4_000_000
 def write_random_key(cluster):
     text = os.urandom(MEMBER_BYTES)
     command = ["HSET", text[:16], "field", text] if IS_CONTROL else ["SADD", text[:16], text]
-    require_setup(
-        wait_until(lambda: cluster.require_leader().run_command(*command) in (0, 1), 60), "a write failed"
-    )
+    require_setup(wait_until(lambda: cluster.require_leader().run_command(*command) in (0, 1), 60), "a write failed")
 
 
 def reproduce(cluster):
