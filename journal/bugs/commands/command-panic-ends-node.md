@@ -12,3 +12,6 @@ the shard or the server stays fatal, because those may hold shared locks. [A lat
 the sweeper, visits of all slots and streamed replies. Test builds contain no panic, so that one fails the test.
 
 **Test.** `TestPanicOfAHandlerRollsBackItsRequest` and `TestPanicBelowAFrameOfTheStoreIsFatal`.
+
+**Why the rest stays fatal.** The store, the shard and the server unlock most mutexes without `defer`, and change the overlay and the open batch in several steps.
+After a panic between two of those, a node that continued could replicate half of a transaction, or answer from it. A crash loses nothing, because the log holds only whole entries.

@@ -10,3 +10,6 @@
 [`CLIENT LIST` and `SLOWLOG GET`](client-list-exceeds-memory.md) followed later.
 
 **Test.** `TestRepliesOfServerCommandsAreChargedToClientMemory`.
+
+A follower's copy of a forwarded reply is charged only once it waits to be sent. The leader's meter bounds those that are in transit: with 32 clients that sent `KEYS` to a follower,
+and replies of 1.5, 4 and 10 MB, the follower peaked at 212 to 225 MiB with `--memory 256MiB`. So it was left.
