@@ -96,6 +96,8 @@ type route struct {
 	kind    refusal.RequestKind
 	// isWriteOnReplica is the result of client.isWriteOnReplica.
 	isWriteOnReplica bool
+	// isQueued is set if the command is refused between MULTI and EXEC.
+	isQueued bool
 	// watches are those of the connection when the command was submitted, or nil.
 	watches *watchSet
 	// queuedCount is the number of QUEUED replies directly before that of an EXEC, which its redirect replaces.
@@ -105,6 +107,8 @@ type route struct {
 	// execLength is the number of queued commands if the request is an EXEC.
 	execLength int
 }
+
+func (r route) isTransaction() bool { return r.isQueued || r.execLength > 0 }
 
 // outcomeCallback learns whether the reply at pendingIndex is confirmed.
 type outcomeCallback struct {

@@ -92,7 +92,7 @@ func (c *client) queueCommand(cmd *command.Command, args [][]byte) {
 		if c.watches == nil && !t.HasSlot && !t.IsFailed && !c.mayQueueOnFollower(cmd, target) {
 			cause := c.checkServed(target)
 			if cause.Kind == outcome.NotExecuted {
-				target.isWriteOnReplica = t.hasWriteOnReplica
+				target.isWriteOnReplica, target.isQueued = t.hasWriteOnReplica, true
 				t.redirect, t.IsFailed = c.replies.writeRefusal(&c.batch.output, target, cause), true
 				return
 			}
