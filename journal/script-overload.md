@@ -24,4 +24,4 @@ With 1,500 connections on 150 tags of one slot and two processors, the slowest a
 
 A second gate counts the runs of a script on all slots. Its limit is higher, so one overloaded slot does not close it. A run leaves it after 40 ms of work, so a few runs of seconds
 do not keep out the cheap ones, which was the fault of the earlier gate for each script. Scripts of over 40 ms on many slots, and overload by many different scripts, can still take seconds.
-A script's cheap runs wait behind its long ones. A transaction counts as its first script.
+A script's cheap runs wait behind its long ones. Transactions with the same set of scripts count as one further script.

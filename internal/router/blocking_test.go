@@ -170,6 +170,15 @@ func TestPopOverSeveralSlotsTimesOutBesideAValueOfAnotherType(t *testing.T) {
 }
 
 func TestPushDuringAMoveOfItsSlotServesTheBlockedClientsFirst(t *testing.T) {
+	checkPushDuringMoves(t, "RPUSH {b}# 0 1;LPOP {b}#", ":2", "$-1")
+}
+
+func TestPipelinedTransactionsDuringAMoveServeTheBlockedClientsFirst(t *testing.T) {
+	checkPushDuringMoves(t, "MULTI;RPUSH {b}# 0 1;EXEC;MULTI;LPOP {b}#;EXEC", "+OK", "+QUEUED", "*1 :2", "+OK", "+QUEUED", "*1 $-1")
+}
+
+// checkPushDuringMoves sends commands, which are separated by semicolons, with each key's index in place of #.
+func checkPushDuringMoves(t *testing.T, commands string, expectedReplies ...string) {
 	requireVirtualTime(t)
 	const keyCount = 60
 	r := startTwoShards(t, router.Config{})
@@ -189,10 +198,10 @@ func TestPushDuringAMoveOfItsSlotServesTheBlockedClientsFirst(t *testing.T) {
 		mover.Go(func() { r.cluster.RunCLI(args...) })
 		require.Eventually(t, func() bool { return r.GetMetric("hidden_redirects_total") > redirectCount }, clustertest.WaitTimeout, 20*time.Microsecond)
 		for index := keyCount - 1; index >= 0; index-- {
-			producer.sendCommands(fmt.Sprintf("RPUSH {b}%d 0 1", index), fmt.Sprint("LPOP {b}", index))
+			producer.sendCommands(strings.Split(strings.ReplaceAll(commands, "#", fmt.Sprint(index)), ";")...)
 		}
 		for range keyCount {
-			producer.requireReplies(":2", "$-1")
+			producer.requireReplies(expectedReplies...)
 		}
 		for index, consumer := range consumers {
 			require.True(t, strings.HasSuffix(consumer.receiveReply(), fmt.Sprint("$1 ", index/keyCount)), "client %d", index)

@@ -61,12 +61,18 @@ func (r *Router) refreshMap(ctx context.Context) error {
 }
 
 func (c *connection) runOnShards(ctx context.Context, args [][]byte, shards []api.ShardID) (replies [][]byte, _ error) {
-	request := c.newShardRequest(wire.ModeShard, wire.AppendCommand(nil, args...))
+	payload := wire.AppendCommand(nil, args...)
+	return c.runEachOnShard(ctx, shards, func(api.ShardID) []byte { return payload })
+}
+
+// runEachOnShard runs the command that getPayload returns for each shard.
+func (c *connection) runEachOnShard(ctx context.Context, shards []api.ShardID, getPayload func(api.ShardID) []byte) (replies [][]byte, _ error) {
+	request := c.newShardRequest(wire.ModeShard, nil)
 	request.Deadline, replies = c.computeTaskDeadline(), make([][]byte, len(shards))
 	var group errgroup.Group
 	for index, shard := range shards {
 		shardRequest := request
-		shardRequest.Shard = shard
+		shardRequest.Shard, shardRequest.Payload = shard, getPayload(shard)
 		group.Go(func() error {
 			result, err := c.router.fetchResult(ctx, shardRequest)
 			replies[index] = result.Payload

@@ -35,3 +35,24 @@ func TestWaitCountsTheFollowersOfAllShards(t *testing.T) {
 	r.cluster.Resume(follower)
 	client.requireReplies(":2")
 }
+
+func TestWaitsForAMissingFollowerDelayNoOtherCommand(t *testing.T) {
+	requireVirtualTime(t)
+	r := startTwoShards(t, router.Config{})
+	client := r.connectClient()
+	r.cluster.Pause(r.cluster.FindFollowers(1)[0])
+	client.requireExchange("SET {a}k 1", "+OK", "SET {b}k 1", "+OK")
+	var checks []func()
+	for range 1200 {
+		waiter := r.connectClient()
+		waiter.sendCommands("WAIT 2 8000")
+		checks = append(checks, func() { waiter.requireReplies(":1") })
+	}
+	time.Sleep(3 * time.Second)
+	start := time.Now()
+	client.requireExchange("SCRIPT EXISTS unknown", "*1 :0")
+	require.Less(t, time.Since(start), 200*time.Millisecond)
+	for _, check := range checks {
+		check()
+	}
+}

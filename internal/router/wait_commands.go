@@ -9,11 +9,17 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/clock"
 	"github.com/slotkv/slotkv/internal/redis/command"
+	"github.com/slotkv/slotkv/internal/redis/resp"
+	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/server"
+	"github.com/slotkv/slotkv/internal/shardclient/wire"
 )
 
-// minWaitRoundInterval spaces the calls to a node of release 0.5.0, which answers at once.
-const minWaitRoundInterval = 100 * time.Millisecond
+// The router polls the shards, because a wait on a node would occupy a turn that other commands without a key need.
+const (
+	minWaitInterval = time.Millisecond
+	maxWaitInterval = 250 * time.Millisecond
+)
 
 // handleWait counts the followers that every shard with a slot has, because a pooled connection may have written to any.
 func handleWait(c *connection, cmd *command.Command, args [][]byte) error {
@@ -40,32 +46,36 @@ func handleWait(c *connection, cmd *command.Command, args [][]byte) error {
 // waitForFollowers returns the lowest count of the shards. The end of ctx acts as the timeout.
 func (c *connection) waitForFollowers(ctx context.Context, request server.WaitRequest) (followerCount int64, _ error) {
 	start, shards := time.Now(), slices.Compact(slices.Sorted(slices.Values(c.router.listOwners())))
-	for lowestReached := int64(math.MaxInt64); ; {
-		roundStart, timeout := time.Now(), time.Until(c.computeTaskDeadline())/2
-		if request.Timeout > 0 {
-			timeout = min(timeout, request.Timeout-time.Since(start))
-		}
-		args := [][]byte{[]byte("wait"), strconv.AppendInt(nil, request.RequiredCount, 10), strconv.AppendInt(nil, max(timeout.Milliseconds(), 1), 10)}
-		replies, err := c.runOnShards(context.WithoutCancel(ctx), args, shards)
+	// Each shard's first reply sets its index, so that later writes do not prolong the wait.
+	indexes, lowestReached := map[api.ShardID]int64{}, int64(math.MaxInt64)
+	for interval := minWaitInterval; ; interval = min(4*interval, maxWaitInterval) {
+		replies, err := c.runEachOnShard(context.WithoutCancel(ctx), shards, func(shard api.ShardID) []byte {
+			return wire.AppendCommand(nil, []byte("wait"), []byte("0"), strconv.AppendInt(nil, indexes[shard], 10))
+		})
 		if err != nil {
 			return 0, err
 		}
 		remaining := shards[:0]
 		followerCount = lowestReached
-		for index, reply := range replies {
-			count, _, err := cutHeader(reply)
+		for position, shard := range shards {
+			count, _, err := resp.ParseValue(replies[position])
 			if err != nil {
-				return 0, err
+				return 0, errUnexpectedReply
 			}
-			if followerCount = min(followerCount, int64(count)); int64(count) < request.RequiredCount {
-				remaining = append(remaining, shards[index])
+			if len(count.Elements) == 2 { // A node of release 0.5.0 returns only the count of a majority.
+				count, indexes[shard] = count.Elements[0], count.Elements[1].Integer
+			}
+			if followerCount = min(followerCount, count.Integer); count.Integer < request.RequiredCount {
+				remaining = append(remaining, shard)
 			} else {
-				lowestReached = min(lowestReached, int64(count))
+				lowestReached = min(lowestReached, count.Integer)
 			}
 		}
 		shards = remaining
-		if len(shards) == 0 || clock.Sleep(ctx, min(minWaitRoundInterval, max(timeout, 0))-time.Since(roundStart)) != nil || ctx.Err() != nil ||
-			request.Timeout > 0 && request.Timeout-time.Since(start) < time.Millisecond {
+		if request.Timeout > 0 {
+			interval = min(interval, request.Timeout-time.Since(start))
+		}
+		if len(shards) == 0 || interval <= 0 || clock.Sleep(ctx, interval) != nil {
 			return followerCount, nil
 		}
 	}

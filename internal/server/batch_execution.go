@@ -54,10 +54,10 @@ func (b *batch) prepareRequest(op *operation) {
 	b.operation = *op
 	b.request.Slot, b.request.Key, b.request.IsWrite = op.route.slot, op.key, op.flags&command.Write != 0
 	b.request.Arrival, b.request.FreesSpace = b.arrival, op.flags&command.FreesSpace != 0
-	if b.request.Script = op.firstScript; op.command != nil {
-		b.request.Script = op.command.FindScript(op.args)
+	if b.request.Scripts = op.scripts; op.command != nil {
+		b.request.Scripts = shard.HashScript(op.command.FindScript(op.args))
 	}
-	b.request.IsScript, b.request.QueueWait = b.request.Script != nil && op.route.hasSlot, b.timing.queueWait
+	b.request.IsScript, b.request.QueueWait = b.request.Scripts != 0 && op.route.hasSlot, b.timing.queueWait
 	b.request.UsesOnlyMessageLog = op.flags&command.PubSub != 0 && (op.command != nil || b.routed != nil && b.routed.current.IsInternal)
 	b.request.IsImporter = op.flags&command.Importer != 0
 }

@@ -11,7 +11,7 @@ import (
 func TestPooledBatchKeepsNothingOfItsRequest(t *testing.T) {
 	b := newBatch()
 	r := &b.request
-	r.Key, r.Script, r.Attempt, r.IsDryRun, r.Waits.Lock = []byte("key"), []byte("return 1"), new(shard.Attempt), true, 1
+	r.Key, r.Scripts, r.Attempt, r.IsDryRun, r.Waits.Lock = []byte("key"), 1, new(shard.Attempt), true, 1
 	b.operation.key = r.Key
 	b.resetForPool()
 	require.NotNil(t, r.Run)

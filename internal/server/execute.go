@@ -22,8 +22,8 @@ type operation struct {
 	args    [][]byte
 	// key, if set, names the first tag to lock, and is sampled to find hot keys.
 	key []byte
-	// firstScript is the first result of FindScript among the commands of a transaction.
-	firstScript []byte
+	// scripts is only for a transaction.
+	scripts shard.ScriptSignature
 	// shard is set by submit.
 	shard *shard.Shard
 	// yield is how long submit has waited for blocked clients.

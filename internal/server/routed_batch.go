@@ -56,7 +56,7 @@ func (r *routedBatch) Execute(routed *shardservice.Operation) shard.Result {
 	b := r.batch
 	op := operation{
 		route: route{slot: routed.Slot, hasSlot: routed.HasSlot},
-		flags: routed.Flags, command: routed.Command, args: routed.Args, key: routed.Key, firstScript: routed.FirstScript, shard: r.shard,
+		flags: routed.Flags, command: routed.Command, args: routed.Args, key: routed.Key, scripts: routed.Scripts, shard: r.shard,
 	}
 	r.current, b.request.Attempt, b.request.SlotRange, b.request.IsDryRun = routed, routed.Attempt, routed.SlotRange, routed.IsDryRun
 	b.trackedSlots.addOperation(&op)

@@ -102,7 +102,7 @@ func TestLongScriptsUnderOnceOrInTransactionsDelayNoOtherSuchRequest(t *testing.
 	}
 	const connectionCount, longScript = 300, `"for index = 1, 250000 do end"`
 	// Each format takes a hash tag and a command, whose reply is on the last line.
-	for format, lineCount := range map[string]int{"ONCE %stoken 60 %s\r\n": 1, "MULTI\r\nONCE %stoken 60\r\n%s\r\nEXEC\r\n": 4} {
+	for format, lineCount := range map[string]int{"ONCE %stoken 60 %s\r\n": 1, "MULTI\r\nONCE %stoken 60\r\nEVAL return(2) 0\r\n%s\r\nEXEC\r\n": 5} {
 		s := startShardWithDefaultTimeouts(t)
 		tags := s.listOwnedTags(connectionCount + 2)
 		exchange := func(client *testClient, tag, command string) (reply string) {

@@ -8,6 +8,7 @@ import (
 	"github.com/slotkv/slotkv/internal/server/compat"
 	"github.com/slotkv/slotkv/internal/server/forwarding"
 	"github.com/slotkv/slotkv/internal/server/transaction"
+	"github.com/slotkv/slotkv/internal/shard"
 )
 
 const (
@@ -32,8 +33,9 @@ type queuedTransaction struct {
 	isOpen bool
 	hasRun bool
 	// redirect is the MOVED error of the first command with a key, which all later ones repeat.
-	redirect              string
-	firstKey, firstScript []byte
+	redirect string
+	firstKey []byte
+	scripts  shard.ScriptSignature
 	// hasWriteOnReplica makes a redirect keep the order of the later reads and writes of a key.
 	hasWriteOnReplica bool
 	queue             *commandqueue.Queue
@@ -113,16 +115,14 @@ func (c *client) pushCommand(cmd *command.Command, args [][]byte, hasKeys bool) 
 		if hasKeys && t.firstKey == nil {
 			t.firstKey = c.batch.findFirstKey(cmd, copied)
 		}
-		if t.firstScript == nil {
-			t.firstScript = cmd.FindScript(copied)
-		}
+		t.scripts = t.scripts.AddQueuedScript(cmd.FindScript(copied))
 	}
 }
 
 func (t *queuedTransaction) getRoute() route { return route{slot: t.Slot, hasSlot: t.HasSlot} }
 
 func (t *queuedTransaction) buildOperation() operation {
-	return operation{route: t.getRoute(), flags: t.Flags, key: t.firstKey, firstScript: t.firstScript, run: runTransaction}
+	return operation{route: t.getRoute(), flags: t.Flags, key: t.firstKey, scripts: t.scripts, run: runTransaction}
 }
 
 func (t *queuedTransaction) admitCommand(cmd *command.Command, args [][]byte) error {

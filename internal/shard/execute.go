@@ -40,8 +40,7 @@ type Request struct {
 	// IsScript lets the request end as Overloaded. QueueWait is the time for which it has waited before Execute.
 	IsScript  bool
 	QueueWait time.Duration
-	// Script is the body or digest of the first script that the request runs.
-	Script []byte
+	Scripts   ScriptSignature
 	// Run executes the request. It may run several times, with all but the last reply and effects discarded.
 	// If it returns an error, its reply and effects are discarded too.
 	Run func(*command.Context) error
@@ -68,7 +67,6 @@ type Request struct {
 
 	scriptPermits     [gateLevelCount]scriptPermit
 	sharedGate        *scriptGate
-	scriptHash        uint64
 	lockWaitAtStart   time.Duration
 	runsDuringRestore bool
 	// isSweep holds the request where another would wait for a multi-entry write.

@@ -1,16 +1,6 @@
 package shard
 
-import (
-	"time"
-
-	"github.com/slotkv/slotkv/internal/redis/command"
-)
-
-const (
-	// maxFollowerWait bounds the time for which WaitForFollowers occupies its request.
-	maxFollowerWait      = time.Second
-	maxFollowerPollDelay = 20 * time.Millisecond
-)
+import "github.com/slotkv/slotkv/internal/redis/command"
 
 // CountQuorumFollowers returns the least number of followers that hold the effects of the running
 // request, and of all earlier ones, once its commit future is confirmed. It must be called from Request.Run.
@@ -37,18 +27,4 @@ func (s *Shard) CountFollowersAt(index uint64) (count int64) {
 		}
 	}
 	return count
-}
-
-// WaitForFollowers returns the number of followers that hold all acknowledged writes, once that reaches requiredCount, or after
-// timeout or maxFollowerWait. It must be called from the Request.Run of ExecuteOnShard.
-func WaitForFollowers(c *command.Context, requiredCount int64, timeout time.Duration) int64 {
-	x, quorumCount := c.Host.(*execution), CountQuorumFollowers(c)
-	x.prepareNetworkWait()
-	index, deadline := x.leader.shard.GetAcknowledgedIndex(), time.Now().Add(min(timeout, maxFollowerWait))
-	for delay := 250 * time.Microsecond; ; delay = min(2*delay, maxFollowerPollDelay) {
-		count := max(quorumCount, x.leader.shard.CountFollowersAt(index))
-		if count >= requiredCount || !time.Now().Before(deadline) || !x.leader.sleep(min(delay, time.Until(deadline))) {
-			return count
-		}
-	}
 }

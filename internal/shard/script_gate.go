@@ -50,7 +50,7 @@ type scriptGates [gateLevelCount]scriptGate
 // enter precedes the locks of r.
 func (g *scriptGates) enter(r *Request) {
 	if r.lockWaitAtStart = r.Waits.Lock; r.IsScript {
-		r.scriptHash, r.sharedGate = maphash.Bytes(scriptHashSeed, r.Script), &g[shardLevel]
+		r.sharedGate = &g[shardLevel]
 		g[slotLevel].enter(r, slotLevel)
 		g[shardLevel].enter(r, shardLevel)
 	}
@@ -97,16 +97,35 @@ type scriptGate struct {
 	classes map[scriptClass]*scriptRuns
 }
 
-// scriptClass is one script, at slotLevel on one slot. A transaction has the class of its first script.
+// scriptClass is one ScriptSignature, at slotLevel on one slot.
 type scriptClass struct {
-	slot       slot.ID
-	scriptHash uint64
+	slot    slot.ID
+	scripts ScriptSignature
 }
 
 var scriptHashSeed = maphash.MakeSeed()
 
+// ScriptSignature identifies the script of a command, or the set of scripts of a transaction. It is 0 for none.
+type ScriptSignature uint64
+
+// HashScript takes the body or digest of a command's script, or nil.
+func HashScript(script []byte) ScriptSignature {
+	if script == nil {
+		return 0
+	}
+	return ScriptSignature(maphash.Bytes(scriptHashSeed, script))
+}
+
+// AddQueuedScript ignores order and repetition. It inverts the hash, so that no transaction has the signature of a plain command.
+func (s ScriptSignature) AddQueuedScript(script []byte) ScriptSignature {
+	if script == nil {
+		return s
+	}
+	return s | ^HashScript(script)
+}
+
 func classifyScript(r *Request, level gateLevel) scriptClass {
-	class := scriptClass{scriptHash: r.scriptHash}
+	class := scriptClass{scripts: r.Scripts}
 	if level == slotLevel {
 		class.slot = r.Slot
 	}

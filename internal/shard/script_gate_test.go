@@ -10,15 +10,13 @@ import (
 	"github.com/slotkv/slotkv/internal/redis/resp"
 )
 
-func TestScriptGateReadsTheScriptOnlyAtEntry(t *testing.T) {
-	var gates scriptGates
-	request := &Request{IsScript: true, Script: []byte("return 1")}
-	gates.enter(request)
-	gates.observeWork(request, reportsPerSlice)
-	clear(request.Script)
-	gates.leave(request, Executed)
-	require.Zero(t, gates[slotLevel].permitCount.Load())
-	require.Zero(t, gates[shardLevel].permitCount.Load())
+func TestSignatureOfATransactionDependsOnlyOnItsSetOfScripts(t *testing.T) {
+	first, second := []byte("return 1"), []byte("return 2")
+	single := ScriptSignature(0).AddQueuedScript(first)
+	require.NotEqual(t, HashScript(first), single)
+	require.NotEqual(t, single, single.AddQueuedScript(second))
+	require.Equal(t, single, single.AddQueuedScript(nil).AddQueuedScript(first))
+	require.Equal(t, single.AddQueuedScript(second), ScriptSignature(0).AddQueuedScript(second).AddQueuedScript(first))
 }
 
 func TestScriptThatWaitsForAMultiEntryWriteHasNoSharedPermit(t *testing.T) {

@@ -7,7 +7,6 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/shardclient/retry"
-	"github.com/slotkv/slotkv/internal/shardclient/wire"
 )
 
 // maxWaitOrderDelay bounds the time for which the writes of a slot stay behind waits that cannot be queued again.
@@ -74,7 +73,7 @@ func (w *slotWaits) removeWaitLocked(call *Call) {
 // delaysRequest reports whether request could pass a wait if it were sent to the node at address now.
 func (o *waitOrder) delaysRequest(request *Request, address string, now time.Time) bool {
 	w := o.slots[request.Slot].Load()
-	if w == nil || !request.IsWrite || request.Mode != wire.ModePipeline && request.Mode != wire.ModeTransaction {
+	if w == nil || !request.IsWrite || !request.Mode.RunsClientCommands() {
 		return false
 	}
 	w.mutex.Lock()

@@ -103,8 +103,8 @@ type Operation struct {
 	// Command and Args are nil for a transaction.
 	Command *command.Command
 	Args    [][]byte
-	// FirstScript is the first result of FindScript among the commands of a transaction.
-	FirstScript []byte
+	// Scripts is only for a transaction.
+	Scripts shard.ScriptSignature
 	// Run, if set, replaces the run of Command.
 	Run func(*command.Context) error
 	// OnExecuted, if set, follows a success under the locks of the operation. It must not block.

@@ -1,8 +1,8 @@
 package shardservice
 
 import (
+	"cmp"
 	"errors"
-	"time"
 
 	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/base/slot"
@@ -177,7 +177,7 @@ func (x *execution) runShardCommand() error {
 		if cmd.Scope == command.ScopeShard && cmd.Has(command.Write) {
 			return newModeError(cmd)
 		} else if cmd.FullName == "wait" {
-			op.Run = x.runFollowerWait
+			op.Run = x.runFollowerCount
 		}
 	case slots.First > slots.Last:
 		return command.Errorf("ERR first slot %d is above last slot %d", slots.First, slots.Last)
@@ -192,11 +192,16 @@ func (x *execution) runShardCommand() error {
 	return nil
 }
 
-// runFollowerWait runs WAIT in wire.ModeShard, which may answer before its timeout. In other modes it counts only a majority.
-func (x *execution) runFollowerWait(context *command.Context) error {
-	requiredCount, timeoutMillis, err := command.ParseIntPair(x.args[1], x.args[2])
-	if err == nil {
-		context.Reply.WriteInt(shard.WaitForFollowers(context, requiredCount, time.Duration(timeoutMillis)*time.Millisecond))
+// runFollowerCount runs WAIT in wire.ModeShard, and answers at once. Its last argument is a log index, or 0 for that of the acknowledged
+// writes. The reply has the number of followers that hold the entry, and the index. In other modes WAIT counts only a majority.
+func (x *execution) runFollowerCount(context *command.Context) error {
+	requestedIndex, err := command.ParseInt(x.args[2])
+	if err != nil {
+		return err
 	}
-	return err
+	index := cmp.Or(uint64(requestedIndex), x.call.shard.GetAcknowledgedIndex())
+	context.Reply.WriteArrayHeader(2)
+	context.Reply.WriteInt(max(shard.CountQuorumFollowers(context), x.call.shard.CountFollowersAt(index)))
+	context.Reply.WriteInt(int64(index))
+	return nil
 }

@@ -15,19 +15,36 @@ const (
 	maxUncountedReplyBytes = 8 << 10
 	// minReplyWindowBytes take 84 ms at 200 Mbit/s.
 	minReplyWindowBytes = 2 << 20
-	// minReplyWindowCount replies of any size fit the window, so a single long one refuses no other.
+	// minReplyWindowCount replies of each replyClass fit the window, so long ones refuse no short one. Their chunks alternate.
 	minReplyWindowCount = 2
 	// A reply whose transfer is shorter than fastReplyDuration enlarges the window, and one above slowReplyDuration reduces it.
 	fastReplyDuration = 50 * time.Millisecond
 	slowReplyDuration = 200 * time.Millisecond
 )
 
+// replyClass says whether a reply alone fills the smallest window.
+type replyClass uint8
+
+const (
+	shortReply replyClass = iota
+	longReply
+	replyClassCount
+)
+
+func classifyReply(byteCount int) replyClass {
+	if byteCount >= minReplyWindowBytes {
+		return longReply
+	}
+	return shortReply
+}
+
 var errReplyWindowFull = errors.New("the stream has no room for the reply of the write")
 
 // replyWindow bounds the large replies of writes that a stream has yet to send. A late reply is either lost or makes its client resend
 // the write, so a write whose reply would queue for long must not commit. The stream's mutex guards it.
 type replyWindow struct {
-	usedBytes, holderCount int
+	usedBytes    int
+	holderCounts [replyClassCount]int
 	// extraBytes are added to minReplyWindowBytes while the link is faster than the commits.
 	extraBytes int
 	waiters    []*replyShare
@@ -44,26 +61,27 @@ type replyShare struct {
 	onGranted func()
 }
 
-func (w *replyWindow) hasRoom() bool {
-	return w.holderCount < minReplyWindowCount || w.usedBytes < minReplyWindowBytes+w.extraBytes
+func (w *replyWindow) hasRoom(share *replyShare) bool {
+	return w.holderCounts[classifyReply(share.requestedBytes)] < minReplyWindowCount || w.usedBytes < minReplyWindowBytes+w.extraBytes
 }
 
 // setHeldBytes changes share regardless of the limit, and grants the room that remains in the order of the waiters.
 func (w *replyWindow) setHeldBytes(share *replyShare, byteCount int) {
 	w.replaceBytes(share, byteCount)
-	for len(w.waiters) > 0 && w.hasRoom() {
-		first := w.waiters[0]
-		w.waiters = slices.Delete(w.waiters, 0, 1)
+	for index := slices.IndexFunc(w.waiters, w.hasRoom); index >= 0; index = slices.IndexFunc(w.waiters, w.hasRoom) {
+		first := w.waiters[index]
+		w.waiters = slices.Delete(w.waiters, index, index+1)
 		w.replaceBytes(first, first.requestedBytes)
 		first.onGranted()
 	}
-	if w.holderCount == 0 {
+	if w.usedBytes == 0 {
 		w.extraBytes = 0
 	}
 }
 
 func (w *replyWindow) replaceBytes(share *replyShare, byteCount int) {
-	w.holderCount += min(byteCount, 1) - min(share.heldBytes, 1)
+	w.holderCounts[classifyReply(share.heldBytes)] -= min(share.heldBytes, 1)
+	w.holderCounts[classifyReply(byteCount)] += min(byteCount, 1)
 	w.usedBytes, share.heldBytes = w.usedBytes+byteCount-share.heldBytes, byteCount
 }
 
@@ -89,7 +107,7 @@ func (c *call) CheckReply(output *resp.Writer) error {
 	if output.HasStreams() {
 		share.requestedBytes = max(share.requestedBytes, minReplyWindowBytes)
 	}
-	if share.heldBytes == 0 && !st.replyWindow.hasRoom() && time.Since(c.execution.startedAt) < wire.RunningInterval {
+	if share.heldBytes == 0 && !st.replyWindow.hasRoom(share) && time.Since(c.execution.startedAt) < wire.RunningInterval {
 		return errReplyWindowFull
 	}
 	st.replyWindow.setHeldBytes(share, share.requestedBytes)

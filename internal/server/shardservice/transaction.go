@@ -95,9 +95,7 @@ func (x *execution) prepareTransaction(payload []byte, commandCount int, watches
 		if len(op.Key) == 0 && x.operation.HasSlot {
 			op.HasSlot, op.Key = x.operation.HasSlot, x.operation.Key
 		}
-		if op.FirstScript == nil {
-			op.FirstScript = cmd.FindScript(x.args)
-		}
+		op.Scripts = op.Scripts.AddQueuedScript(cmd.FindScript(x.args))
 		op.Flags, commands, payload = op.Flags.AddCommand(cmd), append(commands, cmd), rest
 	}
 	for _, watch := range watches {

@@ -26,11 +26,13 @@ Common causes:
 - [A repair chose a spare whose disk was too small, and could not leave it](full-spare-blocks-repair.md)
 - [A read-only user's request took a controller to 638 MiB](large-report-request.md)
 - [Leaders stayed uneven after a second disturbance](leaders-stay-uneven.md)
+- [A slot's load omitted every byte of a reply beyond 1 MiB](load-omits-streamed-replies.md)
 - [`rebalance` and `shard drain` said that a lost plan continues](lost-plan-reported-as-continuing.md)
 - [A mistyped `--shard` survived its correction](mistyped-shard-survives-correction.md)
 - [Writes queue in their client while shards without spare CPU time move a slot (open)](move-without-spare-cpu-delays-writes.md)
 - [A clean reboot just after an election of the controllers left no record](new-leader-issues-no-stop-token.md)
 - [A shard whose node died before its first election was never repaired](node-dies-before-first-election.md)
+- [A periodic load started no plan](periodic-load-starts-no-plan.md)
 - [Plans by bytes missed their tolerance, and moved data to the largest shard](plan-by-bytes-diverges.md)
 - [A plan during an outage cancelled the repair delay after it](plan-ends-repair-delay.md)
 - [A plan ignored disk space directly after a controller failover](plan-ignores-disk-space-after-failover.md)

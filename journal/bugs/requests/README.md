@@ -60,11 +60,13 @@ Common causes:
 - [A router refuses the rest of a long go-redis pipeline after a failover (open)](long-go-redis-pipeline-is-refused.md)
 - [Keys with names of megabytes take a node beyond `--memory` (open)](long-key-names-exceed-memory.md)
 - [A long pattern on a shard stream made the leader panic](long-pattern-panics-the-leader.md)
+- [Two long replies got the writes of other clients refused on a healthy link](long-replies-refuse-short-ones.md)
 - [Commands with many arguments took a router to 25 times its budget](many-arguments-exceed-router-memory.md)
 - [Under memory pressure, a routed pop of 300 KB lost its result at a failover](memory-pressure-loses-stored-result.md)
 - [A channel's messages arrived out of order](messages-out-of-order.md)
 - [Long scripts under `ONCE` got every `ONCE` of the shard refused](once-shares-one-script-gate.md)
 - [One user could take all relayed streams of a node](one-user-occupies-relayed-streams.md)
+- [An outage of slot 0 made go-redis apply a pipeline four times on a healthy shard](outage-of-slot-0-repeats-pipeline.md)
 - [An outage pushed a go-redis pipeline past its timeout, and it applied twice](outage-pushes-pipeline-past-timeout.md)
 - [One command for a failed shard got a pipeline's commands on a healthy one refused](outage-refuses-pipeline-on-healthy-shard.md)
 - [One shard's outage stalled a long pipeline again and again](outage-stalls-long-pipeline-repeatedly.md)
@@ -83,6 +85,7 @@ Common causes:
 - [The preload of large reads took all client memory](preload-exhausts-client-memory.md)
 - [A direct `SPUBLISH` starved the writes of a moving slot, and failed its move](publications-escape-migration-throttle.md)
 - [A PUBLISH behind a failed shard was refused, with the rest of its slot](publish-is-refused-behind-failed-shard.md)
+- [A pipelined `PUBLISH` passed the message of an earlier script on slot 0](publish-passes-script-on-slot-0.md)
 - [At a cutover or handover, a push passed the blocked clients](push-passes-waits-at-cutover.md)
 - [A slow subscriber took a router to 20 times its client memory](queued-message-retains-poll-reply.md)
 - [A queue of large replies made clients resend their writes](queued-replies-apply-writes-twice.md)
@@ -113,6 +116,7 @@ Common causes:
 - [The results of routed writes stayed stored after their keys were deleted](routed-results-outlive-their-keys.md)
 - [Subscribers of a router lost messages, or got them out of order](routed-subscribers-lose-messages.md)
 - [A routed `WAIT 2` returned 1 at once](routed-wait-counts-majority.md)
+- [Routed `WAIT`s beside a dead follower got other commands refused](routed-waits-occupy-keyless-turns.md)
 - [A router let a refusal and a delay of 1.52 s through a single fault](router-does-not-hide-two-faults.md)
 - [A router failed requests that their shard could serve](router-fails-with-a-serving-shard.md)
 - [A router never used a shard again that a map had listed as removed](router-ignores-readopted-shard.md)
@@ -126,6 +130,7 @@ Common causes:
 - [Another connection forwards a script's message before the earlier ones of its pipeline (open)](script-message-passes-its-pipeline.md)
 - [A router dropped two thirds of the messages of committed scripts](script-messages-dropped-under-load.md)
 - [Scripts of two users on one key published out of commit order](script-messages-of-two-users-reordered.md)
+- [Sustained publishing from scripts outran slot 0, and lost most messages](script-messages-outrun-slot-0.md)
 - [The messages of consecutive scripts arrived out of order](script-messages-reordered.md)
 - [Slow subscribers of shared channels took a router to 11 times its client memory](shared-message-outlasts-its-charge.md)
 - [A script of under 1 ms extended a router's deadline to 2.6 s](short-script-extends-the-deadline.md)
@@ -146,6 +151,7 @@ Common causes:
 - [Logins and incomplete frames took a node beyond its memory](stream-input-exceeds-node-memory.md)
 - [A streamed reply outlived its replica](stream-outlives-replica.md)
 - [A large element late in a streamed reply was not charged to client memory](streamed-element-is-not-charged.md)
+- [A `SUBSCRIBE` during a broadcast stopped the router's other clients for seconds](subscribe-in-a-burst-stalls-router.md)
 - [While refusals were due, the scheduler added workers without a limit, and none ran a request](surplus-workers-only-refuse.md)
 - [Unauthenticated TLS handshakes took four times --memory](tls-handshake-memory.md)
 - [CLIENT TRACKING missed the keys that a script read](tracking-misses-script-reads.md)

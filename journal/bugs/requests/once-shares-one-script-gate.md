@@ -4,7 +4,8 @@
 
 **Cause.** Every `ONCE` command and every transaction with a script or a token had one class at the [gates of long scripts](../../script-overload.md). The gate for the whole shard ignores the slot.
 
-**Fix.** A request has the class of the first script that it runs, and passes the gates if it runs none.
+**Fix.** A command has the class of its script, and a transaction that of its set of scripts. A request without a script passes the gates.
+The first fix gave a transaction the class of its first script. An independent test then got a cheap script refused that long transactions began with.
 
 **Cost.** None measured. `ONCE` looks up its command once more.
 

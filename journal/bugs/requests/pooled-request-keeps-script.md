@@ -11,4 +11,4 @@ Test builds now also overwrite input buffers, queued commands, replies and the a
 
 **Cost.** One hash of the script's body or digest for each `EVAL`.
 
-**Test.** `TestScriptGateReadsTheScriptOnlyAtEntry` and `TestPooledBatchKeepsNothingOfItsRequest`.
+**Test.** `TestPooledBatchKeepsNothingOfItsRequest`. A request now holds only a hash of its script.

@@ -37,6 +37,7 @@ Common causes:
 - [Every push ran all waiters under ONCE](once-waiters-all-wake.md)
 - [A client's own `XACK` aborted its `WATCH` through a router](own-xack-aborts-routed-watch.md)
 - [A client's own `XACK` aborted its `WATCH` of the stream](own-xack-aborts-watch.md)
+- [Pipelined transactions passed the blocked clients of their router at a move](pipelined-transactions-pass-blocked-clients.md)
 - [A planned stop closed watching connections, whose clients then committed unwatched](planned-stop-closes-watching-connections.md)
 - [`LPOP` overtook a blocked client while the head of its queue timed out](pop-overtakes-waiter-at-timeout.md)
 - [The recommended client timeouts lost the elements of blocking pops (partly fixed)](recommended-timeouts-lose-elements.md)

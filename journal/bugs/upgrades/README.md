@@ -19,5 +19,6 @@ Common causes:
 - [`shard remove` during an upgrade from 0.1.0 left an unusable spare](shard-remove-during-upgrade.md)
 - [`status` did not warn of a whole shard on the old release](status-omits-old-shard.md)
 - [After an upgrade from 0.2.0 beside a dead replica, the shard refused new streams](streams-refused-after-upgrade.md)
+- [After one `cluster up`, a machine could not return to 0.4.0](topology-machine-cannot-return.md)
 - [A script missed members that it had stored as numbers before an upgrade](upgrade-changes-numeric-members.md)
 - [The first start after an upgrade failed without free inodes](upgrade-fails-without-inodes.md)
