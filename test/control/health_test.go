@@ -227,3 +227,16 @@ func TestRepeatedRequestsShareAnEvent(t *testing.T) {
 		require.Less(t, strings.Count(messages, method), requestCount/2+int(time.Since(startedAt).Minutes()), messages)
 	}
 }
+
+func TestIdleShardWarnsOfALinkThatDropsLargePackets(t *testing.T) {
+	requireVirtualTime(t)
+	cluster := clustertest.Start(t, clustertest.Options{UsesProxies: true})
+	waitForNoWarning(t, cluster)
+	leader, follower := cluster.FindLeader(0), cluster.FindFollowers(0)[0]
+	cluster.Network.LimitPackets(leader.PeerAddress, follower.PeerAddress, 1400)
+	time.Sleep(15 * time.Second)
+	waitForWarning(t, cluster, "on "+follower.ClientAddress+", the link to the shard's leader "+leader.PeerAddress+" passes only small packets")
+	cluster.Network.LimitPackets(leader.PeerAddress, follower.PeerAddress, 1<<30)
+	time.Sleep(15 * time.Second)
+	waitForNoWarning(t, cluster)
+}

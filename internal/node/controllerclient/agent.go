@@ -137,6 +137,8 @@ type agent struct {
 	outageBegun chan struct{}
 	// deferral is the result of the last attempt of reconcileMembers, or nil.
 	deferral atomic.Pointer[api.DeferredReplacement]
+	// linkWarning is the result of checkLeaderLink, or nil.
+	linkWarning atomic.Pointer[string]
 	// reportDue asks for a heartbeat ahead of its schedule.
 	reportDue chan struct{}
 	// repairDue wakes repairOwnership.
@@ -187,6 +189,7 @@ func Run(ctx context.Context, config Config) error {
 		api.GetDirectStatus.Handle(config.Endpoint, a.getDirectStatus)
 		api.TrustDisks.Handle(config.Endpoint, a.trustDisks)
 		api.TrustOwnDisk.Handle(config.Endpoint, a.trustOwnDisk)
+		api.Echo.Handle(config.Endpoint, func(_ context.Context, text string) (string, error) { return text, nil })
 		api.GetRoute.Handle(config.Endpoint, a.getRoute)
 		api.GetShardLoad.Handle(config.Endpoint, a.getLoad)
 		api.GetFollowerLoad.Handle(config.Endpoint, a.getFollowerLoad)
@@ -198,7 +201,7 @@ func Run(ctx context.Context, config Config) error {
 		group, groupContext := errgroup.WithContext(ctx)
 		for _, task := range []func(context.Context) error{
 			a.sessions.Run, a.persistMap, a.updateMapDuringOutages, a.followAssignment, a.reconcileMembers, a.discardAbandonedImports, a.watchRestoreFences, a.repairOwnership, a.holdOutdatedSlots,
-			a.sendHeartbeats, a.elections.Run,
+			a.sendHeartbeats, a.elections.Run, a.checkLeaderLink,
 		} {
 			group.Go(func() error { return task(groupContext) })
 		}

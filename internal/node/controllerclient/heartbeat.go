@@ -129,6 +129,9 @@ func selectInterval(heartbeat api.Heartbeat) time.Duration {
 
 func (a *agent) buildHeartbeat() api.Heartbeat {
 	heartbeat := api.Heartbeat{PeerAddress: a.config.Endpoint.GetAddress(), MapVersion: a.config.View.GetVersion(), Process: a.config.DescribeProcess()}
+	if warning := a.linkWarning.Load(); warning != nil {
+		heartbeat.Process.Warnings = append(heartbeat.Process.Warnings, *warning)
+	}
 	var fileSystem unix.Statfs_t
 	if unix.Statfs(a.config.Directory, &fileSystem) == nil && fileSystem.Blocks > 0 {
 		heartbeat.DiskFreeBytes = new(int64(fileSystem.Bavail * uint64(fileSystem.Bsize)))

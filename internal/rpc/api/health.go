@@ -75,6 +75,9 @@ type MemberHealth struct {
 	UnreachablePeers []string `json:"unreachable_peers,omitempty"`
 }
 
+// Echo returns its request, to test a link. Nodes serve it from release 0.6.0 on.
+const Echo = transport.Method[string, string]("node.echo")
+
 // MaxReadyLagEntries is how far a ready replica's apply may trail its leader.
 const MaxReadyLagEntries = 10_000
 

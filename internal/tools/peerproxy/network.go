@@ -39,6 +39,8 @@ type Network struct {
 	goroutines sync.WaitGroup
 	// delays maps a direction to its time.Duration.
 	delays sync.Map
+	// packetLimits maps a direction to its limit in bytes.
+	packetLimits sync.Map
 
 	mutex  sync.Mutex
 	blocks []block
@@ -116,6 +118,11 @@ func (n *Network) SetDelay(addresses []string, delay time.Duration) {
 			n.delays.Store(direction{from, to}, delay)
 		}
 	}
+}
+
+// LimitPackets stalls each connection from sender to receiver at its first read above maxBytes, like a wrong MTU.
+func (n *Network) LimitPackets(sender, receiver string, maxBytes int) {
+	n.packetLimits.Store(direction{sender, receiver}, maxBytes)
 }
 
 // Heal ends all partitions and delivers the delayed bytes.
@@ -209,6 +216,10 @@ func (n *Network) copyStream(destination net.Conn, source io.Reader, key directi
 	buffer := make([]byte, copyBufferBytes)
 	for {
 		byteCount, readErr := source.Read(buffer)
+		if maxBytes, hasLimit := n.packetLimits.Load(key); hasLimit && byteCount > maxBytes.(int) {
+			_, _ = io.Copy(io.Discard, source)
+			return
+		}
 		if delay, hasDelay := n.delays.Load(key); hasDelay {
 			time.Sleep(delay.(time.Duration))
 		}

@@ -6,6 +6,8 @@
 
 **Cause.** Each new connection carried heartbeats until the next large entry, and lag counted only from 10,000 entries.
 
-**Fix.** A replica that is behind its leader and has applied nothing for 6 s gets a warning. An idle shard has nothing to apply, so it shows no such fault.
+**Fix.** A replica that is behind its leader and has applied nothing for 6 s gets a warning. An idle shard has nothing to apply, so every follower also has its leader echo 10 KB every 10 s. It warns if that times out twice while empty calls succeed.
 
-**Test.** `TestLaggingReplicaRaisesAWarning`.
+**Cost.** Those calls, and one more connection for each follower.
+
+**Test.** `TestLaggingReplicaRaisesAWarning`, `TestIdleShardWarnsOfALinkThatDropsLargePackets`.
