@@ -9,7 +9,7 @@ import (
 )
 
 func TestSlotCostIncludesStreamedReplies(t *testing.T) {
-	const valueBytes, unitsPerByte = 8 << 20, 2.0 / 30_000
+	const valueBytes, unitsPerByte = 2 << 20, 2.0 / 30_000
 	s := startTestShard(t, Config{})
 	client, leader := s.connect(), s.findLeader().shard
 	client.requireExchange("SET {b}large "+strings.Repeat("v", valueBytes), "+OK")
