@@ -228,3 +228,14 @@ The tests of stock clients under overload require a pipeline that is refused in 
 and that shape runs longest, with 499 samples and 2 GB of garbage. Background work of the store is the likely cause, but **was not shown**.
 
 A shape above the limit is now measured a second time. That would miss a peak which only a cold cache causes, and nobody else has checked the change.
+
+## A history that exhausted the checker
+
+Seed 2467 of dba2b5cf ended at the simulation's memory limit, in the search for a linearization. One group had 21 writes with an unknown outcome, and its strings were read only at the end.
+A separate checker showed that the history was linearizable, in 161,000 states. The search now keeps one state for all values that no reply has. That can accept no invalid history, and a rejected one is searched again without it.
+That alone did not suffice, because the simulation has no garbage collector. The search now keeps its temporary states on the stack.
+
+## A refusal before the overload began
+
+`TestOverloadCountsRefusalsAndPoolTimeouts` once counted a refusal on the other slots, at a load average of 250. By reading, an operation on the hot slot had been sent before the scenario excluded it.
+The fake server now leaves the first 20 calls alone. That makes the race unlikely, and not impossible.

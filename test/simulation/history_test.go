@@ -92,6 +92,8 @@ type search struct {
 	progress     uint64
 	queueWeights []uint64
 	visited      map[searchState]bool
+	// unreadValues are interchangeable, so visited has one state for all. That can only make the search fail.
+	unreadValues map[string]bool
 
 	depth, maxDepth int
 	// obstacle describes the state and the next operations at maxDepth.
@@ -105,7 +107,15 @@ type searchState struct {
 
 // checkHistory returns an error unless history, which is in the order of each client, is linearizable.
 func checkHistory(history []*operation) error {
-	s := &search{queues: make([][]*operation, maxClientCount), visited: map[searchState]bool{}, maxDepth: -1}
+	err := searchOrder(history, findUnreadValues(history))
+	if err == nil || errors.Is(err, errSearchTooLarge) {
+		return err
+	}
+	return searchOrder(history, nil) // A reply may depend on a value without having it.
+}
+
+func searchOrder(history []*operation, unreadValues map[string]bool) error {
+	s := &search{queues: make([][]*operation, maxClientCount), visited: map[searchState]bool{}, unreadValues: unreadValues, maxDepth: -1}
 	for _, o := range history {
 		if o.returnedAt.IsZero() || o.isUnordered {
 			s.queues = append(s.queues, []*operation{o})
@@ -122,6 +132,33 @@ func checkHistory(history []*operation) error {
 		return errSearchTooLarge
 	}
 	return fmt.Errorf("no linearization among %d states; the longest order ends at\n%s", len(s.visited), s.obstacle())
+}
+
+// findUnreadValues returns the values of makeValue that SET writes and no reply has.
+func findUnreadValues(history []*operation) map[string]bool {
+	values := map[string]bool{}
+	for _, o := range history {
+		for _, command := range o.commands {
+			if command[0] == "SET" && strings.HasPrefix(command[2], "v") {
+				values[command[2]] = true
+			}
+		}
+	}
+	for _, o := range history {
+		for word := range strings.FieldsFuncSeq(o.reply, func(r rune) bool { return strings.ContainsRune(" []", r) }) {
+			delete(values, word)
+		}
+	}
+	return values
+}
+
+func (s *search) getVisitedKey(state groupState) searchState {
+	for index, value := range state.values {
+		if s.unreadValues[value] {
+			state.values[index] = "unread"
+		}
+	}
+	return searchState{state, s.progress}
 }
 
 // listCandidates returns the queues whose first operation may be next, the most urgent first. It is empty once
@@ -146,19 +183,22 @@ func (s *search) extendOrder(state groupState) (isComplete bool) {
 	candidates := s.listCandidates()
 	if len(candidates) == 0 {
 		return true
-	} else if s.visited[searchState{state, s.progress}] || len(s.visited) >= maxSearchStates {
+	}
+	key := s.getVisitedKey(state)
+	if s.visited[key] || len(s.visited) >= maxSearchStates {
 		return false
 	}
-	s.visited[searchState{state, s.progress}] = true
-	s.recordObstacle(state, candidates)
+	s.visited[key] = true
+	s.recordObstacle(&state, candidates)
+	var buffer [3]groupState // The simulation has no garbage collector.
 	// A read that fits now loses nothing by going first.
 	for _, index := range candidates {
-		if o := s.queues[index][0]; o.isRead() && slices.Contains(listSuccessors(state, o), state) {
+		if o := s.queues[index][0]; o.isRead() && slices.Contains(appendSuccessors(buffer[:0], state, o), state) {
 			return s.tryNext(index, state)
 		}
 	}
 	for _, index := range candidates {
-		for _, next := range listSuccessors(state, s.queues[index][0]) {
+		for _, next := range appendSuccessors(buffer[:0], state, s.queues[index][0]) {
 			if s.tryNext(index, next) {
 				return true
 			}
@@ -177,12 +217,13 @@ func (s *search) tryNext(index int, next groupState) (isComplete bool) {
 	return isComplete
 }
 
-// listSuccessors returns the states in which o can leave state, given its reply.
-func listSuccessors(state groupState, o *operation) (successors []groupState) {
+// appendSuccessors appends the states in which o can leave state, given its reply.
+func appendSuccessors(successors []groupState, state groupState, o *operation) []groupState {
 	if o.isUnknown && !o.returnedAt.IsZero() {
 		successors = append(successors, state)
 	}
-	for _, next := range listExpiryCases(state, o) {
+	var buffer [2]groupState
+	for _, next := range appendExpiryCases(buffer[:0], state, o) {
 		if reply := next.applyOperation(o); reply == o.reply || o.isUnknown && next != state {
 			successors = append(successors, next)
 		}
@@ -190,11 +231,11 @@ func listSuccessors(state groupState, o *operation) (successors []groupState) {
 	return successors
 }
 
-// listExpiryCases returns state with a live lease, with an expired one, or both if it expires during o.
-func listExpiryCases(state groupState, o *operation) (cases []groupState) {
+// appendExpiryCases appends state with a live lease, with an expired one, or both if it expires during o.
+func appendExpiryCases(cases []groupState, state groupState, o *operation) []groupState {
 	expiry := state.leaseExpiryMillis
 	if expiry == 0 || !o.usesLease() {
-		return []groupState{state}
+		return append(cases, state)
 	}
 	if o.calledAt.UnixMilli() <= expiry {
 		cases = append(cases, state)
@@ -206,7 +247,7 @@ func listExpiryCases(state groupState, o *operation) (cases []groupState) {
 	return cases
 }
 
-func (s *search) recordObstacle(state groupState, candidates []int) {
+func (s *search) recordObstacle(current *groupState, candidates []int) {
 	if s.depth <= s.maxDepth {
 		return
 	}
@@ -214,6 +255,7 @@ func (s *search) recordObstacle(state groupState, candidates []int) {
 	for _, index := range candidates {
 		operations = append(operations, s.queues[index][0])
 	}
+	state := *current // Only this copy is on the heap.
 	s.maxDepth, s.obstacle = s.depth, func() string {
 		var text strings.Builder
 		for index, key := range groupKeys {

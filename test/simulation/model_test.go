@@ -128,7 +128,10 @@ func (s *groupState) applyCommand(command []string) (reply string) {
 		return okReply
 	}
 	if added, exists := modelCommands[name]; exists {
-		return added.apply(s, command)
+		next := *s // The indirect call would move every caller's state to the heap.
+		reply = added.apply(&next, command)
+		*s = next
+		return reply
 	}
 	value := s.getValue(key)
 	switch name {
