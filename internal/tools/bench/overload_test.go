@@ -2,6 +2,7 @@ package bench_test
 
 import (
 	"math/rand/v2"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -20,8 +21,11 @@ func runOverload(t *testing.T, hotBehavior behavior) (*bench.Report, bench.Overl
 	overload := &bench.Overload{
 		Rate: 5000, ConnectionCount: 2, PoolTimeout: 50 * time.Millisecond, Duration: time.Second, RecoveryDuration: time.Millisecond,
 	}
+	// The first calls may be of the other traffic, which uses the hot slots until the scenario starts.
+	const unaffectedCallCount = 20
+	var hotCallCount atomic.Int64
 	server.behavior = func(server *fakeServer, args []string) []byte {
-		if args[0] == "EVALSHA" && slot.HashKey([]byte(args[3])) == 0 {
+		if args[0] == "EVALSHA" && slot.HashKey([]byte(args[3])) == 0 && hotCallCount.Add(1) > unaffectedCallCount {
 			return hotBehavior(server, args)
 		}
 		return server.execute(args...)

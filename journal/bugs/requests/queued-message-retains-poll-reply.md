@@ -8,4 +8,4 @@
 
 **Cost.** One copy of each message.
 
-**Test.** `TestQueuedMessageIsChargedAndDoesNotRetainItsPoll` in `internal/router`.
+**Test.** `TestQueuedMessageIsChargedAndDoesNotRetainItsPoll` (removed in 0c433285) in `internal/router`.
