@@ -11,6 +11,7 @@ Common causes:
 - [Migrations were admitted although their destinations' shared disk could not hold them all](admission-ignores-shared-disk.md)
 - [An admitted migration to an idle shard rolled back for lack of disk space](admitted-migration-rolls-back.md)
 - [The compaction of garbage rolled back a migration that fitted](compaction-fails-admitted-import.md)
+- [The fourth of several concurrent `FLUSHALL` calls missed a moved slot without an error](concurrent-flushall-hides-moved-slot.md)
 - [A migration rolled back while a long transaction that it had waited for was committing](cutover-attempts-spent-on-long-commit.md)
 - [A replay ingested a damaged staged table again](damaged-staged-table-replayed.md)
 - [Slots stayed unserved if their destination lost its majority in a cutover](destination-lost-after-handoff.md)
@@ -46,6 +47,7 @@ Common causes:
 - [A shutdown could delete the staged tables of entries that were still in the log](shutdown-deletes-staged-tables.md)
 - [`slotkv migrate` hung while a leader could not reach the controllers](silent-leader-blocks-migration.md)
 - [Migrations failed on disks whose syncs take 200 ms or more](slow-disks-fail-migrations.md)
+- [`FLUSHALL` missed a moved slot without an error if its calls were over 5 minutes apart, or clocks were skewed (partly fixed)](slow-flushall-misses-moved-slot.md)
 - [The sort of one large value blocked the ordered reads of its slot](sort-blocks-ordered-reads-of-slot.md)
 - [`DBSIZE` and `SCAN` failed on a migration's destination while the source elected a leader](source-election-fails-scan.md)
 - [The tables of ended imports filled the disk](staged-tables-accumulate.md)

@@ -40,6 +40,7 @@ Common causes:
 - [Two kinds of old disk cannot be detected (open)](old-disks-that-leave-no-trace.md)
 - [A leader with an old map reverted a finished replacement](old-map-reverts-membership.md)
 - [With slow syncs, a leader that was being moved won the elections of its own transfers](outgoing-leader-is-elected-again.md)
+- [Overloaded leaders that shared a core handed over to followers on the same core](overload-causes-handovers.md)
 - [`trust-disks` resumed a log whose last block was overwritten](overwritten-last-block-is-trusted.md)
 - [After a power failure, one failed link kept a shard down](power-failure-with-cut-link.md)
 - [A reboot beside a dead machine stops the group until `trust-disks`, which no protocol can avoid (open)](reboot-beside-dead-machine.md)

@@ -17,6 +17,7 @@ Common causes:
 - [Writes to a key with a channel's name delayed messages by seconds](channel-named-like-key.md)
 - [A read-only user could hang a leader with a channel pattern](channel-pattern-hangs-leader.md)
 - [After a flush, a cleanup could drop the parts of a running multi-entry write](cleanup-may-drop-running-write.md)
+- [Concurrent `CLIENT LIST` took a node to four times `--memory`](client-list-exceeds-memory.md)
 - [SUBSCRIBE, SCRIPT and AUTH ignored --request-timeout](commands-ignore-request-timeout.md)
 - [3,000 patterns of 1 KiB stalled the writes of slot 0's leader for seconds](costly-patterns-stall-leader.md)
 - [A pop over several slots took a later key while an earlier one of the same slot had an element](cross-slot-pop-inverts-priority.md)
@@ -58,7 +59,7 @@ Common causes:
 - [After a leader's restart, reads of node-redis with useReplicas kept failing](leader-stop-breaks-replica-client.md)
 - [The reply that granted a lock passed the invalidation of an earlier write (partly fixed)](lock-reply-passes-invalidation.md)
 - [A router refuses the rest of a long go-redis pipeline after a failover (open)](long-go-redis-pipeline-is-refused.md)
-- [Keys with names of megabytes take a node beyond `--memory` (open)](long-key-names-exceed-memory.md)
+- [Keys with names of megabytes took a node beyond `--memory` (partly fixed)](long-key-names-exceed-memory.md)
 - [A long pattern on a shard stream made the leader panic](long-pattern-panics-the-leader.md)
 - [Two long replies got the writes of other clients refused on a healthy link](long-replies-refuse-short-ones.md)
 - [Commands with many arguments took a router to 25 times its budget](many-arguments-exceed-router-memory.md)
@@ -72,6 +73,7 @@ Common causes:
 - [One shard's outage stalled a long pipeline again and again](outage-stalls-long-pipeline-repeatedly.md)
 - [Messages of scripts were lost without a fault](outbox-drops-unforwarded-messages.md)
 - [A busy shard channel delayed a script's message beyond its reply](outbox-scan-outlasts-reply.md)
+- [Starved shards and routers collapsed instead of refusing the excess](overload-collapses-starved-shards.md)
 - [With thousands of connections and too little CPU time, refusals come later than 500 ms (open)](overload-delays-replies.md)
 - [node-redis lost its subscriptions when an overloaded slot moved](overload-drops-subscription.md)
 - [Requests without a key waited for as long as an overload of many slots lasted](overload-stalls-keyless-requests.md)
@@ -125,6 +127,7 @@ Common causes:
 - [A router's restart reordered its blocked clients](router-restart-reorders-blocked-clients.md)
 - [Copies of a script's body exceeded a router's memory](script-bodies-exceed-router-memory.md)
 - [Copies of a script's body exceeded a transaction's limit](script-bodies-exceed-transaction-limit.md)
+- [The garbage of scripts took a node to almost twice `--memory`](script-garbage-exceeds-memory.md)
 - [A script of 0.7 s or more can be refused at a failover (open)](script-is-refused-at-a-failover.md)
 - [The message of a script was lost without notice when no router forwarded it](script-message-lost-with-its-router.md)
 - [Another connection forwards a script's message before the earlier ones of its pipeline (open)](script-message-passes-its-pipeline.md)
@@ -137,12 +140,14 @@ Common causes:
 - [If short scripts overload many slots, accepted requests take seconds](short-scripts-wait-for-seconds.md)
 - [Commands of over 10 ms starved beside 1,000 concurrent `SCAN`s](short-work-starves-long-work.md)
 - [A slow follower held each read of a pipeline in turn](slow-follower-holds-each-read.md)
+- [Relays kept starved shards overloaded after their load had ended](slow-leader-causes-relays.md)
 - [A client that read its pipeline slowly lost the message of its script](slow-pipeline-loses-script-message.md)
 - [Large transactions refused each other if one took over 2 s](slow-transaction-loses-lease.md)
 - [On a slow link, a large write restarted without end](slow-upload-restarts-without-end.md)
 - [A router refused a read whose reply the node was still computing](slowly-streamed-read-is-refused.md)
 - [After a handover for a stalled disk, the former leader invalidated and redirected nothing (partly fixed)](stalled-former-leader-is-silent.md)
 - [Stalled large TLS handshakes excluded other large ones until the authentication timeout](stalled-large-tls-handshakes.md)
+- [A request waited for a stalled disk even after a handover (partly fixed)](stalled-request-gets-no-reply.md)
 - [A slow subscriber missed messages without a sunsubscribe](stalled-subscriber-misses-messages.md)
 - [Each stalled upload delayed all large requests by 2 s](stalled-uploads-delay-large-requests.md)
 - [A starting node served an empty slot map](starting-node-serves-empty-map.md)
@@ -163,4 +168,5 @@ Common causes:
 - [`UNSUBSCRIBE` discarded acknowledged messages if their leader was silent for 200 ms](unsubscribe-drops-messages-of-silent-leader.md)
 - [Scripts that waited for one long command stopped `ONCE` on every slot](waiting-scripts-keep-shared-permits.md)
 - [Requests that waited filled a class of the scheduler, and stalled unrelated ones](waits-fill-a-scheduler-class.md)
+- [A write could commit behind a refused read of its pipeline](write-commits-behind-refused-read.md)
 - [Requests that waited for a multi-entry write could starve](writers-starve-behind-large-writes.md)
