@@ -43,7 +43,9 @@ type batch struct {
 	entry []byte
 	// effectBytes is exact once the batch is closed.
 	effectBytes int
-	proposedAt  time.Duration
+	// backlogBytes is that of the committer once the batch is closed.
+	backlogBytes int64
+	proposedAt   time.Duration
 	// result is what Raft reported. It becomes the outcome once all earlier batches have theirs.
 	result Outcome
 }
@@ -86,6 +88,7 @@ type committer struct {
 	open atomic.Pointer[batch]
 	// backlogBytes omits the open batch, so that commands only read it.
 	backlogBytes atomic.Int64
+	backlogLimit backlogLimit
 	// dueAt is the time from which a Submit proposes the open batch, although an earlier one found
 	// it not due. Arrivals thus stand in for a timer, which is coarser and costs a wakeup.
 	dueAt atomic.Int64
@@ -163,7 +166,7 @@ func (c *committer) addAndCountEffects(effects, record effects.Effects, s *strip
 	return CommitFuture{batch: b, hasEffects: true}
 }
 
-func (c *committer) isBacklogged() bool { return c.backlogBytes.Load() >= maxBacklogBytes }
+func (c *committer) isBacklogged() bool { return c.backlogBytes.Load() >= c.backlogLimit.getBytes() }
 
 // closeOpenBatch builds the entry of the open batch from the stripes and lastEffects.
 func (c *committer) closeOpenBatch(lastEffects effects.Effects) {
@@ -186,7 +189,7 @@ func (c *committer) closeOpenBatch(lastEffects effects.Effects) {
 	}
 	b.entry = append(b.entry, lastEffects...)
 	c.closed = append(c.closed, b)
-	c.backlogBytes.Add(int64(b.effectBytes))
+	b.backlogBytes = c.backlogBytes.Add(int64(b.effectBytes))
 }
 
 // end fails the open batch, which was never proposed, and every command that joins it later.
@@ -335,6 +338,7 @@ func (c *committer) resolve(b *batch) {
 	if outcome == Confirmed {
 		latency := c.getTime() - b.proposedAt
 		c.schedule.recordLatency(latency)
+		c.backlogLimit.recordCommit(int64(b.effectBytes), b.backlogBytes, latency, c.schedule.minLatency)
 		c.stats.BatchCount++
 		c.stats.TotalLatency += latency
 		if c.onConfirmed != nil {

@@ -71,6 +71,7 @@ func newExport(d *Driver, leader *shard.Leader, record protocol.Export) *export 
 // run starts the Exporter and returns once no event runs any more.
 func (x *export) run() {
 	defer context.AfterFunc(x.driver.lifetime, x.cancel)()
+	x.leader.ShortenBacklog(x.lifetime)
 	limits := protocol.NewDefaultLimits()
 	estimatedBytes, err := readWithTimeout(x, limits.StallTimeout, func() int64 { return x.driver.shard.Store().EstimateBytes(x.spec.Slots) })
 	x.estimatedBytes = estimatedBytes

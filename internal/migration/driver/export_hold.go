@@ -15,6 +15,8 @@ func (x *export) HasLongTransaction(arrivalLimit time.Time) bool {
 	return x.leader.HasLongTransaction(x.spec.Slots, arrivalLimit)
 }
 
+func (x *export) HasLongBacklog() bool { return x.leader.HasLongBacklog() }
+
 func (x *export) HoldWrites() {
 	hold, cancel := context.WithCancel(x.lifetime)
 	returned := make(chan struct{})

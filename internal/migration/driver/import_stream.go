@@ -50,6 +50,7 @@ func (d *Driver) serveImportStream(connection net.Conn, sender string) {
 	}
 	ctx, cancel := context.WithCancel(session.leader.Context())
 	defer cancel()
+	session.leader.ShortenBacklog(ctx)
 	context.AfterFunc(ctx, func() { connection.Close() })
 	go func() {
 		defer cancel()

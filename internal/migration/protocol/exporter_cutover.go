@@ -1,6 +1,10 @@
 package protocol
 
-import "time"
+import (
+	"time"
+
+	"github.com/slotkv/slotkv/internal/rpc/api"
+)
 
 const (
 	// A round sends everything that has applied and waits for its acknowledgement, so its duration
@@ -22,6 +26,12 @@ const (
 	// The first hold waits for up to maxTransactionWait for the long transactions that arrived before the stream caught up.
 	maxTransactionWait      = time.Minute
 	transactionPollInterval = 10 * time.Millisecond
+	// It waits for up to maxBacklogWait for a short backlog of writes, because Handoff commits behind that and has no timeout.
+	maxBacklogWait = 10 * time.Second
+	// A hold that fails after a slow round of minLargeRoundBytes limits the writes to cutoverThrottleRatio, for at most maxCutoverThrottleDuration.
+	minLargeRoundBytes         = 256 << 10
+	cutoverThrottleRatio       = 0.25
+	maxCutoverThrottleDuration = maxBacklogWait + 5*time.Second
 )
 
 // cutover is the state of the attempts to hold writes and hand off.
@@ -30,8 +40,11 @@ type cutover struct {
 	firstCaughtUpAt time.Time
 	// caughtUpAt is when the round limit began to grow.
 	caughtUpAt time.Time
-	// holdRound is the duration of the round before the last hold.
-	holdRound time.Duration
+	// holdRound is the duration of the round before the last hold, and holdRoundBytes its payload.
+	holdRound      time.Duration
+	holdRoundBytes uint64
+	// throttledAt is when throttleForCutover last set a rate, or zero.
+	throttledAt time.Time
 	// meanRound and meanCommit are moving averages of the rounds without their import delay, from which a drain
 	// is exempt, and of the source's commits of AdvanceLog.
 	meanRound, meanCommit time.Duration
@@ -105,8 +118,12 @@ func (e *Exporter) handleChangesAck(answered request, ack Ack) {
 	if e.cutover.caughtUpAt.IsZero() {
 		e.cutover.caughtUpAt = e.now
 	}
+	if e.now.Sub(chooseLaterTime(e.cutover.firstCaughtUpAt, e.cutover.throttledAt)) < maxBacklogWait && e.host.HasLongBacklog() {
+		e.sendAt = e.now.Add(transactionPollInterval)
+		return
+	}
 	if !e.now.Before(e.cutover.nextHoldAt) && e.now.Sub(answered.sentAt) <= initialRoundLimit+e.now.Sub(e.cutover.caughtUpAt)/roundLimitDivisor {
-		e.cutover.holdRound = e.now.Sub(answered.sentAt)
+		e.cutover.holdRound, e.cutover.holdRoundBytes = e.now.Sub(answered.sentAt), answered.cost.ByteCount
 		e.beginHold()
 	}
 }
@@ -125,6 +142,9 @@ func updateMean(mean *time.Duration, sample time.Duration) {
 func (e *Exporter) beginHold() {
 	attemptCount, expectedDrain := time.Duration(e.cutover.attemptCount), e.cutover.meanCommit+e.cutover.meanRound
 	slowDiskTimeout := min(min(attemptCount, maxDrainFactor)*expectedDrain, maxHoldFactor*e.limits.HoldTimeout)
+	if e.needsShorterRounds() {
+		slowDiskTimeout = 0
+	}
 	timeout := max(e.limits.HoldTimeout+e.limits.HoldTimeout*attemptCount/4, slowDiskTimeout)
 	e.phase = phaseHolding
 	e.cutover.heldAt, e.cutover.deadline = e.now, e.now.Add(timeout)
@@ -216,9 +236,30 @@ func (e *Exporter) abandonHold(cause string) {
 	// A full restart of the round limit would cost a distant destination roundLimitDivisor rounds for each attempt.
 	e.cutover.caughtUpAt, e.cutover.blockedAt = e.now.Add(-e.cutover.holdRound*roundLimitDivisor*3/4).Add(tickInterval), time.Time{}
 	e.cutover.attemptCount++
+	e.throttleForCutover()
 	if e.cutover.attemptCount >= e.limits.MaxHoldAttempts {
 		e.abortExport("%d cutover attempts failed; in the last, %s", e.cutover.attemptCount, cause)
 	}
+}
+
+// needsShorterRounds reports whether the writes may have made the round before the hold slow, and may be throttled. After half of
+// the attempts they may not, because a single value can be that large.
+func (e *Exporter) needsShorterRounds() bool {
+	c := &e.cutover
+	return c.holdRoundBytes >= minLargeRoundBytes && c.holdRound >= e.limits.HoldTimeout && e.spec.OnDivergence != api.PolicyRefuse &&
+		c.attemptCount < e.limits.MaxHoldAttempts/2
+}
+
+// throttleForCutover shortens the rounds of a stream that keeps up only with large ones. A longer hold would otherwise have to drain one.
+func (e *Exporter) throttleForCutover() {
+	c := &e.cutover
+	if !e.needsShorterRounds() {
+		return
+	}
+	c.throttledAt, c.nextHoldAt = e.now, e.now.Add(measurementWindow)
+	e.startThrottle()
+	rate := WriteRate{WritesPerSecond: max(e.status.WritesPerSecond, 1), BytesPerSecond: float64(c.holdRoundBytes) / c.holdRound.Seconds()}
+	e.setThrottle(rate.scale(cutoverThrottleRatio))
 }
 
 func (e *Exporter) releaseHold() {

@@ -55,7 +55,9 @@ func (e *Exporter) superviseExport() {
 	if e.phase > phaseStreaming {
 		return
 	}
-	e.controlConvergence(measured)
+	if e.now.Sub(e.cutover.throttledAt) >= maxCutoverThrottleDuration {
+		e.controlConvergence(measured)
+	}
 	if !e.now.Before(e.advanceLogAt) && e.acknowledged.IsSnapshotComplete && e.acknowledged.Stream.Index > export.RetainedIndex {
 		e.advanceLogAt, e.advanceLogProposals = e.now.Add(advanceLogInterval), append(e.advanceLogProposals, e.now)
 		e.host.Propose(&Entry{Kind: KindAdvanceLog, Epoch: e.spec.ID, Index: e.acknowledged.Stream.Index})
@@ -147,16 +149,21 @@ func (e *Exporter) handleDivergence(capacity WriteRate) {
 		e.abortExport("the migration does not converge: %s", e.describeRates())
 		return
 	}
-	if !e.isThrottled() {
-		e.control.divergence, e.control.throttledAt = e.describeRates(), e.now
-		e.restartLagCheck()
-	}
+	e.startThrottle()
 	lagBytes := e.status.LagBytes
 	if e.isSnapshotRunning {
 		// No lag can drain yet, so the throttle only keeps it from growing faster than it will drain.
 		lagBytes = 0
 	}
 	e.setThrottle(chooseThrottle(capacity, lagBytes))
+}
+
+// startThrottle precedes setThrottle with a positive rate.
+func (e *Exporter) startThrottle() {
+	if !e.isThrottled() {
+		e.control.divergence, e.control.throttledAt = e.describeRates(), e.now
+		e.restartLagCheck()
+	}
 }
 
 // estimateStreamLimit returns what will bound the change stream, or zero if no bound is in sight. Without

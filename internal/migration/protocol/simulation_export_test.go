@@ -232,6 +232,8 @@ func (x *simulatedExport) HasLongTransaction(arrivalLimit time.Time) bool {
 	return x.leader.hasLongTransaction != nil && x.leader.hasLongTransaction(arrivalLimit)
 }
 
+func (x *simulatedExport) HasLongBacklog() bool { return false }
+
 func (x *simulatedExport) HoldWrites() {
 	x.holdID++
 	id := x.holdID

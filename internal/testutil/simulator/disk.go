@@ -33,8 +33,8 @@ type Disk struct {
 	// CanLosePower records how to undo each unsynced write. It must not change after the first.
 	CanLosePower bool
 
-	// bytesPerSecond, unless it is 0, lengthens a sync by the time to write the unsynced bytes.
-	bytesPerSecond    int
+	// BytesPerSecond, unless it is 0, lengthens a sync by the time to write the unsynced bytes.
+	BytesPerSecond    int
 	preallocates      bool
 	files             vfs.FS
 	poweredOffProcess *Process
@@ -164,8 +164,8 @@ func (f *file) WriteAt(data []byte, offset int64) (int, error) {
 }
 
 func (f *file) Sync() error {
-	if unsyncedBytes := f.unsyncedBytes; f.disk.bytesPerSecond != 0 && unsyncedBytes >= minTimedWriteBytes {
-		time.Sleep(time.Duration(unsyncedBytes) * time.Second / time.Duration(f.disk.bytesPerSecond))
+	if unsyncedBytes := f.unsyncedBytes; f.disk.BytesPerSecond != 0 && unsyncedBytes >= minTimedWriteBytes {
+		time.Sleep(time.Duration(unsyncedBytes) * time.Second / time.Duration(f.disk.BytesPerSecond))
 	}
 	f.unsyncedBytes = 0
 	f.disk.waitForDevice(f.disk.SyncLatency)

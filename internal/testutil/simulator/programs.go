@@ -56,7 +56,7 @@ func (w *World) newProgramMachine() *Machine {
 }
 
 func (d *Disk) useProgramDisk() {
-	d.SyncLatency, d.ReadLatency, d.bytesPerSecond, d.preallocates = programSyncLatency, programReadLatency, programBytesPerSecond, true
+	d.SyncLatency, d.ReadLatency, d.BytesPerSecond, d.preallocates = programSyncLatency, programReadLatency, programBytesPerSecond, true
 }
 
 func (p *Program) startProcess() {

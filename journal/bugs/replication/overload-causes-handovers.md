@@ -12,4 +12,4 @@ process no more CPU time than before. The rule for late ticks waits for one wind
 **What remains.** Nodes whose core was already three quarters busy gain too little CPU time from an overload. Twenty such shards began 2, 2 and 15 handovers in three runs.
 A lower threshold would keep a leader on a stalling machine whenever its clients' requests pile up.
 
-**Test.** `TestBacklogOnASharedCoreExplainsDelaysOnlyWithHigherCPUUsage` in `internal/raft/core`. On a shared machine, the finder's script showed 9 handovers before the fix and none after it.
+**Test.** `TestBacklogOnASharedCoreExplainsDelaysOnlyWithHigherCPUUsage` in `internal/raft/core`. On a shared machine, the finder's script showed 9 and 0 handovers in two runs before the fix, and none in two after it.

@@ -1,0 +1,89 @@
+package migration
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/rpc/api"
+	"github.com/slotkv/slotkv/internal/testutil/clustertest"
+	"github.com/slotkv/slotkv/internal/testutil/extended"
+	"github.com/slotkv/slotkv/internal/testutil/simulator"
+)
+
+// The disks of an overloaded shard need about a second for the largest backlog of uncommitted writes.
+func TestCutoverOfAnOverloadedShardPausesWritesForAtMost500Milliseconds(t *testing.T) {
+	if !simulator.IsActive() {
+		t.Skip("only the simulator sets the bandwidth of a disk")
+	}
+	t.Parallel()
+	const movingSlot, otherSourceSlot, destinationSlot = 5, 6, slot.Count - 1
+	for name, overloadedSlots := range map[string][]slot.ID{
+		"other slot of the source": {otherSourceSlot},
+		"moving slot":              {movingSlot},
+		"destination":              {destinationSlot},
+		"both shards":              {movingSlot, otherSourceSlot, destinationSlot},
+	} {
+		simulator.RunSubtest(t, name, func(t *testing.T) {
+			if overloadedSlots[0] == movingSlot {
+				extended.Require(t)
+			}
+			cluster := clustertest.Start(t, clustertest.Options{ShardCount: 2})
+			for _, shard := range []int{sourceShard, destinationShard} {
+				for _, node := range cluster.ListShardNodes(shard) {
+					simulator.GetWorld().FindProgram(cluster.GetHandle(node).PID).GetDisk().BytesPerSecond = 4 << 20
+				}
+			}
+			traffic := startLedger(t, cluster, movingSlot)
+			var stopFunctions []func() int64
+			for _, id := range overloadedSlots {
+				stopFunctions = append(stopFunctions, startOverload(t, cluster, id))
+			}
+			time.Sleep(2 * time.Second)
+			ended := cluster.WaitForMigration(cluster.StartMigration(fmt.Sprint(movingSlot), destinationShard))
+			for _, stop := range stopFunctions {
+				require.Positive(t, stop())
+			}
+			traffic.finish()
+			require.Equal(t, api.MigrationSucceeded, ended.State, ended.Message)
+			pause := time.Duration(ended.Progress.PauseMicros) * time.Microsecond
+			t.Log("pause", pause)
+			require.LessOrEqual(t, pause, 500*time.Millisecond)
+		})
+	}
+}
+
+// startOverload writes to slot id through more connections than a backlog has room for. stop returns the number of acknowledged writes.
+func startOverload(t *testing.T, cluster *clustertest.Cluster, id slot.ID) (stop func() (writeCount int64)) {
+	const writerCount, valueBytes = 200, 30 << 10
+	options := *cluster.NewClient().Options()
+	options.PoolSize = writerCount
+	client := redis.NewClusterClient(&options)
+	ctx, cancel := context.WithCancel(t.Context())
+	var writers sync.WaitGroup
+	var writeCount atomic.Int64
+	for index := range writerCount {
+		writers.Go(func() {
+			for value := formatValue(index, valueBytes); ctx.Err() == nil; {
+				if client.Set(ctx, slot.MakeKey(id, fmt.Sprint("value", index)), value, 0).Err() == nil {
+					writeCount.Add(1)
+				} else {
+					time.Sleep(100 * time.Millisecond)
+				}
+			}
+		})
+	}
+	return func() int64 {
+		cancel()
+		writers.Wait()
+		client.Close()
+		return writeCount.Load()
+	}
+}
