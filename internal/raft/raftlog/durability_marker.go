@@ -37,8 +37,8 @@ type Freshness int
 
 // The values of Freshness.
 const (
-	// FreshnessUnknown means that there is no durability marker, as after a reboot, or that the log has been
-	// written since without it, as on another host.
+	// FreshnessUnknown means that there is no durability marker, as after a reboot, that the log has been
+	// written since without it, as on another host, or that another process uses it.
 	FreshnessUnknown Freshness = iota
 	// FreshnessProven means that the log ends at its durability marker, or one batch after it.
 	FreshnessProven
@@ -57,6 +57,22 @@ type markerContent struct {
 func (c markerContent) encode(buffer []byte) []byte {
 	buffer = append(appendIntegers(buffer[:0], durabilityMarkerVersion, c.end.salt, c.end.length), c.logDirectory...)
 	return appendIntegers(append(buffer, 0), c.end.salt, c.term, c.lastIndex)
+}
+
+// determineFreshness is compareWithMarkers, except that the markers of a live process prove nothing.
+func (l *Log) determineFreshness(previousEnd mark) Freshness {
+	paths := []string{getDurabilityMarkerPath(l.options.Directory, ""), getDurabilityMarkerPath(l.options.Directory, l.options.Owner), l.getMarkerPath(l.metadata)}
+	isInUse := slices.ContainsFunc(paths, func(path string) bool { return !l.markerLocks.lockFile(path, lockTimeout) })
+	freshness := l.compareWithMarkers(previousEnd)
+	isInUse = isInUse || slices.ContainsFunc(paths, func(path string) bool { return !l.markerLocks.holdsFile(path) })
+	if freshness == FreshnessProven && isInUse {
+		l.options.Logger.Warn("another process uses the durability marker of the Raft log; the replica needs proof from the peers")
+		freshness = FreshnessUnknown
+	}
+	if freshness != FreshnessProven {
+		l.markerLocks.unlockAllFiles()
+	}
+	return freshness
 }
 
 // compareWithMarkers proves the log only if each marker that may be its own does. previousEnd is that of compareWithMarker.
@@ -130,7 +146,7 @@ func (l *Log) switchMarker(path string, content markerContent) (err error) {
 	if previous := l.durabilityMarker; previous != nil {
 		obsoletePaths, l.durabilityMarker, err = append(obsoletePaths, previous.Name()), nil, previous.Close()
 	}
-	if created, createErr := createDurabilityMarker(path, content); createErr == nil {
+	if created, createErr := l.createDurabilityMarker(path, content); createErr == nil {
 		l.durabilityMarker = &markerFile{File: created, logDirectory: content.logDirectory}
 		obsoletePaths = slices.DeleteFunc(obsoletePaths, func(other string) bool { return other == path })
 	} else {
@@ -249,16 +265,23 @@ func readDurabilityMarker(path string) (marked markerContent, hasDurabilityMarke
 	return readDurabilityMarkerFile(path)
 }
 
-func createDurabilityMarker(path string, content markerContent) (*os.File, error) {
+// createDurabilityMarker locks the file. It replaces one that another process has locked.
+func (l *Log) createDurabilityMarker(path string, content markerContent) (*os.File, error) {
 	if err := os.Mkdir(getDurabilityMarkerDirectory(), 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
 		return nil, err
 	}
 	if err := checkDurabilityMarkerDirectory(); err != nil {
 		return nil, err
 	}
+	if !l.markerLocks.lockFile(path, 0) {
+		_ = os.Remove(path) // After a failure, the next lock fails too.
+	}
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
 	if err != nil {
 		return nil, err
+	}
+	if !l.markerLocks.lockFile(path, 0) {
+		return nil, errors.Join(fmt.Errorf("cannot lock %s", path), file.Close())
 	}
 	if _, err := file.WriteAt(content.encode(nil), 0); err != nil {
 		return nil, errors.Join(err, file.Close(), os.Remove(path))

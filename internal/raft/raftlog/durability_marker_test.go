@@ -154,3 +154,69 @@ func TestOnlyATmpfsHoldsDurabilityMarkers(t *testing.T) {
 	require.NoError(t, checkTmpfs(tmpfsDirectory))
 	require.ErrorContains(t, checkTmpfs("/proc"), "expected a tmpfs")
 }
+
+// copyToContainer returns the options of a copy of the log, in another container with the same /dev/shm.
+func copyToContainer(t *testing.T, options Options) Options {
+	copied := options
+	copied.FS = vfs.NewMem()
+	_, err := vfs.Clone(options.FS, copied.FS, options.Directory, options.Directory)
+	require.NoError(t, err)
+	return copied
+}
+
+func TestDurabilityMarkerOfAnOpenLogProvesNoCopy(t *testing.T) {
+	for _, startsMarker := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			options := makeOptions(t, vfs.NewMem())
+			writeMarkedLog(t, options)
+			original := openLog(t, options)
+			defer func() { require.NoError(t, original.Close()) }()
+			if startsMarker {
+				require.NoError(t, original.StartDurabilityMarker())
+			}
+			copied := copyToContainer(t, options)
+			second := openLog(t, copied)
+			require.Equal(t, FreshnessUnknown, second.GetFreshness())
+
+			time.Sleep(2 * markerCheckInterval) // A started marker is created again.
+			require.NoError(t, second.StartDurabilityMarker())
+			appendEntries(t, second, 1, 1)
+			appendEntries(t, original, 1, 1)
+			require.NoError(t, second.Close())
+			third := openLog(t, copied)
+			defer func() { require.NoError(t, third.Close()) }()
+			require.Equal(t, FreshnessProven, third.GetFreshness())
+			requireFreshness(t, FreshnessUnknown, copyToContainer(t, copied))
+		})
+	}
+}
+
+func TestOpenWaitsForTheExitOfThePreviousProcess(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		options := makeOptions(t, vfs.NewMem())
+		writeMarkedLog(t, options)
+		previous := openLog(t, options)
+		time.AfterFunc(lockTimeout/2, func() { assert.NoError(t, previous.Close()) })
+		requireFreshness(t, FreshnessProven, options)
+	})
+}
+
+func TestOpenLogsNeverShareAnIncarnation(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		options := makeOptions(t, vfs.NewMem())
+		writeMarkedLog(t, options)
+		require.NoError(t, RemoveDurabilityMarkers(options.Directory))
+		copied := copyToContainer(t, options)
+		original, second := openLog(t, options), openLog(t, copied)
+		require.EqualValues(t, 1, original.KeepIncarnation(1))
+		require.EqualValues(t, 2, second.KeepIncarnation(2))
+		require.NoError(t, second.Close())
+
+		third, fourth := openLog(t, copied), openLog(t, copyToContainer(t, options))
+		require.EqualValues(t, 2, third.KeepIncarnation(3))
+		require.EqualValues(t, 4, fourth.KeepIncarnation(4))
+		for _, l := range []*Log{original, third, fourth} {
+			require.NoError(t, l.Close())
+		}
+	})
+}

@@ -6,13 +6,19 @@ package raftlog
 func (l *Log) getIncarnationPath() string { return l.getMarkerPath(l.GetMetadata()) + ".incarnation" }
 
 // KeepIncarnation returns the result of the previous call since the host's boot and since DeleteIncarnation, or else incarnation.
+// It never returns that of another open log.
 func (l *Log) KeepIncarnation(incarnation uint64) uint64 {
-	if kept, isKept := readDurabilityMarker(l.getIncarnationPath()); isKept {
-		return kept.end.salt
+	l.writeMutex.Lock()
+	defer l.writeMutex.Unlock()
+	path := l.getIncarnationPath()
+	if l.markerLocks.lockFile(path, lockTimeout) {
+		if kept, isKept := readDurabilityMarker(path); isKept && l.markerLocks.holdsFile(path) {
+			return kept.end.salt
+		}
 	}
 	content := markerContent{end: mark{salt: incarnation}, logDirectory: resolvePath(l.options.Directory)}
 	// StartDurabilityMarker logs a missing tmpfs.
-	if file, err := createDurabilityMarker(l.getIncarnationPath(), content); err == nil {
+	if file, err := l.createDurabilityMarker(path, content); err == nil {
 		_ = file.Close()
 	}
 	return incarnation

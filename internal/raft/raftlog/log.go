@@ -49,6 +49,7 @@ type Log struct {
 	writeMutex       sync.Mutex
 	writer           segmentWriter
 	durabilityMarker *markerFile // nil until StartDurabilityMarker
+	markerLocks      markerLocks
 
 	monitorOnce sync.Once
 	// isMarkerCheckDue makes the next batch check that the durability marker exists.
@@ -86,7 +87,7 @@ func Open(options Options) (*Log, error) {
 	if err != nil {
 		return nil, err
 	}
-	l := &Log{options: options, files: files, closing: make(chan struct{})}
+	l := &Log{options: options, files: files, closing: make(chan struct{}), markerLocks: markerLocks{}}
 	if err := l.recoverSegments(sequences); err != nil {
 		return nil, errors.Join(err, l.Close())
 	}
@@ -106,6 +107,7 @@ func (l *Log) Close() error {
 		err = errors.Join(err, l.durabilityMarker.Close())
 		l.durabilityMarker = nil
 	}
+	l.markerLocks.unlockAllFiles()
 	l.mutex.Lock()
 	segments := l.segments
 	l.segments, l.index, l.cache = nil, entryIndex{base: l.index.getLastPosition()}, tailCache{}

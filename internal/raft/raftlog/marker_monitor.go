@@ -41,7 +41,7 @@ func (l *Log) recreateUnlinkedMarker(content markerContent) {
 	if _, err := os.Lstat(marker.Name()); !errors.Is(err, fs.ErrNotExist) {
 		return
 	}
-	file, err := createDurabilityMarker(marker.Name(), content)
+	file, err := l.createDurabilityMarker(marker.Name(), content)
 	if err != nil {
 		l.options.Logger.Warn("cannot replace the deleted durability marker; a restart will need proof from the peers", "error", err)
 		return

@@ -169,7 +169,7 @@ func (l *Log) recoverSegments(sequences []uint64) (err error) {
 		return fmt.Errorf("%w: the segments after %s are older than it; copy the data directory into an empty directory",
 			ErrMixedSegments, l.files.getPath(formatSegmentName(abandoned.sequence)))
 	}
-	if l.freshness = l.compareWithMarkers(previousEnd); l.freshness == FreshnessUnknown {
+	if l.freshness = l.determineFreshness(previousEnd); l.freshness == FreshnessUnknown {
 		// The log may grow before its marker starts. An outdated marker would meanwhile prove an old copy.
 		if err := removeMarkerFiles(l.getMarkerPath(l.metadata), getDurabilityMarkerPath(l.options.Directory, l.options.Owner)); err != nil {
 			return err
