@@ -263,6 +263,25 @@ func TestNodeResumesAfterItsFirstProcessSinceACleanRebootHasEnded(t *testing.T) 
 	}
 }
 
+func TestSecondCleanRebootResumesAfterAFailedAttemptOfRecovery(t *testing.T) {
+	f := startShard(t, clustertest.Options{})
+	f.waitUntilHealthy()
+	nodes := f.ListShardNodes(0)
+	dead, rebooted, witness := nodes[0], nodes[1], nodes[2]
+	f.Pause(dead)
+	f.FindLeader(0, dead)
+	f.Stop(rebooted)
+	time.Sleep(2 * time.Second) // A witness that still leads would end each probe at once.
+	f.Pause(witness)
+	f.startAfterReboot(rebooted)
+	time.Sleep(3 * time.Second)
+	f.Resume(witness)
+	time.Sleep(500 * time.Millisecond)
+	f.Stop(rebooted)
+	f.startAfterReboot(rebooted)
+	f.FindOwner(0, dead)
+}
+
 func (f *shardFixture) findControllerLeader() (leader *clustertest.Process) {
 	clustertest.WaitUntil(f.t, "a controller leads", func() error {
 		status, err := f.Admin.GetStatus(f.t.Context())

@@ -84,8 +84,8 @@ type cleanStopState struct {
 	claim         StopClaim
 }
 
-// IsClaimingStop reports whether the node may have used up the tokens of its record, and is about to start Raft.
-func (n *Node) IsClaimingStop() bool { return n.metadata.CleanStop != nil && n.recovery.detail == "" }
+// IsClaimingStop reports whether the node may have used up the tokens of its record, and has yet to start Raft.
+func (n *Node) IsClaimingStop() bool { return n.metadata.CleanStop != nil && !n.isClosed }
 
 // PlanCleanStop returns the voters that are to get request, or none if the node needs no record.
 func (n *Node) PlanCleanStop() (voters []Member, request WitnessRequest) {

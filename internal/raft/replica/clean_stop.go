@@ -66,10 +66,14 @@ func (r *Replica) RecordCleanStop() error {
 }
 
 // waitForResumption lets a replica that is using up its record get a new one, which only a running member can.
+// It waits until an attempt of recovery that begins after the call has failed, because the cause of an earlier failure may have ended.
 func (r *Replica) waitForResumption() error {
 	ctx, cancel := context.WithTimeout(r.lifetime, resumptionTimeout)
 	defer cancel()
-	return r.waitUntil(ctx, func() (bool, error) { return !r.node.IsClaimingStop(), nil })
+	currentAttempt := r.recoveryAttempt.Load()
+	return r.waitUntil(ctx, func() (bool, error) {
+		return !r.node.IsClaimingStop() || r.failedRecoveryAttempt.Load() > currentAttempt, nil
+	})
 }
 
 // claimStopToken leaves an unanswered claim to the next attempt of recovery.

@@ -20,6 +20,7 @@ const (
 // runRecovery probes the peers while the replica has no leader.
 func (r *Replica) runRecovery() {
 	for interval := minProbeInterval; ; interval = min(2*interval, maxProbeInterval) {
+		attemptNumber := r.recoveryAttempt.Add(1)
 		var attempt *core.RecoveryAttempt
 		r.runStep(func() {
 			if r.node.NeedsRecovery() {
@@ -35,6 +36,7 @@ func (r *Replica) runRecovery() {
 			interval = minProbeInterval / 2
 			retry = time.After(0)
 		} else {
+			r.failedRecoveryAttempt.Store(attemptNumber)
 			retry = time.After(interval)
 		}
 		select {

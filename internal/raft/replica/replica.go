@@ -59,6 +59,8 @@ type Replica struct {
 	catchUpBytes atomic.Int64
 	// networkBytes totals the traffic of the message streams, as of their last TakeSegmentCounts.
 	networkBytes atomic.Int64
+	// recoveryAttempt numbers the attempts of runRecovery. failedRecoveryAttempt is the last one without progress.
+	recoveryAttempt, failedRecoveryAttempt atomic.Uint64
 	// spoolSenders is a set of *spoolSender.
 	spoolSenders sync.Map
 
