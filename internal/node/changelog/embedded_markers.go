@@ -19,6 +19,9 @@ import (
 // markersKey, in storage.MetadataSlot, holds the names of a segment's markers, separated by spaces.
 const markersKey = "inexact_markers"
 
+// maxUnreadableSegments bounds the failed reads of one span, all of whose segments may be in a cold storage class.
+const maxUnreadableSegments = 8
+
 // SetInexactMarkers follows Reset.
 func (b *SegmentBuilder) SetInexactMarkers(markers []InexactMarker) {
 	for _, marker := range markers {
@@ -48,11 +51,11 @@ func (r *Reader) listEmbeddedMarkers(ctx context.Context) (names []string, _ err
 	var mutex sync.Mutex
 	err := runConcurrently(ctx, timelines, func(ctx context.Context, timeline api.SpanID) error {
 		for _, id := range slices.Backward(spansByTimeline[timeline]) {
-			if found, isFound, err := r.readLatestMarkers(ctx, id); err != nil || isFound {
+			if found, isFound := r.readLatestMarkers(ctx, id); isFound {
 				mutex.Lock()
 				defer mutex.Unlock()
 				names = append(names, found...)
-				return err
+				break
 			}
 		}
 		return nil
@@ -61,31 +64,26 @@ func (r *Reader) listEmbeddedMarkers(ctx context.Context) (names []string, _ err
 }
 
 // readLatestMarkers returns those of the head or the last intact segment of a span, whichever ends later.
-func (r *Reader) readLatestMarkers(ctx context.Context, id api.SpanID) (names []string, isFound bool, _ error) {
-	idle, err := r.readHead(ctx, id)
-	if err != nil {
-		return nil, false, err
-	}
-	hours, err := r.listHours(ctx, id)
-	if err != nil {
-		return nil, false, err
-	}
+// It skips an unreadable file like a damaged one, because most restores do not need it, and markerDirectories have its markers too.
+func (r *Reader) readLatestMarkers(ctx context.Context, id api.SpanID) (names []string, isFound bool) {
+	idle, _ := r.readHead(ctx, id)
+	hours, _ := r.listHours(ctx, id)
+	unreadableCount := 0
 	for _, hour := range slices.Backward(hours) {
-		segments, err := r.listSegments(ctx, id, hour)
-		if err != nil {
-			return nil, false, err
-		}
+		segments, _ := r.listSegments(ctx, id, hour)
 		for _, segment := range slices.Backward(segments) {
-			if segment.End <= idle.End {
-				return idle.MarkerNames, true, nil
+			if segment.End <= idle.End || unreadableCount == maxUnreadableSegments {
+				return idle.MarkerNames, idle.End != 0
 			}
 			names, err := readSegmentMarkers(ctx, r.root, id, segment)
-			if !errors.Is(err, errDamaged) && !errors.Is(err, ErrIncomplete) {
-				return names, true, err
+			if err == nil {
+				return names, true
+			} else if !errors.Is(err, errDamaged) && !errors.Is(err, ErrIncomplete) {
+				unreadableCount++
 			}
 		}
 	}
-	return idle.MarkerNames, idle.End != 0, nil
+	return idle.MarkerNames, idle.End != 0
 }
 
 func readSegmentMarkers(ctx context.Context, store objectstore.Store, id api.SpanID, segment api.Segment) (names []string, _ error) {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
 	"path"
 	"slices"
@@ -30,9 +31,9 @@ type DamagedBaseError struct {
 
 func (e *DamagedBaseError) Unwrap() error { return e.error }
 
-// wrapBaseDamage returns any other result of reading a base unchanged.
+// wrapBaseDamage also wraps the error for a missing file, which no listing shows in a base of release 0.5.0. It returns any other result unchanged.
 func wrapBaseDamage(name string, err error) error {
-	if !errors.Is(err, errDamaged) {
+	if !errors.Is(err, errDamaged) && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	damage := &DamagedBaseError{error: err, Name: name}
