@@ -2,6 +2,7 @@ package control
 
 import (
 	"errors"
+	"strconv"
 	"testing"
 
 	"github.com/redis/go-redis/v9"
@@ -107,4 +108,20 @@ func TestRestoreAddsItsRequiredWatchesToThoseOfAnotherCluster(t *testing.T) {
 	target.RunCLI("restore", "--dir", directory)
 	require.NoError(t, checkWatchIsRequired(t, target, 0, "wallet"))
 	require.NoError(t, checkWatchIsRequired(t, target, 0, "bag"))
+}
+
+func TestDryRunChecksTheRequiredWatchesAndAddsNone(t *testing.T) {
+	t.Parallel()
+	source, target, directory := clustertest.Start(t, clustertest.Options{}), clustertest.Start(t, clustertest.Options{}), t.TempDir()
+	source.RunCLI("settings", "--require-watch", "*wallet")
+	source.RunCLI("backup", "--dir", directory)
+	target.RunCLI("restore", "--dir", directory, "--dry-run")
+	require.NotContains(t, target.RunCLI("settings"), "wallet")
+
+	arguments := []string{"settings"}
+	for index := range 64 {
+		arguments = append(arguments, "--require-watch", "bag"+strconv.Itoa(index)+":*")
+	}
+	target.RunCLI(arguments...)
+	clustertest.RequireFailure(t, "expected at most 64", "restore", "--dir", directory, "--dry-run", "--seed", target.GetSeed())
 }

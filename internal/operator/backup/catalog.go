@@ -9,7 +9,7 @@ import (
 )
 
 // restoreRequiredWatches adds the backup's patterns, so that the cluster protects the keys as their old one did.
-// The backup's own cluster keeps a later change of them.
+// The backup's own cluster keeps a later change of them. A dry run only checks the patterns.
 func (r *restorer) restoreRequiredWatches(ctx context.Context) error {
 	restored := catalog.RequiredWatches.DecodeValue(r.manifest.Catalog)
 	if len(restored) == 0 {
@@ -28,6 +28,8 @@ func (r *restorer) restoreRequiredWatches(ctx context.Context) error {
 		return nil
 	} else if err := patterns.Validate(); err != nil {
 		return fmt.Errorf("with those of the cluster, %w", err)
+	} else if r.IsDryRun {
+		return nil
 	}
 	_, err = r.client.ChangeCatalog(ctx, change, r.StallTimeout)
 	return err

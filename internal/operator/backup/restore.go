@@ -112,6 +112,8 @@ func (r *restorer) predictRestore(ctx context.Context, selected api.SlotTotals, 
 	summary.PresentKeyCount = inspection.KeyCount
 	if err := r.checkSpaceForLoad(ctx, inspection); err != nil {
 		return summary, err
+	} else if err := r.restoreRequiredWatches(ctx); err != nil {
+		return summary, fmt.Errorf("restore the patterns of --require-watch: %w", err)
 	}
 	return summary, r.reserveBackup(ctx)
 }
