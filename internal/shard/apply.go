@@ -62,6 +62,7 @@ func (m stateMachine) applyEffects(index uint64, effects effects.Effects) error 
 	}
 	m.store.Apply(effects)
 	m.scriptUses.observeEffects(effects)
+	m.closed.observeInexactIntervals(effects)
 	m.ownership.ObserveEffects(index, effects)
 	return nil
 }

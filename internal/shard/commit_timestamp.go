@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"encoding/json"
@@ -31,6 +32,8 @@ type closedPosition struct {
 	position LogPosition
 	// record belongs to the apply goroutine.
 	record effects.Effects
+	// encodedIntervals is the value of inexactIntervalsKey, so that a leader term starts while table reads stall. It belongs to the apply goroutine.
+	encodedIntervals []byte
 }
 
 // GetClock returns the clock of the shard's commit timestamps. It has observed every entry that a read on this replica can see.
@@ -68,11 +71,28 @@ func (s *Shard) setClosedPosition(position LogPosition) {
 }
 
 // ReadInexactIntervals returns those of the applied log.
-func (s *Shard) ReadInexactIntervals() (intervals hlc.InexactIntervals) {
-	if value, isFound := s.store.Get(storage.MetadataSlot, inexactIntervalsKey); isFound {
-		_ = json.Unmarshal(value, &intervals) // Only encodeInexactIntervals writes it.
-	}
+func (s *Shard) ReadInexactIntervals() hlc.InexactIntervals {
+	value, _ := s.store.Get(storage.MetadataSlot, inexactIntervalsKey)
+	return decodeInexactIntervals(value)
+}
+
+func decodeInexactIntervals(value []byte) (intervals hlc.InexactIntervals) {
+	_ = json.Unmarshal(value, &intervals) // Only encodeInexactIntervals writes it, and an absent value leaves nil.
 	return intervals
+}
+
+// observeInexactIntervals follows the apply of applied.
+func (p *closedPosition) observeInexactIntervals(applied effects.Effects) {
+	for group := range applied.IterateGroups() {
+		if group.Slot != storage.MetadataSlot {
+			continue
+		}
+		for operation := range group.Effects.IterateOperations() {
+			if bytes.Equal(operation.Key, inexactIntervalsKey) {
+				p.encodedIntervals = bytes.Clone(operation.Value)
+			}
+		}
+	}
 }
 
 // HasInexactTimestamps reports whether this replica leads, and its next entry would be in an inexact interval.
@@ -104,6 +124,7 @@ func (s *Shard) storeTimestamp(timestamp hlc.Timestamp) {
 
 // loadClosedPosition runs at Open, and after a snapshot has replaced the store.
 func (s *Shard) loadClosedPosition() {
+	s.closed.encodedIntervals, _ = s.store.Get(storage.MetadataSlot, inexactIntervalsKey)
 	if value, isFound := s.store.Get(storage.MetadataSlot, commitTimestampKey); isFound {
 		s.setClosedPosition(LogPosition{s.store.GetAppliedIndex(), hlc.Timestamp(binary.BigEndian.Uint64(value))})
 	}

@@ -55,7 +55,7 @@ type Leader struct {
 func newLeader(s *Shard, leaderTerm *replica.LeaderTerm) *Leader {
 	l := &Leader{shard: s, LeaderTerm: leaderTerm, ended: leaderTerm.Context().Done(), overlay: s.store.NewOverlay(), isStopped: make(chan struct{})}
 	termNumber := s.leaderTermCount.Add(1)
-	l.sequencer.lastTimestamp, l.sequencer.inexactIntervals = s.GetClosedPosition().Timestamp, s.ReadInexactIntervals()
+	l.sequencer.lastTimestamp, l.sequencer.inexactIntervals = s.GetClosedPosition().Timestamp, decodeInexactIntervals(s.closed.encodedIntervals)
 	l.committer = newCommitter(l, commitHooks{
 		isSuperseded:     func() bool { return s.leaderTermCount.Load() != termNumber },
 		isApplicable:     func(entry []byte) bool { return s.checkOwnership(DecodeEffects(entry)) == nil },
