@@ -82,6 +82,11 @@ func (g Group) FindObstacle(ask AskFunc) (obstacle string, isPermanent bool) {
 	if leader.LogHolder != "" && g.IsStopping[leader.LogHolder] { // Its replacement would end at once.
 		return fmt.Sprintf("%s would lose the changes that the archive lacks, which only %s has; see 'slotkv archive status'", g.Name, g.Names[leader.LogHolder]), false
 	}
+	for _, address := range members {
+		if leader.IsLogHolderUnknown && g.IsStopping[address] && g.IsRetiring[address] {
+			return fmt.Sprintf("%s has not checked yet whether the archive needs the log of %s", g.Name, g.Names[address]), false
+		}
+	}
 	return g.findReplacementObstacle(remaining, answers, leader), false
 }
 

@@ -73,3 +73,20 @@ func TestStopDuringAJointChangeKeepsAMajorityOfBothSets(t *testing.T) {
 		require.Equal(t, isPermitted, obstacle == "", "%v: %s", stopping, obstacle)
 	}
 }
+
+func TestStopOfARetiringMemberWaitsUntilTheLogHolderIsKnown(t *testing.T) {
+	answers, names := Answers{}, map[string]string{}
+	for _, address := range []string{"a", "b", "c", "d"} {
+		answers[address], names[address] = &api.MemberHealth{Leader: "c", Term: 2, CanVote: true}, address
+	}
+	answers["c"].Voters = []string{"a", "b", "c"}
+	findObstacle := func(stopping string) string {
+		group := Group{Name: "shard 0", Size: 3, Names: names, IsStopping: map[string]bool{stopping: true}, IsRetiring: map[string]bool{"a": true}}
+		obstacle, _ := group.FindObstacle(func([]string, api.HealthRequest) Answers { return answers })
+		return obstacle
+	}
+	require.Empty(t, findObstacle("a"))
+	answers["c"].IsLogHolderUnknown = true
+	require.Equal(t, "shard 0 has not checked yet whether the archive needs the log of a", findObstacle("a"))
+	require.Empty(t, findObstacle("b"))
+}

@@ -135,10 +135,10 @@ type agent struct {
 	// outage is nil before the first failure and after each success. outageBegun wakes updateMapDuringOutages.
 	outage      atomic.Pointer[outage]
 	outageBegun chan struct{}
-	// deferral is the result of the last attempt of reconcileMembers, or nil.
-	deferral atomic.Pointer[api.DeferredReplacement]
 	// linkWarning is the result of checkLeaderLink, or nil.
 	linkWarning atomic.Pointer[string]
+	// deferralCheck is the result of the last attempt of reconcileMembers, or nil.
+	deferralCheck atomic.Pointer[deferralCheck]
 	// reportDue asks for a heartbeat ahead of its schedule.
 	reportDue chan struct{}
 	// repairDue wakes repairOwnership.
@@ -181,9 +181,7 @@ func Run(ctx context.Context, config Config) error {
 		member := health.Member{Endpoint: config.Endpoint, GetStatus: a.getReplicaStatus, DescribeProcess: config.DescribeProcess}
 		api.GetMemberHealth.Handle(config.Endpoint, func(ctx context.Context, request api.HealthRequest) (api.MemberHealth, error) {
 			described, err := member.DescribeHealth(ctx, request)
-			if deferral := a.deferral.Load(); deferral != nil {
-				described.LogHolder = deferral.LogHolder
-			}
+			a.deferralCheck.Load().describeLogHolder(&described)
 			return described, err
 		})
 		api.GetDirectStatus.Handle(config.Endpoint, a.getDirectStatus)

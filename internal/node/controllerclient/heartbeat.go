@@ -162,7 +162,7 @@ func (a *agent) buildHeartbeat() api.Heartbeat {
 		report.Leadership = describeMembers(status)
 		report.Leadership.HighestEpoch, report.Leadership.OwnsSlots = shard.GetOwnership().GetHighestEpoch(), !shard.GetOwnedSlots().IsEmpty()
 		report.Leadership.FencedSlots = fences.slots.Intersect(shard.GetOwnedSlots())
-		report.Leadership.Deferral = a.deferral.Load()
+		report.Leadership.Deferral = a.deferralCheck.Load().getDeferral()
 		report.Leadership.Load = a.load.update(shard, true, time.Now())
 	})
 	return heartbeat

@@ -31,7 +31,7 @@ func (a *agent) reconcileMembers(ctx context.Context) error {
 		_, record, _ := a.config.View.GetAssignment()
 		status := a.getReplicaStatus()
 		if record == nil || len(record.Retiring) == 0 && !lacksListedMembers(status, *record) && !hasRevertedAddresses(status, *record) {
-			a.deferral.Store(nil)
+			a.deferralCheck.Store(nil)
 			select {
 			case <-ctx.Done():
 			case <-changed:
@@ -76,7 +76,7 @@ func lacksListedMembers(status replica.Status, record api.ShardRecord) bool {
 
 func (a *agent) changeMembers(ctx context.Context, shard *openShard, record api.ShardRecord, term uint64) {
 	if _, currentTerm := shard.GetReplica().GetLeader(); shard.assignment.Shard != record.ID || !shard.IsLeader() || currentTerm != term {
-		a.deferral.Store(nil)
+		a.deferralCheck.Store(nil)
 		return
 	}
 	addresses, deferral := slices.Clone(record.Replicas), a.findDeferral(ctx, shard, record)
@@ -85,7 +85,7 @@ func (a *agent) changeMembers(ctx context.Context, shard *openShard, record api.
 	} else {
 		addresses = listNextAddresses(shard.GetReplica().GetStatus(), record, a.getNodeRecord)
 	}
-	if previous := a.deferral.Swap(deferral); previous == nil && deferral != nil {
+	if previous := a.deferralCheck.Swap(&deferralCheck{term, deferral}); previous.getDeferral() == nil && deferral != nil {
 		a.config.Logger.Info("a replacement waits for the archive", "replica", deferral.LogHolder, "spare", deferral.Spare)
 	}
 	ctx, cancel := context.WithTimeout(ctx, membershipStepTimeout)
@@ -100,6 +100,25 @@ func (a *agent) changeMembers(ctx context.Context, shard *openShard, record api.
 func (a *agent) getNodeRecord(address string) api.NodeRecord {
 	node, _ := a.config.View.GetNode(address)
 	return node.NodeRecord
+}
+
+// deferralCheck is the result of findDeferral on the leader of term. Its methods accept nil.
+type deferralCheck struct {
+	term     uint64
+	deferral *api.DeferredReplacement
+}
+
+func (c *deferralCheck) getDeferral() *api.DeferredReplacement {
+	if c == nil {
+		return nil
+	}
+	return c.deferral
+}
+
+func (c *deferralCheck) describeLogHolder(health *api.MemberHealth) {
+	if health.IsLogHolderUnknown = c == nil || c.term != health.Term; !health.IsLogHolderUnknown && c.deferral != nil {
+		health.LogHolder = c.deferral.LogHolder
+	}
 }
 
 // findDeferral returns nil unless the archive needs the log of a retiring replica. That one then stays instead of a

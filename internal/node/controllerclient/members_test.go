@@ -12,6 +12,20 @@ import (
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 )
 
+func TestLogHolderIsKnownOnlyInTheTermOfItsCheck(t *testing.T) {
+	deferral := &api.DeferredReplacement{LogHolder: "holder"}
+	for check, expected := range map[*deferralCheck]api.MemberHealth{
+		nil:                           {Term: 2, IsLogHolderUnknown: true},
+		{term: 1}:                     {Term: 2, IsLogHolderUnknown: true},
+		{term: 2}:                     {Term: 2},
+		{term: 2, deferral: deferral}: {Term: 2, LogHolder: "holder"},
+	} {
+		actual := api.MemberHealth{Term: 2}
+		check.describeLogHolder(&actual)
+		require.Equal(t, expected, actual)
+	}
+}
+
 // deposedShard passes IsLeader although its replica does not lead, as after a concurrent transfer.
 type deposedShard struct{ Shard }
 

@@ -71,6 +71,8 @@ type MemberHealth struct {
 	VoterSets [][]string `json:"voter_sets,omitempty"`
 	// LogHolder is that of the leader's DeferredReplacement, or empty.
 	LogHolder string `json:"log_holder,omitempty"`
+	// IsLogHolderUnknown means that the node has not examined a current replacement as the leader of Term.
+	IsLogHolderUnknown bool `json:"is_log_holder_unknown,omitempty"`
 	// UnreachablePeers are those of HealthRequest.Peers that did not answer.
 	UnreachablePeers []string `json:"unreachable_peers,omitempty"`
 }
