@@ -5,6 +5,8 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -181,4 +183,27 @@ func TestResultOfAWriteIsStoredUnderMemoryPressure(t *testing.T) {
 	fence := stream.receiveReply(stream.sendFence(1))
 	require.Zero(t, fence.Err)
 	require.Equal(t, 1, fence.ResultCount)
+}
+
+func TestSlowStreamsShareTheReplyWindowOfTheirNode(t *testing.T) {
+	if !simulator.IsActive() {
+		t.Skip("the rate of the link is exact only in virtual time")
+	}
+	const streamCount = 24
+	leader := startTestShard(t, Config{}).findLeader()
+	client := dialTestClient(t, leader.address)
+	client.requireExchange("SETRANGE {b}large 3999999 v", ":4000000")
+	var readers sync.WaitGroup
+	var executedCount atomic.Int64
+	for index := range streamCount {
+		stream := upgradeTestClientWithID(dialTestClient(t, leader.address), wire.RouterID{byte(index + 1)})
+		callID := stream.sendWriteWithTimeout(wire.ModeTransaction, "INCR {b}k", "GET {b}large")
+		readers.Go(func() {
+			stream.measureReplyEnds(2 * slowChunkDuration)
+			executedCount.Add(int64(stream.replies[callID].ResultCount))
+		})
+	}
+	readers.Wait()
+	require.Less(t, executedCount.Load(), int64(streamCount/2))
+	client.requireExchange("INCRBY {b}k 0", fmt.Sprint(":", executedCount.Load()))
 }

@@ -277,7 +277,7 @@ func (c *call) finish(reply *wire.Reply) {
 	c.prepareReply(reply)
 	c.releaseMemory()
 	output := c.stream.lockOutput(len(reply.Payload))
-	if t := c.transfer; t != nil && t.replyShare.heldBytes > 0 {
+	if t := c.transfer; t != nil && c.stream.service.replyLimiter.isHeld(&t.replyShare) {
 		t.replyShare.readyAt, c.stream.outputShares = time.Now(), append(c.stream.outputShares, &t.replyShare)
 	}
 	c.hasReply = true

@@ -3,6 +3,7 @@ package shardservice
 import (
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/redis/resp"
@@ -40,58 +41,148 @@ func classifyReply(byteCount int) replyClass {
 
 var errReplyWindowFull = errors.New("the stream has no room for the reply of the write")
 
-// replyWindow bounds the large replies of writes that a stream has yet to send. A late reply is either lost or makes its client resend
-// the write, so a write whose reply would queue for long must not commit. The stream's mutex guards it.
+// replyWindow bounds the large replies of writes that are yet to be sent. A late reply is either lost or makes its client resend
+// the write, so a write whose reply would queue for long must not commit.
 type replyWindow struct {
 	usedBytes    int
 	holderCounts [replyClassCount]int
 	// extraBytes are added to minReplyWindowBytes while the link is faster than the commits.
 	extraBytes int
-	waiters    []*replyShare
 }
 
-// replyShare is a call's part of the replyWindow.
+func (w *replyWindow) hasRoom(byteCount int) bool {
+	return w.holderCounts[classifyReply(byteCount)] < minReplyWindowCount || w.usedBytes < minReplyWindowBytes+w.extraBytes
+}
+
+func (w *replyWindow) replaceBytes(previousBytes, byteCount int) {
+	w.holderCounts[classifyReply(previousBytes)] -= min(previousBytes, 1)
+	w.holderCounts[classifyReply(byteCount)] += min(byteCount, 1)
+	w.usedBytes += byteCount - previousBytes
+}
+
+// streamReplyWindow is the replyWindow of one stream.
+type streamReplyWindow struct {
+	replyWindow
+	// isFast is set by a transfer within fastReplyDuration, and cleared by one above slowReplyDuration.
+	isFast [replyClassCount]bool
+}
+
+// replyShare is a call's part of the windows.
 type replyShare struct {
-	heldBytes int
+	stream *streamReplyWindow
+	// heldBytes count in the window of the stream, and nodeBytes in that of the node.
+	heldBytes, nodeBytes int
 	// requestedBytes is the size of the reply in the last run of its command.
 	requestedBytes int
 	// readyAt is when the write had committed.
 	readyAt time.Time
-	// onGranted is set while the share waits.
+	// onGranted is set while the share waits, and must take no lock.
 	onGranted func()
 }
 
-func (w *replyWindow) hasRoom(share *replyShare) bool {
-	return w.holderCounts[classifyReply(share.requestedBytes)] < minReplyWindowCount || w.usedBytes < minReplyWindowBytes+w.extraBytes
+func (s *replyShare) needsNodeWindow() bool { return !s.stream.isFast[classifyReply(s.requestedBytes)] }
+
+// replyLimiter admits replies to the window of their stream. Streams whose replies are not known to be fast may share the node's
+// link, so they also share a window. The others are exempt from it, so that a slow or paused router does not delay them.
+type replyLimiter struct {
+	// mutex guards all windows and shares of the node. It may be locked under the mutex of a stream.
+	mutex   sync.Mutex
+	node    replyWindow
+	waiters []*replyShare
 }
 
-// setHeldBytes changes share regardless of the limit, and grants the room that remains in the order of the waiters.
-func (w *replyWindow) setHeldBytes(share *replyShare, byteCount int) {
-	w.replaceBytes(share, byteCount)
-	for index := slices.IndexFunc(w.waiters, w.hasRoom); index >= 0; index = slices.IndexFunc(w.waiters, w.hasRoom) {
-		first := w.waiters[index]
-		w.waiters = slices.Delete(w.waiters, index, index+1)
-		w.replaceBytes(first, first.requestedBytes)
-		first.onGranted()
+// hasRoom requires the mutex, like the next two methods.
+func (l *replyLimiter) hasRoom(share *replyShare) bool {
+	return share.stream.hasRoom(share.requestedBytes) && (!share.needsNodeWindow() || l.node.hasRoom(share.requestedBytes))
+}
+
+func (l *replyLimiter) replaceBytes(share *replyShare, byteCount int) {
+	nodeBytes := 0
+	if share.needsNodeWindow() {
+		nodeBytes = byteCount
 	}
-	if w.usedBytes == 0 {
-		w.extraBytes = 0
+	share.stream.replaceBytes(share.heldBytes, byteCount)
+	l.node.replaceBytes(share.nodeBytes, nodeBytes)
+	share.heldBytes, share.nodeBytes = byteCount, nodeBytes
+}
+
+// setHeldBytes changes share regardless of the limits, and grants the room that remains in the order of the waiters.
+func (l *replyLimiter) setHeldBytes(share *replyShare, byteCount int) {
+	l.replaceBytes(share, byteCount)
+	l.waiters = slices.DeleteFunc(l.waiters, func(waiter *replyShare) bool {
+		if !l.hasRoom(waiter) {
+			return false
+		}
+		l.replaceBytes(waiter, waiter.requestedBytes)
+		waiter.onGranted()
+		return true
+	})
+	if share.stream.usedBytes == 0 {
+		share.stream.extraBytes = 0
 	}
 }
 
-func (w *replyWindow) replaceBytes(share *replyShare, byteCount int) {
-	w.holderCounts[classifyReply(share.heldBytes)] -= min(share.heldBytes, 1)
-	w.holderCounts[classifyReply(byteCount)] += min(byteCount, 1)
-	w.usedBytes, share.heldBytes = w.usedBytes+byteCount-share.heldBytes, byteCount
+// tryAcquire makes share hold byteCount if it holds any already, if there is room, or if isExempt is set.
+func (l *replyLimiter) tryAcquire(share *replyShare, byteCount int, isExempt bool) (isAcquired bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	share.requestedBytes = byteCount
+	if share.heldBytes == 0 && !l.hasRoom(share) && !isExempt {
+		return false
+	}
+	l.setHeldBytes(share, byteCount)
+	return true
 }
 
-// recordTransfer precedes the release of a share whose reply has been sent at now.
-func (w *replyWindow) recordTransfer(share *replyShare, now time.Time) {
-	if duration := now.Sub(share.readyAt); duration < fastReplyDuration && len(w.waiters) > 0 {
-		w.extraBytes += share.heldBytes
+// addWaiter calls onGranted once share holds the bytes that tryAcquire has refused.
+func (l *replyLimiter) addWaiter(share *replyShare, onGranted func()) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	share.onGranted, l.waiters = onGranted, append(l.waiters, share)
+	l.setHeldBytes(share, 0)
+}
+
+func (l *replyLimiter) isHeld(share *replyShare) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return share.heldBytes > 0
+}
+
+// setCredit releases share while its reply has no credit, because that waits for its client, and not for the link.
+func (l *replyLimiter) setCredit(share *replyShare, hasCredit bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if hasCredit && share.requestedBytes > 0 {
+		l.setHeldBytes(share, share.requestedBytes)
+	} else if share.heldBytes > 0 {
+		l.setHeldBytes(share, 0)
+	}
+}
+
+// cancelShare releases share, or ends its wait.
+func (l *replyLimiter) cancelShare(share *replyShare) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.waiters = slices.DeleteFunc(l.waiters, func(waiter *replyShare) bool { return waiter == share })
+	l.setHeldBytes(share, 0)
+}
+
+// completeShare releases a share whose reply has been sent at now.
+func (l *replyLimiter) completeShare(share *replyShare, now time.Time) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if share.requestedBytes == 0 {
+		return
+	}
+	w, class := share.stream, classifyReply(share.requestedBytes)
+	if duration := now.Sub(share.readyAt); duration < fastReplyDuration && share.heldBytes > 0 {
+		if w.isFast[class] = true; slices.ContainsFunc(l.waiters, func(waiter *replyShare) bool { return waiter.stream == w }) {
+			w.extraBytes += share.heldBytes
+		}
 	} else if duration > slowReplyDuration {
-		w.extraBytes = max(w.extraBytes-share.heldBytes, 0)
+		w.isFast[class], w.extraBytes = false, max(w.extraBytes-share.heldBytes, 0)
 	}
+	l.setHeldBytes(share, 0)
 }
 
 // CheckReply implements Origin. A command that has run for long is exempt, because its work would be lost.
@@ -100,17 +191,14 @@ func (c *call) CheckReply(output *resp.Writer) error {
 		c.request.ID.Sequence == 0 || c.request.Timeout == 0 || !c.request.Mode.RunsClientCommands() {
 		return nil
 	}
-	st, share := c.stream, &c.getTransfer().replyShare
-	st.mutex.Lock()
-	defer st.mutex.Unlock()
-	share.requestedBytes = output.Len()
+	byteCount := output.Len()
 	if output.HasStreams() {
-		share.requestedBytes = max(share.requestedBytes, minReplyWindowBytes)
+		byteCount = max(byteCount, minReplyWindowBytes)
 	}
-	if share.heldBytes == 0 && !st.replyWindow.hasRoom(share) && time.Since(c.execution.startedAt) < wire.RunningInterval {
+	isExempt := time.Since(c.execution.startedAt) >= wire.RunningInterval
+	if !c.stream.service.replyLimiter.tryAcquire(&c.getTransfer().replyShare, byteCount, isExempt) {
 		return errReplyWindowFull
 	}
-	st.replyWindow.setHeldBytes(share, share.requestedBytes)
 	return nil
 }
 
@@ -122,30 +210,13 @@ func (x *execution) executeWithinReplyWindow(op *Operation) shard.Result {
 		return result
 	}
 	c := x.call
-	st, share := c.stream, &c.transfer.replyShare
+	limiter, share := &c.stream.service.replyLimiter, &c.transfer.replyShare
 	x.turn.SuspendOutsideClass()
-	st.mutex.Lock()
-	share.onGranted, st.replyWindow.waiters = c.signalLocked, append(st.replyWindow.waiters, share)
-	st.replyWindow.setHeldBytes(share, 0)
-	st.mutex.Unlock()
-	isGranted := c.waitUntil(c.request.Timeout/2-time.Since(c.arrival), func() bool {
-		st.mutex.Lock()
-		defer st.mutex.Unlock()
-		return share.heldBytes > 0
-	})
-	if !isGranted {
-		c.cancelReplyShare()
+	limiter.addWaiter(share, c.transfer.signal)
+	if !c.waitUntil(c.request.Timeout/2-time.Since(c.arrival), func() bool { return limiter.isHeld(share) }) {
+		limiter.cancelShare(share)
 		return result
 	}
 	x.isStartPending = true
 	return x.batch.Execute(op)
-}
-
-// cancelReplyShare ends the wait for a share, which may just have been granted.
-func (c *call) cancelReplyShare() {
-	w, share := &c.stream.replyWindow, &c.transfer.replyShare
-	c.stream.mutex.Lock()
-	defer c.stream.mutex.Unlock()
-	w.waiters = slices.DeleteFunc(w.waiters, func(waiter *replyShare) bool { return waiter == share })
-	w.setHeldBytes(share, 0)
 }

@@ -2,25 +2,45 @@ package shardservice
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
 
 func TestLongRepliesOfWritesRefuseNoShortOne(t *testing.T) {
-	var window replyWindow
+	var limiter replyLimiter
+	var window streamReplyWindow
 	var grantedShares []*replyShare
 	requestShare := func(byteCount int) *replyShare {
-		share := &replyShare{requestedBytes: byteCount}
-		share.onGranted = func() { grantedShares = append(grantedShares, share) }
-		window.waiters = append(window.waiters, share)
-		window.setHeldBytes(share, 0)
+		share := &replyShare{stream: &window, requestedBytes: byteCount}
+		limiter.addWaiter(share, func() { grantedShares = append(grantedShares, share) })
 		return share
 	}
 	long := []*replyShare{requestShare(minReplyWindowBytes), requestShare(minReplyWindowBytes), requestShare(minReplyWindowBytes)}
 	short := []*replyShare{requestShare(10_000), requestShare(10_000), requestShare(10_000)}
 	require.Equal(t, []*replyShare{long[0], long[1], short[0], short[1]}, grantedShares)
-	window.setHeldBytes(short[0], 0)
-	require.Equal(t, []*replyShare{long[2]}, window.waiters)
-	window.setHeldBytes(long[0], 0)
-	require.Empty(t, window.waiters)
+	limiter.cancelShare(short[0])
+	require.Equal(t, []*replyShare{long[2]}, limiter.waiters)
+	limiter.cancelShare(long[0])
+	require.Empty(t, limiter.waiters)
+}
+
+func TestStreamsShareAWindowUnlessTheirRepliesAreFast(t *testing.T) {
+	var limiter replyLimiter
+	var slow, other streamReplyWindow
+	acquireShare := func(stream *streamReplyWindow) (*replyShare, bool) {
+		share := &replyShare{stream: stream}
+		return share, limiter.tryAcquire(share, minReplyWindowBytes, false)
+	}
+	share, _ := acquireShare(&other)
+	limiter.completeShare(share, share.readyAt.Add(time.Millisecond))
+	for range minReplyWindowCount {
+		_, isAcquired := acquireShare(&slow)
+		require.True(t, isAcquired)
+	}
+	share, isAcquired := acquireShare(&other)
+	require.True(t, isAcquired)
+	limiter.completeShare(share, share.readyAt.Add(time.Second))
+	_, isAcquired = acquireShare(&other)
+	require.False(t, isAcquired)
 }

@@ -51,10 +51,11 @@ type Config struct {
 
 // Service serves the streams of one node.
 type Service struct {
-	config      Config
-	callBudget  callBudget
-	inputBudget inputBudget
-	startLimit  startLimit
+	config       Config
+	callBudget   callBudget
+	inputBudget  inputBudget
+	startLimit   startLimit
+	replyLimiter replyLimiter
 	// anonymousFences limits the fences of streams without a user who may write.
 	anonymousFences *rate.Limiter
 	states          statePublisher

@@ -73,7 +73,8 @@ type stream struct {
 	blockedSenders []*call
 	// readTurnCount counts the times that one of them, which sends the reply of a read, has been resumed.
 	readTurnCount int
-	replyWindow   replyWindow
+	// replyWindow is guarded by the service's replyLimiter.
+	replyWindow streamReplyWindow
 	// outputShares belong to the replies in output that have one frame.
 	outputShares []*replyShare
 }
@@ -111,6 +112,12 @@ func (s *Service) ServeStream(
 	for st.discardPushes(); st.hasCalls(); st.discardPushes() {
 		<-conn.GetSignal()
 	}
+	// The node's window outlives the stream.
+	st.mutex.Lock()
+	for _, share := range st.outputShares {
+		s.replyLimiter.cancelShare(share)
+	}
+	st.mutex.Unlock()
 	st.pushes.queue.Close()
 	st.outputMemory.Release()
 }
@@ -344,8 +351,7 @@ func (st *stream) sendOutput() (err error) {
 		st.mutex.Lock()
 		st.outputMemory.Grow(-len(output))
 		for _, share := range shares {
-			st.replyWindow.recordTransfer(share, time.Now())
-			st.replyWindow.setHeldBytes(share, 0)
+			st.service.replyLimiter.completeShare(share, time.Now())
 		}
 		st.lastOutputBytes = min(len(output), bytepool.MaxBytes)
 		st.mutex.Unlock()

@@ -34,6 +34,8 @@ var errReplyAborted = errors.New("the reply was cancelled, or has had no credit 
 type transfer struct {
 	// signaled follows each event that such a wait depends on.
 	signaled chan struct{}
+	// replyShare is guarded by the service's replyLimiter.
+	replyShare replyShare
 	// The call's goroutine owns these.
 	claim         scheduler.Claim
 	hasClaim      bool
@@ -43,7 +45,6 @@ type transfer struct {
 	// The stream's mutex guards these. upload is nil unless the call accepts chunks.
 	upload      []byte
 	replyCredit int
-	replyShare  replyShare
 	// isBlocked is set while the call is one of the stream's blockedSenders, with unsentBytes of its reply.
 	isBlocked   bool
 	unsentBytes int
@@ -54,6 +55,7 @@ func (c *call) getTransfer() *transfer {
 	defer c.stream.mutex.Unlock()
 	if c.transfer == nil {
 		c.transfer = &transfer{signaled: make(chan struct{}, 1), replyCredit: wire.InitialReplyCredit}
+		c.transfer.replyShare.stream = &c.stream.replyWindow
 		c.transfer.claim.Wake, c.transfer.payloadMemory.Budget = c.signal, c.stream.service.config.ClientMemory
 	}
 	return c.transfer
@@ -76,10 +78,14 @@ func (c *call) signalLocked() {
 		c.waiter.requestTurn()
 	}
 	if c.transfer != nil {
-		select {
-		case c.transfer.signaled <- struct{}{}:
-		default:
-		}
+		c.transfer.signal()
+	}
+}
+
+func (t *transfer) signal() {
+	select {
+	case t.signaled <- struct{}{}:
+	default:
 	}
 }
 
@@ -228,9 +234,10 @@ func (c *call) sendChunkedReply(reply *wire.Reply, producePayload func(emit func
 	c.isProducing.Store(false)
 	output = st.lockOutput(0)
 	if err == nil {
-		st.replyWindow.recordTransfer(&t.replyShare, time.Now())
+		st.service.replyLimiter.completeShare(&t.replyShare, time.Now())
+	} else {
+		st.service.replyLimiter.cancelShare(&t.replyShare)
 	}
-	st.replyWindow.setHeldBytes(&t.replyShare, 0)
 	st.unblockSender(c)
 	delete(st.calls, c.request.CallID)
 	st.unlockOutput((&wire.Data{CallID: c.request.CallID, IsLast: err == nil, IsAborted: err != nil}).AppendFrame(output))
@@ -242,8 +249,7 @@ func (c *call) sendChunks(payload []byte) error {
 	trySendChunk := func() (isSent bool) {
 		output := st.lockOutput(min(len(payload), wire.MaxChunkBytes))
 		byteCount := min(len(payload), t.replyCredit, wire.MaxChunkBytes)
-		// A reply without credit waits for its client, and not for the link.
-		st.replyWindow.setHeldBytes(&t.replyShare, min(byteCount, 1)*t.replyShare.requestedBytes)
+		st.service.replyLimiter.setCredit(&t.replyShare, byteCount > 0)
 		if len(output) >= maxOutputBeforeChunk && byteCount > 0 {
 			byteCount = 0
 			st.blockSender(c, len(payload))
