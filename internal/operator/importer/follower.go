@@ -204,7 +204,7 @@ func (f *follower) loadSnapshot(ctx context.Context, streamApplier *applier) err
 		return fmt.Errorf("the shard of slots %s has keys of slots %s: %w", f.slots, foreign, errResharded)
 	} else if err := f.reporter.checkSkipped(); err != nil {
 		return err
-	} else if err := f.plan.advanceEpoch(); err != nil {
+	} else if err := f.plan.advanceEpoch(); err != nil { // This also saves the skipped slots.
 		return err
 	} else if err := streamApplier.beginSlots(ctx, f.slots, "FENCED"); err != nil {
 		return err

@@ -86,10 +86,11 @@ func runLiveImport(ctx context.Context, client *admin.Client, live LiveOptions, 
 	}
 	l := &liveImport{LiveOptions: live, destination: d, plan: planFile{path: filepath.Join(live.Directory, planName), router: d.router}}
 	if options.SkipsUnsupported {
-		l.reporter.saveSkippedKey = l.plan.addSkippedKey
+		l.reporter.onSkippedKey = l.plan.addSkippedKey
 	}
 	if err = l.loadPlan(ctx); err == nil {
 		err = complete(l)
+		err = cmp.Or(err, l.plan.saveSkippedSlots())
 	}
 	if err == nil {
 		err = l.plan.saveChange(func(p *plan) { p.IsFinished = true })

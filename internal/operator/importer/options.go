@@ -3,7 +3,6 @@
 package importer
 
 import (
-	"cmp"
 	"fmt"
 	"maps"
 	"sync"
@@ -60,9 +59,8 @@ type reporter struct {
 	summary        Summary
 	skippedCount   int64
 	recentFindings map[Finding]bool
-	// saveSkippedKey, if set, receives each key of reportSkipped. checkSkipped returns its first failure.
-	saveSkippedKey func(key []byte) error
-	saveErr        error
+	// onSkippedKey, if set, receives each key of reportSkipped.
+	onSkippedKey func(key []byte)
 }
 
 func newReporter(options Options) *reporter {
@@ -92,11 +90,8 @@ func (r *reporter) reportFinding(finding Finding) {
 
 func (r *reporter) reportSkipped(key []byte, reason string) {
 	r.reportFinding(Finding{Key: string(key), Reason: reason, IsSkipped: true})
-	if r.saveSkippedKey != nil {
-		err := r.saveSkippedKey(key)
-		r.mutex.Lock()
-		defer r.mutex.Unlock()
-		r.saveErr = cmp.Or(r.saveErr, err)
+	if r.onSkippedKey != nil {
+		r.onSkippedKey(key)
 	}
 }
 
@@ -105,7 +100,7 @@ func (r *reporter) checkSkipped() error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.skippedCount == 0 || r.SkipsUnsupported {
-		return r.saveErr
+		return nil
 	}
 	return fmt.Errorf("slotkv cannot represent %d of the reported items; --skip-unsupported imports the rest without them", r.skippedCount)
 }

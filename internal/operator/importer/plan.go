@@ -46,8 +46,9 @@ type planFile struct {
 	plan
 	path string
 	// router gets each ImportID once it is durable, so no two runs share an epoch.
-	router *bulkRouter
-	mutex  sync.Mutex
+	router          *bulkRouter
+	mutex           sync.Mutex
+	hasUnsavedSlots bool
 }
 
 // makeImportID returns the first epoch of a new import, and never 0.
@@ -91,21 +92,27 @@ func (p *planFile) addMovedSlots(slots slot.Set) error {
 	return p.saveChange(func(p *plan) { p.MovedSlots = p.MovedSlots.Union(slots) })
 }
 
-// addSkippedKey adds all slots for a command without a key. It writes the plan once for each slot.
-func (p *planFile) addSkippedKey(key []byte) error {
-	slots := slot.NewFullSet()
-	if key != nil {
-		slots = slot.NewSet(slot.HashKey(key))
-	}
+// addSkippedKey adds all slots for a command without a key. They are durable after the next saveSkippedSlots or saveChange.
+func (p *planFile) addSkippedKey(key []byte) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	changed := p.plan
-	if changed.SkippedSlots = p.SkippedSlots.Union(slots); changed.SkippedSlots == p.SkippedSlots {
+	previous := p.SkippedSlots
+	if key == nil {
+		p.SkippedSlots = slot.NewFullSet()
+	} else {
+		p.SkippedSlots.Add(slot.HashKey(key))
+	}
+	p.hasUnsavedSlots = p.hasUnsavedSlots || p.SkippedSlots != previous
+}
+
+// saveSkippedSlots precedes each record of progress after which a later run would not skip the same keys again.
+func (p *planFile) saveSkippedSlots() error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if !p.hasUnsavedSlots {
 		return nil
 	}
-	err := fsutil.WriteStateFile(p.path, formatVersion, changed)
-	if err == nil {
-		p.SkippedSlots = changed.SkippedSlots
-	}
+	err := fsutil.WriteStateFile(p.path, formatVersion, p.plan)
+	p.hasUnsavedSlots = err != nil
 	return err
 }

@@ -37,7 +37,10 @@ func (f *follower) applySpool(ctx context.Context, applier *applier, spool *os.F
 	}
 	applier.beforeRound = func(ctx context.Context) error { return f.countWrites(ctx, t) }
 	if f.reporter.SkipsUnsupported {
-		applier.beforeSkip = f.reporter.saveSkippedKey
+		applier.beforeSkip = func(key []byte) error {
+			f.plan.addSkippedKey(key)
+			return f.plan.saveSkippedSlots()
+		}
 		// After a skipped command the sides differ, so the destination may reject any later one. --repair copies such keys.
 		applier.onSkipped = func(key []byte, rejection error) {
 			f.reporter.reportSkipped(key, fmt.Sprintf("command that slotkv rejects with %.200q", rejection))
@@ -85,7 +88,9 @@ func (f *follower) applySpool(ctx context.Context, applier *applier, spool *os.F
 				state.AppliedOffset, state.Database = parsedOffset, t.database
 			}
 		}
-		if err := applier.flush(ctx); errors.Is(err, errPartlyReleased) {
+		if err := f.plan.saveSkippedSlots(); err != nil {
+			return err
+		} else if err := applier.flush(ctx); errors.Is(err, errPartlyReleased) {
 			return err
 		} else if err != nil {
 			return fmt.Errorf("%w; if repeating the command fails too, --skip-unsupported continues after a rejected command, and --restart takes a new snapshot", err)
