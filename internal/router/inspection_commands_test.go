@@ -56,3 +56,20 @@ func TestWaitsForAMissingFollowerDelayNoOtherCommand(t *testing.T) {
 		check()
 	}
 }
+
+func TestWaitContinuesAfterAHandover(t *testing.T) {
+	requireVirtualTime(t)
+	r := startTwoShards(t, longTimeout)
+	unlimited, limited, follower := r.connectClient(), r.connectClient(), r.cluster.FindFollowers(1)[0]
+	r.cluster.Pause(follower)
+	unlimited.requireExchange("SET {a}k 1", "+OK")
+	start := time.Now()
+	unlimited.sendCommands("WAIT 2 0")
+	limited.sendCommands("WAIT 2 3000")
+	time.Sleep(2 * time.Second)
+	r.replaceRouter()
+	limited.requireReplies(":1")
+	require.InDelta(t, 3, time.Since(start).Seconds(), 0.5)
+	r.cluster.Resume(follower)
+	unlimited.requireReplies(":2")
+}

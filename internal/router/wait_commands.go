@@ -9,6 +9,7 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/clock"
 	"github.com/slotkv/slotkv/internal/redis/command"
+	"github.com/slotkv/slotkv/internal/redis/outcome"
 	"github.com/slotkv/slotkv/internal/redis/resp"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/server"
@@ -29,12 +30,20 @@ func handleWait(c *connection, cmd *command.Command, args [][]byte) error {
 	} else if request.RequiredCount <= 1 {
 		return routeCommand(c, cmd, args) // A majority has every acknowledged write.
 	}
-	err = c.startTask(args, func(ctx context.Context, _ [][]byte) taskResult {
-		followerCount, err := c.waitForFollowers(ctx, request)
+	start := c.resumeBlock(nil)
+	err = c.startTask(args, func(ctx context.Context, args [][]byte) taskResult {
+		followerCount, err := c.waitForFollowers(ctx, request, start.timeoutStart)
 		if err != nil {
 			return failTask(err)
 		}
+		isInterrupted := ctx.Err() != nil && followerCount < request.RequiredCount
 		return func() error {
+			if isInterrupted && !c.isDraining && !c.isAborted {
+				c.suspendBlock(args, nil, start)
+				return nil
+			} else if isInterrupted {
+				return outcome.NewRefusal(outcome.Timeout).WithDetailf("the connection closes while %d of %d followers have the writes", followerCount, request.RequiredCount)
+			}
 			request.WriteReply(&c.work.scratch, followerCount)
 			return c.queueScratchReply()
 		}
@@ -43,9 +52,9 @@ func handleWait(c *connection, cmd *command.Command, args [][]byte) error {
 	return err
 }
 
-// waitForFollowers returns the lowest count of the shards. The end of ctx acts as the timeout.
-func (c *connection) waitForFollowers(ctx context.Context, request server.WaitRequest) (followerCount int64, _ error) {
-	start, shards := time.Now(), slices.Compact(slices.Sorted(slices.Values(c.router.listOwners())))
+// waitForFollowers returns the lowest count of the shards, also at the timeout after start and at the end of ctx.
+func (c *connection) waitForFollowers(ctx context.Context, request server.WaitRequest, start time.Time) (followerCount int64, _ error) {
+	shards := slices.Compact(slices.Sorted(slices.Values(c.router.listOwners())))
 	// Each shard's first reply sets its index, so that later writes do not prolong the wait.
 	indexes, lowestReached := map[api.ShardID]int64{}, int64(math.MaxInt64)
 	for interval := minWaitInterval; ; interval = min(4*interval, maxWaitInterval) {
