@@ -113,6 +113,9 @@ func (c *connection) canJoinPipeline(r *request) bool {
 	if r.mode != wire.ModeTransaction || r.watches != nil {
 		return r.mode == wire.ModePipeline
 	}
+	if c.detectLibrary().AdaptToTransaction(r.form).ClosesAfterExecError(r.commandCount) {
+		return false // After its rollback, the successors would commit without a reply.
+	}
 	disabledUntil := c.router.mixedPipelinesDisabledUntil.Load()
 	return disabledUntil == nil || c.work.now.After(*disabledUntil)
 }

@@ -55,3 +55,15 @@ func TestPipelinedTransactionsApplyOnceThroughAPauseOfTheLeader(t *testing.T) {
 		}
 	}
 }
+
+func TestNoTransactionCommitsBehindARollbackThatClosesTheConnection(t *testing.T) {
+	requireVirtualTime(t)
+	r := startTwoShards(t, longTimeout)
+	client := r.connectClient()
+	client.requireExchange("CLIENT SETINFO LIB-NAME phpredis", "+OK", "SET {b}text v", "+OK")
+	client.sendCommands("MULTI", "INCR {b}text", "EXEC", "MULTI", "INCR {b}k", "EXEC")
+	client.requireReplies("+OK", "+QUEUED", "-EXECABORT...")
+	client.requireClosed()
+	time.Sleep(time.Second)
+	r.connectClient().requireExchange("EXISTS {b}k", ":0")
+}

@@ -61,5 +61,10 @@ func (p Profile) WriteExecError(output *resp.Writer, err outcome.Error, queuedCo
 		text = strings.ToValidUTF8(text[:min(len(text), maxExecErrorBytes)], "")
 	}
 	output.WriteError(text)
+	return p.ClosesAfterExecError(queuedCount)
+}
+
+// ClosesAfterExecError reports whether an error of an EXEC that follows queuedCount replies QUEUED ends the connection.
+func (p Profile) ClosesAfterExecError(queuedCount int) bool {
 	return p.Has(ExpectsExecArray) && queuedCount > 0
 }
