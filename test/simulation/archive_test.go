@@ -255,6 +255,16 @@ func (a *archiveOperator) checkInexactTimes(logged api.TimeRange, healthyAt time
 		}
 		first = exact.Last.Add(time.Microsecond)
 	}
+	if first.After(logged.Last) {
+		return
+	}
+	// No exact range follows the rest, so its term is the only bound of its start.
+	isExplained := slices.ContainsFunc(a.unconfirmedTermStarts, func(start time.Time) bool {
+		return !start.After(logged.Last) && (first.Equal(logged.First) || start.Add(maxConfirmationDelay).After(first))
+	})
+	if !isExplained || logged.Last.After(healthyAt.Add(maxConfirmationDelay)) {
+		a.fail("%s has inexact times from %v to %v; leaders with an unconfirmed clock started at %v", wrongArchive, first, logged.Last, a.unconfirmedTermStarts)
+	}
 }
 
 // chooseTime prefers the time of a request, when entries are in flight.
