@@ -10,6 +10,7 @@ import (
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/outcome"
+	"github.com/slotkv/slotkv/internal/redis/resp"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/shardclient/wire"
 )
@@ -18,6 +19,9 @@ const maxOwnerCheckCount = 8
 
 // ownerProbeArguments is a command that only the owner of a slot range answers, and that reads none of its keys.
 var ownerProbeArguments = [][]byte{[]byte("script"), []byte("exists"), {}}
+
+// ownedSlotsArguments ask a shard for the slots that it serves. A node of an earlier release reports none.
+var ownedSlotsArguments = [][]byte{[]byte("echo"), {}}
 
 func (c *connection) runOnAllShards(ctx context.Context, args [][]byte) (replies [][]byte, _ error) {
 	err := c.router.refreshMap(ctx)
@@ -34,13 +38,11 @@ func (c *connection) broadcastCommand(args [][]byte, isChange bool, finish func(
 		if err != nil {
 			return failTask(err)
 		}
-		var owners []api.ShardID
+		var replies [][]byte
 		if isChange {
-			owners = c.router.listOwners()
-		}
-		replies, err := c.runOnShards(ctx, args, c.router.shards.ListShardIDs())
-		if isChange && err == nil {
-			err = c.repeatOnNewOwners(ctx, args, owners)
+			replies, err = c.changeAllShards(ctx, args)
+		} else {
+			replies, err = c.runOnShards(ctx, args, c.router.shards.ListShardIDs())
 		}
 		if isChange && outcome.IsNotExecuted(err) {
 			err = newInterruption(err)
@@ -91,31 +93,81 @@ func (r *Router) listOwners() []api.ShardID {
 	return owners
 }
 
-// repeatOnNewOwners runs args again on each shard that serves a slot which owners gives to another. The map may have lacked that shard,
-// or the slot may have brought the scripts of a source on which args had not run yet.
-func (c *connection) repeatOnNewOwners(ctx context.Context, args [][]byte, owners []api.ShardID) error {
-	probe, err := command.Lookup(ownerProbeArguments)
+// changeAllShards runs args on every shard, and again on each that serves a slot which it did not serve before its run. The map may
+// have lacked that shard, or the slot may have brought the scripts of a source on which args ran too late or not yet.
+func (c *connection) changeAllShards(ctx context.Context, args [][]byte) (replies [][]byte, _ error) {
+	shards := c.router.shards.ListShardIDs()
+	previous, replies, err := c.runOnOwners(ctx, args, shards)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	for range maxOwnerCheckCount {
-		newOwners := map[api.ShardID]bool{}
-		err = c.visitSlots(ctx, probe, ownerProbeArguments, allSlots, func(covered slot.Range, _ []byte) (bool, error) {
-			owner, _ := c.router.shards.GetOwner(covered.First)
-			for id := covered.First; id <= covered.Last; id++ {
-				if owners[id] != owner {
-					owners[id], newOwners[owner] = owner, true
-				}
-			}
-			return false, nil
-		})
-		if err != nil || len(newOwners) == 0 {
-			return err
-		}
-		_, err = c.runOnShards(ctx, args, slices.Sorted(maps.Keys(newOwners)))
+		current, err := c.confirmOwners(ctx, shards)
 		if err != nil {
-			return err
+			return nil, err
 		}
+		newOwners := slices.DeleteFunc(slices.Sorted(maps.Keys(current)), func(id api.ShardID) bool { return previous[id].ContainsAll(current[id]) })
+		if len(newOwners) == 0 {
+			return replies, nil
+		}
+		_, err = c.runOnShards(ctx, args, newOwners)
+		if err != nil {
+			return nil, err
+		}
+		previous = current
 	}
-	return outcome.NewRefusal(outcome.NoOwner).WithDetailf("slots have moved during each of %d attempts", maxOwnerCheckCount)
+	return nil, outcome.NewRefusal(outcome.NoOwner).WithDetailf("slots have moved during each of %d attempts", maxOwnerCheckCount)
+}
+
+// runOnOwners has each of shards report its slots, and then run args unless that is nil. No shard waits for another.
+func (c *connection) runOnOwners(ctx context.Context, args [][]byte, shards []api.ShardID) (_ map[api.ShardID]slot.Set, replies [][]byte, _ error) {
+	slots, replies := make([]slot.Set, len(shards)), make([][]byte, len(shards))
+	var group errgroup.Group
+	for index := range shards {
+		group.Go(func() error {
+			shard := shards[index : index+1]
+			reply, err := c.runOnShards(ctx, ownedSlotsArguments, shard)
+			if err != nil {
+				return err
+			}
+			text, _, err := resp.ParseValue(reply[0])
+			if err != nil || slots[index].UnmarshalText(text.Bytes) != nil {
+				return errUnexpectedReply
+			}
+			if args != nil {
+				reply, err = c.runOnShards(ctx, args, shard)
+				replies[index] = reply[0]
+			}
+			return err
+		})
+	}
+	err := group.Wait()
+	owners := map[api.ShardID]slot.Set{}
+	for index, shard := range shards {
+		owners[shard] = slots[index]
+	}
+	return owners, replies, err
+}
+
+// confirmOwners returns the slots of each shard. A probe waits for the owners of those that none of shards reports.
+func (c *connection) confirmOwners(ctx context.Context, shards []api.ShardID) (map[api.ShardID]slot.Set, error) {
+	owners, _, err := c.runOnOwners(ctx, nil, shards)
+	unreported := slot.NewFullSet()
+	for _, slots := range owners {
+		unreported = unreported.Subtract(slots)
+	}
+	if err != nil || unreported.IsEmpty() {
+		return owners, err
+	}
+	probe, err := command.Lookup(ownerProbeArguments)
+	if err != nil {
+		return nil, err
+	}
+	ranges := unreported.ListRanges()
+	span := slot.Range{First: ranges[0].First, Last: ranges[len(ranges)-1].Last}
+	return owners, c.visitSlots(ctx, probe, ownerProbeArguments, span, func(covered slot.Range, _ []byte) (bool, error) {
+		owner, _ := c.router.shards.GetOwner(covered.First)
+		owners[owner] = owners[owner].Union(slot.NewRangeSet(covered.First, covered.Last))
+		return false, nil
+	})
 }

@@ -83,6 +83,27 @@ func TestScriptFlushReachesAShardThatGainsASlotMeanwhile(t *testing.T) {
 	require.Equal(t, []bool{false}, destination.ScriptExists(ctx, digest).Val())
 }
 
+func TestScriptFlushBetweenAHandoffAndItsActivation(t *testing.T) {
+	requireVirtualTime(t)
+	r := startTestRouter(t, clustertest.Start(t, clustertest.Options{ShardCount: 2, UsesProxies: true}), longTimeout)
+	client, reader := r.connectClient(), r.connectClient()
+	source, destination := r.cluster.FindLeader(0), r.cluster.FindLeader(1)
+	body, digest := buildScript(0)
+	client.requireExchange("SCRIPT LOAD "+body, "$40 "+digest)
+	for _, from := range r.cluster.ListShardNodes(0) {
+		for _, to := range r.cluster.ListShardNodes(1) {
+			r.cluster.Network.SetDelay([]string{from.PeerAddress, to.PeerAddress}, 200*time.Millisecond)
+		}
+	}
+	migration, sourceClient := r.cluster.StartMigration(slotOfB, 1), r.cluster.NewNodeClient(source)
+	require.Eventually(t, func() bool { return sourceClient.Set(t.Context(), "{b}k", 1, 0).Err() != nil }, clustertest.WaitTimeout, time.Millisecond)
+	reader.sendCommands("GET {b}k")
+	time.Sleep(5 * time.Millisecond)
+	client.requireExchange("SCRIPT FLUSH", "+OK")
+	r.cluster.WaitForMigration(migration)
+	require.Equal(t, []bool{false}, r.cluster.NewNodeClient(destination).ScriptExists(t.Context(), digest).Val())
+}
+
 func TestScriptFlushCoversTheCacheOfAnotherRouter(t *testing.T) {
 	r := startTwoShards(t, longTimeout)
 	client, flusher := r.connectClient(), startTestRouter(t, r.cluster, longTimeout).connectClient()

@@ -30,4 +30,10 @@ func TestKeyspaceCommandsCoverAFragmentedMapWithinTheRequestTimeout(t *testing.T
 		client.requireExchange(exchange...)
 		requireVirtualDurationBelow(t, time.Since(start), 1800*time.Millisecond, exchange[0])
 	}
+	start := time.Now()
+	client.requireExchange("INCR {b}k", ":1")
+	roundTrip := time.Since(start)
+	start = time.Now()
+	client.requireExchange("SCRIPT LOAD return~1", "$40...")
+	requireVirtualDurationBelow(t, time.Since(start), 50*roundTrip)
 }

@@ -178,6 +178,8 @@ func (x *execution) runShardCommand() error {
 			return newModeError(cmd)
 		} else if cmd.FullName == "wait" {
 			op.Run = x.runFollowerCount
+		} else if cmd.FullName == "echo" {
+			op.Run = x.runOwnedSlots
 		}
 	case slots.First > slots.Last:
 		return command.Errorf("ERR first slot %d is above last slot %d", slots.First, slots.Last)
@@ -204,4 +206,12 @@ func (x *execution) runFollowerCount(context *command.Context) error {
 	context.Reply.WriteInt(max(shard.CountQuorumFollowers(context), x.call.shard.CountFollowersAt(index)))
 	context.Reply.WriteInt(int64(index))
 	return nil
+}
+
+// runOwnedSlots runs ECHO in wire.ModeShard, and answers with the slots that the shard serves. An earlier release echoes the argument,
+// which is the empty set.
+func (x *execution) runOwnedSlots(context *command.Context) error {
+	text, err := x.call.shard.GetOwnedSlots().Subtract(x.call.shard.GetImportingSlots()).MarshalText()
+	context.Reply.WriteBulk(text)
+	return err
 }
