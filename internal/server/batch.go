@@ -96,8 +96,6 @@ type route struct {
 	kind    refusal.RequestKind
 	// isWriteOnReplica is the result of client.isWriteOnReplica.
 	isWriteOnReplica bool
-	// isQueued is set if the command is refused between MULTI and EXEC.
-	isQueued bool
 	// watches are those of the connection when the command was submitted, or nil.
 	watches *watchSet
 	// queuedCount is the number of QUEUED replies directly before that of an EXEC, which its redirect replaces.
@@ -107,8 +105,6 @@ type route struct {
 	// execLength is the number of queued commands if the request is an EXEC.
 	execLength int
 }
-
-func (r route) isTransaction() bool { return r.isQueued || r.execLength > 0 }
 
 // outcomeCallback learns whether the reply at pendingIndex is confirmed.
 type outcomeCallback struct {
@@ -130,7 +126,6 @@ func newBatch() *batch {
 			b.client.markClaimIdle()
 		}
 	}
-	b.request.MayCommit = b.mayCommit
 	b.request.OnExecuted = b.enqueuePublications
 	return b
 }
@@ -146,7 +141,7 @@ func (b *batch) detachTurn() {
 	b.client, b.turn, b.operation = nil, nil, operation{}
 	*r = shard.Request{
 		Run: r.Run, BeforeWait: r.BeforeWait, BeforeKeyWait: r.BeforeKeyWait, OnExecuted: r.OnExecuted,
-		MayCommit: r.MayCommit, Waits: r.Waits, HasProgress: r.HasProgress,
+		Waits: r.Waits, HasProgress: r.HasProgress,
 	}
 }
 

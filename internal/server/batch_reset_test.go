@@ -15,7 +15,7 @@ func TestPooledBatchKeepsNothingOfItsRequest(t *testing.T) {
 	b.operation.key = r.Key
 	b.resetForPool()
 	require.NotNil(t, r.Run)
-	r.Run, r.BeforeWait, r.BeforeKeyWait, r.OnExecuted, r.MayCommit = nil, nil, nil, nil, nil
+	r.Run, r.BeforeWait, r.BeforeKeyWait, r.OnExecuted = nil, nil, nil, nil
 	require.Zero(t, *r)
 	require.Zero(t, b.operation)
 }

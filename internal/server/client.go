@@ -18,7 +18,7 @@ import (
 )
 
 // client is the state that commands read and change. It belongs to the owner of its socket.
-// Other goroutines use only id, profile, stallGuard, enqueueEvent, and the socket's wake and kill.
+// Other goroutines use only id, profile, enqueueEvent, and the socket's wake and kill.
 type client struct {
 	server      *Server
 	id          int64
@@ -42,7 +42,6 @@ type client struct {
 	hasRejectedWatch bool
 	tracking         *trackingState
 	invalidations    invalidationCounters
-	stallGuard       stallGuard
 	followerReads    followerReadState
 	subscriptions    map[string]*subscription
 	// unsubscribeRepeatedAt is when the repetition of a sunsubscribe push was last scheduled.

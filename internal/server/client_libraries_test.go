@@ -193,19 +193,3 @@ func TestWriteInALongPipelineOfIoredisOvertakesNoRead(t *testing.T) {
 	follower.sendRaw("\r\n$4\r\n{b}k\r\n*2\r\n$3\r\nDEL\r\n$4\r\n{b}k\r\n")
 	follower.requireReplies(moved, "-"+errKeyRedirected.Error())
 }
-
-func TestFollowerForwardsAPipelineOfIoredisThatWritesAndReadsAKey(t *testing.T) {
-	_, follower, moved := startIoredisFollower(t)
-	waitUntil(t, "the follower answers", func() bool { return follower.call("GET {b}k") == "$-1" })
-	follower.requireExchange("GET {b}k", "$-1", "INCR {b}other", ":1", "INCR {b}k", ":1", "GET {b}k", "$1 1", "INCR {b}k", ":2")
-	follower.requireExchange("INCR {b}k", moved, "GET {b}k", "-"+errKeyRedirected.Error(), "MULTI", "+OK", "DISCARD", "+OK")
-}
-
-func TestCommandOfNodeRedisOvertakesNoRedirectedTransaction(t *testing.T) {
-	_, _, follower, moved := startForwardingShard(t)
-	follower.requireExchange("CLIENT SETINFO LIB-NAME node-redis", "+OK")
-	redirected := []string{"MULTI", "+OK", "SET {b}k first", moved, "EXEC", execAbort}
-	follower.requireExchange(slices.Concat([]string{"SET {b}k earlier", moved}, redirected, redirected,
-		[]string{"SET {b}k second", "-" + errTransactionRedirected.Error()})...)
-	waitUntil(t, "a later command is redirected", func() bool { return follower.call("SET {b}k later") == moved })
-}

@@ -49,7 +49,7 @@ func (c *client) executeCommand(cmd *command.Command, args [][]byte) {
 		c.batch.output.Truncate(reply.start)
 		c.forwardToLeader(&op, movedSlot)
 	} else {
-		if hasKeys && c.shouldForwardCommand(op.route, cmd, args) {
+		if hasKeys && c.shouldForwardCommand(cmd, args) {
 			reply.forwardable = copyForwardableCommand(cmd, args)
 		}
 		c.recordResult(reply, result)
@@ -94,13 +94,12 @@ func (c *client) submitOnce(op *operation) (pendingReply, shard.Result) {
 		b.prepareRequest(op)
 		var result shard.Result
 		if op.route.hasSlot {
-			result = c.executeCancellably(op)
+			result = c.executeOnSlot(op)
 		} else {
 			b.turn.Suspend()
 			c.followerReads.clearBarrier()
 			result = op.shard.ExecuteOnShard(&b.context, &b.request)
 		}
-		c.replies.hasUnsentWrite = c.replies.hasUnsentWrite || op.mayHaveEffects()
 		if result.Status != shard.Executed || result.Err != nil {
 			b.cancelCallbacks()
 		}

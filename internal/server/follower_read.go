@@ -31,9 +31,6 @@ type followerReadState struct {
 	// timedOutInputEnd is the offset up to which input had arrived when the wait for a barrier last timed out.
 	// Its reads are redirected without another such wait.
 	timedOutInputEnd int64
-	// isMixedPipeline is the result of examinePipeline for the input up to examinedInputEnd.
-	isMixedPipeline  bool
-	examinedInputEnd int64
 }
 
 func (s *followerReadState) clearBarrier() { s.barrier = shard.ReadBarrier{} }

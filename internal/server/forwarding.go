@@ -58,9 +58,8 @@ func (r forwardableRequest) release() {
 func (w *replyWriter) hasClientDisconnected() bool { return w.socket.Stream.CheckDisconnect() != nil }
 
 // shouldForwardCommand reports whether a command outside a transaction is forwarded instead of redirected.
-func (c *client) shouldForwardCommand(target route, cmd *command.Command, args [][]byte) bool {
-	return (c.watches.suppressesRedirects() || c.shouldForwardWrite(target, cmd, args)) &&
-		c.server.config.Endpoint != nil && c.server.isForwardable(cmd) && !c.isTrackingCommand() &&
+func (c *client) shouldForwardCommand(cmd *command.Command, args [][]byte) bool {
+	return c.watches.suppressesRedirects() && c.server.config.Endpoint != nil && c.server.isForwardable(cmd) && !c.isTrackingCommand() &&
 		commandqueue.MeasureArguments(args) <= forwarding.MaxBytes
 }
 

@@ -22,8 +22,6 @@ var (
 		"the command was not executed, but a later one on its slot may have been")
 	errKeyRedirected = outcome.NewRefusal(outcome.EarlierRefusal).WithDetailf(
 		"the command could overtake a redirected one on its key; it was not executed")
-	errTransactionRedirected = outcome.NewRefusal(outcome.EarlierRefusal).WithDetailf(
-		"the command could overtake a redirected transaction on its slot; it was not executed")
 )
 
 // describeRefusal returns why the shard has not executed a request, or the zero value if it has.
@@ -120,9 +118,6 @@ func (w *replyWriter) describeSituation(target route, cause outcome.Error) refus
 	switch barred := w.checkBarrier(&target, false); {
 	case barred.Status == shard.Refused:
 		situation.Refusal = describeRefusal(barred)
-	case barred.Status == shard.NotOwner && w.barriers.Find(target.slot).HasTransaction && !target.isTransaction() &&
-		target.library.Has(compat.ResendsTransactionLast):
-		situation.Refusal = errTransactionRedirected
 	case cause.Cause == outcome.NotLeader && !w.waitForLeader():
 		situation.Refusal = outcome.NewRefusal(outcome.NoQuorum)
 	case target.kind == refusal.FirstWatch:
@@ -214,7 +209,6 @@ func (w *replyWriter) recordRedirect(target route, id slot.ID, address string) s
 		barrier := w.barriers.Raise(id, outcome.Moved, time.Now())
 		barrier.Address = cmp.Or(barrier.Address, address)
 		address = barrier.Address
-		barrier.HasTransaction = barrier.HasTransaction || target.isTransaction()
 		if target.isWriteOnReplica {
 			barrier.TrackKeys(time.Now())
 		}

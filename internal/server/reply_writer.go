@@ -32,8 +32,6 @@ type replyWriter struct {
 	pingedArrival time.Time
 	// isStreaming is set while the socket is in Server.streams.
 	isStreaming bool
-	// hasUnsentWrite is set while the output may hold the reply to a command with effects.
-	hasUnsentWrite bool
 	// isClosing ends the connection after the replies written so far.
 	isClosing bool
 	// lastRedirectUnix is 0 before the first redirect. Other goroutines read it.
@@ -83,7 +81,7 @@ func (w *replyWriter) sendOutput() {
 	}
 	w.socket.StallBytes = 0
 	b.releaseOutputMemory()
-	b.queuedEnd, w.hasUnsentWrite = resp.Mark{}, false
+	b.queuedEnd = resp.Mark{}
 }
 
 func (w *replyWriter) sendBytes(data []byte) error {

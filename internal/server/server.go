@@ -321,10 +321,9 @@ func (s *Server) Close() {
 }
 
 // SetStoreStalled says whether workers wait for a stalled store that no new request will read. Further workers then
-// send the redirects and the invalidations. Repeated calls disconnect the clients whose own requests keep those back.
+// send the redirects and the invalidations. Repeated calls disconnect a cache whose own request keeps those back.
 func (s *Server) SetStoreStalled(isStalled bool) {
 	if s.scheduler.SetStalled(isStalled); isStalled {
 		s.disconnectStaleCaches()
-		s.disconnectStalledRequests()
 	}
 }

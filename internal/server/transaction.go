@@ -94,7 +94,7 @@ func (c *client) queueCommand(cmd *command.Command, args [][]byte) {
 		if c.watches == nil && !t.HasSlot && !t.IsFailed && !c.mayQueueOnFollower(cmd, target) {
 			cause := c.checkServed(target)
 			if cause.Kind == outcome.NotExecuted {
-				target.isWriteOnReplica, target.isQueued = t.hasWriteOnReplica, true
+				target.isWriteOnReplica = t.hasWriteOnReplica
 				t.redirect, t.IsFailed = c.replies.writeRefusal(&c.batch.output, target, cause), true
 				return
 			}

@@ -215,7 +215,7 @@ func TestWatchIsForwardedByANodeThatHasLeftItsShard(t *testing.T) {
 	config := former.server.config
 	config.Shard = func() *shard.Shard { return nil }
 	c := &client{server: &Server{config: config, commands: former.server.commands}, watches: &watchSet{}}
-	require.True(t, c.shouldForwardCommand(route{}, command.FindByFullName([]byte("get")), nil))
+	require.True(t, c.shouldForwardCommand(command.FindByFullName([]byte("get")), nil))
 }
 
 func TestEveryRefusalOfAWatchedExecIsNull(t *testing.T) {

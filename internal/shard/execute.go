@@ -29,8 +29,6 @@ type Request struct {
 	// AccessesWholeSlot marks maintenance that changes storage keys without naming their user keys.
 	// It waits for a multi-entry write, and runs while the slot is being restored.
 	AccessesWholeSlot bool
-	// MayCommit, if set, precedes the commit of effects. If it returns false, the request is held instead.
-	MayCommit func() bool
 	// IsImporter admits the request to a slot that a live import has fenced.
 	IsImporter bool
 	// UsesOnlyMessageLog admits the request to any fenced slot. It is never spilled, because a restore may hold the spill record.

@@ -177,7 +177,7 @@ func (x *execution) runLocked(c *command.Context) Result {
 		result = Result{Err: errDiskFull, CommitFuture: x.leader.committer.addRead()}
 	case x.IsAborted(), x.blocker != nil:
 		result = Result{Status: statusRestart}
-	case x.isHeld(err), c.HasEffects() && r.MayCommit != nil && !r.MayCommit():
+	case x.isHeld(err):
 		result = Result{Status: statusHeld}
 	case !c.HasEffects() && x.hasCrossSlotConflict():
 		result = Result{Status: statusRestart}

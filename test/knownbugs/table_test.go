@@ -70,6 +70,7 @@ var libraryFaults = []knownBug{
 	{script: "abandoned_pop_takes_element"},
 	{script: "phpredis_hides_errors"},
 	{script: "replica_reads_reorder_pipeline", dependsOnTiming: true},
+	{script: "node_redis_resends_transaction_last", dependsOnTiming: true},
 	{script: "redis_py_threads_reorder_pipeline", dependsOnTiming: true},
 	{script: "redis_py_watch_stalls_after_cutover", dependsOnTiming: true},
 	{script: "two_redirects_crash_phpredis", dependsOnTiming: true},

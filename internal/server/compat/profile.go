@@ -28,8 +28,6 @@ const (
 
 	// ResendsWholeTransaction does so if any of the queued commands is redirected.
 	ResendsWholeTransaction
-	// ResendsTransactionLast resends a redirected transaction after the redirected commands that followed it.
-	ResendsTransactionLast
 	// SendsScriptOnce uses EVALSHA after the first EVAL on a connection, and does not notice NOSCRIPT inside a transaction.
 	SendsScriptOnce
 
@@ -80,7 +78,7 @@ var behaviorsByLibrary = map[string]Behavior{
 		OmitsUnwatchAfterError,
 	"ioredis": SendsScriptOnce | DropsWatchAfterAnyRedirect | SendsWritesToFollowers | RetriesOnRandomNodes |
 		ResubscribesAfterClusterDown | ReadsMapOnceAfterUnsubscribe | DropsRepliesAfterFailedWrite,
-	"node-redis": ResendsTransactionLast | RetriesReadOnNextFollower | ResubscribesOnlyAfterRedirect | HangsAfterSimultaneousClose,
+	"node-redis": RetriesReadOnNextFollower | ResubscribesOnlyAfterRedirect | HangsAfterSimultaneousClose,
 	"phpredis":   unnamedBehaviors | NeverResendsAfterClusterDown | ReconnectsAfterExecError,
 	"redis-py":   OmitsUnwatchAfterError,
 	"rueidis":    ResendsWholeTransaction | FollowsMovedWithoutLimit,

@@ -39,8 +39,6 @@ type Barrier struct {
 	Cause outcome.Cause
 	// Address is that of the first redirect. Later ones repeat it, so that the client resends in order.
 	Address string
-	// HasTransaction is set once the barrier has redirected a transaction.
-	HasTransaction bool
 	// RedirectedKeys is set by TrackKeys.
 	RedirectedKeys *AccessedKeys
 

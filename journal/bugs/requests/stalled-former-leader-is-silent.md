@@ -9,6 +9,8 @@
 **Fix.** Once a read of a table has [been open](../replication/stalled-reads-keep-leader.md) for 1 s, a node that does not lead doubles its limit of workers. Its follower reads go to the
 leader meanwhile, so the new workers do not reach the disk. All three messages then arrived in two of two runs.
 
-**Cost.** The messages can be 2 s late. A connection whose own request waits for the disk [is closed if that is safe](stalled-request-gets-no-reply.md).
+**Cost.** The messages can be 2 s late. A connection whose own request waits for the disk, or for a lock that such a request holds, still gets nothing until the stall ends, unless it has [a cache](cache-stale-behind-stalled-request.md).
 
 **Test.** `TestRequestsRunBesideStalledWorkers` and `TestStalledStoreLeavesFollowerReadsToTheLeader` failed without their parts of the fix. The whole case needs a file system that stalls, and has no test.
+
+**Still open.** The known bug `request_waits_for_stalled_disk` shows the connection that gets nothing. It blocks the reads of tables with fanotify, and passes with a message on a kernel without permission events.

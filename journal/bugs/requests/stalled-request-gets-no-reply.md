@@ -1,15 +1,10 @@
-# A request waited for a stalled disk even after a handover (partly fixed)
+# A request waited for a stalled disk even after a handover (open)
 
 **Found by** a review of [the fix for a stalled former leader](stalled-former-leader-is-silent.md).
 
 **Cause.** A read of a table cannot be cancelled, and the blocked worker owns the connection.
 
-**Fix.** A node with a stalled store that does not lead closes a connection whose request has outlasted three checks, so that its client turns to the leader.
-The cancellation and the request's commit exclude each other, so a client may resend the request.
+**Attempt, undone.** In 400e1e5e a former leader closed such a connection unless it had a watch or an unanswered write. An independent test showed that redis-py then resends its whole pipeline,
+including the writes whose replies it has read, so they applied twice. A node cannot see where a client's pipeline began, and a delay is better than a repeated write.
 
-**Cost.** Two atomic operations for each command. The client sees a disconnect about 3 s after the handover.
-
-**Test.** `TestStalledRequestIsDisconnectedOnlyIfItsClientMayResendEverything`.
-
-**Still open.** A request under `WATCH`, or behind an executed write of its pipeline, waits. After a disconnect, stock clients would drop that watch or repeat that write, which is worse than the delay.
-The known bug `request_waits_for_stalled_disk` shows the first. It blocks the reads of tables with fanotify.
+**Test.** The known bug `request_waits_for_stalled_disk`, which blocks the reads of tables with fanotify.

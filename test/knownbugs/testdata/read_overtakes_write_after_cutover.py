@@ -17,8 +17,9 @@ def reproduce(cluster):
     cluster.write_key(KEY, 0)
     program = Path(__file__).with_name("mixed_pipeline.cjs")
     client = start_client("node", program, cluster.nodes[0].port, "master" if IS_CONTROL else "slave")
+    # A follower of the slot refuses the read behind the redirected write.
     uses_followers = not (IS_CONTROL or IS_ROUTED)
-    require_setup(exchange_line(client) == "0 1 1", "the first pipeline failed")
+    require_setup(exchange_line(client) == ("0 1 failed" if uses_followers else "0 1 1"), "the first pipeline failed")
     for count in range(1, CUTOVER_COUNT + 1):
         cluster.require_tool("migrate", "--slots", compute_slot(KEY), "--to", count % 2, "--observe", "0s")
         replies = exchange_line(client)

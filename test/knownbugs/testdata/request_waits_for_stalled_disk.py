@@ -1,9 +1,8 @@
-"""A read under WATCH that waits for a stalled disk gets no reply, although another replica has become the leader.
+"""A read that waits for a stalled disk gets no reply, although another replica has become the leader.
 
 Trigger: fanotify blocks the leader's reads of its tables.
 
 Cause: a read of a table cannot be cancelled, and the connection's replies are written by the blocked worker.
-A disconnect, which other connections get, would make the client drop its WATCH.
 
 --control permits the reads.
 """
@@ -58,8 +57,6 @@ def reproduce(cluster):
         writer.run_command("SET", f"key:{index}", "x" * VALUE_BYTES)
     leader = cluster.require_leader()
     connections = [Connection(leader.port) for _ in range(READER_COUNT)]
-    for connection in connections:
-        connection.run_command("WATCH", "watched")
     if not IS_CONTROL:
         is_readable_by_node[leader].clear()
     for index, connection in enumerate(connections):
