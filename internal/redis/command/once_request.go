@@ -2,6 +2,7 @@ package command
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -138,7 +139,7 @@ func (c *Context) storeTransactionToken(request *onceRequest, reply []byte) erro
 	payload := c.newTokenPayload(request)
 	payload.WriteRaw(reply)
 	c.storeToken(request, payload.Bytes())
-	return c.Meter.GetError()
+	return cmp.Or(c.CheckNewKeys(), c.Meter.GetError())
 }
 
 func (c *Context) storeToken(request *onceRequest, payload []byte) {

@@ -40,6 +40,12 @@ func runTransaction(t *testing.T, executor *commandtest.Executor, lines ...strin
 	return commandtest.FormatReply(reply)
 }
 
+func TestTokenOfATransactionHasTheLimitOfKeyNames(t *testing.T) {
+	executor := commandtest.NewExecutor(t)
+	require.Contains(t, runTransaction(t, executor, "once {t}"+strings.Repeat("x", 1<<16)+" 60", "incr {t}a"), "EXECABORT")
+	executor.Require("dbsize", "0")
+}
+
 func TestExpirationsNeedNoWatch(t *testing.T) {
 	executor := commandtest.NewExecutor(t)
 	executor.RequiredWatchPattern = "*"

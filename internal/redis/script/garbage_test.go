@@ -25,3 +25,12 @@ func TestOnlyAScriptThatAllocatesMegabytesWaitsForTheCollector(t *testing.T) {
 	require.Zero(t, countCollections("for i = 1, 1e5 do end return 1"))
 	require.EqualValues(t, maxIneffectiveCollectionCount, countCollections(copyingScript))
 }
+
+func TestAllocationsOfLargeRunsAddUp(t *testing.T) {
+	var pacer garbagePacer
+	for _, byteCount := range []int{minCarriedBytes, 1000, minCarriedBytes, 1000} {
+		pacer.recordAllocation(byteCount)
+		pacer.startRun()
+	}
+	require.Equal(t, 2*minCarriedBytes, pacer.uncheckedBytes)
+}

@@ -104,7 +104,8 @@ type limiter struct {
 }
 
 func (l *limiter) start(limits Limits, meter *membudget.Meter, scheduler Scheduler) {
-	l.layoutBudget, l.garbage = layoutBudget{}, garbagePacer{}
+	l.layoutBudget = layoutBudget{}
+	l.garbage.startRun()
 	if l.scheduler, l.checkCount = scheduler, 0; scheduler != nil {
 		l.startDuration = scheduler.GetRunDuration()
 	} else {

@@ -12,7 +12,7 @@ on a shard that held one long member at a time, and an import that failed midway
 A later heap profile after 60 and 120 such keys had 164 and 279 MB in Pebble's own table metadata, and 141 and 279 MB in the point reader's copy of each largest key. Removing
 that copy would halve the growth but not bound it, so it was left.
 
-**Fix.** No command creates a key with a name above 64 KiB. The check follows the command, so it covers every way to create a key, and a stored longer name can still be read, changed and deleted.
+**Fix.** No command creates a key with a name above 64 KiB. The check follows the command, and the token of a transaction, which an independent test found missing. So a stored longer name can still be read, changed and deleted.
 Migrations, restores and imports keep such names. Storing a long name under its hash would change the stored format, and needs a conversion of existing keys.
 
 **Cost.** A program that creates longer names gets an error.

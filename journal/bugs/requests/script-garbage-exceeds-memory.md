@@ -11,3 +11,5 @@ but would also slow scripts that allocate nothing.
 **Cost.** Such a script is slower on a node that is at its limit, and holds its locks meanwhile.
 
 **Test.** `TestOnlyAScriptThatAllocatesMegabytesWaitsForTheCollector`.
+
+**Later.** An independent test reached twice `--memory` with runs of just under 4 MiB each. The allocations of runs above 256 KiB now add up (`TestAllocationsOfLargeRunsAddUp`).
