@@ -88,6 +88,23 @@ func TestReplyThatGrantsALockFollowsTheInvalidationsOfItsSlot(t *testing.T) {
 	}
 }
 
+func TestKeyThatATransactionReadsBesideAWriteStaysTracked(t *testing.T) {
+	t.Parallel()
+	r := startTwoShards(t, longTimeout)
+	writer, cache := r.connectClient(), r.connectCache()
+	writer.requireExchange("SET {b}k 1", "+OK")
+	for _, firstReader := range []*testClient{cache, r.connectCache()} {
+		firstReader.requireExchange("GET {b}k", "$1 1")
+		cache.requireExchange("MULTI", "+OK", "GET {b}k", "+QUEUED", "SET {b}other 1", "+QUEUED")
+		if cache.sendCommands("EXEC"); firstReader == cache {
+			cache.requireReplies(invalidation)
+		}
+		cache.requireReplies("*2 $1 1 +OK", ">2 $10 invalidate *1 $8 {b}other")
+		writer.requireExchange("SET {b}k 1", "+OK")
+		cache.requireReplies(invalidation)
+	}
+}
+
 func TestInvalidationFollowsItsReadAndLeavesWithTheClientsOwnWrite(t *testing.T) {
 	t.Parallel()
 	r := startTwoShards(t, router.Config{})

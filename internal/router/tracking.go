@@ -126,12 +126,13 @@ func (c *connection) prepareTracking(r *request, id slot.ID, keys accessedKeys) 
 		return
 	}
 	t.readCount++
-	needsReport := keys.runsNestedCommands
+	needsReport, isWrite := keys.runsNestedCommands, len(keys.written) > 0 || keys.writesUndeclaredKeys
 	for _, key := range keys.read {
-		if !t.hasKey(key) && !c.router.listenerMemory.IsUnderPressure() {
+		// A write forgets all keys of its slot before its reply, so its own reads need new tokens.
+		if !isWrite && !t.hasKey(key) && !c.router.listenerMemory.IsUnderPressure() {
 			t.addKey(c.router.joinTrackedKey(key, c.pushes), t.readCount)
 		}
-		needsReport = needsReport || !t.hasKey(key)
+		needsReport = needsReport || isWrite || !t.hasKey(key)
 	}
 	if needsReport {
 		r.tracking, r.readNumber = t, t.readCount
@@ -145,7 +146,7 @@ func (c *connection) prepareTracking(r *request, id slot.ID, keys accessedKeys) 
 			c.forgetKey(key)
 		}
 	}
-	if len(keys.written) > 0 || keys.writesUndeclaredKeys {
+	if isWrite {
 		c.invalidateSlotBeforeWrite(id)
 	}
 	r.invalidation = c.encodeInvalidation(invalidated)
