@@ -2,6 +2,7 @@ package router_test
 
 import (
 	"context"
+	"fmt"
 	"os/exec"
 	"strings"
 	"syscall"
@@ -10,13 +11,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/slotkv/slotkv/internal/operator/process"
+	"github.com/slotkv/slotkv/internal/server/auth"
 	"github.com/slotkv/slotkv/internal/testutil/clustertest"
 	"github.com/slotkv/slotkv/internal/testutil/simulator"
 )
 
 // These tests start programs.
 func init() {
-	simulator.UseRealTime(TestReplacedProcessKeepsItsCluster, TestRouterWithoutAUserHandsOverOnlyWithinItsCluster)
+	simulator.UseRealTime(TestReplacedProcessKeepsItsCluster, TestRouterWithoutAUserHandsOverOnlyWithinItsCluster, TestRouterWithoutAUserHandsOverAfterARevocation)
 }
 
 func TestReplacedProcessKeepsItsCluster(t *testing.T) {
@@ -64,4 +66,22 @@ func TestRouterWithoutAUserHandsOverOnlyWithinItsCluster(t *testing.T) {
 	r.waitUntil("the restart has failed", func() bool {
 		return strings.Contains(process.ReadLogTail(own.GetLogPath(running), 50), "did not reach the same cluster")
 	})
+}
+
+func TestRouterWithoutAUserHandsOverAfterARevocation(t *testing.T) {
+	cluster, usersFile, passwords := startClusterWithUsers(t)
+	running := cluster.StartRouter("--request-timeout", "1m")
+	r := &testRouter{t: t, address: running.ClientAddress}
+	client := r.connectClient()
+	client.requireExchange("AUTH admin "+passwords["admin"], "+OK")
+	// The revoked user is the router's latest. In some rounds its periodic report notices the revocation first.
+	for index, user := range []string{"read-only", "application", "operator"} {
+		r.connectClient().requireExchange("AUTH "+user+" "+passwords[user], "+OK", "QUIT", "+OK")
+		require.NoError(t, auth.RemoveUser(usersFile, user))
+		for _, node := range cluster.ListNodes() {
+			cluster.GetHandle(node).Signal(syscall.SIGHUP)
+		}
+		cluster.ReplaceRouter(running)
+		client.requireExchange("INCR k", fmt.Sprint(":", index+1))
+	}
 }

@@ -120,13 +120,18 @@ func (p *process) announceReadiness(ctx context.Context, predecessor *restart.Ch
 	if err != nil {
 		return err
 	}
-	var principal *shardclient.Principal
+	var principals []shardclient.Principal
 	encoded, _, err := predecessor.Receive()
 	if err == nil {
-		err = msgpack.Unmarshal(encoded, &principal)
+		err = msgpack.Unmarshal(encoded, &principals)
 	}
-	if err == nil && principal != nil {
-		_, _, err = shards.Authenticate(ctx, principal.Username, principal.Password)
+	if err == nil {
+		// A simultaneous reload may have revoked some of them.
+		for _, principal := range principals {
+			if _, _, err = shards.Authenticate(ctx, principal.Username, principal.Password); err == nil {
+				break
+			}
+		}
 	}
 	if err != nil {
 		return fmt.Errorf("check that the seeds belong to cluster %s: %w", shards.GetClusterID(), err)
@@ -137,7 +142,7 @@ func (p *process) announceReadiness(ctx context.Context, predecessor *restart.Ch
 // lendCredentials answers a credentialsRequest, and returns once the successor has reached the same cluster.
 func (p *process) lendCredentials(ctx context.Context, successor *restart.Channel) error {
 	stopClosing := context.AfterFunc(ctx, successor.Close)
-	encoded, err := msgpack.Marshal(p.router.shards.GetAcceptedPrincipal())
+	encoded, err := msgpack.Marshal(p.router.shards.ListAcceptedPrincipals())
 	if err == nil {
 		err = successor.Send(encoded, NoDescriptor)
 	}

@@ -192,8 +192,21 @@ func (c *Client) SetCredentials(config *tls.Config, principal *Principal) {
 	c.credentials.Store(&dialCredentials{config, principal})
 }
 
-// GetAcceptedPrincipal returns credentials that open a stream, or nil.
-func (c *Client) GetAcceptedPrincipal() *Principal { return c.selectDialPrincipal(nil) }
+// ListAcceptedPrincipals returns the configured credentials, and those that no node has denied since their acceptance.
+func (c *Client) ListAcceptedPrincipals() (principals []Principal) {
+	if configured := c.credentials.Load().principal; configured != nil {
+		principals = append(principals, *configured)
+	}
+	t := &c.principals
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for credentials, entry := range t.entries {
+		if !entry.isDenied {
+			principals = append(principals, credentials)
+		}
+	}
+	return principals
+}
 
 // selectDialPrincipal returns the credentials that open a stream for a call of caller.
 func (c *Client) selectDialPrincipal(caller *Principal) *Principal {
