@@ -71,7 +71,9 @@ func (c *connection) submitBatches() {
 		case !w.queue.IsOldest(first) && (first.Request.usesChannels || c.isReplyMemoryFull()):
 			w.queue.DeferBatch(first.Slot)
 		case c.isInputClosed && first.Request.isWrite:
-			c.refuseWrite(first)
+			c.refuseWrite(first, errInputClosed)
+		case c.wouldPassEarlierMessage(first):
+			c.refuseWrite(first, errEarlierMessagePending)
 		default:
 			c.submitBatch(first)
 		}
@@ -135,7 +137,7 @@ func (b *batch) addSuccessors() {
 		b.connection.attachScriptBody(e)
 		last, holdsAllEarlier = e, holdsAllEarlier && (!last.Request.mayUseOutbox || e.Slot != wire.ClusterChannelSlot) && last.FindNextUnanswered() == e
 		if !b.connection.canJoinPipeline(r) || len(request.Payload)+len(r.payload) > maxBatchBytes || r.usesChannels && !holdsAllEarlier ||
-			r.isWrite && b.connection.isInputClosed {
+			r.isWrite && b.connection.isInputClosed || b.connection.wouldPassEarlierMessage(e) {
 			break
 		}
 		if b.entryCount == 1 {

@@ -35,6 +35,8 @@ type connection struct {
 	clientDeadline         clientDeadline
 	// overdueForwarding is the last one that has delayed its replies until their deadline, or nil.
 	overdueForwarding *forwarding
+	// lastOverdueForwarding also covers the later ones, whose replies have not waited.
+	lastOverdueForwarding *forwarding
 	// taskTimeout applies to each call of the current task.
 	taskTimeout time.Duration
 	// isTaskWrite is set if the current task may have effects.

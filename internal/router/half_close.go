@@ -34,7 +34,7 @@ func (c *connection) handleReadError(err error) {
 }
 
 // refuseWrite takes the first request of a batch.
-func (c *connection) refuseWrite(first *entry) {
-	c.refuseSlot(first, 1, &shardclient.Result{Err: errInputClosed})
+func (c *connection) refuseWrite(first *entry, refusal outcome.Error) {
+	c.refuseSlot(first, 1, &shardclient.Result{Err: refusal})
 	c.socket.Wake() // The round has sent its replies.
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/slotkv/slotkv/internal/base/clock"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/command"
+	"github.com/slotkv/slotkv/internal/redis/keyspace"
 	"github.com/slotkv/slotkv/internal/redis/outcome"
 	"github.com/slotkv/slotkv/internal/shardclient"
 	"github.com/slotkv/slotkv/internal/shardclient/wire"
@@ -23,9 +24,13 @@ const (
 	// maxPushesPerPoll ends the delivery of a batch, whose rest the next poll returns again. Connections wait for the poller's mutex,
 	// and new subscriptions for the next poll.
 	maxPushesPerPoll = 16 << 10
+	// maxIsolationDuration of failed polls disconnects the subscribers of a router that reaches no node, so that they try another router.
+	maxIsolationDuration = keyspace.MessageRetentionMillis * time.Millisecond
 )
 
 var errMessagesLost = outcome.NewFailure("ERR the message log has dropped messages that the router had not read")
+
+var errIsolated = outcome.NewFailure("ERR the router reaches no node")
 
 var errMessageTooLarge = outcome.NewFailure("ERR the message of a script exceeds the size limit of the cluster-wide channels")
 
@@ -56,6 +61,8 @@ type messagePoller struct {
 	cursor uint64
 	// logEnd is that of the last result.
 	logEnd uint64
+	// seenEnds holds the end of the last result, and those of the subscriptions resumed since. Its elements never change.
+	seenEnds []wire.LogEnd
 	// The leader has acknowledged baseVersion of the topics, or nothing if that is 0. changed holds the version of each later change.
 	baseVersion, version uint64
 	changed              map[wire.Topic]uint64
@@ -121,7 +128,7 @@ func (p *messagePoller) removeLocked(s *subscription) {
 	if s.state == subscriptionEnded {
 		return
 	}
-	s.position, s.state = p.getPositionLocked(s), subscriptionEnded
+	s.position, s.seenEnds, s.state = p.getPositionLocked(s), p.getSeenEndsLocked(s), subscriptionEnded
 	if delete(p.topics[s.topic], s); len(p.topics[s.topic]) == 0 {
 		delete(p.topics, s.topic)
 		delete(p.patterns, s.topic)
@@ -140,11 +147,18 @@ func (p *messagePoller) recordChange(topic wire.Topic) {
 	}
 }
 
-// getPosition returns the position up to which the messages of s are in its queue.
-func (p *messagePoller) getPosition(s *subscription) uint64 {
+// getPosition returns the position up to which the messages of s are in its queue, and the ends of the log on which it is based.
+func (p *messagePoller) getPosition(s *subscription) (position uint64, seenEnds []wire.LogEnd) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return p.getPositionLocked(s)
+	return p.getPositionLocked(s), p.getSeenEndsLocked(s)
+}
+
+func (p *messagePoller) getSeenEndsLocked(s *subscription) []wire.LogEnd {
+	if s.state == subscriptionActive {
+		return p.seenEnds
+	}
+	return s.seenEnds
 }
 
 func (p *messagePoller) getPositionLocked(s *subscription) uint64 {
@@ -191,7 +205,7 @@ func waitForEarlierMessages(ctx context.Context, topics map[*messagePoller]wire.
 }
 
 func (p *messagePoller) runPolls(lifetime context.Context) {
-	for lifetime.Err() == nil {
+	for failingSince := (time.Time{}); lifetime.Err() == nil; {
 		ctx, cancel := context.WithCancel(lifetime)
 		poll, joining := p.preparePoll(cancel)
 		if poll == nil {
@@ -200,12 +214,28 @@ func (p *messagePoller) runPolls(lifetime context.Context) {
 		}
 		request := shardclient.Request{Mode: wire.ModePoll, Slot: p.key.slot, Principal: p.key.principal, Payload: poll.AppendPayload(nil)}
 		batch, isDenied, err := p.router.exchangeMessages(ctx, request)
+		switch {
+		case err == nil || isDenied:
+			failingSince = time.Time{}
+		case failingSince.IsZero():
+			failingSince = time.Now()
+		case time.Since(failingSince) >= maxIsolationDuration:
+			err, failingSince = cmp.Or(p.checkIsolation(lifetime), err), time.Now()
+		}
 		p.finishPoll(poll, joining, batch, isDenied, err)
 		if err != nil {
 			_ = clock.Sleep(ctx, messageRetryDelay) // A change of the topics ends the delay.
 		}
 		cancel()
 	}
+}
+
+// checkIsolation fails unless any node answers. An outage of the slot alone loses no message, so its subscribers stay.
+func (p *messagePoller) checkIsolation(ctx context.Context) error {
+	if result, err := p.router.shards.Execute(ctx, shardclient.Request{Mode: wire.ModePing, Principal: p.key.principal}); err != nil && !result.IsDenied {
+		return errIsolated
+	}
+	return nil
 }
 
 // exchangeMessages returns no batch and no error for a poll that has ended while it waited.
@@ -249,7 +279,7 @@ func (p *messagePoller) preparePoll(interruptPoll context.CancelFunc) (poll *wir
 	}
 	poll = &wire.Poll{Cursor: p.cursor, FilterNumber: p.number, BaseVersion: p.baseVersion, Version: p.version}
 	if p.baseVersion == 0 {
-		poll.IsRenewal, poll.Predecessor = p.registeredVersion != 0, table.predecessor
+		poll.IsRenewal, poll.Predecessor, poll.SeenEnds = p.registeredVersion != 0, table.predecessor, p.seenEnds
 	}
 	for topic := range p.changed {
 		poll.Topics = append(poll.Topics, p.countSubscribers(topic))
@@ -283,6 +313,11 @@ func (p *messagePoller) activateResumed(joining []*subscription) (created []*sub
 	for _, s := range resumed {
 		// The leader's index lacks the earlier messages of the topic, so it must start again.
 		s.state, p.cursor, p.baseVersion = subscriptionActive, cursor, 0
+		for _, end := range s.seenEnds {
+			if !slices.Contains(p.seenEnds, end) {
+				p.seenEnds = append(p.seenEnds, end)
+			}
+		}
 	}
 	return created
 }
@@ -323,6 +358,11 @@ func (p *messagePoller) applyBatch(poll *wire.Poll, joining []*subscription, bat
 		p.baseVersion, p.joining = 0, append(joining, p.joining...)
 		return
 	}
+	if batch.HasDiverged {
+		for topic := range p.topics {
+			p.endSubscriptions(topic, errMessagesLost, func(s *subscription) bool { return s.state == subscriptionActive })
+		}
+	}
 	for _, topic := range batch.Lost {
 		p.endSubscriptions(topic, errMessagesLost, func(s *subscription) bool {
 			position := p.getPositionLocked(s)
@@ -338,6 +378,7 @@ func (p *messagePoller) applyBatch(poll *wire.Poll, joining []*subscription, bat
 		pushCount += p.deliverMessage(&batch.Messages[index])
 	}
 	p.baseVersion, p.cursor, p.logEnd = poll.Version, batch.Cursor, batch.LogEnd
+	p.seenEnds = []wire.LogEnd{{Position: batch.LogEnd, AppendedMillis: batch.LogEndMillis}}
 	p.recordRegistration(poll.Version)
 	for _, s := range slices.DeleteFunc(joining, func(s *subscription) bool { return s.state == subscriptionEnded }) {
 		s.state, s.position = subscriptionActive, batch.LogEnd

@@ -26,13 +26,15 @@ const (
 	maxHoldDuration = keyspace.MessageRetentionMillis * time.Millisecond * 3 / 4
 )
 
+var errEarlierMessagePending = outcome.NewRefusal(outcome.Overloaded).WithDetailf("an earlier message of the connection has yet to reach slot 0")
+
 // outboxPosition is the last outbound message of one command.
 type outboxPosition struct {
 	slot     slot.ID
 	position uint64
 }
 
-// forwarding is a run of forwardMessages, for which the replies of entries wait.
+// forwarding is a forwardingJob, for which the replies of entries wait.
 type forwarding struct {
 	entries                []*entry
 	isReleased, isFinished atomic.Bool
@@ -54,7 +56,7 @@ func (b *batch) startHoldTimer(result *shardclient.Result) {
 	}
 	if b.lastOutboxPosition = last; last != 0 {
 		r, principal, positions := b.connection.router, b.call.Request.Principal, []outboxPosition{{b.call.Request.Slot, last}}
-		b.holdTimer = time.AfterFunc(maxHoldDuration, func() { r.forwardWithRetries(principal, positions) })
+		b.holdTimer = time.AfterFunc(maxHoldDuration, func() { r.forwardWithRetries(newForwardingJob(principal, positions)) })
 	}
 }
 
@@ -96,7 +98,7 @@ func (c *connection) advanceForwarding() {
 			e.Request.holdTimer.Stop()
 		}
 	}
-	f, principal := &forwarding{entries: entries, pipelineStart: c.clientDeadline.start}, c.principal
+	f, job := &forwarding{entries: entries, pipelineStart: c.clientDeadline.start}, newForwardingJob(c.principal, positions)
 	releaseReplies := func() {
 		if !f.isReleased.Swap(true) {
 			c.socket.Wake()
@@ -108,12 +110,22 @@ func (c *connection) advanceForwarding() {
 		holdDuration = 0
 	}
 	timer := time.AfterFunc(holdDuration, releaseReplies)
-	c.router.forwardings.Go(func() {
-		c.router.forwardWithRetries(principal, positions)
+	job.onFinished = func() {
 		f.isFinished.Store(true)
 		timer.Stop()
 		releaseReplies()
-	})
+	}
+	c.router.queueForwarding(c, job)
+}
+
+func newForwardingJob(principal *shardclient.Principal, positions []outboxPosition) forwardingJob {
+	return forwardingJob{principal: principal, positions: positions, deadline: time.Now().Add(keyspace.MessageRetentionMillis * time.Millisecond)}
+}
+
+// wouldPassEarlierMessage reports whether e would publish directly while a message of an answered command is not yet forwarded.
+func (c *connection) wouldPassEarlierMessage(e *entry) bool {
+	f := c.lastOverdueForwarding
+	return f != nil && e.Request.usesChannels && e.Slot == wire.ClusterChannelSlot && !f.isFinished.Load()
 }
 
 // hasOverdueForwarding reports whether the pipeline has waited in vain for messages that are still not forwarded.
@@ -125,7 +137,7 @@ func (c *connection) hasOverdueForwarding() bool {
 
 // recordOverdueForwarding accounts for the wait like a timeout of slot 0. The requests behind it on other shards get their time back.
 func (c *connection) recordOverdueForwarding(f *forwarding) {
-	if f.entries = nil; c.hasOverdueForwarding() {
+	if f.entries, c.lastOverdueForwarding = nil, f; c.hasOverdueForwarding() {
 		return
 	}
 	c.overdueForwarding, c.clientDeadline.isDelayed, c.work.resumedAt = f, true, c.work.now
@@ -140,8 +152,9 @@ func (r *Router) hasSlotLeader(id slot.ID) bool {
 }
 
 // forwardWithRetries gives up once the slots of the outboxes take over.
-func (r *Router) forwardWithRetries(principal *shardclient.Principal, positions []outboxPosition) {
-	ctx, cancel := context.WithTimeout(r.callLifetime, keyspace.MessageRetentionMillis*time.Millisecond)
+func (r *Router) forwardWithRetries(job forwardingJob) {
+	principal, positions := job.principal, job.positions
+	ctx, cancel := context.WithDeadline(r.callLifetime, job.deadline)
 	defer cancel()
 	defer time.AfterFunc(maxForwardingDelay, func() {
 		if r.hasSlotLeader(wire.ClusterChannelSlot) && !slices.ContainsFunc(positions, func(p outboxPosition) bool { return !r.hasSlotLeader(p.slot) }) {
@@ -149,8 +162,9 @@ func (r *Router) forwardWithRetries(principal *shardclient.Principal, positions 
 			context.AfterFunc(ctx, func() { r.slowForwardingCount.Add(-1) })
 		}
 	}).Stop()
-	for {
-		err := r.forwardMessages(ctx, principal, positions)
+	for remaining := positions; ; {
+		var err error
+		remaining, err = r.forwardMessages(ctx, principal, remaining)
 		if wire.ModeForward.IsUnsupportedError(err) {
 			err = r.suspendOutboxes(ctx, principal, positions)
 		}
@@ -165,15 +179,15 @@ func (r *Router) forwardWithRetries(principal *shardclient.Principal, positions 
 }
 
 // forwardMessages may be repeated.
-func (r *Router) forwardMessages(ctx context.Context, principal *shardclient.Principal, positions []outboxPosition) error {
+func (r *Router) forwardMessages(ctx context.Context, principal *shardclient.Principal, positions []outboxPosition) (remaining []outboxPosition, _ error) {
 	for len(positions) > 0 {
 		count, err := r.sendForward(ctx, principal, positions[:min(len(positions), wire.MaxForwardedPositionCount)])
 		if err != nil {
-			return err
+			return positions, err
 		}
 		positions = positions[count:]
 	}
-	return nil
+	return nil, nil
 }
 
 func (r *Router) sendForward(ctx context.Context, principal *shardclient.Principal, positions []outboxPosition) (completedCount int, _ error) {

@@ -3,6 +3,7 @@ package router_test
 import (
 	"fmt"
 	"path/filepath"
+	"runtime/pprof"
 	"slices"
 	"strings"
 	"testing"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/keyspace"
 	"github.com/slotkv/slotkv/internal/router"
 	"github.com/slotkv/slotkv/internal/server/auth"
@@ -70,6 +72,113 @@ func TestScriptsPublishAfterAForcedRecoveryOfTheirShard(t *testing.T) {
 	for _, payload := range []string{"1", "2", "3", "2", "last"} {
 		subscriber.requireReplies(formatMessage("c", payload))
 	}
+}
+
+func TestSubscriberIsDisconnectedIfAForcedRecoveryReusesItsPositions(t *testing.T) {
+	requireVirtualTime(t)
+	for _, isSurvivorBehind := range []bool{true, false} {
+		r := startTwoShards(t, router.Config{})
+		paused, pause := startPausableRouter(r)
+		subscriber := paused.connectClient()
+		subscriber.requireExchange("SUBSCRIBE c", "*3...")
+		time.Sleep(time.Second)
+		survivor := r.cluster.FindFollowers(0)[0]
+		if isSurvivorBehind {
+			r.cluster.Stop(survivor)
+		}
+		r.connectClient().requireExchange("PUBLISH c m", ":1")
+		subscriber.requireReplies(formatMessage("c", "m"))
+		time.Sleep(time.Second)
+		r.cluster.Kill(slices.DeleteFunc(r.cluster.ListShardNodes(0), func(node *clustertest.Process) bool { return isSurvivorBehind && node == survivor })...)
+		pause.Lock()
+		r.cluster.Start(survivor)
+		time.Sleep(5 * time.Second)
+		clustertest.RequireSuccess(t, "force-recovery", "--seed", survivor.ClientAddress, "--accept-data-loss")
+		r.waitUntil("the survivor serves", func() bool { return r.connectClient().callCommand("EXISTS b") == ":0" })
+		r.connectClient().requireExchange("PUBLISH c m", ":...", "PUBLISH c last", ":...")
+		pause.Unlock()
+		if isSurvivorBehind {
+			subscriber.requireClosed()
+		} else {
+			subscriber.requireReplies(formatMessage("c", "m"), formatMessage("c", "last"))
+		}
+	}
+}
+
+func TestMessagesOfOneConnectionKeepTheirOrderThroughAnOutageOfSlot0(t *testing.T) {
+	requireVirtualTime(t)
+	const messageCount = 8
+	r := startTwoShards(t, router.Config{})
+	publisher, subscriber := r.connectClient(), r.connectClient()
+	subscriber.callCommand("SUBSCRIBE c")
+	var keys []string
+	for number := 0; len(keys) < messageCount; number++ {
+		if key := fmt.Sprint("key-", number); slot.HashKey([]byte(key)) >= slot.Count/2 {
+			keys = append(keys, key)
+		}
+	}
+	nodes := r.cluster.ListShardNodes(0)
+	r.cluster.Pause(nodes...)
+	for index, key := range keys {
+		if index == messageCount-2 {
+			r.cluster.Resume(nodes...)
+		}
+		publisher.requireExchange("EVAL return~redis.call('publish','c',KEYS[1]) 1 "+key, ":0")
+	}
+	for _, key := range keys {
+		subscriber.requireReplies(formatMessage("c", key))
+	}
+}
+
+func TestPublicationDoesNotPassTheDelayedMessageOfAnEarlierScript(t *testing.T) {
+	requireVirtualTime(t)
+	r := startTwoShards(t, router.Config{})
+	publisher, subscriber := r.connectClient(), r.connectClient()
+	subscriber.callCommand("SUBSCRIBE c")
+	nodes := r.cluster.ListShardNodes(0)
+	r.cluster.Pause(nodes...)
+	publisher.requireExchange(publishCounter, ":1")
+	r.cluster.Resume(nodes...)
+	r.waitUntil("PUBLISH succeeds", func() bool { return strings.HasPrefix(publisher.callCommand("PUBLISH c last"), ":") })
+	subscriber.requireReplies(formatMessage("c", "1"), formatMessage("c", "last"))
+}
+
+func TestConnectionsShareTheForwardingOfAHotSlot(t *testing.T) {
+	requireVirtualTime(t)
+	const publisherCount = 300
+	r := startTwoShards(t, router.Config{})
+	subscriber, publishers := r.connectClient(), make([]*testClient, publisherCount)
+	subscriber.callCommand("SUBSCRIBE c")
+	nodes := r.cluster.ListShardNodes(0)
+	r.cluster.Pause(nodes...)
+	for index := range publishers {
+		publishers[index] = r.connectClient()
+		publishers[index].sendCommands(publishCounter)
+	}
+	for _, publisher := range publishers {
+		publisher.requireReplies(":...")
+	}
+	var stacks strings.Builder
+	require.NoError(t, pprof.Lookup("goroutine").WriteTo(&stacks, 2))
+	require.Equal(t, 1, strings.Count(stacks.String(), ").forwardWithRetries("), "concurrent forwardings")
+	r.cluster.Resume(nodes...)
+	for index := range publisherCount {
+		subscriber.requireReplies(formatMessage("c", fmt.Sprint(index+1)))
+	}
+}
+
+func TestRouterThatReachesNoNodeDisconnectsItsSubscribers(t *testing.T) {
+	requireVirtualTime(t)
+	r := startTwoShards(t, router.Config{})
+	subscriber, nodes := r.connectClient(), r.cluster.ListNodes()
+	subscriber.callCommand("SUBSCRIBE c")
+	time.Sleep(time.Minute)
+	r.cluster.Pause(nodes...)
+	defer r.cluster.Resume(nodes...)
+	time.Sleep(15 * time.Second)
+	subscriber.requireExchange("PING", "*2 $4 pong $0 ")
+	time.Sleep(15 * time.Second)
+	requireDurationBelow(t, time.Second, subscriber.requireClosed)
 }
 
 func TestScriptsOfTwoUsersPublishInTheOrderOfTheirCommits(t *testing.T) {

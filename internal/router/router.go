@@ -95,7 +95,9 @@ type Router struct {
 	forwarder      publicationForwarder
 	messagePollers pollerTable
 	// forwardings may outlast their connections.
-	forwardings sync.WaitGroup
+	forwardings           sync.WaitGroup
+	connectionForwardings forwardingQueues[*connection]
+	slotForwardings       forwardingQueues[slotSetKey]
 	// slowForwardingCount of them have lasted for maxForwardingDelay without an outage.
 	slowForwardingCount atomic.Int32
 	// backlogForwarding admits one claim of outboxes, so that their messages are queued in order.

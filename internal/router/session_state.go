@@ -40,8 +40,9 @@ type sessionState struct {
 
 type subscriptionState struct {
 	Topic wire.Topic
-	// Position is as in subscription. ReplayAfter replaces it for a pushedSubscription.
+	// Position and SeenEnds are as in subscription. ReplayAfter replaces them for a pushedSubscription.
 	Position    uint64
+	SeenEnds    []wire.LogEnd
 	ReplayAfter *wire.Position
 }
 

@@ -18,7 +18,7 @@ func TestEachFieldOfASessionIsHandedOverOrListedAsLocal(t *testing.T) {
 		reflect.TypeFor[connection](): {
 			"socket identity input timer protocol role isRoleKnown principal releasePrincipal handshake transaction watches tracking subscriptions " +
 				"shardChannelCount suspendedBlock",
-			"router work parser isInputIncomplete barriers barriersAdvancedOffset clientDeadline overdueForwarding taskTimeout isTaskWrite pushes " +
+			"router work parser isInputIncomplete barriers barriersAdvancedOffset clientDeadline overdueForwarding lastOverdueForwarding taskTimeout isTaskWrite pushes " +
 				"isSubscribing isHandingOver idleSince isInputClosed isDraining isAborted",
 		},
 		reflect.TypeFor[queuedTransaction](): {"State payload isWrite needsLeader usesChannels keys memory", "storedScripts scripts hasUncachedScript"},

@@ -63,6 +63,8 @@ type subscription struct {
 	state subscriptionPhase
 	// position precedes the first message of the subscription. It is 0 until the leader has confirmed that.
 	position uint64
+	// seenEnds replaces that of the poller while the subscription is not active.
+	seenEnds []wire.LogEnd
 	isDenied bool
 }
 
@@ -138,7 +140,7 @@ func (c *connection) addSubscriptions(requested []subscriptionState, isAdopted b
 		if c.subscriptions[state.Topic] != nil || added[state.Topic] != nil {
 			continue
 		}
-		s := &subscription{topic: state.Topic, position: state.Position, pushes: c.acquirePushQueue(), started: make(chan outcome.Error, 1)}
+		s := &subscription{topic: state.Topic, position: state.Position, seenEnds: state.SeenEnds, pushes: c.acquirePushQueue(), started: make(chan outcome.Error, 1)}
 		if s.isAdopted = isAdopted; state.ReplayAfter != nil {
 			s.pushed = newPushedSubscription(s, *state.ReplayAfter)
 		}
@@ -190,12 +192,12 @@ func (c *connection) hasPolledSubscription() bool {
 
 // exportSubscriptions returns for each subscription the position up to which the client has its messages.
 func (c *connection) exportSubscriptions() (states []subscriptionState) {
-	positions := map[*subscription]uint64{}
+	positions, seenEnds := map[*subscription]uint64{}, map[*subscription][]wire.LogEnd{}
 	for _, s := range c.subscriptions {
 		if s.pushed != nil {
 			states = append(states, subscriptionState{Topic: s.topic, ReplayAfter: s.pushed.deliveredPosition.Load()})
 		} else {
-			positions[s] = s.poller.getPosition(s)
+			positions[s], seenEnds[s] = s.poller.getPosition(s)
 		}
 	}
 	// Each message up to those positions has been queued by now.
@@ -205,7 +207,7 @@ func (c *connection) exportSubscriptions() (states []subscriptionState) {
 		}
 	}
 	for s, position := range positions {
-		states = append(states, subscriptionState{Topic: s.topic, Position: position})
+		states = append(states, subscriptionState{Topic: s.topic, Position: position, SeenEnds: seenEnds[s]})
 	}
 	return states
 }

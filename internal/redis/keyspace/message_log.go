@@ -1,6 +1,9 @@
 package keyspace
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"slices"
+)
 
 // A slot's message log holds its latest published messages at consecutive positions. It is ordinary data of the slot, so
 // commits, failovers and migrations keep it. It exists from the first OpenMessageLog on, and the lock of MessageLogKey guards it.
@@ -17,8 +20,8 @@ const (
 	// confirmationCheckMillis separates the sweeps of a log whose rotation waits for a confirmation.
 	confirmationCheckMillis = 1000
 	messageOverheadBytes    = 32
-	// lostMessageFlag is part of the stored kind.
-	lostMessageFlag = 0x80
+	// lostMessageFlag is part of the stored kind. So is timedMessageFlag, without which a message has no AppendedMillis.
+	lostMessageFlag, timedMessageFlag = 0x80, 0x40
 )
 
 var (
@@ -47,6 +50,8 @@ type Message struct {
 	Channel, Payload []byte
 	// OutboxID is set by AppendMessage for an OutboundMessage.
 	OutboxID uint64
+	// AppendedMillis is set by AppendMessage. It tells apart the messages to which a forced recovery gives the same position.
+	AppendedMillis uint64
 	// IsLost replaces a Payload that the slot cannot store. The subscribers of Channel are disconnected.
 	IsLost bool
 }
@@ -67,7 +72,11 @@ type MessageLog struct {
 	FilterCount int64
 	// These correspond to Start, Boundary and End for the IDs of the outbound messages.
 	OutboxStart, OutboxBoundary, OutboxEnd uint64
+	// These are the AppendedMillis of the messages at Start, Boundary and End, or 0. A stored header may end before them.
+	StartMillis, BoundaryMillis, EndMillis uint64
 }
+
+var messageHeaderBytes = binary.Size(MessageLog{})
 
 func (l *MessageLog) isEmpty() bool { return l.Start == l.End }
 
@@ -75,6 +84,9 @@ func (l *MessageLog) isEmpty() bool { return l.Start == l.End }
 func (t *Transaction) readMessageLog() (log MessageLog, exists bool) {
 	encoded, exists := t.Txn.Get(messageHeaderKey)
 	if exists {
+		if missingBytes := messageHeaderBytes - len(encoded); missingBytes > 0 {
+			encoded = slices.Concat(encoded, make([]byte, missingBytes))
+		}
 		if _, err := binary.Decode(encoded, binary.BigEndian, &log); err != nil {
 			panic(err)
 		}
@@ -127,11 +139,12 @@ func (t *Transaction) AppendMessage(message Message) {
 		message.OutboxID = t.addToOutbox(&log)
 	}
 	log.ByteCount += int64(len(message.Channel) + len(message.Payload) + messageOverheadBytes)
+	log.EndMillis = uint64(t.NowMillis)
 	t.putMessageLog(&log)
-	if t.valueBuffer = append(t.valueBuffer[:0], byte(message.Kind)); message.IsLost {
+	if t.valueBuffer = append(t.valueBuffer[:0], byte(message.Kind)|timedMessageFlag); message.IsLost {
 		t.valueBuffer[0] |= lostMessageFlag
 	}
-	t.valueBuffer = binary.AppendUvarint(t.valueBuffer, message.OutboxID)
+	t.valueBuffer = binary.AppendUvarint(binary.AppendUvarint(t.valueBuffer, log.EndMillis), message.OutboxID)
 	t.valueBuffer = append(binary.AppendUvarint(t.valueBuffer, uint64(len(message.Channel))), message.Channel...)
 	t.keyBuffer = appendMessageKey(t.keyBuffer[:0], log.End)
 	t.Txn.PutParts(t.keyBuffer, t.valueBuffer, message.Payload)
@@ -145,14 +158,29 @@ func (t *Transaction) ReadMessage(position uint64) (message Message, exists bool
 	if !exists {
 		return message, false
 	}
-	message.Kind, message.IsLost, encoded = MessageKind(encoded[0]&^lostMessageFlag), encoded[0]&lostMessageFlag != 0, encoded[1:]
+	kind, encoded := encoded[0], encoded[1:]
+	message.Kind, message.IsLost = MessageKind(kind&^(lostMessageFlag|timedMessageFlag)), kind&lostMessageFlag != 0
 	var channelBytes uint64
-	for _, field := range [...]*uint64{&message.OutboxID, &channelBytes} {
+	fields := []*uint64{&message.AppendedMillis, &message.OutboxID, &channelBytes}
+	if kind&timedMessageFlag == 0 {
+		fields = fields[1:]
+	}
+	for _, field := range fields {
 		value, valueBytes := binary.Uvarint(encoded)
 		*field, encoded = value, encoded[valueBytes:]
 	}
 	message.Channel, message.Payload = encoded[:channelBytes], encoded[channelBytes:]
 	return message, true
+}
+
+// HasDiverged reports whether log lacks the message that was appended at position and appendedMillis, as after a forced recovery.
+// It is false for a position below log.Start. It follows OpenMessageLog.
+func (t *Transaction) HasDiverged(log MessageLog, position, appendedMillis uint64) bool {
+	if position <= log.Start {
+		return position == log.Start && appendedMillis != log.StartMillis
+	}
+	message, exists := t.ReadMessage(position)
+	return !exists || message.AppendedMillis != appendedMillis
 }
 
 func appendMessageKey(dst []byte, position uint64) []byte {
@@ -169,6 +197,7 @@ func (t *Transaction) rotateMessages(log *MessageLog) {
 		}
 	}
 	t.rotateOutbox(log)
+	log.StartMillis, log.BoundaryMillis = log.BoundaryMillis, log.EndMillis
 	log.Start, log.Boundary, log.RotateAtMillis, log.ByteCount = log.Boundary, log.End, t.NowMillis+MessageRetentionMillis, 0
 }
 

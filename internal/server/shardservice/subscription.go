@@ -149,6 +149,8 @@ func (x *execution) runPoll() {
 			return wire.MessageBatch{IsFilterUnknown: true}, nil
 		}
 		batch, cursor := wire.MessageBatch{LogStart: log.Start, LogEnd: log.End, Refused: slices.Concat(denied, refused)}, log.End
+		batch.LogEndMillis = log.EndMillis
+		batch.HasDiverged = slices.ContainsFunc(poll.SeenEnds, func(end wire.LogEnd) bool { return context.HasDiverged(log, end.Position, end.AppendedMillis) })
 		if poll.Cursor != 0 {
 			batch.Lost, cursor = filter.ListLostTopics(poll.Cursor, log), min(max(poll.Cursor, log.Start), log.End)
 		}

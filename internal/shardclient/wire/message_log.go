@@ -37,7 +37,12 @@ type Poll struct {
 	IsRenewal bool
 	// Predecessor is the router that has handed its connections to this one.
 	Predecessor RouterID
+	// SeenEnds are the ends of the log on which the positions of the subscriptions are based. Only a poll without BaseVersion has them.
+	SeenEnds []LogEnd
 }
+
+// LogEnd holds the LogEnd and LogEndMillis of a MessageBatch.
+type LogEnd struct{ Position, AppendedMillis uint64 }
 
 // TopicCount is a topic with the number of its clients.
 type TopicCount struct {
@@ -56,6 +61,9 @@ func (p *Poll) AppendPayload(buffer []byte) []byte {
 	buffer = appendUint(appendUint(buffer, 3, p.BaseVersion), 4, p.Version)
 	if buffer = appendBool(buffer, 7, p.IsRenewal); p.Predecessor != (RouterID{}) {
 		buffer = appendBytes(buffer, 8, p.Predecessor[:])
+	}
+	for _, end := range p.SeenEnds {
+		buffer = appendNested(buffer, 9, appendUint(appendUint(nil, 1, end.Position), 2, end.AppendedMillis))
 	}
 	for _, topic := range p.Topics {
 		var scratch [128]byte
@@ -98,9 +106,27 @@ func (p *Poll) Decode(payload []byte) error {
 			p.IsRenewal = fields.getBool()
 		case 8:
 			copy(p.Predecessor[:], fields.getBytes())
+		case 9:
+			if p.SeenEnds = append(p.SeenEnds, decodeLogEnd(&fields)); len(p.SeenEnds) > maxElementCount {
+				return errElementCount
+			}
 		}
 	}
 	return fields.getError("poll")
+}
+
+func decodeLogEnd(fields *fieldReader) (end LogEnd) {
+	nested := fieldReader{rest: fields.getBytes()}
+	for nested.readField() {
+		switch nested.number {
+		case 1:
+			end.Position = nested.getUint64()
+		case 2:
+			end.AppendedMillis = nested.getUint64()
+		}
+	}
+	fields.recordError(nested.err)
+	return end
 }
 
 // LogMessage is a record of the message log of Slot.
@@ -162,6 +188,9 @@ type MessageBatch struct {
 	Cursor   uint64
 	// The next fields are for ModePoll. The log holds the positions in (LogStart, LogEnd].
 	LogStart, LogEnd uint64
+	// LogEndMillis identifies the message at LogEnd. HasDiverged is set if the log lacks one of Poll.SeenEnds.
+	LogEndMillis uint64
+	HasDiverged  bool
 	// Refused lists the topics of the poll that the filter lacks. Lost lists those that may have had a message outside the log.
 	Refused []TopicError
 	Lost    []Topic
@@ -181,7 +210,7 @@ func (b *MessageBatch) AppendPayload(buffer []byte) []byte {
 	for _, topic := range b.Lost {
 		buffer = appendNested(buffer, 6, topic.appendFields(nil))
 	}
-	return appendBool(buffer, 7, b.IsFilterUnknown)
+	return appendBool(appendUint(appendBool(buffer, 7, b.IsFilterUnknown), 8, b.LogEndMillis), 9, b.HasDiverged)
 }
 
 // Decode replaces b by the batch in payload, which its byte slices alias.
@@ -208,6 +237,10 @@ func (b *MessageBatch) Decode(payload []byte) error {
 			b.Lost = append(b.Lost, decodeTopicError(&fields).Topic)
 		case 7:
 			b.IsFilterUnknown = fields.getBool()
+		case 8:
+			b.LogEndMillis = fields.getUint64()
+		case 9:
+			b.HasDiverged = fields.getBool()
 		}
 	}
 	return fields.getError("message batch")

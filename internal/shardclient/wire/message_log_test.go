@@ -12,10 +12,12 @@ var (
 	exampleTopic = Topic{ChannelPattern, "c*"}
 	examplePoll  = Poll{
 		Cursor: 1, FilterNumber: 2, BaseVersion: 3, Version: 4, Topics: []TopicCount{{exampleTopic, 5, 6}, {}}, IsRenewal: true, Predecessor: RouterID{7},
+		SeenEnds: []LogEnd{{8, 9}, {}},
 	}
 	exampleBatch = MessageBatch{
 		Messages: []LogMessage{{1, 2, ClusterChannel, []byte("channel"), []byte("payload"), true}, {}}, Cursor: 3, LogStart: 4, LogEnd: 5,
 		Refused: []TopicError{{exampleTopic, outcome.NewRefusal(outcome.Memory)}}, Lost: []Topic{exampleTopic, {}}, IsFilterUnknown: true,
+		LogEndMillis: 6, HasDiverged: true,
 	}
 )
 

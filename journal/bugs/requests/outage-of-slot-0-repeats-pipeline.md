@@ -6,6 +6,6 @@
 
 **Fix.** Once a wait has timed out, the pipeline counts as delayed, its unsent requests get their time back, and its replies do not wait while that forwarding is unfinished.
 
-**Cost.** The messages of such a pipeline keep only the order of their slots.
+**Cost.** The replies of such a pipeline leave before its messages.
 
 **Test.** `TestOutageOfSlot0DelaysAPipelineThatPublishesOnlyOnce`.
