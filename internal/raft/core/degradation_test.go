@@ -180,6 +180,17 @@ func TestBacklogOnASharedCoreExplainsDelaysOnlyWithHigherCPUUsage(t *testing.T) 
 	}
 }
 
+func TestBacklogsWithoutDelaysRaiseTheBaseline(t *testing.T) {
+	runScenario(t, func(_ *testing.T, s scenario) {
+		s.requestInterval, s.leader.usagePerSecond.CPUMicros = 10*time.Millisecond, 2000
+		s.runFor(5 * time.Second)
+		s.leader.ownLoad.HasRequestBacklog, s.leader.usagePerSecond.CPUMicros = true, 20_000
+		s.runFor(30 * time.Second)
+		s.starve(s.leader, 20*time.Second)
+		s.waitForSuccessor(detectionTimeout, CauseSlowCPU)
+	})
+}
+
 func TestLoadThatItsPeersShareDoesNotExplainTheDelayOfAFollower(t *testing.T) {
 	runScenario(t, func(t *testing.T, s scenario) {
 		s.first.usagePerSecond = makeUsage(1)

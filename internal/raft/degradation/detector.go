@@ -140,7 +140,7 @@ func (d *detector) addWindow(w *window) {
 	found, hasOutlier := d.findFault(w)
 	d.hasUnexplainedBacklog = w.hasRequestBacklog && !d.isOverloaded(w)
 	// An overload of a shared core also delays the peers, so it causes outliers only in some windows.
-	sharesOverloadedCore := w.hasRequestBacklog && w.usage.CPUMicros < busyUsage.CPUMicros
+	sharesOverloadedCore := w.hasRequestBacklog && w.usage.CPUMicros < busyUsage.CPUMicros && w.levels[SlowCPU] >= margins[SlowCPU]
 	if d.exemptWindowCount = max(d.exemptWindowCount-1, 0); !hasOutlier && !sharesOverloadedCore {
 		d.getBaseline(w).addUsage(w.usage)
 	}

@@ -5,7 +5,7 @@
 **Cause.** Both rules for `slow_cpu` excused a delay only if the process used a quarter of a core. No leader gets that once more than four are busy on one.
 
 **Fix.** A delay also counts as the leader's own if 32 requests have queued at once and its CPU usage is a quarter above its baseline. A starved machine queues requests too, but gives the
-process no more CPU time than before. The rule for late ticks waits for one window of that comparison. Such windows do not raise the baseline, which would otherwise reach the overload's usage within seconds.
+process no more CPU time than before. The rule for late ticks waits for one window of that comparison. Such windows with late timers do not raise the baseline, which would otherwise reach the overload's usage within seconds.
 
 **Cost.** A starved leader with a backlog hands over up to 1 s later. One whose machine becomes slow during an overload stays while it gets more CPU time than it used before that overload.
 
