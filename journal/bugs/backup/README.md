@@ -23,15 +23,18 @@ Common causes:
 - [A damaged `horizon.json` blocked every restore](damaged-horizon-blocks-archive.md)
 - [A delayed request of a failed restore reverted later writes, or fenced slots again](delayed-restore-request.md)
 - [A deleted segment left a shard unrestorable for up to a day, without a warning](deleted-segment-unnoticed.md)
+- [A dry run passed although the required watches made the restore fail](dry-run-ignores-required-watches.md)
 - [A dry run listed tags that a restore would not change](dry-run-lists-unchanged-tags.md)
 - [A dry run passed where the restore needed `--without-marker`](dry-run-passes-read-only-location.md)
 - [A dry run passed what the restore refused](dry-run-passes-refused-restore.md)
 - [A restore from a full bucket fenced its slots for a minute before it loaded them](full-bucket-prolongs-restore-fence.md)
 - [A location that was briefly full cost a backup its cut](full-location-costs-backup-its-cut.md)
 - [An import that resumed after a failed `--finish` lost keys that the source had extended](import-follows-with-restored-expiry.md)
+- [No earlier base replaced a base of release 0.5.0 that lacked a file](incomplete-base-of-0.5.0-has-no-replacement.md)
 - [A link to an incremental backup in another directory stopped pruning](link-to-incremental-backup.md)
 - [Every backup failed over a round trip of more than 150 ms](long-round-trip-fails-every-backup.md)
 - [A restore accepted an inexact time whose marker had been deleted](missing-inexact-marker-yields-wrong-state.md)
+- [`ok-to-stop` approved the last log holder just after a change of leader](new-leader-approves-stop-of-log-holder.md)
 - [A migration to a new shard left a gap](new-shard-leaves-gap.md)
 - [No example alert fired for a cluster whose backups had never succeeded](no-alert-before-first-backup.md)
 - [The `backup` command of 0.2.0 labelled later records as format 2](old-command-mislabels-backup.md)
@@ -109,6 +112,7 @@ Common causes:
 - [A forced recovery with an unconfirmed clock made the lost writes unrestorable](unconfirmed-survivor-hides-archived-writes.md)
 - [The undo of a restore returned only some shards](undo-returns-only-some-shards.md)
 - [A segment went to the bare mount point](unmount-loses-segment.md)
+- [One unreadable segment made every time of the archive unrestorable](unreadable-segment-blocks-all-times.md)
 - [`verify` failed after a machine had returned to an earlier release](verify-after-return-to-old-release.md)
 - [One migration during a rolling upgrade made `verify` fail for good](verify-after-upgrade.md)
 - [Concurrent `verify` runs reported unreadable replicas on a healthy shard](verify-evicts-snapshots-in-use.md)

@@ -44,11 +44,11 @@ Common causes:
 - [After a leader notice, node-redis ran KEYS and FLUSHALL on another shard](leader-notice-relocates-shard-commands.md)
 - [A leader without a quorum answered MOVED to itself](leader-without-quorum-redirects-to-itself.md)
 - [After a lost quorum, a subscriber of node-redis received nothing more](lost-quorum-drops-node-redis-subscription.md)
-- [With ioredis's `scaleReads`, a pipeline that wrote and read one key failed without any fault](mixed-pipeline-of-ioredis-fails.md)
+- [With ioredis's `scaleReads`, a pipeline that wrote and read one key failed without any fault (open)](mixed-pipeline-of-ioredis-fails.md)
 - [With ioredis's scaleReads, a long pipeline of reads and writes timed out](mixed-pipeline-times-out-on-follower.md)
 - [node-redis fails commands with `Disconnects client` at a handover (open)](node-redis-fails-commands-at-handover.md)
 - [With useReplicas, commands of node-redis stayed pending forever after a leader's planned stop (partly open)](node-redis-hangs-after-leader-stop.md)
-- [node-redis resent a redirected transaction after the write that followed it](node-redis-resends-transaction-last.md)
+- [node-redis resent a redirected transaction after the write that followed it (open)](node-redis-resends-transaction-last.md)
 - [One redirect stopped the forwarding of a slot's transactions for good](old-redirect-stops-forwarding.md)
 - [After one MOVED, a slot's owner redirected a busy connection to itself without end](owner-redirects-busy-connection.md)
 - [A pipeline that pauses can continue after a write that the throttle has refused (open)](paused-pipeline-overtakes-throttled-write.md)

@@ -65,6 +65,7 @@ Common causes:
 - [A consumer group had a wrong lag after `import release`](replica-snapshot-has-old-group-lag.md)
 - [An import could not resume while its replica was down](resume-fails-without-replica.md)
 - [A retried `SCRIPT LOAD` reached another shard](retry-loads-script-on-another-shard.md)
+- [`--skip-unsupported` took minutes for a snapshot with 40,000 skipped keys](skipped-keys-slow-import.md)
 - [The source's `SHUTDOWN` waited for an importer whose snapshot had not started](source-shutdown-waits-before-snapshot.md)
 - [The source's `SHUTDOWN` waited for the importer's snapshot](source-shutdown-waits-for-snapshot.md)
 - [A live import could not reach a source with null endpoints](source-with-null-endpoints.md)

@@ -11,8 +11,11 @@ Common causes:
 - [Migrations were admitted although their destinations' shared disk could not hold them all](admission-ignores-shared-disk.md)
 - [An admitted migration to an idle shard rolled back for lack of disk space](admitted-migration-rolls-back.md)
 - [The compaction of garbage rolled back a migration that fitted](compaction-fails-admitted-import.md)
+- [Concurrent `FLUSHALL` calls get `OK` if one of them is the third report (open)](concurrent-flushall-behind-third-report.md)
 - [The fourth of several concurrent `FLUSHALL` calls missed a moved slot without an error](concurrent-flushall-hides-moved-slot.md)
 - [A migration rolled back while a long transaction that it had waited for was committing](cutover-attempts-spent-on-long-commit.md)
+- [The cutover of an overloaded slot paused writes for up to 1.5 s](cutover-drains-large-round.md)
+- [A cutover paused writes for a second on an overloaded source](cutover-waits-behind-backlog.md)
 - [A replay ingested a damaged staged table again](damaged-staged-table-replayed.md)
 - [Slots stayed unserved if their destination lost its majority in a cutover](destination-lost-after-handoff.md)
 - [A shard that was emptied while it exported slots never served them again](emptied-source-never-regains-slots.md)
@@ -52,6 +55,7 @@ Common causes:
 - [`DBSIZE` and `SCAN` failed on a migration's destination while the source elected a leader](source-election-fails-scan.md)
 - [The tables of ended imports filled the disk](staged-tables-accumulate.md)
 - [A migration did not roll back if the source's reads stalled and no follower could take over](stalled-estimate-blocks-rollback.md)
+- [A source whose reads stalled did not roll back after a change of leader](stalled-new-leader-blocks-rollback.md)
 - [A migration neither progressed nor rolled back while the source leader's store stalled](stalled-read-keeps-migration-connecting.md)
 - [A scan of one tag ended early if its slot moved and the source restarted](started-tag-scan-ends-after-restart.md)
 - [A starting node reported the slots of its own shard as empty](starting-node-reports-empty-slot.md)

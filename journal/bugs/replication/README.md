@@ -9,6 +9,7 @@ Common causes:
 <!-- Generated by `go test ./test/reference -update`. Do not edit below. -->
 
 - [A follower with an apply backlog won a failover, and the shard served nothing for 15 s](apply-backlog-delays-failover.md)
+- [A starved leader stayed if its light load had bursts](bursts-excuse-a-starved-leader.md)
 - [A crash during the record of a clean stop let two copies of the disk resume in turn](crash-between-record-and-marker.md)
 - [A crash in the first seconds after a clean stop stopped the shard](crash-uses-up-stop-tokens.md)
 - [`trust-disks` resumed a log that a flipped bit had shortened](damage-passes-for-torn-tail.md)
@@ -28,10 +29,12 @@ Common causes:
 - [A rebuilt replica that always lagged by over 0.5 s got no vote](lagging-learner-gets-no-vote.md)
 - [`ok-to-stop` said that a replica that was catching up did not answer](learner-does-not-answer.md)
 - [Leftover segments replaced a log that was copied over an older directory](leftover-segments-win.md)
+- [Two live processes on one host both got the tokens of one clean stop](live-processes-share-stop-tokens.md)
 - [A leader without a store never handed over to an unverified one](log-only-leader-ignores-unverified-store.md)
 - [The rebuild of a log-only replica repeated under writes](log-only-rebuild-repeats.md)
 - [After a clean stop of a group, two intact replicas waited forever for the third](majority-waits-after-clean-stop.md)
 - [A deleted cluster's durability markers stopped another cluster at its paths](marker-of-deleted-cluster.md)
+- [The durability marker proved a copy of a paused node](marker-proves-copy-of-paused-node.md)
 - [A move gave one zone a quorum, or made the quorum depend on it](move-gives-one-zone-a-quorum.md)
 - [`shard add` hung after restored controllers had reused a shard ID](new-group-inherits-leader.md)
 - [Another group with the same shard ID released the replicas of a new shard](new-replica-released-by-another-group.md)
@@ -55,6 +58,7 @@ Common causes:
 - [A follower whose disk hung stayed ready and raised no warning](stalled-follower-looks-healthy.md)
 - [A leader whose disk stalled never handed over if reads took its workers first](stalled-reads-keep-leader.md)
 - [`status` had no warning for a replica whose link dropped large packets](stalled-replica-looks-healthy.md)
+- [A second clean stop left no record once an attempt of recovery had failed](stop-after-failed-recovery-leaves-no-record.md)
 - [A stopping node got its leadership back, and ioredis lost updates](stopping-node-regains-leadership.md)
 - [A move that could not end kept a repair from ending](stuck-move-blocks-repair.md)
 - [`shard transfer-leadership` failed although it had moved the leadership](successful-transfer-reports-failure.md)

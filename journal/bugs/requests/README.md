@@ -35,7 +35,9 @@ Common causes:
 - [`PTTL` on a follower exceeded the TTL that any write had set](follower-ttl-too-high.md)
 - [`PTTL` on a follower was too low after a stall of the leader](follower-ttl-too-low.md)
 - [After a forced recovery, the messages of new scripts were dropped](forced-recovery-drops-script-messages.md)
+- [After a forced recovery, a connected subscriber missed later messages or got some twice](forced-recovery-reuses-message-positions.md)
 - [A user who may write could stop the messages of a slot's scripts for good](forged-frame-stops-script-messages.md)
+- [The forwarding of scripts' messages collapsed under load on a few slots](forwarding-collapses-on-hot-slots.md)
 - [With thousands of slot ranges, `FLUSHALL` outlasted every retry](fragmented-map-delays-keyspace-commands.md)
 - [A half-open link to the leader stopped a follower's reads](half-open-link-stops-follower-reads.md)
 - [After a clock step, a handover changed the timeouts of blocked commands](handover-changes-block-timeout.md)
@@ -45,6 +47,7 @@ Common causes:
 - [A timeout of the TLS handshake counted as an unknown outcome](handshake-timeout-is-unknown-outcome.md)
 - [Idle TLS connections took twice `--memory`](idle-tls-connection-memory.md)
 - [A follower that was cut off refused reads without end](isolated-follower-refuses-reads.md)
+- [A router that reached no node never disconnected its subscribers](isolated-router-keeps-subscribers.md)
 - [A burst of `INFO` made a leader refuse writes](keyless-burst-refuses-writes.md)
 - [KEYS and stream reads stalled PING for seconds](keyless-class-stalls-ping.md)
 - [The message of a script without keys arrived twice](keyless-script-publishes-twice.md)
@@ -60,6 +63,7 @@ Common causes:
 - [The reply that granted a lock passed the invalidation of an earlier write (partly fixed)](lock-reply-passes-invalidation.md)
 - [A router refuses the rest of a long go-redis pipeline after a failover (open)](long-go-redis-pipeline-is-refused.md)
 - [Keys with names of megabytes took a node beyond `--memory` (partly fixed)](long-key-names-exceed-memory.md)
+- [An outage of slot 0 of over 20 s reorders the messages of one connection (open)](long-outage-reorders-script-messages.md)
 - [A long pattern on a shard stream made the leader panic](long-pattern-panics-the-leader.md)
 - [Two long replies got the writes of other clients refused on a healthy link](long-replies-refuse-short-ones.md)
 - [Commands with many arguments took a router to 25 times its budget](many-arguments-exceed-router-memory.md)
@@ -70,6 +74,7 @@ Common causes:
 - [An outage of slot 0 made go-redis apply a pipeline four times on a healthy shard](outage-of-slot-0-repeats-pipeline.md)
 - [An outage pushed a go-redis pipeline past its timeout, and it applied twice](outage-pushes-pipeline-past-timeout.md)
 - [One command for a failed shard got a pipeline's commands on a healthy one refused](outage-refuses-pipeline-on-healthy-shard.md)
+- [A short outage of slot 0 reordered the messages of one connection](outage-reorders-script-messages.md)
 - [One shard's outage stalled a long pipeline again and again](outage-stalls-long-pipeline-repeatedly.md)
 - [Messages of scripts were lost without a fault](outbox-drops-unforwarded-messages.md)
 - [A busy shard channel delayed a script's message beyond its reply](outbox-scan-outlasts-reply.md)
@@ -110,7 +115,9 @@ Common causes:
 - [A restore of slot 0 refused `PUBLISH`, and dropped the messages of scripts](restore-of-slot-0-stops-channels.md)
 - [A blocked pop got WRONGTYPE at a restart or a failover](resumed-pop-gets-wrong-type.md)
 - [Retries grew with an outage and kept a shard from electing a leader](retries-grow-with-an-outage.md)
+- [The reload that revoked a user made a router's restart fail](revocation-fails-router-restart.md)
 - [Failing writes under `pcall` kept unmetered copies of a script's effects](rollbacks-retain-buffers.md)
+- [While nodes disagree about a role, a router closes that user's connections repeatedly (open)](rolling-role-change-closes-connections.md)
 - [A routed message preceded its write, or was lost at a cutover](routed-messages-early-or-lost.md)
 - [Through a router, a pipeline's commands on different slots run in any order (open)](routed-pipeline-reorders-slots.md)
 - [The timeouts of a routed pipeline added up, and go-redis resent it](routed-pipeline-timeouts-add-up.md)
@@ -124,7 +131,9 @@ Common causes:
 - [A router never used a shard again that a map had listed as removed](router-ignores-readopted-shard.md)
 - [An open connection to a router kept its old role](router-keeps-a-changed-role.md)
 - [A router kept every password that a node had accepted](router-keeps-accepted-passwords.md)
+- [A router's restart made `WAIT 2 0` return 1](router-restart-ends-wait.md)
 - [A router's restart reordered its blocked clients](router-restart-reorders-blocked-clients.md)
+- [With four routers, queued large replies made clients resend their writes](routers-multiply-reply-window.md)
 - [Copies of a script's body exceeded a router's memory](script-bodies-exceed-router-memory.md)
 - [Copies of a script's body exceeded a transaction's limit](script-bodies-exceed-transaction-limit.md)
 - [The garbage of scripts took a node to almost twice `--memory`](script-garbage-exceeds-memory.md)
@@ -147,7 +156,7 @@ Common causes:
 - [A router refused a read whose reply the node was still computing](slowly-streamed-read-is-refused.md)
 - [After a handover for a stalled disk, the former leader invalidated and redirected nothing (partly fixed)](stalled-former-leader-is-silent.md)
 - [Stalled large TLS handshakes excluded other large ones until the authentication timeout](stalled-large-tls-handshakes.md)
-- [A request waited for a stalled disk even after a handover (partly fixed)](stalled-request-gets-no-reply.md)
+- [A request waited for a stalled disk even after a handover (open)](stalled-request-gets-no-reply.md)
 - [A slow subscriber missed messages without a sunsubscribe](stalled-subscriber-misses-messages.md)
 - [Each stalled upload delayed all large requests by 2 s](stalled-uploads-delay-large-requests.md)
 - [A starting node served an empty slot map](starting-node-serves-empty-map.md)
@@ -160,6 +169,7 @@ Common causes:
 - [While refusals were due, the scheduler added workers without a limit, and none ran a request](surplus-workers-only-refuse.md)
 - [Unauthenticated TLS handshakes took four times --memory](tls-handshake-memory.md)
 - [CLIENT TRACKING missed the keys that a script read](tracking-misses-script-reads.md)
+- [A key that a transaction read beside a write was never invalidated](transaction-read-is-never-invalidated.md)
 - [A TLS handshake that sent single bytes kept its permit for 10 s](trickling-tls-handshakes.md)
 - [Connections that never authenticated kept clients from nodes and routers](unauthenticated-connections-exclude-clients.md)
 - [`unavailable_replies_total` missed the replies of a fenced slot](unavailable-replies-are-not-counted.md)

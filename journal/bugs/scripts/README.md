@@ -8,7 +8,9 @@ Common causes:
 <!-- Generated by `go test ./test/reference -update`. Do not edit below. -->
 
 - [A script that raised the missing result of a yield crashed the node](coroutine-error-crashes-node.md)
+- [A routed `SCRIPT FLUSH` between a handoff and its activation kept a script](flush-before-activation-keeps-script.md)
 - [A script survived `SCRIPT FLUSH` in other routers](flush-misses-other-routers.md)
+- [With 8,192 slot ranges, a routed `SCRIPT LOAD` took 0.8 s](fragmented-map-slows-script-load.md)
 - [A script that had run for 10 ms blocked its hash tag while it sorted](long-script-sorts-under-tag-lock.md)
 - [Several Lua library functions differed from Lua 5.1 in edge cases](lua-base-functions-differ.md)
 - [A Lua line comment that starts with `--[=` was a syntax error](lua-comment-refused.md)

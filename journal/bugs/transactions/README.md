@@ -55,6 +55,7 @@ Common causes:
 - [Thousands of idle workers on one key got their timeouts seconds late](timeouts-of-many-workers-are-late.md)
 - [Deferred timeouts of clients with two keys stalled an empty key too](timeouts-on-two-keys-stall-both.md)
 - [Idle client-side caches made WATCH and blocking commands fail with OOM](tracked-keys-take-watch-memory.md)
+- [A router committed the transactions behind a rollback at which it disconnected phpredis](transactions-commit-behind-closing-rollback.md)
 - [`TTL` omitted the extension of a `ONCE` token](ttl-omits-token-extension.md)
 - [`EXEC` returned null when the former expiry of a watched hash's field passed](watch-aborts-at-former-field-expiry.md)
 - [A watch in another slot failed the transaction with CROSSSLOT](watch-in-another-slot.md)
