@@ -86,7 +86,7 @@ func init() {
 			{"a router forwards only the messages of its own command", "moving cluster channels", wrongMessage,
 				[]edit{{"server/shardservice/outbox_forwarding.go", "query.AfterID = context.GetForwardedID(query.Slot)", "query.AfterID = query.LastID - 1"}}},
 			{"a reply does not wait for the forwarding of its messages", "moving cluster channels", wrongMessage,
-				[]edit{{"router/outbox.go", "max(c.computeBatchDeadline(entries[0]).Sub(w.now), minForwardDuration)", "0"}}},
+				[]edit{{"router/outbox.go", "max(c.computeBatchDeadline(entries[0]).Sub(w.now), minForwardDuration)", "time.Duration(0)"}}},
 			{"a filter drops matches without a scan", "moving cluster channels", wrongMessage,
 				[]edit{{"shard/messageindex/filter.go", "f.indexedAfter, dropped.subscribed.indexedAfter = dropped.position, ", "dropped.subscribed.indexedAfter = "}}},
 		},
