@@ -13,16 +13,18 @@ const (
 	minBacklogBytes = 2 * maxBatchBytes
 )
 
-// backlogLimit is the size of uncommitted effects from which no further request starts. During a migration it is what the shard
-// commits in cutoverQueueingDelay, which for a starved shard is far below maxBacklogBytes.
+// backlogLimit is the size of uncommitted effects from which no further request starts. During a migration of an overloaded
+// shard it is what that commits in cutoverQueueingDelay, which can be far below maxBacklogBytes.
 type backlogLimit struct {
 	migrationCount atomic.Int32
+	// isOverloaded is set by a backlog of maxBacklogBytes. A lower limit would refuse writes that any other shard serves.
+	isOverloaded atomic.Bool
 	// migrationBytes is measured at all times. It is 0 before the first commit.
 	migrationBytes atomic.Int64
 }
 
 func (l *backlogLimit) getBytes() int64 {
-	if l.migrationCount.Load() == 0 {
+	if l.migrationCount.Load() == 0 || !l.isOverloaded.Load() {
 		return maxBacklogBytes
 	}
 	return min(max(l.migrationBytes.Load(), minBacklogBytes), maxBacklogBytes)
@@ -30,6 +32,11 @@ func (l *backlogLimit) getBytes() int64 {
 
 // recordCommit takes the latency of a batch that was the last of backlogBytes. A commit without a backlog takes minLatency.
 func (l *backlogLimit) recordCommit(batchBytes, backlogBytes int64, latency, minLatency time.Duration) {
+	if backlogBytes >= maxBacklogBytes {
+		l.isOverloaded.Store(true)
+	} else if backlogBytes < maxBacklogBytes/2 && l.migrationCount.Load() == 0 {
+		l.isOverloaded.Store(false)
+	}
 	targetLatency := 2*minLatency + cutoverQueueingDelay
 	estimate := int64(min(float64(backlogBytes)*targetLatency.Seconds()/max(latency, 1).Seconds(), maxBacklogBytes))
 	if previous := l.migrationBytes.Load(); latency > targetLatency {

@@ -160,10 +160,19 @@ func (c *Cluster) Stop(processes ...*Process) error {
 	)
 }
 
-// StopAll stops the controllers last, so that they record the stops of the nodes as planned.
+// StopAll stops every process.
 func (c *Cluster) StopAll() error {
-	controllers := c.ListControllers()
-	return errors.Join(c.Stop(ExcludeProcesses(c.Processes, controllers...)...), c.Stop(controllers...))
+	last := selectLastToStop(c.ListControllers())
+	return errors.Join(c.Stop(ExcludeProcesses(c.Processes, last...)...), c.Stop(last...))
+}
+
+// selectLastToStop returns the controllers of a whole cluster, which record the stops of its nodes as planned. A machine's only
+// controller must not wait, because it would lose the stop tokens that it gives those nodes.
+func selectLastToStop(controllers []*Process) []*Process {
+	if len(controllers) == 1 {
+		return nil
+	}
+	return controllers
 }
 
 // Kill sends SIGKILL and waits until the processes have exited.
