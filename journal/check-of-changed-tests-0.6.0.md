@@ -39,3 +39,18 @@ It now counts from the start of the snapshot, and failed 3 of 3 runs without the
 | Three tests need a timeout of the product, or took 23 of their 60 s under the race detector. | They run on virtual time only. |
 | Two tests assumed that a pop had blocked, or that a pattern was removed. | They wait for it. |
 | `TestConcurrentSalesSellOneItemOnce` and three others could wait without end. | Each has a bound. |
+
+## The changes after 615a4925
+
+The tester of each group of fixes read its changes to existing tests. Those that are not listed are as strict or stricter.
+
+| Test | What it had lost | Result |
+| --- | --- | --- |
+| `TestQueuedMessageIsChargedAndDoesNotRetainItsPoll` | A new test overwrote its file. | Restored. `TestBugEntriesNameExistingTests` noticed it too. |
+| The importer's rejected payloads | A deletion of scripts became legal. | Replaced by `TestImportThatDoesNotStageDeletesNoScript`. |
+| Simulation, the archive | A last range that was wholly inexact passed. | Restored, without a mutant or a second check. An inexact start is still **weaker**: any earlier unconfirmed term excuses it. |
+| `TestEveryCommandStaysWithinTheMemoryBudget` | It measures a peak above the limit again. | **Weaker**: an allocation at only a command's first run passes. |
+| The scripts of queued replies, of a failed `WATCH` and of `UNSUBSCRIBE` | Tests on virtual time replaced them. | **Weaker**: no test has real clients on a slow link. |
+| `spec/clean_stop.pml` | Nothing, but it has one process, and so missed a copy beside a paused one. | Only a unit test covers that. |
+
+Nobody else has checked the [merged states of the simulation's checker](flaky-tests.md#a-history-that-exhausted-the-checker).

@@ -72,3 +72,15 @@ slotkv bench --seed $NODE --duration 1s --bulk 500MB --cutovers 3 --skip-read-ba
 | Time for which the processors waited for the host | 51; 23; 3 s | 98; 1; 3 s |
 
 The host disturbed the first pair, and the others show no cost. This load publishes nothing. The cost of the [message log](routed-channels.md), about two thirds of the rate of scripts that publish, was not measured again.
+
+The same runs with 03cc08f7, which adds the limits for overload and large replies, had an undisturbed host:
+
+| Figure | e90286d8 | 03cc08f7 |
+| --- | --- | --- |
+| Direct operations in the steady 6 s | 373,783; 337,709; 379,640 | 374,508; 341,467; 380,706 |
+| Routed operations in the steady 6 s | 212,236; 197,842; 227,906 | 208,575; 216,541; 221,734 |
+| Migration rate, mean of three moves | 227; 225; 229 MB/s | 267; 249; 268 MB/s |
+| Longest write during three moves | 72; 64; 67 ms | 65; 74; 76 ms |
+| p99 during the moves | 13.9; 12.0; 12.2 ms | 20.5; 15.2; 16.6 ms |
+
+The moves were faster, and their p99 was higher in all three pairs. The cause was not traced.

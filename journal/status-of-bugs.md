@@ -113,9 +113,15 @@ The IDs are those of the list that testers made for e90286d8. The README describ
 
 | State | Rows |
 | --- | --- |
-| Fixed | DA1 to DA6, DA8 to DA10; RT1 to RT6 (but see the queued replies in the README), RT10, RT12 to RT17; SE1 to SE11; AR1 to AR16; PS1 to PS10; OP1 to OP4, OP6, OP8; RF3, RF4, RF6; K26, K27, K41, K55 |
-| Partly fixed | DA12 (`WAIT` runs), RT7 (within one slot), RT8 (not the order at a cutover), RT9 (not an added shard), RT11 (not pipelined transactions), RT19 (not the limit of `WATCH`), OP5 (not the return to 0.4.0), OP7 (not a death during the formation), OP10 (not the exchanged addresses), OP11 (only the example); K12, K13, K22, K43, K45, K56, K61, K70, K76, K86, K95 |
+| Fixed | DA1 to DA11; RT1 to RT6, RT9, RT10, RT12 to RT18; SE1 to SE11; AR1 to AR16; PS1 to PS10; OP1 to OP6, OP8 to OP12; OV1, OV2; RF3, RF4, RF6; K26, K27, K33, K41, K42, K50, K55, K70 |
+| Partly fixed | DA12 (`WAIT` runs), RT7 (not a key that is refilled), RT8 (within one router), RT11 (not slow pipelines), RT19 (not the limit of `WATCH`), OP7 (not the first shards), OV3; K13, K23, K24, K31, K43, K45, K48, K53, K54, K56 to K58, K61, K65, K68, K69, K76, K95 |
+| Partly fixed, and the rest has an argument | K10 to K12, K15, K16, K19, K22, K44 |
+| Tried without success | K9, K39, K47, K59, K81, K86, K93 |
+| Has an argument only | K30, K36, K46, K49, K89 |
+| Has an attempt or argument from before 0.5.0 | K1 to K8, K14, K17, K18, K20, K21, K25, K28, K29, K32, K34, K35, K37, K38, K40, K52, K60, K62 to K64, K71, K72, K79, K80, K82 to K85 |
 | Explained | RF5: [a client library's timeout](flaky-tests.md#a-lock-that-waited-without-end). RF7: [one of four](withdrawn-work.md#its-failures). |
-| Not attempted since 0.5.0 | DA7, DA11, RT18, OP9, OP12, OV1 to OV3, RF1, RF2, and the other K rows |
+| Out of scope | RF8, K66, K67, K97, K100, K101 |
+| Not attempted since 0.5.0 | RF1, RF2; K51, K73 to K75, K77, K78, K87, K88, K90 to K92, K94, K96, K98, K99, K102 |
 
-"Fixed" means that the row's scripts pass. The entries state narrower limits that remain, as for DA5 below cluster version 6, AR10 for keys that stay, and AR12 above a round trip of 1 s.
+"Fixed" means that the row's scripts, or its tests if it has none, pass. The entries state narrower limits that remain, as for DA5 below cluster version 6, AR12 above a round trip of 1 s, and OV1 before a stream's first late reply.
+Later finds are in [check-of-0.6.0-fixes](check-of-0.6.0-fixes.md).

@@ -20,6 +20,7 @@ Common causes:
 - [A drain's report counted on a spare in a crash loop](drain-report-counts-on-crashing-spare.md)
 - [A drain waited forever for a standby that had died](drain-waits-for-dead-standby.md)
 - [A drain reported success although the shard kept its slots](drain-without-destination.md)
+- [Short bursts start an urgent plan after the load has ended (open)](ended-bursts-start-plan.md)
 - [Two nodes that had exchanged their client addresses could not start](exchanged-client-addresses.md)
 - [A plan that ended under a fast clock suspended the automatic mode](fast-clock-suspends-automatic-mode.md)
 - [One controller of another cluster hid the two healthy ones](foreign-controller-hides-majority.md)

@@ -10,6 +10,7 @@ Common causes:
 - [`bench` hid that no `WATCH` purchase committed](bench-hides-abandoned-transactions.md)
 - [A node died of SIGPIPE after the reader of its log had exited](closed-log-pipe.md)
 - [`cluster down` appeared as crashes, without an outage](cluster-down-looks-like-crashes.md)
+- [`cluster down` voided the stop record of its own node](cluster-down-voids-stop-record.md)
 - [`cluster up` stopped the machines of a zone that had returned](cluster-up-stopped-a-returned-zone.md)
 - [`cluster up --tls-ca` timed out with `plaintext_clients`](cluster-up-with-plaintext-clients.md)
 - [Concurrent `slotkv users` commands lost a revocation](concurrent-users-edits.md)
