@@ -1,7 +1,5 @@
 """Three bursts of 1 s start an event plan several seconds after the last has ended.
 
-Promise: docs/design/rebalancing.md, "bursts of 4 s start no plan"; journal/bugs/controllers/periodic-load-starts-no-plan.md,
-"a load that has just ended starts no plan".
 Trigger: each burst begins before the previous one has left the averages. The control sends one burst of 4 s.
 Cause: hasLasted in internal/controller/rebalance/hot_shards.go accepts 12 s above the threshold although the load is
 falling. Up to 6 of those seconds are only the window of the averages.
