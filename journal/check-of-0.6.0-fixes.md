@@ -14,14 +14,37 @@ Testers who had written none of the code read the changes and ran real processes
 The main job ran at 77499a4e: `test/fullsize/cutovers_and_kills.py --players 800 --kill-interval 10`, which is 238 MB at 3,000 operations a second through a router.
 It had 100 cutovers, 9 cancels and 8 killed leaders. No operation failed, was wrong or took over 177 ms, and the replicas agreed.
 
+## 615a4925 and the changes after it
+
+| Part | Finds | What held |
+| --- | --- | --- |
+| Core, with a recorded history | 3, among them a lost result | 9.4 million requests, 890 faults and 1,650 migrations had no lost or repeated write, stale read or partial transaction. The checker flagged 18 of 29 runs; those examined were known orders of blocked clients, delays, refusals and two leads. |
+| Clients, roles and commands | 9, among them repeated writes and lost messages | 1.3 million increments and 400,000 messages through 500 faults with TLS and users; 38,000 commands against Valkey; 2 million fuzzed ones |
+| The operator's tools | 5, none a lost write | 130 drains, 194 approved stops, 136 restarts in upgrades, 400 restores |
+| Fixes of recovery | 5, two of them lost writes | 65 reboots resumed, and 25 old disks never voted. |
+| Fixes of commands, backups and imports | 11, 8 of them regressions | 139 restores with damaged bases, 3,840 TTLs under a wrong clock |
+| Fixes of the router and of access | 5, among them repeated writes | 1.24 million operations through 168 faults |
+| Fixes of messages | 8, among them a stale cache | 1.2 million deliveries through faults and two upgrades |
+| Fixes for direct clients | 10, among them a lost and a repeated write. Three fixes were undone. | 81,480 pipelines kept their order. |
+| Fixes of reports and restarts | 3 | |
+| Fixes of overload | 5 regressions, all outages | Its recorded histories had no wrong answer. |
+
+Nobody has tested most of the fixes of the last seven rows' finds.
+
 ## Leads that nobody has traced
 
-- A script of 0.7 to 0.8 s gets `UNAVAILABLE` at one paused leader (3 of 3). A routed `ZRANDMEMBER key 100000` does on an idle cluster (4 of 10, as in 0.5.0).
-- A `BLPOP` over several slots got `WRONGTYPE` at its timeout, after its key had changed type. `NOSCRIPT` appears above 500 new scripts a second.
+- Under overload with faults, routers gave 811 `UNKNOWNOUTCOME` against 143 before transactions were batched (one run each). A `SET ... GET` got one at a planned handover (once in 185).
+- A script that publishes last runs again, and took 2.0 s against 1.0 s in 0.5.0, so its client could resend it. One publisher's messages were reordered in one run with partitions.
+- A router whose seeds and last map are all retired refused moved slots without end (once). Its forwarding took 549 MiB with a budget of 128 MiB, before forwardings were merged.
+- After the first shard switches to version 6, later times of the others cannot be restored. `verify` fails while a move waits for the archive. `recover-controllers` fails if its first seed is starting.
+  `backup` can exit with 1 although `prune` counts it. `--resume` after an abandoned import succeeded with 0 keys (once). After `PERSIST`, a token with a deadline accepts no expiry.
+- `UNSUBSCRIBE` waited 34 s behind a broadcast. During a rolling demotion, scripts committed while their messages stalled.
+- By reading: repeated holds of a cutover can last 4 s. Dead routers' large results can fill the deduplication table. A killed restore's reservation blocks pruning for 48 h. Blocked pops bypass the window for replies.
+  A relay of 0.5.0 drops `IsContested`. A repeated `force-recovery --accept-stale-map` may overwrite the saved migrating slots. Stalled reads block heartbeats. Flushed slots never count as empty on disk, so only compaction frees them.
 - 35 errors of a router in two recorded runs, one overloaded and one just after a shard's power loss. One `UNKNOWNOUTCOME` of a publishing script at a handover.
 - The tests of `internal/controller` hung once under load. The likely wait is now bounded, and 184 runs did not repeat it.
 
-Not examined: TLS and users with stock clients, CPU overload, partitions in the joint state, drains and `ok-to-stop`, S3, and full disks beside the message log.
+Not examined: link delays, roles on forwarded writes, the replacement of the authority, and the 2 GB sorted set. The machine was too busy for any promise of latency.
 
 ## Leads about membership that were traced
 

@@ -93,6 +93,33 @@ func TestWriteThatCannotFinishOnACongestedStreamIsNotSent(t *testing.T) {
 	})
 }
 
+func TestOutageDoesNotCountTowardsTheWaitForTheWindow(t *testing.T) {
+	runFixture(t, Config{}, func(f *fixture) {
+		request := newRequest("INCR a")
+		f.requirePayload(":1\r\n", 0, f.startRequest(request))
+		f.applyChange(f.shard.leader.pauseNode)
+		first := f.startRequest(request)
+		time.Sleep(400 * time.Millisecond)
+		request.ConnectionID++
+		second, shard := f.startRequest(request), f.client.findShard(&request)
+		replaceExclusionTimes := func(excludedAt time.Time) (previous []time.Time) {
+			time.Sleep(2 * tickInterval)
+			shard.mutex.Lock()
+			defer shard.mutex.Unlock()
+			for call := range shard.queuedCalls.iterateCalls {
+				previous, call.excludedAt = append(previous, call.excludedAt), excludedAt
+			}
+			return previous
+		}
+		replaceExclusionTimes(time.Now())
+		require.Equal(f, []time.Time{{}}, replaceExclusionTimes(time.Time{}))
+		f.applyChange(f.shard.leader.resumeNode)
+		require.Zero(f, (<-first).Err)
+		require.Zero(f, (<-second).Err)
+		time.Sleep(time.Second)
+	})
+}
+
 func TestAbandonedWriteKeepsItsFence(t *testing.T) {
 	runFixture(t, Config{}, func(f *fixture) {
 		var answerFence func()

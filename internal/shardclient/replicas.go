@@ -94,6 +94,9 @@ func (s *shardClient) selectReplica(call *Call, now time.Time) (selected *replic
 		if zone := s.client.config.Zone; zone != "" && r.Zone != zone {
 			latency += otherZonePenalty
 		}
+		if r.stream.congestion.window.IsFull() {
+			latency += maxWindowWait
+		}
 		// The open exchanges turn reads away from a stalled replica before any of them has been measured.
 		if cost := (latency + 1) * time.Duration(r.stream.busyCount+1); selected == nil || cost < lowestCost {
 			selected, lowestCost = r, cost

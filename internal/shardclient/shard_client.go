@@ -238,6 +238,9 @@ func (s *shardClient) dispatchCall(call *Call, now time.Time) {
 	switch {
 	case target == nil, call.attempt.isReceivingReply(now), isUnsent && s.client.waitOrder.delaysRequest(&call.Request, target.Address, now),
 		call.needsLeader && !call.bypassesBreaker(target) && !s.breaker.AdmitCall(now):
+		if target == nil {
+			call.excludedAt = time.Time{} // An outage is no overload.
+		}
 		s.queueCall(call, now)
 	case target.stream.excludesCall(call, now):
 		s.delayExcludedCall(call, target.stream, now)

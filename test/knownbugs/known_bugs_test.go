@@ -90,7 +90,7 @@ func buildBinaries(t *testing.T) string {
 	require.NotEmpty(t, os.Getenv("PYTHON"), "PYTHON must name an interpreter that has redis-py")
 	binaryDirectory := t.TempDir()
 	output, err := exec.Command("go", "build", "-o", binaryDirectory, "../../cmd/slotkv",
-		"./testdata/watchcall", "./testdata/replicapipeline", "./testdata/longpipeline").CombinedOutput()
+		"./testdata/watchcall", "./testdata/replicapipeline", "./testdata/counterload", "./testdata/longpipeline").CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	return binaryDirectory
 }

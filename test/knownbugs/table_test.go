@@ -48,6 +48,7 @@ var knownBugs = []knownBug{
 
 	// Outages.
 	{script: "phpredis_once_fails_after_cutover", dependsOnTiming: true},
+	{script: "flapping_link_disables_relay", dependsOnTiming: true},
 	{script: "once_waits_for_another_shard", dependsOnTiming: true},
 	{script: "reboot_beside_dead_machine_stops_shard"},
 	{script: "stuck_move_blocks_repair_on_its_machine", dependsOnTiming: true},

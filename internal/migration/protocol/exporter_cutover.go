@@ -29,6 +29,8 @@ const (
 	// It waits for up to maxBacklogWait for a short backlog of writes, because Handoff commits behind that and has no timeout.
 	maxBacklogWait = 10 * time.Second
 	// A hold that fails after a slow round of minLargeRoundBytes limits the writes to cutoverThrottleRatio, for at most maxCutoverThrottleDuration.
+	// A round is slow from slowRoundFactor hold timeouts on. The later holds drain a shorter one within the bound of the pause.
+	slowRoundFactor            = 2
 	minLargeRoundBytes         = 256 << 10
 	cutoverThrottleRatio       = 0.25
 	maxCutoverThrottleDuration = maxBacklogWait + 5*time.Second
@@ -246,7 +248,7 @@ func (e *Exporter) abandonHold(cause string) {
 // the attempts they may not, because a single value can be that large.
 func (e *Exporter) needsShorterRounds() bool {
 	c := &e.cutover
-	return c.holdRoundBytes >= minLargeRoundBytes && c.holdRound >= e.limits.HoldTimeout && e.spec.OnDivergence != api.PolicyRefuse &&
+	return c.holdRoundBytes >= minLargeRoundBytes && c.holdRound >= slowRoundFactor*e.limits.HoldTimeout && e.spec.OnDivergence != api.PolicyRefuse &&
 		c.attemptCount < e.limits.MaxHoldAttempts/2
 }
 

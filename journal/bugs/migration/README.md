@@ -16,6 +16,7 @@ Common causes:
 - [The fourth of several concurrent `FLUSHALL` calls missed a moved slot without an error](concurrent-flushall-hides-moved-slot.md)
 - [A migration rolled back while a long transaction that it had waited for was committing](cutover-attempts-spent-on-long-commit.md)
 - [The cutover of an overloaded slot paused writes for up to 1.5 s](cutover-drains-large-round.md)
+- [With slow syncs, a cutover refused writes although its destination kept up](cutover-throttles-converging-slot.md)
 - [A cutover paused writes for a second on an overloaded source](cutover-waits-behind-backlog.md)
 - [A replay ingested a damaged staged table again](damaged-staged-table-replayed.md)
 - [Slots stayed unserved if their destination lost its majority in a cutover](destination-lost-after-handoff.md)

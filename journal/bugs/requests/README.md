@@ -10,6 +10,8 @@ Common causes:
 
 - [A read-only user could take a node's watch memory to twice its limit](adopted-topics-exceed-memory.md)
 - [A router did not exit while a client blocked on a shard without a majority](blocked-client-prevents-router-exit.md)
+- [After brief link outages, a router refused requests as overload](brief-outage-counts-as-overload.md)
+- [A leader's brief pause disables the relay for the next link failure (open)](brief-pause-disables-relay.md)
 - [A cache returned the old value after its client's own script](cache-misses-own-script-write.md)
 - [A direct client's cache stayed stale while its own request waited for a stalled disk](cache-stale-behind-stalled-request.md)
 - [node-redis's cached reads from followers reloaded the map without end](cached-follower-reads-loop.md)
