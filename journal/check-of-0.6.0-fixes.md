@@ -27,7 +27,7 @@ It had 100 cutovers, 9 cancels and 8 killed leaders. No operation failed, was wr
 | Fixes of messages | 8, among them a stale cache | 1.2 million deliveries through faults and two upgrades |
 | Fixes for direct clients | 10, among them a lost and a repeated write. Three fixes were undone. | 81,480 pipelines kept their order. |
 | Fixes of reports and restarts | 3 | |
-| Fixes of overload | 5 regressions, all outages | Its recorded histories had no wrong answer. |
+| Fixes of overload | 5 regressions, all outages | 42 migrations, most under faults, in 10 million checked operations; the longest pause was 304 ms. |
 
 Nobody has tested most of the fixes of the last seven rows' finds.
 

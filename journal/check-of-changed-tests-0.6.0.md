@@ -50,7 +50,7 @@ The tester of each group of fixes read its changes to existing tests. Those that
 | The importer's rejected payloads | A deletion of scripts became legal. | Replaced by `TestImportThatDoesNotStageDeletesNoScript`. |
 | Simulation, the archive | A last range that was wholly inexact passed. | Restored, without a mutant or a second check. An inexact start is still **weaker**: any earlier unconfirmed term excuses it. |
 | `TestEveryCommandStaysWithinTheMemoryBudget` | It measures a peak above the limit again. | **Weaker**: an allocation at only a command's first run passes. |
-| The scripts of queued replies, of a failed `WATCH` and of `UNSUBSCRIBE` | Tests on virtual time replaced them. | **Weaker**: no test has real clients on a slow link. |
+| The scripts of queued replies, of overload, of a failed `WATCH` and of `UNSUBSCRIBE` | Tests on virtual time replaced them. | **Weaker**: no test has real clients on a slow link, or starved shards. |
 | phpredis's rollback | It expects the disconnect that now follows, and no longer `EXECABORT`. Only `echo_check_liveness=0` runs. | **Weaker**: a crash would pass too. |
 | `spec/clean_stop.pml` | Nothing, but it has one process, and so missed a copy beside a paused one. | Only a unit test covers that. |
 
