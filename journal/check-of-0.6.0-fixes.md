@@ -26,7 +26,7 @@ It had 100 cutovers, 9 cancels and 8 killed leaders. No operation failed, was wr
 | Fixes of the router and of access | 5, among them repeated writes | 1.24 million operations through 168 faults |
 | Fixes of messages | 8, among them a stale cache | 1.2 million deliveries through faults and two upgrades |
 | Fixes for direct clients | 10, among them a lost and a repeated write. Three fixes were undone. | 81,480 pipelines kept their order. |
-| Fixes of reports and restarts | 3 | |
+| Fixes of reports and restarts | 4, none a loss | 548 restarts beside a dead node; 12 copies beside a paused process |
 | Fixes of overload | 5 regressions, all outages | 42 migrations, most under faults, in 10 million checked operations; the longest pause was 304 ms. |
 
 Nobody has tested most of the fixes of the last seven rows' finds.

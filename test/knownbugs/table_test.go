@@ -32,6 +32,7 @@ var knownBugs = []knownBug{
 	{script: "ioredis_reorders_pipeline_after_kill", dependsOnTiming: true},
 	{script: "replies_differ_from_valkey"},
 	{script: "import_of_long_named_hyperloglog_differs", dependsOnTiming: true},
+	{script: "follower_burst_starts_plan", dependsOnTiming: true},
 	{script: "ended_bursts_start_plan", dependsOnTiming: true},
 	{script: "concurrent_flushall_behind_third_report", dependsOnTiming: true},
 	{script: "link_check_misses_mtu_fault_with_tls"},

@@ -204,10 +204,11 @@ func (c *creator) keepPinned(ctx context.Context, shard *pinnedShard, id api.Sna
 		})
 	}
 	for range shard.replicas {
-		err = <-results
-		if err == nil {
+		replicaErr := <-results
+		if replicaErr == nil {
 			return nil
 		}
+		err = errors.Join(err, replicaErr)
 	}
 	c.recordFailure(shard.replicas[0], slot.Set{}, err)
 	return err
@@ -217,6 +218,7 @@ func (c *creator) keepPinned(ctx context.Context, shard *pinnedShard, id api.Sna
 func (c *creator) copyPinnedShard(ctx context.Context, shard *pinnedShard) error {
 	defer shard.release()
 	remaining, failureCount := shard.info.Roles.Owned, 0
+	lastErrors := make([]error, len(shard.replicas))
 	for attempt := 0; !remaining.IsEmpty(); attempt++ {
 		replica, previous := shard.replicas[attempt%len(shard.replicas)], remaining
 		location, release, err := c.awaitTurn(ctx, replica.ClientAddress)
@@ -228,6 +230,7 @@ func (c *creator) copyPinnedShard(ctx context.Context, shard *pinnedShard) error
 			return err
 		}
 		c.recordFailure(replica, remaining, err)
+		lastErrors[attempt%len(shard.replicas)] = err
 		failureCount++
 		if remaining != previous {
 			failureCount = 1
@@ -239,7 +242,7 @@ func (c *creator) copyPinnedShard(ctx context.Context, shard *pinnedShard) error
 			}
 		}
 		if isLost || clock.Sleep(ctx, retryInterval) != nil {
-			return err
+			return errors.Join(lastErrors...)
 		}
 	}
 	return nil

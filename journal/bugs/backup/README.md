@@ -27,6 +27,7 @@ Common causes:
 - [A dry run listed tags that a restore would not change](dry-run-lists-unchanged-tags.md)
 - [A dry run passed where the restore needed `--without-marker`](dry-run-passes-read-only-location.md)
 - [A dry run passed what the restore refused](dry-run-passes-refused-restore.md)
+- [A failed backup named only a dead replica, and not the cause on the running one](failed-backup-names-one-replica.md)
 - [A restore from a full bucket fenced its slots for a minute before it loaded them](full-bucket-prolongs-restore-fence.md)
 - [A location that was briefly full cost a backup its cut](full-location-costs-backup-its-cut.md)
 - [An import that resumed after a failed `--finish` lost keys that the source had extended](import-follows-with-restored-expiry.md)
