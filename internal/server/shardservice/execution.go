@@ -102,8 +102,10 @@ func (x *execution) mayStartCommand() bool {
 		x.reply.Status = wire.StatusNotLeader
 	case c.stream.service.startLimit.isLate(time.Since(c.arrival), c.request.Timeout):
 		// The router sends the rest of a pipeline again, with the time that it has left.
-		if len(x.futures) == 0 {
+		if len(x.futures) == 0 && c.shard.IsLeader() {
 			x.setError(outcome.NewRefusal(outcome.Timeout))
+		} else if len(x.futures) == 0 {
+			x.reply.Status = wire.StatusNotLeader // It may have waited for a failed leader, whose successor can still serve it.
 		}
 	default:
 		return true

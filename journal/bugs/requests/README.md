@@ -34,6 +34,7 @@ Common causes:
 - [Filters that never polled took a leader beyond its memory](filter-matches-exceed-node-memory.md)
 - [A router refused the first scan after a bulk load](first-scan-after-load-is-refused.md)
 - [A read of a hash with expired fields crashed a follower](follower-read-runs-write-path.md)
+- [A follower refused a routed request after 400 ms of a failover](follower-refuses-after-wait-for-leader.md)
 - [`PTTL` on a follower exceeded the TTL that any write had set](follower-ttl-too-high.md)
 - [`PTTL` on a follower was too low after a stall of the leader](follower-ttl-too-low.md)
 - [After a forced recovery, the messages of new scripts were dropped](forced-recovery-drops-script-messages.md)
