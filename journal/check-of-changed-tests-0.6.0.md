@@ -52,6 +52,7 @@ The tester of each group of fixes read its changes to existing tests. Those that
 | `TestEveryCommandStaysWithinTheMemoryBudget` | It measures a peak above the limit again. | **Weaker**: an allocation at only a command's first run passes. |
 | The scripts of queued replies, of overload, of a failed `WATCH` and of `UNSUBSCRIBE` | Tests on virtual time replaced them. | **Weaker**: no test has real clients on a slow link, or starved shards. |
 | phpredis's rollback | It expects the disconnect that now follows, and no longer `EXECABORT`. Only `echo_check_liveness=0` runs. | **Weaker**: a crash would pass too. |
+| Mutant "a command overtakes a dropped predecessor" | Since 60c266b8 the overtaken command gets `UNKNOWNOUTCOME`, so none of 3,000 schedules failed. The mutant now removes that guard too. | **Weaker**, and unchecked: the simulation no longer notices the loss of the first guard alone. |
 | `spec/clean_stop.pml` | Nothing, but it has one process, and so missed a copy beside a paused one. | Only a unit test covers that. |
 
 Nobody else has checked the [merged states of the simulation's checker](flaky-tests.md#a-history-that-exhausted-the-checker).

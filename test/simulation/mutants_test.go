@@ -42,7 +42,11 @@ var mutants = []mutant{
 		{"node/node.go", "context.AfterFunc(running, host.stopFetching)", ""}, {"raft/core/leader_term.go", " || n.applier.isIncomplete", ""},
 	}},
 	{"a partly committed command is redirected", "flush", wrongAnswer, []edit{{"shard/commit_future.go", "outcome != Confirmed && t.hasEarlierEffects", "false"}}},
-	{"a command overtakes a dropped predecessor", "pipeline", reordering, []edit{{"server/batch_execution.go", "future.BlocksSuccessor()", "future.IsResolved() && false"}}},
+	{"a command overtakes a dropped predecessor", "pipeline", reordering, []edit{
+		{"server/batch_execution.go", "future.BlocksSuccessor()", "future.IsResolved() && false"},
+		// This second guard would report an unknown outcome, which permits any order.
+		{"server/reply_writer.go", "reply.route.kind != refusal.Subscription", "reply.route.kind != refusal.Subscription && false"},
+	}},
 	{"an overtaken command is redirected", "failover", reordering, []edit{{"server/reply_writer.go", "index < lastExecutedIndexes[reply.route.slot]", "index < 0"}}},
 	{"a replica with a missing table serves while it stops", "missing tables", wrongAnswer, []edit{
 		{"migration/staging/fetch.go", "a.config.Shard.GetReplica().Stop()", ""}, {"raft/core/leader_term.go", " || n.applier.isIncomplete", ""},
