@@ -239,3 +239,9 @@ That alone did not suffice, because the simulation has no garbage collector. The
 
 `TestOverloadCountsRefusalsAndPoolTimeouts` once counted a refusal on the other slots, at a load average of 250. By reading, an operation on the hot slot had been sent before the scenario excluded it.
 The fake server now leaves the first 20 calls alone. That makes the race unlikely, and not impossible.
+
+## A sixth rejection: credentials that the fake nodes refuse
+
+CI refused 9a5c8914 for `TestPrincipalIsDroppedWithItsLastHolder`, which failed 238 of 40,000 runs on several threads and none of 20,000 on one. The product was right.
+The client's first dial runs in the background with the latest credentials. The test had invented passwords, so the fake node denied one, and the client dropped that entry.
+The test now varies the user name, which the node accepts, and waits for the dial. 60,000 runs passed.

@@ -73,11 +73,13 @@ func TestRedialResumesTheTLSSession(t *testing.T) {
 func TestPrincipalIsDroppedWithItsLastHolder(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		client := newFakeCluster().startClient(t, Config{})
-		held, _ := client.HoldPrincipal(Principal{Password: "held", Role: "application"}, func() {})
+		// The nodes must accept these credentials. The first dial may use them, and a denial would drop their entry too.
+		held, _ := client.HoldPrincipal(Principal{Username: "held", Role: "application"}, func() {})
 		for index := range 100 {
-			_, release := client.HoldPrincipal(Principal{Password: strconv.Itoa(index), Role: "application"}, func() {})
+			_, release := client.HoldPrincipal(Principal{Username: strconv.Itoa(index), Role: "application"}, func() {})
 			release()
 		}
+		synctest.Wait()
 		require.Len(t, client.principals.entries, 2, "the held principal and the latest")
 		require.Same(t, held, client.principals.entries[*held].principal)
 	})
