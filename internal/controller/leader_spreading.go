@@ -3,6 +3,7 @@ package controller
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -17,22 +18,27 @@ const (
 	spreadInterval = 5 * time.Second
 	// After minEvacuationCount degraded replicas, the other leaders leave their machine too. One may have a disk of its own.
 	minEvacuationCount = 2
+	// reconnectDelay, less one spreadInterval, exceeds the time in which all routers open a stream to a node that has returned.
+	reconnectDelay = 15 * time.Second
 )
 
 // leaderSpreader evens out the leaders of the healthy machines. It does nothing on a single machine.
 type leaderSpreader struct {
 	*leadershipMover
 	backoffs map[api.ShardID]rebalance.TransferBackoff
+	// absenceTimes has the last run, within reconnectDelay, in which each node was down or did not answer its leader.
+	absenceTimes map[string]time.Time
 }
 
 func newLeaderSpreader(m *leadershipMover) *leaderSpreader {
-	return &leaderSpreader{m, map[api.ShardID]rebalance.TransferBackoff{}}
+	return &leaderSpreader{m, map[api.ShardID]rebalance.TransferBackoff{}, map[string]time.Time{}}
 }
 
 func (s *leaderSpreader) runOnce(ctx context.Context) error {
 	var leaderships []rebalance.Leadership
 	now := time.Now()
 	s.machine.read(func(state *clusterstate.State) {
+		s.recordAbsences(state, now)
 		if state.Settings.IsSpreadingLeaders && !s.outages.getTracker().IsMassFailure {
 			leaderships = s.listLeaderships(state, now)
 		}
@@ -47,6 +53,18 @@ func (s *leaderSpreader) runOnce(ctx context.Context) error {
 		_, err := s.moveLeadership(ctx, api.TransferLeadershipRequest{Shard: transfer.Shard, Node: transfer.To.PeerAddress})
 		return err
 	})...)
+}
+
+func (s *leaderSpreader) recordAbsences(state *clusterstate.State, now time.Time) {
+	maps.DeleteFunc(s.absenceTimes, func(_ string, absentAt time.Time) bool { return now.Sub(absentAt) >= reconnectDelay })
+	for _, shard := range state.Shards {
+		report := s.heartbeats.getLeaderReport(shard, now)
+		for _, address := range shard.Replicas {
+			if state.Nodes[address].IsDown || report != nil && slices.Contains(report.InactiveMembers, address) {
+				s.absenceTimes[address] = now
+			}
+		}
+	}
 }
 
 // listLeaderships offers no candidates for a shard that is busy or was changed recently.
@@ -69,7 +87,8 @@ func (s *leaderSpreader) listLeaderships(state *clusterstate.State, now time.Tim
 		isMovable := !s.isPinned(shard, now) && s.backoffs[shard.ID].HasEnded(now) && !migratingShards[shard.ID] && len(shard.Retiring) == 0
 		for _, address := range shard.Replicas {
 			node := state.Nodes[address]
-			if !isMovable || !slices.Contains(report.Candidates, address) || !s.canLead(node) || isDraining[address] {
+			_, wasAbsent := s.absenceTimes[address]
+			if !isMovable || wasAbsent && !leadership.MustMove || !slices.Contains(report.Candidates, address) || !s.canLead(node) || isDraining[address] {
 				continue
 			}
 			if machine := node.GetMachine(); state.DegradedMachines[machine].Phase == quarantine.Trial && !hasLeader[machine] {

@@ -63,6 +63,20 @@ func (m *outageMonitor) overridePause(now time.Time) {
 	m.tracker.OverridePause(now)
 }
 
+// suspectsMassFailure covers the seconds until the nodes of a mass failure are marked down, in which the survivors are busiest.
+// It counts each replica that is overdue, or that this leader has not heard yet.
+func (t *term) suspectsMassFailure(state *clusterstate.State, now time.Time) bool {
+	var silentNodes []string
+	for _, shard := range state.Shards {
+		for _, address := range shard.Replicas {
+			if t.heartbeats.get(address).receivedAt.IsZero() || t.heartbeats.isOverdue(shard, address, now) {
+				silentNodes = append(silentNodes, address)
+			}
+		}
+	}
+	return assessNodes(state, silentNodes).IsMassFailure
+}
+
 // addOutageWarnings returns a predicate for the nodes that need no warning of their own.
 func (d *failureDetector) addOutageWarnings(w *warningList, now time.Time) (isExplained func(api.NodeStatus) bool) {
 	tracker := d.outages.getTracker()

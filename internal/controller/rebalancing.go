@@ -40,9 +40,14 @@ func (p *planCoordinator) startMoves(ctx context.Context) error {
 	now := time.Now()
 	var command clusterstate.StartMoves
 	p.machine.read(func(state *clusterstate.State) {
-		if limit := p.outages.getTracker().GetMigrationLimit(now) - len(state.ActiveMigrations); limit > 0 {
+		tracker := p.outages.getTracker()
+		if limit := tracker.GetMigrationLimit(now) - len(state.ActiveMigrations); limit > 0 {
 			command = state.SelectMoves(now, p.getLiveConditions(state, now))
 			command.Indexes = command.Indexes[:min(len(command.Indexes), limit)]
+		}
+		// Once a mass failure is known, only the tracker decides, which an operator can override.
+		if len(command.Indexes) > 0 && !tracker.IsMassFailure && p.suspectsMassFailure(state, now) {
+			command.Indexes = nil
 		}
 	})
 	if len(command.Indexes) == 0 {

@@ -155,6 +155,57 @@ func TestPlanWaitsDuringAZoneOutage(t *testing.T) {
 	}
 }
 
+func TestNoMoveStartsBeforeALostZoneIsMarkedDown(t *testing.T) {
+	requireVirtualTime(t)
+	c := startZonedCluster(t, 8, 0)
+	request := api.PlanRequest{RequestID: "drain", Metric: api.MetricSlots, Drain: []api.ShardID{7}}
+	plan, err := admin.CallController(t.Context(), c.Admin, api.StartPlan, request)
+	require.NoError(t, err)
+	startedCount := len(c.listEvents(api.EventMigration, " started"))
+	require.Less(t, startedCount, len(plan.Moves))
+	c.Pause(c.lost...)
+	lostAt := time.Now()
+	time.Sleep(15 * time.Second)
+	events, err := admin.CallController(t.Context(), c.Admin, api.ListEvents, api.EventsRequest{Kinds: []api.EventKind{api.EventMigration}})
+	require.NoError(t, err)
+	for _, event := range events {
+		require.False(t, event.Time.After(lostAt) && strings.HasSuffix(event.Message, " started"), event.Message)
+	}
+	c.Resume(c.lost...)
+	plan, err = c.Admin.WaitForPlan(t.Context(), plan, nil)
+	require.NoError(t, err)
+	require.Equal(t, api.PlanCompleted, plan.State)
+}
+
+func TestReturnedZoneLeadsOnlyAfterRoutersHaveReconnected(t *testing.T) {
+	requireVirtualTime(t)
+	c := startZonedCluster(t, 6, 0)
+	c.Kill(c.lost...)
+	time.Sleep(20 * time.Second)
+	c.Start(c.lost...)
+	time.Sleep(9 * time.Second)
+	require.Zero(t, c.countLostLeaders(c.survivors[0]))
+	time.Sleep(15 * time.Second)
+	require.Equal(t, 2, c.countLostLeaders(c.survivors[0]))
+}
+
+func TestStoppingLeaderAvoidsAFollowerThatHasJustReturned(t *testing.T) {
+	requireVirtualTime(t)
+	cluster := clustertest.Start(t, clustertest.Options{ShardCount: 1})
+	for round := range 4 {
+		leader := cluster.FindLeader(0)
+		followers := slices.DeleteFunc(cluster.ListShardNodes(0), func(node *clustertest.Process) bool { return node == leader })
+		cluster.Kill(followers[round%2])
+		time.Sleep(time.Second)
+		cluster.Start(followers[round%2])
+		time.Sleep(3 * time.Second)
+		cluster.Stop(leader)
+		require.Equal(t, followers[1-round%2].Name, cluster.FindLeader(0).Name)
+		cluster.Start(leader)
+		time.Sleep(30 * time.Second)
+	}
+}
+
 func TestNodesLeaveTheMapOfASilentController(t *testing.T) {
 	requireVirtualTime(t)
 	for name, test := range map[string]struct {

@@ -57,8 +57,9 @@ func TestWorkPausesAndResumesGradually(t *testing.T) {
 	tracker = NewTracker(assessFirstNodes(12), now)
 	require.Empty(t, tracker.RecordAssessment(assessFirstNodes(12), now.Add(settlingTime)), "a new leader repeats nothing")
 	require.Len(t, tracker.RecordAssessment(assessFirstNodes(1), now), 2)
+	require.Zero(t, tracker.GetMigrationLimit(now.Add(recoveryTime-time.Second)))
 	for elapsed, expectedLimit := range map[time.Duration]int{0: 4, 5 * time.Second: 16, 16 * time.Second: Unlimited} {
-		require.Equal(t, expectedLimit, tracker.GetMigrationLimit(now.Add(elapsed)))
+		require.Equal(t, expectedLimit, tracker.GetMigrationLimit(now.Add(recoveryTime+elapsed)))
 		require.Zero(t, tracker.GetRepairLimit(now.Add(elapsed), repairDelay))
 		require.Equal(t, expectedLimit, tracker.GetRepairLimit(now.Add(repairDelay+elapsed), repairDelay))
 	}

@@ -14,6 +14,8 @@ const (
 	firstWorkLimit   = 4
 	doublingInterval = 2 * time.Second
 	doublingCount    = 8
+	// recoveryTime lets the nodes that have returned catch up and accept their connections before a plan continues.
+	recoveryTime = 10 * time.Second
 	// settlingTime exceeds the spread of the times at which the nodes of one outage are marked down.
 	settlingTime = 4 * time.Second
 )
@@ -102,7 +104,10 @@ func (t *Tracker) GetMigrationLimit(now time.Time) int {
 	if t.IsPaused() {
 		return 0
 	}
-	return computeWorkLimit(now.Sub(t.resumedAt))
+	if t.isOverridden {
+		return computeWorkLimit(now.Sub(t.resumedAt))
+	}
+	return computeWorkLimit(now.Sub(t.resumedAt.Add(recoveryTime)))
 }
 
 // GetRepairLimit returns how many repairs may be active. The nodes of a zone return one by one, so the

@@ -64,6 +64,8 @@ type Link struct {
 	isAwaitingResponse bool
 	// silentTicks counts the leader's ticks since the last byte, with or without a connection.
 	silentTicks int
+	// returnTicks counts down from routerReconnectTicks once the peer answers the leader again.
+	returnTicks int
 	// lastAppend was sent on connection, appendTicks ago.
 	lastAppend  sentAppend
 	appendTicks int

@@ -30,6 +30,8 @@ const (
 	// The other processes of its machine may starve whichever member leads. So a member that has handed over for that
 	// reason is no candidate for another such transfer during cpuBackoffTicks.
 	cpuBackoffTicks = 6000
+	// routerReconnectTicks exceeds the time in which all routers open a stream to a replica that has returned.
+	routerReconnectTicks = 100
 )
 
 // cpuHistory records whether the process gets a processor in time.
@@ -56,6 +58,11 @@ func (h *cpuHistory) isPunctual() bool {
 }
 
 func (n *Node) tickTransfer() {
+	for _, link := range n.network.links {
+		if link.returnTicks = max(link.returnTicks-1, 0); !n.isMemberActive(link.Peer.ID) {
+			link.returnTicks = routerReconnectTicks
+		}
+	}
 	l := &n.leadership
 	if l.transferee == 0 {
 		if !n.transferIfLackingData() && !n.transferIfBacklogged() && !n.transferIfDegraded() {
@@ -148,7 +155,7 @@ func (n *Node) transferToBest(cause Cause, isEligible func(l *Link, matchIndex u
 }
 
 // beginTransfer chooses among the caught-up voters for which isEligible holds. It prefers free disk
-// space, then a member that is not degraded, and then the longest log.
+// space, then a member that is not degraded, then one to which the routers are connected, and then the longest log.
 func (n *Node) beginTransfer(cause Cause, isEligible func(l *Link, matchIndex uint64) bool) (hasBegun bool) {
 	return n.beginTransferAmong(n.listCaughtUpMembers(1), cause, isEligible)
 }
@@ -160,7 +167,8 @@ func (n *Node) beginTransferAmong(matchIndexes map[uint64]uint64, cause Cause, i
 		if matchIndex == 0 || !n.metadata.Membership.isVoter(l.Peer.ID) || l.condition.isLogOnly || l.condition.isStopping || !isEligible(l, matchIndex) {
 			continue
 		}
-		if best == nil || cmp.Or(cmp.Compare(best.rankImpairment(), l.rankImpairment()), cmp.Compare(matchIndex, matchIndexes[best.Peer.ID])) > 0 {
+		if best == nil || cmp.Or(cmp.Compare(best.rankImpairment(), l.rankImpairment()), cmp.Compare(best.returnTicks, l.returnTicks),
+			cmp.Compare(matchIndex, matchIndexes[best.Peer.ID])) > 0 {
 			best = l
 		}
 	}

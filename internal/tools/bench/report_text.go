@@ -82,6 +82,7 @@ func (r *Report) WriteText(w io.Writer) {
 	if r.BadCount != nil {
 		fmt.Fprintf(w, "bad operations:\t%d (%d failed, %d wrong or applied twice, %d slower than %s)\n",
 			*r.BadCount, r.FailedCount, r.WrongAnswerCount, r.SlowCount, traffic.MaxGoodLatency)
+		writeExamples(w, r.SlowOperations)
 	}
 }
 

@@ -38,6 +38,7 @@ Common causes:
 - [Plans by bytes missed their tolerance, and moved data to the largest shard](plan-by-bytes-diverges.md)
 - [A plan during an outage cancelled the repair delay after it](plan-ends-repair-delay.md)
 - [A plan ignored disk space directly after a controller failover](plan-ignores-disk-space-after-failover.md)
+- [A plan started migrations in the first seconds of a zone's loss](plan-starts-moves-into-zone-loss.md)
 - [A plan completed although the destination of a move had been removed](plan-with-removed-destination.md)
 - [An election of the controllers made every node probe all shards](probes-at-a-controller-election.md)
 - [`cluster_is_ready` was 1 while a fence refused every command](readiness-metric-ignores-fences.md)
@@ -56,6 +57,7 @@ Common causes:
 - [A spare whose stop was reserved could join a shard](reserved-spare-joins-shard.md)
 - [A standby joined the controllers while its stop was permitted](reserved-standby-joins.md)
 - [A restarted standby was chosen and never joined](restarted-standby-never-joins.md)
+- [A zone got migrations and leaders as soon as it had returned](returned-zone-gets-work-at-once.md)
 - [A shard that reused an ID made the first one delete its stores](reused-shard-id.md)
 - [An added shard formed with a node that was down](shard-forms-with-dead-node.md)
 - [A leader that became silent during a repair was not replaced for 10 s](silent-leader-during-repair.md)

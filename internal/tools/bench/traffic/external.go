@@ -40,6 +40,7 @@ func (e *Engine) runExternalRequest(r *request) {
 	}
 	ctx, cancel := context.WithDeadline(e.ctx, e.origin.Add(r.intendedAt+e.config.Timeout))
 	defer cancel()
+	var conflictTimes []time.Duration
 	for {
 		checkErr := errNoReply
 		err := e.config.ExternalClient(ctx, encodeRequest(), func(replies []byte) []byte {
@@ -54,14 +55,15 @@ func (e *Engine) runExternalRequest(r *request) {
 			return nil
 		})
 		if err != nil || !errors.Is(checkErr, workload.ErrUnfinished) {
-			e.recordExternalOutcome(r, err, checkErr)
+			e.recordExternalOutcome(r, err, checkErr, conflictTimes)
 			return
 		}
+		conflictTimes = append(conflictTimes, (e.getTime() - r.intendedAt).Round(time.Millisecond))
 		e.recorder.recordRetry(ReasonConflict, 0)
 	}
 }
 
-func (e *Engine) recordExternalOutcome(r *request, clientErr, checkErr error) {
+func (e *Engine) recordExternalOutcome(r *request, clientErr, checkErr error, conflictTimes []time.Duration) {
 	switch latency := e.getTime() - r.intendedAt; {
 	case clientErr != nil:
 		r.Abandon(r.MayApply())
@@ -72,5 +74,9 @@ func (e *Engine) recordExternalOutcome(r *request, clientErr, checkErr error) {
 		e.recorder.RecordWrongAnswer(checkErr.Error())
 	default:
 		e.recorder.recordSamples([]sample{{e.classify(r), latency, r.PayloadBytes}})
+		if latency > MaxGoodLatency {
+			e.recorder.RecordProblems(Problems{SlowOperations: []string{fmt.Sprintf("%s, due at %s, took %s, with WATCH conflicts after %v",
+				r, e.origin.Add(r.intendedAt).UTC().Format("15:04:05.000"), latency.Round(time.Millisecond), conflictTimes)}})
+		}
 	}
 }

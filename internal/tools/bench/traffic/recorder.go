@@ -34,6 +34,8 @@ type Problems struct {
 	FailureCodes map[string]int64 `json:"failures_by_reason,omitempty"`
 	// SlowCount is the number of operations that succeeded after more than MaxGoodLatency.
 	SlowCount int64 `json:"slow_operations"`
+	// SlowOperations are recorded only with an ExternalClient.
+	SlowOperations []string `json:"slow_examples,omitempty"`
 	// ConflictCount is the number of WATCH transactions that lost every race.
 	ConflictCount int64            `json:"abandoned_conflicts"`
 	Retries       map[string]int64 `json:"retries,omitempty"`
@@ -57,6 +59,7 @@ func (p *Problems) AddProblems(other Problems) {
 	p.MaxRedirectCount = max(p.MaxRedirectCount, other.MaxRedirectCount)
 	p.WrongAnswers = appendExamples(p.WrongAnswers, other.WrongAnswers...)
 	p.Failures = appendExamples(p.Failures, other.Failures...)
+	p.SlowOperations = appendExamples(p.SlowOperations, other.SlowOperations...)
 	for reason, count := range other.FailureCodes {
 		addCount(&p.FailureCodes, reason, count)
 	}
