@@ -66,11 +66,12 @@ type Client struct {
 
 	routes routingTable
 	// anyNode serves the requests that have no shard, and holds those whose shard is not known yet.
-	anyNode    *shardClient
-	principals principalTable
-	barriers   barrierTable
-	waitOrder  waitOrder
-	counters   counters
+	anyNode        *shardClient
+	principals     principalTable
+	schedulerDelay schedulerDelay
+	barriers       barrierTable
+	waitOrder      waitOrder
+	counters       counters
 	// clock orders each write after the replies that preceded it, on whichever shard.
 	clock hlc.Clock
 

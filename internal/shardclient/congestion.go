@@ -13,6 +13,8 @@ const (
 	targetLatencyDivisor = 3
 	// maxWindowWait is the time after which a call that the window excludes is refused. It equals the limit of a node's queue.
 	maxWindowWait = 400 * time.Millisecond
+	// schedulerWaitCount is how often a round trip waits for a processor: the writer, the poll of the network and the reader.
+	schedulerWaitCount = 3
 )
 
 // congestion is the state with which a stream limits its load. A stream is congested while both a reply and a ping are late. A node
@@ -33,10 +35,17 @@ func (c *congestion) recordPing(callID uint64, now time.Time) {
 	}
 }
 
-func (c *congestion) recordPingReply(now time.Time) {
-	if c.timedPingID, c.pingRoundTrip = 0, now.Sub(c.timedPingAt); c.pingRoundTrip < pingTimeout {
+func (st *stream) recordPingReply(now time.Time) {
+	c := &st.congestion
+	if c.timedPingID, c.pingRoundTrip = 0, now.Sub(c.timedPingAt); !st.isPingLate(now) {
 		c.window.RecordTimelyPing()
 	}
+}
+
+// isPingLate discounts the waits for this process's own processors. A lower limit would not shorten those, because a refusal costs
+// the router as much as a request.
+func (st *stream) isPingLate(now time.Time) bool {
+	return st.congestion.getRoundTrip(now) >= pingTimeout+schedulerWaitCount*st.shard.client.schedulerDelay.getDelay(now)
 }
 
 // getRoundTrip returns the time that a request and its reply spend outside the node's queue.
@@ -68,6 +77,7 @@ func (x *exchange) recordReply(now time.Time) {
 
 // measureRoundTrip sends a ping, unless one is open or recent.
 func (st *stream) measureRoundTrip(now time.Time) {
+	st.shard.client.schedulerDelay.startProbe(now)
 	if st.congestion.timedPingID == 0 && now.Sub(st.lastPingAt) >= pingDelay {
 		st.sendPing(now)
 	}
@@ -75,7 +85,7 @@ func (st *stream) measureRoundTrip(now time.Time) {
 
 func (st *stream) updateWindow(now time.Time) {
 	c := &st.congestion
-	c.window.Update(now, st.shard.client.getTargetLatency(), c.hasLateReply && c.getRoundTrip(now) >= pingTimeout)
+	c.window.Update(now, st.shard.client.getTargetLatency(), c.hasLateReply && st.isPingLate(now))
 	if c.hasLateReply {
 		c.hasLateReply = false
 		st.measureRoundTrip(now)

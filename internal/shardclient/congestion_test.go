@@ -46,7 +46,7 @@ func (f *fixture) runWriters(connectionCount int, warmUpDuration, duration time.
 	return counts
 }
 
-// The delay is that of a starved node before it reads a frame, or of a starved router before it reads the reply.
+// The delay is that of a starved node before it reads a frame.
 func TestCongestedStreamRefusesTheExcessAndRecovers(t *testing.T) {
 	const frameDuration, measuredDuration = 10 * time.Millisecond, 10 * time.Second
 	runFixture(t, Config{}, func(f *fixture) {
@@ -61,6 +61,16 @@ func TestCongestedStreamRefusesTheExcessAndRecovers(t *testing.T) {
 
 		f.applyChange(func() { f.shard.leader.frameDuration = 0 })
 		counts = f.runWriters(300, 0, time.Second)
+		require.Equal(f, outcomeCounts{successCount: counts.successCount}, counts)
+	})
+}
+
+func TestStarvedRouterDoesNotLimitItsStream(t *testing.T) {
+	runFixture(t, Config{}, func(f *fixture) {
+		f.requirePayload(":1\r\n", 0, f.startRequest(newRequest("INCR a")))
+		f.client.schedulerDelay.probeStart = time.Now() // Virtual time cannot delay a runnable goroutine.
+		f.applyChange(func() { f.shard.leader.frameDuration = 3 * time.Millisecond })
+		counts := f.runWriters(420, 0, 5*time.Second)
 		require.Equal(f, outcomeCounts{successCount: counts.successCount}, counts)
 	})
 }

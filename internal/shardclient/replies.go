@@ -25,7 +25,7 @@ func (st *stream) handleReplyFrame(body []byte, now time.Time) error {
 	x := st.exchanges[reply.CallID]
 	switch {
 	case reply.CallID == st.congestion.timedPingID:
-		st.congestion.recordPingReply(now)
+		st.recordPingReply(now)
 	case x == nil:
 	case x.transfer != nil && x.transfer.hasReply:
 		if reply.Status != wire.StatusRunning {

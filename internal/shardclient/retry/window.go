@@ -10,7 +10,7 @@ const (
 	maxWindowLimit = 1 << 20
 )
 
-// Window bounds the open exchanges of a congested stream. A node cannot refuse a request that waits in a socket or in its router, so
+// Window bounds the open exchanges of a congested stream. A node cannot refuse a request that waits in a socket, so
 // that request would run too late, and then need a fence. The zero value has no limit.
 type Window struct {
 	limit, openCount int

@@ -21,6 +21,7 @@ Common causes:
 - [After a flush, a cleanup could drop the parts of a running multi-entry write](cleanup-may-drop-running-write.md)
 - [Concurrent `CLIENT LIST` took a node to four times `--memory`](client-list-exceeds-memory.md)
 - [SUBSCRIBE, SCRIPT and AUTH ignored --request-timeout](commands-ignore-request-timeout.md)
+- [The limit of congested streams made a starved router serve almost nothing](congestion-limit-collapses-starved-router.md)
 - [3,000 patterns of 1 KiB stalled the writes of slot 0's leader for seconds](costly-patterns-stall-leader.md)
 - [A pop over several slots took a later key while an earlier one of the same slot had an element](cross-slot-pop-inverts-priority.md)
 - [A pop over several slots took a later key's element first](cross-slot-pop-inverts-slots.md)

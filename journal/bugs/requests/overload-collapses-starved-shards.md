@@ -21,6 +21,6 @@ Other work loaded the machine unevenly. `UNKNOWNOUTCOME` fell from 24 and 28% of
 **Cost.** A ping every 50 ms at most on a stream with late replies. After a pause of over 600 ms, the limit needs a few round trips to grow.
 
 **What remains.** A stream has no limit until its first late reply, so the first seconds of a sudden overload still have unknown outcomes. Slots do not take turns in the router's queue.
-The starved router is covered only by the test on virtual time. Two attempts on one machine, with competing processes and with pauses, caused no fence before or after the fix.
+The limit made [a starved router](congestion-limit-collapses-starved-router.md) worse, until it discounted the router's own delay.
 
 **Test.** `congestion_test.go` in `internal/shardclient`.
