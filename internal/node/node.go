@@ -14,6 +14,7 @@ import (
 	"github.com/slotkv/slotkv/internal/base/fsutil"
 	"github.com/slotkv/slotkv/internal/base/hlc"
 	"github.com/slotkv/slotkv/internal/controller"
+	"github.com/slotkv/slotkv/internal/migration/protocol"
 	"github.com/slotkv/slotkv/internal/node/controllerclient"
 	"github.com/slotkv/slotkv/internal/redis/topology"
 	"github.com/slotkv/slotkv/internal/rpc/api"
@@ -132,6 +133,10 @@ func Run(ctx context.Context, config Config) error {
 	host.clientMemory, host.closeStreams, host.countClientBytes = clients.GetClientMemory(), clients.CloseStreams, clients.CountTransferredBytes
 	host.takePeakQueuedCount = clients.TakePeakQueuedCount
 	host.regulator.Endpoint, host.regulator.ListLeaders = p.endpoint, host.view.ListLeadersOnMachines
+	host.readTraffic = func() protocol.Traffic {
+		stats := clients.GetStats()
+		return protocol.Traffic{CommandCount: stats.Commands, LatencySum: stats.LatencySum, ExcessLatencySum: stats.ExcessLatencySum}
+	}
 	host.regulator.ReadCounts = func() pacing.Counts { return latencyMeter.GetCounts(clients.GetStats().Commands) }
 
 	// The agent outlives ctx, so that it reports the transfer of leadership.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/migration/driver"
+	"github.com/slotkv/slotkv/internal/migration/protocol"
 	"github.com/slotkv/slotkv/internal/node/archiver"
 	"github.com/slotkv/slotkv/internal/node/comparison"
 	"github.com/slotkv/slotkv/internal/node/controllerclient"
@@ -33,6 +34,7 @@ const (
 type shardHost struct {
 	*process
 	closeStreams        func()
+	readTraffic         func() protocol.Traffic
 	countClientBytes    func() int64
 	takePeakQueuedCount func() int
 	clientMemory        *membudget.Budget
@@ -95,6 +97,7 @@ func (h *shardHost) OpenShard(group string, assignment api.Assignment) (controll
 		View:         h.view,
 		Controllers:  h.controllers,
 		Regulator:    &h.regulator,
+		ReadTraffic:  h.readTraffic,
 		InitialSlots: assignment.InitialSlots,
 		Directory:    h.getPath(stagingDirectory),
 		Logger:       logger,

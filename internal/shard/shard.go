@@ -94,6 +94,7 @@ type Shard struct {
 	leaderTermCount     atomic.Uint64
 	unwatchedWriteCount atomic.Int64
 
+	directWriteGate  DirectWriteGate
 	requestLatencies RequestLatencies
 	stopFlushReports transport.Registration
 }

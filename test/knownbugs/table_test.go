@@ -69,7 +69,7 @@ var knownBugs = []knownBug{
 	{script: "starved_router_answers_late", dependsOnTiming: true},
 	{script: "overload_delays_replies", dependsOnTiming: true},
 	{script: "scattered_load_slows_sorted_set", dependsOnTiming: true},
-	{script: "move_without_spare_cpu_delays_writes", dependsOnTiming: true},
+	{script: "move_without_spare_cpu_delays_routed_writes", dependsOnTiming: true},
 }
 
 // libraryFaults show on a Valkey cluster too. docs/clients.md lists them with their remedies.

@@ -7,6 +7,9 @@ import (
 	"time"
 )
 
+// maxClippedLatency is half of the window over which a migration estimates the commands in flight.
+const maxClippedLatency = 50 * time.Millisecond
+
 // LatencyBucketCount is the length of Totals.LatencyCounts.
 const LatencyBucketCount = 18
 
@@ -38,6 +41,8 @@ type Totals struct {
 	// that time, or in the last.
 	LatencyCounts [LatencyBucketCount]int64
 	LatencySum    time.Duration
+	// ExcessLatencySum is the part of LatencySum beyond maxClippedLatency for each command.
+	ExcessLatencySum time.Duration
 }
 
 // GetLatencyBound returns the upper bound of a bucket of Totals.LatencyCounts.
@@ -59,6 +64,7 @@ type Counters struct {
 
 	InputBytes, OutputBytes atomic.Int64
 	hitCount, missCount     atomic.Int64
+	excessLatencyMicros     atomic.Int64
 	latencySumMicros        atomic.Int64
 	latencyCounts           [LatencyBucketCount]atomic.Int64
 }
@@ -68,6 +74,9 @@ func (c *Counters) ObserveBatch(commandCount int, latency time.Duration) {
 	bucketIndex := min(bits.Len64(uint64(latency/firstLatencyBound)), LatencyBucketCount-1)
 	c.latencyCounts[bucketIndex].Add(int64(commandCount))
 	c.latencySumMicros.Add(int64(commandCount) * latency.Microseconds())
+	if latency > maxClippedLatency {
+		c.excessLatencyMicros.Add(int64(commandCount) * (latency - maxClippedLatency).Microseconds())
+	}
 }
 
 // CountCommands returns Totals.Commands.
@@ -102,6 +111,7 @@ func (c *Counters) ReadTotals() Totals {
 		OutputBytes:           c.OutputBytes.Load(),
 		KeyHits:               c.hitCount.Load(),
 		KeyMisses:             c.missCount.Load(),
+		ExcessLatencySum:      time.Duration(c.excessLatencyMicros.Load()) * time.Microsecond,
 		LatencySum:            time.Duration(c.latencySumMicros.Load()) * time.Microsecond,
 	}
 	for index := range totals.LatencyCounts {

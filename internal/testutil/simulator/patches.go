@@ -120,6 +120,8 @@ func separateProcessState(o mutationtest.Overlay) error {
 		"var processBarriers [1 << 16]sync.Map\n"
 	wallClock := GetSourcePath("base/clock/wall_failpoints.go")
 	return errors.Join(
+		// The load of the real machine must not change a schedule. Simulated processors are never idle.
+		o.Prepend(GetSourcePath("migration/driver/processor_time.go"), "return 0, time.Duration(time.Now().UnixNano())", "readProcessorTime"),
 		importRuntime(o, wallClock, "clock"),
 		o.Replace(wallClock, "var OffsetMillis atomic.Int64", `var OffsetMillis processOffsets
 type processOffsets [1 << 16]atomic.Int64

@@ -31,7 +31,7 @@ Common causes:
 - [A slot's load omitted every byte of a reply beyond 1 MiB](load-omits-streamed-replies.md)
 - [`rebalance` and `shard drain` said that a lost plan continues](lost-plan-reported-as-continuing.md)
 - [A mistyped `--shard` survived its correction](mistyped-shard-survives-correction.md)
-- [Writes queue in their client while shards without spare CPU time move a slot (open)](move-without-spare-cpu-delays-writes.md)
+- [Writes queue in their client while shards without spare CPU time move a slot (fixed for direct connections)](move-without-spare-cpu-delays-writes.md)
 - [A clean reboot just after an election of the controllers left no record](new-leader-issues-no-stop-token.md)
 - [A shard whose node died before its first election was never repaired](node-dies-before-first-election.md)
 - [A periodic load started no plan](periodic-load-starts-no-plan.md)
