@@ -7,6 +7,7 @@ import (
 	"net"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -44,6 +45,15 @@ type testNode struct {
 	address     string
 	peerAddress string
 	stop        func()
+	// onShardLookup, if set, runs whenever the server asks for its shard, as it does before each command.
+	onShardLookup atomic.Pointer[func()]
+}
+
+func (n *testNode) getShard() *shard.Shard {
+	if callback := n.onShardLookup.Load(); callback != nil {
+		(*callback)()
+	}
+	return n.shard
 }
 
 // testShard is real replicas in this process, each with a Server.
@@ -109,7 +119,7 @@ func startReplicas(t testing.TB, config Config, replicaCount, tickFactor int) *t
 			},
 			OnLeaderChange: func(leader string, term uint64) { node.view.ObserveLeader(localID, leader, term) },
 		})
-		config.View, config.Shard, config.Logger = node.view, func() *shard.Shard { return node.shard }, logger
+		config.View, config.Shard, config.Logger = node.view, node.getShard, logger
 		if config.Endpoint != nil { // It only asks for forwarding.
 			config.Endpoint = endpoint
 		}

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/resp"
 	"github.com/slotkv/slotkv/internal/shard"
+	"github.com/slotkv/slotkv/internal/testutil/simulator"
 )
 
 // holdLocks returns once a request holds the locks of request on node. It keeps them until unlock or the end of the test.
@@ -54,4 +56,31 @@ func TestWatchesEndWithTheLeaderTermWhileItsSweeperWaitsForALock(t *testing.T) {
 	waitUntil(t, "the first leader leads again", node.shard.IsLeader)
 	dialTestClient(t, node.address).requireExchange("INCRBY {b}coins 50", ":150")
 	watcher.requireExchange("MULTI", "+OK", "SET {b}coins 70", queued, "EXEC", "*-1", "GET {b}coins", "$3 150")
+}
+
+func TestCommandOfANewLeaderTermDoesNotOvertakeItsDroppedPredecessor(t *testing.T) {
+	s := startTestShard(t, Config{})
+	node, client, resumed := s.findLeader(), s.connect().switchToRESP3(), make(chan struct{})
+	resume := sync.OnceFunc(func() { close(resumed) })
+	defer resume()
+	// The connection pauses between its two commands, before it has proposed the first.
+	node.onShardLookup.Store(new(func() {
+		if node.shard.GetSlotCounters(slotOfB).Operations > 0 {
+			<-resumed
+		}
+	}))
+	client.send("RPUSH {b}list first", "RPUSH {b}list second")
+	s.waitForOperations(slotOfB, 1)
+	s.failOver()
+	s.transferLeadership(node)
+	resume()
+
+	first, second := client.receive(), client.receive()
+	elements := s.connect().call("LRANGE {b}list 0 -1")
+	// On a loaded machine, the turn of the connection may end after the first command, which proposes it.
+	if simulator.IsActive() || strings.HasPrefix(first, "-MOVED ") {
+		moved := formatMoved(slotOfB, node.address)
+		require.Equal(t, []string{moved, moved, "*0"}, []string{first, second, elements})
+	}
+	require.NotEqual(t, "*1 $6 second", elements)
 }
