@@ -173,13 +173,21 @@ func TestEveryCommandStaysWithinTheMemoryBudget(t *testing.T) {
 		"SCRIPT":  []byte("for i = 1, 3000 do redis.call('set', KEYS[1] .. i, ('x'):rep(16000)) end"),
 	}
 	storagetest.Flush(t, executor.Store)
-	executor.SetMemoryBudget(&membudget.Budget{LimitBytes: budgetBytes})
 	var probe heapProbe
-	executor.OnProgressReport = probe.sampleHeap
-	c, refusalCount := executor.Context, 0
-	// A nested command neither streams nor commits in parts, so it needs the most memory.
-	c.IsNested = true
+	dropBuffers := func() {
+		executor = commandtest.NewExecutorOnStore(t, executor.Store)
+		executor.SetMemoryBudget(&membudget.Budget{LimitBytes: budgetBytes})
+		executor.OnProgressReport = probe.sampleHeap
+		// A nested command neither streams nor commits in parts, so it needs the most memory.
+		executor.Context.IsNested = true
+		// Two collections empty every sync.Pool.
+		runtime.GC()
+		probe.collectGarbage()
+	}
+	dropBuffers()
+	refusalCount := 0
 	runAndDiscard := func(row *command.Command, args [][]byte) (err error) {
+		c := executor.Context
 		c.Reset()
 		c.Meter.Start()
 		defer c.Meter.Release()
@@ -211,13 +219,13 @@ func TestEveryCommandStaysWithinTheMemoryBudget(t *testing.T) {
 						if errors.Is(runAndDiscard(row, args), membudget.ErrExhausted) {
 							refusalCount++
 						}
-						c.Reply.Reset()
-						c.Reply.Shrink(0)
+						executor.Context.Reply.Reset()
+						executor.Context.Reply.Shrink(0)
 					}
 					peakBytes := probe.measurePeak(run)
 					if peakBytes > budgetBytes+slackBytes {
-						// The bound includes the allocations of the store's background work. Those of the command repeat.
-						probe.collectGarbage()
+						// The bound includes the allocations of the store's background work. Those of the command repeat, once its buffers are gone.
+						dropBuffers()
 						peakBytes = probe.measurePeak(run)
 					}
 					assert.LessOrEqual(t, peakBytes, int64(budgetBytes+slackBytes), "%s %s with KEY %s", row.FullName, shape, key)

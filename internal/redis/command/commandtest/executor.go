@@ -59,8 +59,11 @@ type Executor struct {
 }
 
 // NewExecutor returns an executor over an empty store.
-func NewExecutor(t testing.TB) *Executor {
-	e := &Executor{t: t, Store: storagetest.NewStore(t), usedSlots: map[slot.ID]struct{}{}, scripts: map[string][]byte{}}
+func NewExecutor(t testing.TB) *Executor { return NewExecutorOnStore(t, storagetest.NewStore(t)) }
+
+// NewExecutorOnStore returns an executor over store, with empty buffers and no scripts.
+func NewExecutorOnStore(t testing.TB, store *storage.Store) *Executor {
+	e := &Executor{t: t, Store: store, usedSlots: map[slot.ID]struct{}{}, scripts: map[string][]byte{}}
 	e.overlay, e.startTime, e.txn.Scheduler = e.Store.NewOverlay(), time.Now(), e
 	e.Context = &command.Context{Reply: &resp.Writer{Protocol: resp.Protocol2}, Host: e}
 	e.Context.NowMillis = StartMillis
