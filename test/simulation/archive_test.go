@@ -167,6 +167,7 @@ func (i *injector) replaceShardDuringOutage(m *member) {
 
 func (a *archiveOperator) startArchive(s *schedule) {
 	a.schedule = s
+	a.unconfirmedTermStarts = nil // The first terms of a healthy cluster excuse no inexact time.
 	s.waitUntil("the archive starts", func(context.Context) error {
 		_, err := backup.StartArchive(context.Background(), s.admin, chooseBackupOptions(archiveDirectory), a.periods)
 		return err
@@ -230,6 +231,9 @@ func (a *archiveOperator) stopArchive() {
 	}
 	logged := a.restorable
 	a.restorable, _ = backup.ListRestorableTimes(context.Background(), backup.Options{Directory: archiveDirectory})
+	if !a.hasEndedProcess && !a.hasFeature("spares") {
+		a.unconfirmedTermStarts = nil // Only a new process or a former spare may have an unconfirmed clock.
+	}
 	for _, r := range logged {
 		a.checkInexactTimes(r, stoppedAt)
 	}

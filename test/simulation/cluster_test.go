@@ -43,6 +43,8 @@ type cluster struct {
 	events     map[string]bool
 	// unconfirmedTermStarts are the times at which a node began to lead with an unconfirmed clock.
 	unconfirmedTermStarts []time.Time
+	// hasEndedProcess is set once any process has exited or been killed.
+	hasEndedProcess bool
 	// phase, if set, is a part of each failure.
 	phase string
 }
@@ -170,6 +172,7 @@ func (c *cluster) supervise(m *member) {
 		m.terminate = terminate
 		<-process.Ended
 		c.Logf("%s has ended: %v", m.Name, process.Err)
+		c.hasEndedProcess = true
 		if process.Err != nil {
 			c.recordEvent("a process fails")
 			// A replica that needs a table which its peers have deleted restarts, and gets a snapshot.
