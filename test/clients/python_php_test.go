@@ -90,13 +90,18 @@ func checkPHPRedisFailures(t *testing.T, isRouted bool, requestsWithoutQuorum []
 	if isRouted {
 		server = cluster.StartRouter()
 	}
-	client := startProcessDriver(t, "php", "php/failures.php", server.ClientAddress, counterKeys[0])
+	// The pool's default check sends an ECHO before it reuses a connection. The client below omits that.
+	checkingClient := startProcessDriver(t, "php", "php/failures.php", server.ClientAddress, counterKeys[0], "1")
+	require.Equal(t, "exception Error", checkingClient.exchangeLine("pooled cluster rollback"))
+	require.NoError(t, checkingClient.stop())
+	client := startProcessDriver(t, "php", "php/failures.php", server.ClientAddress, counterKeys[0], "0")
 	require.Equal(t, `[[],"next"]`, client.exchangeLine("pipelined long error"))
 	require.Equal(t, "exception Connection", client.exchangeLine("rollback"))
 	require.Equal(t, "exception Error", client.exchangeLine("cluster rollback"))
 	require.Equal(t, "exception Error", client.exchangeLine("cluster rollback of mset"))
 	require.Equal(t, "exception Error", client.exchangeLine("pooled cluster rollback"))
 	require.Equal(t, "exception Error", client.exchangeLine("cluster long error"))
+	// The server still runs, and no rolled-back SET has taken effect.
 	require.Equal(t, "[1]", client.exchangeLine("transaction"))
 	require.Equal(t, "2", client.exchangeLine("cluster write"))
 	for _, follower := range followers {

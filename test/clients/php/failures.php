@@ -1,15 +1,15 @@
 <?php
 
-// Usage: php failures.php HOST:PORT KEY
+// Usage: php failures.php HOST:PORT KEY ECHO_CHECK_LIVENESS
 //
 // Runs the request that each line on standard input names, and prints its result or the first word of its exception.
 // The objects have no read timeout, so a wait for a missing reply does not end.
 
 declare(strict_types=1);
 
-[, $seed, $key] = $argv;
+[, $seed, $key, $checksLiveness] = $argv;
 ini_set("default_socket_timeout", "-1");
-ini_set("redis.pconnect.echo_check_liveness", "0");
+ini_set("redis.pconnect.echo_check_liveness", $checksLiveness);
 [$host, $port] = explode(":", $seed);
 $connection = connectAndSendPipeline($host, (int) $port, $key);
 $cluster = new RedisCluster(null, [$seed]);
