@@ -55,4 +55,14 @@ The tester of each group of fixes read its changes to existing tests. Those that
 | Mutant "a command overtakes a dropped predecessor" | Since 60c266b8 the overtaken command gets `UNKNOWNOUTCOME`, so none of 3,000 schedules failed. The mutant now removes that guard too. | **Weaker**, and unchecked: the simulation no longer notices the loss of the first guard alone. |
 | `spec/clean_stop.pml` | Nothing, but it has one process, and so missed a copy beside a paused one. | Only a unit test covers that. |
 
-Nobody else has checked the [merged states of the simulation's checker](flaky-tests.md#a-history-that-exhausted-the-checker).
+## A second check of five changes
+
+A reader who wrote none of them checked these, and wrote the stricter forms.
+
+| Change | Verdict | Result |
+| --- | --- | --- |
+| The mutant of a dropped predecessor | Weaker. No test reached the check in `runRequest`; one tested only `BlocksSuccessor` itself. | Restored. Without that guard alone, `TestCommandOfANewLeaderTermDoesNotOvertakeItsDroppedPredecessor` finds only the second element in its list. Without the other alone, `TestReadIsNotRefusedIfALaterWriteOfItsPipelineMayCommit` fails. |
+| [The merged states of the simulation's checker](flaky-tests.md#a-history-that-exhausted-the-checker) | As strict, by reading. Merging changes only the key of `visited`, whose hit returns false. An accepted order has passed the model with the real values, and an exhausted search still fails. | Unchanged. |
+| The memory audit that measures twice | Weaker. It passed with a buffer of 40 MiB that `BITCOUNT` allocates once and keeps. | The second measurement has a new executor and empty pools, and fails with that buffer. A cache of the store or of the process, such as that of compiled scripts, can still hide an allocation. |
+| The inexact start of the archive | Weaker. A term from the cluster's first election excused it, and so did a term in a schedule without a restart or a spare. | Neither counts now, so the check is at least as strict as the one that it replaced. After pruning or a gap, any earlier unconfirmed term of the faults still excuses the start, because no log has the time of a confirmation. |
+| phpredis's rollback | A crash does not pass: the next requests need the same process, and their `INCR` fails if a `SET` has survived. `TestPHPRedisWaitsForNothingAfterAnErrorOfExec` checks the text `EXECABORT`. The pool's default setting was lost. | The pooled rollback runs with both settings. |

@@ -227,7 +227,7 @@ The tests of stock clients under overload require a pipeline that is refused in 
 `TestEveryCommandStaysWithinTheMemoryBudget` once measured 53 MB for an `XCLAIM` whose bound is otherwise 5.05 MB (3 of 3). The probe counts every allocation of the process between two samples,
 and that shape runs longest, with 499 samples and 2 GB of garbage. Background work of the store is the likely cause, but **was not shown**.
 
-A shape above the limit is now measured a second time. That would miss a peak which only a cold cache causes, and nobody else has checked the change.
+A shape above the limit is now measured a second time. That missed a buffer which only a first run allocates, so [it now drops the buffers first](check-of-changed-tests-0.6.0.md#a-second-check-of-five-changes).
 
 ## A history that exhausted the checker
 
