@@ -128,6 +128,7 @@ func (x *execution) RecordFlush(flushed slot.Set) (missed slot.Set, err error) {
 			missed.Add(id)
 		}
 	}
+	missed = missed.Union(s.history.getFinalReportAfter(x.shardRequest.Arrival).Subtract(flushed))
 	if reportCount := s.history.recordMissedSlots(missed, x.shardRequest.Arrival); hasFlushedOwnedSlots && (missed.IsEmpty() || reportCount == maxMissedSlotReports) {
 		s.history.completeFlushAt.Store(&now)
 		if err := x.leader.commitFlushRecord(flushRecord{FlushedAt: now, Slots: flushed}); err != nil {

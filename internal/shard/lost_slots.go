@@ -21,6 +21,19 @@ type slotHistory struct {
 	reportedSlots slot.Set
 	reportedAt    time.Time
 	reportCount   int
+	// finalReportSlots were reported for the last time at finalReportAt.
+	finalReportSlots slot.Set
+	finalReportAt    time.Time
+}
+
+// getFinalReportAfter returns the slots that a flush must still report because it arrived before their final report.
+func (h *slotHistory) getFinalReportAfter(arrival time.Time) (missed slot.Set) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if arrival.Before(h.finalReportAt) {
+		return h.finalReportSlots
+	}
+	return missed
 }
 
 // recordMissedSlots returns the number of consecutive flushes that have missed all of missed.
@@ -36,6 +49,9 @@ func (h *slotHistory) recordMissedSlots(missed slot.Set, arrival time.Time) (rep
 	}
 	h.reportedSlots, h.reportedAt = missed, time.Now()
 	h.reportCount++
+	if h.reportCount == maxMissedSlotReports && !missed.IsEmpty() {
+		h.finalReportSlots, h.finalReportAt = missed, h.reportedAt
+	}
 	return h.reportCount
 }
 

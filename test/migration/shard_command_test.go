@@ -200,3 +200,30 @@ func TestConcurrentFlushesAllReportAMovedSlot(t *testing.T) {
 		require.ErrorContains(t, err, "UNKNOWNOUTCOME slots 7 moved")
 	}
 }
+
+func TestFlushesThatArriveBeforeTheLastReportAlsoReportAMovedSlot(t *testing.T) {
+	if !simulator.IsActive() {
+		t.Skip("the calls must overlap")
+	}
+	cluster, ctx := clustertest.Start(t, clustertest.Options{ShardCount: 2}), t.Context()
+	require.NoError(t, cluster.NewNodeClient(cluster.FindLeader(destinationShard)).FlushAll(ctx).Err())
+	cluster.Migrate("7", destinationShard)
+	source := cluster.NewNodeClient(cluster.FindLeader(sourceShard))
+	errs := make([]error, 6)
+	errs[0], errs[1] = source.FlushAll(ctx).Err(), source.FlushAll(ctx).Err()
+	var calls []func()
+	for index := 2; index < len(errs); index++ {
+		client := cluster.NewNodeClient(cluster.FindLeader(sourceShard))
+		require.NoError(t, client.Ping(ctx).Err())
+		calls = append(calls, func() { errs[index] = client.FlushAll(ctx).Err() })
+	}
+	var group sync.WaitGroup
+	for _, call := range calls {
+		group.Go(call)
+	}
+	group.Wait()
+	for _, err := range errs {
+		require.ErrorContains(t, err, "UNKNOWNOUTCOME slots 7 moved")
+	}
+	require.NoError(t, source.FlushAll(ctx).Err())
+}
