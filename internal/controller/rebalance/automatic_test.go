@@ -111,6 +111,7 @@ func TestOnlyALoadThatLastsOnOneShardIsAnEvent(t *testing.T) {
 		expected Action
 	}{
 		"one burst of 4 s":            {func(shard, second int) bool { return shard == 0 && second < 4 }, ActionNone},
+		"three bursts of 1 s":         {func(shard, second int) bool { return shard == 0 && second%4 == 0 && second <= 8 }, ActionNone},
 		"bursts of 4 s in rotation":   {func(shard, second int) bool { return second/4%3 == shard }, ActionNone},
 		"a load with a period of 3 s": {func(shard, second int) bool { return shard == 0 && second%3 == 0 }, ActionPlanEvent},
 		"a load with a period of 4 s": {func(shard, second int) bool { return shard == 0 && second%4 == 0 }, ActionPlanEvent},
@@ -136,7 +137,8 @@ func TestOnlyALoadThatLastsOnOneShardIsAnEvent(t *testing.T) {
 func TestTicksOnTopOfAMildImbalanceStartAPlan(t *testing.T) {
 	var trigger Trigger
 	o, action := newObservation(nil), ActionNone
-	for second := 0; second <= int(unsteadyEventDelay.Seconds()) && action == ActionNone; second++ {
+	const thirdTickSecond = 16
+	for second := 0; second <= thirdTickSecond && action == ActionNone; second++ {
 		o.Now, o.Loads = o.Now.Add(time.Second), newLoads(2000, 2000, 9000)
 		if second%8 >= 5 {
 			o.Loads[2] = 2600

@@ -13,8 +13,8 @@ const (
 	// decayFactor is the fraction of its peak below which an excess load starts a new event. A burst that has ended stays in
 	// the averages for seconds, but falls.
 	decayFactor = 0.8
-	// unsteadyEventDelay is how long a shard whose load keeps jumping or falling must stay hot to count as an event.
-	// A burst that is shorter than eventDelay has left the averages by then.
+	// unsteadyEventDelay is how long a shard whose load keeps jumping or falling must stay hot before a rise counts as an event.
+	// Only a rise proves that requests still arrive, because the averages outlast them.
 	unsteadyEventDelay = 2 * eventDelay
 )
 
@@ -22,13 +22,17 @@ const (
 type hotPeriod struct {
 	// The load has neither jumped nor fallen since steadyAt.
 	startedAt, steadyAt time.Time
-	// excess and peakExcess are loads above the mean.
-	excess, peakExcess float64
+	// risenAt is when the load last exceeded troughExcess by the inverse of decayFactor.
+	risenAt time.Time
+	// These are loads above the mean. troughExcess is the lowest since risenAt.
+	excess, peakExcess, troughExcess float64
 }
 
 func (p hotPeriod) hasLasted(now time.Time) bool {
-	return p.isSteady(now) || now.Sub(p.startedAt) >= unsteadyEventDelay
+	return p.isSteady(now) || p.hasRecurred() && !p.risenAt.Before(p.steadyAt)
 }
+
+func (p hotPeriod) hasRecurred() bool { return p.risenAt.Sub(p.startedAt) >= unsteadyEventDelay }
 
 func (p hotPeriod) isSteady(now time.Time) bool { return now.Sub(p.steadyAt) >= eventDelay }
 
@@ -46,12 +50,15 @@ func (t *hotShardTracker) recordLoads(o Observation) (hasNewEvent bool) {
 		hasJumped := excess > jumpFactor*period.excess
 		if hasJumped || excess < decayFactor*period.peakExcess {
 			// A change after an event is a new load, and any other belongs to a periodic one. The zero period is steady.
-			if period.isSteady(o.Now) || hasJumped && period.hasLasted(o.Now) {
+			if period.isSteady(o.Now) || hasJumped && period.hasRecurred() {
 				period.startedAt = o.Now
 			}
 			period.steadyAt, period.peakExcess = o.Now, 0
 		}
-		period.excess, period.peakExcess = excess, max(period.peakExcess, excess)
+		if decayFactor*excess > period.troughExcess {
+			period.risenAt, period.troughExcess = o.Now, excess
+		}
+		period.excess, period.peakExcess, period.troughExcess = excess, max(period.peakExcess, excess), min(period.troughExcess, excess)
 		current[id], hasNewEvent = period, hasNewEvent || hasJumped
 	}
 	*t = current

@@ -117,6 +117,8 @@ func (a *agent) announceStop() {
 // selectInterval returns the time from heartbeat to the next one.
 func selectInterval(heartbeat api.Heartbeat) time.Duration {
 	switch report := heartbeat.Replica; {
+	case report != nil && report.FollowerLoad.OperationsPerSecond > 0 && report.Leader != heartbeat.PeerAddress:
+		return api.HeartbeatInterval // The planner must see the end of a burst of reads as early as on a leader.
 	case report == nil || report.Leader != "" && report.Leader != heartbeat.PeerAddress:
 		return api.FollowerHeartbeatInterval
 	case report.Leader != "" && report.Leadership == nil:
