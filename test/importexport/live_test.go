@@ -298,3 +298,14 @@ func TestRepairCopiesTheKeysThatDiffer(t *testing.T) {
 	require.Contains(t, live.requireFinish("--skip-unsupported", "--repair"), `"renamed"`)
 	requireSameContents(t, readContents(t, source.Client), live.destination)
 }
+
+func TestEqualHyperLogLogWithALongNameIsNoDifference(t *testing.T) {
+	t.Parallel()
+	source, key := startServer(t, t.TempDir()), strings.Repeat("v", 70_000)
+	live := startImport(t, clustertest.Start(t, clustertest.Options{}), source.address)
+	live.waitForWrites(source.Client)
+	source.run(t, "pfadd", key, "player")
+	source.run(t, "pfcount", key)
+	live.waitForWrites(source.Client)
+	live.requireFinish()
+}

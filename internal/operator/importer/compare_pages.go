@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 
 	"github.com/slotkv/slotkv/internal/redis/command"
+	"github.com/slotkv/slotkv/internal/redis/hyperloglog"
 	"github.com/slotkv/slotkv/internal/redis/resp"
 )
 
@@ -56,7 +57,10 @@ func (c *comparer) compareRanges(ctx context.Context, commandName string, key []
 			pair, err := c.askBothSides(ctx, []request{page})
 			if err != nil {
 				return err
-			} else if source := pair.source[0]; !isSamePage(source, pair.destination[0], commandName == "ZRANGE") {
+			}
+			source, destination := pair.source[0], pair.destination[0]
+			// A long name makes MEMORY USAGE select this comparison for a HyperLogLog, which fits one page.
+			if !isSamePage(source, destination, commandName == "ZRANGE") && (first > 0 || !hyperloglog.AreEquivalent(source.Bytes, destination.Bytes)) {
 				return errDifferentValue
 			} else if len(source.Bytes)+len(source.Elements) < pageLength {
 				return nil
