@@ -37,8 +37,15 @@ func (a *agent) dropsLargePackets(ctx context.Context, address string) bool {
 	sendEcho := func(byteCount int) error {
 		ctx, cancel := context.WithTimeout(ctx, echoTimeout)
 		defer cancel()
-		_, err := api.Echo.Call(ctx, a.config.Endpoint, address, strings.Repeat("x", byteCount))
+		call := api.Echo.Call
+		if byteCount == 0 {
+			call = api.Echo.CallReserved
+		}
+		_, err := call(ctx, a.config.Endpoint, address, strings.Repeat("x", byteCount))
 		return err
+	}
+	if sendEcho(0) != nil { // This call keeps the reserved connection open while the link is intact.
+		return false
 	}
 	for range largeEchoCount {
 		if !errors.Is(sendEcho(largeEchoBytes), context.DeadlineExceeded) || sendEcho(0) != nil {

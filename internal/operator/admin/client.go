@@ -73,7 +73,7 @@ func CallNode[Request, Response any](
 	})
 }
 
-// sendToSeed tries the next seed after a failed probe, a failed dial, a closed connection, or a seed that reaches no controller.
+// sendToSeed tries the next seed after a failed probe, a failed dial, a closed connection, or a seed that is starting or reaches no controller.
 // Every method can be repeated, as the seed itself does across controllers. A timeout moves only later calls to the next seed.
 func (c *Client) sendToSeed(ctx context.Context, target, method string, body []byte) (reply []byte, err error) {
 	firstIndex := int(c.seedIndex.Load())
@@ -91,7 +91,8 @@ func (c *Client) sendToSeed(ctx context.Context, target, method string, body []b
 			}
 		}
 		reply, err = c.send(ctx, c.seeds[index], target, method, body)
-		if err == nil || IsRefusal(err) && !IsControllerUnreachable(err) {
+		isStarting := target == "NODE" && IsRefusal(err) && strings.Contains(err.Error(), transport.UnservedMethodText)
+		if err == nil || IsRefusal(err) && !IsControllerUnreachable(err) && !isStarting {
 			return reply, err
 		}
 		c.seedIndex.Store(uint32((index + 1) % len(c.seeds)))

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/slotkv/slotkv/internal/redis/resp"
+	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 )
 
@@ -43,6 +44,14 @@ func TestClientLeavesASeedThatReachesNoController(t *testing.T) {
 	defer client.Close()
 	_, err = client.GetStatus(t.Context())
 	require.True(t, IsControllerUnreachable(err), err)
+}
+
+func TestClientLeavesASeedThatIsStarting(t *testing.T) {
+	_, refusal := transport.NewEndpoint(transport.Config{}).CallLocal(t.Context(), api.RecoverControllers.Name(), nil)
+	client := NewClient(startSeed(t, "-ERR "+refusal.Error()+"\r\n"), startSeed(t, "$2\r\n{}\r\n"))
+	defer client.Close()
+	_, err := CallSeed(t.Context(), client, api.RecoverControllers, api.Empty{})
+	require.NoError(t, err)
 }
 
 func TestClientSendsNoRequestToAPausedSeed(t *testing.T) {

@@ -67,6 +67,9 @@ type Endpoint struct {
 	methods   sync.Map // method name to rawHandler
 	streams   sync.Map // stream name to StreamHandler
 
+	// reservedClient has the connections of Method.CallReserved.
+	reservedClient *http.Transport
+
 	relayCount                     atomic.Int64
 	dialBudgets                    dialBudgets
 	tlsSessions                    tls.ClientSessionCache
@@ -109,6 +112,7 @@ func NewEndpoint(config Config) *Endpoint {
 		IdleConnTimeout:     clientIdleTimeout,
 		DisableCompression:  true,
 	}
+	e.reservedClient = e.client.Clone()
 	return e
 }
 
@@ -137,6 +141,7 @@ func (e *Endpoint) Serve(listener net.Listener) error {
 func (e *Endpoint) Close() error {
 	e.cancel()
 	e.client.CloseIdleConnections()
+	e.reservedClient.CloseIdleConnections()
 	return e.server.Close()
 }
 

@@ -34,6 +34,8 @@ type Route struct {
 	Address string
 	// IsRelayed asks the replica at Address to forward the request to its leader.
 	IsRelayed bool
+	// isReserved selects the connections of Method.CallReserved.
+	isReserved bool
 }
 
 // Group calls the leader of a Raft group, starting with the replica that answered last.

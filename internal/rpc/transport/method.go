@@ -14,6 +14,9 @@ import (
 // MaxMessageBytes limits the encoded request and response of a method.
 const MaxMessageBytes = 128 << 20
 
+// UnservedMethodText is in the error of a process that lacks a method, or has not registered it yet.
+const UnservedMethodText = "does not serve method"
+
 // relayHeader marks a request on a relayed Route.
 const relayHeader = "Slotkv-Relay"
 
@@ -59,6 +62,12 @@ func (m Method[Request, Response]) Call(ctx context.Context, e *Endpoint, addres
 	return m.CallWith(request, func(encoded []byte) ([]byte, error) { return e.CallRaw(ctx, address, m.Name(), encoded) })
 }
 
+// CallReserved is Call on connections that no other kind of call can occupy or break. A caller whose messages are small
+// thereby keeps its connection on a link that drops large packets, where no TLS handshake succeeds.
+func (m Method[Request, Response]) CallReserved(ctx context.Context, e *Endpoint, address string, request Request) (Response, error) {
+	return m.CallRoute(ctx, e, Route{Address: address, isReserved: true}, request)
+}
+
 // CallRoute is Call for an attempt of FindLeader.
 func (m Method[Request, Response]) CallRoute(ctx context.Context, e *Endpoint, route Route, request Request) (Response, error) {
 	return m.CallWith(request, func(encoded []byte) ([]byte, error) { return e.callRoute(ctx, route, m.Name(), encoded) })
@@ -89,7 +98,7 @@ func (m Method[Request, Response]) CallWith(request Request, send func([]byte) (
 func (e *Endpoint) CallLocal(ctx context.Context, name string, request []byte) ([]byte, error) {
 	handler, isRegistered := e.methods.Load(name)
 	if !isRegistered {
-		return nil, Errorf(CodeUnavailable, "%s does not serve method %q", e.GetAddress(), name)
+		return nil, Errorf(CodeUnavailable, "%s %s %q", e.GetAddress(), UnservedMethodText, name)
 	}
 	return handler.(rawHandler)(ctx, request)
 }
@@ -111,7 +120,7 @@ func (e *Endpoint) callRoute(ctx context.Context, route Route, name string, requ
 	}
 	setTimeoutHeader(ctx, httpRequest.Header)
 	response, err := e.callWithinDeadline(ctx, address, func(ctx context.Context) ([]byte, error) {
-		return e.sendRequest(address, httpRequest.WithContext(ctx))
+		return e.sendRequest(route, httpRequest.WithContext(ctx))
 	})
 	if _, isRemote := errors.AsType[*Error](err); err != nil && !isRemote {
 		return nil, fmt.Errorf("call %s on %s: %w", name, address, err)
@@ -119,14 +128,18 @@ func (e *Endpoint) callRoute(ctx context.Context, route Route, name string, requ
 	return response, err
 }
 
-func (e *Endpoint) sendRequest(address string, request *http.Request) ([]byte, error) {
-	response, err := e.client.RoundTrip(request)
+func (e *Endpoint) sendRequest(route Route, request *http.Request) ([]byte, error) {
+	client := e.client
+	if route.isReserved {
+		client = e.reservedClient
+	}
+	response, err := client.RoundTrip(request)
 	if err != nil {
 		return nil, err
 	}
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
-		return nil, readError(address, response)
+		return nil, readError(route.Address, response)
 	}
 	return io.ReadAll(http.MaxBytesReader(nil, response.Body, MaxMessageBytes))
 }
