@@ -69,7 +69,7 @@ func (h *shardHost) forceRecovery(ctx context.Context, request api.ForceRecovery
 	if err := controllerclient.SaveMap(h.config.Directory, h.view); err != nil {
 		return api.ForceRecoveryResponse{}, fmt.Errorf("save the owners of the slots: %w", err)
 	}
-	if err := h.saveRecoveryEvidence(hosted.driver, recoveryEvidence{s.GetCatalog(), migratingSlots}); err != nil {
+	if err := h.saveRecoveryEvidence(hosted.driver, recoveryEvidence{s.GetCatalog(), migratingSlots, s.GetReplica().GetStatus().Generation}); err != nil {
 		return api.ForceRecoveryResponse{}, fmt.Errorf("save the required watches and the migrating slots: %w", err)
 	}
 	err = s.GetReplica().ForceRecovery(ctx, replicaAddresses...)

@@ -17,9 +17,20 @@ const recoveryEvidenceFile, recoveryEvidenceFormat = "forced-recovery.json", 1
 type recoveryEvidence struct {
 	Catalog        catalog.Catalog `json:"catalog,omitempty"`
 	MigratingSlots slot.Set        `json:"migrating_slots"`
+	// Generation is that of the replica before it is forced.
+	Generation uint64 `json:"generation"`
+}
+
+// keepEarlierAttempt adds what a failed attempt has saved at path, because the controllers may have become silent since.
+func (e *recoveryEvidence) keepEarlierAttempt(path string) {
+	var earlier recoveryEvidence
+	if fsutil.ReadStateFile(path, recoveryEvidenceFormat, &earlier) == nil && earlier.Generation == e.Generation {
+		e.MigratingSlots = e.MigratingSlots.Union(earlier.MigratingSlots)
+	}
 }
 
 func (h *shardHost) saveRecoveryEvidence(d *driver.Driver, evidence recoveryEvidence) error {
+	evidence.keepEarlierAttempt(h.getPath(recoveryEvidenceFile))
 	d.SetMigratingSlots(evidence.MigratingSlots)
 	return fsutil.WriteStateFile(h.getPath(recoveryEvidenceFile), recoveryEvidenceFormat, evidence)
 }
