@@ -36,15 +36,21 @@ Nobody has tested most of the fixes of the last seven rows' finds.
 - Under overload with faults, routers gave 811 `UNKNOWNOUTCOME` against 143 before transactions were batched (one run each). A `SET ... GET` got one at a planned handover (once in 185).
 - A script that publishes last runs again, and took 2.0 s against 1.0 s in 0.5.0, so its client could resend it. One publisher's messages were reordered in one run with partitions.
 - A router whose seeds and last map are all retired refused moved slots without end (once). Its forwarding took 549 MiB with a budget of 128 MiB, before forwardings were merged.
-- After the first shard switches to version 6, later times of the others cannot be restored. `verify` fails while a move waits for the archive. `recover-controllers` fails if its first seed is starting.
-  `backup` can exit with 1 although `prune` counts it. `--resume` after an abandoned import succeeded with 0 keys (once). After `PERSIST`, a token with a deadline accepts no expiry.
+- After `PERSIST`, a token with a deadline accepts no expiry.
 - `UNSUBSCRIBE` waited 34 s behind a broadcast. During a rolling demotion, scripts committed while their messages stalled.
-- By reading: repeated holds of a cutover can last 4 s. Dead routers' large results can fill the deduplication table. A killed restore's reservation blocks pruning for 48 h. Blocked pops bypass the window for replies.
-  A relay of 0.5.0 drops `IsContested`. A repeated `force-recovery --accept-stale-map` may overwrite the saved migrating slots. Stalled reads block heartbeats. Flushed slots never count as empty on disk, so only compaction frees them.
+- By reading: repeated holds of a cutover can last 4 s. Dead routers' large results can fill the deduplication table. Blocked pops bypass the window for replies.
+  A relay of 0.5.0 drops `IsContested`. Stalled reads block heartbeats. Flushed slots never count as empty on disk, so only compaction frees them.
 - 35 errors of a router in two recorded runs, one overloaded and one just after a shard's power loss. One `UNKNOWNOUTCOME` of a publishing script at a handover.
 - The tests of `internal/controller` hung once under load. The likely wait is now bounded, and 184 runs did not repeat it.
 
 Not examined: link delays, roles on forwarded writes, the replacement of the authority, and the 2 GB sorted set. The machine was too busy for any promise of latency.
+
+## Leads about the operator's tools that were traced
+
+Five were bugs, and have their entries. By reading, two are not:
+
+- `backup` exits with 1 although `prune` counts it if the write of the manifest, or one of two reads after it, fails after the manifest is stored. That backup is complete, and no store tells whether a write without an answer has applied. The error now says so.
+- `--resume` after an abandoned import restores 0 keys because [an import supersedes an earlier restore](bugs/backup/resume-reverts-writes-after-flush-or-import.md). Clients may have written since, and the report lists the skipped tags.
 
 ## Leads about membership that were traced
 

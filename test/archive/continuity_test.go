@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -12,6 +13,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/operator/backup"
 	"github.com/slotkv/slotkv/internal/raft/replica"
 	"github.com/slotkv/slotkv/internal/testutil/clustertest"
 	"github.com/slotkv/slotkv/internal/tools/chaos/faulthook"
@@ -93,6 +96,14 @@ func TestEarlierBaseReplacesADamagedOne(t *testing.T) {
 }
 
 func TestPruningKeepsTheBaseThatReplacesAnIncompleteOne(t *testing.T) {
+	requireRestoreAfterPruningPastSecondBase(t, os.Remove)
+}
+
+func TestPruningKeepsTheBaseThatReplacesADamagedOne(t *testing.T) {
+	requireRestoreAfterPruningPastSecondBase(t, func(path string) error { return os.Truncate(path, 1) })
+}
+
+func requireRestoreAfterPruningPastSecondBase(t *testing.T, damageFile func(path string) error) {
 	c := startCluster(t, clustertest.Options{ShardCount: 1})
 	c.writeValues("first")
 	c.startArchive("--retention", "2m", "--base-interval", "2m")
@@ -102,7 +113,7 @@ func TestPruningKeepsTheBaseThatReplacesAnIncompleteOne(t *testing.T) {
 		time.Sleep(time.Second)
 		records, _ = filepath.Glob(filepath.Join(c.directory, "bases", "*.json"))
 	}
-	require.NoError(t, os.Remove(filepath.Join(strings.TrimSuffix(records[1], ".json"), "manifest.json")))
+	require.NoError(t, damageFile(filepath.Join(strings.TrimSuffix(records[1], ".json"), "manifest.json")))
 	time.Sleep(50 * time.Second)
 	toTime := c.writeValues("expected")
 	c.writeValues("later")
@@ -165,4 +176,30 @@ func TestStopWaitsForAShardThatHasGivenAwayItsSlots(t *testing.T) {
 	c.RunCLI("archive", "stop")
 	c.writeValues("later")
 	c.requireRestoredValues(toTime, "expected")
+}
+
+func TestRepeatedRestoreDeletesTheReservationOfAKilledOne(t *testing.T) {
+	c := startArchivedCluster(t)
+	toTime := c.writeValues("expected")
+	c.waitUntilArchived()
+	parsedTime, err := time.Parse(time.RFC3339Nano, toTime)
+	require.NoError(t, err)
+	listReservations := func() []string {
+		paths, _ := filepath.Glob(filepath.Join(c.directory, "restoring-*"))
+		return paths
+	}
+	interruptRestore := func(slots slot.Set) {
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		_, err := backup.Restore(ctx, c.Admin, backup.Options{
+			Directory: c.directory, ToTime: &parsedTime, Slots: slots, ReplacesKeys: true, BeforeFirstChange: func(string) { cancel() },
+		})
+		require.Error(t, err)
+	}
+	interruptRestore(slot.NewSet(100))
+	otherReservations := listReservations()
+	interruptRestore(valueSlots)
+	require.Len(t, listReservations(), 2)
+	c.requireRestoredValues(toTime, "expected")
+	require.Equal(t, otherReservations, listReservations())
 }

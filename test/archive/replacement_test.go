@@ -110,3 +110,8 @@ func TestStopOfTheArchiveEndsTheWaitOfAReplacement(t *testing.T) {
 	clustertest.RunCommand(t, "archive", "stop", "--seed", c.GetSeed()) // It reports the changes that it has given up.
 	c.waitUntilReplaced()
 }
+
+func TestVerifyPassesWhileAReplacementWaitsForTheArchive(t *testing.T) {
+	c, _, _ := deferReplacement(t)
+	c.RunCLI("verify")
+}

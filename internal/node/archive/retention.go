@@ -111,14 +111,17 @@ func ExpireIncomplete(ctx context.Context, root objectstore.Root) error {
 
 // CompleteBackup writes manifest, and fails if a prune has begun to delete the backup.
 func CompleteBackup(ctx context.Context, root objectstore.Root, manifest *Manifest) error {
+	const unknownOutcomeFormat = "the backup may be complete, which 'slotkv backup check' shows: %w"
 	if err := WriteManifest(ctx, root, manifest); err != nil {
-		return err
+		return fmt.Errorf(unknownOutcomeFormat, err)
 	}
 	// DeleteExpired removes the ID before the marker.
 	marker, markerErr := readOptional(ctx, root, expiredName)
 	id, err := ReadID(ctx, root, "")
-	if err := errors.Join(markerErr, err); err != nil || marker == nil && id == manifest.ID {
-		return err
+	if err := errors.Join(markerErr, err); err != nil {
+		return fmt.Errorf(unknownOutcomeFormat, err)
+	} else if marker == nil && id == manifest.ID {
+		return nil
 	}
 	if id == "" {
 		err = Expire(ctx, root)

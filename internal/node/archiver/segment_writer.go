@@ -111,7 +111,7 @@ func (a *Archiver) serveWriteSegment(ctx context.Context, request *segmentReques
 	endsSpan := request.EndsSpan && result.Through.Index == request.ThroughIndex
 	err = a.locations.writeToRoot(ctx, request.Target, func(root objectstore.Root) (err error) {
 		if request.NewVersion != 0 {
-			err = changelog.RecordLogVersion(ctx, root, request.NewVersion, request.After.Timestamp)
+			err = changelog.RecordLogVersion(ctx, root, request.Span.Shard, request.NewVersion, request.After.Timestamp)
 		}
 		if err == nil && request.After.Timestamp == request.Span.Start {
 			err = changelog.StartSpan(ctx, root, &request.Span)

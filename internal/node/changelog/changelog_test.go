@@ -289,7 +289,8 @@ func BenchmarkEncodeSegment(b *testing.B) {
 func TestPlanNeedsTheVersionOfTheLogAfterItsBase(t *testing.T) {
 	root, _ := openTestRoot(t)
 	writeRandomArchive(t, root, rand.New(rand.NewPCG(1, 0)))
-	require.NoError(t, RecordLogVersion(t.Context(), root, clusterversion.Release060, makeTimestamp(30)))
+	require.NoError(t, RecordLogVersion(t.Context(), root, 1, clusterversion.Release060, makeTimestamp(25))) // Shard 1 has none of testSlots.
+	require.NoError(t, RecordLogVersion(t.Context(), root, 0, clusterversion.Release060, makeTimestamp(30)))
 	reader := NewReader(root)
 	require.NoError(t, reader.Refresh(t.Context()))
 	for entryIndex, expected := range map[int]clusterversion.Version{30: 0, 31: clusterversion.Release060} {

@@ -139,8 +139,11 @@ func (r *Reader) planFromHistory(ctx context.Context, timestamp hlc.Timestamp, s
 	if err != nil {
 		return nil, err
 	}
-	plan := &Plan{}
-	if plan.ClusterVersion, err = findLogVersion(ctx, r.root, timestamp); err != nil {
+	plan, ends := &Plan{}, map[api.ShardID]hlc.Timestamp{}
+	for id, log := range logs {
+		ends[id.Shard] = max(ends[id.Shard], log.needed.Through)
+	}
+	if plan.ClusterVersion, err = findLogVersion(ctx, r.root, ends); err != nil {
 		return nil, err
 	}
 	for _, c := range chains {

@@ -23,14 +23,22 @@ const (
 	// reservationDuration is how long a restore that has not succeeded keeps its time restorable.
 	reservationDuration = 48 * time.Hour
 	reservationFormat   = archive.RestoreMarkerPrefix + "%d-since-%d"
+	ownerSeparator      = "-by-"
 )
 
 // A restore writes its reservation and then reads the horizon. Prune writes the horizon and then lists the reservations.
 // So one of them always notices the other.
 
-// FormatReservation names the empty file that keeps timestamp restorable.
-func FormatReservation(timestamp hlc.Timestamp, now time.Time) string {
-	return fmt.Sprintf(reservationFormat, timestamp, hlc.ConvertTime(now))
+// FormatReservation names the empty file that keeps timestamp restorable. owner is equal for a restore and its repetitions.
+func FormatReservation(timestamp hlc.Timestamp, now time.Time, owner string) string {
+	return fmt.Sprintf(reservationFormat, timestamp, hlc.ConvertTime(now)) + ownerSeparator + owner
+}
+
+// DeleteReservations follows the success of a restore. It deletes those of its earlier attempts too.
+func DeleteReservations(ctx context.Context, root objectstore.Root, owner string) error {
+	return deleteFiles(ctx, root, func(name string) bool {
+		return strings.HasPrefix(name, archive.RestoreMarkerPrefix) && strings.HasSuffix(name, ownerSeparator+owner)
+	})
 }
 
 // readHorizon returns 0 for a file that is absent or damaged. The next Prune replaces it, and until then pruned files count as lost.
@@ -120,6 +128,7 @@ func (r *Reader) Prune(ctx context.Context, now hlc.Timestamp, retention time.Du
 }
 
 // findChainsToKeep adds the chains that a restore takes in place of an incomplete base. It keeps that base too, in case its listing was wrong.
+// Each base also keeps its predecessor, because no listing shows damage, and a base can be damaged after any read.
 func (r *Reader) findChainsToKeep(ctx context.Context, horizon hlc.Timestamp) (kept []chain, _ error) {
 	var losses []api.ArchiveLoss
 	for remaining := r.history; ; {
@@ -127,6 +136,8 @@ func (r *Reader) findChainsToKeep(ctx context.Context, horizon hlc.Timestamp) (k
 		bases := map[*baseSummary]bool{}
 		for _, c := range chains {
 			bases[c.base] = true
+			earlier, _ := remaining.findChains(c.base.timestamp-1, c.slots)
+			kept = append(kept, earlier...)
 		}
 		found, err := r.findIncompleteBases(ctx, slices.Collect(maps.Keys(bases)))
 		if kept = append(kept, chains...); err != nil || len(found) == 0 {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/clock"
@@ -125,14 +126,19 @@ func (r *restorer) reserveTime(ctx context.Context) error {
 	}
 	reserved := hlc.ConvertTime(*r.ToTime)
 	for _, damage := range r.damagedBases {
-		reserved = min(reserved, damage.Timestamp-1) // Pruning past a base deletes the earlier ones.
+		reserved = min(reserved, damage.Timestamp-1) // Pruning past a base keeps only one earlier base.
 	}
-	r.reservation = changelog.FormatReservation(reserved, time.Now())
+	r.reservation = changelog.FormatReservation(reserved, time.Now(), r.getReservationOwner())
 	if err := r.writeMarker(ctx, r.reservation); err != nil {
 		return fmt.Errorf("cannot write the file that keeps the cluster from pruning %s during the restore: %w; "+
 			"allow the write, or use --without-marker", r.Directory, err)
 	}
-	return changelog.CheckHorizon(ctx, r.store, reserved)
+	return changelog.CheckHorizon(ctx, r.store, hlc.ConvertTime(*r.ToTime))
+}
+
+// getReservationOwner identifies the cluster, the selection and the time.
+func (r *restorer) getReservationOwner() string {
+	return fmt.Sprintf("%s-%d", strings.TrimPrefix(r.getMarkerName(), archive.RestoreMarkerPrefix), r.ToTime.UnixMicro())
 }
 
 // releaseTime keeps the reservation of a restore that has to be repeated.

@@ -15,6 +15,7 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/node/archive"
+	"github.com/slotkv/slotkv/internal/node/changelog"
 	"github.com/slotkv/slotkv/internal/operator/admin"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 )
@@ -243,6 +244,10 @@ func (r *restorer) writeMarker(ctx context.Context, name string) (err error) {
 func (r *restorer) releaseBackup(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), measureTimeout)
 	defer cancel()
+	if r.isArchive() {
+		_ = changelog.DeleteReservations(ctx, r.store, r.getReservationOwner()) // A reservation that remains expires.
+		return
+	}
 	_ = r.store.Delete(ctx, r.getMarkerName()) // Prune lists a backup whose marker remains.
 }
 

@@ -271,8 +271,7 @@ func (t *tagsRestorer) writeTags(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("%d of %d hash tags are restored; repeat the command with --resume %d to restore only the others%s: %w",
 			t.summary.TagCount, len(t.tags), t.restoreID, describeUndo(t.summary.UndoTime), err)
-	} else if !t.isArchive() {
-		t.releaseBackup(ctx)
 	}
+	t.releaseBackup(ctx)
 	return nil
 }

@@ -70,9 +70,11 @@ func listAddresses(shard api.ShardStatus) (addresses []string) {
 }
 
 func (v *verifier) readReplicas(ctx context.Context, shard api.ShardStatus, id api.SnapshotID) []replicaState {
-	states := make([]replicaState, len(shard.Replicas))
+	// The spare of a deferred replacement has not joined the group yet.
+	replicas := slices.DeleteFunc(slices.Clone(shard.Replicas), func(replica api.NodeStatus) bool { return replica.IsDeferred })
+	states := make([]replicaState, len(replicas))
 	var group sync.WaitGroup
-	for i, replica := range shard.Replicas {
+	for i, replica := range replicas {
 		group.Go(func() {
 			state := &states[i]
 			state.address = replica.ClientAddress

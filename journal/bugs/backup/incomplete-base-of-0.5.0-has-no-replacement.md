@@ -6,6 +6,6 @@
 
 **Fix.** A missing file counts as damage of its base.
 
-**Cost.** None. Pruning still takes such a base for complete, as it does a damaged one, and deletes its predecessor once the retention period has passed it.
+**Cost.** None.
 
 **Test.** `TestEarlierBaseReplacesAnIncompleteOneWithoutAFileCount` in `internal/node/changelog`.

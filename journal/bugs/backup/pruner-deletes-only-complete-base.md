@@ -6,7 +6,7 @@
 
 **Cause.** The pruner assumed that every base had its files.
 
-**Fix.** It lists the bases that the horizon needs, and for an incomplete one also keeps the earlier base and its log. It reads no contents, so it still prunes the predecessor of a damaged base.
+**Fix.** It lists the bases that the horizon needs, and for an incomplete one also keeps the earlier base and its log. [A damaged base](pruner-deletes-base-before-damaged-one.md) needed another rule.
 
 **Cost.** One listing for each such base at each run.
 
