@@ -27,6 +27,9 @@ and they completed 67,700 a second. With 64 connections nothing is refused, so t
 
 **Not explained:** in one of two runs that cut all nodes of a destination off for 15 s during a snapshot, the snapshot resumed 11 s after the links did, at a load average above 230.
 Six later runs dropped the packets of the destination's external connections for 15 s. Each snapshot resumed within about 1 s.
+Seven more, with 0.6.0-dev, dropped all packets of the destination's three peer ports for 4 to 23 s during a snapshot of 40 MB at 60 Mbit/s. They resumed after 1.0 to 2.6 s.
+TCP's backoff would fit the 11 s, because it retransmits 12.6 and 25.4 s after a loss. But the source replaces a silent import stream after 1 s, and a Raft stream after 3 s, so no known connection waits for it.
+The commit of 925 ms ran at a load average of up to 390 on a shared disk, and left no trace to examine.
 
 **The overloaded slot that moves (J16)** ran three more times at 561510da, for 12 s, with all nodes on four cores of an otherwise idle machine. From the send, the slowest refusals took 688, 420 and 516 ms
 and the slowest answers 705, 643 and 557 ms, with 430, 67 and 89 ms of delay in the client itself. The first run had steal time. The other slots' longest writes took 268, 137 and 116 ms.
