@@ -15,4 +15,4 @@ An independent audit listed 25 pairs of statements that disagreed. They were res
 | D10, D11, D14, D17 to D20 | A summary omitted a limit that another page stated | The summary has the limit, or links to it. |
 | D16 | Two help texts | Corrected. |
 | D21 | A router's certificate | The documented installation gives routers their own authority. |
-| D22 to D25 | The product is weaker than the brief: pauses under overload, the throttle, overrides of recovery, and the untested scale | **Open.** The README lists them. |
+| D22 to D25 | The product is weaker than the brief: pauses under overload, the throttle, overrides of recovery, and the untested scale | **Open** in the code. The guarantees link to the README's known issues, which name each. A test on virtual time now asserts the 450 ms of a hold. |

@@ -52,6 +52,16 @@ Not measured: data beyond the page cache, separate disks, where one replica's co
 - Leadership circulated when the fault followed the leader, because the older rule for late ticks chose a degraded successor.
 - A follower with 200 ms syncs once stayed undetected, after a stall of all replicas. The likely cause is a baseline that the stall had lowered. A follower's load now counts only if it exceeds a peer's.
 
+## What stays undetected or late
+
+**A faster handover was tried, and undone.** With three net windows instead of four, `TestSharedOrBriefFaultDegradesNoReplica` failed in 9 of 20 seeds for slow disks and 2 of 20 for slow CPUs, and also for packet loss. With two, it failed in all 20 for slow disks.
+One second less would thus cost needless handovers and quarantines after faults of 1.5 s, or faults that all replicas share. A fault cannot be told from a brief one before it has outlasted it.
+
+**While a peer is down,** every commit needs both remaining replicas, and every read a round trip between them. No handover then shortens a slow sync or link, and one link does not show which end is faulty.
+Only a report is missing, and a handover from a starved leader, which would help in part. The expected failure is `degradation_beside_dead_peer_is_unnoticed`.
+
+**Slow reads** have no level to compare. A follower without clients reads almost nothing, so it would need reads of its own past the page cache. Those were not built, nor was a comparison of the controllers, which no request waits for.
+
 ## Failover
 
 A stress test of 0.4.0 had every shard write again 1.19 s after a zone was paused or cut off. That did not recur, so the timeouts are unchanged. With 12 shards as real processes and

@@ -55,6 +55,19 @@ func TestExpiredHoldRedirectsLaterCommandsOfThatSlotOnly(t *testing.T) {
 	client.requireExchange("SET {b}k 1", "+OK")
 }
 
+func TestHeldWriteIsRedirectedAfter450Milliseconds(t *testing.T) {
+	if !simulator.IsActive() {
+		t.Skip("the test asserts a time, which holds only in the simulator")
+	}
+	s := startTestShard(t, Config{})
+	client := s.connect()
+	client.requireExchange("PING", "+PONG")
+	s.holdWrites(slotOfB)
+	sentAt := time.Now()
+	client.requireExchange("SET {b}k 1", formatMoved(slotOfB, s.findLeader().address))
+	require.InDelta(t, 450, time.Since(sentAt).Milliseconds(), 10) // The tolerance covers the simulated network.
+}
+
 func TestCommandsReceivedDuringAHoldAreRedirectedToo(t *testing.T) {
 	s := startTestShard(t, Config{})
 	client := s.connect()

@@ -17,11 +17,7 @@ import (
 
 // runOnStreamPairs calls test with both ends of a plaintext stream and of a TLS stream.
 func runOnStreamPairs(t *testing.T, test func(t *testing.T, endpoint *Endpoint, dialed, accepted *MessageStream)) {
-	directory := t.TempDir()
-	require.NoError(t, auth.IssueCertificates(directory, []string{"127.0.0.1"}, time.Hour))
-	credentials, err := auth.ServerOptions{TLSDirectory: auth.GetHostDirectory(directory, "127.0.0.1")}.Load()
-	require.NoError(t, err)
-	for name, config := range map[string]*tls.Config{"plaintext": nil, "TLS": credentials.PeerTLS} {
+	for name, config := range map[string]*tls.Config{"plaintext": nil, "TLS": newPeerTLS(t)} {
 		t.Run(name, func(t *testing.T) {
 			listener, err := net.Listen("tcp", "127.0.0.1:0")
 			require.NoError(t, err)
@@ -84,4 +80,12 @@ func TestHasUnreadBytes(t *testing.T) {
 		require.NoError(t, err)
 		require.False(t, accepted.HasUnreadBytes())
 	})
+}
+
+func newPeerTLS(t *testing.T) *tls.Config {
+	directory := t.TempDir()
+	require.NoError(t, auth.IssueCertificates(directory, []string{"127.0.0.1"}, time.Hour))
+	credentials, err := auth.ServerOptions{TLSDirectory: auth.GetHostDirectory(directory, "127.0.0.1")}.Load()
+	require.NoError(t, err)
+	return credentials.PeerTLS
 }

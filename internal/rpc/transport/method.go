@@ -62,10 +62,10 @@ func (m Method[Request, Response]) Call(ctx context.Context, e *Endpoint, addres
 	return m.CallWith(request, func(encoded []byte) ([]byte, error) { return e.CallRaw(ctx, address, m.Name(), encoded) })
 }
 
-// CallReserved is Call on connections that no other kind of call can occupy or break. A caller whose messages are small
+// CallReserved is Call, under TLS on connections that no other kind of call can occupy or break. A caller whose messages are small
 // thereby keeps its connection on a link that drops large packets, where no TLS handshake succeeds.
 func (m Method[Request, Response]) CallReserved(ctx context.Context, e *Endpoint, address string, request Request) (Response, error) {
-	return m.CallRoute(ctx, e, Route{Address: address, isReserved: true}, request)
+	return m.CallRoute(ctx, e, Route{Address: address, isReserved: e.config.TLS != nil}, request)
 }
 
 // CallRoute is Call for an attempt of FindLeader.

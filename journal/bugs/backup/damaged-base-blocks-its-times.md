@@ -11,4 +11,7 @@
 **What remains.** A damaged segment, or the earliest base, still fails the restore of a listed time, before any change. No listing can exclude that, because a file can be damaged after its last read.
 A periodic read would only shorten the delay. To beat the daily renewal it must read each shard's base and log several times a day, so it was not built. `--dry-run` is that read.
 
+**Tried.** An audit that reads every segment, and lists a damaged one as lost, passes `damaged_segment_stays_listed`. For one hour of a log of 200 KB/s (720 segments) in the page cache, it took 1.3, 1.8 and 1.3 s instead of 2 to 5 ms.
+For the default week that is 120 GB and about 4 minutes on each leader, at every `archive status` and every 30 minutes. It was undone. Reading each segment only once would miss the script's damage, which follows the first audit.
+
 **Test.** `TestEarlierBaseReplacesADamagedOne` in `test/archive`.
