@@ -28,6 +28,7 @@ Common causes:
 - [A dry run passed where the restore needed `--without-marker`](dry-run-passes-read-only-location.md)
 - [A dry run passed what the restore refused](dry-run-passes-refused-restore.md)
 - [A failed backup named only a dead replica, and not the cause on the running one](failed-backup-names-one-replica.md)
+- [The reservation of an interrupted restore stopped pruning for 48 h after its repetition](failed-restore-keeps-reservation.md)
 - [A restore from a full bucket fenced its slots for a minute before it loaded them](full-bucket-prolongs-restore-fence.md)
 - [A location that was briefly full cost a backup its cut](full-location-costs-backup-its-cut.md)
 - [An import that resumed after a failed `--finish` lost keys that the source had extended](import-follows-with-restored-expiry.md)
@@ -51,6 +52,7 @@ Common causes:
 - [An interrupted prune failed forever if a repeated DELETE got 404](prune-fails-after-404.md)
 - [`backup prune` could not free a full backup disk](prune-fails-on-full-disk.md)
 - [After one backup under a fast clock, `backup prune` deleted every newer backup](prune-trusts-backup-time.md)
+- [Pruning deleted the base that replaced a damaged one](pruner-deletes-base-before-damaged-one.md)
 - [Pruning deleted the only complete base](pruner-deletes-only-complete-base.md)
 - [A restore without its marker deleted the keys that an interrupted restore had only fenced](read-only-restore-deletes-fenced-keys.md)
 - [`backup prune` deleted the backup of a restore that had no write access to it (partly fixed)](read-only-restore-is-not-protected.md)
@@ -118,5 +120,7 @@ Common causes:
 - [One migration during a rolling upgrade made `verify` fail for good](verify-after-upgrade.md)
 - [Concurrent `verify` runs reported unreadable replicas on a healthy shard](verify-evicts-snapshots-in-use.md)
 - [Many concurrent runs of `verify` failed each other](verify-evicts-unread-snapshots.md)
+- [`verify` failed while a replacement waited for the archive](verify-fails-on-deferred-spare.md)
 - [`verify` failed a healthy cluster during `shard remove`](verify-fails-on-removed-shard.md)
 - [`verify` failed on a replica that had just been removed](verify-waits-for-removed-replica.md)
+- [After one shard's switch to version 6, later times of the others were refused](version-of-one-shard-blocks-restores.md)

@@ -20,10 +20,11 @@ Common causes:
 - [A drain's report counted on a spare in a crash loop](drain-report-counts-on-crashing-spare.md)
 - [A drain waited forever for a standby that had died](drain-waits-for-dead-standby.md)
 - [A drain reported success although the shard kept its slots](drain-without-destination.md)
-- [Short bursts start an urgent plan after the load has ended (open)](ended-bursts-start-plan.md)
+- [Short bursts start an urgent plan after the load has ended](ended-bursts-start-plan.md)
 - [Two nodes that had exchanged their client addresses could not start](exchanged-client-addresses.md)
 - [A plan that ended under a fast clock suspended the automatic mode](fast-clock-suspends-automatic-mode.md)
-- [One burst of follower reads starts an urgent plan (open)](follower-burst-starts-plan.md)
+- [One of a cluster's first shards waits for a node that dies while it forms (open)](first-shard-waits-for-dead-node.md)
+- [One burst of follower reads starts an urgent plan](follower-burst-starts-plan.md)
 - [One controller of another cluster hid the two healthy ones](foreign-controller-hides-majority.md)
 - [A repair chose a spare whose disk was too small, and could not leave it](full-spare-blocks-repair.md)
 - [A read-only user's request took a controller to 638 MiB](large-report-request.md)

@@ -45,7 +45,7 @@ Common causes:
 - [Delayed requests of a live import overwrote or expired clients' writes](importer-writes-after-its-end.md)
 - [One hash with large values made `--finish` fail every time](large-elements-block-finish.md)
 - [A large expiring field or key name stopped an import midway](large-field-or-key-stops-import.md)
-- [`import live --finish` reports a difference in an equal HyperLogLog with a long name (open)](long-named-hyperloglog-differs.md)
+- [`import live --finish` reports a difference in an equal HyperLogLog with a long name](long-named-hyperloglog-differs.md)
 - [A replica's `MASTERDOWN` ended an import](masterdown-ends-import.md)
 - [A replicated `MSETEX ... EXAT` stopped a live import](msetex-exat-stops-import.md)
 - [A negative field expiry in Redis's compact hash encoding was accepted](negative-field-expiry-in-listpack.md)

@@ -12,7 +12,7 @@ Common causes:
 - [An admitted migration to an idle shard rolled back for lack of disk space](admitted-migration-rolls-back.md)
 - [The migration of a cold slot made a shard with slow syncs refuse writes](cold-migration-refuses-writes.md)
 - [The compaction of garbage rolled back a migration that fitted](compaction-fails-admitted-import.md)
-- [Concurrent `FLUSHALL` calls get `OK` if one of them is the third report (open)](concurrent-flushall-behind-third-report.md)
+- [Concurrent `FLUSHALL` calls get `OK` if one of them is the third report](concurrent-flushall-behind-third-report.md)
 - [The fourth of several concurrent `FLUSHALL` calls missed a moved slot without an error](concurrent-flushall-hides-moved-slot.md)
 - [A migration rolled back while a long transaction that it had waited for was committing](cutover-attempts-spent-on-long-commit.md)
 - [The cutover of an overloaded slot paused writes for up to 1.5 s](cutover-drains-large-round.md)

@@ -22,7 +22,7 @@ Common causes:
 - [Any user could add anonymous routers to `status`, and keep real ones out of it](false-routers-in-status.md)
 - [Commands failed while their first seed reached no controller](isolated-seed-fails-commands.md)
 - [A command failed when its seed was killed, despite other seeds](killed-seed-fails-command.md)
-- [With TLS, `status` misses a link that passes only small packets (open)](link-check-misses-fault-with-tls.md)
+- [With TLS, `status` misses a link that passes only small packets](link-check-misses-fault-with-tls.md)
 - [Lists of routers, keys and migrations ended without a note](lists-end-without-a-note.md)
 - [A paused first seed failed an operator's command, which could run later](paused-seed.md)
 - [A reload accepted a certificate with which the node could not rejoin](reload-accepts-server-only-certificate.md)

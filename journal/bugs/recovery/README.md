@@ -27,10 +27,12 @@ Common causes:
 - [After a forced recovery, spares replaced no dead replica](no-repair-after-forced-recovery.md)
 - [An old majority that is cut off serves after `force-recovery`, which no protocol can avoid (open)](old-majority-after-forced-recovery.md)
 - [`recover-controllers` used only its first seed](recover-controllers-needs-first-seed.md)
+- [`recover-controllers` failed if its first seed was starting](recover-controllers-stops-at-starting-seed.md)
 - [The followers of a recovered shard read a slot that had left it](recovered-followers-read-exported-slot.md)
 - [A forced recovery gave slots two owners or none](recovered-shard-owns-wrong-slots.md)
 - [A shard that had ever been forced never rolled back a migration to a stopped destination](recovered-source-never-rolls-back.md)
 - [A recovery that was forced during an upgrade served an old copy, and then deleted its writes](recovery-during-upgrade-deletes-writes.md)
+- [A repeated `force-recovery --accept-stale-map` forgot the migrating slots](repeated-recovery-forgets-migrating-slots.md)
 - [A replaced member blocked a forced recovery](replaced-member-blocks-forced-recovery.md)
 - [A shard kept one replica after a forced recovery on a replaced node](replaced-survivor-stays-alone.md)
 - [A forced survivor forgot the required watches if it restarted before its first commit](survivor-forgets-catalog-at-restart.md)
