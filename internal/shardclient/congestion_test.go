@@ -171,3 +171,38 @@ func TestLeaderThatAnswersLateCausesOneRelay(t *testing.T) {
 		time.Sleep(time.Second)
 	})
 }
+
+func TestBriefPauseBetweenTwoLinkFailuresDoesNotPreventTheSecondRelay(t *testing.T) {
+	runFixture(t, Config{}, func(f *fixture) {
+		setLinkFailed := func(isFailed bool) {
+			f.applyChange(func() {
+				for _, stream := range f.shard.leader.streams {
+					stream.isMuted = isFailed
+				}
+			})
+		}
+		f.requirePayload(":1\r\n", 0, f.startRequest(newRequest("INCR a")))
+		f.client.relayedAt.Store(new(time.Now()))
+		f.applyChange(func() {
+			f.shard.nodes[1].handshakeDuration, f.shard.nodes[2].handshakeDuration = 300*time.Millisecond, 300*time.Millisecond
+		})
+		initialDialCount := f.client.GetStats().DialCount
+		for range 3 {
+			f.applyChange(f.shard.leader.pauseNode)
+			result := f.startRequest(newRequest("INCR a"))
+			time.Sleep(300 * time.Millisecond)
+			f.applyChange(f.shard.leader.resumeNode)
+			require.Zero(f, (<-result).Err)
+			time.Sleep(500 * time.Millisecond)
+		}
+		require.EqualValues(f, 1, f.client.GetStats().DialCount-initialDialCount, "relays during the pauses")
+
+		setLinkFailed(true)
+		result := f.startRequest(newRequest("INCR a"))
+		time.Sleep(time.Second)
+		require.EqualValues(f, 2, f.client.GetStats().DialCount-initialDialCount, "relays after the failure of the link")
+		setLinkFailed(false)
+		<-result
+		time.Sleep(time.Second)
+	})
+}

@@ -12,6 +12,7 @@ const (
 	// For brokenLinkMemory after a relay was needed, a silent leader of another shard is taken for the same fault.
 	brokenLinkMemory = 10 * time.Second
 	// For slowLeaderMemory after a relay was needless, a silent leader is taken for slow, and not for unreachable.
+	// If that relay had started before relayDelay, the next one only waits for the whole delay.
 	slowLeaderMemory = 5 * time.Second
 	// maxRelayFailures consecutive failures of a relay select a follower again.
 	maxRelayFailures = 3
@@ -26,8 +27,12 @@ func (s *shardClient) maintainRelay(now time.Time) {
 	s.leader = direct
 	switch {
 	case direct.stream != nil && !direct.stream.isUnresponsive:
-		if s.relay != nil && !s.relay.isReachable() || !direct.unreachableSince.IsZero() && s.hasSlowLeader(now) {
+		isNeedless, wasSilent := s.relay != nil && !s.relay.isReachable(), !direct.unreachableSince.IsZero()
+		if isNeedless && !s.isRelayEarly || wasSilent && s.hasSlowLeader(now) {
 			s.slowLeaderAt = now
+		}
+		if isNeedless || wasSilent && s.hasPausedLeader(now) {
+			s.pausedLeaderAt = now
 		}
 		s.relay, direct.unreachableSince = nil, time.Time{}
 	case direct.unreachableSince.IsZero():
@@ -43,9 +48,10 @@ func (s *shardClient) maintainRelay(now time.Time) {
 		followers := slices.DeleteFunc(slices.Clone(s.replicas), func(r *replica) bool {
 			return !r.isFollowing(direct) || s.relay != nil && r == s.relay.follower
 		})
-		s.relay = nil
+		isEarly := now.Sub(direct.unreachableSince) < relayDelay
+		s.relay, s.isRelayEarly = nil, isEarly && (s.relay == nil || s.isRelayEarly)
 		if len(followers) > 0 {
-			if now.Sub(direct.unreachableSince) >= relayDelay {
+			if !isEarly {
 				// The calls may move to another shard before the relay has worked.
 				s.client.relayedAt.Store(new(now))
 			}
@@ -59,9 +65,13 @@ func (s *shardClient) hasSlowLeader(now time.Time) bool {
 	return now.Sub(s.slowLeaderAt) < slowLeaderMemory
 }
 
+func (s *shardClient) hasPausedLeader(now time.Time) bool {
+	return now.Sub(s.pausedLeaderAt) < slowLeaderMemory
+}
+
 // selectRelayDelay keeps a call that is redirected to a second unreachable leader from waiting twice.
 func (s *shardClient) selectRelayDelay(now time.Time) time.Duration {
-	if relayedAt := s.client.relayedAt.Load(); relayedAt != nil && now.Sub(*relayedAt) < brokenLinkMemory {
+	if relayedAt := s.client.relayedAt.Load(); relayedAt != nil && now.Sub(*relayedAt) < brokenLinkMemory && (s.relay != nil || !s.hasPausedLeader(now)) {
 		return pingDelay
 	}
 	return relayDelay

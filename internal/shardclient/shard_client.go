@@ -40,11 +40,13 @@ type shardClient struct {
 	failoverAt time.Time
 	// relay is a second path to the leader, or nil.
 	relay *replica
-	// slowLeaderAt is when the leader's own stream last had input before a relay could replace it.
-	slowLeaderAt time.Time
-	sequences    retry.Sequences
-	lanes        retry.Lanes
-	breaker      retry.Breaker
+	// isRelayEarly is set if relay has started before relayDelay.
+	isRelayEarly bool
+	// pausedLeaderAt is when the leader's own stream last had input before a relay could replace it. slowLeaderAt omits early relays.
+	pausedLeaderAt, slowLeaderAt time.Time
+	sequences                    retry.Sequences
+	lanes                        retry.Lanes
+	breaker                      retry.Breaker
 	// commitIndex is the last one that a replica has reported.
 	commitIndex uint64
 	// queuedCalls have an attempt or a fence to send. The other two lists expect a reply.
