@@ -2,6 +2,7 @@ package shardclient
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/json"
@@ -58,6 +59,8 @@ type fakeNode struct {
 	clusterID string
 	isDown    bool
 	hasOldMap bool
+	// role, if set, replaces the default role of all users.
+	role string
 	// resumed is set while the node is paused.
 	resumed chan struct{}
 	streams []*fakeStream
@@ -388,7 +391,7 @@ func (s *fakeStream) executeRequest(request wire.Request) wire.Reply {
 	case request.Mode != wire.ModeFence && s.logins[request.Principal] != cluster.password:
 		return wire.Reply{Status: wire.StatusDenied, Err: outcome.NewFailure("WRONGPASS invalid password")}
 	case request.Mode == wire.ModePing:
-		return wire.Reply{Detail: []byte("application")}
+		return wire.Reply{Detail: []byte(cmp.Or(s.node.role, "application"))}
 	case request.Mode == wire.ModeMap && s.node.hasOldMap:
 		return wire.Reply{}
 	case request.Mode == wire.ModeMap && request.MapVersion >= cluster.version:

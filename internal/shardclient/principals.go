@@ -57,7 +57,8 @@ func (c *Client) SendReport(ctx context.Context, encoded []byte) {
 }
 
 // HoldPrincipal returns the principal of credentials that a node has accepted. Until release, it calls onRevoked within about
-// principalCheckInterval of their removal or of a change of their role. onRevoked must neither block nor call the client.
+// principalCheckInterval of their removal, or once no node that serves Authenticate grants their role.
+// onRevoked must neither block nor call the client.
 func (c *Client) HoldPrincipal(credentials Principal, onRevoked func()) (_ *Principal, release func()) {
 	t := &c.principals
 	t.mutex.Lock()
@@ -90,6 +91,9 @@ func (c *Client) IsRevoked(ctx context.Context, principal *Principal) (isRevoked
 func (c *Client) checkPrincipal(entry *principalEntry) {
 	for c.principals.continueChecks(entry) {
 		isRevoked, err := c.IsRevoked(c.lifetime, entry.principal)
+		if isRevoked && c.isRoleStillGranted(entry.principal) {
+			isRevoked, err = false, nil
+		}
 		if isRevoked || err == nil {
 			for _, onRevoked := range c.principals.recordCheck(entry, isRevoked) {
 				onRevoked()
@@ -99,6 +103,20 @@ func (c *Client) checkPrincipal(entry *principalEntry) {
 			return
 		}
 	}
+}
+
+// isRoleStillGranted reports whether the nodes disagree about only the role of principal, so that Authenticate could return it again.
+// Each node limits a request to the lower of that role and its own.
+func (c *Client) isRoleStillGranted(principal *Principal) (isGranted bool) {
+	credentials := &Principal{Username: principal.Username, Password: principal.Password}
+	for _, node := range c.anyNode.listReachableReplicas() {
+		result, err := c.Execute(c.lifetime, Request{Mode: wire.ModePing, Principal: credentials, preferredAddress: node.Address})
+		if result.IsDenied {
+			return false
+		}
+		isGranted = isGranted || err == nil && parseRoleName(result.Detail) == principal.Role
+	}
+	return isGranted
 }
 
 func (t *principalTable) continueChecks(entry *principalEntry) bool {

@@ -79,6 +79,11 @@ func (s *shardClient) selectReplica(call *Call, now time.Time) (selected *replic
 	if call.Request.Mode == wire.ModeMap {
 		return s.selectMapSource(now)
 	}
+	if address := call.Request.preferredAddress; address != "" {
+		if index := slices.IndexFunc(s.replicas, func(r *replica) bool { return r.Address == address && r.isUsable() }); index >= 0 {
+			return s.replicas[index]
+		}
+	}
 	if preferred := s.findPreferredReplica(now); preferred != nil {
 		return preferred
 	}

@@ -72,6 +72,9 @@ type Request struct {
 	// Deadline is the time of the answer at the latest, unless the request's own execution or transfer is long.
 	// The default is Config.RequestTimeout after Submit, and none in wire.ModeWait.
 	Deadline time.Time
+
+	// preferredAddress, if set, names the node that gets a request without a leader while it is usable.
+	preferredAddress string
 }
 
 // ScriptCopy is wire.ScriptCopy with the time from which each attempt computes its age.

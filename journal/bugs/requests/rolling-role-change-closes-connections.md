@@ -1,9 +1,12 @@
-# While nodes disagree about a role, a router closes that user's connections repeatedly (open)
+# While nodes disagreed about a role, a router closed that user's connections repeatedly
 
 **Found by** an independent test of the fixes of messages, on real processes. Release 0.5.0 never closed them.
 
-**Cause.** `AUTH` and the check of each second ask any node, and a node with another role denies the check. It ends once all nodes have reloaded.
+**Cause.** `AUTH` and the check of each second ask any node, and a node with another role denied the check.
 
-**Not attempted.** The check could ask the node that has answered `AUTH`, but a ping cannot name a node. Ignoring promotions would leave old connections with their old role.
+**Fix.** After a denial, the router asks each of the nodes that serve its logins. It keeps the connections if all accept the password and one grants their role, because a new `AUTH` could get that role too.
+Each node still limits a request to the lower role, and an operator's command that the router answers itself is still checked on its own.
 
-**Test.** `rolling_role_change_closes_connections_repeatedly` in `test/knownbugs`.
+**Cost.** About three more pings a second for each user while the nodes disagree. The connections close once more when the router replaces the last such node.
+
+**Test.** `TestRoleIsRevokedOnlyOnceNoNodeGrantsIt` in `internal/shardclient`.
