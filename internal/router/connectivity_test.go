@@ -19,8 +19,8 @@ import (
 	"github.com/slotkv/slotkv/internal/testutil/simulator"
 )
 
-// filteredDialer stops the traffic from one address to a router.
-type filteredDialer struct{ blockedAddress atomic.Value }
+// filteredDialer stops the traffic from some addresses to a router.
+type filteredDialer struct{ blockedAddresses sync.Map }
 
 type filteredConn struct {
 	net.Conn
@@ -35,10 +35,15 @@ func (d *filteredDialer) dialNode(ctx context.Context, address string) (net.Conn
 
 func (c *filteredConn) Read(buffer []byte) (int, error) {
 	count, err := c.Conn.Read(buffer)
-	for c.dialer.blockedAddress.Load() == c.RemoteAddr().String() && !c.isClosed.Load() {
+	for c.isBlocked() && !c.isClosed.Load() {
 		time.Sleep(10 * time.Millisecond)
 	}
 	return count, err
+}
+
+func (c *filteredConn) isBlocked() bool {
+	_, isBlocked := c.dialer.blockedAddresses.Load(c.RemoteAddr().String())
+	return isBlocked
 }
 
 func (c *filteredConn) Close() error {
@@ -52,7 +57,7 @@ func TestFollowerRelaysTheStreamOfAnUnreachableLeader(t *testing.T) {
 	r := startTwoShards(t, config)
 	client, leader, value := r.connectClient(), r.cluster.FindLeader(0), strings.Repeat("v", 3<<20)
 	client.requireExchange("INCR {b}k", ":1", "WATCH {b}watched", "+OK")
-	dialer.blockedAddress.Store(leader.ClientAddress)
+	dialer.blockedAddresses.Store(leader.ClientAddress, true)
 	client.requireExchange("INCR {b}k", ":2")
 	client.requireExchange("MULTI", "+OK", "INCR {b}k", "+QUEUED", "EXEC", "*1 :3")
 	client.requireExchange("SET {b}large "+value, "+OK", "GETDEL {b}large", fmt.Sprint("$", len(value), " ", value))

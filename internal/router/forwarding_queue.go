@@ -34,7 +34,9 @@ type slotSetKey struct {
 // queueForwarding runs job after the earlier ones of c, whose replies may have left at their deadline. It then shares a request with
 // those of other connections, each of which would otherwise read the whole backlog of a hot slot.
 func (r *Router) queueForwarding(c *connection, job forwardingJob) {
+	r.queuedPositionCount.Add(int64(len(job.positions)))
 	r.connectionForwardings.addJob(&r.forwardings, c, job, func(job forwardingJob) {
+		defer r.queuedPositionCount.Add(-int64(len(job.positions)))
 		slots, finished := make([]slot.ID, len(job.positions)), make(chan struct{})
 		for index, p := range job.positions {
 			slots[index] = p.slot

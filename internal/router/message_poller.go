@@ -24,13 +24,15 @@ const (
 	// maxPushesPerPoll ends the delivery of a batch, whose rest the next poll returns again. Connections wait for the poller's mutex,
 	// and new subscriptions for the next poll.
 	maxPushesPerPoll = 16 << 10
-	// maxIsolationDuration of failed polls disconnects the subscribers of a router that reaches no node, so that they try another router.
+	// maxIsolationDuration of failed polls disconnects the subscribers of a router that is cut off, so that they try another router.
 	maxIsolationDuration = keyspace.MessageRetentionMillis * time.Millisecond
 )
 
 var errMessagesLost = outcome.NewFailure("ERR the message log has dropped messages that the router had not read")
 
 var errIsolated = outcome.NewFailure("ERR the router reaches no node")
+
+var errCutOff = outcome.NewFailure("ERR the router does not reach the shard of the channel, although its nodes are up")
 
 var errMessageTooLarge = outcome.NewFailure("ERR the message of a script exceeds the size limit of the cluster-wide channels")
 
@@ -205,7 +207,8 @@ func waitForEarlierMessages(ctx context.Context, topics map[*messagePoller]wire.
 }
 
 func (p *messagePoller) runPolls(lifetime context.Context) {
-	for failingSince := (time.Time{}); lifetime.Err() == nil; {
+	var failingSince, cutOffSince time.Time
+	for lifetime.Err() == nil {
 		ctx, cancel := context.WithCancel(lifetime)
 		poll, joining := p.preparePoll(cancel)
 		if poll == nil {
@@ -221,6 +224,14 @@ func (p *messagePoller) runPolls(lifetime context.Context) {
 			failingSince = time.Now()
 		case time.Since(failingSince) >= maxIsolationDuration:
 			err, failingSince = cmp.Or(p.checkIsolation(lifetime), err), time.Now()
+		}
+		switch {
+		case err == nil || isDenied || !p.router.shards.IsCutOff(p.key.slot):
+			cutOffSince = time.Time{}
+		case cutOffSince.IsZero():
+			cutOffSince = time.Now()
+		case time.Since(cutOffSince) >= maxIsolationDuration:
+			err, cutOffSince = errCutOff, time.Time{}
 		}
 		p.finishPoll(poll, joining, batch, isDenied, err)
 		if err != nil {

@@ -23,7 +23,11 @@ const (
 	// maxForwardingDelay of one message makes the router refuse further ones, unless an outage explains it.
 	maxForwardingDelay = 5 * time.Second
 	// maxHoldDuration bounds the wait of a message for the earlier commands of its connection. Soon after, its slot would forward it.
-	maxHoldDuration = keyspace.MessageRetentionMillis * time.Millisecond * 3 / 4
+	maxHoldDuration = forwardingTimeout * 3 / 4
+	// forwardingTimeout after its commit, or after an outage of slot 0, a message is left to its slot.
+	forwardingTimeout = keyspace.MessageRetentionMillis * time.Millisecond
+	// Beyond maxQueuedPositionCount, an outage does not extend forwardingTimeout. That bounds the memory of a long one.
+	maxQueuedPositionCount = 1 << 16
 )
 
 var errEarlierMessagePending = outcome.NewRefusal(outcome.Overloaded).WithDetailf("an earlier message of the connection has yet to reach slot 0")
@@ -119,7 +123,7 @@ func (c *connection) advanceForwarding() {
 }
 
 func newForwardingJob(principal *shardclient.Principal, positions []outboxPosition) forwardingJob {
-	return forwardingJob{principal: principal, positions: positions, deadline: time.Now().Add(keyspace.MessageRetentionMillis * time.Millisecond)}
+	return forwardingJob{principal: principal, positions: positions, deadline: time.Now().Add(forwardingTimeout)}
 }
 
 // wouldPassEarlierMessage reports whether e would publish directly while a message of an answered command is not yet forwarded.
@@ -154,7 +158,7 @@ func (r *Router) hasSlotLeader(id slot.ID) bool {
 // forwardWithRetries gives up once the slots of the outboxes take over.
 func (r *Router) forwardWithRetries(job forwardingJob) {
 	principal, positions := job.principal, job.positions
-	ctx, cancel := context.WithDeadline(r.callLifetime, job.deadline)
+	ctx, cancel := context.WithCancel(r.callLifetime)
 	defer cancel()
 	defer time.AfterFunc(maxForwardingDelay, func() {
 		if r.hasSlotLeader(wire.ClusterChannelSlot) && !slices.ContainsFunc(positions, func(p outboxPosition) bool { return !r.hasSlotLeader(p.slot) }) {
@@ -164,18 +168,32 @@ func (r *Router) forwardWithRetries(job forwardingJob) {
 	}).Stop()
 	for remaining := positions; ; {
 		var err error
-		remaining, err = r.forwardMessages(ctx, principal, remaining)
+		attempt, cancelAttempt := context.WithDeadline(ctx, r.extendForwardingDeadline(job.deadline))
+		remaining, err = r.forwardMessages(attempt, principal, remaining)
 		if wire.ModeForward.IsUnsupportedError(err) {
-			err = r.suspendOutboxes(ctx, principal, positions)
+			err = r.suspendOutboxes(attempt, principal, positions)
 		}
+		cancelAttempt()
 		if err == nil {
 			return
 		}
-		if outcome.Classify(err).Kind == outcome.Failed || clock.Sleep(ctx, messageRetryDelay) != nil {
+		if !r.hasSlotLeader(wire.ClusterChannelSlot) && r.queuedPositionCount.Load() <= maxQueuedPositionCount && !r.isStopping.Load() {
+			r.channelOutageAt.Store(new(time.Now()))
+		}
+		isExpired := !time.Now().Before(r.extendForwardingDeadline(job.deadline))
+		if isExpired || outcome.Classify(err).Kind == outcome.Failed || clock.Sleep(ctx, messageRetryDelay) != nil {
 			r.config.Logger.Warn("messages of scripts or transactions are delayed", "command_count", len(positions), "error", err)
 			return
 		}
 	}
+}
+
+// extendForwardingDeadline allows for the last outage of slot 0, in which the slots of the outboxes could not take over either.
+func (r *Router) extendForwardingDeadline(deadline time.Time) time.Time {
+	if outageAt := r.channelOutageAt.Load(); outageAt != nil && outageAt.Add(forwardingTimeout).After(deadline) {
+		return outageAt.Add(forwardingTimeout)
+	}
+	return deadline
 }
 
 // forwardMessages may be repeated.

@@ -15,6 +15,7 @@ import (
 	"github.com/slotkv/slotkv/internal/redis/keyspace"
 	"github.com/slotkv/slotkv/internal/router"
 	"github.com/slotkv/slotkv/internal/server/auth"
+	"github.com/slotkv/slotkv/internal/shardclient"
 	"github.com/slotkv/slotkv/internal/testutil/clustertest"
 )
 
@@ -230,4 +231,46 @@ func TestUnsubscribeFollowsTheMessagesThatWerePublishedBeforeIt(t *testing.T) {
 		}
 		subscriber.requireReplies("*3 $11 unsubscribe $1 c :0")
 	}
+}
+
+func TestMessagesOfOneConnectionKeepTheirOrderThroughALongOutageOfSlot0(t *testing.T) {
+	requireVirtualTime(t)
+	r := startTwoShards(t, router.Config{})
+	publisher, subscriber := r.connectClient(), r.connectClient()
+	subscriber.callCommand("SUBSCRIBE c")
+	var keys []string
+	for number := 0; len(keys) < 8; number++ {
+		if key := fmt.Sprint("key-", number); slot.HashKey([]byte(key)) >= slot.Count/2 {
+			keys = append(keys, key)
+		}
+	}
+	nodes := r.cluster.ListShardNodes(0)
+	r.cluster.Kill(nodes...)
+	for _, key := range keys {
+		publisher.requireExchange("EVAL return~redis.call('publish','c',KEYS[1]) 1 "+key, ":0")
+	}
+	time.Sleep(5 * keyspace.MessageRetentionMillis * time.Millisecond / 2)
+	r.cluster.Start(nodes...)
+	r.waitUntil("PUBLISH succeeds", func() bool { return strings.HasPrefix(publisher.callCommand("PUBLISH c last"), ":") })
+	for _, payload := range append(keys, "last") {
+		subscriber.requireReplies(formatMessage("c", payload))
+	}
+}
+
+func TestRouterThatIsCutOffFromOneShardDisconnectsOnlyItsSubscribers(t *testing.T) {
+	requireVirtualTime(t)
+	cluster := clustertest.Start(t, clustertest.Options{ShardCount: 2})
+	var dialer filteredDialer
+	r := startTestRouter(t, cluster, router.Config{Shards: shardclient.Config{Dial: dialer.dialNode}})
+	affected, unaffected := r.connectClient(), r.connectClient()
+	affected.callCommand("SUBSCRIBE c")
+	unaffected.callCommand("SSUBSCRIBE a")
+	for _, node := range cluster.ListShardNodes(0) {
+		dialer.blockedAddresses.Store(node.ClientAddress, true)
+	}
+	time.Sleep(15 * time.Second)
+	affected.requireExchange("PING", "*2 $4 pong $0 ")
+	time.Sleep(15 * time.Second)
+	requireDurationBelow(t, time.Second, affected.requireClosed)
+	unaffected.requireExchange("PING", "*2 $4 pong $0 ")
 }

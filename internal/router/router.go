@@ -94,6 +94,10 @@ type Router struct {
 	scripts        scriptCache
 	forwarder      publicationForwarder
 	messagePollers pollerTable
+	// channelOutageAt is when a forwarding last failed while slot 0 had no leader, or nil.
+	channelOutageAt atomic.Pointer[time.Time]
+	// queuedPositionCount counts the positions in connectionForwardings.
+	queuedPositionCount atomic.Int64
 	// forwardings may outlast their connections.
 	forwardings           sync.WaitGroup
 	connectionForwardings forwardingQueues[*connection]

@@ -87,6 +87,23 @@ func (c *Client) HasLeader(id api.ShardID) bool {
 	return shard.hasLeader()
 }
 
+// IsCutOff reports whether the client has no contact with a leader of a slot, although the map lists most of its replicas as up.
+func (c *Client) IsCutOff(id slot.ID) bool {
+	shard := c.findShard(&Request{Slot: id})
+	if shard.isAnyNode() || shard.route.Load() == nil || c.HasLeader(shard.id) {
+		return false
+	}
+	c.routes.mutex.Lock()
+	defer c.routes.mutex.Unlock()
+	replicas, liveCount := shard.route.Load().Replicas, 0
+	for _, member := range replicas {
+		if slices.ContainsFunc(c.routes.liveNodes, func(node wire.Replica) bool { return node.Address == member.Address }) {
+			liveCount++
+		}
+	}
+	return 2*liveCount > len(replicas)
+}
+
 // ListShardIDs returns the known shards in increasing order. RefreshMap finds those that were added recently.
 func (c *Client) ListShardIDs() (ids []api.ShardID) {
 	for _, shard := range c.listShardClients() {

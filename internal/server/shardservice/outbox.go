@@ -26,6 +26,8 @@ const (
 	outboundOverheadBytes = 64
 	// overdueCheckInterval separates the attempts to forward the messages that delay the rotation of their log.
 	overdueCheckInterval = time.Second
+	// takeoverDelay follows an outage of wire.ClusterChannelSlot. In it, the routers forward the messages in the order of their connections.
+	takeoverDelay = 3 * time.Second
 
 	readOutboxMethod = transport.Method[outboxQuery, outboxPage]("shard.read_outbox")
 )
@@ -118,12 +120,25 @@ func (x *execution) runOutboxClaim() {
 
 // forwardOverdueOutboxes has the messages forwarded that no router has, and then confirms them, so that their logs can rotate.
 func (s *Service) forwardOverdueOutboxes() {
-	for clock.Sleep(s.config.Lifetime, clock.AlignPeriod(overdueCheckInterval)) == nil {
+	for followsOutage := false; clock.Sleep(s.config.Lifetime, clock.AlignPeriod(overdueCheckInterval)) == nil; {
 		var positions []outboxPosition
 		for id, lastID := range s.config.Shard().TakeOverdueOutboxes() {
 			positions = append(positions, outboxPosition{id, lastID})
 		}
+		if len(positions) == 0 {
+			continue
+		}
 		// After a failure, the sweeper reports the remaining slots again.
+		start := time.Now()
+		if _, err := s.requestForwarding(nil); err != nil {
+			s.config.Logger.Debug("cannot reach the slot of the channels", "slot_count", len(positions), "error", err)
+			followsOutage = true
+			continue
+		}
+		if (followsOutage || time.Since(start) >= overdueCheckInterval) && clock.Sleep(s.config.Lifetime, takeoverDelay) != nil {
+			return
+		}
+		followsOutage = false
 		for len(positions) > 0 {
 			count, err := s.requestForwarding(positions[:min(len(positions), wire.MaxForwardedPositionCount)])
 			if err != nil {
