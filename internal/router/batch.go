@@ -94,7 +94,7 @@ func (c *connection) submitBatch(first *entry) {
 		b.addSuccessors()
 		request.Watches = r.watches.listRenewableWatches(first.Slot)
 	} else if r.mode == wire.ModeTransaction && r.watches != nil {
-		request.Watches = r.watches.listWatches()
+		r.watches.attachWatches(request)
 	}
 	request.IsContinued, request.IsDeterministic = r.isContinued, r.isDeterministic && b.entryCount == 1
 	request.ScriptCopies = c.listScriptCopies(first, b.entryCount)

@@ -6,14 +6,25 @@ import (
 	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/command"
+	"github.com/slotkv/slotkv/internal/server/clientconn"
 	"github.com/slotkv/slotkv/internal/server/compat"
 	"github.com/slotkv/slotkv/internal/server/transaction"
 	"github.com/slotkv/slotkv/internal/shardclient"
 	"github.com/slotkv/slotkv/internal/shardclient/wire"
 )
 
-// watchOverheadBytes estimates the token and the map entry of a watched key.
-const watchOverheadBytes = 64
+const (
+	// watchOverheadBytes estimates the token and the map entry of a watched key.
+	watchOverheadBytes = 64
+	// watchCopyCount applies to the keys beyond shardclient.MaxWatchBytes, whose copies for EXEC are too large to go uncharged.
+	watchCopyCount = 3
+	// maxWatchedKeyCount is below watchtoken.DefaultCapacity, beyond which the keys of one transaction would evict each other.
+	maxWatchedKeyCount = 100_000
+	// maxWatchedKeyBytes lets any one key fit the frame of a request.
+	maxWatchedKeyBytes = shardclient.MaxWatchBytes - watchOverheadBytes
+	// watchMemoryDivisor gives the part of client memory that the watches of a connection may take, as on a node.
+	watchMemoryDivisor = 4
+)
 
 func init() {
 	registerCommands(map[string]commandEntry{"watch": {handler: handleWatch}, "unwatch": {handler: handleUnwatch}})
@@ -90,13 +101,21 @@ func handleWatch(c *connection, cmd *command.Command, args [][]byte) error {
 
 // reserveKeys adds keys to tokens, without a token yet.
 func (w *watchSet) reserveKeys(keys [][]byte) error {
+	maxBytes := max(int(min(w.memory.Budget.LimitBytes/watchMemoryDivisor, clientconn.MaxCommandBytes)), shardclient.MaxWatchBytes)
 	for _, key := range keys {
 		byteCount := len(key) + watchOverheadBytes
+		if w.memory.GetBytes()+byteCount > shardclient.MaxWatchBytes {
+			byteCount *= watchCopyCount
+		}
 		switch _, isWatched := w.tokens[string(key)]; {
 		case isWatched:
 			continue
-		case w.memory.GetBytes()+byteCount > shardclient.MaxWatchBytes:
-			return command.Errorf("ERR the watched keys exceed the limit of %d bytes", shardclient.MaxWatchBytes)
+		case len(key) > maxWatchedKeyBytes:
+			return command.Errorf("ERR the watched keys exceed the limit of %d bytes for one key", maxWatchedKeyBytes)
+		case len(w.tokens) >= maxWatchedKeyCount:
+			return command.Errorf("ERR the watched keys exceed the limit of %d keys", maxWatchedKeyCount)
+		case w.memory.GetBytes()+byteCount > maxBytes:
+			return command.Errorf("ERR the watched keys exceed the limit of %d bytes", maxBytes)
 		case w.memory.GetBytes()+byteCount <= maxUnrefusedBytes:
 			w.memory.Grow(byteCount)
 		case !w.memory.TryGrow(byteCount):
@@ -121,15 +140,25 @@ func (w *watchSet) recordToken(payload, token []byte) {
 	}
 }
 
-// listWatches omits the tokens after a failure. The shard must still decide, because it may hold the reply for a ONCE token.
-func (w *watchSet) listWatches() (watches []wire.Watch) {
+// attachWatches omits the tokens after a failure. The shard must still decide, because it may hold the reply for a ONCE token.
+// The watches that exceed the frame of request precede its commands.
+func (w *watchSet) attachWatches(request *shardclient.Request) {
+	var prefix []byte
+	frameBytes := 0
 	for key, token := range w.tokens {
 		if w.isFailed {
 			token = nil
 		}
-		watches = append(watches, wire.Watch{Key: []byte(key), Token: token})
+		watch := wire.Watch{Key: []byte(key), Token: token}
+		if frameBytes += watch.MeasureBytes(); frameBytes <= shardclient.MaxWatchBytes {
+			request.Watches = append(request.Watches, watch)
+		} else {
+			prefix = wire.AppendWatch(prefix, watch)
+		}
 	}
-	return watches
+	if prefix != nil {
+		request.Payload = append(prefix, request.Payload...)
+	}
 }
 
 // observeCommand precedes the submission of a command outside a transaction. Like the next two methods, it accepts nil.
@@ -139,14 +168,19 @@ func (w *watchSet) observeCommand(cmd *command.Command) {
 	}
 }
 
-// listRenewableWatches returns the Watches of a pipeline on slot id. It omits the keys whose WATCH is still queued.
+// listRenewableWatches returns the Watches of a pipeline on slot id. It omits the keys whose WATCH is still queued,
+// and those beyond the frame, whose change is then a conflict.
 func (w *watchSet) listRenewableWatches(id slot.ID) (watches []wire.Watch) {
 	if w == nil || !w.needsRenewal {
 		return nil
 	}
+	frameBytes := 0
 	for key, token := range w.tokens {
-		if token != nil && slot.HashKey([]byte(key)) == id {
-			watches = append(watches, wire.Watch{Key: []byte(key), Token: token})
+		if watch := (wire.Watch{Key: []byte(key), Token: token}); token != nil && slot.HashKey(watch.Key) == id {
+			if frameBytes += watch.MeasureBytes(); frameBytes > shardclient.MaxWatchBytes {
+				break
+			}
+			watches = append(watches, watch)
 		}
 	}
 	return watches

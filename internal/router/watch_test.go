@@ -1,6 +1,7 @@
 package router_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -76,4 +77,27 @@ func TestRefusedWatchOfAPooledConnectionFailsOnlyATransactionOfItsSlot(t *testin
 	for _, client := range clients {
 		client.requireExchange("MULTI", "+OK", "INCR {b}k", "+QUEUED", "EXEC", "*-1")
 	}
+}
+
+func TestWatchesBeyondOneFrameDetectConflicts(t *testing.T) {
+	const keyCount = 30_000
+	r := startTwoShards(t, longTimeout)
+	client, other := r.connectClient(), r.connectClient()
+	formatWatch := func(count int) string {
+		words := []string{"WATCH"}
+		for index := range count {
+			words = append(words, fmt.Sprint("{b}member:of:a:large:guild:", index))
+		}
+		return strings.Join(words, " ")
+	}
+	watch := formatWatch(keyCount)
+	client.requireExchange(watch, "+OK", "MULTI", "+OK", "INCR {b}k", "+QUEUED", "EXEC", "*1 :1")
+	// A random half of the keys is beyond the frame.
+	for index := range 12 {
+		client.requireExchange(watch, "+OK")
+		other.requireExchange(fmt.Sprint("INCR {b}member:of:a:large:guild:", index), ":1")
+		client.requireExchange("MULTI", "+OK", "INCR {b}k", "+QUEUED", "EXEC", "*-1")
+	}
+	client.requireExchange(formatWatch(100_000), "+OK", "MULTI", "+OK", "INCR {b}k", "+QUEUED", "EXEC", "*1 :2")
+	client.requireExchange(formatWatch(100_001), "-ERR the watched keys exceed...", "MULTI", "+OK", "INCR {b}k", "+QUEUED", "EXEC", "*-1")
 }

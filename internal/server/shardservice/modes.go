@@ -35,8 +35,7 @@ func (x *execution) runRequest() {
 	case wire.ModePipeline:
 		x.runPipeline()
 	case wire.ModeTransaction:
-		request := &x.call.request
-		err = x.runTransaction(request.Payload, request.CommandCount, request.Watches)
+		err = x.runWatchedTransaction(&decodedMemory)
 	case wire.ModeWatch:
 		err = x.runWatch()
 	case wire.ModeTrack, wire.ModeSubscribe:

@@ -5,8 +5,10 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/command"
+	"github.com/slotkv/slotkv/internal/redis/outcome"
 	"github.com/slotkv/slotkv/internal/shard"
 	"github.com/slotkv/slotkv/internal/shardclient/wire"
 )
@@ -36,6 +38,29 @@ func (x *execution) runWatch() error {
 	return nil
 }
 
+// runWatchedTransaction serves wire.ModeTransaction. The watches in its payload join those of the request, and are charged to memory.
+func (x *execution) runWatchedTransaction(memory *membudget.Reservation) error {
+	request := &x.call.request
+	payload, watchCount := request.Payload, 0
+	for hasWatch := len(request.Watches) > 0; hasWatch; {
+		if _, payload, hasWatch = wire.CutWatch(payload); hasWatch {
+			watchCount++
+		}
+	}
+	watches := request.Watches
+	if watchCount > 0 {
+		if !memory.TryGrow((len(watches) + watchCount) * decodedWatchBytes) {
+			x.setError(outcome.NewRefusal(outcome.Memory))
+			return nil
+		}
+		watches = slices.Concat(watches, make([]wire.Watch, watchCount))
+		for index, rest := len(request.Watches), request.Payload; index < len(watches); index++ {
+			watches[index], rest, _ = wire.CutWatch(rest)
+		}
+	}
+	return x.runTransaction(payload, request.CommandCount, watches)
+}
+
 // runTransaction adds no result if it must be the first of a further request. watches are those of the request, or nil.
 func (x *execution) runTransaction(payload []byte, commandCount int, watches []wire.Watch) error {
 	op, commands, err := x.prepareTransaction(payload, commandCount, watches)
@@ -57,7 +82,7 @@ func (x *execution) runTransaction(payload []byte, commandCount int, watches []w
 	}}
 	if len(watches) > 0 {
 		slices.SortFunc(watches, func(a, b wire.Watch) int { return bytes.Compare(a.Key, b.Key) })
-		transaction.IsWatched = x.isWatched
+		transaction.IsWatched = func(key []byte) bool { return isWatched(watches, key) }
 	}
 	op.Run = func(context *command.Context) error {
 		transaction.HasConflict = hasConflict(context, watches)
@@ -110,8 +135,8 @@ func (x *execution) prepareTransaction(payload []byte, commandCount int, watches
 }
 
 // isWatched requires sorted watches.
-func (x *execution) isWatched(key []byte) bool {
-	_, isFound := slices.BinarySearchFunc(x.call.request.Watches, key, func(w wire.Watch, key []byte) int { return bytes.Compare(w.Key, key) })
+func isWatched(watches []wire.Watch, key []byte) bool {
+	_, isFound := slices.BinarySearchFunc(watches, key, func(w wire.Watch, key []byte) int { return bytes.Compare(w.Key, key) })
 	return isFound
 }
 

@@ -119,6 +119,27 @@ const (
 // MeasureBytes returns the watch's part of MaxWatchBytes.
 func (w *Watch) MeasureBytes() int { return len(w.Key) + len(w.Token) + watchOverheadBytes }
 
+// watchCommandName is no command, so a node of release 0.5.0 refuses the transaction and never runs it without the watch.
+const watchCommandName = "WATCHTOKEN"
+
+// AppendWatch precedes the commands of ModeTransaction with a watch that exceeds MaxWatchBytes. It does not count as a command.
+func AppendWatch(payload []byte, watch Watch) []byte {
+	return AppendCommand(payload, []byte(watchCommandName), watch.Key, watch.Token)
+}
+
+// CutWatch returns the payload after a watch of AppendWatch, or the whole payload if it starts with none.
+func CutWatch(payload []byte) (_ Watch, rest []byte, hasWatch bool) {
+	var buffer [3][]byte
+	if name, _ := resp.PeekArguments(buffer[:0:1], payload); len(name) == 0 || string(name[0]) != watchCommandName {
+		return Watch{}, payload, false
+	}
+	args, rest := resp.PeekArguments(buffer[:0], payload)
+	if len(args) != len(buffer) {
+		return Watch{}, payload, false
+	}
+	return Watch{Key: args[1], Token: args[2]}, rest, true
+}
+
 // Request starts a call.
 type Request struct {
 	// CallID is unique in its stream.
