@@ -8,7 +8,6 @@ import (
 	"net"
 	"os"
 	"os/signal"
-	"runtime"
 	"syscall"
 	"time"
 
@@ -24,8 +23,6 @@ import (
 const (
 	readinessPollInterval = 100 * time.Millisecond
 	readinessLogInterval  = 10 * time.Second
-	// heapBallastBytes are never touched, and so not resident. With its small heap a router would collect dozens of times a second.
-	heapBallastBytes = 32 << 20
 )
 
 // ProcessConfig configures Run.
@@ -77,7 +74,7 @@ func Run(ctx context.Context, config ProcessConfig) (err error) {
 	if err != nil {
 		return err
 	}
-	defer runtime.KeepAlive(make([]byte, heapBallastBytes))
+	go limitHeap(p.router.callLifetime, p.router.config.ClientMemoryBytes)
 	defer p.router.Close()
 	err = p.openListeners(ctx)
 	if err != nil {
