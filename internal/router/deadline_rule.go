@@ -13,7 +13,8 @@ type deadlineInput struct {
 	// arrival is when the request was parsed, and timeout what the pipelineTimer then left of requestTimeout.
 	arrival time.Time
 	timeout time.Duration
-	// resumedAt and resumedTimeout replace them after a wait for the client, for memory or for a long predecessor. Otherwise they are zero.
+	// resumedAt and resumedTimeout replace them after a wait for the client, for memory or for a long predecessor, and after a reply
+	// to a client with compat.HasTimeoutPerReply. Otherwise they are zero.
 	resumedAt      time.Time
 	resumedTimeout time.Duration
 	// answeredCount requests of the connection have been answered since arrival, and followsTimeout is set if one has timed out.

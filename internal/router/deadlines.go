@@ -6,11 +6,15 @@ import (
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/outcome"
 	"github.com/slotkv/slotkv/internal/rpc/api"
+	"github.com/slotkv/slotkv/internal/server/clientconn"
 	"github.com/slotkv/slotkv/internal/server/compat"
 )
 
 // anyShard stands for the shards of a task in the pipelineTimer.
 const anyShard = ^api.ShardID(0)
+
+// restartIntervalDivisor gives the part of the request timeout that separates the restarts by replies, each of which costs a system call.
+const restartIntervalDivisor = 32
 
 func isTimeout(err outcome.Error) bool {
 	return err.Cause == outcome.Timeout || err.Cause == outcome.NoAnswer
@@ -75,3 +79,16 @@ func (c *connection) computeTaskDeadline() time.Time { return time.Now().Add(c.t
 
 // excuseWait restarts the timeouts of the unsent requests, after the client's own request has taken long.
 func (c *connection) excuseWait() { c.work.resumedAt, c.timer.waitingSince = c.work.now, time.Time{} }
+
+// restartAfterReply follows the sending of replies. If shards have answered, it restarts the timeouts of the unsent requests as
+// the client restarts its own. A client with further input in the socket may be blocked in a write, whose timeout no reply restarts.
+func (c *connection) restartAfterReply() {
+	w, interval := c.work, c.router.config.RequestTimeout/restartIntervalDivisor
+	hasProgress := w.answeredCount != w.answeredCountAtReply
+	w.answeredCountAtReply = w.answeredCount
+	if hasProgress && w.queue.Len() > 0 && w.now.Sub(c.clientDeadline.start) >= interval && w.now.Sub(w.resumedAt) >= interval &&
+		c.detectLibrary().Has(compat.HasTimeoutPerReply) && c.socket.EstimateArrivedBytes() <= clientconn.InputBufferBytes {
+		w.resumedAt = w.now
+		c.timer.forgetStalls()
+	}
+}

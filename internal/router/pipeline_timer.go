@@ -75,6 +75,9 @@ func (t *pipelineTimer) renewTimeout(shard api.ShardID, now time.Time, hasLeader
 	}
 }
 
+// forgetStalls keeps the timeouts of shards.
+func (t *pipelineTimer) forgetStalls() { t.stallDuration, t.stallAtLastCommand = 0, 0 }
+
 // endPipeline follows the dispatch of all input that has arrived.
 func (t *pipelineTimer) endPipeline() { *t = pipelineTimer{creditedOffset: t.creditedOffset} }
 

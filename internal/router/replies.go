@@ -86,6 +86,7 @@ func (c *connection) sendReplies() {
 		c.socket.IsNonBlocking = true
 		c.writeBytes(w.output)
 		c.socket.IsNonBlocking = false
+		c.restartAfterReply()
 		isFull, w.output = len(w.output) >= maxWriteBytes, w.output[:0]
 		if isLast {
 			c.abortOnError(net.ErrClosed)

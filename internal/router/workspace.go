@@ -88,6 +88,8 @@ type workspace struct {
 	forwarding *forwarding
 	// answeredCount counts the requests that shards have run.
 	answeredCount int
+	// answeredCountAtReply is its value at the last write to the client.
+	answeredCountAtReply int
 	// timedOutAt is when a batch last timed out. It precedes all requests of a later connection.
 	timedOutAt time.Time
 	// unsentRefusal is the last entry of queue that has raised a barrier. No barrier ends before its reply.

@@ -64,6 +64,8 @@ const (
 	HangsAfterSimultaneousClose
 	// HasPipelineTimeout has one timeout for all replies to a pipeline, 5 s by default, and resends the pipeline after it.
 	HasPipelineTimeout
+	// HasTimeoutPerReply starts its timeout again at each reply, once it has written its pipeline, which is all that its connection carries.
+	HasTimeoutPerReply
 )
 
 const (
@@ -80,7 +82,7 @@ var behaviorsByLibrary = map[string]Behavior{
 		ResubscribesAfterClusterDown | ReadsMapOnceAfterUnsubscribe | DropsRepliesAfterFailedWrite,
 	"node-redis": RetriesReadOnNextFollower | ResubscribesOnlyAfterRedirect | HangsAfterSimultaneousClose,
 	"phpredis":   unnamedBehaviors | NeverResendsAfterClusterDown | ReconnectsAfterExecError,
-	"redis-py":   OmitsUnwatchAfterError,
+	"redis-py":   OmitsUnwatchAfterError | HasTimeoutPerReply,
 	"rueidis":    ResendsWholeTransaction | FollowsMovedWithoutLimit,
 	"valkey":     ResendsWholeTransaction | FollowsMovedWithoutLimit,
 }

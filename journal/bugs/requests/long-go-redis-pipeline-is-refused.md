@@ -11,6 +11,8 @@ By then it has decided to resend, so the router must choose earlier, and alike f
 | --- | --- |
 | Spare a pipeline that would outlast the default even without the fault | Its length is hidden in the socket buffers, and go-redis has 5 s for the write and 5 s more for the read. A wrong estimate repeats writes. |
 | Read all input early, so that the read timeout starts sooner | It shortens the time of default clients. |
+| Count the 5 s from the end of the client's write | That end is hidden in its send buffer and in any balancer, and the write has a timeout of its own. |
+| Spare a client that has once waited for over 10 s | Clients with different options share an address, above all behind a balancer. |
 | Recognize the resent pipeline | Behind a balancer it reaches another router. |
 
 **Test.** `long_go_redis_pipeline_is_refused.py` in `test/knownbugs`. `DisableIdentity` turns the rule off.

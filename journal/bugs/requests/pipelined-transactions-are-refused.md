@@ -6,8 +6,7 @@
 
 **Fix.** Transactions without watches join the batch of their slot, as `wire.ModeMixedPipeline`. The pipeline takes 0.11 s. It is a new mode because a node of 0.5.0 would run the commands of an unknown header one by one.
 
-**What remains.** A pipeline that is slow for another reason is still refused (`router_refuses_slow_pipeline.py`). Restarting the deadline at each answer [made go-redis resend it](../../router-connections.md#deadlines).
-redis-py would do so too, because its timeout covers the whole `sendall` of a pipeline that exceeds the socket buffers.
+**What remains.** A pipeline that is slow for another reason [can still be refused](slow-pipeline-is-refused.md).
 
 **Cost.** One fault can leave up to 256 transactions of a connection with `UNKNOWNOUTCOME`, as it does plain commands.
 
