@@ -194,3 +194,16 @@ func TestLargeValuesPassInBothDirections(t *testing.T) {
 	client.requireExchange("SET {a}k "+value, "+OK", "SET {b}k "+value, "+OK")
 	client.requireExchange("GET {a}k", reply, "GET {b}k", reply, "GETDEL {a}k", reply, "GET {a}k", "$-1", "PING", "+PONG")
 }
+
+func TestTransactionHoldsScriptLoadAndInfo(t *testing.T) {
+	const digest = "e0e1f9fabfc9d4800c877a703b823ac0578ff8db"
+	r := startTwoShards(t, longTimeout)
+	client, ofOtherRouter := r.connectClient(), startTestRouter(t, r.cluster, longTimeout).connectClient()
+	for range 2 {
+		client.requireExchange("MULTI", "+OK", "ONCE {b}token 60", "+QUEUED", "INCR {b}k", "+QUEUED", "SCRIPT LOAD return~1", "+QUEUED",
+			"EVALSHA "+digest+" 1 {b}k", "+QUEUED", "INFO stats", "+QUEUED", "EXEC", "*5 +OK :1 $40 "+digest+" :1 $...")
+	}
+	ofOtherRouter.requireExchange("EVALSHA "+digest+" 1 {a}k", ":1")
+	client.requireExchange("MULTI", "+OK", "INFO cluster", "+QUEUED", "EXEC", "*1 $30 # Cluster cluster_enabled:1 ")
+	client.requireExchange("MULTI", "+OK", "INCR {b}k", "+QUEUED", "SCRIPT LOAD return~(", "-ERR...", "EXEC", "-EXECABORT...", "GET {b}k", "$1 1")
+}

@@ -16,7 +16,7 @@ import (
 
 func init() {
 	registerCommands(map[string]commandEntry{
-		"info":              {handler: handleInfo},
+		"info":              {handler: handleInfo, isNeverQueued: true},
 		"config|get":        {handler: handleConfigGet},
 		"role":              newQuery(func(*connection) any { return []any{"master", 0, []any{}} }),
 		"cluster|slots":     newMapQuery((*topology.View).GetEncodedSlots),
@@ -85,7 +85,11 @@ func handleInfo(c *connection, _ *command.Command, args [][]byte) error {
 	addSection("CPU", session.DescribeCPU())
 	addSection("Cluster", []session.Field{{"cluster_enabled", 1}})
 	addSection("Router", []session.Field{{"node_seeds", strings.Join(r.shards.ListNodeSeeds(), ",")}})
-	return c.queueReply(session.Verbatim(strings.Join(sections, "\r\n")))
+	text := strings.Join(sections, "\r\n")
+	if c.transaction != nil {
+		return c.queueEcho([]byte(text))
+	}
+	return c.queueReply(session.Verbatim(text))
 }
 
 func handleConfigGet(c *connection, _ *command.Command, args [][]byte) error {

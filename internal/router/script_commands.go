@@ -7,6 +7,7 @@ import (
 
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/resp"
+	"github.com/slotkv/slotkv/internal/redis/script"
 	"github.com/slotkv/slotkv/internal/shardclient/wire"
 )
 
@@ -15,7 +16,7 @@ const scriptCheckTimeoutDivisor = 12
 
 func init() {
 	registerCommands(map[string]commandEntry{
-		"script|load":   {handler: handleScriptLoad, isExclusive: true},
+		"script|load":   {handler: handleScriptLoad, isExclusive: true, isNeverQueued: true},
 		"script|exists": {handler: handleScriptExists, isExclusive: true},
 		"script|flush":  {handler: handleScriptFlush, isExclusive: true},
 	})
@@ -26,6 +27,10 @@ func handleScriptLoad(c *connection, _ *command.Command, args [][]byte) error {
 		cached := c.router.scripts.addScript(args[2])
 		for _, shard := range c.router.shards.ListShardIDs() {
 			c.router.scripts.recordDelivery(cached, shard, c.work.now, cached != nil)
+		}
+		if c.transaction != nil {
+			digest := script.ComputeDigest(args[2])
+			return c.queueEcho(digest[:])
 		}
 		c.work.scratch.WriteRaw(replies[0])
 		return c.queueScratchReply()
@@ -48,8 +53,8 @@ func (c *connection) findCurrentScripts(ctx context.Context, shas [][]byte) []*c
 	start := int(uint64(c.identity.ID) % uint64(len(shards)))
 	shards = slices.Concat(shards[start:], shards[:start])
 	args := [][]byte{[]byte("script"), []byte("exists")}
-	for _, script := range copies {
-		args = append(args, script.SHA)
+	for _, copied := range copies {
+		args = append(args, copied.SHA)
 	}
 	request := c.newShardRequest(wire.ModeShard, wire.AppendCommand(nil, args...))
 	request.Shard, request.ScriptCopies = shards[max(slices.IndexFunc(shards, c.router.shards.HasLeader), 0)], copies

@@ -100,6 +100,12 @@ func (c *connection) queueInTransaction(cmd *command.Command, args [][]byte) err
 	return c.queueStatus("QUEUED")
 }
 
+// queueEcho makes text the result of the current command of a transaction, which the router has run at its arrival.
+func (c *connection) queueEcho(text []byte) error {
+	args := [][]byte{[]byte("echo"), text}
+	return c.queueInTransaction(command.FindByFullName(args[0]), args)
+}
+
 func handleExec(c *connection, _ *command.Command, _ [][]byte) error {
 	t := c.transaction
 	if t == nil {
