@@ -8,4 +8,4 @@
 
 **Cost.** A late read of a follower goes to the leader instead of being refused.
 
-**Test.** Only the simulation's profile "hidden faults", which showed it in one of several thousand schedules. There is no directed test.
+**Test.** `TestFollowerLeavesARequestThatItCannotStartInTimeToTheLeader` in `internal/server`. The simulation's profile "hidden faults" showed it in one of several thousand schedules.
