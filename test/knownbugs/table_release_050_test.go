@@ -15,5 +15,4 @@ var bugsSinceRelease050 = []knownBug{
 
 	// Other broken promises.
 	{script: "transaction_refuses_unlisted_commands"},
-	{script: "router_limits_watched_keys"},
 }

@@ -33,7 +33,6 @@ var knownBugs = []knownBug{
 	{script: "replies_differ_from_valkey"},
 	{script: "time_differs_from_expiry_clock"},
 	{script: "other_connection_forwards_script_message_early", dependsOnTiming: true},
-	{script: "long_outage_reorders_script_messages"},
 	{script: "direct_subscriber_misses_messages_at_cutover"},
 	{script: "read_overtakes_write_after_cutover", dependsOnTiming: true},
 	{script: "read_overtakes_write_at_leader_stop", dependsOnTiming: true},
@@ -44,7 +43,6 @@ var knownBugs = []knownBug{
 
 	// Outages.
 	{script: "phpredis_once_fails_after_cutover", dependsOnTiming: true},
-	{script: "flapping_link_disables_relay", dependsOnTiming: true},
 	{script: "once_waits_for_another_shard", dependsOnTiming: true},
 	{script: "reboot_beside_dead_machine_stops_shard"},
 	{script: "first_shard_waits_for_dead_node", dependsOnTiming: true},
@@ -56,7 +54,6 @@ var knownBugs = []knownBug{
 	{script: "transaction_in_mixed_pipeline_fails", dependsOnTiming: true},
 	{script: "request_waits_for_stalled_disk", dependsOnTiming: true},
 	{script: "slow_command_under_watch_times_out", dependsOnTiming: true},
-	{script: "rolling_role_change_closes_connections_repeatedly", dependsOnTiming: true},
 	{script: "abandoned_watch_refuses_commands", dependsOnTiming: true},
 	{script: "long_go_redis_pipeline_is_refused", dependsOnTiming: true},
 

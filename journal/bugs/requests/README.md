@@ -11,7 +11,7 @@ Common causes:
 - [A read-only user could take a node's watch memory to twice its limit](adopted-topics-exceed-memory.md)
 - [A router did not exit while a client blocked on a shard without a majority](blocked-client-prevents-router-exit.md)
 - [After brief link outages, a router refused requests as overload](brief-outage-counts-as-overload.md)
-- [A leader's brief pause disables the relay for the next link failure (open)](brief-pause-disables-relay.md)
+- [A leader's brief pause disabled the relay for the next link failure](brief-pause-disables-relay.md)
 - [A cache returned the old value after its client's own script](cache-misses-own-script-write.md)
 - [A direct client's cache stayed stale while its own request waited for a stalled disk](cache-stale-behind-stalled-request.md)
 - [node-redis's cached reads from followers reloaded the map without end](cached-follower-reads-loop.md)
@@ -43,6 +43,7 @@ Common causes:
 - [A user who may write could stop the messages of a slot's scripts for good](forged-frame-stops-script-messages.md)
 - [The forwarding of scripts' messages collapsed under load on a few slots](forwarding-collapses-on-hot-slots.md)
 - [With thousands of slot ranges, `FLUSHALL` outlasted every retry](fragmented-map-delays-keyspace-commands.md)
+- [Garbage took a router beyond four times its client memory](garbage-exceeds-router-memory.md)
 - [A half-open link to the leader stopped a follower's reads](half-open-link-stops-follower-reads.md)
 - [After a clock step, a handover changed the timeouts of blocked commands](handover-changes-block-timeout.md)
 - [`SIGUSR2` disconnected subscribers that used over half of a node's watch memory](handover-exhausts-subscription-memory.md)
@@ -67,7 +68,7 @@ Common causes:
 - [The reply that granted a lock passed the invalidation of an earlier write (partly fixed)](lock-reply-passes-invalidation.md)
 - [A router refuses the rest of a long go-redis pipeline after a failover (open)](long-go-redis-pipeline-is-refused.md)
 - [Keys with names of megabytes took a node beyond `--memory` (partly fixed)](long-key-names-exceed-memory.md)
-- [An outage of slot 0 of over 20 s reorders the messages of one connection (open)](long-outage-reorders-script-messages.md)
+- [An outage of slot 0 of over 20 s reordered the messages of one connection](long-outage-reorders-script-messages.md)
 - [A long pattern on a shard stream made the leader panic](long-pattern-panics-the-leader.md)
 - [Two long replies got the writes of other clients refused on a healthy link](long-replies-refuse-short-ones.md)
 - [Commands with many arguments took a router to 25 times its budget](many-arguments-exceed-router-memory.md)
@@ -121,7 +122,7 @@ Common causes:
 - [Retries grew with an outage and kept a shard from electing a leader](retries-grow-with-an-outage.md)
 - [The reload that revoked a user made a router's restart fail](revocation-fails-router-restart.md)
 - [Failing writes under `pcall` kept unmetered copies of a script's effects](rollbacks-retain-buffers.md)
-- [While nodes disagree about a role, a router closes that user's connections repeatedly (open)](rolling-role-change-closes-connections.md)
+- [While nodes disagreed about a role, a router closed that user's connections repeatedly](rolling-role-change-closes-connections.md)
 - [A routed message preceded its write, or was lost at a cutover](routed-messages-early-or-lost.md)
 - [Through a router, a pipeline's commands on different slots run in any order (open)](routed-pipeline-reorders-slots.md)
 - [The timeouts of a routed pipeline added up, and go-redis resent it](routed-pipeline-timeouts-add-up.md)
@@ -135,6 +136,7 @@ Common causes:
 - [A router never used a shard again that a map had listed as removed](router-ignores-readopted-shard.md)
 - [An open connection to a router kept its old role](router-keeps-a-changed-role.md)
 - [A router kept every password that a node had accepted](router-keeps-accepted-passwords.md)
+- [A router refused a `WATCH` of 13,000 keys](router-limits-watched-keys.md)
 - [A router's restart made `WAIT 2 0` return 1](router-restart-ends-wait.md)
 - [A router's restart reordered its blocked clients](router-restart-reorders-blocked-clients.md)
 - [With four routers, queued large replies made clients resend their writes](routers-multiply-reply-window.md)
@@ -154,6 +156,7 @@ Common causes:
 - [Commands of over 10 ms starved beside 1,000 concurrent `SCAN`s](short-work-starves-long-work.md)
 - [A slow follower held each read of a pipeline in turn](slow-follower-holds-each-read.md)
 - [Relays kept starved shards overloaded after their load had ended](slow-leader-causes-relays.md)
+- [A router refuses a slow pipeline on a healthy cluster (open)](slow-pipeline-is-refused.md)
 - [A client that read its pipeline slowly lost the message of its script](slow-pipeline-loses-script-message.md)
 - [Large transactions refused each other if one took over 2 s](slow-transaction-loses-lease.md)
 - [On a slow link, a large write restarted without end](slow-upload-restarts-without-end.md)
