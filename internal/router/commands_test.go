@@ -201,8 +201,9 @@ func TestTransactionHoldsScriptLoadAndInfo(t *testing.T) {
 	client, ofOtherRouter := r.connectClient(), startTestRouter(t, r.cluster, longTimeout).connectClient()
 	for range 2 {
 		client.requireExchange("MULTI", "+OK", "ONCE {b}token 60", "+QUEUED", "INCR {b}k", "+QUEUED", "SCRIPT LOAD return~1", "+QUEUED",
-			"EVALSHA "+digest+" 1 {b}k", "+QUEUED", "INFO stats", "+QUEUED", "EXEC", "*5 +OK :1 $40 "+digest+" :1 $...")
+			"EVALSHA "+digest+" 1 {b}k", "+QUEUED", "EXEC", "*4 +OK :1 $40 "+digest+" :1")
 	}
+	client.requireExchange("MULTI", "+OK", "ONCE {b}other 60", "+QUEUED", "INFO stats", "-ERR...", "EXEC", "-EXECABORT...")
 	ofOtherRouter.requireExchange("EVALSHA "+digest+" 1 {a}k", ":1")
 	client.requireExchange("MULTI", "+OK", "INFO cluster", "+QUEUED", "EXEC", "*1 $30 # Cluster cluster_enabled:1 ")
 	client.requireExchange("MULTI", "+OK", "INCR {b}k", "+QUEUED", "SCRIPT LOAD return~(", "-ERR...", "EXEC", "-EXECABORT...", "GET {b}k", "$1 1")

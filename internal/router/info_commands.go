@@ -58,6 +58,10 @@ func (c *connection) getClusterView() *topology.View {
 }
 
 func handleInfo(c *connection, _ *command.Command, args [][]byte) error {
+	if c.transaction != nil && c.transaction.HasToken {
+		// A retry would have another text, and so would not match its token.
+		return command.Error("ERR a router does not support 'info' inside a transaction with ONCE")
+	}
 	r := c.router
 	var sections []string
 	addSection := func(title string, fields []session.Field) {

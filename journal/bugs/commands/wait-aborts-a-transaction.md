@@ -4,7 +4,7 @@
 
 **Cause.** `WAIT` and `WAITAOF` had the flag `NoMulti`, although Valkey runs them inside `MULTI`. The reference did not say which commands a transaction refuses.
 
-**Fix.** Both return at once there, as in a script, and the reference marks each refused command. A router runs `SCRIPT LOAD` and `INFO` when they are queued, and queues an `ECHO` of their result.
+**Fix.** Both return at once there, as in a script, and the reference marks each refused command. A router runs `SCRIPT LOAD` and `INFO` when they are queued, and queues an `ECHO` of their result. With `ONCE` it refuses `INFO`, whose text would differ in a retry.
 On a node they stay refused, as `SCRIPT EXISTS`, `DBSIZE`, `KEYS`, `RANDOMKEY` and `ROLE` do everywhere,
 which still differs from Valkey. A transaction locks one slot of one shard, and through a router most of them need every shard.
 
