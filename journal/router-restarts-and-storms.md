@@ -15,6 +15,16 @@ one processor. The machine was shared, at a load average of 30 to 70. Its limit 
 The first version lost a subscriber's messages and the order of blocked clients, and left the pid file of `cluster up` stale. A successor also exited when a write of no bytes
 met the closed channel of a predecessor without connections. systemd itself was not run; a test reads `MAINPID` from a socket of its own.
 
+### Limits that stay
+
+These are reasoned, and nothing was built.
+
+| Limit | Why |
+| --- | --- |
+| TLS connections do not move | `KeyLogWriter` reveals the secrets, but `crypto/tls` has no way to continue a connection from them. The successor would need a record layer of its own. |
+| The close of an idle TLS connection can race with a request | RESP has no message that announces a close, so every close can. The router has not run that request, and the client's connection had no watch or transaction. Never closing would keep one process for each restart. |
+| Process 1 refuses the signal | Its exit ends the container, so it would have to stay as a supervisor that passes signals on and reaps children. A container gets a new binary with a new image, which ends the process anyway. |
+
 ## Storms
 
 The Go runtime polls sockets only when a processor is idle, or every 10 ms. So the fix is to leave gaps.

@@ -12,3 +12,6 @@ With pauses of 0.15 s, 196 clients differed before the fix, and none in six roun
 **Limits.** Beside such a stalled client the order still ends at the limit, so that it does not stop the other queues of its hash tag.
 
 **Test.** `TestYieldToAnEarlierPushHasNoLimitUnlessAWaiterIsStalled`. `TestCycleOfYieldsEndsAfterTheStallThatCausedIt` and the two tests after it cover the limit.
+
+**Why the limit stays (reasoned, not built).** The stalled client's result is unknown until it runs, so a later one either waits for as long as the stall, or can get another element than in Valkey.
+The wait could be limited to clients whose keys overlap, also through others. But yields by arrival form cycles with yields by rank, which only the limit ends, so that needs a detection of cycles.
