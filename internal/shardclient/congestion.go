@@ -25,6 +25,8 @@ type congestion struct {
 	timedPingID   uint64
 	timedPingAt   time.Time
 	pingRoundTrip time.Duration
+	// minRoundTrip is the least latency of a ping or a reply, which is the distance of the node. It is 0 before the first.
+	minRoundTrip time.Duration
 	// hasLateReply means that an exchange has exceeded the target latency since the last tick.
 	hasLateReply bool
 }
@@ -37,15 +39,23 @@ func (c *congestion) recordPing(callID uint64, now time.Time) {
 
 func (st *stream) recordPingReply(now time.Time) {
 	c := &st.congestion
-	if c.timedPingID, c.pingRoundTrip = 0, now.Sub(c.timedPingAt); !st.isPingLate(now) {
+	c.timedPingID, c.pingRoundTrip = 0, now.Sub(c.timedPingAt)
+	if c.recordLatency(c.pingRoundTrip); !st.isPingLate(now) {
 		c.window.RecordTimelyPing()
 	}
 }
 
-// isPingLate discounts the waits for this process's own processors. A lower limit would not shorten those, because a refusal costs
-// the router as much as a request.
+func (c *congestion) recordLatency(latency time.Duration) {
+	if c.minRoundTrip == 0 || latency < c.minRoundTrip {
+		c.minRoundTrip = max(latency, 1)
+	}
+}
+
+// isPingLate discounts what a lower limit would not shorten: the node's distance, and the waits for this process's own processors,
+// which a refusal costs as much as a request.
 func (st *stream) isPingLate(now time.Time) bool {
-	return st.congestion.getRoundTrip(now) >= pingTimeout+schedulerWaitCount*st.shard.client.schedulerDelay.getDelay(now)
+	c := &st.congestion
+	return c.getRoundTrip(now) >= c.minRoundTrip+pingTimeout+schedulerWaitCount*st.shard.client.schedulerDelay.getDelay(now)
 }
 
 // getRoundTrip returns the time that a request and its reply spend outside the node's queue.
@@ -69,10 +79,10 @@ func (x *exchange) checkLateness(now time.Time) {
 	}
 }
 
-// recordReply takes a reply as timely if twice the open exchanges would still meet the target latency.
 func (x *exchange) recordReply(now time.Time) {
 	x.checkLateness(now)
-	x.stream.congestion.window.RecordReply(2*now.Sub(x.sentAt) < x.stream.shard.client.getTargetLatency())
+	x.stream.congestion.recordLatency(now.Sub(x.sentAt))
+	x.stream.congestion.window.RecordReply(now.Sub(x.sentAt), x.stream.shard.client.getTargetLatency())
 }
 
 // measureRoundTrip sends a ping, unless one is open or recent.

@@ -75,6 +75,33 @@ func TestStarvedRouterDoesNotLimitItsStream(t *testing.T) {
 	})
 }
 
+func TestDistantStreamRecoversFromAStall(t *testing.T) {
+	for name, test := range map[string]struct{ initialDelay, commitDuration time.Duration }{
+		"distant from the start, with late replies": {160 * time.Millisecond, 500 * time.Millisecond},
+		"distant after its first reply":             {0, 170 * time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runFixture(t, Config{}, func(f *fixture) {
+				leader := f.shard.leader
+				f.applyChange(func() { leader.replyDelay = test.initialDelay })
+				f.runWriters(1, 0, time.Millisecond)
+				f.applyChange(func() {
+					leader.replyDelay, leader.frameDuration = 160*time.Millisecond, 40*time.Millisecond
+					leader.intercept = func(stream *fakeStream, request wire.Request) bool {
+						reply := stream.executeRequest(request)
+						time.AfterFunc(test.commitDuration, func() { f.applyChange(func() { stream.sendReply(request, reply) }) })
+						return true
+					}
+				})
+				require.Positive(f, f.runWriters(40, 0, 3*time.Second).overloadCount)
+				f.applyChange(func() { leader.frameDuration = 0 })
+				counts := f.runWriters(40, 15*time.Second, 5*time.Second)
+				require.Equal(f, outcomeCounts{successCount: counts.successCount}, counts)
+			})
+		})
+	}
+}
+
 func TestSlowCommitsLimitNoStreamThatAnswersPings(t *testing.T) {
 	runFixture(t, Config{}, func(f *fixture) {
 		f.applyChange(func() {

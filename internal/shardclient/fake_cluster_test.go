@@ -66,6 +66,8 @@ type fakeNode struct {
 	streams []*fakeStream
 	// frameDuration precedes the handling of each request or ping, and handshakeDuration that of each connection.
 	frameDuration, handshakeDuration time.Duration
+	// replyDelay is the distance of the node, which delays each reply without delaying the next.
+	replyDelay time.Duration
 	// intercept, if set, may handle a request instead of the node.
 	intercept                             func(*fakeStream, wire.Request) (isHandled bool)
 	upgradeReply                          string
@@ -373,7 +375,11 @@ func (s *fakeStream) sendReply(request wire.Request, reply wire.Reply) {
 		reply.Payload, reply.HasMore = nil, true
 		defer s.continueDownload(reply.CallID)
 	}
-	s.output <- reply.AppendFrame(nil)
+	if frame := reply.AppendFrame(nil); s.node.replyDelay == 0 {
+		s.output <- frame
+	} else {
+		time.AfterFunc(s.node.replyDelay, func() { s.output <- frame })
+	}
 }
 
 func (s *fakeStream) continueDownload(callID uint64) {

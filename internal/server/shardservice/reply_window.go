@@ -21,6 +21,8 @@ const (
 	// A reply whose transfer is shorter than fastReplyDuration enlarges the window, and one above slowReplyDuration reduces it.
 	fastReplyDuration = 50 * time.Millisecond
 	slowReplyDuration = 200 * time.Millisecond
+	// maxBacklogDuration is the time in which a stream should send all the replies of its window.
+	maxBacklogDuration = 600 * time.Millisecond
 )
 
 // replyClass says whether a reply alone fills the smallest window.
@@ -65,6 +67,20 @@ type streamReplyWindow struct {
 	replyWindow
 	// isFast is set by a transfer within fastReplyDuration, and cleared by one above slowReplyDuration.
 	isFast [replyClassCount]bool
+	// maxBacklogBytes is what the link sends in maxBacklogDuration, if the last transfer was above slowReplyDuration, and otherwise 0.
+	maxBacklogBytes int
+}
+
+// isWithinBacklogLimit holds for the first reply of each class, however slow the link is.
+func (w *streamReplyWindow) isWithinBacklogLimit(byteCount int) bool {
+	return w.maxBacklogBytes == 0 || w.holderCounts[classifyReply(byteCount)] == 0 || w.usedBytes+byteCount <= w.maxBacklogBytes
+}
+
+// recordTransfer takes the reply that has ended to have shared the link with all others of the window.
+func (w *streamReplyWindow) recordTransfer(duration time.Duration) {
+	if w.maxBacklogBytes = 0; duration > slowReplyDuration {
+		w.maxBacklogBytes = max(int(float64(w.usedBytes)*float64(maxBacklogDuration)/float64(duration)), 1)
+	}
 }
 
 // replyShare is a call's part of the windows.
@@ -93,7 +109,8 @@ type replyLimiter struct {
 
 // hasRoom requires the mutex, like the next two methods.
 func (l *replyLimiter) hasRoom(share *replyShare) bool {
-	return share.stream.hasRoom(share.requestedBytes) && (!share.needsNodeWindow() || l.node.hasRoom(share.requestedBytes))
+	return share.stream.hasRoom(share.requestedBytes) && share.stream.isWithinBacklogLimit(share.requestedBytes) &&
+		(!share.needsNodeWindow() || l.node.hasRoom(share.requestedBytes))
 }
 
 func (l *replyLimiter) replaceBytes(share *replyShare, byteCount int) {
@@ -175,7 +192,11 @@ func (l *replyLimiter) completeShare(share *replyShare, now time.Time) {
 		return
 	}
 	w, class := share.stream, classifyReply(share.requestedBytes)
-	if duration := now.Sub(share.readyAt); duration < fastReplyDuration && share.heldBytes > 0 {
+	duration := now.Sub(share.readyAt)
+	if share.heldBytes > 0 {
+		w.recordTransfer(duration)
+	}
+	if duration < fastReplyDuration && share.heldBytes > 0 {
 		if w.isFast[class] = true; slices.ContainsFunc(l.waiters, func(waiter *replyShare) bool { return waiter.stream == w }) {
 			w.extraBytes += share.heldBytes
 		}

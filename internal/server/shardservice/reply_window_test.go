@@ -44,3 +44,27 @@ func TestStreamsShareAWindowUnlessTheirRepliesAreFast(t *testing.T) {
 	_, isAcquired = acquireShare(&other)
 	require.False(t, isAcquired)
 }
+
+func TestSlowLinkReducesTheReplyWindow(t *testing.T) {
+	const replyBytes = 1_000_000
+	var limiter replyLimiter
+	var window streamReplyWindow
+	acquireShares := func() (shares []*replyShare) {
+		for range 10 {
+			if share := (&replyShare{stream: &window}); limiter.tryAcquire(share, replyBytes, false) {
+				shares = append(shares, share)
+			}
+		}
+		return shares
+	}
+	for _, step := range []struct {
+		expectedCount int
+		duration      time.Duration
+	}{{3, 1200 * time.Millisecond}, {1, 400 * time.Millisecond}, {1, 250 * time.Millisecond}, {2, 100 * time.Millisecond}, {3, 0}} {
+		shares := acquireShares()
+		require.Len(t, shares, step.expectedCount)
+		for _, share := range shares {
+			limiter.completeShare(share, share.readyAt.Add(step.duration))
+		}
+	}
+}

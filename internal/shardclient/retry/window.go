@@ -18,6 +18,8 @@ type Window struct {
 	// replyCount belongs to the interval that began at intervalStart, and previousReplyCount to the one before.
 	replyCount, previousReplyCount int
 	intervalStart                  time.Time
+	// slowReplyCount is the number of replies within the target latency since one last raised the limit.
+	slowReplyCount int
 }
 
 // IsLimited reports whether the stream has recently been congested.
@@ -29,10 +31,14 @@ func (w *Window) IsFull() bool { return w.limit > 0 && w.openCount >= w.limit }
 // AddOpenCount records that exchanges have opened, or closed if delta is negative.
 func (w *Window) AddOpenCount(delta int) { w.openCount += delta }
 
-// RecordReply counts a final reply. Timely ones double the limit in each round trip.
-func (w *Window) RecordReply(isTimely bool) {
-	if w.replyCount++; isTimely && w.limit > 0 {
-		w.limit = min(w.limit+1, maxWindowLimit)
+// RecordReply counts a final reply. In each round trip the limit doubles if twice the open exchanges would still meet targetLatency,
+// and otherwise grows by one while they meet it.
+func (w *Window) RecordReply(latency, targetLatency time.Duration) {
+	if w.replyCount++; w.limit == 0 || latency >= targetLatency {
+		return
+	}
+	if w.slowReplyCount++; 2*latency < targetLatency || w.slowReplyCount >= w.limit {
+		w.limit, w.slowReplyCount = min(w.limit+1, maxWindowLimit), 0
 	}
 }
 

@@ -27,6 +27,7 @@ Common causes:
 - [A pop over several slots took a later key's element first](cross-slot-pop-inverts-slots.md)
 - [A pop over several slots got `WRONGTYPE` at its timeout](cross-slot-pop-wrong-type-at-timeout.md)
 - [Delivered results of large pops caused UNKNOWNOUTCOME for other clients](delivered-pops-evict-needed-results.md)
+- [After one stall, a router refused most writes to a distant shard without end](distant-stream-stays-congested.md)
 - [Thousands of TLS handshakes at a round trip of 150 ms delayed new connections by 2 to 3 s](distant-tls-handshakes-queue.md)
 - [A connection that preceded a router's first contact had no limits before AUTH](early-connection-escapes-auth-limits.md)
 - [EVALSHA got NOSCRIPT on a slot that had moved](evalsha-misses-script-after-move.md)
@@ -116,6 +117,7 @@ Common causes:
 - [One cutover disconnected thousands of subscribers, silenced others, or stalled slot 0](renewal-of-each-subscription-overloads.md)
 - [A replaced router kept its old credentials](replaced-router-keeps-old-credentials.md)
 - [A replaced router outlived its successor](replaced-router-outlives-its-successor.md)
+- [The reply window admitted over 2 s of replies on a slow link](reply-window-ignores-slow-link.md)
 - [A restarted router joined another cluster with all its connections](restarted-router-joins-other-cluster.md)
 - [A restore of slot 0 refused `PUBLISH`, and dropped the messages of scripts](restore-of-slot-0-stops-channels.md)
 - [A blocked pop got WRONGTYPE at a restart or a failover](resumed-pop-gets-wrong-type.md)

@@ -19,7 +19,7 @@ The window first counted only replies of several frames. Of 1,500 `GETDEL` of 60
 
 **Cost.** Such a burst gets `UNAVAILABLE` even if its clients have no timeout: 85 of the 300 transactions succeed. A write that waits runs twice.
 
-**What remains.** Only [slow streams share a window](routers-multiply-reply-window.md). A reply can still be late if the link slows down after the commit, if over about a dozen routers whose replies have been fast fill their windows at once on 200 Mbit/s,
+**What remains.** Only [slow streams share a window](routers-multiply-reply-window.md), and only a stream's own [follows its link](reply-window-ignores-slow-link.md). A reply can still be late if the link slows down after the commit, if over about a dozen routers whose replies have been fast fill their windows at once on 200 Mbit/s,
 or behind a flood of replies of one frame that the window does not count: those of reads, and those below 8 KiB. Blocked pops, and commands that have run for 250 ms, are exempt.
 
 **Test.** `internal/server/shard_stream_replies_test.go`, `TestReadBehindOtherRepliesEndsAtItsDeadline`. `TestLateReplyOfAWriteIsReceivedWhole` keeps the first attempt out.

@@ -1,0 +1,11 @@
+# The reply window admitted over 2 s of replies on a slow link
+
+**Found by** an independent test of clients. Eight redis-py clients with a timeout of 2 s ran a purchase that returns 1 MB, over a link of 20 Mbit/s. 8 of 79 and 12 of 80 applied twice, against 36 of 61 in 0.5.0.
+
+**Cause.** The window never fell below 2 MiB. Three such replies shared the link for 1.2 s, after a wait for the window of up to 0.9 s.
+
+**Fix.** A reply that takes over 200 ms measures the link. The stream's window then holds one reply, or what the link sends in 600 ms. The finder's script had no duplicate in 77 writes.
+
+**What remains.** The window that a node's streams share keeps its size, because one paused router would otherwise reduce it for all. So several routers can still overfill a link below about 30 Mbit/s.
+
+**Test.** `TestSlowLinkReducesTheReplyWindow`.
