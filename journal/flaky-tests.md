@@ -245,3 +245,13 @@ The fake server now leaves the first 20 calls alone. That makes the race unlikel
 CI refused 9a5c8914 for `TestPrincipalIsDroppedWithItsLastHolder`, which failed 238 of 40,000 runs on several threads and none of 20,000 on one. The product was right.
 The client's first dial runs in the background with the latest credentials. The test had invented passwords, so the fake node denied one, and the client dropped that entry.
 The test now varies the user name, which the node accepts, and waits for the dial. 60,000 runs passed.
+
+The search that followed ran at a load average of 100 to 320 on 24 cores:
+
+| Test | Seen | Cause | Change |
+| --- | --- | --- | --- |
+| `TestLargeRequestIsRefusedWhenItsMemoryComesTooLate` | 1 of 52, under `-race` | It expected a credit as the next frame, but a node sends its shard's state at any time. | It skips those frames, and so does `TestLargePayloadsTravelInChunksWithinTheirCredit`. |
+| `TestHandshakeThatSendsSingleBytesExcludesNoOther` | once, on one thread | After a stall, the next handshake has 100 ms. Its client was cut off, by reading for that reason. | It repeats a handshake that failed after 100 ms or more. An earlier failure still fails the test. |
+| `TestPollsPassLargeMessagesWithinClientMemory` | once, under `-race` | One deadline of 60 s covered all requests of a connection. The test had needed 33 s in another run. | The deadline is 5 minutes in real time, and unchanged on virtual time. |
+| `TestStarvedRouterDoesNotLimitItsStream` | by reading | It set a field without its mutex, which a background probe could clear. | It waits for the probe, and locks. |
+| `TestRandomFaultsUnderLoad` | once, under `-race` on one thread beside four other tests | Seeds did not regain their voters in 30 s. Starvation is likely, but **was not shown**. | None. |

@@ -25,6 +25,7 @@ import (
 	"github.com/slotkv/slotkv/internal/shard"
 	"github.com/slotkv/slotkv/internal/storage/effects"
 	"github.com/slotkv/slotkv/internal/storage/storagetest"
+	"github.com/slotkv/slotkv/internal/testutil/simulator"
 )
 
 // The test shard owns slots 0-8191, which hold the tags {b} (3300) and {c}
@@ -238,7 +239,11 @@ func dialTestClient(t testing.TB, address string) *testClient {
 
 func newTestClient(t testing.TB, conn net.Conn) *testClient {
 	t.Cleanup(func() { _ = conn.Close() })
-	require.NoError(t, conn.SetDeadline(time.Now().Add(testTimeout)))
+	lifetime := testTimeout
+	if !simulator.IsActive() {
+		lifetime *= 5 // It covers the whole test, whose large requests take over a minute under the race detector on a loaded machine.
+	}
+	require.NoError(t, conn.SetDeadline(time.Now().Add(lifetime)))
 	return &testClient{t: t, conn: conn, reader: resp.NewReplyReader(conn)}
 }
 

@@ -152,9 +152,9 @@ func TestLargeRequestIsRefusedWhenItsMemoryComesTooLate(t *testing.T) {
 	stream, holder, waiter := openTestStream(t, s.findLeader()), newWrite(1), newWrite(2)
 	holder.CommandCount, holder.PayloadBytes = 1, 8<<20
 	upload := stream.sendRequest(holder)
-	require.Equal(t, wire.FrameCredit, stream.receiveFrame().Type)
+	require.Equal(t, wire.FrameCredit, stream.receiveCallFrame().Type)
 	stream.sendFrame(&wire.Data{CallID: upload, Chunk: make([]byte, wire.MaxChunkBytes)})
-	require.Equal(t, wire.FrameCredit, stream.receiveFrame().Type, "the acknowledgement of the chunk")
+	require.Equal(t, wire.FrameCredit, stream.receiveCallFrame().Type, "the acknowledgement of the chunk")
 
 	waiter.CommandCount, waiter.PayloadBytes, waiter.Timeout = 1, 8<<20, time.Second
 	require.Equal(t, outcome.NewRefusal(outcome.Overloaded), stream.requireReply(stream.sendRequest(waiter), wire.StatusError, "").Err)

@@ -172,7 +172,7 @@ func TestLargePayloadsTravelInChunksWithinTheirCredit(t *testing.T) {
 	payload, request := wire.AppendCommand(nil, "SET", "{b}k", value), newWrite(1)
 	request.CommandCount, request.PayloadBytes = 1, len(payload)
 	upload := stream.sendRequest(request)
-	require.Equal(t, wire.FrameCredit, stream.receiveFrame().Type)
+	require.Equal(t, wire.FrameCredit, stream.receiveCallFrame().Type)
 	for ; len(payload) > wire.MaxChunkBytes; payload = payload[wire.MaxChunkBytes:] {
 		stream.sendFrame(&wire.Data{CallID: upload, Chunk: payload[:wire.MaxChunkBytes]})
 	}
@@ -188,7 +188,7 @@ func TestLargePayloadsTravelInChunksWithinTheirCredit(t *testing.T) {
 			received = append(received, data.Chunk...)
 			if len(received) == wire.InitialReplyCredit {
 				stream.sendRequest(wire.Request{Mode: wire.ModePing})
-				require.Equal(t, wire.FrameReply, stream.receiveFrame().Type)
+				require.Equal(t, wire.FrameReply, stream.receiveCallFrame().Type)
 				stream.sendFrame(&wire.Credit{CallID: download, ByteCount: len(value)})
 			}
 		}
@@ -198,7 +198,7 @@ func TestLargePayloadsTravelInChunksWithinTheirCredit(t *testing.T) {
 
 	// The cleanup checks that an abandoned upload returns its memory.
 	stream.sendRequest(request)
-	require.Equal(t, wire.FrameCredit, stream.receiveFrame().Type)
+	require.Equal(t, wire.FrameCredit, stream.receiveCallFrame().Type)
 	require.NoError(t, stream.conn.Close())
 }
 

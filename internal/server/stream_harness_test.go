@@ -89,6 +89,16 @@ func (s *testStream) receiveFrame() wire.Frame {
 	return frame
 }
 
+// receiveCallFrame skips the shard's state, which the node sends at any time.
+func (s *testStream) receiveCallFrame() wire.Frame {
+	s.t.Helper()
+	for {
+		if frame := s.receiveFrame(); frame.Type != wire.FrameShardState {
+			return frame
+		}
+	}
+}
+
 func (s *testStream) receiveReply(callID uint64) *wire.Reply {
 	s.t.Helper()
 	for s.replies[callID] == nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -68,7 +69,10 @@ func TestCongestedStreamRefusesTheExcessAndRecovers(t *testing.T) {
 func TestStarvedRouterDoesNotLimitItsStream(t *testing.T) {
 	runFixture(t, Config{}, func(f *fixture) {
 		f.requirePayload(":1\r\n", 0, f.startRequest(newRequest("INCR a")))
+		synctest.Wait() // An open probe would clear probeStart.
+		f.client.schedulerDelay.mutex.Lock()
 		f.client.schedulerDelay.probeStart = time.Now() // Virtual time cannot delay a runnable goroutine.
+		f.client.schedulerDelay.mutex.Unlock()
 		f.applyChange(func() { f.shard.leader.frameDuration = 3 * time.Millisecond })
 		counts := f.runWriters(420, 0, 5*time.Second)
 		require.Equal(f, outcomeCounts{successCount: counts.successCount}, counts)

@@ -51,7 +51,17 @@ func TestHandshakeThatSendsSingleBytesExcludesNoOther(t *testing.T) {
 		require.Less(t, time.Since(start), testTimeout/2, "the handshake keeps its permit")
 		_, err = io.WriteString(slow, "x")
 	}
-	requireEcho(t, tls.Client(server.dialTCP(), server.clientTLS), "text")
+	// The next handshake has only repeatedStallTimeout, which a loaded machine can exceed.
+	for deadline := time.Now().Add(testTimeout); ; {
+		start, conn := time.Now(), tls.Client(server.dialTCP(), server.clientTLS)
+		if _, err = io.WriteString(conn, "x"); err == nil {
+			_, err = conn.Read(make([]byte, 1))
+		}
+		if err == nil || time.Since(start) < repeatedStallTimeout || time.Now().After(deadline) {
+			break
+		}
+	}
+	require.NoError(t, err)
 }
 
 func TestHandshakeWaitsForAProcessor(t *testing.T) {
