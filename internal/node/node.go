@@ -115,6 +115,7 @@ func Run(ctx context.Context, config Config) error {
 	clients, err := server.New(server.Config{
 		View:  host.view,
 		Shard: host.getShard,
+		Clock: &hlc.Clock{Source: host.clocks.physical},
 		Admin: adminRouter{p.endpoint, host.controllers},
 		Users: p.credentials.Users,
 		TLS:   p.credentials.ClientTLS,

@@ -17,6 +17,7 @@ import (
 func init() {
 	registerCommands(map[string]commandEntry{
 		"info":              {handler: handleInfo, isNeverQueued: true},
+		"time":              {handler: routeCommand}, // Only a node has the clock of expiry.
 		"config|get":        {handler: handleConfigGet},
 		"role":              newQuery(func(*connection) any { return []any{"master", 0, []any{}} }),
 		"cluster|slots":     newMapQuery((*topology.View).GetEncodedSlots),

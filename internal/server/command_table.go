@@ -60,12 +60,15 @@ func newContainer(name string, subcommands ...*command.Command) *command.Command
 }
 
 // findHandler adapts the connection commands that have a Handler of their own.
-// They use only their arguments and the reply.
+// They use only their arguments, the clock and the reply.
 func findHandler(row *command.Command) handler {
 	if handle := handlers[row]; handle != nil || row.Scope != command.ScopeConnection || row.Handler == nil {
 		return handle
 	}
-	return func(c *client, args [][]byte) error { return c.batch.context.Run(row, args) }
+	return func(c *client, args [][]byte) error {
+		c.batch.context.Clock = c.server.config.Clock
+		return c.batch.context.Run(row, args)
+	}
 }
 
 // addMetering charges the reply to client memory, as runOperation does for a transaction.

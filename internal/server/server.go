@@ -21,6 +21,7 @@ import (
 	"github.com/slotkv/slotkv/internal/base/clock"
 	"github.com/slotkv/slotkv/internal/base/descriptors"
 	"github.com/slotkv/slotkv/internal/base/fairshare"
+	"github.com/slotkv/slotkv/internal/base/hlc"
 	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/topology"
@@ -64,6 +65,8 @@ type Config struct {
 	// Shard returns the node's replica, or nil while the node is a spare.
 	Shard func() *shard.Shard
 	Admin admin.Caller
+	// Clock, if set, corrects TIME as the shard's clock corrects expiry.
+	Clock *hlc.Clock
 	// Endpoint, if set, carries the requests of package forwarding in both directions.
 	Endpoint          *transport.Endpoint
 	ForwardingTimeout time.Duration

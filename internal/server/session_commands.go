@@ -27,7 +27,7 @@ func init() {
 		allowInScripts(newCommand("echo", 2, command.Fast, nil, ""), writeEcho),
 		allowInScripts(newCommand("select", 2, command.Fast, nil, "Only database 0 exists."), runSelect),
 	)
-	command.RegisterGroup("server", allowInScripts(newCommand("time", 1, command.Fast, nil, ""), writeTime))
+	command.RegisterGroup("server", allowInScripts(newCommand("time", 1, command.Fast, nil, "The time of most machines, by which keys expire. A router asks a node."), writeTime))
 }
 
 func allowInScripts(row *command.Command, handle func(*command.Context) error) *command.Command {
@@ -170,8 +170,8 @@ func writeEcho(c *command.Context) error {
 
 func writeTime(c *command.Context) error {
 	now := time.Now()
-	if c.IsNested && c.Clock != nil {
-		now = clock.ToWallTime(c.Clock.CorrectTime(now)) // A script may derive an expiry from it.
+	if c.Clock != nil {
+		now = clock.ToWallTime(c.Clock.CorrectTime(now)) // A client may derive an expiry from it.
 	}
 	c.Reply.WriteArrayHeader(2)
 	c.Reply.WriteBulkInt(now.Unix())

@@ -39,6 +39,12 @@ func TestStockClientsSendEveryFormOfOnce(t *testing.T) {
 	require.Equal(t, resultPassed, result, output)
 }
 
+func TestTimeIsTheClockOfExpiry(t *testing.T) {
+	t.Parallel()
+	result, output := runScript(t, buildBinaries(t), "time_differs_from_expiry_clock")
+	require.Equal(t, resultPassed, result, output)
+}
+
 func TestTopologyMachineReturnsToRelease040(t *testing.T) {
 	t.Setenv("SLOTKV_0_4_BINARY", clustertest.BuildRelease(t, release040Commit))
 	result, output := runScript(t, buildBinaries(t), "topology_machine_returns_to_0_4")

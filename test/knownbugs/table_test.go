@@ -31,7 +31,6 @@ var knownBugs = []knownBug{
 	{script: "resent_flush_hides_moved_slot"},
 	{script: "ioredis_reorders_pipeline_after_kill", dependsOnTiming: true},
 	{script: "replies_differ_from_valkey"},
-	{script: "time_differs_from_expiry_clock"},
 	{script: "other_connection_forwards_script_message_early", dependsOnTiming: true},
 	{script: "direct_subscriber_misses_messages_at_cutover"},
 	{script: "read_overtakes_write_after_cutover", dependsOnTiming: true},

@@ -95,7 +95,7 @@ type Context struct {
 	StreamObserver StreamObserver
 	// ScriptTimeLimit replaces the default unless it is 0.
 	ScriptTimeLimit time.Duration
-	// Clock is the source of NowMillis. It is nil outside a shard.
+	// Clock is the source of NowMillis. It is nil outside a node.
 	Clock *hlc.Clock
 	// ScriptCopies has the SHA-1 of each script whose body a router has supplied for EVALSHA. The value is false if it predates SCRIPT FLUSH.
 	ScriptCopies map[string]bool

@@ -31,6 +31,6 @@ Common causes:
 - [`SORT` with `LIMIT` held a whole sorted set in memory](sort-holds-sorted-set.md)
 - [Expired keys of a very large transaction could stay unswept after a failover](spilled-keys-unswept-after-failover.md)
 - [Keys that expired in the same millisecond took quadratic time to delete](sweep-of-one-millisecond-is-quadratic.md)
-- [A node's `TIME` is not the clock of its expiries (open)](time-differs-from-expiry-clock.md)
+- [`TIME` was not the clock of expiry](time-differs-from-expiry-clock.md)
 - [`WAIT` aborted a transaction](wait-aborts-a-transaction.md)
 - [One wrong clock expired keys early, for good](wrong-leader-clock-expires-keys.md)

@@ -1,10 +1,12 @@
-# A node's `TIME` is not the clock of its expiries (open)
+# `TIME` was not the clock of expiry
 
-**Found by** an independent test of expiry by the time of most machines, which has caused it. With the leader's clock an hour behind, a direct client's `SET key 1 EXAT` of `TIME` plus 600 expired at once.
+**Found by** an independent test of expiry by the time of most machines, which had caused it. With the leader's clock an hour behind, a direct client's `SET key 1 EXAT` of `TIME` plus 600 expired at once.
 
-**Cause.** `TIME` is corrected only in a script or transaction.
+**Cause.** `TIME` was corrected only in a script or transaction with a slot. A router answered with its own clock.
 
-**Why it is open.** The fix is one condition, and was not made: the reproductions of 0.5.0's clock bugs, and any monitoring like them, read a machine's own clock by `TIME`. They must move to `server_time_usec` of `INFO` first.
-The change stays, because its old bug deleted every client's keys under one wrong clock.
+**Fix.** Every node corrects `TIME` as it does expiry. A router has no such correction, so it sends `TIME` to a node, like a script without keys.
 
-**Test.** `time_differs_from_expiry_clock.py` in `test/knownbugs`.
+**Cost.** `TIME` through a router takes a round trip, and can fail with the node that it goes to. A machine's own clock is `server_time_usec` of `INFO`.
+The reproductions of earlier clock bugs read `TIME` to confirm their offset, so they were rerun as copies that read that field, with the same tolerance.
+
+**Test.** `TestTimeIsTheClockOfExpiry` in `test/knownbugs`.

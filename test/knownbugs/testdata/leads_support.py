@@ -44,7 +44,8 @@ class WallClock:
 
 
 def require_clock_offset(node, offset_seconds):
-    observed_seconds = int(node.run_command("TIME")[0]) - time.time()
+    information = node.run_command("INFO", "server").decode()
+    observed_seconds = int(information.split("server_time_usec:")[1].split()[0]) / 1e6 - time.time()
     require_setup(
         abs(observed_seconds - offset_seconds) < 2,
         f"the clock offset is {observed_seconds:.0f} s, expected {offset_seconds}",

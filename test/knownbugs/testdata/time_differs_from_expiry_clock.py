@@ -1,24 +1,43 @@
-"""On a leader whose clock is behind, a key that expires 10 minutes after that leader's TIME is deleted at once.
+"""A key that expires 10 minutes after the result of TIME must exist, although the answering machine's clock is behind.
 
-Trigger: the leader's clock is one hour behind. --control leaves it exact.
-Cause: expiry uses the time of most machines, but TIME outside a transaction or script still returns the wall clock.
+Trigger: the clocks of the leader and the router are one hour behind. --control leaves them exact.
 """
 
-from harness import IS_CONTROL, require_setup, run_reproduction
-from leads_support import WallClock, move_leader
+from harness import (
+    BINARY_DIRECTORY,
+    IS_CONTROL,
+    ROUTER_PORT,
+    Connection,
+    Process,
+    require_setup,
+    run_reproduction,
+    wait_until,
+)
+from leads_support import WallClock, move_leader, require_clock_offset
 
 
 def reproduce(cluster):
-    leader = cluster.shards[0][0]
-    clock = WallClock("leader", [leader])
+    leader, router = cluster.shards[0][0], Process(cluster, "router", [], ROUTER_PORT)
+    router.command = [BINARY_DIRECTORY / "slotkv", "router", "--seed", leader.address, "--listen", router.address]
+    clock, offset_seconds = WallClock("leader", [leader, router]), 0 if IS_CONTROL else -3600
     cluster.start_cluster()
-    clock.set_offset(0 if IS_CONTROL else -3600)
+    clock.set_offset(offset_seconds)
     move_leader(cluster, 0, "key", leader)
-    now_seconds = int(leader.run_command("TIME")[0])
-    script_seconds = int(leader.run_command("EVAL", "return redis.call('TIME')", 1, "key")[0])
-    print(f"TIME in a script is {script_seconds - now_seconds} s ahead")
-    require_setup(leader.run_command("SET", "key", 1, "EXAT", now_seconds + 600) == "OK", "SET failed")
-    return [] if leader.run_command("GET", "key") else ["a key that expires 600 s after the leader's TIME is absent"]
+    require_clock_offset(leader, offset_seconds)
+    router.start_process()
+    require_setup(wait_until(lambda: router.run_command("EXISTS", "key") == 0, 60), "the router does not serve")
+    violations = []
+    for process in (leader, router):
+        results = {
+            "TIME": process.run_command("TIME"),
+            "TIME in MULTI": Connection(process.port).run_pipeline([["MULTI"], ["TIME"], ["EXEC"]])[-1][0],
+            "TIME in a script": process.run_command("EVAL", "return redis.call('TIME')", 0),
+        }
+        for form, (seconds, _) in results.items():
+            require_setup(process.run_command("SET", "key", 1, "EXAT", int(seconds) + 600) == "OK", "SET failed")
+            if not process.run_command("GET", "key"):
+                violations.append(f"a key that expires 600 s after {form} of {process.address} is absent")
+    return violations
 
 
 run_reproduction(reproduce, controller_count=1)
