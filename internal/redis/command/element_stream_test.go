@@ -34,6 +34,7 @@ func TestStalledStreamsOfLargeElementsStayWithinTheBudget(t *testing.T) {
 	} {
 		t.Run(commandLine, func(t *testing.T) {
 			executor, words := commandtest.NewDiskExecutor(t), strings.Fields(commandLine)
+			executor.Context.AllowsLongKeys = true
 			for number := 1; number <= 3; number++ {
 				index := strconv.Itoa(number)
 				executor.Do(makeWrite(index, strings.Repeat(index, elementBytes))...)

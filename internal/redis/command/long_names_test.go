@@ -83,7 +83,7 @@ func TestLongFieldOfALongKeyExpires(t *testing.T) {
 }
 
 func TestRemovedLongMembersAreCollected(t *testing.T) {
-	e := commandtest.NewExecutor(t)
+	e := newLongKeyExecutor(t)
 	for index := range 200 {
 		length := 1
 		if index >= 60 && index < 140 {
@@ -128,6 +128,37 @@ func TestNoCommandCreatesAKeyWithALongName(t *testing.T) {
 	require.Equal(t, "1", e.Do("EVAL", "redis.pcall('SET', ARGV[1], 1) return redis.call('DEL', KEYS[1])", "1", "{a}", key))
 	require.Equal(t, "0", e.Do("DEL", key))
 	require.Equal(t, "OK", e.Do("SET", key[:keyspace.MaxKeyBytes], "v"))
+}
+
+func TestNoCommandAddsALongMember(t *testing.T) {
+	e, member := commandtest.NewExecutor(t), strings.Repeat("m", keyspace.MaxMemberBytes+1)
+	for _, arguments := range [][]string{
+		{"SADD", "{a}", "short", member}, {"ZADD", "{a}", "1", member}, {"ZINCRBY", "{a}", "1", member}, {"GEOADD", "{a}", "1", "1", member},
+		{"HSET", "{a}", member, "v"}, {"HSETNX", "{a}", member, "v"}, {"HINCRBY", "{a}", member, "1"}, {"HINCRBYFLOAT", "{a}", member, "1"},
+		{"HSETEX", "{a}", "EX", "10", "FIELDS", "1", member, "v"}, {"ONCE", "{a}token", "10", "SADD", "{a}", member},
+		{"EVAL", "return redis.call('SADD', KEYS[1], ARGV[1])", "1", "{a}", member},
+	} {
+		require.Contains(t, e.Do(arguments...), keyspace.ErrMemberTooLong.Error(), arguments[0])
+		e.Require("EXISTS {a}", "0")
+	}
+	require.Equal(t, "1", e.Do("EVAL", "redis.pcall('SADD', KEYS[1], ARGV[1]) return redis.call('SADD', KEYS[1], 'm')", "1", "{a}", member))
+	require.Equal(t, "1", e.Do("SADD", "{a}", member[1:]))
+	e.Require("SCARD {a}", "2")
+}
+
+func TestStoredLongMemberStaysUsable(t *testing.T) {
+	e, member := newLongKeyExecutor(t), strings.Repeat("m", keyspace.MaxMemberBytes+1)
+	require.Equal(t, "1", e.Do("SADD", "{a}set", member))
+	require.Equal(t, "1", e.Do("ZADD", "{a}sorted", "1", member))
+	require.Equal(t, "1", e.Do("HSET", "{a}hash", member, "1"))
+	e.Context.AllowsLongKeys = false
+	require.Equal(t, "0", e.Do("SADD", "{a}set", member))
+	require.Equal(t, "1", e.Do("ZADD", "{a}sorted", "CH", "2", member))
+	require.Equal(t, "2", e.Do("HINCRBY", "{a}hash", member, "1"))
+	require.Equal(t, "[1]", e.Do("HEXPIRE", "{a}hash", "10", "FIELDS", "1", member))
+	e.Require("SUNIONSTORE {a}copy {a}set", "1")
+	e.Require("ZUNIONSTORE {a}copy 2 {a}set {a}sorted", "1")
+	require.Equal(t, "1", e.Do("ZREM", "{a}sorted", member))
 }
 
 func TestStoredKeyWithALongNameStaysUsable(t *testing.T) {

@@ -51,6 +51,7 @@ func TestLongCommandsOfferToYield(t *testing.T) {
 // Without an interruption, each of these commands would outlast the test's timeout.
 func TestTimeLimitEndsACommandInsideAScript(t *testing.T) {
 	e := newExecutorWithSlowInputs(t)
+	e.Context.AllowsLongKeys = true
 	e.Do("SADD", "{b}longer", strings.Repeat("a", 4<<20))
 	e.Context.ScriptTimeLimit = 20 * time.Millisecond
 	for _, call := range []string{

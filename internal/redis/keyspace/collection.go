@@ -127,6 +127,13 @@ func (c *collection) fitsPacked(addedBytes int) bool {
 	return !isRewrite || c.isRewriteCharged
 }
 
+// recordNewMember makes CheckNewKeys fail for a member above MaxMemberBytes. A rebuild only copies existing members.
+func (c *collection) recordNewMember(member []byte) {
+	if len(member) > MaxMemberBytes && !c.isRebuilding && !c.transaction.AllowsLongKeys {
+		c.transaction.changes.hasNewLongMember = true
+	}
+}
+
 // isVersionNew reports whether all members are among the transaction's own writes.
 func (c *collection) isVersionNew() bool { return c.Version == c.transaction.changes.lastVersion }
 

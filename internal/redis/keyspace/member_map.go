@@ -64,6 +64,7 @@ func (t *MemberMap) Store(field *Field, value []byte, expireAtMillis int64) {
 	if !field.Exists {
 		field.start, field.end = len(t.Payload), len(t.Payload)
 		addedBytes += 2 + len(field.Name)
+		t.recordNewMember(field.Name)
 		t.Count++
 		t.isRecordDirty = true
 	}

@@ -33,9 +33,10 @@ type counterChanges struct {
 	// horizonMillis, if not 0, raises the horizon as far as the entries of other transactions allow.
 	horizonMillis        int64
 	passedDeadlineMillis int64
-	// guardedWriteCount and hasNewLongKey are not stored. They are here because a rollback restores them.
+	// These fields are not stored. They are here because a rollback restores them.
 	guardedWriteCount int
 	hasNewLongKey     bool
+	hasNewLongMember  bool
 }
 
 // ReadCounters reads the counters of the slot of txn.

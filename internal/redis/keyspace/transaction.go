@@ -19,6 +19,8 @@ const (
 
 	// MaxKeyBytes bounds the name of a new key. The store keeps the first and last key of each table in memory.
 	MaxKeyBytes = 64 << 10
+	// MaxMemberBytes bounds a new member or name of a hash field, which is also part of a storage key.
+	MaxMemberBytes = 1 << 20
 
 	// Expiry and cleanup start no further deletion once the effects have maxCleanupBytes. One deletion
 	// is at most as large as a transaction, so they stay below maxEntryEffectBytes, which fits a log
@@ -39,6 +41,7 @@ var (
 	ErrWrongType       = errors.New("WRONGTYPE Operation against a key holding the wrong kind of value")
 	ErrEffectsTooLarge = errors.New("ERR transaction writes more than 64 MB")
 	ErrKeyTooLong      = errors.New("ERR the name of a new key exceeds the limit of 65536 bytes")
+	ErrMemberTooLong   = errors.New("ERR a new member or name of a hash field exceeds the limit of 1048576 bytes")
 )
 
 // minSpilledBytes is the size from which an entry delays other writes for longer than it is worth to
@@ -57,7 +60,7 @@ type Transaction struct {
 	ClusterVersion clusterversion.Version
 	// IsDiskFull makes a deletion work in place, where a rewrite of the remaining elements would be faster.
 	IsDiskFull bool
-	// AllowsLongKeys lifts MaxKeyBytes, for data that already exists elsewhere.
+	// AllowsLongKeys lifts MaxKeyBytes and MaxMemberBytes, for data that already exists elsewhere.
 	AllowsLongKeys bool
 	// Meter, if set, is charged for the memory of the request. It is also that of Txn.
 	Meter *membudget.Meter
@@ -348,10 +351,13 @@ func (t *Transaction) CheckEffectSize() error {
 	return nil
 }
 
-// CheckNewKeys fails with ErrKeyTooLong if the transaction has created a key above MaxKeyBytes. The caller rolls that back.
+// CheckNewKeys fails if the transaction has created a key above MaxKeyBytes or a member above MaxMemberBytes. The caller rolls that back.
 func (t *Transaction) CheckNewKeys() error {
 	if t.changes.hasNewLongKey {
 		return ErrKeyTooLong
+	}
+	if t.changes.hasNewLongMember {
+		return ErrMemberTooLong
 	}
 	return nil
 }

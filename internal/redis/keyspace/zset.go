@@ -148,6 +148,7 @@ func (s *SortedSet) Insert(entry ranktree.Entry) {
 	if s.IsPacked() && !s.fitsPacked(len(entry.Member)+maxEntryOverhead) {
 		s.switchToTree()
 	}
+	s.recordNewMember(entry.Member)
 	s.storeEntry(entry, true)
 	s.Count++
 	s.isRecordDirty = true

@@ -17,7 +17,16 @@ Migrations, restores and imports keep such names. Storing a long name under its 
 
 **Cost.** A program that creates longer names gets an error.
 
-**Test.** `TestNoCommandCreatesAKeyWithALongName` and `TestStoredKeyWithALongNameStaysUsable`.
+**Second fix.** The members and field names of large collections are part of storage keys too. No command adds one above 1 MiB. That is more than for a key, because job queues keep whole payloads as members of sorted sets.
+After 240 MB of members, a node with `--memory 256MiB` peaked as follows, in one run each. The same bytes as hash values gave 228 MiB.
 
-**Still open.** The fields and members of large collections are part of storage keys too. They have no such limit, because job queues keep whole payloads as members of sorted sets.
-The known bug `long_members_exceed_memory` shows that.
+| Member | 64 KiB | 256 KiB | 1 MiB | 4 MB |
+| --- | --- | --- | --- | --- |
+| Peak | 214 MiB | 220 MiB | 256 MiB | 520 MiB |
+
+**Cost.** A program that adds longer members gets an error, also for `SMOVE` of a stored one.
+
+**Test.** `TestNoCommandCreatesAKeyWithALongName`, `TestStoredKeyWithALongNameStaysUsable`, `TestNoCommandAddsALongMember` and `TestStoredLongMemberStaysUsable`.
+
+**Still open.** `RESTORE` and imports keep longer members, because a refusal would strand existing data. The known bug `long_members_exceed_memory` shows that.
+The memory also still grows with the number of tables, so many gigabytes of members near the limit can exceed it.
