@@ -15,6 +15,8 @@ const (
 	maxDeferredReads = 8
 	// maxDeferredSorts bounds the restarts of a transaction whose values are written as fast as they are sorted.
 	maxDeferredSorts = 8
+	// maxDeferredExpiries bounds the restarts of a transaction that finds many expired fields in many hashes, or in its own writes.
+	maxDeferredExpiries = 8
 	// About 400 records are sorted in the time of one report of progress. So a transaction sorts under its locks only
 	// if it has already worked four times as long as the sort takes.
 	sortedRecordsPerRepeatedReport = 100
@@ -51,6 +53,9 @@ type execution struct {
 	isLongTransaction bool
 	// deferredSort is set if the run was aborted to sort records without the locks of its tags.
 	deferredSort func()
+	// deferredExpiry, if set, replaces the request in the next runs, until one has committed its last part.
+	deferredExpiry      func(*command.Context) error
+	deferredExpiryCount int
 }
 
 func beginExecution(c *command.Context, leader *Leader) *execution {
@@ -93,7 +98,7 @@ func (x *execution) runOnSlot(c *command.Context, r *Request) Result {
 	if r.Key != nil && !r.AccessesWholeSlot {
 		x.lockSet.Tags = append(x.lockSet.Tags, keyspace.ComputeTag(r.Key))
 	}
-	c.Txn, c.Counters, c.TokenExtender = &x.txn, &state.counters, &x.leader.tokenCommits
+	c.Txn, c.Counters, c.TokenExtender, c.ExpiryScheduler = &x.txn, &state.counters, &x.leader.tokenCommits, x
 	x.txn.BeginRequest(x.leader.shard.store, r.Key != nil && !r.isSweep)
 	x.releaseProcessor()
 	for {
@@ -133,7 +138,8 @@ func (x *execution) runOnSlot(c *command.Context, r *Request) Result {
 				x.leader.writeQueue.removeWaiter(r.Slot, x.waiter)
 				x.waiter = nil
 			}
-			x.request, c.Txn, c.Counters, c.TokenExtender = nil, nil, nil, nil
+			x.request, c.Txn, c.Counters, c.TokenExtender, c.ExpiryScheduler = nil, nil, nil, nil, nil
+			x.deferredExpiry, x.deferredExpiryCount = nil, 0
 			return result
 		}
 		if x.blocker != nil {
@@ -242,6 +248,9 @@ func (x *execution) runRequest(c *command.Context) error {
 			return err
 		}
 	}
+	if x.deferredExpiry != nil {
+		return x.deferredExpiry(c)
+	}
 	if err := r.Run(c); err != nil {
 		return err
 	}
@@ -284,6 +293,28 @@ func (x *execution) DeferSort(recordCount int64, sortRecords func()) bool {
 	}
 	x.deferredSort = sortRecords
 	x.deferredSortCount++
+	return true
+}
+
+// DeferExpiry implements keyspace.ExpiryScheduler.
+func (x *execution) DeferExpiry(key []byte, expire func(keyspace.PartialCommitFunc) error) bool {
+	if x.deferredExpiryCount == maxDeferredExpiries || x.multiEntryWrite != nil || x.txn.IsReadOnly {
+		return false
+	}
+	x.deferredExpiryCount++
+	x.deferredExpiry = func(c *command.Context) error {
+		x.request.ExemptWatcher = nil // The next run checks its watches again.
+		commitPart := func() error { return x.CommitPart(c, func() [][]byte { return [][]byte{key} }) }
+		if err := expire(commitPart); err != nil {
+			return err
+		}
+		if err := commitPart(); err != nil {
+			return err
+		}
+		x.deferredExpiry = nil
+		x.txn.Abort()
+		return nil
+	}
 	return true
 }
 

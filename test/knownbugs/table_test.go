@@ -58,7 +58,6 @@ var knownBugs = []knownBug{
 
 	// Exceeded limits.
 	{script: "long_members_exceed_memory", dependsOnTiming: true},
-	{script: "expired_fields_block_tag_in_transaction", dependsOnTiming: true},
 	{script: "starved_router_answers_late", dependsOnTiming: true},
 	{script: "overload_delays_replies", dependsOnTiming: true},
 	{script: "scattered_load_slows_sorted_set", dependsOnTiming: true},

@@ -16,7 +16,30 @@ const (
 	readsPerWrite   = 8
 	// maxResumeNameBytes truncates the name at which the deletion of expired fields resumes.
 	maxResumeNameBytes = 256
+	// maxNestedExpiryCount is the number of expired fields that a transaction without partial commits passes under its locks.
+	maxNestedExpiryCount = 2 * stepsPerYield
 )
+
+// ExpiryScheduler lets a transaction that cannot commit parts handle many expired fields without holding its locks.
+type ExpiryScheduler interface {
+	// DeferExpiry reports whether the transaction aborts. The host then runs expire as a multi-entry write of key,
+	// commits its last part, and starts the transaction again.
+	DeferExpiry(key []byte, expire func(PartialCommitFunc) error) bool
+}
+
+// deferExpiry does not return if the ExpiryScheduler will call expire on the committed state of the hash.
+func (t *MemberMap) deferExpiry(expire func(*MemberMap, PartialCommitFunc) error) {
+	transaction, key := t.transaction, bytes.Clone(t.Key)
+	if transaction.ExpiryScheduler != nil && transaction.ExpiryScheduler.DeferExpiry(key, func(commitPart PartialCommitFunc) error {
+		if record := transaction.Lookup(key); record.Type == TypeHash {
+			hash := transaction.NewMemberMap(record, TypeHash)
+			return expire(&hash, commitPart)
+		}
+		return nil
+	}) {
+		transaction.Txn.Abort()
+	}
+}
 
 // expiryBacklog describes the expired fields of a hash that have not been deleted yet. It follows the metadata
 // as observedMillis(8) observedCount(8) firstName, unless it is empty.
@@ -71,6 +94,9 @@ func (t *MemberMap) HasExpiredFields() bool { return t.isFieldExpired(int64(t.me
 // precede every other effect of the transaction.
 func (t *MemberMap) DeleteExpiredFields(commitPart PartialCommitFunc) error {
 	if t.HasExpiredFields() && t.Count > maxEagerExpiryCount {
+		if commitPart == nil && t.hasUncountedExpiredFields(maxNestedExpiryCount-t.backlog.observedCount) {
+			t.deferExpiry((*MemberMap).DeleteExpiredFields)
+		}
 		if expiredCount, err := t.countExpiredFields(commitPart); err != nil {
 			return err
 		} else if t.isRewriteCheaper(expiredCount) {
@@ -109,6 +135,12 @@ func (t *MemberMap) isRewriteCheaper(expiredCount int64) bool {
 // leaves many expired fields to the Sweeper, and stores their number so that it reads each only once.
 func (t *MemberMap) CountUnexpiredFields(commitPart PartialCommitFunc) (int64, error) {
 	if t.HasExpiredFields() && t.Count > maxEagerExpiryCount {
+		if commitPart == nil && t.hasUncountedExpiredFields(maxNestedExpiryCount) {
+			t.deferExpiry(func(hash *MemberMap, commitPart PartialCommitFunc) error {
+				_, err := hash.CountUnexpiredFields(commitPart)
+				return err
+			})
+		}
 		switch expiredCount, err := t.countExpiredFields(commitPart); {
 		case err != nil:
 			return 0, err
@@ -185,13 +217,29 @@ func (t *MemberMap) deleteExpiredFields(maxFields int) (deletedCount int) {
 	return deletedCount
 }
 
-func (t *MemberMap) countExpiredFields(commitPart PartialCommitFunc) (count int64, _ error) {
+// scanUncountedExpiredFields returns the index entries of the expired fields that the backlog does not include.
+func (t *MemberMap) scanUncountedExpiredFields() Scanner {
 	lower := appendFieldExpiryKey(nil, t.Version, int64(t.metadata), t.backlog.firstName)
-	if count = t.backlog.observedCount; count > 0 {
+	if t.backlog.observedCount > 0 {
 		lower = appendFieldExpiryKey(nil, t.Version, t.backlog.observedMillis, nil)
 	}
+	return NewScanner(lower, appendFieldExpiryKey(nil, t.Version, t.getNowMillis(), nil))
+}
+
+func (t *MemberMap) hasUncountedExpiredFields(minCount int64) bool {
+	if t.Count-t.backlog.observedCount < minCount {
+		return false
+	}
+	for index := t.scanUncountedExpiredFields(); minCount > 0 && index.Next(t.transaction.Txn); {
+		minCount--
+	}
+	return minCount <= 0
+}
+
+func (t *MemberMap) countExpiredFields(commitPart PartialCommitFunc) (count int64, _ error) {
+	count = t.backlog.observedCount
 	steps := yielder{transaction: t.transaction, commitPart: commitPart}
-	for index := NewScanner(lower, appendFieldExpiryKey(nil, t.Version, t.getNowMillis(), nil)); steps.countStep() && index.Next(t.transaction.Txn); {
+	for index := t.scanUncountedExpiredFields(); steps.countStep() && index.Next(t.transaction.Txn); {
 		count++
 	}
 	return count, steps.err

@@ -66,6 +66,8 @@ type Transaction struct {
 	Meter *membudget.Meter
 	// TokenExtender, if set, may keep a ONCE token beyond its stored expiry.
 	TokenExtender TokenExtender
+	// ExpiryScheduler may be nil.
+	ExpiryScheduler ExpiryScheduler
 	// WriteGuard may be nil.
 	WriteGuard WriteGuard
 

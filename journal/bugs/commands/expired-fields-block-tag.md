@@ -1,4 +1,4 @@
-# A read after a mass expiry of hash fields blocked its hash tag (partly fixed)
+# A read after a mass expiry of hash fields blocked its hash tag
 
 **Found by** a measurement of [mass expiry](../../event-cliffs.md).
 
@@ -11,6 +11,9 @@ The longest `INCR` then took 0.4 and 1.0 s, and 0.5 and 0.9 s without `HGETALL`.
 A command that has done little work now releases its tag's lock for a sort of 65,536 records or more, and runs again. The longest `INCR` then took 0.2 s on a busy machine.
 Ordered reads of the slot's other large values [waited for that sort too](../migration/sort-blocks-ordered-reads-of-slot.md).
 
-**Still open.** With two million expired fields and `HGETALL` in a transaction, the `INCR` took 1.7 to 3.4 s on a busy machine, and under 0.1 s without `MULTI`. No fix was tried.
+**Second fix.** With two million expired fields and `HGETALL` in a transaction, the `INCR` still took 1.7 to 3.4 s. A transaction or script that would pass 4,096 expired fields now aborts.
+The shard counts or deletes them as the plain command would, which is invisible to clients, and runs the request again. The longest `INCR` then took 0.06 s.
 
-**Test.** `TestPassingManyExpiredFieldsReleasesTheLocks`, `TestFirstOrderedReadSortsWithoutTheLockOfItsTag`. The known bug `expired_fields_block_tag_in_transaction` shows the remainder.
+**Cost.** The work before that command is repeated. From the ninth such hash of one request on, the lock is kept as before, so that the restarts end.
+
+**Test.** `TestPassingManyExpiredFieldsReleasesTheLocks`, `TestFirstOrderedReadSortsWithoutTheLockOfItsTag` and `TestNestedCommandPassesManyExpiredFieldsInParts`.
