@@ -1,9 +1,12 @@
 package storage
 
 import (
+	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -38,10 +41,17 @@ func (r *checkpointRecord) encode() []byte {
 	return encoded
 }
 
+// formatVersionError is the format version of an intact record that this binary does not support.
+type formatVersionError uint32
+
+func (e formatVersionError) Error() string {
+	return fmt.Sprintf("data has format version %d; this binary supports %d", uint32(e), FormatVersion)
+}
+
 func decodeCheckpointRecord(encoded []byte) (r checkpointRecord, err error) {
 	if len(encoded) >= 4 {
 		if version := binary.LittleEndian.Uint32(encoded); version != FormatVersion {
-			return r, fmt.Errorf("data has format version %d; this binary supports %d", version, FormatVersion)
+			return r, formatVersionError(version)
 		}
 	}
 	if len(encoded) != checkpointRecordBytes {
@@ -64,6 +74,28 @@ func (d *disk) readCheckpointRecord() (checkpointRecord, error) {
 	}
 	defer closer.Close()
 	return decodeCheckpointRecord(encoded)
+}
+
+// encodeIndexKey returns the key of a tombstone that follows the checkpoint record. It is the upper bound of the
+// record's table, so the MANIFEST holds a second copy of index until a compaction drops the tombstone.
+func encodeIndexKey(index uint64) []byte {
+	return binary.BigEndian.AppendUint64(slices.Clone(checkpointKey), index)
+}
+
+// findIndexInManifest returns the index of the checkpoint record without reading its table. The tombstone must be the
+// newest write in that key range, because earlier releases write records without one.
+func (d *disk) findIndexInManifest() (index uint64, isFound bool) {
+	levels, err := d.database.SSTables(pebble.WithKeyRangeFilter(checkpointKey, appendDiskKey(nil, 0xFFFF, nil)))
+	tables := slices.Concat(levels...)
+	if err != nil || len(tables) == 0 {
+		return 0, false
+	}
+	newest := slices.MaxFunc(tables, func(a, b pebble.SSTableInfo) int { return cmp.Compare(a.LargestSeqNum, b.LargestSeqNum) })
+	encoded, hasPrefix := bytes.CutPrefix(newest.Largest.UserKey, checkpointKey)
+	if !hasPrefix || len(encoded) != 8 || newest.Largest.SeqNum() != newest.LargestSeqNum || newest.LargestSeqNum == 0 {
+		return 0, false
+	}
+	return binary.BigEndian.Uint64(encoded), true
 }
 
 // slotBitmap is a set of slots and pseudo-slots.

@@ -249,8 +249,41 @@ func TestFlippedBitInTheCheckpointRecordIsSalvaged(t *testing.T) {
 		flipBitAt(t, options.FS, path, offset, int(offset%8))
 	}
 
-	// The earlier record must not replace one that cannot be corrected.
+	// The MANIFEST replaces a record that cannot be corrected, and the earlier record must not.
+	for _, damageTable := range []func(){
+		func() { flipBit(t, options.FS, path, 20); flipBit(t, options.FS, path, 21) },
+		func() { flipBit(t, options.FS, path, int64(table.Size)-1) },
+	} {
+		damageTable()
+		damaged, err := OpenDamaged(options)
+		require.NoError(t, err)
+		actual, err := damaged.ReadChunk(Cursor{}, Cursor{Slot: SlotLimit})
+		require.NoError(t, errors.Join(err, damaged.Close()))
+		require.Equal(t, expected, actual)
+	}
+}
+
+func TestCheckpointRecordOfAnEarlierReleaseIsSalvagedOnlyFromItsTable(t *testing.T) {
+	options := Options{Directory: testDirectory, FS: createClosedStore(t)}
+	store, err := Open(options)
+	require.NoError(t, err)
+	writer := &tableWriter{disk: store.disk}
+	require.True(t, writer.openTable())
+	record := checkpointRecord{index: store.GetDurableIndex() + 1, slotsOnDisk: *store.slotsOnDisk.Load()}
+	require.NoError(t, writer.table.Set(checkpointKey, record.encode()))
+	writer.closeTable()
+	require.NoError(t, store.disk.database.Ingest(t.Context(), writer.paths))
+	levels, err := store.disk.database.SSTables()
+	require.NoError(t, errors.Join(err, store.Close()))
+	path := options.FS.PathJoin(testDirectory, fmt.Sprintf("%s.sst", levels[0][len(levels[0])-1].FileNum))
+
 	flipBit(t, options.FS, path, 20)
+	damaged, err := OpenDamaged(options)
+	require.NoError(t, err)
+	require.Equal(t, record.index, damaged.GetIndex())
+	require.NoError(t, damaged.Close())
+
+	// Neither the earlier record nor its index in the MANIFEST may replace it.
 	flipBit(t, options.FS, path, 21)
 	_, err = OpenDamaged(options)
 	require.ErrorIs(t, err, ErrCorruption)

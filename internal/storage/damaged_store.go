@@ -72,6 +72,9 @@ func readSalvageIndex(options Options) (uint64, error) {
 		return 0, err
 	}
 	record, err := d.readCheckpointRecord()
+	if index, isFound := d.findIndexInManifest(); isFound && err != nil && !errors.As(err, new(formatVersionError)) {
+		record.index, err = index, nil
+	}
 	if d.hasPendingDeltas(record.index) {
 		err = errors.Join(err, fmt.Errorf("the restore at index %d is incomplete", record.index))
 	}

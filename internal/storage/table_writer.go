@@ -133,7 +133,7 @@ func (w *tableWriter) closeTable() {
 func (w *tableWriter) finish(record *checkpointRecord) ([]string, error) {
 	w.finishTable(checkpointKey)
 	if w.openTable() {
-		w.err = w.table.Set(checkpointKey, record.encode())
+		w.err = errors.Join(w.table.Set(checkpointKey, record.encode()), w.table.Delete(encodeIndexKey(record.index)))
 	}
 	w.closeTable()
 	return w.paths, w.err
