@@ -10,4 +10,10 @@ because a lossy link could then keep a large snapshot from ever finishing. So th
 
 **Cost:** the canceled snapshot is sent again.
 
+**Why the rest stays:** if no other voter can campaign, the third replica is down, has no vote, or is restoring too. In the first two cases no election has a majority. In the last, the winner has no store and cannot serve,
+so cancelling would only discard the transfers from the one intact store, whose leader may merely be slow.
+
+A second lost disk before the first replica votes again cannot be repaired automatically either. The two lost disks may have committed an entry that the survivor lacks, and nothing that remains shows whether they did.
+So `force-recovery` must accept that loss. The known bug `second_lost_disk_stops_shard` shows that.
+
 **Test:** `TestSilentLeaderIsReplacedDuringARepair`, and `TestSimulationWithRestartFaults` for safety. `TestCanceledRestoreClosesItsSocketAndIsRepeated` uses sockets.

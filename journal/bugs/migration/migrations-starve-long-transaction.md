@@ -11,4 +11,6 @@ are still aborted, so they cannot starve the migration, and their retry is an ea
 
 **Cost.** A migration lasts longer by such a transaction, at most by 60 s. After that the cutover aborts it as before.
 
+Some bound must stay, because a drain or repair may depend on the migration, and one transaction cannot run on two shards. The aborted transaction has no effect, and is redirected.
+
 **Test.** `TestCutoverWaitsOnlyForTheRunningTransaction` failed without the wait. `TestLongTransactionIsReportedWhileItRuns` covers the shard's part.

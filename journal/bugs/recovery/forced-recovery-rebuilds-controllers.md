@@ -8,4 +8,6 @@
 
 **Fix.** Only a shard's first report to the controllers' leader is examined, because later IDs are new. The next leader still rebuilds once if that shard has had no migration since.
 
+That stays. A copied epoch and a reused one give the same report, and ignoring those of recovered shards would hide a reused ID, after which two shards can own a slot. A needless rebuild changes no owner.
+
 **Test.** `TestOnlyTheFirstReportOfAShardShowsAReusedID`.

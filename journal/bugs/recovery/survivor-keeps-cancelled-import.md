@@ -6,7 +6,7 @@
 
 **Cause.** The recovery lost the Discard entry. The repair ends an import only if the map has a newer epoch, which a rollback does not create.
 
-**Fix.** Every 2 s during an import, the leader of a recovered shard asks the source's leader, and rolls back if that reports the same
-migration as cancelled or failed. An import that the source's history no longer lists remains until its slots migrate again.
+**Fix.** Every 2 s during an import, the leader of a recovered shard asks the source's leader, and rolls back unless that reports the same
+migration as active. The first version kept an import that the source's history no longer listed; 9cc6b571 ended that.
 
-**Test.** `TestSurvivorThatMissedACancellationDiscardsItsImport` failed before.
+**Test.** `TestSurvivorThatMissedACancellationDiscardsItsImport` failed before. `TestImportThatItsSourceHasForgottenIsOrphaned` covers the forgotten import.

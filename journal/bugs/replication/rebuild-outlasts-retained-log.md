@@ -17,7 +17,12 @@ The leader now spools its oldest entries on the recipient. That rebuild took one
 The first version started to spool at half the log's limit, and failed three of four transfers: the paused tables' sockets kept the link busy for over 2 s. It now starts earlier if the log is small.
 Throttling the writes was rejected by reasoning, because one slow replica would then stall a shard that serves.
 
-**Limit.** The writes during the transfer must fit into half of the recipient's free space. Applying them to the parts that have arrived would remove that limit, and was not built.
+**Third fix.** The spreading of leaders moved a leader that was rebuilding an emptied replica, because it skipped only shards with a replacement. It now leaves a leader that has an active learner,
+unless its machine is degraded. A learner that never catches up therefore keeps that leader where it is.
 
-**Test.** `TestRebuildExceedsItsAssignedRateBeforeTheLogIsDiscarded`, `TestRebuildKeepsItsAssignedRateWhileTheLogSuffices`, `TestOneSnapshotSufficesWhileWritesExceedTheRetainedLog`
+**Limits.** The writes during the transfer must fit into half of the recipient's free space. Applying them to the parts that have arrived would remove that limit, and was not built.
+Any other change of the leader restarts the transfer: 120 MiB took 184 MiB after a change at its middle, which the known bug `rebuild_repeats_after_leader_change` shows.
+The next leader has other tables at another index. Keeping the received parts would need a snapshot whose parts have different indexes, with a log that the next leader has not retained for it. That is a new protocol, and was not built.
+
+**Test.** `TestRebuildExceedsItsAssignedRateBeforeTheLogIsDiscarded`, `TestRebuildKeepsItsAssignedRateWhileTheLogSuffices`, `TestOneSnapshotSufficesWhileWritesExceedTheRetainedLog`, `TestSpreadingLeavesALeaderThatRebuildsALearner`
 and `TestRebuildFinishesWhileWritesExceedTheRetainedLog`.

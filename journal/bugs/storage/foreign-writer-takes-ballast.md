@@ -11,4 +11,6 @@ segment of the Raft log are made by renaming one, so neither blocks nor inodes a
 **Cost.** 15 files, with 1.2 MB and 0.02% of the store. They last for three starts, and return when 16 MiB are free. A checkpoint still
 needs free space, so deletes free nothing while the other program takes all of it.
 
+No store can keep freed blocks from another program. It can only reuse what it has allocated, and a checkpoint of up to a third of the record cache would need that much in spare files at all times. Use a quota or a separate file system.
+
 **Test.** `TestStoreAndLogStartWhileAnotherProgramTakesAllFreedSpace`.

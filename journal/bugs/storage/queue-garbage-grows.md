@@ -12,4 +12,6 @@ room for later commands, and transactions of 8 MB still left 550,000 of 720,000 
 **Cost.** Until the garbage is gone, every 32nd insert also deletes about 64 entries, and a large transaction writes and holds up to
 three quarters more. One that is close to the limit of 64 MB frees less than it adds, and leaves the rest to the sweeper.
 
+That cannot be avoided in the transaction: its deletions share its one log entry, so they would make it fail although it is within the limit.
+
 **Test.** `TestQueueDoesNotGrowWithoutTheSweeper`, `TestStreamDoesNotGrowWithoutTheSweeper` and `TestScriptCollectsTheGarbageOfItsQueue`.

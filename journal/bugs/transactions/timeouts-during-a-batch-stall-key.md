@@ -11,4 +11,6 @@ Only the first of them makes a discarded run: with one for each, 5,000 clients i
 
 **Limits.** The waiters of a key run one at a time, and other commands on it wait for them: up to 2.4 s in these runs.
 
+That wait is the promise that blocked clients are served before later commands, so only faster pops can shorten it.
+
 **Test.** `TestWaitersThatTimeOutBehindAReadyHeadAreServedInOrderWithoutYields`, `TestTimeoutIsDeferredForEachKeyThatHasElements` and `TestWaitersWithDeferredTimeoutsAreRedirected`.

@@ -7,6 +7,7 @@ Common causes:
 
 <!-- Generated by `go test ./test/reference -update`. Do not edit below. -->
 
+- [A shard whose replicas all leave 0.4.0 at once is down until they are compared (open)](all-replicas-wait-for-comparison.md)
 - [A membership that release 0.1.0 had forgotten was never repaired](damage-from-older-releases.md)
 - [`settings` reported a change that was not stored](dropped-setting-is-reported.md)
 - [An upgrade started a plan between evenly loaded shards](loads-in-two-units.md)
