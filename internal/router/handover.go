@@ -146,8 +146,8 @@ func (r *Router) Adopt(encoded []byte, descriptor int) error {
 	return nil
 }
 
-// prepareHandover stops the parsing of a connection that the successor can continue. The order after a refusal or an unknown
-// outcome is known only to this router, which serves the connection until that has ended.
+// prepareHandover stops the parsing of a connection that the successor can continue. The order after a refusal, an unknown
+// outcome or a late message is known only to this router, which serves the connection until that has ended.
 func (c *connection) prepareHandover() {
 	r := c.router
 	if r.successor.Load() == nil {
@@ -166,7 +166,7 @@ func (c *connection) prepareHandover() {
 		c.isHandingOver, c.isDraining = false, c.isDraining || c.isBetweenRequests()
 		return
 	}
-	isOrdered := c.barriers.IsEmpty() || w.now.Sub(c.idleSince) >= idleDuration
+	isOrdered := (c.barriers.IsEmpty() || w.now.Sub(c.idleSince) >= idleDuration) && !c.hasLateMessage()
 	c.isHandingOver = isOrdered && !r.shards.HasAbandonedWrite(uint64(c.identity.ID)) && !c.parser.IsDiscarding() &&
 		(c.isHandingOver || !c.hasUnregisteredSubscription())
 }

@@ -128,8 +128,22 @@ func newForwardingJob(principal *shardclient.Principal, positions []outboxPositi
 
 // wouldPassEarlierMessage reports whether e would publish directly while a message of an answered command is not yet forwarded.
 func (c *connection) wouldPassEarlierMessage(e *entry) bool {
-	f := c.lastOverdueForwarding
-	return f != nil && e.Request.usesChannels && e.Slot == wire.ClusterChannelSlot && !f.isFinished.Load()
+	return e.Request.usesChannels && e.Slot == wire.ClusterChannelSlot && c.hasLateMessage()
+}
+
+// hasLateMessage reports whether the router still retries a message of an answered command.
+func (c *connection) hasLateMessage() bool {
+	return c.lastOverdueForwarding != nil && !c.lastOverdueForwarding.isFinished.Load()
+}
+
+// waitForForwardings leaves the messages that are still late after timeout to their slots.
+func (r *Router) waitForForwardings(timeout time.Duration) {
+	ctx, cancel := context.WithTimeout(r.callLifetime, timeout)
+	go func() {
+		defer cancel()
+		r.forwardings.Wait()
+	}()
+	<-ctx.Done()
 }
 
 // hasOverdueForwarding reports whether the pipeline has waited in vain for messages that are still not forwarded.
@@ -177,7 +191,7 @@ func (r *Router) forwardWithRetries(job forwardingJob) {
 		if err == nil {
 			return
 		}
-		if !r.hasSlotLeader(wire.ClusterChannelSlot) && r.queuedPositionCount.Load() <= maxQueuedPositionCount && !r.isStopping.Load() {
+		if !r.hasSlotLeader(wire.ClusterChannelSlot) && r.queuedPositionCount.Load() <= maxQueuedPositionCount {
 			r.channelOutageAt.Store(new(time.Now()))
 		}
 		isExpired := !time.Now().Before(r.extendForwardingDeadline(job.deadline))

@@ -14,6 +14,7 @@ import (
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/keyspace"
 	"github.com/slotkv/slotkv/internal/router"
+	"github.com/slotkv/slotkv/internal/router/routertest"
 	"github.com/slotkv/slotkv/internal/server/auth"
 	"github.com/slotkv/slotkv/internal/shardclient"
 	"github.com/slotkv/slotkv/internal/testutil/clustertest"
@@ -273,4 +274,40 @@ func TestRouterThatIsCutOffFromOneShardDisconnectsOnlyItsSubscribers(t *testing.
 	time.Sleep(15 * time.Second)
 	requireDurationBelow(t, time.Second, affected.requireClosed)
 	unaffected.requireExchange("PING", "*2 $4 pong $0 ")
+}
+
+func TestConnectionWithALateMessageIsHandedOverAfterIt(t *testing.T) {
+	requireVirtualTime(t)
+	r := startTwoShards(t, router.Config{})
+	next := startTestRouter(t, r.cluster, router.Config{})
+	publisher, subscriber := r.connectClient(), startTestRouter(t, r.cluster, router.Config{}).connectClient()
+	subscriber.callCommand("SUBSCRIBE c")
+	nodes, handedOver := r.cluster.ListShardNodes(0), make(chan error, 1)
+	r.cluster.Pause(nodes...)
+	publisher.requireExchange(publishCounter, ":1")
+	go func() { handedOver <- routertest.HandOver(t.Context(), r.Router, next.Router, func() {}) }()
+	time.Sleep(5 * time.Second)
+	connectionCount := r.GetMetric("connected_clients")
+	r.cluster.Resume(nodes...)
+	require.EqualValues(t, 1, connectionCount, "connections of the previous router during the outage")
+	r.waitUntil("PUBLISH succeeds", func() bool { return strings.HasPrefix(publisher.callCommand("PUBLISH c last"), ":") })
+	subscriber.requireReplies(formatMessage("c", "1"), formatMessage("c", "last"))
+	require.NoError(t, <-handedOver)
+}
+
+func TestStoppingRouterLeavesALateMessageToItsSlot(t *testing.T) {
+	requireVirtualTime(t)
+	r := startTwoShards(t, router.Config{})
+	publisher, subscriber := r.connectClient(), startTestRouter(t, r.cluster, router.Config{}).connectClient()
+	subscriber.callCommand("SUBSCRIBE c")
+	nodes := r.cluster.ListShardNodes(0)
+	r.cluster.Pause(nodes...)
+	publisher.requireExchange(publishCounter, ":1")
+	require.NoError(t, publisher.conn.Close())
+	start := time.Now()
+	r.stop()
+	duration := time.Since(start)
+	r.cluster.Resume(nodes...)
+	require.Less(t, duration, 3*time.Second)
+	subscriber.requireReplies(formatMessage("c", "1"))
 }

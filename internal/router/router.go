@@ -235,10 +235,11 @@ func (r *Router) Close() {
 	defer signalAfter(stopGracePeriod, (*clientconn.Conn).KillAfterReplies).Stop()
 	defer signalAfter(stopGracePeriod+r.config.RequestTimeout+replyDrainTimeout, (*clientconn.Conn).Kill).Stop()
 	r.running.Wait()
-	r.forwardings.Wait()
+	r.waitForForwardings(r.config.RequestTimeout)
 	r.forwarder.waitUntilIdle(r.config.RequestTimeout)
 	waitForRegistration(r.callLifetime, r.getPollerVersions(), unsubscribeTimeout) // Counts would wait for filters that just vanish.
 	r.cancelCalls()
 	r.shards.Close()
+	r.forwardings.Wait()
 	r.closePollers()
 }

@@ -50,6 +50,7 @@ Common causes:
 - [`SIGUSR2` disconnected subscribers that used over half of a node's watch memory](handover-exhausts-subscription-memory.md)
 - [A handover lost the router's logical clock](handover-loses-logical-clock.md)
 - [A handover sent a queued PUBLISH to the wrong slot](handover-misroutes-queued-publish.md)
+- [After `SIGUSR2`, a connection's `PUBLISH` passed the earlier message of its script](handover-reorders-late-script-message.md)
 - [A timeout of the TLS handshake counted as an unknown outcome](handshake-timeout-is-unknown-outcome.md)
 - [Idle TLS connections took twice `--memory`](idle-tls-connection-memory.md)
 - [A follower that was cut off refused reads without end](isolated-follower-refuses-reads.md)
@@ -63,6 +64,7 @@ Common causes:
 - [The large result of a destructive read is lost with its leader (open)](large-result-is-lost-with-its-leader.md)
 - [A transaction within the limit of 64 MB got `OOM` at the default memory](largest-transaction-exceeds-default-memory.md)
 - [A request that arrived during the last paced poll waited for the next arrival](last-paced-poll-loses-event.md)
+- [A script's late message kept a router alive for 20 s after `SIGTERM`](late-message-delays-router-stop.md)
 - [A new subscriber received an old message, and then a gap](late-message-reaches-new-subscriber.md)
 - [After a failover, subscribers on the new leader received each message twice](leader-relays-messages-to-itself.md)
 - [After a leader's restart, reads of node-redis with useReplicas kept failing](leader-stop-breaks-replica-client.md)

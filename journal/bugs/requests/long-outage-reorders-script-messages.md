@@ -9,6 +9,6 @@ Storing each message's predecessor was rejected, because it can form a [cycle](s
 
 **Cost.** After an outage, the messages of a dead router are 3 s later. Each round of a slot's own forwarding has one more call.
 
-**What remains.** The order still ends if the router stops or restarts during the outage, holds over 65,536 commands, or needs over 3 s for its backlog.
+**What remains.** The order still ends if the router stops during the outage, holds over 65,536 commands, or needs over 3 s for its backlog.
 
 **Test.** `TestMessagesOfOneConnectionKeepTheirOrderThroughALongOutageOfSlot0`.
