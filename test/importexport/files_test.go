@@ -53,6 +53,18 @@ func TestFileSurvivesImportAndExport(t *testing.T) {
 	requireSameContents(t, expected, startServer(t, directory).Client)
 }
 
+func TestFileWithTheEndMarkOfATransferIsImported(t *testing.T) {
+	t.Parallel()
+	source, cluster := startServer(t, t.TempDir()), clustertest.Start(t, clustertest.Options{})
+	source.run(t, "set", "wallet", "value")
+	content, err := os.ReadFile(source.saveFile(t))
+	require.NoError(t, err)
+	path := filepath.Join(t.TempDir(), "piped.rdb")
+	require.NoError(t, os.WriteFile(path, append(content, strings.Repeat("0f", 20)...), 0o600))
+	cluster.RunCLI("import", "files", path)
+	requireSameContents(t, readContents(t, source.Client), cluster.NewClient())
+}
+
 func TestUnsupportedDataIsReportedWithItsKeys(t *testing.T) {
 	t.Parallel()
 	source := startServer(t, t.TempDir())

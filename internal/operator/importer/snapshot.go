@@ -26,7 +26,9 @@ const (
 // in between, because a server replaces its file by renaming a new one.
 type snapshotFile struct {
 	*os.File
-	info     os.FileInfo
+	info os.FileInfo
+	// size excludes the end mark of a transfer.
+	size     int64
 	reporter *reporter
 	// onProgress receives the fraction of the file that has been read. Its calls may be concurrent.
 	onProgress func(phase string, fraction float64)
@@ -66,15 +68,15 @@ func openSnapshot(path string, reporter *reporter, onProgress func(phase string,
 		_ = file.Close()
 		return nil, err
 	}
-	return &snapshotFile{File: file, info: info, reporter: reporter, onProgress: onProgress}, nil
+	return &snapshotFile{File: file, info: info, size: rdb.MeasureFile(file, info.Size()), reporter: reporter, onProgress: onProgress}, nil
 }
 
-func (f *snapshotFile) newReader() *io.SectionReader { return io.NewSectionReader(f, 0, f.info.Size()) }
+func (f *snapshotFile) newReader() *io.SectionReader { return io.NewSectionReader(f, 0, f.size) }
 
 // check reads the whole file, reports what cannot be imported, and divides the file into sections.
 func (f *snapshotFile) check(ctx context.Context, defersExpiry bool) error {
-	loader, sectionBytes := valueLoader{reporter: f.reporter, defersExpiry: defersExpiry}, max(minSectionBytes, f.info.Size()/maxSectionCount)
-	last := &section{end: f.info.Size()}
+	loader, sectionBytes := valueLoader{reporter: f.reporter, defersExpiry: defersExpiry}, max(minSectionBytes, f.size/maxSectionCount)
+	last := &section{end: f.size}
 	f.sections = []*section{last}
 	var digest xxh3.Hasher
 	err := f.read(ctx, "checking", io.TeeReader(f.newReader(), &digest), new(atomic.Int64), rdb.FileVisitor{
@@ -155,7 +157,7 @@ func (f *snapshotFile) read(ctx context.Context, phase string, source io.Reader,
 		if len(data) >= minLargeUnitBytes {
 			debug.FreeOSMemory() // The collector's pace would keep the buffers of several large elements.
 		}
-		f.onProgress(phase, min(float64(readBytes.Add(int64(len(data))))/float64(f.info.Size()), 1))
+		f.onProgress(phase, min(float64(readBytes.Add(int64(len(data))))/float64(f.size), 1))
 		return ctx.Err()
 	})), visitor)
 	if err != nil {

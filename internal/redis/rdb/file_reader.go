@@ -24,6 +24,8 @@ const (
 	opcodeDatabase      = 254
 	opcodeEnd           = 255
 
+	transferMarkBytes = 40
+
 	headerBytes     = 9
 	scriptFieldName = "lua"
 	// portableScriptFieldName hides a script from Redis 5 and 6, which exit if they cannot compile one.
@@ -77,6 +79,17 @@ func ReadFile(source io.Reader, visitor FileVisitor) error {
 // GetFileOffset returns the offset in a file up to which the value has been read.
 func (d *Decoder) GetFileOffset() int64 {
 	return d.input.getOffset()
+}
+
+// MeasureFile returns size, less the end mark of a transfer, which "valkey-cli --rdb -" cannot remove from its output.
+// No RDB file ends with such a mark, because its opcodeEnd is no hexadecimal digit.
+func MeasureFile(file io.ReaderAt, size int64) int64 {
+	mark := make([]byte, transferMarkBytes)
+	// ReadFile reports a file that is short or unreadable.
+	if _, err := file.ReadAt(mark, size-transferMarkBytes); err == nil && len(bytes.Trim(mark, "0123456789abcdef")) == 0 {
+		return size - transferMarkBytes
+	}
+	return size
 }
 
 // OpenSection returns a file without a checksum that has the records from start up to end of a valid one. start is 0 or

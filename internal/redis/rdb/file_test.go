@@ -95,3 +95,10 @@ func FuzzReadFile(f *testing.F) {
 		}
 	})
 }
+
+func TestOnlyTheEndMarkOfATransferIsExcludedFromAFile(t *testing.T) {
+	file, mark := string(writeSampleFile(t, Valkey9)), "0123456789abcdef0123456789abcdef01234567"
+	for content, excludedBytes := range map[string]int{file + mark: len(mark), file: 0, file + mark[1:]: 0, file + "*1\r\n$4\r\nPING\r\n": 0, mark[1:]: 0} {
+		require.EqualValues(t, len(content)-excludedBytes, MeasureFile(bytes.NewReader([]byte(content)), int64(len(content))))
+	}
+}
