@@ -44,6 +44,7 @@ var knownBugs = []knownBug{
 	{script: "phpredis_once_fails_after_cutover", dependsOnTiming: true},
 	{script: "once_waits_for_another_shard", dependsOnTiming: true},
 	{script: "reboot_beside_dead_machine_stops_shard"},
+	{script: "restored_controllers_elect_no_leader"},
 	{script: "first_shard_waits_for_dead_node", dependsOnTiming: true},
 	{script: "degradation_beside_dead_peer_is_unnoticed"},
 	{script: "stuck_move_blocks_repair_on_its_machine", dependsOnTiming: true},

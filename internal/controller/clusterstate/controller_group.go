@@ -39,16 +39,25 @@ func (s *State) PlaceController(
 	addresses []string, standbys []api.NodeIdentity, request api.ReplaceControllerRequest, now time.Time,
 ) (api.ControllerReplacement, error) {
 	planner := s.NewPlanner()
+	var retiredStandby string
 	candidates := slices.DeleteFunc(slices.Clone(standbys), func(standby api.NodeIdentity) bool {
 		if _, isDraining := s.FindDrain(planner.Domains, standby); isDraining || slices.Contains(addresses, standby.PeerAddress) {
 			return true
 		} else if request.Standby != "" {
 			return standby.PeerAddress != request.Standby
+		} else if s.RetiredControllers[standby.PeerAddress] != "" {
+			retiredStandby = standby.PeerAddress
+			return true
 		}
-		return s.RetiredControllers[standby.PeerAddress] != ""
+		return false
 	})
 	kept := slices.DeleteFunc(slices.Clone(addresses), func(address string) bool { return address == request.Controller })
-	if len(candidates) == 0 {
+	if len(candidates) == 0 && retiredStandby != "" {
+		return api.ControllerReplacement{}, Refusef(
+			"no standby can replace controller %s, because %s has the address of a replaced controller; "+
+				"start 'slotkv controller' with an empty directory at another address, or run 'slotkv controller replace %[1]s --with %[2]s'",
+			request.Controller, retiredStandby)
+	} else if len(candidates) == 0 {
 		return api.ControllerReplacement{}, Refusef(
 			"no standby can replace controller %s; on a machine that is not draining, start 'slotkv controller' "+
 				"with an empty directory and --controllers %s,%s",
