@@ -44,7 +44,7 @@ func newRestoreCommand() *cobra.Command {
 	flags.BoolVar(&options.Reloads, "reload", false,
 		"load the backup even if its previous restore has loaded all data but not reported success; deletes the writes since")
 	flags.BoolVar(&options.AllowsInexactTime, "allow-inexact-time", false,
-		"accept a --to-time at which wrong clocks have made the commit timestamps inexact, and a restore that they keep from being undone")
+		"accept a --to-time at which wrong clocks have made the commit timestamps inexact, and a restore that cannot be undone")
 	flags.BoolVar(&options.IsMarkerOptional, "without-marker", false, "restore even if --dir is read-only or full, so that pruning cannot see the restore")
 	cmd.MarkFlagsMutuallyExclusive("slots", "tag", "tags-file")
 	cmd.MarkFlagsMutuallyExclusive("reload", "tag", "tags-file")
@@ -123,7 +123,7 @@ func writeRestoreDetails(w io.Writer, summary backup.Summary) {
 		fmt.Fprintf(w, "would be refused:\t%s\n", summary.Refusal)
 	}
 	if !summary.UndoTime.IsZero() {
-		fmt.Fprintf(w, "undo:\trepeat the command with --to-time %s --replace and no --resume, if the cluster was archiving\n", hlc.ConvertTime(summary.UndoTime))
+		fmt.Fprintf(w, "undo:\trepeat the command with --to-time %s --replace and no --resume\n", hlc.ConvertTime(summary.UndoTime))
 	}
 	if !summary.IsDryRun {
 		return

@@ -203,3 +203,28 @@ func TestRepeatedRestoreDeletesTheReservationOfAKilledOne(t *testing.T) {
 	c.requireRestoredValues(toTime, "expected")
 	require.Equal(t, otherReservations, listReservations())
 }
+
+func TestRestoreReportsNoUndoTimeThatTheArchiveWillLack(t *testing.T) {
+	c := startArchivedCluster(t)
+	toTime := c.writeValues("restored")
+	c.RunCLI("archive", "stop")
+	require.Zero(t, c.restoreTime(toTime, "--tag", lowKey).UndoTime)
+
+	// The fence of an interrupted restore keeps the new run from taking a base of its slot.
+	parsedTime, err := time.Parse(time.RFC3339Nano, toTime)
+	require.NoError(t, err)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	_, err = backup.Restore(ctx, c.Admin, backup.Options{
+		Directory: c.directory, ToTime: &parsedTime, Slots: slot.NewSet(100), ReplacesKeys: true, BeforeFirstChange: func(string) { cancel() },
+	})
+	require.Error(t, err)
+	clustertest.RequireFailure(t, "archiving has started", "archive", "start", "--seed", c.GetSeed(), "--dir", c.directory)
+	c.writeValues("present")
+	c.requireRefusal("could not be undone, because shard 0", toTime, "--tag", lowKey)
+	c.requireRefusal("could not be undone, because shard 0", toTime, "--slots", valueSlots.String())
+	c.requireValues("present", "present")
+	require.NotZero(t, c.restoreTime(toTime, "--tag", highKey).UndoTime)
+	require.Zero(t, c.restoreTime(toTime, "--tag", lowKey, "--allow-inexact-time").UndoTime)
+	c.requireValues("restored", "restored")
+}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -150,15 +151,45 @@ func (r *restorer) releaseTime(ctx context.Context) {
 	}
 }
 
-// promisesUndo is false for a backup, whose cluster may have no archive.
+// promisesUndo is false for a backup, whose cluster may have no archive, and once checkPresentIsArchived has given the undo up.
 func (r *restorer) promisesUndo() bool {
-	return r.isArchive() && r.manifest.ClusterID == r.status.Load().ClusterID
+	return r.isArchive() && r.manifest.ClusterID == r.status.Load().ClusterID && !r.isPresentUnarchived
+}
+
+// checkPresentIsArchived refuses a restore whose undo time would lie in a gap. It waits for a base that ends soon.
+// A cluster that has stopped this archive gets no undo time.
+func (r *restorer) checkPresentIsArchived(ctx context.Context) error {
+	for deadline := time.Now().Add(maxArchivingDelay); r.promisesUndo(); {
+		target, status, err := r.readArchiveTarget(ctx)
+		if err != nil {
+			return err
+		} else if r.isPresentUnarchived = target.ArchiveID != r.manifest.ID; r.isPresentUnarchived {
+			break
+		}
+		status.Shards = slices.DeleteFunc(status.Shards, func(shard api.ShardStatus) bool { return !shard.Slots.Overlaps(r.Slots) })
+		shards := r.collectShardReports(ctx, target, status).Shards
+		index := slices.IndexFunc(shards, func(shard api.ArchiveStatus) bool { return shard.UnprotectedSlotCount > 0 })
+		switch {
+		case index < 0:
+			return nil
+		case r.AllowsInexactTime || r.ResumedID != 0:
+			r.isPresentUnarchived = true
+		case time.Now().After(deadline):
+			return fmt.Errorf("the restore could not be undone, because shard %d has not reported a base of all its slots; "+
+				"wait until 'slotkv archive status' succeeds, or use --allow-inexact-time to restore without an undo", shards[index].Shard)
+		default:
+			if err := clock.Sleep(ctx, archivePollInterval); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // inspectClocks follows a first inspection. Its own shows whether each shard follows the highest timestamp of that one.
 func (r *restorer) inspectClocks(ctx context.Context) error {
-	if !r.promisesUndo() {
-		return nil
+	if err := r.checkPresentIsArchived(ctx); err != nil || !r.promisesUndo() {
+		return err
 	}
 	_, err := r.runStep(ctx, api.RestoreStepInspect)
 	return cmp.Or(err, r.checkUndoIsExact())

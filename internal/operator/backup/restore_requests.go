@@ -48,6 +48,8 @@ type restorer struct {
 	markerID uint32
 	// inexactSlots are on shards whose timestamps are inexact, or too far behind to follow clock.
 	inexactSlots slot.Set
+	// isPresentUnarchived means that the archive will lack the time before this restore.
+	isPresentUnarchived bool
 	// reservation is the file of reserveTime, or empty.
 	reservation string
 	undoTime    time.Time
