@@ -114,6 +114,7 @@ Common causes:
 - [A connection that broke inside the first S3 response was not retried](truncated-region-lookup-is-not-retried.md)
 - [A forced recovery with an unconfirmed clock made the lost writes unrestorable](unconfirmed-survivor-hides-archived-writes.md)
 - [The undo of a restore returned only some shards](undo-returns-only-some-shards.md)
+- [A restore reported an undo time that lay in a gap](undo-time-lies-in-gap.md)
 - [A segment went to the bare mount point](unmount-loses-segment.md)
 - [One unreadable segment made every time of the archive unrestorable](unreadable-segment-blocks-all-times.md)
 - [`verify` failed after a machine had returned to an earlier release](verify-after-return-to-old-release.md)

@@ -53,6 +53,7 @@ Common causes:
 - [An import trusted the slot map of one source node](one-node-hides-failover.md)
 - [The pause of an import made Sentinel promote a replica that accepted writes](pause-causes-sentinel-failover.md)
 - [A paused follower failed an import of scripts](paused-follower-fails-file-import.md)
+- [`import files` refused the output of `valkey-cli --rdb -`](piped-snapshot-is-refused.md)
 - [Redis 6 exited while it loaded a portable export with a `#!lua` script](portable-export-with-shebang-script.md)
 - [Redis 6 exited while it loaded a portable export with a script that uses `...`](portable-export-with-vararg-script.md)
 - [`import release` omitted the last writes that the importer had received](release-drops-received-writes.md)

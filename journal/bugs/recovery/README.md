@@ -35,6 +35,7 @@ Common causes:
 - [A repeated `force-recovery --accept-stale-map` forgot the migrating slots](repeated-recovery-forgets-migrating-slots.md)
 - [A replaced member blocked a forced recovery](replaced-member-blocks-forced-recovery.md)
 - [A shard kept one replica after a forced recovery on a replaced node](replaced-survivor-stays-alone.md)
+- [Controllers that were all restored from copies elect no leader (open)](restored-controllers-elect-no-leader.md)
 - [A forced survivor forgot the required watches if it restarted before its first commit](survivor-forgets-catalog-at-restart.md)
 - [A restarted survivor forgot that slots had left its shard](survivor-forgets-learned-owners.md)
 - [A forced survivor kept the partial copy of a cancelled migration](survivor-keeps-cancelled-import.md)
