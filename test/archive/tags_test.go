@@ -217,12 +217,14 @@ func TestDryRunComparesValuesAsClientsSeeThem(t *testing.T) {
 	}
 	runCommands([]any{"zadd", "{same}scores", 1, "a"}, []any{"set", "{same}session", 1, "px", 3000},
 		[]any{"rpush", "{other}list", "a", "b"}, []any{"hset", "{other}hash", "a", 1}, []any{"xadd", "{other}stream", "1-1", "a", 1}, []any{"zadd", "{other}scores", 1, "a"})
+	runCommands([]any{"hset", "{same}player", "coins", 1, "boost", 1}, []any{"hpexpire", "{same}player", 3000, "fields", 1, "boost"},
+		[]any{"hset", "{same}boosts", "boost", 1}, []any{"hpexpire", "{same}boosts", 3000, "fields", 1, "boost"})
 	directory := c.backUpValues(filepath.Join(t.TempDir(), "old"), "{other}equal")
 	require.NoError(t, c.client.ZAdd(ctx, "{same}scores", members...).Err())
 	runCommands([]any{"zremrangebyrank", "{same}scores", 1, -1}, []any{"lmove", "{other}list", "{other}list", "left", "right"},
 		[]any{"hexpire", "{other}hash", 3600, "fields", 1, "a"}, []any{"xadd", "{other}stream", "2-1", "a", 1}, []any{"zadd", "{other}scores", 2, "a"})
 	time.Sleep(3 * time.Second)
-	runCommands([]any{"del", "{same}session"})
+	runCommands([]any{"del", "{same}session", "{same}boosts"}, []any{"hdel", "{same}player", "boost"})
 
 	err := c.client.Watch(ctx, func(tx *redis.Tx) error {
 		summary, err := backup.RestoreTags(ctx, c.Admin, [][]byte{[]byte("same"), []byte("other")}, backup.Options{Directory: directory, IsDryRun: true})

@@ -57,7 +57,12 @@ func digestTagValues(c *command.Context, tagKey []byte, maxKeyCount int) (map[ui
 		}
 		digest := xxh3.Hash(stream.AppendInts(encoded[:0], int64(record.Type), record.ExpireAtMillis))
 		var index int64
+		isAbsent := record.Type == keyspace.TypeHash // A hash exists only through a field that has not expired.
 		c.VisitValue(&record, func(element rdb.Element) bool {
+			if element.ExpireAtMillis != 0 && element.ExpireAtMillis < c.NowMillis {
+				return true
+			}
+			isAbsent = false
 			// The order of a set or a hash depends on its encoding.
 			if record.Type != keyspace.TypeSet && record.Type != keyspace.TypeHash {
 				index++
@@ -69,7 +74,9 @@ func digestTagValues(c *command.Context, tagKey []byte, maxKeyCount int) (map[ui
 			digest += xxh3.Hash(encoded)
 			return true
 		})
-		digests[xxh3.Hash(key)] = digest
+		if !isAbsent {
+			digests[xxh3.Hash(key)] = digest
+		}
 	}
 	return digests, err
 }
