@@ -10,7 +10,7 @@ The verdicts come from reading the differences and the code. Only the restored t
 | --- | --- | --- |
 | In the simulation, every transaction with a lost reply could apply at any later time. | The bound that it applies before the disconnect. A node answers `EXEC` with a disconnect only if it is not pipelined, which in the simulation needs a split write. | `recordLostReply` leaves only split writes open-ended. 200 schedules pass. |
 | `TestForwardedTransactionIsAllOrNothing` was removed. | A forwarded write whose reply is too large must be rolled back. Commands under `WATCH` still take that path. | `TestForwardedWriteWithTooLargeAReplyIsRolledBack` |
-| `TestForwardedPipelineOvertakesNoBlockedClient` was removed. | The same order holds for commands that are forwarded under `WATCH`. | `TestForwardedCommandOvertakesNoBlockedClient`. The variant for stream readers is not restored. |
+| `TestForwardedPipelineOvertakesNoBlockedClient` was removed. | The same order holds for commands that are forwarded under `WATCH`. | `TestForwardedCommandOvertakesNoBlockedClient`. `TestForwardedCommandOvertakesNoStreamReader` followed later. |
 
 ## Weaker, because a rule was deleted
 

@@ -221,6 +221,20 @@ func TestForwardedWriteWithTooLargeAReplyIsRolledBack(t *testing.T) {
 	leader.requireExchange("EXISTS {b}k", ":0")
 }
 
+func TestForwardedCommandOvertakesNoStreamReader(t *testing.T) {
+	s, client, _ := startWatchOnFormerLeader(t, Config{})
+	waiter := s.connect()
+	waiter.requireExchange("XGROUP CREATE {b}s group $ MKSTREAM", "+OK")
+	for index, read := range []string{"XREAD BLOCK 0 STREAMS {b}s $", "XREADGROUP GROUP group consumer BLOCK 0 STREAMS {b}s >"} {
+		s.waitForBlockedClients(0)
+		waiter.send(read)
+		s.waitForBlockedClients(1)
+		id := fmt.Sprint("1-", index)
+		client.requireExchange("XADD {b}s "+id+" field value", "$3 "+id, "XDEL {b}s "+id, ":1")
+		require.Contains(t, waiter.receive(), id)
+	}
+}
+
 func TestForwardedCommandOvertakesNoBlockedClient(t *testing.T) {
 	s, client, _ := startWatchOnFormerLeader(t, Config{})
 	waiter := s.connect()

@@ -103,6 +103,7 @@ func (g *modelGroup) findViolation() string {
 const (
 	meanArrivalInterval = time.Second / 6250
 	syncTime            = 500 * time.Microsecond
+	shortRoundTrip      = 100 * time.Microsecond
 	// The margin covers the batches that follow a pause of the arrivals.
 	maxRequestsPerSecond = int(time.Second/minCommitInterval) * 105 / 100
 )
@@ -112,12 +113,16 @@ type traffic struct {
 	// A round takes roundTrip, and an entry syncTime more.
 	roundTrip, syncTime time.Duration
 	effectBytes         int
+	// clientCount, unless 0, bounds the unresolved commands. Otherwise they arrive at random.
+	clientCount int
+	// pollDelay, unless 0, separates the polls whose arrivals are submitted together.
+	pollDelay time.Duration
 }
 
 // runTraffic returns the mean latency of the commands of the second of two seconds, and their number.
 func (g *modelGroup) runTraffic(load traffic) (meanLatency time.Duration, commandCount int) {
 	const step, stepsPerSecond = 50 * time.Microsecond, 20_000
-	random, resolvedCount := rand.New(rand.NewPCG(1, 0)), 0
+	random, submittedCount, resolvedCount := rand.New(rand.NewPCG(1, 0)), 0, 0
 	var total time.Duration
 	for index := range 2 * stepsPerSecond {
 		if index == stepsPerSecond {
@@ -133,9 +138,12 @@ func (g *modelGroup) runTraffic(load traffic) (meanLatency time.Duration, comman
 		for resolvedCount < len(g.futures) && g.futures[resolvedCount].IsResolved() {
 			resolvedCount++
 		}
-		if random.Int64N(int64(meanArrivalInterval)) < int64(step) {
-			g.execute(load.effectBytes).Submit()
+		if len(g.futures)-resolvedCount < load.clientCount || load.clientCount == 0 && random.Int64N(int64(meanArrivalInterval)) < int64(step) {
+			g.execute(load.effectBytes)
 			commandCount++
+		}
+		for ; index%max(int(load.pollDelay/step), 1) == 0 && submittedCount < len(g.futures); submittedCount++ {
+			g.futures[submittedCount].Submit()
 		}
 		total += time.Duration(len(g.futures)-resolvedCount) * step
 	}
@@ -156,6 +164,28 @@ func TestBatchesOverlapWhileTheRoundTripDominates(t *testing.T) {
 			require.Less(t, meanLatency, (load.roundTrip+load.syncTime)*13/10, "%+v", load)
 			require.Less(t, g.requestCount, maxRequestsPerSecond)
 			require.Empty(t, g.findViolation())
+		})
+	}
+}
+
+func TestRequestsOfAPacedPollShareOneCommitAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const pollDelay = 2 * time.Millisecond
+		g := newModelGroup()
+		meanLatency, _ := g.runTraffic(traffic{roundTrip: shortRoundTrip, syncTime: syncTime, effectBytes: 1, pollDelay: pollDelay})
+		require.LessOrEqual(t, g.requestCount, int(time.Second/pollDelay))
+		require.Less(t, meanLatency, shortRoundTrip+syncTime+pollDelay*11/20)
+		require.Empty(t, g.findViolation())
+	})
+}
+
+func TestClientsThatWaitForTheirRepliesAreNotDelayed(t *testing.T) {
+	// Several clients form two batches, which alternate.
+	for clientCount, commitsPerCommand := range map[int]int{1: 1, 2: 2, 12: 2, 100: 2} {
+		synctest.Test(t, func(t *testing.T) {
+			_, commandCount := newModelGroup().runTraffic(traffic{roundTrip: shortRoundTrip, syncTime: syncTime, effectBytes: 1, clientCount: clientCount})
+			undelayedCount := min(clientCount*int(time.Second/(shortRoundTrip+syncTime))/commitsPerCommand, 20_000)
+			require.Greater(t, commandCount, undelayedCount*98/100, "%d clients", clientCount)
 		})
 	}
 }
