@@ -23,5 +23,17 @@ With 1,500 connections on 150 tags of one slot and two processors, the slowest a
 ## Limits
 
 A second gate counts the runs of a script on all slots. Its limit is higher, so one overloaded slot does not close it. A run leaves it after 40 ms of work, so a few runs of seconds
-do not keep out the cheap ones, which was the fault of the earlier gate for each script. Scripts of over 40 ms on many slots, and overload by many different scripts, can still take seconds.
+do not keep out the cheap ones, which was the fault of the earlier gate for each script. Only five runs for each processor may leave it, because they piled up otherwise. While that many have, the running ones refuse each waiter after 400 ms, and no further run leaves until those refusals have ended.
+
+With 1,500 connections on all slots and two processors, of which one runs long scripts (one run of 12 s each; seconds):
+
+| Variant | Scripts of 130 ms: accepted median, maximum | Refused median, maximum | Scripts of 430 ms: accepted count | Refused median, maximum |
+| --- | --- | --- | --- | --- |
+| Any number leave | 4.7, 8.3 | 1.6, 8.2 | 0 | 1.3, 4.3 |
+| Five for each processor | 2.8, 5.1 | 1.0, 4.4 | 16 | 0.8, 8.2 |
+| The running ones also refuse waiters | 3.6, 6.1 | 0.42, 5.9 | 16 | 0.41, 1.1 |
+| **That refusal precedes the locks, and none leaves meanwhile** | 1.25, 3.2 | 0.41, 0.97 | 22 | 0.40, 0.96 |
+
+An accepted run still shares the processors with 3 others for each, and with 8 at the start of an overload. Aborting a run after 40 ms would bound that, but waste three quarters of the CPU time.
+Overload by many different scripts can still take seconds.
 A script's cheap runs wait behind its long ones. Transactions with the same set of scripts count as one further script.

@@ -2,6 +2,7 @@ package server
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -128,4 +129,36 @@ func TestLongScriptsUnderOnceOrInTransactionsDelayNoOtherSuchRequest(t *testing.
 		}
 		clients.Wait()
 	}
+}
+
+func TestScriptsOfOver40MillisecondsThatOverloadManySlotsDoNotPileUp(t *testing.T) {
+	if !simulator.IsActive() {
+		t.Skip("in real time, the scripts of the test's process can starve its three replicas until the leader changes")
+	}
+	// A run takes 60 ms.
+	const connectionCount, source = 60, "for index = 1, 3000000 do end return redis.call('INCR', KEYS[1])"
+	s := startShardWithDefaultTimeouts(t)
+	var clients sync.WaitGroup
+	var mutex sync.Mutex
+	var latencies []time.Duration
+	for index, key := range s.listOwnedTags(connectionCount) {
+		client := s.connect().switchToRESP3()
+		clients.Go(func() {
+			time.Sleep(time.Second + time.Duration(index)*10*time.Millisecond)
+			for end := time.Now().Add(time.Second); time.Now().Before(end); {
+				start := time.Now()
+				client.sendRaw(fmt.Sprintf("EVAL %q 1 %s\r\n", source, key))
+				if reply := client.receive(); !strings.HasPrefix(reply, ":") {
+					assert.Equal(t, "-"+overloadedText, reply)
+					assert.Less(t, time.Since(start), 500*time.Millisecond)
+					continue
+				}
+				mutex.Lock()
+				latencies = append(latencies, time.Since(start))
+				mutex.Unlock()
+			}
+		})
+	}
+	clients.Wait()
+	require.Less(t, slices.Max(latencies), 1200*time.Millisecond)
 }

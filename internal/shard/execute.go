@@ -162,8 +162,12 @@ func (s *Shard) Execute(c *command.Context, r *Request) Result {
 	if leader != nil {
 		leader.prefetchSlot(r.Slot)
 	}
-	s.scriptGates.enter(r)
-	result := s.executeOrHold(c, r, (*Shard).tryExecute)
+	result := Result{Status: Overloaded}
+	if s.scriptGates.enter(r) {
+		result = s.executeOrHold(c, r, (*Shard).tryExecute)
+	} else {
+		s.RecordRefusal(r.Slot)
+	}
 	s.scriptGates.leave(r, result.Status)
 	return result
 }

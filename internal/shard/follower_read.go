@@ -70,9 +70,9 @@ func (s *Shard) ExecuteOnFollower(c *command.Context, r *Request, barrier *ReadB
 		}
 		*barrier = ReadBarrier{s, round}
 	}
-	s.scriptGates.enter(r)
+	isAdmitted := s.scriptGates.enter(r)
 	defer func() { s.scriptGates.leave(r, result.Status) }()
-	if s.scriptGates.isExpired(r) {
+	if !isAdmitted || s.scriptGates.isExpired(r) {
 		return Result{Status: Overloaded}, false
 	}
 	if !s.followerReadLock.TryRLock() {

@@ -19,8 +19,10 @@ const (
 	// sharedScriptsPerProcessor applies to the runs of one script on all slots, and is higher, so that one slot cannot reach it.
 	sharedScriptsPerProcessor = 3
 	// maxSharedReports ends a run's part in that limit, so a few runs of seconds do not keep out the cheap ones of other slots.
-	maxSharedReports  = 4 * longWorkReports
-	maxIdleClassCount = 1024
+	// Only exemptScriptsPerProcessor runs are exempt at once, or they would pile up without a bound.
+	maxSharedReports          = 4 * longWorkReports
+	exemptScriptsPerProcessor = 5
+	maxIdleClassCount         = 1024
 )
 
 // scriptPermit is a request's part in scriptRuns.permitCount.
@@ -28,9 +30,13 @@ type scriptPermit uint8
 
 const (
 	noPermit scriptPermit = iota
+	// deniedPermit belongs to a script that must be refused. It counts nowhere.
+	deniedPermit
 	// grantedPermit belongs to a script that has waited at the gate, and longPermit to one that has used a slice of the cpuScheduler.
 	grantedPermit
 	longPermit
+	// exemptPermit counts in scriptRuns.exemptCount instead.
+	exemptPermit
 )
 
 // The values of gateLevel are in the order in which a script passes the gates.
@@ -47,20 +53,25 @@ type gateLevel uint8
 // such a run leaves its worker to the next request. Other scripts and commands pass. See journal/script-overload.md.
 type scriptGates [gateLevelCount]scriptGate
 
-// enter precedes the locks of r.
-func (g *scriptGates) enter(r *Request) {
+// enter precedes the locks of r. leave must follow, whatever the result.
+func (g *scriptGates) enter(r *Request) (isAdmitted bool) {
 	if r.lockWaitAtStart = r.Waits.Lock; r.IsScript {
 		r.sharedGate = &g[shardLevel]
 		g[slotLevel].enter(r, slotLevel)
 		g[shardLevel].enter(r, shardLevel)
 	}
+	return r.scriptPermits[shardLevel] != deniedPermit
 }
 
 // isExpired reports whether r has waited too long in a queue of long scripts. A refusal would not shorten the wait for a single one.
 func (g *scriptGates) isExpired(r *Request) bool {
-	wait := r.QueueWait + r.Waits.Lock - r.lockWaitAtStart
+	wait := r.measureScriptWait()
 	return r.IsScript && wait >= maxScriptWait && r.scriptPermits[slotLevel] != longPermit &&
 		(g[slotLevel].hasEndedTwoRuns(r, slotLevel, wait) || r.scriptPermits[shardLevel] == grantedPermit && g[shardLevel].hasEndedTwoRuns(r, shardLevel, wait))
+}
+
+func (r *Request) measureScriptWait() time.Duration {
+	return r.QueueWait + r.Waits.Lock - r.lockWaitAtStart
 }
 
 // observeWork follows each report of progress of r, which may be nil. It does not wait, because r holds locks.
@@ -70,8 +81,8 @@ func (g *scriptGates) observeWork(r *Request, reportCount int) {
 	case reportCount == reportsPerSlice:
 		g[slotLevel].markLong(r, slotLevel)
 		g[shardLevel].markLong(r, shardLevel)
-	case reportCount == maxSharedReports:
-		g[shardLevel].leave(r, shardLevel, Executed)
+	case reportCount >= maxSharedReports && reportCount%reportsPerSlice == 0 && r.scriptPermits[shardLevel] >= longPermit:
+		g[shardLevel].exemptRun(r, shardLevel)
 	}
 }
 
@@ -132,11 +143,19 @@ func classifyScript(r *Request, level gateLevel) scriptClass {
 	return class
 }
 
+type scriptWaiter struct {
+	granted chan scriptPermit
+	// queuedAt precedes the waits in the scheduler and at the earlier gate.
+	queuedAt time.Time
+}
+
 type scriptRuns struct {
-	permitCount int
-	waiters     []chan scriptPermit
+	permitCount, exemptCount int
+	waiters                  []scriptWaiter
 	// These are the ends of the last two long scripts.
 	lastEnd, previousEnd time.Time
+	// deniedAt is the time of the last deniedPermit. No run becomes exempt for maxScriptWait after it.
+	deniedAt time.Time
 }
 
 func (l gateLevel) getMaxPermitCount() int {
@@ -154,7 +173,7 @@ func (g *scriptGate) enter(r *Request, level gateLevel) {
 		return
 	}
 	granted, start := make(chan scriptPermit, 1), time.Now()
-	scripts.waiters = append(scripts.waiters, granted)
+	scripts.waiters = append(scripts.waiters, scriptWaiter{granted, start.Add(-r.measureScriptWait())})
 	g.mutex.Unlock()
 	r.announceWait()
 	r.scriptPermits[level] = <-granted
@@ -169,7 +188,7 @@ func (g *scriptGate) hasEndedTwoRuns(r *Request, level gateLevel, duration time.
 }
 
 func (g *scriptGate) markLong(r *Request, level gateLevel) {
-	if r.scriptPermits[level] == longPermit {
+	if r.scriptPermits[level] >= longPermit {
 		return
 	}
 	g.mutex.Lock()
@@ -180,7 +199,7 @@ func (g *scriptGate) markLong(r *Request, level gateLevel) {
 	class := classifyScript(r, level)
 	if g.classes[class] == nil {
 		if len(g.classes) >= maxIdleClassCount+2*int(g.permitCount.Load()) {
-			maps.DeleteFunc(g.classes, func(_ scriptClass, runs *scriptRuns) bool { return runs.permitCount == 0 })
+			maps.DeleteFunc(g.classes, func(_ scriptClass, runs *scriptRuns) bool { return runs.permitCount+runs.exemptCount == 0 })
 		}
 		g.classes[class] = new(scriptRuns)
 	}
@@ -191,14 +210,40 @@ func (g *scriptGate) markLong(r *Request, level gateLevel) {
 	r.scriptPermits[level] = longPermit
 }
 
-// leave passes the permit of r to the oldest waiter.
+// exemptRun exchanges the longPermit of r for an exemptPermit, if one is left. Otherwise it refuses the waiters that have expired,
+// because seconds may pass before a run ends.
+func (g *scriptGate) exemptRun(r *Request, level gateLevel) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	scripts := g.classes[classifyScript(r, level)]
+	if scripts.exemptCount >= exemptScriptsPerProcessor*runtime.GOMAXPROCS(0) || time.Since(scripts.deniedAt) < maxScriptWait {
+		for len(scripts.waiters) > 0 && time.Since(scripts.waiters[0].queuedAt) >= maxScriptWait {
+			scripts.wakeWaiter(deniedPermit)
+			scripts.deniedAt = time.Now()
+		}
+	} else if r.scriptPermits[level] == longPermit {
+		g.passPermit(scripts, r, level, Executed)
+		scripts.exemptCount++
+		r.scriptPermits[level] = exemptPermit
+	}
+}
+
 func (g *scriptGate) leave(r *Request, level gateLevel, status Status) {
 	if r.scriptPermits[level] == noPermit {
 		return
 	}
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	scripts := g.classes[classifyScript(r, level)]
+	if scripts := g.classes[classifyScript(r, level)]; r.scriptPermits[level] == exemptPermit {
+		scripts.exemptCount--
+	} else if r.scriptPermits[level] != deniedPermit {
+		g.passPermit(scripts, r, level, status)
+	}
+	r.scriptPermits[level] = noPermit
+}
+
+// passPermit gives the permit of r to the oldest waiter. g.mutex is held.
+func (g *scriptGate) passPermit(scripts *scriptRuns, r *Request, level gateLevel, status Status) {
 	if r.scriptPermits[level] == longPermit {
 		scripts.previousEnd, scripts.lastEnd = scripts.lastEnd, time.Now()
 	}
@@ -210,12 +255,11 @@ func (g *scriptGate) leave(r *Request, level gateLevel, status Status) {
 		// Otherwise short scripts could keep all permits in use for good.
 		scripts.wakeWaiter(noPermit)
 	}
-	r.scriptPermits[level] = noPermit
 }
 
 func (s *scriptRuns) wakeWaiter(permit scriptPermit) (hasWoken bool) {
 	if hasWoken = len(s.waiters) > 0; hasWoken {
-		s.waiters[0] <- permit
+		s.waiters[0].granted <- permit
 		s.waiters = s.waiters[1:]
 	}
 	return hasWoken

@@ -17,4 +17,10 @@ Clients that [wait before they retry](../../../docs/clients.md#overload) lower t
 0.52–0.61 s to 0.47–0.50 s, and the slowest from 0.61–0.83 s to 0.53–0.72 s. But 13 to 23% fewer requests were served, and the time of a round still grows with the connections.
 A CPU profile showed no cost that grows faster than they do: a third is system calls, and a third the served scripts.
 
-**Test.** `overload_delays_replies` among the known bugs. In three runs before the fixes and three after, its slowest reply took 0.6 s, which is below the 0.8 s at which it fails.
+**On cores of its own the bound nearly holds.** With 8,000 connections the slowest reply of a round took 0.36 to 0.6 s, and with 16,000 0.32 to 0.72 s. `SLOWLOG` attributed all but 25 ms of the slowest requests to the
+queue: refusals begin after 300 ms, and a request costs about 35 µs with its system calls, so 16,000 need another 400 ms if they arrive together. The seconds of the first report need a leader that gets a fraction of a core.
+
+**Tried again and not kept.** The wait before a refusal went on falling with the queue, to 100 ms at 12,000 requests. In two pairs of runs with 16,000 connections, the median round fell from 0.38 to 0.30 s, and the slowest only from 0.54 to 0.52 s.
+But 8,100 requests were served instead of 13,500, so it costs 40% of the capacity.
+
+**Test.** `starved_leader_delays_refusals` among the known bugs. Its control is the former `overload_delays_replies`, which passes.

@@ -36,4 +36,6 @@ a processor, and keep the scripts of a refused transaction.
 
 **Fixed** by a [gate for each script and slot, and a second one for each script](../../script-overload.md).
 
-**Test.** `TestScriptsThatOverloadASlotAreAnsweredOrRefusedInTime` and `TestScriptsThatOverloadManySlotsAreAnsweredOrRefusedInTime`.
+Runs of over 40 ms left the second gate without a limit, and piled up. Their number is now [bounded](../../script-overload.md#limits), and the excess is refused after 400 ms.
+
+**Test.** `TestScriptsOfOver40MillisecondsThatOverloadManySlotsDoNotPileUp`, `TestScriptsThatOverloadASlotAreAnsweredOrRefusedInTime` and `TestScriptsThatOverloadManySlotsAreAnsweredOrRefusedInTime`.

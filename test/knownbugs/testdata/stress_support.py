@@ -90,6 +90,16 @@ def pin_nodes(nodes):
         node.command[:0] = ["env", "GOMAXPROCS=4", "taskset", "-c", str(core)]
 
 
+def starve_nodes(nodes: list[Process], busy_process_count: int) -> None:
+    """Makes running nodes share one core with busy processes, and moves this process off that core."""
+    core = find_idle_core()
+    for node in nodes:
+        subprocess.run(["taskset", "-a", "-p", "-c", str(core), str(node.child.pid)], check=True, capture_output=True)
+    for _ in range(busy_process_count):
+        subprocess.Popen(["taskset", "-c", str(core), "sh", "-c", "while :; do :; done"])
+    os.sched_setaffinity(0, os.sched_getaffinity(0) - {core})
+
+
 def enable_tls(cluster):
     """Returns the options that a router needs."""
     directory = WORK_DIRECTORY / "certs"

@@ -1,8 +1,11 @@
-"""Under overload from thousands of connections, replies and refusals take much longer than the documented 400 ms.
+"""With thousands of connections, the replies and refusals of a starved leader take far over the documented 400 ms.
 
-Trigger: 8,000 connections each keep one script in flight on nodes with GOMAXPROCS=1.
+Trigger: 8,000 connections each keep one script in flight on nodes with GOMAXPROCS=1. The leader shares its core with
+five busy processes.
 
---control uses 50 connections.
+Cause: a refusal costs a receive and a send, so a round of refusals takes as long as the leader needs for those.
+
+--control has no busy process.
 """
 
 import os
@@ -11,8 +14,10 @@ import selectors
 import time
 
 from harness import IS_CONTROL, Connection, encode_command, require_setup, run_reproduction
+from stress_support import starve_nodes
 
-CONNECTION_COUNT, ROUND_COUNT, MAX_REPLY_SECONDS, FILE_LIMIT = 50 if IS_CONTROL else 8000, 10, 0.8, 16384
+CONNECTION_COUNT, ROUND_COUNT, MAX_REPLY_SECONDS, FILE_LIMIT = 8000, 10, 0.8, 16384
+BUSY_PROCESS_COUNT = 0 if IS_CONTROL else 5
 SOURCE = "for index = 1, 20 do redis.call('HSET', KEYS[1], index, ARGV[1]) end return 1"
 
 
@@ -41,9 +46,10 @@ def reproduce(cluster):
     resource.setrlimit(resource.RLIMIT_NOFILE, (FILE_LIMIT, FILE_LIMIT))
     os.environ["GOMAXPROCS"] = "1"
     cluster.start_cluster()
-    port = cluster.require_leader().port
-    connections = [Connection(port) for _ in range(CONNECTION_COUNT)]
+    leader = cluster.require_leader()
+    connections = [Connection(leader.port) for _ in range(CONNECTION_COUNT)]
     require_setup(all(connection.run_command("PING") == "PONG" for connection in connections), "PING failed")
+    starve_nodes([leader], BUSY_PROCESS_COUNT)
     longest_seconds = max(measure_round([connection.socket for connection in connections]) for _ in range(ROUND_COUNT))
     print(summary := f"a request had no reply after {longest_seconds:.1f} s")
     return [summary] if longest_seconds > MAX_REPLY_SECONDS else []
