@@ -15,8 +15,9 @@ const (
 	// which absorbs jitter and bounds what a stalled group receives.
 	intervalCount    = 3
 	maxInFlightCount = 2 * intervalCount
-	// minLatencyWeight lets the lowest latency rise slowly, for a quorum that has moved further away.
-	minLatencyWeight = 4096
+	// minLatencyWeight is the inverse weight with which a commit behind a short backlog raises the lowest latency, for a
+	// quorum that has moved further away.
+	minLatencyWeight = 32
 	// latencyWeight is the inverse weight of a new sample in the moving average of the latency.
 	latencyWeight = 16
 
@@ -42,11 +43,13 @@ func (s *commitSchedule) getProposalTime(inFlightCount int) time.Duration {
 	return s.lastProposalAt + max(s.meanLatency/intervalCount, minCommitInterval)
 }
 
-func (s *commitSchedule) recordLatency(latency time.Duration) {
+func (s *commitSchedule) recordLatency(latency time.Duration, followsShortBacklog bool) {
 	if s.meanLatency == 0 {
 		s.meanLatency, s.minLatency = latency, latency
 	}
-	s.minLatency = min(latency, s.minLatency+s.minLatency/minLatencyWeight)
+	if s.minLatency = min(latency, s.minLatency); followsShortBacklog {
+		s.minLatency += (min(latency, s.meanLatency) - s.minLatency) / minLatencyWeight
+	}
 	// The bound keeps one stalled commit from suspending the overlap of the next dozens.
 	s.meanLatency += (min(latency, 2*s.meanLatency) - s.meanLatency) / latencyWeight
 }

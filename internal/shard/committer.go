@@ -337,8 +337,10 @@ func (c *committer) resolve(b *batch) {
 	}
 	if outcome == Confirmed {
 		latency := c.getTime() - b.proposedAt
-		c.schedule.recordLatency(latency)
-		c.backlogLimit.recordCommit(int64(b.effectBytes), b.backlogBytes, latency, c.schedule.minLatency)
+		sample := commitSample{int64(b.effectBytes), b.backlogBytes, c.backlogBytes.Load(), latency, c.schedule.meanLatency}
+		if c.schedule.recordLatency(latency, sample.followsShortBacklog()); b.effectBytes > 0 {
+			c.backlogLimit.recordCommit(sample)
+		}
 		c.stats.BatchCount++
 		c.stats.TotalLatency += latency
 		if c.onConfirmed != nil {

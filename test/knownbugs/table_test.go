@@ -65,7 +65,8 @@ var knownBugs = []knownBug{
 	// Exceeded limits.
 	{script: "long_members_exceed_memory", dependsOnTiming: true},
 	{script: "starved_router_answers_late", dependsOnTiming: true},
-	{script: "overload_delays_replies", dependsOnTiming: true},
+	{script: "starved_leader_delays_refusals", dependsOnTiming: true},
+	{script: "cutover_on_starved_source", dependsOnTiming: true},
 	{script: "scattered_load_slows_sorted_set", dependsOnTiming: true},
 	{script: "move_without_spare_cpu_delays_routed_writes", dependsOnTiming: true},
 }

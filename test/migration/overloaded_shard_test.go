@@ -18,6 +18,9 @@ import (
 	"github.com/slotkv/slotkv/internal/testutil/simulator"
 )
 
+// overloadWriterCount writers have more uncommitted writes than a backlog has room for.
+const overloadWriterCount = 200
+
 // The disks of an overloaded shard need about a second for the largest backlog of uncommitted writes.
 func TestCutoverOfAnOverloadedShardPausesWritesForAtMost500Milliseconds(t *testing.T) {
 	if !simulator.IsActive() {
@@ -35,16 +38,11 @@ func TestCutoverOfAnOverloadedShardPausesWritesForAtMost500Milliseconds(t *testi
 			if overloadedSlots[0] == movingSlot {
 				extended.Require(t)
 			}
-			cluster := clustertest.Start(t, clustertest.Options{ShardCount: 2})
-			for _, shard := range []int{sourceShard, destinationShard} {
-				for _, node := range cluster.ListShardNodes(shard) {
-					simulator.GetWorld().FindProgram(cluster.GetHandle(node).PID).GetDisk().BytesPerSecond = 4 << 20
-				}
-			}
+			cluster := startClusterWithSlowDisks(t)
 			traffic := startLedger(t, cluster, movingSlot)
 			var stopFunctions []func() int64
 			for _, id := range overloadedSlots {
-				stopFunctions = append(stopFunctions, startOverload(t, cluster, id))
+				stopFunctions = append(stopFunctions, startWriters(t, cluster, id, overloadWriterCount))
 			}
 			time.Sleep(2 * time.Second)
 			ended := cluster.WaitForMigration(cluster.StartMigration(fmt.Sprint(movingSlot), destinationShard))
@@ -60,9 +58,56 @@ func TestCutoverOfAnOverloadedShardPausesWritesForAtMost500Milliseconds(t *testi
 	}
 }
 
-// startOverload writes to slot id through more connections than a backlog has room for. stop returns the number of acknowledged writes.
-func startOverload(t *testing.T, cluster *clustertest.Cluster, id slot.ID) (stop func() (writeCount int64)) {
-	const writerCount, valueBytes = 200, 30 << 10
+// These loads fill no backlog, or may not be throttled.
+func TestCutoverOfASlowSourcePausesWritesForAtMost500Milliseconds(t *testing.T) {
+	if !simulator.IsActive() {
+		t.Skip("only the simulator sets the bandwidth of a disk")
+	}
+	t.Parallel()
+	const movingSlot, otherSourceSlot = 5, 6
+	for name, test := range map[string]struct {
+		loadedSlot  slot.ID
+		writerCount int
+		policy      api.DivergencePolicy
+	}{
+		"partial backlog":    {otherSourceSlot, 110, api.PolicyThrottle},
+		"without a throttle": {movingSlot, 60, api.PolicyRefuse},
+	} {
+		simulator.RunSubtest(t, name, func(t *testing.T) {
+			if test.loadedSlot == movingSlot {
+				extended.Require(t)
+			}
+			cluster := startClusterWithSlowDisks(t)
+			traffic := startLedger(t, cluster, movingSlot)
+			stop := startWriters(t, cluster, test.loadedSlot, test.writerCount)
+			time.Sleep(4 * time.Second)
+			started, err := cluster.Admin.StartMigrations(t.Context(), slot.NewSet(movingSlot), destinationShard, test.policy)
+			require.NoError(t, err)
+			ended := cluster.WaitForMigration(started[0])
+			require.Positive(t, stop())
+			traffic.finish()
+			t.Log(ended.State, ended.Message, ended.Progress.PauseMicros)
+			if test.policy == api.PolicyThrottle {
+				require.Equal(t, api.MigrationSucceeded, ended.State, ended.Message)
+			}
+			require.LessOrEqual(t, time.Duration(ended.Progress.PauseMicros)*time.Microsecond, 500*time.Millisecond)
+		})
+	}
+}
+
+func startClusterWithSlowDisks(t *testing.T) *clustertest.Cluster {
+	cluster := clustertest.Start(t, clustertest.Options{ShardCount: 2})
+	for _, shard := range []int{sourceShard, destinationShard} {
+		for _, node := range cluster.ListShardNodes(shard) {
+			simulator.GetWorld().FindProgram(cluster.GetHandle(node).PID).GetDisk().BytesPerSecond = 4 << 20
+		}
+	}
+	return cluster
+}
+
+// startWriters writes to slot id in a closed loop. stop returns the number of acknowledged writes.
+func startWriters(t *testing.T, cluster *clustertest.Cluster, id slot.ID, writerCount int) (stop func() (writeCount int64)) {
+	const valueBytes = 30 << 10
 	options := *cluster.NewClient().Options()
 	options.PoolSize = writerCount
 	client := redis.NewClusterClient(&options)

@@ -45,13 +45,16 @@ type cutover struct {
 	// holdRound is the duration of the round before the last hold, and holdRoundBytes its payload.
 	holdRound      time.Duration
 	holdRoundBytes uint64
+	// hadLargeRound is set once a hold has followed a round of minLargeRoundBytes.
+	hadLargeRound bool
 	// throttledAt is when throttleForCutover last set a rate, or zero.
 	throttledAt time.Time
 	// meanRound and meanCommit are moving averages of the rounds without their import delay, from which a drain
 	// is exempt, and of the source's commits of AdvanceLog.
 	meanRound, meanCommit time.Duration
-	// attemptCount counts the abandoned holds.
-	attemptCount int
+	// attemptCount counts the abandoned holds, and abandonedDuration is their sum.
+	attemptCount      int
+	abandonedDuration time.Duration
 	// heldAt is zero unless writes are held.
 	heldAt   time.Time
 	deadline time.Time
@@ -144,7 +147,9 @@ func updateMean(mean *time.Duration, sample time.Duration) {
 func (e *Exporter) beginHold() {
 	attemptCount, expectedDrain := time.Duration(e.cutover.attemptCount), e.cutover.meanCommit+e.cutover.meanRound
 	slowDiskTimeout := min(min(attemptCount, maxDrainFactor)*expectedDrain, maxHoldFactor*e.limits.HoldTimeout)
-	if e.needsShorterRounds() {
+	// Without a throttle, the writes that made a round large remain. The export then uses up its short attempts, and rolls back.
+	e.cutover.hadLargeRound = e.cutover.hadLargeRound || e.cutover.holdRoundBytes >= minLargeRoundBytes
+	if e.needsShorterRounds() || e.spec.OnDivergence == api.PolicyRefuse && e.cutover.hadLargeRound {
 		slowDiskTimeout = 0
 	}
 	timeout := max(e.limits.HoldTimeout+e.limits.HoldTimeout*attemptCount/4, slowDiskTimeout)
@@ -232,6 +237,9 @@ func (e *Exporter) proposeHandoff(rest Changes, applied Position) {
 func (e *Exporter) isHoldTimed() bool { return e.phase == phaseHolding || e.phase == phaseDraining }
 
 func (e *Exporter) abandonHold(cause string) {
+	if !e.cutover.heldAt.IsZero() {
+		e.cutover.abandonedDuration += e.now.Sub(e.cutover.heldAt)
+	}
 	e.releaseHold()
 	// The released requests run before the next attempt, so that no request meets two holds.
 	e.phase, e.sendAt = phaseStreaming, e.now.Add(tickInterval)
@@ -239,7 +247,7 @@ func (e *Exporter) abandonHold(cause string) {
 	e.cutover.caughtUpAt, e.cutover.blockedAt = e.now.Add(-e.cutover.holdRound*roundLimitDivisor*3/4).Add(tickInterval), time.Time{}
 	e.cutover.attemptCount++
 	e.throttleForCutover()
-	if e.cutover.attemptCount >= e.limits.MaxHoldAttempts {
+	if e.cutover.attemptCount >= e.limits.MaxHoldAttempts || e.cutover.abandonedDuration >= e.limits.MaxAbandonedHoldDuration {
 		e.abortExport("%d cutover attempts failed; in the last, %s", e.cutover.attemptCount, cause)
 	}
 }

@@ -69,3 +69,12 @@ func TestCutoverWaitsOnlyForTheRunningTransaction(t *testing.T) {
 		w.requireOutcome(migration, api.MigrationSucceeded)
 	}
 }
+
+func TestExportRollsBackInsteadOfRepeatingLongHolds(t *testing.T) {
+	w := newWorld(t, 1)
+	w.limits.HoldTimeout, w.limits.MaxAbandonedHoldDuration = time.Millisecond, 3*time.Millisecond
+	w.extraDelay = 50 * time.Millisecond
+	migration := w.admitMigration(slot.NewSet(0), 1, api.PolicyThrottle)
+	require.True(t, w.runUntil(time.Minute, func() bool { return migration.State.IsTerminal() }))
+	require.Contains(t, migration.Message, "2 cutover attempts failed")
+}

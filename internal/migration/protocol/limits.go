@@ -11,8 +11,9 @@ type Limits struct {
 	// HoldTimeout is how long the first hold may wait for the drain. Each later attempt adds
 	// a quarter of it, and maxDrainFactor extends it on slow disks.
 	HoldTimeout time.Duration
-	// MaxHoldAttempts is the number of holds after which the export aborts.
-	MaxHoldAttempts int
+	// The export aborts after MaxHoldAttempts abandoned holds, or once they have lasted MaxAbandonedHoldDuration in all.
+	MaxHoldAttempts          int
+	MaxAbandonedHoldDuration time.Duration
 	// MultiEntryWriteTimeout is how long a cutover waits for a command that builds a large key.
 	MultiEntryWriteTimeout time.Duration
 	// MaxBatchBytes bounds one ImportChanges entry, and MaxBatchesInFlight the unacknowledged ones.
@@ -41,18 +42,19 @@ type Limits struct {
 // NewDefaultLimits returns the limits that docs/design/migration.md states.
 func NewDefaultLimits() Limits {
 	return Limits{
-		HoldTimeout:            100 * time.Millisecond,
-		MaxHoldAttempts:        10,
-		MultiEntryWriteTimeout: time.Minute,
-		MaxBatchBytes:          1 << 20,
-		MaxBatchesInFlight:     4,
-		MaxFinalChangeBytes:    32 << 10,
-		AckTimeout:             time.Second,
-		SnapshotTimeout:        4 * time.Second,
-		StallTimeout:           30 * time.Second,
-		MaxLogBytes:            8 << 30,
-		MaxSnapshotLagBytes:    64 << 20,
-		MaxThrottleDuration:    10 * time.Minute,
+		HoldTimeout:              100 * time.Millisecond,
+		MaxHoldAttempts:          10,
+		MaxAbandonedHoldDuration: 10 * time.Second,
+		MultiEntryWriteTimeout:   time.Minute,
+		MaxBatchBytes:            1 << 20,
+		MaxBatchesInFlight:       4,
+		MaxFinalChangeBytes:      32 << 10,
+		AckTimeout:               time.Second,
+		SnapshotTimeout:          4 * time.Second,
+		StallTimeout:             30 * time.Second,
+		MaxLogBytes:              8 << 30,
+		MaxSnapshotLagBytes:      64 << 20,
+		MaxThrottleDuration:      10 * time.Minute,
 	}
 }
 

@@ -10,6 +10,7 @@ Common causes:
 
 - [Migrations were admitted although their destinations' shared disk could not hold them all](admission-ignores-shared-disk.md)
 - [An admitted migration to an idle shard rolled back for lack of disk space](admitted-migration-rolls-back.md)
+- [After one burst, a source with a distant quorum refused writes until its migration ended](burst-limits-backlog-for-whole-migration.md)
 - [The migration of a cold slot made a shard with slow syncs refuse writes](cold-migration-refuses-writes.md)
 - [The compaction of garbage rolled back a migration that fitted](compaction-fails-admitted-import.md)
 - [Concurrent `FLUSHALL` calls get `OK` if one of them is the third report](concurrent-flushall-behind-third-report.md)
@@ -53,6 +54,7 @@ Common causes:
 - [`slotkv migrate` hung while a leader could not reach the controllers](silent-leader-blocks-migration.md)
 - [Migrations failed on disks whose syncs take 200 ms or more](slow-disks-fail-migrations.md)
 - [`FLUSHALL` missed a moved slot without an error if its calls were over 5 minutes apart, or clocks were skewed (partly fixed)](slow-flushall-misses-moved-slot.md)
+- [A cutover paused for over 500 ms behind a partial backlog, or without a throttle](slow-source-prolongs-cutover.md)
 - [The sort of one large value blocked the ordered reads of its slot](sort-blocks-ordered-reads-of-slot.md)
 - [`DBSIZE` and `SCAN` failed on a migration's destination while the source elected a leader](source-election-fails-scan.md)
 - [The tables of ended imports filled the disk](staged-tables-accumulate.md)

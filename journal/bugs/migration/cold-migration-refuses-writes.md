@@ -6,6 +6,6 @@
 
 **Fix.** It applies only to a shard whose backlog has reached the full 4 MiB, which already delays requests.
 
-**Cost.** A slow shard with a smaller backlog can pause for over 500 ms at a cutover, as in 0.5.0.
+**Cost.** A slow shard with a smaller backlog could pause for over 500 ms at a cutover, until [a later fix](slow-source-prolongs-cutover.md).
 
-**Test.** `TestMigrationShortensOnlyABacklogThatHasBeenFull`.
+**Test.** `TestMigrationShortensNoBacklogThatIsNeitherFullNorSlow`.

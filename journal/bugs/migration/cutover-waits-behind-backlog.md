@@ -5,7 +5,7 @@
 **Cause.** `Handoff` has no timeout, and commits behind up to 4 MiB of other writes. A starved shard needs a second for those. On an overloaded destination, the same backlog
 made each round so slow that a migration between two such shards did not end within 90 s.
 
-**Fix.** During a migration, both leaders, [once their backlog has been full](cold-migration-refuses-writes.md), limit it to what they commit in 50 ms more than two of their fastest commits. The hold waits for up to 10 s until the source's backlog has fallen.
+**Fix.** During a migration, both leaders, [once their backlog has been full](cold-migration-refuses-writes.md), limit it to what they commit in 50 ms, or [a little more than a commit without a backlog takes](burst-limits-backlog-for-whole-migration.md). The hold waits for up to 10 s until the source's backlog has fallen.
 [A second cause](cutover-drains-large-round.md) remained for a slot that is itself overloaded.
 
 | Rejected | Why |

@@ -32,6 +32,7 @@ Common causes:
 - [Two live processes on one host both got the tokens of one clean stop](live-processes-share-stop-tokens.md)
 - [A leader without a store never handed over to an unverified one](log-only-leader-ignores-unverified-store.md)
 - [The rebuild of a log-only replica repeated under writes](log-only-rebuild-repeats.md)
+- [After the loss of its near follower, a shard committed one large write at a time](lost-near-follower-serializes-large-writes.md)
 - [After a clean stop of a group, two intact replicas waited forever for the third](majority-waits-after-clean-stop.md)
 - [A deleted cluster's durability markers stopped another cluster at its paths](marker-of-deleted-cluster.md)
 - [The durability marker proved a copy of a paused node](marker-proves-copy-of-paused-node.md)
