@@ -31,15 +31,22 @@ func TestMigrationCompletesOnSlowDisks(t *testing.T) {
 				cluster := clustertest.Start(t, clustertest.Options{ShardCount: 2})
 				hash := largeHash{key: slot.MakeKey(id, "large"), fieldCount: 2_000, valueBytes: 4096}
 				hash.loadFields(t, cluster.NewClient())
-				for _, shard := range slowShards {
-					for _, node := range cluster.ListShardNodes(shard) {
-						simulator.GetWorld().FindProgram(cluster.GetHandle(node).PID).GetDisk().SyncLatency = latency
+				setSyncLatency := func(latency time.Duration) {
+					for _, shard := range slowShards {
+						for _, node := range cluster.ListShardNodes(shard) {
+							simulator.GetWorld().FindProgram(cluster.GetHandle(node).PID).GetDisk().SyncLatency = latency
+						}
 					}
 				}
+				setSyncLatency(latency)
 				traffic := startLedger(t, cluster, id)
 				defer startLargeWrites(t, cluster, id)()
 				ended := cluster.WaitForMigration(cluster.StartMigration(fmt.Sprint(id), destinationShard))
 				require.Equal(t, api.MigrationSucceeded, ended.State, ended.Message)
+				traffic.waitForProgress()
+				// Syncs of 500 ms can cause a handover of a second, which exhausts the redirects of the final reads.
+				setSyncLatency(time.Millisecond)
+				time.Sleep(4 * latency)
 				traffic.finish()
 				hash.requireFields(t, cluster.NewClient())
 			})
