@@ -255,3 +255,6 @@ The search that followed ran at a load average of 100 to 320 on 24 cores:
 | `TestPollsPassLargeMessagesWithinClientMemory` | once, under `-race` | One deadline of 60 s covered all requests of a connection. The test had needed 33 s in another run. | The deadline is 5 minutes in real time, and unchanged on virtual time. |
 | `TestStarvedRouterDoesNotLimitItsStream` | by reading | It set a field without its mutex, which a background probe could clear. | It waits for the probe, and locks. |
 | `TestRandomFaultsUnderLoad` | once, under `-race` on one thread beside four other tests | Seeds did not regain their voters in 30 s. Starvation is likely, but **was not shown**. | None. |
+
+Most quick tests of the shard client ran 1,000 times or more, and those of the server under `-race` only tens of times. The tests that had changed since 615a4925 in the router, the server and five packages of
+simulated clusters passed on four more seeds. Those of the importer and of upgrades passed three times. The tests of clients and of chaos were not repeated.
