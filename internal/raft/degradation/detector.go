@@ -17,6 +17,8 @@ const (
 	mildUsagePercent   = 75
 	severeUsagePercent = 125
 	severeFactor       = 10
+	// A nearly full core has little more to give. If a peer's timers are late too, sharedCoreUsagePercent shows an overload.
+	sharedCoreUsagePercent = 100
 	// baselineWindowCount is the inverse weight of a window in a baseline.
 	baselineWindowCount = 8
 	// A fault that shows within inheritedWindowCount windows on the successor of a degraded leader is due to the load.
@@ -96,7 +98,12 @@ func (d *detector) getBaseline(w *window) *baseline {
 // isOverloaded reports whether requests queue although the process gets more CPU time than before. That may be far below
 // busyUsage if many overloaded processes share a core.
 func (d *detector) isOverloaded(w *window) bool {
-	return w.hasRequestBacklog && w.usage.CPUMicros > d.getBaseline(w).usage.CPUMicros*severeUsagePercent/100
+	percent := int64(severeUsagePercent)
+	hasLatePeer := slices.ContainsFunc(w.peers, func(peer Ping) bool { return peer.Levels[SlowCPU] >= margins[SlowCPU]/2 })
+	if hasLatePeer && w.usage.CPUMicros < busyUsage.CPUMicros {
+		percent = sharedCoreUsagePercent
+	}
+	return w.hasRequestBacklog && w.usage.CPUMicros > d.getBaseline(w).usage.CPUMicros*percent/100
 }
 
 func (d *detector) isDueToLoad(w *window, fault Fault) bool {

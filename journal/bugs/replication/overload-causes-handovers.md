@@ -9,7 +9,15 @@ process no more CPU time than before. The rule for late ticks waits for one wind
 
 **Cost.** A starved leader with a backlog hands over up to 1 s later. One whose machine becomes slow during an overload stays while it gets more CPU time than it used before that overload.
 
-**What remains.** Nodes whose core was already three quarters busy gain too little CPU time from an overload. Twenty such shards began 2, 2 and 15 handovers in three runs.
-A lower threshold would keep a leader on a stalling machine whenever its clients' requests pile up.
+**A nearly full core.** Nodes whose core was already three quarters busy gain too little CPU time from an overload. The finder's script with twenty shards showed that:
 
-**Test.** `TestBacklogOnASharedCoreExplainsDelaysOnlyWithHigherCPUUsage` in `internal/raft/core`. On a shared machine, the finder's script showed 9 and 0 handovers in two runs before the fix, and none in two after it.
+| Required usage | Handovers in each run | Time to the handover of a lone leader that is paused for 80 of every 160 ms |
+| --- | --- | --- |
+| 125% of the baseline | 4, 9; earlier 2, 2, 15 | 4.3 to 10.4 s |
+| 100% | 0 | not measured |
+| 110% | 0, 2, 2 | 6.8 to over 14 s |
+| **100% if a peer's timers are 5 ms late too, and otherwise 125%** | 1, 2, 2, 2 | not measured; its rule is unchanged |
+
+**What remains.** One or two of twenty such shards still hand over.
+
+**Test.** `TestSmallRiseOfCPUUsageExplainsDelaysOnlyIfAPeerIsLateToo`, and `TestBacklogOnASharedCoreExplainsDelaysOnlyWithHigherCPUUsage` in `internal/raft/core`. On a shared machine, the finder's script showed 9 and 0 handovers in two runs before the fix, and none in two after it.
