@@ -85,10 +85,10 @@ func (x *exchange) recordReply(now time.Time) {
 	x.stream.congestion.window.RecordReply(now.Sub(x.sentAt), x.stream.shard.client.getTargetLatency())
 }
 
-// measureRoundTrip sends a ping, unless one is open or recent.
+// measureRoundTrip sends a ping, unless one is open or recent. A starved node needs longer for a ping, so it gets fewer.
 func (st *stream) measureRoundTrip(now time.Time) {
 	st.shard.client.schedulerDelay.startProbe(now)
-	if st.congestion.timedPingID == 0 && now.Sub(st.lastPingAt) >= pingDelay {
+	if st.congestion.timedPingID == 0 && now.Sub(st.lastPingAt) >= max(pingDelay, 2*st.congestion.pingRoundTrip) {
 		st.sendPing(now)
 	}
 }

@@ -106,6 +106,26 @@ func TestDistantStreamRecoversFromAStall(t *testing.T) {
 	}
 }
 
+func TestSlowReadDoesNotMoveToACongestedReplica(t *testing.T) {
+	runFixture(t, Config{Zone: "b"}, func(f *fixture) {
+		f.requirePayload(":1\r\n", 0, f.startRequest(newRequest("INCR a")))
+		synctest.Wait()
+		request := newRequest("GET a")
+		shard := f.client.findShard(&request)
+		shard.mutex.Lock()
+		for _, r := range shard.replicas {
+			r.stream.congestion.window.Update(time.Now(), f.client.getTargetLatency(), true)
+		}
+		shard.mutex.Unlock()
+		const replyDelay = followerReadTimeout + 100*time.Millisecond
+		f.applyChange(func() { f.shard.nodes[1].replyDelay = replyDelay })
+		f.takeRequestCounts()
+		f.requirePayload(":1\r\n", replyDelay, f.startRequest(request))
+		require.Equal(f, []int{0, 1, 0}, f.takeRequestCounts())
+		time.Sleep(replyDelay)
+	})
+}
+
 func TestSlowCommitsLimitNoStreamThatAnswersPings(t *testing.T) {
 	runFixture(t, Config{}, func(f *fixture) {
 		f.applyChange(func() {

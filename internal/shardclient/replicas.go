@@ -61,6 +61,11 @@ func (r *replica) isUsable() bool {
 	return r != nil && r.stream != nil && r.stream.isMember && !r.stream.isUnresponsive && len(r.stream.output) < maxOutputBytes
 }
 
+// acceptsMovedRead is false for a congested replica. The replica that a read leaves still runs it, so moves would multiply the load.
+func (r *replica) acceptsMovedRead() bool {
+	return r.isUsable() && !r.stream.congestion.window.IsLimited()
+}
+
 func (r *replica) recordLatency(latency time.Duration) {
 	if r.isProbed {
 		r.latency, r.isProbed = latency, false
@@ -141,9 +146,10 @@ func (s *shardClient) isReplyUnlikely(x *exchange, now time.Time) bool {
 		return s.leader != nil && s.leader != r && !x.isReceivingReply(now)
 	}
 	switch elapsed := now.Sub(x.sentAt); {
-	case x.stream.isUnresponsive && elapsed >= pingTimeout*time.Duration(2*call.retryCount) && slices.ContainsFunc(s.replicas, (*replica).isUsable):
+	case x.stream.isUnresponsive && elapsed >= pingTimeout*time.Duration(2*call.retryCount) &&
+		slices.ContainsFunc(s.replicas, (*replica).acceptsMovedRead):
 		call.retryCount++
-	case elapsed >= followerReadTimeout && !x.hasProgress && r != s.leader && s.leader.isUsable():
+	case elapsed >= followerReadTimeout && !x.hasProgress && r != s.leader && s.leader.acceptsMovedRead():
 		call.needsLeader = true
 	default:
 		return false

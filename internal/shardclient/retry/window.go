@@ -3,8 +3,8 @@ package retry
 import "time"
 
 const (
-	// minWindowLimit keeps enough exchanges open to measure a congested stream.
-	minWindowLimit = 4
+	// minWindowLimit keeps a congested stream measured. A starved node has this many requests from each router.
+	minWindowLimit = 1
 	// windowLifetime without congestion or a full window removes the limit.
 	windowLifetime = 10 * time.Second
 	maxWindowLimit = 1 << 20

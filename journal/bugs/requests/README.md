@@ -77,6 +77,7 @@ Common causes:
 - [Commands with many arguments took a router to 25 times its budget](many-arguments-exceed-router-memory.md)
 - [Under memory pressure, a routed pop of 300 KB lost its result at a failover](memory-pressure-loses-stored-result.md)
 - [A channel's messages arrived out of order](messages-out-of-order.md)
+- [Starved shards still collapsed, because routers repeated their reads](moved-reads-multiply-overload.md)
 - [Long scripts under `ONCE` got every `ONCE` of the shard refused](once-shares-one-script-gate.md)
 - [One user could take all relayed streams of a node](one-user-occupies-relayed-streams.md)
 - [An outage of slot 0 made go-redis apply a pipeline four times on a healthy shard](outage-of-slot-0-repeats-pipeline.md)

@@ -16,7 +16,7 @@ It sends no write that lacks the time for a round trip. An abandoned write keeps
 | Two round trips left for a write | After a pause of 1 s it refused a write that had its whole timeout. |
 
 **Result.** The finder's script served 15 and 91 operations a second at the end of its overload before the fix, and failed requests for over 23 s after it. With the fix it served 10,301 and 7,863, and recovered within 2 s.
-Other work loaded the machine unevenly. `UNKNOWNOUTCOME` fell from 24 and 28% of the errors to 7 and 14%.
+Other work loaded the machine unevenly, and hid [a second cause](moved-reads-multiply-overload.md). `UNKNOWNOUTCOME` fell from 24 and 28% of the errors to 7 and 14%.
 
 **Cost.** A ping every 50 ms at most on a stream with late replies. After a pause of over 600 ms, the limit needs a few round trips to grow.
 
