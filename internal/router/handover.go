@@ -34,7 +34,7 @@ type handoverMessage struct {
 	LastConnectionID int64
 	// Timestamp orders the successor's writes after the replies of this router.
 	Timestamp hlc.Timestamp
-	// Scripts are the cached ones that no earlier message has held.
+	// Scripts are those that clients have sent since the previous message.
 	Scripts []scriptState
 	Session *sessionState
 }
@@ -42,6 +42,8 @@ type handoverMessage struct {
 type scriptState struct {
 	Body    []byte
 	IsValid bool
+	// Age is the time since a client last sent Body. Release 0.5.0 omits it.
+	Age time.Duration
 }
 
 // successor receives the connections of a router.

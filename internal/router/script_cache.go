@@ -44,21 +44,25 @@ type cachedScript struct {
 }
 
 // addScript evicts random scripts to make room. It returns nil for a body that no shard accepts.
-func (s *scriptCache) addScript(body []byte) *cachedScript {
+func (s *scriptCache) addScript(body []byte) *cachedScript { return s.addScriptAt(body, time.Now()) }
+
+func (s *scriptCache) addScriptAt(body []byte, receivedAt time.Time) *cachedScript {
 	if len(body) > maxCachedScriptBytes {
 		return nil
 	}
 	digest := script.ComputeDigest(body)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.hasNewScripts = true
 	if cached := s.scripts[digest]; cached != nil {
-		cached.receivedAt = time.Now()
+		if receivedAt.After(cached.receivedAt) {
+			cached.receivedAt, cached.isExported = receivedAt, false
+		}
 		return cached
 	}
 	if s.scripts == nil {
 		s.scripts = map[script.Digest]*cachedScript{}
 	}
-	s.hasNewScripts = true
 	s.byteCount += len(body) + scriptOverheadBytes
 	for _, evicted := range s.scripts {
 		if s.byteCount <= maxScriptCacheBytes {
@@ -66,7 +70,7 @@ func (s *scriptCache) addScript(body []byte) *cachedScript {
 		}
 		s.removeScriptLocked(evicted)
 	}
-	s.scripts[digest] = &cachedScript{digest: digest, body: bytes.Clone(body), receivedAt: time.Now(), deliveredAt: map[api.ShardID]time.Time{}}
+	s.scripts[digest] = &cachedScript{digest: digest, body: bytes.Clone(body), receivedAt: receivedAt, deliveredAt: map[api.ShardID]time.Time{}}
 	return s.scripts[digest]
 }
 
@@ -77,7 +81,7 @@ func (s *scriptCache) removeScriptLocked(cached *cachedScript) {
 	}
 }
 
-// exportNewScripts returns each script once.
+// exportNewScripts returns each script that a client has sent since the previous call.
 func (s *scriptCache) exportNewScripts() (exported []scriptState) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -87,14 +91,14 @@ func (s *scriptCache) exportNewScripts() (exported []scriptState) {
 	s.hasNewScripts = false
 	for _, cached := range s.scripts {
 		if !cached.isExported {
-			cached.isExported, exported = true, append(exported, scriptState{cached.body, cached.isValid})
+			cached.isExported, exported = true, append(exported, scriptState{cached.body, cached.isValid, time.Since(cached.receivedAt)})
 		}
 	}
 	return exported
 }
 
 func (s *scriptCache) importScript(state scriptState) {
-	cached := s.addScript(state.Body)
+	cached := s.addScriptAt(state.Body, time.Now().Add(-state.Age))
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if cached != nil && state.IsValid {

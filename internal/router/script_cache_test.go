@@ -126,6 +126,22 @@ func TestScriptFlushCoversTheCacheOfAnotherRouter(t *testing.T) {
 	client.requireExchange("EVALSHA "+digest+" 1 {b}k", ":1")
 }
 
+func TestHandoverRevivesNoFlushedScript(t *testing.T) {
+	requireVirtualTime(t)
+	r := startTwoShards(t, longTimeout)
+	client, flusher := r.connectClient(), startTestRouter(t, r.cluster, longTimeout).connectClient()
+	flushedBody, flushedDigest := buildScript(0)
+	laterBody, laterDigest := buildScript(1)
+	client.requireExchange("EVAL "+flushedBody+" 1 {a}k", ":1")
+	time.Sleep(time.Second)
+	flusher.requireExchange("SCRIPT FLUSH", "+OK")
+	time.Sleep(time.Second)
+	client.requireExchange("EVAL "+laterBody+" 1 {a}k", ":2")
+	r.replaceRouter()
+	client.requireExchange("EVALSHA "+flushedDigest+" 1 {b}k", "-NOSCRIPT...")
+	client.requireExchange("EVALSHA "+laterDigest+" 1 {b}k", ":1")
+}
+
 func TestUnknownDigestInATransactionRemovesNoOtherScript(t *testing.T) {
 	client := startTwoShards(t, longTimeout).connectClient()
 	body, digest := buildScript(0)

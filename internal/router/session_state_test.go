@@ -10,6 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"github.com/vmihailenco/msgpack/v5"
+
+	"github.com/slotkv/slotkv/internal/redis/script"
 )
 
 // A new field fails this test until it is listed. Before listing it as handed over, add it to exportSession and restoreSession.
@@ -44,6 +46,25 @@ func TestHandoverKeepsTheLogicalClock(t *testing.T) {
 	timestamp := previous.shards.GetClock().AllocateTimestamp()
 	require.True(t, previous.sendToSuccessor(&successor{send: next.Adopt}, nil, NoDescriptor))
 	require.Equal(t, timestamp, next.shards.GetClock().GetLatest())
+}
+
+func TestSuccessorKeepsTheLatestReceiptOfAScript(t *testing.T) {
+	var previous, next scriptCache
+	body, hourAgo := []byte("return 1"), time.Now().Add(-time.Hour)
+	handOverAge := func() time.Duration {
+		for _, state := range previous.exportNewScripts() {
+			next.importScript(state)
+		}
+		require.Len(t, next.scripts, 1)
+		return time.Since(next.scripts[script.ComputeDigest(body)].receivedAt).Round(time.Hour)
+	}
+	previous.addScriptAt(body, hourAgo.Add(-2*time.Hour))
+	require.Equal(t, 3*time.Hour, handOverAge())
+	previous.addScriptAt(body, hourAgo.Add(-time.Hour))
+	require.Equal(t, 2*time.Hour, handOverAge(), "after a client of the previous router has sent it again")
+	next.addScript(body)
+	previous.addScriptAt(body, hourAgo)
+	require.Zero(t, handOverAge(), "after a client of the successor has sent it")
 }
 
 func TestRestoredBlockKeepsItsElapsedTimeDespiteAClockStep(t *testing.T) {
