@@ -15,3 +15,6 @@ Each follows from two situations that the program cannot tell apart, or from two
 
 The nodes can see a step of most clocks by under 5 s, but not whether the clocks were right before it or after it. After a step back they show some times twice, and a restore returns the state at the first.
 Refusing every time that such a step puts in doubt would refuse all since the previous step, at each correction by a time service.
+
+These expected failures in `test/knownbugs` show rows of the table: `import_misses_unused_script`, `release_does_not_name_last_writes`, `keys_expire_after_failed_finish`,
+`long_archive_outage_leaves_gap` and `forced_recovery_leaves_archive_gap`. The last has its gap although the survivor was the leader, and had all entries.

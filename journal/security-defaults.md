@@ -36,3 +36,7 @@ it could open 4,096 files, while only 2,048 were reserved. One function now divi
 
 Changing the mode of `--dir` is one call, but the directory may be a home directory, or a mount point of another
 owner. The process sets its umask instead, and restricts the entries that earlier versions created readable.
+
+## Not built
+
+There is no encryption at rest, no revocation list and no restriction of keys. The expected failures are `stored_data_is_unencrypted`, `replaced_certificate_stays_valid` and `role_restricts_no_keys`.

@@ -95,11 +95,17 @@ func buildBinaries(t *testing.T) string {
 	return binaryDirectory
 }
 
-const release040Commit = "e1a1a4f6"
+const (
+	release030Commit = "6f8b9cf"
+	release040Commit = "e1a1a4f6"
+	release050Commit = "e90286d8"
+)
 
 func TestKnownBugsFailAsExpected(t *testing.T) {
 	t.Setenv("SLOTKV_0_4_BINARY", clustertest.BuildRelease(t, release040Commit))
-	requireFailures(t, slices.Concat(bugsSinceRelease050, knownBugs, libraryFaults))
+	t.Setenv("SLOTKV_0_3_BINARY", clustertest.BuildRelease(t, release030Commit))
+	t.Setenv("SLOTKV_0_5_BINARY", clustertest.BuildRelease(t, release050Commit))
+	requireFailures(t, slices.Concat(bugsSinceRelease050, limitsOfFixes, knownBugs, libraryFaults))
 }
 
 func TestLibraryFaultsShowOnValkey(t *testing.T) { requireFailures(t, libraryFaults, "--valkey") }

@@ -11,3 +11,4 @@
 **Cost.** That replica's maintenance waits for the archive, or for `archive stop`.
 
 **Test.** `TestStopOfTheLastReplicaWithUnarchivedChangesIsRefused` in `test/archive`.
+The expected failure of what remains is `restart_of_log_holder_leaves_archive_gap`.

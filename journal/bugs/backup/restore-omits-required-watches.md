@@ -11,3 +11,4 @@
 **Cost.** A pattern that was removed after a restore into another cluster returns with the next one.
 
 **Test.** `TestRestoreAddsItsRequiredWatchesToThoseOfAnotherCluster` in `test/control`.
+A restore of tags adds no pattern, which `tag_restore_omits_required_watch` shows.

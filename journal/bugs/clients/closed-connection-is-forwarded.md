@@ -9,3 +9,4 @@
 **Fix.** A node forwards no request with keys, and no write without keys such as `FLUSHALL`, once the client has closed its side. A client that half-closes gets `MOVED` or `UNAVAILABLE`. A client that times out without closing (ioredis's `commandTimeout`), or whose close is lost, cannot be detected. So the guarantee keeps its exception, and the manual no longer calls the retry of an idempotent write safe.
 
 **Test.** `TestWriteOfAClosedConnectionIsNotForwarded`.
+`timed_out_write_reverts_newer_one` shows the exception with a paused router.

@@ -9,3 +9,4 @@
 **Cost.** `cluster down` has one more step.
 
 **Test.** `TestHistoryShowsAStopOfTheWholeCluster`.
+The expected failure of what remains is `stop_without_controllers_appears_as_crash`.

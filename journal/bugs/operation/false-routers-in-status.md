@@ -10,3 +10,4 @@ A false report cannot be refused: a router has no identity besides its users, an
 **Cost.** One optional field. Its sender's false rates still count in the total.
 
 **Test.** `TestReporterThatFillsTheRegistryHidesNoRouter`, `TestStatusListsTheRunningRouters`.
+The expected failure of what remains is `read_only_user_adds_false_router`.

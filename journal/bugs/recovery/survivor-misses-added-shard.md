@@ -16,3 +16,4 @@ The earlier survivor's writes cannot be merged either, because both logs have ot
 
 **Test.** `TestSecondSurvivorIsRefusedWhileTheControllersAreDown`, and the refusal in `TestSurvivorWithoutControllersServesNoExportedSlot`.
 The expected failures are `isolated_survivor_serves_moved_slot` and `two_isolated_survivors_lose_writes`.
+That of the controllers is `forced_controller_lacks_added_shard`.

@@ -12,3 +12,4 @@ which still deleted the writes of a shard that 0.3.0 had forced four times. Both
 rule can merge two histories.
 
 **Test.** `TestUpgradeDeletesNoWriteOfAShardThatRelease030HasForced` and `TestOnlyATimedGenerationRepairsOwnership`.
+The expected failure of what remains is `slot_keeps_two_owners_from_0_3`.

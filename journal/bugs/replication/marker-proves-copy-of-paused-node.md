@@ -11,3 +11,4 @@
 **Cost.** A start waits up to 1 s for the lock, in case its predecessor is exiting. A paused process of release 0.5.0 or earlier holds no lock, so its copy is still proven.
 
 **Test.** `TestDurabilityMarkerOfAnOpenLogProvesNoCopy` and `TestOpenWaitsForTheExitOfThePreviousProcess` in `internal/raft/raftlog`.
+The expected failure of what remains is `copy_of_paused_0_5_node_loses_write`.

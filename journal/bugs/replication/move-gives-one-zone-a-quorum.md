@@ -17,3 +17,4 @@ all are ready keeps a rebuilt replica without a vote for as long as an unrelated
 
 **Test.** `TestLossOfTheZoneOfAMoveLeavesAQuorum`, `TestMoveWaitsForARebuildThatDoesNotWaitForIt` and `TestSimulationWithJointChanges`. Every simulation of the core checks each
 step against all subsets of its servers (`checkMembershipStep`).
+The expected failure `move_below_version_6_gives_zone_a_quorum` shows that the quorum lasts as long as the rebuild.

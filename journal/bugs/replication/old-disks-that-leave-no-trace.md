@@ -10,3 +10,4 @@ A counter of the hypervisor would differ, but Linux gives a process none that it
 without their markers A and B wait for its position, and vote only for a log that reaches it.
 
 **Test.** `restored_marker_proves_old_disk` is the expected failure of the first.
+`two_old_disks_lose_write` is that of the second. `trusted_copy_loses_write` shows one old disk after a false `trust-disks`.

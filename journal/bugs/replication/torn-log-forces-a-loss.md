@@ -12,3 +12,4 @@ loses no more than forcing. `force-recovery` refuses in the case above and names
 writes that only the dead replica shares.
 
 **Test.** `TestAcceptedTornLogKeepsTheEntriesOfALogOnlyReplica` and `TestZeroedLastSegmentResumesOnlyIfTornLogsAreAccepted`.
+The expected failure of what remains is `accepted_torn_log_loses_write`.

@@ -11,3 +11,4 @@ If another consumer empties that key and it is filled again between the check an
 **Cost.** A pop whose first slot is empty makes a read for each other slot, and up to two more attempts.
 
 **Test.** `TestPopOverSeveralSlotsKeepsThePriorityOfItsSlots`.
+The expected failure of what remains is `refilled_key_inverts_pop_on_several_slots`.

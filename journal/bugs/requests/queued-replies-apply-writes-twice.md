@@ -23,3 +23,4 @@ The window first counted only replies of several frames. Of 1,500 `GETDEL` of 60
 or behind a flood of replies of one frame that the window does not count: those of reads, and those below 8 KiB. Blocked pops, and commands that have run for 250 ms, are exempt.
 
 **Test.** `internal/server/shard_stream_replies_test.go`, `TestReadBehindOtherRepliesEndsAtItsDeadline`. `TestLateReplyOfAWriteIsReceivedWhole` keeps the first attempt out.
+The expected failures are `reply_is_late_after_link_slows` and `many_routers_delay_large_replies`.

@@ -9,3 +9,4 @@
 **Cost.** Routers with separate slow links, and routers that have had no fast reply yet, share two long replies at a time. Their other writes with long replies wait, and may get `UNAVAILABLE`.
 
 **Test.** `TestSlowStreamsShareTheReplyWindowOfTheirNode`, `TestStreamsShareAWindowUnlessTheirRepliesAreFast`.
+The expected failure of what remains is `many_routers_delay_large_replies`.

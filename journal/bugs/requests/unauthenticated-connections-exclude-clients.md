@@ -9,3 +9,4 @@
 **Cost.** Up to 32 connections above the limit while evicted ones close. A flood from the client's own address, or from more addresses than the limit, still competes with it.
 
 **Test.** `TestUnauthenticatedConnectionsExcludeNoClient`, `TestUnauthenticatedConnectionsYieldToOtherHostsAndThenToAny`.
+The expected failure of what remains is `connection_flood_refuses_new_client`.

@@ -15,3 +15,4 @@ Meanwhile it keeps its log, or the replica that could decide would need a snapsh
 a store that has lost an overwrite equals one whose key was never overwritten, and the log no longer has that entry. If a differing unverified store returns, either may be the wrong one, so stepping down would not help.
 
 **Tests.** `TestTwoStoresThatDifferWaitForTheThird`, `TestOnlyStoreOfRelease020NeedsAForcedRecovery`, and the mutant "an undecided comparison lets the store serve".
+The expected failure of what remains is `only_store_serves_unverified`.

@@ -12,3 +12,4 @@ So it can only refuse every unwatched transaction in each such outage, or none. 
 **A survivor that nobody answers.** It lacks the entry, and no reachable process has it. The command refuses that case, unless `--accept-stale-map` is given.
 
 **Test.** `required_watch_omits_other_keys` is the expected failure. `changeCatalogWithoutQuorum` in `test/recovery` checks the command's failure.
+`forced_survivor_lacks_required_watch` shows the third gap.

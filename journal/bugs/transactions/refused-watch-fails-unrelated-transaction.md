@@ -11,3 +11,4 @@
 **Cost.** None.
 
 **Test.** `TestRefusedWatchOfAPooledConnectionFailsOnlyATransactionOfItsSlot`.
+The expected failure `failed_watch_fails_next_transaction` has a `WATCH` that is rejected with `CROSSSLOT`, which fails a transaction of any slot.

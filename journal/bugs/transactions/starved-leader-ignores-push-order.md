@@ -15,3 +15,4 @@ With pauses of 0.15 s, 196 clients differed before the fix, and none in six roun
 
 **Why the limit stays (reasoned, not built).** The stalled client's result is unknown until it runs, so a later one either waits for as long as the stall, or can get another element than in Valkey.
 The wait could be limited to clients whose keys overlap, also through others. But yields by arrival form cycles with yields by rank, which only the limit ends, so that needs a detection of cycles.
+The expected failure is `memory_wait_reorders_blocked_clients`.
