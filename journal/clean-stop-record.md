@@ -40,7 +40,7 @@ A voter that has stopped as planned gives no record. Otherwise stopping a whole 
 ## What remains
 
 - `trust-disks` is still needed after a power failure, if the voter fails only after the stop, if the witness restarts meanwhile, or if the controllers elect. So a machine whose
-  controller is needed for their majority still cannot reboot during a zone's outage.
+  controller is needed for their majority still cannot reboot during a zone's outage. The expected failure `controller_election_voids_clean_stop` shows the election.
 - Beside a silent voter, a start waits for two rounds of probes, about 4 s.
 
 ## Evidence

@@ -61,6 +61,7 @@ One second less would thus cost needless handovers and quarantines after faults 
 Only a report is missing, and a handover from a starved leader, which would help in part. The expected failure is `degradation_beside_dead_peer_is_unnoticed`.
 
 **Slow reads** have no level to compare. A follower without clients reads almost nothing, so it would need reads of its own past the page cache. Those were not built, nor was a comparison of the controllers, which no request waits for.
+The expected failures are `slow_reads_are_unnoticed`, `degraded_controller_is_unnoticed` and `mild_fault_of_busy_leader_is_unnoticed`.
 
 ## Failover
 

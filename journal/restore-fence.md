@@ -39,3 +39,5 @@ where its slots go, as in a migration. They are read in pages, because imports c
 The first admission check used the free space of the heartbeats. It ignored the reserve, and let a backup of 150 MiB
 start on simulated volumes of 128 MiB. The check now asks each replica what an import may add. The shard's periodic disk
 check alone was also too slow: eight concurrent requests took a volume to `ENOSPC`. The leader now measures before each request.
+
+The expected failure `interrupted_restore_leaves_slots_fenced` shows the outage that a fence causes after an interruption.

@@ -21,7 +21,7 @@ These are reasoned, and nothing was built.
 
 | Limit | Why |
 | --- | --- |
-| TLS connections do not move | `KeyLogWriter` reveals the secrets, but `crypto/tls` has no way to continue a connection from them. The successor would need a record layer of its own. |
+| TLS connections do not move | `KeyLogWriter` reveals the secrets, but `crypto/tls` has no way to continue a connection from them. The successor would need a record layer of its own. The expected failure is `router_restart_leaves_tls_connection`. |
 | The close of an idle TLS connection can race with a request | RESP has no message that announces a close, so every close can. The router has not run that request, and the client's connection had no watch or transaction. Never closing would keep one process for each restart. |
 | Process 1 refuses the signal | Its exit ends the container, so it would have to stay as a supervisor that passes signals on and reaps children. A container gets a new binary with a new image, which ends the process anyway. |
 
@@ -52,7 +52,7 @@ These runs gave every process of a simulated cluster slow syncs:
 | 200 and 600 ms | A migration failed: the drain missed its deadline in the last of 10 cutover attempts. |
 | 1.5 s | The migration made no progress: "no acknowledgement within 2s". |
 
-Repeated holds on such a disk may explain the stall. That is a guess, and the failures are open.
+Repeated holds on such a disk may explain the stall. That is a guess, and the failures are open. The expected failure `slow_syncs_stop_migration` shows the last row on real processes.
 
 ## Half-closed connections
 

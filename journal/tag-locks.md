@@ -89,3 +89,5 @@ ops/s was close to its capacity, an export or a cold start pushed it over, and t
 In the traces single lookups took 100 to 250 ms, and the goroutines were queued on the four locks of Pebble's block cache. `Preload` took another
 16% of the CPU, just when it was short. What the locks do gain is isolation (the table above), and the overlap of reads on a slower
 device, which these runs do not show. The stall went away with cheaper lookups; see [warm-leaders.md](warm-leaders.md).
+
+The expected failure `long_script_blocks_its_tag` shows a read that waits for a script on another key of its tag.

@@ -105,7 +105,7 @@ func TestKnownBugsFailAsExpected(t *testing.T) {
 	t.Setenv("SLOTKV_0_4_BINARY", clustertest.BuildRelease(t, release040Commit))
 	t.Setenv("SLOTKV_0_3_BINARY", clustertest.BuildRelease(t, release030Commit))
 	t.Setenv("SLOTKV_0_5_BINARY", clustertest.BuildRelease(t, release050Commit))
-	requireFailures(t, slices.Concat(bugsSinceRelease050, limitsOfFixes, knownBugs, libraryFaults))
+	requireFailures(t, slices.Concat(bugsSinceRelease050, limitsOfFixes, knownBugs, outagesAndLimits, libraryFaults))
 }
 
 func TestLibraryFaultsShowOnValkey(t *testing.T) { requireFailures(t, libraryFaults, "--valkey") }

@@ -10,4 +10,4 @@
 
 **Cost.** On such links, a cut delays replies by the round trip. It still fails beyond 1 s, and while a leader runs 0.5.0.
 
-**Test.** `TestBackupIsOneCutOverLongRoundTrips` in `test/archive`.
+**Test.** `TestBackupIsOneCutOverLongRoundTrips` in `test/archive`. The expected failure `long_round_trip_fails_backup` shows what remains. At 1.2 s, the coordinator's call of `member.health` already times out.

@@ -8,4 +8,4 @@
 
 **What remains.** The drain still needs that command, and the status does not list the standby. Ending the exclusion at `machine forget` was not attempted.
 
-**Test.** `TestRefusalNamesAStandbyAtARetiredAddress`.
+**Test.** `TestRefusalNamesAStandbyAtARetiredAddress`. The expected failure `drain_omits_standby_at_replaced_address` shows what remains.

@@ -8,4 +8,4 @@
 
 **Fix.** Once an export retains 8 MiB, its leader polls the spare space of all replicas, and rolls back when the retained log has used up that of one. A replica that would have less space without this log than the export frees does not count. The first version exempted only one without any space, and an independent test could then not drain a nearly full shard under 4 MB/s of writes. Disks of the documented size are never exempt.
 
-**Test.** `TestExportRollsBackBeforeItsLogFillsTheSource` and `TestExportThatRelievesANearlyFullSourceOutlastsItsLog`.
+**Test.** `TestExportRollsBackBeforeItsLogFillsTheSource` and `TestExportThatRelievesANearlyFullSourceOutlastsItsLog`. The expected failure `migration_fills_nearly_full_source` shows what remains.

@@ -8,4 +8,4 @@
 
 **Cost.** `trust-disks` takes up to a second longer beside a dead controller.
 
-**Test.** `TestSeedWithAnOutdatedListResumesTheNewController`.
+**Test.** `TestSeedWithAnOutdatedListResumesTheNewController`. The expected failure `trust_disks_misses_controllers_of_outdated_seed` shows what remains.

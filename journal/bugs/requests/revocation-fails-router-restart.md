@@ -8,4 +8,4 @@
 
 **Remains.** If the reload revokes every user of the router, that restart fails and the next one works. An attempt let the old process confirm the revocation and then skip the comparison. It handed over to another cluster, whose seed had rejected the old process too.
 
-**Test.** `TestRouterWithoutAUserHandsOverAfterARevocation`.
+**Test.** `TestRouterWithoutAUserHandsOverAfterARevocation`. The expected failure `revocation_of_all_users_fails_router_restart` shows what remains.

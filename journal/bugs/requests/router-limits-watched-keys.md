@@ -10,4 +10,4 @@
 A few such sets at once make other transactions of the shard conflict too.
 Beyond the frame, a client's own change of a consumer group can count as a conflict.
 
-**Test.** `TestWatchesBeyondOneFrameDetectConflicts`.
+**Test.** `TestWatchesBeyondOneFrameDetectConflicts`. The expected failure `router_limits_watched_keys` shows what remains.

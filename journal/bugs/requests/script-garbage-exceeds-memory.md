@@ -12,4 +12,4 @@ but would also slow scripts that allocate nothing.
 
 **Test.** `TestOnlyAScriptThatAllocatesMegabytesWaitsForTheCollector`.
 
-**Later.** An independent test reached twice `--memory` with runs of just under 4 MiB each. The allocations of runs above 256 KiB now add up (`TestAllocationsOfLargeRunsAddUp`).
+**Later.** An independent test reached twice `--memory` with runs of just under 4 MiB each. The allocations of runs above 256 KiB now add up (`TestAllocationsOfLargeRunsAddUp`). The expected failure `script_garbage_exceeds_memory` shows what remains.

@@ -8,4 +8,4 @@ With a failover of 0.62 s, scripts of 0.4 to 0.9 s succeeded, and one of 1.04 s 
 **Why it stays.** At 1.65 s the router cannot know whether the script needs 10 ms or 1 s more. Waiting [made clients with a timeout of 2 s apply it twice](short-script-extends-the-deadline.md).
 The refusal is true, and a retry succeeds. A longer `--request-timeout` avoids it.
 
-**Test.** `TestOnlyLongWorkOfItsOwnExtendsADeadline` holds the rule.
+**Test.** `TestOnlyLongWorkOfItsOwnExtendsADeadline` holds the rule. The expected failure is `long_script_is_refused_at_failover`.

@@ -13,4 +13,4 @@ needs free space, so deletes free nothing while the other program takes all of i
 
 No store can keep freed blocks from another program. It can only reuse what it has allocated, and a checkpoint of up to a third of the record cache would need that much in spare files at all times. Use a quota or a separate file system.
 
-**Test.** `TestStoreAndLogStartWhileAnotherProgramTakesAllFreedSpace`.
+**Test.** `TestStoreAndLogStartWhileAnotherProgramTakesAllFreedSpace`. The expected failure `shared_disk_refuses_writes_after_deletes` shows what remains.

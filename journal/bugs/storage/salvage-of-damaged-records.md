@@ -28,4 +28,4 @@ A live key would outlast compactions too, but would be stale after a return to a
 | Write a second copy of the MANIFEST | Not built: it adds a write to every ingestion and compaction, also on a full disk, for a case in which no replica has an intact store. |
 
 **Test.** `TestSalvageTakesDamagedMetadataFromALaterStore`, `TestOwnershipEndsBeforeTheNextOwnershipEntry`, `TestFlippedBitInTheCheckpointRecordIsSalvaged`
-and `TestCheckpointRecordOfAnEarlierReleaseIsSalvagedOnlyFromItsTable`. The expected failure `damaged_manifest_is_not_salvaged` shows what remains.
+and `TestCheckpointRecordOfAnEarlierReleaseIsSalvagedOnlyFromItsTable`. The expected failures `damaged_manifest_is_not_salvaged` and `old_checkpoint_record_is_not_salvaged` show what remains.

@@ -13,4 +13,4 @@ Only the first of them makes a discarded run: with one for each, 5,000 clients i
 
 That wait is the promise that blocked clients are served before later commands, so only faster pops can shorten it.
 
-**Test.** `TestWaitersThatTimeOutBehindAReadyHeadAreServedInOrderWithoutYields`, `TestTimeoutIsDeferredForEachKeyThatHasElements` and `TestWaitersWithDeferredTimeoutsAreRedirected`.
+**Test.** `TestWaitersThatTimeOutBehindAReadyHeadAreServedInOrderWithoutYields`, `TestTimeoutIsDeferredForEachKeyThatHasElements` and `TestWaitersWithDeferredTimeoutsAreRedirected`. The expected failure `woken_clients_block_their_tag` shows what remains.

@@ -9,14 +9,9 @@ import signal
 import time
 
 from harness import IS_CONTROL, MIB, Connection, require_setup, run_reproduction, wait_until
+from outages_support import fill_disk
 
 DATA_MIB = 100
-
-
-def fill_disk(directory, free_bytes):
-    usage = os.statvfs(directory)
-    with (directory / "filler").open("wb") as file:
-        os.posix_fallocate(file.fileno(), 0, usage.f_bavail * usage.f_frsize - free_bytes)
 
 
 def reproduce(cluster):
