@@ -6,6 +6,7 @@ Cause: a checkpoint needs free space. See journal/bugs/storage/foreign-writer-ta
 """
 
 import contextlib
+import statistics
 import threading
 import time
 
@@ -46,7 +47,7 @@ def reproduce(cluster: Cluster) -> list[str]:
     require_setup(wait_until(lambda: "OOM" in run_command("SET", "key", 1), 60), "the full disks refused no write")
     keys = [f"{{key}}{index}" for index in range(DATA_MIB)]
     require_setup(wait_until(lambda: isinstance(run_command("DEL", *keys), int), 60), "DEL failed")
-    if wait_until(lambda: min(map(measure_tables_mib, cluster.nodes)) < DATA_MIB // 2, OBSERVED_SECONDS):
+    if wait_until(lambda: statistics.median(map(measure_tables_mib, cluster.nodes)) < DATA_MIB // 2, OBSERVED_SECONDS):
         return []
     sizes_mib = list(map(measure_tables_mib, cluster.nodes))
     require_setup("OOM" in (reply := run_command("SET", "key", 1)), f"SET got {reply}")
