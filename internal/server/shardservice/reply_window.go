@@ -22,7 +22,8 @@ const (
 	fastReplyDuration = 50 * time.Millisecond
 	slowReplyDuration = 200 * time.Millisecond
 	// maxBacklogDuration is the time in which a stream should send all the replies of its window.
-	maxBacklogDuration = 600 * time.Millisecond
+	maxBacklogDuration   = 600 * time.Millisecond
+	backlogLimitLifetime = 10 * time.Second
 )
 
 // replyClass says whether a reply alone fills the smallest window.
@@ -67,8 +68,9 @@ type streamReplyWindow struct {
 	replyWindow
 	// isFast is set by a transfer within fastReplyDuration, and cleared by one above slowReplyDuration.
 	isFast [replyClassCount]bool
-	// maxBacklogBytes is what the link sends in maxBacklogDuration, if the last transfer was above slowReplyDuration, and otherwise 0.
-	maxBacklogBytes int
+	// maxBacklogBytes is what a slow link sends in maxBacklogDuration, or 0. A reply of measuredBytes has shown that at measuredAt.
+	maxBacklogBytes, measuredBytes int
+	measuredAt                     time.Time
 }
 
 // isWithinBacklogLimit holds for the first reply of each class, however slow the link is.
@@ -76,10 +78,15 @@ func (w *streamReplyWindow) isWithinBacklogLimit(byteCount int) bool {
 	return w.maxBacklogBytes == 0 || w.holderCounts[classifyReply(byteCount)] == 0 || w.usedBytes+byteCount <= w.maxBacklogBytes
 }
 
-// recordTransfer takes the reply that has ended to have shared the link with all others of the window.
-func (w *streamReplyWindow) recordTransfer(duration time.Duration) {
-	if w.maxBacklogBytes = 0; duration > slowReplyDuration {
+// recordTransfer takes a slow reply to have shared the link with all others of the window. A much shorter one passes those, so its
+// speed says nothing about the link.
+func (w *streamReplyWindow) recordTransfer(share *replyShare, now time.Time) {
+	switch duration := now.Sub(share.readyAt); {
+	case duration > slowReplyDuration:
 		w.maxBacklogBytes = max(int(float64(w.usedBytes)*float64(maxBacklogDuration)/float64(duration)), 1)
+		w.measuredBytes, w.measuredAt = share.heldBytes, now
+	case 2*share.heldBytes >= w.measuredBytes || now.Sub(w.measuredAt) >= backlogLimitLifetime:
+		w.maxBacklogBytes = 0
 	}
 }
 
@@ -194,7 +201,7 @@ func (l *replyLimiter) completeShare(share *replyShare, now time.Time) {
 	w, class := share.stream, classifyReply(share.requestedBytes)
 	duration := now.Sub(share.readyAt)
 	if share.heldBytes > 0 {
-		w.recordTransfer(duration)
+		w.recordTransfer(share, now)
 	}
 	if duration < fastReplyDuration && share.heldBytes > 0 {
 		if w.isFast[class] = true; slices.ContainsFunc(l.waiters, func(waiter *replyShare) bool { return waiter.stream == w }) {

@@ -66,5 +66,8 @@ func TestSlowLinkReducesTheReplyWindow(t *testing.T) {
 		for _, share := range shares {
 			limiter.completeShare(share, share.readyAt.Add(step.duration))
 		}
+		short := &replyShare{stream: &window}
+		require.True(t, limiter.tryAcquire(short, 10_000, false))
+		limiter.completeShare(short, short.readyAt.Add(time.Millisecond))
 	}
 }
