@@ -60,9 +60,12 @@ var knownBugs = []knownBug{
 	{script: "request_waits_for_stalled_disk", dependsOnTiming: true},
 	{script: "slow_command_under_watch_times_out", dependsOnTiming: true},
 	{script: "abandoned_watch_refuses_commands", dependsOnTiming: true},
+	{script: "redis_py_pipeline_over_many_slots_is_refused", dependsOnTiming: true},
+	{script: "redis_py_pipeline_with_unread_input_is_refused", dependsOnTiming: true},
 	{script: "long_go_redis_pipeline_is_refused", dependsOnTiming: true},
 
 	// Exceeded limits.
+	{script: "watch_flood_exceeds_router_memory", dependsOnTiming: true},
 	{script: "long_members_exceed_memory", dependsOnTiming: true},
 	{script: "starved_router_answers_late", dependsOnTiming: true},
 	{script: "starved_leader_delays_refusals", dependsOnTiming: true},

@@ -11,5 +11,7 @@ That holds only while at most 16 KiB of its input are unread. Otherwise it may b
 
 - go-redis has one timeout for the pipeline. A client without a name may be go-redis with `DisableIdentity`.
 - ioredis and node-redis send independent requests on one connection. These would wait behind a slow slot without a bound, and lose their answer within 1.8 s.
+- An independent test showed two more cases of redis-py. The first commands of hundreds of slots are sent at once, and the node refuses their queue (`redis_py_pipeline_over_many_slots_is_refused`).
+  Input stays unread behind a command that runs alone, and beyond 1.5 MiB (`redis_py_pipeline_with_unread_input_is_refused`). Neither fix was attempted.
 
 **Test.** `internal/router/slow_pipeline_test.go`, and the known bug `router_refuses_slow_pipeline`, whose client has no name.
