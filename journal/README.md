@@ -177,6 +177,7 @@ the [design pages](../docs/design/README.md) describe today's.
 - [cost-of-fixes](cost-of-fixes.md): 0.4.0 beside 0.3.0, and 0.6.0 beside 0.5.0.
 - [figures-by-commit](figures-by-commit.md): Earlier figures, each with its commit.
 - [removed-optimizations](removed-optimizations.md): Optimizations that showed no gain, and where their code is.
+- [zone-loss](zone-loss.md): With 120 shards on one machine, the slow operations come from the zone's restart on the same cores.
 - [where-the-time-goes](where-the-time-goes.md): The phases of the main job with 240 shards, beside their limits.
 
 ## Bugs

@@ -24,7 +24,7 @@ The names are those of its `journal/bugs`. A ported entry is in this journal und
 | Ported, operation and tests | cluster-up-stopped-a-returned-zone, failed-reload-is-not-repeated, probes-at-a-controller-election, waiting-replica-listed-as-follower, token-expires-between-scan-and-dbsize, and three causes in [flaky-tests](flaky-tests.md) |
 | Ported, tests | `TestRequestsOfAPacedPollShareOneCommitAtOnce`, `TestClientsThatWaitForTheirRepliesAreNotDelayed` and `TestForwardedCommandOvertakesNoStreamReader`. Its `TestPacingDelaysAnArrivalByAtMostAMillisecond` does not apply, because polls are up to 3 ms apart here. |
 | Rewritten | move-without-spare-cpu-delays-writes. The [estimate of the clients' queue](client-queue.md) has the tests of burst-hides-client-queue and changed-load-refuses-writes. |
-| Not ported yet | the changes for a zone's loss in its `zone-loss-at-scale.md` |
+| Ported, a zone's loss | plan-starts-moves-into-zone-loss and returned-zone-gets-work-at-once, both from its `zone-loss-at-scale.md` |
 | Not applicable | Every other entry. They concern the feed, the standby, transactions across slots, functions, notifications, encryption and erasure. |
 
 Its changes that loosened a test were left out: ten router tests that skipped the race detector, and a longer wait before a refusal in the simulation.
