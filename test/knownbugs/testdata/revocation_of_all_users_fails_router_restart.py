@@ -4,6 +4,7 @@ Cause: see journal/bugs/requests/revocation-fails-router-restart.md. --control r
 """
 
 import signal
+import time
 
 from harness import IS_CONTROL, Cluster, Process, require_setup, run_reproduction, wait_until
 from limits_support import DEFAULT_ROLES, get_password, reload_users, start_router, start_secured_cluster
@@ -23,7 +24,6 @@ def restart_router(router: Process) -> str | None:
         return next((line for line in router.read_log()[offset:].splitlines() if "ERROR" in line), None)
 
     router.send_signal(signal.SIGUSR2)
-    router.send_signal(signal.SIGCONT)
     require_setup(wait_until(lambda: find_failure() or not router.is_running(), 60), "the restart did not end")
     return find_failure()
 
@@ -31,8 +31,7 @@ def restart_router(router: Process) -> str | None:
 def reproduce(cluster: Cluster) -> list[str]:
     start_secured_cluster(cluster)
     router = start_router(cluster, user="game")
-    # The pause keeps the router from noticing the revocation before SIGUSR2, as if one reload signalled all processes.
-    router.send_signal(signal.SIGSTOP)
+    time.sleep(3)  # A router that has no map yet does not compare clusters.
     reload_users(cluster, {user: role for user, role in DEFAULT_ROLES.items() if user != REVOKED_USER})
     require_setup(wait_until(lambda: all(map(is_revoked, cluster.nodes)), 60), "a node did not reload its users")
     failure = restart_router(router)
