@@ -138,6 +138,14 @@ func TestQueuedRepliesOfReadsFollowEachOtherAndDelayNoWrite(t *testing.T) {
 	}
 }
 
+func TestNewReadPassesTheQueuedOnesThatHaveLessTimeLeft(t *testing.T) {
+	stream, _ := openStreamWithLargeValues(t)
+	for range queuedReplyCount {
+		stream.sendRequest(wire.Request{}, "GET {b}1")
+	}
+	require.Less(t, stream.measureReplyEnds(slowChunkDuration)[stream.lastCallID], time.Second)
+}
+
 // slowStream needs a second for each part but its first.
 type slowStream struct{ partCount int }
 

@@ -38,7 +38,8 @@ type stream struct {
 	output    []byte
 	hasOutput chan struct{}
 	// uploads are the exchanges that have credit for a further chunk.
-	uploads []*exchange
+	uploads     []*exchange
+	uploadOrder wire.SendOrder
 	// lastChunkAt is when the latest chunk of any reply has arrived.
 	lastChunkAt time.Time
 
@@ -106,7 +107,9 @@ func (s *shardClient) sendAttempt(call *Call, st *stream, now time.Time) {
 	}
 	if len(r.Payload) > wire.MaxChunkBytes {
 		request.Payload, request.PayloadBytes = nil, len(r.Payload)
-		call.attempt.transfer = &transfer{unsent: r.Payload, isRepeated: call.hasSentChunk}
+		call.attempt.transfer = &transfer{
+			unsent: r.Payload, isRepeated: call.hasSentChunk, uploadRank: wire.SendRank{CallID: request.CallID, ByteCount: len(r.Payload)},
+		}
 	}
 	if !st.shareRead(call) {
 		st.setOutput(request.AppendFrame(st.output))
@@ -217,7 +220,7 @@ func (x *exchange) closeExchange() {
 		st.busyCount--
 	}
 	if x.transfer != nil {
-		st.uploads = slices.DeleteFunc(st.uploads, func(upload *exchange) bool { return upload == x })
+		st.removeUpload(x)
 	}
 	*x = exchange{}
 }
