@@ -2,6 +2,7 @@ package router
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/slotkv/slotkv/internal/redis/outcome"
 	"github.com/slotkv/slotkv/internal/redis/resp"
 	"github.com/slotkv/slotkv/internal/rpc/api"
+	"github.com/slotkv/slotkv/internal/shardclient"
 	"github.com/slotkv/slotkv/internal/shardclient/wire"
 )
 
@@ -28,7 +30,17 @@ func (c *connection) runOnAllShards(ctx context.Context, args [][]byte) (replies
 	if err != nil {
 		return nil, err
 	}
-	return c.runOnShards(ctx, args, c.router.shards.ListShardIDs())
+	return repeatAfterRemoval(func() ([][]byte, error) { return c.runOnShards(ctx, args, c.router.shards.ListShardIDs()) })
+}
+
+// repeatAfterRemoval calls run again if one of its shards has been removed. run must list the shards itself.
+func repeatAfterRemoval[Result any](run func() (Result, error)) (result Result, err error) {
+	for range maxOwnerCheckCount {
+		if result, err = run(); !errors.Is(err, shardclient.ErrShardRemoved) {
+			break
+		}
+	}
+	return result, err
 }
 
 // broadcastCommand starts a task that runs args on every shard, and passes their replies to finish unless one is an error.
@@ -38,12 +50,12 @@ func (c *connection) broadcastCommand(args [][]byte, isChange bool, finish func(
 		if err != nil {
 			return failTask(err)
 		}
-		var replies [][]byte
-		if isChange {
-			replies, err = c.changeAllShards(ctx, args)
-		} else {
-			replies, err = c.runOnShards(ctx, args, c.router.shards.ListShardIDs())
-		}
+		replies, err := repeatAfterRemoval(func() ([][]byte, error) {
+			if isChange {
+				return c.changeAllShards(ctx, args)
+			}
+			return c.runOnShards(ctx, args, c.router.shards.ListShardIDs())
+		})
 		if isChange && outcome.IsNotExecuted(err) {
 			err = newInterruption(err)
 		}

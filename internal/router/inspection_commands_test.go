@@ -3,6 +3,7 @@ package router_test
 import (
 	"crypto/sha1"
 	"fmt"
+	"sync"
 	"testing"
 	"time"
 
@@ -72,4 +73,22 @@ func TestWaitContinuesAfterAHandover(t *testing.T) {
 	require.InDelta(t, 3, time.Since(start).Seconds(), 0.5)
 	r.cluster.Resume(follower)
 	unlimited.requireReplies(":2")
+}
+
+func TestRemovalOfAShardFailsNoCommandForAllShards(t *testing.T) {
+	requireVirtualTime(t)
+	r := startTwoShards(t, router.Config{})
+	loader, waiter := r.connectClient(), r.connectClient()
+	// The wait keeps polling the shards that had slots at its start.
+	waiter.sendCommands("WAIT 3 60000")
+	time.Sleep(time.Second)
+	r.cluster.RunCLI("shard", "drain", "1")
+	var removal sync.WaitGroup
+	defer removal.Wait()
+	removal.Go(func() { r.cluster.RunCLI("shard", "remove", "1") })
+	for range 500 {
+		loader.requireExchange("SCRIPT LOAD return~1", "$40...")
+		time.Sleep(5 * time.Millisecond)
+	}
+	waiter.requireReplies(":2")
 }

@@ -32,7 +32,7 @@ func handleWait(c *connection, cmd *command.Command, args [][]byte) error {
 	}
 	start := c.resumeBlock(nil)
 	err = c.startTask(args, func(ctx context.Context, args [][]byte) taskResult {
-		followerCount, err := c.waitForFollowers(ctx, request, start.timeoutStart)
+		followerCount, err := repeatAfterRemoval(func() (int64, error) { return c.waitForFollowers(ctx, request, start.timeoutStart) })
 		if err != nil {
 			return failTask(err)
 		}

@@ -12,6 +12,9 @@ import (
 // ErrUnsupportedNode is the reason for which a node of release 0.4.0 or earlier is unreachable.
 var ErrUnsupportedNode = errors.New("the node does not support shard streams; upgrade every node to slotkv 0.5.0 or later")
 
+// ErrShardRemoved ends a request of wire.ModeShard whose shard has left the cluster.
+var ErrShardRemoved = newRefusal(outcome.NoOwner, "the shard has been removed")
+
 var (
 	errCancelled  = newRefusal(outcome.Disconnected, "the request was cancelled")
 	errClosed     = newRefusal(outcome.Disconnected, "the router is stopping")

@@ -231,6 +231,11 @@ func (s *shardClient) dispatchCall(call *Call, now time.Time) {
 		s.handleEvent(call, retry.RecordLost, now)
 		return
 	}
+	if s.isRemoved.Load() && call.Request.Mode == wire.ModeShard {
+		call.Result.Err = ErrShardRemoved
+		s.handleEvent(call, retry.ResultReceived, now)
+		return
+	}
 	var target *replica
 	if mode := call.Request.Mode; s.isAnyNode() && mode != wire.ModeMap && mode != wire.ModePing {
 		sendSignal(s.client.routes.refreshRequested)
