@@ -304,7 +304,7 @@ func (c *connection) refuseSlot(first *entry, sentCount int, result *shardclient
 	c.setError(first, result.Err)
 	for index, e := 1, first.GetNextInSlot(); e != nil; index, e = index+1, e.GetNextInSlot() {
 		if index < sentCount && result.Err.Kind == outcome.Unknown {
-			c.setError(e, result.Err)
+			c.setError(e, outcome.NewUnknown(result.Err.Cause)) // The detail may be true only of first.
 		} else {
 			c.setError(e, errEarlierRefusal)
 		}

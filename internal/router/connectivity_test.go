@@ -135,3 +135,14 @@ func TestQueueOfLargeWritesIsAnsweredWithinTheTimeout(t *testing.T) {
 		client.requireExchange(fmt.Sprint("EXISTS {b}", index), map[bool]string{true: ":1", false: ":0"}[reply == "+OK"])
 	}
 }
+
+func TestOnlyTheWriteWithALostReplyIsReportedAsApplied(t *testing.T) {
+	requireVirtualTime(t)
+	var dialer filteredDialer
+	r := startTwoShards(t, router.Config{Shards: shardclient.Config{Dial: dialer.dialNode}})
+	client := r.connectClient()
+	client.requireExchange("SETRANGE {b}large 1999999 v", ":2000000")
+	dialer.blockedAddresses.Store(r.cluster.FindLeader(0).ClientAddress, true)
+	client.requireExchange("GETDEL {b}large", "-UNKNOWNOUTCOME the command has taken effect...",
+		"INCR {b}k", "-UNKNOWNOUTCOME the slot's leader did not answer...")
+}
