@@ -29,7 +29,14 @@ type deadlineInput struct {
 // only its own connection restarts. After it is sent, only its own execution and bytes extend the result (shardclient.Request.Deadline).
 func computeDeadline(in *deadlineInput) time.Time {
 	deadline := in.arrival.Add(in.timeout)
-	if !in.resumedAt.IsZero() {
+	grace := in.requestTimeout / timeoutGraceDivisor
+	switch {
+	case in.resumedAt.IsZero():
+	case in.followsTimeout:
+		// A second whole timeout would double the delay of an outage.
+		remaining := min(in.resumedTimeout, in.requestTimeout/minTimeoutDivisor-grace)
+		deadline = in.resumedAt.Add(max(remaining, min(deadline.Sub(in.resumedAt), in.resumedTimeout)))
+	default:
 		deadline = in.resumedAt.Add(in.resumedTimeout)
 	}
 	if in.timeout > 0 {
@@ -39,7 +46,7 @@ func computeDeadline(in *deadlineInput) time.Time {
 		deadline = deadline.Add(max(extension, 0))
 	}
 	if in.followsTimeout && deadline.After(in.arrival) {
-		deadline = deadline.Add(in.requestTimeout / timeoutGraceDivisor)
+		deadline = deadline.Add(grace)
 	}
 	if in.clientQuarterCount > 0 {
 		return in.now.Add(in.client.limitTimeout(deadline.Sub(in.now), in.now, in.requestTimeout, in.clientQuarterCount))

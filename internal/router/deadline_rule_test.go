@@ -25,6 +25,8 @@ func TestRuleForDeadlines(t *testing.T) {
 		"answers return at most a quarter":  {500 * ms, 450 * ms, deadlineInput{timeout: 450 * ms, answeredCount: 1000}},
 		"wait for the client":               {9000 * ms, 1700 * ms, deadlineInput{timeout: timeout, resumedAt: now.Add(-100 * ms), resumedTimeout: timeout}},
 		"behind a timeout of another shard": {timeout, 150 * ms, deadlineInput{timeout: timeout, followsTimeout: true}},
+		"restart after a timeout":           {timeout, 450 * ms, deadlineInput{timeout: timeout, followsTimeout: true, resumedAt: now, resumedTimeout: timeout}},
+		"restart shortens no timeout":       {800 * ms, 1150 * ms, deadlineInput{timeout: timeout, followsTimeout: true, resumedAt: now, resumedTimeout: timeout}},
 		"shard that has timed out":          {0, 0, deadlineInput{answeredCount: 1000, followsTimeout: true}},
 
 		"go-redis, early":         {0, timeout, deadlineInput{timeout: timeout, client: newClient(2000*ms, true), clientQuarterCount: deadlineQuarters}},

@@ -155,8 +155,8 @@ func (c *connection) rejectInvalidCommand(args [][]byte, err error) {
 // rejectCommand answers a command that is neither executed nor queued in a transaction.
 func (c *connection) rejectCommand(err error) {
 	c.suspendedBlock = nil
-	if c.transaction != nil {
-		c.transaction.IsFailed = true
+	if t := c.transaction; t != nil {
+		t.IsFailed, t.hasRefusal = true, t.hasRefusal || outcome.Classify(err).Kind != outcome.Failed
 	}
 	e := entryPool.Get().(*entry)
 	e.Request.watches = c.watches.addReference()

@@ -2,8 +2,11 @@ package router_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"github.com/slotkv/slotkv/internal/router"
 	"github.com/slotkv/slotkv/internal/shardclient"
@@ -35,4 +38,30 @@ func TestFailedShardCausesNoRefusalsOnAHealthyOne(t *testing.T) {
 	// Each script takes 0.5 ms of virtual time.
 	scripts := slices.Repeat([]string{"EVAL for~index=1,25000~do~end~return~redis.call('INCR',KEYS[1]) 1 {b}k", ":..."}, 3*router.MaxQueuedCount)
 	client.requireExchange(slices.Concat([]string{"INCR {a}k", "-UNAVAILABLE..."}, scripts)...)
+}
+
+func TestLargeReplyDoesNotDoubleTheDelayOfAnOutage(t *testing.T) {
+	requireVirtualTime(t)
+	r := startTwoShards(t, router.Config{})
+	r.connectClient().requireExchange("SET {a}large "+strings.Repeat("x", 16<<20), "+OK")
+	defer r.pauseShard()()
+	for _, test := range [][2]string{{"PUBLISH c m", "-UNAVAILABLE..."}, {publishCounter, ":1"}} {
+		client, start, command, expected := r.connectClient(), time.Now(), test[0], test[1]
+		client.sendCommands("GET {b}k", "GET {a}large", command)
+		client.requireReplies("-UNAVAILABLE...")
+		time.Sleep(10 * time.Millisecond)
+		client.requireReplies("$16777216...", expected)
+		require.Less(t, time.Since(start), shardclient.DefaultTimeout*3/2, command)
+	}
+}
+
+func TestFailedScriptLoadInATransactionRefusesTheRestOfItsSlot(t *testing.T) {
+	requireVirtualTime(t)
+	r := startTwoShards(t, router.Config{})
+	defer r.pauseShard()()
+	client := r.connectClient()
+	client.requireExchange("HELLO 2", "*14...", "MULTI", "+OK", "SCRIPT LOAD return~1", "-UNKNOWNOUTCOME...", "INCR {a}k", "+QUEUED",
+		"EXEC", "-EXECABORT...", "INCR {a}k", "-UNAVAILABLE...", "INCR {d}k", ":1")
+	time.Sleep(time.Second)
+	client.requireExchange("INCR {a}k", ":1")
 }

@@ -72,6 +72,7 @@ type transactionState struct {
 	ByteCount             int
 	IsWrite, NeedsLeader  bool
 	UsesChannels          bool
+	HasRefusal            bool
 	ReadKeys, WrittenKeys []string
 	RunsNestedCommands    bool
 }
@@ -106,7 +107,7 @@ func (c *connection) exportSession() *sessionState {
 	if t := c.transaction; t != nil {
 		s.Transaction = &transactionState{
 			State: t.State, Payload: t.payload, ByteCount: t.memory.GetBytes(),
-			IsWrite: t.isWrite, NeedsLeader: t.needsLeader, UsesChannels: t.usesChannels,
+			IsWrite: t.isWrite, NeedsLeader: t.needsLeader, UsesChannels: t.usesChannels, HasRefusal: t.hasRefusal,
 			ReadKeys: t.keys.read, WrittenKeys: t.keys.written, RunsNestedCommands: t.keys.runsNestedCommands,
 		}
 	}
@@ -145,7 +146,7 @@ func (c *connection) restoreSession(s *sessionState) {
 	if t := s.Transaction; t != nil {
 		c.transaction = &queuedTransaction{
 			State: t.State, payload: t.Payload,
-			isWrite: t.IsWrite, needsLeader: t.NeedsLeader, usesChannels: t.UsesChannels,
+			isWrite: t.IsWrite, needsLeader: t.NeedsLeader, usesChannels: t.UsesChannels, hasRefusal: t.HasRefusal,
 			keys: accessedKeys{t.ReadKeys, t.WrittenKeys, t.RunsNestedCommands, t.IsWrite}, memory: membudget.Reservation{Budget: &r.memory},
 		}
 		c.transaction.memory.Grow(t.ByteCount)

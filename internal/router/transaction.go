@@ -31,7 +31,9 @@ type queuedTransaction struct {
 	scripts       scriptOrigins
 	// hasUncachedScript is set if a command runs a script that the router's cache lacks.
 	hasUncachedScript bool
-	memory            membudget.Reservation
+	// hasRefusal is set if a command has failed for a reason that a retry may not meet.
+	hasRefusal bool
+	memory     membudget.Reservation
 }
 
 func handleMulti(c *connection, _ *command.Command, _ [][]byte) error {
@@ -116,11 +118,15 @@ func handleExec(c *connection, _ *command.Command, _ [][]byte) error {
 	if !t.HasSlot && c.watches != nil {
 		t.SlotBinding = c.watches.SlotBinding
 	}
+	if !t.HasSlot {
+		t.Slot = c.getKeylessSlot(t.usesChannels)
+	}
+	if t.hasRefusal {
+		c.barriers.Raise(t.Slot, outcome.EarlierRefusal, c.work.now)
+	}
 	err := t.CheckExec()
 	if err != nil {
 		return err
-	} else if !t.HasSlot {
-		t.Slot = c.getKeylessSlot(t.usesChannels)
 	}
 	e := entryPool.Get().(*entry)
 	e.Slot = t.Slot

@@ -31,6 +31,7 @@ Common causes:
 - [Thousands of TLS handshakes at a round trip of 150 ms delayed new connections by 2 to 3 s](distant-tls-handshakes-queue.md)
 - [A connection that preceded a router's first contact had no limits before AUTH](early-connection-escapes-auth-limits.md)
 - [EVALSHA got NOSCRIPT on a slot that had moved](evalsha-misses-script-after-move.md)
+- [A pipeline continued behind a transaction whose `SCRIPT LOAD` had met an outage](failed-script-load-breaks-pipeline-order.md)
 - [A router fenced a write whose reply was arriving](fence-discards-arriving-reply.md)
 - [A fenced XREADGROUP created a deleted consumer again](fenced-group-read-creates-consumer.md)
 - [Filters that never polled took a leader beyond its memory](filter-matches-exceed-node-memory.md)
@@ -60,8 +61,10 @@ Common causes:
 - [The message of a script without keys arrived twice](keyless-script-publishes-twice.md)
 - [The large reply of a blocking pop was cut off when its node died](large-blocking-pop-is-cut-off.md)
 - [A large message held up all later ones of its slot](large-message-blocks-its-slot.md)
+- [A large reply doubled the delay of an outage, and go-redis repeated writes](large-reply-doubles-outage.md)
 - [An overloaded shard refused no request above 64 KiB, so clients resent them](large-requests-outlast-the-timeout.md)
 - [The large result of a destructive read is lost with its leader (open)](large-result-is-lost-with-its-leader.md)
+- [Large writes or reads that exceeded their link nearly all timed out](large-transfers-starve-each-other.md)
 - [A transaction within the limit of 64 MB got `OOM` at the default memory](largest-transaction-exceeds-default-memory.md)
 - [A request that arrived during the last paced poll waited for the next arrival](last-paced-poll-loses-event.md)
 - [A script's late message kept a router alive for 20 s after `SIGTERM`](late-message-delays-router-stop.md)
@@ -155,7 +158,9 @@ Common causes:
 - [Scripts of two users on one key published out of commit order](script-messages-of-two-users-reordered.md)
 - [Sustained publishing from scripts outran slot 0, and lost most messages](script-messages-outrun-slot-0.md)
 - [The messages of consecutive scripts arrived out of order](script-messages-reordered.md)
+- [The removal of a shard failed the `SCRIPT LOAD` and `WAIT` commands in flight](shard-removal-fails-script-load.md)
 - [Slow subscribers of shared channels took a router to 11 times its client memory](shared-message-outlasts-its-charge.md)
+- [A short reply cleared the backlog limit of a slow link](short-reply-clears-backlog-limit.md)
 - [A script of under 1 ms extended a router's deadline to 2.6 s](short-script-extends-the-deadline.md)
 - [If short scripts overload many slots, accepted requests take seconds](short-scripts-wait-for-seconds.md)
 - [Commands of over 10 ms starved beside 1,000 concurrent `SCAN`s](short-work-starves-long-work.md)
@@ -185,6 +190,7 @@ Common causes:
 - [A TLS handshake that sent single bytes kept its permit for 10 s](trickling-tls-handshakes.md)
 - [Connections that never authenticated kept clients from nodes and routers](unauthenticated-connections-exclude-clients.md)
 - [`unavailable_replies_total` missed the replies of a fenced slot](unavailable-replies-are-not-counted.md)
+- [A write that never ran was told that it had taken effect](unexecuted-write-is-reported-as-applied.md)
 - [Replies of server commands were not charged to client memory](unmetered-server-commands.md)
 - [`UNSUBSCRIBE` discarded messages whose `PUBLISH` had counted the client](unsubscribe-drops-earlier-messages.md)
 - [`UNSUBSCRIBE` discarded acknowledged messages if their leader was silent for 200 ms](unsubscribe-drops-messages-of-silent-leader.md)
