@@ -45,7 +45,7 @@ func repeatAfterRemoval[Result any](run func() (Result, error)) (result Result, 
 
 // broadcastCommand starts a task that runs args on every shard, and passes their replies to finish unless one is an error.
 func (c *connection) broadcastCommand(args [][]byte, isChange bool, finish func(args, replies [][]byte) error) error {
-	return c.startTask(args, func(ctx context.Context, args [][]byte) taskResult {
+	return c.startBoundedTask(args, func(ctx context.Context, args [][]byte) taskResult {
 		err := c.router.refreshMap(ctx)
 		if err != nil {
 			return failTask(err)

@@ -39,6 +39,8 @@ type connection struct {
 	lastOverdueForwarding *forwarding
 	// taskTimeout applies to each call of the current task.
 	taskTimeout time.Duration
+	// taskDeadline is zero unless all calls of the task share one timeout.
+	taskDeadline time.Time
 	// isTaskWrite is set if the current task may have effects.
 	isTaskWrite bool
 

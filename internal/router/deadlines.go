@@ -75,7 +75,14 @@ func (c *connection) newDeadlineInput(arrival time.Time, timeout time.Duration) 
 }
 
 // computeTaskDeadline returns the deadline of the next call of the connection's task, on whose goroutine it runs.
-func (c *connection) computeTaskDeadline() time.Time { return time.Now().Add(c.taskTimeout) }
+// A call that follows a long one, such as the upload of a large script, has the time of a request behind a timeout.
+func (c *connection) computeTaskDeadline() time.Time {
+	now, timeout := time.Now(), c.taskTimeout
+	if !c.taskDeadline.IsZero() {
+		timeout = min(timeout, max(c.taskDeadline.Sub(now), c.router.config.RequestTimeout/timeoutGraceDivisor))
+	}
+	return now.Add(timeout)
+}
 
 // excuseWait restarts the timeouts of the unsent requests, after the client's own request has taken long.
 func (c *connection) excuseWait() { c.work.resumedAt, c.timer.waitingSince = c.work.now, time.Time{} }

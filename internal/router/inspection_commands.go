@@ -36,7 +36,7 @@ func runSlotInspection(ctx context.Context, c *connection, _ *command.Command, a
 
 // handleScriptShow finds the scripts that handleScriptExists reports.
 func handleScriptShow(c *connection, _ *command.Command, args [][]byte) error {
-	return c.startTask(args, func(ctx context.Context, args [][]byte) taskResult {
+	return c.startBoundedTask(args, func(ctx context.Context, args [][]byte) taskResult {
 		if cached := c.findCurrentScripts(ctx, args[2:])[0]; cached != nil {
 			return func() error {
 				if !c.hasMemoryFor(2 * len(cached.body)) {

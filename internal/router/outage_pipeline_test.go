@@ -65,3 +65,18 @@ func TestFailedScriptLoadInATransactionRefusesTheRestOfItsSlot(t *testing.T) {
 	time.Sleep(time.Second)
 	client.requireExchange("INCR {a}k", ":1")
 }
+
+func TestFetchOfTheMapCountsAgainstTheTimeoutOfItsCommand(t *testing.T) {
+	requireVirtualTime(t)
+	r, pause := startPausableRouter(startTwoShards(t, router.Config{}))
+	client := r.connectClient()
+	client.requireExchange("HELLO 2", "*14...")
+	defer r.pauseShard()()
+	for _, command := range []string{"SCRIPT LOAD return~1", "SCRIPT EXISTS 0", "SCRIPT SHOW 0", "PUBSUB SHARDCHANNELS"} {
+		start := time.Now()
+		pause.Lock()
+		time.AfterFunc(500*time.Millisecond, pause.Unlock)
+		client.requireExchange(command, "-UN...")
+		require.Less(t, time.Since(start), shardclient.DefaultTimeout+100*time.Millisecond, command)
+	}
+}

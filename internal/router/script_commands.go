@@ -78,7 +78,7 @@ func (c *connection) findCurrentScripts(ctx context.Context, shas [][]byte) []*c
 
 // handleScriptExists reports a script that EVALSHA finds on any key: this router or every shard has it.
 func handleScriptExists(c *connection, _ *command.Command, args [][]byte) error {
-	return c.startTask(args, func(ctx context.Context, args [][]byte) taskResult {
+	return c.startBoundedTask(args, func(ctx context.Context, args [][]byte) taskResult {
 		scripts := c.findCurrentScripts(ctx, args[2:])
 		var replies [][]byte
 		if slices.Contains(scripts, nil) {

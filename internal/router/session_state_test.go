@@ -21,7 +21,7 @@ func TestEachFieldOfASessionIsHandedOverOrListedAsLocal(t *testing.T) {
 			"socket identity input timer protocol role isRoleKnown principal releasePrincipal handshake transaction watches tracking subscriptions " +
 				"shardChannelCount suspendedBlock",
 			"router work parser isInputIncomplete barriers barriersAdvancedOffset clientDeadline overdueForwarding lastOverdueForwarding taskTimeout isTaskWrite pushes " +
-				"isSubscribing isHandingOver idleSince isInputClosed isDraining isAborted",
+				"taskDeadline isSubscribing isHandingOver idleSince isInputClosed isDraining isAborted",
 		},
 		reflect.TypeFor[queuedTransaction](): {"State payload isWrite needsLeader usesChannels hasRefusal keys memory", "storedScripts scripts hasUncachedScript"},
 		reflect.TypeFor[watchSet]():          {"SlotBinding tokens isFailed isRejected needsRenewal memory", "referenceCount"},

@@ -33,7 +33,7 @@ func (c *connection) startTask(args [][]byte, run func(ctx context.Context, args
 	t := &task{cancel: cancel, inputBytes: 2 * measureArguments(args)}
 	c.work.task, args = t, cloneArguments(args)
 	c.work.inputMemory.Grow(t.inputBytes)
-	c.taskTimeout = c.selectTaskTimeout()
+	c.taskTimeout, c.taskDeadline = c.selectTaskTimeout(), time.Time{}
 	t.run = func() {
 		defer cancel()
 		t.finish = run(ctx, args)
@@ -41,6 +41,13 @@ func (c *connection) startTask(args [][]byte, run func(ctx context.Context, args
 		c.socket.Wake()
 	}
 	return nil
+}
+
+// startBoundedTask is startTask for a command whose calls follow each other within one timeout.
+func (c *connection) startBoundedTask(args [][]byte, run func(ctx context.Context, args [][]byte) taskResult) error {
+	err := c.startTask(args, run)
+	c.taskDeadline = c.work.now.Add(c.taskTimeout)
+	return err
 }
 
 // launchTask follows the check for a disconnect. A task whose context has ended sends nothing.
