@@ -78,6 +78,7 @@ Common causes:
 - [A long pattern on a shard stream made the leader panic](long-pattern-panics-the-leader.md)
 - [Two long replies got the writes of other clients refused on a healthy link](long-replies-refuse-short-ones.md)
 - [Commands with many arguments took a router to 25 times its budget](many-arguments-exceed-router-memory.md)
+- [`SCRIPT LOAD` took over 2 s beside a silent shard, and redis-py resent its pipeline](map-fetch-extends-deadline.md)
 - [Under memory pressure, a routed pop of 300 KB lost its result at a failover](memory-pressure-loses-stored-result.md)
 - [A channel's messages arrived out of order](messages-out-of-order.md)
 - [Starved shards still collapsed, because routers repeated their reads](moved-reads-multiply-overload.md)
@@ -160,7 +161,6 @@ Common causes:
 - [The messages of consecutive scripts arrived out of order](script-messages-reordered.md)
 - [The removal of a shard failed the `SCRIPT LOAD` and `WAIT` commands in flight](shard-removal-fails-script-load.md)
 - [Slow subscribers of shared channels took a router to 11 times its client memory](shared-message-outlasts-its-charge.md)
-- [A short reply cleared the backlog limit of a slow link](short-reply-clears-backlog-limit.md)
 - [A script of under 1 ms extended a router's deadline to 2.6 s](short-script-extends-the-deadline.md)
 - [If short scripts overload many slots, accepted requests take seconds](short-scripts-wait-for-seconds.md)
 - [Commands of over 10 ms starved beside 1,000 concurrent `SCAN`s](short-work-starves-long-work.md)
