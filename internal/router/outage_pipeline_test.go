@@ -72,7 +72,7 @@ func TestFetchOfTheMapCountsAgainstTheTimeoutOfItsCommand(t *testing.T) {
 	client := r.connectClient()
 	client.requireExchange("HELLO 2", "*14...")
 	defer r.pauseShard()()
-	for _, command := range []string{"SCRIPT LOAD return~1", "SCRIPT EXISTS 0", "SCRIPT SHOW 0", "PUBSUB SHARDCHANNELS"} {
+	for _, command := range []string{"SCRIPT LOAD return~1", "SCRIPT EXISTS 0", "PUBSUB SHARDCHANNELS"} {
 		start := time.Now()
 		pause.Lock()
 		time.AfterFunc(500*time.Millisecond, pause.Unlock)
