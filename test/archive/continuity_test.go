@@ -228,3 +228,21 @@ func TestRestoreReportsNoUndoTimeThatTheArchiveWillLack(t *testing.T) {
 	require.Zero(t, c.restoreTime(toTime, "--tag", lowKey, "--allow-inexact-time").UndoTime)
 	c.requireValues("restored", "restored")
 }
+
+func TestUndoWorksAfterADeletionThatNoAuditHasFound(t *testing.T) {
+	c := startCluster(t, clustertest.Options{ShardCount: 1})
+	c.startArchive()
+	toTime := c.writeValues("restored")
+	c.waitUntilArchived()
+	time.Sleep(20 * time.Second) // The first audit ends.
+	var segments []string
+	for _, value := range []string{"deleted", "present"} {
+		segments, _ = filepath.Glob(filepath.Join(c.directory, "log", "*", "*", "*.segment"))
+		c.writeValues(value)
+		time.Sleep(10 * time.Second)
+	}
+	require.NoError(t, os.Remove(segments[len(segments)-1]))
+	undoTime := c.restoreTime(toTime, "--slots", valueSlots.String()).UndoTime
+	c.requireValues("restored", "restored")
+	c.requireRestoredValues(undoTime.Format(time.RFC3339Nano), "present")
+}

@@ -198,6 +198,20 @@ func TestRepeatedActivationDoesNotCoverTheLostTimeline(t *testing.T) {
 	}
 }
 
+func TestImportedSlotIsContinuableOnlyIfItsSourceHadNoGap(t *testing.T) {
+	slots := slot.NewSet(7, 8)
+	spans := []listedSpan{
+		{&api.Span{SpanID: api.SpanID{Start: 10}, Timeline: 10, Slots: slots}, 12, false},
+		{&api.Span{SpanID: api.SpanID{Start: 14}, Timeline: 14, Slots: slots}, 20, true},
+		{&api.Span{SpanID: api.SpanID{Shard: 1, Start: 25}, Slots: slots, Imported: slots, HandoffTimestamp: 20}, 30, false},
+	}
+	bases := []*baseSummary{
+		summarizeBase(&Base{Timeline: 10, Timestamp: 11, Slots: slots}), summarizeBase(&Base{Timeline: 14, Timestamp: 15, Slots: slot.NewSet(8)}),
+	}
+	require.Equal(t, slot.NewSet(8), linkHistory(spans, bases, nil).GetContinuableSlots(1))
+	require.Zero(t, linkHistory(spans[:2], bases, nil).GetContinuableSlots(1))
+}
+
 func TestForkIsRefusedUntilOneCopyIsRevoked(t *testing.T) {
 	slots := slot.NewSet(7)
 	spans := []listedSpan{

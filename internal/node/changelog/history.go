@@ -128,6 +128,16 @@ func (s *linkedSpan) linkSlots(slots slot.Set, predecessors []*linkedSpan) {
 	}
 }
 
+// GetContinuableSlots returns the slots that are restorable at the end of the last span of shard, and have no later owner.
+func (h history) GetContinuableSlots(shard api.ShardID) slot.Set {
+	for _, span := range slices.Backward(h.spans) {
+		if span.Shard == shard {
+			return span.restorable
+		}
+	}
+	return slot.Set{}
+}
+
 // coverageChange starts or ends the restorable times of slots in one span.
 type coverageChange struct {
 	timestamp hlc.Timestamp

@@ -5,12 +5,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
 
+	"github.com/slotkv/slotkv/internal/base/catalog"
 	"github.com/slotkv/slotkv/internal/base/clock"
 	"github.com/slotkv/slotkv/internal/base/hlc"
+	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/node/archive"
 	"github.com/slotkv/slotkv/internal/node/changelog"
 	"github.com/slotkv/slotkv/internal/rpc/api"
@@ -159,24 +162,35 @@ func (r *restorer) promisesUndo() bool {
 // checkPresentIsArchived refuses a restore whose undo time would lie in a gap. It waits for a base that ends soon.
 // A cluster that has stopped this archive gets no undo time.
 func (r *restorer) checkPresentIsArchived(ctx context.Context) error {
-	for deadline := time.Now().Add(maxArchivingDelay); r.promisesUndo(); {
+	var deadline time.Time
+	var losses []api.ArchiveLoss
+	for unverified := r.Slots; r.promisesUndo(); {
 		target, status, err := r.readArchiveTarget(ctx)
 		if err != nil {
 			return err
 		} else if r.isPresentUnarchived = target.ArchiveID != r.manifest.ID; r.isPresentUnarchived {
 			break
 		}
-		status.Shards = slices.DeleteFunc(status.Shards, func(shard api.ShardStatus) bool { return !shard.Slots.Overlaps(r.Slots) })
-		shards := r.collectShardReports(ctx, target, status).Shards
-		index := slices.IndexFunc(shards, func(shard api.ArchiveStatus) bool { return shard.UnprotectedSlotCount > 0 })
-		switch {
+		if deadline.IsZero() {
+			// A migrated slot also needs the files of its previous owners.
+			losses = slices.Concat(slices.Collect(maps.Values(r.auditShards(ctx, status)))...)
+			deadline = time.Now().Add(maxArchivingDelay)
+		}
+		status.Shards = slices.DeleteFunc(status.Shards, func(shard api.ShardStatus) bool { return !shard.Slots.Overlaps(unverified) })
+		protected, err := r.findProtectedSlots(ctx, target, status, losses)
+		if err != nil {
+			return err
+		}
+		unverified = unverified.Subtract(protected) // Continual migrations always leave some slots between two spans.
+		index := slices.IndexFunc(status.Shards, func(shard api.ShardStatus) bool { return shard.Slots.Overlaps(unverified) })
+		switch isLate := time.Now().After(deadline); {
 		case index < 0:
 			return nil
-		case r.AllowsInexactTime || r.ResumedID != 0:
+		case isLate && (r.AllowsInexactTime || r.ResumedID != 0):
 			r.isPresentUnarchived = true
-		case time.Now().After(deadline):
-			return fmt.Errorf("the restore could not be undone, because shard %d has not reported a base of all its slots; "+
-				"wait until 'slotkv archive status' succeeds, or use --allow-inexact-time to restore without an undo", shards[index].Shard)
+		case isLate:
+			return fmt.Errorf("the restore could not be undone, because shard %d has not archived a base of all its slots; "+
+				"wait until 'slotkv archive times' lists the present, or use --allow-inexact-time to restore without an undo", status.Shards[index].ID)
 		default:
 			if err := clock.Sleep(ctx, archivePollInterval); err != nil {
 				return err
@@ -184,6 +198,27 @@ func (r *restorer) checkPresentIsArchived(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// findProtectedSlots returns the slots that the next segments of the shards in status make restorable. Only a shard knows of a gap
+// that it has not archived yet, and only the archive knows of one on a slot's previous owner.
+func (r *restorer) findProtectedSlots(
+	ctx context.Context, target catalog.ArchiveTarget, status api.ClusterStatus, losses []api.ArchiveLoss,
+) (protected slot.Set, _ error) {
+	reports := r.collectShardReports(ctx, target, status).Shards
+	_, reader, err := r.openArchive(ctx)
+	if err == nil {
+		err = reader.ExcludeLosses(ctx, losses)
+	}
+	if err != nil {
+		return protected, err
+	}
+	for _, report := range reports {
+		if report.UnprotectedSlotCount == 0 {
+			protected = protected.Union(reader.GetContinuableSlots(report.Shard))
+		}
+	}
+	return protected, nil
 }
 
 // inspectClocks follows a first inspection. Its own shows whether each shard follows the highest timestamp of that one.

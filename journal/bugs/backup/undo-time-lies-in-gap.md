@@ -8,8 +8,11 @@
 
 **Fix.** It asks the owners of the slots, waits up to 15 s for their bases, and otherwise refuses as it does for wrong clocks. If the cluster does not write to that archive, it reports no undo time.
 
-**Cost.** A shard reports only the number of its slots without a base, so the others are refused too. `--allow-inexact-time` restores without an undo.
+**Second fix.** A test of that fix found two gaps that the owners did not report: a deleted segment before the next audit, and a gap on the previous owner of a migrated slot.
+The command now has all shards audit their files, and requires that the archive can restore each slot at the end of its present owner's last span.
 
-**What remains.** A gap that begins after the check, before the next segment, still takes the undo time.
+**Cost.** A restore lists the archive's files as `archive status` does, and waits for the first segment after a migration. A shard reports only the number of its slots without a base, so the others are refused too. `--allow-inexact-time` restores without an undo.
 
-**Test.** `TestRestoreReportsNoUndoTimeThatTheArchiveWillLack` in `test/archive`.
+**What remains.** A gap that begins after the check, before the next segment, still takes the undo time. So does a damaged file after the restored time, by reading: an audit only lists files.
+
+**Test.** `TestRestoreReportsNoUndoTimeThatTheArchiveWillLack` and `TestUndoWorksAfterADeletionThatNoAuditHasFound` in `test/archive`, and `TestImportedSlotIsContinuableOnlyIfItsSourceHadNoGap`.
