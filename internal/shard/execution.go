@@ -56,6 +56,8 @@ type execution struct {
 	// deferredExpiry, if set, replaces the request in the next runs, until one has committed its last part.
 	deferredExpiry      func(*command.Context) error
 	deferredExpiryCount int
+	// earlierReportCount is the part of cpuShare.reportCount that precedes the present run.
+	earlierReportCount int
 }
 
 func beginExecution(c *command.Context, leader *Leader) *execution {
@@ -104,7 +106,7 @@ func (x *execution) runOnSlot(c *command.Context, r *Request) Result {
 	for {
 		c.Reset()
 		x.locks.lock(state, &x.lockSet, x.needsExclusiveLocks, r)
-		r.CrossSlotWatch = nil
+		r.CrossSlotWatch, x.earlierReportCount = nil, x.cpuShare.reportCount
 		result := x.runLocked(c)
 		if x.deferredSort != nil {
 			x.locks.unlockTags()
@@ -298,13 +300,21 @@ func (x *execution) DeferSort(recordCount int64, sortRecords func()) bool {
 
 // DeferExpiry implements keyspace.ExpiryScheduler.
 func (x *execution) DeferExpiry(key []byte, expire func(keyspace.PartialCommitFunc) error) bool {
-	if x.deferredExpiryCount == maxDeferredExpiries || x.multiEntryWrite != nil || x.txn.IsReadOnly {
+	if x.deferredExpiryCount == maxDeferredExpiries || !x.isRestartCheap(x.earlierReportCount+longWorkReports) || x.txn.IsReadOnly {
 		return false
 	}
 	x.deferredExpiryCount++
 	x.deferredExpiry = func(c *command.Context) error {
 		x.request.ExemptWatcher = nil // The next run checks its watches again.
-		commitPart := func() error { return x.CommitPart(c, func() [][]byte { return [][]byte{key} }) }
+		commitPart := func() error {
+			err := x.CommitPart(c, func() [][]byte { return [][]byte{key} })
+			if x.multiEntryWrite == nil && x.blocker != nil && !x.blocker.isKeyListed(key) {
+				// The request does not wait for a multi-entry write of other keys, so it passes the fields under its locks.
+				x.blocker, x.deferredExpiry, x.deferredExpiryCount = nil, nil, maxDeferredExpiries
+				x.txn.Abort()
+			}
+			return err
+		}
 		if err := expire(commitPart); err != nil {
 			return err
 		}

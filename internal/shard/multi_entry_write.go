@@ -41,8 +41,12 @@ func (b *multiEntryWrite) isKeyLocked(key []byte) bool {
 	if b.lockedKeys == nil {
 		return b.lockSet.Covers(keyspace.ComputeTag(key))
 	}
-	_, isLocked := b.lockedKeys[string(key)]
-	return isLocked
+	return b.isKeyListed(key)
+}
+
+func (b *multiEntryWrite) isKeyListed(key []byte) bool {
+	_, isListed := b.lockedKeys[string(key)]
+	return isListed
 }
 
 // findMultiEntryWrite returns a multi-entry write of the slot that isMatch accepts, or nil. The caller holds state.mutex.

@@ -67,6 +67,7 @@ var knownBugs = []knownBug{
 	// Exceeded limits.
 	{script: "watch_flood_exceeds_router_memory", dependsOnTiming: true},
 	{script: "long_members_exceed_memory", dependsOnTiming: true},
+	{script: "expired_fields_block_tag_in_long_script", dependsOnTiming: true},
 	{script: "starved_router_answers_late", dependsOnTiming: true},
 	{script: "starved_leader_delays_refusals", dependsOnTiming: true},
 	{script: "cutover_on_starved_source", dependsOnTiming: true},

@@ -12,7 +12,7 @@ Common causes:
 - [Any panic of a command ended its node, and the resent command ended the next](command-panic-ends-node.md)
 - [One corrupt key stopped its whole shard](corrupt-key-stops-its-shard.md)
 - [A migration looped if each write took the destination over a second](divergence-of-large-writes.md)
-- [A read after a mass expiry of hash fields blocked its hash tag](expired-fields-block-tag.md)
+- [A read after a mass expiry of hash fields blocked its hash tag (partly fixed)](expired-fields-block-tag.md)
 - [A failed command that had seen many expired keys corrupted the key count of its slot](failed-command-corrupts-key-count.md)
 - [`GEOPOS` of a score from 2^63 on differed from Valkey's](geopos-of-huge-score.md)
 - [After the leader's clock had been ahead, `HSETEX` acknowledged fields that could not be read](hash-fields-lost-after-clock-step.md)

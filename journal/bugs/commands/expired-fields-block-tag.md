@@ -1,4 +1,4 @@
-# A read after a mass expiry of hash fields blocked its hash tag
+# A read after a mass expiry of hash fields blocked its hash tag (partly fixed)
 
 **Found by** a measurement of [mass expiry](../../event-cliffs.md).
 
@@ -14,6 +14,9 @@ Ordered reads of the slot's other large values [waited for that sort too](../mig
 **Second fix.** With two million expired fields and `HGETALL` in a transaction, the `INCR` still took 1.7 to 3.4 s. A transaction or script that would pass 4,096 expired fields now aborts.
 The shard counts or deletes them as the plain command would, which is invisible to clients, and runs the request again. The longest `INCR` then took 0.06 s.
 
-**Cost.** The work before that command is repeated. From the ninth such hash of one request on, the lock is kept as before, so that the restarts end.
+**Two regressions,** found by an independent test of that fix. A script with 0.3 s of work ran nine times, and passed a router's 1.8 s. A transaction waited 10 s for a `ZUNIONSTORE` of other keys,
+because a tag has one multi-entry write at a time. A request now restarts only within its first 40 reports of progress (about 10 ms), and waits only for a multi-entry write of the hash itself.
 
-**Test.** `TestPassingManyExpiredFieldsReleasesTheLocks`, `TestFirstOrderedReadSortsWithoutTheLockOfItsTag` and `TestNestedCommandPassesManyExpiredFieldsInParts`.
+**What remains.** The lock is kept as before in those two cases, for a hash that the request has renamed, and from its ninth such hash on. The known bug `expired_fields_block_tag_in_long_script` shows the first.
+
+**Test.** `TestPassingManyExpiredFieldsReleasesTheLocks`, `TestFirstOrderedReadSortsWithoutTheLockOfItsTag`, `TestNestedCommandPassesManyExpiredFieldsInParts` and `TestDeferredExpiryDoesNotWaitForAMultiEntryWriteOfAnotherKey`.
