@@ -177,11 +177,15 @@ func (m *clockMonitor) confirmBeforeLeading(logger *slog.Logger) {
 func (m *clockMonitor) listNodes() []string { return m.listReplicas(1) }
 
 // listReplicas returns those of this node's shard and of the next one if direction is 1, or of the previous one if it is -1.
+// A spare, which answers TIME too, gets those of the first shard.
 func (m *clockMonitor) listReplicas(direction int) (addresses []string) {
 	self, ids := m.view.GetSelf(), m.view.ListShardIDs()
 	if self.Shard == nil || !slices.Contains(ids, *self.Shard) {
 		if members := m.initialMembers.Load(); members != nil && !m.physical.IsConfirmed() {
 			return *members
+		} else if self.Shard == nil && len(ids) > 0 {
+			shard, _ := m.view.GetShard(slices.Min(ids))
+			return shard.ListPeers()
 		}
 		return nil
 	}

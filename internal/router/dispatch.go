@@ -22,6 +22,9 @@ const (
 	everySlot slot.ID = slot.Count
 )
 
+// keylessSlotStride is odd and large, so that its successive multiples are slots of different shards.
+const keylessSlotStride = 10_007
+
 // handler queues exactly one reply or request, starts a task, or returns the error to send.
 type handler func(c *connection, cmd *command.Command, args [][]byte) error
 
@@ -181,6 +184,10 @@ func routeCommand(c *connection, cmd *command.Command, args [][]byte) error {
 	if !hasKeys {
 		id = c.getKeylessSlot(cmd.Has(command.PubSub))
 	}
+	return c.routeToSlot(id, hasKeys, cmd, args)
+}
+
+func (c *connection) routeToSlot(id slot.ID, hasKeys bool, cmd *command.Command, args [][]byte) error {
 	if !c.hasMemoryFor(measureArguments(args)) {
 		c.barriers.Raise(id, outcome.Memory, c.work.now)
 		return membudget.ErrExhausted
@@ -207,8 +214,7 @@ func (c *connection) getKeylessSlot(usesChannels bool) slot.ID {
 	if usesChannels {
 		return wire.ClusterChannelSlot
 	}
-	const stride = 10_007
-	return slot.ID(c.identity.ID * stride % slot.Count)
+	return slot.ID(c.identity.ID * keylessSlotStride % slot.Count)
 }
 
 func (c *connection) hasMemoryFor(byteCount int) bool {

@@ -160,3 +160,13 @@ func TestSlowPipelineEndsAtItsDeadlineWithTrueOutcomes(t *testing.T) {
 	}
 	client.requireExchange("INCRBY {b}k 0", fmt.Sprint(":", confirmedCount))
 }
+
+func TestTimeDoesNotDependOnAFailedShard(t *testing.T) {
+	r := startTwoShards(t, router.Config{})
+	defer r.pauseShard()()
+	for range 4 {
+		client := r.connectClient()
+		client.requireExchange("TIME", "*2...", "WATCH {a}k", "+OK", "TIME", "*2...")
+		client.requireExchange("MULTI", "+OK", "SET {a}k 1", "+QUEUED", "EXEC", "*1 +OK")
+	}
+}

@@ -17,7 +17,7 @@ import (
 func init() {
 	registerCommands(map[string]commandEntry{
 		"info":              {handler: handleInfo, isNeverQueued: true},
-		"time":              {handler: routeCommand}, // Only a node has the clock of expiry.
+		"time":              {handler: handleTime},
 		"config|get":        {handler: handleConfigGet},
 		"role":              newQuery(func(*connection) any { return []any{"master", 0, []any{}} }),
 		"cluster|slots":     newMapQuery((*topology.View).GetEncodedSlots),
@@ -56,6 +56,22 @@ func (c *connection) getClusterView() *topology.View {
 	})
 	c.router.clusterView.Store(view)
 	return view
+}
+
+// handleTime asks a node, which has the clock of expiry. A refusal fails the watches, so it must come from their own shard.
+func handleTime(c *connection, cmd *command.Command, args [][]byte) error {
+	if c.watches != nil && c.watches.HasSlot {
+		return c.routeToSlot(c.watches.Slot, false, cmd, args)
+	}
+	const maxCandidateCount = 16
+	id := c.getKeylessSlot(false)
+	for range maxCandidateCount {
+		if owner, isKnown := c.router.shards.GetOwner(id); isKnown && c.router.shards.HasLeader(owner) {
+			break
+		}
+		id = (id + keylessSlotStride) % slot.Count
+	}
+	return c.routeToSlot(id, false, cmd, args)
 }
 
 func handleInfo(c *connection, _ *command.Command, args [][]byte) error {

@@ -1,7 +1,9 @@
 """A key that expires 10 minutes after the result of TIME must exist, although the answering machine's clock is behind.
 
-Trigger: the clocks of the leader and the router are one hour behind. --control leaves them exact.
+Trigger: the clocks of the leader, the router and a spare are one hour behind. --control leaves them exact.
 """
+
+import time
 
 from harness import (
     BINARY_DIRECTORY,
@@ -19,7 +21,8 @@ from leads_support import WallClock, move_leader, require_clock_offset
 def reproduce(cluster):
     leader, router = cluster.shards[0][0], Process(cluster, "router", [], ROUTER_PORT)
     router.command = [BINARY_DIRECTORY / "slotkv", "router", "--seed", leader.address, "--listen", router.address]
-    clock, offset_seconds = WallClock("leader", [leader, router]), 0 if IS_CONTROL else -3600
+    spare = cluster.add_node("machine-3")
+    clock, offset_seconds = WallClock("leader", [leader, router, spare]), 0 if IS_CONTROL else -3600
     cluster.start_cluster()
     clock.set_offset(offset_seconds)
     move_leader(cluster, 0, "key", leader)
@@ -27,6 +30,8 @@ def reproduce(cluster):
     router.start_process()
     require_setup(wait_until(lambda: router.run_command("EXISTS", "key") == 0, 60), "the router does not serve")
     violations = []
+    if not wait_until(lambda: abs(int(spare.run_command("TIME")[0]) - time.time()) < 600, 60):
+        violations.append("TIME of the spare differs from the time of most machines by over 600 s")
     for process in (leader, router):
         results = {
             "TIME": process.run_command("TIME"),
