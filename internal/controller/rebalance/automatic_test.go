@@ -115,6 +115,7 @@ func TestOnlyALoadThatLastsOnOneShardIsAnEvent(t *testing.T) {
 		"bursts of 4 s in rotation":   {func(shard, second int) bool { return second/4%3 == shard }, ActionNone},
 		"a load with a period of 3 s": {func(shard, second int) bool { return shard == 0 && second%3 == 0 }, ActionPlanEvent},
 		"a load with a period of 4 s": {func(shard, second int) bool { return shard == 0 && second%4 == 0 }, ActionPlanEvent},
+		"a load with a period of 8 s": {func(shard, second int) bool { return shard == 0 && second%8 < 4 }, ActionPlanEvent},
 		"a lasting load":              {func(shard, _ int) bool { return shard == 0 }, ActionPlanEvent},
 	} {
 		var trigger Trigger

@@ -26,6 +26,8 @@ type hotPeriod struct {
 	risenAt time.Time
 	// These are loads above the mean. troughExcess is the lowest since risenAt.
 	excess, peakExcess, troughExcess float64
+	// wasUnsteady is the negation of isSteady at the last observation.
+	wasUnsteady bool
 }
 
 func (p hotPeriod) hasLasted(now time.Time) bool {
@@ -50,7 +52,7 @@ func (t *hotShardTracker) recordLoads(o Observation) (hasNewEvent bool) {
 		hasJumped := excess > jumpFactor*period.excess
 		if hasJumped || excess < decayFactor*period.peakExcess {
 			// A change after an event is a new load, and any other belongs to a periodic one. The zero period is steady.
-			if period.isSteady(o.Now) || hasJumped && period.hasRecurred() {
+			if !period.wasUnsteady || hasJumped && period.hasRecurred() {
 				period.startedAt = o.Now
 			}
 			period.steadyAt, period.peakExcess = o.Now, 0
@@ -59,6 +61,7 @@ func (t *hotShardTracker) recordLoads(o Observation) (hasNewEvent bool) {
 			period.risenAt, period.troughExcess = o.Now, excess
 		}
 		period.excess, period.peakExcess, period.troughExcess = excess, max(period.peakExcess, excess), min(period.troughExcess, excess)
+		period.wasUnsteady = !period.isSteady(o.Now)
 		current[id], hasNewEvent = period, hasNewEvent || hasJumped
 	}
 	*t = current

@@ -8,4 +8,7 @@
 
 **Cost.** A periodic load is relieved up to one period later. No rule can be faster, because until its next tick it equals bursts that have ended. `TestTicksOnTopOfAMildImbalanceStartAPlan` therefore allows 16 s instead of 12.
 
-**Test.** "three bursts of 1 s" in `TestOnlyALoadThatLastsOnOneShardIsAnEvent`.
+**A regression,** found by a test of that fix: a load with a period of 8 s got its plan after up to 44 s instead of 14 s. Its falls were exactly 6 s apart, so each counted as the end of a steady event,
+and restarted the 12 s. That now takes an earlier decision that saw the load steady.
+
+**Test.** "three bursts of 1 s" and "a load with a period of 8 s" in `TestOnlyALoadThatLastsOnOneShardIsAnEvent`.
