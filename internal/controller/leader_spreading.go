@@ -85,8 +85,9 @@ func (s *leaderSpreader) listLeaderships(state *clusterstate.State, now time.Tim
 		leadership := rebalance.Leadership{Shard: shard.ID, Leader: state.Nodes[shard.Leader].ResolveLabels()}
 		leadership.MustMove = len(machineReports[leadership.Leader.Machine].shards) >= minEvacuationCount
 		isMovable := !s.isPinned(shard, now) && s.backoffs[shard.ID].HasEnded(now) && !migratingShards[shard.ID] && len(shard.Retiring) == 0
-		// The next leader would send a running learner its snapshot again.
-		isRebuilding := slices.ContainsFunc(report.Learners, func(address string) bool { return !slices.Contains(report.InactiveMembers, address) })
+		// The next leader would send a running learner or log-only replica its snapshot again.
+		isActive := func(address string) bool { return !slices.Contains(report.InactiveMembers, address) }
+		isRebuilding := slices.ContainsFunc(report.Learners, isActive) || slices.ContainsFunc(report.LogOnlyMembers, isActive)
 		isMovable = isMovable && (!isRebuilding || leadership.MustMove)
 		for _, address := range shard.Replicas {
 			node := state.Nodes[address]

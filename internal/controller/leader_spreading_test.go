@@ -23,6 +23,7 @@ func TestSpreadingLeavesALeaderThatRebuildsALearner(t *testing.T) {
 		return count
 	}
 	require.Equal(t, 1, countCandidates(api.LeaderReport{Voters: r.replicas}))
+	require.Zero(t, countCandidates(api.LeaderReport{Voters: r.replicas, LogOnlyMembers: r.replicas[2:]}))
 	require.Zero(t, countCandidates(api.LeaderReport{Voters: r.replicas[:2], Learners: r.replicas[2:]}))
 	require.Equal(t, 1, countCandidates(api.LeaderReport{Voters: r.replicas[:2], Learners: r.replicas[2:], InactiveMembers: r.replicas[2:]}))
 }

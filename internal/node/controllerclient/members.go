@@ -148,6 +148,9 @@ func describeMembers(status replica.Status) *api.LeaderReport {
 		if !member.IsActive {
 			report.InactiveMembers = append(report.InactiveMembers, member.Address)
 		}
+		if member.IsLogOnly {
+			report.LogOnlyMembers = append(report.LogOnlyMembers, member.Address)
+		}
 		if !member.IsVoter {
 			report.Learners = append(report.Learners, member.Address)
 			continue

@@ -90,6 +90,8 @@ type LeaderReport struct {
 	Learners []string `json:"learners,omitempty"`
 	// InactiveMembers have no connection to the leader, or have not answered it for a second.
 	InactiveMembers []string `json:"inactive_members,omitempty"`
+	// LogOnlyMembers have lost their stores. Release 0.5.0 reports none.
+	LogOnlyMembers []string `json:"log_only_members,omitempty"`
 	// Candidates are the other voters that could take over at once.
 	Candidates []string  `json:"candidates,omitempty"`
 	Load       ShardLoad `json:"load"`

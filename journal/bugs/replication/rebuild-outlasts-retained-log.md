@@ -18,7 +18,7 @@ The first version started to spool at half the log's limit, and failed three of 
 Throttling the writes was rejected by reasoning, because one slow replica would then stall a shard that serves.
 
 **Third fix.** The spreading of leaders moved a leader that was rebuilding an emptied replica, because it skipped only shards with a replacement. It now leaves a leader that has an active learner,
-unless its machine is degraded. A learner that never catches up therefore keeps that leader where it is.
+unless its machine is degraded. A learner that never catches up therefore keeps that leader where it is. A test of that fix found that a replica which has lost only its store stays a voter, so leaders now report such replicas, and they count too.
 
 **Limits.** The writes during the transfer must fit into half of the recipient's free space. Applying them to the parts that have arrived would remove that limit, and was not built.
 Any other change of the leader restarts the transfer: 120 MiB took 184 MiB after a change at its middle, which the known bug `rebuild_repeats_after_leader_change` shows.
