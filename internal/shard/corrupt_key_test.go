@@ -90,3 +90,20 @@ func TestMalformedRecordFailsOnlyItsKey(t *testing.T) {
 	requireReply(t, s, "DEL {t}bad", ":1\r\n")
 	requireReply(t, s, "DBSIZE", ":0\r\n")
 }
+
+func TestPanicOfADeferredExpiryEndsNoNode(t *testing.T) {
+	s := startReplicaThatContainsPanics(t)
+	c, request, execute := prepareCommand(t, s, time.Now(), "INCR {t}count")
+	// The nil receiver panics in a frame of package keyspace, as a corrupt hash does.
+	run, expire := request.Run, (*keyspace.MemberMap)(nil).DeleteExpiredFields
+	request.Run = func(c *command.Context) error {
+		if c.ExpiryScheduler.DeferExpiry([]byte("{t}hash"), expire) {
+			c.Txn.Abort()
+		}
+		return run(c)
+	}
+	result := execute(c, request)
+	require.NoError(t, result.Err)
+	require.Equal(t, Confirmed, result.CommitFuture.Wait())
+	requireReply(t, s, "GET {t}count", "$1\r\n1\r\n")
+}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/keyspace"
+	"github.com/slotkv/slotkv/internal/redis/script"
 	"github.com/slotkv/slotkv/internal/storage"
 	"github.com/slotkv/slotkv/internal/storage/effects"
 )
@@ -309,13 +310,13 @@ func (x *execution) DeferExpiry(key []byte, expire func(keyspace.PartialCommitFu
 		commitPart := func() error {
 			err := x.CommitPart(c, func() [][]byte { return [][]byte{key} })
 			if x.multiEntryWrite == nil && x.blocker != nil && !x.blocker.isKeyListed(key) {
-				// The request does not wait for a multi-entry write of other keys, so it passes the fields under its locks.
-				x.blocker, x.deferredExpiry, x.deferredExpiryCount = nil, nil, maxDeferredExpiries
-				x.txn.Abort()
+				x.abandonDeferredExpiry() // The request does not wait for a multi-entry write of other keys.
 			}
 			return err
 		}
-		if err := expire(commitPart); err != nil {
+		if err := c.RunDeferredExpiry(expire, commitPart); errors.Is(err, script.ErrInternal) {
+			x.abandonDeferredExpiry() // The command that meets the defect reports it.
+		} else if err != nil {
 			return err
 		}
 		if err := commitPart(); err != nil {
@@ -326,6 +327,12 @@ func (x *execution) DeferExpiry(key []byte, expire func(keyspace.PartialCommitFu
 		return nil
 	}
 	return true
+}
+
+// abandonDeferredExpiry does not return. The next run of the request passes the expired fields under its locks.
+func (x *execution) abandonDeferredExpiry() {
+	x.blocker, x.deferredExpiry, x.deferredExpiryCount = nil, nil, maxDeferredExpiries
+	x.txn.Abort()
 }
 
 // isRestartCheap reports whether a restart would repeat the work of fewer than reportLimit reports of progress.

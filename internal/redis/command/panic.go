@@ -107,6 +107,14 @@ func (c *Context) RunSweepStep(step func()) error {
 	return c.runContained("sweep", nil, func() error { step(); return nil })
 }
 
+// RunDeferredExpiry runs the work that a keyspace.ExpiryScheduler has accepted. After an error the caller drops its effects.
+// Like RunSweepStep, it must not be inlined.
+//
+//go:noinline
+func (c *Context) RunDeferredExpiry(expire func(keyspace.PartialCommitFunc) error, commitPart keyspace.PartialCommitFunc) error {
+	return c.runContained("expiry of hash fields", nil, func() error { return expire(commitPart) })
+}
+
 // CollectGarbage follows the last command of a transaction. After an error the caller drops its effects.
 // Like RunSweepStep, it must not be inlined.
 //

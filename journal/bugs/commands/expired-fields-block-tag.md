@@ -16,6 +16,7 @@ The shard counts or deletes them as the plain command would, which is invisible 
 
 **Two regressions,** found by an independent test of that fix. A script with 0.3 s of work ran nine times, and passed a router's 1.8 s. A transaction waited 10 s for a `ZUNIONSTORE` of other keys,
 because a tag has one multi-entry write at a time. A request now restarts only within its first 40 reports of progress (about 10 ms), and waits only for a multi-entry write of the hash itself.
+That test also noticed, by reading, that a panic of the deferred work would end the node. It is now contained, and the request runs again without a deferral (`TestPanicOfADeferredExpiryEndsNoNode`).
 
 **What remains.** The lock is kept as before in those two cases, for a hash that the request has renamed, and from its ninth such hash on. The known bug `expired_fields_block_tag_in_long_script` shows the first.
 
