@@ -132,7 +132,7 @@ func (c *connection) executeBlocking(ctx context.Context, watches *watchSet, att
 	r := c.router
 	for startsWithWait := *hasBlocked; ; startsWithWait = false {
 		if !startsWithWait {
-			result := c.executeAttempts(ctx, watches, attempts)
+			result := c.executeAttempts(ctx, watches, attempts, wait)
 			if *hasBlocked && hasEnded(wait) && isWrongType(result) {
 				return shardclient.Result{IsBlocked: true} // A value of another type does not end a wait.
 			} else if !result.IsBlocked || hasEnded(wait) {
@@ -159,41 +159,84 @@ func (c *connection) executeBlocking(ctx context.Context, watches *watchSet, att
 
 // executeAttempts returns a result that does not block, or else one that does. A later attempt runs only if all earlier ones were found
 // empty after it was found filled, so a client that pushes to them in their order cannot invert their priority.
-func (c *connection) executeAttempts(ctx context.Context, watches *watchSet, attempts []shardclient.Request) shardclient.Result {
-	result := c.executeAttempt(ctx, watches, attempts[0])
-	for result.IsBlocked {
-		firstFilled := 0
-		for index := len(attempts) - 1; index > 0; index-- {
-			check := c.countKeys(ctx, attempts[index])
-			if check.Err.Kind != 0 || isErrorReply(check.Payload) {
-				return check
-			} else if string(check.Payload) != ":0\r\n" {
-				firstFilled = index
+func (c *connection) executeAttempts(ctx context.Context, watches *watchSet, attempts []shardclient.Request,
+	wait shardclient.Wait,
+) shardclient.Result {
+	deadline := c.computePopDeadline(wait)
+	result := c.executeAttempt(ctx, watches, attempts[0], deadline)
+	for result.IsBlocked && len(attempts) > 1 {
+		firstFilled := len(attempts)
+		for {
+			index, failure := c.findFilledAttempt(ctx, attempts[:firstFilled], deadline)
+			if failure != nil {
+				return *failure
+			} else if index < 0 {
+				break
 			}
+			firstFilled = index
 		}
-		if firstFilled == 0 {
+		if firstFilled == len(attempts) {
 			break
 		}
-		if result = c.executeAttempt(ctx, watches, attempts[0]); result.IsBlocked {
-			result = c.executeAttempt(ctx, watches, attempts[firstFilled])
-		}
+		result = c.executeAttempt(ctx, watches, attempts[firstFilled], deadline)
+		// If another client has taken the element, the pop continues like one that has waited.
+		deadline = c.computePopDeadline(wait)
 	}
 	return result
 }
 
-func (c *connection) executeAttempt(ctx context.Context, watches *watchSet, attempt shardclient.Request) shardclient.Result {
-	attempt.Deadline, attempt.Watches = c.computeTaskDeadline(), watches.listRenewableWatches(attempt.Slot)
+// computePopDeadline returns the deadline that all calls of one pass over the attempts share.
+func (c *connection) computePopDeadline(wait shardclient.Wait) time.Time {
+	deadline := c.computeTaskDeadline()
+	if limit := c.router.computeWaitDeadline(wait); !limit.IsZero() && limit.Before(deadline) {
+		return limit
+	}
+	return deadline
+}
+
+// computeWaitDeadline returns the latest time of the reply to a blocking command, or zero if it has no timeout.
+func (r *Router) computeWaitDeadline(wait shardclient.Wait) time.Time {
+	if wait.End.IsZero() {
+		return time.Time{}
+	}
+	return wait.End.Add(r.config.RequestTimeout)
+}
+
+func (c *connection) executeAttempt(ctx context.Context, watches *watchSet, attempt shardclient.Request, deadline time.Time) shardclient.Result {
+	attempt.Deadline, attempt.Watches = deadline, watches.listRenewableWatches(attempt.Slot)
 	result := c.router.executeBuffered(ctx, attempt)
 	watches.renewTokens(attempt.Watches, result.WatchToken)
 	return result
 }
 
+// findFilledAttempt checks all attempts concurrently, and returns the index of the first that has a key, or -1.
+// It does not wait for the checks after that one, so an outage of their shards has no effect.
+func (c *connection) findFilledAttempt(ctx context.Context, attempts []shardclient.Request, deadline time.Time) (_ int, failure *shardclient.Result) {
+	var running sync.WaitGroup
+	defer running.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	checks := make([]chan shardclient.Result, len(attempts))
+	for index, attempt := range attempts {
+		checks[index] = make(chan shardclient.Result, 1)
+		running.Go(func() { checks[index] <- c.countKeys(ctx, attempt, deadline) })
+	}
+	for index := range checks {
+		if check := <-checks[index]; check.Err.Kind != 0 || isErrorReply(check.Payload) {
+			return -1, &check
+		} else if string(check.Payload) != ":0\r\n" {
+			return index, nil
+		}
+	}
+	return -1, nil
+}
+
 // countKeys runs EXISTS on the keys of attempt.
-func (c *connection) countKeys(ctx context.Context, attempt shardclient.Request) shardclient.Result {
+func (c *connection) countKeys(ctx context.Context, attempt shardclient.Request, deadline time.Time) shardclient.Result {
 	args := decodeCommand(attempt.Payload)
 	cmd, _ := command.Lookup(args) // The dispatch has found it.
 	attempt.Payload = wire.AppendCommand(nil, cmd.AppendKeys([][]byte{[]byte("exists")}, args)...)
-	attempt.IsWrite, attempt.Deadline = false, c.computeTaskDeadline()
+	attempt.IsWrite, attempt.Deadline = false, deadline
 	return c.router.executeBuffered(ctx, attempt)
 }
 
@@ -233,9 +276,7 @@ func (r *Router) waitOnNodes(ctx context.Context, attempts []shardclient.Request
 
 // executeWait repeats a wait that is longer than wire.MaxTimeout.
 func (r *Router) executeWait(ctx context.Context, request shardclient.Request) shardclient.Result {
-	if end := request.Wait.End; !end.IsZero() {
-		request.Deadline = end.Add(r.config.RequestTimeout)
-	}
+	request.Deadline = r.computeWaitDeadline(*request.Wait)
 	for {
 		result := r.executeBuffered(ctx, request)
 		if ctx.Err() != nil && result.Err.Kind == outcome.NotExecuted {

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/slotkv/slotkv/internal/router"
+	"github.com/slotkv/slotkv/internal/shardclient"
 	"github.com/slotkv/slotkv/internal/testutil/clustertest"
 )
 
@@ -208,4 +209,45 @@ func checkPushDuringMoves(t *testing.T, commands string, expectedReplies ...stri
 		}
 		mover.Wait()
 	}
+}
+
+func TestPopOverManySlotsTakesFewRoundTrips(t *testing.T) {
+	requireVirtualTime(t)
+	r := startTestRouter(t, clustertest.Start(t, clustertest.Options{ShardCount: 1, UsesProxies: true}), router.Config{})
+	nodes := r.cluster.ListShardNodes(0)
+	for index, from := range nodes {
+		for _, to := range nodes[:index] {
+			r.cluster.Network.SetDelay([]string{from.PeerAddress, to.PeerAddress}, 10*time.Millisecond)
+		}
+	}
+	client, pop := r.connectClient(), "BLPOP"
+	for index := range 250 {
+		pop += fmt.Sprintf(" k%03d", index)
+	}
+	client.requireExchange("RPUSH k001 v", ":1", "RPUSH k249 v", ":1")
+	for _, expected := range []string{"*2 $4 k001 $1 v", "*2 $4 k249 $1 v", "*-1"} {
+		start := time.Now()
+		client.requireExchange(pop+" 0.1", expected)
+		require.Less(t, time.Since(start), shardclient.DefaultTimeout)
+	}
+}
+
+func TestPopOverSeveralSlotsNeedsNoShardAfterItsFilledKey(t *testing.T) {
+	r := startTwoShards(t, longTimeout)
+	client := r.connectClient()
+	client.requireExchange("RPUSH {b}k v", ":1")
+	r.cluster.Kill(r.cluster.ListShardNodes(1)...)
+	client.requireExchange("BLPOP {c}k {b}k {a}k 0", "*2 $4 {b}k $1 v")
+}
+
+func TestCallsOfAPopOverSeveralSlotsShareOneDeadline(t *testing.T) {
+	requireVirtualTime(t)
+	r := startTestRouter(t, clustertest.Start(t, clustertest.Options{ShardCount: 2, UsesProxies: true}), router.Config{})
+	client := r.connectClient()
+	client.requireExchange("EXISTS {b}k", ":0", "EXISTS {a}k", ":0")
+	r.cluster.Kill(r.cluster.ListShardNodes(1)...)
+	r.cluster.Isolate(r.cluster.FindLeader(0)) // The failover delays the first attempt.
+	start := time.Now()
+	client.requireExchange("BLPOP {b}k {a}k 0", "-UNAVAILABLE...")
+	require.Less(t, time.Since(start), shardclient.DefaultTimeout+50*time.Millisecond)
 }

@@ -192,7 +192,10 @@ func (s *shardClient) checkDeadline(call *Call, now time.Time) (hasActed bool) {
 		return false
 	case call.isCancelled.Load() && !call.retry.IsStopping:
 		if call.Request.Mode == wire.ModeWait {
-			call.deadline = now.Add(DefaultTimeout) // It bounds the fence.
+			if limit := now.Add(s.client.config.RequestTimeout); call.deadline.IsZero() || limit.Before(call.deadline) {
+				call.deadline = limit // It bounds the fence.
+			}
+			call.extendDeadline(now.Add(maxFenceMargin / 2))
 		}
 		return s.handleEvent(call, retry.Cancelled, now)
 	case call.deadline.IsZero() || call.deadline.Sub(now) > call.fenceMargin:

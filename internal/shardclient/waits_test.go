@@ -35,6 +35,25 @@ func TestCancelledWaitWithoutATimeoutEndsOnASilentShard(t *testing.T) {
 	})
 }
 
+func TestCancelledWaitEndsByItsDeadlineAndTheRequestTimeout(t *testing.T) {
+	const cancelDelay = time.Second
+	for _, test := range []struct{ requestTimeout, waitTimeout, expectedDuration time.Duration }{
+		{DefaultTimeout, 1500 * time.Millisecond, 1500 * time.Millisecond},
+		{5 * time.Second, time.Minute, cancelDelay + 5*time.Second},
+	} {
+		runFixture(t, Config{RequestTimeout: test.requestTimeout}, func(f *fixture) {
+			f.applyChange(func() { f.shard.leader.intercept = func(*fakeStream, wire.Request) bool { return true } })
+			ctx, cancel := context.WithTimeout(f.Context(), cancelDelay)
+			defer cancel()
+			request, start := newWait("INCR a"), time.Now()
+			request.Deadline = start.Add(test.waitTimeout)
+			result, _ := f.client.Execute(ctx, request)
+			require.Equal(f, outcome.Unknown, result.Err.Kind)
+			require.InDelta(f, test.expectedDuration, time.Since(start), float64(waitCheckInterval+tickInterval))
+		})
+	}
+}
+
 func TestOnlyTheLargeResultOfAWaitIsReleased(t *testing.T) {
 	runFixture(t, Config{}, func(f *fixture) {
 		var requests []wire.Request

@@ -26,6 +26,8 @@ Common causes:
 - [A pop over several slots took a later key while an earlier one of the same slot had an element](cross-slot-pop-inverts-priority.md)
 - [A pop over several slots took a later key's element first](cross-slot-pop-inverts-slots.md)
 - [A pop over several slots got `WRONGTYPE` at its timeout](cross-slot-pop-wrong-type-at-timeout.md)
+- [A pop over many slots took a round trip for each](cross-slot-pop-exceeds-deadline.md)
+- [A router's restart extended the deadline of a blocked pop](restart-extends-deadline-of-blocked-pop.md)
 - [Delivered results of large pops caused UNKNOWNOUTCOME for other clients](delivered-pops-evict-needed-results.md)
 - [After one stall, a router refused most writes to a distant shard without end](distant-stream-stays-congested.md)
 - [Thousands of TLS handshakes at a round trip of 150 ms delayed new connections by 2 to 3 s](distant-tls-handshakes-queue.md)

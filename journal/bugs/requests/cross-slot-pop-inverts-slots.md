@@ -8,7 +8,7 @@
 
 If another consumer empties that key and it is filled again between the check and the pop, an earlier key can have been filled first. Closing that needs a lock across shards.
 
-**Cost.** A pop whose first slot is empty makes a read for each other slot, and up to two more attempts.
+**Cost.** A pop whose first slot is empty makes a read for each other slot, and up to two more attempts. [The reads are now concurrent](cross-slot-pop-exceeds-deadline.md).
 
 **Test.** `TestPopOverSeveralSlotsKeepsThePriorityOfItsSlots`.
 The expected failure of what remains is `refilled_key_inverts_pop_on_several_slots`.

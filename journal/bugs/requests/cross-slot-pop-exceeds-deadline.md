@@ -1,0 +1,14 @@
+# A pop over many slots took a round trip for each
+
+**Found by** an independent test of the core, in the [fix of the slots' priority](cross-slot-pop-inverts-slots.md). No release has it.
+
+**Symptom.** With 10 ms between the replicas, `BLPOP` of 250 queues took 3.1 s although the second had an element.
+
+**Cause.** The router checked all later slots one after another, each with a new deadline.
+
+**Fix.** It checks all slots concurrently, and stops at the first that has a key. It then checks the earlier ones again, until they are all empty, and pops. The same pop takes 0.05 s.
+The calls share one deadline, which is at most the request timeout after the pop's own. An outage of a later key's shard no longer fails a pop whose earlier key is filled.
+
+**Cost.** Up to two reads for each slot. If another client takes the element first, a new pass starts, so a pop without a timeout has no bound under contention.
+
+**Test.** `TestPopOverManySlotsTakesFewRoundTrips`, `TestPopOverSeveralSlotsNeedsNoShardAfterItsFilledKey` and `TestCallsOfAPopOverSeveralSlotsShareOneDeadline`.
