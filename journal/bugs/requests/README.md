@@ -23,11 +23,10 @@ Common causes:
 - [SUBSCRIBE, SCRIPT and AUTH ignored --request-timeout](commands-ignore-request-timeout.md)
 - [The limit of congested streams made a starved router serve almost nothing](congestion-limit-collapses-starved-router.md)
 - [3,000 patterns of 1 KiB stalled the writes of slot 0's leader for seconds](costly-patterns-stall-leader.md)
+- [A pop over many slots took a round trip for each](cross-slot-pop-exceeds-deadline.md)
 - [A pop over several slots took a later key while an earlier one of the same slot had an element](cross-slot-pop-inverts-priority.md)
 - [A pop over several slots took a later key's element first](cross-slot-pop-inverts-slots.md)
 - [A pop over several slots got `WRONGTYPE` at its timeout](cross-slot-pop-wrong-type-at-timeout.md)
-- [A pop over many slots took a round trip for each](cross-slot-pop-exceeds-deadline.md)
-- [A router's restart extended the deadline of a blocked pop](restart-extends-deadline-of-blocked-pop.md)
 - [Delivered results of large pops caused UNKNOWNOUTCOME for other clients](delivered-pops-evict-needed-results.md)
 - [After one stall, a router refused most writes to a distant shard without end](distant-stream-stays-congested.md)
 - [Thousands of TLS handshakes at a round trip of 150 ms delayed new connections by 2 to 3 s](distant-tls-handshakes-queue.md)
@@ -128,6 +127,7 @@ Common causes:
 - [A replaced router kept its old credentials](replaced-router-keeps-old-credentials.md)
 - [A replaced router outlived its successor](replaced-router-outlives-its-successor.md)
 - [The reply window admitted over 2 s of replies on a slow link](reply-window-ignores-slow-link.md)
+- [A router's restart extended the deadline of a blocked pop](restart-extends-deadline-of-blocked-pop.md)
 - [A restarted router joined another cluster with all its connections](restarted-router-joins-other-cluster.md)
 - [A restore of slot 0 refused `PUBLISH`, and dropped the messages of scripts](restore-of-slot-0-stops-channels.md)
 - [A blocked pop got WRONGTYPE at a restart or a failover](resumed-pop-gets-wrong-type.md)
