@@ -44,6 +44,8 @@ type Queues struct {
 	byKey map[queueKey][]*Waiter
 	// queueCounts holds the number of queues in byKey for each queueKey.key.
 	queueCounts map[string]int
+	// linkCounts holds, for the checksum of each key, the number of waiters whose commands name it together with another key.
+	linkCounts map[uint32]int
 	// readyBySlot holds, for each ready waiter, a channel that is closed when it has run or the order has changed.
 	readyBySlot map[slot.ID]map[*Waiter]chan struct{}
 	// deferredTimeouts holds the waiters that have timed out behind the ready head of each queue.
@@ -65,7 +67,7 @@ type Queues struct {
 func NewQueues() *Queues {
 	return &Queues{
 		byKey: map[queueKey][]*Waiter{}, queueCounts: map[string]int{}, readyBySlot: map[slot.ID]map[*Waiter]chan struct{}{},
-		deferredTimeouts: map[queueKey]map[*Waiter]struct{}{},
+		deferredTimeouts: map[queueKey]map[*Waiter]struct{}{}, linkCounts: map[uint32]int{},
 	}
 }
 
@@ -81,6 +83,7 @@ func (q *Queues) Join(waiter *Waiter, blockedMicros uint64) {
 	defer q.mutex.Unlock()
 	waiter.blockedMicros = cmp.Or(blockedMicros, max(uint64(time.Now().UnixMicro()), q.lastBlockedMicros))
 	q.lastBlockedMicros = max(q.lastBlockedMicros, waiter.blockedMicros)
+	q.countLinksLocked(waiter, 1)
 	for _, key := range waiter.keys {
 		queue := q.byKey[key]
 		if len(queue) == 0 {
@@ -92,6 +95,22 @@ func (q *Queues) Join(waiter *Waiter, blockedMicros uint64) {
 			q.markReadyLocked(waiter)
 		}
 	}
+}
+
+func (q *Queues) countLinksLocked(waiter *Waiter, delta int) {
+	if len(waiter.keyChecksums) < 2 {
+		return
+	}
+	for _, checksum := range waiter.keyChecksums {
+		if q.linkCounts[checksum] += delta; q.linkCounts[checksum] == 0 {
+			delete(q.linkCounts, checksum)
+		}
+	}
+}
+
+// isLinkedLocked reports whether the order between waiter and the waiters of other keys can change a result.
+func (q *Queues) isLinkedLocked(waiter *Waiter) bool {
+	return slices.ContainsFunc(waiter.keyChecksums, func(checksum uint32) bool { return q.linkCounts[checksum] > 0 })
 }
 
 // MayRetry reports whether waiter heads a queue, follows a waiter that was redirected, or is ready, as a former head can be.
@@ -106,6 +125,7 @@ func (q *Queues) MayRetry(waiter *Waiter) bool {
 func (q *Queues) Leave(waiter *Waiter, isRefused bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
+	q.countLinksLocked(waiter, -1)
 	for _, key := range waiter.keys {
 		if delete(q.deferredTimeouts[key], waiter); len(q.deferredTimeouts[key]) == 0 {
 			delete(q.deferredTimeouts, key)
@@ -231,15 +251,14 @@ func (q *Queues) FindPredecessor(request *Request) (predecessor *Waiter, hasRun 
 // findWaiterPredecessorLocked is FindPredecessor for the operation of the waiter own.
 func (q *Queues) findWaiterPredecessorLocked(own *Waiter, request *Request) *Waiter {
 	rank := own.getRank()
-	isRanked := rank != 0 && !request.Yield.HasTimedOut
-	if isRanked {
+	if rank != 0 && (!request.Yield.HasTimedOut || q.isLinkedLocked(own)) {
 		if earlier := q.findEarlierWakeupLocked(request, rank); earlier != nil {
 			return earlier
 		}
 	}
-	// Beyond its yield limit, a waiter yields only to waiters that joined before it, so no cycle lasts.
+	// A waiter with a rank yields only to lower ranks, and any other to those that joined before it, so no cycle forms.
 	for _, key := range own.keys {
-		if head := q.byKey[key][0]; head != own && head.isReady.Load() && (!isRanked || head.getRank() != 0 && head.getRank() < rank) {
+		if head := q.byKey[key][0]; head != own && head.isReady.Load() && (rank == 0 || head.getRank() != 0 && head.getRank() < rank) {
 			return head
 		}
 	}

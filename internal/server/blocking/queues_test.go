@@ -113,24 +113,26 @@ func TestYieldToAnEarlierPushHasNoLimitUnlessAWaiterIsStalled(t *testing.T) {
 	})
 }
 
-func TestCycleOfYieldsEndsAfterTheStallThatCausedIt(t *testing.T) {
+func TestOnlyAnUnlinkedWaiterPassesAStalledOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		queues := NewQueues()
 		stalled, head := joinAndPush(queues, "{b}stalled").Waiter, joinLists(queues, "{b}shared")
 		second := joinAndPush(queues, "{b}other", "{b}shared")
 		queues.RecordWakeup(head.Key, keyspace.TypeList)
+		unlinked := joinAndPush(queues, "{b}unlinked", "{b}unlinked")
 		stalled.MarkStalled()
-		hasSecondYieldEnded := startYield(queues, second)
-		time.Sleep(2 * maxYield)
-		synctest.Wait()
-		require.Same(t, head.Waiter, second.Waiter.predecessor, "the second waiter must yield by arrival")
+		hasSecondYieldEnded, hasHeadYieldEnded, hasUnlinkedYieldEnded := startYield(queues, second), startYield(queues, head), startYield(queues, unlinked)
+		time.Sleep(100 * maxYield)
+		require.True(t, hasUnlinkedYieldEnded.Load())
+		require.False(t, hasSecondYieldEnded.Load() || hasHeadYieldEnded.Load())
 		stalled.ClearStall()
 		queues.Leave(stalled, false)
-		hasFirstYieldEnded := startYield(queues, head)
-		time.Sleep(2 * maxYield)
-		require.True(t, hasFirstYieldEnded.Load())
-		queues.Leave(head.Waiter, false)
 		synctest.Wait()
-		require.True(t, hasSecondYieldEnded.Load())
+		require.True(t, hasSecondYieldEnded.Load(), "yields by rank and by arrival form a cycle")
+		require.False(t, hasHeadYieldEnded.Load())
+		queues.Leave(second.Waiter, false)
+		synctest.Wait()
+		require.True(t, hasHeadYieldEnded.Load())
+		require.Empty(t, queues.linkCounts)
 	})
 }

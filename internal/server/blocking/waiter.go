@@ -28,7 +28,7 @@ type Waiter struct {
 	isStalled bool
 	// tags are those of the keys, sorted.
 	tags []keyspace.Tag
-	// keyChecksums are those of all keys of the command, such as the destination of BLMOVE, sorted.
+	// keyChecksums are those of all keys of the command, such as the destination of BLMOVE, sorted and distinct.
 	keyChecksums []uint32
 	// The mutex of Queues guards the rest, but not the loads of isReady.
 	isReady        atomic.Bool
@@ -78,6 +78,7 @@ func (w *Waiter) DeclareKeys(commandKeys [][]byte) {
 		w.keyChecksums = append(w.keyChecksums, crc32.ChecksumIEEE(key))
 	}
 	slices.Sort(w.keyChecksums)
+	w.keyChecksums = slices.Compact(w.keyChecksums)
 }
 
 // Notify implements shard.Watcher.

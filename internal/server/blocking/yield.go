@@ -57,14 +57,12 @@ func (q *Queues) Yield(request *Request, beforeWait func()) {
 			if progress.Duration >= q.updateYieldLimit(own) {
 				q.MarkOverdue(predecessor)
 				progress.HasTimedOut = true
-				// Its yields by arrival can form a cycle with yields by rank, which must therefore time out too.
-				own.MarkStalled()
 			}
 		}
 	}
 }
 
-// MarkStalled limits the yields among the waiters of the slot of w, which may be nil. It precedes a wait that need not
+// MarkStalled limits the yields of the unlinked waiters in the slot of w, which may be nil. It precedes a wait that need not
 // delay the other keys of the tag, such as that for memory or for a multi-entry write.
 func (w *Waiter) MarkStalled() {
 	if w != nil && !w.isStalled {

@@ -9,7 +9,7 @@
 **Fix.** Each change of a key gets a rank, which passes along its queue until the key is empty. Woken pops on one hash tag yield to lower ranks. No case differed afterwards.
 Blocked `XREAD`s whose keys were deleted or changed their type agreed both before and after.
 
-**Limits.** A client yields for at most 225 ms, because a woken command can wait for memory. Over 128 woken clients [needed another fix](many-woken-clients-ignore-push-order.md).
+**Limits.** A client yielded for at most 225 ms, until [a later fix](starved-leader-ignores-push-order.md). Over 128 woken clients [needed another fix](many-woken-clients-ignore-push-order.md).
 As in Valkey, a client that an earlier key wakes can take the element of a later key for which another client has waited longer.
 
 **Test.** `TestBlockedClientsAreServedInTheOrderOfThePushedKeys` and `TestChangeOfARankRestartsTheYieldsOfWaiters`.

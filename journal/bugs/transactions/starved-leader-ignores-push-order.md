@@ -9,10 +9,12 @@
 **Fix.** The limit applies only while a woken client of the slot is stalled by memory or a multi-entry write, or has itself passed the limit. Yields by rank alone form no cycle.
 With pauses of 0.15 s, 196 clients differed before the fix, and none in six rounds after it. Pauses of 0.3 s mostly caused an election; the one round without one agreed.
 
-**Limits.** Beside such a stalled client the order still ends at the limit, so that it does not stop the other queues of its hash tag.
+**Beside a stalled client** the order still ended at the limit, so that it did not stop the other queues of its hash tag. If `BLMOVE a d` waited for memory, a later `BLMOVE c e` passed it,
+and `BLPOP d e` got the element of `e`. A first analysis held that keeping the order needs a detection of cycles, because a client beyond the limit yielded by arrival instead of by rank.
 
-**Test.** `TestYieldToAnEarlierPushHasNoLimitUnlessAWaiterIsStalled`. `TestCycleOfYieldsEndsAfterTheStallThatCausedIt` and the two tests after it cover the limit.
+It does not, if a ranked client never yields by arrival. The order between two keys matters only if a blocked command *links* them, so the queues count those commands for each key.
+A client passes at the limit only if its key has no link. Any other keeps its rank for as long as the stall lasts.
 
-**Why the limit stays (reasoned, not built).** The stalled client's result is unknown until it runs, so a later one either waits for as long as the stall, or can get another element than in Valkey.
-The wait could be limited to clients whose keys overlap, also through others. But yields by arrival form cycles with yields by rank, which only the limit ends, so that needs a detection of cycles.
-The expected failure is `memory_wait_reorders_blocked_clients`.
+**Cost.** A linked client also waits for a stalled client of its tag with which it shares no key, as a transaction on that tag does. Exact components would need a search of all waiters for each woken client.
+
+**Test.** `TestYieldToAnEarlierPushHasNoLimitUnlessAWaiterIsStalled`, `TestOnlyAnUnlinkedWaiterPassesAStalledOne` and `TestLinkedWaiterKeepsItsRankBehindOneThatWaitsForMemory`.
