@@ -54,15 +54,32 @@ func (g *controllerGroup) listStandbys() []string {
 }
 
 // probeStandbys returns the standbys that answer and can join.
-func (g *controllerGroup) probeStandbys(ctx context.Context) (standbys []api.NodeIdentity) {
+func (g *controllerGroup) probeStandbys(ctx context.Context) (standbys []clusterstate.Standby) {
 	addresses := g.listStandbys()
 	answers := health.AskMembers(ctx, g.config.Endpoint, addresses, api.HealthRequest{})
 	for _, address := range addresses {
 		if answer := answers[address]; answer != nil && answer.Process.SupportedVersion >= g.replica.GetClusterVersion() {
-			standbys = append(standbys, api.NodeIdentity{PeerAddress: address, Machine: answer.Process.Machine, Zone: answer.Process.Zone})
+			standbys = append(standbys, g.describeStandby(address, answer))
 		}
 	}
 	return standbys
+}
+
+// describeStandby takes no controller for empty that has yet to leave the group.
+func (g *controllerGroup) describeStandby(address string, answer *api.MemberHealth) clusterstate.Standby {
+	return clusterstate.Standby{
+		NodeIdentity: api.NodeIdentity{PeerAddress: address, Machine: answer.Process.Machine, Zone: answer.Process.Zone},
+		IsEmpty:      answer.AppliedIndex == 0 && len(answer.Members) == 0 && !slices.Contains(listMemberAddresses(g.replica.GetStatus()), address),
+	}
+}
+
+// getObservedStandby returns the zero value of all but the address if the last observation has no answer of the standby.
+func (g *controllerGroup) getObservedStandby(address string) clusterstate.Standby {
+	g.standbyMutex.Lock()
+	defer g.standbyMutex.Unlock()
+	standby := g.observedStandbys[address]
+	standby.PeerAddress = address
+	return standby
 }
 
 func (t *term) checkMachineOperations() error {
@@ -132,7 +149,7 @@ func (g *controllerGroup) commitAddresses(addresses []string) error {
 
 // planReplacement returns the current addresses if request repeats one that has been committed.
 func (g *controllerGroup) planReplacement(
-	state *clusterstate.State, status replica.Status, standbys []api.NodeIdentity, request api.ReplaceControllerRequest,
+	state *clusterstate.State, status replica.Status, standbys []clusterstate.Standby, request api.ReplaceControllerRequest,
 ) (api.ControllerReplacement, error) {
 	successor := state.RetiredControllers[request.Controller]
 	if !slices.Contains(status.Addresses, request.Controller) {

@@ -24,6 +24,8 @@ type controllerGroup struct {
 	standbyMutex sync.Mutex
 	// announcedAt maps the address of a standby to its last announcement.
 	announcedAt map[string]time.Time
+	// observedStandbys are those that have answered the last observation.
+	observedStandbys map[string]clusterstate.Standby
 
 	// observationMutex commits the observations in order.
 	observationMutex sync.Mutex
@@ -74,12 +76,17 @@ func (g *controllerGroup) commitObservation(ctx context.Context) error {
 	}
 	members, memberAnswers := listMemberAddresses(g.replica.GetStatus()), maps.Clone(answers)
 	var standbys []api.ControllerStatus
+	observedStandbys := map[string]clusterstate.Standby{}
 	for _, address := range addresses {
 		if !slices.Contains(members, address) && answers[address] != nil {
 			standbys = append(standbys, api.ControllerStatus{Address: address})
+			observedStandbys[address] = g.describeStandby(address, answers[address])
 			delete(memberAnswers, address)
 		}
 	}
+	g.standbyMutex.Lock()
+	g.observedStandbys = observedStandbys
+	g.standbyMutex.Unlock()
 	g.controllerHealth.Store(&memberAnswers)
 	if g.staleness.Load() != nil {
 		return nil

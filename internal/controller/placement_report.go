@@ -125,7 +125,7 @@ func describeDrains(state *clusterstate.State, controllers []string) (statuses [
 }
 
 // forecastControllers adds a replacement or an obstacle to report for each controller that a drain covers.
-func (o *machineOperator) forecastControllers(report *api.PlacementReport, state *clusterstate.State, group replica.Status, standbys []api.NodeIdentity) {
+func (o *machineOperator) forecastControllers(report *api.PlacementReport, state *clusterstate.State, group replica.Status, standbys []clusterstate.Standby) {
 	addresses, silentMembers := group.Addresses, listSilentNewMembers(state, group)
 	for _, address := range slices.Sorted(maps.Keys(silentMembers)) {
 		if (*o.controllerHealth.Load())[address] != nil || !state.Controllers[address].IsDown {

@@ -48,7 +48,7 @@ func (l *leader) newStatusQuery() func(*clusterstate.State) (api.ClusterStatus, 
 		status.ControllerClusterVersion, status.CatalogVersion = clusterVersion, state.Catalog.GetVersion()
 		status.Routers = l.routers.listRouters(time.Now())
 		status.StandbyControllers = slices.DeleteFunc(slices.Clone(standbys), func(address string) bool {
-			return state.RetiredControllers[address] != ""
+			return state.IsRetired(l.group.getObservedStandby(address))
 		})
 		return status, nil
 	}

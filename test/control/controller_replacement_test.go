@@ -72,6 +72,26 @@ func TestAllProcessesFollowTheReplacementOfEveryController(t *testing.T) {
 	cluster.RunCLI("ok-to-stop", standbys[0].PeerAddress)
 }
 
+func TestReplacedControllerIsAStandbyOnlyWithAnEmptyDirectory(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, clustertest.Options{})
+	controllers, standby := cluster.ListControllers(), startStandby(t, cluster, "")
+	retired := controllers[0]
+	cluster.RunCLI("controller", "replace", retired.PeerAddress)
+	waitForControllers(t, cluster, controllers[1], controllers[2], standby)
+	cluster.Restart(retired)
+	clustertest.RequireFailure(t, "no standby can replace", "controller", "replace", controllers[1].PeerAddress, "--seed", cluster.GetSeed())
+
+	cluster.Stop(retired)
+	require.NoError(t, os.RemoveAll(cluster.GetDataDirectory(retired)))
+	cluster.Start(retired)
+	waitForStatus(t, cluster, "the reinstalled controller is listed", func(status api.ClusterStatus) bool {
+		return slices.Contains(status.StandbyControllers, retired.PeerAddress)
+	})
+	cluster.RunCLI("controller", "replace", controllers[1].PeerAddress)
+	waitForControllers(t, cluster, retired, controllers[2], standby)
+}
+
 func TestSeedWithAnOutdatedListResumesTheNewController(t *testing.T) {
 	t.Parallel()
 	cluster := clustertest.Start(t, clustertest.Options{SpareCount: 1})

@@ -32,7 +32,6 @@ var limitsOfFixes = []knownBug{
 	{script: "cut_off_router_reorders_script_messages", dependsOnTiming: true},
 	{script: "other_connection_reorders_late_script_messages", dependsOnTiming: true},
 	{script: "refilled_key_inverts_pop_on_several_slots"},
-	{script: "memory_wait_reorders_blocked_clients", dependsOnTiming: true},
 	{script: "failed_watch_fails_next_transaction"},
 	{script: "flushed_script_runs_on_added_shard"},
 	{script: "only_store_serves_unverified", dependsOnTiming: true},

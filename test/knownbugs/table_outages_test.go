@@ -7,7 +7,6 @@ var outagesAndLimits = []knownBug{
 	// Restarts and repairs.
 	{script: "controller_election_voids_clean_stop"},
 	{script: "trust_disks_misses_controllers_of_outdated_seed"},
-	{script: "drain_omits_standby_at_replaced_address"},
 	{script: "old_checkpoint_record_is_not_salvaged", dependsOnTiming: true},
 	{script: "shared_disk_refuses_writes_after_deletes", dependsOnTiming: true},
 	{script: "migration_fills_nearly_full_source", dependsOnTiming: true},

@@ -34,28 +34,39 @@ func (h *History) GetControllerIdentity(address string) api.NodeIdentity {
 	return api.NodeIdentity{PeerAddress: address, Machine: h.Controllers[address].Machine, Zone: h.Controllers[address].Zone}
 }
 
+// Standby is a running controller outside the group.
+type Standby struct {
+	api.NodeIdentity
+	// IsEmpty is set if it has no log, and so is not the process that was retired at its address.
+	IsEmpty bool
+}
+
+// IsRetired reports whether standby is a replaced controller, which only an operator may choose again.
+func (s *State) IsRetired(standby Standby) bool {
+	return !standby.IsEmpty && s.RetiredControllers[standby.PeerAddress] != ""
+}
+
 // PlaceController chooses one of standbys to replace request.Controller in the group at addresses.
 func (s *State) PlaceController(
-	addresses []string, standbys []api.NodeIdentity, request api.ReplaceControllerRequest, now time.Time,
+	addresses []string, standbys []Standby, request api.ReplaceControllerRequest, now time.Time,
 ) (api.ControllerReplacement, error) {
 	planner := s.NewPlanner()
 	var retiredStandby string
-	candidates := slices.DeleteFunc(slices.Clone(standbys), func(standby api.NodeIdentity) bool {
-		if _, isDraining := s.FindDrain(planner.Domains, standby); isDraining || slices.Contains(addresses, standby.PeerAddress) {
-			return true
-		} else if request.Standby != "" {
-			return standby.PeerAddress != request.Standby
-		} else if s.RetiredControllers[standby.PeerAddress] != "" {
+	var candidates []api.NodeIdentity
+	for _, standby := range standbys {
+		switch _, isDraining := s.FindDrain(planner.Domains, standby.NodeIdentity); {
+		case isDraining, slices.Contains(addresses, standby.PeerAddress), request.Standby != "" && standby.PeerAddress != request.Standby:
+		case request.Standby == "" && s.IsRetired(standby):
 			retiredStandby = standby.PeerAddress
-			return true
+		default:
+			candidates = append(candidates, standby.NodeIdentity)
 		}
-		return false
-	})
+	}
 	kept := slices.DeleteFunc(slices.Clone(addresses), func(address string) bool { return address == request.Controller })
 	if len(candidates) == 0 && retiredStandby != "" {
 		return api.ControllerReplacement{}, Refusef(
-			"no standby can replace controller %s, because %s has the address of a replaced controller; "+
-				"start 'slotkv controller' with an empty directory at another address, or run 'slotkv controller replace %[1]s --with %[2]s'",
+			"no standby can replace controller %s, because %s has the data of a replaced controller; "+
+				"restart it with an empty directory, or run 'slotkv controller replace %[1]s --with %[2]s'",
 			request.Controller, retiredStandby)
 	} else if len(candidates) == 0 {
 		return api.ControllerReplacement{}, Refusef(
@@ -73,8 +84,8 @@ func (s *State) PlaceController(
 	for _, address := range kept {
 		identity := s.GetControllerIdentity(address)
 		// A forecast passes addresses that include its earlier choices.
-		if index := slices.IndexFunc(standbys, func(standby api.NodeIdentity) bool { return standby.PeerAddress == address }); index >= 0 {
-			identity = standbys[index]
+		if index := slices.IndexFunc(standbys, func(standby Standby) bool { return standby.PeerAddress == address }); index >= 0 {
+			identity = standbys[index].NodeIdentity
 		}
 		keptIdentities = append(keptIdentities, identity)
 	}

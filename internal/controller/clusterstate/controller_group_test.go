@@ -31,8 +31,8 @@ func TestControllersKeepAZoneWithoutNodes(t *testing.T) {
 		state.Nodes[address].NodeIdentity = api.NodeIdentity{PeerAddress: address, Zone: zone}
 	}
 	request := api.ReplaceControllerRequest{Controller: "c:1"}
-	_, err := state.PlaceController(addresses, []api.NodeIdentity{{PeerAddress: "d:1", Zone: "z1"}}, request, time.Now())
+	_, err := state.PlaceController(addresses, []Standby{{NodeIdentity: api.NodeIdentity{PeerAddress: "d:1", Zone: "z1"}}}, request, time.Now())
 	require.ErrorContains(t, err, "2 of 3 controllers in zone z1")
-	_, err = state.PlaceController(addresses, []api.NodeIdentity{{PeerAddress: "d:1", Zone: "z3"}}, request, time.Now())
+	_, err = state.PlaceController(addresses, []Standby{{NodeIdentity: api.NodeIdentity{PeerAddress: "d:1", Zone: "z3"}}}, request, time.Now())
 	require.NoError(t, err)
 }

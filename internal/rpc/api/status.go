@@ -24,7 +24,7 @@ type ClusterStatus struct {
 	IsDirect    bool               `json:"is_direct,omitempty"`
 	Controllers []ControllerStatus `json:"controllers"`
 	Shards      []ShardStatus      `json:"shards"`
-	// StandbyControllers are the addresses of running controllers that have never been in the group.
+	// StandbyControllers are the addresses of running controllers outside the group, except replaced ones that have kept their data.
 	StandbyControllers []string `json:"standby_controllers,omitempty"`
 	// ControllerClusterVersion is that of the controllers' Raft group. Release 0.4.0 omits it.
 	ControllerClusterVersion clusterversion.Version `json:"controller_cluster_version,omitempty"`

@@ -15,7 +15,7 @@ Common causes:
 - [Without the controllers, `status` omitted a full disk](direct-status-omits-full-disk.md)
 - [Two callers could reserve the stop of the same machine](double-stop-reservation.md)
 - [`shard drain` exited with 0 for another plan with the same ID](drain-follows-another-plan.md)
-- [A drain asked for a standby that was running (partly fixed)](drain-hides-retired-standby.md)
+- [A drain asked for a standby that was running](drain-hides-retired-standby.md)
 - [A drain left a controller that had been upgraded from 0.4.0](drain-leaves-upgraded-controller.md)
 - [A drain never moved a replica that ran but was faulty](drain-never-moves-faulty-replica.md)
 - [A drain's report counted on a spare in a crash loop](drain-report-counts-on-crashing-spare.md)

@@ -1,11 +1,10 @@
-# A drain asked for a standby that was running (partly fixed)
+# A drain asked for a standby that was running
 
 **Found by** an independent test of the operator's tools, which reinstalled machines in turn under the same addresses.
 
-**Cause.** No automatic choice takes the address of a replaced controller, because outdated configurations still name it. The refusal did not say so.
+**Cause.** No automatic choice took the address of a replaced controller, because that process may still run, and outdated configurations still name it.
 
-**Fix.** It names that standby, and the command `controller replace --with`, which accepts it.
+**Fix.** A controller at such an address is a standby if it reports an empty log and has left the group. The replacement is then the same as with `controller replace --with`.
+Only the replacement that follows edited configurations still omits every retired address. The refusal names a replaced controller that has kept its data.
 
-**What remains.** The drain still needs that command, and the status does not list the standby. Ending the exclusion at `machine forget` was not attempted.
-
-**Test.** `TestRefusalNamesAStandbyAtARetiredAddress`. The expected failure `drain_omits_standby_at_replaced_address` shows what remains.
+**Test.** `TestReplacedControllerIsAStandbyOnlyWithAnEmptyDirectory` and `TestRefusalNamesAStandbyAtARetiredAddress`.
