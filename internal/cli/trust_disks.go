@@ -32,7 +32,7 @@ func newTrustDisksCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return printReport(cmd, result, func(w io.Writer) {
+		err = printReport(cmd, result, func(w io.Writer) {
 			if len(result.Trusted) > 0 {
 				fmt.Fprintf(w, "resumed:\t%s\n", strings.Join(result.Trusted, " "))
 			} else if len(result.WaitReasons) == 0 {
@@ -45,5 +45,9 @@ func newTrustDisksCommand() *cobra.Command {
 				fmt.Fprintf(w, "no answer:\t%s\n", strings.Join(result.Unreachable, " "))
 			}
 		})
+		if err == nil && len(result.Trusted) == 0 && len(result.WaitReasons) > 0 {
+			return fmt.Errorf("no replica was resumed, and %d still cannot vote", len(result.WaitReasons))
+		}
+		return err
 	})
 }

@@ -176,8 +176,9 @@ func TestZeroedLastSegmentResumesOnlyIfTornLogsAreAccepted(t *testing.T) {
 
 	f.trustDisks(1)
 	clustertest.WaitUntil(t, "trust-disks names the torn log", func() error {
-		if output := f.RunCLI("trust-disks", "--no-disk-was-restored"); !strings.Contains(output, "--accept-torn-logs") {
-			return fmt.Errorf("the output is %q", output)
+		result := clustertest.RunCommand(t, "trust-disks", "--seed", f.GetSeed(), "--no-disk-was-restored")
+		if result.ExitCode != 1 || !strings.Contains(result.Stdout, "--accept-torn-logs") {
+			return fmt.Errorf("the exit code is %d, and the output is %q", result.ExitCode, result.Stdout)
 		}
 		return nil
 	})

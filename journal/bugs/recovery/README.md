@@ -44,6 +44,7 @@ Common causes:
 - [A shard that was forced before the controllers served slots that had left it (partly fixed)](survivor-without-controllers.md)
 - [Two forced survivors deleted both copies of their slots](survivors-release-slots-to-each-other.md)
 - [`trust-disks` omitted a controller that its seed had not heard of](trust-disks-omits-new-controller.md)
+- [`trust-disks` exited with 0 although it resumed nothing](trust-disks-succeeds-without-effect.md)
 - [Two forced survivors both acknowledged writes for good](two-forced-survivors.md)
 - [Slots that two forced survivors both stored were never served again](two-survivors-hold-one-slot.md)
 - [An upgrade deleted writes of a shard that release 0.3.0 had forced](upgrade-deletes-writes-of-forced-shard.md)
