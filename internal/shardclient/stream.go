@@ -108,7 +108,7 @@ func (s *shardClient) sendAttempt(call *Call, st *stream, now time.Time) {
 	if len(r.Payload) > wire.MaxChunkBytes {
 		request.Payload, request.PayloadBytes = nil, len(r.Payload)
 		call.attempt.transfer = &transfer{
-			unsent: r.Payload, isRepeated: call.hasSentChunk, uploadRank: wire.SendRank{CallID: request.CallID, ByteCount: len(r.Payload)},
+			unsent: r.Payload, isRepeated: call.hasSentChunk, uploadRank: wire.NewSendRank(request.CallID, len(r.Payload)),
 		}
 	}
 	if !st.shareRead(call) {
@@ -221,6 +221,9 @@ func (x *exchange) closeExchange() {
 	}
 	if x.transfer != nil {
 		st.removeUpload(x)
+		if len(x.transfer.unsent) > 0 && x.transfer.uploadCredit > 0 {
+			st.uploadOrder.RecordAbort()
+		}
 	}
 	*x = exchange{}
 }

@@ -234,6 +234,7 @@ func (c *call) sendChunkedReply(reply *wire.Reply, producePayload func(emit func
 		st.service.replyLimiter.completeShare(&t.replyShare, time.Now())
 	} else {
 		st.service.replyLimiter.cancelShare(&t.replyShare)
+		st.readOrder.RecordAbort()
 	}
 	st.unblockSender(c)
 	delete(st.calls, c.request.CallID)
@@ -279,7 +280,7 @@ func (st *stream) blockSender(c *call, unsentBytes int) {
 		unsentBytes = math.MaxInt
 	}
 	if t.isBlocked = true; t.sendRank == nil {
-		t.sendRank = &wire.SendRank{CallID: c.request.CallID, ByteCount: unsentBytes}
+		t.sendRank = new(wire.NewSendRank(c.request.CallID, unsentBytes))
 	}
 }
 
