@@ -88,7 +88,7 @@ func (x *exchange) recordReply(now time.Time) {
 // measureRoundTrip sends a ping, unless one is open or recent. A starved node needs longer for a ping, so it gets fewer.
 func (st *stream) measureRoundTrip(now time.Time) {
 	st.shard.client.schedulerDelay.startProbe(now)
-	if st.congestion.timedPingID == 0 && now.Sub(st.lastPingAt) >= max(pingDelay, 2*st.congestion.pingRoundTrip) {
+	if st.congestion.timedPingID == 0 && now.Sub(st.lastPingAt) >= min(max(pingDelay, 2*st.congestion.pingRoundTrip), pingInterval) {
 		st.sendPing(now)
 	}
 }

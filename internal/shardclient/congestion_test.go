@@ -106,23 +106,48 @@ func TestDistantStreamRecoversFromAStall(t *testing.T) {
 	}
 }
 
-func TestSlowReadDoesNotMoveToACongestedReplica(t *testing.T) {
-	runFixture(t, Config{Zone: "b"}, func(f *fixture) {
+func TestReadMovesToACongestedReplicaUnlessItsOwnIsStarved(t *testing.T) {
+	const replyDelay = followerReadTimeout + 100*time.Millisecond
+	for name, test := range map[string]struct {
+		injectFault func(*fakeNode)
+		maxDuration time.Duration
+		isMoved     bool
+	}{
+		"starved": {func(n *fakeNode) { n.replyDelay = replyDelay }, replyDelay, false},
+		"paused":  {(*fakeNode).pauseNode, pingDelay + listenerTimeout + 2*tickInterval, true},
+		"stalled": {func(n *fakeNode) { n.intercept = func(*fakeStream, wire.Request) bool { return true } }, replyDelay, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runFixture(t, Config{Zone: "b"}, func(f *fixture) {
+				f.requirePayload(":1\r\n", 0, f.startRequest(newRequest("INCR a")))
+				synctest.Wait()
+				request, local := newRequest("GET a"), f.shard.nodes[1]
+				shard := f.client.findShard(&request)
+				shard.mutex.Lock()
+				for _, r := range shard.replicas {
+					r.stream.congestion.window.Update(time.Now(), f.client.getTargetLatency(), true)
+				}
+				shard.mutex.Unlock()
+				f.applyChange(func() { test.injectFault(local) })
+				f.takeRequestCounts()
+				f.requirePayload(":1\r\n", test.maxDuration, f.startRequest(request))
+				counts := f.takeRequestCounts()
+				require.Equal(f, test.isMoved, counts[0]+counts[2] > 0)
+				f.applyChange(local.resumeNode)
+				time.Sleep(replyDelay)
+			})
+		})
+	}
+}
+
+func TestPingThatSpansAPauseRefusesNoLaterWrite(t *testing.T) {
+	runFixture(t, Config{}, func(f *fixture) {
 		f.requirePayload(":1\r\n", 0, f.startRequest(newRequest("INCR a")))
-		synctest.Wait()
-		request := newRequest("GET a")
-		shard := f.client.findShard(&request)
-		shard.mutex.Lock()
-		for _, r := range shard.replicas {
-			r.stream.congestion.window.Update(time.Now(), f.client.getTargetLatency(), true)
-		}
-		shard.mutex.Unlock()
-		const replyDelay = followerReadTimeout + 100*time.Millisecond
-		f.applyChange(func() { f.shard.nodes[1].replyDelay = replyDelay })
-		f.takeRequestCounts()
-		f.requirePayload(":1\r\n", replyDelay, f.startRequest(request))
-		require.Equal(f, []int{0, 1, 0}, f.takeRequestCounts())
-		time.Sleep(replyDelay)
+		f.applyChange(f.shard.leader.pauseNode)
+		f.runWriters(1, 0, 4*time.Second)
+		f.applyChange(f.shard.leader.resumeNode)
+		counts := f.runWriters(1, 0, time.Second)
+		require.Equal(f, outcomeCounts{successCount: counts.successCount}, counts)
 	})
 }
 

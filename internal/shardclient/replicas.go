@@ -61,9 +61,11 @@ func (r *replica) isUsable() bool {
 	return r != nil && r.stream != nil && r.stream.isMember && !r.stream.isUnresponsive && len(r.stream.output) < maxOutputBytes
 }
 
-// acceptsMovedRead is false for a congested replica. The replica that a read leaves still runs it, so moves would multiply the load.
-func (r *replica) acceptsMovedRead() bool {
-	return r.isUsable() && !r.stream.congestion.window.IsLimited()
+// acceptsRead reports whether a slow read may move to r from source. A starved replica still runs the reads that leave it, so moves
+// between congested streams would multiply the load. One that answers its pings in time, or not at all, is not starved.
+func (r *replica) acceptsRead(source *stream, now time.Time) bool {
+	isDead := source.isUnresponsive && now.Sub(source.firstPingAt) >= listenerTimeout
+	return r.isUsable() && (!r.stream.congestion.window.IsLimited() || isDead || !source.isPingLate(now))
 }
 
 func (r *replica) recordLatency(latency time.Duration) {
@@ -147,9 +149,9 @@ func (s *shardClient) isReplyUnlikely(x *exchange, now time.Time) bool {
 	}
 	switch elapsed := now.Sub(x.sentAt); {
 	case x.stream.isUnresponsive && elapsed >= pingTimeout*time.Duration(2*call.retryCount) &&
-		slices.ContainsFunc(s.replicas, (*replica).acceptsMovedRead):
+		slices.ContainsFunc(s.replicas, func(other *replica) bool { return other.acceptsRead(x.stream, now) }):
 		call.retryCount++
-	case elapsed >= followerReadTimeout && !x.hasProgress && r != s.leader && s.leader.acceptsMovedRead():
+	case elapsed >= followerReadTimeout && !x.hasProgress && r != s.leader && s.leader.acceptsRead(x.stream, now):
 		call.needsLeader = true
 	default:
 		return false

@@ -22,6 +22,9 @@ The table has the rate at the end of the overload, with four copies of the scrip
 
 The last was not kept, because every cut link looks congested, and a rebooted node would be noticed 750 ms later.
 
-**Cost.** If all other replicas of a shard have been congested in the last 10 s, a read on one that hangs waits for its deadline.
+**Regressions.** An independent test of overload found two, and the simulation the first as well. The table predates their fixes.
 
-**Test.** `TestSlowReadDoesNotMoveToACongestedReplica`.
+- The ping that spanned a pause of 4 s delayed the next by 8 s, and all writes were refused for its round trip meanwhile. The interval is now at most 250 ms.
+- Reads failed on a follower that hung within 10 s of a stall. They now move if its pings are timely, or once it has been silent for 1 s.
+
+**Test.** `TestReadMovesToACongestedReplicaUnlessItsOwnIsStarved`, `TestPingThatSpansAPauseRefusesNoLaterWrite`.
