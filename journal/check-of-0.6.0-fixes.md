@@ -31,6 +31,31 @@ It had 100 cutovers, 9 cancels and 8 killed leaders. No operation failed, was wr
 
 Nobody has tested most of the fixes of the last seven rows' finds.
 
+## 9a5c8914 and the changes after it
+
+| Part | Finds | What held |
+| --- | --- | --- |
+| Core, with a recorded history and delayed links | 5 outages, 3 of them regressions | 7.3 million operations, about 950 faults, 835 migrations and three upgrades had no lost or repeated write or stale read. 187 old disks beside a dead replica lost nothing. |
+| Clients and the router | 9, two of them repeated writes | Six libraries, with defaults and with timeouts of 2 s, had 890,000 writes through 176 migrations, faults, overload and restarts of the router, without a duplicate or lost update. |
+| The operator's tools | 5, among them a lost undo | About 220 restores to random times, 24 backups, 34 undos, four imports with Sentinel, and a replaced authority |
+| Fixes of the router | 7, two of them repeated writes | 680,000 pipelined writes and 41,000 messages through 154 faults |
+| Fixes of storage and commands | 5, three of them regressions | 8,726 transactions and scripts beside expiring fields; 54 salvages |
+| Fixes of the archive and the controllers | 3, two of them lost undos | About 140 restores, 128 more with a damaged base, and ten losses of a zone |
+| Fixes of overload | 5 outages, all regressions | 1.59 million operations through 214 faults, and the three failures of the brief at a smaller size |
+
+Independent readers judged the changed tests. Three are weaker:
+
+- `TestHandshakeThatSendsSingleBytesExcludesNoOther` retries a handshake that took over 100 ms, and no longer compares the echo.
+- The connections of `internal/server`'s tests in real time have a deadline of 5 minutes instead of 1.
+- `TestMigrationCompletesOnSlowDisks` reads back after the disks have recovered. It is as strict on the data, but tolerates a handover that exhausts a direct client's redirects.
+
+Their leads, none of which was run:
+
+- If `--source` lists only a primary that Sentinel has replaced, the error's advice lets `--finish` succeed on it. An import that is activated again after `force-recovery` in an outage of the archive may hide lost writes.
+- `--resume` may report an undo time that the first attempt gave up. A compaction that splits the index's tombstones may give a salvage a stale index.
+- Replies of 1 MB mixed with 2.1 MB on a slow link gave 3 to 5 duplicates in 57 writes, but the control failed once too. A stream that opens during an overload may learn too high a round trip.
+- Migrations over round trips of 60 to 120 ms paused for up to 617 ms. `applyDivergencePolicies` also hits concurrent idle exports. `TestRandomFaultsUnderLoad` timed out once under `-race` at a load of 250.
+
 ## Leads that nobody has traced
 
 - Under overload with faults, routers gave 811 `UNKNOWNOUTCOME` against 143 before transactions were batched (one run each). A `SET ... GET` got one at a planned handover (once in 185).
@@ -43,7 +68,7 @@ Nobody has tested most of the fixes of the last seven rows' finds.
 - 35 errors of a router in two recorded runs, one overloaded and one just after a shard's power loss. One `UNKNOWNOUTCOME` of a publishing script at a handover.
 - The tests of `internal/controller` hung once under load. The likely wait is now bounded, and 184 runs did not repeat it.
 
-Not examined: link delays, roles on forwarded writes, the replacement of the authority, and the 2 GB sorted set. The machine was too busy for any promise of latency.
+Not examined: roles on forwarded writes, a router under systemd, and the 2 GB sorted set. The machine was too busy for any promise of latency.
 
 ## Leads about the operator's tools that were traced
 

@@ -113,15 +113,24 @@ The IDs are those of the list that testers made for e90286d8. The README describ
 
 | State | Rows |
 | --- | --- |
-| Fixed | DA1 to DA11; RT1 to RT6, RT9, RT10, RT12 to RT18; SE1 to SE11; AR1 to AR16; PS1 to PS10; OP1 to OP6, OP8 to OP12; OV1, OV2; RF3, RF4, RF6; K26, K27, K33, K41, K42, K50, K55, K70 |
-| Partly fixed | DA12 (`WAIT` runs), RT7 (not a key that is refilled), RT8 (within one router), RT11 (not slow pipelines), RT19 (not the limit of `WATCH`), OP7 (not the first shards), OV3; K13, K23, K24, K31, K43, K45, K48, K53, K54, K56 to K58, K61, K65, K68, K69, K76, K95 |
-| Partly fixed, and the rest has an argument | K10 to K12, K15, K16, K19, K22, K44 |
-| Tried without success | K9, K39, K47, K59, K81, K86, K93 |
-| Has an argument only | K30, K36, K46, K49, K89 |
+| Fixed | DA1 to DA11; RT1 to RT6, RT9, RT10, RT12 to RT18; SE1 to SE11; AR1 to AR16; PS1 to PS10; OP1 to OP6, OP8 to OP12; OV1, OV2; RF3, RF4, RF6; K26, K27, K33, K41, K42, K50, K51, K55, K70 |
+| Partly fixed | DA12 (`WAIT`, and through a router `SCRIPT LOAD` and `INFO`), RT7 (not a key that is refilled), RT8 (within one router), RT11 (not all slow pipelines), RT19 (100,000 watched keys), OP7 (not the first shards), OV3 (not one slow commit); K13, K23, K24, K31, K43, K45, K48, K53, K54, K56 to K58, K61, K65, K68, K69, K73, K76, K77, K86, K93 (not through routers), K95, K96 |
+| Partly fixed, and measured on one machine only | RF1 and K92 ([the runs](zone-loss.md)), RF2 |
+| Partly fixed, and the rest has an argument | K10 to K12, K15, K16, K19, K22, K44, K90 |
+| Tried without success | K9, K39, K47, K59, K75, K81, K88, K94, K98; parts of K75, K88 and K98 are only argued or not attempted |
+| Has an argument only | K30, K36, K46, K49, K74, K78, K87, K89, K91 |
 | Has an attempt or argument from before 0.5.0 | K1 to K8, K14, K17, K18, K20, K21, K25, K28, K29, K32, K34, K35, K37, K38, K40, K52, K60, K62 to K64, K71, K72, K79, K80, K82 to K85 |
+| Not reproduced | K99 (its `OOM`; the abort at a cutover is argued), K102 (one of four sightings was tried again) |
 | Explained | RF5: [a client library's timeout](flaky-tests.md#a-lock-that-waited-without-end). RF7: [one of four](withdrawn-work.md#its-failures). |
 | Out of scope | RF8, K66, K67, K97, K100, K101 |
-| Not attempted since 0.5.0 | RF1, RF2; K51, K73 to K75, K77, K78, K87, K88, K90 to K92, K94, K96, K98, K99, K102 |
 
 "Fixed" means that the row's scripts, or its tests if it has none, pass. The entries state narrower limits that remain, as for DA5 below cluster version 6, AR12 above a round trip of 1 s, and OV1 before a stream's first late reply.
 Later finds are in [check-of-0.6.0-fixes](check-of-0.6.0-fixes.md).
+
+The 144 scripts of DA, RT, SE, AR, PS and OP ran on f2b56099. All controls passed. With their triggers, 136 passed, that of DA12 failed, and seven passed as adapted copies:
+
+| Scripts | Change | Checked independently |
+| --- | --- | --- |
+| Five with a wrong clock | The set-up reads `server_time_usec` of `INFO`, because `TIME` is now the clock of expiry. | yes |
+| `dry_run_reports_no_keys_during_upgrade` | Its backup of a cluster below version 5 gets `--without-cut`. | no |
+| `some_commands_ignore_request_timeout` | A closed connection counts as the answer to `SUBSCRIBE` and `SSUBSCRIBE`, within the same time. | no |
