@@ -41,7 +41,7 @@ func (b *batch) appendMessage(message keyspace.Message) (subscriberCount int, _ 
 		return 0, b.refusePublication(errOutboxCongested)
 	}
 	// admitOperation has checked only writes, and a direct SPUBLISH becomes one here.
-	if op := &b.operation; !b.request.IsWrite && op.shard.IsThrottled(op.route.slot, op.key) {
+	if op := &b.operation; !b.request.IsWrite && op.shard.IsThrottled(op.route.slot) {
 		op.shard.RecordRefusal(op.route.slot)
 		return 0, b.refusePublication(outcome.NewRefusal(outcome.Throttled))
 	}

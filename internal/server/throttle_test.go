@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
-	"github.com/slotkv/slotkv/internal/redis/keyspace"
 	"github.com/slotkv/slotkv/internal/redis/resp"
 	"github.com/slotkv/slotkv/internal/server/refusal"
 	"github.com/slotkv/slotkv/internal/shardclient/wire"
@@ -18,12 +17,12 @@ import (
 // scriptedThrottle is exhausted for its next refusalCount checks.
 type scriptedThrottle struct{ refusalCount, writeCount, byteCount atomic.Int64 }
 
-func (t *scriptedThrottle) ChargeWrite(_ slot.ID, _ keyspace.Tag, byteCount uint64) {
+func (t *scriptedThrottle) ChargeWrite(_ slot.ID, byteCount uint64) {
 	t.writeCount.Add(1)
 	t.byteCount.Add(int64(byteCount))
 }
 
-func (t *scriptedThrottle) GetExhaustionEnd(slot.ID, keyspace.Tag) time.Time {
+func (t *scriptedThrottle) GetExhaustionEnd(slot.ID) time.Time {
 	if t.refusalCount.Add(-1) >= 0 {
 		return time.Now().Add(time.Hour)
 	}

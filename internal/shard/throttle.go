@@ -5,15 +5,14 @@ import (
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
-	"github.com/slotkv/slotkv/internal/redis/keyspace"
 )
 
-// Throttle accounts for the writes to a set of slots. A write has the tag of its first key.
+// Throttle accounts for the writes to a set of slots.
 type Throttle interface {
 	// ChargeWrite records executed effects.
-	ChargeWrite(id slot.ID, tag keyspace.Tag, byteCount uint64)
+	ChargeWrite(id slot.ID, byteCount uint64)
 	// GetExhaustionEnd returns the time until which new writes to slot id must be refused.
-	GetExhaustionEnd(id slot.ID, tag keyspace.Tag) time.Time
+	GetExhaustionEnd(id slot.ID) time.Time
 }
 
 // slotThrottle attaches a Throttle to one slot.
@@ -33,13 +32,13 @@ func (l *Leader) StartThrottle(slots slot.Set, throttle Throttle) (stop func()) 
 }
 
 // IsThrottled reports whether the caller must refuse a client's write to slot id.
-func (s *Shard) IsThrottled(id slot.ID, firstKey []byte) bool {
+func (s *Shard) IsThrottled(id slot.ID) bool {
 	leader := s.leader.Load()
 	if leader == nil {
 		return false
 	}
 	t := leader.slots[id].throttle.Load()
-	return t.isActive() && time.Now().Before(t.GetExhaustionEnd(id, keyspace.ComputeTag(firstKey)))
+	return t.isActive() && time.Now().Before(t.GetExhaustionEnd(id))
 }
 
 // isActive accepts a nil throttle.
@@ -50,6 +49,6 @@ func (t *slotThrottle) isActive() bool { return t != nil && t.lifetime.Err() == 
 func (x *execution) chargeEffects(byteCount int) {
 	x.leader.shard.load.slots[x.request.Slot].writeBytes.Add(uint64(byteCount))
 	if t := x.locks.state.throttle.Load(); t.isActive() && !x.request.isMaintenance() {
-		t.ChargeWrite(x.request.Slot, keyspace.ComputeTag(x.request.Key), uint64(byteCount))
+		t.ChargeWrite(x.request.Slot, uint64(byteCount))
 	}
 }

@@ -6,7 +6,6 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/migration/protocol"
-	"github.com/slotkv/slotkv/internal/redis/keyspace"
 )
 
 // writeThrottle implements shard.Throttle.
@@ -17,16 +16,16 @@ type writeThrottle struct {
 	budget protocol.SlotBudgets
 }
 
-func (t *writeThrottle) ChargeWrite(id slot.ID, tag keyspace.Tag, byteCount uint64) {
+func (t *writeThrottle) ChargeWrite(id slot.ID, byteCount uint64) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.budget.ChargeWrite(time.Now(), id, uint64(tag), byteCount)
+	t.budget.ChargeWrite(time.Now(), id, byteCount)
 }
 
-func (t *writeThrottle) GetExhaustionEnd(id slot.ID, tag keyspace.Tag) time.Time {
+func (t *writeThrottle) GetExhaustionEnd(id slot.ID) time.Time {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return t.budget.GetSlotExhaustionEnd(id, uint64(tag))
+	return t.budget.GetSlotExhaustionEnd(id)
 }
 
 func (t *writeThrottle) setRate(rate protocol.WriteRate) {
