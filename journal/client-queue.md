@@ -34,7 +34,7 @@ Four runs of the final code took 338, 375, 537 and 651 ms. With the kept variant
 A lower rate with more commands in flight can also be another load. In 5fb7e24e, a shard whose pipelines of `GET` gave way to scripts refused all writes to a slot that had 8 a second.
 So writes to the moving slots must be a tenth of the commands. The estimate is dropped if refusals lower the concurrency for 300 ms, or do not restore the earlier rate within a second.
 A latency counts at its reply, so the replies after a stall looked like several times the commands in flight, and a closed loop of 50 writers on slow disks was taken for a queue. Each latency now counts for at most 50 ms in that comparison.
-A closed loop whose client spends over half of each cycle by itself is indistinguishable from an open one, and is refused alike.
+A closed loop whose client spends over half of each cycle by itself is indistinguishable from an open one, and is refused alike if the processors are busy. [Niced processes do not make them so](bugs/migration/nice-time-refuses-closed-loop.md).
 
 ## Routed writes
 
