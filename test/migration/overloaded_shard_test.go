@@ -2,7 +2,12 @@ package migration
 
 import (
 	"context"
+	"crypto/rand"
 	"fmt"
+	"io"
+	"net/http"
+	"regexp"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -93,6 +98,44 @@ func TestCutoverOfASlowSourcePausesWritesForAtMost500Milliseconds(t *testing.T) 
 			require.LessOrEqual(t, time.Duration(ended.Progress.PauseMicros)*time.Microsecond, 500*time.Millisecond)
 		})
 	}
+}
+
+func TestSourceKeepsItsBacklogLimitDuringTheSnapshot(t *testing.T) {
+	if !simulator.IsActive() {
+		t.Skip("only the simulator sets the bandwidth of a disk")
+	}
+	t.Parallel()
+	const movingSlot, otherSourceSlot = 5, 6
+	cluster := startClusterWithSlowDisks(t)
+	client, value := cluster.NewClient(), make([]byte, 100_000)
+	// The snapshot takes 40 s at the import limit.
+	for index := range 40 {
+		rand.Read(value)
+		require.NoError(t, client.Set(t.Context(), slot.MakeKey(movingSlot, fmt.Sprint(index)), value, 0).Err())
+	}
+	cluster.RunCLI("import-limit", "--shard", fmt.Sprint(destinationShard), "--bytes-per-second", "100KB")
+	cluster.StartMigration(fmt.Sprint(movingSlot), destinationShard)
+	defer startWriters(t, cluster, otherSourceSlot, overloadWriterCount)()
+	time.Sleep(5 * time.Second)
+	var peakBytes float64
+	for range 10 {
+		peakBytes = max(peakBytes, readBacklogBytes(t, cluster.FindLeader(sourceShard)))
+		time.Sleep(100 * time.Millisecond)
+	}
+	require.Greater(t, peakBytes, float64(2<<20))
+}
+
+func readBacklogBytes(t *testing.T, leader *clustertest.Process) float64 {
+	response, err := http.Get(fmt.Sprintf("http://%s/metrics", leader.HTTPAddress))
+	require.NoError(t, err)
+	defer response.Body.Close()
+	metrics, err := io.ReadAll(response.Body)
+	require.NoError(t, err)
+	match := regexp.MustCompile(`(?m)^slotkv_commit_backlog_bytes\S* (\S+)$`).FindSubmatch(metrics)
+	require.NotNil(t, match, "%s", metrics)
+	byteCount, err := strconv.ParseFloat(string(match[1]), 64)
+	require.NoError(t, err)
+	return byteCount
 }
 
 func startClusterWithSlowDisks(t *testing.T) *clustertest.Cluster {

@@ -49,6 +49,7 @@ type export struct {
 	versions versionGuard
 	// hasEstimateTimedOut ends the estimates of the progress, which delay all events.
 	hasEstimateTimedOut bool
+	hasSentChanges      bool
 	// snapshotCount counts the transfers that were started.
 	snapshotCount int
 	// Cancelling one of these activities suppresses its events.
@@ -71,7 +72,6 @@ func newExport(d *Driver, leader *shard.Leader, record protocol.Export) *export 
 // run starts the Exporter and returns once no event runs any more.
 func (x *export) run() {
 	defer context.AfterFunc(x.driver.lifetime, x.cancel)()
-	x.leader.ShortenBacklog(x.lifetime)
 	limits := protocol.NewDefaultLimits()
 	estimatedBytes, err := readWithTimeout(x, limits.StallTimeout, func() int64 { return x.driver.shard.Store().EstimateBytes(x.spec.Slots) })
 	x.estimatedBytes = estimatedBytes
@@ -160,6 +160,11 @@ func (x *export) FindBusiestSlot() slot.ID {
 }
 
 func (x *export) Send(entry *protocol.Entry) {
+	// Only the cutover needs a short backlog on the source, and the snapshot before the changes can take hours.
+	if entry.Kind == protocol.KindImportChanges && !x.hasSentChanges {
+		x.hasSentChanges = true
+		x.leader.ShortenBacklog(x.lifetime)
+	}
 	if x.outbox == nil {
 		var connection context.Context
 		connection, x.disconnect = context.WithCancel(x.lifetime)

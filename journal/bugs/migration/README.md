@@ -35,10 +35,12 @@ Common causes:
 - [A large write during a migration rolled it back under an import limit](import-limit-rolls-back-large-change.md)
 - [An idle slot with one large field always rolled back under an import limit](import-limit-rolls-back-large-field.md)
 - [The first new script after a migration hung the destination](imported-scripts-hang-destination.md)
+- [After one burst, a source whose commit times vary refused writes throughout the copy](jitter-limits-backlog-after-burst.md)
 - [One large command made a throttle refuse the writes to all moving slots](large-write-throttles-all-slots.md)
 - [Repeating a handed-off migration deleted its keys on both shards](later-migration-discards-handoff.md)
 - [1,000 admitted migrations took their source down](many-migrations-stop-source.md)
 - [A long transaction never committed while its slot moved back and forth](migrations-starve-long-transaction.md)
+- [A niced process made a migration refuse the writes of a closed loop with think time](nice-time-refuses-closed-loop.md)
 - [An import without an export kept the only copy of its slots unserved](orphaned-import-blocks-reclaim.md)
 - [A cutover stalled a job queue for seconds if thousands of workers waited on its key](queue-workers-stall-cutover.md)
 - [A relayed subscription received messages out of order, or after a gap](relayed-subscription-mixes-sources.md)

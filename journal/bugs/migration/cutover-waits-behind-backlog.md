@@ -12,7 +12,7 @@ made each round so slow that a migration between two such shards did not end wit
 | --- | --- |
 | A limit on the age of the backlog | A leader admits 4 MiB before the first batch is late. |
 | Raising the limit to the estimate of one fast commit | A batch that joins an almost committed backlog restored 4 MiB, and the pause stayed at 1.1 s. |
-| The limit only while changes stream | The snapshot between two overloaded shards made no progress. |
+| The limit only while changes stream | The snapshot between two overloaded shards made no progress. [Only the destination needs it then](jitter-limits-backlog-after-burst.md). |
 | The limit at all times | It would lower the capacity of every shard whose commits vary by over 50 ms. |
 
 **Cost.** While it migrates, such a shard may have only 256 KiB of uncommitted writes, so it refuses an excess sooner. In four simultaneous pairs of runs on a shared machine, the longest write of
