@@ -9,6 +9,6 @@ average latency lowered the limit at once. The [earlier fix](burst-limits-backlo
 
 **Cost.** The source's backlog falls later, which the hold waits for. The four cases of the cutover test paused for 1 to 263 ms.
 
-**What remains.** By reading, the estimate is as sensitive as before. A burst can still have this effect on the destination, and on the source while changes stream.
+**What remains.** The estimate is as sensitive as before. With the same load and burst on the destination, 192 writes were refused 11 to 12 s later. By reading, the same holds for the source while changes stream.
 
-**Test.** `TestSourceKeepsItsBacklogLimitDuringTheSnapshot`.
+**Test.** `TestSourceKeepsItsBacklogLimitDuringTheSnapshot`, and the known bug `jitter_limits_backlog_after_burst` for the destination.
