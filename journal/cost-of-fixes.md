@@ -84,3 +84,13 @@ The same runs with 03cc08f7, which adds the limits for overload and large replie
 | p99 during the moves | 13.9; 12.0; 12.2 ms | 20.5; 15.2; 16.6 ms |
 
 The moves were faster, and their p99 was higher in all three pairs. The cause was not traced.
+
+With aea40669, which adds the later limits for overload, the host disturbed most runs, so they cannot show a small cost:
+
+| Figure | e90286d8 | aea40669 |
+| --- | --- | --- |
+| Direct operations in the steady 6 s | 197,735; 126,326; 363,569 | 371,378; 266,961; 262,056 |
+| Routed operations in the steady 6 s | 170,816; 88,327; 215,643 | 139,966; 203,349; 221,456 |
+| Migration rate, mean of three moves | 192; 119; 185 MB/s | 120; 252; 249 MB/s |
+| Longest write during three moves | 79; 151; 98 ms | 108; 75; 71 ms |
+| Time for which the processors waited for the host | 27; 228; 23 s | 130; 7; 10 s |

@@ -138,23 +138,6 @@ func TestQueuedRepliesOfReadsFollowEachOtherAndDelayNoWrite(t *testing.T) {
 	}
 }
 
-func TestNewReadPassesTheQueuedOnesAfterACancellation(t *testing.T) {
-	stream, _ := openStreamWithLargeValues(t)
-	for range queuedReplyCount {
-		stream.sendRequest(wire.Request{}, "GET {b}1")
-	}
-	time.Sleep(100 * time.Millisecond)
-	stream.sendFrame(&wire.Cancel{CallID: queuedReplyCount / 2})
-	start := time.Now()
-	for data := (wire.Data{}); !data.IsLast || data.CallID != stream.lastCallID; {
-		if frame := stream.receiveFrame(); frame.Type == wire.FrameData {
-			require.NoError(t, data.Decode(frame.Body))
-			time.Sleep(slowChunkDuration)
-		}
-		require.Less(t, time.Since(start), 1500*time.Millisecond)
-	}
-}
-
 // slowStream needs a second for each part but its first.
 type slowStream struct{ partCount int }
 

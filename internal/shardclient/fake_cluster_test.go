@@ -66,8 +66,6 @@ type fakeNode struct {
 	streams []*fakeStream
 	// frameDuration precedes the handling of each request or ping, and handshakeDuration that of each connection.
 	frameDuration, handshakeDuration time.Duration
-	// chunkDuration precedes the handling of each chunk of an upload.
-	chunkDuration time.Duration
 	// replyDelay is the distance of the node, which delays each reply without delaying the next.
 	replyDelay time.Duration
 	// intercept, if set, may handle a request instead of the node.
@@ -291,8 +289,6 @@ func (n *fakeNode) serveConnection(connection net.Conn) {
 		}
 		if input = input[frameBytes:]; frame.Type == wire.FrameRequest {
 			n.sleepFor(&n.frameDuration)
-		} else if frame.Type == wire.FrameData {
-			n.sleepFor(&n.chunkDuration)
 		}
 		n.lockWhenRunning()
 		stream.handleFrame(frame)

@@ -38,8 +38,7 @@ type stream struct {
 	output    []byte
 	hasOutput chan struct{}
 	// uploads are the exchanges that have credit for a further chunk.
-	uploads     []*exchange
-	uploadOrder wire.SendOrder
+	uploads []*exchange
 	// lastChunkAt is when the latest chunk of any reply has arrived.
 	lastChunkAt time.Time
 
@@ -107,9 +106,7 @@ func (s *shardClient) sendAttempt(call *Call, st *stream, now time.Time) {
 	}
 	if len(r.Payload) > wire.MaxChunkBytes {
 		request.Payload, request.PayloadBytes = nil, len(r.Payload)
-		call.attempt.transfer = &transfer{
-			unsent: r.Payload, isRepeated: call.hasSentChunk, uploadRank: wire.NewSendRank(request.CallID, len(r.Payload)),
-		}
+		call.attempt.transfer = &transfer{unsent: r.Payload, isRepeated: call.hasSentChunk}
 	}
 	if !st.shareRead(call) {
 		st.setOutput(request.AppendFrame(st.output))
@@ -220,10 +217,7 @@ func (x *exchange) closeExchange() {
 		st.busyCount--
 	}
 	if x.transfer != nil {
-		st.removeUpload(x)
-		if len(x.transfer.unsent) > 0 && x.transfer.uploadCredit > 0 {
-			st.uploadOrder.RecordAbort()
-		}
+		st.uploads = slices.DeleteFunc(st.uploads, func(upload *exchange) bool { return upload == x })
 	}
 	*x = exchange{}
 }

@@ -26,7 +26,6 @@ type transfer struct {
 	// unsent is the rest of the request's payload, of which the node has allowed uploadCredit bytes.
 	unsent       []byte
 	uploadCredit int
-	uploadRank   wire.SendRank
 	// isRepeated is set if an earlier attempt of the call has sent a chunk.
 	isRepeated bool
 
@@ -57,19 +56,19 @@ func (st *stream) handleCreditFrame(body []byte, now time.Time) error {
 	return nil
 }
 
-// appendChunks appends one chunk of an upload, so that a small request waits behind no more than that.
+// appendChunks appends one chunk of the next upload in turn, so that a small request waits behind no more than that.
 func (st *stream) appendChunks(output []byte) []byte {
 	if len(st.uploads) == 0 {
 		return output
 	}
-	x := wire.SelectSender(&st.uploadOrder, st.uploads, func(x *exchange) *wire.SendRank { return &x.transfer.uploadRank })
+	x := st.uploads[0]
 	t := x.transfer
 	byteCount := min(len(t.unsent), t.uploadCredit, wire.MaxChunkBytes)
 	data := wire.Data{CallID: x.callID, Chunk: t.unsent[:byteCount], IsLast: byteCount == len(t.unsent)}
 	t.unsent, t.uploadCredit = t.unsent[byteCount:], t.uploadCredit-byteCount
 	x.call.hasSentChunk = true
 	x.recordProgress(uploadProgress, time.Now())
-	st.removeUpload(x)
+	st.uploads = slices.Delete(st.uploads, 0, 1)
 	if !data.IsLast && t.uploadCredit > 0 {
 		st.uploads = append(st.uploads, x)
 	}
@@ -79,12 +78,8 @@ func (st *stream) appendChunks(output []byte) []byte {
 	return data.AppendFrame(output)
 }
 
-func (st *stream) removeUpload(x *exchange) {
-	st.uploads = slices.DeleteFunc(st.uploads, func(upload *exchange) bool { return upload == x })
-}
-
 func (x *exchange) beginDownload(reply *wire.Reply) {
-	x.stream.removeUpload(x)
+	x.stream.uploads = slices.DeleteFunc(x.stream.uploads, func(upload *exchange) bool { return upload == x })
 	x.transfer = &transfer{hasReply: true, reply: reply.Clone()}
 }
 

@@ -62,25 +62,6 @@ func TestSmallRequestPassesAnUpload(t *testing.T) {
 	})
 }
 
-func TestUploadsThatExceedTheLinkDoNotAllTimeOut(t *testing.T) {
-	runFixture(t, Config{}, func(f *fixture) {
-		// The link carries about 40 of these uploads within a timeout.
-		f.applyChange(func() { f.shard.leader.chunkDuration = 5 * time.Millisecond })
-		request := newRequest("INCR " + strings.Repeat("k", 500_000))
-		var results []<-chan timedResult
-		for range 100 {
-			results = append(results, f.startRequest(request))
-		}
-		successCount := 0
-		for _, result := range results {
-			if (<-result).Err.Kind == 0 {
-				successCount++
-			}
-		}
-		require.Greater(f, successCount, 20)
-	})
-}
-
 func TestUnreadResultStreamDelaysNothingAndReportsItsLoss(t *testing.T) {
 	for name, injectFault := range map[string]func(*fakeNode){"killed": (*fakeNode).killNode, "paused": (*fakeNode).pauseNode} {
 		t.Run(name, func(t *testing.T) {

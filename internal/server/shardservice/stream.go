@@ -71,8 +71,8 @@ type stream struct {
 	lastOutputBytes int
 	// blockedSenders wait for the output to be taken.
 	blockedSenders []*call
-	// readOrder selects among those that send the reply of a read.
-	readOrder wire.SendOrder
+	// readTurnCount counts the times that one of them, which sends the reply of a read, has been resumed.
+	readTurnCount int
 	// replyWindow is guarded by the service's replyLimiter.
 	replyWindow streamReplyWindow
 	// outputShares belong to the replies in output that have one frame.

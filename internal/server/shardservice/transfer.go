@@ -1,6 +1,7 @@
 package shardservice
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -23,6 +24,8 @@ const (
 	creditCheckInterval = time.Second
 	// framingFactor allows for the RESP headers of a payload within resp.Limits.MaxCommandBytes.
 	framingFactor = 2
+	// roundRobinInterval gives the part of the reads' bandwidth that does not go to the shortest reply.
+	roundRobinInterval = 8
 )
 
 var errReplyAborted = errors.New("the reply was cancelled, or has had no credit for too long")
@@ -42,9 +45,9 @@ type transfer struct {
 	// The stream's mutex guards these. upload is nil unless the call accepts chunks.
 	upload      []byte
 	replyCredit int
-	// isBlocked is set while the call is one of the stream's blockedSenders. sendRank is nil until it first is.
-	isBlocked bool
-	sendRank  *wire.SendRank
+	// isBlocked is set while the call is one of the stream's blockedSenders, with unsentBytes of its reply.
+	isBlocked   bool
+	unsentBytes int
 }
 
 func (c *call) getTransfer() *transfer {
@@ -234,7 +237,6 @@ func (c *call) sendChunkedReply(reply *wire.Reply, producePayload func(emit func
 		st.service.replyLimiter.completeShare(&t.replyShare, time.Now())
 	} else {
 		st.service.replyLimiter.cancelShare(&t.replyShare)
-		st.readOrder.RecordAbort()
 	}
 	st.unblockSender(c)
 	delete(st.calls, c.request.CallID)
@@ -276,11 +278,9 @@ func (st *stream) blockSender(c *call, unsentBytes int) {
 	if !t.isBlocked {
 		st.blockedSenders = append(st.blockedSenders, c)
 	}
+	t.isBlocked, t.unsentBytes = true, unsentBytes
 	if t.hasStreams {
-		unsentBytes = math.MaxInt
-	}
-	if t.isBlocked = true; t.sendRank == nil {
-		t.sendRank = new(wire.NewSendRank(c.request.CallID, unsentBytes))
+		t.unsentBytes = math.MaxInt
 	}
 }
 
@@ -291,8 +291,8 @@ func (st *stream) unblockSender(c *call) {
 	}
 }
 
-// resumeSenders resumes all writes and one read, whose attempt to send causes the next call. With equal shares of a slow link,
-// the reads would delay the writes.
+// resumeSenders resumes all writes and one read, whose attempt to send causes the next call. Reads mostly follow each other, shortest
+// first. With equal shares of a slow link, they would delay the writes, and all end after their deadline.
 func (st *stream) resumeSenders() {
 	st.blockedSenders = slices.DeleteFunc(st.blockedSenders, func(c *call) bool {
 		if c.request.ID.Sequence != 0 {
@@ -304,7 +304,12 @@ func (st *stream) resumeSenders() {
 	if len(st.blockedSenders) == 0 {
 		return
 	}
-	read := wire.SelectSender(&st.readOrder, st.blockedSenders, func(c *call) *wire.SendRank { return c.transfer.sendRank })
+	read := st.blockedSenders[0]
+	if st.readTurnCount++; st.readTurnCount%roundRobinInterval != 0 {
+		read = slices.MinFunc(st.blockedSenders, func(a, b *call) int {
+			return cmp.Or(cmp.Compare(a.transfer.unsentBytes, b.transfer.unsentBytes), cmp.Compare(a.request.CallID, b.request.CallID))
+		})
+	}
 	st.unblockSender(read)
 	read.signalLocked()
 }

@@ -65,7 +65,7 @@ Common causes:
 - [A large reply doubled the delay of an outage, and go-redis repeated writes](large-reply-doubles-outage.md)
 - [An overloaded shard refused no request above 64 KiB, so clients resent them](large-requests-outlast-the-timeout.md)
 - [The large result of a destructive read is lost with its leader (open)](large-result-is-lost-with-its-leader.md)
-- [Large writes or reads that exceeded their link nearly all timed out](large-transfers-starve-each-other.md)
+- [Large writes or reads that exceed their link nearly all time out (open)](large-transfers-starve-each-other.md)
 - [A transaction within the limit of 64 MB got `OOM` at the default memory](largest-transaction-exceeds-default-memory.md)
 - [A request that arrived during the last paced poll waited for the next arrival](last-paced-poll-loses-event.md)
 - [A script's late message kept a router alive for 20 s after `SIGTERM`](late-message-delays-router-stop.md)
@@ -163,7 +163,9 @@ Common causes:
 - [Sustained publishing from scripts outran slot 0, and lost most messages](script-messages-outrun-slot-0.md)
 - [The messages of consecutive scripts arrived out of order](script-messages-reordered.md)
 - [The removal of a shard failed the `SCRIPT LOAD` and `WAIT` commands in flight](shard-removal-fails-script-load.md)
+- [`DBSIZE`, `KEYS` and `FLUSHALL` add up their waits for several shards (open)](shard-timeouts-add-up.md)
 - [Slow subscribers of shared channels took a router to 11 times its client memory](shared-message-outlasts-its-charge.md)
+- [An upload that shares its link is answered after 2 s (open)](shared-upload-extends-deadline.md)
 - [A script of under 1 ms extended a router's deadline to 2.6 s](short-script-extends-the-deadline.md)
 - [If short scripts overload many slots, accepted requests take seconds](short-scripts-wait-for-seconds.md)
 - [Commands of over 10 ms starved beside 1,000 concurrent `SCAN`s](short-work-starves-long-work.md)

@@ -11,4 +11,7 @@ The calls share one deadline, which is at most the request timeout after the pop
 
 **Cost.** Up to two reads for each slot. If another client takes the element first, a new pass starts, so a pop without a timeout has no bound under contention.
 
+**A regression that was kept.** In an independent test on a busy machine, 100 workers on 50 slots overloaded the shards with these checks, and got 21 and 125 errors in 12 s (`pops_on_many_slots_fail_without_fault`).
+The sequential checks gave no error there, but took up to 36 s at higher loads, in which a client abandons its pop and loses the element.
+
 **Test.** `TestPopOverManySlotsTakesFewRoundTrips`, `TestPopOverSeveralSlotsNeedsNoShardAfterItsFilledKey` and `TestCallsOfAPopOverSeveralSlotsShareOneDeadline`.
