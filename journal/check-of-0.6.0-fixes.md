@@ -42,7 +42,7 @@ Nobody has tested most of the fixes of the last seven rows' finds.
 | Fixes of storage and commands | 5, three of them regressions | 8,726 transactions and scripts beside expiring fields; 54 salvages |
 | Fixes of the archive and the controllers | 3, two of them lost undos | About 140 restores, 128 more with a damaged base, and ten losses of a zone |
 | Fixes of overload | 5 outages, all regressions | 1.59 million operations through 214 faults, and the three failures of the brief at a smaller size |
-| Fixes of the router's finds, for 20 minutes | 4, two of them repeated writes. One fix was undone. | |
+| Fixes of the router's finds, for 20 minutes | 4, two of them repeated writes. One fix was undone. | 6,900 popped elements through faults and memory stalls, 14,000 reads beside stalled clients, and 7 drains |
 
 Nobody has tested the fixes of the finds in storage, the archive and overload.
 

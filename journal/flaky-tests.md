@@ -235,6 +235,8 @@ Seed 2467 of dba2b5cf ended at the simulation's memory limit, in the search for 
 A separate checker showed that the history was linearizable, in 161,000 states. The search now keeps one state for all values that no reply has. That can accept no invalid history, and a rejected one is searched again without it.
 That alone did not suffice, because the simulation has no garbage collector. The search now keeps its temporary states on the stack.
 
+Seed 1245 of c8d9ada4 reached the same limit of 3 GiB. Its history was linearizable in 896,404 states, which is within the search's own bound of 3 million. A search of over 100,000 states may now use 16 GiB.
+
 ## A refusal before the overload began
 
 `TestOverloadCountsRefusalsAndPoolTimeouts` once counted a refusal on the other slots, at a load average of 250. By reading, an operation on the hot slot had been sent before the scenario excluded it.

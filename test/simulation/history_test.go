@@ -9,6 +9,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/slotkv/slotkv/internal/testutil/simulator"
 )
 
 // requestForm says how the commands of an operation are sent.
@@ -78,8 +80,13 @@ func (o *operation) getDeadline() int64 {
 	return o.returnedAt.UnixNano()
 }
 
-// maxSearchStates bounds the memory of a search. A schedule that reaches it fails, because its history is unchecked.
-const maxSearchStates = 3_000_000
+const (
+	// maxSearchStates bounds the memory of a search. A schedule that reaches it fails, because its history is unchecked.
+	maxSearchStates = 3_000_000
+	// From largeSearchStates on, a schedule may use maxSearchBytes, because each state leaves kilobytes of garbage.
+	largeSearchStates = 100_000
+	maxSearchBytes    = 16 << 30
+)
 
 var errSearchTooLarge = errors.New("the search for a linearization is too large")
 
@@ -189,6 +196,9 @@ func (s *search) extendOrder(state groupState) (isComplete bool) {
 		return false
 	}
 	s.visited[key] = true
+	if len(s.visited) == largeSearchStates && simulator.IsActive() {
+		simulator.LimitResources(maxCPUSeconds, maxSearchBytes)
+	}
 	s.recordObstacle(&state, candidates)
 	var buffer [3]groupState // The simulation has no garbage collector.
 	// A read that fits now loses nothing by going first.
