@@ -236,6 +236,7 @@ A separate checker showed that the history was linearizable, in 161,000 states. 
 That alone did not suffice, because the simulation has no garbage collector. The search now keeps its temporary states on the stack.
 
 Seed 1245 of c8d9ada4 reached the same limit of 3 GiB. Its history was linearizable in 896,404 states, which is within the search's own bound of 3 million. A search of over 100,000 states may now use 16 GiB.
+An independent reader found that the higher limit then also covered the product's later work. It now ends with the search.
 
 ## A refusal before the overload began
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"strings"
 	"time"
@@ -105,6 +106,22 @@ type search struct {
 	depth, maxDepth int
 	// obstacle describes the state and the next operations at maxDepth.
 	obstacle func() string
+	// restoreMemoryLimit is set once the search is large.
+	restoreMemoryLimit func()
+}
+
+// searchedBytes is the memory that large searches have mapped, which does not count against the schedule's limit.
+var searchedBytes uintptr
+
+func raiseMemoryLimit() (restore func()) {
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	simulator.LimitResources(maxCPUSeconds, maxSearchBytes)
+	return func() {
+		runtime.ReadMemStats(&after)
+		searchedBytes += uintptr(after.Sys - before.Sys)
+		simulator.LimitResources(maxCPUSeconds, maxMemoryBytes+searchedBytes)
+	}
 }
 
 type searchState struct {
@@ -133,7 +150,11 @@ func searchOrder(history []*operation, unreadValues map[string]bool) error {
 	for range s.queues {
 		s.queueWeights = append(s.queueWeights, rand.Uint64())
 	}
-	if s.extendOrder(groupState{}) {
+	isComplete := s.extendOrder(groupState{})
+	if s.restoreMemoryLimit != nil {
+		s.restoreMemoryLimit()
+	}
+	if isComplete {
 		return nil
 	} else if len(s.visited) >= maxSearchStates {
 		return errSearchTooLarge
@@ -197,7 +218,7 @@ func (s *search) extendOrder(state groupState) (isComplete bool) {
 	}
 	s.visited[key] = true
 	if len(s.visited) == largeSearchStates && simulator.IsActive() {
-		simulator.LimitResources(maxCPUSeconds, maxSearchBytes)
+		s.restoreMemoryLimit = raiseMemoryLimit()
 	}
 	s.recordObstacle(&state, candidates)
 	var buffer [3]groupState // The simulation has no garbage collector.
