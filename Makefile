@@ -81,8 +81,10 @@ test-benchmarks:
 	time go test -p 1 -short -run '^$$' -bench . -benchtime 1x $(sort $(dir $(shell grep -rl --include='*_test.go' '^func Benchmark' .)))
 
 # Expected failures. They overload nodes, so they start after the other tests that run in real time.
+# The filter leaves the failed and skipped tests at the end of the output.
 test-known-bugs: test/clients/node/node_modules
-	time go test -tags knownbugs -timeout 1h -count 1 -v -parallel $$((($$(nproc) + 1) / 2)) ./test/knownbugs
+	set -o pipefail; time go test -tags knownbugs -timeout 1h -count 1 -v -parallel $$((($$(nproc) + 1) / 2)) ./test/knownbugs \
+		| grep -v -e '^    --- PASS' -e '^=== RUN' -e '^=== PAUSE'
 
 test/clients/node/node_modules: test/clients/node/package-lock.json
 	cd test/clients/node && npm ci --no-audit --no-fund

@@ -261,3 +261,11 @@ The search that followed ran at a load average of 100 to 320 on 24 cores:
 
 Most quick tests of the shard client ran 1,000 times or more, and those of the server under `-race` only tens of times. The tests that had changed since 615a4925 in the router, the server and five packages of
 simulated clusters passed on four more seeds. Those of the importer and of upgrades passed three times. The tests of clients and of chaos were not repeated.
+
+## A seventh rejection: a script beyond the time limit
+
+CI refused 01efb27a in `TestKnownBugsFailAsExpected`. The part of the output that it kept did not name the script. The likely one is `long_script_blocks_its_tag`, whose set-up had failed in five of six attempts in two local runs.
+It measured a loop until that took a second, which is the default time limit of scripts. That limit could also make `long_script_is_refused_at_failover` report the wrong error as its bug.
+Both now start their nodes with `--script-time-limit 60s`, and each showed its bug in five of five runs.
+
+Sixteen scripts run at once, and some overload the machine on purpose. A script whose test would fail after three attempts now gets two more while no other runs. That applies only to expected failures; a regression test still has one attempt.

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -19,8 +20,9 @@ import (
 )
 
 const (
-	maxAttemptCount = 3
-	scriptTimeout   = 5 * time.Minute
+	parallelAttemptCount  = 3
+	exclusiveAttemptCount = 2
+	scriptTimeout         = 5 * time.Minute
 )
 
 var isControl = flag.Bool("control", false, "run each script without its trigger, and expect it to pass")
@@ -57,7 +59,16 @@ func newIsolatedCommand(ctx context.Context, arguments ...string) *exec.Cmd {
 	}, arguments...)...)
 }
 
+// machineMutex is shared by the scripts that run in parallel, and held exclusively by one that runs alone.
+var machineMutex sync.RWMutex
+
 func runScript(t *testing.T, binaryDirectory, name string, flags ...string) (result scriptResult, output string) {
+	return runScriptWithLock(t, machineMutex.RLocker(), binaryDirectory, name, flags...)
+}
+
+func runScriptWithLock(t *testing.T, lock sync.Locker, binaryDirectory, name string, flags ...string) (result scriptResult, output string) {
+	lock.Lock()
+	defer lock.Unlock()
 	ctx, cancel := context.WithTimeout(t.Context(), scriptTimeout)
 	defer cancel()
 	workDirectory, err := os.MkdirTemp("", "slotkv-") // The path of t.TempDir is too long for a Unix socket.
@@ -121,11 +132,15 @@ func requireFailures(t *testing.T, bugs []knownBug, flags ...string) {
 }
 
 // requireFailure returns once the script has shown its bug. A test that depends on a bug which did not show is skipped, so it
-// counts as no evidence.
+// counts as no evidence. Other scripts overload the machine, so a script runs alone before its test fails.
 func requireFailure(t *testing.T, binaryDirectory string, bug knownBug, flags ...string) {
 	hasPassed := false
-	for attempt := range maxAttemptCount {
-		result, output := runScript(t, binaryDirectory, bug.script, flags...)
+	for attempt := range parallelAttemptCount + exclusiveAttemptCount {
+		lock := machineMutex.RLocker()
+		if attempt >= parallelAttemptCount {
+			lock = &machineMutex
+		}
+		result, output := runScriptWithLock(t, lock, binaryDirectory, bug.script, flags...)
 		switch {
 		case result == resultBug:
 			require.False(t, *isControl, "the script fails without its trigger\n%s", output)
@@ -136,8 +151,10 @@ func requireFailure(t *testing.T, binaryDirectory string, bug knownBug, flags ..
 		}
 		hasPassed = hasPassed || result == resultPassed
 		t.Logf("attempt %d:\n%s", attempt+1, output)
+		if attempt+1 >= parallelAttemptCount && hasPassed && bug.dependsOnTiming {
+			t.Skipf("the bug did not show in %d attempts", attempt+1)
+		}
 	}
 	require.True(t, hasPassed, "the set-up failed")
-	require.True(t, bug.dependsOnTiming, "the bug no longer shows; replace its script by a regression test, and update the README")
-	t.Skipf("the bug did not show in %d attempts", maxAttemptCount)
+	t.Fatal("the bug no longer shows; replace its script by a regression test, and update the README")
 }

@@ -7,13 +7,14 @@ import select
 import time
 
 from harness import IS_CONTROL, Cluster, Connection, encode_command, require_setup, run_reproduction
-from outages_support import BUSY_SCRIPT, count_script_iterations
+from outages_support import BUSY_SCRIPT, allow_long_scripts, count_script_iterations
 
 SCRIPT_SECONDS, MAX_READ_SECONDS = 3, 1
 READ_KEY = "{other}:name" if IS_CONTROL else "{guild}:name"
 
 
 def reproduce(cluster: Cluster) -> list[str]:
+    allow_long_scripts(cluster)
     cluster.start_cluster()
     port = cluster.require_leader().port
     writer, reader = Connection(port), Connection(port)
@@ -25,7 +26,8 @@ def reproduce(cluster: Cluster) -> list[str]:
         reply = reader.run_command("GET", READ_KEY)
         require_setup(reply is None, f"GET got {reply}")
         longest_seconds = max(longest_seconds, time.monotonic() - started_at)
-    print(f"the script returned {writer.read_reply()}")
+    reply = writer.read_reply()
+    require_setup(isinstance(reply, int), f"EVAL got {reply}")
     return [f"GET {READ_KEY} took {longest_seconds:.1f} s"] if longest_seconds > MAX_READ_SECONDS else []
 
 

@@ -6,13 +6,14 @@ Cause: see journal/bugs/requests/script-is-refused-at-a-failover.md. --control s
 import signal
 
 from harness import IS_CONTROL, Cluster, ErrorReply, encode_command, require_setup, run_reproduction, wait_until
-from outages_support import BUSY_SCRIPT, count_script_iterations
+from outages_support import BUSY_SCRIPT, allow_long_scripts, count_script_iterations
 from reports_support import open_connection
 
 SCRIPT_SECONDS = (1.1, 0.9, 1.3, 1.1)
 
 
 def reproduce(cluster: Cluster) -> list[str]:
+    allow_long_scripts(cluster)
     cluster.start_cluster()
     cluster.start_router()
     long_client, short_client = open_connection(), open_connection()

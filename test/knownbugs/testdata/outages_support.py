@@ -20,6 +20,12 @@ def start_standby(cluster: Cluster, port: int, machine: str, current_controller:
     return standby
 
 
+def allow_long_scripts(cluster: Cluster) -> None:
+    """Raises the time limit of scripts, whose default of 1 s would end BUSY_SCRIPT. Call it before the nodes start."""
+    for node in cluster.nodes:
+        node.command += ["--script-time-limit", "60s"]
+
+
 def count_script_iterations(connection: Connection, key: str, seconds: float) -> int:
     """Returns the argument with which BUSY_SCRIPT runs for about seconds."""
     for iteration_count in (1 << exponent for exponent in range(18, 32)):
