@@ -39,7 +39,7 @@ func (b *batch) admitOperation(op *operation, mayRunOnFollower bool) shard.Statu
 		return status
 	case op.route.kind != refusal.Subscription && b.turn.ShouldRefuse(id) && (op.shard.IsOpen(id) || mayRunOnFollower):
 		status = shard.Overloaded
-	case op.flags&command.Write != 0 && (op.shard.IsThrottled(id) || !op.shard.GetDirectWriteGate().AdmitWrite(id) && (b.routed == nil || op.shard.GetDirectWriteGate().RefusesRoutedWrites.Load())):
+	case op.flags&command.Write != 0 && (op.shard.IsThrottled(id) || b.routed == nil && !op.shard.GetDirectWriteGate().AdmitWrite(id)):
 		status = shard.Throttled
 	default:
 		return status

@@ -12,8 +12,6 @@ type DirectWriteGate struct {
 	// These are nil for no slot.
 	countedSlots, refusedSlots atomic.Pointer[slot.Set]
 	writeCount                 atomic.Int64
-	// RefusesRoutedWrites is true while no fault can explain the queue.
-	RefusesRoutedWrites atomic.Bool
 }
 
 // GetDirectWriteGate returns the shard's DirectWriteGate.

@@ -25,8 +25,6 @@ var errClientQueue = errors.New("the source no longer serves the rate that it ha
 func (d *Driver) watchClientQueue() {
 	var queue protocol.ClientQueue
 	var exports []*export
-	var lastFaultAt time.Time
-	matchIndexes, advancedAt := map[string]uint64{}, map[string]time.Time{}
 	warnings := rate.Sometimes{Interval: queueWarningInterval}
 	for interval := followerPollInterval; clock.Sleep(d.lifetime, interval) == nil; {
 		previousExports := exports
@@ -39,15 +37,6 @@ func (d *Driver) watchClientQueue() {
 		for _, x := range exports {
 			movingSlots = movingSlots.Union(x.spec.Slots)
 		}
-		status := d.shard.GetReplica().GetStatus()
-		for _, member := range status.Members {
-			if member.MatchIndex >= status.CommitIndex || member.MatchIndex != matchIndexes[member.Address] {
-				matchIndexes[member.Address], advancedAt[member.Address] = member.MatchIndex, time.Now()
-			} else if time.Since(advancedAt[member.Address]) > 150*time.Millisecond {
-				lastFaultAt = time.Now()
-			}
-		}
-		d.shard.GetDirectWriteGate().RefusesRoutedWrites.Store(time.Since(lastFaultAt) > 10*time.Second)
 		traffic := d.config.ReadTraffic()
 		if traffic.MovingWriteCount = d.shard.GetDirectWriteGate().CountWrites(movingSlots); queue.NeedsProcessorTime() {
 			traffic.IdleTime, traffic.TotalTime = readProcessorTime()
