@@ -41,6 +41,17 @@ A closed loop whose client spends over half of each cycle by itself is indisting
 The work of 5fb7e24e had tried the rule for routers too. The longest write fell from 2,933 ms to 272 and 354. But it fired in a zone's loss, where its 611 refusals were the only bad operations of 15 million
 on 22 machines. A fault lowers the rate and raises the concurrency for longer than the 300 ms in which the rule must act, and a router's clients must see no error then. So routed writes are exempt.
 
+e9a16c8c tried to tell a fault from a queue. A lost zone takes a replica of every shard, so it refused routed writes only if no member's log had stood still for 150 ms in the last 10 s.
+It ran alternately with its parent, three times each, at a load average of about 150 on 32 cores:
+
+| Load through a router | Without | With |
+| --- | --- | --- |
+| The script's open loop: longest write during the move | 4.4, 4.6, 1.5 s | 6.7, 4.8, 1.2 s |
+| 200 writers that wait 50 ms between writes, while both followers' links slow down by 20 ms each way: refusals | 0, 0, 0 | 875, 505, 1,650 |
+
+The machine was too busy for the first row: in two runs the rule refused nothing, and writes were already late before the move. The second row decided. Those writers had no queue, and no write of theirs took over 332 ms.
+The estimate cannot tell them from an open loop, and the router is the default path, so the attempt was undone.
+
 ## Not covered
 
 - Reads, and writes to other slots, are never refused. A shard that was overloaded before the move has no shortfall.
