@@ -72,11 +72,14 @@ func TestFetchOfTheMapCountsAgainstTheTimeoutOfItsCommand(t *testing.T) {
 	client := r.connectClient()
 	client.requireExchange("HELLO 2", "*14...")
 	defer r.pauseShard()()
-	for _, command := range []string{"SCRIPT LOAD return~1", "SCRIPT EXISTS 0", "PUBSUB SHARDCHANNELS"} {
-		start := time.Now()
+	for _, exchange := range [][2]string{
+		{"SCRIPT LOAD return~1", "-UN..."}, {"SCRIPT EXISTS 0", "-UN..."}, {"PUBSUB SHARDCHANNELS", "-UN..."},
+		{"SCRIPT SHOW 0", "-NOSCRIPT..."}, // The error of the running shard is the first, but the reply waits for both.
+	} {
+		command, start := exchange[0], time.Now()
 		pause.Lock()
 		time.AfterFunc(500*time.Millisecond, pause.Unlock)
-		client.requireExchange(command, "-UN...")
+		client.requireExchange(command, exchange[1])
 		require.Less(t, time.Since(start), shardclient.DefaultTimeout+100*time.Millisecond, command)
 	}
 }
