@@ -6,43 +6,16 @@ the leader so little space that it retains about 50 MiB of log.
 --control has the default reserve, which shows that the link suffices for the writes.
 """
 
-import asyncio
 import os
 import shutil
 import threading
 import time
 
+from core_support import start_limited_link
 from harness import IS_CONTROL, MIB, Connection, require_setup, run_reproduction, wait_until
 
 DATA_MIB, LINK_BYTES_PER_SECOND, WRITE_BYTES_PER_SECOND = 120, 20 * MIB, 14 * MIB
 VALUE_BYTES, PROXY_PORT, MAX_SNAPSHOT_COUNT = MIB // 4, 25000, 3
-
-
-async def run_proxy(target_port):
-    """Limits the sum of all connections to target_port to LINK_BYTES_PER_SECOND."""
-    idle_at = 0
-
-    async def copy_stream(reader, writer):
-        nonlocal idle_at
-        try:
-            while data := await reader.read(64 << 10):
-                idle_at = max(idle_at, time.monotonic() - 0.1) + len(data) / LINK_BYTES_PER_SECOND
-                await asyncio.sleep(idle_at - time.monotonic())
-                writer.write(data)
-                await writer.drain()
-        except OSError:
-            pass
-        writer.close()
-
-    async def serve_connection(reader, writer):
-        try:
-            target_reader, target_writer = await asyncio.open_connection("127.0.0.1", target_port)
-        except OSError:
-            writer.close()
-            return
-        await asyncio.gather(copy_stream(reader, target_writer), copy_stream(target_reader, writer))
-
-    await (await asyncio.start_server(serve_connection, "127.0.0.1", PROXY_PORT)).serve_forever()
 
 
 def write_steadily(cluster):
@@ -61,7 +34,7 @@ def reproduce(cluster):
         node.mount_disk("size=700m")
         node.command += [] if IS_CONTROL else ["--disk-reserve", "440MiB"]
     rebuilt.command += ["--peer-advertise", f"127.0.0.1:{PROXY_PORT}"]
-    threading.Thread(target=lambda: asyncio.run(run_proxy(rebuilt.port + 1000)), daemon=True).start()
+    start_limited_link(PROXY_PORT, rebuilt.port + 1000, LINK_BYTES_PER_SECOND)
     cluster.start_cluster()
     rebuilt.stop_process()
     shutil.rmtree(rebuilt.directory)
