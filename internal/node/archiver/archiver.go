@@ -62,6 +62,7 @@ func Start(config Config) *Archiver {
 		api.GetArchiveStatus.Handle(a.Endpoint, a.serveStatus),
 		api.ListRestorableTimes.Handle(a.Endpoint, a.serveRestorableTimes),
 		api.AuditArchive.Handle(a.Endpoint, a.serveAudit),
+		api.FlushArchive.Handle(a.Endpoint, a.serveFlush),
 		api.GetArchiveCoverage.Handle(a.Endpoint, a.serveCoverage),
 	}
 	a.tasks.Go(a.followAssignment)

@@ -40,6 +40,8 @@ type coordinator struct {
 	// lastReader shares the cached records of the archive between pruning and status requests.
 	lastReader atomic.Pointer[changelog.Reader]
 	audit      atomic.Pointer[auditResult]
+	// isFlushRequested makes the next segment due.
+	isFlushRequested atomic.Bool
 
 	progress progress
 	writers  replicaChooser
@@ -103,11 +105,23 @@ func (c *coordinator) runStep(ctx context.Context) (hasWorked bool, _ error) {
 	if err := c.advanceBase(ctx); err != nil {
 		return true, err
 	}
+	if c.isFlushRequested.Swap(false) {
+		c.segmentDueAt = time.Time{}
+	}
 	isLogLong := c.Shard.GetReplica().CountLogBytesAfter(c.progress.Index) >= segmentTargetBytes
 	if len(state.Changes) == 0 && !isLogLong && time.Now().Before(c.segmentDueAt) {
 		return false, nil
 	}
 	return true, c.archiveSegment(ctx)
+}
+
+func (a *Archiver) serveFlush(_ context.Context, request api.FlushArchiveRequest) (api.Empty, error) {
+	c, err := a.getCoordinator(request.Shard)
+	if err == nil {
+		c.Shard.GetClock().ObserveRemote(request.Through)
+		c.isFlushRequested.Store(true)
+	}
+	return api.Empty{}, err
 }
 
 // startTimeline gives up the log that the archive lacks. gapCause is empty for the first timeline of a run.

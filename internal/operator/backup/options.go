@@ -37,7 +37,7 @@ type Options struct {
 	Slots slot.Set
 	// ToTime, unless nil, makes Directory an archive, and selects the time that a restore loads.
 	ToTime *time.Time
-	// AllowsInexactTime admits a ToTime at which the commit timestamps were inexact, and a restore that cannot be undone because they are now, or for lack of a base.
+	// AllowsInexactTime admits a ToTime at which the commit timestamps were inexact, and a restore that cannot be undone because they are now, or because the archive lacks the present.
 	AllowsInexactTime bool
 	// IsDryRun makes a restore report what it would change.
 	IsDryRun bool

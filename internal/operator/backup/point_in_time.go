@@ -154,7 +154,7 @@ func (r *restorer) releaseTime(ctx context.Context) {
 	}
 }
 
-// promisesUndo is false for a backup, whose cluster may have no archive, and once checkPresentIsArchived has given the undo up.
+// promisesUndo is false for a backup, whose cluster may have no archive, and once a check has given the undo up.
 func (r *restorer) promisesUndo() bool {
 	return r.isArchive() && r.manifest.ClusterID == r.status.Load().ClusterID && !r.isPresentUnarchived
 }
@@ -227,7 +227,10 @@ func (r *restorer) inspectClocks(ctx context.Context) error {
 		return err
 	}
 	_, err := r.runStep(ctx, api.RestoreStepInspect)
-	return cmp.Or(err, r.checkUndoIsExact())
+	if err = cmp.Or(err, r.checkUndoIsExact()); err != nil {
+		return err
+	}
+	return r.checkUndoIsReadable(ctx)
 }
 
 func (r *restorer) checkUndoIsExact() error {

@@ -147,7 +147,7 @@ func newRestorer(ctx context.Context, client *admin.Client, options Options) (*r
 	} else if !status.IsFormed {
 		return nil, errors.New("the cluster has not assigned its slots yet")
 	}
-	r := &restorer{session: s, restoreID: newRestoreID(s.manifest, s.Slots)}
+	r := &restorer{session: s, restoreID: newRestoreID(s.manifest, s.Slots), undoReader: changelog.NewReader(s.store)}
 	r.status.Store(&status)
 	return r, nil
 }
@@ -267,7 +267,7 @@ func (r *restorer) loadSlots(ctx context.Context, areIntact bool) error {
 	}
 	err := r.fenceSlots(ctx)
 	if err == nil && areIntact {
-		err = r.checkUndoIsExact()
+		err = r.secureUndoTime(ctx)
 	}
 	if err != nil {
 		ctx, cancel := r.startCleanup(ctx)
@@ -276,9 +276,6 @@ func (r *restorer) loadSlots(ctx context.Context, areIntact bool) error {
 			return fmt.Errorf("no key was deleted, but some slots may refuse commands until a restore with --replace succeeds: %w", err)
 		}
 		return fmt.Errorf("no key was deleted: %w", err)
-	}
-	if areIntact {
-		r.undoTime = r.chooseUndoTime()
 	}
 	r.needsRepetition = true
 	r.BeforeFirstChange("repeat it with --replace" + describeUndo(r.undoTime))

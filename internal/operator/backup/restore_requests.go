@@ -13,6 +13,7 @@ import (
 	"github.com/slotkv/slotkv/internal/base/clock"
 	"github.com/slotkv/slotkv/internal/base/hlc"
 	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/node/changelog"
 	"github.com/slotkv/slotkv/internal/operator/admin"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
@@ -52,7 +53,10 @@ type restorer struct {
 	isPresentUnarchived bool
 	// reservation is the file of reserveTime, or empty.
 	reservation string
-	undoTime    time.Time
+	// The archive was readable at checkedUndoTime, which precedes undoTime.
+	undoTime, checkedUndoTime time.Time
+	// undoReader caches the records of the archive, which shortens the wait of fenced slots.
+	undoReader *changelog.Reader
 	// needsRepetition is set from the first change until the last.
 	needsRepetition bool
 }

@@ -10,7 +10,6 @@ import (
 	"strconv"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
@@ -250,7 +249,7 @@ func (t *tagsRestorer) chooseRestoreID() {
 	if startTime.IsZero() {
 		startTime = t.chooseStartTime()
 	} else if t.ResumedID != 0 {
-		t.summary.UndoTime = startTime.Add(-time.Duration(measureRestoreAge(t.ResumedID, startTime)) * time.Millisecond)
+		t.summary.UndoTime = decodeStartTime(t.ResumedID, startTime)
 	}
 	t.restoreID = cmp.Or(t.ResumedID, makeTagRestoreID(t.restoreID, startTime))
 }
@@ -271,6 +270,10 @@ func (t *tagsRestorer) writeTags(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("%d of %d hash tags are restored; repeat the command with --resume %d to restore only the others%s: %w",
 			t.summary.TagCount, len(t.tags), t.restoreID, describeUndo(t.summary.UndoTime), err)
+	}
+	// Tags have no fence, so a wait before their writes would let the undo miss the clients' writes of that wait.
+	if !t.summary.UndoTime.IsZero() && t.waitForUndoTime(ctx, t.summary.UndoTime) != nil {
+		t.summary.UndoTime = t.checkedUndoTime
 	}
 	t.releaseBackup(ctx)
 	return nil

@@ -36,6 +36,11 @@ func measureRestoreAge(id uint64, now time.Time) int64 {
 	return int64((uint64(now.UnixMilli()) - id) & startTimeMask)
 }
 
+// decodeStartTime returns the start of the restore with id, which precedes the whole millisecond now.
+func decodeStartTime(id uint64, now time.Time) time.Time {
+	return now.Add(-time.Duration(measureRestoreAge(id, now)) * time.Millisecond)
+}
+
 // isLaterRestore reports whether otherID started after id, and not after now. The bits of an earlier release's ID are random.
 func isLaterRestore(otherID, id uint64, now time.Time) bool {
 	now = now.Add(hlc.MaxOffset)

@@ -153,11 +153,19 @@ type ArchiveGap struct {
 	IsFork bool `json:"is_fork,omitzero"`
 }
 
+// FlushArchiveRequest asks for a segment that ends after Through.
+type FlushArchiveRequest struct {
+	Shard   ShardID       `json:"shard"`
+	Through hlc.Timestamp `json:"through"`
+}
+
 // The methods of a shard's leader for the change log.
 const (
 	GetArchiveStatus = transport.Method[ShardID, ArchiveStatus]("archive.status")
 	// AuditArchive lists the files of the leader's shard.
 	AuditArchive = transport.Method[ShardID, []ArchiveLoss]("archive.audit")
+	// FlushArchive starts the next segment early, and does not wait for it. Release 0.5.0 lacks it.
+	FlushArchive = transport.Method[FlushArchiveRequest, Empty]("archive.flush")
 	// GetArchiveCoverage lists the files of all shards that the request does not cover.
 	GetArchiveCoverage = transport.Method[ArchiveCoverageRequest, ArchiveCoverage]("archive.coverage")
 	// ListRestorableTimes is the part of GetArchiveCoverage that release 0.5.0 has.

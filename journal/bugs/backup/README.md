@@ -113,6 +113,7 @@ Common causes:
 - [A truncated MANIFEST brought back old values in a store that release 0.2.0 had restored](truncated-manifest-undoes-unmarked-restore.md)
 - [A connection that broke inside the first S3 response was not retried](truncated-region-lookup-is-not-retried.md)
 - [A forced recovery with an unconfirmed clock made the lost writes unrestorable](unconfirmed-survivor-hides-archived-writes.md)
+- [A restore replaced data although its undo was damaged or never archived](undo-is-not-verified.md)
 - [The undo of a restore returned only some shards](undo-returns-only-some-shards.md)
 - [A restore reported an undo time that lay in a gap](undo-time-lies-in-gap.md)
 - [A segment went to the bare mount point](unmount-loses-segment.md)

@@ -13,6 +13,6 @@ The command now has all shards audit their files, and requires that the archive 
 
 **Cost.** A restore lists the archive's files as `archive status` does, and waits for the first segment after a migration. A shard reports only the number of its slots without a base, so the others are refused too. `--allow-inexact-time` restores without an undo.
 
-**What remains.** A gap that begins after the check, before the next segment, still takes the undo time. So does a damaged file after the restored time, by reading: an audit only lists files.
+**What remains.** Nothing since [the command verifies its undo](undo-is-not-verified.md).
 
 **Test.** `TestRestoreReportsNoUndoTimeThatTheArchiveWillLack` and `TestUndoWorksAfterADeletionThatNoAuditHasFound` in `test/archive`, and `TestImportedSlotIsContinuableOnlyIfItsSourceHadNoGap`.

@@ -1,0 +1,101 @@
+package archive
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/operator/backup"
+	"github.com/slotkv/slotkv/internal/rpc/api"
+)
+
+func (c *archivedCluster) listSegments() []string {
+	paths, _ := filepath.Glob(filepath.Join(c.directory, "log", "*", "*", "*.segment"))
+	return paths
+}
+
+func (c *archivedCluster) makeRestoreOptions(toTime string) backup.Options {
+	parsedTime, err := time.Parse(time.RFC3339Nano, toTime)
+	require.NoError(c.t, err)
+	return backup.Options{Directory: c.directory, ToTime: &parsedTime, Slots: valueSlots, ReplacesKeys: true}
+}
+
+func TestRestoreWhoseUndoNeedsADamagedSegmentIsRefused(t *testing.T) {
+	c := startArchivedCluster(t)
+	toTime := c.writeValues("restored")
+	c.waitUntilArchived()
+	earlier := c.listSegments()
+	c.writeValues("present")
+	c.waitUntilArchived()
+	for _, segment := range c.listSegments() {
+		if !slices.Contains(earlier, segment) {
+			require.NoError(t, os.Truncate(segment, 1))
+		}
+	}
+	c.requireRefusal("could not be undone", toTime, "--slots", valueSlots.String())
+	c.requireRefusal("could not be undone", toTime, "--tag", lowKey)
+	c.requireRefusal("is damaged", toTime, "--tag", lowKey, "--dry-run")
+	c.requireValues("present", "present")
+	require.Zero(t, c.restoreTime(toTime, "--tag", lowKey, "--allow-inexact-time").UndoTime)
+
+	c.RunCLI("archive", "stop")
+	c.startArchive()
+	undoTime := c.restoreTime(toTime, "--slots", valueSlots.String()).UndoTime
+	c.requireValues("restored", "restored")
+	c.restoreTime(undoTime.Format(time.RFC3339Nano), "--slots", valueSlots.String())
+	c.requireValues("restored", "present")
+}
+
+// stopArchiveAfterUndoCheck starts a gap between the checks of a restore and its first change.
+func (c *archivedCluster) stopArchiveAfterUndoCheck(progress backup.Progress) {
+	if progress.Phase == "checking undo" && progress.Fraction == 1 {
+		c.RunCLI("archive", "stop")
+		time.Sleep(time.Second)
+	}
+}
+
+func TestGapBeforeTheFenceRefusesARestoreOfSlots(t *testing.T) {
+	c := startArchivedCluster(t)
+	options := c.makeRestoreOptions(c.writeValues("restored"))
+	c.writeValues("present")
+	options.OnProgress = c.stopArchiveAfterUndoCheck
+	_, err := backup.Restore(t.Context(), c.Admin, options)
+	require.ErrorContains(t, err, "no key was deleted: the restore could not be undone")
+	c.requireValues("present", "present")
+}
+
+func TestGapDuringARestoreOfTagsLeavesAnEarlierUndoTime(t *testing.T) {
+	c := startArchivedCluster(t)
+	options := c.makeRestoreOptions(c.writeValues("restored"))
+	c.writeValues("present")
+	options.OnProgress = c.stopArchiveAfterUndoCheck
+	summary, err := backup.RestoreTag(t.Context(), c.Admin, lowKey, options)
+	require.NoError(t, err)
+	c.requireValues("restored", "present")
+	c.requireRestoredValues(summary.UndoTime.Format(time.RFC3339Nano), "present")
+}
+
+func TestUndoTimeIsArchivedBeforeTheFirstDeletion(t *testing.T) {
+	c := startArchivedCluster(t)
+	options := c.makeRestoreOptions(c.writeValues("restored"))
+	var fencedAt, changedAt time.Time
+	var restorable []api.TimeRange
+	options.OnProgress = func(progress backup.Progress) {
+		if progress.Phase == "fence" {
+			fencedAt = time.Now()
+		}
+	}
+	options.BeforeFirstChange = func(string) {
+		changedAt = time.Now()
+		restorable, _ = backup.ListRestorableTimes(t.Context(), backup.Options{Directory: c.directory})
+	}
+	summary, err := backup.Restore(t.Context(), c.Admin, options)
+	require.NoError(t, err)
+	require.Len(t, restorable, 1)
+	require.WithinRange(t, summary.UndoTime, restorable[0].First, restorable[0].Last)
+	require.Less(t, changedAt.Sub(fencedAt), 2*time.Second, "the fenced slots have waited for a regular segment, on virtual time")
+}
