@@ -66,3 +66,15 @@ A reader who wrote none of them checked these, and wrote the stricter forms.
 | The memory audit that measures twice | Weaker. It passed with a buffer of 40 MiB that `BITCOUNT` allocates once and keeps. | The second measurement has a new executor and empty pools, and fails with that buffer. A cache of the store or of the process, such as that of compiled scripts, can still hide an allocation. |
 | The inexact start of the archive | Weaker. A term from the cluster's first election excused it, and so did a term in a schedule without a restart or a spare. | Neither counts now, so the check is at least as strict as the one that it replaced. After pruning or a gap, any earlier unconfirmed term of the faults still excuses the start, because no log has the time of a confirmation. |
 | phpredis's rollback | A crash does not pass: the next requests need the same process, and their `INCR` fails if a `SET` has survived. `TestPHPRedisWaitsForNothingAfterAnErrorOfExec` checks the text `EXECABORT`. The pool's default setting was lost. | The pooled rollback runs with both settings. |
+
+## A second check, at e584f0b3
+
+Another independent reader judged five changes.
+
+| Change | Verdict |
+| --- | --- |
+| `TestCycleOfYieldsEndsAfterTheStallThatCausedIt` became `TestOnlyAnUnlinkedWaiterPassesAStalledOne`. | The old test required the wrong order, and a cycle that a timeout ended. The new one requires that none forms. It allowed 100 yield limits for passing a stalled waiter, and has the old two again. |
+| `TestLargeWritesWaitWhileTheirQueueAdvances` became two tests. | It required answers after the timeout, which made clients resend. All 48 writes must still succeed within a long timeout, but on virtual time only. |
+| `TestNewClusterGetsTheRequiredWatchesThatFollowedTheBase` became `TestNewClusterGetsTheRequiredWatchesOfItsTime`. | Stricter: it has no wait of 7 s, and an earlier time must lack the pattern. |
+| `SCRIPT SHOW` left `TestFetchOfTheMapCountsAgainstTheTimeoutOfItsCommand`. | Weaker, and restored. The command answers `NOSCRIPT`, but waits for the silent shard. Without its shared deadline it takes 2.3 s, and the test fails. |
+| The simulation's higher memory limit ends with a large search. | Stricter than before. Only the checker's own memory is excused, and its bound of 3 million states is unchanged. With 20 states as the threshold, 12 schedules and 4 compared pairs passed. |
