@@ -71,11 +71,14 @@ type streamReplyWindow struct {
 	// maxBacklogBytes is what a slow link sends in maxBacklogDuration, or 0. A reply of measuredBytes has shown that at measuredAt.
 	maxBacklogBytes, measuredBytes int
 	measuredAt                     time.Time
+	// minLimitedBytes exempts shorter replies from maxBacklogBytes, once one of them has been fast after backlogLimitLifetime.
+	minLimitedBytes int
 }
 
 // isWithinBacklogLimit holds for the first reply of each class, however slow the link is.
 func (w *streamReplyWindow) isWithinBacklogLimit(byteCount int) bool {
-	return w.maxBacklogBytes == 0 || w.holderCounts[classifyReply(byteCount)] == 0 || w.usedBytes+byteCount <= w.maxBacklogBytes
+	return w.maxBacklogBytes == 0 || byteCount < w.minLimitedBytes ||
+		w.holderCounts[classifyReply(byteCount)] == 0 || w.usedBytes+byteCount <= w.maxBacklogBytes
 }
 
 // recordTransfer takes a slow reply to have shared the link with all others of the window. A much shorter one passes those, so its
@@ -84,9 +87,11 @@ func (w *streamReplyWindow) recordTransfer(share *replyShare, now time.Time) {
 	switch duration := now.Sub(share.readyAt); {
 	case duration > slowReplyDuration:
 		w.maxBacklogBytes = max(int(float64(w.usedBytes)*float64(maxBacklogDuration)/float64(duration)), 1)
-		w.measuredBytes, w.measuredAt = share.heldBytes, now
-	case 2*share.heldBytes >= w.measuredBytes || now.Sub(w.measuredAt) >= backlogLimitLifetime:
+		w.measuredBytes, w.measuredAt, w.minLimitedBytes = share.heldBytes, now, 0
+	case 2*share.heldBytes >= w.measuredBytes:
 		w.maxBacklogBytes = 0
+	case now.Sub(w.measuredAt) >= backlogLimitLifetime:
+		w.minLimitedBytes = w.measuredBytes / 2
 	}
 }
 

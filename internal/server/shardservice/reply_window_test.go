@@ -71,3 +71,35 @@ func TestSlowLinkReducesTheReplyWindow(t *testing.T) {
 		limiter.completeShare(short, short.readyAt.Add(time.Millisecond))
 	}
 }
+
+func TestShortReplyEndsTheLimitOfASlowLinkOnlyForShortReplies(t *testing.T) {
+	const longBytes, shortBytes = 1_000_000, 10_000
+	var limiter replyLimiter
+	var window streamReplyWindow
+	now := time.Unix(0, 0)
+	sendReply := func(byteCount int, duration time.Duration) {
+		share := &replyShare{stream: &window, readyAt: now}
+		require.True(t, limiter.tryAcquire(share, byteCount, false))
+		now = now.Add(duration)
+		limiter.completeShare(share, now)
+	}
+	admitsSecondReply := func(byteCount int) bool {
+		first, second := &replyShare{stream: &window}, &replyShare{stream: &window}
+		defer limiter.cancelShare(first)
+		defer limiter.cancelShare(second)
+		require.True(t, limiter.tryAcquire(first, longBytes, false))
+		return limiter.tryAcquire(second, byteCount, false)
+	}
+
+	sendReply(longBytes, time.Second)
+	require.False(t, admitsSecondReply(shortBytes))
+	now = now.Add(backlogLimitLifetime)
+	sendReply(shortBytes, time.Millisecond)
+	require.True(t, admitsSecondReply(shortBytes))
+	require.False(t, admitsSecondReply(longBytes))
+
+	sendReply(longBytes, time.Second)
+	require.False(t, admitsSecondReply(shortBytes))
+	sendReply(longBytes, time.Millisecond)
+	require.True(t, admitsSecondReply(longBytes))
+}

@@ -6,8 +6,9 @@
 
 **Fix.** A reply that takes over 200 ms measures the link. The stream's window then holds one reply, or what the link sends in 600 ms. The finder's script had no duplicate in 77 writes.
 
-At first any fast reply ended that limit. A second independent test added replies of 10 KB, which pass the long ones, and had duplicates in 8 of 8 runs. Only a fast reply of at least half the size ends it now, or one after 10 s.
+At first any fast reply ended that limit. A second independent test added replies of 10 KB, which pass the long ones, and had duplicates in 8 of 8 runs. Only a fast reply of at least half the size ends it now.
+A third test showed that after 10 s any short reply still ended it: replies of 1 MB on a link of 10 Mbit/s then took 2.6 s. Such a reply now exempts only short ones. The finder's script had no reply after 1.7 s in three runs.
 
 **What remains.** The window that a node's streams share keeps its size, because one paused router would otherwise reduce it for all. So several routers can still overfill a link below about 30 Mbit/s.
 
-**Test.** `TestSlowLinkReducesTheReplyWindow`.
+**Test.** `TestSlowLinkReducesTheReplyWindow` and `TestShortReplyEndsTheLimitOfASlowLinkOnlyForShortReplies`.
