@@ -13,6 +13,7 @@ var outagesAndLimits = []knownBug{
 
 	// Routers.
 	{script: "router_limits_watched_keys"},
+	{script: "time_fails_with_hung_shard", dependsOnTiming: true},
 	{script: "router_restart_leaves_tls_connection"},
 	{script: "revocation_of_all_users_fails_router_restart", dependsOnTiming: true},
 	{script: "long_script_is_refused_at_failover", dependsOnTiming: true},

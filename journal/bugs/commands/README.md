@@ -32,5 +32,6 @@ Common causes:
 - [Expired keys of a very large transaction could stay unswept after a failover](spilled-keys-unswept-after-failover.md)
 - [Keys that expired in the same millisecond took quadratic time to delete](sweep-of-one-millisecond-is-quadratic.md)
 - [`TIME` was not the clock of expiry](time-differs-from-expiry-clock.md)
+- [`TIME` through a router can fail while one shard hangs (open)](time-fails-with-hung-shard.md)
 - [`WAIT` aborted a transaction](wait-aborts-a-transaction.md)
 - [One wrong clock expired keys early, for good](wrong-leader-clock-expires-keys.md)
