@@ -32,7 +32,9 @@ func (p *progress) startSpan(change *protocol.OwnershipChange) (added slot.Set) 
 		p.Span.Revoked = removed
 	}
 	p.PendingSlots, p.UnprotectedSlots = p.PendingSlots.Intersect(change.Slots).Union(added), p.UnprotectedSlots.Intersect(change.Slots)
-	if change.HandoffTimestamp != 0 {
+	// The log before a gap may have held an earlier activation of the same import, and writes after it.
+	isHandoffBeforeGap := (p.Generation != 0 || p.GapCount > 0) && change.HandoffTimestamp < p.Span.Timeline
+	if change.HandoffTimestamp != 0 && !isHandoffBeforeGap {
 		p.Span.Imported, p.Span.HandoffTimestamp = added, change.HandoffTimestamp
 	} else {
 		p.UnprotectedSlots = p.UnprotectedSlots.Union(added)

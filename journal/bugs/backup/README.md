@@ -54,6 +54,7 @@ Common causes:
 - [After one backup under a fast clock, `backup prune` deleted every newer backup](prune-trusts-backup-time.md)
 - [Pruning deleted the base that replaced a damaged one](pruner-deletes-base-before-damaged-one.md)
 - [Pruning deleted the only complete base](pruner-deletes-only-complete-base.md)
+- [A slot that was activated again after a forced recovery hid a gap](reactivated-import-hides-gap.md)
 - [A restore without its marker deleted the keys that an interrupted restore had only fenced](read-only-restore-deletes-fenced-keys.md)
 - [`backup prune` deleted the backup of a restore that had no write access to it (partly fixed)](read-only-restore-is-not-protected.md)
 - [A read-only user's ping moved the commit timestamps](read-only-user-shifts-commit-times.md)
