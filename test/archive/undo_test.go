@@ -11,6 +11,7 @@ import (
 
 	"github.com/slotkv/slotkv/internal/operator/backup"
 	"github.com/slotkv/slotkv/internal/rpc/api"
+	"github.com/slotkv/slotkv/internal/testutil/clustertest"
 )
 
 func (c *archivedCluster) listSegments() []string {
@@ -98,4 +99,18 @@ func TestUndoTimeIsArchivedBeforeTheFirstDeletion(t *testing.T) {
 	require.Len(t, restorable, 1)
 	require.WithinRange(t, summary.UndoTime, restorable[0].First, restorable[0].Last)
 	require.Less(t, changedAt.Sub(fencedAt), 2*time.Second, "the fenced slots have waited for a regular segment, on virtual time")
+}
+
+func TestRestoreWaitsForNoShardOutsideItsSelection(t *testing.T) {
+	c := startArchivedCluster(t)
+	toTime := c.writeValues("restored")
+	c.writeValues("present")
+	c.waitUntilArchived()
+	seed := c.FindLeader(0).ClientAddress
+	c.Pause(c.ListShardNodes(1)...)
+	startedAt := time.Now()
+	clustertest.RequireSuccess(t, "restore", "--seed", seed, "--dir", c.directory, "--to-time", toTime, "--tag", lowKey, "--replace")
+	require.Less(t, time.Since(startedAt), 5*time.Second, "a call has timed out, on virtual time")
+	c.Resume(c.ListShardNodes(1)...)
+	require.Equal(t, "restored", c.client.Get(t.Context(), lowKey).Val())
 }

@@ -171,12 +171,12 @@ func (r *restorer) checkPresentIsArchived(ctx context.Context) error {
 		} else if r.isPresentUnarchived = target.ArchiveID != r.manifest.ID; r.isPresentUnarchived {
 			break
 		}
+		status.Shards = slices.DeleteFunc(status.Shards, func(shard api.ShardStatus) bool { return !shard.Slots.Overlaps(unverified) })
 		if deadline.IsZero() {
-			// A migrated slot also needs the files of its previous owners.
+			// An owner that finds a loss takes a new base. checkUndoIsReadable finds all other losses.
 			losses = slices.Concat(slices.Collect(maps.Values(r.auditShards(ctx, status)))...)
 			deadline = time.Now().Add(maxArchivingDelay)
 		}
-		status.Shards = slices.DeleteFunc(status.Shards, func(shard api.ShardStatus) bool { return !shard.Slots.Overlaps(unverified) })
 		protected, err := r.findProtectedSlots(ctx, target, status, losses)
 		if err != nil {
 			return err

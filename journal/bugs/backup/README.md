@@ -85,6 +85,7 @@ Common causes:
 - [A restore passed its space check on a shared disk, deleted all keys and stopped](restore-space-omits-ballast.md)
 - [A silent leader kept a restore's slots fenced for minutes](restore-waits-for-silent-leader.md)
 - [A repeated restore on a full disk never ended](restore-waits-for-starved-compaction.md)
+- [A restore to a time waited for a hung shard outside its selection](restore-waits-for-unrelated-shard.md)
 - [A restore deleted all keys, and its nodes could not read the base of the backup](restore-with-unreadable-base.md)
 - [A restore could rewind the message log of a slot](restored-spill-rewinds-message-log.md)
 - [A restore of tags with the `--resume` of another time reported success and changed nothing](resume-of-another-time.md)
