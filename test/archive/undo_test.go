@@ -1,9 +1,12 @@
 package archive
 
 import (
+	"context"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -113,4 +116,39 @@ func TestRestoreWaitsForNoShardOutsideItsSelection(t *testing.T) {
 	require.Less(t, time.Since(startedAt), 5*time.Second, "a call has timed out, on virtual time")
 	c.Resume(c.ListShardNodes(1)...)
 	require.Equal(t, "restored", c.client.Get(t.Context(), lowKey).Val())
+}
+
+func TestResumedRestoreReportsNoUndoTimeThatItsFirstAttemptLacked(t *testing.T) {
+	const offset = 20 * time.Second
+	c, shiftClock := startClusterOnMachines(t, 3, false)
+	c.startArchive()
+	options := c.makeRestoreOptions(c.writeValues("restored"))
+	c.writeValues("present")
+	c.Kill(c.FindFollowers(1)[0]) // Shard 0 then has a majority of the clocks that it compares.
+	shiftClock.stepClocks(c.ListShardNodes(0), offset)
+	time.Sleep(2 * offset)
+
+	// The last shard restores highKey with a timestamp before the start of the restore.
+	ctx, interrupt := context.WithCancel(t.Context())
+	defer interrupt()
+	options.AllowsInexactTime, options.Concurrency = true, 1
+	options.OnProgress = func(progress backup.Progress) {
+		if progress.Phase == "restoring" {
+			interrupt()
+		}
+	}
+	tagKeys := [][]byte{[]byte(highKey), []byte(lowKey)}
+	_, err := backup.RestoreTags(ctx, c.Admin, tagKeys, options)
+	require.ErrorContains(t, err, "1 of 2 hash tags are restored")
+	require.NotContains(t, err.Error(), "undo it")
+	options.ResumedID, err = strconv.ParseUint(regexp.MustCompile(`--resume (\d+)`).FindStringSubmatch(err.Error())[1], 10, 64)
+	require.NoError(t, err)
+
+	time.Sleep(2 * offset)
+	shiftClock.stepClocks(c.ListNodes(), offset)
+	time.Sleep(2 * offset)
+	summary, err := backup.RestoreTags(t.Context(), c.Admin, tagKeys, options)
+	require.NoError(t, err)
+	require.Zero(t, summary.UndoTime)
+	c.requireValues("restored", "restored")
 }

@@ -88,6 +88,7 @@ func restoreTagList(ctx context.Context, client *admin.Client, t *tagsRestorer, 
 	if err := checkResumedID(t.ResumedID, t.restoreID); err != nil {
 		return Summary{}, fmt.Errorf("no key was changed: %w", err)
 	}
+	t.isPresentUnarchived = t.ResumedID != 0 && t.ResumedID&undoFlag == 0
 	defer t.releaseTime(ctx)
 	t.spool, err = os.CreateTemp("", "slotkv-restore-")
 	if err != nil {
@@ -244,14 +245,14 @@ func (t *tagsRestorer) countTag(tag string, keyCount, byteCount int, isSupersede
 
 // chooseRestoreID recovers the undo time of a resumed restore from its ID.
 func (t *tagsRestorer) chooseRestoreID() {
-	t.summary.UndoTime = t.chooseUndoTime()
-	startTime := t.summary.UndoTime
-	if startTime.IsZero() {
-		startTime = t.chooseStartTime()
-	} else if t.ResumedID != 0 {
-		t.summary.UndoTime = decodeStartTime(t.ResumedID, startTime)
+	switch t.summary.UndoTime = t.chooseUndoTime(); {
+	case t.summary.UndoTime.IsZero():
+		t.restoreID = cmp.Or(t.ResumedID, makeTagRestoreID(t.restoreID, t.chooseStartTime()))
+	case t.ResumedID != 0:
+		t.restoreID, t.summary.UndoTime = t.ResumedID, decodeStartTime(t.ResumedID, t.summary.UndoTime)
+	default:
+		t.restoreID = makeTagRestoreID(t.restoreID, t.summary.UndoTime) | undoFlag
 	}
-	t.restoreID = cmp.Or(t.ResumedID, makeTagRestoreID(t.restoreID, startTime))
 }
 
 func (t *tagsRestorer) writeTags(ctx context.Context) error {

@@ -11,21 +11,25 @@ import (
 )
 
 // A tag keeps the ID of its last restore. The low startTimeBits of that ID are the Unix milliseconds of the restore's
-// start, so a resumed restore recovers its undo time, and recognizes a later restore. The others identify the backup.
+// start, so a resumed restore recovers its undo time, and recognizes a later restore. The next bit is undoFlag,
+// and the others identify the backup.
 const (
 	startTimeBits = 40
 	startTimeMask = 1<<startTimeBits - 1
+	// undoFlag is set if the start is an undo time.
+	undoFlag   = 1 << startTimeBits
+	backupMask = ^uint64(undoFlag | startTimeMask)
 )
 
 // makeTagRestoreID inverts the hash in baseID, a result of newRestoreID, so that no ID of 0.5.0 passes checkResumedID.
 func makeTagRestoreID(baseID uint64, startTime time.Time) uint64 {
-	return ^baseID&^startTimeMask | uint64(startTime.UnixMilli())&startTimeMask
+	return ^baseID&backupMask | uint64(startTime.UnixMilli())&startTimeMask
 }
 
 func checkResumedID(resumedID, baseID uint64) error {
 	if resumedID != 0 && resumedID>>32 == baseID>>32 {
 		return fmt.Errorf("--resume %d belongs to a restore by slotkv 0.5.0; resume it with that command", resumedID)
-	} else if resumedID != 0 && resumedID>>startTimeBits != ^baseID>>startTimeBits {
+	} else if resumedID != 0 && resumedID&backupMask != ^baseID&backupMask {
 		return fmt.Errorf("--resume %d belongs to a restore of another backup or time; omit it", resumedID)
 	}
 	return nil

@@ -89,6 +89,7 @@ Common causes:
 - [A restore deleted all keys, and its nodes could not read the base of the backup](restore-with-unreadable-base.md)
 - [A restore could rewind the message log of a slot](restored-spill-rewinds-message-log.md)
 - [A restore of tags with the `--resume` of another time reported success and changed nothing](resume-of-another-time.md)
+- [A resumed restore reported an undo time that its first attempt had given up](resume-reports-abandoned-undo.md)
 - [A resumed restore of tags reverted a later restore of slots](resume-reverts-later-restore-of-slots.md)
 - [`--resume` reverted a tag that a later restore had written](resume-reverts-later-restore.md)
 - [A resumed restore of tags deleted the writes after a flush or a live import](resume-reverts-writes-after-flush-or-import.md)

@@ -5,6 +5,7 @@
 **How it showed.** With a truncated segment after the restored time, a restore succeeded and its undo failed, so the replaced writes were lost.
 Without any fault, the archive ended 1.2 s before the undo time when the command returned, so a loss of the shard's log would have taken it.
 An independent test of the fixes found a third way: an audit of over 5 s counted as one without losses, so a deleted segment went unnoticed.
+It also found a fourth: a slot left its shard and returned during an outage of the archive, and had a gap in between.
 
 **Cause.** The command predicted its undo from listings and from the shards' reports. It read no file of it, and deleted keys before the next segment.
 
