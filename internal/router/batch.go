@@ -259,6 +259,7 @@ func (c *connection) applyResult(b *batch) {
 		c.observeReply(e, b.detail)
 		c.finishTracking(r, result, index)
 		w.chargeReply(r)
+		c.protectWriteResult(r)
 		e = e.GetNextInSlot()
 	}
 	switch {

@@ -117,8 +117,9 @@ func (c *connection) finishBlockingCommand(attempts []shardclient.Request, resul
 		c.work.scratch.WriteNullArray()
 		return c.queueScratchReply()
 	default:
-		e := &entry{Request: request{reply: result.Payload, stream: result.Stream, invalidation: invalidation}}
+		e := &entry{Request: request{reply: result.Payload, stream: result.Stream, invalidation: invalidation, isWrite: attempts[0].IsWrite}}
 		c.work.chargeReply(&e.Request)
+		c.protectWriteResult(&e.Request)
 		c.work.queue.PushAnswered(e)
 		return nil
 	}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/slotkv/slotkv/internal/router"
 	"github.com/slotkv/slotkv/internal/testutil/simulator"
@@ -121,4 +122,27 @@ func TestCachedScriptIsChargedBeforeItIsShown(t *testing.T) {
 	client.requireExchange(show, "-OOM...")
 	holder.requireExchange("DISCARD", "+OK")
 	client.requireExchange(show, "$200002...")
+}
+
+func TestResultsOfWritesAboveClientMemoryReachClientsThatRead(t *testing.T) {
+	requireVirtualTime(t)
+	const clientCount, valueBytes = 8, 8 << 20
+	r := startTwoShards(t, router.Config{RequestTimeout: time.Minute, ClientMemoryBytes: 16 << 20})
+	var clients []*testClient
+	for index := range clientCount {
+		clients = append(clients, r.connectClient())
+		clients[index].requireExchange(fmt.Sprint("SETRANGE {a}", index, " ", valueBytes-1, " v"), fmt.Sprint(":", valueBytes))
+	}
+	for index, client := range clients {
+		client.sendCommands(fmt.Sprint("GETDEL {a}", index))
+	}
+	time.Sleep(300 * time.Millisecond)
+	var readers errgroup.Group
+	for _, client := range clients {
+		readers.Go(func() error {
+			_, err := io.CopyN(io.Discard, client.conn, valueBytes)
+			return err
+		})
+	}
+	require.NoError(t, readers.Wait())
 }

@@ -8,11 +8,20 @@ import (
 )
 
 const (
-	// maxMemoryExcessPercent above the limit of client memory, even the large result of a write is dropped.
-	maxMemoryExcessPercent = 25
+	// The results of writes may exceed client memory by resultExcessPercent, or by minResultExcessBytes if that is more. This excess
+	// holds the buffers of the streamed ones, about 2 MiB each.
+	resultExcessPercent  = 50
+	minResultExcessBytes = 32 << 20
+	// dropMarginBytes beyond the excess, even the result of a write is dropped. Clients that do not read are disconnected before that.
+	dropMarginBytes = 32 << 20
 	// bufferedReadDivisor gives the part of client memory up to which the result of a read is received whole before it is sent.
 	bufferedReadDivisor = 3
 )
+
+// computeWriteResultLimit returns the use of memory up to which the client of a write's result has its whole time to read.
+func computeWriteResultLimit(memory *membudget.Budget) int64 {
+	return memory.LimitBytes + max(memory.LimitBytes*resultExcessPercent/100, minResultExcessBytes)
+}
 
 // hasMemoryForReply decides for the reply to a write, or to a read that waits for no earlier reply.
 func hasMemoryForReply(memory *membudget.Budget, isWrite bool, byteCount int) bool {
@@ -20,7 +29,7 @@ func hasMemoryForReply(memory *membudget.Budget, isWrite bool, byteCount int) bo
 	case byteCount <= maxUnrefusedBytes:
 		return true
 	case isWrite:
-		return !memory.IsExceededBy(maxMemoryExcessPercent)
+		return memory.GetUsedBytes() <= computeWriteResultLimit(memory)+dropMarginBytes
 	default:
 		return !memory.IsExceeded()
 	}
@@ -33,6 +42,13 @@ func canBufferReply(memory *membudget.Budget, isWrite bool) bool {
 		return !memory.IsExceeded()
 	}
 	return memory.GetUsedBytes() < memory.LimitBytes/bufferedReadDivisor
+}
+
+// protectWriteResult follows chargeReply. It lasts until the connection has sent all its replies.
+func (c *connection) protectWriteResult(r *request) {
+	if r.isWrite && r.replyBytes > maxUnrefusedBytes {
+		c.socket.UnrepeatableReplyLimitBytes = computeWriteResultLimit(&c.router.memory)
+	}
 }
 
 // taskReplyLimiter implements shardclient.ReplyLimiter for one call of a task.

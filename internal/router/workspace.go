@@ -130,6 +130,7 @@ func (c *connection) releaseWorkspace() {
 	if c.work = nil; c.input.IsEmpty() {
 		c.clientDeadline = clientDeadline{}
 	}
+	c.socket.UnrepeatableReplyLimitBytes = 0
 	w.inputMemory.Release()
 	if w.isOversized || cap(w.args) > maxPooledCount {
 		return

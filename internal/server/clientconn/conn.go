@@ -89,6 +89,9 @@ type Conn struct {
 	memory membudget.Reservation
 	// StallBytes is charged while a write blocks, if it is above stalledConnectionBytes.
 	StallBytes int
+	// UnrepeatableReplyLimitBytes is set while the output holds a reply that cannot be requested again. stallTimeoutNearLimit
+	// then applies only beyond this use of client memory, because a client that reads can exceed it.
+	UnrepeatableReplyLimitBytes int64
 
 	// backlog is input that was read ahead; Read returns it first.
 	backlog      inputBacklog
@@ -332,13 +335,7 @@ func (c *Conn) writeBlocking(data []byte, shouldStop func() bool) (total int, er
 	StallBytes := max(c.StallBytes, stalledConnectionBytes)
 	c.memory.Grow(StallBytes)
 	defer c.memory.Grow(-StallBytes)
-	lastProgress, timeoutUnderPressure := time.Now(), stallTimeoutUnderPressure
-	if c.memory.Budget.IsNearLimit(cap(data)) {
-		timeoutUnderPressure = stallTimeoutNearLimit
-		if c.memory.Budget.IsExceededBy(MaxStalledExcessPercent) {
-			timeoutUnderPressure = 0
-		}
-	}
+	lastProgress, timeoutUnderPressure := time.Now(), c.selectTimeoutUnderPressure(cap(data))
 	sendRest := func() (isDone bool) {
 		var count int
 		if count, err = c.SendAvailable(data[total:]); count > 0 {
@@ -357,6 +354,18 @@ func (c *Conn) writeBlocking(data []byte, shouldStop func() bool) (total int, er
 		timeoutUnderPressure = max(timeoutUnderPressure, stallTimeoutNearLimit)
 	}
 	return total, err
+}
+
+// selectTimeoutUnderPressure returns the time for which a write of ownBytes may block while client memory is under pressure.
+func (c *Conn) selectTimeoutUnderPressure(ownBytes int) time.Duration {
+	switch budget := c.memory.Budget; {
+	case !budget.IsNearLimit(ownBytes), budget.GetUsedBytes() <= c.UnrepeatableReplyLimitBytes:
+		return stallTimeoutUnderPressure
+	case c.UnrepeatableReplyLimitBytes > 0, !budget.IsExceededBy(MaxStalledExcessPercent):
+		return stallTimeoutNearLimit
+	default:
+		return 0
+	}
 }
 
 // IsKilled reports whether Kill or KillAfterReplies was called.

@@ -14,4 +14,4 @@
 No server can close the last hop: RESP has no acknowledgement, so a result is also lost with its router or its connection. `LMOVE`, or a read before the delete, loses nothing.
 
 **Test.** `large_result_is_lost_with_its_leader.py` in `test/knownbugs`.
-`result_above_client_memory_is_lost.py` loses such results without a fault: 9 of 12 concurrent `GETDEL` of 8 MiB, with `--client-memory 16MiB`. A single reply of 40 MiB is streamed, and arrives.
+A router can also lose such results [without a fault](results-above-client-memory-are-lost.md).

@@ -1,8 +1,8 @@
 """If the replies of concurrent GETDEL together exceed the router's `--client-memory`, values are deleted and lost.
 
-Trigger: the clients read their replies one after another. One such reply alone is streamed, and arrives.
-Cause: the node does not know the router's budget, and stores no result above 1 MiB.
-See journal/bugs/requests/large-result-is-lost-with-its-leader.md.
+Trigger: the clients pause for over a second before they read.
+Cause: the node does not know the router's budget, and a router under pressure disconnects a client that does not read.
+See journal/bugs/requests/results-above-client-memory-are-lost.md.
 
 --control has the default budget.
 """
