@@ -1,6 +1,7 @@
 package router
 
 import (
+	"runtime"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/redis/resp"
@@ -127,6 +128,12 @@ func (c *connection) serveEvents() {
 			return
 		case !c.isAborted && !c.isDraining && c.isReadyForHandover():
 			go c.handOverConnection()
+			return
+		case c.mustWaitForCollection():
+			go func() {
+				runtime.GC()
+				c.serveEvents()
+			}()
 			return
 		case c.hasRunnableInput(), c.hasDeliverablePush():
 			continue

@@ -10,6 +10,8 @@ const (
 
 var ErrEarlierRefusal = errEarlierRefusal
 
+func (r *Router) SetHeapLimit(byteCount int64) { r.heapLimitBytes.Store(byteCount) }
+
 func (r *Router) GetMetric(name string) int64 {
 	for _, metric := range metrics {
 		if metric.name == name {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/clock"
+	"github.com/slotkv/slotkv/internal/base/membudget"
 )
 
 const (
@@ -27,7 +28,7 @@ func computeHeapLimit(clientMemoryBytes, usedBytes int64) int64 {
 }
 
 // limitHeap bounds the garbage until ctx ends. The runtime alone lets the heap grow to twice its live size. A lower GOMEMLIMIT stays.
-func limitHeap(ctx context.Context, clientMemoryBytes int64) {
+func (r *Router) limitHeap(ctx context.Context) {
 	defer runtime.KeepAlive(make([]byte, heapBallastBytes))
 	configuredLimit := debug.SetMemoryLimit(-1)
 	defer debug.SetMemoryLimit(configuredLimit)
@@ -35,6 +36,16 @@ func limitHeap(ctx context.Context, clientMemoryBytes int64) {
 	for err := error(nil); err == nil; err = clock.Sleep(ctx, heapCheckInterval) {
 		runtimemetrics.Read(samples)
 		usedBytes := int64(samples[0].Value.Uint64()+samples[1].Value.Uint64()) - heapBallastBytes
-		debug.SetMemoryLimit(min(configuredLimit, heapBallastBytes+computeHeapLimit(clientMemoryBytes, usedBytes)))
+		limitBytes := heapBallastBytes + computeHeapLimit(r.config.ClientMemoryBytes, usedBytes)
+		r.heapLimitBytes.Store(limitBytes)
+		debug.SetMemoryLimit(min(configuredLimit, limitBytes))
 	}
+}
+
+// mustWaitForCollection reports whether the next read continues a large command while the heap exceeds its limit. Once collections
+// take half of the processors' time, the runtime no longer slows down allocations, and such commands would outrun it.
+func (c *connection) mustWaitForCollection() bool {
+	limitBytes := c.router.heapLimitBytes.Load()
+	return limitBytes > 0 && c.input.Memory.GetBytes() > 0 && c.isInputIncomplete && c.hasRunnableInput() &&
+		membudget.MeasureHeapBytes() > limitBytes
 }

@@ -18,13 +18,15 @@ func TestRouterLimitsTheHeapOfItsProcess(t *testing.T) {
 	const clientMemoryBytes = 1 << 40
 	ctx, cancel := context.WithCancel(t.Context())
 	initialLimit, finished := debug.SetMemoryLimit(-1), make(chan struct{})
+	r := &Router{config: Config{ClientMemoryBytes: clientMemoryBytes}}
 	go func() {
 		defer close(finished)
-		limitHeap(ctx, clientMemoryBytes)
+		r.limitHeap(ctx)
 	}()
 	require.Eventually(t, func() bool { return debug.SetMemoryLimit(-1) < 3*clientMemoryBytes }, time.Minute, time.Millisecond)
 	cancel()
 	<-finished
+	require.Greater(t, r.heapLimitBytes.Load(), int64(clientMemoryBytes))
 	require.Equal(t, initialLimit, debug.SetMemoryLimit(-1))
 }
 

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -16,10 +17,10 @@ import (
 	"github.com/slotkv/slotkv/internal/testutil/simulator"
 )
 
-// These tests need the buffers of real sockets.
+// These tests need the buffers of real sockets, or the real garbage collector.
 func init() {
 	simulator.UseRealTime(TestSlowReaderHoldsBoundedMemoryAndGetsEveryReply, TestPipelineLargerThanSocketBuffersDoesNotDeadlock,
-		TestLargeReadBehindAWriteLeavesMemoryForOthers)
+		TestLargeReadBehindAWriteLeavesMemoryForOthers, TestLargeCommandWaitsForACollectionAboveTheHeapLimit)
 }
 
 func TestSlowReaderHoldsBoundedMemoryAndGetsEveryReply(t *testing.T) {
@@ -145,4 +146,28 @@ func TestResultsOfWritesAboveClientMemoryReachClientsThatRead(t *testing.T) {
 		})
 	}
 	require.NoError(t, readers.Wait())
+}
+
+func TestLargeCommandWaitsForACollectionAboveTheHeapLimit(t *testing.T) {
+	r := startTwoShards(t, longTimeout)
+	client := r.connectClient()
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	r.SetHeapLimit(1)
+	client.requireExchange("ECHO "+strings.Repeat("v", 200_000), "$200000...")
+	runtime.ReadMemStats(&after)
+	require.Greater(t, after.NumForcedGC, before.NumForcedGC)
+}
+
+func TestWatchedKeysAreChargedWithTheirCopies(t *testing.T) {
+	const keyCount, minBytesPerKey = 5000, 180
+	r := startTwoShards(t, longTimeout)
+	words := []string{"WATCH"}
+	for index := range keyCount {
+		words = append(words, fmt.Sprint("{b}", index))
+	}
+	client := r.connectClient()
+	client.requireExchange(strings.Join(words, " "), "+OK")
+	client.requireExchange("PING", "+PONG")
+	require.Greater(t, r.GetMetric("client_memory_bytes"), int64(keyCount*minBytesPerKey))
 }

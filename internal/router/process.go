@@ -74,7 +74,7 @@ func Run(ctx context.Context, config ProcessConfig) (err error) {
 	if err != nil {
 		return err
 	}
-	go limitHeap(p.router.callLifetime, p.router.config.ClientMemoryBytes)
+	go p.router.limitHeap(p.router.callLifetime)
 	defer p.router.Close()
 	err = p.openListeners(ctx)
 	if err != nil {

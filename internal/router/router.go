@@ -88,6 +88,8 @@ type Router struct {
 	handshakes      *clientconn.HandshakeLimiter
 	unauthenticated clientconn.UnauthenticatedSet
 	memory          membudget.Budget
+	// heapLimitBytes is 0 unless limitHeap runs.
+	heapLimitBytes atomic.Int64
 	// listenerMemory bounds the tracked keys and the subscriptions.
 	listenerMemory membudget.Budget
 	tracker        keyTracker

@@ -16,7 +16,7 @@ import (
 const (
 	// watchOverheadBytes estimates the token and the map entry of a watched key.
 	watchOverheadBytes = 64
-	// watchCopyCount applies to the keys beyond shardclient.MaxWatchBytes, whose copies for EXEC are too large to go uncharged.
+	// watchCopyCount applies to the keys beyond maxUnrefusedBytes, whose copies for EXEC are too large to go uncharged.
 	watchCopyCount = 3
 	// maxWatchedKeyCount is below watchtoken.DefaultCapacity, beyond which the keys of one transaction would evict each other.
 	maxWatchedKeyCount = 100_000
@@ -104,7 +104,7 @@ func (w *watchSet) reserveKeys(keys [][]byte) error {
 	maxBytes := max(int(min(w.memory.Budget.LimitBytes/watchMemoryDivisor, clientconn.MaxCommandBytes)), shardclient.MaxWatchBytes)
 	for _, key := range keys {
 		byteCount := len(key) + watchOverheadBytes
-		if w.memory.GetBytes()+byteCount > shardclient.MaxWatchBytes {
+		if w.memory.GetBytes()+byteCount > maxUnrefusedBytes {
 			byteCount *= watchCopyCount
 		}
 		switch _, isWatched := w.tokens[string(key)]; {

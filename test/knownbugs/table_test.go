@@ -70,7 +70,6 @@ var knownBugs = []knownBug{
 	{script: "long_go_redis_pipeline_is_refused", dependsOnTiming: true},
 
 	// Exceeded limits.
-	{script: "watch_flood_exceeds_router_memory", dependsOnTiming: true},
 	{script: "long_members_exceed_memory", dependsOnTiming: true},
 	{script: "expired_fields_block_tag_in_long_script", dependsOnTiming: true},
 	{script: "starved_router_answers_late", dependsOnTiming: true},

@@ -31,7 +31,14 @@ func AppendBytes(buffer, data []byte) []byte {
 }
 
 func isHeapFull(addedBytes int) bool {
-	samples := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/gomemlimit:bytes"}}
+	return MeasureHeapBytes()+int64(addedBytes) > readMetric("/gc/gomemlimit:bytes")/10*9
+}
+
+// MeasureHeapBytes returns the size of the heap's objects, including garbage.
+func MeasureHeapBytes() int64 { return readMetric("/memory/classes/heap/objects:bytes") }
+
+func readMetric(name string) int64 {
+	samples := []metrics.Sample{{Name: name}}
 	metrics.Read(samples)
-	return samples[0].Value.Uint64()+uint64(addedBytes) > samples[1].Value.Uint64()/10*9
+	return int64(samples[0].Value.Uint64())
 }

@@ -105,6 +105,7 @@ Common causes:
 - [A poll could hold memory that no budget counted](poll-holds-uncharged-memory.md)
 - [A pooled request kept the script of a released frame](pooled-request-keeps-script.md)
 - [Results of writes above a router's client memory were lost](results-above-client-memory-are-lost.md)
+- [A flood of large `WATCH` commands took a router beyond four times its client memory](watch-flood-exceeds-router-memory.md)
 - [The preload of large reads took all client memory](preload-exhausts-client-memory.md)
 - [A direct `SPUBLISH` starved the writes of a moving slot, and failed its move](publications-escape-migration-throttle.md)
 - [A PUBLISH behind a failed shard was refused, with the rest of its slot](publish-is-refused-behind-failed-shard.md)

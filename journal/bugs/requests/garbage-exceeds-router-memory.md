@@ -20,7 +20,6 @@ Peak resident MiB with `--client-memory 64MiB`, in one run each on a busy machin
 
 **Cost.** Up to half as many collections more during such a flood. The limit is soft, and connections are not part of the budget.
 
-**What remains.** In an independent test, 200 connections that each watch 12,000 keys took it to 288 to 484 MiB in 4 of 7 floods (`watch_flood_exceeds_router_memory`).
-Charging every watched key three times, for the copies of `EXEC`, gave 216, 206 and 405 MiB, and was undone. The cause has not been profiled.
+A [flood of `WATCH` commands](watch-flood-exceeds-router-memory.md) needed a further fix.
 
 **Test.** `internal/router/heap_limit_test.go` checks the limit. No test asserts the peak, which depends on the machine's load.
