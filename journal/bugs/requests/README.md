@@ -104,8 +104,6 @@ Common causes:
 - [A router refused most of a pipeline of transactions on one slot](pipelined-transactions-are-refused.md)
 - [A poll could hold memory that no budget counted](poll-holds-uncharged-memory.md)
 - [A pooled request kept the script of a released frame](pooled-request-keeps-script.md)
-- [Results of writes above a router's client memory were lost](results-above-client-memory-are-lost.md)
-- [A flood of large `WATCH` commands took a router beyond four times its client memory](watch-flood-exceeds-router-memory.md)
 - [The preload of large reads took all client memory](preload-exhausts-client-memory.md)
 - [A direct `SPUBLISH` starved the writes of a moving slot, and failed its move](publications-escape-migration-throttle.md)
 - [A PUBLISH behind a failed shard was refused, with the rest of its slot](publish-is-refused-behind-failed-shard.md)
@@ -132,6 +130,7 @@ Common causes:
 - [A router's restart extended the deadline of a blocked pop](restart-extends-deadline-of-blocked-pop.md)
 - [A restarted router joined another cluster with all its connections](restarted-router-joins-other-cluster.md)
 - [A restore of slot 0 refused `PUBLISH`, and dropped the messages of scripts](restore-of-slot-0-stops-channels.md)
+- [Results of writes above a router's client memory were lost (partly fixed)](results-above-client-memory-are-lost.md)
 - [A blocked pop got WRONGTYPE at a restart or a failover](resumed-pop-gets-wrong-type.md)
 - [Retries grew with an outage and kept a shard from electing a leader](retries-grow-with-an-outage.md)
 - [The reload that revoked a user made a router's restart fail](revocation-fails-router-restart.md)
@@ -203,5 +202,6 @@ Common causes:
 - [`UNSUBSCRIBE` discarded acknowledged messages if their leader was silent for 200 ms](unsubscribe-drops-messages-of-silent-leader.md)
 - [Scripts that waited for one long command stopped `ONCE` on every slot](waiting-scripts-keep-shared-permits.md)
 - [Requests that waited filled a class of the scheduler, and stalled unrelated ones](waits-fill-a-scheduler-class.md)
+- [A flood of large `WATCH` commands took a router beyond four times its client memory](watch-flood-exceeds-router-memory.md)
 - [A write could commit behind a refused read of its pipeline](write-commits-behind-refused-read.md)
 - [Requests that waited for a multi-entry write could starve](writers-starve-behind-large-writes.md)
