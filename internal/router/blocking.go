@@ -115,6 +115,7 @@ func (c *connection) finishBlockingCommand(attempts []shardclient.Request, resul
 		}
 	case result.IsBlocked:
 		c.work.scratch.WriteNullArray()
+		c.work.scratch.WriteRaw(invalidation)
 		return c.queueScratchReply()
 	default:
 		e := &entry{Request: request{reply: result.Payload, stream: result.Stream, invalidation: invalidation, isWrite: attempts[0].IsWrite}}

@@ -88,6 +88,16 @@ func TestReplyThatGrantsALockFollowsTheInvalidationsOfItsSlot(t *testing.T) {
 	}
 }
 
+func TestBlockingCommandThatTimesOutInvalidatesItsKeys(t *testing.T) {
+	t.Parallel()
+	cache := startTwoShards(t, longTimeout).connectCache()
+	cache.requireExchange("LLEN {b}k", ":0")
+	cache.sendCommands("BLPOP {b}k 0.01", "PING")
+	cache.requireReplies(invalidation, "_", "+PONG")
+	cache.sendCommands("XREAD BLOCK 10 STREAMS {b}k 0", "PING")
+	cache.requireReplies("_", invalidation, "+PONG")
+}
+
 func TestKeyThatATransactionReadsBesideAWriteStaysTracked(t *testing.T) {
 	t.Parallel()
 	r := startTwoShards(t, longTimeout)

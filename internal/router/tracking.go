@@ -203,21 +203,17 @@ func (c *connection) finishTracking(r *request, result *shardclient.Result, resu
 }
 
 // encodeBlockingInvalidation returns the push that follows the reply of a blocking command, whose keys are not tracked.
-// It queues the one that precedes it.
+// It queues the one that precedes it, which covers the written keys however the command ends.
 func (c *connection) encodeBlockingInvalidation(cmd *command.Command, args [][]byte) []byte {
 	var keys accessedKeys
 	c.collectKeys(&keys, cmd, args)
-	var cachedKeys []string
-	for _, key := range keys.written {
-		if keys.runsNestedCommands || c.tracking.hasKey(key) {
-			cachedKeys = append(cachedKeys, key)
-			c.forgetKey(key)
-		}
-	}
 	for _, key := range keys.written {
 		c.invalidateSlotBeforeWrite(slot.HashKey([]byte(key)))
 	}
-	return c.encodeInvalidation(append(keys.read, cachedKeys...))
+	if keys.runsNestedCommands {
+		keys.read = append(keys.read, keys.written...)
+	}
+	return c.encodeInvalidation(keys.read)
 }
 
 func (t *trackingState) hasKey(key string) bool { return t.keys[key].trackedKey != nil }
