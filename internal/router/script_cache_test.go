@@ -142,6 +142,25 @@ func TestHandoverRevivesNoFlushedScript(t *testing.T) {
 	client.requireExchange("EVALSHA "+laterDigest+" 1 {b}k", ":1")
 }
 
+func TestOpenTransactionRunsNoFlushedScriptAfterAHandover(t *testing.T) {
+	requireVirtualTime(t)
+	r := startTwoShards(t, longTimeout)
+	body, digest := buildScript(0)
+	otherRouter := startTestRouter(t, r.cluster, longTimeout)
+	for _, test := range []struct{ flushingRouter, expectedReply string }{{"none", "*1 :2"}, {"other", "-EXECABORT..."}, {"own", "-EXECABORT..."}} {
+		client := r.connectClient()
+		client.requireExchange("EVAL "+body+" 1 {a}k", ":...")
+		client.requireExchange("MULTI", "+OK", "EVALSHA "+digest+" 1 {a}k", "+QUEUED")
+		time.Sleep(time.Second)
+		if flusher := map[string]*testRouter{"own": r, "other": otherRouter}[test.flushingRouter]; flusher != nil {
+			flusher.connectClient().requireExchange("SCRIPT FLUSH", "+OK")
+		}
+		time.Sleep(time.Second)
+		r = r.replaceRouter()
+		client.requireExchange("EXEC", test.expectedReply)
+	}
+}
+
 func TestUnknownDigestInATransactionRemovesNoOtherScript(t *testing.T) {
 	client := startTwoShards(t, longTimeout).connectClient()
 	body, digest := buildScript(0)

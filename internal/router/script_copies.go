@@ -2,7 +2,9 @@ package router
 
 import (
 	"bytes"
+	"time"
 
+	"github.com/slotkv/slotkv/internal/redis/script"
 	"github.com/slotkv/slotkv/internal/shardclient"
 	"github.com/slotkv/slotkv/internal/shardclient/wire"
 )
@@ -36,6 +38,31 @@ func (s *scriptCache) listCopies(origins scriptOrigins) (copies []shardclient.Sc
 		}
 	}
 	return copies
+}
+
+// scriptCopyState is a shardclient.ScriptCopy during a handover, which has no monotonic clock.
+type scriptCopyState struct {
+	Digest script.Digest
+	Age    time.Duration
+}
+
+func (s *scriptCache) exportCopies(origins scriptOrigins) (states []scriptCopyState) {
+	for _, copied := range s.listCopies(origins) {
+		states = append(states, scriptCopyState{script.Digest(copied.SHA), time.Since(copied.ReceivedAt)})
+	}
+	return states
+}
+
+// importCopies undoes exportCopies. A script that has left the cache gets an entry without a body, outside the cache.
+func (s *scriptCache) importCopies(states []scriptCopyState) (origins scriptOrigins) {
+	for _, state := range states {
+		cached, _ := s.findScript(state.Digest[:])
+		if cached == nil {
+			cached = &cachedScript{digest: state.Digest, receivedAt: time.Now().Add(-state.Age)}
+		}
+		origins = origins.addUse(scriptUse{cached: cached, isCopy: true})
+	}
+	return origins
 }
 
 // listScriptCopies returns the ScriptCopies of the call for entryCount requests of a slot, from first on.

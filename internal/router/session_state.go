@@ -75,6 +75,9 @@ type transactionState struct {
 	HasRefusal            bool
 	ReadKeys, WrittenKeys []string
 	RunsNestedCommands    bool
+	// ScriptCopies are the bodies in Payload that have come from the cache. A router of 0.5.0 sends neither field.
+	ScriptCopies      []scriptCopyState
+	HasUncachedScript bool
 }
 
 type cacheState struct {
@@ -109,6 +112,7 @@ func (c *connection) exportSession() *sessionState {
 			State: t.State, Payload: t.payload, ByteCount: t.memory.GetBytes(),
 			IsWrite: t.isWrite, NeedsLeader: t.needsLeader, UsesChannels: t.usesChannels, HasRefusal: t.hasRefusal,
 			ReadKeys: t.keys.read, WrittenKeys: t.keys.written, RunsNestedCommands: t.keys.runsNestedCommands,
+			ScriptCopies: c.router.scripts.exportCopies(t.scripts), HasUncachedScript: t.hasUncachedScript,
 		}
 	}
 	if t := c.tracking; t != nil {
@@ -148,6 +152,7 @@ func (c *connection) restoreSession(s *sessionState) {
 			State: t.State, payload: t.Payload,
 			isWrite: t.IsWrite, needsLeader: t.NeedsLeader, usesChannels: t.UsesChannels, hasRefusal: t.HasRefusal,
 			keys: accessedKeys{t.ReadKeys, t.WrittenKeys, t.RunsNestedCommands, t.IsWrite}, memory: membudget.Reservation{Budget: &r.memory},
+			scripts: r.scripts.importCopies(t.ScriptCopies), hasUncachedScript: t.HasUncachedScript,
 		}
 		c.transaction.memory.Grow(t.ByteCount)
 	}

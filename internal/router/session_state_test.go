@@ -23,7 +23,7 @@ func TestEachFieldOfASessionIsHandedOverOrListedAsLocal(t *testing.T) {
 			"router work parser isInputIncomplete barriers barriersAdvancedOffset clientDeadline overdueForwarding lastOverdueForwarding taskTimeout isTaskWrite pushes " +
 				"taskDeadline isSubscribing isHandingOver idleSince isInputClosed isDraining isAborted",
 		},
-		reflect.TypeFor[queuedTransaction](): {"State payload isWrite needsLeader usesChannels hasRefusal keys memory", "storedScripts scripts hasUncachedScript"},
+		reflect.TypeFor[queuedTransaction](): {"State payload isWrite needsLeader usesChannels hasRefusal keys memory scripts hasUncachedScript", "storedScripts"},
 		reflect.TypeFor[watchSet]():          {"SlotBinding tokens isFailed isRejected needsRenewal memory", "referenceCount"},
 	} {
 		var names []string

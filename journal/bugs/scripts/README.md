@@ -37,3 +37,4 @@ Common causes:
 - [An ordered read in a script blocked its hash tag while it sorted](script-sorts-under-tag-lock.md)
 - [An unknown digest in a transaction made a router forget its other scripts](unknown-digest-removes-other-scripts.md)
 - [`WAIT` in a script crashed a follower](wait-in-script-crashes-follower.md)
+- [A transaction that was open during a router's restart ran a flushed script](handed-over-transaction-runs-flushed-script.md)
