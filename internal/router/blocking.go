@@ -18,8 +18,15 @@ import (
 	"github.com/slotkv/slotkv/internal/shardclient/wire"
 )
 
-// maxCrossSlotPopArguments bounds the calls that one blocked client has.
-const maxCrossSlotPopArguments = 256
+const (
+	// maxCrossSlotPopArguments bounds the calls that one blocked client has.
+	maxCrossSlotPopArguments = 256
+	// attemptOverheadBytes estimates the goroutine and the call of an attempt. The first unchargedAttemptCount are part of the connection.
+	attemptOverheadBytes  = 8 << 10
+	unchargedAttemptCount = 16
+	// attemptCopyCount covers the payload of an attempt, that of its EXISTS, and the output of a stream.
+	attemptCopyCount = 3
+)
 
 func canBlock(cmd *command.Command, args [][]byte) bool {
 	_, canBlock := cmd.FindBlockTimeout(args)
@@ -52,10 +59,19 @@ func splitPop(cmd *command.Command, args [][]byte) (alternatives [][][]byte) {
 	return alternatives
 }
 
+// estimateSplitBytes returns the memory of the alternatives of splitPop beyond the first, which the task's arguments cover.
+func estimateSplitBytes(alternatives [][][]byte) int {
+	byteCount := max(len(alternatives)-unchargedAttemptCount, 0) * attemptOverheadBytes
+	for _, alternative := range alternatives[1:] {
+		byteCount += attemptCopyCount * measureArguments(alternative)
+	}
+	return byteCount
+}
+
 // listAttempts returns the requests of a blocking command, of which at most one may take effect.
-func (c *connection) listAttempts(cmd *command.Command, args [][]byte) (attempts []shardclient.Request, _ error) {
+func (c *connection) listAttempts(cmd *command.Command, alternatives [][][]byte) (attempts []shardclient.Request, _ error) {
 	byteCount := 0
-	for _, alternative := range splitPop(cmd, args) {
+	for _, alternative := range alternatives {
 		id, _, err := cmd.FindSlot(alternative)
 		if err != nil {
 			return nil, err
@@ -77,7 +93,13 @@ func (c *connection) listAttempts(cmd *command.Command, args [][]byte) (attempts
 }
 
 func (c *connection) startBlockingCommand(cmd *command.Command, args [][]byte) error {
-	attempts, err := c.listAttempts(cmd, args)
+	alternatives := splitPop(cmd, args)
+	splitBytes := estimateSplitBytes(alternatives)
+	err := c.reserveForDispatch(splitBytes)
+	if err != nil {
+		return err
+	}
+	attempts, err := c.listAttempts(cmd, alternatives)
 	if err != nil {
 		return err
 	}
@@ -101,6 +123,8 @@ func (c *connection) startBlockingCommand(cmd *command.Command, args [][]byte) e
 		}
 	})
 	c.work.task.isBlocking = true
+	c.work.task.inputBytes += splitBytes
+	c.work.inputMemory.Grow(splitBytes)
 	return err
 }
 

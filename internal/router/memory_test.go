@@ -171,3 +171,19 @@ func TestWatchedKeysAreChargedWithTheirCopies(t *testing.T) {
 	client.requireExchange("PING", "+PONG")
 	require.Greater(t, r.GetMetric("client_memory_bytes"), int64(keyCount*minBytesPerKey))
 }
+
+func TestPopsOnSeveralSlotsShareTheMemoryBudget(t *testing.T) {
+	for name, formatKey := range map[string]func(index int) string{
+		"repeated keys": func(index int) string { return fmt.Sprintf("{%c}%080d", "ab"[index%2], index) },
+		"many slots":    func(index int) string { return fmt.Sprint("key", index) },
+	} {
+		r := startTwoShards(t, router.Config{RequestTimeout: time.Minute, ClientMemoryBytes: 16 << 20})
+		pop := "BLPOP"
+		for index := range 250 {
+			pop += " " + formatKey(index)
+		}
+		r.connectClient().sendCommands(pop + " 0")
+		r.waitUntilBlocked(1)
+		require.Greater(t, r.GetMetric("client_memory_bytes"), int64(1<<20), name)
+	}
+}

@@ -206,3 +206,4 @@ Common causes:
 - [A write could commit behind a refused read of its pipeline](write-commits-behind-refused-read.md)
 - [Requests that waited for a multi-entry write could starve](writers-starve-behind-large-writes.md)
 - [A blocking command that timed out left a client-side cache stale](timed-out-pop-leaves-cache-stale.md)
+- [Pops on several slots took a router beyond four times its client memory](pops-on-several-slots-exceed-router-memory.md)
