@@ -104,6 +104,7 @@ Common causes:
 - [A router refused most of a pipeline of transactions on one slot](pipelined-transactions-are-refused.md)
 - [A poll could hold memory that no budget counted](poll-holds-uncharged-memory.md)
 - [A pooled request kept the script of a released frame](pooled-request-keeps-script.md)
+- [Pops on several slots took a router beyond four times its client memory](pops-on-several-slots-exceed-router-memory.md)
 - [The preload of large reads took all client memory](preload-exhausts-client-memory.md)
 - [A direct `SPUBLISH` starved the writes of a moving slot, and failed its move](publications-escape-migration-throttle.md)
 - [A PUBLISH behind a failed shard was refused, with the rest of its slot](publish-is-refused-behind-failed-shard.md)
@@ -190,6 +191,7 @@ Common causes:
 - [A large element late in a streamed reply was not charged to client memory](streamed-element-is-not-charged.md)
 - [A `SUBSCRIBE` during a broadcast stopped the router's other clients for seconds](subscribe-in-a-burst-stalls-router.md)
 - [While refusals were due, the scheduler added workers without a limit, and none ran a request](surplus-workers-only-refuse.md)
+- [A blocking command that timed out left a client-side cache stale](timed-out-pop-leaves-cache-stale.md)
 - [Unauthenticated TLS handshakes took four times --memory](tls-handshake-memory.md)
 - [CLIENT TRACKING missed the keys that a script read](tracking-misses-script-reads.md)
 - [A key that a transaction read beside a write was never invalidated](transaction-read-is-never-invalidated.md)
@@ -205,5 +207,3 @@ Common causes:
 - [A flood of large `WATCH` commands took a router beyond four times its client memory](watch-flood-exceeds-router-memory.md)
 - [A write could commit behind a refused read of its pipeline](write-commits-behind-refused-read.md)
 - [Requests that waited for a multi-entry write could starve](writers-starve-behind-large-writes.md)
-- [A blocking command that timed out left a client-side cache stale](timed-out-pop-leaves-cache-stale.md)
-- [Pops on several slots took a router beyond four times its client memory](pops-on-several-slots-exceed-router-memory.md)

@@ -11,6 +11,7 @@ Common causes:
 - [A routed `SCRIPT FLUSH` between a handoff and its activation kept a script](flush-before-activation-keeps-script.md)
 - [A script survived `SCRIPT FLUSH` in other routers](flush-misses-other-routers.md)
 - [With 8,192 slot ranges, a routed `SCRIPT LOAD` took 0.8 s](fragmented-map-slows-script-load.md)
+- [A transaction that was open during a router's restart ran a flushed script](handed-over-transaction-runs-flushed-script.md)
 - [A script that had run for 10 ms blocked its hash tag while it sorted](long-script-sorts-under-tag-lock.md)
 - [Several Lua library functions differed from Lua 5.1 in edge cases](lua-base-functions-differ.md)
 - [A Lua line comment that starts with `--[=` was a syntax error](lua-comment-refused.md)
@@ -37,4 +38,3 @@ Common causes:
 - [An ordered read in a script blocked its hash tag while it sorted](script-sorts-under-tag-lock.md)
 - [An unknown digest in a transaction made a router forget its other scripts](unknown-digest-removes-other-scripts.md)
 - [`WAIT` in a script crashed a follower](wait-in-script-crashes-follower.md)
-- [A transaction that was open during a router's restart ran a flushed script](handed-over-transaction-runs-flushed-script.md)
