@@ -177,7 +177,7 @@ func (c *connection) confirmOwners(ctx context.Context, shards []api.ShardID) (m
 	}
 	ranges := unreported.ListRanges()
 	span := slot.Range{First: ranges[0].First, Last: ranges[len(ranges)-1].Last}
-	return owners, c.visitSlots(ctx, probe, ownerProbeArguments, span, func(covered slot.Range, _ []byte) (bool, error) {
+	return owners, c.visitSlots(ctx, probe, ownerProbeArguments, []slot.Range{span}, func(covered slot.Range, _ []byte) (bool, error) {
 		owner, _ := c.router.shards.GetOwner(covered.First)
 		owners[owner] = owners[owner].Union(slot.NewRangeSet(covered.First, covered.Last))
 		return false, nil

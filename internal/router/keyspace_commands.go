@@ -90,7 +90,7 @@ func cutHeader(reply []byte) (number int, rest []byte, _ error) {
 
 func runDBSize(ctx context.Context, c *connection, cmd *command.Command, args [][]byte) taskResult {
 	keyCount := 0
-	err := c.visitSlots(ctx, cmd, args, allSlots, func(_ slot.Range, reply []byte) (bool, error) {
+	err := c.visitSlots(ctx, cmd, args, []slot.Range{allSlots}, func(_ slot.Range, reply []byte) (bool, error) {
 		count, _, err := cutHeader(reply)
 		keyCount += count
 		return false, err
@@ -104,7 +104,7 @@ func runDBSize(ctx context.Context, c *connection, cmd *command.Command, args []
 func runKeys(ctx context.Context, c *connection, cmd *command.Command, args [][]byte) taskResult {
 	var elements []byte
 	keyCount, memory := 0, membudget.Reservation{Budget: &c.router.memory}
-	err := c.visitSlots(ctx, cmd, args, allSlots, func(_ slot.Range, reply []byte) (bool, error) {
+	err := c.visitSlots(ctx, cmd, args, []slot.Range{allSlots}, func(_ slot.Range, reply []byte) (bool, error) {
 		count, encoded, err := cutHeader(reply)
 		switch {
 		case len(elements)+len(encoded) > maxKeysReplyBytes:
@@ -167,10 +167,7 @@ func runRandomKey(ctx context.Context, c *connection, cmd *command.Command, args
 		return key != nil, err
 	}
 	start := slot.ID(rand.IntN(slot.Count))
-	err := c.visitSlots(ctx, cmd, args, slot.Range{First: start, Last: allSlots.Last}, acceptKey)
-	if err == nil && key == nil {
-		err = c.visitSlots(ctx, cmd, args, slot.Range{Last: start}, acceptKey)
-	}
+	err := c.visitSlots(ctx, cmd, args, []slot.Range{{First: start, Last: allSlots.Last}, {Last: start}}, acceptKey)
 	if err != nil {
 		return failTask(err)
 	}
@@ -179,7 +176,7 @@ func runRandomKey(ctx context.Context, c *connection, cmd *command.Command, args
 
 func runFlushAll(ctx context.Context, c *connection, cmd *command.Command, args [][]byte) taskResult {
 	hasFlushed := false
-	err := c.visitSlots(ctx, cmd, args, allSlots, func(slot.Range, []byte) (bool, error) {
+	err := c.visitSlots(ctx, cmd, args, []slot.Range{allSlots}, func(slot.Range, []byte) (bool, error) {
 		hasFlushed = true
 		return false, nil
 	})

@@ -26,7 +26,8 @@ type Call struct {
 
 // callState is guarded by the mutex of Call.shard.
 type callState struct {
-	retry retry.State
+	retry       retry.State
+	submittedAt time.Time
 	// id belongs to the latest attempt of a write until that is resolved.
 	id wire.RequestID
 	// attempt stays open beside fence, because whichever reply comes first resolves the call.

@@ -122,7 +122,7 @@ func (c *Client) GetClock() *hlc.Clock { return &c.clock }
 func (c *Client) Submit(call *Call) {
 	request, now := &call.Request, time.Now()
 	call.Result = Result{Lengths: call.Result.Lengths[:0]}
-	call.callState = callState{deadline: request.Deadline, needsLeader: request.needsLeader()}
+	call.callState = callState{submittedAt: now, deadline: request.Deadline, needsLeader: request.needsLeader()}
 	call.retry.IsWrite = request.IsWrite
 	call.isCancelled.Store(false)
 	if call.deadline.IsZero() && request.Mode != wire.ModeWait {

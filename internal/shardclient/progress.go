@@ -63,6 +63,15 @@ func selectLongWorkDuration(timeout time.Duration) time.Duration {
 	return min(longWorkDuration, max(timeout-longWorkDuration, 0))
 }
 
+// LimitNextTimeout returns the part of timeout that the next call of a command has, after the given work and waits of its earlier calls.
+// As within one call, short work counts against the request timeout, and long work is followed by at least progressTimeout.
+func (c *Client) LimitNextTimeout(timeout, workDuration, waitDuration time.Duration) time.Duration {
+	if workDuration >= selectLongWorkDuration(c.config.RequestTimeout) {
+		return max(timeout-waitDuration, min(timeout, progressTimeout))
+	}
+	return min(timeout, c.config.RequestTimeout-workDuration) - waitDuration
+}
+
 // recordProgress ignores a repeated upload, which could otherwise restart without end, and the work of an attempt that is being fenced.
 func (x *exchange) recordProgress(kind progressKind, now time.Time) {
 	x.hasProgress = true
@@ -76,7 +85,8 @@ func (x *exchange) recordProgress(kind progressKind, now time.Time) {
 	if hasClientDeadline && kind == downloadProgress && x.stream.lastChunkAt.After(call.work.lastAt) {
 		call.work.lastAt = x.stream.lastChunkAt
 	}
-	extension := call.work.recordProgress(kind, now, selectLongWorkDuration(x.stream.shard.client.config.RequestTimeout))
+	minLongDuration := selectLongWorkDuration(x.stream.shard.client.config.RequestTimeout) - call.Request.PriorWorkDuration
+	extension := call.work.recordProgress(kind, now, minLongDuration)
 	if extension == progressTimeout || extension > 0 && !hasClientDeadline {
 		call.extendDeadline(now.Add(extension))
 	}

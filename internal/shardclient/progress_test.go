@@ -94,3 +94,45 @@ func TestReadBehindOtherRepliesEndsAtItsDeadline(t *testing.T) {
 		time.Sleep(DefaultTimeout) // The node sends the remaining chunks.
 	})
 }
+
+func TestLaterCallOfACommandLosesTheWaitsAndShortWorkOfEarlierOnes(t *testing.T) {
+	client := &Client{config: Config{RequestTimeout: DefaultTimeout}}
+	const quarter = DefaultTimeout / 4
+	for name, test := range map[string]struct{ timeout, workDuration, waitDuration, expected time.Duration }{
+		"first call":                     {DefaultTimeout, 0, 0, DefaultTimeout},
+		"short work and a wait":          {DefaultTimeout, quarter, quarter, 2 * quarter},
+		"long work":                      {DefaultTimeout, time.Minute, 0, DefaultTimeout},
+		"long work and a wait":           {DefaultTimeout, time.Minute, quarter, 3 * quarter},
+		"long work and many waits":       {DefaultTimeout, time.Minute, time.Minute, progressTimeout},
+		"short work in stalled pipeline": {quarter, quarter, 0, quarter},
+		"long work in stalled pipeline":  {quarter, time.Minute, time.Minute, quarter},
+	} {
+		require.Equal(t, test.expected, client.LimitNextTimeout(test.timeout, test.workDuration, test.waitDuration), name)
+	}
+}
+
+func TestPriorWorkLetsARunningCallOutlastItsDeadline(t *testing.T) {
+	runFixture(t, Config{}, func(f *fixture) {
+		const intervalCount = 6
+		f.applyChange(func() {
+			f.shard.leader.intercept = func(stream *fakeStream, request wire.Request) bool {
+				for index := 1; index <= intervalCount; index++ {
+					reply := wire.Reply{Status: wire.StatusRunning}
+					if index == intervalCount {
+						reply = stream.executeRequest(request)
+					}
+					time.AfterFunc(time.Duration(index)*wire.RunningInterval, func() {
+						f.applyChange(func() { stream.sendReply(request, reply) })
+					})
+				}
+				return true
+			}
+		})
+		request := newRequest("INCR a")
+		request.PriorWorkDuration = 800 * time.Millisecond
+		request.Deadline = time.Now().Add(DefaultTimeout - request.PriorWorkDuration)
+		result := <-f.startRequest(request)
+		require.Zero(f, result.Err)
+		require.Less(f, result.WaitDuration, wire.RunningInterval)
+	})
+}

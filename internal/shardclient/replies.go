@@ -122,6 +122,7 @@ func (s *shardClient) handleReply(x *exchange, reply *wire.Reply, now time.Time)
 	}
 	if event == retry.ResultReceived {
 		call.setResult(reply)
+		call.Result.WaitDuration = now.Sub(call.submittedAt) - min(now.Sub(sentAt), call.work.duration+2*wire.RunningInterval)
 	} else if reply.Status != wire.StatusFenced && (!call.needsLeader || sender == s.leader) {
 		call.delayRetry(sentAt)
 	}

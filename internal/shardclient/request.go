@@ -72,6 +72,8 @@ type Request struct {
 	// Deadline is the time of the answer at the latest, unless the request's own execution or transfer is long.
 	// The default is Config.RequestTimeout after Submit, and none in wire.ModeWait.
 	Deadline time.Time
+	// PriorWorkDuration is the work of the earlier calls of the same command, which counts toward a long execution or transfer.
+	PriorWorkDuration time.Duration
 
 	// preferredAddress, if set, names the node that gets a request without a leader while it is usable.
 	preferredAddress string
@@ -129,6 +131,8 @@ type Result struct {
 	Err outcome.Error
 	// WorkDuration is a lower bound on the request's own execution and transfer, which omits up to two wire.RunningInterval.
 	WorkDuration time.Duration
+	// WaitDuration is a lower bound on the remaining time between Submit and a node's reply, such as that of a failover.
+	WaitDuration time.Duration
 	// IsDenied means that Err rejects the credentials of the principal.
 	IsDenied bool
 }

@@ -12,7 +12,6 @@ type knownBug struct {
 var knownBugs = []knownBug{
 	// Lost writes.
 	{script: "shared_upload_applies_twice", dependsOnTiming: true},
-	{script: "dbsize_adds_timeouts_of_shards", dependsOnTiming: true},
 	{script: "large_result_is_lost_with_its_leader", dependsOnTiming: true},
 	{script: "prune_deletes_backup_without_marker", dependsOnTiming: true},
 	{script: "damaged_segment_stays_listed"},

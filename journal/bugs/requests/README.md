@@ -165,7 +165,7 @@ Common causes:
 - [Sustained publishing from scripts outran slot 0, and lost most messages](script-messages-outrun-slot-0.md)
 - [The messages of consecutive scripts arrived out of order](script-messages-reordered.md)
 - [The removal of a shard failed the `SCRIPT LOAD` and `WAIT` commands in flight](shard-removal-fails-script-load.md)
-- [`DBSIZE`, `KEYS` and `FLUSHALL` add up their waits for several shards (open)](shard-timeouts-add-up.md)
+- [`DBSIZE`, `KEYS` and `FLUSHALL` added up their waits for several shards](shard-timeouts-add-up.md)
 - [Slow subscribers of shared channels took a router to 11 times its client memory](shared-message-outlasts-its-charge.md)
 - [An upload that shares its link is answered after 2 s (open)](shared-upload-extends-deadline.md)
 - [A script of under 1 ms extended a router's deadline to 2.6 s](short-script-extends-the-deadline.md)

@@ -6,6 +6,6 @@
 
 **Fix.** The calls of `SCRIPT` and `PUBSUB SHARDCHANNELS` share one deadline from the command's start. Each has at least 150 ms, so that a long upload does not fail the checks behind it.
 
-**What remains.** `KEYS`, `DBSIZE` and `FLUSHALL` keep a timeout for each part of the slots, because each has work of its own.
+`KEYS`, `DBSIZE` and `FLUSHALL` have work of their own for each part of the slots, and got [another rule](shard-timeouts-add-up.md).
 
 **Test.** `TestFetchOfTheMapCountsAgainstTheTimeoutOfItsCommand`.
