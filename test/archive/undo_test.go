@@ -2,11 +2,13 @@ package archive
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -151,4 +153,18 @@ func TestResumedRestoreReportsNoUndoTimeThatItsFirstAttemptLacked(t *testing.T) 
 	require.NoError(t, err)
 	require.Zero(t, summary.UndoTime)
 	c.requireValues("restored", "restored")
+}
+
+func TestRestoreOfATagThatIsTooLargeForItsUndoIsRefused(t *testing.T) {
+	c := startCluster(t, clustertest.Options{ShardCount: 1, MemoryBytes: 128 << 20})
+	c.startArchive()
+	toTime := c.writeValues("restored")
+	c.writeValues("present")
+	for index := range 32 {
+		require.NoError(t, c.client.Set(t.Context(), fmt.Sprint(lowKey, index), strings.Repeat("x", 256<<10), 0).Err())
+	}
+	c.requireRefusal("could not be undone", toTime, "--tag", lowKey)
+	c.requireValues("present", "present")
+	require.Zero(t, c.restoreTime(toTime, "--tag", lowKey, "--allow-inexact-time").UndoTime)
+	c.requireValues("restored", "present")
 }

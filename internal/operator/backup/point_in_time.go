@@ -222,7 +222,7 @@ func (r *restorer) findProtectedSlots(
 }
 
 // inspectClocks follows a first inspection. Its own shows whether each shard follows the highest timestamp of that one.
-func (r *restorer) inspectClocks(ctx context.Context) error {
+func (r *restorer) inspectClocks(ctx context.Context, checkUndo undoChecker) error {
 	if err := r.checkPresentIsArchived(ctx); err != nil || !r.promisesUndo() {
 		return err
 	}
@@ -230,7 +230,7 @@ func (r *restorer) inspectClocks(ctx context.Context) error {
 	if err = cmp.Or(err, r.checkUndoIsExact()); err != nil {
 		return err
 	}
-	return r.checkUndoIsReadable(ctx)
+	return r.checkUndoIsReadable(ctx, checkUndo)
 }
 
 func (r *restorer) checkUndoIsExact() error {

@@ -56,7 +56,7 @@ func Restore(ctx context.Context, client *admin.Client, options Options) (Summar
 	}
 	r.inspectedIDs = inspection.SlotsByRestoreID
 	if inspection.Fenced.IsEmpty() {
-		if err := r.inspectClocks(ctx); err != nil {
+		if err := r.inspectClocks(ctx, r.checkUndoOfSlots); err != nil {
 			return Summary{}, fmt.Errorf("no key was changed: %w", err)
 		}
 	}

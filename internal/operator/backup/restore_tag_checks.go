@@ -15,7 +15,12 @@ import (
 // checkTags is all that precedes the first change, and so the whole of a dry run.
 func (t *tagsRestorer) checkTags(ctx context.Context) error {
 	phase := "checking"
-	if t.IsDryRun {
+	if t.isUndoCheck {
+		return t.visitTags(ctx, phase, func(ctx context.Context, r *restorer, tag *spooledTag, puts effects.Effects, _ map[uint64]uint64) error {
+			_, err := r.inspectTag(ctx, tag.key, puts)
+			return err
+		})
+	} else if t.IsDryRun {
 		phase = "comparing"
 	}
 	if err := t.visitTags(ctx, phase, t.checkTag); err != nil {
@@ -26,7 +31,7 @@ func (t *tagsRestorer) checkTags(ctx context.Context) error {
 	if err == nil && !inspection.Fenced.IsEmpty() {
 		err = fmt.Errorf("slots %s belong to an incomplete restore or live import", inspection.Fenced)
 	} else if err == nil {
-		err = t.inspectClocks(ctx)
+		err = t.inspectClocks(ctx, t.checkUndoOfTags)
 	}
 	return err
 }

@@ -55,6 +55,8 @@ type tagsRestorer struct {
 	spoolBytes atomic.Int64
 	// requiresKeys refuses a tag that the backup lacks.
 	requiresKeys bool
+	// isUndoCheck limits a dry run to reading the tags and checking their sizes.
+	isUndoCheck bool
 	// slotTurns holds a semaphore for each slot.ID. A slot has one lease, which concurrent writers would take from each other.
 	slotTurns sync.Map
 

@@ -9,14 +9,13 @@ import (
 	"github.com/slotkv/slotkv/internal/base/clock"
 	"github.com/slotkv/slotkv/internal/base/concurrent"
 	"github.com/slotkv/slotkv/internal/base/hlc"
-	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/operator/admin"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 )
 
 // checkUndoIsReadable reads all that an undo to the present would load, because an audit finds no damaged file.
 // It sets checkedUndoTime.
-func (r *restorer) checkUndoIsReadable(ctx context.Context) error {
+func (r *restorer) checkUndoIsReadable(ctx context.Context, checkUndo undoChecker) error {
 	undoTime := r.chooseUndoTime()
 	if undoTime.IsZero() {
 		return nil
@@ -25,8 +24,8 @@ func (r *restorer) checkUndoIsReadable(ctx context.Context) error {
 	}
 	if err := r.waitForUndoTime(ctx, undoTime); err != nil {
 		return r.abandonUndo(err, lateArchiveAdvice)
-	} else if err := r.readUndo(ctx, undoTime); err != nil {
-		return r.abandonUndo(err, "after damage, take a new base with 'slotkv archive stop' and 'slotkv archive start'")
+	} else if err := checkUndo(ctx, r.makeUndoOptions(undoTime)); err != nil {
+		return r.abandonUndo(err, "if a file is damaged or missing, take a new base with 'slotkv archive stop' and 'slotkv archive start'")
 	}
 	r.checkedUndoTime = undoTime
 	return nil
@@ -43,20 +42,39 @@ func (r *restorer) abandonUndo(cause error, advice string) error {
 	return fmt.Errorf("the restore could not be undone: %w; %s, or use --allow-inexact-time to restore without an undo", cause, advice)
 }
 
-// readUndo writes no reservation, because that of r covers all later times.
-func (r *restorer) readUndo(ctx context.Context, undoTime time.Time) error {
+// undoChecker reads the selection of a restore with the result of makeUndoOptions, and fails where its undo would.
+type undoChecker func(context.Context, Options) error
+
+// makeUndoOptions writes no reservation, because that of r covers all later times.
+func (r *restorer) makeUndoOptions(undoTime time.Time) Options {
 	options := r.Options
-	options.ToTime, options.AllowsInexactTime, options.IsDryRun, options.IsMarkerOptional = &undoTime, false, true, true
+	options.ToTime, options.AllowsInexactTime, options.IsDryRun, options.IsMarkerOptional, options.ResumedID = &undoTime, false, true, true, 0
+	options.OnProgress = func(progress Progress) {
+		progress.Phase += " undo"
+		r.OnProgress(progress)
+	}
+	return options
+}
+
+func (r *restorer) checkUndoOfSlots(ctx context.Context, options Options) error {
 	undo, err := newRestorer(ctx, r.client, options)
 	if err != nil {
 		return err
 	}
 	return undo.readWithIntactBases(ctx, func() error {
-		return undo.visitParts(ctx, "checking undo", undo.Slots, func(ctx context.Context, part Part, slots slot.Set, onProgress func(int)) error {
-			_, err := undo.checkPart(ctx, part, slots, onProgress)
-			return err
-		})
+		_, err := undo.checkSelection(ctx)
+		return err
 	})
+}
+
+// checkUndoOfTags also fails for a tag that has grown beyond the size that a restore can write.
+func (t *tagsRestorer) checkUndoOfTags(ctx context.Context, options Options) error {
+	var tagKeys [][]byte
+	for _, tag := range t.tags {
+		tagKeys = append(tagKeys, tag.key)
+	}
+	_, err := restoreTagList(ctx, t.client, &tagsRestorer{isUndoCheck: true}, tagKeys, options)
+	return err
 }
 
 // waitForUndoTime returns once the archive covers r.Slots at undoTime. No later gap can then include that time.
