@@ -164,7 +164,7 @@ func TestFinishRefusesASourceThatSentinelMonitors(t *testing.T) {
 	defer subscription.Close()
 	_, err := subscription.Receive(t.Context())
 	require.NoError(t, err)
-	require.Contains(t, live.finish().Stderr, "SENTINEL REMOVE")
+	require.Regexp(t, "GET-MASTER-ADDR-BY-NAME does not name "+source.address+".*SENTINEL REMOVE", live.finish().Stderr)
 	require.NoError(t, subscription.Unsubscribe(t.Context(), "__sentinel__:hello"))
 	for range 2 {
 		_, err = subscription.Receive(t.Context())

@@ -130,7 +130,8 @@ func (s *source) requireNoSentinel(ctx context.Context, shards []*admin.Shard) e
 			return fmt.Errorf("check whether Sentinel monitors source %s: %w", address, err)
 		} else if len(reply.Elements) != 2 || reply.Elements[1].Integer != 0 {
 			return fmt.Errorf("source %s is monitored by Sentinel, which takes the pause for a failure and promotes a replica that accepts writes; "+
-				"run SENTINEL REMOVE on every Sentinel, check that the primary is still paused, and repeat the command", address)
+				"if SENTINEL GET-MASTER-ADDR-BY-NAME does not name %s, Sentinel has replaced it, so list all nodes in --source; "+
+				"otherwise run SENTINEL REMOVE on every Sentinel, check that the primary is still paused, and repeat the command", address, shards[0].Primary)
 		}
 	}
 	return nil
