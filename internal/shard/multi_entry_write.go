@@ -120,6 +120,7 @@ func (x *execution) CommitPart(c *command.Context, listKeys func() [][]byte) err
 	if outcome != Confirmed || x.leader.hasEnded() {
 		return errHeld
 	}
+	c.PartDelayMillis = max(c.PartDelayMillis, x.leader.shard.readExpiryMillis()-c.NowMillis)
 	return nil
 }
 

@@ -169,3 +169,16 @@ func TestSlotRefusesCommandsUntilItsRestoreIsComplete(t *testing.T) {
 	runStep(func(c *command.Context) error { return c.ReleaseRestore(1) })
 	requireReply(t, s, "GET held", "$-1\r\n")
 }
+
+func TestCommitPartReportsTheDelaySinceTheStartOfItsCommand(t *testing.T) {
+	const elapsedMillis = 3_600_000
+	var delayMillis int64
+	result := executeOnHeldSlot(startSingleReplica(t), Request{Run: func(c *command.Context) error {
+		c.NowMillis -= elapsedMillis
+		err := c.Host.CommitPart(c, func() [][]byte { return nil })
+		delayMillis = c.PartDelayMillis
+		return err
+	}})
+	require.Equal(t, Executed, result.Status)
+	require.InDelta(t, elapsedMillis, delayMillis, elapsedMillis/2)
+}

@@ -63,7 +63,7 @@ type Host interface {
 	// with an empty Txn. From the first call on, no other command changes the keys
 	// that listKeys returns, or any key of the locked tags if it returns nil. CommitPart is
 	// never called while c.IsNested. The host must honor c.SweepAtMillis and
-	// c.ModifiedKeys even if the command fails afterwards.
+	// c.ModifiedKeys even if the command fails afterwards. It updates c.PartDelayMillis.
 	CommitPart(c *Context, listKeys func() [][]byte) error
 }
 
@@ -101,6 +101,9 @@ type Context struct {
 	ScriptCopies map[string]bool
 	// ArrivalMillis is when the request was received, or 0.
 	ArrivalMillis int64
+	// PartDelayMillis is the time from NowMillis until the last CommitPart has regained its locks, or 0.
+	// The command takes effect at the end of that delay.
+	PartDelayMillis int64
 	// IsNested is set inside MULTI or a script, where a command can neither
 	// block, commit a part nor stream its reply.
 	IsNested bool
@@ -127,7 +130,7 @@ type Context struct {
 // Reset clears the outputs of the previous transaction.
 func (c *Context) Reset() {
 	c.Transaction.Reset()
-	c.storedTokens, c.LacksRequiredWatch = nil, false
+	c.storedTokens, c.LacksRequiredWatch, c.PartDelayMillis = nil, false, 0
 }
 
 // Run executes a command that Lookup resolved from args. The text of a returned

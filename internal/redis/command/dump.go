@@ -181,7 +181,7 @@ func runRestore(c *Context) error {
 	if record = c.Lookup(c.Args[1]); !record.Exists() {
 		return Error("ERR Bad data format")
 	}
-	c.setExpiry(&record, expireAtMillis)
+	c.setExpiry(&record, c.restartTTL(unit, expireAtMillis))
 	c.Reply.WriteOK()
 	return nil
 }

@@ -103,6 +103,14 @@ func (c *Context) setExpiry(record *keyspace.Record, expireAtMillis int64) {
 	}
 }
 
+// restartTTL makes a relative expiry count from the last part of a multi-entry write. It leaves 0 and a passed expiry unchanged.
+func (c *Context) restartTTL(unit timeUnit, expireAtMillis int64) int64 {
+	if unit.isAbsolute || expireAtMillis <= c.NowMillis {
+		return expireAtMillis
+	}
+	return expireAtMillis + min(c.PartDelayMillis, math.MaxInt64-expireAtMillis)
+}
+
 // hasPassed reports whether a requested expiry deletes its target at once.
 func (c *Context) hasPassed(expireAtMillis int64) bool {
 	return expireAtMillis != 0 && expireAtMillis <= c.NowMillis

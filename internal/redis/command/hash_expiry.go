@@ -117,6 +117,7 @@ func newHExpireHandler(unit timeUnit, name string) func(*Context) error {
 		if err != nil {
 			return err
 		}
+		expireAtMillis = c.restartTTL(unit, expireAtMillis)
 		return c.replyPerOpenField(hash, names, func(hash *keyspace.MemberMap, field keyspace.Field) {
 			switch {
 			case !field.Exists:
@@ -197,6 +198,7 @@ func (c *Context) openFieldWrite(allowed optionFlags, argumentsPerField int, nam
 	}
 	if err == nil && write.expireAtMillis != 0 {
 		err = write.hash.PrepareExpiry(write.expireAtMillis, c.GetPartialCommitFunc())
+		write.expireAtMillis = c.restartTTL(write.unit, write.expireAtMillis)
 	}
 	return write, err
 }

@@ -177,6 +177,15 @@ func (c *Context) storeOnlyString(record *keyspace.Record, value []byte, expireA
 	return c.BuildString(record, int64(len(value)), c.GetPartialCommitFunc(), func(part []byte) { value = value[copy(part, value):] })
 }
 
+// storeExpiringString is storeOnlyString for an expiry that the client has given in unit.
+func (c *Context) storeExpiringString(record *keyspace.Record, value []byte, unit timeUnit, expireAtMillis int64) error {
+	err := c.storeOnlyString(record, value, expireAtMillis)
+	if restartedMillis := c.restartTTL(unit, expireAtMillis); err == nil && restartedMillis != expireAtMillis {
+		c.setExpiry(record, restartedMillis)
+	}
+	return err
+}
+
 func runSet(c *Context) error {
 	options, err := parseWriteOptions(c.Args[3:], optionNX|optionXX|optionIfEqual|optionGet|optionExpiry|optionKeepTTL)
 	if err != nil {
@@ -204,10 +213,12 @@ func runSet(c *Context) error {
 	default:
 		c.Reply.WriteNull()
 	}
-	if isAllowed && err == nil {
-		err = c.storeOnlyString(&record, c.Args[2], expireAtMillis)
+	if !isAllowed || err != nil {
+		return err
+	} else if options.has(optionExpiry) {
+		return c.storeExpiringString(&record, c.Args[2], options.unit, expireAtMillis)
 	}
-	return err
+	return c.storeOnlyString(&record, c.Args[2], expireAtMillis)
 }
 
 func runSetNX(c *Context) error {
@@ -226,7 +237,7 @@ func newSetExHandler(unit timeUnit, name string) func(*Context) error {
 		}
 		record := c.LookupWithoutPayload(c.Args[1])
 		c.Reply.WriteOK()
-		return c.storeOnlyString(&record, c.Args[3], expireAtMillis)
+		return c.storeExpiringString(&record, c.Args[3], unit, expireAtMillis)
 	}
 }
 
