@@ -63,3 +63,20 @@ func TestFieldTTLCountsFromTheLastPartThatDeletesExpiredFields(t *testing.T) {
 	require.Equal(t, "1", executor.Do(args...))
 	executor.Require("hpttl {t}h fields 1 new0", fmt.Sprintf("[%d]", 1000+partDelayMillis))
 }
+
+func TestOnceRollsBackAMultiEntryWriteThatPassesItsDeadline(t *testing.T) {
+	executor := commandtest.NewExecutor(t)
+	delayParts(executor)
+	executor.Require("set {t}key old", "OK")
+	setOnce := func(deadlineMillis int64) string {
+		return executor.Do("once", "{t}token", "pxat", fmt.Sprint(deadlineMillis), "set", "{t}key", strings.Repeat("x", 1<<20))
+	}
+	require.Regexp(t, "^EXPIRED ", setOnce(commandtest.StartMillis+partDelayMillis-1))
+	executor.Require("exists {t}token", "0")
+	executor.Require("get {t}key", "old")
+	executor.Sweep("{t}", 100)
+	require.Zero(t, executor.CountStorageKeys("{t}")["m"], "the sweep drops the committed parts")
+
+	require.Equal(t, "OK", setOnce(commandtest.StartMillis+partDelayMillis))
+	executor.Require("strlen {t}key", "1048576")
+}

@@ -142,6 +142,10 @@ func runOnce(c *Context) error {
 		}
 		return err
 	}
+	// Between the parts of a multi-entry write, other commands may have found the deadline passed and the token absent.
+	if request.hasDeadline && request.endMillis < c.NowMillis+c.PartDelayMillis {
+		return errDeadlinePassed
+	}
 	if payload.Len() > maxStoredReplyBytes {
 		return errOnceReplyTooLarge
 	}

@@ -15,7 +15,10 @@ import (
 // maxDeadlineDays refuses a deadline in the wrong unit, whose token would never expire.
 const maxDeadlineDays = 366
 
-const errTokenKeyInUse = Error("ERR ONCE token-key must differ from the keys of the wrapped command")
+const (
+	errTokenKeyInUse  = Error("ERR ONCE token-key must differ from the keys of the wrapped command")
+	errDeadlinePassed = Error("EXPIRED the deadline of ONCE has passed; this attempt was not executed, but an earlier one may have been")
+)
 
 // onceRequest is the token of a command or of a transaction.
 type onceRequest struct {
@@ -120,7 +123,7 @@ func (c *Context) replayOrAdmit(request *onceRequest) (isReplayed bool, _ error)
 		return true, c.replayToken(payload, request.fingerprint)
 	}
 	if request.hasDeadline && c.HasDeadlinePassed(request.endMillis) {
-		return false, Error("EXPIRED the deadline of ONCE has passed; this attempt was not executed, but an earlier one may have been")
+		return false, errDeadlinePassed
 	}
 	return false, nil
 }
