@@ -57,6 +57,7 @@ func runClusterPublish(c *command.Context) error {
 		_, err = b.prepareMessage(wire.ClusterChannel, c.Args[1], c.Args[2], b.routed.origin)
 	}
 	if err == nil {
+		c.PublicationCount++
 		c.Reply.WriteInt(int64(subscriberCount))
 	}
 	return err

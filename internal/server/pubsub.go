@@ -240,6 +240,7 @@ func runPublish(c *command.Context) (err error) {
 		subscriberCount, err = c.Publisher.PreparePublication(c.Args[1], c.Args[2])
 	}
 	if err == nil {
+		c.PublicationCount++
 		c.Reply.WriteInt(int64(subscriberCount))
 	}
 	return err

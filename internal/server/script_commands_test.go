@@ -34,6 +34,18 @@ func TestScriptPublishesOnceAndOnlyIfItCommits(t *testing.T) {
 	}
 }
 
+func TestOnceStoresTheErrorThatAScriptReturnsAfterPublishing(t *testing.T) {
+	s := startTestShard(t, Config{})
+	subscriber, publisher := subscribeToNews(s), s.connect()
+	for range 2 {
+		require.Contains(t, publisher.call("ONCE {b}token 60 EVAL "+publishInLua+"return(redis.error_reply('DECLINED')) 1 {b}news 1"), "DECLINED")
+	}
+	publisher.requireExchange("SPUBLISH {b}news 2", ":1")
+	for _, payload := range []string{"1", "2"} {
+		subscriber.requireReplies("*3 $8 smessage $7 {b}news $1 " + payload)
+	}
+}
+
 func TestForwardedScriptPublishes(t *testing.T) {
 	s, client, _ := startWatchOnFormerLeader(t, Config{})
 	subscriber := subscribeToNews(s)

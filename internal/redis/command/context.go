@@ -113,6 +113,8 @@ type Context struct {
 	Resumed *BlockedError
 	// LacksRequiredWatch is the output of a RunTransaction that has replied with null for that reason.
 	LacksRequiredWatch bool
+	// PublicationCount grows with each message that a command publishes.
+	PublicationCount int
 
 	// onceArgs holds the arguments of ONCE while it runs the command that it wraps,
 	// whose whole reply it needs in Reply's buffer.

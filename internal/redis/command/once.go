@@ -133,7 +133,7 @@ func runOnce(c *Context) error {
 	}
 
 	payload := c.newTokenPayload(&request)
-	writeCount := c.CountWrites()
+	writeCount, publicationCount := c.CountWrites(), c.PublicationCount
 	c.hasSkippedWait = false
 	if err := c.runCaptured(wrapped, args, &payload); err != nil {
 		// A retry on another connection may store the token while this one waits.
@@ -151,8 +151,8 @@ func runOnce(c *Context) error {
 	}
 	reply := payload.Bytes()[tokenHeaderLength:]
 	c.Reply.WriteRaw(reply)
-	// A script may return an error instead of raising it, before or after writing.
-	if resp.Kind(reply[0]) == resp.KindError && c.CountWrites() == writeCount {
+	// A script may return an error instead of raising it, before or after writing or publishing.
+	if resp.Kind(reply[0]) == resp.KindError && c.CountWrites() == writeCount && c.PublicationCount == publicationCount {
 		return nil
 	}
 	if c.hasSkippedWait && wrapped.Has(Blocking) {
