@@ -41,6 +41,8 @@ const (
 	RestoreTimestamps = Feature(Release060)
 	// StagedScripts keep the scripts of an import apart until its activation, and let their deletions travel.
 	StagedScripts = Feature(Release060)
+	// DumpedDeadlines mark the ONCE tokens with a deadline in the payloads of DUMP and in exported files.
+	DumpedDeadlines = Feature(Release060)
 )
 
 // Supports reports whether a group or a peer of version v understands feature.

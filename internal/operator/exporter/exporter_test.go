@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/command/commandtest"
 	"github.com/slotkv/slotkv/internal/redis/keyspace"
@@ -68,6 +69,25 @@ func TestExportOmitsTheTemporaryKeysOfAnImport(t *testing.T) {
 		executor.Require("set "+key+" 1", "OK")
 	}
 	require.Equal(t, []rdb.Entry{{Key: []byte(userKey)}}, exportEntries(t, executor.Store, userKey))
+}
+
+func TestExportMarksATokenWithADeadline(t *testing.T) {
+	executor := commandtest.NewExecutor(t)
+	executor.Require(fmt.Sprint("once {t}token pxat ", commandtest.StartMillis+5000, " get {t}key"), "nil")
+	var file bytes.Buffer
+	e := &exporter{writer: rdb.NewFileWriter(&file, rdb.Portable), clusterVersion: clusterversion.Latest}
+	require.Zero(t, e.exportPage(t.Context(), executor.Store.NewOverlay(), slot.HashKey([]byte("t")), 0))
+	require.NoError(t, e.writer.Finish())
+	require.NoError(t, rdb.ReadFile(&file, rdb.FileVisitor{VisitKey: func(_ rdb.Entry, value *rdb.Decoder) error {
+		return value.VisitElements(func(element rdb.Element) error {
+			encoder := rdb.NewEncoder(value.Kind, int64(len(element.Member)))
+			encoder.Add(element)
+			require.Equal(t, "OK", executor.Do("restore", "{t}copy", "65000", string(encoder.Finish())))
+			return nil
+		})
+	}}))
+	executor.Require("expire {t}copy 1", "0")
+	executor.Require("pttl {t}copy", "65000")
 }
 
 // smallFS reports 20 MiB of free space.

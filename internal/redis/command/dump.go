@@ -1,9 +1,11 @@
 package command
 
 import (
+	"bytes"
 	"errors"
 	"math"
 
+	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/redis/keyspace"
 	"github.com/slotkv/slotkv/internal/redis/keyspace/ranktree"
 	"github.com/slotkv/slotkv/internal/redis/rdb"
@@ -45,7 +47,7 @@ func runDump(c *Context) error {
 	} else {
 		encoder = rdb.NewEncoder(c.DescribeValue(&record))
 	}
-	c.VisitValue(&record, func(element rdb.Element) (more bool) {
+	c.VisitDumpedValue(&record, func(element rdb.Element) (more bool) {
 		// The payload exists twice while it grows.
 		c.Txn.ChargeScratch(2 * (element.CountBytes() + sliceHeaderBytes))
 		encoder.Add(element)
@@ -89,6 +91,18 @@ func (c *Context) mayHaveExpiringFields(record *keyspace.Record) bool {
 	}
 	hash := c.NewMemberMap(*record, keyspace.TypeHash)
 	return hash.MayHaveExpiringFields()
+}
+
+// VisitDumpedValue is VisitValue for an RDB encoding, in which the payload of a ONCE token also says whether it has a deadline.
+func (c *Context) VisitDumpedValue(record *keyspace.Record, visit func(rdb.Element) (more bool)) {
+	if !record.HasDeadline() || !c.ClusterVersion.Supports(clusterversion.DumpedDeadlines) {
+		c.VisitValue(record, visit)
+		return
+	}
+	c.Txn.ChargeScratch(len(record.Payload))
+	payload := bytes.Clone(record.Payload)
+	payload[fingerprintLength] |= dumpedDeadlineFlag
+	visit(rdb.Element{Member: payload})
 }
 
 // VisitValue visits the elements of a record, or the pieces of a string. Each is valid only during the call.
@@ -207,7 +221,12 @@ func (c *Context) restoreValue(record keyspace.Record, decoder *rdb.Decoder) err
 				return rdb.ErrMalformed
 			}
 			record.Reset(keyspace.TypeOnceToken)
-			record.Payload = element.Member
+			c.Txn.ChargeScratch(len(element.Member))
+			record.Payload = bytes.Clone(element.Member)
+			if record.Payload[fingerprintLength]&dumpedDeadlineFlag != 0 && c.ClusterVersion.Supports(clusterversion.OnceDeadlines) {
+				record.MarkDeadline()
+			}
+			record.Payload[fingerprintLength] &^= dumpedDeadlineFlag
 			c.Save(&record)
 			return nil
 		})

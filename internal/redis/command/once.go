@@ -35,6 +35,8 @@ const (
 	fingerprintLength   = 16
 	tokenHeaderLength   = fingerprintLength + 1
 	maxStoredReplyBytes = 8 << 20
+	// dumpedDeadlineFlag is set in the protocol byte of a dumped token that has a deadline.
+	dumpedDeadlineFlag = 0x80
 )
 
 const errOnceReplyTooLarge = Error("ERR ONCE cannot store a reply above 8 MB; the command was rolled back")
@@ -200,7 +202,7 @@ func (c *Context) replayToken(payload []byte, fingerprint [fingerprintLength]byt
 		return Error("ERR ONCE token-key was already used with another command")
 	}
 	reply := payload[tokenHeaderLength:]
-	if wasRESP3 := payload[fingerprintLength] == resp.Protocol3; wasRESP3 == c.Reply.IsRESP3() {
+	if wasRESP3 := payload[fingerprintLength]&^dumpedDeadlineFlag == resp.Protocol3; wasRESP3 == c.Reply.IsRESP3() {
 		c.Reply.WriteRaw(reply)
 		return nil
 	}

@@ -128,6 +128,23 @@ func TestExpiryOfAClientOnlyLengthensATokenWithADeadline(t *testing.T) {
 	}
 }
 
+func TestRestoredTokenKeepsItsKindOfLifetime(t *testing.T) {
+	deadline := fmt.Sprint("pxat ", commandtest.StartMillis+5000)
+	for _, testCase := range []struct {
+		lifetime            string
+		version             clusterversion.Version
+		expectedExpireReply string
+	}{{deadline, clusterversion.Release060, "0"}, {deadline, clusterversion.Release050, "1"}, {"3600", clusterversion.Release060, "1"}} {
+		executor := commandtest.NewExecutor(t)
+		executor.ClusterVersion, executor.Context.Reply.Protocol = testCase.version, resp.Protocol3
+		request := strings.Fields("once {t}token " + testCase.lifetime + " zincrby {t}scores 1.5 member")
+		require.Equal(t, ",1.5\r\n", string(executor.DoRaw(request...)))
+		require.Equal(t, "OK", executor.Do("restore", "{t}token", "65000", executor.Do("dump", "{t}token"), "replace"))
+		require.Equal(t, ",1.5\r\n", string(executor.DoRaw(request...)))
+		executor.Require("expire {t}token 1", testCase.expectedExpireReply)
+	}
+}
+
 func TestOnceRefusesAnInvalidDeadline(t *testing.T) {
 	executor := commandtest.NewExecutor(t)
 	for arguments, expected := range map[string]string{

@@ -39,6 +39,9 @@ func (t *Transaction) SetExplicitExpiry(record *Record, expireAtMillis int64) {
 // HasDeadline reports whether r is a token of SetTokenDeadline, whose expiry must never be lowered.
 func (r *Record) HasDeadline() bool { return r.Type == TypeOnceToken && r.lifetime == deadlineLifetime }
 
+// MarkDeadline makes HasDeadline hold for a restored token. The caller sets its expiry.
+func (r *Record) MarkDeadline() { r.lifetime = deadlineLifetime }
+
 // IsExtensible reports whether r is a token that a TokenExtender may keep beyond r.ExpireAtMillis.
 func (r *Record) IsExtensible() bool {
 	return r.Type == TypeOnceToken && r.ExpireAtMillis != 0 && r.lifetime != explicitLifetime && r.lifetime != deadlineLifetime

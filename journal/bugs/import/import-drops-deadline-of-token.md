@@ -1,0 +1,13 @@
+# An export and import let `EXPIRE` shorten a `ONCE` token with a deadline
+
+**Found by** an independent test of the operator's tools. After `export live` and `import files`, `EXPIRE token 1` returned 1, and a retry before the deadline applied again. `DUMP` and `RESTORE` did the same.
+
+**Cause.** The RDB encoding of a token held only its payload, so every restored token had the lifetime of a client's expiry.
+
+**Fix.** The dumped payload has a flag in its protocol byte, which `RESTORE` turns back into the lifetime.
+
+**Cost.** Release 0.5.0 reads a flagged token of a RESP3 client as one of RESP2, and replays a double or a map in the RESP2 type. So only a cluster or backup of version 6 sets the flag.
+
+**What remains.** A token that another server has rewritten is a string, on which `EXPIRE` acts as usual.
+
+**Tests.** `TestRestoredTokenKeepsItsKindOfLifetime` and `TestExportMarksATokenWithADeadline`.
