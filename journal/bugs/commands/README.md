@@ -19,6 +19,7 @@ Common causes:
 - [`INFO keyspace` counted the keys that `FLUSHALL` had deleted](info-counts-flushed-keys.md)
 - [The first part of a hash's rewrite requested no sweep, without a known effect on a node](interrupted-rewrite-is-not-swept.md)
 - [`KEYS` listed a part of a transaction above 4 MiB](keys-lists-part-of-large-transaction.md)
+- [The TTL of a large `SET` ran before its value was visible](large-set-expires-early.md)
 - [Large writes stopped the expiry of all keys of their slot](large-writes-stop-expiry.md)
 - [`LINSERT` of a large element replaced the later elements of a packed list with other bytes](linsert-reads-released-buffer.md)
 - [`LINSERT` and `LREM` met the limit of 64 MB outside `MULTI`](list-edit-meets-write-limit.md)

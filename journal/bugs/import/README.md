@@ -34,6 +34,7 @@ Common causes:
 - [A consumer group's lag was wrong after an import from Redis 7.2](group-lag-after-import.md)
 - [A repeated `--finish` reported hashes whose fields had all expired as differences](import-compares-expired-hash.md)
 - [One large change under an import limit hid a failover of the destination](import-delay-hides-failover.md)
+- [An export and import let `EXPIRE` shorten a `ONCE` token with a deadline](import-drops-deadline-of-token.md)
 - [`--finish` failed in its last step if its only `--seed` had died](import-finish-needs-its-seed.md)
 - [`--finish` failed if a stream with a consumer group expired during it](import-finish-with-expiring-stream.md)
 - [`--restart` failed if the importer's clock had gone back](import-generation-depends-on-clock.md)

@@ -26,9 +26,11 @@ Common causes:
 - [After a large reply, a router's EXEC overwrote another client's write](large-reply-loses-watch-token.md)
 - [Over 128 blocked clients that woke at once got other elements than in Valkey](many-woken-clients-ignore-push-order.md)
 - [ioredis lost a WATCH of over a minute after a cutover (partly fixed)](old-watch-counts-as-abandoned.md)
+- [A `ONCE` applied after its retry had got `EXPIRED`](once-applies-after-expired-retry.md)
 - [`ONCE` built 64 MB of a reply that it could not store](once-builds-oversized-reply.md)
 - [`ONCE` of a blocking command inside `MULTI` stored a null reply](once-in-multi-stores-null.md)
 - [The retry of an applied `ONCE` got `OOM` on a full disk](once-retry-refused-on-full-disk.md)
+- [A script under `ONCE` published at each retry](once-script-publishes-twice.md)
 - [`ONCE` applied twice if a failover or cutover followed a commit that was slower than its TTL](once-token-expires-at-takeover.md)
 - [`ONCE` applied a command twice if the command outlasted the token's TTL](once-token-expires-before-commit.md)
 - [A `ONCE` token expired while its large transaction committed](once-token-expires-during-spilled-commit.md)
