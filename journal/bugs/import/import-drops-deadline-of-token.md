@@ -8,6 +8,6 @@
 
 **Cost.** Release 0.5.0 reads a flagged token of a RESP3 client as one of RESP2, and replays a double or a map in the RESP2 type. So only a cluster or backup of version 6 sets the flag.
 
-**What remains.** A token that another server has rewritten is a string, on which `EXPIRE` acts as usual.
+**What remains.** A token that another server has rewritten is a string, on which `EXPIRE` acts as usual. By the code, a flagged payload that a client restores on the source of a live import keeps its deferred expiry, because the release cannot lower it.
 
 **Tests.** `TestRestoredTokenKeepsItsKindOfLifetime` and `TestExportMarksATokenWithADeadline`.
