@@ -12,3 +12,5 @@
 
 **Test.** `TestRefusedWatchOfAPooledConnectionFailsOnlyATransactionOfItsSlot`.
 The expected failure `failed_watch_fails_next_transaction` has a `WATCH` that is rejected with `CROSSSLOT`, which fails a transaction of any slot.
+That case could be treated alike, by keeping the slots of the rejected keys. It was left, because the manual promises `EXECABORT` there, and the risk is higher than after a refusal:
+`CROSSSLOT` is permanent, so a program from a single server that catches it would commit without a watch every time, and not only during an outage. Today it fails at its first run.
