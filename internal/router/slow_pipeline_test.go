@@ -1,6 +1,7 @@
 package router_test
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/slotkv/slotkv/internal/router"
 	"github.com/slotkv/slotkv/internal/shardclient"
+	"github.com/slotkv/slotkv/internal/testutil/clustertest"
 )
 
 // slowScript takes 10 ms of virtual time.
@@ -67,4 +69,24 @@ func TestOutageEndsASlowPipelineWithinOneTimeout(t *testing.T) {
 	errorCount, _ = client.receiveSlowPipeline(commandCount - 50)
 	require.Positive(t, errorCount)
 	require.Less(t, time.Since(start), shardclient.DefaultTimeout+100*time.Millisecond)
+}
+
+func TestSlowPipelineOfSubscriptionsKeepsItsTimeout(t *testing.T) {
+	requireVirtualTime(t)
+	const channelCount = 150
+	r := startTestRouter(t, clustertest.Start(t, clustertest.Options{ShardCount: 1, UsesProxies: true}), router.Config{})
+	for _, from := range r.cluster.ListShardNodes(0) {
+		for _, to := range r.cluster.ListShardNodes(0) {
+			r.cluster.Network.SetDelay([]string{from.PeerAddress, to.PeerAddress}, 15*time.Millisecond)
+		}
+	}
+	client := r.connectClient()
+	client.requireExchange("HELLO 3", "%7...")
+	for _, name := range []string{"SSUBSCRIBE", "SUNSUBSCRIBE"} {
+		var pairs []string
+		for index := range channelCount {
+			pairs = append(pairs, fmt.Sprint(name, " player:", index), ">3...")
+		}
+		client.requireExchange(append(pairs, "SET key 1", "+OK")...)
+	}
 }

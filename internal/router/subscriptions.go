@@ -106,6 +106,7 @@ func (c *connection) subscribeToTopics(cmd *command.Command, args [][]byte, isPu
 				}
 				return c.handleSubscriptionError(cmd, args, err)
 			}
+			c.excuseWait() // A library resubscribes with one command for each shard channel, and each may wait for a commit.
 			for _, channel := range args[1:] {
 				if s := added[wire.Topic{Kind: kind, Name: string(channel)}]; s != nil {
 					c.confirmSubscription(s)
@@ -333,6 +334,7 @@ func (c *connection) unsubscribeFromChannels(cmd *command.Command, args [][]byte
 	return c.startTask(args, func(ctx context.Context, _ [][]byte) taskResult {
 		waitForRegistration(ctx, versions, unsubscribeTimeout)
 		return func() error {
+			c.excuseWait()
 			c.work.scratch.WriteRaw(reply)
 			return c.queueScratchReply()
 		}

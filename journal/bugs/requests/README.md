@@ -131,6 +131,7 @@ Common causes:
 - [A router's restart extended the deadline of a blocked pop](restart-extends-deadline-of-blocked-pop.md)
 - [A restarted router joined another cluster with all its connections](restarted-router-joins-other-cluster.md)
 - [A restore of slot 0 refused `PUBLISH`, and dropped the messages of scripts](restore-of-slot-0-stops-channels.md)
+- [After a reconnect, a client never regained thousands of shard channels](resubscription-of-shard-channels-never-ends.md)
 - [Results of writes above a router's client memory were lost (partly fixed)](results-above-client-memory-are-lost.md)
 - [A blocked pop got WRONGTYPE at a restart or a failover](resumed-pop-gets-wrong-type.md)
 - [Retries grew with an outage and kept a shard from electing a leader](retries-grow-with-an-outage.md)
