@@ -36,8 +36,8 @@ type execution struct {
 	isStartPending bool
 	// hasStarted is set once any command has run.
 	hasStarted bool
-	// startedAt is when the current command first ran.
-	startedAt time.Time
+	// startedAt is when the current command first ran. It runs again, at restartedAt, after a wait for another write.
+	startedAt, restartedAt time.Time
 	// readBytes is the size of reply.Reads.
 	readBytes  int
 	listener   *listener
@@ -116,7 +116,11 @@ func (x *execution) mayStartCommand() bool {
 // CheckStart implements Origin. A command that has waited for a lock beyond its timeout would run in full, and then be fenced.
 func (c *call) CheckStart() error {
 	x := c.execution
-	if x == nil || !x.isStartPending {
+	if x == nil {
+		return nil
+	}
+	if !x.isStartPending {
+		x.restartedAt = time.Now()
 		return nil
 	}
 	if !x.mayStartCommand() {

@@ -31,7 +31,11 @@ func (l *startLimit) isLate(waitDuration, timeout time.Duration) bool {
 func (l *startLimit) observeRun(x *execution) {
 	c := x.call
 	isAbandoned := x.reply.Status == wire.StatusFenced || c.isCancelled.Load()
-	if isAbandoned && x.hasStarted && c.request.Timeout > 0 && time.Since(c.arrival) > c.request.Timeout+wire.RunningInterval {
+	if !isAbandoned || !x.hasStarted || c.request.Timeout == 0 {
+		return
+	}
+	// A command that has ended soon after its restart has only waited.
+	if time.Since(c.arrival) > c.request.Timeout+wire.RunningInterval && time.Since(x.restartedAt) > wire.RunningInterval {
 		l.loweredUntil.Store(new(time.Now().Add(earlyStartDuration)))
 	}
 }

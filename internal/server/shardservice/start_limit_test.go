@@ -32,3 +32,20 @@ func TestCommandsMustStartEarlyAfterOneHasRunInVain(t *testing.T) {
 		require.False(t, limit.isLate(timeout/2, timeout))
 	})
 }
+
+func TestCommandThatHasOnlyWaitedLowersNoLimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const timeout = time.Second
+		var limit startLimit
+		c := &call{request: wire.Request{Timeout: timeout}, arrival: time.Now()}
+		c.execution = &execution{call: c, hasStarted: true, reply: wire.Reply{Status: wire.StatusFenced}}
+		time.Sleep(2 * timeout)
+		require.NoError(t, c.CheckStart())
+		limit.observeRun(c.execution)
+		require.False(t, limit.isLate(timeout/2, timeout))
+
+		time.Sleep(2 * wire.RunningInterval)
+		limit.observeRun(c.execution)
+		require.True(t, limit.isLate(timeout/2, timeout))
+	})
+}

@@ -204,6 +204,7 @@ Common causes:
 - [`UNSUBSCRIBE` discarded messages whose `PUBLISH` had counted the client](unsubscribe-drops-earlier-messages.md)
 - [`UNSUBSCRIBE` discarded acknowledged messages if their leader was silent for 200 ms](unsubscribe-drops-messages-of-silent-leader.md)
 - [Scripts that waited for one long command stopped `ONCE` on every slot](waiting-scripts-keep-shared-permits.md)
+- [One write that timed out behind a large write made its shard refuse requests early](waiting-write-lowers-start-limit.md)
 - [Requests that waited filled a class of the scheduler, and stalled unrelated ones](waits-fill-a-scheduler-class.md)
 - [A flood of large `WATCH` commands took a router beyond four times its client memory](watch-flood-exceeds-router-memory.md)
 - [A write could commit behind a refused read of its pipeline](write-commits-behind-refused-read.md)
