@@ -168,3 +168,21 @@ func TestRestoreOfATagThatIsTooLargeForItsUndoIsRefused(t *testing.T) {
 	require.Zero(t, c.restoreTime(toTime, "--tag", lowKey, "--allow-inexact-time").UndoTime)
 	c.requireValues("restored", "present")
 }
+
+func TestInterruptedWaitForTheUndoTimeRemovesTheFences(t *testing.T) {
+	c := startArchivedCluster(t)
+	options := c.makeRestoreOptions(c.writeValues("restored"))
+	c.writeValues("present")
+	ctx, interrupt := context.WithCancel(t.Context())
+	defer interrupt()
+	options.AllowsInexactTime = true
+	options.OnProgress = func(progress backup.Progress) {
+		c.stopArchiveAfterUndoCheck(progress)
+		if progress.Phase == "fence" && progress.Fraction == 1 {
+			time.AfterFunc(5*time.Second, interrupt)
+		}
+	}
+	_, err := backup.Restore(ctx, c.Admin, options)
+	require.EqualError(t, err, "no key was deleted: context canceled")
+	c.requireValues("present", "present")
+}

@@ -23,9 +23,9 @@ func (r *restorer) checkUndoIsReadable(ctx context.Context, checkUndo undoChecke
 		undoTime = decodeStartTime(r.ResumedID, undoTime)
 	}
 	if err := r.waitForUndoTime(ctx, undoTime); err != nil {
-		return r.abandonUndo(err, lateArchiveAdvice)
+		return r.abandonUndo(ctx, err, lateArchiveAdvice)
 	} else if err := checkUndo(ctx, r.makeUndoOptions(undoTime)); err != nil {
-		return r.abandonUndo(err, "if a file is damaged or missing, take a new base with 'slotkv archive stop' and 'slotkv archive start'")
+		return r.abandonUndo(ctx, err, "if a file is damaged or missing, take a new base with 'slotkv archive stop' and 'slotkv archive start'")
 	}
 	r.checkedUndoTime = undoTime
 	return nil
@@ -34,8 +34,10 @@ func (r *restorer) checkUndoIsReadable(ctx context.Context, checkUndo undoChecke
 const lateArchiveAdvice = "see 'slotkv archive status'"
 
 // abandonUndo returns nil if the restore may continue without an undo, and otherwise its refusal.
-func (r *restorer) abandonUndo(cause error, advice string) error {
-	if r.AllowsInexactTime || r.ResumedID != 0 {
+func (r *restorer) abandonUndo(ctx context.Context, cause error, advice string) error {
+	if ctx.Err() != nil {
+		return context.Cause(ctx)
+	} else if r.AllowsInexactTime || r.ResumedID != 0 {
 		r.isPresentUnarchived = true
 		return nil
 	}
@@ -109,7 +111,7 @@ func (r *restorer) secureUndoTime(ctx context.Context) error {
 	if undoTime.IsZero() {
 		return nil
 	} else if err := r.waitForUndoTime(ctx, undoTime); err != nil {
-		return r.abandonUndo(err, lateArchiveAdvice)
+		return r.abandonUndo(ctx, err, lateArchiveAdvice)
 	}
 	r.undoTime = undoTime
 	return nil

@@ -20,5 +20,5 @@ A restore is refused while the nodes cannot write the archive, or if `--dir` is 
 
 **What remains.** A file can be damaged after its last read, which [no check excludes](damaged-base-blocks-its-times.md).
 
-**Test.** `TestRestoreWhoseUndoNeedsADamagedSegmentIsRefused`, `TestUndoTimeIsArchivedBeforeTheFirstDeletion`, `TestGapBeforeTheFenceRefusesARestoreOfSlots`
-and `TestGapDuringARestoreOfTagsLeavesAnEarlierUndoTime` in `test/archive`.
+**Test.** `TestRestoreWhoseUndoNeedsADamagedSegmentIsRefused`, `TestUndoTimeIsArchivedBeforeTheFirstDeletion`, `TestGapBeforeTheFenceRefusesARestoreOfSlots`,
+`TestInterruptedWaitForTheUndoTimeRemovesTheFences` and `TestGapDuringARestoreOfTagsLeavesAnEarlierUndoTime` in `test/archive`.
