@@ -66,6 +66,8 @@ type fakeNode struct {
 	streams []*fakeStream
 	// frameDuration precedes the handling of each request or ping, and handshakeDuration that of each connection.
 	frameDuration, handshakeDuration time.Duration
+	// byteDuration precedes the handling of each byte of a frame.
+	byteDuration time.Duration
 	// replyDelay is the distance of the node, which delays each reply without delaying the next.
 	replyDelay time.Duration
 	// intercept, if set, may handle a request instead of the node.
@@ -290,6 +292,9 @@ func (n *fakeNode) serveConnection(connection net.Conn) {
 		if input = input[frameBytes:]; frame.Type == wire.FrameRequest {
 			n.sleepFor(&n.frameDuration)
 		}
+		var byteDuration time.Duration
+		n.cluster.applyChange(func() { byteDuration = n.byteDuration })
+		time.Sleep(time.Duration(frameBytes) * byteDuration)
 		n.lockWhenRunning()
 		stream.handleFrame(frame)
 		n.cluster.mutex.Unlock()
@@ -347,6 +352,8 @@ func (s *fakeStream) handleFrame(frame wire.Frame) {
 		request.Payload = append(request.Payload, data.Chunk...)
 		if data.IsLast {
 			s.handleRequest(*request)
+		} else if s.node.byteDuration > 0 {
+			s.output <- (&wire.Credit{CallID: data.CallID}).AppendFrame(nil)
 		}
 	case wire.FrameRequest:
 		if request := decodeFrame[wire.Request](frame); request.PayloadBytes == 0 {

@@ -34,6 +34,9 @@ type workMeter struct {
 	duration time.Duration
 	lastKind progressKind
 	lastAt   time.Time
+	// An upload's work is at most maxUploadDuration, and at most the part uploadShare of uploadDuration, which includes its waits.
+	maxUploadDuration, uploadDuration time.Duration
+	uploadShare                       float64
 }
 
 // recordProgress returns the time that the call has from now on at least. The call is long from minLongDuration of work on.
@@ -42,7 +45,11 @@ func (m *workMeter) recordProgress(kind progressKind, now time.Time, minLongDura
 	case kind != m.lastKind && (!kind.followsReply() || !m.lastKind.followsReply()):
 	case kind == productionProgress:
 		m.duration += min(elapsed, wire.RunningInterval)
-	case kind != executionProgress:
+	case kind == uploadProgress:
+		m.maxUploadDuration += min(elapsed, maxChunkDuration)
+		m.uploadDuration += min(elapsed, progressTimeout/2)
+		m.duration = max(m.duration, min(m.maxUploadDuration, time.Duration(float64(m.uploadDuration)*m.uploadShare)))
+	case kind == downloadProgress:
 		m.duration += min(elapsed, maxChunkDuration)
 	case elapsed <= progressTimeout:
 		m.duration += elapsed
@@ -61,6 +68,10 @@ func (m *workMeter) recordProgress(kind progressKind, now time.Time, minLongDura
 // selectLongWorkDuration lets a call with a short timeout become long before its fence.
 func selectLongWorkDuration(timeout time.Duration) time.Duration {
 	return min(longWorkDuration, max(timeout-longWorkDuration, 0))
+}
+
+func (x *exchange) selectMinLongDuration() time.Duration {
+	return selectLongWorkDuration(x.stream.shard.client.config.RequestTimeout) - x.call.Request.PriorWorkDuration
 }
 
 // LimitNextTimeout returns the part of timeout that the next call of a command has, after the given work and waits of its earlier calls.
@@ -85,10 +96,20 @@ func (x *exchange) recordProgress(kind progressKind, now time.Time) {
 	if hasClientDeadline && kind == downloadProgress && x.stream.lastChunkAt.After(call.work.lastAt) {
 		call.work.lastAt = x.stream.lastChunkAt
 	}
-	minLongDuration := selectLongWorkDuration(x.stream.shard.client.config.RequestTimeout) - call.Request.PriorWorkDuration
-	extension := call.work.recordProgress(kind, now, minLongDuration)
+	if kind == uploadProgress {
+		call.work.uploadShare = x.computeUploadShare()
+	}
+	extension := call.work.recordProgress(kind, now, x.selectMinLongDuration())
 	if extension == progressTimeout || extension > 0 && !hasClientDeadline {
 		call.extendDeadline(now.Add(extension))
 	}
 	call.Result.WorkDuration = call.work.duration
+}
+
+// computeUploadShare returns the part of the upload's time so far that its whole payload alone would take at the stream's rate, or 1.
+// An upload that is long by itself thus extends its deadline even if it shares the stream.
+func (x *exchange) computeUploadShare() float64 {
+	t, payloadBytes := x.transfer, len(x.call.Request.Payload)
+	receivedFraction := float64(t.acknowledgedBytes) / float64(max(payloadBytes-len(t.unsent), 1))
+	return float64(payloadBytes) / max(float64(payloadBytes), float64(t.streamBytes)*receivedFraction)
 }

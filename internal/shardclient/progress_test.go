@@ -34,7 +34,7 @@ func TestOnlyLongWorkOfItsOwnExtendsADeadline(t *testing.T) {
 		}, progressTimeout},
 		"slow download": {[]series{{downloadProgress, 20, 65 * time.Millisecond}}, progressTimeout},
 	} {
-		meter, now, extension := workMeter{}, time.Unix(1, 0), time.Duration(0)
+		meter, now, extension := workMeter{uploadShare: 1}, time.Unix(1, 0), time.Duration(0)
 		for _, signs := range test.signs {
 			for range signs.count {
 				now = now.Add(signs.interval)
@@ -108,6 +108,24 @@ func TestLaterCallOfACommandLosesTheWaitsAndShortWorkOfEarlierOnes(t *testing.T)
 		"long work in stalled pipeline":  {quarter, time.Minute, time.Minute, quarter},
 	} {
 		require.Equal(t, test.expected, client.LimitNextTimeout(test.timeout, test.workDuration, test.waitDuration), name)
+	}
+}
+
+func TestWaitsBetweenChunksAreSubtractedOnce(t *testing.T) {
+	meter, now := workMeter{uploadShare: 0.5}, time.Unix(1, 0)
+	for range 11 {
+		now = now.Add(2 * maxChunkDuration)
+		meter.recordProgress(uploadProgress, now, longWorkDuration)
+	}
+	require.Equal(t, 10*maxChunkDuration, meter.duration)
+}
+
+func TestUploadShareOmitsTheBytesInTransit(t *testing.T) {
+	const payloadBytes = 1000
+	x := exchange{call: &Call{Request: Request{Payload: make([]byte, payloadBytes)}}}
+	for acknowledgedBytes, expected := range map[int]float64{0: 1, payloadBytes / 4: 1, payloadBytes / 2: 0.5, payloadBytes: 0.25} {
+		x.transfer = &transfer{streamBytes: 4 * payloadBytes, acknowledgedBytes: acknowledgedBytes}
+		require.InDelta(t, expected, x.computeUploadShare(), 0.001, "%d acknowledged bytes", acknowledgedBytes)
 	}
 }
 

@@ -35,8 +35,9 @@ type stream struct {
 	// isMember is true while state names the expected cluster and shard.
 	isMember bool
 
-	output    []byte
-	hasOutput chan struct{}
+	output       []byte
+	hasOutput    chan struct{}
+	writtenBytes int64
 	// uploads are the exchanges that have credit for a further chunk.
 	uploads []*exchange
 	// lastChunkAt is when the latest chunk of any reply has arrived.
@@ -217,7 +218,7 @@ func (x *exchange) closeExchange() {
 		st.busyCount--
 	}
 	if x.transfer != nil {
-		st.uploads = slices.DeleteFunc(st.uploads, func(upload *exchange) bool { return upload == x })
+		st.removeUpload(x)
 	}
 	*x = exchange{}
 }
@@ -297,6 +298,7 @@ func (st *stream) writeFrames() {
 		}
 		wasFull := len(st.output) >= maxOutputBytes
 		output := st.appendChunks(st.output)
+		st.writtenBytes += int64(len(output))
 		st.output, st.sharedReads.sentCallID = spare, st.lastCallID
 		if wasFull {
 			s.dispatchQueuedCalls(time.Now())

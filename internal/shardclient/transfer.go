@@ -28,6 +28,11 @@ type transfer struct {
 	uploadCredit int
 	// isRepeated is set if an earlier attempt of the call has sent a chunk.
 	isRepeated bool
+	// streamBytes of all calls have been written from startOffset, the stream's writtenBytes at the first credit, to the latest chunk.
+	startOffset, streamBytes int64
+	startedAt                time.Time
+	// acknowledgedBytes stays 0 with a node of release 0.5.0.
+	acknowledgedBytes int
 
 	hasReply bool
 	// reply collects the payload while the node has credit. Until then, its loss is hidden from the caller.
@@ -44,9 +49,15 @@ func (st *stream) handleCreditFrame(body []byte, now time.Time) error {
 	if err != nil || x == nil || x.transfer == nil || x.transfer.hasReply {
 		return err
 	}
+	if credit.ByteCount == 0 {
+		x.transfer.acknowledgedBytes += wire.MaxChunkBytes
+	}
 	x.recordProgress(uploadProgress, now)
 	if len(x.transfer.unsent) == 0 || credit.ByteCount == 0 {
 		return nil
+	}
+	if len(x.transfer.unsent) == len(x.call.Request.Payload) {
+		x.transfer.startOffset, x.transfer.startedAt = st.writtenBytes, now
 	}
 	if x.transfer.uploadCredit == 0 {
 		st.uploads = append(st.uploads, x)
@@ -61,16 +72,16 @@ func (st *stream) appendChunks(output []byte) []byte {
 	if len(st.uploads) == 0 {
 		return output
 	}
-	x := st.uploads[0]
+	now := time.Now()
+	x := st.selectUpload(now)
 	t := x.transfer
 	byteCount := min(len(t.unsent), t.uploadCredit, wire.MaxChunkBytes)
 	data := wire.Data{CallID: x.callID, Chunk: t.unsent[:byteCount], IsLast: byteCount == len(t.unsent)}
 	t.unsent, t.uploadCredit = t.unsent[byteCount:], t.uploadCredit-byteCount
-	x.call.hasSentChunk = true
-	x.recordProgress(uploadProgress, time.Now())
-	st.uploads = slices.Delete(st.uploads, 0, 1)
-	if !data.IsLast && t.uploadCredit > 0 {
-		st.uploads = append(st.uploads, x)
+	x.call.hasSentChunk, t.streamBytes = true, st.writtenBytes-t.startOffset
+	x.recordProgress(uploadProgress, now)
+	if data.IsLast || t.uploadCredit == 0 {
+		st.removeUpload(x)
 	}
 	if len(st.uploads) > 0 {
 		sendSignal(st.hasOutput)
@@ -78,8 +89,12 @@ func (st *stream) appendChunks(output []byte) []byte {
 	return data.AppendFrame(output)
 }
 
+func (st *stream) removeUpload(x *exchange) {
+	st.uploads = slices.DeleteFunc(st.uploads, func(upload *exchange) bool { return upload == x })
+}
+
 func (x *exchange) beginDownload(reply *wire.Reply) {
-	x.stream.uploads = slices.DeleteFunc(x.stream.uploads, func(upload *exchange) bool { return upload == x })
+	x.stream.removeUpload(x)
 	x.transfer = &transfer{hasReply: true, reply: reply.Clone()}
 }
 

@@ -11,7 +11,6 @@ type knownBug struct {
 
 var knownBugs = []knownBug{
 	// Lost writes.
-	{script: "shared_upload_applies_twice", dependsOnTiming: true},
 	{script: "large_result_is_lost_with_its_leader", dependsOnTiming: true},
 	{script: "prune_deletes_backup_without_marker", dependsOnTiming: true},
 	{script: "damaged_segment_stays_listed"},
@@ -42,7 +41,6 @@ var knownBugs = []knownBug{
 	{script: "lock_reply_passes_invalidation", dependsOnTiming: true},
 
 	// Outages.
-	{script: "concurrent_uploads_starve_each_other", dependsOnTiming: true},
 	{script: "concurrent_large_reads_starve_each_other", dependsOnTiming: true},
 	{script: "pops_on_many_slots_fail_without_fault", dependsOnTiming: true},
 	{script: "phpredis_once_fails_after_cutover", dependsOnTiming: true},

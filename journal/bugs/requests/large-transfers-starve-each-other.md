@@ -1,4 +1,4 @@
-# Large writes or reads that exceed their link nearly all time out (open)
+# Large writes or reads that exceed their link nearly all time out (partly fixed)
 
 **Found by** an independent test of clients. On 100 Mbit/s, 150 clients wrote 500 KB each: 15 to 29 writes succeeded in 20 s, of 500 that the link carries. Of 125 possible reads of 2 MB, 40 clients got 22 to 41. Release 0.5.0 served most, but after more than 2 s.
 
@@ -11,4 +11,8 @@ Starting the newest at all times starved the oldest on a link that was full but 
 An independent test of that change showed that it was worse. A write of 1.4 MB beside ten writers of 300 KB applied twice, which takes [3.1 MB without it](shared-upload-extends-deadline.md).
 On a link that was sufficient, one writer of 1.5 MB never succeeded, and its aborts failed a third of the other writes.
 
-**Test.** The known bugs `concurrent_uploads_starve_each_other` and `concurrent_large_reads_starve_each_other`.
+**Fix of the writes.** [Only an upload that would miss its deadline](shared-upload-extends-deadline.md) changes the order, so a sufficient link is shared as before. The finder's script has about 500 writes.
+
+**What remains.** The reads. On an overloaded link, the larger writes fail first.
+
+**Test.** `TestUploadsThatExceedTheirLinkDoNotAllTimeOut`, and the known bug `concurrent_large_reads_starve_each_other`.
