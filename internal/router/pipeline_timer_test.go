@@ -56,3 +56,15 @@ func TestOwnWorkOfABatchDoesNotCountAsADelayOfItsPipeline(t *testing.T) {
 	deadline.recordBatch(700*time.Millisecond, 0, false, timeout)
 	require.Zero(t, deadline.limitTimeout(timeout, now, timeout, deadlineQuarters))
 }
+
+func TestIdleConnectionKeepsNoTimeoutOfItsLastPipeline(t *testing.T) {
+	const timeout = time.Second
+	c, now := &connection{router: &Router{}}, time.Unix(1, 0)
+	c.acquireWorkspace()
+	c.timer.waitingSince = now
+	c.timer.recordTimeout(0, now)
+	c.releaseWorkspace()
+	now = now.Add(timeout / 2)
+	c.timer.stopWaiting(now, timeout)
+	require.Equal(t, timeout, c.timer.selectTimeout(0, now, timeout))
+}

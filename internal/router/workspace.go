@@ -129,6 +129,7 @@ func (c *connection) releaseWorkspace() {
 	w := c.work
 	if c.work = nil; c.input.IsEmpty() {
 		c.clientDeadline = clientDeadline{}
+		c.timer.endPipeline() // The last round may have taken a stale readiness event for waiting input.
 	}
 	c.socket.UnrepeatableReplyLimitBytes = 0
 	w.inputMemory.Release()
