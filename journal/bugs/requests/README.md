@@ -65,7 +65,8 @@ Common causes:
 - [A large reply doubled the delay of an outage, and go-redis repeated writes](large-reply-doubles-outage.md)
 - [An overloaded shard refused no request above 64 KiB, so clients resent them](large-requests-outlast-the-timeout.md)
 - [The large result of a destructive read is lost with its leader (open)](large-result-is-lost-with-its-leader.md)
-- [Large writes or reads that exceed their link nearly all time out (open)](large-transfers-starve-each-other.md)
+- [After a large request's timeout, a router refused the connection's next request](large-timeout-refuses-next-request.md)
+- [Large writes or reads that exceed their link nearly all time out (partly fixed)](large-transfers-starve-each-other.md)
 - [A transaction within the limit of 64 MB got `OOM` at the default memory](largest-transaction-exceeds-default-memory.md)
 - [A request that arrived during the last paced poll waited for the next arrival](last-paced-poll-loses-event.md)
 - [A script's late message kept a router alive for 20 s after `SIGTERM`](late-message-delays-router-stop.md)
@@ -168,7 +169,7 @@ Common causes:
 - [The removal of a shard failed the `SCRIPT LOAD` and `WAIT` commands in flight](shard-removal-fails-script-load.md)
 - [`DBSIZE`, `KEYS` and `FLUSHALL` added up their waits for several shards](shard-timeouts-add-up.md)
 - [Slow subscribers of shared channels took a router to 11 times its client memory](shared-message-outlasts-its-charge.md)
-- [An upload that shares its link is answered after 2 s (open)](shared-upload-extends-deadline.md)
+- [An upload that shared its link was answered after 2 s](shared-upload-extends-deadline.md)
 - [A script of under 1 ms extended a router's deadline to 2.6 s](short-script-extends-the-deadline.md)
 - [If short scripts overload many slots, accepted requests take seconds](short-scripts-wait-for-seconds.md)
 - [Commands of over 10 ms starved beside 1,000 concurrent `SCAN`s](short-work-starves-long-work.md)
@@ -185,6 +186,7 @@ Common causes:
 - [A slow subscriber missed messages without a sunsubscribe](stalled-subscriber-misses-messages.md)
 - [Each stalled upload delayed all large requests by 2 s](stalled-uploads-delay-large-requests.md)
 - [A starting node served an empty slot map](starting-node-serves-empty-map.md)
+- [A router's planned stop gave a blocking command an error](stop-fails-blocking-command.md)
 - [A planned stop dropped the replies of committed commands](stop-truncates-reply.md)
 - [A router that stopped gave up the messages of acknowledged scripts](stopping-router-drops-outbox.md)
 - [Logins and incomplete frames took a node beyond its memory](stream-input-exceeds-node-memory.md)
