@@ -14,4 +14,16 @@ The calls share one deadline, which is at most the request timeout after the pop
 **A regression that was kept.** In an independent test on a busy machine, 100 workers on 50 slots overloaded the shards with these checks, and got 21 and 125 errors in 12 s (`pops_on_many_slots_fail_without_fault`).
 The sequential checks gave no error there, but took up to 36 s at higher loads, in which a client abandons its pop and loses the element.
 
+**Tried without success.** Each variant ran that script three times, with all processes on two busy cores.
+
+| Variant | Errors | Pushes in 12 s |
+| --- | --- | --- |
+| Unchanged | 264 to 281 | 58 to 71 |
+| The probe that ends the wait replaces the check of all slots | 266 to 277 | 51 to 69 |
+| Eight checks at a time | 248 to 322 | 103 to 134 |
+| A new timeout for each round of checks | 150 to 259 | 77 to 88 |
+| Release 0.5.0, which has no checks and no bound | 0 | 148 to 152 |
+
+Fewer checks did not end the overload. An untried lead is a request that checks the keys of several slots of one shard.
+
 **Test.** `TestPopOverManySlotsTakesFewRoundTrips`, `TestPopOverSeveralSlotsNeedsNoShardAfterItsFilledKey` and `TestCallsOfAPopOverSeveralSlotsShareOneDeadline`.

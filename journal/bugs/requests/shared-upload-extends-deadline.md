@@ -12,14 +12,15 @@ That alone failed most shared uploads, so `selectUpload` changes the round robin
 | --- | --- | --- | --- |
 | The finder's 40 writes of 2.9 to 3.5 MB | one of the first 9 applied twice | all refused | all succeed, in about 1.4 s |
 | 8 MB beside ten writers of 300 KB | 5.1 s | not run | 1.5 s |
-| 20 writers of 1.5 MB, twice each | 40 succeed, in up to 2.5 s | 1 | 27 |
+| 20 writers of 1.5 MB, twice each | 40 succeed, in up to 2.5 s | 1 | 25 to 27 |
 | 150 writers of 500 KB for 20 s | 15 to 29 | not run | about 500 |
 | 30 MB alone; two of 15 MB | 2.7 s; 2.5 s | the same | the same |
 
 Three variants were worse. Without catching up, the finder's kind of write always failed. With catching up among equal sizes, 36 writers of 500 KB had 7 to 9% errors instead of about 5%.
 Applying the share to the capped intervals subtracted the waits twice, and failed one of three uploads of 1.3 MB on 10 Mbit/s.
 
-**Cost.** Uploads that take under 0.9 s each, and over 1.65 s together, used to succeed late. Some are now refused: 13 of the 40 above, and about 5% for 36 writers of 500 KB, which had no error.
+**Cost.** Uploads that take under 0.9 s each, and over 1.65 s together, used to succeed late. Some are now refused: 13 to 15 of the 40 above, and about 5% for 36 writers of 500 KB, which had no error.
+So are some just above 0.9 s behind a deep queue: of 18 uploads of 1.3 MB, three at a time on 10 Mbit/s, two got `UNKNOWNOUTCOME`.
 
 **What remains.** The router sees only its own stream, so the uploads of other routers or to other nodes on the same link look like a slow link. A node of 0.5.0 acknowledges no chunks, so its uploads count whole.
 
