@@ -5,7 +5,7 @@
 **Cause.** `visitRange` gave each later call a whole timeout, even if the earlier one had only waited. `RANDOMKEY` did the same for its second range.
 
 **Fix.** Calls that follow each other obey the rule of a single request. Their waits and up to 0.9 s of work share one timeout. After more work, each call has the timeout less the waits, and at least 1 s.
-A call's wait is the time before its last attempt, and what exceeds that attempt's reported work by 0.5 s. The finder's script now gets its error after 1.82 s. On four shards with 2 million keys, a `KEYS` of 4.5 s succeeds.
+A call's wait is the time before its last attempt, and what exceeds that attempt's reported work by 0.5 s. The finder's script now gets its error after 1.82 s. On four shards with 2 million keys, a `KEYS` of 4.5 s succeeds. On 120 shards, the first `DBSIZE` took 0.8 s and `FLUSHALL` 0.3 s.
 
 One deadline for all calls would fail a long `KEYS`. So would counting only reported work, which omits up to 0.5 s of each call.
 
