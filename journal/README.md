@@ -51,6 +51,7 @@ the [design pages](../docs/design/README.md) describe today's.
 - [routed-channels](routed-channels.md): Nodes replay recent messages to a subscription that has moved, and all cluster-wide channels live in slot 0.
 - [routed-blocking-commands](routed-blocking-commands.md): The node pops for a routed client at the push, in the queue of direct clients, under a sequence number in a lane of its own.
 - [blocked-order-across-processes](blocked-order-across-processes.md): Two orders of blocked clients that a node cannot keep.
+- [blocked-order-at-cutover](blocked-order-at-cutover.md): A cutover just after a push reorders the woken clients of a router, and ordering their waits in the router did not fix it.
 - [limits-of-routed-transactions](limits-of-routed-transactions.md): Why some commands abort a `MULTI`, and `WATCH` has a limit.
 
 ## Data types and scripts
