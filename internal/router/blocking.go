@@ -94,13 +94,14 @@ func (c *connection) listAttempts(cmd *command.Command, alternatives [][][]byte)
 
 func (c *connection) startBlockingCommand(cmd *command.Command, args [][]byte) error {
 	alternatives := splitPop(cmd, args)
-	splitBytes := estimateSplitBytes(alternatives)
-	err := c.reserveForDispatch(splitBytes)
+	splitMemory := membudget.Reservation{Budget: &c.router.splitMemory}
+	err := c.reserveMemory(&splitMemory, estimateSplitBytes(alternatives))
 	if err != nil {
 		return err
 	}
 	attempts, err := c.listAttempts(cmd, alternatives)
 	if err != nil {
+		splitMemory.Release()
 		return err
 	}
 	timeout, _ := cmd.FindBlockTimeout(args)
@@ -124,9 +125,7 @@ func (c *connection) startBlockingCommand(cmd *command.Command, args [][]byte) e
 			return c.finishBlockingCommand(attempts, result, invalidation)
 		}
 	})
-	c.work.task.isBlocking = true
-	c.work.task.inputBytes += splitBytes
-	c.work.inputMemory.Grow(splitBytes)
+	c.work.task.isBlocking, c.work.task.splitMemory = true, splitMemory
 	return err
 }
 

@@ -94,9 +94,14 @@ func (c *connection) ReserveArguments(count int) error {
 	return c.reserveForDispatch(count * sliceHeaderBytes)
 }
 
-// reserveForDispatch charges byteCount until the current command has been dispatched. A refusal precedes the choice of a slot.
+// reserveForDispatch charges byteCount until the current command has been dispatched.
 func (c *connection) reserveForDispatch(byteCount int) error {
-	if byteCount <= maxUnrefusedBytes || c.work.argumentMemory.TryGrow(byteCount) {
+	return c.reserveMemory(&c.work.argumentMemory, byteCount)
+}
+
+// reserveMemory neither charges nor refuses up to maxUnrefusedBytes. A refusal precedes the choice of a slot.
+func (c *connection) reserveMemory(reservation *membudget.Reservation, byteCount int) error {
+	if byteCount <= maxUnrefusedBytes || reservation.TryGrow(byteCount) {
 		return nil
 	}
 	c.barriers.Raise(everySlot, outcome.Memory, c.work.now)

@@ -172,18 +172,28 @@ func TestWatchedKeysAreChargedWithTheirCopies(t *testing.T) {
 	require.Greater(t, r.GetMetric("client_memory_bytes"), int64(keyCount*minBytesPerKey))
 }
 
-func TestPopsOnSeveralSlotsShareTheMemoryBudget(t *testing.T) {
-	for name, formatKey := range map[string]func(index int) string{
-		"repeated keys": func(index int) string { return fmt.Sprintf("{%c}%080d", "ab"[index%2], index) },
-		"many slots":    func(index int) string { return fmt.Sprint("key", index) },
+func TestPopsOnSeveralSlotsHaveTheirOwnMemoryBudget(t *testing.T) {
+	for name, c := range map[string]struct {
+		admittedCount int
+		formatKey     func(index int) string
+	}{
+		"repeated keys": {1, func(index int) string { return fmt.Sprintf("{%c}%080d", "ab"[index%2], index) }},
+		"many slots":    {4, func(index int) string { return fmt.Sprint("key", index) }},
 	} {
 		r := startTwoShards(t, router.Config{RequestTimeout: time.Minute, ClientMemoryBytes: 16 << 20})
 		pop := "BLPOP"
 		for index := range 250 {
-			pop += " " + formatKey(index)
+			pop += " " + c.formatKey(index)
 		}
-		r.connectClient().sendCommands(pop + " 0")
-		r.waitUntilBlocked(1)
-		require.Greater(t, r.GetMetric("client_memory_bytes"), int64(1<<20), name)
+		// These pops would fill the budget if they kept their memory.
+		for range c.admittedCount + 1 {
+			r.connectClient().requireExchange(pop+" 0.001", "*-1")
+		}
+		for range c.admittedCount {
+			r.connectClient().sendCommands(pop + " 0")
+		}
+		r.waitUntilBlocked(c.admittedCount)
+		require.Less(t, r.GetMetric("client_memory_bytes"), int64(1<<20), name)
+		r.connectClient().requireExchange(pop+" 0", "-CLUSTERDOWN: OOM...")
 	}
 }

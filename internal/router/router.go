@@ -92,6 +92,8 @@ type Router struct {
 	heapLimitBytes atomic.Int64
 	// listenerMemory bounds the tracked keys and the subscriptions.
 	listenerMemory membudget.Budget
+	// splitMemory bounds the attempts of pops on several slots. They may wait without end, and so must not fill memory.
+	splitMemory    membudget.Budget
 	tracker        keyTracker
 	scripts        scriptCache
 	forwarder      publicationForwarder
@@ -140,6 +142,7 @@ func New(config Config) (*Router, error) {
 	r.slowLog.Threshold.Store(int64(cmp.Or(config.SlowThreshold, server.DefaultSlowThreshold)))
 	r.memory.LimitBytes = config.ClientMemoryBytes
 	r.listenerMemory.LimitBytes = r.memory.LimitBytes / 4
+	r.splitMemory.LimitBytes = r.memory.LimitBytes / 2
 	for range min(max(runtime.GOMAXPROCS(0)/2, 1), maxPollerCount) {
 		poller, err := clientconn.NewPoller()
 		if err != nil {

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/redis/outcome"
 )
 
@@ -18,6 +19,7 @@ type task struct {
 	// waitsForPushes cancels the task once the connection delivers no more pushes.
 	waitsForPushes bool
 	inputBytes     int
+	splitMemory    membudget.Reservation
 	isDone         atomic.Bool
 	finish         taskResult
 }
@@ -74,6 +76,7 @@ func (c *connection) collectTask() {
 	}
 	c.work.task = nil
 	c.work.inputMemory.Grow(-t.inputBytes)
+	t.splitMemory.Release()
 	err := t.finish()
 	if err != nil {
 		c.rejectCommand(err)

@@ -6,8 +6,11 @@
 Their size was compared with the budget, but never charged.
 
 **Fix.** The attempts are charged before they are encoded, and until the command ends: three times their size, and 8 KiB for each beyond the first 16.
-With `--client-memory 64MiB`, the peaks of the two floods are 240 and 204 MiB.
 
-**Cost.** Such a pop gets `OOM` if the budget is full. At the default, about 270 clients can each wait on 250 slots. A pop on up to 16 slots with short keys is never refused.
+At first they were charged to the budget of all clients. An independent test of that fix showed that 240 idle workers then filled it, and that another client's pipeline lost 9,000 of 10,000 writes to refusals.
+They now have a budget of their own, half as large. With `--client-memory 64MiB`, the peaks of the two floods are 174 and 154 MiB.
+That test's script passes with the 130 workers that fit the budget; with its 240, the rest get `OOM`.
 
-**Test.** `TestPopsOnSeveralSlotsShareTheMemoryBudget`.
+**Cost.** Such a pop gets `OOM` if the budget is full. At the default, about 135 clients can each wait on 250 slots. A pop on up to 16 slots with short keys is never refused.
+
+**Test.** `TestPopsOnSeveralSlotsHaveTheirOwnMemoryBudget`.
