@@ -1,6 +1,6 @@
 # A cutover just after a push reorders the blocked clients of one router
 
-**Found by** an independent test with a recorded history: 4 of 254 rounds with three clients, a plain `RPUSH` and continuous migrations. Release 0.5.0 has it too. It is open.
+**Found by** an independent test with a recorded history: 4 of 254 rounds with three clients, a plain `RPUSH` and continuous migrations. Release 0.5.0 has it too. It is [fixed on the source](bugs/transactions/cutover-reorders-woken-clients.md) for a cutover, and open for a failover.
 
 **Symptom.** Clients that are blocked on one key through one router get each other's elements, and the pusher's next `LLEN` counts elements that they should have taken. No element is lost or repeated.
 
@@ -25,4 +25,4 @@ for seconds or exceeds its limit. Even then `LLEN` was wrong, probably because t
 **Not tried.** The source could let the woken pops pass the hold, and choose its final index after them. That would also correct the read. It would lengthen the hold of all moving slots by the time of those pops,
 so thousands of woken clients could make each hold exceed its limit. It would not help at a failover.
 
-**Test.** The expected failure `cutover_after_push_reorders_blocked_clients` in `test/knownbugs`.
+**Test.** The expected failure `failover_after_push_reorders_blocked_clients` in `test/knownbugs`.

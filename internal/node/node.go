@@ -132,7 +132,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	host.clientMemory, host.closeStreams, host.countClientBytes = clients.GetClientMemory(), clients.CloseStreams, clients.CountTransferredBytes
-	host.takePeakQueuedCount = clients.TakePeakQueuedCount
+	host.takePeakQueuedCount, host.hasWokenClient = clients.TakePeakQueuedCount, clients.HasWokenClient
 	host.regulator.Endpoint, host.regulator.ListLeaders = p.endpoint, host.view.ListLeadersOnMachines
 	host.readTraffic = func() protocol.Traffic {
 		stats := clients.GetStats()

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/membudget"
+	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/migration/driver"
 	"github.com/slotkv/slotkv/internal/migration/protocol"
 	"github.com/slotkv/slotkv/internal/node/archiver"
@@ -37,6 +38,7 @@ type shardHost struct {
 	readTraffic         func() protocol.Traffic
 	countClientBytes    func() int64
 	takePeakQueuedCount func() int
+	hasWokenClient      func(slot.ID) bool
 	clientMemory        *membudget.Budget
 	memoryBytes         int64
 	diskReserveBytes    int64
@@ -80,6 +82,7 @@ func (h *shardHost) OpenShard(group string, assignment api.Assignment) (controll
 		IsDiskFull:     func() bool { return hosted.GetReplica().IsDiskFull() },
 		NewRateSource:  h.regulator.NewRateSource,
 		ClientMemory:   h.clientMemory,
+		HasWokenClient: h.hasWokenClient,
 
 		ScriptTimeLimit: h.scriptTimeLimit,
 		PhysicalClock:   h.clocks.physical,

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/membudget"
+	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/server/blocking"
 	"github.com/slotkv/slotkv/internal/server/commandqueue"
@@ -185,3 +186,6 @@ func (w *keyWaiter) release() {
 	w.copiedCommand.Release()
 	w.memory.Release()
 }
+
+// HasWokenClient reports whether a blocked command on slot id has been woken and has not run yet.
+func (s *Server) HasWokenClient(id slot.ID) bool { return s.waiters.HasReadyWaiter(id) }

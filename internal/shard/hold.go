@@ -42,6 +42,18 @@ func (l *Leader) HoldWrites(ctx context.Context, slots slot.Set) error {
 	return nil
 }
 
+// HasWokenClient reports whether Config.HasWokenClient holds for one of slots.
+func (l *Leader) HasWokenClient(slots slot.Set) bool {
+	if hasWokenClient := l.shard.config.HasWokenClient; hasWokenClient != nil {
+		for id := range slots.All() {
+			if hasWokenClient(id) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // HoldReads extends HoldWrites to reads. A read that is still running takes effect at its start, or
 // is aborted by the loss of its slot.
 func (l *Leader) HoldReads(slots slot.Set) { l.setGates(slots, gateHoldAll) }

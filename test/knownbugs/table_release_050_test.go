@@ -9,7 +9,6 @@ var bugsSinceRelease050 = []knownBug{
 	{script: "unconfirmed_leader_expires_keys_early"},
 	{script: "command_passes_pop_on_several_slots"},
 	{script: "push_passes_waits_of_another_router"},
-	{script: "cutover_after_push_reorders_blocked_clients", dependsOnTiming: true},
 
 	// Outages.
 	{script: "router_refuses_slow_pipeline"},

@@ -15,7 +15,10 @@ func (x *export) HasLongTransaction(arrivalLimit time.Time) bool {
 	return x.leader.HasLongTransaction(x.spec.Slots, arrivalLimit)
 }
 
-func (x *export) HasLongBacklog() bool { return x.leader.HasLongBacklog() }
+// HasLongBacklog includes the pops of woken clients, which would reach the destination in any order.
+func (x *export) HasLongBacklog() bool {
+	return x.leader.HasLongBacklog() || x.leader.HasWokenClient(x.spec.Slots)
+}
 
 func (x *export) HoldWrites() {
 	hold, cancel := context.WithCancel(x.lifetime)

@@ -47,7 +47,8 @@ type ExportHost interface {
 
 	// HasLongTransaction reports whether a request on the moving slots that arrived before arrivalLimit is running long.
 	HasLongTransaction(arrivalLimit time.Time) bool
-	// HasLongBacklog reports whether Handoff would commit behind many writes. The host shortens that backlog once changes stream.
+	// HasLongBacklog reports whether Handoff would commit behind many writes, or the hold would interrupt woken clients.
+	// The host shortens the backlog of writes once changes stream.
 	HasLongBacklog() bool
 	// HoldWrites stops all new effects on the moving slots. HandleDrained follows once the earlier
 	// ones have applied, or else HandleMultiEntryWriteInProgress, unless ReleaseHold comes first.
