@@ -11,6 +11,7 @@ var limitsOfFixes = []knownBug{
 	{script: "long_write_is_resent_after_timeout", dependsOnTiming: true},
 	{script: "timed_out_write_reverts_newer_one"},
 	{script: "reply_is_late_after_link_slows", dependsOnTiming: true},
+	{script: "half_size_replies_escape_limit_of_slow_link", dependsOnTiming: true},
 	{script: "many_routers_delay_large_replies", dependsOnTiming: true},
 	{script: "result_above_client_memory_is_lost", dependsOnTiming: true},
 	{script: "forced_controller_lacks_added_shard"},

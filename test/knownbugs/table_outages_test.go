@@ -29,6 +29,7 @@ var outagesAndLimits = []knownBug{
 	{script: "interrupted_restore_leaves_slots_fenced", dependsOnTiming: true},
 
 	// Exceeded limits.
+	{script: "commands_with_many_keys_exceed_router_memory", dependsOnTiming: true},
 	{script: "script_garbage_exceeds_memory", dependsOnTiming: true},
 	{script: "long_script_blocks_its_tag", dependsOnTiming: true},
 	{script: "woken_clients_block_their_tag", dependsOnTiming: true},

@@ -81,6 +81,7 @@ Common causes:
 - [A long pattern on a shard stream made the leader panic](long-pattern-panics-the-leader.md)
 - [Two long replies got the writes of other clients refused on a healthy link](long-replies-refuse-short-ones.md)
 - [Commands with many arguments took a router to 25 times its budget](many-arguments-exceed-router-memory.md)
+- [A flood of commands with many keys exceeds a router's stated memory (open)](many-keys-exceed-router-memory.md)
 - [`SCRIPT LOAD` took over 2 s beside a silent shard, and redis-py resent its pipeline](map-fetch-extends-deadline.md)
 - [Under memory pressure, a routed pop of 300 KB lost its result at a failover](memory-pressure-loses-stored-result.md)
 - [A channel's messages arrived out of order](messages-out-of-order.md)

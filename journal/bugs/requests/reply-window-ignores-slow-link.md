@@ -11,4 +11,7 @@ A third test showed that after 10 s any short reply still ended it: replies of 1
 
 **What remains.** The window that a node's streams share keeps its size, because one paused router would otherwise reduce it for all. So several routers can still overfill a link below about 30 Mbit/s.
 
+A fourth test had replies of 490 KB on a link of 7 Mbit/s, after one of 1 MB and a pause. They were exempt as short ones, and took up to 3.8 s. Exempting only replies of about the fast one's size changed nothing in three runs, and was undone.
+Probably the first such reply fits the socket's send buffer, and so counts as fast itself. That was not verified. The expected failure is `half_size_replies_escape_limit_of_slow_link`.
+
 **Test.** `TestSlowLinkReducesTheReplyWindow` and `TestShortReplyEndsTheLimitOfASlowLinkOnlyForShortReplies`.
