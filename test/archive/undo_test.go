@@ -85,6 +85,21 @@ func TestGapDuringARestoreOfTagsLeavesAnEarlierUndoTime(t *testing.T) {
 	c.requireRestoredValues(summary.UndoTime.Format(time.RFC3339Nano), "present")
 }
 
+func TestUndoOfTagsIncludesTheWritesDuringItsCheck(t *testing.T) {
+	c := startArchivedCluster(t)
+	options := c.makeRestoreOptions(c.writeValues("restored"))
+	c.writeValues("before the check")
+	options.OnProgress = func(progress backup.Progress) {
+		if progress.Phase == "checking undo" && progress.Fraction == 1 {
+			c.writeValues("during the check")
+		}
+	}
+	summary, err := backup.RestoreTags(t.Context(), c.Admin, [][]byte{[]byte(lowKey), []byte(highKey)}, options)
+	require.NoError(t, err)
+	c.requireValues("restored", "restored")
+	c.requireRestoredValues(summary.UndoTime.Format(time.RFC3339Nano), "during the check")
+}
+
 func TestUndoTimeIsArchivedBeforeTheFirstDeletion(t *testing.T) {
 	c := startArchivedCluster(t)
 	options := c.makeRestoreOptions(c.writeValues("restored"))

@@ -33,7 +33,12 @@ func (t *tagsRestorer) checkTags(ctx context.Context) error {
 	} else if err == nil {
 		err = t.inspectClocks(ctx, t.checkUndoOfTags)
 	}
-	return err
+	if err != nil || t.checkedUndoTime.IsZero() {
+		return err
+	}
+	// The undo time follows the last timestamp seen, and must include the writes during the check of the undo.
+	_, err = t.runStep(ctx, api.RestoreStepInspect)
+	return cmp.Or(err, t.checkUndoIsExact())
 }
 
 func (t *tagsRestorer) checkTag(ctx context.Context, r *restorer, tag *spooledTag, puts effects.Effects, digests map[uint64]uint64) error {
