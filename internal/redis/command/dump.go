@@ -180,7 +180,7 @@ func runRestore(c *Context) error {
 	decoder, err := rdb.NewDecoder(c.Args[3], MaxEffectBytes)
 	if err == nil {
 		decoder.SetAccountant(c.Txn)
-		err = c.restoreValue(record, decoder)
+		err = c.restoreValue(record, decoder, expireAtMillis != 0)
 	}
 	switch {
 	case errors.Is(err, rdb.ErrChecksum):
@@ -207,7 +207,7 @@ type rebuiltCollection interface {
 	Commit()
 }
 
-func (c *Context) restoreValue(record keyspace.Record, decoder *rdb.Decoder) error {
+func (c *Context) restoreValue(record keyspace.Record, decoder *rdb.Decoder, hasExpiry bool) error {
 	var collection rebuiltCollection
 	var add func(rdb.Element) (isNew bool)
 	switch decoder.Kind {
@@ -223,7 +223,8 @@ func (c *Context) restoreValue(record keyspace.Record, decoder *rdb.Decoder) err
 			record.Reset(keyspace.TypeOnceToken)
 			c.Txn.ChargeScratch(len(element.Member))
 			record.Payload = bytes.Clone(element.Member)
-			if record.Payload[fingerprintLength]&dumpedDeadlineFlag != 0 && c.ClusterVersion.Supports(clusterversion.OnceDeadlines) {
+			// A token with a deadline and no expiry would accept none.
+			if hasExpiry && record.Payload[fingerprintLength]&dumpedDeadlineFlag != 0 && c.ClusterVersion.Supports(clusterversion.OnceDeadlines) {
 				record.MarkDeadline()
 			}
 			record.Payload[fingerprintLength] &^= dumpedDeadlineFlag

@@ -142,6 +142,8 @@ func TestRestoredTokenKeepsItsKindOfLifetime(t *testing.T) {
 		require.Equal(t, "OK", executor.Do("restore", "{t}token", "65000", executor.Do("dump", "{t}token"), "replace"))
 		require.Equal(t, ",1.5\r\n", string(executor.DoRaw(request...)))
 		executor.Require("expire {t}token 1", testCase.expectedExpireReply)
+		require.Equal(t, "OK", executor.Do("restore", "{t}copy", "0", executor.Do("dump", "{t}token")))
+		executor.Require("expire {t}copy 100", "1")
 	}
 }
 
