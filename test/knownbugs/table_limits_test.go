@@ -12,6 +12,8 @@ var limitsOfFixes = []knownBug{
 	{script: "timed_out_write_reverts_newer_one"},
 	{script: "reply_is_late_after_link_slows", dependsOnTiming: true},
 	{script: "half_size_replies_escape_limit_of_slow_link", dependsOnTiming: true},
+	{script: "caught_up_upload_applies_twice", dependsOnTiming: true},
+	{script: "short_stall_makes_upload_late", dependsOnTiming: true},
 	{script: "many_routers_delay_large_replies", dependsOnTiming: true},
 	{script: "result_above_client_memory_is_lost", dependsOnTiming: true},
 	{script: "forced_controller_lacks_added_shard"},

@@ -14,6 +14,8 @@ var outagesAndLimits = []knownBug{
 	// Routers.
 	{script: "router_limits_watched_keys"},
 	{script: "time_fails_with_hung_shard", dependsOnTiming: true},
+	{script: "upload_beside_small_writes_never_succeeds", dependsOnTiming: true},
+	{script: "catching_up_fails_medium_uploads", dependsOnTiming: true},
 	{script: "router_restart_leaves_tls_connection"},
 	{script: "revocation_of_all_users_fails_router_restart", dependsOnTiming: true},
 	{script: "long_script_is_refused_at_failover", dependsOnTiming: true},

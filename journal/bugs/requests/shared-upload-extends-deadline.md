@@ -1,4 +1,4 @@
-# An upload that shared its link was answered after 2 s
+# An upload that shared its link was answered after 2 s (partly fixed)
 
 **Found by** an independent test of the router. Beside ten writers of 300 KB on 100 Mbit/s, an `RPUSH` of about 3.1 MB ended just before redis-py's timeout of 2 s, and applied twice.
 
@@ -23,5 +23,17 @@ Applying the share to the capped intervals subtracted the waits twice, and faile
 So are some just above 0.9 s behind a deep queue: of 18 uploads of 1.3 MB, three at a time on 10 Mbit/s, two got `UNKNOWNOUTCOME`.
 
 **What remains.** The router sees only its own stream, so the uploads of other routers or to other nodes on the same link look like a slow link. A node of 0.5.0 acknowledges no chunks, so its uploads count whole.
+
+An independent test of the fix found four more cases, all on a saturated link. Their causes come from reading, and nobody has attempted them:
+
+| Expected failure | Case | Before the fix |
+| --- | --- | --- |
+| `caught_up_upload_applies_twice` | On 20 Mbit/s, the work of 1.9 MB is estimated at 0.9 s instead of 0.77 s. It extends its deadline, and applies twice. | That size timed out, and others applied twice. |
+| `short_stall_makes_upload_late` | A leader's pause of 300 ms counts as work, so 5 MB are answered after 2.3 to 3.2 s. | the same |
+| `upload_beside_small_writes_never_succeeds` | An upload cannot catch up on requests below 64 KiB, so all writes of 6 MB fail beside 20 writers of 30 KB. | All succeeded in 2.6 s. |
+| `catching_up_fails_medium_uploads` | A write of 9 MB that catches up fails 5 to 7 of 30 writes of 2.5 MB. | None failed. |
+
+The last two are regressions. The fix stays, because the old bug was worse: with mixed sizes and a client timeout of 2 s, 145 large writes completed instead of 41, and each binary repeated one.
+On 1 Gbit/s and faster links, 2,920 writes had no error or repeat through 12 faults of leaders and 8 cutovers.
 
 **Test.** `TestOnlyAnUploadThatIsLongByItselfOutlastsItsDeadline`, `TestUploadShareOmitsTheBytesInTransit` and `TestWaitsBetweenChunksAreSubtractedOnce`.
