@@ -201,3 +201,16 @@ func TestInterruptedWaitForTheUndoTimeRemovesTheFences(t *testing.T) {
 	require.EqualError(t, err, "no key was deleted: context canceled")
 	c.requireValues("present", "present")
 }
+
+func TestRestoreOfASlotThatLeftAndReturnedDuringAnOutageIsRefused(t *testing.T) {
+	c := startArchivedCluster(t)
+	toTime := c.writeValues("restored")
+	c.waitUntilArchived()
+	require.NoError(t, os.Rename(c.directory, c.directory+".unmounted"))
+	c.locationArgs = []string{"--dir", c.directory + ".unmounted"}
+	c.Migrate("5", 1)
+	c.writeValues("present")
+	c.Migrate("5", 0)
+	c.requireRefusal("could not be undone", toTime, "--slots", "5")
+	c.requireValues("present", "present")
+}

@@ -17,4 +17,5 @@ var bugsSinceRelease050 = []knownBug{
 
 	// Other broken promises.
 	{script: "transaction_refuses_unlisted_commands"},
+	{script: "undo_of_tag_with_many_keys_is_refused"},
 }

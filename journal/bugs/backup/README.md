@@ -118,6 +118,7 @@ Common causes:
 - [A forced recovery with an unconfirmed clock made the lost writes unrestorable](unconfirmed-survivor-hides-archived-writes.md)
 - [A restore replaced data although its undo was damaged or never archived](undo-is-not-verified.md)
 - [The undo of a restore of tags was refused if one had grown too large](undo-of-large-tag-is-refused.md)
+- [The undo of a restore is refused if the restored tag has over 250,000 keys](undo-of-tag-with-many-keys-is-refused.md)
 - [The undo of a restore of tags omitted the writes during its check](undo-of-tags-omits-writes-during-check.md)
 - [The undo of a restore returned only some shards](undo-returns-only-some-shards.md)
 - [A restore reported an undo time that lay in a gap](undo-time-lies-in-gap.md)

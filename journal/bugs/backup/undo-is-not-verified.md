@@ -21,4 +21,6 @@ A restore is refused while the nodes cannot write the archive, or if `--dir` is 
 **What remains.** A file can be damaged after its last read, which [no check excludes](damaged-base-blocks-its-times.md).
 
 **Test.** `TestRestoreWhoseUndoNeedsADamagedSegmentIsRefused`, `TestUndoTimeIsArchivedBeforeTheFirstDeletion`, `TestGapBeforeTheFenceRefusesARestoreOfSlots`,
+`TestRestoreOfASlotThatLeftAndReturnedDuringAnOutageIsRefused`,
 `TestInterruptedWaitForTheUndoTimeRemovesTheFences` and `TestGapDuringARestoreOfTagsLeavesAnEarlierUndoTime` in `test/archive`.
+The slow audit has no test of its own. One that paused the nodes during the audit passed without the fix too.
