@@ -124,6 +124,8 @@ func writeRestoreDetails(w io.Writer, summary backup.Summary) {
 	}
 	if !summary.UndoTime.IsZero() {
 		fmt.Fprintf(w, "undo:\trepeat the command with --to-time %s --replace and no --resume\n", hlc.ConvertTime(summary.UndoTime))
+	} else if summary.UndoWarning != "" {
+		fmt.Fprintf(w, "warning:\t%s\n", summary.UndoWarning)
 	}
 	if !summary.IsDryRun {
 		return

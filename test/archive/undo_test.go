@@ -74,7 +74,7 @@ func TestGapBeforeTheFenceRefusesARestoreOfSlots(t *testing.T) {
 	c.requireValues("present", "present")
 }
 
-func TestGapDuringARestoreOfTagsLeavesAnEarlierUndoTime(t *testing.T) {
+func TestGapDuringARestoreOfTagsReplacesTheUndoTimeByAWarning(t *testing.T) {
 	c := startArchivedCluster(t)
 	options := c.makeRestoreOptions(c.writeValues("restored"))
 	c.writeValues("present")
@@ -82,7 +82,29 @@ func TestGapDuringARestoreOfTagsLeavesAnEarlierUndoTime(t *testing.T) {
 	summary, err := backup.RestoreTag(t.Context(), c.Admin, lowKey, options)
 	require.NoError(t, err)
 	c.requireValues("restored", "present")
-	c.requireRestoredValues(summary.UndoTime.Format(time.RFC3339Nano), "present")
+	require.Zero(t, summary.UndoTime)
+	match := regexp.MustCompile(`--to-time (\S+) is archived, but omits the writes`).FindStringSubmatch(summary.UndoWarning)
+	require.NotNil(t, match, "the warning is %q", summary.UndoWarning)
+	c.requireRestoredValues(match[1], "present")
+}
+
+func TestWarningAfterAnOutageDuringARestoreOfTagsNamesTheCompleteUndo(t *testing.T) {
+	c := startArchivedCluster(t)
+	options := c.makeRestoreOptions(c.writeValues("restored"))
+	options.BeforeFirstChange = func(string) { require.NoError(t, os.Rename(c.directory, c.directory+".unmounted")) }
+	options.OnProgress = func(progress backup.Progress) {
+		if progress.Phase == "checking undo" && progress.Fraction == 1 {
+			c.writeValues("during the check")
+		}
+	}
+	summary, err := backup.RestoreTag(t.Context(), c.Admin, lowKey, options)
+	require.NoError(t, err)
+	require.Zero(t, summary.UndoTime)
+	match := regexp.MustCompile(`--to-time (\S+) undoes the restore`).FindStringSubmatch(summary.UndoWarning)
+	require.NotNil(t, match, "the warning is %q", summary.UndoWarning)
+	require.NoError(t, os.Rename(c.directory+".unmounted", c.directory))
+	c.waitUntilArchived()
+	c.requireRestoredValues(match[1], "during the check")
 }
 
 func TestUndoOfTagsIncludesTheWritesDuringItsCheck(t *testing.T) {

@@ -10,10 +10,12 @@ import (
 	"strconv"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/slotkv/slotkv/internal/base/hlc"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/node/changelog"
 	"github.com/slotkv/slotkv/internal/operator/admin"
@@ -275,8 +277,13 @@ func (t *tagsRestorer) writeTags(ctx context.Context) error {
 			t.summary.TagCount, len(t.tags), t.restoreID, describeUndo(t.summary.UndoTime), err)
 	}
 	// Tags have no fence, so a wait before their writes would let the undo miss the clients' writes of that wait.
-	if !t.summary.UndoTime.IsZero() && t.waitForUndoTime(ctx, t.summary.UndoTime) != nil {
-		t.summary.UndoTime = t.checkedUndoTime
+	if undoTime := t.summary.UndoTime; undoTime.After(t.checkedUndoTime) {
+		if err := t.waitForUndoTime(ctx, undoTime); err != nil {
+			t.summary.UndoTime, t.summary.UndoWarning = time.Time{}, fmt.Sprintf(
+				"the undo is unconfirmed: %v; --to-time %s undoes the restore if 'slotkv archive times' lists it later; "+
+					"--to-time %s is archived, but omits the writes between the two times",
+				err, hlc.ConvertTime(undoTime), hlc.ConvertTime(t.checkedUndoTime))
+		}
 	}
 	t.releaseBackup(ctx)
 	return nil

@@ -47,6 +47,8 @@ type Summary struct {
 	// IsArchive marks a restore to the time CutAt. A restore to UndoTime, if that is set, reverts it.
 	IsArchive bool      `json:"is_archive,omitempty"`
 	UndoTime  time.Time `json:"undo_time,omitzero"`
+	// UndoWarning replaces UndoTime if the archive lacks that time after a restore of tags.
+	UndoWarning string `json:"undo_warning,omitempty"`
 	// A dry run of slots sets PresentKeyCount, and one of tags TagChanges.
 	IsDryRun        bool        `json:"is_dry_run,omitempty"`
 	PresentKeyCount int64       `json:"present_key_count,omitempty"`

@@ -13,7 +13,7 @@ It also found a fourth: a slot left its shard and returned during an outage of t
 After the fences it waits in the same way for the undo time, and removes them if that fails. `--allow-inexact-time` and `--resume` continue without an undo time.
 
 Tags have no fence. A wait between their undo time and their writes would let the undo miss the clients' writes of that wait.
-So the command waits after the writes, and reports the time of its check if the archive lacks the later one.
+So the command waits after the writes, and reports a [warning](undo-of-tags-omits-writes-during-check.md) if the archive lacks the undo time.
 
 **Cost.** The check reads twice as much. A restore of one key as all slots took 2.6 s instead of 1.1 s (one run each). Slots are fenced for about 0.3 s longer, and for up to 5 s on nodes of 0.5.0, which lack the method.
 A restore is refused while the nodes cannot write the archive, or if `--dir` is a copy of the running archive.
@@ -22,5 +22,5 @@ A restore is refused while the nodes cannot write the archive, or if `--dir` is 
 
 **Test.** `TestRestoreWhoseUndoNeedsADamagedSegmentIsRefused`, `TestUndoTimeIsArchivedBeforeTheFirstDeletion`, `TestGapBeforeTheFenceRefusesARestoreOfSlots`,
 `TestRestoreOfASlotThatLeftAndReturnedDuringAnOutageIsRefused`,
-`TestInterruptedWaitForTheUndoTimeRemovesTheFences` and `TestGapDuringARestoreOfTagsLeavesAnEarlierUndoTime` in `test/archive`.
+`TestInterruptedWaitForTheUndoTimeRemovesTheFences` and `TestGapDuringARestoreOfTagsReplacesTheUndoTimeByAWarning` in `test/archive`.
 The slow audit has no test of its own. One that paused the nodes during the audit passed without the fix too.

@@ -6,10 +6,11 @@
 
 **Cause.** The undo time follows the last timestamp that the command has seen. The check waits for the archive and reads it, and nothing read the shards' clocks afterwards. Slots read them again at their fences.
 
-**Fix.** A restore of tags inspects its shards again after the check.
+**Fix.** A restore of tags inspects its shards again after the check. If the archive lacks the undo time after the tags are written, the command used to report the start of its check without a word.
+It now reports no undo time, and a warning (`undo_warning` in JSON) with both times.
 
 **Cost.** One more request to each selected shard.
 
-**What remains.** If the archive lacks the undo time 15 s after the last tag was written, the command reports the start of its check, as the manual says. An undo to that time omits the same writes.
+**What remains.** If a gap begins during a restore of tags, only the start of the check is restorable, which omits the same writes. Tags have no fence under which the command could wait.
 
-**Test.** `TestUndoOfTagsIncludesTheWritesDuringItsCheck` in `test/archive`.
+**Test.** `TestUndoOfTagsIncludesTheWritesDuringItsCheck` and `TestWarningAfterAnOutageDuringARestoreOfTagsNamesTheCompleteUndo` in `test/archive`.
