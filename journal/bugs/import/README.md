@@ -66,7 +66,6 @@ Common causes:
 - [`--repair` copied the data of an outdated replica](repair-copies-stale-replica.md)
 - [`--finish --repair` stopped at a write to a key that had expired at the destination](repair-stops-at-write-to-expired-key.md)
 - [A consumer group had a wrong lag after `import release`](replica-snapshot-has-old-group-lag.md)
-- [A `ONCE` token that was restored without an expiry refused every expiry](restored-token-refuses-expiry.md)
 - [An import could not resume while its replica was down](resume-fails-without-replica.md)
 - [A retried `SCRIPT LOAD` reached another shard](retry-loads-script-on-another-shard.md)
 - [`--skip-unsupported` took minutes for a snapshot with 40,000 skipped keys](skipped-keys-slow-import.md)
