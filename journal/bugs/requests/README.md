@@ -9,6 +9,7 @@ Common causes:
 <!-- Generated by `go test ./test/reference -update`. Do not edit below. -->
 
 - [A read-only user could take a node's watch memory to twice its limit](adopted-topics-exceed-memory.md)
+- [Pops whose keys alternate between two slots exhaust a node's memory for watches (open)](alternating-keys-exhaust-watch-memory.md)
 - [A router did not exit while a client blocked on a shard without a majority](blocked-client-prevents-router-exit.md)
 - [After brief link outages, a router refused requests as overload](brief-outage-counts-as-overload.md)
 - [A leader's brief pause disabled the relay for the next link failure](brief-pause-disables-relay.md)
