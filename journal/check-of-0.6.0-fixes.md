@@ -44,20 +44,41 @@ Nobody has tested most of the fixes of the last seven rows' finds.
 | Fixes of overload | 5 outages, all regressions | 1.59 million operations through 214 faults, and the three failures of the brief at a smaller size |
 | Fixes of the router's finds, for 20 minutes | 4, two of them repeated writes. One fix was undone. | 6,900 popped elements through faults and memory stalls, 14,000 reads beside stalled clients, and 7 drains |
 
-Nobody has tested the fixes of the finds in storage, the archive and overload.
-
 Independent readers judged the changed tests. Three are weaker:
 
 - `TestHandshakeThatSendsSingleBytesExcludesNoOther` retries a handshake that took over 100 ms, and no longer compares the echo.
 - The connections of `internal/server`'s tests in real time have a deadline of 5 minutes instead of 1.
 - `TestMigrationCompletesOnSlowDisks` reads back after the disks have recovered. It is as strict on the data, but tolerates a handover that exhausts a direct client's redirects.
 
-Their leads, none of which was run:
+Three of their leads were later confirmed: two are fixed, and the advice for a primary that Sentinel has replaced is corrected. These were not run:
 
-- If `--source` lists only a primary that Sentinel has replaced, the error's advice lets `--finish` succeed on it. An import that is activated again after `force-recovery` in an outage of the archive may hide lost writes.
-- `--resume` may report an undo time that the first attempt gave up. A compaction that splits the index's tombstones may give a salvage a stale index.
+- A compaction that splits the index's tombstones may give a salvage a stale index.
 - Replies of 1 MB mixed with 2.1 MB on a slow link gave 3 to 5 duplicates in 57 writes, but the control failed once too. A stream that opens during an overload may learn too high a round trip.
 - Migrations over round trips of 60 to 120 ms paused for up to 617 ms. `applyDivergencePolicies` also hits concurrent idle exports. `TestRandomFaultsUnderLoad` timed out once under `-race` at a load of 250.
+
+## e584f0b3 and the changes after it
+
+The load average was 70 to 185 on 32 cores, so these runs say nothing about latency.
+
+| Part | Finds | What held |
+| --- | --- | --- |
+| Core, with a recorded history | 7, among them a `ONCE` that applied after `EXPIRED` | 4.48 million operations, 643 faults, over 1,000 migrations and five upgrades had no lost, repeated, stale or partial write. |
+| Clients, commands and roles | 3 regressions, among them a stale cache | 53,000 pops and 580,000 messages through 200 faults; 11,800 commands against Valkey; 4,566 checks of roles; 15,849 malformed pipelines |
+| The operator's tools | 4, among them a hidden gap | Data of 0.1.0 to 0.5.0 in 11 runs; 306 restores, 63 backups and 31 undos against a model |
+| The earlier fixes of storage, the archive and overload | 6, two of them lost undos | 971 operations beside expiring fields, and 53,000 beside stalled replicas. Four commits about migrations and plans were only read. |
+| Fixes of the router's memory and timeouts | 3, one of them a regression | 2,500 subscriptions through eight faults, and ten handovers with open transactions |
+| Fixes of uploads | 4, two of them regressions | 2,920 large writes on fast links through 12 faults and 8 cutovers; 24 stops beside busy workers |
+| Fixes of `ONCE` and of the undo | 3, among them a regression that lost writes | 123 restores against a model, 47 undos of slots, and 48 large writes under `ONCE` |
+| Fixes for blocked clients | 1 | About 100 migrations beside queues, with pauses of up to 72 ms; 51,961 elements through faults |
+
+Their leads, none of which was traced:
+
+- Slow readers of large results of writes made 98% of other clients' commands of 100 KB fail with `OOM`, against 33% before [their fix](bugs/requests/results-above-client-memory-are-lost.md), with a budget of 64 MiB.
+- Beside 300 stalled `XREAD` clients, the slowest request of a migration took 1.4 to 2.0 s, against 0.4 s before the cutover waited for woken clients (one run each).
+- `SSUBSCRIBE` to a failed shard closes the connection, so one shard's outage may keep a gateway reconnecting. Pipelined with `GET`, it took 2.5 s under two faults.
+- Overloaded pops on several slots left 2 of 37,901 elements undelivered, beside `UNKNOWNOUTCOME` replies that were not matched to them. Seven such pops took 3 s under faults.
+- `SCRIPT EXISTS` returns 0 for a script that has only failed. A read that gets `WRONGTYPE` is not tracked. A flush and `SIGUSR2` between `EVAL` and `EVALSHA` of one transaction abort it.
+- A token that is restored into the source of a live import fails `--finish`. `archive status` may drop a slow audit. A direct write stalled for 1.9 s in a throttled migration with a killed leader.
 
 ## Leads that nobody has traced
 

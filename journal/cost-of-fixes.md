@@ -94,3 +94,15 @@ With aea40669, which adds the later limits for overload, the host disturbed most
 | Migration rate, mean of three moves | 192; 119; 185 MB/s | 120; 252; 249 MB/s |
 | Longest write during three moves | 79; 151; 98 ms | 108; 75; 71 ms |
 | Time for which the processors waited for the host | 27; 228; 23 s | 130; 7; 10 s |
+
+4bb2b7e2 has the last fix. The host took 100 to 250 s of processor time from each run, which halved the rates:
+
+| Figure | e90286d8 | 4bb2b7e2 |
+| --- | --- | --- |
+| Direct operations a second | 26,976; 21,620; 28,868 | 29,564; 16,932; 28,695 |
+| Routed operations a second | 18,401; 14,208; 20,938 | 23,001; 8,243; 21,528 |
+| Migration rate, mean of three moves | 187; 146; 198 MB/s | 199; 197; 211 MB/s |
+| Longest write during three moves | 129; 89; 103 ms | 78; 76; 67 ms |
+| Time for which the processors waited for the host | 127; 248; 108 s | 99; 229; 101 s |
+
+The first and third pairs show no cost. The second, which the host disturbed most, was worse for requests.
