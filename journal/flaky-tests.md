@@ -269,3 +269,11 @@ It measured a loop until that took a second, which is the default time limit of 
 Both now start their nodes with `--script-time-limit 60s`, and each showed its bug in five of five runs.
 
 Sixteen scripts run at once, and some overload the machine on purpose. A script whose test would fail after three attempts now gets two more while no other runs. That applies only to expected failures; a regression test still has one attempt.
+
+## Simulated tests depend on their directory
+
+A simulated test repeats exactly for one binary, seed, list of flags and length of `TMPDIR`. A change of any of them is another schedule, so a test that fails on some seeds can fail after any commit. A run with a longer `TMPDIR` found two:
+
+- `TestLostManifestSuffixNeverUndoesARestoreOfRelease020` failed on 7 of 20 seeds, only because no prefix had needed the comparison. Pebble writes the MANIFEST's last two records in either order, and one order has no such prefix.
+  The test now repeats its sweep, with all its checks, until it has met the other order, at most 12 times. 12 seeds passed.
+- `TestCutoverOfAnOverloadedShardPausesWritesForAtMost500Milliseconds` showed [a bug](bugs/migration/progress-resets-ack-timeout.md). It is unchanged, and still misses its bound on some seeds.

@@ -271,16 +271,29 @@ func (f *shardFixture) truncateManifest(node *clustertest.Process, lostRecordCou
 }
 
 func TestLostManifestSuffixNeverUndoesARestoreOfRelease020(t *testing.T) {
+	// Pebble writes the last two records in either order, and only one order has a prefix that needs the comparison.
+	const maxSweepCount = 12
 	f := startShard(t, clustertest.Options{})
 	f.writeKeys(20, 100)
-	node, divergedCount := f.ListShardNodes(0)[0], 0
+	for range maxSweepCount {
+		if f.requireRejoinAfterEachLostSuffix(f.ListShardNodes(0)[0]) > 0 {
+			return
+		}
+	}
+	t.Fatal("no prefix of the MANIFEST needed the comparison")
+}
+
+// requireRejoinAfterEachLostSuffix returns the number of prefixes of the MANIFEST whose damage only the comparison has found.
+func (f *shardFixture) requireRejoinAfterEachLostSuffix(node *clustertest.Process) (divergedCount int) {
+	t := f.t
 	damagedDirectory := filepath.Join(f.GetDataDirectory(node), "store.damaged")
 	for lostRecordCount := 0; ; lostRecordCount++ {
 		require.NoError(t, os.RemoveAll(damagedDirectory))
 		clear(f.acknowledged)
 		f.writeKeys(20, 100)
 		if f.restoreAsRelease020(node); !f.truncateManifest(node, lostRecordCount) {
-			break
+			f.waitUntilHealthy()
+			return divergedCount
 		}
 		f.waitUntilHealthy()
 		f.requireRejoined(node)
@@ -291,5 +304,4 @@ func TestLostManifestSuffixNeverUndoesARestoreOfRelease020(t *testing.T) {
 			require.NoDirExists(t, damagedDirectory)
 		}
 	}
-	require.Positive(t, divergedCount, "no prefix of the MANIFEST needed the comparison")
 }
