@@ -161,6 +161,9 @@ func (e *Exporter) HandleApplied(now time.Time, kind Kind, ack Ack) {
 func (e *Exporter) HandleAck(now time.Time, ack Ack) {
 	answered := e.inFlight[0]
 	e.now, e.lastAckAt, e.inFlight = now, now, e.inFlight[1:]
+	if answered.kind == KindImportChanges && now.Sub(answered.sentAt) < e.limits.AckTimeout/2 {
+		e.ackTimeout = e.limits.AckTimeout
+	}
 	e.isImportLost = ack.IsImportLost
 	switch {
 	case ack.Rejection != "" && answered.kind == KindBeginImport:
@@ -300,7 +303,11 @@ func (e *Exporter) handleProbeAck(ack Ack) {
 
 func (e *Exporter) recordProgress(ack Ack) {
 	if ack.Progress.Digest != e.acknowledged.Digest {
-		e.progressAt, e.ackTimeout, e.status.StagedBytes, e.uncommittedDelayCount = e.now, e.limits.AckTimeout, 0, 0
+		e.progressAt, e.status.StagedBytes, e.uncommittedDelayCount = e.now, 0, 0
+		// Changes commit even if their acknowledgement has timed out, so their progress does not show that the timeout suffices.
+		if !e.acknowledged.IsSnapshotComplete {
+			e.ackTimeout = e.limits.AckTimeout
+		}
 	} else if ack.StagedBytes > e.stagedBytes && e.status.StagedBytes < maxUncommittedBytes {
 		// At a low rate, one table takes longer than the timeouts.
 		e.progressAt, e.status.StagedBytes = e.now, e.status.StagedBytes+int64(ack.StagedBytes-e.stagedBytes)

@@ -78,3 +78,19 @@ func TestExportRollsBackInsteadOfRepeatingLongHolds(t *testing.T) {
 	require.True(t, w.runUntil(time.Minute, func() bool { return migration.State.IsTerminal() }))
 	require.Contains(t, migration.Message, "2 cutover attempts failed")
 }
+
+func TestAckTimeoutGrowsAlthoughUnacknowledgedChangesCommit(t *testing.T) {
+	w, migration := startByteLimitedMigration(t, api.PolicyThrottle, 2)
+	w.repeatWrite(migration, 100*time.Millisecond, 1)
+	getExporter := func() *Exporter { return w.shards[0].leader.exports[migration.ID].exporter }
+	w.shards[0].leader.hasLongTransaction = func(time.Time) bool { return true }
+	require.True(t, w.runUntil(time.Minute, func() bool { return migration.State == api.MigrationReplicating }))
+	// A round trip then exceeds the initial timeout.
+	w.extraDelay = w.limits.AckTimeout * 3 / 5
+	w.runFor(10 * time.Second)
+	require.False(t, w.runUntil(20*time.Second, func() bool { return getExporter().phase != phaseStreaming }), "the stream has reconnected")
+
+	w.extraDelay = 0
+	w.runFor(3 * time.Second)
+	require.Equal(t, w.limits.AckTimeout, getExporter().ackTimeout)
+}

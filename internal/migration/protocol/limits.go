@@ -23,7 +23,7 @@ type Limits struct {
 	// which saves the hold one commit at the destination.
 	MaxFinalChangeBytes int
 	// AckTimeout is how long the destination may be silent before the source looks for another
-	// leader. It doubles until an acknowledgement arrives.
+	// leader. It doubles at each timeout, until the snapshot advances or changes are acknowledged within half of it.
 	AckTimeout time.Duration
 	// SnapshotTimeout is how long a snapshot transfer may make no progress before another, from
 	// another replica, replaces it. It doubles each time.

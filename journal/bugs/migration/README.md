@@ -42,6 +42,7 @@ Common causes:
 - [A long transaction never committed while its slot moved back and forth](migrations-starve-long-transaction.md)
 - [A niced process made a migration refuse the writes of a closed loop with think time](nice-time-refuses-closed-loop.md)
 - [An import without an export kept the only copy of its slots unserved](orphaned-import-blocks-reclaim.md)
+- [A migration to a destination with rounds of a second never reached its cutover](progress-resets-ack-timeout.md)
 - [A cutover stalled a job queue for seconds if thousands of workers waited on its key](queue-workers-stall-cutover.md)
 - [A relayed subscription received messages out of order, or after a gap](relayed-subscription-mixes-sources.md)
 - [A relayed subscription had a gap after its slot had left and returned](relayed-subscription-outlives-two-cutovers.md)
