@@ -150,6 +150,6 @@ The other known issues of the README are remainders of the rows above. [The test
 | Not attempted, for a recorded reason | a part | [the undo of a tag with many keys](bugs/backup/undo-of-tag-with-many-keys-is-refused.md); [a gap during a restore of tags](bugs/backup/undo-of-tags-omits-writes-during-check.md); [many routers](bugs/requests/routers-multiply-reply-window.md); [several routers on a slow link](bugs/requests/reply-window-ignores-slow-link.md); [a lock in another slot than its cached keys](bugs/requests/lock-reply-passes-invalidation.md); [a refilled key](bugs/requests/cross-slot-pop-inverts-slots.md); [a push through another router](bugs/requests/push-passes-waits-at-cutover.md); [over 100,000 watched keys](bugs/requests/router-limits-watched-keys.md); [commands without keys in `MULTI`](bugs/commands/wait-aborts-a-transaction.md) |
 | Not attempted | the whole bug | [alternating keys of a pop](bugs/requests/alternating-keys-exhaust-watch-memory.md); [many keys exceed a router's memory](bugs/requests/many-keys-exceed-router-memory.md); [`TIME` beside a hung shard](bugs/commands/time-fails-with-hung-shard.md); [restored controllers elect no leader](bugs/recovery/restored-controllers-elect-no-leader.md) |
 | Not attempted | a part: losses and wrong answers | [a restart of the log's last holder](bugs/backup/approved-stop-discards-unarchived-log.md); [a gap behind a survivor's slow clock](bugs/backup/reactivated-import-hides-gap.md); [uploads on a saturated link](bugs/requests/shared-upload-extends-deadline.md); [`DBSIZE` beside pausing nodes](bugs/requests/shard-timeouts-add-up.md); [a token that another server has rewritten](bugs/import/import-drops-deadline-of-token.md); [two damaged bases](bugs/backup/pruner-deletes-base-before-damaged-one.md); [required watches after a restore of tags](bugs/backup/restore-omits-required-watches.md); [a handover of a router without a valid user](bugs/operation/restart-without-user-accepts-other-cluster.md); [messages of a router that stops in an outage](bugs/requests/long-outage-reorders-script-messages.md); [a flushed script on an added shard](bugs/scripts/flush-misses-other-routers.md); [stops that appear as crashes](bugs/operation/cluster-down-looks-like-crashes.md); [a bad link under TLS](bugs/operation/link-check-misses-fault-with-tls.md) |
-| Not attempted | a part: outages and limits | [a cutover between two overloaded shards](bugs/migration/progress-resets-ack-timeout.md); [slow pipelines](bugs/requests/slow-pipeline-is-refused.md); [slow resubscriptions](bugs/requests/resubscription-of-shard-channels-never-ends.md); [a stream whose round trip grows](bugs/requests/distant-stream-stays-congested.md); [the first seconds of an overload](bugs/requests/overload-collapses-starved-shards.md); [the slowest routed refusals](bugs/requests/pipeline-waits-add-up.md); [a migration after a burst](bugs/migration/jitter-limits-backlog-after-burst.md); [a migration on busy processors](bugs/migration/nice-time-refuses-closed-loop.md); [a throttle with syncs of 100 ms](bugs/migration/cutover-throttles-converging-slot.md); [syncs of 1.5 s](bugs/migration/slow-disks-fail-migrations.md); [moves just after a zone's loss](bugs/controllers/plan-starts-moves-into-zone-loss.md); [a repair that needs several exchanges](bugs/controllers/repair-has-no-suitable-spare.md); [`replica replace` beside another transfer](bugs/controllers/repairs-fill-shared-disk.md); [`trust-disks` with an outdated seed](bugs/recovery/trust-disks-omits-new-controller.md); [a backup over a round trip of 1 s](bugs/backup/long-round-trip-fails-every-backup.md); [a slow replay of a large slot](bugs/backup/capped-list-stalls-restore.md); [a restore across two cluster versions](bugs/backup/version-of-one-shard-blocks-restores.md); [a flood of connections](bugs/requests/unauthenticated-connections-exclude-clients.md); [one of TLS handshakes](bugs/requests/trickling-tls-handshakes.md); [a script's garbage](bugs/requests/script-garbage-exceeds-memory.md); [copies of a read-only script](bugs/requests/script-bodies-exceed-transaction-limit.md) |
+| Not attempted | a part: outages and limits | [the undo of a tag that grows during the check](bugs/backup/undo-of-large-tag-is-refused.md); [a cutover between two overloaded shards](bugs/migration/progress-resets-ack-timeout.md); [slow pipelines](bugs/requests/slow-pipeline-is-refused.md); [slow resubscriptions](bugs/requests/resubscription-of-shard-channels-never-ends.md); [a stream whose round trip grows](bugs/requests/distant-stream-stays-congested.md); [the first seconds of an overload](bugs/requests/overload-collapses-starved-shards.md); [the slowest routed refusals](bugs/requests/pipeline-waits-add-up.md); [a migration after a burst](bugs/migration/jitter-limits-backlog-after-burst.md); [a migration on busy processors](bugs/migration/nice-time-refuses-closed-loop.md); [a throttle with syncs of 100 ms](bugs/migration/cutover-throttles-converging-slot.md); [syncs of 1.5 s](bugs/migration/slow-disks-fail-migrations.md); [moves just after a zone's loss](bugs/controllers/plan-starts-moves-into-zone-loss.md); [a repair that needs several exchanges](bugs/controllers/repair-has-no-suitable-spare.md); [`replica replace` beside another transfer](bugs/controllers/repairs-fill-shared-disk.md); [`trust-disks` with an outdated seed](bugs/recovery/trust-disks-omits-new-controller.md); [a backup over a round trip of 1 s](bugs/backup/long-round-trip-fails-every-backup.md); [a slow replay of a large slot](bugs/backup/capped-list-stalls-restore.md); [a restore across two cluster versions](bugs/backup/version-of-one-shard-blocks-restores.md); [a flood of connections](bugs/requests/unauthenticated-connections-exclude-clients.md); [one of TLS handshakes](bugs/requests/trickling-tls-handshakes.md); [a script's garbage](bugs/requests/script-garbage-exceeds-memory.md); [copies of a read-only script](bugs/requests/script-bodies-exceed-transaction-limit.md) |
 | Not attempted | a part, only with the processes or data of an earlier release | [a copy of a paused node](bugs/replication/marker-proves-copy-of-paused-node.md); [a zone with a quorum](bugs/replication/move-gives-one-zone-a-quorum.md); [the copy of an unverified store](bugs/storage/copy-confirms-unverified-store.md); [mixed histories in an archive](bugs/backup/returned-disks-mix-two-histories.md); [`--resume` after a restore of slots](bugs/backup/resume-reverts-later-restore-of-slots.md); [an incomplete base](bugs/backup/archive-lists-times-of-deleted-files.md); [a late refusal of a tag](bugs/backup/tag-with-many-keys-is-refused-late.md); [a pipeline behind a refused publication](bugs/requests/pipeline-passes-refused-publication.md); [an old role](bugs/requests/router-keeps-a-changed-role.md); [a published router ID](bugs/requests/read-only-user-fences-a-router.md) |
 | Not reproduced | the whole bug | [one restore after `force-recovery` differed from a model](bugs/backup/restore-after-forced-recovery-differs.md) |

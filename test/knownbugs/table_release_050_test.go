@@ -18,4 +18,5 @@ var bugsSinceRelease050 = []knownBug{
 	// Other broken promises.
 	{script: "transaction_refuses_unlisted_commands"},
 	{script: "undo_of_tag_with_many_keys_is_refused"},
+	{script: "undo_of_tag_grown_during_check_is_refused", dependsOnTiming: true},
 }

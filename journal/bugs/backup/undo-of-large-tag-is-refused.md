@@ -10,4 +10,7 @@
 
 **Cost.** Such a restore needs `--allow-inexact-time`, and then reports no undo time. `$TMPDIR` holds both versions of the tags during the check.
 
+**What remains.** A later independent test let a tag pass 32 MiB during that check, which takes 0.4 s, or up to 15 s more in an outage of the archive. The reported undo is then refused, and only a restore of the slot returns the data.
+That was not attempted. The expected failure is `undo_of_tag_grown_during_check_is_refused`.
+
 **Test.** `TestRestoreOfATagThatIsTooLargeForItsUndoIsRefused` in `test/archive`.
