@@ -119,8 +119,6 @@ func (c *connection) startBlockingCommand(cmd *command.Command, args [][]byte) e
 			if isInterrupted && !c.isDraining && !c.isAborted {
 				c.suspendBlock(args, attempts, start)
 				return nil
-			} else if isInterrupted {
-				result = shardclient.Result{IsBlocked: true}
 			}
 			return c.finishBlockingCommand(attempts, result, invalidation)
 		}

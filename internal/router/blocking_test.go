@@ -251,23 +251,3 @@ func TestCallsOfAPopOverSeveralSlotsShareOneDeadline(t *testing.T) {
 	client.requireExchange("BLPOP {b}k {a}k 0", "-UNAVAILABLE...")
 	require.Less(t, time.Since(start), shardclient.DefaultTimeout+50*time.Millisecond)
 }
-
-func TestStopAnswersNullToABlockingCommandInItsFirstAttempt(t *testing.T) {
-	requireVirtualTime(t)
-	r := startTwoShards(t, router.Config{})
-	nodes := append(r.cluster.FindFollowers(0), r.cluster.FindLeader(0))
-	r.pauseShard()
-	defer r.cluster.Resume(nodes...)
-	var clients []*testClient
-	for _, text := range []string{"BLPOP {b}list 0", "BLPOP {a}list {b}list 0", "XREAD BLOCK 0 STREAMS {b}stream $"} {
-		client := r.connectClient()
-		client.sendCommands(text)
-		clients = append(clients, client)
-	}
-	time.Sleep(100 * time.Millisecond)
-	go r.stop()
-	for _, client := range clients {
-		client.requireReplies("*-1")
-		client.requireClosed()
-	}
-}
