@@ -80,6 +80,24 @@ Their leads, none of which was traced:
 - `SCRIPT EXISTS` returns 0 for a script that has only failed. A read that gets `WRONGTYPE` is not tracked. A flush and `SIGUSR2` between `EVAL` and `EVALSHA` of one transaction abort it.
 - A token that is restored into the source of a live import fails `--finish`. `archive status` may drop a slow audit. A direct write stalled for 1.9 s in a throttled migration with a killed leader.
 
+## The last check
+
+Two testers who had written none of the code checked 4bb2b7e2, and a third f80653d5, which differs in one timeout. The only later change undoes the fix behind that tester's wrong answer.
+
+| Part | Finds | What held |
+| --- | --- | --- |
+| Recorded histories, on 4bb2b7e2 | none | 3.79 million operations through 330 faults and both rolling upgrades; 96,079 of six stock clients through a router; the brief's three failures at a smaller size. The checker detected 27 of 27 planted faults. |
+| Stored data, on 4bb2b7e2 | a refused undo | Directories and backups of 0.1.0 to 0.5.0 and the archive of 0.5.0; 118 restores against a model; 13 undos of 300 tags under faults |
+| Migrations and histories, on f80653d5 | [a wrong null reply](bugs/requests/stop-fails-blocking-command.md) and two outages | 2.24 million operations through 297 faults and three upgrades. With syncs of 1.1 s, a migration ended in 38 s, and had not after 120 s before that timeout's fix. |
+
+No acknowledged write was lost. The other flagged requests were resends and a reordered pipeline of direct clients, delays and refusals under load, behaviour of 0.4.0 and 0.5.0 during the upgrades, and false reports of the recorder.
+TLS, wrong clocks and the full size were not covered. Independent readers found the two changed tests as strict as before, except that the MANIFEST's case may now occur in any of 12 sweeps.
+
+Leads: `ZADD` once stalled for 8.6 s while a set of a million members moved beside a storm of route refreshes, which six runs did not repeat. `--resume` in an outage of the archive may print neither an undo time nor a warning.
+With slow syncs and an import limit, pauses of the destination raised the throttle above its capacity.
+
+The main job ran on f80653d5, at a load average of 170. It had 100 cutovers, 9 cancels and 8 killed leaders. No operation failed, was wrong or took over 201 ms, and the replicas agreed.
+
 ## Leads that nobody has traced
 
 - Under overload with faults, routers gave 811 `UNKNOWNOUTCOME` against 143 before transactions were batched (one run each). A `SET ... GET` got one at a planned handover (once in 185).

@@ -126,13 +126,16 @@ The IDs are those of the list that testers made for e90286d8. The README describ
 
 "Fixed" means that the row's scripts, or its tests if it has none, pass. The entries state narrower limits that remain, as for DA5 below cluster version 6, AR12 above a round trip of 1 s, and OV1 before a stream's first late reply.
 
-The 144 scripts of DA, RT, SE, AR, PS and OP ran on f2b56099. All controls passed. With their triggers, 136 passed, that of DA12 failed, and seven passed as adapted copies:
+The 144 scripts of DA, RT, SE, AR, PS and OP ran on f2b56099 and 4bb2b7e2, and their controls, which all passed, only on the former. With their triggers, 136 passed each time, that of DA12 failed, and seven passed as adapted copies:
 
 | Scripts | Change | Checked independently |
 | --- | --- | --- |
 | Five with a wrong clock | The set-up reads `server_time_usec` of `INFO`, because `TIME` is now the clock of expiry. | yes |
 | `dry_run_reports_no_keys_during_upgrade` | Its backup of a cluster below version 5 gets `--without-cut`. It passes because the dry run is refused. | yes |
 | `some_commands_ignore_request_timeout` | A closed connection counts as the answer to `SUBSCRIBE` and `SSUBSCRIBE`, within the same time. | yes |
+
+Of the scripts of e1a1a4f6 and 6f8b9cf, 208 passed on 4bb2b7e2, and one with a wrong clock as such a copy. Five fail as before: K8, K14, K60, K79 and K83. That of TLS handshakes had once exceeded its 320 MiB by 1 MiB, at a load of 150.
+Of those for 0.1.0 and 0.2.0, none showed its bug, but 13 have an outdated set-up. Ten of these passed as copies that nobody has checked, without one probe of the peer port. `overload_collapse` was not run.
 
 ## Later finds
 
@@ -142,13 +145,13 @@ The other known issues of the README are remainders of the rows above. [The test
 
 | State | What remains | Entries |
 | --- | --- | --- |
-| Tried without success | the whole bug | [a large result is lost with its leader](bugs/requests/large-result-is-lost-with-its-leader.md); [late messages change their order](bugs/requests/late-script-messages-lose-their-order.md); [a routed pipeline reorders slots](bugs/requests/routed-pipeline-reorders-slots.md); [a request waits for a stalled disk](bugs/requests/stalled-request-gets-no-reply.md); [a mixed pipeline of ioredis fails](bugs/clients/mixed-pipeline-of-ioredis-fails.md) |
+| Tried without success | the whole bug | [a router's stop fails a blocking command](bugs/requests/stop-fails-blocking-command.md); [a large result is lost with its leader](bugs/requests/large-result-is-lost-with-its-leader.md); [late messages change their order](bugs/requests/late-script-messages-lose-their-order.md); [a routed pipeline reorders slots](bugs/requests/routed-pipeline-reorders-slots.md); [a request waits for a stalled disk](bugs/requests/stalled-request-gets-no-reply.md); [a mixed pipeline of ioredis fails](bugs/clients/mixed-pipeline-of-ioredis-fails.md) |
 | Tried without success | a part | [replies on a very slow link](bugs/requests/reply-window-ignores-slow-link.md); [woken clients at a failover](bugs/transactions/cutover-reorders-woken-clients.md); [a late reply after the link slows down](bugs/requests/queued-replies-apply-writes-twice.md); [a damaged segment stays listed](bugs/backup/damaged-base-blocks-its-times.md); [results above a router's memory](bugs/requests/results-above-client-memory-are-lost.md); [large reads starve each other](bugs/requests/large-transfers-starve-each-other.md); [pops on many slots](bugs/requests/cross-slot-pop-exceeds-deadline.md); [a restart after all users are revoked](bugs/requests/revocation-fails-router-restart.md); [handovers on a nearly full core](bugs/replication/overload-causes-handovers.md) |
 | Shown to be impossible | the whole bug | [old disks without a trace](bugs/replication/old-disks-that-leave-no-trace.md); [gaps of a required watch](bugs/transactions/gaps-of-a-required-watch.md); [a resent transaction gets null](bugs/transactions/resent-watched-transaction-gets-null.md); [a long go-redis pipeline is refused](bugs/requests/long-go-redis-pipeline-is-refused.md); [a long script is refused at a failover](bugs/requests/script-is-refused-at-a-failover.md) |
 | Shown to be impossible | a part | [an isolated survivor](bugs/recovery/survivor-misses-added-shard.md); [the only store serves unverified](bugs/storage/unverified-leader-serves-beside-other-stores.md); [expiry without a confirmed clock](bugs/commands/wrong-leader-clock-expires-keys.md); [a restore under wrong clocks](bugs/backup/restore-of-inexact-time.md); [an undo that is damaged after its check](bugs/backup/undo-is-not-verified.md); [`ONCE` without its token](bugs/transactions/expire-ends-token-before-deadline.md); [a long write is resent](bugs/requests/short-script-extends-the-deadline.md); [a go-redis pipeline near its timeout](bugs/requests/outage-pushes-pipeline-past-timeout.md); [a slow `FLUSHALL` after an earlier one](bugs/migration/slow-flushall-misses-moved-slot.md); [a transaction after a failed `WATCH`](bugs/transactions/refused-watch-fails-unrelated-transaction.md); [a router's only seed is foreign](bugs/requests/restarted-router-joins-other-cluster.md); [false routers](bugs/operation/false-routers-in-status.md); [a source that reaches no controller](bugs/migration/stalled-estimate-blocks-rollback.md); [one slow commit at a cutover](bugs/migration/slow-source-prolongs-cutover.md); [a repair beside a stuck move](bugs/replication/stuck-move-blocks-repair.md); [a starved router](bugs/requests/congestion-limit-collapses-starved-router.md) |
 | Not attempted, for a recorded reason | the whole bug | [a direct subscriber misses messages](bugs/clients/direct-subscriber-misses-messages-at-cutover.md); [a script's message passes its pipeline](bugs/requests/script-message-passes-its-pipeline.md); [a first shard waits for a dead node](bugs/controllers/first-shard-waits-for-dead-node.md); [all replicas wait for their comparison](bugs/upgrades/all-replicas-wait-for-comparison.md) |
 | Not attempted, for a recorded reason | a part | [the undo of a tag with many keys](bugs/backup/undo-of-tag-with-many-keys-is-refused.md); [a gap during a restore of tags](bugs/backup/undo-of-tags-omits-writes-during-check.md); [many routers](bugs/requests/routers-multiply-reply-window.md); [several routers on a slow link](bugs/requests/reply-window-ignores-slow-link.md); [a lock in another slot than its cached keys](bugs/requests/lock-reply-passes-invalidation.md); [a refilled key](bugs/requests/cross-slot-pop-inverts-slots.md); [a push through another router](bugs/requests/push-passes-waits-at-cutover.md); [over 100,000 watched keys](bugs/requests/router-limits-watched-keys.md); [commands without keys in `MULTI`](bugs/commands/wait-aborts-a-transaction.md) |
-| Not attempted | the whole bug | [alternating keys of a pop](bugs/requests/alternating-keys-exhaust-watch-memory.md); [many keys exceed a router's memory](bugs/requests/many-keys-exceed-router-memory.md); [`TIME` beside a hung shard](bugs/commands/time-fails-with-hung-shard.md); [restored controllers elect no leader](bugs/recovery/restored-controllers-elect-no-leader.md) |
+| Not attempted | the whole bug | [a limited import reconnects](bugs/migration/limited-import-reconnects.md); [a pause counts as divergence](bugs/migration/paused-destination-counts-as-divergence.md); [alternating keys of a pop](bugs/requests/alternating-keys-exhaust-watch-memory.md); [many keys exceed a router's memory](bugs/requests/many-keys-exceed-router-memory.md); [`TIME` beside a hung shard](bugs/commands/time-fails-with-hung-shard.md); [restored controllers elect no leader](bugs/recovery/restored-controllers-elect-no-leader.md) |
 | Not attempted | a part: losses and wrong answers | [a restart of the log's last holder](bugs/backup/approved-stop-discards-unarchived-log.md); [a gap behind a survivor's slow clock](bugs/backup/reactivated-import-hides-gap.md); [uploads on a saturated link](bugs/requests/shared-upload-extends-deadline.md); [`DBSIZE` beside pausing nodes](bugs/requests/shard-timeouts-add-up.md); [a token that another server has rewritten](bugs/import/import-drops-deadline-of-token.md); [two damaged bases](bugs/backup/pruner-deletes-base-before-damaged-one.md); [required watches after a restore of tags](bugs/backup/restore-omits-required-watches.md); [a handover of a router without a valid user](bugs/operation/restart-without-user-accepts-other-cluster.md); [messages of a router that stops in an outage](bugs/requests/long-outage-reorders-script-messages.md); [a flushed script on an added shard](bugs/scripts/flush-misses-other-routers.md); [stops that appear as crashes](bugs/operation/cluster-down-looks-like-crashes.md); [a bad link under TLS](bugs/operation/link-check-misses-fault-with-tls.md) |
 | Not attempted | a part: outages and limits | [the undo of a tag that grows during the check](bugs/backup/undo-of-large-tag-is-refused.md); [a cutover between two overloaded shards](bugs/migration/progress-resets-ack-timeout.md); [slow pipelines](bugs/requests/slow-pipeline-is-refused.md); [slow resubscriptions](bugs/requests/resubscription-of-shard-channels-never-ends.md); [a stream whose round trip grows](bugs/requests/distant-stream-stays-congested.md); [the first seconds of an overload](bugs/requests/overload-collapses-starved-shards.md); [the slowest routed refusals](bugs/requests/pipeline-waits-add-up.md); [a migration after a burst](bugs/migration/jitter-limits-backlog-after-burst.md); [a migration on busy processors](bugs/migration/nice-time-refuses-closed-loop.md); [a throttle with syncs of 100 ms](bugs/migration/cutover-throttles-converging-slot.md); [syncs of 1.5 s](bugs/migration/slow-disks-fail-migrations.md); [moves just after a zone's loss](bugs/controllers/plan-starts-moves-into-zone-loss.md); [a repair that needs several exchanges](bugs/controllers/repair-has-no-suitable-spare.md); [`replica replace` beside another transfer](bugs/controllers/repairs-fill-shared-disk.md); [`trust-disks` with an outdated seed](bugs/recovery/trust-disks-omits-new-controller.md); [a backup over a round trip of 1 s](bugs/backup/long-round-trip-fails-every-backup.md); [a slow replay of a large slot](bugs/backup/capped-list-stalls-restore.md); [a restore across two cluster versions](bugs/backup/version-of-one-shard-blocks-restores.md); [a flood of connections](bugs/requests/unauthenticated-connections-exclude-clients.md); [one of TLS handshakes](bugs/requests/trickling-tls-handshakes.md); [a script's garbage](bugs/requests/script-garbage-exceeds-memory.md); [copies of a read-only script](bugs/requests/script-bodies-exceed-transaction-limit.md) |
 | Not attempted | a part, only with the processes or data of an earlier release | [a copy of a paused node](bugs/replication/marker-proves-copy-of-paused-node.md); [a zone with a quorum](bugs/replication/move-gives-one-zone-a-quorum.md); [the copy of an unverified store](bugs/storage/copy-confirms-unverified-store.md); [mixed histories in an archive](bugs/backup/returned-disks-mix-two-histories.md); [`--resume` after a restore of slots](bugs/backup/resume-reverts-later-restore-of-slots.md); [an incomplete base](bugs/backup/archive-lists-times-of-deleted-files.md); [a late refusal of a tag](bugs/backup/tag-with-many-keys-is-refused-late.md); [a pipeline behind a refused publication](bugs/requests/pipeline-passes-refused-publication.md); [an old role](bugs/requests/router-keeps-a-changed-role.md); [a published router ID](bugs/requests/read-only-user-fences-a-router.md) |

@@ -11,7 +11,12 @@ var outagesAndLimits = []knownBug{
 	{script: "shared_disk_refuses_writes_after_deletes", dependsOnTiming: true},
 	{script: "migration_fills_nearly_full_source", dependsOnTiming: true},
 
+	// Migrations.
+	{script: "limited_import_reconnects_after_source_failover", dependsOnTiming: true},
+	{script: "paused_destination_counts_as_divergence", dependsOnTiming: true},
+
 	// Routers.
+	{script: "router_stop_fails_blocking_command", dependsOnTiming: true},
 	{script: "router_limits_watched_keys"},
 	{script: "time_fails_with_hung_shard", dependsOnTiming: true},
 	{script: "upload_beside_small_writes_never_succeeds", dependsOnTiming: true},

@@ -38,10 +38,12 @@ Common causes:
 - [After one burst, a source whose commit times vary refused writes throughout the copy](jitter-limits-backlog-after-burst.md)
 - [One large command made a throttle refuse the writes to all moving slots](large-write-throttles-all-slots.md)
 - [Repeating a handed-off migration deleted its keys on both shards](later-migration-discards-handoff.md)
+- [A change stream under an import limit can reconnect in a loop (open)](limited-import-reconnects.md)
 - [1,000 admitted migrations took their source down](many-migrations-stop-source.md)
 - [A long transaction never committed while its slot moved back and forth](migrations-starve-long-transaction.md)
 - [A niced process made a migration refuse the writes of a closed loop with think time](nice-time-refuses-closed-loop.md)
 - [An import without an export kept the only copy of its slots unserved](orphaned-import-blocks-reclaim.md)
+- [A pause of the destination's leader counts as divergence (open)](paused-destination-counts-as-divergence.md)
 - [A migration to a destination with rounds of a second never reached its cutover](progress-resets-ack-timeout.md)
 - [A cutover stalled a job queue for seconds if thousands of workers waited on its key](queue-workers-stall-cutover.md)
 - [A relayed subscription received messages out of order, or after a gap](relayed-subscription-mixes-sources.md)

@@ -188,7 +188,7 @@ Common causes:
 - [A slow subscriber missed messages without a sunsubscribe](stalled-subscriber-misses-messages.md)
 - [Each stalled upload delayed all large requests by 2 s](stalled-uploads-delay-large-requests.md)
 - [A starting node served an empty slot map](starting-node-serves-empty-map.md)
-- [A router's planned stop gave a blocking command an error](stop-fails-blocking-command.md)
+- [A router's planned stop gives a blocking command an error (open)](stop-fails-blocking-command.md)
 - [A planned stop dropped the replies of committed commands](stop-truncates-reply.md)
 - [A router that stopped gave up the messages of acknowledged scripts](stopping-router-drops-outbox.md)
 - [Logins and incomplete frames took a node beyond its memory](stream-input-exceeds-node-memory.md)
