@@ -95,7 +95,7 @@ With aea40669, which adds the later limits for overload, the host disturbed most
 | Longest write during three moves | 79; 151; 98 ms | 108; 75; 71 ms |
 | Time for which the processors waited for the host | 27; 228; 23 s | 130; 7; 10 s |
 
-4bb2b7e2 has the last fix. The host took 100 to 250 s of processor time from each run, which halved the rates:
+With 4bb2b7e2, the host took 100 to 250 s of processor time from each run, which halved the rates:
 
 | Figure | e90286d8 | 4bb2b7e2 |
 | --- | --- | --- |
@@ -106,3 +106,14 @@ With aea40669, which adds the later limits for overload, the host disturbed most
 | Time for which the processors waited for the host | 127; 248; 108 s | 99; 229; 101 s |
 
 The first and third pairs show no cost. The second, which the host disturbed most, was worse for requests.
+
+2e1a6ec1, the final code, then had an undisturbed host:
+
+| Figure | e90286d8 | 2e1a6ec1 |
+| --- | --- | --- |
+| Direct operations a second | 57,210; 61,689; 59,006 | 57,342; 62,322; 57,388 |
+| Routed operations a second | 34,758; 37,411; 35,382 | 34,760; 35,919; 35,573 |
+| Migration rate, mean of three moves | 212; 264; 275 MB/s | 254; 262; 268 MB/s |
+| Longest write during three moves | 107; 64; 78 ms | 62; 96; 77 ms |
+
+All ranges overlap.
