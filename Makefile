@@ -1,4 +1,4 @@
-VERSION ?= $(shell git describe --tags --match 'v*' --dirty 2>/dev/null || echo 0.6.0-dev)
+VERSION ?= $(shell git describe --tags --match 'v*' --dirty 2>/dev/null || echo 0.7.0-dev)
 DIST ?= dist
 PLATFORM = $(shell go env GOOS)-$(shell go env GOARCH)
 RELEASE = slotkv-$(VERSION)-$(PLATFORM)

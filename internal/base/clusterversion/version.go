@@ -15,12 +15,13 @@ const (
 	Release030 Version = 3
 	// Release040 adds the records, entries and decisions that release 0.3.0 would misread or make differently.
 	Release040 Version = 4
-	// Release050 and Release060 add the features of features.go.
+	// Release050 and later releases add the features of features.go.
 	Release050 Version = 5
 	Release060 Version = 6
+	Release070 Version = 7
 
 	// MinPeer is the oldest version that may run beside this binary. Stored data of every version still opens.
 	MinPeer = Release040
 	// Latest is the version of this binary.
-	Latest = Release060
+	Latest = Release070
 )
