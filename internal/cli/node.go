@@ -38,6 +38,6 @@ func newNodeCommand() *cobra.Command {
 	flags.Var((*byteSize)(&config.DiskReserveBytes), "disk-reserve", "free space below which writes are refused, if that exceeds the store's own reserve; 0 means a tenth of the disk, at most 2GiB")
 	flags.DurationVar(&config.ScriptTimeLimit, "script-time-limit", script.DefaultLimits.Timeout, "run time after which a script is rolled back")
 	flags.DurationVar(&config.SlowThreshold, "slowlog-threshold", server.DefaultSlowThreshold, "latency from which a request enters SLOWLOG; negative disables it")
-	flags.DurationVar(&config.LatencyObjective, "latency-objective", pacing.DefaultObjective, "migrations, rebuilds and backups slow down while over 1% of the commands take longer")
+	flags.DurationVar(&config.LatencyObjective, "latency-objective", pacing.DefaultObjective, "the latency that migrations, rebuilds, backups and compactions may add to a command; they slow down for queues on links and disks")
 	return cmd
 }

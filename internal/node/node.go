@@ -18,6 +18,7 @@ import (
 	"github.com/slotkv/slotkv/internal/node/controllerclient"
 	"github.com/slotkv/slotkv/internal/redis/topology"
 	"github.com/slotkv/slotkv/internal/rpc/api"
+	"github.com/slotkv/slotkv/internal/rpc/transfer"
 	"github.com/slotkv/slotkv/internal/rpc/transfer/pacing"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 	"github.com/slotkv/slotkv/internal/server"
@@ -56,7 +57,7 @@ type Config struct {
 	ScriptTimeLimit time.Duration
 	// SlowThreshold is the latency from which a request enters SLOWLOG. A negative one disables the log.
 	SlowThreshold time.Duration
-	// LatencyObjective is the latency above which commands slow the transfers that affect this node, or zero for the default.
+	// LatencyObjective is the latency that the bulk work of this node may add to a command, or zero for the default.
 	LatencyObjective time.Duration
 }
 
@@ -111,7 +112,6 @@ func Run(ctx context.Context, config Config) error {
 	host.clocks.endpoint, host.clocks.view, host.clocks.physical = p.endpoint, host.view, hlc.NewPhysicalClock()
 	api.ForceRecovery.Handle(p.endpoint, host.forceRecovery)
 	actions := newActionLog(config.Advertise, host.controllers, config.Logger)
-	latencyMeter := &pacing.Meter{Objective: cmp.Or(config.LatencyObjective, pacing.DefaultObjective)}
 	clients, err := server.New(server.Config{
 		View:  host.view,
 		Shard: host.getShard,
@@ -121,7 +121,6 @@ func Run(ctx context.Context, config Config) error {
 		TLS:   p.credentials.ClientTLS,
 
 		SlowThreshold:     cmp.Or(config.SlowThreshold, time.Nanosecond),
-		LatencyMeter:      latencyMeter,
 		Endpoint:          p.endpoint,
 		OnOperatorAction:  actions.recordAction,
 		MemoryBudgetBytes: config.MemoryBytes,
@@ -133,17 +132,16 @@ func Run(ctx context.Context, config Config) error {
 	}
 	host.clientMemory, host.closeStreams, host.countClientBytes = clients.GetClientMemory(), clients.CloseStreams, clients.CountTransferredBytes
 	host.takePeakQueuedCount, host.hasWokenClient = clients.TakePeakQueuedCount, clients.HasWokenClient
-	host.regulator.Endpoint, host.regulator.ListLeaders = p.endpoint, host.view.ListLeadersOnMachines
 	host.readTraffic = func() protocol.Traffic {
 		stats := clients.GetStats()
 		return protocol.Traffic{CommandCount: stats.Commands, LatencySum: stats.LatencySum, ExcessLatencySum: stats.ExcessLatencySum}
 	}
-	host.regulator.ReadCounts = func() pacing.Counts { return latencyMeter.GetCounts(clients.GetStats().Commands) }
 
 	// The agent outlives ctx, so that it reports the transfer of leadership.
 	running, stop := context.WithCancel(context.Background())
 	defer stop()
 	group, running := errgroup.WithContext(running)
+	host.regulator = transfer.StartRegulator(running, p.endpoint, host.getPath(probeFile), cmp.Or(config.LatencyObjective, pacing.DefaultObjective))
 	group.Go(p.servePeers)
 	group.Go(func() error { return p.controllerList.SaveChanges(running) })
 	go maintainTimerSlack(running, config.Logger)

@@ -31,6 +31,9 @@ const (
 	stagingDirectory = "staging"
 )
 
+// probeFile is overwritten and synced to measure the queue of the disk. Its contents mean nothing.
+const probeFile = "disk-probe"
+
 // shardHost implements controllerclient.Host: it opens and destroys the node's replica.
 type shardHost struct {
 	*process
@@ -45,7 +48,7 @@ type shardHost struct {
 	scriptTimeLimit     time.Duration
 	view                *topology.View
 	controllers         *transport.Group
-	regulator           transfer.Regulator
+	regulator           *transfer.Regulator
 	clocks              clockMonitor
 	// current is nil on a spare.
 	current atomic.Pointer[hostedShard]
@@ -80,7 +83,7 @@ func (h *shardHost) OpenShard(group string, assignment api.Assignment) (controll
 		OnLeaderChange: func(address string, term uint64) { h.observeLeader(assignment.Shard, address, term) },
 		OnMarker:       hosted.inspection.ApplyMarker,
 		IsDiskFull:     func() bool { return hosted.GetReplica().IsDiskFull() },
-		NewRateSource:  h.regulator.NewRateSource,
+		Regulator:      h.regulator,
 		ClientMemory:   h.clientMemory,
 		HasWokenClient: h.hasWokenClient,
 
@@ -99,7 +102,7 @@ func (h *shardHost) OpenShard(group string, assignment api.Assignment) (controll
 		Endpoint:     h.endpoint,
 		View:         h.view,
 		Controllers:  h.controllers,
-		Regulator:    &h.regulator,
+		Regulator:    h.regulator,
 		ReadTraffic:  h.readTraffic,
 		InitialSlots: assignment.InitialSlots,
 		Directory:    h.getPath(stagingDirectory),
@@ -108,7 +111,7 @@ func (h *shardHost) OpenShard(group string, assignment api.Assignment) (controll
 	})
 	h.loadRecoveryEvidence(hosted.driver)
 	hosted.inspection.MemoryBudgetBytes = h.memoryBytes
-	hosted.inspection.Bind(h.endpoint, hosted.Shard, hosted.driver.GetSlotRoles, h.regulator.NewRateSource)
+	hosted.inspection.Bind(h.endpoint, hosted.Shard, hosted.driver.GetSlotRoles, h.regulator)
 	hosted.comparer = comparison.NewComparer(hosted.Shard, h.endpoint, logger)
 	err = hosted.Open(hosted.driver, replica.Config{
 		Directory:      h.getPath(logDirectory),

@@ -43,6 +43,7 @@ func (h *shardHost) openStore(logger *slog.Logger, onDamage func(error)) (*stora
 		MemoryBudgetBytes:   computeStoreBytes(h.memoryBytes),
 		ComputeReserveBytes: replica.Config{DiskReserveBytes: h.diskReserveBytes}.ComputeDiskReserve,
 		OnRestoreRefused:    h.removeDamagedReplica,
+		WaitForDisk:         h.regulator.WaitForDisk,
 		Logger:              logger,
 		OnFatal:             h.exitOnFault,
 		OnDamage:            onDamage,

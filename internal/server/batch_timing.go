@@ -64,9 +64,6 @@ func (b *batch) observeReplies(describeClient func() (address, name string)) {
 	if b.commandCount > 0 {
 		latency := time.Since(b.firstArrival)
 		b.server.counters.ObserveBatch(b.commandCount, latency)
-		if meter := b.server.config.LatencyMeter; meter != nil {
-			meter.ObserveLatency(b.commandCount, latency)
-		}
 		for _, run := range t.runs {
 			b.server.commandStats.GetCounters(run.command).ObserveCalls(run.callCount, latency)
 		}

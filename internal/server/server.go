@@ -26,7 +26,6 @@ import (
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/topology"
 	"github.com/slotkv/slotkv/internal/rpc/api"
-	"github.com/slotkv/slotkv/internal/rpc/transfer/pacing"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 	"github.com/slotkv/slotkv/internal/server/admin"
 	"github.com/slotkv/slotkv/internal/server/auth"
@@ -91,8 +90,6 @@ type Config struct {
 	MemoryLease time.Duration
 	// SlowThreshold is the latency from which a request enters SLOWLOG. A negative one disables the log.
 	SlowThreshold time.Duration
-	// LatencyMeter, if set, receives the latency of every command.
-	LatencyMeter *pacing.Meter
 	// MemoryBudgetBytes is the node's memory budget. It sets the default of MaxClients.
 	MemoryBudgetBytes int64
 }

@@ -85,7 +85,7 @@ func (m stateMachine) RequestCheckpoint() { m.store.RequestCheckpoint() }
 
 func (m stateMachine) TakeSnapshot() (replica.Snapshot, error) {
 	return rebuild.Snapshot{
-		Snapshot: m.store.TakeSnapshot(slot.NewFullSet()), Endpoint: m.config.Endpoint, NewRateSource: m.config.NewRateSource,
+		Snapshot: m.store.TakeSnapshot(slot.NewFullSet()), Endpoint: m.config.Endpoint, Regulator: m.config.Regulator,
 		MeasureRetainedLog: m.GetReplica().MeasureRetainedLog,
 	}, nil
 }

@@ -60,8 +60,8 @@ type Config struct {
 	PhysicalClock *hlc.PhysicalClock
 	// ConfirmClock, if set, precedes each leader term. It may block briefly while PhysicalClock is unconfirmed.
 	ConfirmClock func()
-	// NewRateSource, if set, paces the rebuild of another replica.
-	NewRateSource func(recipients ...string) transfer.RateSource
+	// Regulator, if set, paces the rebuild of another replica.
+	Regulator *transfer.Regulator
 }
 
 // Shard is one replica of a shard.

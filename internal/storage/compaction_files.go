@@ -53,7 +53,7 @@ func (fs compactionFS) Remove(name string) error {
 	if fs.disk.isFull.Load() || fs.disk.policy.getActions().RemovesAtOnce || !integrity.IsTable(name) {
 		return fs.FS.Remove(name)
 	}
-	return fsutil.RemoveGradually(fs.disk.closing, fs.FS, name)
+	return fsutil.RemovePaced(fs.disk.closing, fs.FS, name, fs.disk.options.WaitForDisk)
 }
 
 func (fs compactionFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
@@ -98,6 +98,7 @@ func (f *compactionFile) Write(data []byte) (int, error) {
 			return 0, err
 		}
 		excess := min(max(int64(f.disk.level0Sublevels.Load()-level0CompactionSublevels), (f.disk.policy.getActions().GarbagePressure-maxPacedGarbagePressure)/garbagePressureStep, 0), 8)
+		f.disk.waitForTurn(f.stepBytes, excess > 0 || f.disk.isFull.Load())
 		duration := time.Duration(f.stepBytes) * time.Second / (minCompactionBytesPerSecond << excess)
 		if delay := duration - time.Since(f.stepStart); delay >= minPacingDelay && !f.disk.isFull.Load() {
 			_ = clock.Sleep(f.disk.closing, delay) // Closing ends the pacing.

@@ -1,10 +1,13 @@
 package storage
 
 import (
+	"context"
 	"log/slog"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/slotkv/slotkv/internal/base/fsutil"
 	"github.com/slotkv/slotkv/internal/storage/integrity"
 	"github.com/slotkv/slotkv/internal/storage/records"
 )
@@ -27,7 +30,9 @@ type Options struct {
 	ComputeReserveBytes func(totalBytes int64) int64
 	// OnRestoreRefused may delete files that a snapshot makes obsolete. It is called when one does not fit.
 	OnRestoreRefused func()
-	Logger           *slog.Logger
+	// WaitForDisk, if set, paces checkpoints, compactions and the deletion of tables, unless they are behind.
+	WaitForDisk fsutil.DiskPacer
+	Logger      *slog.Logger
 	// OnFatal receives I/O errors and corruption. It must not return; the Store
 	// panics if it does.
 	OnFatal func(error)
@@ -48,6 +53,9 @@ func (o Options) applyDefaults() Options {
 	}
 	if o.OnRestoreRefused == nil {
 		o.OnRestoreRefused = func() {}
+	}
+	if o.WaitForDisk == nil {
+		o.WaitForDisk = func(context.Context, int, time.Duration) {}
 	}
 	if o.Logger == nil {
 		o.Logger = slog.New(slog.DiscardHandler)

@@ -7,7 +7,7 @@ import (
 
 // Three rates are coupled so that none changes abruptly. A checkpoint runs no
 // faster than apply requires, which spreads its CPU and disk use. It slows
-// down when compaction is behind. Apply slows down when the checkpoint is behind.
+// down when compaction is behind, and both yield to the queue of the disk until they are behind. Apply slows down when the checkpoint is behind.
 const (
 	// pacingStepBytes is the work of a checkpoint between two pacing decisions.
 	pacingStepBytes = 128 << 10
@@ -27,6 +27,15 @@ const (
 	maxPacingDelay               = 20 * time.Millisecond
 )
 
+// waitForTurn precedes one step of a checkpoint or a compaction. One that isBehind only delays the disk's other bulk work.
+func (d *disk) waitForTurn(byteCount int64, isBehind bool) {
+	maxDelay := maxPacingDelay
+	if isBehind {
+		maxDelay = 0
+	}
+	d.options.WaitForDisk(d.closing, int(byteCount), maxDelay)
+}
+
 // checkpointPacer spreads one checkpoint over time.
 type checkpointPacer struct {
 	store                       *Store
@@ -43,6 +52,7 @@ func (p *checkpointPacer) addProgress(bytes int64) {
 	if p.writtenBytes += bytes; p.writtenBytes-p.reportedBytes < pacingStepBytes {
 		return
 	}
+	p.store.disk.waitForTurn(pacingStepBytes, !p.mayWait(0))
 	p.report(min(p.writtenBytes, p.generation.getSize()))
 	runtime.Gosched()
 	if excess := p.store.disk.level0Sublevels.Load() - level0SlowdownSublevels; excess > 0 && !p.store.IsDiskFull() {
@@ -51,15 +61,15 @@ func (p *checkpointPacer) addProgress(bytes int64) {
 	if delay := p.store.disk.computeGarbageDelay(); delay > 0 && !p.store.IsDiskFull() && !p.generation.isAwaited.Load() {
 		time.Sleep(delay)
 	}
-	for p.isAheadOfSchedule() {
+	for p.mayWait(int64(time.Since(p.start).Seconds() * minCheckpointBytesPerSecond)) {
 		time.Sleep(minPacingDelay)
 	}
 }
 
-// isAheadOfSchedule reports whether the checkpoint can wait and still end
-// before the active generation is half full.
-func (p *checkpointPacer) isAheadOfSchedule() bool {
-	dueBytes := 2*p.store.activeBytes.Load() + int64(time.Since(p.start).Seconds()*minCheckpointBytesPerSecond)
+// mayWait reports whether the checkpoint is leadBytes ahead of the schedule on which it ends
+// when the active generation is half full.
+func (p *checkpointPacer) mayWait(leadBytes int64) bool {
+	dueBytes := 2*p.store.activeBytes.Load() + leadBytes
 	return p.writtenBytes > dueBytes && !p.generation.isAwaited.Load() && p.store.measureBackpressure() <= 0
 }
 

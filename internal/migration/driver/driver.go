@@ -83,6 +83,8 @@ type Driver struct {
 	requestWatches requestWatches
 	sharedStagers  sharedStagers
 	staging        *staging.Area
+	// snapshotFlows maps the epoch of each snapshot that this replica sends to its *transfer.Flow.
+	snapshotFlows sync.Map
 
 	mutex sync.Mutex
 	state *protocol.State

@@ -14,6 +14,7 @@ import (
 	"github.com/slotkv/slotkv/internal/raft/replica"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/rpc/failpoint"
+	"github.com/slotkv/slotkv/internal/rpc/transfer"
 	"github.com/slotkv/slotkv/internal/shard"
 )
 
@@ -32,6 +33,11 @@ type export struct {
 
 	lastStatus  atomic.Pointer[api.Migration]
 	isReporting atomic.Bool
+	// changeFlow paces the change stream toward recipients, the healthy replicas of the destination.
+	changeFlow *transfer.Flow
+	recipients atomic.Pointer[[]string]
+	// snapshotLimit is nil unless the sender of a running snapshot has reported one.
+	snapshotLimit atomic.Pointer[string]
 	// isImportLost is protocol.Exporter.IsImportLost.
 	isImportLost atomic.Bool
 	// slotWriteCounts decays with each FindBusiestSlot. Driver.mutex guards it.
@@ -49,7 +55,7 @@ type export struct {
 	versions versionGuard
 	// hasEstimateTimedOut ends the estimates of the progress, which delay all events.
 	hasEstimateTimedOut bool
-	hasSentChanges      bool
+	hasShortenedBacklog bool
 	// snapshotCount counts the transfers that were started.
 	snapshotCount int
 	// Cancelling one of these activities suppresses its events.
@@ -64,7 +70,7 @@ func newExport(d *Driver, leader *shard.Leader, record protocol.Export) *export 
 	x := &export{
 		driver: d, leader: leader, spec: record.Spec, record: record, logger: d.config.Logger.With("migration", record.Spec.ID),
 	}
-	x.versions.source = d.shard.GetReplica()
+	x.versions.source, x.changeFlow = d.shard.GetReplica(), d.newExportFlow(record.Spec.ID, 0)
 	x.lifetime, x.cancel = context.WithCancel(leader.Context())
 	return x
 }
@@ -160,11 +166,6 @@ func (x *export) FindBusiestSlot() slot.ID {
 }
 
 func (x *export) Send(entry *protocol.Entry) {
-	// Only the cutover needs a short backlog on the source, and the snapshot before the changes can take hours.
-	if entry.Kind == protocol.KindImportChanges && !x.hasSentChanges {
-		x.hasSentChanges = true
-		x.leader.ShortenBacklog(x.lifetime)
-	}
 	if x.outbox == nil {
 		var connection context.Context
 		connection, x.disconnect = context.WithCancel(x.lifetime)
@@ -192,7 +193,9 @@ func (x *export) runConnection(connection context.Context, outbox <-chan *protoc
 	for err == nil {
 		select {
 		case entry := <-outbox:
-			err = stream.writeEntry(entry)
+			if err = x.waitToSend(connection, entry); err == nil {
+				err = stream.writeEntry(entry)
+			}
 		case <-connection.Done():
 			return
 		}
@@ -209,6 +212,7 @@ func (x *export) receiveAcks(connection context.Context, stream *stream) {
 		}
 		x.runEvent(connection, func(e *protocol.Exporter, now time.Time) {
 			x.versions.observeAck(&ack)
+			x.observeRecipients(&ack)
 			if err := x.driver.checkTimestampLimit(ack.TimestampLimit); err != nil {
 				e.HandleSourceFailure(now, err)
 			}
@@ -226,14 +230,14 @@ func (x *export) reportDisconnect(connection context.Context, cause error) {
 }
 
 func (x *export) StartSnapshot() {
-	transfer, stop := context.WithCancel(x.lifetime)
+	sending, stop := context.WithCancel(x.lifetime)
 	x.stopSnapshot = stop
 	attempt := x.snapshotCount
 	x.snapshotCount++
 	x.driver.startTask(func() {
 		defer stop()
-		err := x.driver.transferFromChosenReplica(transfer, x.spec, x.estimatedBytes, attempt)
-		x.runEvent(transfer, func(e *protocol.Exporter, now time.Time) {
+		err := x.transferFromChosenReplica(sending, attempt)
+		x.runEvent(sending, func(e *protocol.Exporter, now time.Time) {
 			if err != nil {
 				x.logger.Info("snapshot transfer interrupted", "error", err)
 			}

@@ -7,7 +7,6 @@ import (
 
 	"github.com/slotkv/slotkv/internal/migration/protocol"
 	"github.com/slotkv/slotkv/internal/rpc/api"
-	"github.com/slotkv/slotkv/internal/rpc/transfer"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 )
 
@@ -24,7 +23,7 @@ func (d *Driver) handleMethods() transport.Registrations {
 		sendSnapshot.Handle(endpoint, d.serveSendSnapshot),
 		stageRange.Handle(endpoint, d.serveStageRange),
 		getExportOutcome.Handle(endpoint, d.serveExportOutcome),
-		transfer.RequestRate.Handle(endpoint, d.serveRequestRate),
+		getSnapshotLimit.Handle(endpoint, d.serveSnapshotLimit),
 		endpoint.HandleStream(formatImportStreamName(d.shard.ID()), d.serveImportStream),
 		endpoint.HandleStream(formatRelayStreamName(d.shard.ID()), d.serveRelayStream),
 	}

@@ -26,7 +26,6 @@ type partStager struct {
 	snapshot    *storage.Snapshot
 	position    protocol.Position
 	flow        *transfer.Flow
-	stopFlow    context.CancelFunc
 	isCacheable bool
 
 	mutex    sync.Mutex
@@ -50,7 +49,7 @@ type stagingError struct {
 	chain []string
 }
 
-// openStager takes a snapshot. ctx bounds only the wait for it, and the caller closes the result.
+// openStager takes a snapshot. ctx bounds only the wait for it, and the caller closes it.
 func (d *Driver) openStager(ctx context.Context, spec *api.MigrationSpec, estimatedBytes int64) (*partStager, error) {
 	s := &partStager{
 		driver: d, spec: spec, snapshot: d.shard.Store().TakeSnapshot(spec.Slots),
@@ -67,15 +66,8 @@ func (d *Driver) openStager(ctx context.Context, spec *api.MigrationSpec, estima
 		s.snapshot.Close()
 		return nil, err
 	}
-	var pacing context.Context
-	pacing, s.stopFlow = context.WithCancel(d.lifetime)
-	s.flow = d.startSnapshotFlow(pacing, spec, estimatedBytes)
+	s.flow = d.newExportFlow(spec.ID, protocol.ChooseMaxRate(estimatedBytes))
 	return s, nil
-}
-
-func (s *partStager) close() {
-	s.stopFlow()
-	s.snapshot.Close()
 }
 
 func (s *partStager) readRecord(key string) []byte {
@@ -138,5 +130,6 @@ func (s *partStager) sendTables(ctx context.Context, part storage.Part, chains [
 func (s *partStager) logTotals(message string, attributes ...any) {
 	s.driver.config.Logger.Info(message, append([]any{
 		"migration", s.spec.ID, "base_bytes", s.layerBytes[0], "delta_bytes", s.layerBytes[1], "fan_out_bytes", s.pathBytes[protocol.PathFanOut],
+		"limited_by", s.flow.GetLimit(),
 	}, attributes...)...)
 }

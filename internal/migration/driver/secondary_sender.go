@@ -59,7 +59,7 @@ func (s *sharedStagers) acquire(epoch api.Epoch, open func() (*partStager, error
 		}
 		if delete(s.byEpoch, epoch); stager != nil {
 			stager.logTotals("staged key ranges as the secondary sender")
-			stager.close()
+			stager.snapshot.Close()
 		}
 	}, err
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/slotkv/slotkv/internal/base/clock"
 	"github.com/slotkv/slotkv/internal/migration/protocol"
 	"github.com/slotkv/slotkv/internal/rpc/api"
-	"github.com/slotkv/slotkv/internal/rpc/transfer"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 )
 
@@ -27,20 +26,6 @@ const sendSnapshot = transport.Method[snapshotRequest, api.Empty]("export.snapsh
 type snapshotRequest struct {
 	exportRequest
 	SecondarySender string `json:"assistant,omitempty"`
-}
-
-func (d *Driver) serveRequestRate(ctx context.Context, request transfer.RateRequest) (float64, error) {
-	if _, err := d.getLeader(); err != nil {
-		return 0, err
-	}
-	return d.config.Regulator.AssignRate(ctx, request)
-}
-
-func (d *Driver) newRateSource(id api.ShardID, recordedPeers []string) transfer.RateSource {
-	group := d.getPeerGroup(id, recordedPeers)
-	return func(ctx context.Context, request transfer.RateRequest) (float64, error) {
-		return transfer.RequestRate.CallLeader(ctx, group, request)
-	}
 }
 
 // listFollowers describes the other replicas. Only a leader knows their activity and lag.
@@ -60,24 +45,26 @@ func (d *Driver) listFollowers() (followers []protocol.Follower) {
 	return followers
 }
 
-func (d *Driver) transferFromChosenReplica(ctx context.Context, spec *api.MigrationSpec, estimatedBytes int64, attempt int) error {
+func (x *export) transferFromChosenReplica(ctx context.Context, attempt int) error {
+	d, spec, estimatedBytes := x.driver, x.spec, x.estimatedBytes
 	followers := d.listFollowers()
 	d.mutex.Lock()
-	follower := protocol.ChooseSender(followers, d.transferCounts, spec.ID, attempt, estimatedBytes)
+	follower := protocol.ChooseSender(followers, d.transferCounts, spec, attempt, estimatedBytes)
 	d.transferCounts[follower]++
-	secondarySender := protocol.ChooseSecondarySender(followers, d.transferCounts, attempt, estimatedBytes)
+	secondarySender := protocol.ChooseSecondarySender(followers, d.transferCounts, spec, attempt, estimatedBytes)
 	d.mutex.Unlock()
 	defer func() {
 		d.mutex.Lock()
 		defer d.mutex.Unlock()
 		d.transferCounts[follower]--
 	}()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go x.watchSnapshotLimit(ctx, follower)
 	if follower == "" {
 		return d.transferSnapshot(ctx, spec, estimatedBytes, "")
 	}
 	request := snapshotRequest{exportRequest{spec.Source, spec.ID}, secondarySender}
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
 	go func() { cancel(d.waitForDegradedSender(ctx, follower, secondarySender)) }()
 	if _, err := sendSnapshot.Call(ctx, d.config.Endpoint, follower, request); err != nil {
 		return fmt.Errorf("send the snapshot from %s: %w", follower, cmp.Or(context.Cause(ctx), err))

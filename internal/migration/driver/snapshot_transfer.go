@@ -10,7 +10,6 @@ import (
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/migration/protocol"
 	"github.com/slotkv/slotkv/internal/rpc/api"
-	"github.com/slotkv/slotkv/internal/rpc/transfer"
 	"github.com/slotkv/slotkv/internal/storage"
 	"github.com/slotkv/slotkv/internal/storage/effects"
 )
@@ -41,7 +40,9 @@ func (d *Driver) transferSnapshot(ctx context.Context, spec *api.MigrationSpec, 
 	if t.partStager, err = d.openStager(ctx, spec, estimatedBytes); err != nil {
 		return err
 	}
-	defer t.close()
+	defer t.snapshot.Close()
+	d.snapshotFlows.Store(spec.ID, t.flow)
+	defer d.snapshotFlows.CompareAndDelete(spec.ID, t.flow)
 	defer func(startedAt time.Time) {
 		t.logTotals("snapshot transfer ended", "duration", time.Since(startedAt), "error", err)
 	}(time.Now())
@@ -59,29 +60,13 @@ func (d *Driver) transferSnapshot(ctx context.Context, spec *api.MigrationSpec, 
 	return err
 }
 
-func (d *Driver) startSnapshotFlow(ctx context.Context, spec *api.MigrationSpec, estimatedBytes int64) *transfer.Flow {
-	var sources []transfer.RateSource
-	maxRate, isPaced := protocol.ChooseMaxRate(estimatedBytes)
-	if isPaced && spec.IsUrgent {
-		getLeader := func() string {
-			address, _ := d.shard.GetReplica().GetLeader()
-			return address
-		}
-		sources = append(sources, d.newRateSource(spec.Destination, spec.DestinationPeers), d.config.Regulator.NewReliefRateSource(getLeader, spec.DestinationPeers...))
-	} else if isPaced {
-		sources = append(sources, d.newRateSource(spec.Source, spec.SourcePeers), d.newRateSource(spec.Destination, spec.DestinationPeers),
-			d.config.Regulator.NewRateSource(spec.DestinationPeers...))
-	}
-	return transfer.StartFlow(ctx, maxRate, sources...)
-}
-
 func (t *snapshotTransfer) sendInlineChunk(ctx context.Context) error {
 	chunkBytes, inFlightCount := protocol.ChooseChunkShape(t.route.Limit, t.flow.GetRate())
 	chunk := t.readChunk(chunkBytes)
 	if _, err := t.awaitAcks(inFlightCount - 1); err != nil {
 		return err
 	}
-	if err := t.flow.WaitToSend(ctx, len(chunk.Data)); err != nil {
+	if err := t.flow.WaitToSend(ctx, len(chunk.Data), protocol.ListHealthyReplicas(t.route.Leader, t.route.Followers)...); err != nil {
 		return err
 	}
 	return t.sendChunk(chunk)

@@ -1,19 +1,15 @@
 package driver
 
 import (
-	"context"
-
 	"github.com/slotkv/slotkv/internal/migration/staging"
 	"github.com/slotkv/slotkv/internal/rpc/api"
-	"github.com/slotkv/slotkv/internal/rpc/transfer"
-	"github.com/slotkv/slotkv/internal/rpc/transfer/pacing"
 )
 
 func (d *Driver) newStagingArea() *staging.Area {
 	return staging.NewArea(d.lifetime, staging.Config{
 		Shard: d.shard, Endpoint: d.config.Endpoint, Directory: d.config.Directory, Logger: d.config.Logger, OnFatal: d.config.OnFatal,
 		CheckShard: d.checkShard, ListPeers: d.listPeers, HasImportEnded: d.hasImportEnded,
-		CheckBulkWrite: d.checkBulkWrite, IsSpaceLow: d.isSpaceLow, StartResendFlow: d.startResendFlow,
+		CheckBulkWrite: d.checkBulkWrite, IsSpaceLow: d.isSpaceLow, Regulator: d.config.Regulator,
 	})
 }
 
@@ -40,8 +36,4 @@ func (d *Driver) pruneStagedByteCounters() {
 		_, isLive := d.state.GetImport(epoch)
 		return isLive
 	})
-}
-
-func (d *Driver) startResendFlow(ctx context.Context, recipient string) *transfer.Flow {
-	return transfer.StartFlow(ctx, pacing.MaxRate, d.newRateSource(d.shard.ID(), nil), d.config.Regulator.NewRateSource(recipient))
 }

@@ -81,6 +81,8 @@ type Entry struct {
 	// IsLast marks the end of the snapshot for ImportChunk. For ImportChanges it marks the drain
 	// during a hold, which the import limit does not delay.
 	IsLast bool `json:"is_last,omitzero"`
+	// IsBehind marks an ImportChanges that more applied changes follow. The source paces it as bulk work.
+	IsBehind bool `json:"-"`
 	// IsStaged marks an ImportChunk whose payload describes files that a majority of the replicas already hold.
 	IsStaged bool `json:"is_staged,omitzero"`
 	// Digest covers all payloads up to and including that of this ImportChunk or ImportChanges. For

@@ -27,6 +27,8 @@ type ExportHost interface {
 	ReadChanges(start Position, maxBytes int) (Changes, error)
 	GetLogBytes() int64
 	FindBusiestSlot() slot.ID
+	// GetTransferLimit names the resource that the snapshot, or else the change stream, has recently waited for most, or returns "".
+	GetTransferLimit() string
 	// EstimateSnapshotFraction returns the fraction of the slots' stored bytes that precedes the key cursor of progress.
 	EstimateSnapshotFraction(progress Progress) float64
 
@@ -47,8 +49,9 @@ type ExportHost interface {
 
 	// HasLongTransaction reports whether a request on the moving slots that arrived before arrivalLimit is running long.
 	HasLongTransaction(arrivalLimit time.Time) bool
+	// PrepareSlowCutover shortens the backlog of writes until the export ends, and pauses the bulk work of both shards for duration.
+	PrepareSlowCutover(duration time.Duration)
 	// HasLongBacklog reports whether Handoff would commit behind many writes, or the hold would interrupt woken clients.
-	// The host shortens the backlog of writes once changes stream.
 	HasLongBacklog() bool
 	// HoldWrites stops all new effects on the moving slots. HandleDrained follows once the earlier
 	// ones have applied, or else HandleMultiEntryWriteInProgress, unless ReleaseHold comes first.

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -86,9 +87,10 @@ type Exporter struct {
 	lastFailure string
 
 	// advanceLogProposals holds the times of the AdvanceLog entries that have not applied.
-	advanceLogProposals            []time.Time
-	tickAt, reportAt, advanceLogAt time.Time
-	isDestinationDone, isReported  bool
+	advanceLogProposals           []time.Time
+	advanceLogProposedAt          time.Time
+	tickAt, reportAt              time.Time
+	isDestinationDone, isReported bool
 	// isHandoffSent is the outcome of phaseConcluding, which a revocation changes.
 	isHandoffSent, isImportLost bool
 }
@@ -99,7 +101,7 @@ func StartExporter(now time.Time, host ExportHost, limits Limits, estimatedBytes
 		host: host, spec: host.GetExport().Spec, limits: limits, ackTimeout: limits.AckTimeout, snapshotTimeout: limits.SnapshotTimeout,
 		status:     api.MigrationProgress{EstimatedBytes: estimatedBytes},
 		batchBytes: min(initialBatchBytes, limits.MaxBatchBytes),
-		progressAt: now, tickAt: now.Add(tickInterval), advanceLogAt: now.Add(advanceLogInterval),
+		progressAt: now, tickAt: now.Add(tickInterval),
 	}
 	e.HandleRecordChange(now)
 	return e
@@ -148,6 +150,7 @@ func (e *Exporter) HandleApplied(now time.Time, kind Kind, ack Ack) {
 	e.now = now
 	if kind == KindAdvanceLog && len(e.advanceLogProposals) > 0 {
 		updateMean(&e.cutover.meanCommit, now.Sub(e.advanceLogProposals[0]))
+		e.cutover.recentCommits.addSample(now, now.Sub(e.advanceLogProposals[0]))
 		e.advanceLogProposals = e.advanceLogProposals[1:]
 	}
 	if export := e.host.GetExport(); kind == KindHandoff && export.IsLive() {
@@ -249,6 +252,7 @@ func (e *Exporter) GetStatus() api.Migration {
 	case e.isSnapshotRunning || e.acknowledged.SnapshotBytes > 0:
 		status.State = api.MigrationSnapshotting
 	}
+	status.Progress.LimitedBy = e.describeLimit()
 	if e.status.ThrottlePerSecond > 0 {
 		status.Message = "throttled: " + e.control.divergence
 	}
@@ -256,6 +260,23 @@ func (e *Exporter) GetStatus() api.Migration {
 		status.Message = "no progress; last failure: " + e.lastFailure
 	}
 	return status
+}
+
+func (e *Exporter) describeLimit() string {
+	isCaughtUp := e.phase == phaseStreaming && !e.control.latest.isStreamLagging
+	switch {
+	case e.phase > phaseStreaming:
+		return ""
+	case isCaughtUp:
+		return e.cutover.obstacle
+	case e.importLimit != api.ImportLimit{}:
+		return "the import limit"
+	case e.phase == phaseStreaming:
+		return cmp.Or(e.host.GetTransferLimit(), "the commits of the destination")
+	case e.isSnapshotRunning:
+		return e.host.GetTransferLimit()
+	}
+	return ""
 }
 
 // sendMessages sends whatever the phase calls for and has not sent yet.
@@ -291,6 +312,7 @@ func (e *Exporter) handleProbeAck(ack Ack) {
 		e.stopSnapshot()
 		e.phase, e.sent, e.sendAt = phaseStreaming, ack.Progress, e.now
 		e.control.meter.reset()
+		e.probeCommit()
 	case !e.isSnapshotRunning:
 		e.isSnapshotRunning, e.snapshotStartedAt = true, e.now
 		e.host.StartSnapshot()

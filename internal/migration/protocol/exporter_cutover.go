@@ -52,6 +52,12 @@ type cutover struct {
 	// meanRound and meanCommit are moving averages of the rounds without their import delay, from which a drain
 	// is exempt, and of the source's commits of AdvanceLog.
 	meanRound, meanCommit time.Duration
+	// recentRounds and recentCommits hold the samples of both means.
+	recentRounds, recentCommits recentLatencies
+	// slowCutoverAt is when the current attempt called ExportHost.PrepareSlowCutover, or zero.
+	slowCutoverAt time.Time
+	// obstacle is the last result of findHoldObstacle.
+	obstacle string
 	// attemptCount counts the abandoned holds, and abandonedDuration is their sum.
 	attemptCount      int
 	abandonedDuration time.Duration
@@ -91,7 +97,7 @@ func (e *Exporter) readChanges(maxBytes int) (_ Changes, isRead bool) {
 
 func (e *Exporter) sendChanges(changes Changes) {
 	entry := e.sent.addChanges(changes)
-	entry.IsLast = e.phase == phaseDraining
+	entry.IsLast, entry.IsBehind = e.phase == phaseDraining, e.phase == phaseStreaming && changes.IsTruncated
 	e.sendEntry(entry, changes.IsTruncated)
 	e.inFlight[len(e.inFlight)-1].cost = Payload{OperationCount: changes.OperationCount, ByteCount: changes.ByteCount}
 }
@@ -108,29 +114,43 @@ func (e *Exporter) handleChangesAck(answered request, ack Ack) {
 	}
 	e.control.hasCaughtUp = true
 	if !answered.isPipelined {
-		updateMean(&e.cutover.meanRound, max(0, e.now.Sub(answered.sentAt)-e.computeImportDelay(&answered)))
+		round := max(0, e.now.Sub(answered.sentAt)-e.computeImportDelay(&answered))
+		updateMean(&e.cutover.meanRound, round)
+		e.cutover.recentRounds.addSample(e.now, round)
 	}
-	if ack.IsWarming {
-		return
-	}
-	if e.cutover.firstCaughtUpAt.IsZero() {
-		e.cutover.firstCaughtUpAt = e.now
-	}
-	if e.isAwaitingTransaction() {
-		e.cutover.caughtUpAt, e.sendAt = time.Time{}, e.now.Add(transactionPollInterval)
-		return
-	}
-	if e.cutover.caughtUpAt.IsZero() {
-		e.cutover.caughtUpAt = e.now
-	}
-	if e.now.Sub(chooseLaterTime(e.cutover.firstCaughtUpAt, e.cutover.throttledAt)) < maxBacklogWait && e.host.HasLongBacklog() {
-		e.sendAt = e.now.Add(transactionPollInterval)
-		return
-	}
-	if !e.now.Before(e.cutover.nextHoldAt) && e.now.Sub(answered.sentAt) <= initialRoundLimit+e.now.Sub(e.cutover.caughtUpAt)/roundLimitDivisor {
+	if e.cutover.obstacle = e.findHoldObstacle(answered, ack); e.cutover.obstacle == "" {
 		e.cutover.holdRound, e.cutover.holdRoundBytes = e.now.Sub(answered.sentAt), answered.cost.ByteCount
 		e.beginHold()
 	}
+}
+
+// findHoldObstacle follows a round that has caught up. It returns what the hold waits for, or "" if that may start.
+func (e *Exporter) findHoldObstacle(answered request, ack Ack) string {
+	c := &e.cutover
+	if ack.IsWarming {
+		return "the warming of the destination's cache"
+	}
+	if c.firstCaughtUpAt.IsZero() {
+		c.firstCaughtUpAt = e.now
+	}
+	if e.isAwaitingTransaction() {
+		c.caughtUpAt, e.sendAt = time.Time{}, e.now.Add(transactionPollInterval)
+		return "a long transaction"
+	}
+	if c.caughtUpAt.IsZero() {
+		c.caughtUpAt = e.now
+	}
+	isAwaitingShortCommits := e.isAwaitingShortCommits()
+	switch {
+	case e.now.Sub(chooseLaterTime(c.firstCaughtUpAt, c.throttledAt)) < maxBacklogWait && e.host.HasLongBacklog():
+		e.sendAt = e.now.Add(transactionPollInterval)
+		return "the backlog of the source"
+	case e.now.Before(c.nextHoldAt):
+		return "the delay after a failed hold"
+	case isAwaitingShortCommits || e.now.Sub(answered.sentAt) > initialRoundLimit+e.now.Sub(c.caughtUpAt)/roundLimitDivisor:
+		return "slow commits, which would prolong the hold"
+	}
+	return ""
 }
 
 // isAwaitingTransaction reports whether the hold is postponed for a transaction that it would abort. Successive migrations
@@ -152,7 +172,9 @@ func (e *Exporter) beginHold() {
 	if e.needsShorterRounds() || e.spec.OnDivergence == api.PolicyRefuse && e.cutover.hadLargeRound {
 		slowDiskTimeout = 0
 	}
-	timeout := max(e.limits.HoldTimeout+e.limits.HoldTimeout*attemptCount/4, slowDiskTimeout)
+	// The drain is about half of the predicted hold.
+	predicted, _ := e.predictHold()
+	timeout := max(e.limits.HoldTimeout+e.limits.HoldTimeout*attemptCount/4, min(predicted, e.limits.HoldTimeout*3/2), slowDiskTimeout)
 	e.phase = phaseHolding
 	e.cutover.heldAt, e.cutover.deadline = e.now, e.now.Add(timeout)
 	e.host.HoldWrites()
@@ -245,7 +267,7 @@ func (e *Exporter) abandonHold(cause string) {
 	e.phase, e.sendAt = phaseStreaming, e.now.Add(tickInterval)
 	// A full restart of the round limit would cost a distant destination roundLimitDivisor rounds for each attempt.
 	e.cutover.caughtUpAt, e.cutover.blockedAt = e.now.Add(-e.cutover.holdRound*roundLimitDivisor*3/4).Add(tickInterval), time.Time{}
-	e.cutover.attemptCount++
+	e.cutover.attemptCount, e.cutover.slowCutoverAt = e.cutover.attemptCount+1, time.Time{}
 	e.throttleForCutover()
 	if e.cutover.attemptCount >= e.limits.MaxHoldAttempts || e.cutover.abandonedDuration >= e.limits.MaxAbandonedHoldDuration {
 		e.abortExport("%d cutover attempts failed; in the last, %s", e.cutover.attemptCount, cause)

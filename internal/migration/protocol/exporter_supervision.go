@@ -58,9 +58,8 @@ func (e *Exporter) superviseExport() {
 	if e.now.Sub(e.cutover.throttledAt) >= maxCutoverThrottleDuration {
 		e.controlConvergence(measured)
 	}
-	if !e.now.Before(e.advanceLogAt) && e.acknowledged.IsSnapshotComplete && e.acknowledged.Stream.Index > export.RetainedIndex {
-		e.advanceLogAt, e.advanceLogProposals = e.now.Add(advanceLogInterval), append(e.advanceLogProposals, e.now)
-		e.host.Propose(&Entry{Kind: KindAdvanceLog, Epoch: e.spec.ID, Index: e.acknowledged.Stream.Index})
+	if e.now.Sub(e.advanceLogProposedAt) >= advanceLogInterval && e.acknowledged.IsSnapshotComplete && e.acknowledged.Stream.Index > export.RetainedIndex {
+		e.proposeAdvanceLog()
 	}
 	if !e.now.Before(e.reportAt) {
 		e.reportAt = e.now.Add(reportInterval)

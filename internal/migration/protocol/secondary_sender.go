@@ -1,5 +1,7 @@
 package protocol
 
+import "github.com/slotkv/slotkv/internal/rpc/api"
+
 const (
 	// minSecondarySenderBytes is the size of a snapshot from which a second replica of the source sends part of it.
 	minSecondarySenderBytes = 4 * MinStagedBytes
@@ -12,8 +14,9 @@ const (
 
 // ChooseSecondarySender returns the follower that stages some of the key ranges of a snapshot, or "". It is one that has
 // no snapshot in transferCounts, which includes the new one. The secondary sender may be why an attempt has failed, so only the first has one.
-func ChooseSecondarySender(followers []Follower, transferCounts map[string]int, attempt int, estimatedBytes int64) string {
-	if attempt > 0 || estimatedBytes < minSecondarySenderBytes {
+// An urgent migration has none, because every quorum would then include a sender.
+func ChooseSecondarySender(followers []Follower, transferCounts map[string]int, spec *api.MigrationSpec, attempt int, estimatedBytes int64) string {
+	if attempt > 0 || spec.IsUrgent || estimatedBytes < minSecondarySenderBytes {
 		return ""
 	}
 	for _, f := range followers {

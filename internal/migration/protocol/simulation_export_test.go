@@ -232,6 +232,10 @@ func (x *simulatedExport) HasLongTransaction(arrivalLimit time.Time) bool {
 	return x.leader.hasLongTransaction != nil && x.leader.hasLongTransaction(arrivalLimit)
 }
 
+func (x *simulatedExport) GetTransferLimit() string { return "the simulated link" }
+
+func (x *simulatedExport) PrepareSlowCutover(time.Duration) { x.leader.slowCutoverCount++ }
+
 func (x *simulatedExport) HasLongBacklog() bool { return false }
 
 func (x *simulatedExport) HoldWrites() {

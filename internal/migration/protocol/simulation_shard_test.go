@@ -23,6 +23,8 @@ type simulatedShard struct {
 	importFreeAt time.Time
 	// diskBytesPerSecond, unless 0, bounds imports like an import limit that the source cannot see.
 	diskBytesPerSecond uint64
+	// commitLatency is the least time of a commit.
+	commitLatency time.Duration
 	recoveryState
 }
 
@@ -47,6 +49,8 @@ type simulatedLeader struct {
 	// multiEntryWriteEnd is the time until which every hold meets a multi-entry write.
 	multiEntryWriteEnd         time.Time
 	areMultiEntryWritesDelayed bool
+	// slowCutoverCount counts the calls of ExportHost.PrepareSlowCutover.
+	slowCutoverCount int
 	// hasFinalPlan is RepairPlan.IsFinal of the last plan.
 	hasFinalPlan bool
 	misassigned  slot.Set
@@ -85,6 +89,7 @@ func (s *simulatedShard) replaceLeader(isRebuilt bool) {
 
 func (l *simulatedLeader) propose(apply func(*simulatedLeader)) {
 	l.uncommitted = append(l.uncommitted, apply)
+	l.commitTail = chooseLaterTime(l.commitTail, l.shard.world.now.Add(l.shard.commitLatency))
 	l.shard.world.scheduleInOrder(&l.commitTail, func() {
 		if !l.isDeposed {
 			l.uncommitted = l.uncommitted[1:]

@@ -49,25 +49,38 @@ func (f Follower) canSend() bool { return f.IsActive && !f.IsDegraded && f.Lag <
 // ChooseSender returns the follower of the source that sends a snapshot, or "" for its leader.
 // A large snapshot comes from the follower with the lowest of transferCounts, the snapshots that each is sending,
 // because the leader serves the clients. Successive attempts rotate over all replicas, and successive
-// migrations over equally busy followers.
-func ChooseSender(followers []Follower, transferCounts map[string]int, epoch api.Epoch, attempt int, estimatedBytes int64) string {
+// migrations over equally busy followers. All urgent ones come from the busiest follower instead, so that the
+// leader and the other follower are a quorum whose links and processors carry no table.
+func ChooseSender(followers []Follower, transferCounts map[string]int, spec *api.MigrationSpec, attempt int, estimatedBytes int64) string {
 	var senders []string
 	for _, f := range followers {
 		if f.canSend() && estimatedBytes >= MinStagedBytes {
 			senders = append(senders, f.Address)
 		}
 	}
-	first := int(epoch % api.Epoch(max(len(senders), 1)))
+	first := int(spec.ID % api.Epoch(max(len(senders), 1)))
 	senders = slices.Concat(senders[first:], senders[:first])
 	slices.SortStableFunc(senders, func(a, b string) int { return cmp.Compare(transferCounts[a], transferCounts[b]) })
+	if spec.IsUrgent {
+		slices.Reverse(senders)
+	}
 	return append(senders, "")[attempt%(len(senders)+1)]
 }
 
-// ChooseMaxRate returns the highest bytes per second for a snapshot, and whether the leaders of both
-// shards are to be asked for a lower one.
-func ChooseMaxRate(estimatedBytes int64) (maxRate float64, isPaced bool) {
-	maxRate = max(float64(estimatedBytes)/minSnapshotDuration.Seconds(), smallSnapshotRate)
-	return maxRate, maxRate > smallSnapshotRate
+// ChooseMaxRate returns the highest bytes per second for a snapshot.
+func ChooseMaxRate(estimatedBytes int64) float64 {
+	return max(float64(estimatedBytes)/minSnapshotDuration.Seconds(), smallSnapshotRate)
+}
+
+// ListHealthyReplicas returns the replicas of a destination whose queues a migration yields to.
+func ListHealthyReplicas(leader string, followers []Follower) []string {
+	addresses := []string{leader}
+	for _, f := range followers {
+		if f.IsActive && !f.IsDegraded {
+			addresses = append(addresses, f.Address)
+		}
+	}
+	return addresses
 }
 
 // ChooseChunkShape returns the size of an inline chunk and the number in flight.

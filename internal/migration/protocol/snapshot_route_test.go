@@ -86,18 +86,18 @@ func TestSenderRotatesOverCurrentReplicas(t *testing.T) {
 	followers := append(newHealthyRoute().Followers, Follower{Address: "down"}, Follower{Address: "behind", IsActive: true, Lag: maxSenderLag + 1})
 	var senders []string
 	for attempt := range 4 {
-		senders = append(senders, ChooseSender(followers, nil, 3, attempt, MinStagedBytes))
+		senders = append(senders, ChooseSender(followers, nil, &api.MigrationSpec{ID: 3}, attempt, MinStagedBytes))
 	}
 	require.Equal(t, []string{"second", "first", "", "second"}, senders)
-	require.Equal(t, "first", ChooseSender(followers, nil, 4, 0, MinStagedBytes))
-	require.Empty(t, ChooseSender(followers, nil, 4, 0, MinStagedBytes-1))
+	require.Equal(t, "first", ChooseSender(followers, nil, &api.MigrationSpec{ID: 4}, 0, MinStagedBytes))
+	require.Empty(t, ChooseSender(followers, nil, &api.MigrationSpec{ID: 4}, 0, MinStagedBytes-1))
 }
 
 func TestConcurrentSnapshotsComeFromTheLeastBusyFollower(t *testing.T) {
 	transferCounts := map[string]int{}
 	var senders []string
 	for range 4 {
-		sender := ChooseSender(newHealthyRoute().Followers, transferCounts, 2, 0, MinStagedBytes)
+		sender := ChooseSender(newHealthyRoute().Followers, transferCounts, &api.MigrationSpec{ID: 2}, 0, MinStagedBytes)
 		senders = append(senders, sender)
 		transferCounts[sender]++
 	}
@@ -126,20 +126,31 @@ func TestArrivingTablesCountAsProgressUpToALimit(t *testing.T) {
 
 func TestOnlyAnIdleCurrentFollowerIsTheSecondarySender(t *testing.T) {
 	followers := append([]Follower{{Address: "down"}, {Address: "behind", IsActive: true, Lag: maxSenderLag + 1}}, newHealthyRoute().Followers...)
-	require.Equal(t, "second", ChooseSecondarySender(followers, map[string]int{"first": 1}, 0, minSecondarySenderBytes))
-	require.Empty(t, ChooseSecondarySender(followers, map[string]int{"first": 1, "second": 1}, 0, minSecondarySenderBytes))
-	require.Empty(t, ChooseSecondarySender(followers, map[string]int{"first": 1}, 1, minSecondarySenderBytes))
-	require.Empty(t, ChooseSecondarySender(followers, map[string]int{"first": 1}, 0, minSecondarySenderBytes-1))
+	require.Equal(t, "second", ChooseSecondarySender(followers, map[string]int{"first": 1}, &api.MigrationSpec{}, 0, minSecondarySenderBytes))
+	require.Empty(t, ChooseSecondarySender(followers, map[string]int{"first": 1, "second": 1}, &api.MigrationSpec{}, 0, minSecondarySenderBytes))
+	require.Empty(t, ChooseSecondarySender(followers, map[string]int{"first": 1}, &api.MigrationSpec{}, 1, minSecondarySenderBytes))
+	require.Empty(t, ChooseSecondarySender(followers, map[string]int{"first": 1}, &api.MigrationSpec{}, 0, minSecondarySenderBytes-1))
 }
 
 func TestDegradedFollowerSendsNothingAndStagesOnlyForAMajority(t *testing.T) {
 	route, now := newHealthyRoute(), time.Unix(1, 0)
 	route.Followers[0].IsDegraded = true
 	for attempt := range 3 {
-		require.NotEqual(t, "first", ChooseSender(route.Followers, nil, 0, attempt, MinStagedBytes))
+		require.NotEqual(t, "first", ChooseSender(route.Followers, nil, &api.MigrationSpec{ID: 0}, attempt, MinStagedBytes))
 	}
-	require.Empty(t, ChooseSecondarySender(route.Followers, map[string]int{"second": 1}, 0, minSecondarySenderBytes))
+	require.Empty(t, ChooseSecondarySender(route.Followers, map[string]int{"second": 1}, &api.MigrationSpec{}, 0, minSecondarySenderBytes))
 	require.Equal(t, []string{"second", "leader"}, route.ChooseChain(now))
 	route.Followers[1].IsActive = false
 	require.Equal(t, []string{"first", "leader"}, route.ChooseChain(now))
+}
+
+func TestUrgentSnapshotsShareOneSender(t *testing.T) {
+	followers, transferCounts := newHealthyRoute().Followers, map[string]int{}
+	for id := range api.Epoch(4) {
+		spec := &api.MigrationSpec{ID: id, IsUrgent: true}
+		transferCounts[ChooseSender(followers, transferCounts, spec, 0, minSecondarySenderBytes)]++
+		require.Empty(t, ChooseSecondarySender(followers, transferCounts, spec, 0, minSecondarySenderBytes))
+	}
+	require.Len(t, transferCounts, 1)
+	require.NotContains(t, transferCounts, "", "the leader sends")
 }

@@ -47,8 +47,8 @@ type Config struct {
 	CheckBulkWrite func(class space.BulkClass, byteCount int) error
 	// IsSpaceLow reports whether the space of an ended import is worth an early checkpoint.
 	IsSpaceLow func() bool
-	// StartResendFlow paces the sending of a table to the peer at recipient.
-	StartResendFlow func(ctx context.Context, recipient string) *transfer.Flow
+	// Regulator, if set, paces the sending and the deletion of tables.
+	Regulator *transfer.Regulator
 	// OnFatal stops the process and does not return. Its error wraps ErrTableLost.
 	OnFatal func(error)
 }
@@ -84,7 +84,7 @@ func NewArea(lifetime context.Context, config Config) *Area {
 	a := &Area{config: config, lifetime: lifetime, sweepSignal: make(chan struct{}, 1), fetchTokens: make(chan struct{}, maxParallelFetches)}
 	a.fetching, a.stopFetching = context.WithCancel(lifetime)
 	a.findUnverifiedTables()
-	a.tables = transfer.NewService(config.Endpoint, "import", a.acceptTable)
+	a.tables = transfer.NewService(config.Endpoint, "import", config.Regulator, a.acceptTable)
 	return a
 }
 

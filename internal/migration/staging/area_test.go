@@ -1,7 +1,6 @@
 package staging
 
 import (
-	"context"
 	"log/slog"
 	"math"
 	"slices"
@@ -12,8 +11,6 @@ import (
 
 	"github.com/slotkv/slotkv/internal/raft/replica"
 	"github.com/slotkv/slotkv/internal/rpc/api"
-	"github.com/slotkv/slotkv/internal/rpc/transfer"
-	"github.com/slotkv/slotkv/internal/rpc/transfer/pacing"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 	"github.com/slotkv/slotkv/internal/rpc/transport/transporttest"
 	"github.com/slotkv/slotkv/internal/shard"
@@ -41,12 +38,11 @@ func startReplicatedAreas(t *testing.T) (areas []*Area) {
 		s := shard.New(shard.Config{Store: storagetest.NewStore(t), Endpoint: endpoint, Logger: logger})
 		area := NewArea(t.Context(), Config{
 			Shard: s, Endpoint: endpoint, Directory: t.TempDir(), Logger: logger,
-			CheckShard:      func(api.ShardID) error { return nil },
-			ListPeers:       func() []string { return slices.Concat(addresses[:index], addresses[index+1:]) },
-			HasImportEnded:  func(ImportID) bool { return false },
-			CheckBulkWrite:  func(space.BulkClass, int) error { return nil },
-			StartResendFlow: func(ctx context.Context, _ string) *transfer.Flow { return transfer.StartFlow(ctx, pacing.MaxRate) },
-			OnFatal:         func(err error) { t.Error(err) },
+			CheckShard:     func(api.ShardID) error { return nil },
+			ListPeers:      func() []string { return slices.Concat(addresses[:index], addresses[index+1:]) },
+			HasImportEnded: func(ImportID) bool { return false },
+			CheckBulkWrite: func(space.BulkClass, int) error { return nil },
+			OnFatal:        func(err error) { t.Error(err) },
 		})
 		require.NoError(t, s.Open(slotlessMachine{}, replica.Config{
 			Directory: t.TempDir(), FS: vfs.NewMem(), Group: "test", Endpoint: endpoint, Peers: addresses, MayBootstrap: true, Logger: logger,

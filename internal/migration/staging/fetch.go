@@ -14,6 +14,7 @@ import (
 	"github.com/slotkv/slotkv/internal/migration/protocol"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/rpc/failpoint"
+	"github.com/slotkv/slotkv/internal/rpc/transfer"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 )
 
@@ -170,7 +171,7 @@ func (a *Area) serveResendTable(ctx context.Context, request resendRequest) (api
 	defer file.Close()
 	a.resentAt.Store(table.ImportID, time.Now())
 	defer func() { a.resentAt.Store(table.ImportID, time.Now()) }()
-	flow := a.config.StartResendFlow(ctx, request.Recipient)
+	flow := a.config.Regulator.NewFlow(transfer.FlowOptions{})
 	_, err = a.tables.Send(ctx, flow, []string{request.Recipient}, table, func(writer io.Writer) error {
 		_, err := io.Copy(writer, file)
 		return err

@@ -180,7 +180,7 @@ func (a *Area) removeDiscardedImports(endedImports []endedImport) {
 		if a.config.Shard.Store().IsDiskFull() {
 			return nil
 		}
-		return fsutil.RemoveGradually(a.lifetime, vfs.Default, path)
+		return fsutil.RemovePaced(a.lifetime, vfs.Default, path, a.config.Regulator.WaitForDisk)
 	})...)
 	for _, ended := range removable {
 		a.stagedBytes.Delete(ended.Epoch)

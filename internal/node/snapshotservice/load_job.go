@@ -11,7 +11,6 @@ import (
 	"github.com/slotkv/slotkv/internal/node/changelog"
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/rpc/api"
-	"github.com/slotkv/slotkv/internal/rpc/transfer"
 	"github.com/slotkv/slotkv/internal/shard"
 	"github.com/slotkv/slotkv/internal/storage/effects"
 )
@@ -26,8 +25,8 @@ type loader struct {
 	ctx     context.Context
 	job     *job
 	request api.LoadBackupRequest
-	// flow is nil for an unpaced load.
-	flow *transfer.Flow
+	// waitToSend is nil for an unpaced load.
+	waitToSend func(byteCount int) error
 }
 
 func (s *Service) loadBackup(ctx context.Context, j *job, store objectstore.Store, request api.LoadBackupRequest) error {
@@ -38,7 +37,7 @@ func (s *Service) loadBackup(ctx context.Context, j *job, store objectstore.Stor
 	}
 	l := &loader{Service: s, ctx: ctx, job: j, request: request}
 	if request.IsPaced {
-		l.flow = s.startFlow(ctx)
+		l.waitToSend = s.newJobPacer(ctx)
 	}
 	if request.Part.Slots.IsEmpty() {
 		return l.loadScripts(store)
@@ -58,10 +57,10 @@ func (s *Service) loadBackup(ctx context.Context, j *job, store objectstore.Stor
 	return builder.finish()
 }
 
-// waitToWrite returns the leader once the disk has space and the flow admits byteCount.
+// waitToWrite returns the leader once the disk has space and the pacing admits byteCount.
 func (l *loader) waitToWrite(byteCount int) (*shard.Leader, error) {
-	if l.flow != nil {
-		if err := l.flow.WaitToSend(l.ctx, byteCount); err != nil {
+	if l.waitToSend != nil {
+		if err := l.waitToSend(byteCount); err != nil {
 			return nil, err
 		}
 	}

@@ -21,10 +21,10 @@ type Service struct {
 	// MemoryBudgetBytes is the budget of the whole node.
 	MemoryBudgetBytes int64
 
-	endpoint      *transport.Endpoint
-	shard         *shard.Shard
-	getSlotRoles  func() api.SlotRoles
-	newRateSource func(recipients ...string) transfer.RateSource
+	endpoint     *transport.Endpoint
+	shard        *shard.Shard
+	getSlotRoles func() api.SlotRoles
+	regulator    *transfer.Regulator
 
 	handlers         transport.Registrations
 	restoreStepCount atomic.Uint64
@@ -51,8 +51,8 @@ type Service struct {
 }
 
 // Bind sets the service's dependencies before the shard opens. The shard must call ApplyMarker.
-func (s *Service) Bind(endpoint *transport.Endpoint, hosted *shard.Shard, getSlotRoles func() api.SlotRoles, newRateSource func(recipients ...string) transfer.RateSource) {
-	s.endpoint, s.shard, s.getSlotRoles, s.newRateSource = endpoint, hosted, getSlotRoles, newRateSource
+func (s *Service) Bind(endpoint *transport.Endpoint, hosted *shard.Shard, getSlotRoles func() api.SlotRoles, regulator *transfer.Regulator) {
+	s.endpoint, s.shard, s.getSlotRoles, s.regulator = endpoint, hosted, getSlotRoles, regulator
 	s.jobs = map[string]*job{}
 	s.lifetime, s.stop = context.WithCancel(context.Background())
 }

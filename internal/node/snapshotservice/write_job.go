@@ -4,19 +4,30 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/base/objectstore"
 	"github.com/slotkv/slotkv/internal/node/archive"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/rpc/transfer"
-	"github.com/slotkv/slotkv/internal/rpc/transfer/pacing"
 )
 
-// startFlow paces a job by the clients of this machine and of the leader's, whose commits a follower's work delays.
-func (s *Service) startFlow(ctx context.Context) *transfer.Flow {
+// newJobPacer returns a function that waits until a job may handle byteCount more bytes. The probes of
+// the other replicas pass through this machine's link, which the job shares with the commits.
+func (s *Service) newJobPacer(ctx context.Context) func(byteCount int) error {
+	flow := s.regulator.NewFlow(transfer.FlowOptions{})
+	var peers []string
+	for _, member := range s.shard.GetReplica().GetStatus().Members {
+		if member.IsActive && !member.IsDegraded {
+			peers = append(peers, member.Address)
+		}
+	}
 	leader, _ := s.shard.GetReplica().GetLeader()
-	return transfer.StartFlow(ctx, pacing.MaxRate, s.newRateSource(leader))
+	if !slices.Contains(peers, leader) {
+		peers = append(peers, leader)
+	}
+	return func(byteCount int) error { return flow.WaitToSend(ctx, byteCount, peers...) }
 }
 
 func (s *Service) writeBackup(ctx context.Context, j *job, store objectstore.Store, request api.WriteBackupRequest) (err error) {
@@ -40,10 +51,10 @@ func (s *Service) writeBackup(ctx context.Context, j *job, store objectstore.Sto
 		// The job's own idle timeout applies meanwhile.
 		p.idleTimer.Stop()
 		defer p.idleTimer.Reset(idleTimeout)
-		flow := s.startFlow(ctx)
+		waitToSend := s.newJobPacer(ctx)
 		paceChunk := func(recordBytes int) error {
 			j.addProgress(recordBytes)
-			return flow.WaitToSend(ctx, recordBytes)
+			return waitToSend(recordBytes)
 		}
 		reportPart := func(part api.BackupPart) {
 			j.updateStatus(func(status *api.BackupJobStatus) { status.Parts = append(status.Parts, part) })

@@ -46,7 +46,7 @@ type MigrationSpec struct {
 	DestinationPeers []string         `json:"destination_peers"`
 	OnDivergence     DivergencePolicy `json:"on_divergence"`
 	CreatedAt        time.Time        `json:"created_at"`
-	// IsUrgent is that of the migration's Plan. It affects only the rate, and release 0.1.0 drops it.
+	// IsUrgent is that of the migration's Plan. It affects only the choice of the sender, and release 0.1.0 drops it.
 	IsUrgent bool `json:"is_urgent,omitempty"`
 }
 
@@ -74,6 +74,8 @@ type MigrationProgress struct {
 	// ThrottlePerSecond is the admitted write rate of the moving slots, or 0 without a throttle.
 	ThrottlePerSecond float64 `json:"throttle_per_second"`
 	BusiestSlot       slot.ID `json:"busiest_slot"`
+	// LimitedBy names what an active migration is waiting for, if that is known.
+	LimitedBy string `json:"limited_by,omitzero"`
 	// PauseMicros is the longest hold of writes.
 	PauseMicros int64 `json:"pause_micros"`
 	// SlowestRequestMicros is the highest SlowestRequest of both shards. Only the controller has it.

@@ -45,7 +45,16 @@ type connection struct {
 
 // peerProgress holds when a peer last reported progress. On a saturated link one connection can stall for
 // seconds while the others advance, and that is no failure.
-type peerProgress struct{ reportedAt atomic.Pointer[time.Time] }
+type peerProgress struct {
+	reportedAt atomic.Pointer[time.Time]
+	// limit is the Limit of the last reply.
+	limit atomic.Value
+}
+
+func (p *peerProgress) getLimit() string {
+	limit, _ := p.limit.Load().(string)
+	return limit
+}
 
 func (p *peerProgress) measureSilence() time.Duration {
 	if p == nil || p.reportedAt.Load() == nil {
@@ -167,6 +176,7 @@ func (c *dialedConnection) receiveReplies() {
 				(*onProgress)()
 			}
 		} else {
+			c.progress.limit.Store(received.Limit)
 			c.replies <- received
 		}
 	}

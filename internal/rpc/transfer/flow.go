@@ -2,107 +2,100 @@ package transfer
 
 import (
 	"context"
-	"crypto/rand"
-	"io"
-	"slices"
-	"sync"
+	"math"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
 
-	"github.com/slotkv/slotkv/internal/base/clock"
 	"github.com/slotkv/slotkv/internal/rpc/transfer/pacing"
 )
 
-const (
-	// unassignedRate, in bytes per second, applies until a node has assigned one.
-	unassignedRate = 48 << 20
-	// burstBytes is small, because a burst delays the Raft messages on the same link.
-	burstBytes         = 2 * blockBytes
-	rateRequestTimeout = time.Second
-)
+// burstBytes is small, because a burst delays the Raft messages on the same link.
+const burstBytes = 2 * blockBytes
 
-// RateRequest asks a node for the rate of one Flow.
-type RateRequest = pacing.Request
-
-// RateSource returns the bytes per second that the clients of one node tolerate.
-type RateSource func(context.Context, RateRequest) (float64, error)
-
-// Flow holds the bytes of one transfer to the lowest rate of its sources. It is safe for concurrent use.
-type Flow struct {
-	id        string
-	limiter   *rate.Limiter
-	sentBytes atomic.Int64
-
-	mutex sync.Mutex
-	// rates holds the latest answer of each source, and then the maximum.
-	rates []float64
+// FlowOptions bound the bytes per second of a Flow.
+type FlowOptions struct {
+	// MaxRate is unlimited if it is 0.
+	MaxRate float64
+	// GetMinRate, if set, returns the rate up to which the flow waits for no resource. It keeps a transfer ahead of
+	// the writes that it must catch up with.
+	GetMinRate func(sentBytes int64) float64
 }
 
-// StartFlow returns a Flow of at most maxRate, which asks its sources until ctx ends.
-func StartFlow(ctx context.Context, maxRate float64, sources ...RateSource) *Flow {
-	f := &Flow{id: rand.Text(), rates: append(slices.Repeat([]float64{unassignedRate}, len(sources)), maxRate)}
-	f.limiter = rate.NewLimiter(rate.Limit(slices.Min(f.rates)), burstBytes)
-	f.limiter.AllowN(time.Now(), burstBytes)
-	for index, source := range sources {
-		go f.followSource(ctx, index, source)
+// Flow is one transfer. It waits for the resources that its bytes use. It is safe for concurrent use.
+type Flow struct {
+	regulator *Regulator
+	options   FlowOptions
+	limiter   *rate.Limiter
+	limits    limitMeter
+
+	sentBytes, waitingBytes, fileCount atomic.Int64
+	// resourceRate is the lowest rate of the resources of the last block, as math.Float64bits.
+	resourceRate atomic.Uint64
+}
+
+// NewFlow returns a Flow that shares the resources with the other bulk work of r.
+func (r *Regulator) NewFlow(options FlowOptions) *Flow {
+	f := &Flow{regulator: r, options: options, limiter: rate.NewLimiter(rate.Inf, burstBytes)}
+	if options.MaxRate > 0 {
+		f.limiter.SetLimit(rate.Limit(options.MaxRate))
+		f.limiter.AllowN(time.Now(), burstBytes)
 	}
+	f.resourceRate.Store(math.Float64bits(pacing.InitialRate))
 	return f
 }
 
-// followSource keeps the last rate of a source that does not answer.
-func (f *Flow) followSource(ctx context.Context, index int, source RateSource) {
-	for ; ctx.Err() == nil; _ = clock.Sleep(ctx, pacing.Interval) {
-		attempt, cancel := context.WithTimeout(ctx, rateRequestTimeout)
-		assigned, err := source(attempt, RateRequest{FlowID: f.id, SentBytes: f.sentBytes.Load()})
-		cancel()
-		if err == nil && assigned > 0 {
-			f.mutex.Lock()
-			f.rates[index] = assigned
-			f.limiter.SetLimit(rate.Limit(slices.Min(f.rates)))
-			f.mutex.Unlock()
-		}
-	}
+// GetRate returns the bytes per second that the flow may reach now.
+func (f *Flow) GetRate() float64 {
+	return min(max(math.Float64frombits(f.resourceRate.Load()), f.getMinRate()), float64(f.limiter.Limit()))
 }
-
-// GetRate returns the current bytes per second.
-func (f *Flow) GetRate() float64 { return float64(f.limiter.Limit()) }
 
 // GetConcurrency returns how many files the current rate needs in flight.
 func (f *Flow) GetConcurrency() int { return pacing.ChooseConcurrency(f.GetRate()) }
 
-// WaitToSend waits until byteCount more bytes may be sent.
-func (f *Flow) WaitToSend(ctx context.Context, byteCount int) error {
+// GetLimit names what the flow has recently spent most time on, or returns "" before its first block.
+func (f *Flow) GetLimit() string { return f.limits.getLimit() }
+
+func (f *Flow) getMinRate() float64 {
+	if f.options.GetMinRate == nil {
+		return 0
+	}
+	return f.options.GetMinRate(f.sentBytes.Load())
+}
+
+// WaitToSend waits until byteCount more bytes may pass this process's disk and reach each of recipients.
+func (f *Flow) WaitToSend(ctx context.Context, byteCount int, recipients ...string) error {
+	resources := f.regulator.listPeers(recipients)
+	if f.regulator != nil {
+		resources = append(resources, f.regulator.disk)
+	}
 	for ; byteCount > 0; byteCount -= blockBytes {
-		if err := f.limiter.WaitN(ctx, min(byteCount, blockBytes)); err != nil {
+		if err := f.waitForBlock(ctx, min(byteCount, blockBytes), resources); err != nil {
 			return err
 		}
-		f.sentBytes.Add(int64(min(byteCount, blockBytes)))
 	}
 	return nil
 }
 
-// PaceWriter returns a writer that passes its data to output one block at a time, at the rate of f.
-func (f *Flow) PaceWriter(ctx context.Context, output io.Writer) io.Writer {
-	return pacedWriter{ctx, f, output}
-}
-
-type pacedWriter struct {
-	ctx    context.Context
-	flow   *Flow
-	output io.Writer
-}
-
-func (w pacedWriter) Write(data []byte) (writtenBytes int, _ error) {
-	for block := range slices.Chunk(data, blockBytes) {
-		if err := w.flow.WaitToSend(w.ctx, len(block)); err != nil {
-			return writtenBytes, err
-		}
-		count, err := w.output.Write(block)
-		if writtenBytes += count; err != nil {
-			return writtenBytes, err
-		}
+func (f *Flow) waitForBlock(ctx context.Context, byteCount int, resources []*resource) error {
+	startedAt := time.Now()
+	if err := f.limiter.WaitN(ctx, byteCount); err != nil {
+		return err
 	}
-	return writtenBytes, nil
+	f.limits.addTime("the rate limit for its size", time.Since(startedAt))
+	waitingBytes := f.waitingBytes.Add(int64(byteCount))
+	defer f.waitingBytes.Add(-int64(byteCount))
+	deadline := time.Now().Add(time.Duration(min(float64(waitingBytes)/f.getMinRate(), MaxDelay.Seconds()) * float64(time.Second)))
+	lowestRate := float64(pacing.MaxRate)
+	for _, used := range resources {
+		startedAt = time.Now()
+		used.waitForTurn(ctx, byteCount, deadline.Sub(startedAt))
+		resourceRate, limit := used.getState()
+		f.limits.addTime(limit, time.Since(startedAt))
+		lowestRate = min(lowestRate, resourceRate)
+	}
+	f.resourceRate.Store(math.Float64bits(lowestRate))
+	f.sentBytes.Add(int64(byteCount))
+	return context.Cause(ctx)
 }

@@ -2,62 +2,126 @@ package transfer
 
 import (
 	"context"
-	"slices"
+	"errors"
 	"sync"
 	"time"
 
-	"github.com/slotkv/slotkv/internal/base/concurrent"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/singleflight"
+
 	"github.com/slotkv/slotkv/internal/rpc/transfer/pacing"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 )
 
-// RequestRate asks the leader of a shard for the rate of a transfer that affects its clients.
-const RequestRate = transport.Method[RateRequest, float64]("transfer.rate")
+const (
+	// probePeer costs what a commit does: a round trip, and a sync on the peer.
+	probePeer = transport.Method[struct{}, probeResult]("transfer.probe")
+	// pausePeer makes a process, and those that send to it, pause their bulk work.
+	pausePeer = transport.Method[time.Duration, struct{}]("transfer.pause")
 
-// Regulator runs the pacing.Pacer of a node. It is safe for concurrent use.
+	probeTimeout = 2 * time.Second
+	probeBytes   = 4096
+	maxPause     = time.Second
+)
+
+// Regulator paces all bulk work of a process: on its own disk, and toward each peer. It is safe for
+// concurrent use. A nil Regulator delays nothing.
 type Regulator struct {
-	// ReadCounts returns the counts of the commands of the node's clients.
-	ReadCounts func() pacing.Counts
-	// ListLeaders returns the other nodes that lead a shard on this node's machine or on that of a
-	// recipient, except on the machine of the node exempt.
-	ListLeaders func(recipients []string, exempt string) []string
-	Endpoint    *transport.Endpoint
+	lifetime  context.Context
+	endpoint  *transport.Endpoint
+	objective time.Duration
+	disk      *resource
+	// peers maps an address to its *resource.
+	peers sync.Map
 
-	mutex sync.Mutex
-	pacer pacing.Pacer
+	probePath string
+	syncs     singleflight.Group
 }
 
-// AssignRate is the RateSource of this node's own clients.
-func (r *Regulator) AssignRate(_ context.Context, request RateRequest) (float64, error) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	return r.pacer.AssignRate(time.Now(), r.ReadCounts(), request), nil
+// StartRegulator serves the probes of peers until the endpoint closes. It overwrites the file at probePath, which lies on
+// the disk of the data. objective is that of pacing.NewPacer.
+func StartRegulator(lifetime context.Context, endpoint *transport.Endpoint, probePath string, objective time.Duration) *Regulator {
+	r := &Regulator{lifetime: lifetime, endpoint: endpoint, objective: objective, probePath: probePath}
+	r.disk = r.newResource(endpoint.GetAddress(), describeDisk(endpoint.GetAddress()), r.probeDisk)
+	probePeer.Handle(endpoint, r.serveProbe)
+	pausePeer.Handle(endpoint, r.servePause)
+	return r
 }
 
-// NewRateSource returns the RateSource of a transfer from this node to recipients: the lowest rate of all
-// leaders on their machines. Each of those thus divides its rate among all transfers of its machine,
-// whichever shards they serve. A leader that does not answer within pacing.Interval is omitted.
-func (r *Regulator) NewRateSource(recipients ...string) RateSource {
-	return r.newRateSource(r.AssignRate, recipients, func() string { return "" })
+func (r *Regulator) newResource(address, limit string, probe func() (probeResult, error)) *resource {
+	return &resource{lifetime: r.lifetime, address: address, limit: limit, probe: probe, turn: make(chan struct{}, 1), pacer: pacing.NewPacer(r.objective)}
 }
 
-// NewReliefRateSource is NewRateSource for a transfer that relieves the overloaded shard of this node.
-// The overload must not slow it, so it asks neither this node nor any on the machine of the shard's leader.
-func (r *Regulator) NewReliefRateSource(getLeader func() string, recipients ...string) RateSource {
-	return r.newRateSource(func(context.Context, RateRequest) (float64, error) { return pacing.MaxRate, nil }, recipients, getLeader)
+// probeDisk joins a running sync, so a stalled disk blocks one thread.
+func (r *Regulator) probeDisk() (probeResult, error) {
+	startedAt := time.Now()
+	_, err, _ := r.syncs.Do("", func() (any, error) {
+		file, err := vfs.Default.OpenReadWrite(r.probePath, vfs.WriteCategoryUnspecified)
+		if err != nil {
+			return nil, err
+		}
+		if _, err = file.WriteAt(make([]byte, probeBytes), 0); err == nil {
+			err = file.SyncData()
+		}
+		return nil, errors.Join(err, file.Close())
+	})
+	return probeResult{SyncDuration: time.Since(startedAt)}, err
 }
 
-func (r *Regulator) newRateSource(own RateSource, recipients []string, getExempt func() string) RateSource {
-	return func(ctx context.Context, request RateRequest) (float64, error) {
-		ownRate, err := own(ctx, request)
-		ctx, cancel := context.WithTimeout(ctx, pacing.Interval)
-		defer cancel()
-		rates := concurrent.Map(r.ListLeaders(recipients, getExempt()), -1, func(leader string) float64 {
-			if assigned, err := RequestRate.Call(ctx, r.Endpoint, leader, request); err == nil {
-				return assigned
-			}
-			return ownRate
-		})
-		return slices.Min(append(rates, ownRate)), err
+func (r *Regulator) serveProbe(context.Context, struct{}) (probeResult, error) {
+	result, _ := r.probeDisk() // The work itself meets the errors of the disk.
+	r.disk.mutex.Lock()
+	defer r.disk.mutex.Unlock()
+	result.Pause = r.disk.pacer.GetRemainingPause(time.Now())
+	return result, nil
+}
+
+func (r *Regulator) listPeers(addresses []string) (peers []*resource) {
+	for _, address := range addresses {
+		if r != nil && address != "" && address != r.disk.address {
+			peers = append(peers, r.getPeer(address))
+		}
 	}
+	return peers
+}
+
+func (r *Regulator) getPeer(address string) *resource {
+	peer, isKnown := r.peers.Load(address)
+	if !isKnown {
+		peer, _ = r.peers.LoadOrStore(address, r.newResource(address, describeLink(address), func() (probeResult, error) {
+			ctx, cancel := context.WithTimeout(r.lifetime, probeTimeout)
+			defer cancel()
+			result, err := probePeer.Call(ctx, r.endpoint, address, struct{}{})
+			if transport.HasCode(err, transport.CodeUnavailable) {
+				err = nil // Release 0.6.0 lacks the method, and its answer still measures the link.
+			}
+			return result, err
+		}))
+	}
+	return peer.(*resource)
+}
+
+// WaitForDisk precedes byteCount of bulk work on this process's disk. It returns after maxDelay at the latest, or when ctx ends.
+func (r *Regulator) WaitForDisk(ctx context.Context, byteCount int, maxDelay time.Duration) {
+	if r != nil {
+		r.disk.waitForTurn(ctx, byteCount, maxDelay)
+	}
+}
+
+// PauseWork asks the processes at addresses to pause the bulk work that they run or receive, for at most maxPause. It does not block.
+func (r *Regulator) PauseWork(addresses []string, duration time.Duration) {
+	for _, address := range addresses {
+		go func() {
+			ctx, cancel := context.WithTimeout(r.lifetime, duration)
+			defer cancel()
+			_, _ = pausePeer.Call(ctx, r.endpoint, address, duration) // A pause is only an optimization.
+		}()
+	}
+}
+
+func (r *Regulator) servePause(_ context.Context, duration time.Duration) (struct{}, error) {
+	r.disk.mutex.Lock()
+	defer r.disk.mutex.Unlock()
+	r.disk.pacer.Pause(time.Now(), min(duration, maxPause))
+	return struct{}{}, nil
 }

@@ -2,10 +2,12 @@ package transfer
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -25,15 +27,19 @@ type request[Header any] struct {
 	Header Header `json:"header"`
 	// Successors are the further recipients of the chain.
 	Successors []string `json:"successors,omitempty"`
+	// MinRate is this file's share of FlowOptions.GetMinRate.
+	MinRate float64 `json:"min_rate,omitzero"`
 }
 
-// reply is empty once the recipient and all its successors hold the file durably.
+// reply has no Error once the recipient and all its successors hold the file durably.
 type reply struct {
 	// IsProgress marks a report that precedes the reply.
 	IsProgress bool   `json:"is_progress,omitempty"`
 	Error      string `json:"error,omitempty"`
 	// Unreachable is the Address of a LinkError.
 	Unreachable string `json:"unreachable,omitempty"`
+	// Limit names what the recipient spent most time on, unless it mostly waited for the file.
+	Limit string `json:"limit,omitempty"`
 }
 
 // LinkError means that a recipient did not answer its predecessor in the chain.
@@ -86,13 +92,15 @@ func (s *Sender[Header]) Send(ctx context.Context, flow *Flow, chain []string, h
 
 // SendAlong is Send for several disjoint chains, which each get a copy. flow counts the bytes once.
 func (s *Sender[Header]) SendAlong(ctx context.Context, flow *Flow, chains [][]string, header Header, write func(io.Writer) error) (Digest, error) {
-	output := &digestWriter{hasher: xxh3.New()}
+	output := &blockWriter{ctx: ctx, flow: flow, hasher: xxh3.New(), source: "reading the data on " + s.pool.endpoint.GetAddress(), idleSince: time.Now()}
+	minRate := flow.getMinRate() / float64(flow.fileCount.Add(1))
+	defer flow.fileCount.Add(-1)
 	for _, chain := range chains {
-		next := s.newLink(ctx, chain, header)
+		next := s.newLink(ctx, flow, chain, request[Header]{Header: header, MinRate: minRate})
 		defer next.close()
-		output.links = append(output.links, next)
+		output.links, output.recipients = append(output.links, next), append(output.recipients, chain[0])
 	}
-	buffered := bufio.NewWriterSize(flow.PaceWriter(ctx, output), blockBytes)
+	buffered := bufio.NewWriterSize(output, blockBytes)
 	err := write(buffered)
 	if err == nil {
 		err = buffered.Flush()
@@ -112,20 +120,34 @@ func (s *Sender[Header]) SendAlong(ctx context.Context, flow *Flow, chains [][]s
 	return digest, nil
 }
 
-type digestWriter struct {
-	links     []*link
-	hasher    *xxh3.Hasher
-	byteCount int64
+// blockWriter passes a file to its links, one block at a time and at the rate of flow.
+type blockWriter struct {
+	ctx        context.Context
+	flow       *Flow
+	links      []*link
+	recipients []string
+	hasher     *xxh3.Hasher
+	byteCount  int64
+	// source is the limit to which the time since idleSince counts.
+	source    string
+	idleSince time.Time
 }
 
-func (w *digestWriter) Write(data []byte) (int, error) {
+func (w *blockWriter) Write(data []byte) (int, error) {
+	w.flow.limits.addTime(w.source, time.Since(w.idleSince))
 	w.byteCount += int64(len(data))
 	_, _ = w.hasher.Write(data) // A hash never fails.
-	for _, next := range w.links {
-		if next.sendData(data); next.err != nil {
-			return 0, next.err
+	for block := range slices.Chunk(data, blockBytes) {
+		if err := w.flow.WaitToSend(w.ctx, len(block), w.recipients...); err != nil {
+			return 0, err
+		}
+		for _, next := range w.links {
+			if next.sendData(block); next.err != nil {
+				return 0, next.err
+			}
 		}
 	}
+	w.idleSince = time.Now()
 	return len(data), nil
 }
 
@@ -134,6 +156,7 @@ func (w *digestWriter) Write(data []byte) (int, error) {
 type link struct {
 	ctx     context.Context
 	pool    *connectionPool
+	flow    *Flow
 	address string
 	request any
 	timeout time.Duration
@@ -145,9 +168,10 @@ type link struct {
 	err         error
 }
 
-func (s *Sender[Header]) newLink(ctx context.Context, chain []string, header Header) *link {
+func (s *Sender[Header]) newLink(ctx context.Context, flow *Flow, chain []string, opening request[Header]) *link {
+	opening.Successors = chain[1:]
 	return &link{
-		ctx: ctx, pool: &s.pool, address: chain[0], request: request[Header]{header, chain[1:]},
+		ctx: ctx, pool: &s.pool, flow: flow, address: chain[0], request: opening,
 		timeout: s.timeout + time.Duration(len(chain)-1)*linkTimeoutStep, onProgress: func() {},
 	}
 }
@@ -157,9 +181,11 @@ func (l *link) run(operation func() error) {
 	if l.err != nil {
 		return
 	}
+	startedAt := time.Now()
 	err := l.connect()
 	if err == nil {
 		err = operation()
+		l.flow.limits.addTime(cmp.Or(l.connection.progress.getLimit(), describeLink(l.address)), time.Since(startedAt))
 	}
 	if _, isRefusal := errors.AsType[*transport.Error](err); isRefusal {
 		l.err = err

@@ -1,12 +1,13 @@
 // Package transfer moves files between the processes of a cluster at the speed of the link. A file
 // streams along a chain of recipients on persistent connections, and each recipient verifies and
-// syncs it. Package pacing chooses the rate.
+// syncs it. Each sender and forwarder waits for its Regulator.
 package transfer
 
 import (
 	"context"
 	"fmt"
 	"sync"
+	"time"
 
 	"github.com/zeebo/xxh3"
 	"golang.org/x/time/rate"
@@ -36,6 +37,7 @@ type Target struct {
 // recipients. It is safe for concurrent use.
 type Service[Header any] struct {
 	*Sender[Header]
+	regulator  *Regulator
 	accept     func(Header) (Target, error)
 	unregister transport.Registration
 	lifetime   context.Context
@@ -45,8 +47,8 @@ type Service[Header any] struct {
 }
 
 // NewService starts to receive the files that accept admits. The name includes the version of Header.
-func NewService[Header any](endpoint *transport.Endpoint, name string, accept func(Header) (Target, error)) *Service[Header] {
-	s := &Service[Header]{Sender: NewSender[Header](endpoint, name, linkTimeout), accept: accept}
+func NewService[Header any](endpoint *transport.Endpoint, name string, regulator *Regulator, accept func(Header) (Target, error)) *Service[Header] {
+	s := &Service[Header]{Sender: NewSender[Header](endpoint, name, linkTimeout), regulator: regulator, accept: accept}
 	s.lifetime, s.cancel = context.WithCancel(context.Background())
 	s.unregister = endpoint.HandleMessageStream(s.pool.streamName, s.serveConnection)
 	return s
@@ -82,9 +84,12 @@ func (s *Service[Header]) serveConnection(stream *transport.MessageStream, _ str
 // receiveFile stores and forwards one file. It fails only if predecessor does. After any other
 // failure it reads on, so that its reply reaches a sender that is still writing.
 func (s *Service[Header]) receiveFile(predecessor *acceptedConnection, next request[Header]) (reply, error) {
+	startedAt, ownDisk := time.Now(), describeDisk(s.pool.endpoint.GetAddress())
+	flow := s.regulator.NewFlow(FlowOptions{GetMinRate: func(int64) float64 { return next.MinRate }})
 	var successor *link
+	var resources []*resource
 	if len(next.Successors) > 0 {
-		successor = s.newLink(s.lifetime, next.Successors, next.Header)
+		successor, resources = s.newLink(s.lifetime, flow, next.Successors, next), s.regulator.listPeers(next.Successors[:1])
 		successor.onProgress = predecessor.reportProgress
 		defer successor.close()
 	}
@@ -92,18 +97,26 @@ func (s *Service[Header]) receiveFile(predecessor *acceptedConnection, next requ
 	defer file.discard(s.lifetime)
 	hasher, buffer := xxh3.New(), blockPool.Get().(*[blockBytes]byte)
 	defer blockPool.Put(buffer)
+	var idleDuration time.Duration
 	for count := blockBytes; count == blockBytes; {
+		stepStartedAt := time.Now()
 		if err := predecessor.runWithTimeout(receiveTimeout, func() (err error) {
 			count, err = predecessor.readBlock(buffer[:])
 			return err
 		}); err != nil {
 			return reply{}, err
 		}
-		if successor != nil && file.err == nil {
+		if idleDuration += time.Since(stepStartedAt); successor != nil && file.err == nil {
+			// The predecessor's probes cover this process's disk.
+			if err := flow.waitForBlock(s.lifetime, count, resources); err != nil {
+				return reply{}, err
+			}
 			successor.sendData(buffer[:count])
 		}
 		_, _ = hasher.Write(buffer[:count]) // A hash never fails.
+		stepStartedAt = time.Now()
 		file.writeBlock(buffer[:count])
+		flow.limits.addTime(ownDisk, time.Since(stepStartedAt))
 		predecessor.reportProgress()
 	}
 	var sent Digest
@@ -116,8 +129,12 @@ func (s *Service[Header]) receiveFile(predecessor *acceptedConnection, next requ
 	if err := file.commit(predecessor.reportProgress); err != nil {
 		return encodeReply(fmt.Errorf("receive a file on %s: %w", s.pool.endpoint.GetAddress(), err)), nil
 	}
-	if successor == nil {
-		return reply{}, nil
+	var result reply
+	if successor != nil {
+		result = encodeReply(successor.awaitReply())
 	}
-	return encodeReply(successor.awaitReply()), nil
+	if 2*idleDuration < time.Since(startedAt) {
+		result.Limit = flow.GetLimit()
+	}
+	return result, nil
 }

@@ -13,7 +13,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/slotkv/slotkv/internal/base/concurrent"
-	"github.com/slotkv/slotkv/internal/rpc/transfer/pacing"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 	"github.com/slotkv/slotkv/internal/rpc/transport/transporttest"
 )
@@ -36,7 +35,7 @@ type testPeer struct {
 func startPeers(t *testing.T) (sender testPeer, recipients []testPeer, chain []string) {
 	for range 4 {
 		peer := testPeer{endpoint: transporttest.StartEndpoint(t), directory: filepath.Join(t.TempDir(), "staging", "import")}
-		peer.Service = NewService(peer.endpoint, "test", func(header testHeader) (Target, error) {
+		peer.Service = NewService(peer.endpoint, "test", nil, func(header testHeader) (Target, error) {
 			return Target{Path: filepath.Join(peer.directory, header.Name), Expected: header.Expected, CheckWrite: func(int) error {
 				if header.FailingAddress != peer.endpoint.GetAddress() {
 					return nil
@@ -59,7 +58,7 @@ func makeData(byteCount int) []byte {
 }
 
 func (p testPeer) sendData(t *testing.T, chain []string, header testHeader, data []byte) (Digest, error) {
-	return p.Send(t.Context(), StartFlow(t.Context(), pacing.MaxRate), chain, header, func(writer io.Writer) error {
+	return p.Send(t.Context(), newUnpacedFlow(), chain, header, func(writer io.Writer) error {
 		_, err := writer.Write(data[:len(data)/3])
 		if err == nil {
 			_, err = writer.Write(data[len(data)/3:])
@@ -138,7 +137,7 @@ func TestSilentRecipientTimesOut(t *testing.T) {
 func TestEveryChainGetsACopy(t *testing.T) {
 	sender, recipients, chain := startPeers(t)
 	data := makeData(3*blockBytes + 1)
-	_, err := sender.SendAlong(t.Context(), StartFlow(t.Context(), pacing.MaxRate), [][]string{chain[:2], chain[2:]}, testHeader{Name: "file"}, func(writer io.Writer) error {
+	_, err := sender.SendAlong(t.Context(), newUnpacedFlow(), [][]string{chain[:2], chain[2:]}, testHeader{Name: "file"}, func(writer io.Writer) error {
 		_, err := writer.Write(data)
 		return err
 	})
@@ -171,7 +170,7 @@ func TestReportOfASuccessorReachesTheSender(t *testing.T) {
 			time.Sleep(time.Millisecond)
 		}
 	})
-	next, reports := sender.newLink(t.Context(), chain[:2], testHeader{Name: "file"}), make(chan struct{}, 1)
+	next, reports := sender.newLink(t.Context(), newUnpacedFlow(), chain[:2], request[testHeader]{Header: testHeader{Name: "file"}}), make(chan struct{}, 1)
 	defer next.close()
 	next.onProgress = func() { concurrent.Signal(reports) }
 	next.sendData(makeData(blockBytes))
@@ -179,3 +178,5 @@ func TestReportOfASuccessorReachesTheSender(t *testing.T) {
 		<-reports
 	}
 }
+
+func newUnpacedFlow() *Flow { return (*Regulator)(nil).NewFlow(FlowOptions{}) }

@@ -1,12 +1,6 @@
 package rebuild
 
-import (
-	"context"
-	"time"
-
-	"github.com/slotkv/slotkv/internal/rpc/transfer"
-	"github.com/slotkv/slotkv/internal/rpc/transfer/pacing"
-)
+import "time"
 
 const (
 	// A transfer aims to end when the retained log has this fraction of its limit. The rest covers the
@@ -16,17 +10,15 @@ const (
 	minRemainderDivisor = 16
 )
 
-// enforceMinRate raises the rate of source so that the transfer ends before the leader discards the entries after the
+// newMinRateSource returns the rate at which the transfer ends before the leader discards the entries after the
 // snapshot. The recipient would otherwise need another snapshot, and so on for as long as the writes continue.
-func (s Snapshot) enforceMinRate(source transfer.RateSource) transfer.RateSource {
+func (s Snapshot) newMinRateSource() func(sentBytes int64) float64 {
 	startedAt, snapshotBytes := time.Now(), s.EstimateBytes()
 	initialBytes, _ := s.MeasureRetainedLog(s.GetIndex())
-	return func(ctx context.Context, request transfer.RateRequest) (float64, error) {
-		assignedRate, err := source(ctx, request)
+	return func(sentBytes int64) float64 {
 		usedBytes, maxBytes := s.MeasureRetainedLog(s.GetIndex())
-		writeRate := float64(usedBytes-initialBytes) / max(time.Since(startedAt), time.Second).Seconds()
-		unsentBytes := max(snapshotBytes-request.SentBytes, snapshotBytes/minRemainderDivisor)
-		minRate := float64(unsentBytes) * writeRate / max(targetLogFraction*float64(maxBytes)-float64(usedBytes), 1)
-		return max(assignedRate, min(minRate, pacing.MaxRate)), err
+		writeRate := float64(max(usedBytes-initialBytes, 0)) / max(time.Since(startedAt), time.Second).Seconds()
+		unsentBytes := max(snapshotBytes-sentBytes, snapshotBytes/minRemainderDivisor)
+		return float64(unsentBytes) * writeRate / max(targetLogFraction*float64(maxBytes)-float64(usedBytes), 1)
 	}
 }

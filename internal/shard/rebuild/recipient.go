@@ -48,7 +48,7 @@ func (r *recipient) receiveTables(endpoint *transport.Endpoint, stream io.Reader
 	if err := decoder.Decode(&name); err != nil {
 		return received, fmt.Errorf("read the name of the transfer: %w", err)
 	}
-	defer transfer.NewService(endpoint, name, r.acceptTable).Close()
+	defer transfer.NewService(endpoint, name, nil, r.acceptTable).Close()
 	var sent manifest
 	if err := decoder.Decode(&sent); err != nil {
 		if refusal := r.refusal.Load(); refusal != nil {

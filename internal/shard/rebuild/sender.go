@@ -14,7 +14,6 @@ import (
 	"github.com/slotkv/slotkv/internal/base/concurrent"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/rpc/transfer"
-	"github.com/slotkv/slotkv/internal/rpc/transfer/pacing"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 	"github.com/slotkv/slotkv/internal/storage"
 )
@@ -59,9 +58,9 @@ type manifest struct {
 type Snapshot struct {
 	*storage.Snapshot
 	Endpoint *transport.Endpoint
-	// NewRateSource, if set, paces a transfer from this process to recipients.
-	NewRateSource func(recipients ...string) transfer.RateSource
-	// MeasureRetainedLog is replica.Replica.MeasureRetainedLog. NewRateSource requires it.
+	// Regulator, if set, paces the tables.
+	Regulator *transfer.Regulator
+	// MeasureRetainedLog is replica.Replica.MeasureRetainedLog. Regulator requires it.
 	MeasureRetainedLog func(index uint64) (usedBytes, maxBytes int64)
 }
 
@@ -120,12 +119,12 @@ func runWithKeepalives(ctx context.Context, stream io.Writer, task func(context.
 }
 
 func (s Snapshot) sendTables(ctx context.Context, recipient, name string, yieldLink func()) (tables []sentTable, _ error) {
-	var sources []transfer.RateSource
-	if s.NewRateSource != nil {
-		sources = append(sources, s.enforceMinRate(s.NewRateSource(recipient)))
+	var options transfer.FlowOptions
+	if s.Regulator != nil {
+		options.GetMinRate = s.newMinRateSource()
 	}
 	sender := tableSender{
-		transfer.NewSender[tableID](s.Endpoint, name, linkTimeout), transfer.StartFlow(ctx, pacing.MaxRate, sources...), recipient, yieldLink,
+		transfer.NewSender[tableID](s.Endpoint, name, linkTimeout), s.Regulator.NewFlow(options), recipient, yieldLink,
 	}
 	defer sender.Close()
 	tasks := func(yield func(concurrent.Task[[]sentTable]) bool) {

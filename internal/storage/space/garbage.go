@@ -57,7 +57,7 @@ type Actions struct {
 	GarbagePressure int64
 	// MayMerge wakes the compaction of overwritten values.
 	MayMerge bool
-	// RemovesAtOnce is set while the gradual removal of replaced tables is behind.
+	// RemovesAtOnce is set while the replaced tables take space that may be needed before their gradual removal ends.
 	RemovesAtOnce bool
 	// These close the readers of each kind that are older than MaxReclaimReaderAge.
 	ClosesOldViews, ClosesOldSnapshots bool
@@ -96,7 +96,7 @@ func (s *State) Decide(sample Sample) (actions Actions) {
 			actions.GarbagePressure = max(actions.GarbagePressure, min(sample.computeImportPressure(upperBytes), SlowdownPressure))
 		}
 	}
-	actions.RemovesAtOnce = sample.ObsoleteBytes > min(spareBytes/4, toleratedBytes)
+	actions.RemovesAtOnce = sample.ObsoleteBytes > spareBytes/retainedInputDivisor
 	actions.MayMerge = actions.GarbagePressure >= MergePressure || spareBytes == 0 && upperBytes > 0
 	return actions
 }

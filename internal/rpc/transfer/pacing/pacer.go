@@ -1,136 +1,158 @@
-// Package pacing chooses the rate of the bulk transfers that affect a node's clients. It has no I/O and no clock.
+// Package pacing chooses the rate of the bulk work on one resource: a disk, or the link to a peer and that peer's disk.
+// It has no I/O and no clock.
 //
-// Transfers run as fast as they can while 99% of the commands meet the latency objective, and otherwise slow
-// down, to no less than MinRate. If the commands stay slow at MinRate, the transfers are not the cause,
-// and twice or four times the objective applies until that cause ends. See journal/pacing.md.
+// A small probe passes through the resource as a commit does. Its delay above the resource's baseline is the
+// queue. Bulk work pauses while a probe is overdue, slows down if that recurs, and otherwise speeds up. Processes that
+// share a resource see the same queue, so they need no coordinator. See journal/pacing-by-delay.md.
 package pacing
 
 import (
-	"maps"
 	"math"
 	"time"
 )
 
 const (
-	// MinRate and MaxRate are in bytes per second.
-	MinRate, MaxRate = 32 << 20, 2 << 30
-	// Interval is how often a transfer asks for its rate, and how often the rate changes.
-	Interval = 100 * time.Millisecond
+	// MinRate, InitialRate and MaxRate are in bytes per second.
+	MinRate, InitialRate, MaxRate = 4 << 20, 64 << 20, 4 << 30
+	// ProbeInterval separates the end of a probe from the start of the next.
+	ProbeInterval = 25 * time.Millisecond
+	// DefaultObjective is the latency that bulk work may add to a command.
+	DefaultObjective = 35 * time.Millisecond
 
-	toleratedSlowFraction = 0.01
-	// Each Interval multiplies the rate by increaseFactor, or by decreaseFactor for each level that is missed.
-	decreaseFactor, increaseFactor = 0.75, 1.04
-	// settleTime lets a queue that the transfers have caused drain at MinRate. It is also the
-	// time for which commands must meet a lower level before that applies again.
-	settleTime = time.Second
-	// nearMinRate is what MinRate grows to in settleTime, so stalls that recur within it count as one.
-	nearMinRate = MinRate * 3 / 2
-	// levelTimeout repeats the test at MinRate, because the transfers may have become the cause.
-	levelTimeout = 20 * time.Second
+	// queuesPerCommand divides the objective: a command may wait for a read, a link and a sync.
+	queuesPerCommand = 3
+	// A stall of another cause delays one probe, and a queue that bulk work causes delays each. So the rate
+	// falls from the minLateProbeCount-th consecutive late probe on, to decreaseFactor of what was achieved.
+	minLateProbeCount = 3
+	decreaseFactor    = 0.85
+	// Each punctual probe adds increaseBytes, which equalizes the rates of processes, and increaseFraction of the
+	// rate. That step grows by its own size with every accelerationProbeCount of them in a row.
+	increaseBytes          = 1 << 20
+	increaseFraction       = 0.01
+	accelerationProbeCount = 16
 	// rateWindow is the time over which the achieved rate is averaged.
-	rateWindow = 500 * time.Millisecond
-	// initialRate applies to a node with clients. A start far above a link's rate would fill its queue
-	// before the first slow command is counted.
-	initialRate = 160 << 20
-	// flowTimeout is the silence after which a transfer has ended.
-	flowTimeout = 3 * Interval
+	rateWindow = 100 * time.Millisecond
+	// burstDuration is the unused time that is credited, which absorbs late wake-ups.
+	burstDuration = 4 * time.Millisecond
+	// maxDebtDuration bounds the time for which work that could not wait delays the other work.
+	maxDebtDuration = 100 * time.Millisecond
 
 	// Each file in flight has its own connections. ratePerFile is less than one achieves on a slow link.
 	ratePerFile    = 12 << 20
 	maxConcurrency = 8
 )
 
-// Pacer divides one rate among the transfers that affect the clients of a node. Its zero value is
-// ready. It is not safe for concurrent use.
-type Pacer struct {
-	flows map[string]timedRequest
-	// counts were read at sampledAt, and sentBytes is what the transfers have reported since.
-	counts    Counts
-	sampledAt time.Time
-	sentBytes int64
-
-	rate, achievedRate float64
-	// level selects the threshold of Counts.Slow.
-	level int
-	// aboveMinimumAt is when the rate last exceeded nearMinRate, and levelNeededAt when commands last missed level-1.
-	aboveMinimumAt, levelNeededAt time.Time
-	// servedAt is the last sample with commands. One without any may also be a stall.
-	servedAt       time.Time
-	levelChangedAt time.Time
-}
-
-// Request asks a node for the rate of one transfer.
-type Request struct {
-	FlowID string `json:"flow_id"`
-	// SentBytes counts from the start of the transfer, so a node may be asked on several paths.
-	SentBytes int64 `json:"sent_bytes"`
-}
-
-type timedRequest struct {
-	Request
-	time time.Time
-}
-
 // ChooseConcurrency returns how many files a transfer of bytesPerSecond keeps in flight.
 func ChooseConcurrency(bytesPerSecond float64) int {
 	return min(1+int(bytesPerSecond/ratePerFile), maxConcurrency)
 }
 
-// AssignRate returns the bytes per second for the transfer that sent request.
-func (p *Pacer) AssignRate(now time.Time, counts Counts, request Request) float64 {
-	if now.Sub(p.sampledAt) > settleTime {
-		p.resume(now, counts)
-	}
-	if last, isKnown := p.flows[request.FlowID]; isKnown {
-		request.SentBytes = max(request.SentBytes, last.SentBytes) // Requests on different paths may pass each other.
-		p.sentBytes += request.SentBytes - last.SentBytes
-	}
-	p.flows[request.FlowID] = timedRequest{request, now}
-	maps.DeleteFunc(p.flows, func(_ string, last timedRequest) bool { return now.Sub(last.time) > flowTimeout })
-	// A request may arrive slightly early.
-	if now.Sub(p.sampledAt) >= Interval*3/4 {
-		p.adjustRate(now, counts)
-	}
-	return p.rate / float64(len(p.flows))
+// Pacer is a token bucket whose rate follows the probes of one resource. It keeps its rate while no work
+// runs. It is not safe for concurrent use.
+type Pacer struct {
+	objective time.Duration
+	baseline  baseline
+
+	rate float64
+	// tokens, in bytes, were counted at refilledAt. They are negative while admitted work is unpaid.
+	tokens     float64
+	refilledAt time.Time
+	// overdueAt is when the running probe becomes late, or zero.
+	overdueAt      time.Time
+	probeStartedAt time.Time
+	pausedUntil    time.Time
+	// isUnmeasured means that the last probe has failed.
+	isUnmeasured bool
+
+	// lateCount and punctualCount count consecutive probes.
+	lateCount, punctualCount int
+	// hasDelayedWork and chargedBytes cover the time since sampledAt, the end of the last probe.
+	hasDelayedWork bool
+	chargedBytes   float64
+	sampledAt      time.Time
+	achievedRate   float64
 }
 
-// resume follows a time without transfers, in which a low rate has grown as if no command had been slow.
-func (p *Pacer) resume(now time.Time, counts Counts) {
-	rate := min(max(p.rate, MinRate)*math.Pow(increaseFactor, now.Sub(p.sampledAt).Seconds()/Interval.Seconds()), initialRate)
-	*p = Pacer{flows: map[string]timedRequest{}, counts: counts, sampledAt: now, rate: rate, achievedRate: rate, aboveMinimumAt: now}
+// NewPacer returns a Pacer whose work adds about objective to the latency of a command, at most.
+func NewPacer(objective time.Duration) *Pacer {
+	return &Pacer{objective: objective, rate: InitialRate, achievedRate: InitialRate}
 }
 
-func (p *Pacer) adjustRate(now time.Time, counts Counts) {
-	elapsed, previous := now.Sub(p.sampledAt), p.counts
-	p.achievedRate += (float64(p.sentBytes) - p.achievedRate*elapsed.Seconds()) / max(elapsed, rateWindow).Seconds()
-	p.counts, p.sampledAt, p.sentBytes = counts, now, 0
-	isMissed := func(level int) bool {
-		return float64(counts.Slow[level]-previous.Slow[level]) > toleratedSlowFraction*float64(counts.Total-previous.Total)
+// GetRate returns the bytes per second that apply while no probe is overdue.
+func (p *Pacer) GetRate() float64 { return p.rate }
+
+// Admit charges byteCount and returns 0, or else returns the earliest time at which another call may succeed.
+func (p *Pacer) Admit(now time.Time, byteCount int) (retryDelay time.Duration) {
+	if p.refillTokens(now); p.tokens < 0 {
+		p.hasDelayedWork = true
+		return time.Duration(math.Ceil(-p.tokens / p.rate * float64(time.Second)))
 	}
-	if p.rate > nearMinRate {
-		p.aboveMinimumAt = now
+	p.tokens, p.chargedBytes = p.tokens-float64(byteCount), p.chargedBytes+float64(byteCount)
+	return 0
+}
+
+// Charge counts work that cannot wait.
+func (p *Pacer) Charge(now time.Time, byteCount int) {
+	p.refillTokens(now)
+	p.tokens, p.chargedBytes = max(p.tokens-float64(byteCount), min(p.tokens, -p.rate*maxDebtDuration.Seconds())), p.chargedBytes+float64(byteCount)
+}
+
+// Pause holds the work to MinRate for duration, and leaves the rate as it is.
+func (p *Pacer) Pause(now time.Time, duration time.Duration) {
+	if p.refillTokens(now); p.pausedUntil.Before(now.Add(duration)) {
+		p.pausedUntil = now.Add(duration)
+	}
+}
+
+// GetRemainingPause returns the rest of the longest Pause.
+func (p *Pacer) GetRemainingPause(now time.Time) time.Duration { return max(p.pausedUntil.Sub(now), 0) }
+
+func (p *Pacer) refillTokens(now time.Time) {
+	elapsed := now.Sub(p.refilledAt)
+	unpaused := min(now.Sub(p.pausedUntil), elapsed)
+	if !p.overdueAt.IsZero() {
+		unpaused -= max(now.Sub(p.overdueAt), 0)
+	}
+	added := MinRate*elapsed.Seconds() + (p.rate-MinRate)*max(unpaused, 0).Seconds()
+	p.tokens, p.refilledAt = min(p.tokens+added, p.rate*burstDuration.Seconds()), now
+}
+
+// BeginProbe precedes EndProbe or AbandonProbe.
+func (p *Pacer) BeginProbe(now time.Time) {
+	p.probeStartedAt = now
+	if base, isKnown := p.baseline.getDelay(); isKnown && !p.isUnmeasured {
+		// A slow resource also varies more.
+		p.overdueAt = now.Add(base + min(base+p.objective/queuesPerCommand, p.objective))
+	}
+}
+
+// AbandonProbe reports a probe without an answer. Such probes pause no further work, which may have another route.
+func (p *Pacer) AbandonProbe(now time.Time) {
+	p.refillTokens(now)
+	p.overdueAt, p.isUnmeasured = time.Time{}, true
+}
+
+// EndProbe adjusts the rate, and reports whether the probe was late.
+func (p *Pacer) EndProbe(now time.Time) (isLate bool) {
+	p.refillTokens(now)
+	isLate = !p.overdueAt.IsZero() && now.After(p.overdueAt)
+	p.baseline.addSample(now.Sub(p.probeStartedAt))
+	if elapsed := now.Sub(p.sampledAt); p.chargedBytes > 0 && p.probeStartedAt.Sub(p.sampledAt) < rateWindow {
+		p.achievedRate += (p.chargedBytes - p.achievedRate*elapsed.Seconds()) / max(elapsed, rateWindow).Seconds()
 	}
 	switch {
-	case p.level+1 < levelCount && isMissed(p.level) && now.Sub(p.aboveMinimumAt) >= settleTime:
-		p.level, p.levelChangedAt, p.levelNeededAt, p.rate, p.achievedRate = p.level+1, now, now, initialRate, initialRate
-	case p.level > 0 && (now.Sub(p.levelNeededAt) >= settleTime || now.Sub(p.levelChangedAt) >= levelTimeout):
-		p.level, p.levelChangedAt, p.levelNeededAt = p.level-1, now, now
-	case p.level > 0 && isMissed(p.level-1):
-		p.levelNeededAt = now
-	}
-	switch {
-	case counts.Total == previous.Total && now.Sub(p.servedAt) >= settleTime:
-		p.rate = MaxRate
-	case isMissed(p.level):
-		// A decrease starts from the achieved rate, so that it takes effect at once.
-		p.rate = min(p.rate, p.achievedRate)
-		for level := p.level; level < levelCount && isMissed(level); level++ {
-			p.rate = max(decreaseFactor*p.rate, MinRate)
+	case p.chargedBytes == 0 && !p.hasDelayedWork:
+		// Absent work has caused no queue, and shows no spare capacity.
+	case isLate:
+		if p.lateCount++; p.lateCount >= minLateProbeCount {
+			p.rate, p.punctualCount = max(decreaseFactor*min(p.rate, p.achievedRate), MinRate), 0
 		}
+	case p.hasDelayedWork && p.pausedUntil.Before(p.sampledAt) && p.lateCount == 0:
+		p.punctualCount++
+		p.rate = min(p.rate+(increaseBytes+increaseFraction*p.rate)*(1+float64(p.punctualCount)/accelerationProbeCount), MaxRate)
 	default:
-		p.rate = min(increaseFactor*p.rate, MaxRate)
+		p.lateCount, p.punctualCount = 0, p.punctualCount/2
 	}
-	if counts.Total > previous.Total {
-		p.servedAt = now
-	}
+	p.overdueAt, p.isUnmeasured, p.hasDelayedWork, p.chargedBytes, p.sampledAt = time.Time{}, false, false, 0, now
+	return isLate
 }
