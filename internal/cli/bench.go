@@ -41,7 +41,7 @@ The workload full-size has players of 300 KB, and changes these defaults:
 	flags.Float64Var(&config.Rate, "rate", 0, "operations per second in an open loop, timed from the intended send time (default: closed loop)")
 	flags.Float64Var(&config.LoadRate, "load-rate", 0, "operations per second of the load and the read-back, 0 for no limit (default: --rate, if given)")
 	flags.StringVar(&config.StockClient, "client", "", "go-redis sends the measured traffic on its default options, and counts bad operations")
-	flags.BoolVar(&config.ReusesData, "reuse", false, "keep the full-size players of an earlier run with the same settings instead of loading them")
+	flags.BoolVar(&config.ReusesData, "reuse", false, "keep the full-size players of an earlier run with the same settings, and resume its load if it was interrupted")
 	flags.BoolVar(&config.ReadsFromReplicas, "replica-reads", false, "send the reads to the followers, after READONLY")
 	flags.BoolVar(&config.SkipsReadBack, "skip-read-back", false, "check only the answers to the traffic")
 	flags.DurationVar(&config.Warmup, "warmup", config.Warmup, "traffic before the measurement")

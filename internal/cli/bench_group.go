@@ -14,7 +14,7 @@ func addClientGroupFlags(cmd *cobra.Command) func(*bench.Config) error {
 	flags := cmd.Flags()
 	clientCount := flags.Int("clients", 1, "number of bench processes that share --players and --rate; see 'slotkv bench merge'")
 	clientIndex := flags.Int("client-index", 0, "this process's index among --clients")
-	groupCount := flags.Int("slot-groups", 0, "each client uses one of this many slot ranges, and connects only to its shards (default: --clients)")
+	groupCount := flags.Int("slot-groups", 1, "each client uses one of this many slot ranges, and connects only to its shards")
 	startSeconds := flags.Int64("start-at", 0, "Unix time at which the warm-up starts, once the load is done")
 	return func(config *bench.Config) error {
 		config.ClientCount, config.ClientIndex, config.SlotGroupCount = *clientCount, *clientIndex, *groupCount

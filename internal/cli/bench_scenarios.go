@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/tools/bench"
 )
@@ -56,6 +57,9 @@ func addHotEventFlags(cmd *cobra.Command) func(*bench.Config) error {
 	flags := cmd.Flags()
 	slotCount := flags.Int("hot-event", 0, "number of slots that turn hot after the steady phase; see 'slotkv rebalance auto'")
 	shardCount := flags.Int("hot-shards", 1, "number of shards that own the hot slots")
+	var hotSlots slot.Set
+	flags.Var((*slotSetValue)(&hotSlots), "hot-slots", "these slots turn hot, instead of those that --hot-event chooses")
+	cmd.MarkFlagsMutuallyExclusive("hot-event", "hot-slots")
 	flags.Float64Var(&event.Share, "hot-share", 0.5, "share of the traffic that goes to the hot slots")
 	flags.DurationVar(&event.Duration, "hot-duration", time.Minute, "length of the hot event")
 	return func(config *bench.Config) error {
@@ -63,8 +67,8 @@ func addHotEventFlags(cmd *cobra.Command) func(*bench.Config) error {
 			return fmt.Errorf("--hot-event is %d and --hot-share %v, expected a slot count and a share above 0 and at most 1",
 				*slotCount, event.Share)
 		}
-		if *slotCount > 0 {
-			config.HotSlotCount, config.HotShardCount = *slotCount, *shardCount
+		if *slotCount > 0 || !hotSlots.IsEmpty() {
+			config.HotSlotCount, config.HotShardCount, config.Workload.HotSlots = *slotCount, *shardCount, hotSlots
 			config.Scenarios = append(config.Scenarios, &event)
 		}
 		return nil

@@ -261,7 +261,7 @@ func TestReportsOfAGroupMerge(t *testing.T) {
 	var expectedCount int64
 	for index := range 2 {
 		config := newConfig(server, "players", nil)
-		config.ClientCount, config.ClientIndex, config.TimelineInterval = 2, index, 10*time.Millisecond
+		config.ClientCount, config.ClientIndex, config.SlotGroupCount, config.TimelineInterval = 2, index, 2, 10*time.Millisecond
 		content, err := json.Marshal(runBench(t, server, config))
 		require.NoError(t, err)
 		path := filepath.Join(t.TempDir(), "report.json")

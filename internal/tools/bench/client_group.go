@@ -12,7 +12,7 @@ import (
 // takeClientShare reduces the totals of a group to this client's records, slots and rate.
 // Clients have disjoint keys, so each can check its own answers.
 func (c *Config) takeClientShare() error {
-	groupCount := cmp.Or(c.SlotGroupCount, c.ClientCount)
+	groupCount := cmp.Or(c.SlotGroupCount, 1)
 	defaults := workload.GetDefaults(c.Workload.Name)
 	ids := slices.Collect(cmp.Or(c.Workload.Slots, defaults.Slots).All())
 	recordCount := c.Workload.GetRecordCount()
@@ -27,7 +27,12 @@ func (c *Config) takeClientShare() error {
 	if group := c.ClientIndex % groupCount; len(ids) >= groupCount {
 		c.Workload.Slots = slot.NewSet(ids[group*len(ids)/groupCount : (group+1)*len(ids)/groupCount]...)
 	}
-	c.Workload.RecordCount = max(1, (recordCount+c.ClientIndex)/c.ClientCount)
+	countRecords := func(clientIndex int) int { return max(1, (recordCount+clientIndex)/c.ClientCount) }
+	for earlierIndex := c.ClientIndex - groupCount; earlierIndex >= 0; earlierIndex -= groupCount {
+		c.Workload.FirstPosition += countRecords(earlierIndex)
+	}
+	c.Workload.RecordCount = countRecords(c.ClientIndex)
+	c.Workload.HotRecordsPerSlot = max(1, workload.DefaultHotRecordsPerSlot/c.ClientCount)
 	c.Workload.BulkBytes /= int64(c.ClientCount)
 	c.Workload.KeyPrefix += fmt.Sprintf("c%d:", c.ClientIndex)
 	c.Workload.Seed += uint64(c.ClientIndex)
@@ -35,3 +40,6 @@ func (c *Config) takeClientShare() error {
 	c.LoadRate /= float64(c.ClientCount)
 	return nil
 }
+
+// countClientsPerShard returns the number of clients that address each shard.
+func (c *Config) countClientsPerShard() int { return c.ClientCount / cmp.Or(c.SlotGroupCount, 1) }

@@ -37,7 +37,10 @@ func (c *collector) drainLocked() {
 		window.add(newWindowHistograms(&interval))
 	}
 	c.phase.PacerDelays.Add(interval.PacerDelays)
-	c.point.FailedCount += interval.Problems.FailedCount
+	c.point.addCounts(TimelinePoint{
+		FailedCount: interval.Problems.FailedCount, SlowCount: interval.Problems.SlowCount, UnknownCount: interval.Problems.UnknownCount,
+		Failures: interval.Problems.FailuresByShard, GeneratorDelayMillis: interval.PacerDelays.GetMillis(100),
+	})
 }
 
 func (c *collector) startPhase(name string) *Phase {
@@ -82,7 +85,7 @@ func (c *collector) finishPoint(startedAt time.Time) {
 	c.drainLocked()
 	if c.phase != nil {
 		c.point.UnixMillis = startedAt.UnixMilli()
-		c.point.setLatencies(c.pointLatencies)
+		c.point.finishCounts(c.pointLatencies)
 		c.report.Timeline = append(c.report.Timeline, c.point)
 	}
 	c.point, c.pointLatencies = TimelinePoint{}, traffic.Histogram{}

@@ -42,7 +42,7 @@ type Config struct {
 
 	// LoadRate, if positive, bounds the operations per second of the load and the read-back.
 	LoadRate float64 `json:"load_rate,omitempty"`
-	// ReusesData skips the load if the cluster holds a complete load with the same settings.
+	// ReusesData keeps the records of an earlier load with the same settings, and loads only those that it did not reach.
 	ReusesData    bool `json:"reuses_data,omitempty"`
 	SkipsReadBack bool `json:"skips_read_back,omitempty"`
 
@@ -65,7 +65,7 @@ type Config struct {
 	RunsScenariosInOrder bool       `json:"-"`
 
 	// ClientCount processes divide the records and the rate. Each uses one of
-	// SlotGroupCount slot ranges; 0 gives every client its own.
+	// SlotGroupCount slot ranges; 0 is 1, so that every client addresses every shard.
 	ClientCount    int `json:"client_count"`
 	ClientIndex    int `json:"-"`
 	SlotGroupCount int `json:"slot_groups,omitempty"`

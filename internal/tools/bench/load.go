@@ -14,6 +14,7 @@ import (
 
 // The load and the read-back are not part of the measured traffic, so they use their own settings.
 const (
+	// scanConnectionCount is that of all clients to one shard.
 	scanConnectionCount = 16
 	scanPipelineDepth   = 64
 	// largeScanPipelineDepth keeps about 10 MB of full-size players in flight for each shard.
@@ -46,35 +47,37 @@ func (s *Session) loadRecords(ctx context.Context) error {
 	return s.initializeRecords(ctx, s.Workload.NewLoadSource())
 }
 
-func (s *Session) reuseOrLoadRecords(ctx context.Context) error {
+func (s *Session) reuseOrLoadRecords(ctx context.Context) (err error) {
 	if _, _, err := s.runLoadScan(ctx, s.Workload.NewManifestReadSource()); err != nil {
 		return err
 	}
-	if seed, isFound := s.Workload.FindLoadedSeed(); isFound && s.Config.ReusesData {
-		return s.reuseRecords(ctx, seed)
+	dataSeed, keptCount := s.Workload.FindEarlierLoad()
+	if !s.Config.ReusesData {
+		keptCount = 0
 	}
-	if _, _, err := s.runLoadScan(ctx, s.Workload.NewManifestWriteSource(false)); err != nil {
+	if keptCount > 0 {
+		s.Config.Workload.DataSeed, s.report.Config.Workload.DataSeed = dataSeed, dataSeed
+		if s.Workload, err = workload.New(s.Config.Workload); err != nil {
+			return err
+		}
+	}
+	playerCount := s.Workload.CountPlayers()
+	s.report.IsDataReused = keptCount == playerCount
+	s.Logf("reusing %d players, and loading %d", keptCount, playerCount-keptCount)
+	if _, _, err := s.runLoadScan(ctx, s.Workload.NewManifestWriteSource(keptCount)); err != nil {
 		return err
 	}
-	if err := s.loadRecords(ctx); err != nil {
+	if err := s.initializeRecords(ctx, s.Workload.NewResumedLoadSource(keptCount)); err != nil {
 		return err
 	}
-	_, _, err := s.runLoadScan(ctx, s.Workload.NewManifestWriteSource(true))
+	_, _, err = s.runLoadScan(ctx, s.Workload.NewManifestWriteSource(playerCount))
 	return err
-}
-
-func (s *Session) reuseRecords(ctx context.Context, dataSeed uint64) (err error) {
-	s.Config.Workload.DataSeed, s.report.Config.Workload.DataSeed, s.report.IsDataReused = dataSeed, dataSeed, true
-	if s.Workload, err = workload.New(s.Config.Workload); err != nil {
-		return err
-	}
-	s.Logf("reusing %d records", s.Workload.CountRecords())
-	return s.initializeRecords(ctx, s.Workload.NewReuseSource())
 }
 
 func (s *Session) initializeRecords(ctx context.Context, source workload.Source) error {
 	scan, outcome, err := s.runLoadScan(ctx, source)
-	s.report.Load = scan
+	// The scan also counts the writes of the manifest.
+	s.report.Load = Scan{RecordCount: int64(s.Workload.CountRecords()), Seconds: scan.Seconds}
 	s.report.MovingBytes = outcome.PayloadBytes[traffic.MovingWrite] + outcome.PayloadBytes[traffic.MovingRead]
 	s.report.LoadedBytes = s.report.MovingBytes + outcome.PayloadBytes[traffic.OtherWrite] + outcome.PayloadBytes[traffic.OtherRead]
 	if err == nil {
@@ -95,7 +98,8 @@ func (s *Session) runLoadScan(ctx context.Context, source workload.Source) (Scan
 // runScan runs a finite source, and stops at the first failed operation.
 func (s *Session) runScan(ctx context.Context, source workload.Source) (Scan, traffic.Interval, error) {
 	config, recorder, startedAt := s.newTrafficConfig(), traffic.NewRecorder(), time.Now()
-	config.ConnectionCount, config.PipelineDepth = min(config.ConnectionCount, scanConnectionCount), scanPipelineDepth
+	config.ConnectionCount = min(config.ConnectionCount, max(1, scanConnectionCount/s.Config.countClientsPerShard()))
+	config.PipelineDepth = scanPipelineDepth
 	if s.Workload.HasLargeRecords {
 		config.PipelineDepth = largeScanPipelineDepth
 	}

@@ -9,7 +9,13 @@ import (
 	"github.com/slotkv/slotkv/internal/tools/bench/traffic"
 )
 
-const reportVersion = 1
+const (
+	reportVersion = 1
+	// maxShardsPerPoint bounds the shards that a TimelinePoint names for each reason.
+	maxShardsPerPoint = 8
+	// maxGeneratorDelayMillis is the 99th percentile of the generator's own delay above which a run measures the generator.
+	maxGeneratorDelayMillis = 100
+)
 
 // The phases. The event phase exists only with scenarios.
 const (
@@ -31,6 +37,8 @@ type Report struct {
 	// BadCount is set with a stock client. It sums the failed and the slow operations, and the wrong answers, which reveal duplicates.
 	BadCount *int64   `json:"bad_operations,omitempty"`
 	Errors   []string `json:"errors,omitempty"`
+	// IsGeneratorBehind means that the latencies and failures are at least partly those of the generator's own machine.
+	IsGeneratorBehind bool `json:"generator_behind"`
 	// LongestWriteStallMillis is the highest latency of any write in any phase.
 	LongestWriteStallMillis float64 `json:"longest_write_stall_ms"`
 
@@ -90,12 +98,27 @@ func SummarizeLatency(histograms ...traffic.Histogram) Latency {
 type TimelinePoint struct {
 	UnixMillis int64 `json:"unix_ms"`
 	Latency
-	FailedCount int64 `json:"failed"`
+	// FailedCount includes UnknownCount. SlowCount is the part of Count above traffic.MaxGoodLatency.
+	FailedCount  int64                 `json:"failed"`
+	UnknownCount int64                 `json:"unknown,omitzero"`
+	SlowCount    int64                 `json:"slow,omitzero"`
+	Failures     traffic.FailureCounts `json:"failures,omitempty"`
+	// GeneratorDelayMillis is the longest time by which an operation was generated late.
+	GeneratorDelayMillis float64 `json:"generator_delay_ms,omitzero"`
 	// Histogram is the text form of a traffic.Histogram, which is far smaller than its value.
 	Histogram string `json:"histogram"`
 }
 
-func (p *TimelinePoint) setLatencies(latencies traffic.Histogram) {
+func (p *TimelinePoint) addCounts(other TimelinePoint) {
+	p.FailedCount += other.FailedCount
+	p.UnknownCount += other.UnknownCount
+	p.SlowCount += other.SlowCount
+	p.Failures.AddCounts(other.Failures)
+	p.GeneratorDelayMillis = max(p.GeneratorDelayMillis, other.GeneratorDelayMillis)
+}
+
+func (p *TimelinePoint) finishCounts(latencies traffic.Histogram) {
+	p.Failures = p.Failures.LimitShards(maxShardsPerPoint)
 	// Encoding into memory cannot fail.
 	text, _ := latencies.MarshalText()
 	p.Latency, p.Histogram = SummarizeLatency(latencies), string(text)
@@ -167,7 +190,9 @@ func (r *Report) summarize() {
 	for _, phase := range r.Phases {
 		phase.summarize()
 		r.LongestWriteStallMillis = max(r.LongestWriteStallMillis, phase.Writes.Max)
+		r.IsGeneratorBehind = r.IsGeneratorBehind || phase.PacerDelay.P99 > maxGeneratorDelayMillis
 	}
+	r.IsGeneratorBehind = r.IsGeneratorBehind || r.FailureCodes[traffic.ReasonGenerator] > 0
 	if r.Config.StockClient != "" {
 		r.BadCount = new(r.FailedCount + r.SlowCount + r.WrongAnswerCount)
 	}

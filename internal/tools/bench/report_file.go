@@ -63,6 +63,7 @@ func (r *Report) addReport(other *Report) {
 	r.Load = Scan{r.Load.RecordCount + other.Load.RecordCount, max(r.Load.Seconds, other.Load.Seconds)}
 	r.ReadBack = Scan{r.ReadBack.RecordCount + other.ReadBack.RecordCount, max(r.ReadBack.Seconds, other.ReadBack.Seconds)}
 	r.LoadedBytes, r.IsDataReused = r.LoadedBytes+other.LoadedBytes, r.IsDataReused || other.IsDataReused
+	r.IsGeneratorBehind = r.IsGeneratorBehind || other.IsGeneratorBehind
 	r.MovingBytes += other.MovingBytes
 	r.Events = append(r.Events, other.Events...)
 	for _, scenario := range other.Scenarios {
@@ -107,9 +108,9 @@ func mergeTimelines(reports []*Report) (merged []TimelinePoint, err error) {
 				return nil, fmt.Errorf("decode the histogram at %d ms: %w", unixMillis, err)
 			}
 			all.Add(latencies)
-			sum.FailedCount += point.FailedCount
+			sum.addCounts(point)
 		}
-		sum.setLatencies(all)
+		sum.finishCounts(all)
 		merged = append(merged, sum)
 	}
 	return merged, nil

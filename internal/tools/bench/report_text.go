@@ -11,6 +11,8 @@ import (
 	"github.com/slotkv/slotkv/internal/tools/bench/traffic"
 )
 
+const maxShardsInText = 3
+
 // WriteText writes the report with tab-separated columns.
 func (r *Report) WriteText(w io.Writer) {
 	config := r.Config
@@ -52,6 +54,9 @@ func (r *Report) WriteText(w io.Writer) {
 		}
 		fmt.Fprintln(w)
 	}
+	if r.IsGeneratorBehind {
+		fmt.Fprintln(w, "warning:\tthe generator fell behind its schedule, so this run measures its machine; give it more cores, or use --clients")
+	}
 	for _, scenario := range r.Scenarios {
 		fmt.Fprintf(w, "%s:\t%s\n", scenario.Name, strings.ReplaceAll(strings.TrimSpace(scenario.Summary), "\n", "\n\t"))
 	}
@@ -76,7 +81,10 @@ func (r *Report) WriteText(w io.Writer) {
 		fmt.Fprintf(w, " (%s), %d of them with an unknown outcome", FormatCounts(r.FailureCodes), r.UnknownCount)
 	}
 	fmt.Fprintln(w)
-	writeExamples(w, r.Failures)
+	mostAffected := r.FailuresByShard.LimitShards(maxShardsInText)
+	for _, reason := range slices.Sorted(maps.Keys(mostAffected)) {
+		fmt.Fprintf(w, "\t%s, by shard: %s; for example %s\n", reason, FormatCounts(mostAffected[reason]), r.ReasonExamples[reason])
+	}
 	fmt.Fprintf(w, "wrong answers:\t%d\n", r.WrongAnswerCount)
 	writeExamples(w, r.WrongAnswers)
 	if r.BadCount != nil {

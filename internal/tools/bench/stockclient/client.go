@@ -42,19 +42,33 @@ func Connect(ctx context.Context, cluster *admin.Client, config Config) traffic.
 		Addrs: cluster.ListSeeds(), Protocol: resp.Protocol2, PoolSize: config.PoolSize, ReadOnly: config.ReadsFromReplicas,
 		Username: cluster.Credentials.User, Password: cluster.Credentials.Password, TLSConfig: cluster.Credentials.TLS,
 	}
+	var observer connectionObserver
+	newClient := func(options *redis.Options) *redis.Client {
+		options.Limiter = &observer
+		return redis.NewClient(options)
+	}
 	var clients []redis.UniversalClient
 	for _, address := range config.Routers {
 		options.Addrs = []string{address}
-		clients = append(clients, redis.NewClient(options.Simple()))
+		clients = append(clients, newClient(options.Simple()))
 	}
 	if len(clients) == 0 {
-		clients = append(clients, redis.NewClusterClient(options.Cluster()))
+		clusterOptions := options.Cluster()
+		clusterOptions.NewClient = newClient
+		clients = append(clients, redis.NewClusterClient(clusterOptions))
 	}
 	for _, client := range clients {
 		context.AfterFunc(ctx, func() { _ = client.Close() })
 	}
-	return func(ctx context.Context, encodedCommands []byte, handleReplies traffic.ReplyHandler) error {
-		return runOperation(ctx, clients[rand.IntN(len(clients))], encodedCommands, handleReplies)
+	return func(ctx context.Context, encodedCommands []byte, handleReplies traffic.ReplyHandler) *traffic.ExternalFailure {
+		earlierErrorCount := observer.errorCount.Load()
+		err := runOperation(ctx, clients[rand.IntN(len(clients))], encodedCommands, handleReplies)
+		if err == nil {
+			return nil
+		}
+		// go-redis resends a command after a connection error, so its last error says nothing about such an earlier attempt.
+		reason, isUnexecuted := classifyError(err)
+		return &traffic.ExternalFailure{Err: err, Reason: reason, IsUnexecuted: isUnexecuted && observer.errorCount.Load() == earlierErrorCount}
 	}
 }
 

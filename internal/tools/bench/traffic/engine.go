@@ -87,6 +87,8 @@ type Engine struct {
 	batchLimit  int
 	// primaryCount is the number of shards that owned Config.Slots at the start.
 	primaryCount int
+	// shardsBySlot holds the keys of FailureCounts.
+	shardsBySlot *[slot.Count]string
 	// rateFactor holds the bits of a float64 that multiplies Config.Rate.
 	rateFactor  atomic.Uint64
 	dialPermits chan struct{}
@@ -104,7 +106,7 @@ func Connect(ctx context.Context, config Config, source workload.Source, recorde
 		return nil, err
 	}
 	e := &Engine{
-		config: config, source: source, recorder: recorder, origin: time.Now(),
+		config: config, source: source, recorder: recorder, origin: time.Now(), shardsBySlot: indexShardsBySlot(shards),
 		laneCount: 1, batchLimit: config.PipelineDepth, dialPermits: make(chan struct{}, maxConcurrentDials),
 		freeRequests: sync.Pool{New: func() any { return new(request) }},
 	}
@@ -217,6 +219,12 @@ func (e *Engine) startRequest(random *rand.Rand, intendedAt time.Duration) bool 
 		e.dispatch(r)
 	}
 	return true
+}
+
+// abandonRequest counts r as failed.
+func (e *Engine) abandonRequest(r *request, reason string, mayHaveApplied bool, describeError func() string) {
+	r.Abandon(mayHaveApplied)
+	e.recorder.recordFailure(reason, e.shardsBySlot[r.Slot], mayHaveApplied, func() string { return r.String() + ": " + describeError() })
 }
 
 func (e *Engine) releaseRequest(r *request) {

@@ -10,17 +10,22 @@ import (
 	"github.com/slotkv/slotkv/internal/tools/bench/workload"
 )
 
-const (
-	reasonExternalClient = "client"
-	// MaxGoodLatency is the latency, from the intended send time, above which a successful operation counts as bad.
-	MaxGoodLatency = 2 * time.Second
-)
+// MaxGoodLatency is the latency, from the intended send time, above which a successful operation counts as bad.
+const MaxGoodLatency = 2 * time.Second
 
 var errNoReply = errors.New("the client reported a success without a reply")
 
 // ExternalClient replaces the engine's connections, routing and retries, so that a stock client can carry the traffic.
-// It sends commands for one slot, and passes their replies to handleReplies, both in RESP2. An error reply is an error.
-type ExternalClient func(ctx context.Context, commands []byte, handleReplies ReplyHandler) error
+// It sends commands for one slot, and passes their replies to handleReplies, both in RESP2. An error reply is a failure.
+type ExternalClient func(ctx context.Context, commands []byte, handleReplies ReplyHandler) *ExternalFailure
+
+// ExternalFailure is the error that an ExternalClient returned to the application.
+type ExternalFailure struct {
+	Err    error
+	Reason string
+	// IsUnexecuted means that no attempt of the client can have taken effect.
+	IsUnexecuted bool
+}
 
 // ReplyHandler returns the transaction to send on the same connection if the commands included WATCH, and otherwise nil.
 // Nil replies announce an attempt at those commands, which a cluster client may repeat.
@@ -43,7 +48,7 @@ func (e *Engine) runExternalRequest(r *request) {
 	var conflictTimes []time.Duration
 	for {
 		checkErr := errNoReply
-		err := e.config.ExternalClient(ctx, encodeRequest(), func(replies []byte) []byte {
+		failure := e.config.ExternalClient(ctx, encodeRequest(), func(replies []byte) []byte {
 			if replies == nil {
 				r.Restart()
 				return nil
@@ -54,8 +59,8 @@ func (e *Engine) runExternalRequest(r *request) {
 			}
 			return nil
 		})
-		if err != nil || !errors.Is(checkErr, workload.ErrUnfinished) {
-			e.recordExternalOutcome(r, err, checkErr, conflictTimes)
+		if failure != nil || !errors.Is(checkErr, workload.ErrUnfinished) {
+			e.recordExternalOutcome(r, failure, checkErr, conflictTimes)
 			return
 		}
 		conflictTimes = append(conflictTimes, (e.getTime() - r.intendedAt).Round(time.Millisecond))
@@ -63,11 +68,10 @@ func (e *Engine) runExternalRequest(r *request) {
 	}
 }
 
-func (e *Engine) recordExternalOutcome(r *request, clientErr, checkErr error, conflictTimes []time.Duration) {
+func (e *Engine) recordExternalOutcome(r *request, failure *ExternalFailure, checkErr error, conflictTimes []time.Duration) {
 	switch latency := e.getTime() - r.intendedAt; {
-	case clientErr != nil:
-		r.Abandon(r.MayApply())
-		e.recorder.recordFailure(reasonExternalClient, r.MayApply(), fmt.Sprintf("%s: %v", r, clientErr))
+	case failure != nil:
+		e.abandonRequest(r, failure.Reason, r.MayApply() && !failure.IsUnexecuted, failure.Err.Error)
 	case errors.Is(checkErr, workload.ErrConflict):
 		e.recorder.recordConflict()
 	case checkErr != nil:

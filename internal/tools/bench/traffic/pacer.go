@@ -3,7 +3,9 @@ package traffic
 import (
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"os"
+	"runtime"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -35,6 +37,9 @@ func (e *Engine) runPacers() error {
 
 // runPacer starts one burst every burstInterval nanoseconds. A late burst keeps
 // its intended time, so that a stall of the client counts as latency too.
+//
+// An ExternalClient spends CPU time on each operation in flight, so a backlog would lower its goodput to nothing. A late pacer therefore
+// yields to those operations. Once it is late by MaxGoodLatency, which already is a bad operation, it counts its whole backlog as failed.
 func (e *Engine) runPacer(burstInterval float64) error {
 	// The tick divides the interval between bursts, so that each burst is due just before a tick.
 	tickInterval := max(minTickInterval, time.Duration(math.Ceil(burstInterval/math.Ceil(burstInterval/float64(maxTickInterval)))))
@@ -45,6 +50,7 @@ func (e *Engine) runPacer(burstInterval float64) error {
 	}
 	defer ticker.Close()
 	var expirationCount [8]byte
+	var backlogEnd time.Duration
 	for offset := 0.0; ; offset += burstInterval / math.Float64frombits(e.rateFactor.Load()) {
 		intendedAt := startedAt + time.Duration(offset)
 		for e.getTime() < intendedAt {
@@ -52,13 +58,35 @@ func (e *Engine) runPacer(burstInterval float64) error {
 				return fmt.Errorf("read timerfd: %w", err)
 			}
 		}
-		e.recorder.recordPacerDelay(e.getTime() - intendedAt)
+		delay, startRequest := e.getTime()-intendedAt, e.startRequest
+		e.recorder.recordPacerDelay(delay)
+		if e.config.ExternalClient != nil {
+			if delay > MaxGoodLatency {
+				backlogEnd = intendedAt + delay
+			}
+			if intendedAt < backlogEnd {
+				startRequest = e.skipRequest
+			} else if delay > maxTickInterval {
+				runtime.Gosched()
+			}
+		}
 		for range e.config.PipelineDepth {
-			if !e.startRequest(random, intendedAt) {
+			if !startRequest(random, intendedAt) {
 				return nil
 			}
 		}
 	}
+}
+
+// skipRequest counts the source's next operation as failed, without sending it.
+func (e *Engine) skipRequest(random *rand.Rand, intendedAt time.Duration) bool {
+	r := e.freeRequests.Get().(*request)
+	defer e.freeRequests.Put(r)
+	if !e.fillRequest(r, random, intendedAt) {
+		return false
+	}
+	e.abandonRequest(r, ReasonGenerator, false, func() string { return "not sent, because the generator was late by " + MaxGoodLatency.String() })
+	return true
 }
 
 // startTicker returns a timerfd. Go's own timers wake an idle process up to 1 ms late.

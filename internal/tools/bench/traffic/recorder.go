@@ -1,6 +1,7 @@
 package traffic
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"runtime"
 	"sync"
@@ -28,10 +29,13 @@ type Problems struct {
 	WrongAnswerCount int64    `json:"wrong_answers"`
 	WrongAnswers     []string `json:"wrong_answer_examples,omitempty"`
 	// FailedCount includes UnknownCount, the writes that may have been applied.
-	FailedCount  int64            `json:"failed_operations"`
-	UnknownCount int64            `json:"unknown_outcomes"`
-	Failures     []string         `json:"failure_examples,omitempty"`
-	FailureCodes map[string]int64 `json:"failures_by_reason,omitempty"`
+	FailedCount     int64            `json:"failed_operations"`
+	UnknownCount    int64            `json:"unknown_outcomes"`
+	Failures        []string         `json:"failure_examples,omitempty"`
+	FailureCodes    map[string]int64 `json:"failures_by_reason,omitempty"`
+	FailuresByShard FailureCounts    `json:"failures_by_shard,omitempty"`
+	// ReasonExamples holds the first failure of each reason.
+	ReasonExamples map[string]string `json:"reason_examples,omitempty"`
 	// SlowCount is the number of operations that succeeded after more than MaxGoodLatency.
 	SlowCount int64 `json:"slow_operations"`
 	// SlowOperations are recorded only with an ExternalClient.
@@ -63,9 +67,21 @@ func (p *Problems) AddProblems(other Problems) {
 	for reason, count := range other.FailureCodes {
 		addCount(&p.FailureCodes, reason, count)
 	}
+	p.FailuresByShard.AddCounts(other.FailuresByShard)
+	for reason, example := range other.ReasonExamples {
+		p.addReasonExample(reason, example)
+	}
 	for reason, count := range other.Retries {
 		addCount(&p.Retries, reason, count)
 	}
+}
+
+func (p *Problems) addReasonExample(reason, example string) {
+	if p.ReasonExamples == nil {
+		p.ReasonExamples = map[string]string{}
+	}
+	reason = limitReason(p.ReasonExamples, reason)
+	p.ReasonExamples[reason] = cmp.Or(p.ReasonExamples[reason], example)
 }
 
 func appendExamples(examples []string, more ...string) []string {
@@ -76,7 +92,7 @@ func addCount(counts *map[string]int64, reason string, count int64) {
 	if *counts == nil {
 		*counts = map[string]int64{}
 	}
-	(*counts)[reason] += count
+	(*counts)[limitReason(*counts, reason)] += count
 }
 
 // Interval holds the operations that ended between two calls of Recorder.Drain.
@@ -209,13 +225,22 @@ func (r *Recorder) RecordWrongAnswer(message string) {
 	r.RecordProblems(Problems{WrongAnswerCount: 1, WrongAnswers: []string{message}})
 }
 
-func (r *Recorder) recordFailure(reason string, mayHaveApplied bool, message string) {
-	problems := Problems{FailedCount: 1, Failures: []string{message}, FailureCodes: map[string]int64{reason: 1}}
-	if mayHaveApplied {
-		problems.UnknownCount = 1
-	}
+// recordFailure calls describe only if it keeps an example, so that a flood of failures is cheap.
+func (r *Recorder) recordFailure(reason, shard string, mayHaveApplied bool, describe func() string) {
 	r.hasFailure.Store(true)
-	r.RecordProblems(problems)
+	stripe := r.lockStripe()
+	defer stripe.Unlock()
+	p := &stripe.Problems
+	if len(p.Failures) < maxExampleCount || p.FailureCodes[reason] == 0 {
+		message := describe()
+		p.Failures = appendExamples(p.Failures, message)
+		p.addReasonExample(reason, message)
+	}
+	if p.FailedCount++; mayHaveApplied {
+		p.UnknownCount++
+	}
+	addCount(&p.FailureCodes, reason, 1)
+	p.FailuresByShard.addCount(reason, shard, 1)
 }
 
 // HasFailure reports whether any operation has ever failed.

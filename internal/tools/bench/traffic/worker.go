@@ -23,10 +23,13 @@ const (
 
 	// ReasonOverload is the refusal of an overloaded shard.
 	ReasonOverload = "overload"
-	// ReasonTimeout is an operation that found no free connection within Config.Timeout.
+	// ReasonTimeout is an operation that found no free connection within Config.Timeout, or that timed out in an ExternalClient.
 	ReasonTimeout = "timeout"
 
-	reasonConnection = "connection"
+	// ReasonConnection is a failed dial or a broken connection.
+	ReasonConnection = "connection"
+	// ReasonGenerator is an operation that was not sent, because the generator had fallen behind by MaxGoodLatency.
+	ReasonGenerator = "generator"
 
 	// throttleRefusalText distinguishes the refusal of a migration's throttle from other overload.
 	throttleRefusalText = "by writes to a moving slot"
@@ -141,7 +144,7 @@ func (w *worker) run() {
 		if err := w.connect(); err != nil {
 			for _, r := range w.taken {
 				w.engine.router.avoidNode(w.node, r.Slot)
-				w.retryRequest(r, reasonConnection, err.Error())
+				w.retryRequest(r, ReasonConnection, err.Error())
 			}
 			continue
 		}
@@ -251,13 +254,13 @@ func (w *worker) failPipeline(unresolved []exchange, err error) {
 	w.engine.router.requestRefresh("")
 	if r := w.watching; r != nil {
 		w.watching = nil
-		w.retryRequest(r, reasonConnection, err.Error())
+		w.retryRequest(r, ReasonConnection, err.Error())
 	}
 	for _, x := range unresolved {
 		if x.MayApply() && !x.Kind.IsIdempotent {
-			w.failRequest(x.request, true, reasonConnection, err.Error())
+			w.failRequest(x.request, true, ReasonConnection, err.Error())
 		} else {
-			w.retryRequest(x.request, reasonConnection, err.Error())
+			w.retryRequest(x.request, ReasonConnection, err.Error())
 		}
 	}
 }
@@ -354,9 +357,8 @@ func (w *worker) dropRequest(r *request) {
 }
 
 func (w *worker) failRequest(r *request, mayHaveApplied bool, reason, detail string) {
-	r.Abandon(mayHaveApplied)
 	now := w.engine.getTime()
-	w.engine.recorder.recordFailure(reason, mayHaveApplied, fmt.Sprintf("%s: %s (node %s)", r, detail, w.node.address))
+	w.engine.abandonRequest(r, reason, mayHaveApplied, func() string { return fmt.Sprintf("%s (node %s)", detail, w.node.address) })
 	w.recycleRequest(r, now)
 }
 

@@ -2,6 +2,7 @@ package workload
 
 import (
 	"math"
+	"math/big"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -35,6 +36,8 @@ type population struct {
 	count, regularCount uint32
 	slots, hotSlots     []slot.ID
 	popularity          zipfSampler
+	// firstPosition, slotStride and slotSalt are the parameters of locate.
+	firstPosition, slotStride, slotSalt uint64
 	// rankOffset lets the seed choose the popular records.
 	rankOffset uint32
 	// hotShare holds the bits of a float64.
@@ -46,9 +49,19 @@ func newPopulation(config Config, name string, count int, slots slot.Set) *popul
 	return &population{
 		prefix: prefix, salt: xxh3.HashStringSeed(prefix, config.DataSeed),
 		count: uint32(count), regularCount: uint32(count), slots: slices.Collect(slots.All()),
-		popularity: newZipfSampler(uint32(count), config.ZipfExponent),
-		rankOffset: uint32(mixBits(config.Seed) % uint64(count)),
+		popularity:    newZipfSampler(uint32(count), config.ZipfExponent),
+		rankOffset:    uint32(mixBits(config.Seed) % uint64(count)),
+		firstPosition: uint64(config.FirstPosition), slotStride: chooseStride(slots.Len()), slotSalt: xxh3.HashString(name),
 	}
+}
+
+// chooseStride returns a step that visits each of slotCount indexes once, and spreads any few consecutive steps evenly.
+func chooseStride(slotCount int) uint64 {
+	stride := big.NewInt(int64(float64(slotCount)/math.Phi) + 1)
+	for one := big.NewInt(1); slotCount > 0 && new(big.Int).GCD(nil, nil, stride, big.NewInt(int64(slotCount))).Cmp(one) != 0; {
+		stride.Add(stride, one)
+	}
+	return stride.Uint64()
 }
 
 func (p *population) addHotRecords(count int, slots slot.Set) {
@@ -63,12 +76,14 @@ func (p *population) pickRecord(random *rand.Rand) uint32 {
 	return uint32((uint64(p.popularity.drawRank(random)) + uint64(p.rankOffset)) % uint64(p.regularCount))
 }
 
-// locate does not depend on the seed, so that a later run overwrites the keys of an earlier one.
+// locate deals the records of all clients onto the slots in rounds, each of which gives every slot one record and starts at another slot.
+// It does not depend on the seed, so that a later run overwrites the keys of an earlier one.
 func (p *population) locate(record uint32) slot.ID {
 	if record >= p.regularCount {
 		return p.hotSlots[int(record-p.regularCount)%len(p.hotSlots)]
 	}
-	return p.slots[(mixBits(uint64(record)+1)>>32)*uint64(len(p.slots))>>32]
+	position, slotCount := p.firstPosition+uint64(record), uint64(len(p.slots))
+	return p.slots[(mixBits(p.slotSalt+position/slotCount)>>32+position*p.slotStride)%slotCount]
 }
 
 // identify returns the seed of the record's values.

@@ -15,14 +15,16 @@ import (
 )
 
 const (
-	maxRecordCount    = 1 << 30
-	maxValueBytes     = 1 << 20
-	maxZipfExponent   = 10
-	hotRecordsPerSlot = 32
+	maxRecordCount  = 1 << 30
+	maxValueBytes   = 1 << 20
+	maxZipfExponent = 10
 )
 
 // DefaultZipfExponent selects the skew that the workload defines.
 const DefaultZipfExponent = -1
+
+// DefaultHotRecordsPerSlot is the default of Config.HotRecordsPerSlot.
+const DefaultHotRecordsPerSlot = 32
 
 // Config selects and sizes a workload. Zero values select the workload's defaults.
 type Config struct {
@@ -38,7 +40,10 @@ type Config struct {
 	// Slots are the slots that hold the records.
 	Slots slot.Set `json:"slots"`
 	// HotSlots hold further records, which get traffic after SetHotShare.
-	HotSlots slot.Set `json:"hot_slots,omitzero"`
+	HotSlots          slot.Set `json:"hot_slots,omitzero"`
+	HotRecordsPerSlot int      `json:"-"`
+	// FirstPosition is the number of records that earlier clients of a group have in Slots.
+	FirstPosition int `json:"-"`
 	// BulkBytes of values of BulkValueBytes each are loaded into BulkSlots, and touched again only by the read-back.
 	BulkBytes      int64 `json:"bulk_bytes,omitempty"`
 	BulkValueBytes int   `json:"bulk_value_bytes,omitempty"`
@@ -125,7 +130,7 @@ func New(config Config) (*Workload, error) {
 	}
 	w := &Workload{Config: config, kinds: map[string]*Kind{}}
 	w.records = newPopulation(config, defaults.recordName, config.RecordCount, config.Slots)
-	w.records.addHotRecords(hotRecordsPerSlot*config.HotSlots.Len(), config.HotSlots)
+	w.records.addHotRecords(cmp.Or(config.HotRecordsPerSlot, DefaultHotRecordsPerSlot)*config.HotSlots.Len(), config.HotSlots)
 	defaults.build(w)
 	if config.BulkBytes > 0 {
 		buildBulk(w)
@@ -239,11 +244,6 @@ func (w *Workload) NextOperation(operation *Operation, random *rand.Rand) bool {
 // NewLoadSource returns the writes that put every record into its initial state.
 func (w *Workload) NewLoadSource() Source {
 	return w.newScanSource(func(d dataset) *Kind { return d.load })
-}
-
-// NewReuseSource replaces the load: it adopts the state of the large records, and loads the small ones again.
-func (w *Workload) NewReuseSource() Source {
-	return w.newScanSource(func(d dataset) *Kind { return cmp.Or(d.adopt, d.load) })
 }
 
 // NewReadBackSource returns the reads that verify every record. No other operation may be in flight.
