@@ -95,10 +95,11 @@ lint: test/clients/node/node_modules
 	$(LOW_PRIORITY) go vet ./...
 	time $(LOW_PRIORITY) $(GOLANGCI_LINT) run
 	cd test/clients/frameworks/go && $(LOW_PRIORITY) $(GOLANGCI_LINT) run
-	shellcheck .ci/run test/scale/zone_loss.sh
+	shellcheck .ci/run
 	cd test/clients/python && $(PYTHON) -m ruff check --no-cache && $(PYTHON) -m ruff format --no-cache --check && $(PYTHON) -m mypy --cache-dir /dev/null .
 	cd test/knownbugs/testdata && $(PYTHON) -m ruff check --no-cache && $(PYTHON) -m ruff format --no-cache --check
 	cd test/fullsize && $(PYTHON) -m ruff check --no-cache && $(PYTHON) -m ruff format --no-cache --check && $(PYTHON) -m mypy --cache-dir /dev/null .
+	cd test/scale && $(PYTHON) -m ruff check --no-cache && $(PYTHON) -m ruff format --no-cache --check && $(PYTHON) -m mypy --cache-dir /dev/null .
 	git ls-files '*.php' | xargs -n 1 php -l
 	git ls-files '*.cjs' | xargs -n 1 node --check
 	cd test/clients/node && npm run lint

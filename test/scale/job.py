@@ -35,7 +35,9 @@ class Options:
                 parser.add_argument(flag, action=argparse.BooleanOptionalAction, default=field.default, help=help_text)
             else:
                 choices = field.metadata["choices"]
-                parser.add_argument(flag, type=type(field.default), default=field.default, choices=choices, help=help_text)
+                parser.add_argument(
+                    flag, type=type(field.default), default=field.default, choices=choices, help=help_text
+                )
 
     @classmethod
     def parse_arguments(cls, arguments: argparse.Namespace) -> Self:
@@ -77,7 +79,9 @@ class Schedule(Options):
     return_seconds: int = define_option(20, "time after the zone's return")
     hot_seconds: int = define_option(0, "length of a last phase, in which --hot-slots get half of the traffic")
     drain_count: int = define_option(-1, "shards that are drained just before the fault; -1 is a twelfth")
-    import_limit: str = define_option("", "bytes per second that each shard imports, such as 96KB, to prolong the drain")
+    import_limit: str = define_option(
+        "", "bytes per second that each shard imports, such as 96KB, to prolong the drain"
+    )
     pool_size: int = define_option(4096, "connections of each go-redis client; 0 is its default")
     bench_arguments: str = define_option("", "further arguments of slotkv bench, such as '--zipf 1'")
 

@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
 """Runs the main job on any list of hosts: players through routers, while shards are drained and a zone is lost.
 
-Run `prepare` once, and copy the job directory and this directory to every host. Then run `start`, `load`, `run`, `verify`,
-`collect` and `stop`, each on all hosts at the same time. `summarize` reads the fetched outputs. See docs/benchmarking.md.
+Run `prepare` once, and copy the job directory and this directory to every host. Then run `start`, `load`, `run`,
+`verify`, `collect` and `stop`, each on all hosts at the same time. `summarize` reads the fetched outputs.
+See docs/benchmarking.md.
 """
 
 import argparse
@@ -23,7 +24,7 @@ STEP_DESCRIPTIONS = {
     "verify": "wait for the end of the drain, and run slotkv verify",
     "collect": "write this host's results, samples and latest log lines into one small file",
     "stop": "kill this host's processes",
-    "summarize": "print the tables; the exit code is 1 after a bad operation, and 2 after a wrong answer or an incomplete run",
+    "summarize": "print the tables; exits with 1 after a bad operation, and 2 after a wrong answer or incomplete run",
     "sample": "print a sample each second; start runs this",
 }
 
@@ -42,7 +43,9 @@ def parse_arguments() -> argparse.Namespace:
         if name in ("run", "verify", "collect"):
             step.add_argument("--name", default="main", help="distinguishes the runs on one cluster (default: main)")
         if name in ("collect", "profile", "summarize"):
-            step.add_argument("--output-directory", type=Path, required=True, help="where the outputs are, at any depth")
+            step.add_argument(
+                "--output-directory", type=Path, required=True, help="where the outputs are, at any depth"
+            )
     steps["prepare"].add_argument("--servers", required=True, help="hosts such as 'db{0..8}'; each third is a zone")
     steps["prepare"].add_argument("--clients", required=True, help="hosts with a router and a load generator")
     steps["prepare"].add_argument("--binary", type=Path, required=True, help="slotkv for the nodes, routers and tools")
@@ -50,7 +53,9 @@ def parse_arguments() -> argparse.Namespace:
     Setting.add_arguments(steps["prepare"])
     steps["load"].add_argument("--through-router", action="store_true", help="load through the router, not directly")
     steps["load"].add_argument("--bench-arguments", default="", help="further arguments of slotkv bench")
-    steps["run"].add_argument("--start-at", type=int, required=True, help="Unix time of the warm-up, the same on all hosts")
+    steps["run"].add_argument(
+        "--start-at", type=int, required=True, help="Unix time of the warm-up, the same on all hosts"
+    )
     Schedule.add_arguments(steps["run"])
     steps["summarize"].add_argument("--json", action="store_true", help="print the figures as JSON")
     Hardware.add_arguments(steps["summarize"])
@@ -61,8 +66,22 @@ def run_host_step(job: Job, arguments: argparse.Namespace) -> None:
     host = Host(job, arguments.host, arguments.work_directory, arguments.cpus, arguments.server_wrapper)
     match arguments.step:
         case "start":
-            command = [sys.executable, "-B", str(Path(__file__).resolve()), "sample", f"--job-directory={job.directory}"]
-            host.start_host([*command, f"--host={host.name}", f"--work-directory={host.work_directory}", "--cpus", *map(str, host.cpus)])
+            command = [
+                sys.executable,
+                "-B",
+                str(Path(__file__).resolve()),
+                "sample",
+                f"--job-directory={job.directory}",
+            ]
+            host.start_host(
+                [
+                    *command,
+                    f"--host={host.name}",
+                    f"--work-directory={host.work_directory}",
+                    "--cpus",
+                    *map(str, host.cpus),
+                ]
+            )
         case "sample":
             host.sample_host()
         case "load":

@@ -46,7 +46,22 @@ class Machine:
 
     def create_namespace(self) -> None:
         run_command("ip", "netns", "add", self.name)
-        run_command("ip", "link", "add", self.name, "master", BRIDGE, "up", "type", "veth", "peer", "name", "eth0", "netns", self.name)
+        run_command(
+            "ip",
+            "link",
+            "add",
+            self.name,
+            "master",
+            BRIDGE,
+            "up",
+            "type",
+            "veth",
+            "peer",
+            "name",
+            "eth0",
+            "netns",
+            self.name,
+        )
         commands = f"link set lo up\nlink set eth0 up\naddress add {self.address}/16 dev eth0\n"
         run_command("ip", "-n", self.name, "-batch", "-", input_text=commands)
 
@@ -69,7 +84,20 @@ class Machine:
         """Limits the bytes per second, behind a queue of 200 ms."""
         for prefix, device, rate in (([], self.name, receive_rate), (self.wrap_command(), "eth0", send_rate)):
             run_command(
-                *prefix, "tc", "qdisc", "add", "dev", device, "root", "tbf", "rate", f"{rate:.0f}bps", "burst", "64k", "latency", "200ms"
+                *prefix,
+                "tc",
+                "qdisc",
+                "add",
+                "dev",
+                device,
+                "root",
+                "tbf",
+                "rate",
+                f"{rate:.0f}bps",
+                "burst",
+                "64k",
+                "latency",
+                "200ms",
             )
 
     def remove_link_limit(self) -> None:

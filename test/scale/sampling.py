@@ -14,7 +14,8 @@ from pathlib import Path
 from job import Job, Json
 
 METRIC_PATTERN = re.compile(
-    r"^slotkv_(\w+_duration_seconds_(?:sum|count)|\w*refusals_total|raft_leader_changes_total)(\{.*\})? (\S+)$", re.MULTILINE
+    r"^slotkv_(\w+_duration_seconds_(?:sum|count)|\w*refusals_total|raft_leader_changes_total)(\{.*\})? (\S+)$",
+    re.MULTILINE,
 )
 METRICS_TIMEOUT_SECONDS = 2
 
@@ -59,7 +60,8 @@ class Sampler:
 
 
 def read_link_counters(device_table: str) -> list[int]:
-    """Returns the bytes received, the bytes sent and the packets sent. A tunnel repeats them, so this takes the maximum."""
+    """Returns the bytes received, bytes sent and packets sent of the busiest device."""
+    # A sum would count the traffic of a tunnel twice.
     rows = [line.replace(":", " ").split() for line in device_table.splitlines()[2:]]
     return [max((int(row[index]) for row in rows if row[0] != "lo"), default=0) for index in (1, 9, 10)]
 
@@ -78,7 +80,9 @@ class Monitor:
     def __init__(self, job: Job, ports: list[int]) -> None:
         context = ssl.create_default_context(cafile=job.directory / "certs/ca.pem")
         context.check_hostname = False  # The certificates name the machine, and these connections use loopback.
-        self.opener = urllib.request.build_opener(urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=context))
+        self.opener = urllib.request.build_opener(
+            urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=context)
+        )
         token = base64.b64encode(b"default:" + (job.directory / "password").read_bytes().strip()).decode()
         self.opener.addheaders = [("Authorization", f"Basic {token}")]
         self.scheme, self.ports = "https" if job.setting.tls else "http", ports

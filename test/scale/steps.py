@@ -16,7 +16,18 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from job import BASE_PORT, DRAIN_LEAD_SECONDS, LOST_ZONE, ZONES, Job, Json, Schedule, StepError, require_success, sleep_until
+from job import (
+    BASE_PORT,
+    DRAIN_LEAD_SECONDS,
+    LOST_ZONE,
+    ZONES,
+    Job,
+    Json,
+    Schedule,
+    StepError,
+    require_success,
+    sleep_until,
+)
 from sampling import Monitor, Sampler, evict_tables, list_process_ids
 
 ROUTER_ADDRESS, ROUTER_HTTP_PORT, NODE_HTTP_PORT = "127.0.0.1:6400", 6401, BASE_PORT + 2000
@@ -53,10 +64,20 @@ def prepare_job(job: Job, binary: Path, bench_binary: Path) -> None:
     ]
     for zone in ZONES:
         for index, host in enumerate(job.list_zone_hosts(zone)):
-            tables.append({"hosts": [host], "zone": zone, "nodes": setting.nodes_per_machine, "routers": 0, "controller": index == 0})
+            tables.append(
+                {
+                    "hosts": [host],
+                    "zone": zone,
+                    "nodes": setting.nodes_per_machine,
+                    "routers": 0,
+                    "controller": index == 0,
+                }
+            )
     texts = ["".join(f"{key} = {json.dumps(value)}\n" for key, value in table.items()) for table in tables]
     (job.directory / "cluster.toml").write_text("[[machines]]\n".join(texts))
-    require_success(job.run_program("slotkv", "certs", "--dir", "certs", "--hosts", ",".join([*job.servers, "127.0.0.1"])))
+    require_success(
+        job.run_program("slotkv", "certs", "--dir", "certs", "--hosts", ",".join([*job.servers, "127.0.0.1"]))
+    )
     user_flags = ["--role", "operator", "--users-file", "users.toml", "--password-file", "password"]
     require_success(job.run_program("slotkv", "users", "set", "default", *user_flags))
 
@@ -94,7 +115,12 @@ class Host:
         path = self.work_directory / name
         with open(f"{path}.out", "wb") as output, open(f"{path}.log", "ab") as log:
             process = subprocess.Popen(
-                command, cwd=self.job.directory, stdin=subprocess.DEVNULL, stdout=output, stderr=log, start_new_session=True
+                command,
+                cwd=self.job.directory,
+                stdin=subprocess.DEVNULL,
+                stdout=output,
+                stderr=log,
+                start_new_session=True,
             )
         Path(f"{path}.pid").write_text(str(process.pid))
         return process
@@ -103,7 +129,10 @@ class Host:
         for name, process_id in list_process_ids(self.work_directory).items():
             # A pid file may be left from a process whose ID another one has by now.
             with contextlib.suppress(OSError):
-                if name.startswith(kinds) and str(self.job.directory) in Path(f"/proc/{process_id}/cmdline").read_text():
+                if (
+                    name.startswith(kinds)
+                    and str(self.job.directory) in Path(f"/proc/{process_id}/cmdline").read_text()
+                ):
                     os.kill(process_id, signal_number)
 
     def start_nodes(self) -> None:
@@ -120,10 +149,19 @@ class Host:
         if not wait_until(lambda: is_ready(self.job.format_seeds()), READY_TIMEOUT_SECONDS):
             raise StepError(f"the cluster is not ready after {READY_TIMEOUT_SECONDS} s")
         command = [*self.pinning, f"{self.job.directory}/slotkv", "router", "--seed", self.job.format_seeds()]
-        command += ["--listen", ROUTER_ADDRESS, "--http-listen", f"127.0.0.1:{ROUTER_HTTP_PORT}", *self.job.list_credentials()]
+        command += [
+            "--listen",
+            ROUTER_ADDRESS,
+            "--http-listen",
+            f"127.0.0.1:{ROUTER_HTTP_PORT}",
+            *self.job.list_credentials(),
+        ]
         command += ["--tls-dir", "certs/hosts/127.0.0.1"] if self.job.setting.tls else []
         router = self.start_process("router", command + shlex.split(self.job.setting.router_arguments))
-        if not wait_until(lambda: router.poll() is not None or is_ready(ROUTER_ADDRESS), READY_TIMEOUT_SECONDS) or router.returncode:
+        if (
+            not wait_until(lambda: router.poll() is not None or is_ready(ROUTER_ADDRESS), READY_TIMEOUT_SECONDS)
+            or router.returncode
+        ):
             raise StepError("the router does not serve: " + (self.work_directory / "router.log").read_text()[-1000:])
 
     def start_host(self, sampler_command: list[str]) -> None:
@@ -148,9 +186,15 @@ class Host:
         """Returns the report, or the error if there is none."""
         job, setting = self.job, self.job.setting
         command = [*self.pinning, f"{job.directory}/bench", "bench", "--seed", seeds, *job.list_credentials(), "--json"]
-        command += [f"--clients={len(job.clients)}", f"--client-index={job.clients.index(self.name)}", "--slots=0-16383"]
+        command += [
+            f"--clients={len(job.clients)}",
+            f"--client-index={job.clients.index(self.name)}",
+            "--slots=0-16383",
+        ]
         command += [f"--players={setting.players_per_shard * job.shard_count}", f"--random-seed={setting.random_seed}"]
-        command += ["--workload=full-size", "--reuse"] if setting.players == "full-size" else [f"--mix={SMALL_PLAYER_MIX}"]
+        command += (
+            ["--workload=full-size", "--reuse"] if setting.players == "full-size" else [f"--mix={SMALL_PLAYER_MIX}"]
+        )
         command += [f"--hot-slots={setting.hot_slots}", f"--hot-duration={hot_seconds}s"] if setting.hot_slots else []
         self.start_process("bench", [*command, "--load-rate=0", "--warmup=0s", "--tolerate-faults", *flags]).wait()
         if report := (self.work_directory / "bench.out").read_text():
@@ -164,7 +208,9 @@ class Host:
         seeds, start_time = ROUTER_ADDRESS if uses_router else self.job.format_seeds(), time.time()
         errors: list[str] = []
         for _ in range(LOAD_ATTEMPT_COUNT):
-            result = self.run_bench(seeds, 0, "--duration=0s", "--rate=1000", "--skip-read-back", *shlex.split(bench_arguments))
+            result = self.run_bench(
+                seeds, 0, "--duration=0s", "--rate=1000", "--skip-read-back", *shlex.split(bench_arguments)
+            )
             if "report" in result:
                 times = {"start_time": start_time, "end_time": time.time()}
                 self.store_result("load", {**times, "bytes": result["report"]["loaded_bytes"], "errors": errors})
@@ -173,7 +219,12 @@ class Host:
         raise StepError(f"the load failed {LOAD_ATTEMPT_COUNT} times: {errors[-1]}")
 
     def send_traffic(self, schedule: Schedule, start_time: int) -> Json:
-        flags = ["--client=go-redis", f"--rate={schedule.rate}", f"--start-at={start_time}", f"--duration={schedule.hot_offset}s"]
+        flags = [
+            "--client=go-redis",
+            f"--rate={schedule.rate}",
+            f"--start-at={start_time}",
+            f"--duration={schedule.hot_offset}s",
+        ]
         flags += [f"--connections={schedule.pool_size}"] if schedule.pool_size else []
         return self.run_bench(ROUTER_ADDRESS, schedule.hot_seconds, *flags, *shlex.split(schedule.bench_arguments))
 
@@ -193,7 +244,9 @@ class Host:
         shards = json.loads(require_success(self.job.run_tool("status", "--json")))["shards"]
         shard_ids = [shard["id"] for shard in shards if shard["slot_count"] and not shard["is_draining"]]
         for shard_id in shard_ids if schedule.import_limit else []:
-            require_success(self.job.run_tool("import-limit", "--shard", shard_id, "--bytes-per-second", schedule.import_limit))
+            require_success(
+                self.job.run_tool("import-limit", "--shard", shard_id, "--bytes-per-second", schedule.import_limit)
+            )
         drain_count = schedule.drain_count if schedule.drain_count > 0 else max(1, len(shards) // 12)
         sleep_until(start_time + schedule.fault_offset - DRAIN_LEAD_SECONDS)
         require_success(self.job.run_tool("shard", "drain", *shard_ids[-drain_count:], "--detach"))
@@ -205,13 +258,17 @@ class Host:
         sleep_until(start_time)
         while time.time() < start_time + schedule.end_offset:
             if status := self.job.query_cluster("status"):
-                leaders = Counter(shard["leader"].rpartition(":")[0] for shard in status["shards"] if shard["is_serving"])
+                leaders = Counter(
+                    shard["leader"].rpartition(":")[0] for shard in status["shards"] if shard["is_serving"]
+                )
                 observations.append(
                     {
                         "offset": round(time.time() - start_time, 1),
                         "leaders": [leaders[host] for host in self.job.servers],
                         "migrations": status["active_migration_count"],
-                        "controller_zone": next((each.get("zone") for each in status["controllers"] or [] if each["is_leader"]), None),
+                        "controller_zone": next(
+                            (each.get("zone") for each in status["controllers"] or [] if each["is_leader"]), None
+                        ),
                     }
                 )
             time.sleep(1 - (time.time() - 0.25) % 1)
@@ -265,7 +322,9 @@ class Host:
             for migration in self.job.query_cluster("migrations") or []
         ]
         status = self.job.query_cluster("status") or {"shards": [], "warnings": ["slotkv status failed"]}
-        result["replicas"] = {shard["id"]: [replica["client_address"] for replica in shard["replicas"]] for shard in status["shards"]}
+        result["replicas"] = {
+            shard["id"]: [replica["client_address"] for replica in shard["replicas"]] for shard in status["shards"]
+        }
         result["warnings"] = (status["warnings"] or [])[:10]
         start_time, verification = time.time(), self.job.run_tool("verify")
         output = (verification.stdout + verification.stderr)[-1000:]
@@ -275,13 +334,18 @@ class Host:
     def profile_process(self, output_directory: Path) -> None:
         """Writes a CPU profile of the first node, or of the router."""
         monitor = self.create_monitor()
-        profile = monitor.fetch_path(monitor.ports[0], f"/debug/pprof/profile?seconds={PROFILE_SECONDS}", 3 * PROFILE_SECONDS)
+        profile = monitor.fetch_path(
+            monitor.ports[0], f"/debug/pprof/profile?seconds={PROFILE_SECONDS}", 3 * PROFILE_SECONDS
+        )
         (output_directory / f"{self.name}.pprof").write_bytes(profile)
 
     def collect_output(self, name: str, output_directory: Path) -> None:
         """Writes one file, with as many of the latest log lines as MAX_OUTPUT_BYTES allows."""
         sample_lines = (self.work_directory / "sampler.out").read_text().split("\n")[:-1]
-        output: Json = {"host": self.name, "samples": [json.loads(line) for line in sample_lines[-MAX_OUTPUT_SAMPLE_COUNT:]]}
+        output: Json = {
+            "host": self.name,
+            "samples": [json.loads(line) for line in sample_lines[-MAX_OUTPUT_SAMPLE_COUNT:]],
+        }
         for key, path in (("start", "start.json"), ("load", "load.json"), ("run", f"run-{name}.json")):
             with contextlib.suppress(FileNotFoundError):
                 output[key] = json.loads((self.work_directory / path).read_text())
@@ -289,7 +353,9 @@ class Host:
         logs = {path.stem: path.read_text(errors="replace").splitlines()[-MAX_LOG_LINE_COUNT:] for path in log_paths}
         line_count = MAX_LOG_LINE_COUNT
         while True:
-            output["logs"] = {stem: [line[:MAX_LOG_LINE_LENGTH] for line in lines[-line_count:]] for stem, lines in logs.items()}
+            output["logs"] = {
+                stem: [line[:MAX_LOG_LINE_LENGTH] for line in lines[-line_count:]] for stem, lines in logs.items()
+            }
             content = gzip.compress(json.dumps(output, separators=(",", ":")).encode())
             if len(content) <= MAX_OUTPUT_BYTES or (line_count := line_count // 2) == 0:
                 break

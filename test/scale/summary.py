@@ -42,7 +42,9 @@ def get_quantiles(values: Iterable[float]) -> list[float]:
 
 def format_table(header: Sequence[object], rows: Iterable[Sequence[object]]) -> str:
     lines = [header, ["---"] * len(header), *rows]
-    return "\n".join("| " + " | ".join(f"{cell:,}" if isinstance(cell, int) else str(cell) for cell in line) + " |" for line in lines)
+    return "\n".join(
+        "| " + " | ".join(f"{cell:,}" if isinstance(cell, int) else str(cell) for cell in line) + " |" for line in lines
+    )
 
 
 def format_counts(counts: Counter[str]) -> str:
@@ -67,17 +69,31 @@ class Summary:
         self.run: Json = outputs[job.clients[0]]["run"]
         self.schedule, self.start_time = Schedule(**self.run["schedule"]), self.run["start_time"]
         self.phases = self.schedule.list_phases()
-        self.runs = {host: each["run"] for host, each in outputs.items() if each.get("run", {}).get("start_time") == self.start_time}
+        self.runs = {
+            host: each["run"]
+            for host, each in outputs.items()
+            if each.get("run", {}).get("start_time") == self.start_time
+        }
         self.reports: dict[str, Json] = {host: run["report"] for host, run in self.runs.items() if "report" in run}
         usages = self.measure_hosts(self.reports, self.start_time, self.start_time + self.schedule.end_offset)
-        self.starved_clients = [host for host, usage in usages.items() if usage.shares["Stolen"] >= MAX_HEALTHY_STOLEN_SHARE]
+        self.starved_clients = [
+            host for host, usage in usages.items() if usage.shares["Stolen"] >= MAX_HEALTHY_STOLEN_SHARE
+        ]
         self.healthy_clients = [host for host in self.reports if host not in self.starved_clients]
         self.points = self.merge_phases(list(self.reports))
         self.healthy_points = self.merge_phases(self.healthy_clients)
-        self.shard_names = {address: f"shard {shard}" for shard, addresses in self.run.get("replicas", {}).items() for address in addresses}
+        self.shard_names = {
+            address: f"shard {shard}"
+            for shard, addresses in self.run.get("replicas", {}).items()
+            for address in addresses
+        }
 
     def measure_hosts(self, hosts: Iterable[str], start_time: float, end_time: float) -> dict[str, Usage]:
-        usages = {host: measure_usage(self.outputs[host]["samples"], start_time, end_time) for host in hosts if host in self.outputs}
+        usages = {
+            host: measure_usage(self.outputs[host]["samples"], start_time, end_time)
+            for host in hosts
+            if host in self.outputs
+        }
         return {host: usage for host, usage in usages.items() if usage}
 
     def merge_reports(self, reports: list[Json]) -> list[Json]:
@@ -99,9 +115,16 @@ class Summary:
     def merge_phases(self, hosts: list[str]) -> list[Json]:
         """Returns one point for each phase."""
         reports = [self.reports[host] for host in hosts]
-        timelines = [[point | {"unix_ms": self.find_phase_index(point)} for point in each["timeline"] or []] for each in reports]
-        merged = self.merge_reports([each | {"timeline": timeline} for each, timeline in zip(reports, timelines, strict=True)])
-        points = [next((point for point in merged if point["unix_ms"] == index), dict(EMPTY_POINT)) for index in range(len(self.phases))]
+        timelines = [
+            [point | {"unix_ms": self.find_phase_index(point)} for point in each["timeline"] or []] for each in reports
+        ]
+        merged = self.merge_reports(
+            [each | {"timeline": timeline} for each, timeline in zip(reports, timelines, strict=True)]
+        )
+        points = [
+            next((point for point in merged if point["unix_ms"] == index), dict(EMPTY_POINT))
+            for index in range(len(self.phases))
+        ]
         # A timeline begins shortly after the traffic.
         for key, total_key in (("failed", "failed_operations"), ("slow", "slow_operations")):
             points[0][key] += sum(each[total_key] for each in reports) - sum(point[key] for point in points)
@@ -109,21 +132,33 @@ class Summary:
 
     def list_defects(self) -> list[str]:
         """Returns the wrong answers, and everything that makes the run incomplete."""
-        defects = [f"{host} has no output of this run" for host in self.job.servers + self.job.clients if host not in self.runs]
+        defects = [
+            f"{host} has no output of this run" for host in self.job.servers + self.job.clients if host not in self.runs
+        ]
         defects += [f"{host}: {run['error']}" for host, run in self.runs.items() if "error" in run]
         for host, report in self.reports.items():
             defects += [f"{host}: {error}" for error in report.get("errors", [])]
             if report["wrong_answers"]:
-                defects.append(f"{host} got {report['wrong_answers']} wrong answers, such as: {report['wrong_answer_examples'][0]}")
+                defects.append(
+                    f"{host} got {report['wrong_answers']} wrong answers, such as: {report['wrong_answer_examples'][0]}"
+                )
             if report["read_back"]["records"] != report["load"]["records"]:
-                defects.append(f"{host} verified {report['read_back']['records']} of {report['load']['records']} records")
-            if not report["timeline"] or report["timeline"][0]["unix_ms"] / 1000 > self.start_time + self.schedule.warmup_seconds:
+                defects.append(
+                    f"{host} verified {report['read_back']['records']} of {report['load']['records']} records"
+                )
+            if (
+                not report["timeline"]
+                or report["timeline"][0]["unix_ms"] / 1000 > self.start_time + self.schedule.warmup_seconds
+            ):
                 defects.append(f"{host} began its traffic after the warm-up; choose a later --start-at")
         if "verify" not in self.run:
             defects.append("the step verify has not run")
         elif self.run["verify"]["exit_code"] != 0:
             defects.append("slotkv verify failed: " + self.run["verify"]["output"])
-        if "drained_shards" in self.run and (plan := self.run.get("plan") or {"state": "unknown"})["state"] != "completed":
+        if (
+            "drained_shards" in self.run
+            and (plan := self.run.get("plan") or {"state": "unknown"})["state"] != "completed"
+        ):
             defects.append(f"the plan is {plan['state']}, expected completed: {plan.get('message', '')}")
         return defects
 
@@ -132,11 +167,16 @@ class Summary:
         return {
             "rate": self.schedule.rate,
             "bad_operations": sum(map(count_bad_operations, self.reports.values())),
-            "bad_operations_at_healthy_clients": sum(count_bad_operations(self.reports[host]) for host in self.healthy_clients),
+            "bad_operations_at_healthy_clients": sum(
+                count_bad_operations(self.reports[host]) for host in self.healthy_clients
+            ),
             "wrong_answers": sum(report["wrong_answers"] for report in self.reports.values()),
             "longest_write_ms": max((report["longest_write_stall_ms"] for report in self.reports.values()), default=0),
             "late_generators": [host for host, report in self.reports.items() if report["generator_behind"]],
-            "phases": {name: {key: point[key] for key in keys} for (name, _, _), point in zip(self.phases, self.points, strict=True)},
+            "phases": {
+                name: {key: point[key] for key in keys}
+                for (name, _, _), point in zip(self.phases, self.points, strict=True)
+            },
             "defects": self.list_defects(),
         }
 
@@ -159,7 +199,13 @@ class Summary:
         rows = []
         for point in self.merge_reports(list(self.reports.values())):
             offset = round(point["unix_ms"] / 1000 - self.start_time)
-            row = [offset, point["count"], *(round(point[key]) for key in ("p50_ms", "p99_ms", "max_ms")), point["failed"], point["slow"]]
+            row = [
+                offset,
+                point["count"],
+                *(round(point[key]) for key in ("p50_ms", "p99_ms", "max_ms")),
+                point["failed"],
+                point["slow"],
+            ]
             observation = observations.get(offset, {"leaders": [], "migrations": ""})
             leaders = " ".join(map(str, observation["leaders"]))
             if len(observation["leaders"]) > MAX_LEADER_COLUMN_COUNT:
@@ -184,8 +230,20 @@ class Summary:
         for (name, _, _), point, healthy in zip(self.phases, self.points, self.healthy_points, strict=True):
             counts = [point["count"] + point["failed"], point["failed"], point["unknown"], point["slow"]]
             healthy_counts = f"{healthy['failed']:,}; {healthy['slow']:,} of {healthy['count'] + healthy['failed']:,}"
-            rows.append([name, *counts, healthy_counts, round(point["max_ms"]), *map(format_counts, self.count_failures(point))])
-        header = ["Phase", "Operations", "Failed", "Of them unknown", "Over 2 s", "At healthy clients", "Longest, ms", "Reasons", "Shards"]
+            rows.append(
+                [name, *counts, healthy_counts, round(point["max_ms"]), *map(format_counts, self.count_failures(point))]
+            )
+        header = [
+            "Phase",
+            "Operations",
+            "Failed",
+            "Of them unknown",
+            "Over 2 s",
+            "At healthy clients",
+            "Longest, ms",
+            "Reasons",
+            "Shards",
+        ]
         return format_table(header, rows)
 
     def format_shares(self, hosts: list[str], start_time: float, end_time: float) -> list[str]:
@@ -194,9 +252,15 @@ class Summary:
 
     def describe_host(self, host: str, start_time: float, end_time: float) -> str:
         usage = self.measure_hosts([host], start_time, end_time).get(host)
-        return f"{host} ({', '.join(f'{name.lower()} {usage.shares[name]:.0%}' for name in SHARE_NAMES[2:])})" if usage else host
+        return (
+            f"{host} ({', '.join(f'{name.lower()} {usage.shares[name]:.0%}' for name in SHARE_NAMES[2:])})"
+            if usage
+            else host
+        )
 
-    def format_step_row(self, label: str, limit: str, start_time: float, durations: dict[str, float], note: str = "") -> list[str]:
+    def format_step_row(
+        self, label: str, limit: str, start_time: float, durations: dict[str, float], note: str = ""
+    ) -> list[str]:
         """The shares are those of the servers, up to the 90th percentile."""
         quantiles, last_name = get_quantiles(durations.values()), max(durations, key=lambda name: durations[name])
         shares = self.format_shares(self.job.servers, start_time, start_time + quantiles[1])
@@ -216,7 +280,9 @@ class Summary:
                 error_count = sum(len(result.get("errors", [])) for result in results.values())
                 durations = {host: result["end_time"] - start_time for host, result in results.items()}
                 rows.append(
-                    self.format_step_row(label, limit, start_time, durations, f"; {error_count} loads resumed" if error_count else "")
+                    self.format_step_row(
+                        label, limit, start_time, durations, f"; {error_count} loads resumed" if error_count else ""
+                    )
                 )
         return rows
 
@@ -237,26 +303,51 @@ class Summary:
                     pauses.append(migration["pause_micros"])
         if not durations:
             return []
-        note = f"; the plan ended after {parse_time(plan['updated_at']) - start_time:.1f} s; longest cutover {max(pauses) / 1000:.0f} ms"
+        note = f"; the plan ended after {parse_time(plan['updated_at']) - start_time:.1f} s"
+        note += f"; longest cutover {max(pauses) / 1000:.0f} ms"
         label = f"A plan of {len(plan['moves'])} moves and {plan['total_bytes'] / 1e6:.0f} MB"
-        return [self.format_step_row(label, self.format_link_limit(max(byte_counts.values())), start_time, durations, note)]
+        return [
+            self.format_step_row(label, self.format_link_limit(max(byte_counts.values())), start_time, durations, note)
+        ]
 
     def list_request_rows(self) -> list[list[str]]:
-        rows, limit = [], f"{2 * self.hardware.round_trip_millis + self.hardware.sync_millis:g} ms for two round trips and a sync"
+        rows, limit = (
+            [],
+            f"{2 * self.hardware.round_trip_millis + self.hardware.sync_millis:g} ms for two round trips and a sync",
+        )
         for index, ((name, start, end), point) in enumerate(zip(self.phases, self.points, strict=True)):
             times, command_millis = (self.start_time + start, self.start_time + end), {}
             for host in self.job.servers:
-                changes = sum_metric_changes(self.runs[host]["metrics"], index) if "metrics" in self.runs.get(host, {}) else {}
+                changes = (
+                    sum_metric_changes(self.runs[host]["metrics"], index)
+                    if "metrics" in self.runs.get(host, {})
+                    else {}
+                )
                 if count := changes.get("command_duration_seconds_count"):
                     command_millis[host] = 1000 * changes["command_duration_seconds_sum"] / count
             slowest_hosts = sorted(command_millis, key=lambda host: -command_millis[host])[:2]
-            last = "; ".join(f"{command_millis[host]:.0f} ms a command on {self.describe_host(host, *times)}" for host in slowest_hosts)
+            last = "; ".join(
+                f"{command_millis[host]:.0f} ms a command on {self.describe_host(host, *times)}"
+                for host in slowest_hosts
+            )
             latencies = [f"{point['p50_ms']:.1f} ms", f"{point['p90_ms']:.1f} ms", f"99%: {point['p99_ms']:.1f} ms"]
-            rows.append([f"A request: {name}", limit, *latencies, *self.format_shares(self.list_serving_hosts(name), *times), last])
+            rows.append(
+                [
+                    f"A request: {name}",
+                    limit,
+                    *latencies,
+                    *self.format_shares(self.list_serving_hosts(name), *times),
+                    last,
+                ]
+            )
         return rows
 
     def list_serving_hosts(self, phase_name: str) -> list[str]:
-        return [host for host in self.job.servers if phase_name != "outage" or host not in self.job.list_zone_hosts(LOST_ZONE)]
+        return [
+            host
+            for host in self.job.servers
+            if phase_name != "outage" or host not in self.job.list_zone_hosts(LOST_ZONE)
+        ]
 
     def format_time_table(self) -> str:
         rows = self.list_step_rows() + self.list_request_rows() + self.list_plan_rows()
@@ -270,20 +361,28 @@ class Summary:
         for index, ((name, start, end), point) in enumerate(zip(self.phases, self.points, strict=True)):
             times, answer_count = (self.start_time + start, self.start_time + end), max(1, point["count"])
             usages = self.measure_hosts(self.outputs, *times).values()
-            micros = [round(sum(usage.process_micros[kind] for usage in usages) / answer_count) for kind in ("node", "router", "bench")]
+            micros = [
+                round(sum(usage.process_micros[kind] for usage in usages) / answer_count)
+                for kind in ("node", "router", "bench")
+            ]
             packets = f"{sum(usage.sent_packet_count for usage in usages) / answer_count:.1f}"
-            link_rate = f"{max((max(usage.sent_bytes, usage.received_bytes) for usage in usages), default=0) / (end - start) / 1e6:.1f}"
+            link_bytes = max((max(usage.sent_bytes, usage.received_bytes) for usage in usages), default=0)
+            link_rate = f"{link_bytes / (end - start) / 1e6:.1f}"
             changes: Counter[str] = Counter()
             for run in self.runs.values():
                 changes.update(sum_metric_changes(run["metrics"], index) if "metrics" in run else {})
             waits = [
-                f"{key.removesuffix('_duration_seconds_count')} {1000 * changes[key.removesuffix('count') + 'sum'] / count:.1f}"
+                f"{timer} {1000 * changes[timer + '_duration_seconds_sum'] / count:.1f}"
                 for key, count in sorted(changes.items())
-                if key.endswith("_count") and count
+                if count and (timer := key.removesuffix("_duration_seconds_count")) != key
             ]
-            events = Counter({key.removesuffix("_total"): round(count) for key, count in changes.items() if key.endswith("_total")})
+            events = Counter(
+                {key.removesuffix("_total"): round(count) for key, count in changes.items() if key.endswith("_total")}
+            )
             client_idle_share = self.format_shares(self.job.clients, *times)[SHARE_NAMES.index("Idle")]
-            rows.append([name, *micros, packets, link_rate, client_idle_share, ", ".join(waits), format_counts(+events)])
+            rows.append(
+                [name, *micros, packets, link_rate, client_idle_share, ", ".join(waits), format_counts(+events)]
+            )
         header = [
             "Phase",
             "Nodes, µs",
@@ -299,22 +398,32 @@ class Summary:
 
     def format_verdict(self) -> str:
         figures = self.get_figures()
-        before_fault = [each for each in self.run.get("observations", []) if each["offset"] < self.schedule.fault_offset]
-        examples = {reason: text for report in self.reports.values() for reason, text in report.get("reason_examples", {}).items()}
+        before_fault = [
+            each for each in self.run.get("observations", []) if each["offset"] < self.schedule.fault_offset
+        ]
+        examples = {
+            reason: text
+            for report in self.reports.values()
+            for reason, text in report.get("reason_examples", {}).items()
+        }
         lines = [f"example of {reason}: {text}" for reason, text in examples.items()]
         lines += [f"warning of the cluster at the end: {warning}" for warning in self.run.get("warnings", [])]
         if before_fault and self.schedule.fault != "none":
-            lines.append(
-                f"zone {LOST_ZONE} was lost ({self.schedule.fault}); the controllers' leader was in zone {before_fault[-1]['controller_zone']}"
-            )
-        for label, hosts in (("starved clients", self.starved_clients), ("generators that fell behind", figures["late_generators"])):
+            lines.append(f"fault: {self.schedule.fault} of zone {LOST_ZONE}")
+            lines.append(f"the controllers' leader was in zone {before_fault[-1]['controller_zone']} before the fault")
+        for label, hosts in (
+            ("starved clients", self.starved_clients),
+            ("generators that fell behind", figures["late_generators"]),
+        ):
             if hosts:
                 lines.append(f"{len(hosts)} {label}: {' '.join(hosts[: 4 * MAX_LISTED_COUNT])}")
         lines += [f"DEFECT: {defect}" for defect in figures["defects"][: 4 * MAX_LISTED_COUNT]]
         lines.append(
             f"{self.job.shard_count} shards, {self.job.setting.players} players, {self.schedule.rate:,} ops/s: "
-            f"{figures['bad_operations']:,} bad operations, {figures['bad_operations_at_healthy_clients']:,} of them at healthy clients; "
-            f"longest write {figures['longest_write_ms']:.0f} ms; {figures['wrong_answers']} wrong answers; {len(figures['defects'])} defects"
+            f"{figures['bad_operations']:,} bad operations, "
+            f"{figures['bad_operations_at_healthy_clients']:,} of them at healthy clients; "
+            f"longest write {figures['longest_write_ms']:.0f} ms; {figures['wrong_answers']} wrong answers; "
+            f"{len(figures['defects'])} defects"
         )
         return "\n".join(lines)
 

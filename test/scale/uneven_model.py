@@ -20,7 +20,19 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
-from job import LOST_ZONE, ZONES, Job, Json, Options, Schedule, Setting, StepError, define_option, require_success, sleep_until
+from job import (
+    LOST_ZONE,
+    ZONES,
+    Job,
+    Json,
+    Options,
+    Schedule,
+    Setting,
+    StepError,
+    define_option,
+    require_success,
+    sleep_until,
+)
 from model_machine import Machine, create_bridge, run_command
 from steps import prepare_job
 from summary import EXIT_BAD_OPERATIONS, EXIT_CLEAN, EXIT_INVALID, Hardware, Summary, read_outputs
@@ -34,7 +46,19 @@ SLOW_SYNC_MICROS = 20_000
 RECEIVE_FACTOR, SEND_FACTOR = 1.5, 0.6
 MAX_TRIAL_COUNT, SEARCH_FACTOR, SEARCH_PRECISION = 8, 1.5, 1.12
 # The namespaces end every process and mount. Their first process is a shell, which reaps the orphaned servers.
-UNSHARE_COMMAND = ["unshare", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc", "bash", "-c", '"$@"; exit $?', "bash"]
+UNSHARE_COMMAND = [
+    "unshare",
+    "--net",
+    "--mount",
+    "--pid",
+    "--fork",
+    "--kill-child",
+    "--mount-proc",
+    "bash",
+    "-c",
+    '"$@"; exit $?',
+    "bash",
+]
 MODEL_HARDWARE = Hardware(link_megabytes=1000, round_trip_millis=0.05, sync_millis=0)
 
 
@@ -42,14 +66,20 @@ MODEL_HARDWARE = Hardware(link_megabytes=1000, round_trip_millis=0.05, sync_mill
 class Model(Options):
     """The machines."""
 
-    machines_per_zone: int = define_option(0, f"servers of one core in each zone; 0 is one for every {CORES_PER_ZONE_MACHINE} cores")
-    clients: int = define_option(0, "machines with a router and go-redis, which share the other cores; 0 is one for every 5")
+    machines_per_zone: int = define_option(
+        0, f"servers of one core in each zone; 0 is one for every {CORES_PER_ZONE_MACHINE} cores"
+    )
+    clients: int = define_option(
+        0, "machines with a router and go-redis, which share the other cores; 0 is one for every 5"
+    )
     slowness: str = define_option(
         "cpu",
-        "a neighbor takes 65%% of the core, or stops it for 0.4 s every 2 s; the link is too slow for a leader; or syncs take 20 ms",
+        "a neighbor takes 65%% of the core, or 0.4 s of every 2 s; the link is too slow for leaders; syncs take 20 ms",
         ("cpu", "pauses", "link", "disk", "none"),
     )
-    slow_machines: int = define_option(0, "slow servers, in the surviving zones; 0 is 2, or 1 with one server in a zone")
+    slow_machines: int = define_option(
+        0, "slow servers, in the surviving zones; 0 is 2, or 1 with one server in a zone"
+    )
     data_directory: str = define_option("", "directory on a disk for the data, instead of a tmpfs")
 
 
@@ -60,11 +90,17 @@ def create_machines(model: Model, cores: list[int]) -> tuple[list[Machine], list
     client_cores = cores[server_count:]
     client_count = model.clients or max(1, len(client_cores) // 5)
     if min(zone_size, client_count) < 1 or len(client_cores) < client_count:
-        raise StepError(f"{server_count} servers and {client_count} clients do not fit the {len(cores)} cores of the affinity mask")
+        raise StepError(
+            f"{server_count} servers and {client_count} clients do not fit the {len(cores)} cores of the affinity mask"
+        )
     servers = [
-        Machine(f"server{index}", f"10.0.{index // zone_size + 1}.{index % zone_size + 1}", [cores[index]]) for index in range(server_count)
+        Machine(f"server{index}", f"10.0.{index // zone_size + 1}.{index % zone_size + 1}", [cores[index]])
+        for index in range(server_count)
     ]
-    clients = [Machine(f"client{index}", f"10.0.9.{index + 1}", client_cores[index::client_count]) for index in range(client_count)]
+    clients = [
+        Machine(f"client{index}", f"10.0.9.{index + 1}", client_cores[index::client_count])
+        for index in range(client_count)
+    ]
     return servers, clients
 
 
@@ -74,9 +110,14 @@ class Trial:
     def __init__(self, model: Model, setting: Setting, schedule: Schedule, directory: Path) -> None:
         self.model, self.schedule, self.directory = model, schedule, directory
         self.servers, self.clients = create_machines(model, sorted(os.sched_getaffinity(0)))
-        self.job = Job(directory / "job", [each.address for each in self.servers], [each.address for each in self.clients], setting)
+        self.job = Job(
+            directory / "job", [each.address for each in self.servers], [each.address for each in self.clients], setting
+        )
         self.lost_machines = [each for each in self.servers if each.address in self.job.list_zone_hosts(LOST_ZONE)]
-        survivors, zone_size = [each for each in self.servers if each not in self.lost_machines], len(self.lost_machines)
+        survivors, zone_size = (
+            [each for each in self.servers if each not in self.lost_machines],
+            len(self.lost_machines),
+        )
         slow_count = 0 if model.slowness == "none" else model.slow_machines or min(2, zone_size)
         if not 0 <= slow_count <= zone_size:
             raise StepError(f"--slow-machines is {slow_count}, expected at most the {zone_size} servers of a zone")
@@ -92,7 +133,9 @@ class Trial:
         ]
         if self.model.slowness == "disk" and machine in self.slow_machines:
             injection = f"-e trace=fsync,fdatasync -e inject=fsync,fdatasync:delay_exit={SLOW_SYNC_MICROS}"
-            command.append(f"--server-wrapper=strace --daemonize --follow-forks --seccomp-bpf --output=/dev/null {injection}")
+            command.append(
+                f"--server-wrapper=strace --daemonize --follow-forks --seccomp-bpf --output=/dev/null {injection}"
+            )
         command += ["--cpus", *map(str, machine.cores)]
         return subprocess.run(machine.wrap_command(*command), capture_output=True, text=True, check=False)
 
@@ -117,7 +160,10 @@ class Trial:
                 cleanups.callback(machine.start_neighbor(*NEIGHBORS[self.model.slowness]).kill)
             elif self.model.slowness == "link":
                 received, sent = machine.count_link_bytes()
-                receive_rate, send_rate = (received - earlier_received) / measured_seconds, (sent - earlier_sent) / measured_seconds
+                receive_rate, send_rate = (
+                    (received - earlier_received) / measured_seconds,
+                    (sent - earlier_sent) / measured_seconds,
+                )
                 machine.limit_link(RECEIVE_FACTOR * receive_rate, SEND_FACTOR * send_rate)
                 cleanups.callback(machine.remove_link_limit)
 
@@ -154,7 +200,10 @@ class Trial:
 
 def run_trial_in_namespaces(arguments: argparse.Namespace) -> int:
     trial = Trial(
-        Model.parse_arguments(arguments), Setting.parse_arguments(arguments), Schedule.parse_arguments(arguments), arguments.trial_directory
+        Model.parse_arguments(arguments),
+        Setting.parse_arguments(arguments),
+        Schedule.parse_arguments(arguments),
+        arguments.trial_directory,
     )
     summary = trial.run_job(arguments.binary, arguments.bench_binary, arguments.output_directory)
     slow_hosts = " ".join(machine.address for machine in trial.slow_machines)
@@ -169,7 +218,9 @@ def run_trial(arguments: argparse.Namespace, rate: int, output_directory: Path) 
     """Runs this program again in new namespaces, and returns its exit code."""
     with tempfile.TemporaryDirectory(dir=arguments.data_directory or None) as directory:
         command = [*UNSHARE_COMMAND, sys.executable, "-B", __file__, *sys.argv[1:], f"--rate={rate}"]
-        exit_code = subprocess.call([*command, f"--trial-directory={Path(directory).resolve()}", f"--output-directory={output_directory}"])
+        exit_code = subprocess.call(
+            [*command, f"--trial-directory={Path(directory).resolve()}", f"--output-directory={output_directory}"]
+        )
     return exit_code if (output_directory / "summary.json").exists() else EXIT_INVALID
 
 
@@ -214,8 +265,12 @@ def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--binary", type=Path, required=True, help="slotkv for the nodes, routers and tools")
     parser.add_argument("--bench-binary", type=Path, help="slotkv for the load generator (default: --binary)")
-    parser.add_argument("--search", action="store_true", help="search for the highest rate without a bad operation, from --rate on")
-    parser.add_argument("--output-directory", type=Path, help="new directory that keeps the summaries, samples and logs")
+    parser.add_argument(
+        "--search", action="store_true", help="search for the highest rate without a bad operation, from --rate on"
+    )
+    parser.add_argument(
+        "--output-directory", type=Path, help="new directory that keeps the summaries, samples and logs"
+    )
     parser.add_argument("--trial-directory", type=Path, help=argparse.SUPPRESS)
     for options in (Model, Setting, Schedule):
         options.add_arguments(parser)
@@ -244,7 +299,9 @@ def main() -> int:
         output_directory = (arguments.output_directory or Path(default_directory, "output")).resolve()
         output_directory.mkdir(parents=True)
         return (
-            report_clean_rate(arguments, output_directory) if arguments.search else run_trial(arguments, arguments.rate, output_directory)
+            report_clean_rate(arguments, output_directory)
+            if arguments.search
+            else run_trial(arguments, arguments.rate, output_directory)
         )
 
 

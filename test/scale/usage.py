@@ -22,7 +22,7 @@ class Usage:
 
 
 def measure_usage(samples: list[Json], start_time: float, end_time: float) -> Usage | None:
-    """Computing is the job's processes, sending is interrupts, and other is all remaining busy time, as of a tunnel or a neighbor."""
+    """Computing is the job's processes, sending is interrupts, and other is the rest, as of a tunnel or neighbor."""
     if not samples or end_time < samples[0]["time"] or start_time > samples[-1]["time"]:
         return None
     first, last = (min(samples, key=lambda sample: abs(sample["time"] - time)) for time in (start_time, end_time))
