@@ -33,7 +33,7 @@ from sampling import Monitor, Sampler, evict_tables, list_process_ids
 ROUTER_ADDRESS, ROUTER_HTTP_PORT, NODE_HTTP_PORT = "127.0.0.1:6400", 6401, BASE_PORT + 2000
 SMALL_PLAYER_MIX = "purchase=1,get-inventory=1"
 READY_TIMEOUT_SECONDS, PLAN_TIMEOUT_SECONDS, MAX_SAMPLE_COUNT = 180, 400, 6 * 3600
-LOAD_ATTEMPT_COUNT = 3
+LOAD_ATTEMPT_COUNT, MAX_QUERY_COUNT = 3, 16
 MAX_OUTPUT_BYTES, MAX_OUTPUT_SAMPLE_COUNT, MAX_LOG_LINE_COUNT, MAX_LOG_LINE_LENGTH = 150_000, 1500, 1024, 400
 PROFILE_SECONDS = 10
 ACTIVE_PLAN_STATES = ("pending", "running", "paused")
@@ -249,30 +249,34 @@ class Host:
             )
         drain_count = schedule.drain_count if schedule.drain_count > 0 else max(1, len(shards) // 12)
         sleep_until(start_time + schedule.fault_offset - DRAIN_LEAD_SECONDS)
-        require_success(self.job.run_tool("shard", "drain", *shard_ids[-drain_count:], "--detach"))
-        return {"drained_shards": shard_ids[-drain_count:]}
+        # The controllers refuse a drain while a shard has no leader.
+        command = ["shard", "drain", *shard_ids[-drain_count:], "--detach"]
+        if not wait_until(lambda: self.job.run_tool(*command).returncode == 0, schedule.outage_seconds):
+            require_success(self.job.run_tool(*command))
+        return {"drained_shards": shard_ids[-drain_count:], "drain_offset": round(time.time() - start_time, 1)}
+
+    def observe_cluster(self, start_time: int) -> Json | None:
+        if not (status := self.job.query_cluster("status")):
+            return None
+        leaders = Counter(shard["leader"].rpartition(":")[0] for shard in status["shards"] if shard["is_serving"])
+        controller_zones = [
+            controller.get("zone") for controller in status["controllers"] or [] if controller["is_leader"]
+        ]
+        return {
+            "offset": round(time.time() - start_time, 1),
+            "leaders": [leaders[host] for host in self.job.servers],
+            "migrations": status["active_migration_count"],
+            "controller_zone": next(iter(controller_zones), None),
+        }
 
     def watch_cluster(self, schedule: Schedule, start_time: int) -> Json:
-        """Records each second what the controllers report."""
-        observations = []
-        sleep_until(start_time)
-        while time.time() < start_time + schedule.end_offset:
-            if status := self.job.query_cluster("status"):
-                leaders = Counter(
-                    shard["leader"].rpartition(":")[0] for shard in status["shards"] if shard["is_serving"]
-                )
-                observations.append(
-                    {
-                        "offset": round(time.time() - start_time, 1),
-                        "leaders": [leaders[host] for host in self.job.servers],
-                        "migrations": status["active_migration_count"],
-                        "controller_zone": next(
-                            (each.get("zone") for each in status["controllers"] or [] if each["is_leader"]), None
-                        ),
-                    }
-                )
-            time.sleep(1 - (time.time() - 0.25) % 1)
-        return {"observations": observations}
+        """Asks the controllers each second. A query that waits for a lost zone does not delay the next one."""
+        with ThreadPoolExecutor(MAX_QUERY_COUNT) as pool:
+            futures = []
+            for offset in range(schedule.end_offset):
+                sleep_until(start_time + offset + 0.25)
+                futures.append(pool.submit(self.observe_cluster, start_time))
+        return {"observations": [observation for future in futures if (observation := future.result())]}
 
     def record_metrics(self, schedule: Schedule, start_time: int) -> Json:
         """Reads the metrics at the start of each phase, and at the end."""
