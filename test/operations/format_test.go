@@ -52,11 +52,19 @@ func TestFormatVersion2Opens(t *testing.T) { requireFixtureOpens(t, clusterversi
 func TestFormatVersion3Opens(t *testing.T) { requireFixtureOpens(t, clusterversion.Release030) }
 func TestFormatVersion4Opens(t *testing.T) { requireFixtureOpens(t, clusterversion.Release040) }
 func TestFormatVersion5Opens(t *testing.T) { requireFixtureOpens(t, clusterversion.Release050) }
+func TestFormatVersion6Opens(t *testing.T) { requireFixtureOpens(t, clusterversion.Release060) }
 
 func TestArchiveOfVersion5Restores(t *testing.T) {
+	requireArchiveRestores(t, clusterversion.Release050)
+}
+func TestArchiveOfVersion6Restores(t *testing.T) {
+	requireArchiveRestores(t, clusterversion.Release060)
+}
+
+func requireArchiveRestores(t *testing.T, version clusterversion.Version) {
 	t.Parallel()
 	directory := t.TempDir()
-	extractFixture(t, fmt.Sprintf(fixturePathFormat, clusterversion.Release050), directory)
+	extractFixture(t, fmt.Sprintf(fixturePathFormat, version), directory)
 	restoreTime, err := os.ReadFile(filepath.Join(directory, fixtureTimeFile))
 	require.NoError(t, err)
 	c := clustertest.Start(t, clustertest.Options{})
@@ -198,6 +206,18 @@ func requireTagKeys(t *testing.T, client *redis.ClusterClient, tag string) {
 	}
 }
 
+// writeFixtureMessage leaves an outbox in the slot of fixtureRoutedKey, and a message log in slot 0.
+func writeFixtureMessage(t *testing.T, routed *redis.Client) {
+	subscription := routed.Subscribe(t.Context(), "news")
+	defer subscription.Close()
+	_, err := subscription.Receive(t.Context())
+	require.NoError(t, err)
+	require.NoError(t, routed.Eval(t.Context(), "return redis.call('PUBLISH', 'news', 'text')", []string{fixtureRoutedKey}).Err())
+	message, err := subscription.ReceiveMessage(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, "text", message.Payload)
+}
+
 func TestWriteFixture(t *testing.T) {
 	directory := prepareFixtureDirectory(t)
 	client := startFixtureCluster(t, directory)
@@ -213,6 +233,7 @@ func TestWriteFixture(t *testing.T) {
 	routed := redis.NewClient(&redis.Options{Addr: cluster.ListRouterAddresses()[0]})
 	defer routed.Close()
 	require.NoError(t, routed.Set(t.Context(), fixtureRoutedKey, 1, 0).Err())
+	writeFixtureMessage(t, routed)
 	time.Sleep(time.Second)
 	require.NoError(t, os.WriteFile(filepath.Join(directory, fixtureTimeFile), []byte(time.Now().UTC().Format(time.RFC3339Nano)), 0o644))
 	time.Sleep(time.Second)
