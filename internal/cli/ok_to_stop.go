@@ -20,8 +20,6 @@ const (
 	defaultStopReservation = 5 * time.Minute
 )
 
-var errReservationUnsupported = errors.New("a reservation requires controllers of release 0.3.0 or later; use --reserve 0, which only checks")
-
 func newOKToStopCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "ok-to-stop [--machine NAME] [ADDRESS...] --seed HOST:PORT",
@@ -51,11 +49,6 @@ Other checks then count the processes as stopped until they have restarted, so t
 			verdict, err := admin.CallController(cmd.Context(), client, api.ReserveStop, reserveRequest)
 			if admin.IsPermissionDenied(err) {
 				err = fmt.Errorf("%w; a reservation requires the operator role, and --reserve 0 only checks", err)
-			} else if admin.IsRefusal(err) && strings.Contains(err.Error(), "does not serve method") {
-				// A controller that is starting serves no method at all.
-				if _, checkErr := client.GetStatus(cmd.Context()); checkErr == nil {
-					err = errReservationUnsupported
-				}
 			}
 			return verdict, err
 		}
@@ -82,7 +75,7 @@ func waitForVerdict(cmd *cobra.Command, check func() (api.StopVerdict, error), d
 	for previousReason := ""; ; {
 		verdict, err := check()
 		isFinal := admin.IsRefusal(err) && !admin.IsControllerUnreachable(err) || err == nil && (len(verdict.Obstacles) == 0 || verdict.IsPermanent)
-		if isFinal || errors.Is(err, errReservationUnsupported) || time.Now().After(deadline) {
+		if isFinal || time.Now().After(deadline) {
 			return verdict, err
 		}
 		reason := strings.Join(verdict.Obstacles, "; ")

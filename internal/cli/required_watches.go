@@ -10,7 +10,6 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/catalog"
 	"github.com/slotkv/slotkv/internal/operator/admin"
-	"github.com/slotkv/slotkv/internal/rpc/api"
 )
 
 // requiredWatchFlags are the flags of 'slotkv settings' that change catalog.RequiredWatches.
@@ -43,19 +42,12 @@ func (f *requiredWatchFlags) editPatterns(current catalog.KeyPatterns) (catalog.
 
 // applyFlags returns the patterns after the change that the flags request, if any.
 func (f *requiredWatchFlags) applyFlags(cmd *cobra.Command, client *admin.Client) (catalog.KeyPatterns, error) {
-	err := client.CheckCatalogSupport(cmd.Context())
 	if len(f.added)+len(f.removed) > 0 {
-		if err != nil {
-			return nil, err
-		}
 		status, err := admin.EditCatalog(cmd.Context(), client, catalog.RequiredWatches, f.confirmationTimeout, f.editPatterns)
 		return catalog.RequiredWatches.DecodeValue(status.Catalog), err
 	}
-	// The other settings must stay usable while a shard is down, or a controller of release 0.4.0 leads.
-	var status api.CatalogStatus
-	if err == nil {
-		status, err = client.SyncCatalog(cmd.Context())
-	}
+	// The other settings must stay usable while a shard is down.
+	status, err := client.SyncCatalog(cmd.Context())
 	if err := cmp.Or(err, admin.CheckCatalogConfirmed(status)); err != nil {
 		cmd.PrintErrf("warning: the patterns of --require-watch are unconfirmed:\n%v\n", err)
 	}

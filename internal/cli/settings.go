@@ -2,7 +2,6 @@ package cli
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"io"
 
@@ -84,9 +83,6 @@ func editSettings(cmd *cobra.Command, client *admin.Client, watchFlags requiredW
 		stored, err := admin.CallController(cmd.Context(), client, api.UpdateSettings, api.UpdateSettingsRequest{Settings: settings, Previous: &current})
 		if err != nil {
 			return err
-		}
-		if settings.IsReplicaBalancingOff != current.IsReplicaBalancingOff && stored.IsReplicaBalancingOff != settings.IsReplicaBalancingOff {
-			return errors.New("--balance-replicas was not stored, because the controllers' leader runs release 0.4.0; repeat it after all controllers are upgraded")
 		}
 		settings = stored
 	}

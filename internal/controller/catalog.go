@@ -14,7 +14,6 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/slotkv/slotkv/internal/base/catalog"
-	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/controller/clusterstate"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 )
@@ -105,19 +104,11 @@ func (d *catalogDistributor) addCatalogWarning(w *warningList, state *clustersta
 func (d *catalogDistributor) distributeCatalog(ctx context.Context) error {
 	var ids []api.ShardID
 	d.machine.read(func(state *clusterstate.State) {
-		if d.checkCatalogSupport() == nil && (len(state.Catalog) > 0 || state.LastRebuild != nil) {
+		if len(state.Catalog) > 0 || state.LastRebuild != nil {
 			ids = d.catalogExchanges.listUnconfirmedShards(state, time.Now())
 		}
 	})
 	d.exchangeCatalogs(ctx, ids[:min(len(ids), catalogRoundShardCount)])
-	return nil
-}
-
-func (d *catalogDistributor) checkCatalogSupport() error {
-	if version := d.replica.GetClusterVersion(); !version.Supports(clusterversion.Catalog) {
-		return clusterstate.Refusef("the catalog needs cluster version %d, and the controllers have %d; finish the upgrade",
-			clusterversion.Catalog, version)
-	}
 	return nil
 }
 
@@ -162,9 +153,6 @@ func (d *catalogDistributor) exchangeCatalog(ctx context.Context, id api.ShardID
 }
 
 func (d *catalogDistributor) syncCatalog(ctx context.Context, _ api.Empty) (api.CatalogStatus, error) {
-	if d.checkCatalogSupport() != nil {
-		return api.CatalogStatus{}, nil
-	}
 	var ids []api.ShardID
 	d.machine.read(func(state *clusterstate.State) { ids = d.catalogExchanges.listUnconfirmedShards(state, time.Now()) })
 	waitContext, cancel := context.WithTimeout(ctx, catalogRequestTimeout)
@@ -193,9 +181,6 @@ func (d *catalogDistributor) changeCatalog(ctx context.Context, change catalog.C
 	isFormed, _ := readState(d, func(state *clusterstate.State) (bool, error) { return state.IsFormed(), nil })
 	if !isFormed {
 		return api.CatalogStatus{}, clusterstate.Refusef("the catalog cannot change before the cluster has formed")
-	}
-	if err := d.checkCatalogSupport(); err != nil {
-		return api.CatalogStatus{}, err
 	}
 	d.waitForReports(ctx)
 	if err := d.commitIdempotent(ctx, clusterstate.ChangeCatalog(change)); err != nil {

@@ -102,9 +102,7 @@ func Run(ctx context.Context, config Config) error {
 	c.sessions = &sessionServer{
 		feed: machine.feed, isOwnCluster: c.isOwnCluster, answerHeartbeat: c.answerHeartbeat, announced: make(chan struct{}),
 	}
-	// A node takes a controller that serves only WatchStream for one of release 0.4.0, so the order matters.
 	config.Endpoint.HandleStream(api.SessionStream, func(connection net.Conn, _ string) { c.sessions.serveSession(ctx, connection) })
-	config.Endpoint.HandleStream(api.WatchStream, func(connection net.Conn, _ string) { machine.feed.serveWatcher(ctx, connection) })
 
 	var group errgroup.Group
 	group.Go(func() error { return machine.runCheckpoints(ctx) })

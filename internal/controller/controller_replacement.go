@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/clock"
-	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/controller/addresslist"
 	"github.com/slotkv/slotkv/internal/controller/clusterstate"
 	"github.com/slotkv/slotkv/internal/controller/health"
@@ -82,18 +81,11 @@ func (g *controllerGroup) getObservedStandby(address string) clusterstate.Standb
 	return standby
 }
 
-func (t *term) checkMachineOperations() error {
-	if !t.replica.GetClusterVersion().Supports(clusterversion.MachineOperations) {
-		return clusterstate.Refusef("the request needs cluster version %d; upgrade all controllers first", clusterversion.MachineOperations)
-	}
-	return nil
-}
-
 func (g *controllerGroup) replaceController(ctx context.Context, request api.ReplaceControllerRequest) (api.ControllerReplacement, error) {
 	g.replacementMutex.Lock()
 	defer g.replacementMutex.Unlock()
 	// A new leader also needs this time to hear from the standbys and the nodes.
-	err := cmp.Or(g.checkMachineOperations(), clock.Sleep(ctx, minReplacementInterval-time.Since(cmp.Or(g.replacedAt, g.startedAt))))
+	err := clock.Sleep(ctx, minReplacementInterval-time.Since(cmp.Or(g.replacedAt, g.startedAt)))
 	if err != nil {
 		return api.ControllerReplacement{}, err
 	}
@@ -158,7 +150,7 @@ func (g *controllerGroup) planReplacement(
 		}
 		return api.ControllerReplacement{Controller: request.Controller, Standby: successor, Addresses: status.Addresses}, nil
 	}
-	if err := cmp.Or(checkOtherControllers(status, request.Controller), g.checkNodeReleases(state)); err != nil {
+	if err := checkOtherControllers(status, request.Controller); err != nil {
 		return api.ControllerReplacement{}, err
 	}
 	return state.PlaceController(status.Addresses, standbys, request, time.Now())
@@ -174,18 +166,6 @@ func checkOtherControllers(status replica.Status, replaced string) error {
 			return clusterstate.Refusef("the controllers are still replacing %s", address)
 		} else if !isActiveVoter(status, address) {
 			return clusterstate.Refusef("controller %s is down or has no vote yet; replace it before a running one", address)
-		}
-	}
-	return nil
-}
-
-// checkNodeReleases refuses while a node runs a release that cannot learn another group.
-func (g *controllerGroup) checkNodeReleases(state *clusterstate.State) error {
-	for _, node := range state.ListNodes() {
-		process := g.heartbeats.get(node.PeerAddress).Process
-		if !node.IsDown && process.Version != "" && !process.SupportedVersion.Supports(clusterversion.MachineOperations) {
-			return clusterstate.Refusef("node %s runs release %s, which cannot follow a change of the controllers; upgrade it first",
-				node.ClientAddress, process.Version)
 		}
 	}
 	return nil

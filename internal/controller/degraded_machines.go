@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/controller/clusterstate"
 	"github.com/slotkv/slotkv/internal/controller/quarantine"
 	"github.com/slotkv/slotkv/internal/rpc/api"
@@ -36,9 +35,6 @@ func (t *term) collectMachineReports(state *clusterstate.State) map[string]machi
 }
 
 func (t *term) recordDegradedMachines(ctx context.Context) error {
-	if !t.replica.GetClusterVersion().Supports(clusterversion.DegradedMachines) {
-		return nil
-	}
 	now := time.Now()
 	if now.Sub(t.startedAt) < nodeTimeout || t.heartbeats.measureTimeBehind(now) > 0 {
 		return nil // A missing report would look like a recovery.

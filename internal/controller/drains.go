@@ -1,7 +1,6 @@
 package controller
 
 import (
-	"cmp"
 	"context"
 	"slices"
 
@@ -76,7 +75,6 @@ func (o *machineOperator) commitRequest(
 		}
 		return buildCommand(state, controllers)
 	})
-	err = cmp.Or(err, o.checkMachineOperations())
 	if err != nil || command == nil || request.IsDryRun {
 		return createdIDs, err
 	}
@@ -154,8 +152,8 @@ func (o *machineOperator) forgetMachines(ctx context.Context, request api.Machin
 }
 
 func (o *machineOperator) balanceReplicas(ctx context.Context, request api.BalanceRequest) (api.PlacementReport, error) {
-	err := o.checkMachineOperations()
-	if err == nil && !request.IsDryRun {
+	var err error
+	if !request.IsDryRun {
 		_, err = o.commit(ctx, request.RequestID, clusterstate.RequestBalance{IsRequested: !request.IsCancellation})
 	}
 	if err != nil {

@@ -3,7 +3,6 @@ package controller
 import (
 	"context"
 	"encoding/json"
-	"io"
 	"net"
 	"slices"
 	"sync"
@@ -110,15 +109,6 @@ func (f *feed) readAfter(version uint64) (lines [][]byte, newVersion uint64, cha
 		f.completeVersion, f.completeLine = update.Version, encodeLine(update)
 	}
 	return [][]byte{f.completeLine}, f.completeVersion, changed
-}
-
-// serveWatcher serves api.WatchStream.
-func (f *feed) serveWatcher(ctx context.Context, connection net.Conn) {
-	var request api.WatchRequest
-	if connection.SetReadDeadline(time.Now().Add(watchTimeout)) == nil &&
-		json.NewDecoder(io.LimitReader(connection, maxRequestBytes)).Decode(&request) == nil {
-		f.pushUpdates(ctx, connection, request.Version)
-	}
 }
 
 // pushUpdates sends the updates after version until a write fails or ctx ends. This replica may be cut off from its

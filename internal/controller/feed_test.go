@@ -47,9 +47,7 @@ func TestFeedSendsDeltasOrTheWholeMap(t *testing.T) {
 func TestWatcherReceivesTheMapAndThenDeltas(t *testing.T) {
 	f := newTestFeed(0)
 	client, server := net.Pipe()
-	go f.serveWatcher(t.Context(), server)
-	_, err := client.Write([]byte(`{"version":0}`))
-	require.NoError(t, err)
+	go f.pushUpdates(t.Context(), server, 0)
 	decoder := json.NewDecoder(client)
 	for _, expected := range []api.MapUpdate{{Version: 1, IsComplete: true}, {Version: 2}, {Version: 3}} {
 		var update api.MapUpdate
@@ -65,9 +63,7 @@ func TestUpdatesShareAPushAndTheFirstDoesNotWait(t *testing.T) {
 		f := newTestFeed(0)
 		f.watcherCount.Store(239)
 		client, server := net.Pipe()
-		go f.serveWatcher(t.Context(), server)
-		_, err := client.Write([]byte(`{"version":0}`))
-		require.NoError(t, err)
+		go f.pushUpdates(t.Context(), server, 0)
 		decoder := json.NewDecoder(client)
 		measureDelay := func(updates ...api.MapUpdate) time.Duration {
 			synctest.Wait()

@@ -7,7 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/controller/clusterstate"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
@@ -43,7 +42,7 @@ func (r *nodeRegistry) registerNode(ctx context.Context, request api.RegisterReq
 		return api.Registration{}, err
 	}
 	request.MapVersion, request.IsSpareIfFormed = 0, false
-	request.MayExchangeAddress = r.replica.GetClusterVersion().Supports(clusterversion.ExchangedClientAddresses)
+	request.MayExchangeAddress = true
 	if err := r.commitIdempotent(ctx, clusterstate.Register(request)); err != nil {
 		return api.Registration{}, err
 	}

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/clock"
-	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/controller/clusterstate"
 	"github.com/slotkv/slotkv/internal/controller/health"
 	"github.com/slotkv/slotkv/internal/rpc/api"
@@ -29,14 +28,14 @@ func (p *replicaPlacer) addShard(ctx context.Context, request api.AddShardReques
 	}
 	faults := p.confirmSpareFaults(ctx, "")
 	defer p.lockReservations(faults)()
-	command := clusterstate.AddShard{Nodes: request.Nodes, UnusableSpares: faults.listUnusable(), IsPlaced: p.supportsFailureDomains()}
+	command := clusterstate.AddShard{Nodes: request.Nodes, UnusableSpares: faults.listUnusable(), IsPlaced: true}
 	return p.commitShardChange(ctx, request.RequestID, command, faults, func(state *clusterstate.State) (clusterstate.Command, error) {
 		return command.Place(state, request.AllowsUnsafePlacement)
 	})
 }
 
 func (p *replicaPlacer) addShards(ctx context.Context, request api.AddShardsRequest) (added api.AddedShards, _ error) {
-	if err := cmp.Or(p.checkMachineOperations(), p.awaitSpareLiveness(ctx)); err != nil {
+	if err := p.awaitSpareLiveness(ctx); err != nil {
 		return added, err
 	}
 	faults := p.confirmSpareFaults(ctx, "")
@@ -54,10 +53,6 @@ func (p *replicaPlacer) addShards(ctx context.Context, request api.AddShardsRequ
 		added.IDs = append(added.IDs, api.ShardID(id))
 	}
 	return added, err
-}
-
-func (p *replicaPlacer) supportsFailureDomains() bool {
-	return p.replica.GetClusterVersion().Supports(clusterversion.FailureDomains)
 }
 
 // checkShardLeader refuses if the node at address is a replica of a shard that has no leader to change its membership.
@@ -178,7 +173,7 @@ func (p *replicaPlacer) forgetNode(ctx context.Context, request api.ForgetNodeRe
 
 func (p *replicaPlacer) newReplacement(address, spare string, reason api.MoveReason, faults spareFaults) clusterstate.ReplaceReplica {
 	command := clusterstate.ReplaceReplica{
-		Node: address, Spare: spare, Reason: reason, UnusableSpares: faults.listUnusable(), IsPlaced: p.supportsFailureDomains(),
+		Node: address, Spare: spare, Reason: reason, UnusableSpares: faults.listUnusable(), IsPlaced: true,
 	}
 	p.machine.read(func(state *clusterstate.State) {
 		if node, err := state.FindNode(address); err == nil && node.Shard != nil {

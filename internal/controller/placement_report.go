@@ -142,7 +142,7 @@ func (o *machineOperator) forecastControllers(report *api.PlacementReport, state
 	for _, request := range listDrainReplacements(state, group) {
 		replacement, err := state.PlaceController(addresses, standbys, request, time.Now())
 		if len(report.PlannedControllers) == 0 {
-			err = cmp.Or(err, checkOtherControllers(group, request.Controller), o.group.checkNodeReleases(state))
+			err = cmp.Or(err, checkOtherControllers(group, request.Controller))
 		}
 		if err == nil {
 			addresses, report.PlannedControllers = replacement.Addresses, append(report.PlannedControllers, replacement)

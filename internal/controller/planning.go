@@ -201,9 +201,6 @@ func (p *planCoordinator) updateSettings(ctx context.Context, request api.Update
 	if err != nil {
 		return current, err
 	}
-	if err := p.checkMachineOperations(); err != nil && request.IsReplicaBalancingOff {
-		return current, err
-	}
 	// A request that does not change this field keeps it, because the command of release 0.4.0 cannot send it.
 	if request.Previous != nil && request.Previous.IsReplicaBalancingOff == request.IsReplicaBalancingOff {
 		request.Previous.IsReplicaBalancingOff, request.IsReplicaBalancingOff = current.IsReplicaBalancingOff, current.IsReplicaBalancingOff

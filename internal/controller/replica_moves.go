@@ -124,7 +124,7 @@ func (p *replicaPlacer) describeCluster(state *clusterstate.State, now time.Time
 	cluster := &placement.Cluster{
 		Domains: state.NewDomains(), Nodes: make(map[string]*placement.Node, len(state.Nodes)),
 		OutageLimit: p.outages.getTracker().GetRepairLimit(now, settings.RepairDelay),
-		IsBalancing: state.IsBalanceRequested || !settings.IsReplicaBalancingOff && settings.RepairDelay > 0 && p.checkMachineOperations() == nil,
+		IsBalancing: state.IsBalanceRequested || !settings.IsReplicaBalancingOff && settings.RepairDelay > 0,
 	}
 	for address, node := range state.Nodes {
 		described := &placement.Node{NodeIdentity: node.NodeIdentity, IsDown: node.IsDown, IsAvoided: state.IsAvoided(node)}

@@ -35,7 +35,7 @@ func (p *replicaPlacer) replaceUnformedShards(ctx context.Context) error {
 func (p *replicaPlacer) findUnformedShard(faults spareFaults) (id *api.ShardID, replicas []string) {
 	now := time.Now()
 	p.machine.read(func(state *clusterstate.State) {
-		if state.Settings.RepairDelay <= 0 || !p.supportsFailureDomains() {
+		if state.Settings.RepairDelay <= 0 {
 			return
 		}
 		for _, shard := range state.Shards {

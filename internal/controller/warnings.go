@@ -161,7 +161,9 @@ func (w *warningList) addSpares(status *api.ClusterStatus, heartbeats *heartbeat
 
 // addReleaseWarning covers a process that cannot know of the upgrade, such as a spare or a shard without a new replica.
 func addReleaseWarning(report api.ProcessReport) api.ProcessReport {
-	if report.SupportedVersion < clusterversion.Latest {
+	if report.IsTooOld() {
+		report.Warnings = append(slices.Clone(report.Warnings), "the process "+clusterversion.ErrOldPeer.Error())
+	} else if report.SupportedVersion < clusterversion.Latest {
 		report.Warnings = append(slices.Clone(report.Warnings), "an earlier release is running, so the upgrade is incomplete")
 	}
 	return report

@@ -19,8 +19,8 @@ import (
 	"github.com/gofrs/flock"
 
 	"github.com/slotkv/slotkv/internal/base/buildinfo"
+	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/controller/addresslist"
-	"github.com/slotkv/slotkv/internal/raft/core"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 	"github.com/slotkv/slotkv/internal/server/auth"
@@ -143,7 +143,7 @@ func (p *process) servePeers() error { return p.endpoint.Serve(p.peerListener) }
 // served or acknowledged. The next start repairs the replica from its peers.
 func (p *process) exitOnFault(err error) {
 	message := "stopping after a storage fault"
-	if errors.Is(err, core.ErrOldPeer) {
+	if errors.Is(err, clusterversion.ErrOldPeer) {
 		message = "stopping beside an unsupported release"
 	}
 	p.logFatalError(message, err)

@@ -19,8 +19,6 @@ const (
 	maxBatchBytes        = 32 << 10
 	// maxInlineResultCount results of one read are sent by the stream's reader, which alone would limit a shard to 25,000 a second.
 	maxInlineResultCount = 24
-	// unsupportedModeInterval after a node of 0.5.0 has refused wire.ModeMixedPipeline, the router tries it again.
-	unsupportedModeInterval = time.Minute
 )
 
 var (
@@ -98,7 +96,7 @@ func (c *connection) submitBatch(first *entry) {
 	}
 	request.IsContinued, request.IsDeterministic = r.isContinued, r.isDeterministic && b.entryCount == 1
 	request.ScriptCopies = c.listScriptCopies(first, b.entryCount)
-	request.ForwardsOutbox, request.HasOutboxBacklog = !c.router.forwarder.replacesOutboxes.Load(), c.router.slowForwardingCount.Load() > 0
+	request.ForwardsOutbox, request.HasOutboxBacklog = true, c.router.slowForwardingCount.Load() > 0
 	b.memory.Budget, w.batches = &c.router.memory, append(w.batches, b)
 	c.router.shards.Submit(&b.call)
 }
@@ -115,11 +113,8 @@ func (c *connection) canJoinPipeline(r *request) bool {
 	if r.mode != wire.ModeTransaction || r.watches != nil {
 		return r.mode == wire.ModePipeline
 	}
-	if c.detectLibrary().AdaptToTransaction(r.form).ClosesAfterExecError(r.commandCount) {
-		return false // After its rollback, the successors would commit without a reply.
-	}
-	disabledUntil := c.router.mixedPipelinesDisabledUntil.Load()
-	return disabledUntil == nil || c.work.now.After(*disabledUntil)
+	// After the rollback of a transaction whose library then closes, the successors would commit without a reply.
+	return !c.detectLibrary().AdaptToTransaction(r.form).ClosesAfterExecError(r.commandCount)
 }
 
 func (b *batch) appendToPipeline(r *request) {
@@ -272,9 +267,6 @@ func (c *connection) applyResult(b *batch) {
 			}
 		}
 		w.queue.FinishBatch(b.first.Slot, answeredCount)
-	case b.call.Request.Mode == wire.ModeMixedPipeline && wire.ModeMixedPipeline.IsUnsupportedError(result.Err):
-		c.router.mixedPipelinesDisabledUntil.Store(new(w.now.Add(unsupportedModeInterval)))
-		w.queue.FinishBatch(b.first.Slot, 0)
 	case result.Err.Kind == outcome.Failed && !result.Err.IsRefusal() && !result.IsDenied:
 		c.setError(e, result.Err)
 		w.queue.FinishBatch(b.first.Slot, answeredCount+1)

@@ -24,7 +24,4 @@ func TestForgedFramesWithholdNoMessageOfAScript(t *testing.T) {
 	require.NoError(t, err)
 	publisher.requireExchange(publishCounter, ":1", "PUBLISH c last", ":1")
 	subscriber.requireReplies(formatMessage("c", "1"), formatMessage("c", "last"))
-
-	_, err = forger.Execute(t.Context(), shardclient.Request{Mode: wire.ModeClaimOutbox, Slot: source})
-	require.ErrorContains(t, err, "an outbox can be claimed only while")
 }

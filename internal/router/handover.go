@@ -164,10 +164,6 @@ func (c *connection) prepareHandover() {
 		c.isDraining = c.isDraining || w.now.Sub(c.idleSince) >= tlsIdleDuration && c.isBetweenRequests() && len(c.subscriptions) == 0
 		return
 	}
-	if r.isSuccessorOld.Load() && c.hasPolledSubscription() {
-		c.isHandingOver, c.isDraining = false, c.isDraining || c.isBetweenRequests()
-		return
-	}
 	isOrdered := (c.barriers.IsEmpty() || w.now.Sub(c.idleSince) >= idleDuration) && !c.hasLateMessage()
 	c.isHandingOver = isOrdered && !r.shards.HasAbandonedWrite(uint64(c.identity.ID)) && !c.parser.IsDiscarding() &&
 		(c.isHandingOver || !c.hasUnregisteredSubscription())

@@ -184,9 +184,6 @@ func (r *Router) forwardWithRetries(job forwardingJob) {
 		var err error
 		attempt, cancelAttempt := context.WithDeadline(ctx, r.extendForwardingDeadline(job.deadline))
 		remaining, err = r.forwardMessages(attempt, principal, remaining)
-		if wire.ModeForward.IsUnsupportedError(err) {
-			err = r.suspendOutboxes(attempt, principal, positions)
-		}
 		cancelAttempt()
 		if err == nil {
 			return

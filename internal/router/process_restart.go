@@ -42,7 +42,10 @@ func (p *process) startSuccessor(ctx context.Context) (*restart.Channel, error) 
 	if err != nil {
 		return nil, err
 	}
-	if len(answer) > 1 && answer[1] == credentialsRequest {
+	// The answer starts with the successor's cluster version.
+	if len(answer) == 0 || clusterversion.Version(answer[0]) < clusterversion.MinPeer {
+		err = fmt.Errorf("the new process %w", clusterversion.ErrOldPeer)
+	} else if len(answer) > 1 && answer[1] == credentialsRequest {
 		err = p.lendCredentials(ctx, channel)
 	}
 	if err == nil {
@@ -61,8 +64,6 @@ func (p *process) startSuccessor(ctx context.Context) (*restart.Channel, error) 
 		channel.Close()
 		return nil, err
 	}
-	// The answer starts with the successor's cluster version. Release 0.5.0 sends none.
-	p.router.isSuccessorOld.Store(len(answer) == 0 || !clusterversion.Version(answer[0]).Supports(clusterversion.MessageLogs))
 	p.router.config.Logger.Info("a new process replaces the router", "pid", pid, "connection_count", p.router.countConnections())
 	return channel, nil
 }

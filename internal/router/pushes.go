@@ -8,7 +8,6 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/server/clientconn"
-	"github.com/slotkv/slotkv/internal/shardclient/wire"
 )
 
 const (
@@ -28,9 +27,8 @@ type push struct {
 	payload         []byte
 	// charge is set with receiver. A push in a queue holds a reference to it.
 	charge *messageCharge
-	// position is in the message log, and pushedPosition replaces it for a pushedSubscription.
-	position       uint64
-	pushedPosition wire.Position
+	// position is in the message log.
+	position uint64
 }
 
 // messageCharge reserves the memory of a message that several receivers share, until the slowest of them has released it.
@@ -165,14 +163,9 @@ func (c *connection) deliverPushes() {
 			c.deliverInvalidation(p.invalidated)
 		case p.delivered != nil:
 			close(p.delivered)
-		case p.ended != nil && p.ended.pushed != nil:
-			c.renewSubscription(p.ended.pushed)
 		case p.ended != nil:
 			c.handleEndedSubscription(p.ended)
 		default:
-			if pushed := p.receiver.pushed; pushed != nil {
-				pushed.deliveredPosition.Store(new(p.pushedPosition))
-			}
 			c.deliverMessage(p.receiver, p.channel, p.payload, p.charge)
 			p.charge.dropReference()
 		}

@@ -77,8 +77,6 @@ type Router struct {
 	cancelCalls  context.CancelFunc
 	// successor is set during HandOver.
 	successor atomic.Pointer[successor]
-	// isSuccessorOld is set if the successor cannot continue a subscription from a position of the message log.
-	isSuccessorOld atomic.Bool
 	// isAdopting is set while a predecessor may pass further connections.
 	isAdopting atomic.Bool
 	// restoring counts the adopted connections whose subscriptions have not started.
@@ -96,7 +94,6 @@ type Router struct {
 	splitMemory    membudget.Budget
 	tracker        keyTracker
 	scripts        scriptCache
-	forwarder      publicationForwarder
 	messagePollers pollerTable
 	// channelOutageAt is when a forwarding last failed while slot 0 had no leader, or nil.
 	channelOutageAt atomic.Pointer[time.Time]
@@ -116,8 +113,6 @@ type Router struct {
 	anonymousRole atomic.Pointer[auth.Role]
 	// declaredLibraries maps the name of each authenticated user to its library, which may be "".
 	declaredLibraries sync.Map
-	// mixedPipelinesDisabledUntil is nil unless a node has lacked wire.ModeMixedPipeline.
-	mixedPipelinesDisabledUntil atomic.Pointer[time.Time]
 	// clusterView is the map for the address that was last asked for one.
 	clusterView atomic.Pointer[topology.View]
 
@@ -154,7 +149,6 @@ func New(config Config) (*Router, error) {
 	}
 	r.lifetime, r.cancel = context.WithCancel(context.Background())
 	r.callLifetime, r.cancelCalls = context.WithCancel(context.Background())
-	config.Shards.OnPublication = r.queuePublication
 	config.Shards.RequestTimeout = config.RequestTimeout
 	r.shards = shardclient.New(config.Shards)
 	return r, nil
@@ -241,7 +235,6 @@ func (r *Router) Close() {
 	defer signalAfter(stopGracePeriod+r.config.RequestTimeout+replyDrainTimeout, (*clientconn.Conn).Kill).Stop()
 	r.running.Wait()
 	r.waitForForwardings(r.config.RequestTimeout)
-	r.forwarder.waitUntilIdle(r.config.RequestTimeout)
 	waitForRegistration(r.callLifetime, r.getPollerVersions(), unsubscribeTimeout) // Counts would wait for filters that just vanish.
 	r.cancelCalls()
 	r.shards.Close()

@@ -40,10 +40,9 @@ type sessionState struct {
 
 type subscriptionState struct {
 	Topic wire.Topic
-	// Position and SeenEnds are as in subscription. ReplayAfter replaces them for a pushedSubscription.
-	Position    uint64
-	SeenEnds    []wire.LogEnd
-	ReplayAfter *wire.Position
+	// Position and SeenEnds are as in subscription.
+	Position uint64
+	SeenEnds []wire.LogEnd
 }
 
 // blockedState lets a blocking command continue.

@@ -110,9 +110,6 @@ func waitForRegistration(ctx context.Context, versions pollerVersions, timeout t
 // hasUnregisteredSubscription is true only after an adoption, because SUBSCRIBE waits for the leader.
 func (c *connection) hasUnregisteredSubscription() bool {
 	for _, s := range c.subscriptions {
-		if s.pushed != nil {
-			continue
-		}
 		if registered, _ := s.poller.checkRegistration(s.version); registered != nil {
 			return true
 		}

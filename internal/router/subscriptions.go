@@ -48,9 +48,7 @@ const (
 type subscription struct {
 	topic  wire.Topic
 	pushes *pushQueue
-	// One of poller and pushed is set.
 	poller *messagePoller
-	pushed *pushedSubscription
 	// version is the first of the poller's topics that includes the subscription.
 	version uint64
 	// isAdopted is set if the router's predecessor counts the subscription too.
@@ -76,20 +74,12 @@ func (c *connection) handleEndedSubscription(s *subscription) {
 	c.isDraining = c.isDraining || c.subscriptions[s.topic] == s
 }
 
+// handleSubscribe subscribes to all channels or to none.
 func handleSubscribe(c *connection, cmd *command.Command, args [][]byte) error {
-	return c.subscribeToTopics(cmd, args, false)
-}
-
-// subscribeToTopics subscribes to all channels or to none. isPushed selects a pushedSubscription for each.
-func (c *connection) subscribeToTopics(cmd *command.Command, args [][]byte, isPushed bool) error {
 	kind := topicKinds[cmd.Name]
 	var requested []subscriptionState
 	for _, channel := range args[1:] {
-		state := subscriptionState{Topic: wire.Topic{Kind: kind, Name: string(channel)}}
-		if isPushed {
-			state.ReplayAfter = new(wire.Position)
-		}
-		requested = append(requested, state)
+		requested = append(requested, subscriptionState{Topic: wire.Topic{Kind: kind, Name: string(channel)}})
 	}
 	added, err := c.addSubscriptions(requested, false)
 	if err != nil {
@@ -104,7 +94,7 @@ func (c *connection) subscribeToTopics(cmd *command.Command, args [][]byte, isPu
 				for _, s := range added {
 					c.cancelSubscription(s)
 				}
-				return c.handleSubscriptionError(cmd, args, err)
+				return c.handleSubscriptionError(err)
 			}
 			c.excuseWait() // A library resubscribes with one command for each shard channel, and each may wait for a commit.
 			for _, channel := range args[1:] {
@@ -120,10 +110,8 @@ func (c *connection) subscribeToTopics(cmd *command.Command, args [][]byte, isPu
 
 // handleSubscriptionError closes the connection without a reply in an outage. SUBSCRIBE cannot fail that way in Valkey, so
 // libraries repeat their subscriptions only after a disconnect.
-func (c *connection) handleSubscriptionError(cmd *command.Command, args [][]byte, err error) error {
+func (c *connection) handleSubscriptionError(err error) error {
 	switch cause := outcome.Classify(err); {
-	case wire.ModePoll.IsUnsupportedError(err):
-		return c.subscribeToTopics(cmd, args, true)
 	case cause.Kind == outcome.Failed, cause.Cause == outcome.Memory:
 		return err
 	default:
@@ -142,9 +130,7 @@ func (c *connection) addSubscriptions(requested []subscriptionState, isAdopted b
 			continue
 		}
 		s := &subscription{topic: state.Topic, position: state.Position, seenEnds: state.SeenEnds, pushes: c.acquirePushQueue(), started: make(chan outcome.Error, 1)}
-		if s.isAdopted = isAdopted; state.ReplayAfter != nil {
-			s.pushed = newPushedSubscription(s, *state.ReplayAfter)
-		}
+		s.isAdopted = isAdopted
 		s.memory.Budget, added[s.topic], ordered = &c.router.listenerMemory, s, append(ordered, s)
 		if err = s.topic.CheckName(); err == nil && !s.memory.TryGrow(listenerOverheadBytes+3*len(s.topic.Name)) {
 			err = errListenerMemory
@@ -156,12 +142,7 @@ func (c *connection) addSubscriptions(requested []subscriptionState, isAdopted b
 			return nil, err
 		}
 	}
-	for _, s := range ordered {
-		if s.pushed != nil {
-			c.submitSubscription(s.pushed)
-		}
-	}
-	c.router.startSubscriptions(c.principal, slices.DeleteFunc(ordered, func(s *subscription) bool { return s.pushed != nil }))
+	c.router.startSubscriptions(c.principal, ordered)
 	return added, nil
 }
 
@@ -182,24 +163,11 @@ func waitForSubscriptions(ctx context.Context, added map[wire.Topic]*subscriptio
 	return nil
 }
 
-func (c *connection) hasPolledSubscription() bool {
-	for _, s := range c.subscriptions {
-		if s.poller != nil {
-			return true
-		}
-	}
-	return false
-}
-
 // exportSubscriptions returns for each subscription the position up to which the client has its messages.
 func (c *connection) exportSubscriptions() (states []subscriptionState) {
 	positions, seenEnds := map[*subscription]uint64{}, map[*subscription][]wire.LogEnd{}
 	for _, s := range c.subscriptions {
-		if s.pushed != nil {
-			states = append(states, subscriptionState{Topic: s.topic, ReplayAfter: s.pushed.deliveredPosition.Load()})
-		} else {
-			positions[s], seenEnds[s] = s.poller.getPosition(s)
-		}
+		positions[s], seenEnds[s] = s.poller.getPosition(s)
 	}
 	// Each message up to those positions has been queued by now.
 	for _, p := range c.pushes.listPushes() {
@@ -224,12 +192,10 @@ func (c *connection) restoreSubscriptions(states []subscriptionState, isAdopted 
 // restartSubscriptions continues the subscriptions at their positions, with the connection's current principal.
 func (c *connection) restartSubscriptions() {
 	for _, s := range c.subscriptions {
-		if s.poller != nil {
-			s.poller.removeSubscription(s)
-		}
+		s.poller.removeSubscription(s)
 	}
 	for _, p := range c.pushes.listPushes() {
-		if p.ended != nil && p.ended.poller != nil {
+		if p.ended != nil {
 			c.handleEndedSubscription(p.ended)
 		}
 	}
@@ -239,11 +205,7 @@ func (c *connection) restartSubscriptions() {
 }
 
 func (c *connection) cancelSubscription(s *subscription) {
-	if s.pushed != nil {
-		c.router.shards.Cancel(&s.pushed.call)
-	} else {
-		s.poller.removeSubscription(s)
-	}
+	s.poller.removeSubscription(s)
 	s.memory.Release()
 	if c.subscriptions[s.topic] == s && s.topic.Kind == wire.ShardChannel {
 		c.shardChannelCount--
@@ -296,7 +258,7 @@ func handleUnsubscribe(c *connection, cmd *command.Command, args [][]byte) error
 	}
 	topics := map[*messagePoller]wire.Topic{}
 	for _, channel := range channels {
-		if s := c.subscriptions[wire.Topic{Kind: kind, Name: channel}]; s != nil && s.poller != nil {
+		if s := c.subscriptions[wire.Topic{Kind: kind, Name: channel}]; s != nil {
 			topics[s.poller] = s.topic
 		}
 	}
@@ -324,9 +286,8 @@ func (c *connection) unsubscribeFromChannels(cmd *command.Command, args [][]byte
 	kind, versions := topicKinds[cmd.Name], pollerVersions{}
 	for _, channel := range channels {
 		if s := c.subscriptions[wire.Topic{Kind: kind, Name: channel}]; s != nil {
-			if c.cancelSubscription(s); s.poller != nil {
-				versions[s.poller] = s.poller.getVersion()
-			}
+			c.cancelSubscription(s)
+			versions[s.poller] = s.poller.getVersion()
 		}
 		session.WriteValue(&c.work.scratch, session.Push{cmd.Name, channel, c.countSubscriptions(kind)})
 	}

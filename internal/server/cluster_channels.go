@@ -40,21 +40,20 @@ func runClusterPublish(c *command.Context) error {
 		return err
 	}
 	subscriberCount := 0
-	hasOutbox := b.routed.origin.ForwardsOutbox() && c.ClusterVersion.Supports(clusterversion.MessageLogs)
 	// A script does not wait for the earlier commands of its pipeline, so it needs the outbox in any slot.
 	isScript := b.operation.flags&command.MayRunScript != 0
 	switch target := b.operation.route; {
 	case !target.hasSlot:
 		b.routed.repetitionCause = shardservice.ErrNeedsSlot
 		return shardservice.ErrNeedsSlot
-	case target.slot == wire.ClusterChannelSlot && (!isScript || !hasOutbox):
-		subscriberCount, err = b.publishMessage(keyspace.Message{Kind: keyspace.ClusterMessage, Channel: c.Args[1], Payload: c.Args[2]})
-	case hasOutbox && b.routed.origin.HasOutboxBacklog():
+	case target.slot == wire.ClusterChannelSlot && !isScript:
+		subscriberCount, err = b.appendMessage(keyspace.Message{Kind: keyspace.ClusterMessage, Channel: c.Args[1], Payload: c.Args[2]})
+	case !b.routed.origin.ForwardsOutbox():
+		return command.Errorf("ERR the router %v", clusterversion.ErrOldPeer)
+	case b.routed.origin.HasOutboxBacklog():
 		return b.refusePublication(errOutboxBacklog)
-	case hasOutbox:
-		_, err = b.appendMessage(keyspace.Message{Kind: keyspace.OutboundMessage, Channel: c.Args[1], Payload: c.Args[2]})
 	default:
-		_, err = b.prepareMessage(wire.ClusterChannel, c.Args[1], c.Args[2], b.routed.origin)
+		_, err = b.appendMessage(keyspace.Message{Kind: keyspace.OutboundMessage, Channel: c.Args[1], Payload: c.Args[2]})
 	}
 	if err == nil {
 		c.PublicationCount++
@@ -84,7 +83,10 @@ func newTopicQuery(name string, arity int, handleDirect handler, kind wire.Topic
 
 // listTopics returns the names of the topics of kind that have a subscriber on this node, in any order.
 func (s *Server) listTopics(kind wire.TopicKind) []string {
-	names := append(s.config.Shard().GetMessageIndex().ListTopics(kind), s.broker.ListTopics(kind)...)
+	names := s.config.Shard().GetMessageIndex().ListTopics(kind)
+	if kind == wire.ShardChannel {
+		names = append(names, s.broker.ListChannels()...)
+	}
 	slices.Sort(names)
 	return slices.Compact(names)
 }
@@ -101,8 +103,11 @@ func countTopics(server *Server, kind wire.TopicKind, _ [][]byte) any {
 func countSubscribers(server *Server, kind wire.TopicKind, names [][]byte) any {
 	var counts []any
 	for _, name := range names {
-		topic := wire.Topic{Kind: kind, Name: string(name)}
-		counts = append(counts, name, server.config.Shard().GetMessageIndex().CountSubscribers(topic)+server.broker.CountSubscribers(topic))
+		count := server.config.Shard().GetMessageIndex().CountSubscribers(wire.Topic{Kind: kind, Name: string(name)})
+		if kind == wire.ShardChannel {
+			count += server.broker.CountSubscribers(string(name))
+		}
+		counts = append(counts, name, count)
 	}
 	return counts
 }

@@ -210,10 +210,6 @@ func (s *Server) serveForwardedRequest(ctx context.Context, request forwarding.R
 }
 
 func (c *client) executeKeyedForPeer(op *operation, request forwarding.Request) forwarding.Result {
-	if !request.IsPlainCommand && !request.HasConflict && op.flags&command.ReadOnly == 0 {
-		// Only a node of 0.4.0 forwards such a transaction, which could bypass its client's WATCH. It redirects after this result.
-		return forwarding.Result{}
-	}
 	result, isRefused := c.executeForPeer(op)
 	if isRefused && (!request.NeedsWatch || c.server.wouldRedirectDropWatch(op.route.slot)) {
 		result.Leader = c.server.config.View.LocatePeer(op.route.slot)
@@ -283,8 +279,7 @@ func (c *client) queueForwardedCommand(args [][]byte, request forwarding.Request
 	}
 	t := &c.transaction
 	id, hasKeys, err := cmd.FindSlot(args)
-	// A node of 0.4.0 also forwards transactions with SPUBLISH, for which an error would mean an unknown outcome.
-	needsConnection := !request.HasConflict && !c.server.isForwardable(cmd) && (request.IsPlainCommand || cmd.FullName != "spublish")
+	needsConnection := !request.HasConflict && !c.server.isForwardable(cmd)
 	if request.IsKeyless {
 		needsConnection = cmd.Scope == command.ScopeConnection || cmd.Handler == nil
 	}

@@ -151,7 +151,7 @@ func startReplicas(t testing.TB, config Config, replicaCount, tickFactor int) *t
 	versionIndex := s.findLeader().shard.Store().GetAppliedIndex()
 	for _, node := range s.nodes {
 		waitUntil(t, "the replica has applied the cluster version", func() bool {
-			return node.shard.HasClusterVersion(clusterversion.Latest) && node.shard.Store().GetAppliedIndex() >= versionIndex
+			return node.shard.GetReplica().GetClusterVersion() == clusterversion.Latest && node.shard.Store().GetAppliedIndex() >= versionIndex
 		})
 	}
 	return s

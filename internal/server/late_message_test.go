@@ -27,7 +27,7 @@ func TestMessageOfAnEarlierLeaderTermReachesNoLaterSubscriber(t *testing.T) {
 	// The command's goroutine resumes only now.
 	message, err := node.server.broker.NewMessage([]byte("{b}news"), []byte("old"))
 	require.NoError(t, err)
-	message.Position = node.server.broker.GetPosition(node.shard, slotOfB)
+	message.Epoch = node.server.broker.GetEpoch(node.shard, slotOfB)
 	node.server.broker.EnqueuePublications([]*pubsub.Message{message}, result.CommitFuture)
 	node.server.broker.BroadcastResolved(message)
 	message.Release()

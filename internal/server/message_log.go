@@ -8,7 +8,6 @@ import (
 	"github.com/slotkv/slotkv/internal/redis/outcome"
 	"github.com/slotkv/slotkv/internal/server/shardservice"
 	"github.com/slotkv/slotkv/internal/shard"
-	"github.com/slotkv/slotkv/internal/shardclient/wire"
 )
 
 // publishRecoveryTimeout is far below messageindex.RecoveryTimeout, because a slow router would otherwise stall all publishers.
@@ -17,16 +16,6 @@ const publishRecoveryTimeout = 100 * time.Millisecond
 var errOutboxCongested = outcome.NewRefusal(outcome.Overloaded).WithDetailf("the slot's message log is full until slot 0 accepts the messages of its scripts")
 
 var errOutboxBacklog = outcome.NewRefusal(outcome.Overloaded).WithDetailf("slot 0 is behind with the messages of earlier scripts and transactions")
-
-// publishMessage addresses the readers of the slot's message log and the subscribers of the broker, and returns their number.
-func (b *batch) publishMessage(message keyspace.Message) (subscriberCount int, _ error) {
-	polledCount, err := b.appendMessage(message)
-	if err != nil {
-		return 0, err
-	}
-	subscriberCount, err = b.prepareMessage(wire.TopicKind(message.Kind), message.Channel, message.Payload, nil)
-	return subscriberCount + polledCount, err
-}
 
 // appendMessage stores message for the subscribers of routers, and returns their number. A slot that has had none stores nothing.
 func (b *batch) appendMessage(message keyspace.Message) (subscriberCount int, _ error) {

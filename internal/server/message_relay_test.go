@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/server/pubsub"
 	"github.com/slotkv/slotkv/internal/shard"
 )
@@ -84,7 +85,7 @@ func enqueueConfirmedMessage(t *testing.T, server *Server, payload string, epoch
 	message, err := server.broker.NewMessage([]byte("{b}news"), []byte(payload))
 	require.NoError(t, err)
 	t.Cleanup(message.Release)
-	message.Position.Epoch = epoch
+	message.Epoch = api.Epoch(epoch)
 	server.broker.EnqueuePublications([]*pubsub.Message{message}, shard.CommitFuture{})
 	return message
 }

@@ -93,7 +93,7 @@ func handleSubscribe(c *client, args [][]byte) error {
 	for _, channel := range args[1:] {
 		if s := added[string(channel)]; s != nil {
 			c.subscriptions[s.Channel] = s
-			c.server.broker.AddSubscriber(wire.Topic{Name: s.Channel}, c)
+			c.server.broker.AddSubscriber(s.Channel, c)
 		}
 		writeSubscriptionChange(c, "ssubscribe", string(channel))
 	}
@@ -216,7 +216,7 @@ func (c *client) removeSubscription(channel string) {
 			s.Relay.RemoveSubscription(&s.Subscription)
 			s.watch.memory.Release()
 		}
-		c.server.broker.RemoveSubscriber(wire.Topic{Name: channel}, c)
+		c.server.broker.RemoveSubscriber(channel, c)
 		delete(c.subscriptions, channel)
 	}
 }
@@ -252,28 +252,22 @@ func (b *batch) DiscardPublications() { b.cancelCallbacks() }
 // PreparePublication implements command.Publisher. It delivers nothing yet: a client resends a
 // redirected SPUBLISH, and a transaction or script may still run again or roll back.
 func (b *batch) PreparePublication(channel, payload []byte) (subscriberCount int, _ error) {
-	return b.publishMessage(keyspace.Message{Kind: keyspace.ShardMessage, Channel: channel, Payload: payload})
-}
-
-// prepareMessage also keeps a message without subscribers, for those that are on their way from another node.
-func (b *batch) prepareMessage(kind wire.TopicKind, channel, payload []byte, forwarder pubsub.Subscriber) (subscriberCount int, _ error) {
-	broker, id := b.server.broker, b.operation.route.slot
+	polledCount, err := b.appendMessage(keyspace.Message{Kind: keyspace.ShardMessage, Channel: channel, Payload: payload})
+	if err != nil {
+		return 0, err
+	}
+	broker := b.server.broker
 	message, err := broker.NewMessage(channel, payload)
 	if err != nil {
 		return 0, err
 	}
-	message.Kind, message.Position, message.Forwarder = kind, broker.GetPosition(b.operation.shard, id), forwarder
+	message.Epoch = broker.GetEpoch(b.operation.shard, b.operation.route.slot)
 	b.publications = append(b.publications, message)
-	settle := broker.BeginPublication(id)
 	b.addCallback(func(bool) {
 		broker.BroadcastResolved(message)
 		message.Release()
-		settle()
 	})
-	if forwarder != nil {
-		return 0, nil
-	}
-	return broker.CountReceivers(message), nil
+	return polledCount + broker.CountSubscribers(message.Channel), nil
 }
 
 // enqueuePublications runs under the locks of the operation that has prepared the messages.

@@ -210,8 +210,7 @@ func New(config Config) (*Server, error) {
 	go s.pauses.RunSampling(s.lifetime)
 	if config.Endpoint != nil {
 		forwarding.HandleRequests(config.Endpoint, s.serveForwardedRequest)
-		config.Endpoint.HandleStream(relayedStreamName, func(follower net.Conn, _ string) { s.serveRelayedStream(follower, false) })
-		config.Endpoint.HandleStream(relayedUserStreamName, func(follower net.Conn, _ string) { s.serveRelayedStream(follower, true) })
+		config.Endpoint.HandleStream(relayedStreamName, s.serveRelayedStream)
 		s.broker.HandleRelayStreams(config.Shard)
 	}
 	return s, nil

@@ -32,7 +32,7 @@ func TestOnlyAWriteOfAUserWhoMayWriteAdvancesTheClock(t *testing.T) {
 	users, passwords := createUsers(t)
 	node, future := startReplicas(t, Config{Users: users}, 1, 10).findLeader(), getFutureTimestamp()
 	reader := openStreamAs(t, node, wire.RouterID{1}, auth.RoleReadOnly, passwords)
-	for mode := range wire.ModeSubscribe + 1 {
+	for mode := range wire.ModePoll {
 		request := newWrite(uint64(mode) + 1)
 		request.Mode, request.Principal, request.Timestamp = mode, 1, future
 		reader.receiveReply(reader.sendRequest(request))
@@ -47,8 +47,7 @@ func TestRequestBeyondTheLimitsOfItsModeIsRefused(t *testing.T) {
 	stream := openTestStream(t, startReplicas(t, Config{}, 1, 10).findLeader())
 	longName := []wire.Watch{{Key: make([]byte, wire.MaxTopicBytes+1)}}
 	for expected, request := range map[string]wire.Request{
-		"pattern size in bytes is 1025":        {Mode: wire.ModeSubscribe, TopicKind: wire.ChannelPattern, Watches: longName},
-		"exceeds the limit of 1024":            {Mode: wire.ModeSubscribe, TopicKind: wire.ClusterChannel, Watches: longName},
+		"routers and nodes of release 0.6.0":   {Mode: wire.ModeTrack + 1},
 		"announced payload size in bytes is 9": {Mode: wire.ModeTrack, PayloadBytes: 9},
 		"payload size in bytes is 65537":       {Payload: make([]byte, wire.MaxChunkBytes+1)},
 		"payload size in bytes is 20000":       {Mode: wire.ModePing, Payload: make([]byte, 20_000)},
@@ -64,7 +63,7 @@ func TestFrameBeyondItsLimitsClosesTheStream(t *testing.T) {
 	node := startReplicas(t, Config{}, 1, 10).findLeader()
 	for _, frame := range []interface{ AppendFrame([]byte) []byte }{
 		&wire.Login{Index: 1, Password: strings.Repeat("x", wire.MaxCredentialBytes+1)},
-		&wire.Request{Mode: wire.ModeSubscribe, Watches: []wire.Watch{{Key: make([]byte, wire.MaxWatchBytes)}}},
+		&wire.Request{Mode: wire.ModeTrack, Watches: []wire.Watch{{Key: make([]byte, wire.MaxWatchBytes)}}},
 		&wire.Request{Mode: wire.ModeTransaction, Watches: make([]wire.Watch, 100_000)},
 	} {
 		stream := openTestStream(t, node)

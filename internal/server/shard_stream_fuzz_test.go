@@ -63,8 +63,8 @@ func addStreamSeeds(f *testing.F, principal uint32) {
 	for mode, args := range [][]string{
 		wire.ModePipeline: {"INCR", "{b}k"}, wire.ModeTransaction: {"GET", "{b}k"}, wire.ModeWatch: {"WATCH", "{b}k"},
 		wire.ModeWait: {"BLPOP", "{b}list", "0"}, wire.ModeSlotRange: {"SCAN", "0"}, wire.ModeShard: {"SCRIPT", "EXISTS", "x"},
-		wire.ModeFence: nil, wire.ModeMap: nil, wire.ModePing: nil, wire.ModeTrack: nil, wire.ModeSubscribe: nil,
-		wire.ModePoll: nil, wire.ModeClaimOutbox: nil, wire.ModeForward: nil, wire.ModeMixedPipeline: {"MULTI", "1"},
+		wire.ModeFence: nil, wire.ModeMap: nil, wire.ModePing: nil, wire.ModeTrack: nil,
+		wire.ModePoll: nil, wire.ModeForward: nil, wire.ModeMixedPipeline: {"MULTI", "1"},
 	} {
 		request := wire.Request{
 			CallID: 1, Mode: wire.Mode(mode), Slot: slotOfB, LastSlot: slotOfC, ID: wire.RequestID{Sequence: 1}, CommandCount: 1,

@@ -107,33 +107,6 @@ func TestWaitersThatNeverPopDelayTheirSuccessorOnlyBriefly(t *testing.T) {
 	require.Less(t, time.Since(start), 10*time.Second, "a timeout of 50 ms for each waiter would take 100 s")
 }
 
-func TestStreamThatIsBehindEndsOnlyTheSubscriptionsOfItsBusyChannel(t *testing.T) {
-	s := startTestShard(t, Config{})
-	publisher, stream := s.connect(), openTestStream(t, s.findLeader())
-	var calls []uint64
-	for _, channel := range []string{"{b}busy", "{b}quiet"} {
-		call := stream.sendRequest(wire.Request{Mode: wire.ModeSubscribe, Watches: []wire.Watch{{Key: []byte(channel)}}})
-		stream.requireReply(call, wire.StatusListening, "")
-		delete(stream.replies, call)
-		calls = append(calls, call)
-	}
-	// The timeout also covers a full receive window, and would close the stream while this test does not read it.
-	for _, c := range s.findLeader().server.listClients() {
-		c.socket.SetAcknowledgementTimeout(0)
-	}
-	for range 60 {
-		publisher.call("SPUBLISH {b}busy " + strings.Repeat("x", 1<<20))
-	}
-	require.Equal(t, ":1", publisher.call("SPUBLISH {b}quiet last"))
-	for message := (wire.Message{}); string(message.Chunk) != "last"; {
-		if frame := stream.receiveFrame(); frame.Type == wire.FrameMessage {
-			require.NoError(t, message.Decode(frame.Body))
-		}
-	}
-	require.Equal(t, outcome.Failed, stream.receiveReply(calls[0]).Err.Kind)
-	require.Nil(t, stream.replies[calls[1]])
-}
-
 func TestRoutedCommandDoesNotStartAfterALockWaitBeyondItsTimeout(t *testing.T) {
 	s := startTestShard(t, Config{})
 	stream, request := openTestStream(t, s.findLeader()), newWrite(1)

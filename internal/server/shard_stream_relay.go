@@ -14,7 +14,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/server/auth"
 	"github.com/slotkv/slotkv/internal/server/clientconn"
 	"github.com/slotkv/slotkv/internal/server/shardservice"
@@ -22,10 +21,8 @@ import (
 )
 
 const (
-	// relayedStreamName carries a wire.RouterID, and then the frames of a router that cannot reach the leader's client port.
-	relayedStreamName = "shard.relayed-stream"
-	// relayedUserStreamName has a relayOpener before those. It needs clusterversion.RelayOpeners.
-	relayedUserStreamName = "shard.relayed-user-stream"
+	// relayedStreamName carries a relayOpener, a wire.RouterID, and then the frames of a router that cannot reach the leader's client port.
+	relayedStreamName = "shard.relayed-user-stream"
 	// maxEvictedRelayCount streams above the limit stand for evicted ones that are closing.
 	maxEvictedRelayCount = 4
 	relayBufferBytes     = 32 << 10
@@ -88,15 +85,11 @@ func (c *connection) relayShardStream(input []byte) error {
 		return errors.New("the node has reached its limit of relayed streams")
 	}
 	defer s.releaseRelay(admitted)
-	streamName, header := relayedStreamName, []byte(nil)
-	if local.Supports(clusterversion.RelayOpeners) {
-		opener := relayOpener{PasswordHash: c.client.passwordHash}
-		copy(opener.User[:], user)
-		streamName, header = relayedUserStreamName, slices.Concat(opener.User[:], opener.PasswordHash[:])
-		c.client.endSession() // The leader ends the stream once none of its users is valid.
-	}
+	opener := relayOpener{PasswordHash: c.client.passwordHash}
+	copy(opener.User[:], user)
+	c.client.endSession() // The leader ends the stream once none of its users is valid.
 	leaderAddress, _ := local.GetReplica().GetLeader()
-	leader, err := s.config.Endpoint.DialStream(s.lifetime, leaderAddress, streamName)
+	leader, err := s.config.Endpoint.DialStream(s.lifetime, leaderAddress, relayedStreamName)
 	if err != nil {
 		return err
 	}
@@ -118,7 +111,7 @@ func (c *connection) relayShardStream(input []byte) error {
 		}
 	}()
 	c.socket.SetAcknowledgementTimeout(wire.AcknowledgementTimeout)
-	return exchangeChunks(&c.socket, slices.Concat(header, c.client.routerID[:], input), requests, replies)
+	return exchangeChunks(&c.socket, slices.Concat(opener.User[:], opener.PasswordHash[:], c.client.routerID[:], input), requests, replies)
 }
 
 type channelWriter chan<- []byte
@@ -168,12 +161,10 @@ func (s *Server) readRelayOpener(follower io.Reader) (user string, opener shards
 }
 
 // serveRelayedStream passes a follower's stream through a socket pair, so that it is served like a router's own.
-func (s *Server) serveRelayedStream(follower net.Conn, hasOpener bool) {
-	user, opener, err := "", shardservice.Opener{}, error(nil)
-	if hasOpener {
-		if user, opener, err = s.readRelayOpener(follower); err != nil {
-			return
-		}
+func (s *Server) serveRelayedStream(follower net.Conn, _ string) {
+	user, opener, err := s.readRelayOpener(follower)
+	if err != nil {
+		return
 	}
 	// The deadline fails only after the end of the stream.
 	admitted := s.admitRelay(user, func() { _ = follower.SetDeadline(time.Now()) })

@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/base/descriptors"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 	"github.com/slotkv/slotkv/internal/server/auth"
@@ -49,7 +48,6 @@ func TestRelayedStreamsLeaveRoomForClients(t *testing.T) {
 
 func findUpgradedFollower(s *testShard, index int) *testNode {
 	follower := s.findFollowers()[index]
-	waitUntil(s.t, "the follower has the cluster version", func() bool { return follower.shard.Supports(clusterversion.RelayOpeners) })
 	return follower
 }
 

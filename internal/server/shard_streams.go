@@ -28,7 +28,7 @@ func newShardService(s *Server) *shardservice.Service {
 		Lifetime: s.lifetime, Endpoint: s.config.Endpoint,
 		Host: streamHost{s}, View: s.config.View, Shard: s.config.Shard, Scheduler: s.scheduler, LargeRequests: s.memory,
 		ClientMemory: &s.bufferBudget, WatchMemory: &s.watchBudget, ClaimTimeout: scheduler.MaxLeaseFactor * s.config.MemoryLease,
-		CommandLimits: clientconn.AuthenticatedLimits, Broker: s.broker, Logger: s.config.Logger, ReportRouters: s.reportRouters,
+		CommandLimits: clientconn.AuthenticatedLimits, Logger: s.config.Logger, ReportRouters: s.reportRouters,
 	})
 }
 

@@ -26,7 +26,7 @@ const (
 )
 
 // Attempt is one request of a router, whose commands run as consecutive Requests with one reply writer. Each command that takes
-// effect commits its result in the same entry. The shard must support clusterversion.RequestDeduplication.
+// effect commits its result in the same entry.
 type Attempt struct {
 	ID deduplication.AttemptID
 	// ResultLengths holds the sizes of the finished commands' results, with which the reply writer starts. The caller extends it.

@@ -9,7 +9,7 @@ import (
 )
 
 // A log entry is a format version, a big-endian commit timestamp, a kind and a payload. Below
-// clusterversion.CommitTimestamps it has the untimed format, without the timestamp.
+// cluster version 5 it has the untimed format, without the timestamp.
 const (
 	entryFormatVersion   = 2
 	entryHeaderBytes     = 10
@@ -34,13 +34,6 @@ func appendEntryHeader(buffer []byte, kind entryKind) []byte {
 
 func setEntryTimestamp(entry []byte, timestamp hlc.Timestamp) {
 	binary.BigEndian.PutUint64(entry[1:], uint64(timestamp))
-}
-
-// removeEntryTimestamp returns the suffix of entry that is its untimed format.
-func removeEntryTimestamp(entry []byte) []byte {
-	entry = entry[entryHeaderBytes-untimedHeaderBytes:]
-	entry[0] = untimedFormatVersion
-	return entry
 }
 
 func decodeEntry(entry []byte) (entryKind, []byte, error) {

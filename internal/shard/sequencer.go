@@ -7,7 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/base/hlc"
 	"github.com/slotkv/slotkv/internal/raft/replica"
 )
@@ -80,11 +79,7 @@ func (l *Leader) ProposeAndWait(ctx context.Context, entry []byte) (any, error) 
 func (l *Leader) appendAndUnlock(proposals ...proposal) {
 	defer l.sequencer.mutex.Unlock()
 	for _, p := range proposals {
-		if l.shard.Supports(clusterversion.CommitTimestamps) {
-			setEntryTimestamp(p.entry, l.allocateEntryTimestamp())
-		} else {
-			p.entry = removeEntryTimestamp(p.entry)
-		}
+		setEntryTimestamp(p.entry, l.allocateEntryTimestamp())
 		l.LeaderTerm.ProposeWithCommitNotice(p.entry, p.onCommit, p.done)
 	}
 }

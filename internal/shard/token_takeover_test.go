@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/raft/replica"
 	"github.com/slotkv/slotkv/internal/raft/replica/replicatest"
@@ -39,7 +38,7 @@ func TestOnceTokenOfAnEarlierLeaderLastsForItsTTLAfterTheTakeover(t *testing.T) 
 				require.NoError(t, s.Open(fixedOwnership{s}, replica.Config{
 					Directory: directory, Group: "test", Endpoint: endpoint, Peers: []string{endpoint.GetAddress()}, MayBootstrap: true,
 				}))
-				replicatest.WaitUntil(t, "the replica leads", func() bool { return s.IsLeader() && s.HasClusterVersion(clusterversion.Release040) })
+				replicatest.WaitUntil(t, "the replica leads", func() bool { return s.IsLeader() })
 			}
 			openShard()
 			t.Cleanup(func() {

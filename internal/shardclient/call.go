@@ -48,8 +48,6 @@ type callState struct {
 	needsOwnRequest bool
 	// isListening is set by wire.StatusListening.
 	isListening bool
-	// leaderChangedAt is when a subscription has first found another leader.
-	leaderChangedAt time.Time
 	// waitRank is set once a wait has been sent.
 	waitRank uint64
 	// isInWaitOrder is set while Client.waitOrder holds the call.
@@ -69,8 +67,6 @@ type exchange struct {
 	isWait bool
 	// isInWindow is set if the exchange counts toward the window of its stream.
 	isInWindow bool
-	// topic is set for a subscription.
-	topic wire.Topic
 	// hasProgress is set once the node has reported that the command runs, or has exchanged a chunk.
 	hasProgress bool
 	// transfer is set for a payload of several frames.

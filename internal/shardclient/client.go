@@ -42,8 +42,6 @@ type Config struct {
 	TLS *tls.Config
 	// Principal, if set, opens the streams. Otherwise the credentials of the callers do.
 	Principal *Principal
-	// OnPublication, if set, receives the messages that the caller must publish for principal. It runs under a lock of the client.
-	OnPublication func(principal *Principal, channel, payload []byte)
 	// Dial, if set, replaces TCP.
 	Dial   func(ctx context.Context, address string) (net.Conn, error)
 	Logger *slog.Logger

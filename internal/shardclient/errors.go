@@ -4,13 +4,14 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/outcome"
 	"github.com/slotkv/slotkv/internal/shardclient/wire"
 )
 
-// ErrUnsupportedNode is the reason for which a node of release 0.4.0 or earlier is unreachable.
-var ErrUnsupportedNode = errors.New("the node does not support shard streams; upgrade every node to slotkv 0.5.0 or later")
+// ErrUnsupportedNode is the reason for which a node without shard streams is unreachable.
+var ErrUnsupportedNode = fmt.Errorf("the node %w", clusterversion.ErrOldPeer)
 
 // ErrShardRemoved ends a request of wire.ModeShard whose shard has left the cluster.
 var ErrShardRemoved = newRefusal(outcome.NoOwner, "the shard has been removed")

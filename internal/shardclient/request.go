@@ -47,7 +47,7 @@ type Request struct {
 	Protocol int
 	// Principal is nil for a client that has not authenticated.
 	Principal *Principal
-	// Watches is for wire.ModeTransaction and for Result.WatchToken, and has one element in wire.ModeTrack and wire.ModeSubscribe.
+	// Watches is for wire.ModeTransaction and for Result.WatchToken, and has one element in wire.ModeTrack.
 	Watches []wire.Watch
 	// ReportsReads asks for Result.Reads, which only the leader has.
 	ReportsReads bool
@@ -59,11 +59,6 @@ type Request struct {
 	IsContinued bool
 	// ScriptCopies has at most wire.MaxScriptCopyCount elements.
 	ScriptCopies []ScriptCopy
-	// These are only for wire.ModeSubscribe.
-	Subscriber Subscriber
-	TopicKind  wire.TopicKind
-	// ReplayAfter advances with each message, so a call that is submitted again continues where it has ended.
-	ReplayAfter wire.Position
 	// Wait is required in wire.ModeWait.
 	Wait *Wait
 	// ConnectionID identifies a sequence of calls. A call is not sent while an earlier one with the same ID and slot,

@@ -325,7 +325,7 @@ func (s *shardClient) checkSentCalls(calls *callList, now time.Time) {
 			continue
 		}
 		// The attempt of a write stays open, because a deposed leader often still answers it.
-		if call.retry.Phase == retry.Sent && s.isReplyUnlikely(&call.attempt, now) && !call.awaitsLastMessages(now) {
+		if call.retry.Phase == retry.Sent && s.isReplyUnlikely(&call.attempt, now) {
 			s.handleEvent(call, retry.ReplyLost, now)
 		} else if call.retry.Phase == retry.InDoubt && s.isReplyUnlikely(&call.fence, now) {
 			call.fence.cancelExchange()

@@ -56,9 +56,6 @@ type stream struct {
 	// firstPingAt is zero unless a ping was sent after silentSince.
 	firstPingAt, lastPingAt time.Time
 	isUnresponsive          bool
-	// subscriptions is indexed by the channel. message holds the parts so far of the next message.
-	subscriptions map[wire.Topic]map[*exchange]Subscriber
-	message       []byte
 	// reply is reused for decoding.
 	reply wire.Reply
 }
@@ -67,7 +64,7 @@ func newStream(shard *shardClient, r *replica, connection net.Conn, now time.Tim
 	shard.client.counters.openStreams.Add(1)
 	return &stream{
 		shard: shard, replica: r, connection: connection, openedAt: now, hasOutput: make(chan struct{}, 1),
-		exchanges: map[uint64]*exchange{}, principals: map[*Principal]uint32{}, subscriptions: map[wire.Topic]map[*exchange]Subscriber{},
+		exchanges: map[uint64]*exchange{}, principals: map[*Principal]uint32{},
 	}
 }
 
@@ -100,8 +97,7 @@ func (s *shardClient) sendAttempt(call *Call, st *stream, now time.Time) {
 	if r.Mode == wire.ModeWait {
 		call.describeWait(&request, now)
 	}
-	request.TopicKind, request.ReplayAfter, request.ForwardsOutbox = r.TopicKind, r.ReplayAfter, r.ForwardsOutbox
-	request.HasOutboxBacklog = r.HasOutboxBacklog
+	request.ForwardsOutbox, request.HasOutboxBacklog = r.ForwardsOutbox, r.HasOutboxBacklog
 	if r.Mode == wire.ModeMap {
 		request.MapVersion = s.client.routes.getVersion()
 	}
@@ -212,9 +208,7 @@ func (x *exchange) closeExchange() {
 	if x.isInWindow {
 		st.congestion.window.AddOpenCount(-1)
 	}
-	if x.isWait {
-		st.removeSubscription(x)
-	} else {
+	if !x.isWait {
 		st.busyCount--
 	}
 	if x.transfer != nil {
@@ -401,8 +395,6 @@ func (st *stream) handleFrame(frame wire.Frame, now time.Time) error {
 		return st.handleDataFrame(frame.Body, now)
 	case wire.FrameCredit:
 		return st.handleCreditFrame(frame.Body, now)
-	case wire.FrameMessage:
-		return st.handleMessageFrame(frame.Body)
 	case wire.FrameShardState:
 		var state wire.ShardState
 		err := state.Decode(frame.Body)

@@ -60,11 +60,14 @@ func startSimulatedCluster(t testing.TB, shardCount int) *simulatedCluster {
 	// The watchers start at the current version: one process cannot decode thousands of whole maps.
 	reply, err := api.SendHeartbeat.CallLeader(t.Context(), c.nodes[0].controllers, api.Heartbeat{PeerAddress: c.nodes[0].endpoint.GetAddress()})
 	require.NoError(t, err)
+	clusterID, err := api.GetClusterID.Call(t.Context(), c.nodes[0].endpoint, cluster.ControllerAddresses[0], api.Empty{})
+	require.NoError(t, err)
 	for index, node := range c.nodes {
-		connection, err := node.endpoint.DialStream(t.Context(), cluster.ControllerAddresses[index%3], api.WatchStream)
+		connection, err := node.endpoint.DialStream(t.Context(), cluster.ControllerAddresses[index%3], api.SessionStream)
 		require.NoError(t, err)
 		context.AfterFunc(t.Context(), func() { connection.Close() })
-		require.NoError(t, json.NewEncoder(connection).Encode(api.WatchRequest{Version: reply.MapVersion}))
+		require.NoError(t, json.NewEncoder(connection).Encode(api.NodeMessage{ClusterID: clusterID}))
+		require.NoError(t, json.NewEncoder(connection).Encode(api.NodeMessage{Watch: &api.WatchRequest{Version: reply.MapVersion}}))
 		tasks.Go(func() { c.receiveUpdates(connection) })
 	}
 	return c

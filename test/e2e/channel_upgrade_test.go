@@ -5,7 +5,6 @@ package e2e
 import (
 	"context"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
 	"testing"
@@ -27,7 +26,7 @@ func installBinary(t *testing.T, source, path string) {
 // Shard 0 has the channels, and is upgraded last. Shard 1 has the key of the scripts.
 func TestChannelsSpanRoutersAndShardsOfBothReleases(t *testing.T) {
 	t.Parallel()
-	u := startOldCluster(t, "e90286d8")
+	u := startOldCluster(t, release060Commit)
 	newBinary, routerBinary := u.Binary, filepath.Join(t.TempDir(), "slotkv")
 	installBinary(t, u.oldBinary, routerBinary)
 	u.Binary = routerBinary
@@ -70,9 +69,7 @@ func TestChannelsSpanRoutersAndShardsOfBothReleases(t *testing.T) {
 	u.ReplaceRouter(oldRouter)
 	checkDelivery()
 
-	// The old release cannot continue the last subscription of that router, which reads the message log.
 	installBinary(t, u.oldBinary, routerBinary)
 	u.ReplaceRouter(oldRouter)
-	_, err := subscribers[len(subscribers)-len(publishers)].ReceiveTimeout(ctx, clustertest.WaitTimeout)
-	require.ErrorIs(t, err, io.EOF)
+	checkDelivery()
 }

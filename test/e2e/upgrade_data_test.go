@@ -67,7 +67,7 @@ func (u *upgradeTest) readReplies(commands [][]any) (replies []any) {
 
 func TestClustersAndBackupsOfEveryReleaseOpenWhole(t *testing.T) {
 	t.Parallel()
-	for _, commit := range []string{release010Commit, release020Commit, release030Commit, release040Commit} {
+	for _, commit := range []string{release010Commit, release020Commit, release030Commit, release040Commit, release050Commit, release060Commit} {
 		t.Run(commit, func(t *testing.T) {
 			t.Parallel()
 			u, directory := startOldCluster(t, commit), t.TempDir()
@@ -93,15 +93,14 @@ func TestClustersAndBackupsOfEveryReleaseOpenWhole(t *testing.T) {
 	}
 }
 
-func TestShardsWithReplicasOfRelease040KeepBackupsAndRestores(t *testing.T) {
+func TestShardsWithReplicasOfThePreviousReleaseKeepBackupsAndRestores(t *testing.T) {
 	t.Parallel()
-	u, directory := startOldCluster(t, release040Commit), t.TempDir()
+	u, directory := startOldCluster(t, release060Commit), t.TempDir()
 	reads := u.writeEveryType(true)
 	expected := u.readReplies(reads)
 	u.upgrade(u.ListShardNodes(0)[0])
 	u.makeLeader(u.ListShardNodes(0)[0])
-	clustertest.RequireFailure(t, "--without-cut", "backup", "--seed", u.GetSeed(), "--dir", t.TempDir())
-	u.RunCLI("backup", "--dir", directory, "--without-cut")
+	u.RunCLI("backup", "--dir", directory)
 	restore := []string{"restore", "--dir", directory, "--replace"}
 	for _, runRestore := range []func(){
 		func() { u.RunCLI(restore...) },
@@ -116,7 +115,7 @@ func TestShardsWithReplicasOfRelease040KeepBackupsAndRestores(t *testing.T) {
 
 func TestVerifyPassesAfterAMigrationDuringAnUpgrade(t *testing.T) {
 	t.Parallel()
-	u := startOldCluster(t, release040Commit)
+	u := startOldCluster(t, release060Commit)
 	require.NoError(t, u.client.Set(t.Context(), upgradeKey, makeRandomValue(), 0).Err())
 	u.upgrade(u.ListShardNodes(0)[0], u.ListShardNodes(1)[0])
 	u.makeLeader(u.ListShardNodes(0)[0])
@@ -141,14 +140,19 @@ func TestUpgradeFromRelease020KeepsStreamsBesideADeadReplica(t *testing.T) {
 
 func TestStatusWarnsOfAWholeShardOfAnEarlierRelease(t *testing.T) {
 	t.Parallel()
-	u := startOldCluster(t, release040Commit)
-	u.upgrade(slices.Concat(u.ListControllers(), u.ListShardNodes(0))...)
-	old := u.ListShardNodes(1)
-	expected := fmt.Sprintf("on %s, %s, %s, an earlier release is running", old[0].ClientAddress, old[1].ClientAddress, old[2].ClientAddress)
-	clustertest.WaitUntil(t, "the status names the nodes of shard 1", func() error {
-		if status := clustertest.RunCommand(t, "status", "--seed", u.GetSeed()).Stdout; !strings.Contains(status, expected) {
-			return fmt.Errorf("the status is %s", status)
-		}
-		return nil
-	})
+	for commit, warning := range map[string]string{
+		release050Commit: "the process runs a release before 0.6.0; upgrade every process to 0.6.0 first", release060Commit: "an earlier release is running",
+	} {
+		u := startOldCluster(t, commit)
+		upgraded, old := slices.Concat(u.ListControllers(), u.ListShardNodes(0)), u.ListShardNodes(1)
+		u.Stop(upgraded...)
+		u.Start(upgraded...)
+		expected := fmt.Sprintf("on %s, %s, %s, %s", old[0].ClientAddress, old[1].ClientAddress, old[2].ClientAddress, warning)
+		clustertest.WaitUntil(t, "the status names the nodes of shard 1", func() error {
+			if status := clustertest.RunCommand(t, "status", "--seed", u.GetSeed()).Stdout; !strings.Contains(status, expected) {
+				return fmt.Errorf("the status is %s", status)
+			}
+			return nil
+		})
+	}
 }

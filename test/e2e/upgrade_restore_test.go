@@ -16,10 +16,10 @@ import (
 
 func TestRestoreContinuesOnAnUpgradedLeader(t *testing.T) {
 	t.Parallel()
-	u, ctx := startOldCluster(t, release040Commit), t.Context()
+	u, ctx := startOldCluster(t, release060Commit), t.Context()
 	options := backup.Options{Directory: t.TempDir(), Slots: slot.NewSet(slot.HashKey([]byte(upgradeKey))), ReplacesKeys: true, Reloads: true}
 	require.NoError(t, u.client.Set(ctx, upgradeKey, "saved", 0).Err())
-	u.RunCLI("backup", "--dir", options.Directory, "--without-cut")
+	u.RunCLI("backup", "--dir", options.Directory)
 	_, err := backup.Restore(ctx, u.Admin, options)
 	require.NoError(t, err)
 
@@ -42,11 +42,11 @@ func TestRestoreContinuesOnAnUpgradedLeader(t *testing.T) {
 	require.Equal(t, "saved", u.NewClient().Get(ctx, upgradeKey).Val())
 }
 
-func TestRestoreRefusesShardsBeforeRelease040(t *testing.T) {
+func TestRestoreRefusesShardsBeforeRelease060(t *testing.T) {
 	t.Parallel()
-	source, destination, directory := startOldCluster(t, release040Commit), startOldCluster(t, release020Commit), t.TempDir()
+	source, destination, directory := startOldCluster(t, release060Commit), startOldCluster(t, release050Commit), t.TempDir()
 	require.NoError(t, source.client.SetBit(t.Context(), upgradeKey, 80_000, 1).Err())
-	source.RunCLI("backup", "--dir", directory, "--without-cut")
+	source.RunCLI("backup", "--dir", directory)
 	arguments := []string{"restore", "--seed", destination.GetSeed(), "--dir", directory}
 	clustertest.RequireFailure(t, "finish the upgrade first", append(arguments, "--tag", upgradeKey)...)
 	clustertest.RequireFailure(t, "finish the upgrade first", arguments...)

@@ -28,6 +28,7 @@ const (
 	release030Commit = "6f8b9cf"
 	release040Commit = "e1a1a4f6"
 	release050Commit = "e90286d8"
+	release060Commit = "5ccf122e"
 
 	// largeWriteScript writes 10 MB to the tag of its key, and largeReadScript lists the generations in them.
 	largeWriteScript = `for i = 1, 100 do redis.call('SET', KEYS[1] .. i, ARGV[1] .. string.rep('x', 100000)) end return 1`
@@ -112,17 +113,14 @@ func (u *upgradeTest) requireOldBinaryRefuses(p *clustertest.Process) {
 	u.Stop(p)
 	output, err := exec.CommandContext(u.t.Context(), u.oldBinary, u.GetArgs(p)...).CombinedOutput()
 	require.Error(u.t, err)
-	require.Regexp(u.t, "unsupported membership version [4-6]|the group has cluster version [4-6]", string(output))
+	require.Regexp(u.t, fmt.Sprint("the group has cluster version ", clusterversion.Latest), string(output))
 	u.Start(p)
 	u.WaitUntilReady()
 }
 
-func TestRollingUpgrade(t *testing.T)               { requireRollingUpgrade(t, release040Commit) }
-func TestRollingUpgradeFromRelease050(t *testing.T) { requireRollingUpgrade(t, release050Commit) }
-
-func requireRollingUpgrade(t *testing.T, commit string) {
+func TestRollingUpgrade(t *testing.T) {
 	t.Parallel()
-	u := startOldCluster(t, commit)
+	u := startOldCluster(t, release060Commit)
 	var migrationCount int64
 	runPlayersDuring(t, u.Cluster, func(waitForWrites func()) {
 		moveSlots := func() {
@@ -160,7 +158,7 @@ func requireRollingUpgrade(t *testing.T, commit string) {
 
 func TestShardWithAnOldReplicaImportsAndRebuildsIt(t *testing.T) {
 	t.Parallel()
-	u := startOldCluster(t, release040Commit)
+	u := startOldCluster(t, release060Commit)
 	u.writeLargeTransaction()
 	for range 100 {
 		require.NoError(t, u.client.Set(t.Context(), upgradeKey+rand.Text(), makeRandomValue(), 0).Err())
@@ -187,7 +185,7 @@ func makeRandomValue() []byte {
 
 func TestMigrationWaitsForTheUpgradeOfItsDestination(t *testing.T) {
 	t.Parallel()
-	u := startOldCluster(t, release040Commit)
+	u := startOldCluster(t, release060Commit)
 	u.upgrade(slices.Concat(u.ListControllers(), u.ListShardNodes(0))...)
 	u.waitForLatestVersion(u.ListShardNodes(0)...)
 	clustertest.WaitUntil(t, "the source accepts a write", func() error { return u.addStreamEntry("events") })
@@ -204,15 +202,15 @@ func TestMigrationWaitsForTheUpgradeOfItsDestination(t *testing.T) {
 	require.EqualValues(t, 1, u.client.XLen(t.Context(), upgradeKey+"events").Val())
 }
 
-func TestNodeRefusesPeersBeforeRelease040AndKeepsTheirFormat(t *testing.T) {
+func TestNodeRefusesPeersBeforeRelease060AndKeepsTheirFormat(t *testing.T) {
 	t.Parallel()
-	u := startOldCluster(t, release030Commit)
+	u := startOldCluster(t, release050Commit)
 	u.writeLargeTransaction()
 	node := u.ListShardNodes(0)[1]
 	u.Stop(node)
 	output, err := exec.CommandContext(t.Context(), u.Binary, u.GetArgs(node)...).CombinedOutput()
 	require.Error(t, err)
-	require.Contains(t, string(output), "runs a release before 0.4.0")
+	require.Contains(t, string(output), "runs a release before 0.6.0; upgrade every process to 0.6.0 first")
 
 	u.Binary = u.oldBinary
 	u.Start(node)

@@ -6,8 +6,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/slotkv/slotkv/internal/testutil/clustertest"
 )
 
 // In each of these scripts a client library drops its WATCH. Without --require-watch they can lose an update.
@@ -42,12 +40,6 @@ func TestStockClientsSendEveryFormOfOnce(t *testing.T) {
 func TestTimeIsTheClockOfExpiry(t *testing.T) {
 	t.Parallel()
 	result, output := runScript(t, buildBinaries(t), "time_differs_from_expiry_clock")
-	require.Equal(t, resultPassed, result, output)
-}
-
-func TestTopologyMachineReturnsToRelease040(t *testing.T) {
-	t.Setenv("SLOTKV_0_4_BINARY", clustertest.BuildRelease(t, release040Commit))
-	result, output := runScript(t, buildBinaries(t), "topology_machine_returns_to_0_4")
 	require.Equal(t, resultPassed, result, output)
 }
 

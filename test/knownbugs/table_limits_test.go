@@ -21,8 +21,6 @@ var limitsOfFixes = []knownBug{
 	{script: "accepted_torn_log_loses_write", dependsOnTiming: true},
 	{script: "trusted_copy_loses_write", dependsOnTiming: true},
 	{script: "two_old_disks_lose_write", dependsOnTiming: true},
-	{script: "copy_of_paused_0_5_node_loses_write", dependsOnTiming: true},
-	{script: "move_below_version_6_gives_zone_a_quorum", dependsOnTiming: true},
 	{script: "long_archive_outage_leaves_gap", dependsOnTiming: true},
 	{script: "forced_recovery_leaves_archive_gap"},
 	{script: "restart_of_log_holder_leaves_archive_gap", dependsOnTiming: true},

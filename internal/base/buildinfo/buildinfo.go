@@ -2,4 +2,4 @@
 package buildinfo
 
 // Version is the release number. `make dist` overrides it with the Git description.
-var Version = "0.6.0-dev"
+var Version = "0.7.0-dev"

@@ -10,7 +10,6 @@ import (
 )
 
 // RetireController precedes the change of the controllers' Raft membership, which alone says who the members are.
-// It needs clusterversion.MachineOperations.
 type RetireController struct {
 	Controller string `json:"controller"`
 	Standby    string `json:"standby"`

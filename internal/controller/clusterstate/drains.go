@@ -8,7 +8,7 @@ import (
 	"github.com/slotkv/slotkv/internal/rpc/api"
 )
 
-// The commands of this file need clusterversion.MachineOperations. No apply reads a drain, because the leader chooses the spares.
+// No apply reads a drain, because the leader chooses the spares.
 
 // Drain marks a machine or zone that all members of Raft groups leave. It also covers the processes that start there later.
 type Drain struct {

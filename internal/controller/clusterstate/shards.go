@@ -13,7 +13,7 @@ type AddShard struct {
 	Nodes []string `json:"nodes,omitempty"`
 	// UnusableSpares are peer addresses that count as down. They need cluster version 4.
 	UnusableSpares []string `json:"unusable_spares,omitempty"`
-	// IsPlaced means that Place has checked the machines and zones. It needs clusterversion.FailureDomains.
+	// IsPlaced means that Place has checked the machines and zones. It is false only in log entries below cluster version 5.
 	IsPlaced bool `json:"is_placed,omitempty"`
 }
 
@@ -38,7 +38,7 @@ func (c AddShard) apply(s *State, _ time.Time) ([]uint64, error) {
 	return []uint64{uint64(s.addShard(replicas, s.GroupWaitingNodes()))}, nil
 }
 
-// AddShards is AddShard for all elements of Replicas, or for none. It needs clusterversion.MachineOperations.
+// AddShards is AddShard for all elements of Replicas, or for none.
 type AddShards struct {
 	// Replicas holds the peer addresses of each shard.
 	Replicas [][api.ReplicaCount]string `json:"replicas"`

@@ -66,7 +66,7 @@ type State struct {
 	IsBalanceRequested bool `json:"is_balance_requested,omitempty"`
 	// RetiredControllers maps the address of each replaced controller to that of its successor.
 	RetiredControllers map[string]string `json:"retired_controllers,omitempty"`
-	// DegradedMachines is keyed by NodeIdentity.GetMachine. It is empty below clusterversion.DegradedMachines.
+	// DegradedMachines is keyed by NodeIdentity.GetMachine.
 	DegradedMachines map[string]quarantine.Record `json:"degraded_machines,omitempty"`
 	// LastRebuild is nil unless the state has been rebuilt from the nodes.
 	LastRebuild *RebuildRecord `json:"last_rebuild,omitempty"`

@@ -5,23 +5,16 @@ import (
 	"context"
 
 	"github.com/slotkv/slotkv/internal/base/catalog"
-	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/migration/protocol"
 	"github.com/slotkv/slotkv/internal/raft/replica"
 	"github.com/slotkv/slotkv/internal/rpc/api"
-	"github.com/slotkv/slotkv/internal/rpc/transport"
 )
 
 // serveMergeCatalog needs no confirmed leadership: what it returns is committed, so every later leader has it.
 func (d *Driver) serveMergeCatalog(ctx context.Context, request api.MergeCatalogRequest) (catalog.Catalog, error) {
 	_, err := d.getLeader()
 	err = cmp.Or(d.checkShard(request.Shard), err)
-	switch {
-	case err != nil, d.getCommittedCatalog().Covers(request.Catalog):
-	case !d.shard.Supports(clusterversion.Catalog):
-		err = transport.Errorf(api.CodeRefused, "the catalog needs cluster version %d; upgrade all replicas of the shard",
-			clusterversion.Catalog)
-	default:
+	if err == nil && !d.getCommittedCatalog().Covers(request.Catalog) {
 		_, err = d.commitEntry(ctx, &protocol.Entry{Kind: protocol.KindMergeCatalog, Catalog: request.Catalog})
 	}
 	return d.getCommittedCatalog(), err
@@ -47,7 +40,7 @@ func (d *Driver) publishCatalog() { d.shard.SetCatalog(d.state.GetCatalog().Merg
 
 // proposeAdoptedCatalog precedes every Handoff of d.leader, which therefore carries that catalog. d.mutex is held.
 func (d *Driver) proposeAdoptedCatalog() {
-	if !d.state.GetCatalog().Covers(d.adoptedCatalog) && d.shard.Supports(clusterversion.Catalog) {
+	if !d.state.GetCatalog().Covers(d.adoptedCatalog) {
 		entry := protocol.Entry{Kind: protocol.KindMergeCatalog, Catalog: d.adoptedCatalog}
 		d.leader.Propose(d.encodeProposal(entry), func(replica.Outcome, any) {})
 	}

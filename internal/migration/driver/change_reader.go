@@ -24,9 +24,7 @@ type logReader interface {
 
 // changeReader turns the committed log into the change stream of a set of slots.
 type changeReader struct {
-	// includesScriptDeletions is set once the destination is known to accept them.
-	includesScriptDeletions bool
-	selected                effects.Effects
+	selected effects.Effects
 	// buffer is reused, because catching up reads the whole log since the snapshot. As garbage, that
 	// started more than ten collections a second on the leader.
 	buffer raftlog.ReadBuffer
@@ -62,7 +60,7 @@ func (r *changeReader) selectEffects(effects effects.Effects, slots *slot.Set, p
 		if slots.Contains(group.Slot) {
 			position.WriteCount++
 			position.ByteCount += uint64(len(group.Effects))
-		} else if group.Slot != storage.ScriptSlot || !r.includesScriptDeletions && !isScriptLoad(group) {
+		} else if group.Slot != storage.ScriptSlot {
 			continue
 		}
 		r.selected = append(r.selected, group.Effects...)

@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/migration/protocol"
 	"github.com/slotkv/slotkv/internal/raft/replica"
@@ -138,7 +137,6 @@ func (x *export) Propose(entry *protocol.Entry) {
 func (x *export) ReadChanges(start protocol.Position, maxBytes int) (protocol.Changes, error) {
 	// The record is updated before the store counts its entry as applied.
 	lastIndex := max(x.GetExport().Changes.Index, x.driver.shard.Store().GetAppliedIndex())
-	x.changes.includesScriptDeletions = x.versions.getDestinationVersion().Supports(clusterversion.StagedScripts)
 	return x.changes.readChanges(x.driver.shard.GetReplica(), &x.spec.Slots, start, lastIndex, maxBytes)
 }
 

@@ -75,19 +75,6 @@ func (s *stateStore) ApplyPayload(entry *protocol.Entry, spec *api.MigrationSpec
 	s.driver.staging.IngestPart(part, spec.Slots, span)
 }
 
-// isScriptLoad reports whether group only adds scripts. A destination without clusterversion.StagedScripts rejects any other change of them.
-func isScriptLoad(group effects.Group) bool {
-	if group.Slot != storage.ScriptSlot {
-		return false
-	}
-	for operation := range group.Effects.IterateOperations() {
-		if operation.Kind != effects.OperationPut {
-			return false
-		}
-	}
-	return true
-}
-
 // measurePayload validates and measures the payload of an entry from another process.
 func measurePayload(entry *protocol.Entry) (protocol.Payload, error) {
 	if entry.IsStaged {

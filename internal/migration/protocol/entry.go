@@ -33,8 +33,7 @@ const (
 	// KindRepairOwnership needs clusterversion.Release040.
 	KindRepairOwnership Kind = "repair_ownership"
 	// KindMergeCatalog needs clusterversion.Catalog.
-	KindMergeCatalog Kind = "merge_catalog"
-	// KindStartTimeline and KindAdvanceArchive need clusterversion.CommitTimestamps.
+	KindMergeCatalog   Kind = "merge_catalog"
 	KindStartTimeline  Kind = "start_timeline"
 	KindAdvanceArchive Kind = "advance_archive"
 )
@@ -98,7 +97,7 @@ type Entry struct {
 	Catalog catalog.Catalog `json:"catalog,omitempty"`
 	// HandoffTimestamp: Activate. It is the commit timestamp of the Handoff, which that of the Activate exceeds.
 	HandoffTimestamp hlc.Timestamp `json:"handoff_timestamp,omitzero"`
-	// Timestamp is the commit timestamp of the log entry, which the caller of Apply sets. It is 0 below clusterversion.CommitTimestamps.
+	// Timestamp is the commit timestamp of the log entry, which the caller of Apply sets. It is 0 below cluster version 5.
 	Timestamp hlc.Timestamp `json:"-"`
 	// Archive: StartTimeline, AdvanceArchive.
 	Archive *api.ArchiveProgress `json:"archive,omitzero"`

@@ -204,9 +204,6 @@ func (c *coordinator) archiveSegment(ctx context.Context) error {
 	} else if p.Index == closed.Index {
 		c.segmentDueAt = startedAt.Add(segmentInterval)
 	}
-	if c.base == nil && !c.Shard.Supports(clusterversion.ArchivedCatalogs) { // A running base may have read the earlier settings.
-		p.observeCatalog(c.Shard.GetCatalog().SelectBackedUpSections().GetVersion())
-	}
 	p.renewBasesIfDue(c.target.BaseInterval, c.Shard.Store().EstimateBytes(p.Span.Slots))
 	return c.commitProgress()
 }

@@ -46,14 +46,6 @@ func (p *progress) addBase(slots slot.Set) {
 	p.PendingSlots, p.UnprotectedSlots = p.PendingSlots.Subtract(slots), p.UnprotectedSlots.Subtract(slots)
 }
 
-// observeCatalog requests a base of one slot after a change of the settings, which the segments of release 0.5.0 lack.
-func (p *progress) observeCatalog(version uint64) {
-	if first, hasSlots := p.Span.Slots.FindNext(0); hasSlots && version != p.CatalogVersion {
-		p.PendingSlots.Add(first)
-		p.CatalogVersion = version
-	}
-}
-
 // renewBasesIfDue bounds the log that a restore replays, by its duration and by the size of the shard's data.
 func (p *progress) renewBasesIfDue(interval time.Duration, storedBytes int64) {
 	// The golden ratio spreads any number of shards evenly over the last quarter of the interval.

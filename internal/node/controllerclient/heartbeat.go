@@ -56,7 +56,7 @@ func (a *agent) sendHeartbeats(ctx context.Context) error {
 			heartbeat := a.buildHeartbeat()
 			interval = selectInterval(heartbeat)
 			isVoteUnreported = heartbeat.Replica != nil && heartbeat.Replica.HasNoVote
-			a.sessions.SubmitHeartbeat(ctx, heartbeat)
+			a.sessions.SubmitHeartbeat(heartbeat)
 		}
 		timer.Reset(clock.AlignPeriod(interval))
 		if current := a.outage.Load(); current != nil && current != loggedOutage && time.Since(current.startedAt) > outageLogDelay {

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"strings"
 	"time"
 
@@ -67,8 +66,7 @@ func (s *Service) servePinCut(ctx context.Context, shards []api.CutShard) (cut a
 		participants[i] = &cutParticipant{CutShard: shards[i]}
 	}
 	err := runCutStep(ctx, participants, cutStepTimeout, s.findCutLeader)
-	lacksTimestamps := func(p *cutParticipant) bool { return !p.version.Supports(clusterversion.CommitTimestamps) }
-	if err != nil || slices.ContainsFunc(participants, lacksTimestamps) {
+	if err != nil {
 		return cut, err
 	}
 	// The holds end sooner if the caller's failure does not stop the steps.
@@ -114,7 +112,7 @@ func (s *Service) chooseCutTimestamp(participants []*cutParticipant) (timestamp 
 	return cmp.Or(timestamp, reading.Time)
 }
 
-// findCutLeader also opens the connection that the hold will use. Release 0.4.0 serves both methods.
+// findCutLeader also opens the connection that the hold will use.
 func (s *Service) findCutLeader(ctx context.Context, p *cutParticipant) (err error) {
 	p.route, err = transport.FindLeader(ctx, s.endpoint.NewGroup(p.Peers), func(ctx context.Context, route transport.Route) (transport.Route, error) {
 		_, err := api.GetSlotRoles.CallRoute(ctx, s.endpoint, route, p.Shard)

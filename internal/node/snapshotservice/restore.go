@@ -11,7 +11,6 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/base/hlc"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/command"
@@ -117,9 +116,7 @@ func (s *Service) serveRestoreStep(_ context.Context, request api.RestoreStepReq
 }
 
 func (s *Service) recordRestoreTimestamp(c *command.Context) {
-	if s.shard.Supports(clusterversion.RestoreTimestamps) {
-		c.SetRestoreTimestamp(s.shard.GetClock().AllocateTimestamp())
-	}
+	c.SetRestoreTimestamp(s.shard.GetClock().AllocateTimestamp())
 }
 
 // CountRestoreSteps returns the number of steps that this replica has run as the leader.

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/base/objectstore"
 	"github.com/slotkv/slotkv/internal/node/archive"
 	"github.com/slotkv/slotkv/internal/rpc/api"
@@ -30,9 +29,8 @@ func (s *Service) writeBackup(ctx context.Context, j *job, store objectstore.Sto
 			err = fmt.Errorf("shard %d does not own slots %s at log index %d", request.Shard, request.Slots, request.Index)
 			return
 		}
-		// An earlier command would label the records as those of its own release. That of 0.2.0 has no unique names.
-		commandVersion := max(request.SupportedVersion, clusterversion.Release040)
-		if commandVersion < s.shard.GetReplica().GetClusterVersion() || !archive.HasUniqueName(request.NamePrefix) {
+		// An earlier command would label the records as those of its own release.
+		if request.SupportedVersion < s.shard.GetReplica().GetClusterVersion() || !archive.HasUniqueName(request.NamePrefix) {
 			err = errOutdatedCommand
 			return
 		}

@@ -11,7 +11,6 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/catalog"
 	"github.com/slotkv/slotkv/internal/base/clock"
-	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 )
 
@@ -20,15 +19,6 @@ const (
 	// catalogSyncTimeout lets every reachable shard report a revision that the controllers have lost.
 	catalogSyncTimeout = 3 * time.Second
 )
-
-// CheckCatalogSupport precedes the other calls. A controller of release 0.4.0 lacks their methods, so they would time out.
-func (c *Client) CheckCatalogSupport(ctx context.Context) error {
-	status, err := c.GetStatus(ctx)
-	if err == nil && !status.ControllerClusterVersion.Supports(clusterversion.Catalog) {
-		return fmt.Errorf("the catalog needs cluster version %d; upgrade all controllers", clusterversion.Catalog)
-	}
-	return err
-}
 
 // SyncCatalog returns the catalog, and the shards that may lack it.
 func (c *Client) SyncCatalog(ctx context.Context) (api.CatalogStatus, error) {

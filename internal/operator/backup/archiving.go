@@ -142,8 +142,6 @@ func (s *session) readArchiveTarget(ctx context.Context) (target catalog.Archive
 		return target, status, err
 	} else if !status.IsFormed {
 		return target, status, errors.New("the cluster has not assigned its slots yet")
-	} else if err := s.client.CheckCatalogSupport(ctx); err != nil {
-		return target, status, err
 	}
 	current, err := s.client.SyncCatalog(ctx)
 	return catalog.Archive.DecodeValue(current.Catalog), status, err
@@ -167,11 +165,8 @@ func (s *session) probeArchive(ctx context.Context, status api.ClusterStatus, ar
 	}
 	return cmp.Or(concurrent.Map(replicas, maxConcurrentCalls, func(replica api.NodeStatus) error {
 		address := replica.ClientAddress
-		health, err := callNode(ctx, s.client, address, api.GetMemberHealth, api.HealthRequest{})
-		if err != nil {
+		if _, err := callNode(ctx, s.client, address, api.GetMemberHealth, api.HealthRequest{}); err != nil {
 			return nil
-		} else if health.ClusterVersion != 0 && !health.ClusterVersion.Supports(clusterversion.CommitTimestamps) {
-			return fmt.Errorf("the shard of node %s is below cluster version %d; finish the upgrade first", address, clusterversion.CommitTimestamps)
 		}
 		obstacle, _ := callNode(ctx, s.client, address, api.ProbeBackup, api.BackupLocation{Location: s.location, ID: archiveID, IsArchive: true})
 		if obstacle != "" {

@@ -14,8 +14,6 @@ func (r *restorer) restoreRequiredWatches(ctx context.Context) error {
 	restored := catalog.RequiredWatches.DecodeValue(r.manifest.Catalog)
 	if len(restored) == 0 {
 		return nil
-	} else if err := r.client.CheckCatalogSupport(ctx); err != nil {
-		return err
 	}
 	status, err := r.client.SyncCatalog(ctx)
 	if err != nil {

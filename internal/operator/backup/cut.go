@@ -13,7 +13,6 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/backoff"
 	"github.com/slotkv/slotkv/internal/base/clock"
-	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/node/archive"
 	"github.com/slotkv/slotkv/internal/rpc/api"
@@ -32,8 +31,6 @@ const (
 )
 
 const withoutCutAdvice = "use 'slotkv backup --without-cut' to copy each shard at its own instant"
-
-var errNoTimestamps = fmt.Errorf("a shard is below cluster version %d", clusterversion.CommitTimestamps)
 
 // errCutNotWritten is a failure of the jobs of a cut that is still pinned. A backup without a cut would not avoid it.
 var errCutNotWritten = errors.New("the replicas cannot write the backup")
@@ -54,11 +51,6 @@ func (c *creator) copyAtOneCut(ctx context.Context, status *api.ClusterStatus) e
 	for {
 		err := c.tryCut(ctx, status)
 		switch {
-		case errors.Is(err, errNoTimestamps) && !c.IsCutOptional:
-			return fmt.Errorf("%w, so no backup can be one instant; finish the upgrade, or %s", err, withoutCutAdvice)
-		case errors.Is(err, errNoTimestamps):
-			c.noCutReason = err.Error()
-			return nil
 		case !isNodeError(err) || ctx.Err() != nil:
 			return err
 		case errors.Is(err, errCutNotWritten) || !c.IsCutOptional:
@@ -172,17 +164,10 @@ func (c *creator) pinCut(ctx context.Context, status api.ClusterStatus, pins *sy
 func (c *creator) requestCut(ctx context.Context, coordinator string, request []api.CutShard) (api.Cut, error) {
 	probeContext, cancel := context.WithTimeout(ctx, max(coordinatorProbeTimeout, c.StallTimeout/10))
 	defer cancel()
-	health, err := callNode(probeContext, c.client, coordinator, api.GetMemberHealth, api.HealthRequest{})
-	if err != nil {
+	if _, err := callNode(probeContext, c.client, coordinator, api.GetMemberHealth, api.HealthRequest{}); err != nil {
 		return api.Cut{}, err
-	} else if health.ClusterVersion != 0 && !health.ClusterVersion.Supports(clusterversion.CommitTimestamps) {
-		return api.Cut{}, errNoTimestamps
 	}
-	cut, err := callNode(ctx, c.client, coordinator, api.PinCut, request)
-	if err == nil && cut.Timestamp == 0 {
-		return cut, errNoTimestamps
-	}
-	return cut, err
+	return callNode(ctx, c.client, coordinator, api.PinCut, request)
 }
 
 // keepPinned sets shard.info from the first replica that answers. It renews the state on each replica until shard.release or the end of ctx.

@@ -3,8 +3,6 @@ package core
 import (
 	"cmp"
 	"log/slog"
-
-	"github.com/slotkv/slotkv/internal/base/clusterversion"
 )
 
 // A member of three that stops beside an absent voter writes two tokens as the last batch of its log. One is from the
@@ -90,7 +88,7 @@ func (n *Node) IsClaimingStop() bool { return n.metadata.CleanStop != nil && !n.
 // PlanCleanStop returns the voters that are to get request, or none if the node needs no record.
 func (n *Node) PlanCleanStop() (voters []Member, request WitnessRequest) {
 	current := &n.metadata.Membership
-	if !n.isProven() || !current.Version.Supports(clusterversion.CleanStops) || !current.isVoter(n.metadata.MemberID) ||
+	if !n.isProven() || n.isBelowMinVersion() || !current.isVoter(n.metadata.MemberID) ||
 		len(current.listVoters()) != cleanStopVoterCount || current.isJoint() {
 		return nil, request
 	}

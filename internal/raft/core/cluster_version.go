@@ -1,7 +1,6 @@
 package core
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 
@@ -12,9 +11,6 @@ import (
 
 // The cluster version is Membership.Version. So it is ordered in the log before every entry that relies on it,
 // travels with snapshots and joins, and makes an earlier binary refuse each of those.
-
-// ErrOldPeer reports a running member below Config.MinVersion.
-var ErrOldPeer = errors.New("runs a release before 0.4.0; upgrade every process to 0.4.0 first, or stop them all")
 
 // versionState holds the result of the last probe while the committed version is not the latest.
 type versionState struct {
@@ -45,7 +41,7 @@ func (n *Node) ObserveVersions(peers map[string]Report) error {
 		if peer := peers[member.Address]; peer.MemberID == member.ID {
 			answers[member.Address] = peer
 			if n.isBelowMinVersion() && peer.SupportedVersion < n.config.MinVersion {
-				return fmt.Errorf("peer %s %w", member.Address, ErrOldPeer)
+				return fmt.Errorf("peer %s %w", member.Address, clusterversion.ErrOldPeer)
 			}
 		}
 	}

@@ -128,3 +128,15 @@ func TestLaterVersionIsRefused(t *testing.T) {
 	_, err := decodeMetadata(stored.encode(), "g")
 	require.ErrorContains(t, err, "run a later release")
 }
+
+func TestMoveOfAnEarlierReleaseEndsWithTheRemovalOfItsLeader(t *testing.T) {
+	stored := Membership{GroupID: 1, Addresses: []string{"b", "c", "d"}}
+	for index, address := range []string{"a", "b", "c", "d"} {
+		stored.Members = append(stored.Members, Member{ID: uint64(index + 1), Address: address, IsVoter: true})
+	}
+	isHealthy := func(uint64) bool { return true }
+	health := memberHealth{isActive: isHealthy, isCaughtUp: isHealthy, hasStoppedConverging: isHealthy}
+	change, isNeeded := planMembershipChange(stored, membershipRequests{}, health, 1, 1)
+	require.True(t, isNeeded)
+	require.Equal(t, stored.Members[1:], change.next.Members)
+}

@@ -6,7 +6,6 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/raft/degradation"
 )
 
@@ -40,7 +39,7 @@ func (n *Node) recordRequest() {
 }
 
 func (n *Node) startSampling() {
-	if d := &n.degradation; !d.isSampling && n.config.MeasureUsage != nil && n.metadata.Membership.Version.Supports(clusterversion.ReplicaPings) {
+	if d := &n.degradation; !d.isSampling && n.config.MeasureUsage != nil {
 		d.isSampling = true
 		d.monitor.StartSampling(n.config.ReadUptime(), n.config.MeasureUsage(), n.listVoterMeasurements())
 		n.scheduleSample()

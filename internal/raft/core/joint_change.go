@@ -5,8 +5,6 @@ import (
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
-
-	"github.com/slotkv/slotkv/internal/base/clusterversion"
 )
 
 // The group does not know its machines and zones, only that each value of Addresses is a safe placement. A mix of two
@@ -50,14 +48,10 @@ func (m *Membership) hasActiveRetiringVoter(health memberHealth) bool {
 	return m.findMemberBy(func(member Member) bool { return m.isRetiring(member) && health.isActive(member.ID) }) != nil
 }
 
-func (m *Membership) needsJointChange() bool {
-	return m.Version.Supports(clusterversion.JointChanges) && m.hasRetiringVoter()
-}
-
 // mayPromoteAlone reports whether member is a listed learner that can get its vote without a joint change.
 func (m *Membership) mayPromoteAlone(member Member) bool {
 	return !member.IsVoter && slices.Contains(m.Addresses, member.Address) &&
-		(!m.needsJointChange() || slices.Contains(m.SourceAddresses, member.Address) || m.isRegainingVoters())
+		(!m.hasRetiringVoter() || slices.Contains(m.SourceAddresses, member.Address) || m.isRegainingVoters())
 }
 
 // isRegainingVoters reports whether a move started from the survivor of a forced recovery, which has no safe placement
@@ -68,7 +62,7 @@ func (m *Membership) isRegainingVoters() bool {
 
 // planJointEntry replaces all retiring voters, once every listed replica votes or is ready to.
 func planJointEntry(current Membership, health memberHealth) (membershipChange, bool) {
-	if !current.needsJointChange() || current.hasAllVoters() {
+	if !current.hasRetiringVoter() || current.hasAllVoters() {
 		return membershipChange{}, false
 	}
 	next := current

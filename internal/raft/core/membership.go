@@ -206,7 +206,7 @@ func planMembershipChange(current Membership, requests membershipRequests, healt
 		return membershipChange{raftpb.ConfChangeUpdateNode, 0, next}, true
 	}
 	if requests.addresses != nil {
-		if current.Version.Supports(clusterversion.JointChanges) && !current.hasRetiringVoter() {
+		if !current.hasRetiringVoter() {
 			next.SourceAddresses = current.Addresses
 			if current.Generation > 0 && len(current.listVoters()) <= len(current.Addresses)/2 {
 				next.SourceAddresses = nil
@@ -238,17 +238,13 @@ func planMembershipChange(current Membership, requests membershipRequests, healt
 			return removeMember(m.ID)
 		}
 	}
+	// A release before 0.6.0 promoted a new replica before it removed the replaced one.
 	if current.hasAllVoters() && !slices.Contains(current.Addresses, current.findMember(leaderID).Address) {
 		return removeMember(leaderID)
 	}
-	// A learner that will not catch up gets its vote if it replaces no active voter, and no commit has to wait for it.
+	// A learner that will not catch up gets its vote if no commit has to wait for it.
 	learnerIndex := slices.IndexFunc(current.Members, func(m Member) bool { return current.mayPromoteAlone(m) && health.hasStoppedConverging(m.ID) })
-	if learnerIndex >= 0 && (current.needsJointChange() || !current.hasActiveRetiringVoter(health)) {
-		// An inactive voter would enlarge the quorum.
-		if m := current.findMemberBy(current.isRetiring); m != nil && !current.needsJointChange() && current.canSpareVoter() &&
-			keepsQuorumWithout(current, m.ID, health.isCaughtUp) {
-			return removeMember(m.ID)
-		}
+	if learnerIndex >= 0 {
 		if next.Members[learnerIndex].IsVoter = true; next.hasQuorum(health.isCaughtUp) {
 			return membershipChange{raftpb.ConfChangeAddNode, next.Members[learnerIndex].ID, next}, true
 		}

@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/slotkv/slotkv/internal/base/clusterversion"
 )
 
 // requestJoin acts as a process that asks once to replace the member at the address of v, and then exits.
@@ -117,12 +115,7 @@ func TestLearnerWithALargeConstantLagIsPromoted(t *testing.T) {
 }
 
 func TestLaggingLearnerReplacesOnlyASilentVoter(t *testing.T) {
-	t.Run("joint change", func(t *testing.T) { testLaggingLearner(t, clusterversion.Latest) })
-	t.Run("single changes", func(t *testing.T) { testLaggingLearner(t, clusterversion.Release050) })
-}
-
-func testLaggingLearner(t *testing.T, version clusterversion.Version) {
-	runScenarioAtVersion(t, version, func(t *testing.T, s scenario) {
+	runScenario(t, func(t *testing.T, s scenario) {
 		spare, node := s.findServer("d"), s.leader.process.node
 		isSpareVoter := func() bool {
 			member := node.metadata.Membership.findAddress(spare.address)

@@ -7,8 +7,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/slotkv/slotkv/internal/base/clusterversion"
 )
 
 const (
@@ -23,16 +21,12 @@ type scenario struct {
 	leader, first, second *server
 }
 
-func runScenario(t *testing.T, run func(t *testing.T, s scenario)) { runScenarioAtVersion(t, 0, run) }
-
-// runScenarioAtVersion sets server.supportedVersion.
-func runScenarioAtVersion(t *testing.T, version clusterversion.Version, run func(t *testing.T, s scenario)) {
+func runScenario(t *testing.T, run func(t *testing.T, s scenario)) {
 	t.Parallel()
 	for seed := range uint64(scenarioSeedCount) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			s := newSimulation(t, seed, 3, 1)
 			for _, v := range s.servers {
-				v.supportedVersion = version
 				v.start()
 			}
 			s.waitUntilIntact()

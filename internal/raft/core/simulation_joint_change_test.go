@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
-
-	"github.com/slotkv/slotkv/internal/base/clusterversion"
 )
 
 // placementHistory follows the committed memberships of generation 0.
@@ -51,10 +49,6 @@ func (p *process) checkMembershipStep(entry *raftpb.Entry) {
 	}
 	if history.last = next; !next.hasRetiringVoter() {
 		history.sourceAddresses = next.Addresses
-	}
-	if !next.Version.Supports(clusterversion.JointChanges) {
-		s.require(entry.GetType() == raftpb.EntryConfChange && next.SourceAddresses == nil, "an earlier release can read each change below version 6")
-		return
 	}
 	if next.isJoint() {
 		s.counts["joint changes"]++
@@ -127,14 +121,4 @@ func TestSimulationWithJointChanges(t *testing.T) {
 		otherFaults := [][]fault{nil, nil, shutdownFaults, slices.Repeat([]fault{{"store loss", (*faultInjector).loseStore}}, 4)}[seed/8%4]
 		return runScheduleWithSpares(t, seed, 1+int(seed/4%2), 0, append(slices.Repeat([]fault{interruption}, 12), otherFaults...))
 	}, "joint changes", "faults during a joint change", "damaged disks", "adopted a committed membership from a peer")
-}
-
-// TestSimulationWithSingleChanges covers the moves during an upgrade. It takes the flags of TestSimulation.
-func TestSimulationWithSingleChanges(t *testing.T) {
-	move := fault{"membership change", (*faultInjector).replaceMember}
-	runSchedules(t, (*scheduleCount+3)/4, func(t testing.TB, seed uint64) *simulation {
-		s := runScheduleWithSpares(t, seed, 1, clusterversion.Release050, []fault{move, move})
-		s.require(s.counts["joint changes"] == 0, "a group below version 6 makes no joint change")
-		return s
-	}, "joined the group as a learner", "damaged disks")
 }

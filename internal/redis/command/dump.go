@@ -5,7 +5,6 @@ import (
 	"errors"
 	"math"
 
-	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/redis/keyspace"
 	"github.com/slotkv/slotkv/internal/redis/keyspace/ranktree"
 	"github.com/slotkv/slotkv/internal/redis/rdb"
@@ -95,7 +94,7 @@ func (c *Context) mayHaveExpiringFields(record *keyspace.Record) bool {
 
 // VisitDumpedValue is VisitValue for an RDB encoding, in which the payload of a ONCE token also says whether it has a deadline.
 func (c *Context) VisitDumpedValue(record *keyspace.Record, visit func(rdb.Element) (more bool)) {
-	if !record.HasDeadline() || !c.ClusterVersion.Supports(clusterversion.DumpedDeadlines) {
+	if !record.HasDeadline() {
 		c.VisitValue(record, visit)
 		return
 	}
@@ -224,7 +223,7 @@ func (c *Context) restoreValue(record keyspace.Record, decoder *rdb.Decoder, has
 			c.Txn.ChargeScratch(len(element.Member))
 			record.Payload = bytes.Clone(element.Member)
 			// A token with a deadline and no expiry would accept none.
-			if hasExpiry && record.Payload[fingerprintLength]&dumpedDeadlineFlag != 0 && c.ClusterVersion.Supports(clusterversion.OnceDeadlines) {
+			if hasExpiry && record.Payload[fingerprintLength]&dumpedDeadlineFlag != 0 {
 				record.MarkDeadline()
 			}
 			record.Payload[fingerprintLength] &^= dumpedDeadlineFlag

@@ -7,7 +7,6 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/redis/keyspace"
 	"github.com/slotkv/slotkv/internal/redis/resp"
 )
@@ -47,14 +46,11 @@ func splitOnceArguments(args [][]byte) (unit timeUnit, timeArgument []byte, wrap
 
 // parseOnceRequest leaves the fingerprint to the caller.
 func (c *Context) parseOnceRequest(args [][]byte) (request onceRequest, err error) {
-	unit, timeArgument, wrappedArgs := splitOnceArguments(args)
+	unit, timeArgument, _ := splitOnceArguments(args)
 	request = onceRequest{tokenKey: args[1], hasDeadline: unit.isAbsolute}
 	request.endMillis, err = unit.parseExpiry(timeArgument, 1, c.NowMillis, "once")
 	switch {
 	case err != nil:
-	case (request.hasDeadline || len(wrappedArgs) == 0) && !c.ClusterVersion.Supports(clusterversion.OnceDeadlines):
-		err = Errorf("ERR this form of ONCE needs cluster version %d, and the shard has %d; finish the upgrade",
-			clusterversion.OnceDeadlines, c.ClusterVersion)
 	case request.hasDeadline && request.endMillis > c.NowMillis+maxDeadlineDays*24*3600*1000:
 		err = Errorf("ERR ONCE deadline is more than %d days ahead; EXAT takes Unix seconds, and PXAT milliseconds", maxDeadlineDays)
 	}

@@ -144,7 +144,7 @@ func (t *Transaction) GetRestoreID() uint64 {
 	return restoreID
 }
 
-// SetRestoreTimestamp follows ClearForRestore or FenceForImport. It needs clusterversion.RestoreTimestamps.
+// SetRestoreTimestamp follows ClearForRestore or FenceForImport.
 func (t *Transaction) SetRestoreTimestamp(timestamp hlc.Timestamp) {
 	if restoreID, state := t.getRestoreState(); state == 0 || state == restoreImporting {
 		t.putRestoreRecord(restoreID, state, timestamp)

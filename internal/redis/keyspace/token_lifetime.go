@@ -24,7 +24,6 @@ const (
 	// explicitLifetime marks a token whose expiry a client has set. It is never extended.
 	explicitLifetime tokenLifetime = 1
 	// deadlineLifetime marks a token that expires deadlineRetentionMillis after the deadline of its request.
-	// It needs clusterversion.OnceDeadlines.
 	deadlineLifetime tokenLifetime = 2
 )
 

@@ -16,7 +16,6 @@ type CutShard struct {
 // Cut is the state of several shards at one commit timestamp. Whatever the clocks, it holds every write that was
 // acknowledged or read before one of its writes was sent.
 type Cut struct {
-	// Timestamp is 0 if a shard lacks clusterversion.CommitTimestamps. Nothing is pinned then.
 	Timestamp hlc.Timestamp `json:"timestamp"`
 	// Snapshots has the order of the request.
 	Snapshots []SnapshotID `json:"snapshots"`

@@ -123,3 +123,8 @@ const (
 	// ReserveStop is CheckStop that reserves the stop in the same atomic step, if it finds no obstacle.
 	ReserveStop = transport.Method[ReserveStopRequest, StopVerdict]("cluster.reserve_stop")
 )
+
+// IsTooOld reports whether the process has named a release that may not run beside this one.
+func (r ProcessReport) IsTooOld() bool {
+	return r.Version != "" && r.SupportedVersion < clusterversion.MinPeer
+}

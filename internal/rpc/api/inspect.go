@@ -39,7 +39,7 @@ type SnapshotInfo struct {
 	SnapshotID
 	Roles          SlotRoles `json:"roles"`
 	EstimatedBytes int64     `json:"estimated_bytes"`
-	// Timestamp is the commit timestamp of the marker, or 0 below clusterversion.CommitTimestamps.
+	// Timestamp is the commit timestamp of the marker.
 	Timestamp hlc.Timestamp `json:"timestamp,omitzero"`
 	// Catalog holds the sections that belong in a backup. It may be newer than the pinned state.
 	Catalog catalog.Catalog `json:"catalog,omitempty"`

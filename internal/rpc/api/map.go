@@ -70,11 +70,7 @@ type MapUpdate struct {
 // MovesOnlySlots reports whether the update changes no node and no shard.
 func (u MapUpdate) MovesOnlySlots() bool { return !u.IsComplete && len(u.Nodes)+len(u.Shards) == 0 }
 
-// WatchStream is served by every controller replica. The client sends one WatchRequest and then
-// receives MapUpdates, each as a line of JSON. An update without entries is a keepalive.
-const WatchStream = "map.watch"
-
-// KeepaliveInterval is the longest silence on WatchStream.
+// KeepaliveInterval is the longest silence of a watch on SessionStream. An update without entries is a keepalive.
 const KeepaliveInterval = 10 * time.Second
 
 // PushDelayPerWatcher times the watchers of a controller separates its pushes to each, which bounds its writes a second.

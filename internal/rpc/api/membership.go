@@ -33,7 +33,7 @@ type RegisterRequest struct {
 	// MapVersion is that of the node's map. It shows the controller whether it is behind, and is not stored.
 	MapVersion uint64          `json:"map_version,omitempty"`
 	Process    ProcessIdentity `json:"process,omitzero"`
-	// MayExchangeAddress is set by the controllers' leader, from clusterversion.ExchangedClientAddresses on.
+	// MayExchangeAddress is set by the controllers' leader. It is false in log entries below cluster version 6.
 	MayExchangeAddress bool `json:"may_exchange_address,omitempty"`
 }
 

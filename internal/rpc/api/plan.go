@@ -139,7 +139,6 @@ type Settings struct {
 	// IsSpreadingLeaders evens out the number of leaders per machine.
 	IsSpreadingLeaders bool `json:"is_spreading_leaders"`
 	// IsReplicaBalancingOff keeps the controllers from evening out the replicas per machine by themselves.
-	// It needs clusterversion.MachineOperations.
 	IsReplicaBalancingOff bool `json:"is_replica_balancing_off,omitempty"`
 }
 

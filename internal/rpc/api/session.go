@@ -6,7 +6,7 @@ import (
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 )
 
-// SessionStream is served by every controller from release 0.5.0 on. Each node keeps one open to each controller, so that
+// SessionStream is served by every controller. Each node keeps one open to each controller, so that
 // neither an election nor a change of the map's source needs a connection. Each message is a line of JSON.
 const SessionStream = "node.session"
 
@@ -17,12 +17,12 @@ type NodeMessage struct {
 	// Heartbeat and Delta get one answer each, which precedes the node's next one. A follower relays them to its leader.
 	Heartbeat *Heartbeat      `json:"heartbeat,omitempty"`
 	Delta     *HeartbeatDelta `json:"delta,omitempty"`
-	// Watch starts the updates of WatchStream, and EndsWatch ends them.
+	// Watch starts the updates of the map, and EndsWatch ends them.
 	Watch     *WatchRequest `json:"watch,omitempty"`
 	EndsWatch bool          `json:"ends_watch,omitempty"`
 }
 
-// ControllerMessage is sent by a controller on SessionStream. Every line of WatchStream is one too.
+// ControllerMessage is sent by a controller on SessionStream.
 type ControllerMessage struct {
 	*MapUpdate
 	// LeaderTerm is the term in which the controller has begun to lead, or 0 once it has ceased to.

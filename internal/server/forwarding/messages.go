@@ -23,7 +23,7 @@ type Request struct {
 	IsPlainCommand bool `json:"is_plain_command,omitempty"`
 	// NeedsWatch lets only a node on which this or another unowned slot is watched name another leader.
 	NeedsWatch bool `json:"needs_watch,omitempty"`
-	// HasConflict runs no command, and only looks up the token of the first. A leader of 0.4.0 ignores the field, but fails that ONCE.
+	// HasConflict runs no command, and only looks up the token of the first.
 	HasConflict bool `json:"has_conflict,omitempty"`
 	// IsKeyless marks a plain command without keys, such as SCRIPT LOAD.
 	IsKeyless bool `json:"-"`
@@ -37,7 +37,7 @@ type Result struct {
 	Reply []byte `json:"reply,omitempty"`
 	// Leader is the peer address to try then, if there is one.
 	Leader string `json:"leader,omitempty"`
-	// Kind and Cause are set if Reply is an error, except by a leader of 0.4.0.
+	// Kind and Cause are set if Reply is an error.
 	Kind  outcome.Kind  `json:"kind,omitempty"`
 	Cause outcome.Cause `json:"cause,omitempty"`
 }
@@ -58,12 +58,6 @@ type Reply struct {
 // IsAnswered reports whether r is not the zero value.
 func (r Reply) IsAnswered() bool { return len(r.Encoded) > 0 || r.Err.Kind != 0 }
 
-// untypedLeaderErrors are all errors of a leader of 0.4.0 that are not of the kind Failed.
-var untypedLeaderErrors = []outcome.Error{
-	outcome.NewUnknown(outcome.LeadershipLost), outcome.NewRefusal(outcome.Memory), outcome.NewRefusal(outcome.DiskFull),
-	outcome.NewRefusal(outcome.Restoring), outcome.NewRefusal(outcome.Importing),
-}
-
 // DecodeReply restores the type of an error.
 func (r Result) DecodeReply() Reply {
 	if len(r.Reply) == 0 || resp.Kind(r.Reply[0]) != resp.KindError {
@@ -73,11 +67,6 @@ func (r Result) DecodeReply() Reply {
 	if r.Kind == outcome.NotExecuted || r.Kind == outcome.Unknown {
 		_, detail, _ := strings.Cut(text, " ")
 		return Reply{Err: outcome.Error{Kind: r.Kind, Cause: r.Cause, Detail: detail}}
-	}
-	for _, known := range untypedLeaderErrors {
-		if r.Kind == 0 && known.FormatReply() == text {
-			return Reply{Err: known}
-		}
 	}
 	return Reply{Err: outcome.Error{Kind: outcome.Failed, Cause: r.Cause, Detail: text}}
 }
@@ -90,7 +79,7 @@ func (r Reply) EncodeResult() Result {
 	return Result{Reply: r.Encoded}
 }
 
-// keylessMessage is the wire form of a keyless Request. It exists because a leader of 0.4.0 refuses a Request without a key.
+// keylessMessage is the wire form of a keyless Request.
 type keylessMessage struct {
 	Arguments [][]byte `json:"arguments"`
 	Protocol  int      `json:"protocol"`

@@ -70,17 +70,15 @@ func (b *Broker) relayMessage(message *Message) {
 
 // HandleRelayStreams lets other nodes open streams while the result of getShard is a leader.
 func (b *Broker) HandleRelayStreams(getShard func() *shard.Shard) {
-	for _, format := range streamFormats {
-		b.config.Endpoint.HandleStream(format.name, func(conn net.Conn, sender string) {
-			if local := getShard(); local != nil {
-				b.serveFeed(conn, sender, local, format)
-			}
-		})
-	}
+	b.config.Endpoint.HandleStream(relayStreamName, func(conn net.Conn, sender string) {
+		if local := getShard(); local != nil {
+			b.serveFeed(conn, sender, local)
+		}
+	})
 }
 
 // serveFeed runs until the leader term ends.
-func (b *Broker) serveFeed(conn net.Conn, sender string, local *shard.Shard, format streamFormat) {
+func (b *Broker) serveFeed(conn net.Conn, sender string, local *shard.Shard) {
 	view, leader := b.config.View, local.GetLeader()
 	own, _ := view.GetShard(local.ID())
 	if leader == nil || b.CountFeeds() >= maxFeedCount && !slices.Contains(own.Replicas, sender) || b.lifetime.Err() != nil {
@@ -92,7 +90,7 @@ func (b *Broker) serveFeed(conn net.Conn, sender string, local *shard.Shard, for
 	defer b.addFeed(f)()
 
 	output, heartbeats := bufio.NewWriter(conn), time.Tick(heartbeatInterval)
-	encode := format.newEncoder(output)
+	encode := newFrameEncoder(output)
 	writeFrame := func(next frame) bool {
 		return conn.SetWriteDeadline(time.Now().Add(streamTimeout)) == nil && encode(next) == nil
 	}
@@ -112,7 +110,7 @@ func (b *Broker) serveFeed(conn net.Conn, sender string, local *shard.Shard, for
 		case <-f.wakeups:
 			for _, push := range f.queue.TakeAll() {
 				// The subscriptions of a slot that has left and returned end before its next message.
-				if push.Message.Position.Epoch > uint64(findChannelEpoch(ownership, push.Message.Channel)) {
+				if push.Message.Epoch > findChannelEpoch(ownership, push.Message.Channel) {
 					isOpen = isOpen && writeHeartbeat()
 				}
 				isOpen = isOpen && writeFrame(frame{IsMessage: true, Channel: push.Message.Channel, Payload: push.Message.Payload})

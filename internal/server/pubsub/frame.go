@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"bytes"
 	"encoding/binary"
-	"encoding/gob"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -22,21 +21,10 @@ type frame struct {
 	Ownership []api.Ownership
 }
 
-// streamFormat is an encoding of frames, with the name of its stream.
-type streamFormat struct {
-	name       string
-	newEncoder func(io.Writer) func(frame) error
-	newDecoder func(io.Reader) func() (frame, error)
-}
+// relayStreamName carries frames.
+const relayStreamName = "pubsub.relay"
 
-// streamFormats are in the order of preference. Nodes of 0.4.0 have only the second one. A cluster version cannot
-// select the format, because it covers one shard, and a stream can join two.
-var streamFormats = []streamFormat{
-	{"pubsub.relay", newBinaryEncoder, newBinaryDecoder},
-	{"server.relay_messages", newGobEncoder, newGobDecoder},
-}
-
-// A binary frame is a kind, the big-endian lengths of a channel and a payload, and those two. A heartbeat's payload is JSON.
+// A frame is a kind, the big-endian lengths of a channel and a payload, and those two. A heartbeat's payload is JSON.
 const (
 	heartbeatKind, messageKind = 0, 1
 	frameHeaderBytes           = 1 + 4 + 4
@@ -44,7 +32,7 @@ const (
 	maxFrameBytes = 1 << 30
 )
 
-func newBinaryEncoder(output io.Writer) func(frame) error {
+func newFrameEncoder(output io.Writer) func(frame) error {
 	return func(f frame) (err error) {
 		prefix := []byte{messageKind}
 		if !f.IsMessage {
@@ -60,7 +48,7 @@ func newBinaryEncoder(output io.Writer) func(frame) error {
 	}
 }
 
-func newBinaryDecoder(stream io.Reader) func() (frame, error) {
+func newFrameDecoder(stream io.Reader) func() (frame, error) {
 	input := bufio.NewReader(stream)
 	return func() (f frame, err error) {
 		var header [frameHeaderBytes]byte
@@ -84,18 +72,5 @@ func newBinaryDecoder(stream io.Reader) func() (frame, error) {
 			return f, err
 		}
 		return frame{IsMessage: true, Channel: string(channel), Payload: payload}, nil
-	}
-}
-
-func newGobEncoder(output io.Writer) func(frame) error {
-	encoder := gob.NewEncoder(output)
-	return func(f frame) error { return encoder.Encode(f) }
-}
-
-func newGobDecoder(input io.Reader) func() (frame, error) {
-	decoder := gob.NewDecoder(input)
-	return func() (f frame, err error) {
-		err = decoder.Decode(&f)
-		return f, err
 	}
 }

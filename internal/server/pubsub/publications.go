@@ -3,9 +3,7 @@ package pubsub
 import (
 	"slices"
 
-	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/shard"
-	"github.com/slotkv/slotkv/internal/shardclient/wire"
 )
 
 type publication struct {
@@ -47,61 +45,11 @@ func (b *Broker) broadcastConfirmed() {
 		}
 		entry.message.isQueued = false
 		// A command can outlast its term. The subscriptions of that term have ended, and those of a later one may have newer messages.
-		if entry.future.Wait() == shard.Confirmed && (entry.message.Forwarder != nil || !entry.future.IsSuperseded()) {
-			b.deliverConfirmed(entry.message)
+		if entry.future.Wait() == shard.Confirmed && !entry.future.IsSuperseded() {
+			b.BroadcastMessage(entry.message)
+			b.relayMessage(entry.message)
 		}
 		entry.message.Release()
 	}
 	b.publications = slices.DeleteFunc(b.publications, func(entry publication) bool { return entry.isResolved })
-}
-
-func (b *Broker) deliverConfirmed(message *Message) {
-	if message.Forwarder != nil {
-		message.Forwarder.EnqueueMessage(message)
-		return
-	}
-	b.retainMessage(message)
-	b.BroadcastMessage(message)
-	if message.Kind == wire.ShardChannel {
-		b.relayMessage(message)
-	}
-}
-
-// unsettledMessages counts the messages of a slot that are prepared, and neither delivered nor dropped.
-type unsettledMessages struct {
-	count     int
-	callbacks []func()
-}
-
-// BeginPublication follows the preparation of a message on slot id. The caller calls settle once that is delivered or dropped.
-func (b *Broker) BeginPublication(id slot.ID) (settle func()) {
-	b.unsettledMutex.Lock()
-	defer b.unsettledMutex.Unlock()
-	if b.unsettled[id] == nil {
-		b.unsettled[id] = new(unsettledMessages)
-	}
-	messages := b.unsettled[id]
-	messages.count++
-	return func() {
-		b.unsettledMutex.Lock()
-		defer b.unsettledMutex.Unlock()
-		messages.count--
-		if messages.count == 0 {
-			delete(b.unsettled, id)
-			for _, callback := range messages.callbacks {
-				callback()
-			}
-		}
-	}
-}
-
-// DeferUntilSettled reports whether slot id has unsettled messages. If so, callback follows the last one, and must not block.
-func (b *Broker) DeferUntilSettled(id slot.ID, callback func()) (isDeferred bool) {
-	b.unsettledMutex.Lock()
-	defer b.unsettledMutex.Unlock()
-	messages := b.unsettled[id]
-	if messages != nil {
-		messages.callbacks = append(messages.callbacks, callback)
-	}
-	return messages != nil
 }

@@ -13,9 +13,6 @@ type Push[Event any] struct {
 
 // PushQueue holds what other goroutines hand to one connection. The caller must bound the events. Its zero value is empty.
 type PushQueue[Event any] struct {
-	// IsUnbounded leaves the limit on messages to the caller.
-	IsUnbounded bool
-
 	mutex        sync.Mutex
 	pushes       []Push[Event]
 	messageBytes int
@@ -30,7 +27,7 @@ func (q *PushQueue[Event]) Add(push Push[Event]) (isOverflowing bool) {
 		return false
 	}
 	if push.Message != nil {
-		if q.messageBytes > maxQueuedBytes && !q.IsUnbounded {
+		if q.messageBytes > maxQueuedBytes {
 			return true
 		}
 		q.messageBytes += push.Message.memory.GetBytes()

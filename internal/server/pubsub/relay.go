@@ -2,7 +2,6 @@ package pubsub
 
 import (
 	"context"
-	"net"
 	"slices"
 	"sync"
 	"time"
@@ -108,10 +107,11 @@ func (b *Broker) SubscribeThroughLeader(id slot.ID, added []*Subscription) bool 
 	if source.Primary.PeerAddress == b.config.View.GetSelf().PeerAddress {
 		return false
 	}
-	conn, decode, err := b.dialFeed(ctx, source.Primary.PeerAddress)
+	conn, err := b.config.Endpoint.DialStream(ctx, source.Primary.PeerAddress, relayStreamName)
 	if err != nil {
 		return false
 	}
+	decode := newFrameDecoder(conn)
 	readFrame := func() (next frame, isValid bool) {
 		err := conn.SetReadDeadline(time.Now().Add(max(streamTimeout, b.config.DialTimeout)))
 		if err == nil {
@@ -153,14 +153,4 @@ func (b *Broker) broadcastRelayedMessages(r *Relay, readFrame func() (frame, boo
 		message.Release()
 	}
 	r.applyHeartbeat(nil)
-}
-
-func (b *Broker) dialFeed(ctx context.Context, peerAddress string) (conn net.Conn, decode func() (frame, error), err error) {
-	for _, format := range streamFormats {
-		conn, err = b.config.Endpoint.DialStream(ctx, peerAddress, format.name)
-		if err == nil {
-			return conn, format.newDecoder(conn), nil
-		}
-	}
-	return nil, nil, err
 }

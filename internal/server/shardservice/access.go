@@ -57,21 +57,19 @@ var modeRules = [...]modeRule{
 	wire.ModeSlotRange:   commandRule,
 	wire.ModeShard:       commandRule,
 	// The secret router ID authorizes a fence, which must also resolve the write of a user who has been removed since.
-	wire.ModeFence:     {role: auth.RoleNone, maxFrameBytes: maxFenceBytes},
-	wire.ModeMap:       {role: auth.RoleReadOnly, maxFrameBytes: wire.MaxBodyBytes},
-	wire.ModePing:      {role: auth.RoleReadOnly, maxPayloadBytes: maxReportBytes, maxFrameBytes: wire.MaxBodyBytes},
-	wire.ModeTrack:     listenerRule,
-	wire.ModeSubscribe: listenerRule,
+	wire.ModeFence: {role: auth.RoleNone, maxFrameBytes: maxFenceBytes},
+	wire.ModeMap:   {role: auth.RoleReadOnly, maxFrameBytes: wire.MaxBodyBytes},
+	wire.ModePing:  {role: auth.RoleReadOnly, maxPayloadBytes: maxReportBytes, maxFrameBytes: wire.MaxBodyBytes},
+	wire.ModeTrack: listenerRule,
 	// These need the role of the command that they stand for.
-	wire.ModePoll:        messageLogRule,
-	wire.ModeClaimOutbox: messageLogRule,
-	wire.ModeForward:     messageLogRule,
+	wire.ModePoll:    messageLogRule,
+	wire.ModeForward: messageLogRule,
 }
 
 // checkAccess gives the call the rights of p. It returns the reply of a request that must not be admitted, or nil.
 func (c *call) checkAccess(p *principal) *wire.Reply {
 	st, request := c.stream, &c.request
-	if int(request.Mode) >= len(modeRules) {
+	if int(request.Mode) >= len(modeRules) || modeRules[request.Mode] == (modeRule{}) {
 		return newErrorReply(request.Mode.NewUnsupportedError())
 	}
 	rule := &modeRules[request.Mode]
@@ -110,8 +108,6 @@ func (c *call) checkLimits(rule *modeRule) error {
 		return newLimitError("announced payload", request.Mode, request.PayloadBytes, 0)
 	case request.Protocol != 0 && request.Protocol != resp.Protocol2 && request.Protocol != resp.Protocol3:
 		return fmt.Errorf("ERR the request has the protocol version %d, expected 2 or 3", request.Protocol)
-	case request.TopicKind != wire.ShardChannel && len(request.Watches) > 0:
-		return wire.Topic{Kind: request.TopicKind, Name: string(request.Watches[0].Key)}.CheckName()
 	}
 	return nil
 }
@@ -134,7 +130,7 @@ func (c *call) mayAdvanceClock() bool {
 	return c.role >= auth.RoleApplication && c.request.ID.Sequence != 0
 }
 
-// allowFence always holds on a stream with a user who may write. A router of release 0.5.0 names no user in a fence.
+// allowFence always holds on a stream with a user who may write.
 func (st *stream) allowFence() bool {
 	return st.writerSession != nil && st.writerSession.Err() == nil || st.service.anonymousFences.Allow()
 }

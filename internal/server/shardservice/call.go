@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/bytepool"
-	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/keyspace"
 	"github.com/slotkv/slotkv/internal/redis/outcome"
@@ -31,9 +30,6 @@ const (
 	// maxClassifiedArguments reaches the first key of XREADGROUP with all options.
 	maxClassifiedArguments = 11
 )
-
-var errOldClusterVersion = outcome.NewRefusal(outcome.Unspecified).WithDetailf(
-	"the shard accepts writes from a router once all its replicas run release 0.5.0 or later; the command was not executed")
 
 // call is one request. One goroutine at a time advances it, and the last one calls finish. Other goroutines use only the request's
 // CallID, Mode, Slot and Principal, and the last two groups of fields.
@@ -200,19 +196,13 @@ func (c *call) RunTurn(turn *scheduler.Turn) {
 		c.answerMapRequest(turn)
 	case c.isCancelled.Load():
 		c.finish(&wire.Reply{Status: c.getCancelledStatus()})
-	case request.ID.Sequence != 0 && !c.shard.Supports(clusterversion.RequestDeduplication):
-		if c.shard.IsLeader() {
-			c.finishWithError(errOldClusterVersion)
-		} else {
-			c.finish(&wire.Reply{Status: wire.StatusNotLeader})
-		}
 	case request.Mode == wire.ModeFence:
 		c.startFence(turn)
 	case request.Mode == wire.ModeWait:
 		c.startWait(turn)
 	case request.Mode == wire.ModePoll && c.parkPoll():
-	case request.Mode == wire.ModeForward, request.Mode == wire.ModeClaimOutbox:
-		turn.SuspendOutsideClass() // Both wait for other shards.
+	case request.Mode == wire.ModeForward:
+		turn.SuspendOutsideClass() // It waits for other shards.
 		fallthrough
 	default:
 		if c.runCommands(turn) {
@@ -247,7 +237,7 @@ func (c *call) Kill() {
 func (c *call) drain() {
 	if c.request.Mode == wire.ModeWait || c.request.Mode.Listens() {
 		c.isDrained.Store(true)
-		c.killAfterMessages()
+		c.Kill()
 	}
 }
 

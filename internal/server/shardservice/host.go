@@ -10,7 +10,6 @@ import (
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/resp"
 	"github.com/slotkv/slotkv/internal/server/auth"
-	"github.com/slotkv/slotkv/internal/server/pubsub"
 	"github.com/slotkv/slotkv/internal/server/scheduler"
 	"github.com/slotkv/slotkv/internal/shard"
 )
@@ -56,9 +55,7 @@ type BatchConfig struct {
 
 // Origin is what a Batch needs from its request.
 type Origin interface {
-	// Subscriber receives the cluster-wide messages that the request commits outside wire.ClusterChannelSlot.
-	pubsub.Subscriber
-	// ForwardsOutbox returns wire.Request.ForwardsOutbox. If that is set, the outbox replaces Subscriber.
+	// ForwardsOutbox returns wire.Request.ForwardsOutbox.
 	ForwardsOutbox() bool
 	// HasOutboxBacklog returns wire.Request.HasOutboxBacklog.
 	HasOutboxBacklog() bool

@@ -38,12 +38,10 @@ func (x *execution) runRequest() {
 		err = x.runWatchedTransaction(&decodedMemory)
 	case wire.ModeWatch:
 		err = x.runWatch()
-	case wire.ModeTrack, wire.ModeSubscribe:
+	case wire.ModeTrack:
 		x.runListener()
 	case wire.ModePoll:
 		x.runPoll()
-	case wire.ModeClaimOutbox:
-		x.runOutboxClaim()
 	case wire.ModeForward:
 		x.runForward()
 	case wire.ModeShard, wire.ModeSlotRange:
@@ -207,8 +205,7 @@ func (x *execution) runFollowerCount(context *command.Context) error {
 	return nil
 }
 
-// runOwnedSlots runs ECHO in wire.ModeShard, and answers with the slots that the shard serves. An earlier release echoes the argument,
-// which is the empty set.
+// runOwnedSlots runs ECHO in wire.ModeShard, and answers with the slots that the shard serves.
 func (x *execution) runOwnedSlots(context *command.Context) error {
 	text, err := x.call.shard.GetOwnedSlots().Subtract(x.call.shard.GetImportingSlots()).MarshalText()
 	context.Reply.WriteBulk(text)

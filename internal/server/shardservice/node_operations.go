@@ -8,23 +8,16 @@ import (
 	"sync"
 	"time"
 
-	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/keyspace"
 	"github.com/slotkv/slotkv/internal/redis/outcome"
 	"github.com/slotkv/slotkv/internal/redis/resp"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
-	"github.com/slotkv/slotkv/internal/server/pubsub"
 	"github.com/slotkv/slotkv/internal/shard"
 )
 
 // These run the operations on message logs that a node makes for itself or for a peer, outside any stream.
-
-// codeUnsupported is the answer of a shard without clusterversion.MessageLogs.
-const codeUnsupported transport.Code = "no_message_logs"
-
-var errNoMessageLogs = errors.New("the shard has no message logs before cluster version 6")
 
 // statusError is the status of an operation that is not confirmed. It may have had its effects.
 type statusError shard.Status
@@ -36,15 +29,14 @@ func (e statusError) Error() string {
 // nodeOrigin is the Origin of an operation without a request.
 type nodeOrigin struct{}
 
-func (nodeOrigin) EnqueueMessage(*pubsub.Message) {}
-func (nodeOrigin) ForwardsOutbox() bool           { return true }
-func (nodeOrigin) HasOutboxBacklog() bool         { return false }
-func (nodeOrigin) GetInputBytes() int             { return 0 }
-func (nodeOrigin) CheckStart() error              { return nil }
-func (nodeOrigin) CheckReply(*resp.Writer) error  { return nil }
-func (nodeOrigin) AwaitLease() bool               { return false }
-func (nodeOrigin) Kill()                          {}
-func (nodeOrigin) GetRemoteAddress() net.Addr     { return new(net.TCPAddr) }
+func (nodeOrigin) ForwardsOutbox() bool          { return true }
+func (nodeOrigin) HasOutboxBacklog() bool        { return false }
+func (nodeOrigin) GetInputBytes() int            { return 0 }
+func (nodeOrigin) CheckStart() error             { return nil }
+func (nodeOrigin) CheckReply(*resp.Writer) error { return nil }
+func (nodeOrigin) AwaitLease() bool              { return false }
+func (nodeOrigin) Kill()                         {}
+func (nodeOrigin) GetRemoteAddress() net.Addr    { return new(net.TCPAddr) }
 
 // commitOnMessageLog runs run under the lock of the log of slot id, possibly more than once, and waits for its commit.
 func (s *Service) commitOnMessageLog(id slot.ID, flags command.Flags, run func(*command.Context, keyspace.MessageLog) error) error {
@@ -58,9 +50,6 @@ func (s *Service) commitOnMessageLog(id slot.ID, flags command.Flags, run func(*
 	result := batch.Execute(&Operation{
 		Slot: id, HasSlot: true, Key: keyspace.MessageLogKey, Flags: flags | command.PubSub, IsInternal: true,
 		Run: func(context *command.Context) error {
-			if !context.ClusterVersion.Supports(clusterversion.MessageLogs) {
-				return errNoMessageLogs
-			}
 			return run(context, context.OpenMessageLog())
 		},
 	})
@@ -79,14 +68,10 @@ func (s *Service) commitOnMessageLog(id slot.ID, flags command.Flags, run func(*
 
 // convertToPeerError turns an error of an operation on slot id into that of a method.
 func (s *Service) convertToPeerError(id slot.ID, err error) error {
-	switch {
-	case errors.Is(err, statusError(shard.NotLeader)), errors.Is(err, statusError(shard.NotOwner)):
+	if errors.Is(err, statusError(shard.NotLeader)) || errors.Is(err, statusError(shard.NotOwner)) {
 		return transport.NewNotLeaderError(s.config.View.LocatePeer(id))
-	case errors.Is(err, errNoMessageLogs):
-		return transport.Errorf(codeUnsupported, "%v", err)
-	default:
-		return err
 	}
+	return err
 }
 
 // callSlotLeader runs an idempotent method on the leader of slot id. serve is this node's handler of the method.
@@ -105,12 +90,7 @@ func callSlotLeader[Request, Response any](
 	}
 	group := endpoint.NewGroup(append([]string{view.LocatePeer(id)}, record.Replicas...))
 	return transport.FindLeader(ctx, group, func(ctx context.Context, route transport.Route) (Response, error) {
-		response, err := method.CallRoute(ctx, endpoint, route, request)
-		// A node of release 0.5.0 lacks the method, and keeps its shard below cluster version 6.
-		if transport.HasCode(err, transport.CodeUnavailable) && !route.IsRelayed {
-			err = transport.Errorf(codeUnsupported, "%v", err)
-		}
-		return response, err
+		return method.CallRoute(ctx, endpoint, route, request)
 	})
 }
 

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"math"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/clock"
@@ -12,7 +11,6 @@ import (
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/keyspace"
-	"github.com/slotkv/slotkv/internal/redis/outcome"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 	"github.com/slotkv/slotkv/internal/shardclient/wire"
 )
@@ -34,8 +32,6 @@ const (
 
 // ErrNeedsSlot ends an operation without keys that publishes. It runs again on the slot of its request, whose message log it needs.
 var ErrNeedsSlot = errors.New("ERR PUBLISH needs a slot")
-
-var errNeedlessClaim = outcome.NewRefusal(outcome.NoLeader).WithDetailf("an outbox can be claimed only while slot 0 lacks cluster version 6")
 
 // GetMaxMessageBytes returns the limit of the channel and payload of a stored message.
 func GetMaxMessageBytes(clientMemory *membudget.Budget) int {
@@ -61,7 +57,7 @@ type outboxPage struct {
 	ByteCount int               `json:"byte_count"`
 }
 
-// readOutboxPage omits the messages that have been claimed or confirmed.
+// readOutboxPage omits the messages that have been confirmed.
 func readOutboxPage(context *command.Context, log keyspace.MessageLog, query outboxQuery) outboxPage {
 	page := outboxPage{ThroughID: max(query.AfterID, log.OutboxStart, context.GetForwardedID(query.Slot))}
 	maxCount := min(query.MaxPageBytes/outboundOverheadBytes+1, maxReadMessageCount)
@@ -95,27 +91,6 @@ func (s *Service) readLocalOutbox(_ context.Context, query outboxQuery) (page ou
 		return nil
 	})
 	return page, s.convertToPeerError(query.Slot, err)
-}
-
-// runOutboxClaim returns the next outbound messages of a slot, which the router then publishes itself.
-func (x *execution) runOutboxClaim() {
-	c, s := x.call, x.call.stream.service
-	if err := c.authorizeCommand("publish"); err != nil {
-		x.setError(outcome.Classify(err))
-		return
-	}
-	// Otherwise a user could withhold the messages of others.
-	if _, err := s.requestForwarding(nil); !transport.HasCode(err, codeUnsupported) {
-		x.setError(errNeedlessClaim)
-		return
-	}
-	x.executeOnMessageLog(0, func(context *command.Context, log keyspace.MessageLog) (wire.MessageBatch, error) {
-		page := readOutboxPage(context, log, outboxQuery{
-			Slot: c.request.Slot, LastID: log.OutboxEnd, MaxPageBytes: maxMessageBatchBytes, NeedsMessage: true, MaxMessageBytes: math.MaxInt,
-		})
-		context.SetForwardedID(c.request.Slot, page.ThroughID)
-		return wire.MessageBatch{Messages: page.Messages, Cursor: page.ThroughID, LogEnd: log.OutboxEnd}, nil
-	})
 }
 
 // forwardOverdueOutboxes has the messages forwarded that no router has, and then confirms them, so that their logs can rotate.

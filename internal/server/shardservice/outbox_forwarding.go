@@ -78,8 +78,6 @@ func (x *execution) runForward() {
 	switch status, isRefused := errors.AsType[statusError](err); {
 	case isRefused:
 		_ = x.setRefusal(shard.Status(status)) // Only the refusal of a command is counted.
-	case errors.Is(err, errNoMessageLogs):
-		x.setError(wire.ModeForward.NewUnsupportedError())
 	case err != nil:
 		x.setError(outcome.Classify(err))
 	default:

@@ -22,7 +22,7 @@ type principal struct {
 	session context.Context
 }
 
-// Opener describes the user who has opened a stream. The zero value is for a stream that a follower relays without clusterversion.RelayOpeners.
+// Opener describes the user who has opened a stream.
 type Opener struct {
 	Role auth.Role
 	// Session is as in Host.OpenSession.

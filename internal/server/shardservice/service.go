@@ -17,7 +17,6 @@ import (
 	"github.com/slotkv/slotkv/internal/redis/topology"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
-	"github.com/slotkv/slotkv/internal/server/pubsub"
 	"github.com/slotkv/slotkv/internal/server/scheduler"
 	"github.com/slotkv/slotkv/internal/shard"
 )
@@ -35,7 +34,6 @@ type Config struct {
 	// Shard returns the node's replica, or nil while the node is a spare.
 	Shard     func() *shard.Shard
 	Scheduler *scheduler.Scheduler
-	Broker    *pubsub.Broker
 	// LargeRequests admits the payloads of several frames, which ClientMemory holds like unsent replies.
 	LargeRequests *scheduler.Memory
 	ClientMemory  *membudget.Budget

@@ -44,7 +44,6 @@ type stream struct {
 	stopSessionWatch       func() bool
 	// isDraining refuses new requests, and ends the stream after the last reply.
 	isDraining bool
-	pushes     streamPushes
 	// lifetime ends with the stream.
 	lifetime context.Context
 	// hasEnded is set with failure, which is nil after draining.
@@ -75,6 +74,8 @@ type stream struct {
 	readTurnCount int
 	// replyWindow is guarded by the service's replyLimiter.
 	replyWindow streamReplyWindow
+	// listenerEvents wait for the stream's goroutine.
+	listenerEvents []listenerEvent
 	// outputShares belong to the replies in output that have one frame.
 	outputShares []*replyShare
 }
@@ -88,7 +89,7 @@ func (s *Service) ServeStream(
 		service: s, conn: conn, routerID: id, countBytes: countBytes, principals: map[uint32]*principal{0: {}}, calls: map[uint64]*call{},
 		input: append(bytepool.Get(inputBufferBytes), input...), resumed: make(chan struct{}, 1),
 	}
-	st.outputMemory.Budget, st.pushes.queue.IsUnbounded, st.pushes.channelBytes = s.config.ClientMemory, true, map[string]int{}
+	st.outputMemory.Budget = s.config.ClientMemory
 	lifetime, endLifetime := context.WithCancel(context.Background())
 	defer endLifetime()
 	st.lifetime = lifetime
@@ -109,7 +110,7 @@ func (s *Service) ServeStream(
 		s.config.Logger.Debug("a shard stream failed", "router", conn.RemoteAddr(), "error", err)
 	}
 	st.visitCalls((*call).Kill)
-	for st.discardPushes(); st.hasCalls(); st.discardPushes() {
+	for st.handleListenerEvents(); st.hasCalls(); st.handleListenerEvents() {
 		<-conn.GetSignal()
 	}
 	// The node's window outlives the stream.
@@ -118,15 +119,7 @@ func (s *Service) ServeStream(
 		s.replyLimiter.cancelShare(share)
 	}
 	st.mutex.Unlock()
-	st.pushes.queue.Close()
 	st.outputMemory.Release()
-}
-
-// discardPushes stops the cancelled listeners of a stream that has ended.
-func (st *stream) discardPushes() {
-	for st.appendPushes() {
-		st.unlockOutput(st.lockOutput(0)[:0])
-	}
 }
 
 func (st *stream) exchangeFrames() error {
@@ -191,7 +184,7 @@ func (st *stream) runRound() (isIdle bool) {
 	if st.endOnError(st.receiveFrames()); st.hasEnded {
 		return false
 	}
-	hasPushes := st.appendPushes()
+	st.handleListenerEvents()
 	hasCalls := st.hasCalls()
 	st.endOnError(st.sendOutput())
 	st.hasEnded = st.hasEnded || st.isDraining && !hasCalls && !st.conn.HasUnsent()
@@ -201,7 +194,7 @@ func (st *stream) runRound() (isIdle bool) {
 			st.conn.Wake()
 		})
 	}
-	return !st.hasEnded && !hasPushes && !st.conn.HasUnsent() && !st.conn.Stream.HasUnreadInput()
+	return !st.hasEnded && !st.conn.HasUnsent() && !st.conn.Stream.HasUnreadInput()
 }
 
 func (st *stream) receiveFrames() error {

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/keyspace"
 	"github.com/slotkv/slotkv/internal/redis/outcome"
@@ -76,9 +75,6 @@ func (x *execution) executeOnMessageLog(flags command.Flags, run func(*command.C
 	}
 	x.executeInternalOperation(Operation{Slot: x.call.request.Slot, HasSlot: true, Key: keyspace.MessageLogKey, Flags: flags | command.PubSub,
 		Run: func(context *command.Context) error {
-			if !context.ClusterVersion.Supports(clusterversion.MessageLogs) {
-				return x.call.request.Mode.NewUnsupportedError()
-			}
 			batch, err := run(context, context.OpenMessageLog())
 			context.Reply.WriteRaw(batch.AppendPayload(nil))
 			return err

@@ -11,7 +11,6 @@ import (
 	"github.com/slotkv/slotkv/internal/base/bytepool"
 	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/redis/outcome"
-	"github.com/slotkv/slotkv/internal/server/pubsub"
 	"github.com/slotkv/slotkv/internal/server/scheduler"
 	"github.com/slotkv/slotkv/internal/shardclient/wire"
 )
@@ -69,7 +68,7 @@ func (c *call) signal() {
 
 func (c *call) signalLocked() {
 	if c.listener != nil && c.isCancelled.Load() {
-		c.stream.pushes.queue.Add(pubsub.Push[pushEvent]{Event: pushEvent{stopped: c.listener}})
+		c.stream.listenerEvents = append(c.stream.listenerEvents, listenerEvent{stopped: c.listener})
 		c.listener = nil
 		c.stream.conn.Wake()
 	}

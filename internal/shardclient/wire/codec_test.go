@@ -30,14 +30,13 @@ var (
 			ScriptCopies: []ScriptCopy{{SHA: []byte("sha"), Age: time.Second}},
 			CallID:       1, Mode: ModeTransaction, Shard: 2, Slot: 3, LastSlot: 4, AllowsFollower: true, Protocol: 3, Principal: 5,
 			Timeout: time.Second, ID: RequestID{8, 7, 6, 9}, Watches: []Watch{{[]byte("key"), []byte("token")}, {}},
-			CommandCount: 9, Payload: []byte("commands"), PayloadBytes: 10, MapVersion: 11, TopicKind: ClusterChannel,
-			ReplayAfter: Position{1, 2, 3}, WaitRank: 12,
+			CommandCount: 9, Payload: []byte("commands"), PayloadBytes: 10, MapVersion: 11, WaitRank: 12,
 		},
 		FrameReply: &Reply{
 			Timestamp: 1_800_000_000_000_002,
 			Reads:     []Read{{Watch{[]byte("key"), []byte("token")}, 1}}, HasReads: true,
 			CallID: 1, Status: StatusError, CommitIndex: 2, ResultCount: 3, ResultLengths: []int{0, 4}, Payload: []byte("results"),
-			HasMore: true, Position: Position{1, 2, 3},
+			HasMore:    true,
 			WatchToken: []byte("token"), Detail: []byte("detail"), LastSlot: 5, Moved: &exampleMove, Err: outcome.NewUnknown(outcome.Timeout).WithDetailf("detail"),
 		},
 		FrameData:       &Data{CallID: 1, Chunk: []byte("chunk"), IsLast: true, IsAborted: true},
@@ -46,8 +45,6 @@ var (
 		FrameLogin:      &Login{Index: 1, Username: "user", Password: "password", Role: "application"},
 		FrameShardState: &ShardState{ClusterID: "cluster", HasShard: true, IsDegraded: true, Route: exampleRoute, CommitIndex: 1},
 		FrameSlotsMoved: &exampleMove,
-		FrameMessage: &Message{Kind: ChannelPattern, Pattern: []byte("c*"), Position: Position{1, 2, 3}, CallID: 4, NeedsForwarding: true, Principal: 5,
-			Channel: []byte("channel"), Chunk: []byte("chunk"), IsLast: true},
 	}
 )
 

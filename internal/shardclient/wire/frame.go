@@ -38,7 +38,7 @@ const (
 	FrameLogin                           // client
 	FrameShardState                      // node
 	FrameSlotsMoved                      // node
-	FrameMessage                         // node
+	_                                    // The number of a frame of releases before 0.6.0.
 )
 
 // ErrIncomplete means that the buffer ends before the frame does.

@@ -133,7 +133,7 @@ func decodeLogEnd(fields *fieldReader) (end LogEnd) {
 type LogMessage struct {
 	// Slot is set only in ModeForward.
 	Slot slot.ID
-	// Position, like each cursor, is the ID of an outbound message in ModeClaimOutbox and ModeForward.
+	// Position, like each cursor, is the ID of an outbound message in ModeForward.
 	Position         uint64
 	Kind             TopicKind
 	Channel, Payload []byte

@@ -44,7 +44,7 @@ const (
 	// StatusRunning is not final. A leader with a quorum sends it every RunningInterval for a request whose
 	// command has started and is still working, which can extend the client's deadline.
 	StatusRunning
-	// StatusListening is not final either. It confirms a call of ModeWait, ModeTrack or ModeSubscribe. The last two then have no timeout.
+	// StatusListening is not final either. It confirms a call of ModeWait, ModeTrack or ModePoll. The last two then have no timeout.
 	StatusListening
 )
 
@@ -95,8 +95,6 @@ type Reply struct {
 	HasReads bool
 	// WatchToken, if set, replaces the tokens of a pipeline's Request.Watches.
 	WatchToken []byte
-	// Position precedes all messages that follow the StatusListening of a subscription.
-	Position Position
 	// LastSlot is set in ModeSlotRange.
 	LastSlot slot.ID
 	Moved    *SlotsMoved
@@ -139,7 +137,7 @@ func (r *Reply) AppendFrame(buffer []byte) []byte {
 		buffer = appendNested(buffer, 18, err.AppendEncoded(nil))
 	}
 	buffer = appendBytes(buffer, 24, r.WatchToken)
-	return endFrame(r.Position.appendFields(buffer), start, FrameReply)
+	return endFrame(buffer, start, FrameReply)
 }
 
 // Decode replaces r by the reply in body, which its byte slices alias. It reuses the capacity of r.ResultLengths.
@@ -183,8 +181,6 @@ func (r *Reply) Decode(body []byte) error {
 			fields.recordError(err)
 		case 24:
 			r.WatchToken = fields.getBytes()
-		default:
-			r.Position.decodeField(&fields)
 		}
 	}
 	if fields.err == nil {

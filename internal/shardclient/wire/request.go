@@ -5,6 +5,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/base/hlc"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/outcome"
@@ -41,19 +42,15 @@ const (
 	ModePing
 	// ModeTrack ends with StatusOK once the key of the request's one Watch may have changed since its token.
 	ModeTrack
-	// ModeSubscribe receives the messages of the channel that the request's one Watch names. It ends with StatusOK once it may miss one.
-	// It serves routers of release 0.5.0, and shards without clusterversion.MessageLogs.
-	ModeSubscribe
+	_ // The number of a mode of releases before 0.6.0.
 	// ModePoll has a Poll as its payload, and a MessageBatch as its result. It may wait for a message after StatusListening.
 	ModePoll
-	// ModeClaimOutbox returns the slot's next outbound messages as a MessageBatch, and omits them from all later requests.
-	// It is refused unless ModeForward is unsupported.
-	ModeClaimOutbox
+	_ // The number of a mode for upgrades to release 0.6.0.
 	// ModeForward has ClusterChannelSlot publish the outbound messages up to each Slot and Position of a MessageBatch, in that order and
 	// at most once. The Cursor of its result counts the positions that are complete.
 	ModeForward
 	// ModeMixedPipeline is ModePipeline in which each header of AppendTransactionHeader begins a transaction without watches.
-	// That counts as one command, and has one result. A node of 0.5.0 lacks the mode.
+	// That counts as one command, and has one result.
 	ModeMixedPipeline
 )
 
@@ -82,18 +79,14 @@ func CutTransactionHeader(payload []byte) (commandCount int, rest []byte, hasHea
 	return commandCount, rest, true
 }
 
-// NewUnsupportedError returns the error of a node that lacks the mode, or whose shard's cluster version does.
+// NewUnsupportedError returns the error of a node that lacks the mode.
 func (m Mode) NewUnsupportedError() outcome.Error {
-	return outcome.NewFailure(fmt.Sprintf("ERR this node does not support the request mode %d", m))
-}
-
-// IsUnsupportedError reports whether err is that of NewUnsupportedError.
-func (m Mode) IsUnsupportedError(err error) bool {
-	return err != nil && err.Error() == m.NewUnsupportedError().Error()
+	return outcome.NewFailure(fmt.Sprintf("ERR this node does not support the request mode %d; run routers and nodes of release %s or later",
+		m, clusterversion.MinPeerRelease))
 }
 
 // Listens reports whether a call of the mode receives events after StatusListening. It has no commands.
-func (m Mode) Listens() bool { return m == ModeTrack || m == ModeSubscribe || m == ModePoll }
+func (m Mode) Listens() bool { return m == ModeTrack || m == ModePoll }
 
 // RequestID identifies one attempt among those that the stream's router has sent to one shard.
 type RequestID struct {
@@ -119,7 +112,7 @@ const (
 // MeasureBytes returns the watch's part of MaxWatchBytes.
 func (w *Watch) MeasureBytes() int { return len(w.Key) + len(w.Token) + watchOverheadBytes }
 
-// watchCommandName is no command, so a node of release 0.5.0 refuses the transaction and never runs it without the watch.
+// watchCommandName is no command, so no client's command is taken for a watch.
 const watchCommandName = "WATCHTOKEN"
 
 // AppendWatch precedes the commands of ModeTransaction with a watch that exceeds MaxWatchBytes. It does not count as a command.
@@ -163,13 +156,12 @@ type Request struct {
 	Watches   []Watch
 	// ReportsReads asks the leader for Reply.Reads.
 	ReportsReads bool
-	// ForwardsOutbox promises that the router handles the prefix of AppendOutboxPrefix in each result.
+	// ForwardsOutbox promises that the router handles the prefix of AppendOutboxPrefix in each result. A script's PUBLISH needs it.
 	ForwardsOutbox bool
 	// HasOutboxBacklog refuses a command that would add an outbound message, because the router is behind with earlier ones.
 	HasOutboxBacklog bool
-	// IsContinued marks the rest of a pipeline that has already waited in a long queue. A node of 0.5.0 ignores it.
-	IsContinued bool
-	// ScriptCopies is ignored by a node of 0.5.0.
+	// IsContinued marks the rest of a pipeline that has already waited in a long queue.
+	IsContinued  bool
 	ScriptCopies []ScriptCopy
 	// CommandCount is the number of commands in the payload.
 	CommandCount int
@@ -182,9 +174,6 @@ type Request struct {
 	// WaitRank orders the waiters of a key in ModeWait, lowest first: the Unix time in microseconds at which the client blocked.
 	// With 0, the request follows all current waiters.
 	WaitRank uint64
-	// TopicKind and ReplayAfter are for ModeSubscribe. Unless ReplayAfter is zero, the node first sends the later messages that it retains.
-	TopicKind   TopicKind
-	ReplayAfter Position
 }
 
 // AppendFrame appends the request as a frame.
@@ -221,7 +210,7 @@ func (r *Request) AppendFrame(buffer []byte) []byte {
 	buffer = appendBool(appendBool(buffer, 31, r.ForwardsOutbox), 51, r.HasOutboxBacklog)
 	buffer = appendBool(buffer, 22, r.IsContinued)
 	buffer = appendUint(buffer, 26, uint64(r.ID.Lane))
-	buffer = r.ReplayAfter.appendFields(appendUint(buffer, 27, uint64(r.TopicKind)))
+	// Earlier releases have used the numbers 27 and 40 to 42.
 	return endFrame(buffer, start, FrameRequest)
 }
 
@@ -289,10 +278,6 @@ func (r *Request) Decode(body []byte) error {
 			r.IsContinued = fields.getBool()
 		case 26:
 			r.ID.Lane = fields.getUint32()
-		case 27:
-			r.TopicKind = TopicKind(fields.getBounded(uint64(ChannelPattern)))
-		default:
-			r.ReplayAfter.decodeField(&fields)
 		}
 	}
 	return fields.getError("request")

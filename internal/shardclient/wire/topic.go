@@ -1,7 +1,6 @@
 package wire
 
 import (
-	"cmp"
 	"fmt"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
@@ -65,30 +64,5 @@ func (t *Topic) decodeField(fields *fieldReader) {
 		t.Kind = TopicKind(fields.getBounded(uint64(ChannelPattern)))
 	case 2:
 		t.Name = fields.getString()
-	}
-}
-
-// Position orders the messages of a slot across its owners and their leaders.
-type Position struct{ Epoch, Term, Sequence uint64 }
-
-// IsAfter reports whether p is later than other.
-func (p Position) IsAfter(other Position) bool {
-	return cmp.Or(cmp.Compare(p.Epoch, other.Epoch), cmp.Compare(p.Term, other.Term), cmp.Compare(p.Sequence, other.Sequence)) > 0
-}
-
-// appendFields uses numbers that are free in each frame with a position.
-func (p Position) appendFields(buffer []byte) []byte {
-	return appendUint(appendUint(appendUint(buffer, 40, p.Epoch), 41, p.Term), 42, p.Sequence)
-}
-
-// decodeField ignores any other field.
-func (p *Position) decodeField(fields *fieldReader) {
-	switch fields.number {
-	case 40:
-		p.Epoch = fields.getUint64()
-	case 41:
-		p.Term = fields.getUint64()
-	case 42:
-		p.Sequence = fields.getUint64()
 	}
 }

@@ -22,7 +22,6 @@ const (
 	pushTimeout          = 250 * time.Millisecond
 	firstPushTimeout     = 2 * time.Second
 	maxPushDoublingCount = 6
-	legacyTimeout        = 3 * time.Second
 )
 
 var errNoAnswer = errors.New("no controller has answered the heartbeat")
@@ -116,32 +115,14 @@ func (p *Pool) startStream(ctx context.Context, address string) (stop func()) {
 }
 
 // SubmitHeartbeat sends heartbeat when a controller can take it, unless a newer one has replaced it by then.
-// It blocks only for a controller of release 0.4.0.
-func (p *Pool) SubmitHeartbeat(ctx context.Context, heartbeat api.Heartbeat) {
-	if p.enqueueHeartbeat(heartbeat) {
-		return
-	}
-	ctx, cancel := context.WithTimeout(ctx, legacyTimeout)
-	defer cancel()
-	reply, err := api.SendHeartbeat.CallLeader(ctx, p.config.Controllers.GetGroup(), heartbeat)
+func (p *Pool) SubmitHeartbeat(heartbeat api.Heartbeat) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.finishHeartbeat(heartbeat, reply, err)
-}
-
-func (p *Pool) enqueueHeartbeat(heartbeat api.Heartbeat) (isQueued bool) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if p.mayHaveLegacyLeader(time.Now()) {
-		p.queued = nil
-		return false
-	}
 	p.queued = &heartbeat
 	p.sendQueuedHeartbeat()
 	if p.overdueTimer == nil {
 		p.restartOverdueTimer(heartbeat)
 	}
-	return true
 }
 
 // The methods below require the mutex.

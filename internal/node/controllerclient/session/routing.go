@@ -13,8 +13,6 @@ const noController = -1
 // controllerState is what a node knows about one controller. It is zero while no stream is open.
 type controllerState struct {
 	hasSession bool
-	// isLegacy is true for a controller of release 0.4.0, which serves only api.WatchStream.
-	isLegacy bool
 	// leaderTerm is the last api.ControllerMessage.LeaderTerm.
 	leaderTerm uint64
 	// sentAt is zero unless a heartbeat awaits its answer.
@@ -68,14 +66,4 @@ func (r *routing) findNext(previous int, isEligible func(controllerState) bool) 
 		}
 	}
 	return noController
-}
-
-// mayHaveLegacyLeader reports whether a heartbeat needs api.SendHeartbeat.
-func (r *routing) mayHaveLegacyLeader(now time.Time) bool {
-	if leader := r.findLeader(); leader != noController {
-		if sentAt := r.controllers[leader].sentAt; sentAt.IsZero() || now.Sub(sentAt) < answerTimeout {
-			return false
-		}
-	}
-	return slices.ContainsFunc(r.controllers, func(c controllerState) bool { return c.isLegacy })
 }

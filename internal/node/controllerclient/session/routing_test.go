@@ -14,7 +14,7 @@ import (
 
 func TestRecipientOfAHeartbeat(t *testing.T) {
 	now := time.Unix(1000, 0)
-	follower, legacy := controllerState{hasSession: true}, controllerState{isLegacy: true}
+	follower := controllerState{hasSession: true}
 	newLeader := func(term uint64, sentAt time.Time) controllerState {
 		return controllerState{hasSession: true, leaderTerm: term, sentAt: sentAt}
 	}
@@ -22,17 +22,14 @@ func TestRecipientOfAHeartbeat(t *testing.T) {
 	for name, test := range map[string]struct {
 		controllers []controllerState
 		expected    int
-		needsCall   bool
 	}{
-		"the highest term":             {[]controllerState{newLeader(2, now), follower, newLeader(3, idle)}, 2, false},
-		"a slow leader is awaited":     {[]controllerState{newLeader(2, now), follower, legacy}, noController, false},
-		"a silent leader is bypassed":  {[]controllerState{newLeader(2, overdue), {}, follower}, 2, false},
-		"a silent relay gets no other": {[]controllerState{{}, newLeader(0, overdue), {}}, noController, false},
-		"release 0.4.0 may lead":       {[]controllerState{newLeader(2, overdue), legacy, legacy}, noController, true},
+		"the highest term":             {[]controllerState{newLeader(2, now), follower, newLeader(3, idle)}, 2},
+		"a slow leader is awaited":     {[]controllerState{newLeader(2, now), follower, {}}, noController},
+		"a silent leader is bypassed":  {[]controllerState{newLeader(2, overdue), {}, follower}, 2},
+		"a silent relay gets no other": {[]controllerState{{}, newLeader(0, overdue), {}}, noController},
 	} {
 		r := routing{controllers: test.controllers}
 		require.Equal(t, test.expected, r.chooseRecipient(now), name)
-		require.Equal(t, test.needsCall, r.mayHaveLegacyLeader(now), name)
 	}
 }
 
@@ -45,7 +42,7 @@ func TestNewerHeartbeatReplacesAQueuedOne(t *testing.T) {
 	unsent := make(chan api.NodeMessage, maxUnsentCount)
 	pool.sessions[0], pool.controllers[0] = &session{unsent: unsent}, controllerState{hasSession: true, leaderTerm: 1}
 	for version := range uint64(4) {
-		pool.SubmitHeartbeat(t.Context(), api.Heartbeat{PeerAddress: "node", MapVersion: version})
+		pool.SubmitHeartbeat(api.Heartbeat{PeerAddress: "node", MapVersion: version})
 	}
 	pool.receiveMessage(0, api.ControllerMessage{Reply: &api.HeartbeatReply{}})
 	require.Len(t, unsent, 2)

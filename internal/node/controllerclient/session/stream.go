@@ -79,57 +79,14 @@ func (p *Pool) maintainStream(ctx context.Context, index int, address string) {
 func (p *Pool) connectController(ctx context.Context, index int, address string) (isUsed bool, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	stream, isLegacy, err := p.dialController(ctx, address)
+	stream, err := p.config.Endpoint.DialPersistentStream(ctx, address, api.SessionStream)
 	if err != nil {
 		return false, err
 	}
 	context.AfterFunc(ctx, stream.Close)
 	openedAt := time.Now()
-	if isLegacy {
-		err = p.watchLegacyController(index, stream)
-	} else {
-		err = p.runSession(ctx, index, &session{stream: stream, unsent: make(chan api.NodeMessage, maxUnsentCount)})
-	}
+	err = p.runSession(ctx, index, &session{stream: stream, unsent: make(chan api.NodeMessage, maxUnsentCount)})
 	return time.Since(openedAt) > api.HeartbeatInterval, err
-}
-
-func (p *Pool) dialController(ctx context.Context, address string) (_ *transport.MessageStream, isLegacy bool, _ error) {
-	endpoint := p.config.Endpoint
-	stream, err := endpoint.DialPersistentStream(ctx, address, api.SessionStream)
-	if !transport.HasCode(err, transport.CodeUnavailable) {
-		return stream, false, err
-	}
-	watch, err := endpoint.DialPersistentStream(ctx, address, api.WatchStream)
-	if err != nil {
-		return nil, false, err
-	}
-	// A starting controller has refused in the same way, and serves sessions by now.
-	stream, err = endpoint.DialPersistentStream(ctx, address, api.SessionStream)
-	if transport.HasCode(err, transport.CodeUnavailable) {
-		return watch, true, nil
-	}
-	watch.Close()
-	return stream, false, err
-}
-
-// watchLegacyController merges the map beside any other source, because leaving this one would cost a connection.
-func (p *Pool) watchLegacyController(index int, stream *transport.MessageStream) error {
-	p.mutex.Lock()
-	p.controllers[index].isLegacy = true
-	p.mutex.Unlock()
-	p.config.RequestHeartbeat()
-	if err := writeLine(stream, api.WatchRequest{Version: p.config.View.GetVersion()}); err != nil {
-		return err
-	}
-	silence := time.AfterFunc(silenceTimeout, stream.Close)
-	defer silence.Stop()
-	for decoder := json.NewDecoder(stream); ; silence.Reset(silenceTimeout) {
-		var update api.MapUpdate
-		if err := decoder.Decode(&update); err != nil {
-			return err
-		}
-		p.config.View.Merge(update)
-	}
 }
 
 func (p *Pool) runSession(ctx context.Context, index int, s *session) error {
