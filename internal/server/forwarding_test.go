@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/slotkv/slotkv/internal/redis/keyspace"
+	"github.com/slotkv/slotkv/internal/redis/outcome"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 	"github.com/slotkv/slotkv/internal/server/auth"
 	"github.com/slotkv/slotkv/internal/server/clientconn"
@@ -111,7 +112,7 @@ func TestForwardedRefusalOfPHPRedisIsNoMissingKey(t *testing.T) {
 	s, watcher, _, _ := startForwardingShard(t)
 	watcher.requireExchange("WATCH {b}k", "+OK")
 	forwarding.HandleRequests(s.failOver().server.config.Endpoint, func(context.Context, forwarding.Request) (forwarding.Result, error) {
-		return forwarding.Result{Reply: []byte("-" + keyspace.ErrRestoring.Error() + "\r\n")}, nil
+		return forwarding.NewErrorResult(outcome.Classify(keyspace.ErrRestoring)), nil
 	})
 	expected := "-CLUSTERDOWN: " + keyspace.ErrRestoring.Error()
 	watcher.requireExchange("GET {b}k", expected)
@@ -203,12 +204,6 @@ func TestUnwatchedTransactionIsNeverForwarded(t *testing.T) {
 		follower := dialTestClient(t, s.findFollowers()[0].address)
 		follower.requireExchange("CLIENT SETINFO LIB-NAME "+library, "+OK", "MULTI", "+OK")
 		follower.requireExchange("SET {b}k 1", moved, "EXEC", execAbort)
-	}
-	// A node of 0.4.0 sends these.
-	for _, text := range []string{"SET {b}k 1", "SPUBLISH {b}news text"} {
-		result, err := s.findLeader().server.serveForwardedRequest(t.Context(), forwarding.Request{Commands: [][][]byte{bytes.Fields([]byte(text))}})
-		require.NoError(t, err)
-		require.Zero(t, result)
 	}
 	leader.requireExchange("EXISTS {b}k", ":0")
 }

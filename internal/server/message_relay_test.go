@@ -1,8 +1,9 @@
 package server
 
 import (
-	"encoding/gob"
+	"encoding/binary"
 	"fmt"
+	"io"
 	"testing"
 	"time"
 
@@ -103,15 +104,19 @@ func TestNewSubscriberGetsNoMessageThatWasConfirmedEarlier(t *testing.T) {
 func TestFeedSendsTheOwnershipBeforeAMessageOfANewerEpoch(t *testing.T) {
 	s, _, _, _ := startForwardingShard(t)
 	leader := s.findLeader().server
-	conn, err := s.findFollowers()[0].server.config.Endpoint.DialStream(t.Context(), leader.config.Endpoint.GetAddress(), "server.relay_messages")
+	conn, err := s.findFollowers()[0].server.config.Endpoint.DialStream(t.Context(), leader.config.Endpoint.GetAddress(), "pubsub.relay")
 	require.NoError(t, err)
 	defer conn.Close()
 	require.NoError(t, conn.SetReadDeadline(time.Now().Add(testTimeout)))
-	decoder := gob.NewDecoder(conn)
 	receiveFrame := func() (isMessage bool) {
-		var frame struct{ IsMessage bool }
-		require.NoError(t, decoder.Decode(&frame))
-		return frame.IsMessage
+		var header struct {
+			IsMessage                  bool
+			ChannelBytes, PayloadBytes uint32
+		}
+		require.NoError(t, binary.Read(conn, binary.BigEndian, &header))
+		_, err := io.CopyN(io.Discard, conn, int64(header.ChannelBytes+header.PayloadBytes))
+		require.NoError(t, err)
+		return header.IsMessage
 	}
 	require.False(t, receiveFrame())
 	for range 3 {

@@ -148,8 +148,7 @@ func TestUnknownOutcomeThrowsForAUserOfPHPRedis(t *testing.T) {
 	client := s.connect()
 	client.requireExchange("AUTH game "+password, "+OK", "WATCH {b}k", "+OK")
 	forwarding.HandleRequests(s.failOver().server.config.Endpoint, func(context.Context, forwarding.Request) (forwarding.Result, error) {
-		// A leader of 0.4.0 sends no kind.
-		return forwarding.Result{Reply: forwarding.NewErrorResult(errUnknownOutcome).Reply}, nil
+		return forwarding.NewErrorResult(errUnknownOutcome), nil
 	})
 	client.requireExchange("LPOP {b}list", "-CLUSTERDOWN: "+errUnknownOutcome.Error())
 }
