@@ -35,7 +35,7 @@ func encodePut(id slot.ID, key, value string) effects.Effects {
 	return effects.AppendPut(nil, id, []byte(key), []byte(value))
 }
 
-func TestChangesHoldTheMovingSlotsAndLoadedScripts(t *testing.T) {
+func TestChangesHoldTheMovingSlotsAndTheScripts(t *testing.T) {
 	log := memoryLog{
 		encodeEffectsEntry(encodePut(1, "before", "the cursor")),
 		encodeEffectsEntry(encodePut(1, "key", "old"), encodePut(2, "other", "slot")),
@@ -47,7 +47,7 @@ func TestChangesHoldTheMovingSlotsAndLoadedScripts(t *testing.T) {
 	}
 	changes, err := new(changeReader).readChanges(log, new(slot.NewSet(1)), protocol.Position{Index: 1, WriteCount: 10}, 6, 1<<20)
 	require.NoError(t, err)
-	require.Equal(t, []byte(slices.Concat(encodePut(1, "key", "new"), encodePut(storage.ScriptSlot, "sha", "body"))), changes.Data)
+	require.Equal(t, []byte(slices.Concat(encodePut(1, "key", "new"), effects.AppendDeleteRange(nil, storage.ScriptSlot, nil, nil))), changes.Data)
 	require.Equal(t, protocol.Position{Index: 6, WriteCount: 12, ByteCount: 2 * uint64(len(encodePut(1, "key", "new")))}, changes.End)
 	require.False(t, changes.IsTruncated)
 }
