@@ -19,6 +19,7 @@ import (
 	"github.com/slotkv/slotkv/internal/operator/localcluster"
 	"github.com/slotkv/slotkv/internal/operator/process"
 	"github.com/slotkv/slotkv/internal/server/auth"
+	"github.com/slotkv/slotkv/internal/testutil/simulator"
 	"github.com/slotkv/slotkv/internal/tools/peerproxy"
 )
 
@@ -49,6 +50,10 @@ type Options struct {
 	Credentials auth.ClientCredentials
 	// UsesProxies routes peer traffic through Cluster.Network, which can partition it.
 	UsesProxies bool
+	// MachinesPerZone, unless it is 0, puts the nodes on the machines z0-m0, z1-m0, z2-m0, z0-m1 and so on.
+	MachinesPerZone int
+	// Hardware, if set, is passed to AddHosts.
+	Hardware *simulator.Hardware
 }
 
 // Cluster is a running cluster that ends with its test.
@@ -91,6 +96,12 @@ func Create(t testing.TB, options Options) *Cluster {
 	cluster.Credentials, cluster.Admin.Credentials = options.Credentials, options.Credentials
 	cluster.Binary, cluster.Environment = binary, options.Environment
 	cluster.MemoryBytes, cluster.NodeArgs, cluster.ControllerArgs = options.MemoryBytes, options.NodeArgs, options.ControllerArgs
+	if options.MachinesPerZone != 0 {
+		cluster.assignMachines(options.MachinesPerZone)
+	}
+	if options.Hardware != nil {
+		cluster.AddHosts(*options.Hardware)
+	}
 	require.NoError(t, cluster.SaveManifest())
 	if options.UsesProxies {
 		cluster.Network, err = peerproxy.Listen(cluster.MapPeerAddresses())

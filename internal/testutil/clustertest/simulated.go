@@ -69,6 +69,9 @@ func startSimulatedProcess(spec process.Spec) (process.Handle, error) {
 		}
 		return cli.ExecuteUntilSignal(spec.Args[1:], log, log)
 	})
+	if host := hostsByLogPath[spec.LogPath]; host != nil {
+		host.AddProgram(program)
+	}
 	return process.Handle{PID: program.PID}, nil
 }
 

@@ -148,7 +148,7 @@ func (f *file) Write(data []byte) (int, error) {
 	if f.disk.FreeBytes == 0 {
 		return 0, syscall.ENOSPC
 	}
-	f.unsyncedBytes += len(data)
+	f.recordWrite(len(data))
 	return f.File.Write(data)
 }
 
@@ -159,11 +159,17 @@ func (f *file) WriteAt(data []byte, offset int64) (int, error) {
 			return 0, syscall.ENOSPC
 		}
 	}
-	f.unsyncedBytes += len(data)
+	f.recordWrite(len(data))
 	return f.File.WriteAt(data, offset)
 }
 
+func (f *file) recordWrite(byteCount int) {
+	f.unsyncedBytes += byteCount
+	world.spend(func(c Costs) time.Duration { return scaleByKiB(c.DiskKiB, byteCount) })
+}
+
 func (f *file) Sync() error {
+	world.spend(func(c Costs) time.Duration { return c.Sync })
 	if unsyncedBytes := f.unsyncedBytes; f.disk.BytesPerSecond != 0 && unsyncedBytes >= minTimedWriteBytes {
 		time.Sleep(time.Duration(unsyncedBytes) * time.Second / time.Duration(f.disk.BytesPerSecond))
 	}

@@ -12,6 +12,8 @@ import (
 	"slices"
 	"syscall"
 	"time"
+
+	"github.com/slotkv/slotkv/internal/base/clock"
 )
 
 const (
@@ -173,6 +175,15 @@ func (n *Network) dial(ctx context.Context, address string) (net.Conn, error) {
 			return nil, wrapError(ctx.Err())
 		}
 	}
+	if l.isOpen() && dialer.Machine.host != l.process.Machine.host {
+		// The two packets of the handshake wait in the queues of the links.
+		for _, hosts := range [][2]*Host{{dialer.Machine.host, l.process.Machine.host}, {l.process.Machine.host, dialer.Machine.host}} {
+			arrivesAt, _ := n.transmit(hosts[0], hosts[1], 0)
+			if err := clock.Sleep(ctx, time.Until(arrivesAt)); err != nil {
+				return nil, wrapError(err)
+			}
+		}
+	}
 	if !l.isOpen() || len(l.accepted) == cap(l.accepted) {
 		return nil, wrapError(os.NewSyscallError("connect", syscall.ECONNREFUSED))
 	}
@@ -193,7 +204,8 @@ func (n *Network) dial(ctx context.Context, address string) (net.Conn, error) {
 }
 
 func (n *Network) isCut(from, to *Machine) bool {
-	return from.isPoweredOff() || to.isPoweredOff() || n.cutCounts[[2]*Machine{from, to}] > 0
+	return from.isPoweredOff() || to.isPoweredOff() || n.cutCounts[[2]*Machine{from, to}] > 0 ||
+		from.host != to.host && (from.host.isDisconnected() || to.host.isDisconnected())
 }
 
 func (n *Network) chooseLatency() time.Duration { return n.Latency/2 + rand.N(n.Latency+1) }
@@ -202,25 +214,37 @@ func (n *Network) chooseLatency() time.Duration { return n.Latency/2 + rand.N(n.
 func (n *Network) relay(c *connection, from, to int) {
 	for {
 		data, err := n.readAvailable(c.sockets[from])
-		for time.Sleep(n.chooseLatency()); n.isCut(c.processes[from].Machine, c.processes[to].Machine) && slices.Contains(n.connections, c); {
-			time.Sleep(retransmissionInterval)
+		if c.hasHost() {
+			n.relayThroughLinks(c, from, to, data, err)
+			return
 		}
-		if slices.ContainsFunc(n.blockedTexts[c.processes[to].Machine], func(text string) bool { return bytes.Contains(data, []byte(text)) }) {
-			err = syscall.ECONNRESET
-		}
-		if err == nil {
-			_, err = c.sockets[to].Write(data)
-		}
-		if errors.Is(err, syscall.ECONNRESET) {
-			c.prepareReset(to)
-		}
-		if err != nil {
-			if c.openCount--; !errors.Is(err, io.EOF) || c.openCount == 0 || c.sockets[to].CloseWrite() != nil {
-				n.closeConnection(c)
-			}
+		if time.Sleep(n.chooseLatency()); !n.deliver(c, from, to, data, err) {
 			return
 		}
 	}
+}
+
+// deliver passes the result of a read to the recipient, once no fault cuts it off.
+func (n *Network) deliver(c *connection, from, to int, data []byte, err error) (isOpen bool) {
+	for n.isCut(c.processes[from].Machine, c.processes[to].Machine) && slices.Contains(n.connections, c) {
+		time.Sleep(retransmissionInterval)
+	}
+	if slices.ContainsFunc(n.blockedTexts[c.processes[to].Machine], func(text string) bool { return bytes.Contains(data, []byte(text)) }) {
+		err = syscall.ECONNRESET
+	}
+	if err == nil {
+		c.processes[to].chargeForMessage(len(data))
+		_, err = c.sockets[to].Write(data)
+	}
+	if errors.Is(err, syscall.ECONNRESET) {
+		c.prepareReset(to)
+	}
+	if err != nil {
+		if c.openCount--; !errors.Is(err, io.EOF) || c.openCount == 0 || c.sockets[to].CloseWrite() != nil {
+			n.closeConnection(c)
+		}
+	}
+	return err == nil
 }
 
 // prepareReset leaves an unread byte in the relay's socket, whose close the process then sees as ECONNRESET.

@@ -26,6 +26,7 @@ func patchScheduler(o mutationtest.Overlay, library string) error {
 		o.Prepend(library+"/runtime/proc.go", "return", "LockOSThread", "UnlockOSThread", "lockOSThread", "unlockOSThread"),
 		o.Prepend(library+"/runtime/proc.go", "gp.process = 0", "gdestroy"),
 		o.Prepend(library+"/runtime/debug.go", "return 4", "GOMAXPROCS"),
+		o.Prepend(library+"/runtime/debug.go", "if count := SimulationGetCoreCount(); count > 0 { return count }", "NumCPU"),
 		o.Replace(library+"/runtime/runtime2.go", "\tbubble  *synctestBubble", "\tbubble  *synctestBubble; process uint32"),
 		o.Replace(library+"/runtime/proc.go",
 			"newg.labels = mp.curg.labels", "newg.labels, newg.process = mp.curg.labels, mp.curg.process",
@@ -72,11 +73,12 @@ func patchSystemAccess(o mutationtest.Overlay, library string) error {
 		// Keys, nonces and the initializers of packages do not use the Reader that NewWorld sets.
 		importRuntime(o, library+"/crypto/internal/sysrand/rand.go", "sysrand"),
 		o.Prepend(library+"/crypto/internal/sysrand/rand.go", "simulation.SimulationFillRandom(b); return", "Read"),
-		o.Prepend(library+"/syscall/zsyscall_linux_"+runtime.GOARCH+".go", "return nil", "Getrusage"),
+		o.Prepend(library+"/syscall/zsyscall_linux_"+runtime.GOARCH+".go",
+			"*rusage = Rusage{Utime: NsecToTimeval(SimulationGetCPUTime())}; return nil", "Getrusage"),
+		o.Prepend(library+"/syscall/syscall_linux.go", "if simulationAnswerAffinity(trap, a2, a3) { return a2, 0, 0 }", "RawSyscall"),
 		o.Prepend(library+"/os/signal/signal.go", "SimulationNotify(c, sig); return", "Notify"),
 		o.Prepend(library+"/os/signal/signal.go", "SimulationNotify(c, nil); return", "Stop"),
-		o.Prepend(library+"/os/file.go",
-			`if simulationIsHidden(name) { return nil, &PathError{Op: "open", Path: name, Err: ErrNotExist} }`, "OpenFile"),
+		o.Prepend(library+"/os/file.go", "if simulationIsHidden(name) { return simulationOpenHidden(name) }", "OpenFile"),
 	)
 }
 
@@ -110,7 +112,7 @@ func importRuntime(o mutationtest.Overlay, path, packageName string, otherPaths 
 	for _, other := range otherPaths {
 		imports += fmt.Sprintf("; import %q", other)
 	}
-	return o.Replace(path, "\npackage "+packageName+"\n", "\npackage "+packageName+imports+"\n")
+	return o.Replace(path, "package "+packageName+"\n\n", "package "+packageName+imports+"\n\n")
 }
 
 // separateProcessState gives each simulated process its own failpoints and clock offset, and each test its own durability markers.
@@ -118,10 +120,13 @@ func separateProcessState(o mutationtest.Overlay) error {
 	failpoints := GetSourcePath("rpc/failpoint/enabled.go")
 	o[GetSourcePath("rpc/failpoint/simulation_overlay.go")] = "package failpoint\n\nimport \"sync\"\n\n" +
 		"var processBarriers [1 << 16]sync.Map\n"
+	processorTime := GetSourcePath("migration/driver/processor_time.go")
 	wallClock := GetSourcePath("base/clock/wall_failpoints.go")
 	return errors.Join(
-		// The load of the real machine must not change a schedule. Simulated processors are never idle.
-		o.Prepend(GetSourcePath("migration/driver/processor_time.go"), "return 0, time.Duration(time.Now().UnixNano())", "readProcessorTime"),
+		// Without a host, simulated processors are never idle.
+		importRuntime(o, processorTime, "driver"),
+		o.Prepend(processorTime,
+			"if simulation.SimulationGetCoreCount() == 0 { return 0, time.Duration(time.Now().UnixNano()) }", "readProcessorTime"),
 		importRuntime(o, wallClock, "clock"),
 		o.Replace(wallClock, "var OffsetMillis atomic.Int64", `var OffsetMillis processOffsets
 type processOffsets [1 << 16]atomic.Int64
@@ -133,11 +138,16 @@ func (p *processOffsets) Store(millis int64) { p[simulation.SimulationGetProcess
 	)
 }
 
-// addScriptTime gives each step of a script 20 ns, and counts them as CPU time. All other computation takes no virtual time.
+// addScriptTime gives each step of a script 20 ns, and counts them as CPU time. Commands and applies take the Costs of a Host.
 func addScriptTime(o mutationtest.Overlay) error {
+	limits, handlers, store := GetSourcePath("redis/script/limits.go"), GetSourcePath("redis/command/panic.go"), GetSourcePath("storage/store.go")
 	return errors.Join(
-		o.Replace(GetSourcePath("redis/script/limits.go"),
-			"\tl.remainingSteps = stepsPerCheck\n", "\tl.remainingSteps = stepsPerCheck; time.Sleep(20 * stepsPerCheck)\n"),
+		importRuntime(o, limits, "script"), importRuntime(o, handlers, "command"), importRuntime(o, store, "storage"),
+		o.Replace(limits,
+			"\tl.remainingSteps = stepsPerCheck\n", "\tl.remainingSteps = stepsPerCheck; simulation.SimulationSpendOnScript(stepsPerCheck)\n"),
+		o.Prepend(handlers, "simulation.SimulationSpendOnCommand()", "callHandler"),
+		o.Prepend(store, "if count := 0; simulation.SimulationGetCoreCount() > 0 { for range encodedEffects.IterateOperations() { count++ }; "+
+			"simulation.SimulationSpendOnApply(count, len(encodedEffects)) }", "Apply"),
 		o.Replace(GetSourcePath("shard/run_clock.go"), "threadTime.Nano()", "time.Now().UnixNano()"),
 	)
 }

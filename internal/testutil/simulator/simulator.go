@@ -30,6 +30,15 @@ type runtimeHooks struct {
 	newPair    func(local, remote *net.TCPAddr) (ends [2]*net.TCPConn, descriptors [2]int, err error)
 	markEnded  func(process uint32)
 
+	setDescheduled      func(process uint32, isDescheduled bool)
+	getRunnableDuration func(process uint32) time.Duration
+	setCoreCount        func(process uint32, count int)
+	openStatistics      *func(path string) *os.File
+	getCPUTime          *func() (nanoseconds int64)
+	spendOnCommand      *func()
+	spendOnApply        *func(operationCount, byteCount int)
+	spendOnScript       *func(stepCount int)
+
 	pause  *func(pc uintptr)
 	exit   *func(code int)
 	dial   *func(ctx context.Context, address string) (net.Conn, error)
@@ -85,6 +94,8 @@ type Machine struct {
 	Process *Process
 
 	world *World
+	// host is nil if the machine has unlimited processors and an unlimited link.
+	host *Host
 	// program is nil unless StartProgram has created the machine.
 	program *Program
 }
@@ -98,6 +109,9 @@ type Process struct {
 	Err error
 
 	id uint32
+	// hasEnded is HasEnded without a pause point.
+	hasEnded bool
+	times    processTimes
 }
 
 // ExitError is the Err of a process that has called os.Exit.
@@ -128,7 +142,8 @@ func NewWorld(seed uint64) *World {
 		}
 	}
 	*hooks.getenv, *hooks.kill, *hooks.exec, *hooks.notify = w.lookUpVariable, w.sendSignal, w.restartProgram, w.registerHandler
-	*hooks.trackDescriptor = w.trackDescriptor
+	*hooks.trackDescriptor, *hooks.openStatistics, *hooks.getCPUTime = w.trackDescriptor, w.openStatistics, w.getCPUTime
+	*hooks.spendOnCommand, *hooks.spendOnApply, *hooks.spendOnScript = w.spendOnCommand, w.spendOnApply, w.spendOnScript
 	world, vfs.Default = w, fileSystem{vfs.Default, w}
 	return w
 }
@@ -161,6 +176,9 @@ func (m *Machine) Start(main func() error) *Process {
 	}
 	p := &Process{Machine: m, Ended: make(chan struct{}), id: uint32(len(m.world.processes))}
 	m.Process, m.world.processes = p, append(m.world.processes, p)
+	if m.host != nil {
+		m.host.publishCoreCount()
+	}
 	go func() {
 		hooks.setProcess(p.id)
 		p.end(main())
@@ -198,6 +216,7 @@ func (p *Process) end(err error) {
 func (p *Process) halt() {
 	hooks.setStopped(p.id, true)
 	hooks.markEnded(p.id)
+	p.hasEnded = true
 	close(p.Ended)
 }
 

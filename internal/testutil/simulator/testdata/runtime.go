@@ -8,13 +8,23 @@ import "unsafe"
 var simulationProcesses [1 << 16]struct {
 	// The collector does not scan the stacks of a process that has ended, and so frees its memory.
 	isStopped, hasEnded bool
-	// stopped holds the goroutines that became runnable while isStopped.
-	stopped gQueue
+	// isDescheduled means that its host gives it no core.
+	isDescheduled bool
+	// stopped holds the goroutines that became runnable while isStopped or isDescheduled, the first at runnableAt.
+	stopped    gQueue
+	runnableAt int64
+	// coreCount is 0 without a host.
+	coreCount int
 }
 
 var (
 	// SimulationPauseHook is called at each synchronizing operation of a simulated process.
 	SimulationPauseHook func(pc uintptr)
+
+	// The overlay makes the product call these, which take the CPU time of its work.
+	SimulationSpendOnCommand = func() {}
+	SimulationSpendOnApply   = func(operationCount, byteCount int) {}
+	SimulationSpendOnScript  = func(stepCount int) {}
 
 	// SimulationMaxBytes limits the mapped memory.
 	SimulationMaxBytes uintptr = 1 << 30
@@ -52,20 +62,45 @@ func SimulationGetProcess() uint32 { return getg().process }
 
 func SimulationSetProcess(process uint32) {
 	getg().process = process
-	if simulationProcesses[process].isStopped {
+	if state := &simulationProcesses[process]; state.isStopped || state.isDescheduled {
 		Gosched()
 	}
 }
 
 func SimulationSetStopped(process uint32, isStopped bool) {
-	state := &simulationProcesses[process]
-	for state.isStopped = isStopped; !isStopped && !state.stopped.empty(); {
-		goready(state.stopped.pop(), 0)
-	}
+	simulationProcesses[process].isStopped = isStopped
+	simulationResume(process)
 	if isStopped && process == getg().process {
 		Gosched()
 	}
 }
+
+// SimulationSetDescheduled must not be called by the process itself.
+func SimulationSetDescheduled(process uint32, isDescheduled bool) {
+	simulationProcesses[process].isDescheduled = isDescheduled
+	simulationResume(process)
+}
+
+func simulationResume(process uint32) {
+	for state := &simulationProcesses[process]; !state.isStopped && !state.isDescheduled && !state.stopped.empty(); {
+		goready(state.stopped.pop(), 0)
+	}
+}
+
+// SimulationGetRunnableNanos returns how long a goroutine of a descheduled process has waited to run.
+func SimulationGetRunnableNanos(process uint32) int64 {
+	if state := &simulationProcesses[process]; !state.isStopped && !state.stopped.empty() {
+		return faketime - state.runnableAt
+	}
+	return 0
+}
+
+func SimulationSetCoreCount(process uint32, count int) {
+	simulationProcesses[process].coreCount = count
+}
+
+//go:nosplit
+func SimulationGetCoreCount() int { return simulationProcesses[getg().process].coreCount }
 
 func SimulationMarkEnded(process uint32) { simulationProcesses[process].hasEnded = true }
 
@@ -78,12 +113,17 @@ func SimulationPause(pc uintptr) {
 // simulationAdmit reports whether gp may run. Each switch takes time, so that a goroutine that spins
 // cannot stop the clock.
 func simulationAdmit(gp *g) bool {
-	faketime += 1000
 	state := &simulationProcesses[gp.process]
+	if !state.isDescheduled {
+		faketime += 1000
+	}
+	if state.stopped.empty() {
+		state.runnableAt = faketime
+	}
 	queue := &state.stopped
 	if collector := simulationCollector.ptr(); collector != nil && gp != collector && !isSystemGoroutine(gp, true) {
 		queue = &simulationDeferred
-	} else if !state.isStopped {
+	} else if !state.isStopped && !state.isDescheduled {
 		return true
 	}
 	gp.waitreason = waitReasonSleep

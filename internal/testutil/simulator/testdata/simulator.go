@@ -8,6 +8,7 @@ import (
 	"os/signal"
 	"runtime"
 	"syscall"
+	"time"
 )
 
 func init() {
@@ -28,5 +29,14 @@ func init() {
 		exit:            &os.SimulationExit,
 		dial:            &net.SimulationDial,
 		listen:          &net.SimulationListen,
+
+		setDescheduled:      runtime.SimulationSetDescheduled,
+		getRunnableDuration: func(process uint32) time.Duration { return time.Duration(runtime.SimulationGetRunnableNanos(process)) },
+		setCoreCount:        runtime.SimulationSetCoreCount,
+		openStatistics:      &os.SimulationOpenStatistics,
+		getCPUTime:          &syscall.SimulationGetCPUTime,
+		spendOnCommand:      &runtime.SimulationSpendOnCommand,
+		spendOnApply:        &runtime.SimulationSpendOnApply,
+		spendOnScript:       &runtime.SimulationSpendOnScript,
 	}
 }

@@ -2,7 +2,10 @@ package syscall
 
 // This file is added to package syscall.
 
-import "unsafe"
+import (
+	"runtime"
+	"unsafe"
+)
 
 var (
 	// SimulationTrackDescriptor is called after a descriptor has been opened or closed.
@@ -12,7 +15,23 @@ var (
 	// These replace Kill and Exec.
 	SimulationKill func(pid int, signal Signal) error
 	SimulationExec func()
+	// SimulationGetCPUTime replaces Getrusage.
+	SimulationGetCPUTime = func() (nanoseconds int64) { return 0 }
 )
+
+// simulationAnswerAffinity reports whether it has replaced a query of the cores of a process on a host.
+//
+//go:nosplit
+func simulationAnswerAffinity(number, maskBytes, mask uintptr) bool {
+	coreCount := 0
+	if number == SYS_SCHED_GETAFFINITY {
+		coreCount = runtime.SimulationGetCoreCount()
+	}
+	for index := uintptr(0); coreCount > 0 && index < maskBytes; index++ {
+		*(*byte)(unsafe.Pointer(mask + index)) = byte(uint(1)<<min(max(coreCount-8*int(index), 0), 8) - 1)
+	}
+	return coreCount > 0
+}
 
 // simulationAnswerCall reports whether it has replaced a system call that waits for the real disk, or reports its state or a real clock.
 // An argument may point into the stack, which must therefore not move.
