@@ -64,7 +64,7 @@ func TestModelsSatisfyTheirProperties(t *testing.T) {
 }
 
 func TestEveryVariantViolatesAProperty(t *testing.T) {
-	checkVariants(t, migrationModel, 17)
+	checkVariants(t, migrationModel, 19)
 	checkVariants(t, followerReadModel, 8)
 	checkVariants(t, stagingModel, 5)
 	checkVariants(t, cleanStopModel, 8)

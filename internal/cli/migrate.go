@@ -29,13 +29,24 @@ The exit code is non-zero unless all succeed. Interrupting this command leaves t
 	isDetached := flags.Bool("detach", false, "return once the migrations are admitted")
 	observeDuration := flags.Duration("observe", time.Second,
 		fmt.Sprintf("time to wait after the cutover for the slowest request; 'slotkv migrations' covers %v", api.SlowestRequestWindow))
+	getPrepareTimeout := addPrepareFlags(cmd, "slotkv release")
 	requireFlags(cmd, "slots", "to")
 	return bindClusterAction(cmd, func(cmd *cobra.Command, client *admin.Client, _ []string) error {
 		onDivergence, err := parseDivergencePolicy(*policy)
 		if err != nil {
 			return err
 		}
-		migrations, err := client.StartMigrations(cmd.Context(), slots, api.ShardID(*destination), onDivergence)
+		prepareTimeout, err := getPrepareTimeout()
+		if err != nil {
+			return err
+		}
+		var migrations []api.Migration
+		if prepareTimeout > 0 {
+			*observeDuration = 0
+			migrations, err = client.PrepareMigrations(cmd.Context(), slots, api.ShardID(*destination), onDivergence, prepareTimeout)
+		} else {
+			migrations, err = client.StartMigrations(cmd.Context(), slots, api.ShardID(*destination), onDivergence)
+		}
 		if err != nil {
 			return err
 		}
@@ -54,7 +65,7 @@ func parseDivergencePolicy(text string) (api.DivergencePolicy, error) {
 	return policy, nil
 }
 
-// followMigrations shows progress until migrations end, prints them, and fails unless all succeeded.
+// followMigrations shows progress until migrations end or are prepared, prints them, and fails if one was rolled back.
 func followMigrations(cmd *cobra.Command, client *admin.Client, migrations []api.Migration, observeDuration time.Duration) error {
 	display := newProgressDisplay(cmd.ErrOrStderr())
 	var observe func([]api.Migration)
@@ -77,7 +88,7 @@ func followMigrations(cmd *cobra.Command, client *admin.Client, migrations []api
 		return fmt.Errorf("stopped waiting, and the migrations continue (see 'slotkv migrations' and 'slotkv cancel'): %w", waitErr)
 	}
 	for _, migration := range migrations {
-		if migration.State != api.MigrationSucceeded {
+		if migration.State != api.MigrationSucceeded && migration.State != api.MigrationPrepared {
 			return fmt.Errorf("migration %d was rolled back (%s): %s", migration.ID, migration.State, migration.Message)
 		}
 	}

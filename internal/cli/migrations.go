@@ -36,16 +36,32 @@ func newCancelCommand() *cobra.Command {
 		Args:  cobra.ExactArgs(1),
 	}
 	return bindClusterAction(cmd, func(cmd *cobra.Command, client *admin.Client, args []string) error {
-		id, err := strconv.ParseUint(args[0], 10, 64)
+		id, err := parseMigrationID(args[0])
 		if err != nil {
-			return fmt.Errorf("migration ID %q is not a number; 'slotkv migrations' lists the IDs", args[0])
+			return err
 		}
-		migration, err := client.CancelMigration(cmd.Context(), api.Epoch(id))
+		migration, err := client.CancelMigration(cmd.Context(), id)
 		if err != nil {
 			return err
 		}
 		return printReport(cmd, migration, func(w io.Writer) { writeMigrations(w, []api.Migration{migration}) })
 	})
+}
+
+func parseMigrationID(text string) (api.Epoch, error) {
+	id, err := strconv.ParseUint(text, 10, 64)
+	if err != nil {
+		return 0, fmt.Errorf("migration ID %q is not a number; 'slotkv migrations' lists the IDs", text)
+	}
+	return api.Epoch(id), nil
+}
+
+// describeMigration returns the message of migration, or else what limits it.
+func describeMigration(migration api.Migration) string {
+	if limit := migration.Progress.LimitedBy; migration.Message == "" && limit != "" {
+		return "waiting for " + limit
+	}
+	return migration.Message
 }
 
 func printMigrations(cmd *cobra.Command, migrations []api.Migration) error {
@@ -61,6 +77,6 @@ func writeMigrations(w io.Writer, migrations []api.Migration) {
 			migration.ID, migration.State, formatSlots(migration.Slots), migration.Source, migration.Destination,
 			formatBytes(progress.EstimatedBytes), formatBytes(migration.GetMovedBytes()), formatBytes(progress.LagBytes),
 			max(0, migration.UpdatedAt.Sub(migration.CreatedAt)).Round(time.Millisecond), formatRemainingTime(progress.RemainingSeconds),
-			time.Duration(progress.PauseMicros)*time.Microsecond, time.Duration(progress.SlowestRequestMicros)*time.Microsecond, migration.Message)
+			time.Duration(progress.PauseMicros)*time.Microsecond, time.Duration(progress.SlowestRequestMicros)*time.Microsecond, describeMigration(migration))
 	}
 }

@@ -30,6 +30,7 @@ command leaves it running. The exit code is non-zero unless the plan completes.`
 		newPlanMethodCommand("pause", "Start no more migrations of the plan; those that are running finish", api.PausePlan),
 		newPlanMethodCommand("resume", "Continue a paused plan", api.ResumePlan),
 		newPlanMethodCommand("cancel", "End the plan and roll back its running migrations", api.CancelPlan),
+		newReleasePlanCommand(),
 		newAutoCommand(),
 	)
 	return bindClusterAction(cmd, func(cmd *cobra.Command, client *admin.Client, _ []string) error { return runPlan(client, nil) })
@@ -43,9 +44,16 @@ func addPlanFlags(cmd *cobra.Command, defaultMetric api.Metric) func(client *adm
 	flags.Float64Var(&request.Tolerance, "tolerance", 0, "accepted deviation from the mean (default 0.05 by load, 0.03 by bytes, one slot by slots)")
 	flags.BoolVar(&request.IsDryRun, "dry-run", false, "show the plan and change nothing")
 	isDetached := flags.Bool("detach", false, "return once the plan has started")
-	return func(client *admin.Client, drain []api.ShardID) error {
+	getPrepareTimeout := addPrepareFlags(cmd, "slotkv rebalance release")
+	return func(client *admin.Client, drain []api.ShardID) (err error) {
 		request.RequestID, request.Drain = rand.Text(), drain
-		plan, err := admin.CallController(cmd.Context(), client, api.StartPlan, request)
+		method := api.StartPlan
+		if request.PrepareTimeout, err = getPrepareTimeout(); err != nil {
+			return err
+		} else if request.PrepareTimeout > 0 {
+			method = api.PreparePlan
+		}
+		plan, err := admin.CallController(cmd.Context(), client, method, request)
 		if err != nil {
 			return err
 		}
@@ -78,7 +86,7 @@ func followPlan(cmd *cobra.Command, client *admin.Client, plan api.Plan) error {
 	if err := printReport(cmd, final, func(w io.Writer) { writePlanState(w, final) }); err != nil {
 		return err
 	}
-	if final.State != api.PlanCompleted {
+	if final.State != api.PlanCompleted && !final.IsPrepared {
 		return fmt.Errorf("plan %d is %s", final.ID, final.State)
 	}
 	return nil
@@ -117,7 +125,7 @@ func printPlan(cmd *cobra.Command, plan api.Plan) error {
 			fmt.Fprintf(w, "\nmoves:\t%d slots in %d migrations, %s, about %s\n", slotCount, len(plan.Moves), formatBytes(plan.TotalBytes), duration)
 			fmt.Fprintf(w, "imbalance by %s:\t%.2f before, %.2f predicted (largest shard over the mean)\n", plan.Metric, plan.Before.Imbalance, plan.After.Imbalance)
 			if plan.IsUrgent {
-				fmt.Fprintln(w, "pace:\turgent, because a shard is hot; that shard's latency does not slow the transfers")
+				fmt.Fprintln(w, "pace:\turgent, because a shard is hot; one of its followers sends all moves")
 			}
 			fmt.Fprintf(w, "slot ranges:\t%d before, %d after\n", plan.Before.RangeCount, plan.After.RangeCount)
 		}
@@ -145,6 +153,9 @@ func describePlanProgress(plan api.Plan) (fraction float64, detail string) {
 		if counts[state] > 0 {
 			detail += fmt.Sprintf(", %d %s", counts[state], state)
 		}
+	}
+	if plan.IsPrepared {
+		detail += fmt.Sprintf(", prepared until %s ('slotkv rebalance release' cuts over)", plan.PreparedUntil.UTC().Format(time.RFC3339))
 	}
 	if plan.WaitsForOutage {
 		detail += ", waiting while many nodes are down ('slotkv rebalance resume' continues)"

@@ -22,7 +22,8 @@ func Execute(ctx context.Context, args []string, stdout, stderr io.Writer) int {
 		newArchiveCommand(), newBackupCommand(), newBenchCommand(), newCancelCommand(), newCertsCommand(), newChaosCommand(),
 		newClusterCommand(), newControllerCommand(), newDemoCommand(), newEventsCommand(), newExportCommand(),
 		newForceRecoveryCommand(), newImportCommand(), newImportLimitCommand(), newMigrateCommand(), newMigrationsCommand(),
-		newMachineCommand(), newNodeCommand(), newOKToStopCommand(), newRebalanceCommand(), newRecoverControllersCommand(), newReplicaCommand(),
+		newMachineCommand(), newNodeCommand(), newOKToStopCommand(), newRebalanceCommand(), newRecoverControllersCommand(),
+		newReleaseCommand(), newReplicaCommand(),
 		newRestoreCommand(), newRouterCommand(), newSettingsCommand(), newShardCommand(), newStatusCommand(), newTopCommand(),
 		newTrustDisksCommand(), newUsersCommand(), newVerifyCommand(), newVersionCommand(),
 	)

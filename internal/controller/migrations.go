@@ -23,6 +23,8 @@ const (
 // driver is the leader's volatile record of an active migration.
 type driver struct {
 	stop context.CancelFunc
+	// wakeSignal makes it look at its migration before the next tick.
+	wakeSignal chan struct{}
 	// report is the source's latest status. Its State is empty until the source has answered.
 	report     api.Migration
 	reportedAt time.Time
@@ -79,7 +81,7 @@ func (m *migrationCoordinator) startDrivers(ctx context.Context) error {
 		for _, migration := range state.ActiveMigrations {
 			if id := migration.ID; m.drivers.drivers[id] == nil {
 				driverContext, stop := context.WithCancel(ctx)
-				m.drivers.drivers[id] = &driver{stop: stop, progressAt: time.Now()}
+				m.drivers.drivers[id] = &driver{stop: stop, wakeSignal: make(chan struct{}, 1), progressAt: time.Now()}
 				m.tasks.Go(func() { m.driveMigration(driverContext, id) })
 			}
 		}
@@ -97,7 +99,8 @@ func (m *migrationCoordinator) driveMigration(ctx context.Context, id api.Epoch)
 		if !isActive {
 			return
 		}
-		if migration.IsCancelRequested || time.Since(m.drivers.get(id).reportedAt) > sourcePollInterval {
+		d := m.drivers.get(id)
+		if migration.IsCancelRequested || migration.IsReleaseRequested && !d.report.IsReleased || time.Since(d.reportedAt) > sourcePollInterval {
 			if err := m.callSource(ctx, migration); err != nil && ctx.Err() == nil {
 				m.config.Logger.Warn("cannot reach the source of a migration", "migration", id, "source", migration.Source, "error", err)
 			}
@@ -105,6 +108,7 @@ func (m *migrationCoordinator) driveMigration(ctx context.Context, id api.Epoch)
 		select {
 		case <-ctx.Done():
 		case <-ticker.C:
+		case <-d.wakeSignal:
 		}
 	}
 }
@@ -130,13 +134,15 @@ func (m *migrationCoordinator) getActiveMigration(id api.Epoch) (migration clust
 	return migration, isActive
 }
 
-// callSource asks the source to begin or to abort, and records its answer.
+// callSource asks the source to begin, to release or to abort, and records its answer.
 func (m *migrationCoordinator) callSource(ctx context.Context, migration clusterstate.Migration) error {
 	ctx, cancel := context.WithTimeout(ctx, sourceCallTimeout)
 	defer cancel()
 	method := api.BeginExport
 	if migration.IsCancelRequested {
 		method = api.AbortExport
+	} else if migration.IsReleaseRequested {
+		method = api.ReleaseExport
 	}
 	report, err := callShard(ctx, m, migration.Source, method, migration.MigrationSpec)
 	if transport.HasCode(err, api.CodeRefused) {
@@ -167,6 +173,9 @@ func (m *migrationCoordinator) receiveMigrationReport(ctx context.Context, repor
 }
 
 func (m *migrationCoordinator) admitMigrations(ctx context.Context, request api.AdmitRequest) ([]api.Migration, error) {
+	if err := m.checkPrepareTimeout(request.PrepareTimeout); err != nil {
+		return nil, err
+	}
 	createdIDs, err := m.commit(ctx, request.RequestID, clusterstate.Admit(request))
 	if err != nil {
 		return nil, err
@@ -216,7 +225,9 @@ func (m *migrationCoordinator) selectMigrations(selector api.ListMigrationsReque
 				if status.State == "" {
 					status.State, status.UpdatedAt = api.MigrationConnecting, active.CreatedAt
 				}
-				status.MigrationSpec = active.MigrationSpec
+				if status.MigrationSpec = active.MigrationSpec; active.IsReleaseRequested && status.State == api.MigrationPrepared {
+					status.State = api.MigrationReplicating
+				}
 				migrations = append(migrations, status)
 			}
 		}

@@ -38,6 +38,14 @@ func (p *planCoordinator) startPlan(ctx context.Context, request api.PlanRequest
 	if request.Tolerance < 0 || request.Tolerance > 1 {
 		return api.Plan{}, clusterstate.Refusef("tolerance %g is not between 0 and 1", request.Tolerance)
 	}
+	if err := p.checkPrepareTimeout(request.PrepareTimeout); err != nil {
+		return api.Plan{}, err
+	}
+	if !request.IsDryRun {
+		if err := p.migrations.cancelPreparedMigrations(ctx, request.Drain); err != nil {
+			return api.Plan{}, err
+		}
+	}
 	startedIDs, err := queryState(ctx, p, func(state *clusterstate.State) ([]uint64, error) {
 		if ids, isApplied := state.FindReceipt(request.RequestID); isApplied {
 			return ids, nil
@@ -97,6 +105,9 @@ func (p *planCoordinator) createPlan(ctx context.Context, origin api.PlanOrigin,
 	}
 	plan := rebalance.CreatePlan(cluster, options)
 	plan.Origin, plan.CreatedAt, plan.IsUrgent = origin, time.Now().UTC(), isUrgent
+	if request.PrepareTimeout != 0 {
+		plan.PreparedUntil = plan.CreatedAt.Add(request.PrepareTimeout)
+	}
 	if len(load.UnreachableShards) > 0 {
 		plan.Message = strings.TrimSuffix(fmt.Sprintf("shards %v did not answer and are left out; %s", load.UnreachableShards, plan.Message), "; ")
 	}
@@ -170,6 +181,9 @@ func (p *planCoordinator) getPlan(ctx context.Context, selector api.PlanSelector
 		plan := *stored
 		plan.Moves = slices.Clone(plan.Moves)
 		p.forecastPlan(state, &plan)
+		if plan.IsPrepared = p.isPlanPrepared(state, &plan); plan.IsPrepared {
+			plan.RemainingSeconds = 0
+		}
 		if plan.State == api.PlanRunning && p.outages.getTracker().IsPaused() {
 			plan.WaitsForOutage, plan.RemainingSeconds = true, 0
 		}

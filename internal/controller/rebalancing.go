@@ -28,6 +28,7 @@ func (p *planCoordinator) getLiveConditions(state *clusterstate.State, now time.
 			report := p.heartbeats.getLeaderReport(state.Shards[id], now)
 			return report != nil && report.Load.IsOverloaded()
 		},
+		HasCurrentCopy: p.migrations.hasCurrentCopy,
 		IsCopying: func(id api.Epoch) bool {
 			report := p.migrations.drivers.get(id).report
 			isAlmostDone := report.Progress.RemainingSeconds > 0 && report.Progress.RemainingSeconds < moveStartupTime.Seconds()
@@ -41,7 +42,7 @@ func (p *planCoordinator) startMoves(ctx context.Context) error {
 	var command clusterstate.StartMoves
 	p.machine.read(func(state *clusterstate.State) {
 		tracker := p.outages.getTracker()
-		if limit := tracker.GetMigrationLimit(now) - len(state.ActiveMigrations); limit > 0 {
+		if limit := tracker.GetMigrationLimit(now) - p.migrations.countRunningMigrations(state); limit > 0 {
 			command = state.SelectMoves(now, p.getLiveConditions(state, now))
 			command.Indexes = command.Indexes[:min(len(command.Indexes), limit)]
 		}

@@ -22,7 +22,7 @@ func hasProgressed(previous, current api.Migration) bool {
 	isStreaming := func(state api.MigrationState) bool {
 		return state == api.MigrationReplicating || state == api.MigrationPaused
 	}
-	return previous.State != current.State && (!isStreaming(previous.State) || !isStreaming(current.State)) ||
+	return current.State == api.MigrationPrepared || previous.State != current.State && (!isStreaming(previous.State) || !isStreaming(current.State)) ||
 		previous.Progress.SnapshotBytes != current.Progress.SnapshotBytes || previous.Progress.ChangeBytes != current.Progress.ChangeBytes ||
 		previous.Progress.StagedBytes != current.Progress.StagedBytes
 }

@@ -57,7 +57,7 @@ type injector struct {
 }
 
 func newInjector(c *cluster) *injector {
-	i := &injector{cluster: c, migrator: &migrator{cluster: c, results: map[api.Epoch]api.MigrationState{}}}
+	i := &injector{cluster: c, migrator: &migrator{cluster: c, results: map[api.Epoch]api.MigrationState{}, released: map[api.Epoch]bool{}}}
 	i.victims = make([]*member, c.shardCount)
 	for shard := range i.victims {
 		if slices.ContainsFunc(damageFaults, i.isEnabled) || simulator.WithProbability(0.5) {

@@ -25,11 +25,15 @@ func (s *settings) getFixedOwner(id slot.ID) (owner api.ShardID, isFixed bool) {
 	return 0, id == 1
 }
 
-// migrator moves slots back and forth, and cancels some of the moves.
+const preparedShare = 0.15
+
+// migrator moves slots back and forth, and prepares or cancels some of the moves.
 type migrator struct {
 	*cluster
 	// results holds each terminal state that the controllers have reported.
-	results              map[api.Epoch]api.MigrationState
+	results map[api.Epoch]api.MigrationState
+	// released holds the prepared migrations whose release has been sent.
+	released             map[api.Epoch]bool
 	isStopped, isRunning bool
 }
 
@@ -48,9 +52,13 @@ func (m *migrator) runMigration(slotID slot.ID, destination api.ShardID, isCance
 	if slots.Contains(slotID) && simulator.WithProbability(0.7) {
 		slots = slot.NewSet(slotID)
 	}
-	migrations, err := m.admin.StartMigrations(ctx, slots, destination, api.PolicyThrottle)
+	start := m.admin.StartMigrations
+	if simulator.WithProbability(preparedShare) {
+		start = m.prepareMigrations
+	}
+	migrations, err := start(ctx, slots, destination, api.PolicyThrottle)
 	if err != nil || len(migrations) == 0 {
-		migrations, err = m.admin.StartMigrations(ctx, slots, m.chooseOtherShard(destination), api.PolicyThrottle)
+		migrations, err = start(ctx, slots, m.chooseOtherShard(destination), api.PolicyThrottle)
 	}
 	if err != nil || len(migrations) == 0 {
 		return
@@ -66,10 +74,25 @@ func (m *migrator) runMigration(slotID slot.ID, destination api.ShardID, isCance
 			m.recordResults([]api.Migration{cancelled})
 		}
 	}
-	_, _ = m.admin.WaitForMigrations(ctx, migrations, m.recordResults)
+	if migrations, err = m.admin.WaitForMigrations(ctx, migrations, m.recordResults); err == nil && migrations[0].State == api.MigrationPrepared {
+		m.releaseMigration(ctx, migrations[0].ID)
+	}
 }
 
-// recordResults fails the schedule if a migration is reported both as complete and as rolled back.
+// prepareMigrations sets a timeout that ends the migrations which a fault has kept from their release.
+func (m *migrator) prepareMigrations(ctx context.Context, slots slot.Set, destination api.ShardID, policy api.DivergencePolicy) ([]api.Migration, error) {
+	return m.admin.PrepareMigrations(ctx, slots, destination, policy, simulator.ChooseDuration(200*time.Millisecond, 3*time.Second))
+}
+
+func (m *migrator) releaseMigration(ctx context.Context, id api.Epoch) {
+	time.Sleep(simulator.ChooseDuration(time.Millisecond, 300*time.Millisecond))
+	m.released[id] = true
+	if migrations, err := m.admin.ReleaseMigrations(ctx, id); err == nil {
+		_, _ = m.admin.WaitForMigrations(ctx, migrations, m.recordResults)
+	}
+}
+
+// recordResults fails the schedule if a migration is reported both as complete and as rolled back, or completes without its release.
 func (m *migrator) recordResults(migrations []api.Migration) {
 	for _, migration := range migrations {
 		if migration.IsActive() {
@@ -77,6 +100,11 @@ func (m *migrator) recordResults(migrations []api.Migration) {
 		}
 		if earlier, isKnown := m.results[migration.ID]; isKnown && (earlier == api.MigrationSucceeded) != (migration.State == api.MigrationSucceeded) {
 			m.fail("migration %d has ended as %s and as %s", migration.ID, earlier, migration.State)
+		}
+		if migration.IsPrepared() && migration.State == api.MigrationSucceeded {
+			if m.recordEvent("migration: released"); !m.released[migration.ID] {
+				m.fail("prepared migration %d has succeeded without its release", migration.ID)
+			}
 		}
 		m.results[migration.ID] = migration.State
 		m.recordEvent(fmt.Sprint("migration: ", migration.State))

@@ -23,7 +23,7 @@ const (
 
 // requiredEvents must each occur in some schedule, which shows that the workload still reaches them.
 var requiredEvents = []string{
-	"migration: success", "migration: cancelled", "reply MOVED", "reply UNKNOWNOUTCOME", "a watched transaction commits", "a scan completes", snapshotEvent,
+	"migration: success", "migration: cancelled", "migration: released", "reply MOVED", "reply UNKNOWNOUTCOME", "a watched transaction commits", "a scan completes", snapshotEvent,
 	"a follower answers", "a cached key is invalidated",
 }
 

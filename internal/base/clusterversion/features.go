@@ -16,7 +16,10 @@ const (
 )
 
 // Features that a peer of version MinPeer lacks. Each needs a check before it is written.
-const ()
+const (
+	// PreparedMigrations keep streaming after their copy, until an entry of the source's log releases them.
+	PreparedMigrations = Feature(Release070)
+)
 
 // Supports reports whether a group or a peer of version v understands feature.
 func (v Version) Supports(feature Feature) bool { return v >= Version(feature) }

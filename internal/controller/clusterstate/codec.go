@@ -39,6 +39,8 @@ var commandTypes = map[string]reflect.Type{
 	"forget_machines":    reflect.TypeFor[ForgetMachines](),
 	"request_balance":    reflect.TypeFor[RequestBalance](),
 	"admit":              reflect.TypeFor[Admit](),
+	"request_release":    reflect.TypeFor[RequestRelease](),
+	"release_plan":       reflect.TypeFor[ReleasePlan](),
 	"request_cancel":     reflect.TypeFor[RequestCancel](),
 	"finish_migration":   reflect.TypeFor[FinishMigration](),
 	"start_plan":         reflect.TypeFor[StartPlan](),

@@ -26,7 +26,8 @@ var errNotFormed = Refusef("the cluster has not formed yet")
 // Migration is an admitted migration whose source has reported no outcome.
 type Migration struct {
 	api.MigrationSpec
-	IsCancelRequested bool `json:"is_cancel_requested,omitempty"`
+	IsCancelRequested  bool `json:"is_cancel_requested,omitempty"`
+	IsReleaseRequested bool `json:"is_release_requested,omitempty"`
 }
 
 // FindFinishedMigration returns nil unless the history has the migration.
@@ -56,11 +57,13 @@ func (s *State) ListMigratingSlots() (slots slot.Set) {
 	return slots
 }
 
-// ListMigratingShards returns the sources and destinations of all active migrations.
+// ListMigratingShards returns the sources and destinations of the active migrations that may cut over.
 func (s *State) ListMigratingShards() map[api.ShardID]bool {
 	shards := map[api.ShardID]bool{}
 	for _, migration := range s.ActiveMigrations {
-		shards[migration.Source], shards[migration.Destination] = true, true
+		if !migration.IsAwaitingRelease() {
+			shards[migration.Source], shards[migration.Destination] = true, true
+		}
 	}
 	return shards
 }
@@ -78,6 +81,7 @@ func (c Admit) apply(s *State, now time.Time) (ids []uint64, err error) {
 		return nil, Refusef("%d more migrations would exceed the limit of %d active ones", len(specs), maxActiveMigrationCount)
 	}
 	for _, spec := range specs {
+		spec.PreparedUntil = computePreparedUntil(now, c.PrepareTimeout)
 		ids = append(ids, uint64(s.createMigration(spec, now)))
 	}
 	return ids, nil

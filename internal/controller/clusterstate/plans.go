@@ -179,7 +179,7 @@ func (c StartMoves) apply(s *State, now time.Time) ([]uint64, error) {
 			}
 			continue
 		}
-		move.Migration = s.createMigration(api.MigrationSpec{Slots: slots, Source: move.Source, Destination: move.Destination, IsUrgent: plan.IsUrgent}, now)
+		move.Migration = s.createMigration(api.MigrationSpec{Slots: slots, Source: move.Source, Destination: move.Destination, IsUrgent: plan.IsUrgent, PreparedUntil: plan.PreparedUntil}, now)
 		move.State = api.PlanRunning
 		move.AttemptCount++
 		migratingSlots = migratingSlots.Union(slots)
@@ -193,6 +193,8 @@ type LiveConditions struct {
 	HasLeader, IsOverloaded func(api.ShardID) bool
 	// IsCopying reports whether a migration will use its links for a while.
 	IsCopying func(api.Epoch) bool
+	// HasCurrentCopy reports whether a migration is in state api.MigrationPrepared.
+	HasCurrentCopy func(api.Epoch) bool
 }
 
 // SelectMoves returns the moves of the running plan that can start within the concurrency limits.
@@ -213,11 +215,18 @@ func (s *State) SelectMoves(now time.Time, conditions LiveConditions) (command S
 			machineCounts[machine]++
 		}
 	}
+	// A prepared migration with a current copy uses little of its machines.
+	preparedCounts := map[api.ShardID]int{}
 	for _, migration := range s.ActiveMigrations {
-		reserve(migration.Source, migration.Destination)
+		if migration.IsAwaitingRelease() && conditions.HasCurrentCopy(migration.ID) {
+			preparedCounts[migration.Source]++
+			preparedCounts[migration.Destination]++
+		} else {
+			reserve(migration.Source, migration.Destination)
+		}
 	}
 	isShardBusy := func(id api.ShardID, shareCount int) bool {
-		return (shareCounts[id]+shareCount-1)/fanOut >= s.Settings.MovesPerShard || shareCounts[id] >= MaxShardMigrationCount ||
+		return (shareCounts[id]+shareCount-1)/fanOut >= s.Settings.MovesPerShard || shareCounts[id]+preparedCounts[id] >= MaxShardMigrationCount ||
 			s.Shards[id] != nil && !conditions.HasLeader(id)
 	}
 	isMachineBusy := func(machine string) bool { return machineCounts[machine] >= s.Settings.MovesPerMachine }
@@ -281,7 +290,7 @@ func (s *State) finishMove(migration api.Migration) {
 				move.State = api.PlanCompleted
 			case migration.State == api.MigrationCancelled || !plan.State.IsActive():
 				move.State = api.PlanCancelled
-			case move.AttemptCount < maxMoveAttempts:
+			case move.AttemptCount < maxMoveAttempts && (plan.PreparedUntil.IsZero() || migration.UpdatedAt.Before(plan.PreparedUntil)):
 				move.State, move.RetryAt = api.PlanPending, migration.UpdatedAt.Add(firstRetryDelay<<(move.AttemptCount-1))
 			default:
 				move.State = api.PlanFailed

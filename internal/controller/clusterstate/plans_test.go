@@ -24,7 +24,7 @@ func (f *fixture) startPlan(destinations ...api.ShardID) *api.Plan {
 func newIdleConditions() LiveConditions {
 	return LiveConditions{
 		HasLeader: func(api.ShardID) bool { return true }, IsOverloaded: func(api.ShardID) bool { return false },
-		IsCopying: func(api.Epoch) bool { return true },
+		IsCopying: func(api.Epoch) bool { return true }, HasCurrentCopy: func(api.Epoch) bool { return false },
 	}
 }
 

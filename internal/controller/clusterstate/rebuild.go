@@ -407,7 +407,7 @@ func (c Rebuild) installMigrations(s *State, leaders map[api.ShardID]*api.Owners
 		case !status.IsActive():
 			s.FinishedMigrations = append(s.FinishedMigrations, status)
 		case s.Shards[status.Source] != nil && s.Shards[status.Destination] != nil:
-			adopted = append(adopted, &Migration{MigrationSpec: status.MigrationSpec})
+			adopted = append(adopted, &Migration{MigrationSpec: status.MigrationSpec, IsReleaseRequested: status.IsReleased})
 		}
 	}
 	s.FinishedMigrations = keepLast(s.FinishedMigrations, maxFinishedMigrationCount)

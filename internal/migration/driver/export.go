@@ -146,7 +146,9 @@ func (x *export) ReadChanges(start protocol.Position, maxBytes int) (protocol.Ch
 	return x.changes.readChanges(x.driver.shard.GetReplica(), &x.spec.Slots, start, lastIndex, maxBytes)
 }
 
-func (x *export) GetLogBytes() int64 { return x.driver.shard.GetReplica().GetStatus().LogBytes }
+func (x *export) GetLogBytes(index uint64) int64 {
+	return x.driver.shard.GetReplica().CountLogBytesAfter(index)
+}
 
 func (x *export) FindBusiestSlot() slot.ID {
 	x.driver.mutex.Lock()

@@ -26,9 +26,10 @@ type importSession struct {
 	leader *shard.Leader
 	stream *stream
 	// credits holds one token for each unacknowledged entry, so sending to results never blocks.
-	credits chan struct{}
-	results chan importResult
-	warming importWarming
+	credits             chan struct{}
+	results             chan importResult
+	warming             importWarming
+	hasShortenedBacklog bool
 }
 
 type importResult struct {
@@ -50,7 +51,6 @@ func (d *Driver) serveImportStream(connection net.Conn, sender string) {
 	}
 	ctx, cancel := context.WithCancel(session.leader.Context())
 	defer cancel()
-	session.leader.ShortenBacklog(ctx)
 	context.AfterFunc(ctx, func() { connection.Close() })
 	go func() {
 		defer cancel()
@@ -92,6 +92,11 @@ func (s *importSession) handleEntry(ctx context.Context, entry *protocol.Entry, 
 		}
 		s.results <- importResult{kind: entry.Kind, ack: protocol.Ack{Rejection: err.Error()}}
 		return nil
+	}
+	// An import delays the destination's own writers only once it may cut over.
+	if !s.hasShortenedBacklog && (entry.Kind == protocol.KindBeginImport && !entry.Spec.IsPrepared() || entry.Kind == protocol.KindImportChanges && !entry.IsAwaitingRelease) {
+		s.hasShortenedBacklog = true
+		s.leader.ShortenBacklog(ctx)
 	}
 	switch entry.Kind {
 	case protocol.KindBeginImport:
@@ -144,7 +149,9 @@ func (s *importSession) admitPayload(ctx context.Context, entry *protocol.Entry)
 	case entry.Kind == protocol.KindImportChanges:
 		// Reads wait for tables that are still being ingested, so the cutover must follow those.
 		err = s.driver.shard.Store().WaitForTables(ctx)
-		s.warming.startLastRound(ctx, s.driver, entry.Epoch)
+		if s.warming.startLastRound(ctx, s.driver, entry.Epoch); entry.IsAwaitingRelease {
+			s.warming.repeatLastRound(ctx, s.driver)
+		}
 	}
 	if err != nil {
 		return err

@@ -14,6 +14,9 @@ import (
 // earlyRoundInterval bounds the summaries that the source's leader produces during a snapshot.
 const earlyRoundInterval = 500 * time.Millisecond
 
+// repeatedRoundInterval keeps the cache warm while an import awaits its release, which then waits for no round.
+const repeatedRoundInterval = 15 * time.Second
+
 // importWarming loads what the source's clients read into the caches of the destination's leader, once
 // for each import stream. The stream goes on meanwhile, and during the last round its acknowledgements
 // postpone the hold.
@@ -21,6 +24,7 @@ type importWarming struct {
 	// These belong to the goroutine that receives.
 	loader              *warmup.Import
 	earlyRoundAt        time.Time
+	lastRoundAt         time.Time
 	hasLastRoundStarted bool
 
 	// roundMutex is held while a round uses loader.
@@ -63,6 +67,7 @@ func (w *importWarming) startLastRound(ctx context.Context, d *Driver, epoch api
 	if _, w.hasLastRoundStarted = w.findImport(d, epoch); !w.hasLastRoundStarted {
 		return
 	}
+	w.lastRoundAt = time.Now()
 	w.isLastRoundRunning.Store(true)
 	d.startTask(func() {
 		defer w.isLastRoundRunning.Store(false)
@@ -72,5 +77,19 @@ func (w *importWarming) startLastRound(ctx context.Context, d *Driver, epoch api
 		result, err := w.loader.LoadRemainingSlots(ctx)
 		d.config.Logger.Info("warmed the imported slots", "migration", epoch, "records", result.RecordCount, "bytes", result.ByteCount,
 			"duration", time.Since(start), "error", err)
+	})
+}
+
+// repeatLastRound postpones no hold.
+func (w *importWarming) repeatLastRound(ctx context.Context, d *Driver) {
+	if !w.hasLastRoundStarted || time.Since(w.lastRoundAt) < repeatedRoundInterval {
+		return
+	}
+	w.lastRoundAt = time.Now()
+	d.startTask(func() {
+		if w.roundMutex.TryLock() {
+			defer w.roundMutex.Unlock()
+			_, _ = w.loader.LoadRemainingSlots(ctx) // The next round repeats a failed one.
+		}
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/migration/protocol"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
@@ -13,7 +14,8 @@ import (
 func (d *Driver) handleMethods() transport.Registrations {
 	endpoint := d.config.Endpoint
 	return transport.Registrations{
-		api.BeginExport.Handle(endpoint, d.serveBeginExport),
+		api.BeginExport.Handle(endpoint, d.newExportHandler(protocol.KindBeginExport)),
+		api.ReleaseExport.Handle(endpoint, d.newExportHandler(protocol.KindRelease)),
 		api.AbortExport.Handle(endpoint, d.serveAbortExport),
 		api.ListShardMigrations.Handle(endpoint, d.serveListMigrations),
 		api.UpdateImportLimit.Handle(endpoint, d.serveImportLimit),
@@ -37,13 +39,16 @@ func (d *Driver) checkShard(id api.ShardID) error {
 	return nil
 }
 
-func (d *Driver) serveBeginExport(ctx context.Context, spec api.MigrationSpec) (api.Migration, error) {
-	if isLost, err := d.hasLostExport(ctx, &spec); err != nil {
-		return api.Migration{}, err
-	} else if isLost {
-		return d.commitExportEntry(ctx, makeRecoveryAbort(&spec))
+// newExportHandler takes a kind of entry that may begin an export.
+func (d *Driver) newExportHandler(kind protocol.Kind) func(context.Context, api.MigrationSpec) (api.Migration, error) {
+	return func(ctx context.Context, spec api.MigrationSpec) (api.Migration, error) {
+		if isLost, err := d.hasLostExport(ctx, &spec); err != nil {
+			return api.Migration{}, err
+		} else if isLost {
+			return d.commitExportEntry(ctx, makeRecoveryAbort(&spec))
+		}
+		return d.commitExportEntry(ctx, &protocol.Entry{Kind: kind, Epoch: spec.ID, Spec: &spec})
 	}
-	return d.commitExportEntry(ctx, &protocol.Entry{Kind: protocol.KindBeginExport, Epoch: spec.ID, Spec: &spec})
 }
 
 func (d *Driver) serveAbortExport(ctx context.Context, spec api.MigrationSpec) (api.Migration, error) {
@@ -57,6 +62,9 @@ func (d *Driver) commitExportEntry(ctx context.Context, entry *protocol.Entry) (
 	spec := entry.Spec
 	if err := d.checkShard(spec.Source); err != nil {
 		return api.Migration{}, err
+	}
+	if version := d.shard.GetReplica().GetClusterVersion(); spec.IsPrepared() && !version.Supports(clusterversion.PreparedMigrations) {
+		return api.Migration{}, fmt.Errorf("migration %d is prepared, which needs cluster version %d, and shard %d has version %d", spec.ID, clusterversion.PreparedMigrations, spec.Source, version)
 	}
 	if spec.ID <= api.InitialEpoch || spec.Slots.IsEmpty() || spec.Destination == spec.Source {
 		return api.Migration{}, fmt.Errorf("migration %d of slots %q from shard %d to shard %d is invalid", spec.ID, spec.Slots, spec.Source, spec.Destination)
@@ -94,7 +102,11 @@ func (d *Driver) serveListMigrations(context.Context, api.Empty) ([]api.Migratio
 func (d *Driver) addMeasurements(status *api.Migration) {
 	if driver := d.exports[status.ID]; driver != nil && driver.lifetime.Err() == nil && status.State == api.MigrationConnecting {
 		if measured := driver.lastStatus.Load(); measured != nil {
+			isReleased := status.IsReleased
 			*status = *measured
+			if status.IsReleased = isReleased; isReleased && status.State == api.MigrationPrepared {
+				status.State = api.MigrationReplicating
+			}
 		}
 	}
 }

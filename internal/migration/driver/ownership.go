@@ -134,7 +134,7 @@ func (d *Driver) notifyExport(epoch api.Epoch) {
 	case driver != nil && (!isRecorded || driver.lifetime.Err() != nil):
 		driver.cancel()
 		delete(d.exports, epoch)
-	case driver != nil && !record.IsLive():
+	case driver != nil && (!record.IsLive() || record.IsReleased):
 		go driver.runEvent(driver.lifetime, (*protocol.Exporter).HandleRecordChange)
 	case driver == nil && isRecorded && d.leader != nil && d.leader.Context().Err() == nil:
 		d.exports[epoch] = newExport(d, d.leader, record)

@@ -88,6 +88,8 @@ func (s *State) applyEntry(index uint64, entry *Entry) error {
 		return s.beginExport(index, entry, Outcome{})
 	case KindAdvanceLog:
 		return s.advanceLog(entry)
+	case KindRelease:
+		return s.releaseExport(index, entry)
 	case KindHandoff:
 		return s.handOff(entry)
 	case KindAbort:
@@ -163,6 +165,8 @@ func (s *State) handOff(entry *Entry) error {
 	}
 	if export.Changes.Index > entry.Index {
 		return fmt.Errorf("the effect at index %d follows final index %d", export.Changes.Index, entry.Index)
+	} else if export.IsAwaitingRelease() {
+		return errNotReleased
 	}
 	export.Outcome, export.FinalIndex = entry.Outcome, entry.Index
 	export.Outcome.State = api.MigrationHandedOff

@@ -42,9 +42,11 @@ const (
 const (
 	KindBeginExport Kind = "begin_export"
 	KindAdvanceLog  Kind = "advance_log"
-	KindHandoff     Kind = "handoff"
-	KindAbort       Kind = "abort"
-	KindPurge       Kind = "purge"
+	// KindRelease needs clusterversion.PreparedMigrations.
+	KindRelease Kind = "release"
+	KindHandoff Kind = "handoff"
+	KindAbort   Kind = "abort"
+	KindPurge   Kind = "purge"
 )
 
 // Entries of the destination's log. The source sends them as messages.
@@ -62,7 +64,7 @@ type Entry struct {
 	Epoch api.Epoch `json:"epoch,omitzero"`
 	// ClusterVersion is that of the shard when its leader proposed the entry. ImportChunk and ImportChanges lack it.
 	ClusterVersion clusterversion.Version `json:"cluster_version,omitzero"`
-	// Spec: BeginExport, Abort, BeginImport, Discard.
+	// Spec: BeginExport, Release, Abort, BeginImport, Discard.
 	Spec *api.MigrationSpec `json:"spec,omitzero"`
 	// Slots: Initialize, Activate. RepairOwnership suspends them until another one lists them in Owners.
 	Slots *slot.Set `json:"slots,omitzero"`
@@ -82,6 +84,8 @@ type Entry struct {
 	IsLast bool `json:"is_last,omitzero"`
 	// IsBehind marks an ImportChanges that more applied changes follow. The source paces it as bulk work.
 	IsBehind bool `json:"-"`
+	// IsAwaitingRelease marks an ImportChanges after which no cutover can follow yet.
+	IsAwaitingRelease bool `json:"is_awaiting_release,omitzero"`
 	// IsStaged marks an ImportChunk whose payload describes files that a majority of the replicas already hold.
 	IsStaged bool `json:"is_staged,omitzero"`
 	// Digest covers all payloads up to and including that of this ImportChunk or ImportChanges. For
@@ -140,7 +144,7 @@ func DecodeEntry(data []byte) (*Entry, error) {
 		return nil, fmt.Errorf("invalid ownership entry header: %w", err)
 	}
 	switch entry.Kind {
-	case KindBeginExport, KindAbort, KindBeginImport, KindDiscard:
+	case KindBeginExport, KindRelease, KindAbort, KindBeginImport, KindDiscard:
 		if entry.Spec == nil || entry.Spec.ID != entry.Epoch || entry.Spec.Slots.IsEmpty() {
 			return nil, fmt.Errorf("%s entry has no specification with epoch %d and at least one slot", entry.Kind, entry.Epoch)
 		}

@@ -18,14 +18,15 @@ type Changes struct {
 // ExportHost is the environment of an Exporter, for one leader term of the source's leader. No method
 // waits for another process or calls back into the Exporter; each names the event that follows it.
 type ExportHost interface {
-	// GetExport returns the applied record. HandleRecordChange follows an applied outcome.
+	// GetExport returns the applied record. HandleRecordChange follows an applied release or outcome.
 	GetExport() Export
 	// Propose appends entry to the source's log, after all effects so far. HandleApplied follows,
 	// unless the leader term ends.
 	Propose(entry *Entry)
 	// ReadChanges reads the applied entries after start, until the payload has about maxBytes.
 	ReadChanges(start Position, maxBytes int) (Changes, error)
-	GetLogBytes() int64
+	// GetLogBytes returns the size of the entries after index.
+	GetLogBytes(index uint64) int64
 	FindBusiestSlot() slot.ID
 	// GetTransferLimit names the resource that the snapshot, or else the change stream, has recently waited for most, or returns "".
 	GetTransferLimit() string

@@ -87,9 +87,11 @@ type Exporter struct {
 	lastFailure string
 
 	// advanceLogProposals holds the times of the AdvanceLog entries that have not applied.
-	advanceLogProposals           []time.Time
-	advanceLogProposedAt          time.Time
-	tickAt, reportAt              time.Time
+	advanceLogProposals  []time.Time
+	advanceLogProposedAt time.Time
+	tickAt, reportAt     time.Time
+	// isAwaitingRelease follows Export.IsAwaitingRelease.
+	isAwaitingRelease             bool
 	isDestinationDone, isReported bool
 	// isHandoffSent is the outcome of phaseConcluding, which a revocation changes.
 	isHandoffSent, isImportLost bool
@@ -103,6 +105,7 @@ func StartExporter(now time.Time, host ExportHost, limits Limits, estimatedBytes
 		batchBytes: min(initialBatchBytes, limits.MaxBatchBytes),
 		progressAt: now, tickAt: now.Add(tickInterval),
 	}
+	e.isAwaitingRelease = e.spec.IsPrepared()
 	e.HandleRecordChange(now)
 	return e
 }
@@ -136,10 +139,11 @@ func (e *Exporter) HandleDeadline(now time.Time) {
 	e.sendMessages()
 }
 
-// HandleRecordChange notices an outcome, also one that another proposer has committed.
+// HandleRecordChange notices a release or an outcome, also one that another proposer has committed.
 func (e *Exporter) HandleRecordChange(now time.Time) {
 	e.now = now
-	if export := e.host.GetExport(); !export.IsLive() && (e.phase < phaseConcluding || e.isHandoffSent && !export.IsHandedOff()) {
+	export := e.host.GetExport()
+	if e.observeRelease(export); !export.IsLive() && (e.phase < phaseConcluding || e.isHandoffSent && !export.IsHandedOff()) {
 		e.beginConclusion(export)
 	}
 	e.sendMessages()
@@ -247,12 +251,14 @@ func (e *Exporter) GetStatus() api.Migration {
 	switch {
 	case !e.cutover.heldAt.IsZero():
 		status.State = api.MigrationPaused
+	case e.isAwaitingRelease && e.cutover.obstacle == awaitedRelease && e.phase == phaseStreaming && !e.control.latest.isStreamLagging:
+		status.State = api.MigrationPrepared
 	case e.acknowledged.IsSnapshotComplete:
 		status.State = api.MigrationReplicating
 	case e.isSnapshotRunning || e.acknowledged.SnapshotBytes > 0:
 		status.State = api.MigrationSnapshotting
 	}
-	status.Progress.LimitedBy = e.describeLimit()
+	status.Progress.LimitedBy, status.IsReleased = e.describeLimit(), e.spec.IsPrepared() && !e.isAwaitingRelease
 	if e.status.ThrottlePerSecond > 0 {
 		status.Message = "throttled: " + e.control.divergence
 	}

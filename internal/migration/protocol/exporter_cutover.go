@@ -98,6 +98,7 @@ func (e *Exporter) readChanges(maxBytes int) (_ Changes, isRead bool) {
 func (e *Exporter) sendChanges(changes Changes) {
 	entry := e.sent.addChanges(changes)
 	entry.IsLast, entry.IsBehind = e.phase == phaseDraining, e.phase == phaseStreaming && changes.IsTruncated
+	entry.IsAwaitingRelease = e.isAwaitingRelease
 	e.sendEntry(entry, changes.IsTruncated)
 	e.inFlight[len(e.inFlight)-1].cost = Payload{OperationCount: changes.OperationCount, ByteCount: changes.ByteCount}
 }
@@ -127,8 +128,13 @@ func (e *Exporter) handleChangesAck(answered request, ack Ack) {
 // findHoldObstacle follows a round that has caught up. It returns what the hold waits for, or "" if that may start.
 func (e *Exporter) findHoldObstacle(answered request, ack Ack) string {
 	c := &e.cutover
+	if e.isAwaitingRelease {
+		e.delayPreparedRound(answered)
+	}
 	if ack.IsWarming {
 		return "the warming of the destination's cache"
+	} else if e.isAwaitingRelease {
+		return awaitedRelease
 	}
 	if c.firstCaughtUpAt.IsZero() {
 		c.firstCaughtUpAt = e.now

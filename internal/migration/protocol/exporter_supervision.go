@@ -38,11 +38,15 @@ type convergenceControl struct {
 // converging.
 func (e *Exporter) superviseExport() {
 	export := e.host.GetExport()
+	e.checkPreparationTimeout()
+	if e.isAwaitingRelease && e.phase == phaseStreaming && len(e.inFlight) == 0 {
+		e.control.hasCaughtUp = true // The stream is between two rounds.
+	}
 	// A destination that answers no probe has an outage, which says nothing about its capacity.
 	isReachable := e.phase == phaseStreaming || e.phase == phaseSynchronizing && e.now.Sub(e.lastAckAt) < e.limits.StallTimeout/3
 	isBacklogged := isReachable && e.acknowledged.IsSnapshotComplete && !e.control.hasCaughtUp
 	measured := e.measureRates(export)
-	if logBytes := e.host.GetLogBytes(); logBytes > e.limits.MaxLogBytes {
+	if logBytes := e.host.GetLogBytes(export.RetainedIndex); logBytes > e.limits.MaxLogBytes {
 		e.abortExport("the retained log has %d bytes, above the limit of %d; %s", logBytes, e.limits.MaxLogBytes, e.describeRates())
 	}
 	if e.now.Sub(e.progressAt) >= e.limits.StallTimeout {
@@ -55,7 +59,7 @@ func (e *Exporter) superviseExport() {
 	if e.phase > phaseStreaming {
 		return
 	}
-	if e.now.Sub(e.cutover.throttledAt) >= maxCutoverThrottleDuration {
+	if !e.isAwaitingRelease && e.now.Sub(e.cutover.throttledAt) >= maxCutoverThrottleDuration {
 		e.controlConvergence(measured)
 	}
 	if e.now.Sub(e.advanceLogProposedAt) >= advanceLogInterval && e.acknowledged.IsSnapshotComplete && e.acknowledged.Stream.Index > export.RetainedIndex {
@@ -141,10 +145,10 @@ func (e *Exporter) controlConvergence(measured rates) {
 	}
 }
 
-// handleDivergence applies the migration's policy. capacity must be positive.
+// handleDivergence applies the migration's policy, and throttles no writer before a release. capacity must be positive.
 func (e *Exporter) handleDivergence(capacity WriteRate) {
 	e.status.AppliesPerSecond = capacity.WritesPerSecond
-	if e.spec.OnDivergence == api.PolicyRefuse {
+	if e.spec.OnDivergence == api.PolicyRefuse || e.isAwaitingRelease {
 		e.abortExport("the migration does not converge: %s", e.describeRates())
 		return
 	}

@@ -31,7 +31,7 @@ type Limits struct {
 	// StallTimeout is how long the destination may make no progress, or a throttle may fail to
 	// reduce the lag, before the export aborts.
 	StallTimeout time.Duration
-	// MaxLogBytes is the size of the source's log at which the export aborts.
+	// MaxLogBytes is the size of the log that the export retains at which the export aborts.
 	MaxLogBytes int64
 	// MaxSnapshotLagBytes is the lag up to which writes may outpace a snapshot that has no import limit.
 	MaxSnapshotLagBytes int64

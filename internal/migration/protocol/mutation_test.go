@@ -25,6 +25,8 @@ var mutations = map[string]mutation{
 	"Handoff ignores later effects": {"apply.go", []string{"export.Changes.Index > entry.Index", "false"}},
 	"Handoff applies after Abort": {"apply.go", []string{
 		"if export == nil || !export.IsLive() {\n\t\treturn errNoExport\n\t}\n\tif export.Changes", "if export == nil {\n\t\treturn errNoExport\n\t}\n\tif export.Changes"}},
+	"a prepared export needs no release": {"preparation.go", []string{"e.Spec.IsPrepared() && !e.IsReleased", "false"}},
+	"Release is not persisted":           {"preparation.go", []string{"s.saveExport(export)", ""}},
 	"Abort applies after Handoff": {"apply.go", []string{
 		"case export.IsHandedOff():\n\t\treturn errNoExport\n\tcase export.IsLive():", "default:"}},
 	"no epoch check":                      {"record.go", []string{"t[id] >= spec.ID", "t[id] >= spec.ID && false"}},

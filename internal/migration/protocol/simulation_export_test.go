@@ -98,8 +98,8 @@ func (x *simulatedExport) ReadChanges(start Position, maxBytes int) (Changes, er
 	return Changes{Payload: encodePayload(coalesceOperations(effects)), End: end, IsTruncated: end.Index < x.leader.appliedIndex}, nil
 }
 
-func (x *simulatedExport) GetLogBytes() int64 {
-	return (int64(x.leader.appliedIndex) - int64(x.leader.shard.truncatedIndex)) * operationBytes
+func (x *simulatedExport) GetLogBytes(index uint64) int64 {
+	return (int64(x.leader.appliedIndex) - int64(index)) * operationBytes
 }
 
 func (x *simulatedExport) FindBusiestSlot() slot.ID {
@@ -242,6 +242,7 @@ func (x *simulatedExport) HoldWrites() {
 	x.holdID++
 	id := x.holdID
 	x.heldAt = x.world.now
+	require.False(x.world.t, x.record.IsAwaitingRelease(), "a prepared export holds writes")
 	postIfCurrent := func(handle func(time.Time)) {
 		x.postEvent(func(now time.Time) {
 			if x.holdID == id {
@@ -271,6 +272,7 @@ func (x *simulatedExport) Throttle(rate WriteRate) {
 	if rate == (WriteRate{}) {
 		x.leader.throttle = WriteBudget{}
 	}
+	require.False(x.world.t, x.record.IsAwaitingRelease(), "a prepared export throttles writes")
 	x.leader.throttle.SetRate(x.world.now, rate)
 	x.leader.throttledSlots = x.record.Spec.Slots
 }

@@ -59,7 +59,14 @@ func runSchedule(t *testing.T, seed uint64, faultRate float64) *world {
 		}
 	})
 	repeat(12*time.Millisecond, func() {
+		// A fifth of the faulty schedules prepare half of their migrations, and let some of those time out.
+		if w.prepareTimeout = 0; faultRate > 0 && seed%5 == 0 && w.random.IntN(2) == 0 {
+			w.prepareTimeout = 1 + w.drawDuration(400*time.Millisecond)
+		}
 		migration := w.admitMigration(slot.NewSet(drawSlot(), drawSlot(), drawSlot()), drawShard().id, api.PolicyThrottle)
+		if migration != nil && migration.IsPrepared() && w.random.IntN(4) > 0 {
+			w.scheduleAfter(w.drawDuration([]time.Duration{2, 100}[w.random.IntN(2)]*time.Millisecond), func() { w.releaseMigration(migration) })
+		}
 		if migration != nil && faultRate > 0 && w.random.IntN(4) == 0 {
 			w.scheduleAfter(w.drawDuration(30*time.Millisecond), func() { w.cancelMigration(migration) })
 		}
@@ -71,7 +78,8 @@ func runSchedule(t *testing.T, seed uint64, faultRate float64) *world {
 	w.runFor(endAt.Sub(w.now) + 200*time.Millisecond)
 	w.checkTermination()
 	for _, migration := range w.migrations {
-		if migration.State == api.MigrationFailed && !strings.Contains(migration.Message, "cutover attempts failed") {
+		isExpired := migration.IsPrepared() && migration.UpdatedAt.After(migration.PreparedUntil) && strings.Contains(migration.Message, "not released")
+		if migration.State == api.MigrationFailed && !isExpired && !strings.Contains(migration.Message, "cutover attempts failed") {
 			require.True(t, w.shards[migration.Source].wasRebuilt && strings.Contains(migration.Message, "cannot read its log"),
 				"no fault explains the failure of migration %d: %s", migration.ID, migration.Message)
 		}

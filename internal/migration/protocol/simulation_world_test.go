@@ -55,6 +55,9 @@ type world struct {
 	migrations []*api.Migration
 	// cancelled holds the migrations whose cancel was answered OK.
 	cancelled map[api.Epoch]bool
+	// prepareTimeout, unless it is 0, makes the admitted migrations prepared. released holds those whose release was sent.
+	prepareTimeout time.Duration
+	released       map[api.Epoch]bool
 	// epoch is the highest one that the controller knows, and slotEpochs are those of slotOwners above api.InitialEpoch.
 	epoch      api.Epoch
 	slotEpochs [slotCount]api.Epoch
@@ -65,7 +68,7 @@ type world struct {
 func newWorld(t *testing.T, seed uint64) *world {
 	w := &world{
 		t: t, random: rand.New(rand.NewPCG(seed, 0)), now: time.Unix(1e9, 0).UTC(), limits: NewDefaultLimits(),
-		expected: dataset{}, cancelled: map[api.Epoch]bool{},
+		expected: dataset{}, cancelled: map[api.Epoch]bool{}, released: map[api.Epoch]bool{},
 	}
 	// A third of the schedules drain the whole stream before Handoff, and a third do so for many changes.
 	w.limits.MaxFinalChangeBytes = []int{0, 128, w.limits.MaxFinalChangeBytes}[seed%3]
@@ -193,9 +196,13 @@ func (w *world) admitMigration(slots slot.Set, destination api.ShardID, policy a
 	if source == destination || slices.ContainsFunc(w.migrations, isBusy) {
 		return nil
 	}
+	var preparedUntil time.Time
+	if w.prepareTimeout > 0 {
+		preparedUntil = w.now.Add(w.prepareTimeout)
+	}
 	return w.startMigration(api.MigrationSpec{
 		ID: max(w.epoch, api.InitialEpoch+api.Epoch(len(w.migrations))) + 1, Slots: slots, Source: source, Destination: destination,
-		OnDivergence: policy, CreatedAt: w.now,
+		OnDivergence: policy, CreatedAt: w.now, PreparedUntil: preparedUntil,
 	})
 }
 
@@ -225,6 +232,16 @@ func (w *world) cancelMigration(migration *api.Migration) {
 	})
 }
 
+// releaseMigration repeats the entry until it has committed, as the controller does.
+func (w *world) releaseMigration(migration *api.Migration) {
+	spec, isCommitted := migration.MigrationSpec, false
+	w.released[spec.ID] = true
+	w.repeatUntil(2*time.Millisecond, func() bool {
+		w.deliverEntry(spec.Source, &Entry{Kind: KindRelease, Epoch: spec.ID, Spec: &spec}, func(Ack) { isCommitted = true })
+		return isCommitted || migration.State.IsTerminal()
+	})
+}
+
 func (w *world) recordStatus(status api.Migration) {
 	migration := w.migrations[slices.IndexFunc(w.migrations, func(m *api.Migration) bool { return m.IsSameMigration(&status.MigrationSpec) })]
 	if migration.State.IsTerminal() {
@@ -235,6 +252,7 @@ func (w *world) recordStatus(status api.Migration) {
 	}
 	*migration = status
 	if status.State == api.MigrationSucceeded {
+		require.True(w.t, !status.IsPrepared() || w.released[status.ID], "migration %d has handed off without its release", status.ID)
 		require.True(w.t, w.hasForcedRecoveries || w.shards[status.Destination].owned.ContainsAll(status.Slots), "migration %d published before Activate", status.ID)
 		for id := range status.Slots.All() {
 			if status.ID >= w.slotEpochs[id] {

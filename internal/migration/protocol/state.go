@@ -49,6 +49,8 @@ type Export struct {
 	// RetainedIndex is the last log index that the change stream does not need.
 	RetainedIndex uint64  `json:"retained_index"`
 	Outcome       Outcome `json:"outcome,omitzero"`
+	// IsReleased is set by the Release of a prepared export.
+	IsReleased bool `json:"is_released,omitzero"`
 	// FinalIndex is the index of the committed Handoff's drain.
 	FinalIndex uint64 `json:"final_index,omitzero"`
 	// FinalChanges is the end of the change stream, which the destination had not received at Handoff.
@@ -214,7 +216,7 @@ func (s *State) RecordEffects(index uint64, measure func(*api.MigrationSpec) (wr
 func (s *State) GetMigration(epoch api.Epoch) (api.Migration, bool) {
 	if export := s.exports[epoch]; export != nil {
 		status := describeOutcome(export.Spec, export.Outcome)
-		status.State = cmp.Or(status.State, api.MigrationConnecting)
+		status.State, status.IsReleased = cmp.Or(status.State, api.MigrationConnecting), export.IsReleased
 		return status, true
 	}
 	if record := s.imports[epoch]; record != nil {

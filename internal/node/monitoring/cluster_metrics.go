@@ -42,7 +42,7 @@ func (s *MetricSet) AddCluster(status api.ClusterStatus) {
 }
 
 var migrationStates = []api.MigrationState{
-	api.MigrationConnecting, api.MigrationSnapshotting, api.MigrationReplicating, api.MigrationPaused,
+	api.MigrationConnecting, api.MigrationSnapshotting, api.MigrationReplicating, api.MigrationPrepared, api.MigrationPaused,
 	api.MigrationHandedOff, api.MigrationSucceeded, api.MigrationFailed, api.MigrationCancelled,
 }
 

@@ -27,6 +27,20 @@ func (c *Client) StartMigrations(
 	})
 }
 
+// PrepareMigrations is StartMigrations for migrations that cut over only at ReleaseMigrations, and roll back after timeout.
+func (c *Client) PrepareMigrations(
+	ctx context.Context, slots slot.Set, destination api.ShardID, policy api.DivergencePolicy, timeout time.Duration,
+) ([]api.Migration, error) {
+	return CallController(ctx, c, api.PrepareMigrations, api.AdmitRequest{
+		RequestID: rand.Text(), Moves: []api.Move{{Slots: slots, Destination: destination}}, OnDivergence: policy, PrepareTimeout: timeout,
+	})
+}
+
+// ReleaseMigrations lets prepared migrations cut over.
+func (c *Client) ReleaseMigrations(ctx context.Context, ids ...api.Epoch) ([]api.Migration, error) {
+	return CallController(ctx, c, api.ReleaseMigrations, api.MigrationReleaseRequest{IDs: ids})
+}
+
 // ListMigrations returns the migrations with the given IDs, or all without any.
 func (c *Client) ListMigrations(ctx context.Context, ids ...api.Epoch) ([]api.Migration, error) {
 	return CallController(ctx, c, api.ListMigrations, api.ListMigrationsRequest{IDs: ids})
@@ -37,19 +51,19 @@ func (c *Client) CancelMigration(ctx context.Context, id api.Epoch) (api.Migrati
 	return CallController(ctx, c, api.CancelMigration, api.CancelRequest{ID: id})
 }
 
-// WaitForMigrations polls until every migration is terminal, and returns their
-// final status. observe, if not nil, receives each status that was read.
+// WaitForMigrations polls until every migration is terminal or prepared, and returns their
+// last status. observe, if not nil, receives each status that was read.
 func (c *Client) WaitForMigrations(
 	ctx context.Context, migrations []api.Migration, observe func([]api.Migration),
 ) ([]api.Migration, error) {
-	if !slices.ContainsFunc(migrations, api.Migration.IsActive) {
+	if !slices.ContainsFunc(migrations, api.Migration.IsRunning) {
 		return migrations, nil
 	}
 	read := func(ctx context.Context, c *Client) ([]api.Migration, error) {
 		return c.RefreshMigrations(ctx, migrations, maxPollInterval)
 	}
 	return pollController(ctx, c, minPollInterval, migrations, read, observe, func(current []api.Migration) bool {
-		return !slices.ContainsFunc(current, api.Migration.IsActive)
+		return !slices.ContainsFunc(current, api.Migration.IsRunning)
 	})
 }
 

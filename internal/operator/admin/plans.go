@@ -34,7 +34,7 @@ func (c *Client) WaitForPlan(ctx context.Context, started api.Plan, observe func
 		return plan, err
 	}
 	plan, err := pollController(ctx, c, controllerPollInterval, api.Plan{}, read, observe, func(plan api.Plan) bool {
-		return plan.State != api.PlanRunning
+		return plan.State != api.PlanRunning || plan.IsPrepared
 	})
 	if errors.Is(context.Cause(ctx), ErrUnknownPlan) {
 		return plan, ErrUnknownPlan

@@ -16,7 +16,7 @@ const (
 	PolicyRefuse   DivergencePolicy = "refuse"
 )
 
-// MigrationState is the phase of a migration, named as Valkey names it.
+// MigrationState is the phase of a migration, named as Valkey names it. Valkey has no MigrationPrepared.
 type MigrationState string
 
 // The migration states, in order. The last three are terminal.
@@ -24,6 +24,7 @@ const (
 	MigrationConnecting   MigrationState = "connecting"
 	MigrationSnapshotting MigrationState = "snapshotting"
 	MigrationReplicating  MigrationState = "replicating"
+	MigrationPrepared     MigrationState = "prepared"
 	MigrationPaused       MigrationState = "failover-paused"
 	MigrationHandedOff    MigrationState = "failover-granted"
 	MigrationSucceeded    MigrationState = "success"
@@ -48,7 +49,15 @@ type MigrationSpec struct {
 	CreatedAt        time.Time        `json:"created_at"`
 	// IsUrgent is that of the migration's Plan. It affects only the choice of the sender, and release 0.1.0 drops it.
 	IsUrgent bool `json:"is_urgent,omitempty"`
+	// PreparedUntil, unless it is zero, makes the cutover wait for a release. Without one, the source rolls back at that time.
+	PreparedUntil time.Time `json:"prepared_until,omitzero"`
 }
+
+// MaxPrepareTimeout bounds the time from the admission of a migration to its PreparedUntil.
+const MaxPrepareTimeout = 7 * 24 * time.Hour
+
+// IsPrepared reports whether the cutover needs a release.
+func (s *MigrationSpec) IsPrepared() bool { return !s.PreparedUntil.IsZero() }
 
 // IsSameMigration compares more than the ID, which controllers with an old state can assign twice.
 func (s *MigrationSpec) IsSameMigration(other *MigrationSpec) bool {
@@ -89,10 +98,15 @@ type Migration struct {
 	Message   string            `json:"message"`
 	UpdatedAt time.Time         `json:"updated_at"`
 	Progress  MigrationProgress `json:"progress"`
+	// IsReleased means that the source of an active, prepared migration has committed its release.
+	IsReleased bool `json:"is_released,omitzero"`
 }
 
 // IsActive reports whether the migration has not ended.
 func (m Migration) IsActive() bool { return !m.State.IsTerminal() }
+
+// IsRunning reports whether the migration is active and does not just wait for its release.
+func (m Migration) IsRunning() bool { return m.IsActive() && m.State != MigrationPrepared }
 
 // GetMovedBytes returns the part of Progress.EstimatedBytes that has reached the destination.
 func (m Migration) GetMovedBytes() int64 {
@@ -124,6 +138,13 @@ type AdmitRequest struct {
 	// Source, if set, must own all slots.
 	Source       *ShardID         `json:"source,omitempty"`
 	OnDivergence DivergencePolicy `json:"on_divergence"`
+	// PrepareTimeout, unless it is 0, sets PreparedUntil.
+	PrepareTimeout time.Duration `json:"prepare_timeout_ns,omitzero"`
+}
+
+// MigrationReleaseRequest names the prepared migrations to cut over.
+type MigrationReleaseRequest struct {
+	IDs []Epoch `json:"ids"`
 }
 
 // ListMigrationsRequest selects migrations; the zero value selects all that are recorded.
@@ -144,6 +165,10 @@ type CancelRequest struct {
 // Methods of the controller's leader.
 const (
 	AdmitMigrations = transport.Method[AdmitRequest, []Migration]("migration.admit")
+	// PrepareMigrations has its own name, because release 0.6.0 would ignore PrepareTimeout and cut over.
+	PrepareMigrations = transport.Method[AdmitRequest, []Migration]("migration.prepare")
+	// ReleaseMigrations returns once the controllers have committed the request.
+	ReleaseMigrations = transport.Method[MigrationReleaseRequest, []Migration]("migration.release")
 	// ListMigrations returns the newest migration first.
 	ListMigrations = transport.Method[ListMigrationsRequest, []Migration]("migration.list")
 	// CancelMigration succeeds only when the source has committed Abort.
@@ -153,10 +178,12 @@ const (
 	ReportMigration = transport.Method[Migration, Empty]("migration.report")
 )
 
-// Methods of the source shard's leader. Both are idempotent.
+// Methods of the source shard's leader. All are idempotent.
 const (
 	// BeginExport returns once the source has committed a record of the migration.
 	BeginExport = transport.Method[MigrationSpec, Migration]("export.begin")
+	// ReleaseExport is BeginExport for a prepared migration that may hand off.
+	ReleaseExport = transport.Method[MigrationSpec, Migration]("export.release")
 	// AbortExport races Handoff. The state in its response is MigrationCancelled or
 	// MigrationFailed only if the migration has been rolled back.
 	AbortExport = transport.Method[MigrationSpec, Migration]("export.abort")

@@ -77,8 +77,10 @@ type Plan struct {
 	Message   string     `json:"message,omitempty"`
 	CreatedAt time.Time  `json:"created_at"`
 	UpdatedAt time.Time  `json:"updated_at"`
-	// IsUrgent marks the relief of a hot event, which favors a short duration over the clients' tail latency.
+	// IsUrgent marks the relief of a hot event, which uses one sender and one move at a time.
 	IsUrgent bool `json:"is_urgent,omitempty"`
+	// PreparedUntil is that of the plan's migrations. ReleasePlan makes it zero.
+	PreparedUntil time.Time `json:"prepared_until,omitzero"`
 	// Before and After are measured and predicted at CreatedAt.
 	Before           PlanBalance   `json:"before"`
 	After            PlanBalance   `json:"after"`
@@ -88,6 +90,8 @@ type Plan struct {
 	// MovedBytes and RemainingSeconds include the running migrations. Only GetPlan sets them.
 	MovedBytes       int64   `json:"moved_bytes,omitzero"`
 	RemainingSeconds float64 `json:"remaining_seconds,omitzero"`
+	// IsPrepared is true while every migration that can start waits for ReleasePlan with a current copy. It is not stored.
+	IsPrepared bool `json:"is_prepared,omitempty"`
 	// WaitsForOutage is true while a running plan starts no migration because many nodes are down. It is not stored.
 	WaitsForOutage bool `json:"waits_for_outage,omitempty"`
 }
@@ -110,6 +114,8 @@ type PlanRequest struct {
 	// slots afterwards, until UndrainShard.
 	Drain    []ShardID `json:"drain,omitempty"`
 	IsDryRun bool      `json:"is_dry_run,omitempty"`
+	// PrepareTimeout, unless it is 0, sets Plan.PreparedUntil.
+	PrepareTimeout time.Duration `json:"prepare_timeout_ns,omitzero"`
 }
 
 // PlanSelector names a plan. An ID of 0 selects the newest.
@@ -152,7 +158,10 @@ type UpdateSettingsRequest struct {
 // Methods of the controller's leader. Pausing lets running migrations finish; cancelling rolls
 // them back.
 const (
-	StartPlan      = transport.Method[PlanRequest, Plan]("plan.start")
+	StartPlan = transport.Method[PlanRequest, Plan]("plan.start")
+	// PreparePlan is to StartPlan what PrepareMigrations is to AdmitMigrations.
+	PreparePlan    = transport.Method[PlanRequest, Plan]("plan.prepare")
+	ReleasePlan    = transport.Method[PlanSelector, Plan]("plan.release")
 	GetPlan        = transport.Method[PlanSelector, Plan]("plan.get")
 	PausePlan      = transport.Method[PlanSelector, Plan]("plan.pause")
 	ResumePlan     = transport.Method[PlanSelector, Plan]("plan.resume")

@@ -17,6 +17,7 @@ var (
 	// actionMethods can change the cluster, and carry no keys or values.
 	actionMethods = []string{
 		api.AdmitMigrations.Name(), api.CancelMigration.Name(), api.UpdateImportLimit.Name(),
+		api.PrepareMigrations.Name(), api.ReleaseMigrations.Name(), api.PreparePlan.Name(), api.ReleasePlan.Name(),
 		api.StartPlan.Name(), api.PausePlan.Name(), api.ResumePlan.Name(), api.CancelPlan.Name(), api.UpdateSettings.Name(),
 		api.AddShard.Name(), api.RemoveShard.Name(), api.UndrainShard.Name(), api.ReplaceReplica.Name(), api.ForgetNode.Name(),
 		api.TransferLeadership.Name(), api.ForceRecovery.Name(), api.RecoverControllers.Name(), api.RunRestoreStep.Name(), api.RestoreTag.Name(),
