@@ -5,30 +5,37 @@ import (
 	"time"
 )
 
-// A group of probes spans about a second of work. The groups outlast the slow episodes of a disk with a burst limit.
-const groupProbeCount, groupCount = 32, 12
+const (
+	// A group of probes spans groupDuration of work. The groups outlast the slow episodes of a disk with a burst limit.
+	groupDuration, groupCount = time.Second, 12
+	minGroupProbeCount        = 5
+	// maxInitialDelay bounds the baseline before the first group, whose probes may meet the queue of another process.
+	maxInitialDelay = 5 * time.Millisecond
+)
 
 // baseline estimates the delay of a probe without a queue: the lowest median of the recent groups. Each decrease
 // of a rate empties the queue, so the bulk work of no process raises it.
 type baseline struct {
-	openGroup []time.Duration
-	medians   []time.Duration
+	openGroup    []time.Duration
+	openDuration time.Duration
+	medians      []time.Duration
 }
 
 func (b *baseline) addSample(delay time.Duration) {
-	if b.openGroup = append(b.openGroup, delay); len(b.openGroup) < groupProbeCount {
+	b.openGroup, b.openDuration = append(b.openGroup, delay), b.openDuration+delay+ProbeInterval
+	if b.openDuration < groupDuration || len(b.openGroup) < minGroupProbeCount {
 		return
 	}
 	slices.Sort(b.openGroup)
-	b.medians, b.openGroup = append(b.medians, b.openGroup[groupProbeCount/2]), b.openGroup[:0]
+	b.medians, b.openGroup, b.openDuration = append(b.medians, b.openGroup[len(b.openGroup)/2]), b.openGroup[:0], 0
 	b.medians = b.medians[max(len(b.medians)-groupCount, 0):]
 }
 
-func (b *baseline) getDelay() (_ time.Duration, isKnown bool) {
+func (b *baseline) getDelay() time.Duration {
 	if len(b.medians) > 0 {
-		return slices.Min(b.medians), true
+		return slices.Min(b.medians)
 	} else if len(b.openGroup) > 0 {
-		return slices.Min(b.openGroup), true
+		return min(slices.Min(b.openGroup), maxInitialDelay)
 	}
-	return 0, false
+	return maxInitialDelay
 }

@@ -13,7 +13,7 @@ import (
 
 const (
 	// MinRate, InitialRate and MaxRate are in bytes per second.
-	MinRate, InitialRate, MaxRate = 4 << 20, 64 << 20, 4 << 30
+	MinRate, InitialRate, MaxRate = 1 << 20, 32 << 20, 4 << 30
 	// ProbeInterval separates the end of a probe from the start of the next.
 	ProbeInterval = 25 * time.Millisecond
 	// DefaultObjective is the latency that bulk work may add to a command.
@@ -27,11 +27,13 @@ const (
 	decreaseFactor    = 0.85
 	// Each punctual probe adds increaseBytes, which equalizes the rates of processes, and increaseFraction of the
 	// rate. That step grows by its own size with every accelerationProbeCount of them in a row.
-	increaseBytes          = 1 << 20
-	increaseFraction       = 0.01
+	increaseBytes          = 256 << 10
+	increaseFraction       = 0.015
 	accelerationProbeCount = 16
+	// Until two probes in a row have been late, the step is initialIncreaseFraction of the rate.
+	initialIncreaseFraction = 0.1
 	// rateWindow is the time over which the achieved rate is averaged.
-	rateWindow = 100 * time.Millisecond
+	rateWindow = 50 * time.Millisecond
 	// burstDuration is the unused time that is credited, which absorbs late wake-ups.
 	burstDuration = 4 * time.Millisecond
 	// maxDebtDuration bounds the time for which work that could not wait delays the other work.
@@ -66,6 +68,7 @@ type Pacer struct {
 
 	// lateCount and punctualCount count consecutive probes.
 	lateCount, punctualCount int
+	hasMetQueue              bool
 	// hasDelayedWork and chargedBytes cover the time since sampledAt, the end of the last probe.
 	hasDelayedWork bool
 	chargedBytes   float64
@@ -120,7 +123,7 @@ func (p *Pacer) refillTokens(now time.Time) {
 // BeginProbe precedes EndProbe or AbandonProbe.
 func (p *Pacer) BeginProbe(now time.Time) {
 	p.probeStartedAt = now
-	if base, isKnown := p.baseline.getDelay(); isKnown && !p.isUnmeasured {
+	if base := p.baseline.getDelay(); !p.isUnmeasured {
 		// A slow resource also varies more.
 		p.overdueAt = now.Add(base + min(base+p.objective/queuesPerCommand, p.objective))
 	}
@@ -137,19 +140,24 @@ func (p *Pacer) EndProbe(now time.Time) (isLate bool) {
 	p.refillTokens(now)
 	isLate = !p.overdueAt.IsZero() && now.After(p.overdueAt)
 	p.baseline.addSample(now.Sub(p.probeStartedAt))
-	if elapsed := now.Sub(p.sampledAt); p.chargedBytes > 0 && p.probeStartedAt.Sub(p.sampledAt) < rateWindow {
+	if elapsed := now.Sub(p.sampledAt); p.chargedBytes > 0 && p.probeStartedAt.Sub(p.sampledAt) < 2*rateWindow {
 		p.achievedRate += (p.chargedBytes - p.achievedRate*elapsed.Seconds()) / max(elapsed, rateWindow).Seconds()
 	}
 	switch {
 	case p.chargedBytes == 0 && !p.hasDelayedWork:
 		// Absent work has caused no queue, and shows no spare capacity.
 	case isLate:
+		p.hasMetQueue = p.hasMetQueue || p.lateCount > 0
 		if p.lateCount++; p.lateCount >= minLateProbeCount {
 			p.rate, p.punctualCount = max(decreaseFactor*min(p.rate, p.achievedRate), MinRate), 0
 		}
 	case p.hasDelayedWork && p.pausedUntil.Before(p.sampledAt) && p.lateCount == 0:
 		p.punctualCount++
-		p.rate = min(p.rate+(increaseBytes+increaseFraction*p.rate)*(1+float64(p.punctualCount)/accelerationProbeCount), MaxRate)
+		step := (increaseBytes + increaseFraction*p.rate) * (1 + float64(p.punctualCount)/accelerationProbeCount)
+		if !p.hasMetQueue {
+			step = initialIncreaseFraction * p.rate
+		}
+		p.rate = min(p.rate+step, MaxRate)
 	default:
 		p.lateCount, p.punctualCount = 0, p.punctualCount/2
 	}
