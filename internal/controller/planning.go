@@ -201,10 +201,6 @@ func (p *planCoordinator) updateSettings(ctx context.Context, request api.Update
 	if err != nil {
 		return current, err
 	}
-	// A request that does not change this field keeps it, because the command of release 0.4.0 cannot send it.
-	if request.Previous != nil && request.Previous.IsReplicaBalancingOff == request.IsReplicaBalancingOff {
-		request.Previous.IsReplicaBalancingOff, request.IsReplicaBalancingOff = current.IsReplicaBalancingOff, current.IsReplicaBalancingOff
-	}
 	// A resent request finds its own result.
 	if request.Previous != nil && current != *request.Previous && current != request.Settings {
 		return current, clusterstate.Refusef("another command has changed the settings meanwhile; repeat this one")

@@ -22,7 +22,7 @@ const maxOwnerCheckCount = 8
 // ownerProbeArguments is a command that only the owner of a slot range answers, and that reads none of its keys.
 var ownerProbeArguments = [][]byte{[]byte("script"), []byte("exists"), {}}
 
-// ownedSlotsArguments ask a shard for the slots that it serves. A node of an earlier release reports none.
+// ownedSlotsArguments ask a shard for the slots that it serves.
 var ownedSlotsArguments = [][]byte{[]byte("echo"), {}}
 
 func (c *connection) runOnAllShards(ctx context.Context, args [][]byte) (replies [][]byte, _ error) {

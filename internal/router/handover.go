@@ -42,7 +42,7 @@ type handoverMessage struct {
 type scriptState struct {
 	Body    []byte
 	IsValid bool
-	// Age is the time since a client last sent Body. Release 0.5.0 omits it.
+	// Age is the time since a client last sent Body.
 	Age time.Duration
 }
 

@@ -49,10 +49,10 @@ type subscriptionState struct {
 type blockedState struct {
 	// StartedAt gives the command's rank among blocked clients.
 	StartedAt time.Time
-	// Elapsed replaces timeoutStart during a handover, which has no monotonic clock. A router of 0.5.0 sends none.
+	// Elapsed replaces timeoutStart during a handover, which has no monotonic clock.
 	Elapsed      time.Duration
 	timeoutStart time.Time
-	// HasBlocked is set once the shards have answered that the command blocks. A router of 0.5.0 leaves it false.
+	// HasBlocked is set once the shards have answered that the command blocks.
 	HasBlocked bool
 	// Payloads has that of a single attempt, in which the shard has replaced "$". Releases split a pop over several slots differently.
 	Payloads [][]byte
@@ -74,7 +74,7 @@ type transactionState struct {
 	HasRefusal            bool
 	ReadKeys, WrittenKeys []string
 	RunsNestedCommands    bool
-	// ScriptCopies are the bodies in Payload that have come from the cache. A router of 0.5.0 sends neither field.
+	// ScriptCopies are the bodies in Payload that have come from the cache.
 	ScriptCopies      []scriptCopyState
 	HasUncachedScript bool
 }

@@ -31,8 +31,7 @@ type transfer struct {
 	// streamBytes of all calls have been written from startOffset, the stream's writtenBytes at the first credit, to the latest chunk.
 	startOffset, streamBytes int64
 	startedAt                time.Time
-	// acknowledgedBytes stays 0 with a node of release 0.5.0.
-	acknowledgedBytes int
+	acknowledgedBytes        int
 
 	hasReply bool
 	// reply collects the payload while the node has credit. Until then, its loss is hidden from the caller.

@@ -133,7 +133,7 @@ type ReplaceReplica struct {
 	HasOneVoter bool `json:"has_one_voter,omitempty"`
 	// IsNonVoter lets a spare that cannot complete a replacement be replaced like a node that is down. It needs cluster version 4.
 	IsNonVoter bool `json:"is_non_voter,omitempty"`
-	// Reason affects only later choices of the leader. Release 0.4.0 ignores it.
+	// Reason affects only later choices of the leader.
 	Reason api.MoveReason `json:"reason,omitempty"`
 	// UnusableSpares and IsPlaced are those of AddShard.
 	UnusableSpares []string `json:"unusable_spares,omitempty"`

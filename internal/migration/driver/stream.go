@@ -39,7 +39,7 @@ type handshake struct {
 // routedAck answers an entry. For a probe or a staged chunk it also lists the destination's replicas.
 type routedAck struct {
 	protocol.Ack
-	// ClusterVersion is that of the destination, or zero if its leader runs a release before 0.3.0.
+	// ClusterVersion is that of the destination.
 	ClusterVersion clusterversion.Version `json:"cluster_version,omitzero"`
 	Leader         string                 `json:"leader,omitzero"`
 	Followers      []protocol.Follower    `json:"followers,omitzero"`

@@ -60,7 +60,6 @@ func Start(config Config) *Archiver {
 		writeSegment.Handle(a.Endpoint, a.serveWriteSegment),
 		getFirstIndex.Handle(a.Endpoint, a.serveFirstIndex),
 		api.GetArchiveStatus.Handle(a.Endpoint, a.serveStatus),
-		api.ListRestorableTimes.Handle(a.Endpoint, a.serveRestorableTimes),
 		api.AuditArchive.Handle(a.Endpoint, a.serveAudit),
 		api.FlushArchive.Handle(a.Endpoint, a.serveFlush),
 		api.GetArchiveCoverage.Handle(a.Endpoint, a.serveCoverage),

@@ -64,11 +64,6 @@ func (c *coordinator) pruneArchive(ctx context.Context) error {
 	return reader.Prune(ctx, now, c.target.Retention)
 }
 
-func (a *Archiver) serveRestorableTimes(ctx context.Context, id api.ShardID) ([]api.TimeRange, error) {
-	coverage, err := a.serveCoverage(ctx, api.ArchiveCoverageRequest{Shard: id})
-	return coverage.Restorable, err
-}
-
 func (a *Archiver) serveCoverage(ctx context.Context, request api.ArchiveCoverageRequest) (coverage api.ArchiveCoverage, _ error) {
 	c, err := a.getCoordinator(request.Shard)
 	if err != nil {

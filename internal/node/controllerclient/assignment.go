@@ -39,7 +39,7 @@ type identity struct {
 	Assignment *api.Assignment `json:"assignment,omitempty"`
 	// RetiredShards lets this node confirm a release after the Raft group of its shard has dissolved.
 	RetiredShards []api.ShardID `json:"retired_shards,omitempty"`
-	// RetiredGroupIDs does the same for a node that has never known this one as a peer. Releases before 0.4.0 ignore it.
+	// RetiredGroupIDs does the same for a node that has never known this one as a peer.
 	RetiredGroupIDs []uint64 `json:"retired_group_ids,omitempty"`
 }
 

@@ -40,7 +40,7 @@ type chunkRequest struct {
 	End      storage.Cursor `json:"end"`
 	MinIndex uint64         `json:"min_index"`
 	MaxIndex uint64         `json:"max_index"`
-	// RequiresVerified excludes a store that was never compared with its peers. Release 0.5.0 ignores it.
+	// RequiresVerified excludes a store that was never compared with its peers.
 	RequiresVerified bool `json:"requires_verified,omitempty"`
 }
 

@@ -12,7 +12,6 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/catalog"
 	"github.com/slotkv/slotkv/internal/base/clock"
-	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/base/concurrent"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/node/changelog"
@@ -237,11 +236,6 @@ func (s *session) addCoverage(ctx context.Context, report *ArchiveReport, status
 		if err == nil {
 			report.countGaps(status)
 			return
-		}
-		if health, healthErr := callNode(ctx, s.client, shard.Leader, api.GetMemberHealth, api.HealthRequest{}); healthErr == nil && health.ClusterVersion < clusterversion.Release060 {
-			if report.Restorable, err = callNode(ctx, s.client, shard.Leader, api.ListRestorableTimes, shard.ID); err == nil {
-				return
-			}
 		}
 	}
 	report.Problems = append(report.Problems, fmt.Sprintf("the restorable times are unknown; try 'slotkv archive times': %v", err))

@@ -3,7 +3,6 @@ package backup
 import (
 	"context"
 
-	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/node/archive"
 	"github.com/slotkv/slotkv/internal/node/changelog"
@@ -15,9 +14,9 @@ import (
 type Part = api.BackupPart
 
 // ReadParts passes each part of the backup in options.Directory to process, one at a time. read visits
-// the part's records in slot order, and fails if the part is damaged. version is the cluster version of the backup, or 0 up to version 4.
+// the part's records in slot order, and fails if the part is damaged.
 func ReadParts(ctx context.Context, options Options,
-	process func(part Part, version clusterversion.Version, read func(visit func(effects.Group) error) error) error,
+	process func(part Part, read func(visit func(effects.Group) error) error) error,
 ) error {
 	options.Concurrency = 1
 	s, err := openSession(ctx, nil, options)
@@ -25,7 +24,7 @@ func ReadParts(ctx context.Context, options Options,
 		return err
 	}
 	return s.visitParts(ctx, "reading", slot.NewFullSet(), func(ctx context.Context, part Part, slots slot.Set, onProgress func(int)) error {
-		return process(part, s.manifest.ClusterVersion, func(visit func(effects.Group) error) error {
+		return process(part, func(visit func(effects.Group) error) error {
 			return changelog.ReadPart(ctx, s.store, part, archive.Selection{Slots: slots}, func(group effects.Group) error {
 				onProgress(len(group.Effects))
 				return visit(group)

@@ -83,7 +83,7 @@ func (t *tagsRestorer) checkUndoOfTags(ctx context.Context, options Options) err
 func (r *restorer) waitForUndoTime(ctx context.Context, undoTime time.Time) error {
 	owners := slices.DeleteFunc(slices.Clone(r.status.Load().Shards), func(shard api.ShardStatus) bool { return !shard.Slots.Overlaps(r.Slots) })
 	concurrent.Map(owners, maxConcurrentCalls, func(shard api.ShardStatus) error {
-		// After a failure, as on release 0.5.0, the next regular segment has undoTime.
+		// After a failure, the next regular segment has undoTime.
 		_, _, err := admin.CallShardLeader(ctx, r.client, shard, api.FlushArchive, api.FlushArchiveRequest{Shard: shard.ID, Through: hlc.ConvertTime(undoTime)})
 		return err
 	})

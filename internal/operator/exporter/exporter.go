@@ -13,7 +13,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/google/renameio/v2"
 
-	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/base/fsutil"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/operator/admin"
@@ -70,11 +69,10 @@ func Export(ctx context.Context, client *admin.Client, options Options) (Summary
 	}
 	defer file.Close()
 	e := &exporter{writer: rdb.NewFileWriter(file, options.Format), slots: options.Slots, storeDirectory: filepath.Join(workDirectory, "store")}
-	err = backup.ReadParts(ctx, options.Backup, func(part backup.Part, version clusterversion.Version, read func(func(effects.Group) error) error) error {
+	err = backup.ReadParts(ctx, options.Backup, func(part backup.Part, read func(func(effects.Group) error) error) error {
 		if !part.Slots.IsEmpty() && !part.Slots.Overlaps(options.Slots) {
 			return nil
 		}
-		e.clusterVersion = version
 		return e.exportPart(ctx, read)
 	})
 	if err != nil {
@@ -96,7 +94,6 @@ type exporter struct {
 	slots          slot.Set
 	storeDirectory string
 	keyCount       int64
-	clusterVersion clusterversion.Version
 	// fileSystem holds the store, and is nil for that of the operating system.
 	fileSystem vfs.FS
 }
@@ -167,7 +164,7 @@ func (e *exporter) exportPage(ctx context.Context, overlay *storage.Overlay, id 
 	var counters keyspace.SlotCounters
 	counters.Load(keyspace.ReadCounters(&txn))
 	// At time 0 nothing has expired, so the transaction has no effects. The clock of the server that loads the file decides what has expired.
-	c := command.Context{Transaction: keyspace.Transaction{Txn: &txn, Counters: &counters, ClusterVersion: e.clusterVersion}}
+	c := command.Context{Transaction: keyspace.Transaction{Txn: &txn, Counters: &counters}}
 	var keys [][]byte
 	nextPosition, _ = c.ScanKeys(position, keyspace.PositionLimit, scanPageKeyCount, func(key []byte, _ keyspace.Type) {
 		keys = append(keys, bytes.Clone(key))

@@ -9,7 +9,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/command/commandtest"
 	"github.com/slotkv/slotkv/internal/redis/keyspace"
@@ -75,7 +74,7 @@ func TestExportMarksATokenWithADeadline(t *testing.T) {
 	executor := commandtest.NewExecutor(t)
 	executor.Require(fmt.Sprint("once {t}token pxat ", commandtest.StartMillis+5000, " get {t}key"), "nil")
 	var file bytes.Buffer
-	e := &exporter{writer: rdb.NewFileWriter(&file, rdb.Portable), clusterVersion: clusterversion.Latest}
+	e := &exporter{writer: rdb.NewFileWriter(&file, rdb.Portable)}
 	require.Zero(t, e.exportPage(t.Context(), executor.Store.NewOverlay(), slot.HashKey([]byte("t")), 0))
 	require.NoError(t, e.writer.Finish())
 	require.NoError(t, rdb.ReadFile(&file, rdb.FileVisitor{VisitKey: func(_ rdb.Entry, value *rdb.Decoder) error {

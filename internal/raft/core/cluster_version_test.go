@@ -86,7 +86,7 @@ func TestMemberOfAnOldGroupRefusesAPeerBelowTheMinimumVersion(t *testing.T) {
 	s := startGroupWithVersion(t, clusterversion.Release030)
 	upgradeServers(s.first, s.second)
 	s.runFor(time.Second)
-	require.ErrorContains(t, s.probeVersions(s.first), "peer "+s.leader.address+" runs a release before 0.4.0")
+	require.ErrorContains(t, s.probeVersions(s.first), "peer "+s.leader.address+" runs a release before 0.6.0")
 	require.Equal(t, clusterversion.Release030, s.first.process.node.metadata.Membership.Version)
 }
 

@@ -106,7 +106,7 @@ type JoinRequest struct {
 	Address  string `json:"address"`
 	// SupportedVersion is zero for the releases before 0.3.0.
 	SupportedVersion clusterversion.Version `json:"supported_version"`
-	// Incarnation is that of the sender's Report, or zero for the releases before 0.4.0.
+	// Incarnation is that of the sender's Report.
 	Incarnation uint64 `json:"incarnation,omitempty"`
 
 	isRequested bool

@@ -10,7 +10,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/testutil/extended"
 )
 
@@ -197,15 +196,10 @@ func (f *faultInjector) damageSecondCopy(_ *server, duration time.Duration) {
 
 // runSchedule enables a random subset of faults, and all of extraFaults.
 func runSchedule(t testing.TB, seed uint64, extraFaults ...fault) *simulation {
-	return runScheduleAtVersion(t, seed, 0, extraFaults)
+	return runScheduleWithSpares(t, seed, int(seed/4%2), extraFaults)
 }
 
-// runScheduleAtVersion sets server.supportedVersion.
-func runScheduleAtVersion(t testing.TB, seed uint64, version clusterversion.Version, extraFaults []fault) *simulation {
-	return runScheduleWithSpares(t, seed, int(seed/4%2), version, extraFaults)
-}
-
-func runScheduleWithSpares(t testing.TB, seed uint64, spareCount int, version clusterversion.Version, extraFaults []fault) *simulation {
+func runScheduleWithSpares(t testing.TB, seed uint64, spareCount int, extraFaults []fault) *simulation {
 	voterCount := []int{3, 3, 3, 5}[seed%4]
 	s := newSimulation(t, seed, voterCount, spareCount)
 	s.networkDelay = []time.Duration{100 * time.Microsecond, time.Millisecond, 10 * time.Millisecond}[s.random.IntN(3)]
@@ -213,7 +207,6 @@ func runScheduleWithSpares(t testing.TB, seed uint64, spareCount int, version cl
 	s.announcesCommits = s.drawChance(25)
 	f := &faultInjector{simulation: s, copies: map[*server]diskContent{}}
 	for _, v := range s.servers {
-		v.supportedVersion = version
 		s.schedule(nil, s.drawDuration(10*time.Millisecond), v.start)
 	}
 	if seed%2 == 1 {
@@ -286,12 +279,6 @@ func runSchedules(t *testing.T, count int, run func(t testing.TB, seed uint64) *
 			}
 		})
 	}
-}
-
-// In this schedule a leader loses its disk when only the member that it has removed knows of the commit.
-// The messages of later cluster versions would make the seed yield another schedule.
-func TestScheduleWithAnUnannouncedRemoval(t *testing.T) {
-	require.Positive(t, runScheduleAtVersion(t, 242332, clusterversion.Release030, nil).counts["adopted a committed membership from a peer"])
 }
 
 func TestSimulationIsDeterministic(t *testing.T) {

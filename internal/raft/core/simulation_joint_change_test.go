@@ -119,6 +119,6 @@ func TestSimulationWithJointChanges(t *testing.T) {
 	interruption := fault{"interrupted move", (*faultInjector).interruptJointChange}
 	runSchedules(t, (*scheduleCount+1)/2, func(t testing.TB, seed uint64) *simulation {
 		otherFaults := [][]fault{nil, nil, shutdownFaults, slices.Repeat([]fault{{"store loss", (*faultInjector).loseStore}}, 4)}[seed/8%4]
-		return runScheduleWithSpares(t, seed, 1+int(seed/4%2), 0, append(slices.Repeat([]fault{interruption}, 12), otherFaults...))
+		return runScheduleWithSpares(t, seed, 1+int(seed/4%2), append(slices.Repeat([]fault{interruption}, 12), otherFaults...))
 	}, "joint changes", "faults during a joint change", "damaged disks", "adopted a committed membership from a peer")
 }

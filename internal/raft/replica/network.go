@@ -48,7 +48,7 @@ type handshake struct {
 	Version, SenderID, RecipientID uint64
 }
 
-// hasCountsFlag in handshake.Version means that core.ResumptionCounts follow. Releases before 0.4.0 refuse it.
+// hasCountsFlag in handshake.Version means that core.ResumptionCounts follow.
 const hasCountsFlag = 1 << 32
 
 func (r *Replica) runDialer(ctx context.Context, link *core.Link, redialSignal signal) {

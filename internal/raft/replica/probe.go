@@ -40,7 +40,7 @@ func (r *Replica) serveRelayProbe(ctx context.Context, probe core.Probe) (map[st
 	return r.probePeers(ctx, queryNode(r, func() core.Probe { return r.node.RestrictToActiveMembers(probe) })), nil
 }
 
-// probeThrough returns no reports if the relay does not answer, or has a release before 0.4.0.
+// probeThrough returns no reports if the relay does not answer.
 func (r *Replica) probeThrough(relayAddress string, probe core.Probe) map[string]core.Report {
 	ctx, cancel := context.WithTimeout(r.lifetime, 2*probeTimeout)
 	defer cancel()

@@ -38,7 +38,7 @@ type snapshotOffer struct {
 	Descriptor  core.SnapshotDescriptor `json:"descriptor"`
 	// HasQuorumWithoutRecipient permits the recipient to give up its state if the snapshot needs the space.
 	HasQuorumWithoutRecipient bool `json:"has_quorum_without_recipient,omitzero"`
-	// IsUnverified keeps the recipient unverified. Release 0.5.0 ignores it.
+	// IsUnverified keeps the recipient unverified.
 	IsUnverified bool `json:"is_unverified,omitzero"`
 }
 

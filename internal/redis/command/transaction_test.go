@@ -9,7 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/command"
@@ -132,11 +131,10 @@ func TestRestoredTokenKeepsItsKindOfLifetime(t *testing.T) {
 	deadline := fmt.Sprint("pxat ", commandtest.StartMillis+5000)
 	for _, testCase := range []struct {
 		lifetime            string
-		version             clusterversion.Version
 		expectedExpireReply string
-	}{{deadline, clusterversion.Release060, "0"}, {deadline, clusterversion.Release050, "1"}, {"3600", clusterversion.Release060, "1"}} {
+	}{{deadline, "0"}, {"3600", "1"}} {
 		executor := commandtest.NewExecutor(t)
-		executor.ClusterVersion, executor.Context.Reply.Protocol = testCase.version, resp.Protocol3
+		executor.Context.Reply.Protocol = resp.Protocol3
 		request := strings.Fields("once {t}token " + testCase.lifetime + " zincrby {t}scores 1.5 member")
 		require.Equal(t, ",1.5\r\n", string(executor.DoRaw(request...)))
 		require.Equal(t, "OK", executor.Do("restore", "{t}token", "65000", executor.Do("dump", "{t}token"), "replace"))
@@ -158,8 +156,6 @@ func TestOnceRefusesAnInvalidDeadline(t *testing.T) {
 	} {
 		require.Contains(t, executor.Do(strings.Fields("once {t}token "+arguments)...), expected)
 	}
-	executor.ClusterVersion = clusterversion.Release040
-	require.Contains(t, executor.Do("once", "{t}token", "exat", "1700000005", "incr", "{t}k"), "finish the upgrade")
 	executor.Require("exists {t}k {t}token", "0")
 }
 

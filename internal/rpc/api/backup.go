@@ -114,7 +114,7 @@ type RestoreResponse struct {
 type DigestTagRequest struct {
 	Shard  ShardID `json:"shard"`
 	TagKey []byte  `json:"tag_key"`
-	// ComparesValues asks for DigestTagResponse.Change of a restore of Puts. A leader of 0.5.0 ignores it.
+	// ComparesValues asks for DigestTagResponse.Change of a restore of Puts.
 	ComparesValues bool   `json:"compares_values,omitzero"`
 	Puts           []byte `json:"puts,omitempty"`
 }

@@ -51,7 +51,7 @@ type WriteBackupRequest struct {
 	Slots      slot.Set   `json:"slots"`
 	NamePrefix string     `json:"name_prefix"`
 	Base       BackupBase `json:"base,omitzero"`
-	// SupportedVersion is that of the command, which writes the manifest. Release 0.4.0 omits it.
+	// SupportedVersion is that of the command, which writes the manifest.
 	SupportedVersion clusterversion.Version `json:"supported_version,omitempty"`
 }
 
@@ -113,7 +113,7 @@ type BackupJobPoll struct {
 type SlotTotals struct {
 	KeyCount    int64 `json:"key_count"`
 	RecordBytes int64 `json:"record_bytes"`
-	// StoredBytes estimates their size in a store. The releases before 0.4.0 omit it.
+	// StoredBytes estimates their size in a store.
 	StoredBytes int64 `json:"stored_bytes"`
 }
 

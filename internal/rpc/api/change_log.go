@@ -164,10 +164,8 @@ const (
 	GetArchiveStatus = transport.Method[ShardID, ArchiveStatus]("archive.status")
 	// AuditArchive lists the files of the leader's shard.
 	AuditArchive = transport.Method[ShardID, []ArchiveLoss]("archive.audit")
-	// FlushArchive starts the next segment early, and does not wait for it. Release 0.5.0 lacks it.
+	// FlushArchive starts the next segment early, and does not wait for it.
 	FlushArchive = transport.Method[FlushArchiveRequest, Empty]("archive.flush")
 	// GetArchiveCoverage lists the files of all shards that the request does not cover.
 	GetArchiveCoverage = transport.Method[ArchiveCoverageRequest, ArchiveCoverage]("archive.coverage")
-	// ListRestorableTimes is the part of GetArchiveCoverage that release 0.5.0 has.
-	ListRestorableTimes = transport.Method[ShardID, []TimeRange]("archive.restorable_times")
 )

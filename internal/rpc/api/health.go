@@ -49,7 +49,7 @@ type MemberHealth struct {
 	Term         uint64 `json:"term"`
 	CommitIndex  uint64 `json:"commit_index"`
 	AppliedIndex uint64 `json:"applied_index"`
-	// ClusterVersion is that of the member's Raft group. The releases before 0.4.0 omit it.
+	// ClusterVersion is that of the member's Raft group.
 	ClusterVersion clusterversion.Version `json:"cluster_version,omitempty"`
 	// CanVote is false for a learner, and for a replica whose disk is not proven to be current.
 	CanVote    bool `json:"can_vote"`
@@ -101,7 +101,7 @@ const MaxStopReservation = time.Hour
 type ReserveStopRequest struct {
 	StopRequest
 	Duration time.Duration `json:"duration_nanos"`
-	// HolderID keeps a repeated request from waiting for its own reservation. Release 0.3.0 omits it.
+	// HolderID keeps a repeated request from waiting for its own reservation.
 	HolderID string `json:"holder_id,omitempty"`
 }
 

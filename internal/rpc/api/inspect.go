@@ -43,9 +43,9 @@ type SnapshotInfo struct {
 	Timestamp hlc.Timestamp `json:"timestamp,omitzero"`
 	// Catalog holds the sections that belong in a backup. It may be newer than the pinned state.
 	Catalog catalog.Catalog `json:"catalog,omitempty"`
-	// ClusterVersion is at least that of every record in the snapshot. Release 0.4.0 omits it.
+	// ClusterVersion is at least that of every record in the snapshot.
 	ClusterVersion clusterversion.Version `json:"cluster_version,omitempty"`
-	// AppliedIndex is the log index of a snapshot without a marker. Release 0.4.0 omits it and IsVerified.
+	// AppliedIndex is the log index of a snapshot without a marker.
 	AppliedIndex uint64 `json:"applied_index,omitzero"`
 	// IsVerified is storage.Store.IsVerified when the state was pinned.
 	IsVerified bool `json:"is_verified,omitzero"`

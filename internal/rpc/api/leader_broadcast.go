@@ -22,7 +22,7 @@ type Delegation struct {
 	LastNodeID  string `json:"last_node_id"`
 }
 
-// Methods of every node from release 0.5.0 on.
+// Methods of every node.
 const (
 	// ReportElection asks the callee to include the election in its next broadcast.
 	ReportElection     = transport.Method[Election, Empty]("node.report_election")

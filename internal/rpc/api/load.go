@@ -45,7 +45,7 @@ type Rates struct {
 	WriteBytesPerSecond float64 `json:"write_bytes_per_second,omitempty"`
 	// CPUCores is execution time per second.
 	CPUCores float64 `json:"cpu_cores,omitempty"`
-	// CostPerSecond is the number of cached reads that would take as much work. Release 0.4.0 does not report it.
+	// CostPerSecond is the number of cached reads that would take as much work.
 	CostPerSecond float64 `json:"cost_per_second,omitempty"`
 }
 

@@ -28,7 +28,7 @@ type RegisterRequest struct {
 	NodeIdentity
 	// Shard asks for membership of a shard that does not exist yet. It is ignored for a known node.
 	Shard *ShardID `json:"shard,omitempty"`
-	// IsSpareIfFormed cancels Shard if the cluster has formed. It is not stored, and releases before 0.4.0 ignore it.
+	// IsSpareIfFormed cancels Shard if the cluster has formed. It is not stored.
 	IsSpareIfFormed bool `json:"is_spare_if_formed,omitempty"`
 	// MapVersion is that of the node's map. It shows the controller whether it is behind, and is not stored.
 	MapVersion uint64          `json:"map_version,omitempty"`
@@ -90,7 +90,7 @@ type LeaderReport struct {
 	Learners []string `json:"learners,omitempty"`
 	// InactiveMembers have no connection to the leader, or have not answered it for a second.
 	InactiveMembers []string `json:"inactive_members,omitempty"`
-	// LogOnlyMembers have lost their stores. Release 0.5.0 reports none.
+	// LogOnlyMembers have lost their stores.
 	LogOnlyMembers []string `json:"log_only_members,omitempty"`
 	// Candidates are the other voters that could take over at once.
 	Candidates []string  `json:"candidates,omitempty"`

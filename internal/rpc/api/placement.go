@@ -119,7 +119,7 @@ type AddedShards struct {
 	Replicas [][]NodeIdentity `json:"replicas,omitempty"`
 }
 
-// Methods of the controllers' leader from release 0.5.0 on.
+// Methods of the controllers' leader.
 const (
 	GetPlacement    = transport.Method[Empty, PlacementReport]("machine.list")
 	DrainMachines   = transport.Method[MachinesRequest, PlacementReport]("machine.drain")

@@ -145,7 +145,7 @@ type Settings struct {
 // UpdateSettingsRequest replaces all settings.
 type UpdateSettingsRequest struct {
 	Settings
-	// Previous, if set, must equal the stored settings. A controller before 0.4.0 ignores it.
+	// Previous, if set, must equal the stored settings.
 	Previous *Settings `json:"previous,omitempty"`
 }
 

@@ -23,7 +23,7 @@ type Release struct {
 // It fails with CodeRefused while the Raft group needs the replica.
 const ConfirmRelease = transport.Method[ReleaseRequest, Release]("node.confirm_release")
 
-// IsGroupRetired is served by every node since release 0.4.0. It returns true if the node has deleted a replica of the
+// IsGroupRetired is served by every node. It returns true if the node has deleted a replica of the
 // Raft group with that ID after its retirement. Unlike a shard's ID, a group's is never reused, so any node may be asked.
 const IsGroupRetired = transport.Method[uint64, bool]("node.is_group_retired")
 

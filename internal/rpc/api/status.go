@@ -26,7 +26,7 @@ type ClusterStatus struct {
 	Shards      []ShardStatus      `json:"shards"`
 	// StandbyControllers are the addresses of running controllers outside the group, except replaced ones that have kept their data.
 	StandbyControllers []string `json:"standby_controllers,omitempty"`
-	// ControllerClusterVersion is that of the controllers' Raft group. Release 0.4.0 omits it.
+	// ControllerClusterVersion is that of the controllers' Raft group.
 	ControllerClusterVersion clusterversion.Version `json:"controller_cluster_version,omitempty"`
 	// CatalogVersion is that of the latest change in the controllers' catalog.
 	CatalogVersion uint64 `json:"catalog_version,omitempty"`
