@@ -24,7 +24,7 @@ func Execute(ctx context.Context, args []string, stdout, stderr io.Writer) int {
 		newForceRecoveryCommand(), newImportCommand(), newImportLimitCommand(), newMigrateCommand(), newMigrationsCommand(),
 		newMachineCommand(), newNodeCommand(), newOKToStopCommand(), newRebalanceCommand(), newRecoverControllersCommand(), newReplicaCommand(),
 		newRestoreCommand(), newRouterCommand(), newSettingsCommand(), newShardCommand(), newStatusCommand(), newTopCommand(),
-		newTrustDisksCommand(), newUsersCommand(), newVerifyCommand(), newVersionCommand(),
+		newTrustDisksCommand(), newUpgradeCommand(), newUsersCommand(), newVerifyCommand(), newVersionCommand(),
 	)
 	correctFlagSyntax(root)
 	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {

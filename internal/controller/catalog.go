@@ -8,12 +8,14 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
 	"github.com/slotkv/slotkv/internal/base/catalog"
+	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/controller/clusterstate"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 )
@@ -46,6 +48,8 @@ type catalogExchanges struct {
 	// running has at most one call for each shard.
 	running   singleflight.Group
 	callLimit *semaphore.Weighted
+	// hasSucceeded is set once the controllers have committed the revisions of one shard.
+	hasSucceeded atomic.Bool
 }
 
 func newCatalogExchanges() *catalogExchanges {
@@ -100,11 +104,12 @@ func (d *catalogDistributor) addCatalogWarning(w *warningList, state *clustersta
 	}
 }
 
-// distributeCatalog runs one round. After a rebuild it also recovers the catalog from the shards.
+// distributeCatalog runs one round. After a rebuild, and during an upgrade, it also recovers the catalog from the shards.
 func (d *catalogDistributor) distributeCatalog(ctx context.Context) error {
 	var ids []api.ShardID
+	isUpgrading := d.replica.GetClusterVersion() < clusterversion.Latest
 	d.machine.read(func(state *clusterstate.State) {
-		if len(state.Catalog) > 0 || state.LastRebuild != nil {
+		if len(state.Catalog) > 0 || state.LastRebuild != nil || isUpgrading {
 			ids = d.catalogExchanges.listUnconfirmedShards(state, time.Now())
 		}
 	})
@@ -148,6 +153,9 @@ func (d *catalogDistributor) exchangeCatalog(ctx context.Context, id api.ShardID
 	exchange.committed, exchange.err = callShard(ctx, d, id, api.MergeShardCatalog, request)
 	if exchange.err == nil && !request.Catalog.Covers(exchange.committed) {
 		exchange.err = d.commitIdempotent(ctx, clusterstate.MergeCatalog(exchange.committed))
+	}
+	if exchange.err == nil {
+		d.catalogExchanges.hasSucceeded.Store(true)
 	}
 	return exchange
 }

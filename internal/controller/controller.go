@@ -91,6 +91,7 @@ func Run(ctx context.Context, config Config) error {
 		StateMachine:     machine,
 		CheckpointBytes:  checkpointLogBytes,
 		AnnouncesCommits: true,
+		GetVersionLimit:  c.getVersionLimit,
 		Logger:           config.Logger,
 		OnFatal:          config.OnFatal,
 	})

@@ -23,7 +23,7 @@ type replicaPlacer struct {
 }
 
 func (p *replicaPlacer) addShard(ctx context.Context, request api.AddShardRequest) (api.ShardRecord, error) {
-	if err := p.awaitSpareLiveness(ctx); err != nil {
+	if err := cmp.Or(p.checkNoVersionHold(), p.awaitSpareLiveness(ctx)); err != nil {
 		return api.ShardRecord{}, err
 	}
 	faults := p.confirmSpareFaults(ctx, "")
@@ -35,7 +35,7 @@ func (p *replicaPlacer) addShard(ctx context.Context, request api.AddShardReques
 }
 
 func (p *replicaPlacer) addShards(ctx context.Context, request api.AddShardsRequest) (added api.AddedShards, _ error) {
-	if err := p.awaitSpareLiveness(ctx); err != nil {
+	if err := cmp.Or(p.checkNoVersionHold(), p.awaitSpareLiveness(ctx)); err != nil {
 		return added, err
 	}
 	faults := p.confirmSpareFaults(ctx, "")

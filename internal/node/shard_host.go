@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/migration/driver"
@@ -130,6 +131,7 @@ func (h *shardHost) OpenShard(group string, assignment api.Assignment) (controll
 		NeedsSnapshot:      h.needsSnapshot(),
 		IsUnverified:       !store.IsVerified(),
 
+		GetVersionLimit:      func() clusterversion.Version { return hosted.GetCatalog().GetVersionLimit() },
 		RunUnverifiedRestore: hosted.comparer.RunUnverifiedRestore,
 	})
 	if err != nil {

@@ -6,7 +6,7 @@ import (
 	"github.com/slotkv/slotkv/internal/base/catalog"
 )
 
-// ChangeCatalog replaces one section of the catalog. It needs clusterversion.Catalog.
+// ChangeCatalog replaces one section of the catalog.
 type ChangeCatalog catalog.Change
 
 func (c ChangeCatalog) apply(s *State, now time.Time) ([]uint64, error) {
@@ -18,7 +18,7 @@ func (c ChangeCatalog) apply(s *State, now time.Time) ([]uint64, error) {
 	return nil, nil
 }
 
-// MergeCatalog adopts the revisions that a shard has and the controllers have lost. It needs clusterversion.Catalog.
+// MergeCatalog adopts the revisions that a shard has and the controllers have lost.
 type MergeCatalog catalog.Catalog
 
 func (c MergeCatalog) apply(s *State, _ time.Time) ([]uint64, error) {

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -17,6 +18,18 @@ type versionState struct {
 	// The membership at upgradedIndex may be raised to upgradedVersion.
 	upgradedIndex   uint64
 	upgradedVersion clusterversion.Version
+	// limit is 0 until SetVersionLimit.
+	limit clusterversion.Version
+}
+
+// HasAppliedAsLeader reports whether the node is in a leader term.
+func (n *Node) HasAppliedAsLeader() bool { return n.leadership.leaderTerm != nil }
+
+// SetVersionLimit bounds the version that ObserveVersions or a forced recovery chooses next. Config.MinVersion takes precedence.
+func (n *Node) SetVersionLimit(limit clusterversion.Version) { n.versions.limit = limit }
+
+func (n *Node) getVersionLimit() clusterversion.Version {
+	return max(cmp.Or(n.versions.limit, clusterversion.Latest), n.config.MinVersion)
 }
 
 // FindCommonVersion returns the latest version that this binary and all of peers support.
@@ -50,7 +63,7 @@ func (n *Node) ObserveVersions(peers map[string]Report) error {
 	}
 	s.upgradedIndex, s.upgradedVersion = current.Index, 0
 	if current.isSettled() && !slices.ContainsFunc(current.Members, func(m Member) bool { return !hasAnswered(m.ID) }) {
-		s.upgradedVersion = FindCommonVersion(answers)
+		s.upgradedVersion = min(FindCommonVersion(answers), n.getVersionLimit())
 	} else if current.hasQuorum(hasAnswered) {
 		s.upgradedVersion = n.config.MinVersion
 	}
@@ -80,5 +93,5 @@ func (s Status) ListVersionWarnings() []string {
 	if s.ClusterVersion == 0 || s.ClusterVersion == clusterversion.Latest {
 		return nil
 	}
-	return []string{"the upgrade is incomplete until every member of the same Raft group runs the new release"}
+	return []string{"the upgrade is incomplete until every member of the same Raft group runs the new release, and 'slotkv upgrade release' has ended any hold"}
 }

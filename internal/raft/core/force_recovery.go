@@ -10,7 +10,6 @@ import (
 
 	"go.etcd.io/raft/v3"
 
-	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/raft/raftlog"
 )
 
@@ -148,9 +147,9 @@ func (n *Node) MakeForcedTransition(plan ForcedRecovery, records []GenerationRec
 	}
 	addresses = slices.Compact(sortAddresses(append(slices.Clone(addresses), only.Address)))
 	generation := chooseGeneration(plan.generation, slices.Index(addresses, only.Address), n.config.ReadClock())
-	// The only member runs this binary, and its first leader term needs the latest version to suspend migrating slots.
+	// The only member runs this binary, and its log may hold a change of the version that it does not know to be committed.
 	updated := n.makeMetadata(only.ID, Membership{
-		Version: clusterversion.Latest, GroupID: previous.GroupID, Generation: generation, RecoveredGroupID: previous.GroupID,
+		Version: max(previous.Version, n.getVersionLimit()), GroupID: previous.GroupID, Generation: generation, RecoveredGroupID: previous.GroupID,
 		Addresses: addresses, Members: []Member{only},
 	})
 	return &Transition{

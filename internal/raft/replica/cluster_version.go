@@ -15,6 +15,13 @@ const versionProbeInterval = 250 * time.Millisecond
 // a leader term. Only a proposer may branch on it: during Apply it may be that of a later entry.
 func (r *Replica) GetClusterVersion() clusterversion.Version { return r.view.Load().ClusterVersion }
 
+func (r *Replica) getVersionLimit() clusterversion.Version {
+	if r.config.GetVersionLimit == nil {
+		return clusterversion.Latest
+	}
+	return r.config.GetVersionLimit()
+}
+
 // runVersionProbe also runs on followers, which must not follow a leader of an unsupported release.
 func (r *Replica) runVersionProbe() {
 	for queryNode(r, r.node.NeedsVersionProbe) {
@@ -25,7 +32,15 @@ func (r *Replica) runVersionProbe() {
 			if repair := queryNode(r, func() *core.Transition { return r.node.MakeMembershipRepair(peers) }); repair != nil {
 				_ = r.runTransition(r.lifetime, repair) // An error stops the replica.
 			}
-			r.runStep(func() { err = r.node.ObserveVersions(peers) })
+			limit := clusterversion.MinPeer
+			// Only in a leader term has the state machine applied every committed hold.
+			if queryNode(r, r.node.HasAppliedAsLeader) {
+				limit = r.getVersionLimit()
+			}
+			r.runStep(func() {
+				r.node.SetVersionLimit(limit)
+				err = r.node.ObserveVersions(peers)
+			})
 			if err != nil {
 				r.stopFatally(err)
 			}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/raft/core"
 	"github.com/slotkv/slotkv/internal/raft/degradation"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
@@ -97,6 +98,9 @@ type Config struct {
 	// OnFatal is called once after a failed fsync or a checksum mismatch. The replica has stopped
 	// by then; opening it again repairs it from its peers. The default panics.
 	OnFatal func(error)
+
+	// GetVersionLimit, if set, returns the highest cluster version to which the group may switch. It is called without a lock of the replica.
+	GetVersionLimit func() clusterversion.Version
 
 	// AnnouncesCommits makes followers apply an entry one hop after its commit, instead of with the
 	// next append or heartbeat. It doubles the packets per commit (journal/raft-driver.md), so set it

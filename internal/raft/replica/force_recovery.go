@@ -49,7 +49,11 @@ func (r *Replica) ForceRecovery(ctx context.Context, otherAddresses ...string) e
 		return err
 	}
 	var transition *core.Transition
-	r.runStep(func() { transition = r.node.MakeForcedTransition(plan, records) })
+	limit := r.getVersionLimit()
+	r.runStep(func() {
+		r.node.SetVersionLimit(limit)
+		transition = r.node.MakeForcedTransition(plan, records)
+	})
 	if err = r.runTransition(ctx, transition); err == nil {
 		own, _ = r.makeReport(0) // An error leaves only PendingVoters incomplete.
 		r.exchangeWithRegistries(ctx, own)
