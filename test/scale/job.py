@@ -16,7 +16,6 @@ BASE_PORT = 7000
 ZONES = ("a", "b", "c")
 # The controllers usually elect their first member, so the loss of this zone also takes their leader.
 LOST_ZONE = ZONES[0]
-DRAIN_LEAD_SECONDS = 0.5
 
 
 def define_option(default: Any, help_text: str, choices: tuple[str, ...] | None = None) -> Any:
@@ -79,6 +78,7 @@ class Schedule(Options):
     return_seconds: int = define_option(20, "time after the zone's return")
     hot_seconds: int = define_option(0, "length of a last phase, in which --hot-slots get half of the traffic")
     drain_count: int = define_option(-1, "shards that are drained just before the fault; -1 is a twelfth")
+    drain_lead_seconds: int = define_option(3, "time from the command for the drain until the fault")
     import_limit: str = define_option(
         "", "bytes per second that each shard imports, such as 96KB, to prolong the drain"
     )

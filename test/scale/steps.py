@@ -16,18 +16,7 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from job import (
-    BASE_PORT,
-    DRAIN_LEAD_SECONDS,
-    LOST_ZONE,
-    ZONES,
-    Job,
-    Json,
-    Schedule,
-    StepError,
-    require_success,
-    sleep_until,
-)
+from job import BASE_PORT, LOST_ZONE, ZONES, Job, Json, Schedule, StepError, require_success, sleep_until
 from sampling import Monitor, Sampler, evict_tables, list_process_ids
 
 ROUTER_ADDRESS, ROUTER_HTTP_PORT, NODE_HTTP_PORT = "127.0.0.1:6400", 6401, BASE_PORT + 2000
@@ -36,6 +25,8 @@ READY_TIMEOUT_SECONDS, PLAN_TIMEOUT_SECONDS, MAX_SAMPLE_COUNT = 180, 400, 6 * 36
 LOAD_ATTEMPT_COUNT, MAX_QUERY_COUNT = 3, 16
 MAX_OUTPUT_BYTES, MAX_OUTPUT_SAMPLE_COUNT, MAX_LOG_LINE_COUNT, MAX_LOG_LINE_LENGTH = 150_000, 1500, 1024, 400
 PROFILE_SECONDS = 10
+# The processes of the lost zone must answer before the fault.
+METRICS_LEAD_SECONDS = 0.5
 ACTIVE_PLAN_STATES = ("pending", "running", "paused")
 
 
@@ -248,12 +239,12 @@ class Host:
                 self.job.run_tool("import-limit", "--shard", shard_id, "--bytes-per-second", schedule.import_limit)
             )
         drain_count = schedule.drain_count if schedule.drain_count > 0 else max(1, len(shards) // 12)
-        sleep_until(start_time + schedule.fault_offset - DRAIN_LEAD_SECONDS)
+        sleep_until(start_time + schedule.fault_offset - schedule.drain_lead_seconds)
         # The controllers refuse a drain while a shard has no leader.
         command = ["shard", "drain", *shard_ids[-drain_count:], "--detach"]
         if not wait_until(lambda: self.job.run_tool(*command).returncode == 0, schedule.outage_seconds):
             require_success(self.job.run_tool(*command))
-        return {"drained_shards": shard_ids[-drain_count:], "drain_offset": round(time.time() - start_time, 1)}
+        return {"drained_shards": shard_ids[-drain_count:]}
 
     def observe_cluster(self, start_time: int) -> Json | None:
         if not (status := self.job.query_cluster("status")):
@@ -282,7 +273,7 @@ class Host:
         """Reads the metrics at the start of each phase, and at the end."""
         monitor, readings = self.create_monitor(), []
         for offset in [0, *(end for _, _, end in schedule.list_phases())]:
-            sleep_until(start_time + offset - DRAIN_LEAD_SECONDS)
+            sleep_until(start_time + offset - METRICS_LEAD_SECONDS)
             readings.append(monitor.read_metrics())
         return {"metrics": readings}
 

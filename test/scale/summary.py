@@ -411,8 +411,9 @@ class Summary:
         if before_fault and self.schedule.fault != "none":
             lines.append(f"fault: {self.schedule.fault} of zone {LOST_ZONE}")
             lines.append(f"the controllers' leader was in zone {before_fault[-1]['controller_zone']} before the fault")
-        if "drained_shards" in self.run:
-            lines.append(f"the drain of shards {self.run['drained_shards']} began at second {self.run['drain_offset']}")
+        if plan := self.run.get("plan"):
+            start, end = (parse_time(plan[key]) - self.start_time for key in ("created_at", "updated_at"))
+            lines.append(f"shards {self.run['drained_shards']} were drained from second {start:.1f} to {end:.1f}")
         for label, hosts in (
             ("starved clients", self.starved_clients),
             ("generators that fell behind", figures["late_generators"]),

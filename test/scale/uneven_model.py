@@ -37,8 +37,9 @@ from model_machine import Machine, create_bridge, run_command
 from steps import prepare_job
 from summary import EXIT_BAD_OPERATIONS, EXIT_CLEAN, EXIT_INVALID, Hardware, Summary, read_outputs
 
-RATE_PER_SHARD, CORES_PER_ZONE_MACHINE = 2000, 8
-FULL_SIZE_PLAYERS_PER_SHARD, SMALL_PLAYERS_PER_SHARD = 400, 2000
+CORES_PER_ZONE_MACHINE = 8
+# The default rate and number of players, for each shard.
+SHARD_DEFAULTS = {"small": (2000, 2000), "full-size": (1000, 400)}
 # A neighbor's share of the core, and the mean length of its bursts in seconds.
 NEIGHBORS = {"cpu": (0.65, 0.013), "pauses": (0.2, 0.4)}
 SLOW_SYNC_MICROS = 20_000
@@ -275,15 +276,12 @@ def parse_arguments() -> argparse.Namespace:
     for options in (Model, Setting, Schedule):
         options.add_arguments(parser)
     parser.set_defaults(tls=False, evict=False, memory="256MiB", players="small", players_per_shard=0, rate=0)
-    parser.set_defaults(outage_seconds=20, return_seconds=17)
-    parser.epilog = (
-        f"--rate 0 is {RATE_PER_SHARD} ops/s for each shard. --players-per-shard 0 is {SMALL_PLAYERS_PER_SHARD} small"
-        f" or {FULL_SIZE_PLAYERS_PER_SHARD} full-size players."
-    )
+    parser.set_defaults(outage_seconds=20, return_seconds=17, drain_lead_seconds=1)
+    parser.epilog = f"For each shard, --rate 0 and --players-per-shard 0 select these values: {SHARD_DEFAULTS}."
     arguments = parser.parse_args()
     servers, _ = create_machines(Model.parse_arguments(arguments), sorted(os.sched_getaffinity(0)))
-    arguments.rate = arguments.rate or RATE_PER_SHARD * len(servers) * arguments.nodes_per_machine // len(ZONES)
-    default_player_count = SMALL_PLAYERS_PER_SHARD if arguments.players == "small" else FULL_SIZE_PLAYERS_PER_SHARD
+    default_rate, default_player_count = SHARD_DEFAULTS[arguments.players]
+    arguments.rate = arguments.rate or default_rate * len(servers) * arguments.nodes_per_machine // len(ZONES)
     arguments.players_per_shard = arguments.players_per_shard or default_player_count
     arguments.bench_binary = arguments.bench_binary or arguments.binary
     if arguments.slowness == "link" and arguments.warmup_seconds < 1:
