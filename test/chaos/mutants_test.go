@@ -56,7 +56,9 @@ func TestChaosCatchesMutants(t *testing.T) {
 	for name, mutant := range mutants {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			overlay := mutationtest.WriteOverlay(t, filepath.Join(clustertest.GetModuleDirectory(), mutant.file), mutant.replacements...)
+			path := filepath.Join(clustertest.GetModuleDirectory(), mutant.file)
+			overlay := mutationtest.WriteOverlay(t, path, mutant.replacements...)
+			mutationtest.SkipIfUnchanged(t, path)
 			binary := filepath.Join(t.TempDir(), "slotkv")
 			build := exec.Command("go", "build", "-tags", "failpoints", "-overlay", overlay, "-o", binary, "./cmd/slotkv")
 			build.Dir = clustertest.GetModuleDirectory()

@@ -94,6 +94,7 @@ func TestMutants(t *testing.T) {
 		patterns = append(patterns, mutant.test)
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
+			mutationtest.SkipIfUnchanged(t, simulator.GetSourcePath(mutant.file))
 			output, _ := runWithMutant(name, mutant.test)
 			require.Contains(t, string(output), "| --- FAIL: "+mutant.test, "expected a failure of the simulated process")
 		})

@@ -2,7 +2,9 @@ package simulation
 
 import (
 	"flag"
+	"maps"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 
@@ -109,9 +111,11 @@ func TestMutants(t *testing.T) {
 	for _, m := range mutants {
 		t.Run(m.name, func(t *testing.T) {
 			t.Parallel()
+			overlay := m.apply(t)
+			mutationtest.SkipIfUnchanged(t, slices.Collect(maps.Keys(overlay))...)
 			var failures []scheduleResult
 			runCount := 0
-			runSchedules(buildSimulation(t, m.apply(t)), m.profile, *scheduleCount, min(runtime.GOMAXPROCS(0), 2), func(result scheduleResult) bool {
+			runSchedules(buildSimulation(t, overlay), m.profile, *scheduleCount, min(runtime.GOMAXPROCS(0), 2), func(result scheduleResult) bool {
 				isUnchecked := strings.Contains(result.trace, errSearchTooLarge.Error())
 				if runCount++; result.err != nil && !isUnchecked && strings.Contains(result.describeFailure(), m.symptom) {
 					failures = append(failures, result)

@@ -81,6 +81,7 @@ func requireMutationsAreCaught(t *testing.T, testName string, mutations map[stri
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			overlayPath := mutationtest.WriteOverlay(t, mutation.file, mutation.replacements...)
+			mutationtest.SkipIfUnchanged(t, mutation.file)
 			output, err := exec.Command("go", "test", "-vet=off", "-overlay", overlayPath, "-failfast", "-run", "^"+testName+"$", ".",
 				"-args", "-schedules=5000", "-serial").CombinedOutput()
 			require.Error(t, err, "no schedule failed")

@@ -108,6 +108,7 @@ func TestSimulationCatchesRemovedGuards(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			overlayPath := mutationtest.WriteOverlay(t, mutation.file, mutation.original, mutation.replacement)
+			mutationtest.SkipIfUnchanged(t, mutation.file)
 			output, err := exec.Command("go", "test", "-vet=off", "-tags=extended", "-overlay", overlayPath, "-failfast", "-run", "^"+cmp.Or(mutation.test, "TestSimulation")+"$", ".",
 				"-args", "-serial").CombinedOutput()
 			require.Error(t, err, "no schedule failed")

@@ -25,7 +25,7 @@ const supportedGoVersion = "go1.26"
 // ErrUnsupportedToolchain means that Build cannot patch the installed Go.
 var ErrUnsupportedToolchain = errors.New("the simulator cannot patch this toolchain")
 
-// DirectoryAlias is the only name that a process with Environment sees for its working directory, which it must get as descriptor 3.
+// DirectoryAlias is the only name that a simulated process sees for its temporary directory, which it must get as descriptor 3.
 const DirectoryAlias = "/dev/fd/3"
 
 // Environment is what a binary of Build must run with: one thread, no collector whose timing could differ, and no
@@ -58,7 +58,7 @@ func Build(overlay mutationtest.Overlay, outputDirectory string, tags ...string)
 		return "", err
 	}
 	binaryPath = filepath.Join(outputDirectory, "simulation.test")
-	flags := []string{"-tags=" + strings.Join(append(tags, "faketime"), ","), "-gcflags=all=-dwarf=false", "-overlay", overlayPath}
+	flags := []string{"-tags=" + strings.Join(append(tags, "faketime"), ","), "-trimpath", "-gcflags=all=-dwarf=false", "-overlay", overlayPath}
 	if err := compileImports(flags); err != nil {
 		return "", err
 	}

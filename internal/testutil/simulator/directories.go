@@ -11,12 +11,19 @@ import (
 	"github.com/gofrs/flock"
 )
 
-const directoryPollInterval = 50 * time.Millisecond
+const (
+	directoryPollInterval = 50 * time.Millisecond
+	// moduleAlias is the only name that the process of a simulated test sees for the source tree.
+	moduleAlias = "/dev/fd/4"
+)
 
 // moduleDirectory is resolved before a test can change the working directory. runtime.Caller has no absolute path with -trimpath.
 var moduleDirectory = findModuleDirectory()
 
 func findModuleDirectory() string {
+	if os.Getenv(testVariable) != "" {
+		return moduleAlias
+	}
 	directory, _ := os.Getwd()
 	for ; directory != filepath.Dir(directory); directory = filepath.Dir(directory) {
 		_, err := os.Stat(filepath.Join(directory, "go.mod"))
@@ -44,7 +51,6 @@ func acquireDirectory() (directory string, release func() error, err error) {
 	parent, err := createSharedDirectory()
 	for ; err == nil; time.Sleep(directoryPollInterval) {
 		for index := range runtime.NumCPU() {
-			// The name has a fixed length, because the addresses of allocations must not vary.
 			directory = filepath.Join(parent, fmt.Sprintf("%04d", index))
 			lock := flock.New(directory + ".lock")
 			isLocked, err := lock.TryLock()

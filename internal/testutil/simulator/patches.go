@@ -70,6 +70,7 @@ func patchSystemAccess(o mutationtest.Overlay, library string) error {
 		// The targets of these links contain the real process ID and directory. Their lengths would shift the heap's
 		// addresses, which determine the order of a map with pointer keys.
 		o.Prepend(library+"/os/stat.go", `if name == "/dev/fd" || name == "`+DirectoryAlias+`" { return Stat(name) }`, "Lstat"),
+		o.Prepend(library+"/os/executable.go", `return "/proc/self/exe", nil`, "Executable"),
 		// Keys, nonces and the initializers of packages do not use the Reader that NewWorld sets.
 		importRuntime(o, library+"/crypto/internal/sysrand/rand.go", "sysrand"),
 		o.Prepend(library+"/crypto/internal/sysrand/rand.go", "simulation.SimulationFillRandom(b); return", "Read"),

@@ -179,6 +179,16 @@ func executeTest(binaryPath, name string, seed uint64) (output, usage string, er
 	}
 	defer func() { err = errors.Join(err, release()) }()
 	process := exec.Command(binaryPath, "-test.v", "-test.parallel=64", "-test.timeout="+testTimeout.String())
+	// The length of a path changes the allocations, and so the schedule. These become DirectoryAlias and moduleAlias.
+	process.Args[0] = filepath.Base(binaryPath)
+	for _, path := range []string{directory, moduleDirectory} {
+		file, err := os.Open(path)
+		if err != nil {
+			return "", "", err
+		}
+		defer file.Close()
+		process.ExtraFiles = append(process.ExtraFiles, file)
+	}
 	flag.Visit(func(f *flag.Flag) {
 		isForwarded := !strings.HasPrefix(f.Name, "test.") && f.Name != "simulation-seed" || f.Name == "test.short"
 		selectsSubtests := (f.Name == "test.run" || f.Name == "test.skip") && strings.Contains(f.Value.String(), "/")
@@ -186,7 +196,7 @@ func executeTest(binaryPath, name string, seed uint64) (output, usage string, er
 			process.Args = append(process.Args, fmt.Sprintf("-%s=%s", f.Name, f.Value))
 		}
 	})
-	process.Env = append(slices.Clone(testEnvironment), testVariable+"="+name, fmt.Sprint(seedVariable, "=", seed), "TMPDIR="+directory)
+	process.Env = append(slices.Clone(testEnvironment), testVariable+"="+name, fmt.Sprint(seedVariable, "=", seed), "TMPDIR="+DirectoryAlias)
 	// The kernel sends Pdeathsig when the forking thread exits.
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
