@@ -60,8 +60,8 @@ var (
 
 func listDeclaredTests(t *testing.T) map[string]bool {
 	isDeclared := map[string]bool{}
-	require.NoError(t, filepath.WalkDir("../..", func(path string, _ fs.DirEntry, err error) error {
-		if name := filepath.Base(path); name == "node_modules" || name == ".git" {
+	require.NoError(t, filepath.WalkDir("../..", func(path string, entry fs.DirEntry, err error) error {
+		if name := filepath.Base(path); (name == "node_modules" || name == ".git") && entry.IsDir() {
 			return fs.SkipDir // Other stages of CI write there.
 		}
 		if err != nil || !strings.HasSuffix(path, "_test.go") {

@@ -10,4 +10,4 @@
 
 **Cost.** A backup of a cluster of 0.4.0 or earlier by the new command needs that flag, and its export needs `export backup`.
 
-**Test.** `TestBackupNeverSucceedsWithoutACutByDefault` in `test/operations`, and `TestShardsWithReplicasOfRelease040KeepBackupsAndRestores` in `test/e2e`.
+**Test.** `TestBackupNeverSucceedsWithoutACutByDefault` in `test/operations`, and `TestShardsWithReplicasOfThePreviousReleaseKeepBackupsAndRestores` in `test/e2e`.

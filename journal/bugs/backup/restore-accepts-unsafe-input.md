@@ -11,4 +11,4 @@ Three checks before a restore were missing.
 
 **Mixed releases.** The `backup` command of 0.4.0 wrote format 3, without the catalog, for a cluster of version 5. A node now refuses a command below its
 cluster version (`TestNodeRefusesABackupCommandThatIgnoresItsClusterVersion`). A backup without a version passed the comparison with a shard of 0.2.0, which
-reports none either. A restore now needs at least version 4 (`TestRestoreRefusesShardsBeforeRelease040`).
+reports none either. A restore now needs at least version 4 (`TestRestoreRefusesShardsBeforeRelease060`).

@@ -10,4 +10,4 @@
 
 **Cost.** One fault can leave up to 256 transactions of a connection with `UNKNOWNOUTCOME`, as it does plain commands.
 
-**Test.** `internal/router/transaction_pipeline_test.go`, and `TestNewRouterSendsPipelinedTransactionsToOldNodes` in `test/e2e`.
+**Test.** `internal/router/transaction_pipeline_test.go`, and `TestNewRouterSendsPipelinedTransactionsToOldNodes` (removed in 780ab048) in `test/e2e`.

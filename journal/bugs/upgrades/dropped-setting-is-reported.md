@@ -6,4 +6,4 @@
 
 **Fix.** The command prints the stored settings, and fails if the field was dropped.
 
-**Test.** `TestNoReleaseDropsTheSettingOfReplicaBalancing`.
+**Test.** `TestNoReleaseDropsTheSettingOfReplicaBalancing` (removed in 780ab048).

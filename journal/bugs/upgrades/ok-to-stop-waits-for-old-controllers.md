@@ -8,4 +8,4 @@
 
 **Fix.** If the controllers serve the status but no reservation, the error is final and names `--reserve 0`. With three seeds of release 0.2.0, it came after 75 s.
 
-**Test.** `TestOKToStopDoesNotWaitForControllersWithoutReservations`.
+**Test.** `TestOKToStopDoesNotWaitForControllersWithoutReservations` (removed in 705b7459).

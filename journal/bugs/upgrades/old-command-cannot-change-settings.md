@@ -6,4 +6,4 @@
 
 **Fix.** A request that does not change the field keeps its stored value.
 
-**Test.** `TestNoReleaseDropsTheSettingOfReplicaBalancing`.
+**Test.** `TestNoReleaseDropsTheSettingOfReplicaBalancing` (removed in 780ab048).

@@ -6,4 +6,4 @@
 
 **Fix.** The status has the controllers' cluster version. `settings` and `restore` check it before they use the catalog.
 
-**Test.** `TestRequiredWatchesAndDeadlinesFollowARollingUpgrade` in `test/e2e`.
+**Test.** `TestRequiredWatchesAndDeadlinesFollowARollingUpgrade` (removed in 780ab048) in `test/e2e`.
