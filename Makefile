@@ -12,19 +12,26 @@ export PYTHON ?= python3
 SHELL = bash
 export TIMEFORMAT = $@: %0R s, with %0U s of user and %0S s of system CPU time
 divide_cores = $(shell echo $$(( ($$(nproc) + $(1) - 1) / $(1) )))
+CORES = $(shell awk -F '[:,]' '/^Cpus_allowed_list/ { for (i = 2; i <= NF; i++) { n = split($$i, r, "-"); for (c = r[1] + 0; c <= r[n] + 0; c++) print c } }' /proc/self/status)
+# run_on_cores runs the target $(3) on the cores from $(1)/16 to $(2)/16 of the affinity mask.
+run_on_cores = time taskset -c $$(echo $(CORES) | cut -d ' ' -f $$(($$(nproc) * $(1) / 16 + 1))-$$(($$(nproc) * $(2) / 16)) | tr ' ' ,) $(MAKE) $(3)
 EXTENDED_TEST = go test -tags extended -timeout 2h
 # Load cannot fail these commands, so they yield the processors to the tests that run in real time.
 LOW_PRIORITY = nice -n 19
 MODEL_PACKAGES = ./internal/migration/protocol ./internal/raft/core ./spec
 SIMULATED_CLUSTER_PACKAGES = ./test/archive ./test/control ./test/migration ./test/operations ./test/recovery
-list_other_packages = $(filter-out $(shell go list -tags extended $(MODEL_PACKAGES) $(SIMULATED_CLUSTER_PACKAGES) ./test/simulation), \
-	$(shell go list -tags extended $(1)))
+# list_extended_packages returns the other packages below $(1) that the tag changes. The target test covers the rest.
+list_extended_packages = $(filter-out $(MODEL_PACKAGES) $(SIMULATED_CLUSTER_PACKAGES) ./test/simulation, \
+	$(sort $(patsubst %/,./%,$(dir $(shell git grep -lE 'go:build.*extended|testutil/extended' -- '$(1)/*.go')))))
+EXPECTED_FAILURES = '^(TestKnownBugsFailAsExpected|TestLibraryFaultsShowOnValkey)$$'
+KNOWN_BUG_TEST = go test -tags knownbugs -timeout 1h -count 1 -parallel $(call divide_cores,2) ./test/knownbugs
 # The directories below internal whose goroutines share state.
 RACE_DIRECTORIES = server raft/replica storage shard shardclient router rpc raft/raftlog migration/driver migration/staging controller node \
 	redis/topology tools/peerproxy
 
-.PHONY: build test check check-real-time check-packages lint dist clean test-units test-race test-benchmarks test-clusters \
-	test-real-time test-client-timeouts test-known-bugs test-simulated-clusters test-simulation test-mutants test-models
+.PHONY: build test check check-release check-deterministic check-races check-processes pinned-deterministic pinned-races pinned-processes \
+	lint dist clean test-default test-units test-race test-benchmarks test-clusters test-real-time test-client-timeouts test-regressions \
+	test-known-bugs test-simulated-clusters test-simulation test-mutants test-models
 
 build:
 	$(GO_BUILD) -o bin/slotkv ./cmd/slotkv
@@ -32,24 +39,45 @@ build:
 test:
 	go test ./...
 
-# All of CI. It needs the programs that .ci/run installs. With --jobs, at most two stages run in real time at once.
-check: check-real-time test-mutants lint test-models test-simulation test-simulated-clusters
+# All of CI. It needs the programs that .ci/run installs. It skips the mutants of the files that have not changed since .ci/mutants-checked.
+# With 16 cores or more, its three groups run side by side on disjoint cores.
+check: export SLOTKV_MUTANTS_SINCE = $(shell cat .ci/mutants-checked)
+check: test/clients/node/node_modules
+	if (($$(nproc) >= 16)); then $(MAKE) --jobs=3 pinned-deterministic pinned-races pinned-processes; \
+	else $(MAKE) --jobs=1 check-deterministic check-races check-processes; fi
 
-check-real-time: test-clusters check-packages
-	$(MAKE) test-client-timeouts
-	$(MAKE) test-known-bugs
+pinned-deterministic:
+	+$(call run_on_cores,0,9,--jobs=4 check-deterministic)
 
-check-packages:
-	$(MAKE) --jobs=1 test-units test-race test-real-time test-benchmarks
+pinned-races:
+	+$(call run_on_cores,9,12,--jobs=1 check-races)
+
+pinned-processes:
+	+$(call run_on_cores,12,16,--jobs=1 check-processes)
+
+check-deterministic: test-default test-models test-mutants test-simulation test-simulated-clusters lint
+
+check-races: test-race test-real-time test-regressions
+
+check-processes: test-clusters test-client-timeouts
+
+# What check leaves out. It runs before each release, and its commit then goes into .ci/mutants-checked.
+check-release:
+	$(MAKE) --jobs=2 test-mutants test-models
+	$(MAKE) --jobs=1 test-simulated-clusters test-clusters test-benchmarks test-known-bugs
+
+test-default:
+	time GOFLAGS='-p=$(call divide_cores,4) -timeout=45m' $(MAKE) test
+	$(MAKE) test-units
 
 test-units:
-	time $(EXTENDED_TEST) -p $(call divide_cores,6) -parallel 8 $(call list_other_packages,./cmd/... ./internal/...)
+	time $(EXTENDED_TEST) -p $(call divide_cores,6) -parallel 8 $(call list_extended_packages,internal)
 
 test-race:
-	time go test -race -timeout 45m -p $(call divide_cores,8) -parallel 8 $(addsuffix /...,$(wildcard $(RACE_DIRECTORIES:%=./internal/%)))
+	time go test -race -timeout 45m -p $(call divide_cores,3) -parallel 4 $(addsuffix /...,$(wildcard $(RACE_DIRECTORIES:%=./internal/%)))
 
 test-clusters: test/clients/node/node_modules
-	time $(EXTENDED_TEST) -p $(call divide_cores,8) -parallel 4 $(call list_other_packages,./examples/... ./test/...)
+	time $(EXTENDED_TEST) -p $(call divide_cores,3) -parallel 3 $(call list_extended_packages,test)
 
 # At the router's default timeout and the shortest safe one of clients. It accepts no error, so it follows the other tests that run in real time.
 test-client-timeouts: test/clients/node/node_modules
@@ -57,7 +85,7 @@ test-client-timeouts: test/clients/node/node_modules
 
 # The limits bound the disk space, because a test may write gigabytes.
 test-simulated-clusters:
-	time $(EXTENDED_TEST) -p 2 -parallel 6 $(SIMULATED_CLUSTER_PACKAGES)
+	time $(LOW_PRIORITY) $(EXTENDED_TEST) -p 2 -parallel 6 $(SIMULATED_CLUSTER_PACKAGES)
 
 # Simulated tests that show more with direct I/O or with several threads.
 test-real-time:
@@ -71,20 +99,20 @@ test-simulation:
 test-mutants:
 	time $(LOW_PRIORITY) $(EXTENDED_TEST) -run '^TestMutants$$' -parallel $(call divide_cores,3) ./test/simulation
 
-# The default run has fewer schedules, which must cover the same events.
 test-models:
-	time $(LOW_PRIORITY) go test ./internal/migration/protocol ./internal/raft/core
 	time $(LOW_PRIORITY) $(EXTENDED_TEST) $(MODEL_PACKAGES)
 
 # One iteration of each benchmark shows that it still works. -short leaves out the largest clusters.
 test-benchmarks:
 	time go test -p 1 -short -run '^$$' -bench . -benchtime 1x $(sort $(dir $(shell grep -rl --include='*_test.go' '^func Benchmark' .)))
 
-# Expected failures. They overload nodes, so they start after the other tests that run in real time.
+# The scripts of bugs that have been fixed.
+test-regressions: test/clients/node/node_modules
+	time $(KNOWN_BUG_TEST) -skip $(EXPECTED_FAILURES)
+
 # The filter leaves the failed and skipped tests at the end of the output.
 test-known-bugs: test/clients/node/node_modules
-	set -o pipefail; time go test -tags knownbugs -timeout 1h -count 1 -v -parallel $$((($$(nproc) + 1) / 2)) ./test/knownbugs \
-		| grep -v -e '^    --- PASS' -e '^=== RUN' -e '^=== PAUSE'
+	set -o pipefail; time $(KNOWN_BUG_TEST) -v -run $(EXPECTED_FAILURES) | grep -v -e '^    --- PASS' -e '^=== RUN' -e '^=== PAUSE'
 
 test/clients/node/node_modules: test/clients/node/package-lock.json
 	cd test/clients/node && npm ci --no-audit --no-fund
