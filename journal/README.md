@@ -95,6 +95,7 @@ the [design pages](../docs/design/README.md) describe today's.
 - [cluster-version](cluster-version.md): New formats wait for a version in the Raft membership.
 - [peer-transport](peer-transport.md): Control calls use HTTP, and data uses raw streams.
 - [oldest-peer](oldest-peer.md): A leader commits cluster version 4 before its first leader term, so no writer checks for an earlier one.
+- [version-hold](version-hold.md): An operator holds the cluster version in a section of the catalog, which the previous release stores without knowing it.
 
 ## Migration
 

@@ -26,3 +26,13 @@ refuses the membership. Later versions still wait for every member.
 
 The check is inside each Raft group. A whole shard of 0.3.0 beside new controllers gets the warning of an incomplete upgrade, and no slots from an upgraded shard.
 Replay keeps every old decision, such as the controllers' choice of spares. `test/operations/testdata` has a killed cluster and a backup of each release.
+
+## The floor at version 6
+
+Release 0.7.0 raises `MinPeer` from 4 to 6, with the same mechanism. That deleted pushed subscriptions with their history and frames, the router's own publication of scripts'
+messages, outbox claims, the controllers' older stream, the gob relay, moves in single steps, and 15 features that writers checked. Four features remain for the replay of stored logs.
+
+- A stream's handshake has no release, and 0.5.0 and 0.6.0 both send version 1. So a router of 0.5.0 is not refused as a whole. It gets an error that names 0.6.0 for each subscription and each `PUBLISH` of a script.
+- A registration carries no cluster version either, so a whole shard of 0.5.0 beside new controllers gets a warning that names the step.
+- Stored memberships of 0.5.0 can have four voters in the middle of a move. The planner keeps the step that removes such a leader, with a test of its own.
+- `TestScheduleWithAnUnannouncedRemoval` pinned one seed of a group at version 3. Without the checks of the version, that seed has another schedule. `TestSimulationWithJointChanges` requires the same event.
