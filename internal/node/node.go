@@ -22,6 +22,7 @@ import (
 	"github.com/slotkv/slotkv/internal/rpc/transfer/pacing"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 	"github.com/slotkv/slotkv/internal/server"
+	"github.com/slotkv/slotkv/internal/shard/rebuild"
 )
 
 const (
@@ -142,6 +143,7 @@ func Run(ctx context.Context, config Config) error {
 	defer stop()
 	group, running := errgroup.WithContext(running)
 	host.regulator = transfer.StartRegulator(running, p.endpoint, host.getPath(probeFile), cmp.Or(config.LatencyObjective, pacing.DefaultObjective))
+	host.snapshotGate = rebuild.NewGate(p.endpoint, host.view.ListNeighbors)
 	group.Go(p.servePeers)
 	group.Go(func() error { return p.controllerList.SaveChanges(running) })
 	go maintainTimerSlack(running, config.Logger)

@@ -22,6 +22,7 @@ import (
 	"github.com/slotkv/slotkv/internal/rpc/transfer"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 	"github.com/slotkv/slotkv/internal/shard"
+	"github.com/slotkv/slotkv/internal/shard/rebuild"
 	"github.com/slotkv/slotkv/internal/shard/warmup"
 )
 
@@ -50,6 +51,7 @@ type shardHost struct {
 	view                *topology.View
 	controllers         *transport.Group
 	regulator           *transfer.Regulator
+	snapshotGate        *rebuild.Gate
 	clocks              clockMonitor
 	// current is nil on a spare.
 	current atomic.Pointer[hostedShard]
@@ -122,6 +124,7 @@ func (h *shardHost) OpenShard(group string, assignment api.Assignment) (controll
 		Peers:          assignment.Peers,
 		MayBootstrap:   assignment.MayBootstrap,
 		StopRegistry:   h,
+		SnapshotGate:   h.snapshotGate,
 		ListRegistries: h.controllerList.GetAddresses,
 		Logger:         logger,
 		OnFatal:        h.exitOnFault,

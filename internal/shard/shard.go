@@ -60,7 +60,7 @@ type Config struct {
 	PhysicalClock *hlc.PhysicalClock
 	// ConfirmClock, if set, precedes each leader term. It may block briefly while PhysicalClock is unconfirmed.
 	ConfirmClock func()
-	// Regulator, if set, paces the rebuild of another replica.
+	// Regulator, if set, paces the catch-up and the rebuild of another replica.
 	Regulator *transfer.Regulator
 }
 
@@ -130,6 +130,8 @@ func (s *Shard) Open(ownership OwnershipMachine, replicaConfig replica.Config) (
 	}
 	s.loadClosedPosition()
 	replicaConfig.StateMachine, replicaConfig.ReadClock = stateMachine{s}, s.readExpiryMillis
+	replicaConfig.Regulator = s.config.Regulator
+	replicaConfig.EstimateSnapshotBytes = func() int64 { return s.store.EstimateBytes(slot.NewFullSet()) }
 	if s.replica, err = replica.Open(replicaConfig); err != nil {
 		return err
 	}

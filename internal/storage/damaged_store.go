@@ -159,7 +159,7 @@ func (s *DamagedStore) WriteSalvaged(writer io.Writer, source ChunkSource, maxIn
 				if chunk, err = source(position, r.end, s.index, r.maxIndex); err != nil {
 					return errors.Join(ownErr, err)
 				}
-				if chunk.Next.compare(position) <= 0 || chunk.Next.compare(r.end) > 0 {
+				if chunk.Next.Compare(position) <= 0 || chunk.Next.Compare(r.end) > 0 {
 					return fmt.Errorf("the chunk from slot %d ends outside its range, in slot %d", position.Slot, chunk.Next.Slot)
 				}
 			}

@@ -21,9 +21,10 @@ type Cursor struct {
 }
 
 // Equal reports whether c and other are the same position.
-func (c Cursor) Equal(other Cursor) bool { return c.compare(other) == 0 }
+func (c Cursor) Equal(other Cursor) bool { return c.Compare(other) == 0 }
 
-func (c Cursor) compare(other Cursor) int {
+// Compare orders cursors as their keys are stored.
+func (c Cursor) Compare(other Cursor) int {
 	return cmp.Or(cmp.Compare(c.Slot, other.Slot), bytes.Compare(c.Key, other.Key))
 }
 

@@ -69,7 +69,7 @@ func (s *Store) limitTableOverlap(writer *tableWriter) {
 		}
 	}
 	writer.boundaries = slices.Concat(boundaries, writer.boundaries)
-	slices.SortFunc(writer.boundaries, Cursor.compare)
+	slices.SortFunc(writer.boundaries, Cursor.Compare)
 }
 
 // measureMaxCompactionBytes returns a size of which several compactions fit on the disk, also if it is full.

@@ -73,7 +73,7 @@ func (w *tableWriter) addPoint(id slot.ID, key, value []byte, isLive bool) {
 
 // passBoundaries drops the boundaries up to a key, and reports whether there were any.
 func (w *tableWriter) passBoundaries(id slot.ID, key []byte) (isPassed bool) {
-	for len(w.boundaries) > 0 && w.boundaries[0].compare(Cursor{Slot: id, Key: key}) <= 0 {
+	for len(w.boundaries) > 0 && w.boundaries[0].Compare(Cursor{Slot: id, Key: key}) <= 0 {
 		w.boundaries, isPassed = w.boundaries[1:], true
 	}
 	return isPassed

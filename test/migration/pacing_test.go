@@ -16,6 +16,7 @@ import (
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/testutil/clustertest"
+	"github.com/slotkv/slotkv/internal/testutil/extended"
 	"github.com/slotkv/slotkv/internal/testutil/simulator"
 )
 
@@ -49,14 +50,24 @@ func startTimedWrites(t *testing.T, cluster *clustertest.Cluster, slots ...slot.
 	}
 }
 
+// limitLinks gives each link a queue that holds a second.
+func limitLinks(cluster *clustertest.Cluster, bytesPerSecond int) {
+	for _, node := range cluster.ListNodes() {
+		host := cluster.GetHost(node)
+		host.LinkBytesPerSecond, host.LinkQueue, host.LinkDelay = bytesPerSecond, time.Second, time.Millisecond
+	}
+}
+
+func countReceivedBytes(cluster *clustertest.Cluster, node *clustertest.Process) int {
+	_, received := cluster.GetHost(node).ReadLinkCounters()
+	return received.ByteCount
+}
+
 func TestMigrationFillsItsLinksAndKeepsTheirQueuesShort(t *testing.T) {
 	const id, byteCount, linkRate = 5, 96 << 20, 24 << 20
 	cluster := clustertest.Start(t, clustertest.Options{ShardCount: 2, Hardware: &simulator.Hardware{}})
 	loadRandomBytes(t, cluster, id, byteCount)
-	for _, node := range cluster.ListNodes() {
-		host := cluster.GetHost(node)
-		host.LinkBytesPerSecond, host.LinkQueue, host.LinkDelay = linkRate, time.Second, time.Millisecond
-	}
+	limitLinks(cluster, linkRate)
 	stopWrites := startTimedWrites(t, cluster, id, slot.Count-1)
 	start, limits := time.Now(), map[string]bool{}
 	ended, err := cluster.Admin.WaitForMigrations(t.Context(), []api.Migration{cluster.StartMigration(fmt.Sprint(id), destinationShard)}, func(current []api.Migration) {
@@ -70,4 +81,54 @@ func TestMigrationFillsItsLinksAndKeepsTheirQueuesShort(t *testing.T) {
 	require.Less(t, latencies[len(latencies)/2], 50*time.Millisecond)
 	require.Less(t, latencies[len(latencies)-1], 300*time.Millisecond)
 	require.Contains(t, fmt.Sprint(limits), "the link to ")
+}
+
+// The returning follower shares its machine with a replica that every quorum of another shard needs.
+func TestCatchUpKeepsTheQueueOfItsLinkShort(t *testing.T) {
+	const byteCount, linkRate = 60 << 20, 20 << 20
+	cluster := clustertest.Start(t, clustertest.Options{ShardCount: 2, MachinesPerZone: 1, Hardware: &simulator.Hardware{}})
+	absent := cluster.FindFollowers(sourceShard)[0]
+	for _, node := range cluster.FindFollowers(destinationShard) {
+		if cluster.GetHost(node) != cluster.GetHost(absent) {
+			cluster.Kill(node)
+			break
+		}
+	}
+	cluster.Kill(absent)
+	loadRandomBytes(t, cluster, 5, byteCount)
+	time.Sleep(2 * time.Second) // The entries leave the memory.
+	limitLinks(cluster, linkRate)
+	stopWrites := startTimedWrites(t, cluster, slot.Count-1)
+	start, initialBytes := time.Now(), countReceivedBytes(cluster, absent)
+	cluster.Start(absent)
+	clustertest.WaitUntil(t, "the follower has the entries", func() error {
+		if receivedBytes := countReceivedBytes(cluster, absent) - initialBytes; receivedBytes < byteCount {
+			return fmt.Errorf("it has received %d bytes", receivedBytes)
+		}
+		return nil
+	})
+	duration, latencies := time.Since(start), stopWrites()
+	t.Logf("%v; p50 %v, longest %v", duration, latencies[len(latencies)/2], latencies[len(latencies)-1])
+	require.Less(t, duration, byteCount*time.Second/linkRate*3/2)
+	require.Less(t, latencies[len(latencies)-1], 200*time.Millisecond)
+}
+
+// One replica of the source sends slowly, so the other's parts wait behind its own.
+func TestFailoverKeepsTheStagedTables(t *testing.T) {
+	extended.Require(t)
+	const id, byteCount, linkRate = 5, 320 << 20, 48 << 20
+	for name, shard := range map[string]int{"source": sourceShard, "destination": destinationShard} {
+		simulator.RunSubtest(t, name, func(t *testing.T) {
+			cluster := clustertest.Start(t, clustertest.Options{ShardCount: 2, Hardware: &simulator.Hardware{}})
+			loadRandomBytes(t, cluster, id, byteCount)
+			limitLinks(cluster, linkRate)
+			observed, leader := cluster.FindFollowers(destinationShard)[0], cluster.FindLeader(shard)
+			start, migration := time.Now(), cluster.StartMigration(fmt.Sprint(id), destinationShard)
+			time.Sleep(byteCount * time.Second / linkRate * 3 / 5)
+			cluster.Kill(leader)
+			require.Equal(t, api.MigrationSucceeded, cluster.WaitForMigration(migration).State)
+			t.Logf("%v, %d MiB", time.Since(start), countReceivedBytes(cluster, observed)>>20)
+			t.Fail()
+		})
+	}
 }

@@ -7,7 +7,7 @@ import (
 	"syscall"
 )
 
-// Quota holds the maximum descriptor count of each use. The remainder of the limit is for the log,
+// Quota holds the maximum descriptor count of each use. The remainder of the limit is for the rest of the log,
 // for dialed connections and for the duplicates that peer streams make.
 type Quota struct {
 	ClientConnections int
@@ -16,6 +16,8 @@ type Quota struct {
 	// no client port and no store, but every node connects to it.
 	NodePeerConnections, ControllerPeerConnections int
 	StoreFiles                                     int
+	// LogFiles bounds the segments that are kept for a replica that is down.
+	LogFiles int
 }
 
 // GetQuota returns the quota under this process's limit on open files.
@@ -34,5 +36,6 @@ func computeQuota(limit int) Quota {
 		NodePeerConnections:       reservedCount / 8,
 		ControllerPeerConnections: min(limit/2, maxControllerConnections),
 		StoreFiles:                reservedCount / 2,
+		LogFiles:                  reservedCount / 4,
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/singleflight"
 
@@ -82,6 +83,7 @@ type Driver struct {
 
 	requestWatches requestWatches
 	sharedStagers  sharedStagers
+	stagedParts    stagedPartTable
 	staging        *staging.Area
 	// snapshotFlows maps the epoch of each snapshot that this replica sends to its *transfer.Flow.
 	snapshotFlows sync.Map
@@ -118,6 +120,7 @@ func New(config Config) *Driver {
 	d.state = protocol.NewState(&stateStore{driver: d})
 	d.lifetime, d.cancel = context.WithCancel(context.Background())
 	d.sharedStagers.byEpoch = map[api.Epoch]*sharedStager{}
+	d.stagedParts.reusedAt = map[string]time.Time{}
 	d.space.polls.Interval = spacePollInterval
 	d.requestWatches.latencies, d.requestWatches.watches = d.shard.GetRequestLatencies(), map[api.Epoch]*requestWatch{}
 	d.staging = d.newStagingArea()

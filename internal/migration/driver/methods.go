@@ -23,6 +23,7 @@ func (d *Driver) handleMethods() transport.Registrations {
 		api.MeasureSpace.Handle(endpoint, d.serveMeasureSpace),
 		getSpaceRefusal.Handle(endpoint, d.serveSpaceRefusal),
 		sendSnapshot.Handle(endpoint, d.serveSendSnapshot),
+		listStagedParts.Handle(endpoint, d.serveStagedParts),
 		stageRange.Handle(endpoint, d.serveStageRange),
 		getExportOutcome.Handle(endpoint, d.serveExportOutcome),
 		getSnapshotLimit.Handle(endpoint, d.serveSnapshotLimit),

@@ -82,8 +82,9 @@ func (s *partStager) readRecord(key string) []byte {
 
 // stagePart makes the tables of part durable on the replicas of target. Its error is a stagingError.
 func (s *partStager) stagePart(ctx context.Context, part storage.Part, target stagingTarget) (protocol.Chunk, error) {
+	costs := protocol.ComputePathCosts(s.driver.config.Endpoint.GetAddress(), target.Chain, s.driver.getZone)
 	s.mutex.Lock()
-	path := s.balancer.BeginPart(target.PathLimit)
+	path := s.balancer.BeginPart(target.PathLimit, costs)
 	s.mutex.Unlock()
 	startedAt := time.Now()
 	staged, layerBytes, err := s.sendTables(ctx, part, path.ListChains(target.Chain))
@@ -102,7 +103,16 @@ func (s *partStager) stagePart(ctx context.Context, part storage.Part, target st
 	if err != nil {
 		return chunk, stagingError{err, path, target.Chain}
 	}
+	if chunk.IsStaged {
+		s.driver.stagedParts.addPart(s.spec, stagedPart{part.Start, part.End, chunk, target.Chain})
+	}
 	return chunk, nil
+}
+
+// getZone returns "" for a node that is unknown or has no zone.
+func (d *Driver) getZone(peerAddress string) string {
+	node, _ := d.config.View.GetNode(peerAddress)
+	return node.Zone
 }
 
 func (s *partStager) sendTables(ctx context.Context, part storage.Part, chains [][]string) (staged staging.Part, layerBytes [2]int64, err error) {

@@ -48,6 +48,11 @@ func (d *Driver) listFollowers() (followers []protocol.Follower) {
 func (x *export) transferFromChosenReplica(ctx context.Context, attempt int) error {
 	d, spec, estimatedBytes := x.driver, x.spec, x.estimatedBytes
 	followers := d.listFollowers()
+	if recipients := x.recipients.Load(); recipients != nil {
+		for index := range followers {
+			followers[index].IsNearChain = slices.ContainsFunc((*recipients)[1:], func(address string) bool { return d.getZone(address) == d.getZone(followers[index].Address) })
+		}
+	}
 	d.mutex.Lock()
 	follower := protocol.ChooseSender(followers, d.transferCounts, spec, attempt, estimatedBytes)
 	d.transferCounts[follower]++

@@ -29,7 +29,17 @@ func (t *snapshotTransfer) sendParts(ctx context.Context) error {
 		}
 		return t.flow.GetConcurrency()
 	}
-	err := concurrent.RunOrdered(ctx, t.iterateStagingTasks, getLimit, t.proposeChunks)
+	start := decodeCursor(t.sent.KeyCursor)
+	staged := t.collectStagedParts(ctx, start)
+	err := concurrent.RunOrdered(ctx, func(yield func(stagingTask) bool) {
+		for _, part := range staged {
+			if !t.iterateStagingTasks(start, part.Start, yield) || !yield(t.newReusedTask(part.Chunk)) {
+				return
+			}
+			start = part.End
+		}
+		t.iterateStagingTasks(start, storage.Cursor{Slot: slot.Count}, yield)
+	}, getLimit, t.proposeChunks)
 	if ctx.Err() != nil {
 		return err
 	}
@@ -48,31 +58,39 @@ func (t *snapshotTransfer) sendParts(ctx context.Context) error {
 	return nil
 }
 
-// iterateStagingTasks gives the next parts to the secondary sender whenever it has capacity. It ends early if the
-// route no longer has a chain.
-func (t *snapshotTransfer) iterateStagingTasks(yield func(stagingTask) bool) {
-	var secondaryTaskCount atomic.Int32
+func (t *snapshotTransfer) newReusedTask(chunk protocol.Chunk) stagingTask {
+	t.reusedPayloads[string(chunk.Data)] = true
+	return func(context.Context) ([]protocol.Chunk, error) { return []protocol.Chunk{chunk}, nil }
+}
+
+// iterateStagingTasks covers the keys from start to end, and gives the next parts to the secondary sender whenever it has
+// capacity. It ends early if the route no longer has a chain.
+func (t *snapshotTransfer) iterateStagingTasks(start, end storage.Cursor, yield func(stagingTask) bool) (isComplete bool) {
+	if start.Equal(end) {
+		return true
+	}
 	var secondaryParts []storage.Part
 	isFirst := true
-	for part := range t.snapshot.IterateParts(t.spec.Slots, decodeCursor(t.sent.KeyCursor), int64(protocol.ChoosePartBytes(t.route.Limit))) {
+	for part := range t.snapshot.IterateRange(t.spec.Slots, start, end, int64(protocol.ChoosePartBytes(t.route.Limit))) {
 		target := stagingTarget{t.route.ChooseChain(time.Now()), t.route.GetPathLimit()}
 		if target.Chain == nil {
-			return
+			return false
 		}
 		task := func(ctx context.Context) ([]protocol.Chunk, error) {
 			chunk, err := t.stagePart(ctx, part, target)
 			return []protocol.Chunk{chunk}, err
 		}
-		if len(secondaryParts) > 0 || !isFirst && t.route.HasSecondarySender() && secondaryTaskCount.Load() < protocol.SecondaryRangesInFlight {
-			if secondaryParts = append(secondaryParts, part); len(secondaryParts) < protocol.ChoosePartsPerSecondaryRange(t.route.EstimatedBytes) && part.End.Slot < slot.Count {
+		if len(secondaryParts) > 0 || !isFirst && t.route.HasSecondarySender() && t.secondaryTaskCount.Load() < protocol.SecondaryRangesInFlight {
+			if secondaryParts = append(secondaryParts, part); len(secondaryParts) < protocol.ChoosePartsPerSecondaryRange(t.route.EstimatedBytes) && !part.End.Equal(end) {
 				continue
 			}
-			task, secondaryParts = t.newSecondaryTask(secondaryParts[0].Start, part.End, target, &secondaryTaskCount), nil
+			task, secondaryParts = t.newSecondaryTask(secondaryParts[0].Start, part.End, target, &t.secondaryTaskCount), nil
 		}
 		if isFirst = false; !yield(task) {
-			return
+			return false
 		}
 	}
+	return true
 }
 
 // newSecondaryTask counts the task in runningCount until it ends.
@@ -96,6 +114,10 @@ func (t *snapshotTransfer) proposeChunks(chunks []protocol.Chunk) error {
 	for _, chunk := range chunks {
 		if _, err := t.awaitAcks(maxUnacknowledgedParts - 1); err != nil {
 			return err
+		}
+		if t.reusedPayloads[string(chunk.Data)] {
+			t.driver.stagedParts.markReused(chunk)
+			t.reusedCount++
 		}
 		if err := t.sendChunk(chunk); err != nil {
 			return err

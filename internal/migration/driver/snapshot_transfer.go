@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
@@ -23,11 +24,17 @@ type snapshotTransfer struct {
 	inFlightCount int
 	route         protocol.SnapshotRoute
 	buffer        effects.Effects
+	// mayHaveStagedParts is false until the destination has received a table.
+	mayHaveStagedParts bool
+	// reusedPayloads identifies the chunks of earlier transfers, of which this one has proposed reusedCount.
+	reusedPayloads     map[string]bool
+	reusedCount        int
+	secondaryTaskCount atomic.Int32
 }
 
 // transferSnapshot uses its own connection, so that no control message queues behind a chunk.
 func (d *Driver) transferSnapshot(ctx context.Context, spec *api.MigrationSpec, estimatedBytes int64, secondarySender string) (err error) {
-	t := &snapshotTransfer{route: protocol.SnapshotRoute{EstimatedBytes: estimatedBytes, SecondarySender: secondarySender}}
+	t := &snapshotTransfer{route: protocol.SnapshotRoute{EstimatedBytes: estimatedBytes, SecondarySender: secondarySender}, reusedPayloads: map[string]bool{}}
 	if t.stream, err = d.dialImportStream(ctx, spec); err != nil {
 		return err
 	}
@@ -44,7 +51,7 @@ func (d *Driver) transferSnapshot(ctx context.Context, spec *api.MigrationSpec, 
 	d.snapshotFlows.Store(spec.ID, t.flow)
 	defer d.snapshotFlows.CompareAndDelete(spec.ID, t.flow)
 	defer func(startedAt time.Time) {
-		t.logTotals("snapshot transfer ended", "duration", time.Since(startedAt), "error", err)
+		t.logTotals("snapshot transfer ended", "reused_parts", t.reusedCount, "duration", time.Since(startedAt), "error", err)
 	}(time.Now())
 	for !t.sent.IsSnapshotComplete && err == nil {
 		// An abbreviated cursor may repeat keys, which a table must not.
@@ -97,6 +104,7 @@ func (t *snapshotTransfer) awaitAcks(maxInFlight int) (progress protocol.Progres
 		}
 		if progress, t.route.Limit = ack.Progress, ack.Limit; ack.Leader != "" {
 			t.route.Leader, t.route.Followers = ack.Leader, ack.Followers
+			t.mayHaveStagedParts = t.mayHaveStagedParts || ack.StagedBytes > 0
 		}
 	}
 	return progress, nil

@@ -50,8 +50,8 @@ var mutations = map[string]mutation{
 	"success is reported before Activate":     {"exporter.go", []string{"if !export.IsHandedOff() {", "if true {"}},
 	"Purge does not wait for the destination": {"exporter.go", []string{"e.isDestinationDone && e.isReported", "e.isReported"}},
 	"a hold has no deadline":                  {"exporter.go", []string{`e.abandonHold("the drain missed its deadline")`, "e.cutover.deadline = now.Add(time.Hour)"}},
-	"a minority stages a table":               {"snapshot_route.go", []string{"2*holderCount <= voterCount", "holderCount > voterCount"}},
-	"learners count as holders":               {"snapshot_route.go", []string{"2*holderCount <= voterCount", "2*max(holderCount, len(chain)+1) <= voterCount"}},
+	"a minority stages a table":               {"snapshot_route.go", []string{"2*holderCount > voterCount", "holderCount <= voterCount"}},
+	"learners count as holders":               {"snapshot_route.go", []string{"2*holderCount > voterCount", "2*max(holderCount, len(holders)) > voterCount"}},
 	"a missing log does not abort": {"exporter_cutover.go", []string{
 		`e.abortExport("the source cannot read its log after index %d: %v", e.sent.Stream.Index, err)`, `e.resetConnection(err.Error()); e.progressAt = e.now`}},
 }

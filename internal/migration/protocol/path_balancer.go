@@ -19,6 +19,10 @@ const (
 
 	// minPathWeight lets a path that was very slow get a part again.
 	minPathWeight = 1.0 / 16
+	// A path that costs more than another gets parts only while it is minCostlyGain times as fast as the cheapest, and one
+	// in explorationInterval, which measures it.
+	minCostlyGain       = 1.5
+	explorationInterval = 16
 )
 
 // ListChains returns the disjoint chains along which p reaches the replicas of chain, whose leader is last.
@@ -33,19 +37,55 @@ func (p Path) ListChains(chain []string) [][]string {
 	return [][]string{order}
 }
 
+// PathCosts counts, for each path, the copies of a part that leave its sender or cross between zones.
+type PathCosts [pathCount]int
+
+// ComputePathCosts returns the costs of the paths from sender to the replicas of chain.
+func ComputePathCosts(sender string, chain []string, getZone func(address string) string) (costs PathCosts) {
+	for path := range pathCount {
+		for _, order := range path.ListChains(chain) {
+			costs[path]++
+			previous := sender
+			for _, address := range order {
+				if getZone(address) != getZone(previous) {
+					costs[path]++
+				}
+				previous = address
+			}
+		}
+	}
+	return costs
+}
+
 // PathBalancer divides the parts of one sender among the paths by their measured rates, so that one slow
 // machine or link does not set the rate of all. Its zero value is ready. See journal/transfer-paths.md.
 type PathBalancer struct {
 	inFlightCounts [pathCount]int
 	// rates holds the recent bytes per second of one part, or 0 before the first.
 	rates [pathCount]float64
+	// partCount counts the calls of BeginPart, and chosenAt holds it at each path's last part.
+	partCount int
+	chosenAt  [pathCount]int
 }
 
 // BeginPart returns the path of the next part, below pathLimit. Each path gets parts in flight in proportion to the square of
 // its rate, which grows as it gets fewer.
-func (b *PathBalancer) BeginPart(pathLimit Path) (chosen Path) {
-	bestRate, highestPriority := slices.Max(b.rates[:]), 0.0
-	for path := range min(pathLimit, pathCount) {
+func (b *PathBalancer) BeginPart(pathLimit Path, costs PathCosts) (chosen Path) {
+	pathLimit = min(max(pathLimit, 1), pathCount)
+	bestRate, highestPriority, lowestCost, cheapRate := slices.Max(b.rates[:]), 0.0, slices.Min(costs[:pathLimit]), 0.0
+	for path := range pathLimit {
+		if costs[path] == lowestCost {
+			cheapRate = max(cheapRate, b.rates[path])
+		}
+	}
+	b.partCount++
+	for path := range pathLimit {
+		if costs[path] > lowestCost && b.partCount-b.chosenAt[path] >= explorationInterval {
+			chosen = path
+			break
+		} else if costs[path] > lowestCost && b.rates[path] <= minCostlyGain*cheapRate {
+			continue
+		}
 		weight := 1.0
 		if rate := b.rates[path]; rate > 0 {
 			weight = max(rate*rate/(bestRate*bestRate), minPathWeight)
@@ -55,6 +95,7 @@ func (b *PathBalancer) BeginPart(pathLimit Path) (chosen Path) {
 		}
 	}
 	b.inFlightCounts[chosen]++
+	b.chosenAt[chosen] = b.partCount
 	return chosen
 }
 

@@ -42,29 +42,33 @@ type Follower struct {
 	Lag uint64 `json:"lag"`
 	// IsDegraded means that it is clearly slower than its peers.
 	IsDegraded bool `json:"is_degraded,omitzero"`
+	// IsNearChain means that a follower of the source shares its zone with one of the destination, where a chain can start.
+	IsNearChain bool `json:"-"`
 }
 
 func (f Follower) canSend() bool { return f.IsActive && !f.IsDegraded && f.Lag <= maxSenderLag }
 
 // ChooseSender returns the follower of the source that sends a snapshot, or "" for its leader.
 // A large snapshot comes from the follower with the lowest of transferCounts, the snapshots that each is sending,
-// because the leader serves the clients. Successive attempts rotate over all replicas, and successive
-// migrations over equally busy followers. All urgent ones come from the busiest follower instead, so that the
-// leader and the other follower are a quorum whose links and processors carry no table.
+// because the leader serves the clients. An urgent one comes from that with the highest, so that the leader and the other follower
+// are a quorum whose links and processors carry no table. Successive attempts rotate over all replicas, and successive
+// migrations over equally busy followers that are equally near.
 func ChooseSender(followers []Follower, transferCounts map[string]int, spec *api.MigrationSpec, attempt int, estimatedBytes int64) string {
-	var senders []string
-	for _, f := range followers {
-		if f.canSend() && estimatedBytes >= MinStagedBytes {
-			senders = append(senders, f.Address)
-		}
-	}
+	senders := slices.DeleteFunc(slices.Clone(followers), func(f Follower) bool { return !f.canSend() || estimatedBytes < MinStagedBytes })
 	first := int(spec.ID % api.Epoch(max(len(senders), 1)))
 	senders = slices.Concat(senders[first:], senders[:first])
-	slices.SortStableFunc(senders, func(a, b string) int { return cmp.Compare(transferCounts[a], transferCounts[b]) })
-	if spec.IsUrgent {
-		slices.Reverse(senders)
+	computeCost := func(f Follower) int {
+		cost := 2 * transferCounts[f.Address]
+		if spec.IsUrgent {
+			cost = -cost
+		}
+		if !f.IsNearChain {
+			cost++
+		}
+		return cost
 	}
-	return append(senders, "")[attempt%(len(senders)+1)]
+	slices.SortStableFunc(senders, func(a, b Follower) int { return cmp.Compare(computeCost(a), computeCost(b)) })
+	return append(senders, Follower{})[attempt%(len(senders)+1)].Address
 }
 
 // ChooseMaxRate returns the highest bytes per second for a snapshot.
@@ -128,22 +132,28 @@ func (r *SnapshotRoute) ChooseChain(now time.Time) (chain []string) {
 }
 
 func (r *SnapshotRoute) buildChain(now time.Time, includesDegraded bool) (chain []string) {
-	voterCount, holderCount := 1, 1
 	for _, follower := range r.Followers {
-		isUsable := follower.IsActive && (includesDegraded || !follower.IsDegraded) && !now.Before(r.exclusions[follower.Address].until)
-		if isUsable {
+		if follower.IsActive && (includesDegraded || !follower.IsDegraded) && !now.Before(r.exclusions[follower.Address].until) {
 			chain = append(chain, follower.Address)
 		}
+	}
+	if chain = append(chain, r.Leader); !r.IsDurableOn(chain) {
+		return nil
+	}
+	return chain
+}
+
+// IsDurableOn reports whether the holders of a table include the leader and a majority of the voters.
+func (r *SnapshotRoute) IsDurableOn(holders []string) bool {
+	voterCount, holderCount := 1, 1
+	for _, follower := range r.Followers {
 		if follower.IsVoter {
-			if voterCount++; isUsable {
+			if voterCount++; slices.Contains(holders, follower.Address) {
 				holderCount++
 			}
 		}
 	}
-	if 2*holderCount <= voterCount {
-		return nil
-	}
-	return append(chain, r.Leader)
+	return slices.Contains(holders, r.Leader) && 2*holderCount > voterCount
 }
 
 // HasSecondarySender reports whether the next parts are shared with the secondary sender. One sender reaches any import limit.

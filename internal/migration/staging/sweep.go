@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -138,12 +139,12 @@ func (a *Area) requestTruncation(endedImports []endedImport, isIdle bool) {
 			isOverdue = isOverdue || time.Since(ended.FoundAt) >= MaxStagedDuration
 		}
 	}
-	if lastIndex > 0 && (isIdle || isOverdue || a.config.IsSpaceLow() || a.exceedsSpaceLimit(unsharedBytes)) {
+	if lastIndex > 0 && (isIdle || isOverdue || a.config.IsSpaceLow() || a.exceedsSpaceLimit(unsharedBytes, maxUnsharedBytes)) {
 		log.DiscardLog(lastIndex)
 	}
 }
 
-// limitRetainedTables stops retaining the log for inactive followers once old tables take too much space.
+// limitRetainedTables stops retaining the log for inactive followers once old tables take more space than a snapshot, or space is low.
 func (a *Area) limitRetainedTables(endedImports []endedImport) {
 	var unsharedBytes int64
 	var lastIndex uint64
@@ -152,14 +153,14 @@ func (a *Area) limitRetainedTables(endedImports []endedImport) {
 			unsharedBytes, lastIndex = unsharedBytes+ended.unsharedBytes, max(lastIndex, ended.LastIndex)
 		}
 	}
-	if a.exceedsSpaceLimit(unsharedBytes) {
+	if a.exceedsSpaceLimit(unsharedBytes, math.MaxInt64) {
 		a.config.Shard.GetReplica().StopRetainingForInactiveFollowers(lastIndex)
 	}
 }
 
-// exceedsSpaceLimit reports whether unsharedBytes exceeds maxUnsharedBytes or the size of the store. Low space allows none.
-func (a *Area) exceedsSpaceLimit(unsharedBytes int64) bool {
-	return unsharedBytes > 0 && (a.config.IsSpaceLow() || unsharedBytes > min(maxUnsharedBytes, a.config.Shard.Store().EstimateBytes(slot.NewFullSet())))
+// exceedsSpaceLimit reports whether unsharedBytes exceeds maxBytes or the size of the store. Low space allows none.
+func (a *Area) exceedsSpaceLimit(unsharedBytes, maxBytes int64) bool {
+	return unsharedBytes > 0 && (a.config.IsSpaceLow() || unsharedBytes > min(maxBytes, a.config.Shard.Store().EstimateBytes(slot.NewFullSet())))
 }
 
 // removeDiscardedImports deletes the directories of the endedImports that no replica needs. A gradual removal is slower

@@ -157,29 +157,6 @@ func (n *Node) listCaughtUpMembers(lagTicks int) map[uint64]uint64 {
 	return matchIndexes
 }
 
-// FindRetainedIndex returns the index after which the log is still needed. mayRetain reports whether
-// the entries after index may be kept for a follower, which is catching up or else down.
-func (n *Node) FindRetainedIndex(mayRetain func(index uint64, isCatchingUp bool) bool) uint64 {
-	if n.raft == nil {
-		return 0
-	}
-	retainedIndex := n.applier.appliedIndex
-	if !n.isLeader() {
-		return retainedIndex
-	}
-	base, _ := n.log.GetBounds()
-	n.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		index := progress.Next - 1
-		if progress.State == tracker.StateReplicate {
-			index = progress.Match
-		}
-		if index >= base.Index && mayRetain(index, n.isMemberActive(id) || progress.State == tracker.StateSnapshot) {
-			retainedIndex = min(retainedIndex, index)
-		}
-	})
-	return retainedIndex
-}
-
 // SetDiskFull reports whether the own disk is within its reserve.
 func (n *Node) SetDiskFull(isFull bool) { n.isDiskFull = isFull }
 

@@ -79,6 +79,8 @@ func (n *Node) startRaft(voteFloor raftlog.Position) (err error) {
 	n.recovery.voteFloor, n.recovery.isStale, n.recovery.isDiverged, n.recovery.detail = voteFloor, false, false, ""
 	n.recovery.lacksAnswer, n.recovery.lackingTicks = false, 0
 	n.recovery.hasStartedRaft, n.recovery.announcedCount = true, 0
+	base, _ := n.log.GetBounds()
+	n.retainedIndex = base.Index // A member that is down may need all of the log.
 	n.updateLinks()
 	n.scheduleFirstCampaign()
 	n.publishView()

@@ -304,6 +304,8 @@ func (n *Node) sendMessage(message *raftpb.Message) {
 		attachCondition(message, followerCondition{
 			n.applier.getReportedIndex(), n.isDiskFull, n.ticker.cpu.isPunctual(), n.applier.isLogOnly, n.ticker.delayedTicks > 0, n.isStopping,
 		})
+	case raftpb.MsgHeartbeat:
+		n.attachRetainedIndex(message)
 	case raftpb.MsgTimeoutNow:
 		message.Context = []byte(n.leadership.transferCause)
 	}

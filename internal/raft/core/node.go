@@ -133,6 +133,8 @@ type Node struct {
 	view      View
 
 	isDiskFull, isStopping bool
+	// retainedIndex is the last result of FindRetainedIndex on a leader of the group, or 0.
+	retainedIndex uint64
 	// electionCounts counts the elections that this node has won.
 	electionCounts map[Cause]uint64
 
@@ -322,6 +324,8 @@ func (n *Node) receiveMessage(message *raftpb.Message) {
 		if len(n.appender.queue) >= maxQueuedAppends {
 			return
 		}
+	case raftpb.MsgHeartbeat:
+		n.detachRetainedIndex(message)
 	case raftpb.MsgHeartbeatResp:
 		if condition, l := detachCondition(message), n.findLink(message.GetFrom()); l != nil {
 			l.condition, l.answeredTerm, l.isUnverified = condition, message.GetTerm(), false

@@ -30,6 +30,16 @@ func (n *Node) HasQuorumWithout(excludedID uint64) bool {
 	return n.isLeader() && n.metadata.Membership.hasQuorum(func(id uint64) bool { return id != excludedID && n.isSelfOrActive(id) })
 }
 
+// CountActiveVotersWithout counts the leader and its active voters, except excludedID.
+func (n *Node) CountActiveVotersWithout(excludedID uint64) (count int) {
+	for _, voter := range n.metadata.Membership.listVoters() {
+		if voter.ID != excludedID && n.isSelfOrActive(voter.ID) {
+			count++
+		}
+	}
+	return count
+}
+
 // sendSnapshot sends at most one snapshot at a time to recipient.
 func (n *Node) sendSnapshot(recipient Member) {
 	if l := &n.leadership; !slices.Contains(l.snapshotRecipientIDs, recipient.ID) {

@@ -13,6 +13,7 @@ import (
 	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/raft/core"
 	"github.com/slotkv/slotkv/internal/raft/degradation"
+	"github.com/slotkv/slotkv/internal/rpc/transfer"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 )
 
@@ -93,6 +94,13 @@ type Config struct {
 	ListRegistries func() []string
 	StateMachine   StateMachine
 	Logger         *slog.Logger
+	// Regulator, if set, paces the entries for a follower that catches up.
+	Regulator *transfer.Regulator
+	// SnapshotGate, if set, admits the snapshots that this replica receives.
+	SnapshotGate SnapshotGate
+	// EstimateSnapshotBytes, if set, replaces CheckpointBytes as the limit of the log that is kept for a member that is down.
+	// It is called concurrently with Apply.
+	EstimateSnapshotBytes func() int64
 	// StopRegistry is required for a directory on which RecordCleanStop is ever called.
 	StopRegistry StopRegistry
 	// OnFatal is called once after a failed fsync or a checksum mismatch. The replica has stopped

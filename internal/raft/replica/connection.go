@@ -10,6 +10,7 @@ import (
 
 	"github.com/slotkv/slotkv/internal/raft/core"
 	"github.com/slotkv/slotkv/internal/raft/raftlog"
+	"github.com/slotkv/slotkv/internal/rpc/transfer"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 )
 
@@ -26,6 +27,8 @@ const (
 type connection struct {
 	replica *Replica
 	stream  *transport.MessageStream
+	// peerAddress is empty on an accepted connection.
+	peerAddress string
 	// hasRead is set by every read from the socket, and cleared by the tick.
 	hasRead atomic.Bool
 	// isReading is false while the reader processes what it has read.
@@ -40,6 +43,8 @@ type connection struct {
 
 	batch   []*raftpb.Message
 	encoder messageEncoder
+	// catchUpFlow is nil unless the last append with entries was paced.
+	catchUpFlow *transfer.Flow
 }
 
 // Read implements io.Reader.
@@ -144,7 +149,19 @@ func (c *connection) writeUntilEmpty(messages []*raftpb.Message) {
 
 func (c *connection) writeMessages(messages []*raftpb.Message) error {
 	byteCount := 0
-	for i, message := range messages {
+	for len(messages) > 0 {
+		message := messages[0]
+		if messages = messages[1:]; c.isCatchUp(message) {
+			var err error
+			if messages, err = c.sendControlMessages(messages); err == nil {
+				err = c.waitToCatchUp(message)
+			}
+			if byteCount = maxWriteBytes; err != nil {
+				return err
+			}
+		} else if len(message.GetEntries()) > 0 {
+			c.catchUpFlow = nil
+		}
 		entries, err := c.replica.log.Load(message.GetEntries())
 		if err != nil {
 			if !errors.Is(err, raft.ErrCompacted) {
@@ -153,7 +170,7 @@ func (c *connection) writeMessages(messages []*raftpb.Message) error {
 			return err
 		}
 		c.encoder.appendMessage(message, entries)
-		if byteCount += core.CountDataBytes(entries); byteCount >= maxWriteBytes || i == len(messages)-1 {
+		if byteCount += core.CountDataBytes(entries); byteCount >= maxWriteBytes || len(messages) == 0 {
 			c.stream.Send(c.encoder.finishVector())
 			byteCount = 0
 			if err := c.finishSend(); err != nil {

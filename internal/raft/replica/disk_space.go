@@ -47,6 +47,7 @@ func (m *maintainer) measureDisk() {
 	freeBytes := int64(usage.AvailBytes)
 	reserveBytes := m.config.ComputeDiskReserve(int64(usage.TotalBytes))
 	m.spareBytes = (freeBytes + m.log.CountBytesAfter(0) - reserveBytes) / 2
+	m.unreservedBytes = freeBytes - int64(usage.TotalBytes/freeDiskDivisor)
 	if m.isOwnDiskFull.Load() {
 		reserveBytes += reserveBytes / 8 // Hysteresis keeps the leadership from oscillating.
 	}

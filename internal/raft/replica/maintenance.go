@@ -18,10 +18,7 @@ const (
 	idleDuration = 30 * time.Second
 
 	// Every replica retains 1/marginDivisor of the checkpoint size for followers that lag a little.
-	// The leader retains one checkpoint size for an inactive follower, and catchUpFactor times that
-	// for an active one, which may be receiving a snapshot.
 	marginDivisor = 16
-	catchUpFactor = 16
 )
 
 // maintainer truncates the log and requests checkpoints.
@@ -40,6 +37,11 @@ type maintainer struct {
 	idleSince time.Time
 	// spareBytes is the part of the disk that the log may use.
 	spareBytes int64
+	// unreservedBytes is the free space beyond 1/freeDiskDivisor of the disk.
+	unreservedBytes int64
+	// snapshotBytes is the result of Config.EstimateSnapshotBytes at snapshotEstimatedAt.
+	snapshotBytes       int64
+	snapshotEstimatedAt time.Time
 }
 
 func (r *Replica) runMaintenance() {
@@ -111,9 +113,6 @@ func (m *maintainer) maintainLog() error {
 // short: that entry keeps a large file alive. It does not block.
 func (r *Replica) DiscardLog(index uint64) { r.runStep(func() { r.node.DiscardLog(index) }) }
 
-// StopRetainingForInactiveFollowers lets the log be truncated although an inactive follower lacks the entry at index.
-func (r *Replica) StopRetainingForInactiveFollowers(index uint64) { r.unretainedIndex.Store(index) }
-
 // discardRequestedEntries takes the next step of DiscardLog.
 func (m *maintainer) discardRequestedEntries(appliedIndex, truncationIndex, retainedIndex uint64) error {
 	if base, _ := m.log.GetBounds(); m.discardingIndex <= base.Index {
@@ -148,26 +147,4 @@ func (m *maintainer) truncateLog(index uint64, minRetainedBytes int64) error {
 func (m *maintainer) requestCheckpoint(appliedIndex uint64) {
 	m.requestedIndex = appliedIndex
 	m.config.StateMachine.RequestCheckpoint()
-}
-
-// MeasureRetainedLog returns the size of the entries after index, and the size up to which a leader retains
-// them for the recipient of a snapshot at index.
-func (r *Replica) MeasureRetainedLog(index uint64) (usedBytes, maxBytes int64) {
-	return r.log.CountBytesAfter(index), r.catchUpBytes.Load()
-}
-
-// findRetainedIndex returns the index after which followers still need the leader's entries.
-func (m *maintainer) findRetainedIndex(checkpointBytes int64) uint64 {
-	m.catchUpBytes.Store(max(checkpointBytes, min(catchUpFactor*checkpointBytes, m.spareBytes)))
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	return m.node.FindRetainedIndex(func(index uint64, isCatchingUp bool) bool {
-		maxBytes := checkpointBytes
-		if isCatchingUp {
-			maxBytes = m.catchUpBytes.Load()
-		} else if index < m.unretainedIndex.Load() {
-			return false
-		}
-		return m.log.CountBytesAfter(index) <= maxBytes
-	})
 }

@@ -58,7 +58,7 @@ func (r *Replica) runDialer(ctx context.Context, link *core.Link, redialSignal s
 			stopClosing := context.AfterFunc(ctx, stream.Close)
 			counts := queryNode(r, func() core.ResumptionCounts { return r.node.GetResumptionCounts(link) })
 			if sendHandshake(stream, handshake{wireVersion, link.OwnID, link.Peer.ID}, counts) == nil {
-				r.serveLink(link, counts, &connection{replica: r, stream: stream})
+				r.serveLink(link, counts, &connection{replica: r, stream: stream, peerAddress: link.Peer.Address})
 				delays.Reset()
 				startedAt = time.Now()
 			}

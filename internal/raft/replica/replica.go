@@ -61,6 +61,9 @@ type Replica struct {
 	networkBytes atomic.Int64
 	// recoveryAttempt numbers the attempts of runRecovery. failedRecoveryAttempt is the last one without progress.
 	recoveryAttempt, failedRecoveryAttempt atomic.Uint64
+	// acceptedSnapshotCount counts the incoming snapshots, and installedIndex is that of admissionAnswer.
+	acceptedSnapshotCount atomic.Int32
+	installedIndex        atomic.Uint64
 	// spoolSenders is a set of *spoolSender.
 	spoolSenders sync.Map
 
@@ -193,6 +196,7 @@ func (r *Replica) registerHandlers() transport.Registrations {
 		endpoint.HandleMessageStream(formatName(group, messageStream), r.acceptConnection),
 		endpoint.HandleStream(formatName(group, snapshotStream), r.acceptSnapshot),
 		endpoint.HandleStream(formatName(group, spoolStream), r.acceptSpool),
+		getAdmissionMethod(group).Handle(endpoint, r.serveAdmission),
 		getProbeMethod(group).Handle(endpoint, r.serveProbe),
 		getRelayProbeMethod(group).Handle(endpoint, r.serveRelayProbe),
 		getWitnessMethod(group).Handle(endpoint, r.serveWitnessRequest),

@@ -9,6 +9,7 @@ import (
 	"io"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/clock"
@@ -45,14 +46,28 @@ type snapshotOffer struct {
 func (h host) SendSnapshot(recipient core.Member) {
 	var err error
 	h.runDuringLeadership(func(ctx context.Context) {
-		if err = h.sendSnapshot(ctx, recipient.ID, recipient.Address); err != nil && ctx.Err() == nil {
+		var isNeeded bool
+		if isNeeded, err = h.waitForAdmission(ctx, recipient); isNeeded {
+			err = h.sendSnapshot(ctx, recipient.ID, recipient.Address)
+		}
+		if err != nil && ctx.Err() == nil {
 			h.logger.Warn("cannot send a snapshot", "peer", recipient.Address, "error", err)
 			_ = clock.Sleep(ctx, snapshotRetryDelay) // The end of ctx also skips the report.
 		}
 	}, func() { h.node.ReportSnapshot(recipient.ID, err == nil) })
 }
 
-func (r *Replica) sendSnapshot(ctx context.Context, recipientID uint64, address string) error {
+// sendSnapshot outlasts leadership once the recipient has accepted the snapshot, which is valid in any term.
+// Only the leader can spool entries, so a transfer that needs that ends with leadership.
+func (r *Replica) sendSnapshot(leadership context.Context, recipientID uint64, address string) error {
+	ctx, cancel := context.WithCancel(r.lifetime)
+	defer cancel()
+	var startedSpooler atomic.Pointer[spoolSender]
+	defer context.AfterFunc(leadership, func() {
+		if spooler := startedSpooler.Load(); spooler == nil || spooler.hasSpooled.Load() {
+			cancel()
+		}
+	})()
 	socket, err := r.config.Endpoint.DialStream(ctx, address, formatName(r.config.Group, snapshotStream))
 	if err != nil {
 		return err
@@ -90,7 +105,8 @@ func (r *Replica) sendSnapshot(ctx context.Context, recipientID uint64, address 
 	if err != nil || answer == answerInstalled {
 		return err
 	}
-	spooler := r.startSpoolSender(ctx, core.Member{ID: recipientID, Address: address}, snapshot.GetIndex())
+	spooler := r.startSpoolSender(leadership, core.Member{ID: recipientID, Address: address}, snapshot.GetIndex())
+	startedSpooler.Store(spooler)
 	defer spooler.stopSending()
 	byteCount, err := writeSnapshot(ctx, snapshot, address, frames, spooler.yieldLink)
 	if err == nil {
@@ -195,7 +211,12 @@ func (r *Replica) acceptSnapshot(socket net.Conn, senderAddress string) {
 		err = json.Unmarshal(body, &offer)
 	}
 	if err == nil {
+		end := r.countSnapshot()
 		err = r.runOnApplier(r.lifetime, func() error { return r.installSnapshot(offer, frames, cancel) })
+		if err == nil {
+			r.installedIndex.Store(offer.Descriptor.Position.Index)
+		}
+		end()
 	}
 	if err == nil {
 		// Closing with unread data would reset the connection, and lose the answer.

@@ -42,6 +42,7 @@ type spoolSender struct {
 	// sentIndex is the last entry that the snapshot or the spool holds. The log is retained after it.
 	sentIndex   atomic.Uint64
 	isSpooling  atomic.Bool
+	hasSpooled  atomic.Bool
 	isInstalled atomic.Bool
 	cancel      context.CancelFunc
 	stopped     chan struct{}
@@ -166,6 +167,7 @@ func (s *spoolSender) sendAppend(socket net.Conn, maxBytes uint64) (err error) {
 	if err != nil {
 		return err
 	}
+	s.hasSpooled.Store(true)
 	s.sentIndex.Store(message.GetCommit())
 	return frameWriter{socket}.sendFrame(body)
 }
