@@ -35,7 +35,7 @@ func (n *Node) FindRetainedIndex(mayRetain func(index uint64, isCatchingUp bool)
 		}
 		// This leader does not know yet how much of the log such a member has.
 		if retain(index, isCatchingUp); progress.Match == 0 && n.retainedIndex != 0 {
-			retain(n.retainedIndex, false)
+			retain(n.retainedIndex, isCatchingUp)
 		}
 	})
 	n.retainedIndex = retainedIndex

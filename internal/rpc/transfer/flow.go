@@ -66,7 +66,7 @@ func (f *Flow) getMinRate() float64 {
 
 // WaitToSend waits until byteCount more bytes may pass this process's disk and reach each of recipients.
 func (f *Flow) WaitToSend(ctx context.Context, byteCount int, recipients ...string) error {
-	resources := f.regulator.listPeers(recipients)
+	resources := f.regulator.listPeers(recipients, false)
 	if f.regulator != nil {
 		resources = append(resources, f.regulator.disk)
 	}

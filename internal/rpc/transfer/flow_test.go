@@ -21,8 +21,8 @@ func newSimulatedRegulator(ctx context.Context, getDelays func() [2]time.Duratio
 			return probeResult{SyncDuration: time.Duration(index) * delay}, nil
 		}
 	}
-	r.disk = r.newResource("self", "", newProbe(1))
-	r.peers.Store("peer", r.newResource("peer", "", newProbe(0)))
+	r.disk = r.newResource("self", "", r.objective, newProbe(1))
+	r.peers.Store(hop{address: "peer"}, r.newResource("peer", "", r.objective, newProbe(0)))
 	return r
 }
 

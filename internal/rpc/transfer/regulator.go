@@ -31,7 +31,7 @@ type Regulator struct {
 	endpoint  *transport.Endpoint
 	objective time.Duration
 	disk      *resource
-	// peers maps an address to its *resource.
+	// peers maps a hop to its *resource.
 	peers sync.Map
 
 	probePath string
@@ -42,14 +42,14 @@ type Regulator struct {
 // the disk of the data. objective is that of pacing.NewPacer.
 func StartRegulator(lifetime context.Context, endpoint *transport.Endpoint, probePath string, objective time.Duration) *Regulator {
 	r := &Regulator{lifetime: lifetime, endpoint: endpoint, objective: objective, probePath: probePath}
-	r.disk = r.newResource(endpoint.GetAddress(), describeDisk(endpoint.GetAddress()), r.probeDisk)
+	r.disk = r.newResource(endpoint.GetAddress(), describeDisk(endpoint.GetAddress()), objective, r.probeDisk)
 	probePeer.Handle(endpoint, r.serveProbe)
 	pausePeer.Handle(endpoint, r.servePause)
 	return r
 }
 
-func (r *Regulator) newResource(address, limit string, probe func() (probeResult, error)) *resource {
-	return &resource{lifetime: r.lifetime, address: address, limit: limit, probe: probe, turn: make(chan struct{}, 1), pacer: pacing.NewPacer(r.objective)}
+func (r *Regulator) newResource(address, limit string, objective time.Duration, probe func() (probeResult, error)) *resource {
+	return &resource{lifetime: r.lifetime, address: address, limit: limit, probe: probe, turn: make(chan struct{}, 1), pacer: pacing.NewPacer(objective)}
 }
 
 // probeDisk joins a running sync, so a stalled disk blocks one thread.
@@ -76,19 +76,32 @@ func (r *Regulator) serveProbe(context.Context, struct{}) (probeResult, error) {
 	return result, nil
 }
 
-func (r *Regulator) listPeers(addresses []string) (peers []*resource) {
+// hop leads to the peer at address. A forwarder tolerates forwardingFactor times the delay, so it slows only for a
+// queue that the sender of its chain does not see. Two pacers in series would each waste some of the same capacity.
+type hop struct {
+	address     string
+	isForwarded bool
+}
+
+const forwardingFactor = 2
+
+func (r *Regulator) listPeers(addresses []string, isForwarded bool) (peers []*resource) {
 	for _, address := range addresses {
 		if r != nil && address != "" && address != r.disk.address {
-			peers = append(peers, r.getPeer(address))
+			peers = append(peers, r.getPeer(hop{address, isForwarded}))
 		}
 	}
 	return peers
 }
 
-func (r *Regulator) getPeer(address string) *resource {
-	peer, isKnown := r.peers.Load(address)
+func (r *Regulator) getPeer(next hop) *resource {
+	peer, isKnown := r.peers.Load(next)
 	if !isKnown {
-		peer, _ = r.peers.LoadOrStore(address, r.newResource(address, describeLink(address), func() (probeResult, error) {
+		address, objective := next.address, r.objective
+		if next.isForwarded {
+			objective *= forwardingFactor
+		}
+		peer, _ = r.peers.LoadOrStore(next, r.newResource(address, describeLink(address), objective, func() (probeResult, error) {
 			ctx, cancel := context.WithTimeout(r.lifetime, probeTimeout)
 			defer cancel()
 			result, err := probePeer.Call(ctx, r.endpoint, address, struct{}{})

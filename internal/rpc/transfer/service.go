@@ -89,7 +89,7 @@ func (s *Service[Header]) receiveFile(predecessor *acceptedConnection, next requ
 	var successor *link
 	var resources []*resource
 	if len(next.Successors) > 0 {
-		successor, resources = s.newLink(s.lifetime, flow, next.Successors, next), s.regulator.listPeers(next.Successors[:1])
+		successor, resources = s.newLink(s.lifetime, flow, next.Successors, next), s.regulator.listPeers(next.Successors[:1], true)
 		successor.onProgress = predecessor.reportProgress
 		defer successor.close()
 	}

@@ -27,7 +27,9 @@ func (b *baseline) addSample(delay time.Duration) {
 		return
 	}
 	slices.Sort(b.openGroup)
-	b.medians, b.openGroup, b.openDuration = append(b.medians, b.openGroup[len(b.openGroup)/2]), b.openGroup[:0], 0
+	// The first group runs at a rate that has not adapted yet, so only its fastest probe counts.
+	index := min(len(b.medians), 1) * len(b.openGroup) / 2
+	b.medians, b.openGroup, b.openDuration = append(b.medians, b.openGroup[index]), b.openGroup[:0], 0
 	b.medians = b.medians[max(len(b.medians)-groupCount, 0):]
 }
 

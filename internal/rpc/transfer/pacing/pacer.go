@@ -25,6 +25,9 @@ const (
 	// falls from the minLateProbeCount-th consecutive late probe on, to decreaseFactor of what was achieved.
 	minLateProbeCount = 3
 	decreaseFactor    = 0.85
+	// The pauses lower the achieved rate further than the queue requires, so one decrease is at most minDecreaseFactor.
+	// None follows a probe that took less than drainingFactor of its predecessor's time.
+	minDecreaseFactor, drainingFactor = 0.6, 0.8
 	// Each punctual probe adds increaseBytes, which equalizes the rates of processes, and increaseFraction of the
 	// rate. That step grows by its own size with every accelerationProbeCount of them in a row.
 	increaseBytes          = 256 << 10
@@ -46,7 +49,7 @@ const (
 
 // ChooseConcurrency returns how many files a transfer of bytesPerSecond keeps in flight.
 func ChooseConcurrency(bytesPerSecond float64) int {
-	return min(1+int(bytesPerSecond/ratePerFile), maxConcurrency)
+	return min(2+int(bytesPerSecond/ratePerFile), maxConcurrency)
 }
 
 // Pacer is a token bucket whose rate follows the probes of one resource. It keeps its rate while no work
@@ -68,6 +71,7 @@ type Pacer struct {
 
 	// lateCount and punctualCount count consecutive probes.
 	lateCount, punctualCount int
+	lastDelay                time.Duration
 	hasMetQueue              bool
 	// hasDelayedWork and chargedBytes cover the time since sampledAt, the end of the last probe.
 	hasDelayedWork bool
@@ -139,7 +143,8 @@ func (p *Pacer) AbandonProbe(now time.Time) {
 func (p *Pacer) EndProbe(now time.Time) (isLate bool) {
 	p.refillTokens(now)
 	isLate = !p.overdueAt.IsZero() && now.After(p.overdueAt)
-	p.baseline.addSample(now.Sub(p.probeStartedAt))
+	delay := now.Sub(p.probeStartedAt)
+	p.baseline.addSample(delay)
 	if elapsed := now.Sub(p.sampledAt); p.chargedBytes > 0 && p.probeStartedAt.Sub(p.sampledAt) < 2*rateWindow {
 		p.achievedRate += (p.chargedBytes - p.achievedRate*elapsed.Seconds()) / max(elapsed, rateWindow).Seconds()
 	}
@@ -148,8 +153,8 @@ func (p *Pacer) EndProbe(now time.Time) (isLate bool) {
 		// Absent work has caused no queue, and shows no spare capacity.
 	case isLate:
 		p.hasMetQueue = p.hasMetQueue || p.lateCount > 0
-		if p.lateCount++; p.lateCount >= minLateProbeCount {
-			p.rate, p.punctualCount = max(decreaseFactor*min(p.rate, p.achievedRate), MinRate), 0
+		if p.lateCount++; p.lateCount >= minLateProbeCount && delay.Seconds() >= drainingFactor*p.lastDelay.Seconds() {
+			p.rate, p.punctualCount = max(decreaseFactor*min(p.rate, p.achievedRate), minDecreaseFactor*p.rate, MinRate), 0
 		}
 	case p.hasDelayedWork && p.pausedUntil.Before(p.sampledAt) && p.lateCount == 0:
 		p.punctualCount++
@@ -162,5 +167,6 @@ func (p *Pacer) EndProbe(now time.Time) (isLate bool) {
 		p.lateCount, p.punctualCount = 0, p.punctualCount/2
 	}
 	p.overdueAt, p.isUnmeasured, p.hasDelayedWork, p.chargedBytes, p.sampledAt = time.Time{}, false, false, 0, now
+	p.lastDelay = delay
 	return isLate
 }
