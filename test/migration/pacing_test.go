@@ -35,6 +35,7 @@ func startTimedWrites(t *testing.T, cluster *clustertest.Cluster, slots ...slot.
 	client, latencies := cluster.NewClient(), make([][]time.Duration, len(slots))
 	var writers sync.WaitGroup
 	for index, id := range slots {
+		require.NoError(t, client.Incr(ctx, slot.MakeKey(id, "timed")).Err())
 		writers.Go(func() {
 			for clock.Sleep(ctx, 10*time.Millisecond) == nil {
 				start := time.Now()

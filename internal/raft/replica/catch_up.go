@@ -6,13 +6,17 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/slotkv/slotkv/internal/raft/core"
 	"github.com/slotkv/slotkv/internal/raft/raftlog"
 	"github.com/slotkv/slotkv/internal/rpc/transfer"
 )
 
-// A follower catches up at no less than minCatchUpRate, in bytes per second, and catchUpRateFactor times the rate of the writes.
-const minCatchUpRate, catchUpRateFactor = 8 << 20, 2
+const (
+	// A follower catches up at no less than minCatchUpRate, in bytes per second, and catchUpRateFactor times the rate of the writes.
+	minCatchUpRate, catchUpRateFactor = 8 << 20, 2
+	catchUpBlockBytes                 = 128 << 10
+	// catchUpTimeout is the time without such an append after which the next starts another catch-up.
+	catchUpTimeout = 5 * time.Second
+)
 
 // isCatchUp reports whether message is bulk work: its entries come from the disk, and no commit waits for them.
 func (c *connection) isCatchUp(message *raftpb.Message) bool {
@@ -21,16 +25,31 @@ func (c *connection) isCatchUp(message *raftpb.Message) bool {
 		queryNode(r, func() bool { return r.node.HasQuorumWithout(message.GetTo()) })
 }
 
-// waitToCatchUp precedes the sending of a message for which isCatchUp holds.
-func (c *connection) waitToCatchUp(message *raftpb.Message) error {
+// sendCatchUp sends message with its loaded entries, a block at a time. It returns what remains of following.
+func (c *connection) sendCatchUp(message *raftpb.Message, entries []*raftpb.Entry, following []*raftpb.Message) (_ []*raftpb.Message, err error) {
 	r := c.replica
-	if c.catchUpFlow == nil {
+	if time.Since(c.catchUpAt) > catchUpTimeout {
 		startedAt, commitIndex := time.Now(), message.GetCommit()
 		c.catchUpFlow = r.config.Regulator.NewFlow(transfer.FlowOptions{GetMinRate: func(int64) float64 {
 			return max(catchUpRateFactor*float64(r.log.CountBytesAfter(commitIndex))/max(time.Since(startedAt), time.Second).Seconds(), minCatchUpRate)
 		}})
 	}
-	return c.catchUpFlow.WaitToSend(r.lifetime, core.CountDataBytes(message.GetEntries()), c.peerAddress)
+	if following, err = c.sendControlMessages(following); err != nil {
+		return nil, err
+	}
+	c.encoder.appendMessage(message, entries)
+	defer c.encoder.reset()
+	for block := range slices.Chunk(slices.Concat(c.encoder.finishVector()...), catchUpBlockBytes) {
+		if err := c.catchUpFlow.WaitToSend(r.lifetime, len(block), c.peerAddress); err != nil {
+			return nil, err
+		}
+		c.stream.Send([][]byte{block})
+		if err := c.stream.Flush(); err != nil {
+			return nil, err
+		}
+	}
+	c.catchUpAt = time.Now()
+	return following, nil
 }
 
 // sendControlMessages lets heartbeats and pings pass the paced appends, and returns what remains of messages. Raft tolerates any order.

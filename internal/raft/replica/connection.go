@@ -4,6 +4,7 @@ import (
 	"errors"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -43,8 +44,9 @@ type connection struct {
 
 	batch   []*raftpb.Message
 	encoder messageEncoder
-	// catchUpFlow is nil unless the last append with entries was paced.
+	// catchUpFlow paces the appends of a catch-up, of which the last ended at catchUpAt.
 	catchUpFlow *transfer.Flow
+	catchUpAt   time.Time
 }
 
 // Read implements io.Reader.
@@ -151,23 +153,19 @@ func (c *connection) writeMessages(messages []*raftpb.Message) error {
 	byteCount := 0
 	for len(messages) > 0 {
 		message := messages[0]
-		if messages = messages[1:]; c.isCatchUp(message) {
-			var err error
-			if messages, err = c.sendControlMessages(messages); err == nil {
-				err = c.waitToCatchUp(message)
-			}
-			if byteCount = maxWriteBytes; err != nil {
-				return err
-			}
-		} else if len(message.GetEntries()) > 0 {
-			c.catchUpFlow = nil
-		}
+		messages = messages[1:]
 		entries, err := c.replica.log.Load(message.GetEntries())
 		if err != nil {
 			if !errors.Is(err, raft.ErrCompacted) {
 				c.replica.stopFatally(err)
 			}
 			return err
+		}
+		if c.isCatchUp(message) {
+			if messages, err = c.sendCatchUp(message, entries, messages); err != nil {
+				return err
+			}
+			continue
 		}
 		c.encoder.appendMessage(message, entries)
 		if byteCount += core.CountDataBytes(entries); byteCount >= maxWriteBytes || len(messages) == 0 {
