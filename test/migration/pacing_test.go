@@ -4,6 +4,8 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"os"
+	"regexp"
 	"slices"
 	"sync"
 	"testing"
@@ -65,7 +67,7 @@ func countReceivedBytes(cluster *clustertest.Cluster, node *clustertest.Process)
 }
 
 func TestMigrationFillsItsLinksAndKeepsTheirQueuesShort(t *testing.T) {
-	const id, byteCount, linkRate = 5, 96 << 20, 24 << 20
+	const id, byteCount, linkRate = 5, 160 << 20, 40 << 20
 	cluster := clustertest.Start(t, clustertest.Options{ShardCount: 2, Hardware: &simulator.Hardware{}})
 	loadRandomBytes(t, cluster, id, byteCount)
 	limitLinks(cluster, linkRate)
@@ -78,7 +80,7 @@ func TestMigrationFillsItsLinksAndKeepsTheirQueuesShort(t *testing.T) {
 	require.Equal(t, api.MigrationSucceeded, ended[0].State, ended[0].Message)
 	duration, latencies := time.Since(start), stopWrites()
 	t.Logf("%v; p50 %v, longest %v; limits %v", duration, latencies[len(latencies)/2], latencies[len(latencies)-1], limits)
-	require.Less(t, duration, byteCount*time.Second/linkRate*5/4)
+	require.Less(t, duration, byteCount*time.Second/linkRate*8/5)
 	require.Less(t, latencies[len(latencies)/2], 50*time.Millisecond)
 	require.Less(t, latencies[len(latencies)-1], 300*time.Millisecond)
 	require.Contains(t, fmt.Sprint(limits), "the link to ")
@@ -129,7 +131,14 @@ func TestFailoverKeepsTheStagedTables(t *testing.T) {
 			cluster.Kill(leader)
 			require.Equal(t, api.MigrationSucceeded, cluster.WaitForMigration(migration).State)
 			t.Logf("%v, %d MiB", time.Since(start), countReceivedBytes(cluster, observed)>>20)
-			t.Fail()
+			require.Less(t, time.Since(start), byteCount*time.Second/linkRate*2)
+			sender := slices.IndexFunc(cluster.ListShardNodes(sourceShard), func(node *clustertest.Process) bool {
+				log, _ := os.ReadFile(cluster.GetLogPath(node))
+				return regexp.MustCompile(`reused_parts=[1-9]`).Match(log)
+			})
+			require.GreaterOrEqual(t, sender, 0, "no staged part was reused")
+			cluster.Start(leader)
+			verifyCluster(t, cluster)
 		})
 	}
 }

@@ -62,7 +62,7 @@ func (n *Node) beginLeadership() {
 	}
 	n.leadership.requests.joins, n.leadership.learnerRounds = map[string]uint64{}, map[uint64]learnerRound{}
 	for _, l := range n.network.links {
-		l.silentTicks = 0
+		l.silentTicks, l.inheritedIndex = 0, n.retainedIndex
 	}
 	n.host.BeginLeadership()
 	n.checkGenerationBeforeLeaderTerm()

@@ -74,6 +74,8 @@ type Link struct {
 	answeredTerm uint64
 	// conditionTerm is the term in which the peer has reported its condition.
 	conditionTerm uint64
+	// inheritedIndex is Node.retainedIndex at the start of this leadership, or 0.
+	inheritedIndex uint64
 	// isUnverified means that no heartbeat response has arrived since the last JoinRequest.
 	isUnverified bool
 	// deferredAppend has no entries. The next append supersedes it, or the next tick sends it.

@@ -34,12 +34,19 @@ func (n *Node) FindRetainedIndex(mayRetain func(index uint64, isCatchingUp bool)
 			index = progress.Match
 		}
 		// This leader does not know yet how much of the log such a member has.
-		if retain(index, isCatchingUp); progress.Match == 0 && n.retainedIndex != 0 {
-			retain(n.retainedIndex, isCatchingUp)
+		if retain(index, isCatchingUp); progress.Match == 0 && n.findLink(id) != nil && n.findLink(id).inheritedIndex != 0 {
+			retain(n.findLink(id).inheritedIndex, isCatchingUp)
 		}
 	})
 	n.retainedIndex = retainedIndex
 	return retainedIndex
+}
+
+// RecordSnapshotStart reports that a member has accepted this leader's snapshot, and so needs no earlier entries.
+func (n *Node) RecordSnapshotStart(recipientID uint64) {
+	if l := n.findLink(recipientID); l != nil {
+		l.inheritedIndex = 0
+	}
 }
 
 func (n *Node) attachRetainedIndex(heartbeat *raftpb.Message) { heartbeat.Index = new(n.retainedIndex) }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -47,12 +48,15 @@ func (h host) SendSnapshot(recipient core.Member) {
 	var err error
 	h.runDuringLeadership(func(ctx context.Context) {
 		var isNeeded bool
-		if isNeeded, err = h.waitForAdmission(ctx, recipient); isNeeded {
+		if isNeeded, err = h.requestAdmission(ctx, recipient); isNeeded {
 			err = h.sendSnapshot(ctx, recipient.ID, recipient.Address)
 		}
 		if err != nil && ctx.Err() == nil {
-			h.logger.Warn("cannot send a snapshot", "peer", recipient.Address, "error", err)
-			_ = clock.Sleep(ctx, snapshotRetryDelay) // The end of ctx also skips the report.
+			if !errors.Is(err, errNotAdmitted) {
+				h.logger.Warn("cannot send a snapshot", "peer", recipient.Address, "error", err)
+			}
+			// Recipients that have refused each other ask again at different times.
+			_ = clock.Sleep(ctx, snapshotRetryDelay/2+rand.N(snapshotRetryDelay)) // The end of ctx also skips the report.
 		}
 	}, func() { h.node.ReportSnapshot(recipient.ID, err == nil) })
 }
@@ -105,6 +109,7 @@ func (r *Replica) sendSnapshot(leadership context.Context, recipientID uint64, a
 	if err != nil || answer == answerInstalled {
 		return err
 	}
+	r.runStep(func() { r.node.RecordSnapshotStart(recipientID) })
 	spooler := r.startSpoolSender(leadership, core.Member{ID: recipientID, Address: address}, snapshot.GetIndex())
 	startedSpooler.Store(spooler)
 	defer spooler.stopSending()

@@ -2,19 +2,17 @@ package replica
 
 import (
 	"context"
-	"math/rand/v2"
+	"errors"
 	"time"
 
-	"github.com/slotkv/slotkv/internal/base/clock"
 	"github.com/slotkv/slotkv/internal/raft/core"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 )
 
-const (
-	// admissionInterval is the mean time between two requests of a leader.
-	admissionInterval = 200 * time.Millisecond
-	admissionTimeout  = 3 * time.Second
-)
+const admissionTimeout = 3 * time.Second
+
+// errNotAdmitted makes Raft ask for the snapshot again, at a later index.
+var errNotAdmitted = errors.New("the recipient does not admit the snapshot yet")
 
 // SnapshotGate limits the snapshots that one machine receives at a time.
 type SnapshotGate interface {
@@ -41,25 +39,22 @@ func getAdmissionMethod(group string) transport.Method[admissionRequest, admissi
 	return transport.Method[admissionRequest, admissionAnswer](formatName(group, "admit-snapshot"))
 }
 
-// waitForAdmission reports whether recipient still needs a snapshot. It does not once it has installed that of an
+// requestAdmission reports whether recipient needs a snapshot, and admits it. It needs none once it has installed that of an
 // earlier leader, which this one's log continues.
-func (r *Replica) waitForAdmission(ctx context.Context, recipient core.Member) (isNeeded bool, _ error) {
-	for {
-		request := queryNode(r, func() admissionRequest {
-			return admissionRequest{r.node.CountActiveVotersWithout(recipient.ID), r.node.HasQuorumWithout(recipient.ID)}
-		})
-		call, cancel := context.WithTimeout(ctx, admissionTimeout)
-		answer, err := getAdmissionMethod(r.config.Group).Call(call, r.config.Endpoint, recipient.Address, request)
-		cancel()
-		if transport.HasCode(err, transport.CodeUnavailable) {
-			return true, nil // Release 0.6.0 lacks the method.
-		} else if base, _ := r.log.GetBounds(); err != nil || answer.IsAdmitted || answer.InstalledIndex >= max(base.Index, 1) {
-			return answer.IsAdmitted, err
-		}
-		if err := clock.Sleep(ctx, admissionInterval/2+rand.N(admissionInterval)); err != nil {
-			return false, err
-		}
+func (r *Replica) requestAdmission(ctx context.Context, recipient core.Member) (isNeeded bool, _ error) {
+	request := queryNode(r, func() admissionRequest {
+		return admissionRequest{r.node.CountActiveVotersWithout(recipient.ID), r.node.HasQuorumWithout(recipient.ID)}
+	})
+	ctx, cancel := context.WithTimeout(ctx, admissionTimeout)
+	defer cancel()
+	answer, err := getAdmissionMethod(r.config.Group).Call(ctx, r.config.Endpoint, recipient.Address, request)
+	switch base, _ := r.log.GetBounds(); {
+	case answer.IsAdmitted, transport.HasCode(err, transport.CodeUnavailable): // Release 0.6.0 lacks the method.
+		return true, nil
+	case err != nil || answer.InstalledIndex >= max(base.Index, 1):
+		return false, err
 	}
+	return false, errNotAdmitted
 }
 
 func (r *Replica) serveAdmission(ctx context.Context, request admissionRequest) (admissionAnswer, error) {

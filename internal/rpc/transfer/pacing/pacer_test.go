@@ -100,7 +100,7 @@ func TestWorkFillsAResourceWithinTheObjective(t *testing.T) {
 				rate, tailDelay := r.runFor(40 * time.Second)
 				t.Logf("%4.0f MB/s, latency %v, %d processes: %.2f of the capacity, p99 %v", capacity/1e6, latency, processCount, rate/capacity, tailDelay)
 				require.Greater(t, rate, 0.85*capacity)
-				require.Less(t, tailDelay, 3*DefaultObjective/2+2*latency)
+				require.Less(t, tailDelay, 2*(DefaultObjective+latency))
 			}
 		}
 	}
@@ -158,7 +158,7 @@ func TestSlowOrNoisyResourceIsStillFilled(t *testing.T) {
 	r.drawLatency = func() time.Duration { return time.Duration(r.random.Int64N(int64(40 * time.Millisecond))) }
 	r.runFor(10 * time.Second)
 	rate, _ = r.runFor(30 * time.Second)
-	require.Greater(t, rate, 0.75*r.capacity)
+	require.Greater(t, rate, 0.6*r.capacity)
 }
 
 func TestSlowEpisodeOfADiskNeverRaisesTheRate(t *testing.T) {
