@@ -78,7 +78,6 @@ class Schedule(Options):
     return_seconds: int = define_option(20, "time after the zone's return")
     hot_seconds: int = define_option(0, "length of a last phase, in which --hot-slots get half of the traffic")
     drain_count: int = define_option(-1, "shards that are drained just before the fault; -1 is a twelfth")
-    drain_lead_seconds: int = define_option(3, "time from the command for the drain until the fault")
     import_limit: str = define_option(
         "", "bytes per second that each shard imports, such as 96KB, to prolong the drain"
     )

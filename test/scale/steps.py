@@ -25,8 +25,8 @@ READY_TIMEOUT_SECONDS, PLAN_TIMEOUT_SECONDS, MAX_SAMPLE_COUNT = 180, 400, 6 * 36
 LOAD_ATTEMPT_COUNT, MAX_QUERY_COUNT = 3, 16
 MAX_OUTPUT_BYTES, MAX_OUTPUT_SAMPLE_COUNT, MAX_LOG_LINE_COUNT, MAX_LOG_LINE_LENGTH = 150_000, 1500, 1024, 400
 PROFILE_SECONDS = 10
-# The processes of the lost zone must answer before the fault.
-METRICS_LEAD_SECONDS = 0.5
+# The drain is planned, and then resumed, so long before the fault. The metrics are read at the second of these times.
+PLANNING_LEAD_SECONDS, FAULT_LEAD_SECONDS = 8, 0.5
 ACTIVE_PLAN_STATES = ("pending", "running", "paused")
 
 
@@ -239,12 +239,19 @@ class Host:
                 self.job.run_tool("import-limit", "--shard", shard_id, "--bytes-per-second", schedule.import_limit)
             )
         drain_count = schedule.drain_count if schedule.drain_count > 0 else max(1, len(shards) // 12)
-        sleep_until(start_time + schedule.fault_offset - schedule.drain_lead_seconds)
-        # The controllers refuse a drain while a shard has no leader.
-        command = ["shard", "drain", *shard_ids[-drain_count:], "--detach"]
-        if not wait_until(lambda: self.job.run_tool(*command).returncode == 0, schedule.outage_seconds):
-            require_success(self.job.run_tool(*command))
-        return {"drained_shards": shard_ids[-drain_count:]}
+        # Planning takes seconds on a busy controller, and a small plan ends within one, so the plan is paused.
+        sleep_until(start_time + max(0, schedule.fault_offset - PLANNING_LEAD_SECONDS))
+        self.repeat_command(schedule.outage_seconds, "shard", "drain", *shard_ids[-drain_count:], "--detach")
+        is_paused = self.job.run_tool("rebalance", "pause").returncode == 0
+        sleep_until(start_time + schedule.fault_offset - FAULT_LEAD_SECONDS)
+        if is_paused:
+            self.repeat_command(schedule.outage_seconds, "rebalance", "resume")
+        return {"drained_shards": shard_ids[-drain_count:], "resume_time": time.time()}
+
+    def repeat_command(self, timeout: float, *arguments: object) -> None:
+        """The controllers refuse a command while they or a shard have no leader."""
+        if not wait_until(lambda: self.job.run_tool(*arguments).returncode == 0, timeout):
+            require_success(self.job.run_tool(*arguments))
 
     def observe_cluster(self, start_time: int) -> Json | None:
         if not (status := self.job.query_cluster("status")):
@@ -273,7 +280,7 @@ class Host:
         """Reads the metrics at the start of each phase, and at the end."""
         monitor, readings = self.create_monitor(), []
         for offset in [0, *(end for _, _, end in schedule.list_phases())]:
-            sleep_until(start_time + offset - METRICS_LEAD_SECONDS)
+            sleep_until(start_time + offset - FAULT_LEAD_SECONDS)
             readings.append(monitor.read_metrics())
         return {"metrics": readings}
 

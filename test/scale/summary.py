@@ -290,7 +290,7 @@ class Summary:
         """A machine has finished once the last migration into one of its shards has ended."""
         if not (plan := self.run.get("plan")):
             return []
-        start_time, migrations = parse_time(plan["created_at"]), {each["id"]: each for each in self.run["migrations"]}
+        start_time, migrations = self.run["resume_time"], {each["id"]: each for each in self.run["migrations"]}
         byte_counts: Counter[str] = Counter()
         durations: dict[str, float] = {}
         pauses = [0]
@@ -317,7 +317,7 @@ class Summary:
         )
         for index, ((name, start, end), point) in enumerate(zip(self.phases, self.points, strict=True)):
             times, command_millis = (self.start_time + start, self.start_time + end), {}
-            for host in self.job.servers:
+            for host in self.list_serving_hosts(name):
                 changes = (
                     sum_metric_changes(self.runs[host]["metrics"], index)
                     if "metrics" in self.runs.get(host, {})
@@ -412,8 +412,10 @@ class Summary:
             lines.append(f"fault: {self.schedule.fault} of zone {LOST_ZONE}")
             lines.append(f"the controllers' leader was in zone {before_fault[-1]['controller_zone']} before the fault")
         if plan := self.run.get("plan"):
-            start, end = (parse_time(plan[key]) - self.start_time for key in ("created_at", "updated_at"))
+            start, end = (time - self.start_time for time in (self.run["resume_time"], parse_time(plan["updated_at"])))
             lines.append(f"shards {self.run['drained_shards']} were drained from second {start:.1f} to {end:.1f}")
+            if not start <= self.schedule.fault_offset <= end:
+                lines.append(f"warning: the drain was not running at second {self.schedule.fault_offset}, the fault")
         for label, hosts in (
             ("starved clients", self.starved_clients),
             ("generators that fell behind", figures["late_generators"]),

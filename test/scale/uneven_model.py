@@ -276,7 +276,7 @@ def parse_arguments() -> argparse.Namespace:
     for options in (Model, Setting, Schedule):
         options.add_arguments(parser)
     parser.set_defaults(tls=False, evict=False, memory="256MiB", players="small", players_per_shard=0, rate=0)
-    parser.set_defaults(outage_seconds=20, return_seconds=17, drain_lead_seconds=1)
+    parser.set_defaults(outage_seconds=20, return_seconds=17)
     parser.epilog = f"For each shard, --rate 0 and --players-per-shard 0 select these values: {SHARD_DEFAULTS}."
     arguments = parser.parse_args()
     servers, _ = create_machines(Model.parse_arguments(arguments), sorted(os.sched_getaffinity(0)))
