@@ -241,17 +241,22 @@ class Host:
         drain_count = schedule.drain_count if schedule.drain_count > 0 else max(1, len(shards) // 12)
         # Planning takes seconds on a busy controller, and a small plan ends within one, so the plan is paused.
         sleep_until(start_time + max(0, schedule.fault_offset - PLANNING_LEAD_SECONDS))
-        self.repeat_command(schedule.outage_seconds, "shard", "drain", *shard_ids[-drain_count:], "--detach")
-        is_paused = self.job.run_tool("rebalance", "pause").returncode == 0
+        # The controllers refuse these commands while they or a shard have no leader.
+        command = ["shard", "drain", *shard_ids[-drain_count:], "--detach"]
+        if not wait_until(lambda: self.job.run_tool(*command).returncode == 0, schedule.outage_seconds):
+            require_success(self.job.run_tool(*command))
+        self.job.run_tool("rebalance", "pause")
         sleep_until(start_time + schedule.fault_offset - FAULT_LEAD_SECONDS)
-        if is_paused:
-            self.repeat_command(schedule.outage_seconds, "rebalance", "resume")
+        if not wait_until(self.resume_plan, schedule.outage_seconds):
+            raise StepError(f"the plan could not be resumed within {schedule.outage_seconds} s")
         return {"drained_shards": shard_ids[-drain_count:], "resume_time": time.time()}
 
-    def repeat_command(self, timeout: float, *arguments: object) -> None:
-        """The controllers refuse a command while they or a shard have no leader."""
-        if not wait_until(lambda: self.job.run_tool(*arguments).returncode == 0, timeout):
-            require_success(self.job.run_tool(*arguments))
+    def resume_plan(self) -> bool:
+        """A plan may have ended before or during its pause."""
+        if self.job.run_tool("rebalance", "resume").returncode == 0:
+            return True
+        plan = self.job.query_cluster("rebalance", "status")
+        return bool(plan and plan["state"] != "paused")
 
     def observe_cluster(self, start_time: int) -> Json | None:
         if not (status := self.job.query_cluster("status")):

@@ -26,6 +26,8 @@ type misbehavior struct {
 	server       *fakeServer
 	behavior     behavior
 	commandCount int64
+	// isPermanent keeps the behavior for the commands that a client resends later.
+	isPermanent bool
 }
 
 func (m *misbehavior) Name() string                                  { return "misbehavior" }
@@ -35,7 +37,9 @@ func (m *misbehavior) Finish(context.Context, *bench.Session) (fmt.Stringer, err
 
 func (m *misbehavior) Run(ctx context.Context, _ *bench.Session) (err error) {
 	m.server.update(func() { m.server.behavior = m.behavior })
-	defer m.server.update(func() { m.server.behavior = nil })
+	if !m.isPermanent {
+		defer m.server.update(func() { m.server.behavior = nil })
+	}
 	for end := m.server.commandCount.Load() + m.commandCount; err == nil && m.server.commandCount.Load() < end; {
 		err = clock.Sleep(ctx, time.Millisecond)
 	}
@@ -46,7 +50,7 @@ func newConfig(server *fakeServer, workloadName string, b behavior) bench.Config
 	config := bench.NewConfig()
 	config.Workload.Name, config.Workload.RecordCount, config.Workload.Seed = workloadName, 40, 1
 	config.ConnectionCount, config.PipelineDepth, config.Warmup, config.Duration = 4, 3, 0, 0
-	config.Timeout, config.Scenarios = time.Minute, []bench.Scenario{&misbehavior{server, b, commandsPerRun}}
+	config.Timeout, config.Scenarios = time.Minute, []bench.Scenario{&misbehavior{server: server, behavior: b, commandCount: commandsPerRun}}
 	return config
 }
 

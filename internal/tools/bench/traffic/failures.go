@@ -24,7 +24,11 @@ type FailureCounts map[string]map[string]int64
 
 // limitReason returns the key under which reason is counted in counts.
 func limitReason[Value any](counts map[string]Value, reason string) string {
-	if _, isKnown := counts[reason]; !isKnown && len(counts) >= maxReasonCount {
+	limit := maxReasonCount
+	if _, hasOther := counts[OtherKey]; hasOther {
+		limit++
+	}
+	if _, isKnown := counts[reason]; !isKnown && len(counts) >= limit {
 		return OtherKey
 	}
 	return reason
