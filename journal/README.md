@@ -104,6 +104,9 @@ the [design pages](../docs/design/README.md) describe today's.
 - [bulk-transfer](bulk-transfer.md): Table files are copied unchanged along a chain of replicas.
 - [transfer-paths](transfer-paths.md): Two senders use seven paths, so one slow machine does not set the rate.
 - [pacing](pacing.md): Transfers run at the rate of the links while commands meet a latency objective.
+- [pacing-by-delay](pacing-by-delay.md): All bulk work yields to probes of its own links and disks, which replace the latency of commands.
+- [prepared-migrations](prepared-migrations.md): A copy streams until an entry of the source's log releases it.
+- [returning-replicas](returning-replicas.md): Every replica keeps the log for one that is down, and a machine admits two snapshots.
 - [client-queue](client-queue.md): A source estimates the commands that wait in its clients during a move, and refuses direct writes.
 - [throttle](throttle.md): The throttle charges after a write and waits before the next read.
 - [failed-links](failed-links.md): Calls between leaders are relayed around a failed link.
