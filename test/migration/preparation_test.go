@@ -49,6 +49,8 @@ func TestPreparedMigrationSurvivesFailoversUntilItsRelease(t *testing.T) {
 		cluster.Start(leader)
 		cluster.WaitUntilReady()
 	}
+	cluster.RunCLI("verify")
+	cluster.RunCLI("backup", "--dir", t.TempDir())
 	time.Sleep(7 * time.Second) // A migration without progress would be reported as stuck by now.
 	waitForState(t, cluster, migration.ID, api.MigrationPrepared)
 	require.NotContains(t, cluster.RunCLI("status"), "stuck")

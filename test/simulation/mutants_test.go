@@ -86,6 +86,7 @@ var mutants = []mutant{
 	{"a running write passes a hold", "cutover", crash, []edit{{"shard/execution.go", "state.gate.Load() >= gateHoldWrites && x.multiEntryWrite == nil", "false"}}},
 	{"a handoff holds no read", "handoff", wrongAnswer, []edit{{"shard/execution.go", "gate == gateHoldAll, ", ""}}},
 	{"an export gets the events of a cancelled activity", "cancel", crash, []edit{{"migration/driver/export.go", "activity.Err() == nil &&", "x.lifetime.Err() == nil &&"}}},
+	{"a prepared export needs no release", "cancel", "without its release", []edit{{"migration/protocol/preparation.go", "e.Spec.IsPrepared() && !e.IsReleased", "false"}}},
 	{"an export releases the hold of its successor", "cancel", "does not own", []edit{{"migration/driver/export_hold.go", "other.gatesReleased != nil &&", "false &&"}}},
 }
 

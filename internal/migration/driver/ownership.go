@@ -57,6 +57,9 @@ func (d *Driver) ApplyOwnershipEntry(index uint64, timestamp hlc.Timestamp, payl
 	ack := d.state.Apply(index, entry)
 	switch entry.Kind {
 	case protocol.KindImportChunk, protocol.KindImportChanges:
+		if entry.Kind == protocol.KindImportChunk && entry.IsLast {
+			d.shard.Store().SetImporting(d.state.HasGrowingImport())
+		}
 		return ack
 	case protocol.KindInitialize:
 		d.config.View.ObserveOwnership(*entry.Slots, d.shard.ID(), api.InitialEpoch)
@@ -157,7 +160,7 @@ func (d *Driver) publishState() {
 	importing := d.state.GetImportingSlots()
 	d.publishCatalog()
 	d.shard.SetSlots(d.state.GetOwnedSlots(), importing)
-	d.shard.Store().SetImporting(!importing.IsEmpty())
+	d.shard.Store().SetImporting(d.state.HasGrowingImport())
 	d.watchRequests()
 	for epoch, ended := range d.importEnded {
 		if _, isLive := d.state.GetImport(epoch); !isLive {

@@ -18,6 +18,16 @@ var errNotReleased = errors.New("the export is prepared and has not been release
 // IsAwaitingRelease reports whether the export may not hand off yet.
 func (e *Export) IsAwaitingRelease() bool { return e.Spec.IsPrepared() && !e.IsReleased }
 
+// HasGrowingImport omits the prepared imports whose snapshot is complete. They last for hours, in which the store must free its garbage.
+func (s *State) HasGrowingImport() bool {
+	for _, record := range s.imports {
+		if !record.Spec.IsPrepared() || !record.Progress.IsSnapshotComplete {
+			return true
+		}
+	}
+	return false
+}
+
 // releaseExport also begins the export, because it may overtake BeginExport.
 func (s *State) releaseExport(index uint64, entry *Entry) error {
 	if err := s.beginExport(index, entry, Outcome{}); err != nil {

@@ -24,6 +24,8 @@ const (
 	maxFetchTimeout    = 5 * time.Minute
 	fetchRetryDelay    = 200 * time.Millisecond
 	maxParallelFetches = 4
+	// minResendRate, in bytes per second, lets a table arrive within fetchTimeout. Its recipient cannot lead until then.
+	minResendRate = 8 << 20
 	// An attempt also ends if its peer answers no health check for 1/silenceDivisor of the timeout.
 	silenceDivisor = 20
 )
@@ -171,7 +173,7 @@ func (a *Area) serveResendTable(ctx context.Context, request resendRequest) (api
 	defer file.Close()
 	a.resentAt.Store(table.ImportID, time.Now())
 	defer func() { a.resentAt.Store(table.ImportID, time.Now()) }()
-	flow := a.config.Regulator.NewFlow(transfer.FlowOptions{})
+	flow := a.config.Regulator.NewFlow(transfer.FlowOptions{GetMinRate: func(int64) float64 { return minResendRate }})
 	_, err = a.tables.Send(ctx, flow, []string{request.Recipient}, table, func(writer io.Writer) error {
 		_, err := io.Copy(writer, file)
 		return err

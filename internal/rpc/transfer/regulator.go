@@ -42,7 +42,7 @@ type Regulator struct {
 // the disk of the data. objective is that of pacing.NewPacer.
 func StartRegulator(lifetime context.Context, endpoint *transport.Endpoint, probePath string, objective time.Duration) *Regulator {
 	r := &Regulator{lifetime: lifetime, endpoint: endpoint, objective: objective, probePath: probePath}
-	r.disk = r.newResource(endpoint.GetAddress(), describeDisk(endpoint.GetAddress()), objective, r.probeDisk)
+	r.disk = r.newResource(endpoint.GetAddress(), describeDisk(endpoint.GetAddress()), objective, func() (probeResult, error) { return r.probeDisk(lifetime) })
 	probePeer.Handle(endpoint, r.serveProbe)
 	pausePeer.Handle(endpoint, r.servePause)
 	return r
@@ -53,27 +53,33 @@ func (r *Regulator) newResource(address, limit string, objective time.Duration, 
 }
 
 // probeDisk joins a running sync, so a stalled disk blocks one thread.
-func (r *Regulator) probeDisk() (probeResult, error) {
+func (r *Regulator) probeDisk(ctx context.Context) (probeResult, error) {
 	startedAt := time.Now()
-	_, err, _ := r.syncs.Do("", func() (any, error) {
-		file, err := vfs.Default.OpenReadWrite(r.probePath, vfs.WriteCategoryUnspecified)
-		if err != nil {
-			return nil, err
-		}
-		if _, err = file.WriteAt(make([]byte, probeBytes), 0); err == nil {
-			err = file.SyncData()
-		}
-		return nil, errors.Join(err, file.Close())
-	})
-	return probeResult{SyncDuration: time.Since(startedAt)}, err
+	select {
+	case result := <-r.syncs.DoChan("", func() (any, error) { return nil, r.syncProbeFile() }):
+		return probeResult{SyncDuration: time.Since(startedAt)}, result.Err
+	case <-ctx.Done():
+		return probeResult{}, context.Cause(ctx)
+	}
 }
 
-func (r *Regulator) serveProbe(context.Context, struct{}) (probeResult, error) {
-	result, _ := r.probeDisk() // The work itself meets the errors of the disk.
+func (r *Regulator) syncProbeFile() error {
+	file, err := vfs.Default.OpenReadWrite(r.probePath, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	if _, err = file.WriteAt(make([]byte, probeBytes), 0); err == nil {
+		err = file.SyncData()
+	}
+	return errors.Join(err, file.Close())
+}
+
+func (r *Regulator) serveProbe(ctx context.Context, _ struct{}) (probeResult, error) {
+	result, _ := r.probeDisk(ctx) // The work itself meets the errors of the disk.
 	r.disk.mutex.Lock()
 	defer r.disk.mutex.Unlock()
 	result.Pause = r.disk.pacer.GetRemainingPause(time.Now())
-	return result, nil
+	return result, context.Cause(ctx)
 }
 
 // hop leads to the peer at address. A forwarder tolerates forwardingFactor times the delay, so it slows only for a
