@@ -154,6 +154,9 @@ func (s *Shard) Close() error {
 // ID returns the shard's ID.
 func (s *Shard) ID() api.ShardID { return s.config.ID }
 
+// IsSendingTables reports whether this replica is the sender of a migration or a rebuild.
+func (s *Shard) IsSendingTables() bool { return s.config.Regulator.IsSending() }
+
 // Store returns the shard's store.
 func (s *Shard) Store() *storage.Store { return s.store }
 

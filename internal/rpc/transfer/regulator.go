@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -22,6 +23,8 @@ const (
 	probeTimeout = 2 * time.Second
 	probeBytes   = 4096
 	maxPause     = time.Second
+	// sendingTimeout spans the gaps between the files of a transfer, and between the moves of a plan.
+	sendingTimeout = time.Second
 )
 
 // Regulator paces all bulk work of a process: on its own disk, and toward each peer. It is safe for
@@ -33,6 +36,9 @@ type Regulator struct {
 	disk      *resource
 	// peers maps a hop to its *resource.
 	peers sync.Map
+
+	// sendingUntil is in Unix nanoseconds.
+	sendingUntil atomic.Int64
 
 	probePath string
 	syncs     singleflight.Group
@@ -124,6 +130,17 @@ func (r *Regulator) getPeer(next hop) *resource {
 func (r *Regulator) WaitForDisk(ctx context.Context, byteCount int, maxDelay time.Duration) {
 	if r != nil {
 		r.disk.waitForTurn(ctx, byteCount, maxDelay)
+	}
+}
+
+// IsSending reports whether this process has just produced a part of a file for a peer.
+func (r *Regulator) IsSending() bool {
+	return r != nil && time.Now().UnixNano() < r.sendingUntil.Load()
+}
+
+func (r *Regulator) recordSending() {
+	if r != nil {
+		r.sendingUntil.Store(time.Now().Add(sendingTimeout).UnixNano())
 	}
 }
 

@@ -135,6 +135,7 @@ type blockWriter struct {
 
 func (w *blockWriter) Write(data []byte) (int, error) {
 	w.flow.limits.addTime(w.source, time.Since(w.idleSince))
+	w.flow.regulator.recordSending()
 	w.byteCount += int64(len(data))
 	_, _ = w.hasher.Write(data) // A hash never fails.
 	for block := range slices.Chunk(data, blockBytes) {

@@ -91,7 +91,7 @@ func (p *statePublisher) publishStateLocked() (state wire.ShardState) {
 		state.HasShard, state.Route, position = true, describeRoute(view, local.ID()), local.GetAttemptPosition()
 		peerAddress, term := local.GetReplica().GetLeader()
 		state.Leader, state.Term = findNode(view, peerAddress).ClientAddress, term
-		state.IsDegraded = local.GetReplica().IsDegraded()
+		state.IsDegraded = local.GetReplica().IsDegraded() || !local.IsLeader() && local.IsSendingTables()
 	}
 	state.CommitIndex = min(position, 1)
 	frame := state.AppendFrame(nil)
