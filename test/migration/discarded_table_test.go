@@ -34,12 +34,13 @@ func TestShardSurvivesItsLeaderWhileAFollowerFetchesTables(t *testing.T) {
 			cluster.Kill(fetching)
 			resend := enableFailpoint(t, cluster, leader, staging.StepResend, protocol.KindImportChunk)
 			cluster.Migrate(fmt.Sprint(id), destinationShard)
-			clustertest.WaitUntil(t, "the complete follower deletes its tables", func() error {
-				if paths := listStagedTables(t, cluster, complete); len(paths) > 0 {
-					return fmt.Errorf("%d tables remain", len(paths))
-				}
-				return nil
-			})
+			// A follower keeps the tables for a dead peer unless it lacks space. Its store has other links to the files.
+			time.Sleep(5 * time.Second) // An idle replica checkpoints an import in its second sweep.
+			paths := listStagedTables(t, cluster, complete)
+			require.NotEmpty(t, paths)
+			for _, path := range paths {
+				require.NoError(t, os.Remove(path))
+			}
 			cluster.Start(fetching)
 			resend.waitUntilReached()
 			clustertest.WaitUntil(t, "ok-to-stop names the fetching follower", func() error {
@@ -113,4 +114,25 @@ func checkOutput(result clustertest.CommandResult, expected string) error {
 		return fmt.Errorf("the output is %q, expected %q", output, expected)
 	}
 	return nil
+}
+
+func TestReturningFollowerGetsItsTablesAfterTheLeaderHasFailed(t *testing.T) {
+	t.Parallel()
+	const id = 5
+	cluster := clustertest.Start(t, clustertest.Options{ShardCount: 2})
+	hash := largeHash{key: slot.MakeKey(id, "large"), fieldCount: 2500, valueBytes: 4096}
+	hash.loadFields(t, cluster.NewClient())
+	leader, absent := cluster.FindLeader(destinationShard), cluster.FindFollowers(destinationShard)[0]
+	cluster.Kill(absent)
+	cluster.Migrate(fmt.Sprint(id), destinationShard)
+	time.Sleep(2 * staging.MaxStagedDuration)
+	cluster.Kill(leader)
+	cluster.Start(absent)
+	cluster.FindLeader(destinationShard, leader)
+	hash.requireFields(t, cluster.NewClient())
+	cluster.StartAll()
+	verifyCluster(t, cluster)
+	log, err := os.ReadFile(cluster.GetLogPath(absent))
+	require.NoError(t, err)
+	require.NotContains(t, string(log), "installed a snapshot")
 }
