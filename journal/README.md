@@ -25,6 +25,7 @@ the [design pages](../docs/design/README.md) describe today's.
 - [term-and-scan-faults](term-and-scan-faults.md): Three wrong answers between the socket and the log, and their fixes.
 - [idle-node](idle-node.md): An idle node returns its garbage to the system.
 - [many-nodes](many-nodes.md): What idle nodes and migrations cost with 720 nodes on one machine.
+- [uneven-model](uneven-model.md): The main job on machines of unequal speed, and its figures for 0.6.0.
 
 ## Clients
 

@@ -286,11 +286,16 @@ class Summary:
                 )
         return rows
 
+    def get_drain_start_time(self) -> float:
+        """Returns the time at which the plan was resumed, or that of its creation if it had ended by then."""
+        resume_time, plan = float(self.run["resume_time"]), self.run["plan"]
+        return resume_time if resume_time < parse_time(plan["updated_at"]) else parse_time(plan["created_at"])
+
     def list_plan_rows(self) -> list[list[str]]:
         """A machine has finished once the last migration into one of its shards has ended."""
         if not (plan := self.run.get("plan")):
             return []
-        start_time, migrations = self.run["resume_time"], {each["id"]: each for each in self.run["migrations"]}
+        start_time, migrations = self.get_drain_start_time(), {each["id"]: each for each in self.run["migrations"]}
         byte_counts: Counter[str] = Counter()
         durations: dict[str, float] = {}
         pauses = [0]
@@ -412,7 +417,9 @@ class Summary:
             lines.append(f"fault: {self.schedule.fault} of zone {LOST_ZONE}")
             lines.append(f"the controllers' leader was in zone {before_fault[-1]['controller_zone']} before the fault")
         if plan := self.run.get("plan"):
-            start, end = (time - self.start_time for time in (self.run["resume_time"], parse_time(plan["updated_at"])))
+            start, end = (
+                time - self.start_time for time in (self.get_drain_start_time(), parse_time(plan["updated_at"]))
+            )
             lines.append(f"shards {self.run['drained_shards']} were drained from second {start:.1f} to {end:.1f}")
             if not start <= self.schedule.fault_offset <= end:
                 lines.append(f"warning: the drain was not running at second {self.schedule.fault_offset}, the fault")
