@@ -16,7 +16,7 @@ its clients covered 4,363 slots, loaded them in the same order, put all leaderbo
 | Resuming a load | The manifest counts the leading players that are loaded. | A lower count is always safe, so checkpoints need no order. |
 | The start of the drain | Planned 8 s early, paused, and resumed 0.5 s before the fault | A command 1 s before the fault was too late: in six runs of 24 shards, the plan was created 3 to 9 s after the fault. A small plan also ends within a second. |
 | A slow disk | strace delays the syncs. | It needs no device or cgroup, but costs CPU time, and misses a log that uses `O_DSYNC`. |
-| The generator's cost | Left as it is | It is 115 to 155 µs an operation. About half of a profile is in the kernel. The clients of the model stay 21% idle or more. |
+| The generator's cost | Left as it is | It is 110 to 160 µs for an operation of small players. About half of a profile is in the kernel. The clients of the model stay 21% idle or more. |
 
 ## Baseline: 5ccf122e
 
