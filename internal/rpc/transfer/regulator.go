@@ -49,6 +49,7 @@ type Regulator struct {
 func StartRegulator(lifetime context.Context, endpoint *transport.Endpoint, probePath string, objective time.Duration) *Regulator {
 	r := &Regulator{lifetime: lifetime, endpoint: endpoint, objective: objective, probePath: probePath}
 	r.disk = r.newResource(endpoint.GetAddress(), describeDisk(endpoint.GetAddress()), objective, func() (probeResult, error) { return r.probeDisk(lifetime) })
+	r.disk.isLocal = true
 	probePeer.Handle(endpoint, r.serveProbe)
 	pausePeer.Handle(endpoint, r.servePause)
 	return r
@@ -62,22 +63,25 @@ func (r *Regulator) newResource(address, limit string, objective time.Duration, 
 func (r *Regulator) probeDisk(ctx context.Context) (probeResult, error) {
 	startedAt := time.Now()
 	select {
-	case result := <-r.syncs.DoChan("", func() (any, error) { return nil, r.syncProbeFile() }):
-		return probeResult{SyncDuration: time.Since(startedAt)}, result.Err
+	case result := <-r.syncs.DoChan("", func() (any, error) { return r.syncProbeFile() }):
+		return probeResult{SyncDuration: min(result.Val.(time.Duration), time.Since(startedAt))}, result.Err
 	case <-ctx.Done():
 		return probeResult{}, context.Cause(ctx)
 	}
 }
 
-func (r *Regulator) syncProbeFile() error {
+// syncProbeFile times only the sync, so that waits for a processor count as little as possible.
+func (r *Regulator) syncProbeFile() (duration time.Duration, _ error) {
 	file, err := vfs.Default.OpenReadWrite(r.probePath, vfs.WriteCategoryUnspecified)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	if _, err = file.WriteAt(make([]byte, probeBytes), 0); err == nil {
+		startedAt := time.Now()
 		err = file.SyncData()
+		duration = time.Since(startedAt)
 	}
-	return errors.Join(err, file.Close())
+	return duration, errors.Join(err, file.Close())
 }
 
 func (r *Regulator) serveProbe(ctx context.Context, _ struct{}) (probeResult, error) {

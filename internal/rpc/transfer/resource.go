@@ -30,6 +30,7 @@ type probeResult struct {
 type resource struct {
 	lifetime context.Context
 	address  string
+	isLocal  bool
 	probe    func() (probeResult, error)
 	// turn is held by the first waiter. The others queue for it in order.
 	turn chan struct{}
@@ -90,9 +91,7 @@ func (r *resource) startProbing() time.Time {
 
 func (r *resource) runProbes() {
 	for r.beginProbe() {
-		startedAt := time.Now()
-		result, err := r.probe()
-		r.endProbe(startedAt, result, err)
+		r.endProbe(r.probe())
 		if clock.Sleep(r.lifetime, pacing.ProbeInterval) != nil {
 			return
 		}
@@ -103,12 +102,12 @@ func (r *resource) beginProbe() (isNeeded bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.isProbing = time.Since(r.usedAt) < probingTimeout; r.isProbing {
-		r.pacer.BeginProbe(time.Now())
+		r.pacer.BeginProbe(time.Now(), r.isLocal)
 	}
 	return r.isProbing
 }
 
-func (r *resource) endProbe(startedAt time.Time, result probeResult, err error) {
+func (r *resource) endProbe(result probeResult, err error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	now := time.Now()
@@ -116,8 +115,8 @@ func (r *resource) endProbe(startedAt time.Time, result probeResult, err error) 
 		r.pacer.AbandonProbe(now)
 		return
 	}
-	if r.pacer.EndProbe(now) {
-		if r.limit = describeLink(r.address); 2*result.SyncDuration >= now.Sub(startedAt) {
+	if isLate, isDiskSlow := r.pacer.EndProbe(now, result.SyncDuration); isLate {
+		if r.limit = describeLink(r.address); isDiskSlow || r.isLocal {
 			r.limit = describeDisk(r.address)
 		}
 	}

@@ -21,8 +21,9 @@ type baseline struct {
 	medians      []time.Duration
 }
 
-func (b *baseline) addSample(delay time.Duration) {
-	b.openGroup, b.openDuration = append(b.openGroup, delay), b.openDuration+delay+ProbeInterval
+// addSample takes the weighted delay of a probe, and its real duration.
+func (b *baseline) addSample(delay, elapsed time.Duration) {
+	b.openGroup, b.openDuration = append(b.openGroup, delay), b.openDuration+elapsed+ProbeInterval
 	if b.openDuration < groupDuration || len(b.openGroup) < minGroupProbeCount {
 		return
 	}

@@ -21,6 +21,8 @@ const (
 
 	// queuesPerCommand divides the objective: a command may wait for a read, a link and a sync.
 	queuesPerCommand = 3
+	// diskWeight multiplies the disk's part of a delay, because a command that misses the cache reads several blocks in turn.
+	diskWeight = 4
 	// A stall of another cause delays one probe, and a queue that bulk work causes delays each. So the rate
 	// falls from the minLateProbeCount-th consecutive late probe on, to decreaseFactor of what was achieved.
 	minLateProbeCount = 3
@@ -124,12 +126,19 @@ func (p *Pacer) refillTokens(now time.Time) {
 	p.tokens, p.refilledAt = min(p.tokens+added, p.rate*burstDuration.Seconds()), now
 }
 
-// BeginProbe precedes EndProbe or AbandonProbe.
-func (p *Pacer) BeginProbe(now time.Time) {
-	p.probeStartedAt = now
-	if base := p.baseline.getDelay(); !p.isUnmeasured {
-		// A slow resource also varies more.
-		p.overdueAt = now.Add(base + min(base+p.objective/queuesPerCommand, p.objective))
+// getMaxDelay returns the weighted delay above which a probe is late. It grows with the baseline, because a slow resource also varies more.
+func (p *Pacer) getMaxDelay() time.Duration {
+	return 2*p.baseline.getDelay() + p.objective/queuesPerCommand
+}
+
+// BeginProbe precedes EndProbe or AbandonProbe. isLocal means that the probe waits for nothing but a disk.
+func (p *Pacer) BeginProbe(now time.Time, isLocal bool) {
+	timeout := p.getMaxDelay()
+	if isLocal {
+		timeout /= diskWeight
+	}
+	if p.probeStartedAt = now; !p.isUnmeasured {
+		p.overdueAt = now.Add(timeout)
 	}
 }
 
@@ -139,12 +148,13 @@ func (p *Pacer) AbandonProbe(now time.Time) {
 	p.overdueAt, p.isUnmeasured = time.Time{}, true
 }
 
-// EndProbe adjusts the rate, and reports whether the probe was late.
-func (p *Pacer) EndProbe(now time.Time) (isLate bool) {
+// EndProbe takes the part of the probe's time that a disk has taken. It adjusts the rate, and reports whether the probe
+// was late, and whether the disk was the main cause.
+func (p *Pacer) EndProbe(now time.Time, diskDuration time.Duration) (isLate, isDiskSlow bool) {
 	p.refillTokens(now)
-	isLate = !p.overdueAt.IsZero() && now.After(p.overdueAt)
-	delay := now.Sub(p.probeStartedAt)
-	p.baseline.addSample(delay)
+	delay := now.Sub(p.probeStartedAt) + (diskWeight-1)*diskDuration
+	isLate, isDiskSlow = delay > p.getMaxDelay(), 2*diskWeight*diskDuration >= delay
+	p.baseline.addSample(delay, now.Sub(p.probeStartedAt))
 	if elapsed := now.Sub(p.sampledAt); p.chargedBytes > 0 && p.probeStartedAt.Sub(p.sampledAt) < 2*rateWindow {
 		p.achievedRate += (p.chargedBytes - p.achievedRate*elapsed.Seconds()) / max(elapsed, rateWindow).Seconds()
 	}
@@ -168,5 +178,5 @@ func (p *Pacer) EndProbe(now time.Time) (isLate bool) {
 	}
 	p.overdueAt, p.isUnmeasured, p.hasDelayedWork, p.chargedBytes, p.sampledAt = time.Time{}, false, false, 0, now
 	p.lastDelay = delay
-	return isLate
+	return isLate, isDiskSlow
 }

@@ -18,6 +18,7 @@ const (
 // simulatedResource is one queue that serves capacity bytes a second to several processes.
 type simulatedResource struct {
 	capacity float64
+	isDisk   bool
 	// drawLatency returns the delay of a probe without a queue.
 	drawLatency func() time.Duration
 	processes   []*simulatedProcess
@@ -75,10 +76,14 @@ func (r *simulatedResource) runFor(duration time.Duration) (rate float64, tailDe
 func (r *simulatedResource) stepProcess(p *simulatedProcess, delay time.Duration) {
 	if !r.now.Before(p.probeAt) {
 		if p.isProbing = !p.isProbing; p.isProbing {
-			p.pacer.BeginProbe(r.now)
+			p.pacer.BeginProbe(r.now, r.isDisk)
 			p.probeAt = r.now.Add(delay + r.drawLatency())
 		} else {
-			p.pacer.EndProbe(r.now)
+			var diskDuration time.Duration
+			if r.isDisk {
+				diskDuration = r.now.Sub(p.pacer.probeStartedAt)
+			}
+			p.pacer.EndProbe(r.now, diskDuration)
 			p.probeAt = r.now.Add(ProbeInterval)
 		}
 	}
@@ -211,10 +216,10 @@ func TestPauseHoldsWorkToTheMinimumAndKeepsTheRate(t *testing.T) {
 
 func TestUnansweredProbesPauseNoWork(t *testing.T) {
 	pacer, now := NewPacer(DefaultObjective), time.Unix(1e9, 0)
-	pacer.BeginProbe(now)
-	pacer.EndProbe(now)
+	pacer.BeginProbe(now, false)
+	pacer.EndProbe(now, 0)
 	countAdmittedBytes := func() (byteCount int) {
-		pacer.BeginProbe(now)
+		pacer.BeginProbe(now, false)
 		for end := now.Add(time.Second); now.Before(end); now = now.Add(stepDuration) {
 			if pacer.Admit(now, blockBytes) == 0 {
 				byteCount += blockBytes
@@ -232,4 +237,13 @@ func TestWorkThatCannotWaitDelaysOtherWorkOnlyBriefly(t *testing.T) {
 	pacer.Charge(now, 10*InitialRate)
 	require.Equal(t, maxDebtDuration, pacer.Admit(now, blockBytes))
 	require.Zero(t, pacer.Admit(now.Add(2*maxDebtDuration), blockBytes))
+}
+
+func TestDiskGetsAShorterQueueThanALink(t *testing.T) {
+	r := newSimulatedResource(1, 600e6, 300*time.Microsecond, 3)
+	r.isDisk = true
+	r.runFor(3 * time.Second)
+	rate, tailDelay := r.runFor(30 * time.Second)
+	require.Greater(t, rate, 0.8*r.capacity)
+	require.Less(t, tailDelay, DefaultObjective/queuesPerCommand)
 }
