@@ -57,9 +57,9 @@ pinned-processes:
 
 check-deterministic: test-default test-models test-mutants test-simulation test-simulated-clusters lint
 
-check-races: test-race test-real-time test-regressions
+check-races: test-race test-real-time
 
-check-processes: test-clusters test-client-timeouts
+check-processes: test-clusters test-client-timeouts test-regressions
 
 # What check leaves out. It runs before each release, and its commit then goes into .ci/mutants-checked.
 check-release:

@@ -71,7 +71,9 @@ func TestHotCommandsDoNotAllocateAndWriteFewKeys(t *testing.T) {
 			operationCount++
 		}
 		require.Equal(t, hot.operationCount, operationCount, hot.commandLine)
-		require.Zero(t, testing.AllocsPerRun(100, func() { run() }), hot.commandLine)
+		// The count includes the store's background goroutines. An allocation of the command is in both measurements.
+		countAllocations := func() float64 { return testing.AllocsPerRun(100, func() { run() }) }
+		require.Zero(t, min(countAllocations(), countAllocations()), hot.commandLine)
 	}
 }
 
