@@ -2,8 +2,16 @@ package api
 
 import "cmp"
 
+// The values of NodeStatus.Degradation.
+const (
+	SlowCPU    = "slow_cpu"
+	SlowDisk   = "slow_disk"
+	PacketLoss = "packet_loss"
+	SlowLink   = "slow_link"
+)
+
 var degradationDescriptions = map[string]string{
-	"slow_cpu": "too little CPU time", "slow_disk": "a slow disk", "packet_loss": "packet loss", "slow_link": "a slow network link",
+	SlowCPU: "too little CPU time", SlowDisk: "a slow disk", PacketLoss: "packet loss", SlowLink: "a slow network link",
 }
 
 // DescribeDegradation returns a noun phrase for a NodeStatus.Degradation.

@@ -1,0 +1,115 @@
+package capacity
+
+import (
+	"math"
+	"time"
+
+	"github.com/slotkv/slotkv/internal/rpc/api"
+)
+
+const (
+	// IdleLoad is added to the load of each leader, in cached reads a second, so that idle shards are spread by their number.
+	IdleLoad = 200
+	// settlingTime is the age of a term from which its leader's load covers more than the backlog of the election.
+	settlingTime = 2500 * time.Millisecond
+	// calibrationTime is the time constant of the usage for each unit of load.
+	calibrationTime = 5 * time.Second
+	// maxFollowerShare keeps a leader more expensive than a follower that answers many reads.
+	maxFollowerShare = 0.7
+)
+
+// The usage for each unit of load, before any is measured.
+var defaultLeaderUsage, defaultFollowerUsage = Amounts{CPU: 20e-6, Link: 400, Disk: 100}, Amounts{CPU: 5e-6, Link: 100, Disk: 100}
+
+// shardHistory carries the load of a shard across an election, which restarts its leader's averages.
+type shardHistory struct {
+	load      float64
+	isKnown   bool
+	term      uint64
+	electedAt time.Time
+}
+
+// updateLoads returns the load of each shard. One that has never reported gets the mean.
+func (e *Estimator) updateLoads(shards []Shard, now time.Time) []float64 {
+	histories := make(map[api.ShardID]shardHistory, len(shards))
+	var knownSum, knownCount float64
+	for _, shard := range shards {
+		history, wasListed := e.histories[shard.ID]
+		if !wasListed || history.term != shard.Term {
+			history.term, history.electedAt = shard.Term, now
+		}
+		if shard.Load != nil && (now.Sub(history.electedAt) >= settlingTime || !history.isKnown && shard.Load.GetLoad() > 0) {
+			history.load, history.isKnown = shard.Load.GetLoad(), true
+		}
+		if histories[shard.ID] = history; history.isKnown {
+			knownSum, knownCount = knownSum+history.load, knownCount+1
+		}
+	}
+	e.histories = histories
+	loads := make([]float64, len(shards))
+	for index, shard := range shards {
+		if loads[index] = histories[shard.ID].load; !histories[shard.ID].isKnown {
+			loads[index] = knownSum / max(knownCount, 1)
+		}
+	}
+	return loads
+}
+
+// usageRatio is the moving average of what the replicas in one role use for each unit of load. It covers all machines, because a
+// starved replica gets less than it needs, and one with idle cores works in smaller batches.
+type usageRatio struct {
+	usage Amounts
+	load  float64
+}
+
+func (r *usageRatio) addSample(sample usageRatio, elapsed time.Duration) {
+	if sample.load == 0 {
+		return
+	}
+	retained := math.Exp(-elapsed.Seconds() / calibrationTime.Seconds())
+	r.load = retained*r.load + sample.load
+	for resource := range resourceCount {
+		r.usage[resource] = retained*r.usage[resource] + sample.usage[resource]
+	}
+}
+
+// computeUsage takes defaults for a resource without a measurement, such as a disk in memory.
+func (r *usageRatio) computeUsage(defaults Amounts) Amounts {
+	for resource, usage := range r.usage {
+		if usage > 0 {
+			defaults[resource] = usage / r.load
+		}
+	}
+	return defaults
+}
+
+// calibrate returns the usage of any replica for each unit of its shard's load, and what a leader uses beyond that.
+func (e *Estimator) calibrate(shards []Shard, loads []float64, elapsed time.Duration) (following, leading Amounts) {
+	var leaders, followers usageRatio
+	for index, shard := range shards {
+		if shard.Load == nil || loads[index] < IdleLoad {
+			continue
+		}
+		for replicaIndex, replica := range shard.Replicas {
+			if replica.Usage == (api.UsageReport{}) {
+				continue
+			}
+			sample, logCopyCount := &followers, 1
+			if replicaIndex == shard.Leader {
+				sample, logCopyCount = &leaders, len(shard.Replicas)-1
+			}
+			sample.load += loads[index]
+			sample.usage[CPU] += float64(replica.Usage.OwnMillicores) / 1000
+			sample.usage[Link] += float64(replica.Usage.ClientBytesPerSecond) + float64(logCopyCount)*shard.Load.WriteBytesPerSecond
+			sample.usage[Disk] += float64(replica.Usage.DiskBytesPerSecond)
+		}
+	}
+	e.leaderRatio.addSample(leaders, elapsed)
+	e.followerRatio.addSample(followers, elapsed)
+	leading, following = e.leaderRatio.computeUsage(defaultLeaderUsage), e.followerRatio.computeUsage(defaultFollowerUsage)
+	following[CPU] = min(following[CPU], maxFollowerShare*leading[CPU])
+	for resource := range resourceCount {
+		leading[resource] = max(leading[resource]-following[resource], 0)
+	}
+	return following, leading
+}

@@ -1,0 +1,213 @@
+// Package capacity estimates each machine's capacity and demand in CPU time, link and disk, from the reports of its nodes.
+// It has no I/O and no clock, and no safety property depends on it.
+package capacity
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/slotkv/slotkv/internal/controller/leaderplan"
+	"github.com/slotkv/slotkv/internal/rpc/api"
+)
+
+// Node is a replica, with its current reports if it has any.
+type Node struct {
+	Machine string
+	Usage   api.UsageReport
+	// Fault is api.ReplicaReport.Degradation.
+	Fault  string
+	DiskID uint64
+}
+
+// Shard is the input for one shard.
+type Shard struct {
+	ID   api.ShardID
+	Term uint64
+	// Load is nil without a current report of the leader.
+	Load     *api.ShardLoad
+	Replicas []Node
+	// Leader is an index of Replicas.
+	Leader int
+}
+
+// Machine is the estimate for one machine.
+type Machine struct {
+	Name        string
+	LeaderCount int
+	Demand      Amounts
+	// Capacity is infinite for a resource without a known limit.
+	Capacity Amounts
+	// Resources are the input of the leader planner. They include IdleLoad, and ignore small differences between machines.
+	Resources []leaderplan.Resource
+}
+
+// ComputeUtilization returns the highest ratio of a demand to its capacity.
+func (m Machine) ComputeUtilization() (utilization float64, bottleneck Resource) {
+	for resource := range resourceCount {
+		if ratio := m.Demand[resource] / m.Capacity[resource]; ratio > utilization {
+			utilization, bottleneck = ratio, resource
+		}
+	}
+	return utilization, bottleneck
+}
+
+// Estimate is the result of Estimator.Update.
+type Estimate struct {
+	// Machines are those with a replica, in order of their names.
+	Machines []Machine
+	// Loads has an element for each shard, and includes IdleLoad.
+	Loads []float64
+}
+
+type machineState struct {
+	Machine
+	// The fields of this block are those of the last update.
+	nodes                  []Node
+	heldLoad, ledLoad      float64
+	replicaCount           int
+	overloadedCount        int
+	processors             processorTime
+	delays                 delays
+	followingDemand, slope Amounts
+
+	delayedSince [resourceCount]time.Time
+}
+
+// Estimator keeps the history that the reports lack.
+type Estimator struct {
+	updatedAt                  time.Time
+	histories                  map[api.ShardID]shardHistory
+	leaderRatio, followerRatio usageRatio
+	machines                   map[string]*machineState
+	limits                     map[string]Limits
+}
+
+// NewEstimator continues from the limits that an earlier one has learned.
+func NewEstimator(limits map[string]Limits) *Estimator {
+	e := &Estimator{limits: map[string]Limits{}}
+	maps.Copy(e.limits, limits)
+	return e
+}
+
+// GetLimits returns the limits by machine, including those that have ended recently. The result is valid until the next Update.
+func (e *Estimator) GetLimits() map[string]Limits { return e.limits }
+
+// Update takes the newest reports.
+func (e *Estimator) Update(shards []Shard, now time.Time) Estimate {
+	loads := e.updateLoads(shards, now)
+	following, leading := e.calibrate(shards, loads, now.Sub(e.updatedAt))
+	e.updatedAt = now
+	machines := e.groupByMachine(shards, loads)
+	for _, m := range machines {
+		var reports []api.UsageReport
+		for _, node := range m.nodes {
+			reports = append(reports, node.Usage)
+		}
+		m.processors, m.delays, m.slope = measureProcessors(reports), measureDelays(m.nodes), leading
+		for resource := range resourceCount {
+			m.followingDemand[resource] = following[resource] * m.heldLoad
+			m.Demand[resource] = m.followingDemand[resource] + leading[resource]*m.ledLoad
+			if resource != CPU { // A limit needs a demand, also on an idle machine.
+				m.followingDemand[resource] += following[resource] * IdleLoad * float64(m.replicaCount)
+			}
+		}
+	}
+	e.updateLimits(machines, now)
+	estimate := Estimate{Loads: loads}
+	for index, plannedCores := range planCores(machines) {
+		m := machines[index]
+		m.setCapacities(plannedCores, e.limits[m.Name], now)
+		estimate.Machines = append(estimate.Machines, m.Machine)
+	}
+	for index := range loads {
+		loads[index] += IdleLoad
+	}
+	return estimate
+}
+
+func (e *Estimator) groupByMachine(shards []Shard, loads []float64) []*machineState {
+	previous := e.machines
+	e.machines = make(map[string]*machineState, len(previous))
+	for index, shard := range shards {
+		for replicaIndex, replica := range shard.Replicas {
+			m := e.machines[replica.Machine]
+			if m == nil {
+				m = &machineState{Machine: Machine{Name: replica.Machine}}
+				if old := previous[replica.Machine]; old != nil {
+					m.delayedSince = old.delayedSince
+				}
+				e.machines[replica.Machine] = m
+			}
+			m.nodes, m.heldLoad, m.replicaCount = append(m.nodes, replica), m.heldLoad+loads[index], m.replicaCount+1
+			if replicaIndex != shard.Leader {
+				continue
+			}
+			m.ledLoad, m.LeaderCount = m.ledLoad+loads[index], m.LeaderCount+1
+			if shard.Load != nil && shard.Load.IsOverloaded() {
+				m.overloadedCount++
+			}
+		}
+	}
+	return slices.SortedFunc(maps.Values(e.machines), func(a, b *machineState) int { return cmp.Compare(a.Name, b.Name) })
+}
+
+// computePlannedDemand includes IdleLoad.
+func (m *machineState) computePlannedDemand(resource Resource) float64 {
+	return m.followingDemand[resource] + m.slope[resource]*(m.ledLoad+IdleLoad*float64(m.LeaderCount))
+}
+
+func (e *Estimator) updateLimits(machines []*machineState, now time.Time) {
+	median := findMedianDelays(machines)
+	for _, m := range machines {
+		for resource, hasQueue := range m.findQueues(median, now) {
+			if limits := e.limits[m.Name]; hasQueue {
+				limits[resource] = limits[resource].recordQueue(m.computePlannedDemand(Resource(resource)), now)
+				e.limits[m.Name] = limits
+			}
+		}
+	}
+	maps.DeleteFunc(e.limits, func(_ string, limits Limits) bool {
+		return !slices.ContainsFunc(limits[:], func(limit Limit) bool { return !limit.isForgotten(now) })
+	})
+}
+
+// assumedCores is the size of every machine while none reports one.
+const assumedCores = 8
+
+// planCores returns the CPU time by which the leaders of each machine are planned. A machine without a report equals the median.
+func planCores(machines []*machineState) []float64 {
+	var sizes, shares []float64
+	var totalDemand, totalSize float64
+	for _, m := range machines {
+		if size := m.processors.nominal; size > 0 {
+			sizes, shares = append(sizes, size), append(shares, m.processors.delivered/size)
+			totalDemand, totalSize = totalDemand+m.Demand[CPU], totalSize+size
+		}
+	}
+	// Most machines can be slow, but none is faster than a healthy one. So the upper median is the reference.
+	medianSize, medianShare := cmp.Or(findMedian(sizes), assumedCores), cmp.Or(findMedian(append(shares, 1)), 1)
+	cores := make([]float64, len(machines))
+	for index, m := range machines {
+		if cores[index] = medianSize * medianShare; m.processors.nominal > 0 {
+			cores[index] = m.processors.nominal * filterShare(m.processors.delivered/m.processors.nominal, medianShare, totalDemand/totalSize)
+		}
+	}
+	return cores
+}
+
+func (m *machineState) setCapacities(plannedCores float64, limits Limits, now time.Time) {
+	for resource := range resourceCount {
+		planned := limits[resource].computeCapacity(now)
+		if m.Capacity[resource] = planned; resource == CPU {
+			m.Capacity[CPU], planned = min(planned, cmp.Or(m.processors.delivered, planned)), min(planned, plannedCores)
+		} else {
+			m.Demand[resource] = m.computePlannedDemand(resource)
+		}
+		if !math.IsInf(planned, 1) {
+			m.Resources = append(m.Resources, leaderplan.Resource{Base: m.followingDemand[resource] / planned, Slope: m.slope[resource] / planned})
+		}
+	}
+}

@@ -1,0 +1,88 @@
+package capacity
+
+import (
+	"slices"
+	"time"
+
+	"github.com/slotkv/slotkv/internal/rpc/api"
+)
+
+const (
+	// A machine's delay is a queue if it exceeds outlierFactor times both the median machine's and that of its own timers by delayMargin.
+	outlierFactor = 4
+	delayMargin   = 10 * time.Millisecond
+	// minQueueTime exceeds the time for which one slow sync or one burst stays in the reports.
+	minQueueTime = 1400 * time.Millisecond
+	// A machine that uses busyShare of its CPU time, and whose requests queue below maxExplainedUtilization, has slower processors than the others.
+	busyShare               = 0.9
+	maxExplainedUtilization = 0.7
+)
+
+// delays are in microseconds, and 0 if unknown.
+type delays struct{ link, disk, timer float64 }
+
+// measureDelays takes one good link for a healthy machine, because a slow peer delays the others.
+func measureDelays(nodes []Node) delays {
+	var links, disks, timers []float64
+	for _, node := range nodes {
+		links, disks = append(links, float64(node.Usage.LinkDelayMicros)), append(disks, float64(node.Usage.LogWriteMicros))
+		timers = append(timers, float64(node.Usage.TimerDelayMicros))
+	}
+	measured := delays{disk: findMedian(deleteUnknown(disks)), timer: findMedian(deleteUnknown(timers))}
+	if links = deleteUnknown(links); len(links) > 0 {
+		measured.link = slices.Min(links)
+	}
+	return measured
+}
+
+func deleteUnknown(values []float64) []float64 {
+	return slices.DeleteFunc(values, func(value float64) bool { return value == 0 })
+}
+
+func findMedianDelays(machines []*machineState) delays {
+	var links, disks []float64
+	for _, machine := range machines {
+		links, disks = append(links, machine.delays.link), append(disks, machine.delays.disk)
+	}
+	return delays{link: findMedian(deleteUnknown(links)), disk: findMedian(deleteUnknown(disks))}
+}
+
+// findQueues returns the resources for which the machine's requests have waited for minQueueTime, or that a replica reports as faulty.
+func (m *machineState) findQueues(median delays, now time.Time) (hasQueue [resourceCount]bool) {
+	isOutlier := func(delay, reference float64) bool {
+		return delay >= outlierFactor*max(reference, m.delays.timer)+float64(delayMargin.Microseconds())
+	}
+	isBusy := m.processors.used > busyShare*m.processors.delivered
+	isDelayed := [resourceCount]bool{
+		CPU:  2*m.overloadedCount > m.LeaderCount && isBusy && m.Demand[CPU] < maxExplainedUtilization*m.processors.delivered,
+		Link: isOutlier(m.delays.link, median.link),
+		Disk: isOutlier(m.delays.disk, median.disk),
+	}
+	for resource := range resourceCount {
+		if !isDelayed[resource] {
+			m.delayedSince[resource] = time.Time{}
+		} else if m.delayedSince[resource].IsZero() {
+			m.delayedSince[resource] = now
+		}
+		hasQueue[resource] = isDelayed[resource] && now.Sub(m.delayedSince[resource]) >= minQueueTime
+	}
+	for _, node := range m.nodes {
+		if resource, isKnown := faultResources[node.Fault]; isKnown && (resource != Disk || m.isSharedDisk(node.DiskID)) {
+			hasQueue[resource] = true
+		}
+	}
+	return hasQueue
+}
+
+var faultResources = map[string]Resource{api.SlowCPU: CPU, api.SlowDisk: Disk, api.PacketLoss: Link, api.SlowLink: Link}
+
+// isSharedDisk reports whether most nodes of the machine use the disk.
+func (m *machineState) isSharedDisk(id uint64) bool {
+	count := 0
+	for _, node := range m.nodes {
+		if node.DiskID == id {
+			count++
+		}
+	}
+	return 2*count > len(m.nodes)
+}
