@@ -221,7 +221,7 @@ func followBalance(cmd *cobra.Command, client *admin.Client, moveCount int) (api
 }
 
 func writeMachines(w io.Writer, machines []api.MachineStatus) {
-	fmt.Fprintln(w, "MACHINE\tZONE\tREPLICAS\tLEADERS\tSPARES\tDOWN\tCONTROLLERS\tSTATE")
+	fmt.Fprintln(w, "MACHINE\tZONE\tREPLICAS\tLEADERS\tSPARES\tDOWN\tCONTROLLERS\tSTATE\tCORES\tUTILIZATION")
 	for _, m := range machines {
 		state := "active"
 		switch {
@@ -234,8 +234,12 @@ func writeMachines(w io.Writer, machines []api.MachineStatus) {
 		case m.IsVacated:
 			state = "vacated"
 		}
-		fmt.Fprintf(w, "%s\t%s\t%d\t%d\t%d\t%d\t%d\t%s\n",
-			m.Machine, cmp.Or(m.Zone, "-"), m.ReplicaCount, m.LeaderCount, m.SpareCount, m.DownNodeCount, m.ControllerCount, state)
+		cores, utilization := "-", "-"
+		if m.Load != nil && m.Load.CPU.Capacity > 0 {
+			cores, utilization = fmt.Sprintf("%.2f", m.Load.CPU.Capacity), m.Load.DescribeUtilization()
+		}
+		fmt.Fprintf(w, "%s\t%s\t%d\t%d\t%d\t%d\t%d\t%s\t%s\t%s\n",
+			m.Machine, cmp.Or(m.Zone, "-"), m.ReplicaCount, m.LeaderCount, m.SpareCount, m.DownNodeCount, m.ControllerCount, state, cores, utilization)
 	}
 }
 

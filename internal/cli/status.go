@@ -135,9 +135,28 @@ func writeStatus(w io.Writer, status api.ClusterStatus) {
 		fmt.Fprintf(w, "migrations:\t%d active, epoch %d\n", status.ActiveMigrationCount, status.Epoch)
 		fmt.Fprintf(w, "imbalance:\tload %.2f, bytes %.2f, slots %.2f (largest shard over the mean)\n",
 			status.Imbalance.Load, status.Imbalance.Bytes, status.Imbalance.Slots)
+		writeCapacity(w, status)
 	}
 	for _, warning := range status.Warnings {
 		fmt.Fprintf(w, "warning:\t%s\n", warning)
+	}
+}
+
+// writeCapacity names the busiest machines, and says for each zone whether the others could carry its load.
+func writeCapacity(w io.Writer, status api.ClusterStatus) {
+	const maxMachineCount = 6
+	var machines []string
+	for _, machine := range status.ListBusiestMachines() {
+		machines = append(machines, machine.Machine+" "+machine.DescribeUtilization())
+	}
+	if omittedCount := len(machines) - maxMachineCount; omittedCount > 0 {
+		machines = append(machines[:maxMachineCount], fmt.Sprintf("%d more in 'slotkv machine list'", omittedCount))
+	}
+	if len(machines) > 0 {
+		fmt.Fprintf(w, "utilization:\t%s\n", strings.Join(machines, ", "))
+	}
+	for _, loss := range status.ZoneLosses {
+		fmt.Fprintf(w, "without zone %s:\t%s\n", loss.Zone, loss.Describe())
 	}
 }
 

@@ -26,6 +26,7 @@ type leader struct {
 	catalog     *catalogDistributor
 	plans       *planCoordinator
 	leaderships *leadershipMover
+	balancer    *leaderBalancer
 
 	routers routerRegistry
 	onsets  onsetTable
@@ -46,12 +47,13 @@ func newLeader(c *controller, leaderTerm *replica.LeaderTerm) *leader {
 		catalog:    &catalogDistributor{term: t, catalogExchanges: newCatalogExchanges()},
 	}
 	l.plans, l.leaderships = &planCoordinator{term: t, migrations: l.migrations}, &leadershipMover{term: t}
+	l.balancer = newLeaderBalancer(l.leaderships)
 	l.group.stops, l.stops.group = l.stops, l.group
 	l.group.observedAddresses.Store(new([]string))
 	l.failures = &failureDetector{term: t, nodes: l.nodes}
 	l.placer = &replicaPlacer{term: t, nodes: l.nodes, stops: l.stops}
 	mover := &replicaMover{replicaPlacer: l.placer}
-	l.machines = &machineOperator{term: t, mover: mover, group: l.group}
+	l.machines = &machineOperator{term: t, mover: mover, group: l.group, balancer: l.balancer}
 	c.machine.read(func(state *clusterstate.State) {
 		l.outages.inheritState(state, l.startedAt)
 		l.failures.availability = inheritAvailability(state)
@@ -70,9 +72,7 @@ func newLeader(c *controller, leaderTerm *replica.LeaderTerm) *leader {
 		{name: "replace unformed shards", interval: moveInterval, run: l.placer.replaceUnformedShards},
 		{name: "distribute the catalog", interval: catalogRoundInterval, run: l.catalog.distributeCatalog},
 		{name: "expire stop reservations", interval: time.Second, run: l.stops.expireStopReservations},
-		{name: "drain leaders", interval: moveInterval, run: l.leaderships.drainLeaders},
-		{name: "spread leaders", interval: spreadInterval, run: newLeaderSpreader(l.leaderships).runOnce},
-		{name: "record degraded machines", interval: time.Second, run: l.recordDegradedMachines},
+		{name: "balance leaders", interval: balanceInterval, run: l.balancer.runOnce},
 		{name: "replace silent leaders", interval: time.Second, run: l.leaderships.replaceSilentLeaders},
 	}
 	return l

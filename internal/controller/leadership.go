@@ -18,7 +18,7 @@ import (
 
 const (
 	transferTimeout = 5 * time.Second
-	// maxTransferCount bounds the shards whose clients are redirected in one spreadInterval.
+	// maxTransferCount bounds the shards whose clients are redirected at once.
 	maxTransferCount = 16
 	// pinDuration is how long spreading leaves the leader that an operator has chosen.
 	pinDuration = 5 * time.Minute

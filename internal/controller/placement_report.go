@@ -45,6 +45,12 @@ func (o *machineOperator) buildReport(ctx context.Context, assume func(*clusters
 	if err != nil {
 		return report, err
 	}
+	loads := o.balancer.report.Load().machines
+	for index := range report.Machines {
+		if loadIndex := slices.IndexFunc(loads, func(load api.MachineLoad) bool { return load.Machine == report.Machines[index].Machine }); loadIndex >= 0 {
+			report.Machines[index].Load = &loads[loadIndex]
+		}
+	}
 	report.WaitReason = o.mover.getLastFault()
 	if cluster.OutageLimit == 0 {
 		report.WaitReason = "many nodes have failed together, so running replicas stay until one repair delay after their return"
@@ -80,7 +86,7 @@ func describeMachines(state *clusterstate.State, controllers []string) (statuses
 		if machines[location] == nil {
 			_, isDraining := state.FindDrain(domains, process)
 			machines[location] = &api.MachineStatus{
-				Machine: location.Machine, Zone: location.Zone, IsDraining: isDraining, IsDegraded: state.IsMachineDegraded(process.GetMachine()),
+				Machine: location.Machine, Zone: location.Zone, IsDraining: isDraining, IsDegraded: state.IsMachineLimited(process.GetMachine()),
 			}
 		}
 		return machines[location]

@@ -135,7 +135,7 @@ func (p *planCoordinator) describeForPlanner(state *clusterstate.State, load api
 			continue
 		}
 		described := rebalance.Shard{ID: shard.ID, IsDraining: shard.IsDraining || slices.Contains(drain, shard.ID)}
-		described.HasWorsePlacement, described.IsDegraded = risks[shard.ID].Exceeds(lowestRisk), state.HasDegradedReplica(shard)
+		described.HasWorsePlacement, described.IsDegraded = risks[shard.ID].Exceeds(lowestRisk), false
 		for _, address := range shard.Replicas {
 			// The nodes of a machine are assumed to share its fullest disk.
 			disk := state.Nodes[address].GetMachine()

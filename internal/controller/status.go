@@ -93,6 +93,8 @@ func (l *leader) describeCluster(state *clusterstate.State, controllers []api.Co
 			status.Spares = append(status.Spares, l.describeNode(node, api.RoleSpare))
 		}
 	}
+	report := l.balancer.report.Load()
+	status.Machines, status.ZoneLosses = report.machines, report.zoneLosses
 	warnings := l.listWarnings(state, &status, now)
 	l.rebuilder.describeStaleness(state, &status, &warnings, now)
 	status.Warnings, status.WarningOnsets = warnings.listTexts(), l.onsets.update(warnings, l.startedAt, now)

@@ -177,6 +177,7 @@ func Run(ctx context.Context, config Config) error {
 
 			DiskReserveBytes: config.DiskReserveBytes,
 			DescribeProcess:  host.describeNode,
+			CountClientBytes: host.countClientBytes,
 		})
 		host.stopFetching()
 		clients.Close()

@@ -16,7 +16,11 @@ const (
 )
 
 // Features that a peer of version MinPeer lacks. Each needs a check before it is written.
-const ()
+const (	// MachineLimits are the learned capacities of machines in the state of the controllers.
+	MachineLimits = Feature(Release070)
+	// SuccessorRequests tell a shard's leader which replica is to campaign first.
+	SuccessorRequests = Feature(Release070)
+)
 
 // Supports reports whether a group or a peer of version v understands feature.
 func (v Version) Supports(feature Feature) bool { return v >= Version(feature) }

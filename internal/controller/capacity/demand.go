@@ -23,7 +23,7 @@ var defaultLeaderUsage, defaultFollowerUsage = Amounts{CPU: 20e-6, Link: 400, Di
 
 // shardHistory carries the load of a shard across an election, which restarts its leader's averages.
 type shardHistory struct {
-	load      float64
+	load      trend
 	isKnown   bool
 	term      uint64
 	electedAt time.Time
@@ -39,16 +39,17 @@ func (e *Estimator) updateLoads(shards []Shard, now time.Time) []float64 {
 			history.term, history.electedAt = shard.Term, now
 		}
 		if shard.Load != nil && (now.Sub(history.electedAt) >= settlingTime || !history.isKnown && shard.Load.GetLoad() > 0) {
-			history.load, history.isKnown = shard.Load.GetLoad(), true
+			history.load.addMeasurement(shard.Load.GetLoad(), now.Sub(e.updatedAt))
+history.isKnown = true
 		}
 		if histories[shard.ID] = history; history.isKnown {
-			knownSum, knownCount = knownSum+history.load, knownCount+1
+			knownSum, knownCount = knownSum+history.load.average, knownCount+1
 		}
 	}
 	e.histories = histories
 	loads := make([]float64, len(shards))
 	for index, shard := range shards {
-		if loads[index] = histories[shard.ID].load; !histories[shard.ID].isKnown {
+		if loads[index] = histories[shard.ID].load.average; !histories[shard.ID].isKnown {
 			loads[index] = knownSum / max(knownCount, 1)
 		}
 	}

@@ -42,12 +42,14 @@ type Machine struct {
 	Capacity Amounts
 	// Resources are the input of the leader planner. They include IdleLoad, and ignore small differences between machines.
 	Resources []leaderplan.Resource
+	// slope is the demand for each unit of a leader's load.
+	slope Amounts
 }
 
-// ComputeUtilization returns the highest ratio of a demand to its capacity.
-func (m Machine) ComputeUtilization() (utilization float64, bottleneck Resource) {
+// ComputeUtilization returns the highest ratio of a demand to its capacity, with further leaders of addedLoad.
+func (m Machine) ComputeUtilization(addedLoad float64) (utilization float64, bottleneck Resource) {
 	for resource := range resourceCount {
-		if ratio := m.Demand[resource] / m.Capacity[resource]; ratio > utilization {
+		if ratio := (m.Demand[resource] + m.slope[resource]*addedLoad) / m.Capacity[resource]; ratio > utilization {
 			utilization, bottleneck = ratio, resource
 		}
 	}
@@ -59,21 +61,31 @@ type Estimate struct {
 	// Machines are those with a replica, in order of their names.
 	Machines []Machine
 	// Loads has an element for each shard, and includes IdleLoad.
-	Loads []float64
+	Loads          []float64
+	machineIndexes map[string]int
 }
+
+// FindMachine returns the index in Machines of a machine with a replica.
+func (e Estimate) FindMachine(name string) int { return e.machineIndexes[name] }
 
 type machineState struct {
 	Machine
 	// The fields of this block are those of the last update.
-	nodes                  []Node
-	heldLoad, ledLoad      float64
-	replicaCount           int
-	overloadedCount        int
-	processors             processorTime
-	delays                 delays
-	followingDemand, slope Amounts
+	nodes             []Node
+	heldLoad, ledLoad float64
+	replicaCount      int
+	overloadedCount   int
+	processors        processorTime
+	delays            delays
+	followingDemand   Amounts
 
+	machineHistory
+}
+
+type machineHistory struct {
 	delayedSince [resourceCount]time.Time
+	// deliveredShare is processorTime.delivered over processorTime.nominal.
+	deliveredShare trend
 }
 
 // Estimator keeps the history that the reports lack.
@@ -98,8 +110,9 @@ func (e *Estimator) GetLimits() map[string]Limits { return e.limits }
 // Update takes the newest reports.
 func (e *Estimator) Update(shards []Shard, now time.Time) Estimate {
 	loads := e.updateLoads(shards, now)
-	following, leading := e.calibrate(shards, loads, now.Sub(e.updatedAt))
+	elapsed := now.Sub(e.updatedAt)
 	e.updatedAt = now
+	following, leading := e.calibrate(shards, loads, elapsed)
 	machines := e.groupByMachine(shards, loads)
 	for _, m := range machines {
 		var reports []api.UsageReport
@@ -107,6 +120,9 @@ func (e *Estimator) Update(shards []Shard, now time.Time) Estimate {
 			reports = append(reports, node.Usage)
 		}
 		m.processors, m.delays, m.slope = measureProcessors(reports), measureDelays(m.nodes), leading
+		if m.processors.nominal > 0 {
+			m.deliveredShare.addMeasurement(m.processors.delivered/m.processors.nominal, elapsed)
+		}
 		for resource := range resourceCount {
 			m.followingDemand[resource] = following[resource] * m.heldLoad
 			m.Demand[resource] = m.followingDemand[resource] + leading[resource]*m.ledLoad
@@ -116,11 +132,11 @@ func (e *Estimator) Update(shards []Shard, now time.Time) Estimate {
 		}
 	}
 	e.updateLimits(machines, now)
-	estimate := Estimate{Loads: loads}
+	estimate := Estimate{Loads: loads, machineIndexes: make(map[string]int, len(machines))}
 	for index, plannedCores := range planCores(machines) {
 		m := machines[index]
 		m.setCapacities(plannedCores, e.limits[m.Name], now)
-		estimate.Machines = append(estimate.Machines, m.Machine)
+		estimate.Machines, estimate.machineIndexes[m.Name] = append(estimate.Machines, m.Machine), index
 	}
 	for index := range loads {
 		loads[index] += IdleLoad
@@ -137,7 +153,7 @@ func (e *Estimator) groupByMachine(shards []Shard, loads []float64) []*machineSt
 			if m == nil {
 				m = &machineState{Machine: Machine{Name: replica.Machine}}
 				if old := previous[replica.Machine]; old != nil {
-					m.delayedSince = old.delayedSince
+					m.machineHistory = old.machineHistory
 				}
 				e.machines[replica.Machine] = m
 			}
@@ -183,7 +199,7 @@ func planCores(machines []*machineState) []float64 {
 	var totalDemand, totalSize float64
 	for _, m := range machines {
 		if size := m.processors.nominal; size > 0 {
-			sizes, shares = append(sizes, size), append(shares, m.processors.delivered/size)
+			sizes, shares = append(sizes, size), append(shares, m.deliveredShare.average)
 			totalDemand, totalSize = totalDemand+m.Demand[CPU], totalSize+size
 		}
 	}
@@ -192,7 +208,7 @@ func planCores(machines []*machineState) []float64 {
 	cores := make([]float64, len(machines))
 	for index, m := range machines {
 		if cores[index] = medianSize * medianShare; m.processors.nominal > 0 {
-			cores[index] = m.processors.nominal * filterShare(m.processors.delivered/m.processors.nominal, medianShare, totalDemand/totalSize)
+			cores[index] = m.processors.nominal * filterShare(m.deliveredShare.average, medianShare, totalDemand/totalSize)
 		}
 	}
 	return cores
@@ -202,7 +218,7 @@ func (m *machineState) setCapacities(plannedCores float64, limits Limits, now ti
 	for resource := range resourceCount {
 		planned := limits[resource].computeCapacity(now)
 		if m.Capacity[resource] = planned; resource == CPU {
-			m.Capacity[CPU], planned = min(planned, cmp.Or(m.processors.delivered, planned)), min(planned, plannedCores)
+			m.Capacity[CPU], planned = min(planned, cmp.Or(m.deliveredShare.average*m.processors.nominal, planned)), min(planned, plannedCores)
 		} else {
 			m.Demand[resource] = m.computePlannedDemand(resource)
 		}

@@ -2,6 +2,7 @@ package capacity
 
 import (
 	"math"
+	"slices"
 	"time"
 )
 
@@ -45,6 +46,11 @@ type Limit struct {
 
 // Limits are those of one machine.
 type Limits [resourceCount]Limit
+
+// IsActive reports whether any of the limits has not ended.
+func (l Limits) IsActive(now time.Time) bool {
+	return slices.ContainsFunc(l[:], func(limit Limit) bool { return limit.IsActive(now) })
+}
 
 // GetHoldTime returns the time from QueuedAt until the limit grows.
 func (l Limit) GetHoldTime() time.Duration { return minHoldTime << l.RepetitionCount }

@@ -9,8 +9,7 @@ import (
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
-	"github.com/slotkv/slotkv/internal/controller/quarantine"
-	"github.com/slotkv/slotkv/internal/controller/rebalance"
+	"github.com/slotkv/slotkv/internal/controller/capacity"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 )
 
@@ -157,24 +156,6 @@ func (s *State) formShards() {
 	}
 }
 
-// spreadFirstLeaders reorders each initial shard's replicas, because the first one becomes its
-// first leader. The cluster then needs no transfers to even out the leaders per machine.
-func (s *State) spreadFirstLeaders(groups map[api.ShardID][]string) {
-	leaderships := make([]rebalance.Leadership, s.InitialShardCount)
-	for index := range leaderships {
-		var nodes []api.NodeIdentity
-		for _, address := range groups[api.ShardID(index)] {
-			nodes = append(nodes, s.Nodes[address].NodeIdentity)
-		}
-		leaderships[index] = rebalance.Leadership{Shard: api.ShardID(index), Leader: nodes[0], Candidates: nodes[1:]}
-	}
-	for _, transfer := range rebalance.SpreadLeaders(leaderships) {
-		replicas := groups[transfer.Shard]
-		index := slices.Index(replicas, transfer.To.PeerAddress)
-		replicas[0], replicas[index] = replicas[index], replicas[0]
-	}
-}
-
 func (s *State) createShard(id api.ShardID, replicas []string) {
 	shard := &Shard{ShardRecord: api.ShardRecord{ID: id, Replicas: replicas}}
 	if index := int(id); index < s.InitialShardCount {
@@ -218,8 +199,8 @@ type Observe struct {
 	Leaderships []Leadership `json:"leaderships,omitempty"`
 	UpNodes     []string     `json:"up_nodes,omitempty"`
 	DownNodes   []string     `json:"down_nodes,omitempty"`
-	// DegradedMachines replaces the records of these machines. A zero record deletes one.
-	DegradedMachines map[string]quarantine.Record `json:"degraded_machines,omitempty"`
+	// MachineLimits replaces the limits of these machines. A zero value deletes them.
+	MachineLimits map[string]capacity.Limits `json:"machine_limits,omitempty"`
 	// The other fields change only the History, and release 0.1.0 ignores them.
 	IsPlannedStop     bool                `json:"is_planned_stop,omitempty"`
 	Controllers       []Controller        `json:"controllers,omitempty"`
@@ -271,8 +252,8 @@ func (c Observe) apply(s *State, now time.Time) ([]uint64, error) {
 	for address, grant := range c.GrantedStops {
 		s.grantStop(address, grant)
 	}
-	for machine, record := range c.DegradedMachines {
-		s.recordMachine(machine, record)
+	for machine, limits := range c.MachineLimits {
+		s.recordLimits(machine, limits, now)
 	}
 	for _, address := range c.ExpiredStops {
 		delete(s.StopReservations, address)

@@ -28,16 +28,16 @@ func (s *State) NewDomains() *placement.Domains {
 
 // IsAvoided is placement.Node.IsAvoided.
 func (s *State) IsAvoided(node *Node) bool {
-	return node.IsVacated || s.IsMachineDegraded(node.GetMachine())
+	return node.IsVacated || s.IsMachineLimited(node.GetMachine())
 }
 
 // NewPlanner returns a planner for the current nodes.
 func (s *State) NewPlanner() *placement.Planner {
 	planner := placement.NewPlanner(s.NewDomains())
+	for _, shard := range s.Shards {
+		planner.AddShard(s.ListIdentities(shard.ListPeers()))
+	}
 	for _, node := range s.Nodes {
-		if node.Shard != nil {
-			planner.AddReplica(node.NodeIdentity)
-		}
 		if s.IsAvoided(node) {
 			planner.AvoidMachine(node.NodeIdentity)
 		}
@@ -63,9 +63,9 @@ func listPeerAddresses(nodes []api.NodeIdentity) (addresses []string) {
 
 // AssessShards returns the risk of each shard's placement.
 func (s *State) AssessShards() map[api.ShardID]placement.Risk {
-	planner, risks := s.NewPlanner(), map[api.ShardID]placement.Risk{}
+	domains, risks := s.NewDomains(), map[api.ShardID]placement.Risk{}
 	for id, shard := range s.Shards {
-		risks[id] = planner.AssessRisk(planner.LocateAll(s.ListIdentities(shard.Replicas)))
+		risks[id] = domains.AssessRisk(domains.LocateAll(s.ListIdentities(shard.Replicas)))
 	}
 	return risks
 }
@@ -180,9 +180,7 @@ func (s *State) PlaceShards(template AddShard, count int, allowsUnsafe bool) (sh
 		if err := checkChoice(choice, allowsUnsafe); err != nil {
 			return nil, Refusef("the spares suffice for %d of %d shards; after those, %v", len(shards), count, err)
 		}
-		for _, replica := range choice.Spares {
-			planner.AddReplica(replica)
-		}
+		planner.AddShard(choice.Spares)
 		shards = append(shards, choice.Spares)
 		spares = slices.DeleteFunc(spares, func(spare api.NodeIdentity) bool { return slices.Contains(choice.Spares, spare) })
 	}

@@ -8,7 +8,6 @@ import (
 	"slices"
 
 	"github.com/slotkv/slotkv/internal/base/catalog"
-	"github.com/slotkv/slotkv/internal/controller/quarantine"
 	"github.com/slotkv/slotkv/internal/redis/topology"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
@@ -66,8 +65,8 @@ type State struct {
 	IsBalanceRequested bool `json:"is_balance_requested,omitempty"`
 	// RetiredControllers maps the address of each replaced controller to that of its successor.
 	RetiredControllers map[string]string `json:"retired_controllers,omitempty"`
-	// DegradedMachines is keyed by NodeIdentity.GetMachine.
-	DegradedMachines map[string]quarantine.Record `json:"degraded_machines,omitempty"`
+	// MachineLimits is keyed by NodeIdentity.GetMachine. It is empty below clusterversion.MachineLimits.
+	MachineLimits map[string]MachineLimits `json:"machine_limits,omitempty"`
 	// LastRebuild is nil unless the state has been rebuilt from the nodes.
 	LastRebuild *RebuildRecord `json:"last_rebuild,omitempty"`
 	History

@@ -70,23 +70,15 @@ type Relief struct {
 type Plan struct {
 	// Successors has an element for each shard. They suit the present leaders.
 	Successors []int
-	// Losses predicts the loss of each domain with a leader, before the reliefs.
-	Losses map[int]Peak
 	// Reliefs have the most urgent first, and each shard at most once.
 	Reliefs []Relief
-}
-
-// Peak is the busiest machine among those that take over a leader.
-type Peak struct {
-	Machine     int
-	Utilization float64
 }
 
 // Compute plans at most about maxTransferCount transfers.
 func Compute(cluster Cluster, maxTransferCount int) Plan {
 	m := newModel(cluster)
 	m.balanceSuccessors()
-	plan := Plan{Losses: m.predictLosses()}
+	var plan Plan
 	for _, current := range m.roles {
 		plan.Successors = append(plan.Successors, current.successor)
 	}
@@ -145,21 +137,6 @@ func (m *model) listSuccessorOptions(machineIndex, domain int) (options []option
 		}
 	}
 	return options
-}
-
-func (m *model) predictLosses() map[int]Peak {
-	peaks := map[int]Peak{}
-	for shardIndex, current := range m.roles {
-		if current.successor == NoReplica {
-			continue
-		}
-		domain, machine := m.getMachine(shardIndex, current.leader).Domain, m.getMachine(shardIndex, current.successor)
-		added := machine.takeovers[slices.IndexFunc(machine.takeovers, func(t takeover) bool { return t.domain == domain })]
-		if utilization := machine.ComputeUtilization(machine.load + added.load); utilization > peaks[domain].Utilization {
-			peaks[domain] = Peak{m.shards[shardIndex].Replicas[current.successor].Machine, utilization}
-		}
-	}
-	return peaks
 }
 
 func (m *model) balanceLeaders(maxTransferCount int) (reliefs []Relief) {

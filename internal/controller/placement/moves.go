@@ -22,6 +22,7 @@ func PlanMoves(cluster *Cluster) []api.ReplicaMove {
 	}
 	if cluster.IsBalancing {
 		r.planBalance()
+		r.planScatter()
 	}
 	return r.moves
 }
@@ -92,22 +93,33 @@ func (r *round) planBalance() {
 	sources := slices.Clone(r.machines)
 	for len(sources) > 0 && r.hasCapacity(api.ReasonBalance) {
 		slices.SortStableFunc(sources, func(a, b *machine) int { return cmp.Compare(b.computeRemovalGain(), a.computeRemovalGain()) })
-		for len(sources) > 0 && !r.unloadMachine(sources[0]) {
+		for len(sources) > 0 && !r.unloadMachine(sources[0], api.ReasonBalance) {
 			sources = sources[1:]
 		}
 	}
 }
 
-// unloadMachine starts one move from source, if it can. It prefers a follower, whose move needs no election.
-func (r *round) unloadMachine(source *machine) (isStarted bool) {
-	for _, movesLeader := range []bool{false, true} {
-		for _, replica := range source.replicas {
-			shard := replica.shard
-			isMovable := (shard.Leader == replica.PeerAddress) == movesLeader && !r.isChanged[shard] && !shard.IsMigrating && r.isSettled(shard)
-			if isMovable && r.startMove(r.chooseSpare(shard, replica.Node, api.ReasonBalance)) {
-				return true
-			}
+// unloadMachine starts one move from source, if it can. It prefers a gain of scatter, and then a follower, whose move needs no election.
+func (r *round) unloadMachine(source *machine, reason api.MoveReason) (isStarted bool) {
+	var moves []candidate
+	for _, replica := range source.replicas {
+		shard := replica.shard
+		isUseful := reason != api.ReasonScatter || r.sharing.lacksScatter(r.locateReplicas(shard, replica.Node), source.Location)
+		if isUseful && !r.isChanged[shard] && !shard.IsMigrating && r.isSettled(shard) {
+			moves = append(moves, r.chooseSpare(shard, replica.Node, reason))
 		}
 	}
-	return false
+	slices.SortStableFunc(moves, func(a, b candidate) int {
+		return cmp.Or(b.scatterGain-a.scatterGain, countTrue(a.shard.Leader == a.replaced.PeerAddress)-countTrue(b.shard.Leader == b.replaced.PeerAddress))
+	})
+	return slices.ContainsFunc(moves, r.startMove)
+}
+
+// planScatter gives machines more peers to share their shards with. Each move raises the scatter, which is bounded.
+func (r *round) planScatter() {
+	for _, source := range r.machines {
+		if r.hasCapacity(api.ReasonScatter) {
+			r.unloadMachine(source, api.ReasonScatter)
+		}
+	}
 }

@@ -12,15 +12,22 @@ type Planner struct {
 	// replicaCounts and isAvoided are by machine.
 	replicaCounts map[string]int
 	isAvoided     map[string]bool
+	sharing Sharing
 }
 
 // NewPlanner returns a planner for a cluster without replicas.
 func NewPlanner(domains *Domains) *Planner {
-	return &Planner{domains, map[string]int{}, map[string]bool{}}
+	return &Planner{Domains: domains, replicaCounts: map[string]int{}, isAvoided: map[string]bool{}}
 }
 
-// AddReplica counts node as a replica in later choices.
-func (p *Planner) AddReplica(node api.NodeIdentity) { p.replicaCounts[p.Locate(node).Machine]++ }
+// AddShard counts replicas in later choices.
+func (p *Planner) AddShard(replicas []api.NodeIdentity) {
+	locations := p.LocateAll(replicas)
+	p.sharing.AddShard(locations)
+	for _, location := range locations {
+		p.replicaCounts[location.Machine]++
+	}
+}
 
 // AvoidMachine is Node.IsAvoided.
 func (p *Planner) AvoidMachine(node api.NodeIdentity) { p.isAvoided[p.Locate(node).Machine] = true }
@@ -78,6 +85,7 @@ func (p *Planner) findBestSpare(locations []Location, spares []api.NodeIdentity,
 			isUnacceptable: risk.Exceeds(acceptedRisk), risk: risk, location: candidate, isFormer: candidate.Machine == formerMachine,
 			isAvoided: p.isAvoided[candidate.Machine], zoneSpareCount: zoneSpareCounts[candidate.Zone],
 			spareCount: machineSpareCounts[candidate.Machine], replicaCount: p.replicaCounts[candidate.Machine],
+sharing: p.sharing.RankMachine(locations, candidate),
 		}
 	}
 	bestIndex, bestRank := 0, rankCandidate(candidates[0])

@@ -12,6 +12,8 @@ type spareRank struct {
 	isFormer, isAvoided, isBusy bool
 	// spareCount and replicaCount are those of the machine.
 	zoneSpareCount, spareCount, replicaCount int
+	// sharing is the result of Sharing.RankMachine, and scatterGain that of candidate.
+	sharing, scatterGain int
 }
 
 func (r spareRank) isBetterThan(other spareRank) bool {
@@ -20,7 +22,7 @@ func (r spareRank) isBetterThan(other spareRank) bool {
 }
 
 // listCriteria returns the most important first. Lower is better.
-func (r spareRank) listCriteria() [10]int {
+func (r spareRank) listCriteria() [12]int {
 	return [...]int{
 		countTrue(r.isUnacceptable),
 		r.risk.Machine.MemberCount,
@@ -29,9 +31,11 @@ func (r spareRank) listCriteria() [10]int {
 		countTrue(r.isFormer),
 		countTrue(r.isAvoided),
 		countTrue(r.isBusy),
+		-r.scatterGain,
 		// Taking from the largest domains leaves spares in as many as possible.
 		-r.zoneSpareCount,
 		-r.spareCount,
+		r.sharing,
 		r.replicaCount,
 	}
 }

@@ -60,6 +60,15 @@ func (m *machine) computeAdditionCost() float64 {
 	return float64(2*m.replicaCount+1) / float64(max(m.nodeCount, 1))
 }
 
+// mayUnloadTo reports whether the numbers of replicas allow an optional move from m. One for the scatter may leave them uneven
+// by a replica, which balancing then returns.
+func (m *machine) mayUnloadTo(target *machine, reason api.MoveReason) bool {
+	if reason == api.ReasonScatter {
+		return target.computeRemovalGain() < m.computeAdditionCost() && target != m
+	}
+	return target.computeAdditionCost() < m.computeRemovalGain()
+}
+
 type zone struct {
 	name string
 	// targets are the machines that had spares at the start of the round.
@@ -80,6 +89,8 @@ type round struct {
 	freeBytes map[disk]int64
 	// isImmovable holds the replicas for which planSpareExchange has found no move.
 	isImmovable map[*Node]bool
+	// sharing counts the running and the planned moves as complete.
+	sharing Sharing
 	isChanged   map[*Shard]bool
 	moves       []api.ReplicaMove
 }
@@ -131,6 +142,7 @@ func (m *machine) retireNode(node *Node) {
 }
 
 func (r *round) addShard(shard *Shard) {
+	r.sharing.AddShard(r.locateReplicas(shard, nil))
 	for _, address := range shard.Retiring {
 		r.machineByNode[address].nodeCount += countTrue(!r.Nodes[address].IsDown)
 		r.machineByNode[address].retireNode(r.Nodes[address])
@@ -192,6 +204,8 @@ type candidate struct {
 	replaced, spare *Node
 	reason          api.MoveReason
 	risk            Risk
+	// scatterGain is set for the optional moves.
+	scatterGain int
 }
 
 // chooseSpare returns the best acceptable move of replaced. Its machine is busy only if all equally safe ones are.
@@ -199,13 +213,13 @@ func (r *round) chooseSpare(shard *Shard, replaced *Node, reason api.MoveReason)
 	kept, source := r.locateReplicas(shard, replaced), r.machineByNode[replaced.PeerAddress]
 	currentRisk := r.Domains.AssessRisk(append(kept, source.Location))
 	best, bestRank := candidate{shard: shard, replaced: replaced, reason: reason}, spareRank{}
-	isOptional, gain := reason == api.ReasonBalance, source.computeRemovalGain()
+	isOptional := reason == api.ReasonBalance || reason == api.ReasonScatter
 	for _, zone := range r.zones {
 		if r.Domains.AssessRisk(append(kept, Location{source.Machine, zone.name})).Exceeds(currentRisk) {
 			continue
 		}
 		for _, target := range zone.targets {
-			if isOptional && (target.isAvoided || target.computeAdditionCost() >= gain) {
+			if isOptional && (target.isAvoided || !source.mayUnloadTo(target, reason)) {
 				continue
 			}
 			index := slices.IndexFunc(target.spares, func(spare *Node) bool { return r.canJoin(shard, spare, target) && (!isOptional || !spare.IsNew) })
@@ -216,12 +230,20 @@ func (r *round) chooseSpare(shard *Shard, replaced *Node, reason api.MoveReason)
 			if risk.Exceeds(currentRisk) {
 				continue
 			}
+			scatterGain := 0
+			if isOptional {
+				// No balancing lowers the scatter, so it never undoes a move for that.
+				if scatterGain = r.sharing.evaluateMove(kept, source.Location, target.Location); scatterGain < countTrue(reason == api.ReasonScatter) {
+					continue
+				}
+			}
 			rank := spareRank{
+				scatterGain: scatterGain, sharing: r.sharing.RankMachine(kept, target.Location),
 				risk: risk, location: target.Location, isFormer: target.Machine == source.Machine, isAvoided: target.isAvoided,
 				isBusy: target.isBusy(reason), zoneSpareCount: zone.spareCount, spareCount: len(target.spares), replicaCount: target.replicaCount,
 			}
 			if best.spare == nil || rank.isBetterThan(bestRank) {
-				best.spare, best.risk, bestRank = target.spares[index], risk, rank
+				best.spare, best.risk, best.scatterGain, bestRank = target.spares[index], risk, scatterGain, rank
 			}
 		}
 	}
@@ -243,6 +265,7 @@ func (r *round) startMove(move candidate) (isStarted bool) {
 	target.replicaCount++
 	source := r.machineByNode[move.replaced.PeerAddress]
 	source.replicaCount--
+	r.sharing.moveReplica(r.locateReplicas(move.shard, move.replaced), source.Location, target.Location)
 	source.retireNode(move.replaced)
 	source.nodeCount -= countTrue(move.replaced.IsDown)
 	r.isChanged[move.shard], r.moves = true, append(r.moves, newMove(move.shard, move.replaced, move.spare, move.reason))

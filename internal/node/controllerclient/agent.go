@@ -24,6 +24,7 @@ import (
 	"github.com/slotkv/slotkv/internal/migration/protocol"
 	"github.com/slotkv/slotkv/internal/node/controllerclient/broadcast"
 	"github.com/slotkv/slotkv/internal/node/controllerclient/session"
+	"github.com/slotkv/slotkv/internal/node/usagemeter"
 	"github.com/slotkv/slotkv/internal/raft/replica"
 	"github.com/slotkv/slotkv/internal/redis/topology"
 	"github.com/slotkv/slotkv/internal/rpc/api"
@@ -55,6 +56,8 @@ type Config struct {
 	DiskReserveBytes int64
 	// DescribeProcess is safe for concurrent use.
 	DescribeProcess func() api.ProcessReport
+	// CountClientBytes is the argument of usagemeter.New.
+	CountClientBytes func() int64
 }
 
 // Host holds at most one replica. The agent never calls its methods concurrently, and leaves the
@@ -75,6 +78,7 @@ type Replica interface {
 	SetMembers(ctx context.Context, peerAddresses []string) error
 	WaitUntilMembershipApplied(ctx context.Context) error
 	TransferLeadership(ctx context.Context, peerAddress string) error
+	SetSuccessor(peerAddress string)
 	TrustDisk(acceptsTornLog bool) bool
 }
 
@@ -144,6 +148,7 @@ type agent struct {
 	// repairDue wakes repairOwnership.
 	repairDue chan struct{}
 	load      loadTracker
+	usage     *usagemeter.Meter
 	// fences is the result of the last scan, and fenceScanDue asks for one ahead of its schedule.
 	fences       atomic.Pointer[fenceReport]
 	fenceScanDue chan struct{}
@@ -168,6 +173,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	a := &agent{config: config, controllers: config.Controllers.GetGroup(), reportDue: make(chan struct{}, 1), outageBegun: make(chan struct{}, 1)}
 	a.repairDue = make(chan struct{}, 1)
+	a.usage = usagemeter.New(config.CountClientBytes)
 	a.fenceScanDue = make(chan struct{}, 1)
 	a.fences.Store(new(fenceReport))
 	a.elections = broadcast.NewService(config.Endpoint, config.View)
@@ -192,6 +198,7 @@ func Run(ctx context.Context, config Config) error {
 		api.GetShardLoad.Handle(config.Endpoint, a.getLoad)
 		api.GetFollowerLoad.Handle(config.Endpoint, a.getFollowerLoad)
 		api.YieldLeadership.Handle(config.Endpoint, a.yieldLeadership)
+		api.DesignateSuccessor.Handle(config.Endpoint, a.designateSuccessor)
 		api.ConfirmRelease.Handle(config.Endpoint, a.confirmRelease)
 		api.IsGroupRetired.Handle(config.Endpoint, a.isGroupRetired)
 		api.GetNodeReport.Handle(config.Endpoint, a.buildNodeReport)
@@ -199,7 +206,7 @@ func Run(ctx context.Context, config Config) error {
 		group, groupContext := errgroup.WithContext(ctx)
 		for _, task := range []func(context.Context) error{
 			a.sessions.Run, a.persistMap, a.updateMapDuringOutages, a.followAssignment, a.reconcileMembers, a.discardAbandonedImports, a.watchRestoreFences, a.repairOwnership, a.holdOutdatedSlots,
-			a.sendHeartbeats, a.elections.Run, a.checkLeaderLink,
+			a.sendHeartbeats, a.elections.Run, a.checkLeaderLink, a.usage.RunProbes,
 		} {
 			group.Go(func() error { return task(groupContext) })
 		}

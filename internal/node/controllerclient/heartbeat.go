@@ -117,8 +117,8 @@ func (a *agent) announceStop() {
 // selectInterval returns the time from heartbeat to the next one.
 func selectInterval(heartbeat api.Heartbeat) time.Duration {
 	switch report := heartbeat.Replica; {
-	case report != nil && report.FollowerLoad.OperationsPerSecond > 0 && report.Leader != heartbeat.PeerAddress:
-		return api.HeartbeatInterval // The planner must see the end of a burst of reads as early as on a leader.
+	case report != nil && (report.FollowerLoad.OperationsPerSecond > 0 || heartbeat.Usage.IsBusy()) && report.Leader != heartbeat.PeerAddress:
+		return api.HeartbeatInterval // The planners must see a change of its load as early as on a leader.
 	case report == nil || report.Leader != "" && report.Leader != heartbeat.PeerAddress:
 		return api.FollowerHeartbeatInterval
 	case report.Leader != "" && report.Leadership == nil:
@@ -147,6 +147,8 @@ func (a *agent) buildHeartbeat() api.Heartbeat {
 			AppliedIndex: status.AppliedIndex, IsDiskFull: status.IsDiskFull, Detail: status.Detail, LacksProof: status.LacksProof,
 			DataFault: status.DescribeDataFault(), Degradation: status.Degradation, HasNoVote: !status.CanVote(),
 		}
+		heartbeat.Usage = a.usage.MeasureUsage()
+		heartbeat.Usage.LinkDelayMicros, heartbeat.Usage.LogWriteMicros = status.LinkDelay.Microseconds(), status.LogWriteDelay.Microseconds()
 		heartbeat.Replica, heartbeat.Process.Warnings = report, append(heartbeat.Process.Warnings, status.ListVersionWarnings()...)
 		if !shard.IsLeader() || status.Leader != heartbeat.PeerAddress {
 			report.FollowerLoad = a.load.update(shard, false, time.Now()).Rates

@@ -143,7 +143,7 @@ func (a *agent) findDeferral(ctx context.Context, shard *openShard, record api.S
 }
 
 func describeMembers(status replica.Status) *api.LeaderReport {
-	var report api.LeaderReport
+	report := api.LeaderReport{Successor: status.SuccessorAddress}
 	for _, member := range status.Members {
 		if !member.IsActive {
 			report.InactiveMembers = append(report.InactiveMembers, member.Address)
@@ -191,5 +191,16 @@ func (a *agent) yieldLeadership(ctx context.Context, request api.TransferLeaders
 		defer cancel()
 		shard.PrepareFollowers(ctx, request.Node)
 		return shard.GetReplica().TransferLeadership(ctx, request.Node)
+	})
+}
+
+func (a *agent) designateSuccessor(_ context.Context, request api.SuccessorRequest) (api.Empty, error) {
+	return api.Empty{}, a.useLeader(func(shard *openShard) error {
+		if shard.assignment.Shard != request.Shard {
+			return transport.NewNotLeaderError("")
+		}
+		shard.GetReplica().SetSuccessor(request.Node)
+		a.requestReport()
+		return nil
 	})
 }

@@ -25,6 +25,7 @@ func (s *MetricSet) AddCluster(status api.ClusterStatus) {
 	for name, ratio := range map[string]float64{"load": status.Imbalance.Load, "bytes": status.Imbalance.Bytes, "slots": status.Imbalance.Slots} {
 		s.addGauge("cluster_imbalance_ratio", "The largest shard's value over the mean.", ratio, "metric", name)
 	}
+	s.addCapacity(status)
 	for _, shard := range status.Shards {
 		id := fmt.Sprint(shard.ID)
 		s.addFlag("shard_is_serving", "1 if a leader serves the shard.", shard.IsServing, "shard", id)
@@ -38,6 +39,24 @@ func (s *MetricSet) AddCluster(status api.ClusterStatus) {
 			s.addFlag("node_is_degraded", "1 if the replica is clearly slower than its peers.", node.Degradation != "", "shard", id, "node", node.PeerAddress)
 			s.addGauge("node_disk_free_bytes", "Free space on the node's disk.", float64(node.DiskFreeBytes), "shard", id, "node", node.PeerAddress)
 		}
+	}
+}
+
+func (s *MetricSet) addCapacity(status api.ClusterStatus) {
+	for _, machine := range status.Machines {
+		s.addGauge("machine_leaders", "Shards that the machine leads.", float64(machine.LeaderCount), "machine", machine.Machine, "zone", machine.Zone)
+		s.addGauge("machine_utilization_ratio", "Demand over capacity of the machine's busiest resource.", machine.Utilization, "machine", machine.Machine, "zone", machine.Zone)
+		for resource, load := range map[string]api.ResourceLoad{"cpu": machine.CPU, "link": machine.Link, "disk": machine.Disk} {
+			labels := []string{"machine", machine.Machine, "zone", machine.Zone, "resource", resource}
+			s.addGauge("machine_demand", "What the machine's replicas need, in cores or bytes a second.", load.Demand, labels...)
+			if load.Capacity > 0 {
+				s.addGauge("machine_capacity", "What the machine delivers, in cores or bytes a second, if a limit is known.", load.Capacity, labels...)
+			}
+		}
+	}
+	for _, loss := range status.ZoneLosses {
+		s.addFlag("zone_loss_is_tolerated", "1 if the other zones could serve all shards at the present load.", loss.IsTolerated, "zone", loss.Zone)
+		s.addGauge("zone_loss_utilization_ratio", "The predicted utilization of the busiest machine without the zone.", loss.Utilization, "zone", loss.Zone)
 	}
 }
 

@@ -169,15 +169,17 @@ const (
 
 // placeReplicas gives each shard three machines, in different zones where there
 // is a choice. Taking the machines with the most free nodes first never strands
-// capacity on fewer than three. Nodes that are left over become spares.
+// capacity on fewer than three, and ties scatter the shards. Nodes that are left over become spares.
 func placeReplicas(machines []*machine, shardCount int, policy zonePolicy) bool {
 	freeNodesByZone := map[string]int{}
 	for _, m := range machines {
 		m.shards = nil
 		freeNodesByZone[m.Zone] += m.NodeCount
 	}
+	var sharing placement.Sharing
 	for shard := range shardCount {
 		var chosen []*machine
+		var locations []placement.Location
 		for range ReplicasPerShard {
 			var best *machine
 			bestScore := math.MinInt
@@ -191,7 +193,7 @@ func placeReplicas(machines []*machine, shardCount int, policy zonePolicy) bool 
 				} else if policy == largestZoneFirst {
 					score += freeNodesByZone[m.Zone] * maxNodesPerMachine
 				}
-				if score > bestScore {
+				if score > bestScore || score == bestScore && sharing.RankMachine(locations, m.locate()) < sharing.RankMachine(locations, best.locate()) {
 					best, bestScore = m, score
 				}
 			}
@@ -199,11 +201,14 @@ func placeReplicas(machines []*machine, shardCount int, policy zonePolicy) bool 
 				return false
 			}
 			freeNodesByZone[best.Zone]--
-			best.shards, chosen = append(best.shards, shard), append(chosen, best)
+			best.shards, chosen, locations = append(best.shards, shard), append(chosen, best), append(locations, best.locate())
 		}
+		sharing.AddShard(locations)
 	}
 	return true
 }
+
+func (m *machine) locate() placement.Location { return placement.Location{Machine: m.host, Zone: m.Zone} }
 
 func (t *Topology) placeShards() ([]*machine, error) {
 	machines, err := t.listMachines()

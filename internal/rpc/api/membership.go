@@ -11,7 +11,7 @@ import (
 const (
 	// HeartbeatInterval is the period of the heartbeats of a shard's leader, which carry its load.
 	HeartbeatInterval = time.Second
-	// FollowerHeartbeatInterval is the period for followers and spares.
+	// FollowerHeartbeatInterval is the period for idle followers and spares.
 	FollowerHeartbeatInterval = 2 * HeartbeatInterval
 )
 
@@ -57,6 +57,8 @@ type Heartbeat struct {
 	// DiskFreeBytes is the space available on the file system of the data directory, if known.
 	DiskFreeBytes *int64        `json:"disk_free_bytes,omitempty"`
 	Process       ProcessReport `json:"process,omitzero"`
+	// Usage is zero for a spare, and from release 0.6.0.
+	Usage UsageReport `json:"usage,omitzero"`
 	// IsFinal announces that the process exits after a planned stop.
 	IsFinal bool `json:"is_final,omitempty"`
 }
@@ -95,6 +97,8 @@ type LeaderReport struct {
 	// Candidates are the other voters that could take over at once.
 	Candidates []string  `json:"candidates,omitempty"`
 	Load       ShardLoad `json:"load"`
+	// Successor is the member that campaigns first after this leader, or empty.
+	Successor string `json:"successor,omitempty"`
 	// HighestEpoch is the ID of the newest migration in the shard's log.
 	HighestEpoch Epoch `json:"highest_epoch,omitempty"`
 	OwnsSlots    bool  `json:"owns_slots,omitempty"`
@@ -177,6 +181,13 @@ type TransferLeadershipRequest struct {
 	Term uint64 `json:"term,omitempty"`
 }
 
+// SuccessorRequest names the replica that is to campaign first when the shard loses its leader.
+type SuccessorRequest struct {
+	Shard ShardID `json:"shard"`
+	// Node is a peer address, or empty for none.
+	Node string `json:"node,omitempty"`
+}
+
 // Methods of the controller's leader.
 const (
 	RegisterNode   = transport.Method[RegisterRequest, Registration]("node.register")
@@ -195,6 +206,8 @@ const (
 	GetRoute = transport.Method[RouteRequest, ShardRoute]("node.route")
 	// YieldLeadership is served by a shard's leader. Its Node is a peer address.
 	YieldLeadership = transport.Method[TransferLeadershipRequest, Empty]("node.yield_leadership")
+	// DesignateSuccessor is served by a shard's leader.
+	DesignateSuccessor = transport.Method[SuccessorRequest, Empty]("node.designate_successor")
 )
 
 // GetClusterID is served by every controller replica. It returns "" until the cluster has an ID.

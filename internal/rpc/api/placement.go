@@ -39,6 +39,8 @@ const (
 	// ReasonPlacement separates replicas that share a machine or a zone.
 	ReasonPlacement MoveReason = "placement"
 	ReasonBalance   MoveReason = "balance"
+	// ReasonScatter makes a machine share its shards with more machines.
+	ReasonScatter MoveReason = "scatter"
 	ReasonOperator  MoveReason = "operator"
 )
 
@@ -73,6 +75,8 @@ type MachineStatus struct {
 	// IsVacated means that an operator has moved a replica away, so balancing moves none back.
 	IsVacated  bool `json:"is_vacated"`
 	IsDegraded bool `json:"is_degraded"`
+	// Load is nil for a machine without a replica.
+	Load *MachineLoad `json:"load,omitempty"`
 }
 
 // DrainStatus is the progress of a drain.

@@ -36,16 +36,17 @@ type ControllerMessage struct {
 
 // HeartbeatDelta stands for the session's previous Heartbeat with other measurements.
 type HeartbeatDelta struct {
-	MapVersion    uint64    `json:"map"`
-	DiskFreeBytes *int64    `json:"disk,omitempty"`
-	AppliedIndex  uint64    `json:"index,omitempty"`
-	Load          ShardLoad `json:"load,omitzero"`
-	FollowerLoad  Rates     `json:"reads,omitzero"`
+	MapVersion    uint64      `json:"map"`
+	DiskFreeBytes *int64      `json:"disk,omitempty"`
+	AppliedIndex  uint64      `json:"index,omitempty"`
+	Load          ShardLoad   `json:"load,omitzero"`
+	FollowerLoad  Rates       `json:"reads,omitzero"`
+	Usage         UsageReport `json:"usage,omitzero"`
 }
 
 // NewHeartbeatMessage returns a delta if current differs from previous only in its measurements.
 func NewHeartbeatMessage(previous, current Heartbeat) NodeMessage {
-	delta := HeartbeatDelta{MapVersion: current.MapVersion, DiskFreeBytes: current.DiskFreeBytes}
+	delta := HeartbeatDelta{MapVersion: current.MapVersion, DiskFreeBytes: current.DiskFreeBytes, Usage: current.Usage}
 	if report := current.Replica; report != nil {
 		delta.AppliedIndex, delta.FollowerLoad = report.AppliedIndex, report.FollowerLoad
 		if report.Leadership != nil {
@@ -60,7 +61,7 @@ func NewHeartbeatMessage(previous, current Heartbeat) NodeMessage {
 
 // ApplyTo returns a copy of heartbeat with the measurements of d.
 func (d HeartbeatDelta) ApplyTo(heartbeat Heartbeat) Heartbeat {
-	heartbeat.MapVersion, heartbeat.DiskFreeBytes = d.MapVersion, d.DiskFreeBytes
+	heartbeat.MapVersion, heartbeat.DiskFreeBytes, heartbeat.Usage = d.MapVersion, d.DiskFreeBytes, d.Usage
 	if heartbeat.Replica != nil {
 		report := *heartbeat.Replica
 		heartbeat.Replica, report.AppliedIndex = &report, d.AppliedIndex

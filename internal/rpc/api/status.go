@@ -34,6 +34,9 @@ type ClusterStatus struct {
 	Spares               []NodeStatus `json:"spares"`
 	ActiveMigrationCount int          `json:"active_migration_count"`
 	Imbalance            Imbalance    `json:"imbalance"`
+	// Machines are those with a replica, and ZoneLosses has each of several zones. Both are empty if IsDirect.
+	Machines   []MachineLoad `json:"machines,omitempty"`
+	ZoneLosses []ZoneLoss    `json:"zone_losses,omitempty"`
 	// UnconfirmedShards may own other slots than Shards lists, because no leader of theirs has reported to this leader.
 	UnconfirmedShards []ShardID `json:"unconfirmed_shards,omitempty"`
 	// Routers have reported recently. Those with the most errors come first, and then the busiest.

@@ -1,5 +1,11 @@
 package api
 
+import (
+"cmp"
+"fmt"
+"slices"
+)
+
 // UsageReport is what a node has measured since its previous heartbeat. CPU figures are thousandths of a core, and shares thousandths of 1.
 type UsageReport struct {
 	// CPUSet is equal for the nodes of a machine that may run on the same processors. It and the CPU figures are 0 if the kernel does not tell.
@@ -53,14 +59,37 @@ type MachineLoad struct {
 	Bottleneck  string  `json:"bottleneck"`
 }
 
+// DescribeUtilization returns a percentage and its resource.
+func (l MachineLoad) DescribeUtilization() string { return fmt.Sprintf("%.0f%% %s", 100*l.Utilization, l.Bottleneck) }
+
+// ListBusiestMachines returns the machines with a known capacity, in descending order of utilization.
+func (s ClusterStatus) ListBusiestMachines() []MachineLoad {
+	machines := slices.DeleteFunc(slices.Clone(s.Machines), func(l MachineLoad) bool { return l.CPU.Capacity+l.Link.Capacity+l.Disk.Capacity == 0 })
+	slices.SortStableFunc(machines, func(a, b MachineLoad) int { return cmp.Compare(b.Utilization, a.Utilization) })
+	return machines
+}
+
 // ZoneLoss predicts the load after the successors have replaced the leaders of a zone.
 type ZoneLoss struct {
 	Zone string `json:"zone"`
-	// Utilization is that of BusiestMachine, among those that take over a leader.
+	// Utilization is that of BusiestMachine, in another zone.
 	Utilization    float64 `json:"utilization"`
 	BusiestMachine string  `json:"busiest_machine,omitempty"`
 	// StoppedShardCount shards would lack a majority.
 	StoppedShardCount int `json:"stopped_shard_count,omitempty"`
 	// IsTolerated means that no shard would stop, and Utilization is at most 1.
 	IsTolerated bool `json:"is_tolerated"`
+}
+
+// Describe returns the verdict and its reason.
+func (l ZoneLoss) Describe() string {
+	switch {
+	case l.StoppedShardCount > 0:
+		return fmt.Sprintf("not tolerated: %d shards would lack a majority", l.StoppedShardCount)
+	case l.BusiestMachine == "":
+		return "tolerated"
+	case l.IsTolerated:
+		return fmt.Sprintf("tolerated: machine %s would be the busiest, at %.0f%%", l.BusiestMachine, 100*l.Utilization)
+	}
+	return fmt.Sprintf("not tolerated: machine %s would be at %.0f%%", l.BusiestMachine, 100*l.Utilization)
 }

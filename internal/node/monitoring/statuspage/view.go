@@ -77,6 +77,8 @@ type pageView struct {
 	OmittedHotRangeCount, OmittedUnhealthyCount                int
 	OmittedKeyCount, OmittedMigrationCount, OmittedRouterCount int
 	Routers                                                    []api.RouterReport
+	Machines []api.MachineLoad
+	OmittedMachineCount int
 	HotPercent                                                 float64
 
 	Bands                                        []bandLabel
@@ -107,6 +109,9 @@ func buildPageView(clusterName string, snapshot Snapshot, now time.Time) *pageVi
 	view.OmittedKeyCount = len(snapshot.Load.Keys) - len(view.Keys)
 	view.Routers = takeFirst(snapshot.Status.Routers, maxListedRows)
 	view.OmittedRouterCount = len(snapshot.Status.Routers) - len(view.Routers)
+	machines := snapshot.Status.ListBusiestMachines()
+	view.Machines = takeFirst(machines, maxListedRows)
+	view.OmittedMachineCount = len(machines) - len(view.Machines)
 	view.addShards(snapshot.Status.Shards)
 	view.countProcesses(snapshot.Status)
 	view.addAlerts(snapshot)

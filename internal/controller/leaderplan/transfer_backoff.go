@@ -1,4 +1,4 @@
-package rebalance
+package leaderplan
 
 import "time"
 
@@ -7,7 +7,7 @@ const (
 	maxTransferBackoff = 5 * time.Minute
 )
 
-// TransferBackoff keeps SpreadLeaders from handing a shard back again and again to a node that keeps losing it.
+// TransferBackoff keeps the plans from handing a shard back again and again to a node that keeps losing it.
 // The zero value has ended.
 type TransferBackoff struct {
 	endsAt   time.Time
