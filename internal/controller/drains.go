@@ -11,8 +11,9 @@ import (
 // machineOperator serves the requests that name machines and zones. replicaMover and controllerGroup act on their results.
 type machineOperator struct {
 	*term
-	mover *replicaMover
-	group *controllerGroup
+	mover    *replicaMover
+	group    *controllerGroup
+	balancer *leaderBalancer
 }
 
 // selection holds the processes in some failure domains.

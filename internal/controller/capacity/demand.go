@@ -40,7 +40,7 @@ func (e *Estimator) updateLoads(shards []Shard, now time.Time) []float64 {
 		}
 		if shard.Load != nil && (now.Sub(history.electedAt) >= settlingTime || !history.isKnown && shard.Load.GetLoad() > 0) {
 			history.load.addMeasurement(shard.Load.GetLoad(), now.Sub(e.updatedAt))
-history.isKnown = true
+			history.isKnown = true
 		}
 		if histories[shard.ID] = history; history.isKnown {
 			knownSum, knownCount = knownSum+history.load.average, knownCount+1

@@ -12,7 +12,7 @@ type Planner struct {
 	// replicaCounts and isAvoided are by machine.
 	replicaCounts map[string]int
 	isAvoided     map[string]bool
-	sharing Sharing
+	sharing       Sharing
 }
 
 // NewPlanner returns a planner for a cluster without replicas.
@@ -85,7 +85,7 @@ func (p *Planner) findBestSpare(locations []Location, spares []api.NodeIdentity,
 			isUnacceptable: risk.Exceeds(acceptedRisk), risk: risk, location: candidate, isFormer: candidate.Machine == formerMachine,
 			isAvoided: p.isAvoided[candidate.Machine], zoneSpareCount: zoneSpareCounts[candidate.Zone],
 			spareCount: machineSpareCounts[candidate.Machine], replicaCount: p.replicaCounts[candidate.Machine],
-sharing: p.sharing.RankMachine(locations, candidate),
+			sharing: p.sharing.RankMachine(locations, candidate),
 		}
 	}
 	bestIndex, bestRank := 0, rankCandidate(candidates[0])

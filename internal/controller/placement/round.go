@@ -90,9 +90,9 @@ type round struct {
 	// isImmovable holds the replicas for which planSpareExchange has found no move.
 	isImmovable map[*Node]bool
 	// sharing counts the running and the planned moves as complete.
-	sharing Sharing
-	isChanged   map[*Shard]bool
-	moves       []api.ReplicaMove
+	sharing   Sharing
+	isChanged map[*Shard]bool
+	moves     []api.ReplicaMove
 }
 
 func newRound(cluster *Cluster) *round {

@@ -40,8 +40,8 @@ const (
 	ReasonPlacement MoveReason = "placement"
 	ReasonBalance   MoveReason = "balance"
 	// ReasonScatter makes a machine share its shards with more machines.
-	ReasonScatter MoveReason = "scatter"
-	ReasonOperator  MoveReason = "operator"
+	ReasonScatter  MoveReason = "scatter"
+	ReasonOperator MoveReason = "operator"
 )
 
 // ReplicaMove replaces the replica From by the spare To.

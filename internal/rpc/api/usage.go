@@ -1,9 +1,9 @@
 package api
 
 import (
-"cmp"
-"fmt"
-"slices"
+	"cmp"
+	"fmt"
+	"slices"
 )
 
 // UsageReport is what a node has measured since its previous heartbeat. CPU figures are thousandths of a core, and shares thousandths of 1.
@@ -60,7 +60,9 @@ type MachineLoad struct {
 }
 
 // DescribeUtilization returns a percentage and its resource.
-func (l MachineLoad) DescribeUtilization() string { return fmt.Sprintf("%.0f%% %s", 100*l.Utilization, l.Bottleneck) }
+func (l MachineLoad) DescribeUtilization() string {
+	return fmt.Sprintf("%.0f%% %s", 100*l.Utilization, l.Bottleneck)
+}
 
 // ListBusiestMachines returns the machines with a known capacity, in descending order of utilization.
 func (s ClusterStatus) ListBusiestMachines() []MachineLoad {

@@ -77,8 +77,8 @@ type pageView struct {
 	OmittedHotRangeCount, OmittedUnhealthyCount                int
 	OmittedKeyCount, OmittedMigrationCount, OmittedRouterCount int
 	Routers                                                    []api.RouterReport
-	Machines []api.MachineLoad
-	OmittedMachineCount int
+	Machines                                                   []api.MachineLoad
+	OmittedMachineCount                                        int
 	HotPercent                                                 float64
 
 	Bands                                        []bandLabel
