@@ -16,7 +16,10 @@ const (
 )
 
 // Features that a peer of version MinPeer lacks. Each needs a check before it is written.
-const ()
+const (
+	// Successors are the hints in Raft's heartbeats and pre-votes that name the next leader.
+	Successors = Feature(Release070)
+)
 
 // Supports reports whether a group or a peer of version v understands feature.
 func (v Version) Supports(feature Feature) bool { return v >= Version(feature) }

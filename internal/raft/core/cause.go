@@ -28,10 +28,13 @@ const (
 	CauseSlowLink   Cause = "slow_link"
 	// CauseMissingData means that the previous leader was log-only, or still fetched data.
 	CauseMissingData Cause = "missing_data"
+	// CauseSuccessor means that the previous leader had just won an election, with a longer log than the successor's.
+	CauseSuccessor Cause = "successor"
 )
 
 var transferCauses = []Cause{
 	CauseTransfer, CauseShutdown, CauseRemoval, CauseDiskFull, CauseSlowDisk, CauseSlowApply, CauseSlowCPU, CausePacketLoss, CauseSlowLink, CauseMissingData,
+	CauseSuccessor,
 }
 
 // ListCauses returns every Cause.

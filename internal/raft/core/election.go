@@ -51,6 +51,13 @@ type electionState struct {
 	// isAwaitingVotes keeps a new campaign from aborting a running election.
 	isAwaitingVotes bool
 	hasYielded      bool
+	// isTransferee means that the previous leader has asked for the campaign.
+	isTransferee bool
+	// claimantID is the sender of a vote with successorClaim.
+	claimantID uint64
+	// The successor has ignored refusalCount pre-votes, and hasShorterLog than the last candidate.
+	refusalCount  int
+	hasShorterLog bool
 }
 
 // suspectLeader makes a follower grant pre-votes, and campaign in its turn. If the leader is in
@@ -65,10 +72,13 @@ func (n *Node) suspectLeader(cause Cause) {
 	n.scheduleCampaign(time.Duration(n.getCampaignRank(n.softState.Lead)) * campaignStagger)
 }
 
-// getCampaignRank counts the voters other than excludedID that campaign before this one.
+// getCampaignRank counts the voters other than excludedID that campaign before this one. The first turn is the successor's.
 func (n *Node) getCampaignRank(excludedID uint64) (rank int) {
+	if n.claimsLeadership() {
+		return 0
+	}
 	for _, m := range n.metadata.Membership.Members {
-		if m.IsVoter && m.ID != excludedID && m.ID < n.metadata.MemberID {
+		if m.IsVoter && m.ID != excludedID && (m.ID < n.metadata.MemberID || m.ID == n.successorID) {
 			rank++
 		}
 	}
@@ -130,11 +140,15 @@ func (n *Node) beginCampaign() {
 	n.scheduleCampaign(interval + n.drawDelay(interval/2))
 	e.attemptCount++
 	e.isAwaitingVotes, e.hasYielded = false, false
-	hasBacklog := n.state.Commit-n.applier.appliedIndex > maxApplyBacklog
-	isOutgoing := slices.Contains(n.metadata.Membership.OutgoingIDs, n.metadata.MemberID)
-	if n.canLead() && (!isOutgoing && !hasBacklog && !n.applier.lacksData() && !n.isDegraded() || e.attemptCount > preferenceAttempts) {
+	if n.canLead() && (n.isPreferredCandidate() || e.attemptCount > preferenceAttempts) {
 		_ = n.raft.Campaign() // It cannot fail.
 	}
+}
+
+func (n *Node) isPreferredCandidate() bool {
+	hasBacklog := n.state.Commit-n.applier.appliedIndex > maxApplyBacklog
+	isOutgoing := slices.Contains(n.metadata.Membership.OutgoingIDs, n.metadata.MemberID)
+	return !isOutgoing && !hasBacklog && !n.applier.lacksData() && !n.isDegraded()
 }
 
 func (n *Node) canLead() bool {
@@ -151,7 +165,7 @@ func (n *Node) acceptTransfer(message *raftpb.Message) {
 	message.Context = nil
 	_ = n.raft.Step(message) // It fails only for a response.
 	if n.raft.BasicStatus().RaftState == raft.StateCandidate {
-		n.election.cause = cause
+		n.election.cause, n.election.isTransferee = cause, true
 	}
 }
 
@@ -170,12 +184,13 @@ func (n *Node) admitElectionMessage(message *raftpb.Message) bool {
 		return false
 	}
 	if message.GetType() == raftpb.MsgVote {
+		n.election.hasShorterLog = n.last.IsBefore(candidate)
 		return true
 	}
-	return n.admitPreVote(message.GetFrom(), candidate)
+	return n.admitPreVote(message.GetFrom(), candidate, detachClaim(message))
 }
 
-func (n *Node) admitPreVote(senderID uint64, candidate raftlog.Position) bool {
+func (n *Node) admitPreVote(senderID uint64, candidate raftlog.Position, hasClaim bool) bool {
 	e := &n.election
 	switch {
 	case n.softState.Lead == senderID:
@@ -195,7 +210,12 @@ func (n *Node) admitPreVote(senderID uint64, candidate raftlog.Position) bool {
 		if !isCampaigning {
 			n.scheduleCampaign(0)
 		}
-	case candidate == n.last && isCampaigning && n.metadata.MemberID < senderID && e.attemptCount <= preferenceAttempts:
+	case candidate == n.last && n.claimsLeadership() && !hasClaim && e.refusalCount < maxSuccessorRefusals:
+		e.refusalCount++
+		n.scheduleCampaign(0)
+		return false
+	case candidate == n.last && isCampaigning && n.metadata.MemberID < senderID && e.attemptCount <= preferenceAttempts &&
+		hasClaim == n.claimsLeadership():
 		return false
 	case !e.hasYielded && !n.isAtGenesis():
 		e.hasYielded = true

@@ -3,7 +3,6 @@ package core
 import (
 	"cmp"
 	"log/slog"
-	"slices"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
@@ -57,15 +56,19 @@ func (n *Node) beginLeadership() {
 	n.degradation.monitor.RecordElection(string(cause))
 	n.host.Log(slog.LevelInfo, "this replica became the leader", "term", n.state.Term, "cause", cause)
 	n.leadership.recentCommits[0], n.leadership.lastChangeIndex = n.last.Index, n.last.Index
-	if !slices.Contains(transferCauses, cause) {
+	if !n.election.isTransferee || cause == CauseSuccessor {
 		n.leadership.inheritedIndex = n.last.Index
 	}
 	n.leadership.requests.joins, n.leadership.learnerRounds = map[string]uint64{}, map[uint64]learnerRound{}
 	for _, l := range n.network.links {
 		l.silentTicks = 0
 	}
+	if n.successorID == n.metadata.MemberID {
+		n.successorID = 0
+	}
 	n.host.BeginLeadership()
 	n.checkGenerationBeforeLeaderTerm()
+	n.handOverToClaimant()
 }
 
 func (n *Node) endLeadership() {

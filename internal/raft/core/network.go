@@ -304,6 +304,14 @@ func (n *Node) sendMessage(message *raftpb.Message) {
 		attachCondition(message, followerCondition{
 			n.applier.getReportedIndex(), n.isDiskFull, n.ticker.cpu.isPunctual(), n.applier.isLogOnly, n.ticker.delayedTicks > 0, n.isStopping,
 		})
+	case raftpb.MsgHeartbeat:
+		if n.successorID != 0 {
+			message.LogTerm = new(n.successorID)
+		}
+	case raftpb.MsgPreVote, raftpb.MsgVoteResp:
+		if n.claimsLeadership() && (message.GetType() == raftpb.MsgPreVote || n.election.hasShorterLog) {
+			message.Context = []byte(successorClaim)
+		}
 	case raftpb.MsgTimeoutNow:
 		message.Context = []byte(n.leadership.transferCause)
 	}

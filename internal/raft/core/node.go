@@ -43,6 +43,7 @@ const (
 	TimerCampaign
 	TimerOutcome
 	TimerSample
+	TimerHandover
 	TimerCount
 )
 
@@ -133,6 +134,8 @@ type Node struct {
 	view      View
 
 	isDiskFull, isStopping bool
+	// successorID is 0 if the group has no successor.
+	successorID uint64
 	// electionCounts counts the elections that this node has won.
 	electionCounts map[Cause]uint64
 
@@ -206,6 +209,8 @@ func (n *Node) HandleTimer(timer Timer, lateness time.Duration) {
 		n.abandonProposals()
 	case TimerSample:
 		n.handleSampleTimer(lateness)
+	case TimerHandover:
+		n.handleHandoverTimer()
 	}
 }
 
@@ -322,6 +327,8 @@ func (n *Node) receiveMessage(message *raftpb.Message) {
 		if len(n.appender.queue) >= maxQueuedAppends {
 			return
 		}
+	case raftpb.MsgHeartbeat:
+		n.learnSuccessor(message)
 	case raftpb.MsgHeartbeatResp:
 		if condition, l := detachCondition(message), n.findLink(message.GetFrom()); l != nil {
 			l.condition, l.answeredTerm, l.isUnverified = condition, message.GetTerm(), false
@@ -336,6 +343,9 @@ func (n *Node) receiveMessage(message *raftpb.Message) {
 			l.answeredTerm = message.GetTerm()
 		}
 	case raftpb.MsgVoteResp:
+		if detachClaim(message) && message.GetTerm() == n.state.Term && !n.hasLeader() {
+			n.election.claimantID = message.GetFrom()
+		}
 		if n.deferVote(message) {
 			return
 		}

@@ -218,6 +218,9 @@ func (p *process) EndLeadership()              { p.leadershipCount++ }
 func (p *process) BeginLeadership() {
 	p.leadershipCount++
 	p.simulation.checkLeader(p.node)
+	if p.node.election.cause == CauseSuccessor {
+		p.simulation.counts["handovers to a successor"]++
+	}
 	if p.node.IsLogOnly() {
 		p.simulation.counts["log-only leaders"]++
 	}

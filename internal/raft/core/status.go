@@ -85,6 +85,12 @@ type Status struct {
 	IsDamaged bool `json:"is_damaged,omitzero"`
 	// Degradation names the degradation.Fault of a replica that is clearly slower than its peers.
 	Degradation string `json:"degradation,omitempty"`
+	// SuccessorAddress is the voter that should lead next, or "".
+	SuccessorAddress string `json:"successor_address,omitempty"`
+	// LinkDelay is the queueing delay of the replica's own link, and LogWriteDelay the duration of the log write that a random
+	// write has waited for in the last second. Each is 0 if it is unknown, as in a group without requests.
+	LinkDelay     time.Duration `json:"-"`
+	LogWriteDelay time.Duration `json:"-"`
 }
 
 // CanVote reports whether the replica counts for a quorum.
@@ -182,7 +188,10 @@ func (n *Node) GetStatus() Status {
 		FirstIndex: base.Index + 1, LastIndex: n.last.Index, CommitIndex: n.state.Commit, AppliedIndex: n.applier.appliedIndex,
 		ElectionCounts: maps.Clone(n.electionCounts), IsDiskProven: n.isProven(), IsDiskFull: n.isDiskFull, IsIncomplete: n.applier.isIncomplete,
 		IsSuspended: n.leadership.isSuspended, IsUnverified: n.applier.isUnverified,
-		Degradation: n.view.Fault.String(),
+		Degradation: n.view.Fault.String(), SuccessorAddress: n.findMemberAddress(n.successorID),
+	}
+	if levels := n.degradation.monitor.GetLevels(); n.degradation.isSampling {
+		status.LogWriteDelay = time.Duration(max(levels[degradation.SlowDisk], 0)) * time.Microsecond
 	}
 	if status.IsLogOnly = n.applier.isLogOnly; status.IsLogOnly {
 		status.AppliedIndex = 0

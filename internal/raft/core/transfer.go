@@ -70,13 +70,19 @@ func (n *Node) tickTransfer() {
 		}
 		return
 	}
+	if l.transferTicks++; l.transferTicks >= transferTimeoutTicks {
+		n.abandonTransfer()
+		return
+	}
 	// Naming the leader itself aborts the transfer. Naming the transferee again repeats
 	// MsgTimeoutNow, which a follower ignores while it applies a membership change.
 	n.raft.TransferLeader(n.metadata.MemberID)
-	if l.transferTicks++; l.transferTicks < transferTimeoutTicks {
-		n.continueTransfer()
-		return
-	}
+	n.continueTransfer()
+}
+
+func (n *Node) abandonTransfer() {
+	l := &n.leadership
+	n.raft.TransferLeader(n.metadata.MemberID)
 	n.host.Log(slog.LevelWarn, "the leadership transfer timed out", "cause", l.transferCause)
 	l.transferee, l.isDraining = 0, false
 	n.host.RequestTask(TaskApply)
@@ -155,7 +161,7 @@ func (n *Node) transferToBest(cause Cause, isEligible func(l *Link, matchIndex u
 }
 
 // beginTransfer chooses among the caught-up voters for which isEligible holds. It prefers free disk
-// space, then a member that is not degraded, then one to which the routers are connected, and then the longest log.
+// space, then a member that is not degraded, then one to which the routers are connected, the successor, and then the longest log.
 func (n *Node) beginTransfer(cause Cause, isEligible func(l *Link, matchIndex uint64) bool) (hasBegun bool) {
 	return n.beginTransferAmong(n.listCaughtUpMembers(1), cause, isEligible)
 }
@@ -168,7 +174,7 @@ func (n *Node) beginTransferAmong(matchIndexes map[uint64]uint64, cause Cause, i
 			continue
 		}
 		if best == nil || cmp.Or(cmp.Compare(best.rankImpairment(), l.rankImpairment()), cmp.Compare(best.returnTicks, l.returnTicks),
-			cmp.Compare(matchIndex, matchIndexes[best.Peer.ID])) > 0 {
+			cmp.Compare(n.rankSuccession(best), n.rankSuccession(l)), cmp.Compare(matchIndex, matchIndexes[best.Peer.ID])) > 0 {
 			best = l
 		}
 	}
@@ -194,6 +200,13 @@ func (l *Link) rankImpairment() int {
 		return 1
 	}
 	return 0
+}
+
+func (n *Node) rankSuccession(l *Link) int {
+	if l.Peer.ID == n.successorID {
+		return 0
+	}
+	return 1
 }
 
 func (n *Node) continueTransfer() {

@@ -12,6 +12,11 @@ func (r *Replica) TransferLeadership(ctx context.Context, peerAddress string) er
 	return r.transferLeadership(ctx, core.TransferRequest{Address: peerAddress, Cause: core.CauseTransfer})
 }
 
+// SetSuccessor names the voter that should lead next, or none if peerAddress is "". The leader tells its followers.
+func (r *Replica) SetSuccessor(peerAddress string) {
+	r.runStep(func() { r.node.SetSuccessor(peerAddress) })
+}
+
 // SetIncomplete says whether the state machine still fetches data of applied entries. Meanwhile no
 // leadership is transferred to this replica.
 func (r *Replica) SetIncomplete(isIncomplete bool) {
