@@ -89,7 +89,7 @@ func (b *leaderBalancer) observeShards(state *clusterstate.State, now time.Time)
 		if next, isRunning := b.runningTransfers.Load(shard.ID); isRunning && slices.Contains(addresses, next.(string)) {
 			observed.Leader = slices.Index(addresses, next.(string))
 		} else if report != nil && !b.heartbeats.isOverdue(shard, shard.Leader, now) {
-			observed.acceptsSuccessor = b.heartbeats.get(shard.Leader).Process.SupportedVersion.Supports(clusterversion.SuccessorRequests)
+			observed.acceptsSuccessor = b.heartbeats.get(shard.Leader).Process.SupportedVersion.Supports(clusterversion.Successors)
 			isSettled := now.Sub(history.transferredAt) >= warmingTime
 			// The leaders leave a draining machine ahead of their replicas, whose transfers may take hours.
 			observed.mustMove = isSettled && isDraining[shard.Leader] && !isMigrating[shard.ID] && shard.ReplacementReason != api.ReasonRepair

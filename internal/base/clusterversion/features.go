@@ -16,10 +16,11 @@ const (
 )
 
 // Features that a peer of version MinPeer lacks. Each needs a check before it is written.
-const (	// MachineLimits are the learned capacities of machines in the state of the controllers.
+const (
+	// Successors are the hints in Raft's heartbeats and pre-votes that name the next leader.
+	Successors = Feature(Release070)
+	// MachineLimits are the learned capacities of machines in the state of the controllers.
 	MachineLimits = Feature(Release070)
-	// SuccessorRequests tell a shard's leader which replica is to campaign first.
-	SuccessorRequests = Feature(Release070)
 )
 
 // Supports reports whether a group or a peer of version v understands feature.
