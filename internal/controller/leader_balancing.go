@@ -32,9 +32,11 @@ const (
 // leaderBalancer estimates the machines, and carries out the plans of package leaderplan.
 type leaderBalancer struct {
 	*leadershipMover
-	estimator *capacity.Estimator
-	schedule  leaderplan.Schedule[string]
-	histories map[api.ShardID]*leadershipHistory
+	// clusterVersion is that of the controllers at the start of the run.
+	clusterVersion clusterversion.Version
+	estimator      *capacity.Estimator
+	schedule       leaderplan.Schedule[string]
+	histories      map[api.ShardID]*leadershipHistory
 	// absenceTimes has the last run, within reconnectDelay, in which each node was down or catching up.
 	absenceTimes map[string]time.Time
 	// arrivals are the transfers of the last warmingTime.
@@ -72,6 +74,7 @@ func newLeaderBalancer(m *leadershipMover) *leaderBalancer {
 
 func (b *leaderBalancer) runOnce(ctx context.Context) error {
 	now := time.Now()
+	b.clusterVersion = b.replica.GetClusterVersion()
 	var shards []observedShard
 	b.machine.read(func(state *clusterstate.State) { shards = b.observeShards(state, now) })
 	inputs := make([]capacity.Shard, len(shards))
@@ -169,7 +172,7 @@ func (b *leaderBalancer) designateSuccessor(ctx context.Context, shard *observed
 
 // storeLimits commits the limits that the estimator has learned or forgotten.
 func (b *leaderBalancer) storeLimits(ctx context.Context, now time.Time) error {
-	if !b.replica.GetClusterVersion().Supports(clusterversion.MachineLimits) {
+	if !b.clusterVersion.Supports(clusterversion.MachineLimits) {
 		return nil
 	}
 	var command clusterstate.Observe

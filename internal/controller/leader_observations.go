@@ -63,6 +63,7 @@ func findZones(shards []observedShard) map[string]string {
 func (b *leaderBalancer) observeShards(state *clusterstate.State, now time.Time) (shards []observedShard) {
 	maps.DeleteFunc(b.absenceTimes, func(_ string, absentAt time.Time) bool { return now.Sub(absentAt) >= reconnectDelay })
 	maps.DeleteFunc(b.histories, func(id api.ShardID, _ *leadershipHistory) bool { return state.Shards[id] == nil })
+	supportsSuccessors := b.clusterVersion.Supports(clusterversion.Successors)
 	isMigrating, isDraining := state.ListMigratingShards(), state.ListDrainingNodes()
 	for _, shard := range state.ListShards() {
 		addresses, report := shard.ListPeers(), b.heartbeats.getLeaderReport(shard, now)
@@ -89,7 +90,7 @@ func (b *leaderBalancer) observeShards(state *clusterstate.State, now time.Time)
 		if next, isRunning := b.runningTransfers.Load(shard.ID); isRunning && slices.Contains(addresses, next.(string)) {
 			observed.Leader = slices.Index(addresses, next.(string))
 		} else if report != nil && !b.heartbeats.isOverdue(shard, shard.Leader, now) {
-			observed.acceptsSuccessor = b.heartbeats.get(shard.Leader).Process.SupportedVersion.Supports(clusterversion.Successors)
+			observed.acceptsSuccessor = supportsSuccessors && b.heartbeats.get(shard.Leader).Process.SupportedVersion.Supports(clusterversion.Successors)
 			isSettled := now.Sub(history.transferredAt) >= warmingTime
 			// The leaders leave a draining machine ahead of their replicas, whose transfers may take hours.
 			observed.mustMove = isSettled && isDraining[shard.Leader] && !isMigrating[shard.ID] && shard.ReplacementReason != api.ReasonRepair

@@ -199,8 +199,9 @@ func (a *agent) designateSuccessor(_ context.Context, request api.SuccessorReque
 		if shard.assignment.Shard != request.Shard {
 			return transport.NewNotLeaderError("")
 		}
-		shard.GetReplica().SetSuccessor(request.Node)
-		a.requestReport()
+		if shard.GetReplica().SetSuccessor(request.Node); shard.GetReplica().GetStatus().SuccessorAddress == request.Node {
+			a.requestReport()
+		}
 		return nil
 	})
 }
