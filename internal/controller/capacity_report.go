@@ -60,7 +60,7 @@ func predictZoneLoss(zone string, zoneByMachine map[string]string, shards []obse
 			if successor == leaderplan.NoReplica {
 				successor = survivors[0]
 			}
-			addedLoads[shard.Replicas[successor].Machine] += estimate.Loads[index] - capacity.IdleLoad
+			addedLoads[shard.Replicas[successor].Machine] += estimate.Loads[index]
 		}
 	}
 	for _, machine := range estimate.Machines {

@@ -87,8 +87,8 @@ func (b *leaderBalancer) runOnce(ctx context.Context) error {
 	b.runningTransfers.Range(func(_, _ any) bool { runningCount++; return true })
 	plan := leaderplan.Compute(cluster, max(maxTransferCount, len(shards)/shardsPerTransfer)-runningCount)
 	b.report.Store(buildCapacityReport(shards, estimate, plan.Successors))
-	if b.heartbeats.measureTimeBehind(now) > 0 {
-		return nil // The reports may be outdated, and a transfer would add work.
+	if b.heartbeats.measureTimeBehind(now) > 0 || now.Sub(b.startedAt) < reportingPeriod {
+		return nil // The reports may be outdated or incomplete, and a transfer would add work.
 	}
 	for index, successor := range plan.Successors {
 		b.designateSuccessor(ctx, &shards[index], successor)
@@ -120,12 +120,12 @@ func (b *leaderBalancer) describeForPlanner(shards []observedShard, estimate cap
 	}
 	ledLoads := make([]float64, len(names))
 	for index := range shards {
-		ledLoads[estimate.FindMachine(shards[index].getLeader().Machine)] += estimate.Loads[index]
+		ledLoads[estimate.FindMachine(shards[index].getLeader().Machine)] += estimate.Loads[index] + estimate.IdleLoad
 	}
 	for index := range shards {
 		origin := estimate.FindMachine(shards[index].getLeader().Machine)
 		described := shards[index].describeForPlanner(estimate, cluster.Machines[origin].ComputeUtilization(ledLoads[origin]))
-		described.Load = estimate.Loads[index]
+		described.Load = estimate.Loads[index] + estimate.IdleLoad
 		cluster.Shards = append(cluster.Shards, described)
 	}
 	return cluster, names

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 
 	"github.com/slotkv/slotkv/internal/controller/capacity"
 	"github.com/slotkv/slotkv/internal/controller/clusterstate"
+	"github.com/slotkv/slotkv/internal/controller/leaderplan"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 )
 
@@ -20,7 +22,8 @@ func TestLeaderThatRebuildsALearnerStaysUnlessItsMachineIsOverloaded(t *testing.
 		r.heartbeats.record(api.Heartbeat{PeerAddress: r.replicas[1], Replica: &api.ReplicaReport{Term: 1}}, now)
 		balancer := newLeaderBalancer(r.leader.leaderships)
 		r.machine.read(func(state *clusterstate.State) {
-			canMove = balancer.observeShards(state, now)[0].describeForPlanner(capacity.Estimate{}, utilization).Replicas[1].CanLead
+			described := balancer.observeShards(state, now)[0].describeForPlanner(capacity.Estimate{}, utilization)
+			canMove = slices.ContainsFunc(described.Replicas, func(replica leaderplan.Replica) bool { return replica.CanLead })
 		})
 		return canMove
 	}

@@ -67,7 +67,7 @@ func (c *zonedCluster) newRoutedLoad(zone string, shardCount int, shards ...int)
 	}
 }
 
-func TestDegradedMachineLosesItsLeadersUntilItPassesATrial(t *testing.T) {
+func TestDegradedMachineLosesItsLeadersAndRegainsThemGradually(t *testing.T) {
 	requireVirtualTime(t)
 	const shardCount = 12
 	c := startZonedCluster(t, shardCount, 0)
@@ -89,16 +89,19 @@ func TestDegradedMachineLosesItsLeadersUntilItPassesATrial(t *testing.T) {
 
 	c.setSyncLatency(healthySyncLatency, c.listMachineNodes(machine)...)
 	waitForNoWarning(t, c.Cluster)
-	c.Restart(c.lost[0]) // The next leader of the controllers continues the quarantine.
+	c.Restart(c.lost[0]) // The next leader of the controllers keeps the limit.
 	time.Sleep(25 * time.Second)
 	require.Zero(t, c.countLeaders(machine))
-	time.Sleep(30 * time.Second)
-	require.Equal(t, 1, c.countLeaders(machine))
-	time.Sleep(25 * time.Second)
-	require.Equal(t, 2, c.countLeaders(machine))
+	var leaderCounts []int
+	for range 55 {
+		time.Sleep(time.Second)
+		leaderCounts = append(leaderCounts, c.countLeaders(machine))
+	}
+	require.Equal(t, []int{0, 1, 2}, slices.Compact(leaderCounts))
 	events := c.listEvents(api.EventOutage, "machine ")
-	require.Len(t, events, 4)
-	require.Equal(t, "machine "+machine+" has recovered from a slow disk", events[3])
+	require.Len(t, events, 2)
+	require.Contains(t, events[0], "machine "+machine+" is degraded: requests wait for its disk")
+	require.Equal(t, "machine "+machine+" has recovered", events[1])
 }
 
 func TestDegradedLeaderHandsOverWithoutControllers(t *testing.T) {

@@ -22,7 +22,13 @@ var mutants = map[string]struct{ file, original, replacement, test string }{
 		"rpc/transport/late_answer.go", "if isSent.Load() &&", "if false &&", "TestCallsThatTimeOutCauseFewConnections",
 	},
 	"a degraded machine gets leaders": {
-		"controller/leader_spreading.go", "state.IsMachineDegraded(machine) ||", "", "TestDegradedMachine",
+		"controller/capacity/limit.go", "if !l.IsActive(now) {", "if now.After(l.QueuedAt) {", "TestDegradedMachine",
+	},
+	"a new controller forgets the limits": {
+		"controller/leader_balancing.go", "limits[machine] = record.Limits", "_, _ = machine, record", "TestDegradedMachine",
+	},
+	"no successor is designated": {
+		"controller/leader_balancing.go", "!shard.acceptsSuccessor ||", "true ||", "TestLeadersOfALostZone",
 	},
 	"a degraded follower gets reads": {
 		"shardclient/replicas.go", "r.stream.state.IsDegraded &&", "false &&", "TestDegradedLeader",

@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// IdleLoad is added to the load of each leader, in cached reads a second, so that idle shards are spread by their number.
-	IdleLoad = 200
+	// idleCores is added to the demand of each leader in plans, so that shards with little load are spread by their number.
+	idleCores = 0.02
 	// settlingTime is the age of a term from which its leader's load covers more than the backlog of the election.
 	settlingTime = 2500 * time.Millisecond
 	// calibrationTime is the time constant of the usage for each unit of load.
@@ -39,7 +39,11 @@ func (e *Estimator) updateLoads(shards []Shard, now time.Time) []float64 {
 			history.term, history.electedAt = shard.Term, now
 		}
 		if shard.Load != nil && (now.Sub(history.electedAt) >= settlingTime || !history.isKnown && shard.Load.GetLoad() > 0) {
-			history.load.addMeasurement(shard.Load.GetLoad(), now.Sub(e.updatedAt))
+			load := shard.Load.GetLoad()
+			if shard.Load.IsOverloaded() {
+				load = max(load, history.load.average) // It serves less than its clients need.
+			}
+			history.load.addMeasurement(load, now.Sub(e.updatedAt))
 			history.isKnown = true
 		}
 		if histories[shard.ID] = history; history.isKnown {
@@ -88,7 +92,7 @@ func (r *usageRatio) computeUsage(defaults Amounts) Amounts {
 func (e *Estimator) calibrate(shards []Shard, loads []float64, elapsed time.Duration) (following, leading Amounts) {
 	var leaders, followers usageRatio
 	for index, shard := range shards {
-		if shard.Load == nil || loads[index] < IdleLoad {
+		if shard.Load == nil || loads[index] == 0 || !shard.Replicas[shard.Leader].Usage.IsBusy() {
 			continue
 		}
 		for replicaIndex, replica := range shard.Replicas {

@@ -40,7 +40,7 @@ type Machine struct {
 	Demand      Amounts
 	// Capacity is infinite for a resource without a known limit.
 	Capacity Amounts
-	// Resources are the input of the leader planner. They include IdleLoad, and ignore small differences between machines.
+	// Resources are the input of the leader planner. They ignore small differences between machines.
 	Resources []leaderplan.Resource
 	// slope is the demand for each unit of a leader's load.
 	slope Amounts
@@ -60,7 +60,9 @@ func (m Machine) ComputeUtilization(addedLoad float64) (utilization float64, bot
 type Estimate struct {
 	// Machines are those with a replica, in order of their names.
 	Machines []Machine
-	// Loads has an element for each shard, and includes IdleLoad.
+	// IdleLoad is added to each element of Loads in a plan.
+	IdleLoad float64
+	// Loads has an element for each shard.
 	Loads          []float64
 	machineIndexes map[string]int
 }
@@ -77,7 +79,8 @@ type machineState struct {
 	overloadedCount   int
 	processors        processorTime
 	delays            delays
-	followingDemand   Amounts
+	// plannedDemand includes Estimate.IdleLoad.
+	followingDemand, plannedDemand Amounts
 
 	machineHistory
 }
@@ -113,6 +116,7 @@ func (e *Estimator) Update(shards []Shard, now time.Time) Estimate {
 	elapsed := now.Sub(e.updatedAt)
 	e.updatedAt = now
 	following, leading := e.calibrate(shards, loads, elapsed)
+	idleLoad := idleCores / leading[CPU]
 	machines := e.groupByMachine(shards, loads)
 	for _, m := range machines {
 		var reports []api.UsageReport
@@ -127,19 +131,17 @@ func (e *Estimator) Update(shards []Shard, now time.Time) Estimate {
 			m.followingDemand[resource] = following[resource] * m.heldLoad
 			m.Demand[resource] = m.followingDemand[resource] + leading[resource]*m.ledLoad
 			if resource != CPU { // A limit needs a demand, also on an idle machine.
-				m.followingDemand[resource] += following[resource] * IdleLoad * float64(m.replicaCount)
+				m.followingDemand[resource] += following[resource] * idleLoad * float64(m.replicaCount)
 			}
+			m.plannedDemand[resource] = m.followingDemand[resource] + leading[resource]*(m.ledLoad+idleLoad*float64(m.LeaderCount))
 		}
 	}
 	e.updateLimits(machines, now)
-	estimate := Estimate{Loads: loads, machineIndexes: make(map[string]int, len(machines))}
+	estimate := Estimate{Loads: loads, IdleLoad: idleLoad, machineIndexes: make(map[string]int, len(machines))}
 	for index, plannedCores := range planCores(machines) {
 		m := machines[index]
 		m.setCapacities(plannedCores, e.limits[m.Name], now)
 		estimate.Machines, estimate.machineIndexes[m.Name] = append(estimate.Machines, m.Machine), index
-	}
-	for index := range loads {
-		loads[index] += IdleLoad
 	}
 	return estimate
 }
@@ -170,17 +172,12 @@ func (e *Estimator) groupByMachine(shards []Shard, loads []float64) []*machineSt
 	return slices.SortedFunc(maps.Values(e.machines), func(a, b *machineState) int { return cmp.Compare(a.Name, b.Name) })
 }
 
-// computePlannedDemand includes IdleLoad.
-func (m *machineState) computePlannedDemand(resource Resource) float64 {
-	return m.followingDemand[resource] + m.slope[resource]*(m.ledLoad+IdleLoad*float64(m.LeaderCount))
-}
-
 func (e *Estimator) updateLimits(machines []*machineState, now time.Time) {
 	median := findMedianDelays(machines)
 	for _, m := range machines {
 		for resource, hasQueue := range m.findQueues(median, now) {
 			if limits := e.limits[m.Name]; hasQueue {
-				limits[resource] = limits[resource].recordQueue(m.computePlannedDemand(Resource(resource)), now)
+				limits[resource] = limits[resource].recordQueue(m.plannedDemand[resource], now)
 				e.limits[m.Name] = limits
 			}
 		}
@@ -217,10 +214,13 @@ func planCores(machines []*machineState) []float64 {
 func (m *machineState) setCapacities(plannedCores float64, limits Limits, now time.Time) {
 	for resource := range resourceCount {
 		planned := limits[resource].computeCapacity(now)
-		if m.Capacity[resource] = planned; resource == CPU {
-			m.Capacity[CPU], planned = min(planned, cmp.Or(m.deliveredShare.average*m.processors.nominal, planned)), min(planned, plannedCores)
-		} else {
-			m.Demand[resource] = m.computePlannedDemand(resource)
+		// A limit is in units of the planned demand, and is reported with the same utilization.
+		if m.Capacity[resource] = planned; m.Demand[resource] > 0 {
+			m.Capacity[resource] *= m.Demand[resource] / m.plannedDemand[resource]
+		}
+		if resource == CPU {
+			m.Capacity[CPU] = min(m.Capacity[CPU], cmp.Or(m.deliveredShare.average*m.processors.nominal, math.Inf(1)))
+			planned = min(planned, plannedCores)
 		}
 		if !math.IsInf(planned, 1) {
 			m.Resources = append(m.Resources, leaderplan.Resource{Base: m.followingDemand[resource] / planned, Slope: m.slope[resource] / planned})

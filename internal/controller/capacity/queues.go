@@ -49,8 +49,10 @@ func findMedianDelays(machines []*machineState) delays {
 
 // findQueues returns the resources for which the machine's requests have waited for minQueueTime, or that a replica reports as faulty.
 func (m *machineState) findQueues(median delays, now time.Time) (hasQueue [resourceCount]bool) {
+	// A lack of CPU time delays every measurement.
+	isStarved := changeFactor*m.processors.delivered < m.processors.nominal
 	isOutlier := func(delay, reference float64) bool {
-		return delay >= outlierFactor*max(reference, m.delays.timer)+float64(delayMargin.Microseconds())
+		return !isStarved && delay >= outlierFactor*max(reference, m.delays.timer)+float64(delayMargin.Microseconds())
 	}
 	isBusy := m.processors.used > busyShare*m.processors.delivered
 	isDelayed := [resourceCount]bool{

@@ -5,7 +5,7 @@ import "time"
 const (
 	// A relief waits until its Urgency times its age reaches minUrgentTime, and at most maxDelay.
 	minUrgentTime = 400 * time.Millisecond
-	maxDelay      = 4 * time.Second
+	maxDelay      = 2500 * time.Millisecond
 )
 
 // Schedule delays each relief until the gain has lasted, so that a brief error of an estimate moves no leader.

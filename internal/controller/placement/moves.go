@@ -118,7 +118,7 @@ func (r *round) unloadMachine(source *machine, reason api.MoveReason) (isStarted
 // planScatter gives machines more peers to share their shards with. Each move raises the scatter, which is bounded.
 func (r *round) planScatter() {
 	for _, source := range r.machines {
-		if r.hasCapacity(api.ReasonScatter) {
+		if source.replicaCount >= minScatterWidth && r.hasCapacity(api.ReasonScatter) {
 			r.unloadMachine(source, api.ReasonScatter)
 		}
 	}

@@ -64,7 +64,7 @@ func (m *machine) computeAdditionCost() float64 {
 // by a replica, which balancing then returns.
 func (m *machine) mayUnloadTo(target *machine, reason api.MoveReason) bool {
 	if reason == api.ReasonScatter {
-		return target.computeRemovalGain() < m.computeAdditionCost() && target != m
+		return target.computeRemovalGain() < m.computeAdditionCost() && target != m && target.zone == m.zone
 	}
 	return target.computeAdditionCost() < m.computeRemovalGain()
 }
