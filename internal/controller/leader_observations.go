@@ -89,7 +89,7 @@ func (b *leaderBalancer) observeShards(state *clusterstate.State, now time.Time)
 		}
 		if next, isRunning := b.runningTransfers.Load(shard.ID); isRunning && slices.Contains(addresses, next.(string)) {
 			observed.Leader = slices.Index(addresses, next.(string))
-		} else if report != nil && !b.heartbeats.isOverdue(shard, shard.Leader, now) {
+		} else if report != nil {
 			observed.acceptsSuccessor = supportsSuccessors && b.heartbeats.get(shard.Leader).Process.SupportedVersion.Supports(clusterversion.Successors)
 			isSettled := now.Sub(history.transferredAt) >= warmingTime
 			// The leaders leave a draining machine ahead of their replicas, whose transfers may take hours.
@@ -112,8 +112,9 @@ func isRebuilding(report *api.LeaderReport) bool {
 func (b *leaderBalancer) observeMember(shard *clusterstate.Shard, node *clusterstate.Node, report *api.LeaderReport, now time.Time) (capacity.Node, observedMember) {
 	address, heartbeat := node.PeerAddress, b.heartbeats.get(node.PeerAddress)
 	measured, member := capacity.Node{Machine: node.GetMachine(), DiskID: heartbeat.DiskID}, observedMember{address: address, zone: api.NormalizeLabel(node.Zone)}
+	// The heartbeats of a starved machine are late, so its last reports count until it is down.
 	isCurrent := heartbeat.Replica != nil && !node.IsDown && now.Sub(heartbeat.receivedAt) <= api.FollowerHeartbeatInterval+heartbeatMargin
-	if isCurrent {
+	if heartbeat.Replica != nil && !node.IsDown {
 		measured.Usage, measured.Fault = heartbeat.Usage, heartbeat.Replica.Degradation
 	}
 	isAbsent := node.IsDown

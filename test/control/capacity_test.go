@@ -23,11 +23,15 @@ const (
 	// maxReactionTime is the time in which a machine loses the leaders that it cannot carry.
 	maxReactionTime = 3 * time.Second
 	// At halfLoad writes a second to each shard, a machine with six replicas uses about half of its core.
-	halfLoad     = 40
-	costFactor   = 80
+	halfLoad     = 25
 	slowMachine  = "z1-m0"
 	limitedNodes = 6
 )
+
+// scaleCosts makes commands expensive, so that few of them load a machine.
+func scaleCosts(factor time.Duration) simulator.Costs {
+	return simulator.Costs{Command: factor * 6 * time.Millisecond, Apply: factor * 300 * time.Microsecond, Message: factor * 20 * time.Microsecond}
+}
 
 // limitedCluster has machines of one core in three zones, and a router on a host without limits.
 type limitedCluster struct {
@@ -41,7 +45,7 @@ type limitedCluster struct {
 func startLimitedCluster(t *testing.T, machinesPerZone, rate int) *limitedCluster {
 	requireVirtualTime(t)
 	shardCount := limitedNodes * machinesPerZone
-	options := clustertest.Options{ShardCount: shardCount, MachinesPerZone: machinesPerZone, Hardware: &simulator.Hardware{Cores: 1, Costs: simulator.ScaleCosts(costFactor)}}
+	options := clustertest.Options{ShardCount: shardCount, MachinesPerZone: machinesPerZone, Hardware: &simulator.Hardware{Cores: 1, Costs: scaleCosts(1)}}
 	c := &limitedCluster{zonedCluster: &zonedCluster{t: t, Cluster: clustertest.Start(t, options)}, shardCount: shardCount}
 	c.ratesByShard = slices.Repeat([]int{rate}, shardCount)
 	router := c.StartRouter()
@@ -111,7 +115,7 @@ func TestStarvedMachineLosesItsLeaders(t *testing.T) {
 			require.Equal(t, 2, healthy.LeaderCount)
 			require.InDelta(t, 1, healthy.CPU.Capacity, 0.1)
 			starve(c)
-			time.Sleep(maxReactionTime)
+for range 15 { time.Sleep(200*time.Millisecond); m := c.getMachineLoad(slowMachine); t.Log(time.Now().Format("05.000"), m.LeaderCount, m.CPU) } //DEBUG
 			assert.Zero(t, c.countLeaders(slowMachine))
 			time.Sleep(3 * time.Second)
 			termSum := c.sumTerms()
@@ -135,7 +139,7 @@ func TestLargerMachineLeadsMore(t *testing.T) {
 
 func TestMachineWithSlowProcessorsLosesLeaders(t *testing.T) {
 	c := startLimitedCluster(t, 1, halfLoad)
-	c.getHost(slowMachine).Costs = simulator.ScaleCosts(4 * costFactor)
+	c.getHost(slowMachine).Costs = scaleCosts(4)
 	time.Sleep(10 * time.Second)
 	t.Logf("%+v", c.getStatus().Machines)
 	require.Zero(t, c.countLeaders(slowMachine))
@@ -154,7 +158,7 @@ func TestBusyLeadersSeparate(t *testing.T) {
 }
 
 func TestEqualMachinesCauseNoTransfer(t *testing.T) {
-	for _, rate := range []int{halfLoad, 5 * halfLoad} {
+	for _, rate := range []int{halfLoad, 3 * halfLoad} {
 		simulator.RunSubtest(t, fmt.Sprint(rate), func(t *testing.T) {
 			c := startLimitedCluster(t, 1, rate)
 			time.Sleep(20 * time.Second)

@@ -69,14 +69,14 @@ func (m *machineState) findQueues(median delays, now time.Time) (hasQueue [resou
 		hasQueue[resource] = isDelayed[resource] && now.Sub(m.delayedSince[resource]) >= minQueueTime
 	}
 	for _, node := range m.nodes {
-		if resource, isKnown := faultResources[node.Fault]; isKnown && (resource != Disk || m.isSharedDisk(node.DiskID)) {
+		if resource, isKnown := faultResources[node.Fault]; isKnown && !isStarved && (resource != Disk || m.isSharedDisk(node.DiskID)) {
 			hasQueue[resource] = true
 		}
 	}
 	return hasQueue
 }
 
-var faultResources = map[string]Resource{api.SlowCPU: CPU, api.SlowDisk: Disk, api.PacketLoss: Link, api.SlowLink: Link}
+var faultResources = map[string]Resource{api.SlowDisk: Disk, api.PacketLoss: Link, api.SlowLink: Link}
 
 // isSharedDisk reports whether most nodes of the machine use the disk.
 func (m *machineState) isSharedDisk(id uint64) bool {

@@ -209,7 +209,7 @@ func (m *model) listShardOptions(options []option, shardIndex int, includesOwnMa
 	for leader, replica := range shard.Replicas {
 		if replica.CanLead && leader != shard.Leader && (includesOwnMachine || &m.machines[replica.Machine] != origin) {
 			next, gain := m.chooseSuccessor(shardIndex, leader)
-			options = append(options, option{next, replica.Machine, gain, cost{share * removed.now, share * removed.loss / survivedLossCount}})
+			options = append(options, option{next, replica.Machine, gain, cost{share * removed.now, share * removed.loss}})
 		}
 	}
 	return options
