@@ -116,6 +116,7 @@ func (b *leaderBalancer) observeMember(shard *clusterstate.Shard, node *clusters
 	isCurrent := heartbeat.Replica != nil && !node.IsDown && now.Sub(heartbeat.receivedAt) <= api.FollowerHeartbeatInterval+heartbeatMargin
 	if heartbeat.Replica != nil && !node.IsDown {
 		measured.Usage, measured.Fault = heartbeat.Usage, heartbeat.Replica.Degradation
+		measured.IsLate = now.Sub(heartbeat.receivedAt) > api.HeartbeatInterval+heartbeatMargin
 	}
 	isAbsent := node.IsDown
 	if member.isVoting = isCurrent && !heartbeat.Replica.HasNoVote; report != nil {

@@ -10,8 +10,8 @@ import (
 const (
 	// idleCores is added to the demand of each leader in plans, so that shards with little load are spread by their number.
 	idleCores = 0.02
-	// settlingTime is the age of a term from which its leader's load covers more than the backlog of the election.
-	settlingTime = 2500 * time.Millisecond
+	// settlingTime is the age of a term from which its leader's load no longer includes the backlog of the election.
+	settlingTime = 6500 * time.Millisecond
 	// calibrationTime is the time constant of the usage for each unit of load.
 	calibrationTime = 5 * time.Second
 	// maxFollowerShare keeps a leader more expensive than a follower that answers many reads.
@@ -43,7 +43,7 @@ func (e *Estimator) updateLoads(shards []Shard, now time.Time) []float64 {
 			if shard.Load.IsOverloaded() {
 				load = max(load, history.load.average) // It serves less than its clients need.
 			}
-			history.load.addMeasurement(load, now.Sub(e.updatedAt))
+			history.load.addLoad(load, now.Sub(e.updatedAt))
 			history.isKnown = true
 		}
 		if histories[shard.ID] = history; history.isKnown {

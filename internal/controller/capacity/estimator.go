@@ -13,10 +13,12 @@ import (
 	"github.com/slotkv/slotkv/internal/rpc/api"
 )
 
-// Node is a replica, with its current reports if it has any.
+// Node is a replica, with its last reports if it has any.
 type Node struct {
 	Machine string
 	Usage   api.UsageReport
+	// IsLate means that the node has missed a heartbeat since.
+	IsLate bool
 	// Fault is api.ReplicaReport.Degradation.
 	Fault  string
 	DiskID uint64
@@ -119,13 +121,9 @@ func (e *Estimator) Update(shards []Shard, now time.Time) Estimate {
 	idleLoad := idleCores / leading[CPU]
 	machines := e.groupByMachine(shards, loads)
 	for _, m := range machines {
-		var reports []api.UsageReport
-		for _, node := range m.nodes {
-			reports = append(reports, node.Usage)
-		}
-		m.processors, m.delays, m.slope = measureProcessors(reports), measureDelays(m.nodes), leading
+		m.processors, m.delays, m.slope = measureProcessors(m.nodes), measureDelays(m.nodes), leading
 		if m.processors.nominal > 0 {
-			m.deliveredShare.addMeasurement(m.processors.delivered/m.processors.nominal, elapsed)
+			m.deliveredShare.addCapacity(m.processors.delivered/m.processors.nominal, elapsed)
 		}
 		for resource := range resourceCount {
 			m.followingDemand[resource] = following[resource] * m.heldLoad
@@ -164,7 +162,7 @@ func (e *Estimator) groupByMachine(shards []Shard, loads []float64) []*machineSt
 				continue
 			}
 			m.ledLoad, m.LeaderCount = m.ledLoad+loads[index], m.LeaderCount+1
-			if shard.Load != nil && shard.Load.IsOverloaded() {
+			if shard.Load != nil && shard.Load.IsOverloaded() && e.updatedAt.Sub(e.histories[shard.ID].electedAt) >= settlingTime {
 				m.overloadedCount++
 			}
 		}
@@ -177,7 +175,7 @@ func (e *Estimator) updateLimits(machines []*machineState, now time.Time) {
 	for _, m := range machines {
 		for resource, hasQueue := range m.findQueues(median, now) {
 			if limits := e.limits[m.Name]; hasQueue {
-				limits[resource] = limits[resource].recordQueue(m.plannedDemand[resource], now)
+				limits[resource] = limits[resource].recordQueue(m.plannedDemand[resource]/saturatedUtilizations[resource], now)
 				e.limits[m.Name] = limits
 			}
 		}

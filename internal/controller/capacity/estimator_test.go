@@ -34,10 +34,12 @@ func TestDeliveredTimeUnderEachKindOfLoss(t *testing.T) {
 		}, 3, 3},
 		"processors for each node": {[]api.UsageReport{{CPUSet: 1, IdleMillicores: 3500}, {CPUSet: 2, IdleMillicores: 1500}}, 8, 6},
 	} {
-		for index := range c.reports {
-			c.reports[index].TotalMillicores, c.reports[index].OwnMillicores = 4000, 500
+		nodes := []Node{{}}
+		for _, report := range c.reports {
+			report.TotalMillicores, report.OwnMillicores = 4000, 500
+			nodes = append(nodes, Node{Usage: report})
 		}
-		measured := measureProcessors(append(c.reports, api.UsageReport{}))
+		measured := measureProcessors(nodes)
 		require.InDelta(t, c.nominal, measured.nominal, 0.001, name)
 		require.InDelta(t, c.delivered, measured.delivered, 0.001, name)
 	}
@@ -45,7 +47,7 @@ func TestDeliveredTimeUnderEachKindOfLoss(t *testing.T) {
 
 func TestLimitHoldsGrowsAndBacksOff(t *testing.T) {
 	now := time.Unix(1e9, 0)
-	limit := Limit{}.recordQueue(100, now)
+	limit := Limit{}.recordQueue(50, now)
 	require.Equal(t, 50.0, limit.computeCapacity(now.Add(minHoldTime)))
 	require.Equal(t, 100.0, limit.computeCapacity(now.Add(minHoldTime+doublingTime)))
 	require.True(t, math.IsInf(limit.computeCapacity(now.Add(minHoldTime+growthTime)), 1))
@@ -143,6 +145,8 @@ func (l *loop) run(duration time.Duration) (transferCount int) {
 			l.shards[index].Successor = successor
 		}
 		for _, relief := range l.schedule.SelectDue(plan.Reliefs, keys, l.now) {
+			if len(l.shards) < 30 {
+				fmt.Println(l.now, relief, l.countLeaders(relief.Origin))
 			for _, transfer := range relief.Transfers {
 				l.shards[transfer.Shard].Leader, transferCount = transfer.Leader, transferCount+1
 			}

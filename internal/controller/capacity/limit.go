@@ -24,8 +24,6 @@ func (r Resource) String() string { return [resourceCount]string{"cpu", "link", 
 type Amounts [resourceCount]float64
 
 const (
-	// saturatedUtilization is assumed for a resource while requests queue for it, as TCP halves its window.
-	saturatedUtilization = 2
 	// A limit holds for minHoldTime after the last queue, doubled with each repetition up to maxRepetitionCount.
 	minHoldTime        = 30 * time.Second
 	maxRepetitionCount = 7
@@ -35,6 +33,10 @@ const (
 	// retention is how long after its end a new limit counts as a repetition.
 	retention = time.Hour
 )
+
+// saturatedUtilizations are assumed while requests queue for a resource. A congested link or disk may deliver far less than the demand,
+// so its limit halves that, as TCP does with its window. The load of an overloaded leader includes what it refuses.
+var saturatedUtilizations = Amounts{CPU: 1.2, Link: 2, Disk: 2}
 
 // Limit is the capacity that a queue has revealed. No counter tells that of a link or a disk. The zero value has ended.
 type Limit struct {
@@ -67,13 +69,13 @@ func (l Limit) computeCapacity(now time.Time) float64 {
 	return l.Capacity * math.Exp2(max(now.Sub(l.QueuedAt)-l.GetHoldTime(), 0).Seconds()/doublingTime.Seconds())
 }
 
-// recordQueue returns the limit of a resource that has queued under demand.
-func (l Limit) recordQueue(demand float64, now time.Time) Limit {
+// recordQueue returns the limit of a resource that has just shown capacity.
+func (l Limit) recordQueue(capacity float64, now time.Time) Limit {
 	if l.isForgotten(now) {
 		l.RepetitionCount = 0
 	} else if now.Sub(l.QueuedAt) > l.GetHoldTime() {
 		l.RepetitionCount = min(l.RepetitionCount+1, maxRepetitionCount)
 	}
-	l.Capacity, l.QueuedAt = demand/saturatedUtilization, now
+	l.Capacity, l.QueuedAt = capacity, now
 	return l
 }

@@ -22,57 +22,66 @@ type processorTime struct {
 }
 
 // measureProcessors combines the reports of one machine's nodes.
-func measureProcessors(reports []api.UsageReport) (total processorTime) {
-	reports = slices.DeleteFunc(slices.Clone(reports), func(r api.UsageReport) bool { return r.TotalMillicores == 0 })
-	for _, sharers := range groupBy(reports, func(r api.UsageReport) uint64 { return uint64(r.CPUSet) }) {
+func measureProcessors(nodes []Node) (total processorTime) {
+	nodes = selectNodes(nodes, func(n *Node) bool { return n.Usage.TotalMillicores > 0 })
+	for _, sharers := range groupBy(nodes, func(n Node) uint64 { return uint64(n.Usage.CPUSet) }) {
 		set := measureCPUSet(sharers)
 		total = processorTime{total.nominal + set.nominal, total.delivered + set.delivered, total.used + set.used}
 	}
 	return total
 }
 
-// measureCPUSet takes the least of three bounds, because a neighbor, a pause and a quota each show in only one.
-func measureCPUSet(reports []api.UsageReport) processorTime {
+// measureCPUSet takes the least of several bounds, because a neighbor, a hypervisor, a pause and a quota each show in only one.
+func measureCPUSet(nodes []Node) processorTime {
 	var quota, unusedQuota float64
-	for _, group := range groupBy(reports, func(r api.UsageReport) uint64 { return r.QuotaGroup }) {
-		if group[0].QuotaMillicores == 0 {
+	for _, group := range groupBy(nodes, func(n Node) uint64 { return n.Usage.QuotaGroup }) {
+		if group = preferCurrent(group); group[0].Usage.QuotaMillicores == 0 {
 			quota, unusedQuota = math.Inf(1), math.Inf(1)
 		}
-		quota += float64(group[0].QuotaMillicores) / 1000
-		unusedQuota += computeMean(group, func(r api.UsageReport) int64 { return r.UnusedQuotaMillicores })
+		quota += float64(group[0].Usage.QuotaMillicores) / 1000
+		unusedQuota += computeMean(group, func(r *api.UsageReport) int64 { return r.UnusedQuotaMillicores })
 	}
-	cores := float64(reports[0].TotalMillicores) / 1000
-	used := float64(len(reports)) * computeMean(reports, func(r api.UsageReport) int64 { return r.OwnMillicores })
-	// An idle node measures over longer windows, and has no probes.
-	if busy := slices.DeleteFunc(slices.Clone(reports), func(r api.UsageReport) bool { return !r.IsBusy() }); len(busy) > 0 {
-		reports = busy
-	}
-	idle := computeMean(reports, func(r api.UsageReport) int64 { return r.IdleMillicores })
-	contended := cores*contendedShare*computeMean(reports, func(r api.UsageReport) int64 { return r.RunningShare }) - used
-	unused := max(idle, contended) * (1 - computeMean(reports, func(r api.UsageReport) int64 { return r.StolenShare }))
-	unpaused := cores*(1-computeMean(reports, func(r api.UsageReport) int64 { return r.PausedShare })) - used
+	cores := float64(nodes[0].Usage.TotalMillicores) / 1000
+	used := float64(len(nodes)) * computeMean(nodes, func(r *api.UsageReport) int64 { return r.OwnMillicores })
+	nodes = preferCurrent(nodes)
+	idle := computeMean(nodes, func(r *api.UsageReport) int64 { return r.IdleMillicores })
+	contended := cores*contendedShare*computeMean(nodes, func(r *api.UsageReport) int64 { return r.RunningShare }) - used
+	unstolenShare := 1 - computeMean(nodes, func(r *api.UsageReport) int64 { return r.StolenShare })
+	unpaused := cores*(1-computeMean(nodes, func(r *api.UsageReport) int64 { return r.PausedShare })) - used
 	nominal := min(cores, quota)
-	delivered := used + max(min(unused, unpaused, unusedQuota), 0)
-	return processorTime{nominal, min(max(delivered, minDeliveredShare*nominal), nominal), used}
+	delivered := min(used+max(min(max(idle, contended)*unstolenShare, unpaused, unusedQuota), 0), cores*unstolenShare, nominal)
+	return processorTime{nominal, max(delivered, minDeliveredShare*nominal), used}
+}
+
+// preferCurrent omits the nodes whose heartbeat is late, and the idle ones, which measure over longer windows, unless none would remain.
+func preferCurrent(nodes []Node) []Node {
+	if current := selectNodes(nodes, func(n *Node) bool { return n.Usage.IsBusy() && !n.IsLate }); len(current) > 0 {
+		return current
+	}
+	return nodes
+}
+
+func selectNodes(nodes []Node, isSelected func(*Node) bool) []Node {
+	return slices.DeleteFunc(slices.Clone(nodes), func(n Node) bool { return !isSelected(&n) })
 }
 
 // computeMean returns the mean of a field in thousandths, in whole units.
-func computeMean(reports []api.UsageReport, getField func(api.UsageReport) int64) float64 {
+func computeMean(nodes []Node, getField func(*api.UsageReport) int64) float64 {
 	var sum int64
-	for _, report := range reports {
-		sum += getField(report)
+	for index := range nodes {
+		sum += getField(&nodes[index].Usage)
 	}
-	return float64(sum) / 1000 / float64(len(reports))
+	return float64(sum) / 1000 / float64(len(nodes))
 }
 
-// groupBy sorts reports.
-func groupBy(reports []api.UsageReport, getKey func(api.UsageReport) uint64) (groups [][]api.UsageReport) {
-	slices.SortFunc(reports, func(a, b api.UsageReport) int { return cmp.Compare(getKey(a), getKey(b)) })
-	for start, end := 0, 0; start < len(reports); start = end {
-		for end < len(reports) && getKey(reports[end]) == getKey(reports[start]) {
+// groupBy sorts nodes.
+func groupBy(nodes []Node, getKey func(Node) uint64) (groups [][]Node) {
+	slices.SortStableFunc(nodes, func(a, b Node) int { return cmp.Compare(getKey(a), getKey(b)) })
+	for start, end := 0, 0; start < len(nodes); start = end {
+		for end < len(nodes) && getKey(nodes[end]) == getKey(nodes[start]) {
 			end++
 		}
-		groups = append(groups, reports[start:end])
+		groups = append(groups, nodes[start:end])
 	}
 	return groups
 }

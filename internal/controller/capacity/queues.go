@@ -15,7 +15,7 @@ const (
 	minQueueTime = 1400 * time.Millisecond
 	// A machine that uses busyShare of its CPU time, and whose requests queue below maxExplainedUtilization, has slower processors than the others.
 	busyShare               = 0.9
-	maxExplainedUtilization = 0.7
+	maxExplainedUtilization = 0.85
 )
 
 // delays are in microseconds, and 0 if unknown.
