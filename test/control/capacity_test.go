@@ -138,7 +138,7 @@ func TestLargerMachineLeadsMore(t *testing.T) {
 func TestMachineWithSlowProcessorsLosesLeaders(t *testing.T) {
 	c := startLimitedCluster(t, 1, halfLoad)
 	c.getHost(slowMachine).Costs = scaleCosts(4)
-	time.Sleep(10 * time.Second)
+	for range 20 { time.Sleep(time.Second/2); s := ""; for _, m := range c.getStatus().Machines { s += fmt.Sprint(m.LeaderCount, m.CPU) }; for _, m := range c.getStatus().Shards { s += fmt.Sprintf(" %.0f/%.1f", m.Load.GetLoad(), m.Load.QueuedSeconds) }; t.Log(s) } //DEBUG
 	require.Zero(t, c.countLeaders(slowMachine))
 }
 
@@ -172,6 +172,7 @@ func TestLeadersOfALostZoneAvoidAStarvedMachineAndReturnGradually(t *testing.T) 
 	c := startLimitedCluster(t, 1, halfLoad/2)
 	c.getHost(slowMachine).NeighborShare = 0.85
 	time.Sleep(8 * time.Second)
+	c.failureCount = 0 // The machine has refused writes until it lost its leaders.
 	c.Kill(c.ListControllers()...)
 	c.Pause(c.listMachineNodes(lostMachine)...)
 	time.Sleep(3 * time.Second)

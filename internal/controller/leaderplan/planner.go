@@ -62,7 +62,7 @@ type Relief struct {
 	// Origin is the index of the machine that it relieves.
 	Origin    int
 	Transfers []Transfer
-	// Urgency grows with the present gain beyond the margin, and with the origin's utilization. It is infinite for Shard.MustMove.
+	// Urgency is by how much the origin's utilization exceeds that of the last destination afterwards. It is infinite for Shard.MustMove.
 	Urgency float64
 }
 
@@ -166,8 +166,9 @@ func (m *model) balanceLeaders(maxTransferCount int) (reliefs []Relief) {
 			maxLength = maxTransferChain
 		}
 		if found, isFound := m.findChain(origin, maxLength, m.listLeaderOptions); isFound {
-			excess := min(max(found.gain.now/found.margin.now-1, 0)*transferShare/(1-transferShare), 1)
-			addRelief(origin, found, excess*min(utilization, 1)*min(utilization, 1))
+			destination := &m.machines[found.destination]
+			addedLoad := m.shards[found.steps[len(found.steps)-1].shardIndex].Load
+			addRelief(origin, found, max(utilization-destination.ComputeUtilization(destination.load+addedLoad), 0))
 		} else {
 			isSettled[origin], searchCount = true, searchCount+1
 		}

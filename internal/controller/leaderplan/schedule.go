@@ -4,7 +4,7 @@ import "time"
 
 const (
 	// A relief waits until its Urgency times its age reaches minUrgentTime, and at most maxDelay.
-	minUrgentTime = 400 * time.Millisecond
+	minUrgentTime = 100 * time.Millisecond
 	maxDelay      = 2500 * time.Millisecond
 )
 
