@@ -18,14 +18,11 @@ const (
 	// A disk that moves minBusyDiskBytesPerSecond for this process is loaded, not stalled.
 	minBusyDiskBytesPerSecond = 4 << 20
 	rusageBlockBytes          = 512
-	// A node that keeps up with its clients reads fewer than minBacklogCount requests before it runs one.
-	minBacklogCount = 32
 )
 
 // loadMeter tells the delays that the process causes itself from those of a faulty machine.
 type loadMeter struct {
-	takePeakQueuedCount func() int
-	previous            atomic.Pointer[usageSample]
+	previous atomic.Pointer[usageSample]
 	// isYielding is true while a goroutine measures queueDelay.
 	isYielding atomic.Bool
 	queueDelay atomic.Int64
@@ -58,10 +55,7 @@ func (m *loadMeter) measureLoad() replica.OwnLoad {
 	usesCPU := current.usesCPUSince(previous)
 	usesDisk := float64(current.diskBytes-previous.diskBytes) >= minBusyDiskBytesPerSecond*seconds
 	hasLongRunQueue := usesCPU && m.isRunQueueLong()
-	return replica.OwnLoad{
-		UsesCPU: usesCPU, IsSaturated: hasLongRunQueue || usesDisk, HasLongRunQueue: hasLongRunQueue,
-		HasRequestBacklog: m.takePeakQueuedCount() >= minBacklogCount,
-	}
+	return replica.OwnLoad{IsSaturated: hasLongRunQueue || usesDisk, HasLongRunQueue: hasLongRunQueue}
 }
 
 // isRunQueueLong reports the result of the previous measurement, and starts the next.

@@ -126,7 +126,7 @@ func (h *shardHost) OpenShard(group string, assignment api.Assignment) (controll
 		DiskReserveBytes:   h.diskReserveBytes,
 		IsStateMachineFull: store.IsDiskFull,
 		PollSlowRead:       store.PollSlowRead,
-		MeasureLoad:        (&loadMeter{takePeakQueuedCount: h.takePeakQueuedCount}).measureLoad,
+		MeasureLoad:        (&loadMeter{}).measureLoad,
 		MeasureUsage:       h.measureUsage,
 		NeedsSnapshot:      h.needsSnapshot(),
 		IsUnverified:       !store.IsVerified(),

@@ -19,6 +19,8 @@ const (
 const (
 	// Successors are the hints in Raft's heartbeats and pre-votes that name the next leader.
 	Successors = Feature(Release070)
+	// LinkReports extend the pings of the replicas by the delays with which followers find a congested leader.
+	LinkReports = Feature(Release070)
 )
 
 // Supports reports whether a group or a peer of version v understands feature.

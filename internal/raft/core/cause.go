@@ -23,7 +23,6 @@ const (
 	CauseDiskFull   Cause = "disk_full"
 	CauseSlowDisk   Cause = "slow_disk"
 	CauseSlowApply  Cause = "slow_apply"
-	CauseSlowCPU    Cause = "slow_cpu"
 	CausePacketLoss Cause = "packet_loss"
 	CauseSlowLink   Cause = "slow_link"
 	// CauseMissingData means that the previous leader was log-only, or still fetched data.
@@ -33,7 +32,7 @@ const (
 )
 
 var transferCauses = []Cause{
-	CauseTransfer, CauseShutdown, CauseRemoval, CauseDiskFull, CauseSlowDisk, CauseSlowApply, CauseSlowCPU, CausePacketLoss, CauseSlowLink, CauseMissingData,
+	CauseTransfer, CauseShutdown, CauseRemoval, CauseDiskFull, CauseSlowDisk, CauseSlowApply, CausePacketLoss, CauseSlowLink, CauseMissingData,
 	CauseSuccessor,
 }
 

@@ -2,10 +2,12 @@ package core
 
 import (
 	"log/slog"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/raft/degradation"
 )
 
@@ -22,19 +24,16 @@ type degradationState struct {
 	monitor degradation.Monitor
 	// isSampling means that TimerSample runs. It does not in an idle group without a degraded member.
 	isSampling bool
+	deposition deposition
 }
 
 func (n *Node) isDegraded() bool { return n.degradation.monitor.GetFault() != degradation.NoFault }
 
-func (n *Node) mayBeOverloaded() bool {
-	return n.degradation.isSampling && n.degradation.monitor.MayBeOverloaded(n.config.ReadUptime())
-}
-
 func (l *Link) isDegraded() bool { return l.measurements.GetFault() != degradation.NoFault }
 
 // recordRequest follows each request that the leader serves.
-func (n *Node) recordRequest() {
-	n.degradation.monitor.RecordRequest()
+func (n *Node) recordRequest(byteCount int) {
+	n.degradation.monitor.RecordRequest(byteCount)
 	n.startSampling()
 }
 
@@ -54,7 +53,10 @@ func (n *Node) scheduleSample() {
 func (n *Node) listVoterMeasurements() (peers []*degradation.Peer) {
 	for _, l := range n.network.links {
 		if n.metadata.Membership.isVoter(l.Peer.ID) {
-			peers = append(peers, &l.measurements)
+			peers, l.measurements.Socket = append(peers, &l.measurements), nil
+			if accepted := n.findAccepted(l.Peer.ID); accepted != nil {
+				l.measurements.Socket = accepted.stream
+			}
 		}
 	}
 	return peers
@@ -72,11 +74,11 @@ func (n *Node) handleSampleTimer(lateness time.Duration) {
 	now, previousFault := n.config.ReadUptime(), d.monitor.GetFault()
 	var needsSync bool
 	d.isSampling, needsSync = d.monitor.AddSample(degradation.Sample{
-		Now: now, Lateness: lateness, IsLeader: n.isLeader(), Peers: n.listVoterMeasurements(), MeasureUsage: n.config.MeasureUsage,
+		Now: now, Lateness: lateness, IsLeader: n.isLeader(), Peers: n.listVoterMeasurements(), SoleFollower: n.findSoleFollower(),
+		MeasureUsage: n.config.MeasureUsage,
 	})
 	if d.monitor.GetFault() != previousFault {
-		n.logFault()
-		n.publishView()
+		n.announceFault()
 	}
 	if !d.isSampling {
 		return
@@ -84,19 +86,31 @@ func (n *Node) handleSampleTimer(lateness time.Duration) {
 	if needsSync && !n.isDiskFull {
 		n.queueEmptyAppend()
 	}
+	n.sendPings(now)
+	n.judgeCongestion(now)
+	n.scheduleSample()
+}
+
+func (n *Node) sendPings(now time.Duration) {
 	for _, l := range n.network.links {
 		if l.connection != nil && n.metadata.Membership.isVoter(l.Peer.ID) {
 			segments := l.connection.stream.TakeSegmentCounts()
 			if accepted := n.findAccepted(l.Peer.ID); accepted != nil {
 				segments.AddCounts(accepted.stream.TakeSegmentCounts())
 			}
-			n.sendPing(msgPing, l, d.monitor.MakePing(&l.measurements, segments, now).Encode())
+			ping := n.degradation.monitor.MakePing(&l.measurements, segments, now)
+			ping.CanLead = n.canServeAtOnce()
+			n.sendPing(msgPing, l, n.encodePing(ping))
 		}
 	}
-	n.scheduleSample()
 }
 
-func (n *Node) logFault() {
+func (n *Node) encodePing(ping degradation.Ping) []byte {
+	return ping.Encode(n.metadata.Membership.Version.Supports(clusterversion.LinkReports))
+}
+
+func (n *Node) announceFault() {
+	n.publishView()
 	if !n.isDegraded() {
 		n.host.Log(slog.LevelInfo, "the replica is no longer degraded")
 		return
@@ -123,14 +137,18 @@ func (n *Node) receivePing(message *raftpb.Message) {
 	}
 	if message.GetType() == msgPingResp {
 		if next, hasNext := n.degradation.monitor.RecordAnswer(&l.measurements, ping, n.config.ReadUptime()); hasNext && n.hasLeader() {
-			n.sendPing(msgPing, l, next.Encode())
+			n.sendPing(msgPing, l, n.encodePing(next))
 		}
 		return
 	}
-	l.measurements.RecordPing(ping, n.config.ReadUptime())
+	now := n.config.ReadUptime()
+	n.degradation.monitor.RecordPing(&l.measurements, ping, now)
 	n.sendPing(msgPingResp, l, message.GetContext())
 	if ping.RequestsSamples {
 		n.startSampling()
+	}
+	if n.degradation.isSampling && n.hasLeader() {
+		n.judgeCongestion(now)
 	}
 }
 
@@ -140,11 +158,18 @@ func (n *Node) transferIfDegraded() bool {
 	if l.degradedWaitTicks = max(l.degradedWaitTicks-1, 0); l.degradedWaitTicks > 0 || !n.isDegraded() {
 		return false
 	}
-	cause := Cause(n.degradation.monitor.GetFault().String())
-	if n.transferToBest(cause, func(link *Link, _ uint64) bool { return !link.isDegraded() && !link.condition.isDiskFull }) {
-		if l.degradedWaitTicks = degradedTransferTicks; cause == CauseSlowCPU {
-			n.ticker.cpu = cpuHistory{backoffTicks: cpuBackoffTicks}
+	isEligible := func(link *Link, _ uint64) bool {
+		return !link.isDegraded() && !link.condition.isDiskFull && slices.Contains(n.metadata.Membership.Addresses, link.Peer.Address)
+	}
+	// The reports of a follower's progress wait in the queue of a congested leader.
+	matchIndexes := n.listCaughtUpMembers(1)
+	for _, link := range n.network.links {
+		if n.view.Fault == degradation.SlowLink && n.isMemberActive(link.Peer.ID) && link.measurements.CanLead(n.config.ReadUptime()) {
+			matchIndexes[link.Peer.ID] = n.getMatchIndex(link.Peer.ID)
 		}
+	}
+	if n.beginTransferAmong(matchIndexes, Cause(n.degradation.monitor.GetFault().String()), isEligible) {
+		l.degradedWaitTicks = degradedTransferTicks
 	}
 	return l.degradedWaitTicks > 0
 }

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -63,11 +64,13 @@ var degradations = map[Cause]func(v *server, duration time.Duration){
 		v.lostSegmentPercent = 3
 		v.simulation.schedule(nil, duration, func() { v.lostSegmentPercent = 0 })
 	},
-	CauseSlowCPU: func(v *server, duration time.Duration) {
-		for delay := time.Duration(0); delay < duration; delay += TickInterval {
-			v.simulation.schedule(nil, delay, func() { v.simulation.pause(v, TickInterval*9/10) })
-		}
-	},
+}
+
+// throttle lets v run for a tenth of each tick.
+func (v *server) throttle(duration time.Duration) {
+	for delay := time.Duration(0); delay < duration; delay += TickInterval {
+		v.simulation.schedule(nil, delay, func() { v.simulation.pause(v, TickInterval*9/10) })
+	}
 }
 
 func runDegradationScenario(t *testing.T, run func(t *testing.T, s scenario, cause Cause)) {
@@ -158,37 +161,22 @@ func TestOnlyAHigherLoadExplainsASevereDelay(t *testing.T) {
 	})
 }
 
-func TestBacklogOnASharedCoreExplainsDelaysOnlyWithHigherCPUUsage(t *testing.T) {
-	const initialCPUMicros, overloadDuration = 20_000, 20 * time.Second
-	for name, injectDelay := range map[string]func(s scenario){
-		"late ticks":   func(s scenario) { s.starve(s.leader, overloadDuration) },
-		"late samples": func(s scenario) { degradations[CauseSlowCPU](s.leader, overloadDuration) },
+// The controllers move leaders by CPU time, which also delays log writes and pings.
+func TestLackOfCPUTimeDegradesNoReplica(t *testing.T) {
+	for name, inject := range map[string]func(s scenario, v *server){
+		"late ticks":   func(s scenario, v *server) { s.starve(v, 20*time.Second) },
+		"late samples": func(_ scenario, v *server) { v.throttle(20 * time.Second) },
 	} {
-		runOverload := func(t *testing.T, caseName string, cpuMicros int64, check func(s scenario)) {
-			t.Run(name+"/"+caseName, func(t *testing.T) {
-				runScenario(t, func(_ *testing.T, s scenario) {
-					s.requestInterval, s.leader.usagePerSecond.CPUMicros = 10*time.Millisecond, initialCPUMicros
-					s.runFor(10 * time.Second)
-					s.leader.ownLoad.HasRequestBacklog, s.leader.usagePerSecond.CPUMicros = true, cpuMicros
-					injectDelay(s)
-					check(s)
+		for _, isLeader := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, "/leader=", isLeader), func(t *testing.T) {
+				runScenario(t, func(t *testing.T, s scenario) {
+					inject(s, map[bool]*server{false: s.first, true: s.leader}[isLeader])
+					s.requireNoElection(20 * time.Second)
+					require.Zero(t, s.counts[degradedMessage])
 				})
 			})
 		}
-		runOverload(t, "higher usage", 3*initialCPUMicros, func(s scenario) { s.requireNoElection(overloadDuration) })
-		runOverload(t, "equal usage", initialCPUMicros, func(s scenario) { s.waitForSuccessor(detectionTimeout, CauseSlowCPU) })
 	}
-}
-
-func TestBacklogsWithoutDelaysRaiseTheBaseline(t *testing.T) {
-	runScenario(t, func(_ *testing.T, s scenario) {
-		s.requestInterval, s.leader.usagePerSecond.CPUMicros = 10*time.Millisecond, 2000
-		s.runFor(5 * time.Second)
-		s.leader.ownLoad.HasRequestBacklog, s.leader.usagePerSecond.CPUMicros = true, 20_000
-		s.runFor(30 * time.Second)
-		s.starve(s.leader, 20*time.Second)
-		s.waitForSuccessor(detectionTimeout, CauseSlowCPU)
-	})
 }
 
 func TestLoadThatItsPeersShareDoesNotExplainTheDelayOfAFollower(t *testing.T) {
@@ -215,9 +203,11 @@ func TestFaultThatFollowsTheLeadershipCausesOneTransfer(t *testing.T) {
 // TestSimulationWithDegradedMachines lets the other faults meet the pings, the empty writes and the transfers.
 func TestSimulationWithDegradedMachines(t *testing.T) {
 	var extraFaults []fault
-	for _, cause := range []Cause{CauseSlowDisk, CauseSlowLink, CausePacketLoss, CauseSlowCPU} {
-		extraFaults = append(extraFaults, fault{string(cause), func(f *faultInjector, v *server, duration time.Duration) {
-			degradations[cause](v, 5*time.Second+4*duration)
+	for _, inject := range []func(*server, time.Duration){
+		degradations[CauseSlowDisk], degradations[CauseSlowLink], degradations[CausePacketLoss], (*server).throttle,
+	} {
+		extraFaults = append(extraFaults, fault{"degradation", func(f *faultInjector, v *server, duration time.Duration) {
+			inject(v, 5*time.Second+4*duration)
 			f.runFor(3 * time.Second)
 		}})
 	}

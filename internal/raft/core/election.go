@@ -104,7 +104,7 @@ func (n *Node) updateElection(hasVotedOrNewTerm bool) {
 		*e = electionState{}
 	case hasVotedOrNewTerm:
 		timeout := voteTimeout << min(e.failedTermCount, 4)
-		n.scheduleCampaign(timeout + n.drawDelay(timeout))
+		n.scheduleCampaign(timeout + n.drawDelay(timeout) + 2*n.estimateQueueing())
 		e.failedTermCount++
 		e.isAwaitingVotes = true
 	case !e.isScheduled:
@@ -166,6 +166,9 @@ func (n *Node) acceptTransfer(message *raftpb.Message) {
 	_ = n.raft.Step(message) // It fails only for a response.
 	if n.raft.BasicStatus().RaftState == raft.StateCandidate {
 		n.election.cause, n.election.isTransferee = cause, true
+		if cause == CauseSlowLink && n.hasLeader() {
+			n.degradation.monitor.RecordDeposition(n.config.ReadUptime())
+		}
 	}
 }
 
@@ -197,7 +200,7 @@ func (n *Node) admitPreVote(senderID uint64, candidate raftlog.Position, hasClai
 		n.suspectLeader(CauseQuorumLost)
 	case n.hasLeader() && e.silentTicks >= preVoteTimeoutTicks:
 		n.suspectLeader(CauseLeaderSilent)
-	case n.hasLeader() || e.isAwaitingVotes:
+	case n.hasLeader() && !n.isDeposing() || e.isAwaitingVotes:
 		return true
 	}
 	isCampaigning := n.softState.RaftState == raft.StatePreCandidate && !e.hasYielded

@@ -103,7 +103,7 @@ func (n *Node) Propose(t *LeaderTerm, data []byte, p *Proposal) {
 		if len(data) <= MaxProposalBytes && n.raft.Propose(data) == nil {
 			p.position = n.advanceLastPosition()
 			n.proposals = append(n.proposals, p)
-			n.recordRequest()
+			n.recordRequest(len(data))
 			return
 		}
 		n.host.Log(slog.LevelWarn, "a proposal was dropped, which ends the leader term", "bytes", len(data))
@@ -138,7 +138,7 @@ func (n *Node) Confirm(t *LeaderTerm, done func(isConfirmed bool)) {
 		return
 	}
 	t.waiting = append(t.waiting, done)
-	n.recordRequest()
+	n.recordRequest(0)
 	n.beginReadRoundIfDue(t)
 }
 

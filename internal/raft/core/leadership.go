@@ -32,6 +32,7 @@ type leadershipState struct {
 
 	transferee    uint64
 	transferCause Cause
+	// transferTicks counts down to the timeout.
 	transferTicks int
 	// degradedWaitTicks counts down to the next transfer of a degraded leader.
 	degradedWaitTicks int

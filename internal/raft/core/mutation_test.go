@@ -36,7 +36,7 @@ var mutations = map[string]mutation{
 	"an old generation keeps its log":       {"recovery.go", "discardsLog || d.isDiverged || admitted.Generation != d.metadata.Membership.Generation", "d.isDiverged", "TestSimulationWithForcedRecoveries"},
 	"a generation reuses terms":             {"force_recovery.go", "termsPerGeneration = 1_000_000", "termsPerGeneration = 0", "TestSimulationWithForcedRecoveries"},
 	"overload counts as a stall":            {"ticker.go", "t.unsaturatedTicks++; t.ownLoad.IsSaturated", "t.unsaturatedTicks++; false", "TestLeaderThatItsOwnLoadDelaysStays"},
-	"overload counts as starvation":         {"transfer.go", " && !usesCPU", "", "TestLeaderThatItsOwnLoadDelaysStays"},
+
 	"a delayed follower is a successor":     {"network.go", "n.ticker.delayedTicks > 0", "false", "TestLeaderStaysWhileItsFollowersShareItsSlowDisk"},
 	"an only voter resumes alone":           {"recovery_plan.go", "if len(voters) == 1 {", "if false {", "TestOnlyVoterDoesNotResumeAloneAfterAReboot"},
 	"a torn log is trusted":                 {"node.go", "isMember && stored.hasTornTail", "false", "TestSimulationWithDestroyedLogTails"},
@@ -64,7 +64,7 @@ var mutations = map[string]mutation{
 	"a retiring leader does not drain":      {"transfer.go", "l.isDraining = cause == CauseRemoval", "", "TestRetiringLeaderLearnsTheOutcomeOfItsProposals"},
 	"a committed membership is not adopted": {"recovery_plan.go", "case in.isRunning && !hasLeader &&", "case false &&", "TestVotersLearnOfARemovalFromTheRemovedMember"},
 	"a removed member is released at once":  {"reconfiguration.go", "condition.appliedIndex >= current.Index", "condition.appliedIndex >= 0", "TestReleasedMemberIsNotNeededAfterTheLeaderLosesItsDisk"},
-	"a transfer never times out":            {"transfer.go", "l.transferTicks < transferTimeoutTicks", "true", "TestFailedTransferStartsANewLeaderTerm"},
+	"a transfer never times out":            {"transfer.go", "l.transferTicks <= 0", "false", "TestFailedTransferStartsANewLeaderTerm"},
 	"an uncommitted base counts as applied": {"stored_state.go", "base.Index > commitIndex {", "false {", "TestLogWithAnUncommittedBaseIsDiscarded"},
 	"a rejoin shrinks the quorum":           {"membership.go", "!previous.IsVoter || current.canSpareVoter()", "true", "TestSecondRejoinDoesNotLeaveOneVoter"},
 	"a join request never expires":          {"reconfiguration.go", "l.requests.dropContradicted(current, health)", "", "TestJoinRequestExpiresWhenThePreviousMemberAnswers"},

@@ -23,6 +23,7 @@ type Stream interface {
 	TakeActivity() bool
 	// TakeSegmentCounts returns what this end has sent since the last call.
 	TakeSegmentCounts() degradation.SegmentCounts
+	degradation.Socket
 	Close()
 }
 
@@ -87,9 +88,7 @@ type sentAppend struct{ term, previousIndex, lastIndex uint64 }
 type followerCondition struct {
 	appliedIndex uint64
 	isDiskFull   bool
-	// isPunctual means that the follower gets a processor in time. Earlier versions never say so.
-	isPunctual bool
-	isLogOnly  bool
+	isLogOnly    bool
 	// isDelayed means that the follower has recently had a slow write, apply or tick itself.
 	isDelayed  bool
 	isStopping bool
@@ -97,18 +96,14 @@ type followerCondition struct {
 
 // Bits of the reject hint of a heartbeat response.
 const (
-	hintPunctual = 1 << iota
-	_            // Release 0.2.0 reports low steal time.
-	hintLogOnly
+	// Earlier releases have used the first two.
+	hintLogOnly = 4 << iota
 	hintDelayed
 	hintStopping
 )
 
 func attachCondition(response *raftpb.Message, condition followerCondition) {
 	var hint uint64
-	if condition.isPunctual {
-		hint |= hintPunctual
-	}
 	if condition.isLogOnly {
 		hint |= hintLogOnly
 	}
@@ -124,7 +119,7 @@ func attachCondition(response *raftpb.Message, condition followerCondition) {
 func detachCondition(response *raftpb.Message) followerCondition {
 	hint := response.GetRejectHint()
 	condition := followerCondition{
-		response.GetCommit(), response.GetReject(), hint&hintPunctual != 0, hint&hintLogOnly != 0, hint&hintDelayed != 0, hint&hintStopping != 0,
+		response.GetCommit(), response.GetReject(), hint&hintLogOnly != 0, hint&hintDelayed != 0, hint&hintStopping != 0,
 	}
 	response.Commit, response.Reject, response.RejectHint = nil, nil, nil
 	return condition
@@ -302,7 +297,7 @@ func (n *Node) sendMessage(message *raftpb.Message) {
 	switch message.GetType() {
 	case raftpb.MsgHeartbeatResp:
 		attachCondition(message, followerCondition{
-			n.applier.getReportedIndex(), n.isDiskFull, n.ticker.cpu.isPunctual(), n.applier.isLogOnly, n.ticker.delayedTicks > 0, n.isStopping,
+			n.applier.getReportedIndex(), n.isDiskFull, n.applier.isLogOnly, n.ticker.delayedTicks > 0, n.isStopping,
 		})
 	case raftpb.MsgHeartbeat:
 		if n.successorID != 0 {

@@ -286,6 +286,7 @@ func (n *Node) trackState(ready *raft.Ready) {
 		n.fencing.isRestarted = false
 	}
 	n.resumeTicking()
+	n.trackLeader()
 	n.updateElection(hasVotedOrNewTerm)
 	n.publishView()
 }
@@ -324,11 +325,13 @@ func (n *Node) receiveMessage(message *raftpb.Message) {
 	}
 	switch message.GetType() {
 	case raftpb.MsgApp:
-		if len(n.appender.queue) >= maxQueuedAppends {
+		if len(n.appender.queue) >= maxQueuedAppends || n.ignoresLeader(message) {
 			return
 		}
 	case raftpb.MsgHeartbeat:
-		n.learnSuccessor(message)
+		if n.learnSuccessor(message); n.ignoresLeader(message) {
+			return
+		}
 	case raftpb.MsgHeartbeatResp:
 		if condition, l := detachCondition(message), n.findLink(message.GetFrom()); l != nil {
 			l.condition, l.answeredTerm, l.isUnverified = condition, message.GetTerm(), false

@@ -120,7 +120,7 @@ func (n *Node) answerReadRequest(request *raftpb.Message) {
 	}
 	// A leader term begins only once the commit index covers all earlier terms.
 	isConfirmed := status.RaftState == raft.StateLeader && n.leadership.leaderTerm != nil && request.GetTerm() == status.GetTerm() && n.isQuorumWith(l.Peer.ID)
-	n.recordRequest()
+	n.recordRequest(0)
 	l.sendDeferredAppend(status.GetTerm())
 	n.sendMessage(&raftpb.Message{
 		Type: raftpb.MsgReadIndexResp.Enum(), To: &l.Peer.ID, Term: request.Term, Index: request.Index,

@@ -225,12 +225,7 @@ func TestImpairedLeaderHandsOver(t *testing.T) {
 	}{
 		CauseSlowDisk:  {800 * time.Millisecond, func(s scenario) { s.leader.diskStalledUntil = s.now + 2*time.Second }},
 		CauseSlowApply: {3500 * time.Millisecond, func(s scenario) { s.leader.applyStalledUntil = s.now + 5*time.Second }},
-		CauseSlowCPU: {5 * time.Second, func(s scenario) {
-			s.requestInterval = 2 * time.Millisecond
-			s.runFor(3 * time.Second)
-			s.starve(s.leader, 5*time.Second)
-		}},
-		CauseDiskFull: {500 * time.Millisecond, func(s scenario) { s.leader.isDiskFull = true }},
+		CauseDiskFull:  {500 * time.Millisecond, func(s scenario) { s.leader.isDiskFull = true }},
 		CauseShutdown: {100 * time.Millisecond, func(s scenario) {
 			s.leader.process.requestTransfer(TransferRequest{Cause: CauseShutdown}, func(err error) { require.NoError(s.t, err) })
 		}},
@@ -300,7 +295,7 @@ func TestLeadershipDoesNotCirculateAmongStarvedMembers(t *testing.T) {
 			s.runFor(380 * time.Millisecond)
 			s.waitUntil(time.Second, "there is a leader", func() bool { return s.findLeader() != nil })
 		}
-		require.Len(t, s.leaders, 3)
+		require.Len(t, s.leaders, 1)
 	})
 }
 
@@ -315,7 +310,7 @@ func TestLeaderThatItsOwnLoadDelaysStays(t *testing.T) {
 			runScenario(t, func(_ *testing.T, s scenario) {
 				s.requestInterval = 10 * time.Millisecond
 				s.runFor(3 * time.Second)
-				s.leader.ownLoad = OwnLoad{UsesCPU: true, IsSaturated: true}
+				s.leader.ownLoad = OwnLoad{IsSaturated: true}
 				inject(s)
 				s.requireNoElection(6 * time.Second)
 			})

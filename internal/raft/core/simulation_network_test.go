@@ -78,6 +78,12 @@ type simulatedStream struct {
 	// isHalfOpen makes the stream lose all that it sends, without an error.
 	isHalfOpen bool
 	segments   degradation.SegmentCounts
+	// receivedBytes have been read since countedAt.
+	receivedBytes int
+	countedAt     time.Duration
+	// queuedCount messages are in the queue of a link, the last until dequeuedAt.
+	queuedCount int
+	dequeuedAt  time.Duration
 }
 
 func (p *process) openStream(memberID uint64) *simulatedStream {
@@ -94,15 +100,29 @@ func (c *simulatedStream) Send(message *raftpb.Message) {
 		return
 	}
 	message.From, message.To, message.Entries = &c.memberID, &peer.memberID, slices.Clone(message.GetEntries())
-	if count := len(peer.inbox); count > 0 && IsSuperseded(peer.inbox[count-1], message) && s.drawChance(50) {
-		peer.inbox = peer.inbox[:count-1]
+	delay := c.owner.egressDelay + peer.owner.ingressDelay
+	if delay == 0 && c.queuedCount == 0 {
+		peer.addToInbox(message)
+		return
 	}
-	peer.inbox = append(peer.inbox, message)
-	peer.startDelivery()
+	c.queuedCount, c.dequeuedAt = c.queuedCount+1, max(c.dequeuedAt, s.now+delay)
+	s.schedule(nil, c.dequeuedAt-s.now, func() {
+		if c.queuedCount--; !peer.hasEnded {
+			peer.addToInbox(message)
+		}
+	})
+}
+
+func (c *simulatedStream) addToInbox(message *raftpb.Message) {
+	if count := len(c.inbox); count > 0 && IsSuperseded(c.inbox[count-1], message) && c.owner.simulation.drawChance(50) {
+		c.inbox = c.inbox[:count-1]
+	}
+	c.inbox = append(c.inbox, message)
+	c.startDelivery()
 }
 
 func (c *simulatedStream) TakeActivity() (hasRead bool) {
-	hasRead, c.hasRead = c.hasRead, false
+	hasRead, c.hasRead = c.hasRead || c.peer != nil && c.peer.owner.bulkBytesPerSecond > 0, false
 	return hasRead
 }
 
@@ -140,7 +160,7 @@ func (c *simulatedStream) deliver() {
 			count = 1 + s.random.IntN(count)
 		}
 		messages := c.inbox[:count:count]
-		c.inbox, c.hasRead = c.inbox[count:], true
+		c.inbox, c.hasRead, c.receivedBytes = c.inbox[count:], true, c.receivedBytes+64*count
 		node.Receive(c.connection, messages)
 		c.startDelivery()
 	} else if c.hasEnded {

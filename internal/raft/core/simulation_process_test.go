@@ -53,7 +53,10 @@ type server struct {
 	// minDiskDelay is added to the random delay of each write.
 	minDiskDelay time.Duration
 	dropsCalls   bool
+	// lostUptime is the time for which the monotonic clock has stood still.
+	lostUptime time.Duration
 	resources
+	linkQueues
 }
 
 // process is the simulation's counterpart of replica.Replica. Each of its events is one step.
@@ -106,7 +109,7 @@ func (v *server) start() {
 
 		Group: "group", Address: v.address, Peers: peers, MayBootstrap: mayBootstrap,
 		AnnouncesCommits: s.announcesCommits, Log: p.log, Host: p, Random: s.random, Incarnation: stored.ChooseIncarnation(p.log, s.startCount), ReadClock: v.readClock,
-		GetResumptionCount: v.getResumptionCount, ReadUptime: func() time.Duration { return s.now }, MeasureUsage: v.measureUsage,
+		GetResumptionCount: v.getResumptionCount, ReadUptime: func() time.Duration { return s.now - v.lostUptime }, MeasureUsage: v.measureUsage,
 	}, stored)
 	v.process = p
 	p.knownGeneration = s.generations.registered.Generation

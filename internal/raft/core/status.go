@@ -191,6 +191,7 @@ func (n *Node) GetStatus() Status {
 		Degradation: n.view.Fault.String(), SuccessorAddress: n.findMemberAddress(n.successorID),
 	}
 	if levels := n.degradation.monitor.GetLevels(); n.degradation.isSampling {
+		status.LinkDelay = n.degradation.monitor.GetLinkDelay()
 		status.LogWriteDelay = time.Duration(max(levels[degradation.SlowDisk], 0)) * time.Microsecond
 	}
 	if status.IsLogOnly = n.applier.isLogOnly; status.IsLogOnly {

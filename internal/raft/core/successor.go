@@ -37,9 +37,12 @@ func (n *Node) learnSuccessor(heartbeat *raftpb.Message) {
 	heartbeat.LogTerm = nil
 }
 
-// claimsLeadership reports whether this replica is the successor, and could serve at once.
 func (n *Node) claimsLeadership() bool {
-	return n.successorID == n.metadata.MemberID && n.canLead() && n.isPreferredCandidate() && !n.isStopping && !n.isDiskFull
+	return n.successorID == n.metadata.MemberID && n.canServeAtOnce()
+}
+
+func (n *Node) canServeAtOnce() bool {
+	return n.canLead() && n.isPreferredCandidate() && !n.isStopping && !n.isDiskFull
 }
 
 func detachClaim(message *raftpb.Message) (hasClaim bool) {

@@ -29,7 +29,6 @@ type tickerState struct {
 	unmaintainedTicks int
 	// discardIndex is the argument of DiscardLog.
 	discardIndex uint64
-	cpu          cpuHistory
 	ownLoad      OwnLoad
 	// unsaturatedTicks counts the ticks since the last one with OwnLoad.IsSaturated.
 	unsaturatedTicks int
@@ -42,7 +41,6 @@ type tickerState struct {
 
 func (n *Node) handleTick(lateness time.Duration) {
 	t := &n.ticker
-	t.cpu.recordTick(lateness, t.ownLoad.UsesCPU)
 	if t.unsaturatedTicks++; t.ownLoad.IsSaturated {
 		t.unsaturatedTicks = 0
 	}
@@ -123,7 +121,6 @@ func (n *Node) adjustTick(c *Connection, last *raftpb.Message) {
 	}
 	c.stream.TakeActivity()
 	c.hasDelivered, n.election.silentTicks, n.ticker.isPostponed = false, 0, true
-	n.ticker.cpu = cpuHistory{backoffTicks: max(n.ticker.cpu.backoffTicks-idleLeaderTicks, 0)}
 	n.ticker.delayedTicks = max(n.ticker.delayedTicks-idleLeaderTicks, 0)
 	n.host.StartTimer(TimerTick, idleFollowerTicks*TickInterval)
 	n.scheduleMaintenance(idleLeaderTicks)

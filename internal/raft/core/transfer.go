@@ -5,9 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math/bits"
 	"slices"
-	"time"
 )
 
 const (
@@ -22,40 +20,9 @@ const (
 	delayedWriteTicks = 2
 	delayedApplyTicks = 10
 	delayMemoryTicks  = 30
-	// So does one that ran starvedTickCount of its last 32 ticks starvedLateness late without using the CPU, if the last
-	// minPunctualTicks of a follower were less than a tick late.
-	starvedTickCount = 3
-	starvedLateness  = 2 * TickInterval
-	minPunctualTicks = 20
-	// The other processes of its machine may starve whichever member leads. So a member that has handed over for that
-	// reason is no candidate for another such transfer during cpuBackoffTicks.
-	cpuBackoffTicks = 6000
 	// routerReconnectTicks exceeds the time in which all routers open a stream to a replica that has returned.
 	routerReconnectTicks = 100
 )
-
-// cpuHistory records whether the process gets a processor in time.
-type cpuHistory struct {
-	// lateTicks has a bit for each of the last ticks.
-	lateTicks uint32
-	// punctualTicks counts consecutive ticks. It stays low on an idle follower, which runs none.
-	punctualTicks int
-	backoffTicks  int
-}
-
-func (h *cpuHistory) recordTick(lateness time.Duration, usesCPU bool) {
-	if h.lateTicks <<= 1; lateness >= starvedLateness && !usesCPU {
-		h.lateTicks |= 1
-	}
-	if h.punctualTicks++; lateness >= TickInterval {
-		h.punctualTicks = 0
-	}
-	h.backoffTicks = max(h.backoffTicks-1, 0)
-}
-
-func (h *cpuHistory) isPunctual() bool {
-	return h.punctualTicks >= minPunctualTicks && h.backoffTicks == 0
-}
 
 func (n *Node) tickTransfer() {
 	for _, link := range n.network.links {
@@ -70,7 +37,7 @@ func (n *Node) tickTransfer() {
 		}
 		return
 	}
-	if l.transferTicks++; l.transferTicks >= transferTimeoutTicks {
+	if l.transferTicks--; l.transferTicks <= 0 {
 		n.abandonTransfer()
 		return
 	}
@@ -112,10 +79,6 @@ func (n *Node) transferIfImpaired() {
 		})
 	case n.isDiskFull && n.hasQuorumWithSpace():
 		n.transferToBest(CauseDiskFull, func(l *Link, _ uint64) bool { return !l.condition.isDiskFull })
-	case bits.OnesCount32(n.ticker.cpu.lateTicks) >= starvedTickCount && !n.mayBeOverloaded():
-		if n.transferToBest(CauseSlowCPU, func(l *Link, _ uint64) bool { return l.condition.isPunctual && l.rankImpairment() == 0 }) {
-			n.ticker.cpu = cpuHistory{backoffTicks: cpuBackoffTicks}
-		}
 	case n.isStalled(n.ticker.readTicks, stalledApplyTicks):
 		// A leader with a stalled read may still serve other keys, so leadership must not circulate among such members.
 		n.transferToBest(CauseSlowDisk, func(l *Link, _ uint64) bool { return !l.condition.isDelayed })
@@ -130,14 +93,10 @@ func (n *Node) isStalled(elapsedTicks, limitTicks int) bool {
 
 // OwnLoad describes the work of the process since the previous tick.
 type OwnLoad struct {
-	// UsesCPU means that the process has been running, so that a late tick is not due to other processes.
-	UsesCPU bool
 	// IsSaturated means that its own work queues for the processors, or keeps the disk busy.
 	IsSaturated bool
 	// HasLongRunQueue means the former.
 	HasLongRunQueue bool
-	// HasRequestBacklog means that many requests of clients have queued at once, whatever CPU time the process gets.
-	HasRequestBacklog bool
 }
 
 // HasLeaderWork reports whether the node leads a group that was not idle at the last tick.
@@ -146,10 +105,7 @@ func (n *Node) HasLeaderWork() bool { return n.isLeader() && !n.ticker.isLeaderI
 // SetOwnLoad precedes each tick while HasLeaderWork.
 func (n *Node) SetOwnLoad(load OwnLoad) {
 	if n.ticker.ownLoad = load; load.HasLongRunQueue {
-		n.degradation.monitor.RecordLongRunQueue()
-	}
-	if load.HasRequestBacklog && n.degradation.isSampling {
-		n.degradation.monitor.RecordRequestBacklog(n.config.ReadUptime())
+		n.degradation.monitor.RecordLongRunQueue(n.config.ReadUptime())
 	}
 }
 
@@ -184,7 +140,10 @@ func (n *Node) beginTransferAmong(matchIndexes map[uint64]uint64, cause Cause, i
 	n.host.Log(slog.LevelInfo, "transferring leadership", "transferee", best.Peer.Address, "cause", cause)
 	n.endLeaderTerm()
 	l := &n.leadership
-	l.transferee, l.transferCause, l.transferTicks = best.Peer.ID, cause, 0
+	l.transferee, l.transferCause, l.transferTicks = best.Peer.ID, cause, transferTimeoutTicks
+	if cause == CauseSlowLink {
+		l.transferTicks += int(2 * n.estimateQueueing() / TickInterval)
+	}
 	// The next leader removes this member, possibly before it has heard of any further commit.
 	// A proposal that is still open would then never learn its outcome.
 	l.isDraining = cause == CauseRemoval
@@ -212,7 +171,9 @@ func (n *Node) rankSuccession(l *Link) int {
 func (n *Node) continueTransfer() {
 	if l := &n.leadership; !l.isDraining || n.applier.appliedIndex >= n.last.Index {
 		l.isDraining = false
-		n.raft.TransferLeader(l.transferee)
+		if n.raft.TransferLeader(l.transferee); l.transferCause == CauseSlowLink {
+			n.sendTimeoutBehindAppends()
+		}
 	}
 }
 

@@ -5,7 +5,7 @@ import "slices"
 const (
 	// A level is an outlier if it exceeds outlierFactor times that of every peer by its margin.
 	outlierFactor = 4
-	// minPeerCount peers are needed to tell which end of a link is faulty, and to commit without the replica.
+	// minPeerCount links are needed to tell which end of one is faulty. A level is compared with as many peers, or with all that run.
 	minPeerCount = 2
 	// A replica is degraded once its windows with an outlier outnumber the others by degradedScore, and until
 	// recoveryWindowCount windows have had none.
@@ -17,15 +17,13 @@ const (
 	mildUsagePercent   = 75
 	severeUsagePercent = 125
 	severeFactor       = 10
-	// A nearly full core has little more to give. If a peer's timers are late too, sharedCoreUsagePercent shows an overload.
-	sharedCoreUsagePercent = 100
 	// baselineWindowCount is the inverse weight of a window in a baseline.
 	baselineWindowCount = 8
 	// A fault that shows within inheritedWindowCount windows on the successor of a degraded leader is due to the load.
 	inheritedWindowCount = 5
 )
 
-var margins = Levels{SlowCPU: 10_000, SlowDisk: 10_000, PacketLoss: 5_000, SlowLink: 10_000}
+var margins = Levels{SlowDisk: 10_000, PacketLoss: 5_000, SlowLink: 10_000}
 
 // window is what a replica has measured during about one second.
 type window struct {
@@ -36,8 +34,6 @@ type window struct {
 	isLeader bool
 	// hasLongRunQueue means that the replica's own goroutines have queued, which delays every measurement.
 	hasLongRunQueue bool
-	// hasRequestBacklog means that many requests of clients have queued at once.
-	hasRequestBacklog bool
 }
 
 // baseline is the moving average of the usage in the windows without an outlier.
@@ -59,8 +55,6 @@ type detector struct {
 	leaderBaseline, followerBaseline baseline
 	// While exemptWindowCount is positive, a fault has followed the leadership from another member.
 	exemptWindowCount int
-	// hasUnexplainedBacklog means that the last window had a request backlog without a rise of the CPU usage.
-	hasUnexplainedBacklog bool
 }
 
 // computeThreshold returns the least level of an outlier, and the number of peers that it is based on.
@@ -79,7 +73,7 @@ func (w *window) computeThreshold(fault Fault) (threshold int64, peerCount int) 
 
 func (w *window) isOutlier(fault Fault) bool {
 	threshold, peerCount := w.computeThreshold(fault)
-	return w.levels[fault] >= threshold && peerCount >= minPeerCount
+	return w.levels[fault] >= threshold && peerCount >= max(min(len(w.peers), minPeerCount), 1)
 }
 
 // isHealthy takes half of the threshold, so that a level near it does not alternate between the verdicts.
@@ -95,21 +89,7 @@ func (d *detector) getBaseline(w *window) *baseline {
 	return &d.followerBaseline
 }
 
-// isOverloaded reports whether requests queue although the process gets more CPU time than before. That may be far below
-// busyUsage if many overloaded processes share a core.
-func (d *detector) isOverloaded(w *window) bool {
-	percent := int64(severeUsagePercent)
-	hasLatePeer := slices.ContainsFunc(w.peers, func(peer Ping) bool { return peer.Levels[SlowCPU] >= margins[SlowCPU]/2 })
-	if hasLatePeer && w.usage.CPUMicros < busyUsage.CPUMicros {
-		percent = sharedCoreUsagePercent
-	}
-	return w.hasRequestBacklog && w.usage.CPUMicros > d.getBaseline(w).usage.CPUMicros*percent/100
-}
-
 func (d *detector) isDueToLoad(w *window, fault Fault) bool {
-	if d.isOverloaded(w) && w.levels[SlowCPU] >= margins[SlowCPU] {
-		return true
-	}
 	percent := int64(mildUsagePercent)
 	isBusy := func(resource Fault) bool {
 		return w.usage.getAmount(resource) >= max(busyUsage.getAmount(resource), d.getBaseline(w).usage.getAmount(resource)*percent/100)
@@ -128,7 +108,7 @@ func (d *detector) isDueToLoad(w *window, fault Fault) bool {
 
 // findFault returns the first outlier, unless the load explains it.
 func (d *detector) findFault(w *window) (found Fault, hasOutlier bool) {
-	for fault := SlowCPU; fault < faultCount; fault++ {
+	for fault := SlowDisk; fault < faultCount; fault++ {
 		switch {
 		case !w.isOutlier(fault):
 		case w.isLeader && d.exemptWindowCount > 0:
@@ -145,10 +125,7 @@ func (d *detector) findFault(w *window) (found Fault, hasOutlier bool) {
 
 func (d *detector) addWindow(w *window) {
 	found, hasOutlier := d.findFault(w)
-	d.hasUnexplainedBacklog = w.hasRequestBacklog && !d.isOverloaded(w)
-	// An overload of a shared core also delays the peers, so it causes outliers only in some windows.
-	sharesOverloadedCore := w.hasRequestBacklog && w.usage.CPUMicros < busyUsage.CPUMicros && w.levels[SlowCPU] >= margins[SlowCPU]
-	if d.exemptWindowCount = max(d.exemptWindowCount-1, 0); !hasOutlier && !sharesOverloadedCore {
+	if d.exemptWindowCount = max(d.exemptWindowCount-1, 0); !hasOutlier {
 		d.getBaseline(w).addUsage(w.usage)
 	}
 	switch {

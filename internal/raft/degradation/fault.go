@@ -8,6 +8,7 @@ type Fault uint8
 // Faults. Each can cause the symptoms of the later ones.
 const (
 	NoFault Fault = iota
+	// SlowCPU is only a level, because the controllers move leaders by CPU time. Release 0.6.0 reports it as a fault too.
 	SlowCPU
 	SlowDisk
 	PacketLoss

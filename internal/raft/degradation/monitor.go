@@ -10,7 +10,7 @@ const (
 	SampleInterval = 150 * time.Millisecond
 	// A window ends with the first sample after minWindowDuration.
 	minWindowDuration = 900 * time.Millisecond
-	// A ping, a request of a client and a request backlog count for maxAge.
+	// A ping and a request of a client count for maxAge.
 	maxAge = 3 * time.Second
 	// burstLength pings for each sample measure a loss of 1% in two windows.
 	burstLength = 16
@@ -21,6 +21,9 @@ const (
 
 // Peer holds the measurements of the link to another member. The zero value is ready for use.
 type Peer struct {
+	// Socket is nil while the peer is not connected.
+	Socket  Socket
+	inbound inboundPath
 	// ping is the peer's last one, and is current before expiresAt.
 	ping      Ping
 	expiresAt time.Duration
@@ -32,10 +35,16 @@ type Peer struct {
 }
 
 // RecordPing takes a ping from the peer.
-func (p *Peer) RecordPing(ping Ping, now time.Duration) {
-	if ping.RepeatCount == 0 {
-		p.ping, p.expiresAt, p.hasReceivedPing = ping, now+maxAge, true
-		p.segments.AddCounts(ping.Segments)
+func (m *Monitor) RecordPing(p *Peer, ping Ping, now time.Duration) {
+	if ping.RepeatCount > 0 {
+		return
+	}
+	p.ping, p.expiresAt, p.hasReceivedPing = ping, now+maxAge, true
+	p.segments.AddCounts(ping.Segments)
+	p.inbound.recordPing(ping, now)
+	if c := &m.congestion; p == c.leader {
+		c.activeAt = now
+		m.observeLeader(now)
 	}
 }
 
@@ -49,13 +58,20 @@ type Sample struct {
 	IsLeader      bool
 	// Peers are the other voters.
 	Peers []*Peer
+	// SoleFollower is set on a leader that only one of Peers answers.
+	SoleFollower *Peer
 	// MeasureUsage returns the totals of the process.
 	MeasureUsage func() Usage
 }
 
 // Monitor measures one replica. The zero value is ready for use.
 type Monitor struct {
-	detector detector
+	detector   detector
+	congestion congestionState
+	// ownDelay and ingressDelay are those of the last sample, and linkDelay is the least ownDelay of the last window.
+	ownDelay, ingressDelay, linkDelay time.Duration
+	// requestBytes have been proposed since the last sample.
+	requestBytes int
 	// recentLevels are those of the last two windows, newest first.
 	recentLevels [2]Levels
 	lastUsage    Usage
@@ -63,23 +79,23 @@ type Monitor struct {
 	hasRequest       bool
 	requestExpiresAt time.Duration
 	isLeader         bool
-	// The last request backlog counts before backlogExpiresAt.
-	backlogExpiresAt time.Duration
+	// The last long run queue counts before runQueueExpiresAt.
+	runQueueExpiresAt time.Duration
 	// hasLossyLink is the result of the last window. isBursting includes the peers' requests.
 	hasLossyLink, isBursting bool
-	// While isSyncing, a log write has been running since syncStartedAt.
-	isSyncing     bool
-	syncStartedAt time.Duration
+	// While isSyncing, a log write has been running since syncStartedAt. The last one took syncDuration until syncEndedAt.
+	isSyncing                                bool
+	syncStartedAt, syncEndedAt, syncDuration time.Duration
 
 	open openWindow
 }
 
 type openWindow struct {
-	startedAt       time.Duration
-	initialUsage    Usage
-	sampleCount     int64
-	totalLateness   time.Duration
-	hasLongRunQueue bool
+	startedAt     time.Duration
+	initialUsage  Usage
+	sampleCount   int64
+	totalLateness time.Duration
+	minLinkDelay  time.Duration
 	// syncMicros and squaredSyncMicros are sums over the log writes.
 	syncMicros, squaredSyncMicros float64
 }
@@ -91,14 +107,15 @@ func (w *openWindow) addSync(duration time.Duration) {
 
 // StartSampling precedes the first sample, and the first after one for which AddSample has not asked for another.
 func (m *Monitor) StartSampling(now time.Duration, usage Usage, peers []*Peer) {
-	m.recentLevels = [2]Levels{unknownLevels, unknownLevels}
+	m.recentLevels, m.linkDelay = [2]Levels{unknownLevels, unknownLevels}, 0
+	m.sampleCongestion(Sample{Now: now, Peers: peers})
 	m.startWindow(now, usage, peers)
 }
 
 func (m *Monitor) startWindow(now time.Duration, usage Usage, peers []*Peer) {
-	m.open = openWindow{startedAt: now, initialUsage: usage}
+	m.open = openWindow{startedAt: now, initialUsage: usage, minLinkDelay: maxAge}
 	for _, peer := range peers {
-		*peer = Peer{ping: peer.ping, expiresAt: peer.expiresAt, roundTrips: peer.roundTrips[:0]}
+		*peer = Peer{Socket: peer.Socket, inbound: peer.inbound, ping: peer.ping, expiresAt: peer.expiresAt, roundTrips: peer.roundTrips[:0]}
 	}
 }
 
@@ -108,18 +125,18 @@ func (m *Monitor) GetFault() Fault { return m.detector.fault }
 // GetLevels returns those of the last window. An unknown one is negative.
 func (m *Monitor) GetLevels() Levels { return m.recentLevels[0] }
 
-// RecordRequest notes that the group has clients.
-func (m *Monitor) RecordRequest() { m.hasRequest = true }
+// GetLinkDelay returns the standing queue of the own link during the last window.
+func (m *Monitor) GetLinkDelay() time.Duration { return m.linkDelay }
+
+// RecordRequest notes that the group has clients, and that the leader replicates byteCount bytes for them.
+func (m *Monitor) RecordRequest(byteCount int) {
+	m.hasRequest = true
+	m.requestBytes += byteCount + requestOverheadBytes
+}
 
 // RecordLongRunQueue notes that the goroutines of the process queue for its processors.
-func (m *Monitor) RecordLongRunQueue() { m.open.hasLongRunQueue = true }
-
-// RecordRequestBacklog notes that many requests of clients have queued at once.
-func (m *Monitor) RecordRequestBacklog(now time.Duration) { m.backlogExpiresAt = now + maxAge }
-
-// MayBeOverloaded reports whether a request backlog explains late timers. It does until a window has shown no rise of the CPU usage.
-func (m *Monitor) MayBeOverloaded(now time.Duration) bool {
-	return now < m.backlogExpiresAt && !m.detector.hasUnexplainedBacklog
+func (m *Monitor) RecordLongRunQueue(now time.Duration) {
+	m.runQueueExpiresAt = now + minWindowDuration
 }
 
 // RecordElection notes why this replica has become the leader. cause may be the name of its predecessor's Fault.
@@ -137,9 +154,20 @@ func (m *Monitor) BeginSync(now time.Duration) { m.isSyncing, m.syncStartedAt = 
 // FinishSync does nothing without BeginSync.
 func (m *Monitor) FinishSync(now time.Duration) {
 	if m.isSyncing {
-		m.isSyncing = false
-		m.open.addSync(now - m.syncStartedAt)
+		m.isSyncing, m.syncEndedAt, m.syncDuration = false, now, now-m.syncStartedAt
+		m.open.addSync(m.syncDuration)
 	}
+}
+
+// getRecentSyncDuration returns the longer of the running log write and one that has just ended.
+func (m *Monitor) getRecentSyncDuration(now time.Duration) (duration time.Duration) {
+	if now-m.syncEndedAt < maxSampleInterval {
+		duration = m.syncDuration
+	}
+	if m.isSyncing {
+		duration = max(duration, now-m.syncStartedAt)
+	}
+	return duration
 }
 
 // RecordAnswer takes the peer's answer to ping, and returns the next ping of a burst, if any.
@@ -162,6 +190,11 @@ func (m *Monitor) MakePing(peer *Peer, segments SegmentCounts, now time.Duration
 	if m.isLeader {
 		ping.LeaderBaseline = m.detector.leaderBaseline.usage
 	}
+	ping.LinkReport = LinkReport{
+		Offset: peer.inbound.offset, Delay: peer.inbound.getDelay(), HasOffset: now < peer.expiresAt,
+		OwnDelay: m.ownDelay, IngressDelay: m.ingressDelay,
+		PromisesPing: now+2*maxSampleInterval < m.requestExpiresAt, HasLongRunQueue: now < m.runQueueExpiresAt, Complains: m.Complains(now),
+	}
 	return ping
 }
 
@@ -181,6 +214,8 @@ func (m *Monitor) AddSample(sample Sample) (needsSample, needsSync bool) {
 		m.hasRequest, m.requestExpiresAt = false, now+maxAge
 	}
 	m.isLeader = sample.IsLeader
+	m.sampleCongestion(sample)
+	m.open.minLinkDelay = min(m.open.minLinkDelay, m.ownDelay)
 	m.open.sampleCount++
 	m.open.totalLateness += sample.Lateness
 	if now-m.open.startedAt >= minWindowDuration {
@@ -201,7 +236,7 @@ func (m *Monitor) AddSample(sample Sample) (needsSample, needsSync bool) {
 
 func (m *Monitor) finishWindow(sample Sample) {
 	open, now, usage := &m.open, sample.Now, sample.MeasureUsage()
-	w := window{levels: unknownLevels, isLeader: m.isLeader, hasLongRunQueue: open.hasLongRunQueue, hasRequestBacklog: open.startedAt < m.backlogExpiresAt}
+	w := window{levels: unknownLevels, isLeader: m.isLeader, hasLongRunQueue: open.startedAt+minWindowDuration < m.runQueueExpiresAt}
 	w.usage = usage.combineWith(open.initialUsage, func(last, first int64) int64 { return int64(float64(last-first) / (now - open.startedAt).Seconds()) })
 	w.levels[SlowCPU] = open.totalLateness.Microseconds() / open.sampleCount
 	if m.isSyncing {
@@ -211,6 +246,7 @@ func (m *Monitor) finishWindow(sample Sample) {
 		w.levels[SlowDisk] = int64(open.squaredSyncMicros / open.syncMicros)
 	}
 	var losses, roundTrips []int64
+	var measured *Peer
 	m.hasLossyLink = false
 	for _, peer := range sample.Peers {
 		if now >= peer.expiresAt {
@@ -223,14 +259,17 @@ func (m *Monitor) finishWindow(sample Sample) {
 			}
 			peer.roundTrips = append(peer.roundTrips, minWindowDuration) // The pings wait behind entries.
 		}
-		roundTrips = append(roundTrips, peer.computeRoundTrip(m.isLeader))
+		roundTrips, measured = append(roundTrips, peer.computeRoundTrip(m.isLeader)), peer
 		if loss := peer.computeLoss(); loss != unknown {
 			losses, m.hasLossyLink = append(losses, loss), m.hasLossyLink || loss >= margins[PacketLoss]
 		}
 	}
 	w.levels[PacketLoss], w.levels[SlowLink] = findBestLevel(losses, PacketLoss), findBestLevel(roundTrips, SlowLink)
+	if w.levels[SlowLink] == unknown && len(w.peers) == 1 && measured != nil {
+		w.levels[SlowLink] = measured.confirmByReference(time.Duration(roundTrips[0]) * time.Microsecond).Microseconds()
+	}
 	m.detector.addWindow(&w)
-	m.recentLevels, m.lastUsage = [2]Levels{w.levels, m.recentLevels[0]}, w.usage
+	m.recentLevels, m.lastUsage, m.linkDelay = [2]Levels{w.levels, m.recentLevels[0]}, w.usage, open.minLinkDelay
 	m.startWindow(now, usage, sample.Peers)
 }
 

@@ -2,6 +2,7 @@ package degradation
 
 import (
 	"encoding/binary"
+	"slices"
 	"time"
 )
 
@@ -23,7 +24,25 @@ type Ping struct {
 	RequestsSamples, RequestsSync, RequestsBurst bool
 	// RepeatCount is the position in a burst. Only the first ping of one has other fields.
 	RepeatCount uint8
+	LinkReport
 }
+
+// LinkReport is the part of a Ping that needs cluster version 7.
+type LinkReport struct {
+	// Offset is the arrival time of the recipient's last ping less its SentAt, and Delay the time for which that ping has queued.
+	Offset, Delay time.Duration
+	// OwnDelay is the time for which a round trip queues on the sender's own link, and IngressDelay that of a leader's input.
+	OwnDelay, IngressDelay time.Duration
+	HasOffset              bool
+	// PromisesPing means that the next ping is sent within maxSampleInterval.
+	PromisesPing bool
+	// HasLongRunQueue means that the sender's own work may delay its writes.
+	HasLongRunQueue bool
+	// Complains means that the sender finds its leader congested, and CanLead that it could serve at once.
+	Complains, CanLead bool
+}
+
+var linkReportBytes = binary.Size(LinkReport{})
 
 // SegmentCounts counts TCP segments with data. Lost falls when a retransmission turns out to be spurious.
 type SegmentCounts struct{ Sent, Lost int32 }
@@ -34,13 +53,16 @@ func (c *SegmentCounts) AddCounts(other SegmentCounts) {
 }
 
 // Encode returns the fields in order, little-endian.
-func (p Ping) Encode() []byte {
+func (p Ping) Encode(includesLinkReport bool) []byte {
 	encoded, _ := binary.Append(nil, binary.LittleEndian, p) // Every field has a fixed size.
+	if !includesLinkReport {
+		return encoded[:len(encoded)-linkReportBytes]
+	}
 	return encoded
 }
 
-// DecodePing ignores the fields that a later release has appended.
+// DecodePing ignores the fields that a later release has appended. The LinkReport may be missing.
 func DecodePing(encoded []byte) (ping Ping, isValid bool) {
-	_, err := binary.Decode(encoded, binary.LittleEndian, &ping)
+	_, err := binary.Decode(slices.Concat(encoded, make([]byte, linkReportBytes)), binary.LittleEndian, &ping)
 	return ping, err == nil && ping.Fault < faultCount
 }

@@ -23,8 +23,8 @@ import (
 //	entry:   term uint64 | type uint8 | data length uint32 | data
 //
 // The sender and the recipient are fixed by the handshake, and entries follow the message's index.
-// A heartbeat response holds the follower's applied index in commit, "disk full" in reject, and "ticks
-// are punctual", "log-only", "delayed" and "stopping" in bits 0, 2, 3 and 4 of reject hint. The context of MsgTimeoutNow is the cause of the transfer.
+// A heartbeat response holds the follower's applied index in commit, "disk full" in reject, and
+// "log-only", "delayed" and "stopping" in bits 2, 3 and 4 of reject hint. The context of MsgTimeoutNow is the cause of the transfer.
 // A heartbeat holds the member ID of the successor in log term, and the successor's MsgPreVote or MsgVoteResp may have the context "successor".
 // MsgReadIndex and its answer hold an ID in index. The answer holds the leader's Unix milliseconds in log term.
 // Types 128 and 129 are a ping and its answer, whose context is a degradation.Ping.

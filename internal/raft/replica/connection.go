@@ -27,7 +27,8 @@ type connection struct {
 	replica *Replica
 	stream  *transport.MessageStream
 	// hasRead is set by every read from the socket, and cleared by the tick.
-	hasRead atomic.Bool
+	hasRead       atomic.Bool
+	receivedBytes atomic.Int64
 	// isReading is false while the reader processes what it has read.
 	isReading atomic.Bool
 	// counters are those at the last TakeSegmentCounts. Replica.mutex guards them.
@@ -49,6 +50,7 @@ func (c *connection) Read(buffer []byte) (int, error) {
 	c.isReading.Store(false)
 	if count > 0 {
 		c.hasRead.Store(true)
+		c.receivedBytes.Add(int64(count))
 	}
 	return count, err
 }

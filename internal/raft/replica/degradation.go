@@ -1,6 +1,10 @@
 package replica
 
-import "github.com/slotkv/slotkv/internal/raft/degradation"
+import (
+	"time"
+
+	"github.com/slotkv/slotkv/internal/raft/degradation"
+)
 
 // IsDegraded reports whether this replica is clearly slower than its peers. It takes no lock.
 func (r *Replica) IsDegraded() bool { return r.view.Load().Fault != degradation.NoFault }
@@ -28,3 +32,9 @@ func (c *connection) TakeSegmentCounts() degradation.SegmentCounts {
 	c.replica.networkBytes.Add(int64(current.TransferredBytes - previous.TransferredBytes))
 	return degradation.SegmentCounts{Sent: int32(current.SentSegments - previous.SentSegments), Lost: int32(current.LostSegments - previous.LostSegments)}
 }
+
+func (c *connection) TakeReceivedBytes() int { return int(c.receivedBytes.Swap(0)) }
+
+func (c *connection) CountUnreadBytes() int { return c.stream.CountUnreadBytes() }
+
+func (c *connection) MeasureReferenceDelay() time.Duration { return c.stream.MeasureReferenceDelay() }

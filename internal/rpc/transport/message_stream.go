@@ -121,11 +121,13 @@ func (s *MessageStream) BufferReads(byteCount int) {
 }
 
 // HasUnreadBytes reports whether the socket holds input. It does not wait for a Read in progress.
-func (s *MessageStream) HasUnreadBytes() bool {
-	var byteCount int
+func (s *MessageStream) HasUnreadBytes() bool { return s.CountUnreadBytes() > 0 }
+
+// CountUnreadBytes returns the size of that input.
+func (s *MessageStream) CountUnreadBytes() (byteCount int) {
 	// A closed socket has no input.
 	_ = s.raw.Control(func(descriptor uintptr) { byteCount, _ = unix.IoctlGetInt(int(descriptor), unix.SIOCINQ) })
-	return byteCount > 0
+	return byteCount
 }
 
 // SocketCounters are the kernel's totals for a TCP connection.
