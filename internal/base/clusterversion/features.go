@@ -21,6 +21,8 @@ const (
 	Successors = Feature(Release070)
 	// MachineLimits are the learned capacities of machines in the state of the controllers.
 	MachineLimits = Feature(Release070)
+	// LinkReports extend the pings of the replicas by the delays with which followers find a congested leader.
+	LinkReports = Feature(Release070)
 )
 
 // Supports reports whether a group or a peer of version v understands feature.

@@ -145,8 +145,6 @@ func (l *loop) run(duration time.Duration) (transferCount int) {
 			l.shards[index].Successor = successor
 		}
 		for _, relief := range l.schedule.SelectDue(plan.Reliefs, keys, l.now) {
-			if len(l.shards) < 30 {
-				fmt.Println(l.now, relief, l.countLeaders(relief.Origin))
 			for _, transfer := range relief.Transfers {
 				l.shards[transfer.Shard].Leader, transferCount = transfer.Leader, transferCount+1
 			}
