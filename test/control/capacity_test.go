@@ -137,8 +137,8 @@ func TestLargerMachineLeadsMore(t *testing.T) {
 
 func TestMachineWithSlowProcessorsLosesLeaders(t *testing.T) {
 	c := startLimitedCluster(t, 1, halfLoad)
-	c.getHost(slowMachine).Costs = scaleCosts(4)
-	for range 20 { time.Sleep(time.Second/2); s := ""; for _, m := range c.getStatus().Machines { s += fmt.Sprint(m.LeaderCount, m.CPU) }; for _, m := range c.getStatus().Shards { s += fmt.Sprintf(" %.0f/%.1f", m.Load.GetLoad(), m.Load.QueuedSeconds) }; t.Log(s) } //DEBUG
+	c.getHost(slowMachine).Costs = scaleCosts(3)
+	time.Sleep(10 * time.Second)
 	require.Zero(t, c.countLeaders(slowMachine))
 }
 

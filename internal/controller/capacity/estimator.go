@@ -162,7 +162,7 @@ func (e *Estimator) groupByMachine(shards []Shard, loads []float64) []*machineSt
 				continue
 			}
 			m.ledLoad, m.LeaderCount = m.ledLoad+loads[index], m.LeaderCount+1
-			if shard.Load != nil && shard.Load.IsOverloaded() && e.updatedAt.Sub(e.histories[shard.ID].electedAt) >= settlingTime {
+			if shard.Load != nil && (shard.Load.IsOverloaded() || replica.IsLate) && e.updatedAt.Sub(e.histories[shard.ID].electedAt) >= settlingTime {
 				m.overloadedCount++
 			}
 		}

@@ -54,7 +54,7 @@ func (m *machineState) findQueues(median delays, now time.Time) (hasQueue [resou
 	isOutlier := func(delay, reference float64) bool {
 		return !isStarved && delay >= outlierFactor*max(reference, m.delays.timer)+float64(delayMargin.Microseconds())
 	}
-	isBusy := m.processors.used > busyShare*m.processors.delivered
+	isBusy := m.processors.used > busyShare*m.processors.delivered && slices.ContainsFunc(m.nodes, func(node Node) bool { return !node.IsLate })
 	isDelayed := [resourceCount]bool{
 		CPU:  2*m.overloadedCount > m.LeaderCount && isBusy && m.Demand[CPU] < maxExplainedUtilization*m.processors.delivered,
 		Link: isOutlier(m.delays.link, median.link),

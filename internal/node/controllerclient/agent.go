@@ -173,7 +173,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	a := &agent{config: config, controllers: config.Controllers.GetGroup(), reportDue: make(chan struct{}, 1), outageBegun: make(chan struct{}, 1)}
 	a.repairDue = make(chan struct{}, 1)
-	a.usage = usagemeter.New(config.CountClientBytes)
+	a.usage = usagemeter.New(config.View.GetSelf().GetMachine(), config.CountClientBytes)
 	a.fenceScanDue = make(chan struct{}, 1)
 	a.fences.Store(new(fenceReport))
 	a.elections = broadcast.NewService(config.Endpoint, config.View)

@@ -51,14 +51,16 @@ func (a *agent) sendHeartbeats(ctx context.Context) error {
 			}
 			hasEverRegistered = hasEverRegistered || err == nil
 		}
-		interval := api.HeartbeatInterval
+		interval := clock.AlignPeriod(api.HeartbeatInterval)
 		if a.isRegistered.Load() {
 			heartbeat := a.buildHeartbeat()
-			interval = selectInterval(heartbeat)
+			if interval = clock.AlignPeriod(selectInterval(heartbeat)); heartbeat.Usage.IsBusy() {
+				interval = min(selectInterval(heartbeat), a.usage.ComputeTimeUntilDue(time.Now()))
+			}
 			isVoteUnreported = heartbeat.Replica != nil && heartbeat.Replica.HasNoVote
 			a.sessions.SubmitHeartbeat(heartbeat)
 		}
-		timer.Reset(clock.AlignPeriod(interval))
+		timer.Reset(interval)
 		if current := a.outage.Load(); current != nil && current != loggedOutage && time.Since(current.startedAt) > outageLogDelay {
 			loggedOutage = current
 			a.config.Logger.Warn("cannot report to the controller", "error", current.cause)
@@ -117,8 +119,8 @@ func (a *agent) announceStop() {
 // selectInterval returns the time from heartbeat to the next one.
 func selectInterval(heartbeat api.Heartbeat) time.Duration {
 	switch report := heartbeat.Replica; {
-	case report != nil && (report.FollowerLoad.OperationsPerSecond > 0 || heartbeat.Usage.IsBusy()) && report.Leader != heartbeat.PeerAddress:
-		return api.HeartbeatInterval // The planners must see a change of its load as early as on a leader.
+	case report != nil && report.FollowerLoad.OperationsPerSecond > 0 && report.Leader != heartbeat.PeerAddress:
+		return api.HeartbeatInterval // The planner must see the end of a burst of reads as early as on a leader.
 	case report == nil || report.Leader != "" && report.Leader != heartbeat.PeerAddress:
 		return api.FollowerHeartbeatInterval
 	case report.Leader != "" && report.Leadership == nil:

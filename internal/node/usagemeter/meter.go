@@ -3,6 +3,7 @@ package usagemeter
 
 import (
 	"context"
+	"hash/crc32"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -13,6 +14,8 @@ import (
 )
 
 const (
+	// windowDuration is the period of the heartbeats of a busy node.
+	windowDuration = api.HeartbeatInterval
 	// minWindow spans enough ticks of /proc/stat, which are 10 ms long.
 	minWindow = 400 * time.Millisecond
 	// idleWindow limits what an idle node spends on reading the counters.
@@ -26,6 +29,8 @@ const (
 // Meter is safe for concurrent use.
 type Meter struct {
 	countClientBytes func() int64
+	// phase ends the windows of a machine's nodes together, so that their usage and the idle time add up, and those of other machines at other times.
+	phase time.Duration
 	// probesDue wakes RunProbes.
 	probesDue chan struct{}
 
@@ -55,14 +60,20 @@ func (t *probeTotals) computePausedShare() float64 {
 }
 
 // New starts the first window. countClientBytes returns the total that the node has received from and sent to clients and routers.
-func New(countClientBytes func() int64) *Meter {
+func New(machine string, countClientBytes func() int64) *Meter {
 	m := &Meter{countClientBytes: countClientBytes, probesDue: make(chan struct{}, 1)}
+	m.phase = time.Duration(crc32.ChecksumIEEE([]byte(machine))) % windowDuration
 	m.previous = m.readProcessCounters()
 	m.previous.readMachineCounters()
 	return m
 }
 
-// MeasureUsage ends the window, unless it is too short, and returns the report of the last one.
+// ComputeTimeUntilDue returns the time from now until MeasureUsage can end a window.
+func (m *Meter) ComputeTimeUntilDue(now time.Time) time.Duration {
+	return windowDuration - (time.Duration(now.UnixNano())+m.phase)%windowDuration
+}
+
+// MeasureUsage ends the window if that is due, and returns the report of the last one.
 func (m *Meter) MeasureUsage() api.UsageReport {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -70,7 +81,7 @@ func (m *Meter) MeasureUsage() api.UsageReport {
 	elapsed := current.readAt.Sub(m.previous.readAt)
 	own := api.UsageReport{OwnMillicores: toThousandths(divide(float64(current.ownTime-m.previous.ownTime), float64(elapsed)))}
 	isIdle := !own.IsBusy() && !m.report.IsBusy() && m.report.TotalMillicores > 0
-	if elapsed < minWindow || isIdle && elapsed < idleWindow {
+	if elapsed < max(minWindow, m.ComputeTimeUntilDue(m.previous.readAt)) || isIdle && elapsed < idleWindow {
 		return m.report
 	}
 	current.readMachineCounters()

@@ -67,13 +67,13 @@ func TestLowestQuotaOfAnyAncestorCounts(t *testing.T) {
 }
 
 func TestCountersOfThisProcessAreReadable(t *testing.T) {
-	read := New(func() int64 { return 0 }).previous
+	read := New("", func() int64 { return 0 }).previous
 	require.Positive(t, read.coreCount)
 	require.Positive(t, read.busySeconds)
 }
 
 func BenchmarkReadCounters(b *testing.B) {
 	for b.Loop() {
-		New(func() int64 { return 0 })
+		New("", func() int64 { return 0 })
 	}
 }
