@@ -16,7 +16,9 @@ import (
 )
 
 const (
-	balanceInterval = 400 * time.Millisecond
+	balanceInterval = 200 * time.Millisecond
+	// In a large cluster, the pause after a plan is pauseFactor times its duration.
+	pauseFactor = 6
 	// The concurrent transfers are one for every shardsPerTransfer shards, and at least maxTransferCount.
 	shardsPerTransfer = 8
 	// reconnectDelay exceeds the time in which all routers open a stream to a node that has returned.
@@ -32,6 +34,7 @@ const (
 // leaderBalancer estimates the machines, and carries out the plans of package leaderplan.
 type leaderBalancer struct {
 	*leadershipMover
+	nextRunAt time.Time
 	// clusterVersion is that of the controllers at the start of the run.
 	clusterVersion clusterversion.Version
 	estimator      *capacity.Estimator
@@ -74,6 +77,9 @@ func newLeaderBalancer(m *leadershipMover) *leaderBalancer {
 
 func (b *leaderBalancer) runOnce(ctx context.Context) error {
 	now := time.Now()
+	if now.Before(b.nextRunAt) {
+		return nil
+	}
 	b.clusterVersion = b.replica.GetClusterVersion()
 	var shards []observedShard
 	b.machine.read(func(state *clusterstate.State) { shards = b.observeShards(state, now) })
@@ -87,6 +93,7 @@ func (b *leaderBalancer) runOnce(ctx context.Context) error {
 	b.runningTransfers.Range(func(_, _ any) bool { runningCount++; return true })
 	plan := leaderplan.Compute(cluster, max(maxTransferCount, len(shards)/shardsPerTransfer)-runningCount)
 	b.report.Store(buildCapacityReport(shards, estimate, plan.Successors))
+	b.nextRunAt = time.Now().Add(min(pauseFactor*time.Since(now), api.HeartbeatInterval/2))
 	if b.heartbeats.measureTimeBehind(now) > 0 || now.Sub(b.startedAt) < reportingPeriod {
 		return nil // The reports may be outdated or incomplete, and a transfer would add work.
 	}

@@ -76,6 +76,8 @@ type loop struct {
 	// shares has the CPU time that a neighbor leaves to each machine.
 	shares []float64
 	shards []leaderplan.Shard
+	// transferCounts has an element for each shard.
+	transferCounts []int
 	// Each reported load and share is within noise of the true one.
 	noise float64
 	// change edits the report of a node before the estimator gets it.
@@ -85,6 +87,7 @@ type loop struct {
 func newLoop(machinesPerZone int, noise float64) *loop {
 	l := &loop{random: rand.New(rand.NewPCG(1, 1)), estimator: NewEstimator(nil), now: time.Unix(1e9, 0), noise: noise, change: func(int, *Node) {}}
 	l.shares, l.shards = slices.Repeat([]float64{1}, 3*machinesPerZone), make([]leaderplan.Shard, nodesPerMachine*machinesPerZone)
+	l.transferCounts = make([]int, len(l.shards))
 	for zone := range 3 {
 		for index, position := range l.random.Perm(len(l.shards)) {
 			replica := leaderplan.Replica{Machine: zone*machinesPerZone + position%machinesPerZone, CanLead: true, CanSucceed: true}
@@ -147,6 +150,7 @@ func (l *loop) run(duration time.Duration) (transferCount int) {
 		for _, relief := range l.schedule.SelectDue(plan.Reliefs, keys, l.now) {
 			for _, transfer := range relief.Transfers {
 				l.shards[transfer.Shard].Leader, transferCount = transfer.Leader, transferCount+1
+				l.transferCounts[transfer.Shard]++
 			}
 		}
 	}
@@ -167,12 +171,12 @@ func TestNoisyReportsOfThousandShardsCauseNoOscillation(t *testing.T) {
 		prepare          func(*loop)
 		maxTransferCount int
 	}{
-		"equal machines": {func(*loop) {}, 0},
+		"equal machines": {func(*loop) {}, 10},
 		"equal machines beyond their capacity": {func(l *loop) {
 			for index := range l.shards {
 				l.shards[index].Load *= 3
 			}
-		}, 0},
+		}, 10},
 		"uneven machines and shards": {func(l *loop) {
 			for index := range l.shards {
 				l.shards[index].Load *= math.Exp(0.4 * l.random.NormFloat64())
@@ -180,14 +184,17 @@ func TestNoisyReportsOfThousandShardsCauseNoOscillation(t *testing.T) {
 			for index := range l.shares {
 				l.shares[index] = min(0.35+1.5*l.random.Float64(), 1)
 			}
-		}, 20},
+		}, 30},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			l := newLoop(167, 0.1)
 			c.prepare(l)
-			t.Log(l.run(30*time.Second), "transfers to converge")
-			require.LessOrEqual(t, l.run(30*time.Second), c.maxTransferCount)
+			l.run(20 * time.Second)
+			// The search finds a few further chains when the noise reorders the machines. No leader may return.
+			clear(l.transferCounts)
+			require.LessOrEqual(t, l.run(20*time.Second), c.maxTransferCount)
+			require.LessOrEqual(t, slices.Max(l.transferCounts), 1)
 		})
 	}
 }

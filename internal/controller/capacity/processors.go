@@ -42,14 +42,22 @@ func measureCPUSet(nodes []Node) processorTime {
 		unusedQuota += computeMean(group, func(r *api.UsageReport) int64 { return r.UnusedQuotaMillicores })
 	}
 	cores := float64(nodes[0].Usage.TotalMillicores) / 1000
-	used := float64(len(nodes)) * computeMean(nodes, func(r *api.UsageReport) int64 { return r.OwnMillicores })
+	all := nodes
 	nodes = preferCurrent(nodes)
+	unpausedShare := 1 - computeMean(nodes, func(r *api.UsageReport) int64 { return r.PausedShare })
+	var used float64
+	for _, node := range all {
+		if own := float64(node.Usage.OwnMillicores) / 1000; node.IsLate && !nodes[0].IsLate {
+			used += own * unpausedShare // Its report may precede the loss of CPU time.
+		} else {
+			used += own
+		}
+	}
 	idle := computeMean(nodes, func(r *api.UsageReport) int64 { return r.IdleMillicores })
 	contended := cores*contendedShare*computeMean(nodes, func(r *api.UsageReport) int64 { return r.RunningShare }) - used
 	unstolenShare := 1 - computeMean(nodes, func(r *api.UsageReport) int64 { return r.StolenShare })
-	unpaused := cores*(1-computeMean(nodes, func(r *api.UsageReport) int64 { return r.PausedShare })) - used
 	nominal := min(cores, quota)
-	delivered := min(used+max(min(max(idle, contended)*unstolenShare, unpaused, unusedQuota), 0), cores*unstolenShare, nominal)
+	delivered := min(used+max(min(max(idle, contended)*unstolenShare, cores*unpausedShare-used, unusedQuota), 0), cores*unstolenShare, nominal)
 	return processorTime{nominal, max(delivered, minDeliveredShare*nominal), used}
 }
 

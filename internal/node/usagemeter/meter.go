@@ -130,8 +130,9 @@ func buildReport(previous, current counters, probes probeTotals) api.UsageReport
 	idle, busy, stolen := current.idleSeconds-previous.idleSeconds, current.busySeconds-previous.busySeconds, current.stolenSeconds-previous.stolenSeconds
 	report.CPUSet, report.TotalMillicores = current.cpuSet, toThousandths(float64(current.coreCount))
 	report.IdleMillicores = min(toThousandths(idle/seconds), report.TotalMillicores)
-	// A hypervisor steals only from a processor that has work. idleWeight keeps a few ticks of a nearly idle one from deciding.
-	const idleWeight = 0.02
+	// A hypervisor steals only from a processor that has work. Stealing in bursts, it also takes time that would have been idle.
+	// So the share lies between that of all time and that of the time with work.
+	const idleWeight = 0.25
 	report.StolenShare = toThousandths(divide(stolen, stolen+busy+idleWeight*idle))
 	running, waiting := current.runningTime-previous.runningTime, current.waitingTime-previous.waitingTime
 	if running > 0 && waiting >= 0 { // The totals fall when a thread exits.

@@ -23,7 +23,7 @@ func TestReportCoversTheAllowedProcessors(t *testing.T) {
 	current.addProcessors(map[int64]procfs.CPUStat{0: {Idle: 2}, 1: {User: 0.6, SoftIRQ: 0.4, Steal: 1}, 2: {Nice: 1, Idle: 0.5, Iowait: 0.5}}, &allowed, false)
 	previous.quota, current.quota = quota{7, 1.5, 0}, quota{7, 1.5, 2 * time.Second}
 	require.Equal(t, api.UsageReport{
-		CPUSet: current.cpuSet, TotalMillicores: 2000, OwnMillicores: 500, IdleMillicores: 1000, StolenShare: 490, RunningShare: 250,
+		CPUSet: current.cpuSet, TotalMillicores: 2000, OwnMillicores: 500, IdleMillicores: 1000, StolenShare: 400, RunningShare: 250,
 		QuotaGroup: 7, QuotaMillicores: 1500, UnusedQuotaMillicores: 500,
 	}, buildReport(previous, current, probeTotals{}))
 }
