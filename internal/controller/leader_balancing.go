@@ -25,6 +25,8 @@ const (
 	reconnectDelay = 10 * time.Second
 	// warmingTime follows each transfer. Meanwhile the shard stays, and a machine's leaders at most double.
 	warmingTime = 2 * time.Second
+	// From busyUtilization on, one peer could not take all leaders of a machine, so a replica that has just returned may succeed them.
+	busyUtilization = 0.5
 	// From overloadedUtilization on, a machine also loses the leaders whose transfer is costly.
 	// From collapsedUtilization on, it loses them even to a replica that has just returned.
 	overloadedUtilization = 1
@@ -40,8 +42,10 @@ type leaderBalancer struct {
 	estimator      *capacity.Estimator
 	schedule       leaderplan.Schedule[string]
 	histories      map[api.ShardID]*leadershipHistory
-	// absenceTimes has the last run, within reconnectDelay, in which each node was down or catching up.
+	// absenceTimes has the last run, within reconnectDelay, in which each node was down, cut off or restarted.
 	absenceTimes map[string]time.Time
+	// startTimes identifies the process of each replica in the last run.
+	startTimes map[string]time.Time
 	// arrivals are the transfers of the last warmingTime.
 	arrivals []arrival
 	// runningTransfers maps a shard to the peer address of its next leader. successorCalls is a set of shards.
@@ -64,6 +68,7 @@ type arrival struct {
 
 func newLeaderBalancer(m *leadershipMover) *leaderBalancer {
 	b := &leaderBalancer{leadershipMover: m, histories: map[api.ShardID]*leadershipHistory{}, absenceTimes: map[string]time.Time{}}
+	b.startTimes = map[string]time.Time{}
 	limits := map[string]capacity.Limits{}
 	m.machine.read(func(state *clusterstate.State) {
 		for machine, record := range state.MachineLimits {

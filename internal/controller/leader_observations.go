@@ -39,8 +39,9 @@ func (s *observedShard) describeForPlanner(estimate capacity.Estimate, leaderUti
 	for index, member := range s.members {
 		isReady := !member.hasJustReturned || s.mustMove || leaderUtilization >= collapsedUtilization
 		described.Replicas = append(described.Replicas, leaderplan.Replica{
-			Machine: estimate.FindMachine(s.Replicas[index].Machine),
-			CanLead: isMovable && member.isEligible && member.isCaughtUp && isReady, CanSucceed: member.isEligible && !member.hasJustReturned,
+			Machine:    estimate.FindMachine(s.Replicas[index].Machine),
+			CanLead:    isMovable && member.isEligible && member.isCaughtUp && isReady,
+			CanSucceed: member.isEligible && (!member.hasJustReturned || member.isCaughtUp && leaderUtilization >= busyUtilization),
 		})
 	}
 	return described
@@ -62,6 +63,7 @@ func findZones(shards []observedShard) map[string]string {
 // observeShards omits a shard that has never had a leader.
 func (b *leaderBalancer) observeShards(state *clusterstate.State, now time.Time) (shards []observedShard) {
 	maps.DeleteFunc(b.absenceTimes, func(_ string, absentAt time.Time) bool { return now.Sub(absentAt) >= reconnectDelay })
+	maps.DeleteFunc(b.startTimes, func(address string, _ time.Time) bool { return state.Nodes[address] == nil })
 	maps.DeleteFunc(b.histories, func(id api.ShardID, _ *leadershipHistory) bool { return state.Shards[id] == nil })
 	supportsSuccessors := b.clusterVersion.Supports(clusterversion.Successors)
 	isMigrating, isDraining := state.ListMigratingShards(), state.ListDrainingNodes()
@@ -118,10 +120,14 @@ func (b *leaderBalancer) observeMember(shard *clusterstate.Shard, node *clusters
 		measured.Usage, measured.Fault = heartbeat.Usage, heartbeat.Replica.Degradation
 		measured.IsLate = now.Sub(heartbeat.receivedAt) > api.HeartbeatInterval+heartbeatMargin
 	}
-	isAbsent := node.IsDown
+	previousStart, isKnown := b.startTimes[address]
+	isAbsent := node.IsDown || isKnown && !previousStart.Equal(node.Process.StartedAt)
+	b.startTimes[address] = node.Process.StartedAt
 	if member.isVoting = isCurrent && !heartbeat.Replica.HasNoVote; report != nil {
-		isAbsent = isAbsent || slices.Contains(report.InactiveMembers, address)
-		member.isVoting = !isAbsent && slices.Contains(report.Voters, address)
+		isInactive := slices.Contains(report.InactiveMembers, address)
+		// A starved leader also finds healthy followers inactive.
+		isAbsent = isAbsent || isInactive && !b.heartbeats.isFollowing(shard, address, now)
+		member.isVoting = !node.IsDown && !isInactive && slices.Contains(report.Voters, address)
 		member.isCaughtUp = slices.Contains(report.Candidates, address)
 	}
 	if _, member.hasJustReturned = b.absenceTimes[address]; isAbsent {

@@ -35,15 +35,16 @@ func measureProcessors(nodes []Node) (total processorTime) {
 func measureCPUSet(nodes []Node) processorTime {
 	var quota, unusedQuota float64
 	for _, group := range groupBy(nodes, func(n Node) uint64 { return n.Usage.QuotaGroup }) {
-		if group = preferCurrent(group); group[0].Usage.QuotaMillicores == 0 {
-			quota, unusedQuota = math.Inf(1), math.Inf(1)
-		}
+		group = preferCurrent(group)
 		quota += float64(group[0].Usage.QuotaMillicores) / 1000
 		unusedQuota += computeMean(group, func(r *api.UsageReport) int64 { return r.UnusedQuotaMillicores })
 	}
 	cores := float64(nodes[0].Usage.TotalMillicores) / 1000
 	all := nodes
 	nodes = preferCurrent(nodes)
+	if slices.ContainsFunc(nodes, func(n Node) bool { return n.Usage.QuotaMillicores == 0 }) {
+		quota, unusedQuota = math.Inf(1), math.Inf(1)
+	}
 	unpausedShare := 1 - computeMean(nodes, func(r *api.UsageReport) int64 { return r.PausedShare })
 	var used float64
 	for _, node := range all {

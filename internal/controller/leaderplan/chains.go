@@ -31,15 +31,15 @@ func (c chain) extend(next option) chain {
 }
 
 // isJustified requires a lower total cost, so no sequence of chains returns to an earlier assignment.
-func (c chain) isJustified() bool {
-	return c.gain.getTotal() > 0 && (c.gain.now > c.margin.now || c.gain.loss > c.margin.loss)
+func (c chain) isJustified(isForLoss bool) bool {
+	return c.gain.getTotal() > 0 && (c.gain.now > c.margin.now || isForLoss && c.gain.loss > c.margin.loss)
 }
 
 func (c chain) getScore() float64 { return c.gain.subtract(c.margin).getTotal() }
 
 // findChain returns the best of the shortest justified chains from origin, by a breadth-first search. A direct step may gain
-// nothing although a farther machine has room.
-func (m *model) findChain(origin, maxLength int, listOptions func(machineIndex int) []option) (best chain, isFound bool) {
+// nothing although a farther machine has room. isForLoss also accepts a gain that shows only after the loss of a domain.
+func (m *model) findChain(origin, maxLength int, isForLoss bool, listOptions func(machineIndex int) []option) (best chain, isFound bool) {
 	visited := []int{origin}
 	for level := []chain{{destination: origin}}; len(level) > 0 && !isFound; {
 		var nextLevel []chain
@@ -53,7 +53,7 @@ func (m *model) findChain(origin, maxLength int, listOptions func(machineIndex i
 					continue
 				}
 				extended := prefix.extend(next)
-				if extended.isJustified() && m.hasRoom(extended) && (!isFound || extended.getScore() > best.getScore()) {
+				if extended.isJustified(isForLoss) && m.hasRoom(extended) && (!isFound || extended.getScore() > best.getScore()) {
 					best, isFound = extended, true
 				}
 				if index := slices.IndexFunc(nextLevel, func(c chain) bool { return c.destination == next.destination }); index >= 0 {

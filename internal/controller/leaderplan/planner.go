@@ -82,7 +82,10 @@ func Compute(cluster Cluster, maxTransferCount int) Plan {
 	for _, current := range m.roles {
 		plan.Successors = append(plan.Successors, current.successor)
 	}
-	plan.Reliefs = m.balanceLeaders(maxTransferCount)
+	// A transfer unbalances the successors, which the next plan corrects without any further transfer.
+	if plan.Reliefs = m.balanceLeaders(maxTransferCount, false); plan.Reliefs == nil {
+		plan.Reliefs = m.balanceLeaders(maxTransferCount, true)
+	}
 	slices.SortStableFunc(plan.Reliefs, func(a, b Relief) int { return cmp.Compare(b.Urgency, a.Urgency) })
 	return plan
 }
@@ -106,7 +109,7 @@ func (m *model) balanceSuccessors() {
 				domain := m.machines[origin].takeovers[index].domain
 				listOptions := func(machineIndex int) []option { return m.listSuccessorOptions(machineIndex, domain) }
 				for range m.machines[origin].shardIndexes {
-					found, isFound := m.findChain(origin, maxSuccessorChain, listOptions)
+					found, isFound := m.findChain(origin, maxSuccessorChain, true, listOptions)
 					if !isFound {
 						break
 					}
@@ -139,7 +142,7 @@ func (m *model) listSuccessorOptions(machineIndex, domain int) (options []option
 	return options
 }
 
-func (m *model) balanceLeaders(maxTransferCount int) (reliefs []Relief) {
+func (m *model) balanceLeaders(maxTransferCount int, isForLoss bool) (reliefs []Relief) {
 	addRelief := func(origin int, c chain, urgency float64) {
 		relief := Relief{Origin: origin, Urgency: urgency}
 		for _, s := range c.steps {
@@ -162,10 +165,10 @@ func (m *model) balanceLeaders(maxTransferCount int) (reliefs []Relief) {
 			break
 		}
 		maxLength := exchangeChain
-		if searchCount < max(minDeepOriginCount, len(m.machines)/8) {
+		if !isForLoss && searchCount < max(minDeepOriginCount, len(m.machines)/8) {
 			maxLength = maxTransferChain
 		}
-		if found, isFound := m.findChain(origin, maxLength, m.listLeaderOptions); isFound {
+		if found, isFound := m.findChain(origin, maxLength, isForLoss, m.listLeaderOptions); isFound {
 			destination := &m.machines[found.destination]
 			addedLoad := m.shards[found.steps[len(found.steps)-1].shardIndex].Load
 			addRelief(origin, found, max(utilization-destination.ComputeUtilization(destination.load+addedLoad), 0))
