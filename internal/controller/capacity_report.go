@@ -17,12 +17,16 @@ import (
 type capacityReport struct {
 	machines   []api.MachineLoad
 	zoneLosses []api.ZoneLoss
+	shards     map[api.ShardID]capacity.ShardEstimate
 }
 
 func roundShare(share float64) float64 { return math.Round(share*1000) / 1000 }
 
 func buildCapacityReport(shards []observedShard, estimate capacity.Estimate, successors []int) *capacityReport {
-	report, zoneByMachine := &capacityReport{}, findZones(shards)
+	report, zoneByMachine := &capacityReport{shards: map[api.ShardID]capacity.ShardEstimate{}}, findZones(shards)
+	for index := range shards {
+		report.shards[shards[index].ID] = estimate.EstimateShard(shards[index].Shard)
+	}
 	for _, machine := range estimate.Machines {
 		describeResource := func(resource capacity.Resource) (load api.ResourceLoad) {
 			if load.Demand = roundShare(machine.Demand[resource]); !math.IsInf(machine.Capacity[resource], 1) {

@@ -48,6 +48,7 @@ func newLeader(c *controller, leaderTerm *replica.LeaderTerm) *leader {
 	}
 	l.plans, l.leaderships = &planCoordinator{term: t, migrations: l.migrations}, &leadershipMover{term: t}
 	l.balancer = newLeaderBalancer(l.leaderships)
+	l.plans.balancer = l.balancer
 	l.group.stops, l.stops.group = l.stops, l.group
 	l.group.observedAddresses.Store(new([]string))
 	l.failures = &failureDetector{term: t, nodes: l.nodes}

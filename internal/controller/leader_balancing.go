@@ -145,7 +145,7 @@ func (b *leaderBalancer) describeForPlanner(shards []observedShard, estimate cap
 
 func (b *leaderBalancer) startTransfer(ctx context.Context, shard *observedShard, replicaIndex int, estimate capacity.Estimate, now time.Time) {
 	request := api.TransferLeadershipRequest{Shard: shard.ID, Node: shard.members[replicaIndex].address, Term: shard.Term}
-	from, to := estimate.Machines[estimate.FindMachine(shard.getLeader().Machine)], estimate.Machines[estimate.FindMachine(shard.Replicas[replicaIndex].Machine)]
+	from, to := estimate.GetMachine(shard.getLeader().Machine), estimate.GetMachine(shard.Replicas[replicaIndex].Machine)
 	fromUtilization, bottleneck := from.ComputeUtilization(0)
 	toUtilization, _ := to.ComputeUtilization(0)
 	b.config.Logger.Info("moving a leader", "shard", shard.ID, "new_leader", request.Node, "from_machine", from.Name, "to_machine", to.Name,

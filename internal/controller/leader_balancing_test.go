@@ -22,7 +22,7 @@ func TestLeaderThatRebuildsALearnerStaysUnlessItsMachineIsOverloaded(t *testing.
 		r.heartbeats.record(api.Heartbeat{PeerAddress: r.replicas[1], Replica: &api.ReplicaReport{Term: 1}}, now)
 		balancer := newLeaderBalancer(r.leader.leaderships)
 		r.machine.read(func(state *clusterstate.State) {
-			described := balancer.observeShards(state, now)[0].describeForPlanner(capacity.Estimate{}, utilization)
+			described := balancer.observeShards(state, now)[0].describeForPlanner(capacity.Estimate{Machines: []capacity.Machine{{}}}, utilization)
 			canMove = slices.ContainsFunc(described.Replicas, func(replica leaderplan.Replica) bool { return replica.CanLead })
 		})
 		return canMove

@@ -36,8 +36,13 @@ func (s *observedShard) getLeader() capacity.Node { return s.Replicas[s.Leader] 
 func (s *observedShard) describeForPlanner(estimate capacity.Estimate, leaderUtilization float64) leaderplan.Shard {
 	described := leaderplan.Shard{Leader: s.Leader, Successor: s.successor, MustMove: s.mustMove, IsTransferCostly: s.isTransferCostly}
 	isMovable := s.mustMove || s.isMovable && (!s.isTransferCostly || leaderUtilization >= overloadedUtilization)
+	origin := estimate.GetMachine(s.getLeader().Machine)
 	for index, member := range s.members {
 		isReady := !member.hasJustReturned || s.mustMove || leaderUtilization >= collapsedUtilization
+		// The limits of two machines are too coarse to compare, so only their numbers of leaders count.
+		if machine := estimate.GetMachine(s.Replicas[index].Machine); origin.IsLimited && machine.IsLimited && !s.mustMove {
+			isReady = isReady && machine.LeaderCount+1 < origin.LeaderCount
+		}
 		described.Replicas = append(described.Replicas, leaderplan.Replica{
 			Machine:    estimate.FindMachine(s.Replicas[index].Machine),
 			CanLead:    isMovable && member.isEligible && member.isCaughtUp && isReady,

@@ -25,6 +25,7 @@ const (
 type planCoordinator struct {
 	*term
 	migrations *migrationCoordinator
+	balancer   *leaderBalancer
 	// imbalanceExplanation says why the automatic mode leaves an imbalance, if it does.
 	imbalanceExplanation atomic.Pointer[string]
 	// settingsMutex makes the comparison and the update of the settings atomic.
@@ -71,7 +72,7 @@ func (p *planCoordinator) createPlan(ctx context.Context, origin api.PlanOrigin,
 		return api.Plan{}, err
 	}
 	options := rebalance.Options{Metric: request.Metric, Scope: rebalance.ScopeAll, Tolerance: request.Tolerance, RangeCost: rebalance.DefaultRangeCost}
-	if origin == api.OriginEvent {
+	if origin == api.OriginEvent || origin == api.OriginDisk {
 		options.Scope = rebalance.ScopeOverloaded
 	}
 	for _, id := range request.Drain {
@@ -111,6 +112,7 @@ func (p *planCoordinator) describeForPlanner(state *clusterstate.State, load api
 		cluster.OscillatingSlots = rebalance.FindOscillatingSlots(state.Plans, state.FinishedMigrations, time.Now())
 		cluster.PinnedSlots = cluster.PinnedSlots.Union(cluster.OscillatingSlots)
 	}
+	disks, estimates := p.measureDisks(state, time.Now()), p.balancer.report.Load().shards
 	risks := state.AssessShards()
 	lowestRisk := risks[state.Slots[0].Shard]
 	for id, owner := range state.Slots {
@@ -135,10 +137,9 @@ func (p *planCoordinator) describeForPlanner(state *clusterstate.State, load api
 			continue
 		}
 		described := rebalance.Shard{ID: shard.ID, IsDraining: shard.IsDraining || slices.Contains(drain, shard.ID)}
-		described.HasWorsePlacement, described.IsDegraded = risks[shard.ID].Exceeds(lowestRisk), false
+		described.HasWorsePlacement, described.LoadCapacity = risks[shard.ID].Exceeds(lowestRisk), estimates[shard.ID].LoadCapacity
 		for _, address := range shard.Replicas {
-			// The nodes of a machine are assumed to share its fullest disk.
-			disk := state.Nodes[address].GetMachine()
+			disk := p.getDiskName(state.Nodes[address])
 			described.Disks = append(described.Disks, disk)
 			freeBytes := p.heartbeats.get(address).DiskFreeBytes
 			spare, isSpareKnown := spareBytes[address]
@@ -156,6 +157,7 @@ func (p *planCoordinator) describeForPlanner(state *clusterstate.State, load api
 				}
 			}
 		}
+		described.ByteCapacity = computeByteCapacity(described.Disks, disks)
 		cluster.Shards = append(cluster.Shards, described)
 	}
 	return cluster
@@ -170,7 +172,7 @@ func (p *planCoordinator) getPlan(ctx context.Context, selector api.PlanSelector
 		plan := *stored
 		plan.Moves = slices.Clone(plan.Moves)
 		p.forecastPlan(state, &plan)
-		if plan.State == api.PlanRunning && p.outages.getTracker().IsPaused() {
+		if plan.State == api.PlanRunning && p.outages.getTracker().IsPaused() && !p.isRelieving(state, time.Now()) {
 			plan.WaitsForOutage, plan.RemainingSeconds = true, 0
 		}
 		return plan, nil

@@ -15,11 +15,14 @@ const (
 	reactionInterval = 200 * time.Millisecond
 	// moveStartupTime is how long before the end of a snapshot the next move starts, so that the link is never idle.
 	moveStartupTime = 500 * time.Millisecond
+	// minReliefCount migrations may relieve overloaded shards during an outage.
+	minReliefCount = 4
 )
 
 // getLiveConditions returns functions that are valid while the caller may read state.
 func (p *planCoordinator) getLiveConditions(state *clusterstate.State, now time.Time) clusterstate.LiveConditions {
 	return clusterstate.LiveConditions{
+		IsDelayed: func(plan *api.Plan, id api.ShardID) bool { return !plan.IsUrgent && p.isMoveDelayed(plan, id, now) },
 		HasLeader: func(id api.ShardID) bool { return p.heartbeats.getLeaderReport(state.Shards[id], now) != nil },
 		IsOverloaded: func(id api.ShardID) bool {
 			if state.Shards[id] == nil {
@@ -41,12 +44,16 @@ func (p *planCoordinator) startMoves(ctx context.Context) error {
 	var command clusterstate.StartMoves
 	p.machine.read(func(state *clusterstate.State) {
 		tracker := p.outages.getTracker()
-		if limit := tracker.GetMigrationLimit(now) - len(state.ActiveMigrations); limit > 0 {
+		isRelief, maxCount := p.isRelieving(state, now), tracker.GetMigrationLimit(now)
+		if isRelief {
+			maxCount = max(maxCount, minReliefCount)
+		}
+		if limit := maxCount - len(state.ActiveMigrations); limit > 0 {
 			command = state.SelectMoves(now, p.getLiveConditions(state, now))
 			command.Indexes = command.Indexes[:min(len(command.Indexes), limit)]
 		}
 		// Once a mass failure is known, only the tracker decides, which an operator can override.
-		if len(command.Indexes) > 0 && !tracker.IsMassFailure && p.suspectsMassFailure(state, now) {
+		if len(command.Indexes) > 0 && !isRelief && !tracker.IsMassFailure && p.suspectsMassFailure(state, now) {
 			command.Indexes = nil
 		}
 	})
@@ -57,17 +64,26 @@ func (p *planCoordinator) startMoves(ctx context.Context) error {
 	return p.commitIdempotent(ctx, command)
 }
 
+// isRelieving reports whether an urgent plan has a move left whose source is overloaded. Such a plan does not wait for the end of an outage.
+func (p *planCoordinator) isRelieving(state *clusterstate.State, now time.Time) bool {
+	plan, isOverloaded := state.GetActivePlan(), p.getLiveConditions(state, now).IsOverloaded
+	return plan != nil && plan.IsUrgent && slices.ContainsFunc(plan.Moves, func(move api.PlannedMove) bool {
+		return move.State.IsActive() && isOverloaded(move.Source)
+	})
+}
+
 // autoRebalancer carries out the decisions of a rebalance.Trigger.
 type autoRebalancer struct {
 	*planCoordinator
 	trigger rebalance.Trigger
+	// hasFillingDisk is as of disksCheckedAt.
+	hasFillingDisk bool
+	disksCheckedAt time.Time
 }
 
 func (r *autoRebalancer) runOnce(ctx context.Context) error {
-	if r.outages.getTracker().IsPaused() {
-		return nil
-	}
 	observation := r.observeCluster(time.Now())
+	observation.IsOutage = r.outages.getTracker().IsPaused()
 	defer func() { r.imbalanceExplanation.Store(new(r.trigger.ExplainImbalance(observation))) }()
 	var origin api.PlanOrigin
 	var request api.PlanRequest
@@ -78,6 +94,8 @@ func (r *autoRebalancer) runOnce(ctx context.Context) error {
 		return r.cancelOwnPlan(ctx, observation, "the window has closed, the plan has stalled, its destinations are overloaded, or the automatic mode is off")
 	case rebalance.ActionPlanEvent:
 		origin, request.Metric = api.OriginEvent, api.MetricLoad
+	case rebalance.ActionPlanDisk:
+		origin, request.Metric = api.OriginDisk, api.MetricBytes
 	case rebalance.ActionPlanWindow:
 		origin, request.Metric = api.OriginWindow, observation.Settings.WindowMetric
 	}
@@ -131,6 +149,10 @@ func (r *autoRebalancer) observeCluster(now time.Time) rebalance.Observation {
 			observation.Plans = append(observation.Plans, &summary)
 		}
 		r.observeLoads(state, &observation)
+		if state.Settings.IsAutomatic && now.Sub(r.disksCheckedAt) >= api.FollowerHeartbeatInterval {
+			r.disksCheckedAt, r.hasFillingDisk = now, hasFillingDisk(r.measureDisks(state, now))
+		}
+		observation.HasFillingDisk = r.hasFillingDisk
 		observation.PlanProgressAt = r.findLastProgress(state.GetActivePlan())
 		if plan, conditions := state.GetActivePlan(), r.getLiveConditions(state, now); plan != nil && plan.IsUrgent {
 			observation.IsPlanBlocked = !slices.ContainsFunc(plan.Moves, func(move api.PlannedMove) bool {

@@ -11,7 +11,7 @@ const (
 	// idleCores is added to the demand of each leader in plans, so that shards with little load are spread by their number.
 	idleCores = 0.02
 	// settlingTime is the age of a term from which its leader's load no longer includes the backlog of the election.
-	settlingTime = 6500 * time.Millisecond
+	settlingTime = 3000 * time.Millisecond
 	// calibrationTime is the time constant of the usage for each unit of load.
 	calibrationTime = 5 * time.Second
 	// maxFollowerShare keeps a leader more expensive than a follower that answers many reads.
@@ -29,6 +29,17 @@ type shardHistory struct {
 	electedAt time.Time
 }
 
+// sumRecentLoad includes the reads of the followers. A node of release 0.6.0 reports only averages.
+func (s Shard) sumRecentLoad() (load float64) {
+	if s.Load != nil && s.Replicas[s.Leader].Usage == (api.UsageReport{}) {
+		return s.Load.GetLoad()
+	}
+	for _, replica := range s.Replicas {
+		load += float64(replica.Usage.Load)
+	}
+	return load
+}
+
 // updateLoads returns the load of each shard. One that has never reported gets the mean.
 func (e *Estimator) updateLoads(shards []Shard, now time.Time) []float64 {
 	histories := make(map[api.ShardID]shardHistory, len(shards))
@@ -38,8 +49,7 @@ func (e *Estimator) updateLoads(shards []Shard, now time.Time) []float64 {
 		if !wasListed || history.term != shard.Term {
 			history.term, history.electedAt = shard.Term, now
 		}
-		if shard.Load != nil && (now.Sub(history.electedAt) >= settlingTime || !history.isKnown && shard.Load.GetLoad() > 0) {
-			load := shard.Load.GetLoad()
+		if load := shard.sumRecentLoad(); shard.Load != nil && (now.Sub(history.electedAt) >= settlingTime || !history.isKnown && load > 0) {
 			if shard.Load.IsOverloaded() {
 				load = max(load, history.load.average) // It serves less than its clients need.
 			}

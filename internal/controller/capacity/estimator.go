@@ -42,10 +42,15 @@ type Machine struct {
 	Demand      Amounts
 	// Capacity is infinite for a resource without a known limit.
 	Capacity Amounts
+	// IsLimited means that requests have queued within the hold time of a Limit.
+	IsLimited bool
 	// Resources are the input of the leader planner. They ignore small differences between machines.
 	Resources []leaderplan.Resource
 	// slope is the demand for each unit of a leader's load.
 	slope Amounts
+	// coresPerReplica is what the machine has delivered to each over the last minutes, or 0. isBrieflySlow means that it delivers far less now.
+	coresPerReplica float64
+	isBrieflySlow   bool
 }
 
 // ComputeUtilization returns the highest ratio of a demand to its capacity, with further leaders of addedLoad.
@@ -67,10 +72,36 @@ type Estimate struct {
 	// Loads has an element for each shard.
 	Loads          []float64
 	machineIndexes map[string]int
+	// followingCores and leadingCores are the results of calibrate.
+	followingCores, leadingCores float64
 }
 
 // FindMachine returns the index in Machines of a machine with a replica.
 func (e Estimate) FindMachine(name string) int { return e.machineIndexes[name] }
+
+// GetMachine returns the element of Machines with name.
+func (e Estimate) GetMachine(name string) *Machine { return &e.Machines[e.FindMachine(name)] }
+
+// ShardEstimate is what plans of slots know about the machines of a shard.
+type ShardEstimate struct {
+	// LoadCapacity is the load that they could carry for each of their replicas, also without the fastest of them. It is 0 if unknown.
+	LoadCapacity float64
+	// HasSlowMachine means that one is overloaded now, for a reason that may soon end.
+	HasSlowMachine bool
+}
+
+// EstimateShard takes an element of the input of the Update.
+func (e Estimate) EstimateShard(shard Shard) (estimate ShardEstimate) {
+	var cores []float64
+	for _, replica := range shard.Replicas {
+		machine := e.GetMachine(replica.Machine)
+		cores, estimate.HasSlowMachine = append(cores, machine.coresPerReplica), estimate.HasSlowMachine || machine.isBrieflySlow
+	}
+	if slices.Sort(cores); len(cores) > 1 {
+		estimate.LoadCapacity = min(cores[0]/e.followingCores, (cores[0]+cores[1])/(2*e.followingCores+e.leadingCores))
+	}
+	return estimate
+}
 
 type machineState struct {
 	Machine
@@ -91,6 +122,8 @@ type machineHistory struct {
 	delayedSince [resourceCount]time.Time
 	// deliveredShare is processorTime.delivered over processorTime.nominal.
 	deliveredShare trend
+	// lastingLoss is the average of 1 - deliveredShare over lastingTime.
+	lastingLoss float64
 }
 
 // Estimator keeps the history that the reports lack.
@@ -124,6 +157,8 @@ func (e *Estimator) Update(shards []Shard, now time.Time) Estimate {
 		m.processors, m.delays, m.slope = measureProcessors(m.nodes), measureDelays(m.nodes), leading
 		if m.processors.nominal > 0 {
 			m.deliveredShare.addCapacity(m.processors.delivered/m.processors.nominal, elapsed)
+			m.lastingLoss += (1 - m.deliveredShare.average - m.lastingLoss) * min(elapsed, time.Second).Seconds() / lastingTime.Seconds()
+			m.coresPerReplica = (1 - m.lastingLoss) * m.processors.nominal / float64(m.replicaCount)
 		}
 		for resource := range resourceCount {
 			m.followingDemand[resource] = following[resource] * m.heldLoad
@@ -135,10 +170,12 @@ func (e *Estimator) Update(shards []Shard, now time.Time) Estimate {
 		}
 	}
 	e.updateLimits(machines, now)
-	estimate := Estimate{Loads: loads, IdleLoad: idleLoad, machineIndexes: make(map[string]int, len(machines))}
+	estimate := Estimate{Loads: loads, IdleLoad: idleLoad, followingCores: following[CPU], leadingCores: leading[CPU], machineIndexes: make(map[string]int, len(machines))}
 	for index, plannedCores := range planCores(machines) {
 		m := machines[index]
 		m.setCapacities(plannedCores, e.limits[m.Name], now)
+		utilization, bottleneck := m.ComputeUtilization(0)
+		m.isBrieflySlow = utilization > 1 && (bottleneck != CPU || changeFactor*m.deliveredShare.average < 1-m.lastingLoss)
 		estimate.Machines, estimate.machineIndexes[m.Name] = append(estimate.Machines, m.Machine), index
 	}
 	return estimate
@@ -185,6 +222,9 @@ func (e *Estimator) updateLimits(machines []*machineState, now time.Time) {
 	})
 }
 
+// lastingTime is how long a machine must be slow before plans give its shards fewer slots.
+const lastingTime = 5 * time.Minute
+
 // assumedCores is the size of every machine while none reports one.
 const assumedCores = 8
 
@@ -211,6 +251,7 @@ func planCores(machines []*machineState) []float64 {
 
 func (m *machineState) setCapacities(plannedCores float64, limits Limits, now time.Time) {
 	for resource := range resourceCount {
+		m.IsLimited = m.IsLimited || now.Sub(limits[resource].QueuedAt) < limits[resource].GetHoldTime()
 		planned := limits[resource].computeCapacity(now)
 		// A limit is in units of the planned demand, and is reported with the same utilization.
 		if m.Capacity[resource] = planned; m.Demand[resource] > 0 {

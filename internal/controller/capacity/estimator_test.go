@@ -124,6 +124,9 @@ func (l *loop) listReports() []Shard {
 				TotalMillicores: 1000, IdleMillicores: int64(1000 * max(share-demand, 0)), OwnMillicores: int64(1000 * computeDemand(shard, index) * min(share/demand, 1)),
 				LinkDelayMicros: 200, LogWriteMicros: 1000,
 			}}
+			if index == shard.Leader {
+				node.Usage.Load = int64(reports[id].Load.GetLoad())
+			}
 			l.change(replica.Machine, &node)
 			reports[id].Replicas = append(reports[id].Replicas, node)
 		}

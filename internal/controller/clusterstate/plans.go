@@ -191,6 +191,8 @@ func (c StartMoves) apply(s *State, now time.Time) ([]uint64, error) {
 // LiveConditions answer what the replicated state does not hold.
 type LiveConditions struct {
 	HasLeader, IsOverloaded func(api.ShardID) bool
+	// IsDelayed reports whether a move of plan waits for a slow machine of destination.
+	IsDelayed func(plan *api.Plan, destination api.ShardID) bool
 	// IsCopying reports whether a migration will use its links for a while.
 	IsCopying func(api.Epoch) bool
 }
@@ -203,12 +205,10 @@ func (s *State) SelectMoves(now time.Time, conditions LiveConditions) (command S
 		return command
 	}
 	command.PlanID = plan.ID
-	// An export takes one share of its shard, and an import takes fanOut shares.
-	fanOut := rebalance.GetFanOut(plan.IsUrgent)
 	shareCounts, machineCounts := map[api.ShardID]int{}, map[string]int{}
 	reserve := func(source, destination api.ShardID) {
 		shareCounts[source]++
-		shareCounts[destination] += fanOut
+		shareCounts[destination]++
 		for _, machine := range s.ListMachines(source, destination) {
 			machineCounts[machine]++
 		}
@@ -216,18 +216,15 @@ func (s *State) SelectMoves(now time.Time, conditions LiveConditions) (command S
 	for _, migration := range s.ActiveMigrations {
 		reserve(migration.Source, migration.Destination)
 	}
-	isShardBusy := func(id api.ShardID, shareCount int) bool {
-		return (shareCounts[id]+shareCount-1)/fanOut >= s.Settings.MovesPerShard || shareCounts[id] >= MaxShardMigrationCount ||
+	isShardBusy := func(id api.ShardID) bool {
+		return shareCounts[id] >= s.Settings.MovesPerShard || shareCounts[id] >= MaxShardMigrationCount ||
 			s.Shards[id] != nil && !conditions.HasLeader(id)
 	}
 	isMachineBusy := func(machine string) bool { return machineCounts[machine] >= s.Settings.MovesPerMachine }
-	// A move that needs the whole link takes shares in the same way, of which a shard has fanOut.
-	linkShares := map[api.ShardID]int{}
+	copyingBytes := map[api.ShardID]int64{}
 	reserveLinks := func(move *api.PlannedMove) {
-		if plan.IsUrgent && rebalance.NeedsWholeLink(move) {
-			linkShares[move.Source]++
-			linkShares[move.Destination] += fanOut
-		}
+		copyingBytes[move.Source] += move.Bytes
+		copyingBytes[move.Destination] += move.Bytes
 	}
 	for index := range plan.Moves {
 		if move := &plan.Moves[index]; move.State == api.PlanRunning && conditions.IsCopying(move.Migration) {
@@ -240,11 +237,12 @@ func (s *State) SelectMoves(now time.Time, conditions LiveConditions) (command S
 		if len(s.ActiveMigrations)+len(command.Indexes) >= maxActiveMigrationCount {
 			break
 		}
-		if move.State != api.PlanPending || now.Before(move.RetryAt) || isShardBusy(move.Source, 1) || isShardBusy(move.Destination, fanOut) ||
+		if move.State != api.PlanPending || now.Before(move.RetryAt) || isShardBusy(move.Source) || isShardBusy(move.Destination) ||
 			slices.ContainsFunc(s.ListMachines(move.Source, move.Destination), isMachineBusy) || move.Slots.Overlaps(migratingSlots) {
 			continue
 		}
-		if plan.IsUrgent && (linkShares[move.Source] >= fanOut || linkShares[move.Destination] >= fanOut || conditions.IsOverloaded(move.Destination)) {
+		sharesLinks := rebalance.CanShareLink(move, max(copyingBytes[move.Source], copyingBytes[move.Destination]))
+		if plan.IsUrgent && (!sharesLinks || conditions.IsOverloaded(move.Destination)) || conditions.IsDelayed(plan, move.Destination) {
 			continue
 		}
 		reserve(move.Source, move.Destination)

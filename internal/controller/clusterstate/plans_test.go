@@ -23,6 +23,7 @@ func (f *fixture) startPlan(destinations ...api.ShardID) *api.Plan {
 
 func newIdleConditions() LiveConditions {
 	return LiveConditions{
+		IsDelayed: func(*api.Plan, api.ShardID) bool { return false },
 		HasLeader: func(api.ShardID) bool { return true }, IsOverloaded: func(api.ShardID) bool { return false },
 		IsCopying: func(api.Epoch) bool { return true },
 	}
@@ -73,31 +74,35 @@ func TestPlanKeepsTheMigrationLimitOfAShardWhateverTheSettings(t *testing.T) {
 	require.Len(t, f.startMoves(), MaxShardMigrationCount)
 }
 
-func TestUrgentPlanFillsSeveralDestinationsAtOnce(t *testing.T) {
+func TestUrgentPlanCopiesOneLargeMoveOrSeveralSmallOnes(t *testing.T) {
 	f := newFormedFixture(t, 5)
-	f.startPlan(1, 1, 1, 2, 2, 3, 3, 4).IsUrgent = true
-	require.Equal(t, []int{0, 1, 3, 4, 5, 6}, f.startMoves())
-	require.True(t, f.ActiveMigrations[0].IsUrgent)
-	require.Empty(t, f.startMoves())
-	f.finish(uint64(f.ActiveMigrations[2].ID), api.MigrationSucceeded)
-	require.Equal(t, []int{7}, f.startMoves())
-}
-
-func TestLargeUrgentMoveGetsTheWholeLink(t *testing.T) {
-	f := newFormedFixture(t, 5)
-	plan := f.startPlan(1, 1, 2, 2, 3, 4)
+	plan := f.startPlan(1, 2, 3, 4, 1)
 	plan.IsUrgent = true
-	for index := range plan.Moves {
-		plan.Moves[index].Bytes = 500e6
+	for index, byteCount := range []int64{500e6, 500e6, 500e6, 60e6, 60e6} {
+		plan.Moves[index].Bytes = byteCount
 	}
-	require.Equal(t, []int{0, 2, 4}, f.startMoves())
+	require.Equal(t, []int{0}, f.startMoves())
+	require.True(t, f.ActiveMigrations[0].IsUrgent)
 	require.Empty(t, f.startMoves())
 
 	conditions := newIdleConditions()
-	conditions.IsCopying = func(id api.Epoch) bool { return id != plan.Moves[2].Migration }
-	require.Equal(t, []int{3}, f.SelectMoves(f.now, conditions).Indexes, "the next move overlaps the cutover")
+	conditions.IsCopying = func(api.Epoch) bool { return false }
+	require.Equal(t, []int{1}, f.SelectMoves(f.now, conditions).Indexes, "the next move overlaps the cutover")
 	conditions.IsOverloaded = func(id api.ShardID) bool { return id == 0 || id == 2 }
-	require.Equal(t, []int{5}, f.SelectMoves(f.now, conditions).Indexes, "an overloaded destination gets no move")
+	require.Equal(t, []int{2}, f.SelectMoves(f.now, conditions).Indexes, "an overloaded destination gets no move")
+
+	f.finishAll(api.MigrationSucceeded)
+	conditions.IsOverloaded = func(id api.ShardID) bool { return id == 2 || id == 3 }
+	require.Equal(t, []int{3, 4}, f.SelectMoves(f.now, conditions).Indexes)
+}
+
+func TestMoveToASlowMachineWaitsWhileOthersStart(t *testing.T) {
+	f := newFormedFixture(t, 3)
+	f.startPlan(1, 2)
+	conditions := newIdleConditions()
+	conditions.IsDelayed = func(_ *api.Plan, id api.ShardID) bool { return id == 1 }
+	require.Equal(t, []int{1}, f.SelectMoves(f.now, conditions).Indexes)
+	require.Equal(t, []int{0, 1}, f.startMoves())
 }
 
 func TestFailedMoveIsRetriedABoundedNumberOfTimes(t *testing.T) {

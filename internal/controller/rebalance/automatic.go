@@ -32,6 +32,8 @@ const (
 	stallTimeout = 15 * time.Minute
 	// replanDelay follows a decision that led to no plan.
 	replanDelay = 20 * time.Second
+	// diskReplanDelay separates the plans for a filling disk, whose space is freed late.
+	diskReplanDelay = 5 * time.Minute
 )
 
 // Action is a decision of the automatic mode.
@@ -42,6 +44,7 @@ const (
 	ActionNone Action = iota
 	ActionPlanEvent
 	ActionPlanWindow
+	ActionPlanDisk
 	ActionCancel
 )
 
@@ -53,6 +56,8 @@ type Observation struct {
 	Loads map[api.ShardID]float64
 	// OverloadedLoad is the highest of Loads among the overloaded shards, or 0.
 	OverloadedLoad float64
+	// IsOutage means that plans wait for many nodes to return. HasFillingDisk means that some disks, but not all, are short of space.
+	IsOutage, HasFillingDisk bool
 	// IsPlanBlocked means that the active plan has only moves left whose destinations are overloaded.
 	IsPlanBlocked bool
 	// PlanProgressAt is the last progress of a running migration of the active plan, or zero.
@@ -69,6 +74,8 @@ type Trigger struct {
 	// rejectedAt is when the last event plan of this imbalance was found useless.
 	rejectedAt time.Time
 	imbalance  float64
+	// diskPlannedAt is the last decision for ActionPlanDisk.
+	diskPlannedAt time.Time
 	// plannedOpening is the start of the last window that needed no plan.
 	plannedOpening time.Time
 	// rejection says why the last event plan of this imbalance was not worth running.
@@ -78,6 +85,9 @@ type Trigger struct {
 // Decide must be called at least once a second.
 func (t *Trigger) Decide(o Observation) Action {
 	isEvent := t.detectEvent(o)
+	if o.IsOutage && !o.isHotShardOverloaded() {
+		return ActionNone
+	}
 	window, _ := ParseWindow(o.Settings.Window) // The controller stores only valid settings.
 	openedAt, isOpen := window.FindOpening(o.Now)
 	if len(o.Plans) > 0 {
@@ -88,8 +98,8 @@ func (t *Trigger) Decide(o Observation) Action {
 			if last.Origin != api.OriginOperator && last.State == api.PlanRunning && isObsolete {
 				return ActionCancel
 			}
-			if last.Origin == api.OriginWindow && last.State == api.PlanRunning && isEvent {
-				return ActionPlanEvent // A worthwhile event plan replaces the window's plan.
+			if (last.Origin == api.OriginWindow || last.Origin == api.OriginDisk) && last.State == api.PlanRunning && isEvent {
+				return ActionPlanEvent // A worthwhile event plan replaces a plan that can wait.
 			}
 			return ActionNone
 		}
@@ -102,6 +112,11 @@ func (t *Trigger) Decide(o Observation) Action {
 		return ActionNone
 	case isEvent:
 		return ActionPlanEvent
+	case o.IsOutage:
+		return ActionNone
+	case o.HasFillingDisk && o.Now.Sub(t.diskPlannedAt) >= diskReplanDelay:
+		t.diskPlannedAt = o.Now
+		return ActionPlanDisk
 	case isOpen && !t.plannedOpening.Equal(openedAt) && !hasWindowPlan(o.Plans, openedAt, o.Now):
 		return ActionPlanWindow
 	}
@@ -177,7 +192,7 @@ func (t *Trigger) Review(o Observation, plan *api.Plan) bool {
 	if plan.Origin == api.OriginWindow {
 		window, _ := ParseWindow(o.Settings.Window)
 		t.plannedOpening, _ = window.FindOpening(o.Now)
-	} else {
+	} else if plan.Origin == api.OriginEvent {
 		t.rejectedAt = o.Now
 		t.rejection = cmp.Or(plan.Message, fmt.Sprintf("a plan would gain less than %g", minGain))
 	}

@@ -275,3 +275,27 @@ func TestPlanFromAFastClockDoesNotSuspendTheAutomaticMode(t *testing.T) {
 	o.Loads, o.Settings.Window = balancedLoads, "11:00-13:00"
 	requireAction(t, &Trigger{}, &o, ActionPlanWindow, 0)
 }
+
+func TestFillingDiskStartsAPlanOutsideTheWindow(t *testing.T) {
+	var trigger Trigger
+	o := Observation{Now: time.Unix(1e9, 0), Settings: api.Settings{IsAutomatic: true, EventThreshold: 1.15}, HasFillingDisk: true, IsOutage: true}
+	require.Equal(t, ActionNone, trigger.Decide(o))
+	o.IsOutage = false
+	require.Equal(t, ActionPlanDisk, trigger.Decide(o))
+	require.False(t, trigger.Review(o, &api.Plan{Origin: api.OriginDisk}))
+	require.Equal(t, ActionNone, trigger.Decide(o))
+	o.Now = o.Now.Add(diskReplanDelay)
+	require.Equal(t, ActionPlanDisk, trigger.Decide(o))
+}
+
+func TestOutagePermitsOnlyTheReliefOfAnOverloadedShard(t *testing.T) {
+	var trigger Trigger
+	o := Observation{Now: time.Unix(1e9, 0), Settings: api.Settings{IsAutomatic: true, EventThreshold: 1.15}, IsOutage: true}
+	o.Loads = map[api.ShardID]float64{0: 9000, 1: 1000, 2: 1000}
+	for range 30 {
+		o.Now = o.Now.Add(time.Second)
+		require.Equal(t, ActionNone, trigger.Decide(o))
+	}
+	o.OverloadedLoad = 9000
+	require.Equal(t, ActionPlanEvent, trigger.Decide(o))
+}

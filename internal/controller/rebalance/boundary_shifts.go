@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// maxSearchedShards bounds the planning time, over all searches of a plan.
-	maxSearchedShards = 1 << 20
+	// maxSearchedRanges bounds the planning time to about half a second, over all searches of a plan.
+	maxSearchedRanges = 1 << 22
 	// loadCapFactor times the mean is the load that Options.MinCappedLoad enforces.
 	loadCapFactor = 1.08
 )
@@ -27,20 +27,23 @@ type shifter struct {
 	minWeights, maxWeights []float64
 	maxLoad                float64
 	// undoLog has the changes of the current merge.
-	undoLog            []shift
-	searchedShardCount int
+	undoLog []shift
+	// givenSlots has the slots of undoLog with their former owners, and no receiver.
+	givenSlots         map[shift]bool
+	searchedRangeCount int
 }
 
 func newShifter(p *planner) *shifter {
-	m := &shifter{planner: p, maxLoad: math.Inf(1)}
-	negligible, totalLoad := p.margin*epsilon*slot.Count, 0.0
+	m := &shifter{planner: p, maxLoad: math.Inf(1), givenSlots: map[shift]bool{}}
+	negligible, totalLoad, reservedWeight := p.margin*epsilon*slot.Count, 0.0, 0.0
 	for _, shard := range p.shards {
 		m.minWeights = append(m.minWeights, min(p.mean-p.margin, shard.weight)-negligible)
 		m.maxWeights = append(m.maxWeights, max(p.mean+p.margin, shard.weight)+negligible)
-		totalLoad += shard.load
+		totalLoad, reservedWeight = totalLoad+shard.load, reservedWeight+shard.reservedWeight
 	}
 	if p.options.MinCappedLoad > 0 {
-		m.maxLoad = max(loadCapFactor*totalLoad/float64(len(p.shards)), p.options.MinCappedLoad)
+		// The shards with reserved weight leave a part of their load to the others.
+		m.maxLoad = max(loadCapFactor*totalLoad/(float64(len(p.shards))-reservedWeight/p.mean), p.options.MinCappedLoad)
 	}
 	return m
 }
@@ -48,14 +51,14 @@ func newShifter(p *planner) *shifter {
 // capLoads takes slots from the shards above maxLoad. It moves no slot that is much quieter than the others of its shard.
 func (m *shifter) capLoads() {
 	for _, shard := range m.balancedShards {
-		for shard.load > m.maxLoad && m.searchedShardCount < maxSearchedShards {
+		for shard.load > m.maxLoad && m.searchedRangeCount < maxSearchedRanges {
 			previousLoad := shard.load
 			m.minWeights[shard.index] = 0 // A shard that is too small harms nobody.
 			if !m.applyChain(m.findChain(shard, true)) || previousLoad-shard.load < shard.load/float64(2*shard.slots.Len()+1) {
 				m.undoShifts()
 				break
 			}
-			m.undoLog = nil
+			m.takeUndoLog()
 		}
 	}
 }
@@ -77,7 +80,7 @@ func (m *shifter) applyShift(s shift) (isApplied bool) {
 		return false
 	}
 	m.moveSlot(s.id, s.to)
-	m.undoLog = append(m.undoLog, s)
+	m.undoLog, m.givenSlots[shift{id: s.id, from: s.from}] = append(m.undoLog, s), true
 	return true
 }
 
@@ -85,9 +88,17 @@ func (m *shifter) applyChain(chain []shift) (isApplied bool) {
 	return chain != nil && !slices.ContainsFunc(chain, func(s shift) bool { return !m.applyShift(s) })
 }
 
+func (m *shifter) takeUndoLog() (shifts []shift) {
+	shifts, m.undoLog = m.undoLog, nil
+	for _, s := range shifts {
+		delete(m.givenSlots, shift{id: s.id, from: s.from})
+	}
+	return shifts
+}
+
 // undoShifts returns the shifts that it has reverted, in their original order.
 func (m *shifter) undoShifts() (shifts []shift) {
-	shifts, m.undoLog = m.undoLog, nil
+	shifts = m.takeUndoLog()
 	for _, s := range slices.Backward(shifts) {
 		m.moveSlot(s.id, s.from)
 	}
@@ -107,7 +118,6 @@ func (m *shifter) findChain(start *plannedShard, isShedding bool) []shift {
 	isVisited[start.index] = true
 	for queue := []visit{{shard: start, weight: start.weight, load: start.load}}; len(queue) > 0; queue = queue[1:] {
 		current := queue[0]
-		m.searchedShardCount++
 		for _, s := range m.listShifts(current.shard, isShedding) {
 			next, weight, load := s.to, m.weights[s.id], m.cluster.Slots[s.id].Load
 			if !isShedding {
@@ -137,13 +147,14 @@ func (m *shifter) isAcceptable(shard *plannedShard, weight, load float64) bool {
 // listShifts returns the possible shifts at the ends of the ranges of shard, away from it or towards it.
 func (m *shifter) listShifts(shard *plannedShard, isShedding bool) (shifts []shift) {
 	for _, owned := range shard.slots.ListRanges() {
+		m.searchedRangeCount++
 		for _, boundary := range [][2]int{{int(owned.First), int(owned.First) - 1}, {int(owned.Last), int(owned.Last) + 1}} {
 			inner, outer := boundary[0], boundary[1]
 			s := shift{slot.ID(outer), m.findOwner(outer), shard}
 			if isShedding {
 				s = shift{slot.ID(inner), shard, m.findOwner(outer)}
 			}
-			if m.canShift(s) && !slices.ContainsFunc(m.undoLog, func(earlier shift) bool { return earlier.id == s.id && earlier.from == s.to }) {
+			if m.canShift(s) && !m.givenSlots[shift{id: s.id, from: s.to}] {
 				shifts = append(shifts, s)
 			}
 		}

@@ -29,8 +29,6 @@ type Rates struct {
 	Shard, Machine float64
 	// Imports replace Shard for the destinations that have been measured, because the slowest one ends a plan.
 	Imports map[api.ShardID]float64
-	// FanOut is the number of destinations to which a source exports at these rates.
-	FanOut int
 	// ImportLimits are those of the destinations that have one.
 	ImportLimits map[api.ShardID]float64
 }
@@ -43,9 +41,8 @@ type throughput struct {
 	busyUntil    time.Time
 }
 
-// add counts share of the bytes of migration.
-func (t throughput) add(migration *api.Migration, share float64) throughput {
-	t.byteCount += share * float64(migration.Progress.EstimatedBytes)
+func (t throughput) add(migration *api.Migration) throughput {
+	t.byteCount += float64(migration.Progress.EstimatedBytes)
 	if migration.UpdatedAt.After(t.busyUntil) {
 		t.busyDuration += min(migration.UpdatedAt.Sub(migration.CreatedAt), migration.UpdatedAt.Sub(t.busyUntil))
 		t.busyUntil = migration.UpdatedAt
@@ -65,7 +62,6 @@ func (t throughput) getRate() float64 { return t.byteCount / t.busyDuration.Seco
 // paced differently, so those of the other kind count only while the plan's own kind has too few.
 func MeasureRates(finished []api.Migration, isUrgent bool, listMachines ListMachinesFunc) Rates {
 	rates := cmp.Or(measureKind(finished, isUrgent, listMachines), measureKind(finished, !isUrgent, listMachines), &Rates{Shard: defaultBytesPerSecond, Machine: defaultBytesPerSecond})
-	rates.FanOut = GetFanOut(isUrgent)
 	return *rates
 }
 
@@ -84,9 +80,9 @@ func measureKind(finished []api.Migration, isUrgent bool, listMachines ListMachi
 	shards, machines := map[api.ShardID]throughput{}, map[string]throughput{}
 	for index := range samples {
 		m := &samples[index]
-		shards[m.Source], shards[m.Destination] = shards[m.Source].add(m, 1/float64(GetFanOut(isUrgent))), shards[m.Destination].add(m, 1)
-		for machine, share := range listMachineShares(m.Source, m.Destination, GetFanOut(isUrgent), listMachines) {
-			machines[machine] = machines[machine].add(m, share)
+		shards[m.Source], shards[m.Destination] = shards[m.Source].add(m), shards[m.Destination].add(m)
+		for _, machine := range listMachines(m.Source, m.Destination) {
+			machines[machine] = machines[machine].add(m)
 		}
 	}
 	// The faster end of a migration was its bottleneck; the other had capacity to spare.
@@ -111,18 +107,6 @@ func measureKind(finished []api.Migration, isUrgent bool, listMachines ListMachi
 	return rates
 }
 
-// listMachineShares returns the share of a migration's bytes that each of its machines handles.
-func listMachineShares(source, destination api.ShardID, fanOut int, listMachines ListMachinesFunc) map[string]float64 {
-	shares := map[string]float64{}
-	for _, machine := range listMachines(source) {
-		shares[machine] = 1 / float64(fanOut)
-	}
-	for _, machine := range listMachines(destination) {
-		shares[machine] = 1
-	}
-	return shares
-}
-
 // EstimateDuration returns the time that the busiest shard or machine needs for its moves.
 func EstimateDuration(moves []api.PlannedMove, rates Rates, settings api.Settings, listMachines ListMachinesFunc) time.Duration {
 	var longest time.Duration
@@ -135,11 +119,11 @@ func EstimateDuration(moves []api.PlannedMove, rates Rates, settings api.Setting
 		if limit := rates.ImportLimits[move.Destination]; limit > 0 {
 			importRate = min(importRate, limit)
 		}
-		shardTimes[move.Source] += computeShare(max(rates.Shard, rates.Imports[move.Destination]), settings.MovesPerShard) / time.Duration(rates.FanOut)
+		shardTimes[move.Source] += computeShare(max(rates.Shard, rates.Imports[move.Destination]), settings.MovesPerShard)
 		shardTimes[move.Destination] += computeShare(importRate, settings.MovesPerShard)
 		longest = max(longest, moveOverhead, shardTimes[move.Source], shardTimes[move.Destination])
-		for machine, share := range listMachineShares(move.Source, move.Destination, rates.FanOut, listMachines) {
-			machineTimes[machine] += computeShare(rates.Machine/share, settings.MovesPerMachine)
+		for _, machine := range listMachines(move.Source, move.Destination) {
+			machineTimes[machine] += computeShare(rates.Machine, settings.MovesPerMachine)
 			longest = max(longest, machineTimes[machine])
 		}
 	}

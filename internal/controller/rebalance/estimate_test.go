@@ -36,7 +36,7 @@ func TestEstimateSharesTheMeasuredRateAmongConcurrentMoves(t *testing.T) {
 	require.InEpsilon(t, 100, EstimateDuration(fromTwoShards, rates, settings, listNoMachines).Seconds(), 1e-6)
 }
 
-func TestEstimateOfAnUrgentPlanCountsItsFanOut(t *testing.T) {
+func TestEstimateOfAnUrgentPlanUsesTheRatesOfUrgentMoves(t *testing.T) {
 	listMachines := func(ids ...api.ShardID) []string { return []string{fmt.Sprint(ids)} }
 	estimateSeconds := func(history []api.Migration, isUrgent bool, destinations ...api.ShardID) float64 {
 		var moves []api.PlannedMove
@@ -48,7 +48,7 @@ func TestEstimateOfAnUrgentPlanCountsItsFanOut(t *testing.T) {
 	}
 	history := []api.Migration{makeFinishedMigration(0, 1, 0, 20)}
 	require.InEpsilon(t, 60, estimateSeconds(history, false, 1, 2, 3), 1e-6)
-	require.InEpsilon(t, 20, estimateSeconds(history, true, 1, 2, 3), 1e-6)
+	require.InEpsilon(t, 60, estimateSeconds(history, true, 1, 2, 3), 1e-6)
 
 	for destination := range api.ShardID(3) {
 		urgent := makeFinishedMigration(0, 1+destination, 100, 105)
@@ -57,7 +57,7 @@ func TestEstimateOfAnUrgentPlanCountsItsFanOut(t *testing.T) {
 	}
 	require.InEpsilon(t, 60, estimateSeconds(history, false, 1, 2, 3), 1e-6)
 	require.InEpsilon(t, 5, estimateSeconds(history, true, 1, 2, 3), 1e-6)
-	require.InEpsilon(t, 15, estimateSeconds(history, true, 1, 1, 1), 1e-6)
+	require.InEpsilon(t, 5, estimateSeconds(history, true, 1, 1, 1), 1e-6)
 	require.InEpsilon(t, 10, estimateSeconds(history, true, 1, 2, 3, 4, 5, 6), 1e-6)
 }
 

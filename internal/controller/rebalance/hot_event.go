@@ -36,18 +36,8 @@ func (c *Cluster) OmitOverloadedReceivers(isOverloaded func(api.ShardID) bool) {
 	c.Shards = slices.DeleteFunc(c.Shards, func(shard Shard) bool { return totals[shard.ID] < meanLoad && isOverloaded(shard.ID) })
 }
 
-// NeedsWholeLink reports whether an urgent plan lets no other such move share the links of the destination
-// of move. A move relieves its source only at its cutover, so two in sequence relieve it earlier than two at once.
-func NeedsWholeLink(move *api.PlannedMove) bool { return move.Bytes > maxLoadMoveBytes }
-
-// urgentFanOut is the number of destinations that a source can fill at once. Each replica of a destination
-// receives and forwards every byte, while the source's followers send each once and share the work.
-const urgentFanOut = 3
-
-// GetFanOut returns how many destinations a plan makes a source fill at their full rate.
-func GetFanOut(isUrgent bool) int {
-	if isUrgent {
-		return urgentFanOut
-	}
-	return 1
+// CanShareLink reports whether an urgent plan starts move beside others of copyingBytes on its source or its destination.
+// A move relieves its source only at its cutover, so two in sequence relieve it earlier than two at once.
+func CanShareLink(move *api.PlannedMove, copyingBytes int64) bool {
+	return copyingBytes == 0 || copyingBytes+move.Bytes <= maxLoadMoveBytes
 }

@@ -63,37 +63,16 @@ func (p *planner) listObstacles(shard *plannedShard) (obstacles []string) {
 	return obstacles
 }
 
-const (
-	worsePlacementExclusion = "one machine or zone has a majority of their replicas"
-	degradedExclusion       = "they have a replica on a degraded machine"
-)
-
-// findExclusions returns the reason for each shard that receives no slots although it is not draining.
-func (c *Cluster) findExclusions() map[api.ShardID]string {
-	hasHealthyReceiver := slices.ContainsFunc(c.Shards, func(s Shard) bool { return !s.IsDraining && !s.HasWorsePlacement && !s.IsDegraded })
-	exclusions := map[api.ShardID]string{}
+// describeExclusions names the shards that receive no slots although they are not draining.
+func (c *Cluster) describeExclusions() string {
+	var ids []api.ShardID
 	for _, shard := range c.Shards {
-		switch {
-		case shard.IsDraining:
-		case shard.HasWorsePlacement:
-			exclusions[shard.ID] = worsePlacementExclusion
-		case shard.IsDegraded && hasHealthyReceiver:
-			exclusions[shard.ID] = degradedExclusion
+		if shard.HasWorsePlacement && !shard.IsDraining {
+			ids = append(ids, shard.ID)
 		}
 	}
-	return exclusions
-}
-
-func (c *Cluster) describeExclusions() string {
-	idsByReason := map[string][]api.ShardID{}
-	for id, reason := range c.findExclusions() {
-		idsByReason[reason] = append(idsByReason[reason], id)
+	if ids == nil {
+		return ""
 	}
-	var descriptions []string
-	for reason, ids := range idsByReason {
-		slices.Sort(ids)
-		descriptions = append(descriptions, fmt.Sprintf("shards %v get no slots, because %s", ids, reason))
-	}
-	slices.Sort(descriptions)
-	return strings.Join(descriptions, "; ")
+	return fmt.Sprintf("shards %v get no slots, because one machine or zone has a majority of their replicas", ids)
 }

@@ -40,8 +40,8 @@ type Shard struct {
 	IsDraining bool
 	// HasWorsePlacement means that the shard would survive fewer failures than another owner of slots. It receives none.
 	HasWorsePlacement bool
-	// IsDegraded means that a replica is on a degraded machine. The shard receives slots only if no other can.
-	IsDegraded bool
+	// ByteCapacity is the data that would fill its smallest disk, and LoadCapacity the load that its machines could carry. Each is 0 if unknown.
+	ByteCapacity, LoadCapacity float64
 	// Disks has an entry for each replica. Replicas that share a disk have equal entries.
 	Disks []string
 }
@@ -94,15 +94,15 @@ type plannedShard struct {
 	index        int
 	slots        slot.Set
 	weight, load float64
+	// reservedWeight is the part of weight that stands for missing capacity.
+	reservedWeight float64
 	// limit is the weight above which the shard is overloaded.
 	limit float64
 	// isExhausted means that none of the shard's slots can move.
 	isExhausted bool
-	// exclusion says why a shard that is not draining receives no slots.
-	exclusion string
 }
 
-func (s *plannedShard) isReceiver() bool { return !s.IsDraining && s.exclusion == "" }
+func (s *plannedShard) isReceiver() bool { return !s.IsDraining && !s.HasWorsePlacement }
 
 // planner assigns slots to shards. A slot's weight is its value of the metric.
 type planner struct {
@@ -170,9 +170,8 @@ func newPlanner(cluster *Cluster, options Options) *planner {
 	p.rangePenalty = options.RangeCost * max(sum(p.costs)/slot.Count, minRangeBytes)
 
 	shardsByID := map[api.ShardID]*plannedShard{}
-	exclusions := cluster.findExclusions()
 	for _, shard := range cluster.Shards {
-		planned := &plannedShard{Shard: shard, exclusion: exclusions[shard.ID]}
+		planned := &plannedShard{Shard: shard}
 		shardsByID[shard.ID], p.shards = planned, append(p.shards, planned)
 	}
 	for id, s := range cluster.Slots {
@@ -182,6 +181,7 @@ func newPlanner(cluster *Cluster, options Options) *planner {
 			owner.weight, owner.load = owner.weight+p.weights[id], owner.load+s.Load
 		}
 	}
+	p.reserveMissingCapacity()
 	p.selectShards()
 	return p
 }
@@ -197,7 +197,7 @@ func (p *planner) selectShards() {
 	}
 	byWeight := slices.SortedStableFunc(slices.Values(p.shards), func(a, b *plannedShard) int { return cmp.Compare(a.weight, b.weight) })
 	for _, shard := range byWeight {
-		if shard.exclusion != "" && shard.weight*float64(shardCount) <= totalWeight {
+		if shard.HasWorsePlacement && !shard.IsDraining && shard.weight*float64(shardCount) <= totalWeight {
 			totalWeight, shardCount = totalWeight-shard.weight, shardCount-1
 			p.shards = slices.DeleteFunc(p.shards, func(other *plannedShard) bool { return other == shard })
 			for id := range shard.slots.All() {
@@ -234,6 +234,9 @@ func (p *planner) computeMean() {
 		}
 	}
 	total, shardCount := sum(weights), len(p.balancedShards)
+	for _, shard := range p.balancedShards {
+		total += shard.reservedWeight
+	}
 	slices.Sort(weights)
 	for _, weight := range slices.Backward(weights) {
 		if shardCount == 1 || weight <= total/float64(shardCount) {
@@ -256,6 +259,9 @@ func (p *planner) computeMean() {
 // always finish. A shard that one slot overloads gets a limit that only that slot fits.
 func (p *planner) separateLargeSlots() {
 	largeWeights := make([]float64, len(p.shards))
+	for _, shard := range p.shards {
+		largeWeights[shard.index] = shard.reservedWeight
+	}
 	var surplus []slot.ID
 	for _, id := range p.listLargeSlots() {
 		owner := p.owners[id]

@@ -23,12 +23,13 @@ func (m *shifter) mergeRanges() {
 	remainingCost := max(maxMergedFraction*sum(m.costs), minMergedBytes)
 	for maxLength := 1; maxLength <= slot.Count; maxLength *= 2 {
 		for _, shard := range m.receivers {
-			for remainingCost > 0 && m.searchedShardCount < maxSearchedShards {
+			for remainingCost > 0 && m.searchedRangeCount < maxSearchedRanges {
 				shifts, cost := m.findCheapestMerge(shard, maxLength)
 				if !m.applyChain(shifts) {
 					break
 				}
-				m.undoLog, remainingCost = nil, remainingCost-cost
+				m.takeUndoLog()
+				remainingCost -= cost
 			}
 		}
 	}
@@ -67,7 +68,7 @@ func (m *shifter) tryMerge(merged slot.Range, from, to *plannedShard) bool {
 			return false
 		}
 	}
-	for len(m.undoLog) <= maxShiftsPerSlot*merged.Len() {
+	for len(m.undoLog) <= maxShiftsPerSlot*merged.Len() && m.searchedRangeCount < maxSearchedRanges {
 		var chain []shift
 		switch {
 		case to.weight > m.maxWeights[to.index] || to.load > maxLoad:

@@ -20,15 +20,3 @@ func TestShardWithWorsePlacementGivesSlotsButGetsNone(t *testing.T) {
 	require.InDeltaMapValues(t, map[api.ShardID]int{2: slot.Count / 4, 3: slot.Count / 4, 4: slot.Count / 4}, receivedCounts, 1)
 	require.Contains(t, plan.Message, "shards [0 1] get no slots")
 }
-
-func TestDegradedShardReceivesSlotsOnlyIfNoOtherCan(t *testing.T) {
-	cluster := &Cluster{Slots: make([]Slot, slot.Count), Shards: []Shard{{ID: 0, IsDraining: true}, {ID: 1, IsDegraded: true}, {ID: 2}}}
-	plan := CreatePlan(cluster, newOptions(api.MetricSlots, ScopeDraining))
-	require.Equal(t, []api.PlannedMove{{Slots: slot.NewFullSet(), Destination: 2, State: api.PlanPending}}, plan.Moves)
-	require.Equal(t, "shards [1] get no slots, because they have a replica on a degraded machine", plan.Message)
-
-	cluster.Shards = cluster.Shards[:2]
-	plan = CreatePlan(cluster, newOptions(api.MetricSlots, ScopeDraining))
-	require.Equal(t, []api.PlannedMove{{Slots: slot.NewFullSet(), Destination: 1, State: api.PlanPending}}, plan.Moves)
-	require.Empty(t, plan.Message)
-}

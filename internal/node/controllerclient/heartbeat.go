@@ -154,6 +154,7 @@ func (a *agent) buildHeartbeat() api.Heartbeat {
 		heartbeat.Replica, heartbeat.Process.Warnings = report, append(heartbeat.Process.Warnings, status.ListVersionWarnings()...)
 		if !shard.IsLeader() || status.Leader != heartbeat.PeerAddress {
 			report.FollowerLoad = a.load.update(shard, false, time.Now()).Rates
+			heartbeat.Usage.Load = a.load.getRecentLoad()
 			return
 		}
 		// Until a majority has stored the group ID, another group with this shard ID could release that majority.
@@ -170,6 +171,7 @@ func (a *agent) buildHeartbeat() api.Heartbeat {
 		report.Leadership.FencedSlots = fences.slots.Intersect(shard.GetOwnedSlots())
 		report.Leadership.Deferral = a.deferralCheck.Load().getDeferral()
 		report.Leadership.Load = a.load.update(shard, true, time.Now())
+		heartbeat.Usage.Load = a.load.getRecentLoad()
 	})
 	return heartbeat
 }

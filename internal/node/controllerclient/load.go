@@ -93,6 +93,7 @@ func (a *loadAverages) addSample(sample api.LoadSample, ownedSlots slot.Set, now
 	}
 	a.observed += elapsed
 	a.total.Rates, a.total.LatencyMicros = api.Rates{}, sample.LatencyMicros
+	a.recent = api.Rates{}
 	window := a.trackQueue(sample)
 	for _, counters := range sample.Slots {
 		if !ownedSlots.Contains(counters.Slot) {
@@ -109,6 +110,7 @@ func (a *loadAverages) addSample(sample api.LoadSample, ownedSlots slot.Set, now
 		}
 		average.addReading(reading{SlotCounters: counters, takenAt: a.observed}, window)
 		a.total.Add(average.rates, 1)
+		a.recent.Add(average.computeRates(max(len(average.readings)-2, 0), elapsed), 1)
 	}
 	if elapsed > 0 {
 		a.addKeyCounts(sample.HotKeys, ownedSlots, elapsed)
@@ -137,15 +139,27 @@ func (s *slotAverage) addReading(latest reading, window time.Duration) {
 	for len(s.readings) > 1 && latest.takenAt-s.readings[1].takenAt > window-minSampleInterval {
 		s.readings = slices.Delete(s.readings, 0, 1)
 	}
-	s.readings, s.rates = append(s.readings, latest), api.Rates{}
-	if baseline := s.readings[0]; latest.takenAt > baseline.takenAt {
-		s.rates.Add(api.Rates{
+	s.readings = append(s.readings, latest)
+	s.rates = s.computeRates(0, latest.takenAt-s.readings[0].takenAt)
+}
+
+// computeRates divides the growth of the counters since a reading by elapsed.
+func (s *slotAverage) computeRates(baselineIndex int, elapsed time.Duration) (rates api.Rates) {
+	if baseline, latest := s.readings[baselineIndex], s.readings[len(s.readings)-1]; elapsed > 0 {
+		rates.Add(api.Rates{
 			OperationsPerSecond: float64(latest.Operations - baseline.Operations),
 			WriteBytesPerSecond: float64(latest.WriteBytes - baseline.WriteBytes),
 			CPUCores:            float64(latest.CPUMicros-baseline.CPUMicros) / 1e6,
 			CostPerSecond:       latest.Cost - baseline.Cost,
-		}, 1/(latest.takenAt-baseline.takenAt).Seconds())
+		}, 1/elapsed.Seconds())
 	}
+	return rates
+}
+
+func (t *loadTracker) getRecentLoad() int64 {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return int64(t.recent.GetLoad())
 }
 
 // addKeyCounts keeps exponential averages, because each sample names different keys.

@@ -34,6 +34,8 @@ const (
 	OriginOperator PlanOrigin = "operator"
 	OriginEvent    PlanOrigin = "event"
 	OriginWindow   PlanOrigin = "window"
+	// OriginDisk is the automatic mode's reaction to a disk that is filling.
+	OriginDisk PlanOrigin = "disk"
 )
 
 // PlanState is the state of a plan or of one of its moves.

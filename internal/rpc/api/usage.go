@@ -26,6 +26,8 @@ type UsageReport struct {
 	QuotaMillicores       int64  `json:"quota,omitempty"`
 	UnusedQuotaMillicores int64  `json:"unused,omitempty"`
 
+	// Load is Rates.GetLoad without the averaging.
+	Load                 int64 `json:"load,omitempty"`
 	ClientBytesPerSecond int64 `json:"clients,omitempty"`
 	DiskBytesPerSecond   int64 `json:"disk,omitempty"`
 	// LinkDelayMicros and LogWriteMicros are those of the replica, or 0 if unknown.
