@@ -59,6 +59,8 @@ type loadAverages struct {
 	slots       map[slot.ID]*slotAverage
 	keys        map[string]float64
 	total       api.ShardLoad
+	// recent covers the time between the last two samples.
+	recent api.Rates
 }
 
 // update takes a sample if one is due, and returns the load of the replica. A change of role restarts the averages.
