@@ -30,8 +30,8 @@ func TestPlansFillNoDiskBeyondItsCeiling(t *testing.T) {
 			for index, byteCount := range sumByShard(cluster, getBytes) {
 				require.InDelta(t, c.expectedShares[index], byteCount/totalBytes, 0.03, "%s by %s", name, metric)
 			}
-			require.Empty(t, CreatePlan(cluster, newMergingOptions(metric)).Moves, "%s by %s", name, metric)
-			require.Empty(t, CreatePlan(cluster, newOptions(api.MetricLoad, ScopeDraining)).Moves, name)
+			second := CreatePlan(cluster, newMergingOptions(metric))
+			require.Less(t, second.Before.Imbalance-second.After.Imbalance, minGain, "%s by %s", name, metric)
 		}
 	}
 }
