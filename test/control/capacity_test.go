@@ -87,15 +87,15 @@ func (c *zonedCluster) sumTerms() (sum uint64) {
 	return sum
 }
 
-// pauseRepeatedly stops the nodes of machine for 130 of every 200 ms, which no counter of the kernel shows.
+// pauseRepeatedly stops the nodes of machine for 65 of every 100 ms, which no counter of the kernel shows.
 func (c *limitedCluster) pauseRepeatedly(machine string) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var pauses sync.WaitGroup
 	c.t.Cleanup(func() { cancel(); pauses.Wait() })
 	pauses.Go(func() {
-		for ; ctx.Err() == nil; time.Sleep(70 * time.Millisecond) {
+		for ; ctx.Err() == nil; time.Sleep(35 * time.Millisecond) {
 			c.Pause(c.listMachineNodes(machine)...)
-			time.Sleep(130 * time.Millisecond)
+			time.Sleep(65 * time.Millisecond)
 			c.Resume(c.listMachineNodes(machine)...)
 		}
 	})

@@ -53,7 +53,7 @@ func (e *Estimator) updateLoads(shards []Shard, now time.Time) []float64 {
 			if shard.Load.IsOverloaded() {
 				load = max(load, history.load.average) // It serves less than its clients need.
 			}
-			history.load.addLoad(load, now.Sub(e.updatedAt))
+			history.load.addMeasurement(load, loadSensitivity, now.Sub(e.updatedAt))
 			history.isKnown = true
 		}
 		if histories[shard.ID] = history; history.isKnown {

@@ -120,6 +120,8 @@ type machineState struct {
 
 type machineHistory struct {
 	delayedSince [resourceCount]time.Time
+	// pausedAt is when the reports last showed a new pause.
+	pausedAt time.Time
 	// deliveredShare is processorTime.delivered over processorTime.nominal.
 	deliveredShare trend
 	// lastingLoss is the average of 1 - deliveredShare over lastingTime.
@@ -156,7 +158,7 @@ func (e *Estimator) Update(shards []Shard, now time.Time) Estimate {
 	for _, m := range machines {
 		m.processors, m.delays, m.slope = measureProcessors(m.nodes), measureDelays(m.nodes), leading
 		if m.processors.nominal > 0 {
-			m.deliveredShare.addCapacity(m.processors.delivered/m.processors.nominal, elapsed)
+			m.deliveredShare.addMeasurement(m.processors.delivered/m.processors.nominal, capacitySensitivity, elapsed)
 			m.lastingLoss += (1 - m.deliveredShare.average - m.lastingLoss) * min(elapsed, time.Second).Seconds() / lastingTime.Seconds()
 			m.coresPerReplica = (1 - m.lastingLoss) * m.processors.nominal / float64(m.replicaCount)
 		}
@@ -175,7 +177,7 @@ func (e *Estimator) Update(shards []Shard, now time.Time) Estimate {
 		m := machines[index]
 		m.setCapacities(plannedCores, e.limits[m.Name], now)
 		utilization, bottleneck := m.ComputeUtilization(0)
-		m.isBrieflySlow = utilization > 1 && (bottleneck != CPU || changeFactor*m.deliveredShare.average < 1-m.lastingLoss)
+		m.isBrieflySlow = utilization > 1 && (bottleneck != CPU || certainFactor*m.deliveredShare.average < 1-m.lastingLoss)
 		estimate.Machines, estimate.machineIndexes[m.Name] = append(estimate.Machines, m.Machine), index
 	}
 	return estimate
@@ -210,9 +212,9 @@ func (e *Estimator) groupByMachine(shards []Shard, loads []float64) []*machineSt
 func (e *Estimator) updateLimits(machines []*machineState, now time.Time) {
 	median := findMedianDelays(machines)
 	for _, m := range machines {
-		for resource, hasQueue := range m.findQueues(median, now) {
-			if limits := e.limits[m.Name]; hasQueue {
-				limits[resource] = limits[resource].recordQueue(m.plannedDemand[resource]/saturatedUtilizations[resource], now)
+		for resource, utilization := range m.findQueues(median, now) {
+			if limits := e.limits[m.Name]; utilization > 0 {
+				limits[resource] = limits[resource].recordQueue(m.plannedDemand[resource]/utilization, now)
 				e.limits[m.Name] = limits
 			}
 		}

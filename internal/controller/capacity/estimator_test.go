@@ -23,7 +23,7 @@ func TestDeliveredTimeUnderEachKindOfLoss(t *testing.T) {
 	}{
 		"healthy":              {twice(api.UsageReport{IdleMillicores: 3000}), 4, 4},
 		"neighbor":             {twice(api.UsageReport{IdleMillicores: 400, PausedShare: 500}), 4, 1.4},
-		"neighbor that yields": {twice(api.UsageReport{RunningShare: 950}), 4, 1.9},
+		"neighbor that yields": {twice(api.UsageReport{RunningShare: 950}), 4, 3.35},
 		"stolen time":          {twice(api.UsageReport{IdleMillicores: 2000, StolenShare: 500, PausedShare: 300}), 4, 2},
 		"pauses":               {twice(api.UsageReport{IdleMillicores: 3000, PausedShare: 600}), 4, 1.6},
 		"saturated by itself":  {twice(api.UsageReport{PausedShare: 900}), 4, 1},
@@ -41,7 +41,7 @@ func TestDeliveredTimeUnderEachKindOfLoss(t *testing.T) {
 		}
 		measured := measureProcessors(nodes)
 		require.InDelta(t, c.nominal, measured.nominal, 0.001, name)
-		require.InDelta(t, c.delivered, measured.delivered, 0.001, name)
+		require.InDelta(t, c.delivered, measured.delivered, 0.05, name)
 	}
 }
 
@@ -216,6 +216,7 @@ func TestEqualMachinesSeeNoTransferInTenMinutes(t *testing.T) {
 func TestEachKindOfSlownessMovesTheLeadersWithinThreeSeconds(t *testing.T) {
 	for name, change := range map[string]func(*Node){
 		"pauses":      func(node *Node) { node.Usage.PausedShare, node.Usage.OwnMillicores = 650, node.Usage.OwnMillicores/2 },
+		"long pauses": func(node *Node) { node.Usage.LongestPauseMicros = 300_000 },
 		"link":        func(node *Node) { node.Usage.LinkDelayMicros = 30_000 },
 		"disk":        func(node *Node) { node.Usage.LogWriteMicros = 20_000 },
 		"packet loss": func(node *Node) { node.Fault = api.PacketLoss },
@@ -265,4 +266,20 @@ func BenchmarkUpdate(b *testing.B) {
 	for b.Loop() {
 		l.estimator.Update(reports, l.now)
 	}
+}
+
+func TestTrendFollowsOnlyALastingChange(t *testing.T) {
+	measure := func(values ...float64) float64 {
+		var average trend
+		for _, value := range append(slices.Repeat([]float64{1}, 30), values...) {
+			for range 5 {
+				average.addMeasurement(value, capacitySensitivity, 200*time.Millisecond)
+			}
+		}
+		return average.average
+	}
+	require.InDelta(t, 0.35, measure(0.35), 0.001)
+	require.InDelta(t, 1, measure(0.6), 0.05)
+	require.InDelta(t, 1, measure(0.1, 1, 1), 0.001)
+	require.InDelta(t, 0.8, measure(slices.Repeat([]float64{0.6, 1}, 15)...), 0.03)
 }

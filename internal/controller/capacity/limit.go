@@ -34,10 +34,6 @@ const (
 	retention = time.Hour
 )
 
-// saturatedUtilizations are assumed while requests queue for a resource. A congested link or disk may deliver far less than the demand,
-// so its limit halves that, as TCP does with its window. The load of an overloaded leader includes what it refuses.
-var saturatedUtilizations = Amounts{CPU: 1.2, Link: 2, Disk: 2}
-
 // Limit is the capacity that a queue has revealed. No counter tells that of a link or a disk. The zero value has ended.
 type Limit struct {
 	Capacity float64 `json:"capacity,omitempty"`

@@ -9,8 +9,6 @@ import (
 )
 
 const (
-	// contendedShare is what a scheduler gives to the nodes beside a neighbor that takes all idle time.
-	contendedShare = 0.5
 	// minDeliveredShare keeps the utilization of a stopped machine finite.
 	minDeliveredShare = 0.02
 )
@@ -55,11 +53,25 @@ func measureCPUSet(nodes []Node) processorTime {
 		}
 	}
 	idle := computeMean(nodes, func(r *api.UsageReport) int64 { return r.IdleMillicores })
-	contended := cores*contendedShare*computeMean(nodes, func(r *api.UsageReport) int64 { return r.RunningShare }) - used
+	contended := inferAvailableCores(cores, computeMean(nodes, func(r *api.UsageReport) int64 { return r.RunningShare }))
 	unstolenShare := 1 - computeMean(nodes, func(r *api.UsageReport) int64 { return r.StolenShare })
 	nominal := min(cores, quota)
 	delivered := min(used+max(min(max(idle, contended)*unstolenShare, cores*unpausedShare-used, unusedQuota), 0), cores*unstolenShare, nominal)
 	return processorTime{nominal, max(delivered, minDeliveredShare*nominal), used}
+}
+
+// inferAvailableCores returns the cores that a queue with the nodes' run-queue delay has left. It exceeds the idle time beside a neighbor
+// that yields. The delay of c servers at utilization u is about u^(√(2c+2)-1) / (c(1-u)) service times (Sakasegawa's approximation).
+func inferAvailableCores(cores, runningShare float64) float64 {
+	low, high := 0.0, 1.0
+	for range 10 {
+		if u := (low + high) / 2; runningShare*math.Pow(u, math.Sqrt(2*cores+2)-1) < (1-runningShare)*cores*(1-u) {
+			low = u
+		} else {
+			high = u
+		}
+	}
+	return cores * (1 - high)
 }
 
 // preferCurrent omits the nodes whose heartbeat is late, and the idle ones, which measure over longer windows, unless none would remain.

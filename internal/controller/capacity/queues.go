@@ -1,6 +1,7 @@
 package capacity
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -16,19 +17,32 @@ const (
 	// A machine that uses busyShare of its CPU time, and whose requests queue below maxExplainedUtilization, has slower processors than the others.
 	busyShare               = 0.9
 	maxExplainedUtilization = 0.85
+	// A machine whose nodes all stop for pauseMargin beyond the outlier factor, twice within pausePeriod, is no fit leader at any load.
+	pauseMargin = 100 * time.Millisecond
+	pausePeriod = 10 * time.Second
+)
+
+// The utilizations that are assumed during a queue.
+const (
+	// The load of an overloaded leader includes the requests that it refuses.
+	overloadedUtilization = 1.2
+	// A congested link or disk may deliver far less than the demand, so its limit halves that, as TCP does with its window.
+	congestedUtilization = 2
 )
 
 // delays are in microseconds, and 0 if unknown.
-type delays struct{ link, disk, timer float64 }
+type delays struct{ link, disk, timer, pause float64 }
 
 // measureDelays takes one good link for a healthy machine, because a slow peer delays the others.
 func measureDelays(nodes []Node) delays {
-	var links, disks, timers []float64
+	var links, disks, timers, pauses []float64
 	for _, node := range nodes {
 		links, disks = append(links, float64(node.Usage.LinkDelayMicros)), append(disks, float64(node.Usage.LogWriteMicros))
-		timers = append(timers, float64(node.Usage.TimerDelayMicros))
+		if timers = append(timers, float64(node.Usage.TimerDelayMicros)); !node.IsLate {
+			pauses = append(pauses, float64(node.Usage.LongestPauseMicros))
+		}
 	}
-	measured := delays{disk: findMedian(deleteUnknown(disks)), timer: findMedian(deleteUnknown(timers))}
+	measured := delays{disk: findMedian(deleteUnknown(disks)), timer: findMedian(deleteUnknown(timers)), pause: findMedian(deleteUnknown(pauses))}
 	if links = deleteUnknown(links); len(links) > 0 {
 		measured.link = slices.Min(links)
 	}
@@ -40,17 +54,17 @@ func deleteUnknown(values []float64) []float64 {
 }
 
 func findMedianDelays(machines []*machineState) delays {
-	var links, disks []float64
+	var links, disks, pauses []float64
 	for _, machine := range machines {
-		links, disks = append(links, machine.delays.link), append(disks, machine.delays.disk)
+		links, disks, pauses = append(links, machine.delays.link), append(disks, machine.delays.disk), append(pauses, machine.delays.pause)
 	}
-	return delays{link: findMedian(deleteUnknown(links)), disk: findMedian(deleteUnknown(disks))}
+	return delays{link: findMedian(deleteUnknown(links)), disk: findMedian(deleteUnknown(disks)), pause: findMedian(deleteUnknown(pauses))}
 }
 
-// findQueues returns the resources for which the machine's requests have waited for minQueueTime, or that a replica reports as faulty.
-func (m *machineState) findQueues(median delays, now time.Time) (hasQueue [resourceCount]bool) {
+// findQueues returns a utilization for each resource for which the machine's requests wait, or that a replica reports as faulty.
+func (m *machineState) findQueues(median delays, now time.Time) (utilizations Amounts) {
 	// A lack of CPU time delays every measurement.
-	isStarved := changeFactor*m.processors.delivered < m.processors.nominal
+	isStarved := certainFactor*m.processors.delivered < m.processors.nominal
 	isOutlier := func(delay, reference float64) bool {
 		return !isStarved && delay >= outlierFactor*max(reference, m.delays.timer)+float64(delayMargin.Microseconds())
 	}
@@ -60,20 +74,34 @@ func (m *machineState) findQueues(median delays, now time.Time) (hasQueue [resou
 		Link: isOutlier(m.delays.link, median.link),
 		Disk: isOutlier(m.delays.disk, median.disk),
 	}
-	for resource := range resourceCount {
+	for resource, utilization := range (Amounts{CPU: overloadedUtilization, Link: congestedUtilization, Disk: congestedUtilization}) {
 		if !isDelayed[resource] {
 			m.delayedSince[resource] = time.Time{}
 		} else if m.delayedSince[resource].IsZero() {
 			m.delayedSince[resource] = now
+		} else if now.Sub(m.delayedSince[resource]) >= minQueueTime {
+			utilizations[resource] = utilization
 		}
-		hasQueue[resource] = isDelayed[resource] && now.Sub(m.delayedSince[resource]) >= minQueueTime
 	}
 	for _, node := range m.nodes {
 		if resource, isKnown := faultResources[node.Fault]; isKnown && !isStarved && (resource != Disk || m.isSharedDisk(node.DiskID)) {
-			hasQueue[resource] = true
+			utilizations[resource] = congestedUtilization
 		}
 	}
-	return hasQueue
+	if m.recordPause(median, now) {
+		// Even the followers alone are then beyond the capacity.
+		utilizations[CPU] = congestedUtilization * m.plannedDemand[CPU] / cmp.Or(m.followingDemand[CPU], m.plannedDemand[CPU], 1)
+	}
+	return utilizations
+}
+
+// recordPause reports whether the machine has just paused again.
+func (m *machineState) recordPause(median delays, now time.Time) bool {
+	if m.delays.pause < outlierFactor*median.pause+float64(pauseMargin.Microseconds()) || now.Sub(m.pausedAt) < minQueueTime {
+		return false
+	}
+	defer func() { m.pausedAt = now }()
+	return now.Sub(m.pausedAt) < pausePeriod
 }
 
 var faultResources = map[string]Resource{api.SlowDisk: Disk, api.PacketLoss: Link, api.SlowLink: Link}

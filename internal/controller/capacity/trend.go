@@ -6,39 +6,46 @@ import (
 )
 
 const (
-	// A measurement beyond changeFactor of the average is a change. Any other is noise, and is averaged with the time constant trendTime.
-	changeFactor = 1.3
-	trendTime    = 10 * time.Second
-	// followTime is how long a change takes to reach the reports of all nodes, and to leave them again if it was brief.
-	followTime = 3 * time.Second
+	// trendTime is the time constant of the average.
+	trendTime = 10 * time.Second
+	// A deviation is the part of the larger of a measurement and the average by which the smaller falls short. Up to noiseDeviation it is noise.
+	noiseDeviation = 0.2
+	// followTime is how long a change takes to fill a whole window of the nodes, or to leave it again if it was brief.
+	followTime = 2 * time.Second
 )
 
-// trend follows a large change at once, and a small one slowly. The zero value has no measurement.
+// sensitivity has the sums of the deviations beyond noise, times their seconds, that prove a fall and a rise.
+type sensitivity struct{ fall, rise float64 }
+
+var (
+	// A loss of 65% is proven within 0.7 s, and a single pause of 0.4 s never. A machine must keep a gain for several seconds.
+	capacitySensitivity = sensitivity{fall: 0.25, rise: 3}
+	// The backlog of a pause or an election doubles the load for a second.
+	loadSensitivity = sensitivity{fall: 0.7, rise: 0.7}
+)
+
+// trend averages noise, and restarts at a change, which it finds by cumulative sums (CUSUM). The zero value has no measurement.
 type trend struct {
 	average float64
 	// weight is the time that average covers, in seconds.
-	weight float64
+	weight           float64
+	fallSum, riseSum float64
 	// While remainingFollowTime is positive, average is the last measurement.
 	remainingFollowTime time.Duration
 }
 
-// addLoad follows both a rise and a fall.
-func (t *trend) addLoad(load float64, elapsed time.Duration) {
-	t.addMeasurement(load, load > changeFactor*t.average || t.average > changeFactor*load, elapsed)
-}
-
-// addCapacity averages a rise, so a machine has to keep it before it gets leaders.
-func (t *trend) addCapacity(capacity float64, elapsed time.Duration) {
-	t.addMeasurement(capacity, t.average > changeFactor*capacity && t.remainingFollowTime <= 0, elapsed)
-}
-
-func (t *trend) addMeasurement(value float64, isChange bool, elapsed time.Duration) {
+func (t *trend) addMeasurement(value float64, thresholds sensitivity, elapsed time.Duration) {
 	elapsed = min(max(elapsed, time.Millisecond), time.Second)
-	if t.remainingFollowTime -= elapsed; isChange {
+	var rise float64
+	if larger := max(value, t.average); larger > 0 {
+		rise = (value - t.average) / larger
+	}
+	t.fallSum, t.riseSum = max(t.fallSum+(-rise-noiseDeviation)*elapsed.Seconds(), 0), max(t.riseSum+(rise-noiseDeviation)*elapsed.Seconds(), 0)
+	if t.remainingFollowTime -= elapsed; t.fallSum >= thresholds.fall || t.riseSum >= thresholds.rise {
 		t.remainingFollowTime = followTime
 	}
 	if t.remainingFollowTime > 0 {
-		t.weight = 0
+		t.weight, t.fallSum, t.riseSum = 0, 0, 0
 	}
 	t.weight = t.weight*math.Exp(-elapsed.Seconds()/trendTime.Seconds()) + elapsed.Seconds()
 	t.average += (value - t.average) * elapsed.Seconds() / t.weight

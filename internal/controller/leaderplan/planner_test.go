@@ -230,11 +230,11 @@ func TestReliefWaitsByItsUrgency(t *testing.T) {
 	countDue := func(age time.Duration, reliefs []Relief) int {
 		return len(schedule.SelectDue(reliefs, keys, time.Unix(0, 0).Add(age)))
 	}
-	require.Equal(t, 1, countDue(0, reliefs))
-	require.Equal(t, 2, countDue(minUrgentTime, reliefs))
-	require.Equal(t, 3, countDue(maxDelay, reliefs))
-	require.Zero(t, countDue(maxDelay+time.Second, nil))
-	require.Equal(t, 1, countDue(maxDelay+2*time.Second, reliefs))
+	require.Equal(t, 2, countDue(0, reliefs))
+	require.Equal(t, 2, countDue(delay/2, reliefs))
+	require.Equal(t, 3, countDue(delay, reliefs))
+	require.Zero(t, countDue(delay+time.Second, nil))
+	require.Equal(t, 2, countDue(delay+2*time.Second, reliefs))
 }
 
 // BenchmarkCompute plans for 1,000 shards with skewed loads, of whose machines an eighth are starved.

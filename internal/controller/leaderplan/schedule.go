@@ -3,12 +3,12 @@ package leaderplan
 import "time"
 
 const (
-	// A relief waits until its Urgency times its age reaches minUrgentTime, and at most maxDelay.
-	minUrgentTime = 100 * time.Millisecond
-	maxDelay      = 2500 * time.Millisecond
+	// A relief of minUrgency starts at once, and any other after delay.
+	minUrgency = 0.15
+	delay      = 2500 * time.Millisecond
 )
 
-// Schedule delays each relief until the gain has lasted, so that a brief error of an estimate moves no leader.
+// Schedule delays each small relief until its gain has lasted.
 // The zero value is ready for use.
 type Schedule[Key comparable] struct {
 	// proposedSince has the first of the consecutive plans with a relief of each machine.
@@ -26,7 +26,7 @@ func (s *Schedule[Key]) SelectDue(reliefs []Relief, machineKeys []Key, now time.
 			since = now
 		}
 		s.proposedSince[key] = since
-		if age := now.Sub(since); age >= maxDelay || relief.Urgency*float64(age+1) >= float64(minUrgentTime) {
+		if now.Sub(since) >= delay || relief.Urgency >= minUrgency {
 			due = append(due, relief)
 		}
 	}

@@ -44,11 +44,11 @@ type Meter struct {
 type probeTotals struct {
 	count, pausedCount int64
 	// pausedTime is the part of lateness beyond minPause.
-	lateness, pausedTime time.Duration
+	lateness, pausedTime, maxLateness time.Duration
 }
 
 func (t *probeTotals) addProbe(lateness time.Duration) {
-	t.count, t.lateness = t.count+1, t.lateness+lateness
+	t.count, t.lateness, t.maxLateness = t.count+1, t.lateness+lateness, max(t.maxLateness, lateness)
 	if lateness > minPause {
 		t.pausedCount, t.pausedTime = t.pausedCount+1, t.pausedTime+lateness-minPause
 	}
@@ -123,6 +123,7 @@ func buildReport(previous, current counters, probes probeTotals) api.UsageReport
 		DiskBytesPerSecond:   int64(float64(current.diskBytes-previous.diskBytes) / seconds),
 		PausedShare:          toThousandths(probes.computePausedShare()),
 		TimerDelayMicros:     probes.lateness.Microseconds() / max(probes.count, 1),
+		LongestPauseMicros:   probes.maxLateness.Microseconds(),
 	}
 	if current.coreCount == 0 || current.cpuSet != previous.cpuSet {
 		return report

@@ -21,6 +21,8 @@ type UsageReport struct {
 	// PausedShare is the part of the time in which the process could not run, and TimerDelayMicros the mean lateness of a timer.
 	PausedShare      int64 `json:"paused,omitempty"`
 	TimerDelayMicros int64 `json:"timer,omitempty"`
+	// LongestPauseMicros is the greatest such lateness.
+	LongestPauseMicros int64 `json:"pause,omitempty"`
 	// QuotaGroup identifies the cgroup with the lowest CPU quota. QuotaMillicores is 0 without one.
 	QuotaGroup            uint64 `json:"group,omitempty"`
 	QuotaMillicores       int64  `json:"quota,omitempty"`
