@@ -39,10 +39,7 @@ func (s *observedShard) describeForPlanner(estimate capacity.Estimate, leaderUti
 	origin := estimate.GetMachine(s.getLeader().Machine)
 	for index, member := range s.members {
 		isReady := !member.hasJustReturned || s.mustMove || leaderUtilization >= collapsedUtilization
-		// The limits of two machines are too coarse to compare, so only their numbers of leaders count.
-		if machine := estimate.GetMachine(s.Replicas[index].Machine); origin.IsLimited && machine.IsLimited && !s.mustMove {
-			isReady = isReady && machine.LeaderCount+1 < origin.LeaderCount
-		}
+		isReady = isReady && (s.mustMove || estimate.GetMachine(s.Replicas[index].Machine).MayRelieve(origin))
 		described.Replicas = append(described.Replicas, leaderplan.Replica{
 			Machine:    estimate.FindMachine(s.Replicas[index].Machine),
 			CanLead:    isMovable && member.isEligible && member.isCaughtUp && isReady,

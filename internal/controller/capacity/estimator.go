@@ -42,10 +42,12 @@ type Machine struct {
 	Demand      Amounts
 	// Capacity is infinite for a resource without a known limit.
 	Capacity Amounts
-	// IsLimited means that requests have queued within the hold time of a Limit.
-	IsLimited bool
 	// Resources are the input of the leader planner. They ignore small differences between machines.
 	Resources []leaderplan.Resource
+	// isLimited means that requests have queued within the hold time of a Limit, and isSaturated that they queue for CPU time now.
+	isLimited, isSaturated bool
+	replicaCount           int
+	plannedCores           float64
 	// slope is the demand for each unit of a leader's load.
 	slope Amounts
 	// coresPerReplica is what the machine has delivered to each over the last minutes, or 0. isBrieflySlow means that it delivers far less now.
@@ -61,6 +63,19 @@ func (m Machine) ComputeUtilization(addedLoad float64) (utilization float64, bot
 		}
 	}
 	return utilization, bottleneck
+}
+
+// MayRelieve reports whether origin may transfer a leader to m. Where requests queue, the served load says little about the demand,
+// and a limit is too coarse to compare with another. Only the leaders for each core count then.
+func (m *Machine) MayRelieve(origin *Machine) bool {
+	const followerShare, margin = 0.3, 1.05
+	if origin.isLimited && !m.isLimited || !origin.isLimited && !m.isSaturated {
+		return true
+	}
+	computeDensity := func(machine *Machine, addedCount int) float64 {
+		return (float64(machine.LeaderCount+addedCount) + followerShare*float64(machine.replicaCount)) / machine.plannedCores
+	}
+	return margin*computeDensity(m, 1) < computeDensity(origin, 0)
 }
 
 // Estimate is the result of Estimator.Update.
@@ -108,8 +123,8 @@ type machineState struct {
 	// The fields of this block are those of the last update.
 	nodes             []Node
 	heldLoad, ledLoad float64
-	replicaCount      int
 	overloadedCount   int
+	hasQueue          bool
 	processors        processorTime
 	delays            delays
 	// plannedDemand includes Estimate.IdleLoad.
@@ -121,7 +136,8 @@ type machineState struct {
 type machineHistory struct {
 	delayedSince [resourceCount]time.Time
 	// pausedAt is when the reports last showed a new pause.
-	pausedAt time.Time
+	pausedAt    time.Time
+	saturatedAt time.Time
 	// deliveredShare is processorTime.delivered over processorTime.nominal.
 	deliveredShare trend
 	// lastingLoss is the average of 1 - deliveredShare over lastingTime.
@@ -175,7 +191,11 @@ func (e *Estimator) Update(shards []Shard, now time.Time) Estimate {
 	estimate := Estimate{Loads: loads, IdleLoad: idleLoad, followingCores: following[CPU], leadingCores: leading[CPU], machineIndexes: make(map[string]int, len(machines))}
 	for index, plannedCores := range planCores(machines) {
 		m := machines[index]
-		m.setCapacities(plannedCores, e.limits[m.Name], now)
+		if m.hasQueue && m.processors.used > busyShare*m.processors.delivered {
+			m.saturatedAt = now
+		}
+		m.plannedCores, m.isSaturated = plannedCores, now.Sub(m.saturatedAt) < settlingTime
+		m.setCapacities(e.limits[m.Name], now)
 		utilization, bottleneck := m.ComputeUtilization(0)
 		m.isBrieflySlow = utilization > 1 && (bottleneck != CPU || certainFactor*m.deliveredShare.average < 1-m.lastingLoss)
 		estimate.Machines, estimate.machineIndexes[m.Name] = append(estimate.Machines, m.Machine), index
@@ -201,6 +221,7 @@ func (e *Estimator) groupByMachine(shards []Shard, loads []float64) []*machineSt
 				continue
 			}
 			m.ledLoad, m.LeaderCount = m.ledLoad+loads[index], m.LeaderCount+1
+			m.hasQueue = m.hasQueue || replica.IsLate || shard.Load != nil && shard.Load.IsQueueing
 			if shard.Load != nil && (shard.Load.IsOverloaded() || replica.IsLate) && e.updatedAt.Sub(e.histories[shard.ID].electedAt) >= settlingTime {
 				m.overloadedCount++
 			}
@@ -251,9 +272,9 @@ func planCores(machines []*machineState) []float64 {
 	return cores
 }
 
-func (m *machineState) setCapacities(plannedCores float64, limits Limits, now time.Time) {
+func (m *machineState) setCapacities(limits Limits, now time.Time) {
 	for resource := range resourceCount {
-		m.IsLimited = m.IsLimited || now.Sub(limits[resource].QueuedAt) < limits[resource].GetHoldTime()
+		m.isLimited = m.isLimited || now.Sub(limits[resource].QueuedAt) < limits[resource].GetHoldTime()
 		planned := limits[resource].computeCapacity(now)
 		// A limit is in units of the planned demand, and is reported with the same utilization.
 		if m.Capacity[resource] = planned; m.Demand[resource] > 0 {
@@ -261,7 +282,7 @@ func (m *machineState) setCapacities(plannedCores float64, limits Limits, now ti
 		}
 		if resource == CPU {
 			m.Capacity[CPU] = min(m.Capacity[CPU], cmp.Or(m.deliveredShare.average*m.processors.nominal, math.Inf(1)))
-			planned = min(planned, plannedCores)
+			planned = min(planned, m.plannedCores)
 		}
 		if !math.IsInf(planned, 1) {
 			m.Resources = append(m.Resources, leaderplan.Resource{Base: m.followingDemand[resource] / planned, Slope: m.slope[resource] / planned})

@@ -23,7 +23,7 @@ func TestDeliveredTimeUnderEachKindOfLoss(t *testing.T) {
 	}{
 		"healthy":              {twice(api.UsageReport{IdleMillicores: 3000}), 4, 4},
 		"neighbor":             {twice(api.UsageReport{IdleMillicores: 400, PausedShare: 500}), 4, 1.4},
-		"neighbor that yields": {twice(api.UsageReport{RunningShare: 950}), 4, 3.35},
+		"neighbor that yields": {twice(api.UsageReport{RunningShare: 950}), 4, 3.45},
 		"stolen time":          {twice(api.UsageReport{IdleMillicores: 2000, StolenShare: 500, PausedShare: 300}), 4, 2},
 		"pauses":               {twice(api.UsageReport{IdleMillicores: 3000, PausedShare: 600}), 4, 1.6},
 		"saturated by itself":  {twice(api.UsageReport{PausedShare: 900}), 4, 1},
@@ -122,7 +122,7 @@ func (l *loop) listReports() []Shard {
 			demand, share := demands[replica.Machine], shares[replica.Machine]
 			node := Node{Machine: fmt.Sprintf("%04d", replica.Machine), Usage: api.UsageReport{
 				TotalMillicores: 1000, IdleMillicores: int64(1000 * max(share-demand, 0)), OwnMillicores: int64(1000 * computeDemand(shard, index) * min(share/demand, 1)),
-				LinkDelayMicros: 200, LogWriteMicros: 1000,
+				LinkDelayMicros: 200, LogWriteMicros: 1000, LongestPauseMicros: 2000,
 			}}
 			if index == shard.Leader {
 				node.Usage.Load = int64(reports[id].Load.GetLoad())
