@@ -22,7 +22,7 @@ func newSettingsCommand() *cobra.Command {
 	flags.IntVar(&given.MovesPerMachine, "moves-per-machine", 0, "concurrent migrations that involve one machine in a plan")
 	flags.Var((*byteSize)(&given.MaxMoveBytes), "max-move-size", "size of one migration in a plan")
 	flags.DurationVar(&given.RepairDelay, "repair-delay", 0, "time until a spare replaces a dead replica; 0 disables repair")
-	flags.BoolVar(&given.IsSpreadingLeaders, "spread-leaders", false, "keep the number of leaders even over the machines")
+	flags.BoolVar(&given.IsSpreadingLeaders, "spread-leaders", false, "move leaders to the machines with the lowest utilization")
 	balancesReplicas := flags.Bool("balance-replicas", false, "move replicas to machines whose spares have run for the repair delay")
 	var watchFlags requiredWatchFlags
 	watchFlags.addFlags(cmd)

@@ -1,4 +1,4 @@
-// Package rebalance decides where slots, replicas and leaders belong. It has no I/O and no clock:
+// Package rebalance decides where slots belong. It has no I/O and no clock:
 // measurements go in, and decisions come out.
 package rebalance
 

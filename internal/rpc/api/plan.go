@@ -138,7 +138,7 @@ type Settings struct {
 	MaxMoveBytes int64 `json:"max_move_bytes"`
 	// RepairDelay is how long a replica stays down before a spare replaces it. 0 disables repair.
 	RepairDelay time.Duration `json:"repair_delay_nanos"`
-	// IsSpreadingLeaders evens out the number of leaders per machine.
+	// IsSpreadingLeaders moves leaders to the machines with the lowest utilization.
 	IsSpreadingLeaders bool `json:"is_spreading_leaders"`
 	// IsReplicaBalancingOff keeps the controllers from evening out the replicas per machine by themselves.
 	IsReplicaBalancingOff bool `json:"is_replica_balancing_off,omitempty"`

@@ -8,4 +8,4 @@
 
 **Fix.** The replicas [compare themselves with each other](../../degraded-machines.md).
 
-**Test.** `TestDegradedLeaderHandsOverAndRecoversWithoutRequests` and `TestDegradedMachineLosesItsLeadersUntilItPassesATrial`.
+**Test.** `TestDegradedLeaderHandsOverAndRecoversWithoutRequests` and `TestDegradedMachineLosesItsLeadersAndRegainsThemGradually`.
