@@ -67,12 +67,6 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.node }} is slower than the other replicas of shard {{ $labels.shard }}; slotkv status names the fault."
-      - alert: SlotkvZoneLossNotTolerated
-        expr: slotkv_zone_loss_is_tolerated == 0
-        for: 15m
-        labels: {severity: warning}
-        annotations:
-          summary: "The cluster could not serve its present load without zone {{ $labels.zone }}; slotkv status says why."
       - alert: SlotkvDiskFull
         expr: slotkv_node_is_disk_full == 1 and slotkv_node_is_up == 1
         labels: {severity: critical}

@@ -19,6 +19,11 @@ const (
 )
 
 const (
+	minUrgentUtilization = 0.7
+	minUrgentGain        = 0.15
+)
+
+const (
 	// The longest chains start only from the busiest machines: an eighth of them, and at least minDeepOriginCount.
 	minDeepOriginCount = 8
 	maxTransferChain   = 4
@@ -62,15 +67,15 @@ type Relief struct {
 	// Origin is the index of the machine that it relieves.
 	Origin    int
 	Transfers []Transfer
-	// Urgency is by how much the origin's utilization exceeds that of the last destination afterwards. It is infinite for Shard.MustMove.
-	Urgency float64
+	// IsUrgent means that the origin is nearly saturated, and the last destination will not be.
+	IsUrgent bool
 }
 
 // Plan is the result of Compute.
 type Plan struct {
 	// Successors has an element for each shard. They suit the present leaders.
 	Successors []int
-	// Reliefs have the most urgent first, and each shard at most once.
+	// Reliefs start with Shard.MustMove and the busiest machines, and have each shard at most once.
 	Reliefs []Relief
 }
 
@@ -86,7 +91,6 @@ func Compute(cluster Cluster, maxTransferCount int) Plan {
 	if plan.Reliefs = m.balanceLeaders(maxTransferCount, false); plan.Reliefs == nil {
 		plan.Reliefs = m.balanceLeaders(maxTransferCount, true)
 	}
-	slices.SortStableFunc(plan.Reliefs, func(a, b Relief) int { return cmp.Compare(b.Urgency, a.Urgency) })
 	return plan
 }
 
@@ -143,8 +147,8 @@ func (m *model) listSuccessorOptions(machineIndex, domain int) (options []option
 }
 
 func (m *model) balanceLeaders(maxTransferCount int, isForLoss bool) (reliefs []Relief) {
-	addRelief := func(origin int, c chain, urgency float64) {
-		relief := Relief{Origin: origin, Urgency: urgency}
+	addRelief := func(origin int, c chain, isUrgent bool) {
+		relief := Relief{Origin: origin, IsUrgent: isUrgent}
 		for _, s := range c.steps {
 			relief.Transfers = append(relief.Transfers, Transfer{s.shardIndex, s.leader})
 		}
@@ -154,7 +158,7 @@ func (m *model) balanceLeaders(maxTransferCount int, isForLoss bool) (reliefs []
 	for index, shard := range m.shards {
 		if options := m.listShardOptions(nil, index, shard.MustMove); shard.MustMove && len(options) > 0 && maxTransferCount > 0 {
 			best := slices.MaxFunc(options, func(a, b option) int { return cmp.Compare(a.gain.getTotal(), b.gain.getTotal()) })
-			addRelief(shard.Replicas[shard.Leader].Machine, chain{steps: []step{best.step}}, math.Inf(1))
+			addRelief(shard.Replicas[shard.Leader].Machine, chain{steps: []step{best.step}}, true)
 		}
 	}
 	// The busiest machine that has a chain goes first, so no leader moves to a machine that a later relief needs more.
@@ -171,7 +175,7 @@ func (m *model) balanceLeaders(maxTransferCount int, isForLoss bool) (reliefs []
 		if found, isFound := m.findChain(origin, maxLength, isForLoss, m.listLeaderOptions); isFound {
 			destination := &m.machines[found.destination]
 			addedLoad := m.shards[found.steps[len(found.steps)-1].shardIndex].Load
-			addRelief(origin, found, max(utilization-destination.ComputeUtilization(destination.load+addedLoad), 0))
+			addRelief(origin, found, utilization >= max(minUrgentUtilization, destination.ComputeUtilization(destination.load+addedLoad)+minUrgentGain))
 		} else {
 			isSettled[origin], searchCount = true, searchCount+1
 		}

@@ -224,9 +224,9 @@ func TestPlanRespectsTheRestrictions(t *testing.T) {
 	require.Len(t, Compute(c.describe(), 2).Reliefs, 2)
 }
 
-func TestReliefWaitsByItsUrgency(t *testing.T) {
+func TestReliefWaitsUnlessItIsUrgent(t *testing.T) {
 	var schedule Schedule[string]
-	reliefs, keys := []Relief{{Origin: 0, Urgency: math.Inf(1)}, {Origin: 1, Urgency: 1}, {Origin: 2, Urgency: 0}}, []string{"a", "b", "c"}
+	reliefs, keys := []Relief{{Origin: 0, IsUrgent: true}, {Origin: 1, IsUrgent: true}, {Origin: 2}}, []string{"a", "b", "c"}
 	countDue := func(age time.Duration, reliefs []Relief) int {
 		return len(schedule.SelectDue(reliefs, keys, time.Unix(0, 0).Add(age)))
 	}

@@ -2,11 +2,8 @@ package leaderplan
 
 import "time"
 
-const (
-	// A relief of minUrgency starts at once, and any other after delay.
-	minUrgency = 0.15
-	delay      = 2500 * time.Millisecond
-)
+// delay applies to a relief that is not urgent.
+const delay = 2500 * time.Millisecond
 
 // Schedule delays each small relief until its gain has lasted.
 // The zero value is ready for use.
@@ -26,7 +23,7 @@ func (s *Schedule[Key]) SelectDue(reliefs []Relief, machineKeys []Key, now time.
 			since = now
 		}
 		s.proposedSince[key] = since
-		if now.Sub(since) >= delay || relief.Urgency >= minUrgency {
+		if now.Sub(since) >= delay || relief.IsUrgent {
 			due = append(due, relief)
 		}
 	}

@@ -189,10 +189,11 @@ func (t *Trigger) Review(o Observation, plan *api.Plan) bool {
 		}
 		return true
 	}
-	if plan.Origin == api.OriginWindow {
+	switch plan.Origin {
+	case api.OriginWindow:
 		window, _ := ParseWindow(o.Settings.Window)
 		t.plannedOpening, _ = window.FindOpening(o.Now)
-	} else if plan.Origin == api.OriginEvent {
+	case api.OriginEvent:
 		t.rejectedAt = o.Now
 		t.rejection = cmp.Or(plan.Message, fmt.Sprintf("a plan would gain less than %g", minGain))
 	}

@@ -208,7 +208,9 @@ func placeReplicas(machines []*machine, shardCount int, policy zonePolicy) bool 
 	return true
 }
 
-func (m *machine) locate() placement.Location { return placement.Location{Machine: m.host, Zone: m.Zone} }
+func (m *machine) locate() placement.Location {
+	return placement.Location{Machine: m.host, Zone: m.Zone}
+}
 
 func (t *Topology) placeShards() ([]*machine, error) {
 	machines, err := t.listMachines()
