@@ -147,6 +147,7 @@ func (b *leaderBalancer) startTransfer(ctx context.Context, shard *observedShard
 	request := api.TransferLeadershipRequest{Shard: shard.ID, Node: shard.members[replicaIndex].address, Term: shard.Term}
 	from, to := estimate.GetMachine(shard.getLeader().Machine), estimate.GetMachine(shard.Replicas[replicaIndex].Machine)
 	fromUtilization, bottleneck := from.ComputeUtilization(0)
+	request.IsUrgent = fromUtilization >= collapsedUtilization
 	toUtilization, _ := to.ComputeUtilization(0)
 	b.config.Logger.Info("moving a leader", "shard", shard.ID, "new_leader", request.Node, "from_machine", from.Name, "to_machine", to.Name,
 		"is_draining", shard.mustMove, "bottleneck", bottleneck.String(), "from_utilization", roundShare(fromUtilization), "to_utilization", roundShare(toUtilization))

@@ -118,6 +118,9 @@ func (l *leader) describeShard(state *clusterstate.State, shard *clusterstate.Sh
 			role = api.RoleLearner
 		}
 		node := l.describeNode(state.Nodes[address], role)
+		if report != nil && report.Successor == address {
+			status.Successor = node.ClientAddress
+		}
 		node.IsUnresponsive = report != nil && slices.Contains(report.InactiveMembers, address)
 		if report == nil && !node.IsDown || isLeaderLost || address == shard.Leader && !node.IsDown && l.heartbeats.measureSilence(address, now) > nodeTimeout {
 			node.IsUnresponsive = l.heartbeats.isOverdue(shard, address, now)

@@ -2,6 +2,7 @@ package capacity
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/rpc/api"
@@ -24,7 +25,6 @@ var defaultLeaderUsage, defaultFollowerUsage = Amounts{CPU: 20e-6, Link: 400, Di
 // shardHistory carries the load of a shard across an election, which restarts its leader's averages.
 type shardHistory struct {
 	load      trend
-	isKnown   bool
 	term      uint64
 	electedAt time.Time
 }
@@ -40,31 +40,30 @@ func (s Shard) sumRecentLoad() (load float64) {
 	return load
 }
 
-// updateLoads returns the load of each shard. One that has never reported gets the mean.
+// updateLoads returns the load of each shard. One that has not yet reported in a settled term gets the median of all reports.
 func (e *Estimator) updateLoads(shards []Shard, now time.Time) []float64 {
 	histories := make(map[api.ShardID]shardHistory, len(shards))
-	var knownSum, knownCount float64
+	var reportedLoads []float64
 	for _, shard := range shards {
 		history, wasListed := e.histories[shard.ID]
 		if !wasListed || history.term != shard.Term {
 			history.term, history.electedAt = shard.Term, now
 		}
-		if load := shard.sumRecentLoad(); shard.Load != nil && (now.Sub(history.electedAt) >= settlingTime || !history.isKnown && load > 0) {
-			if shard.Load.IsOverloaded() {
+		if load := shard.sumRecentLoad(); shard.Load != nil {
+			if reportedLoads = append(reportedLoads, load); shard.Load.IsOverloaded() {
 				load = max(load, history.load.average) // It serves less than its clients need.
 			}
-			history.load.addMeasurement(load, loadSensitivity, now.Sub(e.updatedAt))
-			history.isKnown = true
+			if now.Sub(history.electedAt) >= settlingTime {
+				history.load.addMeasurement(load, loadSensitivity, now.Sub(e.updatedAt))
+			}
 		}
-		if histories[shard.ID] = history; history.isKnown {
-			knownSum, knownCount = knownSum+history.load.average, knownCount+1
-		}
+		histories[shard.ID] = history
 	}
 	e.histories = histories
-	loads := make([]float64, len(shards))
+	loads := slices.Repeat([]float64{findMedian(reportedLoads)}, len(shards))
 	for index, shard := range shards {
-		if loads[index] = histories[shard.ID].load.average; !histories[shard.ID].isKnown {
-			loads[index] = knownSum / max(knownCount, 1)
+		if load := histories[shard.ID].load; load.weight > 0 {
+			loads[index] = load.average
 		}
 	}
 	return loads
@@ -99,10 +98,11 @@ func (r *usageRatio) computeUsage(defaults Amounts) Amounts {
 }
 
 // calibrate returns the usage of any replica for each unit of its shard's load, and what a leader uses beyond that.
-func (e *Estimator) calibrate(shards []Shard, loads []float64, elapsed time.Duration) (following, leading Amounts) {
+func (e *Estimator) calibrate(shards []Shard, elapsed time.Duration) (following, leading Amounts) {
 	var leaders, followers usageRatio
-	for index, shard := range shards {
-		if shard.Load == nil || loads[index] == 0 || !shard.Replicas[shard.Leader].Usage.IsBusy() {
+	for _, shard := range shards {
+		load := shard.sumRecentLoad()
+		if shard.Load == nil || load == 0 || !shard.Replicas[shard.Leader].Usage.IsBusy() {
 			continue
 		}
 		for replicaIndex, replica := range shard.Replicas {
@@ -113,7 +113,7 @@ func (e *Estimator) calibrate(shards []Shard, loads []float64, elapsed time.Dura
 			if replicaIndex == shard.Leader {
 				sample, logCopyCount = &leaders, len(shard.Replicas)-1
 			}
-			sample.load += loads[index]
+			sample.load += load
 			sample.usage[CPU] += float64(replica.Usage.OwnMillicores) / 1000
 			sample.usage[Link] += float64(replica.Usage.ClientBytesPerSecond) + float64(logCopyCount)*shard.Load.WriteBytesPerSecond
 			sample.usage[Disk] += float64(replica.Usage.DiskBytesPerSecond)

@@ -168,13 +168,17 @@ func (e *Estimator) Update(shards []Shard, now time.Time) Estimate {
 	loads := e.updateLoads(shards, now)
 	elapsed := now.Sub(e.updatedAt)
 	e.updatedAt = now
-	following, leading := e.calibrate(shards, loads, elapsed)
+	following, leading := e.calibrate(shards, elapsed)
 	idleLoad := idleCores / leading[CPU]
 	machines := e.groupByMachine(shards, loads)
 	for _, m := range machines {
 		m.processors, m.delays, m.slope = measureProcessors(m.nodes), measureDelays(m.nodes), leading
 		if m.processors.nominal > 0 {
-			m.deliveredShare.addMeasurement(m.processors.delivered/m.processors.nominal, capacitySensitivity, elapsed)
+			thresholds := capacitySensitivity
+			if m.hasQueue {
+				thresholds = queueingSensitivity
+			}
+			m.deliveredShare.addMeasurement(m.processors.delivered/m.processors.nominal, thresholds, elapsed)
 			m.lastingLoss += (1 - m.deliveredShare.average - m.lastingLoss) * min(elapsed, time.Second).Seconds() / lastingTime.Seconds()
 			m.coresPerReplica = (1 - m.lastingLoss) * m.processors.nominal / float64(m.replicaCount)
 		}

@@ -20,8 +20,10 @@ type sensitivity struct{ fall, rise float64 }
 var (
 	// A loss of 65% is proven within 0.7 s, and a single pause of 0.4 s never. A machine must keep a gain for several seconds.
 	capacitySensitivity = sensitivity{fall: 0.25, rise: 3}
-	// The backlog of a pause or an election doubles the load for a second.
-	loadSensitivity = sensitivity{fall: 0.7, rise: 0.7}
+	// While requests queue, each further moment fails some of them.
+	queueingSensitivity = sensitivity{fall: 0.06, rise: 3}
+	// The backlog of a pause or an election multiplies the load for a second.
+	loadSensitivity = sensitivity{fall: 0.7, rise: 1.5}
 )
 
 // trend averages noise, and restarts at a change, which it finds by cumulative sums (CUSUM). The zero value has no measurement.

@@ -104,7 +104,7 @@ func (r *round) unloadMachine(source *machine, reason api.MoveReason) (isStarted
 	var moves []candidate
 	for _, replica := range source.replicas {
 		shard := replica.shard
-		isUseful := reason != api.ReasonScatter || r.sharing.lacksScatter(r.locateReplicas(shard, replica.Node), source.Location)
+		isUseful := reason != api.ReasonScatter || source.peers.lacksScatter(r.sharing.listMachines(r.locateReplicas(shard, replica.Node)))
 		if isUseful && !r.isChanged[shard] && !shard.IsMigrating && r.isSettled(shard) {
 			moves = append(moves, r.chooseSpare(shard, replica.Node, reason))
 		}

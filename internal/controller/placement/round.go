@@ -35,6 +35,7 @@ type machine struct {
 	Location
 	transferLoad
 	zone     *zone
+	peers    *peerList
 	replicas []replica
 	spares   []*Node
 	// isFreeingSpare means that a running replica leaves the machine, whose node then becomes a spare.
@@ -107,7 +108,7 @@ func newRound(cluster *Cluster) *round {
 			r.zones = append(r.zones, zones[location.Zone])
 		}
 		if machines[location] == nil {
-			machines[location] = &machine{Location: location, zone: zones[location.Zone]}
+			machines[location] = &machine{Location: location, zone: zones[location.Zone], peers: r.sharing.getMachine(location)}
 			r.machines = append(r.machines, machines[location])
 		}
 		r.machineByNode[address] = machines[location]
@@ -213,6 +214,7 @@ func (r *round) chooseSpare(shard *Shard, replaced *Node, reason api.MoveReason)
 	kept, source := r.locateReplicas(shard, replaced), r.machineByNode[replaced.PeerAddress]
 	currentRisk := r.Domains.AssessRisk(append(kept, source.Location))
 	best, bestRank := candidate{shard: shard, replaced: replaced, reason: reason}, spareRank{}
+	keptPeers := r.sharing.listMachines(kept)
 	isOptional := reason == api.ReasonBalance || reason == api.ReasonScatter
 	for _, zone := range r.zones {
 		if r.Domains.AssessRisk(append(kept, Location{source.Machine, zone.name})).Exceeds(currentRisk) {
@@ -233,12 +235,12 @@ func (r *round) chooseSpare(shard *Shard, replaced *Node, reason api.MoveReason)
 			scatterGain := 0
 			if isOptional {
 				// No balancing lowers the scatter, so it never undoes a move for that.
-				if scatterGain = r.sharing.evaluateMove(kept, source.Location, target.Location); scatterGain < countTrue(reason == api.ReasonScatter) {
+				if scatterGain = source.peers.evaluateMove(keptPeers, target.peers); scatterGain < countTrue(reason == api.ReasonScatter) {
 					continue
 				}
 			}
 			rank := spareRank{
-				scatterGain: scatterGain, sharing: r.sharing.RankMachine(kept, target.Location),
+				scatterGain: scatterGain, sharing: target.peers.rankBeside(keptPeers),
 				risk: risk, location: target.Location, isFormer: target.Machine == source.Machine, isAvoided: target.isAvoided,
 				isBusy: target.isBusy(reason), zoneSpareCount: zone.spareCount, spareCount: len(target.spares), replicaCount: target.replicaCount,
 			}
@@ -265,7 +267,7 @@ func (r *round) startMove(move candidate) (isStarted bool) {
 	target.replicaCount++
 	source := r.machineByNode[move.replaced.PeerAddress]
 	source.replicaCount--
-	r.sharing.moveReplica(r.locateReplicas(move.shard, move.replaced), source.Location, target.Location)
+	source.peers.moveReplica(r.sharing.listMachines(r.locateReplicas(move.shard, move.replaced)), target.peers)
 	source.retireNode(move.replaced)
 	source.nodeCount -= countTrue(move.replaced.IsDown)
 	r.isChanged[move.shard], r.moves = true, append(r.moves, newMove(move.shard, move.replaced, move.spare, move.reason))

@@ -29,8 +29,11 @@ func (a *agent) sendHeartbeats(ctx context.Context) error {
 	var loggedOutage *outage
 	timer := time.NewTimer(0)
 	defer timer.Stop()
-	for isVoteUnreported := false; ; {
-		var voteCheckDue <-chan time.Time
+	for isVoteUnreported, isBusy := false, false; ; {
+		var voteCheckDue, windowEnded <-chan time.Time
+		if isBusy {
+			windowEnded = time.After(a.usage.ComputeTimeUntilDue(time.Now()))
+		}
 		if isVoteUnreported {
 			voteCheckDue = time.After(startupReportInterval)
 		}
@@ -39,6 +42,10 @@ func (a *agent) sendHeartbeats(ctx context.Context) error {
 			return nil
 		case <-voteCheckDue:
 			if isVoteUnreported = !a.getReplicaStatus().CanVote(); isVoteUnreported {
+				continue
+			}
+		case <-windowEnded:
+			if !a.usage.IsReportDue(time.Now()) {
 				continue
 			}
 		case <-timer.C:
@@ -54,8 +61,9 @@ func (a *agent) sendHeartbeats(ctx context.Context) error {
 		interval := clock.AlignPeriod(api.HeartbeatInterval)
 		if a.isRegistered.Load() {
 			heartbeat := a.buildHeartbeat()
-			if interval = clock.AlignPeriod(selectInterval(heartbeat)); heartbeat.Usage.IsBusy() {
-				interval = min(selectInterval(heartbeat), a.usage.ComputeTimeUntilDue(time.Now()))
+			// The windows of a busy node set its regular period.
+			if interval, isBusy = clock.AlignPeriod(selectInterval(heartbeat)), heartbeat.Usage.IsBusy(); isBusy && interval > queueingReportInterval {
+				interval = api.FollowerHeartbeatInterval
 			}
 			isVoteUnreported = heartbeat.Replica != nil && heartbeat.Replica.HasNoVote
 			a.sessions.SubmitHeartbeat(heartbeat)

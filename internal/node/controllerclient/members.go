@@ -18,6 +18,8 @@ const (
 	// maxCandidateLag is the number of entries that a new leader may lack. Writes wait while it
 	// catches up.
 	maxCandidateLag = 256
+	// urgentWarmingTimeout suffices for a follower that the background rounds have kept warm.
+	urgentWarmingTimeout = 100 * time.Millisecond
 )
 
 // reconcileMembers makes a leader change its Raft membership to the replicas in the map. It idles
@@ -189,7 +191,13 @@ func (a *agent) yieldLeadership(ctx context.Context, request api.TransferLeaders
 		}
 		ctx, cancel := context.WithTimeout(ctx, callTimeout)
 		defer cancel()
-		shard.PrepareFollowers(ctx, request.Node)
+		warmingTimeout := callTimeout
+		if request.IsUrgent {
+			warmingTimeout = urgentWarmingTimeout
+		}
+		warmingContext, cancelWarming := context.WithTimeout(ctx, warmingTimeout)
+		defer cancelWarming()
+		shard.PrepareFollowers(warmingContext, request.Node)
 		return shard.GetReplica().TransferLeadership(ctx, request.Node)
 	})
 }

@@ -14,10 +14,10 @@ import (
 )
 
 const (
-	// windowDuration is the period of the heartbeats of a busy node.
-	windowDuration = api.HeartbeatInterval
+	// windowDuration is the period of the heartbeats of a node whose machine is short of CPU time.
+	windowDuration = api.HeartbeatInterval / 2
 	// minWindow spans enough ticks of /proc/stat, which are 10 ms long.
-	minWindow = 400 * time.Millisecond
+	minWindow = 250 * time.Millisecond
 	// idleWindow limits what an idle node spends on reading the counters.
 	idleWindow = 10 * time.Second
 	// meanProbeInterval is the mean of an exponential distribution, so the probes meet any pattern of pauses in proportion to its time.
@@ -62,7 +62,7 @@ func (t *probeTotals) computePausedShare() float64 {
 // New starts the first window. countClientBytes returns the total that the node has received from and sent to clients and routers.
 func New(machine string, countClientBytes func() int64) *Meter {
 	m := &Meter{countClientBytes: countClientBytes, probesDue: make(chan struct{}, 1)}
-	m.phase = time.Duration(crc32.ChecksumIEEE([]byte(machine))) % windowDuration
+	m.phase = time.Duration(crc32.ChecksumIEEE([]byte(machine))) % api.HeartbeatInterval
 	m.previous = m.readProcessCounters()
 	m.previous.readMachineCounters()
 	return m
@@ -71,6 +71,15 @@ func New(machine string, countClientBytes func() int64) *Meter {
 // ComputeTimeUntilDue returns the time from now until MeasureUsage can end a window.
 func (m *Meter) ComputeTimeUntilDue(now time.Time) time.Duration {
 	return windowDuration - (time.Duration(now.UnixNano())+m.phase)%windowDuration
+}
+
+// IsReportDue ends a window like MeasureUsage. Every second one is reported, and each one while the machine is short of CPU time.
+func (m *Meter) IsReportDue(now time.Time) bool {
+	const maxIdleShare, minPausedShare = 0.05, 0.3
+	report := m.MeasureUsage()
+	return (time.Duration(now.UnixNano())+m.phase)%api.HeartbeatInterval < windowDuration ||
+		float64(report.IdleMillicores) < maxIdleShare*float64(report.TotalMillicores) || report.PausedShare >= toThousandths(minPausedShare) ||
+		float64(report.UnusedQuotaMillicores) < maxIdleShare*float64(report.QuotaMillicores)
 }
 
 // MeasureUsage ends the window if that is due, and returns the report of the last one.

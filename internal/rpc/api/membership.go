@@ -179,6 +179,8 @@ type TransferLeadershipRequest struct {
 	// Term, if not 0, is the term to end. A retry after that term transfers nothing, which matters
 	// if Node is empty.
 	Term uint64 `json:"term,omitempty"`
+	// IsUrgent shortens the warming of the new leader, because the present one fails requests.
+	IsUrgent bool `json:"is_urgent,omitempty"`
 }
 
 // SuccessorRequest names the replica that is to campaign first when the shard loses its leader.

@@ -96,6 +96,8 @@ type ShardStatus struct {
 	// Leader is the client address of the last known leader, or empty.
 	Leader string `json:"leader"`
 	Term   uint64 `json:"term"`
+	// Successor is the client address of the replica that campaigns first after the leader, or empty.
+	Successor string `json:"successor,omitempty"`
 	// IsServing is true while a leader reports that it serves the shard's slots.
 	IsServing  bool         `json:"is_serving"`
 	IsDraining bool         `json:"is_draining"`
