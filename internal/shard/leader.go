@@ -125,8 +125,8 @@ func (l *Leader) ProposeMarker(ctx context.Context, payload []byte) (uint64, err
 	return index.(uint64), nil
 }
 
-// IsBacklogged reports whether further writes would only wait behind uncommitted ones.
-func (l *Leader) IsBacklogged() bool { return l.committer.isBacklogged() }
+// IsBacklogged reports whether further writes would only wait behind uncommitted ones, or exceed what a needed follower applies.
+func (l *Leader) IsBacklogged() bool { return l.committer.isBacklogged() || l.IsThrottled() }
 
 // CommitStats returns the leader term's cumulative batch counters.
 func (l *Leader) CommitStats() CommitStats { return l.committer.getStats() }

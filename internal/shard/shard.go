@@ -133,6 +133,7 @@ func (s *Shard) Open(ownership OwnershipMachine, replicaConfig replica.Config) (
 	if s.replica, err = replica.Open(replicaConfig); err != nil {
 		return err
 	}
+	s.store.SetYield(s.replica.YieldToLog)
 	close(s.isOpen)
 	s.stopFlushReports = lastFlushMethod.Handle(s.config.Endpoint, s.reportLastFlush)
 	return nil

@@ -2,7 +2,6 @@ package storage
 
 import (
 	"fmt"
-	"runtime"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -103,7 +102,7 @@ func (f *compactionFile) Write(data []byte) (int, error) {
 			_ = clock.Sleep(f.disk.closing, delay) // Closing ends the pacing.
 		} else if excess == 0 {
 			// On a saturated node a yield lasts many milliseconds, which a compaction that is behind cannot afford.
-			runtime.Gosched()
+			f.disk.yieldProcessor()
 		}
 		f.stepStart, f.stepBytes = time.Now(), 0
 	}

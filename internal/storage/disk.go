@@ -52,6 +52,8 @@ type disk struct {
 	pebbleOptions *pebble.Options
 	options       Options
 	pointReader   *pointread.Reader
+	// yield is nil before Store.SetYield.
+	yield atomic.Pointer[func()]
 	// hasCompacted makes the next estimate list the tables again.
 	hasCompacted atomic.Bool
 	device       deviceread.Device

@@ -1,7 +1,6 @@
 package storage
 
 import (
-	"runtime"
 	"time"
 )
 
@@ -44,7 +43,7 @@ func (p *checkpointPacer) addProgress(bytes int64) {
 		return
 	}
 	p.report(min(p.writtenBytes, p.generation.getSize()))
-	runtime.Gosched()
+	p.store.disk.yieldProcessor()
 	if excess := p.store.disk.level0Sublevels.Load() - level0SlowdownSublevels; excess > 0 && !p.store.IsDiskFull() {
 		time.Sleep(min(time.Duration(excess*excess)*minPacingDelay/4, maxPacingDelay))
 	}

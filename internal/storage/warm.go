@@ -3,7 +3,6 @@ package storage
 import (
 	"bytes"
 	"context"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -117,7 +116,7 @@ func (r *warmReader) waitForTurn() bool {
 		_ = clock.Sleep(r.ctx, min(delay, maxWarmDelay)) // The result reports the end of ctx.
 		r.workStart = time.Now()
 	} else {
-		runtime.Gosched()
+		r.store.disk.yieldProcessor()
 	}
 	return r.ctx.Err() == nil
 }

@@ -32,6 +32,7 @@ type applierState struct {
 	isLogOnly    bool
 	isUnverified bool
 	fallbackTerm uint64
+	cost         applyCost
 }
 
 // SetIncomplete says whether the state machine still fetches data of applied entries. Meanwhile the

@@ -29,6 +29,12 @@ type degradationState struct {
 
 func (n *Node) isDegraded() bool { return n.degradation.monitor.GetFault() != degradation.NoFault }
 
+// describeStarvation returns the fields of View. An idle group measures nothing.
+func (n *Node) describeStarvation() (isStarved, isSlowerThanLeader bool) {
+	d, now := &n.degradation, n.config.ReadUptime()
+	return d.isSampling && d.monitor.IsStarved(now), d.isSampling && d.monitor.IsSlowerThanLeader(now)
+}
+
 func (l *Link) isDegraded() bool { return l.measurements.GetFault() != degradation.NoFault }
 
 // recordRequest follows each request that the leader serves.
@@ -80,7 +86,7 @@ func (n *Node) handleSampleTimer(lateness time.Duration) {
 	if d.monitor.GetFault() != previousFault {
 		n.announceFault()
 	}
-	if !d.isSampling {
+	if n.publishView(); !d.isSampling {
 		return
 	}
 	if needsSync && !n.isDiskFull {
@@ -99,7 +105,7 @@ func (n *Node) sendPings(now time.Duration) {
 				segments.AddCounts(accepted.stream.TakeSegmentCounts())
 			}
 			ping := n.degradation.monitor.MakePing(&l.measurements, segments, now)
-			ping.CanLead = n.canServeAtOnce()
+			ping.CanLead, ping.MaxLogRate = n.canServeAtOnce(), n.computeMaxLogRate()
 			n.sendPing(msgPing, l, n.encodePing(ping))
 		}
 	}

@@ -104,6 +104,7 @@ func (n *Node) Propose(t *LeaderTerm, data []byte, p *Proposal) {
 			p.position = n.advanceLastPosition()
 			n.proposals = append(n.proposals, p)
 			n.recordRequest(len(data))
+			n.chargeThrottle(len(data))
 			return
 		}
 		n.host.Log(slog.LevelWarn, "a proposal was dropped, which ends the leader term", "bytes", len(data))

@@ -27,6 +27,7 @@ type leadershipState struct {
 	// isCheckingGeneration defers the first leader term; see checkGenerationBeforeLeaderTerm.
 	isCheckingGeneration bool
 	isQuorumDiskFull     bool
+	throttle             logThrottle
 	// inheritedIndex is the last index at the election. It is 0 after a transfer, which chooses a member that is caught up.
 	inheritedIndex uint64
 
@@ -84,6 +85,7 @@ func (n *Node) tickLeader() {
 		return
 	}
 	n.updateSuspension()
+	n.updateThrottle()
 	n.tickTransfer()
 	n.repairLogOnlyMembers()
 	l := &n.leadership

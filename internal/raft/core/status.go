@@ -23,6 +23,8 @@ type View struct {
 	IsQuorumDiskFull bool
 	ClusterVersion   clusterversion.Version
 	Fault            degradation.Fault
+	// IsStarved is set on a follower that waits for the processors, and IsSlowerThanLeader if it waits clearly longer than its leader.
+	IsStarved, IsSlowerThanLeader bool
 }
 
 // Role is the part that a replica plays in its group.
@@ -124,7 +126,7 @@ type MemberStatus struct {
 	IsLogOnly bool `json:"is_log_only,omitzero"`
 	// IsStopping is true if the member has reported Node.SetStopping.
 	IsStopping bool `json:"is_stopping,omitzero"`
-	// IsDegraded is true if another member has reported a Status.Degradation.
+	// IsDegraded is true if another member has reported a Status.Degradation, or View.IsSlowerThanLeader.
 	IsDegraded bool `json:"is_degraded,omitzero"`
 	// IsIncoming and IsOutgoing are true for the voters that a running joint change adds and removes.
 	IsIncoming bool `json:"is_incoming,omitzero"`
@@ -168,12 +170,14 @@ func (n *Node) findMemberAddress(id uint64) string {
 }
 
 func (n *Node) publishView() {
+	isStarved, isSlowerThanLeader := n.describeStarvation()
 	view := View{
 		n.findMemberAddress(n.softState.Lead), n.state.Term, n.election.fallbackAddresses, n.leadership.isQuorumDiskFull, n.metadata.Membership.Version,
-		n.degradation.monitor.GetFault(),
+		n.degradation.monitor.GetFault(), isStarved, isSlowerThanLeader,
 	}
 	if view.LeaderAddress != n.view.LeaderAddress || view.Term != n.view.Term || view.IsQuorumDiskFull != n.view.IsQuorumDiskFull ||
-		view.ClusterVersion != n.view.ClusterVersion || view.Fault != n.view.Fault || !slices.Equal(view.FallbackAddresses, n.view.FallbackAddresses) {
+		view.ClusterVersion != n.view.ClusterVersion || view.Fault != n.view.Fault || view.IsStarved != n.view.IsStarved ||
+		view.IsSlowerThanLeader != n.view.IsSlowerThanLeader || !slices.Equal(view.FallbackAddresses, n.view.FallbackAddresses) {
 		n.view = view
 		n.host.PublishView(view)
 		n.host.AnnounceChange()
@@ -208,7 +212,7 @@ func (n *Node) GetStatus() Status {
 		l := n.findLink(m.ID)
 		status.Members = append(status.Members, MemberStatus{
 			m.Address, m.IsVoter, n.getMatchIndex(m.ID), n.isLeader() && n.isSelfOrActive(m.ID), n.isLeader() && l != nil && l.condition.isLogOnly,
-			n.isLeader() && l != nil && l.condition.isStopping, l != nil && l.isDegraded(),
+			n.isLeader() && l != nil && l.condition.isStopping, l != nil && (l.isDegraded() || l.measurements.IsSlowerThanLeader(n.config.ReadUptime())),
 			slices.Contains(n.metadata.Membership.IncomingIDs, m.ID), slices.Contains(n.metadata.Membership.OutgoingIDs, m.ID),
 		})
 	}

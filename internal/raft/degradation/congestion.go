@@ -77,9 +77,7 @@ func (m *Monitor) sampleCongestion(sample Sample) {
 	case c.leader != nil && byteCount > 0:
 		m.observeLeader(now)
 	case follower != nil && follower.ping.HasOffset:
-		// The follower's next ping may wait in the queue.
-		overdue := max(now-follower.inbound.arrivedAt-maxSampleInterval, 0)
-		c.recordDelay(follower.confirmByReference(follower.getTwoWayDelay()+overdue), now)
+		c.recordDelay(follower.confirmByReference(follower.getRoundTrip(now)), now)
 	case sample.IsLeader:
 		c.recordDelay(0, now)
 		// The followers cannot see this delay, and only the kernel can tell it from a lack of CPU time.

@@ -56,6 +56,14 @@ func (p *Peer) getInboundDelay() time.Duration { return p.inbound.getDelay() }
 
 func (p *Peer) getTwoWayDelay() time.Duration { return p.inbound.getDelay() + max(p.ping.Delay, 0) }
 
+// getRoundTrip returns that of the last answered ping, or at least that of a later one.
+func (p *Peer) getRoundTrip(now time.Duration) time.Duration {
+	if p.unansweredSince == 0 {
+		return p.lastRoundTrip
+	}
+	return max(p.lastRoundTrip, now-p.unansweredSince)
+}
+
 // Socket is the connection on which a peer sends its requests.
 type Socket interface {
 	// TakeReceivedBytes returns the bytes that were read since the last call, also those of an incomplete message.

@@ -17,7 +17,7 @@ const (
 type logRate struct {
 	// usualBytesPerSecond is the mean of about the last usualSeconds.
 	usualBytesPerSecond, usualSeconds float64
-	sampledAt           time.Duration
+	sampledAt                         time.Duration
 	// onset holds the last samples before the pings were late, oldest first. late adds up the later ones.
 	onset [onsetSampleCount]transfer
 	late  transfer

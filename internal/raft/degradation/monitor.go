@@ -1,6 +1,7 @@
 package degradation
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -27,10 +28,16 @@ type Peer struct {
 	// ping is the peer's last one, and is current before expiresAt.
 	ping      Ping
 	expiresAt time.Duration
-	// roundTrips and segments belong to the open window. segments covers both directions.
-	roundTrips []time.Duration
-	segments   SegmentCounts
-	// hasSentPing and hasReceivedPing belong to it too.
+	// unansweredSince is the time of the first ping after the last answer, or 0.
+	lastRoundTrip, unansweredSince time.Duration
+	peerWindow
+}
+
+// peerWindow belongs to the open window.
+type peerWindow struct {
+	// segments covers both directions.
+	roundTrips                   []time.Duration
+	segments                     SegmentCounts
 	hasSentPing, hasReceivedPing bool
 }
 
@@ -68,6 +75,7 @@ type Sample struct {
 type Monitor struct {
 	detector   detector
 	congestion congestionState
+	starvation starvation
 	// ownDelay and ingressDelay are those of the last sample, and linkDelay is the least ownDelay of the last window.
 	ownDelay, ingressDelay, linkDelay time.Duration
 	// requestBytes have been proposed since the last sample.
@@ -115,7 +123,7 @@ func (m *Monitor) StartSampling(now time.Duration, usage Usage, peers []*Peer) {
 func (m *Monitor) startWindow(now time.Duration, usage Usage, peers []*Peer) {
 	m.open = openWindow{startedAt: now, initialUsage: usage, minLinkDelay: maxAge}
 	for _, peer := range peers {
-		*peer = Peer{Socket: peer.Socket, inbound: peer.inbound, ping: peer.ping, expiresAt: peer.expiresAt, roundTrips: peer.roundTrips[:0]}
+		peer.peerWindow = peerWindow{roundTrips: peer.roundTrips[:0]}
 	}
 }
 
@@ -173,7 +181,8 @@ func (m *Monitor) getRecentSyncDuration(now time.Duration) (duration time.Durati
 // RecordAnswer takes the peer's answer to ping, and returns the next ping of a burst, if any.
 func (m *Monitor) RecordAnswer(peer *Peer, ping Ping, now time.Duration) (next Ping, hasNext bool) {
 	if ping.RepeatCount == 0 {
-		peer.roundTrips = append(peer.roundTrips, now-ping.SentAt)
+		peer.lastRoundTrip, peer.unansweredSince = now-ping.SentAt, 0
+		peer.roundTrips = append(peer.roundTrips, peer.lastRoundTrip)
 	}
 	return Ping{RepeatCount: ping.RepeatCount + 1}, m.isBursting && ping.RepeatCount < burstLength
 }
@@ -181,7 +190,7 @@ func (m *Monitor) RecordAnswer(peer *Peer, ping Ping, now time.Duration) (next P
 // MakePing returns the ping for a peer to which the replica has sent segments since the previous one.
 func (m *Monitor) MakePing(peer *Peer, segments SegmentCounts, now time.Duration) Ping {
 	peer.segments.AddCounts(segments)
-	peer.hasSentPing = true
+	peer.hasSentPing, peer.unansweredSince = true, cmp.Or(peer.unansweredSince, now)
 	ping := m.makeRequests(now)
 	ping.SentAt, ping.Segments, ping.Fault, ping.Usage = now, segments, m.detector.fault, m.lastUsage
 	for fault := range ping.Levels {
@@ -194,6 +203,7 @@ func (m *Monitor) MakePing(peer *Peer, segments SegmentCounts, now time.Duration
 		Offset: peer.inbound.offset, Delay: peer.inbound.getDelay(), HasOffset: now < peer.expiresAt,
 		OwnDelay: m.ownDelay, IngressDelay: m.ingressDelay,
 		PromisesPing: now+2*maxSampleInterval < m.requestExpiresAt, HasLongRunQueue: now < m.runQueueExpiresAt, Complains: m.Complains(now),
+		IsSlowerThanLeader: m.IsSlowerThanLeader(now),
 	}
 	return ping
 }
@@ -269,6 +279,7 @@ func (m *Monitor) finishWindow(sample Sample) {
 		w.levels[SlowLink] = measured.confirmByReference(time.Duration(roundTrips[0]) * time.Microsecond).Microseconds()
 	}
 	m.detector.addWindow(&w)
+	m.starvation.addWindow(w.levels[SlowCPU], m.congestion.leader, now)
 	m.recentLevels, m.lastUsage, m.linkDelay = [2]Levels{w.levels, m.recentLevels[0]}, w.usage, open.minLinkDelay
 	m.startWindow(now, usage, sample.Peers)
 }

@@ -40,6 +40,9 @@ type LinkReport struct {
 	HasLongRunQueue bool
 	// Complains means that the sender finds its leader congested, and CanLead that it could serve at once.
 	Complains, CanLead bool
+	IsSlowerThanLeader bool
+	// MaxLogRate, unless it is 0, is the bytes a second with which the sender's apply catches up.
+	MaxLogRate int64
 }
 
 var linkReportBytes = binary.Size(LinkReport{})

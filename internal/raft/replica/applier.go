@@ -54,7 +54,7 @@ func (r *Replica) applyQueuedEntries() error {
 			}
 			var result any
 			if !batch.IsLogOnly {
-				result = r.config.StateMachine.Apply(entry.GetIndex(), data)
+				result = r.applyEntry(entry.GetIndex(), data)
 			}
 			batch.FinishEntry(entry, result)
 		}

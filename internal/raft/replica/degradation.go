@@ -7,7 +7,10 @@ import (
 )
 
 // IsDegraded reports whether this replica is clearly slower than its peers. It takes no lock.
-func (r *Replica) IsDegraded() bool { return r.view.Load().Fault != degradation.NoFault }
+func (r *Replica) IsDegraded() bool {
+	view := r.view.Load()
+	return view.Fault != degradation.NoFault || view.IsSlowerThanLeader
+}
 
 // newUsageMeter returns core.Config.MeasureUsage.
 func (r *Replica) newUsageMeter() func() degradation.Usage {

@@ -2,6 +2,8 @@ package replica
 
 import (
 	"context"
+	"sync/atomic"
+	"time"
 
 	"github.com/slotkv/slotkv/internal/raft/core"
 )
@@ -12,6 +14,8 @@ type LeaderTerm struct {
 	replica *Replica
 	state   *core.LeaderTerm
 	ctx     context.Context
+	// resumesAt is nil unless the leader is throttled.
+	resumesAt atomic.Pointer[time.Time]
 }
 
 // GetTerm returns the Raft term of the leader term.
@@ -33,6 +37,7 @@ func (t *LeaderTerm) ProposeWithCommitNotice(data []byte, onCommit func(data []b
 	t.replica.mutex.Lock()
 	defer t.replica.finishStep()
 	t.replica.node.Propose(t.state, data, &core.Proposal{Done: done, OnCommit: onCommit})
+	t.updateThrottle()
 }
 
 // Confirm calls done(true) once a quorum has confirmed this leadership after the call, or done(false)

@@ -80,11 +80,13 @@ func (h *Host) AddMachine(m *Machine) {
 // AddProgram runs p on the host.
 func (h *Host) AddProgram(p *Program) { h.AddMachine(p.machine) }
 
-// Compute takes cost of the CPU time of the caller's process, and at least that much time.
+// Compute takes cost of the CPU time of the caller's process, and at least that much time. Its other goroutines run between the slices.
 func (w *World) Compute(cost time.Duration) {
-	startedAt := time.Now()
-	w.GetProcess().charge(cost)
-	time.Sleep(cost - time.Since(startedAt))
+	for ; cost > 0; cost -= timeSlice {
+		startedAt := time.Now()
+		w.GetProcess().charge(min(cost, timeSlice))
+		time.Sleep(min(cost, timeSlice) - time.Since(startedAt))
+	}
 }
 
 // getCosts returns no costs on a machine without limited processors.

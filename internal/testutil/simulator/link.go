@@ -39,6 +39,15 @@ func (h *Host) ReadLinkCounters() (sent, received LinkCounters) {
 	return h.egress.counters, h.ingress.counters
 }
 
+// measureQueueing replaces the kernel's round trips to other machines. Only the queues of the caller's own host count.
+func (w *World) measureQueueing() (nanoseconds int64) {
+	h := w.GetProcess().Machine.host
+	if h == nil {
+		return 0
+	}
+	return int64(max(time.Until(h.egress.emptyAt), 0) + max(time.Until(h.ingress.emptyAt), 0))
+}
+
 // enqueue returns when byteCount bytes have passed the link, and when its queue has room again.
 func (h *Host) enqueue(queue *linkQueue, byteCount int, now time.Time) (transitTime, wait time.Duration) {
 	packetCount := max((byteCount+packetPayloadBytes-1)/packetPayloadBytes, 1)

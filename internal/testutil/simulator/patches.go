@@ -121,7 +121,7 @@ func separateProcessState(o mutationtest.Overlay) error {
 	failpoints := GetSourcePath("rpc/failpoint/enabled.go")
 	o[GetSourcePath("rpc/failpoint/simulation_overlay.go")] = "package failpoint\n\nimport \"sync\"\n\n" +
 		"var processBarriers [1 << 16]sync.Map\n"
-	processorTime := GetSourcePath("migration/driver/processor_time.go")
+	processorTime, references := GetSourcePath("migration/driver/processor_time.go"), GetSourcePath("rpc/transport/reference_delay.go")
 	wallClock := GetSourcePath("base/clock/wall_failpoints.go")
 	return errors.Join(
 		// Without a host, simulated processors are never idle.
@@ -133,6 +133,8 @@ func separateProcessState(o mutationtest.Overlay) error {
 type processOffsets [1 << 16]atomic.Int64
 func (p *processOffsets) Load() int64 { return p[simulation.SimulationGetProcess()].Load() }
 func (p *processOffsets) Store(millis int64) { p[simulation.SimulationGetProcess()].Store(millis) }`),
+		importRuntime(o, references, "transport"),
+		o.Prepend(references, "return time.Duration(simulation.SimulationMeasureQueueing())", "MeasureReferenceDelay"),
 		importRuntime(o, failpoints, "failpoint"),
 		o.Prepend(failpoints, "barriers := &processBarriers[simulation.SimulationGetProcess()]", "RunHook", "HandleMethods"),
 		o.Replace(GetSourcePath("raft/raftlog/durability_marker.go"), "filepath.Join(tmpfsDirectory,", "filepath.Join(os.TempDir(),"),

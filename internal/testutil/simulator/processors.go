@@ -11,6 +11,7 @@ import (
 // are late and its sockets unread, until half of that remains.
 const (
 	maxBacklog = 100 * time.Microsecond
+	timeSlice  = 3 * time.Millisecond
 	// maxThreadCount is the GOMAXPROCS of a simulated process.
 	maxThreadCount       = 4
 	scriptStepDuration   = 20 * time.Nanosecond

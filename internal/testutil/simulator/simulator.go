@@ -35,6 +35,7 @@ type runtimeHooks struct {
 	setCoreCount        func(process uint32, count int)
 	openStatistics      *func(path string) *os.File
 	getCPUTime          *func() (nanoseconds int64)
+	measureQueueing     *func() (nanoseconds int64)
 	spendOnCommand      *func()
 	spendOnApply        *func(operationCount, byteCount int)
 	spendOnScript       *func(stepCount int)
@@ -143,6 +144,7 @@ func NewWorld(seed uint64) *World {
 	}
 	*hooks.getenv, *hooks.kill, *hooks.exec, *hooks.notify = w.lookUpVariable, w.sendSignal, w.restartProgram, w.registerHandler
 	*hooks.trackDescriptor, *hooks.openStatistics, *hooks.getCPUTime = w.trackDescriptor, w.openStatistics, w.getCPUTime
+	*hooks.measureQueueing = w.measureQueueing
 	*hooks.spendOnCommand, *hooks.spendOnApply, *hooks.spendOnScript = w.spendOnCommand, w.spendOnApply, w.spendOnScript
 	world, vfs.Default = w, fileSystem{vfs.Default, w}
 	return w

@@ -26,6 +26,9 @@ var (
 	SimulationSpendOnApply   = func(operationCount, byteCount int) {}
 	SimulationSpendOnScript  = func(stepCount int) {}
 
+	// SimulationMeasureQueueing stands for the round-trip times of TCP.
+	SimulationMeasureQueueing = func() (nanoseconds int64) { return 0 }
+
 	// SimulationMaxBytes limits the mapped memory.
 	SimulationMaxBytes uintptr = 1 << 30
 

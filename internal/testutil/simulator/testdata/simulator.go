@@ -35,6 +35,7 @@ func init() {
 		setCoreCount:        runtime.SimulationSetCoreCount,
 		openStatistics:      &os.SimulationOpenStatistics,
 		getCPUTime:          &syscall.SimulationGetCPUTime,
+		measureQueueing:     &runtime.SimulationMeasureQueueing,
 		spendOnCommand:      &runtime.SimulationSpendOnCommand,
 		spendOnApply:        &runtime.SimulationSpendOnApply,
 		spendOnScript:       &runtime.SimulationSpendOnScript,

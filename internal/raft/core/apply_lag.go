@@ -1,0 +1,108 @@
+package core
+
+import (
+	"log/slog"
+	"time"
+)
+
+// Without its peer, a starved follower is in every quorum. So its apply yields to its log until it lags by a limit of work.
+// Beyond maxApplyLag, a leader that needs it writes no faster than it applies.
+const (
+	maxSuccessorApplyLag = 200 * time.Millisecond
+	maxApplyLag          = time.Second
+	// The leader writes at catchUpPercent of the follower's rate, and at least at minLogBytesPerSecond.
+	catchUpPercent       = 90
+	minLogBytesPerSecond = 16 << 10
+	// applySampleWeight is the inverse weight of an entry in the means of applyCost.
+	applySampleWeight = 8
+	// A throttled leader may write a burst of logBurst, and pauses for at most maxApplyLag.
+	logBurst = 100 * time.Millisecond
+)
+
+// applyCost describes the recent entries of a starved follower.
+type applyCost struct {
+	meanDuration time.Duration
+	meanBytes    int64
+	// index is the last applied entry, which may be part of a running ApplyBatch.
+	index uint64
+}
+
+// logThrottle is the leader's limit.
+type logThrottle struct {
+	// bytesPerSecond is 0 without a limit. The proposals so far take until paidAt at that rate.
+	bytesPerSecond int64
+	paidAt         time.Duration
+}
+
+// RecordAppliedEntry follows each entry while View.IsStarved. It reports whether the next one should yield to the log.
+func (n *Node) RecordAppliedEntry(index uint64, byteCount int, duration time.Duration) (shouldYield bool) {
+	c := &n.applier.cost
+	c.index = index
+	c.meanDuration += (min(duration, maxApplyLag) - c.meanDuration) / applySampleWeight
+	c.meanBytes += (int64(byteCount) - c.meanBytes) / applySampleWeight
+	if n.successorID == n.metadata.MemberID {
+		return n.estimateApplyLag() < maxSuccessorApplyLag
+	}
+	return n.estimateApplyLag() < maxApplyLag
+}
+
+// estimateApplyLag returns the time that the committed entries of the own log need to apply.
+func (n *Node) estimateApplyLag() time.Duration {
+	committed := min(n.state.Commit, n.last.Index)
+	return n.applier.cost.meanDuration * time.Duration(committed-min(max(n.applier.cost.index, n.applier.appliedIndex), committed))
+}
+
+// computeMaxLogRate returns the bytes a second that this follower asks for, or 0.
+func (n *Node) computeMaxLogRate() int64 {
+	c := &n.applier.cost
+	if !n.view.IsStarved || n.applier.lacksData() || n.estimateApplyLag() < maxApplyLag {
+		return 0
+	}
+	return max(int64(float64(c.meanBytes)/c.meanDuration.Seconds())*catchUpPercent/100, minLogBytesPerSecond)
+}
+
+// updateThrottle runs at each tick of the leader.
+func (n *Node) updateThrottle() {
+	now, t := n.config.ReadUptime(), &n.leadership.throttle
+	var rate int64
+	for _, l := range n.network.links {
+		rate = max(rate, l.measurements.GetMaxLogRate(now))
+	}
+	if rate != 0 && n.metadata.Membership.hasQuorum(func(id uint64) bool {
+		// A member that catches up takes no part in the commits.
+		return id == n.metadata.MemberID || n.isMemberActive(id) && n.findLink(id).measurements.GetMaxLogRate(now) == 0 &&
+			n.getMatchIndex(id) >= n.leadership.recentCommits[len(n.leadership.recentCommits)-1]
+	}) {
+		rate = 0
+	}
+	if rate != 0 && t.bytesPerSecond == 0 {
+		n.host.Log(slog.LevelDebug, "limiting the writes to what a starved follower applies", "bytes_per_second", rate)
+	}
+	t.bytesPerSecond = rate
+}
+
+func (n *Node) chargeThrottle(byteCount int) {
+	if t := &n.leadership.throttle; t.bytesPerSecond != 0 {
+		now := n.config.ReadUptime()
+		t.paidAt = min(max(t.paidAt, now-logBurst)+time.Duration(byteCount)*time.Second/time.Duration(t.bytesPerSecond), now+maxApplyLag)
+	}
+}
+
+// GetThrottleDelay returns the time for which the leader should admit no request. It only rises with Propose.
+func (n *Node) GetThrottleDelay() time.Duration {
+	if t := &n.leadership.throttle; t.bytesPerSecond != 0 {
+		return max(t.paidAt-n.config.ReadUptime(), 0)
+	}
+	return 0
+}
+
+// HasUnwrittenAppends reports whether entries wait for a log write that has not begun.
+func (n *Node) HasUnwrittenAppends() bool { return len(n.appender.queue) > 0 && !n.appender.isWriting }
+
+// GetLeaderStream returns the stream on which the leader's appends arrive, or nil.
+func (n *Node) GetLeaderStream() Stream {
+	if c := n.findAccepted(n.softState.Lead); c != nil {
+		return c.stream
+	}
+	return nil
+}
