@@ -133,19 +133,26 @@ func TestOverloadOfEqualMachinesCausesNoElection(t *testing.T) {
 	}
 }
 
-// measureApplyLag returns the entries that the leader has applied, and node has not.
-func (s *limitedShard) measureApplyLag(node *clustertest.Process) (entryCount int) {
-	for _, p := range []*clustertest.Process{node, s.leader} {
+// measureCatchUp returns the time until node has applied what the leader has now.
+func (s *limitedShard) measureCatchUp(node *clustertest.Process) time.Duration {
+	readAppliedIndex := func(p *clustertest.Process) int {
 		fields, err := s.Admin.ReadInfo(s.t.Context(), p.ClientAddress, "raft")
 		require.NoError(s.t, err)
 		index, err := strconv.Atoi(fields["raft_applied_index"])
 		require.NoError(s.t, err)
-		entryCount = index - entryCount
+		return index
 	}
-	return entryCount
+	startedAt, expected := time.Now(), readAppliedIndex(s.leader)
+	clustertest.WaitUntil(s.t, "the follower has caught up", func() error {
+		if index := readAppliedIndex(node); index < expected {
+			return fmt.Errorf("its applied index is %d, expected %d", index, expected)
+		}
+		return nil
+	})
+	return time.Since(startedAt)
 }
 
-// startStarvedShard makes the follower first apply at most about 100 writes a second.
+// startStarvedShard lets the follower first apply about 650 writes a second, each with its record of deduplication.
 func startStarvedShard(t *testing.T) *limitedShard {
 	s := startLimitedShard(t, simulator.Hardware{Cores: 1, Costs: simulator.ScaleCosts(2)})
 	host := s.GetHost(s.first)
@@ -153,11 +160,14 @@ func startStarvedShard(t *testing.T) *limitedShard {
 	return s
 }
 
-func TestStarvedFollower(t *testing.T) {
+func TestLeaderWritesNoFasterThanANeededFollowerApplies(t *testing.T) {
 	s := startStarvedShard(t)
+	require.Zero(t, s.runLoad(4*time.Second, 1000, s.writeValue).failedCount, "the other follower suffices for a quorum")
+	require.Greater(t, s.measureCatchUp(s.first), 2*time.Second)
+
 	s.Kill(s.second)
-	for _, rate := range []int{250, 400, 500, 1000, 1000, 1000, 250, 250} {
-		s.runLoad(3*time.Second, rate, s.writeValue)
-		t.Log(s.measureApplyLag(s.first))
-	}
+	require.Zero(t, s.runLoad(3*time.Second, 500, s.writeValue).failedCount, "the follower keeps up")
+	result := s.runLoad(10*time.Second, 1000, s.writeValue)
+	require.Greater(t, len(result.latencies), 6000)
+	require.Less(t, s.measureCatchUp(s.first), 2*time.Second)
 }

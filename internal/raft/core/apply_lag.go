@@ -14,7 +14,7 @@ const (
 	catchUpPercent       = 90
 	minLogBytesPerSecond = 16 << 10
 	// applySampleWeight is the inverse weight of an entry in the means of applyCost.
-	applySampleWeight = 8
+	applySampleWeight = 16
 	// A throttled leader may write a burst of logBurst, and pauses for at most maxApplyLag.
 	logBurst = 100 * time.Millisecond
 )
@@ -23,8 +23,8 @@ const (
 type applyCost struct {
 	meanDuration time.Duration
 	meanBytes    int64
-	// index is the last applied entry, which may be part of a running ApplyBatch.
-	index uint64
+	// pendingBytes of the log follow the last of them.
+	pendingBytes int64
 }
 
 // logThrottle is the leader's limit.
@@ -35,9 +35,9 @@ type logThrottle struct {
 }
 
 // RecordAppliedEntry follows each entry while View.IsStarved. It reports whether the next one should yield to the log.
-func (n *Node) RecordAppliedEntry(index uint64, byteCount int, duration time.Duration) (shouldYield bool) {
+func (n *Node) RecordAppliedEntry(byteCount int, duration time.Duration, pendingBytes int64) (shouldYield bool) {
 	c := &n.applier.cost
-	c.index = index
+	c.pendingBytes = pendingBytes
 	c.meanDuration += (min(duration, maxApplyLag) - c.meanDuration) / applySampleWeight
 	c.meanBytes += (int64(byteCount) - c.meanBytes) / applySampleWeight
 	if n.successorID == n.metadata.MemberID {
@@ -46,10 +46,13 @@ func (n *Node) RecordAppliedEntry(index uint64, byteCount int, duration time.Dur
 	return n.estimateApplyLag() < maxApplyLag
 }
 
-// estimateApplyLag returns the time that the committed entries of the own log need to apply.
+// estimateApplyLag returns the time that the rest of the own log needs to apply.
 func (n *Node) estimateApplyLag() time.Duration {
-	committed := min(n.state.Commit, n.last.Index)
-	return n.applier.cost.meanDuration * time.Duration(committed-min(max(n.applier.cost.index, n.applier.appliedIndex), committed))
+	c := &n.applier.cost
+	if n.applier.appliedIndex >= n.state.Commit || c.meanBytes == 0 {
+		return 0
+	}
+	return time.Duration(float64(c.meanDuration) * float64(c.pendingBytes) / float64(c.meanBytes))
 }
 
 // computeMaxLogRate returns the bytes a second that this follower asks for, or 0.

@@ -37,8 +37,8 @@ func (r *Replica) applyEntry(index uint64, data []byte) (result any) {
 	}
 	startedAt := time.Now()
 	result = r.config.StateMachine.Apply(index, data)
-	duration := time.Since(startedAt)
-	if queryNode(r, func() bool { return r.node.RecordAppliedEntry(index, len(data), duration) }) && r.hasLogWork() {
+	duration, pendingBytes := time.Since(startedAt), r.log.CountBytesAfter(index)
+	if queryNode(r, func() bool { return r.node.RecordAppliedEntry(len(data), duration, pendingBytes) }) && r.hasLogWork() {
 		r.YieldToLog()
 	}
 	return result

@@ -8,4 +8,4 @@
 
 **Cost.** The punctual windows of an overload raise the baseline too.
 
-**Test.** `TestBacklogsWithoutDelaysRaiseTheBaseline`.
+**Test.** `TestBacklogsWithoutDelaysRaiseTheBaseline` (removed in d18116e9).

@@ -20,4 +20,4 @@ process no more CPU time than before. The rule for late ticks waits for one wind
 
 **What remains.** One or two of twenty such shards still hand over.
 
-**Test.** `TestSmallRiseOfCPUUsageExplainsDelaysOnlyIfAPeerIsLateToo`, and `TestBacklogOnASharedCoreExplainsDelaysOnlyWithHigherCPUUsage` in `internal/raft/core`. On a shared machine, the finder's script showed 9 and 0 handovers in two runs before the fix, and none in two after it.
+**Test.** `TestSmallRiseOfCPUUsageExplainsDelaysOnlyIfAPeerIsLateToo` (removed in d18116e9), and `TestBacklogOnASharedCoreExplainsDelaysOnlyWithHigherCPUUsage` (removed in d18116e9) in `internal/raft/core`. On a shared machine, the finder's script showed 9 and 0 handovers in two runs before the fix, and none in two after it.
