@@ -51,14 +51,16 @@ func (a *agent) sendHeartbeats(ctx context.Context) error {
 			}
 			hasEverRegistered = hasEverRegistered || err == nil
 		}
-		interval := api.HeartbeatInterval
+		interval := clock.AlignPeriod(api.HeartbeatInterval)
 		if a.isRegistered.Load() {
 			heartbeat := a.buildHeartbeat()
-			interval = selectInterval(heartbeat)
+			if interval = clock.AlignPeriod(selectInterval(heartbeat)); heartbeat.Usage.IsBusy() {
+				interval = min(selectInterval(heartbeat), a.usage.ComputeTimeUntilDue(time.Now()))
+			}
 			isVoteUnreported = heartbeat.Replica != nil && heartbeat.Replica.HasNoVote
 			a.sessions.SubmitHeartbeat(heartbeat)
 		}
-		timer.Reset(clock.AlignPeriod(interval))
+		timer.Reset(interval)
 		if current := a.outage.Load(); current != nil && current != loggedOutage && time.Since(current.startedAt) > outageLogDelay {
 			loggedOutage = current
 			a.config.Logger.Warn("cannot report to the controller", "error", current.cause)
@@ -147,9 +149,12 @@ func (a *agent) buildHeartbeat() api.Heartbeat {
 			AppliedIndex: status.AppliedIndex, IsDiskFull: status.IsDiskFull, Detail: status.Detail, LacksProof: status.LacksProof,
 			DataFault: status.DescribeDataFault(), Degradation: status.Degradation, HasNoVote: !status.CanVote(),
 		}
+		heartbeat.Usage = a.usage.MeasureUsage()
+		heartbeat.Usage.LinkDelayMicros, heartbeat.Usage.LogWriteMicros = status.LinkDelay.Microseconds(), status.LogWriteDelay.Microseconds()
 		heartbeat.Replica, heartbeat.Process.Warnings = report, append(heartbeat.Process.Warnings, status.ListVersionWarnings()...)
 		if !shard.IsLeader() || status.Leader != heartbeat.PeerAddress {
 			report.FollowerLoad = a.load.update(shard, false, time.Now()).Rates
+			heartbeat.Usage.Load = a.load.getRecentLoad()
 			return
 		}
 		// Until a majority has stored the group ID, another group with this shard ID could release that majority.
@@ -166,6 +171,7 @@ func (a *agent) buildHeartbeat() api.Heartbeat {
 		report.Leadership.FencedSlots = fences.slots.Intersect(shard.GetOwnedSlots())
 		report.Leadership.Deferral = a.deferralCheck.Load().getDeferral()
 		report.Leadership.Load = a.load.update(shard, true, time.Now())
+		heartbeat.Usage.Load = a.load.getRecentLoad()
 	})
 	return heartbeat
 }
