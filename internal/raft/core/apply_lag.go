@@ -5,14 +5,14 @@ import (
 	"time"
 )
 
-// Without its peer, a starved follower is in every quorum. So its apply yields to its log until it lags by a limit of work.
-// Beyond maxApplyLag, a leader that needs it writes no faster than it applies.
+// Without its peer, a starved follower is in every quorum. So its apply yields to its log until it lags by maxYieldingLag of work,
+// which a successor can still afford. A leader that needs it writes at the rate that keeps the lag at maxApplyLag.
 const (
-	maxSuccessorApplyLag = 200 * time.Millisecond
-	maxApplyLag          = time.Second
-	// The leader writes at catchUpPercent of the follower's rate, and at least at minLogBytesPerSecond.
-	catchUpPercent       = 90
-	minLogBytesPerSecond = 16 << 10
+	maxYieldingLag = 200 * time.Millisecond
+	maxApplyLag    = time.Second
+	// The leader's limit falls with the lag: from maxRateFactor times the follower's rate to minRateFactor times, or minLogBytesPerSecond.
+	maxRateFactor, minRateFactor = 1.5, 0.5
+	minLogBytesPerSecond         = 16 << 10
 	// applySampleWeight is the inverse weight of an entry in the means of applyCost.
 	applySampleWeight = 16
 	// A throttled leader may write a burst of logBurst, and pauses for at most maxApplyLag.
@@ -40,10 +40,7 @@ func (n *Node) RecordAppliedEntry(byteCount int, duration time.Duration, pending
 	c.pendingBytes = pendingBytes
 	c.meanDuration += (min(duration, maxApplyLag) - c.meanDuration) / applySampleWeight
 	c.meanBytes += (int64(byteCount) - c.meanBytes) / applySampleWeight
-	if n.successorID == n.metadata.MemberID {
-		return n.estimateApplyLag() < maxSuccessorApplyLag
-	}
-	return n.estimateApplyLag() < maxApplyLag
+	return n.estimateApplyLag() < maxYieldingLag
 }
 
 // estimateApplyLag returns the time that the rest of the own log needs to apply.
@@ -57,11 +54,11 @@ func (n *Node) estimateApplyLag() time.Duration {
 
 // computeMaxLogRate returns the bytes a second that this follower asks for, or 0.
 func (n *Node) computeMaxLogRate() int64 {
-	c := &n.applier.cost
-	if !n.view.IsStarved || n.applier.lacksData() || n.estimateApplyLag() < maxApplyLag {
+	c, factor := &n.applier.cost, 2-n.estimateApplyLag().Seconds()/maxApplyLag.Seconds()
+	if !n.view.IsStarved || n.applier.lacksData() || factor > maxRateFactor {
 		return 0
 	}
-	return max(int64(float64(c.meanBytes)/c.meanDuration.Seconds())*catchUpPercent/100, minLogBytesPerSecond)
+	return max(int64(float64(c.meanBytes)/c.meanDuration.Seconds()*max(factor, minRateFactor)), minLogBytesPerSecond)
 }
 
 // updateThrottle runs at each tick of the leader.

@@ -34,16 +34,10 @@ func (s scenario) lagApply(v *server, entryCount int64) (shouldYield bool) {
 
 func TestApplyYieldsUntilItsLagReachesALimit(t *testing.T) {
 	runScenario(t, func(t *testing.T, s scenario) {
-		s.requestInterval = 0
-		s.designate()
-		s.runFor(time.Second)
-		require.True(t, s.lagApply(s.second, 1))
-		require.False(t, s.lagApply(s.second, 3))
-		require.True(t, s.lagApply(s.first, 9))
-		require.False(t, s.lagApply(s.first, 11))
-		s.first.applyStalledUntil, s.second.applyStalledUntil = 0, 0
+		require.True(t, s.lagApply(s.first, 1))
+		require.False(t, s.lagApply(s.first, 3))
+		s.first.applyStalledUntil = 0
 		s.first.kill(0)
-		s.second.kill(0)
 	})
 }
 
