@@ -24,5 +24,5 @@ unless its machine is degraded. A learner that never catches up therefore keeps 
 Any other change of the leader restarts the transfer: 120 MiB took 184 MiB after a change at its middle, which the known bug `rebuild_repeats_after_leader_change` shows.
 The next leader has other tables at another index. Keeping the received parts would need a snapshot whose parts have different indexes, with a log that the next leader has not retained for it. That is a new protocol, and was not built.
 
-**Test.** `TestRebuildExceedsItsAssignedRateBeforeTheLogIsDiscarded`, `TestRebuildKeepsItsAssignedRateWhileTheLogSuffices`, `TestOneSnapshotSufficesWhileWritesExceedTheRetainedLog`, `TestSpreadingLeavesALeaderThatRebuildsALearner`
+**Test.** `TestRebuildExceedsItsAssignedRateBeforeTheLogIsDiscarded`, `TestRebuildKeepsItsAssignedRateWhileTheLogSuffices`, `TestOneSnapshotSufficesWhileWritesExceedTheRetainedLog`, `TestLeaderThatRebuildsALearnerStaysUnlessItsMachineIsOverloaded`
 and `TestRebuildFinishesWhileWritesExceedTheRetainedLog`.
