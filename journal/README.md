@@ -125,6 +125,7 @@ the [design pages](../docs/design/README.md) describe today's.
 - [catalog](catalog.md): Each shard commits the cluster's configuration in its own log, and copies merge by taking the later revision of each section.
 - [control-plane](control-plane.md): Slow controllers received a TLS handshake for every late answer and never recovered, so nodes now keep one stream to each controller, and no timeout closes a connection.
 - [machine-operations](machine-operations.md): The controllers store goals and plan the next moves every second, and processes learn a new group of controllers only from its leader.
+- [load-follows-capacity](load-follows-capacity.md): One estimate of each machine decides where leaders, successors and slots go.
 - [placement-rule](placement-rule.md): No choice of a node gives one machine or zone a majority, and the controllers' leader chooses before it proposes.
 
 ## Operation

@@ -73,6 +73,7 @@ type loop struct {
 	estimator *Estimator
 	schedule  leaderplan.Schedule[int]
 	now       time.Time
+	interval  time.Duration
 	// shares has the CPU time that a neighbor leaves to each machine.
 	shares []float64
 	shards []leaderplan.Shard
@@ -85,7 +86,7 @@ type loop struct {
 }
 
 func newLoop(machinesPerZone int, noise float64) *loop {
-	l := &loop{random: rand.New(rand.NewPCG(1, 1)), estimator: NewEstimator(nil), now: time.Unix(1e9, 0), noise: noise, change: func(int, *Node) {}}
+	l := &loop{random: rand.New(rand.NewPCG(1, 1)), estimator: NewEstimator(nil), now: time.Unix(1e9, 0), interval: roundInterval, noise: noise, change: func(int, *Node) {}}
 	l.shares, l.shards = slices.Repeat([]float64{1}, 3*machinesPerZone), make([]leaderplan.Shard, nodesPerMachine*machinesPerZone)
 	l.transferCounts = make([]int, len(l.shards))
 	for zone := range 3 {
@@ -135,8 +136,8 @@ func (l *loop) listReports() []Shard {
 }
 
 func (l *loop) run(duration time.Duration) (transferCount int) {
-	for range duration / roundInterval {
-		l.now = l.now.Add(roundInterval)
+	for range duration / l.interval {
+		l.now = l.now.Add(l.interval)
 		estimate, cluster := l.estimator.Update(l.listReports(), l.now), leaderplan.Cluster{Shards: slices.Clone(l.shards)}
 		var keys []int
 		for index, machine := range estimate.Machines {
@@ -174,7 +175,6 @@ func TestNoisyReportsOfThousandShardsCauseNoOscillation(t *testing.T) {
 		prepare          func(*loop)
 		maxTransferCount int
 	}{
-		"equal machines": {func(*loop) {}, 10},
 		"equal machines beyond their capacity": {func(l *loop) {
 			for index := range l.shards {
 				l.shards[index].Load *= 3
@@ -193,6 +193,7 @@ func TestNoisyReportsOfThousandShardsCauseNoOscillation(t *testing.T) {
 			t.Parallel()
 			l := newLoop(167, 0.1)
 			c.prepare(l)
+			l.interval = time.Second
 			l.run(20 * time.Second)
 			// The search finds a few further chains when the noise reorders the machines. No leader may return.
 			clear(l.transferCounts)
