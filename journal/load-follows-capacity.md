@@ -35,7 +35,7 @@ By calculation, a larger weight leaves leaders uneven, because moving one then n
 before that, an exchange of two equal shards was accepted merely because it chose their successors anew.
 
 On 30 random clusters of six machines, the highest utilization is within 20% of an exhaustive search's. A plan for 1,000 shards takes 12 to 90 ms on a busy machine, from 3 to 3,000 machines.
-With a noise of 10% and no averaging, uneven machines had 175 transfers in a minute. With it, under 30 in 20 s, and no shard twice.
+With a noise of 10% and no averaging, uneven machines had 175 transfers in a minute. With it, they had 41 in the minute after the first 20 s, 11 in the next, and 4 in the third.
 
 ## Scatter
 

@@ -171,33 +171,30 @@ func (l *loop) countLeaders(machine int) (count int) {
 }
 
 func TestNoisyReportsOfThousandShardsCauseNoOscillation(t *testing.T) {
-	for name, c := range map[string]struct {
-		prepare          func(*loop)
-		maxTransferCount int
-	}{
-		"equal machines beyond their capacity": {func(l *loop) {
+	for name, prepare := range map[string]func(*loop){
+		"equal machines beyond their capacity": func(l *loop) {
 			for index := range l.shards {
 				l.shards[index].Load *= 3
 			}
-		}, 10},
-		"uneven machines and shards": {func(l *loop) {
+		},
+		"uneven machines and shards": func(l *loop) {
 			for index := range l.shards {
 				l.shards[index].Load *= math.Exp(0.4 * l.random.NormFloat64())
 			}
 			for index := range l.shares {
 				l.shares[index] = min(0.35+1.5*l.random.Float64(), 1)
 			}
-		}, 30},
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			l := newLoop(167, 0.1)
-			c.prepare(l)
+			prepare(l)
 			l.interval = time.Second
-			l.run(20 * time.Second)
+			l.run(time.Minute)
 			// The search finds a few further chains when the noise reorders the machines. No leader may return.
 			clear(l.transferCounts)
-			require.LessOrEqual(t, l.run(20*time.Second), c.maxTransferCount)
+			require.LessOrEqual(t, l.run(20*time.Second), len(l.shards)/100)
 			require.LessOrEqual(t, slices.Max(l.transferCounts), 1)
 		})
 	}
