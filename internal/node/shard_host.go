@@ -22,6 +22,7 @@ import (
 	"github.com/slotkv/slotkv/internal/rpc/transfer"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 	"github.com/slotkv/slotkv/internal/shard"
+	"github.com/slotkv/slotkv/internal/shard/rebuild"
 	"github.com/slotkv/slotkv/internal/shard/warmup"
 )
 
@@ -31,6 +32,9 @@ const (
 	storeDirectory   = "store"
 	stagingDirectory = "staging"
 )
+
+// probeFile is overwritten and synced to measure the queue of the disk. Its contents mean nothing.
+const probeFile = "disk-probe"
 
 // shardHost implements controllerclient.Host: it opens and destroys the node's replica.
 type shardHost struct {
@@ -46,7 +50,8 @@ type shardHost struct {
 	scriptTimeLimit     time.Duration
 	view                *topology.View
 	controllers         *transport.Group
-	regulator           transfer.Regulator
+	regulator           *transfer.Regulator
+	snapshotGate        *rebuild.Gate
 	clocks              clockMonitor
 	// current is nil on a spare.
 	current atomic.Pointer[hostedShard]
@@ -81,7 +86,7 @@ func (h *shardHost) OpenShard(group string, assignment api.Assignment) (controll
 		OnLeaderChange: func(address string, term uint64) { h.observeLeader(assignment.Shard, address, term) },
 		OnMarker:       hosted.inspection.ApplyMarker,
 		IsDiskFull:     func() bool { return hosted.GetReplica().IsDiskFull() },
-		NewRateSource:  h.regulator.NewRateSource,
+		Regulator:      h.regulator,
 		ClientMemory:   h.clientMemory,
 		HasWokenClient: h.hasWokenClient,
 
@@ -100,7 +105,7 @@ func (h *shardHost) OpenShard(group string, assignment api.Assignment) (controll
 		Endpoint:     h.endpoint,
 		View:         h.view,
 		Controllers:  h.controllers,
-		Regulator:    &h.regulator,
+		Regulator:    h.regulator,
 		ReadTraffic:  h.readTraffic,
 		InitialSlots: assignment.InitialSlots,
 		Directory:    h.getPath(stagingDirectory),
@@ -109,7 +114,7 @@ func (h *shardHost) OpenShard(group string, assignment api.Assignment) (controll
 	})
 	h.loadRecoveryEvidence(hosted.driver)
 	hosted.inspection.MemoryBudgetBytes = h.memoryBytes
-	hosted.inspection.Bind(h.endpoint, hosted.Shard, hosted.driver.GetSlotRoles, h.regulator.NewRateSource)
+	hosted.inspection.Bind(h.endpoint, hosted.Shard, hosted.driver.GetSlotRoles, h.regulator)
 	hosted.comparer = comparison.NewComparer(hosted.Shard, h.endpoint, logger)
 	err = hosted.Open(hosted.driver, replica.Config{
 		Directory:      h.getPath(logDirectory),
@@ -119,6 +124,7 @@ func (h *shardHost) OpenShard(group string, assignment api.Assignment) (controll
 		Peers:          assignment.Peers,
 		MayBootstrap:   assignment.MayBootstrap,
 		StopRegistry:   h,
+		SnapshotGate:   h.snapshotGate,
 		ListRegistries: h.controllerList.GetAddresses,
 		Logger:         logger,
 		OnFatal:        h.exitOnFault,

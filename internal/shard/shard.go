@@ -60,8 +60,8 @@ type Config struct {
 	PhysicalClock *hlc.PhysicalClock
 	// ConfirmClock, if set, precedes each leader term. It may block briefly while PhysicalClock is unconfirmed.
 	ConfirmClock func()
-	// NewRateSource, if set, paces the rebuild of another replica.
-	NewRateSource func(recipients ...string) transfer.RateSource
+	// Regulator, if set, paces the catch-up and the rebuild of another replica.
+	Regulator *transfer.Regulator
 }
 
 // Shard is one replica of a shard.
@@ -130,6 +130,8 @@ func (s *Shard) Open(ownership OwnershipMachine, replicaConfig replica.Config) (
 	}
 	s.loadClosedPosition()
 	replicaConfig.StateMachine, replicaConfig.ReadClock = stateMachine{s}, s.readExpiryMillis
+	replicaConfig.Regulator = s.config.Regulator
+	replicaConfig.EstimateSnapshotBytes = func() int64 { return s.store.EstimateBytes(slot.NewFullSet()) }
 	if s.replica, err = replica.Open(replicaConfig); err != nil {
 		return err
 	}
@@ -152,6 +154,9 @@ func (s *Shard) Close() error {
 
 // ID returns the shard's ID.
 func (s *Shard) ID() api.ShardID { return s.config.ID }
+
+// IsSendingTables reports whether this replica is the sender of a migration or a rebuild.
+func (s *Shard) IsSendingTables() bool { return s.config.Regulator.IsSending() }
 
 // Store returns the shard's store.
 func (s *Shard) Store() *storage.Store { return s.store }

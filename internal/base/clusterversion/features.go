@@ -23,6 +23,8 @@ const (
 	MachineLimits = Feature(Release070)
 	// LinkReports extend the pings of the replicas by the delays with which followers find a congested leader.
 	LinkReports = Feature(Release070)
+	// PreparedMigrations keep streaming after their copy, until an entry of the source's log releases them.
+	PreparedMigrations = Feature(Release070)
 )
 
 // Supports reports whether a group or a peer of version v understands feature.

@@ -26,7 +26,6 @@ type partStager struct {
 	snapshot    *storage.Snapshot
 	position    protocol.Position
 	flow        *transfer.Flow
-	stopFlow    context.CancelFunc
 	isCacheable bool
 
 	mutex    sync.Mutex
@@ -50,7 +49,7 @@ type stagingError struct {
 	chain []string
 }
 
-// openStager takes a snapshot. ctx bounds only the wait for it, and the caller closes the result.
+// openStager takes a snapshot. ctx bounds only the wait for it, and the caller closes it.
 func (d *Driver) openStager(ctx context.Context, spec *api.MigrationSpec, estimatedBytes int64) (*partStager, error) {
 	s := &partStager{
 		driver: d, spec: spec, snapshot: d.shard.Store().TakeSnapshot(spec.Slots),
@@ -67,15 +66,8 @@ func (d *Driver) openStager(ctx context.Context, spec *api.MigrationSpec, estima
 		s.snapshot.Close()
 		return nil, err
 	}
-	var pacing context.Context
-	pacing, s.stopFlow = context.WithCancel(d.lifetime)
-	s.flow = d.startSnapshotFlow(pacing, spec, estimatedBytes)
+	s.flow = d.newExportFlow(spec.ID, protocol.ChooseMaxRate(estimatedBytes))
 	return s, nil
-}
-
-func (s *partStager) close() {
-	s.stopFlow()
-	s.snapshot.Close()
 }
 
 func (s *partStager) readRecord(key string) []byte {
@@ -90,8 +82,9 @@ func (s *partStager) readRecord(key string) []byte {
 
 // stagePart makes the tables of part durable on the replicas of target. Its error is a stagingError.
 func (s *partStager) stagePart(ctx context.Context, part storage.Part, target stagingTarget) (protocol.Chunk, error) {
+	costs := protocol.ComputePathCosts(s.driver.config.Endpoint.GetAddress(), target.Chain, s.driver.getZone)
 	s.mutex.Lock()
-	path := s.balancer.BeginPart(target.PathLimit)
+	path := s.balancer.BeginPart(target.PathLimit, costs)
 	s.mutex.Unlock()
 	startedAt := time.Now()
 	staged, layerBytes, err := s.sendTables(ctx, part, path.ListChains(target.Chain))
@@ -110,7 +103,16 @@ func (s *partStager) stagePart(ctx context.Context, part storage.Part, target st
 	if err != nil {
 		return chunk, stagingError{err, path, target.Chain}
 	}
+	if chunk.IsStaged {
+		s.driver.stagedParts.addPart(s.spec, stagedPart{part.Start, part.End, chunk, target.Chain})
+	}
 	return chunk, nil
+}
+
+// getZone returns "" for a node that is unknown or has no zone.
+func (d *Driver) getZone(peerAddress string) string {
+	node, _ := d.config.View.GetNode(peerAddress)
+	return node.Zone
 }
 
 func (s *partStager) sendTables(ctx context.Context, part storage.Part, chains [][]string) (staged staging.Part, layerBytes [2]int64, err error) {
@@ -138,5 +140,6 @@ func (s *partStager) sendTables(ctx context.Context, part storage.Part, chains [
 func (s *partStager) logTotals(message string, attributes ...any) {
 	s.driver.config.Logger.Info(message, append([]any{
 		"migration", s.spec.ID, "base_bytes", s.layerBytes[0], "delta_bytes", s.layerBytes[1], "fan_out_bytes", s.pathBytes[protocol.PathFanOut],
+		"limited_by", s.flow.GetLimit(),
 	}, attributes...)...)
 }

@@ -75,6 +75,8 @@ type Link struct {
 	answeredTerm uint64
 	// conditionTerm is the term in which the peer has reported its condition.
 	conditionTerm uint64
+	// inheritedIndex is Node.retainedIndex at the start of this leadership, or 0.
+	inheritedIndex uint64
 	// isUnverified means that no heartbeat response has arrived since the last JoinRequest.
 	isUnverified bool
 	// deferredAppend has no entries. The next append supersedes it, or the next tick sends it.
@@ -300,6 +302,7 @@ func (n *Node) sendMessage(message *raftpb.Message) {
 			n.applier.getReportedIndex(), n.isDiskFull, n.applier.isLogOnly, n.ticker.delayedTicks > 0, n.isStopping,
 		})
 	case raftpb.MsgHeartbeat:
+		n.attachRetainedIndex(message)
 		if n.successorID != 0 {
 			message.LogTerm = new(n.successorID)
 		}

@@ -4,12 +4,14 @@ import (
 	"errors"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/slotkv/slotkv/internal/raft/core"
 	"github.com/slotkv/slotkv/internal/raft/raftlog"
+	"github.com/slotkv/slotkv/internal/rpc/transfer"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 )
 
@@ -26,6 +28,8 @@ const (
 type connection struct {
 	replica *Replica
 	stream  *transport.MessageStream
+	// peerAddress is empty on an accepted connection.
+	peerAddress string
 	// hasRead is set by every read from the socket, and cleared by the tick.
 	hasRead       atomic.Bool
 	receivedBytes atomic.Int64
@@ -41,6 +45,9 @@ type connection struct {
 
 	batch   []*raftpb.Message
 	encoder messageEncoder
+	// catchUpFlow paces the appends of a catch-up, of which the last ended at catchUpAt.
+	catchUpFlow *transfer.Flow
+	catchUpAt   time.Time
 }
 
 // Read implements io.Reader.
@@ -146,7 +153,9 @@ func (c *connection) writeUntilEmpty(messages []*raftpb.Message) {
 
 func (c *connection) writeMessages(messages []*raftpb.Message) error {
 	byteCount := 0
-	for i, message := range messages {
+	for len(messages) > 0 {
+		message := messages[0]
+		messages = messages[1:]
 		entries, err := c.replica.log.Load(message.GetEntries())
 		if err != nil {
 			if !errors.Is(err, raft.ErrCompacted) {
@@ -154,8 +163,14 @@ func (c *connection) writeMessages(messages []*raftpb.Message) error {
 			}
 			return err
 		}
+		if c.isCatchUp(message) {
+			if messages, err = c.sendCatchUp(message, entries, messages); err != nil {
+				return err
+			}
+			continue
+		}
 		c.encoder.appendMessage(message, entries)
-		if byteCount += core.CountDataBytes(entries); byteCount >= maxWriteBytes || i == len(messages)-1 {
+		if byteCount += core.CountDataBytes(entries); byteCount >= maxWriteBytes || len(messages) == 0 {
 			c.stream.Send(c.encoder.finishVector())
 			byteCount = 0
 			if err := c.finishSend(); err != nil {
