@@ -25,6 +25,7 @@ const (
 type planCoordinator struct {
 	*term
 	migrations *migrationCoordinator
+	balancer   *leaderBalancer
 	// imbalanceExplanation says why the automatic mode leaves an imbalance, if it does.
 	imbalanceExplanation atomic.Pointer[string]
 	// settingsMutex makes the comparison and the update of the settings atomic.
@@ -79,7 +80,7 @@ func (p *planCoordinator) createPlan(ctx context.Context, origin api.PlanOrigin,
 		return api.Plan{}, err
 	}
 	options := rebalance.Options{Metric: request.Metric, Scope: rebalance.ScopeAll, Tolerance: request.Tolerance, RangeCost: rebalance.DefaultRangeCost}
-	if origin == api.OriginEvent {
+	if origin == api.OriginEvent || origin == api.OriginDisk {
 		options.Scope = rebalance.ScopeOverloaded
 	}
 	for _, id := range request.Drain {
@@ -122,6 +123,7 @@ func (p *planCoordinator) describeForPlanner(state *clusterstate.State, load api
 		cluster.OscillatingSlots = rebalance.FindOscillatingSlots(state.Plans, state.FinishedMigrations, time.Now())
 		cluster.PinnedSlots = cluster.PinnedSlots.Union(cluster.OscillatingSlots)
 	}
+	disks, estimates := p.measureDisks(state, time.Now()), p.balancer.report.Load().shards
 	risks := state.AssessShards()
 	lowestRisk := risks[state.Slots[0].Shard]
 	for id, owner := range state.Slots {
@@ -146,10 +148,9 @@ func (p *planCoordinator) describeForPlanner(state *clusterstate.State, load api
 			continue
 		}
 		described := rebalance.Shard{ID: shard.ID, IsDraining: shard.IsDraining || slices.Contains(drain, shard.ID)}
-		described.HasWorsePlacement, described.IsDegraded = risks[shard.ID].Exceeds(lowestRisk), state.HasDegradedReplica(shard)
+		described.HasWorsePlacement, described.LoadCapacity = risks[shard.ID].Exceeds(lowestRisk), estimates[shard.ID].LoadCapacity
 		for _, address := range shard.Replicas {
-			// The nodes of a machine are assumed to share its fullest disk.
-			disk := state.Nodes[address].GetMachine()
+			disk := p.getDiskName(state.Nodes[address])
 			described.Disks = append(described.Disks, disk)
 			freeBytes := p.heartbeats.get(address).DiskFreeBytes
 			spare, isSpareKnown := spareBytes[address]
@@ -167,6 +168,7 @@ func (p *planCoordinator) describeForPlanner(state *clusterstate.State, load api
 				}
 			}
 		}
+		described.ByteCapacity = computeByteCapacity(described.Disks, disks)
 		cluster.Shards = append(cluster.Shards, described)
 	}
 	return cluster
@@ -184,7 +186,7 @@ func (p *planCoordinator) getPlan(ctx context.Context, selector api.PlanSelector
 		if plan.IsPrepared = p.isPlanPrepared(state, &plan); plan.IsPrepared {
 			plan.RemainingSeconds = 0
 		}
-		if plan.State == api.PlanRunning && p.outages.getTracker().IsPaused() {
+		if plan.State == api.PlanRunning && p.outages.getTracker().IsPaused() && !p.isRelieving(state, time.Now()) {
 			plan.WaitsForOutage, plan.RemainingSeconds = true, 0
 		}
 		return plan, nil

@@ -93,6 +93,8 @@ func (l *leader) describeCluster(state *clusterstate.State, controllers []api.Co
 			status.Spares = append(status.Spares, l.describeNode(node, api.RoleSpare))
 		}
 	}
+	report := l.balancer.report.Load()
+	status.Machines, status.ZoneLosses = report.machines, report.zoneLosses
 	warnings := l.listWarnings(state, &status, now)
 	l.rebuilder.describeStaleness(state, &status, &warnings, now)
 	status.Warnings, status.WarningOnsets = warnings.listTexts(), l.onsets.update(warnings, l.startedAt, now)
@@ -116,6 +118,9 @@ func (l *leader) describeShard(state *clusterstate.State, shard *clusterstate.Sh
 			role = api.RoleLearner
 		}
 		node := l.describeNode(state.Nodes[address], role)
+		if report != nil && report.Successor == address {
+			status.Successor = node.ClientAddress
+		}
 		node.IsUnresponsive = report != nil && slices.Contains(report.InactiveMembers, address)
 		if report == nil && !node.IsDown || isLeaderLost || address == shard.Leader && !node.IsDown && l.heartbeats.measureSilence(address, now) > nodeTimeout {
 			node.IsUnresponsive = l.heartbeats.isOverdue(shard, address, now)

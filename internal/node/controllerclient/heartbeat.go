@@ -29,8 +29,11 @@ func (a *agent) sendHeartbeats(ctx context.Context) error {
 	var loggedOutage *outage
 	timer := time.NewTimer(0)
 	defer timer.Stop()
-	for isVoteUnreported := false; ; {
-		var voteCheckDue <-chan time.Time
+	for isVoteUnreported, isBusy := false, false; ; {
+		var voteCheckDue, windowEnded <-chan time.Time
+		if isBusy {
+			windowEnded = time.After(a.usage.ComputeTimeUntilDue(time.Now()))
+		}
 		if isVoteUnreported {
 			voteCheckDue = time.After(startupReportInterval)
 		}
@@ -39,6 +42,10 @@ func (a *agent) sendHeartbeats(ctx context.Context) error {
 			return nil
 		case <-voteCheckDue:
 			if isVoteUnreported = !a.getReplicaStatus().CanVote(); isVoteUnreported {
+				continue
+			}
+		case <-windowEnded:
+			if !a.usage.IsReportDue(time.Now()) {
 				continue
 			}
 		case <-timer.C:
@@ -51,14 +58,17 @@ func (a *agent) sendHeartbeats(ctx context.Context) error {
 			}
 			hasEverRegistered = hasEverRegistered || err == nil
 		}
-		interval := api.HeartbeatInterval
+		interval := clock.AlignPeriod(api.HeartbeatInterval)
 		if a.isRegistered.Load() {
 			heartbeat := a.buildHeartbeat()
-			interval = selectInterval(heartbeat)
+			// The windows of a busy node set its regular period.
+			if interval, isBusy = clock.AlignPeriod(selectInterval(heartbeat)), heartbeat.Usage.IsBusy(); isBusy && interval > queueingReportInterval {
+				interval = api.FollowerHeartbeatInterval
+			}
 			isVoteUnreported = heartbeat.Replica != nil && heartbeat.Replica.HasNoVote
 			a.sessions.SubmitHeartbeat(heartbeat)
 		}
-		timer.Reset(clock.AlignPeriod(interval))
+		timer.Reset(interval)
 		if current := a.outage.Load(); current != nil && current != loggedOutage && time.Since(current.startedAt) > outageLogDelay {
 			loggedOutage = current
 			a.config.Logger.Warn("cannot report to the controller", "error", current.cause)
@@ -147,9 +157,12 @@ func (a *agent) buildHeartbeat() api.Heartbeat {
 			AppliedIndex: status.AppliedIndex, IsDiskFull: status.IsDiskFull, Detail: status.Detail, LacksProof: status.LacksProof,
 			DataFault: status.DescribeDataFault(), Degradation: status.Degradation, HasNoVote: !status.CanVote(),
 		}
+		heartbeat.Usage = a.usage.MeasureUsage()
+		heartbeat.Usage.LinkDelayMicros, heartbeat.Usage.LogWriteMicros = status.LinkDelay.Microseconds(), status.LogWriteDelay.Microseconds()
 		heartbeat.Replica, heartbeat.Process.Warnings = report, append(heartbeat.Process.Warnings, status.ListVersionWarnings()...)
 		if !shard.IsLeader() || status.Leader != heartbeat.PeerAddress {
 			report.FollowerLoad = a.load.update(shard, false, time.Now()).Rates
+			heartbeat.Usage.Load = a.load.getRecentLoad()
 			return
 		}
 		// Until a majority has stored the group ID, another group with this shard ID could release that majority.
@@ -166,6 +179,7 @@ func (a *agent) buildHeartbeat() api.Heartbeat {
 		report.Leadership.FencedSlots = fences.slots.Intersect(shard.GetOwnedSlots())
 		report.Leadership.Deferral = a.deferralCheck.Load().getDeferral()
 		report.Leadership.Load = a.load.update(shard, true, time.Now())
+		heartbeat.Usage.Load = a.load.getRecentLoad()
 	})
 	return heartbeat
 }

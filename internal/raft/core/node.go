@@ -43,6 +43,7 @@ const (
 	TimerCampaign
 	TimerOutcome
 	TimerSample
+	TimerHandover
 	TimerCount
 )
 
@@ -133,6 +134,8 @@ type Node struct {
 	view      View
 
 	isDiskFull, isStopping bool
+	// successorID is 0 if the group has no successor.
+	successorID uint64
 	// retainedIndex is the last result of FindRetainedIndex on a leader of the group, or 0.
 	retainedIndex uint64
 	// electionCounts counts the elections that this node has won.
@@ -208,6 +211,8 @@ func (n *Node) HandleTimer(timer Timer, lateness time.Duration) {
 		n.abandonProposals()
 	case TimerSample:
 		n.handleSampleTimer(lateness)
+	case TimerHandover:
+		n.handleHandoverTimer()
 	}
 }
 
@@ -283,6 +288,7 @@ func (n *Node) trackState(ready *raft.Ready) {
 		n.fencing.isRestarted = false
 	}
 	n.resumeTicking()
+	n.trackLeader()
 	n.updateElection(hasVotedOrNewTerm)
 	n.publishView()
 }
@@ -321,11 +327,14 @@ func (n *Node) receiveMessage(message *raftpb.Message) {
 	}
 	switch message.GetType() {
 	case raftpb.MsgApp:
-		if len(n.appender.queue) >= maxQueuedAppends {
+		if len(n.appender.queue) >= maxQueuedAppends || n.ignoresLeader(message) {
 			return
 		}
 	case raftpb.MsgHeartbeat:
 		n.detachRetainedIndex(message)
+		if n.learnSuccessor(message); n.ignoresLeader(message) {
+			return
+		}
 	case raftpb.MsgHeartbeatResp:
 		if condition, l := detachCondition(message), n.findLink(message.GetFrom()); l != nil {
 			l.condition, l.answeredTerm, l.isUnverified = condition, message.GetTerm(), false
@@ -340,6 +349,9 @@ func (n *Node) receiveMessage(message *raftpb.Message) {
 			l.answeredTerm = message.GetTerm()
 		}
 	case raftpb.MsgVoteResp:
+		if detachClaim(message) && message.GetTerm() == n.state.Term && !n.hasLeader() {
+			n.election.claimantID = message.GetFrom()
+		}
 		if n.deferVote(message) {
 			return
 		}

@@ -31,7 +31,8 @@ type connection struct {
 	// peerAddress is empty on an accepted connection.
 	peerAddress string
 	// hasRead is set by every read from the socket, and cleared by the tick.
-	hasRead atomic.Bool
+	hasRead       atomic.Bool
+	receivedBytes atomic.Int64
 	// isReading is false while the reader processes what it has read.
 	isReading atomic.Bool
 	// counters are those at the last TakeSegmentCounts. Replica.mutex guards them.
@@ -56,6 +57,7 @@ func (c *connection) Read(buffer []byte) (int, error) {
 	c.isReading.Store(false)
 	if count > 0 {
 		c.hasRead.Store(true)
+		c.receivedBytes.Add(int64(count))
 	}
 	return count, err
 }

@@ -1,9 +1,16 @@
 package replica
 
-import "github.com/slotkv/slotkv/internal/raft/degradation"
+import (
+	"time"
+
+	"github.com/slotkv/slotkv/internal/raft/degradation"
+)
 
 // IsDegraded reports whether this replica is clearly slower than its peers. It takes no lock.
-func (r *Replica) IsDegraded() bool { return r.view.Load().Fault != degradation.NoFault }
+func (r *Replica) IsDegraded() bool {
+	view := r.view.Load()
+	return view.Fault != degradation.NoFault || view.IsSlowerThanLeader
+}
 
 // newUsageMeter returns core.Config.MeasureUsage.
 func (r *Replica) newUsageMeter() func() degradation.Usage {
@@ -28,3 +35,9 @@ func (c *connection) TakeSegmentCounts() degradation.SegmentCounts {
 	c.replica.networkBytes.Add(int64(current.TransferredBytes - previous.TransferredBytes))
 	return degradation.SegmentCounts{Sent: int32(current.SentSegments - previous.SentSegments), Lost: int32(current.LostSegments - previous.LostSegments)}
 }
+
+func (c *connection) TakeReceivedBytes() int { return int(c.receivedBytes.Swap(0)) }
+
+func (c *connection) CountUnreadBytes() int { return c.stream.CountUnreadBytes() }
+
+func (c *connection) MeasureReferenceDelay() time.Duration { return c.stream.MeasureReferenceDelay() }
