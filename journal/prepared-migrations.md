@@ -23,7 +23,8 @@ leader or replica of either shard. A prepared migration now causes none of them.
 
 In the simulator, `slotkv release` returns within 300 ms after failovers of both shards (`TestPreparedMigrationSurvivesFailoversUntilItsRelease`).
 
-## Not built
+## The automatic mode
 
-The automatic mode does not prepare. It plans at once in an overload, so preparing would gain at most the 6 s that it waits without one. A plan from the first seconds of an event
-also sees only a part of the new load in its averages, so the release would have to plan again and add moves.
+It waits 6 s before it relieves a shard that is hot but not overloaded, because bursts must move nothing and the averages need that long. Preparing a whole plan at the first heat was rejected without building:
+it would see only a part of the new load, and its cooldown would delay the rest. So after 2 s it prepares only the first move of each hot shard, outside any plan. The real plan counts those as moved,
+and adopts them. The gain is at most 4 s of one copy.

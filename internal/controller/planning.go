@@ -91,9 +91,13 @@ func (p *planCoordinator) createPlan(ctx context.Context, origin api.PlanOrigin,
 	spareBytes := p.migrations.measureSpareBytes(ctx)
 	var cluster *rebalance.Cluster
 	var settings api.Settings
+	var prepared []api.MigrationSpec
 	p.machine.read(func(state *clusterstate.State) {
 		settings, options.MaxMoveBytes = state.Settings, state.Settings.MaxMoveBytes
 		cluster = p.describeForPlanner(state, load, spareBytes, origin, request.Drain)
+		if origin != api.OriginWindow && request.Metric == api.MetricLoad && len(request.Drain) == 0 && request.PrepareTimeout == 0 {
+			prepared = state.ListEarlyReliefs()
+		}
 		if request.Metric == api.MetricLoad && len(request.Drain) == 0 {
 			cluster.OmitOverloadedReceivers(p.getLiveConditions(state, time.Now()).IsOverloaded)
 		}
@@ -104,7 +108,7 @@ func (p *planCoordinator) createPlan(ctx context.Context, origin api.PlanOrigin,
 	if origin == api.OriginWindow {
 		options.MinCappedLoad = max(settings.EventMinOperations, 1)
 	}
-	plan := rebalance.CreatePlan(cluster, options)
+	plan := rebalance.CreatePlanAfter(cluster, options, prepared)
 	plan.Origin, plan.CreatedAt, plan.IsUrgent = origin, time.Now().UTC(), isUrgent
 	if request.PrepareTimeout != 0 {
 		plan.PreparedUntil = plan.CreatedAt.Add(request.PrepareTimeout)

@@ -90,7 +90,7 @@ func (r *autoRebalancer) runOnce(ctx context.Context) error {
 	var request api.PlanRequest
 	switch r.trigger.Decide(observation) {
 	case rebalance.ActionNone:
-		return nil
+		return r.prepareRelief(ctx, observation)
 	case rebalance.ActionCancel:
 		return r.cancelOwnPlan(ctx, observation, "the window has closed, the plan has stalled, its destinations are overloaded, or the automatic mode is off")
 	case rebalance.ActionPlanEvent:
@@ -107,6 +107,7 @@ func (r *autoRebalancer) runOnce(ctx context.Context) error {
 	if err := r.cancelOwnPlan(ctx, observation, "replaced by an event plan"); err != nil {
 		return err
 	}
+	defer r.migrations.wakeDrivers()
 	return r.commitIdempotent(ctx, clusterstate.StartPlan{Plan: plan})
 }
 

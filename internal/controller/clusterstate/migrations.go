@@ -81,7 +81,7 @@ func (c Admit) apply(s *State, now time.Time) (ids []uint64, err error) {
 		return nil, Refusef("%d more migrations would exceed the limit of %d active ones", len(specs), maxActiveMigrationCount)
 	}
 	for _, spec := range specs {
-		spec.PreparedUntil = computePreparedUntil(now, c.PrepareTimeout)
+		spec.PreparedUntil, spec.IsUrgent = computePreparedUntil(now, c.PrepareTimeout), c.IsUrgent && c.PrepareTimeout > 0
 		ids = append(ids, uint64(s.createMigration(spec, now)))
 	}
 	return ids, nil

@@ -108,6 +108,7 @@ func (c StartPlan) apply(s *State, now time.Time) ([]uint64, error) {
 	s.Plans = keepLast(append(s.Plans, plan), maxPlanCount)
 	s.recordEvent(api.EventPlan, c.Drain, "plan %d (%s) started: %d migrations of %s take the imbalance by %s from %.2f to %.2f",
 		plan.ID, plan.Origin, len(plan.Moves), humanize.Bytes(uint64(plan.TotalBytes)), plan.Metric, plan.Before.Imbalance, plan.After.Imbalance)
+	s.adoptMigrations(plan)
 	s.settlePlan(plan, now)
 	return []uint64{plan.ID}, nil
 }

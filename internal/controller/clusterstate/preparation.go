@@ -65,3 +65,26 @@ func (c ReleasePlan) apply(s *State, now time.Time) ([]uint64, error) {
 	}
 	return []uint64{plan.ID}, nil
 }
+
+// ListEarlyReliefs returns the migrations that the automatic mode has prepared for its next event plan.
+func (s *State) ListEarlyReliefs() (specs []api.MigrationSpec) {
+	plan := s.GetActivePlan()
+	for _, m := range s.ActiveMigrations {
+		if m.IsUrgent && m.IsAwaitingRelease() && !m.IsCancelRequested && (plan == nil || plan.PreparedUntil.IsZero()) {
+			specs = append(specs, m.MigrationSpec)
+		}
+	}
+	return specs
+}
+
+// adoptMigrations releases the prepared migrations with which a new plan starts. One that has ended meanwhile starts again.
+func (s *State) adoptMigrations(plan *api.Plan) {
+	for index := range plan.Moves {
+		move := &plan.Moves[index]
+		if migration := s.FindActiveMigration(move.Migration); migration != nil && !migration.IsCancelRequested {
+			s.releaseMigration(move.Migration)
+		} else if move.Migration != 0 {
+			move.State, move.Migration = api.PlanPending, 0
+		}
+	}
+}

@@ -74,6 +74,8 @@ type Trigger struct {
 	// rejectedAt is when the last event plan of this imbalance was found useless.
 	rejectedAt time.Time
 	imbalance  float64
+	// preparedAt is when ShouldPrepare last returned true.
+	preparedAt time.Time
 	// diskPlannedAt is the last decision for ActionPlanDisk.
 	diskPlannedAt time.Time
 	// plannedOpening is the start of the last window that needed no plan.

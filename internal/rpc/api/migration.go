@@ -140,6 +140,8 @@ type AdmitRequest struct {
 	OnDivergence DivergencePolicy `json:"on_divergence"`
 	// PrepareTimeout, unless it is 0, sets PreparedUntil.
 	PrepareTimeout time.Duration `json:"prepare_timeout_ns,omitzero"`
+	// IsUrgent marks the prepared migrations of the automatic mode, which releases or cancels them.
+	IsUrgent bool `json:"is_urgent,omitzero"`
 }
 
 // MigrationReleaseRequest names the prepared migrations to cut over.
