@@ -38,9 +38,10 @@ func (d *Driver) newExportFlow(epoch api.Epoch, maxRate float64) *transfer.Flow 
 	}})
 }
 
-// waitToSend paces the changes of a stream that lags. The destination's leader passes them on to its followers.
+// waitToSend paces the changes of a stream that lags. The destination's leader passes them on to its followers. Those of
+// a relief are only bounded by the batches in flight, because the probes of an overloaded leader are late whatever it sends.
 func (x *export) waitToSend(ctx context.Context, entry *protocol.Entry) error {
-	if recipients := x.recipients.Load(); entry.IsBehind && recipients != nil {
+	if recipients := x.recipients.Load(); entry.IsBehind && recipients != nil && (!x.spec.IsUrgent || entry.IsAwaitingRelease) {
 		return x.changeFlow.WaitToSend(ctx, len(entry.Payload), *recipients...)
 	}
 	return nil
