@@ -11,6 +11,7 @@ the [design pages](../docs/design/README.md) describe today's.
 - [overload](overload.md): The earlier answer to overload: connections queue before they read.
 - [tag-locks](tag-locks.md): Commands lock hash tags instead of slots, and discover their locks as they run.
 - [event-loop](event-loop.md): Below capacity a node polls every 1 to 3 ms and its requests share a commit; a loop for each core was not built.
+- [run-to-completion-and-admission](run-to-completion-and-admission.md): Event loops run requests inline, and one fair queue with credit decides what is served.
 - [pipeline-preload](pipeline-preload.md): Dry runs overlap the disk reads of one connection.
 - [script-overload](script-overload.md): The runs of a long script on one slot wait at a gate, where they can still be refused.
 - [commit-schedule](commit-schedule.md): Batches overlap on a slow network and are paced on a fast one.

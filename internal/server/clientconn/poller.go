@@ -96,6 +96,9 @@ func (p *Poller) Add(c *Conn) error {
 	return unix.EpollCtl(p.descriptor, unix.EPOLL_CTL_ADD, descriptor, &event)
 }
 
+// GetDescriptor returns the epoll set of the sockets, for an eventloop.Waiter.
+func (p *Poller) GetDescriptor() int { return p.descriptor }
+
 // remove precedes the closing of the descriptor, which ends its events.
 func (p *Poller) remove(c *Conn) {
 	p.mutex.Lock()

@@ -80,6 +80,7 @@ type Reply struct {
 	CommitIndex uint64
 	// Timestamp is at least the commit timestamp of all that the request has read or written.
 	Timestamp hlc.Timestamp
+	Admission Admission
 	// ResultCount is the number of results in the payload.
 	ResultCount int
 	// ResultLengths holds the size of each result but the last.
@@ -129,7 +130,7 @@ func (r *Reply) AppendFrame(buffer []byte) []byte {
 		var scratch [128]byte
 		buffer = appendNested(buffer, 10, appendUint(read.appendFields(scratch[:0]), 3, uint64(read.ResultIndex)))
 	}
-	buffer = appendUint(buffer, 14, uint64(r.Timestamp))
+	buffer = appendUint(r.Admission.appendFields(buffer), 14, uint64(r.Timestamp))
 	buffer = appendUint(buffer, 16, uint64(r.LastSlot))
 	if r.Moved != nil {
 		buffer = appendNested(buffer, 17, r.Moved.appendFields(nil))
@@ -184,6 +185,7 @@ func (r *Reply) Decode(body []byte) error {
 		case 24:
 			r.WatchToken = fields.getBytes()
 		default:
+			r.Admission.decodeField(&fields)
 			r.Position.decodeField(&fields)
 		}
 	}

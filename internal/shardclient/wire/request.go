@@ -55,10 +55,15 @@ const (
 	// ModeMixedPipeline is ModePipeline in which each header of AppendTransactionHeader begins a transaction without watches.
 	// That counts as one command, and has one result. A node of 0.5.0 lacks the mode.
 	ModeMixedPipeline
+	// ModeShardPipeline is ModeMixedPipeline whose commands may each have another slot of the shard. Slot is that of the first command, and
+	// Reply.Moved concerns the first command without a result. It has no Watches, and needs ShardState.AcceptsShardPipelines.
+	ModeShardPipeline
 )
 
 // IsPipeline reports whether each command of the mode has its own result.
-func (m Mode) IsPipeline() bool { return m == ModePipeline || m == ModeMixedPipeline }
+func (m Mode) IsPipeline() bool {
+	return m == ModePipeline || m == ModeMixedPipeline || m == ModeShardPipeline
+}
 
 // RunsClientCommands reports whether the mode is a pipeline or a transaction.
 func (m Mode) RunsClientCommands() bool { return m.IsPipeline() || m == ModeTransaction }

@@ -83,6 +83,8 @@ type ShardState struct {
 	CommitIndex uint64
 	// IsDegraded asks for no read that another replica can answer.
 	IsDegraded bool
+	// AcceptsShardPipelines is set once all replicas of the shard have ModeShardPipeline.
+	AcceptsShardPipelines bool
 }
 
 // AppendFrame appends the state as a frame.
@@ -94,6 +96,7 @@ func (s *ShardState) AppendFrame(buffer []byte) []byte {
 	buffer = appendUint(buffer, 2, s.CommitIndex)
 	buffer = appendBytes(buffer, 3, s.ClusterID)
 	buffer = appendBool(buffer, 4, s.IsDegraded)
+	buffer = appendBool(buffer, 5, s.AcceptsShardPipelines)
 	return endFrame(buffer, start, FrameShardState)
 }
 
@@ -112,6 +115,8 @@ func (s *ShardState) Decode(body []byte) error {
 			s.ClusterID = fields.getString()
 		case 4:
 			s.IsDegraded = fields.getBool()
+		case 5:
+			s.AcceptsShardPipelines = fields.getBool()
 		}
 	}
 	return fields.getError("shard state")

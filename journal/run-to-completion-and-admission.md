@@ -1,0 +1,71 @@
+# Running requests to completion, and one admission rule
+
+## Problem
+
+At 6,250 ops/s an operation costs three nodes and a router 480 µs of CPU time against a roofline of 80, mostly for 9.4 context switches: Go wakes an idle
+thread whenever one goroutine makes another runnable. Nine mechanisms guess at a client's timeout, a request's cost, or a queue in another process.
+Both problems live in the same files, so they have one design.
+
+## Event loops on the stock runtime
+
+**No goroutine wakes another on the path of a request.** The runtime's poller wakes one goroutine for an event, and that goroutine does all the work that follows from it.
+
+| Event | What its goroutine does |
+| --- | --- |
+| A router's client or stream has input | It parses, routes and completes, and writes each touched socket once at the end of the round. |
+| A node's client or stream has input, or a table read completes | The loop queues the requests, runs them, proposes their batch, and writes the replies that need no commit. |
+| A quorum has acknowledged a batch | The Raft connection's reader applies it and writes its replies. |
+
+Raft's sockets and timers stay outside the loop of requests, so that no request can delay a heartbeat.
+
+A request runs on a coroutine (`iter.Pull`), whose switch involves no scheduler. A table read that misses the page cache parks the coroutine until its completion. A long command
+parks it after each millisecond, and reenters the queue. Before any other wait, such as for a lock or a cutover, the request hands the loop to another goroutine.
+Further loops start while the backlog is worth more than a wakeup.
+
+Package `base/eventloop` serves both processes. Its `Waiter` parks a loop in the runtime's poller with one wakeup for each wait, and needs no patch in the simulator.
+Its `RoundInterval` is 0 with idle cores, and rises to 1 ms on a busy machine. A loop whose last round had several requests sleeps until that interval has passed.
+
+## The contract between routers and nodes
+
+`shardclient/wire` defines the fields.
+
+**Remaining time.** `Request.Timeout` is the time within which the request must start: what remains until the router's deadline, less the time for a commit and a fence.
+A node waits that long in a burst, and never starts a request later. It drops a queued request that is cancelled, or whose stream has closed.
+
+**Refusal.** A request that a node refuses as overload was not executed, and its reply carries credit like any other. The router treats it like a call without credit:
+it sends the call again if its client can wait, and otherwise passes the refusal on.
+
+**Queueing delay.** Each final reply, also that of a ping, carries the node's recent wait for a turn. Routers choose the replica for a read by it.
+
+**Credit** is a limit on open calls, and each final reply replaces it. It lapses after a second, so a router that sends three requests a second needs no message to obtain or return it.
+A stream without an open call may always send one. So 2,000 routers put at most 2,000 requests into an overloaded queue, which is 80 ms of work at 25,000 ops/s.
+
+| Credit | The node sets it | The router |
+| --- | --- | --- |
+| Requests | only under overload, so that its queue stays near its target delay | keeps further calls, and serves their slots in turn, so that a hot slot delays no other |
+| Bytes | always: what the stream has delivered in the last 100 ms plus the node's own latency, within the stream's share of memory | keeps further calls. A full link then holds about 100 ms of each stream's data, and an idle link doubles the credit in each round trip. |
+| A tag's requests | in the replies to a tag whose own backlog delays it | keeps that tag's further calls, which do not count against the credit in requests |
+
+A router that keeps a call stops reading its pipeline, or refuses the call by its rule for the client's library. Fences, pings, waits and subscriptions need no credit.
+
+**One frame for a shard.** `ModeShardPipeline` holds a connection's commands for any slots of one shard, under one sequence number. As in any pipeline, the reply has a prefix of the results,
+and its status concerns the next command. After a redirect, the router routes each remaining command again. Stored results are indexed by router and sequence number, so fences need no change.
+
+**Upgrades.** A decoder skips unknown fields. A router of 0.6.0 ignores credit and keeps its congestion window, and the node's queue refuses its excess.
+A node of 0.6.0 sends no credit and no delay, so a router limits only the bytes of such a stream, to `InitialByteCredit`. A node announces `ModeShardPipeline` in its `ShardState`
+from cluster version 7 on, when no replica of its shard can lack it. Until then routers send one frame for each slot.
+
+## The node's queue
+
+One queue holds the requests of routers and of direct connections, fair by slot and then by tag, and charged with measured run time. It refuses a request whose time has run out.
+When its delay has stayed above the target for a second, the load is no burst: it then refuses what has waited longer than the target, as CoDel does. A direct connection declares no timeout, and gets 400 ms.
+
+## Options that were not chosen
+
+| Option | Reason |
+| --- | --- |
+| A loop that blocks in `epoll_wait` and keeps its Go processor | It stops a process with one processor, and the simulator. |
+| Raft's sockets in the loop of requests | A paced leader has only 1,500 Raft events a second. Heartbeats would depend on every request's time slice. |
+| Restarting a request after a miss | A purchase would run its Lua two or three times. |
+| Credit as tokens that a router spends | 2,000 mostly idle routers would hoard them, or ask before each request. |
+| A rate or probability for each hot tag | The node would have to count the routers, and a pipeline that waits for its replies would be refused needlessly. |
