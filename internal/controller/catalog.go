@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -47,6 +48,8 @@ type catalogExchanges struct {
 	// running has at most one call for each shard.
 	running   singleflight.Group
 	callLimit *semaphore.Weighted
+	// hasSucceeded is set once the controllers have committed the revisions of one shard.
+	hasSucceeded atomic.Bool
 }
 
 func newCatalogExchanges() *catalogExchanges {
@@ -101,23 +104,16 @@ func (d *catalogDistributor) addCatalogWarning(w *warningList, state *clustersta
 	}
 }
 
-// distributeCatalog runs one round. After a rebuild it also recovers the catalog from the shards.
+// distributeCatalog runs one round. After a rebuild, and during an upgrade, it also recovers the catalog from the shards.
 func (d *catalogDistributor) distributeCatalog(ctx context.Context) error {
 	var ids []api.ShardID
+	isUpgrading := d.replica.GetClusterVersion() < clusterversion.Latest
 	d.machine.read(func(state *clusterstate.State) {
-		if d.checkCatalogSupport() == nil && (len(state.Catalog) > 0 || state.LastRebuild != nil) {
+		if len(state.Catalog) > 0 || state.LastRebuild != nil || isUpgrading {
 			ids = d.catalogExchanges.listUnconfirmedShards(state, time.Now())
 		}
 	})
 	d.exchangeCatalogs(ctx, ids[:min(len(ids), catalogRoundShardCount)])
-	return nil
-}
-
-func (d *catalogDistributor) checkCatalogSupport() error {
-	if version := d.replica.GetClusterVersion(); !version.Supports(clusterversion.Catalog) {
-		return clusterstate.Refusef("the catalog needs cluster version %d, and the controllers have %d; finish the upgrade",
-			clusterversion.Catalog, version)
-	}
 	return nil
 }
 
@@ -158,13 +154,13 @@ func (d *catalogDistributor) exchangeCatalog(ctx context.Context, id api.ShardID
 	if exchange.err == nil && !request.Catalog.Covers(exchange.committed) {
 		exchange.err = d.commitIdempotent(ctx, clusterstate.MergeCatalog(exchange.committed))
 	}
+	if exchange.err == nil {
+		d.catalogExchanges.hasSucceeded.Store(true)
+	}
 	return exchange
 }
 
 func (d *catalogDistributor) syncCatalog(ctx context.Context, _ api.Empty) (api.CatalogStatus, error) {
-	if d.checkCatalogSupport() != nil {
-		return api.CatalogStatus{}, nil
-	}
 	var ids []api.ShardID
 	d.machine.read(func(state *clusterstate.State) { ids = d.catalogExchanges.listUnconfirmedShards(state, time.Now()) })
 	waitContext, cancel := context.WithTimeout(ctx, catalogRequestTimeout)
@@ -193,9 +189,6 @@ func (d *catalogDistributor) changeCatalog(ctx context.Context, change catalog.C
 	isFormed, _ := readState(d, func(state *clusterstate.State) (bool, error) { return state.IsFormed(), nil })
 	if !isFormed {
 		return api.CatalogStatus{}, clusterstate.Refusef("the catalog cannot change before the cluster has formed")
-	}
-	if err := d.checkCatalogSupport(); err != nil {
-		return api.CatalogStatus{}, err
 	}
 	d.waitForReports(ctx)
 	if err := d.commitIdempotent(ctx, clusterstate.ChangeCatalog(change)); err != nil {

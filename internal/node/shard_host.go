@@ -8,10 +8,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/migration/driver"
-	"github.com/slotkv/slotkv/internal/migration/protocol"
 	"github.com/slotkv/slotkv/internal/node/archiver"
 	"github.com/slotkv/slotkv/internal/node/comparison"
 	"github.com/slotkv/slotkv/internal/node/controllerclient"
@@ -35,9 +35,9 @@ const (
 type shardHost struct {
 	*process
 	closeStreams        func()
-	readTraffic         func() protocol.Traffic
 	countClientBytes    func() int64
 	takePeakQueuedCount func() int
+	getQueueDelay       func() time.Duration
 	hasWokenClient      func(slot.ID) bool
 	clientMemory        *membudget.Budget
 	memoryBytes         int64
@@ -83,6 +83,7 @@ func (h *shardHost) OpenShard(group string, assignment api.Assignment) (controll
 		NewRateSource:  h.regulator.NewRateSource,
 		ClientMemory:   h.clientMemory,
 		HasWokenClient: h.hasWokenClient,
+		GetQueueDelay:  h.getQueueDelay,
 
 		ScriptTimeLimit: h.scriptTimeLimit,
 		PhysicalClock:   h.clocks.physical,
@@ -100,7 +101,6 @@ func (h *shardHost) OpenShard(group string, assignment api.Assignment) (controll
 		View:         h.view,
 		Controllers:  h.controllers,
 		Regulator:    &h.regulator,
-		ReadTraffic:  h.readTraffic,
 		InitialSlots: assignment.InitialSlots,
 		Directory:    h.getPath(stagingDirectory),
 		Logger:       logger,
@@ -130,6 +130,7 @@ func (h *shardHost) OpenShard(group string, assignment api.Assignment) (controll
 		NeedsSnapshot:      h.needsSnapshot(),
 		IsUnverified:       !store.IsVerified(),
 
+		GetVersionLimit:      func() clusterversion.Version { return hosted.GetCatalog().GetVersionLimit() },
 		RunUnverifiedRestore: hosted.comparer.RunUnverifiedRestore,
 	})
 	if err != nil {

@@ -42,7 +42,7 @@ type handoverMessage struct {
 type scriptState struct {
 	Body    []byte
 	IsValid bool
-	// Age is the time since a client last sent Body. Release 0.5.0 omits it.
+	// Age is the time since a client last sent Body.
 	Age time.Duration
 }
 
@@ -162,10 +162,6 @@ func (c *connection) prepareHandover() {
 	}
 	if r.config.TLS != nil {
 		c.isDraining = c.isDraining || w.now.Sub(c.idleSince) >= tlsIdleDuration && c.isBetweenRequests() && len(c.subscriptions) == 0
-		return
-	}
-	if r.isSuccessorOld.Load() && c.hasPolledSubscription() {
-		c.isHandingOver, c.isDraining = false, c.isDraining || c.isBetweenRequests()
 		return
 	}
 	isOrdered := (c.barriers.IsEmpty() || w.now.Sub(c.idleSince) >= idleDuration) && !c.hasLateMessage()

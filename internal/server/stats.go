@@ -62,6 +62,9 @@ func (s *Server) CountTransferredBytes() int64 {
 	return s.counters.InputBytes.Load() + s.counters.OutputBytes.Load()
 }
 
+// GetQueueDelay returns the recent mean wait of a request for its turn.
+func (s *Server) GetQueueDelay() time.Duration { return s.scheduler.GetQueueDelay() }
+
 // TakePeakQueuedCount returns the most requests that have waited for their turn at once since its previous call. It takes no lock.
 func (s *Server) TakePeakQueuedCount() int { return s.scheduler.TakePeakQueuedCount() }
 

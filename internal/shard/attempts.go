@@ -26,7 +26,7 @@ const (
 )
 
 // Attempt is one request of a router, whose commands run as consecutive Requests with one reply writer. Each command that takes
-// effect commits its result in the same entry. The shard must support clusterversion.RequestDeduplication.
+// effect commits its result in the same entry.
 type Attempt struct {
 	ID deduplication.AttemptID
 	// ResultLengths holds the sizes of the finished commands' results, with which the reply writer starts. The caller extends it.
@@ -202,10 +202,13 @@ type Fence struct {
 // ErrNotLeader means that a fence must be repeated on the shard's current leader.
 var ErrNotLeader = errLeaderTermEnded
 
-// StartFence keeps the attempt id from taking any further effect, whichever slot it addresses. beforeWait is as in Request.
+// StartFence keeps the attempt id from taking any further effect, whichever slot it addresses. beforeWait precedes a wait.
 func (s *Shard) StartFence(id deduplication.AttemptID, beforeWait func()) (*Fence, error) {
 	l := s.GetLeader()
-	if l == nil || l.loadAttemptTable(&Request{BeforeWait: beforeWait}) == nil {
+	if l != nil && l.attempts.table.Load() == nil {
+		beforeWait()
+	}
+	if l == nil || l.loadAttemptTable(nil) == nil {
 		return nil, ErrNotLeader
 	}
 	f := &Fence{shard: s, sequence: id.Sequence}

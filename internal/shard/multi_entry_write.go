@@ -77,7 +77,6 @@ func (x *execution) waitForBlocker() {
 		x.waiter = newMultiEntryWrite(x.lockSet, nil)
 		x.leader.writeQueue.addWaiter(r.Slot, x.waiter)
 	}
-	r.releaseSharedPermit()
 	if r.announceWait(); r.BeforeKeyWait != nil {
 		r.BeforeKeyWait()
 	}
@@ -107,7 +106,6 @@ func (x *execution) CommitPart(c *command.Context, listKeys func() [][]byte) err
 		x.multiEntryWrite.lastPart = future
 	}
 	x.txn.End()
-	x.releaseProcessor()
 	x.locks.unlock()
 	if part := x.multiEntryWrite.lastPart; part != previousPart {
 		part.Submit()

@@ -1,7 +1,7 @@
 package core
 
 import (
-	"errors"
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -13,14 +13,23 @@ import (
 // The cluster version is Membership.Version. So it is ordered in the log before every entry that relies on it,
 // travels with snapshots and joins, and makes an earlier binary refuse each of those.
 
-// ErrOldPeer reports a running member below Config.MinVersion.
-var ErrOldPeer = errors.New("runs a release before 0.4.0; upgrade every process to 0.4.0 first, or stop them all")
-
 // versionState holds the result of the last probe while the committed version is not the latest.
 type versionState struct {
 	// The membership at upgradedIndex may be raised to upgradedVersion.
 	upgradedIndex   uint64
 	upgradedVersion clusterversion.Version
+	// limit is 0 until SetVersionLimit.
+	limit clusterversion.Version
+}
+
+// HasAppliedAsLeader reports whether the node is in a leader term.
+func (n *Node) HasAppliedAsLeader() bool { return n.leadership.leaderTerm != nil }
+
+// SetVersionLimit bounds the version that ObserveVersions or a forced recovery chooses next. Config.MinVersion takes precedence.
+func (n *Node) SetVersionLimit(limit clusterversion.Version) { n.versions.limit = limit }
+
+func (n *Node) getVersionLimit() clusterversion.Version {
+	return max(cmp.Or(n.versions.limit, clusterversion.Latest), n.config.MinVersion)
 }
 
 // FindCommonVersion returns the latest version that this binary and all of peers support.
@@ -45,7 +54,7 @@ func (n *Node) ObserveVersions(peers map[string]Report) error {
 		if peer := peers[member.Address]; peer.MemberID == member.ID {
 			answers[member.Address] = peer
 			if n.isBelowMinVersion() && peer.SupportedVersion < n.config.MinVersion {
-				return fmt.Errorf("peer %s %w", member.Address, ErrOldPeer)
+				return fmt.Errorf("peer %s %w", member.Address, clusterversion.ErrOldPeer)
 			}
 		}
 	}
@@ -54,7 +63,7 @@ func (n *Node) ObserveVersions(peers map[string]Report) error {
 	}
 	s.upgradedIndex, s.upgradedVersion = current.Index, 0
 	if current.isSettled() && !slices.ContainsFunc(current.Members, func(m Member) bool { return !hasAnswered(m.ID) }) {
-		s.upgradedVersion = FindCommonVersion(answers)
+		s.upgradedVersion = min(FindCommonVersion(answers), n.getVersionLimit())
 	} else if current.hasQuorum(hasAnswered) {
 		s.upgradedVersion = n.config.MinVersion
 	}
@@ -84,5 +93,5 @@ func (s Status) ListVersionWarnings() []string {
 	if s.ClusterVersion == 0 || s.ClusterVersion == clusterversion.Latest {
 		return nil
 	}
-	return []string{"the upgrade is incomplete until every member of the same Raft group runs the new release"}
+	return []string{"the upgrade is incomplete until every member of the same Raft group runs the new release, and 'slotkv upgrade release' has ended any hold"}
 }

@@ -86,7 +86,7 @@ func TestMemberOfAnOldGroupRefusesAPeerBelowTheMinimumVersion(t *testing.T) {
 	s := startGroupWithVersion(t, clusterversion.Release030)
 	upgradeServers(s.first, s.second)
 	s.runFor(time.Second)
-	require.ErrorContains(t, s.probeVersions(s.first), "peer "+s.leader.address+" runs a release before 0.4.0")
+	require.ErrorContains(t, s.probeVersions(s.first), "peer "+s.leader.address+" runs a release before 0.6.0")
 	require.Equal(t, clusterversion.Release030, s.first.process.node.metadata.Membership.Version)
 }
 
@@ -127,4 +127,16 @@ func TestLaterVersionIsRefused(t *testing.T) {
 	stored.Membership.Version = clusterversion.Latest + 1
 	_, err := decodeMetadata(stored.encode(), "g")
 	require.ErrorContains(t, err, "run a later release")
+}
+
+func TestMoveOfAnEarlierReleaseEndsWithTheRemovalOfItsLeader(t *testing.T) {
+	stored := Membership{GroupID: 1, Addresses: []string{"b", "c", "d"}}
+	for index, address := range []string{"a", "b", "c", "d"} {
+		stored.Members = append(stored.Members, Member{ID: uint64(index + 1), Address: address, IsVoter: true})
+	}
+	isHealthy := func(uint64) bool { return true }
+	health := memberHealth{isActive: isHealthy, isCaughtUp: isHealthy, hasStoppedConverging: isHealthy}
+	change, isNeeded := planMembershipChange(stored, membershipRequests{}, health, 1, 1)
+	require.True(t, isNeeded)
+	require.Equal(t, stored.Members[1:], change.next.Members)
 }

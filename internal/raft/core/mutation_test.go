@@ -93,11 +93,10 @@ var mutations = map[string]mutation{
 	"trust ignores a recorded stop":         {"recovery.go", " && stop.allowsTrust,", ",", "TestOldDiskWithARecordedStopNeverVotes"},
 	"a degraded leader stays":               {"transfer.go", " && !n.transferIfDegraded()", "", "TestDegradedLeaderHandsOverAndRecoversWithoutRequests"},
 	"a degraded follower campaigns first":   {"election.go", " && !n.isDegraded()", "", "TestDegradedFollowerIsTheLastChoiceAsLeader"},
-	"a move takes two steps":                {"joint_change.go", "m.Version.Supports(clusterversion.JointChanges) &&", "m.Version > clusterversion.Latest &&", "TestSimulationWithJointChanges"},
+	"a move takes two steps":                {"joint_change.go", "(!m.hasRetiringVoter() ||", "(m.Index > 0 ||", "TestSimulationWithJointChanges"},
 	"a move overtakes a rebuild":            {"joint_change.go", "next.hasAllVoters() &&", "len(next.IncomingIDs) > 0 &&", "TestMoveWaitsForARebuildThatDoesNotWaitForIt"},
 	"a rebuild waits for a move":            {"membership.go", "next.SourceAddresses = current.Addresses", "", "TestMoveWaitsForARebuildThatDoesNotWaitForIt"},
-	"an upgrade has joint changes":          {"joint_change.go", "m.Version.Supports(clusterversion.JointChanges) &&", "m.Version <= clusterversion.Latest &&", "TestSimulationWithSingleChanges"},
-	"a retiring leader stays in an upgrade": {"membership.go", "return removeMember(leaderID)", "", "TestSimulationWithSingleChanges"},
+	"a retiring leader stays in an upgrade": {"membership.go", "return removeMember(leaderID)", "", "TestMoveOfAnEarlierReleaseEndsWithTheRemovalOfItsLeader"},
 	"a restart forgets the outgoing voters": {"membership.go", "state.VotersOutgoing = sets[1]", "", "TestSimulationWithJointChanges"},
 	"a quorum ignores the outgoing voters":  {"membership.go", "!m.isJoint() ||", "true ||", "TestQuorumOfAJointChangeIsAMajorityOfBothSets"},
 	"only a leader relays probes":           {"probe.go", "n.isLeader() && !n.isMemberActive", "!n.isLeader() || !n.isMemberActive", "TestGroupResumesAfterAPowerFailureWithOneFailedLink"},
@@ -109,6 +108,7 @@ func TestSimulationCatchesRemovedGuards(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			overlayPath := mutationtest.WriteOverlay(t, mutation.file, mutation.original, mutation.replacement)
+			mutationtest.SkipIfUnchanged(t, mutation.file)
 			output, err := exec.Command("go", "test", "-vet=off", "-tags=extended", "-overlay", overlayPath, "-failfast", "-run", "^"+cmp.Or(mutation.test, "TestSimulation")+"$", ".",
 				"-args", "-serial").CombinedOutput()
 			require.Error(t, err, "no schedule failed")

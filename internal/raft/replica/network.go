@@ -48,7 +48,7 @@ type handshake struct {
 	Version, SenderID, RecipientID uint64
 }
 
-// hasCountsFlag in handshake.Version means that core.ResumptionCounts follow. Releases before 0.4.0 refuse it.
+// hasCountsFlag in handshake.Version means that core.ResumptionCounts follow.
 const hasCountsFlag = 1 << 32
 
 func (r *Replica) runDialer(ctx context.Context, link *core.Link, redialSignal signal) {
@@ -173,8 +173,7 @@ func (r *Replica) readMessages(c *connection, adopted *core.Connection, peer cor
 			r.drainAppendQueue()
 			output.NeedsAppend = false
 		}
-		r.wakeWorkers(output)
-		output.RunCallbacks()
+		r.finishOutput(output)
 		clear(messages)
 		messages = messages[:0]
 	}

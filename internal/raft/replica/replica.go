@@ -47,6 +47,8 @@ type Replica struct {
 
 	appendSignal, leaderSignal signal
 	taskSignals                [core.TaskCount]signal
+	// applyMutex is held during each call of the state machine. Its holder counts as the apply goroutine.
+	applyMutex sync.Mutex
 	// tasks run on the apply goroutine.
 	tasks      chan func()
 	logRecords chan slog.Record
@@ -222,6 +224,8 @@ func (r *Replica) Abort() (err error) {
 		err = r.log.Close()
 		r.resumptionCounts.writeMutex.Unlock()
 		r.goroutines.Wait()
+		r.applyMutex.Lock() // A handler may still be applying.
+		defer r.applyMutex.Unlock()
 	})
 	return err
 }

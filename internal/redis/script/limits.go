@@ -266,10 +266,15 @@ func (l *limiter) chargeMemory(additionalBytes int) {
 	}
 }
 
-func (l *limiter) finish() {
-	if l.checkTimer.Stop(); l.isThreadLocked {
+func (l *limiter) unlockThread() {
+	if l.isThreadLocked {
 		runtime.UnlockOSThread()
 		l.isThreadLocked = false
 	}
+}
+
+func (l *limiter) finish() {
+	l.checkTimer.Stop()
+	l.unlockThread()
 	l.heapBytes, l.unmeasuredBytes, l.chargedBytes, l.scheduler, l.meter = 0, 0, 0, nil, nil
 }

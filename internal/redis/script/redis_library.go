@@ -50,6 +50,7 @@ func (in *interpreter) callCommand(state *lua.LState, raisesErrors bool) int {
 	if err == nil {
 		in.commandReply.Reset()
 		in.hostCallDepth++
+		in.unlockThread() // The command may park its coroutine, which a locked thread forbids.
 		err = in.host.CallCommand(in.commandArgs, &in.commandReply)
 		in.hostCallDepth--
 		if err != nil {

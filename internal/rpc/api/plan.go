@@ -139,14 +139,13 @@ type Settings struct {
 	// IsSpreadingLeaders evens out the number of leaders per machine.
 	IsSpreadingLeaders bool `json:"is_spreading_leaders"`
 	// IsReplicaBalancingOff keeps the controllers from evening out the replicas per machine by themselves.
-	// It needs clusterversion.MachineOperations.
 	IsReplicaBalancingOff bool `json:"is_replica_balancing_off,omitempty"`
 }
 
 // UpdateSettingsRequest replaces all settings.
 type UpdateSettingsRequest struct {
 	Settings
-	// Previous, if set, must equal the stored settings. A controller before 0.4.0 ignores it.
+	// Previous, if set, must equal the stored settings.
 	Previous *Settings `json:"previous,omitempty"`
 }
 

@@ -118,7 +118,9 @@ func (p *Poller) Poll() {
 		}
 		p.mutex.RLock()
 		for index, event := range events[:count] {
-			ready[index] = p.connections[event.Fd]
+			if ready[index] = nil; event.Fd >= 0 {
+				ready[index] = p.connections[event.Fd]
+			}
 		}
 		p.mutex.RUnlock()
 		for index, c := range ready[:count] {

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/bytepool"
-	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/keyspace"
 	"github.com/slotkv/slotkv/internal/redis/outcome"
@@ -31,9 +30,6 @@ const (
 	// maxClassifiedArguments reaches the first key of XREADGROUP with all options.
 	maxClassifiedArguments = 11
 )
-
-var errOldClusterVersion = outcome.NewRefusal(outcome.Unspecified).WithDetailf(
-	"the shard accepts writes from a router once all its replicas run release 0.5.0 or later; the command was not executed")
 
 // call is one request. One goroutine at a time advances it, and the last one calls finish. Other goroutines use only the request's
 // CallID, Mode, Slot and Principal, and the last two groups of fields.
@@ -57,6 +53,9 @@ type call struct {
 
 	// hasTransactions marks a request of wire.ModeMixedPipeline, whose Mode has become wire.ModePipeline.
 	hasTransactions bool
+	// spansSlots also marks wire.ModeShardPipeline.
+	spansSlots bool
+	credit     callCredit
 	// hasParked is set once a poll has tried to wait, and isParked while it waits.
 	hasParked bool
 
@@ -82,7 +81,9 @@ func (st *stream) handleRequest(body []byte, arrival time.Time) error {
 	if err != nil {
 		return err
 	}
-	if c.request.Mode == wire.ModeMixedPipeline {
+	if c.spansSlots = c.request.Mode == wire.ModeShardPipeline; c.spansSlots && len(c.request.Watches) > 0 {
+		return fmt.Errorf("call %d has watches, and commands of several slots", c.request.CallID)
+	} else if c.spansSlots || c.request.Mode == wire.ModeMixedPipeline {
 		c.request.Mode, c.hasTransactions = wire.ModePipeline, true
 	}
 	p := st.principals[c.request.Principal]
@@ -137,6 +138,7 @@ func (c *call) measureRequest() int {
 
 func (c *call) setBudgetBytes(byteCount int) {
 	c.stream.service.callBudget.addBytes(c.request.Slot, byteCount-c.budgetBytes)
+	c.stream.credit.budgetBytes.Add(int64(byteCount - c.budgetBytes))
 	c.budgetBytes = byteCount
 }
 
@@ -165,11 +167,12 @@ func (c *call) mayRunOnFollower() bool {
 }
 
 func (c *call) queueTurn() {
-	if turns := c.stream.service.config.Scheduler; c.request.IsContinued {
-		turns.AddContinued(&c.ticket, c.getClass())
-	} else {
-		turns.Add(&c.ticket, c.getClass())
+	class := c.getClass()
+	if c.request.Mode.RunsClientCommands() {
+		c.ticket.Timeout = c.request.Timeout
+		c.countOpenCall(class.Tag)
 	}
+	c.stream.service.config.Scheduler.Add(&c.ticket, class)
 }
 
 func (c *call) getClass() scheduler.Class {
@@ -200,19 +203,13 @@ func (c *call) RunTurn(turn *scheduler.Turn) {
 		c.answerMapRequest(turn)
 	case c.isCancelled.Load():
 		c.finish(&wire.Reply{Status: c.getCancelledStatus()})
-	case request.ID.Sequence != 0 && !c.shard.Supports(clusterversion.RequestDeduplication):
-		if c.shard.IsLeader() {
-			c.finishWithError(errOldClusterVersion)
-		} else {
-			c.finish(&wire.Reply{Status: wire.StatusNotLeader})
-		}
 	case request.Mode == wire.ModeFence:
 		c.startFence(turn)
 	case request.Mode == wire.ModeWait:
 		c.startWait(turn)
 	case request.Mode == wire.ModePoll && c.parkPoll():
-	case request.Mode == wire.ModeForward, request.Mode == wire.ModeClaimOutbox:
-		turn.SuspendOutsideClass() // Both wait for other shards.
+	case request.Mode == wire.ModeForward:
+		turn.SuspendOutsideClass() // It waits for other shards.
 		fallthrough
 	default:
 		if c.runCommands(turn) {
@@ -247,7 +244,7 @@ func (c *call) Kill() {
 func (c *call) drain() {
 	if c.request.Mode == wire.ModeWait || c.request.Mode.Listens() {
 		c.isDrained.Store(true)
-		c.killAfterMessages()
+		c.Kill()
 	}
 }
 
@@ -286,7 +283,7 @@ func (c *call) finish(reply *wire.Reply) {
 }
 
 func (c *call) prepareReply(reply *wire.Reply) {
-	reply.CallID = c.request.CallID
+	reply.CallID, reply.Admission = c.request.CallID, c.finishAdmission()
 	if c.shard != nil {
 		reply.Timestamp = c.shard.GetClock().GetLatest()
 	}

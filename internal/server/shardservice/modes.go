@@ -38,12 +38,10 @@ func (x *execution) runRequest() {
 		err = x.runWatchedTransaction(&decodedMemory)
 	case wire.ModeWatch:
 		err = x.runWatch()
-	case wire.ModeTrack, wire.ModeSubscribe:
+	case wire.ModeTrack:
 		x.runListener()
 	case wire.ModePoll:
 		x.runPoll()
-	case wire.ModeClaimOutbox:
-		x.runOutboxClaim()
 	case wire.ModeForward:
 		x.runForward()
 	case wire.ModeShard, wire.ModeSlotRange:
@@ -85,7 +83,7 @@ func (x *execution) prepareCommand(payload []byte) (cmd *command.Command, rest [
 	switch {
 	case err != nil:
 		return nil, rest, err
-	case hasKeys && id != c.request.Slot:
+	case hasKeys && id != c.request.Slot && !c.spansSlots:
 		return nil, rest, command.ErrCrossSlot
 	case cmd.Has(command.Write) && c.request.ID.Sequence == 0 && c.request.Mode != wire.ModeWait:
 		return nil, rest, command.Errorf("ERR command '%s' may write, so its request needs a sequence number", cmd.FullName)
@@ -207,8 +205,7 @@ func (x *execution) runFollowerCount(context *command.Context) error {
 	return nil
 }
 
-// runOwnedSlots runs ECHO in wire.ModeShard, and answers with the slots that the shard serves. An earlier release echoes the argument,
-// which is the empty set.
+// runOwnedSlots runs ECHO in wire.ModeShard, and answers with the slots that the shard serves.
 func (x *execution) runOwnedSlots(context *command.Context) error {
 	text, err := x.call.shard.GetOwnedSlots().Subtract(x.call.shard.GetImportingSlots()).MarshalText()
 	context.Reply.WriteBulk(text)

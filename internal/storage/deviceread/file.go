@@ -5,6 +5,7 @@ package deviceread
 import (
 	"errors"
 	"runtime"
+	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -22,6 +23,9 @@ type pageCache interface {
 	// tryRead reports whether it has filled data without waiting for the device. A failure may start
 	// the read of that range.
 	tryRead(data []byte, offset int64) bool
+	// tryReadCached is tryRead that starts no read, where the kernel allows that.
+	tryReadCached(data []byte, offset int64) bool
+	isCached(offset, length int64) bool
 	startLoad(offset, length int64)
 }
 
@@ -43,21 +47,29 @@ type file struct {
 	device    *Device
 	pageCache pageCache
 	size      int64
+	path      string
+	// direct is nil until the first direct read.
+	direct        atomic.Pointer[directDescriptor]
+	openingDirect sync.Once
 	// nearMissCount counts the consecutive misses within maxRequestBytes of their predecessors.
 	lastMissOffset, nearMissCount atomic.Int64
 }
 
 // WrapFile schedules the reads of opened, if its file system can tell a miss. It closes opened if it fails.
-func (d *Device) WrapFile(opened vfs.File) (vfs.File, error) {
+func (d *Device) WrapFile(opened vfs.File, path string) (vfs.File, error) {
 	info, err := opened.Stat()
 	if err != nil {
 		return nil, errors.Join(err, opened.Close())
 	}
 	cache := linuxPageCache(opened.Fd())
-	if !cache.supportsTryRead(info.Size()) {
+	if cache.isInMemory() {
+		return memoryFile{opened}, nil
+	} else if !cache.supportsTryRead(info.Size()) {
 		return opened, nil
 	}
-	return d.newFile(opened, cache, info.Size()), nil
+	f := d.newFile(opened, cache, info.Size())
+	f.path = path
+	return f, nil
 }
 
 func (d *Device) newFile(opened vfs.File, cache pageCache, size int64) *file {
@@ -83,9 +95,18 @@ func (f *file) ReadAt(data []byte, offset int64) (int, error) {
 // yieldToDevice follows the start of a read. On a busy node the data has arrived by the goroutine's
 // next turn. A blocking read would keep its Go processor until the runtime's monitor notices.
 func (f *file) yieldToDevice(byteCount int64) {
-	f.device.readCount.Add(1)
-	f.device.readBytes.Add(uint64(byteCount))
+	f.device.countRead(byteCount)
 	runtime.Gosched()
+}
+
+func (d *Device) countRead(byteCount int64) {
+	d.readCount.Add(1)
+	d.readBytes.Add(uint64(byteCount))
+}
+
+func (f *file) isNearLastMiss(offset int64) bool {
+	distance := offset - f.lastMissOffset.Load()
+	return max(distance, -distance) <= maxRequestBytes
 }
 
 // Prefetch waits for each request before it starts the next.
@@ -103,9 +124,9 @@ func (f *file) Prefetch(offset, length int64) error {
 
 // widenRange detects the reads of one value or one hash tag, whose blocks are adjacent but may be read in any order.
 func (f *file) widenRange(start, end int64) (widenedStart, widenedEnd int64) {
-	distance := start - f.lastMissOffset.Swap(start)
-	switch {
-	case max(distance, -distance) > maxRequestBytes:
+	isNear := f.isNearLastMiss(start)
+	switch f.lastMissOffset.Store(start); {
+	case !isNear:
 		f.nearMissCount.Store(0)
 		return start, end
 	case f.nearMissCount.Add(1) == 1:
