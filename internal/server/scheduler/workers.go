@@ -4,6 +4,8 @@ import (
 	"runtime"
 	"slices"
 	"time"
+
+	"github.com/slotkv/slotkv/internal/base/eventloop"
 )
 
 const (
@@ -13,6 +15,9 @@ const (
 	yieldInterval = 500 * time.Microsecond
 	// minSharedBacklog is the queued work for which another worker is worth its wakeup, with idle cores.
 	minSharedBacklog = 150 * time.Microsecond
+	// The interval of batches grows to this part of the queueing delay, up to maxBatchInterval.
+	queueDelayDivisor = 8
+	maxBatchInterval  = 4 * time.Millisecond
 	// minSleep is the shortest pause between two rounds that is worth a timer.
 	minSleep = 50 * time.Microsecond
 	// runTimeWeight is the inverse weight of a new sample in Scheduler.meanRunTime.
@@ -164,14 +169,14 @@ func (s *Scheduler) waitForRound(pause time.Duration) {
 // runRound polls, and runs turns until none can start. It returns the pause before the next round, or 0 if that follows the next event.
 func (s *Scheduler) runRound(w *worker) (pause time.Duration) {
 	startedAt, firstTurnNumber := s.getTime(), s.workers.turnCount
-	interval, yieldedAt := s.roundInterval.GetInterval(startedAt), startedAt
+	interval, yieldedAt := s.getBatchInterval(startedAt), startedAt
 	for now := s.pollSockets(startedAt); ; {
 		if turn := s.takeTurn(w, now); turn != nil {
-			s.shareBacklog(interval)
+			s.shareBacklog(min(interval, eventloop.MaxRoundInterval))
 			now = s.runTurn(w, turn, now, interval)
-			if now-yieldedAt >= max(yieldInterval, interval) {
+			if now-yieldedAt >= min(max(yieldInterval, interval), eventloop.MaxRoundInterval) {
 				now = s.yieldProcessor()
-				yieldedAt, interval = now, s.roundInterval.GetInterval(now)
+				yieldedAt, interval = now, s.getBatchInterval(now)
 			}
 			if now-s.polledAt >= max(pollInterval, interval) {
 				now = s.pollSockets(now)
@@ -179,6 +184,7 @@ func (s *Scheduler) runRound(w *worker) (pause time.Duration) {
 			continue
 		}
 		isLast := s.workers.countServing() == 1
+		interval = min(interval, s.roundInterval.GetInterval(now))
 		if pause = 0; interval > 0 && isLast && !s.workers.hasWaiter && s.workers.turnCount-firstTurnNumber > 1 && s.serialReaderCount == 0 {
 			pause = max(s.polledAt+interval-now, minSleep)
 		}
@@ -196,6 +202,11 @@ func (s *Scheduler) runRound(w *worker) (pause time.Duration) {
 	}
 }
 
+// getBatchInterval returns the time between two polls, and half of that between two flushes. Behind a long queue, larger batches hardly add latency.
+func (s *Scheduler) getBatchInterval(now time.Duration) time.Duration {
+	return max(s.roundInterval.GetInterval(now), min(time.Duration(s.load.delay.Load())/queueDelayDivisor, maxBatchInterval))
+}
+
 func (s *Scheduler) pollSockets(now time.Duration) (end time.Duration) {
 	s.polledAt = now
 	s.mutex.Unlock()
@@ -211,7 +222,7 @@ func (s *Scheduler) yieldProcessor() (end time.Duration) {
 	usesWaiter := !p.hasWaiter
 	p.hasWaiter = true
 	s.mutex.Unlock()
-	if usesWaiter {
+	if s.submitReads(1); usesWaiter {
 		s.waiter.Yield()
 	} else {
 		runtime.Gosched()
