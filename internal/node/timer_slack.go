@@ -22,8 +22,8 @@ const (
 	// The monitor also polls through the first 10 ms of every sync. A process that is not busy has idle
 	// processors, so it loses nothing if the blocked one is taken back later; see journal/many-nodes.md.
 	quietMonitorTimerSlack = 5 * time.Millisecond
-	// With fewer processors, a late monitor leaves all of them blocked in system calls too often.
-	minProcessorsForSlack = 4
+	// With one processor, a late monitor would leave it blocked in each sync.
+	minProcessorsForSlack = 2
 	threadCheckInterval   = 2 * time.Second
 )
 

@@ -33,7 +33,10 @@ type parsedCommand struct {
 // It overlaps their CPU cache misses and their disk reads.
 func (c *connection) executePipeline(first parsedCommand) {
 	var buffer [storage.PrefetchGroupLength]parsedCommand
-	group := c.parseAhead(append(buffer[:0], first))
+	group := append(buffer[:0], first)
+	if c.client.role != auth.RoleNone {
+		group = c.replies.batch.parseAhead(group, c.input.GetUnparsed())
+	}
 	if hosted := c.server.config.Shard(); hosted != nil {
 		if c.shouldPreload() {
 			c.startPreload(hosted)
@@ -53,12 +56,11 @@ func (c *connection) executePipeline(first parsedCommand) {
 	}
 }
 
-// parseAhead fills group from the input. It stops at any error, which the connection's own parser reports.
-func (c *connection) parseAhead(group []parsedCommand) []parsedCommand {
-	b, input := c.replies.batch, c.input.GetUnparsed()
+// parseAhead fills group from input. It stops at any error, which the request's own parser reports.
+func (b *batch) parseAhead(group []parsedCommand, input []byte) []parsedCommand {
 	input = input[:min(len(input), maxLookaheadBytes)]
 	b.lookaheadArgs = b.lookaheadArgs[:0]
-	for c.client.role != auth.RoleNone && len(group) < cap(group) && len(b.lookaheadArgs) < maxLookaheadArguments {
+	for len(group) < cap(group) && len(b.lookaheadArgs) < maxLookaheadArguments {
 		start := len(b.lookaheadArgs)
 		extended, consumed := peekCommand(b.lookaheadArgs, input)
 		if consumed == 0 {

@@ -11,6 +11,7 @@ import (
 	"github.com/slotkv/slotkv/internal/redis/resp"
 	"github.com/slotkv/slotkv/internal/server/auth"
 	"github.com/slotkv/slotkv/internal/shard"
+	"github.com/slotkv/slotkv/internal/storage"
 )
 
 // See journal/pipeline-preload.md for what these values trade.
@@ -69,7 +70,31 @@ func (c *connection) shouldPreload() bool {
 func (c *connection) startPreload(hosted *shard.Shard) {
 	p := &c.preload
 	start := max(p.submittedEnd, c.input.ConsumedBytes)
-	input, byteCount := c.input.GetUnparsed()[start-c.input.ConsumedBytes:], 0
+	p.startJob(c.server, hosted, c.client.role, c.input.GetUnparsed()[start-c.input.ConsumedBytes:], start)
+}
+
+// PrepareCommands implements shardservice.Batch. Its offsets count back from the end of the payload.
+func (r *routedBatch) PrepareCommands(payload []byte, index int, role auth.Role) {
+	b := r.batch
+	if index%storage.PrefetchGroupLength == 0 {
+		var buffer [storage.PrefetchGroupLength]parsedCommand
+		prefetchCommands(r.shard, b.parseAhead(buffer[:0], payload))
+	}
+	if r.preload == nil && b.request.Waits.Disk >= minPreloadedWait && b.server.hasSpareCapacity() {
+		// The preloaders skip the command that is about to run.
+		_, rest := resp.PeekArguments(nil, payload)
+		r.preload = new(pipelinePreload)
+		r.preload.recordDiskWait(b.request.Waits.Disk)
+		r.preload.consumedEnd.Store(-int64(len(rest)))
+		r.preload.startJob(b.server, r.shard, role, rest, -int64(len(rest)))
+	} else if r.preload != nil {
+		r.preload.consumedEnd.Store(-int64(len(payload)))
+	}
+}
+
+// startJob preloads the whole commands of input, which has the offset start.
+func (p *pipelinePreload) startJob(server *Server, hosted *shard.Shard, role auth.Role, input []byte, start int64) {
+	byteCount := 0
 	for args := [][]byte(nil); byteCount < preloadedInputBytes; {
 		var consumed int
 		if args, consumed = peekCommand(args[:0], input[byteCount:]); consumed == 0 {
@@ -77,14 +102,14 @@ func (c *connection) startPreload(hosted *shard.Shard) {
 		}
 		byteCount += consumed
 	}
-	if p.submittedEnd = start + int64(byteCount); byteCount == 0 || !c.server.preloaders.TryAcquire(1) {
+	if p.submittedEnd = start + int64(byteCount); byteCount == 0 || !server.preloaders.TryAcquire(1) {
 		return
 	}
 	job := &preloadJob{
-		server: c.server, shard: hosted, pipeline: p, role: c.client.role, inputEnd: p.submittedEnd, preloaderCount: 1,
+		server: server, shard: hosted, pipeline: p, role: role, inputEnd: p.submittedEnd, preloaderCount: 1,
 		input: append(bytepool.Get(byteCount), input[:byteCount]...),
 	}
-	job.unparsed, job.memory.Budget = job.input, &c.server.bufferBudget
+	job.unparsed, job.memory.Budget = job.input, &server.bufferBudget
 	job.memory.Grow(cap(job.input))
 	go job.preloadCommands()
 }

@@ -22,6 +22,8 @@ type routedBatch struct {
 	isStreaming bool
 	// repetitionCause is set by a publication whose operation must run again, because a script may ignore the error.
 	repetitionCause error
+	// preload is nil until a command of the pipeline has waited for the disk.
+	preload *pipelinePreload
 }
 
 var routedBatchPool = sync.Pool{New: func() any {
@@ -202,6 +204,7 @@ func (r *routedBatch) Release() {
 	}
 	b.releaseOutputMemory()
 	if r.origin.GetInputBytes() > 0 {
+		b.lookaheadArgs = nil
 		b.resetContext() // Stale arguments would keep a large payload alive.
 	}
 	b.trackedSlots = trackedSlots{ids: b.trackedSlots.ids[:0]}

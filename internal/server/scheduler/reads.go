@@ -97,6 +97,14 @@ func (s *Scheduler) countUnsubmittedReads() int {
 
 func (s *Scheduler) hasUnsubmittedReads() bool { return s.countUnsubmittedReads() > 0 }
 
+// hasWaitingReads reports whether a read needs a worker to start it or to resume its request.
+func (s *Scheduler) hasWaitingReads() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.takeCompletedReads()
+	return len(s.resumable) > 0 || s.hasUnsubmittedReads()
+}
+
 // submitReads does nothing for fewer than minCount reads. The caller does not hold the mutex, and takes a turn afterwards.
 func (s *Scheduler) submitReads(minCount int) {
 	if s.countUnsubmittedReads() >= minCount {

@@ -42,6 +42,8 @@ type turnState struct {
 	// queuedAt and timeout are those of the ticket.
 	queuedAt, timeout, wait time.Duration
 	tagCreditPercent        int
+	// polledAfter is the duration of ShouldEnd at its last poll.
+	polledAfter time.Duration
 	// endedLongCount is longCommands.endedCount at the start of the turn.
 	endedLongCount int
 
@@ -169,8 +171,11 @@ func (t *Turn) ShouldEnd(duration time.Duration) bool {
 	}
 	// Other requests may be unread, because this turn has the loop.
 	s := t.scheduler
-	s.config.Poll()
-	return s.queuedCount.Load() > 0 || s.flushes.hasWork() || s.config.IsPaused()
+	if duration-t.polledAfter >= pollInterval {
+		t.polledAfter = duration
+		s.config.Poll()
+	}
+	return s.queuedCount.Load() > 0 || s.flushes.hasWork() || s.hasWaitingReads() || s.config.IsPaused()
 }
 
 // YieldSlice follows each millisecond of a long command on slot id, which then reenters the queue. If mayRefuse, and too many others keep the

@@ -251,20 +251,6 @@ func (c *call) drain() {
 // GetRemoteAddress implements Origin.
 func (c *call) GetRemoteAddress() net.Addr { return c.stream.conn.RemoteAddr() }
 
-// reportProgress tells the router if the command has worked since the last call. One that only waits is better fenced.
-func (c *call) reportProgress() {
-	if !c.hasProgress.Swap(false) && !c.isProducing.Load() {
-		return
-	}
-	output := c.stream.lockOutput(0)
-	if !c.hasReply {
-		output = (&wire.Reply{CallID: c.request.CallID, Status: wire.StatusRunning}).AppendFrame(output)
-	} else if c.isProducing.Load() {
-		output = (&wire.Data{CallID: c.request.CallID}).AppendFrame(output)
-	}
-	c.stream.unlockOutput(output)
-}
-
 func (c *call) finishWithError(err outcome.Error) {
 	c.finish(&wire.Reply{Status: wire.StatusError, Err: err})
 }

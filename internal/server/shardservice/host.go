@@ -72,13 +72,15 @@ type Origin interface {
 	GetRemoteAddress() net.Addr
 }
 
-// Batch executes the operations of one request in order. Its methods are called in the order of this list, the first four repeatedly.
+// Batch executes the operations of one request in order. Its methods are called in the order of this list, the first five repeatedly.
 type Batch interface {
 	// GetOutput returns the writer of the replies.
 	GetOutput() *resp.Writer
 	// Execute runs op without waiting for its commit. The status is shard.NotLeader if an earlier operation has turned out not to
 	// be confirmed. The output has a further reply only after a success.
 	Execute(op *Operation) shard.Result
+	// PrepareCommands precedes the command at index of a pipeline, with which payload starts. It overlaps the cache misses and disk reads of those that follow.
+	PrepareCommands(payload []byte, index int, role auth.Role)
 	// RecordCommand adds a command to the statistics. err is the error with which it has failed or was refused, or nil.
 	RecordCommand(cmd *command.Command, args [][]byte, err error)
 	// IsTurnOver reports whether the batch is full, or has run long while other requests wait.

@@ -118,6 +118,9 @@ func (x *execution) runPipeline() {
 			index > 0 && (payload == nil || x.reply.Status != wire.StatusOK || x.batch.IsTurnOver() || !x.mayStartCommand()) {
 			return
 		}
+		if x.call.request.CommandCount > 1 {
+			x.batch.PrepareCommands(payload, index, x.call.role)
+		}
 		if x.call.hasTransactions {
 			if count, commands, hasHeader := wire.CutTransactionHeader(payload); hasHeader {
 				payload = x.runPipelinedTransaction(commands, count)

@@ -52,9 +52,6 @@ type stream struct {
 	failure  error
 	// resumed passes the ownership of conn to ServeStream.
 	resumed chan struct{}
-	// progressTimer sets isProgressDue. It is nil unless it is running or has just expired.
-	progressTimer *time.Timer
-	isProgressDue atomic.Bool
 	// barrier serves the reads of one input buffer, and barrierDone is nil until one has requested it.
 	barrier     shard.ReadBarrier
 	barrierDone <-chan struct{}
@@ -130,9 +127,6 @@ func (st *stream) exchangeFrames() error {
 			<-st.resumed
 		}
 	}
-	if st.progressTimer != nil {
-		st.progressTimer.Stop()
-	}
 	return st.failure
 }
 
@@ -178,10 +172,6 @@ func (st *stream) runRound() (isIdle bool) {
 		st.isDraining = true
 		st.visitCalls((*call).drain)
 	}
-	if st.isProgressDue.Load() && st.isProgressDue.Swap(false) {
-		st.progressTimer = nil
-		st.visitCalls((*call).reportProgress)
-	}
 	if st.endOnError(st.receiveFrames()); st.hasEnded {
 		return false
 	}
@@ -189,12 +179,6 @@ func (st *stream) runRound() (isIdle bool) {
 	hasCalls := st.hasCalls()
 	st.endOnError(st.sendOutput())
 	st.hasEnded = st.hasEnded || st.isDraining && !hasCalls && !st.conn.HasUnsent()
-	if hasCalls && st.progressTimer == nil {
-		st.progressTimer = time.AfterFunc(wire.RunningInterval, func() {
-			st.isProgressDue.Store(true)
-			st.conn.Wake()
-		})
-	}
 	return !st.hasEnded && !st.conn.HasUnsent() && !st.conn.Stream.HasUnreadInput()
 }
 

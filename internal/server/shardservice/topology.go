@@ -60,6 +60,7 @@ func (p *statePublisher) countStreams() int { return int(p.streamCount.Load()) }
 func (p *statePublisher) watchState(stop <-chan struct{}) {
 	config, poll := &p.service.config, time.NewTicker(statePollInterval)
 	defer poll.Stop()
+	go p.reportProgressUntil(stop)
 	for {
 		var shardChanged <-chan struct{}
 		if local := config.Shard(); local != nil {
