@@ -12,7 +12,7 @@ import (
 const (
 	// MaxRoundInterval applies from highUtilization on. The interval falls linearly to 0 at lowUtilization.
 	MaxRoundInterval                = time.Millisecond
-	lowUtilization, highUtilization = 0.6, 0.85
+	lowUtilization, highUtilization = 0.5, 0.75
 	// sampleInterval spans 25 ticks of /proc/stat.
 	sampleInterval = 250 * time.Millisecond
 	// defaultPriority is what the system call getpriority returns for a nice value of 0. Higher nice values lower it.

@@ -10,6 +10,8 @@ const (
 	// With idle cores, a round flushes at its end, and before that after maxDeferredCount requests or maxFlushDelay.
 	maxDeferredCount = 48
 	maxFlushDelay    = time.Millisecond
+	// A commit costs the three replicas as much as twenty rounds.
+	roundsPerFlush = 3
 )
 
 // Flusher is work that requests share, such as a commit or the write to a stream. It must be comparable.
@@ -44,10 +46,10 @@ func (t *Turn) FlushLater(flusher Flusher) {
 
 func (l *flushList) hasWork() bool { return l.deferredCount.Load() > 0 }
 
-// isDue reports whether the flushers cannot wait for further requests. On a busy machine, two rounds share a flush.
+// isDue reports whether the flushers cannot wait for further requests. On a busy machine, several rounds share a flush.
 func (l *flushList) isDue(now, roundInterval time.Duration) bool {
 	count := l.deferredCount.Load()
-	return count > 0 && now-time.Duration(l.flushedAt.Load()) >= 2*roundInterval &&
+	return count > 0 && now-time.Duration(l.flushedAt.Load()) >= roundsPerFlush*roundInterval &&
 		(count >= maxDeferredCount || now-time.Duration(l.firstDeferredAt.Load()) >= maxFlushDelay-roundInterval)
 }
 

@@ -165,7 +165,7 @@ func TestFlushIsDueAfterItsDelayOrCountAndLaterOnABusyMachine(t *testing.T) {
 	l.deferredCount.Store(maxDeferredCount)
 	require.True(t, l.isDue(0, 0))
 	require.False(t, l.isDue(eventloop.MaxRoundInterval, eventloop.MaxRoundInterval))
-	require.True(t, l.isDue(2*eventloop.MaxRoundInterval, eventloop.MaxRoundInterval))
+	require.True(t, l.isDue(roundsPerFlush*eventloop.MaxRoundInterval, eventloop.MaxRoundInterval))
 }
 
 func TestLongCommandsSpareAProcessorAndShortRequestsStarveNone(t *testing.T) {

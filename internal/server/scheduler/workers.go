@@ -17,7 +17,7 @@ const (
 	minSharedBacklog = 150 * time.Microsecond
 	// The interval of batches grows to this part of the queueing delay, up to maxBatchInterval.
 	queueDelayDivisor = 8
-	maxBatchInterval  = 4 * time.Millisecond
+	maxBatchInterval  = 3 * time.Millisecond
 	// minSleep is the shortest pause between two rounds that is worth a timer.
 	minSleep = 50 * time.Microsecond
 	// runTimeWeight is the inverse weight of a new sample in Scheduler.meanRunTime.
@@ -202,7 +202,7 @@ func (s *Scheduler) runRound(w *worker) (pause time.Duration) {
 	}
 }
 
-// getBatchInterval returns the time between two polls, and half of that between two flushes. Behind a long queue, larger batches hardly add latency.
+// getBatchInterval returns the time between two polls, of which roundsPerFlush separate two flushes. Behind a long queue, larger batches hardly add latency.
 func (s *Scheduler) getBatchInterval(now time.Duration) time.Duration {
 	return max(s.roundInterval.GetInterval(now), min(time.Duration(s.load.delay.Load())/queueDelayDivisor, maxBatchInterval))
 }
