@@ -10,4 +10,4 @@
 
 **Cost.** Commands of 1 to 10 ms lose up to a quarter of the processors while longer ones wait.
 
-**Test.** `TestShortWorkDoesNotStarveLongWork`.
+**Test.** `TestShortWorkDoesNotStarveLongWork` (removed in 6db0dc08), now `TestLongCommandsSpareAProcessorAndShortRequestsStarveNone`.

@@ -11,6 +11,6 @@ leader meanwhile, so the new workers do not reach the disk. All three messages t
 
 **Cost.** The messages can be 2 s late. A connection whose own request waits for the disk, or for a lock that such a request holds, still gets nothing until the stall ends, unless it has [a cache](cache-stale-behind-stalled-request.md).
 
-**Test.** `TestRequestsRunBesideStalledWorkers` and `TestStalledStoreLeavesFollowerReadsToTheLeader` failed without their parts of the fix. The whole case needs a file system that stalls, and has no test.
+**Test.** `TestRequestsRunBesideStalledWorkers` (removed in 6db0dc08), now `TestRequestsRunBesideThoseThatWaitForAStalledDisk`, and `TestStalledStoreLeavesFollowerReadsToTheLeader` failed without their parts of the fix. The whole case needs a file system that stalls, and has no test.
 
 **Still open.** The known bug `request_waits_for_stalled_disk` shows the connection that gets nothing. It blocks the reads of tables with fanotify, and passes with a message on a kernel without permission events.

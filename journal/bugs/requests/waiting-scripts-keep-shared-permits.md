@@ -6,4 +6,4 @@
 
 **Fix.** It returns that permit before it waits for a lock, a multi-entry write or a hold.
 
-**Test.** `TestScriptThatWaitsForAMultiEntryWriteHasNoSharedPermit`.
+**Test.** `TestScriptThatWaitsForAMultiEntryWriteHasNoSharedPermit` (removed in 6db0dc08), now `TestLongCommandThatWaitsForSomethingElseKeepsOutNoOther`.
