@@ -13,7 +13,6 @@ var bugsSinceRelease050 = []knownBug{
 	// Outages.
 	{script: "router_refuses_slow_pipeline"},
 	{script: "jitter_limits_backlog_after_burst", dependsOnTiming: true},
-	{script: "closed_loop_with_think_time_is_refused", dependsOnTiming: true},
 
 	// Other broken promises.
 	{script: "transaction_refuses_unlisted_commands"},

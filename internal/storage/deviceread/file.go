@@ -78,7 +78,12 @@ func (d *Device) newFile(opened vfs.File, cache pageCache, size int64) *file {
 	return f
 }
 
+// ReadAt implements vfs.File for background work, which has few reads in flight.
 func (f *file) ReadAt(data []byte, offset int64) (int, error) {
+	return f.readBuffered(data, offset, false)
+}
+
+func (f *file) readBuffered(data []byte, offset int64, shouldYield bool) (int, error) {
 	switch end := offset + int64(len(data)); {
 	case len(data) > maxRequestBytes:
 		_ = f.Prefetch(offset, end-offset)
@@ -87,7 +92,11 @@ func (f *file) ReadAt(data []byte, offset int64) (int, error) {
 	case end <= f.size:
 		start, end := f.widenRange(offset, end)
 		f.pageCache.startLoad(start, end-start)
-		f.yieldToDevice(min(end, f.size) - start)
+		if shouldYield {
+			f.yieldToDevice(min(end, f.size) - start)
+		} else {
+			f.device.countRead(min(end, f.size) - start)
+		}
 	}
 	return f.File.ReadAt(data, offset)
 }

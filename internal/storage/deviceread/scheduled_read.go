@@ -45,7 +45,9 @@ func ReadAt(scheduler Scheduler, source vfs.File, data []byte, offset int64) err
 	case f.pageCache.tryReadCached(data, offset):
 		return nil
 	case f.isNearLastMiss(offset) || rand.Uint32()%bufferedReadPeriod == 0:
-		return readBlocking(scheduler, source, data, offset)
+		var err error
+		scheduler.RunBlocking(func() { _, err = f.readBuffered(data, offset, true) })
+		return err
 	}
 	f.lastMissOffset.Store(offset)
 	f.nearMissCount.Store(0)
