@@ -13,7 +13,7 @@ the [design pages](../docs/design/README.md) describe today's.
 - [event-loop](event-loop.md): Below capacity a node polls every 1 to 3 ms and its requests share a commit; a loop for each core was not built.
 - [run-to-completion-and-admission](run-to-completion-and-admission.md): Event loops run requests inline, and one fair queue with credit decides what is served.
 - [pipeline-preload](pipeline-preload.md): Dry runs overlap the disk reads of one connection.
-- [script-overload](script-overload.md): The runs of a long script on one slot wait at a gate, where they can still be refused.
+- [script-overload](script-overload.md): Until 0.7.0, the runs of a long script waited at a gate, where they could still be refused.
 - [commit-schedule](commit-schedule.md): Batches overlap on a slow network and are paced on a fast one.
 - [write-path](write-path.md): Pipelined writes were bound by cache misses.
 - [go-scheduler](go-scheduler.md): What the Go scheduler costs in each commit.
@@ -105,7 +105,7 @@ the [design pages](../docs/design/README.md) describe today's.
 - [bulk-transfer](bulk-transfer.md): Table files are copied unchanged along a chain of replicas.
 - [transfer-paths](transfer-paths.md): Two senders use seven paths, so one slow machine does not set the rate.
 - [pacing](pacing.md): Transfers run at the rate of the links while commands meet a latency objective.
-- [client-queue](client-queue.md): A source estimates the commands that wait in its clients during a move, and refuses direct writes.
+- [client-queue](client-queue.md): Until 0.7.0, a source estimated the commands that wait in its clients during a move.
 - [throttle](throttle.md): The throttle charges after a write and waits before the next read.
 - [failed-links](failed-links.md): Calls between leaders are relayed around a failed link.
 - [script-hold](script-hold.md): Scripts that are loaded near a cutover move with the slots.

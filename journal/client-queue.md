@@ -1,5 +1,7 @@
 # Bounding a queue that the node cannot see
 
+The estimate was [deleted](run-to-completion-and-admission.md) in 6db0dc08.
+
 ## Problem
 
 [A shard without spare CPU time](bugs/controllers/move-without-spare-cpu-delays-writes.md) answers fewer commands while it moves a slot. An open loop with a bounded pool queues the excess, and the
