@@ -19,8 +19,9 @@ func patchScheduler(o mutationtest.Overlay, library string) error {
 		o.Replace(library+"/runtime/select.go", "cheaprandn(", "randn("),
 		o.Prepend(library+"/runtime/lock_futex.go", "return nil, simulationAdvanceClock(nextTimer)", "beforeIdle"),
 		o.Replace(library+"/runtime/lock_futex.go", "beforeIdle(int64, int64)", "beforeIdle(_, nextTimer int64)"),
-		// As on Linux, no two calls of time.Now are equal.
+		// As on Linux, no two calls of time.Now or time.Since are equal.
 		o.Prepend(library+"/runtime/time_fake.go", "faketime++", "time_now"),
+		o.Prepend(library+"/runtime/time.go", "if getg().bubble == nil { faketime++ }", "time_runtimeNano"),
 		o.Prepend(library+"/runtime/time_fake.go", "return write1(fd, p, n)", "write"),
 		o.Prepend(library+"/runtime/proc.go", "simulationShuffle(pp)", "runqget"),
 		o.Prepend(library+"/runtime/proc.go", "return", "LockOSThread", "UnlockOSThread", "lockOSThread", "unlockOSThread"),
