@@ -131,6 +131,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	host.clientMemory, host.closeStreams, host.countClientBytes = clients.GetClientMemory(), clients.CloseStreams, clients.CountTransferredBytes
+	host.lacksCPUTime = clients.LacksCPUTime
 	host.takePeakQueuedCount, host.hasWokenClient, host.getQueueDelay = clients.TakePeakQueuedCount, clients.HasWokenClient, clients.GetQueueDelay
 	host.regulator.Endpoint, host.regulator.ListLeaders = p.endpoint, host.view.ListLeadersOnMachines
 	host.regulator.ReadCounts = func() pacing.Counts { return latencyMeter.GetCounts(clients.GetStats().Commands) }

@@ -38,6 +38,7 @@ type shardHost struct {
 	countClientBytes    func() int64
 	takePeakQueuedCount func() int
 	getQueueDelay       func() time.Duration
+	lacksCPUTime        func() bool
 	hasWokenClient      func(slot.ID) bool
 	clientMemory        *membudget.Budget
 	memoryBytes         int64
@@ -101,6 +102,7 @@ func (h *shardHost) OpenShard(group string, assignment api.Assignment) (controll
 		View:         h.view,
 		Controllers:  h.controllers,
 		Regulator:    &h.regulator,
+		LacksCPUTime: h.lacksCPUTime,
 		InitialSlots: assignment.InitialSlots,
 		Directory:    h.getPath(stagingDirectory),
 		Logger:       logger,

@@ -39,7 +39,7 @@ func (b *batch) admitOperation(op *operation, mayRunOnFollower bool) shard.Statu
 		return status
 	case op.route.kind != refusal.Subscription && b.turn.ShouldRefuse(id) && (op.shard.IsOpen(id) || mayRunOnFollower):
 		status = shard.Overloaded
-	case op.flags&command.Write != 0 && op.shard.IsThrottled(id):
+	case op.flags&command.Write != 0 && (op.shard.IsThrottled(id) || b.routed == nil && op.shard.RefusesDirectWrite(id)):
 		status = shard.Throttled
 	default:
 		return status

@@ -65,6 +65,9 @@ func (s *Server) CountTransferredBytes() int64 {
 // GetQueueDelay returns the recent mean wait of a request for its turn.
 func (s *Server) GetQueueDelay() time.Duration { return s.scheduler.GetQueueDelay() }
 
+// LacksCPUTime reports whether queued requests wait for busy processors, and not for a disk or a commit.
+func (s *Server) LacksCPUTime() bool { return s.scheduler.LacksCPUTime() }
+
 // TakePeakQueuedCount returns the most requests that have waited for their turn at once since its previous call. It takes no lock.
 func (s *Server) TakePeakQueuedCount() int { return s.scheduler.TakePeakQueuedCount() }
 

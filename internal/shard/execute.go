@@ -129,7 +129,7 @@ const (
 	Unavailable
 	// Overloaded means that the request has waited too long for its turn.
 	Overloaded
-	// Throttled means that Shard.IsThrottled refused the request. Only the caller decides that.
+	// Throttled means that Shard.IsThrottled or Shard.RefusesDirectWrite refused the request. Only the caller decides that.
 	Throttled
 	// Refused means that the caller has refused the request for the cause in Result.Err.
 	Refused

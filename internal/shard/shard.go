@@ -77,6 +77,8 @@ type Shard struct {
 
 	slots  atomic.Pointer[slotRoles]
 	leader atomic.Pointer[Leader]
+	// refusedSlots is nil for none.
+	refusedSlots atomic.Pointer[slot.Set]
 	// catalog is never nil.
 	catalog atomic.Pointer[appliedCatalog]
 	// election is the last leadership that this replica observed.

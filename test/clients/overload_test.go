@@ -24,9 +24,8 @@ const (
 	overloadedTag = "{overloaded}"
 	// overloadConnectionCount scripts of 2 ms on average take about twice the time for which a request may be queued.
 	overloadConnectionCount = 450
-	// pipelineLength commands, each of which takes a turn, exceed the turns for which a pipeline continues without queueing again.
-	pipelineLength = 24
-	busyScript     = `
+	pipelineLength          = 24
+	busyScript              = `
 local function get_micros() local now = redis.call('TIME') return now[1] * 1e6 + now[2] end
 local deadline = get_micros() + ARGV[1]
 while get_micros() < deadline do end
@@ -89,6 +88,9 @@ func runOverloadScenario(t *testing.T, libraries map[string]func(t *testing.T, s
 						var keys []string
 						for index := range request.keyCount {
 							keys = append(keys, fmt.Sprintf("%s:%s:%s:%d:%d", overloadedTag, library, kind, round, index))
+						}
+						if kind == "pipeline" && round%2 == 0 {
+							keys[0] = "{idle}" + keys[0] // The pipeline then starts at once, and its rest is queued.
 						}
 						replies, pattern := increment(kind, keys), ""
 						require.Len(t, replies, len(keys))

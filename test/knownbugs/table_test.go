@@ -73,7 +73,6 @@ var knownBugs = []knownBug{
 	{script: "starved_leader_delays_refusals", dependsOnTiming: true},
 	{script: "cutover_on_starved_source", dependsOnTiming: true},
 	{script: "scattered_load_slows_sorted_set", dependsOnTiming: true},
-	{script: "move_without_spare_cpu_delays_direct_writes", dependsOnTiming: true},
 	{script: "move_without_spare_cpu_delays_routed_writes", dependsOnTiming: true},
 }
 

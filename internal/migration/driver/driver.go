@@ -52,6 +52,8 @@ type Config struct {
 	View        *topology.View
 	Controllers *transport.Group
 	Regulator   *transfer.Regulator
+	// LacksCPUTime reports whether the node's requests wait for busy processors.
+	LacksCPUTime func() bool
 	// InitialSlots are granted by the first leader of a new shard.
 	InitialSlots slot.Set
 	// Directory holds staged snapshot files.
@@ -119,6 +121,7 @@ func New(config Config) *Driver {
 	d.staging = d.newStagingArea()
 	d.handlers = append(d.handleMethods(), d.staging.HandleMethods()...)
 	d.startTask(d.staging.RunSweeps)
+	d.startTask(d.watchSourceOverload)
 	failpoint.HandleMethods(config.Endpoint)
 	return d
 }

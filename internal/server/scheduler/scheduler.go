@@ -180,6 +180,13 @@ func (s *Scheduler) GetQueueDelay() time.Duration {
 // queue is below its target. It is 0 unless the node is overloaded.
 func (s *Scheduler) GetCreditPercent() int { return int(s.load.creditPercent.Load()) }
 
+// LacksCPUTime reports whether the node's cores are busy, and nothing else keeps a queued request from starting.
+func (s *Scheduler) LacksCPUTime() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.roundInterval.GetInterval(s.getTime()) == eventloop.MaxRoundInterval && !s.isPaused()
+}
+
 func (s *Scheduler) isPaused() bool {
 	return s.blockedCount >= s.maxBlockedCount || s.config.IsPaused()
 }

@@ -26,4 +26,4 @@ and a write of 778 ms before the move. On six cores of the shared machine it too
 **A slower copy does not avoid it.** At 80% of a core, applying each write again needs about another 50%, so the change stream catches up only if writes queue or are refused. The script with
 `import-limit` at 2 and 6 MB/s had writes of 2.1 and 8.6 s, against 4.5 s without. Each ran once, and other load already caused writes of over a second before those two moves.
 
-**Test.** `TestWritesDoNotQueueInClientsDuringAMigration` (removed in 6a1f1db4) in `test/migration`, `client_queue_test.go` in `internal/migration/protocol`, and the known bug `move_without_spare_cpu_delays_routed_writes`.
+**Test.** `TestWritesDoNotQueueInClientsDuringAMigration` in `test/migration`, `client_queue_test.go` in `internal/migration/protocol`, and the known bug `move_without_spare_cpu_delays_routed_writes`.

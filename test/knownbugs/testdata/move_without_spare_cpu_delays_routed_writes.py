@@ -2,8 +2,8 @@
 
 Trigger: all nodes share one core, and an open loop offers one slot 80% of its closed-loop rate while it moves.
 
-Cause: the destination applies each write again, so the rate exceeds the capacity. The excess waits for the clients'
-connections, where the source cannot see it. See journal/client-queue.md.
+Cause: the destination applies each write again, so the rate exceeds the capacity. The source detects that,
+but refuses only the writes of direct connections. See journal/client-queue.md.
 
 --control offers 20% of that rate.
 """
@@ -21,16 +21,15 @@ def parse_number(pattern, report):
     return float(require_setup(re.search(pattern, report), report)[1])
 
 
-def reproduce(cluster, is_routed=True):
+def reproduce(cluster):
     cores = os.sched_getaffinity(0)
     os.sched_setaffinity(0, {max(cores)})
     for node in cluster.nodes:
         node.start_process()
     os.sched_setaffinity(0, cores)
     cluster.start_cluster()
-    if is_routed:
-        cluster.start_router()
-    seed = f"127.0.0.1:{ROUTER_PORT}" if is_routed else cluster.nodes[0].address
+    cluster.start_router()
+    seed = f"127.0.0.1:{ROUTER_PORT}"
     rate = LOAD_SHARE * parse_number(r"steady phase: +(\d+)", cluster.require_tool(*WORKLOAD.split(), seed=seed))
     report = cluster.require_tool(*WORKLOAD.split(), "--rate", rate, "--load-rate", 0, "--cutovers", 1, seed=seed)
     print(report)

@@ -21,6 +21,8 @@ import (
 // openLoop increments a counter 2,000 times a second on 48 connections, and retries no refusal.
 type openLoop struct {
 	acknowledgedCount, refusedCount atomic.Int64
+	mutex                           sync.Mutex
+	longestDelay                    time.Duration
 }
 
 func (l *openLoop) start(t *testing.T, address, key string) (stop func()) {
@@ -41,6 +43,9 @@ func (l *openLoop) start(t *testing.T, address, key string) (stop func()) {
 				} else {
 					l.refusedCount.Add(1)
 				}
+				l.mutex.Lock()
+				l.longestDelay = max(l.longestDelay, time.Since(dueAt))
+				l.mutex.Unlock()
 			}
 		})
 	}
@@ -51,36 +56,49 @@ func (l *openLoop) start(t *testing.T, address, key string) (stop func()) {
 	}
 }
 
-// The loss of a zone looks alike for a second, and must cause no error.
-func TestSlowerCommitsDuringAMigrationCauseNoRefusal(t *testing.T) {
+// A neighbor stands in for the CPU time that the migration takes.
+func TestWritesDoNotQueueInClientsDuringAMigration(t *testing.T) {
 	if !simulator.IsActive() {
-		t.Skip("only the simulator sets the latency of a sync")
+		t.Skip("only the simulator limits the CPU time of a machine")
 	}
 	t.Parallel()
 	const id = 5
-	for name, isRouted := range map[string]bool{"direct": false, "routed": true} {
+	for name, test := range map[string]struct {
+		policy   api.DivergencePolicy
+		isRouted bool
+	}{"direct": {api.PolicyThrottle, false}, "rollback": {api.PolicyRefuse, false}, "routed": {api.PolicyThrottle, true}} {
 		simulator.RunSubtest(t, name, func(t *testing.T) {
-			cluster := clustertest.Start(t, clustertest.Options{ShardCount: 2})
+			cluster := clustertest.Start(t, clustertest.Options{ShardCount: 2, Hardware: &simulator.Hardware{Cores: 1, Costs: simulator.ScaleCosts(7)}})
 			loadKeys(t, cluster.NewClient(), id, 1000, 1024)
 			cluster.RunCLI("import-limit", "--shard", fmt.Sprint(destinationShard), "--bytes-per-second", "100000")
 			var traffic openLoop
 			key := slot.MakeKey(id, "counter")
 			address := cluster.FindOwner(id).ClientAddress
-			if isRouted {
+			if test.isRouted {
 				address = cluster.StartRouter().ClientAddress
 			}
 			stop := traffic.start(t, address, key)
 			time.Sleep(5 * time.Second)
-			started, err := cluster.Admin.StartMigrations(t.Context(), slot.NewSet(id), destinationShard, api.PolicyThrottle)
+			started, err := cluster.Admin.StartMigrations(t.Context(), slot.NewSet(id), destinationShard, test.policy)
 			require.NoError(t, err)
 			for _, node := range cluster.ListShardNodes(sourceShard) {
-				simulator.GetWorld().FindProgram(cluster.GetHandle(node).PID).GetDisk().SyncLatency = 22 * time.Millisecond
+				cluster.GetHost(node).NeighborShare = 0.5
 			}
 			time.Sleep(4 * time.Second)
 			stop()
-			ended := cluster.WaitForMigration(started[0])
-			require.Equal(t, api.MigrationSucceeded, ended.State, ended.Message)
-			require.Zero(t, traffic.refusedCount.Load())
+			switch ended := cluster.WaitForMigration(started[0]); {
+			case test.policy == api.PolicyRefuse:
+				require.Contains(t, ended.Message, "commands queue in its clients")
+				require.Zero(t, traffic.refusedCount.Load())
+			case test.isRouted:
+				// The loss of a zone looks alike for a second, and must cause no error behind a router.
+				require.Equal(t, api.MigrationSucceeded, ended.State, ended.Message)
+				require.Zero(t, traffic.refusedCount.Load())
+			default:
+				require.Equal(t, api.MigrationSucceeded, ended.State, ended.Message)
+				require.Less(t, traffic.longestDelay, 500*time.Millisecond)
+				require.Positive(t, traffic.refusedCount.Load())
+			}
 			count, err := cluster.NewClient().Get(t.Context(), key).Int64()
 			require.NoError(t, err)
 			require.Equal(t, traffic.acknowledgedCount.Load(), count)
