@@ -146,7 +146,7 @@ The other known issues of the README are remainders of the rows above. [The test
 | State | What remains | Entries |
 | --- | --- | --- |
 | Tried without success | the whole bug | [a router's stop fails a blocking command](bugs/requests/stop-fails-blocking-command.md); [a large result is lost with its leader](bugs/requests/large-result-is-lost-with-its-leader.md); [late messages change their order](bugs/requests/late-script-messages-lose-their-order.md); [a routed pipeline reorders slots](bugs/requests/routed-pipeline-reorders-slots.md); [a request waits for a stalled disk](bugs/requests/stalled-request-gets-no-reply.md); [a mixed pipeline of ioredis fails](bugs/clients/mixed-pipeline-of-ioredis-fails.md) |
-| Tried without success | a part | [replies on a very slow link](bugs/requests/reply-window-ignores-slow-link.md); [woken clients at a failover](bugs/transactions/cutover-reorders-woken-clients.md); [a late reply after the link slows down](bugs/requests/queued-replies-apply-writes-twice.md); [a damaged segment stays listed](bugs/backup/damaged-base-blocks-its-times.md); [results above a router's memory](bugs/requests/results-above-client-memory-are-lost.md); [large reads starve each other](bugs/requests/large-transfers-starve-each-other.md); [pops on many slots](bugs/requests/cross-slot-pop-exceeds-deadline.md); [a restart after all users are revoked](bugs/requests/revocation-fails-router-restart.md); [handovers on a nearly full core](bugs/replication/overload-causes-handovers.md) |
+| Tried without success | a part | [replies on a very slow link](bugs/requests/reply-window-ignores-slow-link.md); [woken clients at a failover](bugs/transactions/cutover-reorders-woken-clients.md); [a late reply after the link slows down](bugs/requests/queued-replies-apply-writes-twice.md); [a damaged segment stays listed](bugs/backup/damaged-base-blocks-its-times.md); [results above a router's memory](bugs/requests/results-above-client-memory-are-lost.md); [large reads starve each other](bugs/requests/large-transfers-starve-each-other.md); [a restart after all users are revoked](bugs/requests/revocation-fails-router-restart.md); [handovers on a nearly full core](bugs/replication/overload-causes-handovers.md) |
 | Shown to be impossible | the whole bug | [old disks without a trace](bugs/replication/old-disks-that-leave-no-trace.md); [gaps of a required watch](bugs/transactions/gaps-of-a-required-watch.md); [a resent transaction gets null](bugs/transactions/resent-watched-transaction-gets-null.md); [a long go-redis pipeline is refused](bugs/requests/long-go-redis-pipeline-is-refused.md); [a long script is refused at a failover](bugs/requests/script-is-refused-at-a-failover.md) |
 | Shown to be impossible | a part | [an isolated survivor](bugs/recovery/survivor-misses-added-shard.md); [the only store serves unverified](bugs/storage/unverified-leader-serves-beside-other-stores.md); [expiry without a confirmed clock](bugs/commands/wrong-leader-clock-expires-keys.md); [a restore under wrong clocks](bugs/backup/restore-of-inexact-time.md); [an undo that is damaged after its check](bugs/backup/undo-is-not-verified.md); [`ONCE` without its token](bugs/transactions/expire-ends-token-before-deadline.md); [a long write is resent](bugs/requests/short-script-extends-the-deadline.md); [a go-redis pipeline near its timeout](bugs/requests/outage-pushes-pipeline-past-timeout.md); [a slow `FLUSHALL` after an earlier one](bugs/migration/slow-flushall-misses-moved-slot.md); [a transaction after a failed `WATCH`](bugs/transactions/refused-watch-fails-unrelated-transaction.md); [a router's only seed is foreign](bugs/requests/restarted-router-joins-other-cluster.md); [false routers](bugs/operation/false-routers-in-status.md); [a source that reaches no controller](bugs/migration/stalled-estimate-blocks-rollback.md); [one slow commit at a cutover](bugs/migration/slow-source-prolongs-cutover.md); [a repair beside a stuck move](bugs/replication/stuck-move-blocks-repair.md); [a starved router](bugs/requests/congestion-limit-collapses-starved-router.md) |
 | Not attempted, for a recorded reason | the whole bug | [a direct subscriber misses messages](bugs/clients/direct-subscriber-misses-messages-at-cutover.md); [a script's message passes its pipeline](bugs/requests/script-message-passes-its-pipeline.md); [a first shard waits for a dead node](bugs/controllers/first-shard-waits-for-dead-node.md); [all replicas wait for their comparison](bugs/upgrades/all-replicas-wait-for-comparison.md) |

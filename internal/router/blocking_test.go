@@ -3,6 +3,7 @@ package router_test
 import (
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -250,4 +251,57 @@ func TestCallsOfAPopOverSeveralSlotsShareOneDeadline(t *testing.T) {
 	start := time.Now()
 	client.requireExchange("BLPOP {b}k {a}k 0", "-UNAVAILABLE...")
 	require.Less(t, time.Since(start), shardclient.DefaultTimeout+50*time.Millisecond)
+}
+
+func TestPopsOnManySlotsShareTheirRequests(t *testing.T) {
+	requireVirtualTime(t)
+	const workerCount, queueCount, elementCount = 100, 36, 200
+	r := startTwoShards(t, router.Config{})
+	var queues, pops []string
+	for index := range queueCount {
+		queues = append(queues, fmt.Sprint("queue", index))
+	}
+	for index := range workerCount {
+		// Each worker has another order, like those of weighted queues.
+		pops = append(pops, "BLPOP "+strings.Join(slices.Concat(queues[index%queueCount:], queues[:index%queueCount]), " ")+" 0")
+	}
+	workers := r.blockClients(pops...)
+	countWaiters := func() (count int) {
+		for shard := range 2 {
+			count += r.readNodeMetric(r.cluster.FindLeader(shard), "routed_waits")
+		}
+		return count
+	}
+	require.Equal(t, queueCount, countWaiters(), "probes at the nodes")
+
+	producer := r.connectClient()
+	for index := range elementCount {
+		producer.sendCommands(fmt.Sprint("RPUSH ", queues[index%queueCount], " ", index))
+	}
+	elements := map[string]bool{}
+	for index := range elementCount {
+		worker := workers[index%workerCount]
+		if index >= workerCount {
+			worker.sendCommands(pops[index%workerCount])
+		}
+		fields := strings.Fields(worker.receiveReply())
+		require.Len(t, fields, 5, "reply %d", index)
+		elements[fields[4]] = true
+	}
+	require.Len(t, elements, elementCount)
+	r.waitUntil("the probes have ended", func() bool { return countWaiters() == 0 })
+	r.waitUntilBlocked(0)
+}
+
+func TestSharedProbeTakesTheRankOfItsOldestWaiter(t *testing.T) {
+	requireVirtualTime(t)
+	r := startTwoShards(t, router.Config{})
+	clients := r.blockClients("BLPOP {a}k {b}k 0", "BLPOP {b}k 0", "BLPOP {b}k {a}k 0", "BLPOP {a}k {b}k 0", "BLPOP {b}k 0")
+	producer := r.connectClient()
+	producer.requireExchange("RPUSH {a}k first", ":1")
+	clients[0].requireReplies("*2 $4 {a}k $5 first")
+	producer.requireExchange("RPUSH {b}k 0 1 2 3", ":4")
+	for index, client := range clients[1:] {
+		client.requireReplies(fmt.Sprint("*2 $4 {b}k $1 ", index))
+	}
 }

@@ -3,6 +3,9 @@ package router_test
 import (
 	"io"
 	"net"
+	"net/http"
+	"regexp"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -63,6 +66,21 @@ func startTestRouter(t *testing.T, cluster *clustertest.Cluster, config router.C
 func (r *testRouter) waitUntil(description string, isMet func() bool) {
 	r.t.Helper()
 	require.Eventually(r.t, isMet, clustertest.WaitTimeout, time.Millisecond, description)
+}
+
+// readNodeMetric takes the name of a metric with one series, without its prefix.
+func (r *testRouter) readNodeMetric(node *clustertest.Process, name string) int {
+	r.t.Helper()
+	response, err := http.Get("http://" + node.HTTPAddress + "/metrics")
+	require.NoError(r.t, err)
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	require.NoError(r.t, err)
+	match := regexp.MustCompile(`(?m)^slotkv_` + name + `(?:\{.*\})? (\S+)$`).FindSubmatch(body)
+	require.NotNil(r.t, match, "metric %s", name)
+	value, err := strconv.ParseFloat(string(match[1]), 64)
+	require.NoError(r.t, err)
+	return int(value)
 }
 
 // requireVirtualDurationBelow checks nothing in real time, where a duration includes the wait for a processor.

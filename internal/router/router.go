@@ -92,6 +92,7 @@ type Router struct {
 	listenerMemory membudget.Budget
 	// splitMemory bounds the attempts of pops on several slots. They may wait without end, and so must not fill memory.
 	splitMemory    membudget.Budget
+	popRuns        popRunTable
 	tracker        keyTracker
 	scripts        scriptCache
 	messagePollers pollerTable

@@ -201,7 +201,7 @@ func (c *Client) ExecuteWithLimiter(ctx context.Context, request Request, limite
 		}
 		call.Request.SkipCommands(count)
 	}
-	total.Err = errCancelled
+	total.Err = ErrCancelled
 	return total, total.Err
 }
 

@@ -16,8 +16,10 @@ var ErrUnsupportedNode = fmt.Errorf("the node %w", clusterversion.ErrOldPeer)
 // ErrShardRemoved ends a request of wire.ModeShard whose shard has left the cluster.
 var ErrShardRemoved = newRefusal(outcome.NoOwner, "the shard has been removed")
 
+// ErrCancelled ends a request that was cancelled before it had any effect.
+var ErrCancelled = newRefusal(outcome.Disconnected, "the request was cancelled")
+
 var (
-	errCancelled  = newRefusal(outcome.Disconnected, "the request was cancelled")
 	errClosed     = newRefusal(outcome.Disconnected, "the router is stopping")
 	errBarrier    = newRefusal(outcome.EarlierRefusal, "an earlier write of the connection to the slot may still take effect")
 	errAbandoned  = outcome.NewUnknown(outcome.NoAnswer)
@@ -60,7 +62,7 @@ func (s *shardClient) setNotExecuted(call *Call) {
 	case request.Mode == wire.ModeWait && call.isCancelled.Load():
 		result.IsBlocked = true
 	case call.isCancelled.Load():
-		result.Err = errCancelled
+		result.Err = ErrCancelled
 	case s.client.barriers.hasBarrier(request):
 		result.Err = errBarrier
 	default:

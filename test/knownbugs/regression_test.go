@@ -37,6 +37,11 @@ func TestStockClientsSendEveryFormOfOnce(t *testing.T) {
 	require.Equal(t, resultPassed, result, output)
 }
 
+func TestPopsOnManySlotsGetNoError(t *testing.T) {
+	result, output := runScript(t, buildBinaries(t), "pops_on_many_slots_fail_without_fault")
+	require.Equal(t, resultPassed, result, output)
+}
+
 func TestTimeIsTheClockOfExpiry(t *testing.T) {
 	t.Parallel()
 	result, output := runScript(t, buildBinaries(t), "time_differs_from_expiry_clock")

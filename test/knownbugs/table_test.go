@@ -42,7 +42,6 @@ var knownBugs = []knownBug{
 
 	// Outages.
 	{script: "concurrent_large_reads_starve_each_other", dependsOnTiming: true},
-	{script: "pops_on_many_slots_fail_without_fault", dependsOnTiming: true},
 	{script: "phpredis_once_fails_after_cutover", dependsOnTiming: true},
 	{script: "once_waits_for_another_shard", dependsOnTiming: true},
 	{script: "reboot_beside_dead_machine_stops_shard"},

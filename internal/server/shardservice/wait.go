@@ -156,6 +156,9 @@ func (w *waiter) prepareOperation(x *execution) error {
 		defer func() { context.Resumed = nil }()
 		// The command has blocked before, so a value of another type does not end its wait.
 		condition := cmd.FindPopCondition(x.args)
+		if condition != nil && w.isProbe {
+			return condition // It runs at the head of its queues, because an element may be meant for an earlier probe.
+		}
 		ignoresWrongType := condition != nil && !condition.IsServable(context)
 		err := context.Run(cmd, x.args)
 		if ignoresWrongType && errors.Is(err, command.ErrWrongType) {

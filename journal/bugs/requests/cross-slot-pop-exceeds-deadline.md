@@ -27,3 +27,5 @@ The sequential checks gave no error there, but took up to 36 s at higher loads, 
 Fewer checks did not end the overload. An untried lead is a request that checks the keys of several slots of one shard.
 
 **Test.** `TestPopOverManySlotsTakesFewRoundTrips`, `TestPopOverSeveralSlotsNeedsNoShardAfterItsFilledKey` and `TestCallsOfAPopOverSeveralSlotsShareOneDeadline`.
+
+**The later fix of those errors** is in [routed blocking commands](../../routed-blocking-commands.md#pops-on-many-slots).

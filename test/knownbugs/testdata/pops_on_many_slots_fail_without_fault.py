@@ -1,6 +1,5 @@
-"""On a healthy cluster, 100 workers that block on 50 queues get UNAVAILABLE and UNKNOWNOUTCOME at 20 pushes a second.
+"""On a healthy cluster, 100 workers that block on 50 queues must get no error at 20 pushes a second.
 
-Cause: each push wakes many workers, and each checks all slots at once within one deadline.
 --control gives the queues one hash tag.
 """
 
