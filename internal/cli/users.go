@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
@@ -17,6 +18,7 @@ func newUsersCommand() *cobra.Command {
 	return newGroupCommand("users", "Edit the file of users that nodes and controllers load",
 		newUsersSetCommand(),
 		newUsersSetLibraryCommand(),
+		newUsersSetTimeoutCommand(),
 		newPasswordCommand("rotate NAME", "Give a user a new password, and keep accepting its current one", auth.StartRotation),
 		newUsersFileCommand("finish-rotation NAME", "Stop accepting the older of a user's two passwords", auth.FinishRotation),
 		newUsersFileCommand("remove NAME", "Delete a user", auth.RemoveUser),
@@ -43,6 +45,17 @@ func newUsersSetLibraryCommand() *cobra.Command {
 		func(usersPath, name string) error { return auth.SetLibrary(usersPath, name, library) })
 	cmd.Flags().StringVar(&library, "library", "", `a library such as phpredis, or "" to remove the declaration`)
 	requireFlags(cmd, "library")
+	return cmd
+}
+
+func newUsersSetTimeoutCommand() *cobra.Command {
+	var timeout time.Duration
+	var coversPipeline bool
+	cmd := newUsersFileCommand("set-timeout NAME --timeout DURATION", "Declare to routers how long the clients of a user wait for a reply",
+		func(usersPath, name string) error { return auth.SetTimeout(usersPath, name, timeout, coversPipeline) })
+	cmd.Flags().DurationVar(&timeout, "timeout", 0, "the timeout that the clients have, or 0 to remove the declaration")
+	cmd.Flags().BoolVar(&coversPipeline, "pipeline", false, "the timeout is for all replies to a pipeline, and not for each")
+	requireFlags(cmd, "timeout")
 	return cmd
 }
 

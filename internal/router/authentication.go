@@ -47,6 +47,8 @@ func (c *connection) restrictEarlyConnection() {
 func (c *connection) resetAuthentication() {
 	role := c.router.anonymousRole.Load()
 	c.dropPrincipal()
+	c.userTimeout = wire.ClientTimeout{}
+	defer c.updateTimeoutPolicy()
 	c.isRoleKnown = role != nil && (*role == auth.RoleNone || c.isOnLoopback())
 	if c.isRoleKnown && *role != auth.RoleNone {
 		c.grantRole(auth.DefaultUserName, *role)
@@ -113,11 +115,11 @@ func (c *connection) authenticateUser(ctx context.Context, user string, password
 	if user == "" {
 		return failTask(command.Error("WRONGPASS the username is empty"))
 	}
-	principal, detail, err := c.router.shards.Authenticate(ctx, user, string(password))
+	principal, description, err := c.router.shards.Authenticate(ctx, user, string(password))
 	if err != nil {
 		return failTask(err)
 	}
-	roleName, library, _ := strings.Cut(detail, " ")
+	roleName, library, _ := strings.Cut(string(description.Detail), " ")
 	role, err := auth.ParseRole(roleName)
 	if err != nil {
 		return failTask(command.Errorf("ERR %v; upgrade the router", err))
@@ -128,6 +130,8 @@ func (c *connection) authenticateUser(ctx context.Context, user string, password
 		if c.holdPrincipal(*principal, role); c.principal != previous && len(c.subscriptions) > 0 {
 			c.restartSubscriptions()
 		}
+		c.userTimeout = description.ClientTimeout
+		c.updateTimeoutPolicy()
 		return onSuccess()
 	}
 }

@@ -8,7 +8,6 @@ import (
 	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/redis/outcome"
 	"github.com/slotkv/slotkv/internal/server/clientconn"
-	"github.com/slotkv/slotkv/internal/server/scheduler"
 	"github.com/slotkv/slotkv/internal/shardclient"
 	"github.com/slotkv/slotkv/internal/shardclient/wire"
 )
@@ -49,9 +48,6 @@ type batch struct {
 	memory                    membudget.Reservation
 	// isDeferred is set if the result of a read was dropped, because too many replies wait for an earlier one.
 	isDeferred bool
-	// holdTimer is set if lastOutboxPosition is not 0.
-	holdTimer          *time.Timer
-	lastOutboxPosition uint64
 }
 
 // submitBatches sends the next requests of each slot that has none in flight.
@@ -70,8 +66,6 @@ func (c *connection) submitBatches() {
 			w.queue.DeferBatch(first.Slot)
 		case c.isInputClosed && first.Request.isWrite:
 			c.refuseWrite(first, errInputClosed)
-		case c.wouldPassEarlierMessage(first):
-			c.refuseWrite(first, errEarlierMessagePending)
 		default:
 			c.submitBatch(first)
 		}
@@ -94,9 +88,8 @@ func (c *connection) submitBatch(first *entry) {
 	} else if r.mode == wire.ModeTransaction && r.watches != nil {
 		r.watches.attachWatches(request)
 	}
-	request.IsContinued, request.IsDeterministic = r.isContinued, r.isDeterministic && b.entryCount == 1
+	request.IsDeterministic = r.isDeterministic && b.entryCount == 1
 	request.ScriptCopies = c.listScriptCopies(first, b.entryCount)
-	request.ForwardsOutbox, request.HasOutboxBacklog = true, c.router.slowForwardingCount.Load() > 0
 	b.memory.Budget, w.batches = &c.router.memory, append(w.batches, b)
 	c.router.shards.Submit(&b.call)
 }
@@ -105,6 +98,7 @@ func (c *connection) submitBatch(first *entry) {
 func (c *connection) newShardRequest(mode wire.Mode, payload []byte) shardclient.Request {
 	return shardclient.Request{
 		Mode: mode, Payload: payload, CommandCount: 1, Protocol: c.protocol, Principal: c.principal, ConnectionID: uint64(c.identity.ID),
+		IsDeadlineFixed: c.timeouts.declared.Duration > 0,
 	}
 }
 
@@ -130,9 +124,9 @@ func (b *batch) addSuccessors() {
 	for e := b.first.GetNextInSlot(); e != nil && b.entryCount < maxBatchCommandCount; e = e.GetNextInSlot() {
 		r := &e.Request
 		b.connection.attachScriptBody(e)
-		last, holdsAllEarlier = e, holdsAllEarlier && (!last.Request.mayUseOutbox || e.Slot != wire.ClusterChannelSlot) && last.FindNextUnanswered() == e
+		last, holdsAllEarlier = e, holdsAllEarlier && last.FindNextUnanswered() == e
 		if !b.connection.canJoinPipeline(r) || len(request.Payload)+len(r.payload) > maxBatchBytes || r.usesChannels && !holdsAllEarlier ||
-			r.isWrite && b.connection.isInputClosed || b.connection.wouldPassEarlierMessage(e) {
+			r.isWrite && b.connection.isInputClosed {
 			break
 		}
 		if b.entryCount == 1 {
@@ -151,7 +145,6 @@ func (b *batch) addSuccessors() {
 // HandleResult implements shardclient.Handler. Another goroutine may own the connection.
 func (b *batch) HandleResult(call *shardclient.Call) {
 	result := &call.Result
-	b.startHoldTimer(result)
 	if !b.AdmitReply(measureResult(result.Payload, result.Stream)) {
 		b.dropResult()
 	}
@@ -232,12 +225,8 @@ func (c *connection) collectResults() {
 func (c *connection) applyResult(b *batch) {
 	w, result, e, payload := c.work, &b.call.Result, b.first, b.payload
 	e.Request.watches.renewTokens(b.call.Request.Watches, result.WatchToken)
-	c.clientDeadline.recordBatch(w.now.Sub(b.sentAt), result.WorkDuration, isTimeout(result.Err), c.router.config.RequestTimeout)
+	c.recordDelay(b)
 	answeredCount := min(result.Count, b.entryCount)
-	w.answeredCount += answeredCount
-	if result.IsLong() && answeredCount > 0 {
-		c.excuseWait()
-	}
 	for index := range answeredCount {
 		r, length := &e.Request, len(payload)
 		if index < len(b.lengths) {
@@ -250,7 +239,7 @@ func (c *connection) applyResult(b *batch) {
 		} else {
 			r.reply, payload = append(r.reply, payload[:length]...), payload[length:]
 		}
-		w.holdForOutbox(e, b)
+		r.reply = c.cutOutboxPrefix(e.Slot, r.reply)
 		c.observeReply(e, b.detail)
 		c.finishTracking(r, result, index)
 		w.chargeReply(r)
@@ -260,12 +249,7 @@ func (c *connection) applyResult(b *batch) {
 	switch {
 	case b.isDeferred:
 		w.queue.DeferBatch(b.first.Slot)
-	case result.Err.Kind == 0 || answeredCount == b.entryCount:
-		if !b.call.Request.IsContinued && answeredCount < b.entryCount && w.now.Sub(b.sentAt) >= scheduler.MinContinuedWait {
-			for range b.entryCount - answeredCount {
-				e.Request.isContinued, e = true, e.GetNextInSlot()
-			}
-		}
+	case result.Err.Kind == 0, answeredCount == b.entryCount, c.shouldRepeatBatch(b, e):
 		w.queue.FinishBatch(b.first.Slot, answeredCount)
 	case result.Err.Kind == outcome.Failed && !result.Err.IsRefusal() && !result.IsDenied:
 		c.setError(e, result.Err)
@@ -306,10 +290,8 @@ func (c *connection) refuseSlot(first *entry, sentCount int, result *shardclient
 	if result.IsDenied {
 		c.handleDenial()
 	}
-	if r := &first.Request; isTimeout(result.Err) && r.deadline.After(r.arrival) {
-		shard, _ := c.router.shards.GetOwner(first.Slot)
-		c.timer.recordTimeout(shard, w.now)
-		w.timedOutAt = w.now
+	if isTimeout(result.Err) {
+		w.expiredAt = w.now
 	}
 }
 
@@ -319,7 +301,7 @@ func (b *batch) releaseBatch() {
 	b.work.unsentBytes.Add(-int64(b.memory.GetBytes()))
 	b.memory.Release()
 	b.connection, b.work, b.first, b.nextFinished, b.isDeferred = nil, nil, nil, nil, false
-	b.call.Request, b.call.Result, b.holdTimer = shardclient.Request{}, shardclient.Result{}, nil
+	b.call.Request, b.call.Result = shardclient.Request{}, shardclient.Result{}
 	b.commands, b.payload = recycleBuffer(b.commands, maxPooledBufferBytes), recycleBuffer(b.payload, maxPooledRequestBytes)
 	b.detail, b.lengths = b.detail[:0], b.lengths[:0]
 	batchPool.Put(b)

@@ -109,7 +109,7 @@ func (c *connection) executeBlocking(ctx context.Context, watches *watchSet, att
 	wait shardclient.Wait, hasBlocked *bool,
 ) shardclient.Result {
 	if !*hasBlocked {
-		result := c.executeAttempt(ctx, watches, *attempt, c.computePopDeadline(wait))
+		result := c.executeAttempt(ctx, watches, *attempt, c.router.limitPopDeadline(c.computeTaskDeadline(), wait))
 		if !result.IsBlocked || hasEnded(wait) {
 			return result
 		}
@@ -118,13 +118,12 @@ func (c *connection) executeBlocking(ctx context.Context, watches *watchSet, att
 	return c.router.waitOnNode(ctx, *attempt, wait)
 }
 
-// computePopDeadline returns the deadline that all calls of one pass over the attempts share.
-func (c *connection) computePopDeadline(wait shardclient.Wait) time.Time {
-	deadline := c.computeTaskDeadline()
-	if limit := c.router.computeWaitDeadline(wait); !limit.IsZero() && limit.Before(deadline) {
-		return limit
+// limitPopDeadline shortens the deadline that all calls of one pass over the attempts share.
+func (r *Router) limitPopDeadline(deadline time.Time, wait shardclient.Wait) time.Time {
+	if wait.End.IsZero() {
+		return deadline
 	}
-	return deadline
+	return selectEarlier(deadline, r.computeWaitDeadline(wait))
 }
 
 // computeWaitDeadline returns the latest time of the reply to a blocking command, or zero if it has no timeout.

@@ -32,12 +32,12 @@ type connection struct {
 	isInputIncomplete      bool
 	barriers               refusal.Barriers
 	barriersAdvancedOffset int64
-	timer                  pipelineTimer
-	clientDeadline         clientDeadline
-	// overdueForwarding is the last one that has delayed its replies until their deadline, or nil.
-	overdueForwarding *forwarding
-	// lastOverdueForwarding also covers the later ones, whose replies have not waited.
-	lastOverdueForwarding *forwarding
+	// inputArrivedAt is when the kernel received the input that was read last. repliedAt is when the last reply was sent.
+	inputArrivedAt, repliedAt time.Time
+	pipeline                  pipelineState
+	// timeouts follows from the library, and from the timeouts that the connection and its user have declared.
+	timeouts                timeoutPolicy
+	ownTimeout, userTimeout wire.ClientTimeout
 	// taskTimeout applies to each call of the current task.
 	taskTimeout time.Duration
 	// taskDeadline is zero unless all calls of the task share one timeout.
@@ -83,6 +83,7 @@ func newConnection(router *Router) *connection {
 	c.socket.Handler, c.input.Memory.Budget = c, &router.memory
 	c.parser.Reserver = c
 	c.identity.Initialize(&c.socket)
+	c.updateTimeoutPolicy()
 	return c
 }
 
@@ -117,7 +118,7 @@ func (c *connection) serveEvents() {
 		c.runRound()
 		w := c.work
 		switch {
-		case (c.isAborted || c.isDraining && w.queue.Len() == 0 && !c.socket.HasUnsent()) && len(w.batches)+w.heldCount == 0 && w.task == nil:
+		case (c.isAborted || c.isDraining && w.queue.Len() == 0 && !c.socket.HasUnsent()) && len(w.batches) == 0 && w.task == nil:
 			go c.closeConnection()
 			return
 		case !c.isAborted && c.mustWaitForClient():
@@ -153,18 +154,12 @@ func (c *connection) runRound() {
 	c.socket.TakeEvent(clientconn.EventWoken)
 	c.socket.CollectReadiness()
 	c.acquireWorkspace().now = time.Now()
-	if c.clientDeadline.start.IsZero() {
-		c.clientDeadline.start = c.work.now
-	}
 	c.isDraining = c.isDraining || c.socket.IsKilled()
 	c.collectResults()
 	c.collectTask()
-	c.advanceForwarding()
 	c.restrictEarlyConnection()
 	c.prepareHandover()
-	c.stopPipelineTimer()
 	c.processInput()
-	c.startPipelineTimer()
 	c.deliverPushes()
 	c.sendReplies()
 	c.isDraining = c.isDraining || c.router.isStopping.Load() && c.isBetweenRequests()
@@ -173,9 +168,7 @@ func (c *connection) runRound() {
 		c.handleReadError(c.checkDisconnect())
 	}
 	c.launchTask()
-	if c.isAborted {
-		c.advanceForwarding()
-	} else {
+	if !c.isAborted {
 		c.submitBatches()
 	}
 }

@@ -1,101 +1,154 @@
 package router
 
 import (
+	"cmp"
 	"time"
 
-	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/outcome"
-	"github.com/slotkv/slotkv/internal/rpc/api"
-	"github.com/slotkv/slotkv/internal/server/clientconn"
 	"github.com/slotkv/slotkv/internal/server/compat"
+	"github.com/slotkv/slotkv/internal/server/session"
+	"github.com/slotkv/slotkv/internal/shardclient"
+	"github.com/slotkv/slotkv/internal/shardclient/wire"
 )
 
-// anyShard stands for the shards of a task in the pipelineTimer.
-const anyShard = ^api.ShardID(0)
+// A connection's oldest request is answered within one request timeout of its arrival or of the previous reply, whichever is later.
+// A timeout that the client declares replaces the request timeout. docs/design/router.md explains the rule.
 
-// restartIntervalDivisor gives the part of the request timeout that separates the restarts by replies, each of which costs a system call.
-const restartIntervalDivisor = 32
+const (
+	// The router answers within these parts of a client's timeout. A pipeline needs time for the refusals of its remaining commands.
+	replyTimeoutPercent, pipelineTimeoutPercent = 90, 80
+	// delayDivisor gives the part of the request timeout for which a batch can wait without a fault or an overload.
+	delayDivisor = 4
+	// A client that still waits after assumedTimeoutCount deadlines has outlasted its library's defaults for both the write and the read.
+	assumedTimeoutCount = 3
+	// laterCallDivisor gives the part of the request timeout that the call of a task has at least, even if it follows a long one.
+	laterCallDivisor = 12
+)
+
+// timeoutPolicy is what the router knows of a client's own timeout. It has no clock.
+type timeoutPolicy struct {
+	requestTimeout time.Duration
+	// declared is that of the connection, or else of its user.
+	declared wire.ClientTimeout
+	// assumedTimeout is the default of a library that resends a whole pipeline after it, or 0. It applies unless a timeout is declared.
+	assumedTimeout time.Duration
+	// isConnectionShared is set if the library puts independent callers on one connection.
+	isConnectionShared bool
+}
+
+// pipelineState lasts until a connection has neither work nor input.
+type pipelineState struct {
+	start time.Time
+	// isDelayed is set once a fault or an overload has delayed a request.
+	isDelayed bool
+}
+
+// getReplyTimeout returns the time that one request has.
+func (p *timeoutPolicy) getReplyTimeout() time.Duration {
+	return cmp.Or(p.declared.Duration*replyTimeoutPercent/100, p.requestTimeout)
+}
+
+// computeDeadline returns the deadline of a request whose timeout began at start, and which is sent at now.
+func (p *timeoutPolicy) computeDeadline(start, now time.Time, pipeline pipelineState) time.Time {
+	deadline := start.Add(p.getReplyTimeout())
+	limit := pipeline.start.Add(cmp.Or(p.declared.Duration, p.assumedTimeout) * pipelineTimeoutPercent / 100)
+	switch {
+	case p.declared.CoversPipeline:
+	case p.declared.Duration > 0, p.assumedTimeout == 0, now.Sub(pipeline.start) >= assumedTimeoutCount*limit.Sub(pipeline.start):
+		return deadline
+	case !pipeline.isDelayed || now.Before(limit):
+		// The client may have set a longer timeout, so its pipeline continues while each batch is fast.
+		limit = selectLater(limit, now.Add(p.requestTimeout/delayDivisor))
+	}
+	return selectEarlier(deadline, limit)
+}
+
+func selectEarlier(first, second time.Time) time.Time {
+	if second.Before(first) {
+		return second
+	}
+	return first
+}
+
+func selectLater(first, second time.Time) time.Time {
+	if second.After(first) {
+		return second
+	}
+	return first
+}
+
+func handleClientSetTimeout(c *connection, _ *command.Command, args [][]byte) error {
+	timeout, err := session.ParseClientTimeout(args)
+	if err == nil {
+		c.ownTimeout = timeout
+		c.updateTimeoutPolicy()
+	}
+	return c.queueOKUnless(err)
+}
+
+// updateTimeoutPolicy follows each change of the connection's library, user or timeout.
+func (c *connection) updateTimeoutPolicy() {
+	library, requestTimeout := c.detectLibrary(), c.router.config.RequestTimeout
+	c.timeouts = timeoutPolicy{
+		requestTimeout: requestTimeout, declared: cmp.Or(c.ownTimeout, c.userTimeout), isConnectionShared: library.Has(compat.SharesConnection),
+	}
+	if libraryTimeout := library.GetPipelineTimeout(c.identity.LibraryVersion.Load()); libraryTimeout > 0 {
+		// An operator who raises the request timeout has raised those of the clients too.
+		c.timeouts.assumedTimeout = time.Duration(float64(libraryTimeout) * float64(requestTimeout) / float64(shardclient.DefaultTimeout))
+		c.timeouts.declared.CoversPipeline = c.timeouts.declared.Duration > 0
+	}
+}
+
+// computeBatchDeadline gives a batch behind an unanswered request a timeout of its own, which ends no later than the rule requires.
+func (c *connection) computeBatchDeadline(first *entry) time.Time {
+	w, start := c.work, c.work.now
+	if w.queue.IsOldest(first) {
+		start = selectLater(first.Request.arrival, c.repliedAt)
+	}
+	return c.timeouts.computeDeadline(start, w.now, c.pipeline)
+}
+
+// shouldRepeatBatch reports whether b has only waited behind the other work of its connection, which advances.
+// After a fault, all batches that were in flight are refused together.
+func (c *connection) shouldRepeatBatch(b *batch, first *entry) bool {
+	w, err := c.work, b.call.Result.Err
+	hasExpired := err.Cause == outcome.Timeout || err.Cause == outcome.Overloaded && b.call.Request.MaxCreditWait == 0
+	return err.Kind == outcome.NotExecuted && hasExpired && !b.isOldest && w.expiredAt.Before(b.sentAt) &&
+		c.computeBatchDeadline(first).Sub(w.now) >= min(c.timeouts.getReplyTimeout(), c.timeouts.requestTimeout)/2
+}
+
+// recordDelay follows the result of b. The work of the client's own requests is no delay, and neither is the wait for the client.
+func (c *connection) recordDelay(b *batch) {
+	w, result, requestTimeout := c.work, &b.call.Result, c.timeouts.requestTimeout
+	if result.IsLong() {
+		w.resumedAt = w.now
+	}
+	maxWorkDuration := result.WorkDuration + 2*min(result.WorkDuration, wire.RunningInterval)
+	if isTimeout(result.Err) || w.now.Sub(b.sentAt)-maxWorkDuration >= requestTimeout/delayDivisor ||
+		w.now.Sub(selectLater(b.first.Request.arrival, w.resumedAt)) >= requestTimeout {
+		c.pipeline.isDelayed = true
+	}
+}
 
 func isTimeout(err outcome.Error) bool {
 	return err.Cause == outcome.Timeout || err.Cause == outcome.NoAnswer
 }
 
-// stopPipelineTimer precedes the parsing of input. The wait behind a task is accounted for once its outcome is known.
-func (c *connection) stopPipelineTimer() {
-	if c.work.task == nil {
-		c.timer.stopWaiting(c.work.now, c.router.config.RequestTimeout)
-	}
-}
-
-// startPipelineTimer follows the parsing of input. The wait for the rest of a command neither counts nor ends the pipeline.
-func (c *connection) startPipelineTimer() {
-	switch isWaiting := c.hasWaitingInput(); {
-	case isWaiting && c.timer.waitingSince.IsZero():
-		c.timer.waitingSince = c.work.now
-	case !isWaiting && c.input.IsEmpty():
-		c.timer.endPipeline()
-	}
-}
-
-// selectTimeout returns the time that a command of the current pipeline on slot id has left.
-func (c *connection) selectTimeout(id slot.ID) time.Duration {
-	shard, _ := c.router.shards.GetOwner(id)
-	if c.timer.hasExpiredTimeout(shard, c.work.now, c.router.config.RequestTimeout) {
-		c.timer.renewTimeout(shard, c.work.now, c.router.shards.HasLeader(shard))
-	}
-	return c.timer.selectTimeout(shard, c.work.now, c.router.config.RequestTimeout)
-}
-
-func (c *connection) computeBatchDeadline(first *entry) time.Time {
-	w, r := c.work, &first.Request
-	in := c.newDeadlineInput(r.arrival, r.deadline.Sub(r.arrival))
-	in.answeredCount, in.followsTimeout = w.answeredCount-r.answeredCountAtArrival, r.arrival.Before(w.timedOutAt)
-	if r.arrival.Before(w.resumedAt) {
-		in.resumedAt, in.resumedTimeout = w.resumedAt, c.selectTimeout(first.Slot)
-	}
-	return computeDeadline(&in)
-}
-
 // selectTaskTimeout returns the timeout of each call of a task that starts now.
 func (c *connection) selectTaskTimeout() time.Duration {
-	now := c.work.now
-	in := c.newDeadlineInput(now, c.timer.selectTimeout(anyShard, now, c.router.config.RequestTimeout))
-	return computeDeadline(&in).Sub(now)
-}
-
-func (c *connection) newDeadlineInput(arrival time.Time, timeout time.Duration) deadlineInput {
-	in := deadlineInput{now: c.work.now, requestTimeout: c.router.config.RequestTimeout, arrival: arrival, timeout: timeout, client: c.clientDeadline}
-	if !in.now.Equal(c.clientDeadline.start) && c.detectLibrary().Has(compat.HasPipelineTimeout) {
-		in.clientQuarterCount = deadlineQuarters
-		if compat.HasShortPipelineTimeout(c.identity.LibraryVersion.Load()) {
-			in.clientQuarterCount = shortDeadlineQuarters
-		}
-	}
-	return in
+	return c.timeouts.computeDeadline(selectLater(c.inputArrivedAt, c.repliedAt), c.work.now, c.pipeline).Sub(c.work.now)
 }
 
 // computeTaskDeadline returns the deadline of the next call of the connection's task, on whose goroutine it runs.
-// A call that follows a long one, such as the upload of a large script, has the time of a request behind a timeout.
 func (c *connection) computeTaskDeadline() time.Time {
-	now, timeout := time.Now(), c.taskTimeout
-	if !c.taskDeadline.IsZero() {
-		timeout = min(timeout, max(c.taskDeadline.Sub(now), c.router.config.RequestTimeout/timeoutGraceDivisor))
-	}
-	return now.Add(timeout)
-}
-
-// excuseWait restarts the timeouts of the unsent requests, after the client's own request has taken long.
-func (c *connection) excuseWait() { c.work.resumedAt, c.timer.waitingSince = c.work.now, time.Time{} }
-
-// restartAfterReply follows the sending of replies. If shards have answered, it restarts the timeouts of the unsent requests as
-// the client restarts its own. A client with further input in the socket may be blocked in a write, whose timeout no reply restarts.
-func (c *connection) restartAfterReply() {
-	w, interval := c.work, c.router.config.RequestTimeout/restartIntervalDivisor
-	hasProgress := w.answeredCount != w.answeredCountAtReply
-	w.answeredCountAtReply = w.answeredCount
-	if hasProgress && w.queue.Len() > 0 && w.now.Sub(c.clientDeadline.start) >= interval && w.now.Sub(w.resumedAt) >= interval &&
-		c.detectLibrary().Has(compat.HasTimeoutPerReply) && c.socket.EstimateArrivedBytes() <= clientconn.InputBufferBytes {
-		w.resumedAt = w.now
-		c.timer.forgetStalls()
+	now := time.Now()
+	switch {
+	case c.taskDeadline.IsZero():
+		return now.Add(c.taskTimeout)
+	case c.timeouts.declared.Duration > 0:
+		return c.taskDeadline
+	default:
+		return now.Add(min(c.taskTimeout, max(c.taskDeadline.Sub(now), c.timeouts.requestTimeout/laterCallDivisor)))
 	}
 }

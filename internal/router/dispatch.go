@@ -197,7 +197,7 @@ func (c *connection) routeToSlot(id slot.ID, hasKeys bool, cmd *command.Command,
 	r := &e.Request
 	r.mode, r.commandCount, r.isWrite, r.allowsFollower = wire.ModePipeline, 1, isWrite(cmd), cmd.Has(command.ReadOnly)
 	r.isDeterministic = c.router.commands[cmd.ID].isDeterministic
-	r.usesChannels, r.mayUseOutbox = !hasKeys && cmd.Has(command.PubSub), cmd.Has(command.MayRunScript)
+	r.usesChannels = !hasKeys && cmd.Has(command.PubSub)
 	var keys accessedKeys
 	c.collectKeys(&keys, cmd, args)
 	c.prepareTracking(r, id, keys)
@@ -225,8 +225,7 @@ func (c *connection) hasMemoryFor(byteCount int) bool {
 // queueRequest appends a request for its slot, or refuses it if it would pass a refused one.
 func (c *connection) queueRequest(e *entry) {
 	w, r := c.work, &e.Request
-	r.arrival, r.deadline, r.watches = w.now, w.now.Add(c.selectTimeout(e.Slot)), c.watches.addReference()
-	r.answeredCountAtArrival = w.answeredCount
+	r.arrival, r.watches = c.inputArrivedAt, c.watches.addReference()
 	w.chargeInput(r)
 	err := c.checkBarrier(e.Slot, r.isWrite)
 	if err.Kind != 0 {

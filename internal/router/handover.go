@@ -164,7 +164,7 @@ func (c *connection) prepareHandover() {
 		c.isDraining = c.isDraining || w.now.Sub(c.idleSince) >= tlsIdleDuration && c.isBetweenRequests() && len(c.subscriptions) == 0
 		return
 	}
-	isOrdered := (c.barriers.IsEmpty() || w.now.Sub(c.idleSince) >= idleDuration) && !c.hasLateMessage()
+	isOrdered := c.barriers.IsEmpty() || w.now.Sub(c.idleSince) >= idleDuration
 	c.isHandingOver = isOrdered && !r.shards.HasAbandonedWrite(uint64(c.identity.ID)) && !c.parser.IsDiscarding() &&
 		(c.isHandingOver || !c.hasUnregisteredSubscription())
 }

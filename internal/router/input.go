@@ -70,7 +70,6 @@ func (c *connection) processInput() {
 		switch {
 		case err == nil && len(args) > 0:
 			c.router.counters.commands.Add(1)
-			c.timer.recordCommand(c.input.ConsumedBytes)
 			c.dispatchCommand(args)
 		case errors.Is(err, resp.ErrIncomplete):
 			c.isInputIncomplete = true
@@ -126,7 +125,10 @@ func (c *connection) receiveInput() {
 	count, err := c.socket.ReadObserved(space, &c.barriers)
 	if count > 0 {
 		c.input.Extend(count)
-		c.isInputIncomplete = false
+		c.isInputIncomplete, c.inputArrivedAt = false, c.work.now
+		if c.pipeline.start.IsZero() {
+			c.pipeline.start = c.inputArrivedAt
+		}
 	} else if !errors.Is(err, clientconn.ErrWouldBlock) {
 		c.handleReadError(err)
 		c.isDraining = true

@@ -86,7 +86,7 @@ func (c *connection) sendReplies() {
 		c.socket.IsNonBlocking = true
 		c.writeBytes(w.output)
 		c.socket.IsNonBlocking = false
-		c.restartAfterReply()
+		c.repliedAt = w.now
 		isFull, w.output = len(w.output) >= maxWriteBytes, w.output[:0]
 		if isLast {
 			c.abortOnError(net.ErrClosed)
@@ -155,8 +155,8 @@ func (c *connection) sendBlocking() {
 		c.writeBytes(e.Request.invalidation)
 		c.popRequest(e)
 	}
-	c.timer.waitingSince = time.Time{} // The client has caused this wait.
-	if w.queue.Len() > 0 && time.Since(start) > time.Millisecond {
-		w.resumedAt = time.Now()
+	c.repliedAt = time.Now()
+	if w.queue.Len() > 0 && c.repliedAt.Sub(start) > time.Millisecond {
+		w.resumedAt = c.repliedAt
 	}
 }

@@ -15,7 +15,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/slotkv/slotkv/internal/base/descriptors"
@@ -52,7 +51,7 @@ type Config struct {
 	Advertise string
 	// TLS, if set, is required of every client.
 	TLS *tls.Config
-	// RequestTimeout is the time from a request's arrival to its answer at the latest.
+	// RequestTimeout is the time in which a connection's oldest request is answered, unless its client declares another.
 	RequestTimeout time.Duration
 	// AuthTimeout bounds the TLS handshake, and the authentication.
 	AuthTimeout time.Duration
@@ -96,20 +95,8 @@ type Router struct {
 	tracker        keyTracker
 	scripts        scriptCache
 	messagePollers pollerTable
-	// channelOutageAt is when a forwarding last failed while slot 0 had no leader, or nil.
-	channelOutageAt atomic.Pointer[time.Time]
-	// queuedPositionCount counts the positions in connectionForwardings.
-	queuedPositionCount atomic.Int64
-	// forwardings may outlast their connections.
-	forwardings           sync.WaitGroup
-	connectionForwardings forwardingQueues[*connection]
-	slotForwardings       forwardingQueues[slotSetKey]
-	// slowForwardingCount of them have lasted for maxForwardingDelay without an outage.
-	slowForwardingCount atomic.Int32
-	// backlogForwarding admits one claim of outboxes, so that their messages are queued in order.
-	backlogForwarding *semaphore.Weighted
-	slowLog           statistics.SlowLog
-	counters          counters
+	slowLog        statistics.SlowLog
+	counters       counters
 	// anonymousRole is the role of a client without credentials. It is nil until a node has reported it.
 	anonymousRole atomic.Pointer[auth.Role]
 	// declaredLibraries maps the name of each authenticated user to its library, which may be "".
@@ -133,7 +120,7 @@ func New(config Config) (*Router, error) {
 	config.ClientMemoryBytes = cmp.Or(config.ClientMemoryBytes, DefaultClientMemoryBytes)
 	r := &Router{
 		config: config, startTime: time.Now(), commands: buildCommandEntries(), connections: map[int64]*connection{},
-		handshakes: clientconn.NewHandshakeLimiter(config.ClientMemoryBytes), backlogForwarding: semaphore.NewWeighted(1),
+		handshakes: clientconn.NewHandshakeLimiter(config.ClientMemoryBytes),
 	}
 	r.slowLog.Threshold.Store(int64(cmp.Or(config.SlowThreshold, server.DefaultSlowThreshold)))
 	r.memory.LimitBytes = config.ClientMemoryBytes
@@ -235,10 +222,8 @@ func (r *Router) Close() {
 	defer signalAfter(stopGracePeriod, (*clientconn.Conn).KillAfterReplies).Stop()
 	defer signalAfter(stopGracePeriod+r.config.RequestTimeout+replyDrainTimeout, (*clientconn.Conn).Kill).Stop()
 	r.running.Wait()
-	r.waitForForwardings(r.config.RequestTimeout)
 	waitForRegistration(r.callLifetime, r.getPollerVersions(), unsubscribeTimeout) // Counts would wait for filters that just vanish.
 	r.cancelCalls()
 	r.shards.Close()
-	r.forwardings.Wait()
 	r.closePollers()
 }

@@ -7,23 +7,25 @@ import (
 	"github.com/slotkv/slotkv/internal/redis/resp"
 	"github.com/slotkv/slotkv/internal/server/auth"
 	"github.com/slotkv/slotkv/internal/server/session"
+	"github.com/slotkv/slotkv/internal/shardclient/wire"
 )
 
 func init() {
 	// A batch takes the protocol and the principal from its connection, so the commands that change them are exclusive.
 	ignored := commandEntry{handler: func(c *connection, _ *command.Command, _ [][]byte) error { return c.queueStatus("OK") }}
 	registerCommands(map[string]commandEntry{
-		"auth":           {handler: handleAuth, isExclusive: true},
-		"hello":          {handler: handleHello, isExclusive: true},
-		"reset":          {handler: handleReset, isExclusive: true, isNeverQueued: true},
-		"quit":           {handler: handleQuit, isNeverQueued: true},
-		"client|id":      newQuery(func(c *connection) any { return c.identity.ID }),
-		"client|getname": newQuery(func(c *connection) any { return c.identity.GetNameReply() }),
-		"client|info":    newQuery(func(c *connection) any { return session.DescribeClients(&c.identity) }),
-		"client|list":    newQuery(func(c *connection) any { return session.DescribeClients(c.router.listIdentities()...) }),
-		"client|setname": {handler: handleClientSetName},
-		"client|setinfo": {handler: handleClientSetInfo},
-		"client|kill":    {handler: handleClientKill},
+		"auth":              {handler: handleAuth, isExclusive: true},
+		"hello":             {handler: handleHello, isExclusive: true},
+		"reset":             {handler: handleReset, isExclusive: true, isNeverQueued: true},
+		"quit":              {handler: handleQuit, isNeverQueued: true},
+		"client|id":         newQuery(func(c *connection) any { return c.identity.ID }),
+		"client|getname":    newQuery(func(c *connection) any { return c.identity.GetNameReply() }),
+		"client|info":       newQuery(func(c *connection) any { return session.DescribeClients(&c.identity) }),
+		"client|list":       newQuery(func(c *connection) any { return session.DescribeClients(c.router.listIdentities()...) }),
+		"client|setname":    {handler: handleClientSetName},
+		"client|setinfo":    {handler: handleClientSetInfo},
+		"client|settimeout": {handler: handleClientSetTimeout},
+		"client|kill":       {handler: handleClientKill},
 
 		"client|no-evict": ignored, "client|no-touch": ignored, "client|capa": ignored,
 		"readonly": ignored, "readwrite": ignored, "asking": ignored,
@@ -90,6 +92,7 @@ func handleQuit(c *connection, _ *command.Command, _ [][]byte) error {
 
 func handleReset(c *connection, _ *command.Command, _ [][]byte) error {
 	c.resetSession()
+	c.ownTimeout = wire.ClientTimeout{}
 	c.resetAuthentication()
 	c.switchProtocol(resp.Protocol2)
 	c.identity.Name.Store("")
@@ -107,6 +110,7 @@ func handleClientSetName(c *connection, _ *command.Command, args [][]byte) error
 }
 
 func handleClientSetInfo(c *connection, _ *command.Command, args [][]byte) error {
+	defer c.updateTimeoutPolicy()
 	return c.queueOKUnless(c.identity.SetInfo(args[2], args[3]))
 }
 

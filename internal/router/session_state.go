@@ -28,9 +28,10 @@ type sessionState struct {
 	Role, DeclaredLibrary string
 
 	// Input has been read from the socket, and has not been executed. Blocked belongs to its first command.
-	Input         []byte
-	Blocked       *blockedState
-	StallDuration time.Duration
+	Input   []byte
+	Blocked *blockedState
+
+	OwnTimeout, UserTimeout wire.ClientTimeout
 
 	Watches       *watchState
 	Transaction   *transactionState
@@ -90,7 +91,7 @@ func (c *connection) exportSession() *sessionState {
 		ID: c.identity.ID, LocalAddress: c.socket.LocalAddr().(*net.TCPAddr).AddrPort(), RemoteAddress: c.socket.RemoteAddr().(*net.TCPAddr).AddrPort(),
 		Name: c.identity.Name.Load(), LibraryName: c.identity.LibraryName.Load(), LibraryVersion: c.identity.LibraryVersion.Load(),
 		Handshake: c.handshake, Protocol: c.protocol, Principal: c.principal, Role: c.role.String(),
-		Blocked: c.suspendedBlock, StallDuration: c.timer.stallDuration,
+		Blocked: c.suspendedBlock, OwnTimeout: c.ownTimeout, UserTimeout: c.userTimeout,
 	}
 	s.Subscriptions = c.exportSubscriptions()
 	if b := s.Blocked; b != nil {
@@ -134,7 +135,9 @@ func (c *connection) restoreSession(s *sessionState) {
 		r.declaredLibraries.LoadOrStore(s.Principal.Username, s.DeclaredLibrary)
 		c.holdPrincipal(*s.Principal, role)
 	}
-	c.handshake, c.suspendedBlock, c.timer.stallDuration = s.Handshake, s.Blocked, s.StallDuration
+	c.handshake, c.suspendedBlock, c.ownTimeout, c.userTimeout = s.Handshake, s.Blocked, s.OwnTimeout, s.UserTimeout
+	c.inputArrivedAt, c.pipeline.start = c.work.now, c.work.now
+	c.updateTimeoutPolicy()
 	if b := s.Blocked; b != nil {
 		b.timeoutStart = c.work.now.Add(-cmp.Or(b.Elapsed, time.Since(b.StartedAt)))
 	}

@@ -18,9 +18,9 @@ import (
 func TestEachFieldOfASessionIsHandedOverOrListedAsLocal(t *testing.T) {
 	for structType, fields := range map[reflect.Type]struct{ handedOver, local string }{
 		reflect.TypeFor[connection](): {
-			"socket identity input timer protocol role isRoleKnown principal releasePrincipal handshake transaction watches tracking subscriptions " +
+			"socket identity input ownTimeout userTimeout protocol role isRoleKnown principal releasePrincipal handshake transaction watches tracking subscriptions " +
 				"shardChannelCount suspendedBlock",
-			"router work parser isInputIncomplete barriers barriersAdvancedOffset clientDeadline overdueForwarding lastOverdueForwarding taskTimeout isTaskWrite pushes " +
+			"router work parser isInputIncomplete barriers barriersAdvancedOffset inputArrivedAt repliedAt pipeline timeouts taskTimeout isTaskWrite pushes " +
 				"taskDeadline isSubscribing isHandingOver idleSince isInputClosed isDraining isAborted",
 		},
 		reflect.TypeFor[queuedTransaction](): {"State payload isWrite needsLeader usesChannels hasRefusal keys memory scripts hasUncachedScript", "storedScripts"},

@@ -93,7 +93,7 @@ func (c *connection) executeMultiSlotPop(ctx context.Context, p *multiSlotPop, c
 	p.connection, p.wokenIndex = c, len(p.runs)
 	defer p.passWakeup()
 	if !*hasBlocked {
-		p.deadline = c.computePopDeadline(p.wait)
+		p.deadline = c.router.limitPopDeadline(c.computeTaskDeadline(), p.wait)
 		result := c.executeAttempt(ctx, p.watches, p.attempts[0], p.deadline)
 		if result.IsBlocked {
 			result = p.popBefore(ctx, len(p.runs))
@@ -111,13 +111,18 @@ func (c *connection) executeMultiSlotPop(ctx context.Context, p *multiSlotPop, c
 		} else if failure.Err.Kind != 0 {
 			return failure
 		} else if p.wokenIndex < len(p.runs) {
-			p.deadline, p.wait.IsResumed = c.computePopDeadline(p.wait), true
+			p.wait.IsResumed = true
+			p.renewDeadline()
 			if result := p.popRun(ctx, p.wokenIndex); !result.IsBlocked {
 				return result
 			}
 		}
 	}
 	return shardclient.Result{IsBlocked: true}
+}
+
+func (p *multiSlotPop) renewDeadline() {
+	p.deadline = p.connection.router.limitPopDeadline(time.Now().Add(p.connection.timeouts.getReplyTimeout()), p.wait)
 }
 
 // passWakeup gives an unused wakeup to the next waiter, for whom the node would hold the element back for a while.
@@ -160,7 +165,7 @@ func (p *multiSlotPop) popRun(ctx context.Context, index int) shardclient.Result
 	if index == p.wokenIndex {
 		p.wokenIndex = len(p.runs)
 	}
-	p.deadline = p.connection.computePopDeadline(p.wait)
+	p.renewDeadline()
 	return result
 }
 

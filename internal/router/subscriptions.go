@@ -96,7 +96,6 @@ func handleSubscribe(c *connection, cmd *command.Command, args [][]byte) error {
 				}
 				return c.handleSubscriptionError(err)
 			}
-			c.excuseWait() // A library resubscribes with one command for each shard channel, and each may wait for a commit.
 			for _, channel := range args[1:] {
 				if s := added[wire.Topic{Kind: kind, Name: string(channel)}]; s != nil {
 					c.confirmSubscription(s)
@@ -295,7 +294,6 @@ func (c *connection) unsubscribeFromChannels(cmd *command.Command, args [][]byte
 	return c.startTask(args, func(ctx context.Context, _ [][]byte) taskResult {
 		waitForRegistration(ctx, versions, unsubscribeTimeout)
 		return func() error {
-			c.excuseWait()
 			c.work.scratch.WriteRaw(reply)
 			return c.queueScratchReply()
 		}

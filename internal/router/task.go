@@ -36,6 +36,9 @@ func (c *connection) startTask(args [][]byte, run func(ctx context.Context, args
 	c.work.task, args = t, cloneArguments(args)
 	c.work.inputMemory.Grow(t.inputBytes)
 	c.taskTimeout, c.taskDeadline = c.selectTaskTimeout(), time.Time{}
+	if c.timeouts.declared.Duration > 0 {
+		c.taskDeadline = c.work.now.Add(c.taskTimeout)
+	}
 	t.run = func() {
 		defer cancel()
 		t.finish = run(ctx, args)
@@ -80,10 +83,8 @@ func (c *connection) collectTask() {
 	err := t.finish()
 	if err != nil {
 		c.rejectCommand(err)
-		if c.taskTimeout > 0 && isTimeout(outcome.Classify(err)) {
-			c.timer.recordTimeout(anyShard, c.work.now)
-		}
-	} else if t.isBlocking {
-		c.timer.waitingSince = time.Time{} // The client has asked for this wait.
+		c.pipeline.isDelayed = c.pipeline.isDelayed || isTimeout(outcome.Classify(err))
+	} else if t.isBlocking && c.timeouts.declared.CoversPipeline {
+		c.pipeline.start = c.work.now // The client has asked for this wait.
 	}
 }

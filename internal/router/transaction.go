@@ -134,7 +134,7 @@ func handleExec(c *connection, _ *command.Command, _ [][]byte) error {
 	r.mode, r.payload, r.commandCount = wire.ModeTransaction, t.payload, t.CommandCount
 	t.ObserveInput(&c.input)
 	r.isWrite, r.allowsFollower, r.form, r.usesChannels = t.isWrite, !t.needsLeader, t.Form, t.usesChannels
-	r.transactionScripts, r.hasUncachedScript, r.mayUseOutbox = t.scripts, t.hasUncachedScript, true
+	r.transactionScripts, r.hasUncachedScript = t.scripts, t.hasUncachedScript
 	c.prepareTracking(r, t.Slot, t.keys)
 	c.queueRequest(e)
 	return nil

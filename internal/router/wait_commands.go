@@ -48,7 +48,7 @@ func handleWait(c *connection, cmd *command.Command, args [][]byte) error {
 			return c.queueScratchReply()
 		}
 	})
-	c.work.task.isBlocking = true
+	c.work.task.isBlocking, c.taskDeadline = true, time.Time{} // Each poll has a timeout of its own.
 	return err
 }
 

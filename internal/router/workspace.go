@@ -31,19 +31,9 @@ type request struct {
 	commandCount            int
 	isWrite, allowsFollower bool
 	isDeterministic         bool
-	// answeredCountAtArrival is that of the workspace.
-	answeredCountAtArrival int
-	// isContinued is set once a slow batch has ended before the request.
-	isContinued       bool
-	arrival, deadline time.Time
+	arrival                 time.Time
 	// usesChannels makes the request wait for all earlier ones, so that a subscriber finds the writes that a message announces.
 	usesChannels bool
-	// mayUseOutbox is set if the request may leave a message for forwarding even on the slot of the channels.
-	mayUseOutbox bool
-	// outboxPosition is that of the last message that the request has left for forwarding, or 0.
-	outboxPosition uint64
-	// holdTimer is that of the batch, if the request has its last outbound message.
-	holdTimer *time.Timer
 	// messageCharge is set if stream reads the payload of a message.
 	messageCharge *messageCharge
 	// watches is the connection's at the arrival, or nil.
@@ -83,15 +73,8 @@ type workspace struct {
 	// task suspends the parsing of input, and so does deferredArgs, a command that waits for all earlier replies.
 	task         *task
 	deferredArgs [][]byte
-	// heldCount replies wait for the forwarding of their messages. forwarding is nil unless one is in progress.
-	heldCount  int
-	forwarding *forwarding
-	// answeredCount counts the requests that shards have run.
-	answeredCount int
-	// answeredCountAtReply is its value at the last write to the client.
-	answeredCountAtReply int
-	// timedOutAt is when a batch last timed out. It precedes all requests of a later connection.
-	timedOutAt time.Time
+	// expiredAt is when a batch was last refused for its timeout. It precedes all requests of a later connection.
+	expiredAt time.Time
 	// unsentRefusal is the last entry of queue that has raised a barrier. No barrier ends before its reply.
 	unsentRefusal *entry
 
@@ -103,7 +86,7 @@ type workspace struct {
 
 	// now is the start of the current round.
 	now time.Time
-	// resumedAt is the end of the last wait for the client or for memory.
+	// resumedAt is the end of the last wait for the client, for memory or for a long request.
 	resumedAt time.Time
 
 	args [][]byte
@@ -128,8 +111,7 @@ func (c *connection) acquireWorkspace() *workspace {
 func (c *connection) releaseWorkspace() {
 	w := c.work
 	if c.work = nil; c.input.IsEmpty() {
-		c.clientDeadline = clientDeadline{}
-		c.timer.endPipeline() // The last round may have taken a stale readiness event for waiting input.
+		c.pipeline = pipelineState{}
 	}
 	c.socket.UnrepeatableReplyLimitBytes = 0
 	w.inputMemory.Release()

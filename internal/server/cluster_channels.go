@@ -3,10 +3,8 @@ package server
 import (
 	"slices"
 
-	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/keyspace"
-	"github.com/slotkv/slotkv/internal/redis/resp"
 	"github.com/slotkv/slotkv/internal/server/session"
 	"github.com/slotkv/slotkv/internal/server/shardservice"
 	"github.com/slotkv/slotkv/internal/shardclient/wire"
@@ -40,17 +38,16 @@ func runClusterPublish(c *command.Context) error {
 		return err
 	}
 	subscriberCount := 0
-	// A script does not wait for the earlier commands of its pipeline, so it needs the outbox in any slot.
-	isScript := b.operation.flags&command.MayRunScript != 0
 	switch target := b.operation.route; {
 	case !target.hasSlot:
 		b.routed.repetitionCause = shardservice.ErrNeedsSlot
 		return shardservice.ErrNeedsSlot
-	case target.slot == wire.ClusterChannelSlot && !isScript:
+	case target.slot == wire.ClusterChannelSlot:
 		subscriberCount, err = b.appendMessage(keyspace.Message{Kind: keyspace.ClusterMessage, Channel: c.Args[1], Payload: c.Args[2]})
-	case !b.routed.origin.ForwardsOutbox():
-		return command.Errorf("ERR the router %v", clusterversion.ErrOldPeer)
-	case b.routed.origin.HasOutboxBacklog():
+		if b.operation.flags&command.MayRunScript != 0 {
+			subscriberCount = 0 // The result of a script must not depend on its slot.
+		}
+	case b.server.shardService.HasOutboxBacklog():
 		return b.refusePublication(errOutboxBacklog)
 	default:
 		_, err = b.appendMessage(keyspace.Message{Kind: keyspace.OutboundMessage, Channel: c.Args[1], Payload: c.Args[2]})
@@ -112,15 +109,11 @@ func countSubscribers(server *Server, kind wire.TopicKind, names [][]byte) any {
 	return counts
 }
 
-// prefixOutboxPosition tells the router of the outbound messages of the operation whose result starts at mark.
-func prefixOutboxPosition(c *command.Context, mark resp.Mark) {
-	for _, message := range slices.Backward(c.AppendedMessages) {
+// noteOutboundMessages follows an operation that has succeeded.
+func (b *batch) noteOutboundMessages() {
+	for _, message := range slices.Backward(b.context.AppendedMessages) {
 		if message.Kind == keyspace.OutboundMessage {
-			result := resp.Writer{Protocol: c.Reply.Protocol}
-			result.MoveFrom(c.Reply, mark, c.Reply.GetMark())
-			c.Reply.Truncate(mark)
-			c.Reply.WriteRaw(wire.AppendOutboxPrefix(nil, message.OutboxID))
-			c.Reply.MoveFrom(&result, resp.Mark{}, result.GetMark())
+			b.server.shardService.NoteOutboundMessage(b.operation.route.slot, message.OutboxID)
 			return
 		}
 	}

@@ -115,7 +115,6 @@ func (r *routedBatch) runOperation(context *command.Context) (err error) {
 		*op.ReadKeys = shardservice.KeySet{}
 	}
 	r.repetitionCause, context.StoresReply = nil, op.Attempt != nil && r.batch.request.IsWrite
-	mark := context.Reply.GetMark()
 	if w, isWaiter := op.Waiter.(*queuedWaiter); isWaiter {
 		err = w.runCommand(r.batch, func() error { return op.RunCommand(context) })
 	} else {
@@ -124,7 +123,7 @@ func (r *routedBatch) runOperation(context *command.Context) (err error) {
 	if r.repetitionCause != nil {
 		return r.repetitionCause
 	} else if err == nil {
-		prefixOutboxPosition(context, mark)
+		r.batch.noteOutboundMessages()
 		err = r.origin.CheckReply(context.Reply)
 	}
 	if op.Attempt != nil {

@@ -197,6 +197,7 @@ func init() {
 		newCommand("getname", 2, 0, newQuery(func(c *client) any { return c.profile.GetNameReply() }), ""),
 		newCommand("setname", 3, stateful, handleClientSetName, ""),
 		newCommand("setinfo", 4, stateful, handleClientSetInfo, ""),
+		newCommand("settimeout", -3, stateful, handleClientSetTimeout, "Declares the client's timeout to a router. On a node it has no effect."),
 		newCommand("info", 2, 0, newQuery(func(c *client) any { return session.DescribeClients(&c.profile.Identity) }), ""),
 		markLinear("the connections", newCommand("list", 2, command.Admin|stateful, handleClientList, "Filters are not supported.")),
 		markLinear("the connections", newCommand("kill", 4, command.Admin|stateful, handleClientKill, "Takes one filter: ID, ADDR or USER.")),
@@ -212,6 +213,13 @@ func init() {
 // clientProfile is the part of a connection that other goroutines read.
 type clientProfile struct {
 	session.Identity
+}
+
+func handleClientSetTimeout(c *client, args [][]byte) error {
+	if _, err := session.ParseClientTimeout(args); err != nil {
+		return err
+	}
+	return replyOK(c, nil)
 }
 
 func handleClientSetName(c *client, args [][]byte) error {

@@ -102,6 +102,11 @@ func (h streamHost) CheckRole(user string, role auth.Role, cmd *command.Command)
 
 func (h streamHost) GetLibrary(user string) string { return h.server.config.Users.GetLibrary(user) }
 
+func (h streamHost) GetClientTimeout(user string) (timeout wire.ClientTimeout) {
+	timeout.Duration, timeout.CoversPipeline = h.server.config.Users.GetTimeout(user)
+	return timeout
+}
+
 func (h streamHost) BeginPeerRequest() (isAdmitted bool) { return h.server.admitPeerRequest() }
 
 func (h streamHost) EndPeerRequest() { h.server.running.Done() }

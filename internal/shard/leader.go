@@ -39,8 +39,8 @@ type Leader struct {
 	attempts         attemptTable
 	messageIndex     messageindex.Index
 	watchTokens      *watchtoken.Table
-	// overdueOutboxes maps a slot.ID to its keyspace.Sweeper.OverdueOutboxID.
-	overdueOutboxes sync.Map
+	// outboxReports maps a slot.ID to its OutboxReport.
+	outboxReports sync.Map
 	// longTransactions maps an *execution, or during the commit a *longTransaction, to its longTransaction.
 	longTransactions sync.Map
 	// heldSlotCount counts the slots whose gate holds writes.

@@ -20,20 +20,36 @@ func (s *Shard) GetMessageIndex() *messageindex.Index {
 	return new(messageindex.Index)
 }
 
-// TakeOverdueOutboxes returns for each slot the last outbound message that delays the rotation of its log, as the sweeper has
-// reported since the last call. s may be nil.
-func (s *Shard) TakeOverdueOutboxes() map[slot.ID]uint64 {
-	lastIDs := map[slot.ID]uint64{}
+// OutboxReport describes the outbound messages of a slot, as the sweeper has found them.
+type OutboxReport struct {
+	// LastID is that of the last message, which an earlier leader or owner may have left. OverdueID, if not 0, delays the rotation of the log.
+	LastID, OverdueID uint64
+}
+
+// reportOutbox follows the sweep of slot id. It reports the messages that it has seen before only once they are overdue.
+func (s *sweeper) reportOutbox(id slot.ID) {
+	if s.LastOutboxID == 0 && s.OverdueOutboxID == 0 {
+		delete(s.reportedOutboxIDs, id)
+	} else if s.OverdueOutboxID != 0 || s.LastOutboxID != s.reportedOutboxIDs[id] {
+		s.reportedOutboxIDs[id] = s.LastOutboxID
+		s.leader.outboxReports.Store(id, OutboxReport{max(s.LastOutboxID, s.OverdueOutboxID), s.OverdueOutboxID})
+	}
+}
+
+// TakeOutboxReports returns the reports since the last call. s may be nil.
+func (s *Shard) TakeOutboxReports() map[slot.ID]OutboxReport {
+	reports := map[slot.ID]OutboxReport{}
 	if s == nil {
-		return lastIDs
+		return reports
 	}
 	if leader := s.GetLeader(); leader != nil {
-		for id, lastID := range leader.overdueOutboxes.Range {
-			leader.overdueOutboxes.Delete(id)
-			lastIDs[id.(slot.ID)] = lastID.(uint64)
+		for id := range leader.outboxReports.Range {
+			if report, exists := leader.outboxReports.LoadAndDelete(id); exists {
+				reports[id.(slot.ID)] = report.(OutboxReport)
+			}
 		}
 	}
-	return lastIDs
+	return reports
 }
 
 // UpdateMessageFilter is messageindex.Index.UpdateFilter for Request.Run. The filter closes at the loss of the slot or of leadership.

@@ -115,11 +115,12 @@ type sweeper struct {
 	submittedWrite CommitFuture
 	hasWritten     bool
 	// hasFailedOnKey is set if a key of the current slot stays due because its step has failed.
-	hasFailedOnKey bool
+	hasFailedOnKey    bool
+	reportedOutboxIDs map[slot.ID]uint64
 }
 
 func newSweeper(l *Leader, backlog *expiryBacklog) *sweeper {
-	s := &sweeper{leader: l, backlog: backlog, context: command.Context{Reply: &resp.Writer{}}}
+	s := &sweeper{leader: l, backlog: backlog, reportedOutboxIDs: map[slot.ID]uint64{}, context: command.Context{Reply: &resp.Writer{}}}
 	s.Sweeper = keyspace.NewSweeper(&s.context.Transaction, s.runStep)
 	s.request = Request{IsWrite: true, FreesSpace: true, runsDuringRestore: true, isSweep: true, Run: func(c *command.Context) error {
 		return c.RunSweepStep(s.step)
@@ -160,9 +161,8 @@ func (s *sweeper) sweepDueSlots(slots slot.Set) time.Duration {
 			continue
 		}
 		s.request.Slot, s.request.Waits, s.hasWritten, s.hasFailedOnKey = id, Waits{}, false, false
-		if s.Sweep(counters, maxKeysPerSweep); s.OverdueOutboxID != 0 {
-			l.overdueOutboxes.Store(id, s.OverdueOutboxID)
-		}
+		s.Sweep(counters, maxKeysPerSweep)
+		s.reportOutbox(id)
 		s.backlog.removeKeys(s.ExpiredCount)
 		if s.isDelayedByBusySlot() {
 			l.startBusySlotSweeper(id)

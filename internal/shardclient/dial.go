@@ -99,7 +99,7 @@ func (s *shardClient) dialReplicas(now time.Time) {
 			continue
 		}
 		maxInterval := maxRedialInterval
-		if s.queuedCalls.length > 0 && (s.leader == nil || s.leader.stream == nil) {
+		if (s.queuedCalls.length > 0 || !s.outage.start.IsZero()) && (s.leader == nil || s.leader.stream == nil) {
 			maxInterval = maxUrgentRedialInterval
 		}
 		if !r.isBackingOff(maxInterval, now) {

@@ -67,11 +67,11 @@ func (s *shardClient) setNotExecuted(call *Call) {
 		result.Err = errBarrier
 	default:
 		sendSignal(s.client.routes.refreshRequested)
-		result.Err = s.describeTimeout()
+		result.Err = s.describeTimeout(outcome.Timeout)
 	}
 }
 
-func (s *shardClient) describeTimeout() outcome.Error {
+func (s *shardClient) describeTimeout(cause outcome.Cause) outcome.Error {
 	var failed *replica
 	hasContact := false
 	for _, r := range s.replicas {
@@ -82,7 +82,9 @@ func (s *shardClient) describeTimeout() outcome.Error {
 	}
 	switch {
 	case failed != nil && (!hasContact || failed == s.leader):
-		return newRefusal(outcome.Timeout, "cannot connect to %s: %v", failed.Address, failed.lastError)
+		return newRefusal(cause, "cannot connect to %s: %v", failed.Address, failed.lastError)
+	case cause == outcome.NoLeader:
+		return newRefusal(cause, "shard %d has no reachable leader", s.id)
 	case !s.isAnyNode():
 		return newRefusal(outcome.Timeout, "shard %d did not serve the request before its deadline", s.id)
 	case hasContact:

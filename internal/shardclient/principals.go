@@ -33,17 +33,17 @@ type principalEntry struct {
 	isDenied bool
 }
 
-// Authenticate has any node check the credentials, and returns their principal and the Detail of wire.ModePing. The error
+// Authenticate has any node check the credentials, and returns their principal and the result of wire.ModePing. The error
 // is an outcome.Error, and a rejection has the kind outcome.Failed.
-func (c *Client) Authenticate(ctx context.Context, username, password string) (_ *Principal, detail string, _ error) {
+func (c *Client) Authenticate(ctx context.Context, username, password string) (_ *Principal, _ Result, _ error) {
 	result, err := c.Execute(ctx, Request{Mode: wire.ModePing, Principal: &Principal{Username: username, Password: password}})
 	if err != nil {
-		return nil, "", err
+		return nil, result, err
 	}
 	t := &c.principals
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return t.addEntry(Principal{Username: username, Password: password, Role: parseRoleName(result.Detail)}).principal, string(result.Detail), nil
+	return t.addEntry(Principal{Username: username, Password: password, Role: parseRoleName(result.Detail)}).principal, result, nil
 }
 
 func parseRoleName(pingDetail []byte) string {

@@ -148,7 +148,7 @@ func (c *Call) setResult(reply *wire.Reply) {
 	result := &c.Result
 	result.Count, result.Payload, result.Lengths = reply.ResultCount, reply.Payload, append(result.Lengths[:0], reply.ResultLengths...)
 	result.Detail, result.LastSlot, result.Reads, result.HasReads = reply.Detail, reply.LastSlot, reply.Reads, reply.HasReads
-	result.WatchToken = bytes.Clone(reply.WatchToken)
+	result.WatchToken, result.ClientTimeout = bytes.Clone(reply.WatchToken), reply.ClientTimeout
 	result.IsBlocked, result.IsDenied = reply.Status == wire.StatusBlocked, reply.Status == wire.StatusDenied
 	if reply.Status == wire.StatusError || reply.Status == wire.StatusDenied || reply.Status == wire.StatusFenced {
 		result.Err = reply.Err

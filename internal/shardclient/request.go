@@ -51,12 +51,8 @@ type Request struct {
 	Watches []wire.Watch
 	// ReportsReads asks for Result.Reads, which only the leader has.
 	ReportsReads bool
-	// ForwardsOutbox and HasOutboxBacklog are as in wire.Request.
-	ForwardsOutbox, HasOutboxBacklog bool
 	// EndsAtMove returns the call without a result or an error, and not executed, if its slot turns out to be on another shard.
 	EndsAtMove bool
-	// IsContinued is as in wire.Request.
-	IsContinued bool
 	// ScriptCopies has at most wire.MaxScriptCopyCount elements.
 	ScriptCopies []ScriptCopy
 	// Wait is required in wire.ModeWait.
@@ -67,6 +63,10 @@ type Request struct {
 	// Deadline is the time of the answer at the latest, unless the request's own execution or transfer is long.
 	// The default is Config.RequestTimeout after Submit, and none in wire.ModeWait.
 	Deadline time.Time
+	// IsDeadlineFixed keeps the request's own work from extending Deadline.
+	IsDeadlineFixed bool
+	// MaxCreditWait, if not 0, refuses the request as overload once it has lacked credit for that long.
+	MaxCreditWait time.Duration
 	// PriorWorkDuration is the work of the earlier calls of the same command, which counts toward a long execution or transfer.
 	PriorWorkDuration time.Duration
 
@@ -112,6 +112,8 @@ type Result struct {
 	Stream io.ReadCloser
 	// Detail is the token of wire.ModeWatch, the role of wire.ModePing, or the state of a blocked command.
 	Detail []byte
+	// ClientTimeout is as in wire.Reply.
+	ClientTimeout wire.ClientTimeout
 	// Reads and HasReads are as in wire.Reply.
 	Reads    []wire.Read
 	HasReads bool

@@ -47,6 +47,7 @@ type shardClient struct {
 	sequences                    retry.Sequences
 	lanes                        retry.Lanes
 	breaker                      retry.Breaker
+	outage                       outage
 	// commitIndex is the last one that a replica has reported.
 	commitIndex uint64
 	// queuedCalls have an attempt or a fence to send. The other two lists expect a reply.
@@ -136,6 +137,11 @@ func (s *shardClient) handleEvent(call *Call, event retry.Event, now time.Time) 
 	return true
 }
 
+// finishCall ends an unsent call with call.Result.
+func (s *shardClient) finishCall(call *Call, now time.Time) {
+	s.handleEvent(call, retry.ResultReceived, now)
+}
+
 func (s *shardClient) resolveAttempt(call *Call) {
 	call.attempt.cancelExchange()
 	call.fence.cancelExchange()
@@ -188,7 +194,7 @@ func (s *shardClient) checkDeadline(call *Call, now time.Time) (hasActed bool) {
 	switch {
 	case s.isClosed():
 		return s.handleEvent(call, retry.DeadlineReached, now)
-	case call.retry.IsWrite && (call.attempt.isReceivingReply(now) || call.fence.isReceivingReply(now) && !call.retry.IsAbandoned):
+	case call.retry.IsWrite && !(call.Request.IsDeadlineFixed && !now.Before(call.deadline)) && (call.attempt.isReceivingReply(now) || call.fence.isReceivingReply(now) && !call.retry.IsAbandoned):
 		return false
 	case call.isCancelled.Load() && !call.retry.IsStopping:
 		if call.Request.Mode == wire.ModeWait {
@@ -210,7 +216,7 @@ func (s *shardClient) checkDeadline(call *Call, now time.Time) (hasActed bool) {
 }
 
 func (c *Call) extendDeadline(deadline time.Time) {
-	if !c.deadline.IsZero() && deadline.After(c.deadline) {
+	if !c.deadline.IsZero() && !c.Request.IsDeadlineFixed && deadline.After(c.deadline) {
 		c.deadline = deadline
 	}
 }
@@ -223,7 +229,7 @@ func (s *shardClient) dispatchCall(call *Call, now time.Time) {
 	isUnsent := call.retry.Phase == retry.Unsent
 	if isUnsent && s.client.findShard(&call.Request) != s {
 		if call.Request.EndsAtMove {
-			s.handleEvent(call, retry.ResultReceived, now)
+			s.finishCall(call, now)
 			return
 		}
 		call.retryAt, call.retryCount = time.Time{}, 0
@@ -236,7 +242,10 @@ func (s *shardClient) dispatchCall(call *Call, now time.Time) {
 	}
 	if s.isRemoved.Load() && call.Request.Mode == wire.ModeShard {
 		call.Result.Err = ErrShardRemoved
-		s.handleEvent(call, retry.ResultReceived, now)
+		s.finishCall(call, now)
+		return
+	}
+	if isUnsent && s.refuseIfDown(call, now) {
 		return
 	}
 	var target *replica
@@ -305,13 +314,14 @@ func (s *shardClient) handleTick() (isIdle bool) {
 	defer s.unlockAndNotify()
 	now := time.Now()
 	s.maintainReplicas(now)
+	s.updateOutage(now)
 	s.checkSentCalls(&s.sentCalls, now)
 	if now.Sub(s.waitsCheckedAt) >= waitCheckInterval {
 		s.waitsCheckedAt = now
 		s.checkSentCalls(&s.sentWaits, now)
 	}
 	s.dispatchQueuedCalls(now)
-	if s.queuedCalls.length+s.sentCalls.length+s.sentWaits.length > 0 || s.hasOpenExchanges() {
+	if s.queuedCalls.length+s.sentCalls.length+s.sentWaits.length > 0 || s.hasOpenExchanges() || !s.outage.start.IsZero() {
 		return false
 	}
 	s.isActive.Store(false)

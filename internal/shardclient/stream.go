@@ -79,7 +79,6 @@ func (s *shardClient) sendAttempt(call *Call, st *stream, now time.Time) {
 		AllowsFollower: !call.needsLeader, Protocol: cmp.Or(r.Protocol, 2), Principal: st.bindPrincipal(r.Principal),
 		ID: call.id, Watches: r.Watches, ReportsReads: r.ReportsReads, CommandCount: r.CommandCount, Payload: r.Payload,
 	}
-	request.IsContinued = r.IsContinued
 	for _, script := range r.ScriptCopies {
 		request.ScriptCopies = append(request.ScriptCopies, wire.ScriptCopy{SHA: script.SHA, Age: max(now.Sub(script.ReceivedAt), 0)})
 	}
@@ -97,7 +96,7 @@ func (s *shardClient) sendAttempt(call *Call, st *stream, now time.Time) {
 	if r.Mode == wire.ModeWait {
 		call.describeWait(&request, now)
 	}
-	request.ForwardsOutbox, request.HasOutboxBacklog = r.ForwardsOutbox, r.HasOutboxBacklog
+	request.ForwardsOutbox = r.Mode.RunsClientCommands()
 	if r.Mode == wire.ModeMap {
 		request.MapVersion = s.client.routes.getVersion()
 	}

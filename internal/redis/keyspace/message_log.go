@@ -201,12 +201,16 @@ func (t *Transaction) rotateMessages(log *MessageLog) {
 	log.Start, log.Boundary, log.RotateAtMillis, log.ByteCount = log.Boundary, log.End, t.NowMillis+MessageRetentionMillis, 0
 }
 
-// findMessageSweepTime returns when sweepMessages is due, or 0.
-func (t *Transaction) findMessageSweepTime() (atMillis int64) {
-	if log, _ := t.readMessageLog(); !log.isEmpty() {
-		return log.RotateAtMillis
+// inspectMessageLog returns when sweepMessages is due, and the ID of the log's last outbound message. Either is 0 if there is none.
+func (t *Transaction) inspectMessageLog() (sweepAtMillis int64, lastOutboxID uint64) {
+	switch log, _ := t.readMessageLog(); {
+	case log.isEmpty():
+		return 0, 0
+	case log.OutboxEnd == log.OutboxStart:
+		return log.RotateAtMillis, 0
+	default:
+		return log.RotateAtMillis, log.OutboxEnd
 	}
-	return 0
 }
 
 // sweepMessages rotates the log if that is due. It returns the last ID of the outbound messages that prevent it, or 0.

@@ -16,6 +16,8 @@ type Sweeper struct {
 	ExpiredCount int
 	// OverdueOutboxID is the result of sweepMessages in the last Sweep.
 	OverdueOutboxID uint64
+	// LastOutboxID is that of the last outbound message in the log of the last Sweep, or 0.
+	LastOutboxID uint64
 
 	transaction *Transaction
 	runStep     StepFunc
@@ -55,7 +57,7 @@ func NewSweeper(t *Transaction, runStep StepFunc) *Sweeper {
 func (s *Sweeper) Sweep(counters *SlotCounters, maxKeys int) (nextMillis int64) {
 	// A transaction whose index entry the listing misses commits later, and lowers this again.
 	counters.sweepAtMillis.Store(math.MaxInt64)
-	s.maxKeys, s.ExpiredCount, s.OverdueOutboxID = maxKeys, 0, 0
+	s.maxKeys, s.ExpiredCount, s.OverdueOutboxID, s.LastOutboxID = maxKeys, 0, 0, 0
 	if !s.runStep(nil, s.listWork) {
 		counters.RequestSweep(0)
 		return s.transaction.NowMillis
@@ -111,7 +113,7 @@ func (s *Sweeper) sweepMessages() { s.OverdueOutboxID = s.transaction.sweepMessa
 func (s *Sweeper) findWork() {
 	t := s.transaction
 	s.cleanups, s.dueEntries, s.nextMillis, s.firstLeftEntry, s.resumedAt = nil, nil, 0, nil, nil
-	s.messagesDueMillis = t.findMessageSweepTime()
+	s.messagesDueMillis, s.LastOutboxID = t.inspectMessageLog()
 	if t.IsRestoring() {
 		return
 	}

@@ -10,8 +10,6 @@ import "github.com/slotkv/slotkv/internal/base/slot"
 type Entry[Request any] struct {
 	Request Request
 	Slot    slot.ID
-	// IsHeld keeps an answered entry in the queue. It then counts as unanswered for the later entries of other slots.
-	IsHeld bool
 
 	isAnswered, isFirstRefusal bool
 	next, nextInSlot           *Entry[Request]
@@ -20,10 +18,10 @@ type Entry[Request any] struct {
 // GetNextInSlot returns the following unanswered entry of the same slot, or nil.
 func (e *Entry[Request]) GetNextInSlot() *Entry[Request] { return e.nextInSlot }
 
-// FindNextUnanswered returns the following unanswered or held entry of any slot, or nil.
+// FindNextUnanswered returns the following unanswered entry of any slot, or nil.
 func (e *Entry[Request]) FindNextUnanswered() *Entry[Request] {
 	next := e.next
-	for next != nil && next.isAnswered && !next.IsHeld {
+	for next != nil && next.isAnswered {
 		next = next.next
 	}
 	return next
@@ -143,19 +141,9 @@ func (q *Queue[Request]) DeferBatch(id slot.ID) { q.setState(id, slotDeferred) }
 // IsOldest reports whether no earlier entry is left.
 func (q *Queue[Request]) IsOldest(entry *Entry[Request]) bool { return q.first == entry }
 
-// ListHeld returns the held entries in order: all of them, or those that no unanswered entry precedes.
-func (q *Queue[Request]) ListHeld(ignoresUnanswered bool) (held []*Entry[Request]) {
-	for entry := q.first; entry != nil && (entry.isAnswered || ignoresUnanswered); entry = entry.next {
-		if entry.IsHeld {
-			held = append(held, entry)
-		}
-	}
-	return held
-}
-
 // PeekAnswered returns the entry whose reply is due, or nil.
 func (q *Queue[Request]) PeekAnswered() *Entry[Request] {
-	if q.first != nil && q.first.isAnswered && !q.first.IsHeld {
+	if q.first != nil && q.first.isAnswered {
 		return q.first
 	}
 	return nil

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"github.com/slotkv/slotkv/internal/server/compat"
 )
@@ -50,11 +51,18 @@ type account struct {
 	// salts has the salt of each hash, or "".
 	salts   [2]string
 	library string
+	// timeout is 0 unless the user has declared one.
+	timeout               time.Duration
+	timeoutCoversPipeline bool
 }
 
-// String is the input of the digest. Without a library it equals that of 0.4.0, so an upgrade reports no difference between nodes.
+// String is the input of the digest. Without a timeout it equals that of 0.6.0, so an upgrade reports no difference between nodes.
 func (a account) String() string {
-	return fmt.Sprintf("{%d %v}%s", a.role, a.passwordHashes, a.library)
+	text := fmt.Sprintf("{%d %v}%s", a.role, a.passwordHashes, a.library)
+	if a.timeout != 0 {
+		text += fmt.Sprintf(" %v %v", a.timeout, a.timeoutCoversPipeline)
+	}
+	return text
 }
 
 // credential is what a session is authenticated with.
@@ -196,7 +204,10 @@ func buildAccounts(records []userRecord) (map[string]account, error) {
 			return nil, fmt.Errorf("user %q: library %q is unknown, expected one of %s",
 				record.Name, record.Library, strings.Join(libraries, ", "))
 		}
-		parsed := account{role: role, library: record.Library}
+		parsed := account{role: role, library: record.Library, timeoutCoversPipeline: record.TimeoutCoversPipeline}
+		if parsed.timeout, err = record.parseTimeout(); err != nil {
+			return nil, fmt.Errorf("user %q: %w", record.Name, err)
+		}
 		for index, field := range []struct{ key, text string }{
 			{"password_sha256", record.PasswordSHA256}, {"old_password_sha256", cmp.Or(record.OldPasswordSHA256, record.PasswordSHA256)},
 		} {

@@ -39,6 +39,9 @@ type userRecord struct {
 	OldPasswordSHA256 string `toml:"old_password_sha256,omitempty"`
 	// Library stands in for CLIENT SETINFO LIB-NAME, which phpredis does not send.
 	Library string `toml:"library,omitempty"`
+	// These stand in for CLIENT SETTIMEOUT. Timeout is a duration such as "30s".
+	Timeout               string `toml:"timeout,omitempty"`
+	TimeoutCoversPipeline bool   `toml:"timeout_covers_pipeline,omitempty"`
 }
 
 // SetUser adds or replaces a user in the file at path, which it creates if
@@ -56,7 +59,8 @@ func SetUser(path, name string, role Role) (password string, err error) {
 		added := userRecord{Name: name, Role: role.String(), PasswordSHA256: file.encodePassword(password)}
 		isReplaced := func(record userRecord) bool { return record.Name == name }
 		if index := slices.IndexFunc(file.Users, isReplaced); index >= 0 {
-			added.Library = file.Users[index].Library
+			previous := file.Users[index]
+			added.Library, added.Timeout, added.TimeoutCoversPipeline = previous.Library, previous.Timeout, previous.TimeoutCoversPipeline
 		}
 		file.Users = append(slices.DeleteFunc(file.Users, isReplaced), added)
 		return writeUsersFile(path, file)

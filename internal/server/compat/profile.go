@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 )
 
 // Behavior is a property of a client library that a server must allow for.
@@ -64,8 +65,10 @@ const (
 	HangsAfterSimultaneousClose
 	// HasPipelineTimeout has one timeout for all replies to a pipeline, 5 s by default, and resends the pipeline after it.
 	HasPipelineTimeout
-	// HasTimeoutPerReply starts its timeout again at each reply, once it has written its pipeline, which is all that its connection carries.
-	HasTimeoutPerReply
+	// ResendsAfterWriteTimeout resends a whole pipeline if the server does not read it for 5 s.
+	ResendsAfterWriteTimeout
+	// SharesConnection puts the commands of independent callers on one connection, so each waits for the replies of the others.
+	SharesConnection
 )
 
 const (
@@ -79,12 +82,15 @@ var behaviorsByLibrary = map[string]Behavior{
 	"go-redis": SkipsWatchCallbackAfterRedirect | IgnoresSubscriptionRedirect | ResubscribesOnlyOnNewConnection | HasPipelineTimeout |
 		OmitsUnwatchAfterError,
 	"ioredis": SendsScriptOnce | DropsWatchAfterAnyRedirect | SendsWritesToFollowers | RetriesOnRandomNodes |
-		ResubscribesAfterClusterDown | ReadsMapOnceAfterUnsubscribe | DropsRepliesAfterFailedWrite,
-	"node-redis": RetriesReadOnNextFollower | ResubscribesOnlyAfterRedirect | HangsAfterSimultaneousClose,
+		ResubscribesAfterClusterDown | ReadsMapOnceAfterUnsubscribe | DropsRepliesAfterFailedWrite | SharesConnection,
+	"Glide":      SharesConnection,
+	"Lettuce":    SharesConnection,
+	"SE.Redis":   SharesConnection,
+	"node-redis": RetriesReadOnNextFollower | ResubscribesOnlyAfterRedirect | HangsAfterSimultaneousClose | SharesConnection,
 	"phpredis":   unnamedBehaviors | NeverResendsAfterClusterDown | ReconnectsAfterExecError,
-	"redis-py":   OmitsUnwatchAfterError | HasTimeoutPerReply,
-	"rueidis":    ResendsWholeTransaction | FollowsMovedWithoutLimit,
-	"valkey":     ResendsWholeTransaction | FollowsMovedWithoutLimit,
+	"redis-py":   OmitsUnwatchAfterError | ResendsAfterWriteTimeout,
+	"rueidis":    ResendsWholeTransaction | FollowsMovedWithoutLimit | SharesConnection,
+	"valkey":     ResendsWholeTransaction | FollowsMovedWithoutLimit | SharesConnection,
 }
 
 // Handshake is what a connection without a library name has sent so far.
@@ -113,6 +119,8 @@ func DetectProfile(libraryName string, handshake Handshake) Profile {
 	switch {
 	case strings.HasPrefix(libraryName, "redis-py"):
 		return Profile{behaviorsByLibrary["redis-py"]}
+	case strings.HasPrefix(libraryName, "Glide"): // Its suffix names the language.
+		return Profile{behaviorsByLibrary["Glide"]}
 	case libraryName != "":
 		// Frameworks add a suffix in parentheses.
 		name, _, _ := strings.Cut(libraryName, "(")
@@ -130,11 +138,16 @@ func DetectProfile(libraryName string, handshake Handshake) Profile {
 // Has reports whether the client may have behavior.
 func (p Profile) Has(behavior Behavior) bool { return p.behaviors&behavior != 0 }
 
-// HasShortPipelineTimeout reports whether the default of HasPipelineTimeout is 3 s for a LIB-VER of go-redis, as before 9.22.
-func HasShortPipelineTimeout(version string) bool {
+// GetPipelineTimeout returns the default timeout of HasPipelineTimeout for a LIB-VER, or 0. That of go-redis was 3 s before 9.22.
+func (p Profile) GetPipelineTimeout(version string) time.Duration {
+	if !p.Has(HasPipelineTimeout) {
+		return 0
+	}
 	minorText, _, _ := strings.Cut(strings.TrimPrefix(version, "9."), ".")
-	minor, err := strconv.Atoi(minorText)
-	return err != nil || strings.HasPrefix(version, "9.") && minor < 22
+	if minor, err := strconv.Atoi(minorText); err != nil || strings.HasPrefix(version, "9.") && minor < 22 {
+		return 3 * time.Second
+	}
+	return 5 * time.Second
 }
 
 // ListLibraries returns the names that have a profile, sorted.

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"net"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -105,8 +104,7 @@ func (c *call) admit() {
 	}
 	switch {
 	case request.Mode == wire.ModePing:
-		service.addRouterReport(c)
-		c.finish(&wire.Reply{Detail: []byte(strings.TrimSpace(c.role.String() + " " + service.config.Host.GetLibrary(c.user)))})
+		c.answerPing()
 	case c.stream.isDraining, request.Mode != wire.ModeMap && (c.shard == nil || c.shard.ID() != request.Shard):
 		c.finish(&wire.Reply{Status: wire.StatusNotLeader})
 	case request.Mode == wire.ModeFence && !c.stream.allowFence():

@@ -12,6 +12,7 @@ import (
 	"github.com/slotkv/slotkv/internal/server/auth"
 	"github.com/slotkv/slotkv/internal/server/scheduler"
 	"github.com/slotkv/slotkv/internal/shard"
+	"github.com/slotkv/slotkv/internal/shardclient/wire"
 )
 
 // Host holds the rules that routed requests share with those of direct clients.
@@ -20,6 +21,7 @@ type Host interface {
 	OpenSession(user string, passwordHash auth.PasswordHash) (role auth.Role, session context.Context, err error)
 	// GetLibrary returns the client library that user has declared, or "".
 	GetLibrary(user string) string
+	GetClientTimeout(user string) wire.ClientTimeout
 	// CheckRole fails if a user with role may not run cmd.
 	CheckRole(user string, role auth.Role, cmd *command.Command) error
 	// RecordAction adds a command that has run to the cluster's events, if it is an operator's action.
@@ -55,10 +57,6 @@ type BatchConfig struct {
 
 // Origin is what a Batch needs from its request.
 type Origin interface {
-	// ForwardsOutbox returns wire.Request.ForwardsOutbox.
-	ForwardsOutbox() bool
-	// HasOutboxBacklog returns wire.Request.HasOutboxBacklog.
-	HasOutboxBacklog() bool
 	// GetInputBytes returns the client memory that the request's payload holds.
 	GetInputBytes() int
 	// CheckStart precedes each run of an operation, under its locks. Its error becomes that of the operation.

@@ -29,8 +29,6 @@ func (e statusError) Error() string {
 // nodeOrigin is the Origin of an operation without a request.
 type nodeOrigin struct{}
 
-func (nodeOrigin) ForwardsOutbox() bool          { return true }
-func (nodeOrigin) HasOutboxBacklog() bool        { return false }
 func (nodeOrigin) GetInputBytes() int            { return 0 }
 func (nodeOrigin) CheckStart() error             { return nil }
 func (nodeOrigin) CheckReply(*resp.Writer) error { return nil }

@@ -4,9 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"time"
 
-	"github.com/slotkv/slotkv/internal/base/clock"
 	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/command"
@@ -22,10 +20,6 @@ const (
 	messageMemoryDivisor = 6
 	// outboundOverheadBytes estimates an outbound message besides its channel and payload.
 	outboundOverheadBytes = 64
-	// overdueCheckInterval separates the attempts to forward the messages that delay the rotation of their log.
-	overdueCheckInterval = time.Second
-	// takeoverDelay follows an outage of wire.ClusterChannelSlot. In it, the routers forward the messages in the order of their connections.
-	takeoverDelay = 3 * time.Second
 
 	readOutboxMethod = transport.Method[outboxQuery, outboxPage]("shard.read_outbox")
 )
@@ -93,39 +87,6 @@ func (s *Service) readLocalOutbox(_ context.Context, query outboxQuery) (page ou
 	return page, s.convertToPeerError(query.Slot, err)
 }
 
-// forwardOverdueOutboxes has the messages forwarded that no router has, and then confirms them, so that their logs can rotate.
-func (s *Service) forwardOverdueOutboxes() {
-	for followsOutage := false; clock.Sleep(s.config.Lifetime, clock.AlignPeriod(overdueCheckInterval)) == nil; {
-		var positions []outboxPosition
-		for id, lastID := range s.config.Shard().TakeOverdueOutboxes() {
-			positions = append(positions, outboxPosition{id, lastID})
-		}
-		if len(positions) == 0 {
-			continue
-		}
-		// After a failure, the sweeper reports the remaining slots again.
-		start := time.Now()
-		if _, err := s.requestForwarding(nil); err != nil {
-			s.config.Logger.Debug("cannot reach the slot of the channels", "slot_count", len(positions), "error", err)
-			followsOutage = true
-			continue
-		}
-		if (followsOutage || time.Since(start) >= overdueCheckInterval) && clock.Sleep(s.config.Lifetime, takeoverDelay) != nil {
-			return
-		}
-		followsOutage = false
-		for len(positions) > 0 {
-			count, err := s.requestForwarding(positions[:min(len(positions), wire.MaxForwardedPositionCount)])
-			if err != nil {
-				s.config.Logger.Debug("cannot forward the messages of scripts", "slot_count", len(positions), "error", err)
-				break
-			}
-			s.confirmOutboxes(positions[:count])
-			positions = positions[count:]
-		}
-	}
-}
-
 func (s *Service) confirmOutboxes(positions []outboxPosition) {
 	runConcurrently(len(positions), func(index int) {
 		p := positions[index]
@@ -136,9 +97,3 @@ func (s *Service) confirmOutboxes(positions []outboxPosition) {
 		})
 	})
 }
-
-// ForwardsOutbox implements Origin.
-func (c *call) ForwardsOutbox() bool { return c.request.ForwardsOutbox }
-
-// HasOutboxBacklog implements Origin.
-func (c *call) HasOutboxBacklog() bool { return c.request.HasOutboxBacklog }

@@ -20,7 +20,7 @@ import (
 	"github.com/slotkv/slotkv/internal/shardclient/wire"
 )
 
-// The leader of wire.ClusterChannelSlot reads the outboxes itself. A router names only how far, so no user can skip or replace a message.
+// The leader of wire.ClusterChannelSlot reads the outboxes itself. A caller names only how far, so no user can skip or replace a message.
 
 const (
 	// These bound the peer connections of the reads. A shard that is down holds only its own permits.
@@ -60,7 +60,7 @@ type forwardingPermits struct {
 	readsByShard sync.Map
 }
 
-// runForward runs on a suspended turn.
+// runForward serves the routers of release 0.6.0, and those that have a result from a node of it. It runs on a suspended turn.
 func (x *execution) runForward() {
 	c, request := x.call, new(wire.MessageBatch)
 	err := cmp.Or(request.Decode(c.request.Payload), c.authorizeCommand("publish"))

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -61,4 +62,11 @@ func (r *routerReports) takeReports() []api.RouterReport {
 	reports := slices.Collect(maps.Values(r.pending))
 	r.pending, r.byReporter = nil, fairshare.Table[wire.RouterID]{}
 	return reports
+}
+
+func (c *call) answerPing() {
+	service := c.stream.service
+	service.addRouterReport(c)
+	detail := strings.TrimSpace(c.role.String() + " " + service.config.Host.GetLibrary(c.user))
+	c.finish(&wire.Reply{Detail: []byte(detail), ClientTimeout: service.config.Host.GetClientTimeout(c.user)})
 }

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/slotkv/slotkv/internal/base/membudget"
+	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/resp"
 	"github.com/slotkv/slotkv/internal/redis/topology"
 	"github.com/slotkv/slotkv/internal/rpc/api"
@@ -63,6 +64,7 @@ type Service struct {
 
 	routerReports     routerReports
 	forwardingPermits forwardingPermits
+	outboxes          outboxQueue
 
 	waiterCount, requestCount, fenceCount, recoveredCount, evictedCount atomic.Int64
 }
@@ -89,7 +91,8 @@ func New(config Config) *Service {
 		readOutboxMethod.Handle(config.Endpoint, s.readLocalOutbox)
 		forwardMethod.Handle(config.Endpoint, s.serveForwarding)
 	}
-	go s.forwardOverdueOutboxes()
+	s.outboxes.pending, s.outboxes.added = map[slot.ID]pendingOutbox{}, make(chan struct{}, 1)
+	go s.runOutboxForwarding()
 	return s
 }
 

@@ -26,7 +26,7 @@ var (
 	examples = map[FrameType]message{
 		FrameRequest: &Request{
 			Timestamp:    1_800_000_000_000_001,
-			ReportsReads: true, ForwardsOutbox: true, HasOutboxBacklog: true, IsContinued: true,
+			ReportsReads: true, ForwardsOutbox: true, IsContinued: true,
 			ScriptCopies: []ScriptCopy{{SHA: []byte("sha"), Age: time.Second}},
 			CallID:       1, Mode: ModeTransaction, Shard: 2, Slot: 3, LastSlot: 4, AllowsFollower: true, Protocol: 3, Principal: 5,
 			Timeout: time.Second, ID: RequestID{8, 7, 6, 9}, Watches: []Watch{{[]byte("key"), []byte("token")}, {}},

@@ -91,6 +91,8 @@ type Reply struct {
 	HasMore bool
 	// Detail depends on the mode and the status.
 	Detail []byte
+	// ClientTimeout is that of the principal, in ModePing.
+	ClientTimeout ClientTimeout
 	// Reads lists the keys that the results depend on, if HasReads. That is false if they are too many, and after a fence.
 	Reads    []Read
 	HasReads bool
@@ -137,7 +139,7 @@ func (r *Reply) AppendFrame(buffer []byte) []byte {
 		err.Detail = err.Detail[:min(len(err.Detail), maxErrorBytes)]
 		buffer = appendNested(buffer, 18, err.AppendEncoded(nil))
 	}
-	buffer = appendBytes(buffer, 24, r.WatchToken)
+	buffer = r.ClientTimeout.appendFields(appendBytes(buffer, 24, r.WatchToken))
 	return endFrame(buffer, start, FrameReply)
 }
 
@@ -184,6 +186,7 @@ func (r *Reply) Decode(body []byte) error {
 			r.WatchToken = fields.getBytes()
 		default:
 			r.Admission.decodeField(&fields)
+			r.ClientTimeout.decodeField(&fields)
 		}
 	}
 	if fields.err == nil {

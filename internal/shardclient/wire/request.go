@@ -161,10 +161,8 @@ type Request struct {
 	Watches   []Watch
 	// ReportsReads asks the leader for Reply.Reads.
 	ReportsReads bool
-	// ForwardsOutbox promises that the router handles the prefix of AppendOutboxPrefix in each result. A script's PUBLISH needs it.
+	// ForwardsOutbox promises that the router handles the prefix of AppendOutboxPrefix. A node of release 0.6.0 needs it for a script's PUBLISH.
 	ForwardsOutbox bool
-	// HasOutboxBacklog refuses a command that would add an outbound message, because the router is behind with earlier ones.
-	HasOutboxBacklog bool
 	// IsContinued marks the rest of a pipeline that has already waited in a long queue.
 	IsContinued  bool
 	ScriptCopies []ScriptCopy
@@ -212,7 +210,7 @@ func (r *Request) AppendFrame(buffer []byte) []byte {
 		buffer = appendNested(buffer, 50, script.appendFields(scratch[:0]))
 	}
 	buffer = appendBool(buffer, 21, r.ReportsReads)
-	buffer = appendBool(appendBool(buffer, 31, r.ForwardsOutbox), 51, r.HasOutboxBacklog)
+	buffer = appendBool(buffer, 31, r.ForwardsOutbox)
 	buffer = appendBool(buffer, 22, r.IsContinued)
 	buffer = appendUint(buffer, 26, uint64(r.ID.Lane))
 	// Earlier releases have used the numbers 27 and 40 to 42.
@@ -275,8 +273,6 @@ func (r *Request) Decode(body []byte) error {
 			r.ReportsReads = fields.getBool()
 		case 31:
 			r.ForwardsOutbox = fields.getBool()
-		case 51:
-			r.HasOutboxBacklog = fields.getBool()
 		case 50:
 			fields.recordError(r.decodeScriptCopy(fields.getBytes()))
 		case 22:

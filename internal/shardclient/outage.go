@@ -1,0 +1,45 @@
+package shardclient
+
+import (
+	"time"
+
+	"github.com/slotkv/slotkv/internal/redis/outcome"
+	"github.com/slotkv/slotkv/internal/shardclient/wire"
+)
+
+// outageMemory after its last call, a shard that is down gets no further dials and pings. The next call then waits for a leader again.
+const outageMemory = time.Minute
+
+// outage is the time in which the client has reached no leader of a shard, directly or by relay. The zero value is none.
+type outage struct{ start, lastCallAt time.Time }
+
+// updateOutage follows maintainReplicas, whose dials and pings are the probes that end an outage.
+func (s *shardClient) updateOutage(now time.Time) {
+	switch o := &s.outage; {
+	case s.isAnyNode(), s.hasLeader(), s.isClosed(), s.isRemoved.Load():
+		*o = outage{}
+	case s.queuedCalls.length+s.sentCalls.length > 0:
+		if o.lastCallAt = now; o.start.IsZero() {
+			o.start = now
+		}
+	case now.Sub(o.lastCallAt) >= outageMemory:
+		*o = outage{}
+	}
+}
+
+// isDown reports whether the outage has lasted for a request timeout.
+func (s *shardClient) isDown(now time.Time) bool {
+	return !s.outage.start.IsZero() && now.Sub(s.outage.start) >= s.client.config.RequestTimeout && !s.hasLeader()
+}
+
+// refuseIfDown ends an unsent call at once, because its client's later replies would wait behind it. Waits and listeners outlast outages.
+func (s *shardClient) refuseIfDown(call *Call, now time.Time) (isRefused bool) {
+	if mode := call.Request.Mode; !s.isDown(now) || mode == wire.ModeWait || mode.Listens() {
+		return false
+	}
+	s.outage.lastCallAt = now
+	sendSignal(s.client.routes.refreshRequested)
+	call.Result.Err = s.describeTimeout(outcome.NoLeader)
+	s.finishCall(call, now)
+	return true
+}
