@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"net"
 	"strconv"
@@ -43,7 +44,9 @@ func newRouterCommand() *cobra.Command {
 	flags.StringVar(&config.Listen, "listen", "127.0.0.1:6400", "address for clients")
 	flags.StringVar(&config.Advertise, "advertise", "",
 		"address that cluster clients are told to use (default: the one that they have reached)")
-	flags.StringVar(&config.Shards.Zone, "zone", "", "zone whose replicas are preferred for reads")
+	flags.StringVar(&config.Shards.Zone, "zone", "", "the router's own zone")
+	flags.BoolVar(&config.Shards.PrefersLocalReads, "local-reads", false,
+		"read from the replica in --zone instead of the leader, which saves traffic between zones and costs CPU time")
 	flags.DurationVar(&config.RequestTimeout, "request-timeout", shardclient.DefaultTimeout,
 		"time after which a request gets an error; keep it below the clients' timeouts")
 	flags.DurationVar(&config.SlowThreshold, "slowlog-threshold", server.DefaultSlowThreshold,
@@ -66,6 +69,8 @@ func validateRouterConfig(config *router.Config) error {
 		return fmt.Errorf("--advertise %q is not HOST:PORT", config.Advertise)
 	case config.RequestTimeout < minRouterTimeout:
 		return fmt.Errorf("--request-timeout is %v, expected at least %v", config.RequestTimeout, minRouterTimeout)
+	case config.Shards.PrefersLocalReads && config.Shards.Zone == "":
+		return errors.New("--local-reads needs --zone")
 	case config.MaxClients < 0:
 		return fmt.Errorf("--max-clients is %d, expected a positive number", config.MaxClients)
 	case config.ClientMemoryBytes < minRouterMemoryBytes:

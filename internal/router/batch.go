@@ -6,18 +6,10 @@ import (
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/membudget"
+	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/outcome"
-	"github.com/slotkv/slotkv/internal/server/clientconn"
 	"github.com/slotkv/slotkv/internal/shardclient"
 	"github.com/slotkv/slotkv/internal/shardclient/wire"
-)
-
-const (
-	// A node ends a long batch early, and the rest is then sent again. These limits bound that repetition.
-	maxBatchCommandCount = 256
-	maxBatchBytes        = 32 << 10
-	// maxInlineResultCount results of one read are sent by the stream's reader, which alone would limit a shard to 25,000 a second.
-	maxInlineResultCount = 24
 )
 
 var (
@@ -26,15 +18,15 @@ var (
 		"the router has no memory for the reply; the command may or may not have been executed")
 )
 
-// batch is one call for consecutive requests of a connection on a slot.
+// batch is one call for requests of a connection on one shard.
 type batch struct {
 	call       shardclient.Call
 	connection *connection
 	work       *workspace
-	first      *entry
-	entryCount int
-	// isWrite has an element for each entry.
-	isWrite [maxBatchCommandCount]bool
+	// entries has consecutive requests of each slot, slot after slot. isWrite has an element for each, which other goroutines may read.
+	entries                        []*entry
+	isWrite                        []bool
+	payloadBytes, transactionCount int
 	// isOldest is set if no earlier reply was left when the batch was sent.
 	isOldest bool
 	sentAt   time.Time
@@ -42,104 +34,13 @@ type batch struct {
 	index        int
 	nextFinished *batch
 
-	// commands backs the payload of several requests. The others back the slices of call.Result.
+	// commands and otherSlots back the request of several entries. The others back the slices of call.Result.
 	commands, payload, detail []byte
 	lengths                   []int
+	otherSlots                []slot.ID
 	memory                    membudget.Reservation
 	// isDeferred is set if the result of a read was dropped, because too many replies wait for an earlier one.
 	isDeferred bool
-}
-
-// submitBatches sends the next requests of each slot that has none in flight.
-func (c *connection) submitBatches() {
-	w := c.work
-	for {
-		first, wasDeferred := w.queue.StartBatch()
-		if first == nil {
-			return
-		}
-		if wasDeferred && !first.Request.usesChannels {
-			w.resumedAt = w.now
-		}
-		switch {
-		case !w.queue.IsOldest(first) && (first.Request.usesChannels || c.isReplyMemoryFull()):
-			w.queue.DeferBatch(first.Slot)
-		case c.isInputClosed && first.Request.isWrite:
-			c.refuseWrite(first, errInputClosed)
-		default:
-			c.submitBatch(first)
-		}
-	}
-}
-
-func (c *connection) submitBatch(first *entry) {
-	c.attachScriptBody(first)
-	w, r, b := c.work, &first.Request, batchPool.Get().(*batch)
-	b.connection, b.work, b.first, b.entryCount, b.isOldest, b.index = c, w, first, 1, w.queue.IsOldest(first), len(w.batches)
-	b.sentAt, b.call.Handler, b.call.Request = w.now, b, c.newShardRequest(r.mode, r.payload)
-	request := &b.call.Request
-	b.isWrite[0] = r.isWrite
-	request.Slot, request.CommandCount, request.IsWrite, request.AllowsFollower = first.Slot, r.commandCount, r.isWrite, r.allowsFollower
-	request.Deadline, request.ReportsReads = c.computeBatchDeadline(first), r.tracking != nil
-	request.EndsAtMove = r.script.omitsBody()
-	if c.canJoinPipeline(r) {
-		b.addSuccessors()
-		request.Watches = r.watches.listRenewableWatches(first.Slot)
-	} else if r.mode == wire.ModeTransaction && r.watches != nil {
-		r.watches.attachWatches(request)
-	}
-	request.IsDeterministic = r.isDeterministic && b.entryCount == 1
-	request.ScriptCopies = c.listScriptCopies(first, b.entryCount)
-	b.memory.Budget, w.batches = &c.router.memory, append(w.batches, b)
-	c.router.shards.Submit(&b.call)
-}
-
-// newShardRequest returns a request of the connection with one command.
-func (c *connection) newShardRequest(mode wire.Mode, payload []byte) shardclient.Request {
-	return shardclient.Request{
-		Mode: mode, Payload: payload, CommandCount: 1, Protocol: c.protocol, Principal: c.principal, ConnectionID: uint64(c.identity.ID),
-		IsDeadlineFixed: c.timeouts.declared.Duration > 0,
-	}
-}
-
-// canJoinPipeline reports whether r may share a batch. A transaction with watches needs the results of its predecessors.
-func (c *connection) canJoinPipeline(r *request) bool {
-	if r.mode != wire.ModeTransaction || r.watches != nil {
-		return r.mode == wire.ModePipeline
-	}
-	// After the rollback of a transaction whose library then closes, the successors would commit without a reply.
-	return !c.detectLibrary().AdaptToTransaction(r.form).ClosesAfterExecError(r.commandCount)
-}
-
-func (b *batch) appendToPipeline(r *request) {
-	if request := &b.call.Request; r.mode == wire.ModeTransaction {
-		b.commands, request.Mode = wire.AppendTransactionHeader(b.commands, r.commandCount), wire.ModeMixedPipeline
-	}
-	b.commands = append(b.commands, r.payload...)
-}
-
-// addSuccessors extends a batch by the following commands and transactions of its slot.
-func (b *batch) addSuccessors() {
-	request, last, holdsAllEarlier := &b.call.Request, b.first, b.isOldest
-	for e := b.first.GetNextInSlot(); e != nil && b.entryCount < maxBatchCommandCount; e = e.GetNextInSlot() {
-		r := &e.Request
-		b.connection.attachScriptBody(e)
-		last, holdsAllEarlier = e, holdsAllEarlier && last.FindNextUnanswered() == e
-		if !b.connection.canJoinPipeline(r) || len(request.Payload)+len(r.payload) > maxBatchBytes || r.usesChannels && !holdsAllEarlier ||
-			r.isWrite && b.connection.isInputClosed {
-			break
-		}
-		if b.entryCount == 1 {
-			b.appendToPipeline(&b.first.Request)
-		}
-		b.appendToPipeline(r)
-		b.isWrite[b.entryCount] = r.isWrite
-		b.entryCount++
-		request.EndsAtMove = request.EndsAtMove || r.script.omitsBody()
-		request.ReportsReads = request.ReportsReads || r.tracking != nil
-		request.Payload, request.CommandCount = b.commands, b.entryCount
-		request.IsWrite, request.AllowsFollower = request.IsWrite || r.isWrite, request.AllowsFollower && r.allowsFollower
-	}
 }
 
 // HandleResult implements shardclient.Handler. Another goroutine may own the connection.
@@ -160,20 +61,16 @@ func (b *batch) HandleResult(call *shardclient.Call) {
 
 // CanBufferReply implements shardclient.ReplyLimiter.
 func (b *batch) CanBufferReply(commandIndex int) bool {
-	return canBufferReply(b.memory.Budget, b.isWrite[min(commandIndex, b.entryCount-1)])
+	return canBufferReply(b.memory.Budget, b.isWrite[min(commandIndex, len(b.isWrite)-1)])
 }
 
 func (b *batch) publishResult() {
-	c, w, isInline := b.connection, b.work, b.call.BurstIndex < maxInlineResultCount
+	c, w := b.connection, b.work
 	for isPushed := false; !isPushed; {
 		b.nextFinished = w.finished.Load()
 		isPushed = w.finished.CompareAndSwap(b.nextFinished, b)
 	}
-	if isInline {
-		c.socket.Wake()
-	} else if c.socket.Signal(clientconn.EventWoken) {
-		go c.serveEvents()
-	}
+	c.router.loop.WakeSoon(&c.socket)
 }
 
 // AdmitReply implements shardclient.ReplyLimiter. It leaves half of client memory to the replies that can be sent at once.
@@ -221,13 +118,13 @@ func (c *connection) collectResults() {
 	}
 }
 
-// applyResult gives the requests of b their replies. Those without one form the slot's next batch.
+// applyResult gives the requests of b their replies. Those without one form the next batches of their slots.
 func (c *connection) applyResult(b *batch) {
-	w, result, e, payload := c.work, &b.call.Result, b.first, b.payload
-	e.Request.watches.renewTokens(b.call.Request.Watches, result.WatchToken)
+	w, result, payload := c.work, &b.call.Result, b.payload
+	b.entries[0].Request.watches.renewTokens(b.call.Request.Watches, result.WatchToken)
 	c.recordDelay(b)
-	answeredCount := min(result.Count, b.entryCount)
-	for index := range answeredCount {
+	answeredCount := min(result.Count, len(b.entries))
+	for index, e := range b.entries[:answeredCount] {
 		r, length := &e.Request, len(payload)
 		if index < len(b.lengths) {
 			length = b.lengths[index]
@@ -244,18 +141,46 @@ func (c *connection) applyResult(b *batch) {
 		c.finishTracking(r, result, index)
 		w.chargeReply(r)
 		c.protectWriteResult(r)
-		e = e.GetNextInSlot()
 	}
-	switch {
-	case b.isDeferred:
-		w.queue.DeferBatch(b.first.Slot)
-	case result.Err.Kind == 0, answeredCount == b.entryCount, c.shouldRepeatBatch(b, e):
-		w.queue.FinishBatch(b.first.Slot, answeredCount)
-	case result.Err.Kind == outcome.Failed && !result.Err.IsRefusal() && !result.IsDenied:
-		c.setError(e, result.Err)
-		w.queue.FinishBatch(b.first.Slot, answeredCount+1)
+	if result.Err.Kind == 0 {
+		c.adaptBatchSize(len(b.entries), answeredCount)
+	}
+	for start, end := 0, 1; end <= len(b.entries); end++ {
+		if end == len(b.entries) || b.entries[end].Slot != b.entries[start].Slot {
+			c.finishSlot(b, b.entries[start:end], answeredCount-start)
+			start = end
+		}
+	}
+	if result.IsDenied {
+		c.handleDenial()
+	}
+}
+
+// finishSlot takes the entries of one slot of b. answeredCount is negative if the result has ended at an earlier slot.
+func (c *connection) finishSlot(b *batch, entries []*entry, answeredCount int) {
+	w, id, err := c.work, entries[0].Slot, b.call.Result.Err
+	if b.isDeferred {
+		w.queue.DeferBatch(id)
+		return
+	} else if answeredCount >= len(entries) {
+		w.queue.FinishBatch(id, len(entries))
+		return
+	}
+	isCause, answeredCount := answeredCount >= 0, max(answeredCount, 0)
+	switch next := entries[answeredCount]; {
+	case err.Kind == 0, c.shouldRepeatBatch(b, next):
+		w.queue.FinishBatch(id, answeredCount)
+	case !isCause && err.Kind == outcome.Unknown:
+		c.refuseSlot(next, len(entries), outcome.NewUnknown(err.Cause))
+	case !isCause && !b.call.Result.IsDenied && err.Cause != outcome.NoLeader && err.Cause != outcome.Overloaded:
+		// The error may concern only its own slot, as that of a lock or a throttle does.
+		next.Request.needsOwnBatch = true
+		w.queue.FinishBatch(id, 0)
+	case err.Kind == outcome.Failed && !err.IsRefusal() && !b.call.Result.IsDenied:
+		c.setError(next, err)
+		w.queue.FinishBatch(id, answeredCount+1)
 	default:
-		c.refuseSlot(e, b.entryCount-answeredCount, result)
+		c.refuseSlot(next, len(entries)-answeredCount, err)
 	}
 }
 
@@ -276,21 +201,18 @@ func (c *connection) observeReply(e *entry, detail []byte) {
 func isErrorReply(reply []byte) bool { return len(reply) > 0 && reply[0] == '-' }
 
 // refuseSlot answers first and all later requests of its slot, of which sentCount were in the batch that has failed.
-func (c *connection) refuseSlot(first *entry, sentCount int, result *shardclient.Result) {
+func (c *connection) refuseSlot(first *entry, sentCount int, err outcome.Error) {
 	w := c.work
-	c.setError(first, result.Err)
+	c.setError(first, err)
 	for index, e := 1, first.GetNextInSlot(); e != nil; index, e = index+1, e.GetNextInSlot() {
-		if index < sentCount && result.Err.Kind == outcome.Unknown {
-			c.setError(e, outcome.NewUnknown(result.Err.Cause)) // The detail may be true only of first.
+		if index < sentCount && err.Kind == outcome.Unknown {
+			c.setError(e, outcome.NewUnknown(err.Cause)) // The detail may be true only of first.
 		} else {
 			c.setError(e, errEarlierRefusal)
 		}
 	}
 	w.queue.RefuseBatch(first)
-	if result.IsDenied {
-		c.handleDenial()
-	}
-	if isTimeout(result.Err) {
+	if isTimeout(err) {
 		w.expiredAt = w.now
 	}
 }
@@ -300,7 +222,9 @@ var batchPool = sync.Pool{New: func() any { return new(batch) }}
 func (b *batch) releaseBatch() {
 	b.work.unsentBytes.Add(-int64(b.memory.GetBytes()))
 	b.memory.Release()
-	b.connection, b.work, b.first, b.nextFinished, b.isDeferred = nil, nil, nil, nil, false
+	b.connection, b.work, b.nextFinished, b.isDeferred, b.payloadBytes, b.transactionCount = nil, nil, nil, false, 0, 0
+	clear(b.entries)
+	b.entries, b.isWrite, b.otherSlots = b.entries[:0], b.isWrite[:0], b.otherSlots[:0]
 	b.call.Request, b.call.Result = shardclient.Request{}, shardclient.Result{}
 	b.commands, b.payload = recycleBuffer(b.commands, maxPooledBufferBytes), recycleBuffer(b.payload, maxPooledRequestBytes)
 	b.detail, b.lengths = b.detail[:0], b.lengths[:0]

@@ -35,6 +35,8 @@ type connection struct {
 	// inputArrivedAt is when the kernel received the input that was read last. repliedAt is when the last reply was sent.
 	inputArrivedAt, repliedAt time.Time
 	pipeline                  pipelineState
+	// maxBatchCount is 0 or the number of commands that a node is expected to run in one turn.
+	maxBatchCount int
 	// timeouts follows from the library, and from the timeouts that the connection and its user have declared.
 	timeouts                timeoutPolicy
 	ownTimeout, userTimeout wire.ClientTimeout
@@ -87,14 +89,10 @@ func newConnection(router *Router) *connection {
 	return c
 }
 
-func (c *connection) getPoller() *clientconn.Poller {
-	return c.router.pollers[int(c.identity.ID)%len(c.router.pollers)]
-}
-
 func (c *connection) startServing() {
 	config := &c.router.config
 	c.resetAuthentication()
-	c.abortOnError(c.getPoller().Add(&c.socket))
+	c.abortOnError(c.router.loop.Add(&c.socket))
 	if config.TLS == nil {
 		c.serveEvents()
 		return
@@ -111,7 +109,7 @@ func (c *connection) HandleReady() { c.serveEvents() }
 // HandleWake implements clientconn.Handler.
 func (c *connection) HandleWake() { c.serveEvents() }
 
-// serveEvents does what is due, and then releases the connection or passes it to a new goroutine. It does not block, and
+// serveEvents does what is due, and then releases the connection or passes it on. It does not block, and
 // the caller must not use the connection afterwards.
 func (c *connection) serveEvents() {
 	for range maxInlineRounds {
@@ -147,7 +145,7 @@ func (c *connection) serveEvents() {
 			return
 		}
 	}
-	go c.serveEvents()
+	c.router.loop.Requeue(&c.socket)
 }
 
 func (c *connection) runRound() {
@@ -160,6 +158,7 @@ func (c *connection) runRound() {
 	c.restrictEarlyConnection()
 	c.prepareHandover()
 	c.processInput()
+	c.readAheadForClient()
 	c.deliverPushes()
 	c.sendReplies()
 	c.isDraining = c.isDraining || c.router.isStopping.Load() && c.isBetweenRequests()
@@ -214,7 +213,7 @@ func (c *connection) closeConnection() {
 	if c.router.lifetime.Err() != nil && c.detectLibrary().Has(compat.DropsRepliesAfterFailedWrite) {
 		timeout = replyDrainTimeout
 	}
-	c.socket.CloseAfterLinger(c.getPoller(), timeout)
+	c.socket.CloseAfterLinger(c.router.loop.Poller, timeout)
 	c.router.removeConnection(c)
 }
 

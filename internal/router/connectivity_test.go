@@ -3,6 +3,7 @@ package router_test
 import (
 	"context"
 	"fmt"
+	"io"
 	"net"
 	"strings"
 	"sync"
@@ -30,7 +31,35 @@ type filteredConn struct {
 
 func (d *filteredDialer) dialNode(ctx context.Context, address string) (net.Conn, error) {
 	conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
-	return &filteredConn{Conn: conn, dialer: d}, err
+	if err != nil {
+		return nil, err
+	}
+	return bridgeConnection(&filteredConn{Conn: conn, dialer: d})
+}
+
+// bridgeConnection returns a socket for a router's event loop, whose bytes pass through wrapped.
+func bridgeConnection(wrapped net.Conn) (net.Conn, error) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return nil, err
+	}
+	defer listener.Close()
+	dialed, err := net.Dial("tcp", listener.Addr().String())
+	if err != nil {
+		return nil, err
+	}
+	accepted, err := listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	for _, ends := range [][2]net.Conn{{wrapped, accepted}, {accepted, wrapped}} {
+		go func() {
+			// The wrappers keep io.Copy from a splice that bypasses wrapped. Any error ends the connection.
+			_, _ = io.Copy(struct{ io.Writer }{ends[0]}, struct{ io.Reader }{ends[1]})
+			_ = ends[0].Close()
+		}()
+	}
+	return dialed, nil
 }
 
 func (c *filteredConn) Read(buffer []byte) (int, error) {

@@ -126,7 +126,7 @@ func (c *connection) recordDelay(b *batch) {
 	}
 	maxWorkDuration := result.WorkDuration + 2*min(result.WorkDuration, wire.RunningInterval)
 	if isTimeout(result.Err) || w.now.Sub(b.sentAt)-maxWorkDuration >= requestTimeout/delayDivisor ||
-		w.now.Sub(selectLater(b.first.Request.arrival, w.resumedAt)) >= requestTimeout {
+		w.now.Sub(selectLater(b.entries[0].Request.arrival, w.resumedAt)) >= requestTimeout {
 		c.pipeline.isDelayed = true
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/command"
+	"github.com/slotkv/slotkv/internal/redis/keyspace"
 	"github.com/slotkv/slotkv/internal/redis/outcome"
 	_ "github.com/slotkv/slotkv/internal/server" // It registers the rows of the connection commands.
 	"github.com/slotkv/slotkv/internal/server/auth"
@@ -198,6 +199,9 @@ func (c *connection) routeToSlot(id slot.ID, hasKeys bool, cmd *command.Command,
 	r.mode, r.commandCount, r.isWrite, r.allowsFollower = wire.ModePipeline, 1, isWrite(cmd), cmd.Has(command.ReadOnly)
 	r.isDeterministic = c.router.commands[cmd.ID].isDeterministic
 	r.usesChannels = !hasKeys && cmd.Has(command.PubSub)
+	if hasKeys {
+		r.tag = c.work.computeTag(cmd, args)
+	}
 	var keys accessedKeys
 	c.collectKeys(&keys, cmd, args)
 	c.prepareTracking(r, id, keys)
@@ -205,6 +209,16 @@ func (c *connection) routeToSlot(id slot.ID, hasKeys bool, cmd *command.Command,
 	r.payload = wire.AppendCommand(r.payload, args...)
 	c.queueRequest(e)
 	return nil
+}
+
+// computeTag returns the tag of the first key of a command that has one.
+func (w *workspace) computeTag(cmd *command.Command, args [][]byte) keyspace.Tag {
+	if cmd.Keys.First != 0 {
+		return keyspace.ComputeTag(args[cmd.Keys.First])
+	}
+	w.keys = cmd.AppendKeys(w.keys[:0], args)
+	defer clear(w.keys)
+	return keyspace.ComputeTag(w.keys[0])
 }
 
 func isWrite(cmd *command.Command) bool { return cmd.Has(command.Write | command.PubSub) }

@@ -3,6 +3,7 @@ package router_test
 import (
 	"math"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -17,11 +18,10 @@ func TestForgedFramesWithholdNoMessageOfAScript(t *testing.T) {
 	r := startTwoShards(t, router.Config{})
 	publisher, subscriber, source := r.connectClient(), r.connectClient(), slot.HashKey([]byte("a"))
 	subscriber.callCommand("SUBSCRIBE c")
-	forger := shardclient.New(shardclient.Config{Seeds: []string{r.cluster.FindLeader(0).ClientAddress}})
-	defer forger.Close()
+	forger := r.cluster.NewShardClient(r.cluster.FindLeader(0).ClientAddress)
 	forged := wire.LogMessage{Slot: source, Position: math.MaxUint64, Channel: []byte("other")}
 	_, err := forger.Execute(t.Context(), shardclient.Request{Mode: wire.ModeForward, Payload: forged.AppendField(nil)})
 	require.NoError(t, err)
-	publisher.requireExchange(publishCounter, ":1", "PUBLISH c last", ":1")
-	subscriber.requireReplies(formatMessage("c", "1"), formatMessage("c", "last"))
+	publisher.requireExchange(publishCounter, ":1", publishCounter, ":2")
+	requireDurationBelow(t, time.Second, func() { subscriber.requireReplies(formatMessage("c", "1"), formatMessage("c", "2")) })
 }

@@ -4,14 +4,17 @@ import (
 	"errors"
 	"io"
 	"net"
+	"time"
 
 	"github.com/slotkv/slotkv/internal/redis/outcome"
 	"github.com/slotkv/slotkv/internal/server/clientconn"
-	"github.com/slotkv/slotkv/internal/shardclient"
 )
 
 // An end of file comes from a client that waits for its replies, or from one that has timed out and may have sent its writes
 // again on another connection. TCP shows no difference, so a write that still waits must not run.
+
+// minAbandonedReadAge tells the two apart for a read. If the reads of clients that have timed out still ran, their retries would sustain an overload.
+const minAbandonedReadAge = 100 * time.Millisecond
 
 var errInputClosed = outcome.NewRefusal(outcome.Disconnected).WithDetailf(
 	"the client has closed its side of the connection, and may have timed out; the command was not executed")
@@ -26,7 +29,7 @@ func (c *connection) handleReadError(err error) {
 	case !c.isInputClosed:
 		c.isInputClosed = true
 		for _, b := range c.work.batches {
-			if b.call.Request.IsWrite {
+			if b.call.Request.IsWrite || c.work.now.Sub(b.entries[0].Request.arrival) >= minAbandonedReadAge {
 				c.router.shards.Cancel(&b.call)
 			}
 		}
@@ -35,6 +38,6 @@ func (c *connection) handleReadError(err error) {
 
 // refuseWrite takes the first request of a batch.
 func (c *connection) refuseWrite(first *entry, refusal outcome.Error) {
-	c.refuseSlot(first, 1, &shardclient.Result{Err: refusal})
+	c.refuseSlot(first, 1, refusal)
 	c.socket.Wake() // The round has sent its replies.
 }

@@ -142,7 +142,7 @@ func (r *Router) Adopt(encoded []byte, descriptor int) error {
 	go func() {
 		c.restoreSession(state)
 		r.restoring.Done()
-		c.abortOnError(c.getPoller().Add(&c.socket))
+		c.abortOnError(c.router.loop.Add(&c.socket))
 		c.serveEvents()
 	}()
 	return nil
@@ -191,6 +191,6 @@ func (c *connection) handOverConnection() {
 		}
 	}
 	c.releaseState()
-	c.socket.Detach(c.getPoller())
+	c.socket.Detach(c.router.loop.Poller)
 	c.router.removeConnection(c)
 }

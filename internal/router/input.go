@@ -9,6 +9,7 @@ import (
 	"github.com/slotkv/slotkv/internal/redis/outcome"
 	"github.com/slotkv/slotkv/internal/redis/resp"
 	"github.com/slotkv/slotkv/internal/server/clientconn"
+	"github.com/slotkv/slotkv/internal/server/compat"
 )
 
 // At any of these limits, a connection's further input waits in its socket.
@@ -125,13 +126,21 @@ func (c *connection) receiveInput() {
 	count, err := c.socket.ReadObserved(space, &c.barriers)
 	if count > 0 {
 		c.input.Extend(count)
-		c.isInputIncomplete, c.inputArrivedAt = false, c.work.now
+		c.isInputIncomplete, c.inputArrivedAt = false, c.router.loop.EstimateArrival(&c.socket, c.work.now)
 		if c.pipeline.start.IsZero() {
 			c.pipeline.start = c.inputArrivedAt
 		}
 	} else if !errors.Is(err, clientconn.ErrWouldBlock) {
 		c.handleReadError(err)
 		c.isDraining = true
+	}
+}
+
+// readAheadForClient keeps a client that is still writing a slow pipeline from timing out, and from sending all of it again.
+func (c *connection) readAheadForClient() {
+	if !c.hasQueueCapacity() && c.work.now.Sub(c.pipeline.start) >= c.timeouts.requestTimeout && c.timeouts.declared.Duration == 0 &&
+		c.detectLibrary().Has(compat.ResendsAfterWriteTimeout) {
+		c.socket.Stream.ReadAhead()
 	}
 }
 

@@ -50,8 +50,8 @@ func TestOversizedMessageOfAScriptDisconnectsOnlyItsSubscribers(t *testing.T) {
 	publisher, affected, unaffected := r.connectClient(), r.connectClient(), r.connectClient()
 	affected.callCommand("SUBSCRIBE large")
 	unaffected.callCommand("SUBSCRIBE c")
-	publisher.requireExchange("EVAL redis.call('publish','large',string.rep('x',12*2^20)) 1 a", "$-1", publishCounter, ":1", "PUBLISH c last", ":1")
-	unaffected.requireReplies(formatMessage("c", "1"), formatMessage("c", "last"))
+	publisher.requireExchange("EVAL redis.call('publish','large',string.rep('x',12*2^20)) 1 a", "$-1", publishCounter, ":1", publishCounter, ":2")
+	unaffected.requireReplies(formatMessage("c", "1"), formatMessage("c", "2"))
 	affected.requireClosed()
 }
 
@@ -65,15 +65,16 @@ func TestScriptsPublishAfterAForcedRecoveryOfTheirShard(t *testing.T) {
 	survivor := r.cluster.FindFollowers(1)[0]
 	r.cluster.Stop(survivor)
 	publisher.requireExchange(publishCounter, ":2", publishCounter, ":3")
+	subscriber.requireReplies(formatMessage("c", "1"), formatMessage("c", "2"), formatMessage("c", "3"))
 	r.cluster.Kill(slices.DeleteFunc(r.cluster.ListShardNodes(1), func(node *clustertest.Process) bool { return node == survivor })...)
 	r.cluster.Start(survivor)
 	time.Sleep(5 * time.Second)
 	clustertest.RequireSuccess(t, "force-recovery", "--seed", survivor.ClientAddress, "--accept-data-loss")
 	r.waitUntil("the survivor serves", func() bool { return r.connectClient().callCommand("GET a") == "$1 1" })
-	publisher.requireExchange(publishCounter, ":2", "PUBLISH c last", ":1")
-	for _, payload := range []string{"1", "2", "3", "2", "last"} {
-		subscriber.requireReplies(formatMessage("c", payload))
-	}
+	publisher.requireExchange(publishCounter, ":2")
+	subscriber.requireReplies(formatMessage("c", "2"))
+	publisher.requireExchange("PUBLISH c last", ":1")
+	subscriber.requireReplies(formatMessage("c", "last"))
 }
 
 func TestSubscriberIsDisconnectedIfAForcedRecoveryReusesItsPositions(t *testing.T) {
@@ -107,42 +108,61 @@ func TestSubscriberIsDisconnectedIfAForcedRecoveryReusesItsPositions(t *testing.
 	}
 }
 
-func TestMessagesOfOneConnectionKeepTheirOrderThroughAnOutageOfSlot0(t *testing.T) {
+func TestMessagesOfEachSlotKeepTheirOrderThroughAnOutageOfSlot0(t *testing.T) {
 	requireVirtualTime(t)
-	const messageCount = 8
-	r := startTwoShards(t, router.Config{})
-	publisher, subscriber := r.connectClient(), r.connectClient()
-	subscriber.callCommand("SUBSCRIBE c")
-	var keys []string
-	for number := 0; len(keys) < messageCount; number++ {
-		if key := fmt.Sprint("key-", number); slot.HashKey([]byte(key)) >= slot.Count/2 {
-			keys = append(keys, key)
+	for _, outageDuration := range []time.Duration{10 * time.Second, 5 * keyspace.MessageRetentionMillis * time.Millisecond / 2} {
+		r := startTwoShards(t, router.Config{})
+		publisher, subscriber := r.connectClient(), r.connectClient()
+		subscriber.callCommand("SUBSCRIBE c")
+		nodes, expected, received := r.cluster.ListShardNodes(0), map[byte][]string{}, map[byte][]string{}
+		publishMessages := func(round int) {
+			for _, key := range []string{"a", "d", "a"} {
+				payload := fmt.Sprint(key, round, len(expected[key[0]]))
+				expected[key[0]] = append(expected[key[0]], payload)
+				requireDurationBelow(t, 100*time.Millisecond, func() {
+					publisher.requireExchange("EVAL return~redis.call('publish','c',ARGV[1]) 1 "+key+" "+payload, ":0")
+				})
+			}
 		}
-	}
-	nodes := r.cluster.ListShardNodes(0)
-	r.cluster.Pause(nodes...)
-	for index, key := range keys {
-		if index == messageCount-2 {
-			r.cluster.Resume(nodes...)
+		r.cluster.Kill(nodes...)
+		publishMessages(0)
+		time.Sleep(outageDuration)
+		publishMessages(1)
+		r.cluster.Start(nodes...)
+		publishMessages(2)
+		for _, payload := range subscriber.receivePayloads(9) {
+			received[payload[0]] = append(received[payload[0]], payload)
 		}
-		publisher.requireExchange("EVAL return~redis.call('publish','c',KEYS[1]) 1 "+key, ":0")
-	}
-	for _, key := range keys {
-		subscriber.requireReplies(formatMessage("c", key))
+		require.Equal(t, expected, received)
+		publisher.requireExchange("PUBLISH c last", ":1")
+		subscriber.requireReplies(formatMessage("c", "last"))
 	}
 }
 
-func TestPublicationDoesNotPassTheDelayedMessageOfAnEarlierScript(t *testing.T) {
+func TestNextLeaderOrOwnerForwardsTheMessagesOfItsPredecessorAtOnce(t *testing.T) {
 	requireVirtualTime(t)
 	r := startTwoShards(t, router.Config{})
 	publisher, subscriber := r.connectClient(), r.connectClient()
 	subscriber.callCommand("SUBSCRIBE c")
-	nodes := r.cluster.ListShardNodes(0)
-	r.cluster.Pause(nodes...)
-	publisher.requireExchange(publishCounter, ":1")
-	r.cluster.Resume(nodes...)
-	r.waitUntil("PUBLISH succeeds", func() bool { return strings.HasPrefix(publisher.callCommand("PUBLISH c last"), ":") })
-	subscriber.requireReplies(formatMessage("c", "1"), formatMessage("c", "last"))
+	for index, replaceForwarder := range []func(resume func()){
+		func(resume func()) {
+			leader := r.cluster.FindLeader(1)
+			r.cluster.Kill(leader)
+			resume()
+			r.cluster.Start(leader)
+		},
+		func(resume func()) {
+			resume()
+			r.cluster.Migrate(fmt.Sprint(slot.HashKey([]byte("a"))), 0)
+		},
+	} {
+		nodes := r.cluster.ListShardNodes(0)
+		r.cluster.Pause(nodes...)
+		publisher.requireExchange(publishCounter, fmt.Sprint(":", index+1))
+		replaceForwarder(func() { r.cluster.Resume(nodes...) })
+		requireDurationBelow(t, 3*time.Second, func() { subscriber.requireReplies(formatMessage("c", fmt.Sprint(index+1))) })
+		r.cluster.WaitUntilReady()
+	}
 }
 
 func TestConnectionsShareTheForwardingOfAHotSlot(t *testing.T) {
@@ -162,7 +182,7 @@ func TestConnectionsShareTheForwardingOfAHotSlot(t *testing.T) {
 	}
 	var stacks strings.Builder
 	require.NoError(t, pprof.Lookup("goroutine").WriteTo(&stacks, 2))
-	require.Equal(t, 1, strings.Count(stacks.String(), ").forwardWithRetries("), "concurrent forwardings")
+	require.Equal(t, 1, strings.Count(stacks.String(), ").requestForwarding("), "concurrent forwardings")
 	r.cluster.Resume(nodes...)
 	for index := range publisherCount {
 		subscriber.requireReplies(formatMessage("c", fmt.Sprint(index+1)))
@@ -204,7 +224,6 @@ func TestScriptsOfTwoUsersPublishInTheOrderOfTheirCommits(t *testing.T) {
 	}
 	game, shop, subscriber := connectAs("game"), connectAs("shop"), connectAs("game")
 	subscriber.callCommand("SUBSCRIBE c")
-	// The transactions delay the forwarding of the first message.
 	game.sendCommands(append(slices.Repeat([]string{"MULTI", "INCR b", "EXEC"}, 100), publishCounter)...)
 	r.waitUntil("the first script has committed", func() bool { return shop.callCommand("GET a") == "$1 1" })
 	shop.requireExchange(publishCounter, ":2")
@@ -234,30 +253,6 @@ func TestUnsubscribeFollowsTheMessagesThatWerePublishedBeforeIt(t *testing.T) {
 	}
 }
 
-func TestMessagesOfOneConnectionKeepTheirOrderThroughALongOutageOfSlot0(t *testing.T) {
-	requireVirtualTime(t)
-	r := startTwoShards(t, router.Config{})
-	publisher, subscriber := r.connectClient(), r.connectClient()
-	subscriber.callCommand("SUBSCRIBE c")
-	var keys []string
-	for number := 0; len(keys) < 8; number++ {
-		if key := fmt.Sprint("key-", number); slot.HashKey([]byte(key)) >= slot.Count/2 {
-			keys = append(keys, key)
-		}
-	}
-	nodes := r.cluster.ListShardNodes(0)
-	r.cluster.Kill(nodes...)
-	for _, key := range keys {
-		publisher.requireExchange("EVAL return~redis.call('publish','c',KEYS[1]) 1 "+key, ":0")
-	}
-	time.Sleep(5 * keyspace.MessageRetentionMillis * time.Millisecond / 2)
-	r.cluster.Start(nodes...)
-	r.waitUntil("PUBLISH succeeds", func() bool { return strings.HasPrefix(publisher.callCommand("PUBLISH c last"), ":") })
-	for _, payload := range append(keys, "last") {
-		subscriber.requireReplies(formatMessage("c", payload))
-	}
-}
-
 func TestRouterThatIsCutOffFromOneShardDisconnectsOnlyItsSubscribers(t *testing.T) {
 	requireVirtualTime(t)
 	cluster := clustertest.Start(t, clustertest.Options{ShardCount: 2})
@@ -276,7 +271,7 @@ func TestRouterThatIsCutOffFromOneShardDisconnectsOnlyItsSubscribers(t *testing.
 	unaffected.requireExchange("PING", "*2 $4 pong $0 ")
 }
 
-func TestConnectionWithALateMessageIsHandedOverAfterIt(t *testing.T) {
+func TestLateMessageDoesNotDelayAHandover(t *testing.T) {
 	requireVirtualTime(t)
 	r := startTwoShards(t, router.Config{})
 	next := startTestRouter(t, r.cluster, router.Config{})
@@ -289,9 +284,9 @@ func TestConnectionWithALateMessageIsHandedOverAfterIt(t *testing.T) {
 	time.Sleep(5 * time.Second)
 	connectionCount := r.GetMetric("connected_clients")
 	r.cluster.Resume(nodes...)
-	require.EqualValues(t, 1, connectionCount, "connections of the previous router during the outage")
-	r.waitUntil("PUBLISH succeeds", func() bool { return strings.HasPrefix(publisher.callCommand("PUBLISH c last"), ":") })
-	subscriber.requireReplies(formatMessage("c", "1"), formatMessage("c", "last"))
+	require.Zero(t, connectionCount, "connections of the previous router during the outage")
+	publisher.requireExchange(publishCounter, ":2")
+	subscriber.requireReplies(formatMessage("c", "1"), formatMessage("c", "2"))
 	require.NoError(t, <-handedOver)
 }
 

@@ -16,7 +16,6 @@ import (
 	"github.com/slotkv/slotkv/internal/redis/keyspace"
 	"github.com/slotkv/slotkv/internal/router"
 	"github.com/slotkv/slotkv/internal/shardclient"
-	"github.com/slotkv/slotkv/internal/shardclient/wire"
 	"github.com/slotkv/slotkv/internal/testutil/clustertest"
 	"github.com/slotkv/slotkv/internal/testutil/simulator"
 )
@@ -116,7 +115,10 @@ func startPausableRouter(r *testRouter) (_ *testRouter, pause *sync.RWMutex) {
 	pause = new(sync.RWMutex)
 	return startTestRouter(r.t, r.cluster, router.Config{Shards: shardclient.Config{Dial: func(ctx context.Context, address string) (net.Conn, error) {
 		conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
-		return pausableConn{conn, pause}, err
+		if err != nil {
+			return nil, err
+		}
+		return bridgeConnection(pausableConn{conn, pause})
 	}}}), pause
 }
 
@@ -207,33 +209,46 @@ func TestRouterThatIsBehindByBytesDisconnectsOnlyTheSubscribersOfItsBusyChannel(
 	quiet.requireReplies(formatMessage("quiet", "last"))
 }
 
-func TestMessagesOfOnePipelineKeepTheirOrderInEveryForm(t *testing.T) {
+func TestMessagesOfOneSlotKeepTheirOrderInEveryForm(t *testing.T) {
 	r := startTwoShards(t, longTimeout)
 	publisher, subscriber := r.connectClient(), r.connectClient()
 	subscriber.callCommand("SUBSCRIBE c")
 	const script = "EVAL redis.pcall('publish','c',ARGV[1]) "
+	// Each form starts with the slot in which its message commits.
 	forms := []string{
-		"MULTI|INCR {a}k|PUBLISH c %d|EXEC", "PUBLISH c %d", script + "1 {b}k %d", script + "1 {a}k %d", script + "1 {b}k %d", script + "0 %d",
-		script + "1 {06S}k %d",
+		"a MULTI|INCR {a}k|PUBLISH c %s|EXEC", "0 PUBLISH c %s", "b " + script + "1 {b}k %s", "a " + script + "1 {a}k %s", "b " + script + "1 {b}k %s",
+		"k " + script + "0 %s", "0 " + script + "1 {06S}k %s",
 	}
 	var commands []string
-	for number := 100; number < 300; number++ {
-		commands = append(commands, strings.Split(fmt.Sprintf(forms[number%len(forms)], number), "|")...)
+	expected, received := map[byte][]string{}, map[byte][]string{}
+	for number := range 200 {
+		slotName, form, _ := strings.Cut(forms[number%len(forms)], " ")
+		payload := fmt.Sprint(slotName, number)
+		commands, expected[payload[0]] = append(commands, strings.Split(fmt.Sprintf(form, payload), "|")...), append(expected[payload[0]], payload)
 	}
 	publisher.sendCommands(commands...)
-	for number := 100; number < 300; number++ {
-		subscriber.requireReplies(fmt.Sprint("*3 $7 message $1 c $3 ", number))
+	for _, payload := range subscriber.receivePayloads(200) {
+		received[payload[0]] = append(received[payload[0]], payload)
 	}
+	require.Equal(t, expected, received)
 }
 
-func TestMessageOfAScriptWaitsForEarlierCommandsAndOutlastsItsConnection(t *testing.T) {
+func (c *testClient) receivePayloads(messageCount int) (payloads []string) {
+	for range messageCount {
+		fields := strings.Fields(c.receiveReply())
+		payloads = append(payloads, fields[len(fields)-1])
+	}
+	return payloads
+}
+
+func TestMessageOfAScriptFollowsTheWritesOfItsSlotAndOutlastsItsConnection(t *testing.T) {
 	requireVirtualTime(t)
 	r := startTwoShards(t, router.Config{})
 	publisher, subscriber, reader := r.connectClient(), r.connectClient(), r.connectClient()
 	subscriber.callCommand("SUBSCRIBE c")
-	publisher.sendCommands(append(slices.Repeat([]string{"MULTI", "INCR b", "EXEC"}, 20), "EVAL redis.call('publish','c','m') 1 a")...)
+	publisher.sendCommands(append(slices.Repeat([]string{"MULTI", "INCR {a}b", "EXEC"}, 20), "EVAL redis.call('publish','c','m') 1 a")...)
 	subscriber.requireReplies("*3 $7 message $1 c $1 m")
-	reader.requireExchange("GET b", "$2 20")
+	reader.requireExchange("GET {a}b", "$2 20")
 
 	nodes := r.cluster.ListShardNodes(0)
 	r.cluster.Kill(nodes...)
@@ -346,56 +361,26 @@ func TestPublicationFollowsTheMessageOfAScriptOnSlot0(t *testing.T) {
 
 func TestBacklogOfMessagesRefusesOnlyScriptsThatPublish(t *testing.T) {
 	requireVirtualTime(t)
-	cluster := clustertest.Start(t, clustertest.Options{ShardCount: 2})
-	var channelAddresses []string
-	for _, node := range cluster.ListShardNodes(0) {
-		channelAddresses = append(channelAddresses, node.ClientAddress)
-	}
-	var isRefusing atomic.Bool
-	r := startTestRouter(t, cluster, router.Config{Shards: shardclient.Config{Dial: func(ctx context.Context, address string) (net.Conn, error) {
-		conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
-		if slices.Contains(channelAddresses, address) {
-			conn = forwardDroppingConn{conn, &isRefusing}
-		}
-		return conn, err
-	}}})
+	r := startTestRouter(t, clustertest.Start(t, clustertest.Options{ShardCount: 2, UsesProxies: true}), router.Config{})
 	publisher, subscriber := r.connectClient(), r.connectClient()
 	subscriber.callCommand("SUBSCRIBE c")
-	isRefusing.Store(true)
-	publisher.requireExchange(publishCounter, ":1")
-	time.Sleep(4 * time.Second)
+	setCommitDelay := func(delay time.Duration) {
+		for _, from := range r.cluster.ListShardNodes(0) {
+			for _, to := range r.cluster.ListShardNodes(0) {
+				r.cluster.Network.SetDelay([]string{from.PeerAddress, to.PeerAddress}, delay)
+			}
+		}
+	}
+	// Slot 0 then accepts about 2 MB a second.
+	setCommitDelay(50 * time.Millisecond)
+	publisher.requireExchange("EVAL for~i=1,300~do~redis.call('publish','bulk',string.rep('x',1e5))~end 1 a", "$-1", publishCounter, ":1")
+	time.Sleep(5500 * time.Millisecond)
 	r.connectClient().requireExchange(publishCounter, "-...")
 	publisher.requireExchange("EVAL return~redis.call('get','a') 1 a", "$1 1")
-	isRefusing.Store(false)
+	setCommitDelay(0)
 	subscriber.requireReplies(formatMessage("c", "1"))
 	time.Sleep(time.Second)
 	publisher.requireExchange(publishCounter, ":2")
-}
-
-// forwardDroppingConn stands for an overloaded slot 0, which answers pings but no request of wire.ModeForward.
-type forwardDroppingConn struct {
-	net.Conn
-	isDropping *atomic.Bool
-}
-
-func (c forwardDroppingConn) Write(data []byte) (int, error) {
-	if !c.isDropping.Load() {
-		return c.Conn.Write(data)
-	}
-	for rest := data; len(rest) > 0; {
-		frame, frameBytes, err := wire.ParseFrame(rest)
-		if err != nil {
-			return 0, err
-		}
-		var request wire.Request
-		if frame.Type != wire.FrameRequest || request.Decode(frame.Body) != nil || request.Mode != wire.ModeForward {
-			if _, err = c.Conn.Write(rest[:frameBytes]); err != nil {
-				return 0, err
-			}
-		}
-		rest = rest[frameBytes:]
-	}
-	return len(data), nil
 }
 
 func TestCostlyPatternsHaveOneLimitForAllClients(t *testing.T) {

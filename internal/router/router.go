@@ -37,7 +37,6 @@ const (
 	stopGracePeriod = 3 * time.Second
 	// replyDrainTimeout bounds the wait of Close for clients that do not read their replies.
 	replyDrainTimeout = 3 * time.Second
-	maxPollerCount    = 8
 	// These limits for each processor leave about half of it to established connections while all clients reconnect.
 	acceptsPerSecond = 8000
 	acceptBurst      = 16
@@ -81,7 +80,7 @@ type Router struct {
 	// restoring counts the adopted connections whose subscriptions have not started.
 	restoring sync.WaitGroup
 
-	pollers         []*clientconn.Poller
+	loop            *clientconn.Loop
 	handshakes      *clientconn.HandshakeLimiter
 	unauthenticated clientconn.UnauthenticatedSet
 	memory          membudget.Budget
@@ -126,26 +125,15 @@ func New(config Config) (*Router, error) {
 	r.memory.LimitBytes = config.ClientMemoryBytes
 	r.listenerMemory.LimitBytes = r.memory.LimitBytes / 4
 	r.splitMemory.LimitBytes = r.memory.LimitBytes / 2
-	for range min(max(runtime.GOMAXPROCS(0)/2, 1), maxPollerCount) {
-		poller, err := clientconn.NewPoller()
-		if err != nil {
-			r.closePollers()
-			return nil, err
-		}
-		r.pollers = append(r.pollers, poller)
-		go poller.Run()
+	var err error
+	if r.loop, err = clientconn.StartLoop(); err != nil {
+		return nil, err
 	}
 	r.lifetime, r.cancel = context.WithCancel(context.Background())
 	r.callLifetime, r.cancelCalls = context.WithCancel(context.Background())
-	config.Shards.RequestTimeout = config.RequestTimeout
+	config.Shards.RequestTimeout, config.Shards.Loop = config.RequestTimeout, r.loop
 	r.shards = shardclient.New(config.Shards)
 	return r, nil
-}
-
-func (r *Router) closePollers() {
-	for _, poller := range r.pollers {
-		poller.Close()
-	}
 }
 
 // Serve accepts TCP connections from listener until Close, and then returns nil.
@@ -225,5 +213,5 @@ func (r *Router) Close() {
 	waitForRegistration(r.callLifetime, r.getPollerVersions(), unsubscribeTimeout) // Counts would wait for filters that just vanish.
 	r.cancelCalls()
 	r.shards.Close()
-	r.closePollers()
+	r.loop.Close()
 }

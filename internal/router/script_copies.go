@@ -65,10 +65,10 @@ func (s *scriptCache) importCopies(states []scriptCopyState) (origins scriptOrig
 	return origins
 }
 
-// listScriptCopies returns the ScriptCopies of the call for entryCount requests of a slot, from first on.
-func (c *connection) listScriptCopies(first *entry, entryCount int) []shardclient.ScriptCopy {
+// listScriptCopies returns the ScriptCopies of the call for entries.
+func (c *connection) listScriptCopies(entries []*entry) []shardclient.ScriptCopy {
 	var origins scriptOrigins
-	for e := first; entryCount > 0; e, entryCount = e.GetNextInSlot(), entryCount-1 {
+	for _, e := range entries {
 		if r := &e.Request; !r.script.omitsBody() {
 			origins = origins.addUse(r.script)
 		}

@@ -20,10 +20,10 @@ func TestEachFieldOfASessionIsHandedOverOrListedAsLocal(t *testing.T) {
 		reflect.TypeFor[connection](): {
 			"socket identity input ownTimeout userTimeout protocol role isRoleKnown principal releasePrincipal handshake transaction watches tracking subscriptions " +
 				"shardChannelCount suspendedBlock",
-			"router work parser isInputIncomplete barriers barriersAdvancedOffset inputArrivedAt repliedAt pipeline timeouts taskTimeout isTaskWrite pushes " +
+			"router work parser isInputIncomplete barriers barriersAdvancedOffset inputArrivedAt repliedAt maxBatchCount pipeline timeouts taskTimeout isTaskWrite pushes " +
 				"taskDeadline isSubscribing isHandingOver idleSince isInputClosed isDraining isAborted",
 		},
-		reflect.TypeFor[queuedTransaction](): {"State payload isWrite needsLeader usesChannels hasRefusal keys memory scripts hasUncachedScript", "storedScripts"},
+		reflect.TypeFor[queuedTransaction](): {"State payload isWrite needsLeader usesChannels hasRefusal keys memory scripts hasUncachedScript", "storedScripts tag"},
 		reflect.TypeFor[watchSet]():          {"SlotBinding tokens isFailed isRejected needsRenewal memory", "referenceCount"},
 	} {
 		var names []string

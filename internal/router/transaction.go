@@ -6,6 +6,7 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/redis/command"
+	"github.com/slotkv/slotkv/internal/redis/keyspace"
 	"github.com/slotkv/slotkv/internal/redis/outcome"
 	"github.com/slotkv/slotkv/internal/server/transaction"
 	"github.com/slotkv/slotkv/internal/shardclient/wire"
@@ -26,6 +27,8 @@ type queuedTransaction struct {
 	isWrite, needsLeader bool
 	usesChannels         bool
 	keys                 accessedKeys
+	// tag is that of the first key, or 0.
+	tag keyspace.Tag
 	// storedScripts are those whose body an earlier command carries.
 	storedScripts map[*cachedScript]bool
 	scripts       scriptOrigins
@@ -91,7 +94,9 @@ func (c *connection) queueInTransaction(cmd *command.Command, args [][]byte) err
 		if !t.HasSlot && c.watches != nil {
 			c.moveFailedWatches(id, cmd.AppendKeys(nil, args)[0])
 		}
-		t.BindSlot(id)
+		if t.BindSlot(id); t.tag == 0 {
+			t.tag = c.work.computeTag(cmd, args)
+		}
 	}
 	t.payload = wire.AppendCommand(t.payload, args...)
 	c.collectKeys(&t.keys, cmd, args)
@@ -131,7 +136,7 @@ func handleExec(c *connection, _ *command.Command, _ [][]byte) error {
 	e := entryPool.Get().(*entry)
 	e.Slot = t.Slot
 	r := &e.Request
-	r.mode, r.payload, r.commandCount = wire.ModeTransaction, t.payload, t.CommandCount
+	r.mode, r.payload, r.commandCount, r.tag = wire.ModeTransaction, t.payload, t.CommandCount, t.tag
 	t.ObserveInput(&c.input)
 	r.isWrite, r.allowsFollower, r.form, r.usesChannels = t.isWrite, !t.needsLeader, t.Form, t.usesChannels
 	r.transactionScripts, r.hasUncachedScript = t.scripts, t.hasUncachedScript

@@ -7,8 +7,10 @@ import (
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/membudget"
+	"github.com/slotkv/slotkv/internal/redis/keyspace"
 	"github.com/slotkv/slotkv/internal/redis/resp"
 	"github.com/slotkv/slotkv/internal/router/ordering"
+	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/server/compat"
 	"github.com/slotkv/slotkv/internal/shardclient/wire"
 )
@@ -31,7 +33,11 @@ type request struct {
 	commandCount            int
 	isWrite, allowsFollower bool
 	isDeterministic         bool
-	arrival                 time.Time
+	// tag is that of the first key, or 0 without one.
+	tag keyspace.Tag
+	// needsOwnBatch keeps the request from sharing a batch with other slots again, one of which has failed.
+	needsOwnBatch bool
+	arrival       time.Time
 	// usesChannels makes the request wait for all earlier ones, so that a subscriber finds the writes that a message announces.
 	usesChannels bool
 	// messageCharge is set if stream reads the payload of a message.
@@ -68,6 +74,8 @@ type workspace struct {
 	queue ordering.Queue[request]
 	// batches have been submitted and not collected.
 	batches []*batch
+	// openBatches may get further slots of their shards in the current round.
+	openBatches map[api.ShardID]*batch
 	// finished is a stack of the batches that have their result.
 	finished atomic.Pointer[batch]
 	// task suspends the parsing of input, and so does deferredArgs, a command that waits for all earlier replies.
@@ -89,7 +97,7 @@ type workspace struct {
 	// resumedAt is the end of the last wait for the client, for memory or for a long request.
 	resumedAt time.Time
 
-	args [][]byte
+	args, keys [][]byte
 	// output holds the replies of one write, and scratch the reply that the router is composing.
 	output  []byte
 	scratch resp.Writer
@@ -115,7 +123,7 @@ func (c *connection) releaseWorkspace() {
 	}
 	c.socket.UnrepeatableReplyLimitBytes = 0
 	w.inputMemory.Release()
-	if w.isOversized || cap(w.args) > maxPooledCount {
+	if w.isOversized || cap(w.args)+cap(w.keys) > maxPooledCount {
 		return
 	}
 	clear(w.args[:cap(w.args)])

@@ -19,8 +19,7 @@ type barrierTable struct {
 }
 
 func (t *barrierTable) addBarrier(request *Request) {
-	slots, hasSlots := request.getSlots()
-	if !hasSlots || request.ConnectionID == 0 {
+	if request.ConnectionID == 0 {
 		return
 	}
 	t.mutex.Lock()
@@ -28,24 +27,27 @@ func (t *barrierTable) addBarrier(request *Request) {
 	if t.slots == nil {
 		t.slots = map[uint64][]slot.Range{}
 	}
-	t.slots[request.ConnectionID] = append(t.slots[request.ConnectionID], slots)
-	t.count.Add(1)
+	for slots := range request.iterateSlots {
+		t.slots[request.ConnectionID] = append(t.slots[request.ConnectionID], slots)
+		t.count.Add(1)
+	}
 }
 
 func (t *barrierTable) removeBarrier(request *Request) {
-	slots, hasSlots := request.getSlots()
-	if !hasSlots || request.ConnectionID == 0 {
-		return
-	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if ranges := t.slots[request.ConnectionID]; len(ranges) == 1 {
-		delete(t.slots, request.ConnectionID)
-	} else {
-		index := slices.Index(ranges, slots)
-		t.slots[request.ConnectionID] = slices.Delete(ranges, index, index+1)
+	if t.slots[request.ConnectionID] == nil {
+		return
 	}
-	t.count.Add(-1)
+	ranges := t.slots[request.ConnectionID]
+	for slots := range request.iterateSlots {
+		index := slices.Index(ranges, slots)
+		ranges = slices.Delete(ranges, index, index+1)
+		t.count.Add(-1)
+	}
+	if t.slots[request.ConnectionID] = ranges; len(ranges) == 0 {
+		delete(t.slots, request.ConnectionID)
+	}
 }
 
 // hasBarrier reports whether an abandoned write could take effect after request.
@@ -53,12 +55,16 @@ func (t *barrierTable) hasBarrier(request *Request) bool {
 	if t.count.Load() == 0 {
 		return false
 	}
-	slots, hasSlots := request.getSlots()
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return hasSlots && slices.ContainsFunc(t.slots[request.ConnectionID], func(abandoned slot.Range) bool {
-		return abandoned.First <= slots.Last && slots.First <= abandoned.Last
-	})
+	for slots := range request.iterateSlots {
+		if slices.ContainsFunc(t.slots[request.ConnectionID], func(abandoned slot.Range) bool {
+			return abandoned.First <= slots.Last && slots.First <= abandoned.Last
+		}) {
+			return true
+		}
+	}
+	return false
 }
 
 // HasAbandonedWrite reports whether a write of Request.ConnectionID whose outcome was unknown can still take effect.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/slotkv/slotkv/internal/server/clientconn"
 	"github.com/slotkv/slotkv/internal/shardclient/wire"
 )
 
@@ -52,7 +53,10 @@ func BenchmarkWritesOverLoopback(b *testing.B) {
 	require.NoError(b, err)
 	defer listener.Close()
 	cluster := newFakeCluster()
-	client := New(Config{Seeds: []string{"a:0"}, Dial: func(_ context.Context, address string) (net.Conn, error) {
+	loop, err := clientconn.StartLoop()
+	require.NoError(b, err)
+	defer loop.Close()
+	client := New(Config{Loop: loop, Seeds: []string{"a:0"}, Dial: func(_ context.Context, address string) (net.Conn, error) {
 		cluster.mutex.Lock()
 		defer cluster.mutex.Unlock()
 		dialed, err := dialTCP(context.Background(), listener.Addr().String())

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/redis/outcome"
 	"github.com/slotkv/slotkv/internal/shardclient/retry"
 	"github.com/slotkv/slotkv/internal/shardclient/wire"
 )
@@ -15,8 +16,6 @@ type Call struct {
 	Request Request
 	Handler Handler
 	Result  Result
-	// BurstIndex is the number of calls that the goroutine of the handler has delivered directly before this one.
-	BurstIndex int
 
 	// shard holds the call in one of its lists. It is nil while the call passes to another shard, and once it has finished.
 	shard       atomic.Pointer[shardClient]
@@ -40,8 +39,15 @@ type callState struct {
 	// retryAt delays the next message unless the shard's leader or the slot's owner changes.
 	retryAt    time.Time
 	retryCount int
-	// excludedAt is when a congested stream first delayed the next attempt, or zero.
-	excludedAt time.Time
+	// overloadedSince is when the call first lacked credit or was refused as overload, or zero. overloadError is then its refusal.
+	overloadedSince time.Time
+	overloadError   outcome.Error
+	// These are set while the call waits for credit, which it does in shardClient.queuedCalls.
+	creditStream  *stream
+	creditAccount *creditAccount
+	creditWaiter  *retry.Waiter
+	// hasCreditTurn lets the call pass those that wait for credit.
+	hasCreditTurn bool
 	// needsLeader is also set once a follower has refused a read.
 	needsLeader bool
 	// needsOwnRequest is set once a shared request has not answered the call.
@@ -65,23 +71,24 @@ type exchange struct {
 	callID uint64
 	sentAt time.Time
 	isWait bool
-	// isInWindow is set if the exchange counts toward the window of its stream.
-	isInWindow bool
+	charge creditCharge
 	// hasProgress is set once the node has reported that the command runs, or has exchanged a chunk.
 	hasProgress bool
 	// transfer is set for a payload of several frames.
 	transfer *transfer
 }
 
-// getSlots returns the slots that the request may access.
-func (r *Request) getSlots() (slots slot.Range, hasSlots bool) {
+// iterateSlots yields the slots that the request may access.
+func (r *Request) iterateSlots(yield func(slot.Range) bool) {
 	switch r.Mode {
 	case wire.ModeShard, wire.ModeMap, wire.ModePing:
-		return slot.Range{}, false
 	case wire.ModeSlotRange:
-		return slot.Range{First: r.Slot, Last: r.LastSlot}, true
+		yield(slot.Range{First: r.Slot, Last: r.LastSlot})
 	default:
-		return slot.Range{First: r.Slot, Last: r.Slot}, true
+		hasMore := yield(slot.Range{First: r.Slot, Last: r.Slot})
+		for index := 0; hasMore && index < len(r.OtherSlots); index++ {
+			hasMore = yield(slot.Range{First: r.OtherSlots[index], Last: r.OtherSlots[index]})
+		}
 	}
 }
 
@@ -109,6 +116,7 @@ func (l *callList) pushCall(call *Call) {
 }
 
 func (c *Call) leaveList() {
+	c.leaveCreditQueue()
 	l := c.list
 	if l == nil {
 		return

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/hlc"
+	"github.com/slotkv/slotkv/internal/server/clientconn"
 	"github.com/slotkv/slotkv/internal/shardclient/wire"
 )
 
@@ -34,17 +35,23 @@ type Config struct {
 	Seeds []string
 	// ClusterID, if set, excludes the nodes of any other cluster. Otherwise the seeds that answer must agree on one.
 	ClusterID string
-	// Zone is preferred for reads.
-	Zone string
+	// Zone is the client's own. Reads go to its replica with PrefersLocalReads, and otherwise to the leader, while that keeps up.
+	Zone              string
+	PrefersLocalReads bool
+	// Loop serves the streams, and calls the handlers.
+	Loop *clientconn.Loop
 	// RequestTimeout is the usual time from a request's arrival to Request.Deadline. The default is DefaultTimeout.
 	RequestTimeout time.Duration
 	// TLS, if set, secures the streams.
 	TLS *tls.Config
 	// Principal, if set, opens the streams. Otherwise the credentials of the callers do.
 	Principal *Principal
-	// Dial, if set, replaces TCP.
+	// Dial, if set, replaces dialTCP. It must return a *net.TCPConn.
 	Dial   func(ctx context.Context, address string) (net.Conn, error)
 	Logger *slog.Logger
+
+	// openDriver is Client.openStreamSocket, except in tests on virtual time.
+	openDriver func(c *Client, st *stream, dialed *clientconn.DialedConn, input []byte) (_ streamDriver, start func(), _ error)
 }
 
 // Client is safe for concurrent use. Each shard has its own mutex, streams and queues, so a slow one delays no other.
@@ -64,12 +71,11 @@ type Client struct {
 
 	routes routingTable
 	// anyNode serves the requests that have no shard, and holds those whose shard is not known yet.
-	anyNode        *shardClient
-	principals     principalTable
-	schedulerDelay schedulerDelay
-	barriers       barrierTable
-	waitOrder      waitOrder
-	counters       counters
+	anyNode    *shardClient
+	principals principalTable
+	barriers   barrierTable
+	waitOrder  waitOrder
+	counters   counters
 	// clock orders each write after the replies that preceded it, on whichever shard.
 	clock hlc.Clock
 
@@ -85,6 +91,9 @@ func New(config Config) *Client {
 	config.RequestTimeout = cmp.Or(config.RequestTimeout, DefaultTimeout)
 	if config.Dial == nil {
 		config.Dial = dialTCP
+	}
+	if config.openDriver == nil {
+		config.openDriver = (*Client).openStreamSocket
 	}
 	c := &Client{config: config, activated: make(chan struct{}, 1)}
 	rand.Read(c.routerID[:])
@@ -160,6 +169,9 @@ func (c *Client) Cancel(call *Call) {
 	}
 	shard.mutex.Lock()
 	if call.shard.Load() == shard {
+		if call.Request.Mode.RunsClientCommands() {
+			shard.losses.RecordLoss()
+		}
 		shard.checkDeadline(call, time.Now())
 	}
 	shard.unlockAndNotifyLater()

@@ -18,8 +18,6 @@ import (
 
 const electionDuration = 700 * time.Millisecond
 
-var errOverloaded = outcome.NewRefusal(outcome.Overloaded)
-
 // fixture is a client of a fakeCluster on virtual time. Its shard owns slot 0.
 type fixture struct {
 	*testing.T
@@ -292,7 +290,14 @@ func TestRemovedShardReleasesItsAbandonedWrites(t *testing.T) {
 			f.moveSlot(0, f.shards[1])
 			f.removed = append(f.removed, f.shard.id)
 		})
-		f.requirePayload(":2\r\n", 3*maxMapBackoff/2+2*tickInterval, f.startRequest(newRequest("INCR a")))
+		// The shard is down, so calls are refused until the client has the new map.
+		start, result := time.Now(), f.startRequest(newRequest("INCR a"))
+		for attempt := <-result; attempt.Err.Kind != 0; attempt = <-f.startRequest(newRequest("INCR a")) {
+			require.Equal(f, outcome.NotExecuted, attempt.Err.Kind)
+			require.Less(f, time.Since(start), 3*maxMapBackoff/2+2*tickInterval)
+			time.Sleep(tickInterval)
+		}
+		require.Equal(f, 2, f.getCounter("a"))
 	})
 }
 
@@ -309,24 +314,6 @@ func TestEvictionIsUnknownOnlyForAnAttemptInDoubt(t *testing.T) {
 		})
 		f.requireError(outcome.Unknown, result)
 		require.Equal(f, 3, f.getCounter("a"))
-	})
-}
-
-func TestOverloadIsPassedOnWithoutARetry(t *testing.T) {
-	runFixture(t, Config{Zone: "a"}, func(f *fixture) {
-		<-f.startRequest(newRequest("INCR a"))
-		f.applyChange(func() {
-			f.shard.leader.intercept = func(stream *fakeStream, request wire.Request) bool {
-				time.AfterFunc(450*time.Millisecond, func() {
-					f.applyChange(func() { stream.sendReply(request, wire.Reply{Status: wire.StatusError, Err: errOverloaded}) })
-				})
-				return true
-			}
-		})
-		require.Equal(f, errOverloaded, (<-f.startRequest(newRequest("GET a"))).Err)
-		require.Equal(f, errOverloaded, (<-f.startRequest(newRequest("INCR a"))).Err)
-		require.Equal(f, []int{3, 0, 0}, f.takeRequestCounts())
-		f.applyChange(func() { assert.Equal(f, 1, f.shard.leader.dialCount) })
 	})
 }
 
@@ -373,7 +360,7 @@ func TestRunningCommandOutlastsItsDeadline(t *testing.T) {
 	})
 }
 
-func TestReadsPreferTheZoneAndLeaveAFailedReplica(t *testing.T) {
+func TestLocalReadsPreferTheZoneAndLeaveAFailedReplica(t *testing.T) {
 	for name, test := range map[string]struct {
 		injectFault func(*fakeNode)
 		maxDuration time.Duration
@@ -385,7 +372,7 @@ func TestReadsPreferTheZoneAndLeaveAFailedReplica(t *testing.T) {
 		"stalled":    {func(n *fakeNode) { n.intercept = func(*fakeStream, wire.Request) bool { return true } }, followerReadTimeout + tickInterval},
 	} {
 		t.Run(name, func(t *testing.T) {
-			runFixture(t, Config{Zone: "b"}, func(f *fixture) {
+			runFixture(t, Config{Zone: "b", PrefersLocalReads: true}, func(f *fixture) {
 				<-f.startRequest(newRequest("INCR a"))
 				readRepeatedly := func() []int {
 					f.takeRequestCounts()
@@ -412,6 +399,40 @@ func TestReadsPreferTheZoneAndLeaveAFailedReplica(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestReadsStayOnTheLeaderUntilItsDelayExceedsThatOfAFollower(t *testing.T) {
+	runFixture(t, Config{Zone: "b"}, func(f *fixture) {
+		// The first reads after a change learn of it.
+		countReads := func(delays ...time.Duration) []int {
+			f.applyChange(func() {
+				for index, delay := range delays {
+					f.shard.nodes[index].admission.QueueDelay = delay
+				}
+			})
+			for index := range 40 {
+				if index == 30 {
+					f.takeRequestCounts()
+				}
+				<-f.startRequest(newRequest("INCR a"))
+				require.Zero(f, (<-f.startRequest(newRequest("GET a"))).Err)
+				time.Sleep(20 * time.Millisecond)
+			}
+			counts := f.takeRequestCounts()
+			counts[0] -= 10
+			return counts
+		}
+		const slow = 20 * time.Millisecond
+		require.Equal(f, []int{10, 0, 0}, countReads(time.Millisecond, 0, 0), "with an idle leader")
+		require.Equal(f, []int{0, 10, 0}, countReads(slow, 0, 0), "with a loaded leader")
+		require.Equal(f, []int{0, 0, 10}, countReads(slow, 2*slow, 0), "with a starved local follower")
+		require.Equal(f, []int{10, 0, 0}, countReads(slow, slow, slow), "with equal loads")
+		f.applyChange(func() {
+			f.shard.nodes[1].isDegraded = true
+			f.shard.electLeader(0)
+		})
+		require.Equal(f, []int{10, 0, 0}, countReads(slow, 0, slow), "with a degraded follower")
+	})
 }
 
 func TestPausedShardDelaysNoOtherAndBoundsItsOutput(t *testing.T) {
@@ -549,26 +570,6 @@ func TestIdenticalReadsShareOnlyAnUnsentRequest(t *testing.T) {
 			}
 			f.applyChange(func() { require.Equal(f, test.expectedCount, leader.requestCount, test.command) })
 		}
-	})
-}
-
-func TestOverloadIsRetriedOnlyShortlyAfterAFailover(t *testing.T) {
-	runFixture(t, Config{}, func(f *fixture) {
-		refuseNextRequest := func() {
-			f.shard.leader.intercept = func(stream *fakeStream, request wire.Request) bool {
-				stream.node.intercept = nil
-				stream.sendReply(request, wire.Reply{Status: wire.StatusError, Err: errOverloaded})
-				return true
-			}
-		}
-		<-f.startRequest(newRequest("INCR a"))
-		f.applyChange(func() { f.shard.electLeader(1) })
-		f.requirePayload(":2\r\n", DefaultTimeout, f.startRequest(newRequest("INCR a")))
-		f.applyChange(refuseNextRequest)
-		f.requirePayload(":3\r\n", DefaultTimeout, f.startRequest(newRequest("INCR a")))
-		time.Sleep(DefaultTimeout)
-		f.applyChange(refuseNextRequest)
-		require.Equal(f, errOverloaded, (<-f.startRequest(newRequest("INCR a"))).Err)
 	})
 }
 

@@ -28,7 +28,10 @@ func TestClientJoinsOnlyTheClusterThatItsSeedsOrItsConfigName(t *testing.T) {
 				other.pauseNode()
 				time.AfterFunc(test.seedDelay, func() { cluster.applyChange(other.resumeNode) })
 				defer time.Sleep(test.seedDelay + 1)
-				client := New(Config{Seeds: []string{"a:1", "b:1"}, ClusterID: test.clusterID, Dial: cluster.dialNode, Logger: slog.New(slog.DiscardHandler)})
+				client := New(Config{
+					Seeds: []string{"a:1", "b:1"}, ClusterID: test.clusterID, Dial: cluster.dialNode, Logger: slog.New(slog.DiscardHandler),
+					openDriver: openBlockingDriver,
+				})
 				defer client.Close()
 				require.ErrorIs(t, client.RefreshMap(t.Context()), test.expectedErr)
 				_, err := client.Execute(t.Context(), newRequest("INCR a"))

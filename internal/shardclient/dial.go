@@ -16,6 +16,7 @@ import (
 
 	"github.com/slotkv/slotkv/internal/redis/outcome"
 	"github.com/slotkv/slotkv/internal/redis/resp"
+	"github.com/slotkv/slotkv/internal/server/clientconn"
 	"github.com/slotkv/slotkv/internal/shardclient/retry"
 	"github.com/slotkv/slotkv/internal/shardclient/wire"
 )
@@ -124,26 +125,31 @@ func (s *shardClient) startDial(r *replica, now time.Time) {
 	c.running.Go(func() {
 		connection, input, err := c.openConnection(ctx, r, attempt)
 		cancel()
-		if opened := s.finishDial(r, attempt, connection, err); opened != nil {
-			c.running.Go(opened.writeFrames)
-			opened.readFrames(input)
-		} else if err == nil {
-			closeConnection(connection)
+		if start := s.finishDial(r, attempt, connection, input, err); start != nil {
+			start()
 		}
 	})
 }
 
-func (s *shardClient) finishDial(r *replica, attempt *dial, connection net.Conn, err error) *stream {
+// finishDial returns nil unless it has opened a stream, whose driver the caller must then start.
+func (s *shardClient) finishDial(r *replica, attempt *dial, connection *clientconn.DialedConn, input []byte, err error) (start func()) {
 	s.mutex.Lock()
 	defer s.unlockAndNotify()
 	if r.dial != attempt {
+		if err == nil {
+			connection.Close()
+		}
 		return nil
 	}
 	now := time.Now()
 	r.dial = nil
 	if err == nil {
-		r.stream, r.lastError = newStream(s, r, connection, now), nil
-		return r.stream
+		st := newStream(s, r, now)
+		if st.driver, start, err = s.client.config.openDriver(s.client, st, connection, input); err == nil {
+			s.client.counters.openStreams.Add(1)
+			r.stream, r.lastError = st, nil
+			return start
+		}
 	}
 	s.client.counters.failedDials.Add(1)
 	s.client.config.Logger.Debug("cannot open a shard stream", "address", r.Address, "error", err)
@@ -169,24 +175,15 @@ func dialTCP(ctx context.Context, address string) (net.Conn, error) {
 	timeoutMillis := int(wire.AcknowledgementTimeout.Milliseconds())
 	dialer := net.Dialer{Control: func(_, _ string, socket syscall.RawConn) (err error) {
 		controlErr := socket.Control(func(descriptor uintptr) {
-			err = errors.Join(unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, timeoutMillis),
-				unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentSocketBytes))
+			err = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, timeoutMillis)
 		})
 		return errors.Join(controlErr, err)
 	}}
 	return dialer.DialContext(ctx, "tcp", address)
 }
 
-// closeConnection omits the TLS alert, whose write could block.
-func closeConnection(connection net.Conn) {
-	if secured, isTLS := connection.(*tls.Conn); isTLS {
-		connection = secured.NetConn()
-	}
-	connection.Close()
-}
-
 // openConnection returns an upgraded connection, and the input that has followed the handshake.
-func (c *Client) openConnection(ctx context.Context, r *replica, attempt *dial) (_ net.Conn, input []byte, _ error) {
+func (c *Client) openConnection(ctx context.Context, r *replica, attempt *dial) (_ *clientconn.DialedConn, input []byte, _ error) {
 	connectContext, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
 	address, upgrade := r.Address, wire.AppendUpgrade(nil, c.routerID)
@@ -199,15 +196,14 @@ func (c *Client) openConnection(ctx context.Context, r *replica, attempt *dial) 
 	}
 	attempt.isConnected.Store(true)
 	stopClosing := context.AfterFunc(ctx, func() { socket.Close() })
-	connection := socket
-	if c.credentials.Load().tls != nil {
-		config := c.credentials.Load().tls.Clone()
+	config := c.credentials.Load().tls.Clone()
+	if config != nil {
 		config.ClientSessionCache = r.sessions
 		if config.ServerName == "" {
 			config.ServerName, _, _ = net.SplitHostPort(address) // The dial has validated the address.
 		}
-		connection = tls.Client(socket, config)
 	}
+	connection := clientconn.NewDialedConn(socket, config)
 	input, err = upgradeConnection(connection, attempt.principal, upgrade)
 	if !stopClosing() {
 		err = fmt.Errorf("handshake: %w", ctx.Err())

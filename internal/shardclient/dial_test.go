@@ -35,9 +35,9 @@ func TestCallersCredentialsOpenTheStreams(t *testing.T) {
 		for range 2 {
 			_, _, err = client.Authenticate(t.Context(), "game", "wrong")
 			require.ErrorContains(t, err, "WRONGPASS")
-			principal, role, err := client.Authenticate(t.Context(), "game", "secret")
+			principal, description, err := client.Authenticate(t.Context(), "game", "secret")
 			require.NoError(t, err)
-			require.Equal(t, "application", role)
+			require.Equal(t, "application", string(description.Detail))
 			require.True(t, request.Principal == nil || request.Principal == principal)
 			request.Principal = principal
 		}

@@ -70,6 +70,9 @@ type fakeNode struct {
 	byteDuration time.Duration
 	// replyDelay is the distance of the node, which delays each reply without delaying the next.
 	replyDelay time.Duration
+	// admission is part of each reply.
+	admission  wire.Admission
+	isDegraded bool
 	// intercept, if set, may handle a request instead of the node.
 	intercept                             func(*fakeStream, wire.Request) (isHandled bool)
 	upgradeReply                          string
@@ -132,6 +135,7 @@ func (c *fakeCluster) moveSlot(id slot.ID, shard *fakeShard) {
 
 func (c *fakeCluster) startClient(t testing.TB, config Config) *Client {
 	config.Seeds, config.Dial, config.Logger = []string{"c:1"}, c.dialNode, slog.New(slog.DiscardHandler)
+	config.openDriver = openBlockingDriver
 	client := New(config)
 	t.Cleanup(func() {
 		client.Close()
@@ -209,7 +213,11 @@ func (n *fakeNode) killNode() {
 
 func (n *fakeNode) closeStreams() {
 	for _, stream := range n.streams {
-		closeConnection(stream.connection)
+		if secured, isTLS := stream.connection.(*tls.Conn); isTLS {
+			secured.NetConn().Close() // The alert could block.
+		} else {
+			stream.connection.Close()
+		}
 	}
 	n.streams = nil
 }
@@ -315,7 +323,8 @@ func bufferConnection(connection net.Conn) net.Conn {
 
 func (s *fakeStream) sendState() {
 	shard := s.node.shard
-	s.output <- (&wire.ShardState{ClusterID: s.node.clusterID, HasShard: true, Route: shard.getRoute(), CommitIndex: shard.index}).AppendFrame(nil)
+	state := wire.ShardState{ClusterID: s.node.clusterID, HasShard: true, Route: shard.getRoute(), CommitIndex: shard.index, IsDegraded: s.node.isDegraded}
+	s.output <- state.AppendFrame(nil)
 }
 
 func decodeFrame[T any, P interface {
@@ -377,6 +386,7 @@ func (s *fakeStream) handleRequest(request wire.Request) {
 
 func (s *fakeStream) sendReply(request wire.Request, reply wire.Reply) {
 	reply.CallID, reply.CommitIndex = request.CallID, s.node.shard.index
+	reply.Admission = cmp.Or(reply.Admission, s.node.admission)
 	if len(reply.Payload) > wire.MaxChunkBytes {
 		s.downloads[reply.CallID] = &fakeDownload{unsent: reply.Payload, credit: wire.InitialReplyCredit}
 		reply.Payload, reply.HasMore = nil, true

@@ -17,6 +17,11 @@ type outage struct{ start, lastCallAt time.Time }
 func (s *shardClient) updateOutage(now time.Time) {
 	switch o := &s.outage; {
 	case s.isAnyNode(), s.hasLeader(), s.isClosed(), s.isRemoved.Load():
+		if s.hasLongOutage(now) {
+			for _, r := range s.replicas {
+				r.resetBackoff(now)
+			}
+		}
 		*o = outage{}
 	case s.queuedCalls.length+s.sentCalls.length > 0:
 		if o.lastCallAt = now; o.start.IsZero() {
@@ -27,14 +32,14 @@ func (s *shardClient) updateOutage(now time.Time) {
 	}
 }
 
-// isDown reports whether the outage has lasted for a request timeout.
-func (s *shardClient) isDown(now time.Time) bool {
-	return !s.outage.start.IsZero() && now.Sub(s.outage.start) >= s.client.config.RequestTimeout && !s.hasLeader()
+func (s *shardClient) hasLongOutage(now time.Time) bool {
+	return !s.outage.start.IsZero() && now.Sub(s.outage.start) >= s.client.config.RequestTimeout
 }
 
-// refuseIfDown ends an unsent call at once, because its client's later replies would wait behind it. Waits and listeners outlast outages.
+// refuseIfDown ends an unsent call at once in a long outage, because its client's later replies would wait behind it.
+// Waits and listeners outlast outages.
 func (s *shardClient) refuseIfDown(call *Call, now time.Time) (isRefused bool) {
-	if mode := call.Request.Mode; !s.isDown(now) || mode == wire.ModeWait || mode.Listens() {
+	if mode := call.Request.Mode; !s.hasLongOutage(now) || s.hasLeader() || mode == wire.ModeWait || mode.Listens() {
 		return false
 	}
 	s.outage.lastCallAt = now

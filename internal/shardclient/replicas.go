@@ -24,16 +24,6 @@ const (
 	followerReadTimeout = 600 * time.Millisecond
 	// resultStreamTimeout ends the result streams of an unresponsive node.
 	resultStreamTimeout = 10 * time.Second
-
-	// otherZonePenalty is added to the latency of a replica outside the client's zone.
-	otherZonePenalty = time.Millisecond
-	// refusalPenalty is added to the latency of a read that a follower has left to the leader.
-	refusalPenalty = 10 * time.Millisecond
-	// latencySmoothing is the inverse weight of a sample in the moving average.
-	latencySmoothing = 8
-	// A replica that gets no reads gets one after minProbeInterval, or after probeLatencyFactor times its latency if that is longer.
-	minProbeInterval   = time.Second
-	probeLatencyFactor = 20
 )
 
 var errReplicaRemoved = errors.New("the node is no longer used for the shard")
@@ -49,11 +39,9 @@ type replica struct {
 	// unreachableSince is kept only while the replica leads.
 	unreachableSince time.Time
 	mapRequestedAt   time.Time
-	// latency is the moving average of its reads, and selectedAt the time of the last one.
+	// latency is the moving average of its reads, and measuredAt the time of the last one.
 	latency    time.Duration
-	selectedAt time.Time
-	// isProbed replaces latency, which is outdated, by the next sample.
-	isProbed bool
+	measuredAt time.Time
 }
 
 // isUsable reports whether the replica can get a request now.
@@ -61,22 +49,15 @@ func (r *replica) isUsable() bool {
 	return r != nil && r.stream != nil && r.stream.isMember && !r.stream.isUnresponsive && len(r.stream.output) < maxOutputBytes
 }
 
-// acceptsRead reports whether a slow read may move to r from source. A starved replica still runs the reads that leave it, so moves
-// between congested streams would multiply the load. One that answers its pings in time, or not at all, is not starved.
-func (r *replica) acceptsRead(source *stream, now time.Time) bool {
-	isDead := source.isUnresponsive && now.Sub(source.firstPingAt) >= listenerTimeout
-	return r.isUsable() && (!r.stream.congestion.window.IsLimited() || isDead || !source.isPingLate(now))
-}
-
-func (r *replica) recordLatency(latency time.Duration) {
-	if r.isProbed {
-		r.latency, r.isProbed = latency, false
-	}
-	r.latency += (latency - r.latency) / latencySmoothing
+// acceptsRead reports whether a slow read may move to r. A starved replica still runs the reads that leave it, so a move to one
+// without credit would only multiply the load.
+func (r *replica) acceptsRead(x *exchange, now time.Time) bool {
+	isDead := x.stream.isUnresponsive && now.Sub(x.stream.firstPingAt) >= listenerTimeout
+	return r.isUsable() && (isDead || r.stream.credit.findBlockingAccount(x.call, now) == nil)
 }
 
 // selectReplica returns nil if the call must wait.
-func (s *shardClient) selectReplica(call *Call, now time.Time) (selected *replica) {
+func (s *shardClient) selectReplica(call *Call, now time.Time) *replica {
 	if call.needsLeader {
 		if s.leader.isUsable() {
 			return s.leader
@@ -91,34 +72,7 @@ func (s *shardClient) selectReplica(call *Call, now time.Time) (selected *replic
 			return s.replicas[index]
 		}
 	}
-	if preferred := s.findPreferredReplica(now); preferred != nil {
-		return preferred
-	}
-	var lowestCost time.Duration
-	for _, r := range s.replicas {
-		if !r.isUsable() || r.stream.state.IsDegraded && r != s.leader && s.leader.isUsable() {
-			continue
-		}
-		latency := r.latency
-		if r.isDueForProbe(now) {
-			latency = 0
-		}
-		if zone := s.client.config.Zone; zone != "" && r.Zone != zone {
-			latency += otherZonePenalty
-		}
-		if r.stream.congestion.window.IsFull() {
-			latency += maxWindowWait
-		}
-		// The open exchanges turn reads away from a stalled replica before any of them has been measured.
-		if cost := (latency + 1) * time.Duration(r.stream.busyCount+1); selected == nil || cost < lowestCost {
-			selected, lowestCost = r, cost
-		}
-	}
-	if selected != nil {
-		selected.isProbed = selected.isProbed || selected.isDueForProbe(now)
-		selected.selectedAt = now
-	}
-	return selected
+	return s.selectReadReplica(call, now)
 }
 
 // selectMapSource takes the nodes in turn, because one that is cut off from the controllers has an old map.
@@ -134,10 +88,6 @@ func (s *shardClient) selectMapSource(now time.Time) (selected *replica) {
 	return selected
 }
 
-func (r *replica) isDueForProbe(now time.Time) bool {
-	return now.Sub(r.selectedAt) > max(minProbeInterval, probeLatencyFactor*r.latency)
-}
-
 // isReplyUnlikely reports whether another replica should answer instead of the one that has the exchange.
 func (s *shardClient) isReplyUnlikely(x *exchange, now time.Time) bool {
 	call, r := x.call, x.stream.replica
@@ -149,14 +99,14 @@ func (s *shardClient) isReplyUnlikely(x *exchange, now time.Time) bool {
 	}
 	switch elapsed := now.Sub(x.sentAt); {
 	case x.stream.isUnresponsive && elapsed >= pingTimeout*time.Duration(2*call.retryCount) &&
-		slices.ContainsFunc(s.replicas, func(other *replica) bool { return other.acceptsRead(x.stream, now) }):
+		slices.ContainsFunc(s.replicas, func(other *replica) bool { return other.acceptsRead(x, now) }):
 		call.retryCount++
-	case elapsed >= followerReadTimeout && !x.hasProgress && r != s.leader && s.leader.acceptsRead(x.stream, now):
+	case elapsed >= followerReadTimeout && !x.hasProgress && r != s.leader && s.leader.acceptsRead(x, now):
 		call.needsLeader = true
 	default:
 		return false
 	}
-	r.recordLatency(now.Sub(x.sentAt))
+	r.recordLatency(now.Sub(x.sentAt), now)
 	s.client.counters.movedReads.Add(1)
 	return true
 }
@@ -173,6 +123,9 @@ func (s *shardClient) handleShardState(from *stream, state wire.ShardState, now 
 	}
 	if from.isMember && !s.isAnyNode() {
 		s.client.observeRoute(state.Route)
+		if state.AcceptsShardPipelines {
+			s.acceptsShardPipelines.Store(true)
+		}
 	}
 	s.updateLeader(now)
 	s.dispatchQueuedCalls(now)
@@ -188,9 +141,6 @@ func (s *shardClient) updateLeader(now time.Time) {
 	}
 	if latest == nil || s.isAnyNode() || s.leader != nil && s.leader.Address == latest.Leader {
 		return
-	}
-	if s.leader != nil {
-		s.failoverAt = now
 	}
 	s.addMissingReplicas()
 	s.leader = s.addReplica(wire.Replica{Address: latest.Leader})
@@ -253,7 +203,7 @@ func (s *shardClient) maintainReplicas(now time.Time) {
 	contactCount := 0
 	for _, r := range s.replicas {
 		if r.stream != nil {
-			r.stream.updateWindow(now)
+			r.stream.spendCredit(now)
 			r.stream.checkResponsiveness(now, s.leader == nil || !s.leader.isReachable() || s.queuedCalls.length > 0)
 		}
 		if r.isReachable() || r.isDialing() && r.failureCount == 0 && now.Sub(r.dialedAt) < pingTimeout {

@@ -23,9 +23,10 @@ func (st *stream) handleReplyFrame(body []byte, now time.Time) error {
 	st.shard.client.clock.ObserveRemote(reply.Timestamp)
 	st.answerSharers(reply, now)
 	x := st.exchanges[reply.CallID]
+	if reply.Status != wire.StatusRunning && reply.Status != wire.StatusListening {
+		st.credit.recordAdmission(reply.Admission, x, now)
+	}
 	switch {
-	case reply.CallID == st.congestion.timedPingID:
-		st.recordPingReply(now)
 	case x == nil:
 	case x.transfer != nil && x.transfer.hasReply:
 		if reply.Status != wire.StatusRunning {
@@ -92,14 +93,15 @@ func classifyReply(reply *wire.Reply, isFence bool) retry.Event {
 func (s *shardClient) handleReply(x *exchange, reply *wire.Reply, now time.Time) {
 	call, sender, sentAt := x.call, x.stream.replica, x.sentAt
 	event := classifyReply(reply, x == &call.fence)
-	if x == &call.attempt && s.isFailoverBacklog(call, reply, now) {
-		event = retry.AttemptRejected
+	isOverload := x == &call.attempt && isOverloadRefusal(call, reply)
+	if isOverload && reply.ResultCount == 0 {
+		call.recordOverload(reply.Err, now)
+		event, call.retryCount, sentAt = retry.AttemptRejected, max(call.retryCount, minOverloadRetryCount), now
 	}
 	if x == &call.fence && (event == retry.RecordLost || reply.Err.Kind != 0) && call.attempt.isReceivingReply(now) {
 		// The fence lacks the result that is arriving. dispatchCall repeats the fence only if the attempt's reply is lost.
 		event = retry.ReplyLost
 	}
-	x.recordReply(now)
 	x.closeExchange()
 	switch {
 	case sender != s.leader || !call.needsLeader:
@@ -115,13 +117,15 @@ func (s *shardClient) handleReply(x *exchange, reply *wire.Reply, now time.Time)
 	case call.needsLeader:
 	case event != retry.ResultReceived && s.client.findShard(&call.Request) == s:
 		// A follower that lacks the slot refuses faster than the others answer.
-		sender.latency = max(sender.latency, now.Sub(sentAt)+refusalPenalty)
+		sender.latency, sender.measuredAt = max(sender.latency, now.Sub(sentAt)+refusalPenalty), now
 		call.needsLeader = !s.isAnyNode()
 	default:
-		sender.recordLatency(now.Sub(sentAt))
+		sender.recordLatency(now.Sub(sentAt), now)
 	}
 	if event == retry.ResultReceived {
-		call.setResult(reply)
+		if call.setResult(reply); isOverload {
+			call.Result.Err = outcome.Error{} // The caller submits the rest again, which then waits for credit.
+		}
 		call.Result.WaitDuration = now.Sub(call.submittedAt) - min(now.Sub(sentAt), call.work.duration+2*wire.RunningInterval)
 	} else if reply.Status != wire.StatusFenced && (!call.needsLeader || sender == s.leader) {
 		call.delayRetry(sentAt)
@@ -136,12 +140,6 @@ func (s *shardClient) handleReply(x *exchange, reply *wire.Reply, now time.Time)
 		}
 	}
 	s.handleEvent(call, event, now)
-}
-
-// isFailoverBacklog reports whether reply refuses call for the queue that a new leader starts with, which a further attempt outlasts.
-func (s *shardClient) isFailoverBacklog(call *Call, reply *wire.Reply, now time.Time) bool {
-	return reply.Status == wire.StatusError && reply.Err.Cause == outcome.Overloaded && reply.Err.Kind == outcome.NotExecuted &&
-		reply.ResultCount == 0 && now.Sub(s.failoverAt) < DefaultTimeout && !call.retry.IsStopping
 }
 
 func (c *Call) setResult(reply *wire.Reply) {

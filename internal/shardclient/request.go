@@ -31,6 +31,10 @@ type Request struct {
 	Mode wire.Mode
 	// Slot selects the shard. LastSlot is only for wire.ModeSlotRange.
 	Slot, LastSlot slot.ID
+	// OtherSlots are those of the later commands in wire.ModeShardPipeline, which needs EndsAtMove.
+	OtherSlots []slot.ID
+	// Tag is the keyspace.Tag of the first key, or 0. It selects the credit of a hot tag.
+	Tag uint64
 	// Shard selects the shard in wire.ModeShard.
 	Shard api.ShardID
 	// Payload holds CommandCount commands, each a RESP array of bulk strings, without MULTI and EXEC.
@@ -51,7 +55,8 @@ type Request struct {
 	Watches []wire.Watch
 	// ReportsReads asks for Result.Reads, which only the leader has.
 	ReportsReads bool
-	// EndsAtMove returns the call without a result or an error, and not executed, if its slot turns out to be on another shard.
+	// EndsAtMove returns the call without a result or an error, and not executed, if its slot turns out to be on another shard,
+	// or if its node lacks wire.ModeShardPipeline.
 	EndsAtMove bool
 	// ScriptCopies has at most wire.MaxScriptCopyCount elements.
 	ScriptCopies []ScriptCopy

@@ -78,6 +78,14 @@ func (c *Client) GetOwner(id slot.ID) (_ api.ShardID, isKnown bool) {
 	return 0, false
 }
 
+// FindPipelineShard returns the owner of a slot if that accepts wire.ModeShardPipeline.
+func (c *Client) FindPipelineShard(id slot.ID) (_ api.ShardID, isAccepted bool) {
+	if shard := c.routes.owners[id].Load(); shard != nil {
+		return shard.id, shard.acceptsShardPipelines.Load()
+	}
+	return 0, false
+}
+
 // HasLeader reports whether the client has contact with a leader of a shard.
 func (c *Client) HasLeader(id api.ShardID) bool {
 	shard := c.findShard(&Request{Mode: wire.ModeShard, Shard: id})

@@ -1,6 +1,7 @@
 package shardclient
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -27,6 +28,8 @@ type shardClient struct {
 	// route and isRemoved are set by the routing table, which cannot take the mutex.
 	route     atomic.Pointer[wire.Route]
 	isRemoved atomic.Bool
+	// acceptsShardPipelines follows the latest wire.ShardState.
+	acceptsShardPipelines atomic.Bool
 	// isActive is true while the shard gets ticks.
 	isActive atomic.Bool
 
@@ -36,8 +39,6 @@ type shardClient struct {
 	replicas     []*replica
 	// leader is the one that a connected replica has named for the highest term.
 	leader *replica
-	// failoverAt is when leader last replaced another.
-	failoverAt time.Time
 	// relay is a second path to the leader, or nil.
 	relay *replica
 	// isRelayEarly is set if relay has started before relayDelay.
@@ -48,6 +49,7 @@ type shardClient struct {
 	lanes                        retry.Lanes
 	breaker                      retry.Breaker
 	outage                       outage
+	losses                       retry.Losses
 	// commitIndex is the last one that a replica has reported.
 	commitIndex uint64
 	// queuedCalls have an attempt or a fence to send. The other two lists expect a reply.
@@ -84,11 +86,10 @@ func (s *shardClient) unlockAndTakeCalls() (first *Call) {
 }
 
 func (c *Client) deliverCalls(first *Call) {
-	for index := 0; first != nil; index++ {
+	for first != nil {
 		call := first
 		first, call.list, call.previous, call.next = call.next, nil, nil, nil
 		if call.retry.Phase == retry.Finished {
-			call.BurstIndex = index
 			call.Handler.HandleResult(call)
 		} else {
 			c.routeCall(call, time.Now())
@@ -170,7 +171,8 @@ func (s *shardClient) abandonCall(call *Call, now time.Time) {
 	request := &call.Request
 	abandoned := &Call{
 		Request: Request{
-			Mode: request.Mode, Slot: request.Slot, LastSlot: request.LastSlot, ConnectionID: request.ConnectionID, Principal: request.Principal,
+			Mode: request.Mode, Slot: request.Slot, LastSlot: request.LastSlot, OtherSlots: slices.Clone(request.OtherSlots),
+			ConnectionID: request.ConnectionID, Principal: request.Principal,
 		},
 		callState: callState{retry: call.retry, id: call.id, needsLeader: true},
 	}
@@ -245,7 +247,7 @@ func (s *shardClient) dispatchCall(call *Call, now time.Time) {
 		s.finishCall(call, now)
 		return
 	}
-	if isUnsent && s.refuseIfDown(call, now) {
+	if isUnsent && (s.refuseIfDown(call, now) || s.refuseIfOverloaded(call, now)) {
 		return
 	}
 	var target *replica
@@ -257,14 +259,21 @@ func (s *shardClient) dispatchCall(call *Call, now time.Time) {
 	switch {
 	case target == nil, call.attempt.isReceivingReply(now), isUnsent && s.client.waitOrder.delaysRequest(&call.Request, target.Address, now),
 		call.needsLeader && !call.bypassesBreaker(target) && !s.breaker.AdmitCall(now):
-		if target == nil {
-			call.excludedAt = time.Time{} // An outage is no overload.
+		if !s.hasLeader() {
+			call.overloadedSince = time.Time{} // An outage is no overload.
+		}
+		// A full socket does not cost the call its turn.
+		if st := call.creditStream; st == nil || st.isClosed || !st.replica.isReachable() || target != nil {
+			call.leaveCreditQueue()
 		}
 		s.queueCall(call, now)
-	case target.stream.excludesCall(call, now):
-		s.delayExcludedCall(call, target.stream, now)
+	case isUnsent && call.Request.Mode == wire.ModeShardPipeline && !target.stream.state.AcceptsShardPipelines:
+		s.acceptsShardPipelines.Store(false)
+		s.finishCall(call, now)
 	case isUnsent:
-		s.sendAttempt(call, target.stream, now)
+		if !s.waitForCredit(call, target.stream, now) {
+			s.sendAttempt(call, target.stream, now)
+		}
 	default:
 		s.sendFence(call, target.stream, now)
 	}
@@ -330,7 +339,6 @@ func (s *shardClient) handleTick() (isIdle bool) {
 
 func (s *shardClient) checkSentCalls(calls *callList, now time.Time) {
 	for call := range calls.iterateCalls {
-		call.attempt.checkLateness(now)
 		if s.checkDeadline(call, now) {
 			continue
 		}

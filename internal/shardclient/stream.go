@@ -5,7 +5,6 @@ import (
 	"errors"
 	"maps"
 	"net"
-	"runtime"
 	"slices"
 	"time"
 
@@ -23,20 +22,19 @@ const (
 	busyInputBytes = 128 << 10
 )
 
-// stream is an open connection to a replica. One goroutine reads it and one writes it. The shard's mutex guards its fields.
+// stream is an open connection to a replica. The shard's mutex guards its fields.
 type stream struct {
-	shard      *shardClient
-	replica    *replica
-	connection net.Conn
-	openedAt   time.Time
-	isClosed   bool
+	shard    *shardClient
+	replica  *replica
+	driver   streamDriver
+	openedAt time.Time
+	isClosed bool
 
 	state wire.ShardState
 	// isMember is true while state names the expected cluster and shard.
 	isMember bool
 
 	output       []byte
-	hasOutput    chan struct{}
 	writtenBytes int64
 	// uploads are the exchanges that have credit for a further chunk.
 	uploads []*exchange
@@ -49,7 +47,9 @@ type stream struct {
 	// busyCount counts the exchanges that are no waits.
 	busyCount  int
 	principals map[*Principal]uint32
-	congestion congestion
+	credit     streamCredit
+	// creditWaiterCount calls wait in the accounts of credit.
+	creditWaiterCount int
 
 	// silentSince is the time of the last input, or of the request that has raised busyCount from 0.
 	silentSince time.Time
@@ -60,17 +60,15 @@ type stream struct {
 	reply wire.Reply
 }
 
-func newStream(shard *shardClient, r *replica, connection net.Conn, now time.Time) *stream {
-	shard.client.counters.openStreams.Add(1)
+func newStream(shard *shardClient, r *replica, now time.Time) *stream {
 	return &stream{
-		shard: shard, replica: r, connection: connection, openedAt: now, hasOutput: make(chan struct{}, 1),
+		shard: shard, replica: r, openedAt: now,
 		exchanges: map[uint64]*exchange{}, principals: map[*Principal]uint32{},
 	}
 }
 
 func (s *shardClient) sendAttempt(call *Call, st *stream, now time.Time) {
 	r := &call.Request
-	call.excludedAt = time.Time{}
 	if call.retry.IsWrite {
 		call.id = s.allocateRequestID(r.Mode)
 	}
@@ -105,6 +103,7 @@ func (s *shardClient) sendAttempt(call *Call, st *stream, now time.Time) {
 		call.attempt.transfer = &transfer{unsent: r.Payload, isRepeated: call.hasSentChunk}
 	}
 	if !st.shareRead(call) {
+		call.attempt.charge = st.credit.chargeAttempt(call, now)
 		st.setOutput(request.AppendFrame(st.output))
 	}
 	call.retry.HandleEvent(retry.AttemptSent)
@@ -156,10 +155,10 @@ func (s *shardClient) sendFence(call *Call, st *stream, now time.Time) {
 	s.sentCalls.pushCall(call)
 }
 
-// setOutput takes the output after a frame was appended, and wakes the writer for the first one.
+// setOutput takes the output after a frame was appended, and requests a write for the first one.
 func (st *stream) setOutput(output []byte) {
 	if len(st.output) == 0 {
-		sendSignal(st.hasOutput)
+		st.driver.requestTurn()
 	}
 	st.output = output
 }
@@ -188,9 +187,6 @@ func (st *stream) openExchange(x *exchange, call *Call, now time.Time) (callID u
 	st.lastCallID++
 	*x = exchange{call: call, stream: st, callID: st.lastCallID, sentAt: now, isWait: call.Request.Mode == wire.ModeWait}
 	st.exchanges[x.callID] = x
-	if x.isInWindow = call.usesWindow(); x.isInWindow {
-		st.congestion.window.AddOpenCount(1)
-	}
 	if !x.isWait {
 		if st.busyCount == 0 && st.firstPingAt.IsZero() {
 			st.silentSince = now
@@ -204,9 +200,7 @@ func (st *stream) openExchange(x *exchange, call *Call, now time.Time) (callID u
 func (x *exchange) closeExchange() {
 	st := x.stream
 	delete(st.exchanges, x.callID)
-	if x.isInWindow {
-		st.congestion.window.AddOpenCount(-1)
-	}
+	x.charge.releaseCharge()
 	if !x.isWait {
 		st.busyCount--
 	}
@@ -252,7 +246,6 @@ func (st *stream) checkResponsiveness(now time.Time, expectsState bool) {
 func (st *stream) sendPing(now time.Time) {
 	st.lastCallID++
 	st.lastPingAt = now
-	st.congestion.recordPing(st.lastCallID, now)
 	st.setOutput((&wire.Request{CallID: st.lastCallID, Mode: wire.ModePing}).AppendFrame(st.output))
 }
 
@@ -262,8 +255,7 @@ func (st *stream) closeStream(cause error, now time.Time) {
 	}
 	s, r := st.shard, st.replica
 	st.isClosed, r.stream = true, nil
-	closeConnection(st.connection)
-	sendSignal(st.hasOutput)
+	st.driver.requestTurn()
 	s.client.counters.openStreams.Add(-1)
 	s.client.config.Logger.Debug("a shard stream has closed", "address", r.Address, "error", cause)
 	if now.Sub(st.openedAt) >= stableStreamAge {
@@ -277,60 +269,44 @@ func (st *stream) closeStream(cause error, now time.Time) {
 	}
 }
 
-// writeFrames writes all frames that have accumulated during its previous write with one system call.
-func (st *stream) writeFrames() {
+// takeOutput returns the bytes to write next, if canWrite. They are valid until the next call, and spare is the driver's buffer for that.
+func (st *stream) takeOutput(spare *[]byte, canWrite bool) (output []byte, isOpen bool) {
 	s := st.shard
-	var spare []byte
-	for range st.hasOutput {
-		// Runnable goroutines may have further requests for this write.
-		runtime.Gosched()
-		s.mutex.Lock()
-		if st.isClosed {
-			s.mutex.Unlock()
-			return
-		}
-		wasFull := len(st.output) >= maxOutputBytes
-		output := st.appendChunks(st.output)
-		st.writtenBytes += int64(len(output))
-		st.output, st.sharedReads.sentCallID = spare, st.lastCallID
-		if wasFull {
-			s.dispatchQueuedCalls(time.Now())
-		}
-		s.unlockAndNotify()
-		if len(output) > 0 {
-			_, err := st.connection.Write(output)
-			if err != nil {
-				// The reader closes the stream, after the replies that have already arrived.
-				_ = st.connection.SetReadDeadline(time.Now().Add(pingTimeout))
-				return
-			}
-		}
-		if spare = output[:0]; cap(output) > max(idleBufferBytes, 8*len(output)) {
-			spare = nil
-		}
+	s.mutex.Lock()
+	defer s.unlockAndNotify()
+	if st.isClosed || !canWrite || len(st.output)+len(st.uploads) == 0 {
+		return nil, !st.isClosed
 	}
+	wasFull, hadUploads := len(st.output) >= maxOutputBytes, len(st.uploads) > 0
+	output = st.appendChunks(st.output)
+	st.writtenBytes += int64(len(output))
+	st.output, st.sharedReads.sentCallID = *spare, st.lastCallID
+	if *spare = output[:0]; cap(output) > max(idleBufferBytes, 8*len(output)) {
+		*spare = nil
+	}
+	if wasFull {
+		s.dispatchQueuedCalls(time.Now())
+	}
+	if wasFull || hadUploads {
+		st.spendCredit(time.Now())
+	}
+	return output, true
 }
 
-func (st *stream) readFrames(initialInput []byte) {
+// receiveInput handles the complete frames of input, which readErr follows. It returns the buffer for the next read, which starts with the rest.
+func (st *stream) receiveInput(input []byte, readErr error) (_ []byte, isOpen bool) {
 	s := st.shard
-	input := append(bytepool.Get(idleBufferBytes), initialInput...)
-	for readErr := error(nil); ; {
-		s.mutex.Lock()
-		now := time.Now()
-		rest, neededBytes, err := st.handleInput(input, now)
-		if err = cmp.Or(err, readErr); err != nil {
-			st.closeStream(err, now)
-			s.updateLeader(now)
-		}
-		s.unlockAndNotify()
-		if err != nil {
-			return
-		}
-		input = prepareInput(input, rest, neededBytes)
-		var byteCount int
-		byteCount, readErr = st.connection.Read(input[len(input):cap(input)])
-		input = input[:len(input)+byteCount]
+	s.mutex.Lock()
+	now := time.Now()
+	rest, neededBytes, err := st.handleInput(input, now)
+	if err = cmp.Or(err, readErr); err != nil {
+		st.closeStream(err, now)
+		s.updateLeader(now)
 	}
+	if s.unlockAndNotify(); err != nil {
+		return nil, false
+	}
+	return prepareInput(input, rest, neededBytes), true
 }
 
 // prepareInput returns a buffer that starts with rest, the end of input, and whose size follows the traffic.
@@ -358,9 +334,8 @@ func (st *stream) handleInput(input []byte, now time.Time) (rest []byte, neededB
 		if errors.Is(err, wire.ErrIncomplete) {
 			if wasUnresponsive {
 				st.shard.dispatchQueuedCalls(now)
-			} else if st.congestion.window.IsLimited() {
-				st.fillWindow(now)
 			}
+			st.spendCredit(now)
 			return input, frameBytes, nil
 		}
 		if err == nil {

@@ -30,7 +30,6 @@ type transfer struct {
 	isRepeated bool
 	// streamBytes of all calls have been written from startOffset, the stream's writtenBytes at the first credit, to the latest chunk.
 	startOffset, streamBytes int64
-	startedAt                time.Time
 	acknowledgedBytes        int
 
 	hasReply bool
@@ -56,36 +55,38 @@ func (st *stream) handleCreditFrame(body []byte, now time.Time) error {
 		return nil
 	}
 	if len(x.transfer.unsent) == len(x.call.Request.Payload) {
-		x.transfer.startOffset, x.transfer.startedAt = st.writtenBytes, now
+		x.transfer.startOffset = st.writtenBytes
 	}
 	if x.transfer.uploadCredit == 0 {
 		st.uploads = append(st.uploads, x)
-		sendSignal(st.hasOutput)
+		st.driver.requestTurn()
 	}
 	x.transfer.uploadCredit += credit.ByteCount
 	return nil
 }
 
-// appendChunks appends one chunk of the next upload in turn, so that a small request waits behind no more than that.
+// appendChunks gives the uploads, which take turns, as many bytes as the frames of output have, and at least one chunk.
+// So a small request waits behind little more than a chunk, and small requests cannot starve an upload.
 func (st *stream) appendChunks(output []byte) []byte {
-	if len(st.uploads) == 0 {
-		return output
-	}
-	now := time.Now()
-	x := st.selectUpload(now)
-	t := x.transfer
-	byteCount := min(len(t.unsent), t.uploadCredit, wire.MaxChunkBytes)
-	data := wire.Data{CallID: x.callID, Chunk: t.unsent[:byteCount], IsLast: byteCount == len(t.unsent)}
-	t.unsent, t.uploadCredit = t.unsent[byteCount:], t.uploadCredit-byteCount
-	x.call.hasSentChunk, t.streamBytes = true, st.writtenBytes-t.startOffset
-	x.recordProgress(uploadProgress, now)
-	if data.IsLast || t.uploadCredit == 0 {
-		st.removeUpload(x)
+	for frameBytes := len(output); len(st.uploads) > 0 && len(output) <= 2*frameBytes; {
+		x := st.uploads[0]
+		t := x.transfer
+		byteCount := min(len(t.unsent), t.uploadCredit, wire.MaxChunkBytes)
+		data := wire.Data{CallID: x.callID, Chunk: t.unsent[:byteCount], IsLast: byteCount == len(t.unsent)}
+		t.unsent, t.uploadCredit = t.unsent[byteCount:], t.uploadCredit-byteCount
+		x.call.hasSentChunk, t.streamBytes = true, st.writtenBytes-t.startOffset
+		x.recordProgress(uploadProgress, time.Now())
+		if st.uploads = slices.Delete(st.uploads, 0, 1); data.IsLast {
+			x.charge.releaseBytes()
+		} else if t.uploadCredit > 0 {
+			st.uploads = append(st.uploads, x)
+		}
+		output = data.AppendFrame(output)
 	}
 	if len(st.uploads) > 0 {
-		sendSignal(st.hasOutput)
+		st.driver.requestTurn()
 	}
-	return data.AppendFrame(output)
+	return output
 }
 
 func (st *stream) removeUpload(x *exchange) {

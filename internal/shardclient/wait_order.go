@@ -72,10 +72,19 @@ func (w *slotWaits) removeWaitLocked(call *Call) {
 
 // delaysRequest reports whether request could pass a wait if it were sent to the node at address now.
 func (o *waitOrder) delaysRequest(request *Request, address string, now time.Time) bool {
-	w := o.slots[request.Slot].Load()
-	if w == nil || !request.IsWrite || !request.Mode.RunsClientCommands() {
+	if !request.IsWrite || !request.Mode.RunsClientCommands() {
 		return false
 	}
+	isDelayed := false
+	for slots := range request.iterateSlots {
+		if w := o.slots[slots.First].Load(); w != nil && w.delaysWrite(address, now) {
+			isDelayed = true
+		}
+	}
+	return isDelayed
+}
+
+func (w *slotWaits) delaysWrite(address string, now time.Time) bool {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if w.countsByNode[address] == len(w.nodes) {

@@ -90,10 +90,9 @@ func (w *workload) waitForProgress() {
 func TestEveryResultIsExactThroughFailoversAndCutovers(t *testing.T) {
 	t.Parallel()
 	cluster := clustertest.Start(t, clustertest.Options{ShardCount: 2, UsesProxies: true})
-	w := &workload{t: t, client: shardclient.New(shardclient.Config{Seeds: []string{cluster.GetSeed()}})}
+	w := &workload{t: t, client: cluster.NewShardClient(cluster.GetSeed())}
 	ctx, stop := context.WithCancel(t.Context())
 	var writers sync.WaitGroup
-	defer w.client.Close()
 	defer writers.Wait()
 	defer stop()
 	for index := range writerCount {
@@ -146,8 +145,7 @@ func TestEveryResultIsExactThroughFailoversAndCutovers(t *testing.T) {
 func TestLargeValueTravelsInChunks(t *testing.T) {
 	t.Parallel()
 	cluster := clustertest.Start(t, clustertest.Options{})
-	client := shardclient.New(shardclient.Config{Seeds: []string{cluster.GetSeed()}})
-	defer client.Close()
+	client := cluster.NewShardClient(cluster.GetSeed())
 	for _, byteCount := range []int{wire.MaxChunkBytes, 300_000, wire.InitialReplyCredit, 20 << 20} {
 		value := strings.Repeat("0123456", byteCount/7)
 		_, err := client.Execute(t.Context(), newRequest(true, []string{"SET", "key", value}))

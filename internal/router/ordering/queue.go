@@ -112,6 +112,9 @@ func (q *Queue[Request]) StartBatch() (first *Entry[Request], wasDeferred bool) 
 	return nil, false
 }
 
+// HasReadySlot reports whether StartBatch has a further slot that has not been deferred.
+func (q *Queue[Request]) HasReadySlot() bool { return q.readyIndex < len(q.readySlots) }
+
 // FinishBatch marks the first answeredCount entries of a slot as answered. The others form its next batch.
 func (q *Queue[Request]) FinishBatch(id slot.ID, answeredCount int) {
 	pending := q.slots[id]

@@ -77,6 +77,11 @@ type Conn struct {
 	// Stream is the Conn itself, or TLS on top of it.
 	Stream Stream
 
+	// isOutgoing is set for a connection to a server.
+	isOutgoing bool
+	// readyAfter is the start of the poll that preceded the last one at which a Loop took the connection.
+	readyAfter time.Duration
+
 	// isDrained means that the kernel had no more input, and that any new input
 	// will signal readiness, after which CollectReadiness clears it. It saves the read that would
 	// fail with EAGAIN.
@@ -322,11 +327,15 @@ func (c *Conn) SendUnsent(shouldStop func() bool) error {
 	if err != nil {
 		count = len(c.unsent)
 	}
-	c.memory.Grow(-count)
-	if c.unsent = c.unsent[count:]; len(c.unsent) == 0 {
+	c.dropUnsent(count)
+	return err
+}
+
+func (c *Conn) dropUnsent(byteCount int) {
+	c.memory.Grow(-byteCount)
+	if c.unsent = c.unsent[byteCount:]; len(c.unsent) == 0 {
 		c.unsent = nil
 	}
-	return err
 }
 
 // writeBlocking reads ahead while it waits: many clients send a whole pipeline

@@ -10,7 +10,7 @@ func (c *Conn) AppendBacklog(buffer []byte) []byte {
 	return buffer
 }
 
-// Detach closes the descriptor of a socket that another process continues to serve. The connection stays owned.
+// Detach closes the descriptor without a linger, so another process can continue to serve the socket. The connection stays owned.
 func (c *Conn) Detach(poller *Poller) {
 	c.backlog.release()
 	c.memory.Release()

@@ -12,6 +12,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// maxEventCount bounds the events of one system call.
+const maxEventCount = 32
+
 // Poller announces the readiness of the clients' sockets. They are not in the runtime's poller, where
 // thousands of ready ones would delay the messages of replication, and each would need a goroutine.
 type Poller struct {
@@ -48,7 +51,10 @@ func NewPoller() (*Poller, error) {
 // Close waits until Run polls no more.
 func (p *Poller) Close() {
 	if !p.isClosed.Swap(true) {
-		_, _ = p.file.Close(), unix.Close(p.descriptor) // The descriptors are released in any case.
+		_ = p.file.Close() // The descriptors are released in any case.
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		_ = unix.Close(p.descriptor)
 	}
 }
 
@@ -108,29 +114,40 @@ func (p *Poller) remove(c *Conn) {
 
 // Poll calls HandleReady for every idle connection that has an event. It does not block.
 func (p *Poller) Poll() {
-	const maxEventCount = 32
-	var events [maxEventCount]unix.EpollEvent
 	var ready [maxEventCount]*Conn
-	for count := maxEventCount; count == maxEventCount; {
-		result, _, errno := syscall.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.descriptor), uintptr(unsafe.Pointer(&events)), maxEventCount, 0, 0, 0)
-		if count = int(result); errno != 0 || count == 0 {
-			return // A call without a timeout is never interrupted.
-		}
-		p.mutex.RLock()
-		for index, event := range events[:count] {
-			ready[index] = p.connections[event.Fd]
-		}
-		p.mutex.RUnlock()
-		for index, c := range ready[:count] {
-			if c == nil {
-				continue
-			}
-			if events[index].Events&(unix.EPOLLERR|unix.EPOLLHUP) != 0 {
-				c.mayBeReset.Store(true)
-			}
-			if c.Signal(eventReady) {
-				c.Handler.HandleReady()
-			}
+	for hasMore := true; hasMore; {
+		var count int
+		count, hasMore = p.claimReadySockets(&ready)
+		for _, c := range ready[:count] {
+			c.Handler.HandleReady()
 		}
 	}
+}
+
+// claimReadySockets signals the connections that have an event, and lists those whose owner the caller has become.
+// It ignores an event with a negative descriptor.
+func (p *Poller) claimReadySockets(ready *[maxEventCount]*Conn) (count int, hasMore bool) {
+	var events [maxEventCount]unix.EpollEvent
+	p.mutex.RLock()
+	defer p.mutex.RUnlock()
+	if p.isClosed.Load() {
+		return 0, false
+	}
+	eventCount, _, errno := syscall.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.descriptor), uintptr(unsafe.Pointer(&events)), maxEventCount, 0, 0, 0)
+	if errno != 0 {
+		return 0, false // A call without a timeout is never interrupted.
+	}
+	for _, event := range events[:eventCount] {
+		if event.Fd < 0 || p.connections[event.Fd] == nil {
+			continue
+		}
+		c := p.connections[event.Fd]
+		if event.Events&(unix.EPOLLERR|unix.EPOLLHUP) != 0 {
+			c.mayBeReset.Store(true)
+		}
+		if c.Signal(eventReady) {
+			ready[count], count = c, count+1
+		}
+	}
+	return count, eventCount == maxEventCount
 }

@@ -40,7 +40,7 @@ func (t *tlsStream) decryptInput(buffer []byte) (count int, err error) {
 		t.socket.undecryptedBytes = 0
 	}
 	t.socket.IsNonBlocking, t.mayBufferInput = wasNonBlocking, !errors.Is(err, ErrWouldBlock)
-	if !t.mayBufferInput {
+	if !t.mayBufferInput && !t.socket.isOutgoing {
 		shrinkTLSBuffers(t.Conn)
 	}
 	return count, err

@@ -9,6 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/slotkv/slotkv/internal/operator/process"
+	"github.com/slotkv/slotkv/internal/server/clientconn"
+	"github.com/slotkv/slotkv/internal/shardclient"
 )
 
 // routerPortOffset is the last client port of a cluster's reserved block. Further routers count down.
@@ -37,4 +39,16 @@ func (c *Cluster) StartRouter(args ...string) *Process {
 	require.NoError(c.t, handle.WritePIDFile(c.GetDataDirectory(router)+".pid"))
 	require.NoError(c.t, c.WaitUntilListening(c.t.Context(), router))
 	return router
+}
+
+// NewShardClient returns a client of the cluster, which the end of the test closes.
+func (c *Cluster) NewShardClient(seeds ...string) *shardclient.Client {
+	loop, err := clientconn.StartLoop()
+	require.NoError(c.t, err)
+	client := shardclient.New(shardclient.Config{Seeds: seeds, Loop: loop})
+	c.t.Cleanup(func() {
+		client.Close()
+		loop.Close()
+	})
+	return client
 }

@@ -32,10 +32,10 @@ func TestOnlyAnUploadThatIsLongByItselfOutlastsItsDeadline(t *testing.T) {
 	const maxWriteCount = 1000
 	for name, test := range map[string]struct {
 		uploadBytes, writerCount, writeBytes int
-		isLong, isRefused                    bool
+		isLong                               bool
 	}{
 		"short beside shorter uploads": {uploadBytes: 1_000_000, writerCount: 6, writeBytes: 150_000},
-		"short beside single frames":   {uploadBytes: 1_000_000, writerCount: 12, writeBytes: 60_000, isRefused: true},
+		"short beside single frames":   {uploadBytes: 1_000_000, writerCount: 12, writeBytes: 60_000},
 		"long and alone":               {uploadBytes: 5_000_000, isLong: true},
 		"long beside shorter uploads":  {uploadBytes: 2_500_000, writerCount: 3, writeBytes: 150_000, isLong: true},
 		"long beside late uploads":     {uploadBytes: 2_500_000, writerCount: 3, writeBytes: 1_200_000, isLong: true},
@@ -55,7 +55,7 @@ func TestOnlyAnUploadThatIsLongByItselfOutlastsItsDeadline(t *testing.T) {
 				result := <-f.startRequest(newUpload(test.uploadBytes))
 				cancel()
 				writers.Wait()
-				require.Equal(f, test.isRefused, result.Err.Kind != 0, "error %v", result.Err)
+				require.Zero(f, result.Err)
 				require.Equal(f, test.isLong, result.duration > DefaultTimeout+tickInterval, "duration %v", result.duration)
 			})
 		})
@@ -65,7 +65,7 @@ func TestOnlyAnUploadThatIsLongByItselfOutlastsItsDeadline(t *testing.T) {
 func TestUploadsThatExceedTheirLinkDoNotAllTimeOut(t *testing.T) {
 	runOnSlowLink(t, func(f *fixture) {
 		// The link carries 11 of them before their fences.
-		const uploadCount, uploadBytes, minSuccessCount = 16, 300_000, 6
+		const uploadCount, uploadBytes, minSuccessCount = 16, 300_000, 9
 		var results []<-chan timedResult
 		for range uploadCount {
 			results = append(results, f.startRequest(newUpload(uploadBytes)))

@@ -1,14 +1,17 @@
 package shardclient
 
 import (
+	"cmp"
 	"context"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/outcome"
 	"github.com/slotkv/slotkv/internal/shardclient/wire"
 )
@@ -48,11 +51,11 @@ func (f *fixture) runWriters(connectionCount int, warmUpDuration, duration time.
 }
 
 // The delay is that of a starved node before it reads a frame.
-func TestCongestedStreamRefusesTheExcessAndRecovers(t *testing.T) {
+func TestStreamWithoutCreditRefusesTheExcessAndRecovers(t *testing.T) {
 	const frameDuration, measuredDuration = 10 * time.Millisecond, 10 * time.Second
 	runFixture(t, Config{}, func(f *fixture) {
 		f.requirePayload(":1\r\n", 0, f.startRequest(newRequest("INCR a")))
-		f.applyChange(func() { f.shard.leader.frameDuration = frameDuration })
+		f.applyChange(func() { f.shard.leader.frameDuration, f.shard.leader.admission.RequestCredit = frameDuration, 5 })
 		counts := f.runWriters(300, 12*time.Second, measuredDuration)
 		f.Logf("%+v, %+v", counts, f.client.GetStats())
 		require.Zero(f, counts.unknownCount)
@@ -60,19 +63,15 @@ func TestCongestedStreamRefusesTheExcessAndRecovers(t *testing.T) {
 		require.Greater(f, counts.successCount, int(measuredDuration/frameDuration)*3/4)
 		require.LessOrEqual(f, f.client.GetStats().FenceCount, int64(300))
 
-		f.applyChange(func() { f.shard.leader.frameDuration = 0 })
+		f.applyChange(func() { f.shard.leader.frameDuration, f.shard.leader.admission = 0, wire.Admission{} })
 		counts = f.runWriters(300, 0, time.Second)
 		require.Equal(f, outcomeCounts{successCount: counts.successCount}, counts)
 	})
 }
 
-func TestStarvedRouterDoesNotLimitItsStream(t *testing.T) {
+func TestLateRepliesAloneDoNotLimitAStream(t *testing.T) {
 	runFixture(t, Config{}, func(f *fixture) {
 		f.requirePayload(":1\r\n", 0, f.startRequest(newRequest("INCR a")))
-		synctest.Wait() // An open probe would clear probeStart.
-		f.client.schedulerDelay.mutex.Lock()
-		f.client.schedulerDelay.probeStart = time.Now() // Virtual time cannot delay a runnable goroutine.
-		f.client.schedulerDelay.mutex.Unlock()
 		f.applyChange(func() { f.shard.leader.frameDuration = 3 * time.Millisecond })
 		counts := f.runWriters(420, 0, 5*time.Second)
 		require.Equal(f, outcomeCounts{successCount: counts.successCount}, counts)
@@ -90,7 +89,7 @@ func TestDistantStreamRecoversFromAStall(t *testing.T) {
 				f.applyChange(func() { leader.replyDelay = test.initialDelay })
 				f.runWriters(1, 0, time.Millisecond)
 				f.applyChange(func() {
-					leader.replyDelay, leader.frameDuration = 160*time.Millisecond, 40*time.Millisecond
+					leader.replyDelay, leader.frameDuration, leader.admission.RequestCredit = 160*time.Millisecond, 40*time.Millisecond, 2
 					leader.intercept = func(stream *fakeStream, request wire.Request) bool {
 						reply := stream.executeRequest(request)
 						time.AfterFunc(test.commitDuration, func() { f.applyChange(func() { stream.sendReply(request, reply) }) })
@@ -98,15 +97,15 @@ func TestDistantStreamRecoversFromAStall(t *testing.T) {
 					}
 				})
 				require.Positive(f, f.runWriters(40, 0, 3*time.Second).overloadCount)
-				f.applyChange(func() { leader.frameDuration = 0 })
-				counts := f.runWriters(40, 15*time.Second, 5*time.Second)
+				f.applyChange(func() { leader.frameDuration, leader.admission = 0, wire.Admission{} })
+				counts := f.runWriters(40, time.Second, 5*time.Second)
 				require.Equal(f, outcomeCounts{successCount: counts.successCount}, counts)
 			})
 		})
 	}
 }
 
-func TestReadMovesToACongestedReplicaUnlessItsOwnIsStarved(t *testing.T) {
+func TestSlowReadMovesOnlyToAReplicaWithCredit(t *testing.T) {
 	const replyDelay = followerReadTimeout + 100*time.Millisecond
 	for name, test := range map[string]struct {
 		injectFault func(*fakeNode)
@@ -115,26 +114,33 @@ func TestReadMovesToACongestedReplicaUnlessItsOwnIsStarved(t *testing.T) {
 	}{
 		"starved": {func(n *fakeNode) { n.replyDelay = replyDelay }, replyDelay, false},
 		"paused":  {(*fakeNode).pauseNode, pingDelay + listenerTimeout + 2*tickInterval, true},
-		"stalled": {func(n *fakeNode) { n.intercept = func(*fakeStream, wire.Request) bool { return true } }, replyDelay, true},
+		"stalled": {func(n *fakeNode) { n.intercept = func(*fakeStream, wire.Request) bool { return true } }, listenerTimeout + 3*tickInterval, true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			runFixture(t, Config{Zone: "b"}, func(f *fixture) {
+			runFixture(t, Config{Zone: "b", PrefersLocalReads: true}, func(f *fixture) {
 				f.requirePayload(":1\r\n", 0, f.startRequest(newRequest("INCR a")))
 				synctest.Wait()
 				request, local := newRequest("GET a"), f.shard.nodes[1]
 				shard := f.client.findShard(&request)
-				shard.mutex.Lock()
-				for _, r := range shard.replicas {
-					r.stream.congestion.window.Update(time.Now(), f.client.getTargetLatency(), true)
+				occupyCredit := func(openCount int) {
+					shard.mutex.Lock()
+					defer shard.mutex.Unlock()
+					for _, r := range shard.replicas {
+						if r.Address != local.Address {
+							r.stream.credit.admission.RequestCredit, r.stream.credit.requests.openAmount = 1, r.stream.credit.requests.openAmount+openCount
+						}
+					}
 				}
-				shard.mutex.Unlock()
+				f.applyChange(func() { f.shard.nodes[0].admission.RequestCredit, f.shard.nodes[2].admission.RequestCredit = 1, 1 })
+				occupyCredit(1)
+				time.AfterFunc(listenerTimeout, func() { occupyCredit(-1) })
 				f.applyChange(func() { test.injectFault(local) })
 				f.takeRequestCounts()
 				f.requirePayload(":1\r\n", test.maxDuration, f.startRequest(request))
 				counts := f.takeRequestCounts()
 				require.Equal(f, test.isMoved, counts[0]+counts[2] > 0)
 				f.applyChange(local.resumeNode)
-				time.Sleep(replyDelay)
+				time.Sleep(listenerTimeout)
 			})
 		})
 	}
@@ -165,44 +171,154 @@ func TestSlowCommitsLimitNoStreamThatAnswersPings(t *testing.T) {
 	})
 }
 
-func TestWriteThatCannotFinishOnACongestedStreamIsNotSent(t *testing.T) {
-	runFixture(t, Config{}, func(f *fixture) {
-		f.requirePayload(":1\r\n", 0, f.startRequest(newRequest("INCR a")))
-		f.applyChange(func() { f.shard.leader.frameDuration = 700 * time.Millisecond })
-		f.requirePayload(":2\r\n", DefaultTimeout, f.startRequest(newRequest("INCR a")))
-		request := newRequest("INCR a")
-		request.Deadline = time.Now().Add(600 * time.Millisecond)
-		f.requireError(outcome.NotExecuted, f.startRequest(request))
-		require.Zero(f, f.client.GetStats().FenceCount)
-		f.applyChange(func() { f.shard.leader.frameDuration = 0 })
-		time.Sleep(time.Second)
+// delayReplies makes the leader answer each request after duration, with admission.
+func (f *fixture) delayReplies(duration time.Duration, admission wire.Admission) {
+	f.applyChange(func() { f.shard.leader.admission = admission })
+	<-f.startRequest(newRequest("INCR warm"))
+	f.applyChange(func() {
+		f.shard.leader.intercept = func(stream *fakeStream, request wire.Request) bool {
+			reply := stream.executeRequest(request)
+			time.AfterFunc(duration, func() { f.applyChange(func() { stream.sendReply(request, reply) }) })
+			return true
+		}
 	})
 }
 
-func TestOutageDoesNotCountTowardsTheWaitForTheWindow(t *testing.T) {
+func TestWriteThatGetsCreditTooLateIsNotSent(t *testing.T) {
 	runFixture(t, Config{}, func(f *fixture) {
-		request := newRequest("INCR a")
-		f.requirePayload(":1\r\n", 0, f.startRequest(request))
-		f.applyChange(f.shard.leader.pauseNode)
-		first := f.startRequest(request)
-		time.Sleep(400 * time.Millisecond)
-		request.ConnectionID++
-		second, shard := f.startRequest(request), f.client.findShard(&request)
-		replaceExclusionTimes := func(excludedAt time.Time) (previous []time.Time) {
-			time.Sleep(2 * tickInterval)
-			shard.mutex.Lock()
-			defer shard.mutex.Unlock()
-			for call := range shard.queuedCalls.iterateCalls {
-				previous, call.excludedAt = append(previous, call.excludedAt), excludedAt
-			}
-			return previous
+		f.delayReplies(500*time.Millisecond, wire.Admission{RequestCredit: 1})
+		first, request := f.startRequest(newRequest("INCR a")), newRequest("INCR a")
+		request.Deadline = time.Now().Add(600 * time.Millisecond)
+		require.Equal(f, errOverloaded, (<-f.startRequest(request)).Err)
+		f.requirePayload(":1\r\n", DefaultTimeout, first)
+		require.Zero(f, f.client.GetStats().FenceCount)
+	})
+}
+
+func TestCallWaitsForCreditAsLongAsItsClientDoes(t *testing.T) {
+	runFixture(t, Config{}, func(f *fixture) {
+		const callCount, replyDuration, maxWait = 50, 300 * time.Millisecond, 400 * time.Millisecond
+		f.delayReplies(replyDuration, wire.Admission{RequestCredit: 1})
+		var results []<-chan timedResult
+		for range callCount {
+			request := newRequest("INCR a")
+			request.Deadline = time.Now().Add(time.Minute)
+			results = append(results, f.startRequest(request))
 		}
-		replaceExclusionTimes(time.Now())
-		require.Equal(f, []time.Time{{}}, replaceExclusionTimes(time.Time{}))
+		request := newRequest("INCR a")
+		request.MaxCreditWait = maxWait
+		refused := <-f.startRequest(request)
+		require.Equal(f, errOverloaded, refused.Err)
+		require.InDelta(f, maxWait, refused.duration, float64(tickInterval))
+		for _, result := range results {
+			require.Zero(f, (<-result).Err)
+		}
+		require.Equal(f, callCount, f.getCounter("a"))
+	})
+}
+
+func TestHotSlotOrTagDelaysNoOtherCall(t *testing.T) {
+	const replyDuration = 10 * time.Millisecond
+	for name, test := range map[string]struct {
+		admission wire.Admission
+		otherSlot slot.ID
+	}{"slot": {wire.Admission{RequestCredit: 2}, 1}, "tag": {wire.Admission{TagCredit: 2}, 0}} {
+		t.Run(name, func(t *testing.T) {
+			runFixture(t, Config{}, func(f *fixture) {
+				f.delayReplies(replyDuration, test.admission)
+				hot, other := newRequest("INCR hot"), newRequest("INCR other")
+				hot.Tag, other.Tag, other.Slot = 1, 2, test.otherSlot
+				<-f.startRequest(hot)
+				f.takeRequestCounts()
+				var results []<-chan timedResult
+				for range 1000 {
+					results = append(results, f.startRequest(hot))
+				}
+				require.Equal(f, []int{2, 0, 0}, f.takeRequestCounts(), "requests that have left the client")
+				f.requirePayload(":1\r\n", 2*replyDuration, f.startRequest(other))
+				refusedCount := 0
+				for _, result := range results {
+					if err := (<-result).Err; err.Kind != 0 {
+						require.Equal(f, errOverloaded, err)
+						refusedCount++
+					}
+				}
+				require.Equal(f, 1001-refusedCount, f.getCounter("hot"))
+				require.InDelta(f, 730, refusedCount, 10)
+			})
+		})
+	}
+}
+
+// Oldest first, each call would be sent just before its caller leaves.
+func TestCallersThatGiveUpEarlyKeepTheGoodputOfAnOverloadedShard(t *testing.T) {
+	const replyDuration, callerTimeout, credit, capacity = 50 * time.Millisecond, 250 * time.Millisecond, 10, 200
+	for _, offeredRate := range []int{capacity * 3 / 2, capacity * 5} {
+		runFixture(t, Config{}, func(f *fixture) {
+			f.delayReplies(replyDuration, wire.Admission{RequestCredit: credit})
+			const seconds = 10
+			var callers sync.WaitGroup
+			var successCount atomic.Int64
+			for index := range offeredRate * seconds {
+				callers.Go(func() {
+					ctx, cancel := context.WithTimeout(f.Context(), callerTimeout)
+					defer cancel()
+					request := newRequest("GET a")
+					request.Slot, request.AllowsFollower = slot.ID(index%1000), false
+					if _, err := f.client.Execute(ctx, request); err == nil {
+						successCount.Add(1)
+					}
+				})
+				time.Sleep(time.Second / time.Duration(offeredRate))
+			}
+			callers.Wait()
+			require.Greater(f, successCount.Load(), int64(capacity*seconds*9/10), "at %d calls a second", offeredRate)
+			require.Less(f, successCount.Load(), int64(capacity*seconds*115/100), "the credit bounds the goodput")
+			time.Sleep(replyDuration)
+		})
+	}
+}
+
+func TestRefusalAsOverloadIsRepeatedWhileTheClientWaits(t *testing.T) {
+	runFixture(t, Config{}, func(f *fixture) {
+		refusal := errOverloaded.WithDetailf("the node's own text")
+		refuseRequests := func(count int) {
+			f.applyChange(func() {
+				f.shard.leader.intercept = func(stream *fakeStream, request wire.Request) bool {
+					count--
+					return count >= 0 && answerWith(wire.Reply{Status: wire.StatusError, Err: refusal})(stream, request)
+				}
+			})
+		}
+		refuseRequests(2)
+		f.requirePayload(":1\r\n", 200*time.Millisecond, f.startRequest(newRequest("INCR a")))
+		refuseRequests(1000)
+		for maxWait, maxAttemptCount := range map[time.Duration]int{0: 11, 400 * time.Millisecond: 4} {
+			request := newRequest("INCR a")
+			request.MaxCreditWait = maxWait
+			f.takeRequestCounts()
+			result := <-f.startRequest(request)
+			require.Equal(f, refusal, result.Err)
+			require.LessOrEqual(f, result.duration, cmp.Or(maxWait, DefaultTimeout)+tickInterval)
+			require.LessOrEqual(f, f.takeRequestCounts()[0], maxAttemptCount)
+		}
+		require.Zero(f, f.client.GetStats().FenceCount)
+	})
+}
+
+func TestOutageDoesNotCountTowardsTheWaitForCredit(t *testing.T) {
+	runFixture(t, Config{}, func(f *fixture) {
+		f.delayReplies(20*time.Millisecond, wire.Admission{RequestCredit: 1})
+		f.applyChange(f.shard.leader.pauseNode)
+		request := newRequest("INCR a")
+		request.MaxCreditWait = 400 * time.Millisecond
+		first := f.startRequest(request)
+		request.ConnectionID++
+		second := f.startRequest(request)
+		time.Sleep(600 * time.Millisecond)
 		f.applyChange(f.shard.leader.resumeNode)
 		require.Zero(f, (<-first).Err)
 		require.Zero(f, (<-second).Err)
-		time.Sleep(time.Second)
 	})
 }
 
