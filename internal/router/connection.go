@@ -18,7 +18,7 @@ import (
 const maxInlineRounds = 3
 
 // connection serves one client. It has no goroutine: whichever has made itself the owner of the socket runs serveEvents.
-// Other goroutines use only identity, and the socket's Wake and Kill.
+// Other goroutines use only identity, isShed, and the socket's Wake and Kill.
 type connection struct {
 	router   *Router
 	socket   clientconn.Conn
@@ -74,6 +74,8 @@ type connection struct {
 
 	// isInputClosed is set once an end of file has arrived, even behind unread input. No write starts after that.
 	isInputClosed bool
+	// isShed selects the connection for closeIfShed.
+	isShed atomic.Bool
 	// isDraining ends the connection after the replies to the commands parsed so far.
 	isDraining bool
 	// isAborted ends it without them, once its calls have been cancelled.
@@ -162,6 +164,7 @@ func (c *connection) runRound() {
 	c.deliverPushes()
 	c.sendReplies()
 	c.isDraining = c.isDraining || c.router.isStopping.Load() && c.isBetweenRequests()
+	c.closeIfShed()
 	// A client that has given up may have sent its requests again on another connection.
 	if (c.work.queue.Len() > 0 || c.work.task != nil) && !c.isAborted && c.socket.Stream.HasUnreadInput() {
 		c.handleReadError(c.checkDisconnect())

@@ -122,3 +122,45 @@ func TestOutageDoesNotPushAPipelineBeyondTheDefaultTimeoutOfGoRedis(t *testing.T
 		time.Sleep(3 * time.Second)
 	}
 }
+
+func TestDeclaredTimeoutReplacesTheRequestTimeout(t *testing.T) {
+	requireVirtualTime(t)
+	r := startTwoShards(t, router.Config{})
+	const longScript = "EVAL local~t=os.clock()~while~os.clock()-t<0.6~do~end~return~redis.call('INCR',KEYS[1]) 1 {b}k"
+	client := r.connectClient()
+	client.requireExchange("HELLO 2", "*14...", "SET {b}k 0", "+OK", "CLIENT SETTIMEOUT 250", "+OK")
+	r = r.replaceRouter()
+	leader := r.cluster.FindLeader(0)
+	r.cluster.Pause(leader)
+	for _, command := range []string{"INCR {b}other", "DBSIZE"} {
+		requireDurationBelow(t, 250*time.Millisecond, func() { client.requireExchange(command, "-UN...") })
+	}
+	r.cluster.Resume(leader)
+	r.waitUntil("the shard serves", func() bool { return client.callCommand("SET {b}other 0") == "+OK" })
+	requireDurationBelow(t, 250*time.Millisecond, func() { client.requireExchange(longScript, "-UN...") })
+	time.Sleep(time.Second)
+	client.requireExchange("CLIENT SETTIMEOUT 0", "+OK", longScript, ":1")
+	for _, arguments := range []string{"99", "-1", "1s", "86400001", "1000 EACH", "1000 PIPELINE x"} {
+		client.requireExchange("CLIENT SETTIMEOUT "+arguments, "-ERR...")
+	}
+}
+
+func TestTimeoutOfAUserAppliesUnlessItsConnectionDeclaresAnother(t *testing.T) {
+	requireVirtualTime(t)
+	directory := t.TempDir()
+	require.NoError(t, auth.IssueCertificates(directory, []string{"127.0.0.1"}, 24*time.Hour))
+	usersFile := filepath.Join(directory, "users")
+	password, err := auth.SetUser(usersFile, "admin", auth.RoleOperator)
+	require.NoError(t, err)
+	require.ErrorContains(t, auth.SetTimeout(usersFile, "admin", time.Millisecond, false), "expected a duration from 100ms")
+	clustertest.RequireSuccess(t, "users", "set-timeout", "admin", "--timeout", "300ms", "--users-file", usersFile)
+	args := []string{"--users-file", usersFile, "--tls-dir", auth.GetHostDirectory(directory, "127.0.0.1"), "--plaintext-clients"}
+	credentials := auth.ClientCredentials{User: "admin", Password: password}
+	r := startTestRouter(t, clustertest.Start(t, clustertest.Options{NodeArgs: args, ControllerArgs: args[:4], Credentials: credentials}), router.Config{})
+	client := r.connectClient()
+	client.requireExchange("AUTH admin "+password, "+OK", "SET k 1", "+OK")
+	r.cluster.Pause(r.cluster.FindLeader(0))
+	requireDurationBelow(t, 300*time.Millisecond, func() { client.requireExchange("INCR other", "-...") })
+	client.requireExchange("CLIENT SETTIMEOUT 5000", "+OK")
+	client.requireExchange("INCR k", ":2")
+}

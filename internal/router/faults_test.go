@@ -139,10 +139,11 @@ func TestNoCommandOfAnAlreadyClosedConnectionRuns(t *testing.T) {
 	observer.requireExchange("LLEN {b}list", ":1")
 }
 
-// go-redis has one timeout for a whole pipeline, and then resends all of it. So replies must not extend the deadline.
+// Replies must not extend a timeout that covers the whole pipeline.
 func TestSlowPipelineEndsAtItsDeadlineWithTrueOutcomes(t *testing.T) {
 	const timeout, commandCount = 500 * time.Millisecond, 200
-	client := startTwoShards(t, router.Config{RequestTimeout: timeout}).connectClient()
+	client := startTwoShards(t, router.Config{}).connectClient()
+	client.requireExchange(fmt.Sprint("CLIENT SETTIMEOUT ", timeout.Milliseconds(), " PIPELINE"), "+OK")
 	confirmedCount, refusedCount := 0, 0
 	for iterationCount := 1000; refusedCount < commandCount/2; iterationCount *= 2 {
 		script := fmt.Sprintf("EVAL for~i=1,%d~do~end~return~redis.call('incr',KEYS[1]) 1 {b}k", iterationCount)
@@ -156,7 +157,7 @@ func TestSlowPipelineEndsAtItsDeadlineWithTrueOutcomes(t *testing.T) {
 				refusedCount++
 			}
 		}
-		requireVirtualDurationBelow(t, time.Since(start), timeout*5/4)
+		requireVirtualDurationBelow(t, time.Since(start), timeout)
 	}
 	client.requireExchange("INCRBY {b}k 0", fmt.Sprint(":", confirmedCount))
 }
@@ -169,4 +170,20 @@ func TestTimeDoesNotDependOnAFailedShard(t *testing.T) {
 		client.requireExchange("TIME", "*2...", "WATCH {a}k", "+OK", "TIME", "*2...")
 		client.requireExchange("MULTI", "+OK", "SET {a}k 1", "+QUEUED", "EXEC", "*1 +OK")
 	}
+}
+
+func TestShardThatIsDownDelaysNoOtherOnASharedConnection(t *testing.T) {
+	requireVirtualTime(t)
+	r := startTwoShards(t, router.Config{})
+	resume := r.pauseShard()
+	time.Sleep(time.Second)
+	for index := range 100 {
+		client := r.connectClient()
+		requireDurationBelow(t, 20*time.Millisecond, func() {
+			client.requireExchange("HELLO 2", "*14...", "INCR {b}k", "-UNAVAILABLE shard 0 has no reachable leader...", "INCR {a}k", fmt.Sprint(":", index+1))
+		})
+		time.Sleep(100 * time.Millisecond)
+	}
+	resume()
+	r.connectClient().requireExchange("INCR {b}k", ":1")
 }

@@ -7,7 +7,7 @@ import (
 )
 
 type counters struct {
-	commands, rejectedConnections, blockedClients, refusals, unknownOutcomes, endedSubscriptions atomic.Int64
+	commands, rejectedConnections, shedConnections, blockedClients, refusals, unknownOutcomes, endedSubscriptions atomic.Int64
 }
 
 func (c *counters) countError(err outcome.Error) {
@@ -35,6 +35,8 @@ var metrics = []struct {
 		func(r *Router) int64 { return r.counters.commands.Load() }},
 	{"Stats", "rejected_connections", "rejected_connections_total", "Connections refused at the limit of clients.",
 		func(r *Router) int64 { return r.counters.rejectedConnections.Load() }},
+	{"Router", "total_shed_connections", "shed_connections_total", "Connections that were closed so that their clients leave this overloaded router.",
+		func(r *Router) int64 { return r.counters.shedConnections.Load() }},
 	{"Router", "total_refusals", "refusals_total", "Requests answered as not executed.",
 		func(r *Router) int64 { return r.counters.refusals.Load() }},
 	{"Router", "total_unknown_outcomes", "unknown_outcomes_total", "Requests answered with UNKNOWNOUTCOME.",

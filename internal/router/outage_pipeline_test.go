@@ -74,7 +74,7 @@ func TestFetchOfTheMapCountsAgainstTheTimeoutOfItsCommand(t *testing.T) {
 	defer r.pauseShard()()
 	for _, exchange := range [][2]string{
 		{"SCRIPT LOAD return~1", "-UN..."}, {"SCRIPT EXISTS 0", "-UN..."}, {"PUBSUB SHARDCHANNELS", "-UN..."},
-		{"SCRIPT SHOW 0", "-NOSCRIPT..."}, // The error of the running shard is the first, but the reply waits for both.
+		{"SCRIPT SHOW 0", "-UN..."},
 	} {
 		command, start := exchange[0], time.Now()
 		pause.Lock()

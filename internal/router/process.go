@@ -206,7 +206,7 @@ func (r *Router) watchSeeds(ctx context.Context) error {
 // waitUntilReady logs why the router cannot serve yet.
 func (r *Router) waitUntilReady(ctx context.Context) error {
 	nextWarning := time.Now().Add(time.Second)
-	for err := r.CheckReady(ctx); err != nil; err = r.CheckReady(ctx) {
+	for err := r.checkStarted(ctx); err != nil; err = r.checkStarted(ctx) {
 		if failure := cmp.Or(r.shards.CheckSeeds(), clock.Sleep(ctx, readinessPollInterval)); failure != nil {
 			return failure
 		}
@@ -221,7 +221,9 @@ func (r *Router) waitUntilReady(ctx context.Context) error {
 
 // CheckReady implements monitoring.Source. A router stays ready in a fault of the cluster, because a balancer that
 // closed its connections would make clients resend their writes.
-func (r *Router) CheckReady(ctx context.Context) error {
+func (r *Router) CheckReady(ctx context.Context) error { return cmp.Or(r.checkStarted(ctx), r.checkOverload()) }
+
+func (r *Router) checkStarted(ctx context.Context) error {
 	if r.anonymousRole.Load() == nil {
 		err := r.fetchAnonymousRole(ctx)
 		if err != nil {

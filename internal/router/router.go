@@ -94,6 +94,7 @@ type Router struct {
 	tracker        keyTracker
 	scripts        scriptCache
 	messagePollers pollerTable
+	overload overloadState
 	slowLog        statistics.SlowLog
 	counters       counters
 	// anonymousRole is the role of a client without credentials. It is nil until a node has reported it.
@@ -133,6 +134,8 @@ func New(config Config) (*Router, error) {
 	r.callLifetime, r.cancelCalls = context.WithCancel(context.Background())
 	config.Shards.RequestTimeout, config.Shards.Loop = config.RequestTimeout, r.loop
 	r.shards = shardclient.New(config.Shards)
+	r.handshakes.YieldToRequests(r.loop.GetBusyDuration)
+	r.running.Go(r.watchOverload)
 	return r, nil
 }
 

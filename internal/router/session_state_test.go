@@ -21,7 +21,7 @@ func TestEachFieldOfASessionIsHandedOverOrListedAsLocal(t *testing.T) {
 			"socket identity input ownTimeout userTimeout protocol role isRoleKnown principal releasePrincipal handshake transaction watches tracking subscriptions " +
 				"shardChannelCount suspendedBlock",
 			"router work parser isInputIncomplete barriers barriersAdvancedOffset inputArrivedAt repliedAt maxBatchCount pipeline timeouts taskTimeout isTaskWrite pushes " +
-				"taskDeadline isSubscribing isHandingOver idleSince isInputClosed isDraining isAborted",
+				"taskDeadline isSubscribing isHandingOver idleSince isInputClosed isShed isDraining isAborted",
 		},
 		reflect.TypeFor[queuedTransaction](): {"State payload isWrite needsLeader usesChannels hasRefusal keys memory scripts hasUncachedScript", "storedScripts tag"},
 		reflect.TypeFor[watchSet]():          {"SlotBinding tokens isFailed isRejected needsRenewal memory", "referenceCount"},

@@ -29,29 +29,71 @@ func (c *testClient) receiveSlowPipeline(commandCount int) (errorCount int, long
 	return errorCount, longestWait
 }
 
-func TestSlowPipelineContinuesOnlyIfEachReplyRestartsTheClientTimeout(t *testing.T) {
+func TestSlowPipelineIsRefusedOnlyBeforeATimeoutThatCoversAllOfIt(t *testing.T) {
 	requireVirtualTime(t)
-	// The short timeout saves CPU time.
-	const timeout = shardclient.DefaultTimeout / 3
+	// The short timeout saves CPU time. It also divides the default timeout of go-redis.
+	const scale = 6
+	const timeout = shardclient.DefaultTimeout / scale
 	r := startTwoShards(t, router.Config{RequestTimeout: timeout})
 	r.waitUntil("the shard serves", func() bool { return r.connectClient().callCommand("SET {b}k 0") == "+OK" })
+	const goRedis = "CLIENT SETINFO LIB-NAME go-redis;CLIENT SETINFO LIB-VER 9.24.1"
 	for _, test := range []struct {
-		library      string
+		setup        string
 		commandCount int
-		isRefused    bool
+		// maxDuration is 0 if no command may be refused.
+		maxDuration time.Duration
 	}{
-		{"redis-py", 150, false},
-		{"go-redis", 150, true},
-		{"ioredis", 150, true},
-		{"redis-py", 3 * router.MaxQueuedCount, true},
+		{"CLIENT SETINFO LIB-NAME redis-py", 100, 0},
+		{"CLIENT SETINFO LIB-NAME ioredis", 100, 0},
+		{"CLIENT SETNAME unnamed", 100, 0},
+		{goRedis, 50, 0},
+		{goRedis, 100, 5 * time.Second / scale},
+		{goRedis + ";CLIENT SETTIMEOUT 60000", 100, 0},
+		{goRedis + ";CLIENT SETTIMEOUT 400", 100, 400 * time.Millisecond},
+		{"CLIENT SETTIMEOUT 400", 100, 0},
+		{"CLIENT SETTIMEOUT 400 PIPELINE", 100, 400 * time.Millisecond},
 	} {
 		client := r.connectClient()
-		client.requireExchange("CLIENT SETINFO LIB-NAME "+test.library, "+OK")
+		for command := range strings.SplitSeq(test.setup, ";") {
+			client.requireExchange(command, "+OK")
+		}
+		client.requireExchange("SET {b}k 0", "+OK")
+		start := time.Now()
 		client.sendCommands(slices.Repeat([]string{slowScript}, test.commandCount)...)
 		errorCount, longestWait := client.receiveSlowPipeline(test.commandCount)
-		require.Equal(t, test.isRefused, errorCount > 0, "%+v has %d errors", test, errorCount)
-		require.Less(t, longestWait, timeout+100*time.Millisecond, "%+v", test)
+		require.Equal(t, test.maxDuration > 0, errorCount > 0, "%+v has %d errors", test, errorCount)
+		require.Less(t, time.Since(start), cmp.Or(test.maxDuration, time.Minute), "%+v", test)
+		require.Less(t, longestWait, timeout, "%+v", test)
+		client.requireExchange("INCRBY {b}k 0", fmt.Sprint(":", test.commandCount-errorCount))
 	}
+}
+
+func TestSlowPipelineOnManySlotsIsNotRefused(t *testing.T) {
+	requireVirtualTime(t)
+	const timeout, commandCount = shardclient.DefaultTimeout / 3, 200
+	r := startTestRouter(t, clustertest.Start(t, clustertest.Options{ShardCount: 1}), router.Config{RequestTimeout: timeout})
+	client := r.connectClient()
+	r.waitUntil("the shard serves", func() bool { return client.callCommand("SET k 0") == "+OK" })
+	var exchange []string
+	for index := range commandCount {
+		exchange = append(exchange, strings.Replace(slowScript, "{b}k", fmt.Sprint("key", index), 1), ":1")
+	}
+	start := time.Now()
+	client.requireExchange(exchange...)
+	require.Greater(t, time.Since(start), 2*timeout)
+}
+
+func TestRouterReadsAheadForAClientThatWouldTimeOutInItsWrite(t *testing.T) {
+	requireVirtualTime(t)
+	const timeout = shardclient.DefaultTimeout / 6
+	r := startTwoShards(t, router.Config{RequestTimeout: timeout})
+	client := r.connectClient()
+	client.requireExchange("CLIENT SETINFO LIB-NAME redis-py", "+OK")
+	r.waitUntil("the shard serves", func() bool { return client.callCommand("SET {b}k 0") == "+OK" })
+	commands := slices.Concat(slices.Repeat([]string{slowScript}, 100), slices.Repeat([]string{"SET {b}k " + strings.Repeat("1", 1000)}, 5000))
+	requireDurationBelow(t, 2*timeout, func() { client.sendCommands(commands...) })
+	errorCount, _ := client.receiveSlowPipeline(len(commands))
+	require.Zero(t, errorCount)
 }
 
 func TestOutageEndsASlowPipelineWithinOneTimeout(t *testing.T) {

@@ -46,6 +46,7 @@ type callState struct {
 	creditStream  *stream
 	creditAccount *creditAccount
 	creditWaiter  *retry.Waiter
+	linkSample    linkSample
 	// hasCreditTurn lets the call pass those that wait for credit.
 	hasCreditTurn bool
 	// needsLeader is also set once a follower has refused a read.

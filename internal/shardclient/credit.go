@@ -163,6 +163,7 @@ func (c *creditCharge) releaseCharge() {
 // waitForCredit queues call unless st has credit for it.
 func (s *shardClient) waitForCredit(call *Call, st *stream, now time.Time) (isWaiting bool) {
 	if call.creditStream == st {
+		call.extendLongUpload(now)
 		return true
 	}
 	call.leaveCreditQueue()
@@ -173,8 +174,29 @@ func (s *shardClient) waitForCredit(call *Call, st *stream, now time.Time) (isWa
 	call.recordOverload(errOverloaded, now)
 	s.queueCall(call, now)
 	call.creditStream, call.creditAccount, call.creditWaiter = st, account, account.waiting.Push(call.Request.Slot, call)
+	call.linkSample = linkSample{now, st.writtenBytes}
 	st.creditWaiterCount++
 	return true
+}
+
+// linkSample is the start of a measurement of a stream's rate.
+type linkSample struct {
+	at           time.Time
+	writtenBytes int64
+}
+
+// extendLongUpload lets an upload wait for its turn while the stream advances, if its own transfer would extend its deadline anyway.
+func (c *Call) extendLongUpload(now time.Time) {
+	st := c.creditStream
+	elapsed, byteCount := now.Sub(c.linkSample.at), st.writtenBytes-c.linkSample.writtenBytes
+	if len(st.uploads) == 0 || elapsed < wire.RunningInterval || byteCount < wire.MaxChunkBytes || c.Request.IsDeadlineFixed {
+		return
+	}
+	c.linkSample = linkSample{now, st.writtenBytes}
+	if elapsed.Seconds()*float64(len(c.Request.Payload))/float64(byteCount) >= longWorkDuration.Seconds() {
+		c.extendDeadline(now.Add(st.shard.client.config.RequestTimeout))
+		c.overloadedSince = now
+	}
 }
 
 func (c *Call) leaveCreditQueue() {

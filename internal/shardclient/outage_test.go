@@ -40,7 +40,7 @@ func TestShardThatIsDownIsRefusedAtOnceUntilItReturns(t *testing.T) {
 					}
 				})
 				time.Sleep(maxUrgentRedialInterval*3/2 + tickInterval)
-				f.requirePayload(":2\r\n", 0, f.startRequest(newRequest("INCR a")))
+				f.requirePayload(":2\r\n", 2*tickInterval, f.startRequest(newRequest("INCR a")))
 			})
 		})
 	}

@@ -56,6 +56,15 @@ func (c *Client) SendReport(ctx context.Context, encoded []byte) {
 	_, _ = c.Execute(ctx, Request{Mode: wire.ModePing, Payload: encoded, Principal: c.selectDialPrincipal(nil)}) // The next report replaces it.
 }
 
+// ReportOverload tells the leader of slot 0, where all routers meet, that this one lacks CPU time. It returns how many others do.
+func (c *Client) ReportOverload(ctx context.Context) (wire.RouterCounts, error) {
+	result, err := c.Execute(ctx, Request{Mode: wire.ModeOverloadReport, Principal: c.selectDialPrincipal(nil)})
+	if err != nil {
+		return wire.RouterCounts{}, err
+	}
+	return wire.ParseRouterCounts(result.Detail)
+}
+
 // HoldPrincipal returns the principal of credentials that a node has accepted. Until release, it calls onRevoked within about
 // principalCheckInterval of their removal, or once no node that serves Authenticate grants their role.
 // onRevoked must neither block nor call the client.

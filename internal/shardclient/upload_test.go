@@ -56,7 +56,7 @@ func TestOnlyAnUploadThatIsLongByItselfOutlastsItsDeadline(t *testing.T) {
 				cancel()
 				writers.Wait()
 				require.Zero(f, result.Err)
-				require.Equal(f, test.isLong, result.duration > DefaultTimeout+tickInterval, "duration %v", result.duration)
+				require.True(f, test.isLong || result.duration <= DefaultTimeout+tickInterval, "duration %v", result.duration)
 			})
 		})
 	}

@@ -94,7 +94,7 @@ func StartLoop() (*Loop, error) {
 		poller.Close()
 		return nil, err
 	}
-	l := &Loop{Poller: poller, waiter: waiter, start: time.Now(), maxWorkerCount: runtime.GOMAXPROCS(0), workerCount: 1}
+	l := &Loop{Poller: poller, waiter: waiter, start: time.Now(), maxWorkerCount: min(runtime.GOMAXPROCS(0), runtime.NumCPU()), workerCount: 1}
 	go l.runWorker()
 	return l, nil
 }

@@ -44,6 +44,7 @@ type HandshakeLimiter struct {
 	completedCount            atomic.Int64
 	isStalled                 atomic.Bool
 	hasOneProcessor           bool
+	share handshakeShare
 }
 
 func NewHandshakeLimiter(memoryBytes int64) *HandshakeLimiter {
@@ -57,16 +58,22 @@ func NewHandshakeLimiter(memoryBytes int64) *HandshakeLimiter {
 	}
 }
 
-func (l *HandshakeLimiter) acquireProcessor() {
+// YieldToRequests precedes the first handshake. getBusyDuration is as Loop.GetBusyDuration.
+func (l *HandshakeLimiter) YieldToRequests(getBusyDuration func() time.Duration) { l.share.getBusyDuration = getBusyDuration }
+
+// acquireProcessor returns the start of a step.
+func (l *HandshakeLimiter) acquireProcessor() time.Time {
 	l.computing <- struct{}{}
 	// A goroutine that a channel has woken would run before all others.
 	runtime.Gosched()
+	return time.Now()
 }
 
-func (l *HandshakeLimiter) releaseProcessor() {
-	if l.hasOneProcessor {
-		// The runtime polls the sockets of established connections only when a processor is idle, or every 10 ms.
-		time.AfterFunc(handshakeGap, func() { <-l.computing })
+func (l *HandshakeLimiter) releaseProcessor(stepStart time.Time) {
+	now := time.Now()
+	// The runtime polls the sockets of established connections only when a processor is idle, or every 10 ms.
+	if gap := l.share.computeGap(now.Sub(stepStart), now); gap > handshakeGap || l.hasOneProcessor {
+		time.AfterFunc(max(gap, handshakeGap), func() { <-l.computing })
 	} else {
 		<-l.computing
 	}
@@ -80,6 +87,8 @@ type tlsSocket struct {
 	// limiter is set during the handshake. It makes Read wait until deadline, because a handshake cannot be resumed.
 	limiter  *HandshakeLimiter
 	deadline time.Time
+	// stepStart is when the handshake last acquired a processor.
+	stepStart time.Time
 	// isLarge is set once the handshake holds limiter.large.
 	isLarge bool
 	// waitedDuration sums the waits for the client since the limiter had completedCount, so that single bytes do not restart a stall.
@@ -93,10 +102,10 @@ func (c *Conn) PerformHandshake(config *tls.Config, limiter *HandshakeLimiter, t
 	if !s.WaitUntil(s.deadline, s.hasRecordOrClosed) || !s.acquireHandshake() {
 		return os.ErrDeadlineExceeded
 	}
-	limiter.acquireProcessor()
+	s.stepStart = limiter.acquireProcessor()
 	defer func() {
 		s.limiter = nil
-		limiter.releaseProcessor()
+		limiter.releaseProcessor(s.stepStart)
 		if <-limiter.started; s.isLarge {
 			<-limiter.large
 		}
@@ -158,9 +167,14 @@ func (s *tlsSocket) Read(buffer []byte) (int, error) {
 	}
 }
 
+// pauseStep releases the handshake's processor until resume.
+func (s *tlsSocket) pauseStep() (resume func()) {
+	s.limiter.releaseProcessor(s.stepStart)
+	return func() { s.stepStart = s.limiter.acquireProcessor() }
+}
+
 func (s *tlsSocket) acquireLargeHandshake() (isAcquired bool) {
-	s.limiter.releaseProcessor()
-	defer s.limiter.acquireProcessor()
+	defer s.pauseStep()()
 	select {
 	case s.limiter.large <- struct{}{}:
 		s.isLarge = true
@@ -180,8 +194,7 @@ func (s *tlsSocket) Write(data []byte) (int, error) {
 
 func (s *tlsSocket) waitForHandshakeInput() (shouldContinue bool) {
 	l := s.limiter
-	l.releaseProcessor()
-	defer l.acquireProcessor()
+	defer s.pauseStep()()
 	if s.waitedDuration == 0 {
 		s.completedCount = l.completedCount.Load()
 	}

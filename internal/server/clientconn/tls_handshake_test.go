@@ -80,6 +80,6 @@ func TestHandshakeWaitsForAProcessor(t *testing.T) {
 	requireEcho(t, established, "second")
 	require.Empty(t, result)
 	require.Len(t, limiter.started, 1)
-	limiter.releaseProcessor()
+	limiter.releaseProcessor(time.Now())
 	require.NoError(t, <-result)
 }

@@ -60,6 +60,7 @@ var modeRules = [...]modeRule{
 	wire.ModeFence: {role: auth.RoleNone, maxFrameBytes: maxFenceBytes},
 	wire.ModeMap:   {role: auth.RoleReadOnly, maxFrameBytes: wire.MaxBodyBytes},
 	wire.ModePing:  {role: auth.RoleReadOnly, maxPayloadBytes: maxReportBytes, maxFrameBytes: wire.MaxBodyBytes},
+	wire.ModeOverloadReport: {role: auth.RoleReadOnly, maxFrameBytes: maxFenceBytes},
 	wire.ModeTrack: listenerRule,
 	// These need the role of the command that they stand for.
 	wire.ModePoll:    messageLogRule,

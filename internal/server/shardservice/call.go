@@ -105,6 +105,8 @@ func (c *call) admit() {
 	switch {
 	case request.Mode == wire.ModePing:
 		c.answerPing()
+	case request.Mode == wire.ModeOverloadReport:
+		c.answerOverloadReport()
 	case c.stream.isDraining, request.Mode != wire.ModeMap && (c.shard == nil || c.shard.ID() != request.Shard):
 		c.finish(&wire.Reply{Status: wire.StatusNotLeader})
 	case request.Mode == wire.ModeFence && !c.stream.allowFence():

@@ -59,6 +59,8 @@ type stream struct {
 	barrierDone <-chan struct{}
 	// isSilent is set from a popTimeout until the next frame, so that the probes of a paused router delay others only once.
 	isSilent atomic.Bool
+	// overloadReportedAt is the time of the last wire.ModeOverloadReport, or nil.
+	overloadReportedAt atomic.Pointer[time.Time]
 
 	mutex sync.Mutex
 	// calls holds the requests whose last frame is not in the output yet.

@@ -36,6 +36,7 @@ var (
 			Timestamp: 1_800_000_000_000_002,
 			Reads:     []Read{{Watch{[]byte("key"), []byte("token")}, 1}}, HasReads: true,
 			CallID: 1, Status: StatusError, CommitIndex: 2, ResultCount: 3, ResultLengths: []int{0, 4}, Payload: []byte("results"),
+			ClientTimeout: ClientTimeout{time.Second, true},
 			HasMore:    true,
 			WatchToken: []byte("token"), Detail: []byte("detail"), LastSlot: 5, Moved: &exampleMove, Err: outcome.NewUnknown(outcome.Timeout).WithDetailf("detail"),
 		},

@@ -55,6 +55,8 @@ const (
 	// ModeShardPipeline is ModeMixedPipeline whose commands may each have another slot of the shard. Slot is that of the first command, and
 	// Reply.Moved concerns the first command without a result. It has no Watches, and needs ShardState.AcceptsShardPipelines.
 	ModeShardPipeline
+	// ModeOverloadReport says that the router lacks CPU time. A node answers at once with RouterCounts. One of release 0.6.0 lacks the mode.
+	ModeOverloadReport
 )
 
 // IsPipeline reports whether each command of the mode has its own result.
