@@ -2,6 +2,7 @@ package router
 
 import (
 	"runtime"
+	"sync/atomic"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/redis/resp"

@@ -28,14 +28,16 @@ func TestWritesApplyOnceAndInOrderThroughAPauseOfTheLeader(t *testing.T) {
 	require.Contains(t, client.callCommand("SLOWLOG GET -1"), "$4 INCR $4 {b}k $20 (slot 3300, shard 0)")
 }
 
-// pauseShard returns once the router has refused a request to shard 0.
+// pauseShard returns once the router sends nothing to shard 0, and long before it refuses that shard at once.
 func (r *testRouter) pauseShard() (resume func()) {
 	nodes, client := append(r.cluster.FindFollowers(0), r.cluster.FindLeader(0)), r.connectClient()
 	client.requireExchange("HELLO 2", "*14...", "SET {b}warm 1", "+OK", "SET {a}warm 1", "+OK")
 	r.cluster.Pause(nodes...)
-	client.requireExchange("GET {b}warm", "-UNAVAILABLE...")
+	client.sendCommands("GET {b}warm")
+	time.Sleep(250 * time.Millisecond)
 	return func() {
 		r.cluster.Resume(nodes...)
+		client.receiveReply()
 		r.waitUntil("the shard serves", func() bool { return client.callCommand("SET {b}warm 1") == "+OK" })
 	}
 }
@@ -176,7 +178,7 @@ func TestShardThatIsDownDelaysNoOtherOnASharedConnection(t *testing.T) {
 	requireVirtualTime(t)
 	r := startTwoShards(t, router.Config{})
 	resume := r.pauseShard()
-	time.Sleep(time.Second)
+	time.Sleep(shardclient.DefaultTimeout)
 	for index := range 100 {
 		client := r.connectClient()
 		requireDurationBelow(t, 20*time.Millisecond, func() {

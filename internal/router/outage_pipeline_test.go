@@ -44,14 +44,15 @@ func TestLargeReplyDoesNotDoubleTheDelayOfAnOutage(t *testing.T) {
 	requireVirtualTime(t)
 	r := startTwoShards(t, router.Config{})
 	r.connectClient().requireExchange("SET {a}large "+strings.Repeat("x", 16<<20), "+OK")
-	defer r.pauseShard()()
 	for _, test := range [][2]string{{"PUBLISH c m", "-UNAVAILABLE..."}, {publishCounter, ":1"}} {
+		resume := r.pauseShard()
 		client, start, command, expected := r.connectClient(), time.Now(), test[0], test[1]
 		client.sendCommands("GET {b}k", "GET {a}large", command)
 		client.requireReplies("-UNAVAILABLE...")
 		time.Sleep(10 * time.Millisecond)
 		client.requireReplies("$16777216...", expected)
 		require.Less(t, time.Since(start), shardclient.DefaultTimeout*3/2, command)
+		resume()
 	}
 }
 
@@ -71,15 +72,16 @@ func TestFetchOfTheMapCountsAgainstTheTimeoutOfItsCommand(t *testing.T) {
 	r, pause := startPausableRouter(startTwoShards(t, router.Config{}))
 	client := r.connectClient()
 	client.requireExchange("HELLO 2", "*14...")
-	defer r.pauseShard()()
 	for _, exchange := range [][2]string{
 		{"SCRIPT LOAD return~1", "-UN..."}, {"SCRIPT EXISTS 0", "-UN..."}, {"PUBSUB SHARDCHANNELS", "-UN..."},
-		{"SCRIPT SHOW 0", "-UN..."},
+		{"SCRIPT SHOW 0", "-NOSCRIPT..."}, // The error of the running shard is the first, but the reply waits for both.
 	} {
+		resume := r.pauseShard()
 		command, start := exchange[0], time.Now()
 		pause.Lock()
 		time.AfterFunc(500*time.Millisecond, pause.Unlock)
 		client.requireExchange(command, exchange[1])
 		require.Less(t, time.Since(start), shardclient.DefaultTimeout+100*time.Millisecond, command)
+		resume()
 	}
 }

@@ -221,7 +221,9 @@ func (r *Router) waitUntilReady(ctx context.Context) error {
 
 // CheckReady implements monitoring.Source. A router stays ready in a fault of the cluster, because a balancer that
 // closed its connections would make clients resend their writes.
-func (r *Router) CheckReady(ctx context.Context) error { return cmp.Or(r.checkStarted(ctx), r.checkOverload()) }
+func (r *Router) CheckReady(ctx context.Context) error {
+	return cmp.Or(r.checkStarted(ctx), r.checkOverload())
+}
 
 func (r *Router) checkStarted(ctx context.Context) error {
 	if r.anonymousRole.Load() == nil {

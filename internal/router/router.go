@@ -94,7 +94,7 @@ type Router struct {
 	tracker        keyTracker
 	scripts        scriptCache
 	messagePollers pollerTable
-	overload overloadState
+	overload       overloadState
 	slowLog        statistics.SlowLog
 	counters       counters
 	// anonymousRole is the role of a client without credentials. It is nil until a node has reported it.

@@ -44,7 +44,7 @@ type HandshakeLimiter struct {
 	completedCount            atomic.Int64
 	isStalled                 atomic.Bool
 	hasOneProcessor           bool
-	share handshakeShare
+	share                     handshakeShare
 }
 
 func NewHandshakeLimiter(memoryBytes int64) *HandshakeLimiter {
@@ -59,7 +59,9 @@ func NewHandshakeLimiter(memoryBytes int64) *HandshakeLimiter {
 }
 
 // YieldToRequests precedes the first handshake. getBusyDuration is as Loop.GetBusyDuration.
-func (l *HandshakeLimiter) YieldToRequests(getBusyDuration func() time.Duration) { l.share.getBusyDuration = getBusyDuration }
+func (l *HandshakeLimiter) YieldToRequests(getBusyDuration func() time.Duration) {
+	l.share.getBusyDuration = getBusyDuration
+}
 
 // acquireProcessor returns the start of a step.
 func (l *HandshakeLimiter) acquireProcessor() time.Time {

@@ -57,11 +57,11 @@ var modeRules = [...]modeRule{
 	wire.ModeSlotRange:   commandRule,
 	wire.ModeShard:       commandRule,
 	// The secret router ID authorizes a fence, which must also resolve the write of a user who has been removed since.
-	wire.ModeFence: {role: auth.RoleNone, maxFrameBytes: maxFenceBytes},
-	wire.ModeMap:   {role: auth.RoleReadOnly, maxFrameBytes: wire.MaxBodyBytes},
-	wire.ModePing:  {role: auth.RoleReadOnly, maxPayloadBytes: maxReportBytes, maxFrameBytes: wire.MaxBodyBytes},
+	wire.ModeFence:          {role: auth.RoleNone, maxFrameBytes: maxFenceBytes},
+	wire.ModeMap:            {role: auth.RoleReadOnly, maxFrameBytes: wire.MaxBodyBytes},
+	wire.ModePing:           {role: auth.RoleReadOnly, maxPayloadBytes: maxReportBytes, maxFrameBytes: wire.MaxBodyBytes},
 	wire.ModeOverloadReport: {role: auth.RoleReadOnly, maxFrameBytes: maxFenceBytes},
-	wire.ModeTrack: listenerRule,
+	wire.ModeTrack:          listenerRule,
 	// These need the role of the command that they stand for.
 	wire.ModePoll:    messageLogRule,
 	wire.ModeForward: messageLogRule,

@@ -62,7 +62,7 @@ type Service struct {
 	// These hold the calls that wait for a read barrier, for the commit of commands, and for that of a fence.
 	barrierGroups, commitGroups, fenceGroups callGroups
 
-	routerCensus routerCensus
+	routerCensus      routerCensus
 	routerReports     routerReports
 	forwardingPermits forwardingPermits
 	outboxes          outboxQueue
