@@ -18,18 +18,18 @@ const (
 	// clusterChannelKey names the list of a group's committed cluster-wide messages, and with the suffix 0 or 1 their two channels.
 	clusterChannelKey    = "a:broadcast"
 	clusterPublishScript = `local n = redis.call('RPUSH', KEYS[1], ARGV[1]); redis.call('PUBLISH', KEYS[1] .. n % 2, n .. ' ' .. ARGV[1]); return n`
-	// A reply within maxForwardedLatency has not been released by the timeout of its forwarding.
-	maxForwardedLatency = time.Second
-	announcementEvent   = "a subscriber receives an announcement"
+	announcementEvent    = "a subscriber receives an announcement"
 )
 
 // announcement is a message on a channel that no list records.
 type announcement struct {
 	sentAt time.Time
-	// acknowledgedAt is zero unless the publisher has had a success within maxForwardedLatency.
+	// acknowledgedAt is zero unless the publisher has had a success.
 	acknowledgedAt time.Time
 	// predecessor is the index of the announcement that the same pipeline has sent before this plain PUBLISH, or -1.
 	predecessor int
+	// source names the slot in which the message commits, and is empty for that of the channels.
+	source string
 }
 
 // announcementSubscription holds the indexes of the received announcements.
@@ -85,8 +85,8 @@ func init() {
 				[]edit{{"server/shardservice/outbox_forwarding.go", "message.Position > context.GetForwardedID(message.Slot)", "true"}}},
 			{"a router forwards only the messages of its own command", "moving cluster channels", wrongMessage,
 				[]edit{{"server/shardservice/outbox_forwarding.go", "query.AfterID = context.GetForwardedID(query.Slot)", "query.AfterID = query.LastID - 1"}}},
-			{"a reply does not wait for the forwarding of its messages", "moving cluster channels", wrongMessage,
-				[]edit{{"router/outbox.go", "max(c.computeBatchDeadline(entries[0]).Sub(w.now), minForwardDuration)", "time.Duration(0)"}}},
+			{"a leader confirms messages that it has not forwarded", "moving cluster channels", wrongMessage,
+				[]edit{{"server/shardservice/outbox_queue.go", "count, err := s.requestForwarding(positions)", "s.confirmOutboxes(positions[1:])\n\tcount, err := s.requestForwarding(positions)"}}},
 			{"a filter drops matches without a scan", "moving cluster channels", wrongMessage,
 				[]edit{{"shard/messageindex/filter.go", "f.indexedAfter, dropped.subscribed.indexedAfter = dropped.position, ", "dropped.subscribed.indexedAfter = "}}},
 		},
@@ -106,12 +106,7 @@ func (w *workload) publishClusterMessages(c *client, g *group) {
 	for range simulator.Choose(1, 1, 3) {
 		commands = append(commands, makeClusterPublication(g, "m"+w.makeNumber()))
 	}
-	start := time.Now()
-	for _, reply := range c.exchange(conn, commands...) {
-		if time.Since(start) < maxForwardedLatency {
-			getMessageList(g, clusterChannelKey).recordReply(reply.Value)
-		}
-	}
+	c.exchange(conn, commands...)
 }
 
 // runClusterSubscriber receives two channels, whose messages alternate, by their names or by a pattern.
@@ -122,12 +117,12 @@ func (w *workload) runClusterSubscriber(g *group) {
 		if conn == nil {
 			continue
 		}
-		subscribe, acknowledged := simulator.Choose([]string{"SUBSCRIBE", list.key + "0", list.key + "1"}, []string{"PSUBSCRIBE", list.key + "?"}), list.acknowledgedPosition
+		subscribe := simulator.Choose([]string{"SUBSCRIBE", list.key + "0", list.key + "1"}, []string{"PSUBSCRIBE", list.key + "?"})
 		if replies := c.exchange(conn, subscribe); len(replies) == 1 && replies[0].Kind != resp.KindError && !w.isStopping {
 			for range subscribe[2:] {
 				_, _ = conn.ReadValue() // The next read fails too.
 			}
-			w.receiveMessages(conn, list, acknowledged)
+			w.receiveMessages(conn, list, 0) // The messages of earlier scripts may still be on their way.
 		}
 		c.disconnect(conn)
 	}
@@ -144,13 +139,19 @@ func (w *workload) publishAnnouncements(c *client, g *group) {
 	announcements = append(announcements, first, second)
 	publish := []string{"PUBLISH", "news.first", fmt.Sprint(index)}
 	const script = `return redis.call('PUBLISH', ARGV[1], ARGV[2])`
-	commands := append(simulator.Choose(
-		[][]string{publish}, [][]string{{"MULTI"}, {"LLEN", key}, publish, {"EXEC"}},
-		[][]string{{"EVAL", script, "1", key, publish[1], publish[2]}}, [][]string{{"EVAL", script, "0", publish[1], publish[2]}},
-	), []string{"PUBLISH", "news.second", fmt.Sprint(index + 1)})
+	forms := [][][]string{
+		{publish}, {{"MULTI"}, {"LLEN", key}, publish, {"EXEC"}}, {{"EVAL", script, "1", key, publish[1], publish[2]}}, {{"EVAL", script, "0", publish[1], publish[2]}},
+	}
+	form := simulator.Choose(0, 1, 2, 3)
+	if form == 3 {
+		first.source = fmt.Sprint("unknown ", index)
+	} else if form > 0 && g.slot != wire.ClusterChannelSlot {
+		first.source = fmt.Sprint(g.slot)
+	}
+	commands := append(forms[form], []string{"PUBLISH", "news.second", fmt.Sprint(index + 1)})
 	replies := c.exchange(conn, commands...)
 	hasError := slices.ContainsFunc(replies, func(reply timedReply) bool { return reply.Kind == resp.KindError })
-	if len(replies) == len(commands) && !hasError && time.Since(first.sentAt) < maxForwardedLatency {
+	if len(replies) == len(commands) && !hasError {
 		first.acknowledgedAt, second.acknowledgedAt = time.Now(), time.Now()
 	}
 }
@@ -177,28 +178,35 @@ func (w *workload) runAnnouncementSubscriber() {
 	}
 }
 
-// publishThroughRouter repeats command until it succeeds within maxForwardedLatency.
+// publishThroughRouter repeats command until it succeeds.
 func (s *schedule) publishThroughRouter(command []string) {
 	s.waitUntil("a router publishes", func(context.Context) error {
 		start, conn := time.Now(), s.checker.connectToNode(simulator.Choose(routers...))
 		if conn == nil {
 			return errors.New("no connection")
 		}
-		if replies := s.checker.exchange(conn, command); len(replies) == 0 || replies[0].Kind == resp.KindError || time.Since(start) >= maxForwardedLatency {
+		if replies := s.checker.exchange(conn, command); len(replies) == 0 || replies[0].Kind == resp.KindError {
 			return fmt.Errorf("%s returned %v after %v", conn.node.Name, replies, time.Since(start))
 		}
 		return nil
 	})
 }
 
-// checkAnnouncements requires that a subscriber gets each one once, and only after all that were acknowledged before it was sent.
+// checkAnnouncements requires that a subscriber gets each acknowledged one once. It follows those of its own slot and of the slot
+// of the channels that were acknowledged before it was sent.
 func (s *schedule) checkAnnouncements() {
 	lastIndex := len(announcements)
 	announcements = append(announcements, &announcement{sentAt: time.Now(), predecessor: -1})
 	s.publishThroughRouter([]string{"PUBLISH", "news.last", fmt.Sprint(lastIndex)})
-	s.waitUntilTrue("every subscriber has the last announcement", func() bool {
+	s.waitUntilTrue("every subscriber has each acknowledged announcement", func() bool {
 		return !slices.ContainsFunc(announcementSubscriptions, func(a *announcementSubscription) bool {
-			return !a.hasEnded && !slices.Contains(a.indexes, lastIndex)
+			for index, expected := range announcements {
+				isDue := index == lastIndex || !expected.acknowledgedAt.IsZero() && expected.sentAt.After(a.confirmedAt)
+				if isDue && !a.hasEnded && !slices.Contains(a.indexes, index) {
+					return true
+				}
+			}
+			return false
 		})
 	})
 	for _, checked := range announcementSubscriptions {
@@ -209,6 +217,7 @@ func (s *schedule) checkAnnouncements() {
 			}
 			for earlierIndex, earlier := range announcements {
 				mustPrecede := earlier.acknowledgedAt.Before(announcements[index].sentAt) || announcements[index].predecessor == earlierIndex
+				mustPrecede = mustPrecede && (earlier.source == "" || earlier.source == announcements[index].source)
 				if mustPrecede && !earlier.acknowledgedAt.IsZero() && earlier.sentAt.After(checked.confirmedAt) && !isReceived[earlierIndex] {
 					s.fail("%s the announcements on %s has received %d without the earlier %d", wrongMessage, checked.node.Name, index, earlierIndex)
 				}

@@ -3,6 +3,7 @@ package simulation
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -39,12 +40,17 @@ func init() {
 		name: routerFeature, share: 0.4, faults: []fault{streamResetFault, streamCutFault},
 		configure:    func(*settings) { routedShare = simulator.Choose(0.5, 1) },
 		addProcesses: addRouters,
+		activities:   []weightedActivity{{2, (*workload).sendPipelineOnManySlots}},
 		profiles: map[string]func(*settings){
 			"routed failover": func(s *settings) {
 				s.faults = []fault{transferFault, streamResetFault, simulator.Choose(killFault, isolationFault, streamCutFault, termChangeFault)}
 				s.faultInterval, routedShare = 300*time.Millisecond, 1
 				s.activities = append(s.activities, slices.Repeat([]activity{(*workload).sendPipeline}, len(s.activities))...)
 				s.pauseFocus, s.focusShare = []string{simulator.Choose("shard.", "server", "shardclient", "router")}, 0.03
+			},
+			"batches of several slots": func(s *settings) {
+				s.faults, s.faultInterval, routedShare = []fault{transferFault, cutoverFault, streamResetFault, streamCutFault}, 300*time.Millisecond, 1
+				s.activities = []activity{(*workload).sendOperation, (*workload).sendPipelineOnManySlots}
 			},
 			"router handover": func(s *settings) {
 				s.faults, s.flushes, s.migrates, routedShare, maxHandoverInterval = []fault{streamResetFault}, false, false, 1, 100*time.Millisecond
@@ -87,12 +93,14 @@ func init() {
 			{"a fenced attempt commits", "late attempt", wrongAnswer,
 				[]edit{{"shard/deduplication/table.go", "\t\treturn ErrFenced\n", ""}}},
 			{"a router reports an abandoned write as not executed", "routed failover", wrongAnswer,
-				[]edit{{"shardclient/shard_client.go", "retry.Finished, errAbandoned", "retry.Finished, errCancelled"}}},
+				[]edit{{"shardclient/shard_client.go", "retry.Finished, errAbandoned", "retry.Finished, ErrCancelled"}}},
 			{"a router sends a pipeline's requests on one slot concurrently", "routed failover", wrongAnswer, []edit{
 				{"router/dispatch.go", "\terr := c.checkBarrier(e.Slot, r.isWrite)\n", "\terr := outcome.Error{}\n\te.Slot += slot.ID(w.queue.Len()%8) * slot.Count\n"},
 				{"shardclient/client.go", "\tcall.isCancelled.Store(false)\n", "\tcall.isCancelled.Store(false)\n\trequest.Slot %= 256\n"},
 				{"shardclient/routing_table.go", "c.routes.owners[id].Load()", "c.routes.owners[id%slot.Count].Load()"},
 			}},
+			{"the later slots of a batch in doubt are sent again", "batches of several slots", wrongAnswer,
+				[]edit{{"router/batch.go", "case !isCause && err.Kind == outcome.Unknown:", "case false:"}}},
 			{"a handover drops WATCH", "router handover", wrongAnswer,
 				[]edit{{"router/session_state.go", "w := s.Watches; w != nil", "w := s.Watches; false"}}},
 			{"a read shares a request that has been sent", "shared reads", wrongAnswer,
@@ -122,6 +130,17 @@ func chooseRouter() *member {
 		return simulator.Choose(routers...)
 	}
 	return nil
+}
+
+// sendPipelineOnManySlots makes a router put several slots into one request.
+func (w *workload) sendPipelineOnManySlots(c *client, _ *group) {
+	if conn := c.connectToNode(simulator.Choose(routers...)); conn != nil {
+		var operations []*operation
+		for range 2 + rand.IntN(5) {
+			operations = append(operations, w.makeOperation(simulator.Choose(w.groups...), chooseForm()))
+		}
+		c.sendPipeline(conn, operations...)
+	}
 }
 
 // recordRoutedOutcome applies the promises of a router. A write with an unknown outcome may take effect at any later time, but
