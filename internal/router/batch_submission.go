@@ -160,9 +160,9 @@ func (b *batch) encodePipeline() {
 func (c *connection) newShardRequest(mode wire.Mode, payload []byte) shardclient.Request {
 	request := shardclient.Request{
 		Mode: mode, Payload: payload, CommandCount: 1, Protocol: c.protocol, Principal: c.principal, ConnectionID: uint64(c.identity.ID),
-		IsDeadlineFixed: c.timeouts.declared.Duration > 0,
+		MaxExtension: c.timeouts.getMaxExtension(),
 	}
-	if c.timeouts.isConnectionShared && !request.IsDeadlineFixed {
+	if c.timeouts.isConnectionShared && c.timeouts.declared.Duration == 0 {
 		request.MaxCreditWait = sharedConnectionWait
 	}
 	return request

@@ -16,7 +16,7 @@ import (
 // A timeout that the client declares replaces the request timeout. docs/design/router.md explains the rule.
 
 const (
-	// The router answers within these parts of a client's timeout. A pipeline needs time for the refusals of its remaining commands.
+	// A request's deadline is at these parts of a client's timeout. A pipeline needs time for the refusals of its remaining commands.
 	replyTimeoutPercent, pipelineTimeoutPercent = 90, 80
 	// delayDivisor gives the part of the request timeout for which a batch can wait without a fault or an overload.
 	delayDivisor = 4
@@ -47,6 +47,14 @@ type pipelineState struct {
 // getReplyTimeout returns the time that one request has.
 func (p *timeoutPolicy) getReplyTimeout() time.Duration {
 	return cmp.Or(p.declared.Duration*replyTimeoutPercent/100, p.requestTimeout)
+}
+
+// getMaxExtension leaves half of the margin before a declared timeout to a fence. It returns 0 if none is declared.
+func (p *timeoutPolicy) getMaxExtension() time.Duration {
+	if p.declared.CoversPipeline {
+		return p.declared.Duration * (100 - pipelineTimeoutPercent) / 200
+	}
+	return p.declared.Duration * (100 - replyTimeoutPercent) / 200
 }
 
 // computeDeadline returns the deadline of a request whose timeout began at start, and which is sent at now.

@@ -47,7 +47,7 @@ func TestSlowPipelineIsRefusedOnlyBeforeATimeoutThatCoversAllOfIt(t *testing.T) 
 		{"CLIENT SETINFO LIB-NAME redis-py", 100, 0},
 		{"CLIENT SETINFO LIB-NAME ioredis", 100, 0},
 		{"CLIENT SETNAME unnamed", 100, 0},
-		{goRedis, 50, 0},
+		{goRedis, 35, 0},
 		{goRedis, 100, 5 * time.Second / scale},
 		{goRedis + ";CLIENT SETTIMEOUT 60000", 100, 0},
 		{goRedis + ";CLIENT SETTIMEOUT 400", 100, 400 * time.Millisecond},
@@ -71,7 +71,7 @@ func TestSlowPipelineIsRefusedOnlyBeforeATimeoutThatCoversAllOfIt(t *testing.T) 
 
 func TestSlowPipelineOnManySlotsIsNotRefused(t *testing.T) {
 	requireVirtualTime(t)
-	const timeout, commandCount = shardclient.DefaultTimeout / 3, 200
+	const timeout, commandCount = shardclient.DefaultTimeout / 3, 300
 	r := startTestRouter(t, clustertest.Start(t, clustertest.Options{ShardCount: 1}), router.Config{RequestTimeout: timeout})
 	client := r.connectClient()
 	r.waitUntil("the shard serves", func() bool { return client.callCommand("SET k 0") == "+OK" })

@@ -189,7 +189,7 @@ type linkSample struct {
 func (c *Call) extendLongUpload(now time.Time) {
 	st := c.creditStream
 	elapsed, byteCount := now.Sub(c.linkSample.at), st.writtenBytes-c.linkSample.writtenBytes
-	if len(st.uploads) == 0 || elapsed < wire.RunningInterval || byteCount < wire.MaxChunkBytes || c.Request.IsDeadlineFixed {
+	if len(st.uploads) == 0 || elapsed < wire.RunningInterval || byteCount < wire.MaxChunkBytes {
 		return
 	}
 	c.linkSample = linkSample{now, st.writtenBytes}

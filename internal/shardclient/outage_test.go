@@ -46,10 +46,10 @@ func TestShardThatIsDownIsRefusedAtOnceUntilItReturns(t *testing.T) {
 	}
 }
 
-func TestFixedDeadlineIsNotExtendedByProgress(t *testing.T) {
+func TestProgressExtendsADeadlineOnlyByMaxExtension(t *testing.T) {
 	runOnSlowLink(t, func(f *fixture) {
 		request := newUpload(8_000_000)
-		request.IsDeadlineFixed = true
+		request.Deadline, request.MaxExtension = time.Now().Add(DefaultTimeout-100*time.Millisecond), 100*time.Millisecond
 		result := <-f.startRequest(request)
 		require.NotZero(f, result.Err)
 		require.LessOrEqual(f, result.duration, DefaultTimeout+tickInterval)

@@ -68,8 +68,8 @@ type Request struct {
 	// Deadline is the time of the answer at the latest, unless the request's own execution or transfer is long.
 	// The default is Config.RequestTimeout after Submit, and none in wire.ModeWait.
 	Deadline time.Time
-	// IsDeadlineFixed keeps the request's own work from extending Deadline.
-	IsDeadlineFixed bool
+	// MaxExtension, if not 0, bounds the time by which the request's work, its reply or its fence may exceed Deadline.
+	MaxExtension time.Duration
 	// MaxCreditWait, if not 0, refuses the request as overload once it has lacked credit for that long.
 	MaxCreditWait time.Duration
 	// PriorWorkDuration is the work of the earlier calls of the same command, which counts toward a long execution or transfer.

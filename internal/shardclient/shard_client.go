@@ -196,7 +196,7 @@ func (s *shardClient) checkDeadline(call *Call, now time.Time) (hasActed bool) {
 	switch {
 	case s.isClosed():
 		return s.handleEvent(call, retry.DeadlineReached, now)
-	case call.retry.IsWrite && !(call.Request.IsDeadlineFixed && !now.Before(call.deadline)) && (call.attempt.isReceivingReply(now) || call.fence.isReceivingReply(now) && !call.retry.IsAbandoned):
+	case call.retry.IsWrite && !call.isPastMaxExtension(now) && (call.attempt.isReceivingReply(now) || call.fence.isReceivingReply(now) && !call.retry.IsAbandoned):
 		return false
 	case call.isCancelled.Load() && !call.retry.IsStopping:
 		if call.Request.Mode == wire.ModeWait {
@@ -217,8 +217,15 @@ func (s *shardClient) checkDeadline(call *Call, now time.Time) (hasActed bool) {
 	}
 }
 
+func (c *Call) isPastMaxExtension(at time.Time) bool {
+	return c.Request.MaxExtension > 0 && !c.Request.Deadline.IsZero() && at.Sub(c.Request.Deadline) >= c.Request.MaxExtension
+}
+
 func (c *Call) extendDeadline(deadline time.Time) {
-	if !c.deadline.IsZero() && !c.Request.IsDeadlineFixed && deadline.After(c.deadline) {
+	if c.isPastMaxExtension(deadline) {
+		deadline = c.Request.Deadline.Add(c.Request.MaxExtension)
+	}
+	if !c.deadline.IsZero() && deadline.After(c.deadline) {
 		c.deadline = deadline
 	}
 }

@@ -1,7 +1,9 @@
 package shardservice
 
 import (
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/clock"
@@ -22,9 +24,9 @@ type outboxQueue struct {
 	mutex   sync.Mutex
 	slots   []slot.ID
 	pending map[slot.ID]pendingOutbox
-	// oldestAddedAt is that of the forwarding in progress, or zero.
-	oldestAddedAt time.Time
-	added         chan struct{}
+	// isBehind follows each forwarding.
+	isBehind atomic.Bool
+	added    chan struct{}
 }
 
 type pendingOutbox struct {
@@ -38,37 +40,28 @@ func (q *outboxQueue) addOutbox(id slot.ID, added pendingOutbox) {
 	defer q.mutex.Unlock()
 	earlier, isListed := q.pending[id]
 	if !isListed {
-		q.slots, earlier.addedAt = append(q.slots, id), added.addedAt
+		q.slots = append(q.slots, id)
+	} else if earlier.addedAt.Before(added.addedAt) {
+		added.addedAt = earlier.addedAt
 	}
-	q.pending[id] = pendingOutbox{max(earlier.lastID, added.lastID), max(earlier.overdueID, added.overdueID), selectEarlier(earlier.addedAt, added.addedAt)}
+	q.pending[id] = pendingOutbox{max(earlier.lastID, added.lastID), max(earlier.overdueID, added.overdueID), added.addedAt}
 	select {
 	case q.added <- struct{}{}:
 	default:
 	}
 }
 
-func selectEarlier(first, second time.Time) time.Time {
-	if second.Before(first) {
-		return second
-	}
-	return first
-}
-
 // takeOutboxes removes the first slots.
 func (q *outboxQueue) takeOutboxes() (positions []outboxPosition, outboxes []pendingOutbox) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.oldestAddedAt = time.Now()
 	count := min(len(q.slots), wire.MaxForwardedPositionCount)
 	for _, id := range q.slots[:count] {
 		outbox := q.pending[id]
 		positions, outboxes = append(positions, outboxPosition{id, outbox.lastID}), append(outboxes, outbox)
-		q.oldestAddedAt = selectEarlier(q.oldestAddedAt, outbox.addedAt)
 		delete(q.pending, id)
 	}
-	if q.slots = q.slots[count:]; count == 0 {
-		q.oldestAddedAt = time.Time{}
-	}
+	q.slots = q.slots[count:]
 	return positions, outboxes
 }
 
@@ -79,21 +72,25 @@ func (s *Service) NoteOutboundMessage(id slot.ID, lastID uint64) {
 }
 
 // HasOutboxBacklog reports whether wire.ClusterChannelSlot accepts messages more slowly than this node commits them.
-func (s *Service) HasOutboxBacklog() bool {
-	q := &s.outboxes
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	return !q.oldestAddedAt.IsZero() && time.Since(q.oldestAddedAt) >= maxForwardingDelay
-}
+func (s *Service) HasOutboxBacklog() bool { return s.outboxes.isBehind.Load() }
 
 // runOutboxForwarding has one request in flight, so the messages that commit meanwhile share the next.
 func (s *Service) runOutboxForwarding() {
-	for {
+	for outageAt := (time.Time{}); ; {
 		for id, report := range s.config.Shard().TakeOutboxReports() {
 			s.outboxes.addOutbox(id, pendingOutbox{report.LastID, report.OverdueID, time.Now()})
 		}
-		if positions, outboxes := s.outboxes.takeOutboxes(); len(positions) > 0 {
-			if !s.forwardPendingOutboxes(positions, outboxes) && clock.Sleep(s.config.Lifetime, forwardingRetryDelay) != nil {
+		positions, outboxes := s.outboxes.takeOutboxes()
+		start := time.Now()
+		isLate := func(outbox pendingOutbox) bool { return start.Sub(outbox.addedAt) >= maxForwardingDelay }
+		s.outboxes.isBehind.Store(start.Sub(outageAt) >= maxForwardingDelay && slices.ContainsFunc(outboxes, isLate))
+		if len(positions) > 0 {
+			hasSucceeded := s.forwardPendingOutboxes(positions, outboxes)
+			// A request that meets an outage waits for its end.
+			if !hasSucceeded || time.Since(start) >= usualPageLimits.timeout {
+				outageAt = time.Now()
+			}
+			if !hasSucceeded && clock.Sleep(s.config.Lifetime, forwardingRetryDelay) != nil {
 				return
 			}
 			continue
@@ -118,8 +115,6 @@ func (s *Service) forwardPendingOutboxes(positions []outboxPosition, outboxes []
 	var overdue []outboxPosition
 	for index, outbox := range outboxes {
 		switch id := positions[index].Slot; {
-		case err != nil:
-			s.outboxes.addOutbox(id, pendingOutbox{outbox.lastID, outbox.overdueID, time.Now()})
 		case index >= count:
 			s.outboxes.addOutbox(id, outbox)
 		case outbox.overdueID != 0:
