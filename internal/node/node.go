@@ -14,7 +14,6 @@ import (
 	"github.com/slotkv/slotkv/internal/base/fsutil"
 	"github.com/slotkv/slotkv/internal/base/hlc"
 	"github.com/slotkv/slotkv/internal/controller"
-	"github.com/slotkv/slotkv/internal/migration/protocol"
 	"github.com/slotkv/slotkv/internal/node/controllerclient"
 	"github.com/slotkv/slotkv/internal/redis/topology"
 	"github.com/slotkv/slotkv/internal/rpc/api"
@@ -132,12 +131,8 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	host.clientMemory, host.closeStreams, host.countClientBytes = clients.GetClientMemory(), clients.CloseStreams, clients.CountTransferredBytes
-	host.takePeakQueuedCount, host.hasWokenClient = clients.TakePeakQueuedCount, clients.HasWokenClient
+	host.takePeakQueuedCount, host.hasWokenClient, host.getQueueDelay = clients.TakePeakQueuedCount, clients.HasWokenClient, clients.GetQueueDelay
 	host.regulator.Endpoint, host.regulator.ListLeaders = p.endpoint, host.view.ListLeadersOnMachines
-	host.readTraffic = func() protocol.Traffic {
-		stats := clients.GetStats()
-		return protocol.Traffic{CommandCount: stats.Commands, LatencySum: stats.LatencySum, ExcessLatencySum: stats.ExcessLatencySum}
-	}
 	host.regulator.ReadCounts = func() pacing.Counts { return latencyMeter.GetCounts(clients.GetStats().Commands) }
 
 	// The agent outlives ctx, so that it reports the transfer of leadership.

@@ -198,7 +198,7 @@ func (c *connection) RunTurn(turn *scheduler.Turn) {
 	case len(b.pending) > 0:
 		b.reserveOutputMemory()
 		commit := b.pending[len(b.pending)-1].future.GetCommit()
-		c.server.replyGroups.add(c, commit.GetSignal())
+		c.server.replyGroups.Add(commit, c)
 		turn.FlushLater(commit)
 	default:
 		c.sendReadyReplies()

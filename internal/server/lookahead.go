@@ -143,11 +143,40 @@ func classifyKey(key []byte) scheduler.Class {
 	return scheduler.Class{Slot: slot.HashKey(key), Tag: uint64(keyspace.ComputeTag(key))}
 }
 
-// suspendTurn precedes a wait of the running operation, whose class need not be that of the turn's first command.
-func (b *batch) suspendTurn() {
-	if key := b.operation.key; b.turn != nil && key != nil && classifyKey(key) != b.turn.GetClass() {
-		b.turn.SuspendOutsideClass()
+// requestTurn implements shard.Turn for the running operation of a batch, whose class need not be that of the turn's first command.
+type requestTurn struct{ batch *batch }
+
+func (t requestTurn) isOutsideClass() bool {
+	key, turn := t.batch.operation.key, t.batch.turn
+	return turn != nil && key != nil && classifyKey(key) != turn.GetClass()
+}
+
+func (t requestTurn) Suspend() {
+	if t.isOutsideClass() {
+		t.batch.turn.SuspendOutsideClass()
 	} else {
-		b.turn.Suspend()
+		t.batch.turn.Suspend()
 	}
+}
+
+func (t requestTurn) SuspendForLock(tag uint64) {
+	if t.isOutsideClass() {
+		t.batch.turn.SuspendOutsideClass()
+	} else {
+		t.batch.turn.SuspendForLock(tag)
+	}
+}
+
+func (t requestTurn) YieldSlice(mayRefuse bool) bool {
+	return t.batch.turn.YieldSlice(t.batch.request.Slot, mayRefuse)
+}
+
+func (t requestTurn) HasExpiredBehindLongCommands() bool {
+	return t.batch.turn.HasExpiredBehindLongCommands()
+}
+
+func (t requestTurn) RunBlocking(work func()) { t.batch.turn.RunBlocking(work) }
+
+func (t requestTurn) ReadDirectly(descriptor uintptr, buffer []byte, offset int64) (int, error) {
+	return t.batch.turn.ReadDirectly(descriptor, buffer, offset)
 }

@@ -32,6 +32,7 @@ import (
 	"github.com/slotkv/slotkv/internal/server/auth"
 	"github.com/slotkv/slotkv/internal/server/blocking"
 	"github.com/slotkv/slotkv/internal/server/clientconn"
+	"github.com/slotkv/slotkv/internal/server/commitgroup"
 	"github.com/slotkv/slotkv/internal/server/forwarding"
 	"github.com/slotkv/slotkv/internal/server/leaderping"
 	"github.com/slotkv/slotkv/internal/server/pubsub"
@@ -113,7 +114,7 @@ type Server struct {
 	bufferBudget membudget.Budget
 	watchBudget  membudget.Budget
 	preloaders   *semaphore.Weighted
-	replyGroups  replyGroups
+	replyGroups  commitgroup.Groups[*connection]
 	readGroups   readGroups
 	// sharedWrites has room for every connection, each of which is in it at most once.
 	sharedWrites    chan *connection
@@ -176,7 +177,6 @@ func New(config Config) (*Server, error) {
 		memory:          scheduler.NewMemory(int(config.ClientMemoryBytes/sharedInputDivisor), config.MemoryLease),
 		sharedWrites:    make(chan *connection, config.MaxClients),
 		connections:     map[int64]*client{},
-		replyGroups:     replyGroups{byCommit: map[<-chan struct{}]*replyGroup{}},
 		readGroups:      readGroups{byBarrier: map[<-chan struct{}][]pendingTurn{}},
 		waiters:         blocking.NewQueues(),
 		handshakes:      clientconn.NewHandshakeLimiter(config.ClientMemoryBytes),
@@ -189,18 +189,22 @@ func New(config Config) (*Server, error) {
 		preloaders:      semaphore.NewWeighted(maxPreloaderCount),
 	}
 	s.bufferBudget.LimitBytes, s.watchBudget.LimitBytes = config.ClientMemoryBytes, config.ClientMemoryBytes/4
-	s.scheduler = scheduler.New(scheduler.Config{
+	s.scheduler, err = scheduler.New(scheduler.Config{
 		MaxStartedCount: max(int(config.ClientMemoryBytes/startedRequestBytes), minStartedCount), Poll: poller.Poll, IsPaused: s.isCongested,
-		CountCommands: s.counters.CountCommands,
+		PollDescriptor: poller.GetDescriptor(),
 	})
-	s.replyGroups.onResolved = s.scheduler.Resume
+	if err != nil {
+		poller.Close()
+		return nil, err
+	}
+	s.replyGroups.Answer = s.sendGroupReplies
 	s.slowLog.Threshold.Store(int64(config.SlowThreshold))
 	s.stopWorkers = sync.OnceFunc(func() {
 		close(s.sharedWrites)
 		s.scheduler.Close()
 		poller.Close()
 	})
-	go poller.RunPaced(s.scheduler.PollAndPace)
+	s.scheduler.Start()
 	go sendSharedReplies(s.sharedWrites)
 	s.lifetime, s.cancel = context.WithCancel(context.Background())
 	s.broker = pubsub.NewBroker(s.lifetime, pubsub.Config{
@@ -218,7 +222,7 @@ func New(config Config) (*Server, error) {
 
 // isCongested reports whether further requests would only hold memory while they wait for earlier ones.
 func (s *Server) isCongested() bool {
-	leader, waitingCount := s.getLeader(), s.replyGroups.waitingCount.Load()+s.shardService.CountWaitingReplies()
+	leader, waitingCount := s.getLeader(), s.replyGroups.CountWaiting()+s.shardService.CountWaitingReplies()
 	return leader != nil && leader.IsBacklogged() || s.bufferBudget.IsExceededBy(2*clientconn.MaxStalledExcessPercent) ||
 		int64(waitingCount) >= max(s.bufferBudget.LimitBytes/waitingReplyBytes, minStartedCount)
 }

@@ -48,6 +48,8 @@ type batch struct {
 	proposedAt   time.Duration
 	// result is what Raft reported. It becomes the outcome once all earlier batches have theirs.
 	result Outcome
+	// onResolved holds the functions of Commit.AfterResolution.
+	onResolved []func()
 }
 
 // proposer is the part of replica.LeaderTerm that a committer uses.
@@ -200,6 +202,10 @@ func (c *committer) end() {
 		c.isEnded = true
 		b.outcome.Store(int32(NotExecuted))
 		close(b.resolved)
+		for _, run := range b.onResolved {
+			go run()
+		}
+		b.onResolved = nil
 	}
 }
 
@@ -311,12 +317,23 @@ func (c *committer) recordResult(b *batch, result Outcome) {
 			}
 		}
 	}
+	var storage [4]func()
+	callbacks := storage[:0]
 	for c.inFlightCount > 0 && c.isResolvable(c.closed[0]) {
 		c.resolve(c.closed[0])
+		callbacks, c.closed[0].onResolved = append(callbacks, c.closed[0].onResolved...), nil
 		c.closed = slices.Delete(c.closed, 0, 1)
 		c.inFlightCount--
 	}
+	hasFailed := c.hasFailed
 	c.proposeAndUnlock()
+	for _, run := range callbacks {
+		if hasFailed {
+			go run()
+		} else {
+			run()
+		}
+	}
 }
 
 // isResolvable keeps unconfirmed reads waiting for the writes after them: if one of those commits,

@@ -117,6 +117,14 @@ func (t *loadTracker) recordOperation(r *Request, work requestWork, sample *oper
 	}
 }
 
+// GetQueueDelay returns the recent mean wait of a request for its turn, outside hot tags. It is 0 on an idle node.
+func (s *Shard) GetQueueDelay() time.Duration {
+	if s.config.GetQueueDelay == nil {
+		return 0
+	}
+	return s.config.GetQueueDelay()
+}
+
 // RecordQueueWait samples the time for which a request has waited before Execute.
 func (s *Shard) RecordQueueWait(wait time.Duration) {
 	if rand.Uint32()%samplePeriod == 0 {

@@ -35,6 +35,21 @@ func (c *runClock) read() time.Duration {
 	return c.total
 }
 
+// pause precedes a short wait in which the thread runs other requests. It makes no system call after a short interval.
+func (c *runClock) pause() (wasRunning bool) {
+	if wasRunning = !c.intervalStart.IsZero(); wasRunning {
+		c.total = c.read()
+	}
+	return wasRunning
+}
+
+// resume takes the result of pause.
+func (c *runClock) resume(wasRunning bool) {
+	if wasRunning {
+		c.intervalStart, c.threadID = time.Now(), 0
+	}
+}
+
 // endInterval adds the running interval to the total, and starts the next.
 func (c *runClock) endInterval() {
 	if c.intervalStart.IsZero() {

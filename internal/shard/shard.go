@@ -1,7 +1,7 @@
 // Package shard runs one replica of a shard. Its leader executes each command under the locks of
 // its hash tags, and replicates the resulting effects; every replica applies them without reading.
 //
-// Lock order: a slot's slotLock, its tags in ascending order, a tag's turn, the cpuScheduler, the
+// Lock order: a slot's slotLock, its tags in ascending order, the
 // mutexes of slots in ascending order or that of storage.ScriptSlot, that of the attemptTable, then the committer or a watch table.
 package shard
 
@@ -52,6 +52,8 @@ type Config struct {
 	IsDiskFull func() bool
 	// HasWokenClient, if set, reports whether a blocked command on a slot has been woken and has not run yet. It must not block.
 	HasWokenClient func(slot.ID) bool
+	// GetQueueDelay, if set, is returned by the method of that name.
+	GetQueueDelay func() time.Duration
 	// ClientMemory, if set, bounds the memory of all running scripts and sorts.
 	ClientMemory *membudget.Budget
 	// ScriptTimeLimit replaces the default unless it is 0.
@@ -81,8 +83,6 @@ type Shard struct {
 	election atomic.Pointer[election]
 	// stateChanged wakes held requests after any change of leader, ownership or hold.
 	stateChanged signal
-	scriptGates  scriptGates
-	cpuScheduler cpuScheduler
 	load         loadTracker
 	history      slotHistory
 
@@ -96,7 +96,6 @@ type Shard struct {
 	leaderTermCount     atomic.Uint64
 	unwatchedWriteCount atomic.Int64
 
-	directWriteGate  DirectWriteGate
 	requestLatencies RequestLatencies
 	stopFlushReports transport.Registration
 }
@@ -122,14 +121,14 @@ func New(config Config) *Shard {
 	return s
 }
 
-// Open loads the ownership state and starts the replica. It sets StateMachine and ReadClock of replicaConfig.
+// Open loads the ownership state and starts the replica. It sets StateMachine, ReadClock and MayApplyInline of replicaConfig.
 func (s *Shard) Open(ownership OwnershipMachine, replicaConfig replica.Config) (err error) {
 	s.ownership = ownership
 	if err := ownership.LoadOwnership(); err != nil {
 		return err
 	}
 	s.loadClosedPosition()
-	replicaConfig.StateMachine, replicaConfig.ReadClock = stateMachine{s}, s.readExpiryMillis
+	replicaConfig.StateMachine, replicaConfig.ReadClock, replicaConfig.MayApplyInline = stateMachine{s}, s.readExpiryMillis, s.mayApplyInline
 	if s.replica, err = replica.Open(replicaConfig); err != nil {
 		return err
 	}

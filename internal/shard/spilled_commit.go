@@ -26,7 +26,6 @@ func (x *execution) startSpilledCommit(c *command.Context) *spilledCommit {
 	if write.isSpilled = true; x.startMultiEntryWrite(write) != nil {
 		return nil
 	}
-	x.releaseProcessor()
 	x.request.announceWait()
 	x.waitForOlderSpilledCommit()
 	s := &spilledCommit{execution: x}

@@ -137,7 +137,7 @@ func (s *sweeper) runStep(key []byte, step func()) (isCommitted bool) {
 	if s.isDelayedByBusySlot() {
 		return false
 	}
-	x := beginExecution(&s.context, s.leader)
+	x := beginExecution(&s.context, s.leader, nil)
 	defer x.end()
 	s.request.Key, s.step = key, step
 	result := x.runOnSlot(&s.context, &s.request)

@@ -8,7 +8,7 @@ import (
 const (
 	// followerReadCost is the queueing delay that a read accepts on the leader. There it shares the quorum rounds of writes, whereas a
 	// follower needs its own, and has a colder cache.
-	followerReadCost = 2 * time.Millisecond
+	followerReadCost = 10 * time.Millisecond
 	// remoteReadCost is the delay that a read accepts in the client's zone, with Config.PrefersLocalReads.
 	remoteReadCost = 8 * time.Millisecond
 	// otherZoneCost makes the client's zone win among equal followers.

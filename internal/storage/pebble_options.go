@@ -45,7 +45,7 @@ var lastLevelCompression = sstable.CompressionProfile{
 }
 
 // getPointReaderFileQuota favors lookups, because Pebble reopens the tables beyond its own quota.
-func getPointReaderFileQuota() int { return descriptors.GetQuota().StoreFiles * 2 / 3 }
+func getPointReaderFileQuota() int { return descriptors.GetQuota().StoreFiles / 3 }
 
 func (d *disk) makePebbleOptions(limits memoryLimits) *pebble.Options {
 	options := &pebble.Options{

@@ -16,7 +16,10 @@ const (
 )
 
 // Features that a peer of version MinPeer lacks. Each needs a check before it is written.
-const ()
+const (
+	// ShardPipelines are the requests of routers whose commands have several slots.
+	ShardPipelines = Feature(Release070)
+)
 
 // Supports reports whether a group or a peer of version v understands feature.
 func (v Version) Supports(feature Feature) bool { return v >= Version(feature) }

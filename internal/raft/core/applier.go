@@ -101,6 +101,9 @@ type ApplyBatch struct {
 	applied   raftlog.Position
 }
 
+// ListQueuedApplies returns the ApplyBatch.Requests of the next BeginApply.
+func (n *Node) ListQueuedApplies() []*raftpb.Message { return n.applier.queue }
+
 // BeginApply takes the queued entries. Until FinishApply, no other batch, transition or snapshot may begin.
 func (n *Node) BeginApply() ApplyBatch {
 	a := &n.applier

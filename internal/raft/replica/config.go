@@ -95,6 +95,8 @@ type Config struct {
 	Logger         *slog.Logger
 	// StopRegistry is required for a directory on which RecordCleanStop is ever called.
 	StopRegistry StopRegistry
+	// MayApplyInline, if set, reports whether StateMachine.Apply of data would not block now. It runs under the mutex of the replica.
+	MayApplyInline func(data []byte) bool
 	// OnFatal is called once after a failed fsync or a checksum mismatch. The replica has stopped
 	// by then; opening it again repairs it from its peers. The default panics.
 	OnFatal func(error)

@@ -173,8 +173,7 @@ func (r *Replica) readMessages(c *connection, adopted *core.Connection, peer cor
 			r.drainAppendQueue()
 			output.NeedsAppend = false
 		}
-		r.wakeWorkers(output)
-		output.RunCallbacks()
+		r.finishOutput(output)
 		clear(messages)
 		messages = messages[:0]
 	}

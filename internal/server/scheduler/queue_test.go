@@ -95,7 +95,7 @@ func getStartedFlow(q *queue, ticket *Ticket) *flow {
 
 func (s *simulation) startRequests() {
 	for ; s.freeWorkerCount > 0; s.freeWorkerCount-- {
-		ticket, isRefused := s.queue.takeTicket(s.now, false, false)
+		ticket, isRefused := s.queue.takeTicket(s.now, false)
 		if ticket == nil {
 			return
 		}
@@ -281,13 +281,13 @@ func TestRandomOperationsKeepOrderAndLoseNoTicket(t *testing.T) {
 				}
 			case choice < 8 && seed >= 200:
 				isPaused := random.IntN(4) == 0
-				if ticket, isRefused := q.takeTicket(now, isPaused, false); ticket != nil {
+				if ticket, isRefused := q.takeTicket(now, isPaused); ticket != nil {
 					require.True(t, isRefused == ticket.class.hasSlot() || !isRefused && !isPaused, "seed %d", seed)
 					startTicket(ticket)
 				}
 			case choice < 8:
 				if ticket, isRefused := q.takeExpired(now, random.IntN(4) == 0); ticket != nil {
-					require.True(t, ticket.class.hasSlot() && now-ticket.queuedAt >= MaxWait/2 && (!isRefused || now-ticket.queuedAt >= MaxWait), "seed %d", seed)
+					require.True(t, ticket.class.hasSlot() && now-ticket.queuedAt >= minOvertakenWait && (!isRefused || now-ticket.queuedAt >= MaxWait), "seed %d", seed)
 					startTicket(ticket)
 				}
 			case len(started) > 0:

@@ -52,6 +52,9 @@ type call struct {
 
 	// hasTransactions marks a request of wire.ModeMixedPipeline, whose Mode has become wire.ModePipeline.
 	hasTransactions bool
+	// spansSlots also marks wire.ModeShardPipeline.
+	spansSlots bool
+	credit     callCredit
 	// hasParked is set once a poll has tried to wait, and isParked while it waits.
 	hasParked bool
 
@@ -77,7 +80,9 @@ func (st *stream) handleRequest(body []byte, arrival time.Time) error {
 	if err != nil {
 		return err
 	}
-	if c.request.Mode == wire.ModeMixedPipeline {
+	if c.spansSlots = c.request.Mode == wire.ModeShardPipeline; c.spansSlots && len(c.request.Watches) > 0 {
+		return fmt.Errorf("call %d has watches, and commands of several slots", c.request.CallID)
+	} else if c.spansSlots || c.request.Mode == wire.ModeMixedPipeline {
 		c.request.Mode, c.hasTransactions = wire.ModePipeline, true
 	}
 	p := st.principals[c.request.Principal]
@@ -133,6 +138,7 @@ func (c *call) measureRequest() int {
 
 func (c *call) setBudgetBytes(byteCount int) {
 	c.stream.service.callBudget.addBytes(c.request.Slot, byteCount-c.budgetBytes)
+	c.stream.credit.budgetBytes.Add(int64(byteCount - c.budgetBytes))
 	c.budgetBytes = byteCount
 }
 
@@ -161,11 +167,12 @@ func (c *call) mayRunOnFollower() bool {
 }
 
 func (c *call) queueTurn() {
-	if turns := c.stream.service.config.Scheduler; c.request.IsContinued {
-		turns.AddContinued(&c.ticket, c.getClass())
-	} else {
-		turns.Add(&c.ticket, c.getClass())
+	class := c.getClass()
+	if c.request.Mode.RunsClientCommands() {
+		c.ticket.Timeout = c.request.Timeout
+		c.countOpenCall(class.Tag)
 	}
+	c.stream.service.config.Scheduler.Add(&c.ticket, class)
 }
 
 func (c *call) getClass() scheduler.Class {
@@ -276,7 +283,7 @@ func (c *call) finish(reply *wire.Reply) {
 }
 
 func (c *call) prepareReply(reply *wire.Reply) {
-	reply.CallID = c.request.CallID
+	reply.CallID, reply.Admission = c.request.CallID, c.finishAdmission()
 	if c.shard != nil {
 		reply.Timestamp = c.shard.GetClock().GetLatest()
 	}

@@ -98,8 +98,6 @@ type Operation struct {
 	// Command and Args are nil for a transaction.
 	Command *command.Command
 	Args    [][]byte
-	// Scripts is only for a transaction.
-	Scripts shard.ScriptSignature
 	// Run, if set, replaces the run of Command.
 	Run func(*command.Context) error
 	// OnExecuted, if set, follows a success under the locks of the operation. It must not block.

@@ -83,7 +83,7 @@ func (x *execution) prepareCommand(payload []byte) (cmd *command.Command, rest [
 	switch {
 	case err != nil:
 		return nil, rest, err
-	case hasKeys && id != c.request.Slot:
+	case hasKeys && id != c.request.Slot && !c.spansSlots:
 		return nil, rest, command.ErrCrossSlot
 	case cmd.Has(command.Write) && c.request.ID.Sequence == 0 && c.request.Mode != wire.ModeWait:
 		return nil, rest, command.Errorf("ERR command '%s' may write, so its request needs a sequence number", cmd.FullName)

@@ -44,6 +44,7 @@ type stream struct {
 	stopSessionWatch       func() bool
 	// isDraining refuses new requests, and ends the stream after the last reply.
 	isDraining bool
+	credit     streamCredit
 	// lifetime ends with the stream.
 	lifetime context.Context
 	// hasEnded is set with failure, which is nil after draining.
@@ -211,6 +212,7 @@ func (st *stream) receiveFrames() error {
 		return err
 	}
 	st.countBytes(byteCount, 0)
+	st.credit.recordInput(byteCount, time.Since(st.service.epoch))
 	st.input = st.input[:len(st.input)+byteCount]
 	return st.handleInput()
 }

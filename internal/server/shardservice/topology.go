@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"encoding/json"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/outcome"
 	"github.com/slotkv/slotkv/internal/redis/topology"
@@ -19,7 +21,8 @@ const statePollInterval = 100 * time.Millisecond
 
 // statePublisher sends each change of the node's wire.ShardState to all streams. Its mutex is taken before that of a stream.
 type statePublisher struct {
-	service *Service
+	service     *Service
+	streamCount atomic.Int32
 
 	mutex   sync.Mutex
 	streams map[*stream]struct{}
@@ -38,6 +41,7 @@ func (p *statePublisher) addStream(st *stream) {
 	}
 	state := p.publishStateLocked()
 	p.streams[st] = struct{}{}
+	p.streamCount.Add(1)
 	st.unlockOutput(state.AppendFrame(st.lockOutput(0)))
 }
 
@@ -45,16 +49,13 @@ func (p *statePublisher) removeStream(st *stream) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	delete(p.streams, st)
+	p.streamCount.Add(-1)
 	if len(p.streams) == 0 {
 		close(p.stop)
 	}
 }
 
-func (p *statePublisher) countStreams() int {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return len(p.streams)
-}
+func (p *statePublisher) countStreams() int { return int(p.streamCount.Load()) }
 
 func (p *statePublisher) watchState(stop <-chan struct{}) {
 	config, poll := &p.service.config, time.NewTicker(statePollInterval)
@@ -91,6 +92,7 @@ func (p *statePublisher) publishStateLocked() (state wire.ShardState) {
 		state.HasShard, state.Route, position = true, describeRoute(view, local.ID()), local.GetAttemptPosition()
 		peerAddress, term := local.GetReplica().GetLeader()
 		state.Leader, state.Term = findNode(view, peerAddress).ClientAddress, term
+		state.AcceptsShardPipelines = local.Supports(clusterversion.ShardPipelines)
 		state.IsDegraded = local.GetReplica().IsDegraded()
 	}
 	state.CommitIndex = min(position, 1)
@@ -130,8 +132,11 @@ func describeRoute(view *topology.View, id api.ShardID) wire.Route {
 }
 
 // describeMove sets the status of a request whose slot the shard has refused.
-func (c *call) describeMove(reply *wire.Reply) {
+func (c *call) describeMove(reply *wire.Reply, op *Operation) {
 	view, id := c.stream.service.config.View, c.request.Slot
+	if c.spansSlots && op.HasSlot {
+		id = op.Slot
+	}
 	if c.shard.OwnsSlot(id) {
 		// The slot has just arrived, or a later one of the request's range has left.
 		reply.Status = wire.StatusNotLeader

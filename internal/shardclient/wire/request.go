@@ -165,9 +165,7 @@ type Request struct {
 	ReportsReads bool
 	// ForwardsOutbox promises that the router handles the prefix of AppendOutboxPrefix. A node of release 0.6.0 needs it for a script's PUBLISH.
 	ForwardsOutbox bool
-	// IsContinued marks the rest of a pipeline that has already waited in a long queue.
-	IsContinued  bool
-	ScriptCopies []ScriptCopy
+	ScriptCopies   []ScriptCopy
 	// CommandCount is the number of commands in the payload.
 	CommandCount int
 	// Payload holds the commands, each a RESP array of bulk strings.
@@ -213,7 +211,6 @@ func (r *Request) AppendFrame(buffer []byte) []byte {
 	}
 	buffer = appendBool(buffer, 21, r.ReportsReads)
 	buffer = appendBool(buffer, 31, r.ForwardsOutbox)
-	buffer = appendBool(buffer, 22, r.IsContinued)
 	buffer = appendUint(buffer, 26, uint64(r.ID.Lane))
 	// Earlier releases have used the numbers 27 and 40 to 42.
 	return endFrame(buffer, start, FrameRequest)
@@ -277,8 +274,6 @@ func (r *Request) Decode(body []byte) error {
 			r.ForwardsOutbox = fields.getBool()
 		case 50:
 			fields.recordError(r.decodeScriptCopy(fields.getBytes()))
-		case 22:
-			r.IsContinued = fields.getBool()
 		case 26:
 			r.ID.Lane = fields.getUint32()
 		}

@@ -10,14 +10,14 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable/rowblk"
 
 	"github.com/slotkv/slotkv/internal/base/bytepool"
+	"github.com/slotkv/slotkv/internal/storage/deviceread"
 	"github.com/slotkv/slotkv/internal/storage/integrity"
 )
 
-// readBlock returns a verified and decompressed block in a buffer of package bytepool. That is taken
-// after the wait for the device, so it is one that the CPU has cached.
-func (f *tableFile) readBlock(handle block.Handle) ([]byte, error) {
+// readBlock returns a verified and decompressed block in a buffer of package bytepool.
+func (f *tableFile) readBlock(scheduler deviceread.Scheduler, handle block.Handle) ([]byte, error) {
 	stored := borrowBytes(int(handle.Length) + block.TrailerLen)
-	if err := f.readAt(stored, int64(handle.Offset)); err != nil {
+	if err := f.readAt(scheduler, stored, int64(handle.Offset)); err != nil {
 		return nil, err
 	}
 	contents, isBorrowed, err := f.decodeBlock(stored, handle)
@@ -50,6 +50,9 @@ func (f *tableFile) decodeBlock(stored []byte, handle block.Handle) (contents []
 
 // LastBlock keeps the data block of a caller's last lookup, which often holds the next key too.
 type LastBlock struct {
+	// Scheduler, if set, runs the reads of the lookups that use the LastBlock.
+	Scheduler deviceread.Scheduler
+
 	fileNumber, offset uint64
 	contents           []byte // nil if there is none
 }
@@ -58,7 +61,7 @@ func (b *LastBlock) readBlock(f *tableFile, handle block.Handle) (_ []byte, err 
 	if b.contents == nil || b.fileNumber != f.number || b.offset != handle.Offset {
 		b.Release()
 		b.fileNumber, b.offset = f.number, handle.Offset
-		b.contents, err = f.readBlock(handle)
+		b.contents, err = f.readBlock(b.Scheduler, handle)
 	}
 	return b.contents, err
 }
@@ -93,8 +96,8 @@ func iterateBlock(contents []byte, hasValuePrefix bool, visit func(*rowblk.Iter)
 }
 
 // iterateIndexBlock is iterateBlock for a stored block of the index.
-func (f *tableFile) iterateIndexBlock(handle block.Handle, visit func(*rowblk.Iter)) error {
-	contents, err := f.readBlock(handle)
+func (f *tableFile) iterateIndexBlock(scheduler deviceread.Scheduler, handle block.Handle, visit func(*rowblk.Iter)) error {
+	contents, err := f.readBlock(scheduler, handle)
 	if err != nil {
 		return err
 	}

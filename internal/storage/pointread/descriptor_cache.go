@@ -32,28 +32,33 @@ type descriptorCache struct {
 
 // useFile calls use while d is open.
 func (c *descriptorCache) useFile(d *descriptor, use func(vfs.File) error) error {
-	d.mutex.RLock()
-	if d.file != nil {
-		defer d.mutex.RUnlock()
-		if !d.isReferenced.Load() {
-			d.isReferenced.Store(true)
+	// use may park its coroutine, so it must not hold the exclusive lock.
+	for d.mutex.RLock(); d.file == nil; d.mutex.RLock() {
+		d.mutex.RUnlock()
+		if err := c.openFile(d); err != nil {
+			return err
 		}
-		return use(d.file)
 	}
-	d.mutex.RUnlock()
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	if d.file == nil {
-		file, err := c.fs.Open(d.path)
-		if err != nil {
-			return err
-		}
-		d.file = integrity.WithoutBlockChecks(file) // This package checks each block itself.
-		if err := c.insert(d); err != nil {
-			return err
-		}
+	defer d.mutex.RUnlock()
+	if !d.isReferenced.Load() {
+		d.isReferenced.Store(true)
 	}
 	return use(d.file)
+}
+
+func (c *descriptorCache) openFile(d *descriptor) error {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.file != nil {
+		return nil
+	}
+	file, err := c.fs.Open(d.path)
+	if err != nil {
+		return err
+	}
+	d.file = integrity.WithoutBlockChecks(file) // This package checks each block itself.
+	d.isReferenced.Store(true)
+	return c.insert(d)
 }
 
 func (c *descriptorCache) insert(added *descriptor) (err error) {

@@ -37,7 +37,7 @@ func (t *table) estimateBytes(lower, upper []byte) (int64, error) {
 		return t.sizeBytes, nil
 	}
 	f := t.file
-	if err := f.ensureOpen(); !f.isSupported {
+	if err := f.ensureOpen(nil); !f.isSupported {
 		// Without its index, half of the table is the estimate with the smallest error.
 		return t.sizeBytes / 2, err
 	}
@@ -46,11 +46,11 @@ func (t *table) estimateBytes(lower, upper []byte) (int64, error) {
 	} else if coversEnd {
 		upper = t.limit
 	}
-	first, err := f.findDataBlock(lower)
+	first, err := f.findDataBlock(nil, lower)
 	if !first.isValid() {
 		return 0, err
 	}
-	last, err := f.findDataBlock(upper)
+	last, err := f.findDataBlock(nil, upper)
 	if !last.isValid() {
 		return max(f.dataBytes-int64(first.getHandle().Offset), 0), err
 	}

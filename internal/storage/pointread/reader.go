@@ -80,7 +80,9 @@ func (r *Reader) GetValue(database *pebble.DB, lastBlock *LastBlock, copier Copi
 		case l.outcome == keyLive:
 			return l.value, true, nil
 		case l.outcome == tableUnsupported:
-			r.fallbackCount.Add(1)
+			if r.fallbackCount.Add(1); lastBlock.Scheduler != nil {
+				lastBlock.Scheduler.Suspend()
+			}
 			return getValueFromPebble(database, copier, key)
 		}
 	}

@@ -121,13 +121,10 @@ func separateProcessState(o mutationtest.Overlay) error {
 	failpoints := GetSourcePath("rpc/failpoint/enabled.go")
 	o[GetSourcePath("rpc/failpoint/simulation_overlay.go")] = "package failpoint\n\nimport \"sync\"\n\n" +
 		"var processBarriers [1 << 16]sync.Map\n"
-	processorTime := GetSourcePath("migration/driver/processor_time.go")
 	wallClock := GetSourcePath("base/clock/wall_failpoints.go")
 	return errors.Join(
-		// Without a host, simulated processors are never idle.
-		importRuntime(o, processorTime, "driver"),
-		o.Prepend(processorTime,
-			"if simulation.SimulationGetCoreCount() == 0 { return 0, time.Duration(time.Now().UnixNano()) }", "readProcessorTime"),
+		// A timer of the kernel would run in real time.
+		o.Prepend(GetSourcePath("base/eventloop/waiter.go"), "time.Sleep(duration); return w.Yield()", "Sleep"),
 		importRuntime(o, wallClock, "clock"),
 		o.Replace(wallClock, "var OffsetMillis atomic.Int64", `var OffsetMillis processOffsets
 type processOffsets [1 << 16]atomic.Int64
