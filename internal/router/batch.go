@@ -143,7 +143,7 @@ func (c *connection) applyResult(b *batch) {
 		c.protectWriteResult(r)
 	}
 	if result.Err.Kind == 0 {
-		c.adaptBatchSize(len(b.entries), answeredCount)
+		c.adaptBatchSize(b, answeredCount)
 	}
 	for start, end := 0, 1; end <= len(b.entries); end++ {
 		if end == len(b.entries) || b.entries[end].Slot != b.entries[start].Slot {

@@ -12,6 +12,8 @@ import (
 const (
 	// minSlotBatchCount commands of one slot may share a batch even if a node has just run fewer in a turn. They cannot run in parallel.
 	minSlotBatchCount = 32
+	// A batch may exceed initialBatchCount only while it takes less than 1/fastBatchDivisor of the request timeout, so replies keep flowing.
+	initialBatchCount, fastBatchDivisor = 128, 32
 	// sharedConnectionWait bounds the wait for credit on a connection whose other callers would wait behind it.
 	sharedConnectionWait = 400 * time.Millisecond
 )
@@ -38,15 +40,19 @@ func (c *connection) submitBatches() {
 	}
 }
 
-func (c *connection) getMaxBatchCount() int { return cmp.Or(c.maxBatchCount, wire.MaxPipelineCommands) }
+func (c *connection) getMaxBatchCount() int { return cmp.Or(c.maxBatchCount, initialBatchCount) }
 
 // adaptBatchSize follows a batch without an error. A node ends one after a turn or a large result, and the rest then waits for a
 // round trip, whereas smaller batches of different slots run in parallel.
-func (c *connection) adaptBatchSize(sentCount, answeredCount int) {
-	if 0 < answeredCount && answeredCount < sentCount {
-		c.maxBatchCount = answeredCount
-	} else if limit := c.getMaxBatchCount(); answeredCount >= limit {
-		c.maxBatchCount = min(2*limit, wire.MaxPipelineCommands)
+func (c *connection) adaptBatchSize(b *batch, answeredCount int) {
+	limit := c.getMaxBatchCount()
+	if 0 < answeredCount && answeredCount < len(b.entries) {
+		limit = answeredCount
+	} else if answeredCount >= limit {
+		limit = min(2*limit, wire.MaxPipelineCommands)
+	}
+	if c.maxBatchCount = limit; c.work.now.Sub(b.sentAt) >= c.timeouts.requestTimeout/fastBatchDivisor {
+		c.maxBatchCount = min(limit, initialBatchCount)
 	}
 }
 
