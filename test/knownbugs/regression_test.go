@@ -38,8 +38,11 @@ func TestStockClientsSendEveryFormOfOnce(t *testing.T) {
 }
 
 func TestPopsOnManySlotsGetNoError(t *testing.T) {
-	result, output := runScript(t, buildBinaries(t), "pops_on_many_slots_fail_without_fault")
-	require.Equal(t, resultPassed, result, output)
+	binaryDirectory := buildBinaries(t)
+	for _, name := range []string{"pops_on_many_slots_fail_without_fault", "alternating_keys_exhaust_watch_memory"} {
+		result, output := runScript(t, binaryDirectory, name)
+		require.Equal(t, resultPassed, result, output)
+	}
 }
 
 func TestTimeIsTheClockOfExpiry(t *testing.T) {

@@ -21,7 +21,6 @@ var outagesAndLimits = []knownBug{
 	{script: "time_fails_with_hung_shard", dependsOnTiming: true},
 	{script: "upload_beside_small_writes_never_succeeds", dependsOnTiming: true},
 	{script: "catching_up_fails_medium_uploads", dependsOnTiming: true},
-	{script: "alternating_keys_exhaust_watch_memory", dependsOnTiming: true},
 	{script: "router_restart_leaves_tls_connection"},
 	{script: "revocation_of_all_users_fails_router_restart", dependsOnTiming: true},
 	{script: "long_script_is_refused_at_failover", dependsOnTiming: true},

@@ -1,7 +1,4 @@
-"""A few workers whose BLPOP alternates between two slots exhaust a node's memory for watches, at default settings.
-
-Cause: splitPop makes one wait for each run of keys in a slot, and repeats the slot's earlier keys in each. So 250 keys
-on two slots become 250 waits with 15,750 keys.
+"""Workers whose BLPOP alternates 250 keys between two slots must not exhaust a node's memory for watches.
 
 --control sorts the same keys by their hash tag.
 """
