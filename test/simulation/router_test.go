@@ -87,7 +87,7 @@ func init() {
 			{"a fenced attempt commits", "late attempt", wrongAnswer,
 				[]edit{{"shard/deduplication/table.go", "\t\treturn ErrFenced\n", ""}}},
 			{"a router reports an abandoned write as not executed", "routed failover", wrongAnswer,
-				[]edit{{"shardclient/shard_client.go", "retry.Finished, errAbandoned", "retry.Finished, errCancelled"}}},
+				[]edit{{"shardclient/shard_client.go", "retry.Finished, errAbandoned", "retry.Finished, ErrCancelled"}}},
 			{"a router sends a pipeline's requests on one slot concurrently", "routed failover", wrongAnswer, []edit{
 				{"router/dispatch.go", "\terr := c.checkBarrier(e.Slot, r.isWrite)\n", "\terr := outcome.Error{}\n\te.Slot += slot.ID(w.queue.Len()%8) * slot.Count\n"},
 				{"shardclient/client.go", "\tcall.isCancelled.Store(false)\n", "\tcall.isCancelled.Store(false)\n\trequest.Slot %= 256\n"},
