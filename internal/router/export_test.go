@@ -1,6 +1,10 @@
 package router
 
-import "github.com/slotkv/slotkv/internal/server/transaction"
+import (
+	"time"
+
+	"github.com/slotkv/slotkv/internal/server/transaction"
+)
 
 const (
 	MaxQueuedCount      = maxQueuedCount
@@ -20,3 +24,5 @@ func (r *Router) GetMetric(name string) int64 {
 	}
 	panic("the router has no metric " + name)
 }
+
+func (r *Router) RecordInputDelay(delay time.Duration) { r.recordInputDelay(delay) }

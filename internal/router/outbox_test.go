@@ -117,7 +117,7 @@ func TestMessagesOfEachSlotKeepTheirOrderThroughAnOutageOfSlot0(t *testing.T) {
 		nodes, expected, received := r.cluster.ListShardNodes(0), map[byte][]string{}, map[byte][]string{}
 		publishMessages := func(round int) {
 			for _, key := range []string{"a", "d", "a"} {
-				payload := fmt.Sprint(key, round, len(expected[key[0]]))
+				payload := fmt.Sprint(key, round, "-", len(expected[key[0]]))
 				expected[key[0]] = append(expected[key[0]], payload)
 				requireDurationBelow(t, 100*time.Millisecond, func() {
 					publisher.requireExchange("EVAL return~redis.call('publish','c',ARGV[1]) 1 "+key+" "+payload, ":0")

@@ -371,10 +371,10 @@ func TestBacklogOfMessagesRefusesOnlyScriptsThatPublish(t *testing.T) {
 			}
 		}
 	}
-	// Slot 0 then accepts about 2 MB a second.
+	// Slot 0 then accepts a few messages a second.
 	setCommitDelay(50 * time.Millisecond)
-	publisher.requireExchange("EVAL for~i=1,300~do~redis.call('publish','bulk',string.rep('x',1e5))~end 1 a", "$-1", publishCounter, ":1")
-	time.Sleep(5500 * time.Millisecond)
+	publisher.requireExchange("EVAL for~i=1,60~do~redis.call('publish','bulk',string.rep('x',6e5))~end 1 a", "$-1", publishCounter, ":1")
+	time.Sleep(6 * time.Second)
 	r.connectClient().requireExchange(publishCounter, "-...")
 	publisher.requireExchange("EVAL return~redis.call('get','a') 1 a", "$1 1")
 	setCommitDelay(0)

@@ -64,7 +64,11 @@ func TestSlowPipelineIsRefusedOnlyBeforeATimeoutThatCoversAllOfIt(t *testing.T) 
 		errorCount, longestWait := client.receiveSlowPipeline(test.commandCount)
 		require.Equal(t, test.maxDuration > 0, errorCount > 0, "%+v has %d errors", test, errorCount)
 		require.Less(t, time.Since(start), cmp.Or(test.maxDuration, time.Minute), "%+v", test)
-		require.Less(t, longestWait, timeout, "%+v", test)
+		if !strings.Contains(test.setup, "SETTIMEOUT") {
+			require.Less(t, longestWait, timeout, "%+v", test)
+		} else if strings.HasSuffix(test.setup, " 400") {
+			require.Less(t, longestWait, 400*time.Millisecond, "%+v", test)
+		}
 		client.requireExchange("INCRBY {b}k 0", fmt.Sprint(":", test.commandCount-errorCount))
 	}
 }
