@@ -87,7 +87,7 @@ func (s *Service) runOutboxForwarding() {
 		if len(positions) > 0 {
 			hasSucceeded := s.forwardPendingOutboxes(positions, outboxes)
 			// A request that meets an outage waits for its end.
-			if !hasSucceeded || time.Since(start) >= usualPageLimits.timeout {
+			if !hasSucceeded || time.Since(start) >= maxForwardingDelay/2 {
 				outageAt = time.Now()
 			}
 			if !hasSucceeded && clock.Sleep(s.config.Lifetime, forwardingRetryDelay) != nil {
