@@ -8,4 +8,4 @@
 
 **Cost.** None measured.
 
-**Test.** `TestOutageDoesNotCountTowardsTheWaitForTheWindow` covers the first part.
+**Test.** `TestOutageDoesNotCountTowardsTheWaitForTheWindow` (removed in de38e336) covers the first part.

@@ -18,4 +18,4 @@ All recovered within a second of the last pause. With 1,500 connections the thre
 **What remains.** Such a router answers after up to 6 s. It can give about 1,800 answers a second, refusals included, so no order of them serves 4,000 waiting connections within 2 s.
 Whether it still collapses [with 240 shards](../../where-the-time-goes.md) was not measured again.
 
-**Test.** `TestStarvedRouterDoesNotLimitItsStream`. `starved_router_answers_late.py` shows what remains.
+**Test.** `TestStarvedRouterDoesNotLimitItsStream` (removed in de38e336). `starved_router_answers_late.py` shows what remains.

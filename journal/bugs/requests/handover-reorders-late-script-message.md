@@ -8,4 +8,4 @@
 
 **Cost.** The old process serves that connection until the outage ends.
 
-**Test.** `TestConnectionWithALateMessageIsHandedOverAfterIt`.
+**Test.** `TestConnectionWithALateMessageIsHandedOverAfterIt` (removed in de38e336).

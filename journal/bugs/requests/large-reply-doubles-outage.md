@@ -8,4 +8,4 @@
 
 **Cost.** A command of over 450 ms on a healthy shard can be refused if it was still unsent when its pipeline had a timeout.
 
-**Test.** `TestLargeReplyDoesNotDoubleTheDelayOfAnOutage` and `TestRuleForDeadlines`.
+**Test.** `TestLargeReplyDoesNotDoubleTheDelayOfAnOutage` and `TestRuleForDeadlines` (removed in 19d61c25).

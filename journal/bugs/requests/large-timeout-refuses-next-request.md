@@ -6,4 +6,4 @@
 
 **Fix.** A connection that releases its workspace without buffered input ends its pipeline. The finder's script passes.
 
-**Test.** `TestIdleConnectionKeepsNoTimeoutOfItsLastPipeline`. It sets that state directly, because three large timeouts on virtual time produced no stale event.
+**Test.** `TestIdleConnectionKeepsNoTimeoutOfItsLastPipeline` (removed in 19d61c25). It sets that state directly, because three large timeouts on virtual time produced no stale event.

@@ -7,4 +7,4 @@ and no other client sent anything.
 
 **Fix.** The poller polls once more after that call.
 
-**Test.** `TestInputDuringTheLastPacedPollIsAnnounced` in `internal/server/clientconn`.
+**Test.** `TestInputDuringTheLastPacedPollIsAnnounced` (removed in eb006d96) in `internal/server/clientconn`.

@@ -27,4 +27,4 @@ The last was not kept, because every cut link looks congested, and a rebooted no
 - The ping that spanned a pause of 4 s delayed the next by 8 s, and all writes were refused for its round trip meanwhile. The interval is now at most 250 ms.
 - Reads failed on a follower that hung within 10 s of a stall. They now move if its pings are timely, or once it has been silent for 1 s.
 
-**Test.** `TestReadMovesToACongestedReplicaUnlessItsOwnIsStarved`, `TestPingThatSpansAPauseRefusesNoLaterWrite`.
+**Test.** `TestReadMovesToACongestedReplicaUnlessItsOwnIsStarved` (removed in de38e336), `TestPingThatSpansAPauseRefusesNoLaterWrite`.

@@ -15,4 +15,4 @@ Recognizing the resent bytes fails behind a balancer, where they reach another r
 **Test.** `TestOutageDoesNotPushAPipelineBeyondTheDefaultTimeoutOfGoRedis`.
 
 **Cost.** A pipeline with a longer `ReadTimeout` gets these refusals too, which 0.5.0 did not give. An independent test found that an earlier script of 0.6 s caused them, so a batch's own work no longer counts
-(`TestOwnWorkOfABatchDoesNotCountAsADelayOfItsPipeline`). A failover, or such a script after 4 s, still does. A refusal is safe to retry, and the resent pipeline was not.
+(`TestOwnWorkOfABatchDoesNotCountAsADelayOfItsPipeline` (removed in 19d61c25)). A failover, or such a script after 4 s, still does. A refusal is safe to retry, and the resent pipeline was not.

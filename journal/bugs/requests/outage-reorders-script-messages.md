@@ -8,4 +8,4 @@
 
 **Cost.** Those refusals. If the shard of an outbox fails before the forwarding, the later messages of that connection wait for up to 20 s.
 
-**Test.** `TestMessagesOfOneConnectionKeepTheirOrderThroughAnOutageOfSlot0`, `TestPublicationDoesNotPassTheDelayedMessageOfAnEarlierScript`.
+**Test.** `TestMessagesOfOneConnectionKeepTheirOrderThroughAnOutageOfSlot0` (removed in de38e336), `TestPublicationDoesNotPassTheDelayedMessageOfAnEarlierScript` (removed in de38e336).

@@ -8,4 +8,4 @@
 
 **Cost.** The pipeline's commands are refused for up to 1.8 s after the shard has returned.
 
-**Test.** `TestShardWithoutALeaderStallsAPipelineOnce`.
+**Test.** `TestShardWithoutALeaderStallsAPipelineOnce` (removed in 19d61c25).

@@ -13,4 +13,4 @@
 
 A pipeline that outlasts its client's timeout at full speed is still resent, as with Redis.
 
-**Test.** `TestOutageDoesNotMakeGoRedisResendAPipeline`, `TestStallsOfAPipelineShareOneTimeout` and `TestBulkLoadMayOutlastTheRequestTimeout`.
+**Test.** `TestOutageDoesNotMakeGoRedisResendAPipeline`, `TestStallsOfAPipelineShareOneTimeout` (removed in 19d61c25) and `TestBulkLoadMayOutlastTheRequestTimeout`.

@@ -8,4 +8,4 @@
 
 **Cost.** Three further round trips for a script that publishes, which a pipeline shares. New records and request modes need cluster version 6.
 
-**Test.** `TestOutboxKeepsUnforwardedMessagesBeyondTheRetainedBytes` and `TestMessageOfAScriptWaitsForEarlierCommandsAndOutlastsItsConnection` in `internal/router`.
+**Test.** `TestOutboxKeepsUnforwardedMessagesBeyondTheRetainedBytes` and `TestMessageOfAScriptWaitsForEarlierCommandsAndOutlastsItsConnection` (removed in de38e336) in `internal/router`.

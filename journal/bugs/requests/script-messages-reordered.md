@@ -8,4 +8,4 @@
 
 **Cost.** See [the outbox](script-messages-dropped-under-load.md).
 
-**Test.** `TestMessagesOfOnePipelineKeepTheirOrderInEveryForm` in `internal/router`, and the simulation's profile "cluster channels".
+**Test.** `TestMessagesOfOnePipelineKeepTheirOrderInEveryForm` (removed in de38e336) in `internal/router`, and the simulation's profile "cluster channels".
