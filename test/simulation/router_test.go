@@ -97,7 +97,8 @@ func init() {
 			{"a router sends a pipeline's requests on one slot concurrently", "routed failover", wrongAnswer, []edit{
 				{"router/dispatch.go", "\terr := c.checkBarrier(e.Slot, r.isWrite)\n", "\terr := outcome.Error{}\n\te.Slot += slot.ID(w.queue.Len()%8) * slot.Count\n"},
 				{"shardclient/client.go", "\tcall.isCancelled.Store(false)\n", "\tcall.isCancelled.Store(false)\n\trequest.Slot %= 256\n"},
-				{"shardclient/routing_table.go", "c.routes.owners[id].Load()", "c.routes.owners[id%slot.Count].Load()"},
+				{"shardclient/routing_table.go", "owners[id].Load(); shard != nil {\n\t\treturn shard.id, true", "owners[id%slot.Count].Load(); shard != nil {\n\t\treturn shard.id, true"},
+				{"router/batch_submission.go", "return r.tag != 0 &&", "return false &&"},
 			}},
 			{"the later slots of a batch in doubt are sent again", "batches of several slots", wrongAnswer,
 				[]edit{{"router/batch.go", "case !isCause && err.Kind == outcome.Unknown:", "case false:"}}},
