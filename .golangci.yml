@@ -30,6 +30,8 @@ linters:
           deny: [{pkg: github.com/slotkv/slotkv/internal/shard$}, {pkg: github.com/slotkv/slotkv/internal/shard/}]
         server:
           files: ["**/internal/{base,rpc,storage,raft,redis,shardclient,shard}/**", "!$test", "!**/*test/*"]
+          list-mode: lax
+          allow: [github.com/slotkv/slotkv/internal/server/clientconn] # The event loop also carries shard streams.
           deny: [{pkg: github.com/slotkv/slotkv/internal/server}]
         migration:
           files: ["**/internal/{base,rpc,storage,raft,redis,shardclient,shard,server}/**", "!$test", "!**/*test/*"]

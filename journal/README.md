@@ -44,6 +44,7 @@ the [design pages](../docs/design/README.md) describe today's.
 
 - [request-deduplication](request-deduplication.md): A routed write commits its result as one more blind put, in a reused key, which costs 6% to 22% of a small `SET` where `ONCE` costs 170% to 200%.
 - [router-connections](router-connections.md): A router serves each connection on whichever goroutine has its event, keeps one batch in flight for each slot, and charges a reply to its memory budget while it arrives.
+- [router-deadlines-and-credit](router-deadlines-and-credit.md): The oldest request of a connection has one timeout, and the excess of a shard waits in the router for credit.
 - [router-restarts-and-storms](router-restarts-and-storms.md): A child process takes each connection between its requests, and new connections leave gaps for established ones.
 - [shard-service](shard-service.md): A routed request is a task of the scheduler that runs on the same `batch` type as a direct connection, so both follow one set of rules.
 - [shard-stream-leaders](shard-stream-leaders.md): A router keeps a stream to every replica of a shard that it uses, and follows the highest term that those streams report.

@@ -32,10 +32,11 @@ func (d *DialedConn) Close() error { return d.transport.Close() }
 
 // OpenOutgoing makes its caller the owner of a socket whose writes never block, and closes dialed. The caller must bound its output.
 func (c *Conn) OpenOutgoing(dialed *DialedConn) error {
-	socket, isTCP := dialed.transport.Conn.(*net.TCPConn)
-	defer dialed.transport.Conn.Close()
+	original := dialed.transport.Conn
+	defer original.Close()
+	socket, isTCP := original.(*net.TCPConn)
 	if !isTCP {
-		return fmt.Errorf("the dialer returned a %T, expected a *net.TCPConn", dialed.transport.Conn)
+		return fmt.Errorf("the dialer returned a %T, expected a *net.TCPConn", original)
 	}
 	if err := c.Open(socket, &membudget.Budget{LimitBytes: math.MaxInt64}); err != nil {
 		return err
