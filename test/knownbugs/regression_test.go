@@ -37,6 +37,14 @@ func TestStockClientsSendEveryFormOfOnce(t *testing.T) {
 	require.Equal(t, resultPassed, result, output)
 }
 
+func TestPopsOnManySlotsGetNoError(t *testing.T) {
+	binaryDirectory := buildBinaries(t)
+	for _, name := range []string{"pops_on_many_slots_fail_without_fault", "alternating_keys_exhaust_watch_memory"} {
+		result, output := runScript(t, binaryDirectory, name)
+		require.Equal(t, resultPassed, result, output)
+	}
+}
+
 func TestTimeIsTheClockOfExpiry(t *testing.T) {
 	t.Parallel()
 	result, output := runScript(t, buildBinaries(t), "time_differs_from_expiry_clock")

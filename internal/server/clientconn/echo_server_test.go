@@ -64,10 +64,7 @@ func startEchoServer(t *testing.T, memoryBytes int64) *echoServer {
 	clientSecurity.TLS.ServerName = "127.0.0.1"
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	poller, err := NewPoller()
-	require.NoError(t, err)
-	t.Cleanup(poller.Close)
-	go poller.Run()
+	poller := startTestLoop(t).Poller
 	server := &echoServer{t, listener.Addr().String(), clientSecurity.TLS, NewHandshakeLimiter(memoryBytes), make(chan *Conn, 8)}
 	budget := &membudget.Budget{LimitBytes: memoryBytes}
 	serveConnection := func(accepted *net.TCPConn) {

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"net"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -110,8 +109,9 @@ func (c *call) admit() {
 	}
 	switch {
 	case request.Mode == wire.ModePing:
-		service.addRouterReport(c)
-		c.finish(&wire.Reply{Detail: []byte(strings.TrimSpace(c.role.String() + " " + service.config.Host.GetLibrary(c.user)))})
+		c.answerPing()
+	case request.Mode == wire.ModeOverloadReport:
+		c.answerOverloadReport()
 	case c.stream.isDraining, request.Mode != wire.ModeMap && (c.shard == nil || c.shard.ID() != request.Shard):
 		c.finish(&wire.Reply{Status: wire.StatusNotLeader})
 	case request.Mode == wire.ModeFence && !c.stream.allowFence():

@@ -55,6 +55,8 @@ const (
 	// ModeShardPipeline is ModeMixedPipeline whose commands may each have another slot of the shard. Slot is that of the first command, and
 	// Reply.Moved concerns the first command without a result. It has no Watches, and needs ShardState.AcceptsShardPipelines.
 	ModeShardPipeline
+	// ModeOverloadReport says that the router lacks CPU time. A node answers at once with RouterCounts. One of release 0.6.0 lacks the mode.
+	ModeOverloadReport
 )
 
 // IsPipeline reports whether each command of the mode has its own result.
@@ -161,13 +163,9 @@ type Request struct {
 	Watches   []Watch
 	// ReportsReads asks the leader for Reply.Reads.
 	ReportsReads bool
-	// ForwardsOutbox promises that the router handles the prefix of AppendOutboxPrefix in each result. A script's PUBLISH needs it.
+	// ForwardsOutbox promises that the router handles the prefix of AppendOutboxPrefix. A node of release 0.6.0 needs it for a script's PUBLISH.
 	ForwardsOutbox bool
-	// HasOutboxBacklog refuses a command that would add an outbound message, because the router is behind with earlier ones.
-	HasOutboxBacklog bool
-	// IsContinued marks the rest of a pipeline that has already waited in a long queue.
-	IsContinued  bool
-	ScriptCopies []ScriptCopy
+	ScriptCopies   []ScriptCopy
 	// CommandCount is the number of commands in the payload.
 	CommandCount int
 	// Payload holds the commands, each a RESP array of bulk strings.
@@ -212,8 +210,7 @@ func (r *Request) AppendFrame(buffer []byte) []byte {
 		buffer = appendNested(buffer, 50, script.appendFields(scratch[:0]))
 	}
 	buffer = appendBool(buffer, 21, r.ReportsReads)
-	buffer = appendBool(appendBool(buffer, 31, r.ForwardsOutbox), 51, r.HasOutboxBacklog)
-	buffer = appendBool(buffer, 22, r.IsContinued)
+	buffer = appendBool(buffer, 31, r.ForwardsOutbox)
 	buffer = appendUint(buffer, 26, uint64(r.ID.Lane))
 	// Earlier releases have used the numbers 27 and 40 to 42.
 	return endFrame(buffer, start, FrameRequest)
@@ -275,12 +272,8 @@ func (r *Request) Decode(body []byte) error {
 			r.ReportsReads = fields.getBool()
 		case 31:
 			r.ForwardsOutbox = fields.getBool()
-		case 51:
-			r.HasOutboxBacklog = fields.getBool()
 		case 50:
 			fields.recordError(r.decodeScriptCopy(fields.getBytes()))
-		case 22:
-			r.IsContinued = fields.getBool()
 		case 26:
 			r.ID.Lane = fields.getUint32()
 		}
