@@ -9,8 +9,12 @@ import (
 	"github.com/slotkv/slotkv/internal/base/slot"
 )
 
-// turnDuration is how long a pipeline may run while other requests wait.
-const turnDuration = 2 * time.Millisecond
+const (
+	// turnDuration is how long a pipeline may run while other requests wait.
+	turnDuration = 2 * time.Millisecond
+	// maxTurnDuration applies on an idle node, so that the client of a slow pipeline keeps receiving replies.
+	maxTurnDuration = 50 * time.Millisecond
+)
 
 // parkReason says why a coroutine has returned to its worker.
 type parkReason uint8
@@ -166,8 +170,8 @@ func (t *Turn) HasExpiredBehindLongCommands() bool {
 
 // ShouldEnd reports whether a task that has run for duration must leave its other commands to a later turn.
 func (t *Turn) ShouldEnd(duration time.Duration) bool {
-	if t.hasEnded || duration < turnDuration {
-		return t.hasEnded
+	if t.hasEnded || duration < turnDuration || duration >= maxTurnDuration {
+		return t.hasEnded || duration >= maxTurnDuration
 	}
 	// Other requests may be unread, because this turn has the loop.
 	s := t.scheduler
