@@ -216,7 +216,7 @@ func (s *Shard) tryExecuteOnShard(c *command.Context, r *Request) Result {
 		}
 	}
 	x := beginExecution(c, leader, r)
-	defer x.end()
+	defer x.end(c)
 	x.shardRequest = r
 	mark := c.Reply.GetMark()
 	err := r.Run(c)
@@ -264,7 +264,7 @@ func (s *Shard) tryExecute(c *command.Context, r *Request) Result {
 		return Result{Status: statusHeld}
 	}
 	x := beginExecution(c, leader, r)
-	defer x.end()
+	defer x.end(c)
 	sample, replyStart, diskWait := s.load.observeOperation(c, r.Slot), c.Reply.Len(), r.Waits.Disk
 	defer stopObserving(c)
 	result := x.runOnSlot(c, r)

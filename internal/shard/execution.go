@@ -2,6 +2,7 @@ package shard
 
 import (
 	"errors"
+	"sync"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/redis/command"
@@ -23,8 +24,8 @@ const (
 	sortedRecordsPerRepeatedReport = 100
 )
 
-// execution is the command.Host of one request. It stays attached to its command.Context, so that
-// requests reuse its buffers.
+// execution is the command.Host of one request. It returns to executionPool before the request waits for
+// its commit, so that the next request finds its buffers in the CPU cache.
 type execution struct {
 	leader *Leader
 	// request is what runs on a slot, or nil.
@@ -63,12 +64,15 @@ type execution struct {
 	earlierReportCount int
 }
 
+var executionPool = sync.Pool{New: func() any {
+	x := new(execution)
+	x.txn.Scheduler = x
+	return x
+}}
+
 func beginExecution(c *command.Context, leader *Leader, r *Request) *execution {
-	x, isAttached := c.Host.(*execution)
-	if !isAttached {
-		x = &execution{}
-		x.txn.Scheduler, c.Host = x, x
-	}
+	x := executionPool.Get().(*execution)
+	c.Host = x
 	x.leader, x.hasVisitedWithEffects, x.isScriptLoadHeld, x.slices = leader, false, false, timeSlices{Turn: r.getTurn()}
 	if x.txn.SetReadScheduler(nil); r != nil && r.Turn != nil {
 		x.txn.SetReadScheduler(&x.slices)
@@ -80,10 +84,12 @@ func beginExecution(c *command.Context, leader *Leader, r *Request) *execution {
 	return x
 }
 
-// end keeps an idle connection from retaining the leader term.
-func (x *execution) end() {
+// end detaches x from c, which is that of beginExecution.
+func (x *execution) end(c *command.Context) {
 	x.unregisterLongTransaction()
-	x.leader, x.shardRequest, x.slices.Turn = nil, nil, nil
+	x.leader, x.shardRequest, x.slices.Turn, x.txn.Meter = nil, nil, nil, nil
+	c.Host, c.Locks = nil, nil
+	executionPool.Put(x)
 }
 
 // waitForPart waits for the commit of an earlier entry of the running request.

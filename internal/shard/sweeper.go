@@ -138,7 +138,7 @@ func (s *sweeper) runStep(key []byte, step func()) (isCommitted bool) {
 		return false
 	}
 	x := beginExecution(&s.context, s.leader, nil)
-	defer x.end()
+	defer x.end(&s.context)
 	s.request.Key, s.step = key, step
 	result := x.runOnSlot(&s.context, &s.request)
 	if result.CommitFuture.hasEffects {
