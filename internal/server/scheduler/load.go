@@ -46,7 +46,8 @@ func (m *loadMonitor) update(now time.Duration, q *queue, long *longCommands) {
 	length := q.slotQueuedCount + len(long.waiting)
 	if now-m.windowStart >= overloadWindow {
 		if q.isOverloaded {
-			q.isOverloaded = m.hasBeenLong
+			// An idle node has had no update.
+			q.isOverloaded = m.hasBeenLong && (length > 0 || now-m.windowStart < 2*overloadWindow)
 		} else {
 			// A closed loop keeps the length about constant.
 			q.isOverloaded = !m.hasBeenShort && m.previousLength > 0 && length >= m.previousLength*9/10
