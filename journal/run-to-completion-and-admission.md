@@ -22,7 +22,7 @@ A request runs on a coroutine (`iter.Pull`), whose switch involves no scheduler.
 parks it after each millisecond, and reenters the queue. Before any other wait, such as for a lock or a cutover, the request hands the loop to another goroutine.
 Further loops start while the backlog is worth more than a wakeup.
 
-Package `base/eventloop` serves both processes. Its `Waiter` parks a loop in the runtime's poller with one wakeup for each wait, and needs no patch in the simulator.
+Package `base/eventloop` serves both processes. Its `Waiter` parks a loop in the runtime's poller with one wakeup for each wait, and only its timer needs a patch in the simulator.
 Its `RoundInterval` is 0 with idle cores, and rises to 1 ms on a busy machine. A loop whose last round had several requests sleeps until that interval has passed.
 
 ## The contract between routers and nodes
@@ -58,7 +58,21 @@ from cluster version 7 on, when no replica of its shard can lack it. Until then 
 ## The node's queue
 
 One queue holds the requests of routers and of direct connections, fair by slot and then by tag, and charged with measured run time. It refuses a request whose time has run out.
-When its delay has stayed above the target for a second, the load is no burst: it then refuses what has waited longer than the target, as CoDel does. A direct connection declares no timeout, and gets 400 ms.
+A direct connection declares no timeout, and gets 400 ms. [The design page](../docs/design/architecture.md#the-scheduler) has all rules.
+
+**Burst or overload.** CoDel calls a queue standing if its delay stays high for an interval. The backlog of a failover at 70% of the capacity does that for over two seconds, and must be served.
+It shrinks, however. So an overload is a queue that has stood for a second and has not become shorter. Only then do routers get a credit in requests, and the wait limit falls to 400 ms.
+A limit of 200 ms refused a closed loop of 1,024 connections behind routers of 0.6.0, 6,364 times in 8 s.
+
+**The credit** is the stream's open calls, times the ratio of 50 ms to the time that the queue needs at the measured rate of service, plus one. The delay of the requests that have just started would lag by a whole queue.
+In `load_test.go`, 1, 60 and 2,000 routers at 1.5 and 5 times the capacity get over 95% of it, and the node refuses under 1% of the excess itself.
+
+**Long commands.** Nothing tells a long command from a short one before it has run. So each gets one slice, and then waits for admission with its locks, or is rolled back. That needs no table of scripts,
+and covers different scripts and other commands. A refused one has wasted a millisecond, and first slices get at most half of the time.
+
+**A move on a full core.** Without any rule, direct writes of an open loop at 80% of one core took 4.6 and 3.6 s during a move. Slowing the copy cannot help, because the destination applies each write again.
+The leader's queueing delay shows that state: it rose from under 1 ms to between 10 and 60. So 50 lines compare the delay with that before the move, in place of the [estimate](client-queue.md) of 270 lines.
+The longest write then took 225 and 672 ms on a busy machine, and 1.8 s in a run that was already 0.8 s behind before the move. A factor of 4 over the mean delay missed a source at 90%.
 
 ## Options that were not chosen
 
@@ -66,6 +80,9 @@ When its delay has stayed above the target for a second, the load is no burst: i
 | --- | --- |
 | A loop that blocks in `epoll_wait` and keeps its Go processor | It stops a process with one processor, and the simulator. |
 | Raft's sockets in the loop of requests | A paced leader has only 1,500 Raft events a second. Heartbeats would depend on every request's time slice. |
+| Asynchronous writes of the log | A write updates the file's time, which can wait for the journal of a stalled disk, also under `RWF_NOWAIT`. So it needs a kernel thread of `io_uring`, which has the wakeups of today's goroutine. By count that saves 2 of about 20 context switches of a commit. It was not built. |
+| Sending the second follower its entries in bulk | It would save a third of the syncs, but the quorum would lose the faster of two followers on the uneven machines that need it most. It was not built. |
+| Only direct reads | The page cache would stay empty after a restart. With one buffered miss in eight, it fills that much more slowly than before. |
 | Restarting a request after a miss | A purchase would run its Lua two or three times. |
 | Credit as tokens that a router spends | 2,000 mostly idle routers would hoard them, or ask before each request. |
 | A rate or probability for each hot tag | The node would have to count the routers, and a pipeline that waits for its replies would be refused needlessly. |
