@@ -26,6 +26,7 @@ the [design pages](../docs/design/README.md) describe today's.
 - [term-and-scan-faults](term-and-scan-faults.md): Three wrong answers between the socket and the log, and their fixes.
 - [idle-node](idle-node.md): An idle node returns its garbage to the system.
 - [many-nodes](many-nodes.md): What idle nodes and migrations cost with 720 nodes on one machine.
+- [uneven-model](uneven-model.md): The main job on machines of unequal speed, and its figures for 0.6.0.
 
 ## Clients
 
@@ -106,6 +107,9 @@ the [design pages](../docs/design/README.md) describe today's.
 - [bulk-transfer](bulk-transfer.md): Table files are copied unchanged along a chain of replicas.
 - [transfer-paths](transfer-paths.md): Two senders use seven paths, so one slow machine does not set the rate.
 - [pacing](pacing.md): Transfers run at the rate of the links while commands meet a latency objective.
+- [pacing-by-delay](pacing-by-delay.md): All bulk work yields to probes of its own links and disks, which replace the latency of commands.
+- [prepared-migrations](prepared-migrations.md): A copy streams until an entry of the source's log releases it.
+- [returning-replicas](returning-replicas.md): Every replica keeps the log for one that is down, and a machine admits two snapshots.
 - [client-queue](client-queue.md): Until 0.7.0, a source estimated the commands that wait in its clients during a move.
 - [throttle](throttle.md): The throttle charges after a write and waits before the next read.
 - [failed-links](failed-links.md): Calls between leaders are relayed around a failed link.
@@ -126,6 +130,7 @@ the [design pages](../docs/design/README.md) describe today's.
 - [catalog](catalog.md): Each shard commits the cluster's configuration in its own log, and copies merge by taking the later revision of each section.
 - [control-plane](control-plane.md): Slow controllers received a TLS handshake for every late answer and never recovered, so nodes now keep one stream to each controller, and no timeout closes a connection.
 - [machine-operations](machine-operations.md): The controllers store goals and plan the next moves every second, and processes learn a new group of controllers only from its leader.
+- [load-follows-capacity](load-follows-capacity.md): One estimate of each machine decides where leaders, successors and slots go.
 - [placement-rule](placement-rule.md): No choice of a node gives one machine or zone a majority, and the controllers' leader chooses before it proposes.
 
 ## Operation

@@ -17,9 +17,11 @@ import (
 	"github.com/slotkv/slotkv/internal/node/controllerclient"
 	"github.com/slotkv/slotkv/internal/redis/topology"
 	"github.com/slotkv/slotkv/internal/rpc/api"
+	"github.com/slotkv/slotkv/internal/rpc/transfer"
 	"github.com/slotkv/slotkv/internal/rpc/transfer/pacing"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 	"github.com/slotkv/slotkv/internal/server"
+	"github.com/slotkv/slotkv/internal/shard/rebuild"
 )
 
 const (
@@ -55,7 +57,7 @@ type Config struct {
 	ScriptTimeLimit time.Duration
 	// SlowThreshold is the latency from which a request enters SLOWLOG. A negative one disables the log.
 	SlowThreshold time.Duration
-	// LatencyObjective is the latency above which commands slow the transfers that affect this node, or zero for the default.
+	// LatencyObjective is the latency that the bulk work of this node may add to a command, or zero for the default.
 	LatencyObjective time.Duration
 }
 
@@ -110,7 +112,6 @@ func Run(ctx context.Context, config Config) error {
 	host.clocks.endpoint, host.clocks.view, host.clocks.physical = p.endpoint, host.view, hlc.NewPhysicalClock()
 	api.ForceRecovery.Handle(p.endpoint, host.forceRecovery)
 	actions := newActionLog(config.Advertise, host.controllers, config.Logger)
-	latencyMeter := &pacing.Meter{Objective: cmp.Or(config.LatencyObjective, pacing.DefaultObjective)}
 	clients, err := server.New(server.Config{
 		View:  host.view,
 		Shard: host.getShard,
@@ -120,7 +121,6 @@ func Run(ctx context.Context, config Config) error {
 		TLS:   p.credentials.ClientTLS,
 
 		SlowThreshold:     cmp.Or(config.SlowThreshold, time.Nanosecond),
-		LatencyMeter:      latencyMeter,
 		Endpoint:          p.endpoint,
 		OnOperatorAction:  actions.recordAction,
 		MemoryBudgetBytes: config.MemoryBytes,
@@ -131,15 +131,14 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	host.clientMemory, host.closeStreams, host.countClientBytes = clients.GetClientMemory(), clients.CloseStreams, clients.CountTransferredBytes
-	host.lacksCPUTime = clients.LacksCPUTime
-	host.takePeakQueuedCount, host.hasWokenClient, host.getQueueDelay = clients.TakePeakQueuedCount, clients.HasWokenClient, clients.GetQueueDelay
-	host.regulator.Endpoint, host.regulator.ListLeaders = p.endpoint, host.view.ListLeadersOnMachines
-	host.regulator.ReadCounts = func() pacing.Counts { return latencyMeter.GetCounts(clients.GetStats().Commands) }
+	host.hasWokenClient, host.getQueueDelay, host.lacksCPUTime = clients.HasWokenClient, clients.GetQueueDelay, clients.LacksCPUTime
 
 	// The agent outlives ctx, so that it reports the transfer of leadership.
 	running, stop := context.WithCancel(context.Background())
 	defer stop()
 	group, running := errgroup.WithContext(running)
+	host.regulator = transfer.StartRegulator(running, p.endpoint, host.getPath(probeFile), cmp.Or(config.LatencyObjective, pacing.DefaultObjective))
+	host.snapshotGate = rebuild.NewGate(p.endpoint, host.view.ListNeighbors)
 	group.Go(p.servePeers)
 	group.Go(func() error { return p.controllerList.SaveChanges(running) })
 	go maintainTimerSlack(running, config.Logger)
@@ -173,6 +172,7 @@ func Run(ctx context.Context, config Config) error {
 
 			DiskReserveBytes: config.DiskReserveBytes,
 			DescribeProcess:  host.describeNode,
+			CountClientBytes: host.countClientBytes,
 		})
 		host.stopFetching()
 		clients.Close()

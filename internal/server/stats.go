@@ -68,9 +68,6 @@ func (s *Server) GetQueueDelay() time.Duration { return s.scheduler.GetQueueDela
 // LacksCPUTime reports whether queued requests wait for busy processors, and not for a disk or a commit.
 func (s *Server) LacksCPUTime() bool { return s.scheduler.LacksCPUTime() }
 
-// TakePeakQueuedCount returns the most requests that have waited for their turn at once since its previous call. It takes no lock.
-func (s *Server) TakePeakQueuedCount() int { return s.scheduler.TakePeakQueuedCount() }
-
 // ListCommandStats returns the statistics of the commands that have been called.
 func (s *Server) ListCommandStats() []statistics.CommandStats { return s.commandStats.ListStats() }
 

@@ -62,8 +62,8 @@ type Config struct {
 	PhysicalClock *hlc.PhysicalClock
 	// ConfirmClock, if set, precedes each leader term. It may block briefly while PhysicalClock is unconfirmed.
 	ConfirmClock func()
-	// NewRateSource, if set, paces the rebuild of another replica.
-	NewRateSource func(recipients ...string) transfer.RateSource
+	// Regulator, if set, paces the catch-up and the rebuild of another replica.
+	Regulator *transfer.Regulator
 }
 
 // Shard is one replica of a shard.
@@ -131,9 +131,12 @@ func (s *Shard) Open(ownership OwnershipMachine, replicaConfig replica.Config) (
 	}
 	s.loadClosedPosition()
 	replicaConfig.StateMachine, replicaConfig.ReadClock, replicaConfig.MayApplyInline = stateMachine{s}, s.readExpiryMillis, s.mayApplyInline
+	replicaConfig.Regulator = s.config.Regulator
+	replicaConfig.EstimateSnapshotBytes = func() int64 { return s.store.EstimateBytes(slot.NewFullSet()) }
 	if s.replica, err = replica.Open(replicaConfig); err != nil {
 		return err
 	}
+	s.store.SetYield(s.replica.YieldToLog)
 	close(s.isOpen)
 	s.stopFlushReports = lastFlushMethod.Handle(s.config.Endpoint, s.reportLastFlush)
 	return nil
@@ -152,6 +155,9 @@ func (s *Shard) Close() error {
 
 // ID returns the shard's ID.
 func (s *Shard) ID() api.ShardID { return s.config.ID }
+
+// IsSendingTables reports whether this replica is the sender of a migration or a rebuild.
+func (s *Shard) IsSendingTables() bool { return s.config.Regulator.IsSending() }
 
 // Store returns the shard's store.
 func (s *Shard) Store() *storage.Store { return s.store }

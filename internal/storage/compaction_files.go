@@ -2,7 +2,6 @@ package storage
 
 import (
 	"fmt"
-	"runtime"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -53,7 +52,7 @@ func (fs compactionFS) Remove(name string) error {
 	if fs.disk.isFull.Load() || fs.disk.policy.getActions().RemovesAtOnce || !integrity.IsTable(name) {
 		return fs.FS.Remove(name)
 	}
-	return fsutil.RemoveGradually(fs.disk.closing, fs.FS, name)
+	return fsutil.RemovePaced(fs.disk.closing, fs.FS, name, fs.disk.options.WaitForDisk)
 }
 
 func (fs compactionFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
@@ -98,12 +97,13 @@ func (f *compactionFile) Write(data []byte) (int, error) {
 			return 0, err
 		}
 		excess := min(max(int64(f.disk.level0Sublevels.Load()-level0CompactionSublevels), (f.disk.policy.getActions().GarbagePressure-maxPacedGarbagePressure)/garbagePressureStep, 0), 8)
+		f.disk.waitForTurn(f.stepBytes, excess > 0 || f.disk.isFull.Load())
 		duration := time.Duration(f.stepBytes) * time.Second / (minCompactionBytesPerSecond << excess)
 		if delay := duration - time.Since(f.stepStart); delay >= minPacingDelay && !f.disk.isFull.Load() {
 			_ = clock.Sleep(f.disk.closing, delay) // Closing ends the pacing.
 		} else if excess == 0 {
 			// On a saturated node a yield lasts many milliseconds, which a compaction that is behind cannot afford.
-			runtime.Gosched()
+			f.disk.yieldProcessor()
 		}
 		f.stepStart, f.stepBytes = time.Now(), 0
 	}

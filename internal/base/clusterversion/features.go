@@ -19,6 +19,14 @@ const (
 const (
 	// ShardPipelines are the requests of routers whose commands have several slots.
 	ShardPipelines = Feature(Release070)
+	// Successors are the hints in Raft's heartbeats and pre-votes that name the next leader.
+	Successors = Feature(Release070)
+	// MachineLimits are the learned capacities of machines in the state of the controllers.
+	MachineLimits = Feature(Release070)
+	// LinkReports extend the pings of the replicas by the delays with which followers find a congested leader.
+	LinkReports = Feature(Release070)
+	// PreparedMigrations keep streaming after their copy, until an entry of the source's log releases them.
+	PreparedMigrations = Feature(Release070)
 )
 
 // Supports reports whether a group or a peer of version v understands feature.

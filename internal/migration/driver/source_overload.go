@@ -61,7 +61,7 @@ func (d *Driver) listLiveExports() (exports []*export) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	for epoch, x := range d.exports {
-		if record, isRecorded := d.state.GetExport(epoch); isRecorded && record.IsLive() && x.lifetime.Err() == nil {
+		if record, isRecorded := d.state.GetExport(epoch); isRecorded && record.IsLive() && !record.IsAwaitingRelease() && x.lifetime.Err() == nil {
 			exports = append(exports, x)
 		}
 	}

@@ -25,6 +25,8 @@ var mutations = map[string]mutation{
 	"Handoff ignores later effects": {"apply.go", []string{"export.Changes.Index > entry.Index", "false"}},
 	"Handoff applies after Abort": {"apply.go", []string{
 		"if export == nil || !export.IsLive() {\n\t\treturn errNoExport\n\t}\n\tif export.Changes", "if export == nil {\n\t\treturn errNoExport\n\t}\n\tif export.Changes"}},
+	"a prepared export needs no release": {"preparation.go", []string{"e.Spec.IsPrepared() && !e.IsReleased", "false"}},
+	"Release is not persisted":           {"preparation.go", []string{"s.saveExport(export)", ""}},
 	"Abort applies after Handoff": {"apply.go", []string{
 		"case export.IsHandedOff():\n\t\treturn errNoExport\n\tcase export.IsLive():", "default:"}},
 	"no epoch check":                      {"record.go", []string{"t[id] >= spec.ID", "t[id] >= spec.ID && false"}},
@@ -48,8 +50,8 @@ var mutations = map[string]mutation{
 	"success is reported before Activate":     {"exporter.go", []string{"if !export.IsHandedOff() {", "if true {"}},
 	"Purge does not wait for the destination": {"exporter.go", []string{"e.isDestinationDone && e.isReported", "e.isReported"}},
 	"a hold has no deadline":                  {"exporter.go", []string{`e.abandonHold("the drain missed its deadline")`, "e.cutover.deadline = now.Add(time.Hour)"}},
-	"a minority stages a table":               {"snapshot_route.go", []string{"2*holderCount <= voterCount", "holderCount > voterCount"}},
-	"learners count as holders":               {"snapshot_route.go", []string{"2*holderCount <= voterCount", "2*max(holderCount, len(chain)+1) <= voterCount"}},
+	"a minority stages a table":               {"snapshot_route.go", []string{"2*holderCount > voterCount", "holderCount <= voterCount"}},
+	"learners count as holders":               {"snapshot_route.go", []string{"2*holderCount > voterCount", "2*max(holderCount, len(holders)) > voterCount"}},
 	"a missing log does not abort": {"exporter_cutover.go", []string{
 		`e.abortExport("the source cannot read its log after index %d: %v", e.sent.Stream.Index, err)`, `e.resetConnection(err.Error()); e.progressAt = e.now`}},
 }

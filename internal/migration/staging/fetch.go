@@ -14,6 +14,7 @@ import (
 	"github.com/slotkv/slotkv/internal/migration/protocol"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/rpc/failpoint"
+	"github.com/slotkv/slotkv/internal/rpc/transfer"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 )
 
@@ -23,6 +24,8 @@ const (
 	maxFetchTimeout    = 5 * time.Minute
 	fetchRetryDelay    = 200 * time.Millisecond
 	maxParallelFetches = 4
+	// minResendRate, in bytes per second, lets a table arrive within fetchTimeout. Its recipient cannot lead until then.
+	minResendRate = 8 << 20
 	// An attempt also ends if its peer answers no health check for 1/silenceDivisor of the timeout.
 	silenceDivisor = 20
 )
@@ -170,7 +173,7 @@ func (a *Area) serveResendTable(ctx context.Context, request resendRequest) (api
 	defer file.Close()
 	a.resentAt.Store(table.ImportID, time.Now())
 	defer func() { a.resentAt.Store(table.ImportID, time.Now()) }()
-	flow := a.config.StartResendFlow(ctx, request.Recipient)
+	flow := a.config.Regulator.NewFlow(transfer.FlowOptions{GetMinRate: func(int64) float64 { return minResendRate }})
 	_, err = a.tables.Send(ctx, flow, []string{request.Recipient}, table, func(writer io.Writer) error {
 		_, err := io.Copy(writer, file)
 		return err

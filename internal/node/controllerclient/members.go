@@ -18,6 +18,8 @@ const (
 	// maxCandidateLag is the number of entries that a new leader may lack. Writes wait while it
 	// catches up.
 	maxCandidateLag = 256
+	// urgentWarmingTimeout suffices for a follower that the background rounds have kept warm.
+	urgentWarmingTimeout = 100 * time.Millisecond
 )
 
 // reconcileMembers makes a leader change its Raft membership to the replicas in the map. It idles
@@ -143,7 +145,7 @@ func (a *agent) findDeferral(ctx context.Context, shard *openShard, record api.S
 }
 
 func describeMembers(status replica.Status) *api.LeaderReport {
-	var report api.LeaderReport
+	report := api.LeaderReport{Successor: status.SuccessorAddress}
 	for _, member := range status.Members {
 		if !member.IsActive {
 			report.InactiveMembers = append(report.InactiveMembers, member.Address)
@@ -189,7 +191,25 @@ func (a *agent) yieldLeadership(ctx context.Context, request api.TransferLeaders
 		}
 		ctx, cancel := context.WithTimeout(ctx, callTimeout)
 		defer cancel()
-		shard.PrepareFollowers(ctx, request.Node)
+		warmingTimeout := callTimeout
+		if request.IsUrgent {
+			warmingTimeout = urgentWarmingTimeout
+		}
+		warmingContext, cancelWarming := context.WithTimeout(ctx, warmingTimeout)
+		defer cancelWarming()
+		shard.PrepareFollowers(warmingContext, request.Node)
 		return shard.GetReplica().TransferLeadership(ctx, request.Node)
+	})
+}
+
+func (a *agent) designateSuccessor(_ context.Context, request api.SuccessorRequest) (api.Empty, error) {
+	return api.Empty{}, a.useLeader(func(shard *openShard) error {
+		if shard.assignment.Shard != request.Shard {
+			return transport.NewNotLeaderError("")
+		}
+		if shard.GetReplica().SetSuccessor(request.Node); shard.GetReplica().GetStatus().SuccessorAddress == request.Node {
+			a.requestReport()
+		}
+		return nil
 	})
 }

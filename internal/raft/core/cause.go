@@ -23,15 +23,17 @@ const (
 	CauseDiskFull   Cause = "disk_full"
 	CauseSlowDisk   Cause = "slow_disk"
 	CauseSlowApply  Cause = "slow_apply"
-	CauseSlowCPU    Cause = "slow_cpu"
 	CausePacketLoss Cause = "packet_loss"
 	CauseSlowLink   Cause = "slow_link"
 	// CauseMissingData means that the previous leader was log-only, or still fetched data.
 	CauseMissingData Cause = "missing_data"
+	// CauseSuccessor means that the previous leader had just won an election, with a longer log than the successor's.
+	CauseSuccessor Cause = "successor"
 )
 
 var transferCauses = []Cause{
-	CauseTransfer, CauseShutdown, CauseRemoval, CauseDiskFull, CauseSlowDisk, CauseSlowApply, CauseSlowCPU, CausePacketLoss, CauseSlowLink, CauseMissingData,
+	CauseTransfer, CauseShutdown, CauseRemoval, CauseDiskFull, CauseSlowDisk, CauseSlowApply, CausePacketLoss, CauseSlowLink, CauseMissingData,
+	CauseSuccessor,
 }
 
 // ListCauses returns every Cause.

@@ -51,6 +51,13 @@ type electionState struct {
 	// isAwaitingVotes keeps a new campaign from aborting a running election.
 	isAwaitingVotes bool
 	hasYielded      bool
+	// isTransferee means that the previous leader has asked for the campaign.
+	isTransferee bool
+	// claimantID is the sender of a vote with successorClaim.
+	claimantID uint64
+	// The successor has ignored refusalCount pre-votes, and hasShorterLog than the last candidate.
+	refusalCount  int
+	hasShorterLog bool
 }
 
 // suspectLeader makes a follower grant pre-votes, and campaign in its turn. If the leader is in
@@ -65,10 +72,13 @@ func (n *Node) suspectLeader(cause Cause) {
 	n.scheduleCampaign(time.Duration(n.getCampaignRank(n.softState.Lead)) * campaignStagger)
 }
 
-// getCampaignRank counts the voters other than excludedID that campaign before this one.
+// getCampaignRank counts the voters other than excludedID that campaign before this one. The first turn is the successor's.
 func (n *Node) getCampaignRank(excludedID uint64) (rank int) {
+	if n.claimsLeadership() {
+		return 0
+	}
 	for _, m := range n.metadata.Membership.Members {
-		if m.IsVoter && m.ID != excludedID && m.ID < n.metadata.MemberID {
+		if m.IsVoter && m.ID != excludedID && (m.ID < n.metadata.MemberID || m.ID == n.successorID) {
 			rank++
 		}
 	}
@@ -94,7 +104,7 @@ func (n *Node) updateElection(hasVotedOrNewTerm bool) {
 		*e = electionState{}
 	case hasVotedOrNewTerm:
 		timeout := voteTimeout << min(e.failedTermCount, 4)
-		n.scheduleCampaign(timeout + n.drawDelay(timeout))
+		n.scheduleCampaign(timeout + n.drawDelay(timeout) + 2*n.estimateQueueing())
 		e.failedTermCount++
 		e.isAwaitingVotes = true
 	case !e.isScheduled:
@@ -130,11 +140,15 @@ func (n *Node) beginCampaign() {
 	n.scheduleCampaign(interval + n.drawDelay(interval/2))
 	e.attemptCount++
 	e.isAwaitingVotes, e.hasYielded = false, false
-	hasBacklog := n.state.Commit-n.applier.appliedIndex > maxApplyBacklog
-	isOutgoing := slices.Contains(n.metadata.Membership.OutgoingIDs, n.metadata.MemberID)
-	if n.canLead() && (!isOutgoing && !hasBacklog && !n.applier.lacksData() && !n.isDegraded() || e.attemptCount > preferenceAttempts) {
+	if n.canLead() && (n.isPreferredCandidate() || e.attemptCount > preferenceAttempts) {
 		_ = n.raft.Campaign() // It cannot fail.
 	}
+}
+
+func (n *Node) isPreferredCandidate() bool {
+	hasBacklog := n.state.Commit-n.applier.appliedIndex > maxApplyBacklog
+	isOutgoing := slices.Contains(n.metadata.Membership.OutgoingIDs, n.metadata.MemberID)
+	return !isOutgoing && !hasBacklog && !n.applier.lacksData() && !n.isDegraded()
 }
 
 func (n *Node) canLead() bool {
@@ -151,7 +165,10 @@ func (n *Node) acceptTransfer(message *raftpb.Message) {
 	message.Context = nil
 	_ = n.raft.Step(message) // It fails only for a response.
 	if n.raft.BasicStatus().RaftState == raft.StateCandidate {
-		n.election.cause = cause
+		n.election.cause, n.election.isTransferee = cause, true
+		if cause == CauseSlowLink && n.hasLeader() {
+			n.degradation.monitor.RecordDeposition(n.config.ReadUptime())
+		}
 	}
 }
 
@@ -170,19 +187,20 @@ func (n *Node) admitElectionMessage(message *raftpb.Message) bool {
 		return false
 	}
 	if message.GetType() == raftpb.MsgVote {
+		n.election.hasShorterLog = n.last.IsBefore(candidate)
 		return true
 	}
-	return n.admitPreVote(message.GetFrom(), candidate)
+	return n.admitPreVote(message.GetFrom(), candidate, detachClaim(message))
 }
 
-func (n *Node) admitPreVote(senderID uint64, candidate raftlog.Position) bool {
+func (n *Node) admitPreVote(senderID uint64, candidate raftlog.Position, hasClaim bool) bool {
 	e := &n.election
 	switch {
 	case n.softState.Lead == senderID:
 		n.suspectLeader(CauseQuorumLost)
 	case n.hasLeader() && e.silentTicks >= preVoteTimeoutTicks:
 		n.suspectLeader(CauseLeaderSilent)
-	case n.hasLeader() || e.isAwaitingVotes:
+	case n.hasLeader() && !n.isDeposing() || e.isAwaitingVotes:
 		return true
 	}
 	isCampaigning := n.softState.RaftState == raft.StatePreCandidate && !e.hasYielded
@@ -195,7 +213,12 @@ func (n *Node) admitPreVote(senderID uint64, candidate raftlog.Position) bool {
 		if !isCampaigning {
 			n.scheduleCampaign(0)
 		}
-	case candidate == n.last && isCampaigning && n.metadata.MemberID < senderID && e.attemptCount <= preferenceAttempts:
+	case candidate == n.last && n.claimsLeadership() && !hasClaim && e.refusalCount < maxSuccessorRefusals:
+		e.refusalCount++
+		n.scheduleCampaign(0)
+		return false
+	case candidate == n.last && isCampaigning && n.metadata.MemberID < senderID && e.attemptCount <= preferenceAttempts &&
+		hasClaim == n.claimsLeadership():
 		return false
 	case !e.hasYielded && !n.isAtGenesis():
 		e.hasYielded = true

@@ -3,7 +3,6 @@ package core
 import (
 	"cmp"
 	"log/slog"
-	"slices"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
@@ -28,11 +27,13 @@ type leadershipState struct {
 	// isCheckingGeneration defers the first leader term; see checkGenerationBeforeLeaderTerm.
 	isCheckingGeneration bool
 	isQuorumDiskFull     bool
+	throttle             logThrottle
 	// inheritedIndex is the last index at the election. It is 0 after a transfer, which chooses a member that is caught up.
 	inheritedIndex uint64
 
 	transferee    uint64
 	transferCause Cause
+	// transferTicks counts down to the timeout.
 	transferTicks int
 	// degradedWaitTicks counts down to the next transfer of a degraded leader.
 	degradedWaitTicks int
@@ -57,15 +58,19 @@ func (n *Node) beginLeadership() {
 	n.degradation.monitor.RecordElection(string(cause))
 	n.host.Log(slog.LevelInfo, "this replica became the leader", "term", n.state.Term, "cause", cause)
 	n.leadership.recentCommits[0], n.leadership.lastChangeIndex = n.last.Index, n.last.Index
-	if !slices.Contains(transferCauses, cause) {
+	if !n.election.isTransferee || cause == CauseSuccessor {
 		n.leadership.inheritedIndex = n.last.Index
 	}
 	n.leadership.requests.joins, n.leadership.learnerRounds = map[string]uint64{}, map[uint64]learnerRound{}
 	for _, l := range n.network.links {
-		l.silentTicks = 0
+		l.silentTicks, l.inheritedIndex = 0, n.retainedIndex
+	}
+	if n.successorID == n.metadata.MemberID {
+		n.successorID = 0
 	}
 	n.host.BeginLeadership()
 	n.checkGenerationBeforeLeaderTerm()
+	n.handOverToClaimant()
 }
 
 func (n *Node) endLeadership() {
@@ -80,6 +85,7 @@ func (n *Node) tickLeader() {
 		return
 	}
 	n.updateSuspension()
+	n.updateThrottle()
 	n.tickTransfer()
 	n.repairLogOnlyMembers()
 	l := &n.leadership
@@ -155,29 +161,6 @@ func (n *Node) listCaughtUpMembers(lagTicks int) map[uint64]uint64 {
 		}
 	})
 	return matchIndexes
-}
-
-// FindRetainedIndex returns the index after which the log is still needed. mayRetain reports whether
-// the entries after index may be kept for a follower, which is catching up or else down.
-func (n *Node) FindRetainedIndex(mayRetain func(index uint64, isCatchingUp bool) bool) uint64 {
-	if n.raft == nil {
-		return 0
-	}
-	retainedIndex := n.applier.appliedIndex
-	if !n.isLeader() {
-		return retainedIndex
-	}
-	base, _ := n.log.GetBounds()
-	n.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		index := progress.Next - 1
-		if progress.State == tracker.StateReplicate {
-			index = progress.Match
-		}
-		if index >= base.Index && mayRetain(index, n.isMemberActive(id) || progress.State == tracker.StateSnapshot) {
-			retainedIndex = min(retainedIndex, index)
-		}
-	})
-	return retainedIndex
 }
 
 // SetDiskFull reports whether the own disk is within its reserve.

@@ -23,6 +23,8 @@ type View struct {
 	IsQuorumDiskFull bool
 	ClusterVersion   clusterversion.Version
 	Fault            degradation.Fault
+	// IsStarved is set on a follower that waits for the processors, and IsSlowerThanLeader if it waits clearly longer than its leader.
+	IsStarved, IsSlowerThanLeader bool
 }
 
 // Role is the part that a replica plays in its group.
@@ -85,6 +87,12 @@ type Status struct {
 	IsDamaged bool `json:"is_damaged,omitzero"`
 	// Degradation names the degradation.Fault of a replica that is clearly slower than its peers.
 	Degradation string `json:"degradation,omitempty"`
+	// SuccessorAddress is the voter that should lead next, or "".
+	SuccessorAddress string `json:"successor_address,omitempty"`
+	// LinkDelay is the queueing delay of the replica's own link, and LogWriteDelay the duration of the log write that a random
+	// write has waited for in the last second. Each is 0 if it is unknown, as in a group without requests.
+	LinkDelay     time.Duration `json:"-"`
+	LogWriteDelay time.Duration `json:"-"`
 }
 
 // CanVote reports whether the replica counts for a quorum.
@@ -118,7 +126,7 @@ type MemberStatus struct {
 	IsLogOnly bool `json:"is_log_only,omitzero"`
 	// IsStopping is true if the member has reported Node.SetStopping.
 	IsStopping bool `json:"is_stopping,omitzero"`
-	// IsDegraded is true if another member has reported a Status.Degradation.
+	// IsDegraded is true if another member has reported a Status.Degradation, or View.IsSlowerThanLeader.
 	IsDegraded bool `json:"is_degraded,omitzero"`
 	// IsIncoming and IsOutgoing are true for the voters that a running joint change adds and removes.
 	IsIncoming bool `json:"is_incoming,omitzero"`
@@ -162,12 +170,14 @@ func (n *Node) findMemberAddress(id uint64) string {
 }
 
 func (n *Node) publishView() {
+	isStarved, isSlowerThanLeader := n.describeStarvation()
 	view := View{
 		n.findMemberAddress(n.softState.Lead), n.state.Term, n.election.fallbackAddresses, n.leadership.isQuorumDiskFull, n.metadata.Membership.Version,
-		n.degradation.monitor.GetFault(),
+		n.degradation.monitor.GetFault(), isStarved, isSlowerThanLeader,
 	}
 	if view.LeaderAddress != n.view.LeaderAddress || view.Term != n.view.Term || view.IsQuorumDiskFull != n.view.IsQuorumDiskFull ||
-		view.ClusterVersion != n.view.ClusterVersion || view.Fault != n.view.Fault || !slices.Equal(view.FallbackAddresses, n.view.FallbackAddresses) {
+		view.ClusterVersion != n.view.ClusterVersion || view.Fault != n.view.Fault || view.IsStarved != n.view.IsStarved ||
+		view.IsSlowerThanLeader != n.view.IsSlowerThanLeader || !slices.Equal(view.FallbackAddresses, n.view.FallbackAddresses) {
 		n.view = view
 		n.host.PublishView(view)
 		n.host.AnnounceChange()
@@ -182,7 +192,11 @@ func (n *Node) GetStatus() Status {
 		FirstIndex: base.Index + 1, LastIndex: n.last.Index, CommitIndex: n.state.Commit, AppliedIndex: n.applier.appliedIndex,
 		ElectionCounts: maps.Clone(n.electionCounts), IsDiskProven: n.isProven(), IsDiskFull: n.isDiskFull, IsIncomplete: n.applier.isIncomplete,
 		IsSuspended: n.leadership.isSuspended, IsUnverified: n.applier.isUnverified,
-		Degradation: n.view.Fault.String(),
+		Degradation: n.view.Fault.String(), SuccessorAddress: n.findMemberAddress(n.successorID),
+	}
+	if levels := n.degradation.monitor.GetLevels(); n.degradation.isSampling {
+		status.LinkDelay = n.degradation.monitor.GetLinkDelay()
+		status.LogWriteDelay = time.Duration(max(levels[degradation.SlowDisk], 0)) * time.Microsecond
 	}
 	if status.IsLogOnly = n.applier.isLogOnly; status.IsLogOnly {
 		status.AppliedIndex = 0
@@ -198,7 +212,7 @@ func (n *Node) GetStatus() Status {
 		l := n.findLink(m.ID)
 		status.Members = append(status.Members, MemberStatus{
 			m.Address, m.IsVoter, n.getMatchIndex(m.ID), n.isLeader() && n.isSelfOrActive(m.ID), n.isLeader() && l != nil && l.condition.isLogOnly,
-			n.isLeader() && l != nil && l.condition.isStopping, l != nil && l.isDegraded(),
+			n.isLeader() && l != nil && l.condition.isStopping, l != nil && (l.isDegraded() || l.measurements.IsSlowerThanLeader(n.config.ReadUptime())),
 			slices.Contains(n.metadata.Membership.IncomingIDs, m.ID), slices.Contains(n.metadata.Membership.OutgoingIDs, m.ID),
 		})
 	}

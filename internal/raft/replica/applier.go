@@ -100,7 +100,7 @@ func (r *Replica) applyBatch(batch core.ApplyBatch) error {
 			}
 			var result any
 			if !batch.IsLogOnly {
-				result = r.config.StateMachine.Apply(entry.GetIndex(), data)
+				result = r.applyEntry(entry.GetIndex(), data)
 			}
 			batch.FinishEntry(entry, result)
 		}

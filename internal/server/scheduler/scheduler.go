@@ -48,8 +48,8 @@ type Scheduler struct {
 	// reads is nil until the first direct read, and if the kernel refuses asynchronous I/O.
 	reads       atomic.Pointer[asyncio.Queue[*Turn]]
 	openingRead sync.Once
-	// queuedCount includes the long commands that wait for a slice, and peakQueuedCount is its maximum since TakePeakQueuedCount.
-	queuedCount, peakQueuedCount atomic.Int32
+	// queuedCount includes the long commands that wait for a slice.
+	queuedCount atomic.Int32
 	// busyCount counts the turns that run on a worker or wait for the disk.
 	busyCount  atomic.Int32
 	goroutines sync.WaitGroup
@@ -130,9 +130,7 @@ func (s *Scheduler) addTicket(ticket *Ticket, class Class, add func(*queue, *Tic
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	add(s.queue, ticket, class, s.getTime())
-	if count := s.queuedCount.Add(1); count > s.peakQueuedCount.Load() {
-		s.peakQueuedCount.Store(count)
-	}
+	s.queuedCount.Add(1)
 	s.wakeUnlessServed()
 }
 
@@ -157,11 +155,6 @@ func (s *Scheduler) SetStalled(isStalled bool) {
 
 // GetQueuedCount returns the number of tickets that wait.
 func (s *Scheduler) GetQueuedCount() int { return int(s.queuedCount.Load()) }
-
-// TakePeakQueuedCount returns the most tickets that have waited at once since its previous call.
-func (s *Scheduler) TakePeakQueuedCount() int {
-	return int(s.peakQueuedCount.Swap(s.queuedCount.Load()))
-}
 
 // HasSpareProcessors reports whether the running and queued tasks leave processors idle while they wait for the disk.
 func (s *Scheduler) HasSpareProcessors() bool {

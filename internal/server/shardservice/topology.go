@@ -94,7 +94,7 @@ func (p *statePublisher) publishStateLocked() (state wire.ShardState) {
 		peerAddress, term := local.GetReplica().GetLeader()
 		state.Leader, state.Term = findNode(view, peerAddress).ClientAddress, term
 		state.AcceptsShardPipelines = local.Supports(clusterversion.ShardPipelines)
-		state.IsDegraded = local.GetReplica().IsDegraded()
+		state.IsDegraded = local.GetReplica().IsDegraded() || !local.IsLeader() && local.IsSendingTables()
 	}
 	state.CommitIndex = min(position, 1)
 	frame := state.AppendFrame(nil)
