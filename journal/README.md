@@ -11,8 +11,9 @@ the [design pages](../docs/design/README.md) describe today's.
 - [overload](overload.md): The earlier answer to overload: connections queue before they read.
 - [tag-locks](tag-locks.md): Commands lock hash tags instead of slots, and discover their locks as they run.
 - [event-loop](event-loop.md): Below capacity a node polls every 1 to 3 ms and its requests share a commit; a loop for each core was not built.
+- [run-to-completion-and-admission](run-to-completion-and-admission.md): Event loops run requests inline, and one fair queue with credit decides what is served.
 - [pipeline-preload](pipeline-preload.md): Dry runs overlap the disk reads of one connection.
-- [script-overload](script-overload.md): The runs of a long script on one slot wait at a gate, where they can still be refused.
+- [script-overload](script-overload.md): Until 0.7.0, the runs of a long script waited at a gate, where they could still be refused.
 - [commit-schedule](commit-schedule.md): Batches overlap on a slow network and are paced on a fast one.
 - [write-path](write-path.md): Pipelined writes were bound by cache misses.
 - [go-scheduler](go-scheduler.md): What the Go scheduler costs in each commit.
@@ -44,6 +45,7 @@ the [design pages](../docs/design/README.md) describe today's.
 
 - [request-deduplication](request-deduplication.md): A routed write commits its result as one more blind put, in a reused key, which costs 6% to 22% of a small `SET` where `ONCE` costs 170% to 200%.
 - [router-connections](router-connections.md): A router serves each connection on whichever goroutine has its event, keeps one batch in flight for each slot, and charges a reply to its memory budget while it arrives.
+- [router-deadlines-and-credit](router-deadlines-and-credit.md): The oldest request of a connection has one timeout, and the excess of a shard waits in the router for credit.
 - [router-restarts-and-storms](router-restarts-and-storms.md): A child process takes each connection between its requests, and new connections leave gaps for established ones.
 - [shard-service](shard-service.md): A routed request is a task of the scheduler that runs on the same `batch` type as a direct connection, so both follow one set of rules.
 - [shard-stream-leaders](shard-stream-leaders.md): A router keeps a stream to every replica of a shard that it uses, and follows the highest term that those streams report.
@@ -108,7 +110,7 @@ the [design pages](../docs/design/README.md) describe today's.
 - [pacing-by-delay](pacing-by-delay.md): All bulk work yields to probes of its own links and disks, which replace the latency of commands.
 - [prepared-migrations](prepared-migrations.md): A copy streams until an entry of the source's log releases it.
 - [returning-replicas](returning-replicas.md): Every replica keeps the log for one that is down, and a machine admits two snapshots.
-- [client-queue](client-queue.md): A source estimates the commands that wait in its clients during a move, and refuses direct writes.
+- [client-queue](client-queue.md): Until 0.7.0, a source estimated the commands that wait in its clients during a move.
 - [throttle](throttle.md): The throttle charges after a write and waits before the next read.
 - [failed-links](failed-links.md): Calls between leaders are relayed around a failed link.
 - [script-hold](script-hold.md): Scripts that are loaded near a cutover move with the slots.

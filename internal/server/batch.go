@@ -118,7 +118,6 @@ func newBatch() *batch {
 	b := new(batch)
 	b.resetContext()
 	b.request.Run = b.runRequest
-	b.request.BeforeWait = b.suspendTurn
 	b.request.BeforeKeyWait = func() {
 		b.turn.SuspendOutsideClass()
 		if b.client != nil {
@@ -140,7 +139,7 @@ func (b *batch) detachTurn() {
 	r := &b.request
 	b.client, b.turn, b.operation = nil, nil, operation{}
 	*r = shard.Request{
-		Run: r.Run, BeforeWait: r.BeforeWait, BeforeKeyWait: r.BeforeKeyWait, OnExecuted: r.OnExecuted,
+		Run: r.Run, BeforeKeyWait: r.BeforeKeyWait, OnExecuted: r.OnExecuted,
 		Waits: r.Waits, HasProgress: r.HasProgress,
 	}
 }

@@ -141,7 +141,7 @@ func inspectSlot(c *client, slotArgument []byte, emptyReply string, run func(*cl
 	// and its map may be as old.
 	switch {
 	case result.Status != shard.NotOwner || !isListedAsForeign() || c.replies.isRedirected(target):
-	case view.GetSelf().Shard == nil || local != nil && local.ConfirmForeignSlot(&shard.Request{Slot: id, Arrival: c.batch.arrival, BeforeWait: c.batch.suspendTurn}):
+	case view.GetSelf().Shard == nil || local != nil && local.ConfirmForeignSlot(&shard.Request{Slot: id, Arrival: c.batch.arrival, Turn: requestTurn{c.batch}}):
 		c.batch.output.WriteRaw([]byte(emptyReply))
 		return nil
 	case isListedAsForeign():

@@ -11,9 +11,7 @@ import (
 // tagLock isolates the transactions on one hash tag. It exists while one holds or awaits it.
 type tagLock struct {
 	mutex sync.RWMutex
-	// turn admits one long reader of the tag at a time to the cpuScheduler.
-	turn sync.Mutex
-	tag  keyspace.Tag
+	tag   keyspace.Tag
 	// slotState.mutex guards children and the changes of referenceCount.
 	referenceCount atomic.Int32
 	children       [2]*tagLock
@@ -63,23 +61,26 @@ type heldLocks struct {
 // lock waits for the locks of set in slot state on behalf of r. Unless isExclusive, readers share its tags.
 func (h *heldLocks) lock(state *slotState, set *keyspace.LockSet, isExclusive bool, r *Request) {
 	h.state, h.isExclusive, h.isWholeSlot = state, isExclusive || set.IsWholeSlot, set.IsWholeSlot
-	if r.acquireMutex(&state.slotLock, h.isWholeSlot); h.isWholeSlot {
+	if r.acquireMutex(&state.slotLock, h.isWholeSlot, nil); h.isWholeSlot {
 		return
 	}
 	for _, tag := range set.Tags {
 		lock := h.referenceTag(tag)
 		h.tags = append(h.tags, lock)
-		r.acquireMutex(&lock.mutex, isExclusive)
+		r.acquireMutex(&lock.mutex, isExclusive, &lock.tag)
 	}
 }
 
-// acquireMutex reads the clock only if it has to wait.
-func (r *Request) acquireMutex(mutex *sync.RWMutex, isExclusive bool) {
+// acquireMutex reads the clock only if it has to wait. tag is nil for the lock of a slot.
+func (r *Request) acquireMutex(mutex *sync.RWMutex, isExclusive bool, tag *keyspace.Tag) {
 	if isExclusive && mutex.TryLock() || !isExclusive && mutex.TryRLock() {
 		return
 	}
-	r.announceWait()
-	r.releaseSharedPermit()
+	if tag == nil {
+		r.announceWait()
+	} else {
+		r.getTurn().SuspendForLock(uint64(*tag))
+	}
 	start := time.Now()
 	if isExclusive {
 		mutex.Lock()

@@ -45,7 +45,7 @@ func (fs compactionFS) Open(name string, options ...vfs.OpenOption) (vfs.File, e
 	if err != nil {
 		return nil, err
 	}
-	return fs.disk.device.WrapFile(exciseGuardedFile{fs.disk.device.TrackFile(file), fs.disk, name})
+	return fs.disk.device.WrapFile(exciseGuardedFile{fs.disk.device.TrackFile(file), fs.disk, name}, name)
 }
 
 func (fs compactionFS) Remove(name string) error {

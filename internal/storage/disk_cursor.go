@@ -6,6 +6,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/storage/deviceread"
 	"github.com/slotkv/slotkv/internal/storage/effects"
 	"github.com/slotkv/slotkv/internal/storage/pointread"
 )
@@ -28,6 +29,8 @@ type diskCursor struct {
 	forward    pointread.Cursor
 	iterator   *pebble.Iterator
 	keyStorage [128]byte
+	// scheduler is nil unless an event loop runs the caller.
+	scheduler deviceread.Scheduler
 }
 
 // addDisk adds the oldest layer.
@@ -45,7 +48,9 @@ func (c *diskCursor) seek(target []byte, mode seekMode) ([]byte, bool) {
 			}
 			return c.getForwardPosition(c.forward.SeekGE(diskKey))
 		}
-		c.forward.Close()
+		if c.forward.Close(); c.scheduler != nil {
+			c.scheduler.Suspend() // The reads of Pebble block.
+		}
 		c.iterator = c.source.acquireIterator()
 		c.iterator.SetBounds(c.appendBounds(c.keyStorage[:0]))
 	}
@@ -70,6 +75,7 @@ func (c *diskCursor) openForward() bool {
 		return false
 	}
 	lower, upper := c.appendBounds(c.keyStorage[:0])
+	c.forward.Scheduler = c.scheduler
 	isOpen, err := c.disk.pointReader.OpenCursor(c.disk.database, &c.forward, lower, bytes.Clone(upper))
 	c.disk.checkTableRead("open cursor", err)
 	return isOpen

@@ -111,3 +111,6 @@ func (s *Store) throttleApply(grownBytes int64) {
 	s.owedDelay = 0
 	s.throttledNanoseconds.Add(int64(time.Since(start)))
 }
+
+// IsApplyThrottled reports whether FinishEntry may wait for the disk.
+func (s *Store) IsApplyThrottled() bool { return s.measureBackpressure() > 0 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/storage/deviceread"
 	"github.com/slotkv/slotkv/internal/storage/effects"
 	"github.com/slotkv/slotkv/internal/storage/hotkeys"
 	"github.com/slotkv/slotkv/internal/storage/records"
@@ -211,8 +212,12 @@ func (s *Store) IsSlotUnused(id slot.ID) bool {
 }
 
 // Get returns a copy of the applied value of key in slot id.
-func (s *Store) Get(id slot.ID, key []byte) ([]byte, bool) {
+func (s *Store) Get(id slot.ID, key []byte) ([]byte, bool) { return s.GetWithScheduler(nil, id, key) }
+
+// GetWithScheduler is Get that leaves its wait for the device to scheduler, unless that is nil.
+func (s *Store) GetWithScheduler(scheduler deviceread.Scheduler, id slot.ID, key []byte) ([]byte, bool) {
 	var reader slotReader
+	reader.lastBlock.Scheduler = scheduler
 	reader.begin(s, id)
 	defer reader.publishHits()
 	defer reader.end()

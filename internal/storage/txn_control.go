@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"errors"
 	"time"
+
+	"github.com/slotkv/slotkv/internal/storage/deviceread"
 )
 
 // stepsPerProgressReport reads or writes of cached keys take 100 to 300 µs.
@@ -22,6 +24,11 @@ type Scheduler interface {
 	// ShouldDeferDiskRead reports whether a lookup that misses the cache aborts the Txn, so that
 	// the caller can release its locks and load Txn.GetDeferredKey.
 	ShouldDeferDiskRead() bool
+}
+
+// SetReadScheduler leaves the waits of t for the device to scheduler, also after End. With nil they block.
+func (t *Txn) SetReadScheduler(scheduler deviceread.Scheduler) {
+	t.applied.lastBlock.Scheduler = scheduler
 }
 
 // interruption is the panic value with which a Txn unwinds to Run.

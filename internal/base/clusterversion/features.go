@@ -17,6 +17,8 @@ const (
 
 // Features that a peer of version MinPeer lacks. Each needs a check before it is written.
 const (
+	// ShardPipelines are the requests of routers whose commands have several slots.
+	ShardPipelines = Feature(Release070)
 	// Successors are the hints in Raft's heartbeats and pre-votes that name the next leader.
 	Successors = Feature(Release070)
 	// MachineLimits are the learned capacities of machines in the state of the controllers.

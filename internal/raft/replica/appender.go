@@ -36,7 +36,5 @@ func (r *Replica) drainAppendQueue() {
 		r.node.FinishAppend()
 		r.appendFinished.Broadcast()
 	}
-	output := r.flushStep()
-	r.wakeWorkers(output)
-	output.RunCallbacks()
+	r.finishOutput(r.flushStep())
 }

@@ -2,14 +2,16 @@ package scheduler
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
 const (
-	// maxDeferredCount requests share the cost of a commit or a write well enough.
+	// With idle cores, a round flushes at its end, and before that after maxDeferredCount requests or maxFlushDelay.
 	maxDeferredCount = 48
-	// maxFlushDelay bounds the wait for running requests, which may read the disk.
-	maxFlushDelay = time.Millisecond
+	maxFlushDelay    = time.Millisecond
+	// A commit costs the three replicas as much as twenty rounds.
+	roundsPerFlush = 3
 )
 
 // Flusher is work that requests share, such as a commit or the write to a stream. It must be comparable.
@@ -20,48 +22,47 @@ type Flusher interface {
 
 // flushList holds the Flushers of the requests that have run since the last flush.
 type flushList struct {
-	mutex         sync.Mutex
-	flushers      []Flusher
-	deferredCount int
-	timer         *time.Timer
-	isTimerSet    bool
+	deferredCount atomic.Int32
+	// firstDeferredAt is valid while deferredCount is positive.
+	firstDeferredAt, flushedAt atomic.Int64
+
+	mutex    sync.Mutex
+	flushers []Flusher
 }
 
-// FlushLater calls flusher once the requests that are queued or running have joined it, or after maxFlushDelay.
+// FlushLater calls flusher once the other requests of the round have joined it. The turn must end without a further wait.
 func (t *Turn) FlushLater(flusher Flusher) {
-	s, l := t.scheduler, &t.scheduler.flushes
+	l := &t.scheduler.flushes
 	l.mutex.Lock()
-	if l.deferredCount++; len(l.flushers) == 0 || l.flushers[len(l.flushers)-1] != flusher {
+	defer l.mutex.Unlock()
+	if len(l.flushers) == 0 {
+		l.firstDeferredAt.Store(int64(t.scheduler.getTime()))
+	}
+	if len(l.flushers) == 0 || l.flushers[len(l.flushers)-1] != flusher {
 		l.flushers = append(l.flushers, flusher)
 	}
-	isDue := l.deferredCount >= maxDeferredCount || s.queuedCount.Load() == 0 && s.runningCount.Load() <= 1
-	if !isDue && !l.isTimerSet {
-		l.isTimerSet = true
-		l.timer.Reset(maxFlushDelay)
-	}
-	l.mutex.Unlock()
-	if isDue {
-		l.flushAll()
-	}
+	l.deferredCount.Add(1)
 }
 
-func (l *flushList) flushAll() {
-	var buffer [maxDeferredCount]Flusher
+func (l *flushList) hasWork() bool { return l.deferredCount.Load() > 0 }
+
+// isDue reports whether the flushers cannot wait for further requests. On a busy machine, several rounds share a flush.
+func (l *flushList) isDue(now, roundInterval time.Duration) bool {
+	count := l.deferredCount.Load()
+	return count > 0 && now-time.Duration(l.flushedAt.Load()) >= roundsPerFlush*roundInterval &&
+		(count >= maxDeferredCount || now-time.Duration(l.firstDeferredAt.Load()) >= maxFlushDelay-roundInterval)
+}
+
+func (l *flushList) flushAll(now time.Duration) {
+	var buffer [2 * maxDeferredCount]Flusher
 	l.mutex.Lock()
 	flushers := append(buffer[:0], l.flushers...)
-	if clear(l.flushers); l.isTimerSet {
-		l.timer.Stop()
-	}
-	l.flushers, l.deferredCount, l.isTimerSet = l.flushers[:0], 0, false
+	clear(l.flushers)
+	l.flushers = l.flushers[:0]
+	l.deferredCount.Store(0)
+	l.flushedAt.Store(int64(now))
 	l.mutex.Unlock()
 	for _, flusher := range flushers {
 		flusher.Flush()
-	}
-}
-
-// finishRunning ends a turn or a poll that runningCount includes.
-func (s *Scheduler) finishRunning() {
-	if s.runningCount.Add(-1) == 0 && s.queuedCount.Load() == 0 {
-		s.flushes.flushAll()
 	}
 }

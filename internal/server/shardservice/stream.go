@@ -44,6 +44,7 @@ type stream struct {
 	stopSessionWatch       func() bool
 	// isDraining refuses new requests, and ends the stream after the last reply.
 	isDraining bool
+	credit     streamCredit
 	// lifetime ends with the stream.
 	lifetime context.Context
 	// hasEnded is set with failure, which is nil after draining.
@@ -51,14 +52,13 @@ type stream struct {
 	failure  error
 	// resumed passes the ownership of conn to ServeStream.
 	resumed chan struct{}
-	// progressTimer sets isProgressDue. It is nil unless it is running or has just expired.
-	progressTimer *time.Timer
-	isProgressDue atomic.Bool
 	// barrier serves the reads of one input buffer, and barrierDone is nil until one has requested it.
 	barrier     shard.ReadBarrier
 	barrierDone <-chan struct{}
 	// isSilent is set from a popTimeout until the next frame, so that the probes of a paused router delay others only once.
 	isSilent atomic.Bool
+	// overloadReportedAt is the time of the last wire.ModeOverloadReport, or nil.
+	overloadReportedAt atomic.Pointer[time.Time]
 
 	mutex sync.Mutex
 	// calls holds the requests whose last frame is not in the output yet.
@@ -129,9 +129,6 @@ func (st *stream) exchangeFrames() error {
 			<-st.resumed
 		}
 	}
-	if st.progressTimer != nil {
-		st.progressTimer.Stop()
-	}
 	return st.failure
 }
 
@@ -177,10 +174,6 @@ func (st *stream) runRound() (isIdle bool) {
 		st.isDraining = true
 		st.visitCalls((*call).drain)
 	}
-	if st.isProgressDue.Load() && st.isProgressDue.Swap(false) {
-		st.progressTimer = nil
-		st.visitCalls((*call).reportProgress)
-	}
 	if st.endOnError(st.receiveFrames()); st.hasEnded {
 		return false
 	}
@@ -188,12 +181,6 @@ func (st *stream) runRound() (isIdle bool) {
 	hasCalls := st.hasCalls()
 	st.endOnError(st.sendOutput())
 	st.hasEnded = st.hasEnded || st.isDraining && !hasCalls && !st.conn.HasUnsent()
-	if hasCalls && st.progressTimer == nil {
-		st.progressTimer = time.AfterFunc(wire.RunningInterval, func() {
-			st.isProgressDue.Store(true)
-			st.conn.Wake()
-		})
-	}
 	return !st.hasEnded && !st.conn.HasUnsent() && !st.conn.Stream.HasUnreadInput()
 }
 
@@ -209,6 +196,7 @@ func (st *stream) receiveFrames() error {
 		return err
 	}
 	st.countBytes(byteCount, 0)
+	st.credit.recordInput(byteCount, time.Since(st.service.epoch))
 	st.input = st.input[:len(st.input)+byteCount]
 	return st.handleInput()
 }

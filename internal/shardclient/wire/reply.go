@@ -80,6 +80,7 @@ type Reply struct {
 	CommitIndex uint64
 	// Timestamp is at least the commit timestamp of all that the request has read or written.
 	Timestamp hlc.Timestamp
+	Admission Admission
 	// ResultCount is the number of results in the payload.
 	ResultCount int
 	// ResultLengths holds the size of each result but the last.
@@ -90,6 +91,8 @@ type Reply struct {
 	HasMore bool
 	// Detail depends on the mode and the status.
 	Detail []byte
+	// ClientTimeout is that of the principal, in ModePing.
+	ClientTimeout ClientTimeout
 	// Reads lists the keys that the results depend on, if HasReads. That is false if they are too many, and after a fence.
 	Reads    []Read
 	HasReads bool
@@ -127,7 +130,7 @@ func (r *Reply) AppendFrame(buffer []byte) []byte {
 		var scratch [128]byte
 		buffer = appendNested(buffer, 10, appendUint(read.appendFields(scratch[:0]), 3, uint64(read.ResultIndex)))
 	}
-	buffer = appendUint(buffer, 14, uint64(r.Timestamp))
+	buffer = appendUint(r.Admission.appendFields(buffer), 14, uint64(r.Timestamp))
 	buffer = appendUint(buffer, 16, uint64(r.LastSlot))
 	if r.Moved != nil {
 		buffer = appendNested(buffer, 17, r.Moved.appendFields(nil))
@@ -136,7 +139,7 @@ func (r *Reply) AppendFrame(buffer []byte) []byte {
 		err.Detail = err.Detail[:min(len(err.Detail), maxErrorBytes)]
 		buffer = appendNested(buffer, 18, err.AppendEncoded(nil))
 	}
-	buffer = appendBytes(buffer, 24, r.WatchToken)
+	buffer = r.ClientTimeout.appendFields(appendBytes(buffer, 24, r.WatchToken))
 	return endFrame(buffer, start, FrameReply)
 }
 
@@ -181,6 +184,9 @@ func (r *Reply) Decode(body []byte) error {
 			fields.recordError(err)
 		case 24:
 			r.WatchToken = fields.getBytes()
+		default:
+			r.Admission.decodeField(&fields)
+			r.ClientTimeout.decodeField(&fields)
 		}
 	}
 	if fields.err == nil {

@@ -6,11 +6,16 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/slotkv/slotkv/internal/storage/deviceread"
 )
 
 // Cursor reads the live keys of a range in ascending order. Pebble's iterator would allocate a cache
 // entry for each block, and read ahead beyond the range. The zero value is closed.
 type Cursor struct {
+	// Scheduler, if set, runs the reads until Close.
+	Scheduler deviceread.Scheduler
+
 	version *version
 	upper   []byte
 	// inputs have not reached upper. They are sorted by key, and newest first among equal keys.
@@ -26,7 +31,7 @@ func (r *Reader) OpenCursor(database *pebble.DB, c *Cursor, lower, upper []byte)
 	c.upper = upper
 	for _, run := range c.version.runs {
 		for _, t := range run.selectTables(lower, upper) {
-			if isPlain, err := t.file.hasOnlyPoints(lower, upper); !isPlain {
+			if isPlain, err := t.file.hasOnlyPoints(c.Scheduler, lower, upper); !isPlain {
 				c.Close()
 				return false, t.file.describeError(err)
 			}
@@ -36,8 +41,8 @@ func (r *Reader) OpenCursor(database *pebble.DB, c *Cursor, lower, upper []byte)
 }
 
 // hasOnlyPoints reports whether the table is supported and has no range delete in [lower, upper).
-func (f *tableFile) hasOnlyPoints(lower, upper []byte) (isPlain bool, err error) {
-	if err := f.ensureOpen(); !f.isSupported {
+func (f *tableFile) hasOnlyPoints(scheduler deviceread.Scheduler, lower, upper []byte) (isPlain bool, err error) {
+	if err := f.ensureOpen(scheduler); !f.isSupported {
 		return false, err
 	}
 	isPlain = true
@@ -54,7 +59,7 @@ func (c *Cursor) SeekGE(target []byte) (key []byte, err error) {
 	c.releaseInputs()
 	for age, run := range c.version.runs {
 		if tables := run.selectTables(target, c.upper); len(tables) > 0 {
-			input := newRunCursor(age, tables, c.upper)
+			input := newRunCursor(age, tables, c.upper, c.Scheduler)
 			c.inputs = slices.Insert(c.inputs, 0, input)
 			if err := input.seekGE(target); err != nil {
 				return nil, err

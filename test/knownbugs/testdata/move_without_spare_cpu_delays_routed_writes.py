@@ -2,8 +2,8 @@
 
 Trigger: all nodes share one core, and an open loop offers one slot 80% of its closed-loop rate while it moves.
 
-Cause: the destination applies each write again, so the rate exceeds the capacity. The source estimates the queue in
-the clients, but refuses only the writes of direct connections. See journal/client-queue.md.
+Cause: the destination applies each write again, so the rate exceeds the capacity. The source detects that,
+but refuses only the writes of direct connections. See journal/client-queue.md.
 
 --control offers 20% of that rate.
 """
