@@ -128,6 +128,7 @@ lint: test/clients/node/node_modules
 	cd test/knownbugs/testdata && $(PYTHON) -m ruff check --no-cache && $(PYTHON) -m ruff format --no-cache --check
 	cd test/fullsize && $(PYTHON) -m ruff check --no-cache && $(PYTHON) -m ruff format --no-cache --check && $(PYTHON) -m mypy --cache-dir /dev/null .
 	cd test/scale && $(PYTHON) -m ruff check --no-cache && $(PYTHON) -m ruff format --no-cache --check && $(PYTHON) -m mypy --cache-dir /dev/null .
+	cd test/routerload && $(PYTHON) -m ruff check --no-cache && $(PYTHON) -m ruff format --no-cache --check && $(PYTHON) -m mypy --cache-dir /dev/null .
 	git ls-files '*.php' | xargs -n 1 php -l
 	git ls-files '*.cjs' | xargs -n 1 node --check
 	cd test/clients/node && npm run lint

@@ -35,6 +35,9 @@ func (s *shardClient) selectReadReplica(call *Call, now time.Time) (selected *re
 		if selected, lowestCost = preferred, s.estimateReadDelay(preferred, call, now); lowestCost <= otherCost {
 			return preferred
 		}
+		if preferred.hasLatency(now) { // A follower's delay includes its round trip too.
+			lowestCost = max(lowestCost, preferred.latency)
+		}
 	}
 	hasPreferred := selected != nil
 	for _, r := range s.replicas {

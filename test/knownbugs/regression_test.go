@@ -45,6 +45,20 @@ func TestPopsOnManySlotsGetNoError(t *testing.T) {
 	}
 }
 
+// These load the machine, so they run alone.
+func TestRouterServesSlowPipelinesUploadsAndManyBusyConnections(t *testing.T) {
+	binaryDirectory := buildBinaries(t)
+	for _, name := range []string{
+		"router_refuses_slow_pipeline", "redis_py_pipeline_with_unread_input_is_refused", "upload_beside_small_writes_never_succeeds",
+		"starved_router_answers_late",
+	} {
+		t.Run(name, func(t *testing.T) {
+			result, output := runScript(t, binaryDirectory, name)
+			require.Equal(t, resultPassed, result, output)
+		})
+	}
+}
+
 func TestTimeIsTheClockOfExpiry(t *testing.T) {
 	t.Parallel()
 	result, output := runScript(t, buildBinaries(t), "time_differs_from_expiry_clock")

@@ -29,9 +29,6 @@ var limitsOfFixes = []knownBug{
 	{script: "keys_expire_after_failed_finish", dependsOnTiming: true},
 
 	// Wrong answers.
-	{script: "router_death_in_outage_reorders_messages", dependsOnTiming: true},
-	{script: "cut_off_router_reorders_script_messages", dependsOnTiming: true},
-	{script: "other_connection_reorders_late_script_messages", dependsOnTiming: true},
 	{script: "failover_after_push_reorders_blocked_clients", dependsOnTiming: true},
 	{script: "refilled_key_inverts_pop_on_several_slots"},
 	{script: "failed_watch_fails_next_transaction"},

@@ -19,7 +19,6 @@ var outagesAndLimits = []knownBug{
 	{script: "router_stop_fails_blocking_command", dependsOnTiming: true},
 	{script: "router_limits_watched_keys"},
 	{script: "time_fails_with_hung_shard", dependsOnTiming: true},
-	{script: "upload_beside_small_writes_never_succeeds", dependsOnTiming: true},
 	{script: "catching_up_fails_medium_uploads", dependsOnTiming: true},
 	{script: "router_restart_leaves_tls_connection"},
 	{script: "revocation_of_all_users_fails_router_restart", dependsOnTiming: true},

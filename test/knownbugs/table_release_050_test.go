@@ -11,7 +11,6 @@ var bugsSinceRelease050 = []knownBug{
 	{script: "push_passes_waits_of_another_router"},
 
 	// Outages.
-	{script: "router_refuses_slow_pipeline"},
 	{script: "jitter_limits_backlog_after_burst", dependsOnTiming: true},
 
 	// Other broken promises.

@@ -31,7 +31,6 @@ var knownBugs = []knownBug{
 	{script: "resent_flush_hides_moved_slot"},
 	{script: "ioredis_reorders_pipeline_after_kill", dependsOnTiming: true},
 	{script: "replies_differ_from_valkey"},
-	{script: "other_connection_forwards_script_message_early", dependsOnTiming: true},
 	{script: "direct_subscriber_misses_messages_at_cutover"},
 	{script: "read_overtakes_write_after_cutover", dependsOnTiming: true},
 	{script: "read_overtakes_write_at_leader_stop", dependsOnTiming: true},
@@ -62,13 +61,11 @@ var knownBugs = []knownBug{
 	{script: "slow_command_under_watch_times_out", dependsOnTiming: true},
 	{script: "abandoned_watch_refuses_commands", dependsOnTiming: true},
 	{script: "redis_py_pipeline_over_many_slots_is_refused", dependsOnTiming: true},
-	{script: "redis_py_pipeline_with_unread_input_is_refused", dependsOnTiming: true},
 	{script: "long_go_redis_pipeline_is_refused", dependsOnTiming: true},
 
 	// Exceeded limits.
 	{script: "long_members_exceed_memory", dependsOnTiming: true},
 	{script: "expired_fields_block_tag_in_long_script", dependsOnTiming: true},
-	{script: "starved_router_answers_late", dependsOnTiming: true},
 	{script: "starved_leader_delays_refusals", dependsOnTiming: true},
 	{script: "cutover_on_starved_source", dependsOnTiming: true},
 	{script: "scattered_load_slows_sorted_set", dependsOnTiming: true},

@@ -63,11 +63,23 @@ def measure_router(options: argparse.Namespace, router_pid: int, leader_port: in
             run_program(options.client_cores, "valkey-benchmark", *flags, *command.split())
             rates.append(count / (time.monotonic() - start))
         cpu_micros = (cpu_seconds + read_cpu_seconds(router_pid)) / count * 1e6
-        print(f"{name}: {rates[0]:.0f}/s routed, {rates[1]:.0f}/s direct, {rates[0] / rates[1]:.2f}, {cpu_micros:.1f} us", flush=True)
+        print(
+            f"{name}: {rates[0]:.0f}/s routed, {rates[1]:.0f}/s direct, {rates[0] / rates[1]:.2f}, {cpu_micros:.1f} us",
+            flush=True,
+        )
     for rate in OPEN_LOOP_RATES:
         cpu_seconds = -read_cpu_seconds(router_pid)
         flags = ["--seed", f"127.0.0.1:{router_port}", "--workload", "purchase", "--players", 500, "--rate", rate]
-        run_program(options.client_cores, options.binary, "bench", *flags, "--warmup", "0s", "--duration", f"{OPEN_LOOP_SECONDS}s")
+        run_program(
+            options.client_cores,
+            options.binary,
+            "bench",
+            *flags,
+            "--warmup",
+            "0s",
+            "--duration",
+            f"{OPEN_LOOP_SECONDS}s",
+        )
         cpu_micros = (cpu_seconds + read_cpu_seconds(router_pid)) / (rate * OPEN_LOOP_SECONDS) * 1e6
         print(f"purchases at {rate}/s: {cpu_micros:.1f} us", flush=True)
 
@@ -85,7 +97,15 @@ def main() -> None:
         run_program(options.node_cores, options.binary, "cluster", "up", *flags)
         try:
             leader_port = wait_for_writable_port([options.base_port + index for index in range(3)])
-            command = ["taskset", "-c", options.router_cores, options.binary, "router", "--seed", f"127.0.0.1:{leader_port}"]
+            command = [
+                "taskset",
+                "-c",
+                options.router_cores,
+                options.binary,
+                "router",
+                "--seed",
+                f"127.0.0.1:{leader_port}",
+            ]
             command += ["--listen", f"127.0.0.1:{options.base_port + ROUTER_PORT_OFFSET}"]
             command += ["--http-listen", f"127.0.0.1:{options.base_port + MONITORING_PORT_OFFSET}"]
             with subprocess.Popen(command, stderr=subprocess.DEVNULL) as router:

@@ -1,4 +1,4 @@
-# A connection's late messages on two slots can change their order (open)
+# A connection's late messages on two slots can change their order (no longer promised)
 
 **Found by** independent tests of clients and of the router. A connection runs a script that publishes on slot A, gets the reply before slot 0 has the message, and runs one on slot B. The second message arrived first in two cases:
 
@@ -12,4 +12,4 @@ Four tests of outages failed, one of them in the middle of a pipeline. That turn
 
 **Not built.** Each message could store its connection's predecessor, which slot 0 would fetch first. These dependencies follow answered commands, so they have no cycle. But they change the stored message, and a forwarding would depend on further shards.
 
-**Test.** `other_connection_reorders_late_script_messages` and `cut_off_router_reorders_script_messages` in `test/knownbugs`.
+**Since 0.7.0** messages of scripts [keep their order only within a slot](../../router-deadlines-and-credit.md#messages-of-scripts), and the two expected failures are removed.

@@ -12,4 +12,4 @@ Storing each message's predecessor was rejected, because it can form a [cycle](s
 **What remains.** The order still ends if the router stops during the outage, holds over 65,536 commands, or needs over 3 s for its backlog.
 
 **Test.** `TestMessagesOfOneConnectionKeepTheirOrderThroughALongOutageOfSlot0` (removed in de38e336).
-The expected failure of what remains is `router_death_in_outage_reorders_messages`.
+Since 0.7.0 that order is no longer promised across slots.

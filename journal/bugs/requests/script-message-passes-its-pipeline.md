@@ -10,4 +10,4 @@ The pipelines require A1 < A2 and B1 < B2, and the slots A2 < B1 and B2 < A1, wh
 **Not built.** A script that publishes could wait until the earlier messages of its connection are forwarded. That takes three commits for each script, one after another, so a library
 that pipelines all its commands on one connection would fall below the 1,000 commands a second from which a router refuses a pipeline.
 
-**Test.** `other_connection_forwards_script_message_early` in `test/knownbugs`.
+**Test.** None remains, because 0.7.0 promises the order of messages only within a slot.

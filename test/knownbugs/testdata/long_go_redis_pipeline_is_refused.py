@@ -1,7 +1,7 @@
 """After a failover, a router refuses the rest of a go-redis pipeline from 4 s on, although its ReadTimeout is 60 s.
 
-Cause: clientDeadline (internal/router/client_deadline.go) assumes go-redis's default timeout, after which the library
-resends the whole pipeline. Once a batch has waited for 450 ms, it refuses all commands between 4.05 s and 12.15 s.
+Cause: without a declared timeout, a router assumes go-redis's default (internal/router/deadlines.go), after which the library resends
+the whole pipeline.
 
 --control sends no library name, which disables that rule.
 """

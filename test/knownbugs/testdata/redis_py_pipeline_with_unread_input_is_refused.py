@@ -1,4 +1,4 @@
-"""A healthy cluster refuses most of a slow redis-py pipeline of 201 commands that has a SCRIPT LOAD in its middle.
+"""A healthy cluster must serve all of a slow redis-py pipeline of 201 commands that has a SCRIPT LOAD in its middle.
 
 The control omits SCRIPT LOAD. --large sends 1,000 scripts of under 2 MiB in all, also without it.
 """

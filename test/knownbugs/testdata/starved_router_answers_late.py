@@ -1,10 +1,8 @@
-"""A router with more busy connections than its CPU time can answer in 2 s answers late, so their clients may resend.
+"""A starved router with thousands of busy connections must answer within 2 s, or their clients may resend.
 
 Promise: docs/router.md: a router answers within its --request-timeout.
 
 Trigger: 4,000 connections keep a router busy that runs for a tenth of the time.
-
-Cause: a request's deadline starts when the router reads it, and a refusal costs the router as much as a reply.
 
 --control leaves out the pauses.
 """

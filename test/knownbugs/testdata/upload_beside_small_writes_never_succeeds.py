@@ -1,7 +1,6 @@
-"""Beside 20 writers of 30 KB, every SET of 6 MB gets an error. It takes 0.5 s alone, and one of 15 MB succeeds.
+"""Beside 20 writers of 30 KB, a SET of 6 MB must succeed. It takes 0.5 s alone.
 
-Cause: an upload can catch up only on other uploads, and its wait behind requests of one frame no longer extends its
-deadline. The client has no timeout. --control has no smaller writes.
+The client has no timeout. --control has no smaller writes.
 """
 
 import time
