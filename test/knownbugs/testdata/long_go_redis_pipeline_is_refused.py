@@ -1,7 +1,7 @@
 """After a failover, a router refuses the rest of a go-redis pipeline from 4 s on, although its ReadTimeout is 60 s.
 
-Cause: without a declared timeout, a router assumes go-redis's default (internal/router/deadlines.go), after which the library resends
-the whole pipeline.
+Cause: without a declared timeout, a router assumes go-redis's default (internal/router/deadlines.go), after which the
+library resends the whole pipeline.
 
 --control sends no library name, which disables that rule.
 """
