@@ -39,5 +39,5 @@ In those stalls the disk completed no request for seconds, after about 7 GB at 1
 
 ## The hold
 
-The hold used to begin at a small lag in entries, which says nothing about time. It now begins when the recent commits of both shards predict its end within 250 ms. A migration whose shards never get that fast falls back to
-a slow cutover, as [the design](../docs/design/migration.md) describes.
+The hold used to begin after one short round, which a stalling disk also has between its stalls. It now also waits until the recent commits of both shards predict its end within 250 ms.
+An overloaded shard never predicts that, and needs the cutover most, so [the wait is bounded](../docs/design/migration.md).
