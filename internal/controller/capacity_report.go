@@ -17,13 +17,15 @@ import (
 type capacityReport struct {
 	machines   []api.MachineLoad
 	zoneLosses []api.ZoneLoss
-	shards     map[api.ShardID]capacity.ShardEstimate
+	// slowMachines has those that are capacity.Machine.IsLastinglySlow, with their HasTooManyReplicas.
+	slowMachines map[string]bool
+	shards       map[api.ShardID]capacity.ShardEstimate
 }
 
 func roundShare(share float64) float64 { return math.Round(share*1000) / 1000 }
 
 func buildCapacityReport(shards []observedShard, estimate capacity.Estimate, successors []int) *capacityReport {
-	report, zoneByMachine := &capacityReport{shards: map[api.ShardID]capacity.ShardEstimate{}}, findZones(shards)
+	report, zoneByMachine := &capacityReport{shards: map[api.ShardID]capacity.ShardEstimate{}, slowMachines: map[string]bool{}}, findZones(shards)
 	for index := range shards {
 		report.shards[shards[index].ID] = estimate.EstimateShard(shards[index].Shard)
 	}
@@ -33,6 +35,9 @@ func buildCapacityReport(shards []observedShard, estimate capacity.Estimate, suc
 				load.Capacity = roundShare(machine.Capacity[resource])
 			}
 			return load
+		}
+		if machine.IsLastinglySlow {
+			report.slowMachines[machine.Name] = machine.HasTooManyReplicas
 		}
 		utilization, bottleneck := machine.ComputeUtilization(0)
 		report.machines = append(report.machines, api.MachineLoad{

@@ -11,9 +11,8 @@ import (
 // machineOperator serves the requests that name machines and zones. replicaMover and controllerGroup act on their results.
 type machineOperator struct {
 	*term
-	mover    *replicaMover
-	group    *controllerGroup
-	balancer *leaderBalancer
+	mover *replicaMover
+	group *controllerGroup
 }
 
 // selection holds the processes in some failure domains.

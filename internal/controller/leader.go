@@ -26,7 +26,6 @@ type leader struct {
 	catalog     *catalogDistributor
 	plans       *planCoordinator
 	leaderships *leadershipMover
-	balancer    *leaderBalancer
 
 	routers routerRegistry
 	onsets  onsetTable
@@ -35,6 +34,7 @@ type leader struct {
 func newLeader(c *controller, leaderTerm *replica.LeaderTerm) *leader {
 	t := &term{controller: c, leaderTerm: leaderTerm, startedAt: time.Now(), heartbeats: newHeartbeatTable(time.Now())}
 	t.changedAddresses.Store(new([]string))
+	t.capacities.Store(&capacityReport{})
 	t.controllerHealth.Store(&health.Answers{})
 	l := &leader{
 		term:       t,
@@ -47,14 +47,12 @@ func newLeader(c *controller, leaderTerm *replica.LeaderTerm) *leader {
 		catalog:    &catalogDistributor{term: t, catalogExchanges: newCatalogExchanges()},
 	}
 	l.plans, l.leaderships = &planCoordinator{term: t, migrations: l.migrations}, &leadershipMover{term: t}
-	l.balancer = newLeaderBalancer(l.leaderships)
-	l.plans.balancer = l.balancer
 	l.group.stops, l.stops.group = l.stops, l.group
 	l.group.observedAddresses.Store(new([]string))
 	l.failures = &failureDetector{term: t, nodes: l.nodes}
 	l.placer = &replicaPlacer{term: t, nodes: l.nodes, stops: l.stops}
 	mover := &replicaMover{replicaPlacer: l.placer}
-	l.machines = &machineOperator{term: t, mover: mover, group: l.group, balancer: l.balancer}
+	l.machines = &machineOperator{term: t, mover: mover, group: l.group}
 	c.machine.read(func(state *clusterstate.State) {
 		l.outages.inheritState(state, l.startedAt)
 		l.failures.availability = inheritAvailability(state)
@@ -73,7 +71,7 @@ func newLeader(c *controller, leaderTerm *replica.LeaderTerm) *leader {
 		{name: "replace unformed shards", interval: moveInterval, run: l.placer.replaceUnformedShards},
 		{name: "distribute the catalog", interval: catalogRoundInterval, run: l.catalog.distributeCatalog},
 		{name: "expire stop reservations", interval: time.Second, run: l.stops.expireStopReservations},
-		{name: "balance leaders", interval: balanceInterval, run: l.balancer.runOnce},
+		{name: "balance leaders", interval: balanceInterval, run: newLeaderBalancer(l.leaderships).runOnce},
 		{name: "replace silent leaders", interval: time.Second, run: l.leaderships.replaceSilentLeaders},
 	}
 	return l

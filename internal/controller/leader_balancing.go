@@ -5,7 +5,6 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/clusterversion"
@@ -50,8 +49,6 @@ type leaderBalancer struct {
 	arrivals []arrival
 	// runningTransfers maps a shard to the peer address of its next leader. successorCalls is a set of shards.
 	runningTransfers, successorCalls sync.Map
-	// report is never nil.
-	report atomic.Pointer[capacityReport]
 }
 
 type leadershipHistory struct {
@@ -76,7 +73,6 @@ func newLeaderBalancer(m *leadershipMover) *leaderBalancer {
 		}
 	})
 	b.estimator = capacity.NewEstimator(limits)
-	b.report.Store(&capacityReport{})
 	return b
 }
 
@@ -97,7 +93,7 @@ func (b *leaderBalancer) runOnce(ctx context.Context) error {
 	runningCount := 0
 	b.runningTransfers.Range(func(_, _ any) bool { runningCount++; return true })
 	plan := leaderplan.Compute(cluster, max(maxTransferCount, len(shards)/shardsPerTransfer)-runningCount)
-	b.report.Store(buildCapacityReport(shards, estimate, plan.Successors))
+	b.capacities.Store(buildCapacityReport(shards, estimate, plan.Successors))
 	b.nextRunAt = time.Now().Add(min(pauseFactor*time.Since(now), api.HeartbeatInterval/2))
 	if b.heartbeats.measureTimeBehind(now) > 0 || now.Sub(b.startedAt) < reportingPeriod {
 		return nil // The reports may be outdated or incomplete, and a transfer would add work.

@@ -45,7 +45,7 @@ func (o *machineOperator) buildReport(ctx context.Context, assume func(*clusters
 	if err != nil {
 		return report, err
 	}
-	loads := o.balancer.report.Load().machines
+	loads := o.capacities.Load().machines
 	for index := range report.Machines {
 		if loadIndex := slices.IndexFunc(loads, func(load api.MachineLoad) bool { return load.Machine == report.Machines[index].Machine }); loadIndex >= 0 {
 			report.Machines[index].Load = &loads[loadIndex]

@@ -25,7 +25,6 @@ const (
 type planCoordinator struct {
 	*term
 	migrations *migrationCoordinator
-	balancer   *leaderBalancer
 	// imbalanceExplanation says why the automatic mode leaves an imbalance, if it does.
 	imbalanceExplanation atomic.Pointer[string]
 	// settingsMutex makes the comparison and the update of the settings atomic.
@@ -123,7 +122,7 @@ func (p *planCoordinator) describeForPlanner(state *clusterstate.State, load api
 		cluster.OscillatingSlots = rebalance.FindOscillatingSlots(state.Plans, state.FinishedMigrations, time.Now())
 		cluster.PinnedSlots = cluster.PinnedSlots.Union(cluster.OscillatingSlots)
 	}
-	disks, estimates := p.measureDisks(state, time.Now()), p.balancer.report.Load().shards
+	disks, estimates := p.measureDisks(state, time.Now()), p.capacities.Load().shards
 	risks := state.AssessShards()
 	lowestRisk := risks[state.Slots[0].Shard]
 	for id, owner := range state.Slots {

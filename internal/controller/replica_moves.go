@@ -128,6 +128,8 @@ func (p *replicaPlacer) describeCluster(state *clusterstate.State, now time.Time
 	}
 	for address, node := range state.Nodes {
 		described := &placement.Node{NodeIdentity: node.NodeIdentity, IsDown: node.IsDown, IsAvoided: state.IsAvoided(node)}
+		hasTooManyReplicas, isSlow := p.capacities.Load().slowMachines[node.GetMachine()]
+		described.IsAvoided, described.IsOverloaded = described.IsAvoided || isSlow, hasTooManyReplicas
 		_, described.IsDraining = state.FindDrain(cluster.Domains, node.NodeIdentity)
 		described.IsFailed = settings.RepairDelay > 0 && p.needsRepair(state, node, now)
 		heartbeat := p.heartbeats.get(address)

@@ -78,5 +78,5 @@ func hasFillingDisk(disks map[string]diskUsage) bool {
 
 // isMoveDelayed implements clusterstate.LiveConditions.IsDelayed.
 func (p *planCoordinator) isMoveDelayed(plan *api.Plan, destination api.ShardID, now time.Time) bool {
-	return now.Sub(plan.CreatedAt).Abs() < maxMoveDelay && p.balancer.report.Load().shards[destination].HasSlowMachine
+	return now.Sub(plan.CreatedAt).Abs() < maxMoveDelay && p.capacities.Load().shards[destination].HasSlowMachine
 }

@@ -93,7 +93,7 @@ func (l *leader) describeCluster(state *clusterstate.State, controllers []api.Co
 			status.Spares = append(status.Spares, l.describeNode(node, api.RoleSpare))
 		}
 	}
-	report := l.balancer.report.Load()
+	report := l.capacities.Load()
 	status.Machines, status.ZoneLosses = report.machines, report.zoneLosses
 	warnings := l.listWarnings(state, &status, now)
 	l.rebuilder.describeStaleness(state, &status, &warnings, now)

@@ -24,6 +24,8 @@ type term struct {
 	outages    outageMonitor
 	// controllerHealth holds the latest answers of the controllers.
 	controllerHealth atomic.Pointer[health.Answers]
+	// capacities is the last result of the leaderBalancer.
+	capacities atomic.Pointer[capacityReport]
 	// changedAddresses is a recent result of listChangedAddresses.
 	changedAddresses atomic.Pointer[[]string]
 	// staleness is nil unless the state is known to be behind the cluster.

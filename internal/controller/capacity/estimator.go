@@ -44,6 +44,8 @@ type Machine struct {
 	Capacity Amounts
 	// Resources are the input of the leader planner. They ignore small differences between machines.
 	Resources []leaderplan.Resource
+	// IsLastinglySlow means that the machine has lost much CPU time for minutes. HasTooManyReplicas adds that it cannot even follow them all.
+	IsLastinglySlow, HasTooManyReplicas bool
 	// isLimited means that requests have queued within the hold time of a Limit, and isSaturated that they queue for CPU time now.
 	isLimited, isSaturated bool
 	replicaCount           int
@@ -180,6 +182,8 @@ func (e *Estimator) Update(shards []Shard, now time.Time) Estimate {
 			}
 			m.deliveredShare.addMeasurement(m.processors.delivered/m.processors.nominal, thresholds, elapsed)
 			m.lastingLoss += (1 - m.deliveredShare.average - m.lastingLoss) * min(elapsed, time.Second).Seconds() / lastingTime.Seconds()
+			m.IsLastinglySlow = certainFactor*(1-m.lastingLoss) < 1
+			m.HasTooManyReplicas = m.IsLastinglySlow && following[CPU]*m.heldLoad > busyShare*max(1-m.lastingLoss, m.deliveredShare.average)*m.processors.nominal
 			m.coresPerReplica = (1 - m.lastingLoss) * m.processors.nominal / float64(m.replicaCount)
 		}
 		for resource := range resourceCount {
@@ -237,7 +241,7 @@ func (e *Estimator) groupByMachine(shards []Shard, loads []float64) []*machineSt
 func (e *Estimator) updateLimits(machines []*machineState, now time.Time) {
 	median := findMedianDelays(machines)
 	for _, m := range machines {
-		for resource, utilization := range m.findQueues(median, now) {
+		for resource, utilization := range m.findQueues(median, e.limits[m.Name], now) {
 			if limits := e.limits[m.Name]; utilization > 0 {
 				limits[resource] = limits[resource].recordQueue(m.plannedDemand[resource]/utilization, now)
 				e.limits[m.Name] = limits
@@ -249,7 +253,7 @@ func (e *Estimator) updateLimits(machines []*machineState, now time.Time) {
 	})
 }
 
-// lastingTime is how long a machine must be slow before plans give its shards fewer slots.
+// lastingTime is how long a machine must be slow before it loses slots or replicas.
 const lastingTime = 5 * time.Minute
 
 // assumedCores is the size of every machine while none reports one.

@@ -281,3 +281,23 @@ func TestTrendFollowsOnlyALastingChange(t *testing.T) {
 	require.InDelta(t, 1, measure(0.1, 1, 1), 0.001)
 	require.InDelta(t, 0.8, measure(slices.Repeat([]float64{0.6, 1}, 15)...), 0.03)
 }
+
+func TestOnlyALastingLossCostsSlotsAndReplicas(t *testing.T) {
+	l := newLoop(2, 0.05)
+	l.interval = time.Second
+	runAndEstimate := func(duration time.Duration) (*Machine, ShardEstimate) {
+		l.run(duration)
+		reports := l.listReports()
+		estimate := l.estimator.Update(reports, l.now)
+		return &estimate.Machines[0], estimate.EstimateShard(reports[slices.IndexFunc(reports, func(s Shard) bool { return s.Replicas[0].Machine == "0000" })])
+	}
+	_, healthy := runAndEstimate(20 * time.Second)
+	require.InEpsilon(t, 2.0/nodesPerMachine/(leaderCost+followerCost), healthy.LoadCapacity, 0.05)
+	l.shares[0] = 0.2
+	machine, shard := runAndEstimate(10 * time.Second)
+	require.True(t, shard.HasSlowMachine && !machine.IsLastinglySlow)
+	require.InEpsilon(t, healthy.LoadCapacity, shard.LoadCapacity, 0.05)
+	machine, shard = runAndEstimate(20 * time.Minute)
+	require.True(t, !shard.HasSlowMachine && machine.IsLastinglySlow && machine.HasTooManyReplicas)
+	require.Less(t, shard.LoadCapacity, 0.6*healthy.LoadCapacity)
+}

@@ -62,17 +62,19 @@ func findMedianDelays(machines []*machineState) delays {
 }
 
 // findQueues returns a utilization for each resource for which the machine's requests wait, or that a replica reports as faulty.
-func (m *machineState) findQueues(median delays, now time.Time) (utilizations Amounts) {
-	// A lack of CPU time delays every measurement.
-	isStarved := certainFactor*m.processors.delivered < m.processors.nominal
-	isOutlier := func(delay, reference float64) bool {
-		return !isStarved && delay >= outlierFactor*max(reference, m.delays.timer)+float64(delayMargin.Microseconds())
+func (m *machineState) findQueues(median delays, limits Limits, now time.Time) (utilizations Amounts) {
+	// A lack of CPU time delays every measurement, so such a machine can only renew a limit.
+	isCredible := func(resource Resource) bool {
+		return certainFactor*m.processors.delivered >= m.processors.nominal || limits[resource].IsActive(now)
+	}
+	isOutlier := func(resource Resource, delay, reference float64) bool {
+		return isCredible(resource) && delay >= outlierFactor*max(reference, m.delays.timer)+float64(delayMargin.Microseconds())
 	}
 	isBusy := m.processors.used > busyShare*m.processors.delivered && slices.ContainsFunc(m.nodes, func(node Node) bool { return !node.IsLate })
 	isDelayed := [resourceCount]bool{
 		CPU:  2*m.overloadedCount > m.LeaderCount && isBusy && m.Demand[CPU] < maxExplainedUtilization*m.processors.delivered,
-		Link: isOutlier(m.delays.link, median.link),
-		Disk: isOutlier(m.delays.disk, median.disk),
+		Link: isOutlier(Link, m.delays.link, median.link),
+		Disk: isOutlier(Disk, m.delays.disk, median.disk),
 	}
 	for resource, utilization := range (Amounts{CPU: overloadedUtilization, Link: congestedUtilization, Disk: congestedUtilization}) {
 		if !isDelayed[resource] {
@@ -84,7 +86,7 @@ func (m *machineState) findQueues(median delays, now time.Time) (utilizations Am
 		}
 	}
 	for _, node := range m.nodes {
-		if resource, isKnown := faultResources[node.Fault]; isKnown && !isStarved && (resource != Disk || m.isSharedDisk(node.DiskID)) {
+		if resource, isKnown := faultResources[node.Fault]; isKnown && isCredible(resource) && (resource != Disk || m.isSharedDisk(node.DiskID)) {
 			utilizations[resource] = congestedUtilization
 		}
 	}

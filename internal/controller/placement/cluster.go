@@ -18,6 +18,8 @@ type Node struct {
 	IsDraining bool
 	// IsAvoided makes the node's machine the last choice of a necessary move, and excludes it from optional ones.
 	IsAvoided bool
+	// IsOverloaded means that the machine cannot follow all its replicas. It implies IsAvoided.
+	IsOverloaded bool
 	// IsNew keeps balancing from taking a spare that an operator may have started for a new shard.
 	IsNew bool
 	// IsCopying is true for a running replica that has not reported a vote, so that FreeBytes may predate its data.

@@ -11,7 +11,7 @@ import (
 const maxMovesPerNode = 8
 
 // ForecastMoves returns all moves that PlanMoves would start if each completed, and no delay, stop, migration or
-// outage postponed any. It leaves cluster in the resulting state.
+// outage postponed any. It omits those for an overload, which depend on later measurements. It leaves cluster in the resulting state.
 func ForecastMoves(cluster *Cluster) (moves []api.ReplicaMove) {
 	cluster.OutageLimit = math.MaxInt
 	shards := map[api.ShardID]*Shard{}
@@ -19,7 +19,7 @@ func ForecastMoves(cluster *Cluster) (moves []api.ReplicaMove) {
 		shards[shard.ID], shard.AbsentMembers, shard.IsMigrating = shard, nil, false
 	}
 	for _, node := range cluster.Nodes {
-		node.IsNew, node.IsCopying = false, false
+		node.IsNew, node.IsCopying, node.IsOverloaded = false, false, false
 	}
 	for {
 		for _, shard := range cluster.Shards {

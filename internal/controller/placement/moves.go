@@ -21,6 +21,7 @@ func PlanMoves(cluster *Cluster) []api.ReplicaMove {
 		}
 	}
 	if cluster.IsBalancing {
+		r.planRelief()
 		r.planBalance()
 		r.planScatter()
 	}
@@ -85,6 +86,15 @@ func (r *round) findImprovement(shard *Shard) (best candidate) {
 		}
 	}
 	return best
+}
+
+// planRelief takes one replica at a time from each overloaded machine, because each lowers its demand.
+func (r *round) planRelief() {
+	for _, source := range r.machines {
+		if source.isOverloaded && !source.isFreeingSpare && r.hasCapacity(api.ReasonOverload) {
+			r.unloadMachine(source, api.ReasonOverload)
+		}
+	}
 }
 
 // planBalance moves replicas from the fullest machines. Each move lowers the sum of replicaCount² / nodeCount

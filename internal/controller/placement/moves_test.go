@@ -344,3 +344,21 @@ func TestFinishedTransferCountsBeforeASpareReportsIt(t *testing.T) {
 		require.Equal(t, name == "", len(PlanMoves(m.Cluster)) > 0, name)
 	}
 }
+
+func TestOverloadedMachineLosesOneReplicaAtATimeAndGetsNoneBack(t *testing.T) {
+	m := newModel(t, 60, 1)
+	m.addMachines("z0", 1)
+	m.runUntilIdle()
+	isSlow := func(node *Node) bool { return node.Machine == "m0" }
+	replicaCount := m.countReplicas(isSlow)
+	for m.countReplicas(isSlow) > replicaCount-2 || len(m.running) > 0 {
+		isOverloaded := m.countReplicas(isSlow) > replicaCount-2
+		m.changeDomain("m0", func(node *Node) { node.IsAvoided, node.IsOverloaded = true, isOverloaded })
+		require.True(t, m.runRound(), "no move relieves the machine")
+		running := slices.DeleteFunc(slices.Collect(maps.Values(m.running)), func(move api.ReplicaMove) bool { return move.Reason != api.ReasonOverload })
+		require.LessOrEqual(t, len(running), 1)
+		require.Less(t, m.moveCount, 100)
+	}
+	m.runUntilIdle()
+	require.Equal(t, replicaCount-2, m.countReplicas(isSlow))
+}

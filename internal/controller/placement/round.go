@@ -42,7 +42,7 @@ type machine struct {
 	isFreeingSpare bool
 	// nodeCount omits the spares that cannot be used.
 	replicaCount, nodeCount int
-	isAvoided               bool
+	isAvoided, isOverloaded bool
 }
 
 func (m *machine) isBusy(reason api.MoveReason) bool {
@@ -64,7 +64,10 @@ func (m *machine) computeAdditionCost() float64 {
 // mayUnloadTo reports whether the numbers of replicas allow an optional move from m. One for the scatter may leave them uneven
 // by a replica, which balancing then returns.
 func (m *machine) mayUnloadTo(target *machine, reason api.MoveReason) bool {
-	if reason == api.ReasonScatter {
+	switch reason {
+	case api.ReasonOverload:
+		return true
+	case api.ReasonScatter:
 		return target.computeRemovalGain() < m.computeAdditionCost() && target != m && target.zone == m.zone
 	}
 	return target.computeAdditionCost() < m.computeRemovalGain()
@@ -126,7 +129,7 @@ func newRound(cluster *Cluster) *round {
 }
 
 func (m *machine) addNode(node *Node) {
-	m.isAvoided = m.isAvoided || node.IsAvoided
+	m.isAvoided, m.isOverloaded = m.isAvoided || node.IsAvoided, m.isOverloaded || node.IsOverloaded
 	if !node.IsSpare || node.IsDraining {
 		return
 	}
@@ -215,7 +218,7 @@ func (r *round) chooseSpare(shard *Shard, replaced *Node, reason api.MoveReason)
 	currentRisk := r.Domains.AssessRisk(append(kept, source.Location))
 	best, bestRank := candidate{shard: shard, replaced: replaced, reason: reason}, spareRank{}
 	keptPeers := r.sharing.listMachines(kept)
-	isOptional := reason == api.ReasonBalance || reason == api.ReasonScatter
+	isOptional := reason == api.ReasonBalance || reason == api.ReasonScatter || reason == api.ReasonOverload
 	for _, zone := range r.zones {
 		if r.Domains.AssessRisk(append(kept, Location{source.Machine, zone.name})).Exceeds(currentRisk) {
 			continue
@@ -233,7 +236,7 @@ func (r *round) chooseSpare(shard *Shard, replaced *Node, reason api.MoveReason)
 				continue
 			}
 			scatterGain := 0
-			if isOptional {
+			if isOptional && reason != api.ReasonOverload {
 				// No balancing lowers the scatter, so it never undoes a move for that.
 				if scatterGain = source.peers.evaluateMove(keptPeers, target.peers); scatterGain < countTrue(reason == api.ReasonScatter) {
 					continue

@@ -39,6 +39,8 @@ const (
 	// ReasonPlacement separates replicas that share a machine or a zone.
 	ReasonPlacement MoveReason = "placement"
 	ReasonBalance   MoveReason = "balance"
+	// ReasonOverload relieves a machine that has been too slow for its replicas.
+	ReasonOverload MoveReason = "overload"
 	// ReasonScatter makes a machine share its shards with more machines.
 	ReasonScatter  MoveReason = "scatter"
 	ReasonOperator MoveReason = "operator"

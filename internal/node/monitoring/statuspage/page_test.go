@@ -335,3 +335,18 @@ func TestFillPathCoversExactlyItsSlots(t *testing.T) {
 	}
 	require.Equal(t, expected, actual)
 }
+
+func TestPageShowsTheBusiestMachinesAndTheLossOfEachZone(t *testing.T) {
+	snapshot := buildEventSnapshot()
+	for index := range maxListedRows + 2 {
+		snapshot.Status.Machines = append(snapshot.Status.Machines, api.MachineLoad{
+			Machine: fmt.Sprint("db", index), Utilization: float64(index) / 10, Bottleneck: "cpu", CPU: api.ResourceLoad{Capacity: 1},
+		})
+	}
+	snapshot.Status.ZoneLosses = []api.ZoneLoss{{Zone: "a", Utilization: 1.25, BusiestMachine: "db9"}}
+	page := renderPage(t, newFixedHandler("game", snapshot), "/")
+	require.Contains(t, page, "90% cpu")
+	require.NotContains(t, page, `id="machine-db1"`)
+	require.Contains(t, page, "2 more are in <code>slotkv machine list")
+	require.Contains(t, page, "not tolerated: machine db9 would be at 125%")
+}
