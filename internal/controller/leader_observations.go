@@ -120,7 +120,7 @@ func (b *leaderBalancer) observeMember(shard *clusterstate.Shard, node *clusters
 	isCurrent := heartbeat.Replica != nil && !node.IsDown && now.Sub(heartbeat.receivedAt) <= api.FollowerHeartbeatInterval+heartbeatMargin
 	if heartbeat.Replica != nil && !node.IsDown {
 		measured.Usage, measured.Fault = heartbeat.Usage, heartbeat.Replica.Degradation
-		measured.IsLate = now.Sub(heartbeat.receivedAt) > api.HeartbeatInterval+heartbeatMargin
+		measured.Age = now.Sub(heartbeat.receivedAt)
 	}
 	previousStart, isKnown := b.startTimes[address]
 	isAbsent := node.IsDown || isKnown && !previousStart.Equal(node.Process.StartedAt)

@@ -195,14 +195,3 @@ func TestLeadersOfALostZoneAvoidAStarvedMachineAndReturnGradually(t *testing.T) 
 	require.Equal(t, []int{1, 2, 3}, slices.Compact(slices.DeleteFunc(leaderCounts, func(count int) bool { return count == 0 })))
 	require.Zero(t, c.failureCount)
 }
-
-func TestOverloadedShardIsRelievedDuringAnOutage(t *testing.T) {
-	c := startLimitedCluster(t, 2, 5)
-	c.RunCLI("rebalance", "auto", "on", "--min-ops", "100")
-	c.Kill(slices.DeleteFunc(c.ListNodes(), func(node *clustertest.Process) bool { return node.Zone != "z2" })...)
-	time.Sleep(8 * time.Second)
-	require.Contains(t, c.getStatus().Warnings[1], "plans and automatic repairs wait")
-	c.ratesByShard[0] = 7 * halfLoad
-	time.Sleep(8 * time.Second)
-	require.NotEmpty(t, c.listEvents(api.EventMigration, "succeeded"))
-}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -298,4 +299,31 @@ func TestEveryShardWritesWithinASecondOfAZoneLoss(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestOverloadedShardIsRelievedDuringAZoneOutage(t *testing.T) {
+	requireVirtualTime(t)
+	c := startZonedCluster(t, 4, 0)
+	for _, node := range c.survivors {
+		c.AddHost(simulator.Hardware{Cores: 1, Costs: scaleCosts(1)}, node)
+	}
+	c.RunCLI("rebalance", "auto", "on", "--min-ops", "100")
+	c.Kill(c.lost...)
+	time.Sleep(10 * time.Second)
+	require.Len(t, c.listEvents(api.EventOutage, "plans and repairs wait"), 1)
+
+	ctx, cancel := context.WithTimeout(t.Context(), 6*time.Second)
+	defer cancel()
+	var clients sync.WaitGroup
+	for index := range 128 {
+		client := c.NewClient()
+		clients.Go(func() {
+			for ctx.Err() == nil { // Its requests may be refused.
+				client.Incr(ctx, slot.MakeKey(slot.ID(index%8), "key"))
+				time.Sleep(time.Millisecond)
+			}
+		})
+	}
+	clients.Wait()
+	require.NotEmpty(t, c.listEvents(api.EventMigration, "succeeded"))
 }

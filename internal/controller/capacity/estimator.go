@@ -17,12 +17,18 @@ import (
 type Node struct {
 	Machine string
 	Usage   api.UsageReport
-	// IsLate means that the node has missed a heartbeat since.
-	IsLate bool
+	// Age is the time since its last heartbeat.
+	Age time.Duration
 	// Fault is api.ReplicaReport.Degradation.
 	Fault  string
 	DiskID uint64
 }
+
+// isLate reports whether a leader or a busy node has missed a heartbeat.
+func (n Node) isLate() bool { return n.Age > 3*api.HeartbeatInterval/2 }
+
+// isOutdated reports whether a busy node has missed a report of a machine that is short of CPU time.
+func (n Node) isOutdated() bool { return n.Usage.IsBusy() && n.Age > 4*api.HeartbeatInterval/5 }
 
 // Shard is the input for one shard.
 type Shard struct {
@@ -229,8 +235,8 @@ func (e *Estimator) groupByMachine(shards []Shard, loads []float64) []*machineSt
 				continue
 			}
 			m.ledLoad, m.LeaderCount = m.ledLoad+loads[index], m.LeaderCount+1
-			m.hasQueue = m.hasQueue || replica.IsLate || shard.Load != nil && shard.Load.IsQueueing
-			if shard.Load != nil && (shard.Load.IsOverloaded() || replica.IsLate) && e.updatedAt.Sub(e.histories[shard.ID].electedAt) >= settlingTime {
+			m.hasQueue = m.hasQueue || replica.isLate() || shard.Load != nil && shard.Load.IsQueueing
+			if shard.Load != nil && (shard.Load.IsOverloaded() || replica.isLate()) && e.updatedAt.Sub(e.histories[shard.ID].electedAt) >= settlingTime {
 				m.overloadedCount++
 			}
 		}

@@ -46,7 +46,7 @@ func measureCPUSet(nodes []Node) processorTime {
 	unpausedShare := 1 - computeMean(nodes, func(r *api.UsageReport) int64 { return r.PausedShare })
 	var used float64
 	for _, node := range all {
-		if own := float64(node.Usage.OwnMillicores) / 1000; node.IsLate && !nodes[0].IsLate {
+		if own := float64(node.Usage.OwnMillicores) / 1000; node.isOutdated() && !nodes[0].isOutdated() {
 			used += own * unpausedShare // Its report may precede the loss of CPU time.
 		} else {
 			used += own
@@ -56,8 +56,13 @@ func measureCPUSet(nodes []Node) processorTime {
 	contended := inferAvailableCores(cores, computeMean(nodes, func(r *api.UsageReport) int64 { return r.RunningShare }))
 	unstolenShare := 1 - computeMean(nodes, func(r *api.UsageReport) int64 { return r.StolenShare })
 	nominal := min(cores, quota)
-	delivered := min(used+max(min(max(idle, contended)*unstolenShare, cores*unpausedShare-used, unusedQuota), 0), cores*unstolenShare, nominal)
-	return processorTime{nominal, max(delivered, minDeliveredShare*nominal), used}
+	unused := max(min(max(idle, contended)*unstolenShare, cores*unpausedShare-used, unusedQuota), 0)
+	// The time that an outdated report leaves unexplained is lost only if timers are late too. That node may have become busier.
+	if idle < api.MinIdleShare*cores && unpausedShare > 1-api.MinPausedShare && slices.ContainsFunc(all, Node.isOutdated) {
+		used = max(used, cores*unpausedShare-unused)
+	}
+	delivered := max(min(used+unused, cores*unstolenShare, nominal), minDeliveredShare*nominal)
+	return processorTime{nominal, delivered, used}
 }
 
 // inferAvailableCores returns the cores that a queue with the nodes' run-queue delay has left. It exceeds the idle time beside a neighbor
@@ -74,10 +79,13 @@ func inferAvailableCores(cores, runningShare float64) float64 {
 	return cores * (1 - high)
 }
 
-// preferCurrent omits the nodes whose heartbeat is late, and the idle ones, which measure over longer windows, unless none would remain.
+// preferCurrent omits the outdated nodes, and the idle ones, which measure over longer windows, unless none would remain.
 func preferCurrent(nodes []Node) []Node {
-	if current := selectNodes(nodes, func(n *Node) bool { return n.Usage.IsBusy() && !n.IsLate }); len(current) > 0 {
+	busy := selectNodes(nodes, func(n *Node) bool { return n.Usage.IsBusy() })
+	if current := selectNodes(busy, func(n *Node) bool { return !n.isOutdated() }); len(current) > 0 {
 		return current
+	} else if len(busy) > 0 {
+		return busy
 	}
 	return nodes
 }

@@ -38,7 +38,7 @@ func measureDelays(nodes []Node) delays {
 	var links, disks, timers, pauses []float64
 	for _, node := range nodes {
 		links, disks = append(links, float64(node.Usage.LinkDelayMicros)), append(disks, float64(node.Usage.LogWriteMicros))
-		if timers = append(timers, float64(node.Usage.TimerDelayMicros)); !node.IsLate {
+		if timers = append(timers, float64(node.Usage.TimerDelayMicros)); !node.isLate() {
 			pauses = append(pauses, float64(node.Usage.LongestPauseMicros))
 		}
 	}
@@ -70,7 +70,7 @@ func (m *machineState) findQueues(median delays, limits Limits, now time.Time) (
 	isOutlier := func(resource Resource, delay, reference float64) bool {
 		return isCredible(resource) && delay >= outlierFactor*max(reference, m.delays.timer)+float64(delayMargin.Microseconds())
 	}
-	isBusy := m.processors.used > busyShare*m.processors.delivered && slices.ContainsFunc(m.nodes, func(node Node) bool { return !node.IsLate })
+	isBusy := m.processors.used > busyShare*m.processors.delivered && slices.ContainsFunc(m.nodes, func(node Node) bool { return !node.isLate() })
 	isDelayed := [resourceCount]bool{
 		CPU:  2*m.overloadedCount > m.LeaderCount && isBusy && m.Demand[CPU] < maxExplainedUtilization*m.processors.delivered,
 		Link: isOutlier(Link, m.delays.link, median.link),

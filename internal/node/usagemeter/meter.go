@@ -75,11 +75,10 @@ func (m *Meter) ComputeTimeUntilDue(now time.Time) time.Duration {
 
 // IsReportDue ends a window like MeasureUsage. Every second one is reported, and each one while the machine is short of CPU time.
 func (m *Meter) IsReportDue(now time.Time) bool {
-	const maxIdleShare, minPausedShare = 0.05, 0.3
 	report := m.MeasureUsage()
 	return (time.Duration(now.UnixNano())+m.phase)%api.HeartbeatInterval < windowDuration ||
-		float64(report.IdleMillicores) < maxIdleShare*float64(report.TotalMillicores) || report.PausedShare >= toThousandths(minPausedShare) ||
-		float64(report.UnusedQuotaMillicores) < maxIdleShare*float64(report.QuotaMillicores)
+		float64(report.IdleMillicores) < api.MinIdleShare*float64(report.TotalMillicores) || report.PausedShare >= toThousandths(api.MinPausedShare) ||
+		float64(report.UnusedQuotaMillicores) < api.MinIdleShare*float64(report.QuotaMillicores)
 }
 
 // MeasureUsage ends the window if that is due, and returns the report of the last one.

@@ -37,6 +37,12 @@ type UsageReport struct {
 	LogWriteMicros  int64 `json:"write,omitempty"`
 }
 
+// A busy node reports twice in each HeartbeatInterval below MinIdleShare of idle CPU time, and from MinPausedShare on.
+const (
+	MinIdleShare   = 0.05
+	MinPausedShare = 0.3
+)
+
 // minBusyMillicores exceeds the CPU usage of an idle node.
 const minBusyMillicores = 10
 
