@@ -14,7 +14,6 @@ import (
 	"github.com/slotkv/slotkv/internal/base/fsutil"
 	"github.com/slotkv/slotkv/internal/base/hlc"
 	"github.com/slotkv/slotkv/internal/controller"
-	"github.com/slotkv/slotkv/internal/migration/protocol"
 	"github.com/slotkv/slotkv/internal/node/controllerclient"
 	"github.com/slotkv/slotkv/internal/redis/topology"
 	"github.com/slotkv/slotkv/internal/rpc/api"
@@ -132,11 +131,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	host.clientMemory, host.closeStreams, host.countClientBytes = clients.GetClientMemory(), clients.CloseStreams, clients.CountTransferredBytes
-	host.takePeakQueuedCount, host.hasWokenClient = clients.TakePeakQueuedCount, clients.HasWokenClient
-	host.readTraffic = func() protocol.Traffic {
-		stats := clients.GetStats()
-		return protocol.Traffic{CommandCount: stats.Commands, LatencySum: stats.LatencySum, ExcessLatencySum: stats.ExcessLatencySum}
-	}
+	host.hasWokenClient, host.getQueueDelay, host.lacksCPUTime = clients.HasWokenClient, clients.GetQueueDelay, clients.LacksCPUTime
 
 	// The agent outlives ctx, so that it reports the transfer of leadership.
 	running, stop := context.WithCancel(context.Background())

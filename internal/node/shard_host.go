@@ -12,7 +12,6 @@ import (
 	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/migration/driver"
-	"github.com/slotkv/slotkv/internal/migration/protocol"
 	"github.com/slotkv/slotkv/internal/node/archiver"
 	"github.com/slotkv/slotkv/internal/node/comparison"
 	"github.com/slotkv/slotkv/internal/node/controllerclient"
@@ -39,20 +38,20 @@ const probeFile = "disk-probe"
 // shardHost implements controllerclient.Host: it opens and destroys the node's replica.
 type shardHost struct {
 	*process
-	closeStreams        func()
-	readTraffic         func() protocol.Traffic
-	countClientBytes    func() int64
-	takePeakQueuedCount func() int
-	hasWokenClient      func(slot.ID) bool
-	clientMemory        *membudget.Budget
-	memoryBytes         int64
-	diskReserveBytes    int64
-	scriptTimeLimit     time.Duration
-	view                *topology.View
-	controllers         *transport.Group
-	regulator           *transfer.Regulator
-	snapshotGate        *rebuild.Gate
-	clocks              clockMonitor
+	closeStreams     func()
+	countClientBytes func() int64
+	getQueueDelay    func() time.Duration
+	lacksCPUTime     func() bool
+	hasWokenClient   func(slot.ID) bool
+	clientMemory     *membudget.Budget
+	memoryBytes      int64
+	diskReserveBytes int64
+	scriptTimeLimit  time.Duration
+	view             *topology.View
+	controllers      *transport.Group
+	regulator        *transfer.Regulator
+	snapshotGate     *rebuild.Gate
+	clocks           clockMonitor
 	// current is nil on a spare.
 	current atomic.Pointer[hostedShard]
 	// leaderChangedAt is nil until the replica has reported a leader or a term.
@@ -89,6 +88,7 @@ func (h *shardHost) OpenShard(group string, assignment api.Assignment) (controll
 		Regulator:      h.regulator,
 		ClientMemory:   h.clientMemory,
 		HasWokenClient: h.hasWokenClient,
+		GetQueueDelay:  h.getQueueDelay,
 
 		ScriptTimeLimit: h.scriptTimeLimit,
 		PhysicalClock:   h.clocks.physical,
@@ -106,7 +106,7 @@ func (h *shardHost) OpenShard(group string, assignment api.Assignment) (controll
 		View:         h.view,
 		Controllers:  h.controllers,
 		Regulator:    h.regulator,
-		ReadTraffic:  h.readTraffic,
+		LacksCPUTime: h.lacksCPUTime,
 		InitialSlots: assignment.InitialSlots,
 		Directory:    h.getPath(stagingDirectory),
 		Logger:       logger,

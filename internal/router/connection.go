@@ -2,6 +2,7 @@ package router
 
 import (
 	"runtime"
+	"sync/atomic"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/redis/resp"
@@ -18,7 +19,7 @@ import (
 const maxInlineRounds = 3
 
 // connection serves one client. It has no goroutine: whichever has made itself the owner of the socket runs serveEvents.
-// Other goroutines use only identity, and the socket's Wake and Kill.
+// Other goroutines use only identity, isShed, and the socket's Wake and Kill.
 type connection struct {
 	router   *Router
 	socket   clientconn.Conn
@@ -32,12 +33,14 @@ type connection struct {
 	isInputIncomplete      bool
 	barriers               refusal.Barriers
 	barriersAdvancedOffset int64
-	timer                  pipelineTimer
-	clientDeadline         clientDeadline
-	// overdueForwarding is the last one that has delayed its replies until their deadline, or nil.
-	overdueForwarding *forwarding
-	// lastOverdueForwarding also covers the later ones, whose replies have not waited.
-	lastOverdueForwarding *forwarding
+	// inputArrivedAt is when the kernel received the input that was read last. repliedAt is when the last reply was sent.
+	inputArrivedAt, repliedAt time.Time
+	pipeline                  pipelineState
+	// maxBatchCount is 0 or the number of commands that a node is expected to run in one turn.
+	maxBatchCount int
+	// timeouts follows from the library, and from the timeouts that the connection and its user have declared.
+	timeouts                timeoutPolicy
+	ownTimeout, userTimeout wire.ClientTimeout
 	// taskTimeout applies to each call of the current task.
 	taskTimeout time.Duration
 	// taskDeadline is zero unless all calls of the task share one timeout.
@@ -72,6 +75,8 @@ type connection struct {
 
 	// isInputClosed is set once an end of file has arrived, even behind unread input. No write starts after that.
 	isInputClosed bool
+	// isShed selects the connection for closeIfShed.
+	isShed atomic.Bool
 	// isDraining ends the connection after the replies to the commands parsed so far.
 	isDraining bool
 	// isAborted ends it without them, once its calls have been cancelled.
@@ -83,17 +88,14 @@ func newConnection(router *Router) *connection {
 	c.socket.Handler, c.input.Memory.Budget = c, &router.memory
 	c.parser.Reserver = c
 	c.identity.Initialize(&c.socket)
+	c.updateTimeoutPolicy()
 	return c
-}
-
-func (c *connection) getPoller() *clientconn.Poller {
-	return c.router.pollers[int(c.identity.ID)%len(c.router.pollers)]
 }
 
 func (c *connection) startServing() {
 	config := &c.router.config
 	c.resetAuthentication()
-	c.abortOnError(c.getPoller().Add(&c.socket))
+	c.abortOnError(c.router.loop.Add(&c.socket))
 	if config.TLS == nil {
 		c.serveEvents()
 		return
@@ -110,14 +112,14 @@ func (c *connection) HandleReady() { c.serveEvents() }
 // HandleWake implements clientconn.Handler.
 func (c *connection) HandleWake() { c.serveEvents() }
 
-// serveEvents does what is due, and then releases the connection or passes it to a new goroutine. It does not block, and
+// serveEvents does what is due, and then releases the connection or passes it on. It does not block, and
 // the caller must not use the connection afterwards.
 func (c *connection) serveEvents() {
 	for range maxInlineRounds {
 		c.runRound()
 		w := c.work
 		switch {
-		case (c.isAborted || c.isDraining && w.queue.Len() == 0 && !c.socket.HasUnsent()) && len(w.batches)+w.heldCount == 0 && w.task == nil:
+		case (c.isAborted || c.isDraining && w.queue.Len() == 0 && !c.socket.HasUnsent()) && len(w.batches) == 0 && w.task == nil:
 			go c.closeConnection()
 			return
 		case !c.isAborted && c.mustWaitForClient():
@@ -146,36 +148,30 @@ func (c *connection) serveEvents() {
 			return
 		}
 	}
-	go c.serveEvents()
+	c.router.loop.Requeue(&c.socket)
 }
 
 func (c *connection) runRound() {
 	c.socket.TakeEvent(clientconn.EventWoken)
 	c.socket.CollectReadiness()
 	c.acquireWorkspace().now = time.Now()
-	if c.clientDeadline.start.IsZero() {
-		c.clientDeadline.start = c.work.now
-	}
 	c.isDraining = c.isDraining || c.socket.IsKilled()
 	c.collectResults()
 	c.collectTask()
-	c.advanceForwarding()
 	c.restrictEarlyConnection()
 	c.prepareHandover()
-	c.stopPipelineTimer()
 	c.processInput()
-	c.startPipelineTimer()
+	c.readAheadForClient()
 	c.deliverPushes()
 	c.sendReplies()
 	c.isDraining = c.isDraining || c.router.isStopping.Load() && c.isBetweenRequests()
+	c.closeIfShed()
 	// A client that has given up may have sent its requests again on another connection.
 	if (c.work.queue.Len() > 0 || c.work.task != nil) && !c.isAborted && c.socket.Stream.HasUnreadInput() {
 		c.handleReadError(c.checkDisconnect())
 	}
 	c.launchTask()
-	if c.isAborted {
-		c.advanceForwarding()
-	} else {
+	if !c.isAborted {
 		c.submitBatches()
 	}
 }
@@ -221,7 +217,7 @@ func (c *connection) closeConnection() {
 	if c.router.lifetime.Err() != nil && c.detectLibrary().Has(compat.DropsRepliesAfterFailedWrite) {
 		timeout = replyDrainTimeout
 	}
-	c.socket.CloseAfterLinger(c.getPoller(), timeout)
+	c.socket.CloseAfterLinger(c.router.loop.Poller, timeout)
 	c.router.removeConnection(c)
 }
 

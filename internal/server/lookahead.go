@@ -33,7 +33,10 @@ type parsedCommand struct {
 // It overlaps their CPU cache misses and their disk reads.
 func (c *connection) executePipeline(first parsedCommand) {
 	var buffer [storage.PrefetchGroupLength]parsedCommand
-	group := c.parseAhead(append(buffer[:0], first))
+	group := append(buffer[:0], first)
+	if c.client.role != auth.RoleNone {
+		group = c.replies.batch.parseAhead(group, c.input.GetUnparsed())
+	}
 	if hosted := c.server.config.Shard(); hosted != nil {
 		if c.shouldPreload() {
 			c.startPreload(hosted)
@@ -53,12 +56,11 @@ func (c *connection) executePipeline(first parsedCommand) {
 	}
 }
 
-// parseAhead fills group from the input. It stops at any error, which the connection's own parser reports.
-func (c *connection) parseAhead(group []parsedCommand) []parsedCommand {
-	b, input := c.replies.batch, c.input.GetUnparsed()
+// parseAhead fills group from input. It stops at any error, which the request's own parser reports.
+func (b *batch) parseAhead(group []parsedCommand, input []byte) []parsedCommand {
 	input = input[:min(len(input), maxLookaheadBytes)]
 	b.lookaheadArgs = b.lookaheadArgs[:0]
-	for c.client.role != auth.RoleNone && len(group) < cap(group) && len(b.lookaheadArgs) < maxLookaheadArguments {
+	for len(group) < cap(group) && len(b.lookaheadArgs) < maxLookaheadArguments {
 		start := len(b.lookaheadArgs)
 		extended, consumed := peekCommand(b.lookaheadArgs, input)
 		if consumed == 0 {
@@ -143,11 +145,40 @@ func classifyKey(key []byte) scheduler.Class {
 	return scheduler.Class{Slot: slot.HashKey(key), Tag: uint64(keyspace.ComputeTag(key))}
 }
 
-// suspendTurn precedes a wait of the running operation, whose class need not be that of the turn's first command.
-func (b *batch) suspendTurn() {
-	if key := b.operation.key; b.turn != nil && key != nil && classifyKey(key) != b.turn.GetClass() {
-		b.turn.SuspendOutsideClass()
+// requestTurn implements shard.Turn for the running operation of a batch, whose class need not be that of the turn's first command.
+type requestTurn struct{ batch *batch }
+
+func (t requestTurn) isOutsideClass() bool {
+	key, turn := t.batch.operation.key, t.batch.turn
+	return turn != nil && key != nil && classifyKey(key) != turn.GetClass()
+}
+
+func (t requestTurn) Suspend() {
+	if t.isOutsideClass() {
+		t.batch.turn.SuspendOutsideClass()
 	} else {
-		b.turn.Suspend()
+		t.batch.turn.Suspend()
 	}
+}
+
+func (t requestTurn) SuspendForLock(tag uint64) {
+	if t.isOutsideClass() {
+		t.batch.turn.SuspendOutsideClass()
+	} else {
+		t.batch.turn.SuspendForLock(tag)
+	}
+}
+
+func (t requestTurn) YieldSlice(mayRefuse bool) bool {
+	return t.batch.turn.YieldSlice(t.batch.request.Slot, mayRefuse)
+}
+
+func (t requestTurn) HasExpiredBehindLongCommands() bool {
+	return t.batch.turn.HasExpiredBehindLongCommands()
+}
+
+func (t requestTurn) RunBlocking(work func()) { t.batch.turn.RunBlocking(work) }
+
+func (t requestTurn) ReadDirectly(descriptor uintptr, buffer []byte, offset int64) (int, error) {
+	return t.batch.turn.ReadDirectly(descriptor, buffer, offset)
 }

@@ -22,6 +22,8 @@ type routedBatch struct {
 	isStreaming bool
 	// repetitionCause is set by a publication whose operation must run again, because a script may ignore the error.
 	repetitionCause error
+	// preload is nil until a command of the pipeline has waited for the disk.
+	preload *pipelinePreload
 }
 
 var routedBatchPool = sync.Pool{New: func() any {
@@ -56,7 +58,7 @@ func (r *routedBatch) Execute(routed *shardservice.Operation) shard.Result {
 	b := r.batch
 	op := operation{
 		route: route{slot: routed.Slot, hasSlot: routed.HasSlot},
-		flags: routed.Flags, command: routed.Command, args: routed.Args, key: routed.Key, scripts: routed.Scripts, shard: r.shard,
+		flags: routed.Flags, command: routed.Command, args: routed.Args, key: routed.Key, shard: r.shard,
 	}
 	r.current, b.request.Attempt, b.request.SlotRange, b.request.IsDryRun = routed, routed.Attempt, routed.SlotRange, routed.IsDryRun
 	b.trackedSlots.addOperation(&op)
@@ -115,7 +117,6 @@ func (r *routedBatch) runOperation(context *command.Context) (err error) {
 		*op.ReadKeys = shardservice.KeySet{}
 	}
 	r.repetitionCause, context.StoresReply = nil, op.Attempt != nil && r.batch.request.IsWrite
-	mark := context.Reply.GetMark()
 	if w, isWaiter := op.Waiter.(*queuedWaiter); isWaiter {
 		err = w.runCommand(r.batch, func() error { return op.RunCommand(context) })
 	} else {
@@ -124,7 +125,7 @@ func (r *routedBatch) runOperation(context *command.Context) (err error) {
 	if r.repetitionCause != nil {
 		return r.repetitionCause
 	} else if err == nil {
-		prefixOutboxPosition(context, mark)
+		r.batch.noteOutboundMessages()
 		err = r.origin.CheckReply(context.Reply)
 	}
 	if op.Attempt != nil {
@@ -202,6 +203,7 @@ func (r *routedBatch) Release() {
 	}
 	b.releaseOutputMemory()
 	if r.origin.GetInputBytes() > 0 {
+		b.lookaheadArgs = nil
 		b.resetContext() // Stale arguments would keep a large payload alive.
 	}
 	b.trackedSlots = trackedSlots{ids: b.trackedSlots.ids[:0]}

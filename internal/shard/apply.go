@@ -47,6 +47,12 @@ func (m stateMachine) Apply(index uint64, entry []byte) (result any) {
 	return result
 }
 
+// mayApplyInline implements replica.Config.MayApplyInline.
+func (s *Shard) mayApplyInline(entry []byte) bool {
+	kind, _, err := decodeEntry(entry)
+	return err == nil && kind == kindEffects && !s.store.IsApplyThrottled()
+}
+
 // endPreviousLeader precedes each change of the store, which may be a successor's.
 func (m stateMachine) endPreviousLeader() {
 	if leader := m.leader.Load(); leader != nil && leader.hasEnded() {

@@ -202,10 +202,13 @@ type Fence struct {
 // ErrNotLeader means that a fence must be repeated on the shard's current leader.
 var ErrNotLeader = errLeaderTermEnded
 
-// StartFence keeps the attempt id from taking any further effect, whichever slot it addresses. beforeWait is as in Request.
+// StartFence keeps the attempt id from taking any further effect, whichever slot it addresses. beforeWait precedes a wait.
 func (s *Shard) StartFence(id deduplication.AttemptID, beforeWait func()) (*Fence, error) {
 	l := s.GetLeader()
-	if l == nil || l.loadAttemptTable(&Request{BeforeWait: beforeWait}) == nil {
+	if l != nil && l.attempts.table.Load() == nil {
+		beforeWait()
+	}
+	if l == nil || l.loadAttemptTable(nil) == nil {
 		return nil, ErrNotLeader
 	}
 	f := &Fence{shard: s, sequence: id.Sequence}

@@ -41,7 +41,7 @@ type followerRead struct {
 	txn     storage.Txn
 	// counters are never loaded: only writes and commands without keys use them.
 	counters    keyspace.SlotCounters
-	cpuShare    cpuShare
+	slices      timeSlices
 	needsLeader bool
 	round       *replica.ReadRound
 	// usesLeaderTime makes the read see the state at round.Index, the only one whose time the leader has reported.
@@ -69,11 +69,6 @@ func (s *Shard) ExecuteOnFollower(c *command.Context, r *Request, barrier *ReadB
 			return Result{Status: NotLeader}, round.Outcome == replica.ReadRefused
 		}
 		*barrier = ReadBarrier{s, round}
-	}
-	isAdmitted := s.scriptGates.enter(r)
-	defer func() { s.scriptGates.leave(r, result.Status) }()
-	if !isAdmitted || s.scriptGates.isExpired(r) {
-		return Result{Status: Overloaded}, false
 	}
 	if !s.followerReadLock.TryRLock() {
 		return Result{Status: NotLeader}, false
@@ -117,7 +112,8 @@ func (s *Shard) waitForReadRound(r *Request) *replica.ReadRound {
 
 func (f *followerRead) runOnce(c *command.Context) Result {
 	s, r, round := f.shard, f.request, f.round
-	f.cpuShare, f.needsLeader = cpuShare{}, false
+	f.slices, f.needsLeader = timeSlices{Turn: r.getTurn()}, false
+	f.txn.SetReadScheduler(&f.slices)
 	c.Reset()
 	// The index precedes the check of ownership, which therefore covers each Handoff up to it.
 	index := s.store.BeginIsolated(&f.txn, r.Slot)
@@ -145,6 +141,8 @@ func (f *followerRead) runOnce(c *command.Context) Result {
 	switch {
 	case s.GetReplica().IsStopped():
 		// Stopping releases the reads that wait for a missing table, without its records.
+	case f.slices.isRefused:
+		status = Overloaded
 	case f.needsLeader || f.txn.HasRefusedWrite():
 		f.needsLeader = true
 	case f.txn.IsAborted() && f.usesLeaderTime && f.txn.GetIsolatedIndex() == round.Index:
@@ -152,7 +150,7 @@ func (f *followerRead) runOnce(c *command.Context) Result {
 	case f.txn.IsAborted():
 		status = statusRestart
 	default:
-		s.load.recordOperation(r, requestWork{f.cpuShare.reportCount, c.Reply.Len() - replyStart, f.txn.GetDiskWait() > 0}, sample)
+		s.load.recordOperation(r, requestWork{f.slices.reportCount, c.Reply.Len() - replyStart, f.txn.GetDiskWait() > 0}, sample)
 		return Result{Err: err}
 	}
 	c.Reply.Truncate(mark)
@@ -161,9 +159,8 @@ func (f *followerRead) runOnce(c *command.Context) Result {
 
 func (f *followerRead) endRun() {
 	f.request.Waits.Disk += f.txn.GetDiskWait()
-	if f.txn.End(); f.cpuShare.hasProcessor {
-		f.shard.cpuScheduler.release()
-	}
+	f.txn.End()
+	f.slices.Turn = nil
 }
 
 func (f *followerRead) requireLeader() error {
@@ -228,32 +225,27 @@ func (*followerRead) VisitSlots(*command.Context, slot.ID, func(slot.ID) error, 
 }
 
 // IsAborted implements command.Host.
-func (f *followerRead) IsAborted() bool { return f.txn.IsAborted() || f.shard.GetReplica().IsStopped() }
+func (f *followerRead) IsAborted() bool {
+	return f.txn.IsAborted() || f.slices.isRefused || f.shard.GetReplica().IsStopped()
+}
 
 // GetRunDuration implements command.Host.
 func (f *followerRead) GetRunDuration() time.Duration {
-	return f.cpuShare.clock.read() + f.txn.GetCappedDiskWait()
+	return f.slices.clock.read() + f.txn.GetCappedDiskWait()
 }
 
 // Yield implements command.Host.
 func (f *followerRead) Yield() {
 	f.request.reportProgress()
-	share, scheduler := &f.cpuShare, &f.shard.cpuScheduler
-	if share.reportCount++; share.reportCount%reportsPerSlice != 0 {
-		return
-	}
-	f.request.announceWait()
-	f.shard.scriptGates.observeWork(f.request, share.reportCount)
-	if share.clock.endInterval(); share.hasProcessor {
-		scheduler.release()
-	}
-	scheduler.acquire(share.reportCount >= longWorkReports)
-	share.hasProcessor = true
-	share.clock.startInterval()
+	f.slices.reportWork(f.slices.reportCount < reportsPerSlice)
 }
 
 // ReportProgress implements storage.Scheduler.
-func (f *followerRead) ReportProgress() { f.Yield() }
+func (f *followerRead) ReportProgress() {
+	if f.Yield(); f.slices.isRefused {
+		f.txn.Abort()
+	}
+}
 
 // ShouldDeferDiskRead implements storage.Scheduler.
 func (*followerRead) ShouldDeferDiskRead() bool { return false }

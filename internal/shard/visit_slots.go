@@ -42,7 +42,6 @@ func (x *execution) ResolveOwnership(slots slot.Set) (unresolved slot.Set) {
 
 // prepareNetworkWait lets other requests run while a request without a slot waits for a peer.
 func (x *execution) prepareNetworkWait() {
-	x.releaseProcessor()
 	x.shardRequest.announceWait()
 }
 
@@ -52,14 +51,14 @@ func (x *execution) VisitSlots(c *command.Context, first slot.ID, visit func(slo
 		return errNestedShardCommand
 	}
 	s := x.leader.shard
-	r := &Request{Slot: first, runsDuringRestore: true}
+	r := &Request{Slot: first, runsDuringRestore: true, Turn: x.shardRequest.Turn}
 	slots := x.getSlotRange()
 	if slots != nil {
 		r.Slot, r.Attempt = max(first, slots.First), x.shardRequest.Attempt
 	}
 	var lastDuration time.Duration
 	r.Run = func(*command.Context) error {
-		// Each visit counts its steps from 0, so many short ones would never reach the cpuScheduler.
+		// Each visit counts its steps from 0, so many short ones would never end a slice.
 		if lastDuration > minScheduledVisitDuration {
 			x.Yield()
 		}
@@ -71,6 +70,9 @@ func (x *execution) VisitSlots(c *command.Context, first slot.ID, visit func(slo
 	var result Result
 	tryVisit := func() bool {
 		result = x.runOnSlot(c, r)
+		if result.Status == statusHeld {
+			r.announceWait()
+		}
 		return result.Status != statusHeld || x.leader.hasEnded()
 	}
 	for ; ; r.Slot++ {

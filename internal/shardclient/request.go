@@ -31,6 +31,10 @@ type Request struct {
 	Mode wire.Mode
 	// Slot selects the shard. LastSlot is only for wire.ModeSlotRange.
 	Slot, LastSlot slot.ID
+	// OtherSlots are those of the later commands in wire.ModeShardPipeline, which needs EndsAtMove.
+	OtherSlots []slot.ID
+	// Tag is the keyspace.Tag of the first key, or 0. It selects the credit of a hot tag.
+	Tag uint64
 	// Shard selects the shard in wire.ModeShard.
 	Shard api.ShardID
 	// Payload holds CommandCount commands, each a RESP array of bulk strings, without MULTI and EXEC.
@@ -51,12 +55,9 @@ type Request struct {
 	Watches []wire.Watch
 	// ReportsReads asks for Result.Reads, which only the leader has.
 	ReportsReads bool
-	// ForwardsOutbox and HasOutboxBacklog are as in wire.Request.
-	ForwardsOutbox, HasOutboxBacklog bool
-	// EndsAtMove returns the call without a result or an error, and not executed, if its slot turns out to be on another shard.
+	// EndsAtMove returns the call without a result or an error, and not executed, if its slot turns out to be on another shard,
+	// or if its node lacks wire.ModeShardPipeline.
 	EndsAtMove bool
-	// IsContinued is as in wire.Request.
-	IsContinued bool
 	// ScriptCopies has at most wire.MaxScriptCopyCount elements.
 	ScriptCopies []ScriptCopy
 	// Wait is required in wire.ModeWait.
@@ -67,6 +68,10 @@ type Request struct {
 	// Deadline is the time of the answer at the latest, unless the request's own execution or transfer is long.
 	// The default is Config.RequestTimeout after Submit, and none in wire.ModeWait.
 	Deadline time.Time
+	// MaxExtension, if not 0, bounds the time by which the request's work, its reply or its fence may exceed Deadline.
+	MaxExtension time.Duration
+	// MaxCreditWait, if not 0, refuses the request as overload once it has lacked credit for that long.
+	MaxCreditWait time.Duration
 	// PriorWorkDuration is the work of the earlier calls of the same command, which counts toward a long execution or transfer.
 	PriorWorkDuration time.Duration
 
@@ -112,6 +117,8 @@ type Result struct {
 	Stream io.ReadCloser
 	// Detail is the token of wire.ModeWatch, the role of wire.ModePing, or the state of a blocked command.
 	Detail []byte
+	// ClientTimeout is as in wire.Reply.
+	ClientTimeout wire.ClientTimeout
 	// Reads and HasReads are as in wire.Reply.
 	Reads    []wire.Read
 	HasReads bool

@@ -56,10 +56,10 @@ func (l *openLoop) start(t *testing.T, address, key string) (stop func()) {
 	}
 }
 
-// Computation takes no virtual time, so slow syncs stand in for the lack of CPU time.
+// A neighbor stands in for the CPU time that the migration takes.
 func TestWritesDoNotQueueInClientsDuringAMigration(t *testing.T) {
 	if !simulator.IsActive() {
-		t.Skip("only the simulator sets the latency of a sync")
+		t.Skip("only the simulator limits the CPU time of a machine")
 	}
 	t.Parallel()
 	const id = 5
@@ -68,7 +68,7 @@ func TestWritesDoNotQueueInClientsDuringAMigration(t *testing.T) {
 		isRouted bool
 	}{"direct": {api.PolicyThrottle, false}, "rollback": {api.PolicyRefuse, false}, "routed": {api.PolicyThrottle, true}} {
 		simulator.RunSubtest(t, name, func(t *testing.T) {
-			cluster := clustertest.Start(t, clustertest.Options{ShardCount: 2})
+			cluster := clustertest.Start(t, clustertest.Options{ShardCount: 2, Hardware: &simulator.Hardware{Cores: 1, Costs: simulator.ScaleCosts(7)}})
 			loadKeys(t, cluster.NewClient(), id, 1000, 1024)
 			cluster.RunCLI("import-limit", "--shard", fmt.Sprint(destinationShard), "--bytes-per-second", "100000")
 			var traffic openLoop
@@ -82,7 +82,7 @@ func TestWritesDoNotQueueInClientsDuringAMigration(t *testing.T) {
 			started, err := cluster.Admin.StartMigrations(t.Context(), slot.NewSet(id), destinationShard, test.policy)
 			require.NoError(t, err)
 			for _, node := range cluster.ListShardNodes(sourceShard) {
-				simulator.GetWorld().FindProgram(cluster.GetHandle(node).PID).GetDisk().SyncLatency = 22 * time.Millisecond
+				cluster.GetHost(node).NeighborShare = 0.5
 			}
 			time.Sleep(4 * time.Second)
 			stop()

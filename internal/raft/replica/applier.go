@@ -3,22 +3,28 @@ package replica
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/slotkv/slotkv/internal/raft/core"
+	"github.com/slotkv/slotkv/internal/raft/raftlog"
 )
+
+// maxInlineApplyBytes apply in about the time of a wakeup. More are better applied beside the next commit.
+const maxInlineApplyBytes = 32 << 10
 
 // runApplier is the apply goroutine.
 func (r *Replica) runApplier() {
 	for r.lifetime.Err() == nil {
 		select {
 		case <-r.taskSignals[core.TaskApply]:
-			if err := r.applyQueuedEntries(); err != nil {
-				r.stopFatally(err)
-			}
+			r.applyMutex.Lock()
+			r.applyAndUnlock(queryNode(r, r.node.BeginApply))
 		case task := <-r.tasks:
+			r.applyMutex.Lock()
 			task()
+			r.applyMutex.Unlock()
 		case <-r.lifetime.Done():
 		}
 	}
@@ -37,8 +43,48 @@ func (r *Replica) runOnApplier(ctx context.Context, task func() error) error {
 	}
 }
 
-func (r *Replica) applyQueuedEntries() error {
-	batch := queryNode(r, r.node.BeginApply)
+// finishOutput follows flushStep on a goroutine that holds no lock. It applies short entries itself, which saves a thread wakeup per commit.
+func (r *Replica) finishOutput(output core.Output) {
+	var batch core.ApplyBatch
+	isInline := output.NeedsApply && r.tryBeginInlineApply(&batch)
+	output.NeedsApply = output.NeedsApply && !isInline
+	r.wakeWorkers(output)
+	if output.RunCallbacks(); isInline {
+		r.applyAndUnlock(batch)
+	}
+}
+
+// tryBeginInlineApply keeps applyMutex if it succeeds. Only a leader does, because the acknowledgements of a follower must not wait for its apply.
+func (r *Replica) tryBeginInlineApply(batch *core.ApplyBatch) (hasBegun bool) {
+	if r.config.MayApplyInline == nil || !r.applyMutex.TryLock() {
+		return false
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	hasBegun, byteCount := r.lifetime.Err() == nil && r.leaderTermContext != nil && r.leaderTermContext.Err() == nil, 0
+	for _, request := range r.node.ListQueuedApplies() {
+		entries := request.GetEntries()
+		byteCount += core.CountDataBytes(entries)
+		hasBegun = hasBegun && byteCount <= maxInlineApplyBytes && !raftlog.NeedsLoad(entries) && !slices.ContainsFunc(entries, func(entry *raftpb.Entry) bool {
+			return entry.GetType() != raftpb.EntryNormal || !r.config.MayApplyInline(entry.GetData())
+		})
+	}
+	if hasBegun {
+		*batch = r.node.BeginApply()
+	} else {
+		r.applyMutex.Unlock()
+	}
+	return hasBegun
+}
+
+func (r *Replica) applyAndUnlock(batch core.ApplyBatch) {
+	defer r.applyMutex.Unlock()
+	if err := r.applyBatch(batch); err != nil {
+		r.stopFatally(err)
+	}
+}
+
+func (r *Replica) applyBatch(batch core.ApplyBatch) error {
 	for _, request := range batch.Requests {
 		entries, err := r.log.Load(request.GetEntries())
 		if err != nil {

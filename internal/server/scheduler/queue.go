@@ -7,10 +7,16 @@ import (
 )
 
 const (
-	// MaxWait leaves a request that starts just before it 100 ms of the 500 in which it must be answered.
+	// MaxWait applies to a request without a timeout. It leaves 100 ms of the 500 in which that must be answered.
 	MaxWait = 400 * time.Millisecond
-	// maxUnrefusedCount requests may wait for any time. So few wait long only for a stalled disk or for
-	// a long command, and a refusal would relieve neither.
+	// From minOvertakenWait on, a request goes first if the turns have let many others overtake it.
+	minOvertakenWait = 20 * time.Millisecond
+	// A flow gets runTimeQuantum in each round of its parent, which is about the cheapest request. Its debt is at most maxRunTimeDebt.
+	runTimeQuantum = 16 * time.Microsecond
+	maxRunTimeDebt = 2 * turnDuration
+	// minHotQueuedCount requests make their tag hot under overload.
+	minHotQueuedCount = 16
+	// maxUnrefusedCount requests may exceed their wait limit.
 	maxUnrefusedCount = 256
 	// From longQueueCount to twice as many requests, MaxWait falls by a quarter.
 	longQueueCount = 3000
@@ -26,9 +32,9 @@ const (
 	// requests may cost far more than the others.
 	turnsPerDelayedTurn = 16
 	maxDelayedBurst     = 64
-	// MinContinuedWait in a long queue lets a pipeline continue for up to maxContinuedTurns without queueing again.
+	// minContinuedWait in a long queue lets a pipeline continue for up to maxContinuedTurns without queueing again.
 	// Otherwise its waits would add up to seconds.
-	MinContinuedWait  = MaxWait / 8
+	minContinuedWait  = MaxWait / 8
 	maxContinuedTurns = 16
 )
 
@@ -57,6 +63,8 @@ func (c Class) hasSlot() bool { return c.Slot < slot.Count }
 // Ticket is the position of a Task in the queue. It may be added again once its Turn has begun.
 type Ticket struct {
 	Task Task
+	// Timeout is the time within which the task must start, or 0 if its client has declared none.
+	Timeout time.Duration
 
 	// continuedTurnCount is the number of further turns that addRest may give the ticket ahead of the flows.
 	continuedTurnCount int
@@ -65,8 +73,8 @@ type Ticket struct {
 
 	class    Class
 	queuedAt time.Duration
-	// servedCount is that of the queue at queuedAt.
-	servedCount uint64
+	// servedCount is that of the queue at queuedAt, and tagServedCount that of tag.
+	servedCount, tagServedCount uint64
 	// tag is nil unless the ticket has been sorted into the flows.
 	tag *flow
 	// next follows in the ticket's flow. older and newer link the tickets of all slots.
@@ -89,6 +97,45 @@ type flow struct {
 	// isListed is true while the flow is in a list of its parent. It may have nothing to start then.
 	isListed bool
 	next     *flow
+	// runTimeDebt is what the flow's requests have run beyond its quanta.
+	runTimeDebt time.Duration
+
+	// The remaining fields are for the flow of a tag. stateCounts divides startedCount, except for stateOther.
+	stateCounts [stateCount]int
+	// isContended is set once a request has waited for the tag's lock. One worker then runs all of them.
+	isContended bool
+	// isHot gives the tag its own credit.
+	isHot bool
+	// longCount counts the long commands that have ended, and servedCount all that have started.
+	longCount   int
+	servedCount uint64
+}
+
+// requestState is what a started request does.
+type requestState uint8
+
+const (
+	stateOther requestState = iota
+	stateRunning
+	stateAwaitingDisk
+	stateAwaitingLock
+	stateCount
+)
+
+func (s requestState) isBusy() bool { return s == stateRunning || s == stateAwaitingDisk }
+
+// chargeRunTime applies to the flow of a tag, and also charges that of its slot.
+func (f *flow) chargeRunTime(duration time.Duration) {
+	for ; f.parent != nil; f = f.parent {
+		f.runTimeDebt = min(f.runTimeDebt+duration, maxRunTimeDebt)
+	}
+}
+
+// ageList holds sorted tickets of slots, oldest first.
+type ageList struct {
+	oldest, newest *Ticket
+	// isRefusing is set from a refusal until the oldest ticket is within its limit.
+	isRefusing bool
 }
 
 type flowKey struct {
@@ -108,8 +155,22 @@ func (l *flowList) push(f *flow) {
 	l.last = f
 }
 
-// popChild returns the child whose turn it is, or nil.
+// popChild returns the child whose turn it is, or nil. A child with a debt of run time repays that with its turns, as in deficit round robin.
 func (f *flow) popChild() *flow {
+	for {
+		child := f.popListedChild()
+		if child == nil {
+			return nil
+		}
+		if child.runTimeDebt -= runTimeQuantum; child.runTimeDebt <= 0 || child.queuedCount == 0 || !f.hasListedChildren() {
+			child.runTimeDebt = 0
+			return child
+		}
+		f.backlogged.push(child)
+	}
+}
+
+func (f *flow) popListedChild() *flow {
 	list := &f.backlogged
 	if f.wasSparseLast = list.first == nil || f.sparse.first != nil && !f.wasSparseLast; f.wasSparseLast {
 		list = &f.sparse
@@ -131,7 +192,8 @@ type queue struct {
 	root            flow
 	flows           map[flowKey]*flow
 	unusedFlows     []*flow
-	oldest, newest  *Ticket
+	// ageLists holds the tickets without a timeout, and then the others.
+	ageLists [2]ageList
 	// unsorted has tickets only while the flows have none. A request that starts from it joins them at Turn.Suspend.
 	unsorted flow
 	// continued is another flow outside the tree. It gets every second turn.
@@ -141,8 +203,10 @@ type queue struct {
 	slotQueuedCount, slotStartedCount int
 	// servedCount counts the requests that have started in their turn.
 	servedCount uint64
-	// isRefusing is set from a refusal until the oldest ticket is younger than MaxWait.
-	isRefusing bool
+	// hotQueuedCount is the part of slotQueuedCount that hot tags have, and lockWaiterCount counts stateAwaitingLock in all flows.
+	hotQueuedCount, lockWaiterCount int
+	// isOverloaded is set by the loadMonitor.
+	isOverloaded bool
 	// peakQueuedCount covers the time for which the oldest ticket has been older than half of MaxWait.
 	peakQueuedCount int
 	// refusalCount counts the refusals since the last turn of takeBetweenRefusals.
@@ -216,14 +280,6 @@ func (q *queue) addRest(t *Ticket, class Class, now time.Duration) {
 	q.continued.queuedCount++
 }
 
-// addContinued is addRest for a new ticket whose pipeline has waited for MinContinuedWait.
-func (q *queue) addContinued(t *Ticket, class Class, now time.Duration) {
-	if q.slotQueuedCount > maxUnrefusedCount {
-		t.continuedTurnCount = 1
-	}
-	q.addRest(t, class, now)
-}
-
 // takeContinued passes the continued tickets to the flows while none may start, so that they can be refused.
 func (q *queue) takeContinued(now time.Duration, mayStart bool) *Ticket {
 	for !mayStart && q.continued.first != nil {
@@ -252,7 +308,7 @@ func (q *queue) sortTickets() {
 
 func (q *queue) addToFlow(t *Ticket) {
 	class, tag := t.class, q.getTagFlow(t.class)
-	t.tag = tag
+	t.tag, t.tagServedCount = tag, tag.servedCount
 	tag.pushTicket(t)
 	for f := tag; f != nil; f = f.parent {
 		if f.queuedCount++; f.parent != nil && !f.isListed {
@@ -260,52 +316,65 @@ func (q *queue) addToFlow(t *Ticket) {
 		}
 	}
 	if class.hasSlot() {
-		if t.older, t.newer = q.newest, nil; q.oldest == nil {
-			q.oldest = t
+		list := q.getAgeList(t)
+		if t.older, t.newer = list.newest, nil; list.oldest == nil {
+			list.oldest = t
 		} else {
-			q.newest.newer = t
+			list.newest.newer = t
 		}
-		q.newest = t
-		q.slotQueuedCount++
+		list.newest = t
+		if q.slotQueuedCount++; tag.isHot {
+			q.hotQueuedCount++
+		} else if tag.isHot = q.isOverloaded && tag.queuedCount >= minHotQueuedCount; tag.isHot {
+			q.hotQueuedCount += tag.queuedCount
+		}
 	}
 }
 
-// takeTicket returns the request that a worker must run or refuse next, or nil. A surplus worker only refuses.
-func (q *queue) takeTicket(now time.Duration, isPaused, isSurplus bool) (t *Ticket, isRefused bool) {
-	if !isSurplus {
-		if t = q.takeContinued(now, !isPaused && q.slotStartedCount < q.maxStartedCount); t != nil {
-			return t, false
+func (q *queue) getAgeList(t *Ticket) *ageList { return &q.ageLists[min(t.Timeout, 1)] }
+
+// getOldestWait covers the sorted tickets of slots.
+func (q *queue) getOldestWait(now time.Duration) (wait time.Duration) {
+	for index := range q.ageLists {
+		if oldest := q.ageLists[index].oldest; oldest != nil {
+			wait = max(wait, now-oldest.queuedAt)
 		}
-	} else if first := q.continued.first; first != nil && now-first.queuedAt >= MinContinuedWait {
-		q.takeContinued(now, false)
 	}
-	if t, isRefused = q.takeFromFlows(now, isPaused, isSurplus); t == nil && !isSurplus && q.continued.first != nil {
+	return wait
+}
+
+// takeTicket returns the request that a worker must run or refuse next, or nil.
+func (q *queue) takeTicket(now time.Duration, isPaused bool) (t *Ticket, isRefused bool) {
+	if t = q.takeContinued(now, !isPaused && q.slotStartedCount < q.maxStartedCount); t != nil {
+		return t, false
+	}
+	if t, isRefused = q.takeFromFlows(now, isPaused); t == nil && q.continued.first != nil {
 		return q.continued.popTicket(), false
 	}
 	if t == nil {
 		return nil, false
 	}
-	if t.totalWait += now - t.queuedAt; t.totalWait >= MinContinuedWait && q.slotQueuedCount > maxUnrefusedCount {
+	if t.totalWait += now - t.queuedAt; t.totalWait >= minContinuedWait && q.slotQueuedCount > maxUnrefusedCount {
 		t.totalWait, t.continuedTurnCount = 0, maxContinuedTurns
 	}
 	return t, isRefused
 }
 
-func (q *queue) takeFromFlows(now time.Duration, isPaused, isSurplus bool) (t *Ticket, isRefused bool) {
-	if q.delayedDebt = max(q.delayedDebt-1, 0); !isSurplus && q.delayedDebt < maxDelayedBurst*turnsPerDelayedTurn {
+func (q *queue) takeFromFlows(now time.Duration, isPaused bool) (t *Ticket, isRefused bool) {
+	if q.delayedDebt = max(q.delayedDebt-1, 0); q.delayedDebt < maxDelayedBurst*turnsPerDelayedTurn {
 		if t = q.takeDelayedWithoutSlot(now); t != nil {
 			q.delayedDebt += turnsPerDelayedTurn
 		}
 	}
-	if t == nil && !isSurplus && !isPaused {
+	if t == nil && !isPaused {
 		t = q.takeBetweenRefusals()
 	}
 	if t != nil {
 		return t, false
 	}
-	if t, isRefused = q.takeExpired(now, isPaused || isSurplus); isRefused {
+	if t, isRefused = q.takeExpired(now, isPaused); isRefused {
 		q.refusalCount++
-	} else if t == nil && !isSurplus {
+	} else if t == nil {
 		t = q.takeNext(now, isPaused)
 	}
 	return t, isRefused
@@ -333,14 +402,18 @@ func (q *queue) takeDelayedWithoutSlot(now time.Duration) *Ticket {
 // takeBetweenRefusals offers a turn to the next class, because enough connections keep refusals due forever.
 // A slot that shares the overload loses that turn, which would only delay the refusals.
 func (q *queue) takeBetweenRefusals() *Ticket {
-	if !q.isRefusing || q.refusalCount < refusalsPerTurn || q.oldest == nil || q.slotStartedCount >= q.maxStartedCount {
+	refusing := &q.ageLists[0]
+	if !refusing.isRefusing {
+		refusing = &q.ageLists[1]
+	}
+	if !refusing.isRefusing || q.refusalCount < refusalsPerTurn || refusing.oldest == nil || q.slotStartedCount >= q.maxStartedCount {
 		return nil
 	}
 	child := q.root.popChild()
 	if child == nil {
 		return nil
 	}
-	if child.getClass().hasSlot() && child.queuedCount > q.oldest.tag.parent.queuedCount/shortQueueDivisor {
+	if child.getClass().hasSlot() && child.queuedCount > refusing.oldest.tag.parent.queuedCount/shortQueueDivisor {
 		q.root.backlogged.push(child)
 		return nil
 	}
@@ -352,32 +425,48 @@ func (q *queue) takeBetweenRefusals() *Ticket {
 }
 
 // takeExpired starts the oldest request out of turn. If the whole queue is short, only the order of the
-// turns has delayed it, and it runs after half of MaxWait. Otherwise it is refused after MaxWait.
+// turns has delayed it, and it runs after minOvertakenWait. Otherwise it is refused at its limit.
 func (q *queue) takeExpired(now time.Duration, isPaused bool) (t *Ticket, isRefused bool) {
-	if t = q.oldest; t == nil || now-t.queuedAt < MaxWait/2 {
-		q.isRefusing, q.peakQueuedCount = false, 0
-		return nil, false
+	if q.peakQueuedCount = max(q.peakQueuedCount, q.slotQueuedCount); q.getOldestWait(now) < MaxWait/2 {
+		q.peakQueuedCount = 0
 	}
-	q.peakQueuedCount = max(q.peakQueuedCount, q.slotQueuedCount)
-	isShort := uint64(2*q.slotQueuedCount) < q.servedCount-t.servedCount && q.mayStart(t.tag) && q.mayStart(t.tag.parent)
-	if isShort && !isPaused {
-		return q.startFirst(t.tag), false
+	for index := range q.ageLists {
+		list := &q.ageLists[index]
+		if t = list.oldest; t == nil || now-t.queuedAt < minOvertakenWait {
+			list.isRefusing = false
+			continue
+		}
+		wait := now - t.queuedAt
+		isShort := uint64(2*q.slotQueuedCount) < q.servedCount-t.servedCount && q.mayStart(t.tag) && q.mayStart(t.tag.parent)
+		if isShort && !isPaused {
+			return q.startFirst(t.tag), false
+		}
+		// A few requests wait long only for a stalled disk or for one long command, and a refusal would relieve neither.
+		isUseful := list.isRefusing || q.slotQueuedCount > maxUnrefusedCount || t.tag.longCount >= minLongQueueLength || t.Timeout > 0 && wait >= t.Timeout
+		if list.isRefusing = !isShort && isUseful && wait >= q.getWaitLimit(t.Timeout); list.isRefusing {
+			return q.startTicket(t), true
+		}
 	}
-	if q.isRefusing = !isShort && now-t.queuedAt >= q.getMaxWait() && (q.isRefusing || q.slotQueuedCount > maxUnrefusedCount); !q.isRefusing {
-		return nil, false
-	}
-	return q.startFirst(t.tag), true
+	return nil, false
 }
 
-// getMaxWait leaves more time for the sockets and routers of thousands of requests.
-func (q *queue) getMaxWait() time.Duration {
-	return MaxWait - MaxWait/4*time.Duration(min(max(q.peakQueuedCount-longQueueCount, 0), longQueueCount))/longQueueCount
+// getWaitLimit returns the wait after which a request with timeout is refused. A burst is served for as long as its clients wait.
+func (q *queue) getWaitLimit(timeout time.Duration) time.Duration {
+	switch {
+	case timeout == 0:
+		// The sockets of thousands of requests need more time.
+		return MaxWait - MaxWait/4*time.Duration(min(max(q.peakQueuedCount-longQueueCount, 0), longQueueCount))/longQueueCount
+	case q.isOverloaded:
+		return min(timeout, MaxWait)
+	default:
+		return timeout
+	}
 }
 
 // takeNext starts the request whose turn it is, if any may start. While isPaused, none of a slot may.
 func (q *queue) takeNext(now time.Duration, isPaused bool) *Ticket {
 	// With so few started requests no flow is at its limit.
-	if first := q.unsorted.first; first != nil && !isPaused && now-first.queuedAt < maxUnsortedWait && q.root.startedCount < maxStartedPerTag {
+	if first := q.unsorted.first; first != nil && !isPaused && now-first.queuedAt < maxUnsortedWait && q.root.startedCount < maxStartedPerTag && q.lockWaiterCount == 0 {
 		q.servedCount++
 		return q.unsorted.popTicket()
 	}
@@ -406,7 +495,9 @@ func (q *queue) mayStart(f *flow) bool {
 	case !f.getClass().hasSlot():
 		return f.startedCount < q.maxStartedCount/2
 	case f.key.isTag == 1:
-		return f.startedCount < maxStartedPerTag
+		// Requests that join the wait for a lock only cost wakeups, unless they can overlap their reads with that of its holder.
+		return f.startedCount < maxStartedPerTag && (!f.isContended ||
+			f.stateCounts[stateRunning] == 0 && (f.stateCounts[stateAwaitingLock] == 0 || f.stateCounts[stateAwaitingDisk] > 0))
 	default:
 		return f.startedCount < max(q.maxStartedCount*3/4-q.slotStartedCount, 1)
 	}
@@ -439,23 +530,34 @@ func (q *queue) takeFromChild(child *flow) (t *Ticket) {
 	return t
 }
 
-func (q *queue) startFirst(tag *flow) *Ticket {
-	t := tag.first
-	tag.first = t.next
+func (q *queue) startFirst(tag *flow) *Ticket { return q.startTicket(tag.first) }
+
+// startTicket takes t from its flow. Only tickets of the other ageList can precede it there.
+func (q *queue) startTicket(t *Ticket) *Ticket {
+	tag, link, previous := t.tag, &t.tag.first, (*Ticket)(nil)
+	for *link != t {
+		previous, link = *link, &(*link).next
+	}
+	if *link = t.next; tag.last == t {
+		tag.last = previous
+	}
 	for f := tag; f != nil; f = f.parent {
 		f.queuedCount--
 	}
 	if q.countStarted(tag); !t.class.hasSlot() {
 		return t
 	}
-	q.slotQueuedCount--
+	if q.slotQueuedCount--; tag.isHot {
+		q.hotQueuedCount--
+	}
+	list := q.getAgeList(t)
 	if t.older == nil {
-		q.oldest = t.newer
+		list.oldest = t.newer
 	} else {
 		t.older.newer = t.newer
 	}
 	if t.newer == nil {
-		q.newest = t.older
+		list.newest = t.older
 	} else {
 		t.newer.older = t.older
 	}
@@ -479,10 +581,28 @@ func (q *queue) finish(tag *flow) {
 		q.slotStartedCount--
 	}
 	for f := tag; f.parent != nil; f = f.parent {
-		if f.startedCount--; !f.isListed && (f.first != nil || f.hasListedChildren()) {
-			f.parent.backlogged.push(f)
-		}
+		f.startedCount--
+		f.relist()
 		q.deleteIfUnused(f)
+	}
+}
+
+// relist follows a change that may let f start a request.
+func (f *flow) relist() {
+	if !f.isListed && (f.first != nil || f.hasListedChildren()) {
+		f.parent.backlogged.push(f)
+	}
+}
+
+// changeState applies to one started request of tag.
+func (q *queue) changeState(tag *flow, previous, next requestState) {
+	q.lockWaiterCount -= tag.stateCounts[stateAwaitingLock]
+	tag.stateCounts[previous]--
+	tag.stateCounts[next]++
+	q.lockWaiterCount += tag.stateCounts[stateAwaitingLock]
+	if tag.isContended = tag.isContended || next == stateAwaitingLock; tag.isContended && next != stateRunning {
+		tag.relist()
+		tag.parent.relist()
 	}
 }
 

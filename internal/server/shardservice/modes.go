@@ -83,7 +83,7 @@ func (x *execution) prepareCommand(payload []byte) (cmd *command.Command, rest [
 	switch {
 	case err != nil:
 		return nil, rest, err
-	case hasKeys && id != c.request.Slot:
+	case hasKeys && id != c.request.Slot && !c.spansSlots:
 		return nil, rest, command.ErrCrossSlot
 	case cmd.Has(command.Write) && c.request.ID.Sequence == 0 && c.request.Mode != wire.ModeWait:
 		return nil, rest, command.Errorf("ERR command '%s' may write, so its request needs a sequence number", cmd.FullName)
@@ -117,6 +117,9 @@ func (x *execution) runPipeline() {
 		if index > len(x.attempt.ResultLengths) ||
 			index > 0 && (payload == nil || x.reply.Status != wire.StatusOK || x.batch.IsTurnOver() || !x.mayStartCommand()) {
 			return
+		}
+		if x.call.request.CommandCount > 1 {
+			x.batch.PrepareCommands(payload, index, x.call.role)
 		}
 		if x.call.hasTransactions {
 			if count, commands, hasHeader := wire.CutTransactionHeader(payload); hasHeader {

@@ -13,10 +13,12 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/slotkv/slotkv/internal/base/membudget"
+	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/resp"
 	"github.com/slotkv/slotkv/internal/redis/topology"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
+	"github.com/slotkv/slotkv/internal/server/commitgroup"
 	"github.com/slotkv/slotkv/internal/server/scheduler"
 	"github.com/slotkv/slotkv/internal/shard"
 )
@@ -50,6 +52,7 @@ type Config struct {
 // Service serves the streams of one node.
 type Service struct {
 	config       Config
+	epoch        time.Time
 	callBudget   callBudget
 	inputBudget  inputBudget
 	startLimit   startLimit
@@ -58,18 +61,21 @@ type Service struct {
 	anonymousFences *rate.Limiter
 	states          statePublisher
 	encodedMap      encodedMap
-	// These hold the calls that wait for a read barrier, for the commit of commands, and for that of a fence.
-	barrierGroups, commitGroups, fenceGroups callGroups
+	// These hold the calls that wait for a read barrier, for the commit of a fence, and for that of commands.
+	barrierGroups, fenceGroups callGroups
+	commitGroups               commitgroup.Groups[*call]
 
+	routerCensus      routerCensus
 	routerReports     routerReports
 	forwardingPermits forwardingPermits
+	outboxes          outboxQueue
 
 	waiterCount, requestCount, fenceCount, recoveredCount, evictedCount atomic.Int64
 }
 
 // New returns a service whose background work lasts for Config.Lifetime.
 func New(config Config) *Service {
-	s := &Service{config: config, anonymousFences: rate.NewLimiter(anonymousFenceRate, anonymousFenceBurst)}
+	s := &Service{config: config, epoch: time.Now(), anonymousFences: rate.NewLimiter(anonymousFenceRate, anonymousFenceBurst)}
 	s.inputBudget.limitBytes = max(int(config.ClientMemory.LimitBytes/inputBudgetDivisor), minInputBudgetBytes)
 	s.inputBudget.memory.Budget = config.ClientMemory
 	s.callBudget.freeBytes.Store(config.ClientMemory.LimitBytes / callBudgetDivisor)
@@ -79,7 +85,7 @@ func New(config Config) *Service {
 			c.queueTurn()
 		}
 	}
-	s.commitGroups.resumeCalls = func(calls []*call) {
+	s.commitGroups.Answer = func(calls []*call) {
 		config.Scheduler.Resume()
 		answerCalls(calls, (*call).answerCommands)
 	}
@@ -89,7 +95,8 @@ func New(config Config) *Service {
 		readOutboxMethod.Handle(config.Endpoint, s.readLocalOutbox)
 		forwardMethod.Handle(config.Endpoint, s.serveForwarding)
 	}
-	go s.forwardOverdueOutboxes()
+	s.outboxes.pending, s.outboxes.added = map[slot.ID]pendingOutbox{}, make(chan struct{}, 1)
+	go s.runOutboxForwarding()
 	return s
 }
 
@@ -108,7 +115,7 @@ func answerCalls(calls []*call, answerCall func(*call)) {
 }
 
 // CountWaitingReplies returns the number of executed calls that wait for their commit.
-func (s *Service) CountWaitingReplies() int32 { return s.commitGroups.waitingCount.Load() }
+func (s *Service) CountWaitingReplies() int32 { return s.commitGroups.CountWaiting() }
 
 // Stats is a reading of the service's counters, which are cumulative except for Streams and Waits.
 type Stats struct {

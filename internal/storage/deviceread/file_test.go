@@ -34,6 +34,14 @@ func (c simulatedPageCache) tryRead(data []byte, offset int64) bool {
 	return true
 }
 
+func (c simulatedPageCache) tryReadCached(data []byte, offset int64) bool {
+	return c.tryRead(data, offset)
+}
+
+func (c simulatedPageCache) isCached(offset, length int64) bool {
+	return c.tryRead(make([]byte, length), offset)
+}
+
 func (c simulatedPageCache) startLoad(offset, length int64) {
 	for page := offset / blockBytes; page*blockBytes < offset+length; page++ {
 		c[page] = true
@@ -61,11 +69,11 @@ func TestWrappedFileReturnsContents(t *testing.T) {
 	require.NoError(t, os.Truncate(path, int64(len(expected))))
 	opened, err := vfs.Default.Open(path, vfs.RandomReadsOption)
 	require.NoError(t, err)
-	wrapped, err := new(Device).WrapFile(opened)
+	wrapped, err := new(Device).WrapFile(opened, path)
 	require.NoError(t, err)
 	defer wrapped.Close()
 	var expectedErr error
-	if wrapped == opened {
+	if _, isScheduled := wrapped.(*file); !isScheduled {
 		// On tmpfs the file stays Pebble's, which reports success as errno 0.
 		expectedErr = syscall.Errno(0)
 	}
@@ -85,7 +93,7 @@ func TestFileInMemoryNeedsNoDeviceRead(t *testing.T) {
 	opened, err := vfs.Default.Open(written.Name())
 	require.NoError(t, err)
 	device := new(Device)
-	wrapped, err := device.WrapFile(opened)
+	wrapped, err := device.WrapFile(opened, written.Name())
 	require.NoError(t, err)
 	defer wrapped.Close()
 	_, err = wrapped.ReadAt(make([]byte, blockBytes), 0)

@@ -19,8 +19,9 @@ func patchScheduler(o mutationtest.Overlay, library string) error {
 		o.Replace(library+"/runtime/select.go", "cheaprandn(", "randn("),
 		o.Prepend(library+"/runtime/lock_futex.go", "return nil, simulationAdvanceClock(nextTimer)", "beforeIdle"),
 		o.Replace(library+"/runtime/lock_futex.go", "beforeIdle(int64, int64)", "beforeIdle(_, nextTimer int64)"),
-		// As on Linux, no two calls of time.Now are equal.
+		// As on Linux, no two calls of time.Now or time.Since are equal.
 		o.Prepend(library+"/runtime/time_fake.go", "faketime++", "time_now"),
+		o.Prepend(library+"/runtime/time.go", "if getg().bubble == nil { faketime++ }", "time_runtimeNano"),
 		o.Prepend(library+"/runtime/time_fake.go", "return write1(fd, p, n)", "write"),
 		o.Prepend(library+"/runtime/proc.go", "simulationShuffle(pp)", "runqget"),
 		o.Prepend(library+"/runtime/proc.go", "return", "LockOSThread", "UnlockOSThread", "lockOSThread", "unlockOSThread"),
@@ -121,13 +122,11 @@ func separateProcessState(o mutationtest.Overlay) error {
 	failpoints := GetSourcePath("rpc/failpoint/enabled.go")
 	o[GetSourcePath("rpc/failpoint/simulation_overlay.go")] = "package failpoint\n\nimport \"sync\"\n\n" +
 		"var processBarriers [1 << 16]sync.Map\n"
-	processorTime, references := GetSourcePath("migration/driver/processor_time.go"), GetSourcePath("rpc/transport/reference_delay.go")
+	references := GetSourcePath("rpc/transport/reference_delay.go")
 	wallClock := GetSourcePath("base/clock/wall_failpoints.go")
 	return errors.Join(
-		// Without a host, simulated processors are never idle.
-		importRuntime(o, processorTime, "driver"),
-		o.Prepend(processorTime,
-			"if simulation.SimulationGetCoreCount() == 0 { return 0, time.Duration(time.Now().UnixNano()) }", "readProcessorTime"),
+		// A timer of the kernel would run in real time.
+		o.Prepend(GetSourcePath("base/eventloop/waiter.go"), "time.Sleep(duration); return w.Yield()", "Sleep"),
 		importRuntime(o, wallClock, "clock"),
 		o.Replace(wallClock, "var OffsetMillis atomic.Int64", `var OffsetMillis processOffsets
 type processOffsets [1 << 16]atomic.Int64
