@@ -305,3 +305,24 @@ func TestSharedProbeTakesTheRankOfItsOldestWaiter(t *testing.T) {
 		client.requireReplies(fmt.Sprint("*2 $4 {b}k $1 ", index))
 	}
 }
+
+func TestPopOverSeveralSlotsTakesAnElementThatPrecedesItsTimeout(t *testing.T) {
+	requireVirtualTime(t)
+	const workerCount, timeout = 30, 10 * time.Second
+	r := startTestRouter(t, clustertest.Start(t, clustertest.Options{ShardCount: 1, UsesProxies: true}), router.Config{})
+	producer, start := r.connectClient(), time.Now()
+	workers := r.blockClients(slices.Repeat([]string{fmt.Sprint("BLPOP {a}k {b}k ", timeout.Seconds())}, workerCount)...)
+	// Each wakeup now takes a commit of 40 ms, so most workers reach their timeout before their wakeup.
+	nodes := r.cluster.ListShardNodes(0)
+	for index, from := range nodes {
+		for _, to := range nodes[:index] {
+			r.cluster.Network.SetDelay([]string{from.PeerAddress, to.PeerAddress}, 20*time.Millisecond)
+		}
+	}
+	time.Sleep(time.Until(start.Add(timeout - 200*time.Millisecond)))
+	producer.requireExchange("RPUSH {b}k"+strings.Repeat(" v", workerCount), fmt.Sprint(":", workerCount))
+	require.Less(t, time.Since(start), timeout)
+	for _, worker := range workers {
+		worker.requireReplies("*2 $4 {b}k $1 v")
+	}
+}

@@ -98,26 +98,34 @@ func (c *connection) executeMultiSlotPop(ctx context.Context, p *multiSlotPop, c
 		if result.IsBlocked {
 			result = p.popBefore(ctx, len(p.runs))
 		}
-		if *hasBlocked = result.IsBlocked; !result.IsBlocked {
+		if *hasBlocked = result.IsBlocked; !result.IsBlocked || hasEnded(p.wait) {
 			return result
 		}
 	}
-	// Each key has been found empty since the pop began, so a null reply needs no further check.
-	for !hasEnded(p.wait) {
+	for {
 		failure := p.waitForElement(ctx)
 		// After a pause of the process, the end of the wait can precede the poller's event.
 		if ctx.Err() != nil || clientconn.HasPeerClosed(c.socket.Descriptor) {
-			break
+			return shardclient.Result{IsBlocked: true}
 		} else if failure.Err.Kind != 0 {
 			return failure
-		} else if p.wokenIndex < len(p.runs) {
-			p.deadline, p.wait.IsResumed = c.computePopDeadline(p.wait), true
-			if result := p.popRun(ctx, p.wokenIndex); !result.IsBlocked {
-				return result
-			}
+		}
+		p.deadline, p.wait.IsResumed = c.computePopDeadline(p.wait), true
+		if p.wokenIndex == len(p.runs) || hasEnded(p.wait) {
+			return p.popAtTimeout(ctx)
+		} else if result := p.popRun(ctx, p.wokenIndex); !result.IsBlocked {
+			return result
 		}
 	}
-	return shardclient.Result{IsBlocked: true}
+}
+
+// popAtTimeout checks all runs, because wakeups pass from one waiter to the next and can lag far behind a push.
+func (p *multiSlotPop) popAtTimeout(ctx context.Context) shardclient.Result {
+	result := p.popBefore(ctx, len(p.runs))
+	if bytes.HasPrefix(result.Payload, []byte("-"+command.ErrWrongType.Error())) {
+		return shardclient.Result{IsBlocked: true} // A value of another type does not end a wait.
+	}
+	return result
 }
 
 // passWakeup gives an unused wakeup to the next waiter, for whom the node would hold the element back for a while.
