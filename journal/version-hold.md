@@ -25,4 +25,4 @@ Only the last was built. The others failed on reading the code of 0.6.0.
 
 ## What it does not cover
 
-A new shard forms at the version of its members, before it has a catalog, so `shard add` is refused under a hold. Controllers that are rebuilt from the shards start at the latest version.
+A new shard forms at the version of its members, before it has a catalog, so `shard add` and the registration of its nodes are refused under a hold, except by a leader of 0.6.0. Controllers that are rebuilt from the shards start at the latest version.

@@ -70,13 +70,16 @@ func (t *term) requestRebuildOnce(reason, reporter string) {
 	}
 }
 
-// checkRequestedShard makes a new node wait while the shard that it would form may exist.
+// checkRequestedShard makes a new node wait while the shard that it would form may exist, and refuses it under a hold of the cluster version.
 func (t *term) checkRequestedShard(request api.RegisterRequest) error {
 	formsShard, _ := readState(t, func(state *clusterstate.State) (bool, error) {
 		return state.IsFormed() && request.Shard != nil && state.Shards[*request.Shard] == nil && state.Nodes[request.PeerAddress] == nil, nil
 	})
 	if !formsShard {
 		return nil
+	}
+	if err := t.checkNoVersionHold(); err != nil {
+		return err
 	}
 	if err := t.checkShardIDsAreKnown(); err != nil {
 		return transport.Errorf(transport.CodeUnavailable, "%v", err)

@@ -3,9 +3,12 @@
 package e2e
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
+	"os/exec"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -87,6 +90,33 @@ func TestHoldSurvivesAForcedRecovery(t *testing.T) {
 	u.requireHeldVersion()
 	u.makeLeader(lostNodes[0])
 	u.writeLargeTransaction()
+}
+
+func TestNewNodesFormNoShardUnderAHold(t *testing.T) {
+	t.Parallel()
+	u := &upgradeTest{Cluster: clustertest.Create(t, clustertest.Options{ShardCount: 2, SpareCount: 3}), t: t}
+	servers := slices.Concat(u.ListControllers(), u.ListShardNodes(0), u.ListShardNodes(1))
+	newNodes := localcluster.ExcludeProcesses(u.Processes, servers...)
+	u.Binary = clustertest.BuildRelease(t, release060Commit)
+	u.Start(servers...)
+	u.WaitUntilReady()
+	u.Binary = clustertest.GetBinary(t)
+	u.RunCLI("upgrade", "hold")
+	u.upgrade(servers...)
+	u.RunCLI("settings") // The controllers' leader has the hold after this.
+
+	ctx, cancel := context.WithTimeout(t.Context(), clustertest.WaitTimeout)
+	defer cancel()
+	for _, node := range newNodes {
+		node.Shard = 2
+		output, err := exec.CommandContext(ctx, u.Binary, u.GetArgs(node)...).CombinedOutput()
+		require.Error(t, err)
+		require.Contains(t, string(output), "run 'slotkv upgrade release' first")
+	}
+	u.requireHeldVersion()
+	u.RunCLI("upgrade", "release")
+	u.Start(newNodes...)
+	u.FindLeader(2)
 }
 
 func TestHoldIsRefusedAfterAGroupHasSwitched(t *testing.T) {
