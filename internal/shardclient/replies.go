@@ -151,7 +151,7 @@ func (c *Call) setResult(reply *wire.Reply) {
 	result.WatchToken = bytes.Clone(reply.WatchToken)
 	result.IsBlocked, result.IsDenied = reply.Status == wire.StatusBlocked, reply.Status == wire.StatusDenied
 	if reply.Status == wire.StatusError || reply.Status == wire.StatusDenied || reply.Status == wire.StatusFenced {
-		result.Err = reply.Err
+		result.Err = wire.ExplainUnsupportedMode(reply.Err)
 	}
 }
 

@@ -73,3 +73,12 @@ func TestChannelsSpanRoutersAndShardsOfBothReleases(t *testing.T) {
 	u.ReplaceRouter(oldRouter)
 	checkDelivery()
 }
+
+func TestRouterNamesTheUpgradeStepForNodesBeforeRelease060(t *testing.T) {
+	t.Parallel()
+	u := startOldCluster(t, release050Commit)
+	subscriber := u.NewNodeClient(u.StartRouter("--request-timeout", clustertest.WaitTimeout.String())).Subscribe(t.Context(), "news")
+	defer subscriber.Close()
+	_, err := subscriber.ReceiveTimeout(t.Context(), clustertest.WaitTimeout)
+	require.ErrorContains(t, err, "run routers and nodes of release 0.6.0 or later")
+}

@@ -3,6 +3,7 @@ package wire
 import (
 	"fmt"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/clusterversion"
@@ -81,8 +82,17 @@ func CutTransactionHeader(payload []byte) (commandCount int, rest []byte, hasHea
 
 // NewUnsupportedError returns the error of a node that lacks the mode.
 func (m Mode) NewUnsupportedError() outcome.Error {
-	return outcome.NewFailure(fmt.Sprintf("ERR this node does not support the request mode %d; run routers and nodes of release %s or later",
-		m, clusterversion.MinPeerRelease))
+	return ExplainUnsupportedMode(outcome.NewFailure(fmt.Sprintf("%s%d", unsupportedModePrefix, m)))
+}
+
+const unsupportedModePrefix = "ERR this node does not support the request mode "
+
+// ExplainUnsupportedMode adds the upgrade step to a node's error for an unknown mode, unless that has it. It returns any other err as it is.
+func ExplainUnsupportedMode(err outcome.Error) outcome.Error {
+	if strings.HasPrefix(err.Detail, unsupportedModePrefix) && !strings.Contains(err.Detail, ";") {
+		err.Detail += "; run routers and nodes of release " + clusterversion.MinPeerRelease + " or later"
+	}
+	return err
 }
 
 // Listens reports whether a call of the mode receives events after StatusListening. It has no commands.
