@@ -110,6 +110,7 @@ const (
 	release030Commit = "6f8b9cf"
 	release040Commit = "e1a1a4f6"
 	release050Commit = "e90286d8"
+	release060Commit = "5ccf122e"
 )
 
 func TestKnownBugsFailAsExpected(t *testing.T) {

@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/testutil/clustertest"
 )
 
 // In each of these scripts a client library drops its WATCH. Without --require-watch they can lose an update.
@@ -48,6 +50,12 @@ func TestPopsOnManySlotsGetNoError(t *testing.T) {
 func TestTimeIsTheClockOfExpiry(t *testing.T) {
 	t.Parallel()
 	result, output := runScript(t, buildBinaries(t), "time_differs_from_expiry_clock")
+	require.Equal(t, resultPassed, result, output)
+}
+
+func TestTopologyMachineReturnsToThePreviousRelease(t *testing.T) {
+	t.Setenv("SLOTKV_0_6_BINARY", clustertest.BuildRelease(t, release060Commit))
+	result, output := runScript(t, buildBinaries(t), "topology_machine_returns_to_previous_release")
 	require.Equal(t, resultPassed, result, output)
 }
 

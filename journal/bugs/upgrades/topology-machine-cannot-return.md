@@ -8,4 +8,4 @@
 
 **Cost.** The `cluster down` of an earlier release does not see these routers, so stop a machine with the binary that started it.
 
-**Test.** `TestStoredProcessesOmitRouters`, `TestTopologyMachineReturnsToRelease040` (removed in 780ab048).
+**Test.** `TestStoredProcessesOmitRouters`, `TestTopologyMachineReturnsToThePreviousRelease`.
