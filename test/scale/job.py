@@ -14,7 +14,7 @@ Json = dict[str, Any]
 
 BASE_PORT = 7000
 ZONES = ("a", "b", "c")
-# The controllers usually elect their first member, so the loss of this zone also takes their leader.
+# The step load moves the controllers' leader to this zone.
 LOST_ZONE = ZONES[0]
 
 

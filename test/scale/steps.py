@@ -25,6 +25,7 @@ READY_TIMEOUT_SECONDS, PLAN_TIMEOUT_SECONDS, MAX_SAMPLE_COUNT = 180, 400, 6 * 36
 LOAD_ATTEMPT_COUNT, MAX_QUERY_COUNT = 3, 16
 MAX_OUTPUT_BYTES, MAX_OUTPUT_SAMPLE_COUNT, MAX_LOG_LINE_COUNT, MAX_LOG_LINE_LENGTH = 150_000, 1500, 1024, 400
 PROFILE_SECONDS = 10
+ELECTION_SECONDS = 3
 # The drain is planned, and then resumed, so long before the fault. The metrics are read at the second of these times.
 PLANNING_LEAD_SECONDS, FAULT_LEAD_SECONDS = 8, 0.5
 ACTIVE_PLAN_STATES = ("pending", "running", "paused")
@@ -192,9 +193,25 @@ class Host:
             return {"report": json.loads(report)}
         return {"error": (self.work_directory / "bench.log").read_text()[-500:]}
 
+    def move_controller_leader(self) -> None:
+        """Pauses this host's controller whenever it leads, until the controller of LOST_ZONE does."""
+        own_zone = next((zone for zone in ZONES if self.job.list_zone_hosts(zone)[0] == self.name), None)
+
+        def has_leader_in_lost_zone() -> bool:
+            leader_zone = (self.observe_cluster(0) or {}).get("controller_zone")
+            if leader_zone == own_zone:
+                self.signal_processes(signal.SIGSTOP, "controller")
+                time.sleep(ELECTION_SECONDS)
+                self.signal_processes(signal.SIGCONT, "controller")
+            return leader_zone == LOST_ZONE
+
+        if own_zone not in (None, LOST_ZONE) and not wait_until(has_leader_in_lost_zone, READY_TIMEOUT_SECONDS):
+            raise StepError(f"the controllers have no leader in zone {LOST_ZONE} after {READY_TIMEOUT_SECONDS} s")
+
     def load_players(self, uses_router: bool, bench_arguments: str) -> None:
         """Each attempt resumes the previous one."""
         if self.is_server:
+            self.move_controller_leader()
             return
         seeds, start_time = ROUTER_ADDRESS if uses_router else self.job.format_seeds(), time.time()
         errors: list[str] = []
