@@ -175,7 +175,7 @@ func (c *connection) rejectCommand(err error) {
 func routeCommand(c *connection, cmd *command.Command, args [][]byte) error {
 	c.watches.observeCommand(cmd)
 	if canBlock(cmd, args) {
-		return c.startBlockingCommand(cmd, args)
+		return c.startBlockingCommand(cmd.DropCrossSlotIdentity(args))
 	}
 	id, hasKeys, err := cmd.FindSlot(args)
 	if err != nil {

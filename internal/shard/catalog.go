@@ -9,8 +9,8 @@ import (
 
 // appliedCatalog is the catalog as of the applied index, with its sections decoded for the request path.
 type appliedCatalog struct {
-	document        catalog.Catalog
-	requiredWatches [][]byte
+	document                            catalog.Catalog
+	requiredWatches, requiredIdentities [][]byte
 }
 
 // SetCatalog publishes the shard's catalog. It precedes the SetSlots of the same entry.
@@ -18,6 +18,9 @@ func (s *Shard) SetCatalog(document catalog.Catalog) {
 	applied := &appliedCatalog{document: document}
 	for _, pattern := range catalog.RequiredWatches.DecodeValue(document) {
 		applied.requiredWatches = append(applied.requiredWatches, []byte(pattern))
+	}
+	for _, pattern := range catalog.RequiredIdentities.DecodeValue(document) {
+		applied.requiredIdentities = append(applied.requiredIdentities, []byte(pattern))
 	}
 	s.catalog.Store(applied)
 }
@@ -36,3 +39,11 @@ func (x *execution) RequiresWatch(key []byte) bool {
 
 // RequiresWatch implements command.Host. A follower leaves every write to the leader.
 func (*followerRead) RequiresWatch([]byte) bool { return false }
+
+// ListIdentityPatterns implements command.Host.
+func (x *execution) ListIdentityPatterns() [][]byte {
+	return x.leader.shard.catalog.Load().requiredIdentities
+}
+
+// ListIdentityPatterns implements command.Host.
+func (*followerRead) ListIdentityPatterns() [][]byte { return nil }

@@ -174,7 +174,7 @@ func (x *execution) runLocked(c *command.Context) Result {
 	if err != nil && !x.isHeld(err) && !x.IsAborted() {
 		// The error may depend on the expiry of keys, which is therefore logged.
 		c.Reply.Truncate(mark)
-		_ = x.txn.Run(func() error { c.ReplayExpirations(); return nil }) // Only an abort fails it.
+		_ = x.txn.Run(func() error { c.ReplayExpirations(); c.StoreRequestFailure(err); return nil }) // Only an abort fails it.
 	}
 	result, attempt := Result{Err: err}, x.prepareAttempt(c, err)
 	switch {

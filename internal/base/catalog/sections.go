@@ -10,6 +10,9 @@ import (
 // RequiredWatches names the keys that EXEC may write only if its connection watches them.
 var RequiredWatches = defineSection[KeyPatterns]("required_watches", backedUp)
 
+// RequiredIdentities names the keys that only REQUEST and ONCE may write. It needs clusterversion.RequestIdentities.
+var RequiredIdentities = defineSection[KeyPatterns]("required_identities", backedUp)
+
 // Value is the decoded form of a section. A later release may add fields to it, but may not change their types.
 type Value interface{ Validate() error }
 

@@ -43,6 +43,8 @@ const (
 	StagedScripts = Feature(Release060)
 	// DumpedDeadlines mark the ONCE tokens with a deadline in the payloads of DUMP and in exported files.
 	DumpedDeadlines = Feature(Release060)
+	// RequestIdentities are the slot records that hold the results of REQUEST, and the catalog's keys that require one.
+	RequestIdentities = Feature(Release070)
 )
 
 // Supports reports whether a group or a peer of version v understands feature.

@@ -45,6 +45,9 @@ type Host interface {
 	// RequiresWatch reports whether EXEC may write key only if its connection watches it.
 	RequiresWatch(key []byte) bool
 
+	// ListIdentityPatterns returns the glob patterns of the keys that only a request with an identity may write.
+	ListIdentityPatterns() [][]byte
+
 	// RequireLeader does not return on a follower, which passes the request to the leader instead.
 	RequireLeader()
 
@@ -121,6 +124,11 @@ type Context struct {
 	onceArgs [][]byte
 	// storedTokens lists the tokens that ONCE has stored in this transaction.
 	storedTokens []storedToken
+	// hasIdentity is set while REQUEST, ONCE or an import runs commands.
+	hasIdentity   bool
+	failedRequest failedRequest
+	// partCount grows with each part that a multi-entry write commits.
+	partCount int
 	// watchGuard is the WriteGuard during EXEC.
 	watchGuard watchGuard
 	// hasSkippedWait is set by a blocking command that replies with null because of IsNested.
@@ -132,7 +140,7 @@ type Context struct {
 // Reset clears the outputs of the previous transaction.
 func (c *Context) Reset() {
 	c.Transaction.Reset()
-	c.storedTokens, c.LacksRequiredWatch, c.PartDelayMillis = nil, false, 0
+	c.storedTokens, c.LacksRequiredWatch, c.PartDelayMillis, c.failedRequest = nil, false, 0, failedRequest{}
 }
 
 // Run executes a command that Lookup resolved from args. The text of a returned
@@ -141,6 +149,11 @@ func (c *Context) Run(command *Command, args [][]byte) error {
 	outerArgs, outerScratchBytes := c.Args, c.Meter.GetScratchBytes()
 	if !c.Meter.ChargeScratch(argumentOverheadBytes * len(args)) {
 		return membudget.ErrExhausted
+	}
+	if command.Has(Write) && command.Scope == ScopeSlot {
+		if err := c.checkRequiredIdentity(command, args); err != nil {
+			return err
+		}
 	}
 	if c.OnRun != nil {
 		c.OnRun(command, args)
@@ -175,7 +188,10 @@ func (c *Context) getPartialCommitFuncLocking(listKeys func(*Context) [][]byte) 
 	if c.IsNested {
 		return nil
 	}
-	return func() error { return c.Host.CommitPart(c, func() [][]byte { return listKeys(c) }) }
+	return func() error {
+		c.partCount++
+		return c.Host.CommitPart(c, func() [][]byte { return listKeys(c) })
+	}
 }
 
 func (c *Context) listDeclaredKeys() [][]byte {

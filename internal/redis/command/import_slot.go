@@ -268,7 +268,7 @@ func (c *Context) runWrapped(args [][]byte, isAllowed func(*Command) bool) error
 	} else if !isAllowed(command) {
 		return Errorf("ERR IMPORTSLOT %s cannot run command '%s'", bytes.ToUpper(c.Args[1]), command.FullName)
 	}
-	return c.Run(command, args)
+	return c.runAsIdentified(func() error { return c.Run(command, args) })
 }
 
 // runImportKeys handles KEYS marker cursor. The reply is the next cursor, and then for each key but the

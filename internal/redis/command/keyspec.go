@@ -139,6 +139,9 @@ func GuessRunsOnShard(args [][]byte) bool {
 
 // GuessFirstKey returns the first key of a command of which args is a prefix, or nil. It validates nothing.
 func GuessFirstKey(args [][]byte) []byte {
+	if len(args) > requestPrefixLength && IsKeyword(args[0], "request") {
+		args = args[requestPrefixLength:]
+	}
 	command := guessCommand(args)
 	if command == nil {
 		return nil

@@ -68,14 +68,14 @@ func (c *Context) readTokenPayload(token *keyspace.Record) ([]byte, error) {
 // IsOnce reports whether c is ONCE, whose first key is its token.
 func (c *Command) IsOnce() bool { return c == onceCommand }
 
-// UnwrapOnce returns the command that a valid ONCE wraps, whose arguments are a suffix of args. It returns any other command as it is.
+// UnwrapOnce returns the command that a valid ONCE or REQUEST wraps, whose arguments are a suffix of args. It returns any other command as it is.
 func (c *Command) UnwrapOnce(args [][]byte) (*Command, [][]byte) {
 	if c == onceCommand {
 		if wrapped, wrappedArgs, err := lookupWrappedCommand(args); err == nil {
 			return wrapped, wrappedArgs
 		}
 	}
-	return c, args
+	return c.UnwrapRequest(args)
 }
 
 // FindScript returns the body or digest of the script that the command, or the one that ONCE wraps in args, runs. Otherwise it returns nil.
@@ -95,7 +95,7 @@ func lookupWrappedCommand(onceArgs [][]byte) (_ *Command, args [][]byte, _ error
 		return nil, nil, Error("ERR ONCE needs a command, unless it is the first command after MULTI")
 	}
 	wrapped, err := Lookup(args)
-	if err == nil && (wrapped.Scope != ScopeSlot || wrapped.Handler == nil || wrapped.Has(NoMulti) || wrapped == onceCommand) {
+	if err == nil && (wrapped.Scope != ScopeSlot || wrapped.Handler == nil || wrapped.Has(NoMulti) || wrapped == onceCommand || wrapped.wrapped != nil) {
 		return nil, nil, Errorf("ERR ONCE cannot wrap '%s': only commands on the keys of one slot are allowed", wrapped.FullName)
 	}
 	return wrapped, args, err
@@ -167,7 +167,7 @@ func runOnce(c *Context) error {
 func (c *Context) runCaptured(command *Command, args [][]byte, reply *resp.Writer) error {
 	defer func(outerReply *resp.Writer) { c.Reply, c.onceArgs = outerReply, nil }(c.Reply)
 	c.Reply, c.onceArgs = reply, c.Args
-	return c.Run(command, args)
+	return c.runAsIdentified(func() error { return c.Run(command, args) })
 }
 
 // computeFingerprint identifies a command, whatever the case of its name, and a

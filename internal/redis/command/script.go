@@ -42,7 +42,7 @@ func init() {
 // Precompile compiles the large script of an EVAL command, so that running it compiles nothing under
 // a lock. It ignores other commands, and leaves errors to the run.
 func Precompile(command *Command, args [][]byte) {
-	if len(args) > 1 && len(args[1]) >= script.LargeBodyBytes && (command.Name == "eval" || command.Name == "eval_ro") {
+	if command, args = command.UnwrapRequest(args); len(args) > 1 && len(args[1]) >= script.LargeBodyBytes && (command.Name == "eval" || command.Name == "eval_ro") {
 		_, _ = compiledScripts.Compile(args[1])
 	}
 }

@@ -65,6 +65,9 @@ type Command struct {
 	// FullName ("get", "object|encoding") and ID (dense, from 0) are set by Register.
 	FullName string
 	ID       int
+
+	// requestRow is the result of deriveRequestRow, or nil. Such a row has the command as wrapped.
+	requestRow, wrapped *Command
 }
 
 const maxNameLength = 32
@@ -83,10 +86,10 @@ func Register(commands ...*Command) {
 		commandsByName[command.Name] = command
 		command.assignIdentity(command.Name)
 		for _, subcommand := range command.Subcommands {
-			subcommand.assignIdentity(command.Name + "|" + subcommand.Name)
 			if subcommand.Group == "" {
 				subcommand.Group = command.Group
 			}
+			subcommand.assignIdentity(command.Name + "|" + subcommand.Name)
 		}
 	}
 }
@@ -102,6 +105,7 @@ func RegisterGroup(group string, commands ...*Command) {
 func (c *Command) assignIdentity(fullName string) {
 	c.FullName, c.ID = fullName, commandCount
 	commandCount++
+	c.deriveRequestRow()
 }
 
 // GetIDLimit returns a bound on Command.ID, for tables indexed by it.
@@ -136,6 +140,8 @@ func Lookup(args [][]byte) (*Command, error) {
 	}
 	if len(args) != command.Arity && (command.Arity > 0 || len(args) < -command.Arity) {
 		return nil, NewArityError(command.FullName)
+	} else if command.Name == "request" {
+		return lookupRequestRow(args)
 	}
 	return command, nil
 }

@@ -19,9 +19,8 @@ type Transaction struct {
 	HasConflict bool
 }
 
-// RunTransaction executes EXEC for a direct, forwarded or routed request, and writes its reply. After an error the
-// caller drops the effects and the partial reply.
-func (c *Context) RunTransaction(t *Transaction) error {
+// executeTransaction is RunTransaction after the check of its identity.
+func (c *Context) executeTransaction(t *Transaction) error {
 	c.IsNested = true
 	once, err := c.parseTransactionToken(t)
 	if err != nil {
@@ -62,8 +61,8 @@ func (c *Context) RunTransaction(t *Transaction) error {
 
 func (c *Context) runQueuedCommands(t *Transaction, hasToken bool) error {
 	c.watchGuard = watchGuard{host: c.Host, isWatched: t.IsWatched}
-	c.WriteGuard = &c.watchGuard
-	defer func() { c.WriteGuard, c.watchGuard = nil, watchGuard{} }()
+	defer func(hadIdentity bool) { c.WriteGuard, c.watchGuard, c.hasIdentity = nil, watchGuard{}, hadIdentity }(c.hasIdentity)
+	c.WriteGuard, c.hasIdentity = &c.watchGuard, c.hasIdentity || hasToken
 	index := 0
 	for command, args := range t.Commands {
 		var err error

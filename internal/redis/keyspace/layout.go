@@ -23,6 +23,7 @@ const (
 	recordPrefix   = 'k'
 	memberPrefix   = 'm'
 	messagePrefix  = 'n'
+	requestPrefix  = 'q'
 	restorePrefix  = 'r'
 	spillPrefix    = 't'
 	versionPrefix  = 'v'

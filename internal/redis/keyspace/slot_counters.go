@@ -18,10 +18,14 @@ type SlotCounters struct {
 	lastVersion atomic.Uint64
 	// sweepAtMillis is when the slot next needs a Sweeper; 0 means that it is unknown.
 	sweepAtMillis atomic.Int64
+	requestBounds cachedRequestBounds
 }
 
 // StoredCounters is the stored state of SlotCounters.
-type StoredCounters struct{ keyCount, horizonMillis, version, passedDeadlineMillis uint64 }
+type StoredCounters struct {
+	keyCount, horizonMillis, version, passedDeadlineMillis uint64
+	requestBounds                                          requestBounds
+}
 
 // UnstoredCounters are for a transaction that never commits. No stored key has a version that it allocates.
 var UnstoredCounters = StoredCounters{version: 1 << 55}
@@ -33,6 +37,7 @@ type counterChanges struct {
 	// horizonMillis, if not 0, raises the horizon as far as the entries of other transactions allow.
 	horizonMillis        int64
 	passedDeadlineMillis int64
+	requestBounds        requestBounds
 	// These fields are not stored. They are here because a rollback restores them.
 	guardedWriteCount int
 	hasNewLongKey     bool
@@ -41,7 +46,10 @@ type counterChanges struct {
 
 // ReadCounters reads the counters of the slot of txn.
 func ReadCounters(txn *storage.Txn) StoredCounters {
-	return StoredCounters{getCounter(txn, countKey), getCounter(txn, horizonKey), getCounter(txn, versionKey), getCounter(txn, deadlineKey)}
+	return StoredCounters{
+		getCounter(txn, countKey), getCounter(txn, horizonKey), getCounter(txn, versionKey), getCounter(txn, deadlineKey),
+		decodeRequestBounds(txn.Get(requestBoundsKey)),
+	}
 }
 
 // Load sets c to counters that no transaction has changed since they were read.
@@ -50,6 +58,7 @@ func (c *SlotCounters) Load(stored StoredCounters) {
 	c.horizonMillis.Store(int64(stored.horizonMillis))
 	c.passedDeadlineMillis.Store(int64(stored.passedDeadlineMillis))
 	c.lastVersion.Store(stored.version)
+	c.requestBounds.store(stored.requestBounds)
 }
 
 // GetKeyCount returns the number of keys, or 0 before Load.
@@ -108,6 +117,7 @@ func (t *Transaction) Commit(submit func()) {
 	if isDeadlineNew {
 		t.putCounter(deadlineKey, uint64(changes.passedDeadlineMillis))
 	}
+	t.commitRequestBounds()
 
 	t.Txn.DropOverwrittenWrites()
 	submit()

@@ -45,6 +45,8 @@ var slotRecordKinds = []recordKind{
 	{getPrefixRange(memberPrefix), operationExport},
 	// 'n' suffix: the message log, whose positions must never repeat.
 	{getPrefixRange(messagePrefix), operationFlush | operationRestore},
+	// 'q' suffix: the results of requests, and the bounds of their deadlines. A resend after a flush must not apply again.
+	{getPrefixRange(requestPrefix), operationFlush | operationRestore},
 	// 'r': the fence and the progress of the last restore or live import.
 	{KeyRange{restoreKey, []byte{restorePrefix, 0}}, operationRestore},
 	// 'r' tag(8): the ID of the last restore of one hash tag. A repetition after a flush must not delete the writes since.

@@ -73,6 +73,7 @@ func (s *Sweeper) Sweep(counters *SlotCounters, maxKeys int) (nextMillis int64) 
 		}
 		counters.RequestSweep(s.messagesDueMillis)
 	}
+	s.sweepRequestResults(counters)
 	if s.nextMillis != 0 {
 		counters.RequestSweep(s.nextMillis)
 	}

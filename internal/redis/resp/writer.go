@@ -170,6 +170,9 @@ func (w *Writer) WriteStream(stream Stream) {
 // HasStreams reports whether w holds a stream.
 func (w *Writer) HasStreams() bool { return len(w.streams) > 0 }
 
+// HasStreamsAfter reports whether a stream has been written since mark.
+func (w *Writer) HasStreamsAfter(mark Mark) bool { return len(w.streams) > mark.streamCount }
+
 // Len returns the number of buffered bytes, which excludes streams.
 func (w *Writer) Len() int { return len(w.buffer) }
 

@@ -33,6 +33,8 @@ const StartMillis = 1_700_000_000_000
 type Executor struct {
 	// RequiredWatchPattern matches the keys that require a watch, unless it is empty.
 	RequiredWatchPattern string
+	// IdentityPatterns match the keys that require an identity.
+	IdentityPatterns [][]byte
 	// ClusterVersion replaces clusterversion.Latest unless it is 0.
 	ClusterVersion clusterversion.Version
 
@@ -132,6 +134,7 @@ func (e *Executor) RunOnSlot(id slot.ID, run func() error) error {
 	})
 	if err != nil && !e.txn.IsAborted() {
 		e.Context.ReplayExpirations()
+		e.Context.StoreRequestFailure(err)
 	}
 	e.commit()
 	e.Context.Txn = nil
@@ -302,6 +305,9 @@ func (e *Executor) CommitPart(c *command.Context, _ func() [][]byte) error {
 	}
 	return nil
 }
+
+// ListIdentityPatterns implements command.Host.
+func (e *Executor) ListIdentityPatterns() [][]byte { return e.IdentityPatterns }
 
 // RequiresWatch implements command.Host.
 func (e *Executor) RequiresWatch(key []byte) bool {
