@@ -46,6 +46,8 @@ func newRouterCommand() *cobra.Command {
 	flags.StringVar(&config.Shards.Zone, "zone", "", "zone whose replicas are preferred for reads")
 	flags.DurationVar(&config.RequestTimeout, "request-timeout", shardclient.DefaultTimeout,
 		"time after which a request gets an error; keep it below the clients' timeouts")
+	flags.DurationVar(&config.StopGracePeriod, "stop-grace-period", router.DefaultStopGracePeriod,
+		"time for which open watches and transactions are served after SIGTERM; the exit can take 5s more")
 	flags.DurationVar(&config.SlowThreshold, "slowlog-threshold", server.DefaultSlowThreshold,
 		"latency from which a request enters SLOWLOG; negative disables it")
 	flags.IntVar(&config.MaxClients, "max-clients", 0, "limit on client connections (default 100000, if the limit on open files allows)")
@@ -66,6 +68,8 @@ func validateRouterConfig(config *router.Config) error {
 		return fmt.Errorf("--advertise %q is not HOST:PORT", config.Advertise)
 	case config.RequestTimeout < minRouterTimeout:
 		return fmt.Errorf("--request-timeout is %v, expected at least %v", config.RequestTimeout, minRouterTimeout)
+	case config.StopGracePeriod < 0:
+		return fmt.Errorf("--stop-grace-period is %v, expected a positive duration", config.StopGracePeriod)
 	case config.MaxClients < 0:
 		return fmt.Errorf("--max-clients is %d, expected a positive number", config.MaxClients)
 	case config.ClientMemoryBytes < minRouterMemoryBytes:

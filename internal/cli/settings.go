@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/slotkv/slotkv/internal/base/catalog"
 	"github.com/slotkv/slotkv/internal/operator/admin"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 )
@@ -15,7 +16,7 @@ import (
 func newSettingsCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "settings [flags] --seed HOST:PORT",
-		Short: "Show or change required watches, the limits of plans, the repair and balancing of replicas, and leader spreading",
+		Short: "Show or change required watches and identities, the limits of plans, the repair and balancing of replicas, and leader spreading",
 	}
 	var given api.Settings
 	flags := cmd.Flags()
@@ -25,10 +26,10 @@ func newSettingsCommand() *cobra.Command {
 	flags.DurationVar(&given.RepairDelay, "repair-delay", 0, "time until a spare replaces a dead replica; 0 disables repair")
 	flags.BoolVar(&given.IsSpreadingLeaders, "spread-leaders", false, "keep the number of leaders even over the machines")
 	balancesReplicas := flags.Bool("balance-replicas", false, "move replicas to machines whose spares have run for the repair delay")
-	var watchFlags requiredWatchFlags
-	watchFlags.addFlags(cmd)
+	var patternFlags keyPatternFlags
+	patternFlags.addFlags(cmd)
 	return bindClusterAction(cmd, func(cmd *cobra.Command, client *admin.Client, _ []string) error {
-		return editSettings(cmd, client, watchFlags, func(settings *api.Settings) {
+		return editSettings(cmd, client, patternFlags, func(settings *api.Settings) {
 			copyIfGiven(cmd, "moves-per-shard", &settings.MovesPerShard, given.MovesPerShard)
 			copyIfGiven(cmd, "moves-per-machine", &settings.MovesPerMachine, given.MovesPerMachine)
 			copyIfGiven(cmd, "max-move-size", &settings.MaxMoveBytes, given.MaxMoveBytes)
@@ -53,7 +54,7 @@ func newAutoCommand() *cobra.Command {
 	flags.StringVar(&given.Window, "window", "", `daily period in UTC for a full rebalance, such as 02:00-05:00; "" for none`)
 	flags.StringVar((*string)(&given.WindowMetric), "window-by", "", "what the window balances: load, bytes or slots")
 	return bindClusterAction(cmd, func(cmd *cobra.Command, client *admin.Client, args []string) error {
-		return editSettings(cmd, client, requiredWatchFlags{}, func(settings *api.Settings) {
+		return editSettings(cmd, client, keyPatternFlags{}, func(settings *api.Settings) {
 			settings.IsAutomatic = args[0] == "on"
 			copyIfGiven(cmd, "threshold", &settings.EventThreshold, given.EventThreshold)
 			copyIfGiven(cmd, "min-ops", &settings.EventMinOperations, given.EventMinOperations)
@@ -72,9 +73,10 @@ func copyIfGiven[T any](cmd *cobra.Command, flagName string, setting *T, value T
 type settingsReport struct {
 	api.Settings
 	RequiredWatches []string `json:"required_watches,omitempty"`
+	RequiredIdentities []string `json:"required_identities,omitempty"`
 }
 
-func editSettings(cmd *cobra.Command, client *admin.Client, watchFlags requiredWatchFlags, edit func(*api.Settings)) error {
+func editSettings(cmd *cobra.Command, client *admin.Client, patternFlags keyPatternFlags, edit func(*api.Settings)) error {
 	current, err := admin.CallController(cmd.Context(), client, api.GetSettings, api.Empty{})
 	if err != nil {
 		return err
@@ -90,11 +92,12 @@ func editSettings(cmd *cobra.Command, client *admin.Client, watchFlags requiredW
 		}
 		settings = stored
 	}
-	patterns, err := watchFlags.applyFlags(cmd, client)
+	document, err := patternFlags.applyFlags(cmd, client)
 	if err != nil {
 		return err
 	}
-	return printReport(cmd, settingsReport{settings, patterns}, func(w io.Writer) {
+	report := settingsReport{settings, catalog.RequiredWatches.DecodeValue(document), catalog.RequiredIdentities.DecodeValue(document)}
+	return printReport(cmd, report, func(w io.Writer) {
 		fmt.Fprintf(w, "automatic rebalancing\t%t\n", settings.IsAutomatic)
 		fmt.Fprintf(w, "  threshold\t%g\n  min-ops\t%g\n", settings.EventThreshold, settings.EventMinOperations)
 		fmt.Fprintf(w, "  window\t%s\n  window-by\t%s\n", cmp.Or(settings.Window, "none"), settings.WindowMetric)
@@ -102,6 +105,6 @@ func editSettings(cmd *cobra.Command, client *admin.Client, watchFlags requiredW
 		fmt.Fprintf(w, "max-move-size\t%s\n", (*byteSize)(&settings.MaxMoveBytes))
 		fmt.Fprintf(w, "repair-delay\t%s\nspread-leaders\t%t\n", settings.RepairDelay, settings.IsSpreadingLeaders)
 		fmt.Fprintf(w, "balance-replicas\t%t\n", !settings.IsReplicaBalancingOff)
-		fmt.Fprintf(w, "require-watch\t%q\n", patterns)
+		fmt.Fprintf(w, "require-watch\t%q\nrequire-identity\t%q\n", report.RequiredWatches, report.RequiredIdentities)
 	})
 }

@@ -95,6 +95,8 @@ func (d *catalogDistributor) addCatalogWarning(w *warningList, state *clustersta
 		settings := "the cluster's settings"
 		if len(catalog.RequiredWatches.DecodeValue(state.Catalog)) > 0 {
 			settings = "the patterns of --require-watch"
+		} else if len(catalog.RequiredIdentities.DecodeValue(state.Catalog)) > 0 {
+			settings = "the patterns of --require-identity"
 		}
 		w.addVarying("catalog", "shards %v have not confirmed %s, and may not enforce them; shard %d: %v",
 			ids, settings, ids[0], failures[ids[0]])

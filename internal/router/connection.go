@@ -53,6 +53,7 @@ type connection struct {
 	principal        *shardclient.Principal
 	releasePrincipal func()
 	handshake        compat.Handshake
+	maintenance maintenanceState
 
 	// These are nil outside MULTI, without WATCH and without CLIENT TRACKING.
 	transaction *queuedTransaction
@@ -166,6 +167,7 @@ func (c *connection) runRound() {
 	c.processInput()
 	c.startPipelineTimer()
 	c.deliverPushes()
+	c.advanceStop()
 	c.sendReplies()
 	c.isDraining = c.isDraining || c.router.isStopping.Load() && c.isBetweenRequests()
 	// A client that has given up may have sent its requests again on another connection.

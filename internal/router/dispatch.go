@@ -134,6 +134,7 @@ func (c *connection) dispatchCommand(args [][]byte) {
 	if c.tracking != nil && c.transaction == nil {
 		c.tracking.overrideCount = max(c.tracking.overrideCount-1, 0)
 	}
+	c.advanceStop()
 }
 
 // deferCommand has processInput dispatch args again, once nothing is in progress.

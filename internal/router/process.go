@@ -53,6 +53,9 @@ type process struct {
 
 // Run is `slotkv router`. It returns nil after ctx has ended, or after a handover when no connection or no successor is left.
 func Run(ctx context.Context, config ProcessConfig) (err error) {
+	if os.Getpid() == 1 {
+		return restart.RunInitProcess(ctx)
+	}
 	p := &process{config: config, signals: make(chan os.Signal, 2)}
 	// The handlers are never removed, because the default action would abort a shutdown.
 	signal.Notify(p.signals, syscall.SIGHUP, syscall.SIGUSR2)
@@ -159,7 +162,10 @@ func (p *process) serveSignals(ctx context.Context, reloadTicks <-chan time.Time
 		if err == nil {
 			return successor
 		}
-		p.router.config.Logger.Error("the restart has failed, and this process goes on serving", "error", err)
+		// An init process has sent the signal to the newest process too.
+		if !errors.Is(err, errReplaced) || !restart.HasInitProcess() {
+			p.router.config.Logger.Error("the restart has failed, and this process goes on serving", "error", err)
+		}
 	}
 }
 

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"time"
 
 	"github.com/coreos/go-systemd/v22/daemon"
@@ -26,6 +25,8 @@ const (
 	replacedReloadInterval = time.Second
 )
 
+var errReplaced = errors.New("it has been replaced already")
+
 // describePorts lists the settings that inherited sockets cannot follow.
 func (c *ProcessConfig) describePorts() string {
 	return fmt.Sprintf("--listen %q, --http-listen %q, TLS %t, users %t", c.Listen, c.HTTPListen, c.Credentials.TLSDirectory != "", c.Credentials.UsersFile != "")
@@ -33,9 +34,6 @@ func (c *ProcessConfig) describePorts() string {
 
 // startSuccessor returns once a new process is ready and has the listeners. After an error, this process still serves.
 func (p *process) startSuccessor(ctx context.Context) (*restart.Channel, error) {
-	if os.Getpid() == 1 {
-		return nil, errors.New("the router is process 1, whose exit would end its container")
-	}
 	ctx, cancel := context.WithTimeout(ctx, successorTimeout)
 	defer cancel()
 	channel, pid, answer, err := restart.StartSuccessor(ctx, p.lineage, p.router.shards.GetClusterID(), []byte(p.config.describePorts()))
@@ -79,7 +77,7 @@ func (p *process) serveAsReplaced(ctx context.Context, successor *restart.Channe
 		cancel()
 	}()
 	go p.serveSignals(ctx, time.Tick(replacedReloadInterval), func(context.Context) (*restart.Channel, error) {
-		return nil, errors.New("it has been replaced already")
+		return nil, errReplaced
 	})
 	p.router.HandOver(ctx, successor.Send, func(ctx context.Context) { requestConfirmation(ctx, successor) })
 }

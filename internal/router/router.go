@@ -34,10 +34,6 @@ const (
 	// DefaultMaxClients applies if the limit on open files allows it.
 	DefaultMaxClients  = 100_000
 	defaultAuthTimeout = 10 * time.Second
-	// stopGracePeriod bounds the wait of Close for a connection to be between requests.
-	stopGracePeriod = 3 * time.Second
-	// replyDrainTimeout bounds the wait of Close for clients that do not read their replies.
-	replyDrainTimeout = 3 * time.Second
 	maxPollerCount    = 8
 	// These limits for each processor leave about half of it to established connections while all clients reconnect.
 	acceptsPerSecond = 8000
@@ -56,6 +52,8 @@ type Config struct {
 	RequestTimeout time.Duration
 	// AuthTimeout bounds the TLS handshake, and the authentication.
 	AuthTimeout time.Duration
+	// StopGracePeriod is the time for which Close lets watches and transactions end. It is at least pipelineGracePeriod.
+	StopGracePeriod time.Duration
 	// SlowThreshold is the latency from which a request enters SLOWLOG. A negative one disables the log.
 	SlowThreshold time.Duration
 	MaxClients    int
@@ -72,6 +70,8 @@ type Router struct {
 	lifetime   context.Context
 	cancel     context.CancelFunc
 	isStopping atomic.Bool
+	// isPipelineGraceOver is set pipelineGracePeriod after isStopping.
+	isPipelineGraceOver atomic.Bool
 	// callLifetime outlasts all connections.
 	callLifetime context.Context
 	cancelCalls  context.CancelFunc
@@ -224,22 +224,8 @@ func (r *Router) listConnections() []*connection {
 	return slices.Collect(maps.Values(r.connections))
 }
 
-// Close stops accepting clients, and closes each connection once it is between requests. After stopGracePeriod, it closes
-// the others after the replies to the commands that it has parsed.
-func (r *Router) Close() {
-	r.cancel()
-	r.isStopping.Store(true)
-	signalAfter := func(delay time.Duration, signalSocket func(*clientconn.Conn)) *time.Timer {
-		return time.AfterFunc(delay, func() {
-			for _, c := range r.listConnections() {
-				signalSocket(&c.socket)
-			}
-		})
-	}
-	signalAfter(0, (*clientconn.Conn).Wake)
-	defer signalAfter(stopGracePeriod, (*clientconn.Conn).KillAfterReplies).Stop()
-	defer signalAfter(stopGracePeriod+r.config.RequestTimeout+replyDrainTimeout, (*clientconn.Conn).Kill).Stop()
-	r.running.Wait()
+// closeShardClient is the part of Close that follows the end of the last connection.
+func (r *Router) closeShardClient() {
 	r.waitForForwardings(r.config.RequestTimeout)
 	r.forwarder.waitUntilIdle(r.config.RequestTimeout)
 	waitForRegistration(r.callLifetime, r.getPollerVersions(), unsubscribeTimeout) // Counts would wait for filters that just vanish.

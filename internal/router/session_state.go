@@ -23,6 +23,7 @@ type sessionState struct {
 	Name, LibraryName, LibraryVersion string
 	Handshake                         compat.Handshake
 	Protocol                          int
+	Maintenance maintenanceState
 	// Role and DeclaredLibrary are those of Principal.
 	Principal             *shardclient.Principal
 	Role, DeclaredLibrary string
@@ -90,7 +91,7 @@ func (c *connection) exportSession() *sessionState {
 	s := &sessionState{
 		ID: c.identity.ID, LocalAddress: c.socket.LocalAddr().(*net.TCPAddr).AddrPort(), RemoteAddress: c.socket.RemoteAddr().(*net.TCPAddr).AddrPort(),
 		Name: c.identity.Name.Load(), LibraryName: c.identity.LibraryName.Load(), LibraryVersion: c.identity.LibraryVersion.Load(),
-		Handshake: c.handshake, Protocol: c.protocol, Principal: c.principal, Role: c.role.String(),
+		Handshake: c.handshake, Protocol: c.protocol, Principal: c.principal, Role: c.role.String(), Maintenance: c.maintenance,
 		Blocked: c.suspendedBlock, StallDuration: c.timer.stallDuration,
 	}
 	s.Subscriptions = c.exportSubscriptions()
@@ -135,6 +136,7 @@ func (c *connection) restoreSession(s *sessionState) {
 		r.declaredLibraries.LoadOrStore(s.Principal.Username, s.DeclaredLibrary)
 		c.holdPrincipal(*s.Principal, role)
 	}
+	c.maintenance = s.Maintenance
 	c.handshake, c.suspendedBlock, c.timer.stallDuration = s.Handshake, s.Blocked, s.StallDuration
 	if b := s.Blocked; b != nil {
 		b.timeoutStart = c.work.now.Add(-cmp.Or(b.Elapsed, time.Since(b.StartedAt)))

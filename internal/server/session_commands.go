@@ -203,6 +203,9 @@ func init() {
 		newCommand("tracking", -3, stateful, handleClientTracking,
 			"Requires RESP3. BCAST, PREFIX, REDIRECT and NOLOOP are not supported."),
 		newCommand("caching", 3, stateful, handleClientCaching, ""),
+		newCommand("maint_notifications", -3, stateful, func(*client, [][]byte) error {
+			return command.Error("ERR only a router supports CLIENT MAINT_NOTIFICATIONS")
+		}, "Only on a router, which sends MIGRATING to a connection that has a watch when the router stops."),
 		newCommand("no-evict", 3, 0, replyOK, "Has no effect."),
 		newCommand("no-touch", 3, 0, replyOK, "Has no effect."),
 		newCommand("capa", -3, 0, replyOK, "Has no effect."),

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"maps"
 	"unicode/utf8"
+
+	"github.com/slotkv/slotkv/internal/base/clusterversion"
 )
 
 // RequiredWatches names the keys that EXEC may write only if its connection watches them.
@@ -12,6 +14,21 @@ var RequiredWatches = defineSection[KeyPatterns]("required_watches", backedUp)
 
 // RequiredIdentities names the keys that only REQUEST and ONCE may write. It needs clusterversion.RequestIdentities.
 var RequiredIdentities = defineSection[KeyPatterns]("required_identities", backedUp)
+
+// PatternSection is a section that restricts the writes to some keys.
+type PatternSection struct {
+	Section[KeyPatterns]
+	// FlagName is the flag of `slotkv settings` that adds a pattern, and Restriction completes its help text.
+	FlagName, Restriction string
+	// Feature is what the controllers and all shards need to enforce the section.
+	Feature clusterversion.Feature
+}
+
+// PatternSections lists all of them.
+var PatternSections = []PatternSection{
+	{RequiredWatches, "require-watch", "EXEC may write only if its connection watches them", clusterversion.Catalog},
+	{RequiredIdentities, "require-identity", "only a client package, REQUEST or ONCE may write", clusterversion.RequestIdentities},
+}
 
 // Value is the decoded form of a section. A later release may add fields to it, but may not change their types.
 type Value interface{ Validate() error }

@@ -113,8 +113,8 @@ func (r *restorer) predictRestore(ctx context.Context, selected api.SlotTotals, 
 	summary.PresentKeyCount = inspection.KeyCount
 	if err := r.checkSpaceForLoad(ctx, inspection); err != nil {
 		return summary, err
-	} else if err := r.restoreRequiredWatches(ctx); err != nil {
-		return summary, fmt.Errorf("restore the patterns of --require-watch: %w", err)
+	} else if err := r.restoreKeyPatterns(ctx); err != nil {
+		return summary, err
 	}
 	return summary, r.reserveBackup(ctx)
 }
@@ -262,8 +262,8 @@ func (r *restorer) loadSlots(ctx context.Context, areIntact bool) error {
 	if err := r.reserveBackup(ctx); err != nil {
 		return fmt.Errorf("no key was deleted: %w", err)
 	}
-	if err := r.restoreRequiredWatches(ctx); err != nil {
-		return fmt.Errorf("no key was deleted: restore the patterns of --require-watch: %w", err)
+	if err := r.restoreKeyPatterns(ctx); err != nil {
+		return fmt.Errorf("no key was deleted: %w", err)
 	}
 	err := r.fenceSlots(ctx)
 	if err == nil && areIntact {

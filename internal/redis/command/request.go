@@ -31,9 +31,10 @@ const (
 	resultUnchanged
 )
 
+// The client packages repeat a request after UNKNOWNOUTCOME, unless the text continues with "the result is lost".
 const (
 	errRequestCanceled = Error("CANCELED the request was not executed, and no attempt with its identity will be")
-	errReplyLost       = Error("UNKNOWNOUTCOME an earlier attempt of the request was executed, but its reply was too large to store")
+	errReplyLost       = Error("UNKNOWNOUTCOME the result is lost: an earlier attempt was executed, but its reply was too large to store")
 	errOtherAttempt    = Error("UNKNOWNOUTCOME another attempt of the request has ended meanwhile, and has its reply")
 )
 
@@ -122,7 +123,7 @@ func (c *Context) runWithIdentity(identity requestIdentity, mayBlock bool, run f
 	case isForgotten && mayBlock && identity.mode != modeResolve:
 		return run()
 	case isForgotten:
-		return Errorf("UNKNOWNOUTCOME the slot has deleted the results of requests with the deadline %d, and the time is %d; "+
+		return Errorf("UNKNOWNOUTCOME the result is lost: the slot has deleted those of the deadline %d, and the time is %d; "+
 			"this attempt was not executed, but an earlier one may have been", identity.deadlineMillis, c.NowMillis)
 	case identity.deadlineMillis > c.NowMillis+maxRequestTimeoutMillis:
 		return Errorf("ERR REQUEST deadline %d is more than an hour after the time %d; it is in Unix milliseconds", identity.deadlineMillis, c.NowMillis)
