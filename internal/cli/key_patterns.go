@@ -57,10 +57,8 @@ func (f *keyPatternFlags) applyFlags(cmd *cobra.Command, client *admin.Client) (
 		if len(edit.added)+len(edit.removed) == 0 {
 			continue
 		}
-		err := client.CheckPatternSupport(cmd.Context(), edit.section)
-		if err == nil {
-			status, err = admin.EditCatalog(cmd.Context(), client, edit.section.Section, f.confirmationTimeout, edit.editPatterns)
-		}
+		var err error
+		status, err = admin.EditCatalog(cmd.Context(), client, edit.section.Section, f.confirmationTimeout, edit.editPatterns)
 		if err != nil {
 			return nil, err
 		}
@@ -69,10 +67,7 @@ func (f *keyPatternFlags) applyFlags(cmd *cobra.Command, client *admin.Client) (
 		return status.Catalog, nil
 	}
 	// The other settings must stay usable while a shard is down.
-	err := client.CheckCatalogSupport(cmd.Context())
-	if err == nil {
-		status, err = client.SyncCatalog(cmd.Context())
-	}
+	status, err := client.SyncCatalog(cmd.Context())
 	if err := cmp.Or(err, admin.CheckCatalogConfirmed(status)); err != nil {
 		cmd.PrintErrf("warning: the patterns of --require-watch and --require-identity are unconfirmed:\n%v\n", err)
 	}

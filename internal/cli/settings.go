@@ -2,7 +2,6 @@ package cli
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"io"
 
@@ -72,7 +71,7 @@ func copyIfGiven[T any](cmd *cobra.Command, flagName string, setting *T, value T
 
 type settingsReport struct {
 	api.Settings
-	RequiredWatches []string `json:"required_watches,omitempty"`
+	RequiredWatches    []string `json:"required_watches,omitempty"`
 	RequiredIdentities []string `json:"required_identities,omitempty"`
 }
 
@@ -86,9 +85,6 @@ func editSettings(cmd *cobra.Command, client *admin.Client, patternFlags keyPatt
 		stored, err := admin.CallController(cmd.Context(), client, api.UpdateSettings, api.UpdateSettingsRequest{Settings: settings, Previous: &current})
 		if err != nil {
 			return err
-		}
-		if settings.IsReplicaBalancingOff != current.IsReplicaBalancingOff && stored.IsReplicaBalancingOff != settings.IsReplicaBalancingOff {
-			return errors.New("--balance-replicas was not stored, because the controllers' leader runs release 0.4.0; repeat it after all controllers are upgraded")
 		}
 		settings = stored
 	}

@@ -107,19 +107,11 @@ func (d *catalogDistributor) addCatalogWarning(w *warningList, state *clustersta
 func (d *catalogDistributor) distributeCatalog(ctx context.Context) error {
 	var ids []api.ShardID
 	d.machine.read(func(state *clusterstate.State) {
-		if d.checkCatalogSupport() == nil && (len(state.Catalog) > 0 || state.LastRebuild != nil) {
+		if len(state.Catalog) > 0 || state.LastRebuild != nil {
 			ids = d.catalogExchanges.listUnconfirmedShards(state, time.Now())
 		}
 	})
 	d.exchangeCatalogs(ctx, ids[:min(len(ids), catalogRoundShardCount)])
-	return nil
-}
-
-func (d *catalogDistributor) checkCatalogSupport() error {
-	if version := d.replica.GetClusterVersion(); !version.Supports(clusterversion.Catalog) {
-		return clusterstate.Refusef("the catalog needs cluster version %d, and the controllers have %d; finish the upgrade",
-			clusterversion.Catalog, version)
-	}
 	return nil
 }
 
@@ -164,9 +156,6 @@ func (d *catalogDistributor) exchangeCatalog(ctx context.Context, id api.ShardID
 }
 
 func (d *catalogDistributor) syncCatalog(ctx context.Context, _ api.Empty) (api.CatalogStatus, error) {
-	if d.checkCatalogSupport() != nil {
-		return api.CatalogStatus{}, nil
-	}
 	var ids []api.ShardID
 	d.machine.read(func(state *clusterstate.State) { ids = d.catalogExchanges.listUnconfirmedShards(state, time.Now()) })
 	waitContext, cancel := context.WithTimeout(ctx, catalogRequestTimeout)
@@ -196,12 +185,26 @@ func (d *catalogDistributor) changeCatalog(ctx context.Context, change catalog.C
 	if !isFormed {
 		return api.CatalogStatus{}, clusterstate.Refusef("the catalog cannot change before the cluster has formed")
 	}
-	if err := d.checkCatalogSupport(); err != nil {
-		return api.CatalogStatus{}, err
-	}
 	d.waitForReports(ctx)
+	if change.Section == catalog.RequiredIdentities.GetName() && !d.supportsEverywhere(clusterversion.RequestIdentities) {
+		return api.CatalogStatus{}, clusterstate.Refusef("--require-identity needs cluster version %d on the controllers and all shards; finish the upgrade",
+			clusterversion.RequestIdentities)
+	}
 	if err := d.commitIdempotent(ctx, clusterstate.ChangeCatalog(change)); err != nil {
 		return api.CatalogStatus{}, err
 	}
 	return d.syncCatalog(ctx, api.Empty{})
+}
+
+// supportsEverywhere keeps a shard from confirming a section that it does not enforce.
+func (d *catalogDistributor) supportsEverywhere(feature clusterversion.Feature) bool {
+	isSupported, _ := readState(d, func(state *clusterstate.State) (bool, error) {
+		for _, shard := range state.Shards {
+			if !shard.ClusterVersion.Supports(feature) {
+				return false, nil
+			}
+		}
+		return true, nil
+	})
+	return isSupported && d.replica.GetClusterVersion().Supports(feature)
 }

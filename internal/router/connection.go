@@ -53,7 +53,7 @@ type connection struct {
 	principal        *shardclient.Principal
 	releasePrincipal func()
 	handshake        compat.Handshake
-	maintenance maintenanceState
+	maintenance      maintenanceState
 
 	// These are nil outside MULTI, without WATCH and without CLIENT TRACKING.
 	transaction *queuedTransaction

@@ -34,7 +34,7 @@ const (
 	// DefaultMaxClients applies if the limit on open files allows it.
 	DefaultMaxClients  = 100_000
 	defaultAuthTimeout = 10 * time.Second
-	maxPollerCount    = 8
+	maxPollerCount     = 8
 	// These limits for each processor leave about half of it to established connections while all clients reconnect.
 	acceptsPerSecond = 8000
 	acceptBurst      = 16
@@ -77,8 +77,6 @@ type Router struct {
 	cancelCalls  context.CancelFunc
 	// successor is set during HandOver.
 	successor atomic.Pointer[successor]
-	// isSuccessorOld is set if the successor cannot continue a subscription from a position of the message log.
-	isSuccessorOld atomic.Bool
 	// isAdopting is set while a predecessor may pass further connections.
 	isAdopting atomic.Bool
 	// restoring counts the adopted connections whose subscriptions have not started.
@@ -96,7 +94,6 @@ type Router struct {
 	splitMemory    membudget.Budget
 	tracker        keyTracker
 	scripts        scriptCache
-	forwarder      publicationForwarder
 	messagePollers pollerTable
 	// channelOutageAt is when a forwarding last failed while slot 0 had no leader, or nil.
 	channelOutageAt atomic.Pointer[time.Time]
@@ -116,8 +113,6 @@ type Router struct {
 	anonymousRole atomic.Pointer[auth.Role]
 	// declaredLibraries maps the name of each authenticated user to its library, which may be "".
 	declaredLibraries sync.Map
-	// mixedPipelinesDisabledUntil is nil unless a node has lacked wire.ModeMixedPipeline.
-	mixedPipelinesDisabledUntil atomic.Pointer[time.Time]
 	// clusterView is the map for the address that was last asked for one.
 	clusterView atomic.Pointer[topology.View]
 
@@ -154,7 +149,6 @@ func New(config Config) (*Router, error) {
 	}
 	r.lifetime, r.cancel = context.WithCancel(context.Background())
 	r.callLifetime, r.cancelCalls = context.WithCancel(context.Background())
-	config.Shards.OnPublication = r.queuePublication
 	config.Shards.RequestTimeout = config.RequestTimeout
 	r.shards = shardclient.New(config.Shards)
 	return r, nil
@@ -227,7 +221,6 @@ func (r *Router) listConnections() []*connection {
 // closeShardClient is the part of Close that follows the end of the last connection.
 func (r *Router) closeShardClient() {
 	r.waitForForwardings(r.config.RequestTimeout)
-	r.forwarder.waitUntilIdle(r.config.RequestTimeout)
 	waitForRegistration(r.callLifetime, r.getPollerVersions(), unsubscribeTimeout) // Counts would wait for filters that just vanish.
 	r.cancelCalls()
 	r.shards.Close()

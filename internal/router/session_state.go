@@ -23,7 +23,7 @@ type sessionState struct {
 	Name, LibraryName, LibraryVersion string
 	Handshake                         compat.Handshake
 	Protocol                          int
-	Maintenance maintenanceState
+	Maintenance                       maintenanceState
 	// Role and DeclaredLibrary are those of Principal.
 	Principal             *shardclient.Principal
 	Role, DeclaredLibrary string
@@ -41,10 +41,9 @@ type sessionState struct {
 
 type subscriptionState struct {
 	Topic wire.Topic
-	// Position and SeenEnds are as in subscription. ReplayAfter replaces them for a pushedSubscription.
-	Position    uint64
-	SeenEnds    []wire.LogEnd
-	ReplayAfter *wire.Position
+	// Position and SeenEnds are as in subscription.
+	Position uint64
+	SeenEnds []wire.LogEnd
 }
 
 // blockedState lets a blocking command continue.

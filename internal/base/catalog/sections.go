@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"unicode/utf8"
-
-	"github.com/slotkv/slotkv/internal/base/clusterversion"
 )
 
 // RequiredWatches names the keys that EXEC may write only if its connection watches them.
@@ -20,14 +18,12 @@ type PatternSection struct {
 	Section[KeyPatterns]
 	// FlagName is the flag of `slotkv settings` that adds a pattern, and Restriction completes its help text.
 	FlagName, Restriction string
-	// Feature is what the controllers and all shards need to enforce the section.
-	Feature clusterversion.Feature
 }
 
 // PatternSections lists all of them.
 var PatternSections = []PatternSection{
-	{RequiredWatches, "require-watch", "EXEC may write only if its connection watches them", clusterversion.Catalog},
-	{RequiredIdentities, "require-identity", "only a client package, REQUEST or ONCE may write", clusterversion.RequestIdentities},
+	{RequiredWatches, "require-watch", "EXEC may write only if its connection watches them"},
+	{RequiredIdentities, "require-identity", "only a client package, REQUEST or ONCE may write"},
 }
 
 // Value is the decoded form of a section. A later release may add fields to it, but may not change their types.
@@ -77,6 +73,9 @@ func (c Change) Validate() error {
 	}
 	return validate(c.Value)
 }
+
+// GetName returns the Change.Section of s.
+func (s Section[V]) GetName() string { return s.name }
 
 // DecodeValue returns the zero value if the section was never set.
 func (s Section[V]) DecodeValue(c Catalog) (value V) {

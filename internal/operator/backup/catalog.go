@@ -23,8 +23,6 @@ func (r *restorer) restorePatternSection(ctx context.Context, section catalog.Pa
 	restored := section.DecodeValue(r.manifest.Catalog)
 	if len(restored) == 0 {
 		return nil
-	} else if err := r.client.CheckPatternSupport(ctx, section); err != nil {
-		return err
 	}
 	status, err := r.client.SyncCatalog(ctx)
 	if err != nil {
