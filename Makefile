@@ -96,6 +96,9 @@ lint: test/clients/node/node_modules
 	time $(LOW_PRIORITY) $(GOLANGCI_LINT) run
 	cd test/clients/frameworks/go && $(LOW_PRIORITY) $(GOLANGCI_LINT) run
 	shellcheck .ci/run test/scale/zone_loss.sh
+	for module in clients/goredis test/clients/packages/go; do (cd $$module && go mod tidy -diff && $(LOW_PRIORITY) $(GOLANGCI_LINT) run) || exit; done
+	cd clients/redis-py && $(PYTHON) -m ruff check --no-cache && $(PYTHON) -m ruff format --no-cache --check && $(PYTHON) -m mypy --cache-dir /dev/null .
+	test/clients/node/node_modules/.bin/eslint --config test/clients/node/eslint.config.js clients/ioredis test/clients/packages
 	cd test/clients/python && $(PYTHON) -m ruff check --no-cache && $(PYTHON) -m ruff format --no-cache --check && $(PYTHON) -m mypy --cache-dir /dev/null .
 	cd test/knownbugs/testdata && $(PYTHON) -m ruff check --no-cache && $(PYTHON) -m ruff format --no-cache --check
 	cd test/fullsize && $(PYTHON) -m ruff check --no-cache && $(PYTHON) -m ruff format --no-cache --check && $(PYTHON) -m mypy --cache-dir /dev/null .
@@ -109,7 +112,7 @@ dist:
 	mkdir -p $(DIST)/$(RELEASE)/completions
 	$(GO_BUILD_STATIC) -o $(DIST)/$(RELEASE)/slotkv ./cmd/slotkv
 	for shell in bash zsh fish; do go run ./cmd/slotkv completion $$shell > $(DIST)/$(RELEASE)/completions/slotkv.$$shell; done
-	cp -r README.md CHANGELOG.md LICENSE docs examples packaging spec $(DIST)/$(RELEASE)
+	cp -r README.md CHANGELOG.md LICENSE clients docs examples packaging spec $(DIST)/$(RELEASE)
 	rm $(DIST)/$(RELEASE)/examples/*/*_test.go
 	cp go.mod go.sum $(DIST)/$(RELEASE)/examples
 	tar -C $(DIST) -czf $(DIST)/$(RELEASE).tar.gz $(RELEASE)

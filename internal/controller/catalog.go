@@ -187,7 +187,7 @@ func (d *catalogDistributor) changeCatalog(ctx context.Context, change catalog.C
 	}
 	d.waitForReports(ctx)
 	if change.Section == catalog.RequiredIdentities.GetName() && !d.supportsEverywhere(clusterversion.RequestIdentities) {
-		return api.CatalogStatus{}, clusterstate.Refusef("--require-identity needs cluster version %d on the controllers and all shards; finish the upgrade",
+		return api.CatalogStatus{}, clusterstate.Refusef("--require-identity needs cluster version %d; finish the upgrade of all controllers and nodes",
 			clusterversion.RequestIdentities)
 	}
 	if err := d.commitIdempotent(ctx, clusterstate.ChangeCatalog(change)); err != nil {
@@ -199,8 +199,8 @@ func (d *catalogDistributor) changeCatalog(ctx context.Context, change catalog.C
 // supportsEverywhere keeps a shard from confirming a section that it does not enforce.
 func (d *catalogDistributor) supportsEverywhere(feature clusterversion.Feature) bool {
 	isSupported, _ := readState(d, func(state *clusterstate.State) (bool, error) {
-		for _, shard := range state.Shards {
-			if !shard.ClusterVersion.Supports(feature) {
+		for address := range state.Nodes {
+			if report := d.heartbeats.get(address).Process; report.Version != "" && !report.SupportedVersion.Supports(feature) {
 				return false, nil
 			}
 		}

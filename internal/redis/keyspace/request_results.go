@@ -79,7 +79,9 @@ func (t *Transaction) commitRequestBounds() {
 	t.valueBuffer = binary.BigEndian.AppendUint64(t.valueBuffer, uint64(bounds.endMillis))
 	t.Txn.Put(requestBoundsKey, t.valueBuffer)
 	t.Counters.requestBounds.store(bounds)
-	t.Counters.RequestSweep(bounds.endMillis + RequestRetentionMillis)
+	if bounds.endMillis != previous.endMillis {
+		t.Counters.RequestSweep(bounds.endMillis + RequestRetentionMillis)
+	}
 }
 
 // findSweepTime returns when deleteOldResults is due, or 0 if the slot holds no result.

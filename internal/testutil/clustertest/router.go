@@ -21,6 +21,13 @@ func (c *Cluster) StartRouter(args ...string) *Process {
 	port := fmt.Sprint(c.BasePort + routerPortOffset - c.routerCount)
 	c.routerCount++
 	router := &Process{Name: "router-" + port, ListenHost: "127.0.0.1", ClientAddress: net.JoinHostPort("127.0.0.1", port)}
+	c.RunRouter(router, args...)
+	return router
+}
+
+// RunRouter starts a router of StartRouter that is not running, at the same address.
+func (c *Cluster) RunRouter(router *Process, args ...string) {
+	c.t.Helper()
 	handle, err := process.Start(process.Spec{
 		Args:        slices.Concat([]string{c.Binary, "router", "--seed", strings.Join(c.ListSeeds(), ","), "--listen", router.ClientAddress}, args),
 		Environment: c.Environment, LogPath: c.GetLogPath(router),
@@ -36,5 +43,4 @@ func (c *Cluster) StartRouter(args ...string) *Process {
 	})
 	require.NoError(c.t, handle.WritePIDFile(c.GetDataDirectory(router)+".pid"))
 	require.NoError(c.t, c.WaitUntilListening(c.t.Context(), router))
-	return router
 }
