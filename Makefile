@@ -95,13 +95,14 @@ lint: test/clients/node/node_modules
 	$(LOW_PRIORITY) go vet ./...
 	time $(LOW_PRIORITY) $(GOLANGCI_LINT) run
 	cd test/clients/frameworks/go && $(LOW_PRIORITY) $(GOLANGCI_LINT) run
-	shellcheck .ci/run test/scale/zone_loss.sh
+	shellcheck .ci/run
 	for module in clients/goredis test/clients/packages/go; do (cd $$module && go mod tidy -diff && $(LOW_PRIORITY) $(GOLANGCI_LINT) run) || exit; done
 	cd clients/redis-py && $(PYTHON) -m ruff check --no-cache && $(PYTHON) -m ruff format --no-cache --check && $(PYTHON) -m mypy --cache-dir /dev/null .
 	test/clients/node/node_modules/.bin/eslint --config test/clients/node/eslint.config.js clients/ioredis test/clients/packages
 	cd test/clients/python && $(PYTHON) -m ruff check --no-cache && $(PYTHON) -m ruff format --no-cache --check && $(PYTHON) -m mypy --cache-dir /dev/null .
 	cd test/knownbugs/testdata && $(PYTHON) -m ruff check --no-cache && $(PYTHON) -m ruff format --no-cache --check
 	cd test/fullsize && $(PYTHON) -m ruff check --no-cache && $(PYTHON) -m ruff format --no-cache --check && $(PYTHON) -m mypy --cache-dir /dev/null .
+	cd test/scale && $(PYTHON) -m ruff check --no-cache && $(PYTHON) -m ruff format --no-cache --check && $(PYTHON) -m mypy --cache-dir /dev/null .
 	git ls-files '*.php' | xargs -n 1 php -l
 	git ls-files '*.cjs' | xargs -n 1 node --check
 	cd test/clients/node && npm run lint

@@ -99,11 +99,11 @@ func (e *exchange) runAttempts(ctx context.Context) {
 			}
 			return
 		}
-		if worst == outcomeUnusable {
-			defer e.switchToResolver().Close() // The new client has no Tx, so this happens once.
-		}
 		for _, cmd := range e.pending {
 			cmd.SetErr(nil)
+		}
+		if worst == outcomeUnusable {
+			defer e.switchToResolver().Close() // The new client has no Tx, so this happens once.
 		}
 	}
 }

@@ -147,7 +147,8 @@ class Session {
     }
     const queue = client.commandQueue;
     for (const item of queue.toArray()) {
-      item.stream = item.command.pipelineIndex = undefined;
+      Object.assign(item, { stream: undefined });
+      Object.assign(item.command, { pipelineIndex: undefined });
     }
     const first = queue.peekFront();
     const state = /** @type {Command | undefined} */ (first?.command)?.[STATE];

@@ -112,7 +112,9 @@ class Exchange:
         if not cause or any(split_name(args)[0] == "multi" for args, _ in self.commands):
             return self.results
         self.pending_indexes = [
-            index for index in self.pending_indexes if is_unknown(self.results[index]) or is_refusal(self.results[index])
+            index
+            for index in self.pending_indexes
+            if is_unknown(self.results[index]) or is_refusal(self.results[index])
         ]
         raise cause
 

@@ -40,7 +40,7 @@ class Redis(redis.asyncio.Redis):
         return await _run_attempts(exchange, lambda: send(conn, command_name, *request, **options))
 
 
-class Pipeline(redis.asyncio.client.Pipeline, Redis):
+class Pipeline(redis.asyncio.client.Pipeline, Redis):  # type: ignore[misc]  # The bases of redis-py disagree.
     """The result of Redis.pipeline."""
 
     _watched_transport: object = None
