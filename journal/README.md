@@ -42,6 +42,8 @@ the [design pages](../docs/design/README.md) describe today's.
 ## The router
 
 - [request-deduplication](request-deduplication.md): A routed write commits its result as one more blind put, in a reused key, which costs 6% to 22% of a small `SET` where `ONCE` costs 170% to 200%.
+- [request-identities](request-identities.md): A client's resend finds its result in the slot, under its deadline, so results migrate and expire with one range deletion.
+- [planned-router-stops](planned-router-stops.md): A stopping router serves open watches for 20 s and tells their clients with `MIGRATING`, and a container's first process becomes an init process so that `SIGUSR2` works there.
 - [router-connections](router-connections.md): A router serves each connection on whichever goroutine has its event, keeps one batch in flight for each slot, and charges a reply to its memory budget while it arrives.
 - [router-restarts-and-storms](router-restarts-and-storms.md): A child process takes each connection between its requests, and new connections leave gaps for established ones.
 - [shard-service](shard-service.md): A routed request is a task of the scheduler that runs on the same `batch` type as a direct connection, so both follow one set of rules.

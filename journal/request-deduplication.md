@@ -50,5 +50,5 @@ Rows have their own stripe of the batch. In the stripes of their slots, two puts
 
 A resolved row of up to 1 KiB, and the last rows of an idle router, stay stored after their keys are deleted, until they are overwritten or evicted.
 
-A client's own resend is a new request. The expected failures are `resend_after_router_death_applies_twice` and `long_write_is_resent_after_timeout`.
+A client's own resend is a new request, unless it has an [identity](request-identities.md). The expected failures are `resend_after_router_death_applies_twice` and `long_write_is_resent_after_timeout`.
 The latter needs a connection that stays open: when the client closed it after 2 s, its script of 3.6 s did not commit.

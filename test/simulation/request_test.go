@@ -48,6 +48,9 @@ func init() {
 			{"a canceled request stores no error", profile, secondOutcome, []edit{
 				{"redis/command/request.go", "c.failedRequest = failedRequest{identity, err}", ""},
 			}},
+			{"a takeover skips the lookup of results", profile, secondOutcome, []edit{
+				{"redis/keyspace/slot_counters.go", "c.requestBounds.exactEndMillis.Store(stored.requestBounds.endMillis)", ""},
+			}},
 			{"a request ignores the horizon", profile, secondOutcome, []edit{
 				{"redis/keyspace/request_results.go", "deadlineMillis < t.Counters.requestBounds.horizonMillis.Load()", "false"},
 			}},

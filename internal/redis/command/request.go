@@ -64,7 +64,8 @@ func runRequest(c *Context) error {
 		// A script without keys writes nothing. In a transaction, the first identity covers all commands.
 		return c.Run(wrapped, args)
 	}
-	return c.runWithIdentity(identity, wrapped.Has(Blocking), func() error {
+	_, mayBlock := wrapped.FindBlockTimeout(args)
+	return c.runWithIdentity(identity, mayBlock, func() error {
 		if identity.mode == modeResolve {
 			return errRequestCanceled
 		}

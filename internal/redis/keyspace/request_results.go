@@ -23,8 +23,13 @@ var (
 // requestBounds says that the slot holds every result with a deadline in [horizonMillis, endMillis), and none with a later one.
 type requestBounds struct{ horizonMillis, endMillis int64 }
 
-// cachedRequestBounds is the part of SlotCounters that holds requestBounds. Both values only grow.
-type cachedRequestBounds struct{ horizonMillis, endMillis atomic.Int64 }
+// cachedRequestBounds is the part of SlotCounters that holds requestBounds. Its values only grow.
+type cachedRequestBounds struct {
+	horizonMillis, endMillis atomic.Int64
+	// exactEndMillis is endMillis without the rounding of the results since the slot was loaded. Deadlines mostly grow, so it
+	// saves most first attempts their lookup.
+	exactEndMillis atomic.Int64
+}
 
 func (c *cachedRequestBounds) load() requestBounds {
 	return requestBounds{c.horizonMillis.Load(), c.endMillis.Load()}
@@ -48,10 +53,12 @@ func appendResultKey(dst []byte, deadlineMillis int64, identity []byte) []byte {
 
 // LookupRequestResult returns what StoreRequestResult has stored. Without a result, isForgotten reports that one may have been deleted.
 func (t *Transaction) LookupRequestResult(deadlineMillis int64, identity []byte) (result []byte, isForgotten bool) {
-	t.keyBuffer = appendResultKey(t.keyBuffer[:0], deadlineMillis, identity)
-	// Unlike Get, GetPrefix keeps the absent key out of the cache.
-	if result, exists := t.Txn.GetPrefix(t.keyBuffer, MaxEffectBytes); exists {
-		return result, false
+	if deadlineMillis < t.Counters.requestBounds.exactEndMillis.Load() {
+		t.keyBuffer = appendResultKey(t.keyBuffer[:0], deadlineMillis, identity)
+		// Unlike Get, GetPrefix keeps the absent key out of the cache.
+		if result, exists := t.Txn.GetPrefix(t.keyBuffer, MaxEffectBytes); exists {
+			return result, false
+		}
 	}
 	// The horizon rises before the deletion is visible, so it must be read after the result.
 	return nil, deadlineMillis < t.Counters.requestBounds.horizonMillis.Load()
@@ -61,7 +68,7 @@ func (t *Transaction) LookupRequestResult(deadlineMillis int64, identity []byte)
 func (t *Transaction) StoreRequestResult(deadlineMillis int64, identity, head, tail []byte) {
 	t.keyBuffer = appendResultKey(t.keyBuffer[:0], deadlineMillis, identity)
 	t.Txn.PutParts(t.keyBuffer, head, tail)
-	t.changes.requestBounds.endMillis = (deadlineMillis/RequestGenerationMillis + 1) * RequestGenerationMillis
+	t.changes.requestBounds.endMillis = deadlineMillis + 1
 }
 
 // commitRequestBounds is the part of Commit that precedes the submission of the effects.
@@ -70,15 +77,19 @@ func (t *Transaction) commitRequestBounds() {
 	if changed == (requestBounds{}) {
 		return
 	}
-	previous := t.Counters.requestBounds.load()
-	bounds := requestBounds{max(previous.horizonMillis, changed.horizonMillis), max(previous.endMillis, changed.endMillis)}
+	cached := &t.Counters.requestBounds
+	cached.exactEndMillis.Store(max(cached.exactEndMillis.Load(), changed.endMillis))
+	// The stored bound is rounded up, so that it changes only once in a generation.
+	endMillis := (changed.endMillis + RequestGenerationMillis - 1) / RequestGenerationMillis * RequestGenerationMillis
+	previous := cached.load()
+	bounds := requestBounds{max(previous.horizonMillis, changed.horizonMillis), max(previous.endMillis, endMillis)}
 	if bounds == previous {
 		return
 	}
 	t.valueBuffer = binary.BigEndian.AppendUint64(t.valueBuffer[:0], uint64(bounds.horizonMillis))
 	t.valueBuffer = binary.BigEndian.AppendUint64(t.valueBuffer, uint64(bounds.endMillis))
 	t.Txn.Put(requestBoundsKey, t.valueBuffer)
-	t.Counters.requestBounds.store(bounds)
+	cached.store(bounds)
 	if bounds.endMillis != previous.endMillis {
 		t.Counters.RequestSweep(bounds.endMillis + RequestRetentionMillis)
 	}

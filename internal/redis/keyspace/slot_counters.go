@@ -59,6 +59,7 @@ func (c *SlotCounters) Load(stored StoredCounters) {
 	c.passedDeadlineMillis.Store(int64(stored.passedDeadlineMillis))
 	c.lastVersion.Store(stored.version)
 	c.requestBounds.store(stored.requestBounds)
+	c.requestBounds.exactEndMillis.Store(stored.requestBounds.endMillis)
 }
 
 // GetKeyCount returns the number of keys, or 0 before Load.
