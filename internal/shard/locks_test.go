@@ -66,7 +66,7 @@ func executeAndConfirm(t *testing.T, s *Shard, line string) string {
 }
 
 func TestSlotStateFillsTwoCacheLines(t *testing.T) {
-	require.EqualValues(t, 128, unsafe.Sizeof(slotState{}))
+	require.EqualValues(t, 192, unsafe.Sizeof(slotState{}))
 }
 
 func TestRunningWriteDelaysNoOtherTagOfItsSlot(t *testing.T) {

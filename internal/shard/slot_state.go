@@ -10,7 +10,7 @@ import (
 	"github.com/slotkv/slotkv/internal/storage"
 )
 
-// slotState is the leader's state of one slot. It fills two cache lines.
+// slotState is the leader's state of one slot. It fills three cache lines, of which only REQUEST uses the last.
 type slotState struct {
 	// slotLock is shared by all running transactions, unless one needs the whole slot.
 	slotLock sync.RWMutex
@@ -31,6 +31,7 @@ type slotState struct {
 	throttle         atomic.Pointer[slotThrottle]
 	watches          atomic.Pointer[watchTable]
 	counters         keyspace.SlotCounters
+	_                [40]byte
 }
 
 func (state *slotState) isLoadedFor(txn *storage.Txn) bool {

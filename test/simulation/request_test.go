@@ -51,6 +51,9 @@ func init() {
 			{"a takeover skips the lookup of results", profile, secondOutcome, []edit{
 				{"redis/keyspace/slot_counters.go", "c.requestBounds.exactEndMillis.Store(stored.requestBounds.endMillis)", ""},
 			}},
+			{"a spilled transaction omits its deadline", profile, secondOutcome, []edit{
+				{"redis/keyspace/spilled_effects.go", "source.changes.requestBounds", "requestBounds{}"},
+			}},
 			{"a request ignores the horizon", profile, secondOutcome, []edit{
 				{"redis/keyspace/request_results.go", "deadlineMillis < t.Counters.requestBounds.horizonMillis.Load()", "false"},
 			}},

@@ -74,7 +74,7 @@ func (t *Transaction) SpillEffects(source *Transaction, commitPart PartialCommit
 		t.Txn.Put(spilledMessagesKey, nil)
 	}
 	t.changes.keyCountDelta, t.SweepAtMillis = source.changes.keyCountDelta, source.SweepAtMillis
-	t.changes.passedDeadlineMillis = source.changes.passedDeadlineMillis
+	t.changes.passedDeadlineMillis, t.changes.requestBounds = source.changes.passedDeadlineMillis, source.changes.requestBounds
 	return nil
 }
 
