@@ -27,8 +27,8 @@ func init() {
 // IsIdentifiable reports whether REQUEST accepts c.
 func (c *Command) IsIdentifiable() bool { return c.requestRow != nil }
 
-// deriveRequestRow creates the row that Lookup returns for a REQUEST of c. It has the ID, the flags and the shifted keys of c.
-// So routers and nodes schedule, authorize and count the request as they would c.
+// deriveRequestRow creates the row that Lookup returns for a REQUEST of c. It has the ID, the FullName, the flags and the shifted keys of c.
+// So routers and nodes schedule, authorize and count the request as they would c. Code that reads its arguments needs UnwrapRequest.
 func (c *Command) deriveRequestRow() {
 	if !c.Has(Write) || c.Scope != ScopeSlot || c.Handler == nil || c.Has(NoMulti|Importer) || c.Name == "once" || c.Name == "request" {
 		return
@@ -43,7 +43,7 @@ func (c *Command) deriveRequestRow() {
 		keys.AppendExtra = func(dst, args [][]byte) [][]byte { return c.Keys.AppendExtra(dst, args[requestPrefixLength:]) }
 	}
 	c.requestRow = &Command{
-		Name: "request", FullName: "request", ID: c.ID, Flags: c.Flags | NoScript, Keys: keys, Group: c.Group, Handler: runRequest, wrapped: c,
+		Name: "request", FullName: c.FullName, ID: c.ID, Flags: c.Flags | NoScript, Keys: keys, Group: c.Group, Handler: runRequest, wrapped: c,
 	}
 }
 

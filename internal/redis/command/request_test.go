@@ -56,6 +56,7 @@ func TestRequestHasTheKeysAndFlagsOfItsCommand(t *testing.T) {
 		requestRow, err := command.Lookup(requestArgs)
 		require.NoError(t, err)
 		require.Equal(t, row.AppendKeys(nil, args), requestRow.AppendKeys(nil, requestArgs), line)
+		require.Equal(t, row.FullName, requestRow.FullName, "the name in statistics")
 		require.Equal(t, row.Flags|command.NoScript, requestRow.Flags, line)
 		require.Equal(t, command.GuessFirstKey(args), command.GuessFirstKey(requestArgs), line)
 	}

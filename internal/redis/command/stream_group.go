@@ -190,7 +190,7 @@ func HasChangedOnlyStreamMetadata(c *Context, command *Command) bool {
 
 // ChangesStreamMetadata reports whether the command writes to a stream without changing its entries.
 func (c *Command) ChangesStreamMetadata() bool {
-	switch name, _, _ := strings.Cut(cmp.Or(c.wrapped, c).FullName, "|"); name {
+	switch name, _, _ := strings.Cut(c.FullName, "|"); name {
 	case "xack", "xautoclaim", "xclaim", "xgroup", "xreadgroup", "xsetid":
 		return true
 	}

@@ -21,7 +21,7 @@ type UnloadedScripts struct {
 
 // RestoreBody turns EVALSHA of an unloaded script into EVAL.
 func (u *UnloadedScripts) RestoreBody(cmd *command.Command, args [][]byte) (*command.Command, [][]byte) {
-	if len(u.bodies) == 0 || cmd.FullName != "evalsha" {
+	if len(u.bodies) == 0 || cmd.Name != "evalsha" {
 		return cmd, args
 	}
 	if digest, isValid := script.ParseDigest(args[1]); isValid && u.bodies[digest] != nil {
