@@ -58,6 +58,7 @@ func TestUpgradeUnderAHoldReturnsToThePreviousRelease(t *testing.T) {
 			u.requireHeldVersion()
 		}
 		clustertest.RequireFailure(t, "run 'slotkv upgrade release' first", "shard", "add", "--seed", u.GetSeed())
+		clustertest.RequireFailure(t, "needs cluster version 7", "settings", "--require-identity", "*:wallet", "--seed", u.GetSeed())
 		u.RunCLI("upgrade", "release")
 		u.waitForLatestVersion(servers...)
 		waitForWrites()

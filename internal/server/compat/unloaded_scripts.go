@@ -38,7 +38,7 @@ func (u *UnloadedScripts) RecordTransaction(queue *commandqueue.Queue, hasRun bo
 	}
 	u.memory.Budget = budget
 	for index, args := range queue.IterateArguments() {
-		if queue.Commands[index].FullName != "eval" {
+		if queue.Commands[index].Name != "eval" {
 			continue
 		}
 		digest := script.ComputeDigest(args[1])
