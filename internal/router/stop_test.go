@@ -104,7 +104,9 @@ func TestFirstProcessOfAContainerHandsOver(t *testing.T) {
 	running := cluster.StartRouter()
 	r := &testRouter{t: t, address: running.ClientAddress}
 	waitForLog := func(text string, count int) {
-		r.waitUntil(text, func() bool { return strings.Count(process.ReadLogTail(cluster.GetLogPath(running), 1000), text) >= count })
+		r.waitUntil(text, func() bool {
+			return strings.Count(process.ReadLogTail(cluster.GetLogPath(running), 1000), text) >= count
+		})
 	}
 	first := startRouterAsFirstProcess(t, cluster, running)
 	waitForLog("the router has reached the cluster", 1)

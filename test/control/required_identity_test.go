@@ -1,7 +1,6 @@
 package control
 
 import (
-	"path/filepath"
 	"testing"
 	"time"
 
@@ -10,10 +9,10 @@ import (
 	"github.com/slotkv/slotkv/internal/testutil/clustertest"
 )
 
-func TestRequiredIdentitiesAreBackedUpAndExemptRestoresAndImports(t *testing.T) {
+func TestRequiredIdentitiesAreBackedUpAndExemptRestores(t *testing.T) {
 	t.Parallel()
 	source, target := clustertest.Start(t, clustertest.Options{}), clustertest.Start(t, clustertest.Options{})
-	directory, file, deadline := t.TempDir(), filepath.Join(t.TempDir(), "dump.rdb"), time.Now().Add(30*time.Minute).UnixMilli()
+	directory, deadline := t.TempDir(), time.Now().Add(30*time.Minute).UnixMilli()
 	requireIncrement := func(cluster *clustertest.Cluster, identity string, expected int) {
 		t.Helper()
 		client := cluster.NewNodeClient(cluster.FindLeader(0))
@@ -25,7 +24,6 @@ func TestRequiredIdentitiesAreBackedUpAndExemptRestoresAndImports(t *testing.T) 
 	require.Contains(t, source.RunCLI("settings", "--require-identity", "*", "--require-watch", "*bag", "--json"), `"required_identities"`)
 	requireIncrement(source, "first", 1)
 	source.RunCLI("backup", "--dir", directory)
-	source.RunCLI("export", "live", "--output", file)
 	requireIncrement(source, "second", 2)
 	for _, selection := range [][]string{{"--tag", "a"}, nil} {
 		source.RunCLI(append([]string{"restore", "--dir", directory, "--replace"}, selection...)...)
@@ -36,8 +34,6 @@ func TestRequiredIdentitiesAreBackedUpAndExemptRestoresAndImports(t *testing.T) 
 	target.RunCLI("restore", "--dir", directory)
 	requireIncrement(target, "third", 2)
 	require.NoError(t, target.NewNodeClient(target.FindLeader(0)).FlushAll(t.Context()).Err())
-	target.RunCLI("import", "files", file)
-	requireIncrement(target, "fourth", 2)
 	target.RunCLI("settings", "--no-require-identity", "*")
 	require.NoError(t, target.NewClient().Incr(t.Context(), "{a}wallet").Err())
 }

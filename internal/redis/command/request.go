@@ -1,12 +1,10 @@
 package command
 
 import (
-	"bytes"
 	"errors"
 	"strings"
 
 	"github.com/slotkv/slotkv/internal/base/clusterversion"
-	"github.com/slotkv/slotkv/internal/redis/keyspace"
 	"github.com/slotkv/slotkv/internal/redis/outcome"
 )
 
@@ -211,8 +209,7 @@ func (c *Context) checkRequiredIdentity(command *Command, args [][]byte) error {
 	}
 	for _, key := range command.Keys.written.selectKeys(command.AppendKeys(c.watchGuard.keyBuffer[:0], args)) {
 		for _, pattern := range patterns {
-			// An import of files deletes its markers with plain commands.
-			if MatchGlob(pattern, key) && !bytes.Contains(key, []byte(keyspace.ImportMarkerName)) {
+			if MatchGlob(pattern, key) {
 				return Errorf("NOIDENTITY key %.128q matches the pattern %q of --require-identity; write it through a slotkv client package, "+
 					"REQUEST or ONCE", key, pattern)
 			}

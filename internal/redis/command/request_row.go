@@ -79,6 +79,7 @@ func parseRequestIdentity(args [][]byte) (identity requestIdentity, err error) {
 	}
 	switch {
 	case IsKeyword(args[3], "run"):
+		identity.mode = modeRun
 	case IsKeyword(args[3], "watched"):
 		identity.mode = modeWatched
 	case IsKeyword(args[3], "resolve"):

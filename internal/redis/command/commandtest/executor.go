@@ -301,6 +301,8 @@ func (e *Executor) CommitPart(c *command.Context, _ func() [][]byte) error {
 	e.commit()
 	e.overlay.Begin(&e.txn, id)
 	if e.OnPartialCommit != nil {
+		// It may have used another executor on the store, with which a shard would share the counters.
+		defer func() { e.counters.Load(keyspace.ReadCounters(&e.txn)) }()
 		return e.OnPartialCommit()
 	}
 	return nil
