@@ -95,7 +95,9 @@ func lookupWrappedCommand(onceArgs [][]byte) (_ *Command, args [][]byte, _ error
 		return nil, nil, Error("ERR ONCE needs a command, unless it is the first command after MULTI")
 	}
 	wrapped, err := Lookup(args)
-	if err == nil && (wrapped.Scope != ScopeSlot || wrapped.Handler == nil || wrapped.Has(NoMulti) || wrapped == onceCommand || wrapped.wrapped != nil) {
+	if err == nil && wrapped.wrapped != nil {
+		return nil, nil, Error("ERR ONCE cannot wrap 'request'")
+	} else if err == nil && (wrapped.Scope != ScopeSlot || wrapped.Handler == nil || wrapped.Has(NoMulti) || wrapped == onceCommand) {
 		return nil, nil, Errorf("ERR ONCE cannot wrap '%s': only commands on the keys of one slot are allowed", wrapped.FullName)
 	}
 	return wrapped, args, err
