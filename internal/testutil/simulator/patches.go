@@ -66,7 +66,8 @@ func patchSystemAccess(o mutationtest.Overlay, library string) error {
 		o.Prepend(library+"/net/dial.go", "return SimulationDial(ctx, address)", "DialContext"),
 		o.Prepend(library+"/net/dial.go", "return SimulationListen(address)", "Listen"),
 		o.Prepend(library+"/os/proc.go", "if SimulationExit != nil { SimulationExit(code) }", "Exit"),
-		o.Prepend(library+"/os/exec.go", "return 1", "Getpid"),
+		// A router takes pid 1 for the first process of a container.
+		o.Prepend(library+"/os/exec.go", "return 2", "Getpid"),
 		// The targets of these links contain the real process ID and directory. Their lengths would shift the heap's
 		// addresses, which determine the order of a map with pointer keys.
 		o.Prepend(library+"/os/stat.go", `if name == "/dev/fd" || name == "`+DirectoryAlias+`" { return Stat(name) }`, "Lstat"),
