@@ -18,7 +18,7 @@ import (
 func TestEachFieldOfASessionIsHandedOverOrListedAsLocal(t *testing.T) {
 	for structType, fields := range map[reflect.Type]struct{ handedOver, local string }{
 		reflect.TypeFor[connection](): {
-			"socket identity input timer protocol role isRoleKnown principal releasePrincipal handshake transaction watches tracking subscriptions " +
+			"socket identity input timer protocol role isRoleKnown principal releasePrincipal handshake maintenance transaction watches tracking subscriptions " +
 				"shardChannelCount suspendedBlock",
 			"router work parser isInputIncomplete barriers barriersAdvancedOffset clientDeadline overdueForwarding lastOverdueForwarding taskTimeout isTaskWrite pushes " +
 				"taskDeadline isSubscribing isHandingOver idleSince isInputClosed isDraining isAborted",
