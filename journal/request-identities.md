@@ -40,5 +40,5 @@ The first version lost the deadline of a spilled transaction, so its resend woul
 
 ## Result
 
-With each package, 100 kills of the router and 50 migrations gave no duplicate, no lost update and no failed write, in 67,000 rounds of increments, scripts, pipelines, transactions and watched transactions.
+With each package, 100 kills of the router and 50 migrations gave no duplicate, no lost update and no failed write, in 73,000 rounds of increments, scripts, pipelines, transactions and watched transactions.
 Without the packages the same test fails.
