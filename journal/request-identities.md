@@ -19,7 +19,11 @@ Each has three alternating runs, on a machine that other work overloaded:
 | One replica, routed | 7.6, 8.1, 6.8 | 11.4, 9.8, 10.7 | 22 to 58% |
 | One replica, direct | 5.8, 6.8, 5.9 | 9.7, 9.1, 9.3 (`ONCE`: 17.8, 18.4, 16.2) | 33 to 67% |
 
-The aim was 20%. Saturating pipelines are at that limit, and the shard alone is above it. The estimate of 6 to 22% came from rows in reused keys, which coalesce in the cache.
+Those runs end before the first sweep. One run of 128 s through the Go package, with pipelines of 50 at 65,000 to 117,000 writes a second and a timeout of 3 s, took 49.5 µs in its first half and 60 µs in its second,
+against 43.4 µs for plain writes before it. In 16 s of the second half, all three replicas were slower and the total was 78 µs, probably for a compaction. The plain writes overwrite 10 MB, and so compact almost nothing.
+A run of 20 million writes with a timeout of a minute did not end within 300 s, and its CPU time implies at least 59 µs.
+
+The aim was 20%. Sustained saturating pipelines miss it, and so does the shard alone. The estimate of 6 to 22% came from rows in reused keys, which coalesce in the cache.
 A client rarely returns to the same slot, so its result must be a new key, which every replica caches, sorts and writes once.
 
 The first version looked every identity up, which was 2 of its 5 µs in the profile of one replica (12.2 and 13.2 µs routed, against 6.8 and 8.3).
