@@ -10,10 +10,14 @@ const MAX_TIMEOUT_MILLIS = 50 * 60_000;
 const HANDSHAKE_COMMANDS = new Set(["auth", "client", "hello", "info", "readonly", "select"]);
 const REFUSAL_PATTERN =
   /^(EXECABORT Transaction rolled back because command \d+ \S+ failed: )?(UNAVAILABLE|OOM|CLUSTERDOWN|NOAUTH|NOPERM)\b/;
+// These errors come from the client, and deny only the attempt that it has not written.
+const UNSENT_PATTERN = /^(Stream isn't writeable|Command cannot be queued|EXECABORT Transaction discarded because its connection)/;
 const STATE = Symbol("slotkv");
 
 /**
  * @typedef {import("ioredis").Command & {[STATE]?: CommandState}} Command
+ *
+ * @typedef {Record<"commandQueue" | "offlineQueue", import("ioredis").Redis["commandQueue"]>} Queues
  *
  * @typedef {object} CommandState
  * @property {string} name In lower case.
@@ -29,6 +33,9 @@ const STATE = Symbol("slotkv");
  * @property {boolean} hasIdentity
  * @property {boolean} isBroken Its connection has closed before EXEC was written.
  */
+
+/** @param {{command: object} | undefined} item An element of a queue of ioredis. */
+const getState = (item) => /** @type {Command | undefined} */ (item?.command)?.[STATE];
 
 /** @param {CommandState} state */
 const endsTransaction = (state) => state.name === "exec" || state.name === "discard" || state.name === "reset";
@@ -115,7 +122,9 @@ class Session {
     command.resolve = (value) => resolve(isDiscarded() ? null : value);
     command.reject = (error) => {
       const decidesWrite = transaction ? state.name === "exec" && transaction.hasIdentity : state.identity !== undefined;
-      if (decidesWrite && state.writeCount > 1 && REFUSAL_PATTERN.test(error.message)) {
+      const isRefusedResend =
+        (state.writeCount > 1 && REFUSAL_PATTERN.test(error.message)) || (state.writeCount > 0 && UNSENT_PATTERN.test(error.message));
+      if (decidesWrite && isRefusedResend) {
         error = new Error("UNKNOWNOUTCOME the write was sent again and refused; it may or may not have been executed", { cause: error });
       }
       reject(error);
@@ -142,16 +151,21 @@ class Session {
     if (socket !== client.stream || client.status !== "ready") {
       return;
     }
-    if (lastWritten?.transaction && !endsTransaction(lastWritten)) {
-      lastWritten.transaction.isBroken = true;
+    const { commandQueue: queue, offlineQueue } = /** @type {Queues} */ (/** @type {unknown} */ (client));
+    // If the socket has failed during a resend, the rest of that is in the offline queue, behind newer commands.
+    for (const item of offlineQueue.splice(0, offlineQueue.length) ?? []) {
+      (getState(item)?.writeCount ? queue : offlineQueue).push(item);
     }
-    const queue = client.commandQueue;
+    const last = getState(queue.peekBack()) ?? lastWritten;
+    if (last?.transaction && !endsTransaction(last)) {
+      last.transaction.isBroken = true;
+    }
     for (const item of queue.toArray()) {
       Object.assign(item, { stream: undefined });
       Object.assign(item.command, { pipelineIndex: undefined });
     }
     const first = queue.peekFront();
-    const state = /** @type {Command | undefined} */ (first?.command)?.[STATE];
+    const state = getState(first);
     if (first && state?.transaction) {
       const { commands } = state.transaction;
       for (const answered of commands.slice(0, commands.findIndex((command) => command[STATE] === state)).reverse()) {

@@ -126,6 +126,11 @@ func runConnectionFaults(t *testing.T, cluster *clustertest.Cluster, router *clu
 	proxy.setFaults(noFault, noFault, loseReply, noFault, loseReply)
 	c.runOperation("pipeline")
 
+	if library == "ioredis" {
+		proxy.setFaults(loseReply)
+		c.checkResult("transaction", c.exchangeLine("interrupted transaction"))
+	}
+
 	runPurchase := func(hasConflict bool, faults ...proxyFault) string {
 		require.Equal(t, "watching", c.exchangeLine("watch"))
 		if hasConflict {

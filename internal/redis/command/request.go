@@ -192,7 +192,7 @@ func (c *Context) StoreRequestFailure(err error) {
 	_, isBlocked := errors.AsType[*BlockedError](err)
 	// Only CANCELED and EXPIRED promise that no other attempt will run, so a full disk refuses only them.
 	code := outcome.Classify(err).GetCode()
-	if isBlocked || strings.Contains(err.Error(), string(errNoScript)) || c.Txn.IsReadOnly && code != "CANCELED" && code != "EXPIRED" {
+	if isBlocked || c.Txn.IsReadOnly && code != "CANCELED" && code != "EXPIRED" {
 		return
 	}
 	c.StoreRequestResult(request.deadlineMillis, request.id, []byte{resultError, 0}, []byte(err.Error()))

@@ -12,6 +12,7 @@ import (
 	"github.com/slotkv/slotkv/internal/redis/command/commandtest"
 	"github.com/slotkv/slotkv/internal/redis/keyspace"
 	"github.com/slotkv/slotkv/internal/redis/resp"
+	"github.com/slotkv/slotkv/internal/redis/script"
 )
 
 const requestDeadline = commandtest.StartMillis + 5000
@@ -114,6 +115,28 @@ func TestResultsExpireInGenerations(t *testing.T) {
 	executor.Context.NowMillis = commandtest.StartMillis
 	require.Regexp(t, "^UNKNOWNOUTCOME the result is lost", sendLine(executor, formatRequest("0", "run", "incr a")))
 	executor.Require(fmt.Sprint("request new ", requestDeadline+keyspace.RequestGenerationMillis, " run incr a"), "1001")
+}
+
+// A client answers NOSCRIPT with the script's body under a new identity, and a delayed attempt then finds the script loaded.
+func TestNoScriptIsTheResultOfEveryAttempt(t *testing.T) {
+	executor, body := commandtest.NewExecutor(t), "return(redis.call('incr',KEYS[1]))"
+	digest := script.ComputeDigest([]byte(body))
+	byDigest := "evalsha " + string(digest[:]) + " 1 a"
+	for range 2 {
+		require.Regexp(t, "^NOSCRIPT", sendLine(executor, formatRequest("single", "run", byDigest)))
+		require.Regexp(t, "^EXECABORT.*NOSCRIPT", runTransaction(t, executor, formatRequest("transaction", "run", byDigest)))
+		executor.Require(formatRequest("fallback", "run", "eval "+body+" 1 a"), "1")
+	}
+	executor.Require(formatRequest("next", "run", byDigest), "2")
+}
+
+func TestDistantDeadlineDoesNotPostponeTheSweep(t *testing.T) {
+	executor := commandtest.NewExecutor(t)
+	executor.Require("set a 0", "OK")
+	require.Zero(t, executor.Sweep("a", 10))
+	executor.Require(fmt.Sprint("request distant ", requestDeadline+3000_000, " run incr a"), "1")
+	executor.Require(formatRequest("near", "run", "incr a"), "2")
+	require.True(t, executor.Context.Counters.IsSweepDue(requestDeadline+3*keyspace.RequestGenerationMillis))
 }
 
 func TestBlockingRequestOutlastsItsDeadline(t *testing.T) {

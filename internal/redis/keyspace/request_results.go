@@ -91,7 +91,8 @@ func (t *Transaction) commitRequestBounds() {
 	t.Txn.Put(requestBoundsKey, t.valueBuffer)
 	cached.store(bounds)
 	if bounds.endMillis != previous.endMillis {
-		t.Counters.RequestSweep(bounds.endMillis + RequestRetentionMillis)
+		// A distant deadline must not postpone the first sweep, because the earlier deadlines that follow it request none.
+		t.Counters.RequestSweep(min(bounds.endMillis, t.NowMillis+2*RequestGenerationMillis) + RequestRetentionMillis)
 	}
 }
 

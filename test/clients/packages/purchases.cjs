@@ -30,6 +30,15 @@ const operations = {
   pipeline: () => client.pipeline().del(list).incr(counter).rpush(list, "a").incr(counter).del(list).exec().then(formatReplies),
   // A read of another caller shares the connection.
   transaction: async () => formatReplies((await Promise.all([client.multi().incr(counter).incr(counter).exec(), client.get(balance)]))[0]),
+  // The socket of the first resend fails between MULTI and EXEC.
+  "interrupted transaction": () => {
+    client.once("connect", () => {
+      const { stream } = client;
+      const { write } = stream;
+      stream.write = (data) => (String(data).includes("request") ? stream.destroy() : write.call(stream, data));
+    });
+    return operations.transaction();
+  },
   watch: async () => {
     await client.watch(balance);
     watchedValue = Number(await client.get(balance));
