@@ -2,6 +2,7 @@ package shard
 
 import (
 	"bytes"
+	"encoding/binary"
 	"math/rand/v2"
 	"strconv"
 	"syscall"
@@ -29,22 +30,34 @@ func BenchmarkDeduplicatedSet(b *testing.B) {
 	for _, variant := range []struct {
 		name        string
 		routerCount int
-		usesOnce    bool
-	}{{"plain", 0, false}, {"one router", 1, false}, {"2000 routers", 2000, false}, {"ONCE", 0, true}} {
+		wrapper     string
+	}{{"plain", 0, ""}, {"one router", 1, ""}, {"2000 routers", 2000, ""}, {"ONCE", 0, "ONCE"}, {"REQUEST", 0, "REQUEST"}, {"routed REQUEST", 1, "REQUEST"}} {
 		b.Run(variant.name, func(b *testing.B) {
 			s, c := startSingleReplica(b), &command.Context{Reply: &resp.Writer{}}
 			args := [][]byte{[]byte("ONCE"), nil, []byte("60"), []byte("SET"), nil, bytes.Repeat([]byte("v"), 100)}
-			token, key := &args[1], &args[4]
-			if !variant.usesOnce {
+			token := &args[1]
+			switch variant.wrapper {
+			case "":
 				args = args[3:]
+			case "REQUEST":
+				args = append([][]byte{[]byte("REQUEST"), make([]byte, 16), nil, []byte("RUN")}, args[3:]...)
 			}
-			definition := command.FindByFullName(args[0])
+			key := &args[len(args)-2]
+			definition, err := command.Lookup(args)
+			require.NoError(b, err)
 			request := &Request{IsWrite: true, Arrival: time.Now(), Run: func(c *command.Context) error { return c.Run(definition, args) }}
 			ids, attempt, lastBatches := make([]deduplication.AttemptID, variant.routerCount), new(Attempt), make([]int, variant.routerCount)
 			startTime, startIndex := measureProcessCPUTime(b), s.store.GetAppliedIndex()
 			for index := 0; b.Loop(); index++ {
 				*key = append(strconv.AppendInt(append((*key)[:0], '{'), rand.Int64N(100_000), 10), '}')
 				*token = strconv.AppendInt(append((*token)[:0], *key...), int64(index), 10)
+				if variant.wrapper == "REQUEST" {
+					binary.BigEndian.PutUint64(args[1], rand.Uint64())
+					binary.BigEndian.PutUint32(args[1][8:], rand.Uint32())
+					if index%batchLength == 0 {
+						args[2] = strconv.AppendInt(args[2][:0], time.Now().Add(time.Minute).UnixMilli(), 10)
+					}
+				}
 				request.Slot, request.Key = slot.HashKey(*key), *key
 				if variant.routerCount > 0 {
 					router := rand.IntN(variant.routerCount)
