@@ -123,7 +123,7 @@ func (c *connection) applyResult(b *batch) {
 	w, result, payload := c.work, &b.call.Result, b.payload
 	b.entries[0].Request.watches.renewTokens(b.call.Request.Watches, result.WatchToken)
 	c.recordDelay(b)
-	answeredCount := min(result.Count, len(b.entries))
+	answeredCount, hasLargeResults := min(result.Count, len(b.entries)), len(payload) >= minEndingResultBytes || result.Stream != nil
 	for index, e := range b.entries[:answeredCount] {
 		r, length := &e.Request, len(payload)
 		if index < len(b.lengths) {
@@ -143,7 +143,7 @@ func (c *connection) applyResult(b *batch) {
 		c.protectWriteResult(r)
 	}
 	if result.Err.Kind == 0 {
-		c.adaptBatchSize(b, answeredCount)
+		c.adaptBatchSize(b, answeredCount, hasLargeResults)
 	}
 	for start, end := 0, 1; end <= len(b.entries); end++ {
 		if end == len(b.entries) || b.entries[end].Slot != b.entries[start].Slot {

@@ -14,6 +14,10 @@ const (
 	minSlotBatchCount = 32
 	// A batch may exceed initialBatchCount only while it takes less than 1/fastBatchDivisor of the request timeout, so replies keep flowing.
 	initialBatchCount, fastBatchDivisor = 128, 32
+	// minEndingResultBytes of results can end a batch at a node.
+	minEndingResultBytes = 4 << 10
+	// maxParallelBatchCount bounds the later batches of a connection behind which the rest of its oldest one can queue.
+	maxParallelBatchCount = 32
 	// sharedConnectionWait bounds the wait for credit on a connection whose other callers would wait behind it.
 	sharedConnectionWait = 400 * time.Millisecond
 )
@@ -40,14 +44,18 @@ func (c *connection) submitBatches() {
 	}
 }
 
-func (c *connection) getMaxBatchCount() int { return cmp.Or(c.maxBatchCount, initialBatchCount) }
+func (c *connection) getMaxBatchCount() int {
+	return max(cmp.Or(c.maxBatchCount, initialBatchCount), c.work.queue.Len()/maxParallelBatchCount)
+}
 
-// adaptBatchSize follows a batch without an error. A node ends one after a turn or a large result, and the rest then waits for a
-// round trip, whereas smaller batches of different slots run in parallel.
-func (c *connection) adaptBatchSize(b *batch, answeredCount int) {
+// adaptBatchSize follows a batch without an error. A node ends one after a large result, and the rest then waits for a round trip,
+// whereas smaller batches of different slots run in parallel. After the end of a turn, they would only queue ahead of the oldest.
+func (c *connection) adaptBatchSize(b *batch, answeredCount int, hasLargeResults bool) {
 	limit := c.getMaxBatchCount()
 	if 0 < answeredCount && answeredCount < len(b.entries) {
-		limit = answeredCount
+		if limit = answeredCount; !hasLargeResults {
+			limit = max(limit, initialBatchCount)
+		}
 	} else if answeredCount >= limit {
 		limit = min(2*limit, wire.MaxPipelineCommands)
 	}
