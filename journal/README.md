@@ -97,6 +97,7 @@ the [design pages](../docs/design/README.md) describe today's.
 - [peer-transport](peer-transport.md): Control calls use HTTP, and data uses raw streams.
 - [oldest-peer](oldest-peer.md): A leader commits cluster version 4 before its first leader term, so no writer checks for an earlier one.
 - [version-hold](version-hold.md): An operator holds the cluster version in a section of the catalog, which the previous release stores without knowing it.
+- [check-of-pops-hold-and-gate](check-of-pops-hold-and-gate.md): An independent check of the shared pops, the hold, the floor at cluster version 6, the changed fault tests and the gate.
 
 ## Migration
 

@@ -45,3 +45,4 @@ All figures are single runs of that workload, with three shards and a router on 
 
 The runs are shared one by one and not as whole key lists, because libraries with weighted queues shuffle the keys of each pop.
 The cost is a weaker order: a probe keeps the rank of a departed pop until its replacement is queued, which takes a round trip.
+The last pass at the timeout [had to return](bugs/requests/shared-pop-returns-null-beside-elements.md), without its restarts.

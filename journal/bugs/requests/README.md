@@ -171,6 +171,7 @@ Common causes:
 - [The removal of a shard failed the `SCRIPT LOAD` and `WAIT` commands in flight](shard-removal-fails-script-load.md)
 - [`DBSIZE`, `KEYS` and `FLUSHALL` added up their waits for several shards](shard-timeouts-add-up.md)
 - [Slow subscribers of shared channels took a router to 11 times its client memory](shared-message-outlasts-its-charge.md)
+- [A pop on several slots returned null beside a filled list](shared-pop-returns-null-beside-elements.md)
 - [An upload that shared its link was answered after 2 s (partly fixed)](shared-upload-extends-deadline.md)
 - [A script of under 1 ms extended a router's deadline to 2.6 s](short-script-extends-the-deadline.md)
 - [If short scripts overload many slots, accepted requests take seconds](short-scripts-wait-for-seconds.md)

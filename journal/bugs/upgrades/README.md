@@ -11,6 +11,8 @@ Common causes:
 - [A membership that release 0.1.0 had forgotten was never repaired](damage-from-older-releases.md)
 - [`settings` reported a change that was not stored](dropped-setting-is-reported.md)
 - [An upgrade started a plan between evenly loaded shards](loads-in-two-units.md)
+- [Three new nodes formed a shard at the new cluster version under a hold](new-nodes-pass-the-hold.md)
+- [A new router beside nodes of 0.5.0 did not name the upgrade step](new-router-omits-the-upgrade-step.md)
 - [`ok-to-stop` waited for an hour beside controllers before release 0.3.0](ok-to-stop-waits-for-old-controllers.md)
 - [The command of 0.4.0 could no longer change a setting](old-command-cannot-change-settings.md)
 - [A slot had no owner after old controllers and a forced destination had both missed its migration](old-controllers-leave-slot-unowned.md)
