@@ -57,6 +57,12 @@ func TestRebuildFinishesWhileWritesExceedTheRetainedLog(t *testing.T) {
 	require.Equal(t, resultPassed, result, output)
 }
 
+func TestRebuildContinuesAfterALeaderChange(t *testing.T) {
+	t.Parallel()
+	result, output := runScript(t, buildBinaries(t), "rebuild_repeats_after_leader_change")
+	require.Equal(t, resultPassed, result, output)
+}
+
 // directConnectionScripts show how a library mishandles a redirect or a failed node. Nodes have no rule against that.
 var directConnectionScripts = []string{
 	"abandoned_watch_refuses_commands",

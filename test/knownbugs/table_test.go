@@ -52,7 +52,6 @@ var knownBugs = []knownBug{
 	{script: "damaged_manifest_is_not_salvaged", dependsOnTiming: true},
 	{script: "key_range_damaged_everywhere_stops_shard", dependsOnTiming: true},
 	{script: "second_lost_disk_stops_shard"},
-	{script: "rebuild_repeats_after_leader_change", dependsOnTiming: true},
 	{script: "leaderless_shard_blocks_shard_add", dependsOnTiming: true},
 	{script: "prune_fails_without_inodes"},
 	{script: "upgrade_of_all_replicas_waits_for_comparison", dependsOnTiming: true},

@@ -21,7 +21,7 @@ Throttling the writes was rejected by reasoning, because one slow replica would 
 unless its machine is degraded. A learner that never catches up therefore keeps that leader where it is. A test of that fix found that a replica which has lost only its store stays a voter, so leaders now report such replicas, and they count too.
 
 **Limits.** The writes during the transfer must fit into half of the recipient's free space. Applying them to the parts that have arrived would remove that limit, and was not built.
-Any other change of the leader restarts the transfer: 120 MiB took 184 MiB after a change at its middle, which the known bug `rebuild_repeats_after_leader_change` shows.
+Any other change of the leader restarted the transfer: 120 MiB took 184 MiB after a change at its middle. Since the former leader [completes its snapshot](../../returning-replicas.md), it takes 121 MiB.
 The next leader has other tables at another index. Keeping the received parts would need a snapshot whose parts have different indexes, with a log that the next leader has not retained for it. That is a new protocol, and was not built.
 
 **Test.** `TestRebuildExceedsItsAssignedRateBeforeTheLogIsDiscarded`, `TestRebuildKeepsItsAssignedRateWhileTheLogSuffices`, `TestOneSnapshotSufficesWhileWritesExceedTheRetainedLog`, `TestLeaderThatRebuildsALearnerStaysUnlessItsMachineIsOverloaded`

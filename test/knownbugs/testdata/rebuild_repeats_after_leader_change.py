@@ -1,6 +1,6 @@
-"""A rebuild starts again from its first byte if its leader changes, and the shard has two voters meanwhile.
+"""A rebuild must not start again from its first byte if its leader hands over.
 
-Cause: the snapshot of the next leader has another index and other tables, so the recipient discards those that it has.
+The snapshot of the next leader would have another index and other tables, so the former leader completes its own.
 
 --control leaves the leader unchanged.
 """
