@@ -132,9 +132,11 @@ type machineState struct {
 	nodes             []Node
 	heldLoad, ledLoad float64
 	overloadedCount   int
-	hasQueue          bool
-	processors        processorTime
-	delays            delays
+	// recentCores is the demand by the last reports, without the averaging.
+	recentCores float64
+	hasQueue    bool
+	processors  processorTime
+	delays      delays
 	// plannedDemand includes Estimate.IdleLoad.
 	followingDemand, plannedDemand Amounts
 
@@ -145,6 +147,7 @@ type machineHistory struct {
 	delayedSince [resourceCount]time.Time
 	// pausedAt is when the reports last showed a new pause.
 	pausedAt    time.Time
+	lastPause   float64
 	saturatedAt time.Time
 	// deliveredShare is processorTime.delivered over processorTime.nominal.
 	deliveredShare trend
@@ -178,7 +181,7 @@ func (e *Estimator) Update(shards []Shard, now time.Time) Estimate {
 	e.updatedAt = now
 	following, leading := e.calibrate(shards, elapsed)
 	idleLoad := idleCores / leading[CPU]
-	machines := e.groupByMachine(shards, loads)
+	machines := e.groupByMachine(shards, loads, following[CPU], leading[CPU])
 	for _, m := range machines {
 		m.processors, m.delays, m.slope = measureProcessors(m.nodes), measureDelays(m.nodes), leading
 		if m.processors.nominal > 0 {
@@ -217,10 +220,11 @@ func (e *Estimator) Update(shards []Shard, now time.Time) Estimate {
 	return estimate
 }
 
-func (e *Estimator) groupByMachine(shards []Shard, loads []float64) []*machineState {
+func (e *Estimator) groupByMachine(shards []Shard, loads []float64, followingCores, leadingCores float64) []*machineState {
 	previous := e.machines
 	e.machines = make(map[string]*machineState, len(previous))
 	for index, shard := range shards {
+		recentLoad := shard.sumRecentLoad()
 		for replicaIndex, replica := range shard.Replicas {
 			m := e.machines[replica.Machine]
 			if m == nil {
@@ -231,9 +235,10 @@ func (e *Estimator) groupByMachine(shards []Shard, loads []float64) []*machineSt
 				e.machines[replica.Machine] = m
 			}
 			m.nodes, m.heldLoad, m.replicaCount = append(m.nodes, replica), m.heldLoad+loads[index], m.replicaCount+1
-			if replicaIndex != shard.Leader {
+			if m.recentCores += followingCores * recentLoad; replicaIndex != shard.Leader {
 				continue
 			}
+			m.recentCores += leadingCores * recentLoad
 			m.ledLoad, m.LeaderCount = m.ledLoad+loads[index], m.LeaderCount+1
 			m.hasQueue = m.hasQueue || replica.isLate() || shard.Load != nil && shard.Load.IsQueueing
 			if shard.Load != nil && (shard.Load.IsOverloaded() || replica.isLate()) && e.updatedAt.Sub(e.histories[shard.ID].electedAt) >= settlingTime {

@@ -123,7 +123,7 @@ func (l *loop) listReports() []Shard {
 			demand, share := demands[replica.Machine], shares[replica.Machine]
 			node := Node{Machine: fmt.Sprintf("%04d", replica.Machine), Usage: api.UsageReport{
 				TotalMillicores: 1000, IdleMillicores: int64(1000 * max(share-demand, 0)), OwnMillicores: int64(1000 * computeDemand(shard, index) * min(share/demand, 1)),
-				LinkDelayMicros: 200, LogWriteMicros: 1000, LongestPauseMicros: 2000,
+				LinkDelayMicros: 200, LogWriteMicros: 1000, LongestPauseMicros: 2000 + l.random.Int64N(1000),
 			}}
 			if index == shard.Leader {
 				node.Usage.Load = int64(reports[id].Load.GetLoad())
@@ -214,7 +214,7 @@ func TestEqualMachinesSeeNoTransferInTenMinutes(t *testing.T) {
 func TestEachKindOfSlownessMovesTheLeadersWithinThreeSeconds(t *testing.T) {
 	for name, change := range map[string]func(*Node){
 		"pauses":      func(node *Node) { node.Usage.PausedShare, node.Usage.OwnMillicores = 650, node.Usage.OwnMillicores/2 },
-		"long pauses": func(node *Node) { node.Usage.LongestPauseMicros = 300_000 },
+		"long pauses": func(node *Node) { node.Usage.LongestPauseMicros = 300_000 + node.Usage.LongestPauseMicros },
 		"link":        func(node *Node) { node.Usage.LinkDelayMicros = 30_000 },
 		"disk":        func(node *Node) { node.Usage.LogWriteMicros = 20_000 },
 		"packet loss": func(node *Node) { node.Fault = api.PacketLoss },

@@ -72,7 +72,7 @@ func (m *machineState) findQueues(median delays, limits Limits, now time.Time) (
 	}
 	isBusy := m.processors.used > busyShare*m.processors.delivered && slices.ContainsFunc(m.nodes, func(node Node) bool { return !node.isLate() })
 	isDelayed := [resourceCount]bool{
-		CPU:  2*m.overloadedCount > m.LeaderCount && isBusy && m.Demand[CPU] < maxExplainedUtilization*m.processors.delivered,
+		CPU:  2*m.overloadedCount > m.LeaderCount && isBusy && max(m.Demand[CPU], m.recentCores) < maxExplainedUtilization*m.processors.delivered,
 		Link: isOutlier(Link, m.delays.link, median.link),
 		Disk: isOutlier(Disk, m.delays.disk, median.disk),
 	}
@@ -90,7 +90,8 @@ func (m *machineState) findQueues(median delays, limits Limits, now time.Time) (
 			utilizations[resource] = congestedUtilization
 		}
 	}
-	if m.recordPause(median, now) {
+	// A replica that catches up after an outage delays the other nodes, so a machine without leaders can only renew this limit.
+	if m.recordPause(median, now) && (m.LeaderCount > 0 || limits[CPU].IsActive(now)) {
 		// Even the followers alone are then beyond the capacity.
 		utilizations[CPU] = congestedUtilization * m.plannedDemand[CPU] / cmp.Or(m.followingDemand[CPU], m.plannedDemand[CPU], 1)
 	}
@@ -99,7 +100,9 @@ func (m *machineState) findQueues(median delays, limits Limits, now time.Time) (
 
 // recordPause reports whether the machine has just paused again.
 func (m *machineState) recordPause(median delays, now time.Time) bool {
-	if m.delays.pause < outlierFactor*median.pause+float64(pauseMargin.Microseconds()) || now.Sub(m.pausedAt) < minQueueTime {
+	// The nodes may report one pause in two windows, and a report stays until the next.
+	isNew := m.delays.pause != m.lastPause && now.Sub(m.pausedAt) >= minQueueTime
+	if m.lastPause = m.delays.pause; !isNew || m.delays.pause < outlierFactor*median.pause+float64(pauseMargin.Microseconds()) {
 		return false
 	}
 	defer func() { m.pausedAt = now }()
