@@ -108,7 +108,7 @@ func Run(ctx context.Context, config Config) error {
 			PeerAddress: p.endpoint.GetAddress(), ClientAddress: config.Advertise, Machine: config.Machine, Zone: config.Zone,
 		}),
 	}
-	host.clocks.endpoint, host.clocks.view, host.clocks.physical = p.endpoint, host.view, hlc.NewPhysicalClock()
+	host.clocks = &clockMonitor{endpoint: p.endpoint, view: host.view, physical: hlc.NewPhysicalClock(), getShard: host.getShard, logger: config.Logger}
 	api.ForceRecovery.Handle(p.endpoint, host.forceRecovery)
 	actions := newActionLog(config.Advertise, host.controllers, config.Logger)
 	latencyMeter := &pacing.Meter{Objective: cmp.Or(config.LatencyObjective, pacing.DefaultObjective)}
@@ -148,7 +148,7 @@ func Run(ctx context.Context, config Config) error {
 	group.Go(func() error { return p.controllerList.SaveChanges(running) })
 	go maintainTimerSlack(running, config.Logger)
 	go releaseIdleMemory(running)
-	go host.clocks.measureOffsets(running)
+	go host.clocks.runComparisons(running)
 	go shrinkCacheForConnections(running, clients, host.getShard)
 	go reportStalledStore(running, clients, host.getShard)
 	go closeSlowStreams(running, clients, host.getShard, config.Logger)

@@ -46,7 +46,7 @@ type shardHost struct {
 	view                *topology.View
 	controllers         *transport.Group
 	regulator           transfer.Regulator
-	clocks              clockMonitor
+	clocks              *clockMonitor
 	// current is nil on a spare.
 	current atomic.Pointer[hostedShard]
 	// leaderChangedAt is nil until the replica has reported a leader or a term.
@@ -86,7 +86,7 @@ func (h *shardHost) OpenShard(group string, assignment api.Assignment) (controll
 
 		ScriptTimeLimit: h.scriptTimeLimit,
 		PhysicalClock:   h.clocks.physical,
-		ConfirmClock:    func() { h.clocks.confirmBeforeLeading(logger) },
+		ConfirmClock:    h.clocks.confirmBeforeLeading,
 
 		LocateOwner:      h.view.LocatePeer,
 		OnIsolation:      h.view.ObserveIsolation,

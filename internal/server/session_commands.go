@@ -5,7 +5,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/slotkv/slotkv/internal/base/clock"
+	"github.com/slotkv/slotkv/internal/base/hlc"
 	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/resp"
@@ -171,7 +171,10 @@ func writeEcho(c *command.Context) error {
 func writeTime(c *command.Context) error {
 	now := time.Now()
 	if c.Clock != nil {
-		now = clock.ToWallTime(c.Clock.CorrectTime(now)) // A client may derive an expiry from it.
+		var verdict hlc.Verdict
+		if now, verdict = c.Clock.CheckTime(now); verdict == hlc.Disputed {
+			return command.ErrClocksDisagree // A client may derive an expiry from the reply.
+		}
 	}
 	c.Reply.WriteArrayHeader(2)
 	c.Reply.WriteBulkInt(now.Unix())

@@ -8,7 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/slotkv/slotkv/internal/base/clock"
 	"github.com/slotkv/slotkv/internal/base/hlc"
 	"github.com/slotkv/slotkv/internal/storage"
 	"github.com/slotkv/slotkv/internal/storage/effects"
@@ -40,7 +39,9 @@ type closedPosition struct {
 func (s *Shard) GetClock() *hlc.Clock { return &s.clock }
 
 // toExpiryMillis converts a result of time.Now to the Unix time that decides expiry, which is that of most machines.
-func (s *Shard) toExpiryMillis(t time.Time) int64 { return clock.ToUnixMillis(s.clock.CorrectTime(t)) }
+func (s *Shard) toExpiryMillis(t time.Time) int64 {
+	return convertToExpiryMillis(s.clock.CorrectTime(t))
+}
 
 func (s *Shard) readExpiryMillis() int64 { return s.toExpiryMillis(time.Now()) }
 

@@ -165,7 +165,10 @@ func (x *execution) runLocked(c *command.Context) Result {
 		return result
 	}
 	// The clock is read under the lock, after every wait, so time follows the order of execution.
-	c.NowMillis, c.ClusterVersion = x.leader.shard.readExpiryMillis(), x.leader.shard.GetReplica().GetClusterVersion()
+	if !x.leader.shard.readCommandTime(c) {
+		return Result{Status: statusHeld}
+	}
+	c.ClusterVersion = x.leader.shard.GetReplica().GetClusterVersion()
 	c.ArrivalMillis, c.IsDiskFull = x.leader.shard.toExpiryMillis(r.Arrival), x.leader.shard.IsDiskFull()
 	// A write command that changes nothing, such as the retry of a ONCE, is answered on a full disk.
 	x.txn.IsReadOnly = r.IsDryRun || r.IsWrite && !r.FreesSpace && c.IsDiskFull

@@ -83,7 +83,7 @@ func (s *Shard) ExecuteOnFollower(c *command.Context, r *Request, barrier *ReadB
 	f, leaderHost := followerReadPool.Get().(*followerRead), c.Host
 	f.shard, f.request, f.txn.Scheduler, f.txn.Meter, f.txn.IsReadOnly = s, r, f, c.Meter, true
 	c.Host, c.Txn, c.Counters, c.Locks, c.ScriptTimeLimit = f, &f.txn, &f.counters, nil, s.config.ScriptTimeLimit
-	f.round, f.usesLeaderTime, c.Clock = barrier.round, false, &s.clock
+	f.round, f.usesLeaderTime, c.Clock, c.IsTimeDisputed = barrier.round, false, &s.clock, false
 	for attempt := 1; ; attempt++ {
 		if result = f.runOnce(c); result.Status != statusRestart {
 			break

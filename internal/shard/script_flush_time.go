@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"time"
 
-	"github.com/slotkv/slotkv/internal/base/clock"
 	"github.com/slotkv/slotkv/internal/storage"
 	"github.com/slotkv/slotkv/internal/storage/effects"
 )
@@ -12,9 +11,7 @@ import (
 // scriptFlushTimeKey, in storage.MetadataSlot, holds the Unix microsecond of the last SCRIPT FLUSH. Every release applies it like any other put.
 var scriptFlushTimeKey = []byte("last_script_flush")
 
-func (s *Shard) toAgreedMicros(t time.Time) int64 {
-	return clock.ToWallTime(s.clock.CorrectTime(t)).UnixMicro()
-}
+func (s *Shard) toAgreedMicros(t time.Time) int64 { return s.clock.CorrectTime(t).UnixMicro() }
 
 // commitScriptFlushTime precedes the deletion of the scripts, so that no router's older copy is stored after it.
 func (x *execution) commitScriptFlushTime() error {

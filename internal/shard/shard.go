@@ -58,7 +58,7 @@ type Config struct {
 	ScriptTimeLimit time.Duration
 	// PhysicalClock, if set, replaces the wall clock in the commit timestamps, and once it is confirmed in expiry.
 	PhysicalClock *hlc.PhysicalClock
-	// ConfirmClock, if set, precedes each leader term. It may block briefly while PhysicalClock is unconfirmed.
+	// ConfirmClock, if set, precedes each leader term. It may block briefly while PhysicalClock is unconfirmed or being checked.
 	ConfirmClock func()
 	// NewRateSource, if set, paces the rebuild of another replica.
 	NewRateSource func(recipients ...string) transfer.RateSource
@@ -115,21 +115,21 @@ func New(config Config) *Shard {
 	s := &Shard{config: config, store: config.Store, isOpen: make(chan struct{})}
 	s.slots.Store(&slotRoles{})
 	s.SetCatalog(nil)
-	s.clock.Source = config.PhysicalClock
+	s.attachClock(config.PhysicalClock)
 	s.history.lostAt = map[slot.ID]time.Time{}
 	s.load.keyCounts = map[string]uint64{}
 	s.election.Store(&election{since: time.Now()})
 	return s
 }
 
-// Open loads the ownership state and starts the replica. It sets StateMachine and ReadClock of replicaConfig.
+// Open loads the ownership state and starts the replica. It sets StateMachine, ReadClock and Clock of replicaConfig.
 func (s *Shard) Open(ownership OwnershipMachine, replicaConfig replica.Config) (err error) {
 	s.ownership = ownership
 	if err := ownership.LoadOwnership(); err != nil {
 		return err
 	}
 	s.loadClosedPosition()
-	replicaConfig.StateMachine, replicaConfig.ReadClock = stateMachine{s}, s.readExpiryMillis
+	replicaConfig.StateMachine, replicaConfig.ReadClock, replicaConfig.Clock = stateMachine{s}, s.readExpiryMillis, s.clock.Source
 	if s.replica, err = replica.Open(replicaConfig); err != nil {
 		return err
 	}

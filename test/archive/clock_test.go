@@ -174,8 +174,8 @@ func startClusterWithShardAhead(t *testing.T) (_ *archivedCluster, toTime string
 	c.startArchive()
 	toTime = c.writeValues("old")
 	c.waitUntilArchived()
-	c.Kill(c.FindFollowers(1)[0]) // Shard 0 then has a majority of the clocks that it compares.
-	shiftClock.stepClocks(c.ListShardNodes(0), dayOffset)
+	// Shard 0 then has a majority of the clocks that it lists, and no other shard has.
+	shiftClock.stepClocks(append(c.ListShardNodes(0), c.FindFollowers(1)[0]), dayOffset)
 	c.writeValues("new")
 	return c, toTime
 }

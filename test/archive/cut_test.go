@@ -47,10 +47,17 @@ func startClusterOnMachines(t *testing.T, shardCount int, hasMachineLabels bool)
 // startSkewedCluster gives the first of two shards a clock that is clockOffset ahead.
 func startSkewedCluster(t *testing.T) *archivedCluster {
 	c, shiftClock := startClusterWithClocks(t)
-	for _, node := range c.ListShardNodes(0) {
-		shiftClock(node, clockOffset)
+	// Most replicas of the second shard miss the step, which has no majority any more when they resume.
+	paused, stepped := c.FindFollowers(1), []*clustertest.Process{c.FindLeader(1)}
+	c.Pause(paused...)
+	shiftClock.stepClocks(slices.Concat(c.ListShardNodes(0), stepped), clockOffset)
+	shiftClock.stepClocks(stepped, 0)
+	c.Resume(paused...)
+	time.Sleep(stepDelay)
+	c.WaitUntilReady()
+	for shard, offset := range []time.Duration{clockOffset, 0} {
+		require.WithinDuration(t, time.Now().Add(offset), c.NewNodeClient(c.FindLeader(shard)).Time(t.Context()).Val(), clockOffset/4)
 	}
-	time.Sleep(3 * time.Second) // Half of the nodes have each time, so they all adopt their own.
 	return c
 }
 

@@ -45,8 +45,13 @@ func lowerThresholds(overlay mutationtest.Overlay) error {
 	// The real CPU time would make two runs differ.
 	err = errors.Join(err, overlay.Prepend(simulator.GetSourcePath("node/own_load.go"), "return replica.OwnLoad{}", "measureLoad"))
 	err = errors.Join(err,
-		overlay.Replace(simulator.GetSourcePath("base/clock/wall.go"), "t.UnixMilli() }", "t.Add(Offset).UnixMilli() }\nvar Offset time.Duration"),
-		overlay.Replace(simulator.GetSourcePath("../test/simulation/once_test.go"), "_ = offset", "clock.Offset = offset"))
+		overlay.Replace(simulator.GetSourcePath("shard/clock_check.go"), "agreed.UnixMilli() }", "agreed.Add(Offset).UnixMilli() }\nvar Offset time.Duration"),
+		overlay.Replace(simulator.GetSourcePath("../test/simulation/once_test.go"), "_, _ = offset, shard.MaxHold", "shard.Offset = offset"),
+		overlay.Replace(simulator.GetSourcePath("base/clock/wall.go"),
+			"ToWallTime(t time.Time) time.Time { return t }", "ToWallTime(t time.Time) time.Time { return Shift(t, true) }",
+			"ToMonotonicTime(t time.Time) time.Time { return t }",
+			"ToMonotonicTime(t time.Time) time.Time { return Shift(t, false) }\nvar Shift = func(t time.Time, _ bool) time.Time { return t }"),
+		overlay.Replace(simulator.GetSourcePath("../test/simulation/clocks_test.go"), "_ = shift", "clock.Shift = shift"))
 	err = errors.Join(err,
 		overlay.Replace(simulator.GetSourcePath("storage/pebble_options.go"), "\nvar lastLevelCompression ",
 			"\nfunc DisableZstd() { lastLevelCompression = *sstable.SnappyCompression }; var lastLevelCompression "),

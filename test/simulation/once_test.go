@@ -6,9 +6,9 @@ import (
 	"strings"
 	"time"
 
-	"github.com/slotkv/slotkv/internal/base/clock"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/resp"
+	"github.com/slotkv/slotkv/internal/shard"
 	"github.com/slotkv/slotkv/internal/testutil/simulator"
 )
 
@@ -74,7 +74,7 @@ func init() {
 }
 
 // setClockOffset shifts the expiry clock of all processes. lowerThresholds supplies its body.
-func setClockOffset(offset time.Duration) { _ = offset }
+func setClockOffset(offset time.Duration) { _, _ = offset, shard.MaxHold }
 
 // advanceClock lets tokens expire long before their deadlines, and then corrects the clock.
 func (*injector) advanceClock(*member) {
@@ -120,7 +120,7 @@ func (c *client) attemptOrder(o *order) {
 		}
 		o.isAcknowledged = true
 	case strings.Contains(string(reply.Bytes), "EXPIRED"):
-		if !hasClockJumps && (o.deadline.IsZero() || clock.ToUnixMillis(time.Now()) <= o.deadline.UnixMilli()) {
+		if !hasClockJumps && (o.deadline.IsZero() || time.Now().UnixMilli() <= o.deadline.UnixMilli()) {
 			c.fail("%s was refused before its deadline", o.counterKey)
 		}
 		c.recordEvent(deadlineEvent)

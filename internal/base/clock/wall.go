@@ -4,8 +4,8 @@ package clock
 
 import "time"
 
-// ToUnixMillis returns the wall-clock reading of t that decides expiry.
-func ToUnixMillis(t time.Time) int64 { return t.UnixMilli() }
-
-// ToWallTime returns the wall-clock reading of t that decides commit timestamps.
+// ToWallTime returns the wall-clock reading of t that decides expiry and commit timestamps.
 func ToWallTime(t time.Time) time.Time { return t }
+
+// ToMonotonicTime returns the monotonic reading of t that advances expiry and commit timestamps.
+func ToMonotonicTime(t time.Time) time.Time { return t }

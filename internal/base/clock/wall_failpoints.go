@@ -7,13 +7,32 @@ import (
 	"time"
 )
 
-// OffsetMillis makes the wall clock of this process jump.
-var OffsetMillis atomic.Int64
+// Faults are the injected errors of the clocks that decide expiry and commit timestamps. Timers do not have them.
+type Faults struct {
+	// WallOffset steps only the wall clock.
+	WallOffset time.Duration
+	Skews      []Skew
+}
 
-// ToUnixMillis returns the wall-clock reading of t that decides expiry.
-func ToUnixMillis(t time.Time) int64 { return t.UnixMilli() + OffsetMillis.Load() }
+var processFaults atomic.Pointer[Faults]
 
-// ToWallTime returns the wall-clock reading of t that decides commit timestamps.
+func locateFaults() *atomic.Pointer[Faults] { return &processFaults }
+
+// SetFaults replaces the faults of this process.
+func SetFaults(faults Faults) { locateFaults().Store(&faults) }
+
+// ToWallTime returns the wall-clock reading of t that decides expiry and commit timestamps.
 func ToWallTime(t time.Time) time.Time {
-	return t.Add(time.Duration(OffsetMillis.Load()) * time.Millisecond)
+	if faults := locateFaults().Load(); faults != nil {
+		return t.Add(faults.WallOffset + SumSkews(faults.Skews, t))
+	}
+	return t
+}
+
+// ToMonotonicTime returns the monotonic reading of t that advances expiry and commit timestamps.
+func ToMonotonicTime(t time.Time) time.Time {
+	if faults := locateFaults().Load(); faults != nil {
+		return t.Add(SumSkews(faults.Skews, t))
+	}
+	return t
 }

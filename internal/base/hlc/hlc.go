@@ -1,5 +1,5 @@
 // Package hlc is the hybrid logical clock that gives each log entry its commit timestamp. Of serving, only
-// expiry depends on it. See docs/design/change-log.md.
+// expiry depends on it. See docs/design/change-log.md and docs/design/clocks.md.
 package hlc
 
 import (
@@ -55,13 +55,19 @@ func (c *Clock) ReadPhysicalState() Reading {
 	return c.Source.ReadState()
 }
 
-// CorrectTime shifts t, a result of time.Now, by the error of this process's wall clock. That is 0 until Source is confirmed.
+// CorrectTime is CheckTime without the verdict.
 func (c *Clock) CorrectTime(t time.Time) time.Time {
-	if c.Source == nil || !c.Source.IsConfirmed() {
-		return t
+	corrected, _ := c.CheckTime(t)
+	return corrected
+}
+
+// CheckTime converts t, a result of time.Now, to the time of Source, or of the wall clock until Source is confirmed.
+// If the verdict is Disputed, the result is the time of the earliest replica.
+func (c *Clock) CheckTime(t time.Time) (time.Time, Verdict) {
+	if c.Source == nil {
+		return clock.ToWallTime(t), Trusted
 	}
-	confirmed := c.Source.GetOrigin().ToTime().Add(t.Sub(c.Source.createdAt))
-	return t.Add(confirmed.Sub(clock.ToWallTime(t)))
+	return c.Source.correctTime(t)
 }
 
 // GetRemoteLimit returns the highest timestamp of another shard that the clock may follow at the start of a migration or cut.

@@ -38,7 +38,8 @@ func (v InexactIntervals) ObserveReading(reading Reading, logged, latest Timesta
 	if v.IsOpen() {
 		earlier, current = v[:len(v)-1], v[len(v)-1]
 	}
-	hasSkippedTimes := step.From < step.To && logged < step.To
+	// If the log was far ahead of the clock, the step has corrected only this replica, which had stamped nothing.
+	hasSkippedTimes := step.From < step.To && logged < step.To && (v.IsOpen() || logged <= step.From.AddDuration(maxExactLead))
 	switch {
 	case !reading.IsConfirmed:
 	case !reading.IsExact(latest):

@@ -1,6 +1,7 @@
 package hlc
 
 import (
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -9,20 +10,47 @@ import (
 )
 
 // PhysicalClock follows the monotonic clock, and the wall clock only at Synchronize. Commit timestamps
-// never go back, so a time must be checked before it is used.
+// never go back, so a time must be checked before it is used. See docs/design/clocks.md.
 type PhysicalClock struct {
 	createdAt time.Time
-	// mutex serializes the changes of state, whose Time is that of createdAt.
+	state     atomic.Pointer[physicalState]
+	// leaseEnd is the uptime after which a leader must check its clock again. It is unlimitedLease on other replicas.
+	leaseEnd           atomic.Int64
+	comparisonRequests chan struct{}
+
+	// mutex serializes the changes of state and leaseEnd, and guards the remaining fields.
 	mutex sync.Mutex
-	state atomic.Pointer[Reading]
-	// steppedAfter is the time from createdAt to the last step, or 0.
+	// steppedAfter is the uptime at the last Step, or 0.
 	steppedAfter time.Duration
+	check        leaderCheck
+	listener     Listener
+}
+
+const unlimitedLease = math.MaxInt64
+
+// physicalState is immutable.
+type physicalState struct {
+	// origin is the time at the uptime 0.
+	origin      Timestamp
+	isConfirmed bool
+	lastStep    Step
+	verdict     Verdict
+	// lead is how far the clock is ahead of the earliest replica's while the verdict is Disputed, and otherwise 0.
+	lead time.Duration
+}
+
+// Listener follows the expiry time of a PhysicalClock. Its methods must neither block nor change the clock.
+type Listener interface {
+	// PrepareTimeAdvance precedes each change that advances the expiry time by over MaxDisagreement, to next.
+	PrepareTimeAdvance(next Timestamp)
+	// ObserveVerdict follows each change of the verdict.
+	ObserveVerdict(verdict Verdict)
 }
 
 // Reading is the state of a PhysicalClock at one instant.
 type Reading struct {
 	Time Timestamp
-	// IsConfirmed is false until the first Synchronize. Time is then only a lower bound of the real time.
+	// IsConfirmed is false until the first Synchronize, and while the verdict is Disputed. Time is then only a lower bound of the real time.
 	IsConfirmed bool
 	LastStep    Step
 }
@@ -36,41 +64,102 @@ type Step struct {
 
 // NewPhysicalClock returns an unconfirmed clock that starts at the Unix epoch.
 func NewPhysicalClock() *PhysicalClock {
-	p := &PhysicalClock{createdAt: time.Now()}
-	p.state.Store(&Reading{})
+	p := &PhysicalClock{createdAt: clock.ToMonotonicTime(time.Now()), comparisonRequests: make(chan struct{}, 1)}
+	p.state.Store(&physicalState{})
+	p.leaseEnd.Store(unlimitedLease)
+	p.check.peers = map[string]peerOffset{}
 	return p
 }
 
-// ReadState returns the present reading.
+// SetListener replaces the listener, which may be nil.
+func (p *PhysicalClock) SetListener(listener Listener) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.listener = listener
+}
+
+func (p *PhysicalClock) convertToUptime(t time.Time) time.Duration {
+	return clock.ToMonotonicTime(t).Sub(p.createdAt)
+}
+
+// ReadUptime returns the time since the clock's creation according to the monotonic clock.
+func (p *PhysicalClock) ReadUptime() time.Duration { return p.convertToUptime(time.Now()) }
+
+// ReadState returns the present reading for commit timestamps. On a leader it does not pass the end of the lease.
 func (p *PhysicalClock) ReadState() Reading {
-	reading := *p.state.Load()
-	reading.Time = reading.Time.AddDuration(time.Since(p.createdAt))
-	return reading
+	uptime := min(p.ReadUptime(), time.Duration(p.leaseEnd.Load()))
+	state := p.state.Load()
+	return Reading{state.origin.AddDuration(uptime - state.lead), state.isConfirmed && state.verdict != Disputed, state.lastStep}
+}
+
+// ReadConfirmedTime returns the time that other nodes compare, or 0 if the clock is unconfirmed or disputed.
+func (p *PhysicalClock) ReadConfirmedTime() Timestamp {
+	if state := p.state.Load(); state.isConfirmed && state.verdict != Disputed {
+		return state.origin.AddDuration(p.ReadUptime())
+	}
+	return 0
 }
 
 // IsConfirmed reports whether Synchronize has been called.
-func (p *PhysicalClock) IsConfirmed() bool { return p.state.Load().IsConfirmed }
+func (p *PhysicalClock) IsConfirmed() bool { return p.state.Load().isConfirmed }
 
 // ReadWallOrigin returns the time of the clock's creation according to the present wall clock. Only a step changes it.
 func (p *PhysicalClock) ReadWallOrigin() Timestamp {
 	now := time.Now()
-	return ConvertTime(clock.ToWallTime(now).Add(-now.Sub(p.createdAt)))
+	return ConvertTime(clock.ToWallTime(now).Add(-p.convertToUptime(now)))
 }
 
-// GetOrigin returns the time of the clock's creation according to the clock itself.
-func (p *PhysicalClock) GetOrigin() Timestamp { return p.state.Load().Time }
+// ReadOrigin returns the time of the clock's creation according to the clock itself, or to the wall clock until it is confirmed.
+func (p *PhysicalClock) ReadOrigin() Timestamp { return p.readOriginOf(p.state.Load()) }
+
+func (p *PhysicalClock) readOriginOf(state *physicalState) Timestamp {
+	if state.isConfirmed {
+		return state.origin
+	}
+	return p.ReadWallOrigin()
+}
+
+// correctTime implements Clock.CheckTime.
+func (p *PhysicalClock) correctTime(t time.Time) (time.Time, Verdict) {
+	// A new verdict is stored before its lease, so this order never pairs a new lease with an old state.
+	leaseEnd, uptime := time.Duration(p.leaseEnd.Load()), p.convertToUptime(t)
+	state := p.state.Load()
+	verdict := state.verdict
+	if uptime > leaseEnd {
+		verdict = Checking
+	}
+	if state.isConfirmed {
+		return state.origin.ToTime().Add(uptime - state.lead), verdict
+	}
+	return clock.ToWallTime(t).Add(-state.lead), verdict
+}
 
 // Synchronize confirms the clock, and sets the time of its creation to origin.
 func (p *PhysicalClock) Synchronize(origin Timestamp) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	previous, elapsed := p.state.Load(), time.Since(p.createdAt)
-	next := &Reading{Time: origin, IsConfirmed: true, LastStep: previous.LastStep}
-	if previous.IsConfirmed && origin.GetDurationSince(previous.Time).Abs() > MaxOffset {
-		next.LastStep = Step{previous.Time.AddDuration(elapsed), origin.AddDuration(elapsed), origin.AddDuration(p.steppedAfter)}
-		p.steppedAfter = elapsed
+	next, uptime := *p.state.Load(), p.ReadUptime()
+	correction := origin.GetDurationSince(p.readOriginOf(&next))
+	if next.isConfirmed && correction.Abs() > MaxOffset {
+		next.lastStep = Step{next.origin.AddDuration(uptime), origin.AddDuration(uptime), origin.AddDuration(p.steppedAfter)}
+		p.steppedAfter = uptime
 	}
-	p.state.Store(next)
+	next.origin, next.isConfirmed = origin, true
+	p.check.applyCorrection(correction)
+	p.publishState(next)
+}
+
+// publishState requires the mutex. It computes next.lead.
+func (p *PhysicalClock) publishState(next physicalState) {
+	if next.lead = 0; next.verdict == Disputed {
+		next.lead = p.check.findLead()
+	}
+	previous := p.state.Load()
+	from, to := p.readOriginOf(previous).AddDuration(-previous.lead), p.readOriginOf(&next).AddDuration(-next.lead)
+	if p.listener != nil && to.GetDurationSince(from) > MaxDisagreement {
+		p.listener.PrepareTimeAdvance(to.AddDuration(p.ReadUptime()))
+	}
+	p.state.Store(&next)
 }
 
 // ObserveCommit makes an unconfirmed clock continue from committed, if that is later.
@@ -80,7 +169,8 @@ func (p *PhysicalClock) ObserveCommit(committed Timestamp) {
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if state, origin := p.state.Load(), committed.AddDuration(-time.Since(p.createdAt)); !state.IsConfirmed && origin > state.Time {
-		p.state.Store(&Reading{Time: origin})
+	if next, origin := *p.state.Load(), committed.AddDuration(-p.ReadUptime()); !next.isConfirmed && origin > next.origin {
+		next.origin = origin
+		p.state.Store(&next)
 	}
 }

@@ -26,6 +26,7 @@ import (
 // A heartbeat response holds the follower's applied index in commit, "disk full" in reject, and "ticks
 // are punctual", "log-only", "delayed" and "stopping" in bits 0, 2, 3 and 4 of reject hint. The context of MsgTimeoutNow is the cause of the transfer.
 // MsgReadIndex and its answer hold an ID in index. The answer holds the leader's Unix milliseconds in log term.
+// Appends, heartbeats and their responses carry times, as clock_exchange.go describes.
 // Types 128 and 129 are a ping and its answer, whose context is a degradation.Ping.
 const (
 	wireVersion = 1

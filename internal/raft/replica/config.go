@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/slotkv/slotkv/internal/base/hlc"
 	"github.com/slotkv/slotkv/internal/raft/core"
 	"github.com/slotkv/slotkv/internal/raft/degradation"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
@@ -105,6 +106,8 @@ type Config struct {
 
 	// ReadClock is that of core.Config. It defaults to the wall clock.
 	ReadClock func() int64
+	// Clock, if set, is compared with the followers' clocks on every append and heartbeat.
+	Clock *hlc.PhysicalClock
 	// FS defaults to the operating system's file system.
 	FS vfs.FS
 	// TickFactor multiplies the tick interval, and so the timeouts after which a slow leader is

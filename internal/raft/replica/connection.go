@@ -32,6 +32,8 @@ type connection struct {
 	isReading atomic.Bool
 	// counters are those at the last TakeSegmentCounts. Replica.mutex guards them.
 	counters transport.SocketCounters
+	// requestUptime is the leader's uptime in the last append or heartbeat that has been read, or 0.
+	requestUptime atomic.Uint64
 
 	mutex sync.Mutex
 	queue []*raftpb.Message
@@ -63,7 +65,7 @@ func (c *connection) Close() { go c.stream.Close() }
 
 // Send leaves the write to the end of the step.
 func (c *connection) Send(message *raftpb.Message) {
-	if c.enqueue(message) {
+	if c.attachTime(message); c.enqueue(message) {
 		c.replica.unflushed = append(c.replica.unflushed, c)
 	}
 }

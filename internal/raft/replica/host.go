@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/clock"
+	"github.com/slotkv/slotkv/internal/base/hlc"
 	"github.com/slotkv/slotkv/internal/raft/core"
 )
 
@@ -55,6 +56,7 @@ func (r *Replica) runTimer(name core.Timer) {
 		}
 		if name == core.TimerTick {
 			r.pollSlowRead()
+			r.notifyClock((*hlc.PhysicalClock).RecordTick)
 		}
 		r.node.HandleTimer(name, lateness/time.Duration(r.config.TickFactor))
 	}
@@ -71,11 +73,15 @@ func (h host) RequestTask(task core.Task) { h.taskSignals[task].notify() }
 
 func (h host) RunCallback(callback func()) { go callback() }
 
-func (h host) BeginLeadership() { h.leadership, h.cancelLeadership = context.WithCancel(h.lifetime) }
+func (h host) BeginLeadership() {
+	h.leadership, h.cancelLeadership = context.WithCancel(h.lifetime)
+	h.notifyClock((*hlc.PhysicalClock).BeginLeadership)
+}
 
 func (h host) EndLeadership() {
 	if h.cancelLeadership != nil {
 		h.cancelLeadership()
+		h.notifyClock((*hlc.PhysicalClock).EndLeadership)
 	}
 }
 

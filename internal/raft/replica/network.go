@@ -157,6 +157,7 @@ func (r *Replica) readMessages(c *connection, adopted *core.Connection, peer cor
 		if err != nil {
 			return
 		}
+		c.observeTime(message, peer.Address)
 		if messages = append(messages, message); hasBufferedFrame(reader) {
 			continue
 		}

@@ -97,6 +97,8 @@ type Context struct {
 	ScriptTimeLimit time.Duration
 	// Clock is the source of NowMillis. It is nil outside a node.
 	Clock *hlc.Clock
+	// IsTimeDisputed means that NowMillis is only the earliest of the replicas' times, from which no expiry may be computed.
+	IsTimeDisputed bool
 	// ScriptCopies has the SHA-1 of each script whose body a router has supplied for EVALSHA. The value is false if it predates SCRIPT FLUSH.
 	ScriptCopies map[string]bool
 	// ArrivalMillis is when the request was received, or 0.

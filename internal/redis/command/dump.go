@@ -172,7 +172,7 @@ func runRestore(c *Context) error {
 		return Error("ERR Invalid TTL value, must be >= 0")
 	}
 	if expireAtMillis > 0 {
-		expireAtMillis, err = unit.parseExpiry(c.Args[2], 1, c.NowMillis, "restore")
+		expireAtMillis, err = unit.parseExpiry(c, c.Args[2], 1, "restore")
 	}
 	if err != nil {
 		return err

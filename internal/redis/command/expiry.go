@@ -75,7 +75,7 @@ func newExpireHandler(unit timeUnit, name string) func(*Context) error {
 		if err != nil {
 			return err
 		}
-		expireAtMillis, err := unit.parseExpiry(c.Args[2], math.MinInt64, c.NowMillis, name)
+		expireAtMillis, err := unit.parseExpiry(c, c.Args[2], math.MinInt64, name)
 		if err != nil {
 			return err
 		}

@@ -106,7 +106,7 @@ func newHExpireHandler(unit timeUnit, name string) func(*Context) error {
 		if err != nil {
 			return err
 		}
-		expireAtMillis, err := unit.parseExpiry(c.Args[2], 0, c.NowMillis, name)
+		expireAtMillis, err := unit.parseExpiry(c, c.Args[2], 0, name)
 		if err != nil {
 			return err
 		}
@@ -194,7 +194,7 @@ func (c *Context) openFieldWrite(allowed optionFlags, argumentsPerField int, nam
 		write.hash, err = c.openFieldsForWrite(keyspace.TypeHash, write.fields, argumentsPerField)
 	}
 	if err == nil && write.has(optionExpiry) {
-		write.expireAtMillis, err = write.unit.parseExpiry(write.expiry, 0, c.NowMillis, name)
+		write.expireAtMillis, err = write.unit.parseExpiry(c, write.expiry, 0, name)
 	}
 	if err == nil && write.expireAtMillis != 0 {
 		err = write.hash.PrepareExpiry(write.expireAtMillis, c.GetPartialCommitFunc())

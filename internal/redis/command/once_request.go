@@ -49,9 +49,11 @@ func splitOnceArguments(args [][]byte) (unit timeUnit, timeArgument []byte, wrap
 func (c *Context) parseOnceRequest(args [][]byte) (request onceRequest, err error) {
 	unit, timeArgument, wrappedArgs := splitOnceArguments(args)
 	request = onceRequest{tokenKey: args[1], hasDeadline: unit.isAbsolute}
-	request.endMillis, err = unit.parseExpiry(timeArgument, 1, c.NowMillis, "once")
+	request.endMillis, err = unit.parseExpiry(c, timeArgument, 1, "once")
 	switch {
 	case err != nil:
+	case c.IsTimeDisputed:
+		err = ErrClocksDisagree
 	case (request.hasDeadline || len(wrappedArgs) == 0) && !c.ClusterVersion.Supports(clusterversion.OnceDeadlines):
 		err = Errorf("ERR this form of ONCE needs cluster version %d, and the shard has %d; finish the upgrade",
 			clusterversion.OnceDeadlines, c.ClusterVersion)

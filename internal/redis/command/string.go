@@ -129,7 +129,7 @@ func runGetEx(c *Context) error {
 	if err != nil {
 		return err
 	}
-	expireAtMillis, err := options.resolveExpiry(c.NowMillis, 0, "getex")
+	expireAtMillis, err := options.resolveExpiry(c, 0, "getex")
 	if err != nil {
 		return err
 	}
@@ -197,7 +197,7 @@ func runSet(c *Context) error {
 	} else {
 		record = c.LookupWithoutPayload(c.Args[1])
 	}
-	expireAtMillis, err := options.resolveExpiry(c.NowMillis, record.ExpireAtMillis, "set")
+	expireAtMillis, err := options.resolveExpiry(c, record.ExpireAtMillis, "set")
 	if err != nil {
 		return err
 	}
@@ -231,7 +231,7 @@ func runSetNX(c *Context) error {
 
 func newSetExHandler(unit timeUnit, name string) func(*Context) error {
 	return func(c *Context) error {
-		expireAtMillis, err := unit.parseExpiry(c.Args[2], 1, c.NowMillis, name)
+		expireAtMillis, err := unit.parseExpiry(c, c.Args[2], 1, name)
 		if err != nil {
 			return err
 		}
@@ -290,7 +290,7 @@ func (c *Context) storeStrings(pairs [][]byte, options writeOptions, name string
 	if len(pairs)%2 != 0 {
 		return false, NewArityError(name)
 	}
-	expireAtMillis, err := options.resolveExpiry(c.NowMillis, 0, name)
+	expireAtMillis, err := options.resolveExpiry(c, 0, name)
 	if err != nil {
 		return false, err
 	}

@@ -1,6 +1,10 @@
 package command
 
-import "math"
+import (
+	"math"
+
+	"github.com/slotkv/slotkv/internal/redis/outcome"
+)
 
 // timeUnit says how a command expresses an expiry.
 type timeUnit struct {
@@ -15,15 +19,21 @@ var (
 	absoluteMillis  = timeUnit{millisPerUnit: 1, isAbsolute: true}
 )
 
+// ErrClocksDisagree refuses a command whose effect depends on the present time while Context.IsTimeDisputed is set.
+var ErrClocksDisagree = outcome.NewRefusal(outcome.ClocksDisagree)
+
 // parseExpiry converts an argument of at least minimum to Unix milliseconds. It
 // maps times before the epoch to 1, because 0 means no expiry.
-func (u timeUnit) parseExpiry(argument []byte, minimum, nowMillis int64, commandName string) (int64, error) {
+func (u timeUnit) parseExpiry(c *Context, argument []byte, minimum int64, commandName string) (int64, error) {
 	value, err := ParseInt(argument)
 	if err != nil {
 		return 0, err
 	}
+	nowMillis := c.NowMillis
 	if u.isAbsolute {
 		nowMillis = 0
+	} else if c.IsTimeDisputed {
+		return 0, ErrClocksDisagree
 	}
 	if value < max(minimum, math.MinInt64/u.millisPerUnit) || value > (math.MaxInt64-nowMillis)/u.millisPerUnit {
 		return 0, Errorf("ERR invalid expire time in '%s' command", commandName)
@@ -123,10 +133,10 @@ func (o *writeOptions) allowsKey(exists bool) bool {
 }
 
 // resolveExpiry returns the expiry that the options ask for, or 0 for none.
-func (o *writeOptions) resolveExpiry(nowMillis, currentMillis int64, commandName string) (int64, error) {
+func (o *writeOptions) resolveExpiry(c *Context, currentMillis int64, commandName string) (int64, error) {
 	switch {
 	case o.has(optionExpiry):
-		return o.unit.parseExpiry(o.expiry, 1, nowMillis, commandName)
+		return o.unit.parseExpiry(c, o.expiry, 1, commandName)
 	case o.has(optionKeepTTL):
 		return currentMillis, nil
 	}

@@ -46,6 +46,8 @@ const (
 	Timeout Cause = 19
 	// OutOfSequence means that an import's write does not follow the slot's last one.
 	OutOfSequence Cause = 20
+	// ClocksDisagree means that the command needs the present time, and that no majority of the clocks agrees on it.
+	ClocksDisagree Cause = 21
 )
 
 // Error codes of replies.
@@ -91,6 +93,9 @@ var causeDefinitions = [...]causeDefinition{
 	Interrupted:    {"interrupted", CodeUnavailable, "the command was interrupted", false},
 	Timeout:        {"timeout", CodeUnavailable, "the request's deadline passed", false},
 	OutOfSequence:  {"out_of_sequence", CodeTryAgain, "the write does not follow the slot's last one", false},
+	ClocksDisagree: {
+		"clocks_disagree", CodeUnavailable, "the clocks of the shard's replicas disagree, so it accepts no relative TTL, ONCE or TIME", false,
+	},
 }
 
 func (c Cause) getDefinition() *causeDefinition {

@@ -125,7 +125,7 @@ func (b *Barriers) Check(id slot.ID, isWrite bool, now time.Time) (refusal outco
 		return outcome.Error{}, false
 	}
 	switch barrier.Cause {
-	case outcome.Memory, outcome.DiskFull, outcome.OutOfSequence, outcome.NotLeader, outcome.LeadershipLost:
+	case outcome.Memory, outcome.DiskFull, outcome.OutOfSequence, outcome.ClocksDisagree, outcome.NotLeader, outcome.LeadershipLost:
 		// These causes concern only the command that was refused first.
 		return outcome.NewRefusal(outcome.EarlierRefusal), true
 	default:

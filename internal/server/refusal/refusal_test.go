@@ -52,7 +52,7 @@ func findCause(b *Barriers, isWrite bool, elapsed time.Duration) outcome.Cause {
 }
 
 func TestBarrierOfEachCauseCoversTheArrivedInputHoweverLate(t *testing.T) {
-	for cause := outcome.NoLeader; cause <= outcome.OutOfSequence; cause++ {
+	for cause := outcome.NoLeader; cause <= outcome.ClocksDisagree; cause++ {
 		var b Barriers
 		b.Raise(refusedSlot, cause, startTime)
 		b.Advance(InputPosition{ConsumedEnd: 10, ArrivedEnd: 11}, startTime)

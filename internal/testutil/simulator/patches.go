@@ -113,7 +113,7 @@ func importRuntime(o mutationtest.Overlay, path, packageName string, otherPaths 
 	return o.Replace(path, "\npackage "+packageName+"\n", "\npackage "+packageName+imports+"\n")
 }
 
-// separateProcessState gives each simulated process its own failpoints and clock offset, and each test its own durability markers.
+// separateProcessState gives each simulated process its own failpoints and clock faults, and each test its own durability markers.
 func separateProcessState(o mutationtest.Overlay) error {
 	failpoints := GetSourcePath("rpc/failpoint/enabled.go")
 	o[GetSourcePath("rpc/failpoint/simulation_overlay.go")] = "package failpoint\n\nimport \"sync\"\n\n" +
@@ -123,10 +123,7 @@ func separateProcessState(o mutationtest.Overlay) error {
 		// The load of the real machine must not change a schedule. Simulated processors are never idle.
 		o.Prepend(GetSourcePath("migration/driver/processor_time.go"), "return 0, time.Duration(time.Now().UnixNano())", "readProcessorTime"),
 		importRuntime(o, wallClock, "clock"),
-		o.Replace(wallClock, "var OffsetMillis atomic.Int64", `var OffsetMillis processOffsets
-type processOffsets [1 << 16]atomic.Int64
-func (p *processOffsets) Load() int64 { return p[simulation.SimulationGetProcess()].Load() }
-func (p *processOffsets) Store(millis int64) { p[simulation.SimulationGetProcess()].Store(millis) }`),
+		o.Replace(wallClock, "var processFaults atomic", "var processFaults [1 << 16]atomic", "&processFaults", "&processFaults[simulation.SimulationGetProcess()]"),
 		importRuntime(o, failpoints, "failpoint"),
 		o.Prepend(failpoints, "barriers := &processBarriers[simulation.SimulationGetProcess()]", "RunHook", "HandleMethods"),
 		o.Replace(GetSourcePath("raft/raftlog/durability_marker.go"), "filepath.Join(tmpfsDirectory,", "filepath.Join(os.TempDir(),"),

@@ -16,8 +16,6 @@ import (
 // IsEnabled reports whether this binary contains the hooks.
 const IsEnabled = true
 
-const clockPollInterval = 50 * time.Millisecond
-
 func init() { vfs.Default = InstallHooks(vfs.Default) }
 
 // InstallHooks enables the faults that the environment selects, and returns files with those of the disk.
@@ -27,21 +25,21 @@ func InstallHooks(files vfs.FS) vfs.FS {
 	}
 	if directory := os.Getenv(DirectoryVariable); directory != "" {
 		files = NewUndoFS(files, directory)
-		loadClockOffset(directory) // A process may start with a wrong clock.
-		go pollClockOffset(directory)
+		loadClockFaults(directory) // A process may start with a wrong clock.
+		go pollClockFaults(directory)
 	}
 	return files
 }
 
-func pollClockOffset(directory string) {
+func pollClockFaults(directory string) {
 	for range time.Tick(clockPollInterval) {
-		loadClockOffset(directory)
+		loadClockFaults(directory)
 	}
 }
 
-func loadClockOffset(directory string) {
+func loadClockFaults(directory string) {
 	// A missing file means no offset.
 	content, _ := os.ReadFile(filepath.Join(directory, clockOffsetFile))
 	offsetMillis, _ := strconv.ParseInt(string(content), 10, 64)
-	clock.OffsetMillis.Store(offsetMillis)
+	clock.SetFaults(clock.Faults{WallOffset: time.Duration(offsetMillis) * time.Millisecond, Skews: readSkews(directory)})
 }
