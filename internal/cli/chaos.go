@@ -23,7 +23,7 @@ func newChaosCommand() *cobra.Command {
 		Long: `Start a temporary cluster, keep slots moving under load, and inject random faults. Then check the clients'
 history for linearizability and for the conservation of coins and items, and compare the replicas.
 The run lasts until --duration, --min-migrations and --min-faults are all reached.
-The faults power-loss and clock-jump need a binary built with -tags failpoints.`,
+The fault power-loss and the clock faults need a binary built with -tags failpoints.`,
 		Args: cobra.NoArgs,
 	}
 	var config chaos.Config

@@ -120,6 +120,7 @@ func (m *clockMonitor) beginQuorumRoundIfChecking() {
 func (m *clockMonitor) compareClocks(ctx context.Context, voters []clockVoter, timeout time.Duration, isDone func() bool) (isAgreed bool) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
+	m.physical.FollowWallClock()
 	startedAt, wasConfirmed := m.physical.ReadUptime(), m.physical.IsConfirmed()
 	c := &clockComparison{voters: voters, ownAddress: m.endpoint.GetAddress(), wallAnswers: clockAnswers{}, confirmedAnswers: clockAnswers{}}
 	for probe := range m.probePeers(ctx, voters, wasConfirmed) {
@@ -151,7 +152,7 @@ func (m *clockMonitor) applyComparison(c *clockComparison, startedAt time.Durati
 	if startedAt < m.decidedStartedAt {
 		return false // The answers may precede a stop of the clock that the later comparison has corrected.
 	}
-	c.isConfirmed, c.ownOrigin, c.wallOrigin = m.physical.IsConfirmed(), m.physical.ReadOrigin(), m.physical.ReadWallOrigin()
+	c.isConfirmed, c.ownOrigin, c.wallOrigin = m.physical.IsConfirmed(), m.physical.GetOrigin(), m.physical.ReadWallOrigin()
 	origin, isAgreed := c.chooseOrigin()
 	if !isAgreed && !isComplete {
 		return false

@@ -97,7 +97,7 @@ func (v clockVotes) findBounds(voters []clockVoter) (_ clockBounds, hasMajority 
 type clockComparison struct {
 	voters     []clockVoter
 	ownAddress string
-	// ownOrigin is that of the confirmed clock if isConfirmed, and otherwise equals wallOrigin.
+	// ownOrigin is that of the confirmed clock if isConfirmed, and otherwise that of the wall clock at the start of the comparison.
 	ownOrigin, wallOrigin         hlc.Timestamp
 	isConfirmed                   bool
 	wallAnswers, confirmedAnswers clockAnswers

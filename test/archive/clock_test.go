@@ -168,14 +168,18 @@ func TestJumpOfAllClocksPrunesNothing(t *testing.T) {
 	}
 }
 
+// listMajorityOfFirstShard returns a majority of the nodes whose clocks the first of three shards compares, which is no majority for the others.
+func (c *archivedCluster) listMajorityOfFirstShard() []*clustertest.Process {
+	return append(c.ListShardNodes(0), c.FindFollowers(1)[0])
+}
+
 // startClusterWithShardAhead returns a time at which both keys were "old". The clocks of shard 0 then gain dayOffset.
 func startClusterWithShardAhead(t *testing.T) (_ *archivedCluster, toTime string) {
 	c, shiftClock := startClusterOnMachines(t, 3, false)
 	c.startArchive()
 	toTime = c.writeValues("old")
 	c.waitUntilArchived()
-	// Shard 0 then has a majority of the clocks that it lists, and no other shard has.
-	shiftClock.stepClocks(append(c.ListShardNodes(0), c.FindFollowers(1)[0]), dayOffset)
+	shiftClock.stepClocks(c.listMajorityOfFirstShard(), dayOffset)
 	c.writeValues("new")
 	return c, toTime
 }

@@ -163,8 +163,7 @@ func TestResumedRestoreReportsNoUndoTimeThatItsFirstAttemptLacked(t *testing.T) 
 	c.startArchive()
 	options := c.makeRestoreOptions(c.writeValues("restored"))
 	c.writeValues("present")
-	c.Kill(c.FindFollowers(1)[0]) // Shard 0 then has a majority of the clocks that it compares.
-	shiftClock.stepClocks(c.ListShardNodes(0), offset)
+	shiftClock.stepClocks(c.listMajorityOfFirstShard(), offset)
 	time.Sleep(2 * offset)
 
 	// The last shard restores highKey with a timestamp before the start of the restore.

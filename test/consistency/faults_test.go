@@ -6,6 +6,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -15,7 +16,7 @@ import (
 	"github.com/slotkv/slotkv/internal/tools/chaos/injector"
 )
 
-// startCluster starts the cluster, with an injector of all faults but clock jumps, which the lease check cannot follow.
+// startCluster starts the cluster, with an injector of all faults but those of clocks, which the lease check cannot follow.
 func (e *experiment) startCluster() {
 	e.injector = &injector.Injector{
 		Cluster: e.cluster.Cluster, Network: e.cluster.Network, Client: e.cluster.Admin, SuspendWrites: e.suspendWrites,
@@ -27,7 +28,7 @@ func (e *experiment) startCluster() {
 			e.t.Logf("%v: %s on %s", fault.StartedAt.Sub(e.start).Round(time.Millisecond), fault.Name, fault.Detail)
 		},
 	}
-	err := e.injector.Prepare(slices.DeleteFunc(injector.ListFaultNames(), func(name string) bool { return name == "clock-jump" }), true)
+	err := e.injector.Prepare(slices.DeleteFunc(injector.ListFaultNames(), func(name string) bool { return strings.HasPrefix(name, "clock-") }), true)
 	require.NoError(e.t, err)
 	e.cluster.StartAll()
 	e.injector.GetStatus, err = injector.WatchStatus(e.context, e.cluster.Admin)

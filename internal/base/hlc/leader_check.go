@@ -158,7 +158,7 @@ func (p *PhysicalClock) RecordAnswer(address string, answer Answer) {
 		return
 	}
 	state, knownOffset := p.state.Load(), p.check.peers[address].offset
-	origin := p.readOriginOf(state)
+	origin := state.getExpiryOrigin()
 	offset := origin.GetDurationSince(answer.FindNearestOrigin(origin.AddDuration(-knownOffset)))
 	isChanged, isAgreeing := (offset-knownOffset).Abs() > maxUncomparedDrift, offset.Abs() <= MaxDisagreement
 	if isChanged {
@@ -172,6 +172,23 @@ func (p *PhysicalClock) RecordAnswer(address string, answer Answer) {
 		p.beginCheck()
 	case isChanged && state.verdict == Disputed:
 		p.setVerdict(Disputed) // It updates the lead.
+	}
+}
+
+// RecordSendTime starts a check if a message of the replica at address has arrived before it was sent. Such messages
+// accumulate while a leader's machine is paused, so they end the use of its clock sooner than the next answer.
+func (p *PhysicalClock) RecordSendTime(address string, sentAt Timestamp) {
+	if p.leaseEnd.Load() == unlimitedLease {
+		return
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	state := p.state.Load()
+	offset := state.getExpiryOrigin().AddDuration(p.ReadUptime()).GetDurationSince(sentAt)
+	if p.check.isLeader && state.verdict == Trusted && offset < min(p.check.peers[address].offset, 0)-MaxDisagreement {
+		p.check.peers[address] = peerOffset{offset, true}
+		p.beginCheck()
+		p.RequestComparison()
 	}
 }
 

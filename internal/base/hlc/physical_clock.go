@@ -31,12 +31,21 @@ const unlimitedLease = math.MaxInt64
 // physicalState is immutable.
 type physicalState struct {
 	// origin is the time at the uptime 0.
-	origin      Timestamp
+	origin Timestamp
+	// wallOrigin replaces origin for expiry until the clock is confirmed. It follows the wall clock only at FollowWallClock.
+	wallOrigin  Timestamp
 	isConfirmed bool
 	lastStep    Step
 	verdict     Verdict
 	// lead is how far the clock is ahead of the earliest replica's while the verdict is Disputed, and otherwise 0.
 	lead time.Duration
+}
+
+func (s *physicalState) getExpiryOrigin() Timestamp {
+	if s.isConfirmed {
+		return s.origin
+	}
+	return s.wallOrigin
 }
 
 // Listener follows the expiry time of a PhysicalClock. Its methods must neither block nor change the clock.
@@ -65,7 +74,7 @@ type Step struct {
 // NewPhysicalClock returns an unconfirmed clock that starts at the Unix epoch.
 func NewPhysicalClock() *PhysicalClock {
 	p := &PhysicalClock{createdAt: clock.ToMonotonicTime(time.Now()), comparisonRequests: make(chan struct{}, 1)}
-	p.state.Store(&physicalState{})
+	p.state.Store(&physicalState{wallOrigin: p.ReadWallOrigin()})
 	p.leaseEnd.Store(unlimitedLease)
 	p.check.peers = map[string]peerOffset{}
 	return p
@@ -109,15 +118,8 @@ func (p *PhysicalClock) ReadWallOrigin() Timestamp {
 	return ConvertTime(clock.ToWallTime(now).Add(-p.convertToUptime(now)))
 }
 
-// ReadOrigin returns the time of the clock's creation according to the clock itself, or to the wall clock until it is confirmed.
-func (p *PhysicalClock) ReadOrigin() Timestamp { return p.readOriginOf(p.state.Load()) }
-
-func (p *PhysicalClock) readOriginOf(state *physicalState) Timestamp {
-	if state.isConfirmed {
-		return state.origin
-	}
-	return p.ReadWallOrigin()
-}
+// GetOrigin returns the time of the clock's creation according to the clock itself, or to the wall clock until it is confirmed.
+func (p *PhysicalClock) GetOrigin() Timestamp { return p.state.Load().getExpiryOrigin() }
 
 // correctTime implements Clock.CheckTime.
 func (p *PhysicalClock) correctTime(t time.Time) (time.Time, Verdict) {
@@ -128,10 +130,26 @@ func (p *PhysicalClock) correctTime(t time.Time) (time.Time, Verdict) {
 	if uptime > leaseEnd {
 		verdict = Checking
 	}
-	if state.isConfirmed {
-		return state.origin.ToTime().Add(uptime - state.lead), verdict
+	return state.getExpiryOrigin().ToTime().Add(uptime - state.lead), verdict
+}
+
+// FollowWallClock makes an unconfirmed clock expire keys by the present wall clock. A leader checks a large step first.
+func (p *PhysicalClock) FollowWallClock() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.IsConfirmed() {
+		return
 	}
-	return clock.ToWallTime(t).Add(-state.lead), verdict
+	origin := p.ReadWallOrigin()
+	correction := origin.GetDurationSince(p.GetOrigin())
+	if p.check.isLeader && correction.Abs() > MaxDisagreement {
+		p.beginCheck()
+		p.RequestComparison()
+	}
+	next := *p.state.Load()
+	next.wallOrigin = origin
+	p.check.applyCorrection(correction)
+	p.publishState(next)
 }
 
 // Synchronize confirms the clock, and sets the time of its creation to origin.
@@ -139,7 +157,7 @@ func (p *PhysicalClock) Synchronize(origin Timestamp) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	next, uptime := *p.state.Load(), p.ReadUptime()
-	correction := origin.GetDurationSince(p.readOriginOf(&next))
+	correction := origin.GetDurationSince(next.getExpiryOrigin())
 	if next.isConfirmed && correction.Abs() > MaxOffset {
 		next.lastStep = Step{next.origin.AddDuration(uptime), origin.AddDuration(uptime), origin.AddDuration(p.steppedAfter)}
 		p.steppedAfter = uptime
@@ -155,7 +173,7 @@ func (p *PhysicalClock) publishState(next physicalState) {
 		next.lead = p.check.findLead()
 	}
 	previous := p.state.Load()
-	from, to := p.readOriginOf(previous).AddDuration(-previous.lead), p.readOriginOf(&next).AddDuration(-next.lead)
+	from, to := previous.getExpiryOrigin().AddDuration(-previous.lead), next.getExpiryOrigin().AddDuration(-next.lead)
 	if p.listener != nil && to.GetDurationSince(from) > MaxDisagreement {
 		p.listener.PrepareTimeAdvance(to.AddDuration(p.ReadUptime()))
 	}

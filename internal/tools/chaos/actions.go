@@ -13,7 +13,8 @@ import (
 
 const (
 	leaseMillis = "150"
-	// tokenSeconds exceeds every clock jump, so that no token expires before its retry.
+	// tokenSeconds is the TTL of tokens and wallets. It exceeds every clock jump, so that none expires in a run.
+	// The offset of a wrong zone is longer, so the history shows if a shard follows that zone.
 	tokenSeconds = "2592000"
 	itemCount    = 4
 )

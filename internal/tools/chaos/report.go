@@ -72,7 +72,7 @@ func (r *Report) WriteText(w io.Writer) {
 		fmt.Fprintf(w, "faults:\t%d: %s\n", sumCounts(r.Faults), bench.FormatCounts(r.Faults))
 		fmt.Fprintf(w, "\t%d began during a migration of their targets; %d unsynced file writes were lost\n", r.MidMigrationFaultCount, r.LostWriteCount)
 		if !faulthook.IsEnabled {
-			fmt.Fprintln(w, "\tpower-loss and clock-jump need a binary built with -tags failpoints")
+			fmt.Fprintln(w, "\tpower-loss and the clock faults need a binary built with -tags failpoints")
 		}
 	}
 	fmt.Fprintf(w, "players:\t%d operations checked, %d failed\n", r.PlayerOperationCount, r.PlayerFailureCount)

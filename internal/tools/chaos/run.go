@@ -102,7 +102,7 @@ func (r *run) Prepare(ctx context.Context, session *bench.Session) error {
 		_, err := session.Client.Do(ctx, shard.Primary, "SCRIPT", "LOAD", buyScript)
 		for _, id := range r.historySlots {
 			if err == nil && shard.Slots.Contains(id) {
-				_, err = session.Client.Do(ctx, shard.Primary, "SET", makeKey(id, r.id, "wallet"), history.InitialCoins)
+				_, err = session.Client.Do(ctx, shard.Primary, "SET", makeKey(id, r.id, "wallet"), history.InitialCoins, "EX", tokenSeconds)
 			}
 		}
 		if err != nil {

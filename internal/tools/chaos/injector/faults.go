@@ -160,14 +160,3 @@ func (f *fault) listBystanders() (bystanders []*localcluster.Process) {
 	}
 	return bystanders
 }
-
-// jumpClock leaves the offset in force until the next jump of the same process.
-func (f *fault) jumpClock(context.Context) (err error) {
-	for _, target := range f.targets {
-		limit := PickRandom(f.random, []time.Duration{time.Second, maxClockJump})
-		offset := PickDuration(f.random, -limit, limit).Round(time.Millisecond)
-		f.addNote("%s", offset)
-		err = errors.Join(err, faulthook.ShiftClock(f.getHookDirectory(target), offset))
-	}
-	return err
-}

@@ -33,7 +33,6 @@ const (
 	maxFaultGap      = time.Second
 	// writeDrainTime lets the last leases expire and be swept.
 	writeDrainTime = 750 * time.Millisecond
-	maxClockJump   = time.Hour
 	lockRetryDelay = 10 * time.Millisecond
 )
 
@@ -133,10 +132,17 @@ func (i *Injector) injectFault(ctx context.Context, kind faultKind, random *rand
 		groupCount = 1
 	}
 	f := &fault{Injector: i, random: random}
-	if kind.targetsRouters {
+	zoneIndex := 0
+	switch {
+	case kind.targetsRouters:
 		i.routers.Lock()
 		f.groups = []*raftGroup{&i.routers}
-	} else {
+	case kind.targetsZone:
+		f.groups, zoneIndex = i.raftGroups, random.IntN(api.ReplicaCount)
+		for _, group := range f.groups {
+			group.Lock()
+		}
+	default:
 		f.groups = i.lockGroups(random, groupCount)
 	}
 	f.duration = PickDuration(random, minFaultDuration, PickRandom(random, i.MaxDurations))
@@ -155,7 +161,11 @@ func (i *Injector) injectFault(ctx context.Context, kind faultKind, random *rand
 				return err
 			}
 		}
-		f.targets = append(f.targets, f.pickTargets(group, kind)...)
+		if kind.targetsZone {
+			f.targets = append(f.targets, group.processes[zoneIndex%len(group.processes)])
+		} else {
+			f.targets = append(f.targets, f.pickTargets(group, kind)...)
+		}
 	}
 	if i.PickMigrationOffset != nil && !kind.targetsRouters {
 		f.waitForMigration(ctx)

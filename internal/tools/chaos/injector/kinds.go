@@ -15,7 +15,9 @@ type faultKind struct {
 	destroysData bool
 	// targetsRouters leaves the fault out of a cluster without routers.
 	targetsRouters bool
-	inject         func(*fault, context.Context) error
+	// targetsZone makes the fault hit the replica with the same index in every group.
+	targetsZone bool
+	inject      func(*fault, context.Context) error
 }
 
 var faultKinds = []faultKind{
@@ -31,6 +33,9 @@ var faultKinds = []faultKind{
 	{name: "empty-disk", destroysData: true, inject: (*fault).emptyDisk},
 	{name: "old-disk", destroysData: true, inject: (*fault).restoreOldDisk},
 	{name: "clock-jump", needsHooks: true, inject: (*fault).jumpClock},
+	{name: "clock-stop", needsHooks: true, inject: (*fault).stopClock},
+	{name: "clock-drift", needsHooks: true, inject: (*fault).driftClock},
+	{name: "clock-zone", needsHooks: true, targetsZone: true, inject: (*fault).shiftZoneClocks},
 	{name: "kill-router", targetsRouters: true, inject: (*fault).kill},
 	{name: "terminate-router", targetsRouters: true, inject: (*fault).terminate},
 	{name: "pause-router", targetsRouters: true, inject: (*fault).pauseRouter},
