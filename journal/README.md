@@ -129,6 +129,7 @@ the [design pages](../docs/design/README.md) describe today's.
 ## Operation
 
 - [commit-timestamps](commit-timestamps.md): One order across shards, the cut of a backup, and wrong clocks.
+- [agreed-time](agreed-time.md): The time moves only as far as a majority of the listed machines requires, and a leader checks its clock on every quorum round.
 - [change-log](change-log.md): Spans, segments and rolling bases, with their cost.
 - [backup-format](backup-format.md): Shards write their own parts, as chunks that later backups reuse.
 - [parallel-snapshot-reads](parallel-snapshot-reads.md): Verify and backup read several ranges concurrently.

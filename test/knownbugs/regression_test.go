@@ -43,6 +43,12 @@ func TestTimeIsTheClockOfExpiry(t *testing.T) {
 	require.Equal(t, resultPassed, result, output)
 }
 
+func TestUnconfirmedLeaderExpiresNoKeyEarly(t *testing.T) {
+	t.Parallel()
+	result, output := runScript(t, buildBinaries(t), "unconfirmed_leader_expires_keys_early")
+	require.Equal(t, resultPassed, result, output)
+}
+
 // It overloads a shard, so it runs alone.
 func TestRebuildFinishesWhileWritesExceedTheRetainedLog(t *testing.T) {
 	result, output := runScript(t, buildBinaries(t), "rebuild_outlasts_retained_log")

@@ -6,7 +6,6 @@ package knownbugs
 var bugsSinceRelease050 = []knownBug{
 	// Wrong answers.
 	{script: "once_applies_after_its_ttl"},
-	{script: "unconfirmed_leader_expires_keys_early"},
 	{script: "command_passes_pop_on_several_slots"},
 	{script: "push_passes_waits_of_another_router"},
 

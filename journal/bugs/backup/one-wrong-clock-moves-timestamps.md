@@ -12,4 +12,4 @@ and records [inexact times](restore-of-inexact-time.md).
 **Cost.** A leader whose clock is unconfirmed starts up to 500 ms later. If two restarted replicas differ by over 100 ms and no third machine answers, their times are inexact until one does.
 
 **Test.** `TestOneMachineWithAWrongClockBesideADeadOneReachesNoTimestamp`, `TestNodeThatRestartsWithAWrongClockTakesTheConfirmedTimeOfItsOnlyPeer` and
-`TestUnconfirmedLeaderServesPrunesNothingAndRecordsInexactTimes` in `test/archive`; `TestClockVotesCountEachMachineOnce`.
+`TestUnconfirmedLeaderServesPrunesNothingAndRecordsInexactTimes` in `test/archive`; `TestAgreedTimeMovesOnlyAsFarAsAMajorityOfTheListedMachinesRequires`.

@@ -1,7 +1,6 @@
-"""A leader whose clock is ahead deletes keys early if no majority has confirmed any clock since the replicas started.
+"""A leader whose clock is ahead must delete no key early, even if no majority has confirmed any clock since the replicas started.
 
-Cause: two clocks that differ are a tie, so the leader uses its own.
-journal/bugs/commands/wrong-leader-clock-expires-keys.md shows that it cannot know the time.
+Two clocks that differ are a tie, so the leader expires keys by the earlier one.
 
 --control starts all three replicas, of which two outvote the wrong clock.
 """
