@@ -39,7 +39,7 @@ type shardHost struct {
 	readTraffic         func() protocol.Traffic
 	countClientBytes    func() int64
 	takePeakQueuedCount func() int
-	hasWokenClient      func(slot.ID) bool
+	hasWokenClient      func(slot.ID, time.Time) bool
 	clientMemory        *membudget.Budget
 	memoryBytes         int64
 	diskReserveBytes    int64

@@ -187,5 +187,7 @@ func (w *keyWaiter) release() {
 	w.memory.Release()
 }
 
-// HasWokenClient reports whether a blocked command on slot id has been woken and has not run yet.
-func (s *Server) HasWokenClient(id slot.ID) bool { return s.waiters.HasReadyWaiter(id) }
+// HasWokenClient reports whether a blocked command on slot id has been woken before limit and has not run yet.
+func (s *Server) HasWokenClient(id slot.ID, limit time.Time) bool {
+	return s.waiters.HasWaiterWokenBefore(id, limit)
+}

@@ -178,7 +178,7 @@ func New(config Config) (*Server, error) {
 		connections:     map[int64]*client{},
 		replyGroups:     replyGroups{byCommit: map[<-chan struct{}]*replyGroup{}},
 		readGroups:      readGroups{byBarrier: map[<-chan struct{}][]pendingTurn{}},
-		waiters:         blocking.NewQueues(),
+		waiters:         blocking.NewQueues(config.Clock),
 		handshakes:      clientconn.NewHandshakeLimiter(config.ClientMemoryBytes),
 		controllerRelay: admin.NewControllerRelay(config.Admin),
 		keylessCalls:    semaphore.NewWeighted(admin.MaxRelayedCount),

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"time"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/storage"
@@ -43,10 +44,10 @@ func (l *Leader) HoldWrites(ctx context.Context, slots slot.Set) error {
 }
 
 // HasWokenClient reports whether Config.HasWokenClient holds for one of slots.
-func (l *Leader) HasWokenClient(slots slot.Set) bool {
+func (l *Leader) HasWokenClient(slots slot.Set, limit time.Time) bool {
 	if hasWokenClient := l.shard.config.HasWokenClient; hasWokenClient != nil {
 		for id := range slots.All() {
-			if hasWokenClient(id) {
+			if hasWokenClient(id, limit) {
 				return true
 			}
 		}

@@ -50,8 +50,8 @@ type Config struct {
 	OnCommit func(latency time.Duration)
 	// IsDiskFull makes the leader refuse writes that do not free space.
 	IsDiskFull func() bool
-	// HasWokenClient, if set, reports whether a blocked command on a slot has been woken and has not run yet. It must not block.
-	HasWokenClient func(slot.ID) bool
+	// HasWokenClient, if set, reports whether a blocked command on a slot has been woken before limit and has not run yet.
+	HasWokenClient func(id slot.ID, limit time.Time) bool
 	// ClientMemory, if set, bounds the memory of all running scripts and sorts.
 	ClientMemory *membudget.Budget
 	// ScriptTimeLimit replaces the default unless it is 0.

@@ -46,6 +46,8 @@ type export struct {
 	changes  changeReader
 	throttle *writeThrottle
 	versions versionGuard
+	// wakeupLimit is set while the hold waits for the clients that are woken before it.
+	wakeupLimit time.Time
 	// hasEstimateTimedOut ends the estimates of the progress, which delay all events.
 	hasEstimateTimedOut bool
 	hasSentChanges      bool

@@ -11,13 +11,27 @@ import (
 	"github.com/slotkv/slotkv/internal/shard"
 )
 
+// maxWakeupDelay is how long a hold waits for a moment without a woken client. Busy queues may have none, so later wakeups do not count.
+const maxWakeupDelay = 100 * time.Millisecond
+
 func (x *export) HasLongTransaction(arrivalLimit time.Time) bool {
 	return x.leader.HasLongTransaction(x.spec.Slots, arrivalLimit)
 }
 
 // HasLongBacklog includes the pops of woken clients, which would reach the destination in any order.
 func (x *export) HasLongBacklog() bool {
-	return x.leader.HasLongBacklog() || x.leader.HasWokenClient(x.spec.Slots)
+	if x.leader.HasLongBacklog() {
+		x.wakeupLimit = time.Time{}
+		return true
+	}
+	if x.wakeupLimit.IsZero() {
+		x.wakeupLimit = time.Now().Add(maxWakeupDelay)
+	}
+	hasWokenClient := x.leader.HasWokenClient(x.spec.Slots, x.wakeupLimit)
+	if !hasWokenClient {
+		x.wakeupLimit = time.Time{}
+	}
+	return hasWokenClient
 }
 
 func (x *export) HoldWrites() {

@@ -3,6 +3,7 @@ package driver
 import (
 	"math"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -27,7 +28,7 @@ func (emptyOwnership) GetRetainedIndex() uint64               { return math.MaxU
 func TestWokenClientPostponesOnlyTheHoldOfItsSlot(t *testing.T) {
 	const wokenSlot = 7
 	endpoint, directory := transporttest.StartEndpoint(t), t.TempDir()
-	source := shard.New(shard.Config{Store: storagetest.NewStore(t), Endpoint: endpoint, HasWokenClient: func(id slot.ID) bool { return id == wokenSlot }})
+	source := shard.New(shard.Config{Store: storagetest.NewStore(t), Endpoint: endpoint, HasWokenClient: func(id slot.ID, _ time.Time) bool { return id == wokenSlot }})
 	require.NoError(t, source.Open(emptyOwnership{}, replica.Config{
 		Directory: directory, Group: "test", Endpoint: endpoint, Peers: []string{endpoint.GetAddress()}, MayBootstrap: true,
 	}))

@@ -13,6 +13,7 @@ import (
 
 	"github.com/tidwall/btree"
 
+	"github.com/slotkv/slotkv/internal/base/hlc"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/keyspace"
 	"github.com/slotkv/slotkv/internal/shard"
@@ -40,6 +41,7 @@ type queueKey struct {
 // the other commands of its slot yield, so it is served directly after the push.
 // See journal/blocked-client-order.md.
 type Queues struct {
+	clock *hlc.Clock
 	mutex sync.Mutex
 	byKey map[queueKey][]*Waiter
 	// queueCounts holds the number of queues in byKey for each queueKey.key.
@@ -63,9 +65,10 @@ type Queues struct {
 	slotStalledCounts [slot.Count]atomic.Int32
 }
 
-// NewQueues returns empty queues.
-func NewQueues() *Queues {
+// NewQueues returns empty queues. clock, unless it is nil, replaces the wall clock in the order of the waiters.
+func NewQueues(clock *hlc.Clock) *Queues {
 	return &Queues{
+		clock: clock,
 		byKey: map[queueKey][]*Waiter{}, queueCounts: map[string]int{}, readyBySlot: map[slot.ID]map[*Waiter]chan struct{}{},
 		deferredTimeouts: map[queueKey]map[*Waiter]struct{}{}, linkCounts: map[uint32]int{},
 	}
@@ -76,12 +79,31 @@ func (q *Queues) HasReadyWaiter(id slot.ID) bool {
 	return q.readyCount.Load() != 0 && q.slotReadyCounts[id].Load() != 0
 }
 
+// HasWaiterWokenBefore reports whether a waiter of slot id is ready because of an event before limit.
+func (q *Queues) HasWaiterWokenBefore(id slot.ID, limit time.Time) bool {
+	if !q.HasReadyWaiter(id) {
+		return false
+	}
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for waiter := range q.readyBySlot[id] {
+		if !waiter.wokenAt.After(limit) {
+			return true
+		}
+	}
+	return false
+}
+
 // Join appends waiter to the queue of each of its keys. It is ready if it heads one. A waiter that has had to leave another node or
 // leader term passes the Unix time at which it blocked as blockedMicros, and precedes those that have blocked later. Others pass 0.
 func (q *Queues) Join(waiter *Waiter, blockedMicros uint64) {
+	now := time.Now()
+	if q.clock != nil {
+		now = q.clock.CorrectTime(now)
+	}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	waiter.blockedMicros = cmp.Or(blockedMicros, max(uint64(time.Now().UnixMicro()), q.lastBlockedMicros))
+	waiter.blockedMicros = cmp.Or(blockedMicros, max(uint64(now.UnixMicro()), q.lastBlockedMicros))
 	q.lastBlockedMicros = max(q.lastBlockedMicros, waiter.blockedMicros)
 	q.countLinksLocked(waiter, 1)
 	for _, key := range waiter.keys {
@@ -144,7 +166,9 @@ func (q *Queues) Leave(waiter *Waiter, isRefused bool) {
 		if index > 0 {
 			continue
 		}
-		q.markReadyLocked(queue[0])
+		if q.markReadyLocked(queue[0]); waiter.IsReady() && waiter.wokenAt.Before(queue[0].wokenAt) {
+			queue[0].wokenAt = waiter.wokenAt // One push may serve both.
+		}
 		queue[0].wake()
 		if isRefused && !waiter.followsRefusal {
 			for _, other := range queue {
@@ -174,6 +198,7 @@ func (q *Queues) markReadyLocked(waiter *Waiter) {
 	}
 	if q.readyBySlot[id][waiter] == nil {
 		q.readyBySlot[id][waiter] = make(chan struct{})
+		waiter.wokenAt = time.Now()
 		waiter.isReady.Store(true)
 		q.updateRankIndexLocked(waiter)
 		q.readyCount.Add(1)

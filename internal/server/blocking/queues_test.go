@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/slotkv/slotkv/internal/base/hlc"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/keyspace"
@@ -41,7 +42,7 @@ func findPredecessor(q *Queues, request *Request) *Waiter {
 }
 
 func TestEachOfManyWokenWaitersYieldsToThePreviousPushOnItsTag(t *testing.T) {
-	queues, tags := NewQueues(), []string{"b", "other"}
+	queues, tags := NewQueues(nil), []string{"b", "other"}
 	var requests []*Request
 	for index := range 1000 {
 		requests = append(requests, joinAndPush(queues, fmt.Sprintf("{%s}%d", tags[index%len(tags)], index)))
@@ -62,7 +63,7 @@ func TestWaiterOnManyKeysPassesOnTheRankOfEach(t *testing.T) {
 	for index := range 1000 {
 		keys = append(keys, fmt.Sprint("{b}", index))
 	}
-	queues := NewQueues()
+	queues := NewQueues(nil)
 	head := joinLists(queues, keys...)
 	var successors []*Waiter
 	for _, key := range keys {
@@ -77,7 +78,7 @@ func TestWaiterOnManyKeysPassesOnTheRankOfEach(t *testing.T) {
 }
 
 func TestChangeOfARankRestartsTheYieldsOfWaiters(t *testing.T) {
-	queues := NewQueues()
+	queues := NewQueues(nil)
 	first, second := joinLists(queues, "{b}shared"), joinLists(queues, "{b}other", "{b}shared")
 	predecessor, hasRun := queues.FindPredecessor(second)
 	require.Same(t, first.Waiter, predecessor)
@@ -102,7 +103,7 @@ func startYield(q *Queues, request *Request) (hasEnded *atomic.Bool) {
 
 func TestYieldToAnEarlierPushHasNoLimitUnlessAWaiterIsStalled(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		queues := NewQueues()
+		queues := NewQueues(nil)
 		earlier := joinAndPush(queues, "{b}a")
 		hasYieldEnded := startYield(queues, joinAndPush(queues, "{b}c"))
 		time.Sleep(100 * maxYield)
@@ -115,7 +116,7 @@ func TestYieldToAnEarlierPushHasNoLimitUnlessAWaiterIsStalled(t *testing.T) {
 
 func TestOnlyAnUnlinkedWaiterPassesAStalledOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		queues := NewQueues()
+		queues := NewQueues(nil)
 		stalled, head := joinAndPush(queues, "{b}stalled").Waiter, joinLists(queues, "{b}shared")
 		second := joinAndPush(queues, "{b}other", "{b}shared")
 		queues.RecordWakeup(head.Key, keyspace.TypeList)
@@ -137,4 +138,29 @@ func TestOnlyAnUnlinkedWaiterPassesAStalledOne(t *testing.T) {
 		require.True(t, hasHeadYieldEnded.Load())
 		require.Empty(t, queues.linkCounts)
 	})
+}
+
+func TestSuccessorOfAWokenWaiterKeepsTheTimeOfThePush(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := NewQueues(nil)
+		first, second := joinAndPush(q, "early").Waiter, joinLists(q, "early").Waiter
+		limit := time.Now()
+		time.Sleep(time.Second)
+		joinAndPush(q, "late")
+		q.Leave(first, false)
+		require.True(t, q.HasWaiterWokenBefore(testSlot, limit))
+		q.Leave(second, false)
+		require.False(t, q.HasWaiterWokenBefore(testSlot, limit))
+		require.True(t, q.HasWaiterWokenBefore(testSlot, time.Now()))
+	})
+}
+
+func TestWrongWallClockLetsNoNewWaiterPassARepeatedOne(t *testing.T) {
+	agreed := hlc.NewPhysicalClock()
+	agreed.Synchronize(agreed.ReadWallOrigin().AddDuration(time.Hour))
+	q := NewQueues(&hlc.Clock{Source: agreed})
+	later := joinLists(q, "list").Waiter
+	repeated := q.NewWaiter(testSlot, &later.Condition, func() {})
+	q.Join(repeated, uint64(agreed.ReadConfirmedTime().AddDuration(-time.Minute)))
+	require.Equal(t, []*Waiter{repeated, later}, q.byKey[later.keys[0]])
 }

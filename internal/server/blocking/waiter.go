@@ -5,6 +5,7 @@ import (
 	"hash/crc32"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/command"
@@ -33,6 +34,8 @@ type Waiter struct {
 	// The mutex of Queues guards the rest, but not the loads of isReady.
 	isReady        atomic.Bool
 	followsRefusal bool
+	// wokenAt is when the waiter became ready, or the first of the predecessors whose readiness has passed to it.
+	wokenAt time.Time
 	// blockedMicros orders each queue.
 	blockedMicros uint64
 	// wakeups are sorted by rank.
