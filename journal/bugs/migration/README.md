@@ -11,6 +11,7 @@ Common causes:
 - [Migrations were admitted although their destinations' shared disk could not hold them all](admission-ignores-shared-disk.md)
 - [An admitted migration to an idle shard rolled back for lack of disk space](admitted-migration-rolls-back.md)
 - [After one burst, a source with a distant quorum refused writes until its migration ended](burst-limits-backlog-for-whole-migration.md)
+- [Busy queues delayed a cutover](busy-queues-delay-cutover.md)
 - [The migration of a cold slot made a shard with slow syncs refuse writes](cold-migration-refuses-writes.md)
 - [The compaction of garbage rolled back a migration that fitted](compaction-fails-admitted-import.md)
 - [Concurrent `FLUSHALL` calls get `OK` if one of them is the third report](concurrent-flushall-behind-third-report.md)

@@ -1,0 +1,67 @@
+# The agreed time, and a leader's check of its clock
+
+## Problem
+
+A test on real processes found two ways in which a minority of wrong clocks lost data in 0.6.0.
+
+| Trigger | Result | Cause |
+| --- | --- | --- |
+| One of three zones is a day ahead, and is cut off for 30 s. | 92 of 300 keys with a TTL of an hour were missing 22 s later. | A node took the majority of the *answers*, and two sufficed. |
+| One of three machines is paused with its clocks for 20 s, or slewed. | A lock was granted twice 0.6 s into its TTL of 15 s, `ONCE` charged twice, and a restore kept a write from 2 s after its time. | The monotonic clock was trusted for 30 s, also by a new leader. |
+
+The leader stores an expiry, so a later correction does not repair it. The wrong clock has to be found before a command uses it.
+
+## Who may move the time
+
+| Option | Verdict |
+| --- | --- |
+| The median of the answers, if a majority of the listed machines has answered | It still needs the thresholds for a tie, and one wrong clock of two answers is a middle value. |
+| Move only as far as a majority of the listed machines requires | Chosen. It replaces the median, two thresholds for ties, the rule for a machine whose nodes disagree, and the test for a step during a probe. In 2,000 random cases with a wrong minority or zone, lost answers and delays, it never moved a right clock. |
+
+With an even number of machines, the rule leaves an interval open. Replicas without NTP could drift apart inside it until they disagree, so each first follows most replicas of its shard.
+A cold start accepts a majority of the shard's own replicas, as before. Otherwise a shard whose neighbor starts later would record inexact times with right clocks.
+
+Three tests of the archive had moved one shard's time with three of six listed clocks. That is no majority now, so their set-up steps four. Their assertions are unchanged.
+
+## How a leader finds a wrong clock
+
+| Option | Verdict |
+| --- | --- |
+| Probe every second instead of every 30 s | Thirty times the calls, and still a second of wrong TTLs. Not built. |
+| The time in the replicas' pings alone | An idle group sends none, and they do not precede a term. |
+| A follower rejects an append with an old time | It cannot tell a stopped clock from a slow link, so congestion would become an outage. Raft would also resend the entry. |
+| A quorum round before each command with a relative TTL | It is the only exact option, and adds a round trip to each such command. Not built. |
+| Times in the unused fields of appends, heartbeats and their responses | Chosen. It adds no byte, message or cluster version. A delay widens the measured interval and never moves it, so right clocks never disagree. |
+
+A response comes too late for a jump *ahead*: the sweeper would delete keys first. So a leader's clock has a lease of 1 s, which ticks and responses renew. The end of a lease is not evidence, and costs one round.
+
+A first design lowered the commit timestamps to the earliest replica's during a check. A follower that resumed from a pause would then have made a right leader record inexact times. They now stand still instead.
+A follower's own correction by over 5 s also counted as a step of the shard's time; it no longer does if the log was ahead of that follower.
+
+The limit of 250 ms trades exactness against refusals. At 100 ms, the limit of the warning, two machines with poor NTP would refuse TTLs whenever the third is down. Corrections start at 20 ms either way.
+
+## What each part gains
+
+Each mutant removes one part. The simulation runs without failure with all of them.
+
+| Removed | First failure |
+| --- | --- |
+| The times in Raft's messages, and the lease | The first schedule: a lock expires 0.75 s into a TTL of 4 s. |
+| The hold during a check | The first schedule: 0.3 s into that TTL |
+| The refusal in a dispute | The first schedule: 1.8 s into that TTL |
+| The majority of the listed machines | The seventh schedule: an isolated node is a day off. |
+
+## What remains
+
+A leader that is paused with its clock, and is not replaced meanwhile, runs the commands that have queued before any response can show the pause. Their TTLs are short by the pause.
+The pre-votes and pings that have queued carry a time too, but they race with those commands. `ONCE` tokens are safe, because a correction restarts their TTLs.
+Two ways could close that without a round trip. A router could send its time with each request. Or the leader could remember the keys of unconfirmed batches and extend them at a correction, which costs each such write an allocation.
+
+## Other leads of the same test
+
+| Lead | Result |
+| --- | --- |
+| Busy queues add 10 s to each cutover. | [True if the pushes are scripts](bugs/migration/busy-queues-delay-cutover.md), and fixed. |
+| One wrong clock reorders blocked clients. | A node's did: with a clock behind, its new waiters passed those that a router had repeated after a failover. It now uses the agreed time. A router's wrong clock still changes its clients' order against other routers' after a failover or cutover. |
+| A zone that is behind marks all times as inexact. | It needed the adoption of that zone's time, which is gone. |
+| A push once passed a blocked client of the same router near a cutover. | Not tried again. By reading, a router delays writes behind its waits for 250 ms at most, which a starved machine can exceed. |
