@@ -51,6 +51,11 @@ Each mutant removes one part. The simulation runs without failure with all of th
 | The refusal in a dispute | The first schedule: 1.8 s into that TTL |
 | The majority of the listed machines | The seventh schedule: an isolated node is a day off. |
 
+## Cost
+
+A command converts its time twice. One conversion took 53 to 56 ns before, and takes 26 to 32 ns with the verdict, because it no longer passes through the wall clock.
+The three readings and the comparison of one response take 0.2 to 0.3 µs, beside a commit's hundreds. Both are from three alternating runs of a microbenchmark on a loaded machine.
+
 ## What remains
 
 A leader that is paused with its clock, and is not replaced meanwhile, runs the commands that have queued before any response can show the pause. Their TTLs are short by the pause.
