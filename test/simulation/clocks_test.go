@@ -80,8 +80,7 @@ func init() {
 				s.executeCommand("SET", findTag("clocks", id)+"lock:long", "1", "EX", "3000")
 			}
 		},
-		ownsKey:        func(key string) bool { return strings.Contains(key, "lock:") },
-		requiredEvents: []string{disputeEvent},
+		ownsKey: func(key string) bool { return strings.Contains(key, "lock:") },
 		mutants: []mutant{
 			{"a leader compares no clocks", "wrong clocks", "expired", []edit{{"shard/shard.go", "s.readExpiryMillis, s.clock.Source", "s.readExpiryMillis, nil"}}},
 			{"a command uses a clock during its check", "wrong clocks", earlyExpiry, []edit{{"shard/clock_check.go", "return verdict != hlc.Checking", "return true"}}},
@@ -228,7 +227,9 @@ func (s *schedule) stopClocksBesideDeadZone() {
 	for _, m := range deadNodes {
 		m.downCount--
 	}
-	time.Sleep(lockTTL)
+	if time.Sleep(lockTTL); !s.events[disputeEvent] {
+		s.fail("no shard has refused a TTL while its clocks disagreed")
+	}
 }
 
 func (l *timedLock) buildCommand() []string {
