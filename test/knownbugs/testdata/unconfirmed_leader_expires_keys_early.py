@@ -1,4 +1,4 @@
-"""A leader whose clock is ahead must delete no key early, even if no majority has confirmed any clock since the replicas started.
+"""A leader whose clock is ahead must delete no key early, even if no majority has confirmed any clock yet.
 
 Two clocks that differ are a tie, so the leader expires keys by the earlier one.
 
