@@ -17,22 +17,29 @@ func (s *Shard) attachClock(source *hlc.PhysicalClock) {
 	}
 }
 
-// PrepareTimeAdvance restarts the TTLs of ONCE tokens, some of which may have been stored since the clock fell behind.
+// PrepareTimeAdvance restarts the TTLs of ONCE tokens and corrects the unconfirmed expiries. Both may have been stored since the clock fell behind.
 func (l clockListener) PrepareTimeAdvance(next hlc.Timestamp) {
 	if leader := l.leader.Load(); leader != nil {
 		leader.tokenCommits.recordTakeover(l.GetOwnedSlots(), convertToExpiryMillis(next.ToTime()))
+		leader.beginExpiryCorrection()
 	}
 }
 
 // ObserveVerdict wakes the requests that readCommandTime has held.
-func (l clockListener) ObserveVerdict(hlc.Verdict) { l.stateChanged.broadcast() }
+func (l clockListener) ObserveVerdict(hlc.Verdict) {
+	if leader := l.leader.Load(); leader != nil {
+		leader.confirmExpiries(0)
+	}
+	l.stateChanged.broadcast()
+}
 
 // convertToExpiryMillis is the only source of the times that decide expiry, so the simulation can shift them all.
 func convertToExpiryMillis(agreed time.Time) int64 { return agreed.UnixMilli() }
 
-// readCommandTime sets the time of c on a leader. It returns false if the request must be held until the clock has been checked.
-func (s *Shard) readCommandTime(c *command.Context) (isUsable bool) {
-	now, verdict := s.clock.CheckTime(time.Now())
+// readCommandTime sets the time of c. It returns false if the request must be held until the clock has been checked and the expiries corrected.
+func (x *execution) readCommandTime(c *command.Context) (isUsable bool) {
+	x.clockReadAt = time.Now()
+	now, verdict := x.leader.shard.clock.CheckTime(x.clockReadAt)
 	c.NowMillis, c.IsTimeDisputed = convertToExpiryMillis(now), verdict == hlc.Disputed
-	return verdict != hlc.Checking
+	return verdict != hlc.Checking && x.leader.unconfirmedExpiries.correctionCount.Load() == 0 || x.request.correctsExpiry
 }

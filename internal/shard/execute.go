@@ -69,6 +69,8 @@ type Request struct {
 	runsDuringRestore bool
 	// isSweep holds the request where another would wait for a multi-entry write.
 	isSweep bool
+	// correctsExpiry admits the request while the clock holds all others.
+	correctsExpiry bool
 }
 
 func (r *Request) isMaintenance() bool { return r.AccessesWholeSlot || r.isSweep }

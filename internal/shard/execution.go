@@ -59,6 +59,8 @@ type execution struct {
 	deferredExpiryCount int
 	// earlierReportCount is the part of cpuShare.reportCount that precedes the present run.
 	earlierReportCount int
+	// clockReadAt is the result of time.Now that the present run has converted to its time.
+	clockReadAt time.Time
 }
 
 func beginExecution(c *command.Context, leader *Leader) *execution {
@@ -165,7 +167,7 @@ func (x *execution) runLocked(c *command.Context) Result {
 		return result
 	}
 	// The clock is read under the lock, after every wait, so time follows the order of execution.
-	if !x.leader.shard.readCommandTime(c) {
+	if !x.readCommandTime(c) {
 		return Result{Status: statusHeld}
 	}
 	c.ClusterVersion = x.leader.shard.GetReplica().GetClusterVersion()
@@ -212,6 +214,7 @@ func (x *execution) runLocked(c *command.Context) Result {
 		c.VisitStoredTokens(func(key []byte, startMillis, expireAtMillis int64) {
 			x.leader.tokenCommits.addToken(key, tokenCommit{result.CommitFuture, startMillis, expireAtMillis - startMillis})
 		})
+		x.recordRelativeExpiries(c, result.CommitFuture)
 		if c.LacksRequiredWatch {
 			x.leader.shard.unwatchedWriteCount.Add(1)
 		}

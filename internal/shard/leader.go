@@ -39,6 +39,8 @@ type Leader struct {
 	attempts         attemptTable
 	messageIndex     messageindex.Index
 	watchTokens      *watchtoken.Table
+
+	unconfirmedExpiries unconfirmedExpiries
 	// overdueOutboxes maps a slot.ID to its keyspace.Sweeper.OverdueOutboxID.
 	overdueOutboxes sync.Map
 	// longTransactions maps an *execution, or during the commit a *longTransaction, to its longTransaction.
@@ -59,7 +61,7 @@ func newLeader(s *Shard, leaderTerm *replica.LeaderTerm) *Leader {
 	l.committer = newCommitter(l, commitHooks{
 		isSuperseded:     func() bool { return s.leaderTermCount.Load() != termNumber },
 		isApplicable:     func(entry []byte) bool { return s.checkOwnership(DecodeEffects(entry)) == nil },
-		onApplied:        l.overlay.Release,
+		onApplied:        func(sequence uint64) { l.overlay.Release(sequence); l.confirmExpiries(sequence) },
 		onConfirmed:      s.config.OnCommit,
 		readExpiryMillis: s.readExpiryMillis,
 	})

@@ -7,6 +7,7 @@ import (
 
 	"github.com/redis/go-redis/v9"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/slotkv/slotkv/internal/base/clock"
 	"github.com/slotkv/slotkv/internal/testutil/clustertest"
@@ -66,6 +67,47 @@ func TestTokenThatIsStoredJustAfterAStopOfTheClockLastsItsTTL(t *testing.T) {
 	for _, delay := range []time.Duration{900 * time.Millisecond, 0} {
 		require.EqualValues(t, 1, c.client.Do(t.Context(), "ONCE", "{t}token", 1, "INCR", "{t}count").Val())
 		time.Sleep(delay)
+	}
+}
+
+func TestLockThatIsRequestedDuringAStopOfTheClockLastsItsTTL(t *testing.T) {
+	for name, pause := range map[string]time.Duration{"both followers run": 450 * time.Millisecond, "one follower is down": 20 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			c, _ := startClusterOnMachines(t, 1, true)
+			ctx, leader, followers := t.Context(), c.FindLeader(0), c.FindFollowers(0)
+			client, deadline := c.NewNodeClient(leader), time.Now().Add(time.Hour).Truncate(time.Second)
+			require.NoError(t, client.Set(ctx, "{t}session", "v", time.Hour).Err())
+			sessionExpiry := client.PExpireTime(ctx, "{t}session").Val()
+			isFollowerDown := pause > time.Second
+			if isFollowerDown {
+				c.Kill(followers[0])
+			}
+			c.skewClock(leader, pause, -pause)
+			c.Pause(leader, followers[1]) // A paused follower sends no pre-vote that would show the stop.
+			time.Sleep(pause - 10*time.Millisecond)
+			sentAt, pipeline := time.Now(), client.Pipeline()
+			lock := pipeline.SetNX(ctx, "{t}lock", "first", 10*time.Second)
+			pipeline.SetArgs(ctx, "{t}absolute", "v", redis.SetArgs{ExpireAt: deadline})
+			var execution errgroup.Group
+			execution.Go(func() error { _, err := pipeline.Exec(ctx); return err })
+			time.Sleep(10 * time.Millisecond)
+			c.Resume(leader)
+			time.Sleep(10 * time.Millisecond)
+			c.Resume(followers[1])
+			require.NoError(t, execution.Wait())
+			require.True(t, lock.Val())
+			acknowledgedAt := time.Now()
+			if time.Sleep(time.Second); isFollowerDown {
+				c.Start(followers[0])
+			}
+			time.Sleep(stepDelay)
+			c.moveLeader("0", followers[1])
+			client = c.NewNodeClient(followers[1])
+			startedAt := time.UnixMilli(client.PExpireTime(ctx, "{t}lock").Val().Milliseconds()).Add(-10 * time.Second)
+			require.WithinRange(t, startedAt, sentAt.Add(-50*time.Millisecond), acknowledgedAt)
+			require.Equal(t, deadline.UnixMilli(), client.PExpireTime(ctx, "{t}absolute").Val().Milliseconds())
+			require.Equal(t, sessionExpiry, client.PExpireTime(ctx, "{t}session").Val())
+		})
 	}
 }
 

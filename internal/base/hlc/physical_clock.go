@@ -87,6 +87,12 @@ func (p *PhysicalClock) SetListener(listener Listener) {
 	p.listener = listener
 }
 
+// WaitForChange returns once the change that a Listener is being told of, if any, has been published.
+func (p *PhysicalClock) WaitForChange() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+}
+
 func (p *PhysicalClock) convertToUptime(t time.Time) time.Duration {
 	return clock.ToMonotonicTime(t).Sub(p.createdAt)
 }

@@ -115,6 +115,8 @@ type Context struct {
 	Resumed *BlockedError
 	// LacksRequiredWatch is the output of a RunTransaction that has replied with null for that reason.
 	LacksRequiredWatch bool
+	// RelativeExpiries is an output, which spans the expiries that have been computed from NowMillis.
+	RelativeExpiries ExpiryRange
 	// PublicationCount grows with each message that a command publishes.
 	PublicationCount int
 
@@ -134,7 +136,7 @@ type Context struct {
 // Reset clears the outputs of the previous transaction.
 func (c *Context) Reset() {
 	c.Transaction.Reset()
-	c.storedTokens, c.LacksRequiredWatch, c.PartDelayMillis = nil, false, 0
+	c.storedTokens, c.LacksRequiredWatch, c.PartDelayMillis, c.RelativeExpiries = nil, false, 0, ExpiryRange{}
 }
 
 // Run executes a command that Lookup resolved from args. The text of a returned

@@ -108,7 +108,9 @@ func (c *Context) restartTTL(unit timeUnit, expireAtMillis int64) int64 {
 	if unit.isAbsolute || expireAtMillis <= c.NowMillis {
 		return expireAtMillis
 	}
-	return expireAtMillis + min(c.PartDelayMillis, math.MaxInt64-expireAtMillis)
+	expireAtMillis += min(c.PartDelayMillis, math.MaxInt64-expireAtMillis)
+	c.RelativeExpiries.addExpiry(expireAtMillis)
+	return expireAtMillis
 }
 
 // hasPassed reports whether a requested expiry deletes its target at once.

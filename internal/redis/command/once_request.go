@@ -48,7 +48,7 @@ func splitOnceArguments(args [][]byte) (unit timeUnit, timeArgument []byte, wrap
 func (c *Context) parseOnceRequest(args [][]byte) (request onceRequest, err error) {
 	unit, timeArgument, _ := splitOnceArguments(args)
 	request = onceRequest{tokenKey: args[1], hasDeadline: unit.isAbsolute}
-	request.endMillis, err = unit.parseExpiry(c, timeArgument, 1, "once")
+	request.endMillis, err = unit.parseTime(c, timeArgument, 1, "once")
 	switch {
 	case err != nil:
 	case c.IsTimeDisputed:

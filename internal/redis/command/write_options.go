@@ -22,9 +22,18 @@ var (
 // ErrClocksDisagree refuses a command whose effect depends on the present time while Context.IsTimeDisputed is set.
 var ErrClocksDisagree = outcome.NewRefusal(outcome.ClocksDisagree)
 
-// parseExpiry converts an argument of at least minimum to Unix milliseconds. It
-// maps times before the epoch to 1, because 0 means no expiry.
+// parseExpiry is parseTime for an expiry that the command may store.
 func (u timeUnit) parseExpiry(c *Context, argument []byte, minimum int64, commandName string) (int64, error) {
+	expireAtMillis, err := u.parseTime(c, argument, minimum, commandName)
+	if err == nil && !u.isAbsolute {
+		c.RelativeExpiries.addExpiry(expireAtMillis)
+	}
+	return expireAtMillis, err
+}
+
+// parseTime converts an argument of at least minimum to Unix milliseconds. It
+// maps times before the epoch to 1, because 0 means no expiry.
+func (u timeUnit) parseTime(c *Context, argument []byte, minimum int64, commandName string) (int64, error) {
 	value, err := ParseInt(argument)
 	if err != nil {
 		return 0, err
