@@ -45,6 +45,9 @@ type clockMonitor struct {
 	initialMembers atomic.Pointer[[]string]
 	// offsetNanos is positive if this node's wall clock is ahead.
 	offsetNanos atomic.Int64
+	// isInDispute is set on all replicas from a leader's dispute until a majority of the machines agrees. It outlasts the leader term,
+	// so that a replica that restarts meanwhile does not adopt a time that may be wrong.
+	isInDispute atomic.Bool
 
 	// mutex serializes the decisions of concurrent comparisons.
 	mutex sync.Mutex
@@ -67,8 +70,8 @@ func (m *clockMonitor) runComparisons(ctx context.Context) {
 		origin := m.physical.ReadWallOrigin()
 		if origin.GetDurationSince(checkedOrigin).Abs() >= minClockStep {
 			// The step may have changed the majority of the nodes that list this one.
-			goroutines.Go(func() { m.requestComparisons(ctx, m.listVoters(-1)) })
-		} else if m.physical.IsConfirmed() && time.Now().Before(probeDueAt) {
+			goroutines.Go(func() { m.notifyVoters(ctx, reportClockStep, m.listVoters(-1)) })
+		} else if m.hasAgreedTime() && time.Now().Before(probeDueAt) {
 			continue
 		}
 		checkedOrigin, probeDueAt = origin, time.Now().Add(delays.DrawDelay())
@@ -76,6 +79,7 @@ func (m *clockMonitor) runComparisons(ctx context.Context) {
 			probeDueAt = time.Now().Add(clockProbeInterval)
 			delays.Reset()
 		}
+		m.reportDispute(ctx, &goroutines)
 	}
 }
 
@@ -93,10 +97,21 @@ func (m *clockMonitor) runRequestedComparisons(ctx context.Context) {
 		voters := m.listVoters(1)
 		if addresses := m.physical.TakeDifferingPeers(); len(addresses) > 0 {
 			differing := slices.DeleteFunc(slices.Clone(voters), func(voter clockVoter) bool { return !slices.Contains(addresses, voter.address) })
-			requests.Go(func() { m.requestComparisons(ctx, differing) })
+			requests.Go(func() { m.notifyVoters(ctx, reportClockStep, differing) })
 		}
 		m.compareClocks(ctx, voters, requestedProbeTimeout, nil)
+		m.reportDispute(ctx, &requests)
 		_ = clock.Sleep(ctx, minRequestedProbeInterval) // The next iteration finds the end of ctx.
+	}
+}
+
+func (m *clockMonitor) hasAgreedTime() bool { return m.physical.IsConfirmed() && !m.isInDispute.Load() }
+
+// reportDispute tells the other replicas if this leader's clock is disputed.
+func (m *clockMonitor) reportDispute(ctx context.Context, goroutines *sync.WaitGroup) {
+	if m.physical.GetVerdict() == hlc.Disputed {
+		replicas := slices.DeleteFunc(m.listVoters(1), func(voter clockVoter) bool { return !voter.isReplica })
+		goroutines.Go(func() { m.notifyVoters(ctx, reportClockDispute, replicas) })
 	}
 }
 
@@ -133,8 +148,8 @@ func (m *clockMonitor) compareClocks(ctx context.Context, voters []clockVoter, t
 		m.applyComparison(c, startedAt, false)
 		if probe.isReplica && probe.confirmed.Time != 0 {
 			m.physical.RecordAnswer(probe.address, probe.confirmed)
-		} else if probe.isReplica && probe.wall.Time != 0 && !m.physical.IsConfirmed() {
-			m.physical.RecordAnswer(probe.address, probe.wall) // Both replicas would expire keys by their wall clocks.
+		} else if probe.isReplica && probe.wall.Time != 0 && !m.hasAgreedTime() {
+			m.physical.RecordAnswer(probe.address, probe.wall) // Neither replica has an agreed time.
 		}
 		if isDone != nil && isDone() {
 			return false
@@ -167,6 +182,9 @@ func (m *clockMonitor) applyComparison(c *clockComparison, startedAt time.Durati
 	wasDisputed := m.physical.GetVerdict() == hlc.Disputed
 	if m.physical.FinishComparison(startedAt, isAgreed); !wasDisputed && m.physical.GetVerdict() == hlc.Disputed {
 		m.logger.Warn(disputedClockWarning)
+	}
+	if isAgreed || m.physical.GetVerdict() == hlc.Disputed {
+		m.isInDispute.Store(!isAgreed)
 	}
 	return isAgreed
 }

@@ -21,13 +21,24 @@ const (
 	maxProbeCount    = 3
 )
 
-type clockMethod = transport.Method[api.Empty, hlc.Timestamp]
+// clockRequest is empty from release 0.6.0, which ignores its field.
+type clockRequest struct {
+	// IsConfirmed is false if the sender may adopt the answer without a majority.
+	IsConfirmed bool `json:"is_confirmed,omitempty"`
+}
+
+type (
+	clockMethod       = transport.Method[clockRequest, hlc.Timestamp]
+	clockNotification = transport.Method[api.Empty, api.Empty]
+)
 
 const (
 	readWallClock      = clockMethod("node.read_wall_clock")
 	readConfirmedClock = clockMethod("node.read_confirmed_clock")
 	// reportClockStep makes the receiver compare its clock.
-	reportClockStep = transport.Method[api.Empty, api.Empty]("node.report_clock_step")
+	reportClockStep = clockNotification("node.report_clock_step")
+	// reportClockDispute sets the receiver's isInDispute. Release 0.6.0 refuses it.
+	reportClockDispute = clockNotification("node.report_clock_dispute")
 )
 
 // clockProbe holds the answers of one peer. The time of a missing one is 0.
@@ -38,15 +49,19 @@ type clockProbe struct {
 
 func (m *clockMonitor) handleProbes() transport.Registrations {
 	return transport.Registrations{
-		readWallClock.Handle(m.endpoint, func(context.Context, api.Empty) (hlc.Timestamp, error) { return hlc.ReadWallClock(), nil }),
-		readConfirmedClock.Handle(m.endpoint, func(context.Context, api.Empty) (hlc.Timestamp, error) {
-			if confirmed := m.physical.ReadConfirmedTime(); confirmed != 0 {
+		readWallClock.Handle(m.endpoint, func(context.Context, clockRequest) (hlc.Timestamp, error) { return hlc.ReadWallClock(), nil }),
+		readConfirmedClock.Handle(m.endpoint, func(_ context.Context, request clockRequest) (hlc.Timestamp, error) {
+			if confirmed := m.physical.ReadConfirmedTime(); confirmed != 0 && (request.IsConfirmed || !m.isInDispute.Load()) {
 				return confirmed, nil
 			}
-			return 0, errors.New("the clock of this node is unconfirmed")
+			return 0, errors.New("the clock of this node is unconfirmed or disputed")
 		}),
 		reportClockStep.Handle(m.endpoint, func(context.Context, api.Empty) (api.Empty, error) {
 			m.physical.RequestComparison()
+			return api.Empty{}, nil
+		}),
+		reportClockDispute.Handle(m.endpoint, func(context.Context, api.Empty) (api.Empty, error) {
+			m.isInDispute.Store(true)
 			return api.Empty{}, nil
 		}),
 	}
@@ -56,12 +71,12 @@ func (m *clockMonitor) excludeSelf(voters []clockVoter) []clockVoter {
 	return slices.DeleteFunc(slices.Clone(voters), func(voter clockVoter) bool { return voter.address == m.endpoint.GetAddress() })
 }
 
-// requestComparisons makes voters compare their clocks. A lost call delays that by up to clockProbeInterval.
-func (m *clockMonitor) requestComparisons(ctx context.Context, voters []clockVoter) {
+// notifyVoters ignores failures. A lost reportClockStep delays a comparison by up to clockProbeInterval, and reportClockDispute is repeated.
+func (m *clockMonitor) notifyVoters(ctx context.Context, method clockNotification, voters []clockVoter) {
 	ctx, cancel := context.WithTimeout(ctx, clockProbeTimeout)
 	defer cancel()
 	concurrent.Collect(m.excludeSelf(voters), len(voters)+1, func(voter clockVoter) (api.Empty, error) {
-		return reportClockStep.Call(ctx, m.endpoint, voter.address, api.Empty{})
+		return method.Call(ctx, m.endpoint, voter.address, api.Empty{})
 	})
 }
 
@@ -95,7 +110,7 @@ func (m *clockMonitor) probePeer(ctx context.Context, method clockMethod, addres
 	bestRoundTrip := maxRoundTrip
 	for count := 0; count < maxProbeCount && bestRoundTrip > preciseRoundTrip; count++ {
 		sentAt := m.physical.ReadUptime()
-		remote, err := method.Call(ctx, m.endpoint, address, api.Empty{})
+		remote, err := method.Call(ctx, m.endpoint, address, clockRequest{m.physical.IsConfirmed()})
 		if err != nil {
 			break
 		}

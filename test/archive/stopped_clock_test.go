@@ -166,6 +166,38 @@ func TestShardWhoseClocksDisagreeRefusesOnlyWhatNeedsTheTime(t *testing.T) {
 	}
 }
 
+func TestRestartDuringADisputeAdoptsNoWrongClock(t *testing.T) {
+	for name, isLeaderWrong := range map[string]bool{"the leader is wrong": true, "the follower is wrong": false} {
+		t.Run(name, func(t *testing.T) {
+			c, _ := startClusterOnMachines(t, 1, true)
+			ctx, followers := t.Context(), c.FindFollowers(0)
+			wrong, right := followers[1], c.FindLeader(0)
+			if isLeaderWrong {
+				wrong, right = right, wrong
+			}
+			require.NoError(t, c.client.Set(ctx, "session", "v", time.Hour).Err())
+			c.Kill(followers[0])
+			c.skewClock(wrong, 0, dayOffset)
+			time.Sleep(stepDelay)
+			c.Kill(right)
+			time.Sleep(stepDelay)
+			c.Start(right)
+			for _, leader := range []*clustertest.Process{wrong, right} {
+				c.moveLeader("0", leader)
+				time.Sleep(stepDelay)
+				client := c.NewNodeClient(leader)
+				require.NoError(t, client.Get(ctx, "session").Err())
+				require.ErrorContains(t, client.Set(ctx, "lock", "v", time.Minute).Err(), "the clocks of the shard's replicas disagree")
+			}
+			c.Start(followers[0])
+			client := c.NewNodeClient(c.StartRouter())
+			clustertest.WaitUntil(t, "the shard accepts a TTL", func() error { return client.Set(ctx, "lock", "v", time.Minute).Err() })
+			require.InDelta(t, time.Now().Add(time.Minute).Unix(), client.ExpireTime(ctx, "lock").Val().Seconds(), 2)
+			require.NoError(t, client.Get(ctx, "session").Err())
+		})
+	}
+}
+
 func TestRightClocksRefuseNoTTLOnSlowLinksOrAfterPauses(t *testing.T) {
 	if !simulator.IsActive() {
 		t.Skip("the latency is that of the simulated network")

@@ -30,8 +30,6 @@ type timedLock struct {
 	key                    string
 	isToken                bool
 	sentAt, acknowledgedAt time.Time
-	// maxShortfall is the part of the TTL that a stop of the leader's clock may have taken, before any answer could show that stop.
-	maxShortfall time.Duration
 }
 
 // wrongZone holds the clocks of the one zone whose clocks are wrong.
@@ -85,6 +83,7 @@ func init() {
 			{"a leader compares no clocks", "wrong clocks", "expired", []edit{{"shard/shard.go", "s.readExpiryMillis, s.clock.Source", "s.readExpiryMillis, nil"}}},
 			{"a command uses a clock during its check", "wrong clocks", earlyExpiry, []edit{{"shard/clock_check.go", "return verdict != hlc.Checking", "return true"}}},
 			{"a disputed clock sets a TTL", "disputed clocks", earlyExpiry, []edit{{"shard/clock_check.go", "verdict == hlc.Disputed", "false"}}},
+			{"a correction postpones no expiry", "disputed clocks", earlyExpiry, []edit{{"shard/clock_check.go", "leader.beginExpiryCorrection()", ""}}},
 			{"two machines are a majority", "wrong clocks", "the time of", []edit{
 				{"node/clock_votes.go", "hasEnoughZones && index >= len(machines)/2", "index >= max(len(votes)/2, 1)"},
 			}},
@@ -254,9 +253,6 @@ func (w *workload) useTimedLock(c *client, g *group) {
 	}
 	l.acknowledgedAt = time.Now()
 	node := c.routes[l.slot]
-	if !l.isToken {
-		l.maxShortfall = measureUnnoticedStop(node, l.sentAt)
-	}
 	c.Logf("%s has acknowledged %s", node.Name, l.key)
 	timedLocks = append(timedLocks, l)
 }
@@ -267,7 +263,7 @@ func (c *client) checkTimedLock(l *timedLock) {
 	reply := c.exchangeOnSlot(l.slot, []string{"EXISTS", l.key})
 	switch {
 	case reply.Kind != resp.KindInteger:
-	case reply.Integer == 0 && time.Since(l.sentAt) < lockTTL-lockTolerance-l.maxShortfall:
+	case reply.Integer == 0 && time.Since(l.sentAt) < lockTTL-lockTolerance:
 		c.fail("%s has %s, %v into its TTL of %v", l.key, earlyExpiry, time.Since(l.sentAt), lockTTL)
 	case reply.Integer == 1 && !l.isToken && !wrongZone.mayBeDisputed && sentAt.Sub(l.acknowledgedAt) > lockTTL+lockTolerance+measureUnnoticedStop(c.routes[l.slot], sentAt):
 		c.fail("%s has %s: it exists %v after the start of its TTL of %v", l.key, lateExpiry, sentAt.Sub(l.acknowledgedAt), lockTTL)
