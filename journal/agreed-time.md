@@ -56,11 +56,20 @@ Each mutant removes one part. The simulation runs without failure with all of th
 A command converts its time twice. One conversion took 53 to 56 ns before, and takes 26 to 32 ns with the verdict, because it no longer passes through the wall clock.
 The three readings and the comparison of one response take 0.2 to 0.3 µs, beside a commit's hundreds. Both are from three alternating runs of a microbenchmark on a loaded machine.
 
-## What remains
+## Commands that precede the first response
 
-A leader that is paused with its clock, and is not replaced meanwhile, runs the commands that have queued before any response can show the pause. Their TTLs are short by the pause.
-The pre-votes and pings that have queued carry a time too, but they race with those commands. `ONCE` tokens are safe, because a correction restarts their TTLs.
-Two ways could close that without a round trip. A router could send its time with each request. Or the leader could remember the keys of unconfirmed batches and extend them at a correction, which costs each such write an allocation.
+A leader that is paused with its clock, and is not replaced meanwhile, runs the commands that have queued before any response can show the pause.
+On real processes, 30 of 147 locks that were requested 50 ms before the resumption had a TTL that was short by the pause (0.45 to 5 s), all on direct connections.
+
+| Option | Verdict |
+| --- | --- |
+| Answer `UNKNOWNOUTCOME` if the write's own round contradicts the clock | The write is committed. A router or a retry of `ONCE` would read its stored result, and a short `EXPIRE` would still delete data. Not built. |
+| A router sends its time with each request. | It leaves direct connections open. Not built. |
+| A quorum round before each relative TTL while a follower is down | It adds a round trip during the loss of a zone, with right clocks too. Not built. |
+| List the keys until their batch is applied with a trusted clock, and postpone their expiries at a correction | Chosen: 0 of 241 locks were short. Each such write takes a mutex and copies its keys. That cost is not measured. |
+
+The list is volatile and has no hash fields, which [the design](../docs/design/clocks.md#limits) states. No schedule of 1,750 in the simulation failed without the correction, so `test/archive` covers it.
+The correction also repairs the TTLs of the mutant that refuses nothing in a dispute, which then failed first in schedule 150. That mutant now removes both.
 
 ## Other leads of the same test
 

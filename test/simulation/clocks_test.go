@@ -82,8 +82,10 @@ func init() {
 		mutants: []mutant{
 			{"a leader compares no clocks", "wrong clocks", "expired", []edit{{"shard/shard.go", "s.readExpiryMillis, s.clock.Source", "s.readExpiryMillis, nil"}}},
 			{"a command uses a clock during its check", "wrong clocks", earlyExpiry, []edit{{"shard/clock_check.go", "return verdict != hlc.Checking", "return true"}}},
-			{"a disputed clock sets a TTL", "disputed clocks", earlyExpiry, []edit{{"shard/clock_check.go", "verdict == hlc.Disputed", "false"}}},
-			{"a correction postpones no expiry", "disputed clocks", earlyExpiry, []edit{{"shard/clock_check.go", "leader.beginExpiryCorrection()", ""}}},
+			{"a disputed clock sets a TTL", "disputed clocks", earlyExpiry, []edit{
+				{"shard/clock_check.go", "verdict == hlc.Disputed", "false"},
+				{"shard/clock_check.go", "leader.beginExpiryCorrection()", ""}, // It would repair those TTLs.
+			}},
 			{"two machines are a majority", "wrong clocks", "the time of", []edit{
 				{"node/clock_votes.go", "hasEnoughZones && index >= len(machines)/2", "index >= max(len(votes)/2, 1)"},
 			}},
