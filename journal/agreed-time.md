@@ -79,3 +79,27 @@ The correction also repairs the TTLs of the mutant that refuses nothing in a dis
 | One wrong clock reorders blocked clients. | A node's did: with a clock behind, its new waiters passed those that a router had repeated after a failover. It now uses the agreed time. A router's wrong clock still changes its clients' order against other routers' after a failover or cutover. |
 | A zone that is behind marks all times as inexact. | It needed the adoption of that zone's time, which is gone. |
 | A push once passed a blocked client of the same router near a cutover. | Not tried again. By reading, a router delays writes behind its waits for 250 ms at most, which a starved machine can exceed. |
+
+## An independent test
+
+Two shards in three zones ran as real processes behind a router, with a preloaded library that steps, slews, stops and advances a zone's clocks.
+Four clients recorded each `SET NX PX`, stored expiry, `ONCE`, `TIME` and reply, about 700,000 in all, and checked them against the real time with a tolerance of 0.3 s.
+
+| Run | Result |
+| --- | --- |
+| About 95 random faults of one zone's clocks, also at its start, with a zone or the controllers down, a partition, a migration, a failover or a restart | [A restart during a dispute adopted the wrong clock](bugs/commands/restart-in-dispute-adopts-wrong-clock.md). After the fix, a slew with a restart shortened TTLs by up to 0.36 s, and a follower's `TIME` was wrong during a dispute. |
+| 24 restores to a time within those faults | 16 were right, and 8 were refused as inexact. All of those had a zone down. |
+| Four upgrades from 0.6.0 and returns to it under `slotkv upgrade hold`, with a fault at each step | A leader whose two followers ran 0.6.0 followed its slew by up to 1.2 s, as 0.6.0 does. |
+| Right clocks with pauses, a lost zone, and round trips of up to 2.5 s | No dispute and no correction. The same schedule failed 88 commands on 0.6.0 and 96 here. |
+| Right clocks, a follower down, and a leader that runs for 50 ms after each pause of 1.1 s | Commands timed out in 8 of 14 episodes, and in 4 of 14 on 0.6.0. Each pause ends the lease, whose check needs one more round. This is open. A longer lease would admit a longer jump ahead. |
+
+The changed tests are as strict as before:
+
+| Test | Finding |
+| --- | --- |
+| `startSkewedCluster` | A restarted follower could have adopted the other shard's time and ended the skew unnoticed. It does not in 10 seeds, and its three tests now assert the skew after their faults. |
+| `startClusterWithShardAhead`, `TestResumedRestoreReportsNoUndoTimeThatItsFirstAttemptLacked` | A follower of the second shard is stepped instead of killed. The kill only formed the majority, and the refusals that they assert need the step. |
+| `TestClockVotesCountEachMachineOnce` | Its successor lacked the case of three different clocks, which is restored. |
+| `unconfirmed_leader_expires_keys_early.py` | Only its docstring changed, and it must now pass. |
+| `test/consistency`, the simulation's `ONCE` with clock jumps, the wallets of `slotkv chaos` | The same faults, the same offset on every time that decides expiry, and an added TTL. |
+| The simulation's `wrong clocks` | It exempted locks that followed a stop of the clock. It passes 200 schedules without that exemption. |

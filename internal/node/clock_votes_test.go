@@ -60,6 +60,7 @@ func TestAgreedTimeMovesOnlyAsFarAsAMajorityOfTheListedMachinesRequires(t *testi
 		"a stopped clock":             {voters: threeMachines, own: -time.Minute, ownWall: -time.Minute, walls: clockOffsets{"b": 0, "c": 0}, isAgreed: true},
 		"a stopped clock in a tie":    {voters: threeMachines, own: -time.Minute, ownWall: -time.Minute, walls: clockOffsets{"b": 0}, expected: -time.Minute},
 		"a step of most clocks":       {voters: threeMachines, walls: clockOffsets{"b": time.Hour, "c": time.Hour}, expected: time.Hour, isAgreed: true},
+		"three different clocks":      {voters: threeMachines, walls: clockOffsets{"b": time.Second, "c": time.Hour}, expected: time.Second, isAgreed: true},
 		"nodes of one machine":        {voters: "a/1/ b/1/ c/1/", own: time.Hour, ownWall: time.Hour, walls: clockOffsets{"b": 0, "c": 0}, isAgreed: true},
 		"a single node":               {voters: "a/1/", own: unconfirmed, isAgreed: true},
 		"replicas in a tie":           {voters: threeZones, own: -time.Minute, confirmed: clockOffsets{"b": 0, "c": 0}},

@@ -49,7 +49,7 @@ func (s *Shard) measureClockAdvance(readAt time.Time, nowMillis int64) int64 {
 
 // recordRelativeExpiries requires the locks of the transaction of c, which has joined the batch of future.
 func (x *execution) recordRelativeExpiries(c *command.Context, future CommitFuture) {
-	if c.RelativeExpiries.IsEmpty() || !future.hasEffects {
+	if c.RelativeExpiries.IsEmpty() || !future.hasEffects || x.leader.shard.clock.Source == nil {
 		return
 	}
 	u := &x.leader.unconfirmedExpiries

@@ -55,10 +55,14 @@ func startSkewedCluster(t *testing.T) *archivedCluster {
 	c.Resume(paused...)
 	time.Sleep(stepDelay)
 	c.WaitUntilReady()
-	for shard, offset := range []time.Duration{clockOffset, 0} {
-		require.WithinDuration(t, time.Now().Add(offset), c.NewNodeClient(c.FindLeader(shard)).Time(t.Context()).Val(), clockOffset/4)
-	}
+	c.requireSkew()
 	return c
+}
+
+func (c *archivedCluster) requireSkew() {
+	for shard, offset := range []time.Duration{clockOffset, 0} {
+		require.WithinDuration(c.t, time.Now().Add(offset), c.NewNodeClient(c.FindLeader(shard)).Time(c.t.Context()).Val(), clockOffset/4, "shard %d", shard)
+	}
 }
 
 func (c *archivedCluster) restoreBackup(options backup.Options) {
@@ -89,6 +93,7 @@ func TestBackupIsOneCutWhateverTheClocksAndFailures(t *testing.T) {
 		summary, err := backup.Create(t.Context(), c.Admin, options)
 		require.NoError(t, err, name)
 		require.NotZero(t, summary.CutAt, "%s: %s", name, summary.NoCutReason)
+		c.requireSkew()
 	}
 	stop()
 	for name := range faults {
@@ -151,6 +156,7 @@ func TestRestoredTimeHoldsAPrefixOfARoutersWrites(t *testing.T) {
 	toTime := markTime()
 	time.Sleep(200 * time.Millisecond)
 	stop()
+	c.requireSkew()
 	c.restoreTime(toTime, "--slots", valueSlots.String())
 	c.requireSequencePrefix()
 }
@@ -166,6 +172,7 @@ func TestSlotKeepsItsOrderOnAShardWithASlowerClock(t *testing.T) {
 	time.Sleep(clockOffset / 2)
 	between := markTime()
 	time.Sleep(2 * clockOffset)
+	c.requireSkew()
 	for toTime, expectedCount := range map[string]int64{before: 0, between: 0, markTime(): 2} {
 		require.Equal(t, expectedCount, c.restoreTime(toTime, "--dry-run", "--slots", valueSlots.String()).KeyCount)
 	}
