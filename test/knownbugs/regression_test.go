@@ -67,6 +67,12 @@ func TestTimeIsTheClockOfExpiry(t *testing.T) {
 	require.Equal(t, resultPassed, result, output)
 }
 
+func TestUnconfirmedLeaderExpiresNoKeyEarly(t *testing.T) {
+	t.Parallel()
+	result, output := runScript(t, buildBinaries(t), "unconfirmed_leader_expires_keys_early")
+	require.Equal(t, resultPassed, result, output)
+}
+
 func TestTopologyMachineReturnsToThePreviousRelease(t *testing.T) {
 	t.Setenv("SLOTKV_0_6_BINARY", clustertest.BuildRelease(t, release060Commit))
 	result, output := runScript(t, buildBinaries(t), "topology_machine_returns_to_previous_release")

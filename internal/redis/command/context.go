@@ -100,6 +100,8 @@ type Context struct {
 	ScriptTimeLimit time.Duration
 	// Clock is the source of NowMillis. It is nil outside a node.
 	Clock *hlc.Clock
+	// IsTimeDisputed means that NowMillis is only the earliest of the replicas' times, from which no expiry may be computed.
+	IsTimeDisputed bool
 	// ScriptCopies has the SHA-1 of each script whose body a router has supplied for EVALSHA. The value is false if it predates SCRIPT FLUSH.
 	ScriptCopies map[string]bool
 	// ArrivalMillis is when the request was received, or 0.
@@ -116,6 +118,8 @@ type Context struct {
 	Resumed *BlockedError
 	// LacksRequiredWatch is the output of a RunTransaction that has replied with null for that reason.
 	LacksRequiredWatch bool
+	// RelativeExpiries is an output, which spans the expiries that have been computed from NowMillis.
+	RelativeExpiries ExpiryRange
 	// PublicationCount grows with each message that a command publishes.
 	PublicationCount int
 
@@ -141,6 +145,7 @@ type Context struct {
 func (c *Context) Reset() {
 	c.Transaction.Reset()
 	c.storedTokens, c.LacksRequiredWatch, c.PartDelayMillis, c.failedRequest = nil, false, 0, failedRequest{}
+	c.RelativeExpiries = ExpiryRange{}
 }
 
 // Run executes a command that Lookup resolved from args. The text of a returned
