@@ -55,3 +55,18 @@ A router without a balancer closes no connection, because its clients could only
 The node that runs a script now has its messages forwarded, and the router's 332 lines for holding replies are gone. A note of the slot and ID is enough, because slot 0 reads the outbox itself.
 The ID of a rolled-back message can be used again, so only IDs that the sweeper has read are confirmed.
 The first rule for a backlog counted a request that hung in an outage of slot 0, and refused scripts then.
+
+## Measurements
+
+`test/routerload/measure_rates.py` ran three times on a quiet machine of 32 cores, alternating with 0.6.0. The ranges cover the runs.
+
+| Load | Routed rate over direct, 0.6.0 | Now | Router's CPU time for a command, 0.6.0 | Now |
+| --- | --- | --- | --- | --- |
+| `SET`, one connection, pipelines of 1,000 | 0.51 to 0.56 | 0.62 to 0.68 | 7 to 10 µs for all pipelines | 1.4 to 3.8 µs |
+| `GET`, the same | 0.45 to 0.47 | 0.66 to 0.73 | | |
+| `SET`, 50 connections, pipelines of 16 | 0.31 to 0.35 | 0.57 to 0.60 | | |
+| `GET`, the same | 0.34 to 0.35 | 0.61 to 0.64 | | |
+| `GET`, 500 connections | | about 1 | 35 to 39 µs | 20 to 23 µs |
+| purchases, 25,000 a second | | | 41 to 42 µs | 24 to 25 µs |
+
+**The goal of 0.8 is missed.** The ratios also gain from direct rates that were about a fifth lower than those of 0.6.0 at the time. With 50 connections, the routed rate itself rose from about 160,000 to 210,000 for `SET`, and from 230,000 to 360,000 for `GET`.
