@@ -52,6 +52,12 @@ func init() {
 				s.faults, s.faultInterval, routedShare = []fault{transferFault, cutoverFault, streamResetFault, streamCutFault}, 300*time.Millisecond, 1
 				s.activities = []activity{(*workload).sendOperation, (*workload).sendPipelineOnManySlots}
 			},
+			"batches without a reply": func(s *settings) {
+				s.scenario, s.faults, s.flushes, s.migrates, routedShare = (*schedule).dropRepliesToRouters, nil, false, false, 1
+				s.generators, s.activities, s.readShare = selectGenerators("INCRBY"), []activity{(*workload).sendPipelineOnManySlots}, 0
+				s.clientCount, s.thinkTime = 4, 50*time.Millisecond
+				s.focusShare, s.otherShare, s.rareShare = 0, 0, 0
+			},
 			"router handover": func(s *settings) {
 				s.faults, s.flushes, s.migrates, routedShare, maxHandoverInterval = []fault{streamResetFault}, false, false, 1, 100*time.Millisecond
 			},
@@ -100,7 +106,7 @@ func init() {
 				{"shardclient/routing_table.go", "owners[id].Load(); shard != nil {\n\t\treturn shard.id, true", "owners[id%slot.Count].Load(); shard != nil {\n\t\treturn shard.id, true"},
 				{"router/batch_submission.go", "return r.tag != 0 &&", "return false &&"},
 			}},
-			{"the later slots of a batch in doubt are sent again", "batches of several slots", wrongAnswer,
+			{"the later slots of a batch in doubt are sent again", "batches without a reply", wrongAnswer,
 				[]edit{{"router/batch.go", "case !isCause && err.Kind == outcome.Unknown:", "case false:"}}},
 			{"a handover drops WATCH", "router handover", wrongAnswer,
 				[]edit{{"router/session_state.go", "w := s.Watches; w != nil", "w := s.Watches; false"}}},
@@ -201,6 +207,17 @@ func (s *schedule) returnSlotToDelayedAttempts() {
 	s.migrator.runMigration(movingSlots[0], 1, false)
 	time.Sleep(3 * time.Second)
 	s.migrator.runMigration(movingSlots[0], 0, false)
+}
+
+// dropRepliesToRouters lets the writes of shard 0 commit while their routers hear nothing of it for slightly more than a timeout.
+func (s *schedule) dropRepliesToRouters() {
+	time.Sleep(time.Second)
+	for _, m := range s.listReplicas(0) {
+		for _, r := range routers {
+			defer s.Cut(m.Machine, r.Machine)()
+		}
+	}
+	time.Sleep(shardclient.DefaultTimeout + 200*time.Millisecond)
 }
 
 // injectSingleFaults makes one zone fail at a time, which has a controller and a replica of each shard. The routers are outside it.
