@@ -103,3 +103,6 @@ The changed tests are as strict as before:
 | `unconfirmed_leader_expires_keys_early.py` | Only its docstring changed, and it must now pass. |
 | `test/consistency`, the simulation's `ONCE` with clock jumps, the wallets of `slotkv chaos` | The same faults, the same offset on every time that decides expiry, and an added TTL. |
 | The simulation's `wrong clocks` | It exempted locks that followed a stop of the clock. It passes 200 schedules without that exemption. |
+
+Seed 93 of the default simulation fails with these changes, on a gap in the archive, and passes without them. Its trace has no clock fault, dispute or correction.
+During an outage of the archive, a replacement releases a replica while a down one may hold the missing log, and the repair then replaces that one too. This is open.
