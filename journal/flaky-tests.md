@@ -277,3 +277,9 @@ A simulated test repeats exactly for one binary, seed, list of flags and length 
 - `TestLostManifestSuffixNeverUndoesARestoreOfRelease020` failed on 7 of 20 seeds, only because no prefix had needed the comparison. Pebble writes the MANIFEST's last two records in either order, and one order has no such prefix.
   The test now repeats its sweep, with all its checks, until it has met the other order, at most 12 times. 12 seeds passed.
 - `TestCutoverOfAnOverloadedShardPausesWritesForAtMost500Milliseconds` showed [a bug](bugs/migration/progress-resets-ack-timeout.md). It is unchanged, and still misses its bound on some seeds.
+
+## A gap of the archive after the failure of its last log holder
+
+One schedule failed with a gap in the archive. During an outage of the archive, two replicas had the unarchived entries. An operator replaced one of them, the other
+died 40 ms after that transfer began, and the repair replaced it three seconds later. The manual names this gap, and no rule can prevent it: the second replica could also have died just after the first one's removal.
+The checker lacked the case. It now excuses a gap if a leader reports that it replaces a dead log holder, and the injector has that very process down. So the mutant that removes a running holder is not excused.

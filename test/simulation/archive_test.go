@@ -29,6 +29,8 @@ const (
 	pointInTimeEvent        = "an archive is restored to a time during the faults"
 	archiveGapEvent         = "an archive has a gap"
 	backlogLimitEvent       = "the log that the archive lacks exceeds its limit, and may be discarded"
+	deadLogHolderMessage    = "replacing a dead replica whose log the archive may need"
+	lostLogHolderEvent      = "the last replica with unarchived entries is replaced while its process is down"
 	unconfirmedClockMessage = "leading with a clock that no majority has confirmed"
 	prunedEvent             = "an archive is pruned"
 	wrongArchive            = "the archive"
@@ -217,7 +219,7 @@ func (a *archiveOperator) stopArchive() {
 	}
 	// A leader whose clock no peer has confirmed since its restart makes times inexact, but must leave no gap in the log.
 	a.restorable, _ = backup.ListRestorableTimes(context.Background(), backup.Options{Directory: archiveDirectory, AllowsInexactTime: true})
-	mayHaveGap := a.events["fault: "+fullDiskFault.name] || a.events[backlogLimitEvent]
+	mayHaveGap := a.events["fault: "+fullDiskFault.name] || a.events[backlogLimitEvent] || a.events[lostLogHolderEvent]
 	if len(a.restorable) == 0 || !mayHaveGap && len(a.restorable) > 1 {
 		a.fail("%s has the times %v, expected one range", wrongArchive, a.restorable)
 	} else if len(a.restorable) > 1 {

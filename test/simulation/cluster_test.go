@@ -266,6 +266,11 @@ func (h traceHandler) Handle(_ context.Context, record slog.Record) error {
 	if record.Message == snapshotEvent || record.Message == spoolEvent || record.Message == backlogLimitEvent {
 		h.cluster.recordEvent(record.Message)
 	}
+	// The injector's own record confirms the failure, so that a node cannot excuse the removal of a running replica.
+	isNamedAndDown := func(m *member) bool { return m.downCount > 0 && strings.Contains(line, m.peerAddress) }
+	if record.Message == deadLogHolderMessage && slices.ContainsFunc(slices.Concat(h.cluster.nodes, h.cluster.spares), isNamedAndDown) {
+		h.cluster.recordEvent(lostLogHolderEvent)
+	}
 	if record.Message == unconfirmedClockMessage {
 		h.cluster.unconfirmedTermStarts = append(h.cluster.unconfirmedTermStarts, time.Now())
 	}
