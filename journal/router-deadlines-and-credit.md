@@ -43,6 +43,7 @@ At first, an upload that is long by itself was refused while it waited for other
 
 A node ends a batch after a large result, so one batch for 40 reads of 70 KB would take 40 round trips. A connection therefore limits its batches to the commands that the last one completed, and doubles that limit after a full one.
 At first it did so after the end of a turn too. 300 slow scripts then became 300 batches, and the oldest expired behind the others. A connection now has about 32 batches for a shard at most.
+The remainders of two batches also formed the next ones in the order of their results, which could put the oldest command behind 90 others. Ready slots are now sorted by age.
 A timeout of a batch may be due to one locked slot. Its other slots are sent again alone, which costs a stalled shard with a leader a second timeout.
 
 ## Overload of a router

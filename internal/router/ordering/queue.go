@@ -4,7 +4,12 @@
 // After a refusal, the later requests on its slot are refused too, until the reply to the first one has left the queue.
 package ordering
 
-import "github.com/slotkv/slotkv/internal/base/slot"
+import (
+	"cmp"
+	"slices"
+
+	"github.com/slotkv/slotkv/internal/base/slot"
+)
 
 // Entry is a request in a Queue. The caller allocates it, and may reuse it after Pop.
 type Entry[Request any] struct {
@@ -12,6 +17,7 @@ type Entry[Request any] struct {
 	Slot    slot.ID
 
 	isAnswered, isFirstRefusal bool
+	sequence                   uint64
 	next, nextInSlot           *Entry[Request]
 }
 
@@ -45,12 +51,14 @@ type slotQueue[Request any] struct {
 
 // Queue holds a connection's requests from their arrival to their reply. The zero value is empty.
 type Queue[Request any] struct {
-	first, last *Entry[Request]
-	length      int
-	slots       map[slot.ID]slotQueue[Request]
-	// readySlots are in the state slotReady, from readyIndex on.
-	readySlots []slot.ID
-	readyIndex int
+	first, last  *Entry[Request]
+	length       int
+	slots        map[slot.ID]slotQueue[Request]
+	lastSequence uint64
+	// ready has the first entry of each slot in the state slotReady, from readyIndex on.
+	ready           []*Entry[Request]
+	readyIndex      int
+	isReadyUnsorted bool
 }
 
 // Len returns the number of entries, answered or not.
@@ -58,6 +66,8 @@ func (q *Queue[Request]) Len() int { return q.length }
 
 func (q *Queue[Request]) appendEntry(entry *Entry[Request], isAnswered bool) {
 	entry.isAnswered, entry.isFirstRefusal, entry.next, entry.nextInSlot = isAnswered, false, nil, nil
+	q.lastSequence++
+	entry.sequence = q.lastSequence
 	if q.first == nil {
 		q.first = entry
 	} else {
@@ -81,7 +91,7 @@ func (q *Queue[Request]) Push(entry *Entry[Request]) (isRefused bool) {
 	case hasPending:
 		pending.last.nextInSlot = entry
 	default:
-		pending.first, q.readySlots = entry, append(q.readySlots, entry.Slot)
+		pending.first, q.ready = entry, append(q.ready, entry)
 	}
 	if q.slots == nil {
 		q.slots = map[slot.ID]slotQueue[Request]{}
@@ -100,12 +110,18 @@ func (q *Queue[Request]) setState(id slot.ID, state slotState) (first *Entry[Req
 
 // StartBatch returns the first entry of a slot that may send a batch, or nil. The batch is that entry and any number of its
 // successors in the slot. The slot sends no other until FinishBatch, RefuseBatch or DeferBatch.
+// Older entries come first, so none waits behind later ones in a batch of several slots.
 func (q *Queue[Request]) StartBatch() (first *Entry[Request], wasDeferred bool) {
-	if q.readyIndex < len(q.readySlots) {
-		q.readyIndex++
-		return q.setState(q.readySlots[q.readyIndex-1], slotInFlight), false
+	if q.isReadyUnsorted {
+		q.isReadyUnsorted = false
+		slices.SortFunc(q.ready[q.readyIndex:], func(a, b *Entry[Request]) int { return cmp.Compare(a.sequence, b.sequence) })
 	}
-	q.readySlots, q.readyIndex = q.readySlots[:0], 0
+	if q.HasReadySlot() {
+		first, q.ready[q.readyIndex] = q.ready[q.readyIndex], nil
+		q.readyIndex++
+		return q.setState(first.Slot, slotInFlight), false
+	}
+	q.ready, q.readyIndex = q.ready[:0], 0
 	if q.first != nil && !q.first.isAnswered && q.slots[q.first.Slot].state == slotDeferred {
 		return q.setState(q.first.Slot, slotInFlight), true
 	}
@@ -113,7 +129,7 @@ func (q *Queue[Request]) StartBatch() (first *Entry[Request], wasDeferred bool) 
 }
 
 // HasReadySlot reports whether StartBatch has a further slot that has not been deferred.
-func (q *Queue[Request]) HasReadySlot() bool { return q.readyIndex < len(q.readySlots) }
+func (q *Queue[Request]) HasReadySlot() bool { return q.readyIndex < len(q.ready) }
 
 // FinishBatch marks the first answeredCount entries of a slot as answered. The others form its next batch.
 func (q *Queue[Request]) FinishBatch(id slot.ID, answeredCount int) {
@@ -125,7 +141,8 @@ func (q *Queue[Request]) FinishBatch(id slot.ID, answeredCount int) {
 		delete(q.slots, id)
 		return
 	}
-	pending.state, q.readySlots = slotReady, append(q.readySlots, id)
+	q.isReadyUnsorted = q.isReadyUnsorted || q.HasReadySlot() && q.ready[len(q.ready)-1].sequence > pending.first.sequence
+	pending.state, q.ready = slotReady, append(q.ready, pending.first)
 	q.slots[id] = pending
 }
 

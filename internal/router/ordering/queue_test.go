@@ -78,3 +78,19 @@ func TestRandomSchedulesKeepEveryOrder(t *testing.T) {
 		require.Empty(t, queue.slots, "seed %d", seed)
 	}
 }
+
+func TestOlderEntriesStartFirstWhicheverBatchEndsFirst(t *testing.T) {
+	var queue Queue[testRequest]
+	for index := range 4 {
+		queue.Push(&Entry[testRequest]{Slot: slot.ID(index), Request: testRequest{index: index}})
+		queue.StartBatch()
+	}
+	queue.Push(&Entry[testRequest]{Slot: 4, Request: testRequest{index: 4}})
+	for _, id := range []slot.ID{2, 3, 0, 1} {
+		queue.FinishBatch(id, 0)
+	}
+	for index := range 5 {
+		first, _ := queue.StartBatch()
+		require.Equal(t, index, first.Request.index)
+	}
+}
