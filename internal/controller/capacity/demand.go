@@ -2,7 +2,6 @@ package capacity
 
 import (
 	"math"
-	"slices"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/rpc/api"
@@ -24,9 +23,10 @@ var defaultLeaderUsage, defaultFollowerUsage = Amounts{CPU: 20e-6, Link: 400, Di
 
 // shardHistory carries the load of a shard across an election, which restarts its leader's averages.
 type shardHistory struct {
-	load      trend
-	term      uint64
-	electedAt time.Time
+	load                    trend
+	hasReported, isMeasured bool
+	term                    uint64
+	electedAt               time.Time
 }
 
 // sumRecentLoad includes the reads of the followers. A node of release 0.6.0 reports only averages.
@@ -40,32 +40,39 @@ func (s Shard) sumRecentLoad() (load float64) {
 	return load
 }
 
-// updateLoads returns the load of each shard. One that has not yet reported in a settled term gets the median of all reports.
+// updateLoads returns the load of each shard. That of a new leader starts at the median of all reports, because its own may be of a backlog.
 func (e *Estimator) updateLoads(shards []Shard, now time.Time) []float64 {
-	histories := make(map[api.ShardID]shardHistory, len(shards))
+	loads, histories := make([]float64, len(shards)), make(map[api.ShardID]shardHistory, len(shards))
 	var reportedLoads []float64
 	for _, shard := range shards {
+		if shard.Load != nil {
+			reportedLoads = append(reportedLoads, shard.sumRecentLoad())
+		}
+	}
+	medianLoad := findMedian(reportedLoads)
+	for index, shard := range shards {
 		history, wasListed := e.histories[shard.ID]
 		if !wasListed || history.term != shard.Term {
 			history.term, history.electedAt = shard.Term, now
 		}
-		if load := shard.sumRecentLoad(); shard.Load != nil {
-			if reportedLoads = append(reportedLoads, load); shard.Load.IsOverloaded() {
+		if shard.Load != nil && !history.hasReported {
+			if history.hasReported = true; shard.Load.MeasuredSeconds >= settlingTime.Seconds() {
+				history.load, history.isMeasured = trend{average: shard.Load.GetLoad(), weight: trendTime.Seconds()}, true
+			}
+		}
+		if shard.Load != nil && now.Sub(history.electedAt) >= settlingTime {
+			load := shard.sumRecentLoad()
+			if shard.Load.IsOverloaded() {
 				load = max(load, history.load.average) // It serves less than its clients need.
 			}
-			if now.Sub(history.electedAt) >= settlingTime {
-				history.load.addMeasurement(load, loadSensitivity, now.Sub(e.updatedAt))
-			}
+			history.load.addMeasurement(load, loadSensitivity, now.Sub(e.updatedAt))
+			history.isMeasured = true
+		} else if !history.isMeasured {
+			history.load = trend{average: medianLoad, weight: trendTime.Seconds()}
 		}
-		histories[shard.ID] = history
+		histories[shard.ID], loads[index] = history, history.load.average
 	}
 	e.histories = histories
-	loads := slices.Repeat([]float64{findMedian(reportedLoads)}, len(shards))
-	for index, shard := range shards {
-		if load := histories[shard.ID].load; load.weight > 0 {
-			loads[index] = load.average
-		}
-	}
 	return loads
 }
 

@@ -118,7 +118,7 @@ func (l *loop) listReports() []Shard {
 	}
 	reports := make([]Shard, len(l.shards))
 	for id, shard := range l.shards {
-		reports[id] = Shard{ID: api.ShardID(id), Leader: shard.Leader, Load: &api.ShardLoad{Rates: api.Rates{CostPerSecond: l.addNoise(shard.Load)}}}
+		reports[id] = Shard{ID: api.ShardID(id), Leader: shard.Leader, Load: &api.ShardLoad{MeasuredSeconds: 5, Rates: api.Rates{CostPerSecond: l.addNoise(shard.Load)}}}
 		for index, replica := range shard.Replicas {
 			demand, share := demands[replica.Machine], shares[replica.Machine]
 			node := Node{Machine: fmt.Sprintf("%04d", replica.Machine), Usage: api.UsageReport{
@@ -300,4 +300,33 @@ func TestOnlyALastingLossCostsSlotsAndReplicas(t *testing.T) {
 	machine, shard = runAndEstimate(20 * time.Minute)
 	require.True(t, !shard.HasSlowMachine && machine.IsLastinglySlow && machine.HasTooManyReplicas)
 	require.Less(t, shard.LoadCapacity, 0.6*healthy.LoadCapacity)
+}
+
+func TestBriefBurstMovesNoLeaderAndALastingOneDoes(t *testing.T) {
+	l := newLoop(2, 0.05)
+	l.run(20 * time.Second)
+	setLoads := func(load float64) {
+		for index, shard := range l.shards {
+			if shard.Replicas[shard.Leader].Machine == 0 {
+				l.shards[index].Load = load
+			}
+		}
+	}
+	setLoads(3 * meanLoad)
+	transferCount := l.run(2 * time.Second)
+	setLoads(meanLoad)
+	require.Zero(t, transferCount+l.run(20*time.Second))
+	setLoads(3 * meanLoad)
+	l.run(8 * time.Second)
+	require.Equal(t, 1, l.countLeaders(0))
+}
+
+func TestNewControllerKeepsTheLeadersOfUnevenShards(t *testing.T) {
+	l := newLoop(4, 0.02)
+	for index := range 4 {
+		l.shards[index].Load *= 3
+	}
+	require.NotZero(t, l.run(time.Minute))
+	l.estimator = NewEstimator(nil)
+	require.Zero(t, l.run(20*time.Second))
 }

@@ -22,8 +22,8 @@ var (
 	capacitySensitivity = sensitivity{fall: 0.25, rise: 3}
 	// While requests queue, each further moment fails some of them.
 	queueingSensitivity = sensitivity{fall: 0.06, rise: 3}
-	// The backlog of a pause or an election multiplies the load for a second.
-	loadSensitivity = sensitivity{fall: 0.7, rise: 1.5}
+	// The backlog of a pause or an election, or a small bulk load, multiplies the load for a second or two.
+	loadSensitivity = sensitivity{fall: 0.7, rise: 2.4}
 )
 
 // trend averages noise, and restarts at a change, which it finds by cumulative sums (CUSUM). The zero value has no measurement.

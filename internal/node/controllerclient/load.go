@@ -94,6 +94,7 @@ func (a *loadAverages) addSample(sample api.LoadSample, ownedSlots slot.Set, now
 		}
 	}
 	a.observed += elapsed
+	a.total.MeasuredSeconds = min(a.observed, averagingPeriod).Truncate(time.Second).Seconds()
 	a.total.Rates, a.total.LatencyMicros = api.Rates{}, sample.LatencyMicros
 	a.recent = api.Rates{}
 	window := a.trackQueue(sample)

@@ -77,6 +77,8 @@ type ShardLoad struct {
 	Rates
 	StoredBytes   int64   `json:"stored_bytes"`
 	LatencyMicros float64 `json:"latency_micros,omitempty"`
+	// MeasuredSeconds is the time in whole seconds that the leader has measured, up to the length of the averages. Release 0.6.0 omits it.
+	MeasuredSeconds float64 `json:"measured_seconds,omitempty"`
 	// QueuedSeconds is the time from the first to the last of the consecutive samples in which requests have
 	// queued, if IsQueueing. Rates then cover no earlier time.
 	IsQueueing    bool    `json:"is_queueing,omitempty"`
