@@ -177,6 +177,11 @@ func TestLateMessagesOfAnotherCauseDeposeNoLeader(t *testing.T) {
 			s.schedule(nil, 3*time.Second, func() { s.first.minDiskDelay, s.second.minDiskDelay = 0, 0 })
 		},
 		"the leader's CPU time": func(s scenario) { s.starve(s.leader, 3*time.Second) },
+		"the leader's writes to its sockets": func(s scenario) {
+			s.leader.throttle(4 * time.Second)
+			s.runFor(time.Second)
+			s.leader.egressDelay = 60 * time.Millisecond
+		},
 		"brief stalls": func(s scenario) {
 			for start := time.Duration(0); start < 3*time.Second; start += time.Second {
 				s.schedule(nil, start, func() { s.isolate(s.leader, delay) })

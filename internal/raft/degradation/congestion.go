@@ -79,7 +79,7 @@ func (m *Monitor) sampleCongestion(sample Sample) {
 	case follower != nil && follower.ping.HasOffset:
 		c.recordDelay(follower.confirmByReference(follower.getRoundTrip(now)), now)
 	case sample.IsLeader:
-		c.recordDelay(0, now)
+		c.recordDelay(m.ownDelay, now)
 		// The followers cannot see this delay, and only the kernel can tell it from a lack of CPU time.
 		delay, _, last := findBestDelay(sample.Peers, now, (*Peer).getInboundDelay)
 		m.ingressDelay = last.confirmByReference(delay)
@@ -96,7 +96,10 @@ func (m *Monitor) observeLeader(now time.Duration) {
 	}
 	// A follower may write its log before it reads the next message.
 	delay -= m.getRecentSyncDuration(now)
-	if delay < minCongestedDelay || leader.ping.HasLongRunQueue || leader.Socket == nil || leader.Socket.CountUnreadBytes() >= maxDrainableBytes {
+	// Either end may wait for a processor between its clock and its socket.
+	minDelay := max(minCongestedDelay, outlierFactor*max(leader.ping.Lateness, slices.Max(m.recentLateness[:])))
+	if delay < minDelay || leader.ping.HasLongRunQueue ||
+		leader.Socket == nil || leader.Socket.CountUnreadBytes() >= maxDrainableBytes {
 		delay = 0
 	}
 	if leader.ping.HasOffset {
@@ -106,7 +109,8 @@ func (m *Monitor) observeLeader(now time.Duration) {
 
 // isCongested judges the leader against the delay of a link that does not involve it.
 func (c *congestionState) isCongested(reference, now time.Duration) bool {
-	if !c.isLate || now-c.lateSince < minCongestedPeriod || c.delay < outlierFactor*reference || c.logRate.hasRisen() {
+	if !c.isLate || now-c.lateSince < minCongestedPeriod || c.delay < outlierFactor*reference || c.logRate.hasRisen() ||
+		c.logRate.late.seconds == 0 {
 		return false
 	}
 	if now < c.holdUntil && (c.leader != c.deposed || c.hasFollowed) {

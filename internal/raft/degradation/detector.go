@@ -34,6 +34,8 @@ type window struct {
 	isLeader bool
 	// hasLongRunQueue means that the replica's own goroutines have queued, which delays every measurement.
 	hasLongRunQueue bool
+	// hasRisenLoad means that the leader's link has queued while its log flowed faster than before.
+	hasRisenLoad bool
 }
 
 // baseline is the moving average of the usage in the windows without an outlier.
@@ -94,7 +96,7 @@ func (d *detector) isDueToLoad(w *window, fault Fault) bool {
 	isBusy := func(resource Fault) bool {
 		return w.usage.getAmount(resource) >= max(busyUsage.getAmount(resource), d.getBaseline(w).usage.getAmount(resource)*percent/100)
 	}
-	if w.hasLongRunQueue && isBusy(SlowCPU) {
+	if w.hasLongRunQueue && isBusy(SlowCPU) || w.hasRisenLoad && fault != SlowDisk {
 		return true
 	}
 	if w.levels[fault] >= severeFactor*margins[fault] {

@@ -46,7 +46,7 @@ func (r *logRate) addSample(byteCount int, now time.Duration, isLate bool) {
 
 func (r *logRate) hasRisen() bool {
 	exceedsUsual := func(t transfer) bool {
-		return t.bytes >= (r.usualBytesPerSecond*severeUsagePercent/100+logRateMargin)*t.seconds
+		return t.bytes > (r.usualBytesPerSecond*severeUsagePercent/100+logRateMargin)*t.seconds
 	}
 	total := r.late
 	for _, sample := range r.onset {

@@ -78,6 +78,8 @@ type Monitor struct {
 	starvation starvation
 	// ownDelay and ingressDelay are those of the last sample, and linkDelay is the least ownDelay of the last window.
 	ownDelay, ingressDelay, linkDelay time.Duration
+	// recentLateness is that of the last samples, newest first.
+	recentLateness [8]time.Duration
 	// requestBytes have been proposed since the last sample.
 	requestBytes int
 	// recentLevels are those of the last two windows, newest first.
@@ -103,6 +105,7 @@ type openWindow struct {
 	initialUsage  Usage
 	sampleCount   int64
 	totalLateness time.Duration
+	hasRisenLoad  bool
 	minLinkDelay  time.Duration
 	// syncMicros and squaredSyncMicros are sums over the log writes.
 	syncMicros, squaredSyncMicros float64
@@ -201,7 +204,7 @@ func (m *Monitor) MakePing(peer *Peer, segments SegmentCounts, now time.Duration
 	}
 	ping.LinkReport = LinkReport{
 		Offset: peer.inbound.offset, Delay: peer.inbound.getDelay(), HasOffset: now < peer.expiresAt,
-		OwnDelay: m.ownDelay, IngressDelay: m.ingressDelay,
+		Lateness: slices.Max(m.recentLateness[:]), OwnDelay: m.ownDelay, IngressDelay: m.ingressDelay,
 		PromisesPing: now+2*maxSampleInterval < m.requestExpiresAt, HasLongRunQueue: now < m.runQueueExpiresAt, Complains: m.Complains(now),
 		IsSlowerThanLeader: m.IsSlowerThanLeader(now),
 	}
@@ -224,7 +227,10 @@ func (m *Monitor) AddSample(sample Sample) (needsSample, needsSync bool) {
 		m.hasRequest, m.requestExpiresAt = false, now+maxAge
 	}
 	m.isLeader = sample.IsLeader
+	copy(m.recentLateness[1:], m.recentLateness[:])
+	m.recentLateness[0] = sample.Lateness
 	m.sampleCongestion(sample)
+	m.open.hasRisenLoad = m.open.hasRisenLoad || m.isLeader && m.congestion.isLate && m.congestion.logRate.hasRisen()
 	m.open.minLinkDelay = min(m.open.minLinkDelay, m.ownDelay)
 	m.open.sampleCount++
 	m.open.totalLateness += sample.Lateness
@@ -246,7 +252,7 @@ func (m *Monitor) AddSample(sample Sample) (needsSample, needsSync bool) {
 
 func (m *Monitor) finishWindow(sample Sample) {
 	open, now, usage := &m.open, sample.Now, sample.MeasureUsage()
-	w := window{levels: unknownLevels, isLeader: m.isLeader, hasLongRunQueue: open.startedAt+minWindowDuration < m.runQueueExpiresAt}
+	w := window{levels: unknownLevels, isLeader: m.isLeader, hasRisenLoad: open.hasRisenLoad, hasLongRunQueue: open.startedAt+minWindowDuration < m.runQueueExpiresAt}
 	w.usage = usage.combineWith(open.initialUsage, func(last, first int64) int64 { return int64(float64(last-first) / (now - open.startedAt).Seconds()) })
 	w.levels[SlowCPU] = open.totalLateness.Microseconds() / open.sampleCount
 	if m.isSyncing {

@@ -33,7 +33,9 @@ type LinkReport struct {
 	Offset, Delay time.Duration
 	// OwnDelay is the time for which a round trip queues on the sender's own link, and IngressDelay that of a leader's input.
 	OwnDelay, IngressDelay time.Duration
-	HasOffset              bool
+	// Lateness is the highest of the sender's last samples. It may have waited as long to write the ping.
+	Lateness  time.Duration
+	HasOffset bool
 	// PromisesPing means that the next ping is sent within maxSampleInterval.
 	PromisesPing bool
 	// HasLongRunQueue means that the sender's own work may delay its writes.
