@@ -81,6 +81,20 @@ func (n *Node) updateThrottle() {
 	t.bytesPerSecond = rate
 }
 
+// updatePacing gives a follower that is slower than this leader fewer and larger writes, except during a transfer.
+func (n *Node) updatePacing() {
+	for _, l := range n.network.links {
+		if l.connection == nil {
+			continue
+		}
+		var interval time.Duration
+		if n.leadership.transferee == 0 {
+			interval = l.measurements.ChoosePacing(n.config.ReadUptime())
+		}
+		l.connection.stream.SetPacing(interval)
+	}
+}
+
 func (n *Node) chargeThrottle(byteCount int) {
 	if t := &n.leadership.throttle; t.bytesPerSecond != 0 {
 		now := n.config.ReadUptime()

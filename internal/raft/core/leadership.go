@@ -86,6 +86,7 @@ func (n *Node) tickLeader() {
 	}
 	n.updateSuspension()
 	n.updateThrottle()
+	n.updatePacing()
 	n.tickTransfer()
 	n.repairLogOnlyMembers()
 	l := &n.leadership

@@ -2,6 +2,7 @@ package core
 
 import (
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -24,6 +25,8 @@ type Stream interface {
 	// TakeSegmentCounts returns what this end has sent since the last call.
 	TakeSegmentCounts() degradation.SegmentCounts
 	degradation.Socket
+	// SetPacing lets appends and heartbeats wait until interval after the previous write.
+	SetPacing(interval time.Duration)
 	Close()
 }
 

@@ -121,6 +121,9 @@ func (c *simulatedStream) addToInbox(message *raftpb.Message) {
 	c.startDelivery()
 }
 
+// SetPacing has nothing to do, because the delivery of each message is delayed at random.
+func (c *simulatedStream) SetPacing(time.Duration) {}
+
 func (c *simulatedStream) TakeActivity() (hasRead bool) {
 	hasRead, c.hasRead = c.hasRead || c.peer != nil && c.peer.owner.bulkBytesPerSecond > 0, false
 	return hasRead

@@ -147,6 +147,7 @@ func (n *Node) beginTransferAmong(matchIndexes map[uint64]uint64, cause Cause, i
 	// The next leader removes this member, possibly before it has heard of any further commit.
 	// A proposal that is still open would then never learn its outcome.
 	l.isDraining = cause == CauseRemoval
+	n.updatePacing()
 	n.continueTransfer()
 	return true
 }

@@ -7,6 +7,9 @@ const (
 	minStarvedMicros = 3_000
 	// It is slower than its leader if that exceeds the leader's lateness, times starvedFactor, by as much.
 	starvedFactor = 2
+	// The leader writes to such a follower once in pacingFactor times its lateness, and at least once in maxPacing.
+	pacingFactor = 3
+	maxPacing    = 20 * time.Millisecond
 )
 
 // starvation holds the times until which the last such windows count.
@@ -34,6 +37,14 @@ func (m *Monitor) IsSlowerThanLeader(now time.Duration) bool {
 // IsSlowerThanLeader reports what the peer has said in a recent ping.
 func (p *Peer) IsSlowerThanLeader(now time.Duration) bool {
 	return p.ping.IsSlowerThanLeader && now < p.expiresAt
+}
+
+// ChoosePacing returns the interval of the leader's writes to the peer, or 0.
+func (p *Peer) ChoosePacing(now time.Duration) time.Duration {
+	if !p.IsSlowerThanLeader(now) {
+		return 0
+	}
+	return min(pacingFactor*time.Duration(max(p.ping.Levels[SlowCPU], minStarvedMicros))*time.Microsecond, maxPacing)
 }
 
 // GetMaxLogRate returns the bytes a second that the peer has recently asked for, or 0.

@@ -36,6 +36,7 @@ type connection struct {
 
 	mutex sync.Mutex
 	queue []*raftpb.Message
+	pacer writePacer
 	// isWriting makes one goroutine the owner of the socket's write side and the fields below.
 	isWriting bool
 
@@ -85,7 +86,7 @@ func (c *connection) enqueue(message *raftpb.Message) (needsFlush bool) {
 		return false
 	}
 	c.queue = append(c.queue, message)
-	return len(c.queue) == 1 && !c.isWriting
+	return c.needsFlush(message)
 }
 
 // takeBatch moves the queue to batch. If it is empty, the caller stops being the writer.
