@@ -12,7 +12,6 @@ import (
 	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/migration/driver"
-	"github.com/slotkv/slotkv/internal/migration/protocol"
 	"github.com/slotkv/slotkv/internal/node/archiver"
 	"github.com/slotkv/slotkv/internal/node/comparison"
 	"github.com/slotkv/slotkv/internal/node/controllerclient"
@@ -22,6 +21,7 @@ import (
 	"github.com/slotkv/slotkv/internal/rpc/transfer"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 	"github.com/slotkv/slotkv/internal/shard"
+	"github.com/slotkv/slotkv/internal/shard/rebuild"
 	"github.com/slotkv/slotkv/internal/shard/warmup"
 )
 
@@ -32,22 +32,26 @@ const (
 	stagingDirectory = "staging"
 )
 
+// probeFile is overwritten and synced to measure the queue of the disk. Its contents mean nothing.
+const probeFile = "disk-probe"
+
 // shardHost implements controllerclient.Host: it opens and destroys the node's replica.
 type shardHost struct {
 	*process
-	closeStreams        func()
-	readTraffic         func() protocol.Traffic
-	countClientBytes    func() int64
-	takePeakQueuedCount func() int
-	hasWokenClient      func(slot.ID) bool
-	clientMemory        *membudget.Budget
-	memoryBytes         int64
-	diskReserveBytes    int64
-	scriptTimeLimit     time.Duration
-	view                *topology.View
-	controllers         *transport.Group
-	regulator           transfer.Regulator
-	clocks              clockMonitor
+	closeStreams     func()
+	countClientBytes func() int64
+	getQueueDelay    func() time.Duration
+	lacksCPUTime     func() bool
+	hasWokenClient   func(slot.ID) bool
+	clientMemory     *membudget.Budget
+	memoryBytes      int64
+	diskReserveBytes int64
+	scriptTimeLimit  time.Duration
+	view             *topology.View
+	controllers      *transport.Group
+	regulator        *transfer.Regulator
+	snapshotGate     *rebuild.Gate
+	clocks           clockMonitor
 	// current is nil on a spare.
 	current atomic.Pointer[hostedShard]
 	// leaderChangedAt is nil until the replica has reported a leader or a term.
@@ -81,9 +85,10 @@ func (h *shardHost) OpenShard(group string, assignment api.Assignment) (controll
 		OnLeaderChange: func(address string, term uint64) { h.observeLeader(assignment.Shard, address, term) },
 		OnMarker:       hosted.inspection.ApplyMarker,
 		IsDiskFull:     func() bool { return hosted.GetReplica().IsDiskFull() },
-		NewRateSource:  h.regulator.NewRateSource,
+		Regulator:      h.regulator,
 		ClientMemory:   h.clientMemory,
 		HasWokenClient: h.hasWokenClient,
+		GetQueueDelay:  h.getQueueDelay,
 
 		ScriptTimeLimit: h.scriptTimeLimit,
 		PhysicalClock:   h.clocks.physical,
@@ -100,8 +105,8 @@ func (h *shardHost) OpenShard(group string, assignment api.Assignment) (controll
 		Endpoint:     h.endpoint,
 		View:         h.view,
 		Controllers:  h.controllers,
-		Regulator:    &h.regulator,
-		ReadTraffic:  h.readTraffic,
+		Regulator:    h.regulator,
+		LacksCPUTime: h.lacksCPUTime,
 		InitialSlots: assignment.InitialSlots,
 		Directory:    h.getPath(stagingDirectory),
 		Logger:       logger,
@@ -109,7 +114,7 @@ func (h *shardHost) OpenShard(group string, assignment api.Assignment) (controll
 	})
 	h.loadRecoveryEvidence(hosted.driver)
 	hosted.inspection.MemoryBudgetBytes = h.memoryBytes
-	hosted.inspection.Bind(h.endpoint, hosted.Shard, hosted.driver.GetSlotRoles, h.regulator.NewRateSource)
+	hosted.inspection.Bind(h.endpoint, hosted.Shard, hosted.driver.GetSlotRoles, h.regulator)
 	hosted.comparer = comparison.NewComparer(hosted.Shard, h.endpoint, logger)
 	err = hosted.Open(hosted.driver, replica.Config{
 		Directory:      h.getPath(logDirectory),
@@ -119,6 +124,7 @@ func (h *shardHost) OpenShard(group string, assignment api.Assignment) (controll
 		Peers:          assignment.Peers,
 		MayBootstrap:   assignment.MayBootstrap,
 		StopRegistry:   h,
+		SnapshotGate:   h.snapshotGate,
 		ListRegistries: h.controllerList.GetAddresses,
 		Logger:         logger,
 		OnFatal:        h.exitOnFault,

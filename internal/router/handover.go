@@ -142,7 +142,7 @@ func (r *Router) Adopt(encoded []byte, descriptor int) error {
 	go func() {
 		c.restoreSession(state)
 		r.restoring.Done()
-		c.abortOnError(c.getPoller().Add(&c.socket))
+		c.abortOnError(c.router.loop.Add(&c.socket))
 		c.serveEvents()
 	}()
 	return nil
@@ -164,7 +164,7 @@ func (c *connection) prepareHandover() {
 		c.isDraining = c.isDraining || w.now.Sub(c.idleSince) >= tlsIdleDuration && c.isBetweenRequests() && len(c.subscriptions) == 0
 		return
 	}
-	isOrdered := (c.barriers.IsEmpty() || w.now.Sub(c.idleSince) >= idleDuration) && !c.hasLateMessage()
+	isOrdered := c.barriers.IsEmpty() || w.now.Sub(c.idleSince) >= idleDuration
 	c.isHandingOver = isOrdered && !r.shards.HasAbandonedWrite(uint64(c.identity.ID)) && !c.parser.IsDiscarding() &&
 		(c.isHandingOver || !c.hasUnregisteredSubscription())
 }
@@ -191,6 +191,6 @@ func (c *connection) handOverConnection() {
 		}
 	}
 	c.releaseState()
-	c.socket.Detach(c.getPoller())
+	c.socket.Detach(c.router.loop.Poller)
 	c.router.removeConnection(c)
 }

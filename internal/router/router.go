@@ -15,7 +15,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/slotkv/slotkv/internal/base/descriptors"
@@ -38,7 +37,6 @@ const (
 	stopGracePeriod = 3 * time.Second
 	// replyDrainTimeout bounds the wait of Close for clients that do not read their replies.
 	replyDrainTimeout = 3 * time.Second
-	maxPollerCount    = 8
 	// These limits for each processor leave about half of it to established connections while all clients reconnect.
 	acceptsPerSecond = 8000
 	acceptBurst      = 16
@@ -52,7 +50,7 @@ type Config struct {
 	Advertise string
 	// TLS, if set, is required of every client.
 	TLS *tls.Config
-	// RequestTimeout is the time from a request's arrival to its answer at the latest.
+	// RequestTimeout is the time in which a connection's oldest request is answered, unless its client declares another.
 	RequestTimeout time.Duration
 	// AuthTimeout bounds the TLS handshake, and the authentication.
 	AuthTimeout time.Duration
@@ -82,7 +80,7 @@ type Router struct {
 	// restoring counts the adopted connections whose subscriptions have not started.
 	restoring sync.WaitGroup
 
-	pollers         []*clientconn.Poller
+	loop            *clientconn.Loop
 	handshakes      *clientconn.HandshakeLimiter
 	unauthenticated clientconn.UnauthenticatedSet
 	memory          membudget.Budget
@@ -92,23 +90,13 @@ type Router struct {
 	listenerMemory membudget.Budget
 	// splitMemory bounds the attempts of pops on several slots. They may wait without end, and so must not fill memory.
 	splitMemory    membudget.Budget
+	popRuns        popRunTable
 	tracker        keyTracker
 	scripts        scriptCache
 	messagePollers pollerTable
-	// channelOutageAt is when a forwarding last failed while slot 0 had no leader, or nil.
-	channelOutageAt atomic.Pointer[time.Time]
-	// queuedPositionCount counts the positions in connectionForwardings.
-	queuedPositionCount atomic.Int64
-	// forwardings may outlast their connections.
-	forwardings           sync.WaitGroup
-	connectionForwardings forwardingQueues[*connection]
-	slotForwardings       forwardingQueues[slotSetKey]
-	// slowForwardingCount of them have lasted for maxForwardingDelay without an outage.
-	slowForwardingCount atomic.Int32
-	// backlogForwarding admits one claim of outboxes, so that their messages are queued in order.
-	backlogForwarding *semaphore.Weighted
-	slowLog           statistics.SlowLog
-	counters          counters
+	overload       overloadState
+	slowLog        statistics.SlowLog
+	counters       counters
 	// anonymousRole is the role of a client without credentials. It is nil until a node has reported it.
 	anonymousRole atomic.Pointer[auth.Role]
 	// declaredLibraries maps the name of each authenticated user to its library, which may be "".
@@ -132,32 +120,23 @@ func New(config Config) (*Router, error) {
 	config.ClientMemoryBytes = cmp.Or(config.ClientMemoryBytes, DefaultClientMemoryBytes)
 	r := &Router{
 		config: config, startTime: time.Now(), commands: buildCommandEntries(), connections: map[int64]*connection{},
-		handshakes: clientconn.NewHandshakeLimiter(config.ClientMemoryBytes), backlogForwarding: semaphore.NewWeighted(1),
+		handshakes: clientconn.NewHandshakeLimiter(config.ClientMemoryBytes),
 	}
 	r.slowLog.Threshold.Store(int64(cmp.Or(config.SlowThreshold, server.DefaultSlowThreshold)))
 	r.memory.LimitBytes = config.ClientMemoryBytes
 	r.listenerMemory.LimitBytes = r.memory.LimitBytes / 4
 	r.splitMemory.LimitBytes = r.memory.LimitBytes / 2
-	for range min(max(runtime.GOMAXPROCS(0)/2, 1), maxPollerCount) {
-		poller, err := clientconn.NewPoller()
-		if err != nil {
-			r.closePollers()
-			return nil, err
-		}
-		r.pollers = append(r.pollers, poller)
-		go poller.Run()
+	var err error
+	if r.loop, err = clientconn.StartLoop(); err != nil {
+		return nil, err
 	}
 	r.lifetime, r.cancel = context.WithCancel(context.Background())
 	r.callLifetime, r.cancelCalls = context.WithCancel(context.Background())
-	config.Shards.RequestTimeout = config.RequestTimeout
+	config.Shards.RequestTimeout, config.Shards.Loop = config.RequestTimeout, r.loop
 	r.shards = shardclient.New(config.Shards)
+	r.handshakes.YieldToRequests(r.loop.GetBusyDuration)
+	r.running.Go(r.watchOverload)
 	return r, nil
-}
-
-func (r *Router) closePollers() {
-	for _, poller := range r.pollers {
-		poller.Close()
-	}
 }
 
 // Serve accepts TCP connections from listener until Close, and then returns nil.
@@ -234,10 +213,8 @@ func (r *Router) Close() {
 	defer signalAfter(stopGracePeriod, (*clientconn.Conn).KillAfterReplies).Stop()
 	defer signalAfter(stopGracePeriod+r.config.RequestTimeout+replyDrainTimeout, (*clientconn.Conn).Kill).Stop()
 	r.running.Wait()
-	r.waitForForwardings(r.config.RequestTimeout)
 	waitForRegistration(r.callLifetime, r.getPollerVersions(), unsubscribeTimeout) // Counts would wait for filters that just vanish.
 	r.cancelCalls()
 	r.shards.Close()
-	r.forwardings.Wait()
-	r.closePollers()
+	r.loop.Close()
 }

@@ -22,8 +22,6 @@ type operation struct {
 	args    [][]byte
 	// key, if set, names the first tag to lock, and is sampled to find hot keys.
 	key []byte
-	// scripts is only for a transaction.
-	scripts shard.ScriptSignature
 	// shard is set by submit.
 	shard *shard.Shard
 	// yield is how long submit has waited for blocked clients.

@@ -60,8 +60,18 @@ type Commit struct{ batch *batch }
 // GetCommit requires a non-zero commit future.
 func (t CommitFuture) GetCommit() Commit { return Commit{t.batch} }
 
-// GetSignal returns the result of Submit, and leaves its other duty to Flush.
-func (c Commit) GetSignal() <-chan struct{} { return c.batch.resolved }
+// AfterResolution calls run once Wait no longer blocks. That is usually on the goroutine of replication that has learned the outcome,
+// so run must be short and must not block. It never runs inside this call. Flush must follow.
+func (c Commit) AfterResolution(run func()) {
+	committer := c.batch.committer
+	committer.mutex.Lock()
+	defer committer.mutex.Unlock()
+	if Outcome(c.batch.outcome.Load()) == outcomePending {
+		c.batch.onResolved = append(c.batch.onResolved, run)
+	} else {
+		go run()
+	}
+}
 
 // Flush proposes the batch as soon as it is due.
 func (c Commit) Flush() {

@@ -45,7 +45,7 @@ func requireSortCount(t *testing.T, readLine string, reportCount, expectedCount 
 	request.HasProgress = new(atomic.Bool)
 	request.Run = func(c *command.Context) error {
 		x := c.Host.(*execution)
-		x.cpuShare.reportCount += reportCount
+		x.slices.reportCount += reportCount
 		defer func() {
 			if sortRecords := x.deferredSort; sortRecords != nil {
 				x.deferredSort = func() {

@@ -35,15 +35,11 @@ type Request struct {
 	UsesOnlyMessageLog bool
 	// Arrival is when the request was received. It starts MaxHold.
 	Arrival time.Time
-	// IsScript lets the request end as Overloaded. QueueWait is the time for which it has waited before Execute.
-	IsScript  bool
-	QueueWait time.Duration
-	Scripts   ScriptSignature
 	// Run executes the request. It may run several times, with all but the last reply and effects discarded.
 	// If it returns an error, its reply and effects are discarded too.
 	Run func(*command.Context) error
-	// BeforeWait, if set, is called before the request waits for anything but the disk, or runs long.
-	BeforeWait func()
+	// Turn is nil if the request has a goroutine of its own.
+	Turn Turn
 	// OnExecuted, if set, is called under the locks of a request of a slot that has succeeded. It must not block.
 	OnExecuted func(CommitFuture)
 	// BeforeKeyWait, if set, precedes the wait for a multi-entry write, which delays no other key of the tag.
@@ -63,9 +59,6 @@ type Request struct {
 	// Waits grows with each execution of the request.
 	Waits Waits
 
-	scriptPermits     [gateLevelCount]scriptPermit
-	sharedGate        *scriptGate
-	lockWaitAtStart   time.Duration
 	runsDuringRestore bool
 	// isSweep holds the request where another would wait for a multi-entry write.
 	isSweep bool
@@ -99,11 +92,15 @@ func (r *Request) runWithProgress(work func()) {
 	work()
 }
 
-func (r *Request) announceWait() {
-	if r != nil && r.BeforeWait != nil {
-		r.BeforeWait()
+func (r *Request) getTurn() Turn {
+	if r == nil || r.Turn == nil {
+		return noTurn{}
 	}
+	return r.Turn
 }
+
+// announceWait precedes each wait for anything but the disk.
+func (r *Request) announceWait() { r.getTurn().Suspend() }
 
 // Waits holds the times for which requests have waited, by cause.
 type Waits struct {
@@ -132,7 +129,7 @@ const (
 	Unavailable
 	// Overloaded means that the request has waited too long for its turn.
 	Overloaded
-	// Throttled means that Shard.IsThrottled or the DirectWriteGate refused the request. Only the caller decides that.
+	// Throttled means that Shard.IsThrottled or Shard.RefusesDirectWrite refused the request. Only the caller decides that.
 	Throttled
 	// Refused means that the caller has refused the request for the cause in Result.Err.
 	Refused
@@ -162,14 +159,7 @@ func (s *Shard) Execute(c *command.Context, r *Request) Result {
 	if leader != nil {
 		leader.prefetchSlot(r.Slot)
 	}
-	result := Result{Status: Overloaded}
-	if s.scriptGates.enter(r) {
-		result = s.executeOrHold(c, r, (*Shard).tryExecute)
-	} else {
-		s.RecordRefusal(r.Slot)
-	}
-	s.scriptGates.leave(r, result.Status)
-	return result
+	return s.executeOrHold(c, r, (*Shard).tryExecute)
 }
 
 // ExecuteOnShard runs a request that has no slot. It reaches data only through command.Host.
@@ -184,11 +174,12 @@ func (s *Shard) executeOrHold(c *command.Context, r *Request, try func(*Shard, *
 		return result
 	}
 	r.announceWait()
-	r.releaseSharedPermit()
 	deadline, hasAwaitedImport, waitStart := r.Arrival.Add(MaxHold), false, time.Now()
 	tryAgain := func() {
 		r.Waits.Hold += time.Since(waitStart)
-		result = try(s, c, r)
+		if result = try(s, c, r); result.Status >= statusHeld {
+			r.announceWait()
+		}
 		waitStart = time.Now()
 	}
 	s.stateChanged.waitUntil(deadline, func() (isDecided bool) {
@@ -224,8 +215,8 @@ func (s *Shard) tryExecuteOnShard(c *command.Context, r *Request) Result {
 			return Result{Status: status}
 		}
 	}
-	x := beginExecution(c, leader)
-	defer x.end()
+	x := beginExecution(c, leader, r)
+	defer x.end(c)
 	x.shardRequest = r
 	mark := c.Reply.GetMark()
 	err := r.Run(c)
@@ -272,8 +263,8 @@ func (s *Shard) tryExecute(c *command.Context, r *Request) Result {
 	if r.Attempt != nil && leader.loadAttemptTable(r) == nil {
 		return Result{Status: statusHeld}
 	}
-	x := beginExecution(c, leader)
-	defer x.end()
+	x := beginExecution(c, leader, r)
+	defer x.end(c)
 	sample, replyStart, diskWait := s.load.observeOperation(c, r.Slot), c.Reply.Len(), r.Waits.Disk
 	defer stopObserving(c)
 	result := x.runOnSlot(c, r)
@@ -281,7 +272,7 @@ func (s *Shard) tryExecute(c *command.Context, r *Request) Result {
 		s.RecordRefusal(r.Slot)
 	}
 	if result.Status == Executed {
-		s.load.recordOperation(r, requestWork{x.cpuShare.reportCount, c.Reply.Len() - replyStart, r.Waits.Disk > diskWait}, sample)
+		s.load.recordOperation(r, requestWork{x.slices.reportCount, c.Reply.Len() - replyStart, r.Waits.Disk > diskWait}, sample)
 		if future := result.CommitFuture; x.isLongTransaction && future.hasEffects && !future.IsResolved() {
 			leader.registerLongCommit(r, future)
 		}

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"errors"
+	"sync"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/redis/command"
@@ -23,8 +24,8 @@ const (
 	sortedRecordsPerRepeatedReport = 100
 )
 
-// execution is the command.Host of one request. It stays attached to its command.Context, so that
-// requests reuse its buffers.
+// execution is the command.Host of one request. It returns to executionPool before the request waits for
+// its commit, so that the next request finds its buffers in the CPU cache.
 type execution struct {
 	leader *Leader
 	// request is what runs on a slot, or nil.
@@ -36,7 +37,7 @@ type execution struct {
 	// needsExclusiveLocks is set for a write, and for a read that has found an expired key.
 	needsExclusiveLocks bool
 	locks               heldLocks
-	cpuShare            cpuShare
+	slices              timeSlices
 	deferredReadCount   int
 	deferredSortCount   int
 	// multiEntryWrite is set from the first CommitPart to the end of the transaction.
@@ -46,6 +47,8 @@ type execution struct {
 	// waiter represents the request in the writeQueue, from its first wait for a blocker on.
 	waiter                *multiEntryWrite
 	hasVisitedWithEffects bool
+	// isCommitting is set once the command has run.
+	isCommitting bool
 	// rangeStatus is valid after errRangeInterrupted.
 	rangeStatus Status
 	// isScriptLoadHeld holds the request even if a transaction has replaced errHeld by its own error.
@@ -57,17 +60,23 @@ type execution struct {
 	// deferredExpiry, if set, replaces the request in the next runs, until one has committed its last part.
 	deferredExpiry      func(*command.Context) error
 	deferredExpiryCount int
-	// earlierReportCount is the part of cpuShare.reportCount that precedes the present run.
+	// earlierReportCount is the part of slices.reportCount that precedes the present run.
 	earlierReportCount int
 }
 
-func beginExecution(c *command.Context, leader *Leader) *execution {
-	x, isAttached := c.Host.(*execution)
-	if !isAttached {
-		x = &execution{}
-		x.txn.Scheduler, c.Host = x, x
+var executionPool = sync.Pool{New: func() any {
+	x := new(execution)
+	x.txn.Scheduler = x
+	return x
+}}
+
+func beginExecution(c *command.Context, leader *Leader, r *Request) *execution {
+	x := executionPool.Get().(*execution)
+	c.Host = x
+	x.leader, x.hasVisitedWithEffects, x.isScriptLoadHeld, x.slices = leader, false, false, timeSlices{Turn: r.getTurn()}
+	if x.txn.SetReadScheduler(nil); r != nil && r.Turn != nil {
+		x.txn.SetReadScheduler(&x.slices)
 	}
-	x.leader, x.hasVisitedWithEffects, x.isScriptLoadHeld, x.cpuShare = leader, false, false, cpuShare{}
 	c.Reset()
 	config := &leader.shard.config
 	c.Clock = &leader.shard.clock
@@ -75,11 +84,12 @@ func beginExecution(c *command.Context, leader *Leader) *execution {
 	return x
 }
 
-// end keeps an idle connection from retaining the leader term.
-func (x *execution) end() {
-	x.releaseProcessor()
+// end detaches x from c, which is that of beginExecution.
+func (x *execution) end(c *command.Context) {
 	x.unregisterLongTransaction()
-	x.leader, x.shardRequest = nil, nil
+	x.leader, x.shardRequest, x.slices.Turn, x.txn.Meter = nil, nil, nil, nil
+	c.Host, c.Locks = nil, nil
+	executionPool.Put(x)
 }
 
 // waitForPart waits for the commit of an earlier entry of the running request.
@@ -103,11 +113,13 @@ func (x *execution) runOnSlot(c *command.Context, r *Request) Result {
 	}
 	c.Txn, c.Counters, c.TokenExtender, c.ExpiryScheduler = &x.txn, &state.counters, &x.leader.tokenCommits, x
 	x.txn.BeginRequest(x.leader.shard.store, r.Key != nil && !r.isSweep)
-	x.releaseProcessor()
-	for {
+	for isFirstRun, lockWait := true, r.Waits.Lock; ; isFirstRun = false {
 		c.Reset()
 		x.locks.lock(state, &x.lockSet, x.needsExclusiveLocks, r)
-		r.CrossSlotWatch, x.earlierReportCount = nil, x.cpuShare.reportCount
+		if isFirstRun && r.Waits.Lock > lockWait && x.shardRequest == nil {
+			x.slices.isRefused = r.getTurn().HasExpiredBehindLongCommands()
+		}
+		r.CrossSlotWatch, x.earlierReportCount = nil, x.slices.reportCount
 		result := x.runLocked(c)
 		if x.deferredSort != nil {
 			x.locks.unlockTags()
@@ -118,14 +130,13 @@ func (x *execution) runOnSlot(c *command.Context, r *Request) Result {
 		deferredKey := x.txn.GetDeferredKey()
 		r.Waits.Disk += x.txn.GetDiskWait()
 		x.txn.End()
-		x.releaseProcessor()
 		if x.multiEntryWrite != nil {
 			x.endMultiEntryWrite()
 		}
 		if deferredKey != nil {
 			x.locks.unlockTags()
 			start := time.Now()
-			x.leader.shard.store.Get(r.Slot, deferredKey)
+			x.leader.shard.store.GetWithScheduler(&x.slices, r.Slot, deferredKey)
 			r.Waits.Disk += time.Since(start)
 			x.deferredReadCount++
 		}
@@ -177,7 +188,11 @@ func (x *execution) runLocked(c *command.Context) Result {
 		_ = x.txn.Run(func() error { c.ReplayExpirations(); return nil }) // Only an abort fails it.
 	}
 	result, attempt := Result{Err: err}, x.prepareAttempt(c, err)
+	x.isCommitting = true
+	defer func() { x.isCommitting = false }()
 	switch {
+	case x.slices.isRefused:
+		result = Result{Status: Overloaded}
 	case x.txn.HasRefusedWrite() && r.IsDryRun:
 		c.Reply.Truncate(mark)
 		result.Err = errDryRunWrites
@@ -232,7 +247,7 @@ func (x *execution) checkAdmission() Result {
 		return Result{Status: statusHeld}
 	case r.IsWrite && gate == gateHoldWrites:
 		return Result{Status: statusHeld}
-	case s.scriptGates.isExpired(r):
+	case x.slices.isRefused:
 		return Result{Status: Overloaded}
 	}
 	return Result{}
@@ -280,7 +295,7 @@ func (x *execution) IsAborted() bool {
 	if x.request == nil {
 		return x.leader.hasEnded()
 	}
-	return x.txn.IsAborted()
+	return x.txn.IsAborted() || x.slices.isRefused
 }
 
 // ShouldDeferDiskRead implements storage.Scheduler. The commands of a busy tag, such as a large
@@ -337,7 +352,7 @@ func (x *execution) abandonDeferredExpiry() {
 
 // isRestartCheap reports whether a restart would repeat the work of fewer than reportLimit reports of progress.
 func (x *execution) isRestartCheap(reportLimit int) bool {
-	return x.cpuShare.reportCount < reportLimit && x.multiEntryWrite == nil
+	return x.slices.reportCount < reportLimit && x.multiEntryWrite == nil
 }
 
 // commit adds the effects to the open batch, or says why the transaction must run again. The gate is
@@ -349,7 +364,6 @@ func (x *execution) commit(c *command.Context, attempt *Attempt) (CommitFuture, 
 	}
 	share := int64(0)
 	if byteCount := len(x.txn.GetEffects()); byteCount >= minLargeEntryBytes && !x.request.isMaintenance() {
-		x.releaseProcessor()
 		x.request.announceWait()
 		share = x.leader.largeEntries.acquire(byteCount)
 	}

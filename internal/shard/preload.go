@@ -27,7 +27,7 @@ func (s *Shard) Preload(c *command.Context, id slot.ID, cmd *command.Command, ar
 		p = new(preload)
 		p.txn.Scheduler, p.txn.Meter, c.Host, c.Txn, c.Counters = p, c.Meter, p, &p.txn, &p.counters
 	}
-	p.shard, p.cpuShare = s, cpuShare{}
+	p.shard, p.slices = s, timeSlices{}
 	c.Reset()
 	c.IsNested, c.NowMillis, c.ClusterVersion = true, s.readExpiryMillis(), s.GetReplica().GetClusterVersion()
 	s.store.BeginIsolated(&p.txn, id)
@@ -64,11 +64,11 @@ func (*preload) StoreEvictableScript(string, []byte) error { return nil }
 
 // IsAborted implements command.Host.
 func (p *preload) IsAborted() bool {
-	return p.cpuShare.reportCount >= maxPreloadReports || p.followerRead.IsAborted()
+	return p.slices.reportCount >= maxPreloadReports || p.followerRead.IsAborted()
 }
 
 // Yield implements command.Host.
-func (p *preload) Yield() { p.cpuShare.reportCount++ }
+func (p *preload) Yield() { p.slices.reportCount++ }
 
 // ReportProgress implements storage.Scheduler.
 func (p *preload) ReportProgress() {

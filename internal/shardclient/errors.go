@@ -16,8 +16,10 @@ var ErrUnsupportedNode = fmt.Errorf("the node %w", clusterversion.ErrOldPeer)
 // ErrShardRemoved ends a request of wire.ModeShard whose shard has left the cluster.
 var ErrShardRemoved = newRefusal(outcome.NoOwner, "the shard has been removed")
 
+// ErrCancelled ends a request that was cancelled before it had any effect.
+var ErrCancelled = newRefusal(outcome.Disconnected, "the request was cancelled")
+
 var (
-	errCancelled  = newRefusal(outcome.Disconnected, "the request was cancelled")
 	errClosed     = newRefusal(outcome.Disconnected, "the router is stopping")
 	errBarrier    = newRefusal(outcome.EarlierRefusal, "an earlier write of the connection to the slot may still take effect")
 	errAbandoned  = outcome.NewUnknown(outcome.NoAnswer)
@@ -60,16 +62,16 @@ func (s *shardClient) setNotExecuted(call *Call) {
 	case request.Mode == wire.ModeWait && call.isCancelled.Load():
 		result.IsBlocked = true
 	case call.isCancelled.Load():
-		result.Err = errCancelled
+		result.Err = ErrCancelled
 	case s.client.barriers.hasBarrier(request):
 		result.Err = errBarrier
 	default:
 		sendSignal(s.client.routes.refreshRequested)
-		result.Err = s.describeTimeout()
+		result.Err = s.describeTimeout(outcome.Timeout)
 	}
 }
 
-func (s *shardClient) describeTimeout() outcome.Error {
+func (s *shardClient) describeTimeout(cause outcome.Cause) outcome.Error {
 	var failed *replica
 	hasContact := false
 	for _, r := range s.replicas {
@@ -80,7 +82,9 @@ func (s *shardClient) describeTimeout() outcome.Error {
 	}
 	switch {
 	case failed != nil && (!hasContact || failed == s.leader):
-		return newRefusal(outcome.Timeout, "cannot connect to %s: %v", failed.Address, failed.lastError)
+		return newRefusal(cause, "cannot connect to %s: %v", failed.Address, failed.lastError)
+	case cause == outcome.NoLeader:
+		return newRefusal(cause, "shard %d has no reachable leader", s.id)
 	case !s.isAnyNode():
 		return newRefusal(outcome.Timeout, "shard %d did not serve the request before its deadline", s.id)
 	case hasContact:

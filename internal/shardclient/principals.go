@@ -33,17 +33,17 @@ type principalEntry struct {
 	isDenied bool
 }
 
-// Authenticate has any node check the credentials, and returns their principal and the Detail of wire.ModePing. The error
+// Authenticate has any node check the credentials, and returns their principal and the result of wire.ModePing. The error
 // is an outcome.Error, and a rejection has the kind outcome.Failed.
-func (c *Client) Authenticate(ctx context.Context, username, password string) (_ *Principal, detail string, _ error) {
+func (c *Client) Authenticate(ctx context.Context, username, password string) (_ *Principal, _ Result, _ error) {
 	result, err := c.Execute(ctx, Request{Mode: wire.ModePing, Principal: &Principal{Username: username, Password: password}})
 	if err != nil {
-		return nil, "", err
+		return nil, result, err
 	}
 	t := &c.principals
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return t.addEntry(Principal{Username: username, Password: password, Role: parseRoleName(result.Detail)}).principal, string(result.Detail), nil
+	return t.addEntry(Principal{Username: username, Password: password, Role: parseRoleName(result.Detail)}).principal, result, nil
 }
 
 func parseRoleName(pingDetail []byte) string {
@@ -54,6 +54,15 @@ func parseRoleName(pingDetail []byte) string {
 // SendReport passes an api.RouterReport in JSON to any node, and ignores a failure.
 func (c *Client) SendReport(ctx context.Context, encoded []byte) {
 	_, _ = c.Execute(ctx, Request{Mode: wire.ModePing, Payload: encoded, Principal: c.selectDialPrincipal(nil)}) // The next report replaces it.
+}
+
+// ReportOverload tells the leader of slot 0, where all routers meet, that this one lacks CPU time. It returns how many others do.
+func (c *Client) ReportOverload(ctx context.Context) (wire.RouterCounts, error) {
+	result, err := c.Execute(ctx, Request{Mode: wire.ModeOverloadReport, Principal: c.selectDialPrincipal(nil)})
+	if err != nil {
+		return wire.RouterCounts{}, err
+	}
+	return wire.ParseRouterCounts(result.Detail)
 }
 
 // HoldPrincipal returns the principal of credentials that a node has accepted. Until release, it calls onRevoked within about

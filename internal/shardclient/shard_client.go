@@ -1,6 +1,7 @@
 package shardclient
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -27,6 +28,8 @@ type shardClient struct {
 	// route and isRemoved are set by the routing table, which cannot take the mutex.
 	route     atomic.Pointer[wire.Route]
 	isRemoved atomic.Bool
+	// acceptsShardPipelines follows the latest wire.ShardState.
+	acceptsShardPipelines atomic.Bool
 	// isActive is true while the shard gets ticks.
 	isActive atomic.Bool
 
@@ -36,8 +39,6 @@ type shardClient struct {
 	replicas     []*replica
 	// leader is the one that a connected replica has named for the highest term.
 	leader *replica
-	// failoverAt is when leader last replaced another.
-	failoverAt time.Time
 	// relay is a second path to the leader, or nil.
 	relay *replica
 	// isRelayEarly is set if relay has started before relayDelay.
@@ -47,6 +48,8 @@ type shardClient struct {
 	sequences                    retry.Sequences
 	lanes                        retry.Lanes
 	breaker                      retry.Breaker
+	outage                       outage
+	losses                       retry.Losses
 	// commitIndex is the last one that a replica has reported.
 	commitIndex uint64
 	// queuedCalls have an attempt or a fence to send. The other two lists expect a reply.
@@ -83,11 +86,10 @@ func (s *shardClient) unlockAndTakeCalls() (first *Call) {
 }
 
 func (c *Client) deliverCalls(first *Call) {
-	for index := 0; first != nil; index++ {
+	for first != nil {
 		call := first
 		first, call.list, call.previous, call.next = call.next, nil, nil, nil
 		if call.retry.Phase == retry.Finished {
-			call.BurstIndex = index
 			call.Handler.HandleResult(call)
 		} else {
 			c.routeCall(call, time.Now())
@@ -136,6 +138,11 @@ func (s *shardClient) handleEvent(call *Call, event retry.Event, now time.Time) 
 	return true
 }
 
+// finishCall ends an unsent call with call.Result.
+func (s *shardClient) finishCall(call *Call, now time.Time) {
+	s.handleEvent(call, retry.ResultReceived, now)
+}
+
 func (s *shardClient) resolveAttempt(call *Call) {
 	call.attempt.cancelExchange()
 	call.fence.cancelExchange()
@@ -164,7 +171,8 @@ func (s *shardClient) abandonCall(call *Call, now time.Time) {
 	request := &call.Request
 	abandoned := &Call{
 		Request: Request{
-			Mode: request.Mode, Slot: request.Slot, LastSlot: request.LastSlot, ConnectionID: request.ConnectionID, Principal: request.Principal,
+			Mode: request.Mode, Slot: request.Slot, LastSlot: request.LastSlot, OtherSlots: slices.Clone(request.OtherSlots),
+			ConnectionID: request.ConnectionID, Principal: request.Principal,
 		},
 		callState: callState{retry: call.retry, id: call.id, needsLeader: true},
 	}
@@ -188,7 +196,7 @@ func (s *shardClient) checkDeadline(call *Call, now time.Time) (hasActed bool) {
 	switch {
 	case s.isClosed():
 		return s.handleEvent(call, retry.DeadlineReached, now)
-	case call.retry.IsWrite && (call.attempt.isReceivingReply(now) || call.fence.isReceivingReply(now) && !call.retry.IsAbandoned):
+	case call.retry.IsWrite && !call.isPastMaxExtension(now) && (call.attempt.isReceivingReply(now) || call.fence.isReceivingReply(now) && !call.retry.IsAbandoned):
 		return false
 	case call.isCancelled.Load() && !call.retry.IsStopping:
 		if call.Request.Mode == wire.ModeWait {
@@ -209,7 +217,14 @@ func (s *shardClient) checkDeadline(call *Call, now time.Time) (hasActed bool) {
 	}
 }
 
+func (c *Call) isPastMaxExtension(at time.Time) bool {
+	return c.Request.MaxExtension > 0 && !c.Request.Deadline.IsZero() && at.Sub(c.Request.Deadline) >= c.Request.MaxExtension
+}
+
 func (c *Call) extendDeadline(deadline time.Time) {
+	if c.isPastMaxExtension(deadline) {
+		deadline = c.Request.Deadline.Add(c.Request.MaxExtension)
+	}
 	if !c.deadline.IsZero() && deadline.After(c.deadline) {
 		c.deadline = deadline
 	}
@@ -223,7 +238,7 @@ func (s *shardClient) dispatchCall(call *Call, now time.Time) {
 	isUnsent := call.retry.Phase == retry.Unsent
 	if isUnsent && s.client.findShard(&call.Request) != s {
 		if call.Request.EndsAtMove {
-			s.handleEvent(call, retry.ResultReceived, now)
+			s.finishCall(call, now)
 			return
 		}
 		call.retryAt, call.retryCount = time.Time{}, 0
@@ -236,7 +251,10 @@ func (s *shardClient) dispatchCall(call *Call, now time.Time) {
 	}
 	if s.isRemoved.Load() && call.Request.Mode == wire.ModeShard {
 		call.Result.Err = ErrShardRemoved
-		s.handleEvent(call, retry.ResultReceived, now)
+		s.finishCall(call, now)
+		return
+	}
+	if isUnsent && (s.refuseIfDown(call, now) || s.refuseIfOverloaded(call, now)) {
 		return
 	}
 	var target *replica
@@ -248,14 +266,21 @@ func (s *shardClient) dispatchCall(call *Call, now time.Time) {
 	switch {
 	case target == nil, call.attempt.isReceivingReply(now), isUnsent && s.client.waitOrder.delaysRequest(&call.Request, target.Address, now),
 		call.needsLeader && !call.bypassesBreaker(target) && !s.breaker.AdmitCall(now):
-		if target == nil {
-			call.excludedAt = time.Time{} // An outage is no overload.
+		if !s.hasLeader() {
+			call.overloadedSince = time.Time{} // An outage is no overload.
+		}
+		// A full socket does not cost the call its turn.
+		if st := call.creditStream; st == nil || st.isClosed || !st.replica.isReachable() || target != nil {
+			call.leaveCreditQueue()
 		}
 		s.queueCall(call, now)
-	case target.stream.excludesCall(call, now):
-		s.delayExcludedCall(call, target.stream, now)
+	case isUnsent && call.Request.Mode == wire.ModeShardPipeline && !target.stream.state.AcceptsShardPipelines:
+		s.acceptsShardPipelines.Store(false)
+		s.finishCall(call, now)
 	case isUnsent:
-		s.sendAttempt(call, target.stream, now)
+		if !s.waitForCredit(call, target.stream, now) {
+			s.sendAttempt(call, target.stream, now)
+		}
 	default:
 		s.sendFence(call, target.stream, now)
 	}
@@ -305,13 +330,14 @@ func (s *shardClient) handleTick() (isIdle bool) {
 	defer s.unlockAndNotify()
 	now := time.Now()
 	s.maintainReplicas(now)
+	s.updateOutage(now)
 	s.checkSentCalls(&s.sentCalls, now)
 	if now.Sub(s.waitsCheckedAt) >= waitCheckInterval {
 		s.waitsCheckedAt = now
 		s.checkSentCalls(&s.sentWaits, now)
 	}
 	s.dispatchQueuedCalls(now)
-	if s.queuedCalls.length+s.sentCalls.length+s.sentWaits.length > 0 || s.hasOpenExchanges() {
+	if s.queuedCalls.length+s.sentCalls.length+s.sentWaits.length > 0 || s.hasOpenExchanges() || !s.outage.start.IsZero() {
 		return false
 	}
 	s.isActive.Store(false)
@@ -320,7 +346,6 @@ func (s *shardClient) handleTick() (isIdle bool) {
 
 func (s *shardClient) checkSentCalls(calls *callList, now time.Time) {
 	for call := range calls.iterateCalls {
-		call.attempt.checkLateness(now)
 		if s.checkDeadline(call, now) {
 			continue
 		}

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/storage/deviceread"
 	"github.com/slotkv/slotkv/internal/storage/pointread"
 )
 
@@ -48,11 +49,15 @@ func (t *Txn) LoadKeys(keys [][]byte) {
 	slices.SortFunc(missing, func(a, b missingKey) int { return bytes.Compare(a.key, b.key) })
 	readerCount := max(min(len(missing)/minKeysPerReader, maxBatchReaders, runtime.GOMAXPROCS(0)), 1)
 	id, partLength := t.slot, (len(missing)+readerCount-1)/readerCount
+	scheduler := t.applied.lastBlock.Scheduler
+	if readerCount > 1 && scheduler != nil {
+		scheduler.Suspend()
+	}
 	var readers sync.WaitGroup
 	for part := range slices.Chunk(missing[partLength:], partLength) {
-		readers.Go(func() { store.loadSortedKeys(id, part) })
+		readers.Go(func() { store.loadSortedKeys(nil, id, part) })
 	}
-	store.loadSortedKeys(id, missing[:partLength])
+	store.loadSortedKeys(scheduler, id, missing[:partLength])
 	readers.Wait()
 	t.applied.absentKeys = make(map[uint64][]byte, len(missing))
 	for _, loaded := range missing {
@@ -62,10 +67,10 @@ func (t *Txn) LoadKeys(keys [][]byte) {
 	}
 }
 
-func (s *Store) loadSortedKeys(id slot.ID, keys []missingKey) {
+func (s *Store) loadSortedKeys(scheduler deviceread.Scheduler, id slot.ID, keys []missingKey) {
 	var diskKey []byte
 	var values valueBuffer
-	var lastBlock pointread.LastBlock
+	lastBlock := pointread.LastBlock{Scheduler: scheduler}
 	defer lastBlock.Release()
 	for byteCount := 0; len(keys) > 0 && byteCount < maxBytesPerReader; keys = keys[1:] {
 		diskKey = appendDiskKey(diskKey[:0], id, keys[0].key)

@@ -25,7 +25,7 @@ func newIdleConditions() LiveConditions {
 	return LiveConditions{
 		IsDelayed: func(*api.Plan, api.ShardID) bool { return false },
 		HasLeader: func(api.ShardID) bool { return true }, IsOverloaded: func(api.ShardID) bool { return false },
-		IsCopying: func(api.Epoch) bool { return true },
+		IsCopying: func(api.Epoch) bool { return true }, HasCurrentCopy: func(api.Epoch) bool { return false },
 	}
 }
 

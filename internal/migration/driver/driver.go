@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/singleflight"
 
@@ -52,8 +53,8 @@ type Config struct {
 	View        *topology.View
 	Controllers *transport.Group
 	Regulator   *transfer.Regulator
-	// ReadTraffic returns the counters of the node's clients.
-	ReadTraffic func() protocol.Traffic
+	// LacksCPUTime reports whether the node's requests wait for busy processors.
+	LacksCPUTime func() bool
 	// InitialSlots are granted by the first leader of a new shard.
 	InitialSlots slot.Set
 	// Directory holds staged snapshot files.
@@ -82,7 +83,10 @@ type Driver struct {
 
 	requestWatches requestWatches
 	sharedStagers  sharedStagers
+	stagedParts    stagedPartTable
 	staging        *staging.Area
+	// snapshotFlows maps the epoch of each snapshot that this replica sends to its *transfer.Flow.
+	snapshotFlows sync.Map
 
 	mutex sync.Mutex
 	state *protocol.State
@@ -116,12 +120,13 @@ func New(config Config) *Driver {
 	d.state = protocol.NewState(&stateStore{driver: d})
 	d.lifetime, d.cancel = context.WithCancel(context.Background())
 	d.sharedStagers.byEpoch = map[api.Epoch]*sharedStager{}
+	d.stagedParts.reusedAt = map[string]time.Time{}
 	d.space.polls.Interval = spacePollInterval
 	d.requestWatches.latencies, d.requestWatches.watches = d.shard.GetRequestLatencies(), map[api.Epoch]*requestWatch{}
 	d.staging = d.newStagingArea()
 	d.handlers = append(d.handleMethods(), d.staging.HandleMethods()...)
 	d.startTask(d.staging.RunSweeps)
-	d.startTask(d.watchClientQueue)
+	d.startTask(d.watchSourceOverload)
 	failpoint.HandleMethods(config.Endpoint)
 	return d
 }

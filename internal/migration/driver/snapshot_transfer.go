@@ -5,12 +5,12 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/migration/protocol"
 	"github.com/slotkv/slotkv/internal/rpc/api"
-	"github.com/slotkv/slotkv/internal/rpc/transfer"
 	"github.com/slotkv/slotkv/internal/storage"
 	"github.com/slotkv/slotkv/internal/storage/effects"
 )
@@ -24,11 +24,17 @@ type snapshotTransfer struct {
 	inFlightCount int
 	route         protocol.SnapshotRoute
 	buffer        effects.Effects
+	// mayHaveStagedParts is false until the destination has received a table.
+	mayHaveStagedParts bool
+	// reusedPayloads identifies the chunks of earlier transfers, of which this one has proposed reusedCount.
+	reusedPayloads     map[string]bool
+	reusedCount        int
+	secondaryTaskCount atomic.Int32
 }
 
 // transferSnapshot uses its own connection, so that no control message queues behind a chunk.
 func (d *Driver) transferSnapshot(ctx context.Context, spec *api.MigrationSpec, estimatedBytes int64, secondarySender string) (err error) {
-	t := &snapshotTransfer{route: protocol.SnapshotRoute{EstimatedBytes: estimatedBytes, SecondarySender: secondarySender}}
+	t := &snapshotTransfer{route: protocol.SnapshotRoute{EstimatedBytes: estimatedBytes, SecondarySender: secondarySender}, reusedPayloads: map[string]bool{}}
 	if t.stream, err = d.dialImportStream(ctx, spec); err != nil {
 		return err
 	}
@@ -41,9 +47,11 @@ func (d *Driver) transferSnapshot(ctx context.Context, spec *api.MigrationSpec, 
 	if t.partStager, err = d.openStager(ctx, spec, estimatedBytes); err != nil {
 		return err
 	}
-	defer t.close()
+	defer t.snapshot.Close()
+	d.snapshotFlows.Store(spec.ID, t.flow)
+	defer d.snapshotFlows.CompareAndDelete(spec.ID, t.flow)
 	defer func(startedAt time.Time) {
-		t.logTotals("snapshot transfer ended", "duration", time.Since(startedAt), "error", err)
+		t.logTotals("snapshot transfer ended", "reused_parts", t.reusedCount, "duration", time.Since(startedAt), "error", err)
 	}(time.Now())
 	for !t.sent.IsSnapshotComplete && err == nil {
 		// An abbreviated cursor may repeat keys, which a table must not.
@@ -59,29 +67,13 @@ func (d *Driver) transferSnapshot(ctx context.Context, spec *api.MigrationSpec, 
 	return err
 }
 
-func (d *Driver) startSnapshotFlow(ctx context.Context, spec *api.MigrationSpec, estimatedBytes int64) *transfer.Flow {
-	var sources []transfer.RateSource
-	maxRate, isPaced := protocol.ChooseMaxRate(estimatedBytes)
-	if isPaced && spec.IsUrgent {
-		getLeader := func() string {
-			address, _ := d.shard.GetReplica().GetLeader()
-			return address
-		}
-		sources = append(sources, d.newRateSource(spec.Destination, spec.DestinationPeers), d.config.Regulator.NewReliefRateSource(getLeader, spec.DestinationPeers...))
-	} else if isPaced {
-		sources = append(sources, d.newRateSource(spec.Source, spec.SourcePeers), d.newRateSource(spec.Destination, spec.DestinationPeers),
-			d.config.Regulator.NewRateSource(spec.DestinationPeers...))
-	}
-	return transfer.StartFlow(ctx, maxRate, sources...)
-}
-
 func (t *snapshotTransfer) sendInlineChunk(ctx context.Context) error {
 	chunkBytes, inFlightCount := protocol.ChooseChunkShape(t.route.Limit, t.flow.GetRate())
 	chunk := t.readChunk(chunkBytes)
 	if _, err := t.awaitAcks(inFlightCount - 1); err != nil {
 		return err
 	}
-	if err := t.flow.WaitToSend(ctx, len(chunk.Data)); err != nil {
+	if err := t.flow.WaitToSend(ctx, len(chunk.Data), protocol.ListHealthyReplicas(t.route.Leader, t.route.Followers)...); err != nil {
 		return err
 	}
 	return t.sendChunk(chunk)
@@ -112,6 +104,7 @@ func (t *snapshotTransfer) awaitAcks(maxInFlight int) (progress protocol.Progres
 		}
 		if progress, t.route.Limit = ack.Progress, ack.Limit; ack.Leader != "" {
 			t.route.Leader, t.route.Followers = ack.Leader, ack.Followers
+			t.mayHaveStagedParts = t.mayHaveStagedParts || ack.StagedBytes > 0
 		}
 	}
 	return progress, nil

@@ -18,15 +18,18 @@ type Changes struct {
 // ExportHost is the environment of an Exporter, for one leader term of the source's leader. No method
 // waits for another process or calls back into the Exporter; each names the event that follows it.
 type ExportHost interface {
-	// GetExport returns the applied record. HandleRecordChange follows an applied outcome.
+	// GetExport returns the applied record. HandleRecordChange follows an applied release or outcome.
 	GetExport() Export
 	// Propose appends entry to the source's log, after all effects so far. HandleApplied follows,
 	// unless the leader term ends.
 	Propose(entry *Entry)
 	// ReadChanges reads the applied entries after start, until the payload has about maxBytes.
 	ReadChanges(start Position, maxBytes int) (Changes, error)
-	GetLogBytes() int64
+	// GetLogBytes returns the size of the entries after index.
+	GetLogBytes(index uint64) int64
 	FindBusiestSlot() slot.ID
+	// GetTransferLimit names the resource that the snapshot, or else the change stream, has recently waited for most, or returns "".
+	GetTransferLimit() string
 	// EstimateSnapshotFraction returns the fraction of the slots' stored bytes that precedes the key cursor of progress.
 	EstimateSnapshotFraction(progress Progress) float64
 
@@ -47,8 +50,9 @@ type ExportHost interface {
 
 	// HasLongTransaction reports whether a request on the moving slots that arrived before arrivalLimit is running long.
 	HasLongTransaction(arrivalLimit time.Time) bool
+	// PrepareSlowCutover shortens the backlog of writes until the export ends, and pauses the bulk work of both shards for duration.
+	PrepareSlowCutover(duration time.Duration)
 	// HasLongBacklog reports whether Handoff would commit behind many writes, or the hold would interrupt woken clients.
-	// The host shortens the backlog of writes once changes stream.
 	HasLongBacklog() bool
 	// HoldWrites stops all new effects on the moving slots. HandleDrained follows once the earlier
 	// ones have applied, or else HandleMultiEntryWriteInProgress, unless ReleaseHold comes first.

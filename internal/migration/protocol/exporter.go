@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -86,9 +87,12 @@ type Exporter struct {
 	lastFailure string
 
 	// advanceLogProposals holds the times of the AdvanceLog entries that have not applied.
-	advanceLogProposals            []time.Time
-	tickAt, reportAt, advanceLogAt time.Time
-	isDestinationDone, isReported  bool
+	advanceLogProposals  []time.Time
+	advanceLogProposedAt time.Time
+	tickAt, reportAt     time.Time
+	// isAwaitingRelease follows Export.IsAwaitingRelease.
+	isAwaitingRelease             bool
+	isDestinationDone, isReported bool
 	// isHandoffSent is the outcome of phaseConcluding, which a revocation changes.
 	isHandoffSent, isImportLost bool
 }
@@ -99,8 +103,9 @@ func StartExporter(now time.Time, host ExportHost, limits Limits, estimatedBytes
 		host: host, spec: host.GetExport().Spec, limits: limits, ackTimeout: limits.AckTimeout, snapshotTimeout: limits.SnapshotTimeout,
 		status:     api.MigrationProgress{EstimatedBytes: estimatedBytes},
 		batchBytes: min(initialBatchBytes, limits.MaxBatchBytes),
-		progressAt: now, tickAt: now.Add(tickInterval), advanceLogAt: now.Add(advanceLogInterval),
+		progressAt: now, tickAt: now.Add(tickInterval),
 	}
+	e.isAwaitingRelease = e.spec.IsPrepared()
 	e.HandleRecordChange(now)
 	return e
 }
@@ -134,10 +139,11 @@ func (e *Exporter) HandleDeadline(now time.Time) {
 	e.sendMessages()
 }
 
-// HandleRecordChange notices an outcome, also one that another proposer has committed.
+// HandleRecordChange notices a release or an outcome, also one that another proposer has committed.
 func (e *Exporter) HandleRecordChange(now time.Time) {
 	e.now = now
-	if export := e.host.GetExport(); !export.IsLive() && (e.phase < phaseConcluding || e.isHandoffSent && !export.IsHandedOff()) {
+	export := e.host.GetExport()
+	if e.observeRelease(export); !export.IsLive() && (e.phase < phaseConcluding || e.isHandoffSent && !export.IsHandedOff()) {
 		e.beginConclusion(export)
 	}
 	e.sendMessages()
@@ -148,6 +154,7 @@ func (e *Exporter) HandleApplied(now time.Time, kind Kind, ack Ack) {
 	e.now = now
 	if kind == KindAdvanceLog && len(e.advanceLogProposals) > 0 {
 		updateMean(&e.cutover.meanCommit, now.Sub(e.advanceLogProposals[0]))
+		e.cutover.recentCommits.addSample(now, now.Sub(e.advanceLogProposals[0]))
 		e.advanceLogProposals = e.advanceLogProposals[1:]
 	}
 	if export := e.host.GetExport(); kind == KindHandoff && export.IsLive() {
@@ -244,11 +251,14 @@ func (e *Exporter) GetStatus() api.Migration {
 	switch {
 	case !e.cutover.heldAt.IsZero():
 		status.State = api.MigrationPaused
+	case e.isAwaitingRelease && e.cutover.obstacle == awaitedRelease && e.phase == phaseStreaming && !e.control.latest.isStreamLagging:
+		status.State = api.MigrationPrepared
 	case e.acknowledged.IsSnapshotComplete:
 		status.State = api.MigrationReplicating
 	case e.isSnapshotRunning || e.acknowledged.SnapshotBytes > 0:
 		status.State = api.MigrationSnapshotting
 	}
+	status.Progress.LimitedBy, status.IsReleased = e.describeLimit(), e.spec.IsPrepared() && !e.isAwaitingRelease
 	if e.status.ThrottlePerSecond > 0 {
 		status.Message = "throttled: " + e.control.divergence
 	}
@@ -256,6 +266,23 @@ func (e *Exporter) GetStatus() api.Migration {
 		status.Message = "no progress; last failure: " + e.lastFailure
 	}
 	return status
+}
+
+func (e *Exporter) describeLimit() string {
+	isCaughtUp := e.phase == phaseStreaming && !e.control.latest.isStreamLagging
+	switch {
+	case e.phase > phaseStreaming:
+		return ""
+	case isCaughtUp:
+		return e.cutover.obstacle
+	case e.importLimit != api.ImportLimit{}:
+		return "the import limit"
+	case e.phase == phaseStreaming:
+		return cmp.Or(e.host.GetTransferLimit(), "the commits of the destination")
+	case e.isSnapshotRunning:
+		return e.host.GetTransferLimit()
+	}
+	return ""
 }
 
 // sendMessages sends whatever the phase calls for and has not sent yet.
@@ -291,6 +318,7 @@ func (e *Exporter) handleProbeAck(ack Ack) {
 		e.stopSnapshot()
 		e.phase, e.sent, e.sendAt = phaseStreaming, ack.Progress, e.now
 		e.control.meter.reset()
+		e.probeCommit()
 	case !e.isSnapshotRunning:
 		e.isSnapshotRunning, e.snapshotStartedAt = true, e.now
 		e.host.StartSnapshot()

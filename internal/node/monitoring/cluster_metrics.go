@@ -61,7 +61,7 @@ func (s *MetricSet) addCapacity(status api.ClusterStatus) {
 }
 
 var migrationStates = []api.MigrationState{
-	api.MigrationConnecting, api.MigrationSnapshotting, api.MigrationReplicating, api.MigrationPaused,
+	api.MigrationConnecting, api.MigrationSnapshotting, api.MigrationReplicating, api.MigrationPrepared, api.MigrationPaused,
 	api.MigrationHandedOff, api.MigrationSucceeded, api.MigrationFailed, api.MigrationCancelled,
 }
 

@@ -136,6 +136,8 @@ type Node struct {
 	isDiskFull, isStopping bool
 	// successorID is 0 if the group has no successor.
 	successorID uint64
+	// retainedIndex is the last result of FindRetainedIndex on a leader of the group, or 0.
+	retainedIndex uint64
 	// electionCounts counts the elections that this node has won.
 	electionCounts map[Cause]uint64
 
@@ -329,6 +331,7 @@ func (n *Node) receiveMessage(message *raftpb.Message) {
 			return
 		}
 	case raftpb.MsgHeartbeat:
+		n.detachRetainedIndex(message)
 		if n.learnSuccessor(message); n.ignoresLeader(message) {
 			return
 		}

@@ -47,6 +47,8 @@ type Replica struct {
 
 	appendSignal, leaderSignal signal
 	taskSignals                [core.TaskCount]signal
+	// applyMutex is held during each call of the state machine. Its holder counts as the apply goroutine.
+	applyMutex sync.Mutex
 	// tasks run on the apply goroutine.
 	tasks      chan func()
 	logRecords chan slog.Record
@@ -61,6 +63,9 @@ type Replica struct {
 	networkBytes atomic.Int64
 	// recoveryAttempt numbers the attempts of runRecovery. failedRecoveryAttempt is the last one without progress.
 	recoveryAttempt, failedRecoveryAttempt atomic.Uint64
+	// acceptedSnapshotCount counts the incoming snapshots, and installedIndex is that of admissionAnswer.
+	acceptedSnapshotCount atomic.Int32
+	installedIndex        atomic.Uint64
 	// spoolSenders is a set of *spoolSender.
 	spoolSenders sync.Map
 
@@ -193,6 +198,7 @@ func (r *Replica) registerHandlers() transport.Registrations {
 		endpoint.HandleMessageStream(formatName(group, messageStream), r.acceptConnection),
 		endpoint.HandleStream(formatName(group, snapshotStream), r.acceptSnapshot),
 		endpoint.HandleStream(formatName(group, spoolStream), r.acceptSpool),
+		getAdmissionMethod(group).Handle(endpoint, r.serveAdmission),
 		getProbeMethod(group).Handle(endpoint, r.serveProbe),
 		getRelayProbeMethod(group).Handle(endpoint, r.serveRelayProbe),
 		getWitnessMethod(group).Handle(endpoint, r.serveWitnessRequest),
@@ -222,6 +228,8 @@ func (r *Replica) Abort() (err error) {
 		err = r.log.Close()
 		r.resumptionCounts.writeMutex.Unlock()
 		r.goroutines.Wait()
+		r.applyMutex.Lock() // A handler may still be applying.
+		defer r.applyMutex.Unlock()
 	})
 	return err
 }

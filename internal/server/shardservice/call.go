@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"net"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -53,6 +52,9 @@ type call struct {
 
 	// hasTransactions marks a request of wire.ModeMixedPipeline, whose Mode has become wire.ModePipeline.
 	hasTransactions bool
+	// spansSlots also marks wire.ModeShardPipeline.
+	spansSlots bool
+	credit     callCredit
 	// hasParked is set once a poll has tried to wait, and isParked while it waits.
 	hasParked bool
 
@@ -78,7 +80,9 @@ func (st *stream) handleRequest(body []byte, arrival time.Time) error {
 	if err != nil {
 		return err
 	}
-	if c.request.Mode == wire.ModeMixedPipeline {
+	if c.spansSlots = c.request.Mode == wire.ModeShardPipeline; c.spansSlots && len(c.request.Watches) > 0 {
+		return fmt.Errorf("call %d has watches, and commands of several slots", c.request.CallID)
+	} else if c.spansSlots || c.request.Mode == wire.ModeMixedPipeline {
 		c.request.Mode, c.hasTransactions = wire.ModePipeline, true
 	}
 	p := st.principals[c.request.Principal]
@@ -105,8 +109,9 @@ func (c *call) admit() {
 	}
 	switch {
 	case request.Mode == wire.ModePing:
-		service.addRouterReport(c)
-		c.finish(&wire.Reply{Detail: []byte(strings.TrimSpace(c.role.String() + " " + service.config.Host.GetLibrary(c.user)))})
+		c.answerPing()
+	case request.Mode == wire.ModeOverloadReport:
+		c.answerOverloadReport()
 	case c.stream.isDraining, request.Mode != wire.ModeMap && (c.shard == nil || c.shard.ID() != request.Shard):
 		c.finish(&wire.Reply{Status: wire.StatusNotLeader})
 	case request.Mode == wire.ModeFence && !c.stream.allowFence():
@@ -133,6 +138,7 @@ func (c *call) measureRequest() int {
 
 func (c *call) setBudgetBytes(byteCount int) {
 	c.stream.service.callBudget.addBytes(c.request.Slot, byteCount-c.budgetBytes)
+	c.stream.credit.budgetBytes.Add(int64(byteCount - c.budgetBytes))
 	c.budgetBytes = byteCount
 }
 
@@ -161,11 +167,12 @@ func (c *call) mayRunOnFollower() bool {
 }
 
 func (c *call) queueTurn() {
-	if turns := c.stream.service.config.Scheduler; c.request.IsContinued {
-		turns.AddContinued(&c.ticket, c.getClass())
-	} else {
-		turns.Add(&c.ticket, c.getClass())
+	class := c.getClass()
+	if c.request.Mode.RunsClientCommands() {
+		c.ticket.Timeout = c.request.Timeout
+		c.countOpenCall(class.Tag)
 	}
+	c.stream.service.config.Scheduler.Add(&c.ticket, class)
 }
 
 func (c *call) getClass() scheduler.Class {
@@ -244,20 +251,6 @@ func (c *call) drain() {
 // GetRemoteAddress implements Origin.
 func (c *call) GetRemoteAddress() net.Addr { return c.stream.conn.RemoteAddr() }
 
-// reportProgress tells the router if the command has worked since the last call. One that only waits is better fenced.
-func (c *call) reportProgress() {
-	if !c.hasProgress.Swap(false) && !c.isProducing.Load() {
-		return
-	}
-	output := c.stream.lockOutput(0)
-	if !c.hasReply {
-		output = (&wire.Reply{CallID: c.request.CallID, Status: wire.StatusRunning}).AppendFrame(output)
-	} else if c.isProducing.Load() {
-		output = (&wire.Data{CallID: c.request.CallID}).AppendFrame(output)
-	}
-	c.stream.unlockOutput(output)
-}
-
 func (c *call) finishWithError(err outcome.Error) {
 	c.finish(&wire.Reply{Status: wire.StatusError, Err: err})
 }
@@ -276,7 +269,7 @@ func (c *call) finish(reply *wire.Reply) {
 }
 
 func (c *call) prepareReply(reply *wire.Reply) {
-	reply.CallID = c.request.CallID
+	reply.CallID, reply.Admission = c.request.CallID, c.finishAdmission()
 	if c.shard != nil {
 		reply.Timestamp = c.shard.GetClock().GetLatest()
 	}

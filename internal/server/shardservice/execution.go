@@ -73,6 +73,7 @@ func (x *execution) release() {
 func (c *call) runCommands(turn *scheduler.Turn) (isWaiting bool) {
 	service := c.stream.service
 	service.requestCount.Add(1)
+	c.credit.queueWait, c.credit.tagPercent = turn.GetWait(), turn.GetTagCreditPercent()
 	x := c.beginExecution(turn, c.arrival)
 	c.execution = x
 	x.runRequest()
@@ -90,7 +91,7 @@ func (c *call) answerAfterCommit(turn *scheduler.Turn) (isWaiting bool) {
 		return false
 	}
 	commit := x.lastFuture.GetCommit()
-	service.commitGroups.addCall(c, commit.GetSignal())
+	service.commitGroups.Add(commit, c)
 	turn.FlushLater(commit)
 	return true
 }
@@ -230,7 +231,7 @@ func (x *execution) setRefusal(status shard.Status) outcome.Error {
 		x.setError(outcome.NewRefusal(outcome.Throttled))
 		return x.reply.Err
 	case shard.NotOwner:
-		x.call.describeMove(&x.reply)
+		x.call.describeMove(&x.reply, &x.operation)
 		return outcome.NewRefusal(outcome.Moved)
 	case shard.Fenced:
 		x.reply.Status = wire.StatusFenced

@@ -12,6 +12,7 @@ import (
 	"github.com/slotkv/slotkv/internal/server/auth"
 	"github.com/slotkv/slotkv/internal/server/scheduler"
 	"github.com/slotkv/slotkv/internal/shard"
+	"github.com/slotkv/slotkv/internal/shardclient/wire"
 )
 
 // Host holds the rules that routed requests share with those of direct clients.
@@ -20,6 +21,7 @@ type Host interface {
 	OpenSession(user string, passwordHash auth.PasswordHash) (role auth.Role, session context.Context, err error)
 	// GetLibrary returns the client library that user has declared, or "".
 	GetLibrary(user string) string
+	GetClientTimeout(user string) wire.ClientTimeout
 	// CheckRole fails if a user with role may not run cmd.
 	CheckRole(user string, role auth.Role, cmd *command.Command) error
 	// RecordAction adds a command that has run to the cluster's events, if it is an operator's action.
@@ -55,10 +57,6 @@ type BatchConfig struct {
 
 // Origin is what a Batch needs from its request.
 type Origin interface {
-	// ForwardsOutbox returns wire.Request.ForwardsOutbox.
-	ForwardsOutbox() bool
-	// HasOutboxBacklog returns wire.Request.HasOutboxBacklog.
-	HasOutboxBacklog() bool
 	// GetInputBytes returns the client memory that the request's payload holds.
 	GetInputBytes() int
 	// CheckStart precedes each run of an operation, under its locks. Its error becomes that of the operation.
@@ -72,13 +70,15 @@ type Origin interface {
 	GetRemoteAddress() net.Addr
 }
 
-// Batch executes the operations of one request in order. Its methods are called in the order of this list, the first four repeatedly.
+// Batch executes the operations of one request in order. Its methods are called in the order of this list, the first five repeatedly.
 type Batch interface {
 	// GetOutput returns the writer of the replies.
 	GetOutput() *resp.Writer
 	// Execute runs op without waiting for its commit. The status is shard.NotLeader if an earlier operation has turned out not to
 	// be confirmed. The output has a further reply only after a success.
 	Execute(op *Operation) shard.Result
+	// PrepareCommands precedes the command at index of a pipeline, with which payload starts. It overlaps the cache misses and disk reads of those that follow.
+	PrepareCommands(payload []byte, index int, role auth.Role)
 	// RecordCommand adds a command to the statistics. err is the error with which it has failed or was refused, or nil.
 	RecordCommand(cmd *command.Command, args [][]byte, err error)
 	// IsTurnOver reports whether the batch is full, or has run long while other requests wait.
@@ -100,8 +100,6 @@ type Operation struct {
 	// Command and Args are nil for a transaction.
 	Command *command.Command
 	Args    [][]byte
-	// Scripts is only for a transaction.
-	Scripts shard.ScriptSignature
 	// Run, if set, replaces the run of Command.
 	Run func(*command.Context) error
 	// OnExecuted, if set, follows a success under the locks of the operation. It must not block.

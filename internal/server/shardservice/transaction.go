@@ -117,10 +117,11 @@ func (x *execution) prepareTransaction(payload []byte, commandCount int, watches
 		if err != nil {
 			return op, nil, err
 		}
-		if len(op.Key) == 0 && x.operation.HasSlot {
-			op.HasSlot, op.Key = x.operation.HasSlot, x.operation.Key
+		if op.HasSlot && x.operation.HasSlot && x.operation.Slot != op.Slot {
+			return op, nil, command.ErrCrossSlot
+		} else if len(op.Key) == 0 && x.operation.HasSlot {
+			op.Slot, op.HasSlot, op.Key = x.operation.Slot, true, x.operation.Key
 		}
-		op.Scripts = op.Scripts.AddQueuedScript(cmd.FindScript(x.args))
 		op.Flags, commands, payload = op.Flags.AddCommand(cmd), append(commands, cmd), rest
 	}
 	for _, watch := range watches {

@@ -7,9 +7,6 @@ import (
 	"time"
 )
 
-// maxClippedLatency is half of the window over which a migration estimates the commands in flight.
-const maxClippedLatency = 50 * time.Millisecond
-
 // LatencyBucketCount is the length of Totals.LatencyCounts.
 const LatencyBucketCount = 18
 
@@ -41,8 +38,6 @@ type Totals struct {
 	// that time, or in the last.
 	LatencyCounts [LatencyBucketCount]int64
 	LatencySum    time.Duration
-	// ExcessLatencySum is the part of LatencySum beyond maxClippedLatency for each command.
-	ExcessLatencySum time.Duration
 }
 
 // GetLatencyBound returns the upper bound of a bucket of Totals.LatencyCounts.
@@ -64,7 +59,6 @@ type Counters struct {
 
 	InputBytes, OutputBytes atomic.Int64
 	hitCount, missCount     atomic.Int64
-	excessLatencyMicros     atomic.Int64
 	latencySumMicros        atomic.Int64
 	latencyCounts           [LatencyBucketCount]atomic.Int64
 }
@@ -74,17 +68,6 @@ func (c *Counters) ObserveBatch(commandCount int, latency time.Duration) {
 	bucketIndex := min(bits.Len64(uint64(latency/firstLatencyBound)), LatencyBucketCount-1)
 	c.latencyCounts[bucketIndex].Add(int64(commandCount))
 	c.latencySumMicros.Add(int64(commandCount) * latency.Microseconds())
-	if latency > maxClippedLatency {
-		c.excessLatencyMicros.Add(int64(commandCount) * (latency - maxClippedLatency).Microseconds())
-	}
-}
-
-// CountCommands returns Totals.Commands.
-func (c *Counters) CountCommands() (commandCount int64) {
-	for index := range c.latencyCounts {
-		commandCount += c.latencyCounts[index].Load()
-	}
-	return commandCount
 }
 
 // ObserveLookups counts the lookups of requests that only read.
@@ -111,7 +94,6 @@ func (c *Counters) ReadTotals() Totals {
 		OutputBytes:           c.OutputBytes.Load(),
 		KeyHits:               c.hitCount.Load(),
 		KeyMisses:             c.missCount.Load(),
-		ExcessLatencySum:      time.Duration(c.excessLatencyMicros.Load()) * time.Microsecond,
 		LatencySum:            time.Duration(c.latencySumMicros.Load()) * time.Microsecond,
 	}
 	for index := range totals.LatencyCounts {

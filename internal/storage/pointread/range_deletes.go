@@ -38,7 +38,7 @@ func (f *tableFile) divideRangeDeletes(handle block.Handle) error {
 	if handle.Length == 0 {
 		return nil
 	}
-	contents, err := f.readBlock(handle)
+	contents, err := f.readBlock(nil, handle)
 	if err != nil {
 		return err
 	}
@@ -92,7 +92,7 @@ func (f *tableFile) visitRangeDelete(first, last []byte, visit func(start []byte
 func (f *tableFile) loadRangeDeletePage(page *rangeDeletePage) ([]byte, error) {
 	f.reader.blockReadCount.Add(1)
 	entries := make([]byte, page.handle.Length, int(page.handle.Length)+len(singleRestart))
-	if err := f.readAt(entries, int64(page.handle.Offset)); err != nil {
+	if err := f.readAt(nil, entries, int64(page.handle.Offset)); err != nil {
 		return nil, err
 	}
 	if xxh3.Hash(entries) != page.checksum {

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/slotkv/slotkv/internal/base/bytepool"
+	"github.com/slotkv/slotkv/internal/storage/deviceread"
 )
 
 const (
@@ -21,9 +22,10 @@ const (
 
 // runCursor yields the newest entry of each key of one sorted run below upper.
 type runCursor struct {
-	age    int       // the index of the run
-	tables sortedRun // the current one first
-	upper  []byte
+	age       int       // the index of the run
+	tables    sortedRun // the current one first
+	upper     []byte
+	scheduler deviceread.Scheduler
 	// key is nil at the end.
 	key, value []byte
 	outcome    lookupOutcome
@@ -45,9 +47,9 @@ type runCursor struct {
 
 var runCursorPool = sync.Pool{New: func() any { return new(runCursor) }}
 
-func newRunCursor(age int, tables sortedRun, upper []byte) *runCursor {
+func newRunCursor(age int, tables sortedRun, upper []byte, scheduler deviceread.Scheduler) *runCursor {
 	c := runCursorPool.Get().(*runCursor)
-	c.age, c.tables, c.upper = age, tables, upper
+	c.age, c.tables, c.upper, c.scheduler = age, tables, upper, scheduler
 	return c
 }
 
@@ -55,6 +57,7 @@ func (c *runCursor) release() {
 	bytepool.Put(c.decompressed)
 	bytepool.Put(c.chunk)
 	c.tables, c.upper, c.limit, c.decompressed, c.chunk, c.value, c.position = nil, nil, nil, nil, nil, nil, blockPosition{}
+	c.scheduler = nil
 	runCursorPool.Put(c)
 }
 
@@ -76,7 +79,7 @@ func (c *runCursor) seekGE(target []byte) error {
 		}
 		c.blockCount, c.prefetchedEnd, c.chunk = 0, 0, c.chunk[:0]
 		var err error
-		if c.position, err = t.file.findDataBlock(target); err == nil {
+		if c.position, err = t.file.findDataBlock(c.scheduler, target); err == nil {
 			err = c.loadBlocks(target)
 		}
 		if err != nil || c.key != nil {
@@ -94,7 +97,7 @@ func (c *runCursor) advance() (err error) {
 	}
 	if entry != nil {
 		c.takeEntry()
-	} else if c.position, err = c.tables[0].file.findNextBlock(c.position); err == nil {
+	} else if c.position, err = c.tables[0].file.findNextBlock(c.scheduler, c.position); err == nil {
 		// The older entries of a key may continue in the next block.
 		c.keyBuffer = append(c.key, 0)
 		err = c.loadBlocks(c.keyBuffer)
@@ -109,7 +112,7 @@ func (c *runCursor) advance() (err error) {
 // loadBlocks moves to the first key from target on, from the block at c.position to the end of the table.
 func (c *runCursor) loadBlocks(target []byte) (err error) {
 	f := c.tables[0].file
-	for c.key = nil; c.position.isValid() && err == nil; c.position, err = f.findNextBlock(c.position) {
+	for c.key = nil; c.position.isValid() && err == nil; c.position, err = f.findNextBlock(c.scheduler, c.position) {
 		handle := c.position.getHandle()
 		if c.blockCount++; c.blockCount > minSequentialBlockCount && handle.Offset >= c.prefetchedEnd {
 			if err := c.readAhead(f, handle.Offset); err != nil {
@@ -133,7 +136,7 @@ func (c *runCursor) openBlock(f *tableFile, handle block.Handle) error {
 		bytepool.Put(c.chunk)
 		end = max(end, min(c.prefetchedEnd, handle.Offset+chunkBytes, uint64(f.dataBytes)))
 		c.chunk, c.chunkOffset = borrowBytes(int(end-handle.Offset)), handle.Offset
-		if err := f.readAt(c.chunk, int64(handle.Offset)); err != nil {
+		if err := f.readAt(c.scheduler, c.chunk, int64(handle.Offset)); err != nil {
 			return err
 		}
 	}
@@ -147,7 +150,7 @@ func (c *runCursor) openBlock(f *tableFile, handle block.Handle) error {
 }
 
 func (c *runCursor) readAhead(f *tableFile, offset uint64) error {
-	last, err := f.findDataBlock(c.limit)
+	last, err := f.findDataBlock(c.scheduler, c.limit)
 	if err != nil {
 		return err
 	}
@@ -156,7 +159,7 @@ func (c *runCursor) readAhead(f *tableFile, offset uint64) error {
 		c.prefetchedEnd = min(c.prefetchedEnd, handle.Offset+handle.Length+block.TrailerLen)
 	}
 	return f.reader.descriptors.useFile(&f.descriptor, func(file vfs.File) error {
-		_ = file.Prefetch(int64(offset), int64(c.prefetchedEnd-offset)) // The read that needs the data reports an error.
+		deviceread.Prefetch(c.scheduler, file, int64(offset), int64(c.prefetchedEnd-offset))
 		return nil
 	})
 }

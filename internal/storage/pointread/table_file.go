@@ -14,6 +14,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable/block"
 	"github.com/cockroachdb/pebble/v2/sstable/rowblk"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/slotkv/slotkv/internal/storage/deviceread"
 )
 
 // filterBytesPerBlockRead is the part of a filter that costs as much to load as one data block.
@@ -42,6 +44,7 @@ type tableFile struct {
 
 	descriptor descriptor
 	openOnce   sync.Once
+	hasOpened  atomic.Bool
 	openErr    error
 	// The remaining fields are set only if isSupported.
 	isSupported  bool
@@ -67,7 +70,7 @@ type lookup struct {
 
 // findValue changes l unless the table knows nothing about its key.
 func (f *tableFile) findValue(l *lookup) error {
-	if err := f.ensureOpen(); !f.isSupported {
+	if err := f.ensureOpen(l.lastBlock.Scheduler); !f.isSupported {
 		l.outcome = tableUnsupported
 		return f.describeError(err)
 	}
@@ -94,7 +97,7 @@ func (f *tableFile) findFilteredPoint(l *lookup) error {
 	filterBytes := f.filter.handle.Length
 	if err == nil && l.outcome == keyUnknown && filter == nil && filterBytes > 0 && int64(filterBytes) <= f.reader.cache.capacityBytes/4 &&
 		f.wastedReadCount.Add(1) == filterBytes/filterBytesPerBlockRead+1 {
-		if filter, err = f.readBlock(f.filter.handle); err == nil {
+		if filter, err = f.readBlock(l.lastBlock.Scheduler, f.filter.handle); err == nil {
 			f.reader.cache.insert(&f.filter, bytes.Clone(filter))
 		}
 		f.wastedReadCount.Store(0)
@@ -103,7 +106,7 @@ func (f *tableFile) findFilteredPoint(l *lookup) error {
 }
 
 func (f *tableFile) findPoint(l *lookup) error {
-	position, err := f.findDataBlock(l.key)
+	position, err := f.findDataBlock(l.lastBlock.Scheduler, l.key)
 	if !position.isValid() {
 		return err
 	}
@@ -146,8 +149,17 @@ func (f *tableFile) describeError(err error) error {
 	return fmt.Errorf("table %s: %w", f.getName(), err)
 }
 
-func (f *tableFile) ensureOpen() error {
-	f.openOnce.Do(func() { f.openErr = f.open() })
+// ensureOpen leaves the reading of the metadata to scheduler, unless that is nil.
+func (f *tableFile) ensureOpen(scheduler deviceread.Scheduler) error {
+	if !f.hasOpened.Load() {
+		open := func() { f.openOnce.Do(func() { f.openErr = f.open() }) }
+		if scheduler == nil {
+			open()
+		} else {
+			scheduler.RunBlocking(open)
+		}
+		f.hasOpened.Store(true)
+	}
 	return f.openErr
 }
 
@@ -171,10 +183,9 @@ func (f *tableFile) open() error {
 	return err
 }
 
-func (f *tableFile) readAt(data []byte, offset int64) error {
+func (f *tableFile) readAt(scheduler deviceread.Scheduler, data []byte, offset int64) error {
 	return f.reader.descriptors.useFile(&f.descriptor, func(file vfs.File) error {
-		_, err := file.ReadAt(data, offset)
-		return err
+		return deviceread.ReadAt(scheduler, file, data, offset)
 	})
 }
 

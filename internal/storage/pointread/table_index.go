@@ -8,6 +8,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/sstable/block"
 	"github.com/cockroachdb/pebble/v2/sstable/rowblk"
+
+	"github.com/slotkv/slotkv/internal/storage/deviceread"
 )
 
 // partition is one block of the index. It is cached as a packedIndex.
@@ -32,27 +34,27 @@ func (p blockPosition) getHandle() block.Handle {
 }
 
 // findDataBlock returns the first block that may hold a key from key on.
-func (f *tableFile) findDataBlock(key []byte) (blockPosition, error) {
+func (f *tableFile) findDataBlock(scheduler deviceread.Scheduler, key []byte) (blockPosition, error) {
 	index := sort.Search(len(f.partitions), func(index int) bool {
 		return f.partitions[index].separator == nil || bytes.Compare(key, f.partitions[index].separator) <= 0
 	})
-	position, err := f.findFirstBlock(index)
+	position, err := f.findFirstBlock(scheduler, index)
 	if position.isValid() {
 		if position.blockIndex = position.packed.findBlock(key); position.blockIndex == position.packed.countBlocks() {
-			return f.findFirstBlock(index + 1)
+			return f.findFirstBlock(scheduler, index+1)
 		}
 	}
 	return position, err
 }
 
-func (f *tableFile) findNextBlock(position blockPosition) (blockPosition, error) {
+func (f *tableFile) findNextBlock(scheduler deviceread.Scheduler, position blockPosition) (blockPosition, error) {
 	if position.blockIndex++; position.blockIndex < position.packed.countBlocks() {
 		return position, nil
 	}
-	return f.findFirstBlock(position.partitionIndex + 1)
+	return f.findFirstBlock(scheduler, position.partitionIndex+1)
 }
 
-func (f *tableFile) findFirstBlock(partitionIndex int) (blockPosition, error) {
+func (f *tableFile) findFirstBlock(scheduler deviceread.Scheduler, partitionIndex int) (blockPosition, error) {
 	if partitionIndex == len(f.partitions) {
 		return blockPosition{}, nil
 	}
@@ -60,7 +62,7 @@ func (f *tableFile) findFirstBlock(partitionIndex int) (blockPosition, error) {
 	packed := packedIndex(p.getData())
 	if packed == nil {
 		var packErr error
-		err := f.iterateIndexBlock(p.handle, func(iterator *rowblk.Iter) { packed, packErr = packIndex(iterator) })
+		err := f.iterateIndexBlock(scheduler, p.handle, func(iterator *rowblk.Iter) { packed, packErr = packIndex(iterator) })
 		if err = errors.Join(err, packErr); err != nil {
 			return blockPosition{}, err
 		}
@@ -78,7 +80,7 @@ func (f *tableFile) readPartitions(layout *sstable.Layout) error {
 	if layout.TopIndex.Length == 0 {
 		return nil
 	}
-	return f.iterateIndexBlock(layout.TopIndex, func(iterator *rowblk.Iter) {
+	return f.iterateIndexBlock(nil, layout.TopIndex, func(iterator *rowblk.Iter) {
 		for index, entry := 0, iterator.First(); entry != nil; index, entry = index+1, iterator.Next() {
 			f.partitions[index].separator = bytes.Clone(entry.K.UserKey)
 			f.pinnedBytes += int64(len(entry.K.UserKey))

@@ -1,7 +1,6 @@
 package pacing
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -11,153 +10,240 @@ import (
 )
 
 const (
-	commandsPerSecond = 6000
-	// maxQueueDelay is what the socket buffers hold.
-	maxQueueDelay = 300 * time.Millisecond
+	stepDuration = 250 * time.Microsecond
+	blockBytes   = 256 << 10
+	seedCount    = 5
 )
 
-// simulatedNode serves clients that share one resource, such as a processor or a disk, with the transfers.
-type simulatedNode struct {
-	// capacity is the bytes per second of the resource, and linkRate the most that the transfers achieve.
-	capacity, linkRate float64
-	// baseLatency is the least latency of a command.
-	baseLatency time.Duration
-
-	pacer        Pacer
-	meter        Meter
-	random       *rand.Rand
-	now          time.Time
-	commandCount int64
-	sentBytes    [3]int64
-	rates        [3]float64
-	queueDelay   time.Duration
+// simulatedResource is one queue that serves capacity bytes a second to several processes.
+type simulatedResource struct {
+	capacity float64
+	isDisk   bool
+	// drawLatency returns the delay of a probe without a queue.
+	drawLatency func() time.Duration
+	processes   []*simulatedProcess
+	random      *rand.Rand
+	now, freeAt time.Time
 }
 
-func newSimulatedNode(capacity, linkRate float64, baseLatency time.Duration) *simulatedNode {
-	return &simulatedNode{
-		capacity: capacity, linkRate: linkRate, baseLatency: baseLatency,
-		meter: Meter{Objective: DefaultObjective}, random: rand.New(rand.NewPCG(1, 0)), now: time.Unix(1e9, 0),
+type simulatedProcess struct {
+	pacer *Pacer
+	// demand limits the bytes per second, unless it is 0.
+	demand    float64
+	readyAt   time.Time
+	sentBytes float64
+	// probeAt is the end of the running probe, or else the start of the next.
+	probeAt   time.Time
+	isProbing bool
+}
+
+func newSimulatedResource(seed uint64, capacity float64, latency time.Duration, processCount int) *simulatedResource {
+	r := &simulatedResource{capacity: capacity, random: rand.New(rand.NewPCG(seed, 0)), now: time.Unix(1e9, 0)}
+	r.drawLatency = func() time.Duration { return latency + time.Duration(r.random.ExpFloat64()*float64(latency)/4) }
+	for range processCount {
+		r.addProcess()
 	}
+	return r
 }
 
-// run returns the mean rate of all transfers together, and the clients' p99.
-func (n *simulatedNode) run(duration time.Duration, transferCount int) (meanRate float64, tail time.Duration) {
-	var latencies []time.Duration
-	for range duration / Interval {
-		totalRate := 0.0
-		for index := range transferCount {
-			n.sentBytes[index] += int64(n.rates[index] * Interval.Seconds())
-			assigned := n.pacer.AssignRate(n.now, n.meter.GetCounts(n.commandCount), Request{fmt.Sprint(index), n.sentBytes[index]})
-			n.rates[index] = min(assigned, n.linkRate/float64(transferCount))
-			totalRate += n.rates[index]
+func (r *simulatedResource) addProcess() {
+	r.processes = append(r.processes, &simulatedProcess{pacer: NewPacer(DefaultObjective), probeAt: r.now.Add(time.Duration(r.random.Int64N(int64(ProbeInterval))))})
+}
+
+// runFor returns the bytes per second that the resource has served, and the p99 of its queueing delay.
+func (r *simulatedResource) runFor(duration time.Duration) (rate float64, tailDelay time.Duration) {
+	var delays []time.Duration
+	var busyDuration time.Duration
+	for _, p := range r.processes {
+		p.sentBytes = 0
+	}
+	for range duration / stepDuration {
+		delay := max(r.freeAt.Sub(r.now), 0)
+		delays, busyDuration = append(delays, delay), busyDuration+min(delay, stepDuration)
+		r.freeAt = r.now.Add(delay)
+		for _, p := range r.processes {
+			r.stepProcess(p, delay)
 		}
-		n.queueDelay = min(max(n.queueDelay+time.Duration((totalRate/n.capacity-1)*float64(Interval)), 0), maxQueueDelay)
-		for range int(commandsPerSecond * Interval.Seconds()) {
-			latency := n.baseLatency + n.queueDelay + time.Duration(n.random.ExpFloat64()*float64(2*time.Millisecond))
-			n.meter.ObserveLatency(1, latency)
-			n.commandCount, latencies = n.commandCount+1, append(latencies, latency)
+		if delay == 0 {
+			busyDuration += min(r.freeAt.Sub(r.now), stepDuration)
 		}
-		n.now, meanRate = n.now.Add(Interval), meanRate+totalRate*Interval.Seconds()/duration.Seconds()
+		r.now = r.now.Add(stepDuration)
 	}
-	slices.Sort(latencies)
-	return meanRate, latencies[len(latencies)*99/100]
+	slices.Sort(delays)
+	return min(busyDuration.Seconds()/duration.Seconds(), 1) * r.capacity, delays[len(delays)*99/100]
 }
 
-func TestSuccessiveTransfersFillTheLinkWithinTheObjective(t *testing.T) {
-	for _, baseLatency := range []time.Duration{100 * time.Microsecond, 2 * time.Millisecond, DefaultObjective * 3 / 5} {
-		node := newSimulatedNode(1000e6, 800e6, baseLatency)
-		for range 10 {
-			// From initialRate, 40 increases reach the link's rate.
-			node.run(40*Interval, 1)
-			rate, _ := node.run(3*time.Second, 1)
-			require.InEpsilon(t, node.linkRate, rate, 0.01, baseLatency)
-			node.run(2*time.Second, 0)
+func (r *simulatedResource) stepProcess(p *simulatedProcess, delay time.Duration) {
+	if !r.now.Before(p.probeAt) {
+		if p.isProbing = !p.isProbing; p.isProbing {
+			p.pacer.BeginProbe(r.now, r.isDisk)
+			p.probeAt = r.now.Add(delay + r.drawLatency())
+		} else {
+			var diskDuration time.Duration
+			if r.isDisk {
+				diskDuration = r.now.Sub(p.pacer.probeStartedAt)
+			}
+			p.pacer.EndProbe(r.now, diskDuration)
+			p.probeAt = r.now.Add(ProbeInterval)
 		}
 	}
-}
-
-func TestRateApproachesTheCapacityOfASharedResource(t *testing.T) {
-	for _, capacity := range []float64{65e6, 320e6, 1200e6} {
-		for _, transferCount := range []int{1, 3} {
-			node := newSimulatedNode(capacity, 1.5*capacity, 2*time.Millisecond)
-			node.run(5*time.Second, transferCount)
-			rate, tail := node.run(30*time.Second, transferCount)
-			require.Greater(t, rate, 0.75*capacity, "%d transfers", transferCount)
-			require.Less(t, tail, DefaultObjective*3/2, "%d transfers, capacity %g", transferCount, capacity)
+	for !r.now.Before(p.readyAt) && p.pacer.Admit(r.now, blockBytes) == 0 {
+		p.sentBytes, r.freeAt = p.sentBytes+blockBytes, r.freeAt.Add(time.Duration(blockBytes/r.capacity*float64(time.Second)))
+		if p.demand > 0 {
+			p.readyAt = r.now.Add(time.Duration(blockBytes / p.demand * float64(time.Second)))
 		}
 	}
 }
 
-func TestLatencyOfAnotherCauseSlowsTransfersOnlyBriefly(t *testing.T) {
-	for _, baseLatency := range []time.Duration{DefaultObjective, 3 * DefaultObjective} {
-		node := newSimulatedNode(1000e6, 300e6, baseLatency)
-		node.run(5*time.Second, 1)
-		rate, _ := node.run(10*time.Second, 1)
-		require.InEpsilon(t, node.linkRate, rate, 0.01, baseLatency)
-		// After each levelTimeout, the test at MinRate and the recovery from it take under 4 s.
-		rate, _ = node.run(3*levelTimeout, 1)
-		require.Greater(t, rate, 0.8*node.linkRate, baseLatency)
-
-		node.capacity, node.baseLatency = 200e6, time.Millisecond
-		node.run(levelCount*levelTimeout, 1)
-		_, tail := node.run(10*time.Second, 1)
-		require.Less(t, tail, DefaultObjective*3/2, "the objective applies again")
+func TestWorkFillsAResourceWithinTheObjective(t *testing.T) {
+	for _, capacity := range []float64{65e6, 115e6, 320e6, 1200e6} {
+		for _, latency := range []time.Duration{200 * time.Microsecond, 2 * time.Millisecond, 10 * time.Millisecond} {
+			for _, processCount := range []int{1, 3, 6} {
+				r := newSimulatedResource(1, capacity, latency, processCount)
+				r.runFor(3 * time.Second)
+				// It runs for longer than the baseline is remembered.
+				rate, tailDelay := r.runFor(40 * time.Second)
+				t.Logf("%4.0f MB/s, latency %v, %d processes: %.2f of the capacity, p99 %v", capacity/1e6, latency, processCount, rate/capacity, tailDelay)
+				require.Greater(t, rate, 0.85*capacity)
+				require.Less(t, tailDelay, 2*(DefaultObjective+latency))
+			}
+		}
 	}
-}
-
-func TestRateStaysAtItsMinimumAboveFourTimesTheObjective(t *testing.T) {
-	node := newSimulatedNode(1000e6, 300e6, 4*DefaultObjective)
-	node.run(10*time.Second, 2)
-	rate, _ := node.run(10*time.Second, 2)
-	require.InEpsilon(t, MinRate, rate, 0.01)
-}
-
-func TestShortStallCostsLittleRate(t *testing.T) {
-	node, totalRate := newSimulatedNode(1000e6, 300e6, time.Millisecond), 0.0
-	const stallCount = 10
-	node.run(5*time.Second, 1)
-	for range stallCount {
-		node.meter.ObserveLatency(commandsPerSecond/10, 2*DefaultObjective)
-		rate, _ := node.run(2*time.Second, 1)
-		totalRate += rate
-	}
-	require.Greater(t, totalRate/stallCount, 0.9*node.linkRate)
-}
-
-func TestFrequentStallsOfAnotherCauseDoNotHoldTheRateAtItsMinimum(t *testing.T) {
-	node, totalRate := newSimulatedNode(1000e6, 300e6, time.Millisecond), 0.0
-	const stallCount = 120
-	for range stallCount {
-		node.meter.ObserveLatency(commandsPerSecond/50, DefaultObjective*3/2)
-		rate, _ := node.run(5*Interval, 1)
-		totalRate += rate
-	}
-	require.Greater(t, totalRate/stallCount, 0.5*node.linkRate)
-}
-
-func TestNextTransferOfAPlanStartsAtTheReducedRate(t *testing.T) {
-	node := newSimulatedNode(50e6, 1000e6, time.Millisecond)
-	node.run(20*time.Second, 1)
-	node.run(2*time.Second, 0)
-	rate, _ := node.run(Interval, 1)
-	require.Less(t, rate, float64(initialRate))
-}
-
-func TestNodeWithoutClientsIsNotPaced(t *testing.T) {
-	var pacer Pacer
-	now := time.Unix(1e9, 0)
-	require.EqualValues(t, initialRate, pacer.AssignRate(now, Counts{}, Request{}))
-	require.EqualValues(t, MaxRate, pacer.AssignRate(now.Add(Interval), Counts{}, Request{}))
-}
-
-func TestStallOfAllCommandsIsNotTakenForIdleness(t *testing.T) {
-	node := newSimulatedNode(100e6, 1000e6, time.Millisecond)
-	node.run(5*time.Second, 1)
-	require.Less(t, node.pacer.AssignRate(node.now, node.pacer.counts, Request{FlowID: "0"}), 2*node.capacity)
 }
 
 func TestStartDoesNotFillTheQueueOfASlowLink(t *testing.T) {
-	node := newSimulatedNode(150e6, MaxRate, time.Millisecond)
-	_, tail := node.run(5*time.Second, 1)
-	require.Less(t, tail, 2*DefaultObjective)
+	for _, capacity := range []float64{30e6, 150e6} {
+		_, tailDelay := newSimulatedResource(1, capacity, time.Millisecond, 1).runFor(5 * time.Second)
+		require.Less(t, tailDelay, 2*DefaultObjective, capacity)
+	}
+}
+
+func TestLateProcessGetsItsShareAndLeavesTheQueueShort(t *testing.T) {
+	for seed := range uint64(seedCount) {
+		r := newSimulatedResource(seed, 115e6, time.Millisecond, 1)
+		for range 3 {
+			r.runFor(5 * time.Second)
+			r.addProcess()
+		}
+		r.runFor(5 * time.Second)
+		_, tailDelay := r.runFor(time.Minute)
+		require.Less(t, tailDelay, DefaultObjective*3/2)
+		for _, p := range r.processes {
+			require.Greater(t, p.sentBytes/60, r.capacity/float64(len(r.processes))/2)
+		}
+	}
+}
+
+// Each end stops for 6% of the time, 60 ms on average.
+func TestStallsOfAnotherCauseCostLittleRate(t *testing.T) {
+	for seed := range uint64(seedCount) {
+		for _, capacity := range []float64{115e6, 1150e6} {
+			r := newSimulatedResource(seed, capacity, 0, 1)
+			r.drawLatency = func() time.Duration {
+				if r.random.Float64() < 2*ProbeInterval.Seconds() {
+					return min(time.Duration(r.random.ExpFloat64()*float64(60*time.Millisecond)), 200*time.Millisecond)
+				}
+				return 2 * time.Millisecond
+			}
+			r.runFor(3 * time.Second)
+			rate, _ := r.runFor(30 * time.Second)
+			require.Greater(t, rate, 0.75*capacity)
+		}
+	}
+}
+
+func TestSlowOrNoisyResourceIsStillFilled(t *testing.T) {
+	r := newSimulatedResource(1, 300e6, 100*time.Millisecond, 1)
+	r.drawLatency = func() time.Duration { return 100 * time.Millisecond }
+	r.runFor(10 * time.Second)
+	rate, _ := r.runFor(30 * time.Second)
+	require.Greater(t, rate, 0.8*r.capacity)
+
+	r = newSimulatedResource(1, 300e6, 0, 1)
+	r.drawLatency = func() time.Duration { return time.Duration(r.random.Int64N(int64(40 * time.Millisecond))) }
+	r.runFor(10 * time.Second)
+	rate, _ = r.runFor(30 * time.Second)
+	require.Greater(t, rate, 0.6*r.capacity)
+}
+
+func TestSlowEpisodeOfADiskNeverRaisesTheRate(t *testing.T) {
+	r := newSimulatedResource(1, 600e6, 500*time.Microsecond, 1)
+	r.runFor(5 * time.Second)
+	drawNormalLatency := r.drawLatency
+	r.drawLatency = func() time.Duration { return 35 * time.Millisecond }
+	r.runFor(time.Second)
+	for range 8 {
+		rate, _ := r.runFor(time.Second)
+		require.Less(t, rate, 2.0*MinRate)
+	}
+	r.drawLatency = drawNormalLatency
+	r.runFor(2 * time.Second)
+	rate, _ := r.runFor(5 * time.Second)
+	require.Greater(t, rate, 0.85*r.capacity)
+}
+
+func TestLastingLatencyOfAnotherCauseBecomesTheBaseline(t *testing.T) {
+	r := newSimulatedResource(1, 300e6, time.Millisecond, 1)
+	r.runFor(5 * time.Second)
+	r.drawLatency = func() time.Duration { return 20 * time.Millisecond }
+	r.runFor(25 * time.Second)
+	rate, _ := r.runFor(10 * time.Second)
+	require.Greater(t, rate, 0.85*r.capacity)
+}
+
+func TestRateOutlastsIdlenessAndLightWork(t *testing.T) {
+	for _, capacity := range []float64{20e6, 800e6} {
+		r := newSimulatedResource(1, capacity, time.Millisecond, 1)
+		r.runFor(10 * time.Second)
+		r.processes[0].demand = capacity / 10
+		r.runFor(10 * time.Second)
+		r.now = r.now.Add(time.Hour)
+		r.processes[0].probeAt, r.processes[0].isProbing = r.now, false
+		r.runFor(time.Second)
+		require.InEpsilon(t, capacity, r.processes[0].pacer.GetRate(), 0.6)
+	}
+}
+
+func TestPauseHoldsWorkToTheMinimumAndKeepsTheRate(t *testing.T) {
+	r := newSimulatedResource(1, 300e6, time.Millisecond, 1)
+	r.runFor(5 * time.Second)
+	pacer := r.processes[0].pacer
+	pacer.Pause(r.now, time.Second)
+	r.runFor(time.Second)
+	require.Less(t, r.processes[0].sentBytes, 2.0*MinRate)
+	require.InEpsilon(t, r.capacity, pacer.GetRate(), 0.3)
+}
+
+func TestUnansweredProbesPauseNoWork(t *testing.T) {
+	pacer, now := NewPacer(DefaultObjective), time.Unix(1e9, 0)
+	pacer.BeginProbe(now, false)
+	pacer.EndProbe(now, 0)
+	countAdmittedBytes := func() (byteCount int) {
+		pacer.BeginProbe(now, false)
+		for end := now.Add(time.Second); now.Before(end); now = now.Add(stepDuration) {
+			if pacer.Admit(now, blockBytes) == 0 {
+				byteCount += blockBytes
+			}
+		}
+		pacer.AbandonProbe(now)
+		return byteCount
+	}
+	require.Less(t, countAdmittedBytes(), 2*MinRate)
+	require.InEpsilon(t, InitialRate, countAdmittedBytes(), 0.05)
+}
+
+func TestWorkThatCannotWaitDelaysOtherWorkOnlyBriefly(t *testing.T) {
+	pacer, now := NewPacer(DefaultObjective), time.Unix(1e9, 0)
+	pacer.Charge(now, 10*InitialRate)
+	require.Equal(t, maxDebtDuration, pacer.Admit(now, blockBytes))
+	require.Zero(t, pacer.Admit(now.Add(2*maxDebtDuration), blockBytes))
+}
+
+func TestDiskGetsAShorterQueueThanALink(t *testing.T) {
+	r := newSimulatedResource(1, 600e6, 300*time.Microsecond, 3)
+	r.isDisk = true
+	r.runFor(3 * time.Second)
+	rate, tailDelay := r.runFor(30 * time.Second)
+	require.Greater(t, rate, 0.8*r.capacity)
+	require.Less(t, tailDelay, DefaultObjective/queuesPerCommand)
 }
