@@ -94,6 +94,7 @@ the [design pages](../docs/design/README.md) describe today's.
 - [clean-stop-record](clean-stop-record.md): Two tokens in memory let a replica reboot beside a failed one, and what that costs.
 - [fencing](fencing.md): Controllers remember a forced recovery, which fences the old replicas.
 - [degraded-machines](degraded-machines.md): Replicas compare themselves, and a slow leader hands over.
+- [failover-on-uneven-machines](failover-on-uneven-machines.md): A successor campaigns first, followers depose a congested leader, and a starved follower gets fewer writes.
 - [stolen-cpu-time](stolen-cpu-time.md): When a leader on a shared machine hands over.
 - [cluster-version](cluster-version.md): New formats wait for a version in the Raft membership.
 - [peer-transport](peer-transport.md): Control calls use HTTP, and data uses raw streams.

@@ -171,3 +171,29 @@ func TestLeaderWritesNoFasterThanANeededFollowerApplies(t *testing.T) {
 	require.Greater(t, len(result.latencies), 6000)
 	require.Less(t, s.measureCatchUp(s.first), 2*time.Second)
 }
+
+func TestStarvedFollowerGetsFewerMessages(t *testing.T) {
+	s := startStarvedShard(t)
+	countPackets := func(p *clustertest.Process) int {
+		sent, _ := s.GetHost(p).ReadLinkCounters()
+		return sent.PacketCount
+	}
+	s.GetHost(s.first).BurstDuration, s.GetHost(s.first).Costs.Apply = 20*time.Millisecond, 0
+	s.runLoad(4*time.Second, 500, s.writeValue)
+	starvedCount, healthyCount := countPackets(s.first), countPackets(s.second)
+	require.Less(t, s.runLoad(2*time.Second, 500, s.writeValue).getPercentile(99), 10*time.Millisecond)
+	// Without pacing it would answer each append in the 40% of the time in which it runs.
+	require.Less(t, countPackets(s.first)-starvedCount, (countPackets(s.second)-healthyCount)/3)
+}
+
+// A follower that synced each read by itself fell seconds behind, and took that input for the leader's heartbeats.
+func TestFollowerWithASlowDiskKeepsUpWithItsSocket(t *testing.T) {
+	s := startLimitedShard(t, simulator.Hardware{})
+	simulator.GetWorld().FindProgram(s.GetHandle(s.first).PID).SetSyncLatency(100 * time.Millisecond)
+	value := strings.Repeat("v", 64<<10)
+	s.runLoad(4*time.Second, 40, func(ctx context.Context) error { return s.client.Set(ctx, "key", value, 0).Err() })
+	s.Pause(s.leader)
+	startedAt := time.Now()
+	s.FindLeader(0, s.leader)
+	require.Less(t, time.Since(startedAt), 2*time.Second)
+}

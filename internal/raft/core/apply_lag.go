@@ -89,7 +89,7 @@ func (n *Node) updatePacing() {
 		}
 		var interval time.Duration
 		if n.leadership.transferee == 0 {
-			interval = l.measurements.ChoosePacing(n.config.ReadUptime())
+			interval = l.measurements.GetPacing(n.config.ReadUptime())
 		}
 		l.connection.stream.SetPacing(interval)
 	}

@@ -181,10 +181,18 @@ func TestLateMessagesOfAnotherCauseDeposeNoLeader(t *testing.T) {
 			s.leader.throttle(4 * time.Second)
 			s.runFor(time.Second)
 			s.leader.egressDelay = 60 * time.Millisecond
+			s.schedule(nil, 2*time.Second, func() { s.leader.egressDelay = 0 })
 		},
 		"brief stalls": func(s scenario) {
 			for start := time.Duration(0); start < 3*time.Second; start += time.Second {
 				s.schedule(nil, start, func() { s.isolate(s.leader, delay) })
+			}
+		},
+		"brief queues in front of the only follower": func(s scenario) {
+			s.first.kill(0)
+			for start := time.Duration(0); start < 3*time.Second; start += time.Second {
+				s.schedule(nil, start, func() { s.leader.egressDelay = delay / 2 })
+				s.schedule(nil, start+delay/2, func() { s.leader.egressDelay = 0 })
 			}
 		},
 	} {

@@ -10,6 +10,8 @@ import (
 const (
 	minCongestedDelay  = 50 * time.Millisecond
 	minCongestedPeriod = 400 * time.Millisecond
+	// A transfer passes the queue twice, so it starts sooner. The kernel has confirmed its cause.
+	minConfirmedPeriod = 250 * time.Millisecond
 	maxComplaintAge    = 500 * time.Millisecond
 	// A follower with maxDrainableBytes in its socket is late itself.
 	maxDrainableBytes = 64 << 10
@@ -108,8 +110,8 @@ func (m *Monitor) observeLeader(now time.Duration) {
 }
 
 // isCongested judges the leader against the delay of a link that does not involve it.
-func (c *congestionState) isCongested(reference, now time.Duration) bool {
-	if !c.isLate || now-c.lateSince < minCongestedPeriod || c.delay < outlierFactor*reference || c.logRate.hasRisen() ||
+func (c *congestionState) isCongested(reference, minPeriod, now time.Duration) bool {
+	if !c.isLate || now-c.lateSince < minPeriod || c.delay < outlierFactor*reference || c.logRate.hasRisen() ||
 		c.logRate.late.seconds == 0 {
 		return false
 	}
@@ -127,7 +129,7 @@ func (m *Monitor) JudgeLeader(peers []*Peer, now time.Duration) (isNewComplaint 
 		return false
 	}
 	others := slices.DeleteFunc(slices.Clone(peers), func(peer *Peer) bool { return peer == c.leader })
-	if reference, peerCount, _ := findBestDelay(others, now, (*Peer).getInboundDelay); peerCount > 0 && c.isCongested(reference, now) {
+	if reference, peerCount, _ := findBestDelay(others, now, (*Peer).getInboundDelay); peerCount > 0 && c.isCongested(reference, minCongestedPeriod, now) {
 		isNewComplaint, c.complainsUntil = now >= c.complainsUntil, now+maxComplaintAge
 	}
 	return isNewComplaint
@@ -136,7 +138,7 @@ func (m *Monitor) JudgeLeader(peers []*Peer, now time.Duration) (isNewComplaint 
 // JudgeOwnLink follows each sample and ping on the leader. It reports whether the leader has found itself congested, and so degraded.
 func (m *Monitor) JudgeOwnLink(peers []*Peer, soleFollower *Peer, now time.Duration) (isCongested bool) {
 	if c := &m.congestion; soleFollower != nil {
-		isCongested = c.isCongested(soleFollower.ping.OwnDelay, now)
+		isCongested = c.isCongested(soleFollower.ping.OwnDelay, minConfirmedPeriod, now)
 	} else {
 		isCongested = len(peers) >= minPeerCount && now >= c.retryAt && !slices.ContainsFunc(peers, func(peer *Peer) bool { return !peer.Complains(now) })
 	}

@@ -91,7 +91,7 @@ func (p *Peer) confirmByReference(delay time.Duration) time.Duration {
 func measureOwnLink(peers []*Peer, now time.Duration) time.Duration {
 	delay, peerCount, last := findBestDelay(peers, now, (*Peer).getTwoWayDelay)
 	if peerCount == 1 {
-		return last.confirmByReference(delay)
+		return last.confirmByReference(last.getRoundTrip(now))
 	}
 	return delay
 }

@@ -206,7 +206,7 @@ func (m *Monitor) MakePing(peer *Peer, segments SegmentCounts, now time.Duration
 		Offset: peer.inbound.offset, Delay: peer.inbound.getDelay(), HasOffset: now < peer.expiresAt,
 		Lateness: slices.Max(m.recentLateness[:]), OwnDelay: m.ownDelay, IngressDelay: m.ingressDelay,
 		PromisesPing: now+2*maxSampleInterval < m.requestExpiresAt, HasLongRunQueue: now < m.runQueueExpiresAt, Complains: m.Complains(now),
-		IsSlowerThanLeader: m.IsSlowerThanLeader(now),
+		IsSlowerThanLeader: m.IsSlowerThanLeader(now), Pacing: m.choosePacing(now),
 	}
 	return ping
 }
@@ -229,6 +229,7 @@ func (m *Monitor) AddSample(sample Sample) (needsSample, needsSync bool) {
 	m.isLeader = sample.IsLeader
 	copy(m.recentLateness[1:], m.recentLateness[:])
 	m.recentLateness[0] = sample.Lateness
+	m.starvation.addSample(sample.Lateness)
 	m.sampleCongestion(sample)
 	m.open.hasRisenLoad = m.open.hasRisenLoad || m.isLeader && m.congestion.isLate && m.congestion.logRate.hasRisen()
 	m.open.minLinkDelay = min(m.open.minLinkDelay, m.ownDelay)

@@ -43,6 +43,8 @@ type LinkReport struct {
 	// Complains means that the sender finds its leader congested, and CanLead that it could serve at once.
 	Complains, CanLead bool
 	IsSlowerThanLeader bool
+	// Pacing is the interval in which the sender wants the leader's writes.
+	Pacing time.Duration
 	// MaxLogRate, unless it is 0, is the bytes a second with which the sender's apply catches up.
 	MaxLogRate int64
 }

@@ -7,20 +7,35 @@ const (
 	minStarvedMicros = 3_000
 	// It is slower than its leader if that exceeds the leader's lateness, times starvedFactor, by as much.
 	starvedFactor = 2
-	// The leader writes to such a follower once in pacingFactor times its lateness, and at least once in maxPacing.
-	pacingFactor = 3
-	maxPacing    = 20 * time.Millisecond
+	// The leader writes to such a follower once in pacingFactor times its lateness beyond timerResolution, and at least once in maxPacing.
+	pacingFactor    = 6
+	timerResolution = time.Millisecond
+	maxPacing       = 20 * time.Millisecond
+	// For that mean, a sample counts as at most maxCountedLateness, so that one stall of a healthy follower delays no commit.
+	maxCountedLateness   = 8 * time.Millisecond
+	latenessSampleWeight = 16
 )
 
-// starvation holds the times until which the last such windows count.
-type starvation struct{ starvedUntil, slowerUntil time.Duration }
+type starvation struct {
+	// starvedUntil and slowerUntil are the times until which the last such windows count.
+	starvedUntil, slowerUntil time.Duration
+	meanLateness              time.Duration
+}
+
+func (s *starvation) addSample(lateness time.Duration) {
+	s.meanLateness += (min(lateness, maxCountedLateness) - s.meanLateness) / latenessSampleWeight
+}
 
 func (s *starvation) addWindow(latenessMicros int64, leader *Peer, now time.Duration) {
-	if latenessMicros >= minStarvedMicros {
-		s.starvedUntil = now + maxAge
+	// Half of a threshold prolongs a state, so that a lateness near it does not alternate between the two.
+	update := func(until *time.Duration, thresholdMicros int64) {
+		if latenessMicros >= thresholdMicros || now < *until && latenessMicros >= thresholdMicros/2 {
+			*until = now + maxAge
+		}
 	}
-	if leader != nil && leader.ping.Levels[SlowCPU] != unknown && latenessMicros >= starvedFactor*leader.ping.Levels[SlowCPU]+minStarvedMicros {
-		s.slowerUntil = now + maxAge
+	update(&s.starvedUntil, minStarvedMicros)
+	if leader != nil && leader.ping.Levels[SlowCPU] != unknown {
+		update(&s.slowerUntil, starvedFactor*leader.ping.Levels[SlowCPU]+minStarvedMicros)
 	}
 }
 
@@ -39,12 +54,19 @@ func (p *Peer) IsSlowerThanLeader(now time.Duration) bool {
 	return p.ping.IsSlowerThanLeader && now < p.expiresAt
 }
 
-// ChoosePacing returns the interval of the leader's writes to the peer, or 0.
-func (p *Peer) ChoosePacing(now time.Duration) time.Duration {
-	if !p.IsSlowerThanLeader(now) {
+func (m *Monitor) choosePacing(now time.Duration) time.Duration {
+	if !m.IsSlowerThanLeader(now) {
 		return 0
 	}
-	return min(pacingFactor*time.Duration(max(p.ping.Levels[SlowCPU], minStarvedMicros))*time.Microsecond, maxPacing)
+	return pacingFactor * (m.starvation.meanLateness - timerResolution)
+}
+
+// GetPacing returns the interval of the leader's writes that the peer has recently asked for, or 0.
+func (p *Peer) GetPacing(now time.Duration) time.Duration {
+	if !p.hasRecentPing(now) {
+		return 0
+	}
+	return min(max(p.ping.Pacing, 0), maxPacing)
 }
 
 // GetMaxLogRate returns the bytes a second that the peer has recently asked for, or 0.

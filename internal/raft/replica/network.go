@@ -169,7 +169,8 @@ func (r *Replica) readMessages(c *connection, adopted *core.Connection, peer cor
 			return
 		}
 		output := r.flushStep()
-		if output.NeedsAppend && isWorthAppendingInline(message) {
+		// Behind a leader that commits without this follower, a sync for each read would let the input grow without bound.
+		if output.NeedsAppend && isWorthAppendingInline(message) && !c.stream.HasUnreadBytes() {
 			r.drainAppendQueue()
 			output.NeedsAppend = false
 		}
