@@ -38,7 +38,7 @@ func measureDelays(nodes []Node) delays {
 	var links, disks, timers, pauses []float64
 	for _, node := range nodes {
 		links, disks = append(links, float64(node.Usage.LinkDelayMicros)), append(disks, float64(node.Usage.LogWriteMicros))
-		if timers = append(timers, float64(node.Usage.TimerDelayMicros)); !node.IsLate {
+		if timers = append(timers, float64(node.Usage.TimerDelayMicros)); !node.isLate() {
 			pauses = append(pauses, float64(node.Usage.LongestPauseMicros))
 		}
 	}
@@ -62,17 +62,19 @@ func findMedianDelays(machines []*machineState) delays {
 }
 
 // findQueues returns a utilization for each resource for which the machine's requests wait, or that a replica reports as faulty.
-func (m *machineState) findQueues(median delays, now time.Time) (utilizations Amounts) {
-	// A lack of CPU time delays every measurement.
-	isStarved := certainFactor*m.processors.delivered < m.processors.nominal
-	isOutlier := func(delay, reference float64) bool {
-		return !isStarved && delay >= outlierFactor*max(reference, m.delays.timer)+float64(delayMargin.Microseconds())
+func (m *machineState) findQueues(median delays, limits Limits, now time.Time) (utilizations Amounts) {
+	// A lack of CPU time delays every measurement, so such a machine can only renew a limit.
+	isCredible := func(resource Resource) bool {
+		return certainFactor*m.processors.delivered >= m.processors.nominal || limits[resource].IsActive(now)
 	}
-	isBusy := m.processors.used > busyShare*m.processors.delivered && slices.ContainsFunc(m.nodes, func(node Node) bool { return !node.IsLate })
+	isOutlier := func(resource Resource, delay, reference float64) bool {
+		return isCredible(resource) && delay >= outlierFactor*max(reference, m.delays.timer)+float64(delayMargin.Microseconds())
+	}
+	isBusy := m.processors.used > busyShare*m.processors.delivered && slices.ContainsFunc(m.nodes, func(node Node) bool { return !node.isLate() })
 	isDelayed := [resourceCount]bool{
-		CPU:  2*m.overloadedCount > m.LeaderCount && isBusy && m.Demand[CPU] < maxExplainedUtilization*m.processors.delivered,
-		Link: isOutlier(m.delays.link, median.link),
-		Disk: isOutlier(m.delays.disk, median.disk),
+		CPU:  2*m.overloadedCount > m.LeaderCount && isBusy && max(m.Demand[CPU], m.recentCores) < maxExplainedUtilization*m.processors.delivered,
+		Link: isOutlier(Link, m.delays.link, median.link),
+		Disk: isOutlier(Disk, m.delays.disk, median.disk),
 	}
 	for resource, utilization := range (Amounts{CPU: overloadedUtilization, Link: congestedUtilization, Disk: congestedUtilization}) {
 		if !isDelayed[resource] {
@@ -84,11 +86,12 @@ func (m *machineState) findQueues(median delays, now time.Time) (utilizations Am
 		}
 	}
 	for _, node := range m.nodes {
-		if resource, isKnown := faultResources[node.Fault]; isKnown && !isStarved && (resource != Disk || m.isSharedDisk(node.DiskID)) {
+		if resource, isKnown := faultResources[node.Fault]; isKnown && isCredible(resource) && (resource != Disk || m.isSharedDisk(node.DiskID)) {
 			utilizations[resource] = congestedUtilization
 		}
 	}
-	if m.recordPause(median, now) {
+	// A replica that catches up after an outage delays the other nodes, so a machine without leaders can only renew this limit.
+	if m.recordPause(median, now) && (m.LeaderCount > 0 || limits[CPU].IsActive(now)) {
 		// Even the followers alone are then beyond the capacity.
 		utilizations[CPU] = congestedUtilization * m.plannedDemand[CPU] / cmp.Or(m.followingDemand[CPU], m.plannedDemand[CPU], 1)
 	}
@@ -97,7 +100,9 @@ func (m *machineState) findQueues(median delays, now time.Time) (utilizations Am
 
 // recordPause reports whether the machine has just paused again.
 func (m *machineState) recordPause(median delays, now time.Time) bool {
-	if m.delays.pause < outlierFactor*median.pause+float64(pauseMargin.Microseconds()) || now.Sub(m.pausedAt) < minQueueTime {
+	// The nodes may report one pause in two windows, and a report stays until the next.
+	isNew := m.delays.pause != m.lastPause && now.Sub(m.pausedAt) >= minQueueTime
+	if m.lastPause = m.delays.pause; !isNew || m.delays.pause < outlierFactor*median.pause+float64(pauseMargin.Microseconds()) {
 		return false
 	}
 	defer func() { m.pausedAt = now }()
