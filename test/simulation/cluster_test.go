@@ -263,7 +263,7 @@ func (h traceHandler) Handle(_ context.Context, record slog.Record) error {
 	for attribute := range record.Attrs {
 		line += " " + attribute.String()
 	}
-	if record.Message == snapshotEvent || record.Message == spoolEvent || record.Message == backlogLimitEvent {
+	if record.Message == snapshotEvent || record.Message == spoolEvent || record.Message == backlogLimitEvent || record.Message == leaderMoveEvent {
 		h.cluster.recordEvent(record.Message)
 	}
 	if record.Message == unconfirmedClockMessage {

@@ -10,7 +10,7 @@ import (
 	"github.com/slotkv/slotkv/internal/testutil/simulator"
 )
 
-const lacksSuccessor = "has a successor"
+const leaderMoveEvent, lacksSuccessor = "moving a leader", "has a successor"
 
 func init() {
 	registerFeature(feature{
@@ -22,7 +22,7 @@ func init() {
 			s.faultInterval = 2 * time.Second
 		}},
 		checkFinalState: (*schedule).checkSuccessors,
-		requiredEvents:  []string{"moving a leader"},
+		requiredEvents:  []string{leaderMoveEvent},
 		mutants: []mutant{
 			{"a new leader gets no successor", "leader balancing", lacksSuccessor, []edit{
 				{"controller/leader_balancing.go", "!shard.acceptsSuccessor ||", "shard.Term > 2 || !shard.acceptsSuccessor ||"},
