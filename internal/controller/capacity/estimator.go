@@ -250,9 +250,9 @@ func (e *Estimator) groupByMachine(shards []Shard, loads []float64, followingCor
 }
 
 func (e *Estimator) updateLimits(machines []*machineState, now time.Time) {
-	median := findMedianDelays(machines)
+	median, medianShare := findMedianDelays(machines), findMedianShare(machines)
 	for _, m := range machines {
-		for resource, utilization := range m.findQueues(median, e.limits[m.Name], now) {
+		for resource, utilization := range m.findQueues(median, medianShare, e.limits[m.Name], now) {
 			if limits := e.limits[m.Name]; utilization > 0 {
 				limits[resource] = limits[resource].recordQueue(m.plannedDemand[resource]/utilization, now)
 				e.limits[m.Name] = limits
@@ -270,18 +270,28 @@ const lastingTime = 5 * time.Minute
 // assumedCores is the size of every machine while none reports one.
 const assumedCores = 8
 
+// findMedianShare returns the upper median of the delivered shares, because half of the machines may be slow.
+func findMedianShare(machines []*machineState) float64 {
+	shares := []float64{1}
+	for _, m := range machines {
+		if m.processors.nominal > 0 {
+			shares = append(shares, m.deliveredShare.average)
+		}
+	}
+	return findMedian(shares)
+}
+
 // planCores returns the CPU time by which the leaders of each machine are planned. A machine without a report equals the median.
 func planCores(machines []*machineState) []float64 {
-	var sizes, shares []float64
+	var sizes []float64
 	var totalDemand, totalSize float64
 	for _, m := range machines {
 		if size := m.processors.nominal; size > 0 {
-			sizes, shares = append(sizes, size), append(shares, m.deliveredShare.average)
+			sizes = append(sizes, size)
 			totalDemand, totalSize = totalDemand+m.Demand[CPU], totalSize+size
 		}
 	}
-	// Most machines can be slow, but none is faster than a healthy one. So the upper median is the reference.
-	medianSize, medianShare := cmp.Or(findMedian(sizes), assumedCores), cmp.Or(findMedian(append(shares, 1)), 1)
+	medianSize, medianShare := cmp.Or(findMedian(sizes), assumedCores), findMedianShare(machines)
 	cores := make([]float64, len(machines))
 	for index, m := range machines {
 		if cores[index] = medianSize * medianShare; m.processors.nominal > 0 {

@@ -330,3 +330,12 @@ func TestNewControllerKeepsTheLeadersOfUnevenShards(t *testing.T) {
 	l.estimator = NewEstimator(nil)
 	require.Zero(t, l.run(20*time.Second))
 }
+
+func TestSlowLinkIsFoundWhenAllMachinesLackCPUTime(t *testing.T) {
+	l := newLoop(2, 0.05)
+	l.shares = slices.Repeat([]float64{0.5}, len(l.shares))
+	l.run(20 * time.Second)
+	l.change = func(machine int, node *Node) { node.Usage.LinkDelayMicros += int64(max(1-machine, 0)) * 50_000 }
+	l.run(2500 * time.Millisecond)
+	require.Zero(t, l.countLeaders(0))
+}

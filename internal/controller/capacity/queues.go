@@ -62,10 +62,10 @@ func findMedianDelays(machines []*machineState) delays {
 }
 
 // findQueues returns a utilization for each resource for which the machine's requests wait, or that a replica reports as faulty.
-func (m *machineState) findQueues(median delays, limits Limits, now time.Time) (utilizations Amounts) {
-	// A lack of CPU time delays every measurement, so such a machine can only renew a limit.
+func (m *machineState) findQueues(median delays, medianShare float64, limits Limits, now time.Time) (utilizations Amounts) {
+	// A lack of CPU time delays every measurement, so a machine with less than the others can only renew a limit.
 	isCredible := func(resource Resource) bool {
-		return certainFactor*m.processors.delivered >= m.processors.nominal || limits[resource].IsActive(now)
+		return certainFactor*m.processors.delivered >= medianShare*m.processors.nominal || limits[resource].IsActive(now)
 	}
 	isOutlier := func(resource Resource, delay, reference float64) bool {
 		return isCredible(resource) && delay >= outlierFactor*max(reference, m.delays.timer)+float64(delayMargin.Microseconds())
@@ -86,7 +86,7 @@ func (m *machineState) findQueues(median delays, limits Limits, now time.Time) (
 		}
 	}
 	for _, node := range m.nodes {
-		if resource, isKnown := faultResources[node.Fault]; isKnown && isCredible(resource) && (resource != Disk || m.isSharedDisk(node.DiskID)) {
+		if resource, isKnown := faultResources[node.Fault]; isKnown && (resource != Disk || isCredible(Disk) && m.isSharedDisk(node.DiskID)) {
 			utilizations[resource] = congestedUtilization
 		}
 	}
