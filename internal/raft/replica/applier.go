@@ -56,7 +56,8 @@ func (r *Replica) finishOutput(output core.Output) {
 
 // tryBeginInlineApply keeps applyMutex if it succeeds. Only a leader does, because the acknowledgements of a follower must not wait for its apply.
 func (r *Replica) tryBeginInlineApply(batch *core.ApplyBatch) (hasBegun bool) {
-	if r.config.MayApplyInline == nil || !r.applyMutex.TryLock() {
+	// The apply of a starved replica yields to the log, which the caller may have to write.
+	if r.config.MayApplyInline == nil || r.view.Load().IsStarved || !r.applyMutex.TryLock() {
 		return false
 	}
 	r.mutex.Lock()
