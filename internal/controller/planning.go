@@ -25,7 +25,6 @@ const (
 type planCoordinator struct {
 	*term
 	migrations *migrationCoordinator
-	balancer   *leaderBalancer
 	// imbalanceExplanation says why the automatic mode leaves an imbalance, if it does.
 	imbalanceExplanation atomic.Pointer[string]
 	// settingsMutex makes the comparison and the update of the settings atomic.
@@ -91,9 +90,13 @@ func (p *planCoordinator) createPlan(ctx context.Context, origin api.PlanOrigin,
 	spareBytes := p.migrations.measureSpareBytes(ctx)
 	var cluster *rebalance.Cluster
 	var settings api.Settings
+	var prepared []api.MigrationSpec
 	p.machine.read(func(state *clusterstate.State) {
 		settings, options.MaxMoveBytes = state.Settings, state.Settings.MaxMoveBytes
 		cluster = p.describeForPlanner(state, load, spareBytes, origin, request.Drain)
+		if origin != api.OriginWindow && request.Metric == api.MetricLoad && len(request.Drain) == 0 && request.PrepareTimeout == 0 {
+			prepared = state.ListEarlyReliefs()
+		}
 		if request.Metric == api.MetricLoad && len(request.Drain) == 0 {
 			cluster.OmitOverloadedReceivers(p.getLiveConditions(state, time.Now()).IsOverloaded)
 		}
@@ -104,7 +107,7 @@ func (p *planCoordinator) createPlan(ctx context.Context, origin api.PlanOrigin,
 	if origin == api.OriginWindow {
 		options.MinCappedLoad = max(settings.EventMinOperations, 1)
 	}
-	plan := rebalance.CreatePlan(cluster, options)
+	plan := rebalance.CreatePlanAfter(cluster, options, prepared)
 	plan.Origin, plan.CreatedAt, plan.IsUrgent = origin, time.Now().UTC(), isUrgent
 	if request.PrepareTimeout != 0 {
 		plan.PreparedUntil = plan.CreatedAt.Add(request.PrepareTimeout)
@@ -123,7 +126,7 @@ func (p *planCoordinator) describeForPlanner(state *clusterstate.State, load api
 		cluster.OscillatingSlots = rebalance.FindOscillatingSlots(state.Plans, state.FinishedMigrations, time.Now())
 		cluster.PinnedSlots = cluster.PinnedSlots.Union(cluster.OscillatingSlots)
 	}
-	disks, estimates := p.measureDisks(state, time.Now()), p.balancer.report.Load().shards
+	disks, estimates := p.measureDisks(state, time.Now()), p.capacities.Load().shards
 	risks := state.AssessShards()
 	lowestRisk := risks[state.Slots[0].Shard]
 	for id, owner := range state.Slots {

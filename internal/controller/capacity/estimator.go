@@ -17,12 +17,18 @@ import (
 type Node struct {
 	Machine string
 	Usage   api.UsageReport
-	// IsLate means that the node has missed a heartbeat since.
-	IsLate bool
+	// Age is the time since its last heartbeat.
+	Age time.Duration
 	// Fault is api.ReplicaReport.Degradation.
 	Fault  string
 	DiskID uint64
 }
+
+// isLate reports whether a leader or a busy node has missed a heartbeat.
+func (n Node) isLate() bool { return n.Age > 3*api.HeartbeatInterval/2 }
+
+// isOutdated reports whether a busy node has missed a report of a machine that is short of CPU time.
+func (n Node) isOutdated() bool { return n.Usage.IsBusy() && n.Age > 4*api.HeartbeatInterval/5 }
 
 // Shard is the input for one shard.
 type Shard struct {
@@ -44,6 +50,8 @@ type Machine struct {
 	Capacity Amounts
 	// Resources are the input of the leader planner. They ignore small differences between machines.
 	Resources []leaderplan.Resource
+	// IsLastinglySlow means that the machine has lost much CPU time for minutes. HasTooManyReplicas adds that it cannot even follow them all.
+	IsLastinglySlow, HasTooManyReplicas bool
 	// isLimited means that requests have queued within the hold time of a Limit, and isSaturated that they queue for CPU time now.
 	isLimited, isSaturated bool
 	replicaCount           int
@@ -124,9 +132,11 @@ type machineState struct {
 	nodes             []Node
 	heldLoad, ledLoad float64
 	overloadedCount   int
-	hasQueue          bool
-	processors        processorTime
-	delays            delays
+	// recentCores is the demand by the last reports, without the averaging.
+	recentCores float64
+	hasQueue    bool
+	processors  processorTime
+	delays      delays
 	// plannedDemand includes Estimate.IdleLoad.
 	followingDemand, plannedDemand Amounts
 
@@ -137,6 +147,7 @@ type machineHistory struct {
 	delayedSince [resourceCount]time.Time
 	// pausedAt is when the reports last showed a new pause.
 	pausedAt    time.Time
+	lastPause   float64
 	saturatedAt time.Time
 	// deliveredShare is processorTime.delivered over processorTime.nominal.
 	deliveredShare trend
@@ -170,7 +181,7 @@ func (e *Estimator) Update(shards []Shard, now time.Time) Estimate {
 	e.updatedAt = now
 	following, leading := e.calibrate(shards, elapsed)
 	idleLoad := idleCores / leading[CPU]
-	machines := e.groupByMachine(shards, loads)
+	machines := e.groupByMachine(shards, loads, following[CPU], leading[CPU])
 	for _, m := range machines {
 		m.processors, m.delays, m.slope = measureProcessors(m.nodes), measureDelays(m.nodes), leading
 		if m.processors.nominal > 0 {
@@ -180,6 +191,8 @@ func (e *Estimator) Update(shards []Shard, now time.Time) Estimate {
 			}
 			m.deliveredShare.addMeasurement(m.processors.delivered/m.processors.nominal, thresholds, elapsed)
 			m.lastingLoss += (1 - m.deliveredShare.average - m.lastingLoss) * min(elapsed, time.Second).Seconds() / lastingTime.Seconds()
+			m.IsLastinglySlow = certainFactor*(1-m.lastingLoss) < 1
+			m.HasTooManyReplicas = m.IsLastinglySlow && following[CPU]*m.heldLoad > busyShare*max(1-m.lastingLoss, m.deliveredShare.average)*m.processors.nominal
 			m.coresPerReplica = (1 - m.lastingLoss) * m.processors.nominal / float64(m.replicaCount)
 		}
 		for resource := range resourceCount {
@@ -207,10 +220,11 @@ func (e *Estimator) Update(shards []Shard, now time.Time) Estimate {
 	return estimate
 }
 
-func (e *Estimator) groupByMachine(shards []Shard, loads []float64) []*machineState {
+func (e *Estimator) groupByMachine(shards []Shard, loads []float64, followingCores, leadingCores float64) []*machineState {
 	previous := e.machines
 	e.machines = make(map[string]*machineState, len(previous))
 	for index, shard := range shards {
+		recentLoad := shard.sumRecentLoad()
 		for replicaIndex, replica := range shard.Replicas {
 			m := e.machines[replica.Machine]
 			if m == nil {
@@ -221,12 +235,13 @@ func (e *Estimator) groupByMachine(shards []Shard, loads []float64) []*machineSt
 				e.machines[replica.Machine] = m
 			}
 			m.nodes, m.heldLoad, m.replicaCount = append(m.nodes, replica), m.heldLoad+loads[index], m.replicaCount+1
-			if replicaIndex != shard.Leader {
+			if m.recentCores += followingCores * recentLoad; replicaIndex != shard.Leader {
 				continue
 			}
+			m.recentCores += leadingCores * recentLoad
 			m.ledLoad, m.LeaderCount = m.ledLoad+loads[index], m.LeaderCount+1
-			m.hasQueue = m.hasQueue || replica.IsLate || shard.Load != nil && shard.Load.IsQueueing
-			if shard.Load != nil && (shard.Load.IsOverloaded() || replica.IsLate) && e.updatedAt.Sub(e.histories[shard.ID].electedAt) >= settlingTime {
+			m.hasQueue = m.hasQueue || replica.isLate() || shard.Load != nil && shard.Load.IsQueueing
+			if shard.Load != nil && (shard.Load.IsOverloaded() || replica.isLate()) && e.updatedAt.Sub(e.histories[shard.ID].electedAt) >= settlingTime {
 				m.overloadedCount++
 			}
 		}
@@ -237,7 +252,7 @@ func (e *Estimator) groupByMachine(shards []Shard, loads []float64) []*machineSt
 func (e *Estimator) updateLimits(machines []*machineState, now time.Time) {
 	median := findMedianDelays(machines)
 	for _, m := range machines {
-		for resource, utilization := range m.findQueues(median, now) {
+		for resource, utilization := range m.findQueues(median, e.limits[m.Name], now) {
 			if limits := e.limits[m.Name]; utilization > 0 {
 				limits[resource] = limits[resource].recordQueue(m.plannedDemand[resource]/utilization, now)
 				e.limits[m.Name] = limits
@@ -249,7 +264,7 @@ func (e *Estimator) updateLimits(machines []*machineState, now time.Time) {
 	})
 }
 
-// lastingTime is how long a machine must be slow before plans give its shards fewer slots.
+// lastingTime is how long a machine must be slow before it loses slots or replicas.
 const lastingTime = 5 * time.Minute
 
 // assumedCores is the size of every machine while none reports one.

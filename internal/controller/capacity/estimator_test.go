@@ -123,7 +123,7 @@ func (l *loop) listReports() []Shard {
 			demand, share := demands[replica.Machine], shares[replica.Machine]
 			node := Node{Machine: fmt.Sprintf("%04d", replica.Machine), Usage: api.UsageReport{
 				TotalMillicores: 1000, IdleMillicores: int64(1000 * max(share-demand, 0)), OwnMillicores: int64(1000 * computeDemand(shard, index) * min(share/demand, 1)),
-				LinkDelayMicros: 200, LogWriteMicros: 1000, LongestPauseMicros: 2000,
+				LinkDelayMicros: 200, LogWriteMicros: 1000, LongestPauseMicros: 2000 + l.random.Int64N(1000),
 			}}
 			if index == shard.Leader {
 				node.Usage.Load = int64(reports[id].Load.GetLoad())
@@ -214,7 +214,7 @@ func TestEqualMachinesSeeNoTransferInTenMinutes(t *testing.T) {
 func TestEachKindOfSlownessMovesTheLeadersWithinThreeSeconds(t *testing.T) {
 	for name, change := range map[string]func(*Node){
 		"pauses":      func(node *Node) { node.Usage.PausedShare, node.Usage.OwnMillicores = 650, node.Usage.OwnMillicores/2 },
-		"long pauses": func(node *Node) { node.Usage.LongestPauseMicros = 300_000 },
+		"long pauses": func(node *Node) { node.Usage.LongestPauseMicros = 300_000 + node.Usage.LongestPauseMicros },
 		"link":        func(node *Node) { node.Usage.LinkDelayMicros = 30_000 },
 		"disk":        func(node *Node) { node.Usage.LogWriteMicros = 20_000 },
 		"packet loss": func(node *Node) { node.Fault = api.PacketLoss },
@@ -280,4 +280,24 @@ func TestTrendFollowsOnlyALastingChange(t *testing.T) {
 	require.InDelta(t, 1, measure(0.6), 0.05)
 	require.InDelta(t, 1, measure(0.1, 1, 1), 0.001)
 	require.InDelta(t, 0.8, measure(slices.Repeat([]float64{0.6, 1}, 15)...), 0.03)
+}
+
+func TestOnlyALastingLossCostsSlotsAndReplicas(t *testing.T) {
+	l := newLoop(2, 0.05)
+	l.interval = time.Second
+	runAndEstimate := func(duration time.Duration) (*Machine, ShardEstimate) {
+		l.run(duration)
+		reports := l.listReports()
+		estimate := l.estimator.Update(reports, l.now)
+		return &estimate.Machines[0], estimate.EstimateShard(reports[slices.IndexFunc(reports, func(s Shard) bool { return s.Replicas[0].Machine == "0000" })])
+	}
+	_, healthy := runAndEstimate(20 * time.Second)
+	require.InEpsilon(t, 2.0/nodesPerMachine/(leaderCost+followerCost), healthy.LoadCapacity, 0.05)
+	l.shares[0] = 0.2
+	machine, shard := runAndEstimate(10 * time.Second)
+	require.True(t, shard.HasSlowMachine && !machine.IsLastinglySlow)
+	require.InEpsilon(t, healthy.LoadCapacity, shard.LoadCapacity, 0.05)
+	machine, shard = runAndEstimate(20 * time.Minute)
+	require.True(t, !shard.HasSlowMachine && machine.IsLastinglySlow && machine.HasTooManyReplicas)
+	require.Less(t, shard.LoadCapacity, 0.6*healthy.LoadCapacity)
 }
