@@ -24,6 +24,7 @@ Further loops start while the backlog is worth more than a wakeup.
 
 Package `base/eventloop` serves both processes. Its `Waiter` parks a loop in the runtime's poller with one wakeup for each wait, and only its timer needs a patch in the simulator.
 Its `RoundInterval` is 0 with idle cores, and rises to 1 ms on a busy machine. A loop whose last round had several requests sleeps until that interval has passed.
+On a node the interval is at most the time in which 32 commands run. Without that limit, 50 pipelines of 16 `SET`s lost a quarter of their rate.
 
 ## The contract between routers and nodes
 
@@ -36,6 +37,7 @@ A node waits that long in a burst, and never starts a request later. It drops a 
 it sends the call again if its client can wait, and otherwise passes the refusal on.
 
 **Queueing delay.** Each final reply, also that of a ping, carries the node's recent wait for a turn. Routers choose the replica for a read by it.
+The reply also says whether the node's cores are busy. Three nodes on two cores lost a sixth of their rate to reads on followers, which only take time from the leader there.
 
 **Credit** is a limit on open calls, and each final reply replaces it. It lapses after a second, so a router that sends three requests a second needs no message to obtain or return it.
 A stream without an open call may always send one. So 2,000 routers put at most 2,000 requests into an overloaded queue, which is 80 ms of work at 25,000 ops/s.

@@ -177,6 +177,8 @@ func (t requestTurn) HasExpiredBehindLongCommands() bool {
 	return t.batch.turn.HasExpiredBehindLongCommands()
 }
 
+func (t requestTurn) SwapCachedValue(value any) any { return t.batch.turn.SwapCachedValue(value) }
+
 func (t requestTurn) RunBlocking(work func()) { t.batch.turn.RunBlocking(work) }
 
 func (t requestTurn) ReadDirectly(descriptor uintptr, buffer []byte, offset int64) (int, error) {

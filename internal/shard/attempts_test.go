@@ -14,7 +14,7 @@ import (
 )
 
 func fenceAttempt(t *testing.T, s *Shard, id deduplication.AttemptID) deduplication.Results {
-	fence, err := s.StartFence(id, nil)
+	fence, err := s.StartFence(id, func() {})
 	require.NoError(t, err)
 	results, err := fence.WaitForResults()
 	require.NoError(t, err)

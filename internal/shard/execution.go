@@ -24,8 +24,8 @@ const (
 	sortedRecordsPerRepeatedReport = 100
 )
 
-// execution is the command.Host of one request. It returns to executionPool before the request waits for
-// its commit, so that the next request finds its buffers in the CPU cache.
+// execution is the command.Host of one request. It returns to the turn's coroutine, or to executionPool, before the
+// request waits for its commit, so that the next request finds its buffers in the CPU cache.
 type execution struct {
 	leader *Leader
 	// request is what runs on a slot, or nil.
@@ -71,7 +71,10 @@ var executionPool = sync.Pool{New: func() any {
 }}
 
 func beginExecution(c *command.Context, leader *Leader, r *Request) *execution {
-	x := executionPool.Get().(*execution)
+	x, isCached := r.getTurn().SwapCachedValue(nil).(*execution)
+	if !isCached {
+		x = executionPool.Get().(*execution)
+	}
 	c.Host = x
 	x.leader, x.hasVisitedWithEffects, x.isScriptLoadHeld, x.slices = leader, false, false, timeSlices{Turn: r.getTurn()}
 	if x.txn.SetReadScheduler(nil); r != nil && r.Turn != nil {
@@ -87,9 +90,12 @@ func beginExecution(c *command.Context, leader *Leader, r *Request) *execution {
 // end detaches x from c, which is that of beginExecution.
 func (x *execution) end(c *command.Context) {
 	x.unregisterLongTransaction()
+	turn := x.slices.Turn
 	x.leader, x.shardRequest, x.slices.Turn, x.txn.Meter = nil, nil, nil, nil
 	c.Host, c.Locks = nil, nil
-	executionPool.Put(x)
+	if unused := turn.SwapCachedValue(x); unused != nil {
+		executionPool.Put(unused)
+	}
 }
 
 // waitForPart waits for the commit of an earlier entry of the running request.

@@ -25,6 +25,8 @@ type Turn interface {
 	YieldSlice(mayRefuse bool) (mayContinue bool)
 	// HasExpiredBehindLongCommands follows a wait for locks, and also ends the request as Overloaded.
 	HasExpiredBehindLongCommands() bool
+	// SwapCachedValue keeps value for a later request, and returns the value that it no longer keeps.
+	SwapCachedValue(value any) (previous any)
 }
 
 // noTurn is the Turn of a request that has a goroutine of its own.
@@ -33,6 +35,7 @@ type noTurn struct{}
 func (noTurn) ReadDirectly(uintptr, []byte, int64) (int, error) { return 0, errors.ErrUnsupported }
 func (noTurn) RunBlocking(work func())                          { work() }
 func (noTurn) HasExpiredBehindLongCommands() bool               { return false }
+func (noTurn) SwapCachedValue(value any) any                    { return value }
 func (noTurn) Suspend()                                         {}
 func (noTurn) SuspendForLock(uint64)                            {}
 

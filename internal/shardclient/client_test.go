@@ -427,6 +427,10 @@ func TestReadsStayOnTheLeaderUntilItsDelayExceedsThatOfAFollower(t *testing.T) {
 		require.Equal(f, []int{0, 10, 0}, countReads(slow, 0, 0), "with a loaded leader")
 		require.Equal(f, []int{0, 0, 10}, countReads(slow, 2*slow, 0), "with a starved local follower")
 		require.Equal(f, []int{10, 0, 0}, countReads(slow, slow, slow), "with equal loads")
+		f.applyChange(func() { f.shard.nodes[1].admission.HasBusyCores = true })
+		require.Equal(f, []int{10, 0, 0}, countReads(slow, 0, slow), "with a follower on busy cores")
+		require.Equal(f, []int{0, 10, 0}, countReads(time.Second, 0, time.Second), "with a follower on busy cores and a stalled leader")
+		f.applyChange(func() { f.shard.nodes[1].admission.HasBusyCores = false })
 		f.applyChange(func() {
 			f.shard.nodes[1].isDegraded = true
 			f.shard.electLeader(0)

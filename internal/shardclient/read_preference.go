@@ -8,7 +8,9 @@ import (
 const (
 	// followerReadCost is the queueing delay that a read accepts on the leader. There it shares the quorum rounds of writes, whereas a
 	// follower needs its own, and has a colder cache.
-	followerReadCost = 10 * time.Millisecond
+	followerReadCost = 3 * time.Millisecond
+	// busyFollowerCost is added if the follower's cores are busy. They may be the leader's too, and a read costs less there.
+	busyFollowerCost = 200 * time.Millisecond
 	// remoteReadCost is the delay that a read accepts in the client's zone, with Config.PrefersLocalReads.
 	remoteReadCost = 8 * time.Millisecond
 	// otherZoneCost makes the client's zone win among equal followers.
@@ -45,6 +47,9 @@ func (s *shardClient) selectReadReplica(call *Call, now time.Time) (selected *re
 		cost := s.estimateReadDelay(r, call, now) + otherCost
 		if zone := s.client.config.Zone; zone != "" && r.Zone != zone && r != s.leader {
 			cost += otherZoneCost
+		}
+		if hasPreferred && preferred == s.leader && r.stream.credit.getAdmission(now).HasBusyCores {
+			cost += busyFollowerCost
 		}
 		if selected == nil || cost < lowestCost {
 			selected, lowestCost = r, cost

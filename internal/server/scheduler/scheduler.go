@@ -45,6 +45,7 @@ type Scheduler struct {
 	epoch          time.Time
 	waiter         *eventloop.Waiter
 	roundInterval  eventloop.RoundInterval
+	commandRate    commandRate
 	// reads is nil until the first direct read, and if the kernel refuses asynchronous I/O.
 	reads       atomic.Pointer[asyncio.Queue[*Turn]]
 	openingRead sync.Once
@@ -173,11 +174,16 @@ func (s *Scheduler) GetQueueDelay() time.Duration {
 // queue is below its target. It is 0 unless the node is overloaded.
 func (s *Scheduler) GetCreditPercent() int { return int(s.load.creditPercent.Load()) }
 
+// HasBusyCores reports whether the cores that this process may use are busy, whichever process runs on them. It takes no lock.
+func (s *Scheduler) HasBusyCores() bool {
+	return s.roundInterval.GetInterval(s.getTime()) == eventloop.MaxRoundInterval
+}
+
 // LacksCPUTime reports whether the node's cores are busy, and nothing else keeps a queued request from starting.
 func (s *Scheduler) LacksCPUTime() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.roundInterval.GetInterval(s.getTime()) == eventloop.MaxRoundInterval && !s.isPaused()
+	return s.HasBusyCores() && !s.isPaused()
 }
 
 func (s *Scheduler) isPaused() bool {

@@ -49,6 +49,14 @@ func waitUntil(t *testing.T, description string, isMet func() bool) {
 
 func addTask(s *Scheduler, class Class, run func(*Turn)) { s.Add(&Ticket{Task: taskFunc(run)}, class) }
 
+func TestRoundWaitsForNoMoreThanItsCommandCount(t *testing.T) {
+	rate := commandRate{commandCount: 500_000}
+	require.Equal(t, 64*time.Microsecond, rate.getRoundFillTime(time.Second))
+	require.Equal(t, 64*time.Microsecond, rate.getRoundFillTime(time.Second+time.Millisecond), "before the next sample")
+	rate.commandCount = 10_000
+	require.Equal(t, 3200*time.Microsecond, rate.getRoundFillTime(2*time.Second))
+}
+
 func TestRequestsRunAgainAfterAStallWhileRefusalsContinue(t *testing.T) {
 	s := startScheduler(t, 4)
 	var stalledCount, refusedCount, executedCount atomic.Int64

@@ -28,10 +28,11 @@ const (
 
 // Turn is one run of a Task, on a coroutine that later turns reuse. Only that coroutine may call its methods. A nil Turn is one that has ended.
 type Turn struct {
-	scheduler *Scheduler
-	resume    func() (parkReason, bool)
-	park      func(parkReason) bool
-	stop      func()
+	scheduler   *Scheduler
+	resume      func() (parkReason, bool)
+	park        func(parkReason) bool
+	stop        func()
+	cachedValue any
 	turnState
 }
 
@@ -47,7 +48,8 @@ type turnState struct {
 	queuedAt, timeout, wait time.Duration
 	tagCreditPercent        int
 	// polledAfter is the duration of ShouldEnd at its last poll.
-	polledAfter time.Duration
+	polledAfter         time.Duration
+	furtherCommandCount int
 	// endedLongCount is longCommands.endedCount at the start of the turn.
 	endedLongCount int
 
@@ -85,6 +87,7 @@ func (s *Scheduler) parkTurn(t *Turn, reason parkReason) {
 	switch reason {
 	case taskEnded:
 		s.finishRequest(t)
+		s.commandRate.commandCount += 1 + t.furtherCommandCount
 		if t.turnState = (turnState{}); len(s.unusedTurns) < maxIdleCount {
 			s.unusedTurns = append(s.unusedTurns, t)
 		} else {
@@ -136,6 +139,15 @@ func (s *Scheduler) finishRequest(t *Turn) {
 	}
 }
 
+// SwapCachedValue keeps value for the later turns of this coroutine, and returns the previous one. A nil Turn returns value.
+func (t *Turn) SwapCachedValue(value any) (previous any) {
+	if t == nil {
+		return value
+	}
+	previous, t.cachedValue = t.cachedValue, value
+	return previous
+}
+
 // GetWait returns the time that the ticket was queued.
 func (t *Turn) GetWait() time.Duration { return t.wait }
 
@@ -168,8 +180,9 @@ func (t *Turn) HasExpiredBehindLongCommands() bool {
 	return s.longCommands.endedCount-t.endedLongCount >= minLongQueueLength && s.getTime()-t.queuedAt >= s.queue.getWaitLimit(t.timeout)
 }
 
-// ShouldEnd reports whether a task that has run for duration must leave its other commands to a later turn.
+// ShouldEnd follows each command of a pipeline. It reports whether a task that has run for duration must leave its other commands to a later turn.
 func (t *Turn) ShouldEnd(duration time.Duration) bool {
+	t.furtherCommandCount++
 	if t.hasEnded || duration < turnDuration || duration >= maxTurnDuration {
 		return t.hasEnded || duration >= maxTurnDuration
 	}

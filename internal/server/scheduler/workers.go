@@ -18,6 +18,9 @@ const (
 	// The interval of batches grows to this part of the queueing delay, up to maxBatchInterval.
 	queueDelayDivisor = 8
 	maxBatchInterval  = 3 * time.Millisecond
+	// commandsPerRound commands make the cost of a round negligible. Their rate is sampled over rateSampleInterval.
+	commandsPerRound   = 32
+	rateSampleInterval = 20 * time.Millisecond
 	// minSleep is the shortest pause between two rounds that is worth a timer.
 	minSleep = 50 * time.Microsecond
 	// runTimeWeight is the inverse weight of a new sample in Scheduler.meanRunTime.
@@ -184,8 +187,8 @@ func (s *Scheduler) runRound(w *worker) (pause time.Duration) {
 			continue
 		}
 		isLast := s.workers.countServing() == 1
-		interval = min(interval, s.roundInterval.GetInterval(now))
-		if pause = 0; interval > 0 && isLast && !s.workers.hasWaiter && s.workers.turnCount-firstTurnNumber > 1 && s.serialReaderCount == 0 {
+		interval = min(interval, s.getRoundInterval(now))
+		if pause = 0; interval >= minSleep && isLast && !s.workers.hasWaiter && s.workers.turnCount-firstTurnNumber > 1 && s.serialReaderCount == 0 {
 			pause = max(s.polledAt+interval-now, minSleep)
 		}
 		needsFlush := isLast && s.flushes.hasWork() && (pause == 0 || s.flushes.isDue(now, interval))
@@ -204,7 +207,25 @@ func (s *Scheduler) runRound(w *worker) (pause time.Duration) {
 
 // getBatchInterval returns the time between two polls, of which roundsPerFlush separate two flushes. Behind a long queue, larger batches hardly add latency.
 func (s *Scheduler) getBatchInterval(now time.Duration) time.Duration {
-	return max(s.roundInterval.GetInterval(now), min(time.Duration(s.load.delay.Load())/queueDelayDivisor, maxBatchInterval))
+	return max(s.getRoundInterval(now), min(time.Duration(s.load.delay.Load())/queueDelayDivisor, maxBatchInterval))
+}
+
+// getRoundInterval does not wait for more than commandsPerRound. That would save little, and slow down clients that wait for their replies.
+func (s *Scheduler) getRoundInterval(now time.Duration) time.Duration {
+	return min(s.roundInterval.GetInterval(now), s.commandRate.getRoundFillTime(now))
+}
+
+// commandRate measures the time in which commandsPerRound commands run.
+type commandRate struct {
+	commandCount        int
+	sampledAt, fillTime time.Duration
+}
+
+func (r *commandRate) getRoundFillTime(now time.Duration) time.Duration {
+	if elapsed := now - r.sampledAt; elapsed >= rateSampleInterval {
+		*r = commandRate{sampledAt: now, fillTime: elapsed / time.Duration(max(r.commandCount, 1)) * commandsPerRound}
+	}
+	return r.fillTime
 }
 
 func (s *Scheduler) pollSockets(now time.Duration) (end time.Duration) {

@@ -116,6 +116,7 @@ func (c *call) countOpenCall(tag uint64) {
 func (c *call) finishAdmission() wire.Admission {
 	service, credit := c.stream.service, &c.stream.credit
 	admission, now := wire.Admission{QueueDelay: service.config.Scheduler.GetQueueDelay()}, time.Since(service.epoch)
+	admission.HasBusyCores = service.config.Scheduler.HasBusyCores()
 	// One slot may have half of the free memory, and each stream may grow by its share of that.
 	memoryBytes := int(credit.budgetBytes.Load() + service.callBudget.freeBytes.Load()/int64(2*max(service.states.countStreams(), 1)))
 	credit.mutex.Lock()

@@ -24,12 +24,15 @@ type Admission struct {
 	ByteCredit int
 	// TagCredit limits the open calls whose first key has the same hash tag as that of the answered request.
 	TagCredit int
+	// HasBusyCores means that further work on this node takes processor time from others, which may include its leader.
+	HasBusyCores bool
 }
 
 func (a *Admission) appendFields(buffer []byte) []byte {
 	buffer = appendUint(buffer, 11, uint64(a.RequestCredit))
 	buffer = appendUint(buffer, 12, uint64(a.ByteCredit))
 	buffer = appendUint(buffer, 13, uint64(a.TagCredit))
+	buffer = appendBool(buffer, 28, a.HasBusyCores)
 	return appendUint(buffer, 15, uint64(min(max(a.QueueDelay, 0), maxQueueDelay).Microseconds()))
 }
 
@@ -44,5 +47,7 @@ func (a *Admission) decodeField(fields *fieldReader) {
 		a.TagCredit = fields.getInt()
 	case 15:
 		a.QueueDelay = time.Duration(fields.getBounded(uint64(maxQueueDelay.Microseconds()))) * time.Microsecond
+	case 28:
+		a.HasBusyCores = fields.getBool()
 	}
 }
