@@ -24,7 +24,7 @@ Further loops start while the backlog is worth more than a wakeup.
 
 Package `base/eventloop` serves both processes. Its `Waiter` parks a loop in the runtime's poller with one wakeup for each wait, and only its timer needs a patch in the simulator.
 Its `RoundInterval` is 0 with idle cores, and rises to 1 ms on a busy machine. A loop whose last round had several requests sleeps until that interval has passed.
-On a node the interval is at most the time in which 32 commands run. Without that limit, 50 pipelines of 16 `SET`s lost a quarter of their rate.
+On a node the interval is at most the time in which 10 commands run. Without that limit, 50 pipelines of 16 `SET`s lost a quarter of their rate.
 
 ## The contract between routers and nodes
 
@@ -71,6 +71,7 @@ In `load_test.go`, 1, 60 and 2,000 routers at 1.5 and 5 times the capacity get o
 
 **Long commands.** Nothing tells a long command from a short one before it has run. So each gets one slice, and then waits for admission with its locks, or is rolled back. That needs no table of scripts,
 and covers different scripts and other commands. A refused one has wasted a millisecond, and first slices get at most half of the time.
+Behind 16 waiting commands it is rolled back before it waits, and runs again once admitted. Otherwise 500 waiting scripts, at 256 KiB each, exhausted the memory for clients.
 
 **A move on a full core.** Without any rule, direct writes of an open loop at 80% of one core took 4.6 and 3.6 s during a move. Slowing the copy cannot help, because the destination applies each write again.
 The leader's queueing delay shows that state: it rose from under 1 ms to between 10 and 60. So 50 lines compare the delay with that before the move, in place of the [estimate](client-queue.md) of 270 lines.

@@ -177,6 +177,8 @@ func (t requestTurn) HasExpiredBehindLongCommands() bool {
 	return t.batch.turn.HasExpiredBehindLongCommands()
 }
 
+func (t requestTurn) MayRestart() bool { return t.batch.turn.MayRestart() }
+
 func (t requestTurn) SwapCachedValue(value any) any { return t.batch.turn.SwapCachedValue(value) }
 
 func (t requestTurn) RunBlocking(work func()) { t.batch.turn.RunBlocking(work) }

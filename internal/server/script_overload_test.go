@@ -88,6 +88,37 @@ func TestScriptsThatOverloadManySlotsAreAnsweredOrRefusedInTime(t *testing.T) {
 	require.Greater(t, executedCount.Load(), int64(10))
 }
 
+func TestScriptsThatWaitForAdmissionHoldLittleMemory(t *testing.T) {
+	if !simulator.IsActive() {
+		t.Skip("in real time, the scripts of the test's process can starve its three replicas until the leader changes")
+	}
+	const connectionCount, source = 100, "redis.call('INCR', KEYS[1]) for index = 1, 250000 do end return redis.call('GET', KEYS[1]) + 0"
+	s := startShardWithDefaultTimeouts(t)
+	budget := s.findLeader().server.GetClientMemory()
+	var clients sync.WaitGroup
+	var executedCount atomic.Int64
+	for _, key := range s.listOwnedTags(connectionCount) {
+		client := s.connect().switchToRESP3()
+		clients.Go(func() {
+			time.Sleep(time.Second)
+			client.sendRaw(fmt.Sprintf("EVAL %q 1 %s\r\n", source, key))
+			if reply := client.receive(); reply != "-"+overloadedText {
+				assert.Equal(t, ":1", reply, "a rolled back run has had an effect")
+				executedCount.Add(1)
+			}
+		})
+	}
+	initialBytes, peakBytes := budget.GetUsedBytes(), 0
+	for range 1500 {
+		time.Sleep(time.Millisecond)
+		peakBytes = max(peakBytes, int(budget.GetUsedBytes()-initialBytes))
+	}
+	clients.Wait()
+	t.Logf("%d scripts were executed, with at most %d bytes", executedCount.Load(), peakBytes)
+	require.Greater(t, executedCount.Load(), int64(40))
+	require.Less(t, peakBytes, 8<<20)
+}
+
 func (s *testShard) listOwnedTags(count int) (tags []string) {
 	for number := 0; len(tags) < count; number++ {
 		if tag := fmt.Sprintf("{%d}", number); s.findLeader().shard.OwnsSlot(slot.HashKey([]byte(tag))) {

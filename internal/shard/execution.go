@@ -150,6 +150,9 @@ func (x *execution) runOnSlot(c *command.Context, r *Request) Result {
 			x.lockSet.AwaitsSpill, x.blocker = false, state.findOldestSpilledCommit()
 		}
 		x.locks.unlock()
+		if result.Status == Overloaded && x.slices.waitForRestart(c.Meter) {
+			result.Status = statusRestart
+		}
 		if r.isSweep && result.Status == statusRestart && (x.blocker != nil || x.isSweepHeld(state)) {
 			x.blocker, result.Status = nil, statusHeld
 		}

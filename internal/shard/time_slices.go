@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"time"
 
+	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/storage/deviceread"
 )
 
@@ -23,6 +24,8 @@ type Turn interface {
 	SuspendForLock(tag uint64)
 	// YieldSlice lets other requests run. Its result can be false only if mayRefuse, and then ends the request as Overloaded.
 	YieldSlice(mayRefuse bool) (mayContinue bool)
+	// MayRestart follows the rollback of such a request. If it is true, the request runs again unless a further YieldSlice refuses it.
+	MayRestart() bool
 	// HasExpiredBehindLongCommands follows a wait for locks, and also ends the request as Overloaded.
 	HasExpiredBehindLongCommands() bool
 	// SwapCachedValue keeps value for a later request, and returns the value that it no longer keeps.
@@ -36,6 +39,7 @@ func (noTurn) ReadDirectly(uintptr, []byte, int64) (int, error) { return 0, erro
 func (noTurn) RunBlocking(work func())                          { work() }
 func (noTurn) HasExpiredBehindLongCommands() bool               { return false }
 func (noTurn) SwapCachedValue(value any) any                    { return value }
+func (noTurn) MayRestart() bool                                 { return false }
 func (noTurn) Suspend()                                         {}
 func (noTurn) SuspendForLock(uint64)                            {}
 
@@ -71,6 +75,19 @@ func (s *timeSlices) reportWork(mayRefuse bool) {
 		s.isRefused = !s.YieldSlice(mayRefuse)
 		s.clock.startInterval()
 	}
+}
+
+// waitForRestart follows a rollback, and reports whether the request has been admitted as a long command.
+func (s *timeSlices) waitForRestart(meter *membudget.Meter) (isAdmitted bool) {
+	if !s.isRefused || !s.MayRestart() {
+		return false
+	}
+	if meter != nil {
+		meter.Release()
+	}
+	defer s.clock.resume(s.clock.pause())
+	s.isRefused = !s.YieldSlice(true)
+	return !s.isRefused
 }
 
 // ReportProgress implements storage.Scheduler.

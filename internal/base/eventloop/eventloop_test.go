@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 )
@@ -58,4 +59,18 @@ func TestRoundIntervalIsZeroWithIdleCores(t *testing.T) {
 	require.Zero(t, computeInterval(lowUtilization))
 	require.InDelta(t, MaxRoundInterval/2, computeInterval((lowUtilization+highUtilization)/2), 1)
 	require.Equal(t, MaxRoundInterval, computeInterval(1))
+}
+
+func TestProcessorTimeIsRead(t *testing.T) {
+	current := readProcessorTime()
+	require.Positive(t, current.idle)
+	require.Greater(t, current.total, current.idle)
+}
+
+func TestNiceTimeIsIdleUnlessTheProcessIsNiced(t *testing.T) {
+	cores := map[int64]procfs.CPUStat{0: {User: 10, Nice: 70, System: 10, Idle: 10}, 1: {User: 50, Idle: 50}}
+	var allowed unix.CPUSet
+	allowed.Set(0)
+	require.Equal(t, processorTime{idle: 80, total: 100}, sumProcessorTime(cores, &allowed, false))
+	require.Equal(t, processorTime{idle: 10, total: 100}, sumProcessorTime(cores, &allowed, true))
 }

@@ -61,8 +61,11 @@ func readProcessorTime() (sum processorTime) {
 		return sum
 	}
 	priority, err := unix.Getpriority(unix.PRIO_PROCESS, os.Getpid())
-	isNiced := err != nil || priority < defaultPriority
-	for index, core := range statistics.CPU {
+	return sumProcessorTime(statistics.CPU, &allowed, err != nil || priority < defaultPriority)
+}
+
+func sumProcessorTime(cores map[int64]procfs.CPUStat, allowed *unix.CPUSet, isNiced bool) (sum processorTime) {
+	for index, core := range cores {
 		if !allowed.IsSet(int(index)) {
 			continue
 		}

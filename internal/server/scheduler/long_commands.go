@@ -12,6 +12,8 @@ const (
 	longCommandsPerProcessor, slotLongCommandsPerProcessor = 4, 2
 	// A request that has waited behind minLongQueueLength long commands is in a queue, which a refusal shortens.
 	minLongQueueLength = 2
+	// Behind maxWaitingWithMemoryCount others, a command is rolled back before it waits, which frees its interpreter and its effects.
+	maxWaitingWithMemoryCount = 16
 	// expiryCheckInterval separates the searches for waiting commands whose time has run out.
 	expiryCheckInterval = time.Millisecond
 )
@@ -21,6 +23,8 @@ type longState struct {
 	// hasRun is set from the first admission on. isAdmitted lasts until the turn ends or waits for something else.
 	hasRun, isAdmitted   bool
 	mayRefuse, isRefused bool
+	// mayRestart means that the refusal only asks for a rollback. isRolledBack is set from then on.
+	mayRestart, isRolledBack bool
 	// slot is that of the admission, and nextSlot that of the last slice.
 	slot, nextSlot slot.ID
 }
@@ -60,6 +64,11 @@ func (l *longCommands) chargeRunTime(duration time.Duration, isLong bool) {
 
 func (l *longCommands) hasRoomFor(t *Turn) bool {
 	return l.admittedCount < l.maxCount && l.admittedCountBySlot[t.long.slot] < l.maxCountPerSlot
+}
+
+// requiresRollback reports whether t, which has ended a slice, must be rolled back before addTurn.
+func (l *longCommands) requiresRollback(t *Turn) bool {
+	return len(l.waiting) >= maxWaitingWithMemoryCount && t.long.mayRefuse && !t.long.hasRun && !t.long.isRolledBack
 }
 
 // addTurn follows each slice. A command that has been admitted before may hold locks for which admitted ones wait, so it never waits again.

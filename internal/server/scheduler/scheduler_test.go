@@ -51,10 +51,10 @@ func addTask(s *Scheduler, class Class, run func(*Turn)) { s.Add(&Ticket{Task: t
 
 func TestRoundWaitsForNoMoreThanItsCommandCount(t *testing.T) {
 	rate := commandRate{commandCount: 500_000}
-	require.Equal(t, 64*time.Microsecond, rate.getRoundFillTime(time.Second))
-	require.Equal(t, 64*time.Microsecond, rate.getRoundFillTime(time.Second+time.Millisecond), "before the next sample")
+	require.Equal(t, 20*time.Microsecond, rate.getRoundFillTime(time.Second))
+	require.Equal(t, 20*time.Microsecond, rate.getRoundFillTime(time.Second+time.Millisecond), "before the next sample")
 	rate.commandCount = 10_000
-	require.Equal(t, 3200*time.Microsecond, rate.getRoundFillTime(2*time.Second))
+	require.Equal(t, time.Millisecond, rate.getRoundFillTime(2*time.Second))
 }
 
 func TestRequestsRunAgainAfterAStallWhileRefusalsContinue(t *testing.T) {

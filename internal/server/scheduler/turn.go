@@ -94,6 +94,11 @@ func (s *Scheduler) parkTurn(t *Turn, reason parkReason) {
 			t.stop()
 		}
 	case sliceEnded:
+		if s.longCommands.requiresRollback(t) {
+			t.long.isRefused, t.long.mayRestart, t.long.isRolledBack = true, true, true
+			s.resumable = append(s.resumable, t)
+			return
+		}
 		s.joinFlows(t)
 		s.setState(t, stateOther)
 		s.queuedCount.Add(1)
@@ -202,11 +207,14 @@ func (t *Turn) YieldSlice(id slot.ID, mayRefuse bool) (mayContinue bool) {
 		runtime.Gosched()
 		return true
 	}
-	t.long.nextSlot, t.long.mayRefuse, t.long.isRefused = id, mayRefuse, false
+	t.long.nextSlot, t.long.mayRefuse, t.long.isRefused, t.long.mayRestart = id, mayRefuse, false, false
 	t.park(sliceEnded)
 	t.isSuspended = false
 	return !t.long.isRefused
 }
+
+// MayRestart reports whether the command that YieldSlice has just refused may call it again after its rollback, to wait without its memory.
+func (t *Turn) MayRestart() bool { return t != nil && t.long.mayRestart }
 
 // Suspend precedes a wait for another request or for a quorum. Another worker takes over the loop, and the request counts as started until it ends.
 func (t *Turn) Suspend() { t.suspendInState(stateOther) }

@@ -19,7 +19,7 @@ const (
 	queueDelayDivisor = 8
 	maxBatchInterval  = 3 * time.Millisecond
 	// commandsPerRound commands make the cost of a round negligible. Their rate is sampled over rateSampleInterval.
-	commandsPerRound   = 32
+	commandsPerRound   = 10
 	rateSampleInterval = 20 * time.Millisecond
 	// minSleep is the shortest pause between two rounds that is worth a timer.
 	minSleep = 50 * time.Microsecond

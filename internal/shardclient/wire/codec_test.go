@@ -33,7 +33,7 @@ var (
 			CommandCount: 9, Payload: []byte("commands"), PayloadBytes: 10, MapVersion: 11, WaitRank: 12,
 		},
 		FrameReply: &Reply{
-			Timestamp: 1_800_000_000_000_002, Admission: Admission{time.Millisecond, 1, 2, 3},
+			Timestamp: 1_800_000_000_000_002, Admission: Admission{time.Millisecond, 1, 2, 3, true},
 			Reads: []Read{{Watch{[]byte("key"), []byte("token")}, 1}}, HasReads: true,
 			CallID: 1, Status: StatusError, CommitIndex: 2, ResultCount: 3, ResultLengths: []int{0, 4}, Payload: []byte("results"),
 			ClientTimeout: ClientTimeout{time.Second, true},

@@ -11,4 +11,4 @@ With `--on-divergence refuse`, the migration rolled back.
 
 **What remains.** Such a loop is still refused if processes of normal priority keep the processors over 85% busy. The node's own wait for a processor would be a better measure, but was not tried.
 
-**Test.** `TestNiceTimeIsIdleUnlessTheNodeIsNiced` (removed in 6db0dc08), and until the estimate was deleted, a known bug for a process of normal priority.
+**Tests.** `TestNiceTimeIsIdleUnlessTheProcessIsNiced`, `TestClosedLoopWithThinkTimeIsNotRefusedDuringAMigration`.
