@@ -178,6 +178,7 @@ func TestLateMessagesOfAnotherCauseDeposeNoLeader(t *testing.T) {
 		},
 		"the leader's CPU time": func(s scenario) { s.starve(s.leader, 3*time.Second) },
 		"the leader's writes to its sockets": func(s scenario) {
+			s.leader.lacksReference = true
 			s.leader.throttle(4 * time.Second)
 			s.runFor(time.Second)
 			s.leader.egressDelay = 60 * time.Millisecond

@@ -138,7 +138,9 @@ func (m *Monitor) JudgeLeader(peers []*Peer, now time.Duration) (isNewComplaint 
 // JudgeOwnLink follows each sample and ping on the leader. It reports whether the leader has found itself congested, and so degraded.
 func (m *Monitor) JudgeOwnLink(peers []*Peer, soleFollower *Peer, now time.Duration) (isCongested bool) {
 	if c := &m.congestion; soleFollower != nil {
-		isCongested = c.isCongested(soleFollower.ping.OwnDelay, minConfirmedPeriod, now)
+		// An earlier ping could not tell of the follower's own link yet.
+		isCurrent := soleFollower.inbound.arrivedAt-soleFollower.inbound.getDelay() >= c.lateSince+SampleInterval/2
+		isCongested = isCurrent && c.isCongested(soleFollower.ping.OwnDelay, minConfirmedPeriod, now)
 	} else {
 		isCongested = len(peers) >= minPeerCount && now >= c.retryAt && !slices.ContainsFunc(peers, func(peer *Peer) bool { return !peer.Complains(now) })
 	}
