@@ -24,6 +24,7 @@ Further loops start while the backlog is worth more than a wakeup.
 
 Package `base/eventloop` serves both processes. Its `Waiter` parks a loop in the runtime's poller with one wakeup for each wait, and only its timer needs a patch in the simulator.
 Its `RoundInterval` is 0 with idle cores, and rises to 1 ms on a busy machine. A loop whose last round had several requests sleeps until that interval has passed.
+On a node the interval is at most the time in which 10 commands run. Without that limit, 50 pipelines of 16 `SET`s lost a quarter of their rate.
 
 ## The contract between routers and nodes
 
@@ -36,6 +37,7 @@ A node waits that long in a burst, and never starts a request later. It drops a 
 it sends the call again if its client can wait, and otherwise passes the refusal on.
 
 **Queueing delay.** Each final reply, also that of a ping, carries the node's recent wait for a turn. Routers choose the replica for a read by it.
+The reply also says whether the node's cores are busy. Three nodes on two cores lost a sixth of their rate to reads on followers, which only take time from the leader there.
 
 **Credit** is a limit on open calls, and each final reply replaces it. It lapses after a second, so a router that sends three requests a second needs no message to obtain or return it.
 A stream without an open call may always send one. So 2,000 routers put at most 2,000 requests into an overloaded queue, which is 80 ms of work at 25,000 ops/s.
@@ -69,6 +71,7 @@ In `load_test.go`, 1, 60 and 2,000 routers at 1.5 and 5 times the capacity get o
 
 **Long commands.** Nothing tells a long command from a short one before it has run. So each gets one slice, and then waits for admission with its locks, or is rolled back. That needs no table of scripts,
 and covers different scripts and other commands. A refused one has wasted a millisecond, and first slices get at most half of the time.
+Behind 16 waiting commands it is rolled back before it waits, and runs again once admitted. Otherwise 500 waiting scripts, at 256 KiB each, exhausted the memory for clients.
 
 **A move on a full core.** Without any rule, direct writes of an open loop at 80% of one core took 4.6 and 3.6 s during a move. Slowing the copy cannot help, because the destination applies each write again.
 The leader's queueing delay shows that state: it rose from under 1 ms to between 10 and 60. So 50 lines compare the delay with that before the move, in place of the [estimate](client-queue.md) of 270 lines.

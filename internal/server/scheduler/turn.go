@@ -28,10 +28,11 @@ const (
 
 // Turn is one run of a Task, on a coroutine that later turns reuse. Only that coroutine may call its methods. A nil Turn is one that has ended.
 type Turn struct {
-	scheduler *Scheduler
-	resume    func() (parkReason, bool)
-	park      func(parkReason) bool
-	stop      func()
+	scheduler   *Scheduler
+	resume      func() (parkReason, bool)
+	park        func(parkReason) bool
+	stop        func()
+	cachedValue any
 	turnState
 }
 
@@ -47,7 +48,8 @@ type turnState struct {
 	queuedAt, timeout, wait time.Duration
 	tagCreditPercent        int
 	// polledAfter is the duration of ShouldEnd at its last poll.
-	polledAfter time.Duration
+	polledAfter         time.Duration
+	furtherCommandCount int
 	// endedLongCount is longCommands.endedCount at the start of the turn.
 	endedLongCount int
 
@@ -85,12 +87,18 @@ func (s *Scheduler) parkTurn(t *Turn, reason parkReason) {
 	switch reason {
 	case taskEnded:
 		s.finishRequest(t)
+		s.commandRate.commandCount += 1 + t.furtherCommandCount
 		if t.turnState = (turnState{}); len(s.unusedTurns) < maxIdleCount {
 			s.unusedTurns = append(s.unusedTurns, t)
 		} else {
 			t.stop()
 		}
 	case sliceEnded:
+		if s.longCommands.requiresRollback(t) {
+			t.long.isRefused, t.long.mayRestart, t.long.isRolledBack = true, true, true
+			s.resumable = append(s.resumable, t)
+			return
+		}
 		s.joinFlows(t)
 		s.setState(t, stateOther)
 		s.queuedCount.Add(1)
@@ -136,6 +144,15 @@ func (s *Scheduler) finishRequest(t *Turn) {
 	}
 }
 
+// SwapCachedValue keeps value for the later turns of this coroutine, and returns the previous one. A nil Turn returns value.
+func (t *Turn) SwapCachedValue(value any) (previous any) {
+	if t == nil {
+		return value
+	}
+	previous, t.cachedValue = t.cachedValue, value
+	return previous
+}
+
 // GetWait returns the time that the ticket was queued.
 func (t *Turn) GetWait() time.Duration { return t.wait }
 
@@ -168,8 +185,9 @@ func (t *Turn) HasExpiredBehindLongCommands() bool {
 	return s.longCommands.endedCount-t.endedLongCount >= minLongQueueLength && s.getTime()-t.queuedAt >= s.queue.getWaitLimit(t.timeout)
 }
 
-// ShouldEnd reports whether a task that has run for duration must leave its other commands to a later turn.
+// ShouldEnd follows each command of a pipeline. It reports whether a task that has run for duration must leave its other commands to a later turn.
 func (t *Turn) ShouldEnd(duration time.Duration) bool {
+	t.furtherCommandCount++
 	if t.hasEnded || duration < turnDuration || duration >= maxTurnDuration {
 		return t.hasEnded || duration >= maxTurnDuration
 	}
@@ -189,11 +207,14 @@ func (t *Turn) YieldSlice(id slot.ID, mayRefuse bool) (mayContinue bool) {
 		runtime.Gosched()
 		return true
 	}
-	t.long.nextSlot, t.long.mayRefuse, t.long.isRefused = id, mayRefuse, false
+	t.long.nextSlot, t.long.mayRefuse, t.long.isRefused, t.long.mayRestart = id, mayRefuse, false, false
 	t.park(sliceEnded)
 	t.isSuspended = false
 	return !t.long.isRefused
 }
+
+// MayRestart reports whether the command that YieldSlice has just refused may call it again after its rollback, to wait without its memory.
+func (t *Turn) MayRestart() bool { return t != nil && t.long.mayRestart }
 
 // Suspend precedes a wait for another request or for a quorum. Another worker takes over the loop, and the request counts as started until it ends.
 func (t *Turn) Suspend() { t.suspendInState(stateOther) }
