@@ -129,9 +129,7 @@ func (c *connection) receiveInput() {
 		c.isInputIncomplete, c.inputArrivedAt = false, c.router.loop.EstimateArrival(&c.socket, c.work.now)
 		if c.pipeline.start.IsZero() {
 			c.pipeline.start = c.inputArrivedAt
-			if !c.repliedAt.IsZero() { // The first input has also waited for the accept.
-				c.router.recordInputDelay(c.work.now.Sub(c.inputArrivedAt))
-			}
+			c.router.recordInputDelay(c.work.now.Sub(c.inputArrivedAt))
 		}
 	} else if !errors.Is(err, clientconn.ErrWouldBlock) {
 		c.handleReadError(err)

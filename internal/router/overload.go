@@ -22,9 +22,6 @@ const (
 	unreadyDuration = 5 * time.Second
 	// Each sample of an overload closes one connection in shedDivisor.
 	shedDivisor = 4
-	// lateAcceptGap separates the accepts of a router that reads late. Each delayed request makes a client's pool dial, and a new
-	// connection costs as much as many requests.
-	lateAcceptGap = 20 * time.Millisecond
 )
 
 var errRouterOverloaded = errors.New("the router reads its requests late for lack of CPU time, and most other routers do not")
@@ -36,25 +33,12 @@ type overloadState struct {
 	// isUnready fails CheckReady. hasWarnedBalancer is set once that has happened.
 	isUnready, hasWarnedBalancer atomic.Bool
 	isShedding                   atomic.Bool
-	// isLastInputLate is cleared by each sample, so it needs no further input.
-	isLastInputLate atomic.Bool
 }
 
 func (r *Router) recordInputDelay(delay time.Duration) {
-	o, isLate := &r.overload, delay >= r.config.RequestTimeout/lateInputDivisor
-	if o.inputCount.Add(1); isLate {
-		o.lateInputCount.Add(1)
+	if r.overload.inputCount.Add(1); delay >= r.config.RequestTimeout/lateInputDivisor {
+		r.overload.lateInputCount.Add(1)
 	}
-	if o.isLastInputLate.Load() != isLate {
-		o.isLastInputLate.Store(isLate)
-	}
-}
-
-func (r *Router) getAcceptGap() time.Duration {
-	if r.overload.isLastInputLate.Load() {
-		return lateAcceptGap
-	}
-	return 0
 }
 
 // watchOverload sends clients away while this router is overloaded and most others are not.
@@ -63,7 +47,6 @@ func (r *Router) watchOverload() {
 	var overloadedAt time.Time
 	for lateSampleCount := 0; clock.Sleep(r.lifetime, wire.OverloadReportInterval) == nil; {
 		isAlone := false
-		o.isLastInputLate.Store(false)
 		if lateCount, count := o.lateInputCount.Swap(0), o.inputCount.Swap(0); 2*lateCount > count {
 			counts, err := r.shards.ReportOverload(r.lifetime)
 			lateSampleCount++

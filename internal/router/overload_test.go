@@ -64,20 +64,3 @@ func TestOverloadedRouterSendsClientsAwayUnlessMostRoutersAreOverloaded(t *testi
 	subscriber.requireReplies(formatMessage("c", "m"))
 	queueing.requireExchange("EXEC", "*0")
 }
-
-func TestRouterThatReadsLateDelaysNewConnections(t *testing.T) {
-	requireVirtualTime(t)
-	const connectionCount = 50
-	r := startTwoShards(t, router.Config{})
-	measureConnects := func(inputDelay time.Duration) time.Duration {
-		start := time.Now()
-		for range connectionCount {
-			r.RecordInputDelay(inputDelay)
-			r.connectClient().requireExchange("PING", "+PONG")
-		}
-		return time.Since(start)
-	}
-	onTimeDuration := measureConnects(0)
-	require.Greater(t, measureConnects(time.Second), onTimeDuration+connectionCount*10*time.Millisecond)
-	require.Less(t, measureConnects(0), onTimeDuration+50*time.Millisecond)
-}

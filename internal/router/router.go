@@ -147,7 +147,7 @@ func (r *Router) acceptConnections(ctx context.Context, listener net.Listener) e
 	limiter := rate.NewLimiter(rate.Limit(acceptsPerSecond*processorCount), acceptBurst*processorCount)
 	return clientconn.AcceptConnections(ctx, listener, r.config.Logger, func(accepted *net.TCPConn) {
 		r.admitConnection(accepted)
-		time.Sleep(max(limiter.Reserve().Delay(), r.getAcceptGap()))
+		time.Sleep(limiter.Reserve().Delay())
 	})
 }
 
