@@ -8,6 +8,9 @@ A cluster of two shards and two routers, with users and TLS to the nodes, ran pe
 with random key lists, timeouts from 1 ms to none, and two users, and half-closed 3% of their requests. The periods took turns with no fault, cutovers, a killed leader, a paused leader, and a router's `SIGTERM` and `SIGUSR2`.
 Each element was traced from its push to one reply. Each burst had to leave its queues, and a filled list had to give no null. One cluster had nodes of both releases, and another only new ones.
 
+Each cluster ran for 30 minutes and 158 periods, with 1,060,080 pushes in all. No element was lost or duplicated, and each burst left its queues within 1.3 s.
+The only error was that of a cancelled request: at a half-close, at `SIGTERM`, which is a known issue, and 76 times in other periods, probably from the half-close that ends each period.
+
 A separate test of large pushes found [null replies beside a filled list](bugs/requests/shared-pop-returns-null-beside-elements.md).
 
 With new nodes, 18 or 30 waiters on two routers got the elements of one push in exactly the order in which they had blocked. With nodes of 0.6.0, whose probes end at once on a filled key, that order is arbitrary,
@@ -27,6 +30,8 @@ Each release ran three times, alternately, with up to 200 pushes in 4 s, one at 
 Each round upgraded a cluster of 0.6.0 under a hold, with writes through routers. It moved slots, replaced a replica, took a backup, returned to 0.6.0, restored the backup and the archive with 0.6.0, upgraded again and released the hold.
 The rounds varied users and TLS, a hold after six restarts, interrupted and repeated commands, and a kill of all processes with a start without controllers. The later ones also erased a node and a controller.
 
+16 rounds in 30 minutes had 478,075 acknowledged writes. None was lost or repeated, also in the restores, and no group switched before the release.
+
 - With all controllers down, `slotkv upgrade hold` fails after 75 s and changes nothing. A hold that is already set stays in force without them.
 - 24 clusters of 0.5.0 were killed at the steps of a replica's move, also with four voters, and half of them started with one node missing. The new binary opened each, lost nothing, and finished the move.
 - Nodes, controllers and routers of 0.5.0 beside new ones gave errors that name the step, with [one exception](bugs/upgrades/new-router-omits-the-upgrade-step.md).
@@ -44,6 +49,8 @@ The rounds varied users and TLS, a hold after six restarts, interrupted and repe
 | The upgrade tests that moved to 0.6.0 | As strict. The test of channels now requires delivery after a router's return, where it required a disconnect. |
 | The two scripts on pops that became regression tests | Only their docstrings changed, and they must now pass. |
 | `zone_loss.sh` | **Weaker**, because the uneven model lost the controllers' leader only by chance. Its step `load` now moves that leader to the lost zone. The model's defaults differ: the script's setting needs `--slowness none --tls --nodes-per-machine 12 --outage-seconds 40 --import-limit 96KB --pool-size 0`, its rate, its mix and its drain of a fifth of the shards. |
+| The archive's gap after a dead log holder (538edb0a) | **Wider than the manual.** In the trace of seed 93, the second holder died after the first one's transfer had begun, which the code allows on purpose. But the first one was then the last running holder, which the manual says is not replaced. The exemption would also excuse a transfer that wrongly began while the other holder was already down, and it covers every shard and time of the schedule. It should require a failure after the start of the transfer. This was judged by reading. |
+| The simulation's locks after a stopped clock (f6423a94), and the mutant of a disputed clock (3577982d) | The check is stricter. The mutant now removes both the refusal and the correction, so no mutant covers the correction alone. This was judged by reading. |
 
 ## The gate
 
