@@ -29,8 +29,11 @@ The stress model has three machines of half a core, six shards, and 11,200 opera
 | Stress model, a link of 20 Mbit/s for 10 s | New leaders after | Bad operations |
 | --- | --- | --- |
 | 0.6.0, measured earlier on faster cores | 4 to 10 s | 14,834 to 20,004 |
-| Three replicas, two runs | 0.86 to 1.05 s | 45; 336 |
+| Three replicas, three runs | 0.85 to 1.05 s | 45; 336; 113 |
 | A peer down | 1.1 to 1.4 s | over 100,000; the machine was overloaded before the fault too |
+| A peer down, and only the output limited | 1.2 to 1.3 s | 11,893; the controllers moved leaders back to the congested machine |
+
+With a peer down, the election in the simulator ends after 1.5 to 1.75 s in 3 of 20 seeds, because the request to campaign and the vote each pass the queue.
 
 **With a peer down, that link is too slow for any placement.** After the transfers it received 19 to 20 Mbit/s of log for 6,500 operations a second, and sent 1.
 The offered load needs about 32. As a leader the machine receives the same values from the routers. Compressing the appends would not close the gap:
@@ -60,7 +63,7 @@ One shard without its third replica. A real-time thread takes 65% of the followe
 - **A follower with a slow disk synced once for each read,** which under TLS is one message. Beside a leader that committed without it, its socket fell seconds behind. It then took that input for heartbeats, and refused pre-votes for 4.5 s.
   It now writes on the reading goroutine only while its socket is empty.
 
-A zone's loss beside a starved machine still costs thousands of operations in the stress model, at 8,400 a second: 9,283 with 0.6.0, and 7 to 39,000 in eight later runs, with a median near 3,800.
+A zone's loss beside a starved machine still costs thousands of operations in the stress model, at 8,400 a second: 9,283 in one run of 0.6.0, and 7; 1,129; 1,734; 2,721; 4,953; 6,433 and 39,210 in seven later ones.
 In the traced run the failures were on the healthy machine, whose backlogged leader shared its core equally with five other nodes.
 
 ## What was deleted
