@@ -41,3 +41,4 @@ In those stalls the disk completed no request for seconds, after about 7 GB at 1
 
 The hold used to begin after one short round, which a stalling disk also has between its stalls. It now also waits until the recent commits of both shards predict its end within 250 ms.
 An overloaded shard never predicts that, and needs the cutover most, so [the wait is bounded](../docs/design/migration.md).
+The source at first shortened its backlog only after that wait. With both shards overloaded, 2 of 16 simulated seeds then held writes for 740 and 810 ms. With the short backlog from the first change on, 1 of 17 took 578 ms.

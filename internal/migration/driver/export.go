@@ -166,6 +166,11 @@ func (x *export) FindBusiestSlot() slot.ID {
 }
 
 func (x *export) Send(entry *protocol.Entry) {
+	// Only the cutover needs a short backlog. A prediction alone cannot replace the limit, because a backlog can fill within one commit.
+	if entry.Kind == protocol.KindImportChanges && !entry.IsAwaitingRelease && !x.hasShortenedBacklog {
+		x.hasShortenedBacklog = true
+		x.leader.ShortenBacklog(x.lifetime)
+	}
 	if x.outbox == nil {
 		var connection context.Context
 		connection, x.disconnect = context.WithCancel(x.lifetime)

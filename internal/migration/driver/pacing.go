@@ -82,11 +82,7 @@ func (x *export) watchSnapshotLimit(ctx context.Context, sender string) {
 	}
 }
 
-func (x *export) PrepareSlowCutover(duration time.Duration) {
-	if !x.hasShortenedBacklog {
-		x.hasShortenedBacklog = true
-		x.leader.ShortenBacklog(x.lifetime)
-	}
+func (x *export) PauseBulkWork(duration time.Duration) {
 	addresses := append(x.driver.listPeers(), x.driver.config.Endpoint.GetAddress())
 	if recipients := x.recipients.Load(); recipients != nil {
 		addresses = append(addresses, *recipients...)

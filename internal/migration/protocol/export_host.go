@@ -50,8 +50,8 @@ type ExportHost interface {
 
 	// HasLongTransaction reports whether a request on the moving slots that arrived before arrivalLimit is running long.
 	HasLongTransaction(arrivalLimit time.Time) bool
-	// PrepareSlowCutover shortens the backlog of writes until the export ends, and pauses the bulk work of both shards for duration.
-	PrepareSlowCutover(duration time.Duration)
+	// PauseBulkWork pauses the bulk work of both shards for duration.
+	PauseBulkWork(duration time.Duration)
 	// HasLongBacklog reports whether Handoff would commit behind many writes, or the hold would interrupt woken clients.
 	HasLongBacklog() bool
 	// HoldWrites stops all new effects on the moving slots. HandleDrained follows once the earlier

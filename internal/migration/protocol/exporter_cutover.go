@@ -54,7 +54,7 @@ type cutover struct {
 	meanRound, meanCommit time.Duration
 	// recentRounds and recentCommits hold the samples of both means.
 	recentRounds, recentCommits recentLatencies
-	// slowCutoverAt is when the current attempt called ExportHost.PrepareSlowCutover, or zero.
+	// slowCutoverAt is when the current attempt called ExportHost.PauseBulkWork, or zero.
 	slowCutoverAt time.Time
 	// obstacle is the last result of findHoldObstacle.
 	obstacle string

@@ -11,8 +11,8 @@ const (
 	predictionWindow = 500 * time.Millisecond
 	// commitProbeInterval spaces the entries that measure the source's commits.
 	commitProbeInterval = 20 * time.Millisecond
-	// An overloaded shard never predicts a short hold. So after maxPredictionWait, both shards shorten their
-	// backlogs and pause their bulk work for bulkPauseDuration. The hold then starts within predictionWindow.
+	// An overloaded shard never predicts a short hold. So after maxPredictionWait, both shards pause
+	// their bulk work for bulkPauseDuration, and the prediction counts for only predictionWindow more.
 	maxPredictionWait = time.Second
 	bulkPauseDuration = 2 * predictionWindow
 )
@@ -70,7 +70,7 @@ func (e *Exporter) isAwaitingShortCommits() bool {
 	}
 	if c.slowCutoverAt.IsZero() && e.now.Sub(c.caughtUpAt) >= maxPredictionWait {
 		c.slowCutoverAt = e.now
-		e.host.PrepareSlowCutover(bulkPauseDuration)
+		e.host.PauseBulkWork(bulkPauseDuration)
 	}
 	return c.slowCutoverAt.IsZero() || e.now.Sub(c.slowCutoverAt) < predictionWindow
 }

@@ -28,7 +28,7 @@ func TestHoldWaitsUntilCommitsPredictAShortOne(t *testing.T) {
 	}
 }
 
-func TestOverloadedSourceStartsItsHoldAfterShorteningItsBacklog(t *testing.T) {
+func TestOverloadedSourceStartsItsHoldAfterPausingBulkWork(t *testing.T) {
 	w := newWorld(t, 1)
 	source := w.shards[0].leader
 	w.shards[0].commitLatency = maxPredictedHold * 11 / 20
@@ -44,7 +44,7 @@ func TestOverloadedSourceStartsItsHoldAfterShorteningItsBacklog(t *testing.T) {
 	require.Empty(t, migration.Progress.LimitedBy)
 }
 
-func TestFastShardsNeedNoShorterBacklog(t *testing.T) {
+func TestFastShardsNeedNoPauseOfBulkWork(t *testing.T) {
 	w := newWorld(t, 1)
 	migration := w.admitMigration(slot.NewSet(0), 1, api.PolicyThrottle)
 	require.True(t, w.runUntil(tickInterval/2, func() bool { return migration.State == api.MigrationSucceeded }))

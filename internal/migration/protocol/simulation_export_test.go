@@ -234,7 +234,7 @@ func (x *simulatedExport) HasLongTransaction(arrivalLimit time.Time) bool {
 
 func (x *simulatedExport) GetTransferLimit() string { return "the simulated link" }
 
-func (x *simulatedExport) PrepareSlowCutover(time.Duration) { x.leader.slowCutoverCount++ }
+func (x *simulatedExport) PauseBulkWork(time.Duration) { x.leader.slowCutoverCount++ }
 
 func (x *simulatedExport) HasLongBacklog() bool { return false }
 

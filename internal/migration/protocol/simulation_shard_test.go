@@ -49,7 +49,7 @@ type simulatedLeader struct {
 	// multiEntryWriteEnd is the time until which every hold meets a multi-entry write.
 	multiEntryWriteEnd         time.Time
 	areMultiEntryWritesDelayed bool
-	// slowCutoverCount counts the calls of ExportHost.PrepareSlowCutover.
+	// slowCutoverCount counts the calls of ExportHost.PauseBulkWork.
 	slowCutoverCount int
 	// hasFinalPlan is RepairPlan.IsFinal of the last plan.
 	hasFinalPlan bool
