@@ -25,6 +25,9 @@ The figures are from the queue model of the pacer's tests, with 1 to 6 processes
 | Each decrease follows the achieved rate without a bound | The pauses lower that rate, so it collapsed to 1 to 3 MB/s. |
 | Each hop of a chain has the same limit | The hops paused in turn, and a simulated move took 8.0 s. It takes 6.8 s if forwarders tolerate twice the delay. |
 
+A whole migration reaches less than the model. In a simulated cluster, 170 MiB on links of 40 MiB/s take 5.9 to 6.6 s, which is about 70% of the link, and the longest write takes about 100 ms.
+Without the signal of delay they take 9 to 10 s, because the links drop packets, and a write takes 0.8 to 1 s. Other steps of the rate changed nothing, and blocks of 64 KiB gained about 5%.
+
 ## The weight of a disk
 
 A command that misses the cache reads several blocks in turn, so it suffers a disk's queue several times. Four moves of 2.9 GB ran under 6,250 operations a second, with six nodes on six cores and one virtual disk.

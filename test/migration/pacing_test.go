@@ -80,7 +80,8 @@ func TestMigrationFillsItsLinksAndKeepsTheirQueuesShort(t *testing.T) {
 	require.Equal(t, api.MigrationSucceeded, ended[0].State, ended[0].Message)
 	duration, latencies := time.Since(start), stopWrites()
 	t.Logf("%v; p50 %v, longest %v; limits %v", duration, latencies[len(latencies)/2], latencies[len(latencies)-1], limits)
-	require.Less(t, duration, byteCount*time.Second/linkRate*8/5)
+	// Packet headers add a sixteenth.
+	require.Less(t, duration, byteCount*17/16*time.Second/linkRate*8/5)
 	require.Less(t, latencies[len(latencies)/2], 50*time.Millisecond)
 	require.Less(t, latencies[len(latencies)-1], 300*time.Millisecond)
 	require.Contains(t, fmt.Sprint(limits), "the link to ")
