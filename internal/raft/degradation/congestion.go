@@ -10,6 +10,8 @@ import (
 const (
 	minCongestedDelay  = 50 * time.Millisecond
 	minCongestedPeriod = 400 * time.Millisecond
+	// A transfer passes the queue twice, so it starts sooner. The kernel has confirmed its cause.
+	minConfirmedPeriod = 250 * time.Millisecond
 	maxComplaintAge    = 500 * time.Millisecond
 	// A follower with maxDrainableBytes in its socket is late itself.
 	maxDrainableBytes = 64 << 10
@@ -79,7 +81,7 @@ func (m *Monitor) sampleCongestion(sample Sample) {
 	case follower != nil && follower.ping.HasOffset:
 		c.recordDelay(follower.confirmByReference(follower.getRoundTrip(now)), now)
 	case sample.IsLeader:
-		c.recordDelay(0, now)
+		c.recordDelay(m.ownDelay, now)
 		// The followers cannot see this delay, and only the kernel can tell it from a lack of CPU time.
 		delay, _, last := findBestDelay(sample.Peers, now, (*Peer).getInboundDelay)
 		m.ingressDelay = last.confirmByReference(delay)
@@ -96,7 +98,10 @@ func (m *Monitor) observeLeader(now time.Duration) {
 	}
 	// A follower may write its log before it reads the next message.
 	delay -= m.getRecentSyncDuration(now)
-	if delay < minCongestedDelay || leader.ping.HasLongRunQueue || leader.Socket == nil || leader.Socket.CountUnreadBytes() >= maxDrainableBytes {
+	// Either end may wait for a processor between its clock and its socket.
+	minDelay := max(minCongestedDelay, outlierFactor*max(leader.ping.Lateness, slices.Max(m.recentLateness[:])))
+	if delay < minDelay || leader.ping.HasLongRunQueue ||
+		leader.Socket == nil || leader.Socket.CountUnreadBytes() >= maxDrainableBytes {
 		delay = 0
 	}
 	if leader.ping.HasOffset {
@@ -105,8 +110,9 @@ func (m *Monitor) observeLeader(now time.Duration) {
 }
 
 // isCongested judges the leader against the delay of a link that does not involve it.
-func (c *congestionState) isCongested(reference, now time.Duration) bool {
-	if !c.isLate || now-c.lateSince < minCongestedPeriod || c.delay < outlierFactor*reference || c.logRate.hasRisen() {
+func (c *congestionState) isCongested(reference, minPeriod, now time.Duration) bool {
+	if !c.isLate || now-c.lateSince < minPeriod || c.delay < outlierFactor*reference || c.logRate.hasRisen() ||
+		c.logRate.late.seconds == 0 {
 		return false
 	}
 	if now < c.holdUntil && (c.leader != c.deposed || c.hasFollowed) {
@@ -123,7 +129,7 @@ func (m *Monitor) JudgeLeader(peers []*Peer, now time.Duration) (isNewComplaint 
 		return false
 	}
 	others := slices.DeleteFunc(slices.Clone(peers), func(peer *Peer) bool { return peer == c.leader })
-	if reference, peerCount, _ := findBestDelay(others, now, (*Peer).getInboundDelay); peerCount > 0 && c.isCongested(reference, now) {
+	if reference, peerCount, _ := findBestDelay(others, now, (*Peer).getInboundDelay); peerCount > 0 && c.isCongested(reference, minCongestedPeriod, now) {
 		isNewComplaint, c.complainsUntil = now >= c.complainsUntil, now+maxComplaintAge
 	}
 	return isNewComplaint
@@ -132,7 +138,9 @@ func (m *Monitor) JudgeLeader(peers []*Peer, now time.Duration) (isNewComplaint 
 // JudgeOwnLink follows each sample and ping on the leader. It reports whether the leader has found itself congested, and so degraded.
 func (m *Monitor) JudgeOwnLink(peers []*Peer, soleFollower *Peer, now time.Duration) (isCongested bool) {
 	if c := &m.congestion; soleFollower != nil {
-		isCongested = c.isCongested(soleFollower.ping.OwnDelay, now)
+		// An earlier ping could not tell of the follower's own link yet.
+		isCurrent := soleFollower.inbound.arrivedAt-soleFollower.inbound.getDelay() >= c.lateSince+SampleInterval/2
+		isCongested = isCurrent && c.isCongested(soleFollower.ping.OwnDelay, minConfirmedPeriod, now)
 	} else {
 		isCongested = len(peers) >= minPeerCount && now >= c.retryAt && !slices.ContainsFunc(peers, func(peer *Peer) bool { return !peer.Complains(now) })
 	}
