@@ -37,6 +37,11 @@ const (
 var refusalPattern = regexp.MustCompile(
 	`^(EXECABORT Transaction rolled back because command \d+ \S+ failed: )?(UNAVAILABLE|OOM|CLUSTERDOWN|NOAUTH|WRONGPASS|NOPERM)\b`)
 
+// isUnknownCommand recognizes the reply of a server that lacks REQUEST.
+func isUnknownCommand(err error) bool {
+	return err != nil && strings.HasPrefix(err.Error(), "ERR unknown command 'request'")
+}
+
 func classifyError(err error) outcome {
 	if err == nil || errors.Is(err, redis.Nil) {
 		return outcomeFinal
@@ -54,7 +59,7 @@ func classifyError(err error) outcome {
 	case isNetworkError, errors.Is(err, io.EOF), errors.Is(err, io.ErrUnexpectedEOF),
 		strings.HasPrefix(text, "UNKNOWNOUTCOME ") && !strings.HasPrefix(text, "UNKNOWNOUTCOME the result is lost"):
 		return outcomeUnknown
-	case refusalPattern.MatchString(text):
+	case refusalPattern.MatchString(text), isUnknownCommand(err):
 		return outcomeRefused
 	default:
 		return outcomeFinal
@@ -79,6 +84,10 @@ func (e *exchange) runAttempts(ctx context.Context) {
 		worst := classifyError(e.lastError)
 		for _, cmd := range e.pending {
 			worst = max(worst, classifyError(cmd.Err()))
+			if isUnknownCommand(cmd.Err()) {
+				e.lastError = fmt.Errorf("%w: the slotkv client package needs routers and nodes of slotkv 0.7.0 or later", cmd.Err())
+				cmd.SetErr(e.lastError)
+			}
 		}
 		if worst == outcomeUnknown && e.retryDeadline.IsZero() {
 			e.retryDeadline = time.Now().Add(e.timeout)

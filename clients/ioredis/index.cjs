@@ -8,6 +8,7 @@ const DEFAULT_TIMEOUT_MILLIS = 60_000;
 // This is below the server's limit of an hour, which leaves room for the difference of the clocks.
 const MAX_TIMEOUT_MILLIS = 50 * 60_000;
 const HANDSHAKE_COMMANDS = new Set(["auth", "client", "hello", "info", "readonly", "select"]);
+const UNKNOWN_COMMAND_PREFIX = "ERR unknown command 'request'";
 const REFUSAL_PATTERN =
   /^(EXECABORT Transaction rolled back because command \d+ \S+ failed: )?(UNAVAILABLE|OOM|CLUSTERDOWN|NOAUTH|NOPERM)\b/;
 // These errors come from the client, and deny only the attempt that it has not written.
@@ -36,6 +37,10 @@ const STATE = Symbol("slotkv");
 
 /** @param {{command: object} | undefined} item An element of a queue of ioredis. */
 const getState = (item) => /** @type {Command | undefined} */ (item?.command)?.[STATE];
+
+/** Reports whether a reply denies only its own attempt. A queued command may have caused the last form. @param {Error} error */
+const isRefusal = ({ message }) =>
+  REFUSAL_PATTERN.test(message) || message.startsWith(UNKNOWN_COMMAND_PREFIX) || message.includes("discarded because of previous errors");
 
 /** @param {CommandState} state */
 const endsTransaction = (state) => state.name === "exec" || state.name === "discard" || state.name === "reset";
@@ -122,9 +127,11 @@ class Session {
     command.resolve = (value) => resolve(isDiscarded() ? null : value);
     command.reject = (error) => {
       const decidesWrite = transaction ? state.name === "exec" && transaction.hasIdentity : state.identity !== undefined;
-      const isRefusedResend =
-        (state.writeCount > 1 && REFUSAL_PATTERN.test(error.message)) || (state.writeCount > 0 && UNSENT_PATTERN.test(error.message));
-      if (decidesWrite && isRefusedResend) {
+      if (error.message.startsWith(UNKNOWN_COMMAND_PREFIX)) {
+        error.message = `${UNKNOWN_COMMAND_PREFIX}: the slotkv client package needs routers and nodes of slotkv 0.7.0 or later`;
+      }
+      const hasOtherAttempt = UNSENT_PATTERN.test(error.message) ? state.writeCount > 0 : isRefusal(error) && state.writeCount > 1;
+      if (decidesWrite && hasOtherAttempt) {
         error = new Error("UNKNOWNOUTCOME the write was sent again and refused; it may or may not have been executed", { cause: error });
       }
       reject(error);

@@ -28,6 +28,8 @@ const (
 	// refuseRequest and timeOutRequest answer UNAVAILABLE and UNKNOWNOUTCOME without an execution.
 	refuseRequest
 	timeOutRequest
+	// rejectRequest answers like a router of 0.6.0.
+	rejectRequest
 )
 
 // faultProxy forwards one command at a time.
@@ -106,6 +108,8 @@ func (p *faultProxy) forwardCommands(client net.Conn, target string) {
 			return
 		case fault == refuseRequest:
 			reply = []byte("-UNAVAILABLE the shard has no leader; the command was not executed\r\n")
+		case fault == rejectRequest:
+			reply = []byte("-ERR unknown command 'request', with args beginning with: \r\n")
 		case fault == timeOutRequest:
 			reply = []byte("-UNKNOWNOUTCOME the slot's leader did not answer; the command may or may not have been executed\r\n")
 		}
@@ -150,15 +154,21 @@ func runConnectionFaults(t *testing.T, cluster *clustertest.Cluster, router *clu
 	proxy.setFaults(refuseRequest)
 	require.Regexp(t, "^failed: UNAVAILABLE", c.exchangeLine("increment"))
 	// The refusal of a resend must not reach the application, which would repeat the write with a new identity.
-	for _, operation := range []string{"increment", "transaction"} {
-		proxy.setFaults(loseReply, refuseRequest)
-		result := c.exchangeLine(operation)
-		if library == "ioredis" {
-			require.Regexp(t, "^failed: UNKNOWNOUTCOME", result)
-			c.incrementCount += map[string]int{"increment": 1, "transaction": 2}[operation]
-		} else {
-			c.checkResult(operation, result)
+	for _, refusal := range []proxyFault{refuseRequest, rejectRequest} {
+		for _, operation := range []string{"increment", "transaction"} {
+			proxy.setFaults(loseReply, refusal)
+			result := c.exchangeLine(operation)
+			if library == "ioredis" {
+				require.Regexp(t, "^failed: UNKNOWNOUTCOME", result)
+				c.incrementCount += map[string]int{"increment": 1, "transaction": 2}[operation]
+			} else {
+				c.checkResult(operation, result)
+			}
 		}
+	}
+	for _, operation := range []string{"increment", "transaction"} {
+		proxy.setFaults(rejectRequest)
+		require.Regexp(t, "^failed: .*needs routers and nodes of slotkv 0.7.0", c.exchangeLine(operation))
 	}
 
 	proxy.setFaults(slices.Concat([]proxyFault{loseReply}, slices.Repeat([]proxyFault{refuseRequest}, 1000))...)

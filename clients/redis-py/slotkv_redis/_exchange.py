@@ -20,7 +20,12 @@ MIN_RETRY_DELAY_SECONDS, MAX_RETRY_DELAY_SECONDS = 0.01, 0.5
 CONNECTION_ERRORS = (exceptions.ConnectionError, exceptions.TimeoutError)
 REFUSAL_ERRORS = (exceptions.OutOfMemoryError, exceptions.ClusterDownError, exceptions.NoPermissionError)
 UNKNOWN_PATTERN = re.compile(r"UNKNOWNOUTCOME (?!the result is lost)")
-REFUSAL_PATTERN = re.compile(r"(Transaction rolled back because command \d+ \S+ failed: )?(UNAVAILABLE|OOM)\b")
+# redis-py puts this before the error of a command that was not queued.
+ANNOTATION = r"(?s)(Command # \d+ \(.*\) of pipeline caused error: )?"
+REFUSAL_PATTERN = re.compile(
+    ANNOTATION + r"(Transaction rolled back because command \d+ \S+ failed: )?(UNAVAILABLE|OOM)\b"
+)
+UNKNOWN_COMMAND_PATTERN = re.compile(ANNOTATION + r"unknown command '(?i:request)'")
 
 Command = tuple[Sequence[Any], dict[str, Any]]
 
@@ -59,8 +64,15 @@ def is_unknown(result: object) -> bool:
 
 def is_refusal(result: object) -> bool:
     return isinstance(result, REFUSAL_ERRORS) or (
-        isinstance(result, exceptions.ResponseError) and REFUSAL_PATTERN.match(str(result)) is not None
+        isinstance(result, exceptions.ResponseError)
+        and any(pattern.match(str(result)) for pattern in (REFUSAL_PATTERN, UNKNOWN_COMMAND_PATTERN))
     )
+
+
+def explain_unknown_command(result: object) -> None:
+    """Rewrites the reply of a server that lacks REQUEST, which the application has never sent itself."""
+    if isinstance(result, exceptions.ResponseError) and (match := UNKNOWN_COMMAND_PATTERN.match(str(result))):
+        result.args = (f"{match[0]}: the slotkv client package needs routers and nodes of slotkv 0.7.0 or later",)
 
 
 def get_transport(connection: Any) -> object:
@@ -105,6 +117,7 @@ class Exchange:
     def record_results(self, results: list[Any]) -> list[Any]:
         """Takes the replies to the pending commands of a pipeline, and returns all replies unless it needs a retry."""
         for index, result in zip(self.pending_indexes, results, strict=True):
+            explain_unknown_command(result)
             self.results[index] = result
         unknown = next(filter(is_unknown, results), None)
         cause = unknown or self.retry_deadline and next(filter(is_refusal, results), None)
@@ -120,6 +133,7 @@ class Exchange:
 
     def plan_retry(self, error: Exception, was_sent: bool) -> float:
         """Returns the delay of the next attempt in seconds, or raises the final error."""
+        explain_unknown_command(error)
         is_connection_error = isinstance(error, CONNECTION_ERRORS)
         if self.retry_deadline is None and (is_unknown(error) or is_connection_error and was_sent):
             self.retry_deadline = caller_deadline.get() or time.time() + DEFAULT_TIMEOUT_SECONDS
