@@ -31,6 +31,14 @@ A wrong endpoint would stay configured, and the form without one can end a node-
 
 Not built: a record in the slot that makes unwatched transactions on the keys of a dropped watch conflict. It would cover every library, but would also return null to unrelated transactions, whose callers do not expect it.
 
+### The reproduction of 0.6.0
+
+The script keeps a watch of plain ioredis open until the router has exited, so no grace period can help it. It needs `exec()` to resolve, and it has no handler for a rejection.
+After `MIGRATING`, ioredis rejects `exec()` with `WatchError` before it sends anything. Node.js exits, and the script reports a failed set-up, which is no pass.
+Without the push, the new connection sends nothing that links it to the old watch. Only the record above could then make `EXEC` return null.
+
+An independent check found the copy that catches the error as strict: it has the same steps and the same check of the balance, fails on 0.6.0 with a balance of 70, and passes now, with its control.
+
 ## The first process
 
 `execve` would keep the pid, but would leave no process to continue if the new binary failed, and none for the TLS connections.

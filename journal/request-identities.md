@@ -32,6 +32,23 @@ It does not help a pipeline on one slot, or clients whose timeouts are shorter t
 
 A flag for first attempts would save every lookup, but the first attempt can arrive after the second.
 
+### Profile of a sustained run
+
+Two clusters ran side by side for 165 s on the same eight busy cores, each with 20,000 `SET`s a second in pipelines of 200, and a timeout of 3 s. A plain write took 58 µs and a request 73 µs, which is 27% more.
+The windows of 15 s were 15 to 32% dearer, except for one with a compaction, at 75%. The profiles of the three nodes cover 70 s around that window, in which they took 18 µs more for each write:
+
+| Added work | µs |
+| --- | --- |
+| applying the result to the cache of each replica | 4.5 |
+| compaction | 3.6 |
+| execution on the leader | 3.0 |
+| checkpoints | 2.8 |
+| sweeps | 1.1 |
+| the rest | 3.5 |
+
+The plain writes caused no checkpoint or compaction in that time. So most of the cost is that of one new key on each replica.
+Meeting 20% needs results that stay out of the sorted store, such as one appended block for each batch. That is not built.
+
 ## Wrong guesses
 
 - **Storing only successful writes, as `ONCE` does.** A resent pipeline of `DEL` and `RPUSH` on a missing key would run the `DEL` again, and replay the `RPUSH`. So the first outcome is final, whatever it is.
@@ -46,3 +63,28 @@ The first version lost the deadline of a spilled transaction, so its resend woul
 
 With each package, 100 kills of the router and 50 migrations gave no duplicate, no lost update and no failed write, in 73,000 rounds of increments, scripts, pipelines, transactions and watched transactions.
 Without the packages the same test fails.
+
+## Independent test
+
+Programs for go-redis, ioredis and redis-py (threads, a fork and asyncio) used the installed packages in RESP2 and RESP3, with scripts, pipelines, transactions, watches, blocking moves and binary values.
+Each write appended its own ID to a list, which was compared with the recorded replies. A proxy closed the connection at 6% of the writes, and delivered their first attempt up to 1 s later.
+Meanwhile routers were killed, paused and stopped, leaders were killed, and the slots moved.
+
+| Run | Operations | Delayed attempts | Other faults | Violations |
+| --- | --- | --- | --- | --- |
+| 60 s, before the fixes | 37,499 | 2,667 | 25 | 167 |
+| 240 s, after the first two | 143,712 | 10,131 | 89 | 0 |
+RUN3
+
+The bugs were [a repeated script](bugs/clients/noscript-repeats-request.md), [a denied transaction](bugs/clients/ioredis-package-denies-interrupted-resend.md),
+[the reply of an old router](bugs/clients/old-router-denies-resent-request.md) and [a late sweep](bugs/transactions/distant-deadline-postpones-sweep.md).
+
+These showed no bug: ten kills of a router with TLS and users under redis-py and ioredis, a held cluster version, resends after `FLUSHALL` and a restore, deadlines from a year behind to far ahead, and invalid arguments.
+Of 720 replies through the Python package, only those of `XGROUP HELP` differed from the plain library's; `REQUEST` refuses it.
+
+A blocking pop that times out stores nothing, so a later attempt can still take an element. A resent pop that waits behind another client gets its stored reply only at its timeout, or when that client has left.
+
+### The reproduction of 0.6.0
+
+The script that kills a router under `INCR` uses plain redis-py, which sends no identity, so it still fails (8,020 calls applied 8,045 times).
+Its first copy with the package was weaker: it ignores errors and compares only for an excess, so refused writes would pass. A copy that requires equal counts passes, with its control.

@@ -34,6 +34,7 @@ Common causes:
 - [After a leader's restart, go-redis's Watch returned nil without running its callback (partly fixed)](go-redis-watch-skips-callback.md)
 - [A router dropped the requests of a half-closed connection](half-closed-connection-gets-no-replies.md)
 - [An ioredis subscriber received nothing after its shard had lost the quorum](ioredis-drops-refused-subscription.md)
+- [The ioredis package reported a committed transaction as discarded](ioredis-package-denies-interrupted-resend.md)
 - [ioredis reordered a pipeline after a leader was killed (partly fixed)](ioredis-reorders-pipeline-after-kill.md)
 - [ioredis sends ONCE to a random shard unless its key is named (open)](ioredis-sends-once-to-random-shard.md)
 - [ioredis subscribers received nothing after a migration](ioredis-subscriber-reads-stale-map.md)
@@ -49,7 +50,9 @@ Common causes:
 - [node-redis fails commands with `Disconnects client` at a handover (open)](node-redis-fails-commands-at-handover.md)
 - [With useReplicas, commands of node-redis stayed pending forever after a leader's planned stop (partly open)](node-redis-hangs-after-leader-stop.md)
 - [node-redis resent a redirected transaction after the write that followed it (open)](node-redis-resends-transaction-last.md)
+- [A script ran twice when the resend of its request got NOSCRIPT](noscript-repeats-request.md)
 - [One redirect stopped the forwarding of a slot's transactions for good](old-redirect-stops-forwarding.md)
+- [A router of 0.6.0 denied a resent write, with an error that named no cause](old-router-denies-resent-request.md)
 - [After one MOVED, a slot's owner redirected a busy connection to itself without end](owner-redirects-busy-connection.md)
 - [A pipeline that pauses can continue after a write that the throttle has refused (open)](paused-pipeline-overtakes-throttled-write.md)
 - [With persistent connections and a password, phpredis read a refusal as a missing key](persistent-phpredis-reads-refusal-as-missing.md)

@@ -17,6 +17,7 @@ Common causes:
 - [The cluster objects of ioredis, redis-py and phpredis drop a WATCH by themselves (open)](clients-drop-watch-by-themselves.md)
 - [A blocked pop took elements for a TLS client that had closed](closed-tls-client-still-pops.md)
 - [A cutover or failover just after a push reordered the woken clients of one router (partly fixed)](cutover-reorders-woken-clients.md)
+- [One distant deadline kept all results of its slot for up to an hour](distant-deadline-postpones-sweep.md)
 - [The example's sale never committed under the manual's required watches](example-sale-never-commits.md)
 - [EXEC committed unwatched after WATCH had got CROSSSLOT](exec-commits-after-rejected-watch.md)
 - [`EXPIRE` let a `ONCE` with a deadline apply twice](expire-ends-token-before-deadline.md)
