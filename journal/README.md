@@ -99,6 +99,7 @@ the [design pages](../docs/design/README.md) describe today's.
 - [peer-transport](peer-transport.md): Control calls use HTTP, and data uses raw streams.
 - [oldest-peer](oldest-peer.md): A leader commits cluster version 4 before its first leader term, so no writer checks for an earlier one.
 - [version-hold](version-hold.md): An operator holds the cluster version in a section of the catalog, which the previous release stores without knowing it.
+- [check-of-pops-hold-and-gate](check-of-pops-hold-and-gate.md): An independent check of the shared pops, the hold, the floor at cluster version 6, the changed fault tests and the gate.
 
 ## Migration
 
@@ -132,6 +133,7 @@ the [design pages](../docs/design/README.md) describe today's.
 ## Operation
 
 - [commit-timestamps](commit-timestamps.md): One order across shards, the cut of a backup, and wrong clocks.
+- [agreed-time](agreed-time.md): The time moves only as far as a majority of the listed machines requires, and a leader checks its clock on every quorum round.
 - [change-log](change-log.md): Spans, segments and rolling bases, with their cost.
 - [backup-format](backup-format.md): Shards write their own parts, as chunks that later backups reuse.
 - [parallel-snapshot-reads](parallel-snapshot-reads.md): Verify and backup read several ranges concurrently.

@@ -73,14 +73,16 @@ Meanwhile routers were killed, paused and stopped, leaders were killed, and the 
 | Run | Operations | Delayed attempts | Other faults | Violations |
 | --- | --- | --- | --- | --- |
 | 60 s, before the fixes | 37,499 | 2,667 | 25 | 167 |
-| 240 s, after the first two | 143,712 | 10,131 | 89 | 0 |
-RUN3
+| 240 s, after three fixes | 143,712 | 10,131 | 89 | 0 |
+| 330 s, after all | 169,780 | 11,913 | 131 | 0 |
 
 The bugs were [a repeated script](bugs/clients/noscript-repeats-request.md), [a denied transaction](bugs/clients/ioredis-package-denies-interrupted-resend.md),
 [the reply of an old router](bugs/clients/old-router-denies-resent-request.md) and [a late sweep](bugs/transactions/distant-deadline-postpones-sweep.md).
 
 These showed no bug: ten kills of a router with TLS and users under redis-py and ioredis, a held cluster version, resends after `FLUSHALL` and a restore, deadlines from a year behind to far ahead, and invalid arguments.
 Of 720 replies through the Python package, only those of `XGROUP HELP` differed from the plain library's; `REQUEST` refuses it.
+
+While the clocks are disputed, `REQUEST` refuses only what its command would. Inside a script that refusal is an error of the script, so it is stored.
 
 A blocking pop that times out stores nothing, so a later attempt can still take an element. A resent pop that waits behind another client gets its stored reply only at its timeout, or when that client has left.
 

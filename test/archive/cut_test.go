@@ -47,11 +47,22 @@ func startClusterOnMachines(t *testing.T, shardCount int, hasMachineLabels bool)
 // startSkewedCluster gives the first of two shards a clock that is clockOffset ahead.
 func startSkewedCluster(t *testing.T) *archivedCluster {
 	c, shiftClock := startClusterWithClocks(t)
-	for _, node := range c.ListShardNodes(0) {
-		shiftClock(node, clockOffset)
-	}
-	time.Sleep(3 * time.Second) // Half of the nodes have each time, so they all adopt their own.
+	// Most replicas of the second shard miss the step, which has no majority any more when they resume.
+	paused, stepped := c.FindFollowers(1), []*clustertest.Process{c.FindLeader(1)}
+	c.Pause(paused...)
+	shiftClock.stepClocks(slices.Concat(c.ListShardNodes(0), stepped), clockOffset)
+	shiftClock.stepClocks(stepped, 0)
+	c.Resume(paused...)
+	time.Sleep(stepDelay)
+	c.WaitUntilReady()
+	c.requireSkew()
 	return c
+}
+
+func (c *archivedCluster) requireSkew() {
+	for shard, offset := range []time.Duration{clockOffset, 0} {
+		require.WithinDuration(c.t, time.Now().Add(offset), c.NewNodeClient(c.FindLeader(shard)).Time(c.t.Context()).Val(), clockOffset/4, "shard %d", shard)
+	}
 }
 
 func (c *archivedCluster) restoreBackup(options backup.Options) {
@@ -82,6 +93,7 @@ func TestBackupIsOneCutWhateverTheClocksAndFailures(t *testing.T) {
 		summary, err := backup.Create(t.Context(), c.Admin, options)
 		require.NoError(t, err, name)
 		require.NotZero(t, summary.CutAt, "%s: %s", name, summary.NoCutReason)
+		c.requireSkew()
 	}
 	stop()
 	for name := range faults {
@@ -144,6 +156,7 @@ func TestRestoredTimeHoldsAPrefixOfARoutersWrites(t *testing.T) {
 	toTime := markTime()
 	time.Sleep(200 * time.Millisecond)
 	stop()
+	c.requireSkew()
 	c.restoreTime(toTime, "--slots", valueSlots.String())
 	c.requireSequencePrefix()
 }
@@ -159,6 +172,7 @@ func TestSlotKeepsItsOrderOnAShardWithASlowerClock(t *testing.T) {
 	time.Sleep(clockOffset / 2)
 	between := markTime()
 	time.Sleep(2 * clockOffset)
+	c.requireSkew()
 	for toTime, expectedCount := range map[string]int64{before: 0, between: 0, markTime(): 2} {
 		require.Equal(t, expectedCount, c.restoreTime(toTime, "--dry-run", "--slots", valueSlots.String()).KeyCount)
 	}

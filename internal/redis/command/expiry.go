@@ -75,7 +75,7 @@ func newExpireHandler(unit timeUnit, name string) func(*Context) error {
 		if err != nil {
 			return err
 		}
-		expireAtMillis, err := unit.parseExpiry(c.Args[2], math.MinInt64, c.NowMillis, name)
+		expireAtMillis, err := unit.parseExpiry(c, c.Args[2], math.MinInt64, name)
 		if err != nil {
 			return err
 		}
@@ -108,7 +108,9 @@ func (c *Context) restartTTL(unit timeUnit, expireAtMillis int64) int64 {
 	if unit.isAbsolute || expireAtMillis <= c.NowMillis {
 		return expireAtMillis
 	}
-	return expireAtMillis + min(c.PartDelayMillis, math.MaxInt64-expireAtMillis)
+	expireAtMillis += min(c.PartDelayMillis, math.MaxInt64-expireAtMillis)
+	c.RelativeExpiries.addExpiry(expireAtMillis)
+	return expireAtMillis
 }
 
 // hasPassed reports whether a requested expiry deletes its target at once.
