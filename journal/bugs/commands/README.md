@@ -24,12 +24,12 @@ Common causes:
 - [`LINSERT` of a large element replaced the later elements of a packed list with other bytes](linsert-reads-released-buffer.md)
 - [`LINSERT` and `LREM` met the limit of 64 MB outside `MULTI`](list-edit-meets-write-limit.md)
 - [An isolated zone or a paused machine expired keys early](minority-of-clocks-expires-keys.md)
-- [A leader that was paused with its clock shortened its first TTLs](paused-leader-shortens-ttls.md)
-- [A restart during a dispute adopted the wrong clock](restart-in-dispute-adopts-wrong-clock.md)
 - [A missing part of a large transaction was applied as an empty one](missing-spilled-part-is-skipped.md)
 - [A negative `LIMIT` offset gave an empty range of a large sorted set (partly fixed)](negative-limit-offset.md)
 - [A large sorted set stored a score of -0 as 0 (partly fixed)](negative-zero-score.md)
+- [A leader that was paused with its clock shortened its first TTLs](paused-leader-shortens-ttls.md)
 - [`ZREMRANGEBYRANK` met the limit of 64 MB](range-removal-meets-write-limit.md)
+- [A restart during a dispute adopted the wrong clock](restart-in-dispute-adopts-wrong-clock.md)
 - [Some scores had other digits than in Valkey](score-digits-differ.md)
 - [One `ZADD` of 6 MB blocked its hash tag for over nine minutes](size-check-is-quadratic.md)
 - [`SORT` with `LIMIT` held a whole sorted set in memory](sort-holds-sorted-set.md)
