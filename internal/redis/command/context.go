@@ -144,8 +144,8 @@ type Context struct {
 // Reset clears the outputs of the previous transaction.
 func (c *Context) Reset() {
 	c.Transaction.Reset()
-	c.storedTokens, c.LacksRequiredWatch, c.PartDelayMillis, c.failedRequest = nil, false, 0, failedRequest{}
-	c.RelativeExpiries = ExpiryRange{}
+	c.storedTokens, c.LacksRequiredWatch, c.PartDelayMillis, c.RelativeExpiries = nil, false, 0, ExpiryRange{}
+	c.failedRequest = failedRequest{}
 }
 
 // Run executes a command that Lookup resolved from args. The text of a returned

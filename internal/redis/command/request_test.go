@@ -139,6 +139,15 @@ func TestDistantDeadlineDoesNotPostponeTheSweep(t *testing.T) {
 	require.True(t, executor.Context.Counters.IsSweepDue(requestDeadline+3*keyspace.RequestGenerationMillis))
 }
 
+func TestRequestNeedsNoAgreedTime(t *testing.T) {
+	executor, expiring := commandtest.NewExecutor(t), formatRequest("expiring", "run", "set a 1 ex 5")
+	executor.Context.IsTimeDisputed = true
+	executor.Require(formatRequest("plain", "run", "incr a"), "1")
+	require.Regexp(t, "^UNAVAILABLE", sendLine(executor, expiring))
+	executor.Context.IsTimeDisputed = false
+	executor.Require(expiring, "OK")
+}
+
 func TestBlockingRequestOutlastsItsDeadline(t *testing.T) {
 	executor := commandtest.NewExecutor(t)
 	pop := formatRequest("i", "run", "blpop a 0")
