@@ -33,7 +33,8 @@ The stress model has three machines of half a core, six shards, and 11,200 opera
 | A peer down | 1.1 to 1.4 s | over 100,000; the machine was overloaded before the fault too |
 | A peer down, and only the output limited | 1.2 to 1.3 s | 11,893; the controllers moved leaders back to the congested machine |
 
-With a peer down, the election in the simulator ends after 1.5 to 1.75 s in 3 of 20 seeds, because the request to campaign and the vote each pass the queue.
+With a peer down, the request to campaign and the vote each pass the queue, so a late start costs twice. The election in the simulator ended after more than 1.5 s in 5 of 20 seeds
+with a period of 400 ms, in 3 with 250 ms, and in none once that period counted from a delay of 20 ms.
 
 **With a peer down, that link is too slow for any placement.** After the transfers it received 19 to 20 Mbit/s of log for 6,500 operations a second, and sent 1.
 The offered load needs about 32. As a leader the machine receives the same values from the routers. Compressing the appends would not close the gap:

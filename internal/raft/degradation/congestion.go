@@ -10,7 +10,9 @@ import (
 const (
 	minCongestedDelay  = 50 * time.Millisecond
 	minCongestedPeriod = 400 * time.Millisecond
-	// A transfer passes the queue twice, so it starts sooner. The kernel has confirmed its cause.
+	// A transfer passes the queue twice, so it starts sooner. The kernel has confirmed its cause. That period counts from
+	// minOnsetDelay on, because the routers' credit may keep the queue short at first.
+	minOnsetDelay      = 20 * time.Millisecond
 	minConfirmedPeriod = 250 * time.Millisecond
 	maxComplaintAge    = 500 * time.Millisecond
 	// A follower with maxDrainableBytes in its socket is late itself.
@@ -53,11 +55,19 @@ func (m *Monitor) SetLeader(leader *Peer, peers []*Peer) {
 	}
 }
 
+func dropShortDelay(delay time.Duration) time.Duration {
+	if delay < minCongestedDelay {
+		return 0
+	}
+	return delay
+}
+
+// recordDelay takes 0 for a prompt leader.
 func (c *congestionState) recordDelay(delay, now time.Duration) {
 	if !c.isLate {
 		c.lateSince = now
 	}
-	if c.delay, c.isLate = delay, delay >= minCongestedDelay; !c.isLate {
+	if c.delay, c.isLate = delay, delay > 0; !c.isLate {
 		c.complainsUntil = 0
 	}
 }
@@ -79,9 +89,9 @@ func (m *Monitor) sampleCongestion(sample Sample) {
 	case c.leader != nil && byteCount > 0:
 		m.observeLeader(now)
 	case follower != nil && follower.ping.HasOffset:
-		c.recordDelay(follower.confirmByReference(follower.getRoundTrip(now)), now)
+		c.recordDelay(follower.confirmFrom(minOnsetDelay, follower.getRoundTrip(now)), now)
 	case sample.IsLeader:
-		c.recordDelay(m.ownDelay, now)
+		c.recordDelay(dropShortDelay(m.ownDelay), now)
 		// The followers cannot see this delay, and only the kernel can tell it from a lack of CPU time.
 		delay, _, last := findBestDelay(sample.Peers, now, (*Peer).getInboundDelay)
 		m.ingressDelay = last.confirmByReference(delay)
@@ -105,13 +115,13 @@ func (m *Monitor) observeLeader(now time.Duration) {
 		delay = 0
 	}
 	if leader.ping.HasOffset {
-		c.recordDelay(max(delay, leader.ping.IngressDelay), now)
+		c.recordDelay(dropShortDelay(max(delay, leader.ping.IngressDelay)), now)
 	}
 }
 
 // isCongested judges the leader against the delay of a link that does not involve it.
 func (c *congestionState) isCongested(reference, minPeriod, now time.Duration) bool {
-	if !c.isLate || now-c.lateSince < minPeriod || c.delay < outlierFactor*reference || c.logRate.hasRisen() ||
+	if c.delay < minCongestedDelay || now-c.lateSince < minPeriod || c.delay < outlierFactor*reference || c.logRate.hasRisen() ||
 		c.logRate.late.seconds == 0 {
 		return false
 	}

@@ -77,11 +77,16 @@ type Socket interface {
 
 // confirmByReference returns how much of delay, which the link to p has, is due to the own end.
 func (p *Peer) confirmByReference(delay time.Duration) time.Duration {
-	if delay < minCongestedDelay || p.Socket == nil {
+	// A shorter one may be that of delayed acknowledgements.
+	return p.confirmFrom(minCongestedDelay, delay)
+}
+
+// confirmFrom returns 0 unless both delay and the reference reach minDelay.
+func (p *Peer) confirmFrom(minDelay, delay time.Duration) time.Duration {
+	if delay < minDelay || p.Socket == nil {
 		return 0
 	}
-	// A shorter one may be that of delayed acknowledgements.
-	if reference := p.Socket.MeasureReferenceDelay(); reference >= minCongestedDelay {
+	if reference := p.Socket.MeasureReferenceDelay(); reference >= minDelay {
 		return min(delay, reference)
 	}
 	return 0
