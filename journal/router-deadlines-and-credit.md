@@ -18,6 +18,8 @@ They refused healthy pipelines below 1,000 commands a second, and gave the healt
 
 **Two goals conflict for an unmodified go-redis.** No healthy pipeline may be refused, and no duplicate may return that 0.6.0 prevented. But 0.6.0 prevented the duplicate of a slow, healthy pipeline of over 5 s only by refusing it.
 A duplicate loses money, and a refusal does not. So a go-redis pipeline counts as delayed where 0.6.0 refused it: once a command has waited for a whole timeout. It is then refused from 4 s on instead of 1.8 s, and never with a declared timeout.
+An independent test then got duplicates from 8 pipelines of 16,000 scripts, whose refusals lasted from 4 s to 5.7 s. A long and slow queue is now refused from 2.5 s on, and without a call to the shard's client.
+A batch of several slots also hid the wait that 0.6.0 had seen at the node, so such a command counts as delayed after 450 ms.
 A client without a name gets the plain rule. If it is an old go-redis, its slow pipeline of over 3 s applies twice, and the changelog says so.
 
 redis-py has a timeout for each write too. 0.6.0 protected it by refusing pipelines with unread input. The router now reads ahead instead.

@@ -24,16 +24,18 @@ const (
 
 // submitBatches sends the next requests of each slot that has none in flight. The slots of one shard share a batch.
 func (c *connection) submitBatches() {
-	w, submittedCount := c.work, len(c.work.batches)
+	w, submittedCount, hasExpired := c.work, len(c.work.batches), c.work.queue.Len() > 0 && c.hasPipelineExpired()
 	for first, wasDeferred := w.queue.StartBatch(); first != nil; first, wasDeferred = w.queue.StartBatch() {
 		if wasDeferred && !first.Request.usesChannels {
 			w.resumedAt = w.now
 		}
 		switch {
+		case hasExpired:
+			c.refuseUnsent(first, errPipelineTimeout)
 		case !w.queue.IsOldest(first) && (first.Request.usesChannels || c.isReplyMemoryFull()):
 			w.queue.DeferBatch(first.Slot)
 		case c.isInputClosed && first.Request.isWrite:
-			c.refuseWrite(first, errInputClosed)
+			c.refuseUnsent(first, errInputClosed)
 		default:
 			c.addToBatch(first)
 		}

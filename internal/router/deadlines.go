@@ -18,6 +18,8 @@ import (
 const (
 	// A request's deadline is at these parts of a client's timeout. A pipeline needs time for the refusals of its remaining commands.
 	replyTimeoutPercent, pipelineTimeoutPercent = 90, 80
+	// backloggedTimeoutPercent replaces pipelineTimeoutPercent of an assumed timeout if the refusals may have far more input to read.
+	backloggedTimeoutPercent = 50
 	// delayDivisor gives the part of the request timeout for which a batch can wait without a fault or an overload.
 	delayDivisor = 4
 	// A client that still waits after assumedTimeoutCount deadlines has outlasted its library's defaults for both the write and the read.
@@ -42,7 +44,12 @@ type pipelineState struct {
 	start time.Time
 	// isDelayed is set once a fault or an overload has delayed a request.
 	isDelayed bool
+	// isBacklogged is set once a request has waited for a whole request timeout in a long queue. It implies isDelayed.
+	isBacklogged bool
 }
+
+var errPipelineTimeout = outcome.NewRefusal(outcome.Timeout).WithDetailf(
+	"the pipeline would exceed its client's timeout, which CLIENT SETTIMEOUT declares; the command was not executed")
 
 // getReplyTimeout returns the time that one request has.
 func (p *timeoutPolicy) getReplyTimeout() time.Duration {
@@ -65,6 +72,8 @@ func (p *timeoutPolicy) computeDeadline(start, now time.Time, pipeline pipelineS
 	case p.declared.CoversPipeline:
 	case p.declared.Duration > 0, p.assumedTimeout == 0, now.Sub(pipeline.start) >= assumedTimeoutCount*limit.Sub(pipeline.start):
 		return deadline
+	case pipeline.isBacklogged:
+		limit = pipeline.start.Add(p.assumedTimeout * backloggedTimeoutPercent / 100)
 	case !pipeline.isDelayed || now.Before(limit):
 		// The client may have set a longer timeout, so its pipeline continues while each batch is fast.
 		limit = selectLater(limit, now.Add(p.requestTimeout/delayDivisor))
@@ -133,10 +142,21 @@ func (c *connection) recordDelay(b *batch) {
 		w.resumedAt = w.now
 	}
 	maxWorkDuration := result.WorkDuration + 2*min(result.WorkDuration, wire.RunningInterval)
-	if isTimeout(result.Err) || w.now.Sub(b.sentAt)-maxWorkDuration >= requestTimeout/delayDivisor ||
-		w.now.Sub(selectLater(b.entries[0].Request.arrival, w.resumedAt)) >= requestTimeout {
+	wait, maxWait := w.now.Sub(selectLater(b.entries[0].Request.arrival, w.resumedAt)), requestTimeout
+	if len(b.otherSlots) > 0 {
+		maxWait /= delayDivisor // The end of a turn returns the other slots, which would otherwise have waited at the node.
+	}
+	if isTimeout(result.Err) || w.now.Sub(b.sentAt)-maxWorkDuration >= requestTimeout/delayDivisor || wait >= maxWait {
 		c.pipeline.isDelayed = true
 	}
+	if wait >= requestTimeout && w.queue.Len() >= maxQueuedCount/2 {
+		c.pipeline.isBacklogged = true
+	}
+}
+
+// hasPipelineExpired reports whether no further request of the pipeline has any time.
+func (c *connection) hasPipelineExpired() bool {
+	return !c.timeouts.computeDeadline(c.work.now, c.work.now, c.pipeline).After(c.work.now)
 }
 
 func isTimeout(err outcome.Error) bool {

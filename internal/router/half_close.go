@@ -36,8 +36,8 @@ func (c *connection) handleReadError(err error) {
 	}
 }
 
-// refuseWrite takes the first request of a batch.
-func (c *connection) refuseWrite(first *entry, refusal outcome.Error) {
+// refuseUnsent takes the first request of a batch.
+func (c *connection) refuseUnsent(first *entry, refusal outcome.Error) {
 	c.refuseSlot(first, 1, refusal)
 	c.socket.Wake() // The round has sent its replies.
 }

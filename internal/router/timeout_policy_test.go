@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/outcome"
 	"github.com/slotkv/slotkv/internal/shardclient"
 	"github.com/slotkv/slotkv/internal/shardclient/wire"
@@ -35,7 +36,7 @@ func TestDeadlineFollowsTheTimeoutOfTheClient(t *testing.T) {
 	} {
 		origin := time.Unix(1, 0)
 		test.policy.requestTimeout = requestTimeout
-		deadline := test.policy.computeDeadline(origin.Add(test.start), origin.Add(test.now), pipelineState{origin, test.isDelayed})
+		deadline := test.policy.computeDeadline(origin.Add(test.start), origin.Add(test.now), pipelineState{start: origin, isDelayed: test.isDelayed})
 		require.Equal(t, test.expected, deadline.Sub(origin), name)
 	}
 }
@@ -61,5 +62,34 @@ func TestOnlyFaultsAndLongQueuesDelayAPipelineUntilItEnds(t *testing.T) {
 		require.Equal(t, test.isDelayed, c.pipeline.isDelayed, name)
 		c.releaseWorkspace()
 		require.Zero(t, c.pipeline, "the state of an idle connection after %s", name)
+	}
+}
+
+func TestSlowPipelineOfGoRedisOnManySlotsLeavesTimeForItsRefusals(t *testing.T) {
+	const millisecond = time.Millisecond
+	for name, test := range map[string]struct {
+		queuedCount int
+		// expectedExpiry is 0 if the pipeline may continue.
+		wait, expectedExpiry time.Duration
+	}{
+		"fast":           {maxQueuedCount, 400 * millisecond, 0},
+		"slow":           {maxQueuedCount, 500 * millisecond, 4 * time.Second},
+		"slow and short": {10, 2 * time.Second, 4 * time.Second},
+		"slow and long":  {maxQueuedCount, 2 * time.Second, 2500 * millisecond},
+	} {
+		c, start := newConnection(newUnconnectedRouter(t)), time.Unix(1, 0)
+		w := c.acquireWorkspace()
+		for range test.queuedCount {
+			w.queue.PushAnswered(new(entry))
+		}
+		c.timeouts.assumedTimeout, c.pipeline.start, w.now = 5*time.Second, start, start.Add(test.wait)
+		c.recordDelay(&batch{entries: []*entry{{Request: request{arrival: start}}}, otherSlots: []slot.ID{1}, sentAt: w.now})
+		var expiry time.Duration
+		for age := 5 * time.Second; age > 0; age -= 100 * millisecond {
+			if w.now = start.Add(age); c.hasPipelineExpired() {
+				expiry = age
+			}
+		}
+		require.Equal(t, test.expectedExpiry, expiry, name)
 	}
 }

@@ -131,7 +131,7 @@ func (s *Shard) Open(ownership OwnershipMachine, replicaConfig replica.Config) (
 	}
 	s.loadClosedPosition()
 	replicaConfig.StateMachine, replicaConfig.ReadClock, replicaConfig.MayApplyInline = stateMachine{s}, s.readExpiryMillis, s.mayApplyInline
-	replicaConfig.Regulator, replicaConfig.Clock = s.config.Regulator, s.clock.Source
+	replicaConfig.Clock, replicaConfig.Regulator = s.clock.Source, s.config.Regulator
 	replicaConfig.EstimateSnapshotBytes = func() int64 { return s.store.EstimateBytes(slot.NewFullSet()) }
 	if s.replica, err = replica.Open(replicaConfig); err != nil {
 		return err

@@ -80,7 +80,7 @@ func init() {
 		},
 		ownsKey: func(key string) bool { return strings.Contains(key, "lock:") },
 		mutants: []mutant{
-			{"a leader compares no clocks", "wrong clocks", "expired", []edit{{"shard/shard.go", "s.readExpiryMillis, s.clock.Source", "s.readExpiryMillis, nil"}}},
+			{"a leader compares no clocks", "wrong clocks", "expired", []edit{{"shard/shard.go", "= s.clock.Source, s.config.Regulator", "= nil, s.config.Regulator"}}},
 			{"a command uses a clock during its check", "wrong clocks", earlyExpiry, []edit{{"shard/clock_check.go", "return verdict != hlc.Checking", "return true"}}},
 			{"a disputed clock sets a TTL", "disputed clocks", earlyExpiry, []edit{
 				{"shard/clock_check.go", "verdict == hlc.Disputed", "false"},
