@@ -77,6 +77,23 @@ Behind 16 waiting commands it is rolled back before it waits, and runs again onc
 The leader's queueing delay shows that state: it rose from under 1 ms to between 10 and 60. So 50 lines compare the delay with that before the move, in place of the [estimate](client-queue.md) of 270 lines.
 The longest write then took 225 and 672 ms on a busy machine, and 1.8 s in a run that was already 0.8 s behind before the move. A factor of 4 over the mean delay missed a source at 90%.
 
+## Results
+
+Each figure is one run of 4 to 10 s with full-size data, on a machine that ran nothing else of ours. Such runs differ by a third, probably with the backlog of compactions, so a row shows several pairs.
+One more pair for C2, on a disturbed host, gave 8,297 to 9,827 and 12,490 to 13,608.
+CPU time is in µs for each operation.
+
+| Target | 0.6.0 | Now | Result |
+| --- | --- | --- | --- |
+| C1: CPU time at 6,250 ops/s on two cores | 350, with 8.4 context switches | 279 and 272, with 3.4 and 3.8 | Missed: the target is 160. The router's part halved. The nodes' did not change. |
+| C2: three nodes on two cores, ops/s | 17,094; 14,465; 14,507 | 23,700; 15,971; 14,461 | Missed. Only the first pair, with routers of 0.6.0 that read from the leader only, reaches 20,000. p99 fell from 195 to 99 ms, and from 231 to 141. |
+| C3: four cores for each node, ops/s | 57,412; 50,808 | 40,261 (under `perf`); 45,690 | Missed, and a regression. Fewer reads reach followers. Direct connections reach the same rate as before. |
+| C4: idle cores at 6,250 ops/s | p50 2.5 ms, nodes 275 µs | p50 1.6 ms, nodes 368 µs | Missed. The pacer's removal trades CPU time for latency. |
+| S5: goodput at 1.5 and 5 times the capacity | not run | 99% on a hot tag, 89 and 91% on a shard | p99 is under 100 ms again after 0.5 s. |
+| Cached data, three nodes on six cores, direct: 50 pipelines of 16 `SET`s, of 16 `GET`s; 256 connections of purchases | 434,278; 710,437; 123,153 | 403,893; 610,047; 104,942 | A regression of 7 to 15%. |
+
+At low load, a quarter of the leader's time is Go's scheduler, and half of a follower's is its log and its Raft connection. Those goroutines are what remains to be merged.
+
 ## Options that were not chosen
 
 | Option | Reason |

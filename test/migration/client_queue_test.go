@@ -105,3 +105,44 @@ func TestWritesDoNotQueueInClientsDuringAMigration(t *testing.T) {
 		})
 	}
 }
+
+// The leader's cores are busy, and its commits become slow during the migration, but no request waits for CPU time.
+func TestClosedLoopWithThinkTimeIsNotRefusedDuringAMigration(t *testing.T) {
+	if !simulator.IsActive() {
+		t.Skip("only the simulator limits the CPU time of a machine")
+	}
+	t.Parallel()
+	const id, connectionCount, thinkTime = 5, 200, 50 * time.Millisecond
+	for _, policy := range []api.DivergencePolicy{api.PolicyThrottle, api.PolicyRefuse} {
+		simulator.RunSubtest(t, fmt.Sprint(policy), func(t *testing.T) {
+			cluster := clustertest.Start(t, clustertest.Options{ShardCount: 2, Hardware: &simulator.Hardware{Cores: 1}})
+			loadKeys(t, cluster.NewClient(), id, 1000, 1024)
+			cluster.RunCLI("import-limit", "--shard", fmt.Sprint(destinationShard), "--bytes-per-second", "100000")
+			leader, followers := cluster.FindOwner(id), cluster.FindFollowers(sourceShard)
+			cluster.GetHost(leader).NeighborShare, cluster.GetHost(leader).BurstDuration = 0.8, time.Millisecond
+			cluster.GetHost(followers[1]).LinkDelay = 20 * time.Millisecond
+			client := redis.NewClient(&redis.Options{Addr: leader.ClientAddress, PoolSize: connectionCount, MaxRetries: -1})
+			defer client.Close()
+			var writers sync.WaitGroup
+			end := time.Now().Add(11 * time.Second)
+			for index := range connectionCount {
+				writers.Go(func() {
+					for time.Sleep(thinkTime * time.Duration(index) / connectionCount); time.Now().Before(end); time.Sleep(thinkTime) {
+						if err := client.Incr(t.Context(), slot.MakeKey(id, fmt.Sprint("counter", index))).Err(); err != nil {
+							t.Errorf("connection %d: %v", index, err)
+							return
+						}
+					}
+				})
+			}
+			time.Sleep(5 * time.Second)
+			started, err := cluster.Admin.StartMigrations(t.Context(), slot.NewSet(id), destinationShard, policy)
+			require.NoError(t, err)
+			time.Sleep(2 * time.Second)
+			cluster.Kill(followers[0])
+			writers.Wait()
+			ended := cluster.WaitForMigration(started[0])
+			require.Equal(t, api.MigrationSucceeded, ended.State, ended.Message)
+		})
+	}
+}

@@ -86,7 +86,9 @@ func TestMissIsReadDirectlyOrElseOffTheLoop(t *testing.T) {
 			}
 			require.Greater(t, scheduler.directCount, readCount/2)
 			require.Less(t, scheduler.directCount, readCount, "no read has filled the page cache")
-			require.False(t, f.device.PollSlowRead() || f.device.PollSlowRead(), "a read is still counted as open")
+			for range 2 {
+				require.False(t, f.device.PollSlowRead(), "a read is still counted as open")
+			}
 		}
 	}
 }
