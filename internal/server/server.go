@@ -175,7 +175,7 @@ func New(config Config) (*Server, error) {
 		sharedWrites:    make(chan *connection, config.MaxClients),
 		connections:     map[int64]*client{},
 		readGroups:      readGroups{byBarrier: map[<-chan struct{}][]pendingTurn{}},
-		waiters:         blocking.NewQueues(),
+		waiters:         blocking.NewQueues(config.Clock),
 		handshakes:      clientconn.NewHandshakeLimiter(config.ClientMemoryBytes),
 		controllerRelay: admin.NewControllerRelay(config.Admin),
 		keylessCalls:    semaphore.NewWeighted(admin.MaxRelayedCount),

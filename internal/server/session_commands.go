@@ -5,7 +5,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/slotkv/slotkv/internal/base/clock"
+	"github.com/slotkv/slotkv/internal/base/hlc"
 	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/resp"
@@ -171,7 +171,10 @@ func writeEcho(c *command.Context) error {
 func writeTime(c *command.Context) error {
 	now := time.Now()
 	if c.Clock != nil {
-		now = clock.ToWallTime(c.Clock.CorrectTime(now)) // A client may derive an expiry from it.
+		var verdict hlc.Verdict
+		if now, verdict = c.Clock.CheckTime(now); verdict == hlc.Disputed {
+			return command.ErrClocksDisagree // A client may derive an expiry from the reply.
+		}
 	}
 	c.Reply.WriteArrayHeader(2)
 	c.Reply.WriteBulkInt(now.Unix())
@@ -204,6 +207,9 @@ func init() {
 		newCommand("tracking", -3, stateful, handleClientTracking,
 			"Requires RESP3. BCAST, PREFIX, REDIRECT and NOLOOP are not supported."),
 		newCommand("caching", 3, stateful, handleClientCaching, ""),
+		newCommand("maint_notifications", -3, stateful, func(*client, [][]byte) error {
+			return command.Error("ERR only a router supports CLIENT MAINT_NOTIFICATIONS")
+		}, "Only on a router, which sends MIGRATING to a connection that has a watch when the router stops."),
 		newCommand("no-evict", 3, 0, replyOK, "Has no effect."),
 		newCommand("no-touch", 3, 0, replyOK, "Has no effect."),
 		newCommand("capa", -3, 0, replyOK, "Has no effect."),
