@@ -115,7 +115,11 @@ func (c *connection) executeBlocking(ctx context.Context, watches *watchSet, att
 		}
 		*hasBlocked, attempt.Payload = true, append(attempt.Payload, result.Detail...)
 	}
-	return c.router.waitOnNode(ctx, *attempt, wait)
+	request := *attempt
+	if !wait.End.IsZero() {
+		request.Deadline = wait.End.Add(c.timeouts.getReplyTimeout())
+	}
+	return c.router.waitOnNode(ctx, request, wait)
 }
 
 // limitPopDeadline shortens the deadline that all calls of one pass over the attempts share.
@@ -161,7 +165,9 @@ func (r *Router) waitOnNode(ctx context.Context, request shardclient.Request, wa
 
 // executeWait repeats a wait that is longer than wire.MaxTimeout.
 func (r *Router) executeWait(ctx context.Context, request shardclient.Request) shardclient.Result {
-	request.Deadline = r.computeWaitDeadline(*request.Wait)
+	if request.Deadline.IsZero() {
+		request.Deadline = r.computeWaitDeadline(*request.Wait)
+	}
 	for {
 		result := r.executeBuffered(ctx, request)
 		if ctx.Err() != nil && result.Err.Kind == outcome.NotExecuted {

@@ -174,6 +174,33 @@ func TestTimeDoesNotDependOnAFailedShard(t *testing.T) {
 	}
 }
 
+func TestLongDeclaredTimeoutOutlastsAShardThatIsDown(t *testing.T) {
+	requireVirtualTime(t)
+	r := startTwoShards(t, router.Config{})
+	client := r.connectClient()
+	client.requireExchange("CLIENT SETTIMEOUT 60000", "+OK")
+	resume := r.pauseShard()
+	time.Sleep(shardclient.DefaultTimeout)
+	r.connectClient().requireExchange("HELLO 2", "*14...", "INCR {b}k", "-UNAVAILABLE shard 0 has no reachable leader...")
+	client.sendCommands("INCR {b}k")
+	time.Sleep(2 * shardclient.DefaultTimeout)
+	resume()
+	client.requireReplies(":1")
+}
+
+func TestDeclaredTimeoutBoundsTheReplyAfterTheEndOfAWait(t *testing.T) {
+	requireVirtualTime(t)
+	r := startTwoShards(t, router.Config{})
+	client := r.connectClient()
+	client.requireExchange("CLIENT SETTIMEOUT 500", "+OK", "SET {b}k 1", "+OK")
+	requireDurationBelow(t, 800*time.Millisecond, func() {
+		client.sendCommands("BLPOP {b}list 0.3")
+		time.Sleep(100 * time.Millisecond)
+		r.pauseShard()
+		client.requireReplies("-UNKNOWNOUTCOME...")
+	})
+}
+
 func TestShardThatIsDownDelaysNoOtherOnASharedConnection(t *testing.T) {
 	requireVirtualTime(t)
 	r := startTwoShards(t, router.Config{})

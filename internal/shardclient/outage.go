@@ -37,9 +37,12 @@ func (s *shardClient) hasLongOutage(now time.Time) bool {
 }
 
 // refuseIfDown ends an unsent call at once in a long outage, because its client's later replies would wait behind it.
-// Waits and listeners outlast outages.
+// Waits and listeners outlast outages. For a client that has declared a longer timeout, an outage is long only after that.
 func (s *shardClient) refuseIfDown(call *Call, now time.Time) (isRefused bool) {
 	if mode := call.Request.Mode; !s.hasLongOutage(now) || s.hasLeader() || mode == wire.ModeWait || mode.Listens() {
+		return false
+	}
+	if isTimeoutDeclared := call.Request.MaxExtension > 0; isTimeoutDeclared && now.Sub(s.outage.start) < call.deadline.Sub(call.submittedAt) {
 		return false
 	}
 	s.outage.lastCallAt = now
