@@ -24,6 +24,7 @@ The cost is a restart: the log is read whole, so a survivor that restarts late i
 - Waiting for admission inside one attempt left Raft's pending index behind for minutes. A refusal now fails the attempt, and Raft asks again.
 - An export compared its limit of 8 GiB with the whole log, so a long outage would have rolled back every migration.
 - Pacing whole appends of 1 MiB used 55% of a simulated link of 20 MiB/s, because each burst made a probe late. In blocks of 128 KiB, 60 MiB took 3.2 s, and the longest write of a neighbor 99 ms.
+- Only entries from the disk were paced, so the last ones came from the cache in one burst. A neighbor then took its link for congested, and a write waited 410 ms. The longest of 10 seeds now takes 122 ms.
 
 ## Admission
 

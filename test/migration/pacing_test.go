@@ -111,7 +111,9 @@ func TestCatchUpKeepsTheQueueOfItsLinkShort(t *testing.T) {
 		}
 		return nil
 	})
-	duration, latencies := time.Since(start), stopWrites()
+	duration := time.Since(start)
+	time.Sleep(time.Second) // The count includes packet headers, so the last entries are still on their way.
+	latencies := stopWrites()
 	t.Logf("%v; p50 %v, longest %v", duration, latencies[len(latencies)/2], latencies[len(latencies)-1])
 	require.Less(t, duration, byteCount*time.Second/linkRate*3/2)
 	require.Less(t, latencies[len(latencies)-1], 200*time.Millisecond)

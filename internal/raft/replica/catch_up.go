@@ -18,10 +18,11 @@ const (
 	catchUpTimeout = 5 * time.Second
 )
 
-// isCatchUp reports whether message is bulk work: its entries come from the disk, and no commit waits for them.
+// isCatchUp reports whether message is bulk work: no commit waits for its entries, and they come from the disk or follow such entries.
 func (c *connection) isCatchUp(message *raftpb.Message) bool {
 	r, entries := c.replica, message.GetEntries()
-	return r.config.Regulator != nil && raftlog.NeedsLoad(entries) && message.GetCommit() >= message.GetIndex()+uint64(len(entries)) &&
+	return r.config.Regulator != nil && len(entries) > 0 && message.GetCommit() >= message.GetIndex()+uint64(len(entries)) &&
+		(raftlog.NeedsLoad(entries) || time.Since(c.catchUpAt) <= catchUpTimeout) &&
 		queryNode(r, func() bool { return r.node.HasQuorumWithout(message.GetTo()) })
 }
 
