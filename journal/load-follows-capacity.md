@@ -37,6 +37,25 @@ before that, an exchange of two equal shards was accepted merely because it chos
 On 30 random clusters of six machines, the highest utilization is within 20% of an exhaustive search's. A plan for 1,000 shards takes 12 to 90 ms on a busy machine, from 3 to 3,000 machines.
 With a noise of 10% and no averaging, uneven machines had 175 transfers in a minute. With it, they had 41 in the minute after the first 20 s, 11 in the next, and 4 in the third.
 
+## Results
+
+Bad operations in the [uneven model](uneven-model.md) on 32 cores, with 24 shards and two starved machines. Each figure is one run, in order of time, and the runs did not alternate with those of 0.6.0.
+The later ones include the other redesigns of this release, so the gain of each is not separated.
+
+| Build | 48,000 ops/s | 72,000 ops/s |
+| --- | --- | --- |
+| 0.6.0 | 5,880; 15,437; 16,730 | 45,785; 80,655; 102,227 |
+| Leaders and successors, with reports every second and routed reads on starved followers | 43,522 | 25,294 |
+| With faster reports, no such reads, and the new admission and pacing | 1,620 | 13,447 |
+| With paced appends to a starved follower | 3,535 | 6,000 |
+
+**The target of 0 is missed.** Leaders now leave a starved machine within 2 s, and the time before the outage had at most 126 failures in the last four runs. Most of the others are of the one shard whose two
+surviving replicas are both starved. No choice of a leader helps it, and its returning replica catches up through the starved leader for 4 to 11 s. With slow links instead, one run at 48,000 ops/s had
+no bad operation until that catch-up, and 2,734 in it. The next step is to move one of such a shard's replicas, or its slots, before a zone fails, and to let a healthy peer serve the catch-up.
+
+Equal machines at 72,000 ops/s had 925 in one run, where 0.6.0 had 0, 36 and 5,629. They fell into the two seconds after the zone's loss, in which no leader was transferred.
+A bulk load of two seconds before the traffic still causes up to about ten transfers.
+
 ## Scatter
 
 Balancing alone cannot scatter, because triples are perfectly balanced. A move that raises the number of peers may leave two machines uneven by a replica, which balancing returns, and no balancing may lower that number.

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/redis/go-redis/v9"
 	"github.com/stretchr/testify/require"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
@@ -312,11 +313,17 @@ func TestOverloadedShardIsRelievedDuringAZoneOutage(t *testing.T) {
 	time.Sleep(10 * time.Second)
 	require.Len(t, c.listEvents(api.EventOutage, "plans and repairs wait"), 1)
 
+	// The clients connect first, so that the overload lasts for all of its time.
+	var connectedClients []*redis.ClusterClient
+	for range 128 {
+		connectedClients = append(connectedClients, c.NewClient())
+		require.NoError(t, connectedClients[len(connectedClients)-1].Incr(t.Context(), slot.MakeKey(0, "key")).Err())
+	}
+	require.Empty(t, c.listEvents(api.EventMigration, "started"))
 	ctx, cancel := context.WithTimeout(t.Context(), 6*time.Second)
 	defer cancel()
 	var clients sync.WaitGroup
-	for index := range 128 {
-		client := c.NewClient()
+	for index, client := range connectedClients {
 		clients.Go(func() {
 			for ctx.Err() == nil { // Its requests may be refused.
 				client.Incr(ctx, slot.MakeKey(slot.ID(index%8), "key"))
