@@ -44,6 +44,8 @@ the [design pages](../docs/design/README.md) describe today's.
 ## The router
 
 - [request-deduplication](request-deduplication.md): A routed write commits its result as one more blind put, in a reused key, which costs 6% to 22% of a small `SET` where `ONCE` costs 170% to 200%.
+- [request-identities](request-identities.md): A client's resend finds its result in the slot, under its deadline, so results migrate and expire with one range deletion.
+- [planned-router-stops](planned-router-stops.md): A stopping router serves open watches for 20 s and tells their clients with `MIGRATING`, and a container's first process becomes an init process so that `SIGUSR2` works there.
 - [router-connections](router-connections.md): A router serves each connection on whichever goroutine has its event, keeps one batch in flight for each slot, and charges a reply to its memory budget while it arrives.
 - [router-deadlines-and-credit](router-deadlines-and-credit.md): The oldest request of a connection has one timeout, and the excess of a shard waits in the router for credit.
 - [router-restarts-and-storms](router-restarts-and-storms.md): A child process takes each connection between its requests, and new connections leave gaps for established ones.
@@ -100,6 +102,7 @@ the [design pages](../docs/design/README.md) describe today's.
 - [peer-transport](peer-transport.md): Control calls use HTTP, and data uses raw streams.
 - [oldest-peer](oldest-peer.md): A leader commits cluster version 4 before its first leader term, so no writer checks for an earlier one.
 - [version-hold](version-hold.md): An operator holds the cluster version in a section of the catalog, which the previous release stores without knowing it.
+- [check-of-pops-hold-and-gate](check-of-pops-hold-and-gate.md): An independent check of the shared pops, the hold, the floor at cluster version 6, the changed fault tests and the gate.
 
 ## Migration
 
@@ -137,6 +140,7 @@ the [design pages](../docs/design/README.md) describe today's.
 ## Operation
 
 - [commit-timestamps](commit-timestamps.md): One order across shards, the cut of a backup, and wrong clocks.
+- [agreed-time](agreed-time.md): The time moves only as far as a majority of the listed machines requires, and a leader checks its clock on every quorum round.
 - [change-log](change-log.md): Spans, segments and rolling bases, with their cost.
 - [backup-format](backup-format.md): Shards write their own parts, as chunks that later backups reuse.
 - [parallel-snapshot-reads](parallel-snapshot-reads.md): Verify and backup read several ranges concurrently.

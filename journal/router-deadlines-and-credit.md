@@ -18,6 +18,8 @@ They refused healthy pipelines below 1,000 commands a second, and gave the healt
 
 **Two goals conflict for an unmodified go-redis.** No healthy pipeline may be refused, and no duplicate may return that 0.6.0 prevented. But 0.6.0 prevented the duplicate of a slow, healthy pipeline of over 5 s only by refusing it.
 A duplicate loses money, and a refusal does not. So a go-redis pipeline counts as delayed where 0.6.0 refused it: once a command has waited for a whole timeout. It is then refused from 4 s on instead of 1.8 s, and never with a declared timeout.
+An independent test then got duplicates from 8 pipelines of 16,000 scripts, whose refusals lasted from 4 s to 5.7 s. A long and slow queue is now refused from 2.5 s on, and without a call to the shard's client.
+A batch of several slots also hid the wait that 0.6.0 had seen at the node, so such a command counts as delayed after 450 ms.
 A client without a name gets the plain rule. If it is an old go-redis, its slow pipeline of over 3 s applies twice, and the changelog says so.
 
 redis-py has a timeout for each write too. 0.6.0 protected it by refusing pipelines with unread input. The router now reads ahead instead.
@@ -42,6 +44,8 @@ At first, an upload that is long by itself was refused while it waited for other
 ## Batches of several slots
 
 A node ends a batch after a large result, so one batch for 40 reads of 70 KB would take 40 round trips. A connection therefore limits its batches to the commands that the last one completed, and doubles that limit after a full one.
+At first it did so after the end of a turn too. 300 slow scripts then became 300 batches, and the oldest expired behind the others. A connection now has about 32 batches for a shard at most.
+The remainders of two batches also formed the next ones in the order of their results, which could put the oldest command behind 90 others. Ready slots are now sorted by age.
 A timeout of a batch may be due to one locked slot. Its other slots are sent again alone, which costs a stalled shard with a leader a second timeout.
 
 ## Overload of a router
@@ -54,3 +58,18 @@ A router without a balancer closes no connection, because its clients could only
 The node that runs a script now has its messages forwarded, and the router's 332 lines for holding replies are gone. A note of the slot and ID is enough, because slot 0 reads the outbox itself.
 The ID of a rolled-back message can be used again, so only IDs that the sweeper has read are confirmed.
 The first rule for a backlog counted a request that hung in an outage of slot 0, and refused scripts then.
+
+## Measurements
+
+`test/routerload/measure_rates.py` ran three times on a quiet machine of 32 cores, alternating with 0.6.0. The ranges cover the runs.
+
+| Load | Routed rate over direct, 0.6.0 | Now | Router's CPU time for a command, 0.6.0 | Now |
+| --- | --- | --- | --- | --- |
+| `SET`, one connection, pipelines of 1,000 | 0.51 to 0.56 | 0.62 to 0.68 | 7 to 10 µs for all pipelines | 1.4 to 3.8 µs |
+| `GET`, the same | 0.45 to 0.47 | 0.66 to 0.73 | | |
+| `SET`, 50 connections, pipelines of 16 | 0.31 to 0.35 | 0.57 to 0.60 | | |
+| `GET`, the same | 0.34 to 0.35 | 0.61 to 0.64 | | |
+| `GET`, 500 connections | | about 1 | 35 to 39 µs | 20 to 23 µs |
+| purchases, 25,000 a second | | | 41 to 42 µs | 24 to 25 µs |
+
+**The goal of 0.8 is missed.** The ratios also gain from direct rates that were about a fifth lower than those of 0.6.0 at the time. With 50 connections, the routed rate itself rose from about 160,000 to 210,000 for `SET`, and from 230,000 to 360,000 for `GET`.

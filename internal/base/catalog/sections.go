@@ -10,6 +10,22 @@ import (
 // RequiredWatches names the keys that EXEC may write only if its connection watches them.
 var RequiredWatches = defineSection[KeyPatterns]("required_watches", backedUp)
 
+// RequiredIdentities names the keys that only REQUEST and ONCE may write. It needs clusterversion.RequestIdentities.
+var RequiredIdentities = defineSection[KeyPatterns]("required_identities", backedUp)
+
+// PatternSection is a section that restricts the writes to some keys.
+type PatternSection struct {
+	Section[KeyPatterns]
+	// FlagName is the flag of `slotkv settings` that adds a pattern, and Restriction completes its help text.
+	FlagName, Restriction string
+}
+
+// PatternSections lists all of them.
+var PatternSections = []PatternSection{
+	{RequiredWatches, "require-watch", "EXEC may write only if its connection watches them"},
+	{RequiredIdentities, "require-identity", "only a client package, REQUEST or ONCE may write"},
+}
+
 // Value is the decoded form of a section. A later release may add fields to it, but may not change their types.
 type Value interface{ Validate() error }
 
@@ -57,6 +73,9 @@ func (c Change) Validate() error {
 	}
 	return validate(c.Value)
 }
+
+// GetName returns the Change.Section of s.
+func (s Section[V]) GetName() string { return s.name }
 
 // DecodeValue returns the zero value if the section was never set.
 func (s Section[V]) DecodeValue(c Catalog) (value V) {

@@ -52,6 +52,8 @@ type export struct {
 	changes  changeReader
 	throttle *writeThrottle
 	versions versionGuard
+	// wakeupLimit is set while the hold waits for the clients that are woken before it.
+	wakeupLimit time.Time
 	// hasEstimateTimedOut ends the estimates of the progress, which delay all events.
 	hasEstimateTimedOut bool
 	hasShortenedBacklog bool
@@ -166,6 +168,11 @@ func (x *export) FindBusiestSlot() slot.ID {
 }
 
 func (x *export) Send(entry *protocol.Entry) {
+	// Only the cutover needs a short backlog. A prediction alone cannot replace the limit, because a backlog can fill within one commit.
+	if entry.Kind == protocol.KindImportChanges && !entry.IsAwaitingRelease && !x.hasShortenedBacklog {
+		x.hasShortenedBacklog = true
+		x.leader.ShortenBacklog(x.lifetime)
+	}
 	if x.outbox == nil {
 		var connection context.Context
 		connection, x.disconnect = context.WithCancel(x.lifetime)

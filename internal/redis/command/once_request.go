@@ -48,9 +48,11 @@ func splitOnceArguments(args [][]byte) (unit timeUnit, timeArgument []byte, wrap
 func (c *Context) parseOnceRequest(args [][]byte) (request onceRequest, err error) {
 	unit, timeArgument, _ := splitOnceArguments(args)
 	request = onceRequest{tokenKey: args[1], hasDeadline: unit.isAbsolute}
-	request.endMillis, err = unit.parseExpiry(timeArgument, 1, c.NowMillis, "once")
+	request.endMillis, err = unit.parseTime(c, timeArgument, 1, "once")
 	switch {
 	case err != nil:
+	case c.IsTimeDisputed:
+		err = ErrClocksDisagree
 	case request.hasDeadline && request.endMillis > c.NowMillis+maxDeadlineDays*24*3600*1000:
 		err = Errorf("ERR ONCE deadline is more than %d days ahead; EXAT takes Unix seconds, and PXAT milliseconds", maxDeadlineDays)
 	}
