@@ -42,7 +42,7 @@ type shardHost struct {
 	countClientBytes func() int64
 	getQueueDelay    func() time.Duration
 	lacksCPUTime     func() bool
-	hasWokenClient   func(slot.ID) bool
+	hasWokenClient   func(slot.ID, time.Time) bool
 	clientMemory     *membudget.Budget
 	memoryBytes      int64
 	diskReserveBytes int64
@@ -51,7 +51,7 @@ type shardHost struct {
 	controllers      *transport.Group
 	regulator        *transfer.Regulator
 	snapshotGate     *rebuild.Gate
-	clocks           clockMonitor
+	clocks           *clockMonitor
 	// current is nil on a spare.
 	current atomic.Pointer[hostedShard]
 	// leaderChangedAt is nil until the replica has reported a leader or a term.
@@ -92,7 +92,7 @@ func (h *shardHost) OpenShard(group string, assignment api.Assignment) (controll
 
 		ScriptTimeLimit: h.scriptTimeLimit,
 		PhysicalClock:   h.clocks.physical,
-		ConfirmClock:    func() { h.clocks.confirmBeforeLeading(logger) },
+		ConfirmClock:    h.clocks.confirmBeforeLeading,
 
 		LocateOwner:      h.view.LocatePeer,
 		OnIsolation:      h.view.ObserveIsolation,

@@ -56,6 +56,7 @@ type connection struct {
 	principal        *shardclient.Principal
 	releasePrincipal func()
 	handshake        compat.Handshake
+	maintenance      maintenanceState
 
 	// These are nil outside MULTI, without WATCH and without CLIENT TRACKING.
 	transaction *queuedTransaction
@@ -163,6 +164,7 @@ func (c *connection) runRound() {
 	c.processInput()
 	c.readAheadForClient()
 	c.deliverPushes()
+	c.advanceStop()
 	c.sendReplies()
 	c.isDraining = c.isDraining || c.router.isStopping.Load() && c.isBetweenRequests()
 	c.closeIfShed()

@@ -28,6 +28,7 @@ import (
 // A heartbeat holds the member ID of the successor in log term, and the successor's MsgPreVote or MsgVoteResp may have the context "successor".
 // A heartbeat holds in index the index after which the leader retains its log.
 // MsgReadIndex and its answer hold an ID in index. The answer holds the leader's Unix milliseconds in log term.
+// Appends, heartbeats and their responses carry times, as clock_exchange.go describes.
 // Types 128 and 129 are a ping and its answer, whose context is a degradation.Ping.
 const (
 	wireVersion = 1

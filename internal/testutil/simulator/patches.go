@@ -67,7 +67,8 @@ func patchSystemAccess(o mutationtest.Overlay, library string) error {
 		o.Prepend(library+"/net/dial.go", "return SimulationDial(ctx, address)", "DialContext"),
 		o.Prepend(library+"/net/dial.go", "return SimulationListen(address)", "Listen"),
 		o.Prepend(library+"/os/proc.go", "if SimulationExit != nil { SimulationExit(code) }", "Exit"),
-		o.Prepend(library+"/os/exec.go", "return 1", "Getpid"),
+		// A router takes pid 1 for the first process of a container.
+		o.Prepend(library+"/os/exec.go", "return 2", "Getpid"),
 		// The targets of these links contain the real process ID and directory. Their lengths would shift the heap's
 		// addresses, which determine the order of a map with pointer keys.
 		o.Prepend(library+"/os/stat.go", `if name == "/dev/fd" || name == "`+DirectoryAlias+`" { return Stat(name) }`, "Lstat"),
@@ -117,7 +118,7 @@ func importRuntime(o mutationtest.Overlay, path, packageName string, otherPaths 
 	return o.Replace(path, "package "+packageName+"\n\n", "package "+packageName+imports+"\n\n")
 }
 
-// separateProcessState gives each simulated process its own failpoints and clock offset, and each test its own durability markers.
+// separateProcessState gives each simulated process its own failpoints and clock faults, and each test its own durability markers.
 func separateProcessState(o mutationtest.Overlay) error {
 	failpoints := GetSourcePath("rpc/failpoint/enabled.go")
 	o[GetSourcePath("rpc/failpoint/simulation_overlay.go")] = "package failpoint\n\nimport \"sync\"\n\n" +
@@ -128,10 +129,7 @@ func separateProcessState(o mutationtest.Overlay) error {
 		// A timer of the kernel would run in real time.
 		o.Prepend(GetSourcePath("base/eventloop/waiter.go"), "time.Sleep(duration); return w.Yield()", "Sleep"),
 		importRuntime(o, wallClock, "clock"),
-		o.Replace(wallClock, "var OffsetMillis atomic.Int64", `var OffsetMillis processOffsets
-type processOffsets [1 << 16]atomic.Int64
-func (p *processOffsets) Load() int64 { return p[simulation.SimulationGetProcess()].Load() }
-func (p *processOffsets) Store(millis int64) { p[simulation.SimulationGetProcess()].Store(millis) }`),
+		o.Replace(wallClock, "var processFaults atomic", "var processFaults [1 << 16]atomic", "&processFaults", "&processFaults[simulation.SimulationGetProcess()]"),
 		importRuntime(o, references, "transport"),
 		o.Prepend(references, "return time.Duration(simulation.SimulationMeasureQueueing())", "MeasureReferenceDelay"),
 		importRuntime(o, failpoints, "failpoint"),

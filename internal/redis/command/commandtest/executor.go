@@ -33,6 +33,8 @@ const StartMillis = 1_700_000_000_000
 type Executor struct {
 	// RequiredWatchPattern matches the keys that require a watch, unless it is empty.
 	RequiredWatchPattern string
+	// IdentityPatterns match the keys that require an identity.
+	IdentityPatterns [][]byte
 	// ClusterVersion replaces clusterversion.Latest unless it is 0.
 	ClusterVersion clusterversion.Version
 
@@ -132,6 +134,7 @@ func (e *Executor) RunOnSlot(id slot.ID, run func() error) error {
 	})
 	if err != nil && !e.txn.IsAborted() {
 		e.Context.ReplayExpirations()
+		e.Context.StoreRequestFailure(err)
 	}
 	e.commit()
 	e.Context.Txn = nil
@@ -298,10 +301,15 @@ func (e *Executor) CommitPart(c *command.Context, _ func() [][]byte) error {
 	e.commit()
 	e.overlay.Begin(&e.txn, id)
 	if e.OnPartialCommit != nil {
+		// It may have used another executor on the store, with which a shard would share the counters.
+		defer func() { e.counters.Load(keyspace.ReadCounters(&e.txn)) }()
 		return e.OnPartialCommit()
 	}
 	return nil
 }
+
+// ListIdentityPatterns implements command.Host.
+func (e *Executor) ListIdentityPatterns() [][]byte { return e.IdentityPatterns }
 
 // RequiresWatch implements command.Host.
 func (e *Executor) RequiresWatch(key []byte) bool {
