@@ -62,7 +62,7 @@ One shard without its third replica. A real-time thread takes 65% of the followe
   It now counts bytes and is proportional to the lag.
 - **A successor that lags limits nobody.** A hint would otherwise cost availability.
 - **A follower with a slow disk synced once for each read,** which under TLS is one message. Beside a leader that committed without it, its socket fell seconds behind. It then took that input for heartbeats, and refused pre-votes for 4.5 s.
-  It now writes on the reading goroutine only while its socket is empty.
+  It now writes on the reading goroutine only while its socket is empty. With syncs of 20 ms on one of three machines and a paused zone, at 5,000 operations a second, 0.6.0 had 12,765 bad operations and this round's build none.
 
 A zone's loss beside a starved machine still costs thousands of operations in the stress model, at 8,400 a second: 9,283 in one run of 0.6.0, and 7; 1,129; 1,734; 2,721; 4,953; 6,433 and 39,210 in seven later ones.
 In the traced run the failures were on the healthy machine, whose backlogged leader shared its core equally with five other nodes.

@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/slotkv/slotkv/internal/server/auth"
 	"github.com/slotkv/slotkv/internal/testutil/clustertest"
 	"github.com/slotkv/slotkv/internal/testutil/simulator"
 )
@@ -28,8 +29,9 @@ type limitedShard struct {
 	client                *redis.Client
 }
 
-func startLimitedShard(t *testing.T, hardware simulator.Hardware) *limitedShard {
-	s := &limitedShard{t: t, Cluster: clustertest.Start(t, clustertest.Options{MachinesPerZone: 1, Hardware: &hardware})}
+func startLimitedShard(t *testing.T, hardware simulator.Hardware, serverArgs ...string) *limitedShard {
+	options := clustertest.Options{MachinesPerZone: 1, Hardware: &hardware, NodeArgs: serverArgs, ControllerArgs: serverArgs}
+	s := &limitedShard{t: t, Cluster: clustertest.Start(t, options)}
 	followers := s.FindFollowers(0)
 	s.leader, s.first, s.second = s.FindLeader(0), followers[0], followers[1]
 	s.client = redis.NewClient(&redis.Options{Addr: s.StartRouter().ClientAddress, PoolSize: 4096, MaxRetries: -1})
@@ -188,10 +190,12 @@ func TestStarvedFollowerGetsFewerMessages(t *testing.T) {
 
 // A follower that synced each read by itself fell seconds behind, and took that input for the leader's heartbeats.
 func TestFollowerWithASlowDiskKeepsUpWithItsSocket(t *testing.T) {
-	s := startLimitedShard(t, simulator.Hardware{})
-	simulator.GetWorld().FindProgram(s.GetHandle(s.first).PID).SetSyncLatency(100 * time.Millisecond)
-	value := strings.Repeat("v", 64<<10)
-	s.runLoad(4*time.Second, 40, func(ctx context.Context) error { return s.client.Set(ctx, "key", value, 0).Err() })
+	// Under TLS, a read returns one message.
+	directory := t.TempDir()
+	require.NoError(t, auth.IssueCertificates(directory, []string{"127.0.0.1"}, time.Hour))
+	s := startLimitedShard(t, simulator.Hardware{}, "--tls-dir", auth.GetHostDirectory(directory, "127.0.0.1"), "--plaintext-clients")
+	simulator.GetWorld().FindProgram(s.GetHandle(s.first).PID).SetSyncLatency(20 * time.Millisecond)
+	s.runLoad(4*time.Second, 200, s.writeValue)
 	s.Pause(s.leader)
 	startedAt := time.Now()
 	s.FindLeader(0, s.leader)
