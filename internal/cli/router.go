@@ -49,6 +49,8 @@ func newRouterCommand() *cobra.Command {
 		"read from the replica in --zone instead of the leader, which saves traffic between zones and costs CPU time")
 	flags.DurationVar(&config.RequestTimeout, "request-timeout", shardclient.DefaultTimeout,
 		"time after which a request gets an error; keep it below the clients' timeouts")
+	flags.DurationVar(&config.StopGracePeriod, "stop-grace-period", router.DefaultStopGracePeriod,
+		"time for which open watches and transactions are served after SIGTERM; the exit can take 5s more")
 	flags.DurationVar(&config.SlowThreshold, "slowlog-threshold", server.DefaultSlowThreshold,
 		"latency from which a request enters SLOWLOG; negative disables it")
 	flags.IntVar(&config.MaxClients, "max-clients", 0, "limit on client connections (default 100000, if the limit on open files allows)")
@@ -71,6 +73,8 @@ func validateRouterConfig(config *router.Config) error {
 		return fmt.Errorf("--request-timeout is %v, expected at least %v", config.RequestTimeout, minRouterTimeout)
 	case config.Shards.PrefersLocalReads && config.Shards.Zone == "":
 		return errors.New("--local-reads needs --zone")
+	case config.StopGracePeriod < 0:
+		return fmt.Errorf("--stop-grace-period is %v, expected a positive duration", config.StopGracePeriod)
 	case config.MaxClients < 0:
 		return fmt.Errorf("--max-clients is %d, expected a positive number", config.MaxClients)
 	case config.ClientMemoryBytes < minRouterMemoryBytes:

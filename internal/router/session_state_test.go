@@ -18,7 +18,7 @@ import (
 func TestEachFieldOfASessionIsHandedOverOrListedAsLocal(t *testing.T) {
 	for structType, fields := range map[reflect.Type]struct{ handedOver, local string }{
 		reflect.TypeFor[connection](): {
-			"socket identity input ownTimeout userTimeout protocol role isRoleKnown principal releasePrincipal handshake transaction watches tracking subscriptions " +
+			"socket identity input ownTimeout userTimeout protocol role isRoleKnown principal releasePrincipal handshake maintenance transaction watches tracking subscriptions " +
 				"shardChannelCount suspendedBlock",
 			"router work parser isInputIncomplete barriers barriersAdvancedOffset inputArrivedAt repliedAt maxBatchCount pipeline timeouts taskTimeout isTaskWrite pushes " +
 				"taskDeadline isSubscribing isHandingOver idleSince isInputClosed isShed isDraining isAborted",

@@ -62,6 +62,8 @@ type execution struct {
 	deferredExpiryCount int
 	// earlierReportCount is the part of slices.reportCount that precedes the present run.
 	earlierReportCount int
+	// clockReadAt is the result of time.Now that the present run has converted to its time.
+	clockReadAt time.Time
 }
 
 var executionPool = sync.Pool{New: func() any {
@@ -185,7 +187,10 @@ func (x *execution) runLocked(c *command.Context) Result {
 		return result
 	}
 	// The clock is read under the lock, after every wait, so time follows the order of execution.
-	c.NowMillis, c.ClusterVersion = x.leader.shard.readExpiryMillis(), x.leader.shard.GetReplica().GetClusterVersion()
+	if !x.readCommandTime(c) {
+		return Result{Status: statusHeld}
+	}
+	c.ClusterVersion = x.leader.shard.GetReplica().GetClusterVersion()
 	c.ArrivalMillis, c.IsDiskFull = x.leader.shard.toExpiryMillis(r.Arrival), x.leader.shard.IsDiskFull()
 	// A write command that changes nothing, such as the retry of a ONCE, is answered on a full disk.
 	x.txn.IsReadOnly = r.IsDryRun || r.IsWrite && !r.FreesSpace && c.IsDiskFull
@@ -194,7 +199,7 @@ func (x *execution) runLocked(c *command.Context) Result {
 	if err != nil && !x.isHeld(err) && !x.IsAborted() {
 		// The error may depend on the expiry of keys, which is therefore logged.
 		c.Reply.Truncate(mark)
-		_ = x.txn.Run(func() error { c.ReplayExpirations(); return nil }) // Only an abort fails it.
+		_ = x.txn.Run(func() error { c.ReplayExpirations(); c.StoreRequestFailure(err); return nil }) // Only an abort fails it.
 	}
 	result, attempt := Result{Err: err}, x.prepareAttempt(c, err)
 	x.isCommitting = true
@@ -233,6 +238,7 @@ func (x *execution) runLocked(c *command.Context) Result {
 		c.VisitStoredTokens(func(key []byte, startMillis, expireAtMillis int64) {
 			x.leader.tokenCommits.addToken(key, tokenCommit{result.CommitFuture, startMillis, expireAtMillis - startMillis})
 		})
+		x.recordRelativeExpiries(c, result.CommitFuture)
 		if c.LacksRequiredWatch {
 			x.leader.shard.unwatchedWriteCount.Add(1)
 		}

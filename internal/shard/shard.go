@@ -50,8 +50,8 @@ type Config struct {
 	OnCommit func(latency time.Duration)
 	// IsDiskFull makes the leader refuse writes that do not free space.
 	IsDiskFull func() bool
-	// HasWokenClient, if set, reports whether a blocked command on a slot has been woken and has not run yet. It must not block.
-	HasWokenClient func(slot.ID) bool
+	// HasWokenClient, if set, reports whether a blocked command on a slot has been woken before limit and has not run yet.
+	HasWokenClient func(id slot.ID, limit time.Time) bool
 	// GetQueueDelay, if set, is returned by the method of that name.
 	GetQueueDelay func() time.Duration
 	// ClientMemory, if set, bounds the memory of all running scripts and sorts.
@@ -60,7 +60,7 @@ type Config struct {
 	ScriptTimeLimit time.Duration
 	// PhysicalClock, if set, replaces the wall clock in the commit timestamps, and once it is confirmed in expiry.
 	PhysicalClock *hlc.PhysicalClock
-	// ConfirmClock, if set, precedes each leader term. It may block briefly while PhysicalClock is unconfirmed.
+	// ConfirmClock, if set, precedes each leader term. It may block briefly while PhysicalClock is unconfirmed or being checked.
 	ConfirmClock func()
 	// Regulator, if set, paces the catch-up and the rebuild of another replica.
 	Regulator *transfer.Regulator
@@ -116,14 +116,14 @@ func New(config Config) *Shard {
 	s := &Shard{config: config, store: config.Store, isOpen: make(chan struct{})}
 	s.slots.Store(&slotRoles{})
 	s.SetCatalog(nil)
-	s.clock.Source = config.PhysicalClock
+	s.attachClock(config.PhysicalClock)
 	s.history.lostAt = map[slot.ID]time.Time{}
 	s.load.keyCounts = map[string]uint64{}
 	s.election.Store(&election{since: time.Now()})
 	return s
 }
 
-// Open loads the ownership state and starts the replica. It sets StateMachine, ReadClock and MayApplyInline of replicaConfig.
+// Open loads the ownership state and starts the replica. It sets StateMachine, the clocks and MayApplyInline of replicaConfig.
 func (s *Shard) Open(ownership OwnershipMachine, replicaConfig replica.Config) (err error) {
 	s.ownership = ownership
 	if err := ownership.LoadOwnership(); err != nil {
@@ -131,7 +131,7 @@ func (s *Shard) Open(ownership OwnershipMachine, replicaConfig replica.Config) (
 	}
 	s.loadClosedPosition()
 	replicaConfig.StateMachine, replicaConfig.ReadClock, replicaConfig.MayApplyInline = stateMachine{s}, s.readExpiryMillis, s.mayApplyInline
-	replicaConfig.Regulator = s.config.Regulator
+	replicaConfig.Clock, replicaConfig.Regulator = s.clock.Source, s.config.Regulator
 	replicaConfig.EstimateSnapshotBytes = func() int64 { return s.store.EstimateBytes(slot.NewFullSet()) }
 	if s.replica, err = replica.Open(replicaConfig); err != nil {
 		return err

@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/testutil/clustertest"
 )
 
 // In each of these scripts a client library drops its WATCH. Without --require-watch they can lose an update.
@@ -45,9 +47,35 @@ func TestPopsOnManySlotsGetNoError(t *testing.T) {
 	}
 }
 
+// These load the machine, so they run alone.
+func TestRouterServesSlowPipelinesUploadsAndManyBusyConnections(t *testing.T) {
+	binaryDirectory := buildBinaries(t)
+	for _, name := range []string{
+		"router_refuses_slow_pipeline", "redis_py_pipeline_with_unread_input_is_refused", "upload_beside_small_writes_never_succeeds",
+		"starved_router_answers_late",
+	} {
+		t.Run(name, func(t *testing.T) {
+			result, output := runScript(t, binaryDirectory, name)
+			require.Equal(t, resultPassed, result, output)
+		})
+	}
+}
+
 func TestTimeIsTheClockOfExpiry(t *testing.T) {
 	t.Parallel()
 	result, output := runScript(t, buildBinaries(t), "time_differs_from_expiry_clock")
+	require.Equal(t, resultPassed, result, output)
+}
+
+func TestUnconfirmedLeaderExpiresNoKeyEarly(t *testing.T) {
+	t.Parallel()
+	result, output := runScript(t, buildBinaries(t), "unconfirmed_leader_expires_keys_early")
+	require.Equal(t, resultPassed, result, output)
+}
+
+func TestTopologyMachineReturnsToThePreviousRelease(t *testing.T) {
+	t.Setenv("SLOTKV_0_6_BINARY", clustertest.BuildRelease(t, release060Commit))
+	result, output := runScript(t, buildBinaries(t), "topology_machine_returns_to_previous_release")
 	require.Equal(t, resultPassed, result, output)
 }
 

@@ -6,12 +6,10 @@ package knownbugs
 var bugsSinceRelease050 = []knownBug{
 	// Wrong answers.
 	{script: "once_applies_after_its_ttl"},
-	{script: "unconfirmed_leader_expires_keys_early"},
 	{script: "command_passes_pop_on_several_slots"},
 	{script: "push_passes_waits_of_another_router"},
 
 	// Outages.
-	{script: "router_refuses_slow_pipeline"},
 	{script: "jitter_limits_backlog_after_burst", dependsOnTiming: true},
 
 	// Other broken promises.

@@ -27,6 +27,8 @@ const (
 	LinkReports = Feature(Release070)
 	// PreparedMigrations keep streaming after their copy, until an entry of the source's log releases them.
 	PreparedMigrations = Feature(Release070)
+	// RequestIdentities are the slot records that hold the results of REQUEST, and the catalog's keys that require one.
+	RequestIdentities = Feature(Release070)
 )
 
 // Supports reports whether a group or a peer of version v understands feature.

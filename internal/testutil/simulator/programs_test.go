@@ -137,7 +137,7 @@ func TestClockJumpsInOneProgram(t *testing.T) {
 	require.NoError(t, faulthook.ShiftClock(directory, 7*time.Millisecond))
 	measureOffset := func() int {
 		time.Sleep(time.Second)
-		return int(clock.ToUnixMillis(time.UnixMilli(0)))
+		return int(clock.ToWallTime(time.UnixMilli(0)).UnixMilli())
 	}
 	program := requireWorld(t).StartProgram([]string{faulthook.DirectoryVariable + "=" + directory}, measureOffset)
 	require.Zero(t, measureOffset())
