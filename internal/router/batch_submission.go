@@ -140,6 +140,7 @@ func (c *connection) submitBatch(b *batch) {
 	r, request := &first.Request, &b.call.Request
 	b.sentAt, b.memory.Budget, b.call.Handler, *request = c.work.now, &c.router.memory, b, c.newShardRequest(r.mode, r.payload)
 	request.Slot, request.Tag, request.CommandCount, request.Deadline = first.Slot, uint64(r.tag), r.commandCount, c.computeBatchDeadline(first)
+	request.MaxExtension = c.timeouts.computeMaxExtension(request.Deadline, c.pipeline)
 	request.AllowsFollower, request.IsDeterministic = true, r.isDeterministic && len(b.entries) == 1
 	for _, e := range b.entries {
 		request.IsWrite, request.AllowsFollower = request.IsWrite || e.Request.isWrite, request.AllowsFollower && e.Request.allowsFollower

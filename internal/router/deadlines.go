@@ -64,6 +64,15 @@ func (p *timeoutPolicy) getMaxExtension() time.Duration {
 	return p.declared.Duration * (100 - replyTimeoutPercent) / 200
 }
 
+// computeMaxExtension is getMaxExtension, but also ends the extension of a delayed pipeline's deadline before an assumed timeout.
+func (p *timeoutPolicy) computeMaxExtension(deadline time.Time, pipeline pipelineState) time.Duration {
+	remaining := pipeline.start.Add(p.assumedTimeout * replyTimeoutPercent / 100).Sub(deadline)
+	if p.declared.Duration == 0 && pipeline.isDelayed && remaining > 0 {
+		return remaining
+	}
+	return p.getMaxExtension()
+}
+
 // computeDeadline returns the deadline of a request whose timeout began at start, and which is sent at now.
 func (p *timeoutPolicy) computeDeadline(start, now time.Time, pipeline pipelineState) time.Time {
 	deadline := start.Add(p.getReplyTimeout())

@@ -93,3 +93,12 @@ func TestSlowPipelineOfGoRedisOnManySlotsLeavesTimeForItsRefusals(t *testing.T) 
 		require.Equal(t, test.expectedExpiry, expiry, name)
 	}
 }
+
+func TestWorkExtendsNoDelayedPipelineBeyondAnAssumedTimeout(t *testing.T) {
+	policy, start := timeoutPolicy{assumedTimeout: 5 * time.Second}, time.Unix(1, 0)
+	delayed := pipelineState{start: start, isDelayed: true}
+	require.Equal(t, 500*time.Millisecond, policy.computeMaxExtension(start.Add(4*time.Second), delayed))
+	require.Zero(t, policy.computeMaxExtension(start.Add(4*time.Second), pipelineState{start: start}))
+	require.Zero(t, policy.computeMaxExtension(start.Add(time.Minute), delayed))
+	require.Zero(t, new(timeoutPolicy).computeMaxExtension(start.Add(time.Second), delayed))
+}
