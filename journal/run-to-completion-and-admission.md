@@ -79,7 +79,7 @@ The longest write then took 225 and 672 ms on a busy machine, and 1.8 s in a run
 
 ## Results
 
-Each figure is one run of 4 to 10 s with full-size data, on a machine that ran nothing else of ours. Such runs differ by a third, probably with the backlog of compactions, so a row shows several pairs.
+Each figure is one run of 4 to 10 s with full-size data, on an otherwise idle virtual machine. Such runs differ by a third, probably with the backlog of compactions, so a row shows several pairs.
 One more pair for C2, on a disturbed host, gave 8,297 to 9,827 and 12,490 to 13,608.
 CPU time is in µs for each operation.
 
