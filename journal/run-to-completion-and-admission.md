@@ -24,7 +24,7 @@ Further loops start while the backlog is worth more than a wakeup.
 
 Package `base/eventloop` serves both processes. Its `Waiter` parks a loop in the runtime's poller with one wakeup for each wait, and only its timer needs a patch in the simulator.
 Its `RoundInterval` is 0 with idle cores, and rises to 1 ms on a busy machine. A loop whose last round had several requests sleeps until that interval has passed.
-On a node the interval is at most the time in which 10 commands run. Without that limit, 50 pipelines of 16 `SET`s lost a quarter of their rate.
+On a node the interval is at most the time in which 10 commands run, because a larger batch saves little and delays clients that wait for their replies.
 
 ## The contract between routers and nodes
 
@@ -37,7 +37,7 @@ A node waits that long in a burst, and never starts a request later. It drops a 
 it sends the call again if its client can wait, and otherwise passes the refusal on.
 
 **Queueing delay.** Each final reply, also that of a ping, carries the node's recent wait for a turn. Routers choose the replica for a read by it.
-The reply also says whether the node's cores are busy. Three nodes on two cores lost a sixth of their rate to reads on followers, which only take time from the leader there.
+The reply also says whether the node's cores are busy. With three nodes on two cores, reads on followers only take time from the leader.
 
 **Credit** is a limit on open calls, and each final reply replaces it. It lapses after a second, so a router that sends three requests a second needs no message to obtain or return it.
 A stream without an open call may always send one. So 2,000 routers put at most 2,000 requests into an overloaded queue, which is 80 ms of work at 25,000 ops/s.
@@ -86,11 +86,11 @@ CPU time is in µs for each operation.
 | Target | 0.6.0 | Now | Result |
 | --- | --- | --- | --- |
 | C1: CPU time at 6,250 ops/s on two cores | 350, with 8.4 context switches | 279 and 272, with 3.4 and 3.8 | Missed: the target is 160. The router's part halved. The nodes' did not change. |
-| C2: three nodes on two cores, ops/s | 17,094; 14,465; 14,507 | 23,700; 15,971; 14,461 | Missed. Only the first pair, with routers of 0.6.0 that read from the leader only, reaches 20,000. p99 fell from 195 to 99 ms, and from 231 to 141. |
+| C2: three nodes on two cores, ops/s | 17,094; 14,465; 14,507; 10,274; 13,032 | 23,700; 15,971; 14,461; 13,589; 15,706 | Missed. Only the first pair, with routers of 0.6.0 that read from the leader only, reaches 20,000. The last pair has a lower threshold for a further loop. p99 fell by 40 to 50%. |
 | C3: four cores for each node, ops/s | 57,412; 50,808 | 40,261 (under `perf`); 45,690 | Missed, and a regression. Fewer reads reach followers. Direct connections reach the same rate as before. |
 | C4: idle cores at 6,250 ops/s | p50 2.5 ms, nodes 275 µs | p50 1.6 ms, nodes 368 µs | Missed. The pacer's removal trades CPU time for latency. |
 | S5: goodput at 1.5 and 5 times the capacity | not run | 99% on a hot tag, 89 and 91% on a shard | p99 is under 100 ms again after 0.5 s. |
-| Cached data, three nodes on six cores, direct: 50 pipelines of 16 `SET`s, of 16 `GET`s; 256 connections of purchases | 434,278; 710,437; 123,153 | 403,893; 610,047; 104,942 | A regression of 7 to 15%. |
+| Cached data, three nodes on six cores, direct: 50 pipelines of 16 `SET`s, of 16 `GET`s; 256 connections of purchases | 424,000 and 488,000; 761,000 and 713,000; 130,000 and 105,000 | 391,000 and 405,000; 556,000 and 572,000; 94,000 and 90,000 | A regression of 8 to 28%, whose cause is not known. |
 
 At low load, a quarter of the leader's time is Go's scheduler, and half of a follower's is its log and its Raft connection. Those goroutines are what remains to be merged.
 

@@ -118,8 +118,8 @@ func (s *Service) ServeStream(
 	for _, share := range st.outputShares {
 		s.replyLimiter.cancelShare(share)
 	}
-	st.mutex.Unlock()
 	st.outputMemory.Release()
+	st.mutex.Unlock()
 }
 
 func (st *stream) exchangeFrames() error {
