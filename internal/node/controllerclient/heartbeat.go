@@ -16,6 +16,8 @@ import (
 const (
 	// startupReportInterval is the heartbeat interval of a leader that does not serve yet.
 	startupReportInterval = 50 * time.Millisecond
+	// windowReportMargin lets the end of a window precede the regular timer, which still covers a window that is missed.
+	windowReportMargin = 100 * time.Millisecond
 	// announceTimeout bounds the delay of a shutdown by silent controllers.
 	announceTimeout = time.Second
 	// outageLogDelay keeps an election of the controllers out of every node's log.
@@ -63,7 +65,7 @@ func (a *agent) sendHeartbeats(ctx context.Context) error {
 			heartbeat := a.buildHeartbeat()
 			// The windows of a busy node set its regular period.
 			if interval, isBusy = clock.AlignPeriod(selectInterval(heartbeat)), heartbeat.Usage.IsBusy(); isBusy && interval > queueingReportInterval {
-				interval = api.FollowerHeartbeatInterval
+				interval = selectInterval(heartbeat) + windowReportMargin
 			}
 			isVoteUnreported = heartbeat.Replica != nil && heartbeat.Replica.HasNoVote
 			a.sessions.SubmitHeartbeat(heartbeat)
